@@ -1,0 +1,102 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"golang.org/x/crypto/cryptobyte"
+)
+
+// Limits of one block.
+const (
+	MaxBlockEnvelopes = 1024
+	// MaxBlockBytesPerOrigin bounds the total size of one party's envelopes.
+	MaxBlockBytesPerOrigin = 4 << 20
+)
+
+const (
+	blockVersion    = 1
+	blockHeaderSize = 1 + 3*8 + 32 + 8
+	envelopeRefSize = 32 + 1 + 4
+)
+
+// EnvelopeRef identifies an envelope in a block.
+type EnvelopeRef struct {
+	Digest Digest
+	// Origin is the party that the leader received the envelope from.
+	Origin PartyID
+	Size   uint32
+}
+
+// Block is the unit of consensus. It is immutable once encoded. The chain
+// starts from the zero Block, at height 0 and view 0, which is never stored.
+type Block struct {
+	Height      uint64
+	View        uint64
+	ParentView  uint64
+	Parent      Digest
+	TimestampMS uint64
+	Envelopes   []EnvelopeRef
+}
+
+// Marshal returns the canonical encoding: version (1), the fields in their
+// order, and digest (32), origin (1) and size (4) for each envelope.
+func (b *Block) Marshal() []byte {
+	data := make([]byte, 0, blockHeaderSize+len(b.Envelopes)*envelopeRefSize)
+	data = append(data, blockVersion)
+	data = binary.BigEndian.AppendUint64(data, b.Height)
+	data = binary.BigEndian.AppendUint64(data, b.View)
+	data = binary.BigEndian.AppendUint64(data, b.ParentView)
+	data = append(data, b.Parent[:]...)
+	data = binary.BigEndian.AppendUint64(data, b.TimestampMS)
+	for _, ref := range b.Envelopes {
+		data = append(append(data, ref.Digest[:]...), byte(ref.Origin))
+		data = binary.BigEndian.AppendUint32(data, ref.Size)
+	}
+	return data
+}
+
+// ComputeDigest returns the SHA-256 hash of the canonical encoding.
+func (b *Block) ComputeDigest() Digest { return sha256.Sum256(b.Marshal()) }
+
+// ParseBlock decodes a block and checks the limits that need no other data.
+func ParseBlock(data []byte) (*Block, error) {
+	input := cryptobyte.String(data)
+	block := new(Block)
+	var version uint8
+	if !input.ReadUint8(&version) || !input.ReadUint64(&block.Height) || !input.ReadUint64(&block.View) ||
+		!input.ReadUint64(&block.ParentView) || !input.CopyBytes(block.Parent[:]) || !input.ReadUint64(&block.TimestampMS) {
+		return nil, errors.New("block header is truncated")
+	}
+	if version != blockVersion {
+		return nil, fmt.Errorf("block has version %d, expected %d", version, blockVersion)
+	}
+	var bytesByOrigin [PartyCount + 1]uint64
+	for !input.Empty() {
+		if len(block.Envelopes) == MaxBlockEnvelopes {
+			return nil, fmt.Errorf("block has more than %d envelopes", MaxBlockEnvelopes)
+		}
+		var ref EnvelopeRef
+		if !input.CopyBytes(ref.Digest[:]) || !input.ReadUint8((*uint8)(&ref.Origin)) || !input.ReadUint32(&ref.Size) {
+			return nil, fmt.Errorf("envelope reference %d is truncated", len(block.Envelopes))
+		}
+		if !ref.Origin.IsValid() || ref.Size > MaxEnvelopeSize {
+			return nil, fmt.Errorf("envelope reference %d has invalid origin %d or size %d", len(block.Envelopes), ref.Origin, ref.Size)
+		}
+		if bytesByOrigin[ref.Origin] += uint64(ref.Size); bytesByOrigin[ref.Origin] > MaxBlockBytesPerOrigin {
+			return nil, fmt.Errorf("block has more than %d envelope bytes from %s", MaxBlockBytesPerOrigin, ref.Origin)
+		}
+		block.Envelopes = append(block.Envelopes, ref)
+	}
+	return block, nil
+}
+
+// FinalizedBlock is a block of the finalized chain.
+type FinalizedBlock struct {
+	Block *Block
+	// Certificate is the block's encoded finalization. It is nil for a block
+	// that is known to be final only as the ancestor of a later one.
+	Certificate []byte
+}

@@ -1,0 +1,182 @@
+package protocol
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+)
+
+// Limits of one envelope.
+const (
+	MaxEnvelopeSize     = 2 << 20
+	MaxEnvelopeRequests = 2048
+	// MaxEnvelopeLifetime bounds not_after minus the time of the envelope's block.
+	MaxEnvelopeLifetime = 30 * time.Second
+	// DefaultEnvelopeLifetime leaves 15 seconds for clock skew below the maximum.
+	DefaultEnvelopeLifetime = 15 * time.Second
+	// EnvelopeHeaderSize is the offset of Body in an envelope's bytes.
+	EnvelopeHeaderSize = 10
+)
+
+const (
+	envelopeVersion = 1
+	envelopeContext = "custody/envelope/v1"
+)
+
+// EnvelopeKind selects the format of an envelope's body.
+type EnvelopeKind uint8
+
+// The kinds of envelope. Only KindRequests has a signature at the envelope
+// level: the other bodies carry their own signatures and replay protection.
+const (
+	KindRequests   EnvelopeKind = 1
+	KindGovernance EnvelopeKind = 2
+	KindCeremony   EnvelopeKind = 3
+)
+
+// Envelope is the unit that replicas disseminate and order. It is immutable,
+// and its slices alias Bytes.
+//
+// The encoding is version (1), kind (1), not_after_ms (8) and the body. A
+// KindRequests body is submitter_id (1 + n), one or more requests, each
+// request_id (1 + n), key_id (1 + n) and salt ‖ message (2 + n), and the
+// submitter's signature (64).
+type Envelope struct {
+	Bytes []byte
+	// Digest covers all of Bytes, including the signature, so that a copy with
+	// an invalid signature cannot be mistaken for the original.
+	Digest     Digest
+	Kind       EnvelopeKind
+	NotAfterMS uint64
+	Body       []byte
+
+	// SubmitterID and Requests are set for KindRequests only.
+	SubmitterID string
+	Requests    []Request
+
+	contentHash [32]byte
+	signature   []byte
+}
+
+// ParseEnvelope checks the format and limits of data, which the caller must not
+// modify afterwards. It does not verify any signature.
+func ParseEnvelope(data []byte) (*Envelope, error) {
+	if len(data) <= EnvelopeHeaderSize || len(data) > MaxEnvelopeSize {
+		return nil, fmt.Errorf("envelope has %d bytes, expected %d to %d", len(data), EnvelopeHeaderSize+1, MaxEnvelopeSize)
+	}
+	if data[0] != envelopeVersion {
+		return nil, fmt.Errorf("envelope has version %d, expected %d", data[0], envelopeVersion)
+	}
+	envelope := &Envelope{
+		Bytes:      data,
+		Kind:       EnvelopeKind(data[1]),
+		NotAfterMS: binary.BigEndian.Uint64(data[2:]),
+		Body:       data[EnvelopeHeaderSize:],
+	}
+	content := data
+	switch envelope.Kind {
+	case KindRequests:
+		if len(envelope.Body) <= ed25519.SignatureSize {
+			return nil, errors.New("envelope is too short for a signature")
+		}
+		content, envelope.signature = data[:len(data)-ed25519.SignatureSize], data[len(data)-ed25519.SignatureSize:]
+		if err := envelope.parseRequests(content); err != nil {
+			return nil, err
+		}
+	case KindGovernance, KindCeremony:
+	default:
+		return nil, fmt.Errorf("envelope has unknown kind %d", envelope.Kind)
+	}
+	envelope.contentHash = sha256.Sum256(content)
+	envelope.Digest = sha256.Sum256(append(envelope.contentHash[:], envelope.signature...))
+	return envelope, nil
+}
+
+func (e *Envelope) parseRequests(content []byte) error {
+	input := cryptobyte.String(content[EnvelopeHeaderSize:])
+	var submitterID cryptobyte.String
+	if !input.ReadUint8LengthPrefixed(&submitterID) || input.Empty() {
+		return errors.New("envelope has no request")
+	}
+	e.SubmitterID = string(submitterID)
+	if err := ValidateName("submitter_id", e.SubmitterID); err != nil {
+		return err
+	}
+	for !input.Empty() {
+		if len(e.Requests) == MaxEnvelopeRequests {
+			return fmt.Errorf("envelope has more than %d requests", MaxEnvelopeRequests)
+		}
+		var id, keyID, opening cryptobyte.String
+		if !input.ReadUint8LengthPrefixed(&id) || !input.ReadUint8LengthPrefixed(&keyID) || !input.ReadUint16LengthPrefixed(&opening) {
+			return fmt.Errorf("request %d is truncated", len(e.Requests))
+		}
+		request := Request{ID: id, KeyID: keyID, Opening: opening, OpeningOffset: len(content) - len(input) - len(opening)}
+		if err := request.validate(); err != nil {
+			return fmt.Errorf("request %d: %w", len(e.Requests), err)
+		}
+		e.Requests = append(e.Requests, request)
+	}
+	return nil
+}
+
+// VerifySignature reports whether submitterKey signed this KindRequests
+// envelope for the given cluster.
+func (e *Envelope) VerifySignature(clusterID Digest, submitterKey ed25519.PublicKey) bool {
+	return ed25519.Verify(submitterKey, BuildSigningInput(envelopeContext, clusterID, e.contentHash[:]), e.signature)
+}
+
+// IsValidAt reports whether a block with the given time may include the envelope.
+func (e *Envelope) IsValidAt(blockTimeMS uint64) bool {
+	return blockTimeMS <= e.NotAfterMS && e.NotAfterMS-blockTimeMS <= uint64(MaxEnvelopeLifetime.Milliseconds())
+}
+
+// WrapBody returns the bytes of a KindGovernance or KindCeremony envelope.
+func WrapBody(kind EnvelopeKind, notAfter time.Time, body []byte) []byte {
+	data := make([]byte, EnvelopeHeaderSize, EnvelopeHeaderSize+len(body))
+	putEnvelopeHeader(data, kind, notAfter)
+	return append(data, body...)
+}
+
+func putEnvelopeHeader(data []byte, kind EnvelopeKind, notAfter time.Time) {
+	data[0], data[1] = envelopeVersion, byte(kind)
+	binary.BigEndian.PutUint64(data[2:], uint64(notAfter.UnixMilli()))
+}
+
+// EnvelopeBuilder encodes one KindRequests envelope.
+type EnvelopeBuilder struct {
+	data         []byte
+	requestCount int
+}
+
+// NewEnvelopeBuilder starts an envelope of the given submitter.
+func NewEnvelopeBuilder(submitterID string) *EnvelopeBuilder {
+	data := make([]byte, EnvelopeHeaderSize, 4096)
+	return &EnvelopeBuilder{data: append(append(data, byte(len(submitterID))), submitterID...)}
+}
+
+// AddRequest appends a request that the caller has validated. It returns false,
+// and appends nothing, if the request would exceed an envelope limit.
+func (b *EnvelopeBuilder) AddRequest(requestID, keyID string, salt [SaltSize]byte, message []byte) bool {
+	size := 1 + len(requestID) + 1 + len(keyID) + 2 + SaltSize + len(message)
+	if b.requestCount == MaxEnvelopeRequests || len(b.data)+size+ed25519.SignatureSize > MaxEnvelopeSize {
+		return false
+	}
+	b.data = append(append(b.data, byte(len(requestID))), requestID...)
+	b.data = append(append(b.data, byte(len(keyID))), keyID...)
+	b.data = binary.BigEndian.AppendUint16(b.data, uint16(SaltSize+len(message)))
+	b.data = append(append(b.data, salt[:]...), message...)
+	b.requestCount++
+	return true
+}
+
+// Sign returns the envelope's bytes. The builder must not be used afterwards.
+func (b *EnvelopeBuilder) Sign(clusterID Digest, notAfter time.Time, submitterKey ed25519.PrivateKey) []byte {
+	putEnvelopeHeader(b.data, KindRequests, notAfter)
+	contentHash := sha256.Sum256(b.data)
+	return append(b.data, ed25519.Sign(submitterKey, BuildSigningInput(envelopeContext, clusterID, contentHash[:]))...)
+}

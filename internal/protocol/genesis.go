@@ -1,0 +1,114 @@
+package protocol
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"golang.org/x/crypto/cryptobyte"
+)
+
+const (
+	identityVersion = 1
+	publicKeySize   = 32
+)
+
+// Party holds the public keys and addresses of one party.
+type Party struct {
+	// ReplicaKey authenticates the replica's TLS connections and its votes.
+	ReplicaKey ed25519.PublicKey `json:"replica_key"`
+	// CosignerKey signs checkpoints. The replica holds its private key.
+	CosignerKey ed25519.PublicKey `json:"cosigner_key"`
+	// SignerKey authenticates the signers' TLS connections and ceremony messages.
+	SignerKey ed25519.PublicKey `json:"signer_key"`
+	// EncryptionKey is the signers' X25519 key, to which shares are encrypted.
+	EncryptionKey []byte `json:"encryption_key"`
+	// OperatorKey approves governance operations.
+	OperatorKey ed25519.PublicKey `json:"operator_key"`
+	// Address is the host and port of the replica's mutual TLS listener.
+	Address string `json:"address"`
+	// PublicURL is the base URL of the party's public log API.
+	PublicURL string `json:"public_url"`
+}
+
+// Genesis is the fixed membership of a cluster.
+type Genesis struct {
+	// Origin is the log's checkpoint origin and the name of the log key.
+	Origin string `json:"origin"`
+	// Parties holds party i at index i-1.
+	Parties [PartyCount]Party `json:"parties"`
+}
+
+// Party returns the party with the valid id.
+func (g *Genesis) Party(id PartyID) *Party { return &g.Parties[id-1] }
+
+// FindReplica returns the party whose ReplicaKey is key.
+func (g *Genesis) FindReplica(key ed25519.PublicKey) (PartyID, bool) {
+	for _, id := range AllParties.Members() {
+		if g.Party(id).ReplicaKey.Equal(key) {
+			return id, true
+		}
+	}
+	return 0, false
+}
+
+// keyFields returns the party's keys in their encoding order.
+func (p *Party) keyFields() []*[]byte {
+	return []*[]byte{
+		(*[]byte)(&p.ReplicaKey), (*[]byte)(&p.CosignerKey), (*[]byte)(&p.SignerKey),
+		&p.EncryptionKey, (*[]byte)(&p.OperatorKey),
+	}
+}
+
+// MarshalIdentity encodes the origin and all public keys. It omits addresses,
+// so that a party can move without changing the cluster ID. The origin must be
+// at most 255 bytes long.
+func (g *Genesis) MarshalIdentity() []byte {
+	identity := append([]byte{identityVersion, byte(len(g.Origin))}, g.Origin...)
+	for i := range g.Parties {
+		for _, key := range g.Parties[i].keyFields() {
+			identity = append(identity, *key...)
+		}
+	}
+	return identity
+}
+
+// ParseIdentity decodes the output of MarshalIdentity into a Genesis without
+// addresses. The result aliases identity.
+func ParseIdentity(identity []byte) (*Genesis, error) {
+	input := cryptobyte.String(identity)
+	var version uint8
+	var origin cryptobyte.String
+	if !input.ReadUint8(&version) || !input.ReadUint8LengthPrefixed(&origin) {
+		return nil, errors.New("cluster identity is truncated")
+	}
+	if version != identityVersion {
+		return nil, fmt.Errorf("cluster identity has version %d, expected %d", version, identityVersion)
+	}
+	genesis := &Genesis{Origin: string(origin)}
+	for i := range genesis.Parties {
+		for _, key := range genesis.Parties[i].keyFields() {
+			if !input.ReadBytes(key, publicKeySize) {
+				return nil, fmt.Errorf("cluster identity is truncated in the keys of party %d", i+1)
+			}
+		}
+	}
+	if !input.Empty() {
+		return nil, fmt.Errorf("cluster identity has %d trailing bytes", len(input))
+	}
+	return genesis, nil
+}
+
+// ClusterID returns the hash of the cluster's identity. Every signature in the
+// internal protocols covers it, so that none is valid in another cluster.
+func (g *Genesis) ClusterID() Digest { return sha256.Sum256(g.MarshalIdentity()) }
+
+// BuildSigningInput returns the bytes that an Ed25519 key signs for payload:
+// the context string, a zero byte, the cluster ID and the payload. Each kind of
+// signature has its own context, of the form "custody/<kind>/v1".
+func BuildSigningInput(context string, clusterID Digest, payload []byte) []byte {
+	input := make([]byte, 0, len(context)+1+len(clusterID)+len(payload))
+	input = append(append(input, context...), 0)
+	return append(append(input, clusterID[:]...), payload...)
+}

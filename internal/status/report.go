@@ -1,0 +1,47 @@
+// Package status defines the report that a replica serves at /status.
+package status
+
+import "github.com/purlane/custody/internal/protocol"
+
+// Report is one replica's unsigned description of itself and its peers. It is
+// for operators: nothing may depend on its truth.
+type Report struct {
+	Party   protocol.PartyID `json:"party"`
+	Version string           `json:"version"`
+	// Ready is true if the replica has caught up and serves requests.
+	Ready bool `json:"ready"`
+	// Recovery is the consensus recovery phase.
+	Recovery string `json:"recovery"`
+	// Stale is true from detecting an old or empty disk until rejoining.
+	Stale            bool   `json:"stale"`
+	View             uint64 `json:"view"`
+	Height           uint64 `json:"height"`
+	BlockTimestampMS uint64 `json:"block_timestamp_ms"`
+	TreeSize         uint64 `json:"tree_size"`
+	KeyCount         int    `json:"key_count"`
+	SignerCount      int    `json:"signer_count"`
+	// LogKey is the log's public key; it is empty until the genesis ceremony ends.
+	LogKey     []byte     `json:"log_key,omitempty"`
+	Peers      []Peer     `json:"peers"`
+	Ceremonies []Ceremony `json:"ceremonies,omitempty"`
+}
+
+// Peer is a replica's opinion of one party.
+type Peer struct {
+	Party     protocol.PartyID `json:"party"`
+	Connected bool             `json:"connected"`
+	// SkippedLeader is true while the replica nullifies the party's views on entry.
+	SkippedLeader bool `json:"skipped_leader"`
+	// SlowSigner is true while the party is last among signing candidates.
+	SlowSigner bool `json:"slow_signer"`
+	// InvalidShares counts the party's signature shares that failed verification.
+	InvalidShares uint64 `json:"invalid_shares"`
+}
+
+// Ceremony is a key generation ceremony that has not activated its keys.
+type Ceremony struct {
+	ID         uint64   `json:"id"`
+	KeyCount   int      `json:"key_count"`
+	Phase      string   `json:"phase"`
+	WaitingFor []string `json:"waiting_for"` // party names
+}

@@ -1,0 +1,59 @@
+package transport
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/big"
+)
+
+// Identity is an Ed25519 key in a self-signed certificate. Peers compare only
+// the key, so the certificate has no name, issuer or validity period.
+type Identity struct{ certificate tls.Certificate }
+
+// NewIdentity returns the TLS identity of privateKey.
+func NewIdentity(privateKey ed25519.PrivateKey) (*Identity, error) {
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, privateKey.Public(), privateKey)
+	if err != nil {
+		return nil, fmt.Errorf("create TLS certificate: %w", err)
+	}
+	return &Identity{tls.Certificate{Certificate: [][]byte{der}, PrivateKey: privateKey}}, nil
+}
+
+// Authorizer reports whether the holder of peerKey may use lane.
+type Authorizer func(lane Lane, peerKey ed25519.PublicKey) bool
+
+// newTLSConfig returns a configuration for both clients and servers. TLS itself
+// verifies that the peer holds the key that authorize is given.
+func (i *Identity) newTLSConfig(lanes []Lane, authorize Authorizer) *tls.Config {
+	config := &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{i.certificate},
+		ClientAuth:                  tls.RequireAnyClientCert,
+		InsecureSkipVerify:          true, // VerifyConnection pins the key instead of building a chain.
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			lane := Lane(state.NegotiatedProtocol)
+			if lane.MaxFrameSize() == 0 {
+				return errors.New("peer negotiated no lane")
+			}
+			peerKey, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+			if !ok {
+				return errors.New("peer's certificate has no Ed25519 key")
+			}
+			if !authorize(lane, peerKey) {
+				return fmt.Errorf("peer's key %x is not authorized for %s", []byte(peerKey), lane)
+			}
+			return nil
+		},
+	}
+	for _, lane := range lanes {
+		config.NextProtos = append(config.NextProtos, string(lane))
+	}
+	return config
+}
