@@ -1,0 +1,98 @@
+// Command custody runs and operates a threshold payout signing service.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"slices"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/purlane/custody/internal/version"
+)
+
+// commandLine lists the commands. Each is defined in the file of its name.
+type commandLine struct {
+	Version  kong.VersionFlag `help:"Print the version and exit."`
+	LogLevel slog.Level       `help:"Lowest level to log: debug, info, warn or error." default:"info" placeholder:"LEVEL"`
+
+	// Commands of the group "local".
+
+	// Commands of the group "payouts".
+
+	// Commands of the group "log".
+
+	// Commands of the group "operations".
+
+	// Commands of the group "servers".
+}
+
+var commandGroups = kong.Groups{
+	"local":      "Run a cluster on this machine:",
+	"payouts":    "Sign and verify payouts:",
+	"log":        "Check the public log:",
+	"operations": "Operate a cluster:",
+	"servers":    "Servers:",
+}
+
+// serverCommands log JSON. All other commands log text.
+var serverCommands = []string{"replica", "signer", "gateway"}
+
+// exitCoder is an error that sets the exit code of the process.
+type exitCoder interface {
+	error
+	ExitCode() int
+}
+
+func main() { os.Exit(runCommand(os.Args[1:])) }
+
+func runCommand(arguments []string) int {
+	var options commandLine
+	parser := kong.Must(&options,
+		kong.Name("custody"),
+		kong.Description("Threshold payout signing by seven parties, with a public transparency log."),
+		kong.Vars{"version": "custody " + version.Get()},
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		commandGroups,
+	)
+	if len(arguments) == 0 {
+		arguments = []string{"--help"}
+	}
+	command, err := parser.Parse(arguments)
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "custody: %v\nRun with --help for usage.\n", err)
+		return 1
+	}
+
+	isServer := slices.Contains(serverCommands, command.Command())
+	handlerOptions := &slog.HandlerOptions{Level: options.LogLevel}
+	logger := slog.New(slog.NewTextHandler(os.Stderr, handlerOptions))
+	if isServer {
+		logger = slog.New(slog.NewJSONHandler(os.Stderr, handlerOptions))
+	}
+	slog.SetDefault(logger)
+
+	// The first signal starts a graceful shutdown; a second one kills the process.
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+
+	command.BindTo(ctx, (*context.Context)(nil))
+	if err = command.Run(logger); err == nil {
+		return 0
+	}
+	if isServer {
+		logger.Error("stopped", "error", err)
+	} else {
+		fmt.Fprintf(os.Stderr, "custody: %v\n", err)
+	}
+	if coder, ok := errors.AsType[exitCoder](err); ok {
+		return coder.ExitCode()
+	}
+	return 1
+}

@@ -1,0 +1,114 @@
+package config
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+const minTokenSize = 16
+
+// GatewayFile is a gateway's configuration file.
+type GatewayFile struct {
+	Version            int            `toml:"version"`
+	GenesisFile        string         `toml:"genesis_file"`
+	PolicyFile         string         `toml:"policy_file"`
+	SubmitterID        string         `toml:"submitter_id"`
+	SecretFile         string         `toml:"secret_file"`
+	PassphraseFile     string         `toml:"passphrase_file,omitempty"`
+	TokenFile          string         `toml:"token_file"`
+	ListenAddress      string         `toml:"listen_address"`
+	AdminListenAddress string         `toml:"admin_listen_address,omitempty"`
+	TLSCertificateFile string         `toml:"tls_certificate_file,omitempty"`
+	TLSKeyFile         string         `toml:"tls_key_file,omitempty"`
+	PartyAddresses     PartyAddresses `toml:"party_addresses,omitempty"`
+}
+
+// Gateway is a gateway's validated configuration.
+type Gateway struct {
+	// Genesis and Policy are the contents of the two files.
+	Genesis, Policy []byte
+	SubmitterID     string
+	SubmitterKey    ed25519.PrivateKey
+	// Addresses replaces genesis addresses, by party number.
+	Addresses                         map[int]string
+	Token                             string
+	ListenAddress, AdminListenAddress string
+	// TLSCertificateFile and TLSKeyFile are both absolute or both empty.
+	TLSCertificateFile, TLSKeyFile string
+}
+
+// LoadGateway reads a gateway's configuration file and the files that it names.
+func LoadGateway(path string) (*Gateway, error) { return loadTOML(path, (*GatewayFile).resolve) }
+
+// Validate checks the fields without reading the files that they name.
+func (f *GatewayFile) Validate() error {
+	_, addressesErr := f.PartyAddresses.resolve()
+	var tlsErr error
+	if (f.TLSCertificateFile == "") != (f.TLSKeyFile == "") {
+		tlsErr = errors.New("tls_certificate_file and tls_key_file must be set together")
+	}
+	return errors.Join(
+		checkVersion(f.Version),
+		requireField("genesis_file", f.GenesisFile),
+		requireField("policy_file", f.PolicyFile),
+		protocol.ValidateName("submitter_id", f.SubmitterID),
+		requireField("secret_file", f.SecretFile),
+		requireField("token_file", f.TokenFile),
+		validateListenAddress("listen_address", f.ListenAddress),
+		validateOptionalListenAddress("admin_listen_address", f.AdminListenAddress),
+		tlsErr, addressesErr,
+	)
+}
+
+func (f *GatewayFile) resolve(base baseDirectory) (*Gateway, error) {
+	err := f.Validate()
+	if err != nil {
+		return nil, err
+	}
+	gateway := &Gateway{
+		SubmitterID: f.SubmitterID, ListenAddress: f.ListenAddress, AdminListenAddress: f.AdminListenAddress,
+		TLSCertificateFile: base.resolvePath(f.TLSCertificateFile), TLSKeyFile: base.resolvePath(f.TLSKeyFile),
+	}
+	if gateway.Addresses, err = f.PartyAddresses.resolve(); err != nil {
+		return nil, err
+	}
+	gateway.Genesis, err = LoadFile(base.resolvePath(f.GenesisFile), func(data []byte) ([]byte, error) {
+		_, err := ParseGenesis(data)
+		return data, err
+	})
+	if err != nil {
+		return nil, prefixError("genesis_file", err)
+	}
+	if gateway.Policy, err = ReadFile(base.resolvePath(f.PolicyFile)); err != nil {
+		return nil, prefixError("policy_file", err)
+	}
+	tokenFile := base.resolvePath(f.TokenFile)
+	if gateway.Token, err = LoadToken(tokenFile); err != nil {
+		return nil, prefixError("token_file", err)
+	}
+	if err := checkSecretMode(tokenFile); err != nil {
+		return nil, prefixError("token_file", err)
+	}
+	secrets, err := LoadSecrets(base.resolvePath(f.SecretFile), base.resolvePath(f.PassphraseFile), RoleSubmitter)
+	if err != nil {
+		return nil, prefixError("secret_file", err)
+	}
+	defer secrets.Clear()
+	gateway.SubmitterKey = secrets.GetPrivateKey()
+	return gateway, nil
+}
+
+// LoadToken returns the trimmed content of a gateway's token file.
+func LoadToken(path string) (string, error) {
+	return LoadFile(path, func(data []byte) (string, error) {
+		token := strings.TrimSpace(string(trimByteOrderMark(data)))
+		if len(token) < minTokenSize || !isPrintableToken(token) {
+			return "", fmt.Errorf("token has %d bytes, expected at least %d printable ASCII characters without spaces", len(token), minTokenSize)
+		}
+		return token, nil
+	})
+}

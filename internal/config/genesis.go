@@ -1,0 +1,157 @@
+package config
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strings"
+
+	"filippo.io/edwards25519"
+	"golang.org/x/crypto/curve25519"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+const maxOriginSize = 255
+
+type genesisFile struct {
+	Version int              `json:"version"`
+	Origin  string           `json:"origin"`
+	Parties []protocol.Party `json:"parties"`
+}
+
+// MarshalGenesis returns the text of a genesis file.
+func MarshalGenesis(genesis *protocol.Genesis) []byte {
+	return MarshalJSON(genesisFile{FormatVersion, genesis.Origin, genesis.Parties[:]})
+}
+
+// ParseGenesis decodes and validates a genesis file.
+func ParseGenesis(data []byte) (*protocol.Genesis, error) {
+	file, err := ParseJSON[genesisFile](data)
+	if err != nil {
+		return nil, err
+	}
+	if len(file.Parties) != protocol.PartyCount {
+		return nil, fmt.Errorf("parties has %d elements, expected %d", len(file.Parties), protocol.PartyCount)
+	}
+	genesis := &protocol.Genesis{Origin: file.Origin, Parties: [protocol.PartyCount]protocol.Party(file.Parties)}
+	if err := ValidateGenesis(genesis); err != nil {
+		return nil, err
+	}
+	return genesis, nil
+}
+
+// LoadGenesis reads the genesis file at path.
+func LoadGenesis(path string) (*protocol.Genesis, error) { return LoadFile(path, ParseGenesis) }
+
+// ValidateGenesis checks the origin and every party, and that no key or address
+// occurs twice: a repeated key would let one party count twice in a quorum.
+func ValidateGenesis(genesis *protocol.Genesis) error {
+	if err := ValidateOrigin(genesis.Origin); err != nil {
+		return err
+	}
+	owners := make(map[string]string)
+	for _, id := range protocol.AllParties.Members() {
+		party := genesis.Party(id)
+		if err := ValidateParty(party); err != nil {
+			return fmt.Errorf("%s: %w", id, err)
+		}
+		for _, field := range listPartyFields(party) {
+			name := fmt.Sprintf("%s of %s", field.name, id)
+			if owner, found := owners[string(field.value)]; found {
+				return fmt.Errorf("%s equals %s, expected distinct values", name, owner)
+			}
+			owners[string(field.value)] = name
+		}
+	}
+	return nil
+}
+
+// ValidateOrigin checks that origin can name a signed-note key.
+func ValidateOrigin(origin string) error {
+	if origin == "" || len(origin) > maxOriginSize || !isPrintableToken(origin) || strings.Contains(origin, "+") || strings.Contains(origin, "://") {
+		return fmt.Errorf("origin is %q, expected a URL without scheme: 1 to %d printable ASCII characters other than space and +", origin, maxOriginSize)
+	}
+	return nil
+}
+
+// ValidateParty checks the keys and addresses of one party.
+func ValidateParty(party *protocol.Party) error {
+	// Any scalar serves: X25519 fails if the point has the wrong size or a low order.
+	_, encryptionKeyErr := curve25519.X25519(curve25519.Basepoint, party.EncryptionKey)
+	return errors.Join(
+		validatePublicKey("replica_key", party.ReplicaKey),
+		validatePublicKey("cosigner_key", party.CosignerKey),
+		validatePublicKey("signer_key", party.SignerKey),
+		prefixError("encryption_key", encryptionKeyErr),
+		validatePublicKey("operator_key", party.OperatorKey),
+		validateDialAddress("address", party.Address),
+		validatePublicURL(party.PublicURL),
+	)
+}
+
+// validatePublicKey rejects non-canonical encodings, and the low-order points
+// for which anyone can forge a signature.
+func validatePublicKey(field string, key []byte) error {
+	point, err := new(edwards25519.Point).SetBytes(key)
+	if err != nil || !bytes.Equal(point.Bytes(), key) {
+		return fmt.Errorf("%s is %x, expected a canonical 32-byte Ed25519 public key", field, key)
+	}
+	if point.MultByCofactor(point).Equal(edwards25519.NewIdentityPoint()) == 1 {
+		return fmt.Errorf("%s is the low-order point %x", field, key)
+	}
+	return nil
+}
+
+type partyField struct {
+	name  string
+	value []byte
+}
+
+func listPartyFields(party *protocol.Party) []partyField {
+	return []partyField{
+		{"replica_key", party.ReplicaKey}, {"cosigner_key", party.CosignerKey}, {"signer_key", party.SignerKey},
+		{"encryption_key", party.EncryptionKey}, {"operator_key", party.OperatorKey},
+		{"address", []byte(party.Address)}, {"public_url", []byte(party.PublicURL)},
+	}
+}
+
+// AppendParty appends an injective encoding of all fields of party to dst.
+func AppendParty(dst []byte, party *protocol.Party) []byte {
+	for _, field := range listPartyFields(party) {
+		dst = append(binary.BigEndian.AppendUint32(dst, uint32(len(field.value))), field.value...)
+	}
+	return dst
+}
+
+// ComputeFingerprint returns the SHA-256 hash of the whole genesis, addresses
+// included, as eight groups of eight hexadecimal digits.
+func ComputeFingerprint(genesis *protocol.Genesis) string {
+	var parties []byte
+	for i := range genesis.Parties {
+		parties = AppendParty(parties, &genesis.Parties[i])
+	}
+	digest := sha256.Sum256(protocol.BuildSigningInput("custody/genesis-fingerprint/v1", genesis.ClusterID(), parties))
+	var groups []string
+	for offset := 0; offset < len(digest); offset += 4 {
+		groups = append(groups, hex.EncodeToString(digest[offset:offset+4]))
+	}
+	return strings.Join(groups, "-")
+}
+
+// LoadConfirmedGenesis reads the genesis file at path and checks that it has
+// the expected fingerprint, ignoring letter case, hyphens and spaces.
+func LoadConfirmedGenesis(path, expected string) (*protocol.Genesis, error) {
+	genesis, err := LoadGenesis(path)
+	if err != nil {
+		return nil, err
+	}
+	separators := strings.NewReplacer("-", "", " ", "")
+	if actual := ComputeFingerprint(genesis); !strings.EqualFold(separators.Replace(actual), separators.Replace(expected)) {
+		return nil, fmt.Errorf("%s has fingerprint %s, expected %q", path, actual, expected)
+	}
+	return genesis, nil
+}

@@ -1,0 +1,171 @@
+package config
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/ecdh"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/transport"
+)
+
+// IdentityFields are the fields that a replica's and a signer's file share.
+type IdentityFields struct {
+	Version            int    `toml:"version"`
+	GenesisFile        string `toml:"genesis_file"`
+	GenesisFingerprint string `toml:"genesis_fingerprint"`
+	SecretFile         string `toml:"secret_file"`
+	PassphraseFile     string `toml:"passphrase_file,omitempty"`
+}
+
+// ReplicaFile is a replica's configuration file.
+type ReplicaFile struct {
+	IdentityFields
+	DataDirectory       string         `toml:"data_directory"`
+	ListenAddress       string         `toml:"listen_address"`
+	PublicListenAddress string         `toml:"public_listen_address"`
+	AdminListenAddress  string         `toml:"admin_listen_address,omitempty"`
+	PartyAddresses      PartyAddresses `toml:"party_addresses,omitempty"`
+}
+
+// SignerFile is a signer's configuration file.
+type SignerFile struct {
+	IdentityFields
+	ReplicaAddress     string `toml:"replica_address"`
+	AdminListenAddress string `toml:"admin_listen_address,omitempty"`
+}
+
+// Replica is a replica's validated configuration.
+type Replica struct {
+	Genesis                 *protocol.Genesis
+	Party                   protocol.PartyID
+	ReplicaKey, CosignerKey ed25519.PrivateKey
+	DataDirectory           string
+	ListenAddress           string
+	PublicListenAddress     string
+	AdminListenAddress      string
+	// Endpoints holds party i at index i-1: the genesis address or the file's
+	// override. The replica's own entry reaches ListenAddress by default.
+	Endpoints [protocol.PartyCount]transport.Endpoint
+}
+
+// Signer is a signer's validated configuration.
+type Signer struct {
+	Genesis            *protocol.Genesis
+	Party              protocol.PartyID
+	SignerKey          ed25519.PrivateKey
+	EncryptionKey      *ecdh.PrivateKey
+	ReplicaAddress     string
+	AdminListenAddress string
+}
+
+// LoadReplica reads a replica's configuration file and the files that it names.
+func LoadReplica(path string) (*Replica, error) { return loadTOML(path, (*ReplicaFile).resolve) }
+
+// LoadSigner reads a signer's configuration file and the files that it names.
+func LoadSigner(path string) (*Signer, error) { return loadTOML(path, (*SignerFile).resolve) }
+
+// Validate checks the fields without reading the files that they name.
+func (f *ReplicaFile) Validate() error {
+	_, addressesErr := f.PartyAddresses.resolve()
+	return errors.Join(
+		f.validate(),
+		requireField("data_directory", f.DataDirectory),
+		validateListenAddress("listen_address", f.ListenAddress),
+		validateListenAddress("public_listen_address", f.PublicListenAddress),
+		validateOptionalListenAddress("admin_listen_address", f.AdminListenAddress),
+		addressesErr,
+	)
+}
+
+func (f *ReplicaFile) resolve(base baseDirectory) (*Replica, error) {
+	if err := f.Validate(); err != nil {
+		return nil, err
+	}
+	overrides, err := f.PartyAddresses.resolve()
+	if err != nil {
+		return nil, err
+	}
+	genesis, party, secrets, err := f.load(base, RoleReplica)
+	if err != nil {
+		return nil, err
+	}
+	defer secrets.Clear()
+	replica := &Replica{
+		Genesis: genesis, Party: party, ReplicaKey: secrets.GetPrivateKey(), CosignerKey: secrets.GetCosignerKey(),
+		DataDirectory: base.resolvePath(f.DataDirectory), ListenAddress: f.ListenAddress,
+		PublicListenAddress: f.PublicListenAddress, AdminListenAddress: f.AdminListenAddress,
+	}
+	for _, id := range protocol.AllParties.Members() {
+		address := genesis.Party(id).Address
+		if id == party {
+			address = GetLocalAddress(f.ListenAddress)
+		}
+		replica.Endpoints[id-1] = transport.Endpoint{Address: cmp.Or(overrides[int(id)], address), Key: genesis.Party(id).ReplicaKey}
+	}
+	return replica, nil
+}
+
+// Validate checks the fields without reading the files that they name.
+func (f *SignerFile) Validate() error {
+	return errors.Join(
+		f.validate(),
+		validateDialAddress("replica_address", f.ReplicaAddress),
+		validateOptionalListenAddress("admin_listen_address", f.AdminListenAddress),
+	)
+}
+
+func (f *SignerFile) resolve(base baseDirectory) (*Signer, error) {
+	if err := f.Validate(); err != nil {
+		return nil, err
+	}
+	genesis, party, secrets, err := f.load(base, RoleSigner)
+	if err != nil {
+		return nil, err
+	}
+	defer secrets.Clear()
+	return &Signer{
+		Genesis: genesis, Party: party, SignerKey: secrets.GetPrivateKey(), EncryptionKey: secrets.GetEncryptionKey(),
+		ReplicaAddress: f.ReplicaAddress, AdminListenAddress: f.AdminListenAddress,
+	}, nil
+}
+
+func (f *IdentityFields) validate() error {
+	return errors.Join(
+		checkVersion(f.Version),
+		requireField("genesis_file", f.GenesisFile),
+		requireField("genesis_fingerprint", f.GenesisFingerprint),
+		requireField("secret_file", f.SecretFile),
+	)
+}
+
+func (f *IdentityFields) load(base baseDirectory, role Role) (*protocol.Genesis, protocol.PartyID, *Secrets, error) {
+	genesis, err := LoadConfirmedGenesis(base.resolvePath(f.GenesisFile), f.GenesisFingerprint)
+	if err != nil {
+		return nil, 0, nil, prefixError("genesis_file", err)
+	}
+	secrets, err := LoadSecrets(base.resolvePath(f.SecretFile), base.resolvePath(f.PassphraseFile), role)
+	if err != nil {
+		return nil, 0, nil, prefixError("secret_file", err)
+	}
+	party, err := secrets.FindParty(genesis)
+	return genesis, party, secrets, prefixError("secret_file", err)
+}
+
+// FindParty returns the party for which genesis lists all keys of s.
+func (s *Secrets) FindParty(genesis *protocol.Genesis) (protocol.PartyID, error) {
+	publicKey := s.GetPublicKey()
+	for _, id := range protocol.AllParties.Members() {
+		party := genesis.Party(id)
+		switch {
+		case s.Role == RoleReplica && party.ReplicaKey.Equal(publicKey) && party.CosignerKey.Equal(s.GetCosignerKey().Public()),
+			s.Role == RoleSigner && party.SignerKey.Equal(publicKey) && bytes.Equal(party.EncryptionKey, s.GetEncryptionKey().PublicKey().Bytes()),
+			s.Role == RoleOperator && party.OperatorKey.Equal(publicKey):
+			return id, nil
+		}
+	}
+	return 0, fmt.Errorf("no party of %s has the keys of this %s", genesis.Origin, s.Role)
+}
