@@ -1,0 +1,117 @@
+// Package receipt parses and verifies the public formats of a custody log:
+// entries, checkpoints, trust policies, inclusion proofs and receipts.
+//
+// Verification is offline and needs only the cluster's policy file:
+//
+//	policy, err := receipt.LoadPolicy("policy.txt")
+//	...
+//	err = receipt.NewVerifier(policy).Verify(r)
+package receipt
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+)
+
+// SaltSize is the length of a commitment's salt in bytes.
+const SaltSize = 16
+
+// checkpointCacheSize covers the checkpoints of all batches in flight.
+const checkpointCacheSize = 256
+
+// Receipt is a signature with the proof that its request is in the log.
+type Receipt struct {
+	RequestID, KeyID string
+	Message          []byte
+	// Salt opens the entry's commitment to Message.
+	Salt []byte
+	// Signature is the Ed25519 signature of Message under the entry's public key.
+	Signature []byte
+	// Entry is the encoded RequestEntry.
+	Entry []byte
+	Proof Proof
+}
+
+// Verifier verifies receipts against a policy. It caches verified checkpoints
+// and is safe for concurrent use.
+type Verifier struct {
+	policy *Policy
+	// checkpoints is keyed by the whole note, signatures included.
+	checkpoints *lru.Cache[string, *SignedCheckpoint]
+}
+
+// NewVerifier returns a Verifier for policy.
+func NewVerifier(policy *Policy) *Verifier {
+	checkpoints, err := lru.New[string, *SignedCheckpoint](checkpointCacheSize)
+	if err != nil {
+		panic(err) // lru.New fails only for a size below 1
+	}
+	return &Verifier{policy: policy, checkpoints: checkpoints}
+}
+
+// VerifyCheckpoint is Policy.VerifyCheckpoint with a cache.
+func (v *Verifier) VerifyCheckpoint(note []byte) (*SignedCheckpoint, error) {
+	key := string(note)
+	if checkpoint, found := v.checkpoints.Get(key); found {
+		return checkpoint, nil
+	}
+	checkpoint, err := v.policy.VerifyCheckpoint(note)
+	if err != nil {
+		return nil, err
+	}
+	v.checkpoints.Add(key, checkpoint)
+	return checkpoint, nil
+}
+
+// VerifyEntry checks that proof places entry, of any type, under a checkpoint
+// that satisfies the policy, and returns that checkpoint.
+func (v *Verifier) VerifyEntry(entry []byte, proof Proof) (*SignedCheckpoint, error) {
+	checkpoint, err := v.VerifyCheckpoint(proof.Checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkpoint.VerifyInclusion(proof.Index, HashLeaf(entry), proof.Hashes); err != nil {
+		return nil, err
+	}
+	return checkpoint, nil
+}
+
+// Verify returns nil only if every field of r is authentic: the checkpoint
+// satisfies the policy and includes the entry, the entry is a request with r's
+// IDs and commits to r's message, and crypto/ed25519 accepts the signature
+// under the entry's public key.
+func (v *Verifier) Verify(r *Receipt) error {
+	if _, err := v.VerifyEntry(r.Entry, r.Proof); err != nil {
+		return err
+	}
+	entry, err := ParseRequestEntry(r.Entry)
+	if err != nil {
+		return err
+	}
+	if err := entry.CheckRequest(r.RequestID, r.KeyID, r.Salt, r.Message); err != nil {
+		return err
+	}
+	if !ed25519.Verify(entry.PublicKey[:], r.Message, r.Signature) {
+		return errors.New("signature is not valid for the message under the entry's public key")
+	}
+	return nil
+}
+
+// CheckRequest returns an error unless e records the request with the given
+// IDs, and salt and message open its commitment.
+func (e *RequestEntry) CheckRequest(requestID, keyID string, salt, message []byte) error {
+	switch {
+	case string(e.RequestID) != requestID:
+		return fmt.Errorf("request_id is %.128q, the entry has %q", requestID, e.RequestID)
+	case string(e.KeyID) != keyID:
+		return fmt.Errorf("key_id is %.64q, the entry has %q", keyID, e.KeyID)
+	case len(salt) != SaltSize:
+		return fmt.Errorf("salt has %d bytes, expected %d", len(salt), SaltSize)
+	case ComputeCommitment(salt, message) != e.Commitment:
+		return errors.New("salt and message do not match the entry's commitment")
+	}
+	return nil
+}
