@@ -1,0 +1,135 @@
+package governance
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+const approvalContext = "custody/approval/v1"
+
+// Approval is one operator's signature of a proposal.
+type Approval struct {
+	Party     protocol.PartyID
+	Signature [ed25519.SignatureSize]byte
+}
+
+// Approve signs the proposal with the operator key of party, unconditionally.
+// For a proposal of somebody else, use CheckAndApprove.
+func (p *Proposal) Approve(party protocol.PartyID, operatorKey ed25519.PrivateKey) Approval {
+	signature := ed25519.Sign(operatorKey, protocol.BuildSigningInput(approvalContext, p.ClusterID, p.Digest[:]))
+	return Approval{Party: party, Signature: [ed25519.SignatureSize]byte(signature)}
+}
+
+// CheckAndApprove approves the proposal as the party that owns operatorKey. It
+// refuses a creation time after now: such a proposal could lift a freeze that
+// has not happened yet.
+func (p *Proposal) CheckAndApprove(genesis *protocol.Genesis, operatorKey ed25519.PrivateKey, now time.Time) (Approval, error) {
+	nowMS := uint64(now.UnixMilli())
+	if err := errors.Join(p.CheckCluster(genesis), p.CheckExpiry(nowMS)); err != nil {
+		return Approval{}, err
+	}
+	if p.CreatedMS > nowMS {
+		return Approval{}, fmt.Errorf("proposal has creation time %s, which is after the local time %s", formatTime(p.CreatedMS), formatTime(nowMS))
+	}
+	for _, party := range protocol.AllParties.Members() {
+		if genesis.Party(party).OperatorKey.Equal(operatorKey.Public()) {
+			return p.Approve(party, operatorKey), nil
+		}
+	}
+	return Approval{}, fmt.Errorf("private key is not the operator key of any party of %s", genesis.Origin)
+}
+
+// Verify returns an error unless the approval is valid for the proposal with
+// the given digest in genesis's cluster.
+func (a *Approval) Verify(genesis *protocol.Genesis, proposalDigest protocol.Digest) error {
+	input := protocol.BuildSigningInput(approvalContext, genesis.ClusterID(), proposalDigest[:])
+	if !a.Party.IsValid() || !ed25519.Verify(genesis.Party(a.Party).OperatorKey, input, a.Signature[:]) {
+		return fmt.Errorf("approval of %s is not valid for proposal %s in cluster %s", a.Party, proposalDigest, genesis.Origin)
+	}
+	return nil
+}
+
+// appendApprovals writes a count (1), then party (1) and signature (64) of each.
+func appendApprovals(data []byte, approvals []Approval) []byte {
+	data = append(data, byte(len(approvals)))
+	for i := range approvals {
+		data = append(append(data, byte(approvals[i].Party)), approvals[i].Signature[:]...)
+	}
+	return data
+}
+
+func parseApprovals(input *cryptobyte.String) ([]Approval, error) {
+	var count uint8
+	if !input.ReadUint8(&count) || count > protocol.PartyCount {
+		return nil, fmt.Errorf("approval count is missing or above %d", protocol.PartyCount)
+	}
+	approvals := make([]Approval, count)
+	for i := range approvals {
+		if !input.ReadUint8((*uint8)(&approvals[i].Party)) || !input.CopyBytes(approvals[i].Signature[:]) {
+			return nil, fmt.Errorf("approval %d is truncated", i+1)
+		}
+	}
+	return approvals, nil
+}
+
+// ApprovedProposal is a proposal of one cluster with a quorum of verified
+// approvals. Only VerifyApprovals and ParseBody create one.
+type ApprovedProposal struct {
+	*Proposal
+	approvals []Approval
+}
+
+// VerifyApprovals checks that the approvals are valid, from distinct parties and
+// a quorum for the encoded proposal.
+func VerifyApprovals(genesis *protocol.Genesis, proposalBytes []byte, approvals []Approval) (*ApprovedProposal, error) {
+	// Parsing expands key ranges, so it is done only for authenticated input.
+	if len(approvals) < protocol.WeakQuorum {
+		return nil, fmt.Errorf("proposal has %d approvals, and no operation needs fewer than %d", len(approvals), protocol.WeakQuorum)
+	}
+	digest := sha256.Sum256(proposalBytes)
+	var approvers protocol.PartySet
+	for i := range approvals {
+		if approvers.Contains(approvals[i].Party) {
+			return nil, fmt.Errorf("proposal has two approvals of %s", approvals[i].Party)
+		}
+		if err := approvals[i].Verify(genesis, digest); err != nil {
+			return nil, err
+		}
+		approvers = approvers.With(approvals[i].Party)
+	}
+	proposal, err := ParseProposal(proposalBytes)
+	if err != nil {
+		return nil, err
+	}
+	if err := proposal.CheckCluster(genesis); err != nil {
+		return nil, err
+	}
+	if len(approvals) < proposal.GetQuorum() {
+		return nil, fmt.Errorf("proposal has %d approvals (%s), and needs %d", len(approvals), approvers, proposal.GetQuorum())
+	}
+	return &ApprovedProposal{Proposal: proposal, approvals: approvals}, nil
+}
+
+// MarshalBody returns the body of a KindGovernance envelope: the approvals, then
+// the proposal.
+func MarshalBody(proposal *Proposal, approvals []Approval) []byte {
+	return append(appendApprovals(nil, approvals), proposal.Bytes...)
+}
+
+// ParseBody decodes the output of MarshalBody and verifies its approvals. The
+// result aliases body.
+func ParseBody(genesis *protocol.Genesis, body []byte) (*ApprovedProposal, error) {
+	input := cryptobyte.String(body)
+	approvals, err := parseApprovals(&input)
+	if err != nil {
+		return nil, err
+	}
+	return VerifyApprovals(genesis, input, approvals)
+}

@@ -1,0 +1,120 @@
+package governance
+
+import (
+	"errors"
+	"fmt"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
+)
+
+// Checker verifies from public entries alone that each permission change, key
+// activation and request was authorized at its position in the log. It applies
+// the same Ledger as the state machine. The zero value expects entry 0.
+//
+// It cannot check submitters' signatures, which are not public, and it skips
+// ceremony entries.
+type Checker struct {
+	ledger *Ledger // nil before entry 0
+	// fragments holds the proposal whose approvals entry has not come yet.
+	fragments []byte
+}
+
+// GetGenesis returns the identity in entry 0, or nil before that entry. The
+// caller must compare its origin and cosigner keys with the trust policy.
+func (c *Checker) GetGenesis() *protocol.Genesis {
+	if c.ledger == nil {
+		return nil
+	}
+	return c.ledger.genesis
+}
+
+// CheckEntry checks the next entry of the log, and does not retain it. After an
+// error the checker must not be used.
+func (c *Checker) CheckEntry(entry []byte) error {
+	entryType, timestampMS, err := receipt.ParseEntryHeader(entry)
+	if err != nil {
+		return err
+	}
+	if (c.ledger == nil) != (entryType == TypeGenesis) {
+		return fmt.Errorf("entry has type %d, but entry 0 and no other must have type %d", entryType, TypeGenesis)
+	}
+	if len(c.fragments) > 0 && entryType != TypeProposal && entryType != TypeApprovals {
+		return fmt.Errorf("entry of type %d follows a proposal, expected its approvals", entryType)
+	}
+	body := entry[entryHeaderSize:]
+	switch entryType {
+	case receipt.TypeRequest:
+		return c.checkRequest(entry)
+	case receipt.TypeActivation:
+		return c.checkActivation(entry)
+	case TypeGenesis:
+		return c.checkGenesis(body)
+	case TypeProposal:
+		if c.fragments = append(c.fragments, body...); len(body) == 0 || len(c.fragments) > MaxProposalSize {
+			return fmt.Errorf("proposal fragment is empty or extends the proposal beyond %d bytes", MaxProposalSize)
+		}
+		return nil
+	case TypeApprovals:
+		return c.checkApprovals(timestampMS, body)
+	}
+	if entryType <= lastReservedType {
+		return fmt.Errorf("entry has unknown type %d", entryType)
+	}
+	return nil
+}
+
+func (c *Checker) checkGenesis(identity []byte) error {
+	genesis, err := protocol.ParseIdentity(append([]byte(nil), identity...))
+	if err != nil {
+		return err
+	}
+	c.ledger = NewLedger(genesis)
+	return nil
+}
+
+func (c *Checker) checkApprovals(timestampMS uint64, body cryptobyte.String) error {
+	approvals, err := parseApprovals(&body)
+	if err != nil {
+		return err
+	}
+	if !body.Empty() {
+		return errors.New("approvals entry has trailing bytes")
+	}
+	proposal, err := VerifyApprovals(c.ledger.genesis, c.fragments, approvals)
+	if err != nil {
+		return err
+	}
+	c.fragments = nil
+	return c.ledger.Apply(timestampMS, proposal)
+}
+
+func (c *Checker) checkActivation(entry []byte) error {
+	activation, err := receipt.ParseActivationEntry(entry)
+	if err != nil {
+		return err
+	}
+	_, err = c.ledger.ActivateKey(string(activation.KeyID))
+	return err
+}
+
+func (c *Checker) checkRequest(entry []byte) error {
+	request, err := receipt.ParseRequestEntry(entry)
+	if err != nil {
+		return err
+	}
+	submitter := c.ledger.submitters[string(request.SubmitterID)]
+	if submitter == nil {
+		return fmt.Errorf("request %q names submitter %q, which no proposal added", request.RequestID, request.SubmitterID)
+	}
+	ordinal, err := c.ledger.CheckAccess(submitter, request.KeyID)
+	if err == nil && c.ledger.IsFrozen(ordinal) {
+		err = ErrFrozen
+	}
+	if err != nil {
+		return fmt.Errorf("request %q of submitter %q with key %q: %w", request.RequestID, request.SubmitterID, request.KeyID, err)
+	}
+	return nil
+}

@@ -1,0 +1,91 @@
+package governance
+
+import (
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// MaxOperationKeys bounds the number of key IDs that one operation names.
+const MaxOperationKeys = 100_000
+
+// minRangeLength is the shortest run of key IDs that is written as a range.
+const minRangeLength = 3
+
+// rangeSyntax matches prefix{first..last}. As in a shell, the numbers are padded
+// with zeros to the width of first.
+var rangeSyntax = regexp.MustCompile(`^([^{]*)\{([0-9]{1,18})\.\.([0-9]{1,18})\}$`)
+
+func formatPadded(number uint64, width int) string {
+	digits := strconv.FormatUint(number, 10)
+	return strings.Repeat("0", max(0, width-len(digits))) + digits
+}
+
+// compressKeyIDs replaces each run of consecutively numbered IDs with a range.
+func compressKeyIDs(keyIDs []string) []string {
+	var patterns []string
+	for len(keyIDs) > 0 {
+		prefix := strings.TrimRight(keyIDs[0], "0123456789")
+		firstDigits := keyIDs[0][len(prefix):]
+		runLength := 1
+		if first, err := strconv.ParseUint(firstDigits, 10, 56); err == nil && len(firstDigits) <= 18 {
+			for runLength < len(keyIDs) && keyIDs[runLength] == prefix+formatPadded(first+uint64(runLength), len(firstDigits)) {
+				runLength++
+			}
+		}
+		if runLength < minRangeLength {
+			patterns, keyIDs = append(patterns, keyIDs[0]), keyIDs[1:]
+			continue
+		}
+		patterns = append(patterns, fmt.Sprintf("%s{%s..%s}", prefix, firstDigits, keyIDs[runLength-1][len(prefix):]))
+		keyIDs = keyIDs[runLength:]
+	}
+	return patterns
+}
+
+// expandKeyPatterns returns the validated key IDs that the patterns name.
+func expandKeyPatterns(patterns []string) ([]string, error) {
+	var keyIDs []string
+	for _, pattern := range patterns {
+		expansion := []string{pattern}
+		if strings.HasSuffix(pattern, "}") {
+			var err error
+			if expansion, err = expandKeyRange(pattern); err != nil {
+				return nil, err
+			}
+		}
+		// The last ID of a range is its longest.
+		if err := protocol.ValidateName("key_id", expansion[len(expansion)-1]); err != nil {
+			return nil, fmt.Errorf("%q: %w", pattern, err)
+		}
+		if keyIDs = append(keyIDs, expansion...); len(keyIDs) > MaxOperationKeys {
+			return nil, fmt.Errorf("operation names more than %d keys", MaxOperationKeys)
+		}
+	}
+	return keyIDs, nil
+}
+
+func expandKeyRange(pattern string) ([]string, error) {
+	match := rangeSyntax.FindStringSubmatch(pattern)
+	if match == nil {
+		return nil, fmt.Errorf("key range %q is malformed, expected a form such as key-{0..99}", pattern)
+	}
+	prefix, width := match[1], len(match[2])
+	// rangeSyntax admits only numbers that fit.
+	first, _ := strconv.ParseUint(match[2], 10, 64)
+	last, _ := strconv.ParseUint(match[3], 10, 64)
+	if last < first || formatPadded(last, width) != match[3] {
+		return nil, fmt.Errorf("key range %q has descending or differently padded bounds", pattern)
+	}
+	if last-first >= MaxOperationKeys {
+		return nil, fmt.Errorf("key range %q names more than %d keys", pattern, MaxOperationKeys)
+	}
+	keyIDs := make([]string, last-first+1)
+	for i := range keyIDs {
+		keyIDs[i] = prefix + formatPadded(first+uint64(i), width)
+	}
+	return keyIDs, nil
+}

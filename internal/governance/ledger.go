@@ -1,0 +1,164 @@
+package governance
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"maps"
+	"math/big"
+	"slices"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// Limits of one cluster.
+const (
+	MaxKeys       = 1_000_000
+	MaxSubmitters = 4096
+)
+
+// The reasons to refuse a request. They name no value, so that a refusal costs
+// no allocation and reveals nothing that the submitter did not send.
+var (
+	ErrUnknownKey = errors.New("key_id is not an active key")
+	ErrRevoked    = errors.New("submitter is revoked")
+	ErrNotGranted = errors.New("key_id is not granted to the submitter")
+	ErrFrozen     = errors.New("key is frozen")
+)
+
+// Submitter is the state of one submitter. It is immutable: a change replaces it.
+type Submitter struct {
+	PublicKey ed25519.PublicKey
+	Revoked   bool
+
+	keySinceMS uint64   // when PublicKey was registered
+	grants     *big.Int // a bit set of key ordinals
+}
+
+// keyStatus is the state of one key. A key's ordinal is its position in the
+// order of creation.
+type keyStatus struct {
+	isActive, isFrozen bool
+	lastFreezeMS       uint64
+}
+
+// permissions is the part of a Ledger that operations change.
+type permissions struct {
+	keyIDs      []string    // by ordinal
+	keys        []keyStatus // by ordinal
+	keyOrdinals map[string]int
+	submitters  map[string]*Submitter
+	// keyOwners maps every submitter key, replaced ones too, to its submitter.
+	keyOwners map[[ed25519.PublicKeySize]byte]string
+}
+
+// Ledger holds the keys, submitters and grants that result from the proposals
+// so far. It is not safe for use during a call that changes it.
+type Ledger struct {
+	genesis *protocol.Genesis
+	permissions
+	applied map[protocol.Digest]bool
+}
+
+// NewLedger returns the state of a cluster before its first proposal.
+func NewLedger(genesis *protocol.Genesis) *Ledger {
+	return &Ledger{
+		genesis: genesis,
+		permissions: permissions{
+			keyOrdinals: map[string]int{},
+			submitters:  map[string]*Submitter{},
+			keyOwners:   map[[ed25519.PublicKeySize]byte]string{},
+		},
+		applied: map[protocol.Digest]bool{},
+	}
+}
+
+// GetSubmitter returns the submitter with the given ID, or nil.
+func (l *Ledger) GetSubmitter(id string) *Submitter { return l.submitters[id] }
+
+// FindSubmitter returns the ID of the submitter, revoked or not, whose current
+// key is publicKey.
+func (l *Ledger) FindSubmitter(publicKey ed25519.PublicKey) (id string, found bool) {
+	if len(publicKey) != ed25519.PublicKeySize {
+		return "", false
+	}
+	id, found = l.keyOwners[[ed25519.PublicKeySize]byte(publicKey)]
+	if !found || !l.submitters[id].PublicKey.Equal(publicKey) {
+		return "", false
+	}
+	return id, true
+}
+
+// FindActiveKey returns the ordinal of an active key. Ordinals are dense and
+// never change, so callers use them to index their own data about keys.
+func (l *Ledger) FindActiveKey(keyID []byte) (ordinal int, found bool) {
+	ordinal, found = l.keyOrdinals[string(keyID)]
+	return ordinal, found && l.keys[ordinal].isActive
+}
+
+// CountKeys returns the number of created keys, whether active or pending.
+func (l *Ledger) CountKeys() int { return len(l.keys) }
+
+// GetKeyID returns the ID of the key with the given ordinal.
+func (l *Ledger) GetKeyID(ordinal int) string { return l.keyIDs[ordinal] }
+
+// IsFrozen reports whether the key with the given ordinal refuses new requests.
+func (l *Ledger) IsFrozen(ordinal int) bool { return l.keys[ordinal].isFrozen }
+
+// CheckAccess returns the key's ordinal if submitter may use it, frozen or not.
+func (l *Ledger) CheckAccess(submitter *Submitter, keyID []byte) (ordinal int, err error) {
+	ordinal, found := l.FindActiveKey(keyID)
+	switch {
+	case submitter.Revoked:
+		return 0, ErrRevoked
+	case !found:
+		return 0, ErrUnknownKey
+	case submitter.grants.Bit(ordinal) == 0:
+		return 0, ErrNotGranted
+	}
+	return ordinal, nil
+}
+
+// ActivateKey records that generation of a pending key has ended.
+func (l *Ledger) ActivateKey(keyID string) (ordinal int, err error) {
+	ordinal, found := l.keyOrdinals[keyID]
+	if !found {
+		return 0, fmt.Errorf("no proposal created key %q", keyID)
+	}
+	if l.keys[ordinal].isActive {
+		return 0, fmt.Errorf("key %q is already active", keyID)
+	}
+	l.keys[ordinal].isActive = true
+	return ordinal, nil
+}
+
+// Apply performs all operations of the proposal, in order, at the agreed time
+// timestampMS. If it returns an error, the ledger is unchanged.
+func (l *Ledger) Apply(timestampMS uint64, proposal *ApprovedProposal) error {
+	if l.applied[proposal.Digest] {
+		return fmt.Errorf("proposal %s was applied before", proposal.Digest)
+	}
+	if err := proposal.CheckExpiry(timestampMS); err != nil {
+		return err
+	}
+	draft := transaction{permissions: l.clone(), genesis: l.genesis, createdMS: proposal.CreatedMS, timestampMS: timestampMS}
+	for i := range proposal.Operations {
+		operation := &proposal.Operations[i]
+		if err := draft.applyOperation(operation); err != nil {
+			return fmt.Errorf("operation %d (%s): %w", i+1, operation.Kind, err)
+		}
+	}
+	l.permissions = draft.permissions
+	l.applied[proposal.Digest] = true
+	return nil
+}
+
+func (p *permissions) clone() permissions {
+	return permissions{
+		keyIDs:      slices.Clip(p.keyIDs),
+		keys:        slices.Clone(p.keys),
+		keyOrdinals: maps.Clone(p.keyOrdinals),
+		submitters:  maps.Clone(p.submitters),
+		keyOwners:   maps.Clone(p.keyOwners),
+	}
+}

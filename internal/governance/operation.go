@@ -1,0 +1,167 @@
+package governance
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+
+	"filippo.io/edwards25519"
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// Kind is the type of an operation. Its value is part of the log format.
+type Kind uint8
+
+// The kinds of operation.
+const (
+	KindCreateKeys      Kind = 1
+	KindAddSubmitter    Kind = 2
+	KindRotateSubmitter Kind = 3
+	KindRevokeSubmitter Kind = 4
+	KindGrantKeys       Kind = 5
+	KindFreezeKeys      Kind = 6
+	KindUnfreezeKeys    Kind = 7
+)
+
+// kindSpec holds a kind's quorum and says which fields of Operation it uses.
+type kindSpec struct {
+	name                                string
+	quorum                              int
+	hasSubmitter, hasPublicKey, hasKeys bool
+}
+
+// Adding authority takes a quorum. Removing it takes only enough operators to
+// include an honest one.
+var kindSpecs = map[Kind]kindSpec{
+	KindCreateKeys:      {name: "create-keys", quorum: protocol.Quorum, hasKeys: true},
+	KindAddSubmitter:    {name: "add-submitter", quorum: protocol.Quorum, hasSubmitter: true, hasPublicKey: true},
+	KindRotateSubmitter: {name: "rotate-submitter", quorum: protocol.Quorum, hasSubmitter: true, hasPublicKey: true},
+	KindRevokeSubmitter: {name: "revoke-submitter", quorum: protocol.WeakQuorum, hasSubmitter: true},
+	KindGrantKeys:       {name: "grant-keys", quorum: protocol.Quorum, hasSubmitter: true, hasKeys: true},
+	KindFreezeKeys:      {name: "freeze-keys", quorum: protocol.WeakQuorum, hasKeys: true},
+	KindUnfreezeKeys:    {name: "unfreeze-keys", quorum: protocol.Quorum, hasKeys: true},
+}
+
+// String returns the kind's name on the command line.
+func (k Kind) String() string { return kindSpecs[k].name }
+
+// Operation is one change of keys or permissions. Every keyIDs parameter of its
+// constructors accepts ranges, such as "key-{0..99}", as well as single IDs.
+type Operation struct {
+	Kind        Kind
+	SubmitterID string
+	PublicKey   ed25519.PublicKey
+	// KeyPatterns holds key IDs and ranges of key IDs.
+	KeyPatterns []string
+
+	keyIDs []string // KeyPatterns expanded; set by parseOperation
+}
+
+// CreateKeys starts key generation for IDs that were never used.
+func CreateKeys(keyIDs []string) Operation {
+	return Operation{Kind: KindCreateKeys, KeyPatterns: compressKeyIDs(keyIDs)}
+}
+
+// AddSubmitter registers a submitter, without grants.
+func AddSubmitter(id string, key ed25519.PublicKey) Operation {
+	return Operation{Kind: KindAddSubmitter, SubmitterID: id, PublicKey: key}
+}
+
+// RotateSubmitter replaces a submitter's public key and keeps its grants.
+func RotateSubmitter(id string, key ed25519.PublicKey) Operation {
+	return Operation{Kind: KindRotateSubmitter, SubmitterID: id, PublicKey: key}
+}
+
+// RevokeSubmitter permanently removes all authority of a submitter.
+func RevokeSubmitter(id string) Operation {
+	return Operation{Kind: KindRevokeSubmitter, SubmitterID: id}
+}
+
+// GrantKeys lets a submitter use keys, whose generation may still be pending.
+func GrantKeys(submitterID string, keyIDs []string) Operation {
+	return Operation{Kind: KindGrantKeys, SubmitterID: submitterID, KeyPatterns: compressKeyIDs(keyIDs)}
+}
+
+// FreezeKeys stops new requests for keys, and cancels every earlier proposal to
+// unfreeze them.
+func FreezeKeys(keyIDs []string) Operation {
+	return Operation{Kind: KindFreezeKeys, KeyPatterns: compressKeyIDs(keyIDs)}
+}
+
+// UnfreezeKeys lifts the freezes that precede the creation of its proposal.
+func UnfreezeKeys(keyIDs []string) Operation {
+	return Operation{Kind: KindUnfreezeKeys, KeyPatterns: compressKeyIDs(keyIDs)}
+}
+
+// marshal writes kind (1), submitter_id (1 + n), public key (1 + n) and the key
+// patterns (3 + n, each 1 + n). Fields that the kind does not use are empty.
+func (o *Operation) marshal(builder *cryptobyte.Builder) {
+	builder.AddUint8(uint8(o.Kind))
+	addShortBytes(builder, []byte(o.SubmitterID))
+	addShortBytes(builder, o.PublicKey)
+	builder.AddUint24LengthPrefixed(func(list *cryptobyte.Builder) {
+		for _, pattern := range o.KeyPatterns {
+			addShortBytes(list, []byte(pattern))
+		}
+	})
+}
+
+func addShortBytes(builder *cryptobyte.Builder, value []byte) {
+	builder.AddUint8LengthPrefixed(func(child *cryptobyte.Builder) { child.AddBytes(value) })
+}
+
+func parseOperation(input *cryptobyte.String) (Operation, error) {
+	var operation Operation
+	var submitterID, publicKey, patterns cryptobyte.String
+	if !input.ReadUint8((*uint8)(&operation.Kind)) || !input.ReadUint8LengthPrefixed(&submitterID) ||
+		!input.ReadUint8LengthPrefixed(&publicKey) || !input.ReadUint24LengthPrefixed(&patterns) {
+		return operation, errors.New("encoding is truncated")
+	}
+	operation.SubmitterID, operation.PublicKey = string(submitterID), ed25519.PublicKey(publicKey)
+	for !patterns.Empty() {
+		var pattern cryptobyte.String
+		if !patterns.ReadUint8LengthPrefixed(&pattern) {
+			return operation, errors.New("key list is truncated")
+		}
+		operation.KeyPatterns = append(operation.KeyPatterns, string(pattern))
+	}
+	err := operation.validate()
+	if err == nil {
+		operation.keyIDs, err = expandKeyPatterns(operation.KeyPatterns)
+	}
+	return operation, err
+}
+
+func (o *Operation) validate() error {
+	spec, isKnown := kindSpecs[o.Kind]
+	switch {
+	case !isKnown:
+		return fmt.Errorf("kind %d is unknown", o.Kind)
+	case spec.hasKeys && len(o.KeyPatterns) == 0:
+		return fmt.Errorf("%s names no key", o.Kind)
+	case !spec.hasKeys && len(o.KeyPatterns) > 0, !spec.hasSubmitter && o.SubmitterID != "", !spec.hasPublicKey && len(o.PublicKey) > 0:
+		return fmt.Errorf("%s has a field that it does not use", o.Kind)
+	}
+	if spec.hasSubmitter {
+		if err := protocol.ValidateName("submitter_id", o.SubmitterID); err != nil {
+			return err
+		}
+	}
+	if spec.hasPublicKey {
+		return validatePublicKey(o.PublicKey)
+	}
+	return nil
+}
+
+// validatePublicKey refuses points of small order, under which anybody can
+// forge a signature that crypto/ed25519 accepts.
+func validatePublicKey(key ed25519.PublicKey) error {
+	point, err := new(edwards25519.Point).SetBytes(key)
+	if err != nil || !bytes.Equal(point.Bytes(), key) || point.MultByCofactor(point).Equal(edwards25519.NewIdentityPoint()) == 1 {
+		return fmt.Errorf("public key %x is not a canonical Ed25519 point of large order", []byte(key))
+	}
+	return nil
+}

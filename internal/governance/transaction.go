@@ -1,0 +1,133 @@
+package governance
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"fmt"
+	"math/big"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// transaction applies one proposal to a private copy of the permissions. Its
+// errors reach the operator and depend only on replicated state.
+type transaction struct {
+	permissions
+	genesis     *protocol.Genesis
+	createdMS   uint64 // of the proposal
+	timestampMS uint64 // of the block
+}
+
+func (t *transaction) applyOperation(operation *Operation) error {
+	switch operation.Kind {
+	case KindCreateKeys:
+		return t.createKeys(operation.keyIDs)
+	case KindFreezeKeys:
+		return t.forEachKey(operation.keyIDs, t.freezeKey)
+	case KindUnfreezeKeys:
+		return t.forEachKey(operation.keyIDs, t.unfreezeKey)
+	case KindAddSubmitter:
+		return t.addSubmitter(operation)
+	default:
+		return t.changeSubmitter(operation)
+	}
+}
+
+func (t *transaction) createKeys(keyIDs []string) error {
+	if len(t.keys)+len(keyIDs) > MaxKeys {
+		return fmt.Errorf("cluster would have more than %d keys", MaxKeys)
+	}
+	for _, keyID := range keyIDs {
+		if _, exists := t.keyOrdinals[keyID]; exists {
+			return fmt.Errorf("key %q already exists", keyID)
+		}
+		t.keyOrdinals[keyID] = len(t.keys)
+		t.keyIDs = append(t.keyIDs, keyID)
+		t.keys = append(t.keys, keyStatus{})
+	}
+	return nil
+}
+
+func (t *transaction) forEachKey(keyIDs []string, apply func(ordinal int) error) error {
+	for _, keyID := range keyIDs {
+		ordinal, exists := t.keyOrdinals[keyID]
+		if !exists {
+			return fmt.Errorf("key %q does not exist", keyID)
+		}
+		if err := apply(ordinal); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *transaction) freezeKey(ordinal int) error {
+	t.keys[ordinal].isFrozen, t.keys[ordinal].lastFreezeMS = true, t.timestampMS
+	return nil
+}
+
+// unfreezeKey lifts only a freeze that the approvers could have known about.
+func (t *transaction) unfreezeKey(ordinal int) error {
+	key := &t.keys[ordinal]
+	if key.lastFreezeMS > t.createdMS {
+		return fmt.Errorf("key %q was frozen at %s, after the proposal was created; create a new proposal", t.keyIDs[ordinal], formatTime(key.lastFreezeMS))
+	}
+	key.isFrozen = false
+	return nil
+}
+
+func (t *transaction) addSubmitter(operation *Operation) error {
+	if t.submitters[operation.SubmitterID] != nil {
+		return fmt.Errorf("submitter %q already exists", operation.SubmitterID)
+	}
+	if len(t.submitters) == MaxSubmitters {
+		return fmt.Errorf("cluster would have more than %d submitters", MaxSubmitters)
+	}
+	submitter := &Submitter{grants: new(big.Int)}
+	t.submitters[operation.SubmitterID] = submitter
+	return t.registerPublicKey(submitter, operation)
+}
+
+// changeSubmitter revokes, rotates or grants, on a copy of the submitter.
+func (t *transaction) changeSubmitter(operation *Operation) error {
+	current := t.submitters[operation.SubmitterID]
+	if current == nil {
+		return fmt.Errorf("submitter %q does not exist", operation.SubmitterID)
+	}
+	submitter := new(*current)
+	t.submitters[operation.SubmitterID] = submitter
+	switch {
+	case operation.Kind == KindRevokeSubmitter:
+		// Revoking twice succeeds, so that overlapping emergency proposals do.
+		submitter.Revoked = true
+		return nil
+	case submitter.Revoked:
+		return fmt.Errorf("submitter %q is revoked", operation.SubmitterID)
+	case operation.Kind == KindRotateSubmitter:
+		if submitter.keySinceMS > t.createdMS {
+			return fmt.Errorf("submitter %q got its key at %s, after the proposal was created; create a new proposal", operation.SubmitterID, formatTime(submitter.keySinceMS))
+		}
+		return t.registerPublicKey(submitter, operation)
+	default:
+		submitter.grants = new(big.Int).Set(current.grants)
+		return t.forEachKey(operation.keyIDs, func(ordinal int) error {
+			submitter.grants.SetBit(submitter.grants, ordinal, 1)
+			return nil
+		})
+	}
+}
+
+// registerPublicKey accepts each key once, so that a replaced or revoked key
+// never regains authority, and accepts no key that a custody party holds.
+func (t *transaction) registerPublicKey(submitter *Submitter, operation *Operation) error {
+	publicKey := [ed25519.PublicKeySize]byte(operation.PublicKey)
+	if owner, isUsed := t.keyOwners[publicKey]; isUsed {
+		return fmt.Errorf("public key is or was the key of submitter %q", owner)
+	}
+	if bytes.Contains(t.genesis.MarshalIdentity(), publicKey[:]) {
+		return fmt.Errorf("public key %x belongs to a custody party", publicKey)
+	}
+	t.keyOwners[publicKey] = operation.SubmitterID
+	submitter.PublicKey, submitter.keySinceMS = publicKey[:], t.timestampMS
+	return nil
+}
