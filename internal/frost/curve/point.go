@@ -1,0 +1,128 @@
+// Package curve holds the edwards25519 operations that signing and key
+// generation share: point validation, batched encoding, batched equation checks
+// and polynomials.
+//
+// A point P travels as a witness: any curve point W with 8·W = P. The receiver
+// computes 8·W, which is in the prime-order subgroup whatever the sender chose.
+// That costs three doublings, where a subgroup check costs 252.
+package curve
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"filippo.io/edwards25519"
+	"filippo.io/edwards25519/field"
+)
+
+// Sizes of the encodings, in bytes.
+const (
+	ScalarSize = 32
+	// CompressedSize is the size of the RFC 8032 encoding of a point.
+	CompressedSize = 32
+	// AffineSize is the size of x ‖ y, which decodes without a square root.
+	AffineSize = 64
+)
+
+var (
+	identity = edwards25519.NewIdentityPoint()
+	fieldOne = new(field.Element).One()
+
+	errSmallOrder = errors.New("point has small order")
+)
+
+// Affine is the encoding x ‖ y of a point; both are canonical and little-endian.
+type Affine [AffineSize]byte
+
+// Compress returns the RFC 8032 encoding of the same point.
+func (a *Affine) Compress() [CompressedSize]byte {
+	compressed := [CompressedSize]byte(a[32:])
+	compressed[31] |= a[0] << 7
+	return compressed
+}
+
+// EncodeAll encodes points with a single field inversion (Montgomery's trick).
+// Z is never zero for a point on the curve, so the product is invertible.
+func EncodeAll(points []edwards25519.Point) []Affine {
+	prefixes := make([]field.Element, len(points))
+	product := *fieldOne
+	for i := range points {
+		_, _, z, _ := points[i].ExtendedCoordinates()
+		prefixes[i] = product
+		product.Multiply(&product, z)
+	}
+	var inverse, zInverse field.Element
+	inverse.Invert(&product)
+	encodings := make([]Affine, len(points))
+	for i := len(points) - 1; i >= 0; i-- {
+		x, y, z, _ := points[i].ExtendedCoordinates()
+		zInverse.Multiply(&inverse, &prefixes[i])
+		inverse.Multiply(&inverse, z)
+		copy(encodings[i][:32], x.Multiply(x, &zInverse).Bytes())
+		copy(encodings[i][32:], y.Multiply(y, &zInverse).Bytes())
+	}
+	return encodings
+}
+
+// DecodeAffineWitness sets witness to the point that data encodes, and element
+// to 8·witness. On success element is in the prime-order subgroup and is not
+// the identity.
+func DecodeAffineWitness(witness, element *edwards25519.Point, data *Affine) error {
+	var x, y, t field.Element
+	if !decodeCoordinate(&x, data[:32]) || !decodeCoordinate(&y, data[32:]) {
+		return errors.New("point has a non-canonical coordinate")
+	}
+	// Z is fixed here because SetExtendedCoordinates accepts Z = 0, and such a
+	// value compares equal to every point.
+	if _, err := witness.SetExtendedCoordinates(&x, &y, fieldOne, t.Multiply(&x, &y)); err != nil {
+		return errors.New("point is not on the curve")
+	}
+	return clearCofactor(element, witness)
+}
+
+// DecodeCompressedWitness sets element to 8 times the point that data encodes,
+// with the guarantees of DecodeAffineWitness.
+func DecodeCompressedWitness(element *edwards25519.Point, data []byte) error {
+	if _, err := element.SetBytes(data); err != nil {
+		return fmt.Errorf("decode witness: %w", err)
+	}
+	return clearCofactor(element, element)
+}
+
+// DecodeElement is DeserializeElement of RFC 9591, for a point that has no
+// witness: it accepts only the canonical encoding of a point of prime order.
+func DecodeElement(data []byte) (*edwards25519.Point, error) {
+	element, err := new(edwards25519.Point).SetBytes(data)
+	if err != nil {
+		return nil, fmt.Errorf("decode element: %w", err)
+	}
+	if !bytes.Equal(element.Bytes(), data) {
+		return nil, errors.New("element has a non-canonical encoding")
+	}
+	if IsIdentity(element) {
+		return nil, errSmallOrder
+	}
+	// The scalar −1 is the integer L − 1, so the sum below is L·element.
+	minusOne := new(edwards25519.Scalar).Negate(NewSmallScalar(1))
+	multiple := new(edwards25519.Point).VarTimeDoubleScalarBaseMult(minusOne, element, edwards25519.NewScalar())
+	if !IsIdentity(multiple.Add(multiple, element)) {
+		return nil, errors.New("element is outside the prime-order subgroup")
+	}
+	return element, nil
+}
+
+// IsIdentity reports whether point is the identity element.
+func IsIdentity(point *edwards25519.Point) bool { return point.Equal(identity) == 1 }
+
+func decodeCoordinate(coordinate *field.Element, data []byte) bool {
+	_, err := coordinate.SetBytes(data)
+	return err == nil && bytes.Equal(coordinate.Bytes(), data)
+}
+
+func clearCofactor(element, witness *edwards25519.Point) error {
+	if IsIdentity(element.MultByCofactor(witness)) {
+		return errSmallOrder
+	}
+	return nil
+}
