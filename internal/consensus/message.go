@@ -1,0 +1,292 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// MaxMessageSize bounds every encoded message and vote log record.
+const MaxMessageSize = 64 << 10
+
+// An encoded message is version (1), type (1) and the fields in their order,
+// with big-endian integers.
+const (
+	messageVersion    = 1
+	messageHeaderSize = 2
+	voteSize          = subjectSize + 1 + len(Signature{})
+	certificateSize   = subjectSize + 1 + protocol.Quorum*len(Signature{})
+	probeSize         = (3+protocol.PartyCount)*8 + 2
+
+	maxReportCertificates = 2
+)
+
+const (
+	typeVote = iota + 1
+	typeProposal
+	typeCertificate
+	typeProbe
+	typeQuery
+	typeReport
+	typeBackfillRequest
+	typeBackfillBlock
+)
+
+// Message is a *Vote, *Proposal, *Certificate, *Probe, *Query, *Report,
+// *BackfillRequest or *BackfillBlock.
+type Message interface {
+	// Marshal returns the canonical encoding.
+	Marshal() []byte
+	readFields(input *cryptobyte.String) bool
+}
+
+// Proposal is a leader's block together with its Notarize vote for it.
+type Proposal struct {
+	Signature Signature
+	Block     *protocol.Block
+}
+
+// Probe is a party's periodic, unsigned description of itself. It affects
+// only timing.
+type Probe struct {
+	View          uint64
+	FinalizedView uint64
+	// TimestampUS is the sender's clock.
+	TimestampUS uint64
+	// EchoesUS holds, at index i-1, the last TimestampUS received from party i
+	// plus the time since its arrival, or zero.
+	EchoesUS [protocol.PartyCount]uint64
+	// Voting is false while the sender recovers or catches up.
+	Voting bool
+	// Skipped are the leaders that the sender skips.
+	Skipped protocol.PartySet
+}
+
+// Query asks for a Report. A party sends it at every start.
+type Query struct {
+	Challenge [32]byte
+}
+
+// Report answers a Query.
+type Report struct {
+	Challenge [32]byte
+	// Certificates are the sender's highest finalization and highest certificate.
+	Certificates []*Certificate
+	// Votes are the recipient's latest votes of each kind that the sender holds.
+	Votes []*Vote
+}
+
+// BackfillRequest asks for a block with its ancestors, or for certificates.
+type BackfillRequest struct {
+	// Digest identifies the block, or is zero.
+	Digest protocol.Digest
+	// AboveView excludes the blocks and certificates of this and earlier views.
+	AboveView uint64
+	// ThroughView is the highest view whose certificates are requested, or zero.
+	ThroughView uint64
+}
+
+// BackfillBlock answers a BackfillRequest with one block.
+type BackfillBlock struct {
+	Block *protocol.Block
+}
+
+// ParseMessage decodes a message without verifying any signature. The result
+// does not alias data.
+func ParseMessage(data []byte) (Message, error) {
+	if len(data) < messageHeaderSize || len(data) > MaxMessageSize {
+		return nil, fmt.Errorf("consensus message has %d bytes, expected %d to %d", len(data), messageHeaderSize, MaxMessageSize)
+	}
+	if data[0] != messageVersion {
+		return nil, fmt.Errorf("consensus message has version %d, expected %d", data[0], messageVersion)
+	}
+	var message Message
+	switch data[1] {
+	case typeVote:
+		message = new(Vote)
+	case typeProposal:
+		message = new(Proposal)
+	case typeCertificate:
+		message = new(Certificate)
+	case typeProbe:
+		message = new(Probe)
+	case typeQuery:
+		message = new(Query)
+	case typeReport:
+		message = new(Report)
+	case typeBackfillRequest:
+		message = new(BackfillRequest)
+	case typeBackfillBlock:
+		message = new(BackfillBlock)
+	default:
+		return nil, fmt.Errorf("consensus message has unknown type %d", data[1])
+	}
+	input := cryptobyte.String(data[messageHeaderSize:])
+	if !message.readFields(&input) || !input.Empty() {
+		return nil, fmt.Errorf("consensus message of type %d and %d bytes is malformed", data[1], len(data))
+	}
+	return message, nil
+}
+
+func startMessage(messageType byte, fieldsSize int) []byte {
+	return append(make([]byte, 0, messageHeaderSize+fieldsSize), messageVersion, messageType)
+}
+
+func appendBool(data []byte, value bool) []byte {
+	if value {
+		return append(data, 1)
+	}
+	return append(data, 0)
+}
+
+func readBool(input *cryptobyte.String, value *bool) bool {
+	var encoded uint8
+	ok := input.ReadUint8(&encoded)
+	*value = encoded == 1
+	return ok && encoded <= 1
+}
+
+func readPartySet(input *cryptobyte.String, set *protocol.PartySet) bool {
+	return input.ReadUint8((*uint8)(set)) && *set&^protocol.AllParties == 0
+}
+
+func readSubject(input *cryptobyte.String, s *Subject) bool {
+	return input.ReadUint8((*uint8)(&s.Kind)) && input.ReadUint64(&s.View) && input.CopyBytes(s.Digest[:]) &&
+		s.Kind < voteKindCount && s.View > 0 && (s.Kind != Nullify || s.Digest == protocol.Digest{})
+}
+
+// readBlock consumes the rest of input.
+func readBlock(input *cryptobyte.String, block **protocol.Block) bool {
+	var err error
+	*block, err = protocol.ParseBlock(*input)
+	*input = nil
+	return err == nil
+}
+
+// Marshal implements Message.
+func (v *Vote) Marshal() []byte { return v.appendFields(startMessage(typeVote, voteSize)) }
+
+func (v *Vote) appendFields(data []byte) []byte {
+	return append(append(v.appendTo(data), byte(v.Signer)), v.Signature[:]...)
+}
+
+func (v *Vote) readFields(input *cryptobyte.String) bool {
+	return readSubject(input, &v.Subject) && input.ReadUint8((*uint8)(&v.Signer)) && v.Signer.IsValid() && input.CopyBytes(v.Signature[:])
+}
+
+// Marshal implements Message.
+func (c *Certificate) Marshal() []byte {
+	return c.appendFields(startMessage(typeCertificate, certificateSize))
+}
+
+func (c *Certificate) appendFields(data []byte) []byte {
+	data = append(c.appendTo(data), byte(c.Signers))
+	for i := range c.Signatures {
+		data = append(data, c.Signatures[i][:]...)
+	}
+	return data
+}
+
+func (c *Certificate) readFields(input *cryptobyte.String) bool {
+	ok := readSubject(input, &c.Subject) && readPartySet(input, &c.Signers) && c.Signers.Count() == protocol.Quorum
+	for i := range c.Signatures {
+		ok = ok && input.CopyBytes(c.Signatures[i][:])
+	}
+	return ok
+}
+
+// Marshal implements Message.
+func (p *Proposal) Marshal() []byte {
+	block := p.Block.Marshal()
+	return append(append(startMessage(typeProposal, len(p.Signature)+len(block)), p.Signature[:]...), block...)
+}
+
+func (p *Proposal) readFields(input *cryptobyte.String) bool {
+	return input.CopyBytes(p.Signature[:]) && readBlock(input, &p.Block)
+}
+
+// Marshal implements Message.
+func (p *Probe) Marshal() []byte {
+	data := binary.BigEndian.AppendUint64(startMessage(typeProbe, probeSize), p.View)
+	data = binary.BigEndian.AppendUint64(data, p.FinalizedView)
+	data = binary.BigEndian.AppendUint64(data, p.TimestampUS)
+	for _, echo := range p.EchoesUS {
+		data = binary.BigEndian.AppendUint64(data, echo)
+	}
+	return append(appendBool(data, p.Voting), byte(p.Skipped))
+}
+
+func (p *Probe) readFields(input *cryptobyte.String) bool {
+	ok := input.ReadUint64(&p.View) && input.ReadUint64(&p.FinalizedView) && input.ReadUint64(&p.TimestampUS)
+	for i := range p.EchoesUS {
+		ok = ok && input.ReadUint64(&p.EchoesUS[i])
+	}
+	return ok && readBool(input, &p.Voting) && readPartySet(input, &p.Skipped)
+}
+
+// Marshal implements Message.
+func (q *Query) Marshal() []byte {
+	return append(startMessage(typeQuery, len(q.Challenge)), q.Challenge[:]...)
+}
+
+func (q *Query) readFields(input *cryptobyte.String) bool { return input.CopyBytes(q.Challenge[:]) }
+
+// Marshal implements Message. A count (1) precedes each list.
+func (r *Report) Marshal() []byte {
+	data := startMessage(typeReport, len(r.Challenge)+2+len(r.Certificates)*certificateSize+len(r.Votes)*voteSize)
+	data = append(append(data, r.Challenge[:]...), byte(len(r.Certificates)))
+	for _, certificate := range r.Certificates {
+		data = certificate.appendFields(data)
+	}
+	data = append(data, byte(len(r.Votes)))
+	for _, vote := range r.Votes {
+		data = vote.appendFields(data)
+	}
+	return data
+}
+
+func (r *Report) readFields(input *cryptobyte.String) bool {
+	var count uint8
+	if !input.CopyBytes(r.Challenge[:]) || !input.ReadUint8(&count) || count > maxReportCertificates {
+		return false
+	}
+	for range count {
+		certificate := new(Certificate)
+		if !certificate.readFields(input) {
+			return false
+		}
+		r.Certificates = append(r.Certificates, certificate)
+	}
+	if !input.ReadUint8(&count) || count > voteKindCount {
+		return false
+	}
+	for range count {
+		vote := new(Vote)
+		if !vote.readFields(input) {
+			return false
+		}
+		r.Votes = append(r.Votes, vote)
+	}
+	return true
+}
+
+// Marshal implements Message.
+func (r *BackfillRequest) Marshal() []byte {
+	data := append(startMessage(typeBackfillRequest, len(r.Digest)+2*8), r.Digest[:]...)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, r.AboveView), r.ThroughView)
+}
+
+func (r *BackfillRequest) readFields(input *cryptobyte.String) bool {
+	return input.CopyBytes(r.Digest[:]) && input.ReadUint64(&r.AboveView) && input.ReadUint64(&r.ThroughView)
+}
+
+// Marshal implements Message.
+func (b *BackfillBlock) Marshal() []byte {
+	block := b.Block.Marshal()
+	return append(startMessage(typeBackfillBlock, len(block)), block...)
+}
+
+func (b *BackfillBlock) readFields(input *cryptobyte.String) bool { return readBlock(input, &b.Block) }
