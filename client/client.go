@@ -1,0 +1,208 @@
+// Package client is the Go SDK of the custody service.
+//
+// A Client merges concurrent calls into signed envelopes, spreads them over the
+// seven parties and hedges against slow or faulty ones. It trusts no single
+// party: it returns a receipt only after verifying it against the trust policy,
+// and a refusal only after enough parties have given the same one.
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/transport"
+	"github.com/purlane/custody/receipt"
+)
+
+// CallTimeout is the time after which a call without a verified answer ends
+// with CodeUnavailable.
+const CallTimeout = 9 * time.Second
+
+var errClosed = errors.New("client is closed")
+
+// Config identifies a cluster and a submitter.
+type Config struct {
+	// Genesis is the content of the cluster's genesis file.
+	Genesis []byte
+	// Policy is the content of the cluster's policy.txt.
+	Policy       []byte
+	SubmitterID  string
+	SubmitterKey ed25519.PrivateKey
+	// Addresses overrides the genesis address of a party, numbered from 1.
+	Addresses map[int]string
+	// Logger and Metrics are optional.
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Client submits requests to one cluster. It is safe for concurrent use, and a
+// process should share one Client so that its calls share envelopes.
+type Client struct {
+	clusterID    protocol.Digest
+	submitterID  string
+	submitterKey ed25519.PrivateKey
+	callTimeout  time.Duration
+
+	logger    *slog.Logger
+	metrics   *metrics
+	verifier  *verifier
+	pool      *pool
+	admission *admission
+	batcher   *batcher
+
+	// ctx ends at Close.
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	workers sync.WaitGroup
+}
+
+// New validates configuration and starts connecting to the parties. It does not
+// wait for the connections; the first calls do.
+func New(configuration Config) (*Client, error) {
+	genesis, err := config.ParseGenesis(configuration.Genesis)
+	if err != nil {
+		return nil, fmt.Errorf("parse genesis: %w", err)
+	}
+	policy, err := receipt.ParsePolicy(configuration.Policy)
+	if err != nil {
+		return nil, fmt.Errorf("parse policy: %w", err)
+	}
+	return start(configuration, genesis, policy)
+}
+
+func start(configuration Config, genesis *protocol.Genesis, policy *receipt.Policy) (*Client, error) {
+	if err := protocol.ValidateName("submitter_id", configuration.SubmitterID); err != nil {
+		return nil, err
+	}
+	if size := len(configuration.SubmitterKey); size != ed25519.PrivateKeySize {
+		return nil, fmt.Errorf("submitter key has %d bytes, expected %d", size, ed25519.PrivateKeySize)
+	}
+	for number := range configuration.Addresses {
+		if number < 1 || number > protocol.PartyCount {
+			return nil, fmt.Errorf("address override is for party %d, expected 1 to %d", number, protocol.PartyCount)
+		}
+	}
+	identity, err := transport.NewIdentity(configuration.SubmitterKey)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{
+		clusterID:    genesis.ClusterID(),
+		submitterID:  configuration.SubmitterID,
+		submitterKey: configuration.SubmitterKey,
+		callTimeout:  CallTimeout,
+		logger:       configuration.Logger,
+		metrics:      newMetrics(configuration.Metrics),
+		verifier:     newVerifier(policy),
+	}
+	if c.logger == nil {
+		c.logger = slog.New(slog.DiscardHandler)
+	}
+	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	c.pool = newPool(time.Now(), c.logger, c.metrics)
+	c.admission = newAdmission(time.Now(), c.metrics)
+	c.batcher = newBatcher(c.submitChunks)
+	for _, id := range protocol.AllParties.Members() {
+		endpoint := transport.Endpoint{Address: genesis.Party(id).Address, Key: genesis.Party(id).ReplicaKey}
+		if address, found := configuration.Addresses[int(id)]; found {
+			endpoint.Address = address
+		}
+		c.workers.Go(func() {
+			identity.Maintain(c.ctx, endpoint, transport.LaneClient, c.logger, func(conn *transport.Conn) { c.pool.serveConnection(id, conn) })
+		})
+		c.workers.Go(func() { c.probeParty(id) })
+	}
+	return c, nil
+}
+
+// Close ends the connections. Calls in progress end with CodeUnavailable.
+func (c *Client) Close() {
+	c.cancel(errClosed)
+	c.workers.Wait()
+}
+
+// IsReady reports whether at least five parties are connected and ready.
+func (c *Client) IsReady() bool { return c.pool.getReadyParties().Count() >= protocol.Quorum }
+
+// Sign logs request and returns its verified receipt. Repeating a request
+// returns a receipt for the same log entry. The error is an *Error.
+func (c *Client) Sign(ctx context.Context, request Request) (*receipt.Receipt, error) {
+	results, err := c.SignBatch(ctx, []Request{request})
+	if err != nil {
+		return nil, err
+	}
+	return results[0].Unpack()
+}
+
+// SignBatch signs 1 to MaxBatchSize requests and returns their results in the
+// same order. Requests with the same ID take effect in that order; the log order
+// of the others is unspecified. An error, which is an *Error, means that the
+// call sent nothing. If ctx ends after sending, the unanswered requests have
+// results with CodeUnavailable. SignBatch does not retain requests.
+func (c *Client) SignBatch(ctx context.Context, requests []Request) ([]Result, error) {
+	if len(requests) == 0 {
+		return nil, Errorf(CodeInvalidRequest, "requests has 0 elements, expected 1 to %d", MaxBatchSize)
+	}
+	if len(requests) > MaxBatchSize {
+		return nil, Errorf(CodeTooLarge, "requests has %d elements, expected 1 to %d", len(requests), MaxBatchSize)
+	}
+	deadline := time.Now().Add(c.callTimeout)
+	results := make([]Result, len(requests))
+	positions := make([]int, 0, len(requests))
+	var total load
+	for position := range requests {
+		if results[position].Err = requests[position].validate(); results[position].Err == nil {
+			positions = append(positions, position)
+			total = total.add(load{1, requests[position].getEncodedSize()})
+		}
+	}
+	if len(positions) > 0 {
+		if err := c.admitCall(ctx, total); err != nil {
+			c.metrics.countResults(err.Code, len(requests))
+			return nil, err
+		}
+		c.signPositions(ctx, deadline, requests, positions, results)
+	}
+	c.metrics.observeResults(results)
+	return results, nil
+}
+
+// GetReceipt returns a verified receipt for the logged request with requestID,
+// signing it again if necessary. The error is an *Error.
+func (c *Client) GetReceipt(ctx context.Context, requestID string) (*receipt.Receipt, error) {
+	if err := protocol.ValidateRequestID(requestID); err != nil {
+		return nil, Errorf(CodeInvalidRequest, "%w", err)
+	}
+	deadline := time.Now().Add(c.callTimeout)
+	if err := c.admitCall(ctx, fetchLoad); err != nil {
+		return nil, err
+	}
+	defer c.admission.release(fetchLoad)
+	var result Result
+	newExchange(c, []Request{{RequestID: requestID}}, nil, func(_ int, resolved Result) { result = resolved }).run(ctx, deadline)
+	return result.Unpack()
+}
+
+// admitCall reserves callLoad, which the caller must release unless admitCall fails.
+func (c *Client) admitCall(ctx context.Context, callLoad load) *Error {
+	if c.ctx.Err() != nil {
+		return Errorf(CodeUnavailable, "%w; this call sent nothing", errClosed)
+	}
+	if err := c.admission.acquire(time.Now(), callLoad); err != nil {
+		return err
+	}
+	if err := c.pool.waitForQuorum(ctx); err != nil {
+		c.admission.release(callLoad)
+		return Errorf(CodeUnavailable, "%w; this call sent nothing", err)
+	}
+	return nil
+}

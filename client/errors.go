@@ -1,0 +1,69 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Code classifies an Error. Its values are the codes of the gateway API.
+type Code string
+
+// The error codes. Only CodeUnavailable leaves the outcome of a call unknown.
+const (
+	// CodeInvalidRequest means that a field violates a rule. Nothing was sent.
+	CodeInvalidRequest Code = "invalid_request"
+	// CodeUnauthenticated means that a gateway did not accept the bearer token.
+	CodeUnauthenticated Code = "unauthenticated"
+	// CodeForbidden means that the key is frozen or not granted to the submitter.
+	CodeForbidden Code = "forbidden"
+	// CodeUnknownKey means that no active key has the key ID.
+	CodeUnknownKey Code = "unknown_key"
+	// CodeNotFound means that no acknowledged request has the request ID. An
+	// unexpired envelope of an earlier call can still log it.
+	CodeNotFound Code = "not_found"
+	// CodeRequestIDConflict means that the request ID is logged with another key
+	// or message.
+	CodeRequestIDConflict Code = "request_id_conflict"
+	// CodeTooLarge means that a message or a batch exceeds its limit. Nothing was sent.
+	CodeTooLarge Code = "too_large"
+	// CodeOverloaded means that the call sent nothing to any party. Retry later.
+	CodeOverloaded Code = "overloaded"
+	// CodeUnavailable means that the outcome is unknown. Retry with the same
+	// request ID, key and message.
+	CodeUnavailable Code = "unavailable"
+)
+
+// Error is the type of every error that Sign, SignBatch and GetReceipt return.
+type Error struct {
+	Code   Code   `json:"code"`
+	Detail string `json:"detail"`
+	// Cause is the underlying error, such as context.Canceled, or nil.
+	Cause error `json:"-"`
+}
+
+// Errorf returns an Error with a formatted detail. The operand of a %w verb
+// becomes its Cause.
+func Errorf(code Code, format string, operands ...any) *Error {
+	formatted := fmt.Errorf(format, operands...)
+	return &Error{Code: code, Detail: formatted.Error(), Cause: errors.Unwrap(formatted)}
+}
+
+func (e *Error) Error() string { return string(e.Code) + ": " + e.Detail }
+
+// Unwrap returns Cause.
+func (e *Error) Unwrap() error { return e.Cause }
+
+// IsRetryable reports whether repeating the call unchanged can succeed.
+func (e *Error) IsRetryable() bool { return e.Code == CodeOverloaded || e.Code == CodeUnavailable }
+
+// AsError returns the Error in err's chain, or nil if err is nil. Any other
+// error becomes CodeUnavailable, which claims nothing about the outcome.
+func AsError(err error) *Error {
+	if err == nil {
+		return nil
+	}
+	if typed, ok := errors.AsType[*Error](err); ok {
+		return typed
+	}
+	return Errorf(CodeUnavailable, "%w", err)
+}

@@ -1,0 +1,61 @@
+package client
+
+import (
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
+)
+
+// Limits of a call.
+const (
+	// MaxBatchSize is the largest number of requests in one SignBatch call.
+	MaxBatchSize = 15000
+	// MaxMessageSize is the size in bytes of the largest message.
+	MaxMessageSize = protocol.MaxMessageSize
+)
+
+// Request asks for a signature of Message under the key KeyID.
+type Request struct {
+	// RequestID is 1 to 128 printable ASCII characters with no leading or
+	// trailing space. The log binds it to one key and one message for ever.
+	RequestID string `json:"request_id"`
+	// KeyID is 1 to 64 characters of A-Za-z0-9._-.
+	KeyID string `json:"key_id"`
+	// Message is 1 to MaxMessageSize bytes.
+	Message []byte `json:"message"`
+}
+
+// Result is the outcome of one request of a batch. Exactly one field is set.
+type Result struct {
+	Receipt *receipt.Receipt `json:"receipt,omitempty"`
+	Err     *Error           `json:"error,omitempty"`
+}
+
+// Unpack returns the result in the form that Sign returns.
+func (r Result) Unpack() (*receipt.Receipt, error) {
+	if r.Err != nil {
+		return nil, r.Err
+	}
+	return r.Receipt, nil
+}
+
+func (r *Request) validate() *Error {
+	if err := protocol.ValidateRequestID(r.RequestID); err != nil {
+		return Errorf(CodeInvalidRequest, "%w", err)
+	}
+	if err := protocol.ValidateName("key_id", r.KeyID); err != nil {
+		return Errorf(CodeInvalidRequest, "%w", err)
+	}
+	if len(r.Message) == 0 {
+		return Errorf(CodeInvalidRequest, "message has 0 bytes, expected 1 to %d", MaxMessageSize)
+	}
+	if len(r.Message) > MaxMessageSize {
+		return Errorf(CodeTooLarge, "message has %d bytes, expected 1 to %d", len(r.Message), MaxMessageSize)
+	}
+	return nil
+}
+
+// getEncodedSize returns the number of bytes that the request adds to an envelope.
+func (r *Request) getEncodedSize() int {
+	const lengthPrefixSize = 4
+	return lengthPrefixSize + len(r.RequestID) + len(r.KeyID) + protocol.SaltSize + len(r.Message)
+}

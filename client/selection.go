@@ -1,0 +1,145 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+const (
+	// Before any envelope is answered, its latency is estimated from pings.
+	initialRoundTrips     = 7
+	initialProcessingTime = 100 * time.Millisecond
+	// busyInterval is how long a BUSY answer counts towards a busy cluster.
+	busyInterval = time.Second
+)
+
+// selectParties returns up to count ready parties from allowed, best first. It
+// rotates over the healthy ones. Suspicion only orders the candidates, so that
+// mistaken suspicion cannot stop the client.
+func (p *pool) selectParties(now time.Time, count int, allowed protocol.PartySet) []protocol.PartyID {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var candidates []*party
+	for _, id := range (p.ready & allowed).Members() {
+		if member := p.getParty(id); member.conn.QueuedBytes() < maxQueuedBytes {
+			candidates = append(candidates, member)
+		}
+	}
+	getPenalty := func(member *party) time.Duration {
+		if member.isOnProbation {
+			return member.probation
+		}
+		return 0
+	}
+	slices.SortFunc(candidates, func(a, b *party) int {
+		return cmp.Or(cmp.Compare(a.getTier(now), b.getTier(now)), cmp.Compare(getPenalty(a), getPenalty(b)), a.selectedAt.Compare(b.selectedAt))
+	})
+	// Rotate over at least three parties: two could both be faulty, and would
+	// carry the whole load.
+	if len(candidates) >= protocol.WeakQuorum && candidates[protocol.WeakQuorum-1].getTier(now) != tierHealthy {
+		slices.SortFunc(candidates[:protocol.WeakQuorum], func(a, b *party) int { return a.selectedAt.Compare(b.selectedAt) })
+	}
+	selected := make([]protocol.PartyID, min(count, len(candidates)))
+	for i := range selected {
+		candidates[i].selectedAt = now
+		selected[i] = candidates[i].id
+	}
+	return selected
+}
+
+// countCoordinators returns the number of parties that share new envelopes.
+func (p *pool) countCoordinators(now time.Time) int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return max((p.ready &^ p.findSuspects(now)).Count(), protocol.WeakQuorum)
+}
+
+// findSuspects returns the parties that are on probation or unresponsive. The
+// caller holds mutex.
+func (p *pool) findSuspects(now time.Time) (suspects protocol.PartySet) {
+	for i := range p.parties {
+		if p.parties[i].getTier(now) >= tierProbation {
+			suspects = suspects.With(p.parties[i].id)
+		}
+	}
+	return suspects
+}
+
+// getSuspects returns the parties whose attempts should be hedged early. More
+// than two suspects indicate a common cause, which hedging would only worsen.
+func (p *pool) getSuspects(now time.Time) protocol.PartySet {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if suspects := p.findSuspects(now) & p.ready; suspects.Count() <= protocol.MaxFaulty {
+		return suspects
+	}
+	return 0
+}
+
+// isClusterSlow reports whether at least three parties, and so an honest one,
+// owe an answer to a primary attempt that is at least minAge old. The exchange
+// that owns ignored asks about the others.
+func (p *pool) isClusterSlow(now time.Time, minAge time.Duration, ignored chan<- answer) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	slowCount := 0
+	for i := range p.parties {
+		for _, open := range p.parties[i].attempts {
+			if open.isPrimary && open.answers != ignored && now.Sub(open.sentAt) >= minAge {
+				slowCount++
+				break
+			}
+		}
+	}
+	return slowCount >= protocol.WeakQuorum
+}
+
+// observeBusy records a BUSY answer, and reports whether at least three parties
+// gave one recently.
+func (p *pool) observeBusy(now time.Time, id protocol.PartyID) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.getParty(id).busyAt = now
+	busyCount := 0
+	for i := range p.parties {
+		if now.Sub(p.parties[i].busyAt) < busyInterval {
+			busyCount++
+		}
+	}
+	return busyCount >= protocol.WeakQuorum
+}
+
+func (p *pool) getTypicalRoundTrip() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.computeTypicalRoundTrip()
+}
+
+func (p *pool) computeTypicalRoundTrip() time.Duration {
+	var roundTrips [protocol.PartyCount]time.Duration
+	for i := range p.parties {
+		roundTrips[i] = p.parties[i].roundTrips.median
+	}
+	return selectThirdLargest(roundTrips)
+}
+
+// getTypicalLatency returns the median latency of the third-slowest coordinator.
+func (p *pool) getTypicalLatency() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.computeTypicalLatency()
+}
+
+func (p *pool) computeTypicalLatency() time.Duration {
+	var latencies [protocol.PartyCount]time.Duration
+	for i := range p.parties {
+		latencies[i] = p.parties[i].latencies.median
+	}
+	if typical := selectThirdLargest(latencies); typical > 0 {
+		return typical
+	}
+	return initialRoundTrips*p.computeTypicalRoundTrip() + initialProcessingTime
+}
