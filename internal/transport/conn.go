@@ -127,16 +127,19 @@ func (c *Conn) SendFrame(frame []byte) {
 // queueCost includes the slice header, so that empty frames are bounded too.
 func queueCost(frame []byte) int { return len(frame) + 24 }
 
-// SendWait is Send with backpressure: it first waits until at most one maximum
-// frame is queued. It returns an error if the connection has ended.
-func (c *Conn) SendWait(message proto.Message) error {
+// SendWait encodes message and passes it to SendFrameWait.
+func (c *Conn) SendWait(message proto.Message) error { return c.SendFrameWait(Marshal(message)) }
+
+// SendFrameWait is SendFrame with backpressure: it first waits until at most
+// one maximum frame is queued. It returns an error if the connection has ended.
+func (c *Conn) SendFrameWait(frame []byte) error {
 	for c.QueuedBytes() > c.lane.MaxFrameSize() && c.ctx.Err() == nil {
 		select {
 		case <-c.dequeued:
 		case <-c.ctx.Done():
 		}
 	}
-	c.Send(message)
+	c.SendFrame(frame)
 	return context.Cause(c.ctx)
 }
 
