@@ -1,0 +1,223 @@
+package coordinator
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/purlane/custody/internal/frost"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/wire"
+)
+
+// A party that failed a session of a batch is asked again after a delay that
+// doubles between these bounds. Other parties are asked at once.
+const (
+	minRetryDelay = 10 * time.Millisecond
+	maxRetryDelay = 500 * time.Millisecond
+)
+
+// session is one attempt to sign a batch, by one group with fresh nonces.
+type session struct {
+	batch   *batch
+	signers protocol.PartySet
+	// requests is in ascending order of party.
+	requests []*request
+	// debtors holds the signers whose shares have not arrived.
+	debtors  protocol.PartySet
+	isSmall  bool
+	frost    *frost.Session
+	sendTime time.Time
+	timing   timing
+	// timer fires at the timeout or, once timing is known, at the hedge delay.
+	timer *time.Timer
+	// isEnded is set once the session has failed or has been aggregated.
+	isEnded bool
+}
+
+func (c *Coordinator) startSession(b *batch, group []*pool) {
+	slices.SortFunc(group, func(x, y *pool) int { return cmp.Compare(x.party.id, y.party.id) })
+	c.sessionCount++
+	started := &session{batch: b, isSmall: len(b.chunks) > 0 && b.isSmall()}
+	commitments := make([][]frost.Commitment, len(group))
+	started.requests = make([]*request, len(group))
+	for i, pool := range group {
+		started.requests[i], commitments[i] = pool.addRequest(started)
+		started.signers = started.signers.With(pool.party.id)
+		pool.lastSession, pool.party.lastSession = c.sessionCount, c.sessionCount
+	}
+	started.debtors = started.signers
+	c.metrics.countSession(b)
+	b.sessions, b.latest = append(b.sessions, started), started
+	b.attemptCount++
+	c.preparationCount++
+	if started.isSmall {
+		c.smallPreparationCount++
+	}
+	go c.sendSession(started, commitments)
+}
+
+// sendSession builds the signing packages and sends them. If that fails it sends
+// the requests without packages, so that the signers delete the nonces.
+func (c *Coordinator) sendSession(s *session, commitments [][]frost.Commitment) {
+	prepared, err := frost.NewSession(s.signers, s.batch.items, commitments)
+	messages := make([]*wire.SigningRequest, len(s.requests))
+	for i, request := range s.requests {
+		messages[i] = &wire.SigningRequest{
+			PoolId: request.pool.id, FirstSequence: request.firstSequence, Signers: uint32(s.signers),
+			Checkpoint: s.batch.checkpoint, Indexes: s.batch.indexes,
+		}
+		if err == nil {
+			messages[i].SigningPackage = prepared.GetPackage(request.pool.party.id)
+		}
+	}
+
+	c.mutex.Lock()
+	c.preparationCount--
+	if s.isSmall {
+		c.smallPreparationCount--
+	}
+	s.frost, s.sendTime = prepared, time.Now()
+	if err != nil {
+		c.config.Logger.Error("cannot build a signing package", "signers", s.signers.String(), "error", err)
+		c.failSession(s, s.signers)
+	} else if !s.isEnded {
+		c.setTimer(s, c.getSessionTimeout(s.batch), c.expireSession)
+	}
+	if len(c.chunks) > 0 {
+		c.wakeScheduler()
+	}
+	c.mutex.Unlock()
+
+	for i, request := range s.requests {
+		request.pool.conn.Send(messages[i])
+	}
+}
+
+// setTimer replaces the session's timer. handle runs under the mutex, and only if
+// the session still waits for shares.
+func (c *Coordinator) setTimer(s *session, delay time.Duration, handle func(*session)) {
+	s.stopTimer()
+	s.timer = time.AfterFunc(delay, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if !s.isEnded && s.debtors != 0 {
+			handle(s)
+		}
+	})
+}
+
+func (s *session) stopTimer() {
+	if s.timer != nil {
+		s.timer.Stop()
+	}
+}
+
+func (c *Coordinator) acceptShares(answered *request, shares []byte) {
+	s := answered.session
+	if s.isEnded {
+		return
+	}
+	answered.shares, answered.latency = shares, time.Since(s.sendTime)
+	s.debtors = s.debtors.Without(answered.pool.party.id)
+	c.measureResponse(answered)
+	if s.debtors == 0 {
+		s.stopTimer()
+		if s.batch.isNeeded() {
+			go c.aggregateSession(s)
+		}
+	}
+}
+
+// hedgeSession starts another session, without the parties that delay s.
+func (c *Coordinator) hedgeSession(s *session) {
+	for _, request := range s.requests {
+		if party := request.pool.party; s.debtors.Contains(party.id) {
+			request.isOverdue = true
+			if s.batch.probed == nil {
+				c.reportFault(party, faultLate, errors.New("no shares within the hedge delay"))
+			}
+		}
+	}
+	c.retryBatch(s)
+	c.setTimer(s, c.getSessionTimeout(s.batch), c.expireSession)
+}
+
+// expireSession clears the debts of s, which can still succeed. It blames nobody:
+// if more parties are slow than can be faulty, the cause may be local.
+func (c *Coordinator) expireSession(s *session) {
+	s.batch.removeSession(s)
+	c.retryBatch(s)
+	c.wakeScheduler()
+}
+
+// failSession ends s, which culprits have made impossible to finish.
+func (c *Coordinator) failSession(s *session, culprits protocol.PartySet) {
+	if s.isEnded {
+		return
+	}
+	s.isEnded = true
+	s.stopTimer()
+	b := s.batch
+	b.removeSession(s)
+	b.failed |= culprits
+	b.retryTime = time.Now().Add(min(minRetryDelay<<min(b.attemptCount, 8), maxRetryDelay))
+	c.retryBatch(s)
+	c.wakeScheduler()
+}
+
+func (b *batch) removeSession(removed *session) {
+	b.sessions = slices.DeleteFunc(b.sessions, func(s *session) bool { return s == removed })
+}
+
+// retryBatch queues the batch of s for another session, unless it has one newer
+// than s or is queued already.
+func (c *Coordinator) retryBatch(s *session) {
+	b := s.batch
+	if b.latest != s {
+		return
+	}
+	b.latest = nil
+	if b.probed != nil {
+		c.finishProbe(s, false)
+	} else if b.isNeeded() {
+		// It is older than the batches that wait for their first session.
+		position := slices.IndexFunc(c.waiting, func(other *batch) bool { return other.attemptCount == 0 && !other.isLog() })
+		if position < 0 {
+			position = len(c.waiting)
+		}
+		c.waiting = slices.Insert(c.waiting, position, b)
+		c.wakeScheduler()
+	}
+}
+
+// aggregateSession is the only source of signatures. Aggregate verifies each one,
+// and checks the individual shares only if one is invalid.
+func (c *Coordinator) aggregateSession(s *session) {
+	shares := make([][]byte, len(s.requests))
+	for i, request := range s.requests {
+		shares[i] = request.shares
+	}
+	signatures, culprits, err := s.frost.Aggregate(shares)
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if signatures == nil {
+		for _, id := range culprits.Members() {
+			c.reportFault(c.parties[id-1], faultInvalidShare, cmp.Or(err, errors.New("share does not verify")))
+		}
+		if culprits == 0 {
+			c.config.Logger.Error("aggregation failed without a culprit", "signers", s.signers.String(), "error", err)
+		}
+		c.failSession(s, cmp.Or(culprits, s.signers))
+		return
+	}
+	s.isEnded = true
+	c.metrics.sessionSeconds.Observe(time.Since(s.sendTime).Seconds())
+	if s.batch.probed != nil {
+		c.finishProbe(s, true)
+	} else {
+		c.finishBatch(s.batch, signatures)
+	}
+}
