@@ -1,0 +1,136 @@
+package durable
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// Permissions of everything stored: blocks contain salts and messages.
+const (
+	FileMode      = 0o600
+	directoryMode = 0o700
+)
+
+// SyncDirectory makes the creation, renaming and removal of path's files durable.
+func SyncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// CreateDirectory durably creates path and any missing parents.
+func CreateDirectory(path string) error {
+	path = filepath.Clean(path)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := CreateDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, directoryMode); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return SyncDirectory(filepath.Dir(path))
+}
+
+// ReplaceFile durably sets the content of path. A crash leaves either the old
+// or the new content. Calls for one path must not be concurrent.
+func ReplaceFile(path string, data []byte) error {
+	temporaryPath := path + ".tmp"
+	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, FileMode)
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(data); err == nil {
+		err = SyncData(file)
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return SyncDirectory(filepath.Dir(path))
+}
+
+// RemoveFile durably removes path, if it exists.
+func RemoveFile(path string) error {
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return SyncDirectory(filepath.Dir(path))
+}
+
+// WriteDocument replaces path with a header, body and a checksum of both.
+func WriteDocument(path string, format Format, body []byte) error {
+	return ReplaceFile(path, AppendChecksum(append(format.EncodeHeader(0), body...), 0, 0))
+}
+
+// ReadDocument returns the body that WriteDocument stored. The error for a
+// missing file matches both ErrCorrupt and fs.ErrNotExist.
+func ReadDocument(path string, format Format) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, classifyReadError(path, err)
+	}
+	if err := format.CheckHeader(path, data, 0); err != nil {
+		return nil, err
+	}
+	content, ok := VerifyChecksum(data, 0)
+	if !ok || len(content) < HeaderSize {
+		return nil, NewCorruptError("%s fails its checksum", path)
+	}
+	return content[HeaderSize:], nil
+}
+
+// OpenFile opens an existing file and checks its header.
+func OpenFile(path string, flag int, format Format, fileNumber int64) (*os.File, error) {
+	file, err := os.OpenFile(path, flag, 0)
+	if err != nil {
+		return nil, classifyReadError(path, err)
+	}
+	header := make([]byte, HeaderSize)
+	if err = ReadAt(file, header, 0); err == nil {
+		err = format.CheckHeader(path, header, fileNumber)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// ReadAt fills buffer with bytes that file is known to have had at offset.
+func ReadAt(file *os.File, buffer []byte, offset int64) error {
+	if _, err := file.ReadAt(buffer, offset); err != nil {
+		return classifyReadError(file.Name(), err)
+	}
+	return nil
+}
+
+// classifyReadError separates lost data from transient errors such as EMFILE.
+func classifyReadError(path string, err error) error {
+	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+		return NewCorruptError("read %s: %w", path, err)
+	}
+	return err
+}
+
+// LockDirectory takes an exclusive lock that lasts until the result is closed
+// or the process exits.
+func LockDirectory(path string) (io.Closer, error) {
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s, which another process may be using: %w", path, err), directory.Close())
+	}
+	return directory, nil
+}

@@ -1,0 +1,61 @@
+package idindex
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+)
+
+// scaleFingerprint maps a fingerprint to [0, count), preserving order.
+func scaleFingerprint(fingerprint, count uint64) uint64 {
+	high, _ := bits.Mul64(fingerprint<<(64-FingerprintBits), count)
+	return high
+}
+
+// memtable is a hash table of the latest pairs, with linear probing.
+type memtable struct {
+	// slots stores Index + 1, so that the zero Pair is an empty slot. At most
+	// half of the slots are in use.
+	slots []Pair
+	count int
+	// sequence is the index's insertion count after the table's last insertion.
+	sequence uint64
+}
+
+func newMemtable(capacity int, sequence uint64) *memtable {
+	return &memtable{slots: make([]Pair, 2<<bits.Len(uint(capacity-1))), sequence: sequence}
+}
+
+func (m *memtable) insertPair(pair Pair) {
+	mask := uint64(len(m.slots) - 1)
+	slot := scaleFingerprint(pair.Fingerprint, mask+1)
+	for m.slots[slot].Index != 0 {
+		slot = (slot + 1) & mask
+	}
+	m.slots[slot] = Pair{Fingerprint: pair.Fingerprint, Index: pair.Index + 1}
+	m.count++
+	m.sequence++
+}
+
+func (m *memtable) appendCandidates(candidates []Candidate, fingerprints []uint64) []Candidate {
+	mask := uint64(len(m.slots) - 1)
+	for position, fingerprint := range fingerprints {
+		for slot := scaleFingerprint(fingerprint, mask+1); m.slots[slot].Index != 0; slot = (slot + 1) & mask {
+			if m.slots[slot].Fingerprint == fingerprint {
+				candidates = append(candidates, Candidate{Position: position, Index: m.slots[slot].Index - 1})
+			}
+		}
+	}
+	return candidates
+}
+
+func (m *memtable) sortPairs() []Pair {
+	pairs := make([]Pair, 0, m.count)
+	for _, slot := range m.slots {
+		if slot.Index != 0 {
+			pairs = append(pairs, Pair{Fingerprint: slot.Fingerprint, Index: slot.Index - 1})
+		}
+	}
+	slices.SortFunc(pairs, func(a, b Pair) int { return cmp.Compare(a.Fingerprint, b.Fingerprint) })
+	return pairs
+}
