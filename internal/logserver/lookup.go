@@ -1,0 +1,149 @@
+package logserver
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
+)
+
+const (
+	maxKeysPerPage = 1000
+	// maxChainHops bounds the unpublished entries of one key that a lookup skips.
+	maxChainHops = 1 << 16
+)
+
+type provenEntry struct {
+	Entry []byte        `json:"entry"`
+	Proof receipt.Proof `json:"proof"`
+}
+
+type keyLookup struct {
+	Activation provenEntry `json:"activation"`
+	Head       provenEntry `json:"head"`
+	Frozen     bool        `json:"frozen"`
+}
+
+type listedKey struct {
+	KeyID           string `json:"key_id"`
+	PublicKey       []byte `json:"public_key"`
+	ActivationIndex uint64 `json:"activation_index"`
+	Frozen          bool   `json:"frozen"`
+}
+
+type keyList struct {
+	Keys []listedKey `json:"keys"`
+}
+
+// proveEntry returns the entry at index with its proof under note, a checkpoint of the given size.
+func (s *Server) proveEntry(index uint64, note []byte, size uint64) (provenEntry, error) {
+	entry, err := s.store.ReadEntry(index)
+	if err != nil {
+		return provenEntry{}, err
+	}
+	hashes, err := s.readHashes(listInclusionNodes(index, size))
+	return provenEntry{Entry: entry, Proof: receipt.Proof{Index: index, Hashes: hashes, Checkpoint: note}}, err
+}
+
+func (s *Server) serveRequestLookup(_ *http.Request, id string) (response, error) {
+	if err := protocol.ValidateRequestID(id); err != nil {
+		return response{}, newStatusError(http.StatusBadRequest, "%v", err)
+	}
+	note, size := s.source.GetPublished()
+	index, found, err := s.store.FindRequest([]byte(id))
+	if err != nil {
+		return response{}, err
+	}
+	if !found || index >= size {
+		return response{}, newStatusError(http.StatusNotFound, "request_id %q is not in the published log of size %d", id, size)
+	}
+	proven, err := s.proveEntry(index, note, size)
+	if err != nil {
+		return response{}, err
+	}
+	return newJSONResponse(proven)
+}
+
+func (s *Server) serveKeyLookup(_ *http.Request, id string) (response, error) {
+	if err := protocol.ValidateName("key_id", id); err != nil {
+		return response{}, newStatusError(http.StatusBadRequest, "%v", err)
+	}
+	// The key is read second, so that its head is no older than the checkpoint.
+	note, size := s.source.GetPublished()
+	key, found := s.source.FindKey(id)
+	if !found || key.ActivationIndex >= size {
+		return response{}, newStatusError(http.StatusNotFound, "key_id %q is not in the published log of size %d", id, size)
+	}
+	headIndex, err := s.findPublishedHead(key.HeadIndex, size)
+	if err != nil {
+		return response{}, err
+	}
+	result := keyLookup{Frozen: key.Frozen}
+	if result.Activation, err = s.proveEntry(key.ActivationIndex, note, size); err != nil {
+		return response{}, err
+	}
+	if result.Head, err = s.proveEntry(headIndex, note, size); err != nil {
+		return response{}, err
+	}
+	return newJSONResponse(result)
+}
+
+// findPublishedHead follows previous_index from index to the first entry below size.
+func (s *Server) findPublishedHead(index, size uint64) (uint64, error) {
+	hopCount := 0
+	defer func() { s.admission.chargeCost(time.Duration(hopCount) * costPerChainHop) }()
+	for ; index >= size; hopCount++ {
+		if hopCount == maxChainHops {
+			return 0, errNotReady
+		}
+		data, err := s.store.ReadEntry(index)
+		if err != nil {
+			return 0, err
+		}
+		entry, err := receipt.ParseRequestEntry(data)
+		if err != nil {
+			return 0, fmt.Errorf("entry %d in the chain of a key: %w", index, err)
+		}
+		index = entry.PreviousIndex
+	}
+	return index, nil
+}
+
+// parseQueryNumber returns the named parameter, or fallback if it is absent or empty.
+func parseQueryNumber(query url.Values, name string, fallback, maximum uint64) (int, error) {
+	if query.Get(name) == "" {
+		return int(fallback), nil
+	}
+	value, err := parseNumber(name, query.Get(name))
+	if err == nil && value > maximum {
+		err = newStatusError(http.StatusBadRequest, "%s is %d, expected at most %d", name, value, maximum)
+	}
+	return int(value), err
+}
+
+func (s *Server) serveKeyList(request *http.Request, _ string) (response, error) {
+	query := request.URL.Query()
+	offset, err := parseQueryNumber(query, "offset", 0, math.MaxInt32-maxKeysPerPage)
+	if err != nil {
+		return response{}, err
+	}
+	limit, err := parseQueryNumber(query, "limit", maxKeysPerPage, maxKeysPerPage)
+	if err != nil {
+		return response{}, err
+	}
+	keys := s.source.ListKeys(offset, limit)
+	result := keyList{Keys: make([]listedKey, len(keys))}
+	for i := range keys {
+		key := &keys[i]
+		result.Keys[i] = listedKey{KeyID: key.ID, PublicKey: key.PublicKey[:], ActivationIndex: key.ActivationIndex, Frozen: key.Frozen}
+	}
+	return newJSONResponse(result)
+}
+
+func (s *Server) serveStatus(*http.Request, string) (response, error) {
+	return newJSONResponse(s.source.GetReport())
+}
