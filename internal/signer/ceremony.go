@@ -1,0 +1,148 @@
+package signer
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/purlane/custody/internal/dkg"
+	"github.com/purlane/custody/internal/transport"
+	"github.com/purlane/custody/internal/wire"
+	"github.com/purlane/custody/receipt"
+)
+
+// resendInterval is how long a ceremony message may stay unlogged before it is
+// submitted again.
+const resendInterval = 2 * time.Second
+
+// ceremonyFollower gives the log's ceremony entries to the participant, stores
+// the shares that result, and submits the participant's messages. It serves one
+// connection at a time and resumes on the next.
+type ceremonyFollower struct {
+	participant *dkg.Participant
+	log         *logVerifier
+	shares      *shareStore
+	logger      *slog.Logger
+	metrics     *metrics
+	// nextIndex is one more than the index of the last entry that was observed.
+	nextIndex uint64
+	// caughtUp is closed when the follower first reaches the end of the feed.
+	caughtUp    chan struct{}
+	hasCaughtUp bool
+}
+
+func (f *ceremonyFollower) followFeed(conn *transport.Conn) error {
+	conn.Send(&wire.SignerHello{Purpose: wire.SignerHello_PURPOSE_CEREMONY})
+	feeds := receiveFeeds(conn)
+	requestFeed := func(wait bool) {
+		conn.Send(&wire.CeremonyUpdate{Body: &wire.CeremonyUpdate_Request{
+			Request: &wire.CeremonyFeedRequest{FromIndex: f.nextIndex, Wait: wait},
+		}})
+	}
+	requestFeed(false)
+	resend := time.NewTicker(resendInterval / 4)
+	defer resend.Stop()
+	isCaughtUp := false
+	var sendTimes map[[32]byte]time.Time
+	for {
+		select {
+		case <-conn.Context().Done():
+			return context.Cause(conn.Context())
+		case <-resend.C:
+		case feed := <-feeds:
+			if err := f.observeFeed(feed); err != nil {
+				f.logger.Warn("rejected the replica's ceremony feed", "from_index", f.nextIndex, "error", err)
+				return err
+			}
+			isCaughtUp = feed.CaughtUp
+			requestFeed(isCaughtUp)
+		}
+		// A participant that replays history would answer finished ceremonies.
+		if !isCaughtUp {
+			continue
+		}
+		if !f.hasCaughtUp {
+			f.hasCaughtUp = true
+			close(f.caughtUp)
+		}
+		sendTimes = f.sendPendingMessages(conn, sendTimes)
+	}
+}
+
+// receiveFeeds keeps reading conn, which is what detects a dead replica.
+func receiveFeeds(conn *transport.Conn) <-chan *wire.CeremonyFeed {
+	feeds := make(chan *wire.CeremonyFeed, 1)
+	go func() {
+		for {
+			feed := new(wire.CeremonyFeed)
+			if conn.Receive(feed) != nil {
+				return
+			}
+			select {
+			case feeds <- feed:
+			case <-conn.Context().Done():
+			}
+		}
+	}()
+	return feeds
+}
+
+// observeFeed verifies that the feed's entries are in the log, later than all
+// earlier ones, before the participant sees any of them.
+func (f *ceremonyFollower) observeFeed(feed *wire.CeremonyFeed) error {
+	if len(feed.Indexes) == 0 {
+		return nil
+	}
+	if feed.Indexes[0] < f.nextIndex {
+		return fmt.Errorf("feed starts at index %d, expected at least %d", feed.Indexes[0], f.nextIndex)
+	}
+	if err := f.log.verifyInclusion(feed.Checkpoint, feed.Indexes, feed.Entries); err != nil {
+		return err
+	}
+	for i, index := range feed.Indexes {
+		entry := feed.Entries.Entries[i]
+		if entryType, _, err := receipt.ParseEntryHeader(entry); err != nil || !dkg.IsCeremonyEntry(entryType) {
+			return fmt.Errorf("entry %d is not a ceremony entry", index)
+		}
+		shares, err := f.participant.Observe(entry, feed.Entries.Attachments[i])
+		if err != nil {
+			// One failed ceremony must not keep the signer from its other keys.
+			f.logger.Warn("ceremony entry is unusable", "index", index, "error", err)
+		}
+		f.nextIndex = index + 1
+		if len(shares) == 0 {
+			continue
+		}
+		keyCount, err := f.shares.addShares(shares)
+		if err != nil {
+			return err
+		}
+		f.metrics.keys.Set(float64(keyCount))
+		f.logger.Info("stored key shares", "index", index, "payout_key_count", keyCount)
+	}
+	return nil
+}
+
+// sendPendingMessages sends the messages that were not sent recently, according
+// to sendTimes, and returns when each pending message was last sent, by digest.
+func (f *ceremonyFollower) sendPendingMessages(conn *transport.Conn, sendTimes map[[32]byte]time.Time) map[[32]byte]time.Time {
+	messages, err := f.participant.GetPendingMessages()
+	if err != nil {
+		f.logger.Error("cannot create ceremony messages", "error", err)
+	}
+	nextSendTimes := make(map[[32]byte]time.Time, len(messages))
+	for _, message := range messages {
+		digest := sha256.Sum256(message)
+		sendTime := sendTimes[digest]
+		if time.Since(sendTime) >= resendInterval {
+			if conn.SendWait(&wire.CeremonyUpdate{Body: &wire.CeremonyUpdate_Message{Message: message}}) != nil {
+				break
+			}
+			sendTime = time.Now()
+		}
+		nextSendTimes[digest] = sendTime
+	}
+	return nextSendTimes
+}

@@ -1,0 +1,9 @@
+//go:build !linux
+
+package signer
+
+// Outside Linux, RLIMIT_CORE is the only protection against core dumps.
+
+func excludeFromDumps([]byte) error { return nil }
+
+func clearDumpableFlag() error { return nil }
