@@ -1,0 +1,21 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/gateway"
+)
+
+type gatewayCommand struct {
+	Config string `help:"Gateway configuration file." required:"" placeholder:"FILE"`
+}
+
+func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	configuration, err := config.LoadGateway(c.Config)
+	if err != nil {
+		return err
+	}
+	return gateway.Run(ctx, configuration, logger)
+}

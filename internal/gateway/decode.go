@@ -1,0 +1,198 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/base64"
+	"errors"
+	"io"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/purlane/custody/client"
+)
+
+// The fields of a request, in the order in which a missing one is reported.
+const (
+	fieldRequestID = iota
+	fieldKeyID
+	fieldMessage
+)
+
+var (
+	fieldNames   = [...]string{"request_id", "key_id", "message"}
+	strictBase64 = base64.StdEncoding.Strict()
+)
+
+// newDecoder leaves duplicate names and invalid UTF-8 to the checks of each
+// request, so that they fail one request and not its whole batch.
+func newDecoder(body io.Reader) *jsontext.Decoder {
+	return jsontext.NewDecoder(body, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+}
+
+// decodeRequest reads the body of POST /v1/sign.
+func decodeRequest(body io.Reader) (client.Request, error) {
+	decoder := newDecoder(body)
+	request, problem, err := readRequest(decoder)
+	if err != nil {
+		return request, err
+	}
+	if problem != nil {
+		return request, problem
+	}
+	return request, expectEnd(decoder)
+}
+
+// decodeBatch reads the body of POST /v1/sign-batch. It returns one result for
+// each element, and one request for each result without an error.
+func decodeBatch(body io.Reader) (requests []client.Request, results []client.Result, err error) {
+	decoder := newDecoder(body)
+	if err := expectToken(decoder, '{', "body must be a JSON object"); err != nil {
+		return nil, nil, err
+	}
+	hasRequests := false
+	for decoder.PeekKind() != '}' {
+		name, err := readString(decoder)
+		switch {
+		case err != nil:
+		case string(name) != "requests":
+			err = decoder.SkipValue()
+		case hasRequests:
+			err = client.Errorf(client.CodeInvalidRequest, "requests occurs more than once")
+		default:
+			hasRequests = true
+			requests, results, err = readRequests(decoder)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	if _, err := decoder.ReadToken(); err != nil {
+		return nil, nil, err
+	}
+	if len(results) == 0 {
+		return nil, nil, client.Errorf(client.CodeInvalidRequest, "requests is missing or empty, expected 1 to %d elements", client.MaxBatchSize)
+	}
+	return requests, results, expectEnd(decoder)
+}
+
+func readRequests(decoder *jsontext.Decoder) (requests []client.Request, results []client.Result, err error) {
+	if err := expectToken(decoder, '[', "requests must be an array"); err != nil {
+		return nil, nil, err
+	}
+	for decoder.PeekKind() != ']' {
+		request, problem, err := readRequest(decoder)
+		if err != nil {
+			return nil, nil, err
+		}
+		if len(results) == client.MaxBatchSize {
+			return nil, nil, client.Errorf(client.CodeTooLarge, "requests has more than %d elements", client.MaxBatchSize)
+		}
+		if results = append(results, client.Result{Err: problem}); problem == nil {
+			requests = append(requests, request)
+		}
+	}
+	_, err = decoder.ReadToken()
+	return requests, results, err
+}
+
+// readRequest consumes one value. problem concerns only that value, and err the
+// whole body. It ignores unknown fields, and leaves the limits to the SDK.
+func readRequest(decoder *jsontext.Decoder) (request client.Request, problem *client.Error, err error) {
+	reject := func(format string, operands ...any) {
+		if problem == nil {
+			problem = client.Errorf(client.CodeInvalidRequest, format, operands...)
+		}
+	}
+	if decoder.PeekKind() != '{' {
+		reject("a request must be a JSON object")
+		return request, problem, decoder.SkipValue()
+	}
+	if _, err := decoder.ReadToken(); err != nil {
+		return request, nil, err
+	}
+	var isPresent [len(fieldNames)]bool
+	for decoder.PeekKind() != '}' {
+		name, err := readString(decoder)
+		if err != nil {
+			return request, nil, err
+		}
+		field, isKnown := findField(name)
+		if !isKnown || decoder.PeekKind() != '"' {
+			if isKnown {
+				reject("%s must be a string", fieldNames[field])
+			}
+			if err := decoder.SkipValue(); err != nil {
+				return request, nil, err
+			}
+			continue
+		}
+		if isPresent[field] {
+			reject("%s occurs more than once", fieldNames[field])
+		}
+		isPresent[field] = true
+		value, err := readString(decoder)
+		if err != nil {
+			return request, nil, err
+		}
+		switch field {
+		case fieldRequestID:
+			request.RequestID = string(value)
+		case fieldKeyID:
+			request.KeyID = string(value)
+		case fieldMessage:
+			if request.Message, err = strictBase64.AppendDecode(nil, value); err != nil {
+				reject("message must be standard base64 with padding: %v", err)
+			}
+		}
+	}
+	for field, name := range fieldNames {
+		if !isPresent[field] {
+			reject("%s is missing", name)
+		}
+	}
+	_, err = decoder.ReadToken()
+	return request, problem, err
+}
+
+func findField(name []byte) (field int, found bool) {
+	for field, known := range fieldNames {
+		if string(name) == known {
+			return field, true
+		}
+	}
+	return 0, false
+}
+
+// readString returns the content of the next value, which must be a string or an
+// object name. The content is valid until the next use of decoder.
+func readString(decoder *jsontext.Decoder) ([]byte, error) {
+	quoted, err := decoder.ReadValue()
+	if err != nil {
+		return nil, err
+	}
+	if bytes.IndexByte(quoted, '\\') < 0 {
+		return quoted[1 : len(quoted)-1], nil
+	}
+	// The only possible error is invalid UTF-8. It becomes U+FFFD, which no field accepts.
+	content, _ := jsontext.AppendUnquote(nil, quoted)
+	return content, nil
+}
+
+func expectToken(decoder *jsontext.Decoder, expected jsontext.Kind, rule string) error {
+	token, err := decoder.ReadToken()
+	if err == nil && token.Kind() != expected {
+		return client.Errorf(client.CodeInvalidRequest, "%s", rule)
+	}
+	return err
+}
+
+func expectEnd(decoder *jsontext.Decoder) error {
+	_, err := decoder.ReadToken()
+	if err == nil {
+		return client.Errorf(client.CodeInvalidRequest, "body has more than one JSON value")
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}

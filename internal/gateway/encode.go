@@ -1,0 +1,89 @@
+package gateway
+
+import (
+	"encoding/json"
+	"net/http"
+	"strconv"
+	"sync"
+
+	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/receipt"
+)
+
+const (
+	codeMethodNotAllowed client.Code = "method_not_allowed"
+
+	retryAfterSeconds = "1"
+	// flushSize is the size from which a batch's response is written.
+	flushSize = 64 << 10
+)
+
+var statusByCode = map[client.Code]int{
+	client.CodeInvalidRequest:    http.StatusBadRequest,
+	client.CodeUnauthenticated:   http.StatusUnauthorized,
+	client.CodeForbidden:         http.StatusForbidden,
+	client.CodeUnknownKey:        http.StatusNotFound,
+	client.CodeNotFound:          http.StatusNotFound,
+	codeMethodNotAllowed:         http.StatusMethodNotAllowed,
+	client.CodeRequestIDConflict: http.StatusConflict,
+	client.CodeTooLarge:          http.StatusRequestEntityTooLarge,
+	client.CodeOverloaded:        http.StatusTooManyRequests,
+	client.CodeUnavailable:       http.StatusServiceUnavailable,
+}
+
+var responseBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// problemDocument is an RFC 9457 problem of the default type, about:blank.
+type problemDocument struct {
+	Title  string `json:"title"`
+	Status int    `json:"status"`
+	*client.Error
+}
+
+// The functions below ignore write errors, which mean that the caller is gone.
+
+func writeProblem(w http.ResponseWriter, problem *client.Error) {
+	status := statusByCode[problem.Code]
+	w.Header().Set("Content-Type", "application/problem+json")
+	if problem.IsRetryable() {
+		w.Header().Set("Retry-After", retryAfterSeconds)
+	}
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(problemDocument{http.StatusText(status), status, problem})
+}
+
+func writeReceipt(w http.ResponseWriter, signed *receipt.Receipt) {
+	buffer := responseBuffers.Get().(*[]byte)
+	defer responseBuffers.Put(buffer)
+	*buffer = append(signed.AppendJSON((*buffer)[:0]), '\n')
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Content-Length", strconv.Itoa(len(*buffer)))
+	_, _ = w.Write(*buffer)
+}
+
+// writeResults streams the response, which is about 3 KB for each receipt.
+func writeResults(w http.ResponseWriter, results []client.Result) {
+	buffer := responseBuffers.Get().(*[]byte)
+	defer responseBuffers.Put(buffer)
+	w.Header().Set("Content-Type", "application/json")
+	output := append((*buffer)[:0], `{"results":[`...)
+	for position, result := range results {
+		if len(output) >= flushSize {
+			if _, err := w.Write(output); err != nil {
+				return
+			}
+			output = output[:0]
+		}
+		if position > 0 {
+			output = append(output, ',')
+		}
+		if result.Err == nil {
+			output = append(result.Receipt.AppendJSON(append(output, `{"receipt":`...)), '}')
+		} else {
+			encoded, _ := json.Marshal(result) // Two strings always encode.
+			output = append(output, encoded...)
+		}
+	}
+	*buffer = append(output, "]}\n"...)
+	_, _ = w.Write(*buffer)
+}

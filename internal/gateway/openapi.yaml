@@ -1,0 +1,242 @@
+openapi: 3.0.3
+info:
+  title: Custody gateway
+  version: "1"
+  description: >-
+    Signs payout messages with threshold keys. A receipt is the only
+    acknowledgement. After `unavailable`, or after no response, the outcome is
+    unknown: retry with the same request ID, key and message. A body has at most
+    64 MiB, and a call is answered within 10 seconds of the end of its body.
+security:
+  - token: []
+paths:
+  /v1/sign:
+    post:
+      operationId: sign
+      summary: Log and sign one request
+      description: Repeating a request returns a receipt for the same log entry.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Request"}
+      responses:
+        "200": {$ref: "#/components/responses/Receipt"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/sign-batch:
+    post:
+      operationId: signBatch
+      summary: Log and sign up to 15,000 requests
+      description: >-
+        An error that concerns one request fails only that request. Requests with
+        the same ID take effect in request order.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [requests]
+              properties:
+                requests:
+                  type: array
+                  minItems: 1
+                  maxItems: 15000
+                  items: {$ref: "#/components/schemas/Request"}
+      responses:
+        "200":
+          description: One result for each request, in request order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results]
+                properties:
+                  results:
+                    type: array
+                    items: {$ref: "#/components/schemas/Result"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/receipts/{request_id}:
+    get:
+      operationId: getReceipt
+      summary: Get a receipt for a logged request
+      parameters:
+        - name: request_id
+          in: path
+          required: true
+          description: The percent-encoded request ID.
+          schema: {$ref: "#/components/schemas/RequestID"}
+      responses:
+        "200": {$ref: "#/components/responses/Receipt"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /openapi.yaml:
+    get:
+      operationId: getOpenAPIDocument
+      summary: Get this document
+      security: []
+      responses:
+        "200":
+          description: The OpenAPI document.
+          content:
+            application/yaml:
+              schema: {type: object}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  headers:
+    RetryAfter:
+      description: Seconds to wait before a retry.
+      required: true
+      schema: {type: integer, minimum: 1}
+  schemas:
+    RequestID:
+      type: string
+      description: Printable ASCII with no leading or trailing space; unique in the log for ever.
+      minLength: 1
+      maxLength: 128
+      pattern: "^[!-~]([ -~]*[!-~])?$"
+      example: payout-0001
+    KeyID:
+      type: string
+      pattern: "^[A-Za-z0-9._-]{1,64}$"
+      example: key-0
+    Message:
+      type: string
+      format: byte
+      description: 1 to 16,384 bytes in standard, padded base64.
+      minLength: 4
+      maxLength: 21848
+      example: cGF5IDEyLjUwIEVVUg==
+    Request:
+      type: object
+      required: [request_id, key_id, message]
+      properties:
+        request_id: {$ref: "#/components/schemas/RequestID"}
+        key_id: {$ref: "#/components/schemas/KeyID"}
+        message: {$ref: "#/components/schemas/Message"}
+    Receipt:
+      type: object
+      additionalProperties: false
+      required: [request_id, key_id, message, salt, signature, entry, proof]
+      properties:
+        request_id: {$ref: "#/components/schemas/RequestID"}
+        key_id: {$ref: "#/components/schemas/KeyID"}
+        message: {$ref: "#/components/schemas/Message"}
+        salt:
+          type: string
+          format: byte
+          description: The 16 bytes that open the entry's commitment.
+        signature:
+          type: string
+          format: byte
+          description: The 64-byte Ed25519 signature of message under the entry's public key.
+        entry:
+          type: string
+          format: byte
+          description: The log entry.
+        proof:
+          type: string
+          description: The entry's index, inclusion proof and checkpoint, in the C2SP tlog-proof format.
+          pattern: "^c2sp\\.org/tlog-proof@v1\\n"
+    Result:
+      type: object
+      description: Exactly one of receipt and error.
+      additionalProperties: false
+      minProperties: 1
+      maxProperties: 1
+      properties:
+        receipt: {$ref: "#/components/schemas/Receipt"}
+        error: {$ref: "#/components/schemas/Error"}
+    Error:
+      type: object
+      required: [code, detail]
+      properties:
+        code:
+          type: string
+          enum:
+            - invalid_request
+            - unauthenticated
+            - forbidden
+            - unknown_key
+            - not_found
+            - method_not_allowed
+            - request_id_conflict
+            - too_large
+            - overloaded
+            - unavailable
+        detail: {type: string}
+    Problem:
+      description: An RFC 9457 problem document.
+      allOf:
+        - $ref: "#/components/schemas/Error"
+        - type: object
+          required: [title, status]
+          properties:
+            title: {type: string}
+            status: {type: integer}
+  responses:
+    Receipt:
+      description: A receipt that the gateway has verified.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Receipt"}
+    InvalidRequest:
+      description: "`invalid_request`: detail names the field and the rule."
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Unauthenticated:
+      description: "`unauthenticated`: the token is missing or wrong."
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Forbidden:
+      description: "`forbidden`: the key is frozen, or is not granted to the submitter."
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    NotFound:
+      description: "`unknown_key`: no active key has the ID. `not_found`: the request is not logged."
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Conflict:
+      description: "`request_id_conflict`: the ID is logged with another key or message."
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    TooLarge:
+      description: "`too_large`: a message, the batch or the body exceeds its limit."
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Overloaded:
+      description: "`overloaded`: this call sent nothing to any party."
+      headers:
+        Retry-After: {$ref: "#/components/headers/RetryAfter"}
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Unavailable:
+      description: "`unavailable`: the outcome is unknown; retry with the same request ID."
+      headers:
+        Retry-After: {$ref: "#/components/headers/RetryAfter"}
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}

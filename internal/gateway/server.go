@@ -1,0 +1,140 @@
+// Package gateway serves the JSON API through which a payment backend uses the
+// SDK. It keeps no state, so several gateways can serve one submitter.
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/netutil"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/admin"
+	"github.com/purlane/custody/internal/config"
+)
+
+const (
+	// maxConnections exceeds the SDK's burst limit, so that single calls over
+	// HTTP/1.1 get a 429 before they wait in the accept queue.
+	maxConnections       = 50000
+	maxConcurrentStreams = 1024
+	maxHeaderSize        = 16 << 10
+
+	readHeaderTimeout = 10 * time.Second
+	readTimeout       = 30 * time.Second
+	writeTimeout      = readTimeout + client.CallTimeout + 30*time.Second
+	idleTimeout       = 2 * time.Minute
+	shutdownTimeout   = client.CallTimeout + time.Second
+)
+
+// Run serves the gateway until ctx ends, and then finishes the calls in progress.
+func Run(ctx context.Context, configuration *config.Gateway, logger *slog.Logger) error {
+	if configuration.Token == "" {
+		return errors.New("the bearer token is empty")
+	}
+	tlsConfig, err := loadTLSConfig(configuration)
+	if err != nil {
+		return err
+	}
+	listener, err := openListener(configuration.ListenAddress, tlsConfig != nil)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+
+	registry := admin.NewRegistry()
+	clientConfig := NewClientConfig(configuration)
+	clientConfig.Logger, clientConfig.Metrics = logger, registry
+	signer, err := client.New(clientConfig)
+	if err != nil {
+		return err
+	}
+	defer signer.Close()
+
+	logger.Info("gateway is listening", "address", listener.Addr().String(), "tls", tlsConfig != nil, "submitter_id", configuration.SubmitterID)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return admin.Serve(ctx, configuration.AdminListenAddress, registry, signer.IsReady) })
+	group.Go(func() error {
+		return serveAPI(ctx, listener, tlsConfig, NewHandler(signer, configuration.Token, registry), logger)
+	})
+	return group.Wait()
+}
+
+// NewClientConfig returns the SDK configuration of a gateway's submitter.
+func NewClientConfig(configuration *config.Gateway) client.Config {
+	return client.Config{
+		Genesis:      configuration.Genesis,
+		Policy:       configuration.Policy,
+		SubmitterID:  configuration.SubmitterID,
+		SubmitterKey: configuration.SubmitterKey,
+		Addresses:    configuration.Addresses,
+	}
+}
+
+// loadTLSConfig returns nil if configuration names no certificate.
+func loadTLSConfig(configuration *config.Gateway) (*tls.Config, error) {
+	if configuration.TLSCertificateFile == "" {
+		return nil, nil
+	}
+	certificate, err := tls.LoadX509KeyPair(configuration.TLSCertificateFile, configuration.TLSKeyFile)
+	if err != nil {
+		return nil, fmt.Errorf("load tls_certificate_file and tls_key_file: %w", err)
+	}
+	return &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{certificate}}, nil
+}
+
+func openListener(address string, hasTLS bool) (net.Listener, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("listen_address: %w", err)
+	}
+	if !hasTLS && !resolved.IP.IsLoopback() {
+		return nil, fmt.Errorf("listen_address %q is not a loopback address, so the bearer token would be sent unencrypted: set tls_certificate_file and tls_key_file", address)
+	}
+	listener, err := net.ListenTCP("tcp", resolved)
+	if err != nil {
+		return nil, fmt.Errorf("listen_address: %w", err)
+	}
+	return netutil.LimitListener(listener, maxConnections), nil
+}
+
+func serveAPI(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, handler http.Handler, logger *slog.Logger) error {
+	server := &http.Server{
+		Handler:           handler,
+		TLSConfig:         tlsConfig,
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams},
+		MaxHeaderBytes:    maxHeaderSize,
+		ReadHeaderTimeout: readHeaderTimeout,
+		ReadTimeout:       readTimeout,
+		WriteTimeout:      writeTimeout,
+		IdleTimeout:       idleTimeout,
+		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+	}
+	defer server.Close()
+	failed := make(chan error, 1)
+	go func() {
+		if tlsConfig != nil {
+			failed <- server.ServeTLS(listener, "", "")
+		} else {
+			failed <- server.Serve(listener)
+		}
+	}()
+	select {
+	case err := <-failed:
+		return fmt.Errorf("serve %s: %w", listener.Addr(), err)
+	case <-ctx.Done():
+	}
+	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	if err := server.Shutdown(shutdownCtx); err != nil {
+		logger.Warn("closing connections that are still active", "timeout", shutdownTimeout)
+	}
+	return nil
+}

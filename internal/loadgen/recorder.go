@@ -1,0 +1,117 @@
+package loadgen
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/purlane/custody/client"
+)
+
+const (
+	windowSeconds = 10
+	// maxExampleCount bounds the wrong answers that a report describes.
+	maxExampleCount = 10
+)
+
+// recorder aggregates outcomes by the second of their scheduled send time, in
+// under 6 KB for each second of the run.
+type recorder struct {
+	startedAt time.Time
+
+	mutex   sync.Mutex // guards the fields below
+	seconds []*histogram
+	report  Report
+	// waitingSince is the time since which an answer has been due and none has
+	// arrived. It is zero while nothing is due.
+	waitingSince     time.Time
+	outstandingCount int
+}
+
+func newRecorder(startedAt time.Time) *recorder {
+	return &recorder{startedAt: startedAt, report: Report{Errors: map[client.Code]int64{}}}
+}
+
+func (r *recorder) recordSend(scheduledAt time.Time, count int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.outstandingCount += count
+	if r.waitingSince.IsZero() {
+		r.waitingSince = scheduledAt
+	}
+}
+
+func (r *recorder) recordOutcomes(outcomes []Outcome) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for i := range outcomes {
+		r.recordOutcome(&outcomes[i])
+	}
+}
+
+func (r *recorder) recordOutcome(outcome *Outcome) {
+	second := int(outcome.ScheduledAt.Sub(r.startedAt) / time.Second)
+	for len(r.seconds) <= second {
+		r.seconds = append(r.seconds, &histogram{})
+	}
+	r.outstandingCount--
+	if outcome.Violation != nil {
+		if r.report.WrongCount++; r.report.WrongCount <= maxExampleCount {
+			r.report.WrongExamples = append(r.report.WrongExamples, fmt.Sprintf("%s: %v", outcome.Request.RequestID, outcome.Violation))
+		}
+	}
+	if outcome.Result.Err != nil {
+		r.report.Errors[outcome.Result.Err.Code]++
+	}
+	if outcome.IsMiss() {
+		r.seconds[second].missCount++
+		return
+	}
+	if outcome.Result.Receipt != nil {
+		r.report.ReceiptCount++
+	}
+	r.seconds[second].addAnswer(outcome.CompletedAt.Sub(outcome.ScheduledAt))
+	r.extendStall(outcome.CompletedAt)
+	if r.outstandingCount == 0 {
+		r.waitingSince = time.Time{}
+	} else if outcome.CompletedAt.After(r.waitingSince) {
+		r.waitingSince = outcome.CompletedAt
+	}
+}
+
+func (r *recorder) extendStall(now time.Time) {
+	if !r.waitingSince.IsZero() {
+		r.report.LongestStall = max(r.report.LongestStall, Latency(now.Sub(r.waitingSince)))
+	}
+}
+
+// buildReport is called once, after all outcomes of a schedule of the given length.
+func (r *recorder) buildReport(now time.Time, scheduleLength time.Duration) *Report {
+	r.extendStall(now)
+	report := &r.report
+	var total histogram
+	for start, second := range r.seconds {
+		total.merge(second)
+		report.Series = append(report.Series, Second{
+			Second: start, AnswerCount: second.answerCount, MissCount: second.missCount,
+			P50: second.computePercentile(50), P99: second.computePercentile(99),
+		})
+	}
+	// A run shorter than a window is one window.
+	for start := range max(len(r.seconds)-windowSeconds, 0) + 1 {
+		var window histogram
+		for _, second := range r.seconds[start:min(start+windowSeconds, len(r.seconds))] {
+			window.merge(second)
+		}
+		if p99 := window.computePercentile(99); p99 > report.WorstWindowP99 {
+			report.WorstWindowP99, report.WorstWindowStart = p99, start
+		}
+	}
+	report.RequestCount, report.MissCount = total.answerCount+total.missCount, total.missCount
+	report.P50, report.P99 = total.computePercentile(50), total.computePercentile(99)
+	total.missCount = 0
+	report.AnsweredP99 = total.computePercentile(99)
+	report.Seconds = max(now.Sub(r.startedAt), scheduleLength).Seconds()
+	report.Rate = float64(total.answerCount) / report.Seconds
+	return report
+}

@@ -1,0 +1,122 @@
+package loadgen
+
+import (
+	"bytes"
+	cryptorand "crypto/rand"
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+
+	"github.com/purlane/custody/client"
+)
+
+const (
+	// zipfExponent gives the busiest of 2,000 keys about 17% of the requests.
+	zipfExponent = 1.1
+	// messageSizeSigma is the shape of the log-normal distribution of message
+	// sizes: 98% are between a fifth of the mean and 3.4 times the mean.
+	messageSizeSigma = 0.6
+	runIDSize        = 8
+	historySize      = 4096
+)
+
+// Kind is the relation of a request to the earlier ones.
+type Kind int
+
+const (
+	// KindFresh has a new request ID.
+	KindFresh Kind = iota
+	// KindRetry repeats an acknowledged request, and must get the same entry.
+	KindRetry
+	// KindConflict reuses an acknowledged ID for another message, and must be refused.
+	KindConflict
+)
+
+// A plannedRequest is a request and what is needed to check its answer.
+type plannedRequest struct {
+	client.Request
+	kind Kind
+	// index is the log index of the acknowledged request, unless kind is KindFresh.
+	index uint64
+	// isSampled selects the receipt for independent verification.
+	isSampled bool
+}
+
+// workload generates requests on one goroutine.
+type workload struct {
+	options  *Options
+	source   *rand.ChaCha8
+	random   *rand.Rand
+	zipf     *rand.Zipf
+	runID    string
+	sequence int64
+
+	mutex             sync.Mutex // guards the fields below
+	acknowledged      [historySize]plannedRequest
+	acknowledgedCount int
+}
+
+func newWorkload(options *Options) *workload {
+	var seed [32]byte
+	binary.BigEndian.PutUint64(seed[:], options.Seed)
+	source := rand.NewChaCha8(seed)
+	random := rand.New(source)
+	return &workload{
+		options: options,
+		source:  source,
+		random:  random,
+		zipf:    rand.NewZipf(random, zipfExponent, 1, uint64(len(options.KeyIDs)-1)),
+		// The IDs do not depend on the seed, so that they are fresh in every run.
+		runID: cryptorand.Text()[:runIDSize] + "-",
+	}
+}
+
+func (w *workload) generateRequest() plannedRequest {
+	planned, found := plannedRequest{}, false
+	draw := w.random.Float64()
+	if draw < w.options.RetryFraction+w.options.ConflictFraction {
+		planned, found = w.selectAcknowledged()
+	}
+	switch {
+	case !found:
+		planned = plannedRequest{Request: w.generateFreshRequest()}
+	case draw < w.options.RetryFraction:
+		planned.kind = KindRetry
+	default:
+		planned.kind, planned.Message = KindConflict, bytes.Clone(planned.Message)
+		planned.Message[0] ^= 1
+	}
+	planned.isSampled = w.random.Float64() < w.options.VerifyFraction
+	return planned
+}
+
+func (w *workload) generateFreshRequest() client.Request {
+	factor := math.Exp(messageSizeSigma*w.random.NormFloat64() - messageSizeSigma*messageSizeSigma/2)
+	message := make([]byte, min(max(int(math.Round(float64(w.options.MeanMessageSize)*factor)), 1), client.MaxMessageSize))
+	_, _ = w.source.Read(message) // It never returns an error.
+	w.sequence++
+	return client.Request{
+		RequestID: w.runID + strconv.FormatInt(w.sequence, 36),
+		KeyID:     w.options.KeyIDs[w.zipf.Uint64()],
+		Message:   message,
+	}
+}
+
+func (w *workload) selectAcknowledged() (plannedRequest, bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.acknowledgedCount == 0 {
+		return plannedRequest{}, false
+	}
+	return w.acknowledged[w.random.IntN(min(w.acknowledgedCount, historySize))], true
+}
+
+// recordAcknowledged offers a request for retries and conflicts. Any goroutine may call it.
+func (w *workload) recordAcknowledged(request client.Request, index uint64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.acknowledged[w.acknowledgedCount%historySize] = plannedRequest{Request: request, index: index}
+	w.acknowledgedCount++
+}
