@@ -20,6 +20,7 @@ const (
 	voteSize          = subjectSize + 1 + len(Signature{})
 	certificateSize   = subjectSize + 1 + protocol.Quorum*len(Signature{})
 	probeSize         = (3+protocol.PartyCount)*8 + 2
+	querySize         = 32 + 8
 
 	maxReportCertificates = 2
 )
@@ -68,11 +69,15 @@ type Probe struct {
 // Query asks for a Report. A party sends it at every start.
 type Query struct {
 	Challenge [32]byte
+	// Sequence numbers the queries that carry the same Challenge, from 1.
+	Sequence uint64
 }
 
 // Report answers a Query.
 type Report struct {
-	Challenge [32]byte
+	Query
+	// Incarnation is the sender's own challenge, which changes when it restarts.
+	Incarnation [32]byte
 	// Certificates are the sender's highest finalization and highest certificate.
 	Certificates []*Certificate
 	// Votes are the recipient's latest votes of each kind that the sender holds.
@@ -228,16 +233,20 @@ func (p *Probe) readFields(input *cryptobyte.String) bool {
 }
 
 // Marshal implements Message.
-func (q *Query) Marshal() []byte {
-	return append(startMessage(typeQuery, len(q.Challenge)), q.Challenge[:]...)
+func (q *Query) Marshal() []byte { return q.appendFields(startMessage(typeQuery, querySize)) }
+
+func (q *Query) appendFields(data []byte) []byte {
+	return binary.BigEndian.AppendUint64(append(data, q.Challenge[:]...), q.Sequence)
 }
 
-func (q *Query) readFields(input *cryptobyte.String) bool { return input.CopyBytes(q.Challenge[:]) }
+func (q *Query) readFields(input *cryptobyte.String) bool {
+	return input.CopyBytes(q.Challenge[:]) && input.ReadUint64(&q.Sequence)
+}
 
 // Marshal implements Message. A count (1) precedes each list.
 func (r *Report) Marshal() []byte {
-	data := startMessage(typeReport, len(r.Challenge)+2+len(r.Certificates)*certificateSize+len(r.Votes)*voteSize)
-	data = append(append(data, r.Challenge[:]...), byte(len(r.Certificates)))
+	data := startMessage(typeReport, querySize+len(r.Incarnation)+2+len(r.Certificates)*certificateSize+len(r.Votes)*voteSize)
+	data = append(append(r.appendFields(data), r.Incarnation[:]...), byte(len(r.Certificates)))
 	for _, certificate := range r.Certificates {
 		data = certificate.appendFields(data)
 	}
@@ -250,7 +259,7 @@ func (r *Report) Marshal() []byte {
 
 func (r *Report) readFields(input *cryptobyte.String) bool {
 	var count uint8
-	if !input.CopyBytes(r.Challenge[:]) || !input.ReadUint8(&count) || count > maxReportCertificates {
+	if !r.Query.readFields(input) || !input.CopyBytes(r.Incarnation[:]) || !input.ReadUint8(&count) || count > maxReportCertificates {
 		return false
 	}
 	for range count {

@@ -1,0 +1,109 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+const (
+	// maxAnswerItems bounds the blocks, and the views, in one backfill answer.
+	maxAnswerItems = 32
+
+	// Each answer to a peer draws on a budget of time that refills in real time:
+	// at most 200 answers, or 4 MB, a second, after a burst of answerBurst.
+	answerCost        = 5 * time.Millisecond
+	answerCostPerByte = 250 * time.Nanosecond
+	answerBurst       = 250 * time.Millisecond
+
+	fetchRetryGrace = 40 * time.Millisecond
+	minFetchSpacing = 2 * time.Millisecond
+)
+
+// fetchState is one sequence of backfill requests.
+type fetchState struct {
+	// request is what the last step lacked, or zero.
+	request BackfillRequest
+	sent    BackfillRequest
+	sentAt  instant
+}
+
+// fetch asks all peers for missing data. Its caller repeats it in every step
+// until the data has arrived.
+func (c *Core) fetch(state *fetchState, request BackfillRequest) {
+	state.request = request
+	if state == &c.chain.viewFetch && request == c.chain.deliveryFetch.request {
+		return
+	}
+	retryDelay := c.pacing.roundTrip + fetchRetryGrace
+	delay := retryDelay
+	if request != state.sent {
+		delay = c.pacing.roundTrip/2 + minFetchSpacing
+	}
+	if c.hasReached(state.sentAt + delay) {
+		state.sent, state.sentAt = request, c.now
+		c.scheduleAfter(retryDelay)
+		c.send(c.others, &request)
+	}
+}
+
+// admitAnswer reports whether peer's budget allows an answer, and charges for it.
+func (c *Core) admitAnswer(id protocol.PartyID) bool {
+	p := &c.peers[id]
+	if p.answeredUntil > c.now+answerBurst {
+		return false
+	}
+	p.answeredUntil = max(p.answeredUntil, c.now) + answerCost
+	return true
+}
+
+// sendAnswer charges peer's budget for message and reports whether any is left.
+func (c *Core) sendAnswer(id protocol.PartyID, message Message) bool {
+	p := &c.peers[id]
+	p.answeredUntil += time.Duration(c.send(protocol.NewPartySet(id), message)) * answerCostPerByte
+	return p.answeredUntil <= c.now+answerBurst
+}
+
+func (c *Core) handleBackfillRequest(from protocol.PartyID, request *BackfillRequest) {
+	if !c.admitAnswer(from) {
+		return
+	}
+	held := c.chain.blocks[request.Digest]
+	for count := 0; count < maxAnswerItems && held != nil && held.block.View > request.AboveView; count++ {
+		if !c.sendAnswer(from, &BackfillBlock{Block: held.block}) {
+			return
+		}
+		held = c.chain.blocks[held.block.Parent]
+	}
+	if request.ThroughView == 0 {
+		return
+	}
+	if c.finalizedView > request.AboveView {
+		c.sendAnswer(from, c.finalization)
+	}
+	for view := request.ThroughView; view > request.AboveView && request.ThroughView-view < maxAnswerItems; view-- {
+		for _, kind := range [...]VoteKind{Notarize, Nullify} {
+			if certificate := c.findCertificate(kind, view); certificate != nil && !c.sendAnswer(from, certificate) {
+				return
+			}
+		}
+	}
+}
+
+// handleBackfillBlock keeps block only if it has a digest that is being fetched,
+// which always comes from a certificate or from a certified block.
+func (c *Core) handleBackfillBlock(block *protocol.Block) {
+	ch := &c.chain
+	if ch.deliveryFetch.request.Digest == (protocol.Digest{}) && ch.viewFetch.request.Digest == (protocol.Digest{}) {
+		return
+	}
+	digest := block.ComputeDigest()
+	if digest != ch.deliveryFetch.request.Digest && digest != ch.viewFetch.request.Digest {
+		return
+	}
+	if digest == ch.deliveryFetch.request.Digest && !ch.needsSync {
+		ch.blockedSince = c.now
+	}
+	ch.addBlock(block, digest)
+	c.changed = true
+}

@@ -1,0 +1,256 @@
+package consensus
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// instant is the time since the Core was created.
+type instant = time.Duration
+
+// never is later than every real instant, and far from overflow.
+const never instant = math.MaxInt64 / 2
+
+// limits holds the parameters that a simulation scales down in order to reach
+// rare states within a few views. Safety depends on none of them.
+type limits struct {
+	probeInterval time.Duration
+	// compactionBytes is the growth of the vote log that triggers its replacement.
+	compactionBytes int
+	// blockWindow bounds the blocks that are delivered but not stored, and is the
+	// number of delivered blocks that are kept for backfill.
+	blockWindow uint64
+}
+
+var productionLimits = limits{probeInterval: 100 * time.Millisecond, compactionBytes: 4 << 20, blockWindow: 256}
+
+// Core is one party's consensus state. It is not safe for concurrent use. Its
+// methods panic if valid certificates contradict each other, which takes more
+// than two faulty parties.
+type Core struct {
+	self      protocol.PartyID
+	others    protocol.PartySet
+	clusterID protocol.Digest
+	scheme    signatureScheme
+	payloads  Payloads
+	limits    limits
+
+	// clock is the host's last reading. Only block time uses its wall-clock part.
+	start, clock time.Time
+	now          instant
+	// changed is true if an event may have enabled a rule that step evaluates.
+	changed  bool
+	deadline instant
+	output   Output
+
+	// view is one more than the view of highest.
+	view    uint64
+	current viewTimers
+	// highest and finalization are nil until there is such a certificate.
+	highest, finalization *Certificate
+	finalizedView         uint64
+	finalizedAt           instant
+	// rounds has entries only for views above finalizedView.
+	rounds map[uint64]*round
+	// ownVotes has every vote that this party remembers signing above
+	// finalizedView. Lower ones remain while the recovery query is open.
+	ownVotes map[uint64]*[voteKindCount]*Vote
+
+	chain    chain
+	peers    [protocol.PartyCount + 1]peer
+	pacing   pacing
+	recovery recovery
+	voteLog  voteLog
+}
+
+// New restores a Core from stored and starts recovery. The host must call
+// TakeOutput afterwards, as after any other method.
+func New(config Config, stored Stored, now time.Time) (*Core, error) {
+	if !config.Self.IsValid() || len(config.PrivateKey) != ed25519.PrivateKeySize ||
+		!config.Genesis.Party(config.Self).ReplicaKey.Equal(config.PrivateKey.Public()) {
+		return nil, fmt.Errorf("private key is not the replica key of %s", config.Self)
+	}
+	if config.Challenge == [32]byte{} {
+		return nil, errors.New("recovery challenge is zero, expected fresh random bytes")
+	}
+	clusterID := config.Genesis.ClusterID()
+	scheme := &ed25519Scheme{genesis: config.Genesis, clusterID: clusterID, self: config.Self, privateKey: config.PrivateKey}
+	return newCore(config, clusterID, scheme, productionLimits, stored, now)
+}
+
+func newCore(config Config, clusterID protocol.Digest, scheme signatureScheme, limits limits, stored Stored, now time.Time) (*Core, error) {
+	c := &Core{
+		self:      config.Self,
+		others:    protocol.AllParties.Without(config.Self),
+		clusterID: clusterID,
+		scheme:    scheme,
+		payloads:  config.Payloads,
+		limits:    limits,
+		start:     now,
+		clock:     now,
+		rounds:    make(map[uint64]*round),
+		ownVotes:  make(map[uint64]*[voteKindCount]*Vote),
+		chain:     newChain(stored.Finalized),
+		recovery:  recovery{challenge: config.Challenge, quorumAt: never},
+		pacing:    pacing{votingSince: never},
+		changed:   true,
+	}
+	c.enterView(1)
+	if err := c.replayVoteLog(stored); err != nil {
+		return nil, err
+	}
+	if stored.Finalized.Certificate != nil {
+		finalization, err := parseFinalization(stored.Finalized.Block, stored.Finalized.Certificate)
+		if err != nil {
+			return nil, fmt.Errorf("last stored block: %w", err)
+		}
+		c.addCertificate(finalization, c.others)
+	}
+	c.step()
+	return c, nil
+}
+
+// Receive handles a message from an authenticated peer. It ignores malformed
+// messages and does not retain data.
+func (c *Core) Receive(now time.Time, from protocol.PartyID, data []byte) {
+	message, err := ParseMessage(data)
+	if err != nil || !c.others.Contains(from) {
+		return
+	}
+	c.setTime(now)
+	c.peers[from].heardAt = c.now
+	switch message := message.(type) {
+	case *Vote:
+		c.handleVote(from, message)
+	case *Proposal:
+		c.handleProposal(from, message)
+	case *Certificate:
+		c.handleCertificate(from, message)
+	case *Probe:
+		c.handleProbe(from, message)
+	case *Query:
+		c.handleQuery(from, message)
+	case *Report:
+		c.handleReport(from, message)
+	case *BackfillRequest:
+		c.handleBackfillRequest(from, message)
+	case *BackfillBlock:
+		c.handleBackfillBlock(message.Block)
+	}
+	c.step()
+}
+
+// Wake reports that the deadline has passed or that Payloads has changed.
+func (c *Core) Wake(now time.Time) {
+	c.setTime(now)
+	c.changed = true
+	c.step()
+}
+
+// SetConnected reports that the link to peer came up, which triggers a resend,
+// or went down, which makes this party skip peer's views.
+func (c *Core) SetConnected(now time.Time, peer protocol.PartyID, connected bool) {
+	if !c.others.Contains(peer) {
+		return
+	}
+	c.setTime(now)
+	c.peers[peer].disconnected = !connected
+	if connected && c.admitAnswer(peer) {
+		to := protocol.NewPartySet(peer)
+		c.sendProbe(to)
+		c.sendHighestCertificates(to)
+		c.resendVotes(to)
+		c.expediteQuery()
+	}
+	c.Wake(now)
+}
+
+// NotifySynced reports that the host has fetched and verified the chain up to
+// block, which must have a certificate. Delivery continues after it. The call
+// is ignored unless block is ahead of what TakeOutput has returned.
+func (c *Core) NotifySynced(now time.Time, block protocol.FinalizedBlock) {
+	finalization, err := parseFinalization(block.Block, block.Certificate)
+	if err != nil {
+		panic(fmt.Errorf("consensus: NotifySynced: %w", err))
+	}
+	c.setTime(now)
+	c.addCertificate(finalization, c.others)
+	c.skipDelivery(block.Block, finalization.Digest)
+	c.Wake(now)
+}
+
+// NotifyStored reports that the blocks up to height are durable and applied.
+func (c *Core) NotifyStored(now time.Time, height uint64) {
+	c.chain.markStored(height, c.limits.blockWindow)
+	c.Wake(now)
+}
+
+// TakeOutput returns the work that has accumulated since its last call.
+func (c *Core) TakeOutput() Output {
+	c.compactVoteLog()
+	output := c.output
+	output.NeedsSync = c.chain.needsSync
+	output.Deadline = c.start.Add(c.deadline)
+	c.output = Output{}
+	return output
+}
+
+// GetStatus returns the state as of the last event.
+func (c *Core) GetStatus() Status {
+	return Status{
+		View:           c.view,
+		Phase:          c.getPhase(),
+		Stale:          c.recovery.stale,
+		CaughtUp:       c.isCaughtUp(),
+		SkippedLeaders: c.listSkippedLeaders(),
+		RoundTrip:      c.pacing.roundTrip,
+	}
+}
+
+func (c *Core) setTime(now time.Time) {
+	c.clock, c.now = now, max(c.now, now.Sub(c.start))
+	c.changed = c.changed || c.now >= c.deadline
+}
+
+// step evaluates all rules until none changes the state. Each rule that waits
+// for a time renews its part of the deadline through hasReached.
+func (c *Core) step() {
+	for c.changed {
+		c.changed, c.deadline = false, never
+		c.deliverFinalized()
+		c.advanceRecovery()
+		c.probePeers()
+		c.actInView()
+	}
+}
+
+// hasReached reports whether the time is at least at, and otherwise schedules
+// a Wake for it.
+func (c *Core) hasReached(at instant) bool {
+	if c.now >= at {
+		return true
+	}
+	c.deadline = min(c.deadline, at)
+	return false
+}
+
+// scheduleAfter schedules a Wake after a positive delay and returns its time.
+func (c *Core) scheduleAfter(delay time.Duration) instant {
+	c.deadline = min(c.deadline, c.now+delay)
+	return c.now + delay
+}
+
+// send queues message and returns its size.
+func (c *Core) send(to protocol.PartySet, message Message) int {
+	if to == 0 {
+		return 0
+	}
+	data := message.Marshal()
+	c.output.Messages = append(c.output.Messages, Outgoing{To: to, Data: data})
+	return len(data)
+}

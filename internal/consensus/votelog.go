@@ -1,0 +1,208 @@
+package consensus
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// A record is version (1), type (1) and a body. The body of recordRecovery is
+// cluster ID (32), party (1), stale (1), evidence floor (8) and abstention (8);
+// that of recordForce is cluster ID and party; that of recordMessage is an
+// encoded Vote, Certificate or BackfillBlock. A vote log starts with
+// recordRecovery, and each of its prefixes is a valid state.
+const (
+	recordVersion = 1
+
+	recordRecovery = 1
+	recordForce    = 2
+	recordMessage  = 3
+)
+
+// voteLog tracks the host's vote log.
+type voteLog struct {
+	// size counts all bytes, and compactedSize those of the last replacement.
+	size, compactedSize int
+	mustReplace         bool
+	// deferred is a finalization that is not worth an fsync of its own.
+	deferred *Certificate
+}
+
+// CreateFirstStartRecord returns the first record of a party that has never
+// voted. Only the set-up command writes it: a vote log without it is stale.
+func CreateFirstStartRecord(genesis *protocol.Genesis, self protocol.PartyID) []byte {
+	return encodeRecovery(genesis.ClusterID(), self, durableRecovery{})
+}
+
+// CreateForceRecord returns the record that lets a stale party resume voting
+// once, if the cluster is stalled without it. The party may then contradict its
+// lost votes, and counts as faulty until it has rejoined. The operator's command
+// appends the record to the vote log while the replica is stopped.
+func CreateForceRecord(genesis *protocol.Genesis, self protocol.PartyID) []byte {
+	return startOwnedRecord(recordForce, genesis.ClusterID(), self)
+}
+
+func startOwnedRecord(recordType byte, clusterID protocol.Digest, self protocol.PartyID) []byte {
+	return append(append([]byte{recordVersion, recordType}, clusterID[:]...), byte(self))
+}
+
+func encodeRecovery(clusterID protocol.Digest, self protocol.PartyID, state durableRecovery) []byte {
+	record := appendBool(startOwnedRecord(recordRecovery, clusterID, self), state.stale)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(record, state.evidenceFloor), state.abstainThrough)
+}
+
+func encodeMessageRecord(message Message) []byte {
+	return slices.Concat([]byte{recordVersion, recordMessage}, message.Marshal())
+}
+
+func (c *Core) appendRecord(record []byte) {
+	if deferred := c.voteLog.deferred; deferred != nil {
+		c.voteLog.deferred = nil
+		c.persistMessage(deferred)
+	}
+	c.output.Records = append(c.output.Records, record)
+	c.voteLog.size += len(record)
+}
+
+func (c *Core) persistMessage(message Message) { c.appendRecord(encodeMessageRecord(message)) }
+
+// deferRecord writes finalization ahead of the next record.
+func (c *Core) deferRecord(finalization *Certificate) { c.voteLog.deferred = finalization }
+
+func (c *Core) persistRecovery() {
+	c.appendRecord(encodeRecovery(c.clusterID, c.self, c.recovery.durableRecovery))
+	if c.recovery.forced {
+		c.appendRecord(startOwnedRecord(recordForce, c.clusterID, c.self))
+	}
+}
+
+// compactVoteLog replaces the vote log with the live state once it has grown enough.
+func (c *Core) compactVoteLog() {
+	if log := &c.voteLog; !log.mustReplace && log.size < 2*log.compactedSize+c.limits.compactionBytes {
+		return
+	}
+	c.voteLog, c.output.Records, c.output.ReplaceRecords = voteLog{}, nil, true
+	c.persistRecovery()
+	if c.finalization != nil {
+		c.persistMessage(c.finalization)
+	}
+	for _, view := range slices.Sorted(maps.Keys(c.rounds)) {
+		for kind := range VoteKind(voteKindCount) {
+			if certificate := c.findCertificate(kind, view); certificate != nil {
+				c.persistMessage(certificate)
+			}
+		}
+	}
+	compareViews := func(a, b *heldBlock) int {
+		return cmp.Or(cmp.Compare(a.block.View, b.block.View), slices.Compare(a.digest[:], b.digest[:]))
+	}
+	for _, held := range slices.SortedFunc(maps.Values(c.chain.blocks), compareViews) {
+		if held.voted && held.block.View > c.chain.archivedView {
+			c.persistMessage(&BackfillBlock{Block: held.block})
+		}
+	}
+	for _, view := range slices.Sorted(maps.Keys(c.ownVotes)) {
+		for _, vote := range c.ownVotes[view] {
+			if vote != nil {
+				c.persistMessage(vote)
+			}
+		}
+	}
+	for _, id := range c.others.Members() {
+		for _, vote := range c.peers[id].listLatestVotes() {
+			c.persistMessage(vote)
+		}
+	}
+	c.voteLog.compactedSize = c.voteLog.size
+}
+
+// replayVoteLog restores the state from the records. The host's checksums
+// protect them, so their signatures are not verified again.
+func (c *Core) replayVoteLog(stored Stored) error {
+	for i, record := range stored.Records {
+		if err := c.replayRecord(record); err != nil {
+			return fmt.Errorf("vote log record %d: %w", i, err)
+		}
+		c.voteLog.size += len(record)
+	}
+	if stored.VoteLogLost || len(stored.Records) == 0 || stored.Records[0][1] != recordRecovery {
+		c.recovery.stale, c.voteLog.mustReplace = true, true
+	}
+	for _, view := range slices.Sorted(maps.Keys(c.ownVotes)) {
+		if !c.isInWindow(view) {
+			continue
+		}
+		for _, vote := range c.ownVotes[view] {
+			if vote != nil {
+				c.countVote(vote)
+			}
+		}
+		if vote := c.findOwnVote(Notarize, view); vote != nil {
+			c.getRound(view).proposal = c.chain.blocks[vote.Digest]
+		}
+	}
+	return nil
+}
+
+func (c *Core) replayRecord(record []byte) error {
+	input := cryptobyte.String(record)
+	var version, recordType uint8
+	if !input.ReadUint8(&version) || !input.ReadUint8(&recordType) {
+		return errors.New("record is truncated")
+	}
+	if version != recordVersion {
+		return fmt.Errorf("record has version %d, expected %d", version, recordVersion)
+	}
+	if recordType == recordMessage {
+		return c.replayMessage(input)
+	}
+	var clusterID protocol.Digest
+	var party protocol.PartyID
+	if !input.CopyBytes(clusterID[:]) || !input.ReadUint8((*uint8)(&party)) {
+		return errors.New("record is truncated")
+	}
+	if clusterID != c.clusterID || party != c.self {
+		return fmt.Errorf("record belongs to %s of cluster %s, expected %s of cluster %s", party, clusterID, c.self, c.clusterID)
+	}
+	r := &c.recovery
+	r.forced = recordType == recordForce
+	isValid := r.forced || recordType == recordRecovery &&
+		readBool(&input, &r.stale) && input.ReadUint64(&r.evidenceFloor) && input.ReadUint64(&r.abstainThrough)
+	if !isValid || !input.Empty() {
+		return fmt.Errorf("record of type %d and %d bytes is malformed", recordType, len(record))
+	}
+	return nil
+}
+
+func (c *Core) replayMessage(data []byte) error {
+	message, err := ParseMessage(data)
+	if err != nil {
+		return err
+	}
+	switch message := message.(type) {
+	case *Vote:
+		if message.Signer == c.self {
+			c.storeOwnVote(message)
+		} else {
+			c.peers[message.Signer].rememberVote(message)
+		}
+	case *Certificate:
+		if c.isNewCertificate(message.Subject) {
+			c.storeCertificate(message)
+		}
+	case *BackfillBlock:
+		if message.Block.View > c.chain.archivedView {
+			c.chain.addBlock(message.Block, message.Block.ComputeDigest()).voted = true
+		}
+	default:
+		return fmt.Errorf("record holds a message of unexpected type %T", message)
+	}
+	return nil
+}
