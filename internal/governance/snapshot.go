@@ -73,24 +73,24 @@ func ParseLedger(genesis *protocol.Genesis, input *cryptobyte.String) (*Ledger, 
 		return nil, fmt.Errorf("ledger snapshot has version %d, expected %d", version, snapshotVersion)
 	}
 	ledger := NewLedger(genesis)
-	for _, readItem := range []func(*cryptobyte.String) bool{ledger.readKey, ledger.readSubmitter, ledger.readKeyOwner, ledger.readAppliedDigest} {
-		if !ReadList(input, readItem) {
-			return nil, errors.New("ledger snapshot is truncated or inconsistent")
-		}
+	if !ReadLists(input, ledger.readKey, ledger.readSubmitter, ledger.readKeyOwner, ledger.readAppliedDigest) {
+		return nil, errors.New("ledger snapshot is truncated or inconsistent")
 	}
 	return ledger, nil
 }
 
-// ReadList reads a count (4) and calls readItem that many times. It reports
-// whether all reads succeeded.
-func ReadList(input *cryptobyte.String, readItem func(*cryptobyte.String) bool) bool {
-	var count uint32
-	if !input.ReadUint32(&count) {
-		return false
-	}
-	for range count {
-		if !readItem(input) {
+// ReadLists reads one list of a snapshot for each of itemReaders: a count (4)
+// and that many items. It reports whether all reads succeeded.
+func ReadLists(input *cryptobyte.String, itemReaders ...func(*cryptobyte.String) bool) bool {
+	for _, readItem := range itemReaders {
+		var count uint32
+		if !input.ReadUint32(&count) {
 			return false
+		}
+		for range count {
+			if !readItem(input) {
+				return false
+			}
 		}
 	}
 	return true

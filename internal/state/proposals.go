@@ -1,0 +1,69 @@
+package state
+
+import (
+	"github.com/purlane/custody/internal/storage"
+	"github.com/purlane/custody/internal/wire"
+)
+
+// decision is the permanent result of an approved proposal. A rejection is
+// permanent too: anybody can wrap the proposal in a new envelope, and it must
+// not take effect after its operators were told that it failed.
+type decision struct {
+	index  uint64 // of the approvals entry, or Refused
+	detail string // of the rejection
+}
+
+func newRejection(cause error) decision { return decision{index: Refused, detail: cause.Error()} }
+
+func (d decision) buildOutcome() *Outcome {
+	outcome := &Outcome{Applied: true, Indexes: []uint64{d.index}}
+	if d.index == Refused {
+		outcome.Refusals = []*wire.Refusal{{Code: wire.Refusal_CODE_REJECTED, Detail: d.detail}}
+	}
+	return outcome
+}
+
+// FindOutcome returns the outcome of a governance envelope whose proposal is
+// already applied, rejected or expired, and nil for any other envelope.
+func (m *Machine) FindOutcome(prepared *Prepared) *Outcome {
+	if prepared.proposal == nil {
+		return nil
+	}
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	if decision, isDecided := m.decisions[prepared.proposal.Digest]; isDecided {
+		return decision.buildOutcome()
+	}
+	if err := prepared.proposal.CheckExpiry(m.timestampMS); err != nil {
+		return newRejection(err).buildOutcome()
+	}
+	return nil
+}
+
+func (m *Machine) applyProposal(origin location, prepared *Prepared) (*Outcome, error) {
+	if prepared.bodyErr != nil {
+		return newRejection(prepared.bodyErr).buildOutcome(), nil
+	}
+	if outcome := m.FindOutcome(prepared); outcome != nil {
+		return outcome, nil
+	}
+	proposal := prepared.proposal
+	var entries []storage.Entry
+	for _, data := range proposal.MarshalEntries(m.timestampMS) {
+		entries = append(entries, storage.Entry{Data: data})
+	}
+	result := decision{index: m.log.GetSize() + uint64(len(entries)) - 1}
+	m.mutex.Lock()
+	if err := m.ledger.Apply(m.timestampMS, proposal); err != nil {
+		result = newRejection(err)
+	}
+	m.decisions[proposal.Digest] = result
+	m.mutex.Unlock()
+	if result.index == Refused {
+		return result.buildOutcome(), nil
+	}
+	if err := m.appendEntries(origin, entries); err != nil {
+		return nil, err
+	}
+	return result.buildOutcome(), m.startKeyGeneration(origin, proposal.ListCreatedKeys())
+}
