@@ -24,12 +24,15 @@ type commandLine struct {
 	// Commands of the group "local".
 
 	// Commands of the group "payouts".
+	Sign signCommand `cmd:"" group:"payouts" help:"Sign a payout file and write its receipts."`
 
 	// Commands of the group "log".
 
 	// Commands of the group "operations".
+	Governance governanceCommand `cmd:"" group:"operations" help:"Propose, inspect, approve and submit changes of keys and submitters."`
 
 	// Commands of the group "servers".
+	Gateway gatewayCommand `cmd:"" group:"servers" help:"Serve the JSON signing API for one submitter."`
 }
 
 var commandGroups = kong.Groups{

@@ -1,0 +1,154 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/governance/submit"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// maxProposalFileSize allows for base64 and line ends.
+const maxProposalFileSize = 2 * governance.MaxProposalSize
+
+type governanceCommand struct {
+	Propose proposeCommand `cmd:"" help:"Write a proposal file."`
+	Inspect inspectCommand `cmd:"" help:"Print a proposal in readable form, and check approvals of it."`
+	Approve approveCommand `cmd:"" help:"Sign a proposal with an operator key. It needs no network."`
+	Submit  submitCommand  `cmd:"" help:"Send a proposal and its approvals to the cluster."`
+}
+
+// proposalFlags are common to the commands that read a proposal.
+type proposalFlags struct {
+	Genesis  string `required:"" help:"The cluster's genesis file." placeholder:"FILE"`
+	Proposal string `arg:"" help:"Proposal file."`
+}
+
+func (f *proposalFlags) loadProposal() (*protocol.Genesis, *governance.Proposal, error) {
+	genesis, err := config.LoadGenesis(f.Genesis)
+	if err != nil {
+		return nil, nil, err
+	}
+	text, err := readLimitedFile(f.Proposal, maxProposalFileSize)
+	if err != nil {
+		return nil, nil, err
+	}
+	proposal, err := governance.ParseProposalPEM(text)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", f.Proposal, err)
+	}
+	return genesis, proposal, proposal.CheckCluster(genesis)
+}
+
+// readLimitedFile is for files that can be larger than config.ReadFile allows.
+func readLimitedFile(path string, maxSize int) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, int64(maxSize)+1))
+	if len(data) > maxSize {
+		return nil, fmt.Errorf("%s is larger than %d bytes", path, maxSize)
+	}
+	return data, err
+}
+
+// loadApprovals verifies the files, and keeps one approval of each party.
+func loadApprovals(genesis *protocol.Genesis, proposal *governance.Proposal, paths []string) (approvals []governance.Approval, approvers protocol.PartySet, err error) {
+	for _, path := range paths {
+		approval, err := config.LoadFile(path, governance.ParseApprovalPEM)
+		if err != nil {
+			return nil, 0, err
+		}
+		if err := approval.Verify(genesis, proposal.Digest); err != nil {
+			return nil, 0, fmt.Errorf("%s: %w", path, err)
+		}
+		if !approvers.Contains(approval.Party) {
+			approvals, approvers = append(approvals, approval), approvers.With(approval.Party)
+		}
+	}
+	return approvals, approvers, nil
+}
+
+type inspectCommand struct {
+	proposalFlags
+	Approvals []string `arg:"" optional:"" help:"Approval files."`
+}
+
+func (c *inspectCommand) Run() error {
+	genesis, proposal, err := c.loadProposal()
+	if err != nil {
+		return err
+	}
+	_, approvers, err := loadApprovals(genesis, proposal, c.Approvals)
+	if err != nil {
+		return err
+	}
+	fmt.Print(proposal.Describe(genesis))
+	if len(c.Approvals) > 0 {
+		fmt.Printf("\nValid approvals: %d of the %d required (%s)\n", approvers.Count(), proposal.GetQuorum(), approvers)
+	}
+	return nil
+}
+
+type approveCommand struct {
+	proposalFlags
+	OperatorKey string `required:"" help:"This party's operator key file." placeholder:"FILE"`
+	Out         string `required:"" help:"Approval file to create." placeholder:"FILE"`
+}
+
+func (c *approveCommand) Run() error {
+	genesis, proposal, err := c.loadProposal()
+	if err != nil {
+		return err
+	}
+	fmt.Print(proposal.Describe(genesis))
+	operatorKey, err := config.LoadPrivateKey(c.OperatorKey)
+	if err != nil {
+		return err
+	}
+	approval, err := proposal.CheckAndApprove(genesis, operatorKey, time.Now())
+	if err != nil {
+		return err
+	}
+	if err := config.CreateFile(c.Out, approval.MarshalPEM(), config.PublicMode); err != nil {
+		return err
+	}
+	fmt.Printf("\nWrote the approval of %s to %s\n", approval.Party, c.Out)
+	return nil
+}
+
+type submitCommand struct {
+	proposalFlags
+	Approvals []string      `arg:"" help:"Approval files."`
+	Timeout   time.Duration `help:"How long to wait for the cluster's decision." default:"1m"`
+}
+
+func (c *submitCommand) Run(ctx context.Context) error {
+	genesis, proposal, err := c.loadProposal()
+	if err != nil {
+		return err
+	}
+	approvals, _, err := loadApprovals(genesis, proposal, c.Approvals)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, c.Timeout, errors.New("timed out"))
+	defer cancel()
+	index, err := submit.SubmitAndGetIndex(ctx, genesis, proposal, approvals)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Proposal %s took effect at log entry %d\n", proposal.Digest, index)
+	if keyCount := len(proposal.ListCreatedKeys()); keyCount > 0 {
+		fmt.Printf("Its %d keys appear in \"custody keys list\" once they are generated\n", keyCount)
+	}
+	return nil
+}

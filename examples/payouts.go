@@ -1,0 +1,9 @@
+// Package examples embeds the sample files, so that the binary needs no checkout.
+package examples
+
+import _ "embed"
+
+// PayoutsCSV is a sample payout file for the keys key-0 to key-9.
+//
+//go:embed payouts.csv
+var PayoutsCSV []byte

@@ -1,0 +1,67 @@
+package payout
+
+import (
+	"fmt"
+	"strings"
+)
+
+// maxListedErrors bounds the errors that a RowErrors keeps.
+const maxListedErrors = 1000
+
+// RowError is a problem with one row.
+type RowError struct {
+	// Line is the row's first line in the file, from 1.
+	Line int
+	// Column is the position of the field in a CSV row, from 1, or else 0.
+	Column int
+	// Field is empty if the problem is not with one field.
+	Field string
+	Cause error
+}
+
+func (e *RowError) Error() string {
+	switch {
+	case e.Column > 0 && e.Field != "":
+		return fmt.Sprintf("line %d, column %d (%s): %v", e.Line, e.Column, e.Field, e.Cause)
+	case e.Column > 0:
+		return fmt.Sprintf("line %d, column %d: %v", e.Line, e.Column, e.Cause)
+	case e.Field != "":
+		return fmt.Sprintf("line %d, field %s: %v", e.Line, e.Field, e.Cause)
+	}
+	return fmt.Sprintf("line %d: %v", e.Line, e.Cause)
+}
+
+// Unwrap returns Cause.
+func (e *RowError) Unwrap() error { return e.Cause }
+
+// RowErrors lists the first problems of a file, in input order, and counts all.
+type RowErrors struct {
+	Errors []*RowError
+	Count  int
+}
+
+func (e *RowErrors) add(err *RowError) {
+	if e.Count++; e.Count <= maxListedErrors {
+		e.Errors = append(e.Errors, err)
+	}
+}
+
+// getError returns nil if there was no problem.
+func (e *RowErrors) getError() error {
+	if e.Count == 0 {
+		return nil
+	}
+	return e
+}
+
+// Error returns one line for each problem.
+func (e *RowErrors) Error() string {
+	var lines []string
+	for _, err := range e.Errors {
+		lines = append(lines, err.Error())
+	}
+	if e.Count > len(e.Errors) {
+		lines = append(lines, fmt.Sprintf("and %d more errors", e.Count-len(e.Errors)))
+	}
+	return strings.Join(lines, "\n")
+}

@@ -1,0 +1,72 @@
+package payout
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// jsonReader reads one JSON object from each line.
+type jsonReader struct {
+	layout
+	text *bufio.Reader
+	line int
+}
+
+func (r *jsonReader) readRow() (row, error) {
+	for {
+		r.line++
+		line, err := readLine(r.text, r.line)
+		if err != nil {
+			return row{}, err
+		}
+		if line = bytes.TrimSpace(line); len(line) > 0 {
+			return r.parseObject(line)
+		}
+	}
+}
+
+// parseObject reads members one by one, since json.Unmarshal would silently keep
+// the last of two amounts.
+func (r *jsonReader) parseObject(line []byte) (row, error) {
+	if err := json.Unmarshal(line, new(json.RawMessage)); err != nil {
+		return row{}, &RowError{Line: r.line, Cause: fmt.Errorf("expected one JSON object a line: %w", err)}
+	}
+	if line[0] != '{' {
+		return row{}, &RowError{Line: r.line, Cause: errors.New("expected one JSON object a line")}
+	}
+	result := row{line: r.line}
+	var isPresent [fieldCount]bool
+	decoder := json.NewDecoder(bytes.NewReader(line))
+	if _, err := decoder.Token(); err != nil {
+		return row{}, err
+	}
+	for decoder.More() {
+		token, err := decoder.Token()
+		if err != nil {
+			return row{}, err
+		}
+		name, _ := token.(string)
+		f, isField := findField(name)
+		switch {
+		case !isField:
+			r.ignoreColumn(name)
+			if err := decoder.Decode(new(json.RawMessage)); err != nil {
+				return row{}, err
+			}
+		case isPresent[f]:
+			return row{}, r.newFieldError(r.line, f, errors.New("field occurs twice"))
+		case decoder.Decode(&result.values[f]) != nil:
+			return row{}, r.newFieldError(r.line, f, errors.New("value is not a JSON string; enclose it in quotes"))
+		default:
+			isPresent[f] = true
+		}
+	}
+	if f := slices.Index(isPresent[:], false); f >= 0 {
+		return row{}, r.newFieldError(r.line, field(f), errors.New("field is missing"))
+	}
+	return result, nil
+}

@@ -1,0 +1,129 @@
+package payout
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"io"
+	"iter"
+	"os"
+
+	"github.com/purlane/custody/client"
+)
+
+// spoolHeaderSize covers line (8) and the lengths of request ID (1), key ID (1)
+// and message (2), which follow it.
+const spoolHeaderSize = 12
+
+// spooledRow is a validated row.
+type spooledRow struct {
+	client.Request
+	line   int
+	offset int64 // in the spool; it identifies the row
+}
+
+func (r *spooledRow) hasContent(keyID string, message []byte) bool {
+	return r.KeyID == keyID && bytes.Equal(r.Message, message)
+}
+
+// spool keeps the validated rows in an unlinked temporary file. So memory does
+// not grow with their size, and a change to the input file after validation
+// cannot change what is signed.
+type spool struct {
+	file   *os.File
+	writer *bufio.Writer
+	size   int64
+	seed   maphash.Seed
+	// offsets maps the hash of a request ID to the first row with that ID. After
+	// a collision, an ID takes the next free hash value.
+	offsets map[uint64]int64
+}
+
+// newSpool creates the file in directory or, if that is empty, in os.TempDir.
+func newSpool(directory string) (*spool, error) {
+	file, err := os.CreateTemp(directory, ".custody-rows-*")
+	if err != nil {
+		return nil, fmt.Errorf("create temporary file: %w", err)
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &spool{file: file, writer: bufio.NewWriterSize(file, 256<<10), seed: maphash.MakeSeed(), offsets: map[uint64]int64{}}, nil
+}
+
+// addRow appends a row, and returns the first earlier row with its request ID,
+// or nil.
+func (s *spool) addRow(line int, request client.Request) (*spooledRow, error) {
+	earlier, hash, err := s.findSlot(request.RequestID)
+	if err != nil {
+		return nil, err
+	}
+	if earlier == nil {
+		s.offsets[hash] = s.size
+	}
+	record := binary.BigEndian.AppendUint64(s.writer.AvailableBuffer(), uint64(line))
+	record = append(record, byte(len(request.RequestID)), byte(len(request.KeyID)))
+	record = binary.BigEndian.AppendUint16(record, uint16(len(request.Message)))
+	record = append(append(append(record, request.RequestID...), request.KeyID...), request.Message...)
+	s.size += int64(len(record))
+	_, err = s.writer.Write(record)
+	return earlier, err
+}
+
+// findRow returns the first row with the request ID, or nil.
+func (s *spool) findRow(requestID string) (*spooledRow, error) {
+	row, _, err := s.findSlot(requestID)
+	return row, err
+}
+
+func (s *spool) findSlot(requestID string) (*spooledRow, uint64, error) {
+	for hash := maphash.String(s.seed, requestID); ; hash++ {
+		offset, isUsed := s.offsets[hash]
+		if !isUsed {
+			return nil, hash, nil
+		}
+		if err := s.writer.Flush(); err != nil {
+			return nil, 0, err
+		}
+		row, _, err := readSpooledRow(io.NewSectionReader(s.file, offset, s.size-offset), offset)
+		if err != nil || row.RequestID == requestID {
+			return &row, hash, err
+		}
+	}
+}
+
+// readRows yields all rows in input order, or ends with an error.
+func (s *spool) readRows() iter.Seq2[spooledRow, error] {
+	return func(yield func(spooledRow, error) bool) {
+		if err := s.writer.Flush(); err != nil {
+			yield(spooledRow{}, err)
+			return
+		}
+		reader := bufio.NewReaderSize(io.NewSectionReader(s.file, 0, s.size), 256<<10)
+		for offset := int64(0); offset < s.size; {
+			row, size, err := readSpooledRow(reader, offset)
+			if !yield(row, err) || err != nil {
+				return
+			}
+			offset += size
+		}
+	}
+}
+
+func readSpooledRow(reader io.Reader, offset int64) (row spooledRow, size int64, err error) {
+	var header [spoolHeaderSize]byte
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
+		return row, 0, fmt.Errorf("read temporary file: %w", err)
+	}
+	keyStart := int(header[8])
+	messageStart := keyStart + int(header[9])
+	body := make([]byte, messageStart+int(binary.BigEndian.Uint16(header[10:])))
+	if _, err := io.ReadFull(reader, body); err != nil {
+		return row, 0, fmt.Errorf("read temporary file: %w", err)
+	}
+	request := client.Request{RequestID: string(body[:keyStart]), KeyID: string(body[keyStart:messageStart]), Message: body[messageStart:]}
+	return spooledRow{request, int(binary.BigEndian.Uint64(header[:])), offset}, int64(spoolHeaderSize + len(body)), nil
+}
