@@ -1,0 +1,117 @@
+package mempool
+
+import (
+	"iter"
+	"time"
+
+	"github.com/purlane/custody/internal/consensus"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// omissionGrace covers the time from an envelope being ready here to its being
+// ready at a leader that has to fetch it first.
+const omissionGrace = 2 * acknowledgedFetchDelay
+
+func collectDigests(blocks []*protocol.Block) map[protocol.Digest]bool {
+	digests := make(map[protocol.Digest]bool)
+	for _, block := range blocks {
+		for _, ref := range block.Envelopes {
+			digests[ref.Digest] = true
+		}
+	}
+	return digests
+}
+
+// listProposable yields, oldest first, the ready envelopes that are not in
+// included and are valid at timestampMS.
+func (p *Pool) listProposable(included map[protocol.Digest]bool, timestampMS uint64) iter.Seq[*entry] {
+	return func(yield func(*entry) bool) {
+		for _, target := range p.ready {
+			if !target.finalized && !included[target.digest] && target.prepared.Envelope.IsValidAt(timestampMS) && !yield(target) {
+				return
+			}
+		}
+	}
+}
+
+// HasWork implements consensus.Payloads.
+func (p *Pool) HasWork(ancestors []*protocol.Block) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for range p.listProposable(collectDigests(ancestors), uint64(time.Now().UnixMilli())) {
+		return true
+	}
+	return false
+}
+
+// BuildPayload implements consensus.Payloads.
+func (p *Pool) BuildPayload(ancestors []*protocol.Block, timestampMS uint64) []protocol.EnvelopeRef {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var refs []protocol.EnvelopeRef
+	var bytesByOrigin [protocol.PartyCount + 1]int
+	for target := range p.listProposable(collectDigests(ancestors), timestampMS) {
+		origin, size := target.origin, len(target.prepared.Envelope.Bytes)
+		if origin == fetchedOrigin {
+			origin = p.config.Self
+		}
+		if bytesByOrigin[origin]+size > protocol.MaxBlockBytesPerOrigin {
+			continue
+		}
+		bytesByOrigin[origin] += size
+		refs = append(refs, protocol.EnvelopeRef{Digest: target.digest, Origin: origin, Size: uint32(size)})
+		if len(refs) == protocol.MaxBlockEnvelopes {
+			break
+		}
+	}
+	return refs
+}
+
+// CheckPayload implements consensus.Payloads. A valid block has no envelope
+// that is already in the chain or outside its time window.
+func (p *Pool) CheckPayload(ancestors []*protocol.Block, block *protocol.Block) consensus.Verdict {
+	included := collectDigests(ancestors)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	verdict := consensus.Valid
+	for _, ref := range block.Envelopes {
+		if _, isApplied := p.outcomes.byDigest[ref.Digest]; isApplied || included[ref.Digest] {
+			return consensus.Invalid
+		}
+		included[ref.Digest] = true
+		target := p.getEntry(ref.Digest, fetchedOrigin)
+		target.proposed = true
+		if target.finalized {
+			return consensus.Invalid
+		}
+		if target.segment == nil {
+			verdict = consensus.Pending
+		} else if envelope := target.prepared.Envelope; len(envelope.Bytes) != int(ref.Size) || !envelope.IsValidAt(block.TimestampMS) {
+			return consensus.Invalid
+		}
+	}
+	return verdict
+}
+
+// FindOmitted implements consensus.Payloads. The leader may attribute envelopes
+// to other origins than this party does, so only a block that is below every
+// origin's limit in total is known to have room.
+func (p *Pool) FindOmitted(ancestors []*protocol.Block, block *protocol.Block, readyBefore time.Time) bool {
+	blockBytes := 0
+	for _, ref := range block.Envelopes {
+		blockBytes += int(ref.Size)
+	}
+	if len(block.Envelopes) == protocol.MaxBlockEnvelopes || blockBytes+protocol.MaxEnvelopeSize > protocol.MaxBlockBytesPerOrigin {
+		return false
+	}
+	included := collectDigests(ancestors)
+	for _, ref := range block.Envelopes {
+		included[ref.Digest] = true
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for oldest := range p.listProposable(included, block.TimestampMS) {
+		return oldest.readyAt.Add(omissionGrace).Before(readyBefore)
+	}
+	return false
+}

@@ -1,0 +1,121 @@
+package replica
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/state"
+	"github.com/purlane/custody/internal/wire"
+	"github.com/purlane/custody/receipt"
+)
+
+// answer carries out one Submit or Fetch of the holder of clientKey.
+func (s *clientServer) answer(ctx context.Context, clientKey ed25519.PublicKey, request *wire.ClientRequest) (*wire.Results, error) {
+	submitterID, isSubmitter := s.machine.FindSubmitter(clientKey)
+	if fetch := request.GetFetch(); fetch != nil {
+		if !isSubmitter {
+			return nil, errUnknownKey
+		}
+		return s.fetch(ctx, submitterID, fetch.RequestId)
+	}
+	envelope, err := protocol.ParseEnvelope(request.GetSubmit().GetEnvelope())
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%w: %w", errInvalidInput, err)
+	case envelope.Kind == protocol.KindGovernance:
+		return s.submitProposal(ctx, envelope)
+	case envelope.Kind != protocol.KindRequests || !isSubmitter || envelope.SubmitterID != submitterID:
+		return nil, errUnknownKey
+	}
+	return s.submitRequests(ctx, envelope, request.GetSubmit().Positions)
+}
+
+func (s *clientServer) submitProposal(ctx context.Context, envelope *protocol.Envelope) (*wire.Results, error) {
+	outcome := s.machine.FindOutcome(s.machine.Prepare(envelope))
+	if outcome == nil {
+		var err error
+		if outcome, err = s.pool.Submit(ctx, envelope); err != nil {
+			return nil, err
+		}
+	}
+	if len(outcome.Refusals) > 0 || len(outcome.Indexes) == 0 {
+		return &wire.Results{Refusals: outcome.Refusals}, nil
+	}
+	entry, err := s.store.ReadEntry(outcome.Indexes[0])
+	return &wire.Results{Positions: []uint32{0}, Indexes: outcome.Indexes, Entries: [][]byte{entry}}, err
+}
+
+func (s *clientServer) submitRequests(ctx context.Context, envelope *protocol.Envelope, positions []uint32) (*wire.Results, error) {
+	isRequested := make([]bool, len(envelope.Requests))
+	for _, position := range positions {
+		if int(position) >= len(isRequested) {
+			return nil, fmt.Errorf("%w: position %d is not in an envelope of %d requests", errInvalidInput, position, len(isRequested))
+		}
+		isRequested[position] = true
+	}
+	release, hasRoom := s.reserve(len(envelope.Requests), len(envelope.Bytes))
+	defer release()
+	if !hasRoom {
+		return nil, errBusy
+	}
+	start := time.Now()
+	outcome, err := s.pool.Submit(ctx, envelope)
+	if err != nil {
+		return nil, err
+	}
+	observeSince(s.metrics.orderSeconds, start)
+
+	results := &wire.Results{Positions: make([]uint32, 0, len(outcome.Indexes)), Indexes: make([]uint64, 0, len(outcome.Indexes))}
+	for position, index := range outcome.Indexes {
+		if index != state.Refused && (len(positions) == 0 || isRequested[position]) {
+			results.Positions = append(results.Positions, uint32(position))
+			results.Indexes = append(results.Indexes, index)
+		}
+	}
+	results.Refusals = slices.DeleteFunc(slices.Clone(outcome.Refusals), func(refusal *wire.Refusal) bool {
+		return len(positions) > 0 && !isRequested[refusal.Position]
+	})
+	if len(results.Indexes) == 0 {
+		return results, nil
+	}
+	return results, s.addReceipts(ctx, results)
+}
+
+func (s *clientServer) fetch(ctx context.Context, submitterID, requestID string) (*wire.Results, error) {
+	if err := protocol.ValidateRequestID(requestID); err != nil {
+		return nil, fmt.Errorf("%w: %w", errInvalidInput, err)
+	}
+	index, found, err := s.store.FindRequest([]byte(requestID))
+	if err != nil {
+		return nil, err
+	}
+	if !found {
+		return newRefusal(wire.Refusal_CODE_NOT_FOUND, fmt.Sprintf("request_id %q is not in the log", requestID)), nil
+	}
+	records, err := s.store.ReadRecords([]uint64{index})
+	if err != nil {
+		return nil, err
+	}
+	entry, err := receipt.ParseRequestEntry(records[0].Entry)
+	if err != nil {
+		return nil, err
+	}
+	if !s.machine.IsGranted(submitterID, entry.KeyID) {
+		return newRefusal(wire.Refusal_CODE_FORBIDDEN, fmt.Sprintf("submitter %q may not use key %q", submitterID, entry.KeyID)), nil
+	}
+	release, hasRoom := s.reserve(1, len(records[0].Attachment))
+	defer release()
+	if !hasRoom {
+		return nil, errBusy
+	}
+	results := &wire.Results{Positions: []uint32{0}, Indexes: []uint64{index}, Message: records[0].Attachment[protocol.SaltSize:]}
+	return results, s.addReceipts(ctx, results)
+}
+
+func newRefusal(code wire.Refusal_Code, detail string) *wire.Results {
+	return &wire.Results{Refusals: []*wire.Refusal{{Code: code, Detail: detail}}}
+}

@@ -1,0 +1,139 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/purlane/custody/internal/mempool"
+	"github.com/purlane/custody/internal/transport"
+	"github.com/purlane/custody/internal/wire"
+)
+
+const (
+	callTimeout = 10 * time.Second
+	// The calls in progress are bounded for each connection, and their requests
+	// and bytes for the replica. A call beyond a bound is refused before it is ordered.
+	maxCallsPerConnection = 2048
+	maxOpenRequests       = 32768
+	maxOpenBytes          = 64 << 20
+	// A connection whose key is not a submitter's can only submit governance
+	// proposals. Few are kept, and not for long.
+	maxAnonymousConnections = 64
+	maxAnonymousCalls       = 2
+	anonymousLifetime       = 2 * callTimeout
+)
+
+var (
+	errBusy         = errors.New("too many requests are in progress")
+	errNotCaughtUp  = errors.New("the replica is recovering")
+	errUnknownKey   = errors.New("the connection's key is not that of the submitter")
+	errInvalidInput = errors.New("invalid call")
+)
+
+// clientServer serves the client lane.
+type clientServer struct {
+	*replica
+	anonymousCount atomic.Int64
+	openRequests   atomic.Int64
+	openBytes      atomic.Int64
+}
+
+// clientConnection is one connection and its calls in progress.
+type clientConnection struct {
+	server    *clientServer
+	conn      *transport.Conn
+	callLimit int
+	handlers  sync.WaitGroup
+
+	mutex sync.Mutex // guards calls
+	calls map[uint64]context.CancelFunc
+}
+
+func (s *clientServer) serve(conn *transport.Conn) {
+	client := &clientConnection{server: s, conn: conn, callLimit: maxCallsPerConnection, calls: make(map[uint64]context.CancelFunc)}
+	_, isSubmitter := s.machine.FindSubmitter(conn.PeerKey())
+	if !isSubmitter {
+		defer s.anonymousCount.Add(-1)
+		if s.anonymousCount.Add(1) > maxAnonymousConnections {
+			return
+		}
+		client.callLimit = maxAnonymousCalls
+		defer time.AfterFunc(anonymousLifetime, conn.Close).Stop()
+	}
+	defer client.handlers.Wait()
+	for {
+		request := new(wire.ClientRequest)
+		if conn.Receive(request) != nil {
+			return
+		}
+		if !isSubmitter {
+			// A key that has become a submitter's reconnects, to get a submitter's limits.
+			if _, found := s.machine.FindSubmitter(conn.PeerKey()); found {
+				conn.Close()
+				return
+			}
+		}
+		client.handle(request)
+	}
+}
+
+func (c *clientConnection) handle(request *wire.ClientRequest) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	cancelCall, isOpen := c.calls[request.Id]
+	switch {
+	case request.GetCancel():
+		if isOpen {
+			cancelCall()
+		}
+	case !c.server.isCaughtUp():
+		c.respond(request.Id, nil, errNotCaughtUp)
+	case request.Body == nil:
+		c.conn.Send(&wire.ClientResponse{Id: request.Id})
+	case isOpen || len(c.calls) >= c.callLimit:
+		c.respond(request.Id, nil, errBusy)
+	default:
+		ctx, cancel := context.WithTimeout(c.conn.Context(), callTimeout)
+		c.calls[request.Id] = cancel
+		c.handlers.Go(func() {
+			defer cancel()
+			results, err := c.server.answer(ctx, c.conn.PeerKey(), request)
+			c.mutex.Lock()
+			delete(c.calls, request.Id)
+			c.mutex.Unlock()
+			if !errors.Is(ctx.Err(), context.Canceled) {
+				c.respond(request.Id, results, err)
+			}
+		})
+	}
+}
+
+func (c *clientConnection) respond(id uint64, results *wire.Results, err error) {
+	if err == nil {
+		c.conn.Send(&wire.ClientResponse{Id: id, Body: &wire.ClientResponse_Results{Results: results}})
+		return
+	}
+	failure := &wire.Failure{Reason: wire.Failure_REASON_UNAVAILABLE, Detail: strings.ToValidUTF8(err.Error(), "?")}
+	switch {
+	case errors.Is(err, errBusy), errors.Is(err, mempool.ErrFull):
+		failure.Reason = wire.Failure_REASON_BUSY
+	case errors.Is(err, errUnknownKey), errors.Is(err, errInvalidInput), errors.Is(err, mempool.ErrNotAdmitted):
+		failure.Reason = wire.Failure_REASON_NOT_ADMITTED
+	}
+	c.server.metrics.failures.WithLabelValues(strings.ToLower(strings.TrimPrefix(failure.Reason.String(), "REASON_"))).Inc()
+	c.conn.Send(&wire.ClientResponse{Id: id, Body: &wire.ClientResponse_Failure{Failure: failure}})
+}
+
+// reserve counts a call against the replica's bounds. The caller must call
+// release even if reserve reports that there is no room.
+func (s *clientServer) reserve(requestCount, byteCount int) (release func(), hasRoom bool) {
+	requests, bytes := s.openRequests.Add(int64(requestCount)), s.openBytes.Add(int64(byteCount))
+	return func() {
+		s.openRequests.Add(-int64(requestCount))
+		s.openBytes.Add(-int64(byteCount))
+	}, requests <= maxOpenRequests && bytes <= maxOpenBytes
+}

@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"crypto/ed25519"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/purlane/custody/internal/checkpoint"
+	"github.com/purlane/custody/internal/mempool"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/transport"
+	"github.com/purlane/custody/internal/wire"
+)
+
+// authorize implements transport.Authorizer. The client lane accepts any key,
+// because an operator needs none; each request is authorized by itself.
+func (r *replica) authorize(lane transport.Lane, peerKey ed25519.PublicKey) bool {
+	genesis, self := r.configuration.Genesis, r.configuration.Party
+	switch lane {
+	case transport.LaneClient:
+		return true
+	case transport.LaneSigner:
+		return genesis.Party(self).SignerKey.Equal(peerKey)
+	default:
+		peer, found := genesis.FindReplica(peerKey)
+		return found && (peer != self || lane == transport.LaneSigning)
+	}
+}
+
+// dispatch passes an authorized connection to the component of its lane.
+func (r *replica) dispatch(conn *transport.Conn) {
+	peer, _ := r.configuration.Genesis.FindReplica(conn.PeerKey())
+	switch conn.Lane() {
+	case transport.LaneConsensus:
+		r.consensusMesh.Serve(conn, peer, r.ordering)
+	case transport.LaneControl:
+		r.controlMesh.Serve(conn, peer, controlHandler{r.pool, r.collector})
+	case transport.LaneEnvelopes:
+		r.envelopeMesh.Serve(conn, peer, r.pool)
+	case transport.LaneSync:
+		r.syncServer.Serve(conn, peer)
+	case transport.LaneSigning:
+		if r.isCaughtUp() {
+			r.relay.ServeCoordinator(conn, peer)
+		}
+	case transport.LaneSigner:
+		if r.isCaughtUp() {
+			r.relay.ServeSigner(conn)
+		}
+	case transport.LaneClient:
+		r.clients.serve(conn)
+	}
+}
+
+// controlHandler implements transport.MeshHandler for the control lane.
+type controlHandler struct {
+	pool      *mempool.Pool
+	collector *checkpoint.Collector
+}
+
+func (h controlHandler) HandleConnection(peer protocol.PartyID, connected bool) {
+	if connected {
+		h.pool.ResendAcknowledgements(peer)
+		h.collector.Resend(peer)
+	}
+}
+
+func (h controlHandler) HandleFrame(peer protocol.PartyID, frame []byte) error {
+	var message wire.Control
+	if err := proto.Unmarshal(frame, &message); err != nil {
+		return err
+	}
+	for _, sized := range message.Cosignatures {
+		h.collector.Receive(peer, sized)
+	}
+	return h.pool.HandleControl(peer, &message)
+}

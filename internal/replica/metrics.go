@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	// The stages of an envelope at its coordinator.
+	orderSeconds, cosignSeconds, signSeconds prometheus.Observer
+	// The stages of a block.
+	applySeconds, syncSeconds prometheus.Observer
+
+	receipts prometheus.Counter
+	failures *prometheus.CounterVec
+}
+
+// newMetrics registers the replica's metrics. The gauges read components of r
+// that exist by the time that the admin listener starts.
+func newMetrics(r *replica) *metrics {
+	factory := promauto.With(r.registry)
+	addGauge := func(name, help string, read func() float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read)
+	}
+	addGauge("custody_block_height", "Height of the last applied block.",
+		func() float64 { return float64(r.applier.lastBlock.Load().Height) })
+	addGauge("custody_block_timestamp_seconds", "Agreed time of the last applied block.",
+		func() float64 { return float64(r.applier.lastBlock.Load().TimestampMS) / 1000 })
+	addGauge("custody_published_size", "Tree size of the published checkpoint.",
+		func() float64 { _, size := r.publisher.GetPublished(); return float64(size) })
+	addGauge("custody_consensus_view", "Current consensus view.",
+		func() float64 { return float64(r.ordering.getStatus().View) })
+	addGauge("custody_consensus_round_trip_seconds", "Round trip from which consensus timeouts are derived.",
+		func() float64 { return r.ordering.getStatus().RoundTrip.Seconds() })
+	addGauge("custody_skipped_leaders", "Parties whose views this replica nullifies on entry.",
+		func() float64 { return float64(r.ordering.getStatus().SkippedLeaders.Count()) })
+	addGauge("custody_connected_peers", "Peers with a consensus connection.",
+		func() float64 { return float64(r.consensusMesh.GetConnected().Count()) })
+	addGauge("custody_stale", "1 from detecting an old or empty disk until rejoining.", func() float64 {
+		if r.ordering.getStatus().Stale {
+			return 1
+		}
+		return 0
+	})
+	addGauge("custody_open_ceremonies", "Key generation ceremonies that have not activated their keys.",
+		func() float64 { return float64(len(r.machine.ListCeremonies())) })
+
+	stages := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "custody_stage_seconds", Buckets: prometheus.ExponentialBuckets(0.00025, 2, 16),
+		Help: "Duration of a stage: order, cosign and sign for an envelope; apply and sync for a block.",
+	}, []string{"stage"})
+	return &metrics{
+		orderSeconds: stages.WithLabelValues("order"), cosignSeconds: stages.WithLabelValues("cosign"), signSeconds: stages.WithLabelValues("sign"),
+		applySeconds: stages.WithLabelValues("apply"), syncSeconds: stages.WithLabelValues("sync"),
+		receipts: factory.NewCounter(prometheus.CounterOpts{Name: "custody_receipts_total", Help: "Signatures that this replica coordinated and returned."}),
+		failures: factory.NewCounterVec(prometheus.CounterOpts{Name: "custody_client_failures_total", Help: "Client calls that got no answer from finalized state."}, []string{"reason"}),
+	}
+}
+
+func observeSince(observer prometheus.Observer, start time.Time) {
+	observer.Observe(time.Since(start).Seconds())
+}

@@ -1,0 +1,193 @@
+// Package replica joins consensus, the mempool, storage, the state machine,
+// cosigning, signing and the public API into one party's server.
+package replica
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/purlane/custody/internal/admin"
+	"github.com/purlane/custody/internal/blocksync"
+	"github.com/purlane/custody/internal/checkpoint"
+	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/consensus"
+	"github.com/purlane/custody/internal/coordinator"
+	"github.com/purlane/custody/internal/cosign"
+	"github.com/purlane/custody/internal/logserver"
+	"github.com/purlane/custody/internal/mempool"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/relay"
+	"github.com/purlane/custody/internal/state"
+	"github.com/purlane/custody/internal/storage"
+	"github.com/purlane/custody/internal/transport"
+	"github.com/purlane/custody/internal/wire"
+)
+
+// replica holds the components. No field changes after assemble.
+type replica struct {
+	configuration *config.Replica
+	logger        *slog.Logger
+	registry      *prometheus.Registry
+	metrics       *metrics
+	identity      *transport.Identity
+
+	consensusMesh, controlMesh, envelopeMesh *transport.Mesh
+
+	store       *storage.Store
+	machine     *state.Machine
+	pool        *mempool.Pool
+	ordering    *ordering
+	applier     *applier
+	syncServer  *blocksync.Server
+	collector   *checkpoint.Collector
+	publisher   *checkpoint.Publisher
+	relay       *relay.Relay
+	coordinator *coordinator.Coordinator
+	clients     *clientServer
+}
+
+// Run serves until ctx ends, and then returns nil, or until a write fails or
+// stored data is found corrupt.
+func Run(ctx context.Context, configuration *config.Replica, logger *slog.Logger) (err error) {
+	r := &replica{configuration: configuration, logger: logger, registry: admin.NewRegistry()}
+	if r.store, err = storage.Open(GetStoreDirectory(configuration.DataDirectory), logger, r.registry); err != nil {
+		return err
+	}
+	defer func() {
+		if closeErr := r.store.Close(); err == nil {
+			err = closeErr
+		}
+	}()
+	if err := r.assemble(); err != nil {
+		return err
+	}
+	return errors.Join(r.serve(ctx), r.ordering.voteLog.Close())
+}
+
+// assemble restores the state from disk and creates the components.
+func (r *replica) assemble() (err error) {
+	genesis, self := r.configuration.Genesis, r.configuration.Party
+	if r.identity, err = transport.NewIdentity(r.configuration.ReplicaKey); err != nil {
+		return err
+	}
+	r.metrics = newMetrics(r)
+	r.consensusMesh = transport.NewMesh(transport.LaneConsensus, self)
+	r.controlMesh = transport.NewMesh(transport.LaneControl, self)
+	r.envelopeMesh = transport.NewMesh(transport.LaneEnvelopes, self)
+
+	var last protocol.FinalizedBlock
+	if r.machine, last, err = restoreMachine(genesis, r.store); err != nil {
+		return err
+	}
+	r.logger.Info("restored the state", "height", last.Block.Height, "tree_size", r.store.GetSize())
+	r.pool, err = mempool.Open(mempool.Config{
+		Self: self, SpoolDirectory: getSpoolDirectory(r.configuration.DataDirectory),
+		Machine: r.machine, Blocks: r.store, Control: r.controlMesh, Envelopes: r.envelopeMesh,
+		Wake: func() { r.ordering.wake() }, Logger: r.logger, Metrics: r.registry,
+	}, last.Block)
+	if err != nil {
+		return err
+	}
+	if r.ordering, err = newOrdering(r.configuration, last, r.pool, r.consensusMesh, r.logger); err != nil {
+		return err
+	}
+	r.collector = checkpoint.NewCollector(genesis, self, r.configuration.CosignerKey, r.controlMesh)
+	r.applier = newApplier(r, last.Block)
+	r.syncServer = blocksync.NewServer(r.store)
+	r.relay = relay.New(relayLog{r.store, r.collector, r}, r.logger, r.registry)
+	r.coordinator = coordinator.New(coordinator.Config{
+		Genesis: genesis, Self: self, Identity: r.identity, Endpoints: r.configuration.Endpoints,
+		GetLogKey:   r.machine.GetLogKey,
+		GetSuspects: func() protocol.PartySet { return r.ordering.getStatus().SkippedLeaders },
+		Logger:      r.logger, Metrics: r.registry,
+	})
+	r.publisher = checkpoint.NewPublisher(r.collector, r.signCheckpoint, r.formatNote)
+	r.clients = &clientServer{replica: r}
+	return nil
+}
+
+func (r *replica) serve(ctx context.Context) error {
+	listener, err := net.Listen("tcp", r.configuration.ListenAddress)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	publicListener, err := net.Listen("tcp", r.configuration.PublicListenAddress)
+	if err != nil {
+		return err
+	}
+	genesis, endpoints := r.configuration.Genesis, r.configuration.Endpoints
+	syncClient := &blocksync.Client{
+		Self: r.configuration.Party, Identity: r.identity, Endpoints: endpoints, Chain: r.ordering, Logger: r.logger,
+		Verify: func(block *protocol.Block, certificate []byte) error {
+			return consensus.VerifyFinalization(genesis, block, certificate)
+		},
+	}
+	publicServer := logserver.New(r.store, publicSource{r.publisher, r}, genesis, r.logger, r.registry)
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return r.ordering.run(ctx) })
+	group.Go(func() error { return r.pool.Run(ctx) })
+	group.Go(func() error { return r.applier.applyBlocks(ctx) })
+	group.Go(func() error { return r.applier.commitBlocks(ctx) })
+	group.Go(func() error { return publicServer.Serve(ctx, publicListener) })
+	group.Go(func() error { return admin.Serve(ctx, r.configuration.AdminListenAddress, r.registry, r.isServing) })
+	group.Go(func() error {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-r.store.Failed():
+			return fmt.Errorf("storage failed: %w", r.store.Err())
+		}
+	})
+	for _, run := range []func(){
+		func() { r.identity.Serve(ctx, listener, r.logger, r.authorize, r.dispatch) },
+		func() { r.consensusMesh.Dial(ctx, r.identity, endpoints, r.logger, r.ordering) },
+		func() { r.controlMesh.Dial(ctx, r.identity, endpoints, r.logger, controlHandler{r.pool, r.collector}) },
+		func() { r.envelopeMesh.Dial(ctx, r.identity, endpoints, r.logger, r.pool) },
+		func() { syncClient.Run(ctx) },
+		func() { r.coordinator.Run(ctx) },
+		func() { r.publisher.Run(ctx) },
+	} {
+		group.Go(func() error { run(); return nil })
+	}
+	return group.Wait()
+}
+
+// isCaughtUp reports whether the replica may cosign, coordinate and serve.
+func (r *replica) isCaughtUp() bool { return r.ordering.getStatus().CaughtUp }
+
+// isServing reports whether the replica is caught up and has published a checkpoint.
+func (r *replica) isServing() bool {
+	note, _ := r.publisher.GetPublished()
+	return note != nil && r.isCaughtUp()
+}
+
+var errNoLogKey = errors.New("the log key's ceremony has not finished")
+
+func (r *replica) signCheckpoint(ctx context.Context, cosigned *wire.Checkpoint) (*wire.Checkpoint, error) {
+	if _, found := r.machine.GetLogKey(); !found {
+		return nil, errNoLogKey
+	}
+	_, signed, err := r.coordinator.Sign(ctx, cosigned, nil)
+	return signed, err
+}
+
+// getLogPublicKey returns nil until the log key's ceremony has finished.
+func (r *replica) getLogPublicKey() ed25519.PublicKey {
+	if logKey, found := r.machine.GetLogKey(); found {
+		return logKey.PublicKey[:]
+	}
+	return nil
+}
+
+func (r *replica) formatNote(published *wire.Checkpoint) []byte {
+	return cosign.FormatNote(r.configuration.Genesis, r.getLogPublicKey(), published)
+}

@@ -1,0 +1,81 @@
+package replica
+
+import (
+	"fmt"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/state"
+	"github.com/purlane/custody/internal/storage"
+)
+
+// restoreMachine loads the last snapshot and replays the blocks above it. It
+// returns the last block, which is the zero Block if the store has none.
+func restoreMachine(genesis *protocol.Genesis, store *storage.Store) (*state.Machine, protocol.FinalizedBlock, error) {
+	last := protocol.FinalizedBlock{Block: new(protocol.Block)}
+	snapshotHeight, snapshot := store.GetSnapshot()
+	machine, err := state.New(genesis, store, snapshot)
+	if err != nil {
+		return nil, last, fmt.Errorf("load the snapshot of height %d: %w", snapshotHeight, err)
+	}
+	// Blocks that survived a crash in the page cache must be durable before they are cosigned.
+	lastHeight, err := store.SyncBlocks()
+	if err != nil || lastHeight == 0 {
+		return machine, last, err
+	}
+	schedule := snapshotSchedule{store: store, machine: machine, height: snapshotHeight, size: store.GetSize()}
+	for height := snapshotHeight + 1; height <= lastHeight; height++ {
+		if err := replayBlock(machine, store, height); err != nil {
+			return nil, last, fmt.Errorf("replay block %d: %w", height, err)
+		}
+		schedule.saveIfDue(height)
+	}
+	last, err = store.ReadHeader(lastHeight)
+	return machine, last, err
+}
+
+func replayBlock(machine *state.Machine, store *storage.Store, height uint64) error {
+	finalized, encoded, err := store.ReadBlock(height)
+	if err != nil {
+		return err
+	}
+	envelopes := make([]*state.Prepared, len(encoded))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for position, data := range encoded {
+		group.Go(func() error {
+			envelope, err := protocol.ParseEnvelope(data)
+			if err == nil {
+				envelopes[position] = machine.Prepare(envelope)
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	_, err = machine.Apply(finalized.Block, envelopes)
+	return err
+}
+
+// The distance between snapshots bounds the replay at a restart.
+const (
+	snapshotEntryInterval = 1 << 18
+	snapshotBlockInterval = 1 << 12
+)
+
+// snapshotSchedule remembers the height and tree size of the last snapshot.
+type snapshotSchedule struct {
+	store        *storage.Store
+	machine      *state.Machine
+	height, size uint64
+}
+
+func (s *snapshotSchedule) saveIfDue(height uint64) {
+	if size := s.store.GetSize(); height-s.height >= snapshotBlockInterval || size-s.size >= snapshotEntryInterval {
+		s.store.SaveSnapshot(height, s.machine.MarshalSnapshot())
+		s.height, s.size = height, size
+	}
+}

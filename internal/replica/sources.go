@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"github.com/purlane/custody/internal/checkpoint"
+	"github.com/purlane/custody/internal/logserver"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/state"
+	"github.com/purlane/custody/internal/status"
+	"github.com/purlane/custody/internal/storage"
+	"github.com/purlane/custody/internal/version"
+)
+
+// relayLog implements relay.Log.
+type relayLog struct {
+	*storage.Store
+	*checkpoint.Collector
+	replica *replica
+}
+
+func (l relayLog) WaitForSize(ctx context.Context, size uint64) error {
+	return l.replica.applier.waitForSize(ctx, size)
+}
+
+func (l relayLog) ListCeremonyIndexes(from, to uint64) []uint64 {
+	return l.replica.machine.ListCeremonyIndexes(from, to)
+}
+
+func (l relayLog) SubmitCeremonyMessage(body []byte) {
+	notAfter := time.Now().Add(protocol.DefaultEnvelopeLifetime)
+	envelope, err := protocol.ParseEnvelope(protocol.WrapBody(protocol.KindCeremony, notAfter, body))
+	if err == nil {
+		err = l.replica.pool.Broadcast(envelope)
+	}
+	if err != nil {
+		l.replica.logger.Debug("dropped a ceremony message", "error", err)
+	}
+}
+
+// publicSource implements logserver.Source.
+type publicSource struct {
+	*checkpoint.Publisher
+	replica *replica
+}
+
+func (s publicSource) IsReady() bool { return s.replica.isCaughtUp() }
+
+func (s publicSource) FindKey(id string) (logserver.Key, bool) {
+	key, found := s.replica.machine.FindKey([]byte(id))
+	if !found {
+		return logserver.Key{}, false
+	}
+	return describeKey(key), true
+}
+
+func (s publicSource) ListKeys(offset, limit int) []logserver.Key {
+	var keys []logserver.Key
+	for _, key := range s.replica.machine.ListKeys(offset, limit) {
+		keys = append(keys, describeKey(key))
+	}
+	return keys
+}
+
+func describeKey(key state.Key) logserver.Key {
+	return logserver.Key{ID: key.ID, PublicKey: key.GroupKey.PublicKey, ActivationIndex: key.ActivationIndex, HeadIndex: key.HeadIndex, Frozen: key.Frozen}
+}
+
+func (s publicSource) GetReport() status.Report {
+	r := s.replica
+	ordered, lastBlock := r.ordering.getStatus(), r.applier.lastBlock.Load()
+	report := status.Report{
+		Party: r.configuration.Party, Version: version.Get(), Ready: r.isServing(),
+		Recovery: ordered.Phase, Stale: ordered.Stale, View: ordered.View,
+		Height: lastBlock.Height, BlockTimestampMS: lastBlock.TimestampMS, TreeSize: r.store.GetSize(),
+		KeyCount: r.machine.CountKeys(), SignerCount: r.relay.CountSigners(),
+		LogKey: r.getLogPublicKey(), Ceremonies: r.machine.ListCeremonies(),
+	}
+	connected := r.consensusMesh.GetConnected().With(r.configuration.Party)
+	for _, party := range protocol.AllParties.Members() {
+		peer := status.Peer{Party: party, Connected: connected.Contains(party), SkippedLeader: ordered.SkippedLeaders.Contains(party)}
+		peer.SlowSigner, peer.InvalidShares = r.coordinator.GetPartyStatus(party)
+		report.Peers = append(report.Peers, peer)
+	}
+	return report
+}
