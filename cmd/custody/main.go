@@ -24,9 +24,13 @@ type commandLine struct {
 	// Commands of the group "local".
 
 	// Commands of the group "payouts".
-	Sign signCommand `cmd:"" group:"payouts" help:"Sign a payout file and write its receipts."`
+	Verify verifyCommand `cmd:"" group:"payouts" help:"Verify a file of receipts, offline."`
+	Sign   signCommand   `cmd:"" group:"payouts" help:"Sign a payout file and write its receipts."`
 
 	// Commands of the group "log".
+	Audit    auditCommand    `cmd:"" group:"log" help:"Download the whole log and check it."`
+	Monitor  monitorCommand  `cmd:"" group:"log" help:"Follow the log, and optionally one key, and report forks."`
+	Evidence evidenceCommand `cmd:"" group:"log" help:"Check a monitor's evidence of a fork, offline."`
 
 	// Commands of the group "operations".
 	Governance governanceCommand `cmd:"" group:"operations" help:"Propose, inspect, approve and submit changes of keys and submitters."`

@@ -1,0 +1,51 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+
+	"golang.org/x/term"
+
+	"github.com/purlane/custody/internal/audit"
+	"github.com/purlane/custody/receipt"
+)
+
+type auditCommand struct {
+	Policy string `required:"" placeholder:"FILE" help:"The cluster's trust policy, policy.txt."`
+	State  string `placeholder:"DIR" help:"Keep the progress in DIR and resume from it. It needs 16 bytes per request."`
+	JSON   bool   `help:"Print the summary as JSON."`
+}
+
+func (c *auditCommand) Run(ctx context.Context) error {
+	policy, err := receipt.LoadPolicy(c.Policy)
+	if err != nil {
+		return err
+	}
+	summary, err := audit.Run(ctx, policy, audit.Options{StateDirectory: c.State, Progress: getProgressTerminal()})
+	if err != nil {
+		return fmt.Errorf("audit failed: %w", err)
+	}
+	if c.JSON {
+		return json.NewEncoder(os.Stdout).Encode(summary)
+	}
+	printAuditSummary(summary)
+	return nil
+}
+
+func printAuditSummary(summary *audit.Summary) {
+	for _, warning := range summary.Warnings {
+		fmt.Fprintln(os.Stderr, "warning:", warning)
+	}
+	fmt.Println(summary)
+}
+
+// getProgressTerminal returns standard error if it is a terminal, or else nil.
+func getProgressTerminal() io.Writer {
+	if term.IsTerminal(int(os.Stderr.Fd())) {
+		return os.Stderr
+	}
+	return nil
+}

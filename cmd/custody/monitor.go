@@ -1,0 +1,96 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/purlane/custody/internal/admin"
+	"github.com/purlane/custody/internal/logclient"
+	"github.com/purlane/custody/internal/monitor"
+	"github.com/purlane/custody/receipt"
+)
+
+type monitorCommand struct {
+	Policy        string        `required:"" placeholder:"FILE" help:"The cluster's trust policy, policy.txt."`
+	State         string        `required:"" placeholder:"DIR" help:"Directory for the accepted checkpoint and for evidence files."`
+	Once          bool          `help:"Make one pass and exit: 0 if all is consistent, 3 with signed proof of misbehaviour, 1 otherwise."`
+	Key           string        `placeholder:"KEY_ID" help:"Also list the entries of this key, newest first."`
+	Receipts      string        `placeholder:"FILE" help:"With --key: report payouts that have no receipt in FILE."`
+	ExpectedIDs   string        `name:"expected-ids" placeholder:"FILE" help:"With --key: report payouts whose request ID is not a line of FILE."`
+	Interval      time.Duration `default:"1s" help:"Time between passes."`
+	Timeout       time.Duration `default:"5s" help:"Timeout of one request to one party."`
+	MaxAge        time.Duration `default:"2m" help:"Report the log as frozen if its newest checkpoint is older."`
+	JSON          bool          `help:"Print one JSON object for each pass and each listed entry."`
+	MetricsListen string        `placeholder:"HOST:PORT" help:"Serve Prometheus metrics at /metrics on this address."`
+}
+
+func (c *monitorCommand) Validate() error {
+	switch {
+	case c.Interval <= 0 || c.Timeout <= 0 || c.MaxAge <= 0:
+		return errors.New("--interval, --timeout and --max-age must be positive")
+	case c.Key == "" && (c.Receipts != "" || c.ExpectedIDs != ""):
+		return errors.New("--receipts and --expected-ids require --key")
+	case c.Once && c.MetricsListen != "":
+		return errors.New("--metrics-listen cannot be used with --once")
+	}
+	return nil
+}
+
+func (c *monitorCommand) Run(ctx context.Context) error {
+	policy, err := receipt.LoadPolicy(c.Policy)
+	if err != nil {
+		return err
+	}
+	client, err := logclient.New(policy, logclient.Options{Timeout: c.Timeout})
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	printer, registry := &monitor.Printer{Output: os.Stdout, UseJSON: c.JSON}, admin.NewRegistry()
+	configuration := monitor.Config{Client: client, StateDirectory: c.State, MaxAge: c.MaxAge, Metrics: registry}
+	if c.Key != "" {
+		configuration.Key = &monitor.KeyConfig{ID: c.Key, ReceiptsFile: c.Receipts, ExpectedIDsFile: c.ExpectedIDs, EmitEntry: printer.PrintEntry}
+	}
+	follower, err := monitor.New(configuration)
+	if err != nil {
+		return err
+	}
+	defer follower.Close()
+
+	if c.Once {
+		report, err := follower.RunPass(ctx)
+		if err != nil {
+			return err
+		}
+		printer.PrintReport(report)
+		if len(report.Alerts) > 0 {
+			return alertError{report}
+		}
+		return nil
+	}
+	var isConsistent atomic.Bool
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return admin.ServeWithoutProfiles(ctx, c.MetricsListen, registry, isConsistent.Load) })
+	group.Go(func() error {
+		return follower.Run(ctx, c.Interval, func(report *monitor.Report) {
+			isConsistent.Store(len(report.Alerts) == 0)
+			printer.PrintReport(report)
+		})
+	})
+	return group.Wait()
+}
+
+// alertError ends a single pass that raised an alert.
+type alertError struct{ report *monitor.Report }
+
+func (e alertError) Error() string {
+	return fmt.Sprintf("the pass raised the alert %q", e.report.Alerts[0].Kind)
+}
+
+func (e alertError) ExitCode() int { return e.report.GetExitCode() }

@@ -1,0 +1,197 @@
+package logclient
+
+import (
+	"context"
+	"fmt"
+	"math/bits"
+	"strconv"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/purlane/custody/receipt"
+)
+
+// TileWidth is the number of hashes in a full tile and of entries in a full
+// bundle, as in c2sp.org/tlog-tiles.
+const TileWidth = 1 << tileHeight
+
+const (
+	tileHeight     = 8
+	upperCacheSize = 16
+)
+
+// Tree reads the tiles of one checkpoint. It verifies from the root downwards:
+// the partial tiles against the root, each full tile against its parent, and
+// each entry bundle against its tile. So every response is checked by itself,
+// and a bad one costs only one retry. It is safe for concurrent use.
+type Tree struct {
+	client  *Client
+	size    uint64
+	sources Sources
+	// partialTiles holds the rightmost tile of each level, which may be empty.
+	partialTiles [][][32]byte
+	// upperMutex makes concurrent readers share one download of an upper tile.
+	upperMutex sync.Mutex
+	upperTiles *lru.Cache[tileID, [][32]byte]
+}
+
+type tileID struct {
+	level int
+	index uint64
+}
+
+// OpenTree fetches and verifies the partial tiles of checkpoint.
+func (c *Client) OpenTree(ctx context.Context, checkpoint receipt.Checkpoint, sources Sources) (*Tree, error) {
+	upperTiles, err := lru.New[tileID, [][32]byte](upperCacheSize)
+	if err != nil {
+		return nil, err
+	}
+	partialTiles, err := fetchFromAny(ctx, c, sources, func(ctx context.Context, source *party) ([][][32]byte, error) {
+		return c.fetchPartialTiles(ctx, source, checkpoint)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("partial tiles of size %d: %w", checkpoint.Size, err)
+	}
+	return &Tree{client: c, size: checkpoint.Size, sources: sources, partialTiles: partialTiles, upperTiles: upperTiles}, nil
+}
+
+func (c *Client) fetchPartialTiles(ctx context.Context, source *party, checkpoint receipt.Checkpoint) ([][][32]byte, error) {
+	tiles := make([][][32]byte, (bits.Len64(checkpoint.Size)+tileHeight-1)/tileHeight)
+	var subtrees [][32]byte
+	for level := len(tiles) - 1; level >= 0; level-- {
+		nodeCount := checkpoint.Size >> (level * tileHeight)
+		if nodeCount%TileWidth == 0 {
+			continue
+		}
+		tile, err := c.fetchTile(ctx, source, tileID{level, nodeCount / TileWidth}, int(nodeCount%TileWidth))
+		if err != nil {
+			return nil, err
+		}
+		for tiles[level] = tile; len(tile) > 0; {
+			width := 1 << (bits.Len(uint(len(tile))) - 1)
+			subtrees, tile = append(subtrees, hashPerfectSubtree(tile[:width])), tile[width:]
+		}
+	}
+	if mergeSubtrees(subtrees) != checkpoint.Root {
+		return nil, fmt.Errorf("%w: the partial tiles do not match the checkpoint's root", ErrInvalid)
+	}
+	return tiles, nil
+}
+
+// FetchBundle returns the entries from bundleIndex*TileWidth up to the next
+// multiple of TileWidth or the end of the tree.
+func (t *Tree) FetchBundle(ctx context.Context, bundleIndex uint64) ([][]byte, error) {
+	if bundleIndex >= (t.size+TileWidth-1)/TileWidth {
+		return nil, fmt.Errorf("bundle %d is outside the tree of size %d", bundleIndex, t.size)
+	}
+	leafHashes, err := t.getTile(ctx, tileID{0, bundleIndex})
+	if err != nil {
+		return nil, err
+	}
+	path := formatTilePath("entries", bundleIndex, len(leafHashes))
+	return fetchFromAny(ctx, t.client, t.sources, func(ctx context.Context, source *party) ([][]byte, error) {
+		body, err := t.client.fetchPath(ctx, source, path, len(leafHashes)*(2+maxEntrySize))
+		if err != nil {
+			return nil, err
+		}
+		entries, err := parseBundle(body, len(leafHashes))
+		if err != nil {
+			return nil, markInvalid(fmt.Errorf("%s: %w", path, err))
+		}
+		for i, entry := range entries {
+			if receipt.HashLeaf(entry) != leafHashes[i] {
+				return nil, fmt.Errorf("%w: entry %d in %s does not match its leaf hash", ErrInvalid, bundleIndex*TileWidth+uint64(i), path)
+			}
+		}
+		return entries, nil
+	})
+}
+
+// getTile returns a verified tile. The caller holds upperMutex if id.level > 0.
+func (t *Tree) getTile(ctx context.Context, id tileID) ([][32]byte, error) {
+	if id.index == t.size>>(id.level*tileHeight)/TileWidth {
+		return t.partialTiles[id.level], nil
+	}
+	if tile, found := t.upperTiles.Get(id); found {
+		return tile, nil
+	}
+	expected, err := t.getTileRoot(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	tile, err := fetchFromAny(ctx, t.client, t.sources, func(ctx context.Context, source *party) ([][32]byte, error) {
+		tile, err := t.client.fetchTile(ctx, source, id, TileWidth)
+		if err == nil && hashPerfectSubtree(tile) != expected {
+			err = fmt.Errorf("%w: tile %d of level %d does not match its parent tile", ErrInvalid, id.index, id.level)
+		}
+		return tile, err
+	})
+	if err == nil && id.level > 0 {
+		t.upperTiles.Add(id, tile)
+	}
+	return tile, err
+}
+
+// getTileRoot returns the hash that the parent tile holds for the full tile id.
+func (t *Tree) getTileRoot(ctx context.Context, id tileID) ([32]byte, error) {
+	if id.level == 0 {
+		t.upperMutex.Lock()
+		defer t.upperMutex.Unlock()
+	}
+	parent, err := t.getTile(ctx, tileID{id.level + 1, id.index / TileWidth})
+	if err != nil {
+		return [32]byte{}, err
+	}
+	return parent[id.index%TileWidth], nil
+}
+
+// fetchTile returns an unverified tile.
+func (c *Client) fetchTile(ctx context.Context, source *party, id tileID, width int) ([][32]byte, error) {
+	path := formatTilePath(strconv.Itoa(id.level), id.index, width)
+	body, err := c.fetchPath(ctx, source, path, width*32)
+	if err != nil {
+		return nil, err
+	}
+	if len(body) != width*32 {
+		return nil, fmt.Errorf("%w: %s has %d bytes, expected %d", ErrInvalid, path, len(body), width*32)
+	}
+	tile := make([][32]byte, width)
+	for i := range tile {
+		tile[i] = [32]byte(body[i*32:])
+	}
+	return tile, nil
+}
+
+func formatTilePath(level string, index uint64, width int) string {
+	path := fmt.Sprintf("%03d", index%1000)
+	for index /= 1000; index > 0; index /= 1000 {
+		path = fmt.Sprintf("x%03d/%s", index%1000, path)
+	}
+	if width < TileWidth {
+		path += ".p/" + strconv.Itoa(width)
+	}
+	return "/tile/" + level + "/" + path
+}
+
+func parseBundle(input cryptobyte.String, entryCount int) ([][]byte, error) {
+	entries := make([][]byte, entryCount)
+	for i := range entries {
+		if !input.ReadUint16LengthPrefixed((*cryptobyte.String)(&entries[i])) {
+			return nil, fmt.Errorf("bundle is truncated after %d of %d entries", i, entryCount)
+		}
+	}
+	if !input.Empty() {
+		return nil, fmt.Errorf("bundle has %d bytes after its %d entries", len(input), entryCount)
+	}
+	return entries, nil
+}
+
+// hashPerfectSubtree returns the root above nodes, whose length is a power of two.
+func hashPerfectSubtree(nodes [][32]byte) [32]byte {
+	if len(nodes) == 1 {
+		return nodes[0]
+	}
+	return receipt.HashChildren(hashPerfectSubtree(nodes[:len(nodes)/2]), hashPerfectSubtree(nodes[len(nodes)/2:]))
+}
