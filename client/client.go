@@ -76,10 +76,9 @@ func New(configuration Config) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("parse policy: %w", err)
 	}
-	return start(configuration, genesis, policy)
-}
-
-func start(configuration Config, genesis *protocol.Genesis, policy *receipt.Policy) (*Client, error) {
+	if policy.Log.Name != genesis.Origin {
+		return nil, fmt.Errorf("policy has origin %q, but genesis has origin %q", policy.Log.Name, genesis.Origin)
+	}
 	if err := protocol.ValidateName("submitter_id", configuration.SubmitterID); err != nil {
 		return nil, err
 	}

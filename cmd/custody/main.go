@@ -22,6 +22,7 @@ type commandLine struct {
 	LogLevel slog.Level       `help:"Lowest level to log: debug, info, warn or error." default:"info" placeholder:"LEVEL"`
 
 	// Commands of the group "local".
+	Bench benchCommand `cmd:"" group:"local" help:"Send open-loop load to a test cluster, check every answer and report latency."`
 
 	// Commands of the group "payouts".
 	Verify verifyCommand `cmd:"" group:"payouts" help:"Verify a file of receipts, offline."`

@@ -1,0 +1,147 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/devnet"
+	"github.com/purlane/custody/internal/gateway"
+	"github.com/purlane/custody/internal/gatewayclient"
+	"github.com/purlane/custody/internal/loadgen"
+	"github.com/purlane/custody/receipt"
+)
+
+// sdkVerifyFraction is the share of receipts that is verified a second time when
+// the SDK in this process has verified them all.
+const sdkVerifyFraction = 0.01
+
+type benchCommand struct {
+	Dir        string `help:"Directory of a running dev cluster." xor:"target" required:"" placeholder:"DIR"`
+	Config     string `help:"Gateway configuration file of a test cluster." xor:"target" required:"" placeholder:"FILE"`
+	Via        string `help:"Send through the SDK in this process or through the gateway: sdk or gateway." enum:"sdk,gateway" default:"sdk"`
+	GatewayURL string `name:"gateway" help:"Gateway URL; implies --via gateway. Default: the configured listen address." placeholder:"URL"`
+
+	Rate        float64       `help:"Requests per second." default:"12000"`
+	Duration    time.Duration `help:"Length of the schedule." default:"10s"`
+	Batch       int           `help:"Requests per call." default:"1"`
+	Keys        int           `help:"Use at most this many keys, with Zipf-distributed traffic; 1 gives one hot key." default:"2000"`
+	MessageSize int           `help:"Mean of the log-normal message sizes, in bytes." default:"300"`
+	Retries     float64       `help:"Fraction of requests that repeat an acknowledged request." placeholder:"FRACTION"`
+	Conflicts   float64       `help:"Fraction of requests that reuse an acknowledged ID for another message." placeholder:"FRACTION"`
+	Seed        uint64        `help:"Seed of the keys and messages. Request IDs are always fresh." default:"1"`
+
+	VerifyAll    bool     `help:"Verify every receipt independently of the SDK, instead of 1%. Always on through the gateway."`
+	ReplicaAdmin []string `help:"Admin URLs of the replicas, for CPU and memory figures." placeholder:"URL"`
+	SignerAdmin  []string `help:"Admin URLs of the signers, for CPU and memory figures." placeholder:"URL"`
+	JSON         bool     `help:"Print the report as JSON, with a per-second series."`
+}
+
+func (c *benchCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	if c.GatewayURL != "" {
+		c.Via = "gateway"
+	}
+	options := loadgen.Options{
+		Rate: c.Rate, Duration: c.Duration, BatchSize: c.Batch, MeanMessageSize: c.MessageSize,
+		RetryFraction: c.Retries, ConflictFraction: c.Conflicts, Seed: c.Seed, VerifyFraction: 1,
+	}
+	var manifest *devnet.Manifest
+	if c.Dir != "" {
+		var err error
+		if manifest, err = devnet.LoadManifest(c.Dir); err != nil {
+			return err
+		}
+		c.Config = manifest.Gateway.ConfigFile
+	}
+	options.Processes = c.listProcesses(manifest)
+	configuration, err := config.LoadGateway(c.Config)
+	if err != nil {
+		return err
+	}
+	policy, err := receipt.ParsePolicy(configuration.Policy)
+	if err != nil {
+		return err
+	}
+	options.Verifier = receipt.NewVerifier(policy)
+	if options.KeyIDs, err = loadgen.ListKeyIDs(ctx, policy, c.Keys); err != nil {
+		return err
+	}
+
+	if c.Via == "gateway" {
+		target := gatewayclient.New(c.getGatewayURL(configuration), configuration.Token)
+		defer target.Close()
+		options.Target = target
+	} else {
+		clientConfig := gateway.NewClientConfig(configuration)
+		clientConfig.Logger = logger
+		target, err := client.New(clientConfig)
+		if err != nil {
+			return err
+		}
+		defer target.Close()
+		options.Target = target
+		if !c.VerifyAll {
+			options.VerifyFraction = sdkVerifyFraction
+		}
+	}
+	if err := loadgen.CheckTarget(ctx, options.Target); err != nil {
+		return err
+	}
+	report, err := loadgen.Run(ctx, options)
+	if err != nil {
+		return err
+	}
+	return c.printReport(report)
+}
+
+func (c *benchCommand) getGatewayURL(configuration *config.Gateway) string {
+	switch {
+	case c.GatewayURL != "":
+		return c.GatewayURL
+	case configuration.TLSCertificateFile != "":
+		return "https://" + configuration.ListenAddress
+	}
+	return "http://" + configuration.ListenAddress
+}
+
+// listProcesses prefers the given admin URLs to the PIDs of manifest, which may be nil.
+func (c *benchCommand) listProcesses(manifest *devnet.Manifest) (processes []loadgen.Process) {
+	for _, adminURL := range c.ReplicaAdmin {
+		processes = append(processes, loadgen.Process{Role: loadgen.RoleReplica, AdminURL: adminURL})
+	}
+	for _, adminURL := range c.SignerAdmin {
+		processes = append(processes, loadgen.Process{Role: loadgen.RoleSigner, AdminURL: adminURL})
+	}
+	if manifest != nil && len(processes) == 0 {
+		for _, party := range manifest.Parties {
+			for _, process := range party.Processes {
+				processes = append(processes, loadgen.Process{Role: process.Role, PID: process.PID})
+			}
+		}
+	}
+	if manifest != nil && c.Via == "gateway" && c.GatewayURL == "" {
+		processes = append(processes, loadgen.Process{Role: "gateway", PID: manifest.Gateway.PID})
+	}
+	return append(processes, loadgen.Process{Role: "bench", PID: os.Getpid()})
+}
+
+func (c *benchCommand) printReport(report *loadgen.Report) (err error) {
+	if c.JSON {
+		err = json.NewEncoder(os.Stdout).Encode(report)
+	} else {
+		err = report.WriteText(os.Stdout)
+	}
+	switch {
+	case report.WrongCount > 0:
+		return fmt.Errorf("%d of %d answers were wrong", report.WrongCount, report.RequestCount)
+	case report.ReceiptCount == 0:
+		return errors.New("no request got a receipt")
+	}
+	return err
+}
