@@ -22,6 +22,8 @@ type commandLine struct {
 	LogLevel slog.Level       `help:"Lowest level to log: debug, info, warn or error." default:"info" placeholder:"LEVEL"`
 
 	// Commands of the group "local".
+	Demo  demoCommand  `cmd:"" group:"local" help:"Sign, verify and audit sample payouts on a temporary cluster."`
+	Dev   devCommand   `cmd:"" group:"local" help:"Run seven parties and a gateway in the foreground."`
 	Bench benchCommand `cmd:"" group:"local" help:"Send open-loop load to a test cluster, check every answer and report latency."`
 
 	// Commands of the group "payouts".
@@ -34,9 +36,14 @@ type commandLine struct {
 	Evidence evidenceCommand `cmd:"" group:"log" help:"Check a monitor's evidence of a fork, offline."`
 
 	// Commands of the group "operations".
+	Setup      setupCommand      `cmd:"" group:"operations" help:"Run the steps of the set-up ceremony."`
+	Status     statusCommand     `cmd:"" group:"operations" help:"Show each party's height, lag, recovery state and suspicions."`
+	Recover    recoverCommand    `cmd:"" group:"operations" help:"Let a stale replica vote when the cluster has no quorum without it."`
 	Governance governanceCommand `cmd:"" group:"operations" help:"Propose, inspect, approve and submit changes of keys and submitters."`
 
 	// Commands of the group "servers".
+	Replica replicaCommand `cmd:"" group:"servers" help:"Run a party's replica: consensus, storage and the public log."`
+	Signer  signerCommand  `cmd:"" group:"servers" help:"Run one of a party's signers, which hold its key shares."`
 	Gateway gatewayCommand `cmd:"" group:"servers" help:"Serve the JSON signing API for one submitter."`
 }
 

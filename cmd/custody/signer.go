@@ -1,0 +1,40 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/purlane/custody/internal/admin"
+	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/signer"
+	"github.com/purlane/custody/internal/version"
+)
+
+type signerCommand struct {
+	Config string `required:"" type:"path" placeholder:"FILE" help:"The signer's configuration file, signer.toml."`
+}
+
+func (c *signerCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	configuration, err := config.LoadSigner(c.Config)
+	if err != nil {
+		return err
+	}
+	logger = logger.With("party", int(configuration.Party))
+	registry := admin.NewRegistry()
+	server, err := signer.New(signer.Config{
+		Genesis: configuration.Genesis, Party: configuration.Party, SignerKey: configuration.SignerKey,
+		EncryptionKey: configuration.EncryptionKey, ReplicaAddress: configuration.ReplicaAddress, Logger: logger, Metrics: registry,
+	})
+	if err != nil {
+		return err
+	}
+	logger.Info("signer starting", "version", version.Get(), "replica_address", configuration.ReplicaAddress)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return server.Run(ctx) })
+	group.Go(func() error {
+		return admin.ServeWithoutProfiles(ctx, configuration.AdminListenAddress, registry, server.IsReady)
+	})
+	return group.Wait()
+}

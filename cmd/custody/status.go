@@ -1,0 +1,41 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/purlane/custody/internal/clusterstatus"
+	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+type statusCommand struct {
+	Genesis string `required:"" type:"path" placeholder:"FILE" help:"The cluster's genesis file."`
+	JSON    bool   `help:"Print the parties' reports as JSON."`
+}
+
+func (*statusCommand) Help() string {
+	return "Asks each party's public URL for its report. The reports are not signed, so a faulty party can lie in its own. " +
+		"LAG counts blocks behind the third-highest party. The exit code is 0 if at least five parties are ready, otherwise 1."
+}
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	genesis, err := config.LoadGenesis(c.Genesis)
+	if err != nil {
+		return err
+	}
+	cluster := clusterstatus.FetchCluster(ctx, genesis)
+	output := []byte(cluster.FormatText(time.Now()))
+	if c.JSON {
+		output = config.MarshalJSON(cluster)
+	}
+	if _, err := os.Stdout.Write(output); err != nil {
+		return err
+	}
+	if ready := cluster.GetReadyParties(); ready.Count() < protocol.Quorum {
+		return fmt.Errorf("no quorum: not ready: %s", protocol.AllParties&^ready)
+	}
+	return nil
+}

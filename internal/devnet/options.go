@@ -1,0 +1,101 @@
+// Package devnet runs a whole cluster on 127.0.0.1, as separate processes that
+// are set up by the production ceremony. It backs `custody dev`, `custody demo`
+// and the tests that inject faults.
+package devnet
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// Defaults for a new directory.
+const (
+	DefaultKeyCount = 2000
+	DefaultBasePort = 7400
+)
+
+// SubmitterID is the submitter of the network's gateway. It may use every key.
+const SubmitterID = "gateway"
+
+// Options configure Start. Only Directory is required.
+type Options struct {
+	Directory string
+	// KeyCount is the number of payout keys in a new directory.
+	KeyCount int
+	// BasePort is the first of PortCount ports. The default is the directory's
+	// previous value, or else DefaultBasePort.
+	BasePort int
+	// SignerCount is the number of signers of each party; the default is 1.
+	SignerCount int
+	// RoundTrip is the delay between parties, and between clients and parties.
+	// It does not apply inside a party or to the public log API.
+	RoundTrip time.Duration
+	// LinkProxies gives every ordered pair of nodes its own proxy, for
+	// SetRoundTrip and SetBlackholed. The operating system chooses their ports.
+	LinkProxies bool
+	// Executable is the custody binary; the default is the running one.
+	Executable string
+	// EditParty, if set, may change each party's plan before anything starts.
+	EditParty func(*PartyPlan) error
+	Logger    *slog.Logger
+}
+
+// PartyPlan is the configuration and the commands of one party for one start.
+// To put a proxy in front of the replica, move Replica.ListenAddress and listen
+// on its former value; to intercept what it dials, edit Replica.PartyAddresses.
+type PartyPlan struct {
+	ID      protocol.PartyID
+	Genesis *protocol.Genesis
+	// Directory holds the party's secrets, and anchors relative paths.
+	Directory      string
+	Replica        *config.ReplicaFile
+	ReplicaCommand []string
+	Signers        []SignerPlan
+}
+
+// SignerPlan is the configuration and the command of one signer.
+type SignerPlan struct {
+	File    *config.SignerFile
+	Command []string
+}
+
+// GetKeyID returns the ID of the payout key with the given index.
+func GetKeyID(index int) string { return fmt.Sprintf("key-%d", index) }
+
+// normalize validates o and sets the defaults that do not depend on the directory.
+func (o *Options) normalize() (err error) {
+	o.SignerCount = cmp.Or(o.SignerCount, 1)
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	switch {
+	case o.Directory == "":
+		return errors.New("directory is required")
+	case o.KeyCount < 0 || o.KeyCount > governance.MaxOperationKeys:
+		return fmt.Errorf("key count is %d, expected 1 to %d", o.KeyCount, governance.MaxOperationKeys)
+	case o.BasePort < 0 || o.BasePort > math.MaxUint16+1-PortCount:
+		return fmt.Errorf("base port is %d, expected 1 to %d", o.BasePort, math.MaxUint16+1-PortCount)
+	case o.SignerCount < 1 || o.SignerCount > MaxSignerCount:
+		return fmt.Errorf("signer count is %d, expected 1 to %d", o.SignerCount, MaxSignerCount)
+	case o.RoundTrip < 0 || o.RoundTrip > maxRoundTrip:
+		return fmt.Errorf("round trip is %s, expected 0 to %s", o.RoundTrip, maxRoundTrip)
+	}
+	if o.Executable == "" {
+		if o.Executable, err = os.Executable(); err != nil {
+			return fmt.Errorf("find the running executable: %w", err)
+		}
+	}
+	if o.Executable, err = filepath.Abs(o.Executable); err != nil {
+		return err
+	}
+	o.Directory, err = filepath.Abs(o.Directory)
+	return err
+}

@@ -1,0 +1,92 @@
+package devnet
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"strconv"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// PortCount is the size of a network's port range.
+const PortCount = 100
+
+// Offsets from the base port. Party i owns the ten ports from offset 10*i.
+const (
+	gatewayOffset      = 0
+	gatewayAdminOffset = 1
+	portsPerParty      = 10
+	// proxiedOffset+i is where replica i listens while a proxy has its address.
+	proxiedOffset = 80
+	// reservationOffset is held by ReservePorts, and used by nothing else.
+	reservationOffset = PortCount - 1
+)
+
+// Offsets among a party's ports.
+const (
+	replicaOffset = iota
+	publicOffset
+	replicaAdminOffset
+	firstSignerAdminOffset
+)
+
+// MaxSignerCount is the number of admin ports that remain for a party's signers.
+const MaxSignerCount = portsPerParty - firstSignerAdminOffset
+
+// ReservePorts chooses base ports in this range, which lies below the ephemeral
+// ports of Linux and macOS, so that no outgoing connection can take one.
+const (
+	firstReservablePort = 12000
+	lastReservablePort  = 32000
+)
+
+// portRange is a base port.
+type portRange int
+
+func (r portRange) getAddress(offset int) string {
+	return net.JoinHostPort("127.0.0.1", strconv.Itoa(int(r)+offset))
+}
+
+func (r portRange) getPartyAddress(id protocol.PartyID, offset int) string {
+	return r.getAddress(portsPerParty*int(id) + offset)
+}
+
+// checkFree returns an error that names the first port in use.
+func (r portRange) checkFree(signerCount int, isProxied bool) error {
+	addresses := []string{r.getAddress(gatewayOffset), r.getAddress(gatewayAdminOffset)}
+	for _, id := range protocol.AllParties.Members() {
+		for offset := range firstSignerAdminOffset + signerCount {
+			addresses = append(addresses, r.getPartyAddress(id, offset))
+		}
+		if isProxied {
+			addresses = append(addresses, r.getAddress(proxiedOffset+int(id)))
+		}
+	}
+	for _, address := range addresses {
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			return fmt.Errorf("ports %d to %d are not free; stop the process that uses them or choose another --base-port: %w", r, r+PortCount-1, err)
+		}
+		listener.Close()
+	}
+	return nil
+}
+
+// ReservePorts returns the base of a free port range. Until reservation is
+// closed, no other call in any process returns the same range: the reservation
+// is a listener on the range's last port.
+func ReservePorts() (basePort int, reservation io.Closer, err error) {
+	for _, index := range rand.Perm((lastReservablePort - firstReservablePort) / PortCount) {
+		ports := portRange(firstReservablePort + index*PortCount)
+		if reservation, err = net.Listen("tcp", ports.getAddress(reservationOffset)); err != nil {
+			continue
+		}
+		if err = ports.checkFree(MaxSignerCount, true); err == nil {
+			return int(ports), reservation, nil
+		}
+		reservation.Close()
+	}
+	return 0, nil, fmt.Errorf("no range of %d ports is free between %d and %d: %w", PortCount, firstReservablePort, lastReservablePort, err)
+}

@@ -1,0 +1,220 @@
+package setup
+
+import (
+	"cmp"
+	"crypto/rand"
+	"fmt"
+	"net"
+	"net/url"
+	"path/filepath"
+	"slices"
+
+	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica"
+	"github.com/purlane/custody/receipt"
+)
+
+// GetConfigPath returns the path of the configuration file of the named server
+// ("replica", "signer" or "gateway") in directory.
+func GetConfigPath(directory, server string) string { return filepath.Join(directory, server+".toml") }
+
+// PartyOptions select and adjust a party's configuration files. Empty addresses
+// default to the party's addresses in the genesis; paths must be absolute.
+type PartyOptions struct {
+	// Roles holds config.RoleReplica, config.RoleSigner or both.
+	Roles                                   []config.Role
+	PassphraseFile, DataDirectory           string
+	ListenAddress, PublicListenAddress      string
+	ReplicaAddress                          string // as the signer dials it
+	ReplicaAdminAddress, SignerAdminAddress string
+}
+
+// PartyFiles is the configuration of one party. The file of a role that was not
+// selected is nil.
+type PartyFiles struct {
+	ID      protocol.PartyID
+	Replica *config.ReplicaFile
+	Signer  *config.SignerFile
+}
+
+// InitializeParty configures a party that has never run: it is RestoreParty,
+// followed by the first-start marker. The marker lets the replica vote with an
+// empty disk, which is safe only if it has never voted.
+func InitializeParty(directory string, genesis *protocol.Genesis, options PartyOptions) (*PartyFiles, error) {
+	files, err := RestoreParty(directory, genesis, options)
+	if err != nil || files.Replica == nil {
+		return files, err
+	}
+	dataDirectory := cmp.Or(options.DataDirectory, filepath.Join(directory, DataDirectoryName))
+	if err := replica.InitializeDataDirectory(dataDirectory, genesis, files.ID); err != nil {
+		return nil, fmt.Errorf("write the first-start marker in %s: %w", dataDirectory, err)
+	}
+	return files, nil
+}
+
+// RestoreParty writes the genesis file and the configuration files for the
+// secrets in directory. It does not touch the data directory, so a replica that
+// finds it empty recovers from its peers before it votes.
+func RestoreParty(directory string, genesis *protocol.Genesis, options PartyOptions) (*PartyFiles, error) {
+	files, err := BuildPartyFiles(directory, genesis, options)
+	if err != nil {
+		return nil, err
+	}
+	contents := make(map[string][]byte)
+	if files.Replica != nil {
+		contents[GetConfigPath(directory, "replica")] = config.MarshalTOML(files.Replica)
+	}
+	if files.Signer != nil {
+		contents[GetConfigPath(directory, "signer")] = config.MarshalTOML(files.Signer)
+	}
+	for path := range contents {
+		if err := checkAbsent(path); err != nil {
+			return nil, err
+		}
+	}
+	if err := CreatePublicFile(filepath.Join(directory, GenesisFileName), config.MarshalGenesis(genesis)); err != nil {
+		return nil, err
+	}
+	for path, data := range contents {
+		if err := config.CreateFile(path, data, config.PublicMode); err != nil {
+			return nil, err
+		}
+	}
+	return files, nil
+}
+
+// BuildPartyFiles returns the configuration for the secrets in directory, after
+// checking that genesis lists them. It writes nothing.
+func BuildPartyFiles(directory string, genesis *protocol.Genesis, options PartyOptions) (*PartyFiles, error) {
+	id, err := findParty(directory, genesis, options)
+	if err != nil {
+		return nil, err
+	}
+	party := genesis.Party(id)
+	buildIdentity := func(role config.Role) config.IdentityFields {
+		return config.IdentityFields{
+			Version: config.FormatVersion, GenesisFile: GenesisFileName, GenesisFingerprint: config.ComputeFingerprint(genesis),
+			SecretFile: GetSecretPath("", role), PassphraseFile: options.PassphraseFile,
+		}
+	}
+	files := &PartyFiles{ID: id}
+	if slices.Contains(options.Roles, config.RoleReplica) {
+		publicListenAddress := cmp.Or(options.PublicListenAddress, derivePublicListenAddress(party.PublicURL))
+		if publicListenAddress == "" {
+			return nil, fmt.Errorf("public_listen_address is required: the replica serves plain HTTP at the root, so %s needs a reverse proxy", party.PublicURL)
+		}
+		files.Replica = &config.ReplicaFile{
+			IdentityFields: buildIdentity(config.RoleReplica), DataDirectory: cmp.Or(options.DataDirectory, DataDirectoryName),
+			ListenAddress:       cmp.Or(options.ListenAddress, deriveListenAddress(party.Address)),
+			PublicListenAddress: publicListenAddress, AdminListenAddress: options.ReplicaAdminAddress,
+		}
+		if err := files.Replica.Validate(); err != nil {
+			return nil, err
+		}
+	}
+	if slices.Contains(options.Roles, config.RoleSigner) {
+		files.Signer = &config.SignerFile{
+			IdentityFields: buildIdentity(config.RoleSigner),
+			ReplicaAddress: cmp.Or(options.ReplicaAddress, party.Address), AdminListenAddress: options.SignerAdminAddress,
+		}
+		if err := files.Signer.Validate(); err != nil {
+			return nil, err
+		}
+	}
+	return files, nil
+}
+
+// findParty returns the one party that the selected secrets belong to.
+func findParty(directory string, genesis *protocol.Genesis, options PartyOptions) (protocol.PartyID, error) {
+	var owners protocol.PartySet
+	for _, role := range options.Roles {
+		path := GetSecretPath(directory, role)
+		secrets, err := config.LoadSecrets(path, options.PassphraseFile, role)
+		if err != nil {
+			return 0, err
+		}
+		id, err := secrets.FindParty(genesis)
+		secrets.Clear()
+		if err != nil {
+			return 0, fmt.Errorf("%s: %w", path, err)
+		}
+		owners = owners.With(id)
+	}
+	if owners.Count() != 1 {
+		return 0, fmt.Errorf("the secrets of roles %q in %s belong to %d parties (%s), expected 1", options.Roles, directory, owners.Count(), owners)
+	}
+	return owners.Members()[0], nil
+}
+
+// deriveListenAddress listens on every interface, unless address is on loopback.
+func deriveListenAddress(address string) string {
+	host, port, _ := net.SplitHostPort(address)
+	if host == "localhost" || net.ParseIP(host).IsLoopback() {
+		return address
+	}
+	return ":" + port
+}
+
+// derivePublicListenAddress returns "" if the replica cannot serve publicURL itself.
+func derivePublicListenAddress(publicURL string) string {
+	parsed, err := url.Parse(publicURL)
+	if err != nil || parsed.Scheme != "http" || parsed.Path != "" {
+		return ""
+	}
+	return deriveListenAddress(net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), "80")))
+}
+
+// GatewayOptions are the fields of a gateway's configuration that have no
+// default. Paths must be absolute.
+type GatewayOptions struct {
+	SubmitterID, PassphraseFile       string
+	ListenAddress, AdminListenAddress string
+	TLSCertificateFile, TLSKeyFile    string
+}
+
+// BuildGatewayFile returns the configuration that ConfigureGateway writes.
+func BuildGatewayFile(options GatewayOptions) *config.GatewayFile {
+	return &config.GatewayFile{
+		Version: config.FormatVersion, GenesisFile: GenesisFileName, PolicyFile: PolicyFileName, TokenFile: TokenFileName,
+		SubmitterID: options.SubmitterID, SecretFile: GetSecretPath("", config.RoleSubmitter), PassphraseFile: options.PassphraseFile,
+		ListenAddress: options.ListenAddress, AdminListenAddress: options.AdminListenAddress,
+		TLSCertificateFile: options.TLSCertificateFile, TLSKeyFile: options.TLSKeyFile,
+	}
+}
+
+// ConfigureGateway writes the genesis file, the policy, a random token and the
+// configuration file next to submitter.key in directory.
+func ConfigureGateway(directory string, genesis *protocol.Genesis, policy []byte, options GatewayOptions) error {
+	file := BuildGatewayFile(options)
+	if err := file.Validate(); err != nil {
+		return err
+	}
+	if _, err := receipt.ParsePolicy(policy); err != nil {
+		return fmt.Errorf("policy: %w", err)
+	}
+	secrets, err := config.LoadSecrets(GetSecretPath(directory, config.RoleSubmitter), options.PassphraseFile, config.RoleSubmitter)
+	if err != nil {
+		return err
+	}
+	secrets.Clear()
+	configPath := GetConfigPath(directory, "gateway")
+	if err := checkAbsent(configPath, filepath.Join(directory, TokenFileName)); err != nil {
+		return err
+	}
+	if err := CreatePublicFile(filepath.Join(directory, GenesisFileName), config.MarshalGenesis(genesis)); err != nil {
+		return err
+	}
+	if err := CreatePublicFile(filepath.Join(directory, PolicyFileName), policy); err != nil {
+		return err
+	}
+	if err := CreateToken(directory); err != nil {
+		return err
+	}
+	return config.CreateFile(configPath, config.MarshalTOML(file), config.PublicMode)
+}
+
+// CreateToken writes a gateway's bearer token, with 130 random bits, in directory.
+func CreateToken(directory string) error {
+	return config.CreateFile(filepath.Join(directory, TokenFileName), []byte(rand.Text()+"\n"), config.SecretMode)
+}
