@@ -77,7 +77,12 @@ func (c *Cluster) ParseMessage(body []byte) *dkg.Message {
 // SubmitMessage applies body and reports whether it was logged.
 func (c *Cluster) SubmitMessage(body []byte) bool {
 	c.t.Helper()
-	m := c.ParseMessage(body)
+	return c.ApplyMessage(c.ParseMessage(body), body)
+}
+
+// ApplyMessage is SubmitMessage for a body that is already parsed into m.
+func (c *Cluster) ApplyMessage(m *dkg.Message, body []byte) bool {
+	c.t.Helper()
 	err := c.Registry.Admit(m)
 	effects := c.Registry.Apply(c.TimestampMS, m)
 	if (err == nil) != (len(effects.Records) > 0) {
