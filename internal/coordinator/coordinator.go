@@ -1,8 +1,8 @@
 // Package coordinator turns logged requests into verified signatures. It runs
 // ROAST for each batch of payouts, and for each checkpoint with the log key.
 //
-// One mutex guards all state. Curve arithmetic runs outside it, in a goroutine
-// for each session. New sessions are started only by the scheduler in Run.
+// One mutex guards all state. Sessions are started and sent only by the goroutine
+// in Run, and aggregated on others, outside the mutex.
 package coordinator
 
 import (
@@ -64,8 +64,9 @@ type Coordinator struct {
 	metrics       *metrics
 	pendingItems  *semaphore.Weighted
 	wake, stopped chan struct{}
-	// maxPreparations bounds the goroutines that build signing packages.
-	maxPreparations int
+	// aggregationSlots is a semaphore with one slot for each core. Without it, a
+	// backlog of aggregations would delay responses and make parties look late.
+	aggregationSlots chan struct{}
 
 	mutex   sync.Mutex // guards the fields below and everything that they reach
 	parties [protocol.PartyCount]*party
@@ -81,10 +82,10 @@ type Coordinator struct {
 	published *wire.Checkpoint
 	// lastPayout and lastLog are finished work that probes sign again.
 	lastPayout, lastLog *work
-	// preparationCount counts the sessions that are not sent yet, and
-	// smallPreparationCount those among them whose batch had room to spare.
-	preparationCount, smallPreparationCount int
-	sessionCount                            uint64
+	// unsent holds the sessions that the scheduler has started and not yet sent.
+	unsent []*session
+	// requestCount orders pools and parties by their last use.
+	requestCount uint64
 }
 
 // call is one running call of Sign.
@@ -107,12 +108,12 @@ func (c *call) finishStep() {
 // New returns a coordinator, which makes progress while Run runs.
 func New(config Config) *Coordinator {
 	c := &Coordinator{
-		config:          config,
-		metrics:         newMetrics(config.Metrics),
-		pendingItems:    semaphore.NewWeighted(maxPendingItems),
-		wake:            make(chan struct{}, 1),
-		stopped:         make(chan struct{}),
-		maxPreparations: runtime.GOMAXPROCS(0),
+		config:           config,
+		metrics:          newMetrics(config.Metrics),
+		pendingItems:     semaphore.NewWeighted(maxPendingItems),
+		wake:             make(chan struct{}, 1),
+		stopped:          make(chan struct{}),
+		aggregationSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
 	for i, id := range protocol.AllParties.Members() {
 		c.parties[i] = &party{id: id}
@@ -142,7 +143,9 @@ func (c *Coordinator) Run(ctx context.Context) {
 			c.inspectParties()
 		case <-c.wake:
 		}
-		c.scheduleSessions()
+		for _, started := range c.scheduleSessions() {
+			c.sendSession(started)
+		}
 	}
 }
 

@@ -53,7 +53,7 @@ type party struct {
 	// pools holds one pool for each of the party's signers.
 	pools []*pool
 	estimate
-	lastSession       uint64
+	lastRequest       uint64
 	invalidShareCount uint64
 
 	standing               standing
@@ -80,7 +80,7 @@ func (p *party) selectPool(next *work) *pool {
 	var best *pool
 	for _, pool := range p.pools {
 		if pool.hasRoom(next) && (best == nil || cmp.Or(compareBools(pool.isOverdue(), best.isOverdue()),
-			cmp.Compare(pool.pendingItemCount, best.pendingItemCount), cmp.Compare(pool.lastSession, best.lastSession)) < 0) {
+			cmp.Compare(pool.pendingItemCount, best.pendingItemCount), cmp.Compare(pool.lastRequest, best.lastRequest)) < 0) {
 			best = pool
 		}
 	}

@@ -28,7 +28,7 @@ type pool struct {
 	// requests holds the unanswered ones, oldest first.
 	requests                           []*request
 	pendingItemCount, pendingByteCount int
-	lastSession                        uint64
+	lastRequest                        uint64
 }
 
 // request is one party's part in a session.

@@ -14,8 +14,8 @@ import (
 const minBlockTimeout = 100 * time.Millisecond
 
 // scheduleSessions starts all sessions that can start now: first those of
-// existing batches, then those of new ones.
-func (c *Coordinator) scheduleSessions() {
+// existing batches, then those of new ones. It returns the sessions to send.
+func (c *Coordinator) scheduleSessions() (started []*session) {
 	// These callbacks take other components' locks, so they run without the mutex.
 	var logKey *frost.GroupKey
 	if key, ok := c.config.GetLogKey(); ok {
@@ -45,9 +45,9 @@ func (c *Coordinator) scheduleSessions() {
 			c.chunks[i] = nil
 			continue
 		}
-		// Small chunks accumulate only while another small batch is being prepared,
-		// so batch size follows load without a timer.
-		if isBlocked[next.holders] || c.preparationCount >= c.maxPreparations || next.isSmall() && c.smallPreparationCount > 0 {
+		// Chunks also accumulate while all cores aggregate, and while the scheduler
+		// sends, so batch size follows load without a timer.
+		if isBlocked[next.holders] || next.isSmall() && len(c.aggregationSlots) == cap(c.aggregationSlots) {
 			continue
 		}
 		if merged := mergeChunks(c.chunks[i:]); !c.startNextSession(merged, suspects, now) {
@@ -55,6 +55,8 @@ func (c *Coordinator) scheduleSessions() {
 		}
 	}
 	c.chunks = slices.DeleteFunc(c.chunks, func(next *chunk) bool { return next == nil })
+	started, c.unsent = c.unsent, nil
+	return started
 }
 
 // startNextSession starts a session for b if enough parties are available.
@@ -110,7 +112,7 @@ func compareCandidates(x, y *pool, failed, suspects protocol.PartySet) int {
 		return cmp.Or(order, p.faultTime.Compare(q.faultTime))
 	}
 	return cmp.Or(order, compareBools(suspects.Contains(p.id), suspects.Contains(q.id)),
-		cmp.Compare(x.pendingItemCount, y.pendingItemCount), cmp.Compare(p.lastSession, q.lastSession))
+		cmp.Compare(x.pendingItemCount, y.pendingItemCount), cmp.Compare(p.lastRequest, q.lastRequest))
 }
 
 // compareBools orders false before true.

@@ -25,11 +25,12 @@ type session struct {
 	// requests is in ascending order of party.
 	requests []*request
 	// debtors holds the signers whose shares have not arrived.
-	debtors  protocol.PartySet
-	isSmall  bool
-	frost    *frost.Session
-	sendTime time.Time
-	timing   timing
+	debtors protocol.PartySet
+	// commitments holds those of each request, until the session is sent.
+	commitments [][]frost.Commitment
+	frost       *frost.Session
+	sendTime    time.Time
+	timing      timing
 	// timer fires at the timeout or, once timing is known, at the hedge delay.
 	timer *time.Timer
 	// isEnded is set once the session has failed or has been aggregated.
@@ -37,31 +38,27 @@ type session struct {
 }
 
 func (c *Coordinator) startSession(b *batch, group []*pool) {
+	for _, pool := range group {
+		c.requestCount++
+		pool.lastRequest, pool.party.lastRequest = c.requestCount, c.requestCount
+	}
 	slices.SortFunc(group, func(x, y *pool) int { return cmp.Compare(x.party.id, y.party.id) })
-	c.sessionCount++
-	started := &session{batch: b, isSmall: len(b.chunks) > 0 && b.isSmall()}
-	commitments := make([][]frost.Commitment, len(group))
-	started.requests = make([]*request, len(group))
+	started := &session{batch: b, requests: make([]*request, len(group)), commitments: make([][]frost.Commitment, len(group))}
 	for i, pool := range group {
-		started.requests[i], commitments[i] = pool.addRequest(started)
+		started.requests[i], started.commitments[i] = pool.addRequest(started)
 		started.signers = started.signers.With(pool.party.id)
-		pool.lastSession, pool.party.lastSession = c.sessionCount, c.sessionCount
 	}
 	started.debtors = started.signers
 	c.metrics.countSession(b)
 	b.sessions, b.latest = append(b.sessions, started), started
 	b.attemptCount++
-	c.preparationCount++
-	if started.isSmall {
-		c.smallPreparationCount++
-	}
-	go c.sendSession(started, commitments)
+	c.unsent = append(c.unsent, started)
 }
 
 // sendSession builds the signing packages and sends them. If that fails it sends
 // the requests without packages, so that the signers delete the nonces.
-func (c *Coordinator) sendSession(s *session, commitments [][]frost.Commitment) {
-	prepared, err := frost.NewSession(s.signers, s.batch.items, commitments)
+func (c *Coordinator) sendSession(s *session) {
+	prepared, err := frost.NewSession(s.signers, s.batch.items, s.commitments)
 	messages := make([]*wire.SigningRequest, len(s.requests))
 	for i, request := range s.requests {
 		messages[i] = &wire.SigningRequest{
@@ -74,19 +71,12 @@ func (c *Coordinator) sendSession(s *session, commitments [][]frost.Commitment) 
 	}
 
 	c.mutex.Lock()
-	c.preparationCount--
-	if s.isSmall {
-		c.smallPreparationCount--
-	}
-	s.frost, s.sendTime = prepared, time.Now()
+	s.commitments, s.frost, s.sendTime = nil, prepared, time.Now()
 	if err != nil {
 		c.config.Logger.Error("cannot build a signing package", "signers", s.signers.String(), "error", err)
 		c.failSession(s, s.signers)
 	} else if !s.isEnded {
 		c.setTimer(s, c.getSessionTimeout(s.batch), c.expireSession)
-	}
-	if len(c.chunks) > 0 {
-		c.wakeScheduler()
 	}
 	c.mutex.Unlock()
 
@@ -199,13 +189,18 @@ func (c *Coordinator) aggregateSession(s *session) {
 	for i, request := range s.requests {
 		shares[i] = request.shares
 	}
+	c.aggregationSlots <- struct{}{}
 	signatures, culprits, err := s.frost.Aggregate(shares)
+	<-c.aggregationSlots
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if signatures == nil {
+	if len(c.chunks) > 0 {
+		c.wakeScheduler()
+	}
+	if err != nil {
 		for _, id := range culprits.Members() {
-			c.reportFault(c.parties[id-1], faultInvalidShare, cmp.Or(err, errors.New("share does not verify")))
+			c.reportFault(c.parties[id-1], faultInvalidShare, err)
 		}
 		if culprits == 0 {
 			c.config.Logger.Error("aggregation failed without a culprit", "signers", s.signers.String(), "error", err)

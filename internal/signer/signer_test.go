@@ -1,0 +1,134 @@
+package signer
+
+import (
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+	"unsafe"
+
+	"github.com/purlane/custody/internal/frost"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/protocoltest"
+	"github.com/purlane/custody/internal/transport"
+	"github.com/purlane/custody/internal/wire"
+)
+
+func TestMain(m *testing.M) {
+	// Many signers share this process's RLIMIT_MEMLOCK, and each locks memory per core.
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 24))
+	os.Exit(m.Run())
+}
+
+func TestImportBoundary(t *testing.T) {
+	allowed := []string{
+		"internal/cosign", "internal/dkg", "internal/frost", "internal/frost/curve", "internal/multiproof", "internal/protocol",
+		"internal/signer", "internal/status", "internal/transport", "internal/wire", "receipt",
+	}
+	output, err := exec.Command("go", "list", "-deps", ".").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	var imported []string
+	for path := range strings.FieldsSeq(string(output)) {
+		if name, isOwn := strings.CutPrefix(path, "github.com/purlane/custody/"); isOwn {
+			imported = append(imported, name)
+		}
+	}
+	if slices.Sort(imported); !slices.Equal(imported, allowed) {
+		t.Errorf("signer is built from %v, expected exactly %v", imported, allowed)
+	}
+}
+
+func TestLockedMemoryFitsDefaultLimit(t *testing.T) {
+	const keyCount, limit = 100_001, 8 << 20
+	slabCount := (keyCount + secretsPerSlab - 1) / secretsPerSlab
+	size := uintptr(slabCount*secretsPerSlab*32) + maxWorkers*unsafe.Sizeof(workspace{}) +
+		protocol.PartyCount*wire.PoolCapacity*unsafe.Sizeof(frost.Nonce{})
+	if size > limit {
+		t.Errorf("signer locks %d bytes, the limit is %d", size, limit)
+	}
+}
+
+// addTestPool gives the coordinator a full pool with ID 1.
+func addTestPool(t testing.TB, s *scheduler, coordinator protocol.PartyID) *pool {
+	added, err := newPool(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	nonces := make([]frost.Nonce, wire.PoolCapacity)
+	frost.GenerateNonces(new([32]byte), nonces[:refillSize])
+	added.reservedCount = wire.PoolCapacity
+	added.addNonces(nonces)
+	s.replacePool(coordinator, added)
+	t.Cleanup(s.close)
+	return added
+}
+
+func TestRefusedJobLeavesNoNonceAndFreesCapacity(t *testing.T) {
+	s, space := newScheduler(1), new(workspace)
+	filled := addTestPool(t, s, 1)
+	job := &wire.SignerJob{Request: &wire.SigningRequest{PoolId: 1, Indexes: make([]uint64, refillSize)}}
+	if err := s.enqueueJob(1, job, 0); err != nil {
+		t.Fatal(err)
+	}
+	next, _ := s.takeTask(space)
+	if next.nonceErr != nil || space.nonces[refillSize-1] == (frost.Nonce{}) {
+		t.Fatalf("job did not get its nonces: %v", next.nonceErr)
+	}
+	if _, err := (&gate{self: 1}).signJob(job, space); err == nil {
+		t.Fatal("job without signers was signed")
+	}
+	if *space != (workspace{}) || slices.ContainsFunc(filled.nonces.values, func(n frost.Nonce) bool { return n != frost.Nonce{} }) {
+		t.Error("a nonce is left in the workspace or the pool")
+	}
+	if !filled.hasRoomForRefill() {
+		t.Error("pool has no room for a refill")
+	}
+}
+
+func TestWorkerTimeIsSharedFairly(t *testing.T) {
+	s, space := newScheduler(1), new(workspace)
+	durations := map[protocol.PartyID]time.Duration{1: 10 * time.Millisecond, 2: time.Millisecond}
+	for _, coordinator := range []protocol.PartyID{1, 2} {
+		for range wire.MaxPoolJobs {
+			if err := s.enqueueJob(coordinator, &wire.SignerJob{Request: new(wire.SigningRequest)}, 0); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	if s.enqueueJob(1, &wire.SignerJob{Request: new(wire.SigningRequest)}, 0) == nil {
+		t.Error("full queue accepted a job")
+	}
+	jobCounts := map[protocol.PartyID]int{}
+	for range 110 {
+		next, _ := s.takeTask(space)
+		s.finishJob(next, durations[next.account.coordinator])
+		jobCounts[next.account.coordinator]++
+	}
+	if jobCounts[1] != 10 || jobCounts[2] != 100 {
+		t.Errorf("jobs by coordinator are %v, expected 10 long and 100 short ones", jobCounts)
+	}
+}
+
+func FuzzCommand(f *testing.F) {
+	request := &wire.SigningRequest{PoolId: 1, Signers: 0b1111, Indexes: []uint64{0}, Checkpoint: &wire.Checkpoint{Size: 1, Root: make([]byte, 32)}}
+	f.Add(transport.Marshal(&wire.SignerCommand{Coordinator: 1, Body: &wire.SignerCommand_Job{Job: &wire.SignerJob{Request: request}}}))
+	f.Add(transport.Marshal(&wire.SignerCommand{Coordinator: 7, Body: &wire.SignerCommand_OpenPool{OpenPool: 2}}))
+	gate := &gate{self: 1, log: &logVerifier{genesis: protocoltest.NewCluster("example.test/fuzz").Genesis}, shares: newShareStore()}
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		s, space := newScheduler(1), new(workspace)
+		defer s.close()
+		if handleCommand(s, frame) != nil || s.selectAccount() == nil {
+			return
+		}
+		if next, _ := s.takeTask(space); next.job != nil {
+			if shares, err := gate.signJob(next.job, space); err == nil {
+				t.Errorf("gate released %x without a quorum", shares)
+			}
+		}
+	})
+}
