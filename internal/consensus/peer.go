@@ -28,6 +28,8 @@ type peer struct {
 	// the peer itself can have sent an invalid one.
 	latestVotes [voteKindCount]Vote
 	report      reportState
+	// challenge is from the peer's last Query.
+	challenge   [32]byte
 	nextHurryAt instant
 
 	answeredUntil  instant

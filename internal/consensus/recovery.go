@@ -15,7 +15,7 @@ const (
 	allReportCount    = protocol.PartyCount - 1
 
 	queryInterval   = 250 * time.Millisecond
-	minQuerySpacing = 10 * time.Millisecond
+	minQuerySpacing = 25 * time.Millisecond
 	// queryTimeout, plus one round trip, is how long a party with four reports
 	// waits for the others before it may resume.
 	queryTimeout = 300 * time.Millisecond
@@ -107,16 +107,18 @@ func (c *Core) handleQuery(from protocol.PartyID, query *Query) {
 		return
 	}
 	p, to := &c.peers[from], protocol.NewPartySet(from)
-	c.sendProbe(to)
+	if query.Challenge != p.challenge {
+		// The peer has restarted, and has lost what was sent to it before.
+		p.challenge = query.Challenge
+		c.sendProbe(to)
+		c.resendVotes(to)
+		c.expediteQuery()
+	}
 	c.send(to, &Report{Query: *query, Incarnation: c.recovery.challenge, Certificates: c.listHighestCertificates(), Votes: p.listLatestVotes()})
-	c.resendVotes(to)
 	if c.now >= p.nextHurryAt {
 		p.nextHurryAt = c.now + queryInterval - minQuerySpacing
 		c.recovery.hurryThroughView = c.view + hurryViewCount
 		c.changed = true
-	}
-	if p.report.incarnation != query.Challenge {
-		c.expediteQuery()
 	}
 }
 
@@ -137,10 +139,22 @@ func (c *Core) handleReport(from protocol.PartyID, report *Report) {
 	if state.firstSequence == 0 || state.incarnation != report.Incarnation {
 		// This incarnation may have started after any query sent so far.
 		*state = reportState{incarnation: report.Incarnation, firstSequence: r.sequence + 1}
-		c.expediteQuery()
+		if c.countReporters() >= resumeReportCount {
+			c.expediteQuery()
+		}
 	}
 	state.lastSequence = max(state.lastSequence, report.Sequence)
 	c.setReportCount(c.countConcurrentReports(report.Sequence))
+}
+
+func (c *Core) countReporters() int {
+	count := 0
+	for id := range c.peers {
+		if c.peers[id].report.firstSequence != 0 {
+			count++
+		}
+	}
+	return count
 }
 
 // countConcurrentReports counts the peers that have not restarted between a time
@@ -192,7 +206,8 @@ func (c *Core) adoptLostVote(vote Vote) {
 
 func (c *Core) advanceRecovery() {
 	r := &c.recovery
-	hasRejoined := !r.rejoined && r.reportCount >= rejoinReportCount && c.finalizedView > r.abstainThrough
+	// The blocks must be stored too: they replace those that this party voted for and lost.
+	hasRejoined := !r.rejoined && r.reportCount >= rejoinReportCount && min(c.finalizedView, c.chain.stored.view) > r.abstainThrough
 	isQueryClosed := r.rejoined || hasRejoined || r.reportCount == allReportCount || c.hasReached(r.quorumAt+queryTimeout+c.pacing.roundTrip)
 	if isQueryClosed && r.evidenceFloor < c.finalizedView {
 		// Pruning raises the floor, so it waits for the reports and their evidence.
@@ -220,7 +235,8 @@ func (c *Core) advanceRecovery() {
 // isStalled reports whether the cluster finalizes nothing without this party.
 func (c *Core) isStalled() bool {
 	timeout := c.getBaseTimeout()
-	if _, voting := c.classifyPeers(); voting.Count() >= protocol.Quorum {
+	// A peer that withholds its report must not also set the pace for long.
+	if _, voting := c.classifyPeers(); voting.Count() >= protocol.Quorum && c.recovery.reportCount >= rejoinReportCount {
 		timeout *= stallTimeoutCount
 	}
 	return c.hasReached(max(c.finalizedAt, c.recovery.quorumAt) + timeout)

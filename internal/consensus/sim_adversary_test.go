@@ -1,0 +1,123 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// adversary controls the Byzantine parties and sees every message. Each of them
+// runs a production Core, or two as twins, whose output the adversary rewrites.
+// The rates are probabilities per opportunity.
+type adversary struct {
+	parties protocol.PartySet
+
+	// dropRate withholds a message from some of its recipients.
+	dropRate float64
+	// equivocationRate replaces a proposal with altered blocks.
+	equivocationRate float64
+	// lieRate falsifies a recovery report.
+	lieRate float64
+	// forgeryRate corrupts a vote, a certificate or a backfilled block.
+	forgeryRate float64
+	// certificateRate completes a certificate as soon as honest votes allow it,
+	// and shows it to only some parties.
+	certificateRate float64
+}
+
+func (s *simulation) drawParties() protocol.PartySet {
+	return protocol.PartySet(s.random.Uint32()) & protocol.AllParties
+}
+
+func (s *simulation) sendAsByzantine(h *simHost, message Outgoing) {
+	a := &s.adversary
+	to, data := message.To, message.Data
+	if s.drawBool(a.dropRate) {
+		to &= s.drawParties() & s.drawParties()
+	}
+	switch messageType := data[1]; {
+	case messageType == typeProposal && s.drawBool(a.equivocationRate):
+		group := drawElement(s, to, to&s.drawParties())
+		s.proposeAlteredBlock(h, group, *mustParse(data).(*Proposal).Block)
+		to &^= group
+	case messageType == typeReport && s.drawBool(a.lieRate):
+		data = s.falsifyReport(mustParse(data).(*Report), message.To.Members()[0]).Marshal()
+	case s.drawBool(a.forgeryRate):
+		data = s.forgeMessage(mustParse(data)).Marshal()
+	}
+	s.broadcast(h, to, data)
+}
+
+func (s *simulation) proposeAlteredBlock(h *simHost, to protocol.PartySet, block protocol.Block) {
+	switch s.random.IntN(10) {
+	case 0, 1, 2, 3:
+		// Another recent parent, which may be uncertified or skip a finalized view.
+		digests := s.checker.digests
+		block.Parent = digests[max(0, len(digests)-2-s.random.IntN(4))]
+		parent := s.checker.blocks[block.Parent]
+		block.Height, block.Envelopes = parent.Height+1, nil
+		if s.drawBool(0.8) {
+			block.ParentView = parent.View
+		}
+	case 4:
+		block.TimestampMS += uint64(drawElement(s, -time.Hour, -time.Second, 4*time.Second, time.Hour).Milliseconds())
+	case 5:
+		block.Height++
+	case 6:
+		block.Envelopes = []protocol.EnvelopeRef{makeEnvelopeRef(junkEnvelope)}
+	case 7:
+		if len(s.envelopes) > 0 {
+			block.Envelopes = []protocol.EnvelopeRef{makeEnvelopeRef(s.random.IntN(len(s.envelopes)))}
+		}
+	default:
+		block.TimestampMS++
+	}
+	vote := signWithChecksum(h.id, Subject{Kind: Notarize, View: block.View, Digest: s.checker.observeBlock(&block)})
+	s.broadcast(h, to, (&Proposal{Signature: vote.Signature, Block: &block}).Marshal())
+}
+
+// falsifyReport hides certificates and votes, and replays or forges a vote of the recipient.
+func (s *simulation) falsifyReport(report *Report, recipient protocol.PartyID) *Report {
+	report.Certificates, report.Votes = nil, nil
+	if votes := s.checker.parties[recipient].votes; len(votes) > 0 && s.drawBool(0.3) {
+		vote := signWithChecksum(recipient, drawElement(s, votes...))
+		if s.drawBool(0.3) {
+			vote.View += 100
+		}
+		report.Votes = []*Vote{vote}
+	}
+	return report
+}
+
+func (s *simulation) forgeMessage(message Message) Message {
+	switch message := message.(type) {
+	case *Vote:
+		message.Signature[0]++
+	case *Certificate:
+		if message.Kind == Notarize {
+			message.Kind = Finalize
+		} else {
+			message.View += s.random.Uint64N(3) + 1
+		}
+	case *BackfillBlock:
+		message.Block.TimestampMS++
+	case *Probe:
+		message.Voting, message.Skipped = s.drawBool(0.5), s.drawParties()
+	}
+	return message
+}
+
+// exploitVotes is called when the honest signers and the Byzantine parties
+// together are exactly a quorum.
+func (s *simulation) exploitVotes(subject Subject, signers protocol.PartySet) {
+	a := &s.adversary
+	if a.parties == 0 || !s.drawBool(a.certificateRate) {
+		return
+	}
+	certificate := &Certificate{Subject: subject, Signers: signers | a.parties}
+	for i, signer := range certificate.Signers.Members() {
+		certificate.Signatures[i] = signWithChecksum(signer, subject).Signature
+	}
+	event := simEvent{host: drawElement(s, s.hosts...), from: a.parties.Members()[0], data: certificate.Marshal()}
+	s.queue.push(s.now+drawElement(s, 0, 0, s.drawDuration(time.Second)), event)
+}

@@ -1,0 +1,352 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// junkEnvelope is the index of an envelope that no honest host accepts.
+const junkEnvelope = 1<<32 - 1
+
+// simEnvelope is one unit of work. Its digest is its index.
+type simEnvelope struct {
+	submittedAt time.Duration
+	// readyAt is when each host holds it with five acknowledgements.
+	readyAt [maxSimHosts]time.Duration
+	// finalizedAt is when each host last delivered it, or zero.
+	finalizedAt [maxSimHosts]time.Duration
+}
+
+func makeEnvelopeRef(index int) protocol.EnvelopeRef {
+	ref := protocol.EnvelopeRef{Origin: 1}
+	binary.BigEndian.PutUint32(ref.Digest[:], uint32(index))
+	return ref
+}
+
+func getEnvelopeIndex(ref protocol.EnvelopeRef) int {
+	return int(binary.BigEndian.Uint32(ref.Digest[:]))
+}
+
+// submitEnvelope makes a new envelope ready at each host within spread.
+func (s *simulation) submitEnvelope(spread time.Duration) int {
+	envelope := simEnvelope{submittedAt: s.now}
+	for _, h := range s.hosts {
+		delay := s.drawDuration(spread)
+		envelope.readyAt[h.index] = s.now + delay
+		s.schedule(delay, h.wake)
+	}
+	s.envelopes = append(s.envelopes, envelope)
+	return len(s.envelopes) - 1
+}
+
+// simDisk is durable state. Its slices are shared with backups and never modified in place.
+type simDisk struct {
+	records [][]byte
+	blocks  []protocol.FinalizedBlock
+}
+
+// simHost follows the contract of Output and Payloads as a replica does. While
+// it waits for an fsync, further inputs accumulate in the next Output.
+type simHost struct {
+	sim   *simulation
+	index int
+	id    protocol.PartyID
+	// core is nil while the host is down.
+	core *Core
+	// incarnation invalidates the scheduled actions of a crashed process.
+	incarnation uint64
+	clockOffset time.Duration
+
+	disk    simDisk
+	backups []simDisk
+	// chain is what the host has been given, of which disk.blocks is a prefix.
+	chain []protocol.FinalizedBlock
+	// firstOpen is the index of the first envelope that is not in chain.
+	firstOpen int
+
+	// writing is the Output whose records are not yet durable.
+	writing                     *Output
+	isStoring, isSyncing        bool
+	wakeAt                      time.Duration
+	censors, withholdsProposals bool
+}
+
+func (s *simulation) addHost(id protocol.PartyID) *simHost {
+	h := &simHost{sim: s, index: len(s.hosts), id: id}
+	h.disk.records = [][]byte{encodeRecovery(protocol.Digest{}, id, durableRecovery{})}
+	h.takeBackup()
+	s.hosts = append(s.hosts, h)
+	return h
+}
+
+func (h *simHost) getClock() time.Time { return simEpoch.Add(h.sim.now + h.clockOffset) }
+
+// schedule runs action after delay unless the host crashes first.
+func (h *simHost) schedule(delay time.Duration, action func()) {
+	incarnation := h.incarnation
+	h.sim.schedule(delay, func() {
+		if h.incarnation == incarnation {
+			action()
+			h.takeOutput()
+		}
+	})
+}
+
+func (h *simHost) start() {
+	if h.core != nil {
+		return
+	}
+	s := h.sim
+	s.logf("host %d (%s) starts with %d records and %d blocks", h.index, h.id, len(h.disk.records), len(h.disk.blocks))
+	h.chain, h.firstOpen, h.wakeAt = nil, 0, never
+	for i := range s.envelopes {
+		s.envelopes[i].finalizedAt[h.index] = 0
+	}
+	stored := Stored{Records: h.disk.records}
+	for _, stored.Finalized = range h.disk.blocks {
+		h.appendBlock(stored.Finalized)
+	}
+	config := Config{Self: h.id, Payloads: h}
+	binary.BigEndian.PutUint64(config.Challenge[:], s.random.Uint64())
+	scheme := checksumScheme{self: h.id, onSign: func(subject Subject) { s.checker.observeSigning(h, subject) }}
+	s.checker.observeStart(h)
+	core, err := newCore(config, protocol.Digest{}, scheme, s.limits, stored, h.getClock())
+	if err != nil {
+		panic(fmt.Sprintf("%s cannot start: %v", h.id, err))
+	}
+	h.core = core
+	h.takeOutput()
+	h.announceLinks(true)
+}
+
+// announceLinks gives most peers the hint that a TCP connection would.
+func (h *simHost) announceLinks(connected bool) {
+	s := h.sim
+	if !connected && s.drawBool(0.5) || s.adversary.parties.Contains(h.id) {
+		return
+	}
+	for _, peer := range s.hosts {
+		if peer.core != nil && peer != h {
+			peer.schedule(s.network.delay, func() { peer.core.SetConnected(peer.getClock(), h.id, h.core != nil) })
+		}
+	}
+}
+
+// crash keeps a random prefix of the writes that are not yet durable.
+func (h *simHost) crash() {
+	if h.core == nil {
+		return
+	}
+	s := h.sim
+	s.logf("host %d (%s) crashes in view %d", h.index, h.id, h.core.view)
+	if w := h.writing; w != nil && !w.ReplaceRecords {
+		h.writeRecords(w.Records[:s.random.IntN(len(w.Records)+1)], false)
+	} else if w != nil && s.drawBool(0.5) {
+		h.writeRecords(w.Records, true)
+	}
+	h.disk.blocks = h.chain[:len(h.disk.blocks)+s.random.IntN(len(h.chain)-len(h.disk.blocks)+1)]
+	h.core, h.writing, h.isStoring, h.isSyncing = nil, nil, false, false
+	h.incarnation++
+	h.announceLinks(false)
+}
+
+func (h *simHost) takeBackup() {
+	h.backups = append(h.backups, simDisk{records: slices.Clip(h.disk.records), blocks: slices.Clip(h.disk.blocks)})
+}
+
+// replaceDisk crashes the host and makes its party faulty until it has rejoined.
+func (h *simHost) replaceDisk(disk simDisk) {
+	h.crash()
+	h.sim.logf("host %d (%s) is rolled back", h.index, h.id)
+	h.disk = simDisk{records: slices.Clip(disk.records), blocks: slices.Clip(disk.blocks)}
+	h.sim.checker.observeRollback(h.id)
+}
+
+func (h *simHost) writeRecords(records [][]byte, replace bool) {
+	if replace {
+		h.disk.records = nil
+	}
+	h.disk.records = append(h.disk.records, records...)
+}
+
+func (h *simHost) receive(from protocol.PartyID, data []byte) {
+	if h.core != nil {
+		h.core.Receive(h.getClock(), from, data)
+		h.takeOutput()
+	}
+}
+
+func (h *simHost) wake() {
+	if h.core != nil {
+		h.core.Wake(h.getClock())
+		h.takeOutput()
+	}
+}
+
+func (h *simHost) takeOutput() {
+	s := h.sim
+	if h.core == nil || h.writing != nil {
+		return
+	}
+	output := h.core.TakeOutput()
+	s.checker.checkRecovery(h)
+	for _, finalized := range output.Finalized {
+		s.checker.checkDelivery(h, finalized)
+		h.appendBlock(finalized)
+	}
+	if len(output.Records) == 0 {
+		h.sendMessages(output.Messages)
+	} else {
+		h.startWriting(output)
+	}
+	if len(h.chain) > len(h.disk.blocks) && !h.isStoring {
+		h.startStoring()
+	}
+	if output.NeedsSync && !h.isSyncing {
+		h.isSyncing = true
+		h.schedule(4*s.network.delay+s.drawDuration(50*time.Millisecond), h.syncFromPeer)
+	}
+	if wakeAt := output.Deadline.Sub(simEpoch) - h.clockOffset; wakeAt < h.wakeAt {
+		h.scheduleWake(wakeAt)
+	}
+}
+
+func (h *simHost) scheduleWake(wakeAt time.Duration) {
+	h.wakeAt = wakeAt
+	h.schedule(wakeAt-h.sim.now, func() {
+		if h.wakeAt == wakeAt {
+			h.wakeAt = never
+			h.core.Wake(h.getClock())
+		}
+	})
+}
+
+func (h *simHost) startWriting(output Output) {
+	h.writing = &output
+	hasRejoined := h.core.recovery.rejoined
+	h.schedule(h.sim.drawDuration(h.sim.diskDelay), func() {
+		h.writeRecords(output.Records, output.ReplaceRecords)
+		h.writing = nil
+		if hasRejoined {
+			h.sim.checker.observeRejoin(h.id)
+		}
+		h.sendMessages(output.Messages)
+	})
+}
+
+func (h *simHost) startStoring() {
+	h.isStoring = true
+	height := len(h.chain)
+	h.schedule(h.sim.drawDuration(h.sim.storeDelay), func() {
+		h.isStoring, h.disk.blocks = false, h.chain[:height]
+		h.core.NotifyStored(h.getClock(), uint64(height))
+	})
+}
+
+func (h *simHost) sendMessages(messages []Outgoing) {
+	s := h.sim
+	for _, message := range messages {
+		if message.To.Contains(h.id) {
+			panic(fmt.Sprintf("%s sends to itself", h.id))
+		}
+		if h.withholdsProposals && message.Data[1] == typeProposal {
+			continue
+		}
+		s.checker.observeMessage(h, message.Data)
+		if s.adversary.parties.Contains(h.id) {
+			s.sendAsByzantine(h, message)
+		} else {
+			s.broadcast(h, message.To, message.Data)
+		}
+	}
+}
+
+func (s *simulation) broadcast(from *simHost, to protocol.PartySet, data []byte) {
+	for _, peer := range s.hosts {
+		if to.Contains(peer.id) {
+			s.transmit(from, peer, data)
+		}
+	}
+}
+
+// syncFromPeer copies blocks from an honest peer's store, up to a certified one.
+func (h *simHost) syncFromPeer() {
+	s := h.sim
+	h.isSyncing = false
+	peer := drawElement(s, s.hosts...)
+	if peer.core == nil || s.network.blocked[peer.index][h.index] || s.adversary.parties.Contains(peer.id) {
+		return
+	}
+	height := len(peer.disk.blocks)
+	for height > len(h.chain) && peer.disk.blocks[height-1].Certificate == nil {
+		height--
+	}
+	if height <= len(h.chain) {
+		return
+	}
+	s.checker.counts.syncs++
+	for _, finalized := range peer.disk.blocks[len(h.chain):height] {
+		h.appendBlock(finalized)
+	}
+	h.core.NotifySynced(h.getClock(), h.chain[height-1])
+}
+
+func (h *simHost) appendBlock(finalized protocol.FinalizedBlock) {
+	envelopes := h.sim.envelopes
+	h.chain = append(h.chain, finalized)
+	for _, ref := range finalized.Block.Envelopes {
+		envelopes[getEnvelopeIndex(ref)].finalizedAt[h.index] = h.sim.now + 1
+	}
+	for h.firstOpen < len(envelopes) && envelopes[h.firstOpen].finalizedAt[h.index] != 0 {
+		h.firstOpen++
+	}
+}
+
+func (h *simHost) isOrdered(index int, blocks []*protocol.Block) bool {
+	ref := makeEnvelopeRef(index)
+	return h.sim.envelopes[index].finalizedAt[h.index] != 0 ||
+		slices.ContainsFunc(blocks, func(block *protocol.Block) bool { return slices.Contains(block.Envelopes, ref) })
+}
+
+func (h *simHost) listWork(blocks []*protocol.Block, readyBy time.Duration) []protocol.EnvelopeRef {
+	var refs []protocol.EnvelopeRef
+	for index := h.firstOpen; index < len(h.sim.envelopes); index++ {
+		if h.sim.envelopes[index].readyAt[h.index] <= readyBy && !h.isOrdered(index, blocks) {
+			refs = append(refs, makeEnvelopeRef(index))
+		}
+	}
+	return refs
+}
+
+func (h *simHost) HasWork(ancestors []*protocol.Block) bool {
+	return len(h.listWork(ancestors, h.sim.now)) > 0
+}
+
+func (h *simHost) BuildPayload(ancestors []*protocol.Block, _ uint64) []protocol.EnvelopeRef {
+	if h.censors {
+		return nil
+	}
+	return h.listWork(ancestors, h.sim.now)
+}
+
+func (h *simHost) CheckPayload(ancestors []*protocol.Block, block *protocol.Block) Verdict {
+	verdict := Valid
+	for _, ref := range block.Envelopes {
+		index := getEnvelopeIndex(ref)
+		if index == junkEnvelope || h.isOrdered(index, ancestors) {
+			return Invalid
+		}
+		if h.sim.envelopes[index].readyAt[h.index] > h.sim.now {
+			verdict = Pending
+		}
+	}
+	return verdict
+}
+
+func (h *simHost) FindOmitted(ancestors []*protocol.Block, block *protocol.Block, readyBefore time.Time) bool {
+	return len(h.listWork(append(ancestors, block), readyBefore.Sub(simEpoch)-h.clockOffset)) > 0
+}

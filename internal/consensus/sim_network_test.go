@@ -1,0 +1,211 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// maxSimHosts allows a twin for each of two Byzantine parties.
+const maxSimHosts = protocol.PartyCount + protocol.MaxFaulty
+
+var simEpoch = time.Unix(1_800_000_000, 0)
+
+// checksumScheme replaces Ed25519 with a cheap checksum. It is unforgeable in
+// the simulation because the adversary computes it only for its own parties.
+type checksumScheme struct {
+	self   protocol.PartyID
+	onSign func(Subject)
+}
+
+func signWithChecksum(signer protocol.PartyID, subject Subject) *Vote {
+	vote := &Vote{Subject: subject, Signer: signer}
+	binary.BigEndian.PutUint64(vote.Signature[:], computeChecksum(vote))
+	return vote
+}
+
+func computeChecksum(vote *Vote) uint64 {
+	return (vote.View<<8|uint64(vote.Kind)<<4|uint64(vote.Signer))*0x9e3779b97f4a7c15 ^ binary.BigEndian.Uint64(vote.Digest[:])
+}
+
+func (s checksumScheme) signVote(subject Subject) *Vote {
+	s.onSign(subject)
+	return signWithChecksum(s.self, subject)
+}
+
+func (checksumScheme) verifyVote(vote Vote) bool {
+	return binary.BigEndian.Uint64(vote.Signature[:]) == computeChecksum(&vote)
+}
+
+// simEvent is a message for host, or a call of action.
+type simEvent struct {
+	host   *simHost
+	from   protocol.PartyID
+	data   []byte
+	action func()
+}
+
+// eventQueue is a binary heap of keys, each a time in microseconds followed by
+// an index into events. Keys without pointers make it several times faster than
+// container/heap.
+type eventQueue struct {
+	keys   []uint64
+	events []simEvent
+	free   []int
+}
+
+const eventIndexBits = 24
+
+func (q *eventQueue) push(at time.Duration, event simEvent) {
+	index := len(q.events)
+	if last := len(q.free) - 1; last >= 0 {
+		index, q.free = q.free[last], q.free[:last]
+		q.events[index] = event
+	} else {
+		q.events = append(q.events, event)
+	}
+	key := uint64((at+time.Microsecond-1)/time.Microsecond)<<eventIndexBits | uint64(index)
+	position := len(q.keys)
+	for q.keys = append(q.keys, key); position > 0 && q.keys[(position-1)/2] > key; position = (position - 1) / 2 {
+		q.keys[position] = q.keys[(position-1)/2]
+	}
+	q.keys[position] = key
+}
+
+func (q *eventQueue) peekTime() time.Duration {
+	if len(q.keys) == 0 {
+		return never
+	}
+	return time.Duration(q.keys[0]>>eventIndexBits) * time.Microsecond
+}
+
+func (q *eventQueue) pop() simEvent {
+	index, last := int(q.keys[0]&(1<<eventIndexBits-1)), len(q.keys)-1
+	key, position := q.keys[last], 0
+	for child := 1; child < last; position, child = child, 2*child+1 {
+		if child+1 < last && q.keys[child+1] < q.keys[child] {
+			child++
+		}
+		if key <= q.keys[child] {
+			break
+		}
+		q.keys[position] = q.keys[child]
+	}
+	q.keys[position] = key
+	q.keys, q.free = q.keys[:last], append(q.free, index)
+	return q.events[index]
+}
+
+// networkConditions applies to each message when it is sent.
+type networkConditions struct {
+	delay, jitter time.Duration
+	// lossRates is indexed by message type.
+	lossRates [typeBackfillBlock + 1]float64
+	// lateRate is the share of messages that arrive up to two seconds late, half
+	// of them as duplicates.
+	lateRate float64
+	// blocked[i][j] drops messages from host i to host j.
+	blocked [maxSimHosts][maxSimHosts]bool
+}
+
+// simulation runs production Cores in virtual time. All of its behaviour
+// follows from the seed. It reports a violated property by panicking.
+type simulation struct {
+	random     *rand.Rand
+	now        time.Duration
+	queue      eventQueue
+	limits     limits
+	hosts      []*simHost
+	network    networkConditions
+	diskDelay  time.Duration
+	storeDelay time.Duration
+
+	checker   checker
+	adversary adversary
+	envelopes []simEnvelope
+	// intercept, if set, returns false to drop a message.
+	intercept func(from, to *simHost, data []byte) bool
+	// onVote, if set, is called after a host has sent a vote for the first time.
+	onVote func(*simHost, Subject)
+	trace  bool
+}
+
+func newSimulation(seed uint64) *simulation {
+	s := &simulation{
+		random:     rand.New(rand.NewPCG(seed, 0)),
+		limits:     productionLimits,
+		network:    networkConditions{delay: 15 * time.Millisecond, jitter: time.Millisecond},
+		diskDelay:  time.Millisecond,
+		storeDelay: 2 * time.Millisecond,
+		checker:    newChecker(),
+	}
+	for _, id := range protocol.AllParties.Members() {
+		s.addHost(id)
+	}
+	return s
+}
+
+func (s *simulation) logf(format string, values ...any) {
+	if s.trace {
+		fmt.Printf("%9.3f ms  %s\n", s.now.Seconds()*1000, fmt.Sprintf(format, values...))
+	}
+}
+
+func (s *simulation) drawBool(probability float64) bool {
+	return probability > 0 && s.random.Float64() < probability
+}
+
+func (s *simulation) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(s.random.Int64N(int64(limit) + 1))
+}
+
+func drawElement[T any](s *simulation, elements ...T) T {
+	return elements[s.random.IntN(len(elements))]
+}
+
+func (s *simulation) schedule(delay time.Duration, action func()) {
+	s.queue.push(s.now+delay, simEvent{action: action})
+}
+
+// transmit sends data from one host to another over the faulty network.
+func (s *simulation) transmit(from, to *simHost, data []byte) {
+	n := &s.network
+	if n.blocked[from.index][to.index] || s.drawBool(n.lossRates[data[1]]) || s.intercept != nil && !s.intercept(from, to, data) {
+		return
+	}
+	event := simEvent{host: to, from: from.id, data: data}
+	if s.drawBool(n.lateRate) {
+		s.queue.push(s.now+s.drawDuration(2*time.Second), event)
+		if s.drawBool(0.5) {
+			return
+		}
+	}
+	s.queue.push(s.now+n.delay+s.drawDuration(n.jitter), event)
+}
+
+// runUntil processes events until isDone, which it polls every 20 virtual
+// milliseconds, and reports whether that happened within timeout.
+func (s *simulation) runUntil(timeout time.Duration, isDone func() bool) bool {
+	for end := s.now + timeout; !isDone(); s.runFor(20 * time.Millisecond) {
+		if s.now >= end {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *simulation) runFor(duration time.Duration) {
+	end := s.now + duration
+	for at := s.queue.peekTime(); at <= end; at = s.queue.peekTime() {
+		s.now = max(s.now, at)
+		if event := s.queue.pop(); event.action != nil {
+			event.action()
+		} else {
+			event.host.receive(event.from, event.data)
+		}
+	}
+	s.now = end
+}

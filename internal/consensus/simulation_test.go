@@ -1,0 +1,300 @@
+package consensus
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+var (
+	scheduleCount = flag.Uint64("schedules", 500, "number of simulated schedules")
+	firstSeed     = flag.Uint64("seed", 1, "seed of the first schedule")
+	traceSchedule = flag.Bool("trace-schedule", false, "print the events of each schedule")
+)
+
+// progressTimeout is the virtual time in which a healed cluster must order an
+// envelope. It allows for two faulty leaders at the highest back-off.
+const progressTimeout = 30 * time.Second
+
+// schedule is a period of random faults, followed by a healed network.
+type schedule struct {
+	*simulation
+	// faultBound is three in schedules that add one rollback at a time to two
+	// Byzantine parties. These are safe as long as that party does not resume.
+	faultBound int
+	healed     bool
+	baseDelay  time.Duration
+}
+
+func newSchedule(seed uint64) *schedule {
+	s := &schedule{simulation: newSimulation(seed), faultBound: protocol.MaxFaulty}
+	s.trace = *traceSchedule
+	s.limits = limits{
+		probeInterval:   400 * time.Millisecond,
+		compactionBytes: drawElement(s.simulation, 0, 3000, 1<<20),
+		blockWindow:     drawElement[uint64](s.simulation, 2, 6, 256),
+	}
+	s.baseDelay = s.drawMilliseconds(10, 20, 40, 60)
+	s.diskDelay, s.storeDelay = s.drawMilliseconds(1, 5, 40), s.drawMilliseconds(2, 30, 300)
+	s.network = networkConditions{delay: s.baseDelay, jitter: s.baseDelay / 2}
+	s.corruptParties(drawElement(s.simulation, 0, 0, 1, 1, 1, 2, 2))
+	maxSkew := s.drawMilliseconds(5, 5, 4000)
+	for _, h := range s.hosts {
+		h.clockOffset = s.drawDuration(maxSkew)
+		s.schedule(s.drawDuration(100*time.Millisecond), h.start)
+	}
+	return s
+}
+
+func (s *schedule) drawMilliseconds(choices ...time.Duration) time.Duration {
+	return drawElement(s.simulation, choices...) * time.Millisecond
+}
+
+func (s *schedule) drawRate(choices ...float64) float64 { return drawElement(s.simulation, choices...) }
+
+func (s *schedule) drawHost() *simHost { return drawElement(s.simulation, s.hosts...) }
+
+func (s *schedule) corruptParties(count int) {
+	s.adversary = adversary{
+		dropRate:         s.drawRate(0, 0.3, 1),
+		equivocationRate: s.drawRate(0, 0.5, 1),
+		lieRate:          s.drawRate(0.5, 1),
+		forgeryRate:      s.drawRate(0, 0, 0.2),
+		certificateRate:  s.drawRate(0, 0.5, 1),
+	}
+	for _, index := range s.random.Perm(protocol.PartyCount)[:count] {
+		h := s.hosts[index]
+		s.adversary.parties = s.adversary.parties.With(h.id)
+		h.censors = s.drawBool(0.2)
+		if s.drawBool(0.4) {
+			s.addHost(h.id)
+		}
+	}
+	if count == protocol.MaxFaulty && s.drawBool(0.4) {
+		s.faultBound++
+	}
+}
+
+// changeNetwork draws new loss rates and a new partition.
+func (s *schedule) changeNetwork() {
+	n := networkConditions{delay: s.baseDelay, jitter: s.baseDelay * drawElement[time.Duration](s.simulation, 1, 1, 6), lateRate: s.drawRate(0, 0.02, 0.2)}
+	if s.drawBool(0.5) {
+		for _, messageType := range []int{typeProposal, typeProbe, typeQuery, typeReport, typeBackfillBlock} {
+			n.lossRates[messageType] = s.drawRate(0, 0, 0.2, 0.5)
+		}
+		// Without certificates and some votes, parties stay in different views.
+		n.lossRates[typeCertificate], n.lossRates[typeVote] = s.drawRate(0, 0.9, 1), s.drawRate(0, 0.2, 0.4)
+	}
+	var sides [maxSimHosts]bool
+	for range drawElement(s.simulation, 0, 0, 1, 2, 3) {
+		sides[s.drawHost().index] = true
+	}
+	isOneWay, cutRate := s.drawBool(0.3), s.drawRate(0, 0, 0.15)
+	for from := range s.hosts {
+		for to := range s.hosts {
+			n.blocked[from][to] = sides[from] != sides[to] && (!isOneWay || sides[from]) || s.drawBool(cutRate)
+		}
+	}
+	s.logf("network: sides %v, loss %v", sides, n.lossRates)
+	s.network = n
+}
+
+func (s *schedule) scheduleRestart(h *simHost) {
+	s.schedule(s.drawDuration(s.drawMilliseconds(0, 50, 600)), func() {
+		if !s.healed {
+			h.start()
+		}
+	})
+}
+
+// rollBack gives h an old or empty disk if the fault bound allows it, and
+// otherwise only crashes it.
+func (s *schedule) rollBack(h *simHost) {
+	h.crash()
+	if (s.adversary.parties | s.checker.rolledBack).With(h.id).Count() <= s.faultBound {
+		latest := h.backups[len(h.backups)-1]
+		h.replaceDisk(drawElement(s.simulation, simDisk{}, latest, latest, drawElement(s.simulation, h.backups...),
+			simDisk{records: latest.records, blocks: h.disk.blocks}, simDisk{blocks: h.disk.blocks}))
+	}
+	s.scheduleRestart(h)
+}
+
+// rollBackAfterVote strikes a party that is the first to vote in a view, when
+// the others know least about it. They may never receive the vote.
+func (s *schedule) rollBackAfterVote() {
+	for _, h := range s.hosts {
+		h.takeBackup()
+	}
+	s.onVote = func(h *simHost, subject Subject) {
+		if subject.View < s.checker.counts.views || s.drawBool(0.6) {
+			return
+		}
+		s.onVote = nil
+		if s.drawBool(0.7) {
+			s.network.lossRates[typeCertificate], s.network.lossRates[typeVote], s.network.lossRates[typeProposal] = 1, 1, 1
+		}
+		s.schedule(0, func() {
+			if !s.healed {
+				s.rollBack(h)
+			}
+		})
+	}
+}
+
+func (s *schedule) injectFault() {
+	switch h := s.drawHost(); s.random.IntN(16) {
+	case 0, 1, 2, 3, 4:
+		s.changeNetwork()
+	case 5, 6:
+		s.network = networkConditions{delay: s.baseDelay, jitter: s.baseDelay}
+	case 7, 8:
+		h.crash()
+		s.scheduleRestart(h)
+	case 9:
+		share := s.drawRate(0.4, 1)
+		for _, h := range s.hosts {
+			if s.drawBool(share) {
+				h.crash()
+				s.scheduleRestart(h)
+			}
+		}
+	case 10:
+		for _, h := range s.hosts {
+			h.takeBackup()
+		}
+	case 11, 12:
+		s.rollBack(h)
+	default:
+		s.rollBackAfterVote()
+	}
+}
+
+// heal ends the faults of the network, and leaves as few as five honest parties
+// running. It returns those.
+func (s *schedule) heal() []*simHost {
+	s.logf("healed")
+	s.healed, s.onVote = true, nil
+	s.network = networkConditions{delay: s.baseDelay, jitter: s.baseDelay / 2}
+	s.diskDelay, s.storeDelay = time.Millisecond, 5*time.Millisecond
+	if s.drawBool(0.2) {
+		for _, h := range s.hosts {
+			h.crash()
+		}
+	}
+	faulty := s.adversary.parties | s.checker.rolledBack
+	var dead protocol.PartySet
+	for range drawElement(s.simulation, 0, 3, 8) {
+		if id := s.drawHost().id; (faulty | dead).With(id).Count() <= protocol.MaxFaulty {
+			dead = dead.With(id)
+		}
+	}
+	var honest []*simHost
+	for _, h := range s.hosts {
+		if dead.Contains(h.id) {
+			h.crash()
+			continue
+		}
+		h.start()
+		if !s.adversary.parties.Contains(h.id) {
+			honest = append(honest, h)
+		}
+	}
+	return honest
+}
+
+func (s *schedule) run() {
+	s.runFor(s.drawDuration(time.Second))
+	faultGap := s.drawMilliseconds(60, 300, 600)
+	for range 2 + s.random.IntN(9) {
+		for range 2 {
+			s.submitEnvelope(s.drawMilliseconds(10, 10, 200))
+			s.runFor(s.drawDuration(faultGap / 2))
+		}
+		s.injectFault()
+	}
+	s.runFor(s.drawDuration(faultGap))
+	honest := s.heal()
+	if (s.adversary.parties | s.checker.rolledBack).Count() > protocol.MaxFaulty {
+		s.runFor(time.Second)
+		return
+	}
+	envelope := s.submitEnvelope(s.baseDelay)
+	hasProgressed := func() bool {
+		for _, h := range honest {
+			// A Byzantine party can withhold the fifth report, but only while it votes in h's stead.
+			isReplaced := s.adversary.parties != 0 && h.core.recovery.reportCount < rejoinReportCount
+			if s.envelopes[envelope].finalizedAt[h.index] == 0 || !h.core.GetStatus().CaughtUp || !h.core.mayVote(h.core.view) && !isReplaced {
+				return false
+			}
+		}
+		return true
+	}
+	if !s.runUntil(progressTimeout, hasProgressed) {
+		report := "no progress after healing"
+		for _, h := range honest {
+			report += fmt.Sprintf("\n%s at height %d: %+v", h.id, len(h.chain), h.core.GetStatus())
+		}
+		panic(report)
+	}
+}
+
+// runSchedule returns an error if the schedule violates a property.
+func runSchedule(seed uint64) (counts simCounts, err error) {
+	s := newSchedule(seed)
+	defer func() {
+		counts = s.checker.counts
+		counts.schedules = 1
+		violation := recover()
+		if cause, ok := violation.(error); ok && errors.Is(cause, errBeyondFaultBound) {
+			counts.beyondBound = 1
+		} else if ok {
+			err = fmt.Errorf("seed %d at %s: %w\n%s", seed, s.now, cause, debug.Stack())
+		} else if violation != nil {
+			err = fmt.Errorf("seed %d at %s: %v", seed, s.now, violation)
+		}
+	}()
+	s.run()
+	return counts, nil
+}
+
+func TestSimulation(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(800))
+	var (
+		startedCount atomic.Uint64
+		workers      sync.WaitGroup
+		mutex        sync.Mutex
+		total        simCounts
+	)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for index := startedCount.Add(1) - 1; index < *scheduleCount && !t.Failed(); index = startedCount.Add(1) - 1 {
+				counts, err := runSchedule(*firstSeed + index)
+				if err != nil {
+					t.Error(err)
+				}
+				mutex.Lock()
+				total.add(counts)
+				mutex.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("%+v", total)
+}
+
+func TestSimulationIsDeterministic(t *testing.T) {
+	for seed := range uint64(20) {
+		first, _ := runSchedule(seed)
+		if second, _ := runSchedule(seed); first != second {
+			t.Errorf("seed %d gave %+v and then %+v", seed, first, second)
+		}
+	}
+}
