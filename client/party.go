@@ -74,9 +74,9 @@ func (p *party) isPingOverdue(now time.Time) bool {
 
 // window holds the latest samples of a duration.
 type window struct {
-	samples     [windowSize]time.Duration
-	sampleCount int
-	median      time.Duration
+	samples        [windowSize]time.Duration
+	sampleCount    int
+	latest, median time.Duration
 }
 
 func (w *window) add(sample time.Duration) {
@@ -85,12 +85,5 @@ func (w *window) add(sample time.Duration) {
 	sorted := w.samples
 	size := min(w.sampleCount, windowSize)
 	slices.Sort(sorted[:size])
-	w.median = sorted[(size-1)/2]
-}
-
-// selectThirdLargest returns a value that two faulty parties cannot raise above
-// the largest value of an honest party.
-func selectThirdLargest(values [protocol.PartyCount]time.Duration) time.Duration {
-	slices.Sort(values[:])
-	return values[protocol.PartyCount-protocol.WeakQuorum]
+	w.latest, w.median = sample, sorted[(size-1)/2]
 }

@@ -46,7 +46,7 @@ func (p *pool) startProbation(now time.Time, member *party, reason fault) {
 	} else {
 		member.probation = min(2*member.probation, maxProbation)
 	}
-	member.isOnProbation, member.penalizedAt, member.latencies = true, now, window{}
+	member.isOnProbation, member.penalizedAt = true, now
 	p.metrics.probations.WithLabelValues(member.id.String(), string(reason)).Inc()
 	p.logger.Warn("coordinator is on probation", "party", member.id, "reason", reason, "duration", member.probation)
 }
@@ -63,9 +63,17 @@ func (p *pool) observeReceipt(now time.Time, answered *attempt, requestID string
 	}
 	member.trialAnswerCount++
 	member.latencies.add(now.Sub(answered.sentAt))
-	if member.latencies.sampleCount >= windowSize && member.latencies.median > p.computeTypicalLatency()*5/4+slowMargin {
+	if p.isSlow(member) {
 		p.startProbation(now, member, faultSlow)
 	}
+}
+
+// isSlow compares the latest samples as well as the medians. When the whole
+// cluster slows down or recovers, the medians follow one party at a time.
+func (p *pool) isSlow(member *party) bool {
+	reference := p.selectThirdLargest(func(other *party) time.Duration { return max(other.latencies.median, other.latencies.latest) })
+	return member.latencies.sampleCount >= windowSize && reference > 0 &&
+		min(member.latencies.median, member.latencies.latest) > reference*5/4+slowMargin
 }
 
 // getProbe returns the party's probation and a logged request ID. The ID is
@@ -83,7 +91,7 @@ func (p *pool) reinstate(now time.Time, id protocol.PartyID) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	member := p.getParty(id)
-	member.isOnProbation, member.reinstatedAt, member.trialAnswerCount = false, now, 0
+	member.isOnProbation, member.reinstatedAt, member.trialAnswerCount, member.latencies = false, now, 0, window{}
 	p.logger.Info("coordinator passed its probe", "party", id)
 }
 

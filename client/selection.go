@@ -112,34 +112,31 @@ func (p *pool) observeBusy(now time.Time, id protocol.PartyID) bool {
 	return busyCount >= protocol.WeakQuorum
 }
 
+// selectThirdLargest returns a value that two faulty parties cannot raise above
+// the largest value of an honest party. The caller holds mutex.
+func (p *pool) selectThirdLargest(getValue func(*party) time.Duration) time.Duration {
+	var values [protocol.PartyCount]time.Duration
+	for i := range p.parties {
+		values[i] = getValue(&p.parties[i])
+	}
+	slices.Sort(values[:])
+	return values[protocol.PartyCount-protocol.WeakQuorum]
+}
+
+// getTypicalRoundTrip returns the median round trip to the third-slowest party.
 func (p *pool) getTypicalRoundTrip() time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.computeTypicalRoundTrip()
-}
-
-func (p *pool) computeTypicalRoundTrip() time.Duration {
-	var roundTrips [protocol.PartyCount]time.Duration
-	for i := range p.parties {
-		roundTrips[i] = p.parties[i].roundTrips.median
-	}
-	return selectThirdLargest(roundTrips)
+	return p.selectThirdLargest(func(member *party) time.Duration { return member.roundTrips.median })
 }
 
 // getTypicalLatency returns the median latency of the third-slowest coordinator.
 func (p *pool) getTypicalLatency() time.Duration {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.computeTypicalLatency()
-}
-
-func (p *pool) computeTypicalLatency() time.Duration {
-	var latencies [protocol.PartyCount]time.Duration
-	for i := range p.parties {
-		latencies[i] = p.parties[i].latencies.median
+	typical := p.selectThirdLargest(func(member *party) time.Duration { return member.latencies.median })
+	p.mutex.Unlock()
+	if typical == 0 {
+		return initialRoundTrips*p.getTypicalRoundTrip() + initialProcessingTime
 	}
-	if typical := selectThirdLargest(latencies); typical > 0 {
-		return typical
-	}
-	return initialRoundTrips*p.computeTypicalRoundTrip() + initialProcessingTime
+	return typical
 }
