@@ -1,0 +1,44 @@
+package gatewayclient
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/purlane/custody/client"
+)
+
+func TestOnlyAProblemDocumentIsDefinitive(t *testing.T) {
+	for _, current := range []struct {
+		status   int
+		body     string
+		expected client.Code
+	}{
+		{http.StatusTooManyRequests, `{"code":"overloaded","detail":"d"}`, client.CodeOverloaded},
+		{http.StatusTooManyRequests, `<html>Too Many Requests</html>`, client.CodeUnavailable},
+		{http.StatusNotFound, `{}`, client.CodeUnavailable},
+		{http.StatusTemporaryRedirect, ``, client.CodeUnavailable},
+		{http.StatusOK, `{"results":[`, client.CodeUnavailable},
+		{http.StatusOK, `{"results":[]}`, client.CodeUnavailable},
+		{http.StatusOK, `{"results":[{}]}`, client.CodeUnavailable},
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/redirected" {
+				t.Error("the client followed a redirect")
+			}
+			w.Header().Set("Location", "/redirected")
+			w.WriteHeader(current.status)
+			_, _ = io.WriteString(w, current.body)
+		}))
+		caller := New(server.URL, "token")
+		_, signErr := caller.Sign(t.Context(), client.Request{})
+		_, batchErr := caller.SignBatch(t.Context(), []client.Request{{}})
+		for _, err := range []error{signErr, batchErr} {
+			if err == nil || client.AsError(err).Code != current.expected {
+				t.Errorf("%d %s: got error %v, expected code %s", current.status, current.body, err, current.expected)
+			}
+		}
+		server.Close()
+	}
+}
