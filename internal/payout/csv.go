@@ -72,8 +72,8 @@ func newCSVReader(text *bufio.Reader) (*csvReader, error) {
 		}
 		titleLines = append(titleLines, bytes.Clone(line))
 	}
-	return nil, fmt.Errorf("file has no header in its first %d lines: expected CSV in UTF-8 with the columns %s, or one JSON object a line",
-		maxHeaderLine, strings.Join(fieldNames[:], ","))
+	return nil, fmt.Errorf("no CSV header (%s) in the first %d lines, and no JSON object on line 1; lines must end with LF or CRLF",
+		strings.Join(fieldNames[:], ","), maxHeaderLine)
 }
 
 // checkTitleLines keeps a payout from being skipped as a title, as after sorting

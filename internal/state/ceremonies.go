@@ -1,7 +1,6 @@
 package state
 
 import (
-	"encoding/binary"
 	"fmt"
 
 	"github.com/purlane/custody/internal/dkg"
@@ -56,17 +55,22 @@ func (m *Machine) applyEffects(origin location, effects dkg.Effects) error {
 		entries = append(entries, entry)
 	}
 	for _, activation := range effects.Activations {
-		if !activation.IsLogKey {
-			entries = m.appendActivationEntries(entries, activation)
+		for i, keyID := range activation.KeyIDs { // empty for the log key
+			entry := receipt.ActivationEntry{TimestampMS: m.timestampMS, PublicKey: activation.Keys[i].PublicKey, KeyID: []byte(keyID)}
+			entries = append(entries, storage.Entry{Data: entry.Append(nil)})
 		}
 	}
 	if err := m.appendEntries(origin, entries); err != nil {
 		return err
 	}
+	m.recordEffects(firstIndex, effects)
+	return nil
+}
 
+// recordEffects updates the state for effects whose entries start at index.
+func (m *Machine) recordEffects(index uint64, effects dkg.Effects) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	index := firstIndex
 	for range effects.Records {
 		m.ceremonyIndexes = append(m.ceremonyIndexes, index)
 		index++
@@ -89,17 +93,6 @@ func (m *Machine) applyEffects(origin location, effects dkg.Effects) error {
 	for _, update := range effects.HolderUpdates {
 		m.holders[update.CeremonyID] = update.Holders
 	}
-	return nil
-}
-
-// appendActivationEntries writes the ceremony ID (8) as each entry's extension.
-func (m *Machine) appendActivationEntries(entries []storage.Entry, activation dkg.Activation) []storage.Entry {
-	extension := binary.BigEndian.AppendUint64(nil, activation.CeremonyID)
-	for i, keyID := range activation.KeyIDs {
-		entry := receipt.ActivationEntry{TimestampMS: m.timestampMS, PublicKey: activation.Keys[i].PublicKey, KeyID: []byte(keyID), Extension: extension}
-		entries = append(entries, storage.Entry{Data: entry.Append(nil)})
-	}
-	return entries
 }
 
 func (m *Machine) addKey(key *activeKey) {

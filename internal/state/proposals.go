@@ -1,6 +1,7 @@
 package state
 
 import (
+	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/storage"
 	"github.com/purlane/custody/internal/wire"
 )
@@ -47,23 +48,31 @@ func (m *Machine) applyProposal(origin location, prepared *Prepared) (*Outcome, 
 	if outcome := m.FindOutcome(prepared); outcome != nil {
 		return outcome, nil
 	}
-	proposal := prepared.proposal
+	result, err := m.decideProposal(origin, prepared.proposal)
+	if err != nil {
+		return nil, err
+	}
+	// Only now is the decision's entry readable.
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.decisions[prepared.proposal.Digest] = result
+	return result.buildOutcome(), nil
+}
+
+func (m *Machine) decideProposal(origin location, proposal *governance.ApprovedProposal) (decision, error) {
+	m.mutex.Lock()
+	rejection := m.ledger.Apply(m.timestampMS, proposal)
+	m.mutex.Unlock()
+	if rejection != nil {
+		return newRejection(rejection), nil //nolint:nilerr // A rejection is a result, not a storage failure.
+	}
 	var entries []storage.Entry
 	for _, data := range proposal.MarshalEntries(m.timestampMS) {
 		entries = append(entries, storage.Entry{Data: data})
 	}
-	result := decision{index: m.log.GetSize() + uint64(len(entries)) - 1}
-	m.mutex.Lock()
-	if err := m.ledger.Apply(m.timestampMS, proposal); err != nil {
-		result = newRejection(err)
-	}
-	m.decisions[proposal.Digest] = result
-	m.mutex.Unlock()
-	if result.index == Refused {
-		return result.buildOutcome(), nil
-	}
 	if err := m.appendEntries(origin, entries); err != nil {
-		return nil, err
+		return decision{}, err
 	}
-	return result.buildOutcome(), m.startKeyGeneration(origin, proposal.ListCreatedKeys())
+	approvalsIndex := m.log.GetSize() - 1
+	return decision{index: approvalsIndex}, m.startKeyGeneration(origin, proposal.ListCreatedKeys())
 }

@@ -1,0 +1,193 @@
+package payout
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"hash/maphash"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/examples"
+)
+
+const header = "request_id,key_id,amount,currency,beneficiary,reference\n"
+
+func requireValue[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func checkError(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("error is %v, expected one with %q", err, expected)
+	}
+}
+
+func readMessages(t *testing.T, text string) (messages []string, summary *Summary, err error) {
+	rows := requireValue(newSpool(t.TempDir()))
+	defer rows.file.Close()
+	if summary, err = validateRows(t.Context(), strings.NewReader(text), "", rows); err != nil {
+		return nil, nil, err
+	}
+	for row, err := range rows.readRows() {
+		messages = append(messages, string(requireValue(row, err).Message))
+	}
+	return messages, summary, nil
+}
+
+func TestEqualPayoutsGiveEqualBytes(t *testing.T) {
+	const expected = `{"amount":"1234.50","beneficiary":"Müller, \"M\" & Co","currency":"EUR","key_id":"key-0","reference":"","request_id":"p-1","type":"custody/payout/v1"}`
+	const row = `p-1,key-0,1234.50,EUR,"Müller, ""M"" & Co",` + "\n"
+	for name, text := range map[string]string{
+		"standard":         header + row,
+		"byte-order mark":  "\ufeff" + header + row,
+		"UTF-16":           requireValue(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(header + row)),
+		"CRLF":             strings.ReplaceAll(header+row, "\n", "\r\n"),
+		"no final newline": header + strings.TrimSpace(row),
+		"empty rows":       "\n,,,,,\n" + header + " \n,,,,,\n" + row + "\n\n",
+		"title rows":       "Payouts of 7 January; \"final\",,,,,\nsep=,\n" + header + row,
+		"decomposed":       header + strings.Replace(row, "ü", "u\u0308", 1),
+		"spaces and case":  header + ` p-1 , key-0 , 1234.5 , eur , "Müller, ""M"" & Co", `,
+		"semicolons":       "Reference;AMOUNT;Currency;Request ID;key-id;Beneficiary;Note;\n" + `;1.234,5;EUR;p-1;key-0;"Müller, ""M"" & Co";x;`,
+		"tabs":             strings.ReplaceAll(header, ",", "\t") + "p-1\tkey-0\t1 234,50\tEUR\t\"Müller, \"\"M\"\" & Co\"\t",
+		"JSON Lines":       "\ufeff\n" + `{"key_id":"key-0","request_id":"p-1","amount":"1234.5","currency":"EUR","beneficiary":"M\u00fcller, \"M\" & Co","reference":null,"note":[{}]}` + "\r\n\n",
+	} {
+		if messages, _, err := readMessages(t, text); err != nil || len(messages) != 1 || messages[0] != expected {
+			t.Errorf("%s: messages are %q, error is %v", name, messages, err)
+		}
+	}
+}
+
+func TestAmountHasOneReadingOrIsRefused(t *testing.T) {
+	standard, point, comma := amountParser{isPointDefault: true}, amountParser{separator: DecimalPoint}, amountParser{separator: DecimalComma}
+	for _, test := range []struct {
+		parser     amountParser
+		text, code string
+		minorUnits int64
+		err        string
+	}{
+		{text: "12.5", code: "EUR", minorUnits: 1250},
+		{text: "12,50", code: "EUR", minorUnits: 1250},
+		{text: "0012.5000", code: "EUR", minorUnits: 1250},
+		{text: "0,010", code: "EUR", minorUnits: 1},
+		{text: "1,234.56", code: "USD", minorUnits: 123456},
+		{text: "1.234.567", code: "EUR", minorUnits: 123456700},
+		{text: "1\u202f234,56", code: "EUR", minorUnits: 123456},
+		{text: "1’234.56", code: "CHF", minorUnits: 123456},
+		{text: "500.00", code: "JPY", minorUnits: 500},
+		{text: "9999999999999999.99", code: "EUR", minorUnits: 999999999999999999},
+		{parser: standard, text: "1.234", code: "KWD", minorUnits: 1234},
+		{parser: point, text: "1,234", code: "EUR", minorUnits: 123400},
+		{parser: comma, text: "1,230", code: "EUR", minorUnits: 123},
+		{parser: comma, text: "12.50", code: "EUR", err: "with a decimal comma"},
+		{parser: standard, text: "1,234", code: "EUR", err: "ambiguous"},
+		{parser: standard, text: "1,234", code: "KWD", err: "ambiguous"},
+		{parser: standard, text: "1.500", code: "EUR", err: "ambiguous"},
+		{parser: standard, text: "1.000", code: "JPY", err: "ambiguous"},
+		{text: "1.234", code: "KWD", err: "ambiguous"},
+		{text: "1234.567", code: "EUR", err: "has 3 decimals, but EUR has 2"},
+		{text: "0.5", code: "JPY", err: "JPY has 0"},
+		{text: "0.00", code: "EUR", err: "zero"},
+		{text: "10000000000000000", code: "EUR", err: "more than 18 digits"},
+		{text: "-5", code: "EUR", err: "not a positive"},
+		{text: "1.2E+5", code: "EUR", err: "not a positive"},
+		{text: "12,34.5", code: "EUR", err: "not a positive"},
+	} {
+		minorUnits, err := test.parser.parseAmount(test.text, test.code)
+		if test.err != "" {
+			checkError(t, err, test.err)
+		} else if err != nil || minorUnits != test.minorUnits {
+			t.Errorf("%s %s is %d minor units, error %v, expected %d", test.text, test.code, minorUnits, err, test.minorUnits)
+		}
+	}
+}
+
+func TestInvalidFileIsRefusedWithPositionAndCause(t *testing.T) {
+	const valid = "p-1,key-0,1.00,EUR,A,r\n"
+	const object = `{"request_id":"p-1","key_id":"k","currency":"EUR","beneficiary":"A","reference":""`
+	for expected, text := range map[string]string{
+		"no CSV header":  "",
+		"no payout rows": header,
+		"line 1: header has no column named key_id":                         "request_id,amount,currency,beneficiary,reference\n",
+		"amount in columns 1 and 4":                                         "Amount," + header,
+		"line 1 may be a payout":                                            valid + header + valid,
+		`line 5, column 3 (amount): "1,234" is amb`:                         "Title\n\n" + header + "\np-1,k,\"1,234\",EUR,A,\n",
+		`line 4, column 4 (currency): "EURO"`:                               header + "p-1,k,1,EUR,\"A\nB\",\np-2,k,1,EURO,A,\n",
+		`line 3, column 1 (request_id): "p-1" is also on line 2, with diff`: header + valid + "p-1,key-1,1.00,EUR,A,r\n",
+		"line 2, column 1 (request_id): request_id has byte":                header + "pé,k,1,EUR,A,\n",
+		"line 2, column 2 (key_id)":                                         header + "p,k k,1,EUR,A,\n",
+		"line 2, column 5 (beneficiary): value is empty":                    header + "p,k,1,EUR, ,\n",
+		"save the file as UTF-8":                                            header + "p,k,1,EUR,M\xfcller,\n",
+		"line 2, column 7: row has 7 fields":                                header + "p,k,1,EUR,Smith, John,\n",
+		"line 2, column 6: row has 5 fields":                                header + "p,k,1,EUR,Smi",
+		"line 2, column 5: extraneous or missing":                           header + "p,k,1,EUR,\"A,\n" + valid,
+		"line 2, column 6 (reference): message would have":                  header + "p,k,1,EUR,A," + strings.Repeat("r", client.MaxMessageSize),
+		"line 2: row is longer than":                                        header + "p,k,1,EUR,\"A,\n" + strings.Repeat(valid, maxRowSize/10),
+		"line 1 is longer than":                                             strings.Repeat("x", maxRowSize+1),
+		"makes an earlier amount of the form 1.234 ambiguous":               header + "p,k,1.500,KWD,A,\nq,k,\"2,5\",EUR,A,\n",
+		"line 1, field amount: field is missing":                            object + "}",
+		"line 1, field amount: field occurs twice":                          object + `,"amount":"1","Amount":"2"}`,
+		"line 1, field amount: value is not a JSON string":                  object + `,"amount":1.5}`,
+		"line 2: expected one JSON object a line":                           object + `,"amount":"1"}` + "\n[]",
+	} {
+		_, _, err := readMessages(t, text)
+		checkError(t, err, expected)
+	}
+}
+
+func TestAllErrorsAreCountedAndFirstAreListed(t *testing.T) {
+	_, _, err := readMessages(t, header+strings.Repeat("p,,x,EUR,A,\n", maxListedErrors))
+	if problems, ok := errors.AsType[*RowErrors](err); !ok || problems.Count != 2*maxListedErrors || len(problems.Errors) != maxListedErrors {
+		t.Fatalf("error is %.200v", err)
+	}
+	checkError(t, err, "and 1000 more errors")
+}
+
+func TestSummaryCountsRepeatedPayoutOnce(t *testing.T) {
+	var text strings.Builder
+	text.WriteString(header + "a,k,0.1,EUR,A,\nb,k,0.2,EUR,A,\na,k,0.10,eur,A,\n")
+	for _, id := range "0123456789" {
+		text.WriteString(string(id) + ",k,999999999999999999,JPY,A,\n")
+	}
+	messages, summary, err := readMessages(t, text.String())
+	const expected = "Currency Payouts Sum EUR 2 0.30 JPY 10 9999999999999999990 Rows that repeat an earlier row, and are counted once: 1"
+	if err != nil || len(messages) != 13 || strings.Join(strings.Fields(summary.String()), " ") != expected {
+		t.Fatalf("%d messages, error %v, summary:\n%s", len(messages), err, summary)
+	}
+}
+
+func TestSpoolDistinguishesIDsWithEqualHash(t *testing.T) {
+	rows := requireValue(newSpool(t.TempDir()))
+	defer rows.file.Close()
+	requireValue(rows.addRow(1, client.Request{RequestID: "a"}))
+	rows.offsets[maphash.String(rows.seed, "b")] = 0
+	if earlier := requireValue(rows.addRow(2, client.Request{RequestID: "b"})); earlier != nil || requireValue(rows.findRow("b")).line != 2 {
+		t.Fatalf("ID b was confused with %+v", earlier)
+	}
+}
+
+// Each message must be valid JSON, and a row that holds the same message.
+func FuzzReadPayoutFile(f *testing.F) {
+	f.Add(string(examples.PayoutsCSV))
+	f.Add("Title\r\nRequest ID;key_id;amount;currency;beneficiary;reference\r\np;k;1.234,5;eur;\"A\\\t\r\nB\";\r\n")
+	f.Add(`{"request_id":"p","key_id":"k","amount":"1.234","currency":"KWD","beneficiary":"u\u0308","reference":"","x":{}}`)
+	f.Fuzz(func(t *testing.T, text string) {
+		messages, _, _ := readMessages(t, text)
+		for _, message := range messages {
+			var compact bytes.Buffer
+			if err := json.Compact(&compact, []byte(message)); err != nil || compact.String() != message {
+				t.Fatalf("message %q is not compact JSON: %v", message, err)
+			}
+			if again, _, err := readMessages(t, message); err != nil || again[0] != message {
+				t.Fatalf("message %q reads back as %q, error %v", message, again, err)
+			}
+		}
+	})
+}
