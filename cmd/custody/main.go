@@ -36,10 +36,12 @@ type commandLine struct {
 	Evidence evidenceCommand `cmd:"" group:"log" help:"Check a monitor's evidence of a fork, offline."`
 
 	// Commands of the group "operations".
+	Store      storeCommand      `cmd:"" group:"operations" help:"Check the store of a stopped replica, or open an entry from it."`
 	Setup      setupCommand      `cmd:"" group:"operations" help:"Run the steps of the set-up ceremony."`
 	Status     statusCommand     `cmd:"" group:"operations" help:"Show each party's height, lag, recovery state and suspicions."`
 	Recover    recoverCommand    `cmd:"" group:"operations" help:"Let a stale replica vote when the cluster has no quorum without it."`
 	Governance governanceCommand `cmd:"" group:"operations" help:"Propose, inspect, approve and submit changes of keys and submitters."`
+	Keys       keysCommand       `cmd:"" group:"operations" help:"List and export payout keys, verified against the log."`
 
 	// Commands of the group "servers".
 	Replica replicaCommand `cmd:"" group:"servers" help:"Run a party's replica: consensus, storage and the public log."`
