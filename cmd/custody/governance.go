@@ -142,7 +142,7 @@ func (c *submitCommand) Run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, c.Timeout, errors.New("timed out"))
 	defer cancel()
-	index, err := submit.SendProposal(ctx, genesis, proposal, approvals)
+	index, err := submit.SubmitAndGetIndex(ctx, genesis, proposal, approvals)
 	if err != nil {
 		return err
 	}

@@ -42,13 +42,13 @@ type answer struct {
 // Submit gets the proposal applied. It succeeds for a proposal that was applied
 // before, and retries until three parties give the same answer or ctx ends.
 func Submit(ctx context.Context, genesis *protocol.Genesis, proposal *governance.Proposal, approvals []governance.Approval) error {
-	_, err := SendProposal(ctx, genesis, proposal, approvals)
+	_, err := SubmitAndGetIndex(ctx, genesis, proposal, approvals)
 	return err
 }
 
-// SendProposal is Submit, and also returns the index of the log entry at
+// SubmitAndGetIndex is Submit, and also returns the index of the log entry at
 // which the proposal took effect.
-func SendProposal(ctx context.Context, genesis *protocol.Genesis, proposal *governance.Proposal, approvals []governance.Approval) (uint64, error) {
+func SubmitAndGetIndex(ctx context.Context, genesis *protocol.Genesis, proposal *governance.Proposal, approvals []governance.Approval) (uint64, error) { //nolint:revive // It is named after Submit.
 	if _, err := governance.VerifyApprovals(genesis, proposal.Bytes, approvals); err != nil {
 		return 0, err
 	}

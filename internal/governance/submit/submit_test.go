@@ -58,7 +58,7 @@ func submitToMocks(ctx context.Context, t *testing.T, approvalCount int, answer 
 			identity.Serve(t.Context(), listener, slog.New(slog.DiscardHandler), func(transport.Lane, ed25519.PublicKey) bool { return true }, handle)
 		})
 	}
-	return submit.SendProposal(ctx, cluster.Genesis, proposal, approvals[:approvalCount])
+	return submit.SubmitAndGetIndex(ctx, cluster.Genesis, proposal, approvals[:approvalCount])
 }
 
 func TestTwoFalseAnswersDoNotDecide(t *testing.T) {
