@@ -72,14 +72,17 @@ func (s *blockStore) open(directory string, sizes limits, trustedHeight uint64, 
 		return err
 	}
 	s.height.Store(trustedHeight)
-	var end int64
+	end, err := s.readEndOffset(trustedHeight)
+	if err != nil {
+		return err
+	}
 	if trustedHeight > 0 {
 		last, err := s.readBlock(trustedHeight)
 		if err != nil {
 			return err
 		}
-		if end = last.getEnd(); end > s.blocks.GetLength() {
-			return durable.NewCorruptError("block %d ends at offset %d, but the block store has %d bytes", trustedHeight, end, s.blocks.GetLength())
+		if last.getEnd() != end || end > s.blocks.GetLength() {
+			return durable.NewCorruptError("block %d ends at offset %d, expected %d, in a block store of %d bytes", trustedHeight, last.getEnd(), end, s.blocks.GetLength())
 		}
 	}
 	if err := s.blocks.SyncExisting(end); err != nil {
@@ -164,14 +167,22 @@ func (s *blockStore) readBlock(height uint64) (*storedBlock, error) {
 	if block := s.cache.findBlock(height); block != nil {
 		return block, nil
 	}
-	if height == 1 {
-		return s.readHeaderAt(0, height)
-	}
-	record, err := s.heights.ReadChecked(int64(height-2)*heightRecordSize, heightRecordSize)
+	offset, err := s.readEndOffset(height - 1)
 	if err != nil {
 		return nil, err
 	}
-	return s.readHeaderAt(int64(binary.BigEndian.Uint64(record)), height)
+	return s.readHeaderAt(offset, height)
+}
+
+func (s *blockStore) readEndOffset(height uint64) (int64, error) {
+	if height == 0 {
+		return 0, nil
+	}
+	record, err := s.heights.ReadChecked(int64(height-1)*heightRecordSize, heightRecordSize)
+	if err != nil {
+		return 0, err
+	}
+	return int64(binary.BigEndian.Uint64(record)), nil
 }
 
 func (s *blockStore) readHeaderAt(offset int64, height uint64) (*storedBlock, error) {

@@ -12,6 +12,18 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
+// fingerprintIndex is what the store needs from the request ID index. The
+// methods are documented on idindex.Index.
+type fingerprintIndex interface {
+	Insert(pairs []idindex.Pair) error
+	Freeze() (sequence uint64, err error)
+	WaitDurable(sequence uint64) error
+	SearchRuns(fingerprints []uint64) (candidates []idindex.Candidate, sequence uint64, err error)
+	SearchSince(fingerprints []uint64, sequence uint64) ([]idindex.Candidate, error)
+	CountRuns() int
+	Close() error
+}
+
 // Match says that the ID at Position of a probe is logged at Index.
 type Match struct {
 	Position int

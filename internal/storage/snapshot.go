@@ -123,10 +123,8 @@ func (s *Store) writeSnapshot(pending *snapshot) error {
 }
 
 // discardSnapshot makes the next Open verify every block and rebuild all
-// derived data. The store must have stopped, so that no snapshot follows.
+// derived data. After Open, the caller must hold snapshotMutex.
 func (s *Store) discardSnapshot() error {
-	s.snapshotMutex.Lock()
-	defer s.snapshotMutex.Unlock()
 	if s.lock == nil {
 		return nil // The directory may belong to another process by now.
 	}

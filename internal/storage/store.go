@@ -37,7 +37,7 @@ type Store struct {
 
 	blocks *blockStore
 	tree   *tree
-	ids    *idindex.Index
+	ids    fingerprintIndex
 	idKey  [16]byte
 
 	// writeMutex excludes Close during a write, and guards the scratch slices.
@@ -76,16 +76,20 @@ func (s *Store) Err() error {
 
 // stop refuses all further writes and returns the first cause.
 func (s *Store) stop(cause error) error {
+	if errors.Is(cause, ErrCorrupt) {
+		// The snapshot is removed before Failed lets the process exit, and the
+		// mutex keeps a new one from being written until the store has stopped.
+		s.snapshotMutex.Lock()
+		defer s.snapshotMutex.Unlock()
+		if err := s.discardSnapshot(); err != nil {
+			s.logger.Error("cannot discard the snapshot of a corrupt store", "cause", err)
+		}
+	}
 	s.stopOnce.Do(func() {
 		s.logger.Error("storage stopped", "cause", cause)
 		s.failure = fmt.Errorf("storage stopped: %w", cause)
 		close(s.failed)
 	})
-	if errors.Is(cause, ErrCorrupt) {
-		if err := s.discardSnapshot(); err != nil {
-			s.logger.Error("cannot discard the snapshot of a corrupt store", "cause", err)
-		}
-	}
 	return s.failure
 }
 

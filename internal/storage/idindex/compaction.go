@@ -134,7 +134,8 @@ func (x *Index) installRun(created *run, sources []*run) error {
 		x.frozen = slices.Delete(x.frozen, 0, 1)
 	}
 	x.changed.Broadcast()
-	for x.err == nil && x.startMerge() {
+	for isStarted := x.err == nil; isStarted; {
+		isStarted = x.startMerge()
 	}
 	return nil
 }

@@ -1,0 +1,129 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+)
+
+var testRecords = [][]byte{[]byte("first"), {}, []byte("third"), []byte("fourth"), []byte("fifth")}
+
+func openTestLog(t *testing.T, path string, expected [][]byte) *RecordLog {
+	t.Helper()
+	log, records, err := OpenRecordLog(path)
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = log.Close() })
+	if !slices.EqualFunc(records, expected, bytes.Equal) {
+		t.Fatalf("records are %q, expected %q", records, expected)
+	}
+	return log
+}
+
+// buildTestLog returns a file with three synced records and two unsynced ones.
+func buildTestLog(t *testing.T) (data []byte, syncedLength int) {
+	path := filepath.Join(t.TempDir(), "votes", "log")
+	log := openTestLog(t, path, nil)
+	requireNoError(t, log.Append(testRecords[:3]...))
+	syncedLength = int(log.Size())
+	requireNoError(t, log.Sync())
+	requireNoError(t, log.Append(testRecords[3:]...))
+	data, err := os.ReadFile(path)
+	requireNoError(t, err)
+	return data, syncedLength
+}
+
+func TestRecordLogSeparatesTornTailFromCorruption(t *testing.T) {
+	data, syncedLength := buildTestLog(t)
+	for offset := range data {
+		flipped := bytes.Clone(data)
+		flipped[offset] ^= 1 << (offset % 8)
+		if offset < syncedLength {
+			if _, _, err := parseRecordLog("log", flipped); !errors.Is(err, ErrCorrupt) {
+				t.Fatalf("a flipped bit at synced offset %d gave %v, expected ErrCorrupt", offset, err)
+			}
+			continue
+		}
+		for _, torn := range [][]byte{flipped, data[:offset], append(data[:offset:offset], make([]byte, 100)...)} {
+			records, _, err := parseRecordLog("log", torn)
+			if err != nil || len(records) < 3 || !slices.EqualFunc(records, testRecords[:len(records)], bytes.Equal) {
+				t.Fatalf("a tail torn at offset %d gave records %q and error %v", offset, records, err)
+			}
+		}
+	}
+}
+
+func TestRecordLogContinuesAfterTornTail(t *testing.T) {
+	data, _ := buildTestLog(t)
+	path := filepath.Join(t.TempDir(), "log")
+	requireNoError(t, os.WriteFile(path, data[:len(data)-1], 0o600))
+	log := openTestLog(t, path, testRecords[:4])
+	requireNoError(t, log.Append(testRecords[4]))
+	requireNoError(t, log.Close())
+	requireNoError(t, openTestLog(t, path, testRecords).Close())
+
+	// Open returned the last record as durable, so damage to it is no longer a torn tail.
+	editFile(t, path, func(data []byte) []byte { return bytes.Replace(data, testRecords[4], []byte("fifty"), 1) })
+	if _, _, err := OpenRecordLog(path); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("OpenRecordLog returned %v, expected ErrCorrupt", err)
+	}
+}
+
+func TestRecordCannotImitateSyncMarker(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "log")
+	log := openTestLog(t, path, nil)
+	guessedPrefix := append([]byte{0xff, 0xff, 0xff, 0xff}, make([]byte, 8)...)
+	requireNoError(t, log.Append(appendSyncMarker(nil, log.Size()+4, guessedPrefix, 1<<40)))
+	requireNoError(t, os.Truncate(path, log.Size()-1))
+	openTestLog(t, path, nil)
+}
+
+func TestRecordLogReplace(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "log")
+	log := openTestLog(t, path, nil)
+	requireNoError(t, log.Append([]byte("old")))
+	requireNoError(t, log.Replace(testRecords[:2]))
+	requireNoError(t, log.Append(testRecords[2:]...))
+	requireNoError(t, errors.Join(log.Sync(), log.Close()))
+	openTestLog(t, path, testRecords)
+}
+
+func TestRecordLogStopsAfterFailedSync(t *testing.T) {
+	log := openTestLog(t, filepath.Join(t.TempDir(), "log"), nil)
+	requireNoError(t, log.Append(testRecords...))
+	reader, writer, err := os.Pipe() // A pipe cannot be synced.
+	requireNoError(t, err)
+	defer reader.Close()
+	defer writer.Close()
+	file := log.file
+	log.file = writer
+	cause := log.Sync()
+	log.file = file
+	for i, err := range []error{cause, log.Sync(), log.Append(testRecords...), log.Replace(nil)} {
+		if err == nil {
+			t.Errorf("call %d succeeded after a failed fsync", i)
+		}
+	}
+}
+
+func TestRecordLogSyncsDuringAppends(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "log")
+	log := openTestLog(t, path, nil)
+	var syncers sync.WaitGroup
+	var expected [][]byte
+	for i := range 200 {
+		expected = append(expected, fmt.Append(nil, i))
+		requireNoError(t, log.Append(expected[i]))
+		syncers.Go(func() {
+			if err := log.Sync(); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	syncers.Wait()
+	openTestLog(t, path, expected)
+}
