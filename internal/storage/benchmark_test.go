@@ -15,7 +15,6 @@ import (
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/storage/idindex"
-	"github.com/purlane/custody/internal/storage/pebbleindex"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -82,13 +81,6 @@ func measureIndex(b *testing.B, directory string, index fingerprintIndex) {
 func BenchmarkSortedRuns(b *testing.B) {
 	directory := b.TempDir()
 	index, err := idindex.Open(directory, 0, idindex.DefaultLimits, func(err error) { b.Error(err) })
-	requireNoError(b, err)
-	measureIndex(b, directory, index)
-}
-
-func BenchmarkPebble(b *testing.B) {
-	directory := b.TempDir()
-	index, err := pebbleindex.Open(directory)
 	requireNoError(b, err)
 	measureIndex(b, directory, index)
 }
