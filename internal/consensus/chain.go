@@ -109,7 +109,7 @@ func (ch *chain) collectBranch(digest protocol.Digest) (branch []*heldBlock, mis
 		if held == nil {
 			return branch, digest, false
 		}
-		if held.block.Height <= ch.delivered.block.Height ||
+		if held.block.Height <= ch.delivered.block.Height || len(branch) > 0 && held.block.Height+1 != branch[len(branch)-1].block.Height ||
 			held.block.Height == ch.delivered.block.Height+1 && held.block.Parent != ch.delivered.digest {
 			panic(fmt.Sprintf("consensus: certified block %s at height %d does not extend final block %s at height %d",
 				digest, held.block.Height, ch.delivered.digest, ch.delivered.block.Height))

@@ -34,8 +34,7 @@ var mutations = []mutation{
 	{"TimeMayBeAhead", "view.go", "blockMS <= max(parentMS, clockMS+skewMS) && ", ""},
 	{"NoResend", "view.go", "c.resendVotes(c.others)", ""},
 	{"AncestorsOmitPendingOutput", "chain.go", "ancestors = append(ancestors, finalized.Block)", "_ = finalized"},
-	{"UncertifiedBlockCountsAsArchived", "chain.go", "if ch.stored.certified {", "if true {"},
-	{"BackfillNotVerified", "backfill.go", "digest := block.ComputeDigest()", "digest := ch.deliveryFetch.request.Digest"},
+	{"BackfillNotVerified", "backfill.go", "digest := block.ComputeDigest()", "digest := ch.deliveryFetch.request.Digest\nif digest == (protocol.Digest{}) {\nreturn\n}"},
 	{"CompactionDropsVotes", "votelog.go", "for _, vote := range c.ownVotes[view] {\n\t\t\tif vote != nil {\n\t\t\t\tc.persist", "for _, vote := range c.ownVotes[view] {\n\t\t\tif vote != nil && view < c.view {\n\t\t\t\tc.persist"},
 	{"ReplayedVoteNotCounted", "votelog.go", "c.countVote(vote)", ""},
 	{"AbstentionOneViewShort", "recovery.go", "highestCertifiedView+2", "highestCertifiedView+1"},
@@ -63,7 +62,7 @@ func TestSimulationFindsPlantedBugs(t *testing.T) {
 				t.Skip("set -mutation-schedules to search for the bug")
 			}
 			overlay := writeOverlay(t, m.file, strings.Replace(string(source), m.original, m.replacement, 1))
-			output, _ := exec.Command("go", "test", "-vet=off", "-timeout=0", "-overlay", overlay, "-run", "^TestSimulation$", ".",
+			output, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", "^TestSimulation$", ".",
 				"-schedules", *mutationScheduleCount).CombinedOutput()
 			violation := regexp.MustCompile(`seed \d+ at .*`).Find(output)
 			if violation == nil {

@@ -33,7 +33,7 @@ func (s *simulation) sendAsByzantine(h *simHost, message Outgoing) {
 	a := &s.adversary
 	to, data := message.To, message.Data
 	if s.drawBool(a.dropRate) {
-		to &= s.drawParties() & s.drawParties()
+		to &= drawElement(s, 0, s.drawParties())
 	}
 	switch messageType := data[1]; {
 	case messageType == typeProposal && s.drawBool(a.equivocationRate):

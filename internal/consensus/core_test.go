@@ -1,0 +1,287 @@
+package consensus
+
+import (
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/protocoltest"
+)
+
+func TestHealthyViewVerifiesEightSignatures(t *testing.T) {
+	f := newFixture(t)
+	block := f.makeBlock(1, nil)
+	f.receiveProposal(block)
+	for _, kind := range []VoteKind{Notarize, Finalize} {
+		f.receiveVotes(makeSubject(kind, block), 1, 2, 3, 4, 5, 6)
+		f.receive(2, makeCertificate(makeSubject(kind, block)))
+	}
+	if len(f.finalized) != 1 || f.scheme.verifyCount != 8 {
+		t.Fatalf("%d blocks were finalized with %d verifications, expected 1 with 8", len(f.finalized), f.scheme.verifyCount)
+	}
+	if err := VerifyFinalization(testCluster.Genesis, block, f.finalized[0].Certificate); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestResendNeverSignsFinalizeAfterNullify(t *testing.T) {
+	f := newFixture(t)
+	block := f.makeBlock(1, nil)
+	f.receiveProposal(block)
+	f.advance(time.Second)
+	f.expectVote(makeNullifySubject(1), true)
+	f.restart()
+	f.receive(1, makeCertificate(makeSubject(Notarize, block)))
+	f.expectView(2)
+	f.core.SetConnected(f.now, 1, true)
+	f.receive(2, &Query{Challenge: [32]byte{9}, Sequence: 1})
+	f.advance(time.Second)
+	f.expectVote(makeSubject(Finalize, block), false)
+}
+
+func TestProposalThatSkipsViewNeedsItsNullification(t *testing.T) {
+	f := newFixture(t)
+	f.receive(1, makeCertificate(makeNullifySubject(2)))
+	block := f.makeBlock(3, nil)
+	f.receiveProposal(block)
+	f.advance(50 * time.Millisecond)
+	f.expectVote(makeSubject(Notarize, block), false)
+	f.expectVote(makeNullifySubject(3), false)
+	if requests := listSent[*BackfillRequest](f); len(requests) == 0 || requests[0].ThroughView != 1 {
+		t.Fatalf("backfill requests are %+v, expected one for view 1", requests)
+	}
+	f.receive(1, makeCertificate(makeNullifySubject(1)))
+	f.expectVote(makeSubject(Notarize, block), true)
+}
+
+func TestRestartContinuesFromHighestViewNotLastRecord(t *testing.T) {
+	f := newFixture(t)
+	f.receive(1, makeCertificate(makeNullifySubject(5)))
+	f.receive(1, makeCertificate(makeNullifySubject(2)))
+	f.restart()
+	f.expectView(6)
+}
+
+func TestReplayedOwnVoteCountsExactlyOnce(t *testing.T) {
+	f := newFixture(t)
+	f.advance(time.Second)
+	subject := makeNullifySubject(1)
+	f.expectVote(subject, true)
+	f.restart()
+	f.receive(1, signTestVote(fixtureParty, subject))
+	f.receive(fixtureParty, signTestVote(fixtureParty, subject))
+	f.receiveVotes(subject, 2, 3, 4, 4)
+	f.expectView(1)
+	f.receiveVotes(subject, 5)
+	f.expectView(2)
+}
+
+func TestEquivocatingLeaderCannotFloodVerification(t *testing.T) {
+	f := newFixture(t)
+	first := f.makeBlock(1, nil)
+	for i := range uint64(200) {
+		block := *first
+		block.TimestampMS += i
+		f.receiveProposal(&block)
+		f.receiveVotes(makeSubject(Finalize, &block), 1)
+	}
+	f.expectVote(makeSubject(Notarize, first), true)
+	if voteCount := len(listSent[*Vote](f)); voteCount != 1 || f.scheme.verifyCount != 0 || len(f.core.chain.blocks) != 1 {
+		t.Errorf("200 proposals caused %d votes, %d verifications and %d held blocks, expected 1, 0 and 1",
+			voteCount, f.scheme.verifyCount, len(f.core.chain.blocks))
+	}
+}
+
+func TestUnverifiedBackfillDoesNotShadowRealBlock(t *testing.T) {
+	f := newFixture(t)
+	parent := f.makeBlock(1, nil)
+	child := f.makeBlock(2, parent)
+	f.receive(1, makeCertificate(makeSubject(Finalize, child)))
+	for _, block := range []*protocol.Block{child, parent} {
+		forged := *block
+		forged.TimestampMS++
+		f.receive(6, &BackfillBlock{Block: &forged})
+		f.receive(2, &BackfillBlock{Block: block})
+	}
+	if len(f.finalized) != 2 || len(f.core.chain.blocks) != 2 || f.finalized[0].Block.ComputeDigest() != child.Parent {
+		t.Errorf("finalized %d blocks and holds %d, expected exactly the two real ones", len(f.finalized), len(f.core.chain.blocks))
+	}
+}
+
+func TestCertificateForBlockThatWasNotVotedFor(t *testing.T) {
+	f := newFixture(t)
+	voted, certified := f.makeBlock(1, nil), f.makeBlock(1, nil)
+	certified.TimestampMS++
+	f.receiveProposal(voted)
+	f.receive(2, makeCertificate(makeSubject(Notarize, certified)))
+	f.expectVote(makeSubject(Finalize, certified), true)
+	f.expectVote(makeSubject(Finalize, voted), false)
+	f.receiveVotes(makeSubject(Finalize, certified), 1, 2, 3, 4)
+	if len(f.finalized) != 0 {
+		t.Fatal("a block was delivered before the certified one arrived")
+	}
+	f.receive(2, &BackfillBlock{Block: certified})
+	if len(f.finalized) != 1 || f.finalized[0].Block.TimestampMS != certified.TimestampMS {
+		t.Errorf("finalized blocks are %+v, expected the certified one", f.finalized)
+	}
+}
+
+func TestInvalidVoteDoesNotBlockCertificate(t *testing.T) {
+	f := newFixture(t)
+	block := f.makeBlock(1, nil)
+	subject := makeSubject(Notarize, block)
+	f.receiveProposal(block)
+	f.receive(2, SignVote(protocol.Digest{1}, 2, testCluster.Secrets(2).ReplicaKey, subject))
+	f.receiveVotes(subject, 3, 4)
+	f.expectView(1)
+	f.receiveVotes(subject, 5)
+	f.expectView(2)
+}
+
+func TestFarFutureFloodIsBounded(t *testing.T) {
+	f := newFixture(t)
+	for view := uint64(1); view < 5000; view++ {
+		for _, view := range []uint64{view, math.MaxUint64 - view + 1} {
+			f.receive(6, &Vote{Subject: makeNullifySubject(view), Signer: 6})
+			f.receive(6, &Proposal{Block: &protocol.Block{View: view}})
+			f.receive(6, &Certificate{Subject: makeNullifySubject(view), Signers: protocol.NewPartySet(1, 2, 3, 4, 6)})
+		}
+	}
+	f.expectView(1)
+	if len(f.core.rounds) > viewWindow+1 || len(f.core.chain.blocks) > 2 || f.scheme.verifyCount != 1 {
+		t.Errorf("the flood left %d rounds and %d blocks and caused %d verifications", len(f.core.rounds), len(f.core.chain.blocks), f.scheme.verifyCount)
+	}
+}
+
+func TestAnswersAreBoundedAndRateLimitedPerPeer(t *testing.T) {
+	f := newFixture(t)
+	var block *protocol.Block
+	for view := uint64(1); view <= 2*maxAnswerItems; view++ {
+		block = f.makeBlock(view, block)
+		f.receive(1, makeCertificate(makeSubject(Finalize, block)))
+		f.receive(1, &BackfillBlock{Block: block})
+	}
+	countAnswers := func(from protocol.PartyID, requestCount int) int {
+		f.sent = nil
+		for range requestCount {
+			f.receive(from, &BackfillRequest{Digest: block.ComputeDigest(), ThroughView: math.MaxUint64})
+		}
+		return len(listSent[*BackfillBlock](f))
+	}
+	if count, limit := countAnswers(6, 1000), int(answerBurst/answerCost)*maxAnswerItems; count == 0 || count > limit {
+		t.Errorf("a flood of requests got %d blocks, expected 1 to %d", count, limit)
+	}
+	if count := countAnswers(5, 1); count != maxAnswerItems {
+		t.Errorf("another peer got %d blocks, expected %d", count, maxAnswerItems)
+	}
+}
+
+func TestBlockTimeIsCheckedOnlyWhenVoting(t *testing.T) {
+	for offset, isValid := range map[time.Duration]bool{
+		-MaxClockSkew - time.Millisecond: false, -MaxClockSkew: true, MaxClockSkew: true, MaxClockSkew + time.Millisecond: false,
+	} {
+		f := newFixture(t)
+		block := f.makeBlock(1, nil)
+		block.TimestampMS = uint64(f.now.Add(offset).UnixMilli())
+		f.receiveProposal(block)
+		f.expectVote(makeSubject(Notarize, block), isValid)
+		f.expectVote(makeNullifySubject(1), !isValid)
+		f.receive(2, makeCertificate(makeSubject(Finalize, block)))
+		if len(f.finalized) != 1 {
+			t.Errorf("a certified block with time offset %s was not delivered", offset)
+		}
+	}
+}
+
+func TestPendingPayloadDelaysVote(t *testing.T) {
+	f := newFixture(t)
+	block := f.makeBlock(1, nil)
+	f.verdict = Pending
+	f.receiveProposal(block)
+	f.expectVote(makeSubject(Notarize, block), false)
+	f.verdict = Valid
+	f.core.Wake(f.now)
+	f.takeOutput()
+	f.expectVote(makeSubject(Notarize, block), true)
+}
+
+func TestCensoringLeaderIsSkipped(t *testing.T) {
+	f := newFixture(t)
+	var block *protocol.Block
+	for view := uint64(1); view <= 2*protocol.PartyCount; view++ {
+		if GetLeader(view) == fixtureParty {
+			f.receive(1, makeCertificate(makeNullifySubject(view)))
+			continue
+		}
+		f.omitted = GetLeader(view) == 1
+		block = f.makeBlock(view, block)
+		f.receiveProposal(block)
+		f.expectVote(makeSubject(Notarize, block), true)
+		f.receive(1, makeCertificate(makeSubject(Finalize, block)))
+	}
+	f.expectVote(makeNullifySubject(2*protocol.PartyCount+1), true)
+	if skipped := f.core.GetStatus().SkippedLeaders; skipped != protocol.NewPartySet(1) {
+		t.Errorf("skipped leaders are [%s], expected party-1", skipped)
+	}
+}
+
+// Peers cannot verify a stored block that has no certificate and no stored
+// descendant, so the vote log must keep it for backfill.
+func TestVotedBlockIsKeptUntilStoredWithCertificate(t *testing.T) {
+	f := newFixture(t)
+	var block *protocol.Block
+	for view := uint64(1); view <= 2; view++ {
+		block = f.makeBlock(view, block)
+		f.receiveProposal(block)
+		f.receive(1, makeCertificate(makeSubject(Notarize, block)))
+	}
+	f.lastStored = protocol.FinalizedBlock{Block: block}
+	f.restart()
+	f.core.voteLog.mustReplace = true
+	f.takeOutput()
+	f.restart()
+	f.receive(1, &BackfillRequest{Digest: block.ComputeDigest()})
+	if answers := listSent[*BackfillBlock](f); len(answers) != 2 {
+		t.Errorf("backfill returned %d blocks, expected 2", len(answers))
+	}
+}
+
+func TestVerifyFinalizationRejectsOtherCertificates(t *testing.T) {
+	block := &protocol.Block{Height: 1, View: 1}
+	valid := makeCertificate(makeSubject(Finalize, block))
+	repeated, fourSigners := *valid, *valid
+	repeated.Signatures[1] = repeated.Signatures[0]
+	fourSigners.Signers = fourSigners.Signers.Without(5)
+	for name, message := range map[string]Message{
+		"notarization":       makeCertificate(makeSubject(Notarize, block)),
+		"another block":      makeCertificate(makeSubject(Finalize, &protocol.Block{Height: 2, View: 1})),
+		"repeated signature": &repeated,
+		"four signers":       &fourSigners,
+		"single vote":        signTestVote(1, valid.Subject),
+	} {
+		if VerifyFinalization(testCluster.Genesis, block, message.Marshal()) == nil {
+			t.Errorf("%s was accepted", name)
+		}
+	}
+	renamed := *testCluster.Genesis
+	renamed.Origin = "other.test"
+	if VerifyFinalization(&renamed, block, valid.Marshal()) == nil {
+		t.Error("a finalization was accepted in another cluster with the same keys")
+	}
+}
+
+func TestNewRejectsForeignVoteLog(t *testing.T) {
+	own := CreateFirstStartRecord(testCluster.Genesis, fixtureParty)
+	for expected, record := range map[string][]byte{
+		"belongs to party-1": CreateFirstStartRecord(testCluster.Genesis, 1),
+		"belongs to party-7": CreateForceRecord(protocoltest.NewCluster("other.test").Genesis, fixtureParty),
+		"has version 2":      append([]byte{2}, own[1:]...),
+		"is malformed":       own[:len(own)-1],
+	} {
+		if _, err := New(newTestConfig(new(fixture), 1), Stored{Records: [][]byte{record}}, simEpoch); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected %q", err, expected)
+		}
+	}
+}

@@ -1,0 +1,181 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/protocoltest"
+)
+
+var (
+	testCluster   = protocoltest.NewCluster("consensus.test")
+	testClusterID = testCluster.Genesis.ClusterID()
+)
+
+// fixtureParty leads none of the first six views.
+const fixtureParty protocol.PartyID = 7
+
+type countingScheme struct {
+	signatureScheme
+	verifyCount int
+}
+
+func (s *countingScheme) verifyVote(vote Vote) bool {
+	s.verifyCount++
+	return s.signatureScheme.verifyVote(vote)
+}
+
+// fixture is one Core with real signatures, whose peers the test plays.
+type fixture struct {
+	t       *testing.T
+	core    *Core
+	scheme  *countingScheme
+	now     time.Time
+	verdict Verdict
+	omitted bool
+
+	startCount byte
+	records    [][]byte
+	lastStored protocol.FinalizedBlock
+	sent       []Message
+	finalized  []protocol.FinalizedBlock
+}
+
+func (*fixture) HasWork([]*protocol.Block) bool                                   { return true }
+func (*fixture) BuildPayload([]*protocol.Block, uint64) []protocol.EnvelopeRef    { return nil }
+func (f *fixture) CheckPayload([]*protocol.Block, *protocol.Block) Verdict        { return f.verdict }
+func (f *fixture) FindOmitted([]*protocol.Block, *protocol.Block, time.Time) bool { return f.omitted }
+
+// newFixture returns a party that votes in view 1.
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{t: t, now: simEpoch, verdict: Valid, records: [][]byte{CreateFirstStartRecord(testCluster.Genesis, fixtureParty)}}
+	f.restart()
+	return f
+}
+
+func newTestConfig(payloads Payloads, challenge byte) Config {
+	return Config{
+		Genesis: testCluster.Genesis, Self: fixtureParty, PrivateKey: testCluster.Secrets(fixtureParty).ReplicaKey,
+		Payloads: payloads, Challenge: [32]byte{challenge},
+	}
+}
+
+// restart starts a Core from the records, and lets it resume in a stalled cluster.
+func (f *fixture) restart() {
+	f.t.Helper()
+	f.startCount++
+	core, err := New(newTestConfig(f, f.startCount), Stored{Records: f.records, Finalized: f.lastStored}, f.now)
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	f.core, f.scheme, f.finalized = core, &countingScheme{signatureScheme: core.scheme}, nil
+	core.scheme = f.scheme
+	for range 100 {
+		for _, id := range core.others.Members() {
+			f.receive(id, &Report{Query: Query{Challenge: core.recovery.challenge, Sequence: core.recovery.sequence}})
+		}
+		if f.advance(10 * time.Millisecond); core.getPhase() == PhaseResumed {
+			f.sent = nil
+			return
+		}
+	}
+	f.t.Fatalf("status is %+v, expected phase %s", core.GetStatus(), PhaseResumed)
+}
+
+// advance lets time pass while all peers keep sending probes.
+func (f *fixture) advance(duration time.Duration) {
+	for end := f.now.Add(duration); f.now.Before(end); {
+		f.now = f.now.Add(10 * time.Millisecond)
+		for _, id := range f.core.others.Members() {
+			f.receive(id, &Probe{View: f.core.view, FinalizedView: f.core.finalizedView, Voting: true})
+		}
+	}
+}
+
+func (f *fixture) receive(from protocol.PartyID, message Message) {
+	f.core.Receive(f.now, from, message.Marshal())
+	f.takeOutput()
+}
+
+func (f *fixture) takeOutput() {
+	output := f.core.TakeOutput()
+	if output.ReplaceRecords {
+		f.records = nil
+	}
+	f.records, f.finalized = append(f.records, output.Records...), append(f.finalized, output.Finalized...)
+	for _, message := range output.Messages {
+		f.sent = append(f.sent, mustParse(message.Data))
+	}
+	if len(output.Finalized) > 0 {
+		f.core.NotifyStored(f.now, uint64(len(f.finalized)))
+		f.takeOutput()
+	}
+}
+
+func (f *fixture) receiveVotes(subject Subject, signers ...protocol.PartyID) {
+	for _, signer := range signers {
+		f.receive(signer, signTestVote(signer, subject))
+	}
+}
+
+// makeBlock returns a child of parent, which is nil for the first block.
+func (f *fixture) makeBlock(view uint64, parent *protocol.Block) *protocol.Block {
+	block := &protocol.Block{Height: 1, View: view, TimestampMS: uint64(f.now.UnixMilli())}
+	if parent != nil {
+		block.Height, block.ParentView, block.Parent = parent.Height+1, parent.View, parent.ComputeDigest()
+	}
+	return block
+}
+
+func (f *fixture) receiveProposal(block *protocol.Block) {
+	leader := GetLeader(block.View)
+	f.receive(leader, &Proposal{Signature: signTestVote(leader, makeSubject(Notarize, block)).Signature, Block: block})
+}
+
+func listSent[T Message](f *fixture) []T {
+	var messages []T
+	for _, message := range f.sent {
+		if message, ok := message.(T); ok {
+			messages = append(messages, message)
+		}
+	}
+	return messages
+}
+
+func (f *fixture) expectVote(subject Subject, expected bool) {
+	f.t.Helper()
+	isSent := false
+	for _, vote := range listSent[*Vote](f) {
+		isSent = isSent || vote.Subject == subject
+	}
+	if isSent != expected {
+		f.t.Fatalf("%s vote in view %d was sent: %t, expected %t", subject.Kind, subject.View, isSent, expected)
+	}
+}
+
+func (f *fixture) expectView(expected uint64) {
+	f.t.Helper()
+	if view := f.core.GetStatus().View; view != expected {
+		f.t.Fatalf("view is %d, expected %d", view, expected)
+	}
+}
+
+func makeSubject(kind VoteKind, block *protocol.Block) Subject {
+	return Subject{Kind: kind, View: block.View, Digest: block.ComputeDigest()}
+}
+
+func makeNullifySubject(view uint64) Subject { return Subject{Kind: Nullify, View: view} }
+
+func signTestVote(signer protocol.PartyID, subject Subject) *Vote {
+	return SignVote(testClusterID, signer, testCluster.Secrets(signer).ReplicaKey, subject)
+}
+
+// makeCertificate returns the certificate of parties 1 to 5.
+func makeCertificate(subject Subject) *Certificate {
+	certificate := &Certificate{Subject: subject, Signers: protocol.NewPartySet(1, 2, 3, 4, 5)}
+	for i, signer := range certificate.Signers.Members() {
+		certificate.Signatures[i] = signTestVote(signer, subject).Signature
+	}
+	return certificate
+}

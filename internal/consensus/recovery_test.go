@@ -1,0 +1,228 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+func restartHosts(hosts ...*simHost) {
+	for _, h := range hosts {
+		h.crash()
+	}
+	for _, h := range hosts {
+		h.start()
+	}
+}
+
+func wipeAndRestart(h *simHost) {
+	h.replaceDisk(simDisk{})
+	h.start()
+}
+
+// expectStall checks that five seconds of work finalize nothing.
+func expectStall(t *testing.T, s *simulation) {
+	t.Helper()
+	envelope := s.submitEnvelope(0)
+	s.runFor(5 * time.Second)
+	if s.envelopes[envelope].finalizedAt[0] != 0 {
+		t.Fatal("an envelope was finalized, expected a stall")
+	}
+}
+
+func TestServiceResumesAfterRestart(t *testing.T) {
+	cases := []struct {
+		name                      string
+		deadCount, restartedCount int
+		limit                     time.Duration
+	}{
+		{"one of seven", 0, 1, 250 * time.Millisecond},
+		{"all seven", 0, 7, time.Second},
+		{"one of five", 2, 1, 1500 * time.Millisecond},
+		{"all five", 2, 5, 1500 * time.Millisecond},
+	}
+	for _, roundTrip := range []time.Duration{time.Millisecond, 30 * time.Millisecond, 80 * time.Millisecond} {
+		for _, c := range cases {
+			t.Run(roundTrip.String()+"/"+c.name, func(t *testing.T) {
+				s := startCluster(t, roundTrip)
+				liveCount := protocol.PartyCount - c.deadCount
+				for _, h := range s.hosts[liveCount:] {
+					h.crash()
+				}
+				measureLatencies(t, s, time.Second)
+				restartHosts(s.hosts[liveCount-c.restartedCount : liveCount]...)
+				latency := measureLatencies(t, s, time.Millisecond)[0]
+				t.Logf("the first envelope took %s", latency)
+				if latency > c.limit {
+					t.Errorf("expected at most %s", c.limit)
+				}
+			})
+		}
+	}
+}
+
+func TestWipedPartyRejoinsWithoutDelayingTraffic(t *testing.T) {
+	s := startCluster(t, 30*time.Millisecond)
+	measureLatencies(t, s, 20*time.Second)
+	wiped := s.hosts[3]
+	wipeAndRestart(wiped)
+	if status := wiped.core.GetStatus(); !status.Stale || status.CaughtUp {
+		t.Errorf("status after a wipe is %+v, expected stale and not caught up", status)
+	}
+	if latency := slices.Max(measureLatencies(t, s, 2*time.Second)); latency > timeoutFloor {
+		t.Errorf("highest latency during recovery is %s, expected no timeout", latency)
+	}
+	if status := wiped.core.GetStatus(); status.Phase != PhaseRejoined || status.Stale || s.checker.counts.syncs == 0 {
+		t.Errorf("status is %+v after %d syncs, expected a rejoin through block sync", status, s.checker.counts.syncs)
+	}
+}
+
+func TestStalePartyWaitsForAnotherParty(t *testing.T) {
+	disks := map[string]func(*simHost) simDisk{
+		"empty disk":                   func(*simHost) simDisk { return simDisk{} },
+		"backup before the first vote": func(h *simHost) simDisk { return h.backups[0] },
+		"recent backup":                func(h *simHost) simDisk { return h.backups[1] },
+	}
+	for name, getDisk := range disks {
+		t.Run(name, func(t *testing.T) {
+			s := startCluster(t, 30*time.Millisecond)
+			stale := s.hosts[4]
+			stale.takeBackup()
+			s.hosts[5].crash()
+			s.hosts[6].crash()
+			measureLatencies(t, s, time.Second)
+			stale.replaceDisk(getDisk(stale))
+			stale.start()
+			expectStall(t, s)
+
+			// The flag is durable, although catching up has replaced the evidence.
+			restartHosts(stale)
+			expectStall(t, s)
+			if status := stale.core.GetStatus(); !status.Stale || !status.CaughtUp {
+				t.Errorf("status is %+v, expected stale and caught up", status)
+			}
+			s.hosts[5].start()
+			waitForPhase(t, s, PhaseRejoined, stale)
+			measureLatencies(t, s, time.Second)
+		})
+	}
+}
+
+func TestForceRecordAllowsOneResumption(t *testing.T) {
+	s := startCluster(t, 30*time.Millisecond)
+	stale := s.hosts[4]
+	s.hosts[5].crash()
+	s.hosts[6].crash()
+	measureLatencies(t, s, time.Second)
+	stale.replaceDisk(simDisk{records: [][]byte{startOwnedRecord(recordForce, protocol.Digest{}, stale.id)}})
+	stale.start()
+	measureLatencies(t, s, time.Second)
+
+	// A plain restart needs no second command.
+	restartHosts(stale)
+	stale.takeBackup()
+	measureLatencies(t, s, 2*time.Second)
+
+	// Another rollback does.
+	stale.replaceDisk(stale.backups[1])
+	stale.start()
+	expectStall(t, s)
+}
+
+func TestLateFirstStartIsNotStale(t *testing.T) {
+	s := newSimulation(1)
+	for _, h := range s.hosts[:5] {
+		h.start()
+	}
+	measureLatencies(t, s, 2*time.Second)
+	s.hosts[4].crash()
+	s.hosts[5].start()
+	measureLatencies(t, s, time.Second)
+}
+
+// Five peers lose their disks one after another, and each reports to the victim
+// while it is empty. At most two parties are faulty at any time. If these reports
+// added up, the victim would abstain only through view 2 and vote again above it.
+func TestReportsFromDifferentTimesDoNotAddUp(t *testing.T) {
+	s := startCluster(t, 30*time.Millisecond)
+	measureLatencies(t, s, time.Second)
+	victim := s.hosts[6]
+	var isolated *simHost
+	s.intercept = func(from, to *simHost, _ []byte) bool {
+		isVictimLink, isIsolatedLink := from == victim || to == victim, from == isolated || to == isolated
+		return isVictimLink == isIsolatedLink
+	}
+	wipeOnceLinksAreEmpty := func(h *simHost) {
+		h.crash()
+		s.runFor(100 * time.Millisecond)
+		wipeAndRestart(h)
+	}
+	wipeOnceLinksAreEmpty(victim)
+	for _, h := range s.hosts[:5] {
+		isolated = h
+		wipeOnceLinksAreEmpty(h)
+		s.runFor(time.Second)
+		isolated = nil
+		waitForPhase(t, s, PhaseRejoined, h)
+		s.runFor(100 * time.Millisecond)
+	}
+	if reporterCount, status := victim.core.countReporters(), victim.core.GetStatus(); reporterCount != 5 || status.View != 1 || status.Phase != PhaseQuerying {
+		t.Fatalf("status is %+v after %d reports, expected to be querying in view 1 after 5", status, reporterCount)
+	}
+	s.intercept = nil
+	waitForPhase(t, s, PhaseRejoined, victim)
+}
+
+// No block store holds the notarized block, so only the vote logs can supply it.
+func TestNotarizedBlockSurvivesTotalPowerLoss(t *testing.T) {
+	s := startCluster(t, 30*time.Millisecond)
+	s.intercept = func(_, _ *simHost, data []byte) bool {
+		vote, ok := mustParse(data).(*Vote)
+		return !ok || vote.Kind != Finalize
+	}
+	envelope := s.submitEnvelope(0)
+	s.runFor(200 * time.Millisecond)
+	powerLossMS := uint64(s.hosts[0].getClock().UnixMilli())
+	s.intercept = nil
+	restartHosts(s.hosts...)
+	measureLatencies(t, s, time.Millisecond)
+	survived := slices.ContainsFunc(s.hosts[0].chain, func(finalized protocol.FinalizedBlock) bool {
+		return slices.Contains(finalized.Block.Envelopes, makeEnvelopeRef(envelope)) && finalized.Block.TimestampMS < powerLossMS
+	})
+	if !survived {
+		t.Error("the block that was notarized before the power loss is not in the chain")
+	}
+}
+
+func TestHostFarBehindDoesNotVote(t *testing.T) {
+	s := startCluster(t, 30*time.Millisecond)
+	slow := s.hosts[3]
+	slow.isStoring = true
+	measureLatencies(t, s, 10*time.Second)
+	voteCount := len(s.checker.parties[slow.id].votes)
+	measureLatencies(t, s, time.Second)
+	if backlog := uint64(len(slow.chain) - len(slow.disk.blocks)); backlog != s.limits.blockWindow {
+		t.Errorf("%d blocks await storage, expected %d", backlog, s.limits.blockWindow)
+	}
+	if len(s.checker.parties[slow.id].votes) != voteCount || slow.core.GetStatus().CaughtUp || !s.hosts[0].core.GetStatus().SkippedLeaders.Contains(slow.id) {
+		t.Errorf("%s has status %+v, expected it to be skipped and not to vote", slow.id, slow.core.GetStatus())
+	}
+	slow.isStoring = false
+	waitForPhase(t, s, PhaseRejoined, slow)
+}
+
+func TestMemoryAndVoteLogStayBounded(t *testing.T) {
+	s := newSimulation(1)
+	s.limits.compactionBytes, s.limits.blockWindow = 10_000, 16
+	for _, h := range s.hosts {
+		h.start()
+	}
+	measureLatencies(t, s, 20*time.Second)
+	h := s.hosts[0]
+	if len(h.chain) < 500 || len(h.disk.records) > 150 || len(h.core.rounds) > 3 || len(h.core.ownVotes) > 3 || len(h.core.chain.blocks) > 20 {
+		t.Errorf("at height %d there are %d records, %d rounds, %d voted views and %d blocks",
+			len(h.chain), len(h.disk.records), len(h.core.rounds), len(h.core.ownVotes), len(h.core.chain.blocks))
+	}
+}
