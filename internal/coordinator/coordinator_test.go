@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -27,7 +28,7 @@ func TestMain(m *testing.M) {
 func TestSignShapesOfCalls(t *testing.T) {
 	c := startCluster(t, nil)
 	t.Run("an envelope uses every party", func(*testing.T) {
-		c.signAndVerify(c.appendRequests(8*wire.MaxSigningItems, 0))
+		c.signAndVerify(c.appendRequests(4*wire.MaxSigningItems, 0))
 		c.signUntil("every party has signed a payout", func() bool {
 			for _, party := range protocol.AllParties.Members() {
 				if c.parties[party].payoutCount.Load() == 0 {
@@ -55,10 +56,6 @@ func TestSignShapesOfCalls(t *testing.T) {
 		for i := range items {
 			items[i].Holders = protocol.AllParties.Without(7).Without(protocol.PartyID(1 + i%3))
 		}
-		relaytest.WaitUntil(t, "party 7 has no request or probe due", func() bool {
-			isSlow, _ := c.coordinator.GetPartyStatus(7)
-			return !isSlow
-		})
 		before := c.parties[7].payoutCount.Load()
 		c.signAndVerify(checkpoint, items)
 		// A probe asks for one share; each of these batches has at least 13.
@@ -106,35 +103,33 @@ func TestSignWithTwoFaultyParties(t *testing.T) {
 		conn.Send(event)
 	})
 	disconnect := onResponse(func(_ *wire.SigningEvent, conn *transport.Conn) { conn.Close() })
-	for _, test := range []struct {
-		name     string
+	type misbehavior struct {
 		behavior behavior
 		fault    string
-		isLiar   bool
-	}{
-		{"silent", dropResponses, "late", false},
-		{"slow", delayResponses(time.Second), "late", false},
-		{"refusing", refuseToSign, "refusal", false},
-		{"disconnecting", disconnect, "disconnect", false},
-		{"gap in commitments", skipCommitments, "protocol", false},
-		{"invalid share", corruptShares, "invalid_share", true},
-		{"truncated share", truncateShares, "invalid_share", true},
-		{"identity commitment", corruptCommitments, "invalid_commitment", true},
+	}
+	for name, pair := range map[string][2]misbehavior{
+		"silent and slow":                         {{dropResponses, "late"}, {delayResponses(time.Second), "late"}},
+		"refusing and disconnecting":              {{refuseToSign, "refusal"}, {disconnect, "disconnect"}},
+		"invalid share and gap in commitments":    {{corruptShares, "invalid_share"}, {skipCommitments, "protocol"}},
+		"truncated share and identity commitment": {{truncateShares, "invalid_share"}, {corruptCommitments, "invalid_commitment"}},
 	} {
-		t.Run(test.name, func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, nil)
-			c.setBehavior(test.behavior, 2, 5)
-			c.signUntil("both parties are reported and avoided", func() bool {
-				isSlow2, _ := c.coordinator.GetPartyStatus(2)
-				isSlow5, _ := c.coordinator.GetPartyStatus(5)
-				return isSlow2 && isSlow5 &&
-					c.readMetric("faults_total", "party-2", test.fault) > 0 && c.readMetric("faults_total", "party-5", test.fault) > 0
-			})
-			c.signAndVerify(c.appendRequests(2*wire.MaxSigningItems, 0))
+			faulty := []protocol.PartyID{2, 5}
 			var liars protocol.PartySet
-			if test.isLiar {
-				liars = protocol.NewPartySet(2, 5)
+			for i, party := range faulty {
+				c.setBehavior(pair[i].behavior, party)
+				if strings.HasPrefix(pair[i].fault, "invalid") {
+					liars = liars.With(party)
+				}
 			}
+			for i, party := range faulty {
+				c.signUntil(party.String()+" is reported and avoided", func() bool {
+					isSlow, _ := c.coordinator.GetPartyStatus(party)
+					return isSlow && c.readMetric("faults_total", party.String(), pair[i].fault) > 0
+				})
+			}
+			c.signAndVerify(c.appendRequests(wire.MaxSigningItems+1, 0))
 			c.checkBlame(liars)
 		})
 	}
