@@ -44,6 +44,10 @@ type Config struct {
 	Metrics prometheus.Registerer
 }
 
+// LoadSubmitterKey reads a submitter.key file. If the file is encrypted, the
+// passphrase comes from the file in $CUSTODY_PASSPHRASE_FILE or from the terminal.
+func LoadSubmitterKey(path string) (ed25519.PrivateKey, error) { return config.LoadPrivateKey(path) }
+
 // Client submits requests to one cluster. It is safe for concurrent use, and a
 // process should share one Client so that its calls share envelopes.
 type Client struct {

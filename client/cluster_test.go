@@ -188,7 +188,7 @@ type receivedRequest struct {
 // fakeCluster serves the client lane of seven parties on loopback.
 type fakeCluster struct {
 	*fakeLog
-	t      *testing.T
+	t      testing.TB
 	client *Client
 	stop   [protocol.PartyCount]context.CancelFunc
 
@@ -201,8 +201,10 @@ type fakeCluster struct {
 
 // startCluster returns once its client is connected to all parties. The first
 // call then goes to party 1, and its first hedge to parties 2 and 3.
-func startCluster(t *testing.T) *fakeCluster {
-	t.Parallel()
+func startCluster(t testing.TB) *fakeCluster {
+	if test, ok := t.(*testing.T); ok {
+		test.Parallel()
+	}
 	c := &fakeCluster{fakeLog: newFakeLog(), t: t, applied: map[protocol.Digest][]outcome{}}
 	c.setBehavior(protocol.AllParties, behaveHonestly)
 	var servers sync.WaitGroup
@@ -356,7 +358,7 @@ func requireCode(t *testing.T, err *Error, expected Code) {
 	}
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
+func waitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {

@@ -13,8 +13,9 @@ import (
 const (
 	// hedgeWidth makes the first hedge reach an honest party, even if the primary
 	// and one of the additional coordinators are faulty.
-	hedgeWidth  = protocol.MaxFaulty
-	hedgeMargin = 50 * time.Millisecond
+	hedgeWidth          = protocol.MaxFaulty
+	hedgeMargin         = 50 * time.Millisecond
+	checksPerHedgeDelay = 6
 	// hedgeBackstop hedges even in a slow cluster, while there is time for an answer.
 	hedgeBackstop = 4 * time.Second
 	// Allowances for the size of an envelope, on top of the typical latency.
@@ -101,11 +102,9 @@ func (e *exchange) run(ctx context.Context, deadline time.Time) {
 }
 
 func (e *exchange) resolvePositions(ctx context.Context, deadline time.Time) error {
-	sizeAllowance := time.Duration(len(e.requests))*allowancePerRequest + time.Duration(len(e.envelope))*allowancePerByte
 	timer := time.NewTimer(time.Until(deadline))
 	defer timer.Stop()
-	hedgeDelay := computeHedgeDelay(e.client.pool.getTypicalLatency(), sizeAllowance)
-	checkInterval := min(hedgeDelay/6, maxRetryDelay)
+	checkInterval := min(e.getHedgeDelay()/checksPerHedgeDelay, maxRetryDelay)
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
 	for e.openCount > 0 {
@@ -126,7 +125,7 @@ func (e *exchange) resolvePositions(ctx context.Context, deadline time.Time) err
 			if err := e.client.pool.checkQuorum(now); err != nil {
 				return err
 			}
-			if len(e.answers) == 0 && e.shouldHedge(now, hedgeDelay, checkInterval) {
+			if len(e.answers) == 0 && e.shouldHedge(now, e.getHedgeDelay(), checkInterval) {
 				e.hedgeAttempts(now)
 			}
 		case <-timer.C:
@@ -140,6 +139,13 @@ func (e *exchange) resolvePositions(ctx context.Context, deadline time.Time) err
 	return nil
 }
 
+// getHedgeDelay follows the current latency, which under overload rises while
+// the exchange waits.
+func (e *exchange) getHedgeDelay() time.Duration {
+	sizeAllowance := time.Duration(len(e.requests))*allowancePerRequest + time.Duration(len(e.envelope))*allowancePerByte
+	return computeHedgeDelay(e.client.pool.getTypicalLatency(), sizeAllowance)
+}
+
 // shouldHedge is called every checkInterval. It hedges at once if only suspects
 // owe an answer. Otherwise the attempts must be overdue, and must have been
 // stragglers at two consecutive checks: while the whole cluster is slow, or is
@@ -150,7 +156,7 @@ func (e *exchange) shouldHedge(now time.Time, hedgeDelay, checkInterval time.Dur
 		return false
 	}
 	age := now.Sub(e.lastSentAt)
-	if age >= hedgeBackstop || (e.overdue == 0 && awaited&^e.client.pool.getSuspects(now) == 0) {
+	if age >= max(hedgeBackstop, 2*hedgeDelay) || (e.overdue == 0 && awaited&^e.client.pool.getSuspects(now) == 0) {
 		return true
 	}
 	wasStraggler := e.isStraggler

@@ -131,9 +131,11 @@ func (p *pool) getTypicalRoundTrip() time.Duration {
 }
 
 // getTypicalLatency returns the median latency of the third-slowest coordinator.
+// A lower latest sample replaces a median, so that the backlog of a stall does
+// not delay the hedges that follow it.
 func (p *pool) getTypicalLatency() time.Duration {
 	p.mutex.Lock()
-	typical := p.selectThirdLargest(func(member *party) time.Duration { return member.latencies.median })
+	typical := p.selectThirdLargest(func(member *party) time.Duration { return min(member.latencies.median, member.latencies.latest) })
 	p.mutex.Unlock()
 	if typical == 0 {
 		return initialRoundTrips*p.getTypicalRoundTrip() + initialProcessingTime

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"syscall"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -24,6 +25,7 @@ const (
 	// maxConnections exceeds the SDK's burst limit, so that single calls over
 	// HTTP/1.1 get a 429 before they wait in the accept queue.
 	maxConnections       = 50000
+	reservedDescriptors  = 128
 	maxConcurrentStreams = 1024
 	maxHeaderSize        = 16 << 10
 
@@ -102,7 +104,17 @@ func openListener(address string, hasTLS bool) (net.Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen_address: %w", err)
 	}
-	return netutil.LimitListener(listener, maxConnections), nil
+	return netutil.LimitListener(listener, getConnectionLimit()), nil
+}
+
+// getConnectionLimit keeps callers from taking the file descriptors that the SDK
+// needs to reconnect to the parties.
+func getConnectionLimit() int {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return maxConnections
+	}
+	return max(int(min(limit.Cur, maxConnections+reservedDescriptors))-reservedDescriptors, 1)
 }
 
 func serveAPI(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, handler http.Handler, logger *slog.Logger) error {

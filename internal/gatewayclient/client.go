@@ -20,8 +20,9 @@ import (
 const (
 	// callTimeout covers the gateway's 10 seconds and the transfer of a large batch.
 	callTimeout = 60 * time.Second
-	// maxIdleConnections keeps one connection for each concurrent call at peak load.
-	maxIdleConnections = 16384
+	// maxConnections is one for each call in a second of peak load. Further calls
+	// wait for a connection, instead of exhausting the local ports.
+	maxConnections = 12000
 	// maxResponseSize exceeds the answer to a 64 MiB batch of 15,000 requests.
 	maxResponseSize = 256 << 20
 	maxProblemSize  = 64 << 10
@@ -42,7 +43,7 @@ func New(baseURL, token string) *Client { return NewWithTLS(baseURL, token, nil)
 // NewWithTLS is New with a TLS configuration.
 func NewWithTLS(baseURL, token string, tlsConfig *tls.Config) *Client {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnections, maxIdleConnections
+	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost, transport.MaxIdleConns = maxConnections, maxConnections, maxConnections
 	transport.DisableCompression = true
 	transport.TLSClientConfig = tlsConfig
 	return &Client{

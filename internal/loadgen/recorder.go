@@ -29,7 +29,7 @@ type recorder struct {
 }
 
 func newRecorder(startedAt time.Time) *recorder {
-	return &recorder{startedAt: startedAt, report: Report{Errors: map[client.Code]int64{}}}
+	return &recorder{startedAt: startedAt, report: Report{Errors: map[client.Code]int64{}, ErrorDetails: map[client.Code]string{}}}
 }
 
 func (r *recorder) recordSend(scheduledAt time.Time, count int) {
@@ -60,8 +60,10 @@ func (r *recorder) recordOutcome(outcome *Outcome) {
 			r.report.WrongExamples = append(r.report.WrongExamples, fmt.Sprintf("%s: %v", outcome.Request.RequestID, outcome.Violation))
 		}
 	}
-	if outcome.Result.Err != nil {
-		r.report.Errors[outcome.Result.Err.Code]++
+	if err := outcome.Result.Err; err != nil {
+		if r.report.Errors[err.Code]++; r.report.Errors[err.Code] == 1 {
+			r.report.ErrorDetails[err.Code] = err.Detail
+		}
 	}
 	if outcome.IsMiss() {
 		r.seconds[second].missCount++

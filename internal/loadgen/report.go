@@ -31,6 +31,8 @@ type Report struct {
 	WrongExamples []string `json:"wrong_examples,omitempty"`
 	// Errors includes the expected refusals of conflicts.
 	Errors map[client.Code]int64 `json:"errors"`
+	// ErrorDetails holds the detail of the first error with each code.
+	ErrorDetails map[client.Code]string `json:"error_details,omitempty"`
 
 	P50 Latency `json:"p50_ms"`
 	P99 Latency `json:"p99_ms"`
@@ -99,7 +101,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	writeRow("receipts", "%d, of which %d verified independently", r.ReceiptCount, r.VerifiedCount)
 	writeRow("misses", "%d", r.MissCount)
 	for _, code := range slices.Sorted(maps.Keys(r.Errors)) {
-		writeRow("error "+string(code), "%d", r.Errors[code])
+		writeRow("error "+string(code), "%d, first %.160q", r.Errors[code], r.ErrorDetails[code])
 	}
 	writeRow("wrong answers", "%d", r.WrongCount)
 	for _, example := range r.WrongExamples {

@@ -1,9 +1,9 @@
 package loadgen
 
 import (
-	"context"
 	"crypto/ed25519"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -21,7 +21,10 @@ const (
 	RoleSigner  = "signer"
 )
 
-const sampleInterval = time.Second
+const (
+	sampleInterval = time.Second
+	maxMetricsSize = 8 << 20
+)
 
 // Process is a process whose CPU time and memory a run measures: on this machine
 // by PID, or on any machine by the base URL of its admin listener.
@@ -60,21 +63,22 @@ func (p Process) readSample() (sample, error) {
 	return sample{stat.CPUTime(), int64(stat.ResidentMemory())}, err
 }
 
-func scrapeSample(adminURL string) (scraped sample, err error) {
-	err = readURL(context.Background(), strings.TrimRight(adminURL, "/")+"/metrics", sampleInterval, func(response *http.Response) error {
-		parser := expfmt.NewTextParser(model.UTF8Validation)
-		families, err := parser.TextToMetricFamilies(response.Body)
-		if err != nil {
-			return err
-		}
-		cpu, rss := families["process_cpu_seconds_total"].GetMetric(), families["process_resident_memory_bytes"].GetMetric()
-		if len(cpu) != 1 || len(rss) != 1 {
-			return fmt.Errorf("response has %d CPU and %d memory metrics, expected 1 of each", len(cpu), len(rss))
-		}
-		scraped = sample{cpu[0].GetCounter().GetValue(), int64(rss[0].GetGauge().GetValue())}
-		return nil
-	})
-	return scraped, err
+func scrapeSample(adminURL string) (sample, error) {
+	response, err := (&http.Client{Timeout: sampleInterval}).Get(strings.TrimRight(adminURL, "/") + "/metrics")
+	if err != nil {
+		return sample{}, err
+	}
+	defer response.Body.Close()
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(io.LimitReader(response.Body, maxMetricsSize))
+	if err != nil {
+		return sample{}, err
+	}
+	cpu, rss := families["process_cpu_seconds_total"].GetMetric(), families["process_resident_memory_bytes"].GetMetric()
+	if len(cpu) != 1 || len(rss) != 1 {
+		return sample{}, fmt.Errorf("%s has %d CPU and %d memory metrics, expected 1 of each", adminURL, len(cpu), len(rss))
+	}
+	return sample{cpu[0].GetCounter().GetValue(), int64(rss[0].GetGauge().GetValue())}, nil
 }
 
 // processUsage accumulates the samples of one process.

@@ -1,0 +1,71 @@
+// Command sdk signs one message through the Go SDK and prints its receipt.
+//
+//	go run ./examples/sdk DIR/gateway payout-0001 key-0 'pay 12.50 EUR'
+//
+// DIR is the directory of a running `custody dev`.
+package main
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/receipt"
+)
+
+// submitterID is the submitter that `custody dev` registers.
+const submitterID = "gateway"
+
+func main() {
+	if len(os.Args) != 5 {
+		log.Fatal("usage: sdk DIRECTORY REQUEST_ID KEY_ID MESSAGE")
+	}
+	signer, err := openClient(os.Args[1])
+	if err != nil {
+		log.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	signed, err := signWithRetries(ctx, signer, client.Request{RequestID: os.Args[2], KeyID: os.Args[3], Message: []byte(os.Args[4])})
+	cancel()
+	signer.Close()
+	if err != nil {
+		log.Fatal(err)
+	}
+	fmt.Printf("%s\n", signed.AppendJSON(nil))
+}
+
+func openClient(directory string) (*client.Client, error) {
+	genesis, err := os.ReadFile(filepath.Join(directory, "genesis.json"))
+	if err != nil {
+		return nil, err
+	}
+	policy, err := os.ReadFile(filepath.Join(directory, "policy.txt"))
+	if err != nil {
+		return nil, err
+	}
+	key, err := client.LoadSubmitterKey(filepath.Join(directory, "submitter.key"))
+	if err != nil {
+		return nil, err
+	}
+	return client.New(client.Config{Genesis: genesis, Policy: policy, SubmitterID: submitterID, SubmitterKey: key})
+}
+
+// signWithRetries repeats the same request, never a new ID: after an error with
+// CodeUnavailable the first one may already be logged.
+func signWithRetries(ctx context.Context, signer *client.Client, request client.Request) (*receipt.Receipt, error) {
+	for {
+		signed, err := signer.Sign(ctx, request)
+		if err == nil || !client.AsError(err).IsRetryable() {
+			return signed, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, err
+		case <-time.After(time.Second):
+		}
+	}
+}
