@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"unicode/utf8"
 )
 
 var fieldNames = [...]string{"request_id", "key_id", "message", "salt", "signature", "entry", "proof"}
@@ -71,6 +72,9 @@ func (r *Receipt) UnmarshalJSON(data []byte) error {
 
 // splitFields returns the unescaped values in the order of fieldNames.
 func splitFields(data []byte) (values [len(fieldNames)][]byte, err error) {
+	if !utf8.Valid(data) {
+		return values, errors.New("found invalid UTF-8")
+	}
 	rest, found := cutDelimiter(data, '{')
 	if !found {
 		return values, errors.New("expected an object")

@@ -21,6 +21,22 @@ func HashChildren(left, right [32]byte) [32]byte {
 // HashEmptyTree returns the RFC 6962 root of the tree of size 0.
 func HashEmptyTree() [32]byte { return sha256.Sum256(nil) }
 
+// GetSplitSize returns the size of the left subtree of a tree of at least two
+// leaves: the largest power of two below size.
+func GetSplitSize(size uint64) uint64 { return 1 << (bits.Len64(size-1) - 1) }
+
+// HashTree returns the RFC 6962 root of the tree with the given leaf hashes.
+func HashTree(leafHashes [][32]byte) [32]byte {
+	switch len(leafHashes) {
+	case 0:
+		return HashEmptyTree()
+	case 1:
+		return leafHashes[0]
+	}
+	split := GetSplitSize(uint64(len(leafHashes)))
+	return HashChildren(HashTree(leafHashes[:split]), HashTree(leafHashes[split:]))
+}
+
 // ComputeCommitment returns SHA-256(salt ‖ message). The commitment binds the
 // message only if the caller checks that salt has SaltSize bytes.
 func ComputeCommitment(salt, message []byte) [32]byte { return hashConcatenation(salt, message) }

@@ -141,7 +141,8 @@ func SelectTarget(ctx context.Context, client *logclient.Client, saved *receipt.
 // openScanner resumes from the state directory, or starts in a temporary one.
 func openScanner(policy *receipt.Policy, options Options) (*scanner, error) {
 	scan := &scanner{checker: newChecker(policy), progress: options.Progress, isTemporary: options.StateDirectory == ""}
-	path, err := options.StateDirectory, error(nil)
+	path := options.StateDirectory
+	var err error
 	if scan.isTemporary {
 		if path, err = os.MkdirTemp("", "custody-audit-"); err != nil {
 			return nil, err

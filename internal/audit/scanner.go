@@ -63,7 +63,7 @@ func (s *scanner) scanLog(ctx context.Context, head receipt.Checkpoint, readBund
 		return nil, err
 	}
 	bar := s.newProgressBar("request IDs", bucketCount)
-	defer bar.Exit()
+	defer func() { _ = bar.Exit() }()
 	if err := errors.Join(s.requestIDs.checkUniqueness(ctx, func() { _ = bar.Add(1) }), s.saveState()); err != nil {
 		return nil, err
 	}
@@ -80,7 +80,7 @@ func (s *scanner) scanEntries(ctx context.Context, size uint64, readBundle Bundl
 		return nil
 	}
 	bar := s.newProgressBar("entries", size-s.nextIndex)
-	defer bar.Exit()
+	defer func() { _ = bar.Exit() }()
 	ctx, cancel := context.WithCancel(ctx)
 	var readers sync.WaitGroup
 	defer readers.Wait()

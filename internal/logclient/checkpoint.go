@@ -24,6 +24,15 @@ func (c *Client) FetchCheckpoints(ctx context.Context) []Answer[*receipt.SignedC
 	})
 }
 
+// VerifyCheckpoint is Policy.VerifyCheckpoint with the client's cache.
+func (c *Client) VerifyCheckpoint(note []byte) (*receipt.SignedCheckpoint, error) {
+	checkpoint, err := c.openCheckpoint(note)
+	if err != nil {
+		return nil, err
+	}
+	return checkpoint, nil
+}
+
 // openCheckpoint returns an error unless note satisfies the policy, and the
 // checkpoint whenever it is well formed.
 func (c *Client) openCheckpoint(note []byte) (*receipt.SignedCheckpoint, error) {

@@ -56,7 +56,7 @@ type entryResponse struct {
 }
 
 func (c *Client) verifyEntryResponse(response *entryResponse) (ProvenEntry, error) {
-	checkpoint, err := c.openCheckpoint(response.Proof.Checkpoint)
+	checkpoint, err := c.VerifyCheckpoint(response.Proof.Checkpoint)
 	if err != nil {
 		return ProvenEntry{}, err
 	}
@@ -118,21 +118,15 @@ func (c *Client) LookUpKey(ctx context.Context, keyID string) []Answer[KeyHead] 
 		if err := errors.Join(activationErr, headErr); err != nil {
 			return KeyHead{}, err
 		}
-		activation, err := receipt.ParseActivationEntry(activationEntry.Data)
+		publicKey, err := parseActivatedKey(activationEntry.Data, keyID)
 		if err != nil {
 			return KeyHead{}, markInvalid(err)
 		}
-		headKeyID := activation.KeyID
 		if head.Index != activationEntry.Index {
-			request, err := receipt.ParseRequestEntry(head.Data)
-			if err != nil {
-				return KeyHead{}, markInvalid(err)
+			if request, err := receipt.ParseRequestEntry(head.Data); err != nil || string(request.KeyID) != keyID {
+				return KeyHead{}, fmt.Errorf("%w: head %d is not a request with key %q", ErrInvalid, head.Index, keyID)
 			}
-			headKeyID = request.KeyID
 		}
-		if string(activation.KeyID) != keyID || string(headKeyID) != keyID {
-			return KeyHead{}, markInvalid(fmt.Errorf("the entries are of keys %q and %q, expected %q", activation.KeyID, headKeyID, keyID))
-		}
-		return KeyHead{activation.PublicKey, activationEntry.Index, head}, nil
+		return KeyHead{publicKey, activationEntry.Index, head}, nil
 	})
 }

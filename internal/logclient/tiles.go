@@ -71,7 +71,7 @@ func (c *Client) fetchPartialTiles(ctx context.Context, source *party, checkpoin
 		}
 		for tiles[level] = tile; len(tile) > 0; {
 			width := 1 << (bits.Len(uint(len(tile))) - 1)
-			subtrees, tile = append(subtrees, hashPerfectSubtree(tile[:width])), tile[width:]
+			subtrees, tile = append(subtrees, receipt.HashTree(tile[:width])), tile[width:]
 		}
 	}
 	if mergeSubtrees(subtrees) != checkpoint.Root {
@@ -123,7 +123,7 @@ func (t *Tree) getTile(ctx context.Context, id tileID) ([][32]byte, error) {
 	}
 	tile, err := fetchFromAny(ctx, t.client, t.sources, func(ctx context.Context, source *party) ([][32]byte, error) {
 		tile, err := t.client.fetchTile(ctx, source, id, TileWidth)
-		if err == nil && hashPerfectSubtree(tile) != expected {
+		if err == nil && receipt.HashTree(tile) != expected {
 			err = fmt.Errorf("%w: tile %d of level %d does not match its parent tile", ErrInvalid, id.index, id.level)
 		}
 		return tile, err
@@ -186,12 +186,4 @@ func parseBundle(input cryptobyte.String, entryCount int) ([][]byte, error) {
 		return nil, fmt.Errorf("bundle has %d bytes after its %d entries", len(input), entryCount)
 	}
 	return entries, nil
-}
-
-// hashPerfectSubtree returns the root above nodes, whose length is a power of two.
-func hashPerfectSubtree(nodes [][32]byte) [32]byte {
-	if len(nodes) == 1 {
-		return nodes[0]
-	}
-	return receipt.HashChildren(hashPerfectSubtree(nodes[:len(nodes)/2]), hashPerfectSubtree(nodes[len(nodes)/2:]))
 }

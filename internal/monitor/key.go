@@ -89,23 +89,18 @@ func newKeyFollower(client *logclient.Client, config *KeyConfig) *keyFollower {
 	}
 }
 
-// updateKey lists the key's new entries, at least up to accepted, and adds its
-// findings to report. It returns only errors of the merchant's files.
-func (f *keyFollower) updateKey(ctx context.Context, accepted *receipt.SignedCheckpoint, report *Report) error {
-	if err := f.expectations.reloadFiles(ctx, f.summary.CompleteSize); err != nil {
-		return err
+// updateKey lists the key's new entries, at least below acceptedSize, and adds
+// its findings to report.
+func (f *keyFollower) updateKey(ctx context.Context, acceptedSize uint64, report *Report) {
+	// A file that is being written may be unreadable until the next pass.
+	err := f.expectations.reloadFiles(ctx, f.summary.CompleteSize)
+	if err == nil {
+		err = f.listNewEntries(ctx, acceptedSize, report)
 	}
-	if f.walk == nil {
-		f.walk = f.startWalk(ctx, accepted.Size)
-	}
-	if f.walk == nil {
-		report.addAlert(AlertUnverified, "no party proved that key %q exists", f.config.ID)
-	} else if err := f.continueWalk(ctx); errors.Is(err, errBrokenChain) {
+	if errors.Is(err, errBrokenChain) {
 		report.addAlert(AlertOmittedEntry, "%v", err)
 	} else if err != nil {
-		report.addAlert(AlertUnverified, "list entries of key %q: %v", f.config.ID, err)
-	} else {
-		f.finishWalk(accepted.Size, report)
+		report.addAlert(AlertUnverified, "list the entries of key %q: %v", f.config.ID, err)
 	}
 
 	f.unknownIDs = slices.DeleteFunc(f.unknownIDs, f.expectations.isExpected)
@@ -114,6 +109,29 @@ func (f *keyFollower) updateKey(ctx context.Context, accepted *receipt.SignedChe
 			f.config.ID, f.summary.UnknownCount, f.unknownIDs[:min(len(f.unknownIDs), maxListedIDs)])
 	}
 	report.Key = new(f.summary)
+}
+
+// listNewEntries finishes the interrupted walk, if any, and then a new one.
+func (f *keyFollower) listNewEntries(ctx context.Context, acceptedSize uint64, report *Report) error {
+	if f.walk != nil {
+		if err := f.finishWalk(ctx, report); err != nil {
+			return err
+		}
+	}
+	if f.walk = f.startWalk(ctx, acceptedSize); f.walk == nil {
+		return errors.New("no party proved that the key exists")
+	}
+	if err := f.finishWalk(ctx, report); err != nil {
+		return err
+	}
+	for index, requestID := range f.expectations.unlistedReceipts {
+		if index < f.summary.CompleteSize {
+			return fmt.Errorf("%w: it omits entry %d, which the receipt of request %q proves", errBrokenChain, index, requestID)
+		}
+	}
+	if f.summary.CompleteSize < acceptedSize {
+		return fmt.Errorf("fewer than %d parties reported its head at size %d or later", protocol.WeakQuorum, acceptedSize)
+	}
 	return nil
 }
 
@@ -167,7 +185,7 @@ func (w *chainWalk) recordOmitters(index uint64) {
 	}
 }
 
-func (f *keyFollower) continueWalk(ctx context.Context) error {
+func (f *keyFollower) finishWalk(ctx context.Context, report *Report) error {
 	walk, head := f.walk, f.walk.start.Head
 	endIndex := max(f.listedHead, walk.start.ActivationIndex)
 	walk.recordOmitters(endIndex)
@@ -190,6 +208,12 @@ func (f *keyFollower) continueWalk(ctx context.Context) error {
 		f.listEntry(index, &entry)
 		walk.nextIndex = entry.PreviousIndex
 	}
+	f.walk, f.listedHead = nil, max(f.listedHead, head.Index)
+	f.summary.PublicKey = walk.start.PublicKey[:]
+	f.summary.CompleteSize = max(f.summary.CompleteSize, walk.completeSize, f.listedHead+1)
+	if walk.omitters != 0 {
+		report.addAlert(AlertOmittedEntry, "%v reported a head of key %q that omits a later entry", f.client.GetPolicy().ListNames(walk.omitters), f.config.ID)
+	}
 	return nil
 }
 
@@ -208,24 +232,5 @@ func (f *keyFollower) listEntry(index uint64, entry *receipt.RequestEntry) {
 			Index: index, Time: time.UnixMilli(int64(entry.TimestampMS)).UTC(), KeyID: f.config.ID, RequestID: requestID,
 			SubmitterID: string(entry.SubmitterID), Commitment: entry.Commitment[:], IsUnknown: isUnknown,
 		})
-	}
-}
-
-func (f *keyFollower) finishWalk(acceptedSize uint64, report *Report) {
-	walk := f.walk
-	f.walk, f.listedHead = nil, max(f.listedHead, walk.start.Head.Index)
-	f.summary.PublicKey = walk.start.PublicKey[:]
-	f.summary.CompleteSize = max(f.summary.CompleteSize, walk.completeSize, f.listedHead+1)
-	if f.summary.CompleteSize < acceptedSize {
-		report.addAlert(AlertUnverified, "fewer than %d parties reported the head of key %q at size %d", protocol.WeakQuorum, f.config.ID, acceptedSize)
-	}
-	if walk.omitters != 0 {
-		report.addAlert(AlertOmittedEntry, "%v reported a head of key %q that omits a later entry", f.client.GetPolicy().ListNames(walk.omitters), f.config.ID)
-	}
-	for index, requestID := range f.expectations.unlistedReceipts {
-		if index < f.summary.CompleteSize {
-			report.addAlert(AlertOmittedEntry, "the chain of key %q omits entry %d, which the receipt of request %q proves", f.config.ID, index, requestID)
-			break
-		}
 	}
 }

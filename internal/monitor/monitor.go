@@ -77,7 +77,7 @@ func New(config Config) (*Monitor, error) {
 		m.follower = newKeyFollower(config.Client, config.Key)
 	}
 	if config.InitialCheckpoint != nil {
-		if m.accepted, err = m.policy.VerifyCheckpoint(config.InitialCheckpoint); err != nil {
+		if m.accepted, err = m.client.VerifyCheckpoint(config.InitialCheckpoint); err != nil {
 			return nil, err
 		}
 		m.isDirty = true
@@ -112,7 +112,7 @@ func (m *Monitor) GetCheckpoint() *receipt.SignedCheckpoint { return m.accepted 
 func (m *Monitor) ListForks() []Fork { return m.forks }
 
 // RunPass polls all parties once. Whatever the parties do is in the report; an
-// error means that ctx ended or that a local file could not be read or written.
+// error means that ctx ended or that the state could not be saved.
 func (m *Monitor) RunPass(ctx context.Context) (*Report, error) {
 	current := newPass(ctx, m)
 	current.advanceCheckpoint()
@@ -122,8 +122,8 @@ func (m *Monitor) RunPass(ctx context.Context) (*Report, error) {
 	}
 	report := current.buildReport(time.Now())
 	if m.follower != nil && m.accepted != nil {
-		if err := cmp.Or(m.follower.updateKey(ctx, m.accepted, report), ctx.Err()); err != nil {
-			return nil, err
+		if m.follower.updateKey(ctx, m.accepted.Size, report); ctx.Err() != nil {
+			return nil, ctx.Err()
 		}
 	}
 	if m.metrics != nil {

@@ -13,7 +13,8 @@ type AlertKind string
 const (
 	// AlertFork: the monitor holds signed evidence of inconsistent checkpoints.
 	AlertFork AlertKind = "fork"
-	// AlertUnverified: too few parties answered, or a proof was not available.
+	// AlertUnverified: too few parties answered, or a proof or an input file was
+	// not available.
 	AlertUnverified AlertKind = "unverified"
 	// AlertFrozen: even the newest checkpoint is older than Config.MaxAge.
 	AlertFrozen AlertKind = "frozen"

@@ -54,7 +54,7 @@ func appendSubtreeProof(proof []byte, reader SubtreeReader, indexes []uint64, be
 // splitSubtree returns the start of the right child of [begin, end), which has
 // at least two leaves, and the number of indexes in the left child.
 func splitSubtree(indexes []uint64, begin, end uint64) (middle uint64, leftCount int) {
-	middle = begin + 1<<(bits.Len64(end-begin-1)-1)
+	middle = begin + receipt.GetSplitSize(end-begin)
 	leftCount, _ = slices.BinarySearch(indexes, middle)
 	return middle, leftCount
 }
