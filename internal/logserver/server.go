@@ -16,7 +16,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/net/netutil"
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/status"
@@ -114,10 +113,11 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		IdleTimeout:                  idleTimeout,
 		MaxHeaderBytes:               maxHeaderBytes,
 		DisableGeneralOptionsHandler: true,
+		ConnState:                    newConnectionLimiter(ctx, maxConnections),
 		ErrorLog:                     slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
 	}
 	result := make(chan error, 1)
-	go func() { result <- server.Serve(netutil.LimitListener(listener, maxConnections)) }()
+	go func() { result <- server.Serve(listener) }()
 	select {
 	case err := <-result:
 		return fmt.Errorf("serve the log API on %s: %w", listener.Addr(), errors.Join(err, server.Close()))
@@ -128,7 +128,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	if err := server.Shutdown(shutdownContext); err != nil {
 		_ = server.Close() // Slow readers must not delay the exit.
 	}
-	<-result
+	if err := <-result; !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("stop the log API on %s: %w", listener.Addr(), err)
+	}
 	return nil
 }
 
