@@ -93,3 +93,12 @@ func TestProbationDoublesOnRelapse(t *testing.T) {
 		t.Fatalf("a reinstated party with an open attempt has tier %d, expected %d", member.getTier(now), tierTrial)
 	}
 }
+
+func TestSlowPartyFailsItsTrialEarly(t *testing.T) {
+	p := newTestPool()
+	p.reinstate(testEpoch, 1)
+	observeLatency(p, protocol.NewPartySet(1), 2*testLatency, minTrialSampleCount)
+	if !p.getParty(1).isOnProbation {
+		t.Fatalf("party 1 is not on probation after %d slow answers", minTrialSampleCount)
+	}
+}

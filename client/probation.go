@@ -14,6 +14,8 @@ const (
 	relapseInterval = time.Minute
 	// slowMargin is added to 5/4 of the typical latency before a party is slow.
 	slowMargin = 50 * time.Millisecond
+	// minTrialSampleCount keeps a slow party's trial below 1% of the envelopes.
+	minTrialSampleCount = 2
 )
 
 // A fault is the reason for a probation.
@@ -72,7 +74,11 @@ func (p *pool) observeReceipt(now time.Time, answered *attempt, requestID string
 // cluster slows down or recovers, the medians follow one party at a time.
 func (p *pool) isSlow(member *party) bool {
 	reference := p.selectThirdLargest(func(other *party) time.Duration { return max(other.latencies.median, other.latencies.latest) })
-	return member.latencies.sampleCount >= windowSize && reference > 0 &&
+	minSampleCount := windowSize
+	if member.trialAnswerCount <= trialLength {
+		minSampleCount = minTrialSampleCount
+	}
+	return member.latencies.sampleCount >= minSampleCount && reference > 0 &&
 		min(member.latencies.median, member.latencies.latest) > reference*5/4+slowMargin
 }
 
