@@ -54,3 +54,17 @@ Summed commitments are compressed, since replicas keep them in memory and in sna
 
 Signers verify lazily, when asked for their pending messages, so a restart skips all verification of finished ceremonies:
 rebuilding 2,000 shares took 86 and 94 ms.
+
+## Does the simulation find bugs?
+
+Seeds 1 to 224 pass. Planted bugs, by how many of the 24 default seeds fail:
+
+| Bug | Failing seeds |
+|---|---|
+| a complaint does not cancel the round | 7 |
+| other parties' revealed shares are not checked | 2 |
+| dealings are decrypted but not verified | 1 |
+| one acknowledgement too few activates | 0 at first, then 24 |
+
+The last was missed because the auditor shares the registry's constant, and late holders hid the effect. The simulation
+now checks the literal numbers. A run of 2,000 seeds on an overloaded machine was stopped after 15 minutes with no result.

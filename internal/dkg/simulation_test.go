@@ -255,6 +255,10 @@ func (s *simulation) checkLog() {
 				s.t.Fatalf("dealing %v: shares of %q are revealed; accusers are %q", id, answered[id], accusers[id])
 			}
 		case dkg.TypeActivation:
+			// The numbers are literal, since the auditor shares its constants with the registry.
+			if holders := entry.Outcome.Holders; entry.Outcome.Dealers.Count() < 5 || holders.Count() < 6 || s.findCeremony(entry.CeremonyID).IsLogKey && holders != allParties {
+				s.t.Fatalf("ceremony %d activates with dealers %q and holders %q", entry.CeremonyID, entry.Outcome.Dealers, holders)
+			}
 			for _, dealer := range entry.Outcome.Dealers.Members() {
 				if id := (dealingID{entry.CeremonyID, dealer}); answered[id] != accusers[id] {
 					s.t.Fatalf("dealing %v counts with an unanswered complaint", id)
