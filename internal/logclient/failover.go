@@ -149,6 +149,11 @@ func fetchFromAll[Value any](ctx context.Context, c *Client, fetch func(context.
 	for range c.parties {
 		select {
 		case <-stragglerTimeout:
+			for _, source := range c.parties {
+				if errors.Is(answers[source.witness].Err, errStraggler) {
+					source.recordFailure()
+				}
+			}
 			return answers
 		case result := <-outcomes:
 			answers[result.source.witness] = Answer[Value]{result.value, result.err}
