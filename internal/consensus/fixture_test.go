@@ -61,8 +61,8 @@ func newTestConfig(payloads Payloads, challenge byte) Config {
 	}
 }
 
-// restart starts a Core from the records, and lets it resume in a stalled cluster.
-func (f *fixture) restart() {
+// start replaces the Core with one that starts from the records.
+func (f *fixture) start() {
 	f.t.Helper()
 	f.startCount++
 	core, err := New(newTestConfig(f, f.startCount), Stored{Records: f.records, Finalized: f.lastStored}, f.now)
@@ -71,10 +71,22 @@ func (f *fixture) restart() {
 	}
 	f.core, f.scheme, f.finalized = core, &countingScheme{signatureScheme: core.scheme}, nil
 	core.scheme = f.scheme
+}
+
+// receiveReports answers the latest query without any certificate or vote.
+func (f *fixture) receiveReports(challenge [32]byte, reporters protocol.PartySet) {
+	for _, id := range reporters.Members() {
+		f.receive(id, &Report{Query: Query{Challenge: challenge, Sequence: f.core.recovery.sequence}})
+	}
+}
+
+// restart starts a Core from the records, and lets it resume in a stalled cluster.
+func (f *fixture) restart() {
+	f.t.Helper()
+	f.start()
+	core := f.core
 	for range 100 {
-		for _, id := range core.others.Members() {
-			f.receive(id, &Report{Query: Query{Challenge: core.recovery.challenge, Sequence: core.recovery.sequence}})
-		}
+		f.receiveReports(core.recovery.challenge, core.others)
 		if f.advance(10 * time.Millisecond); core.getPhase() == PhaseResumed {
 			f.sent = nil
 			return

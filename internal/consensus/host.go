@@ -74,7 +74,8 @@ type Outgoing struct {
 type Output struct {
 	// Records must be appended to the vote log, or must atomically replace it if
 	// ReplaceRecords is true. They must be durable before the host sends the
-	// Messages of this or any later Output.
+	// Messages, or stores or serves the Finalized blocks, of this or any later
+	// Output: a block's certificate can contain a vote from these Records.
 	Records        [][]byte
 	ReplaceRecords bool
 	// Messages may be lost, reordered or duplicated.

@@ -38,39 +38,54 @@ var mutations = []mutation{
 	{"CompactionDropsVotes", "votelog.go", "for _, vote := range c.ownVotes[view] {\n\t\t\tif vote != nil {\n\t\t\t\tc.persist", "for _, vote := range c.ownVotes[view] {\n\t\t\tif vote != nil && view < c.view {\n\t\t\t\tc.persist"},
 	{"ReplayedVoteNotCounted", "votelog.go", "c.countVote(vote)", ""},
 	{"AbstentionOneViewShort", "recovery.go", "highestCertifiedView+2", "highestCertifiedView+1"},
-	{"RejoinWithFourReports", "recovery.go", "rejoinReportCount = protocol.Quorum\n", "rejoinReportCount = protocol.Quorum - 1\n"},
-	{"ChallengeNotChecked", "recovery.go", "report.Challenge != r.challenge || ", ""},
 	{"StalePartyResumes", "recovery.go", "(!r.stale || r.forced) && ", ""},
 	{"OldVoteIsEvidence", "recovery.go", "subject.View > c.recovery.evidenceFloor && ", ""},
 	{"EvidenceNotVerified", "recovery.go", " && c.verifyRelayedVote(from, *vote)", ""},
 	{"NeverResumes", "recovery.go", "r.resumed = true", ""},
 }
 
-// TestSimulationFindsPlantedBugs compiles each mutation through an overlay, so
-// that product code needs no switch, and expects TestSimulation to fail.
+// rareMutations need states that random schedules reach too seldom. The key is
+// the directed test that finds each.
+var rareMutations = map[string]mutation{
+	"TestReportsFromDifferentTimesDoNotAddUp":        {"ReportsAddUpOverTime", "recovery.go", "c.countConcurrentReports(report.Sequence)", "c.countReporters()"},
+	"TestFourReportsDoNotBoundEarlierVotes":          {"RejoinWithFourReports", "recovery.go", "rejoinReportCount = protocol.Quorum\n", "rejoinReportCount = protocol.Quorum - 1\n"},
+	"TestReportsForEarlierStartAreIgnored":           {"ChallengeNotChecked", "recovery.go", "report.Challenge != r.challenge || ", ""},
+	"TestVotedBlockIsKeptUntilStoredWithCertificate": {"UncertifiedBlockCountsAsArchived", "chain.go", "if ch.stored.certified {", "if true {"},
+}
+
 func TestSimulationFindsPlantedBugs(t *testing.T) {
 	for _, m := range mutations {
-		t.Run(m.name, func(t *testing.T) {
-			source, err := os.ReadFile(m.file)
-			if err != nil {
-				t.Fatal(err)
-			}
-			if count := strings.Count(string(source), m.original); count != 1 {
-				t.Fatalf("%s has %d occurrences of %q, expected 1", m.file, count, m.original)
-			}
-			if *mutationScheduleCount == "" {
-				t.Skip("set -mutation-schedules to search for the bug")
-			}
-			overlay := writeOverlay(t, m.file, strings.Replace(string(source), m.original, m.replacement, 1))
-			output, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", "^TestSimulation$", ".",
-				"-schedules", *mutationScheduleCount).CombinedOutput()
-			violation := regexp.MustCompile(`seed \d+ at .*`).Find(output)
-			if violation == nil {
-				t.Fatalf("the simulation found no violation:\n%s", output)
-			}
-			t.Logf("%.150s", violation)
-		})
+		t.Run(m.name, func(t *testing.T) { expectFailure(t, m, "TestSimulation") })
 	}
+}
+
+func TestDirectedTestsFindPlantedBugs(t *testing.T) {
+	for testName, m := range rareMutations {
+		t.Run(m.name, func(t *testing.T) { expectFailure(t, m, testName) })
+	}
+}
+
+// expectFailure compiles m through an overlay, so that product code needs no
+// switch, and expects the named test to fail.
+func expectFailure(t *testing.T, m mutation, testName string) {
+	source, err := os.ReadFile(m.file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if count := strings.Count(string(source), m.original); count != 1 {
+		t.Fatalf("%s has %d occurrences of %q, expected 1", m.file, count, m.original)
+	}
+	if *mutationScheduleCount == "" {
+		t.Skip("set -mutation-schedules to search for the bug")
+	}
+	overlay := writeOverlay(t, m.file, strings.Replace(string(source), m.original, m.replacement, 1))
+	output, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", "^"+testName+"$", ".",
+		"-schedules", *mutationScheduleCount).CombinedOutput()
+	failure := regexp.MustCompile(`--- FAIL: .*\n\s*(.*)`).FindSubmatch(output)
+	if failure == nil {
+		t.Fatalf("%s did not fail:\n%s", testName, output)
+	}
+	t.Logf("%.150s", failure[1])
 }
 
 func writeOverlay(t *testing.T, file, content string) string {

@@ -175,6 +175,36 @@ func TestReportsFromDifferentTimesDoNotAddUp(t *testing.T) {
 	waitForPhase(t, s, PhaseRejoined, victim)
 }
 
+// Two peers lag and two hide their certificates, so all four reports are low.
+func TestFourReportsDoNotBoundEarlierVotes(t *testing.T) {
+	f := newFixture(t)
+	f.receive(1, makeCertificate(makeNullifySubject(4)))
+	f.advance(time.Second)
+	f.expectVote(makeNullifySubject(5), true)
+	f.records, f.sent = nil, nil
+	f.start()
+	for range 100 {
+		f.receiveReports(f.core.recovery.challenge, protocol.NewPartySet(1, 2, 3, 4))
+		f.advance(10 * time.Millisecond)
+	}
+	block := f.makeBlock(5, nil)
+	f.receive(1, makeCertificate(makeSubject(Notarize, block)))
+	f.expectVote(makeSubject(Finalize, block), false)
+}
+
+func TestReportsForEarlierStartAreIgnored(t *testing.T) {
+	f := newFixture(t)
+	earlierChallenge := f.core.recovery.challenge
+	f.start()
+	for range 100 {
+		f.receiveReports(earlierChallenge, f.core.others)
+		f.advance(10 * time.Millisecond)
+	}
+	if phase := f.core.GetStatus().Phase; phase != PhaseQuerying {
+		t.Errorf("phase is %s, expected %s", phase, PhaseQuerying)
+	}
+}
+
 // No block store holds the notarized block, so only the vote logs can supply it.
 func TestNotarizedBlockSurvivesTotalPowerLoss(t *testing.T) {
 	s := startCluster(t, 30*time.Millisecond)

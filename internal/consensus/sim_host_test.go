@@ -65,6 +65,8 @@ type simHost struct {
 	backups []simDisk
 	// chain is what the host has been given, of which disk.blocks is a prefix.
 	chain []protocol.FinalizedBlock
+	// storableHeight is the part of chain whose preceding records are durable.
+	storableHeight int
 	// firstOpen is the index of the first envelope that is not in chain.
 	firstOpen int
 
@@ -102,7 +104,7 @@ func (h *simHost) start() {
 	}
 	s := h.sim
 	s.logf("host %d (%s) starts with %d records and %d blocks", h.index, h.id, len(h.disk.records), len(h.disk.blocks))
-	h.chain, h.firstOpen, h.wakeAt = nil, 0, never
+	h.chain, h.storableHeight, h.firstOpen, h.wakeAt = nil, len(h.disk.blocks), 0, never
 	for i := range s.envelopes {
 		s.envelopes[i].finalizedAt[h.index] = 0
 	}
@@ -148,7 +150,7 @@ func (h *simHost) crash() {
 	} else if w != nil && s.drawBool(0.5) {
 		h.writeRecords(w.Records, true)
 	}
-	h.disk.blocks = h.chain[:len(h.disk.blocks)+s.random.IntN(len(h.chain)-len(h.disk.blocks)+1)]
+	h.disk.blocks = h.chain[:len(h.disk.blocks)+s.random.IntN(h.storableHeight-len(h.disk.blocks)+1)]
 	h.core, h.writing, h.isStoring, h.isSyncing = nil, nil, false, false
 	h.incarnation++
 	h.announceLinks(false)
@@ -199,11 +201,12 @@ func (h *simHost) takeOutput() {
 		h.appendBlock(finalized)
 	}
 	if len(output.Records) == 0 {
+		h.storableHeight = len(h.chain)
 		h.sendMessages(output.Messages)
 	} else {
 		h.startWriting(output)
 	}
-	if len(h.chain) > len(h.disk.blocks) && !h.isStoring {
+	if h.storableHeight > len(h.disk.blocks) && !h.isStoring {
 		h.startStoring()
 	}
 	if output.NeedsSync && !h.isSyncing {
@@ -230,7 +233,7 @@ func (h *simHost) startWriting(output Output) {
 	hasRejoined := h.core.recovery.rejoined
 	h.schedule(h.sim.drawDuration(h.sim.diskDelay), func() {
 		h.writeRecords(output.Records, output.ReplaceRecords)
-		h.writing = nil
+		h.writing, h.storableHeight = nil, len(h.chain)
 		if hasRejoined {
 			h.sim.checker.observeRejoin(h.id)
 		}
@@ -240,7 +243,7 @@ func (h *simHost) startWriting(output Output) {
 
 func (h *simHost) startStoring() {
 	h.isStoring = true
-	height := len(h.chain)
+	height := h.storableHeight
 	h.schedule(h.sim.drawDuration(h.sim.storeDelay), func() {
 		h.isStoring, h.disk.blocks = false, h.chain[:height]
 		h.core.NotifyStored(h.getClock(), uint64(height))
