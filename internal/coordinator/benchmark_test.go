@@ -89,13 +89,17 @@ func BenchmarkFaultOnset(b *testing.B) {
 	}
 }
 
-// BenchmarkSustainedRate drives one coordinator at 80 ms for 5 seconds. Run it
-// with -benchtime 1x.
+// BenchmarkSustainedRate drives one coordinator for 5 seconds. Both cases keep
+// 1,600 signatures in flight; the second tests the pools' depth with a fifth of
+// the CPU. Run it with -benchtime 1x.
 func BenchmarkSustainedRate(b *testing.B) {
-	for _, rate := range []int{12_000, 20_000} {
-		b.Run(fmt.Sprint(rate), func(b *testing.B) {
-			c := startDistantCluster(b, 80*time.Millisecond)
-			c.reportLatencies(b, c.runLoad(rate, 5*time.Second, func(time.Duration) {}))
+	for _, load := range []struct {
+		rate      int
+		roundTrip time.Duration
+	}{{20_000, 80 * time.Millisecond}, {4_000, 400 * time.Millisecond}} {
+		b.Run(fmt.Sprintf("%d/%s", load.rate, load.roundTrip), func(b *testing.B) {
+			c := startDistantCluster(b, load.roundTrip)
+			c.reportLatencies(b, c.runLoad(load.rate, 5*time.Second, func(time.Duration) {}))
 		})
 	}
 }

@@ -10,6 +10,10 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
+// errNoShare is normal just after an activation, which a signer learns of later
+// than a coordinator.
+var errNoShare = errors.New("no share")
+
 // workspace is the locked memory of one worker.
 type workspace struct {
 	nonces      [wire.MaxSigningItems]frost.Nonce
@@ -78,7 +82,7 @@ func (g *gate) authorizePayouts(job *wire.SignerJob, shares []frost.KeyShare) ([
 		items[i] = frost.SignItem{Share: &shares[i], Message: message}
 	}
 	if missing := g.shares.loadPayoutShares(shares); missing >= 0 {
-		return nil, fmt.Errorf("no share of the key of entry %d", indexes[missing])
+		return nil, fmt.Errorf("%w of the key of entry %d", errNoShare, indexes[missing])
 	}
 	return items, nil
 }
@@ -91,7 +95,7 @@ func (g *gate) authorizeCheckpoint(job *wire.SignerJob, shares []frost.KeyShare)
 		return nil, err
 	}
 	if !g.shares.loadLogShare(&shares[0]) {
-		return nil, errors.New("no share of the log key")
+		return nil, fmt.Errorf("%w of the log key", errNoShare)
 	}
 	return []frost.SignItem{{Share: &shares[0], Message: head.Body()}}, nil
 }

@@ -1,8 +1,11 @@
 package signer
 
 import (
+	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -101,8 +104,12 @@ func (s *Signer) answerJob(next task, space *workspace) *wire.SigningEvent {
 	if err != nil {
 		response.Refusal = fmt.Sprintf("%.200s", err)
 		s.metrics.refusals[coordinator-1].Inc()
+		level := slog.LevelWarn
+		if errors.Is(err, errNoShare) {
+			level = slog.LevelInfo
+		}
 		s.refusalLog.Do(func() {
-			s.logger.Warn("refused to sign", "coordinator", coordinator.String(), "error", response.Refusal)
+			s.logger.Log(context.Background(), level, "refused to sign", "coordinator", coordinator.String(), "error", response.Refusal)
 		})
 	} else {
 		response.Shares = shares
