@@ -1,0 +1,91 @@
+package byzantine
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/purlane/custody/internal/dkg"
+	"github.com/purlane/custody/internal/dkg/dkgtest"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/wire"
+)
+
+// signerLink misbehaves between the party's replica and its own signer.
+type signerLink struct {
+	*Proxy
+	*link
+	cheater dkgtest.Cheater
+	// purpose is that of the signer's hello, or 0 before it.
+	purpose atomic.Int32
+
+	ceremonyMutex sync.Mutex
+	ceremonies    map[uint64]*dkg.Ceremony
+}
+
+func newSignerLink(p *Proxy, l *link) *signerLink {
+	return &signerLink{
+		Proxy: p, link: l, ceremonies: make(map[uint64]*dkg.Ceremony),
+		cheater: dkgtest.Cheater{Genesis: p.replica.Genesis, Party: p.replica.Party, SignerKey: p.signerKey},
+	}
+}
+
+func (s *signerLink) isCeremony() bool {
+	return s.purpose.Load() == int32(wire.SignerHello_PURPOSE_CEREMONY)
+}
+
+func (s *signerLink) rewriteInbound(frame []byte) []byte {
+	if hello := new(wire.SignerHello); s.purpose.Load() == 0 && proto.Unmarshal(frame, hello) == nil {
+		s.purpose.Store(int32(hello.Purpose))
+	} else if s.isCeremony() {
+		return rewriteMessage(s.rewriteUpdate)(frame)
+	}
+	return frame
+}
+
+func (s *signerLink) rewriteOutbound(frame []byte) []byte {
+	if s.isCeremony() {
+		return rewriteMessage(s.observeFeed)(frame)
+	}
+	if !s.isEnabled(RequestUnlogged) {
+		return frame
+	}
+	return rewriteMessage(func(command *wire.SignerCommand) bool {
+		if attachments := command.GetJob().GetEntries().GetAttachments(); len(attachments) > 0 && s.act(RequestUnlogged) {
+			attachments[0] = append(attachments[0], " and pay the liars"...)
+		}
+		return true
+	})(frame)
+}
+
+func (s *signerLink) observeFeed(feed *wire.CeremonyFeed) bool {
+	for _, data := range feed.GetEntries().GetEntries() {
+		entry, err := dkg.ParseEntry(s.replica.Genesis, data)
+		switch {
+		case err != nil:
+		case entry.Type == dkg.TypeStart:
+			s.ceremonyMutex.Lock()
+			s.ceremonies[entry.CeremonyID] = entry.Ceremony
+			s.ceremonyMutex.Unlock()
+		case entry.Type == dkg.TypeDealing && entry.Message.Sender != s.replica.Party && s.act(AccuseFalsely):
+			s.inner.Send(&wire.CeremonyUpdate{Body: &wire.CeremonyUpdate_Message{Message: s.cheater.AccuseDealer(entry.Message.Header)}})
+		}
+	}
+	return true
+}
+
+func (s *signerLink) rewriteUpdate(update *wire.CeremonyUpdate) bool {
+	message, err := dkg.ParseMessage(s.replica.Genesis, update.GetMessage())
+	if err != nil || message.Type != dkg.TypeDealing || !s.act(CheatAsDealer) {
+		return true
+	}
+	s.ceremonyMutex.Lock()
+	ceremony := s.ceremonies[message.CeremonyID]
+	s.ceremonyMutex.Unlock()
+	victims := protocol.NewPartySet((protocol.AllParties &^ s.config.Liars).Members()[:2]...)
+	defect := dkgtest.Defect((message.CeremonyID + uint64(s.replica.Party)) % dkgtest.DefectCount)
+	body, err := s.cheater.CorruptDealing(ceremony, message, defect, victims)
+	update.Body = &wire.CeremonyUpdate_Message{Message: body}
+	return err == nil
+}

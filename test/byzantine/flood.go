@@ -1,0 +1,96 @@
+package byzantine
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"math/big"
+	"time"
+
+	"github.com/purlane/custody/internal/consensus"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/transport"
+	"github.com/purlane/custody/internal/wire"
+)
+
+// floodInterval gives each peer about 5,000 messages and 12 MB a second.
+const floodInterval = 20 * time.Millisecond
+
+func newRandomBytes(size int) []byte {
+	data := make([]byte, size)
+	rand.Read(data)
+	return data
+}
+
+func (p *Proxy) flood(ctx context.Context) {
+	ticker := time.NewTicker(floodInterval)
+	defer ticker.Stop()
+	for round := uint64(0); ; round++ {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if !p.act(Flood) {
+			continue
+		}
+		for lane, frames := range p.buildFlood(round) {
+			for _, l := range p.listPeerLinks(lane) {
+				for _, frame := range frames {
+					l.outer.SendFrame(frame)
+				}
+			}
+		}
+		if peer := protocol.PartyID(round%protocol.PartyCount + 1); peer != p.replica.Party {
+			go p.sendOversizedFrame(ctx, peer)
+		}
+	}
+}
+
+func (p *Proxy) buildFlood(round uint64) map[transport.Lane][][]byte {
+	// An envelope from a liar's own key is well-formed and never admitted.
+	builder := protocol.NewEnvelopeBuilder(p.config.SubmitterID)
+	for range 8 {
+		builder.AddRequest("forged-flood", "key-0", [protocol.SaltSize]byte(newRandomBytes(protocol.SaltSize)), make([]byte, protocol.MaxMessageSize))
+	}
+	frames := map[transport.Lane][][]byte{
+		transport.LaneEnvelopes: {builder.Sign(p.clusterID, time.Now().Add(protocol.DefaultEnvelopeLifetime), p.replica.ReplicaKey)},
+		transport.LaneConsensus: {newRandomBytes(consensus.MaxMessageSize + 1)},
+	}
+	for i := range uint64(25) {
+		// The distance runs from the next views to the far future.
+		view := p.view.Load() + 1<<((round+i)%48)
+		frames[transport.LaneConsensus] = append(frames[transport.LaneConsensus],
+			p.signVote(consensus.Notarize, view, protocol.Digest(newRandomBytes(32))).Marshal(),
+			(&consensus.Certificate{Subject: consensus.Subject{Kind: consensus.Nullify, View: view}, Signers: protocol.AllParties >> 2}).Marshal(),
+			(&consensus.BackfillRequest{ThroughView: view}).Marshal())
+		frames[transport.LaneControl] = append(frames[transport.LaneControl], transport.Marshal(&wire.Control{
+			Acknowledged: newRandomBytes(32 * 32),
+			Queries:      []*wire.EnvelopeQuery{{Height: 1 + round%64, Digests: newRandomBytes(32)}},
+			Cosignatures: []*wire.SizedCosignature{{Size: view << 8, Cosignature: p.cosignFalseRoot(view << 8)}},
+		}))
+	}
+	return frames
+}
+
+// sendOversizedFrame announces a frame of 2 GiB, which the transport package
+// would refuse to send, on a connection of its own.
+func (p *Proxy) sendOversizedFrame(ctx context.Context, peer protocol.PartyID) {
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, p.replica.ReplicaKey.Public(), p.replica.ReplicaKey)
+	if err != nil {
+		panic(err)
+	}
+	dialer := tls.Dialer{Config: &tls.Config{
+		Certificates:       []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: p.replica.ReplicaKey}},
+		NextProtos:         []string{string(transport.LaneSync)},
+		InsecureSkipVerify: true,
+	}}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if conn, err := dialer.DialContext(ctx, "tcp", p.config.PeerAddresses[peer-1]); err == nil {
+		_, _ = conn.Write(append([]byte{0x7f, 0xff, 0xff, 0xff}, make([]byte, 64<<10)...))
+		_ = conn.Close()
+	}
+}

@@ -1,0 +1,168 @@
+package byzantine
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/consensus"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/transport"
+)
+
+// Proxy is the lying half of one party.
+type Proxy struct {
+	config    Config
+	replica   *config.Replica
+	signerKey ed25519.PrivateKey
+	clusterID protocol.Digest
+	logger    *slog.Logger
+	// identities maps a public key to the TLS identity that poses as its holder.
+	identities   map[string]*transport.Identity
+	submitterKey ed25519.PublicKey
+
+	behaviors atomic.Pointer[[]Behavior]
+	// view is the highest view that the replica has voted in.
+	view atomic.Uint64
+	// oldCertificate is the first certificate that the replica sent.
+	oldCertificate atomic.Pointer[consensus.Certificate]
+	// cosignedSize is the last size for which the proxy cosigned a false root.
+	cosignedSize atomic.Uint64
+	// withheld is an envelope from a client that no peer has been given.
+	withheld atomic.Pointer[protocol.Envelope]
+	// lastSubmit is the last envelope whose receipts the replica returned.
+	lastSubmit atomic.Pointer[[]byte]
+
+	mutex sync.Mutex // guards the fields below
+	links map[*link]bool
+	// actionCounts holds, for each behaviour, the messages that it changed or made.
+	actionCounts map[Behavior]int
+}
+
+// NewProxy loads the keys that configuration names.
+func NewProxy(configuration Config, logger *slog.Logger) (*Proxy, error) {
+	replica, replicaErr := config.LoadReplica(configuration.ReplicaConfig)
+	signer, signerErr := config.LoadSigner(configuration.SignerConfig)
+	submitterKey, submitterErr := config.LoadPrivateKey(configuration.SubmitterKeyFile)
+	if err := errors.Join(replicaErr, signerErr, submitterErr); err != nil {
+		return nil, err
+	}
+	p := &Proxy{
+		config: configuration, replica: replica, signerKey: signer.SignerKey, clusterID: replica.Genesis.ClusterID(), logger: logger,
+		submitterKey: submitterKey.Public().(ed25519.PublicKey),
+		identities:   make(map[string]*transport.Identity), links: make(map[*link]bool), actionCounts: make(map[Behavior]int),
+	}
+	p.behaviors.Store(new([]Behavior))
+	keys := []ed25519.PrivateKey{signer.SignerKey, submitterKey}
+	for _, path := range configuration.PeerKeyFiles {
+		secrets, err := config.LoadSecrets(path, "", config.RoleReplica)
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, secrets.GetPrivateKey())
+	}
+	for _, key := range keys {
+		identity, err := transport.NewIdentity(key)
+		if err != nil {
+			return nil, err
+		}
+		p.identities[string(key.Public().(ed25519.PublicKey))] = identity
+	}
+	return p, nil
+}
+
+func (p *Proxy) getIdentity(party protocol.PartyID) *transport.Identity {
+	return p.identities[string(p.replica.Genesis.Party(party).ReplicaKey)]
+}
+
+func (p *Proxy) getInnerEndpoint() transport.Endpoint { return p.replica.Endpoints[p.replica.Party-1] }
+
+func (p *Proxy) isEnabled(behavior Behavior) bool {
+	return slices.Contains(*p.behaviors.Load(), behavior)
+}
+
+// act reports whether behavior is enabled and, if so, counts one action. Tests
+// read the counts to check that the misbehaviour really took place.
+func (p *Proxy) act(behavior Behavior) bool {
+	if !p.isEnabled(behavior) {
+		return false
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.actionCounts[behavior]++
+	return true
+}
+
+// Run serves until ctx ends.
+func (p *Proxy) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	listen := func(address string, identity *transport.Identity, handle func(*transport.Conn)) {
+		group.Go(func() error {
+			listener, err := net.Listen("tcp", address)
+			if err == nil {
+				identity.Serve(ctx, listener, p.logger, func(transport.Lane, ed25519.PublicKey) bool { return true }, handle)
+			}
+			return err
+		})
+	}
+	self := p.replica.Party
+	listen(p.config.ListenAddress, p.getIdentity(self), func(outer *transport.Conn) {
+		identity := p.identities[string(outer.PeerKey())]
+		if identity == nil {
+			identity = p.getIdentity(self) // An operator's key carries no authority.
+		}
+		if inner, err := identity.Dial(ctx, p.getInnerEndpoint(), outer.Lane()); err == nil {
+			peer, _ := p.replica.Genesis.FindReplica(outer.PeerKey())
+			p.serveLink(&link{peer: peer, inner: inner, outer: outer})
+		}
+	})
+	for _, peer := range protocol.AllParties.Without(self).Members() {
+		listen(p.replica.Endpoints[peer-1].Address, p.getIdentity(peer), func(inner *transport.Conn) {
+			endpoint := transport.Endpoint{Address: p.config.PeerAddresses[peer-1], Key: p.replica.Genesis.Party(peer).ReplicaKey}
+			if outer, err := p.getIdentity(self).Dial(ctx, endpoint, inner.Lane()); err == nil {
+				p.serveLink(&link{peer: peer, inner: inner, outer: outer, isDialedByReplica: true})
+			}
+		})
+	}
+	group.Go(func() error { return serveHTTP(ctx, p.config.PublicListenAddress, p.newPublicHandler()) })
+	group.Go(func() error { return serveHTTP(ctx, p.config.ControlAddress, p.newControlHandler()) })
+	group.Go(func() error { p.drainPools(ctx); return nil })
+	group.Go(func() error { p.flood(ctx); return nil })
+	return group.Wait()
+}
+
+func serveHTTP(ctx context.Context, address string, handler http.Handler) error {
+	server := &http.Server{Addr: address, Handler: handler}
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	if err := server.ListenAndServe(); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// newControlHandler answers PUT /behaviors with the action counts so far.
+func (p *Proxy) newControlHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("PUT /behaviors", func(response http.ResponseWriter, request *http.Request) {
+		var behaviors []Behavior
+		if err := json.NewDecoder(request.Body).Decode(&behaviors); err != nil {
+			http.Error(response, err.Error(), http.StatusBadRequest)
+			return
+		}
+		p.behaviors.Store(&behaviors)
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		_ = json.NewEncoder(response).Encode(p.actionCounts)
+	})
+	return mux
+}

@@ -1,0 +1,79 @@
+package byzantine
+
+import (
+	"bytes"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"time"
+
+	"github.com/purlane/custody/internal/consensus"
+	"github.com/purlane/custody/internal/cosign"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/wire"
+)
+
+// falseRoot is the root that both liars cosign for every size.
+var falseRoot = [32]byte{0: 0xf0, 31: 0x0f}
+
+func (p *Proxy) cosignFalseRoot(size uint64) *wire.Cosignature {
+	return cosign.Sign(p.replica.Genesis, p.replica.Party, p.replica.CosignerKey, size, falseRoot, uint64(time.Now().Unix()))
+}
+
+func (p *Proxy) rewriteControl(message *wire.Control) bool {
+	for _, sized := range message.Cosignatures {
+		if p.act(ForkCheckpoint) {
+			sized.Cosignature = p.cosignFalseRoot(sized.Size)
+			p.cosignedSize.Store(sized.Size)
+		}
+	}
+	return true
+}
+
+func (p *Proxy) rewriteEnvelope(l *link, frame []byte) []byte {
+	if p.act(WithholdEnvelopes) || l.peer != consensus.GetLeader(p.view.Load()+2) && p.act(SendToLeaderOnly) {
+		return nil
+	}
+	if envelope, err := protocol.ParseEnvelope(frame); err == nil && isOld(envelope) && p.act(LieInRecovery) {
+		frame = bytes.Clone(frame)
+		frame[len(frame)-1] ^= 1
+	}
+	return frame
+}
+
+// isOld reports whether the envelope is past ordering, and so is being fetched for a catch-up.
+func isOld(envelope *protocol.Envelope) bool {
+	return time.Until(time.UnixMilli(int64(envelope.NotAfterMS))) < protocol.DefaultEnvelopeLifetime-time.Second
+}
+
+func (p *Proxy) rewriteSyncResponse(response *wire.SyncResponse) bool {
+	if len(response.Blocks) > 0 && p.act(LieInRecovery) {
+		synced := response.Blocks[len(response.Blocks)/2]
+		block, err := protocol.ParseBlock(synced.Block)
+		if err != nil {
+			return false
+		}
+		block.Envelopes = nil
+		block.TimestampMS++
+		synced.Block = block.Marshal()
+	}
+	return true
+}
+
+// newPublicHandler forwards the public API, except for a forked checkpoint.
+func (p *Proxy) newPublicHandler() http.Handler {
+	forward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: p.replica.PublicListenAddress})
+	forward.ErrorHandler = func(response http.ResponseWriter, _ *http.Request, _ error) {
+		response.WriteHeader(http.StatusBadGateway)
+	}
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		size := p.cosignedSize.Load()
+		if request.URL.Path != "/checkpoint" || size == 0 || !p.act(ForkCheckpoint) {
+			forward.ServeHTTP(response, request)
+			return
+		}
+		// Two parties cannot get the log key's signature, so the note has a false one.
+		forked := &wire.Checkpoint{Size: size, Root: falseRoot[:], Cosignatures: []*wire.Cosignature{p.cosignFalseRoot(size)}, LogSignature: make([]byte, 64)}
+		_, _ = response.Write(cosign.FormatNote(p.replica.Genesis, p.replica.Genesis.Party(p.replica.Party).CosignerKey, forked))
+	})
+}

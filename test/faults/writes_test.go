@@ -1,0 +1,35 @@
+package faults
+
+import (
+	"errors"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/purlane/custody/internal/devnet"
+	"github.com/purlane/custody/test/cluster"
+)
+
+// failWrites makes the file writes of two replicas fail, as a full disk does,
+// and requires that they stop and name the cause. The limit leaves room for the
+// log file, which is smaller than the block store.
+func (r *run) failWrites() {
+	const fileSizeLimit = 32 << 10
+	r.forEachParty(consecutivePair, func(party *devnet.Party) error {
+		return unix.Prlimit(party.Replica.GetPID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: fileSizeLimit, Max: fileSizeLimit}, nil)
+	})
+	r.forEachParty(consecutivePair, func(party *devnet.Party) error {
+		cluster.WaitUntil(r.t, "the replica stops", func() error {
+			if party.Replica.IsRunning() {
+				return errors.New("it is running")
+			}
+			return nil
+		})
+		if tail := party.Replica.ReadLogTail(); !strings.Contains(tail, "file too large") {
+			r.t.Errorf("the log of %s does not name the cause:\n%s", party.ID, tail)
+		}
+		return nil
+	})
+	r.holdFault()
+	r.restartParties(consecutivePair)
+}
