@@ -67,7 +67,7 @@ cluster that signs 2,000/s. So the limit is 36,000 until no answer has been fast
 measured throughput. In a queue model at twice the capacity (2,000, 15,000 and 120,000/s), goodput stays above 99% and latency under 2 s.
 
 The cost is the onset of overload: up to 36,000 requests are admitted before a standing queue can be told from a stall. A real cluster
-that was limited to about 3,000/s and offered 12,000/s answered that backlog with a p99 of 7.8 s, and five calls timed out.
+that was limited to about 3,000/s and offered 12,000/s answered that backlog with a p99 of 7.8 s, and five calls ended as unavailable.
 
 ## Verification
 
