@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -38,7 +39,7 @@ func (c *devCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		}
 	}
 	network, err := devnet.Start(ctx, options)
-	if err != nil && ctx.Err() != nil {
+	if ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
 		logger.Info("interrupted; the same command resumes the set-up")
 		return nil
 	} else if err != nil {

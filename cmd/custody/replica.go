@@ -17,5 +17,5 @@ func (c *replicaCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	return replica.Run(ctx, configuration, logger.With("party", int(configuration.Party)))
+	return replica.Run(ctx, configuration, logger.With("self", configuration.Party.String()))
 }

@@ -21,7 +21,7 @@ func (c *signerCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	logger = logger.With("party", int(configuration.Party))
+	logger = logger.With("self", configuration.Party.String())
 	registry := admin.NewRegistry()
 	server, err := signer.New(signer.Config{
 		Genesis: configuration.Genesis, Party: configuration.Party, SignerKey: configuration.SignerKey,

@@ -9,7 +9,7 @@ import (
 	"github.com/purlane/custody/internal/statedir"
 )
 
-// ManifestFileName is the file that exists while a network can sign.
+// ManifestFileName is the file that each start removes, and writes once it can sign.
 const ManifestFileName = "dev.json"
 
 // Manifest is the content of dev.json. All paths are absolute.

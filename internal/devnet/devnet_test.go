@@ -1,0 +1,82 @@
+package devnet
+
+import (
+	"net"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+func TestReservedRangesAreDistinct(t *testing.T) {
+	// Without the reservations, 40 draws from 200 ranges would repeat one.
+	reserved := make(map[int]bool)
+	for range 40 {
+		basePort, reservation, err := ReservePorts()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer reservation.Close()
+		if reserved[basePort] {
+			t.Fatalf("base port %d was reserved twice", basePort)
+		}
+		reserved[basePort] = true
+	}
+}
+
+func TestPortLayoutHasNoOverlap(t *testing.T) {
+	ports := portRange(DefaultBasePort)
+	addresses := []string{ports.getAddress(gatewayOffset), ports.getAddress(gatewayAdminOffset), ports.getAddress(reservationOffset)}
+	for _, id := range protocol.AllParties.Members() {
+		addresses = append(addresses, ports.getAddress(proxiedOffset+int(id)))
+		for offset := range firstSignerAdminOffset + MaxSignerCount {
+			addresses = append(addresses, ports.getPartyAddress(id, offset))
+		}
+	}
+	isUsed := make(map[string]bool)
+	for _, address := range addresses {
+		if _, port, _ := net.SplitHostPort(address); isUsed[address] || port < "7400" || port > "7499" {
+			t.Errorf("%s is used twice or is outside 7400 to 7499", address)
+		}
+		isUsed[address] = true
+	}
+}
+
+func TestStartReportsLogOfFailedChild(t *testing.T) {
+	basePort, reservation, err := ReservePorts()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reservation.Close()
+	options := Options{Directory: t.TempDir(), BasePort: basePort, EditParty: func(plan *PartyPlan) error {
+		plan.ReplicaCommand, plan.Signers[0].Command = []string{"sleep", "600"}, []string{"sleep", "600"}
+		if plan.ID == 4 {
+			plan.Signers[0].Command = []string{"sh", "-c", "echo cannot lock memory; exit 1"}
+		}
+		return nil
+	}}
+	// The second start also shows that the first released the directory.
+	for range 2 {
+		if _, err := Start(t.Context(), options); err == nil || !strings.Contains(err.Error(), "party-4-signer exited") || !strings.Contains(err.Error(), "cannot lock memory") {
+			t.Fatalf("error is %v, expected the name and the log of the failed signer", err)
+		}
+	}
+}
+
+func TestStopEndsPausedProcess(t *testing.T) {
+	process := &Process{Name: "sleeper", Command: []string{"sleep", "600"}, LogFile: filepath.Join(t.TempDir(), "log")}
+	if err := process.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer process.Kill()
+	if process.Start() == nil {
+		t.Error("a running process was started again")
+	}
+	if err := process.Pause(); err != nil {
+		t.Fatal(err)
+	}
+	if err := process.Stop(); process.IsRunning() || err == nil || !strings.Contains(err.Error(), "signal: terminated") {
+		t.Errorf("Stop returned %v, expected the exit by SIGTERM", err)
+	}
+}

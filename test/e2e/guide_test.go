@@ -1,0 +1,82 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/purlane/custody/test/cluster"
+)
+
+// TestOperatorGuide runs the sh blocks of docs/operations.md in one shell.
+func TestOperatorGuide(t *testing.T) {
+	requirePrograms(t, "bash", "curl")
+	var script strings.Builder
+	for _, block := range regexp.MustCompile("(?ms)^```sh\n(.*?)^```$").FindAllStringSubmatch(readRepositoryFile(t, "docs/operations.md"), -1) {
+		script.WriteString(block[1])
+	}
+	directory, binaryDirectory := t.TempDir(), t.TempDir()
+	cluster.RequireNoError(t, os.Symlink(cluster.GetBinary(t), filepath.Join(binaryDirectory, "custody")))
+	// A file, unlike a pipe, does not make Run wait for servers left behind.
+	outputFile, err := os.Create(filepath.Join(t.TempDir(), "output"))
+	cluster.RequireNoError(t, err)
+	defer outputFile.Close()
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*cluster.Timeout)
+	defer cancel()
+	shell := exec.CommandContext(ctx, "bash", "-euo", "pipefail", "-c", script.String())
+	shell.Dir, shell.Stdout, shell.Stderr = directory, outputFile, outputFile
+	shell.Env = append(shell.Environ(), fmt.Sprintf("BASE_PORT=%d", cluster.ReservePorts(t)), "PATH="+binaryDirectory+":"+os.Getenv("PATH"))
+	shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	cluster.RequireNoError(t, shell.Start())
+	shellErr := shell.Wait()
+	hadSurvivors := syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) == nil
+	output, err := os.ReadFile(outputFile.Name())
+	cluster.RequireNoError(t, err)
+	if shellErr != nil || hadSurvivors {
+		t.Fatalf("the guide ended with error %v and left processes: %t\n%s", shellErr, hadSurvivors, output)
+	}
+
+	for _, expected := range []string{`merchant-3 +active`, `(?s)frozen.*refused, as expected`, `party-3 +ready +rejoined`, `is sound.* 2 requests, 3 keys, 3 approved proposals`} {
+		if !regexp.MustCompile(expected).Match(output) {
+			t.Errorf("the output does not match %q:\n%s", expected, output)
+		}
+	}
+	checkSecretsStayed(t, directory, output)
+}
+
+// checkSecretsStayed requires that each private key occurs only in its own file
+// and that file's backup, and in no output, log or data directory.
+func checkSecretsStayed(t *testing.T, directory string, output []byte) {
+	contents := map[string][]byte{"output": output}
+	cluster.RequireNoError(t, filepath.WalkDir(directory, func(path string, entry os.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			contents[strings.Replace(path, "-backup", "", 1)], err = os.ReadFile(path)
+		}
+		return err
+	}))
+	keyCount := 0
+	for secretPath, secretFile := range contents {
+		for _, key := range regexp.MustCompile(`private_key": "(.+)"`).FindAllSubmatch(secretFile, -1) {
+			keyCount++
+			seed, err := base64.StdEncoding.AppendDecode(nil, key[1])
+			cluster.RequireNoError(t, err)
+			for path, content := range contents {
+				if path != secretPath && (bytes.Contains(content, key[1]) || bytes.Contains(content, seed)) {
+					t.Errorf("%s contains a key of %s", path, secretPath)
+				}
+			}
+		}
+	}
+	if expected := 7*5 + 1; keyCount != expected {
+		t.Errorf("found %d private keys, expected %d", keyCount, expected)
+	}
+}
