@@ -1,0 +1,121 @@
+# Alert rules for one party, a gateway or a monitor. They expect scrape jobs
+# whose names start with "custody". Each runbook annotation is a section of
+# docs/runbook.md. Alert on free disk space with the host's own exporter.
+groups:
+  - name: custody-process
+    rules:
+      - alert: CustodyProcessDown
+        expr: up{job=~"custody.*"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.job }} on {{ $labels.instance }} does not answer."
+          runbook: a-server-stops
+      - alert: CustodyProcessNotReady
+        expr: custody_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} on {{ $labels.instance }} is not ready."
+          runbook: reading-custody-status
+
+  - name: custody-replica
+    rules:
+      - alert: CustodyNoNewBlocks
+        # An idle cluster still finalizes a block every second.
+        expr: custody_block_height == custody_block_height offset 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has applied no block for a minute."
+          runbook: no-quorum
+      - alert: CustodyNoSpareParty
+        expr: custody_connected_peers <= 4
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} reaches {{ $value }} peers; signing needs 4."
+          runbook: no-quorum
+      - alert: CustodyPeerDisconnected
+        expr: custody_connected_peers == 5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not reach one of its peers."
+          runbook: a-blamed-party
+      - alert: CustodyReplicaStale
+        expr: custody_stale == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} started from an old or empty disk and has not rejoined."
+          runbook: a-lost-disk
+      - alert: CustodyNoSigner
+        expr: custody_relay_signers == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No signer is connected to {{ $labels.instance }}."
+          runbook: a-server-stops
+      - alert: CustodyInvalidShare
+        # increase() would miss the first fault, which creates the series at 1.
+        expr: >-
+          custody_coordinator_faults_total{fault=~"invalid_share|invalid_commitment"} > 0
+          unless custody_coordinator_faults_total == custody_coordinator_faults_total offset 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.party }} has the fault {{ $labels.fault }}, verified by {{ $labels.instance }}."
+          runbook: a-blamed-party
+      - alert: CustodySlowSigner
+        expr: avg_over_time(custody_coordinator_party_standing[10m]) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has avoided {{ $labels.party }} for most of ten minutes."
+          runbook: a-blamed-party
+      - alert: CustodyCeremonyStalled
+        expr: custody_open_ceremonies > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Key generation has been open for 15 minutes."
+          runbook: a-stalled-ceremony
+      - alert: CustodySlowDisk
+        expr: histogram_quantile(0.99, rate(custody_storage_sync_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 fsync on {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
+          runbook: sizing
+
+  - name: custody-gateway
+    rules:
+      - alert: CustodySlowSigning
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(custody_gateway_call_seconds_bucket[1m]))) > 2
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The p99 latency at {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+          runbook: sizing
+      - alert: CustodyRequestsUnanswered
+        expr: rate(custody_client_errors_total{code=~"unavailable|overloaded"}[1m]) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} answers {{ $labels.code }}."
+          runbook: no-quorum
+
+  - name: custody-monitor
+    rules:
+      - alert: CustodyLogMisbehaviour
+        expr: custody_monitor_alert{kind=~"fork|unknown_payout"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The monitor on {{ $labels.instance }} reports {{ $labels.kind }}."
+          runbook: a-fork-or-an-unknown-payout
+      - alert: CustodyLogNotVerified
+        expr: custody_monitor_alert{kind!~"fork|unknown_payout"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The monitor on {{ $labels.instance }} reports {{ $labels.kind }}."
+          runbook: no-quorum
