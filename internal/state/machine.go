@@ -19,6 +19,7 @@ import (
 // Log is the part of *storage.Store that the machine uses.
 type Log interface {
 	GetSize() uint64
+	// AppendEntries must not retain entries or their Data.
 	AppendEntries(height uint64, envelopePosition int, entries []storage.Entry) error
 	ProbeRequests(ids [][]byte) *storage.Probe
 	ResolveProbe(probe *storage.Probe) ([]storage.Match, error)
@@ -46,6 +47,7 @@ type Machine struct {
 	genesis   *protocol.Genesis
 	clusterID protocol.Digest
 	log       Log
+	sequencer *requestSequencer // belongs to the Apply goroutine
 
 	// mutex guards the fields below. Only the Apply goroutine writes them, so it
 	// reads them without the lock. It never holds the lock during I/O.
@@ -76,6 +78,7 @@ func New(genesis *protocol.Genesis, log Log, snapshot []byte) (*Machine, error) 
 		registry:  dkg.NewRegistry(genesis),
 		holders:   map[uint64]protocol.PartySet{},
 	}
+	m.sequencer = newRequestSequencer(m)
 	var expectedSize uint64
 	if snapshot != nil {
 		var err error

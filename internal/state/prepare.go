@@ -38,7 +38,6 @@ type requestBatch struct {
 	// firstPositions holds the first position with the same request ID.
 	firstPositions []uint16
 	probe          *storage.Probe
-	idBytes        int // total length of the request IDs and key IDs
 }
 
 // Prepare verifies signatures, hashes messages and reads the request ID index.
@@ -71,7 +70,6 @@ func (m *Machine) prepareBatch(requests []protocol.Request) *requestBatch {
 		request := &requests[position]
 		ids[position] = request.ID
 		batch.commitments[position] = sha256.Sum256(request.Opening)
-		batch.idBytes += len(request.ID) + len(request.KeyID)
 	}
 	batch.probe = m.log.ProbeRequests(ids)
 	return batch

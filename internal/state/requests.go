@@ -14,9 +14,6 @@ import (
 
 var errRequestIDConflict = errors.New("request_id is logged with another key_id or message")
 
-// requestEntryFixedSize is the size of a type 1 entry with three empty IDs.
-var requestEntryFixedSize = len(new(receipt.RequestEntry).Append(nil))
-
 // loggedRequest is the request that owns a request ID. The zero value means that
 // the ID is unused.
 type loggedRequest struct {
@@ -24,7 +21,8 @@ type loggedRequest struct {
 	keyID, message []byte
 }
 
-// requestSequencer gives the requests of one envelope their entries.
+// requestSequencer gives the requests of one envelope their entries. Its slices
+// are reused for the next envelope.
 type requestSequencer struct {
 	machine     *Machine
 	submitter   *governance.Submitter
@@ -39,8 +37,29 @@ type requestSequencer struct {
 	buffer     []byte       // holds the Data of all entries
 }
 
-// applyRequests is the serial bottleneck of the service. It allocates for each
-// envelope, not for each request, and takes the lock once.
+func newRequestSequencer(machine *Machine) *requestSequencer {
+	const maxEntrySize = 512
+	return &requestSequencer{
+		machine:   machine,
+		logged:    make([]loggedRequest, protocol.MaxEnvelopeRequests),
+		entries:   make([]storage.Entry, 0, protocol.MaxEnvelopeRequests),
+		entryKeys: make([]*activeKey, 0, protocol.MaxEnvelopeRequests),
+		buffer:    make([]byte, 0, protocol.MaxEnvelopeRequests*maxEntrySize),
+	}
+}
+
+func (s *requestSequencer) beginEnvelope(submitterID string, submitter *governance.Submitter, batch *requestBatch) error {
+	// Clearing releases the previous envelope.
+	clear(s.logged)
+	clear(s.entries)
+	s.submitter, s.submitterID, s.batch = submitter, append(s.submitterID[:0], submitterID...), batch
+	s.logged, s.firstIndex = s.logged[:len(batch.commitments)], s.machine.log.GetSize()
+	s.entries, s.entryKeys, s.buffer = s.entries[:0], s.entryKeys[:0], s.buffer[:0]
+	return s.readLoggedRequests()
+}
+
+// applyRequests is the serial bottleneck of the service. It allocates only the
+// outcome, and takes the lock once.
 func (m *Machine) applyRequests(origin location, prepared *Prepared) (*Outcome, error) {
 	envelope := prepared.Envelope
 	requestCount := len(envelope.Requests)
@@ -56,20 +75,9 @@ func (m *Machine) applyRequests(origin location, prepared *Prepared) (*Outcome, 
 	if batch == nil {
 		batch = m.prepareBatch(envelope.Requests)
 	}
-	logged, err := m.findLoggedRequests(batch)
-	if err != nil {
+	sequencer := m.sequencer
+	if err := sequencer.beginEnvelope(envelope.SubmitterID, submitter, batch); err != nil {
 		return nil, err
-	}
-	sequencer := requestSequencer{
-		machine:     m,
-		submitter:   submitter,
-		submitterID: []byte(envelope.SubmitterID),
-		batch:       batch,
-		logged:      logged,
-		firstIndex:  m.log.GetSize(),
-		entries:     make([]storage.Entry, 0, requestCount),
-		entryKeys:   make([]*activeKey, 0, requestCount),
-		buffer:      make([]byte, 0, requestCount*(requestEntryFixedSize+len(envelope.SubmitterID))+batch.idBytes),
 	}
 	for position := range envelope.Requests {
 		outcome.addResult(sequencer.sequenceRequest(position, &envelope.Requests[position]))
@@ -85,33 +93,32 @@ func (m *Machine) applyRequests(origin location, prepared *Prepared) (*Outcome, 
 	return outcome.build(), nil
 }
 
-// findLoggedRequests returns, by position, the requests that earlier envelopes
-// logged under the batch's IDs.
-func (m *Machine) findLoggedRequests(batch *requestBatch) ([]loggedRequest, error) {
-	logged := make([]loggedRequest, len(batch.commitments))
-	matches, err := m.log.ResolveProbe(batch.probe)
+// readLoggedRequests finds the requests that earlier envelopes logged under the
+// batch's IDs.
+func (s *requestSequencer) readLoggedRequests() error {
+	matches, err := s.machine.log.ResolveProbe(s.batch.probe)
 	if err != nil {
-		return nil, fmt.Errorf("look up request IDs: %w", err)
+		return fmt.Errorf("look up request IDs: %w", err)
 	}
 	if len(matches) == 0 {
-		return logged, nil
+		return nil
 	}
 	indexes := make([]uint64, len(matches))
 	for i, match := range matches {
 		indexes[i] = match.Index
 	}
-	records, err := m.log.ReadRecords(indexes)
+	records, err := s.machine.log.ReadRecords(indexes)
 	if err != nil {
-		return nil, fmt.Errorf("read logged requests: %w", err)
+		return fmt.Errorf("read logged requests: %w", err)
 	}
 	for i, match := range matches {
 		entry, err := receipt.ParseRequestEntry(records[i].Entry)
 		if err != nil || len(records[i].Attachment) <= protocol.SaltSize {
-			return nil, fmt.Errorf("request ID index points to entry %d, which is not a request: %w", match.Index, errors.Join(storage.ErrCorrupt, err))
+			return fmt.Errorf("request ID index points to entry %d, which is not a request: %w", match.Index, errors.Join(storage.ErrCorrupt, err))
 		}
-		logged[match.Position] = loggedRequest{match.Index, entry.KeyID, records[i].Attachment[protocol.SaltSize:]}
+		s.logged[match.Position] = loggedRequest{match.Index, entry.KeyID, records[i].Attachment[protocol.SaltSize:]}
 	}
-	return logged, nil
+	return nil
 }
 
 // sequenceRequest returns the index of the request's entry, or why it has none.
