@@ -71,8 +71,8 @@ func (ch *chain) addFinalization(finalization *Certificate, blockWindow uint64) 
 		ch.finalizations = ch.finalizations[:len(ch.finalizations)-1]
 	}
 	ch.finalizations = append(ch.finalizations, finalization)
-	if ch.needsSync && uint64(len(ch.blocks)) > 8*blockWindow {
-		// The host will fetch these blocks from a store.
+	if uint64(len(ch.blocks)) > 8*blockWindow {
+		// Delivery is far behind. The host will fetch these blocks from a store.
 		maps.DeleteFunc(ch.blocks, func(_ protocol.Digest, held *heldBlock) bool {
 			return !held.voted && !held.final && held.block.View < finalization.View
 		})

@@ -153,6 +153,21 @@ func TestProbationEndsAndDoublesOnRelapse(t *testing.T) {
 	}
 }
 
+func TestLongProbationOfHonestLeadersDoesNotShieldFaultyOne(t *testing.T) {
+	s := startCluster(t, 30*time.Millisecond)
+	for _, h := range s.hosts {
+		for _, id := range protocol.NewPartySet(5, 6).Without(h.id).Members() {
+			h.core.peers[id].suspicion.probation = maxProbation
+			h.core.peers[id].suspicion.startProbation(h.core.now, h.core.getBaseTimeout())
+		}
+	}
+	s.hosts[2].withholdsProposals = true
+	measureLatencies(t, s, time.Second)
+	if latency := slices.Max(measureLatencies(t, s, 3*time.Second)); latency > 200*time.Millisecond {
+		t.Errorf("highest latency is %s, expected no further timeout", latency)
+	}
+}
+
 func TestTimeoutsBackOffUntilSlowViewsFit(t *testing.T) {
 	s := startCluster(t, 30*time.Millisecond)
 	delayProposals(s, s.hosts, 700*time.Millisecond, func(*simHost) bool { return true })

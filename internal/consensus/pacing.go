@@ -22,6 +22,9 @@ const (
 
 	minProbation = 4 * time.Second
 	maxProbation = 10 * time.Minute
+	// rankWeight trades the age of a slow view against its duration: one that is
+	// 100 ms longer outranks those of the next 25 seconds.
+	rankWeight = 250
 )
 
 // pacing is the state behind timeouts. It affects latency, never safety.
@@ -47,9 +50,13 @@ type suspicion struct {
 	// probation is the length of the last probation, which ends no earlier than until.
 	probation time.Duration
 	until     instant
+	// rank selects whom to skip if more than two leaders are on probation.
+	rank instant
 }
 
-func (s *suspicion) startProbation(now instant) {
+// startProbation records a view that lasted for duration.
+func (s *suspicion) startProbation(now instant, duration time.Duration) {
+	s.rank = max(s.rank, now+rankWeight*duration)
 	if s.onProbation {
 		return
 	}
@@ -101,12 +108,13 @@ func (c *Core) assessLeader(kind VoteKind) {
 		return
 	}
 	s, isSlow := &c.peers[leader].suspicion, duration > c.getSlowThreshold()
+	cost := min(max(duration, 0), c.getBaseTimeout())
 	switch {
 	case isSlow && kind == Nullify:
-		s.startProbation(c.now)
+		s.startProbation(c.now, cost)
 	case isSlow || c.current.misbehaved:
 		if s.score += slowViewScore; s.score >= suspectScore {
-			s.startProbation(c.now)
+			s.startProbation(c.now, cost)
 		}
 	case kind != Nullify:
 		s.score = max(s.score-1, 0)
@@ -122,7 +130,7 @@ func (c *Core) assessLeader(kind VoteKind) {
 }
 
 // listSkippedLeaders returns the peers that cannot propose. While those are
-// fewer than two it adds the peers on probation, longest first: any more
+// fewer than two it adds the peers on probation, highest rank first: any more
 // suspects than that must include an honest one.
 func (c *Core) listSkippedLeaders() protocol.PartySet {
 	_, voting := c.classifyPeers()
@@ -130,7 +138,7 @@ func (c *Core) listSkippedLeaders() protocol.PartySet {
 	for skipped.Count() < protocol.MaxFaulty {
 		var worst protocol.PartyID
 		for id := protocol.PartyID(1); id <= protocol.PartyCount; id++ {
-			if s := &c.peers[id].suspicion; s.onProbation && !skipped.Contains(id) && s.until > c.peers[worst].suspicion.until {
+			if s := &c.peers[id].suspicion; s.onProbation && !skipped.Contains(id) && s.rank > c.peers[worst].suspicion.rank {
 				worst = id
 			}
 		}

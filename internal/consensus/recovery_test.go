@@ -229,12 +229,15 @@ func TestNotarizedBlockSurvivesTotalPowerLoss(t *testing.T) {
 func TestHostFarBehindDoesNotVote(t *testing.T) {
 	s := startCluster(t, 30*time.Millisecond)
 	slow := s.hosts[3]
-	slow.isStoring = true
+	s.limits.blockWindow, slow.core.limits.blockWindow, slow.isStoring = 16, 16, true
 	measureLatencies(t, s, 10*time.Second)
 	voteCount := len(s.checker.parties[slow.id].votes)
 	measureLatencies(t, s, time.Second)
 	if backlog := uint64(len(slow.chain) - len(slow.disk.blocks)); backlog != s.limits.blockWindow {
 		t.Errorf("%d blocks await storage, expected %d", backlog, s.limits.blockWindow)
+	}
+	if blockCount := uint64(len(slow.core.chain.blocks)); blockCount > 9*s.limits.blockWindow {
+		t.Errorf("%d blocks are in memory, expected at most %d", blockCount, 9*s.limits.blockWindow)
 	}
 	if len(s.checker.parties[slow.id].votes) != voteCount || slow.core.GetStatus().CaughtUp || !s.hosts[0].core.GetStatus().SkippedLeaders.Contains(slow.id) {
 		t.Errorf("%s has status %+v, expected it to be skipped and not to vote", slow.id, slow.core.GetStatus())
