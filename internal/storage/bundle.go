@@ -27,7 +27,7 @@ const (
 	chunksPerBundle  = TileWidth / chunkWidth
 	hashSize         = 32
 	bundleRecordSize = 8 + chunksPerBundle*(4+hashSize) + durable.ChecksumSize
-	tileRecordSize   = TileWidth*hashSize + durable.ChecksumSize
+	tileRecordSize   = (2*TileWidth-1)*hashSize + durable.ChecksumSize
 	maxChunkSize     = chunkWidth * (MaxEntrySize + 32)
 )
 
@@ -68,7 +68,26 @@ func (t nodeTable) setHashes(hashes []byte) {
 	}
 }
 
+// tile is stored with its interior nodes, in heap order, so that loading it for
+// one proof does not cost 255 hashes.
 type tile [2 * TileWidth][32]byte
+
+func (t *tile) marshal() []byte {
+	data := make([]byte, 0, tileRecordSize)
+	for i := 1; i < len(t); i++ {
+		data = append(data, t[i][:]...)
+	}
+	return data
+}
+
+// parseTile decodes a record of the fixed size, without its checksum.
+func parseTile(data []byte) *tile {
+	parsed := new(tile)
+	for i := 1; i < len(parsed); i++ {
+		parsed[i] = [32]byte(data[(i-1)*hashSize:])
+	}
+	return parsed
+}
 
 // leaf is an entry and the location of its attachment, if any.
 type leaf struct {

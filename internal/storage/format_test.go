@@ -65,7 +65,7 @@ func TestStoredFormatsAreUnchanged(t *testing.T) {
 		"derived/ids/0000000000.run":       "a16e851d1dfa128e",
 		"derived/ids/manifest":             "16b102bef7d38b03",
 		"derived/snapshot":                 "97e64581be2bffc4",
-		"derived/tiles-1/00000000.segment": "d405395f86b46dcd",
+		"derived/tiles-1/00000000.segment": "badf9c8672c3a93b",
 		"record log":                       "f984253609810154",
 	}
 	if !reflect.DeepEqual(digests, expected) || defaultLimits.segmentBytes != 1<<30 {

@@ -205,7 +205,7 @@ func (t *tree) completeBundle(number uint64, full *bundle) error {
 		if !nodes.setHash(position, hash) {
 			break
 		}
-		if err := level.stream.AppendChecked(nodes.appendHashes(make([]byte, 0, tileRecordSize), TileWidth)); err != nil {
+		if err := level.stream.AppendChecked(incomplete.marshal()); err != nil {
 			return err
 		}
 		level.cache.put(number, incomplete)

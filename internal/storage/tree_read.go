@@ -84,8 +84,7 @@ func (l *tileLevel) readTile(number uint64) (*tile, error) {
 	if err != nil {
 		return nil, err
 	}
-	found := new(tile)
-	nodeTable(found[:]).setHashes(hashes)
+	found := parseTile(hashes)
 	l.cache.put(number, found)
 	return found, nil
 }
