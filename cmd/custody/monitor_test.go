@@ -1,0 +1,51 @@
+package main
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/logclient/logtest"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+func TestLogCommandExitCodes(t *testing.T) {
+	cluster, directory := logtest.NewCluster(t), t.TempDir()
+	writeInput := func(name string, content []byte) string {
+		path := filepath.Join(directory, name)
+		if err := os.WriteFile(path, content, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return path
+	}
+	policy, state := "--policy="+writeInput("policy.txt", cluster.PolicyText), filepath.Join(directory, "state")
+	checkExitCode := func(expected int, arguments ...string) {
+		t.Helper()
+		if got := runCommand(append(arguments, policy)); got != expected {
+			t.Fatalf("custody %v: got exit code %d, expected %d", arguments, got, expected)
+		}
+	}
+	checkExitCode(1, "monitor", "--state", state, "--once")
+	checkExitCode(1, "audit")
+
+	view, liar := cluster.NewLog().ExtendTo(100, "a").Publish(), protocol.NewPartySet(7)
+	cluster.Serve(protocol.AllParties, view)
+	cluster.Serve(protocol.NewPartySet(6, 7), logtest.NewStatusHandler(http.StatusBadGateway))
+	receipts := writeInput("receipts.jsonl", view.CreateReceipt(99).AppendJSON(nil))
+	checkExitCode(0, "verify", receipts)
+	checkExitCode(1, "verify", writeInput("empty.jsonl", nil))
+	checkExitCode(0, "audit")
+	checkExitCode(0, "monitor", "--state", state, "--once", "--key", "key-0")
+	checkExitCode(1, "monitor", "--state", state, "--once", "--key", "key-0", "--receipts", receipts)
+
+	cluster.Serve(liar, cluster.NewLog().ExtendTo(90, "b").PublishAs(liar, time.Now()))
+	checkExitCode(3, "monitor", "--state", state, "--once")
+	paths, err := filepath.Glob(filepath.Join(state, "evidence-*.json"))
+	if err != nil || len(paths) != 1 {
+		t.Fatalf("got evidence files %v and error %v, expected one file", paths, err)
+	}
+	checkExitCode(0, "evidence", paths[0])
+	checkExitCode(1, "evidence", filepath.Join(state, "monitor.json"))
+}
