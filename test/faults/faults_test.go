@@ -15,6 +15,7 @@ import (
 var (
 	benchmarkRate      = flag.Float64("rate", 12000, "requests per second in BenchmarkFaults")
 	benchmarkRoundTrip = flag.Duration("rtt", 30*time.Millisecond, "round trip between parties in BenchmarkFaults")
+	benchmarkDuration  = flag.Duration("fault-duration", 12*time.Second, "length of each fault in BenchmarkFaults")
 )
 
 // promisedP99 holds in every 10-second window with five honest parties reachable.
@@ -40,7 +41,7 @@ func TestFaults(t *testing.T) {
 func BenchmarkFaults(b *testing.B) {
 	for _, scenario := range listScenarios() {
 		b.Run(scenario.name, func(b *testing.B) {
-			result := runScenario(b, scenario, profile{rate: *benchmarkRate, keyCount: 2000, roundTrip: *benchmarkRoundTrip, margin: 3 * time.Second, faultDuration: 12 * time.Second})
+			result := runScenario(b, scenario, profile{rate: *benchmarkRate, keyCount: 2000, roundTrip: *benchmarkRoundTrip, margin: *benchmarkDuration / 4, faultDuration: *benchmarkDuration})
 			fmt.Printf("| %s | %s | worst-window p99 %s | lasting p99 %s | longest stall %s | %d of %d missed | %s|\n",
 				scenario.name, *benchmarkRoundTrip, result.WorstWindowP99, result.lastingP99, result.LongestStall, result.MissCount, result.RequestCount, result.note)
 			if !scenario.losesQuorum && result.WorstWindowP99 >= promisedP99 {
