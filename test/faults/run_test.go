@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/devnet"
 	"github.com/purlane/custody/internal/loadgen"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/cluster"
+	"github.com/purlane/custody/test/history"
 )
 
 // profile is the size of a run.
@@ -38,11 +38,14 @@ type scenario struct {
 // run is one scenario on its own cluster.
 type run struct {
 	*cluster.Cluster
+	recording
 	t        testing.TB
 	scenario scenario
 	profile  profile
-	sdk      *client.Client
-	liars    map[protocol.PartyID]*liar
+	// sdk records its calls; the load uses loadTarget, and records its outcomes.
+	sdk        *history.Client
+	loadTarget loadgen.Target
+	liars      map[protocol.PartyID]*liar
 	// note is an extra figure for the benchmark's table.
 	note string
 
@@ -66,7 +69,9 @@ type result struct {
 func runScenario(t testing.TB, scenario scenario, profile profile) result {
 	r := &run{t: t, scenario: scenario, profile: profile, liars: make(map[protocol.PartyID]*liar)}
 	r.startCluster()
-	r.sdk = r.NewClient(t, nil)
+	r.startRecording()
+	r.loadTarget = r.NewClient(t, nil)
+	r.sdk = r.checker.NewClient(r.loadTarget)
 	cluster.WaitUntil(t, "the SDK reaches a quorum", func() error { return loadgen.CheckTarget(t.Context(), r.sdk) })
 
 	ctx, stopLoad := context.WithCancel(t.Context())
@@ -88,13 +93,15 @@ func runScenario(t testing.TB, scenario scenario, profile profile) result {
 	if report.WrongCount > 0 || report.ReceiptCount == 0 {
 		t.Errorf("%d receipts and %d wrong answers: %v", report.ReceiptCount, report.WrongCount, report.WrongExamples)
 	}
-	r.Sign(t, cluster.NewRequest(0))
+	r.signThroughGateway()
+	r.checkHistory()
 	cluster.NewCommand(t, "audit", "--policy", r.Manifest.PolicyFile).RequireSuccess(t)
 	return result{report, r.computeP99(onset.Add(profile.faultDuration/3), onset.Add(profile.faultDuration)), r.note}
 }
 
 func (r *run) startCluster() {
 	nextPort := cluster.ReservePorts(r.t)
+	r.t.Cleanup(r.tap.Close)
 	r.t.Cleanup(func() {
 		for _, liar := range r.liars {
 			if !liar.process.IsRunning() {
@@ -116,7 +123,11 @@ func (r *run) startCluster() {
 				r.insertLiar(plan, nextPort)
 				nextPort += 10
 			}
-			return nil
+			if !*usesTap {
+				return nil
+			}
+			// A liar's signer is unmodified, so its gate and nonces are checked too.
+			return r.tap.InsertProxies(plan)
 		},
 	})
 }
@@ -127,12 +138,13 @@ func (r *run) getLoadOptions() loadgen.Options {
 		keyIDs[index] = devnet.GetKeyID(index)
 	}
 	return loadgen.Options{
-		Target: r.sdk, Rate: r.profile.rate, Duration: 10 * time.Minute, BatchSize: 1, KeyIDs: keyIDs, MeanMessageSize: 300,
+		Target: r.loadTarget, Rate: r.profile.rate, Duration: 10 * time.Minute, BatchSize: 1, KeyIDs: keyIDs, MeanMessageSize: 300,
 		RetryFraction: 0.01, ConflictFraction: 0.001, Verifier: r.Verifier, VerifyFraction: 0.01, Seed: 1, OnResult: r.recordOutcome,
 	}
 }
 
 func (r *run) recordOutcome(outcome loadgen.Outcome) {
+	r.checker.RecordOutcome(outcome)
 	latency := loadgen.Latency(outcome.CompletedAt.Sub(outcome.ScheduledAt))
 	if outcome.IsMiss() {
 		latency = loadgen.Infinite
