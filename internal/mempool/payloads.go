@@ -73,6 +73,7 @@ func (p *Pool) CheckPayload(ancestors []*protocol.Block, block *protocol.Block) 
 	included := collectDigests(ancestors)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.replaceProposal(block)
 	verdict := consensus.Valid
 	for _, ref := range block.Envelopes {
 		if _, isApplied := p.outcomes.byDigest[ref.Digest]; isApplied || included[ref.Digest] {
@@ -91,6 +92,23 @@ func (p *Pool) CheckPayload(ancestors []*protocol.Block, block *protocol.Block) 
 		}
 	}
 	return verdict
+}
+
+// replaceProposal stops the fetches that only the previous proposal needed: a
+// faulty leader can name 1,024 envelopes that do not exist in each of its views.
+func (p *Pool) replaceProposal(block *protocol.Block) {
+	previous := p.proposal
+	if p.proposal = block; previous == nil || previous == block {
+		return
+	}
+	for _, ref := range previous.Envelopes {
+		if target := p.entries[ref.Digest]; target != nil {
+			target.proposed = false
+			if target.prepared == nil && !target.finalized && target.acknowledged == 0 {
+				p.remove(target)
+			}
+		}
+	}
 }
 
 // FindOmitted implements consensus.Payloads. The leader may attribute envelopes

@@ -97,7 +97,7 @@ type entry struct {
 	// segment is the spool segment that holds the envelope durably, or nil.
 	segment *segment
 	readyAt time.Time
-	// proposed is true once a block that consensus checked has referred to it.
+	// proposed is true while the last block that consensus checked refers to it.
 	proposed  bool
 	finalized bool
 	removed   bool
@@ -122,7 +122,8 @@ type Pool struct {
 	bytesByOrigin    [protocol.PartyCount + 1]int
 	placeholderCount [protocol.PartyCount + 1]int
 	unspooled        []*entry
-	ready            []*entry // in the order of readyAt
+	ready            []*entry        // in the order of readyAt
+	proposal         *protocol.Block // the last argument of CheckPayload
 	chain            chain
 	outcomes         outcomeCache
 	sources          [protocol.PartyCount + 1]sourceState

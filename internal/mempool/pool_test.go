@@ -93,6 +93,7 @@ func TestCheckPayload(t *testing.T) {
 				t.Errorf("%s: verdict is %v, expected %v", name, verdict, test.expected)
 			}
 		}
+		pool.CheckPayload(nil, newBlock(2, missing))
 		time.Sleep(time.Second)
 		if verdict := pool.CheckPayload(nil, newBlock(2, missing)); verdict != consensus.Valid {
 			t.Errorf("after the fetch the verdict is %v", verdict)
