@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/purlane/custody/internal/consensus"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -30,6 +31,31 @@ func TestAbandonedProposalsDoNotDelayFetches(t *testing.T) {
 		applyBlock(t, pool, block)
 		if elapsed := time.Since(start); elapsed > fetchSilenceTimeout {
 			t.Errorf("the fetch took %s of simulated time, expected at most %s", elapsed, fetchSilenceTimeout)
+		}
+	})
+}
+
+// Faulty parties answer the queries for their own proposals with envelopes that
+// the state does not admit. These must not fill the quota of fetched envelopes.
+func TestUnadmittedAnswersDoNotStopFetches(t *testing.T) {
+	runNetworkTest(t, honestParties, func(t *testing.T, network *testNetwork) {
+		pool := network.pools[1]
+		var forged []*protocol.Envelope
+		for i := range maxFetchedBytes / (1 << 20) {
+			forged = append(forged, newEnvelope(t, fmt.Sprint("!", i), 1<<20))
+		}
+		pool.CheckPayload(nil, newBlock(1, forged...))
+		time.Sleep(2 * sweepInterval)
+		for i, envelope := range forged {
+			network.deliver(protocol.PartyID(6+i%2), envelope, 1)
+		}
+		withheld := newEnvelope(t, "withheld", 0)
+		network.deliver(7, withheld, 3, 4, 5)
+		block := newBlock(1, withheld)
+		pool.CheckPayload(nil, block)
+		time.Sleep(fetchSilenceTimeout)
+		if verdict := pool.CheckPayload(nil, block); verdict != consensus.Valid {
+			t.Errorf("verdict is %v, expected %v", verdict, consensus.Valid)
 		}
 	})
 }

@@ -68,8 +68,9 @@ func (p *Pool) chooseQuota(envelope *protocol.Envelope, peer protocol.PartyID) (
 	}
 	if known != nil && known.fetch.attemptCount > 0 {
 		p.sources[peer].lastReplyAt = time.Now()
-		// The fetch window bounds the finalized envelopes that are asked for.
-		if known.finalized || p.bytesByOrigin[fetchedOrigin] < maxFetchedBytes {
+		// The fetch window bounds the finalized envelopes that are asked for. One
+		// that no honest party is known to have accepted is charged to its sender.
+		if known.finalized || known.acknowledged.Count() >= protocol.WeakQuorum && p.bytesByOrigin[fetchedOrigin] < maxFetchedBytes {
 			return fetchedOrigin, true
 		}
 	}
