@@ -3,6 +3,8 @@
 package blocksync
 
 import (
+	"sync/atomic"
+
 	"golang.org/x/time/rate"
 
 	"github.com/purlane/custody/internal/protocol"
@@ -14,8 +16,9 @@ const (
 	// A response ends at whichever of these limits comes first.
 	maxResponseBlocks = 1024
 	maxResponseBytes  = 2 << 20
-	// maxBlocksPerSecond bounds the disk load that one peer can cause.
-	maxBlocksPerSecond = 16 * maxResponseBlocks
+	// maxRequestsPerSecond bounds the disk load that one peer can cause.
+	maxRequestsPerSecond = 16
+	requestBurst         = 4
 )
 
 // Blocks reads stored blocks.
@@ -28,26 +31,35 @@ type Blocks interface {
 type Server struct {
 	blocks   Blocks
 	limiters [protocol.PartyCount + 1]*rate.Limiter
+	// conns holds each peer's newest connection, which replaces all others.
+	conns [protocol.PartyCount + 1]atomic.Pointer[transport.Conn]
 }
 
 // NewServer returns a server of blocks.
 func NewServer(blocks Blocks) *Server {
 	server := &Server{blocks: blocks}
 	for _, peer := range protocol.AllParties.Members() {
-		server.limiters[peer] = rate.NewLimiter(maxBlocksPerSecond, 4*maxResponseBlocks)
+		server.limiters[peer] = rate.NewLimiter(maxRequestsPerSecond, requestBurst)
 	}
 	return server
 }
 
 // Serve answers the requests of peer until conn ends.
 func (s *Server) Serve(conn *transport.Conn, peer protocol.PartyID) {
+	if previous := s.conns[peer].Swap(conn); previous != nil {
+		previous.Close()
+	}
 	for {
 		var request wire.SyncRequest
 		if conn.Receive(&request) != nil {
 			return
 		}
+		// The charge precedes the reads, so that reconnecting does not avoid it.
+		if s.limiters[peer].Wait(conn.Context()) != nil {
+			return
+		}
 		response, err := s.readBlocks(request.FromHeight)
-		if err != nil || conn.SendWait(response) != nil || s.limiters[peer].WaitN(conn.Context(), 1+len(response.Blocks)) != nil {
+		if err != nil || conn.SendWait(response) != nil {
 			return
 		}
 	}
