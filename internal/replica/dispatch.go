@@ -3,8 +3,6 @@ package replica
 import (
 	"crypto/ed25519"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/purlane/custody/internal/checkpoint"
 	"github.com/purlane/custody/internal/mempool"
 	"github.com/purlane/custody/internal/protocol"
@@ -67,7 +65,7 @@ func (h controlHandler) HandleConnection(peer protocol.PartyID, connected bool) 
 
 func (h controlHandler) HandleFrame(peer protocol.PartyID, frame []byte) error {
 	var message wire.Control
-	if err := proto.Unmarshal(frame, &message); err != nil {
+	if err := transport.Unmarshal(frame, &message); err != nil {
 		return err
 	}
 	for _, sized := range message.Cosignatures {

@@ -225,7 +225,7 @@ func (c *Conn) Receive(message proto.Message) error {
 	if err != nil {
 		return err
 	}
-	if err := proto.Unmarshal(frame, message); err != nil {
+	if err := Unmarshal(frame, message); err != nil {
 		err = fmt.Errorf("decode %T: %w", message, err)
 		c.cancel(err)
 		return err
