@@ -20,8 +20,11 @@ const (
 	// maxHeads bounds the local tree heads that wait for a quorum, and each
 	// peer's cosignatures on sizes that the local tree has not reached.
 	maxHeads = 1024
-	// maxClockSkew bounds the distance of a cosignature's time from the local clock.
-	maxClockSkew = 5 * time.Minute
+	// maxAge and maxClockLead bound a cosignature's time around the local clock.
+	// A verifier may reject a whole note for one time in the future, so the lead
+	// is only the distance between two clocks that are both 5 s from a block's.
+	maxAge       = 5 * time.Minute
+	maxClockLead = 10 * time.Second
 	// idleAge is the age from which a head that has a quorum takes further
 	// cosignatures. Under load heads are replaced sooner, which saves verifying them.
 	idleAge = 500 * time.Millisecond
@@ -116,7 +119,7 @@ func (c *Collector) Receive(peer protocol.PartyID, sized *wire.SizedCosignature)
 	cosignature := sized.GetCosignature()
 	now := time.Now()
 	if cosignature.GetParty() != uint32(peer) || len(cosignature.Signature) != ed25519.SignatureSize ||
-		cosignature.Timestamp < uint64(now.Add(-maxClockSkew).Unix()) || cosignature.Timestamp > uint64(now.Add(maxClockSkew).Unix()) {
+		cosignature.Timestamp < uint64(now.Add(-maxAge).Unix()) || cosignature.Timestamp > uint64(now.Add(maxClockLead).Unix()) {
 		return
 	}
 	// The copy drops unknown fields, which would otherwise be retained and forwarded.

@@ -116,3 +116,14 @@ func TestIdleCheckpointIsRefreshedWithoutANewLogSignature(t *testing.T) {
 		}
 	})
 }
+
+// A verifier may reject a cosignature from the future, and with it the whole note.
+func TestFutureCosignatureIsNotPublished(t *testing.T) {
+	collector, _ := newTestCollector()
+	collector.Cosign(5, getRoot(5))
+	collector.Receive(7, signHead(7, 5, getRoot(5), time.Now().Add(4*time.Minute)))
+	receiveFrom(collector, 5, 2, 3, 4)
+	expectCosignedSize(t, collector, 0)
+	receiveFrom(collector, 5, 5)
+	expectCosignedSize(t, collector, 5)
+}
