@@ -30,6 +30,8 @@ type Prepared struct {
 	proposal        *governance.ApprovedProposal
 	ceremonyMessage *dkg.Message
 	bodyErr         error
+	// outcome replaces a proposal that was already decided or expired.
+	outcome *Outcome
 }
 
 // requestBatch holds what Apply needs of each request, by position.
@@ -54,6 +56,10 @@ func (m *Machine) Prepare(envelope *protocol.Envelope) *Prepared {
 		}
 	case protocol.KindGovernance:
 		prepared.proposal, prepared.bodyErr = governance.ParseBody(m.genesis, envelope.Body)
+		// Anybody can replay a proposal, whose expanded key ranges can take megabytes.
+		if prepared.outcome = m.FindOutcome(prepared); prepared.outcome != nil {
+			prepared.proposal = nil
+		}
 	default:
 		prepared.ceremonyMessage, prepared.bodyErr = dkg.ParseMessage(m.genesis, envelope.Body)
 	}
@@ -123,7 +129,7 @@ func (m *Machine) Admit(prepared *Prepared) error {
 	}
 	// Proposals are public once applied, so anybody could send them again.
 	if m.FindOutcome(prepared) != nil {
-		return fmt.Errorf("proposal %s is already applied, rejected or expired", prepared.proposal.Digest)
+		return errors.New("proposal is already applied, rejected or expired")
 	}
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()

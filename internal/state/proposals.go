@@ -28,7 +28,7 @@ func (d decision) buildOutcome() *Outcome {
 // already applied, rejected or expired, and nil for any other envelope.
 func (m *Machine) FindOutcome(prepared *Prepared) *Outcome {
 	if prepared.proposal == nil {
-		return nil
+		return prepared.outcome
 	}
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
