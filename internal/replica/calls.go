@@ -3,10 +3,12 @@ package replica
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/purlane/custody/internal/mempool"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/state"
 	"github.com/purlane/custody/internal/wire"
@@ -34,13 +36,21 @@ func (s *clientServer) answer(ctx context.Context, clientKey ed25519.PublicKey, 
 	return s.submitRequests(ctx, envelope, request.GetSubmit().Positions)
 }
 
-func (s *clientServer) submitProposal(ctx context.Context, envelope *protocol.Envelope) (*wire.Results, error) {
-	outcome := s.machine.FindOutcome(s.machine.Prepare(envelope))
-	if outcome == nil {
-		var err error
-		if outcome, err = s.pool.Submit(ctx, envelope); err != nil {
-			return nil, err
+// obtainOutcome gets envelope ordered, unless the finalized state already decides it.
+func (s *clientServer) obtainOutcome(ctx context.Context, envelope *protocol.Envelope) (*state.Outcome, error) {
+	outcome, err := s.pool.Submit(ctx, envelope)
+	if errors.Is(err, mempool.ErrNotAdmitted) || errors.Is(err, mempool.ErrNoOutcome) {
+		if known := s.machine.FindOutcome(s.machine.Prepare(envelope)); known != nil {
+			return known, nil
 		}
+	}
+	return outcome, err
+}
+
+func (s *clientServer) submitProposal(ctx context.Context, envelope *protocol.Envelope) (*wire.Results, error) {
+	outcome, err := s.obtainOutcome(ctx, envelope)
+	if err != nil {
+		return nil, err
 	}
 	if len(outcome.Refusals) > 0 || len(outcome.Indexes) == 0 {
 		return &wire.Results{Refusals: outcome.Refusals}, nil
@@ -63,7 +73,7 @@ func (s *clientServer) submitRequests(ctx context.Context, envelope *protocol.En
 		return nil, errBusy
 	}
 	start := time.Now()
-	outcome, err := s.pool.Submit(ctx, envelope)
+	outcome, err := s.obtainOutcome(ctx, envelope)
 	if err != nil {
 		return nil, err
 	}

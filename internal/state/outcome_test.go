@@ -2,11 +2,15 @@ package state_test
 
 import (
 	"runtime"
+	"slices"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/state"
+	"github.com/purlane/custody/internal/wire"
 )
 
 func measureHeapBytes() int64 {
@@ -32,4 +36,35 @@ func TestDecidedProposalIsNotRetained(t *testing.T) {
 	}
 	n.timestampMS++
 	checkOutcome(t, n.applyPrepared(replays[0])[0], 0, "rejected")
+}
+
+// Ordering stores an envelope for ever, so the holder of a revoked key could fill the disk.
+func TestRevokedSubmitterIsRefusedWithoutOrdering(t *testing.T) {
+	n := newReadyNode(t)
+	logged := n.prepare(n.signRequests("backend", backendKey, request{"1", "a", "m"}))
+	unlogged := n.prepare(n.signRequests("backend", backendKey, request{"2", "a", "m"}, request{"3", "x", "m"}))
+	forged := n.prepare(n.signRequests("backend", identities.Secrets(1).ReplicaKey, request{"4", "a", "m"}))
+	n.applyPrepared(logged)
+	if n.FindOutcome(unlogged) != nil {
+		t.Fatal("an envelope of an unrevoked submitter has an outcome before it is applied")
+	}
+
+	n.govern(governance.RevokeSubmitter("backend"))
+	known := n.FindOutcome(unlogged)
+	if known == nil || n.Admit(unlogged) == nil {
+		t.Fatal("an envelope of a revoked submitter has no outcome or is admitted")
+	}
+	if n.FindOutcome(logged) != nil || n.FindOutcome(forged) != nil {
+		t.Fatal("an applied or unauthenticated envelope is reported as refused by the revocation")
+	}
+	// The SDK needs the same answer from a replica that ordered the envelope.
+	applied := n.applyPrepared(unlogged)[0]
+	if !slices.Equal(known.Indexes, applied.Indexes) || !slices.EqualFunc(known.Refusals, applied.Refusals, func(a, b *wire.Refusal) bool { return proto.Equal(a, b) }) {
+		t.Errorf("the outcome is %v before ordering and %v after it", known, applied)
+	}
+
+	n.timestampMS = logged.Envelope.NotAfterMS
+	if n.apply(); n.FindOutcome(logged) != nil {
+		t.Error("an applied envelope is reported as refused once it has expired")
+	}
 }

@@ -117,8 +117,7 @@ func (m *Machine) isSignedBy(prepared *Prepared, submitter *governance.Submitter
 }
 
 // Admit returns an error unless the envelope is authenticated and can still have
-// an outcome that is not known yet. A revoked submitter's envelope is admitted,
-// so that it gets a refusal from finalized state.
+// an outcome that is not known yet.
 func (m *Machine) Admit(prepared *Prepared) error {
 	envelope := prepared.Envelope
 	if prepared.bodyErr != nil {
@@ -127,9 +126,10 @@ func (m *Machine) Admit(prepared *Prepared) error {
 	if envelope.Kind == protocol.KindRequests && !m.isSignedBy(prepared, m.getSubmitter(envelope.SubmitterID)) {
 		return errNotAuthenticated
 	}
-	// Proposals are public once applied, so anybody could send them again.
+	// Applied proposals are public and revoked keys may be stolen, so ordering
+	// such envelopes would let anybody fill the block store.
 	if m.FindOutcome(prepared) != nil {
-		return errors.New("proposal is already applied, rejected or expired")
+		return errors.New("submitter is revoked, or proposal is already applied, rejected or expired")
 	}
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()

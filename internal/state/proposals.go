@@ -2,6 +2,7 @@ package state
 
 import (
 	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/storage"
 	"github.com/purlane/custody/internal/wire"
 )
@@ -24,9 +25,13 @@ func (d decision) buildOutcome() *Outcome {
 	return outcome
 }
 
-// FindOutcome returns the outcome of a governance envelope whose proposal is
-// already applied, rejected or expired, and nil for any other envelope.
+// FindOutcome returns the outcome of an envelope that needs no ordering: one
+// whose proposal is already applied, rejected or expired, or whose submitter is
+// revoked. It returns nil for any other envelope.
 func (m *Machine) FindOutcome(prepared *Prepared) *Outcome {
+	if prepared.Envelope.Kind == protocol.KindRequests {
+		return m.findRevocationOutcome(prepared)
+	}
 	if prepared.proposal == nil {
 		return prepared.outcome
 	}

@@ -63,13 +63,9 @@ func (s *requestSequencer) beginEnvelope(submitterID string, submitter *governan
 func (m *Machine) applyRequests(origin location, prepared *Prepared) (*Outcome, error) {
 	envelope := prepared.Envelope
 	requestCount := len(envelope.Requests)
-	outcome := outcomeBuilder{indexes: make([]uint64, 0, requestCount)}
 	submitter := m.ledger.GetSubmitter(envelope.SubmitterID)
 	if !m.isSignedBy(prepared, submitter) {
-		for range requestCount {
-			outcome.addResult(Refused, errNotAuthenticated)
-		}
-		return outcome.build(), nil
+		return refuseRequests(requestCount, errNotAuthenticated), nil
 	}
 	batch := prepared.batch
 	if batch == nil {
@@ -79,6 +75,7 @@ func (m *Machine) applyRequests(origin location, prepared *Prepared) (*Outcome, 
 	if err := sequencer.beginEnvelope(envelope.SubmitterID, submitter, batch); err != nil {
 		return nil, err
 	}
+	outcome := outcomeBuilder{indexes: make([]uint64, 0, requestCount)}
 	for position := range envelope.Requests {
 		outcome.addResult(sequencer.sequenceRequest(position, &envelope.Requests[position]))
 	}
@@ -91,6 +88,29 @@ func (m *Machine) applyRequests(origin location, prepared *Prepared) (*Outcome, 
 		key.readableHeadIndex = key.headIndex
 	}
 	return outcome.build(), nil
+}
+
+// findRevocationOutcome returns the refusals of an envelope whose submitter is
+// revoked. Revocation is permanent, so they are final unless the envelope was
+// applied before it, which is known only until the envelope expires.
+func (m *Machine) findRevocationOutcome(prepared *Prepared) *Outcome {
+	envelope := prepared.Envelope
+	m.mutex.RLock()
+	submitter := m.ledger.GetSubmitter(envelope.SubmitterID)
+	isUnapplied := envelope.NotAfterMS >= m.timestampMS && !m.applied.contains(envelope.Digest)
+	m.mutex.RUnlock()
+	if submitter == nil || !submitter.Revoked || !isUnapplied || !m.isSignedBy(prepared, submitter) {
+		return nil
+	}
+	return refuseRequests(len(envelope.Requests), governance.ErrRevoked)
+}
+
+func refuseRequests(requestCount int, cause error) *Outcome {
+	outcome := outcomeBuilder{indexes: make([]uint64, 0, requestCount)}
+	for range requestCount {
+		outcome.addResult(Refused, cause)
+	}
+	return outcome.build()
 }
 
 // readLoggedRequests finds the requests that earlier envelopes logged under the

@@ -184,8 +184,8 @@ func TestRotationAndRevocationOverrideEarlierPreparation(t *testing.T) {
 	checkOutcome(t, outcomes[1], base, "0")
 
 	n.govern(governance.RevokeSubmitter("backend"))
-	if id, _ := n.FindSubmitter(protocoltest.GetPublicKey(newKey)); id != "backend" || n.Admit(afterRevocation) != nil || n.IsGranted("backend", []byte("a")) {
-		t.Fatal("a revoked submitter must be found and admitted, and have no grant")
+	if id, _ := n.FindSubmitter(protocoltest.GetPublicKey(newKey)); id != "backend" || n.Admit(afterRevocation) == nil || n.IsGranted("backend", []byte("a")) {
+		t.Fatal("a revoked submitter must be found, not be admitted, and have no grant")
 	}
 	checkOutcome(t, n.applyPrepared(afterRevocation)[0], base, "forbidden forbidden")
 	n.auditLog()
