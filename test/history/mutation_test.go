@@ -1,0 +1,57 @@
+package history
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/purlane/custody/test/cluster"
+)
+
+// TestProductMutations plants one defect at a time in the product, runs the fault
+// scenario that exploits it, and requires the checker's violation. The overlay
+// goes in GOFLAGS, so it reaches both the custody binary and the scenario's SDK.
+func TestProductMutations(t *testing.T) {
+	if os.Getenv("CUSTODY_MUTATIONS") == "" {
+		t.Skip("set CUSTODY_MUTATIONS=1 to build and run the mutated products")
+	}
+	root := cluster.GetRepositoryRoot(t)
+	for _, mutation := range []struct {
+		name, file, original, replacement, scenario string
+		expected                                    Check
+	}{
+		{"signer-keeps-nonces", "internal/signer/pool.go", "p.nonces.values[slot], p.isUnused[slot] = frost.Nonce{}, false", "", "replay-commitments", ReusedNonce},
+		{"signer-ignores-opening", "internal/signer/gate.go", "if receipt.ComputeCommitment(salt, message) != entry.Commitment {", "if salt == nil {", "request-unlogged", UngatedShare},
+		{"nonces-are-not-random", "internal/frost/nonce.go", "rand.Read(input[:seedSize])", "rand.Read(input[:0]); input[0] = byte(i)", "none", RepeatedCommitment},
+		{"sdk-trusts-one-refusal", "client/refusal.go", "Count() >= stated.getThreshold()", "Count() >= 1", "refuse-and-log", FalseRefusal},
+	} {
+		t.Run(mutation.name, func(t *testing.T) {
+			path, directory := filepath.Join(root, mutation.file), t.TempDir()
+			source, err := os.ReadFile(path)
+			cluster.RequireNoError(t, err)
+			if count := strings.Count(string(source), mutation.original); count != 1 {
+				t.Fatalf("%s has %d occurrences of %q, expected 1", mutation.file, count, mutation.original)
+			}
+			mutatedPath, overlayPath := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json")
+			cluster.RequireNoError(t, os.WriteFile(mutatedPath, []byte(strings.Replace(string(source), mutation.original, mutation.replacement, 1)), 0o600))
+			overlay, err := json.Marshal(map[string]map[string]string{"Replace": {path: mutatedPath}})
+			cluster.RequireNoError(t, err)
+			cluster.RequireNoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+			result := cluster.Command{
+				Arguments: []string{"go", "test", "./test/faults", "-count=1", "-run", "^TestFaults$/^" + mutation.scenario + "$"}, Directory: root,
+				Environment: []string{"GOFLAGS=" + os.Getenv("GOFLAGS") + " -overlay=" + overlayPath, cluster.BinaryVariable + "="},
+			}.Run(t)
+			if !strings.Contains(result.Stdout, "history violation "+string(mutation.expected)) {
+				t.Fatalf("scenario %s has no violation %s:\n%s%s", mutation.scenario, mutation.expected, result.Stdout, result.Stderr)
+			}
+			// These lines show the counts, and whether another check of the scenario failed too.
+			for line := range strings.Lines(result.Stdout) {
+				if strings.Contains(line, "_test.go:") {
+					t.Logf("%.250s", strings.TrimSpace(line))
+				}
+			}
+		})
+	}
+}
