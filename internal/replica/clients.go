@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -20,10 +21,11 @@ const (
 	maxCallsPerConnection = 2048
 	maxOpenRequests       = 32768
 	maxOpenBytes          = 64 << 20
-	// A connection whose key is not a submitter's can only submit governance
-	// proposals. Few are kept, and not for long.
+	// A connection whose key is not an unrevoked submitter's can only submit
+	// governance proposals or be refused. Few are kept, and not for long.
 	maxAnonymousConnections = 64
 	maxAnonymousCalls       = 2
+	maxAnonymousQueuedBytes = 256 << 10
 	anonymousLifetime       = 2 * callTimeout
 )
 
@@ -37,9 +39,11 @@ var (
 // clientServer serves the client lane.
 type clientServer struct {
 	*replica
-	anonymousCount atomic.Int64
-	openRequests   atomic.Int64
-	openBytes      atomic.Int64
+	openRequests atomic.Int64
+	openBytes    atomic.Int64
+
+	anonymousMutex sync.Mutex        // guards anonymous
+	anonymous      []*transport.Conn // oldest first
 }
 
 // clientConnection is one connection and its calls in progress.
@@ -55,14 +59,9 @@ type clientConnection struct {
 
 func (s *clientServer) serve(conn *transport.Conn) {
 	client := &clientConnection{server: s, conn: conn, callLimit: maxCallsPerConnection, calls: make(map[uint64]context.CancelFunc)}
-	_, isSubmitter := s.machine.FindSubmitter(conn.PeerKey())
-	if !isSubmitter {
-		defer s.anonymousCount.Add(-1)
-		if s.anonymousCount.Add(1) > maxAnonymousConnections {
-			return
-		}
-		client.callLimit = maxAnonymousCalls
-		defer time.AfterFunc(anonymousLifetime, conn.Close).Stop()
+	isAnonymous := !s.machine.IsActiveSubmitter(conn.PeerKey())
+	if isAnonymous {
+		client.applyAnonymousLimits()
 	}
 	defer client.handlers.Wait()
 	for {
@@ -70,15 +69,35 @@ func (s *clientServer) serve(conn *transport.Conn) {
 		if conn.Receive(request) != nil {
 			return
 		}
-		if !isSubmitter {
-			// A key that has become a submitter's reconnects, to get a submitter's limits.
-			if _, found := s.machine.FindSubmitter(conn.PeerKey()); found {
-				conn.Close()
-				return
-			}
+		isActive := s.machine.IsActiveSubmitter(conn.PeerKey())
+		// A key that has become a submitter's reconnects, to get a submitter's limits.
+		if isAnonymous && (isActive || conn.QueuedBytes() > maxAnonymousQueuedBytes) {
+			conn.Close()
+			return
+		}
+		if !isAnonymous && !isActive {
+			isAnonymous = true
+			client.applyAnonymousLimits()
 		}
 		client.handle(request)
 	}
+}
+
+// applyAnonymousLimits closes the oldest anonymous connection if there are too
+// many. Refusing the newest would let idle connections block an emergency freeze.
+func (c *clientConnection) applyAnonymousLimits() {
+	s := c.server
+	c.callLimit = maxAnonymousCalls
+	timer := time.AfterFunc(anonymousLifetime, c.conn.Close)
+	context.AfterFunc(c.conn.Context(), func() { timer.Stop() })
+	s.anonymousMutex.Lock()
+	defer s.anonymousMutex.Unlock()
+	s.anonymous = slices.DeleteFunc(s.anonymous, func(conn *transport.Conn) bool { return conn.Context().Err() != nil })
+	if len(s.anonymous) == maxAnonymousConnections {
+		s.anonymous[0].Close()
+		s.anonymous = slices.Delete(s.anonymous, 0, 1)
+	}
+	s.anonymous = append(s.anonymous, c.conn)
 }
 
 func (c *clientConnection) handle(request *wire.ClientRequest) {

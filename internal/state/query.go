@@ -83,6 +83,14 @@ func (m *Machine) FindSubmitter(publicKey ed25519.PublicKey) (id string, found b
 	return m.ledger.FindSubmitter(publicKey)
 }
 
+// IsActiveSubmitter reports whether publicKey is the current key of an unrevoked submitter.
+func (m *Machine) IsActiveSubmitter(publicKey ed25519.PublicKey) bool {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	id, found := m.ledger.FindSubmitter(publicKey)
+	return found && !m.ledger.GetSubmitter(id).Revoked
+}
+
 // IsGranted reports whether an unrevoked submitter may use an active key. It
 // ignores freezing, which does not affect logged requests.
 func (m *Machine) IsGranted(submitterID string, keyID []byte) bool {

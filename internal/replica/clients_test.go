@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"crypto/ed25519"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/purlane/custody/internal/consensus"
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/protocoltest"
+	"github.com/purlane/custody/internal/state"
+	"github.com/purlane/custody/internal/storage"
+	"github.com/purlane/custody/internal/transport"
+	"github.com/purlane/custody/internal/wire"
+)
+
+var identities = protocoltest.NewCluster("example.org/replica")
+
+func requireValue[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// clientLane serves the client lane of a replica that is recovering, and so
+// answers every request with a failure.
+type clientLane struct {
+	*clientServer
+	t        *testing.T
+	endpoint transport.Endpoint
+	// ended receives the server's side of each connection that it stops serving.
+	ended chan *transport.Conn
+}
+
+func startClientLane(t *testing.T) *clientLane {
+	logger := slog.New(slog.DiscardHandler)
+	r := &replica{registry: prometheus.NewRegistry(), ordering: new(ordering), store: requireValue(storage.Open(t.TempDir(), logger, nil))}
+	t.Cleanup(func() { _ = r.store.Close() })
+	r.machine, r.metrics = requireValue(state.New(identities.Genesis, r.store, nil)), newMetrics(r)
+	r.ordering.status.Store(new(consensus.Status))
+	listener := requireValue(net.Listen("tcp", "127.0.0.1:0"))
+	lane := &clientLane{
+		clientServer: &clientServer{replica: r}, t: t, ended: make(chan *transport.Conn, 2*maxAnonymousConnections),
+		endpoint: transport.Endpoint{Address: listener.Addr().String(), Key: identities.Genesis.Party(1).ReplicaKey},
+	}
+	go requireValue(transport.NewIdentity(identities.Secrets(1).ReplicaKey)).Serve(t.Context(), listener, logger,
+		func(transport.Lane, ed25519.PublicKey) bool { return true },
+		func(conn *transport.Conn) { lane.serve(conn); lane.ended <- conn })
+	return lane
+}
+
+func (l *clientLane) dialAs(label string) *transport.Conn {
+	return requireValue(requireValue(transport.NewIdentity(protocoltest.DeriveKey(label))).Dial(l.t.Context(), l.endpoint, transport.LaneClient))
+}
+
+func (l *clientLane) applyOperation(operation governance.Operation) {
+	proposal := requireValue(governance.NewProposal(identities.Genesis, time.Now().Add(time.Hour), operation))
+	var approvals []governance.Approval
+	for _, party := range protocol.AllParties.Members() {
+		approvals = append(approvals, proposal.Approve(party, identities.Secrets(party).OperatorKey))
+	}
+	data := protocol.WrapBody(protocol.KindGovernance, time.Now().Add(protocol.DefaultEnvelopeLifetime), governance.MarshalBody(proposal, approvals))
+	prepared := l.machine.Prepare(requireValue(protocol.ParseEnvelope(data)))
+	outcome := requireValue(l.machine.Apply(&protocol.Block{TimestampMS: uint64(time.Now().UnixMilli())}, []*state.Prepared{prepared}))[0]
+	if !outcome.Applied || len(outcome.Refusals) > 0 {
+		l.t.Fatalf("%s has outcome %v", operation.Kind, outcome)
+	}
+}
+
+func sendPing(conn *transport.Conn) error {
+	conn.Send(new(wire.ClientRequest))
+	return conn.Receive(new(wire.ClientResponse))
+}
+
+func TestIdleAnonymousConnectionsDoNotExcludeAnOperator(t *testing.T) {
+	lane := startClientLane(t)
+	var conns []*transport.Conn
+	for range maxAnonymousConnections + 1 {
+		conns = append(conns, lane.dialAs("anonymous"))
+		if err := sendPing(conns[len(conns)-1]); err != nil {
+			t.Fatalf("connection %d: %v", len(conns), err)
+		}
+	}
+	if sendPing(conns[0]) == nil {
+		t.Errorf("more than %d anonymous connections are served", maxAnonymousConnections)
+	}
+}
+
+func TestUnreadResponsesAreBoundedWithoutAuthority(t *testing.T) {
+	for _, label := range []string{"anonymous", "revoked"} {
+		lane := startClientLane(t)
+		lane.applyOperation(governance.AddSubmitter("revoked", protocoltest.GetPublicKey(protocoltest.DeriveKey("revoked"))))
+		conn := lane.dialAs(label)
+		if err := sendPing(conn); err != nil {
+			t.Fatal(err)
+		}
+		lane.applyOperation(governance.RevokeSubmitter("revoked"))
+		var err error
+		for err == nil {
+			err = conn.SendFrameWait(nil)
+		}
+		if queued := (<-lane.ended).QueuedBytes(); queued > 1<<20 {
+			t.Errorf("%s key: the replica queued %d bytes, expected at most 1 MiB", label, queued)
+		}
+	}
+}
