@@ -28,6 +28,8 @@ func (s *clientServer) answer(ctx context.Context, clientKey ed25519.PublicKey, 
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("%w: %w", errInvalidInput, err)
+	case envelope.Kind == protocol.KindGovernance && len(request.GetSubmit().Positions) > 0:
+		return nil, fmt.Errorf("%w: a governance envelope takes no positions", errInvalidInput)
 	case envelope.Kind == protocol.KindGovernance:
 		return s.submitProposal(ctx, envelope)
 	case envelope.Kind != protocol.KindRequests || !isSubmitter || envelope.SubmitterID != submitterID:
@@ -62,8 +64,8 @@ func (s *clientServer) submitProposal(ctx context.Context, envelope *protocol.En
 func (s *clientServer) submitRequests(ctx context.Context, envelope *protocol.Envelope, positions []uint32) (*wire.Results, error) {
 	isRequested := make([]bool, len(envelope.Requests))
 	for _, position := range positions {
-		if int(position) >= len(isRequested) {
-			return nil, fmt.Errorf("%w: position %d is not in an envelope of %d requests", errInvalidInput, position, len(isRequested))
+		if int(position) >= len(isRequested) || isRequested[position] {
+			return nil, fmt.Errorf("%w: position %d is repeated or is not in an envelope of %d requests", errInvalidInput, position, len(isRequested))
 		}
 		isRequested[position] = true
 	}

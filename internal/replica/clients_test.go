@@ -2,6 +2,7 @@ package replica
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"log/slog"
 	"net"
 	"testing"
@@ -108,5 +109,17 @@ func TestUnreadResponsesAreBoundedWithoutAuthority(t *testing.T) {
 		if queued := (<-lane.ended).QueuedBytes(); queued > 1<<20 {
 			t.Errorf("%s key: the replica queued %d bytes, expected at most 1 MiB", label, queued)
 		}
+	}
+}
+
+// A call retains its positions until it ends, and no quota counts them.
+func TestRepeatedPositionsAreRefused(t *testing.T) {
+	builder := protocol.NewEnvelopeBuilder("backend")
+	builder.AddRequest("1", "a", [protocol.SaltSize]byte{}, []byte("m"))
+	envelope := requireValue(protocol.ParseEnvelope(builder.Sign(protocol.Digest{}, time.Now(), protocoltest.DeriveKey("backend"))))
+	server := new(clientServer)
+	server.openRequests.Store(maxOpenRequests)
+	if _, err := server.submitRequests(t.Context(), envelope, []uint32{0, 0}); !errors.Is(err, errInvalidInput) {
+		t.Errorf("got error %v, expected %v", err, errInvalidInput)
 	}
 }
