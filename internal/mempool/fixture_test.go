@@ -18,10 +18,14 @@ import (
 	"github.com/purlane/custody/internal/wire"
 )
 
-// fakeMachine admits every envelope whose body does not start with '!'.
+// fakeMachine admits every envelope whose body does not start with '!'. The
+// bodies that start with '=' are copies of one message.
 type fakeMachine struct{}
 
 func (fakeMachine) Prepare(envelope *protocol.Envelope) *state.Prepared {
+	if envelope.Body[0] == '=' {
+		return &state.Prepared{Envelope: envelope, EffectKey: "="}
+	}
 	return &state.Prepared{Envelope: envelope}
 }
 

@@ -44,8 +44,7 @@ func (p *Pool) HandleFrame(peer protocol.PartyID, frame []byte) error {
 	var accepted []byte
 	if origin, hasRoom := p.chooseQuota(envelope, peer); prepared != nil && hasRoom {
 		target := p.storeEnvelope(prepared, origin)
-		if admissionErr == nil && !target.finalized {
-			p.accept(target)
+		if admissionErr == nil && !target.finalized && p.acceptAdmitted(target) {
 			accepted = envelope.Digest[:]
 		}
 	}

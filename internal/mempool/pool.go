@@ -107,6 +107,12 @@ type entry struct {
 	outcome *state.Outcome
 }
 
+// effect identifies the envelopes from one origin of which only the first matters.
+type effect struct {
+	origin protocol.PartyID
+	key    string
+}
+
 // Pool is safe for concurrent use.
 type Pool struct {
 	config  Config
@@ -119,6 +125,7 @@ type Pool struct {
 
 	mutex            sync.Mutex // guards the fields below and those of every entry
 	entries          map[protocol.Digest]*entry
+	effects          map[effect]*entry // those that acceptAdmitted has accepted
 	bytesByOrigin    [protocol.PartyCount + 1]int
 	placeholderCount [protocol.PartyCount + 1]int
 	unspooled        []*entry
@@ -138,6 +145,7 @@ func Open(config Config, lastBlock *protocol.Block) (*Pool, error) {
 		spoolSignal:     make(chan struct{}, 1),
 		finalizedSignal: make(chan struct{}, 1),
 		entries:         make(map[protocol.Digest]*entry),
+		effects:         make(map[effect]*entry),
 		chain:           chain{height: lastBlock.Height, releasedHeight: lastBlock.Height, appliedTimeMS: lastBlock.TimestampMS},
 		outcomes:        outcomeCache{byDigest: make(map[protocol.Digest]*state.Outcome)},
 	}
@@ -290,6 +298,20 @@ func (p *Pool) accept(target *entry) {
 	}
 }
 
+// acceptAdmitted accepts a peer's envelope that the state admits, unless it has
+// the effect of another one from that peer. Anybody can wrap a message in new
+// envelopes, and each one that is ordered is stored for ever.
+func (p *Pool) acceptAdmitted(target *entry) bool {
+	if key := target.prepared.EffectKey; key != "" {
+		if p.effects[effect{target.origin, key}] != nil {
+			return false
+		}
+		p.effects[effect{target.origin, key}] = target
+	}
+	p.accept(target)
+	return true
+}
+
 // updateReadiness reports whether target has just become ready.
 func (p *Pool) updateReadiness(target *entry) bool {
 	if !target.readyAt.IsZero() || target.finalized || target.segment == nil || target.acknowledged.Count() < protocol.Quorum {
@@ -308,6 +330,9 @@ func (p *Pool) remove(target *entry) {
 		p.placeholderCount[target.origin]--
 	} else {
 		p.bytesByOrigin[target.origin] -= computeCost(target.prepared.Envelope)
+		if held := (effect{target.origin, target.prepared.EffectKey}); p.effects[held] == target {
+			delete(p.effects, held)
+		}
 	}
 	if target.done != nil {
 		close(target.done)

@@ -73,8 +73,7 @@ func (p *Pool) retryAdmission(unadmitted []*state.Prepared) {
 			continue
 		}
 		p.mutex.Lock()
-		if target := p.entries[prepared.Envelope.Digest]; target != nil && target.prepared != nil && !p.isAccepted(target) {
-			p.accept(target)
+		if target := p.entries[prepared.Envelope.Digest]; target != nil && target.prepared != nil && !p.isAccepted(target) && p.acceptAdmitted(target) {
 			accepted = append(accepted, target.digest[:]...)
 		}
 		p.mutex.Unlock()

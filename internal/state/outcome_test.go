@@ -68,3 +68,21 @@ func TestRevokedSubmitterIsRefusedWithoutOrdering(t *testing.T) {
 		t.Error("an applied envelope is reported as refused once it has expired")
 	}
 }
+
+func TestCopiesHaveOneEffectKey(t *testing.T) {
+	n := newReadyNode(t)
+	freeze := n.propose(governance.FreezeKeys([]string{"a"}))
+	if first, second := n.prepare(n.wrapProposal(freeze, 3)), n.prepare(n.wrapProposal(freeze, 4)); first.EffectKey == "" || first.EffectKey != second.EffectKey {
+		t.Errorf("copies of a proposal have effect keys %q and %q", first.EffectKey, second.EffectKey)
+	}
+	isUsed := map[string]bool{"": true}
+	for _, block := range n.history[1:] {
+		for _, envelope := range block.envelopes {
+			key, copied := n.prepare(envelope).EffectKey, n.prepare(n.wrapBody(protocol.KindCeremony, envelope[protocol.EnvelopeHeaderSize:]))
+			if isUsed[key] || copied.EffectKey != key {
+				t.Errorf("effect key %q is empty, is that of another message, or differs from its copy's %q", key, copied.EffectKey)
+			}
+			isUsed[key] = true
+		}
+	}
+}

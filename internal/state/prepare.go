@@ -20,6 +20,9 @@ var errNotAuthenticated = errors.New("envelope is not signed by the current key 
 // is immutable. Apply redoes any part that later blocks have made obsolete.
 type Prepared struct {
 	Envelope *protocol.Envelope
+	// EffectKey is equal for governance or ceremony envelopes of which only the
+	// first can have an effect. It is empty for the others.
+	EffectKey string
 
 	// For KindRequests: the submitter key that the signature was checked
 	// against, if any, and the batch, which is nil unless the check passed.
@@ -59,9 +62,14 @@ func (m *Machine) Prepare(envelope *protocol.Envelope) *Prepared {
 		// Anybody can replay a proposal, whose expanded key ranges can take megabytes.
 		if prepared.outcome = m.FindOutcome(prepared); prepared.outcome != nil {
 			prepared.proposal = nil
+		} else if prepared.bodyErr == nil {
+			prepared.EffectKey = prepared.proposal.Digest.String()
 		}
 	default:
 		prepared.ceremonyMessage, prepared.bodyErr = dkg.ParseMessage(m.genesis, envelope.Body)
+		if message := prepared.ceremonyMessage; prepared.bodyErr == nil {
+			prepared.EffectKey = fmt.Sprint(message.CeremonyID, message.Type, message.Sender, message.Subject, message.Round)
+		}
 	}
 	return prepared
 }
