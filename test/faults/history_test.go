@@ -80,6 +80,9 @@ func (r *run) checkHistory() {
 		r.t.Error(err)
 	}
 	required := []history.Counter{history.Receipts, history.ServedCheckpoints, history.LoggedRequests}
+	if r.scenario.losesQuorum {
+		required = append(required, history.CallsWithNoQuorum)
+	}
 	if *usesTap {
 		required = append(required, history.Commitments, history.Shares)
 	}

@@ -145,6 +145,7 @@ var logCases = []testCase{
 	{"key activated twice", InvalidEntry, func(h *testHistory) { entry := slices.Clone(h.log.entries[1]); entry[1] = 1; h.log.appendEntry(entry) }},
 	{"ID logged twice", DuplicateID, func(h *testHistory) { h.appendUnacknowledged(func([]byte) {}); h.appendUnacknowledged(func([]byte) {}) }},
 	{"forged request", UnsentRequest, func(h *testHistory) { h.log.appendEntry(h.log.encodeRequest(newRequest("c"))) }},
+	{"request below FirstIndex", "", func(h *testHistory) { h.log.appendEntry(h.log.encodeRequest(newRequest("c"))); h.config.FirstIndex = 5 }},
 	{"forged message under a sent ID", UnsentRequest, func(h *testHistory) {
 		h.a.Request, h.a.Result = h.other, client.Result{Err: &client.Error{Code: client.CodeUnavailable}}
 	}},

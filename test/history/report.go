@@ -51,7 +51,7 @@ const (
 	LoggedRequests     Counter = "logged-requests"
 	// UnacknowledgedRequests are in the log, and no client has their receipt.
 	UnacknowledgedRequests Counter = "unacknowledged-requests"
-	// CallsWithNoQuorum were sent inside a declared interval and got no receipt.
+	// CallsWithNoQuorum were sent inside a declared interval.
 	CallsWithNoQuorum Counter = "calls-with-no-quorum"
 	// BlockedRecords found the queue full: the workers did not keep up.
 	BlockedRecords Counter = "blocked-records"

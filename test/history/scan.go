@@ -129,6 +129,9 @@ func (s *logScan) checkRequest(index uint64, entry requestEntry, acknowledged ac
 	if isReleased {
 		signedAt = min(signedAt, released.releasedAt)
 	}
+	if acknowledged.entry != 0 {
+		s.countIfWithoutQuorum(acknowledged.sentAt)
+	}
 	for _, period := range s.withoutQuorum {
 		if period.begin < sentAt && signedAt < period.end {
 			s.addViolation(SignedWithNoQuorum, "request %q was first sent at %s and had a share or receipt at %s, with no quorum from %s to %s",
@@ -152,10 +155,14 @@ func (s *logScan) checkRemainingRecords() {
 				s.addViolation(FalseRefusal, "request %q, sent at %s, got %s; logged: %t, index %d, acknowledged: %t at %s",
 					failed.requestID, failed.sentAt, failed.code, isLogged, index, acknowledged.entry != 0, acknowledged.acknowledgedAt)
 			}
-			if slices.ContainsFunc(s.withoutQuorum, func(period interval) bool { return period.begin < failed.sentAt && failed.sentAt < period.end }) {
-				s.addCount(CallsWithNoQuorum, 1)
-			}
+			s.countIfWithoutQuorum(failed.sentAt)
 		}
+	}
+}
+
+func (s *logScan) countIfWithoutQuorum(sentAt tick) {
+	if slices.ContainsFunc(s.withoutQuorum, func(period interval) bool { return period.begin < sentAt && sentAt < period.end }) {
+		s.addCount(CallsWithNoQuorum, 1)
 	}
 }
 
