@@ -72,6 +72,15 @@ func (t nodeTable) setHashes(hashes []byte) {
 // one proof does not cost 255 hashes.
 type tile [2 * TileWidth][32]byte
 
+// subtile is the unit in which full tiles are cached. A tile consists of an
+// upper subtile and, under each hash of its bottom row, a lower one.
+type subtile [2 * subtileWidth][32]byte
+
+const (
+	subtileHeight = tileHeight / 2
+	subtileWidth  = 1 << subtileHeight
+)
+
 func (t *tile) marshal() []byte {
 	data := make([]byte, 0, tileRecordSize)
 	for i := 1; i < len(t); i++ {
@@ -80,9 +89,9 @@ func (t *tile) marshal() []byte {
 	return data
 }
 
-// parseTile decodes a record of the fixed size, without its checksum.
-func parseTile(data []byte) *tile {
-	parsed := new(tile)
+// parseUpperSubtile decodes the top of a tile's record.
+func parseUpperSubtile(data []byte) *subtile {
+	parsed := new(subtile)
 	for i := 1; i < len(parsed); i++ {
 		parsed[i] = [32]byte(data[(i-1)*hashSize:])
 	}

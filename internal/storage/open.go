@@ -24,7 +24,8 @@ type limits struct {
 	segmentBytes     int64
 	blockCacheBytes  int
 	bundleCacheBytes int
-	// cacheSlots is the capacity of each cache of older chunks, bundle records and tiles.
+	// cacheSlots is the capacity of the caches of older chunks and bundle records,
+	// and the unit of those of subtiles.
 	cacheSlots int
 	ids        idindex.Limits
 }

@@ -220,6 +220,20 @@ func TestFlippedBitInHashTile(t *testing.T) {
 	}
 }
 
+// The damage occurs after the tile's checksum was verified and its top cached.
+func TestFlippedBitUnderCachedSubtile(t *testing.T) {
+	directory := t.TempDir()
+	store := openTestStore(t, directory)
+	requireNoError(t, store.AppendEntries(0, 0, slices.Repeat([]Entry{{Data: []byte{3}}}, 2*TileWidth*TileWidth)))
+	_, err := store.ReadSubtreeHash(0, TileWidth)
+	requireNoError(t, err)
+	flipBit(t, getSegmentPath(directory, "derived/tiles-1", 0), tileRecordSize-hashSize)
+	if _, err := store.ReadSubtreeHash((TileWidth-1)*TileWidth, TileWidth*TileWidth); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("read returned %v, expected ErrCorrupt", err)
+	}
+	requireStopped(t, store, ErrCorrupt)
+}
+
 func TestNewerFormatIsRefusedAndKept(t *testing.T) {
 	directory := newTestChain(9, 5).buildStore(t, 5)
 	path := getSegmentPath(directory, "blocks", 0)

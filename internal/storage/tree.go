@@ -24,6 +24,10 @@ const (
 	bundleOverhead = int(unsafe.Sizeof(bundle{}))
 	// maxCachedChunkSize keeps chunks of unusually large entries out of the cache.
 	maxCachedChunkSize = 8 << 10
+	// These multiply limits.cacheSlots. With the default, the caches can hold every
+	// node from level 12 up of a tree of 2^30 leaves.
+	upperSubtileFactor = 32
+	lowerSubtileFactor = 2
 )
 
 type treeHead struct {
@@ -34,9 +38,9 @@ type treeHead struct {
 // tileLevel is one level of hash tiles, from level 1 up.
 type tileLevel struct {
 	stream *durable.Stream
-	// edge has one slot: the incomplete tile.
-	edge  slotCache[tile]
-	cache slotCache[tile]
+	// edge has two slots: the incomplete tile and the one before it.
+	edge                   slotCache[tile]
+	upperCache, lowerCache slotCache[subtile]
 }
 
 // tree is the RFC 6962 tree with its entries. Its files hold only full bundles
@@ -104,7 +108,9 @@ func (t *tree) open(directory string, sizes limits, edge *treeEdge) (err error) 
 		}
 		incomplete := new(tile)
 		nodeTable(incomplete[:]).setHashes(edge.tiles[i])
-		level.edge, level.cache = make(slotCache[tile], 1), make(slotCache[tile], sizes.cacheSlots)
+		level.edge = make(slotCache[tile], 2)
+		level.upperCache = make(slotCache[subtile], upperSubtileFactor*sizes.cacheSlots)
+		level.lowerCache = make(slotCache[subtile], lowerSubtileFactor*sizes.cacheSlots)
 		level.edge.put(number, incomplete)
 	}
 	if err := t.restoreBundles(edge); err != nil {
@@ -208,7 +214,6 @@ func (t *tree) completeBundle(number uint64, full *bundle) error {
 		if err := level.stream.AppendChecked(incomplete.marshal()); err != nil {
 			return err
 		}
-		level.cache.put(number, incomplete)
 		level.edge.put(number+1, new(tile))
 		hash = nodes[1]
 	}

@@ -65,28 +65,65 @@ func (t *tree) readNode(level int, index uint64) ([32]byte, error) {
 		}
 		return nodeTable(record.nodes[:]).getNode(level-chunkHeight, index), nil
 	default:
-		found, err := t.levels[level/tileHeight-1].readTile(index >> (tileHeight - level%tileHeight))
-		if err != nil {
-			return [32]byte{}, err
-		}
-		return nodeTable(found[:]).getNode(level%tileHeight, index), nil
+		return t.levels[level/tileHeight-1].readNode(level%tileHeight, index)
 	}
 }
 
-func (l *tileLevel) readTile(number uint64) (*tile, error) {
+// readNode returns a node, given its level above the bottom row of the tiles.
+func (l *tileLevel) readNode(level int, index uint64) ([32]byte, error) {
+	number := index >> (tileHeight - level)
 	if found := l.edge.get(number); found != nil {
-		return found, nil
+		return nodeTable(found[:]).getNode(level, index), nil
 	}
-	if found := l.cache.get(number); found != nil {
-		return found, nil
+	var found *subtile
+	var err error
+	if level < subtileHeight {
+		found, err = l.readLowerSubtile(index >> (subtileHeight - level))
+	} else {
+		found, err = l.readUpperSubtile(number)
 	}
-	hashes, err := l.stream.ReadChecked(int64(number)*tileRecordSize, tileRecordSize)
+	if err != nil {
+		return [32]byte{}, err
+	}
+	return nodeTable(found[:]).getNode(level%subtileHeight, index), nil
+}
+
+// readUpperSubtile reads a whole tile, for its checksum, unless the result is cached.
+func (l *tileLevel) readUpperSubtile(tileNumber uint64) (*subtile, error) {
+	if upper := l.upperCache.get(tileNumber); upper != nil {
+		return upper, nil
+	}
+	hashes, err := l.stream.ReadChecked(int64(tileNumber)*tileRecordSize, tileRecordSize)
 	if err != nil {
 		return nil, err
 	}
-	found := parseTile(hashes)
-	l.cache.put(number, found)
-	return found, nil
+	upper := parseUpperSubtile(hashes)
+	l.upperCache.put(tileNumber, upper)
+	return upper, nil
+}
+
+// readLowerSubtile reads 16 hashes of a tile's bottom row. The tile's checksum
+// cannot cover that, so they are checked against the upper subtile.
+func (l *tileLevel) readLowerSubtile(number uint64) (*subtile, error) {
+	if lower := l.lowerCache.get(number); lower != nil {
+		return lower, nil
+	}
+	upper, err := l.readUpperSubtile(number / subtileWidth)
+	if err != nil {
+		return nil, err
+	}
+	const size, bottomRowOffset = subtileWidth * hashSize, (TileWidth - 1) * hashSize
+	hashes, err := l.stream.Read(int64(number/subtileWidth*tileRecordSize+bottomRowOffset+number%subtileWidth*size), size)
+	if err != nil {
+		return nil, err
+	}
+	lower := new(subtile)
+	nodeTable(lower[:]).setHashes(hashes)
+	if lower[1] != nodeTable(upper[:]).getNode(0, number) {
+		return nil, durable.NewCorruptError("tile hashes from index %d do not match their ancestor", number*subtileWidth)
+	}
+	l.lowerCache.put(number, lower)
+	return lower, nil
 }
 
 func (t *tree) readBundleRecord(number uint64) (*bundleRecord, error) {
