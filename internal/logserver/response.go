@@ -21,6 +21,8 @@ type response struct {
 	// isNegotiated is true if the body depends on Accept-Encoding.
 	isNegotiated bool
 	isGzipped    bool
+	// securityPolicy is the Content-Security-Policy, if any.
+	securityPolicy string
 }
 
 func newJSONResponse[T any](value T) (response, error) {
@@ -44,6 +46,9 @@ func (r *response) write(writer http.ResponseWriter, code int) {
 	}
 	if r.isGzipped {
 		header.Set("Content-Encoding", "gzip")
+	}
+	if r.securityPolicy != "" {
+		header.Set("Content-Security-Policy", r.securityPolicy)
 	}
 	switch code {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:

@@ -1,5 +1,5 @@
-// Package logserver serves one party's public log API: C2SP tlog-tiles, proofs
-// and lookups. docs/log-api.md is its reference.
+// Package logserver serves one party's public log API: C2SP tlog-tiles, proofs,
+// lookups and a status page. docs/log-api.md is its reference.
 package logserver
 
 import (
@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -62,10 +63,12 @@ type Server struct {
 	routes    []route
 	admission *admission
 	bundles   *bundleCache
+	history   sizeHistory
 	responses *prometheus.CounterVec
 }
 
-// route serves the path, or all paths below it if it ends with a slash.
+// route serves the path, or all paths below it if it is a directory other
+// than the root.
 type route struct {
 	path string
 	// cost is the estimated CPU time of a request, HTTP included.
@@ -100,12 +103,22 @@ func New(store *storage.Store, source Source, genesis *protocol.Genesis, logger 
 		{path: "/lookup/key/", cost: tileCost, handle: s.serveKeyLookup},
 		{path: "/keys", cost: keyListCost, handle: s.serveKeyList},
 		{path: "/status", cost: proofCost, isAlwaysServed: true, handle: s.serveStatus},
+		{path: "/history", cost: tileCost, isAlwaysServed: true, handle: s.serveHistory},
+		newPageRoute("/", "text/html", pageHTML),
+		newPageRoute("/status.css", "text/css", pageStyle),
+		newPageRoute("/status.js", "text/javascript", pageScript),
 	}
 	return s
 }
 
 // Serve answers requests on listener, which it closes. It returns nil once ctx ends.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	var sampler sync.WaitGroup
+	defer sampler.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	sampler.Go(func() { s.recordHistory(ctx) })
+
 	server := &http.Server{
 		Handler:                      s,
 		ReadTimeout:                  readTimeout,
@@ -138,7 +151,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 // it, since "..", "/" and "a//b" are valid request IDs.
 func (s *Server) findRoute(path string) (found route, argument string) {
 	for _, candidate := range s.routes {
-		if rest, ok := strings.CutPrefix(path, candidate.path); ok && (rest == "" || strings.HasSuffix(candidate.path, "/")) {
+		takesArgument := candidate.path != "/" && strings.HasSuffix(candidate.path, "/")
+		if rest, ok := strings.CutPrefix(path, candidate.path); ok && (rest == "" || takesArgument) {
 			return candidate, rest
 		}
 	}

@@ -1,0 +1,87 @@
+package logserver
+
+import (
+	"context"
+	_ "embed" // for the files of the status page
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+)
+
+var (
+	//go:embed statuspage/index.html
+	pageHTML []byte
+	//go:embed statuspage/status.css
+	pageStyle []byte
+	//go:embed statuspage/status.js
+	pageScript []byte
+)
+
+// pageSecurityPolicy allows only this server's script, style and API. Trusted
+// Types with no policy make the browser reject every string that is assigned as
+// HTML, so a request ID can only become text.
+const pageSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; " +
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+
+func newPageRoute(path, contentType string, body []byte) route {
+	file := response{body: body, contentType: contentType + "; charset=utf-8", securityPolicy: pageSecurityPolicy}
+	return route{path: path, cost: baseCost, isAlwaysServed: true, handle: func(*http.Request, string) (response, error) { return file, nil }}
+}
+
+const (
+	sampleInterval = time.Second
+	maxSampleCount = 301
+)
+
+type sizeSample struct {
+	TimeMS int64  `json:"time_ms"`
+	Size   uint64 `json:"size"`
+}
+
+// sizeHistory holds the latest samples of the published size, oldest first.
+type sizeHistory struct {
+	mutex   sync.Mutex
+	samples []sizeSample
+}
+
+func (h *sizeHistory) addSample(sample sizeSample) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if len(h.samples) == maxSampleCount {
+		h.samples = slices.Delete(h.samples, 0, 1)
+	}
+	h.samples = append(h.samples, sample)
+}
+
+func (h *sizeHistory) listSamples() []sizeSample {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return append([]sizeSample{}, h.samples...)
+}
+
+// recordHistory samples the published size until ctx ends. It skips the time in
+// which the replica catches up, which would appear as a burst of entries.
+func (s *Server) recordHistory(ctx context.Context) {
+	ticker := time.NewTicker(sampleInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if note, size := s.source.GetPublished(); note != nil && s.source.IsReady() {
+			s.history.addSample(sizeSample{TimeMS: time.Now().UnixMilli(), Size: size})
+		}
+	}
+}
+
+type historyReport struct {
+	TimeMS  int64        `json:"time_ms"`
+	Samples []sizeSample `json:"samples"`
+}
+
+func (s *Server) serveHistory(*http.Request, string) (response, error) {
+	return newJSONResponse(historyReport{Samples: s.history.listSamples(), TimeMS: time.Now().UnixMilli()})
+}
