@@ -68,5 +68,5 @@ Simulated time to the first final envelope after a restart, at 1 / 30 / 80 ms RT
 | one of five live | 337 / 493 / 709 |
 | all five live | 339 / 525 / 759 |
 
-Both bounds are tight: abstaining through h + 1 fails within 400 random schedules, and four reports fail a
+Both bounds are tight: abstaining through h + 1 fails within 4,000 random schedules, and four reports fail a
 directed test.
