@@ -95,6 +95,12 @@ func (a *admission) release(done load) {
 	a.metrics.inFlightRequests.Set(float64(a.inFlight.requestCount))
 }
 
+func (a *admission) getInFlightCount() int {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.inFlight.requestCount
+}
+
 // observeAnswers records that an envelope got answerCount answers after latency.
 func (a *admission) observeAnswers(now time.Time, answerCount int, latency, roundTrip time.Duration) {
 	a.mutex.Lock()

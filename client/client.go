@@ -63,6 +63,8 @@ type Client struct {
 	admission *admission
 	batcher   *batcher
 
+	hedgeBudget hedgeBudget
+
 	// ctx ends at Close.
 	ctx     context.Context
 	cancel  context.CancelCauseFunc

@@ -11,25 +11,9 @@ import (
 )
 
 const (
-	// hedgeWidth makes the first hedge reach an honest party, even if the primary
-	// and one of the additional coordinators are faulty.
-	hedgeWidth          = protocol.MaxFaulty
-	hedgeMargin         = 50 * time.Millisecond
-	checksPerHedgeDelay = 6
-	// hedgeBackstop hedges even in a slow cluster, while there is time for an answer.
-	hedgeBackstop = 4 * time.Second
-	// Allowances for the size of an envelope, on top of the typical latency.
-	allowancePerRequest = 200 * time.Microsecond
-	allowancePerByte    = 50 * time.Nanosecond
-
 	minRetryDelay = 50 * time.Millisecond
 	maxRetryDelay = 500 * time.Millisecond
 )
-
-// computeHedgeDelay returns the age at which an attempt is overdue.
-func computeHedgeDelay(typicalLatency, sizeAllowance time.Duration) time.Duration {
-	return typicalLatency*3/2 + hedgeMargin + sizeAllowance
-}
 
 // An exchange obtains the results of one envelope, or of one fetch, from as many
 // parties as necessary. It runs on one goroutine, which also verifies the answers.
@@ -61,6 +45,8 @@ type exchange struct {
 	retryAt     time.Time
 	retryDelay  time.Duration
 	lastFailure string
+	// reservedCount is the exchange's part of the hedge budget.
+	reservedCount int
 }
 
 func newExchange(client *Client, requests []Request, envelope []byte, deliver func(int, Result)) *exchange {
@@ -82,6 +68,7 @@ func (e *exchange) run(ctx context.Context, deadline time.Time) {
 	for _, id := range e.outstanding.Members() {
 		e.client.pool.cancelAttempt(e.attempts[id-1])
 	}
+	e.client.hedgeBudget.releaseRequests(e.reservedCount)
 	if err != nil {
 		if e.lastFailure != "" {
 			err = fmt.Errorf("%w (last failure: %s)", err, e.lastFailure)
@@ -125,8 +112,8 @@ func (e *exchange) resolvePositions(ctx context.Context, deadline time.Time) err
 			if err := e.client.pool.checkQuorum(now); err != nil {
 				return err
 			}
-			if len(e.answers) == 0 && e.shouldHedge(now, e.getHedgeDelay(), checkInterval) {
-				e.hedgeAttempts(now)
+			if len(e.answers) == 0 {
+				e.hedgeAttempts(now, e.findHedgeCause(now, e.getHedgeDelay(), checkInterval))
 			}
 		case <-timer.C:
 			return fmt.Errorf("no verified answer within %s", e.client.callTimeout)
@@ -137,39 +124,6 @@ func (e *exchange) resolvePositions(ctx context.Context, deadline time.Time) err
 		}
 	}
 	return nil
-}
-
-// getHedgeDelay follows the current latency, which under overload rises while
-// the exchange waits.
-func (e *exchange) getHedgeDelay() time.Duration {
-	sizeAllowance := time.Duration(len(e.requests))*allowancePerRequest + time.Duration(len(e.envelope))*allowancePerByte
-	return computeHedgeDelay(e.client.pool.getTypicalLatency(), sizeAllowance)
-}
-
-// shouldHedge is called every checkInterval. It hedges at once if only suspects
-// owe an answer. Otherwise the attempts must be overdue, and must have been
-// stragglers at two consecutive checks: while the whole cluster is slow, or is
-// draining the backlog of a stall, another coordinator would only add load.
-func (e *exchange) shouldHedge(now time.Time, hedgeDelay, checkInterval time.Duration) bool {
-	awaited := e.outstanding &^ e.overdue
-	if awaited == 0 {
-		return false
-	}
-	age := now.Sub(e.lastSentAt)
-	if age >= max(hedgeBackstop, 2*hedgeDelay) || (e.overdue == 0 && awaited&^e.client.pool.getSuspects(now) == 0) {
-		return true
-	}
-	wasStraggler := e.isStraggler
-	e.isStraggler = age >= hedgeDelay-checkInterval && !e.client.pool.isClusterSlow(now, age*3/4, e.answers)
-	return wasStraggler && e.isStraggler
-}
-
-func (e *exchange) hedgeAttempts(now time.Time) {
-	awaited := e.outstanding
-	if e.sendAttempts(now, max(hedgeWidth, e.refusals.countMissingAnswers())) > 0 {
-		e.overdue = awaited
-		e.client.metrics.hedges.Inc()
-	}
 }
 
 // sendAttempts asks up to count more parties for the open positions, and returns

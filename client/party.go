@@ -69,7 +69,15 @@ func (p *party) getTier(now time.Time) tier {
 // isPingOverdue detects a paused or partitioned party long before its
 // connection times out.
 func (p *party) isPingOverdue(now time.Time) bool {
-	return p.pingID != 0 && now.Sub(p.pingSentAt) > 2*p.roundTrips.median+pingSlack
+	return p.getPingAge(now) > 2*p.roundTrips.median+pingSlack
+}
+
+// getPingAge returns 0 unless a ping is unanswered.
+func (p *party) getPingAge(now time.Time) time.Duration {
+	if p.pingID == 0 {
+		return 0
+	}
+	return now.Sub(p.pingSentAt)
 }
 
 // window holds the latest samples of a duration.

@@ -62,12 +62,28 @@ func TestOnlyStragglersAreHedged(t *testing.T) {
 		e := newExchange(&Client{pool: p}, nil, nil, nil)
 		e.outstanding, e.lastSentAt = protocol.NewPartySet(1), testEpoch
 		age := checkInterval
-		for !e.shouldHedge(testEpoch.Add(age), hedgeDelay, checkInterval) {
+		for e.findHedgeCause(testEpoch.Add(age), hedgeDelay, checkInterval) == causeNone {
 			age += checkInterval
 		}
 		if age < current.expected || age >= current.expected+checkInterval {
 			t.Errorf("stalled parties %q: hedged at %s, expected %s", current.stalled, age, current.expected)
 		}
+	}
+}
+
+func TestFrozenPartiesAreSuspectsInASlowCluster(t *testing.T) {
+	p := newTestPool()
+	for _, id := range protocol.AllParties.Members() {
+		p.getParty(id).pingID, p.getParty(id).pingSentAt = 1, testEpoch.Add(-2*pingSlack)
+	}
+	if suspects := p.getSuspects(testEpoch); suspects != 0 {
+		t.Fatalf("suspects are %q with equally overdue pings, expected none", suspects)
+	}
+	for _, id := range firstTwo.Members() {
+		p.getParty(id).pingSentAt = testEpoch.Add(-time.Second)
+	}
+	if suspects := p.getSuspects(testEpoch); suspects != firstTwo {
+		t.Fatalf("suspects are %q, expected %q", suspects, firstTwo)
 	}
 }
 

@@ -14,6 +14,8 @@ const (
 	initialProcessingTime = 100 * time.Millisecond
 	// busyInterval is how long a BUSY answer counts towards a busy cluster.
 	busyInterval = time.Second
+	// frozenSlack is added to twice the others' ping age before a party is frozen.
+	frozenSlack = 300 * time.Millisecond
 )
 
 // selectParties returns up to count ready parties from allowed, best first. It
@@ -22,6 +24,10 @@ const (
 func (p *pool) selectParties(now time.Time, count int, allowed protocol.PartySet) []protocol.PartyID {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	// A frozen party is the last resort, and stays out of the rotation below.
+	if responsive := allowed &^ p.findFrozenParties(now); (p.ready & responsive).Count() >= count {
+		allowed = responsive
+	}
 	var candidates []*party
 	for _, id := range (p.ready & allowed).Members() {
 		if member := p.getParty(id); member.conn.QueuedBytes() < maxQueuedBytes {
@@ -68,15 +74,29 @@ func (p *pool) findSuspects(now time.Time) (suspects protocol.PartySet) {
 	return suspects
 }
 
+// findFrozenParties returns the at most two parties whose ping is far older than
+// those of the others. Unlike an overdue ping, that distinguishes a paused party
+// from one that is short of CPU. The caller holds mutex.
+func (p *pool) findFrozenParties(now time.Time) (frozen protocol.PartySet) {
+	reference := p.selectThirdLargest(func(member *party) time.Duration { return max(member.getPingAge(now), member.roundTrips.median) })
+	for i := range p.parties {
+		if p.parties[i].getPingAge(now) > 2*reference+frozenSlack {
+			frozen = frozen.With(p.parties[i].id)
+		}
+	}
+	return frozen
+}
+
 // getSuspects returns the parties whose attempts should be hedged early. More
-// than two suspects indicate a common cause, which hedging would only worsen.
+// than two suspects indicate a common cause, which hedging would only worsen, so
+// then only the frozen parties count.
 func (p *pool) getSuspects(now time.Time) protocol.PartySet {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if suspects := p.findSuspects(now) & p.ready; suspects.Count() <= protocol.MaxFaulty {
 		return suspects
 	}
-	return 0
+	return p.findFrozenParties(now)
 }
 
 // isClusterSlow reports whether at least three parties, and so an honest one,
