@@ -18,6 +18,10 @@ const (
 	fieldMessage
 )
 
+// maxStringSize exceeds the largest message with every base64 character escaped.
+// A longer string is not copied.
+const maxStringSize = 256 << 10
+
 var (
 	fieldNames   = [...]string{"request_id", "key_id", "message"}
 	strictBase64 = base64.StdEncoding.Strict()
@@ -51,7 +55,7 @@ func decodeBatch(body io.Reader) (requests []client.Request, results []client.Re
 	}
 	hasRequests := false
 	for decoder.PeekKind() != '}' {
-		name, err := readString(decoder)
+		name, err := readName(decoder)
 		switch {
 		case err != nil:
 		case string(name) != "requests":
@@ -112,7 +116,7 @@ func readRequest(decoder *jsontext.Decoder) (request client.Request, problem *cl
 	}
 	var isPresent [len(fieldNames)]bool
 	for decoder.PeekKind() != '}' {
-		name, err := readString(decoder)
+		name, err := readName(decoder)
 		if err != nil {
 			return request, nil, err
 		}
@@ -130,11 +134,18 @@ func readRequest(decoder *jsontext.Decoder) (request client.Request, problem *cl
 			reject("%s occurs more than once", fieldNames[field])
 		}
 		isPresent[field] = true
-		value, err := readString(decoder)
+		quoted, err := decoder.ReadValue()
 		if err != nil {
 			return request, nil, err
 		}
-		switch field {
+		if len(quoted) > maxStringSize {
+			if field == fieldMessage && problem == nil {
+				problem = client.Errorf(client.CodeTooLarge, "message has %d bytes of JSON, expected the base64 of 1 to %d bytes", len(quoted), client.MaxMessageSize)
+			}
+			reject("%s has %d bytes of JSON, which exceeds its limit", fieldNames[field], len(quoted))
+			continue
+		}
+		switch value := unquoteString(quoted); field {
 		case fieldRequestID:
 			request.RequestID = string(value)
 		case fieldKeyID:
@@ -163,19 +174,27 @@ func findField(name []byte) (field int, found bool) {
 	return 0, false
 }
 
-// readString returns the content of the next value, which must be a string or an
-// object name. The content is valid until the next use of decoder.
-func readString(decoder *jsontext.Decoder) ([]byte, error) {
+// readName returns the next object name, or nil for one above maxStringSize. The
+// name is valid until the next use of decoder.
+func readName(decoder *jsontext.Decoder) ([]byte, error) {
 	quoted, err := decoder.ReadValue()
 	if err != nil {
 		return nil, err
 	}
+	if len(quoted) > maxStringSize {
+		return nil, nil
+	}
+	return unquoteString(quoted), nil
+}
+
+// unquoteString may return a part of quoted.
+func unquoteString(quoted []byte) []byte {
 	if bytes.IndexByte(quoted, '\\') < 0 {
-		return quoted[1 : len(quoted)-1], nil
+		return quoted[1 : len(quoted)-1]
 	}
 	// The only possible error is invalid UTF-8. It becomes U+FFFD, which no field accepts.
 	content, _ := jsontext.AppendUnquote(nil, quoted)
-	return content, nil
+	return content
 }
 
 func expectToken(decoder *jsontext.Decoder, expected jsontext.Kind, rule string) error {

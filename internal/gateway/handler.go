@@ -7,12 +7,14 @@ import (
 	_ "embed" // for openAPIDocument
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/descriptors"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -30,9 +32,13 @@ type Signer interface {
 
 // Handler implements the gateway API.
 type Handler struct {
-	signer      Signer
-	tokenHash   [sha256.Size]byte
-	memory      *memoryBudget
+	signer    Signer
+	tokenHash [sha256.Size]byte
+	memory    *memoryBudget
+	// callCount counts the HTTP/1 calls in progress, each of which occupies a
+	// connection. callLimit leaves connections free to carry the refusals.
+	callCount   atomic.Int64
+	callLimit   int64
 	callSeconds *prometheus.HistogramVec
 }
 
@@ -73,6 +79,7 @@ func NewHandler(signer Signer, token string, metrics prometheus.Registerer) *Han
 		signer:    signer,
 		tokenHash: sha256.Sum256([]byte(token)),
 		memory:    &memoryBudget{limit: memoryLimit},
+		callLimit: max(int64(descriptors.GetConnectionLimit(maxConnections))*callLimitPercent/100, 1),
 		callSeconds: promauto.With(metrics).NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "custody_gateway_call_seconds",
 			Help:    "Duration of HTTP calls, by route and by error code or ok.",
@@ -105,6 +112,14 @@ func (h *Handler) serveRoute(matched *route, w http.ResponseWriter, r *http.Requ
 	if r.Method != matched.method {
 		w.Header().Set("Allow", matched.method)
 		return client.Errorf(codeMethodNotAllowed, "method is %.20q, expected %s", r.Method, matched.method)
+	}
+	if r.ProtoMajor == 1 && !matched.isPublic {
+		if h.callCount.Add(1) > h.callLimit {
+			h.callCount.Add(-1)
+			return newRequestBody(r, h.memory).discardRest(client.Errorf(client.CodeOverloaded,
+				"%d calls are in progress, each on its own connection; this call sent nothing", h.callLimit))
+		}
+		defer h.callCount.Add(-1)
 	}
 	return matched.serve(h, w, r)
 }

@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"syscall"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -19,13 +18,13 @@ import (
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/admin"
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/descriptors"
 )
 
 const (
 	// maxConnections exceeds the SDK's burst limit, so that single calls over
 	// HTTP/1.1 get a 429 before they wait in the accept queue.
 	maxConnections       = 50000
-	reservedDescriptors  = 128
 	maxConcurrentStreams = 1024
 	maxHeaderSize        = 16 << 10
 
@@ -104,22 +103,14 @@ func openListener(address string, hasTLS bool) (net.Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen_address: %w", err)
 	}
-	return netutil.LimitListener(listener, getConnectionLimit()), nil
-}
-
-// getConnectionLimit keeps callers from taking the file descriptors that the SDK
-// needs to reconnect to the parties.
-func getConnectionLimit() int {
-	var limit syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
-		return maxConnections
-	}
-	return max(int(min(limit.Cur, maxConnections+reservedDescriptors))-reservedDescriptors, 1)
+	return netutil.LimitListener(listener, descriptors.GetConnectionLimit(maxConnections)), nil
 }
 
 func serveAPI(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, handler http.Handler, logger *slog.Logger) error {
+	connections := &connectionGuard{next: handler, limit: int64(descriptors.GetConnectionLimit(maxConnections))}
 	server := &http.Server{
-		Handler:           handler,
+		Handler:           connections,
+		ConnState:         connections.observeState,
 		TLSConfig:         tlsConfig,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams},
 		MaxHeaderBytes:    maxHeaderSize,

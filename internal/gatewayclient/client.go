@@ -6,34 +6,43 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"encoding/json"
 	"io"
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/descriptors"
 	"github.com/purlane/custody/receipt"
 )
 
 const (
 	// callTimeout covers the gateway's 10 seconds and the transfer of a large batch.
 	callTimeout = 60 * time.Second
-	// maxConnections is one for each call in a second of peak load. Further calls
-	// wait for a connection, instead of exhausting the local ports.
-	maxConnections = 12000
+	// maxConnections is below the 28,232 ephemeral ports of a default Linux host.
+	maxConnections = 24000
 	// maxResponseSize exceeds the answer to a 64 MiB batch of 15,000 requests.
 	maxResponseSize = 256 << 20
 	maxProblemSize  = 64 << 10
 )
+
+// allowInvalidUTF8 lets the gateway refuse one bad ID without failing its batch.
+var allowInvalidUTF8 = jsontext.AllowInvalidUTF8(true)
 
 // Client calls one gateway. It is safe for concurrent use, never retries, and
 // returns only errors of type *client.Error.
 type Client struct {
 	baseURL       string
 	authorization string
-	httpClient    *http.Client
+	transport     *http.Transport
+	// callCount is at most transport.MaxConnsPerHost, so that a call is refused
+	// at once instead of waiting for a connection.
+	callCount atomic.Int64
 }
 
 // New returns a client of the gateway at baseURL. An https URL is verified
@@ -43,26 +52,23 @@ func New(baseURL, token string) *Client { return NewWithTLS(baseURL, token, nil)
 // NewWithTLS is New with a TLS configuration.
 func NewWithTLS(baseURL, token string, tlsConfig *tls.Config) *Client {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost, transport.MaxIdleConns = maxConnections, maxConnections, maxConnections
+	limit := descriptors.GetConnectionLimit(maxConnections)
+	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost, transport.MaxIdleConns = limit, limit, limit
 	transport.DisableCompression = true
 	transport.TLSClientConfig = tlsConfig
 	return &Client{
 		baseURL:       strings.TrimRight(baseURL, "/"),
 		authorization: "Bearer " + strings.TrimSpace(token),
-		httpClient: &http.Client{
-			Transport:     transport,
-			Timeout:       callTimeout,
-			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		},
+		transport:     transport,
 	}
 }
 
 // Close closes the idle connections.
-func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+func (c *Client) Close() { c.transport.CloseIdleConnections() }
 
 // Sign calls POST /v1/sign.
 func (c *Client) Sign(ctx context.Context, request client.Request) (*receipt.Receipt, error) {
-	body, err := json.Marshal(request)
+	body, err := json.Marshal(&request, allowInvalidUTF8)
 	if err != nil {
 		return nil, client.Errorf(client.CodeInvalidRequest, "encode request: %w", err)
 	}
@@ -78,18 +84,17 @@ func (c *Client) GetReceipt(ctx context.Context, requestID string) (*receipt.Rec
 // SignBatch calls POST /v1/sign-batch. After an error with CodeUnavailable the
 // outcome of every request is unknown.
 func (c *Client) SignBatch(ctx context.Context, requests []client.Request) ([]client.Result, error) {
-	body, err := json.Marshal(map[string][]client.Request{"requests": requests})
+	body, err := json.Marshal(map[string][]client.Request{"requests": requests}, allowInvalidUTF8)
 	if err != nil {
 		return nil, client.Errorf(client.CodeInvalidRequest, "encode requests: %w", err)
-	}
-	if body, err = c.sendRequest(ctx, http.MethodPost, "/v1/sign-batch", body); err != nil {
-		return nil, err
 	}
 	var response struct {
 		Results []client.Result `json:"results"`
 	}
-	if err := json.Unmarshal(body, &response); err != nil {
-		return nil, client.Errorf(client.CodeUnavailable, "decode the gateway's results: %w", err)
+	if err := c.sendRequest(ctx, http.MethodPost, "/v1/sign-batch", body, func(input io.Reader) error {
+		return json.UnmarshalRead(input, &response)
+	}); err != nil {
+		return nil, err
 	}
 	if len(response.Results) != len(requests) {
 		return nil, client.Errorf(client.CodeUnavailable, "gateway returned %d results, expected %d", len(response.Results), len(requests))
@@ -103,50 +108,52 @@ func (c *Client) SignBatch(ctx context.Context, requests []client.Request) ([]cl
 }
 
 func (c *Client) requestReceipt(ctx context.Context, method, path string, body []byte) (*receipt.Receipt, error) {
-	body, err := c.sendRequest(ctx, method, path, body)
-	if err != nil {
-		return nil, err
-	}
 	decoded := &receipt.Receipt{}
-	if err := decoded.UnmarshalJSON(body); err != nil {
-		return nil, client.Errorf(client.CodeUnavailable, "decode the gateway's receipt: %w", err)
+	if err := c.sendRequest(ctx, method, path, body, func(input io.Reader) error { return json.UnmarshalRead(input, decoded) }); err != nil {
+		return nil, err
 	}
 	return decoded, nil
 }
 
-// sendRequest returns the body of a response with status 200.
-func (c *Client) sendRequest(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+// sendRequest calls decode with the body of a response with status 200. It
+// follows no redirect.
+func (c *Client) sendRequest(ctx context.Context, method, path string, body []byte, decode func(io.Reader) error) *client.Error {
+	defer c.callCount.Add(-1)
+	if limit := c.transport.MaxConnsPerHost; c.callCount.Add(1) > int64(limit) {
+		return client.Errorf(client.CodeOverloaded, "this client has %d calls in progress, one for each connection; this call sent nothing", limit)
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, bytes.NewReader(body))
 	if err != nil {
-		return nil, client.Errorf(client.CodeInvalidRequest, "gateway URL: %w", err)
+		return client.Errorf(client.CodeInvalidRequest, "gateway URL: %w", err)
 	}
 	if scheme := request.URL.Scheme; scheme != "http" && scheme != "https" {
-		return nil, client.Errorf(client.CodeInvalidRequest, "gateway URL %q must start with http:// or https://", c.baseURL)
+		return client.Errorf(client.CodeInvalidRequest, "gateway URL %q must start with http:// or https://", c.baseURL)
 	}
 	request.Header.Set("Authorization", c.authorization)
 	if body != nil {
 		request.Header.Set("Content-Type", "application/json")
 	}
-	response, err := c.httpClient.Do(request)
+	response, err := c.transport.RoundTrip(request)
 	if err != nil {
-		return nil, client.Errorf(client.CodeUnavailable, "%w", err)
+		return client.Errorf(client.CodeUnavailable, "%s %s: %w", method, request.URL.Redacted(), err)
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return nil, readProblem(response)
+		return readProblem(response)
 	}
-	if body, err = io.ReadAll(io.LimitReader(response.Body, maxResponseSize)); err != nil {
-		return nil, client.Errorf(client.CodeUnavailable, "read the gateway's response: %w", err)
+	if err := decode(io.LimitReader(response.Body, maxResponseSize)); err != nil {
+		return client.Errorf(client.CodeUnavailable, "decode the gateway's response: %w", err)
 	}
-	return body, nil
+	return nil
 }
 
 // readProblem treats any response other than a problem document, such as a
 // proxy's error page, as an unknown outcome.
 func readProblem(response *http.Response) *client.Error {
 	problem := &client.Error{}
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxProblemSize))
-	if err != nil || json.Unmarshal(body, problem) != nil || problem.Code == "" {
+	if json.UnmarshalRead(io.LimitReader(response.Body, maxProblemSize), problem) != nil || problem.Code == "" {
 		return client.Errorf(client.CodeUnavailable, "%s answered with status %d and no problem document", response.Request.URL.Host, response.StatusCode)
 	}
 	return problem

@@ -42,3 +42,20 @@ func TestOnlyAProblemDocumentIsDefinitive(t *testing.T) {
 		server.Close()
 	}
 }
+
+func TestCallWithoutAFreeConnectionIsRefusedAtOnce(t *testing.T) {
+	entered, released := make(chan struct{}, 2), make(chan struct{})
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		entered <- struct{}{}
+		<-released
+	}))
+	defer server.Close()
+	defer close(released)
+	caller := New(server.URL, "token")
+	caller.transport.MaxConnsPerHost = 1
+	go func() { _, _ = caller.Sign(t.Context(), client.Request{}) }()
+	<-entered
+	if _, err := caller.Sign(t.Context(), client.Request{}); err == nil || client.AsError(err).Code != client.CodeOverloaded {
+		t.Fatalf("got error %v, expected code %s", err, client.CodeOverloaded)
+	}
+}
