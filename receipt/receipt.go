@@ -9,11 +9,14 @@
 package receipt
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
 )
 
 // SaltSize is the length of a commitment's salt in bytes.
@@ -41,6 +44,10 @@ type Verifier struct {
 	policy *Policy
 	// checkpoints is keyed by the whole note, signatures included.
 	checkpoints *lru.Cache[string, *SignedCheckpoint]
+	// latest spares consecutive receipts the cache's lock and a copy of the note.
+	latest atomic.Pointer[SignedCheckpoint]
+	// verifications makes concurrent receipts of a new checkpoint verify it once.
+	verifications singleflight.Group
 }
 
 // NewVerifier returns a Verifier for policy.
@@ -54,15 +61,25 @@ func NewVerifier(policy *Policy) *Verifier {
 
 // VerifyCheckpoint is Policy.VerifyCheckpoint with a cache.
 func (v *Verifier) VerifyCheckpoint(note []byte) (*SignedCheckpoint, error) {
+	if latest := v.latest.Load(); latest != nil && bytes.Equal(latest.Note, note) {
+		return latest, nil
+	}
 	key := string(note)
-	if checkpoint, found := v.checkpoints.Get(key); found {
-		return checkpoint, nil
+	checkpoint, found := v.checkpoints.Get(key)
+	if !found {
+		verified, err, _ := v.verifications.Do(key, func() (any, error) {
+			verified, err := v.policy.VerifyCheckpoint(note)
+			if err == nil {
+				v.checkpoints.Add(key, verified)
+			}
+			return verified, err
+		})
+		if err != nil {
+			return nil, err
+		}
+		checkpoint = verified.(*SignedCheckpoint)
 	}
-	checkpoint, err := v.policy.VerifyCheckpoint(note)
-	if err != nil {
-		return nil, err
-	}
-	v.checkpoints.Add(key, checkpoint)
+	v.latest.Store(checkpoint)
 	return checkpoint, nil
 }
 
