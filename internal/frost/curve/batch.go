@@ -6,12 +6,7 @@ import (
 	"filippo.io/edwards25519"
 )
 
-const (
-	weightSize = 16
-	// maxPendingTerms keeps the multiplication's tables, 1.5 KiB a term, in the
-	// processor's cache, and bounds the memory of a Batch.
-	maxPendingTerms = 128
-)
+const weightSize = 16
 
 // Batch checks many equations of the form s·G = Σ aᵢ·Pᵢ at once, by checking
 // their sum under random 128-bit weights. If every Pᵢ is in the prime-order
@@ -20,18 +15,14 @@ const (
 // Each s may be secret. The aᵢ and Pᵢ are handled in variable time.
 type Batch struct {
 	generatorScalar edwards25519.Scalar
-	sum             edwards25519.Point
-
-	scalars      [maxPendingTerms]edwards25519.Scalar
-	points       [maxPendingTerms]edwards25519.Point
-	pendingCount int
+	rightSide       *Multiplier
 
 	randomness      [64 * weightSize]byte
 	unusedByteCount int
 }
 
 // NewBatch returns an empty batch.
-func NewBatch() *Batch { return &Batch{sum: *identity} }
+func NewBatch() *Batch { return &Batch{rightSide: AcquireMultiplier()} }
 
 // AddEquation adds the left side s·G of an equation and returns its weight. The
 // caller multiplies the right side by that weight and passes it to AddTerm.
@@ -41,39 +32,27 @@ func (b *Batch) AddEquation(s *edwards25519.Scalar) edwards25519.Scalar {
 		b.unusedByteCount = len(b.randomness)
 	}
 	b.unusedByteCount -= weightSize
-	var wide [64]byte
-	copy(wide[:weightSize], b.randomness[b.unusedByteCount:])
-	weight := reduceWide(&wide)
+	var encoding [ScalarSize]byte
+	copy(encoding[:weightSize], b.randomness[b.unusedByteCount:])
+	var weight edwards25519.Scalar
+	if _, err := weight.SetCanonicalBytes(encoding[:]); err != nil {
+		panic(err) // Every 128-bit value is below the group order.
+	}
 	b.generatorScalar.MultiplyAdd(&weight, s, &b.generatorScalar)
 	return weight
 }
 
 // AddTerm adds scalar·point to the right side.
 func (b *Batch) AddTerm(scalar *edwards25519.Scalar, point *edwards25519.Point) {
-	if b.pendingCount == maxPendingTerms {
-		b.flushTerms()
-	}
-	b.scalars[b.pendingCount], b.points[b.pendingCount] = *scalar, *point
-	b.pendingCount++
+	b.rightSide.AddTerm(scalar, point)
 }
 
 // Verify reports whether all equations hold. The batch must not be used again.
 func (b *Batch) Verify() bool {
-	b.flushTerms()
-	var left edwards25519.Point
-	left.ScalarBaseMult(&b.generatorScalar)
-	b.generatorScalar = edwards25519.Scalar{}
-	return left.Equal(&b.sum) == 1
-}
-
-func (b *Batch) flushTerms() {
-	var scalars [maxPendingTerms]*edwards25519.Scalar
-	var points [maxPendingTerms]*edwards25519.Point
-	for i := range b.pendingCount {
-		scalars[i], points[i] = &b.scalars[i], &b.points[i]
-	}
-	var product edwards25519.Point
-	product.VarTimeMultiScalarMult(scalars[:b.pendingCount], points[:b.pendingCount])
-	b.sum.Add(&b.sum, &product)
-	b.pendingCount = 0
+	var left, right edwards25519.Point
+	b.rightSide.TakeSum(&right)
+	b.rightSide.Release()
+	MultiplyGenerator(&left, &b.generatorScalar)
+	*b = Batch{}
+	return left.Equal(&right) == 1
 }

@@ -65,20 +65,36 @@ func EncodeAll(points []edwards25519.Point) []Affine {
 	return encodings
 }
 
-// DecodeAffineWitness sets witness to the point that data encodes, and element
-// to 8·witness. On success element is in the prime-order subgroup and is not
-// the identity.
-func DecodeAffineWitness(witness, element *edwards25519.Point, data *Affine) error {
+// DecodeAffine sets point to the curve point that data encodes, of any order.
+func DecodeAffine(point *edwards25519.Point, data *Affine) error {
 	var x, y, t field.Element
-	if !decodeCoordinate(&x, data[:32]) || !decodeCoordinate(&y, data[32:]) {
+	if !decodeCoordinate(&x, (*[32]byte)(data[:32])) || !decodeCoordinate(&y, (*[32]byte)(data[32:])) {
 		return errors.New("point has a non-canonical coordinate")
 	}
 	// Z is fixed here because SetExtendedCoordinates accepts Z = 0, and such a
 	// value compares equal to every point.
-	if _, err := witness.SetExtendedCoordinates(&x, &y, fieldOne, t.Multiply(&x, &y)); err != nil {
+	if _, err := point.SetExtendedCoordinates(&x, &y, fieldOne, t.Multiply(&x, &y)); err != nil {
 		return errors.New("point is not on the curve")
 	}
+	return nil
+}
+
+// DecodeAffineWitness sets witness to the point that data encodes, and element
+// to 8·witness. On success element is in the prime-order subgroup and is not
+// the identity.
+func DecodeAffineWitness(witness, element *edwards25519.Point, data *Affine) error {
+	if err := DecodeAffine(witness, data); err != nil {
+		return err
+	}
 	return clearCofactor(element, witness)
+}
+
+// HasSmallOrder reports whether 8·point is the identity. Points of order 1, 2
+// and 4 have xy = 0, and points of order 8 have x² + y² = 0.
+func HasSmallOrder(point *edwards25519.Point) bool {
+	x, y, _, t := point.ExtendedCoordinates()
+	x.Add(x.Square(x), y.Square(y))
+	return x.Multiply(x, t).Equal(new(field.Element)) == 1
 }
 
 // DecodeCompressedWitness sets element to 8 times the point that data encodes,
@@ -115,14 +131,22 @@ func DecodeElement(data []byte) (*edwards25519.Point, error) {
 // IsIdentity reports whether point is the identity element.
 func IsIdentity(point *edwards25519.Point) bool { return point.Equal(identity) == 1 }
 
-func decodeCoordinate(coordinate *field.Element, data []byte) bool {
-	_, err := coordinate.SetBytes(data)
-	return err == nil && bytes.Equal(coordinate.Bytes(), data)
+// decodeCoordinate reports whether data is below the modulus 2²⁵⁵ − 19.
+func decodeCoordinate(coordinate *field.Element, data *[32]byte) bool {
+	setCoordinate(coordinate, data)
+	return data[31] < 0x7f || bytes.Equal(coordinate.Bytes(), data[:])
+}
+
+func setCoordinate(coordinate *field.Element, data *[32]byte) {
+	if _, err := coordinate.SetBytes(data[:]); err != nil {
+		panic(err) // It fails only for a length other than 32.
+	}
 }
 
 func clearCofactor(element, witness *edwards25519.Point) error {
-	if IsIdentity(element.MultByCofactor(witness)) {
+	if HasSmallOrder(witness) {
 		return errSmallOrder
 	}
+	element.MultByCofactor(witness)
 	return nil
 }

@@ -32,7 +32,7 @@ func reduceWide(wide *[64]byte) (scalar edwards25519.Scalar) {
 // ComputeWitness sets witness to (secret/8)·G, in constant time.
 func ComputeWitness(witness *edwards25519.Point, secret *edwards25519.Scalar) {
 	var eighth edwards25519.Scalar
-	witness.ScalarBaseMult(eighth.Multiply(secret, cofactorInverse))
+	MultiplyGenerator(witness, eighth.Multiply(secret, cofactorInverse))
 	eighth = edwards25519.Scalar{}
 }
 
