@@ -1,8 +1,8 @@
 // Package coordinator turns logged requests into verified signatures. It runs
 // ROAST for each batch of payouts, and for each checkpoint with the log key.
 //
-// One mutex guards all state. Sessions are started and sent only by the goroutine
-// in Run, and aggregated on others, outside the mutex.
+// One mutex guards all state. Sessions are started only by the goroutine in Run,
+// and are prepared and aggregated on others, outside the mutex.
 package coordinator
 
 import (
@@ -64,9 +64,10 @@ type Coordinator struct {
 	metrics       *metrics
 	pendingItems  *semaphore.Weighted
 	wake, stopped chan struct{}
-	// aggregationSlots is a semaphore with one slot for each core. Without it, a
-	// backlog of aggregations would delay responses and make parties look late.
-	aggregationSlots chan struct{}
+	// arithmeticSlots is a semaphore with one slot for each core. Without it, a
+	// backlog of curve arithmetic would delay responses and make parties look late.
+	arithmeticSlots chan struct{}
+	verifier        *frost.Verifier
 
 	mutex   sync.Mutex // guards the fields below and everything that they reach
 	parties [protocol.PartyCount]*party
@@ -108,12 +109,13 @@ func (c *call) finishStep() {
 // New returns a coordinator, which makes progress while Run runs.
 func New(config Config) *Coordinator {
 	c := &Coordinator{
-		config:           config,
-		metrics:          newMetrics(config.Metrics),
-		pendingItems:     semaphore.NewWeighted(maxPendingItems),
-		wake:             make(chan struct{}, 1),
-		stopped:          make(chan struct{}),
-		aggregationSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		config:          config,
+		metrics:         newMetrics(config.Metrics),
+		pendingItems:    semaphore.NewWeighted(maxPendingItems),
+		verifier:        frost.NewVerifier(),
+		wake:            make(chan struct{}, 1),
+		stopped:         make(chan struct{}),
+		arithmeticSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
 	for i, id := range protocol.AllParties.Members() {
 		c.parties[i] = &party{id: id}
@@ -124,11 +126,11 @@ func New(config Config) *Coordinator {
 // Run maintains the connections to all parties and schedules sessions until ctx
 // ends. Call it once.
 func (c *Coordinator) Run(ctx context.Context) {
-	var links sync.WaitGroup
-	defer links.Wait()
+	var workers sync.WaitGroup
+	defer workers.Wait()
 	defer close(c.stopped)
 	for i, party := range c.parties {
-		links.Go(func() {
+		workers.Go(func() {
 			c.config.Identity.Maintain(ctx, c.config.Endpoints[i], transport.LaneSigning, c.config.Logger,
 				func(conn *transport.Conn) { c.serveLink(party, conn) })
 		})
@@ -144,7 +146,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 		case <-c.wake:
 		}
 		for _, started := range c.scheduleSessions() {
-			c.sendSession(started)
+			workers.Go(func() { c.sendSession(started) })
 		}
 	}
 }

@@ -45,9 +45,9 @@ func (c *Coordinator) scheduleSessions() (started []*session) {
 			c.chunks[i] = nil
 			continue
 		}
-		// Chunks also accumulate while all cores aggregate, and while the scheduler
-		// sends, so batch size follows load without a timer.
-		if isBlocked[next.holders] || next.isSmall() && len(c.aggregationSlots) == cap(c.aggregationSlots) {
+		// Chunks also accumulate while all cores compute, so batch size follows load
+		// without a timer.
+		if isBlocked[next.holders] || next.isSmall() && len(c.arithmeticSlots) == cap(c.arithmeticSlots) {
 			continue
 		}
 		if merged := mergeChunks(c.chunks[i:]); !c.startNextSession(merged, suspects, now) {

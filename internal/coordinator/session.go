@@ -55,10 +55,25 @@ func (c *Coordinator) startSession(b *batch, group []*pool) {
 	c.unsent = append(c.unsent, started)
 }
 
+// runArithmetic runs compute in one of the arithmeticSlots. A log batch needs no
+// slot: it has one item, and every call waits for it.
+func (c *Coordinator) runArithmetic(b *batch, compute func()) {
+	if b.isLog() {
+		compute()
+		return
+	}
+	c.arithmeticSlots <- struct{}{}
+	compute()
+	<-c.arithmeticSlots
+	c.wakeScheduler() // Chunks may have waited for a free slot.
+}
+
 // sendSession builds the signing packages and sends them. If that fails it sends
 // the requests without packages, so that the signers delete the nonces.
 func (c *Coordinator) sendSession(s *session) {
-	prepared, err := frost.NewSession(s.signers, s.batch.items, s.commitments)
+	var prepared *frost.Session
+	var err error
+	c.runArithmetic(s.batch, func() { prepared, err = frost.NewSession(s.signers, s.batch.items, s.commitments) })
 	messages := make([]*wire.SigningRequest, len(s.requests))
 	for i, request := range s.requests {
 		messages[i] = &wire.SigningRequest{
@@ -189,15 +204,13 @@ func (c *Coordinator) aggregateSession(s *session) {
 	for i, request := range s.requests {
 		shares[i] = request.shares
 	}
-	c.aggregationSlots <- struct{}{}
-	signatures, culprits, err := s.frost.Aggregate(shares)
-	<-c.aggregationSlots
+	var signatures []byte
+	var culprits protocol.PartySet
+	var err error
+	c.runArithmetic(s.batch, func() { signatures, culprits, err = s.frost.Aggregate(c.verifier, shares) })
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(c.chunks) > 0 {
-		c.wakeScheduler()
-	}
 	if err != nil {
 		for _, id := range culprits.Members() {
 			c.reportFault(c.parties[id-1], faultInvalidShare, err)

@@ -23,7 +23,7 @@ func measureStage(b *testing.B, name string, itemCount int, runStage func()) {
 // BenchmarkStages times each stage of a 4-of-7 signature. A signature costs
 // 4 × (GenerateNonces + ParseCommitments + Sign) + NewSession + Aggregate.
 func BenchmarkStages(b *testing.B) {
-	for _, size := range []struct{ itemCount, keyCount int }{{1, 1}, {256, 1}, {256, 256}} {
+	for _, size := range []struct{ itemCount, keyCount int }{{1, 1}, {32, 24}, {128, 80}} {
 		b.Run(fmt.Sprintf("items=%d,keys=%d", size.itemCount, size.keyCount), func(b *testing.B) {
 			n, f := size.itemCount, newBatchFixture(defaultSigners, size.itemCount, size.keyCount)
 			session, batch, verifier := f.createSession(), f.signBatch(), frost.NewVerifier()
@@ -39,11 +39,11 @@ func BenchmarkStages(b *testing.B) {
 				requireValue(frost.Sign(f.members[0], f.signers, session.GetPackage(f.members[0]), f.signItems[0], nonces))
 			})
 			measureStage(b, "Aggregate", n, func() {
-				signatures, _, err := session.Aggregate(shares)
+				signatures, _, err := session.Aggregate(verifier, shares)
 				requireValue(signatures, err)
 			})
 			measureStage(b, "AggregateWithCulprit", n, func() {
-				if _, culprits, _ := session.Aggregate(badShares); culprits == 0 {
+				if _, culprits, _ := session.Aggregate(verifier, badShares); culprits == 0 {
 					panic("no culprit found")
 				}
 			})

@@ -114,7 +114,7 @@ func (f *batchFixture) computeShares(session *frost.Session) (shares [][]byte) {
 
 func (f *batchFixture) signBatch() (batch []frost.SignedMessage) {
 	session := f.createSession()
-	signatures, _, err := session.Aggregate(f.computeShares(session))
+	signatures, _, err := session.Aggregate(frost.NewVerifier(), f.computeShares(session))
 	for signature := range slices.Chunk(requireValue(signatures, err), frost.SignatureSize) {
 		item := f.items[len(batch)]
 		batch = append(batch, frost.SignedMessage{PublicKey: item.Key.PublicKey, Message: item.Message, Signature: signature})

@@ -68,12 +68,12 @@ func NewGroupKeys(witnesses []edwards25519.Point, threshold int) []GroupKey {
 // GetThreshold returns the number of parties that a signature needs.
 func (k *GroupKey) GetThreshold() int { return len(k.Commitments) / curve.CompressedSize }
 
-// decodeCommitments returns the first count VSS commitments.
-func (k *GroupKey) decodeCommitments(count int) ([]edwards25519.Point, error) {
-	if count < 1 || count > k.GetThreshold() || len(k.Commitments)%curve.CompressedSize != 0 {
+// decodeCommitments returns the VSS commitments.
+func (k *GroupKey) decodeCommitments() ([]edwards25519.Point, error) {
+	if len(k.Commitments) == 0 || len(k.Commitments)%curve.CompressedSize != 0 {
 		return nil, fmt.Errorf("key %x has %d bytes of commitments, expected a positive multiple of %d", k.PublicKey, len(k.Commitments), curve.CompressedSize)
 	}
-	commitments := make([]edwards25519.Point, count)
+	commitments := make([]edwards25519.Point, k.GetThreshold())
 	for i := range commitments {
 		if err := curve.DecodeCompressedWitness(&commitments[i], k.Commitments[i*curve.CompressedSize:][:curve.CompressedSize]); err != nil {
 			return nil, fmt.Errorf("key %x, commitment %d: %w", k.PublicKey, i, err)
@@ -92,7 +92,7 @@ func VerifyKeyShares(party protocol.PartyID, keys []GroupKey, shares []KeyShare)
 	batch := curve.NewBatch()
 	constantTerms := make([]edwards25519.Point, len(keys))
 	for i := range keys {
-		commitments, err := keys[i].decodeCommitments(keys[i].GetThreshold())
+		commitments, err := keys[i].decodeCommitments()
 		if err != nil {
 			return err
 		}

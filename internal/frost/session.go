@@ -19,14 +19,17 @@ type Item struct {
 // Session is a coordinator's attempt to sign one batch with one set of signers.
 // It is immutable, and retains the items.
 type Session struct {
-	members        []protocol.PartyID
-	items          []Item
-	signingPackage []byte
+	members          []protocol.PartyID
+	items            []Item
+	signingPackage   []byte
+	transcripts      []transcript
+	groupCommitments []edwards25519.Point
+	witnesses        []curve.Affine // of groupCommitments
 }
 
 // NewSession builds the signing package. commitments[k][i] is the commitment of
-// the k-th member of signers for items[i]. It only copies bytes, so the package
-// can be sent at once.
+// the k-th member of signers for items[i]. It takes a scalar multiplication for
+// each item, so callers run it in parallel.
 func NewSession(signers protocol.PartySet, items []Item, commitments [][]Commitment) (*Session, error) {
 	members, err := listSigners(signers)
 	if err != nil {
@@ -40,7 +43,7 @@ func NewSession(signers protocol.PartySet, items []Item, commitments [][]Commitm
 			return nil, fmt.Errorf("got %d commitments of %v for %d items", len(commitments[k]), member, len(items))
 		}
 	}
-	signingPackage := make([]byte, 0, len(items)*len(members)*CommitmentSize)
+	signingPackage := make([]byte, 0, len(items)*(len(members)*CommitmentSize+curve.AffineSize))
 	for i, item := range items {
 		if threshold := item.Key.GetThreshold(); threshold > len(members) {
 			return nil, fmt.Errorf("item %d needs %d signers, got %d", i, threshold, len(members))
@@ -49,7 +52,22 @@ func NewSession(signers protocol.PartySet, items []Item, commitments [][]Commitm
 			signingPackage = append(signingPackage, commitments[k][i].encoding[:]...)
 		}
 	}
-	return &Session{members: members, items: items, signingPackage: signingPackage}, nil
+	statements := make([]statement, len(items))
+	for i, item := range items {
+		statements[i] = statement{&item.Key.PublicKey, item.Message}
+	}
+	transcripts, witnesses, _, err := bindCommitments(members, signingPackage, statements)
+	if err != nil {
+		return nil, err
+	}
+	groupCommitments := computeWitnesses(transcripts, witnesses)
+	encodings := curve.EncodeAll(groupCommitments)
+	for i := range groupCommitments {
+		signingPackage = append(signingPackage, encodings[i][:]...)
+		groupCommitments[i].MultByCofactor(&groupCommitments[i])
+	}
+	computeChallenges(transcripts, groupCommitments, statements)
+	return &Session{members, items, signingPackage, transcripts, groupCommitments, encodings}, nil
 }
 
 // GetPackage returns the signing package for a signer; the caller must not
@@ -57,68 +75,35 @@ func NewSession(signers protocol.PartySet, items []Item, commitments [][]Commitm
 func (s *Session) GetPackage(protocol.PartyID) []byte { return s.signingPackage }
 
 // Aggregate returns a verified signature of SignatureSize bytes for each item.
-// shares[k] is the output of Sign for the k-th member.
+// shares[k] is the output of Sign for the k-th member. verifier caches the keys.
 //
 // On any failure err is not nil and signatures is nil. culprits then holds
 // exactly the members with an invalid share; it is empty if the fault lies with
 // the caller's own input.
-func (s *Session) Aggregate(shares [][]byte) (signatures []byte, culprits protocol.PartySet, err error) {
+func (s *Session) Aggregate(verifier *Verifier, shares [][]byte) (signatures []byte, culprits protocol.PartySet, err error) {
 	if len(shares) != len(s.members) {
 		return nil, 0, fmt.Errorf("got shares of %d signers, expected %d", len(shares), len(s.members))
 	}
-	statements := make([]statement, len(s.items))
-	for i, item := range s.items {
-		statements[i] = statement{&item.Key.PublicKey, item.Message}
-	}
-	transcripts, err := computeTranscripts(s.members, s.signingPackage, statements)
-	if err != nil {
-		return nil, 0, err
-	}
-	publicKeys, err := s.decodePublicKeys()
-	if err != nil {
-		return nil, 0, err
-	}
 	if responses, ok := s.sumShares(shares); ok {
-		batch := newSignatureBatch()
-		for i := range transcripts {
-			batch.addSignature(&responses[i], &transcripts[i].groupCommitment, &transcripts[i].challenge, publicKeys[s.items[i].Key.PublicKey])
+		batch := newSignatureBatch(len(s.items))
+		for i, item := range s.items {
+			publicKey, err := verifier.decodePublicKey(&item.Key.PublicKey)
+			if err != nil {
+				return nil, 0, fmt.Errorf("key %x: %w", item.Key.PublicKey, err)
+			}
+			batch.addSignature(&responses[i], &s.groupCommitments[i], &s.transcripts[i].challenge, publicKey)
 		}
 		if batch.verify() {
-			return encodeSignatures(transcripts, responses), 0, nil
+			return s.encodeSignatures(responses), 0, nil
 		}
 	}
-	if culprits, err = s.findCulprits(transcripts, shares); err != nil {
+	if culprits, err = s.findCulprits(shares); err != nil {
 		return nil, 0, err
 	}
 	if culprits == 0 {
 		return nil, 0, errors.New("a signature is invalid although all shares are valid")
 	}
 	return nil, culprits, fmt.Errorf("invalid signature shares from %v", culprits)
-}
-
-// decodePublicKeys returns the distinct public keys of the batch. It derives
-// each from its witness, which proves that it has prime order.
-func (s *Session) decodePublicKeys() (map[[32]byte]*edwards25519.Point, error) {
-	publicKeys := make(map[[32]byte]*edwards25519.Point)
-	var points []edwards25519.Point
-	var expected [][32]byte
-	for _, item := range s.items {
-		if publicKeys[item.Key.PublicKey] != nil {
-			continue
-		}
-		commitments, err := item.Key.decodeCommitments(1)
-		if err != nil {
-			return nil, err
-		}
-		publicKeys[item.Key.PublicKey] = &commitments[0]
-		points, expected = append(points, commitments[0]), append(expected, item.Key.PublicKey)
-	}
-	for i, encoding := range curve.EncodeAll(points) {
-		if encoding.Compress() != expected[i] {
-			return nil, fmt.Errorf("key %x does not match its commitments", expected[i])
-		}
-	}
-	return publicKeys, nil
 }
 
 // sumShares returns z for each item, or false if a share is malformed.
@@ -146,7 +131,7 @@ func (s *Session) decodeShare(share *edwards25519.Scalar, memberShares []byte, i
 
 // findCulprits is verify_signature_share of RFC 9591, z·G = D + ρ·E + c·λ·PKᵢ,
 // as one batch per member.
-func (s *Session) findCulprits(transcripts []transcript, shares [][]byte) (culprits protocol.PartySet, err error) {
+func (s *Session) findCulprits(shares [][]byte) (culprits protocol.PartySet, err error) {
 	batches := make([]*curve.Batch, len(s.members))
 	lagrange := make([]*edwards25519.Scalar, len(s.members))
 	for k, member := range s.members {
@@ -155,9 +140,12 @@ func (s *Session) findCulprits(transcripts []transcript, shares [][]byte) (culpr
 	var share, scalar edwards25519.Scalar
 	var witness, hiding, binding edwards25519.Point
 	for i, item := range s.items {
-		keyCommitments, err := item.Key.decodeCommitments(item.Key.GetThreshold())
+		keyCommitments, err := item.Key.decodeCommitments()
 		if err != nil {
 			return 0, err
+		}
+		if [32]byte(keyCommitments[0].Bytes()) != item.Key.PublicKey {
+			return 0, fmt.Errorf("key %x does not match its commitments", item.Key.PublicKey)
 		}
 		for k, member := range s.members {
 			if !s.decodeShare(&share, shares[k], i) {
@@ -173,8 +161,8 @@ func (s *Session) findCulprits(transcripts []transcript, shares [][]byte) (culpr
 			}
 			weight, publicShare := batches[k].AddEquation(&share), curve.EvaluateCommitments(keyCommitments, uint8(member))
 			batches[k].AddTerm(&weight, &hiding)
-			batches[k].AddTerm(scalar.Multiply(&weight, &transcripts[i].bindingFactors[k]), &binding)
-			scalar.Multiply(&weight, &transcripts[i].challenge)
+			batches[k].AddTerm(scalar.Multiply(&weight, &s.transcripts[i].bindingFactors[k]), &binding)
+			scalar.Multiply(&weight, &s.transcripts[i].challenge)
 			batches[k].AddTerm(scalar.Multiply(&scalar, lagrange[k]), &publicShare)
 		}
 	}
@@ -186,16 +174,12 @@ func (s *Session) findCulprits(transcripts []transcript, shares [][]byte) (culpr
 	return culprits, nil
 }
 
-func encodeSignatures(transcripts []transcript, responses []edwards25519.Scalar) []byte {
-	witnesses := make([]edwards25519.Point, len(transcripts))
-	for i := range transcripts {
-		witnesses[i] = transcripts[i].witness
-	}
-	signatures := make([]byte, 0, len(transcripts)*SignatureSize)
-	for i, witness := range curve.EncodeAll(witnesses) {
-		signatures = append(signatures, transcripts[i].encodedR[:]...)
+func (s *Session) encodeSignatures(responses []edwards25519.Scalar) []byte {
+	signatures := make([]byte, 0, len(responses)*SignatureSize)
+	for i := range responses {
+		signatures = append(signatures, s.transcripts[i].encodedR[:]...)
 		signatures = append(signatures, responses[i].Bytes()...)
-		signatures = append(signatures, witness[:]...)
+		signatures = append(signatures, s.witnesses[i][:]...)
 	}
 	return signatures
 }

@@ -35,7 +35,7 @@ func Sign(self protocol.PartyID, signers protocol.PartySet, signingPackage []byt
 	for i, item := range items {
 		statements[i] = statement{&item.Share.PublicKey, item.Message}
 	}
-	transcripts, err := computeTranscripts(members, signingPackage, statements)
+	transcripts, err := verifyPackage(members, signingPackage, statements)
 	if err != nil {
 		return nil, err
 	}

@@ -58,7 +58,7 @@ func TestSmallOrderComponentInCommitmentHasNoEffect(t *testing.T) {
 	session := f.createSession()
 	share := requireValue(frost.Sign(f.members[1], f.signers, session.GetPackage(f.members[1]), f.signItems[1], f.nonces[1]))
 	checkBytes(t, "share", share, honestShares[1])
-	signatures, _, err := session.Aggregate(honestShares)
+	signatures, _, err := session.Aggregate(frost.NewVerifier(), honestShares)
 	for i, item := range f.items {
 		signature := requireValue(signatures, err)[i*frost.SignatureSize:][:frost.SignatureSize]
 		batch := []frost.SignedMessage{{PublicKey: item.Key.PublicKey, Message: item.Message, Signature: signature}}
@@ -159,6 +159,9 @@ func TestSignRejectsBadInputAndZeroesNonces(t *testing.T) {
 	for name, witness := range listInvalidWitnesses() {
 		cases["peer's point: "+name] = func(in *input) { copy(in.signingPackage[lastItem+size:], witness) }
 	}
+	cases["false R"] = func(in *input) {
+		copy(in.signingPackage[len(in.signingPackage)-curve.AffineSize:], encodeAffine(edwards25519.NewGeneratorPoint()))
+	}
 	cases["valid"] = func(*input) {}
 	for name, corruptInput := range cases {
 		in := input{f.signers, slices.Clone(f.createSession().GetPackage(self)), slices.Clone(f.signItems[0]), slices.Clone(f.nonces[0])}
@@ -204,14 +207,15 @@ func TestAggregateNamesExactlyTheCulprits(t *testing.T) {
 			addToShare(shares[1][2*frost.ShareSize:], new(edwards25519.Scalar).Negate(one))
 		},
 		"share for a different commitment list": func(shares [][]byte) {
-			other := slices.Clone(session.GetPackage(f.members[0]))
-			copy(other[frost.CommitmentSize:], frost.GenerateNonces(new([32]byte), make([]frost.Nonce, 1)))
-			shares[0] = requireValue(frost.Sign(f.members[0], f.signers, other, f.signItems[0], slices.Clone(f.nonces[0])))
+			other := *f
+			other.commitments = slices.Clone(f.commitments)
+			other.commitments[1] = frost.GenerateNonces(new([32]byte), make([]frost.Nonce, len(f.items)))
+			shares[0] = requireValue(frost.Sign(f.members[0], f.signers, other.createSession().GetPackage(f.members[0]), f.signItems[0], slices.Clone(f.nonces[0])))
 		},
 	} {
 		shares := f.computeShares(session)
 		corruptShares(shares)
-		signatures, culprits, err := session.Aggregate(shares)
+		signatures, culprits, err := session.Aggregate(frost.NewVerifier(), shares)
 		if expected := f.findCulpritsWithReference(shares); signatures != nil || err == nil || culprits != expected || culprits == 0 {
 			t.Errorf("%s: got culprits %q and error %v, expected %q", name, culprits, err, expected)
 		}
@@ -224,7 +228,9 @@ func TestInconsistentGroupKeyBlamesNoSigner(t *testing.T) {
 		f := newBatchFixture(defaultSigners, 1, 1)
 		f.items[0].Key.Commitments = commitments
 		session := f.createSession()
-		if signatures, culprits, err := session.Aggregate(f.computeShares(session)); signatures != nil || culprits != 0 || err == nil {
+		shares := f.computeShares(session)
+		shares[0][0] ^= 1
+		if signatures, culprits, err := session.Aggregate(frost.NewVerifier(), shares); signatures != nil || culprits != 0 || err == nil {
 			t.Errorf("%d bytes of commitments: got culprits %q and error %v", len(commitments), culprits, err)
 		}
 	}

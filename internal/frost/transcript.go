@@ -2,7 +2,9 @@ package frost
 
 import (
 	"crypto/sha512"
+	"errors"
 	"fmt"
+	"sync"
 
 	"filippo.io/edwards25519"
 
@@ -19,10 +21,6 @@ const (
 	commitmentDomain = contextString + "com"   // H5
 )
 
-// chunkSize is the number of signatures that share a field inversion. It bounds
-// the working memory of a batch, at about 50 ns of inversion per signature.
-const chunkSize = 64
-
 // statement is what one signature signs.
 type statement struct {
 	publicKey *[32]byte
@@ -33,11 +31,9 @@ type statement struct {
 // and every signer derive from the signing package.
 type transcript struct {
 	// bindingFactors has one factor per member, in ascending order of identifier.
-	bindingFactors  []edwards25519.Scalar
-	witness         edwards25519.Point
-	groupCommitment edwards25519.Point // R = 8·witness
-	encodedR        [curve.CompressedSize]byte
-	challenge       edwards25519.Scalar
+	bindingFactors []edwards25519.Scalar
+	encodedR       [curve.CompressedSize]byte
+	challenge      edwards25519.Scalar
 }
 
 // getCommitment returns the commitment of one member for one item. A signing
@@ -47,62 +43,88 @@ func getCommitment(signingPackage []byte, memberCount, itemIndex, memberIndex in
 	return signingPackage[(itemIndex*memberCount+memberIndex)*CommitmentSize:][:CommitmentSize]
 }
 
-// computeTranscripts validates signingPackage and returns a transcript for each statement.
-func computeTranscripts(members []protocol.PartyID, signingPackage []byte, statements []statement) ([]transcript, error) {
-	itemSize := len(members) * CommitmentSize
-	if len(signingPackage) != len(statements)*itemSize {
-		return nil, fmt.Errorf("signing package has %d bytes, expected %d for %d items and %d signers",
-			len(signingPackage), len(statements)*itemSize, len(statements), len(members))
-	}
-	transcripts := make([]transcript, len(statements))
-	bindingFactors := make([]edwards25519.Scalar, len(statements)*len(members))
+// bindCommitments validates the commitments of a signing package, and returns a
+// transcript with binding factors for each statement, and the points D₁, E₁, D₂, ….
+func bindCommitments(members []protocol.PartyID, commitments []byte, statements []statement) (transcripts []transcript, witnesses, elements []edwards25519.Point, err error) {
 	pointCount := 2 * len(members) // of one item
-	witnesses := make([]edwards25519.Point, min(chunkSize, len(statements))*pointCount)
-	elements := make([]edwards25519.Point, len(witnesses))
-	groupCommitments := make([]edwards25519.Point, min(chunkSize, len(statements)))
-	var hashes hasher
-
-	for begin := 0; begin < len(statements); begin += chunkSize {
-		chunk := transcripts[begin:min(begin+chunkSize, len(statements))]
-		for j := range len(chunk) * pointCount {
-			encoding := (*curve.Affine)(signingPackage[begin*itemSize+j*curve.AffineSize:])
-			if err := curve.DecodeAffineWitness(&witnesses[j], &elements[j], encoding); err != nil {
-				return nil, fmt.Errorf("item %d, commitment of %v: %w", begin+j/pointCount, members[j%pointCount/2], err)
-			}
-		}
-		encodings := curve.EncodeAll(elements[:len(chunk)*pointCount])
-		for i := range chunk {
-			t := &chunk[i]
-			t.bindingFactors = bindingFactors[(begin+i)*len(members):][:len(members)]
-			hashes.computeBindingFactors(t.bindingFactors, members, encodings[i*pointCount:], statements[begin+i])
-			t.computeGroupCommitment(witnesses[i*pointCount:])
-			if curve.IsIdentity(&t.groupCommitment) {
-				return nil, fmt.Errorf("item %d: group commitment is the identity", begin+i)
-			}
-			groupCommitments[i] = t.groupCommitment
-		}
-		for i, encoding := range curve.EncodeAll(groupCommitments[:len(chunk)]) {
-			chunk[i].encodedR = encoding.Compress()
-			chunk[i].challenge = hashes.computeChallenge(chunk[i].encodedR[:], statements[begin+i])
+	witnesses = make([]edwards25519.Point, len(statements)*pointCount)
+	elements = make([]edwards25519.Point, len(witnesses))
+	for j := range witnesses {
+		if err := curve.DecodeAffineWitness(&witnesses[j], &elements[j], (*curve.Affine)(commitments[j*curve.AffineSize:])); err != nil {
+			return nil, nil, nil, fmt.Errorf("item %d, commitment of %v: %w", j/pointCount, members[j%pointCount/2], err)
 		}
 	}
+	transcripts = make([]transcript, len(statements))
+	bindingFactors := make([]edwards25519.Scalar, len(statements)*len(members))
+	encodings := curve.EncodeAll(elements)
+	var hashes hasher
+	for i := range transcripts {
+		transcripts[i].bindingFactors = bindingFactors[i*len(members):][:len(members)]
+		hashes.computeBindingFactors(transcripts[i].bindingFactors, members, encodings[i*pointCount:], statements[i])
+	}
+	return transcripts, witnesses, elements, nil
+}
+
+// computeWitnesses returns a witness of each R = Σ(Dᵢ + ρᵢ·Eᵢ).
+func computeWitnesses(transcripts []transcript, witnesses []edwards25519.Point) []edwards25519.Point {
+	multiplier := curve.AcquireMultiplier()
+	defer multiplier.Release()
+	sums := make([]edwards25519.Point, len(transcripts))
+	for i := range transcripts {
+		factors := transcripts[i].bindingFactors
+		for k := range factors {
+			multiplier.AddTerm(&factors[k], &witnesses[2*k+1])
+		}
+		multiplier.TakeSum(&sums[i])
+		for k := range factors {
+			sums[i].Add(&sums[i], &witnesses[2*k])
+		}
+		witnesses = witnesses[2*len(factors):]
+	}
+	return sums
+}
+
+// verifyPackage returns the transcripts of signingPackage, which ends with a
+// witness of each R. One batch of equations checks those.
+func verifyPackage(members []protocol.PartyID, signingPackage []byte, statements []statement) ([]transcript, error) {
+	commitmentsSize := len(statements) * len(members) * CommitmentSize
+	if expected := commitmentsSize + len(statements)*curve.AffineSize; len(signingPackage) != expected {
+		return nil, fmt.Errorf("signing package has %d bytes, expected %d", len(signingPackage), expected)
+	}
+	transcripts, _, elements, err := bindCommitments(members, signingPackage, statements)
+	if err != nil {
+		return nil, err
+	}
+	groupCommitments, batch := make([]edwards25519.Point, len(statements)), curve.NewBatch()
+	var zero, scalar edwards25519.Scalar
+	var witness, difference edwards25519.Point
+	for i := range transcripts {
+		if err := curve.DecodeAffineWitness(&witness, &groupCommitments[i], (*curve.Affine)(signingPackage[commitmentsSize+i*curve.AffineSize:])); err != nil {
+			return nil, fmt.Errorf("item %d, group commitment: %w", i, err)
+		}
+		weight := batch.AddEquation(&zero)
+		difference.Negate(&groupCommitments[i])
+		for k := range members {
+			difference.Add(&difference, &elements[2*k])
+			batch.AddTerm(scalar.Multiply(&weight, &transcripts[i].bindingFactors[k]), &elements[2*k+1])
+		}
+		batch.AddTerm(&weight, &difference)
+		elements = elements[2*len(members):]
+	}
+	if !batch.Verify() {
+		return nil, errors.New("a group commitment does not follow from the signing package")
+	}
+	computeChallenges(transcripts, groupCommitments, statements)
 	return transcripts, nil
 }
 
-// computeGroupCommitment computes Σ(Dᵢ + ρᵢ·Eᵢ) on the witnesses D₁, E₁, D₂, …,
-// which yields a witness of R at no extra cost.
-func (t *transcript) computeGroupCommitment(witnesses []edwards25519.Point) {
-	var scalars [protocol.PartyCount]*edwards25519.Scalar
-	var points [protocol.PartyCount]*edwards25519.Point
-	memberCount := len(t.bindingFactors)
-	for k := range memberCount {
-		scalars[k], points[k] = &t.bindingFactors[k], &witnesses[2*k+1]
+func computeChallenges(transcripts []transcript, groupCommitments []edwards25519.Point, statements []statement) {
+	var hashes hasher
+	for i, encoding := range curve.EncodeAll(groupCommitments) {
+		t := &transcripts[i]
+		t.encodedR = encoding.Compress()
+		t.challenge = hashes.computeChallenge(t.encodedR[:], statements[i])
 	}
-	t.witness.VarTimeMultiScalarMult(scalars[:memberCount], points[:memberCount])
-	for k := range memberCount {
-		t.witness.Add(&t.witness, &witnesses[2*k])
-	}
-	t.groupCommitment.MultByCofactor(&t.witness)
 }
 
 // hasher reuses one buffer for the inputs of the hash functions.
@@ -137,17 +159,28 @@ func (h *hasher) computeChallenge(encodedR []byte, s statement) edwards25519.Sca
 	return curve.HashToScalar(h.input)
 }
 
-// computeLagrangeCoefficient is derive_interpolating_value of RFC 9591.
+// getSmallInverses returns 1/n at index n, for each distance between identifiers.
+var getSmallInverses = sync.OnceValue(func() (inverses [protocol.PartyCount]edwards25519.Scalar) {
+	for n := range inverses {
+		inverses[n].Invert(curve.NewSmallScalar(uint8(n)))
+	}
+	return inverses
+})
+
+// computeLagrangeCoefficient returns the product of x/(x − self) over the other members x.
 func computeLagrangeCoefficient(members []protocol.PartyID, self protocol.PartyID) *edwards25519.Scalar {
-	numerator, denominator := curve.NewSmallScalar(1), curve.NewSmallScalar(1)
+	product, inverses := curve.NewSmallScalar(1), getSmallInverses()
 	for _, member := range members {
-		if member != self {
-			x := curve.NewSmallScalar(uint8(member))
-			numerator.Multiply(numerator, x)
-			denominator.Multiply(denominator, x.Subtract(x, curve.NewSmallScalar(uint8(self))))
+		if member == self {
+			continue
+		}
+		product.Multiply(product, curve.NewSmallScalar(uint8(member)))
+		product.Multiply(product, &inverses[max(member, self)-min(member, self)])
+		if member < self {
+			product.Negate(product)
 		}
 	}
-	return numerator.Multiply(numerator, denominator.Invert(denominator))
+	return product
 }
 
 // listSigners returns the members of signers, if they can form a signing group.

@@ -44,7 +44,7 @@ func (v *Verifier) VerifyBatch(batch []SignedMessage) bool {
 			return false
 		}
 	}
-	equations := newSignatureBatch()
+	equations := newSignatureBatch(len(batch))
 	var hashes hasher
 	var response edwards25519.Scalar
 	for i, encoding := range curve.EncodeAll(groupCommitments) {
@@ -85,8 +85,8 @@ type signatureBatch struct {
 	keyScalars map[*edwards25519.Point]edwards25519.Scalar
 }
 
-func newSignatureBatch() signatureBatch {
-	return signatureBatch{curve.NewBatch(), make(map[*edwards25519.Point]edwards25519.Scalar)}
+func newSignatureBatch(signatureCount int) signatureBatch {
+	return signatureBatch{curve.NewBatch(), make(map[*edwards25519.Point]edwards25519.Scalar, signatureCount)}
 }
 
 func (b signatureBatch) addSignature(response *edwards25519.Scalar, groupCommitment *edwards25519.Point, challenge *edwards25519.Scalar, publicKey *edwards25519.Point) {

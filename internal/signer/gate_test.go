@@ -195,7 +195,7 @@ func (r *replica) checkAccepted(t *testing.T, a *attempt) {
 		}
 		shares = append(shares, partyShares)
 	}
-	signatures, _, err := a.session.Aggregate(shares)
+	signatures, _, err := a.session.Aggregate(frost.NewVerifier(), shares)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -260,9 +260,9 @@ func TestGate(t *testing.T) {
 		{name: "key without a share", logged: new(relaytest.NewRequest(unknownKey.PublicKey, []byte("m"))), expected: "no share of the key"},
 		{name: "request for the log key", logged: new(relaytest.NewRequest(r.logKey.PublicKey, []byte("m"))), expected: "no share of the key"},
 		{name: "wrong entry type", logged: &otherType, expected: "is not a request"},
-		{name: "own commitment altered", expected: "does not belong to the nonce", alter: func(job *wire.SignerJob) {
+		{name: "own commitment altered", expected: "does not follow from the signing package", alter: func(job *wire.SignerJob) {
 			signingPackage := slices.Clone(job.Request.SigningPackage)
-			last := signingPackage[len(signingPackage)/2:]
+			last := signingPackage[protocol.PayoutThreshold*frost.CommitmentSize:]
 			copy(last[:frost.CommitmentSize], last[frost.CommitmentSize:])
 			job.Request.SigningPackage = signingPackage
 		}},

@@ -67,6 +67,6 @@ func SignWith(signers protocol.PartySet, key *frost.GroupKey, shares Shares, mes
 			return nil, err
 		}
 	}
-	signature, _, err = session.Aggregate(signatureShares)
+	signature, _, err = session.Aggregate(frost.NewVerifier(), signatureShares)
 	return signature, err
 }
