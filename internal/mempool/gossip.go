@@ -38,7 +38,7 @@ func (p *Pool) HandleFrame(peer protocol.PartyID, frame []byte) error {
 	if err != nil {
 		return err
 	}
-	prepared, admissionErr := p.prepareIfNew(envelope)
+	prepared, admissionErr := p.prepareWithinBudget(peer, envelope)
 
 	p.mutex.Lock()
 	var accepted []byte
@@ -128,6 +128,9 @@ func (p *Pool) addAcknowledgement(peer protocol.PartyID, digest protocol.Digest,
 	}
 	target := p.getEntry(digest, peer)
 	target.acknowledged = target.acknowledged.With(peer)
+	if target.prepared == nil && target.acknowledged.Count() >= protocol.WeakQuorum {
+		p.watched[target] = struct{}{}
+	}
 	if target.prepared != nil && !target.finalized && !p.isAccepted(target) && target.acknowledged.Count() >= protocol.WeakQuorum {
 		p.accept(target)
 		accepted = append(accepted, digest[:]...)

@@ -81,7 +81,7 @@ func (p *Pool) CheckPayload(ancestors []*protocol.Block, block *protocol.Block) 
 		}
 		included[ref.Digest] = true
 		target := p.getEntry(ref.Digest, fetchedOrigin)
-		target.proposed = true
+		target.proposed, p.watched[target] = true, struct{}{}
 		if target.finalized {
 			return consensus.Invalid
 		}

@@ -122,9 +122,13 @@ type Pool struct {
 	// spoolSignal and finalizedSignal wake the spool writer and NextFinalized.
 	spoolSignal     chan struct{}
 	finalizedSignal chan struct{}
+	unadmitted      [protocol.PartyCount + 1]unadmittedBudget
 
-	mutex            sync.Mutex // guards the fields below and those of every entry
-	entries          map[protocol.Digest]*entry
+	mutex   sync.Mutex // guards the fields below and those of every entry
+	entries map[protocol.Digest]*entry
+	// watched omits the placeholders that give no reason to fetch. A faulty peer
+	// can create thousands of those, so most sweeps visit only watched.
+	watched          map[*entry]struct{}
 	effects          map[effect]*entry // those that acceptAdmitted has accepted
 	bytesByOrigin    [protocol.PartyCount + 1]int
 	placeholderCount [protocol.PartyCount + 1]int
@@ -145,6 +149,7 @@ func Open(config Config, lastBlock *protocol.Block) (*Pool, error) {
 		spoolSignal:     make(chan struct{}, 1),
 		finalizedSignal: make(chan struct{}, 1),
 		entries:         make(map[protocol.Digest]*entry),
+		watched:         make(map[*entry]struct{}),
 		effects:         make(map[effect]*entry),
 		chain:           chain{height: lastBlock.Height, releasedHeight: lastBlock.Height, appliedTimeMS: lastBlock.TimestampMS},
 		outcomes:        outcomeCache{byDigest: make(map[protocol.Digest]*state.Outcome)},
@@ -152,6 +157,7 @@ func Open(config Config, lastBlock *protocol.Block) (*Pool, error) {
 	for _, peer := range p.peers.Members() {
 		p.queries[peer] = make(chan query, maxQueuedQueries)
 	}
+	p.unadmitted = newUnadmittedBudgets(config.Metrics)
 	var err error
 	if p.spool, err = openSpool(config.SpoolDirectory, config.Logger, p.reloadEnvelope); err != nil {
 		return nil, fmt.Errorf("open the envelope spool: %w", err)
@@ -281,6 +287,7 @@ func (p *Pool) storeEnvelope(prepared *state.Prepared, origin protocol.PartyID) 
 	p.placeholderCount[target.origin]--
 	target.prepared, target.origin, target.createdAt = prepared, origin, time.Now()
 	p.bytesByOrigin[origin] += computeCost(prepared.Envelope)
+	p.watched[target] = struct{}{}
 	if target.finalized {
 		signal(p.finalizedSignal)
 	}
@@ -325,6 +332,7 @@ func (p *Pool) updateReadiness(target *entry) bool {
 // remove forgets target. The caller releases its spool segment.
 func (p *Pool) remove(target *entry) {
 	delete(p.entries, target.digest)
+	delete(p.watched, target)
 	target.removed = true
 	if target.prepared == nil {
 		p.placeholderCount[target.origin]--

@@ -16,6 +16,9 @@ const (
 	maxQueuedQueries = 2048
 	// maxReplyBytesPerSecond bounds the disk and network load that one peer can cause.
 	maxReplyBytesPerSecond = 64 << 20
+	// falseQueryCost is charged for a digest that is not in the stored block that
+	// the query names. An honest peer asks for none, and each costs a disk read.
+	falseQueryCost = 1 << 20
 )
 
 type query struct {
@@ -49,14 +52,17 @@ func (p *Pool) answerQueries(ctx context.Context, peer protocol.PartyID) {
 		case next := <-p.queries[peer]:
 			var stored []protocol.EnvelopeRef
 			for _, digest := range next.digests {
-				data := p.findAccepted(digest)
+				data, minCost := p.findAccepted(digest), minEnvelopeCost
 				if data == nil {
 					if stored == nil {
 						stored = p.readStoredRefs(next.height)
 					}
 					data = p.readStoredEnvelope(next.height, stored, digest)
+					if data == nil && stored != nil {
+						minCost = falseQueryCost
+					}
 				}
-				if limiter.WaitN(ctx, max(len(data), minEnvelopeCost)) != nil || data != nil && !p.config.Envelopes.SendWait(peer, data) {
+				if limiter.WaitN(ctx, max(len(data), minCost)) != nil || data != nil && !p.config.Envelopes.SendWait(peer, data) {
 					break
 				}
 			}
@@ -84,6 +90,9 @@ func (p *Pool) readStoredRefs(height uint64) []protocol.EnvelopeRef {
 	header, err := p.config.Blocks.ReadHeader(height)
 	if err != nil {
 		return nil
+	}
+	if header.Block.Envelopes == nil {
+		return []protocol.EnvelopeRef{}
 	}
 	return header.Block.Envelopes
 }

@@ -14,17 +14,33 @@ const (
 	// is kept, in case the state only lags behind the sender's.
 	admissionRetryPeriod = 2 * time.Second
 	placeholderLifetime  = 10 * time.Second
+	// placeholderSweepInterval separates the visits of entries that are not watched.
+	placeholderSweepInterval = time.Second
 )
 
 func (p *Pool) runSweeps(ctx context.Context) {
 	ticker := time.NewTicker(sweepInterval)
 	defer ticker.Stop()
+	placeholderTicker := time.NewTicker(placeholderSweepInterval)
+	defer placeholderTicker.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 			p.sweep(time.Now())
+		case <-placeholderTicker.C:
+			p.removeExpiredPlaceholders(time.Now())
+		}
+	}
+}
+
+func (p *Pool) removeExpiredPlaceholders(now time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, target := range p.entries {
+		if target.prepared == nil && !target.finalized && p.isExpired(target, now) {
+			p.remove(target)
 		}
 	}
 }
@@ -35,7 +51,7 @@ func (p *Pool) sweep(now time.Time) {
 	p.mutex.Lock()
 	plan := p.newFetchPlan(now)
 	plan.addFinalized()
-	for _, target := range p.entries {
+	for target := range p.watched {
 		switch {
 		case target.finalized:
 		case p.isExpired(target, now):
