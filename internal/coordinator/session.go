@@ -26,7 +26,7 @@ type session struct {
 	requests []*request
 	// debtors holds the signers whose shares have not arrived.
 	debtors protocol.PartySet
-	// commitments holds those of each request, until the session is sent.
+	// commitments holds those of each request, until the session is prepared.
 	commitments [][]frost.Commitment
 	frost       *frost.Session
 	sendTime    time.Time

@@ -125,13 +125,13 @@ func (f *batchFixture) signBatch() (batch []frost.SignedMessage) {
 // buildReferencePackage returns one item's round one in the types of the reference.
 func (f *batchFixture) buildReferencePackage(itemIndex int) (p *rfc9591.SigningPackage, nonces []rfc9591.Nonces) {
 	item := f.items[itemIndex]
-	p = &rfc9591.SigningPackage{GroupPublicKey: requireValue(rfc9591.DeserializeElement(item.Key.PublicKey[:])), Message: item.Message}
+	var commitments []rfc9591.Commitment
 	for k, member := range f.members {
 		hiding, binding := f.nonces[k][itemIndex].GetScalars()
 		nonces = append(nonces, rfc9591.Nonces{Hiding: hiding, Binding: binding})
-		p.Commitments = append(p.Commitments, rfc9591.CommitToNonces(rfc9591.Identifier(member), nonces[k]))
+		commitments = append(commitments, rfc9591.CommitToNonces(rfc9591.Identifier(member), nonces[k]))
 	}
-	return p, nonces
+	return newReferencePackage(requireValue(rfc9591.DeserializeElement(item.Key.PublicKey[:])), item.Message, commitments), nonces
 }
 
 func (f *batchFixture) signWithReference(itemIndex int) (shares []*edwards25519.Scalar, signature []byte) {

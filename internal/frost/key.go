@@ -1,10 +1,11 @@
-// Package frost computes batches of RFC 9591 FROST(Ed25519, SHA-512) signatures.
+// Package frost computes batches of threshold Ed25519 signatures with FROST3
+// (Ruffing, Ronge, Jin, Schneider-Bensch and Schröder, "ROAST", 2022). As in
+// BIP 445, the binding factor also covers the set of signers.
 //
 // A signer calls GenerateNonces ahead of time and Sign once per batch. A
 // coordinator calls ParseCommitments, NewSession and Session.Aggregate. A client
 // calls Verifier.VerifyBatch. Every signature has its own nonces and binding
-// factors: a batch shares only arithmetic, and gives the same bytes as the plain
-// implementation in package rfc9591.
+// factor: a batch shares only arithmetic.
 //
 // Secret scalars reach only constant-time operations. No function starts a
 // goroutine; callers run batches in parallel.

@@ -11,21 +11,15 @@ import (
 	"github.com/purlane/custody/internal/frost/curve"
 )
 
-const (
-	seedSize = 32
-	tagSize  = 16
-)
+const seedSize = 32
 
 // Nonce is the secret of one signature share. It holds no pointer, so it can be
-// stored in locked memory. The zero value matches no commitment.
+// stored in locked memory. Sign refuses the zero value.
 //
 // A Nonce must reach Sign at most once: whoever copies one must zero the original.
 type Nonce struct {
 	// seed expands to the hiding and the binding nonce.
 	seed [seedSize]byte
-	// tag is a MAC of the commitment under seed. It lets Sign recognize its own
-	// commitment without storing or recomputing it.
-	tag [tagSize]byte
 }
 
 // GenerateNonces fills nonces from crypto/rand and returns their commitments,
@@ -49,13 +43,10 @@ func GenerateNonces(hedgeSecret *[32]byte, nonces []Nonce) (commitments []byte) 
 	for _, encoding := range curve.EncodeAll(witnesses) {
 		commitments = append(commitments, encoding[:]...)
 	}
-	for i := range nonces {
-		nonces[i].tag = nonces[i].computeTag(commitments[i*CommitmentSize:][:CommitmentSize])
-	}
 	return commitments
 }
 
-// expandSeed sets scalars to the hiding nonce H3(seed ‖ 0) and the binding nonce H3(seed ‖ 1).
+// expandSeed sets scalars to the hiding nonce H(seed ‖ 0) and the binding nonce H(seed ‖ 1).
 func (n *Nonce) expandSeed(scalars *[2]edwards25519.Scalar) {
 	var input [len(nonceDomain) + seedSize + 1]byte
 	defer clear(input[:])
@@ -66,39 +57,32 @@ func (n *Nonce) expandSeed(scalars *[2]edwards25519.Scalar) {
 	}
 }
 
-// computeTag hashes an input of fixed length, so length extension does not apply.
-func (n *Nonce) computeTag(commitment []byte) [tagSize]byte {
-	var input [seedSize + CommitmentSize]byte
-	defer clear(input[:seedSize])
-	copy(input[copy(input[:], n.seed[:]):], commitment)
-	digest := sha256.Sum256(input[:])
-	return [tagSize]byte(digest[:tagSize])
-}
-
-func (n *Nonce) matchesCommitment(commitment []byte) bool {
-	tag := n.computeTag(commitment)
-	return subtle.ConstantTimeCompare(tag[:], n.tag[:]) == 1
+// isZero reports, in constant time, whether the nonce is erased or was never generated.
+func (n *Nonce) isZero() bool {
+	var zero [seedSize]byte
+	return subtle.ConstantTimeCompare(n.seed[:], zero[:]) == 1
 }
 
 // Commitment is a signer's validated commitment to one Nonce.
 type Commitment struct {
-	encoding [CommitmentSize]byte
+	// witnesses holds those of Dᵢ and Eᵢ, at hidingIndex and bindingIndex.
+	witnesses [2]edwards25519.Point
 }
 
-// ParseCommitments validates and copies the output of GenerateNonces.
+// ParseCommitments validates and decodes the output of GenerateNonces.
 func ParseCommitments(data []byte) ([]Commitment, error) {
 	if len(data)%CommitmentSize != 0 {
 		return nil, fmt.Errorf("commitments have %d bytes, expected a multiple of %d", len(data), CommitmentSize)
 	}
-	var witness, element edwards25519.Point
-	for offset := 0; offset < len(data); offset += curve.AffineSize {
-		if err := curve.DecodeAffineWitness(&witness, &element, (*curve.Affine)(data[offset:])); err != nil {
-			return nil, fmt.Errorf("commitment %d: %w", offset/CommitmentSize, err)
-		}
-	}
 	commitments := make([]Commitment, len(data)/CommitmentSize)
-	for i := range commitments {
-		copy(commitments[i].encoding[:], data[i*CommitmentSize:])
+	for j := range 2 * len(commitments) {
+		witness := &commitments[j/2].witnesses[j%2]
+		if err := curve.DecodeAffine(witness, (*curve.Affine)(data[j*curve.AffineSize:])); err != nil {
+			return nil, fmt.Errorf("commitment %d: %w", j/2, err)
+		}
+		if curve.HasSmallOrder(witness) {
+			return nil, fmt.Errorf("commitment %d: point has small order", j/2)
+		}
 	}
 	return commitments, nil
 }

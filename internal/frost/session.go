@@ -3,6 +3,7 @@ package frost
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"filippo.io/edwards25519"
 
@@ -16,15 +17,18 @@ type Item struct {
 	Message []byte
 }
 
+func (i *Item) getStatement() statement { return statement{&i.Key.PublicKey, i.Message} }
+
 // Session is a coordinator's attempt to sign one batch with one set of signers.
-// It is immutable, and retains the items.
+// It is immutable, and retains the items and the commitments.
 type Session struct {
-	members          []protocol.PartyID
-	items            []Item
+	members     []protocol.PartyID
+	items       []Item
+	commitments [][]Commitment
+
 	signingPackage   []byte
 	transcripts      []transcript
-	groupCommitments []edwards25519.Point
-	witnesses        []curve.Affine // of groupCommitments
+	groupCommitments []edwards25519.Point // D + ρ·E
 }
 
 // NewSession builds the signing package. commitments[k][i] is the commitment of
@@ -43,35 +47,57 @@ func NewSession(signers protocol.PartySet, items []Item, commitments [][]Commitm
 			return nil, fmt.Errorf("got %d commitments of %v for %d items", len(commitments[k]), member, len(items))
 		}
 	}
-	signingPackage := make([]byte, 0, len(items)*(len(members)*CommitmentSize+curve.AffineSize))
 	for i, item := range items {
 		if threshold := item.Key.GetThreshold(); threshold > len(members) {
 			return nil, fmt.Errorf("item %d needs %d signers, got %d", i, threshold, len(members))
 		}
-		for k := range members {
-			signingPackage = append(signingPackage, commitments[k][i].encoding[:]...)
+	}
+	s := &Session{members: members, items: items, commitments: commitments}
+	s.buildPackage(signers)
+	return s, nil
+}
+
+// buildPackage computes on witnesses, which yields a witness of R at no extra cost.
+func (s *Session) buildPackage(signers protocol.PartySet) {
+	witnesses := make([]edwards25519.Point, len(s.items)*packagePointCount)
+	sums := make([]edwards25519.Point, 2*len(s.items)) // D and E of each item
+	for j := range sums {
+		i, index := j/2, j%2
+		witness := witnesses[i*packagePointCount+index].Set(&s.commitments[0][i].witnesses[index])
+		for _, memberCommitments := range s.commitments[1:] {
+			witness.Add(witness, &memberCommitments[i].witnesses[index])
 		}
+		sums[j].MultByCofactor(witness)
 	}
-	statements := make([]statement, len(items))
-	for i, item := range items {
-		statements[i] = statement{&item.Key.PublicKey, item.Message}
+	encodedSums := curve.EncodeAll(sums)
+
+	s.transcripts, s.groupCommitments = make([]transcript, len(s.items)), make([]edwards25519.Point, len(s.items))
+	multiplier := curve.AcquireMultiplier()
+	defer multiplier.Release()
+	var hashes hasher
+	for i := range s.items {
+		t, item := &s.transcripts[i], witnesses[i*packagePointCount:]
+		t.bindingFactor = hashes.computeBindingFactor(signers, &encodedSums[2*i+hidingIndex], &encodedSums[2*i+bindingIndex], s.items[i].getStatement())
+		result := &item[resultIndex]
+		multiplier.AddTerm(&t.bindingFactor, &item[bindingIndex])
+		multiplier.TakeSum(result)
+		s.groupCommitments[i].MultByCofactor(result.Add(result, &item[hidingIndex]))
 	}
-	transcripts, witnesses, _, err := bindCommitments(members, signingPackage, statements)
-	if err != nil {
-		return nil, err
+
+	encodings := curve.EncodeAll(slices.Concat(witnesses, s.groupCommitments))
+	s.signingPackage = make([]byte, 0, len(s.items)*packageItemSize)
+	for j := range witnesses {
+		s.signingPackage = append(s.signingPackage, encodings[j][:]...)
 	}
-	groupCommitments := computeWitnesses(transcripts, witnesses)
-	encodings := curve.EncodeAll(groupCommitments)
-	for i := range groupCommitments {
-		signingPackage = append(signingPackage, encodings[i][:]...)
-		groupCommitments[i].MultByCofactor(&groupCommitments[i])
+	for i := range s.items {
+		t := &s.transcripts[i]
+		t.encodedR = encodeGroupCommitment(&encodings[len(witnesses)+i])
+		t.challenge = hashes.computeChallenge(t.encodedR[:], s.items[i].getStatement())
 	}
-	computeChallenges(transcripts, groupCommitments, statements)
-	return &Session{members, items, signingPackage, transcripts, groupCommitments, encodings}, nil
 }
 
 // GetPackage returns the signing package for a signer; the caller must not
-// modify it. In RFC 9591 all signers get the same package.
+// modify it. All signers get the same package.
 func (s *Session) GetPackage(protocol.PartyID) []byte { return s.signingPackage }
 
 // Aggregate returns a verified signature of SignatureSize bytes for each item.
@@ -84,7 +110,7 @@ func (s *Session) Aggregate(verifier *Verifier, shares [][]byte) (signatures []b
 	if len(shares) != len(s.members) {
 		return nil, 0, fmt.Errorf("got shares of %d signers, expected %d", len(shares), len(s.members))
 	}
-	if responses, ok := s.sumShares(shares); ok {
+	if responses, ok := s.sumShares(shares); ok && !s.hasCancelledCommitments() {
 		batch := newSignatureBatch(len(s.items))
 		for i, item := range s.items {
 			publicKey, err := verifier.decodePublicKey(&item.Key.PublicKey)
@@ -104,6 +130,12 @@ func (s *Session) Aggregate(verifier *Verifier, shares [][]byte) (signatures []b
 		return nil, 0, errors.New("a signature is invalid although all shares are valid")
 	}
 	return nil, culprits, fmt.Errorf("invalid signature shares from %v", culprits)
+}
+
+// hasCancelledCommitments reports whether G stands in for some R. The equation
+// for D + ρ·E then says nothing about the signature.
+func (s *Session) hasCancelledCommitments() bool {
+	return slices.ContainsFunc(s.transcripts, func(t transcript) bool { return t.encodedR == encodedGenerator })
 }
 
 // sumShares returns z for each item, or false if a share is malformed.
@@ -129,8 +161,7 @@ func (s *Session) decodeShare(share *edwards25519.Scalar, memberShares []byte, i
 	return err == nil
 }
 
-// findCulprits is verify_signature_share of RFC 9591, z·G = D + ρ·E + c·λ·PKᵢ,
-// as one batch per member.
+// findCulprits checks the shares, zᵢ·G = Dᵢ + ρ·Eᵢ + c·λᵢ·PKᵢ, as one batch per member.
 func (s *Session) findCulprits(shares [][]byte) (culprits protocol.PartySet, err error) {
 	batches := make([]*curve.Batch, len(s.members))
 	lagrange := make([]*edwards25519.Scalar, len(s.members))
@@ -138,7 +169,7 @@ func (s *Session) findCulprits(shares [][]byte) (culprits protocol.PartySet, err
 		batches[k], lagrange[k] = curve.NewBatch(), computeLagrangeCoefficient(s.members, member)
 	}
 	var share, scalar edwards25519.Scalar
-	var witness, hiding, binding edwards25519.Point
+	var point edwards25519.Point
 	for i, item := range s.items {
 		keyCommitments, err := item.Key.decodeCommitments()
 		if err != nil {
@@ -152,16 +183,10 @@ func (s *Session) findCulprits(shares [][]byte) (culprits protocol.PartySet, err
 				culprits = culprits.With(member)
 				continue
 			}
-			commitment := getCommitment(s.signingPackage, len(s.members), i, k)
-			if err := errors.Join(
-				curve.DecodeAffineWitness(&witness, &hiding, (*curve.Affine)(commitment)),
-				curve.DecodeAffineWitness(&witness, &binding, (*curve.Affine)(commitment[curve.AffineSize:])),
-			); err != nil {
-				return 0, err
-			}
+			witnesses := &s.commitments[k][i].witnesses
 			weight, publicShare := batches[k].AddEquation(&share), curve.EvaluateCommitments(keyCommitments, uint8(member))
-			batches[k].AddTerm(&weight, &hiding)
-			batches[k].AddTerm(scalar.Multiply(&weight, &s.transcripts[i].bindingFactors[k]), &binding)
+			batches[k].AddTerm(&weight, point.MultByCofactor(&witnesses[hidingIndex]))
+			batches[k].AddTerm(scalar.Multiply(&weight, &s.transcripts[i].bindingFactor), point.MultByCofactor(&witnesses[bindingIndex]))
 			scalar.Multiply(&weight, &s.transcripts[i].challenge)
 			batches[k].AddTerm(scalar.Multiply(&scalar, lagrange[k]), &publicShare)
 		}
@@ -179,7 +204,7 @@ func (s *Session) encodeSignatures(responses []edwards25519.Scalar) []byte {
 	for i := range responses {
 		signatures = append(signatures, s.transcripts[i].encodedR[:]...)
 		signatures = append(signatures, responses[i].Bytes()...)
-		signatures = append(signatures, s.witnesses[i][:]...)
+		signatures = append(signatures, s.signingPackage[i*packageItemSize+resultIndex*curve.AffineSize:][:curve.AffineSize]...)
 	}
 	return signatures
 }

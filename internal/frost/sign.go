@@ -2,7 +2,6 @@ package frost
 
 import (
 	"fmt"
-	"slices"
 
 	"filippo.io/edwards25519"
 
@@ -24,8 +23,7 @@ func Sign(self protocol.PartyID, signers protocol.PartySet, signingPackage []byt
 	if err != nil {
 		return nil, err
 	}
-	selfIndex := slices.Index(members, self)
-	if selfIndex < 0 {
+	if !self.IsValid() || !signers.Contains(self) {
 		return nil, fmt.Errorf("%v is not among the signers (%v)", self, signers)
 	}
 	if len(nonces) != len(items) {
@@ -33,22 +31,20 @@ func Sign(self protocol.PartyID, signers protocol.PartySet, signingPackage []byt
 	}
 	statements := make([]statement, len(items))
 	for i, item := range items {
+		if nonces[i].isZero() {
+			return nil, fmt.Errorf("item %d: the nonce is used", i)
+		}
 		statements[i] = statement{&item.Share.PublicKey, item.Message}
 	}
-	transcripts, err := verifyPackage(members, signingPackage, statements)
+	transcripts, err := verifyPackage(signers, signingPackage, statements)
 	if err != nil {
 		return nil, err
-	}
-	for i := range nonces {
-		if !nonces[i].matchesCommitment(getCommitment(signingPackage, len(members), i, selfIndex)) {
-			return nil, fmt.Errorf("item %d: commitment of %v does not belong to the nonce, or the nonce is used", i, self)
-		}
 	}
 
 	lagrange := computeLagrangeCoefficient(members, self)
 	shares = make([]byte, len(items)*ShareSize)
 	for i := range transcripts {
-		share, err := computeShare(&transcripts[i], selfIndex, lagrange, items[i].Share, &nonces[i])
+		share, err := computeShare(&transcripts[i], lagrange, items[i].Share, &nonces[i])
 		if err != nil {
 			clear(shares)
 			return nil, fmt.Errorf("item %d: %w", i, err)
@@ -59,7 +55,7 @@ func Sign(self protocol.PartyID, signers protocol.PartySet, signingPackage []byt
 }
 
 // computeShare returns z = d + e·ρ + λ·s·c.
-func computeShare(t *transcript, selfIndex int, lagrange *edwards25519.Scalar, key *KeyShare, nonce *Nonce) (z edwards25519.Scalar, err error) {
+func computeShare(t *transcript, lagrange *edwards25519.Scalar, key *KeyShare, nonce *Nonce) (z edwards25519.Scalar, err error) {
 	if _, err := z.SetCanonicalBytes(key.Secret[:]); err != nil {
 		return z, fmt.Errorf("share of key %x: %w", key.PublicKey, err)
 	}
@@ -68,6 +64,6 @@ func computeShare(t *transcript, selfIndex int, lagrange *edwards25519.Scalar, k
 	nonce.expandSeed(&scalars)
 	z.Multiply(&z, lagrange)
 	z.MultiplyAdd(&z, &t.challenge, &scalars[0])
-	z.MultiplyAdd(&scalars[1], &t.bindingFactors[selfIndex], &z)
+	z.MultiplyAdd(&scalars[1], &t.bindingFactor, &z)
 	return z, nil
 }

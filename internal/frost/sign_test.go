@@ -68,6 +68,70 @@ func TestSmallOrderComponentInCommitmentHasNoEffect(t *testing.T) {
 	}
 }
 
+func TestSmallOrderComponentInPackageHasNoEffect(t *testing.T) {
+	f := newBatchFixture(defaultSigners, 1, 1)
+	session := f.createSession()
+	expected := f.computeShares(session)[0]
+	for _, torsion := range listTorsionPoints() {
+		for index := range 3 {
+			signingPackage := slices.Clone(session.GetPackage(f.members[0]))
+			witness, _ := decodeWitness(signingPackage[index*curve.AffineSize:])
+			copy(signingPackage[index*curve.AffineSize:], encodeAffine(witness.Add(witness, torsion)))
+			checkBytes(t, "share", requireValue(frost.Sign(f.members[0], f.signers, signingPackage, f.signItems[0], slices.Clone(f.nonces[0]))), expected)
+		}
+	}
+}
+
+// A member that knows the other commitments can make D, E or both the identity.
+// The honest members must still sign, so that the share check names that member.
+func TestMemberThatCancelsCommitmentsIsNamed(t *testing.T) {
+	for _, offsets := range [][]int{{0}, {curve.AffineSize}, {0, curve.AffineSize}} {
+		f := newBatchFixture(defaultSigners, 2, 2)
+		for _, offset := range offsets {
+			negatedSum := edwards25519.NewIdentityPoint()
+			for _, commitments := range f.commitments[1:] {
+				witness, _ := decodeWitness(commitments[offset:])
+				negatedSum.Subtract(negatedSum, witness)
+			}
+			copy(f.commitments[0][offset:], encodeAffine(negatedSum))
+		}
+		session := f.createSession()
+		signatures, culprits, err := session.Aggregate(frost.NewVerifier(), f.computeShares(session))
+		if signatures != nil || err == nil || culprits != protocol.NewPartySet(f.members[0]) {
+			t.Errorf("offsets %v: got culprits %q and error %v, expected %v", offsets, culprits, err, f.members[0])
+		}
+	}
+}
+
+// If all members collude, z·G = c·PK can hold. That is no signature with R = G.
+func TestAggregateRefusesIdentityGroupCommitment(t *testing.T) {
+	f := newBatchFixture(defaultSigners, 1, 1)
+	for k := 0; k < len(f.members); k += 2 {
+		for offset := 0; offset < frost.CommitmentSize; offset += curve.AffineSize {
+			witness, _ := decodeWitness(f.commitments[k][offset:])
+			copy(f.commitments[k+1][offset:], encodeAffine(witness.Negate(witness)))
+		}
+	}
+	session := f.createSession()
+	shares := f.computeShares(session)
+	generator := edwards25519.NewGeneratorPoint().Bytes()
+	identity := edwards25519.NewIdentityPoint()
+	bindingFactor := computeReferenceBindingFactor(byte(f.signers), identity, identity, f.items[0].Key.PublicKey[:], f.items[0].Message)
+	sum := edwards25519.NewScalar()
+	for k := range shares {
+		hiding, binding := f.nonces[k][0].GetScalars()
+		share := decodeScalar(shares[k])
+		copy(shares[k], share.Subtract(share, binding.MultiplyAdd(binding, bindingFactor, hiding)).Bytes())
+		sum.Add(sum, share)
+	}
+	challenge := curve.HashToScalar(slices.Concat(generator, f.items[0].Key.PublicKey[:], f.items[0].Message))
+	publicKey := requireValue(curve.DecodeElement(f.items[0].Key.PublicKey[:]))
+	checkBytes(t, "z·G", new(edwards25519.Point).ScalarBaseMult(sum).Bytes(), publicKey.ScalarMult(&challenge, publicKey).Bytes())
+	if signatures, _, err := session.Aggregate(frost.NewVerifier(), shares); signatures != nil || err == nil {
+		t.Fatal("Aggregate returned a signature")
+	}
+}
+
 func TestOpenSSLAcceptsSignatures(t *testing.T) {
 	if _, err := exec.LookPath("openssl"); err != nil {
 		t.Skip("openssl is not installed")
@@ -137,30 +201,43 @@ func TestSignRejectsBadInputAndZeroesNonces(t *testing.T) {
 		items          []frost.SignItem
 		nonces         []frost.Nonce
 	}
-	const size, lastItem = frost.CommitmentSize, 4 * frost.CommitmentSize
+	const size, lastItem, lastR = curve.AffineSize, 3 * curve.AffineSize, 5 * curve.AffineSize
 	f := newBatchFixture(defaultSigners, 2, 2)
-	self := f.members[0]
+	self, generator := f.members[0], edwards25519.NewGeneratorPoint()
+	addToPoint := func(encoding []byte, addend *edwards25519.Point) {
+		witness, _ := decodeWitness(encoding)
+		copy(encoding, encodeAffine(witness.Add(witness, addend)))
+	}
 	cases := map[string]func(*input){
-		"own commitment missing":         func(in *input) { copy(in.signingPackage[lastItem:], f.commitments[1][:size]) },
-		"own commitment at other index":  func(in *input) { in.signers = protocol.NewPartySet(1, 2, 3, 5) },
-		"own binding commitment altered": func(in *input) { copy(in.signingPackage[lastItem+size/2:], f.commitments[1][:size/2]) },
-		"own commitment repeated":        func(in *input) { copy(in.signingPackage[lastItem:], f.commitments[0][:size]) },
-		"not a member":                   func(in *input) { in.signers = protocol.NewPartySet(1, 3, 5, 7) },
-		"unknown member":                 func(in *input) { in.signers |= 0x80 },
-		"too few members": func(in *input) {
-			in.signers, in.signingPackage = in.signers.Without(7), slices.Concat(in.signingPackage[:3*size], in.signingPackage[lastItem:][:3*size])
+		"false R": func(in *input) { addToPoint(in.signingPackage[lastR:], generator) },
+		"false Rs whose errors cancel": func(in *input) {
+			addToPoint(in.signingPackage[2*size:], generator)
+			addToPoint(in.signingPackage[lastR:], new(edwards25519.Point).Negate(generator))
 		},
-		"truncated package":       func(in *input) { in.signingPackage = in.signingPackage[1:] },
-		"trailing byte":           func(in *input) { in.signingPackage = append(in.signingPackage, 0) },
-		"used nonce":              func(in *input) { in.nonces[1] = frost.Nonce{} },
-		"too few nonces":          func(in *input) { in.nonces = in.nonces[:1] },
-		"non-canonical key share": func(in *input) { in.items[1].Share = &frost.KeyShare{Secret: [32]byte{31: 0xff}} },
+		"D and R shifted under the same binding factor": func(in *input) {
+			addToPoint(in.signingPackage[lastItem:], generator)
+			addToPoint(in.signingPackage[lastR:], generator)
+		},
+		"E altered":              func(in *input) { addToPoint(in.signingPackage[lastItem+size:], generator) },
+		"points of another item": func(in *input) { copy(in.signingPackage[lastItem:], in.signingPackage[:lastItem]) },
+		"another message":        func(in *input) { in.items[1].Message = []byte("another message") },
+		"another key":            func(in *input) { in.items[1].Share = in.items[0].Share },
+		"another signer set":     func(in *input) { in.signers = protocol.NewPartySet(1, 2, 3, 5) },
+		"not a member":           func(in *input) { in.signers = protocol.NewPartySet(1, 3, 5, 7) },
+		"unknown member":         func(in *input) { in.signers |= 0x80 },
+		"too few members":        func(in *input) { in.signers = in.signers.Without(7) },
+		"truncated package":      func(in *input) { in.signingPackage = in.signingPackage[1:] },
+		"trailing byte":          func(in *input) { in.signingPackage = append(in.signingPackage, 0) },
+		"used nonce":             func(in *input) { in.nonces[1] = frost.Nonce{} },
+		"too few nonces":         func(in *input) { in.nonces = in.nonces[:1] },
+		"non-canonical key share": func(in *input) {
+			in.items[1].Share = &frost.KeyShare{PublicKey: in.items[1].Share.PublicKey, Secret: [32]byte{31: 0xff}}
+		},
 	}
 	for name, witness := range listInvalidWitnesses() {
-		cases["peer's point: "+name] = func(in *input) { copy(in.signingPackage[lastItem+size:], witness) }
-	}
-	cases["false R"] = func(in *input) {
-		copy(in.signingPackage[len(in.signingPackage)-curve.AffineSize:], encodeAffine(edwards25519.NewGeneratorPoint()))
+		for index, pointName := range []string{"D", "E", "R"} {
+			cases[pointName+": "+name] = func(in *input) { copy(in.signingPackage[lastItem+index*size:], witness) }
+		}
 	}
 	cases["valid"] = func(*input) {}
 	for name, corruptInput := range cases {
@@ -293,8 +370,18 @@ func FuzzSign(f *testing.F) {
 			signingPackage[i] ^= valid[i]
 		}
 		_, err := frost.Sign(self, protocol.PartySet(signers), signingPackage, fixture.signItems[0], slices.Clone(fixture.nonces[0]))
-		if err == nil && !bytes.Contains(signingPackage, fixture.commitments[0]) {
-			t.Fatal("signed a package without the own commitment")
+		if err != nil {
+			return
 		}
+		var points [3]edwards25519.Point
+		for i := range points {
+			if err := curve.DecodeAffine(&points[i], (*curve.Affine)(signingPackage[i*curve.AffineSize:])); err != nil {
+				t.Fatal(err)
+			}
+			points[i].MultByCofactor(&points[i])
+		}
+		bindingFactor := computeReferenceBindingFactor(signers, &points[0], &points[1], fixture.items[0].Key.PublicKey[:], fixture.items[0].Message)
+		expected := new(edwards25519.Point).ScalarMult(bindingFactor, &points[1])
+		checkBytes(t, "accepted R", points[2].Bytes(), expected.Add(expected, &points[0]).Bytes())
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/purlane/custody/internal/frost"
+	"github.com/purlane/custody/internal/frost/curve"
 	"github.com/purlane/custody/internal/frost/frosttest"
 	"github.com/purlane/custody/internal/multiproof"
 	"github.com/purlane/custody/internal/protocol"
@@ -176,8 +177,8 @@ func (r *replica) newLogAttempt() *attempt {
 	return r.newAttempt(protocol.NewPartySet(1, 2, 4, 6, 7), checkpoint, nil, []frost.Item{{Key: r.logKey, Message: body}})
 }
 
-// checkAccepted checks that the signer's shares complete valid signatures.
-func (r *replica) checkAccepted(t *testing.T, a *attempt) {
+// collectShares runs the job, and returns its shares with those of the other signers.
+func (r *replica) collectShares(t *testing.T, a *attempt) [][]byte {
 	t.Helper()
 	response := r.runJob(coordinatorID, a.job)
 	if response.Refusal != "" {
@@ -195,6 +196,21 @@ func (r *replica) checkAccepted(t *testing.T, a *attempt) {
 		}
 		shares = append(shares, partyShares)
 	}
+	return shares
+}
+
+// checkNoncesReplaced checks that the signer answers a with other nonces than those it committed to.
+func (r *replica) checkNoncesReplaced(t *testing.T, a *attempt) {
+	t.Helper()
+	if _, culprits, _ := a.session.Aggregate(frost.NewVerifier(), r.collectShares(t, a)); culprits != protocol.NewPartySet(1) {
+		t.Errorf("culprits is %q, expected party-1, whose old nonces are erased", culprits)
+	}
+}
+
+// checkAccepted checks that the signer's shares complete valid signatures.
+func (r *replica) checkAccepted(t *testing.T, a *attempt) {
+	t.Helper()
+	shares := r.collectShares(t, a)
 	signatures, _, err := a.session.Aggregate(frost.NewVerifier(), shares)
 	if err != nil {
 		t.Fatal(err)
@@ -260,10 +276,9 @@ func TestGate(t *testing.T) {
 		{name: "key without a share", logged: new(relaytest.NewRequest(unknownKey.PublicKey, []byte("m"))), expected: "no share of the key"},
 		{name: "request for the log key", logged: new(relaytest.NewRequest(r.logKey.PublicKey, []byte("m"))), expected: "no share of the key"},
 		{name: "wrong entry type", logged: &otherType, expected: "is not a request"},
-		{name: "own commitment altered", expected: "does not follow from the signing package", alter: func(job *wire.SignerJob) {
+		{name: "false group commitment", expected: "does not follow from the signing package", alter: func(job *wire.SignerJob) {
 			signingPackage := slices.Clone(job.Request.SigningPackage)
-			last := signingPackage[protocol.PayoutThreshold*frost.CommitmentSize:]
-			copy(last[:frost.CommitmentSize], last[frost.CommitmentSize:])
+			copy(signingPackage[len(signingPackage)-curve.AffineSize:], signingPackage)
 			job.Request.SigningPackage = signingPackage
 		}},
 		{name: "too few signers", alter: func(job *wire.SignerJob) { job.Request.Signers = 0b111 }, expected: "expected 4 parties"},
@@ -336,12 +351,12 @@ func TestNonceIsUsedOnce(t *testing.T) {
 	t.Run("pool reopened under the same ID", func(t *testing.T) {
 		old := r.newPayoutAttempt(nil)
 		r.openPool(poolID)
-		checkRefused(t, r.runJob(coordinatorID, old.job), "does not belong to the nonce")
+		r.checkNoncesReplaced(t, old)
 	})
 	t.Run("new connection", func(t *testing.T) {
 		old := r.newPayoutAttempt(nil)
 		r.conn.Close()
 		r.acceptSigner()
-		checkRefused(t, r.runJob(coordinatorID, old.job), "does not belong to the nonce")
+		r.checkNoncesReplaced(t, old)
 	})
 }

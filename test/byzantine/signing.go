@@ -1,14 +1,13 @@
 package byzantine
 
 import (
-	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/purlane/custody/internal/frost/curve"
-	"github.com/purlane/custody/internal/transport"
 	"github.com/purlane/custody/internal/wire"
 )
 
@@ -16,10 +15,13 @@ import (
 type signingLink struct {
 	*Proxy
 	*link
+	drain poolDrain
+	// forgedSequences holds the first sequence number of each unanswered forged request.
+	forgedSequences sync.Map
 }
 
 // rewriteEvent acts as a lying signer towards another party's coordinator.
-func (s signingLink) rewriteEvent(event *wire.SigningEvent) bool {
+func (s *signingLink) rewriteEvent(event *wire.SigningEvent) bool {
 	if commitments := event.GetCommitments(); commitments != nil && s.act(SendSmallOrderCommitments) {
 		orderFour := curve.Affine{} // (sqrt(-1), 0)
 		copy(orderFour[:], squareRootOfMinusOne)
@@ -33,6 +35,7 @@ func (s signingLink) rewriteEvent(event *wire.SigningEvent) bool {
 	case s.act(WithholdShares):
 		return false
 	case s.act(SignLate):
+		// The hedge starts at least 15 ms and half a round trip after the other shares.
 		time.AfterFunc(13*time.Millisecond+s.config.RoundTrip/2, func() { s.outer.Send(event) })
 		return false
 	}
@@ -43,12 +46,17 @@ func (s signingLink) rewriteEvent(event *wire.SigningEvent) bool {
 var squareRootOfMinusOne = []byte("\xb0\xa0\x0e\x4a\x27\x1b\xee\xc4\x78\xe4\x2f\xad\x06\x18\x43\x2f\xa7\xd7\xfb\x3d\x99\x00\x4d\x2b\x0b\xdf\xc1\x4f\x80\x24\x83\x2b")
 
 // rewriteRequest acts as a lying coordinator towards another party's relay.
-func (s signingLink) rewriteRequest(request *wire.SigningRequest) bool {
+func (s *signingLink) rewriteRequest(request *wire.SigningRequest) bool {
 	switch {
+	case s.interceptRequest(request):
+		return false
 	case len(request.Indexes) > 0 && s.act(ReplayCommitments):
 		// Each of three requests would give a share on the same nonces.
 		for shift := range uint64(2) {
 			s.outer.Send(request)
+			// With D, E and their combination all the identity, a package is valid for any message.
+			identity := curve.Affine{32: 1}
+			request.SigningPackage = slices.Repeat(identity[:], len(request.SigningPackage)/curve.AffineSize)
 			request.Indexes = slices.Clone(request.Indexes)
 			for i := range request.Indexes {
 				request.Indexes[i] -= 1 + shift
@@ -56,11 +64,24 @@ func (s signingLink) rewriteRequest(request *wire.SigningRequest) bool {
 		}
 	case s.act(RequestUnlogged):
 		s.forgeRequest(request)
+		s.forgedSequences.Store(request.FirstSequence, true)
 	}
 	return true
 }
 
-func (s signingLink) forgeRequest(request *wire.SigningRequest) {
+// observeEvent sees what another party's relay sends to the lying coordinator.
+func (s *signingLink) observeEvent(event *wire.SigningEvent) bool {
+	if response := event.GetResponse(); response != nil {
+		if _, isForged := s.forgedSequences.LoadAndDelete(response.FirstSequence); isForged && len(response.Shares) > 0 {
+			s.countEvent(SignedForgedJob)
+		} else if isForged {
+			s.countEvent(RefusedForgedJob)
+		}
+	}
+	return !s.interceptEvent(event)
+}
+
+func (s *signingLink) forgeRequest(request *wire.SigningRequest) {
 	choice := request.FirstSequence % 3
 	if choice == 0 || len(request.Indexes) == 0 {
 		forged := proto.CloneOf(request.Checkpoint)
@@ -75,32 +96,4 @@ func (s signingLink) forgeRequest(request *wire.SigningRequest) {
 			request.Indexes[i] += request.Checkpoint.Size
 		}
 	}
-}
-
-// drainCallCount is the number of old envelopes that are being signed at all times.
-const drainCallCount = 64
-
-// drainPools submits answered envelopes to the party's own replica again, whose
-// coordinator then asks the other parties for valid shares on old entries.
-func (p *Proxy) drainPools(ctx context.Context) {
-	p.identities[string(p.submitterKey)].Maintain(ctx, p.getInnerEndpoint(), transport.LaneClient, p.logger, func(conn *transport.Conn) {
-		slots := make(chan struct{}, drainCallCount)
-		go func() {
-			for conn.Receive(new(wire.ClientResponse)) == nil {
-				<-slots
-			}
-		}()
-		for id := uint64(0); conn.Context().Err() == nil; id++ {
-			envelope := p.lastSubmit.Load()
-			if envelope == nil || !p.act(DrainPools) {
-				time.Sleep(20 * time.Millisecond)
-				continue
-			}
-			select {
-			case slots <- struct{}{}:
-				conn.Send(&wire.ClientRequest{Id: id, Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{Envelope: *envelope}}})
-			case <-conn.Context().Done():
-			}
-		}
-	})
 }

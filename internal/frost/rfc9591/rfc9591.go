@@ -44,6 +44,9 @@ type SigningPackage struct {
 	Message        []byte
 	// Commitments is in ascending order of identifier.
 	Commitments []Commitment
+	// CommonBindingFactor is nil in the RFC. Otherwise it replaces every
+	// participant's factor, which is the only change that FROST3 makes to the shares.
+	CommonBindingFactor *Scalar
 }
 
 // DeserializeElement accepts only the canonical encoding of a point of prime order (section 6.1).
@@ -72,6 +75,9 @@ func CommitToNonces(identifier Identifier, nonces Nonces) Commitment {
 
 // ComputeBindingFactor is one element of compute_binding_factors (section 4.4).
 func (p *SigningPackage) ComputeBindingFactor(identifier Identifier) *Scalar {
+	if p.CommonBindingFactor != nil {
+		return p.CommonBindingFactor
+	}
 	var commitmentList []byte
 	for _, c := range p.Commitments {
 		commitmentList = slices.Concat(commitmentList, c.Identifier.toScalar().Bytes(), c.Hiding.Bytes(), c.Binding.Bytes())
