@@ -49,7 +49,7 @@ func TestFixedBaseMatchesLibrary(t *testing.T) {
 	for _, scalar := range listTestScalars() {
 		var actual, public edwards25519.Point
 		MultiplyGenerator(&actual, scalar)
-		sum := newExtendedIdentity()
+		sum := extendedIdentity
 		getGeneratorTable().addPublicMultiple(&sum, scalar)
 		sum.storePoint(&public)
 		if expected := new(edwards25519.Point).ScalarBaseMult(scalar).Bytes(); !bytes.Equal(actual.Bytes(), expected) || !bytes.Equal(public.Bytes(), expected) {

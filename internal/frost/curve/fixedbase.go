@@ -7,6 +7,7 @@ import (
 
 	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
+	fp "github.com/cloudflare/circl/math/fp25519"
 )
 
 const (
@@ -18,11 +19,8 @@ const (
 	rowLength   = 1<<(windowBits-1) + 1
 )
 
-// packedElement is a canonical field element, as little-endian words.
-type packedElement [4]uint64
-
 // tableRow holds the three coordinates of the affineAddend j·P, for each j.
-type tableRow [3][rowLength]packedElement
+type tableRow [3][rowLength]fp.Elt
 
 // fixedBaseTable multiplies one point B without doublings: row i holds the
 // multiples of 2^(windowBits·i)·B. It takes 81 KiB.
@@ -48,29 +46,11 @@ func newFixedBaseTable(base *edwards25519.Point) *fixedBaseTable {
 		setCoordinate(&x, (*[32]byte)(encoding[:32]))
 		setCoordinate(&y, (*[32]byte)(encoding[32:]))
 		row, j := &table[i/rowLength], i%rowLength
-		row[0][j] = packElement(value.Multiply(value.Add(&y, &x), half))
-		row[1][j] = packElement(value.Multiply(value.Subtract(&y, &x), half))
-		row[2][j] = packElement(value.Multiply(value.Multiply(&x, &y), curveD))
+		row[0][j] = fp.Elt(value.Multiply(value.Add(&y, &x), half).Bytes())
+		row[1][j] = fp.Elt(value.Multiply(value.Subtract(&y, &x), half).Bytes())
+		row[2][j] = fp.Elt(value.Multiply(value.Multiply(&x, &y), curveD).Bytes())
 	}
 	return table
-}
-
-func packElement(element *field.Element) packedElement { return decodeWords(element.Bytes()) }
-
-func decodeWords(data []byte) (words [4]uint64) {
-	for i := range words {
-		words[i] = binary.LittleEndian.Uint64(data[8*i:])
-	}
-	return words
-}
-
-func unpackElement(element *field.Element, w0, w1, w2, w3 uint64) {
-	var data [32]byte
-	binary.LittleEndian.PutUint64(data[0:], w0)
-	binary.LittleEndian.PutUint64(data[8:], w1)
-	binary.LittleEndian.PutUint64(data[16:], w2)
-	binary.LittleEndian.PutUint64(data[24:], w3)
-	setCoordinate(element, &data)
 }
 
 // scalarBits is a scalar as little-endian words, with a zero word on top.
@@ -78,7 +58,9 @@ type scalarBits [5]uint64
 
 func (s *scalarBits) setScalar(scalar *edwards25519.Scalar) {
 	data := scalar.Bytes()
-	*(*[4]uint64)(s[:4]) = decodeWords(data)
+	for i := range len(data) / 8 {
+		s[i] = binary.LittleEndian.Uint64(data[8*i:])
+	}
 	clear(data)
 }
 
@@ -89,27 +71,30 @@ func (s *scalarBits) getBits(position uint) uint64 {
 
 // getSignedDigit returns digit i of the Booth recoding, in constant time. The
 // magnitude is below rowLength, and sign is 1 for a negative digit.
-func (s *scalarBits) getSignedDigit(i uint) (magnitude uint8, sign int) {
+func (s *scalarBits) getSignedDigit(i uint) (magnitude uint8, sign uint) {
 	window := s[0] << 1 // with the top bit of the window below it
 	if i > 0 {
 		window = s.getBits(i*windowBits - 1)
 	}
 	signBit := window >> windowBits & 1
 	window = (window ^ -signBit) & (1<<windowBits - 1)
-	return uint8((window + 1) >> 1), int(signBit)
+	return uint8((window + 1) >> 1), uint(signBit)
 }
 
 // selectElement sets element to the one whose mask is all ones. It reads all of them.
-func selectElement(element *field.Element, column *[rowLength]packedElement, masks *[rowLength]uint64) {
+func selectElement(element *fp.Elt, column *[rowLength]fp.Elt, masks *[rowLength]uint64) {
 	var w0, w1, w2, w3 uint64
 	for j := range column {
 		candidate, mask := &column[j], masks[j]
-		w0 |= candidate[0] & mask
-		w1 |= candidate[1] & mask
-		w2 |= candidate[2] & mask
-		w3 |= candidate[3] & mask
+		w0 |= binary.LittleEndian.Uint64(candidate[0:]) & mask
+		w1 |= binary.LittleEndian.Uint64(candidate[8:]) & mask
+		w2 |= binary.LittleEndian.Uint64(candidate[16:]) & mask
+		w3 |= binary.LittleEndian.Uint64(candidate[24:]) & mask
 	}
-	unpackElement(element, w0, w1, w2, w3)
+	binary.LittleEndian.PutUint64(element[0:], w0)
+	binary.LittleEndian.PutUint64(element[8:], w1)
+	binary.LittleEndian.PutUint64(element[16:], w2)
+	binary.LittleEndian.PutUint64(element[24:], w3)
 }
 
 // MultiplyGenerator sets product to secret·G. No branch and no memory address
@@ -120,7 +105,7 @@ func MultiplyGenerator(product *edwards25519.Point, secret *edwards25519.Scalar)
 	bits.setScalar(secret)
 	var masks [rowLength]uint64
 	var addend affineAddend
-	table, sum := getGeneratorTable(), newExtendedIdentity()
+	table, sum := getGeneratorTable(), extendedIdentity
 	for i := range table {
 		magnitude, sign := bits.getSignedDigit(uint(i))
 		for j := range masks {
@@ -139,19 +124,14 @@ func (t *fixedBaseTable) addPublicMultiple(sum *extendedPoint, scalar *edwards25
 	var bits scalarBits
 	bits.setScalar(scalar)
 	// The table is rarely in the cache. Without arithmetic between the loads, their misses overlap.
-	var entries [windowCount][3]packedElement
-	var signs [windowCount]int
+	var entries [windowCount]affineAddend
+	var signs [windowCount]uint
 	for i := range t {
 		var magnitude uint8
 		magnitude, signs[i] = bits.getSignedDigit(uint(i))
-		entries[i] = [3]packedElement{t[i][0][magnitude], t[i][1][magnitude], t[i][2][magnitude]}
+		entries[i] = affineAddend{t[i][0][magnitude], t[i][1][magnitude], t[i][2][magnitude]}
 	}
-	var addend affineAddend
 	for i := range entries {
-		for k, element := range [3]*field.Element{&addend.sum, &addend.difference, &addend.t2d} {
-			words := &entries[i][k]
-			unpackElement(element, words[0], words[1], words[2], words[3])
-		}
-		sum.addAffine(&addend, signs[i])
+		sum.addAffine(&entries[i], signs[i])
 	}
 }

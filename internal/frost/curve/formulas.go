@@ -3,12 +3,15 @@ package curve
 import (
 	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
+	fp "github.com/cloudflare/circl/math/fp25519"
 )
 
 // The formulas in this file are those of Hisil, Wong, Carter and Dawson,
 // "Twisted Edwards Curves Revisited", for a = −1. They are complete: they hold
-// for all curve points, and have no branch. The curve library has them too, but
-// does not export the intermediate forms that tables need.
+// for all curve points, and have no branch. They use CIRCL's constant-time field,
+// which multiplies faster than that of the curve library.
+//
+// fp.AddSub(&a, &b) sets a and b to a + b and a − b.
 
 // curveD is the curve's constant d = −121665/121666, and curveD2 is 2d.
 var (
@@ -16,109 +19,111 @@ var (
 		d := new(field.Element).Mult32(fieldOne, 121666)
 		return d.Negate(d.Mult32(d.Invert(d), 121665))
 	}()
-	curveD2 = new(field.Element).Add(curveD, curveD)
+	curveD2 = fp.Elt(new(field.Element).Add(curveD, curveD).Bytes())
 )
 
 // extendedPoint is the point (x/z, y/z), with t = xy/z.
-type extendedPoint struct{ x, y, z, t field.Element }
+type extendedPoint struct{ x, y, z, t fp.Elt }
 
 // completedPoint is the point (x/denominators[0], y/denominators[1]): the result
 // of an addition or a doubling, before its last multiplications.
 type completedPoint struct {
-	x, y         field.Element
-	denominators [2]field.Element
+	x, y         fp.Elt
+	denominators [2]fp.Elt
 }
 
 // cachedPoint is an addend. Its negation has sumAndDifference reversed and −t2d.
 type cachedPoint struct {
-	sumAndDifference [2]field.Element // y + x and y − x
-	z2, t2d          field.Element
+	sumAndDifference [2]fp.Elt // y + x and y − x
+	z2, t2d          fp.Elt
 }
 
 // affineAddend is a cachedPoint that is scaled to z2 = 1, which saves a
 // multiplication in each addition.
-type affineAddend struct{ sum, difference, t2d field.Element }
+type affineAddend struct{ sum, difference, t2d fp.Elt }
 
-func newExtendedIdentity() extendedPoint { return extendedPoint{y: *fieldOne, z: *fieldOne} }
+var (
+	extendedIdentity  = extendedPoint{y: fp.Elt{1}, z: fp.Elt{1}}
+	completedIdentity = completedPoint{y: fp.Elt{1}, denominators: [2]fp.Elt{{1}, {1}}}
+)
 
 func (p *extendedPoint) setPoint(point *edwards25519.Point) {
 	x, y, z, t := point.ExtendedCoordinates()
-	p.x, p.y, p.z, p.t = *x, *y, *z, *t
+	p.x, p.y, p.z, p.t = fp.Elt(x.Bytes()), fp.Elt(y.Bytes()), fp.Elt(z.Bytes()), fp.Elt(t.Bytes())
 }
 
-// storePoint sets point to p. The library checks the curve equation, so an
-// arithmetic or memory fault stops the process.
+// storePoint sets point to p. The curve library checks the curve equation in its
+// own field, so an arithmetic or memory fault stops the process.
 func (p *extendedPoint) storePoint(point *edwards25519.Point) {
-	if _, err := point.SetExtendedCoordinates(&p.x, &p.y, &p.z, &p.t); err != nil {
+	var coordinates [4]field.Element
+	for i, value := range [4]*fp.Elt{&p.x, &p.y, &p.z, &p.t} {
+		fp.Modp(value)
+		setCoordinate(&coordinates[i], (*[32]byte)(value))
+	}
+	// With z = 0 the equation can hold, and the value would equal every point.
+	if _, err := point.SetExtendedCoordinates(&coordinates[0], &coordinates[1], &coordinates[2], &coordinates[3]); err != nil || fp.IsZero(&p.z) {
 		panic("curve: a computed point is not on the curve")
 	}
 }
 
 // setProjective sets all coordinates but t, which a doubling does not read.
 func (p *extendedPoint) setProjective(c *completedPoint) {
-	p.x.Multiply(&c.x, &c.denominators[1])
-	p.y.Multiply(&c.y, &c.denominators[0])
-	p.z.Multiply(&c.denominators[0], &c.denominators[1])
+	fp.Mul(&p.x, &c.x, &c.denominators[1])
+	fp.Mul(&p.y, &c.y, &c.denominators[0])
+	fp.Mul(&p.z, &c.denominators[0], &c.denominators[1])
 }
 
 func (p *extendedPoint) setCompleted(c *completedPoint) {
 	p.setProjective(c)
-	p.t.Multiply(&c.x, &c.y)
+	fp.Mul(&p.t, &c.x, &c.y)
 }
 
 func (q *cachedPoint) setExtended(p *extendedPoint) {
-	q.sumAndDifference[0].Add(&p.y, &p.x)
-	q.sumAndDifference[1].Subtract(&p.y, &p.x)
-	q.z2.Add(&p.z, &p.z)
-	q.t2d.Multiply(&p.t, curveD2)
+	fp.Add(&q.sumAndDifference[0], &p.y, &p.x)
+	fp.Sub(&q.sumAndDifference[1], &p.y, &p.x)
+	fp.Add(&q.z2, &p.z, &p.z)
+	fp.Mul(&q.t2d, &p.t, &curveD2)
 }
 
 // setDouble sets c to 2p.
 func (c *completedPoint) setDouble(p *extendedPoint) {
-	var xx, yy, zz, sum field.Element
-	sum.Add(&p.x, &p.y)
-	xx.Square(&p.x)
-	yy.Square(&p.y)
-	zz.Square(&p.z)
-	sum.Square(&sum)
-	c.y.Add(&yy, &xx)
-	c.denominators[0].Subtract(&yy, &xx)
-	zz.Add(&zz, &zz)
-	c.x.Subtract(&sum, &c.y)
-	c.denominators[1].Subtract(&zz, &c.denominators[0])
+	fp.Add(&c.x, &p.x, &p.y)
+	fp.Sqr(&c.y, &p.y)
+	fp.Sqr(&c.denominators[0], &p.x)
+	fp.Sqr(&c.denominators[1], &p.z)
+	fp.Sqr(&c.x, &c.x)
+	fp.AddSub(&c.y, &c.denominators[0])
+	fp.Add(&c.denominators[1], &c.denominators[1], &c.denominators[1])
+	fp.Sub(&c.x, &c.x, &c.y)
+	fp.Sub(&c.denominators[1], &c.denominators[1], &c.denominators[0])
 }
 
-// setSum sets c to p + q if sign is 0, and to p − q if it is 1. Memory addresses
-// depend on sign, so it must be public.
+// setSum sets c to p + q if the low bit of sign is 0, and to p − q if it is 1.
+// Memory addresses depend on sign, so it must be public.
 func (c *completedPoint) setSum(p *extendedPoint, q *cachedPoint, sign uint16) {
-	var sum, difference, tt, zz field.Element
-	sum.Add(&p.y, &p.x)
-	difference.Subtract(&p.y, &p.x)
-	tt.Multiply(&p.t, &q.t2d)
-	zz.Multiply(&p.z, &q.z2)
-	sum.Multiply(&sum, &q.sumAndDifference[sign&1])
-	difference.Multiply(&difference, &q.sumAndDifference[^sign&1])
-	c.denominators[sign&1].Add(&zz, &tt)
-	c.denominators[^sign&1].Subtract(&zz, &tt)
-	c.x.Subtract(&sum, &difference)
-	c.y.Add(&sum, &difference)
+	first, second := sign&1, ^sign&1
+	fp.Add(&c.y, &p.y, &p.x)
+	fp.Sub(&c.x, &p.y, &p.x)
+	fp.Mul(&c.denominators[first], &p.z, &q.z2)
+	fp.Mul(&c.denominators[second], &p.t, &q.t2d)
+	fp.Mul(&c.y, &c.y, &q.sumAndDifference[first])
+	fp.Mul(&c.x, &c.x, &q.sumAndDifference[second])
+	fp.AddSub(&c.denominators[first], &c.denominators[second])
+	fp.AddSub(&c.y, &c.x)
 }
 
 // addAffine adds q to p if sign is 0, and subtracts it if sign is 1, in constant
 // time. It overwrites q.
-func (p *extendedPoint) addAffine(q *affineAddend, sign int) {
-	var sum, difference, tt field.Element
+func (p *extendedPoint) addAffine(q *affineAddend, sign uint) {
 	var c completedPoint
-	q.sum.Swap(&q.difference, sign)
-	sum.Add(&p.y, &p.x)
-	difference.Subtract(&p.y, &p.x)
-	tt.Multiply(&p.t, &q.t2d)
-	sum.Multiply(&sum, &q.sum)
-	difference.Multiply(&difference, &q.difference)
-	c.denominators[0].Add(&p.z, &tt)
-	c.denominators[1].Subtract(&p.z, &tt)
-	c.denominators[0].Swap(&c.denominators[1], sign)
-	c.x.Subtract(&sum, &difference)
-	c.y.Add(&sum, &difference)
+	fp.Cswap(&q.sum, &q.difference, sign)
+	fp.AddSub(&p.y, &p.x)
+	fp.Mul(&c.y, &p.y, &q.sum)
+	fp.Mul(&c.x, &p.x, &q.difference)
+	fp.Mul(&p.t, &p.t, &q.t2d)
+	fp.AddSub(&c.y, &c.x)
+	fp.Add(&c.denominators[0], &p.z, &p.t)
+	fp.Sub(&c.denominators[1], &p.z, &p.t)
+	fp.Cswap(&c.denominators[0], &c.denominators[1], sign)
 	p.setCompleted(&c)
 }

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxTerms keeps the tables, 1,280 bytes a term, in the second-level cache.
+	// maxTerms keeps the tables, 1,024 bytes a term, in the second-level cache.
 	maxTerms = 256
 	// nafWidth is the width of the non-adjacent form, whose digits are odd and
 	// below 2^(nafWidth−1) in magnitude.
@@ -95,8 +95,7 @@ func (m *Multiplier) TakeSum(sum *edwards25519.Point) {
 	for position > 0 && m.additionCounts[position] == 0 {
 		position--
 	}
-	completed := completedPoint{y: *fieldOne}
-	completed.denominators[0], completed.denominators[1] = *fieldOne, *fieldOne
+	completed := completedIdentity
 	var partial extendedPoint
 	for ; position >= 0; position-- {
 		partial.setProjective(&completed)

@@ -37,7 +37,7 @@ func (k *VerifyingKey) VerifySignature(message, signature []byte) bool {
 		return false
 	}
 	challenge := HashToScalar(slices.Concat(encodedR, k.encoding[:], message))
-	sum := newExtendedIdentity()
+	sum := extendedIdentity
 	getGeneratorTable().addPublicMultiple(&sum, &response)
 	k.negatedTable.addPublicMultiple(&sum, &challenge)
 	var expectedR edwards25519.Point
