@@ -6,7 +6,9 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"math"
 
+	"github.com/purlane/custody/internal/frost/curve"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/wire"
 	"github.com/purlane/custody/receipt"
@@ -23,8 +25,11 @@ func Sign(genesis *protocol.Genesis, party protocol.PartyID, key ed25519.Private
 // cosignature of the tree head.
 func Verify(genesis *protocol.Genesis, size uint64, root [32]byte, cosignature *wire.Cosignature) bool {
 	party, valid := getParty(cosignature)
+	if !valid || cosignature.Timestamp > math.MaxInt64 {
+		return false
+	}
 	checkpoint := receipt.Checkpoint{Origin: genesis.Origin, Size: size, Root: root}
-	return valid && checkpoint.VerifyCosignature(genesis.Party(party).CosignerKey, cosignature.Timestamp, cosignature.Signature)
+	return curve.VerifyWithTable(genesis.Party(party).CosignerKey, checkpoint.BuildCosignatureInput(cosignature.Timestamp), cosignature.Signature)
 }
 
 func getParty(cosignature *wire.Cosignature) (party protocol.PartyID, valid bool) {

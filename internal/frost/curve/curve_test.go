@@ -85,16 +85,12 @@ func TestHasSmallOrder(t *testing.T) {
 
 // The keys and values of R include points of small and of mixed order, for which
 // cofactored and cofactorless verification disagree.
-func TestVerifyingKeyMatchesStandardLibrary(t *testing.T) {
+func TestVerifyWithTableMatchesStandardLibrary(t *testing.T) {
 	points, acceptedCount := listTestPoints(t), 0
 	for i, point := range points[:16] {
 		secret := edwards25519.NewScalar()
 		if i >= 8 {
 			*secret = HashToScalar([]byte{byte(i - 8)})
-		}
-		key, err := NewVerifyingKey(point.Bytes())
-		if err != nil {
-			t.Fatal(err)
 		}
 		for j, r := range points[8:] {
 			nonce, message := HashToScalar([]byte{byte(j)}), []byte("checkpoint")
@@ -108,7 +104,7 @@ func TestVerifyingKeyMatchesStandardLibrary(t *testing.T) {
 			}
 			for _, candidate := range candidates {
 				expected := ed25519.Verify(point.Bytes(), message, candidate)
-				if key.VerifySignature(message, candidate) != expected {
+				if VerifyWithTable(point.Bytes(), message, candidate) != expected {
 					t.Fatalf("key %d, signature %x: expected %t", i, candidate, expected)
 				}
 				if expected {
@@ -152,7 +148,6 @@ func BenchmarkOperations(b *testing.B) {
 	}
 	privateKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	publicKey, signature := ed25519.PublicKey(privateKey[32:]), ed25519.Sign(privateKey, nil)
-	key, _ := NewVerifyingKey(publicKey)
 	measureOperation("verify/library", func([]*edwards25519.Scalar) { ed25519.Verify(publicKey, nil, signature) })
-	measureOperation("verify/table", func([]*edwards25519.Scalar) { key.VerifySignature(nil, signature) })
+	measureOperation("verify/table", func([]*edwards25519.Scalar) { VerifyWithTable(publicKey, nil, signature) })
 }
