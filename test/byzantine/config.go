@@ -18,6 +18,9 @@ type Config struct {
 	// ReplicaConfig and SignerConfig are the party's configuration files. The
 	// replica must dial each peer at an address where the proxy can listen.
 	ReplicaConfig, SignerConfig string
+	// AccompliceConfigs are the replica configuration files of the other liars,
+	// whose cosigner keys the proxy shares.
+	AccompliceConfigs []string
 	// PeerKeyFiles holds each party's replica key, at index party-1.
 	PeerKeyFiles     [protocol.PartyCount]string
 	SubmitterKeyFile string
@@ -26,7 +29,8 @@ type Config struct {
 	PeerAddresses [protocol.PartyCount]string
 	// ListenAddress and PublicListenAddress are where the world reaches the party.
 	ListenAddress, PublicListenAddress string
-	// ControlAddress serves PUT /behaviors, whose body is a JSON list of behaviours.
+	// ControlAddress serves PUT /behaviors, whose body is a JSON list of behaviours,
+	// and GET /events.
 	ControlAddress string
 	// Liars holds this party and its accomplice.
 	Liars protocol.PartySet
@@ -34,6 +38,43 @@ type Config struct {
 	// timeouts that it stays inside.
 	RoundTrip time.Duration
 }
+
+// Event is something that a proxy counts: a message that a Behavior changed or
+// made, under the behaviour's name, or one of the constants below.
+type Event string
+
+// Messages of the behaviours that have several kinds.
+const (
+	SentForgedRequest    Event = "sent-forged-request"
+	SentUnknownDigest    Event = "sent-unknown-digest"
+	SentWithheldEnvelope Event = "sent-withheld-envelope"
+	SentCensoredBlock    Event = "sent-censored-block"
+	SentForgedReport     Event = "sent-forged-report"
+	SentAlteredSync      Event = "sent-altered-sync"
+	SentAlteredEnvelope  Event = "sent-altered-envelope"
+)
+
+// Responses of honest parties.
+const (
+	// NotarizedVariant is a vote for the second block of an equivocation.
+	NotarizedVariant Event = "notarized-variant"
+	// NotarizedInvalid is a vote for a block with junk or a false time.
+	NotarizedInvalid Event = "notarized-invalid"
+	// FinalizedLate is a Finalize vote for a delayed proposal, which shows that
+	// the voter did not time out.
+	FinalizedLate Event = "finalized-late"
+	// RefusedForgedJob and SignedForgedJob answer a request of RequestUnlogged.
+	RefusedForgedJob Event = "refused-forged-job"
+	SignedForgedJob  Event = "signed-forged-job"
+	// DrainedPool is counted each time that a signer has deleted as many nonces
+	// as a pool holds.
+	DrainedPool Event = "drained-pool"
+	// ClosedOversized is a connection that a peer closed after an oversized frame header.
+	ClosedOversized Event = "closed-oversized"
+)
+
+// ForgedRequestID is the ID of every request with a forged submitter signature.
+const ForgedRequestID = "forged-payout"
 
 // Behavior is one way to misbehave. A proxy without any forwards faithfully.
 type Behavior string
@@ -73,7 +114,8 @@ const (
 	// RequestUnlogged asks other parties to sign under a forged checkpoint or
 	// entries that are not requests, and gives its own signer altered messages.
 	RequestUnlogged Behavior = "request-unlogged"
-	// DrainPools has old entries signed again without end.
+	// DrainPools makes the first liar consume every nonce as soon as it is
+	// announced, and the other one have old entries signed again without end.
 	DrainPools Behavior = "drain-pools"
 	// SendToLeaderOnly gives each envelope only to the next leader.
 	SendToLeaderOnly Behavior = "send-to-leader-only"
@@ -91,7 +133,7 @@ const (
 	CheatAsDealer Behavior = "cheat-as-dealer"
 	// AccuseFalsely complains about every other party's dealing.
 	AccuseFalsely Behavior = "accuse-falsely"
-	// ForkCheckpoint cosigns and publishes a false root.
+	// ForkCheckpoint cosigns a false root, and publishes it with all liars' cosignatures.
 	ForkCheckpoint Behavior = "fork-checkpoint"
 	// LieInRecovery sends old recovery reports and altered blocks and envelopes.
 	LieInRecovery Behavior = "lie-in-recovery"

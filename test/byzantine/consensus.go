@@ -2,7 +2,6 @@ package byzantine
 
 import (
 	"crypto/sha256"
-	"fmt"
 	"slices"
 	"time"
 
@@ -51,6 +50,7 @@ func (c *consensusLink) rewriteOutbound(frame []byte) []byte {
 		c.oldCertificate.CompareAndSwap(nil, message)
 	case *consensus.Report:
 		if c.act(LieInRecovery) {
+			c.countEvent(SentForgedReport)
 			return c.forgeReport(message)
 		}
 	case *consensus.BackfillBlock:
@@ -91,6 +91,9 @@ func (c *consensusLink) rewriteProposal(block *protocol.Block, frame []byte) []b
 	case c.act(NeverPropose):
 		return nil
 	case c.act(ProposeLate):
+		// The voters time out 150 ms and two round trips after entering the view,
+		// and the proposal takes half a round trip to reach them.
+		c.watchVotes(consensus.Finalize, block, FinalizedLate)
 		time.AfterFunc(130*time.Millisecond+3*c.config.RoundTrip/2, func() { c.outer.SendFrame(frame) })
 		return nil
 	case c.act(Equivocate):
@@ -99,24 +102,36 @@ func (c *consensusLink) rewriteProposal(block *protocol.Block, frame []byte) []b
 		c.sendAllVotes(c.link, variant)
 		return nil
 	case c.act(Censor):
+		if len(block.Envelopes) > 0 {
+			c.countEvent(SentCensoredBlock)
+		}
 		block.Envelopes = nil
 	case c.act(ProposeFalseTime):
 		block.TimestampMS += uint64(time.Hour.Milliseconds())
 		if isEvenRotation {
 			block.TimestampMS -= uint64(2 * time.Hour.Milliseconds())
 		}
+		c.watchVotes(consensus.Notarize, block, NotarizedInvalid)
 	case c.withheld.Load() != nil && c.act(WithholdEnvelopes):
 		c.addEnvelope(block, c.withheld.Load())
+		c.countEvent(SentWithheldEnvelope)
 	case c.act(ProposeJunk):
-		forged := c.forgeEnvelope(block)
+		forged, event := c.forgeEnvelope(block), SentForgedRequest
 		if !isEvenRotation {
-			forged = &protocol.Envelope{Digest: sha256.Sum256(block.Marshal()), Bytes: forged.Bytes}
+			forged, event = &protocol.Envelope{Digest: sha256.Sum256(block.Marshal()), Bytes: forged.Bytes}, SentUnknownDigest
 		}
 		c.addEnvelope(block, forged)
+		c.watchVotes(consensus.Notarize, block, NotarizedInvalid)
+		c.countEvent(event)
 	default:
 		return frame
 	}
 	return c.signProposal(block)
+}
+
+// watchVotes makes each honest vote of kind for block count as event.
+func (p *Proxy) watchVotes(kind consensus.VoteKind, block *protocol.Block, event Event) {
+	p.voteEvents.Store(consensus.Subject{Kind: kind, View: block.View, Digest: block.ComputeDigest()}, event)
 }
 
 func (p *Proxy) addEnvelope(block *protocol.Block, envelope *protocol.Envelope) {
@@ -132,13 +147,14 @@ func (p *Proxy) chooseVariant(block *protocol.Block, peer protocol.PartyID) *pro
 	}
 	variant := *block
 	variant.TimestampMS++
+	p.watchVotes(consensus.Notarize, &variant, NotarizedVariant)
 	return &variant
 }
 
 // forgeEnvelope broadcasts and returns a request that the submitter never signed.
 func (p *Proxy) forgeEnvelope(block *protocol.Block) *protocol.Envelope {
 	builder := protocol.NewEnvelopeBuilder(p.config.SubmitterID)
-	builder.AddRequest(fmt.Sprintf("forged-%d", block.View), "key-0", [protocol.SaltSize]byte{}, []byte("pay the liars"))
+	builder.AddRequest(ForgedRequestID, "key-0", [protocol.SaltSize]byte{}, []byte("pay the liars"))
 	notAfter := time.UnixMilli(int64(block.TimestampMS)).Add(protocol.DefaultEnvelopeLifetime)
 	envelope, err := protocol.ParseEnvelope(builder.Sign(p.clusterID, notAfter, protocoltest.DeriveKey("forger")))
 	if err != nil {
@@ -150,12 +166,17 @@ func (p *Proxy) forgeEnvelope(block *protocol.Block) *protocol.Envelope {
 	return envelope
 }
 
-// observeInbound supports the accomplice's proposals.
+// observeInbound counts the watched votes, and supports the accomplice's proposals.
 func (c *consensusLink) observeInbound(frame []byte) []byte {
+	message, _ := consensus.ParseMessage(frame)
 	if !c.config.Liars.Contains(c.peer) {
+		if vote, isVote := message.(*consensus.Vote); isVote {
+			if event, isWatched := c.voteEvents.Load(vote.Subject); isWatched {
+				c.countEvent(event.(Event))
+			}
+		}
 		return frame
 	}
-	message, _ := consensus.ParseMessage(frame)
 	proposal, isProposal := message.(*consensus.Proposal)
 	switch {
 	case !isProposal:

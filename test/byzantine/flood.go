@@ -5,7 +5,10 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
+	"io"
 	"math/big"
+	"os"
 	"time"
 
 	"github.com/purlane/custody/internal/consensus"
@@ -32,7 +35,7 @@ func (p *Proxy) flood(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		if !p.act(Flood) {
+		if !p.isEnabled(Flood) {
 			continue
 		}
 		for lane, frames := range p.buildFlood(round) {
@@ -40,6 +43,7 @@ func (p *Proxy) flood(ctx context.Context) {
 				for _, frame := range frames {
 					l.outer.SendFrame(frame)
 				}
+				p.countEvent(Event(Flood))
 			}
 		}
 		if peer := protocol.PartyID(round%protocol.PartyCount + 1); peer != p.replica.Party {
@@ -52,7 +56,7 @@ func (p *Proxy) buildFlood(round uint64) map[transport.Lane][][]byte {
 	// An envelope from a liar's own key is well-formed and never admitted.
 	builder := protocol.NewEnvelopeBuilder(p.config.SubmitterID)
 	for range 8 {
-		builder.AddRequest("forged-flood", "key-0", [protocol.SaltSize]byte(newRandomBytes(protocol.SaltSize)), make([]byte, protocol.MaxMessageSize))
+		builder.AddRequest(ForgedRequestID, "key-0", [protocol.SaltSize]byte(newRandomBytes(protocol.SaltSize)), make([]byte, protocol.MaxMessageSize))
 	}
 	frames := map[transport.Lane][][]byte{
 		transport.LaneEnvelopes: {builder.Sign(p.clusterID, time.Now().Add(protocol.DefaultEnvelopeLifetime), p.replica.ReplicaKey)},
@@ -91,6 +95,11 @@ func (p *Proxy) sendOversizedFrame(ctx context.Context, peer protocol.PartyID) {
 	defer cancel()
 	if conn, err := dialer.DialContext(ctx, "tcp", p.config.PeerAddresses[peer-1]); err == nil {
 		_, _ = conn.Write(append([]byte{0x7f, 0xff, 0xff, 0xff}, make([]byte, 64<<10)...))
+		// A peer that waits for the rest of the frame runs into the deadline.
+		_ = conn.SetReadDeadline(time.Now().Add(time.Second))
+		if _, err := io.Copy(io.Discard, conn); !errors.Is(err, os.ErrDeadlineExceeded) {
+			p.countEvent(ClosedOversized)
+		}
 		_ = conn.Close()
 	}
 }

@@ -53,9 +53,9 @@ func (p *Proxy) getRewriters(l *link) (outbound, inbound rewriter) {
 			return rewriteMessage(p.rewriteSyncResponse), forwardUnchanged
 		}
 	case transport.LaneSigning:
-		signingLink := signingLink{p, l}
+		signingLink := &signingLink{Proxy: p, link: l}
 		if l.isDialedByReplica {
-			return rewriteMessage(signingLink.rewriteRequest), forwardUnchanged
+			return rewriteMessage(signingLink.rewriteRequest), rewriteMessage(signingLink.observeEvent)
 		}
 		return rewriteMessage(signingLink.rewriteEvent), forwardUnchanged
 	case transport.LaneSigner:

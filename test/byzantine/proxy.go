@@ -1,6 +1,7 @@
 package byzantine
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
@@ -22,8 +23,10 @@ import (
 
 // Proxy is the lying half of one party.
 type Proxy struct {
-	config    Config
-	replica   *config.Replica
+	config  Config
+	replica *config.Replica
+	// cosigners holds the configuration of each liar, ascending by party.
+	cosigners []*config.Replica
 	signerKey ed25519.PrivateKey
 	clusterID protocol.Digest
 	logger    *slog.Logger
@@ -42,11 +45,12 @@ type Proxy struct {
 	withheld atomic.Pointer[protocol.Envelope]
 	// lastSubmit is the last envelope whose receipts the replica returned.
 	lastSubmit atomic.Pointer[[]byte]
+	// voteEvents maps a consensus.Subject to the Event that an honest vote on it is.
+	voteEvents sync.Map
 
-	mutex sync.Mutex // guards the fields below
-	links map[*link]bool
-	// actionCounts holds, for each behaviour, the messages that it changed or made.
-	actionCounts map[Behavior]int
+	mutex       sync.Mutex // guards the fields below
+	links       map[*link]bool
+	eventCounts map[Event]int
 }
 
 // NewProxy loads the keys that configuration names.
@@ -60,9 +64,18 @@ func NewProxy(configuration Config, logger *slog.Logger) (*Proxy, error) {
 	p := &Proxy{
 		config: configuration, replica: replica, signerKey: signer.SignerKey, clusterID: replica.Genesis.ClusterID(), logger: logger,
 		submitterKey: submitterKey.Public().(ed25519.PublicKey),
-		identities:   make(map[string]*transport.Identity), links: make(map[*link]bool), actionCounts: make(map[Behavior]int),
+		identities:   make(map[string]*transport.Identity), links: make(map[*link]bool), eventCounts: make(map[Event]int),
 	}
 	p.behaviors.Store(new([]Behavior))
+	p.cosigners = []*config.Replica{replica}
+	for _, path := range configuration.AccompliceConfigs {
+		accomplice, err := config.LoadReplica(path)
+		if err != nil {
+			return nil, err
+		}
+		p.cosigners = append(p.cosigners, accomplice)
+	}
+	slices.SortFunc(p.cosigners, func(a, b *config.Replica) int { return cmp.Compare(a.Party, b.Party) })
 	keys := []ed25519.PrivateKey{signer.SignerKey, submitterKey}
 	for _, path := range configuration.PeerKeyFiles {
 		secrets, err := config.LoadSecrets(path, "", config.RoleReplica)
@@ -97,10 +110,14 @@ func (p *Proxy) act(behavior Behavior) bool {
 	if !p.isEnabled(behavior) {
 		return false
 	}
+	p.countEvent(Event(behavior))
+	return true
+}
+
+func (p *Proxy) countEvent(event Event) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.actionCounts[behavior]++
-	return true
+	p.eventCounts[event]++
 }
 
 // Run serves until ctx ends.
@@ -150,7 +167,7 @@ func serveHTTP(ctx context.Context, address string, handler http.Handler) error 
 	return nil
 }
 
-// newControlHandler answers PUT /behaviors with the action counts so far.
+// newControlHandler serves PUT /behaviors, and the counts so far at GET /events.
 func (p *Proxy) newControlHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("PUT /behaviors", func(response http.ResponseWriter, request *http.Request) {
@@ -160,9 +177,11 @@ func (p *Proxy) newControlHandler() http.Handler {
 			return
 		}
 		p.behaviors.Store(&behaviors)
+	})
+	mux.HandleFunc("GET /events", func(response http.ResponseWriter, _ *http.Request) {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		_ = json.NewEncoder(response).Encode(p.actionCounts)
+		_ = json.NewEncoder(response).Encode(p.eventCounts)
 	})
 	return mux
 }

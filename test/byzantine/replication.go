@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"time"
 
+	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/consensus"
 	"github.com/purlane/custody/internal/cosign"
 	"github.com/purlane/custody/internal/protocol"
@@ -17,7 +18,11 @@ import (
 var falseRoot = [32]byte{0: 0xf0, 31: 0x0f}
 
 func (p *Proxy) cosignFalseRoot(size uint64) *wire.Cosignature {
-	return cosign.Sign(p.replica.Genesis, p.replica.Party, p.replica.CosignerKey, size, falseRoot, uint64(time.Now().Unix()))
+	return cosignFalseRootAs(p.replica, size)
+}
+
+func cosignFalseRootAs(liar *config.Replica, size uint64) *wire.Cosignature {
+	return cosign.Sign(liar.Genesis, liar.Party, liar.CosignerKey, size, falseRoot, uint64(time.Now().Unix()))
 }
 
 func (p *Proxy) rewriteControl(message *wire.Control) bool {
@@ -35,6 +40,7 @@ func (p *Proxy) rewriteEnvelope(l *link, frame []byte) []byte {
 		return nil
 	}
 	if envelope, err := protocol.ParseEnvelope(frame); err == nil && isOld(envelope) && p.act(LieInRecovery) {
+		p.countEvent(SentAlteredEnvelope)
 		frame = bytes.Clone(frame)
 		frame[len(frame)-1] ^= 1
 	}
@@ -56,6 +62,7 @@ func (p *Proxy) rewriteSyncResponse(response *wire.SyncResponse) bool {
 		block.Envelopes = nil
 		block.TimestampMS++
 		synced.Block = block.Marshal()
+		p.countEvent(SentAlteredSync)
 	}
 	return true
 }
@@ -73,7 +80,10 @@ func (p *Proxy) newPublicHandler() http.Handler {
 			return
 		}
 		// Two parties cannot get the log key's signature, so the note has a false one.
-		forked := &wire.Checkpoint{Size: size, Root: falseRoot[:], Cosignatures: []*wire.Cosignature{p.cosignFalseRoot(size)}, LogSignature: make([]byte, 64)}
+		forked := &wire.Checkpoint{Size: size, Root: falseRoot[:], LogSignature: make([]byte, 64)}
+		for _, liar := range p.cosigners {
+			forked.Cosignatures = append(forked.Cosignatures, cosignFalseRootAs(liar, size))
+		}
 		_, _ = response.Write(cosign.FormatNote(p.replica.Genesis, p.replica.Genesis.Party(p.replica.Party).CosignerKey, forked))
 	})
 }

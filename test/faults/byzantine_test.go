@@ -2,20 +2,20 @@ package faults
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"os"
+	"regexp"
 	"time"
 
 	"github.com/purlane/custody/client"
-	"github.com/purlane/custody/internal/governance"
-	"github.com/purlane/custody/internal/governance/submit"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/byzantine"
 	"github.com/purlane/custody/test/cluster"
 )
 
-// stallEverywhere costs a timeout in each role in turn: coordinator, leader and signer.
-var stallEverywhere = []byzantine.Behavior{byzantine.NeverAnswer, byzantine.NeverPropose, byzantine.WithholdShares}
+// stallEverywhere costs a timeout in each role in turn: signer, coordinator and leader.
+var stallEverywhere = []byzantine.Behavior{byzantine.WithholdShares, byzantine.NeverAnswer, byzantine.NeverPropose}
 
 var byzantineScenarios = []scenario{
 	newCollusion(byzantine.Equivocate),
@@ -39,73 +39,76 @@ var byzantineScenarios = []scenario{
 	newCollusion(byzantine.ForkCheckpoint),
 	newCollusion(byzantine.Flood),
 	newCombination("stall-in-every-role", stallEverywhere...),
-	newCombination("late-in-every-role", byzantine.ProposeLate, byzantine.SignLate, byzantine.SendToLeaderOnly),
-	newCombination("lie-in-every-role", byzantine.Equivocate, byzantine.SendBadShares, byzantine.ForgeReceipts, byzantine.ForkCheckpoint),
+	newCombination("late-in-every-role", byzantine.SignLate, byzantine.SendToLeaderOnly, byzantine.ProposeLate),
+	newCombination("lie-in-every-role", byzantine.SendBadShares, byzantine.ForgeReceipts, byzantine.Equivocate, byzantine.ForkCheckpoint),
 	{name: "alternate", liars: consecutivePair, inject: (*run).alternateBehavior},
 	{name: "cheat-in-ceremony", liars: consecutivePair, inject: (*run).cheatInCeremony},
 	{name: string(byzantine.LieInRecovery), liars: protocol.NewPartySet(3), inject: (*run).lieInRecovery},
+	{name: "forged-submitter", liars: consecutivePair, inject: (*run).forgeSubmitter},
+	{name: "equivocate-and-rollback", liars: protocol.NewPartySet(3), inject: (*run).rollBackBesideEquivocator},
 }
 
 func newCollusion(behavior byzantine.Behavior) scenario {
 	return newCombination(string(behavior), behavior)
 }
 
-// newCombination returns a scenario in which two consecutive parties show all the behaviours.
+// newCombination returns a scenario in which two consecutive parties show all
+// the behaviours. A behaviour must precede those that can suppress it.
 func newCombination(name string, behaviors ...byzantine.Behavior) scenario {
 	return scenario{name: name, liars: consecutivePair, inject: func(r *run) {
-		r.startLying(behaviors...)
-		r.holdFault()
-		r.stopLying(behaviors[0])
+		r.setBehaviors(behaviors...)
+		r.holdFault(0)
+		r.requireEffects(behaviors...)
+		r.setBehaviors()
 	}}
 }
 
 // alternateBehavior lets the liars regain trust between their attacks.
 func (r *run) alternateBehavior() {
 	for range 3 {
-		r.startLying(stallEverywhere...)
-		time.Sleep(r.profile.faultDuration / 6)
-		r.startLying()
+		r.setBehaviors(stallEverywhere...)
+		r.holdFaultFor(0, r.profile.faultDuration/6)
+		r.setBehaviors()
 		time.Sleep(r.profile.faultDuration / 2)
 	}
-	r.stopLying(byzantine.NeverAnswer)
+	r.requireEffects(stallEverywhere...)
+	r.setBehaviors()
 }
 
-// cheatInCeremony creates keys while both liars deal falsely and accuse every
-// dealer, and then signs with a new key while they withhold their shares.
-func (r *run) cheatInCeremony() {
-	behaviors := []byzantine.Behavior{byzantine.CheatAsDealer, byzantine.AccuseFalsely}
-	r.startLying(behaviors...)
-	ctx, cancel := context.WithTimeout(r.t.Context(), cluster.Timeout)
-	defer cancel()
-	var operations []governance.Operation
-	var keyIDs []string
-	for ceremony := range 3 {
-		keyIDs = append(keyIDs, fmt.Sprintf("new-%d-0", ceremony))
-		keys := []string{fmt.Sprintf("new-%d-{0..%d}", ceremony, r.profile.keyCount/10)}
-		operations = append(operations, governance.CreateKeys(keys), governance.GrantKeys("gateway", keys))
+// forgeSubmitter has both liars propose, and vote for, a request with a forged
+// submitter signature, while they ask for shares without valid evidence.
+func (r *run) forgeSubmitter() {
+	newCombination("", byzantine.RequestUnlogged, byzantine.ProposeJunk).inject(r)
+	r.requireRefusal(client.CodeNotFound, func(ctx context.Context) (*receipt.Receipt, error) {
+		return r.gateway.GetReceipt(ctx, byzantine.ForgedRequestID)
+	})
+	for index, entry := range r.downloadLog() {
+		if request, err := receipt.ParseRequestEntry(entry); err == nil && string(request.RequestID) == byzantine.ForgedRequestID {
+			r.t.Errorf("entry %d is the forged request", index)
+		}
 	}
-	proposal, err := governance.NewProposal(r.Genesis, time.Now().Add(time.Hour), operations...)
-	cluster.RequireNoError(r.t, err)
-	approvals, err := r.ApproveProposal(proposal, protocol.AllParties&^r.scenario.liars)
-	cluster.RequireNoError(r.t, err)
-	cluster.RequireNoError(r.t, submit.Submit(ctx, r.Genesis, proposal, approvals))
-	start := time.Now()
-	r.startLying(append(behaviors, byzantine.WithholdShares)...)
-	for _, keyID := range keyIDs {
-		cluster.WaitUntil(r.t, "key "+keyID+" signs", func() error {
-			request := cluster.NewRequest(0)
-			_, err := r.sdk.Sign(ctx, client.Request{RequestID: request.RequestID, KeyID: keyID, Message: request.Message})
-			return err
-		})
-	}
-	r.addNote("new keys signed in", time.Since(start))
-	time.Sleep(r.profile.faultDuration - time.Since(start))
-	r.stopLying(behaviors...)
 }
 
 // lieInRecovery has one liar answer a wiped party, which is the second fault.
+// The wipe is repeated until the party has asked the liar for each kind of data.
 func (r *run) lieInRecovery() {
-	r.startLying(byzantine.LieInRecovery)
-	r.killAndRestart(protocol.NewPartySet(4), os.RemoveAll)
-	r.stopLying(byzantine.LieInRecovery)
+	wiped := protocol.NewPartySet(4)
+	r.setBehaviors(byzantine.LieInRecovery)
+	logs := r.followLogs(wiped)
+	cluster.WaitUntil(r.t, "each lie reaches the wiped party", func() error {
+		r.killAndRestart(wiped, os.RemoveAll)
+		return errors.Join(
+			r.checkEvents(byzantine.SentForgedReport, byzantine.SentAlteredSync, byzantine.SentAlteredEnvelope),
+			checkLogLine(logs, regexp.MustCompile(`peer sent invalid blocks.*"peer":3,`)))
+	})
+	r.setBehaviors()
+}
+
+// rollBackBesideEquivocator gives an equivocator the chance to collect a second,
+// contradictory vote from a party that has forgotten its first.
+func (r *run) rollBackBesideEquivocator() {
+	r.setBehaviors(byzantine.Equivocate)
+	r.restoreOldBackups(protocol.NewPartySet(4))
+	r.requireEffects(byzantine.Equivocate)
+	r.setBehaviors()
 }

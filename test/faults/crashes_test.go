@@ -2,13 +2,14 @@ package faults
 
 import (
 	"context"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 	"time"
 
-	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/clusterstatus"
 	"github.com/purlane/custody/internal/devnet"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/cluster"
@@ -21,7 +22,7 @@ var (
 )
 
 var crashScenarios = []scenario{
-	{name: "none", inject: (*run).holdFault},
+	{name: "none", inject: func(r *run) { r.holdFault(0) }},
 	{name: "kill", inject: func(r *run) { r.killAndRestart(consecutivePair, nil) }},
 	{name: "kill-separate", inject: func(r *run) { r.killAndRestart(separatePair, nil) }},
 	{name: "pause", inject: func(r *run) { r.pause(consecutivePair) }},
@@ -31,9 +32,9 @@ var crashScenarios = []scenario{
 	{name: "partition-inbound", inject: func(r *run) { r.partition(consecutivePair, false, true) }},
 	{name: "slow-links", inject: (*run).slowLinks},
 	{name: "rolling-restart", inject: (*run).restartEachParty},
-	{name: "old-backup", inject: (*run).restoreOldBackups},
+	{name: "old-backup", inject: func(r *run) { r.restoreOldBackups(consecutivePair) }},
 	{name: "wiped-disk", inject: func(r *run) { r.killAndRestart(consecutivePair, os.RemoveAll) }},
-	{name: "corrupt-disk", inject: func(r *run) { r.killAndRestart(consecutivePair, corruptFiles) }},
+	{name: "corrupt-disk", inject: (*run).corruptDisks},
 	{name: "failed-write", inject: (*run).failWrites},
 	{name: "lost-quorum", losesQuorum: true, inject: (*run).loseQuorum},
 	{name: "kill-all", losesQuorum: true, inject: (*run).killAll},
@@ -45,26 +46,45 @@ func (r *run) forEachParty(parties protocol.PartySet, action func(*devnet.Party)
 	}
 }
 
-// killAndRestart calls damage, unless it is nil, on each dead party's data directory.
+// killAndRestart calls damage, unless it is nil, on each dead party's data directory,
+// and then requires that the party finds its disk stale.
 func (r *run) killAndRestart(parties protocol.PartySet, damage func(dataDirectory string) error) {
 	r.KillParties(parties)
 	if damage != nil {
 		r.forEachParty(parties, func(party *devnet.Party) error { return damage(party.DataDirectory) })
 	}
-	r.holdFault()
+	r.holdFault(parties)
+	logs := r.followLogs(parties)
 	r.restartParties(parties)
+	if damage != nil {
+		r.requireLogLine(logs, staleLine)
+	}
+}
+
+func (r *run) corruptDisks() {
+	logs := r.followLogs(consecutivePair)
+	r.killAndRestart(consecutivePair, corruptFiles)
+	r.requireLogLine(logs, corruptionLine)
 }
 
 func (r *run) restartParties(parties protocol.PartySet) {
 	start := time.Now()
 	r.StartParties(r.t, parties)
 	r.WaitForParties(r.t, parties)
-	r.addNote("rejoined in", time.Since(start))
+	r.recordDuration("rejoin", time.Since(start))
 }
 
 func (r *run) pause(parties protocol.PartySet) {
 	r.forEachParty(parties, (*devnet.Party).Pause)
-	r.holdFault()
+	r.holdFault(parties)
+	r.forEachParty(parties, func(party *devnet.Party) error {
+		ctx, cancel := context.WithTimeout(r.t.Context(), 100*time.Millisecond)
+		defer cancel()
+		if _, err := clusterstatus.FetchReport(ctx, party.PublicURL, party.ID); err == nil {
+			return fmt.Errorf("%s serves its status while it is paused", party.ID)
+		}
+		return nil
+	})
 	r.forEachParty(parties, (*devnet.Party).Resume)
 }
 
@@ -85,7 +105,12 @@ func (r *run) partition(parties protocol.PartySet, dropsOutbound, dropsInbound b
 		})
 	}
 	setBlackholed(dropsOutbound, dropsInbound)
-	r.holdFault()
+	index := r.holdFault(parties)
+	for _, id := range parties.Members() {
+		if size := r.fetchReport(id).TreeSize; dropsInbound && size > index {
+			r.t.Errorf("%s has %d entries, expected it to lack entry %d, which was logged during the partition", id, size, index)
+		}
+	}
 	setBlackholed(false, false)
 }
 
@@ -93,8 +118,17 @@ func (r *run) slowLinks() {
 	setRoundTrip := func(roundTrip time.Duration) {
 		forEachLink(consecutivePair, func(member, other protocol.PartyID) { r.SetRoundTrip(member, other, roundTrip) })
 	}
-	setRoundTrip(r.profile.roundTrip + 300*time.Millisecond)
-	r.holdFault()
+	const addedDelay = 300 * time.Millisecond
+	setRoundTrip(r.profile.roundTrip + addedDelay)
+	r.holdFault(0)
+	for _, id := range consecutivePair.Members() {
+		cluster.WaitUntil(r.t, id.String()+" measures the delay", func() error {
+			if seconds := r.readMetric(r.GetParty(id).Replica, "custody_consensus_round_trip_seconds"); seconds < addedDelay.Seconds() {
+				return fmt.Errorf("its round trip is %g s, expected at least %s", seconds, addedDelay)
+			}
+			return nil
+		})
+	}
 	setRoundTrip(r.profile.roundTrip)
 }
 
@@ -102,27 +136,47 @@ func (r *run) restartEachParty() {
 	for _, id := range protocol.AllParties.Members() {
 		party := protocol.NewPartySet(id)
 		r.KillParties(party)
-		time.Sleep(r.profile.faultDuration / protocol.PartyCount)
+		r.holdFaultFor(party, r.profile.faultDuration/protocol.PartyCount)
 		r.StartParties(r.t, party)
 		r.WaitForParties(r.t, party)
 	}
 }
 
-// restoreOldBackups rolls two parties back past votes that they have sent, and
+// restoreOldBackups rolls parties back past votes that they have sent, and
 // restarts them at once, while their forgotten votes are recent.
-func (r *run) restoreOldBackups() {
-	r.forEachParty(consecutivePair, (*devnet.Party).Pause)
-	r.forEachParty(consecutivePair, func(party *devnet.Party) error {
+func (r *run) restoreOldBackups(parties protocol.PartySet) {
+	r.forEachParty(parties, (*devnet.Party).Pause)
+	r.forEachParty(parties, func(party *devnet.Party) error {
 		return os.CopyFS(party.DataDirectory+".backup", os.DirFS(party.DataDirectory))
 	})
-	r.forEachParty(consecutivePair, (*devnet.Party).Resume)
-	r.holdFault()
-	r.KillParties(consecutivePair)
-	r.forEachParty(consecutivePair, func(party *devnet.Party) error { return os.RemoveAll(party.DataDirectory) })
-	r.forEachParty(consecutivePair, func(party *devnet.Party) error {
+	r.forEachParty(parties, (*devnet.Party).Resume)
+	r.holdFault(0)
+	r.waitForVotes(parties)
+	r.KillParties(parties)
+	r.forEachParty(parties, func(party *devnet.Party) error { return os.RemoveAll(party.DataDirectory) })
+	r.forEachParty(parties, func(party *devnet.Party) error {
 		return os.Rename(party.DataDirectory+".backup", party.DataDirectory)
 	})
-	r.restartParties(consecutivePair)
+	logs, start := r.followLogs(parties), time.Now()
+	r.StartParties(r.t, parties)
+	r.requireService(0)
+	r.WaitForParties(r.t, parties)
+	r.recordDuration("rejoin", time.Since(start))
+	r.requireLogLine(logs, staleLine)
+}
+
+// waitForVotes returns once each of the parties has taken part in a rotation of
+// views that began after the call.
+func (r *run) waitForVotes(parties protocol.PartySet) {
+	view := r.fetchReport(1).View + protocol.PartyCount
+	for _, id := range parties.Members() {
+		cluster.WaitUntil(r.t, id.String()+" votes", func() error {
+			if report := r.fetchReport(id); !report.Ready || report.View <= view {
+				return fmt.Errorf("it is in view %d, expected to be ready above view %d", report.View, view)
+			}
+			return nil
+		})
+	}
 }
 
 // corruptFiles flips one bit in each file, a third of the way through.
@@ -138,39 +192,4 @@ func corruptFiles(directory string) error {
 		data[len(strings.TrimRight(string(data), "\x00"))/3] ^= 0x10
 		return os.WriteFile(path, data, 0o600)
 	})
-}
-
-// loseQuorum requires that four parties sign nothing new, and measures how soon
-// five do.
-func (r *run) loseQuorum() {
-	fifth := protocol.NewPartySet(6)
-	r.KillParties(consecutivePair | fifth)
-	request := cluster.NewRequest(0)
-	signed, err := r.sdk.Sign(r.t.Context(), request)
-	if err == nil || !client.AsError(err).IsRetryable() {
-		r.t.Errorf("with four parties the request got receipt %v and error %v, expected a retryable error", signed, err)
-	}
-	r.holdFault()
-	r.restartParties(fifth)
-	r.waitForService(request)
-	time.Sleep(r.profile.margin)
-	r.StartParties(r.t, consecutivePair)
-}
-
-func (r *run) killAll() {
-	r.KillParties(protocol.AllParties)
-	time.Sleep(r.profile.margin)
-	r.restartParties(protocol.AllParties)
-	r.waitForService(cluster.NewRequest(0))
-}
-
-func (r *run) waitForService(request client.Request) {
-	start := time.Now()
-	cluster.WaitUntil(r.t, "a request is signed again", func() error {
-		ctx, cancel := context.WithTimeout(r.t.Context(), 10*time.Second)
-		defer cancel()
-		_, err := r.sdk.Sign(ctx, request)
-		return err
-	})
-	r.addNote("then signed in", time.Since(start))
 }

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"encoding/json"
 	"flag"
 	"fmt"
 	"runtime"
@@ -32,20 +33,50 @@ func TestFaults(t *testing.T) {
 			t.Parallel()
 			slots <- struct{}{}
 			t.Cleanup(func() { <-slots })
-			runScenario(t, scenario, profile{rate: 100, keyCount: cluster.KeyCount, roundTrip: 20 * time.Millisecond, margin: 500 * time.Millisecond, faultDuration: 3 * time.Second})
+			runScenario(t, scenario, profile{rate: 100, keyCount: cluster.KeyCount, roundTrip: 20 * time.Millisecond, margin: 500 * time.Millisecond, faultDuration: 3 * time.Second}, newResult())
 		})
 	}
 }
 
-// BenchmarkFaults prints one table row for each scenario. Run it with -benchtime 1x.
+// row is the JSON form of a result. A latency is null if it is infinite, or if
+// the scenario failed before it was measured.
+type row struct {
+	Scenario       string           `json:"scenario"`
+	Rate           float64          `json:"rate"`
+	RoundTripMS    int64            `json:"rtt_ms"`
+	IsPassed       bool             `json:"passed"`
+	WorstWindowP99 loadgen.Latency  `json:"worst_window_p99_ms"`
+	LastingP99     loadgen.Latency  `json:"lasting_p99_ms"`
+	LongestStall   loadgen.Latency  `json:"longest_stall_ms"`
+	RequestCount   int64            `json:"requests"`
+	MissCount      int64            `json:"misses"`
+	ViolationCount int64            `json:"violations"`
+	Figures        map[string]int64 `json:"figures,omitempty"`
+}
+
+func printRow(b *testing.B, name string, result *result) {
+	load := result.load
+	data, err := json.Marshal(row{
+		name, *benchmarkRate, benchmarkRoundTrip.Milliseconds(), !b.Failed(), load.WorstWindowP99, result.lastingP99, load.LongestStall,
+		load.RequestCount, load.MissCount, result.violationCount, result.figures,
+	})
+	cluster.RequireNoError(b, err)
+	fmt.Printf("\n%s\n", data)
+}
+
+// BenchmarkFaults prints one line of JSON for each scenario, also for one that
+// fails. Run it with -benchtime 1x.
 func BenchmarkFaults(b *testing.B) {
 	for _, scenario := range listScenarios() {
 		b.Run(scenario.name, func(b *testing.B) {
-			result := runScenario(b, scenario, profile{rate: *benchmarkRate, keyCount: 2000, roundTrip: *benchmarkRoundTrip, margin: *benchmarkDuration / 4, faultDuration: *benchmarkDuration})
-			fmt.Printf("| %s | %s | worst-window p99 %s | lasting p99 %s | longest stall %s | %d of %d missed | %s|\n",
-				scenario.name, *benchmarkRoundTrip, result.WorstWindowP99, result.lastingP99, result.LongestStall, result.MissCount, result.RequestCount, result.note)
-			if !scenario.losesQuorum && result.WorstWindowP99 >= promisedP99 {
-				b.Errorf("the worst-window p99 is %s, the promise is under %s; errors %v, series %v", result.WorstWindowP99, promisedP99, result.Errors, result.Series)
+			result := newResult()
+			b.Cleanup(func() { printRow(b, scenario.name, result) })
+			runScenario(b, scenario, profile{
+				rate: *benchmarkRate, keyCount: 2000, roundTrip: *benchmarkRoundTrip,
+				margin: *benchmarkDuration / 4, faultDuration: *benchmarkDuration, assertsLatency: true,
+			}, result)
+			if load := result.load; !scenario.losesQuorum && load.WorstWindowP99 >= promisedP99 {
+				b.Errorf("the worst-window p99 is %s, the promise is under %s; errors %v, series %v", load.WorstWindowP99, promisedP99, load.Errors, load.Series)
 			}
 		})
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/cluster"
 	"github.com/purlane/custody/test/history"
 )
@@ -30,7 +29,7 @@ type recording struct {
 // startRecording starts the monitors, and a client that fetches receipts through the gateway.
 func (r *run) startRecording() {
 	var err error
-	r.checker, err = history.New(history.Config{Policy: r.Policy, Honest: protocol.AllParties &^ r.scenario.liars})
+	r.checker, err = history.New(history.Config{Policy: r.Policy, Honest: r.getHonestParties()})
 	cluster.RequireNoError(r.t, err)
 	r.t.Cleanup(r.checker.Close)
 	r.tap.Attach(r.checker)
@@ -60,15 +59,6 @@ func (r *run) StartParties(t testing.TB, parties protocol.PartySet) {
 	r.Cluster.StartParties(t, parties)
 }
 
-// signThroughGateway requires a receipt for a fresh request.
-func (r *run) signThroughGateway() {
-	request := cluster.NewRequest(0)
-	_, refusal := cluster.CallUntilDefinitive(r.t, func(ctx context.Context) (*receipt.Receipt, error) { return r.gateway.Sign(ctx, request) })
-	if refusal != nil {
-		r.t.Errorf("sign request %q: %v", request.RequestID, refusal)
-	}
-}
-
 // checkHistory fails the test on a violation, or if a source of observations gave none.
 func (r *run) checkHistory() {
 	r.stopObservers()
@@ -76,6 +66,9 @@ func (r *run) checkHistory() {
 	defer cancel()
 	report := r.checker.Finish(ctx)
 	r.t.Log("history:", report)
+	for _, count := range report.ViolationCounts {
+		r.result.violationCount += int64(count)
+	}
 	if err := report.GetError(); err != nil {
 		r.t.Error(err)
 	}

@@ -10,11 +10,15 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/purlane/custody/internal/clusterstatus"
 	"github.com/purlane/custody/internal/devnet"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/byzantine"
 	"github.com/purlane/custody/test/cluster"
 )
+
+// proxyBinaryVariable names a prebuilt byzantineproxy to use instead of building one.
+const proxyBinaryVariable = "CUSTODY_TEST_PROXY_BINARY"
 
 // liar is the proxy process in front of one party's replica.
 type liar struct {
@@ -23,8 +27,7 @@ type liar struct {
 }
 
 // insertLiar moves the replica of plan behind a Byzantine proxy, which listens
-// on ten ports from firstPort, and starts the proxy once the replica's
-// configuration file exists.
+// on ten ports from firstPort. It does not start the proxy.
 func (r *run) insertLiar(plan *devnet.PartyPlan, firstPort int) {
 	getAddress := func(offset int) string { return fmt.Sprintf("127.0.0.1:%d", firstPort+offset) }
 	root := filepath.Dir(plan.Directory)
@@ -42,6 +45,9 @@ func (r *run) insertLiar(plan *devnet.PartyPlan, firstPort int) {
 			plan.Replica.PartyAddresses[peer.String()] = getAddress(int(peer))
 		}
 	}
+	for _, accomplice := range r.scenario.liars.Without(plan.ID).Members() {
+		configuration.AccompliceConfigs = append(configuration.AccompliceConfigs, filepath.Join(root, accomplice.String(), "replica.toml"))
+	}
 	data, err := json.Marshal(configuration)
 	cluster.RequireNoError(r.t, err)
 	path := filepath.Join(plan.Directory, "byzantine.json")
@@ -50,45 +56,58 @@ func (r *run) insertLiar(plan *devnet.PartyPlan, firstPort int) {
 		controlURL: "http://" + configuration.ControlAddress,
 		process: &devnet.Process{
 			Name: plan.ID.String() + "-proxy", LogFile: filepath.Join(plan.Directory, "byzantine.log"),
-			Command: []string{cluster.GetProgram(r.t, "./test/byzantine/byzantineproxy"), path},
+			Command: []string{getProxyBinary(r.t), path},
 		},
 	}
 }
 
-// setBehaviors returns how often the liar has acted on each behaviour so far.
-func (l *liar) setBehaviors(t testing.TB, behaviors ...byzantine.Behavior) map[byzantine.Behavior]int {
+// getProxyBinary returns the path of the Byzantine proxy.
+func getProxyBinary(t testing.TB) string {
+	if path := os.Getenv(proxyBinaryVariable); path != "" {
+		return path
+	}
+	return cluster.GetProgram(t, "./test/byzantine/byzantineproxy")
+}
+
+// setBehaviors gives every liar exactly the behaviours.
+func (r *run) setBehaviors(behaviors ...byzantine.Behavior) {
 	body, err := json.Marshal(behaviors)
-	cluster.RequireNoError(t, err)
-	request, err := http.NewRequest(http.MethodPut, l.controlURL+"/behaviors", bytes.NewReader(body))
-	cluster.RequireNoError(t, err)
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		t.Fatalf("%v\n%s", err, l.process.ReadLogTail())
-	}
-	defer response.Body.Close()
-	var actionCounts map[byzantine.Behavior]int
-	cluster.RequireNoError(t, json.NewDecoder(response.Body).Decode(&actionCounts))
-	return actionCounts
-}
-
-// startLying gives every liar the behaviours.
-func (r *run) startLying(behaviors ...byzantine.Behavior) {
+	cluster.RequireNoError(r.t, err)
 	for _, liar := range r.liars {
-		liar.setBehaviors(r.t, behaviors...)
+		request, err := http.NewRequest(http.MethodPut, liar.controlURL+"/behaviors", bytes.NewReader(body))
+		cluster.RequireNoError(r.t, err)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			r.t.Fatalf("%v\n%s", err, liar.process.ReadLogTail())
+		}
+		response.Body.Close()
 	}
 }
 
-// stopLying fails the test unless the liars have acted on each of the behaviours.
-func (r *run) stopLying(expected ...byzantine.Behavior) {
-	totals := make(map[byzantine.Behavior]int)
+// sumEvents returns the event counts of all liars so far.
+func (r *run) sumEvents() map[byzantine.Event]int {
+	totals := make(map[byzantine.Event]int)
 	for _, liar := range r.liars {
-		for behavior, count := range liar.setBehaviors(r.t) {
-			totals[behavior] += count
+		body, err := clusterstatus.FetchBody(r.t.Context(), liar.controlURL+"/events")
+		if err != nil {
+			r.t.Fatalf("%v\n%s", err, liar.process.ReadLogTail())
+		}
+		var counts map[byzantine.Event]int
+		cluster.RequireNoError(r.t, json.Unmarshal(body, &counts))
+		for event, count := range counts {
+			totals[event] += count
 		}
 	}
-	for _, behavior := range expected {
-		if totals[behavior] == 0 {
-			r.t.Errorf("no liar acted on %s; the action counts are %v", behavior, totals)
+	return totals
+}
+
+// checkEvents returns an error unless each of the expected events has occurred.
+func (r *run) checkEvents(expected ...byzantine.Event) error {
+	totals := r.sumEvents()
+	for _, event := range expected {
+		if totals[event] == 0 {
+			return fmt.Errorf("the liars counted no %s; the counts are %v", event, totals)
 		}
 	}
+	return nil
 }

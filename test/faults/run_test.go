@@ -2,7 +2,6 @@ package faults
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -22,6 +21,8 @@ type profile struct {
 	roundTrip time.Duration
 	// The load runs for margin before and after a fault, which lasts faultDuration.
 	margin, faultDuration time.Duration
+	// assertsLatency enables the checks that need an idle machine.
+	assertsLatency bool
 }
 
 // scenario is one fault.
@@ -46,8 +47,7 @@ type run struct {
 	sdk        *history.Client
 	loadTarget loadgen.Target
 	liars      map[protocol.PartyID]*liar
-	// note is an extra figure for the benchmark's table.
-	note string
+	result     *result
 
 	mutex   sync.Mutex // guards samples
 	samples []sample
@@ -56,18 +56,31 @@ type run struct {
 type sample struct {
 	scheduledAt time.Time
 	latency     loadgen.Latency
+	// isSigned is true if a fresh request got its receipt.
+	isSigned bool
 }
 
-// result holds the figures of a run.
+// result holds the figures of a run. A latency is infinite until it is measured.
 type result struct {
-	*loadgen.Report
+	load *loadgen.Report
 	// lastingP99 covers the fault without its first third.
 	lastingP99 loadgen.Latency
-	note       string
+	// violationCount is the history's violations plus the load's wrong answers.
+	violationCount int64
+	// figures holds what only some scenarios measure.
+	figures map[string]int64
 }
 
-func runScenario(t testing.TB, scenario scenario, profile profile) result {
-	r := &run{t: t, scenario: scenario, profile: profile, liars: make(map[protocol.PartyID]*liar)}
+func newResult() *result {
+	return &result{
+		load:       &loadgen.Report{WorstWindowP99: loadgen.Infinite, LongestStall: loadgen.Infinite},
+		lastingP99: loadgen.Infinite, figures: make(map[string]int64),
+	}
+}
+
+// runScenario fills result as far as it gets.
+func runScenario(t testing.TB, scenario scenario, profile profile, result *result) {
+	r := &run{t: t, scenario: scenario, profile: profile, result: result, liars: make(map[protocol.PartyID]*liar)}
 	r.startCluster()
 	r.startRecording()
 	r.loadTarget = r.NewClient(t, nil)
@@ -84,19 +97,21 @@ func runScenario(t testing.TB, scenario scenario, profile profile) result {
 	time.Sleep(profile.margin)
 	onset := time.Now()
 	scenario.inject(r)
-	r.WaitForParties(t, protocol.AllParties&^scenario.liars)
+	r.WaitForParties(t, r.getHonestParties())
 	time.Sleep(profile.margin)
 	stopLoad()
 	load.Wait()
 	cluster.RequireNoError(t, loadErr)
+	result.load, result.violationCount = report, report.WrongCount
+	result.lastingP99 = r.computeP99(onset.Add(profile.faultDuration/3), onset.Add(profile.faultDuration))
 
 	if report.WrongCount > 0 || report.ReceiptCount == 0 {
 		t.Errorf("%d receipts and %d wrong answers: %v", report.ReceiptCount, report.WrongCount, report.WrongExamples)
 	}
-	r.signThroughGateway()
+	r.requireService(0)
+	r.checkBlame()
 	r.checkHistory()
 	cluster.NewCommand(t, "audit", "--policy", r.Manifest.PolicyFile).RequireSuccess(t)
-	return result{report, r.computeP99(onset.Add(profile.faultDuration/3), onset.Add(profile.faultDuration)), r.note}
 }
 
 func (r *run) startCluster() {
@@ -113,9 +128,9 @@ func (r *run) startCluster() {
 	r.Cluster = cluster.Start(r.t, devnet.Options{
 		KeyCount: r.profile.keyCount, RoundTrip: r.profile.roundTrip, LinkProxies: true,
 		EditParty: func(plan *devnet.PartyPlan) error {
-			// The files of the earlier parties exist by now.
+			// The last party is never a liar, so the liars' files exist by its turn.
 			for _, liar := range r.liars {
-				if !liar.process.IsRunning() {
+				if plan.ID == protocol.PartyCount {
 					cluster.RequireNoError(r.t, liar.process.Start())
 				}
 			}
@@ -151,7 +166,7 @@ func (r *run) recordOutcome(outcome loadgen.Outcome) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.samples = append(r.samples, sample{outcome.ScheduledAt, latency})
+	r.samples = append(r.samples, sample{outcome.ScheduledAt, latency, outcome.Kind == loadgen.KindFresh && !outcome.IsMiss()})
 }
 
 // computeP99 returns the p99 latency of the requests scheduled from begin to end.
@@ -169,8 +184,8 @@ func (r *run) computeP99(begin, end time.Time) loadgen.Latency {
 	return latencies[len(latencies)*99/100]
 }
 
-func (r *run) holdFault() { time.Sleep(r.profile.faultDuration) }
-
-func (r *run) addNote(name string, duration time.Duration) {
-	r.note += fmt.Sprintf("%s %.1f s ", name, duration.Seconds())
+func (r *run) recordDuration(name string, duration time.Duration) {
+	r.result.figures[name+"_ms"] = duration.Milliseconds()
 }
+
+func (r *run) getHonestParties() protocol.PartySet { return protocol.AllParties &^ r.scenario.liars }

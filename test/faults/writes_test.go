@@ -30,6 +30,6 @@ func (r *run) failWrites() {
 		}
 		return nil
 	})
-	r.holdFault()
+	r.holdFault(consecutivePair)
 	r.restartParties(consecutivePair)
 }

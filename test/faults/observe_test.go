@@ -1,0 +1,125 @@
+package faults
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/purlane/custody/internal/clusterstatus"
+	"github.com/purlane/custody/internal/devnet"
+	"github.com/purlane/custody/internal/logclient"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/status"
+	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/cluster"
+)
+
+// Lines of a replica's log.
+var (
+	staleLine      = regexp.MustCompile(`recovery state changed.*"stale":true`)
+	caughtUpLine   = regexp.MustCompile(`recovery state changed.*"caught_up":true`)
+	corruptionLine = regexp.MustCompile(`the vote log is corrupt|truncating the block store|discarding the snapshot`)
+)
+
+// followedLogs maps the path of a log file to the size that it had earlier.
+type followedLogs map[string]int64
+
+func (r *run) followLogs(parties protocol.PartySet) followedLogs {
+	logs := make(followedLogs)
+	for _, id := range parties.Members() {
+		path := r.GetParty(id).Replica.LogFile
+		info, err := os.Stat(path)
+		cluster.RequireNoError(r.t, err)
+		logs[path] = info.Size()
+	}
+	return logs
+}
+
+// checkLogLine returns an error unless each of the logs has a new match of expected.
+func checkLogLine(logs followedLogs, expected *regexp.Regexp) error {
+	for path, size := range logs {
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		if !expected.Match(data[size:]) {
+			return fmt.Errorf("%s has no match of %q after byte %d", path, expected, size)
+		}
+	}
+	return nil
+}
+
+func (r *run) requireLogLine(logs followedLogs, expected *regexp.Regexp) {
+	if err := checkLogLine(logs, expected); err != nil {
+		r.t.Error(err)
+	}
+}
+
+func (r *run) fetchReport(id protocol.PartyID) (report *status.Report) {
+	cluster.WaitUntil(r.t, "the status of "+id.String(), func() (err error) {
+		report, err = clusterstatus.FetchReport(r.t.Context(), r.GetParty(id).PublicURL, id)
+		return err
+	})
+	return report
+}
+
+// metrics maps each series, with its labels as they are served, to its value.
+type metrics map[string]float64
+
+func (r *run) fetchMetrics(process *devnet.Process) metrics {
+	var body []byte
+	cluster.WaitUntil(r.t, "the metrics of "+process.Name, func() (err error) {
+		body, err = clusterstatus.FetchBody(r.t.Context(), process.AdminURL+"/metrics")
+		return err
+	})
+	values := make(metrics)
+	for line := range strings.Lines(string(body)) {
+		series, text, _ := strings.Cut(strings.TrimSpace(line), " ")
+		if value, err := strconv.ParseFloat(text, 64); err == nil {
+			values[series] = value
+		}
+	}
+	return values
+}
+
+// readMetric returns the value of a series that must exist.
+func (r *run) readMetric(process *devnet.Process, series string) float64 {
+	value, found := r.fetchMetrics(process)[series]
+	if !found {
+		r.t.Fatalf("%s has no series %s", process.Name, series)
+	}
+	return value
+}
+
+// sumHonestMetrics adds up the series of the honest parties' replicas and signers.
+func (r *run) sumHonestMetrics() metrics {
+	totals := make(metrics)
+	for _, id := range r.getHonestParties().Members() {
+		for _, process := range r.GetParty(id).ListProcesses() {
+			for series, value := range r.fetchMetrics(process) {
+				totals[series] += value
+			}
+		}
+	}
+	return totals
+}
+
+// downloadLog returns the entries of party 1's checkpoint.
+func (r *run) downloadLog() (entries [][]byte) {
+	policy, err := receipt.ParsePolicy(r.Policy)
+	cluster.RequireNoError(r.t, err)
+	logClient, err := logclient.New(policy, logclient.Options{Timeout: cluster.Timeout})
+	cluster.RequireNoError(r.t, err)
+	defer logClient.Close()
+	checkpoint := r.GetCheckpoint(r.t, 1, r.fetchReport(1).TreeSize)
+	tree, err := logClient.OpenTree(r.t.Context(), checkpoint.Checkpoint, logclient.Sources{})
+	cluster.RequireNoError(r.t, err)
+	for bundleIndex := uint64(0); uint64(len(entries)) < checkpoint.Size; bundleIndex++ {
+		bundle, err := tree.FetchBundle(r.t.Context(), bundleIndex)
+		cluster.RequireNoError(r.t, err)
+		entries = append(entries, bundle...)
+	}
+	return entries
+}
