@@ -79,6 +79,8 @@ type Coordinator struct {
 	// unfinished batches that produce one.
 	logCalls   []*call
 	logBatches []*batch
+	// logKeyTime is when the scheduler first had the log key.
+	logKeyTime time.Time
 	// published is the largest checkpoint with a log signature.
 	published *wire.Checkpoint
 	// lastPayout and lastLog are finished work that probes sign again.

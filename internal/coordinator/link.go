@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/purlane/custody/internal/frost"
 	"github.com/purlane/custody/internal/transport"
@@ -13,6 +14,10 @@ import (
 
 // poolEventQueueSize holds the initial fill of a few pools.
 const poolEventQueueSize = 256
+
+// logKeyGracePeriod is how long after the coordinator first has the log key a
+// refusal to sign with it is no fault. The batch still moves to other parties.
+const logKeyGracePeriod = 2 * time.Second
 
 // serveLink handles the events of one party's relay until conn ends.
 func (c *Coordinator) serveLink(party *party, conn *transport.Conn) {
@@ -135,6 +140,8 @@ func (c *Coordinator) handleResponse(party *party, poolID uint64, response *wire
 		return
 	case len(response.Shares) != 0:
 		c.reportFault(party, faultInvalidShare, fmt.Errorf("shares have %d bytes, expected %d", len(response.Shares), expectedSize))
+	case session.batch.isLog() && session.batch.probed == nil && time.Since(c.logKeyTime) < logKeyGracePeriod:
+		// The signer may not have read the end of the log key's ceremony yet.
 	case !session.isEnded:
 		c.reportFault(party, faultRefusal, fmt.Errorf("%.200s", response.Refusal))
 	}

@@ -28,6 +28,9 @@ func (c *Coordinator) scheduleSessions() (started []*session) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
+	if logKey != nil && c.logKeyTime.IsZero() {
+		c.logKeyTime = now
+	}
 	c.updateLogBatches(logKey)
 
 	// While a batch waits for its first session, chunks with the same holders stay

@@ -164,3 +164,24 @@ func TestWaitingCallsMergeIntoOneAscendingBatch(t *testing.T) {
 		t.Errorf("first batch has indexes %v under size %d", merged.indexes, merged.checkpoint.Size)
 	}
 }
+
+func TestLogKeyRefusalIsNoFaultJustAfterTheCeremony(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newSimulatedCoordinator()
+		c.logKeyTime = time.Now()
+		for _, expected := range []bool{false, true} {
+			b := &batch{work: work{holders: protocol.AllParties, items: make([]frost.Item, 1)}}
+			if !c.startNextSession(b, 0, time.Now()) {
+				t.Fatal("no session could start")
+			}
+			s := b.latest
+			s.sendTime = time.Now()
+			refused := s.requests[0]
+			c.handleResponse(refused.pool.party, 0, &wire.SigningResponse{FirstSequence: refused.firstSequence, Refusal: "no share of the log key"})
+			if isImpaired, _ := c.GetPartyStatus(refused.pool.party.id); isImpaired != expected || !s.isEnded {
+				t.Errorf("after %v: party is impaired: %t, expected %t; session is ended: %t", time.Since(c.logKeyTime), isImpaired, expected, s.isEnded)
+			}
+			time.Sleep(logKeyGracePeriod)
+		}
+	})
+}
