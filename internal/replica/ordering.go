@@ -67,7 +67,7 @@ func newOrdering(configuration *config.Replica, last protocol.FinalizedBlock, po
 	if last.Block.Height > 0 {
 		stored.Finalized = last
 	}
-	coreConfig := consensus.Config{Genesis: configuration.Genesis, Self: configuration.Party, PrivateKey: configuration.ReplicaKey, Payloads: pool}
+	coreConfig := consensus.Config{Genesis: configuration.Genesis, Self: configuration.Party, PrivateKey: configuration.ReplicaKey, Payloads: newPacedPayloads(pool, o.wake)}
 	rand.Read(coreConfig.Challenge[:])
 	if o.core, err = consensus.New(coreConfig, stored, time.Now()); err != nil {
 		return nil, errors.Join(fmt.Errorf("restore consensus from %s: %w", configuration.DataDirectory, err), o.voteLog.Close())
