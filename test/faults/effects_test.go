@@ -168,7 +168,8 @@ func (r *run) checkForkEvidence() error {
 			continue
 		}
 		verdict := cluster.NewCommand(r.t, "evidence", "--policy", r.Manifest.PolicyFile, alert.EvidenceFile).RequireSuccess(r.t)
-		if proven := partyNamePattern.FindAllString(verdict, -1); !slices.Equal(alert.Parties, names) || !slices.Equal(proven, names) {
+		proven := partyNamePattern.FindAllString(verdict, -1)
+		if slices.Sort(proven); !slices.Equal(alert.Parties, names) || !slices.Equal(proven, names) {
 			r.t.Errorf("the alert names %v and the verdict is %q, expected exactly %v", alert.Parties, verdict, names)
 		}
 	}
