@@ -1,0 +1,75 @@
+# Serving proofs from a billion entries
+
+## Problem
+
+One party should serve 50,000 consistency proofs a second on 8 cores, with a p99 of 20 ms, from a tree of 10^9 leaves.
+The method and the current figures are in `docs/log-api.md`. The machine had 32 cores and was shared, so each figure
+here has the one-minute load average at its start. Pinning the server to 8 cores did not keep other jobs off them.
+
+Real entries would have needed over 100 GB, and 58 GB were free, so the tree has 24-byte entries. That flatters the
+server: a proof decompresses and hashes 16 entries, and a real one takes two SHA-256 blocks instead of one.
+Building took 395 s with one writer.
+
+## Tile cache
+
+The store cached 512 whole tiles per level, and level 1 has 15,258. Almost every random proof read 16 KiB and copied
+it into another 16 KiB. In a profile (load 197), loading tiles took 16% of the CPU and allocation 18%, partly the same
+samples. Caching every tile would cost 250 MB. The top 31 nodes of every tile cost 16 MB, and a proof then reads only
+the 16 hashes that it needs. The tile's checksum cannot cover that read, so the hashes are checked against their
+cached ancestor.
+
+| Cache | Offered | Load | Proofs/s | p99 | Server CPU per proof |
+|---|---|---|---|---|---|
+| Whole tiles | unlimited | 197 | 37,912 | 19 ms | 105 µs |
+| Whole tiles | unlimited | 21 | 50,610 | 11 ms | 108 µs |
+| Whole tiles | 50,000/s | 22 | 46,969 | 809 ms | 123 µs |
+| Subtiles | unlimited | 20 | 61,162 | 8.2 ms | 80 µs |
+| Subtiles | unlimited | 21 | 60,459 | 11 ms | 94 µs |
+| Subtiles | 50,000/s | 19 | 49,998 | 7.6 ms | 87 µs |
+| Subtiles | 50,000/s | 17 | 49,999 | 11 ms | 97 µs |
+| Subtiles | 50,000/s | 35 | 48,627 | 1,837 ms | 91 µs |
+| Subtiles, inclusion proofs | 50,000/s | 24 | 49,989 | 102 ms | 92 µs |
+| Subtiles, inclusion proofs | 50,000/s | 32 | 40,459 | 1,943 ms | 93 µs |
+
+The second and third rows show why the benchmark has a fixed-rate mode: clients that wait for each answer reported
+the target as met by a server that could not hold the rate. The last three rows miss the target. Their CPU per proof is
+unchanged, and the last two started with 38 and 73 runnable threads, so contention is the likely cause. The CPU limit of
+57,000/s also leaves little room to work off a backlog. They were not repeated on an idle machine.
+
+About half of the remaining time is outside the handler, in `net/http`, socket calls and the scheduler.
+
+## More workers for a cold cache: rejected
+
+A worker keeps its slot while it waits for the disk, so 8 slots looked like the limit of cold reads. They were not.
+
+| Slots | Load | Cold proofs/s | p99 |
+|---|---|---|---|
+| 8 | 17, 16, 23 | 26,508, 24,561, 22,488 | 10, 11, 12 ms |
+| 32 | 15, 16 | 26,414, 27,419 | 21, 21 ms |
+
+The gain is within the noise, p99 doubles, and more workers would compete with signing. A disk with a longer latency
+may need them.
+
+## Monitors
+
+| Monitors | Page cache | Load | p99 | Server CPU per poll |
+|---|---|---|---|---|
+| 500 | warm | 25 | 3.0 ms | 720 µs |
+| 500 | cold | 15 (32 slots), 29 | 9.3, 3.3 ms | 1,030, 840 µs |
+| 5,000 | warm | 15 | 6.9 ms | 364 µs |
+| 5,000 | cold | 17 (32 slots), 27, 31 | 1.9, 5.1, 4.1 ms | 348, 369, 445 µs |
+
+The admission limit charges 110 µs for such a poll, so at low rates it underestimates the cost at least threefold. In a
+profile of a cold run, system calls took 42%. The effect of monitors on signing latency was not measured here.
+
+## Audit
+
+`custody audit` took 31 s for 50 million entries, while the load rose from 48 to 104. On a running cluster with 941,454
+entries and 2,000 keys it took 1.47, 1.07 and 0.84 s (load 38), process start and ceremonies included.
+
+## What went wrong
+
+- Tessera's `fsck` hung on the corrupt mirror. A worker exits at its first mismatch, and with the default of one worker
+  the producer then blocks for ever. The test uses eight.
+- The first status page showed a stopped party as "cosigned", which the browser test caught. An idle log keeps that
+  party's last cosignature, so the page now shows its age and the connection too.
