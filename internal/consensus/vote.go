@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/purlane/custody/internal/frost/curve"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -134,5 +135,5 @@ func (s *ed25519Scheme) signVote(subject Subject) *Vote {
 }
 
 func (s *ed25519Scheme) verifyVote(vote Vote) bool {
-	return ed25519.Verify(s.genesis.Party(vote.Signer).ReplicaKey, buildVoteInput(s.clusterID, vote.Subject), vote.Signature[:])
+	return curve.VerifyWithTable(s.genesis.Party(vote.Signer).ReplicaKey, buildVoteInput(s.clusterID, vote.Subject), vote.Signature[:])
 }
