@@ -62,6 +62,10 @@ may need them.
 The admission limit charges 110 µs for such a poll, so at low rates it underestimates the cost at least threefold. In a
 profile of a cold run, system calls took 42%. The effect of monitors on signing latency was not measured here.
 
+Against a seven-party cluster on the same machine that signed 500 requests/s, `monitorload` ran 2,500 real monitors
+without a failure, at a p99 of 268 ms and 1.7 ms of its own CPU per pass (load 84). With 5,000 and shared connections it
+completed only 3,100 passes a second, 4% of them with a party timing out (load 102). That load needs its own machine.
+
 ## Audit
 
 `custody audit` took 31 s for 50 million entries, while the load rose from 48 to 104. On a running cluster with 941,454
@@ -73,3 +77,5 @@ entries and 2,000 keys it took 1.47, 1.07 and 0.84 s (load 38), process start an
   the producer then blocks for ever. The test uses eight.
 - The first status page showed a stopped party as "cosigned", which the browser test caught. An idle log keeps that
   party's last cosignature, so the page now shows its age and the connection too.
+- `monitorload` first opened a connection for every concurrent request, ran out of file descriptors, and reported that
+  as unreachable parties. Its pools are now bounded, and it prints the cause of each failure.

@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"strings"
 	"syscall"
 	"time"
 
@@ -21,6 +22,8 @@ import (
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/polling"
 )
+
+const sharedConnectionsPerParty = 256
 
 var (
 	policyPath       = flag.String("policy", "policy.txt", "trust policy with the parties' URLs")
@@ -51,7 +54,7 @@ func runMonitors() error {
 	if err != nil {
 		return err
 	}
-	polls, transport := make([]polling.PollFunc, max(*monitorCount, 0)), new(polling.Transport)
+	polls, transport := make([]polling.PollFunc, max(*monitorCount, 0)), &polling.Transport{ConnectionsPerHost: sharedConnectionsPerParty}
 	for i := range polls {
 		if !*shareConnections {
 			transport = new(polling.Transport)
@@ -89,6 +92,11 @@ func newMonitorPoll(client *logclient.Client, transport *polling.Transport) (pol
 		for _, party := range report.Parties {
 			if party.State != monitor.PartyCurrent {
 				failureKinds = append(failureKinds, party.Name+" "+string(party.State))
+			}
+			if party.Detail != "" {
+				// The innermost cause has no address or size, so there are few distinct ones.
+				causes := strings.Split(party.Detail, ": ")
+				failureKinds = append(failureKinds, "cause: "+causes[len(causes)-1])
 			}
 		}
 		return failureKinds

@@ -3,7 +3,7 @@ package polling
 import (
 	"bufio"
 	"bytes"
-	"errors"
+	"cmp"
 	"fmt"
 	"io"
 	"net"
@@ -15,11 +15,15 @@ const maxBodySize = 32 << 20
 
 // Transport is an http.RoundTripper for plain HTTP/1.1 that does its I/O on the
 // calling goroutine, which takes less CPU time than http.Transport. It obeys
-// the deadline of a request's context, but not its cancellation. It does not
+// the deadline of a request's context, but its cancellation only until it sends. It does not
 // retry on a connection that the server has closed.
 type Transport struct {
-	mutex      sync.Mutex
-	idleByHost map[string][]*connection
+	// ConnectionsPerHost is the limit beyond which requests wait. The default is 1.
+	ConnectionsPerHost int
+
+	mutex sync.Mutex
+	// poolByHost holds the idle connections, and nil for each that may be opened.
+	poolByHost map[string]chan *connection
 }
 
 type connection struct {
@@ -33,13 +37,16 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if request.URL.Scheme != "http" || request.Method != http.MethodGet {
 		return nil, fmt.Errorf("request is %s %s, expected GET over plain HTTP", request.Method, request.URL)
 	}
-	host := request.URL.Host
-	conn := t.takeIdleConnection(host)
+	pool := t.getPool(request.URL.Host)
+	var conn *connection
+	select {
+	case conn = <-pool:
+	case <-request.Context().Done():
+		return nil, request.Context().Err()
+	}
+	defer func() { pool <- conn }()
 	if conn == nil {
-		address := host
-		if request.URL.Port() == "" {
-			address += ":80"
-		}
+		address := net.JoinHostPort(request.URL.Hostname(), cmp.Or(request.URL.Port(), "80"))
 		socket, err := new(net.Dialer).DialContext(request.Context(), "tcp", address)
 		if err != nil {
 			return nil, err
@@ -48,38 +55,44 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	response, err := conn.exchangeRequest(request)
 	if err != nil || response.Close {
-		return response, errors.Join(err, conn.Close())
+		conn.Close()
+		conn = nil
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.idleByHost == nil {
-		t.idleByHost = map[string][]*connection{}
-	}
-	t.idleByHost[host] = append(t.idleByHost[host], conn)
-	return response, nil
+	return response, err
 }
 
-func (t *Transport) takeIdleConnection(host string) *connection {
+func (t *Transport) getPool(host string) chan *connection {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	idle := t.idleByHost[host]
-	if len(idle) == 0 {
-		return nil
+	if t.poolByHost == nil {
+		t.poolByHost = map[string]chan *connection{}
 	}
-	t.idleByHost[host] = idle[:len(idle)-1]
-	return idle[len(idle)-1]
+	if t.poolByHost[host] == nil {
+		pool := make(chan *connection, max(t.ConnectionsPerHost, 1))
+		for range cap(pool) {
+			pool <- nil
+		}
+		t.poolByHost[host] = pool
+	}
+	return t.poolByHost[host]
 }
 
 // CloseIdleConnections closes the connections that are not in use.
 func (t *Transport) CloseIdleConnections() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, idle := range t.idleByHost {
-		for _, conn := range idle {
-			conn.Close()
+	for _, pool := range t.poolByHost {
+		for range cap(pool) {
+			select {
+			case conn := <-pool:
+				if conn != nil {
+					conn.Close()
+				}
+				pool <- nil
+			default:
+			}
 		}
 	}
-	t.idleByHost = nil
 }
 
 func (c *connection) exchangeRequest(request *http.Request) (*http.Response, error) {
