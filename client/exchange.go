@@ -40,11 +40,14 @@ type exchange struct {
 	excused     protocol.PartySet
 	notAdmitted protocol.PartySet
 
-	lastSentAt  time.Time
-	isStraggler bool
-	retryAt     time.Time
-	retryDelay  time.Duration
-	lastFailure string
+	lastSentAt time.Time
+	// stragglerSince is zero unless the awaited parties are slower than the cluster.
+	stragglerSince time.Time
+	// initialHedgeDelay is from before any stall that delays this exchange.
+	initialHedgeDelay time.Duration
+	retryAt           time.Time
+	retryDelay        time.Duration
+	lastFailure       string
 	// reservedCount is the exchange's part of the hedge budget.
 	reservedCount int
 }
@@ -91,8 +94,9 @@ func (e *exchange) run(ctx context.Context, deadline time.Time) {
 func (e *exchange) resolvePositions(ctx context.Context, deadline time.Time) error {
 	timer := time.NewTimer(time.Until(deadline))
 	defer timer.Stop()
-	checkInterval := min(e.getHedgeDelay()/checksPerHedgeDelay, maxRetryDelay)
-	ticker := time.NewTicker(checkInterval)
+	e.initialHedgeDelay = e.getHedgeDelay()
+	confirmationTime := min(e.initialHedgeDelay/confirmationDivisor, maxRetryDelay)
+	ticker := time.NewTicker(min(confirmationTime, maxCheckInterval))
 	defer ticker.Stop()
 	for e.openCount > 0 {
 		if e.notAdmitted.Count() >= protocol.Quorum {
@@ -102,7 +106,7 @@ func (e *exchange) resolvePositions(ctx context.Context, deadline time.Time) err
 			return errors.New("the parties' answers do not agree")
 		}
 		if now := time.Now(); !now.Before(e.retryAt) {
-			e.sendAttempts(now, e.refusals.countMissingAnswers()-(e.outstanding&^e.overdue).Count())
+			e.sendAttempts(now, e.refusals.countMissingAnswers()-(e.outstanding&^e.overdue).Count(), protocol.AllParties)
 		}
 		select {
 		case received := <-e.answers:
@@ -113,7 +117,7 @@ func (e *exchange) resolvePositions(ctx context.Context, deadline time.Time) err
 				return err
 			}
 			if len(e.answers) == 0 {
-				e.hedgeAttempts(now, e.findHedgeCause(now, e.getHedgeDelay(), checkInterval))
+				e.hedgeAttempts(now, e.findHedgeCause(now, e.getHedgeDelay(), confirmationTime))
 			}
 		case <-timer.C:
 			return fmt.Errorf("no verified answer within %s", e.client.callTimeout)
@@ -126,13 +130,13 @@ func (e *exchange) resolvePositions(ctx context.Context, deadline time.Time) err
 	return nil
 }
 
-// sendAttempts asks up to count more parties for the open positions, and returns
-// their number. It repeats a failed party only if no other one is available.
-func (e *exchange) sendAttempts(now time.Time, count int) int {
+// sendAttempts asks up to count more candidates for the open positions, and
+// returns their number. It repeats a failed party only if no other one is available.
+func (e *exchange) sendAttempts(now time.Time, count int, candidates protocol.PartySet) int {
 	if count <= 0 {
 		return 0
 	}
-	allowed := protocol.AllParties &^ e.outstanding &^ e.finished
+	allowed := candidates &^ e.outstanding &^ e.finished
 	selected := e.client.pool.selectParties(now, count, allowed&^e.failed)
 	if len(selected) < count && e.failed != 0 {
 		selected = append(selected, e.client.pool.selectParties(now, count-len(selected), allowed&e.failed)...)
@@ -141,7 +145,7 @@ func (e *exchange) sendAttempts(now time.Time, count int) int {
 	for _, id := range selected {
 		sent := &attempt{party: id, sentAt: now, positions: positions, answers: e.answers}
 		sent.isPrimary = e.envelope != nil && e.lastSentAt.IsZero()
-		e.attempts[id-1], e.lastSentAt, e.isStraggler = sent, now, false
+		e.attempts[id-1], e.lastSentAt, e.stragglerSince = sent, now, time.Time{}
 		e.outstanding, e.failed = e.outstanding.With(id), e.failed.Without(id)
 		e.client.pool.sendAttempt(sent, e.buildRequest(positions))
 	}

@@ -9,9 +9,14 @@ import (
 const (
 	// hedgeWidth makes the first hedge reach an honest party, even if the primary
 	// and one of the additional coordinators are faulty.
-	hedgeWidth          = protocol.MaxFaulty
-	hedgeMargin         = 50 * time.Millisecond
-	checksPerHedgeDelay = 6
+	hedgeWidth  = protocol.MaxFaulty
+	hedgeMargin = 50 * time.Millisecond
+	// confirmationDivisor gives the part of the hedge delay for which a party must
+	// stay slower than the cluster.
+	confirmationDivisor = 6
+	maxCheckInterval    = 40 * time.Millisecond
+	// minOvertakerCount is a majority of the parties, which any five can supply.
+	minOvertakerCount = 4
 	// hedgeBackstop hedges even in a slow cluster, while there is time for an answer.
 	hedgeBackstop = 4 * time.Second
 	// Allowances for the size of an envelope, on top of the typical latency.
@@ -38,25 +43,33 @@ const (
 	causeNone hedgeCause = iota
 	// causeStraggler means that the awaited parties are slower than the cluster.
 	causeStraggler
+	// causeOvertaken means that most parties have answered later envelopes. After a
+	// stall it is the first evidence: the cluster still looks slow, and the backlog
+	// has raised the hedge delay.
+	causeOvertaken
 	// causeBackstop means that the whole cluster is slow.
 	causeBackstop
 )
 
-// findHedgeCause is called every checkInterval. Suspects are stragglers at once.
-// Other parties must be overdue, and slower than the cluster at two consecutive
-// checks: while the whole cluster is slow, or is draining the backlog of a
-// stall, another coordinator would only add load.
-func (e *exchange) findHedgeCause(now time.Time, hedgeDelay, checkInterval time.Duration) hedgeCause {
+// findHedgeCause is called periodically. Suspects are stragglers at once. Other
+// parties must be overdue, and slower than the cluster for confirmationTime:
+// while the whole cluster is slow, another coordinator would only add load.
+func (e *exchange) findHedgeCause(now time.Time, hedgeDelay, confirmationTime time.Duration) hedgeCause {
 	awaited := e.outstanding &^ e.overdue
 	if awaited == 0 {
 		return causeNone
 	}
 	age := now.Sub(e.lastSentAt)
-	wasStraggler := e.isStraggler
-	e.isStraggler = age >= hedgeDelay-checkInterval && !e.client.pool.isClusterSlow(now, age*3/4, e.answers)
+	if age < hedgeDelay-confirmationTime || e.client.pool.isClusterSlow(now, age*3/4, e.answers) {
+		e.stragglerSince = time.Time{}
+	} else if e.stragglerSince.IsZero() {
+		e.stragglerSince = now
+	}
 	switch {
-	case wasStraggler && e.isStraggler, e.overdue == 0 && awaited&^e.client.pool.getSuspects(now) == 0:
+	case !e.stragglerSince.IsZero() && now.Sub(e.stragglerSince) >= confirmationTime, e.overdue == 0 && awaited&^e.client.pool.getSuspects(now) == 0:
 		return causeStraggler
+	case age >= e.initialHedgeDelay && e.client.pool.findAnsweredSince(e.lastSentAt.Add(hedgeMargin)).Count() >= minOvertakerCount:
+		return causeOvertaken
 	case age >= max(hedgeBackstop, 2*hedgeDelay):
 		return causeBackstop
 	}
@@ -69,16 +82,24 @@ func (e *exchange) hedgeAttempts(now time.Time, cause hedgeCause) {
 	if cause == causeNone {
 		return
 	}
-	freeCount := 0
+	freeCount, width := 0, hedgeWidth
 	if cause == causeStraggler {
 		freeCount = e.refusals.countMissingAnswers()
 	}
+	if cause == causeOvertaken {
+		width = 1
+	}
 	count, inFlightCount := freeCount, e.client.admission.getInFlightCount()
-	for count < hedgeWidth && e.client.hedgeBudget.reserveRequests(e.openCount, inFlightCount) {
+	for count < width && e.client.hedgeBudget.reserveRequests(e.openCount, inFlightCount) {
 		count++
 	}
 	awaited := e.outstanding
-	sentCount := e.sendAttempts(now, count)
+	candidates := protocol.AllParties
+	// A lone attempt must avoid the second faulty party.
+	if active := protocol.AllParties &^ e.client.pool.findLaggards(); count == 1 && e.client.pool.getReadyParties()&active&^(awaited|e.finished) != 0 {
+		candidates = active
+	}
+	sentCount := e.sendAttempts(now, count, candidates)
 	usedCount := max(sentCount-freeCount, 0)
 	e.client.hedgeBudget.releaseRequests((count - freeCount - usedCount) * e.openCount)
 	e.reservedCount += usedCount * e.openCount

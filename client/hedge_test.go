@@ -24,6 +24,40 @@ func TestHedgeBudgetFollowsTheWorkInFlight(t *testing.T) {
 	}
 }
 
+func TestOvertakenAttemptIsHedgedInASlowCluster(t *testing.T) {
+	const hedgeDelay = 360 * time.Millisecond
+	p := newTestPool()
+	for _, id := range firstThree.Members() {
+		p.getParty(id).attempts[1] = &attempt{sentAt: testEpoch, isPrimary: true}
+	}
+	e := newExchange(&Client{pool: p}, nil, nil, nil)
+	e.outstanding, e.lastSentAt, e.initialHedgeDelay = protocol.NewPartySet(1), testEpoch, hedgeDelay
+	now := testEpoch.Add(hedgeDelay)
+	for _, id := range (protocol.AllParties &^ firstThree).Members() {
+		if cause := e.findHedgeCause(now, 3*hedgeDelay, 0); cause != causeNone {
+			t.Fatalf("cause is %d before %s answers, expected none", cause, id)
+		}
+		p.observeReceipt(now, &attempt{party: id, sentAt: testEpoch.Add(2 * hedgeMargin), isPrimary: true}, "a")
+	}
+	if early, due := e.findHedgeCause(now.Add(-1), 3*hedgeDelay, 0), e.findHedgeCause(now, 3*hedgeDelay, 0); early != causeNone || due != causeOvertaken {
+		t.Fatalf("causes are %d before and %d at the initial hedge delay, expected %d and %d", early, due, causeNone, causeOvertaken)
+	}
+}
+
+func TestLoneHedgeAvoidsTheOtherSilentParty(t *testing.T) {
+	c := startCluster(t)
+	c.setBehavior(protocol.AllParties, staySilent)
+	now := time.Now()
+	for _, id := range (protocol.AllParties &^ firstTwo).Members() {
+		c.client.pool.observeReceipt(now, &attempt{party: id, sentAt: now, isPrimary: true}, "a")
+	}
+	e := newExchange(c.client, []Request{{RequestID: "a"}}, nil, nil)
+	e.outstanding = protocol.NewPartySet(1)
+	if e.hedgeAttempts(now, causeOvertaken); (e.outstanding &^ firstTwo).Count() != 1 {
+		t.Fatalf("outstanding parties are %q, expected party 1 and one outside %q", e.outstanding, firstTwo)
+	}
+}
+
 func TestEmptyHedgeBudgetStillReplacesAStraggler(t *testing.T) {
 	c := startCluster(t)
 	c.setBehavior(protocol.AllParties, staySilent)
@@ -38,6 +72,7 @@ func TestEmptyHedgeBudgetStillReplacesAStraggler(t *testing.T) {
 	}{
 		{causeStraggler, 0, hedgeWidth, 1}, {causeBackstop, 0, hedgeWidth, hedgeWidth},
 		{causeStraggler, minHedgeBudget, 1, 0}, {causeBackstop, minHedgeBudget, 0, 0},
+		{causeOvertaken, 0, 1, 1}, {causeOvertaken, minHedgeBudget, 0, 0},
 	} {
 		budget.Store(current.reservedCount)
 		e := newExchange(c.client, []Request{{RequestID: "a"}}, nil, nil)

@@ -33,6 +33,9 @@ type party struct {
 	// latencies holds those of primary attempts.
 	latencies window
 
+	// answeredSentAt is when the latest primary attempt with a receipt was sent.
+	answeredSentAt time.Time
+
 	selectedAt time.Time
 	busyAt     time.Time
 

@@ -63,6 +63,9 @@ func (p *pool) observeReceipt(now time.Time, answered *attempt, requestID string
 	if !answered.isPrimary || answered.sentAt.Before(member.penalizedAt) {
 		return
 	}
+	if answered.sentAt.After(member.answeredSentAt) {
+		member.answeredSentAt = answered.sentAt
+	}
 	member.trialAnswerCount++
 	member.latencies.add(now.Sub(answered.sentAt))
 	if p.isSlow(member) {

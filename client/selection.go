@@ -117,6 +117,30 @@ func (p *pool) isClusterSlow(now time.Time, minAge time.Duration, ignored chan<-
 	return slowCount >= protocol.WeakQuorum
 }
 
+// findAnsweredSince returns the parties that gave a receipt for a primary attempt
+// sent after since.
+func (p *pool) findAnsweredSince(since time.Time) (answered protocol.PartySet) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for i := range p.parties {
+		if p.parties[i].answeredSentAt.After(since) {
+			answered = answered.With(p.parties[i].id)
+		}
+	}
+	return answered
+}
+
+// findLaggards returns the two parties whose latest receipt is for the oldest attempt.
+func (p *pool) findLaggards() protocol.PartySet {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	members := protocol.AllParties.Members()
+	slices.SortStableFunc(members, func(a, b protocol.PartyID) int {
+		return p.getParty(a).answeredSentAt.Compare(p.getParty(b).answeredSentAt)
+	})
+	return protocol.NewPartySet(members[:protocol.MaxFaulty]...)
+}
+
 // observeBusy records a BUSY answer, and reports whether at least three parties
 // gave one recently.
 func (p *pool) observeBusy(now time.Time, id protocol.PartyID) bool {
