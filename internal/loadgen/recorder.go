@@ -22,6 +22,8 @@ type recorder struct {
 	mutex   sync.Mutex // guards the fields below
 	seconds []*histogram
 	report  Report
+	// overloaded holds the latencies of refusals with CodeOverloaded.
+	overloaded histogram
 	// waitingSince is the time since which an answer has been due and none has
 	// arrived. It is zero while nothing is due.
 	waitingSince     time.Time
@@ -63,6 +65,9 @@ func (r *recorder) recordOutcome(outcome *Outcome) {
 	if err := outcome.Result.Err; err != nil {
 		if r.report.Errors[err.Code]++; r.report.Errors[err.Code] == 1 {
 			r.report.ErrorDetails[err.Code] = err.Detail
+		}
+		if err.Code == client.CodeOverloaded {
+			r.overloaded.addAnswer(outcome.CompletedAt.Sub(outcome.ScheduledAt))
 		}
 	}
 	if outcome.IsMiss() {
@@ -113,6 +118,7 @@ func (r *recorder) buildReport(now time.Time, scheduleLength time.Duration) *Rep
 	report.P50, report.P99 = total.computePercentile(50), total.computePercentile(99)
 	total.missCount = 0
 	report.AnsweredP99 = total.computePercentile(99)
+	report.OverloadedP99 = r.overloaded.computePercentile(99)
 	report.Seconds = max(now.Sub(r.startedAt), scheduleLength).Seconds()
 	report.Rate = float64(total.answerCount) / report.Seconds
 	return report

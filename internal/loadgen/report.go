@@ -38,6 +38,8 @@ type Report struct {
 	P99 Latency `json:"p99_ms"`
 	// AnsweredP99 excludes the misses.
 	AnsweredP99 Latency `json:"answered_p99_ms"`
+	// OverloadedP99 covers only the refusals with code overloaded.
+	OverloadedP99 Latency `json:"overloaded_p99_ms"`
 	// WorstWindowP99 is over the 10-second windows that start at a whole second.
 	WorstWindowP99   Latency `json:"worst_window_p99_ms"`
 	WorstWindowStart int     `json:"worst_window_start_second"`
@@ -95,6 +97,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	writeRow("p99", "%s", r.P99)
 	if r.MissCount > 0 && r.MissCount < r.RequestCount {
 		writeRow("p99 without misses", "%s", r.AnsweredP99)
+	}
+	if r.OverloadedP99 > 0 {
+		writeRow("p99 of overloaded", "%s", r.OverloadedP99)
 	}
 	writeRow("worst-window p99", "%s (from second %d)", r.WorstWindowP99, r.WorstWindowStart)
 	writeRow("longest stall", "%s", r.LongestStall)

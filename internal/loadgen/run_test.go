@@ -114,6 +114,9 @@ func TestRefusalsAreMissesWithInfiniteLatency(t *testing.T) {
 		t.Fatalf("got report %+v", report)
 	}
 	requireLatency(t, "longest stall", report.LongestStall, 200*time.Millisecond)
+	if report.OverloadedP99 == 0 || report.OverloadedP99 == Infinite {
+		t.Fatalf("p99 of overloaded is %s, expected the latency of the refusals", report.OverloadedP99)
+	}
 	encoded, err := json.Marshal(report)
 	if err != nil || !bytes.Contains(encoded, []byte(`"worst_window_p99_ms":null`)) {
 		t.Fatalf("got JSON %s and error %v", encoded, err)
