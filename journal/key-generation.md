@@ -57,7 +57,7 @@ rebuilding 2,000 shares took 86 and 94 ms.
 
 ## Does the simulation find bugs?
 
-Seeds 1 to 224 pass. Planted bugs, by how many of the 24 default seeds fail:
+Seeds 1 to 2,000 pass. Planted bugs, by how many of the 24 default seeds fail:
 
 | Bug | Failing seeds |
 |---|---|
@@ -67,4 +67,10 @@ Seeds 1 to 224 pass. Planted bugs, by how many of the 24 default seeds fail:
 | one acknowledgement too few activates | 0 at first, then 24 |
 
 The last was missed because the auditor shares the registry's constant, and late holders hid the effect. The simulation
-now checks the literal numbers. A run of 2,000 seeds on an overloaded machine was stopped after 15 minutes with no result.
+now checks the literal numbers. A run of 2,000 seeds on an overloaded machine was stopped after 15 minutes with no result,
+which left a hang possible. The rerun at 633c334 passed all 2,000 in 326 s on four cores, under `nice`. The median seed
+took 0.65 s and the slowest 1.59 s, so none of them hangs. They need 20 minutes of CPU time, which explains the first run.
+
+```sh
+CUSTODY_DKG_SIMULATION_COUNT=2000 go test ./internal/dkg -run 'TestSimulation$' -parallel 4 -timeout 60m
+```
