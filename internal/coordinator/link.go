@@ -91,13 +91,20 @@ func (c *Coordinator) addCommitments(party *party, conn *transport.Conn, poolID,
 		extended = &pool{id: poolID, party: party, conn: conn}
 		party.pools = append(party.pools, extended)
 	}
-	if expected := extended.nextSequence + uint64(len(extended.commitments)); firstSequence != expected {
-		return fmt.Errorf("commitments of pool %d start at %d, expected %d", poolID, firstSequence, expected)
+	if firstSequence != extended.endSequence {
+		return fmt.Errorf("commitments of pool %d start at %d, expected %d", poolID, firstSequence, extended.endSequence)
 	}
-	if len(extended.commitments)+len(commitments) > wire.PoolCapacity {
+	if extended.countCommitments()+len(commitments) > wire.PoolCapacity {
 		return fmt.Errorf("pool %d has more than %d commitments", poolID, wire.PoolCapacity)
 	}
-	extended.commitments = append(extended.commitments, commitments...)
+	for i := range commitments {
+		if extended.endSequence < wire.PoolCapacity {
+			extended.commitments = append(extended.commitments, commitments[i])
+		} else {
+			extended.commitments[extended.endSequence%wire.PoolCapacity] = commitments[i]
+		}
+		extended.endSequence++
+	}
 	if len(c.waiting) > 0 {
 		c.wakeScheduler()
 	}
@@ -114,7 +121,7 @@ func (c *Coordinator) closePool(closed *pool) {
 	for _, request := range closed.requests {
 		c.failSession(request.session, party.getSet())
 	}
-	closed.requests, closed.commitments = nil, nil
+	closed.requests, closed.commitments, closed.endSequence = nil, nil, closed.nextSequence
 }
 
 func (c *Coordinator) handleResponse(party *party, poolID uint64, response *wire.SigningResponse) {

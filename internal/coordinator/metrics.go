@@ -67,7 +67,7 @@ func (m *metrics) countSession(b *batch) {
 func (m *metrics) updateParty(p *party) {
 	depth := 0
 	for _, pool := range p.pools {
-		depth += len(pool.commitments)
+		depth += pool.countCommitments()
 	}
 	m.poolDepths[p.id-1].Set(float64(depth))
 	m.standings[p.id-1].Set(float64(p.standing))

@@ -22,9 +22,11 @@ type pool struct {
 	id    uint64
 	party *party
 	conn  *transport.Conn
-	// commitments holds the unused ones; the first has nextSequence.
-	commitments  []frost.Commitment
-	nextSequence uint64
+	// The unused commitment with sequence number n, for nextSequence <= n <
+	// endSequence, is at index n % PoolCapacity. The slice grows to that length
+	// only as commitments arrive, so opening a pool is cheap.
+	commitments               []frost.Commitment
+	nextSequence, endSequence uint64
 	// requests holds the unanswered ones, oldest first.
 	requests                           []*request
 	pendingItemCount, pendingByteCount int
@@ -44,6 +46,8 @@ type request struct {
 	isOverdue bool
 }
 
+func (p *pool) countCommitments() int { return int(p.endSequence - p.nextSequence) }
+
 func (p *pool) isOverdue() bool { return len(p.requests) > 0 && p.requests[0].isOverdue }
 
 func (p *pool) hasRoom(next *work) bool {
@@ -51,7 +55,7 @@ func (p *pool) hasRoom(next *work) bool {
 	if next.isLog() {
 		reserve = 0
 	}
-	return len(p.commitments) >= len(next.items)+reserve && len(p.requests)+reserve < wire.MaxPoolJobs &&
+	return p.countCommitments() >= len(next.items)+reserve && len(p.requests)+reserve < wire.MaxPoolJobs &&
 		p.pendingByteCount+next.byteCount+reserve*itemOverhead <= maxPendingBytes
 }
 
@@ -61,9 +65,11 @@ func (p *pool) hasRoom(next *work) bool {
 func (p *pool) addRequest(owner *session) (*request, []frost.Commitment) {
 	count := len(owner.batch.items)
 	added := &request{session: owner, pool: p, firstSequence: p.nextSequence, createTime: time.Now()}
-	commitments := p.commitments[:count:count]
-	p.commitments = p.commitments[count:]
-	p.nextSequence += uint64(count)
+	commitments := make([]frost.Commitment, count)
+	for i := range commitments {
+		commitments[i] = p.commitments[p.nextSequence%wire.PoolCapacity]
+		p.nextSequence++
+	}
 	p.requests = append(p.requests, added)
 	p.pendingItemCount += count
 	p.pendingByteCount += owner.batch.byteCount

@@ -19,7 +19,7 @@ const simulatedRoundTrip = 30 * time.Millisecond
 func newSimulatedCoordinator() *Coordinator {
 	c := New(Config{Logger: slog.New(slog.DiscardHandler), GetLogKey: func() (*frost.GroupKey, bool) { return nil, false }})
 	for _, party := range c.parties {
-		party.pools = []*pool{{party: party, commitments: make([]frost.Commitment, wire.PoolCapacity)}}
+		party.pools = []*pool{{party: party, commitments: make([]frost.Commitment, wire.PoolCapacity), endSequence: wire.PoolCapacity}}
 	}
 	return c
 }

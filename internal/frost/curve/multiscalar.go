@@ -33,15 +33,38 @@ type Multiplier struct {
 	hasSum bool
 }
 
-var multipliers = sync.Pool{New: func() any { return new(Multiplier) }}
+// maxIdleMultipliers bounds idleMultipliers to about 13 MiB.
+const maxIdleMultipliers = 32
+
+// idleMultipliers is a stack. A sync.Pool would keep one for each processor and
+// drop them at collections, which made them half of a signer's allocation.
+var idleMultipliers struct {
+	sync.Mutex
+	stack []*Multiplier
+}
 
 // AcquireMultiplier returns a Multiplier without terms.
-func AcquireMultiplier() *Multiplier { return multipliers.Get().(*Multiplier) }
+func AcquireMultiplier() *Multiplier {
+	idle := &idleMultipliers
+	idle.Lock()
+	defer idle.Unlock()
+	if len(idle.stack) == 0 {
+		return new(Multiplier)
+	}
+	m := idle.stack[len(idle.stack)-1]
+	idle.stack = idle.stack[:len(idle.stack)-1]
+	return m
+}
 
 // Release lets AcquireMultiplier reuse the memory of m, which must not be used again.
 func (m *Multiplier) Release() {
 	m.termCount, m.additionCounts, m.hasSum = 0, [positionCount]uint16{}, false
-	multipliers.Put(m)
+	idle := &idleMultipliers
+	idle.Lock()
+	defer idle.Unlock()
+	if len(idle.stack) < maxIdleMultipliers {
+		idle.stack = append(idle.stack, m)
+	}
 }
 
 // AddTerm adds scalar·point to the sum.
