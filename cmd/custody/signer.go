@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"log/slog"
+	"runtime"
 
 	"golang.org/x/sync/errgroup"
 
@@ -11,6 +12,10 @@ import (
 	"github.com/purlane/custody/internal/signer"
 	"github.com/purlane/custody/internal/version"
 )
+
+// signerBallastSize is the size of an untouched allocation that spaces out
+// garbage collections. A signer's live heap is only a few MiB.
+const signerBallastSize = 32 << 20
 
 type signerCommand struct {
 	Config string `required:"" type:"path" placeholder:"FILE" help:"The signer's configuration file, signer.toml."`
@@ -22,6 +27,7 @@ func (c *signerCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	logger = logger.With("self", configuration.Party.String())
+	defer runtime.KeepAlive(make([]byte, signerBallastSize))
 	registry := admin.NewRegistry()
 	server, err := signer.New(signer.Config{
 		Genesis: configuration.Genesis, Party: configuration.Party, SignerKey: configuration.SignerKey,

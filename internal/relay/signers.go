@@ -3,8 +3,6 @@ package relay
 import (
 	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/transport"
 	"github.com/purlane/custody/internal/wire"
@@ -33,7 +31,7 @@ func (r *Relay) forwardEvents(conn *transport.Conn) error {
 			return err
 		}
 		var event wire.SigningEvent
-		if err := proto.Unmarshal(frame, &event); err != nil {
+		if err := transport.Unmarshal(frame, &event); err != nil {
 			return fmt.Errorf("decode event: %w", err)
 		}
 		if coordinator := r.routeEvent(signer, &event); coordinator != nil {

@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/purlane/custody/internal/frost"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/transport"
@@ -43,7 +41,7 @@ func (s *Signer) serveJobs(conn *transport.Conn, workspaces []workspace) error {
 
 func handleCommand(scheduler *scheduler, frame []byte) error {
 	var command wire.SignerCommand
-	if err := proto.Unmarshal(frame, &command); err != nil {
+	if err := transport.Unmarshal(frame, &command); err != nil {
 		return fmt.Errorf("decode command: %w", err)
 	}
 	if command.Coordinator < 1 || command.Coordinator > protocol.PartyCount {
