@@ -101,7 +101,8 @@ func (r *run) checkLateShares() error {
 	for _, fault := range []string{"slow", "late"} {
 		r.result.figures[fault+"_faults"] = 0
 		for _, id := range r.scenario.liars.Members() {
-			r.result.figures[fault+"_faults"] += int64(totals[fmt.Sprintf(getFaultSeries(fault), id)])
+			series := fmt.Sprintf(getFaultSeries(fault), id)
+			r.result.figures[fault+"_faults"] += int64(totals[series] - r.metricsAtOnset[series])
 		}
 	}
 	r.result.figures["delayed_responses"] = int64(r.sumEvents()[byzantine.Event(byzantine.SignLate)])
@@ -112,11 +113,11 @@ func (r *run) checkLateShares() error {
 }
 
 // checkNamed returns an error unless, for each of the parties, some honest
-// process has a positive value of the series.
+// process has raised the series since the onset.
 func (r *run) checkNamed(parties protocol.PartySet, seriesFormat string) error {
 	totals := r.sumHonestMetrics()
 	for _, id := range parties.Members() {
-		if series := fmt.Sprintf(seriesFormat, id); totals[series] == 0 {
+		if series := fmt.Sprintf(seriesFormat, id); totals[series] <= r.metricsAtOnset[series] {
 			return fmt.Errorf("no honest party counts %s", series)
 		}
 	}

@@ -48,6 +48,8 @@ type run struct {
 	loadTarget loadgen.Target
 	liars      map[protocol.PartyID]*liar
 	result     *result
+	// metricsAtOnset holds what the honest parties counted before the fault.
+	metricsAtOnset metrics
 
 	mutex   sync.Mutex // guards samples
 	samples []sample
@@ -95,6 +97,7 @@ func runScenario(t testing.TB, scenario scenario, profile profile, result *resul
 	defer stopLoad()
 	load.Go(func() { report, loadErr = loadgen.Run(ctx, r.getLoadOptions()) })
 	time.Sleep(profile.margin)
+	r.metricsAtOnset = r.sumHonestMetrics()
 	onset := time.Now()
 	scenario.inject(r)
 	r.WaitForParties(t, r.getHonestParties())
