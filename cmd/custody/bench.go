@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/purlane/custody/client"
@@ -44,6 +45,7 @@ type benchCommand struct {
 }
 
 func (c *benchCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	defer runtime.KeepAlive(allocateBallast())
 	if c.GatewayURL != "" {
 		c.Via = "gateway"
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"log/slog"
+	"runtime"
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/gateway"
@@ -17,5 +18,6 @@ func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	defer runtime.KeepAlive(allocateBallast())
 	return gateway.Run(ctx, configuration, logger)
 }

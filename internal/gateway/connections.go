@@ -24,10 +24,12 @@ type connectionGuard struct {
 }
 
 func (g *connectionGuard) observeState(_ net.Conn, state http.ConnState) {
-	if state == http.StateNew {
+	switch state {
+	case http.StateNew:
 		g.openCount.Add(1)
-	} else if state == http.StateClosed || state == http.StateHijacked {
+	case http.StateClosed, http.StateHijacked:
 		g.openCount.Add(-1)
+	default:
 	}
 }
 

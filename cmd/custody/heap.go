@@ -1,0 +1,17 @@
+package main
+
+import "os"
+
+// ballastSize adds at most this much to the resident memory.
+const ballastSize = 128 << 20
+
+// allocateBallast returns memory that is never touched or scanned, but that
+// delays garbage collection while the caller keeps it alive. With one goroutine
+// for each call, every collection scans thousands of stacks, however small the
+// heap. Unlike a higher GOGC, a ballast does not multiply the peak of a large heap.
+func allocateBallast() []byte {
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		return nil
+	}
+	return make([]byte, ballastSize)
+}
