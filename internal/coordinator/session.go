@@ -140,7 +140,8 @@ func (c *Coordinator) hedgeSession(s *session) {
 	for _, request := range s.requests {
 		if party := request.pool.party; s.debtors.Contains(party.id) {
 			request.isOverdue = true
-			if s.batch.probed == nil {
+			// A late helper fails the probe of another party, so it is at fault too.
+			if party != s.batch.probed {
 				c.reportFault(party, faultLate, errors.New("no shares within the hedge delay"))
 			}
 		}

@@ -37,20 +37,25 @@ func simulateSession(t *testing.T, c *Coordinator, latency time.Duration, slow p
 	}
 	s := b.latest
 	s.sendTime, owner.isCanceled = time.Now(), true
+	c.mutex.Unlock()
+	answerSession(c, s, latency, slow, slowLatency)
+	c.mutex.Lock()
+	return s.signers, b.latest != s
+}
+
+// answerSession delivers the shares of slow after slowLatency, and the others after latency.
+func answerSession(c *Coordinator, s *session, latency time.Duration, slow protocol.PartySet, slowLatency time.Duration) {
 	for _, group := range []struct {
 		parties protocol.PartySet
 		latency time.Duration
 	}{{s.signers &^ slow, latency}, {s.signers & slow, slowLatency}} {
-		c.mutex.Unlock()
 		time.Sleep(group.latency - time.Since(s.sendTime))
 		for _, request := range s.requests {
 			if party := request.pool.party; group.parties.Contains(party.id) {
 				c.handleResponse(party, 0, &wire.SigningResponse{FirstSequence: request.firstSequence, Shares: make([]byte, frost.ShareSize)})
 			}
 		}
-		c.mutex.Lock()
 	}
-	return s.signers, b.latest != s
 }
 
 func warmUp(t *testing.T, c *Coordinator) {
@@ -182,6 +187,31 @@ func TestLogKeyRefusalIsNoFaultJustAfterTheCeremony(t *testing.T) {
 				t.Errorf("after %v: party is impaired: %t, expected %t; session is ended: %t", time.Since(c.logKeyTime), isImpaired, expected, s.isEnded)
 			}
 			time.Sleep(logKeyGracePeriod)
+		}
+	})
+}
+
+// A probe is recognizable, so a faulty helper can be late in probes alone.
+func TestLateHelpersCannotKeepPartyOnProbation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, late := newSimulatedCoordinator(), protocol.NewPartySet(2, 6)
+		warmUp(t, c)
+		probed, failureCount := c.parties[0], 0
+		c.reportFault(probed, faultLate, nil)
+		c.lastPayout = &work{holders: protocol.AllParties, indexes: []uint64{0}, items: make([]frost.Item, 1)}
+		for range 20 {
+			c.mutex.Lock()
+			c.startProbe(probed)
+			s := probed.probe.latest
+			s.sendTime, s.batch.isFinished = time.Now(), true // A finished batch is not aggregated.
+			c.mutex.Unlock()
+			answerSession(c, s, simulatedRoundTrip, late, time.Second)
+			if probed.probe == nil {
+				failureCount++
+			}
+		}
+		if failureCount == 0 || failureCount > late.Count() {
+			t.Errorf("late helpers failed %d of 20 probes, expected 1 to %d", failureCount, late.Count())
 		}
 	})
 }
