@@ -66,7 +66,7 @@ func parseRequest(frame []byte) (*wire.SigningRequest, error) {
 		return nil, fmt.Errorf("request has %d bytes, the limit is %d", len(frame), wire.MaxSigningRequestSize)
 	}
 	request := new(wire.SigningRequest)
-	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(frame, request); err != nil {
+	if err := transport.Unmarshal(frame, request); err != nil {
 		return nil, fmt.Errorf("decode request: %w", err)
 	}
 	if len(request.Indexes) > wire.MaxSigningItems {

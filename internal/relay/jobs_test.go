@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"runtime"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -8,6 +10,19 @@ import (
 	"github.com/purlane/custody/internal/transport"
 	"github.com/purlane/custody/internal/wire"
 )
+
+// An empty cosignature has 2 bytes in a frame and about 100 in memory.
+func TestRequestOfEmptyCosignaturesIsRefusedBeforeDecoding(t *testing.T) {
+	cosignatures := slices.Repeat([]*wire.Cosignature{{}}, wire.MaxSigningRequestSize/2-8)
+	frame := transport.Marshal(&wire.SigningRequest{Checkpoint: &wire.Checkpoint{Cosignatures: cosignatures}})
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := parseRequest(frame)
+	runtime.ReadMemStats(&after)
+	if allocated := after.TotalAlloc - before.TotalAlloc; err == nil || allocated > 4*wire.MaxSigningRequestSize {
+		t.Errorf("request of %d bytes allocated %d bytes and gave error %v, expected an early refusal", len(frame), allocated, err)
+	}
+}
 
 // FuzzParseRequest checks that a job is never larger than what it is charged.
 func FuzzParseRequest(f *testing.F) {
