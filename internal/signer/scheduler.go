@@ -88,6 +88,13 @@ func (s *scheduler) enqueueJob(coordinator protocol.PartyID, job *wire.SignerJob
 	if job.Request == nil || len(job.Request.Indexes) > wire.MaxSigningItems {
 		return fmt.Errorf("job %d has no request, or more than %d indexes", job.Id, wire.MaxSigningItems)
 	}
+	// size bounds the decoded job only if its lists are short.
+	cosignatureCount := len(job.Request.Checkpoint.GetCosignatures())
+	entryCount := max(len(job.Entries.GetEntries()), len(job.Entries.GetAttachments()))
+	if cosignatureCount > protocol.PartyCount || entryCount > wire.MaxSigningItems {
+		return fmt.Errorf("job %d has %d cosignatures and %d entries or attachments, the limits are %d and %d",
+			job.Id, cosignatureCount, entryCount, protocol.PartyCount, wire.MaxSigningItems)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	account := &s.accounts[coordinator-1]

@@ -114,6 +114,32 @@ func TestWorkerTimeIsSharedFairly(t *testing.T) {
 	}
 }
 
+// The queue is bounded by frame sizes, and an empty list element takes 12 to 50
+// times as much memory once it is decoded.
+func TestJobWithOverlongListIsNotQueued(t *testing.T) {
+	newJob := func(indexCount, cosignatureCount, entryCount, attachmentCount int) *wire.SignerJob {
+		checkpoint := &wire.Checkpoint{Cosignatures: slices.Repeat([]*wire.Cosignature{{}}, cosignatureCount)}
+		return &wire.SignerJob{
+			Request: &wire.SigningRequest{Indexes: make([]uint64, indexCount), Checkpoint: checkpoint},
+			Entries: &wire.ProvenEntries{Entries: make([][]byte, entryCount), Attachments: make([][]byte, attachmentCount)},
+		}
+	}
+	const maxItems = wire.MaxSigningItems
+	for name, job := range map[string]*wire.SignerJob{
+		"valid":        newJob(maxItems, protocol.PartyCount, maxItems, maxItems),
+		"indexes":      newJob(maxItems+1, 0, 0, 0),
+		"cosignatures": newJob(1, protocol.PartyCount+1, 0, 0),
+		"entries":      newJob(1, 0, maxItems+1, 0),
+		"attachments":  newJob(1, 0, 0, maxItems+1),
+	} {
+		s := newScheduler(1)
+		err := handleCommand(s, transport.Marshal(&wire.SignerCommand{Coordinator: 1, Body: &wire.SignerCommand_Job{Job: job}}))
+		if isQueued := len(s.accounts[0].jobs) > 0; isQueued != (name == "valid") || isQueued != (err == nil) {
+			t.Errorf("%s: isQueued is %t and the error is %v", name, isQueued, err)
+		}
+	}
+}
+
 func FuzzCommand(f *testing.F) {
 	request := &wire.SigningRequest{PoolId: 1, Signers: 0b1111, Indexes: []uint64{0}, Checkpoint: &wire.Checkpoint{Size: 1, Root: make([]byte, 32)}}
 	f.Add(transport.Marshal(&wire.SignerCommand{Coordinator: 1, Body: &wire.SignerCommand_Job{Job: &wire.SignerJob{Request: request}}}))
