@@ -24,7 +24,8 @@ type Nonce struct {
 
 // GenerateNonces fills nonces from crypto/rand and returns their commitments,
 // CommitmentSize bytes each. A nonce serves any key, so hedgeSecret replaces the
-// key share as the protection against a predictable random source.
+// key share in RFC 9591's nonce_generate. It keeps nonces secret under a
+// predictable random source only if it was not predictable itself.
 func GenerateNonces(hedgeSecret *[32]byte, nonces []Nonce) (commitments []byte) {
 	witnesses := make([]edwards25519.Point, 2*len(nonces))
 	var input [2 * seedSize]byte
