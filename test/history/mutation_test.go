@@ -22,7 +22,9 @@ func TestProductMutations(t *testing.T) {
 		name, file, original, replacement, scenario string
 		expected                                    Check
 	}{
-		{"signer-keeps-nonces", "internal/signer/pool.go", "p.nonces.values[slot], p.isUnused[slot] = frost.Nonce{}, false", "", "replay-commitments", ReusedNonce},
+		// It keeps only half of them, because the scenario waits for a refused replay.
+		{"signer-keeps-nonces", "internal/signer/pool.go", "p.nonces.values[slot], p.isUnused[slot] = frost.Nonce{}, false",
+			"if slot%2 == 0 { p.nonces.values[slot], p.isUnused[slot] = frost.Nonce{}, false }", "replay-commitments", ReusedNonce},
 		{"signer-ignores-opening", "internal/signer/gate.go", "if receipt.ComputeCommitment(salt, message) != entry.Commitment {", "if salt == nil {", "request-unlogged", UngatedShare},
 		{"nonces-are-not-random", "internal/frost/nonce.go", "rand.Read(input[:seedSize])", "rand.Read(input[:0]); input[0] = byte(i)", "none", RepeatedCommitment},
 		{"sdk-trusts-one-refusal", "client/refusal.go", "Count() >= stated.getThreshold()", "Count() >= 1", "refuse-and-log", FalseRefusal},
