@@ -23,6 +23,8 @@ type chain struct {
 	// queue holds the blocks that are not yet applied; height is the last one's.
 	queue  []protocol.FinalizedBlock
 	height uint64
+	// takenCount is the number of queued blocks that NextFinalized has returned.
+	takenCount int
 	// releasedHeight is the highest block that NextFinalized may return.
 	releasedHeight uint64
 	appliedTimeMS  uint64
@@ -78,11 +80,11 @@ func (p *Pool) ReleaseFinalized(height uint64) {
 }
 
 // NextFinalized waits until the next block is released and all its envelopes
-// are held. It returns false once ctx has ended. One goroutine calls it and
-// MarkApplied in turn.
+// are held. It returns false once ctx has ended. One goroutine calls it, and may
+// run ahead of MarkApplied.
 func (p *Pool) NextFinalized(ctx context.Context) (protocol.FinalizedBlock, []*state.Prepared, bool) {
 	for ctx.Err() == nil {
-		if finalized, envelopes := p.findCompleteBlock(); finalized.Block != nil {
+		if finalized, envelopes := p.takeCompleteBlock(); finalized.Block != nil {
 			return finalized, envelopes, true
 		}
 		select {
@@ -93,13 +95,13 @@ func (p *Pool) NextFinalized(ctx context.Context) (protocol.FinalizedBlock, []*s
 	return protocol.FinalizedBlock{}, nil, false
 }
 
-func (p *Pool) findCompleteBlock() (protocol.FinalizedBlock, []*state.Prepared) {
+func (p *Pool) takeCompleteBlock() (protocol.FinalizedBlock, []*state.Prepared) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.chain.queue) == 0 || p.chain.queue[0].Block.Height > p.chain.releasedHeight {
+	if len(p.chain.queue) == p.chain.takenCount || p.chain.queue[p.chain.takenCount].Block.Height > p.chain.releasedHeight {
 		return protocol.FinalizedBlock{}, nil
 	}
-	next := p.chain.queue[0]
+	next := p.chain.queue[p.chain.takenCount]
 	envelopes := make([]*state.Prepared, len(next.Block.Envelopes))
 	for position, ref := range next.Block.Envelopes {
 		target := p.entries[ref.Digest]
@@ -110,16 +112,18 @@ func (p *Pool) findCompleteBlock() (protocol.FinalizedBlock, []*state.Prepared) 
 			return protocol.FinalizedBlock{}, nil
 		}
 	}
+	p.chain.takenCount++
 	return next, envelopes
 }
 
-// MarkApplied removes the block that NextFinalized returned, which must be in
-// the block store, and hands its outcomes to the waiting submitters.
+// MarkApplied removes the oldest block that NextFinalized returned, which must be
+// in the block store, and hands its outcomes to the waiting submitters.
 func (p *Pool) MarkApplied(block *protocol.Block, outcomes []*state.Outcome) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.chain.queue[0] = protocol.FinalizedBlock{}
 	p.chain.queue = p.chain.queue[1:]
+	p.chain.takenCount--
 	p.chain.appliedTimeMS = block.TimestampMS
 	p.outcomes.expire(block.TimestampMS)
 	for position, ref := range block.Envelopes {

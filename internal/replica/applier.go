@@ -19,7 +19,13 @@ type treeHead struct {
 	root         [32]byte
 }
 
-// applier is the two-stage pipeline from a finalized block to its cosignature.
+// storedBlock is a block that is in the store and not yet applied.
+type storedBlock struct {
+	block     *protocol.Block
+	envelopes []*state.Prepared
+}
+
+// applier is the three-stage pipeline from a finalized block to its cosignature.
 // A crash between the stages loses only blocks that this party has not
 // cosigned; its vote log and spool, or its peers, still have them.
 type applier struct {
@@ -28,12 +34,14 @@ type applier struct {
 	lastBlock atomic.Pointer[protocol.Block]
 	// grown is closed and replaced after each block.
 	grown atomic.Pointer[chan struct{}]
+	// stored carries each block from storeBlocks to applyBlocks.
+	stored chan storedBlock
 	// heads carries each applied block's tree head from applyBlocks to commitBlocks.
 	heads chan treeHead
 }
 
 func newApplier(r *replica, lastBlock *protocol.Block) *applier {
-	a := &applier{replica: r, heads: make(chan treeHead, maxUncommittedBlocks)}
+	a := &applier{replica: r, stored: make(chan storedBlock), heads: make(chan treeHead, maxUncommittedBlocks)}
 	a.lastBlock.Store(lastBlock)
 	a.grown.Store(new(make(chan struct{})))
 	if lastBlock.Height > 0 {
@@ -47,40 +55,56 @@ func (a *applier) getTreeHead() treeHead {
 	return treeHead{a.lastBlock.Load().Height, size, root}
 }
 
-// applyBlocks appends and applies the finalized blocks in order.
-func (a *applier) applyBlocks(ctx context.Context) error {
-	schedule := snapshotSchedule{store: a.store, machine: a.machine}
+// storeBlocks appends the finalized blocks to the store in order.
+func (a *applier) storeBlocks(ctx context.Context) error {
 	for {
 		finalized, envelopes, ok := a.pool.NextFinalized(ctx)
 		if !ok {
 			return nil
 		}
-		if err := a.applyBlock(finalized, envelopes); err != nil {
-			return fmt.Errorf("apply block %d: %w", finalized.Block.Height, err)
+		encoded := make([][]byte, len(envelopes))
+		for position, prepared := range envelopes {
+			encoded[position] = prepared.Envelope.Bytes
+		}
+		if err := a.store.AppendBlock(finalized, encoded); err != nil {
+			return err
+		}
+		select {
+		case a.stored <- storedBlock{finalized.Block, envelopes}:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// applyBlocks applies the stored blocks in order.
+func (a *applier) applyBlocks(ctx context.Context) error {
+	schedule := snapshotSchedule{store: a.store, machine: a.machine}
+	for {
+		var next storedBlock
+		select {
+		case next = <-a.stored:
+		case <-ctx.Done():
+			return nil
+		}
+		if err := a.applyBlock(next.block, next.envelopes); err != nil {
+			return fmt.Errorf("apply block %d: %w", next.block.Height, err)
 		}
 		select {
 		case a.heads <- a.getTreeHead():
 		case <-ctx.Done():
 		}
-		schedule.saveIfDue(finalized.Block.Height)
+		schedule.saveIfDue(next.block.Height)
 	}
 }
 
-func (a *applier) applyBlock(finalized protocol.FinalizedBlock, envelopes []*state.Prepared) error {
+func (a *applier) applyBlock(block *protocol.Block, envelopes []*state.Prepared) error {
 	defer observeSince(a.metrics.applySeconds, time.Now())
-	encoded := make([][]byte, len(envelopes))
-	for position, prepared := range envelopes {
-		encoded[position] = prepared.Envelope.Bytes
-	}
-	if err := a.store.AppendBlock(finalized, encoded); err != nil {
-		return err
-	}
-	outcomes, err := a.machine.Apply(finalized.Block, envelopes)
+	outcomes, err := a.machine.Apply(block, envelopes)
 	if err != nil {
 		return err
 	}
-	a.pool.MarkApplied(finalized.Block, outcomes)
-	a.lastBlock.Store(finalized.Block)
+	a.pool.MarkApplied(block, outcomes)
+	a.lastBlock.Store(block)
 	close(*a.grown.Swap(new(make(chan struct{}))))
 	return nil
 }

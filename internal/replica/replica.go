@@ -135,6 +135,7 @@ func (r *replica) serve(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.ordering.run(ctx) })
 	group.Go(func() error { return r.pool.Run(ctx) })
+	group.Go(func() error { return r.applier.storeBlocks(ctx) })
 	group.Go(func() error { return r.applier.applyBlocks(ctx) })
 	group.Go(func() error { return r.applier.commitBlocks(ctx) })
 	group.Go(func() error { return publicServer.Serve(ctx, publicListener) })

@@ -26,7 +26,7 @@ type Record struct {
 // block. They are readable at once. It copies what it keeps, and uses height and
 // envelopePosition only if an entry has an attachment.
 func (s *Store) AppendEntries(height uint64, envelopePosition int, entries []Entry) error {
-	return s.runWrite(func() error {
+	return s.runWrite(&s.writeMutex, func() error {
 		if err := s.appendEntries(height, envelopePosition, entries); err != nil {
 			return fmt.Errorf("append entries of envelope %d of block %d: %w", envelopePosition, height, err)
 		}

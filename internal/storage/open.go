@@ -122,6 +122,8 @@ func (s *Store) closeStreams() (err error) {
 // Close finishes the pending snapshot and releases the directory. It does not
 // sync blocks appended since. It returns the error that stopped the store, if any.
 func (s *Store) Close() error {
+	s.blockMutex.Lock()
+	defer s.blockMutex.Unlock()
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.isClosed.Swap(true) {

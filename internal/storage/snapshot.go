@@ -71,7 +71,7 @@ func (s *Store) GetSnapshot() (height uint64, state []byte) {
 // state and returns without waiting for the disk; a later snapshot replaces one
 // that has not been started. Failures are reported through Failed.
 func (s *Store) SaveSnapshot(height uint64, state []byte) {
-	_ = s.runWrite(func() error {
+	_ = s.runWrite(&s.writeMutex, func() error {
 		if top := s.GetHeight(); height > top {
 			return fmt.Errorf("snapshot has height %d, expected at most %d", height, top)
 		}

@@ -40,7 +40,9 @@ type Store struct {
 	ids    fingerprintIndex
 	idKey  [16]byte
 
-	// writeMutex excludes Close during a write, and guards the scratch slices.
+	// blockMutex and writeMutex exclude Close during a write of blocks and of
+	// derived data, which may run concurrently. writeMutex guards the scratch slices.
+	blockMutex sync.Mutex
 	writeMutex sync.Mutex
 	leaves     []leaf
 	pairs      []idindex.Pair
@@ -108,10 +110,10 @@ func (s *Store) checkWritable() error {
 	return s.Err()
 }
 
-// runWrite calls write unless the store has stopped, and stops it on any error.
-func (s *Store) runWrite(write func() error) error {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
+// runWrite calls write under mutex unless the store has stopped, and stops it on any error.
+func (s *Store) runWrite(mutex *sync.Mutex, write func() error) error {
+	mutex.Lock()
+	defer mutex.Unlock()
 	if err := s.checkWritable(); err != nil {
 		return err
 	}
@@ -122,9 +124,10 @@ func (s *Store) runWrite(write func() error) error {
 }
 
 // AppendBlock writes the next block and its envelopes, which it retains. The
-// block is readable at once and durable after SyncBlocks.
+// block is readable at once and durable after SyncBlocks. One goroutine calls
+// it, which need not be the one that appends the entries of earlier blocks.
 func (s *Store) AppendBlock(block protocol.FinalizedBlock, envelopes [][]byte) error {
-	return s.runWrite(func() error {
+	return s.runWrite(&s.blockMutex, func() error {
 		if err := s.blocks.appendBlock(block, envelopes); err != nil {
 			return fmt.Errorf("append block %d: %w", block.Block.Height, err)
 		}
