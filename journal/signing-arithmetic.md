@@ -59,10 +59,10 @@ Both were built with every other change, and run on the whole service: `custody 
 | Version | Signers, each run | As × `Verify` | Replicas and signers | Items a batch |
 |---|---|---|---|---|
 | first version | 1,040; 962 | 14.8; 13.2 | 1,841; 1,823 | 54; 44 |
-| RFC 9591 | 508; 469 | 6.8; 6.8 | 1,016; 1,103 | 57; 33 |
-| FROST3 | 326; 293 | 4.9; 4.0 | 1,012; 812 | 33; 44 |
+| RFC 9591 | 508; 469; 539 | 6.8; 6.8; 8.5 | 1,016; 1,103; 1,275 | 57; 33; 45 |
+| FROST3 | 326; 293; 304 | 4.9; 4.0; 4.6 | 1,012; 812; 941 | 33; 44; 31 |
 
-There are only two runs of each, because the machine was busy. The first version's runs lack the ballast. An earlier pair,
+Other load ran beside all of them. The first version's runs lack the ballast. An earlier pair,
 before the garbage collector's fixes and at a load average above 130, gave signers 679 (RFC 9591) and 463 (FROST3).
 
 FROST3 won, and not narrowly: an RFC signer checks four full-size terms and hashes eight points, a FROST3 signer one and

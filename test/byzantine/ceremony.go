@@ -54,6 +54,7 @@ func (s *signerLink) rewriteOutbound(frame []byte) []byte {
 	return rewriteMessage(func(command *wire.SignerCommand) bool {
 		if attachments := command.GetJob().GetEntries().GetAttachments(); len(attachments) > 0 && s.act(RequestUnlogged) {
 			attachments[0] = append(attachments[0], " and pay the liars"...)
+			forgePackage(command.GetJob().GetRequest())
 		}
 		return true
 	})(frame)

@@ -54,9 +54,7 @@ func (s *signingLink) rewriteRequest(request *wire.SigningRequest) bool {
 		// Each of three requests would give a share on the same nonces.
 		for shift := range uint64(2) {
 			s.outer.Send(request)
-			// With D, E and their combination all the identity, a package is valid for any message.
-			identity := curve.Affine{32: 1}
-			request.SigningPackage = slices.Repeat(identity[:], len(request.SigningPackage)/curve.AffineSize)
+			forgePackage(request)
 			request.Indexes = slices.Clone(request.Indexes)
 			for i := range request.Indexes {
 				request.Indexes[i] -= 1 + shift
@@ -64,9 +62,17 @@ func (s *signingLink) rewriteRequest(request *wire.SigningRequest) bool {
 		}
 	case s.act(RequestUnlogged):
 		s.forgeRequest(request)
+		forgePackage(request)
 		s.forgedSequences.Store(request.FirstSequence, true)
 	}
 	return true
+}
+
+// forgePackage sets every point of the signing package to the identity. Such a
+// package is valid for any message, so only the gate or the pool can refuse it.
+func forgePackage(request *wire.SigningRequest) {
+	identity := curve.Affine{32: 1}
+	request.SigningPackage = slices.Repeat(identity[:], len(request.SigningPackage)/curve.AffineSize)
 }
 
 // observeEvent sees what another party's relay sends to the lying coordinator.
