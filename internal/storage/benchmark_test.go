@@ -50,8 +50,12 @@ func startMeasurement(b *testing.B, directory string) (reportMetrics func()) {
 func measureIndex(b *testing.B, directory string, index fingerprintIndex) {
 	reportMetrics, random := startMeasurement(b, directory), rand.New(rand.NewPCG(1, 2))
 	fingerprints, pairs := make([]uint64, benchmarkBatchSize), make([]idindex.Pair, benchmarkBatchSize)
-	var longestInsert time.Duration
+	var longestInsert, tailStartTime time.Duration
+	tailStart := b.N - b.N/20
 	for count := 0; count < b.N; count += benchmarkBatchSize {
+		if count <= tailStart && tailStart < count+benchmarkBatchSize {
+			tailStartTime, _ = getUsage(b)
+		}
 		previous := pairs[1]
 		for i := range pairs {
 			fingerprints[i] = random.Uint64() >> (64 - idindex.FingerprintBits)
@@ -72,6 +76,8 @@ func measureIndex(b *testing.B, directory string, index fingerprintIndex) {
 	sequence, err := index.Freeze()
 	requireNoError(b, err)
 	requireNoError(b, index.WaitDurable(sequence))
+	endTime, _ := getUsage(b)
+	b.ReportMetric(float64(endTime-tailStartTime)/float64(max(b.N-tailStart, 1)), "last-5%-cpu-ns/op")
 	b.ReportMetric(float64(index.CountRuns()), "runs")
 	b.ReportMetric(longestInsert.Seconds()*1000, "max-insert-ms")
 	requireNoError(b, index.Close())
