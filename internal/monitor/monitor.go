@@ -105,9 +105,6 @@ func (m *Monitor) Close() error {
 	return m.directory.Close()
 }
 
-// GetCheckpoint returns the accepted checkpoint, or nil if there is none yet.
-func (m *Monitor) GetCheckpoint() *receipt.SignedCheckpoint { return m.accepted }
-
 // ListForks returns the evidence that the monitor holds.
 func (m *Monitor) ListForks() []Fork { return m.forks }
 
