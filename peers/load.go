@@ -12,6 +12,7 @@ import (
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/loadgen"
+	"github.com/purlane/custody/internal/wait"
 )
 
 const (
@@ -75,7 +76,7 @@ func waitUntilDrained(ctx context.Context, peer *target) error {
 		if err == nil {
 			return nil
 		}
-		if time.Now().After(deadline) || sleepFor(ctx, pollInterval) != nil {
+		if time.Now().After(deadline) || wait.SleepFor(ctx, pollInterval) != nil {
 			return fmt.Errorf("probe request: %w", errors.Join(context.Cause(ctx), err))
 		}
 	}

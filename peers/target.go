@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/wait"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -72,14 +73,6 @@ type pendingBatch struct {
 	err     error
 }
 
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err()
-}
-
 // connectHost retries until host is ready. The connection lasts until ctx ends.
 func (t *target) connectHost(ctx context.Context, host address) error {
 	deadline := time.Now().Add(connectTimeout)
@@ -94,7 +87,7 @@ func (t *target) connectHost(ctx context.Context, host address) error {
 			go t.readReplies(ctx, host, decoder, connection)
 			return nil
 		}
-		if time.Now().After(deadline) || sleepFor(ctx, pollInterval) != nil {
+		if time.Now().After(deadline) || wait.SleepFor(ctx, pollInterval) != nil {
 			return fmt.Errorf("connect to %s: %w", host, errors.Join(context.Cause(ctx), err))
 		}
 	}

@@ -22,6 +22,8 @@ import (
 	"github.com/cometbft/cometbft/privval"
 	"github.com/cometbft/cometbft/proxy"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/purlane/custody/internal/wait"
 )
 
 type validatorCommand struct {
@@ -62,7 +64,7 @@ func (c *validatorCommand) Run(ctx context.Context) error {
 	}
 	// Clients are admitted only to a full mesh, so that no run measures startup.
 	for validator.Switch().Peers().Size() < validatorCount-1 || validator.ConsensusReactor().WaitSync() {
-		if err := sleepFor(ctx, pollInterval); err != nil {
+		if err := wait.SleepFor(ctx, pollInterval); err != nil {
 			return err
 		}
 	}

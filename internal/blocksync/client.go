@@ -8,6 +8,7 @@ import (
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/transport"
+	"github.com/purlane/custody/internal/wait"
 	"github.com/purlane/custody/internal/wire"
 )
 
@@ -50,13 +51,13 @@ func (c *Client) Run(ctx context.Context) {
 	var fetchers sync.WaitGroup
 	for _, peer := range protocol.AllParties.Without(c.Self).Members() {
 		fetchers.Go(func() {
-			for sleep(ctx, pollInterval) {
+			for wait.SleepFor(ctx, pollInterval) == nil {
 				if _, isDue := c.getDueHeight(peer); !isDue {
 					continue
 				}
 				if err := c.fetchFrom(ctx, peer); err != nil && ctx.Err() == nil {
 					c.Logger.Debug("block sync failed", "peer", peer, "error", err)
-					sleep(ctx, failureDelay)
+					_ = wait.SleepFor(ctx, failureDelay)
 				}
 			}
 		})
@@ -101,7 +102,7 @@ func (c *Client) fetchFrom(ctx context.Context, peer protocol.PartyID) error {
 			return err
 		}
 		if len(proven) == 0 {
-			sleep(ctx, pollInterval)
+			_ = wait.SleepFor(ctx, pollInterval)
 			continue
 		}
 		if len(proven) >= maxResponseBlocks/2 {
@@ -110,15 +111,5 @@ func (c *Client) fetchFrom(ctx context.Context, peer protocol.PartyID) error {
 			c.mutex.Unlock()
 		}
 		c.Chain.AddSynced(proven)
-	}
-}
-
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/purlane/custody/internal/wait"
 	"github.com/purlane/custody/internal/wire"
 )
 
@@ -83,10 +84,7 @@ func (p *Publisher) Run(ctx context.Context) {
 			}
 			delay = publishInterval
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(delay):
-		}
+		_ = wait.SleepFor(ctx, delay)
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/purlane/custody/internal/frost"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/transport"
+	"github.com/purlane/custody/internal/wait"
 	"github.com/purlane/custody/internal/wire"
 )
 
@@ -153,12 +154,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 	}
 }
 
-func (c *Coordinator) wakeScheduler() {
-	select {
-	case c.wake <- struct{}{}:
-	default:
-	}
-}
+func (c *Coordinator) wakeScheduler() { wait.SendSignal(c.wake) }
 
 // Sign returns frost.SignatureSize verified bytes for each item, and a checkpoint
 // with a log signature that is at least as large as checkpoint. It retries until

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/purlane/custody/internal/wait"
 )
 
 const (
@@ -99,7 +101,7 @@ func (p *pipe) writeChunks(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if sleepUntil(ctx, next.dueTime) != nil || p.gate.waitUntilOpen(ctx) != nil {
+		if wait.SleepUntil(ctx, next.dueTime) != nil || p.gate.waitUntilOpen(ctx) != nil {
 			return
 		}
 		if len(next.data) == 0 {
@@ -113,9 +115,6 @@ func (p *pipe) writeChunks(ctx context.Context) {
 			slabPool.Put(next.finishedSlab)
 		}
 		p.queuedBytes.Add(-int64(len(next.data)))
-		select {
-		case p.written <- struct{}{}:
-		default:
-		}
+		wait.SendSignal(p.written)
 	}
 }

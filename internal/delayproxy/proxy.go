@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/purlane/custody/internal/wait"
 )
 
 // connectTimeout ends a connection that a blackhole keeps from its target.
@@ -74,7 +76,7 @@ func (p *Proxy) acceptConnections(ctx context.Context) {
 		dialer, err := p.listener.Accept()
 		if err != nil {
 			// Other than by Close, Accept fails only while a resource is exhausted.
-			_ = sleepUntil(ctx, time.Now().Add(10*time.Millisecond))
+			_ = wait.SleepFor(ctx, 10*time.Millisecond)
 			continue
 		}
 		p.workers.Go(func() { p.forwardConnection(ctx, dialer.(*net.TCPConn)) })
@@ -107,7 +109,7 @@ func (p *Proxy) dialTarget(ctx context.Context) (*net.TCPConn, error) {
 	if err := errors.Join(
 		p.gates[Upstream].waitUntilOpen(ctx),
 		p.gates[Downstream].waitUntilOpen(ctx),
-		sleepUntil(ctx, time.Now().Add(2*p.getDelay())),
+		wait.SleepFor(ctx, 2*p.getDelay()),
 	); err != nil {
 		return nil, err
 	}
@@ -141,17 +143,4 @@ func (g *gate) waitUntilOpen(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-func sleepUntil(ctx context.Context, deadline time.Time) error {
-	remaining := time.Until(deadline)
-	if remaining <= 0 {
-		return nil
-	}
-	select {
-	case <-time.After(remaining):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/purlane/custody/internal/gatewayclient"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/setup"
+	"github.com/purlane/custody/internal/wait"
 )
 
 const (
@@ -46,9 +47,7 @@ func (n *Network) watchProcesses(ctx context.Context, needsAllParties bool, fail
 		} else if len(failures) > protocol.MaxFaulty || (needsAllParties && len(failures) > 0) {
 			fail(failures[0])
 		}
-		select {
-		case <-time.After(watchInterval):
-		case <-ctx.Done():
+		if wait.SleepFor(ctx, watchInterval) != nil {
 			return
 		}
 	}

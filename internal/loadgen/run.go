@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/wait"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -110,7 +111,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		return time.Duration(float64(sentCount) / options.Rate * float64(time.Second))
 	}
 	var sentCount int64
-	for sentCount < requestCount && sleepUntil(ctx, startedAt.Add(getOffset(sentCount))) {
+	for sentCount < requestCount && wait.SleepUntil(ctx, startedAt.Add(getOffset(sentCount))) == nil {
 		scheduledAt := startedAt.Add(getOffset(sentCount))
 		planned := make([]plannedRequest, min(int64(options.BatchSize), requestCount-sentCount))
 		for i := range planned {
@@ -127,17 +128,6 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	report.VerifiedCount = r.checker.verifiedCount.Load()
 	report.setUsage(usage.stop(), verifyTime)
 	return report, nil
-}
-
-// sleepUntil returns false if ctx ends first.
-func sleepUntil(ctx context.Context, wakeAt time.Time) bool {
-	if remaining := time.Until(wakeAt); remaining > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(remaining):
-		}
-	}
-	return ctx.Err() == nil
 }
 
 func (r *run) sendCall(ctx context.Context, scheduledAt time.Time, planned []plannedRequest) {

@@ -19,6 +19,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/purlane/custody/internal/wait"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -128,7 +129,7 @@ func (c *Client) fetchPath(ctx context.Context, source *party, path string, maxS
 	deadline, _ := ctx.Deadline()
 	for {
 		retryAt := time.Unix(0, source.retryAt.Load())
-		if retryAt.After(deadline) || sleepFor(ctx, time.Until(retryAt)) != nil {
+		if retryAt.After(deadline) || wait.SleepUntil(ctx, retryAt) != nil {
 			return nil, fmt.Errorf("GET %s: %w", path, cmp.Or(ctx.Err(), errRateLimited))
 		}
 		body, err := c.sendRequest(ctx, source, path, maxSize)
@@ -194,16 +195,4 @@ func markInvalid(err error) error {
 		return nil
 	}
 	return fmt.Errorf("%w: %w", ErrInvalid, err)
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	if duration <= 0 {
-		return ctx.Err()
-	}
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

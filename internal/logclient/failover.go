@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/purlane/custody/internal/wait"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -67,7 +68,7 @@ func fetchFromAny[Value any](ctx context.Context, c *Client, sources Sources, fe
 			return value, nil
 		}
 		candidates = slices.DeleteFunc(candidates, func(p *party) bool { return errors.Is(failures[p.witness], ErrInvalid) })
-		if round == roundCount || len(candidates) == 0 || sources.PreferredOnly || sleepFor(ctx, time.Duration(round)*c.timeout/20) != nil {
+		if round == roundCount || len(candidates) == 0 || sources.PreferredOnly || wait.SleepFor(ctx, time.Duration(round)*c.timeout/20) != nil {
 			return value, cmp.Or(ctx.Err(), fmt.Errorf("no party sent a valid response:\n%w", errors.Join(failures...)))
 		}
 	}

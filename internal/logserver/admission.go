@@ -8,6 +8,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
+
+	"github.com/purlane/custody/internal/wait"
 )
 
 // Estimated CPU time. Estimates, unlike measured wall time, do not grow when the
@@ -122,8 +124,5 @@ func pauseConnection(ctx context.Context, writer http.ResponseWriter) {
 	if http.NewResponseController(writer).Flush() != nil {
 		return
 	}
-	select {
-	case <-ctx.Done():
-	case <-time.After(refusalPause):
-	}
+	_ = wait.SleepFor(ctx, refusalPause)
 }

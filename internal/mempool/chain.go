@@ -8,6 +8,7 @@ import (
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/state"
+	"github.com/purlane/custody/internal/wait"
 )
 
 const (
@@ -75,7 +76,7 @@ func (p *Pool) ReleaseFinalized(height uint64) {
 	defer p.mutex.Unlock()
 	if height > p.chain.releasedHeight {
 		p.chain.releasedHeight = height
-		signal(p.finalizedSignal)
+		wait.SendSignal(p.finalizedSignal)
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/state"
+	"github.com/purlane/custody/internal/wait"
 )
 
 const (
@@ -289,7 +290,7 @@ func (p *Pool) storeEnvelope(prepared *state.Prepared, origin protocol.PartyID) 
 	p.bytesByOrigin[origin] += computeCost(prepared.Envelope)
 	p.watched[target] = struct{}{}
 	if target.finalized {
-		signal(p.finalizedSignal)
+		wait.SendSignal(p.finalizedSignal)
 	}
 	return target
 }
@@ -301,7 +302,7 @@ func (p *Pool) accept(target *entry) {
 	target.acknowledged = target.acknowledged.With(p.config.Self)
 	if !target.finalized {
 		p.unspooled = append(p.unspooled, target)
-		signal(p.spoolSignal)
+		wait.SendSignal(p.spoolSignal)
 	}
 }
 
@@ -344,12 +345,5 @@ func (p *Pool) remove(target *entry) {
 	}
 	if target.done != nil {
 		close(target.done)
-	}
-}
-
-func signal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
 	}
 }

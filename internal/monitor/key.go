@@ -9,6 +9,7 @@ import (
 
 	"github.com/purlane/custody/internal/logclient"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/wait"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -143,9 +144,7 @@ func (f *keyFollower) startWalk(ctx context.Context, minSize uint64) *chainWalk 
 		if walk != nil && walk.completeSize >= minSize || attempt == lookupAttemptCount {
 			return walk
 		}
-		select {
-		case <-time.After(lookupRetryDelay):
-		case <-ctx.Done():
+		if wait.SleepFor(ctx, lookupRetryDelay) != nil {
 			return walk
 		}
 	}

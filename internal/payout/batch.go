@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/wait"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -38,10 +39,7 @@ func (b *batch) sign(ctx context.Context, options *Options) error {
 		if time.Now().After(deadline) {
 			return fmt.Errorf("no answer after retrying for %s: %w", options.RetryTimeout, err)
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(delay/2 + rand.N(delay/2)):
-		}
+		_ = wait.SleepFor(ctx, delay/2+rand.N(delay/2))
 	}
 	return context.Cause(ctx)
 }

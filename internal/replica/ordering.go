@@ -16,6 +16,7 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/storage"
 	"github.com/purlane/custody/internal/transport"
+	"github.com/purlane/custody/internal/wait"
 )
 
 // maxPendingOutputs bounds the outputs that wait for the vote log's fsync.
@@ -120,7 +121,7 @@ func (o *ordering) updateStatus() {
 	}
 	o.status.Store(&current)
 	if current.CaughtUp && !previous.CaughtUp {
-		signal(o.caughtUpSignal)
+		wait.SendSignal(o.caughtUpSignal)
 	}
 	if current.Phase != previous.Phase || current.Stale != previous.Stale || current.CaughtUp != previous.CaughtUp {
 		o.logger.Info("recovery state changed", "phase", current.Phase, "stale", current.Stale, "caught_up", current.CaughtUp, "view", current.View)
@@ -221,11 +222,4 @@ func (o *ordering) AddSynced(blocks []protocol.FinalizedBlock) {
 		}
 		o.enqueue(consensus.Output{})
 	})
-}
-
-func signal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }

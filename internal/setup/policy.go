@@ -12,6 +12,7 @@ import (
 	"github.com/purlane/custody/internal/clusterstatus"
 	"github.com/purlane/custody/internal/cosign"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/wait"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -38,9 +39,7 @@ func WaitUntil(ctx context.Context, logger *slog.Logger, goal string, check func
 			lastProgress = time.Now()
 			logger.Info("waiting for "+goal, "reason", reason)
 		}
-		select {
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
+		if wait.SleepFor(ctx, pollInterval) != nil {
 			return fmt.Errorf("wait for %s: %w; last state: %w", goal, context.Cause(ctx), reason)
 		}
 	}

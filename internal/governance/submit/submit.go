@@ -12,6 +12,7 @@ import (
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/transport"
+	"github.com/purlane/custody/internal/wait"
 	"github.com/purlane/custody/internal/wire"
 )
 
@@ -79,10 +80,7 @@ func SubmitAndGetIndex(ctx context.Context, genesis *protocol.Genesis, proposal 
 				if err == nil {
 					return
 				}
-				select {
-				case <-time.After(retryDelay):
-				case <-ctx.Done():
-				}
+				_ = wait.SleepFor(ctx, retryDelay)
 			}
 		})
 	}
