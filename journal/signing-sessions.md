@@ -53,6 +53,25 @@ in flight, at 4,000/s and 400 ms, pools held about 3,000 of 4,096 commitments in
 in two runs. So depth is not the limit at that rate; CPU is. Those runs, too, were short of CPU, with latencies of
 0.43 to 1.7 s, and an earlier one had a p99 of 2.6 s.
 
+## A coordinator that wastes signer time
+
+Fair queueing divides a signer's workers, but lets a liar use all idle ones. Where parties share cores, that delays everything.
+In `go test ./test/faults -run xxx -bench 'Faults/drain-pools$' -benchtime 1x` (12,000/s, 30 ms), one liar burns nonces with
+refused jobs and another has answered envelopes signed again. Single runs on the shared 32-core machine, load average about 30.
+Worker time is wall time, summed over the honest signers; each honest coordinator used 9 to 12 s.
+
+| Rate-limited | Lasting p99 | Worst-window p99 | Refused jobs | Shares | Worker time: burning / repeating |
+|---|---|---|---|---|---|
+| nothing | 771 ms | 783 ms | 21,002 | 2.1 million | not measured |
+| refusals and closed pools | 407 ms | 552 ms | 7,844 | 3.0 million | 37 s / 176 s |
+| those and repeated entries (chosen) | 247 ms | 798 ms | 7,829 | 1.6 million | 35 s / 64 s |
+
+Limiting refusals alone gave the freed CPU to the second liar. All waste needs fresh nonces, so one leaky bucket for each
+coordinator pauses its refills. The worst window did not improve; the burst of eight pools is not limited.
+
+A cap on one coordinator's share of the workers was rejected on paper: it also slows an honest coordinator that has most of
+the load. An honest refusal or reconnection wastes at most one pool, and each new entry pays for one repeat.
+
 ## Wrong guesses and failures
 
 - Building a signing package was expected to be costly, so the first version did it on a bounded set of goroutines, and
@@ -65,6 +84,9 @@ in two runs. So depth is not the limit at that rate; CPU is. Those runs, too, we
 
 ## Known weaknesses
 
+- A liar can still have every entry of the log signed once on each signer connection, and repeat as many.
+- A signer cannot tell a liar's repeats from a client's, so mass resubmission slows that coordinator while others are active.
+- Pausing refills does not limit jobs that name used nonces, the relay's reads for them, or the mapping of reopened pools.
 - A probe has one item. A party that is slow only on large batches passes it, and is held back only by the doubling.
 - One stalled signer of several puts its whole party on probation until the next probe.
 - A lying party can make a coordinator validate commitments without end, on one core, by opening and closing pools.

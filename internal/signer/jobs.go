@@ -75,8 +75,9 @@ func (s *Signer) runWorker(conn *transport.Conn, scheduler *scheduler, space *wo
 		}
 		start := time.Now()
 		if next.job != nil {
-			conn.Send(s.answerJob(next, space))
-			scheduler.finishJob(next, time.Since(start))
+			answer, err := s.answerJob(next, space)
+			conn.Send(answer)
+			scheduler.finishJob(next, time.Since(start), err)
 		} else {
 			commitments := frost.GenerateNonces(&space.hedgeSecret, space.nonces[:refillSize])
 			scheduler.finishRefill(next, time.Since(start), space, func(firstSequence uint64) {
@@ -89,9 +90,9 @@ func (s *Signer) runWorker(conn *transport.Conn, scheduler *scheduler, space *wo
 	}
 }
 
-// answerJob returns the job's shares or a refusal. No copy of the job's nonces
-// is left in the pool or in space.
-func (s *Signer) answerJob(next task, space *workspace) *wire.SigningEvent {
+// answerJob returns the job's shares, or a refusal and its cause. No copy of the
+// job's nonces is left in the pool or in space.
+func (s *Signer) answerJob(next task, space *workspace) (*wire.SigningEvent, error) {
 	request, coordinator := next.job.Request, next.account.coordinator
 	var shares []byte
 	err := next.nonceErr
@@ -113,5 +114,5 @@ func (s *Signer) answerJob(next task, space *workspace) *wire.SigningEvent {
 		response.Shares = shares
 		s.metrics.shares.Add(float64(request.CountNonces()))
 	}
-	return &wire.SigningEvent{PoolId: request.PoolId, Body: &wire.SigningEvent_Response{Response: response}}
+	return &wire.SigningEvent{PoolId: request.PoolId, Body: &wire.SigningEvent_Response{Response: response}}, err
 }

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -13,14 +14,20 @@ import (
 // must have used before another coordinator's refill runs ahead of that job.
 const refillHandicap = 20 * time.Millisecond
 
-// account is one coordinator's pool, queue and use of the workers. The queue and
-// the use outlive the pool, so reconnecting gains a coordinator nothing.
+// account is one coordinator's pool, queue and use of the workers. All but the
+// pool outlive the connection, so reconnecting gains a coordinator nothing.
 type account struct {
 	coordinator protocol.PartyID
 	pool        *pool // nil while the coordinator is not connected
 	jobs        []queuedJob
 	queuedBytes int
 	virtualTime time.Duration
+	waste       wasteLimiter
+	signed      signedIndexes
+	// lastNewTime is when a new entry was last signed.
+	lastNewTime time.Time
+	// resumeTimer is not nil while refills are paused.
+	resumeTimer *time.Timer
 }
 
 type queuedJob struct {
@@ -66,6 +73,7 @@ func (s *scheduler) replacePool(coordinator protocol.PartyID, next *pool) {
 	defer s.mutex.Unlock()
 	account := &s.accounts[coordinator-1]
 	if account.pool != nil {
+		s.chargeWaste(account, int(account.pool.end-account.pool.oldest+account.pool.reservedCount))
 		account.pool.nonces.release()
 	}
 	account.pool = next
@@ -150,7 +158,7 @@ func (s *scheduler) selectAccount() *account {
 		account := &s.accounts[i]
 		startTime := account.virtualTime
 		if len(account.jobs) == 0 {
-			if account.pool == nil || !account.pool.hasRoomForRefill() || s.refillCount >= s.maxRefills {
+			if account.pool == nil || account.resumeTimer != nil || !account.pool.hasRoomForRefill() || s.refillCount >= s.maxRefills {
 				continue
 			}
 			startTime += refillHandicap
@@ -162,11 +170,60 @@ func (s *scheduler) selectAccount() *account {
 	return selected
 }
 
-// finishJob charges the job's duration to its coordinator.
-func (s *scheduler) finishJob(finished task, duration time.Duration) {
+// chargeWaste adds nonceCount to the account's waste. It requires the mutex.
+func (s *scheduler) chargeWaste(account *account, nonceCount int) {
+	account.waste.addWaste(time.Now(), nonceCount)
+	if account.resumeTimer == nil {
+		s.updateRefillPause(account)
+	}
+}
+
+// chargeRepeats charges the signed indexes that are not new, while another
+// coordinator is active. Each new index offsets one, which covers hedges and
+// client retries at any rate. It requires the mutex.
+func (s *scheduler) chargeRepeats(account *account, indexes []uint64) {
+	now := time.Now()
+	newCount := account.signed.recordIndexes(indexes)
+	if newCount > 0 {
+		account.lastNewTime = now
+	}
+	wasteCount := -newCount
+	for i := range s.accounts {
+		if other := &s.accounts[i]; other != account && now.Sub(other.lastNewTime) < activityTimeout {
+			wasteCount += len(indexes) - newCount
+			break
+		}
+	}
+	s.chargeWaste(account, wasteCount)
+}
+
+// updateRefillPause pauses the refills of account until its waste is within the
+// limit, or resumes them. It requires the mutex.
+func (s *scheduler) updateRefillPause(account *account) {
+	delay := account.waste.getRefillDelay(time.Now())
+	if delay == 0 {
+		account.resumeTimer = nil
+		s.hasWork.Signal()
+		return
+	}
+	account.resumeTimer = time.AfterFunc(delay, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.updateRefillPause(account)
+	})
+}
+
+// finishJob charges the job's duration and waste to its coordinator. jobErr is
+// the cause of a refusal; a share that the signer lacks is not charged as waste.
+func (s *scheduler) finishJob(finished task, duration time.Duration, jobErr error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	finished.account.virtualTime += duration
+	if jobErr == nil {
+		s.chargeRepeats(finished.account, finished.job.Request.Indexes)
+	} else if !errors.Is(jobErr, errNoShare) {
+		s.chargeWaste(finished.account, finished.job.Request.CountNonces())
+	}
 }
 
 // finishRefill charges the refill's duration and, unless its pool is gone, adds

@@ -106,7 +106,7 @@ func TestWorkerTimeIsSharedFairly(t *testing.T) {
 	jobCounts := map[protocol.PartyID]int{}
 	for range 110 {
 		next, _ := s.takeTask(space)
-		s.finishJob(next, durations[next.account.coordinator])
+		s.finishJob(next, durations[next.account.coordinator], nil)
 		jobCounts[next.account.coordinator]++
 	}
 	if jobCounts[1] != 10 || jobCounts[2] != 100 {
