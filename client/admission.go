@@ -35,11 +35,11 @@ type load struct{ requestCount, byteCount int }
 // fetchLoad counts a fetch as several requests, because it is signed alone.
 var fetchLoad = load{8, MaxMessageSize}
 
-func (l load) add(other load) load {
+func (l load) addLoad(other load) load {
 	return load{l.requestCount + other.requestCount, l.byteCount + other.byteCount}
 }
 
-func (l load) exceeds(limit load) bool {
+func (l load) exceedsLimit(limit load) bool {
 	return l.requestCount > limit.requestCount || l.byteCount > limit.byteCount
 }
 
@@ -70,28 +70,28 @@ func newAdmission(now time.Time, metrics *metrics) *admission {
 	return &admission{metrics: metrics, requestLimit: burstRequestLimit, queueDelay: maxQueueDelay, periodStart: now}
 }
 
-// acquire admits a whole call if the work already in flight is below the limits,
+// acquireCapacity admits a whole call if the work already in flight is below the limits,
 // so that a large batch is never refused for its own size.
-func (a *admission) acquire(now time.Time, callLoad load) *Error {
+func (a *admission) acquireCapacity(now time.Time, callLoad load) *Error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.advancePeriods(now)
-	if a.inFlight.exceeds(load{a.requestLimit, byteLimit}) {
+	if a.inFlight.exceedsLimit(load{a.requestLimit, byteLimit}) {
 		if now.Before(a.congestedUntil) {
 			a.congestedUntil = now.Add(congestionTimeout)
 		}
 		return Errorf(CodeOverloaded, "%d requests of %d bytes are in flight, the limits are %d and %d; this call sent nothing",
 			a.inFlight.requestCount, a.inFlight.byteCount, a.requestLimit, byteLimit)
 	}
-	a.inFlight = a.inFlight.add(callLoad)
+	a.inFlight = a.inFlight.addLoad(callLoad)
 	a.metrics.inFlightRequests.Set(float64(a.inFlight.requestCount))
 	return nil
 }
 
-func (a *admission) release(done load) {
+func (a *admission) releaseCapacity(done load) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.inFlight = a.inFlight.add(load{-done.requestCount, -done.byteCount})
+	a.inFlight = a.inFlight.addLoad(load{-done.requestCount, -done.byteCount})
 	a.metrics.inFlightRequests.Set(float64(a.inFlight.requestCount))
 }
 

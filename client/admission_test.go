@@ -35,7 +35,7 @@ func (m *queueModel) runPhase(duration time.Duration, offeredRate, capacity floa
 	group := load{modelGroupSize, modelGroupSize * 330}
 	for end := m.now.Add(duration); m.now.Before(end); m.now = m.now.Add(modelStep) {
 		for range int(offeredRate * modelStep.Seconds() / modelGroupSize) {
-			if m.admission.acquire(m.now, group) == nil {
+			if m.admission.acquireCapacity(m.now, group) == nil {
 				m.queue = append(m.queue, m.now)
 			} else {
 				result.refusedCount += modelGroupSize
@@ -45,7 +45,7 @@ func (m *queueModel) runPhase(duration time.Duration, offeredRate, capacity floa
 		for ; m.credit >= 1 && len(m.queue) > 0 && m.now.Sub(m.queue[0]) >= modelLatency; m.credit-- {
 			latency := m.now.Sub(m.queue[0])
 			m.queue = m.queue[1:]
-			m.admission.release(group)
+			m.admission.releaseCapacity(group)
 			m.admission.observeAnswers(m.now, modelGroupSize, latency, 0)
 			result.answeredRate += modelGroupSize / duration.Seconds()
 			result.maxLatency = max(result.maxLatency, latency)
@@ -89,10 +89,10 @@ func TestIdleClientAdmitsTheLargestBatchAfterOverload(t *testing.T) {
 	m := newQueueModel()
 	m.runPhase(20*time.Second, 4000, 2000)
 	m.runPhase(1600*time.Millisecond, 0, 2000)
-	if err := m.admission.acquire(m.now, load{MaxBatchSize, MaxBatchSize * MaxMessageSize}); err != nil {
+	if err := m.admission.acquireCapacity(m.now, load{MaxBatchSize, MaxBatchSize * MaxMessageSize}); err != nil {
 		t.Fatal(err)
 	}
-	requireCode(t, m.admission.acquire(m.now, load{1, 1}), CodeOverloaded)
+	requireCode(t, m.admission.acquireCapacity(m.now, load{1, 1}), CodeOverloaded)
 }
 
 func TestBusyClusterLowersTheLimit(t *testing.T) {

@@ -45,18 +45,18 @@ func newBatcher(submit func([]*chunk, load)) *batcher {
 	return b
 }
 
-// add sends part in its own envelope, or with other chunks if isMergeable.
-func (b *batcher) add(part *chunk, isMergeable bool) {
+// addChunk sends part in its own envelope, or with other chunks if isMergeable.
+func (b *batcher) addChunk(part *chunk, isMergeable bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if !isMergeable {
 		b.startEnvelope([]*chunk{part}, part.load)
 		return
 	}
-	if len(b.pending) > 0 && b.pendingLoad.add(part.load).exceeds(targetEnvelopeLoad) {
+	if len(b.pending) > 0 && b.pendingLoad.addLoad(part.load).exceedsLimit(targetEnvelopeLoad) {
 		b.flushPending()
 	}
-	b.pending, b.pendingLoad = append(b.pending, part), b.pendingLoad.add(part.load)
+	b.pending, b.pendingLoad = append(b.pending, part), b.pendingLoad.addLoad(part.load)
 	if len(b.pending) == 1 {
 		b.scheduleFlush()
 	}

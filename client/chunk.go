@@ -89,17 +89,17 @@ func splitPositions(requests []Request, positions []int, target load) (parts [][
 			if requests[position].RequestID != requests[positions[0]].RequestID {
 				break
 			}
-			extended := groupLoad.add(load{1, requests[position].getEncodedSize()})
-			if fittingSize == groupSize && !extended.exceeds(maxEnvelopeLoad) {
+			extended := groupLoad.addLoad(load{1, requests[position].getEncodedSize()})
+			if fittingSize == groupSize && !extended.exceedsLimit(maxEnvelopeLoad) {
 				groupLoad = extended
 				fittingSize++
 			}
 			groupSize++
 		}
-		if len(part) > 0 && partLoad.add(groupLoad).exceeds(target) {
+		if len(part) > 0 && partLoad.addLoad(groupLoad).exceedsLimit(target) {
 			parts, part, partLoad = append(parts, part), nil, load{}
 		}
-		part, partLoad = append(part, positions[:fittingSize]...), partLoad.add(groupLoad)
+		part, partLoad = append(part, positions[:fittingSize]...), partLoad.addLoad(groupLoad)
 		deferred = append(deferred, positions[fittingSize:groupSize]...)
 		positions = positions[groupSize:]
 	}
@@ -120,14 +120,14 @@ func (c *Client) signPositions(ctx context.Context, deadline time.Time, requests
 		chunks := make([]*chunk, len(parts))
 		for i, part := range parts {
 			chunks[i] = newChunk(requests, part, deadline)
-			c.batcher.add(chunks[i], len(parts) == 1 && round == 0)
+			c.batcher.addChunk(chunks[i], len(parts) == 1 && round == 0)
 		}
 		if unknown := collectResults(ctx, chunks, results); unknown != nil {
 			// A deferred request could overtake the one whose outcome is unknown.
 			for _, position := range positions {
 				results[position].Err = unknown
 			}
-			c.admission.release(measureLoad(requests, positions))
+			c.admission.releaseCapacity(measureLoad(requests, positions))
 			return
 		}
 	}
@@ -186,10 +186,10 @@ func (c *Client) submitChunks(chunks []*chunk, total load) {
 		part := origins[position].part
 		part.results[origins[position].index] = result
 		if part.openCount--; part.openCount == 0 {
-			c.admission.release(part.load)
+			c.admission.releaseCapacity(part.load)
 			close(part.done)
 		}
-	}).run(c.ctx, chunks[0].deadline)
+	}).runAttempts(c.ctx, chunks[0].deadline)
 
 	now := time.Now()
 	c.metrics.envelopeRequests.Observe(float64(len(requests)))

@@ -165,9 +165,9 @@ func (c *Client) SignBatch(ctx context.Context, requests []Request) ([]Result, e
 	positions := make([]int, 0, len(requests))
 	var total load
 	for position := range requests {
-		if results[position].Err = requests[position].validate(); results[position].Err == nil {
+		if results[position].Err = requests[position].validateFields(); results[position].Err == nil {
 			positions = append(positions, position)
-			total = total.add(load{1, requests[position].getEncodedSize()})
+			total = total.addLoad(load{1, requests[position].getEncodedSize()})
 		}
 	}
 	if len(positions) > 0 {
@@ -191,9 +191,9 @@ func (c *Client) GetReceipt(ctx context.Context, requestID string) (*receipt.Rec
 	if err := c.admitCall(ctx, fetchLoad); err != nil {
 		return nil, err
 	}
-	defer c.admission.release(fetchLoad)
+	defer c.admission.releaseCapacity(fetchLoad)
 	var result Result
-	newExchange(c, []Request{{RequestID: requestID}}, nil, func(_ int, resolved Result) { result = resolved }).run(ctx, deadline)
+	newExchange(c, []Request{{RequestID: requestID}}, nil, func(_ int, resolved Result) { result = resolved }).runAttempts(ctx, deadline)
 	return result.Unpack()
 }
 
@@ -202,11 +202,11 @@ func (c *Client) admitCall(ctx context.Context, callLoad load) *Error {
 	if c.ctx.Err() != nil {
 		return Errorf(CodeUnavailable, "%w; this call sent nothing", errClosed)
 	}
-	if err := c.admission.acquire(time.Now(), callLoad); err != nil {
+	if err := c.admission.acquireCapacity(time.Now(), callLoad); err != nil {
 		return err
 	}
 	if err := c.pool.waitForQuorum(ctx); err != nil {
-		c.admission.release(callLoad)
+		c.admission.releaseCapacity(callLoad)
 		return Errorf(CodeUnavailable, "%w; this call sent nothing", err)
 	}
 	return nil

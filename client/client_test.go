@@ -152,12 +152,12 @@ func TestBatcherMergesChunksWhileEnvelopesAreInFlight(t *testing.T) {
 	envelopeSizes := make(chan int, 2)
 	b := newBatcher(func(chunks []*chunk, _ load) { envelopeSizes <- len(chunks) })
 	b.inFlightCount = 1 << 30
-	b.add(&chunk{load: load{1, 1}}, false)
+	b.addChunk(&chunk{load: load{1, 1}}, false)
 	if size := <-envelopeSizes; size != 1 {
 		t.Fatalf("separate envelope has %d chunks, expected 1", size)
 	}
 	for range targetEnvelopeLoad.requestCount + 1 {
-		b.add(&chunk{load: load{1, 1}}, true)
+		b.addChunk(&chunk{load: load{1, 1}}, true)
 	}
 	if size := <-envelopeSizes; size != targetEnvelopeLoad.requestCount {
 		t.Fatalf("merged envelope has %d chunks, expected %d", size, targetEnvelopeLoad.requestCount)
@@ -191,7 +191,7 @@ func TestOverloadedCallSendsNothing(t *testing.T) {
 	c.client.admission.inFlight = load{0, byteLimit + 1}
 	c.client.admission.mutex.Unlock()
 	requireCode(t, c.signRequest(newRequest("refused")).Err, CodeOverloaded)
-	c.client.admission.release(load{0, byteLimit + 1})
+	c.client.admission.releaseCapacity(load{0, byteLimit + 1})
 	requireCode(t, c.fetchReceipt("refused").Err, CodeNotFound)
 	if count := c.countEnvelopes(); count != 0 {
 		t.Fatalf("got %d envelopes, expected none", count)

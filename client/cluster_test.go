@@ -48,7 +48,7 @@ func behaveHonestly(_ *wire.ClientRequest, answerHonestly func() *wire.Results) 
 	return answerWith(answerHonestly())
 }
 
-func staySilent(*wire.ClientRequest, func() *wire.Results) *wire.ClientResponse { return nil }
+func omitResponse(*wire.ClientRequest, func() *wire.Results) *wire.ClientResponse { return nil }
 
 // refuseWith logs a submitted request, and refuses its position 0 anyway.
 func refuseWith(code wire.Refusal_Code, detail string) behavior {

@@ -65,8 +65,8 @@ func newExchange(client *Client, requests []Request, envelope []byte, deliver fu
 	}
 }
 
-// run returns once every position has been delivered.
-func (e *exchange) run(ctx context.Context, deadline time.Time) {
+// runAttempts returns once every position has been delivered.
+func (e *exchange) runAttempts(ctx context.Context, deadline time.Time) {
 	err := e.resolvePositions(ctx, deadline)
 	for _, id := range e.outstanding.Members() {
 		e.client.pool.cancelAttempt(e.attempts[id-1])
@@ -84,10 +84,10 @@ func (e *exchange) run(ctx context.Context, deadline time.Time) {
 	}
 	// Other parties did answer, so the cluster was not the cause.
 	for _, id := range e.overdue.Members() {
-		e.client.pool.penalize(time.Now(), e.attempts[id-1], faultTimeout)
+		e.client.pool.penalizeAttempt(time.Now(), e.attempts[id-1], faultTimeout)
 	}
 	for _, id := range (e.failed &^ e.excused).Members() {
-		e.client.pool.penalize(time.Now(), e.attempts[id-1], faultFailure)
+		e.client.pool.penalizeAttempt(time.Now(), e.attempts[id-1], faultFailure)
 	}
 }
 
@@ -192,7 +192,7 @@ func (e *exchange) handleAnswer(now time.Time, received answer) {
 	if err := e.acceptResults(now, received.attempt, results); err != nil {
 		e.lastFailure = fmt.Sprintf("%s gave an invalid answer: %.200q", id, err)
 		e.client.logger.Debug("invalid answer", "party", id, "error", err)
-		e.client.pool.penalize(now, received.attempt, faultInvalidAnswer)
+		e.client.pool.penalizeAttempt(now, received.attempt, faultInvalidAnswer)
 	}
 }
 
@@ -269,7 +269,7 @@ func (e *exchange) penalizeRefusals(now time.Time, position uint32, definitive r
 	for stated, parties := range e.refusals[position] {
 		if stated != definitive {
 			for _, id := range parties.Members() {
-				e.client.pool.penalize(now, e.attempts[id-1], faultFalseRefusal)
+				e.client.pool.penalizeAttempt(now, e.attempts[id-1], faultFalseRefusal)
 			}
 		}
 	}

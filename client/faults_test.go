@@ -28,7 +28,7 @@ func modifyResults(modify func(*wire.Results)) behavior {
 
 func TestTwoFaultyCoordinatorsCostOnlyTime(t *testing.T) {
 	for name, behave := range map[string]behavior{
-		"accepts and never answers": staySilent,
+		"accepts and never answers": omitResponse,
 		"refuses and logs":          refuseWith(wire.Refusal_CODE_FORBIDDEN, "false"),
 		"not_found for a submit":    refuseWith(wire.Refusal_CODE_NOT_FOUND, "false"),
 		"false signature":           modifyResults(func(results *wire.Results) { results.Signatures[40] ^= 1 }),
@@ -54,7 +54,7 @@ func TestTwoFaultyCoordinatorsCostOnlyTime(t *testing.T) {
 
 func TestHedgeReachesTwoPartiesAndCancelsTheLosers(t *testing.T) {
 	c := startCluster(t)
-	c.setBehavior(firstTwo, staySilent)
+	c.setBehavior(firstTwo, omitResponse)
 	c.requireReceipt(newRequest("a"), c.signRequest(newRequest("a")))
 	waitUntil(t, "both silent parties have a cancellation", func() bool {
 		return len(c.listReceived(func(request receivedRequest) bool { return request.GetCancel() && firstTwo.Contains(request.party) })) == 2
@@ -132,7 +132,7 @@ func TestReceiptOverridesFourNotFoundAnswers(t *testing.T) {
 
 func TestRefusalIsConfirmedDespiteTwoSilentParties(t *testing.T) {
 	c := startCluster(t)
-	c.setBehavior(protocol.NewPartySet(2, 3), staySilent)
+	c.setBehavior(protocol.NewPartySet(2, 3), omitResponse)
 	requireCode(t, c.signRequest(Request{"a", frozenKeyID, []byte("payout")}).Err, CodeForbidden)
 	requireCode(t, c.fetchReceipt("a").Err, CodeNotFound)
 }

@@ -46,7 +46,7 @@ func TestOvertakenAttemptIsHedgedInASlowCluster(t *testing.T) {
 
 func TestLoneHedgeAvoidsTheOtherSilentParty(t *testing.T) {
 	c := startCluster(t)
-	c.setBehavior(protocol.AllParties, staySilent)
+	c.setBehavior(protocol.AllParties, omitResponse)
 	now := time.Now()
 	for _, id := range (protocol.AllParties &^ firstTwo).Members() {
 		c.client.pool.observeReceipt(now, &attempt{party: id, sentAt: now, isPrimary: true}, "a")
@@ -60,7 +60,7 @@ func TestLoneHedgeAvoidsTheOtherSilentParty(t *testing.T) {
 
 func TestEmptyHedgeBudgetStillReplacesAStraggler(t *testing.T) {
 	c := startCluster(t)
-	c.setBehavior(protocol.AllParties, staySilent)
+	c.setBehavior(protocol.AllParties, omitResponse)
 	if err := c.client.pool.waitForQuorum(t.Context()); err != nil {
 		t.Fatal(err)
 	}

@@ -58,7 +58,7 @@ func measureOnset(b *testing.B, latency time.Duration, faultName string) {
 			defer c.mutex.Unlock()
 			c.paused = firstTwo
 		case "silent":
-			c.setBehavior(firstTwo, staySilent)
+			c.setBehavior(firstTwo, omitResponse)
 		case "slow":
 			c.setBehavior(firstTwo, delayAnswer(1.6, behaveHonestly))
 		case "false_receipt":

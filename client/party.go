@@ -90,7 +90,7 @@ type window struct {
 	latest, median time.Duration
 }
 
-func (w *window) add(sample time.Duration) {
+func (w *window) addSample(sample time.Duration) {
 	w.samples[w.sampleCount%windowSize] = sample
 	w.sampleCount++
 	sorted := w.samples

@@ -118,7 +118,7 @@ func (p *pool) routeResponse(member *party, response *wire.ClientResponse) {
 	defer p.mutex.Unlock()
 	if member.pingID != 0 && response.Id == member.pingID {
 		member.pingID = 0
-		member.roundTrips.add(time.Since(member.pingSentAt))
+		member.roundTrips.addSample(time.Since(member.pingSentAt))
 		p.setReady(member.id, response.Body == nil)
 	} else if answered, found := member.attempts[response.Id]; found {
 		delete(member.attempts, response.Id)

@@ -95,12 +95,12 @@ func TestProbationDoublesOnRelapse(t *testing.T) {
 	} {
 		now = now.Add(current.healthyTime)
 		failed := &attempt{party: 1, sentAt: now}
-		p.penalize(now, failed, faultTimeout)
+		p.penalizeAttempt(now, failed, faultTimeout)
 		if probation, _ := p.getProbe(1); probation != current.expected {
 			t.Fatalf("probation is %s, expected %s", probation, current.expected)
 		}
-		p.reinstate(now, 1)
-		if p.penalize(now, failed, faultTimeout); p.getParty(1).isOnProbation {
+		p.endProbation(now, 1)
+		if p.penalizeAttempt(now, failed, faultTimeout); p.getParty(1).isOnProbation {
 			t.Fatal("one attempt was penalized twice")
 		}
 	}
@@ -112,7 +112,7 @@ func TestProbationDoublesOnRelapse(t *testing.T) {
 
 func TestSlowPartyFailsItsTrialEarly(t *testing.T) {
 	p := newTestPool()
-	p.reinstate(testEpoch, 1)
+	p.endProbation(testEpoch, 1)
 	observeLatency(p, protocol.NewPartySet(1), 2*testLatency, minTrialSampleCount)
 	if !p.getParty(1).isOnProbation {
 		t.Fatalf("party 1 is not on probation after %d slow answers", minTrialSampleCount)

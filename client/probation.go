@@ -29,8 +29,8 @@ const (
 	faultSlow          fault = "slow"
 )
 
-// penalize puts the attempt's party on probation.
-func (p *pool) penalize(now time.Time, failed *attempt, reason fault) {
+// penalizeAttempt puts the attempt's party on probation.
+func (p *pool) penalizeAttempt(now time.Time, failed *attempt, reason fault) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	// An attempt from before the last penalty belongs to the same incident.
@@ -67,7 +67,7 @@ func (p *pool) observeReceipt(now time.Time, answered *attempt, requestID string
 		member.answeredSentAt = answered.sentAt
 	}
 	member.trialAnswerCount++
-	member.latencies.add(now.Sub(answered.sentAt))
+	member.latencies.addSample(now.Sub(answered.sentAt))
 	if p.isSlow(member) {
 		p.startProbation(now, member, faultSlow)
 	}
@@ -96,7 +96,7 @@ func (p *pool) getProbe(id protocol.PartyID) (probation time.Duration, requestID
 	return 0, ""
 }
 
-func (p *pool) reinstate(now time.Time, id protocol.PartyID) {
+func (p *pool) endProbation(now time.Time, id protocol.PartyID) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	member := p.getParty(id)
@@ -115,7 +115,7 @@ func (c *Client) probeParty(id protocol.PartyID) {
 		case <-time.After(max(probation, initialProbation/4)):
 		}
 		if requestID != "" && c.sendProbe(id, requestID) {
-			c.pool.reinstate(time.Now(), id)
+			c.pool.endProbation(time.Now(), id)
 		}
 	}
 }

@@ -38,7 +38,7 @@ func (r Result) Unpack() (*receipt.Receipt, error) {
 	return r.Receipt, nil
 }
 
-func (r *Request) validate() *Error {
+func (r *Request) validateFields() *Error {
 	if err := protocol.ValidateRequestID(r.RequestID); err != nil {
 		return Errorf(CodeInvalidRequest, "%w", err)
 	}

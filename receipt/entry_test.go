@@ -23,8 +23,8 @@ func TestEntryLayout(t *testing.T) {
 		"01" + "0000000000000102" + "0000000000000304" + "aa" + padding + "bb" + padding + "016b" + "027272" + "03737373": sampleRequest.Append(nil),
 		"02" + "0000000000000102" + "aa" + padding + "016b" + "ee":                                                        sampleActivation.Append(nil),
 	} {
-		if got := hex.EncodeToString(encoded); got != expected {
-			t.Errorf("got %s, expected %s", got, expected)
+		if actual := hex.EncodeToString(encoded); actual != expected {
+			t.Errorf("got %s, expected %s", actual, expected)
 		}
 	}
 }

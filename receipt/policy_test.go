@@ -38,11 +38,11 @@ func TestPolicyQuorums(t *testing.T) {
 	nested := mustParsePolicy(t, text[:strings.Index(text, "group")]+
 		"group banks any party-1 party-2\ngroup escrow 2 party-3 party-4 party-5\ngroup both all banks escrow\nquorum both\n")
 	for witnesses := range receipt.WitnessSet(1 << protocol.PartyCount) {
-		if got := edited.IsQuorum(witnesses); got != (witnesses.Count() >= 5) {
-			t.Errorf("5 of 7, witnesses %07b: got %t", witnesses, got)
+		if actual := edited.IsQuorum(witnesses); actual != (witnesses.Count() >= 5) {
+			t.Errorf("5 of 7, witnesses %07b: got %t", witnesses, actual)
 		}
-		if got := nested.IsQuorum(witnesses); got != (witnesses&0b11 != 0 && (witnesses&0b11100).Count() >= 2) {
-			t.Errorf("nested groups, witnesses %07b: got %t", witnesses, got)
+		if actual := nested.IsQuorum(witnesses); actual != (witnesses&0b11 != 0 && (witnesses&0b11100).Count() >= 2) {
+			t.Errorf("nested groups, witnesses %07b: got %t", witnesses, actual)
 		}
 	}
 }
@@ -100,8 +100,8 @@ func TestFormatsAgreeWithReferenceLibraries(t *testing.T) {
 	if err != nil || checkpoint.Size != view.Size || !bytes.Equal(checkpoint.Hash, view.Root[:]) || len(extension) != 0 || len(opened.Sigs) != 8 {
 		t.Fatalf("got checkpoint %+v, note %+v and error %v", checkpoint, opened, err)
 	}
-	if got, err := formatsnote.CoSigV1Timestamp(opened.Sigs[1]); err != nil || !got.Equal(cosignedAt) {
-		t.Errorf("got timestamp %v and error %v, expected %v", got, err, cosignedAt)
+	if actual, err := formatsnote.CoSigV1Timestamp(opened.Sigs[1]); err != nil || !actual.Equal(cosignedAt) {
+		t.Errorf("got timestamp %v and error %v, expected %v", actual, err, cosignedAt)
 	}
 
 	// A note that the libraries sign with their own keys satisfies our parser.
@@ -118,18 +118,18 @@ func TestFormatsAgreeWithReferenceLibraries(t *testing.T) {
 		t.Fatal(err)
 	}
 	foreignPolicy := mustParsePolicy(t, "log "+publicKey+"\nwitness w "+cosignerPublicKey+"\nquorum w\n")
-	if got, err := foreignPolicy.VerifyCheckpoint(foreignNote); err != nil || got.Checkpoint != view.Checkpoint {
-		t.Errorf("got checkpoint %+v and error %v, expected %+v", got, err, view.Checkpoint)
+	if actual, err := foreignPolicy.VerifyCheckpoint(foreignNote); err != nil || actual.Checkpoint != view.Checkpoint {
+		t.Errorf("got checkpoint %+v and error %v, expected %+v", actual, err, view.Checkpoint)
 	}
 
 	proof := view.CreateReceipt(200).Proof
 	reference := formatsproof.TLogProof{Index: proof.Index, Hashes: proof.Hashes, Checkpoint: proof.Checkpoint}
-	if got, expected := proof.Append(nil), reference.Marshal(); !bytes.Equal(got, expected) {
-		t.Errorf("got proof %q, expected %q", got, expected)
+	if actual, expected := proof.Append(nil), reference.Marshal(); !bytes.Equal(actual, expected) {
+		t.Errorf("got proof %q, expected %q", actual, expected)
 	}
 	reference.ExtraData = []byte("extra")
-	if got, err := receipt.ParseProof(reference.Marshal()); err != nil || !bytes.Equal(got.Append(nil), proof.Append(nil)) {
-		t.Errorf("with extra data: got proof %+v and error %v", got, err)
+	if actual, err := receipt.ParseProof(reference.Marshal()); err != nil || !bytes.Equal(actual.Append(nil), proof.Append(nil)) {
+		t.Errorf("with extra data: got proof %+v and error %v", actual, err)
 	}
 }
 

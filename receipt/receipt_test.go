@@ -229,8 +229,8 @@ func FuzzReceiptJSON(f *testing.F) {
 		if err := json.Unmarshal(data, &plain); err != nil {
 			t.Fatalf("accepted JSON that encoding/json rejects: %v", err)
 		}
-		if got, expected := decoded.AppendJSON(nil), (*receipt.Receipt)(&plain).AppendJSON(nil); !bytes.Equal(got, expected) {
-			t.Fatalf("decoded %s, encoding/json decoded %s", got, expected)
+		if actual, expected := decoded.AppendJSON(nil), (*receipt.Receipt)(&plain).AppendJSON(nil); !bytes.Equal(actual, expected) {
+			t.Fatalf("decoded %s, encoding/json decoded %s", actual, expected)
 		}
 	})
 }

@@ -23,8 +23,8 @@ func TestLogCommandExitCodes(t *testing.T) {
 	policy, state := "--policy="+writeInput("policy.txt", cluster.PolicyText), filepath.Join(directory, "state")
 	checkExitCode := func(expected int, arguments ...string) {
 		t.Helper()
-		if got := runCommand(append(arguments, policy)); got != expected {
-			t.Fatalf("custody %v: got exit code %d, expected %d", arguments, got, expected)
+		if actual := runCommand(append(arguments, policy)); actual != expected {
+			t.Fatalf("custody %v: got exit code %d, expected %d", arguments, actual, expected)
 		}
 	}
 	checkExitCode(1, "monitor", "--state", state, "--once")

@@ -168,8 +168,8 @@ func TestResumesAfterFailedDownloadAndCrash(t *testing.T) {
 	view = log.ExtendTo(4000, "a").Publish()
 	cluster.Serve(protocol.AllParties, logtest.RoutePrefix("/tile/entries/004", http.NotFoundHandler(), view))
 	for _, expected := range []uint64{1280, 4000} {
-		if got := checkSound(t, cluster, stateDirectory, view).ResumedSize; got != expected {
-			t.Fatalf("resumed at size %d, expected %d", got, expected)
+		if actual := checkSound(t, cluster, stateDirectory, view).ResumedSize; actual != expected {
+			t.Fatalf("resumed at size %d, expected %d", actual, expected)
 		}
 	}
 

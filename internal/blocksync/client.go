@@ -96,7 +96,7 @@ func (c *Client) fetchFrom(ctx context.Context, peer protocol.PartyID) error {
 		if err != nil {
 			return err
 		}
-		proven, err := current.extend(response.Blocks)
+		proven, err := current.appendBlocks(response.Blocks)
 		if err != nil {
 			c.Logger.Warn("peer sent invalid blocks", "peer", peer, "error", err)
 			return err

@@ -27,9 +27,9 @@ type segment struct {
 	unprovenBytes int
 }
 
-// extend adds the blocks of a response and returns those that are now proven.
+// appendBlocks adds the blocks of a response and returns those that are now proven.
 // The last of them has a certificate.
-func (s *segment) extend(received []*wire.SyncedBlock) ([]protocol.FinalizedBlock, error) {
+func (s *segment) appendBlocks(received []*wire.SyncedBlock) ([]protocol.FinalizedBlock, error) {
 	if len(received) > maxResponseBlocks {
 		return nil, fmt.Errorf("response has %d blocks, the limit is %d", len(received), maxResponseBlocks)
 	}

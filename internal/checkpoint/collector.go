@@ -127,7 +127,7 @@ func (c *Collector) Receive(peer protocol.PartyID, sized *wire.SizedCosignature)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.heads) == 0 || sized.Size > c.heads[len(c.heads)-1].size {
-		c.keepEarly(peer, &wire.SizedCosignature{Size: sized.Size, Cosignature: cosignature})
+		c.bufferEarlyCosignature(peer, &wire.SizedCosignature{Size: sized.Size, Cosignature: cosignature})
 		return
 	}
 	target := c.findHead(sized.Size)
@@ -144,7 +144,7 @@ func (c *Collector) Receive(peer protocol.PartyID, sized *wire.SizedCosignature)
 	}
 }
 
-func (c *Collector) keepEarly(peer protocol.PartyID, sized *wire.SizedCosignature) {
+func (c *Collector) bufferEarlyCosignature(peer protocol.PartyID, sized *wire.SizedCosignature) {
 	queue := c.early[peer]
 	for len(queue) > 0 && queue[len(queue)-1].Size >= sized.Size {
 		queue = queue[:len(queue)-1]

@@ -66,7 +66,7 @@ func (p *Publisher) GetPublished() (note []byte, size uint64) {
 func (p *Publisher) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		cosigned, changed := p.collector.GetCosigned()
-		delay, isBehind := p.refresh(cosigned)
+		delay, isBehind := p.refreshCheckpoint(cosigned)
 		if !isBehind {
 			select {
 			case <-ctx.Done():
@@ -88,10 +88,10 @@ func (p *Publisher) Run(ctx context.Context) {
 	}
 }
 
-// refresh publishes newer cosignatures on the published tree, whose log
+// refreshCheckpoint publishes newer cosignatures on the published tree, whose log
 // signature still holds. If cosigned is larger, it returns the time left until
 // a log signature is due.
-func (p *Publisher) refresh(cosigned *wire.Checkpoint) (delay time.Duration, isBehind bool) {
+func (p *Publisher) refreshCheckpoint(cosigned *wire.Checkpoint) (delay time.Duration, isBehind bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch {

@@ -16,8 +16,8 @@ import (
 // those in the genesis file.
 type PartyAddresses map[string]string
 
-// resolve returns the addresses by party number.
-func (p PartyAddresses) resolve() (map[int]string, error) {
+// resolveAddresses returns the addresses by party number.
+func (p PartyAddresses) resolveAddresses() (map[int]string, error) {
 	addresses := make(map[int]string, len(p))
 	parties := protocol.AllParties.Members()
 	for _, name := range slices.Sorted(maps.Keys(p)) {

@@ -46,7 +46,7 @@ func LoadGateway(path string) (*Gateway, error) { return loadTOML(path, (*Gatewa
 
 // Validate checks the fields without reading the files that they name.
 func (f *GatewayFile) Validate() error {
-	_, addressesErr := f.PartyAddresses.resolve()
+	_, addressesErr := f.PartyAddresses.resolveAddresses()
 	var tlsErr error
 	if (f.TLSCertificateFile == "") != (f.TLSKeyFile == "") {
 		tlsErr = errors.New("tls_certificate_file and tls_key_file must be set together")
@@ -73,7 +73,7 @@ func (f *GatewayFile) resolve(base baseDirectory) (*Gateway, error) {
 		SubmitterID: f.SubmitterID, ListenAddress: f.ListenAddress, AdminListenAddress: f.AdminListenAddress,
 		TLSCertificateFile: base.resolvePath(f.TLSCertificateFile), TLSKeyFile: base.resolvePath(f.TLSKeyFile),
 	}
-	if gateway.Addresses, err = f.PartyAddresses.resolve(); err != nil {
+	if gateway.Addresses, err = f.PartyAddresses.resolveAddresses(); err != nil {
 		return nil, err
 	}
 	gateway.Genesis, err = LoadFile(base.resolvePath(f.GenesisFile), func(data []byte) ([]byte, error) {

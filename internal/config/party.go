@@ -70,9 +70,9 @@ func LoadSigner(path string) (*Signer, error) { return loadTOML(path, (*SignerFi
 
 // Validate checks the fields without reading the files that they name.
 func (f *ReplicaFile) Validate() error {
-	_, addressesErr := f.PartyAddresses.resolve()
+	_, addressesErr := f.PartyAddresses.resolveAddresses()
 	return errors.Join(
-		f.validate(),
+		f.validateFields(),
 		requireField("data_directory", f.DataDirectory),
 		validateListenAddress("listen_address", f.ListenAddress),
 		validateListenAddress("public_listen_address", f.PublicListenAddress),
@@ -85,11 +85,11 @@ func (f *ReplicaFile) resolve(base baseDirectory) (*Replica, error) {
 	if err := f.Validate(); err != nil {
 		return nil, err
 	}
-	overrides, err := f.PartyAddresses.resolve()
+	overrides, err := f.PartyAddresses.resolveAddresses()
 	if err != nil {
 		return nil, err
 	}
-	genesis, party, secrets, err := f.load(base, RoleReplica)
+	genesis, party, secrets, err := f.loadIdentity(base, RoleReplica)
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +112,7 @@ func (f *ReplicaFile) resolve(base baseDirectory) (*Replica, error) {
 // Validate checks the fields without reading the files that they name.
 func (f *SignerFile) Validate() error {
 	return errors.Join(
-		f.validate(),
+		f.validateFields(),
 		validateDialAddress("replica_address", f.ReplicaAddress),
 		validateOptionalListenAddress("admin_listen_address", f.AdminListenAddress),
 	)
@@ -122,7 +122,7 @@ func (f *SignerFile) resolve(base baseDirectory) (*Signer, error) {
 	if err := f.Validate(); err != nil {
 		return nil, err
 	}
-	genesis, party, secrets, err := f.load(base, RoleSigner)
+	genesis, party, secrets, err := f.loadIdentity(base, RoleSigner)
 	if err != nil {
 		return nil, err
 	}
@@ -133,7 +133,7 @@ func (f *SignerFile) resolve(base baseDirectory) (*Signer, error) {
 	}, nil
 }
 
-func (f *IdentityFields) validate() error {
+func (f *IdentityFields) validateFields() error {
 	return errors.Join(
 		checkVersion(f.Version),
 		requireField("genesis_file", f.GenesisFile),
@@ -142,7 +142,7 @@ func (f *IdentityFields) validate() error {
 	)
 }
 
-func (f *IdentityFields) load(base baseDirectory, role Role) (*protocol.Genesis, protocol.PartyID, *Secrets, error) {
+func (f *IdentityFields) loadIdentity(base baseDirectory, role Role) (*protocol.Genesis, protocol.PartyID, *Secrets, error) {
 	genesis, err := LoadConfirmedGenesis(base.resolvePath(f.GenesisFile), f.GenesisFingerprint)
 	if err != nil {
 		return nil, 0, nil, prefixError("genesis_file", err)

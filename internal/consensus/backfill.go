@@ -28,9 +28,9 @@ type fetchState struct {
 	sentAt  instant
 }
 
-// fetch asks all peers for missing data. Its caller repeats it in every step
+// requestBackfill asks all peers for missing data. Its caller repeats it in every step
 // until the data has arrived.
-func (c *Core) fetch(state *fetchState, request BackfillRequest) {
+func (c *Core) requestBackfill(state *fetchState, request BackfillRequest) {
 	state.request = request
 	if state == &c.chain.viewFetch && request == c.chain.deliveryFetch.request {
 		return
@@ -43,7 +43,7 @@ func (c *Core) fetch(state *fetchState, request BackfillRequest) {
 	if c.hasReached(state.sentAt + delay) {
 		state.sent, state.sentAt = request, c.now
 		c.scheduleAfter(retryDelay)
-		c.send(c.others, &request)
+		c.sendMessage(c.others, &request)
 	}
 }
 
@@ -60,7 +60,7 @@ func (c *Core) admitAnswer(id protocol.PartyID) bool {
 // sendAnswer charges peer's budget for message and reports whether any is left.
 func (c *Core) sendAnswer(id protocol.PartyID, message Message) bool {
 	p := &c.peers[id]
-	p.answeredUntil += time.Duration(c.send(protocol.NewPartySet(id), message)) * answerCostPerByte
+	p.answeredUntil += time.Duration(c.sendMessage(protocol.NewPartySet(id), message)) * answerCostPerByte
 	return p.answeredUntil <= c.now+answerBurst
 }
 

@@ -125,7 +125,7 @@ func (ch *chain) collectBranch(digest protocol.Digest) (branch []*heldBlock, mis
 func (c *Core) listAncestors(digest protocol.Digest) (*heldBlock, []*protocol.Block, bool) {
 	branch, missing, ok := c.chain.collectBranch(digest)
 	if !ok {
-		c.fetch(&c.chain.viewFetch, BackfillRequest{Digest: missing, AboveView: c.chain.delivered.block.View})
+		c.requestBackfill(&c.chain.viewFetch, BackfillRequest{Digest: missing, AboveView: c.chain.delivered.block.View})
 		return nil, nil, false
 	}
 	ancestors := make([]*protocol.Block, 0, len(c.output.Finalized)+len(branch))
@@ -177,7 +177,7 @@ func (c *Core) fetchFinalized(branch []*heldBlock, missing protocol.Digest) {
 		gap = branch[0].block.Height - ch.delivered.block.Height
 	}
 	if gap <= 2*c.limits.blockWindow {
-		c.fetch(&ch.deliveryFetch, BackfillRequest{Digest: missing, AboveView: ch.delivered.block.View})
+		c.requestBackfill(&ch.deliveryFetch, BackfillRequest{Digest: missing, AboveView: ch.delivered.block.View})
 	}
 	ch.blockedSince = min(ch.blockedSince, c.now)
 	ch.needsSync = gap > c.limits.blockWindow || c.hasReached(ch.blockedSince+c.getBaseTimeout())

@@ -43,7 +43,7 @@ type Core struct {
 	// clock is the host's last reading. Only block time uses its wall-clock part.
 	start, clock time.Time
 	now          instant
-	// changed is true if an event may have enabled a rule that step evaluates.
+	// changed is true if an event may have enabled a rule that applyRules evaluates.
 	changed  bool
 	deadline instant
 	output   Output
@@ -111,7 +111,7 @@ func newCore(config Config, clusterID protocol.Digest, scheme signatureScheme, l
 		}
 		c.addCertificate(finalization, c.others)
 	}
-	c.step()
+	c.applyRules()
 	return c, nil
 }
 
@@ -142,14 +142,14 @@ func (c *Core) Receive(now time.Time, from protocol.PartyID, data []byte) {
 	case *BackfillBlock:
 		c.handleBackfillBlock(message.Block)
 	}
-	c.step()
+	c.applyRules()
 }
 
 // Wake reports that the deadline has passed or that Payloads has changed.
 func (c *Core) Wake(now time.Time) {
 	c.setTime(now)
 	c.changed = true
-	c.step()
+	c.applyRules()
 }
 
 // SetConnected reports that the link to peer came up, which triggers a resend,
@@ -217,9 +217,9 @@ func (c *Core) setTime(now time.Time) {
 	c.changed = c.changed || c.now >= c.deadline
 }
 
-// step evaluates all rules until none changes the state. Each rule that waits
+// applyRules evaluates all rules until none changes the state. Each rule that waits
 // for a time renews its part of the deadline through hasReached.
-func (c *Core) step() {
+func (c *Core) applyRules() {
 	for c.changed {
 		c.changed, c.deadline = false, never
 		c.deliverFinalized()
@@ -245,8 +245,8 @@ func (c *Core) scheduleAfter(delay time.Duration) instant {
 	return c.now + delay
 }
 
-// send queues message and returns its size.
-func (c *Core) send(to protocol.PartySet, message Message) int {
+// sendMessage queues message and returns its size.
+func (c *Core) sendMessage(to protocol.PartySet, message Message) int {
 	if to == 0 {
 		return 0
 	}

@@ -16,7 +16,7 @@ func TestHealthyViewVerifiesEightSignatures(t *testing.T) {
 	f.receiveProposal(block)
 	for _, kind := range []VoteKind{Notarize, Finalize} {
 		f.receiveVotes(makeSubject(kind, block), 1, 2, 3, 4, 5, 6)
-		f.receive(2, makeCertificate(makeSubject(kind, block)))
+		f.receiveMessage(2, makeCertificate(makeSubject(kind, block)))
 	}
 	if len(f.finalized) != 1 || f.scheme.verifyCount != 8 {
 		t.Fatalf("%d blocks were finalized with %d verifications, expected 1 with 8", len(f.finalized), f.scheme.verifyCount)
@@ -30,48 +30,48 @@ func TestResendNeverSignsFinalizeAfterNullify(t *testing.T) {
 	f := newFixture(t)
 	block := f.makeBlock(1, nil)
 	f.receiveProposal(block)
-	f.advance(time.Second)
+	f.advanceClock(time.Second)
 	f.expectVote(makeNullifySubject(1), true)
-	f.restart()
-	f.receive(1, makeCertificate(makeSubject(Notarize, block)))
+	f.restartCore()
+	f.receiveMessage(1, makeCertificate(makeSubject(Notarize, block)))
 	f.expectView(2)
 	f.core.SetConnected(f.now, 1, true)
-	f.receive(2, &Query{Challenge: [32]byte{9}, Sequence: 1})
-	f.advance(time.Second)
+	f.receiveMessage(2, &Query{Challenge: [32]byte{9}, Sequence: 1})
+	f.advanceClock(time.Second)
 	f.expectVote(makeSubject(Finalize, block), false)
 }
 
 func TestProposalThatSkipsViewNeedsItsNullification(t *testing.T) {
 	f := newFixture(t)
-	f.receive(1, makeCertificate(makeNullifySubject(2)))
+	f.receiveMessage(1, makeCertificate(makeNullifySubject(2)))
 	block := f.makeBlock(3, nil)
 	f.receiveProposal(block)
-	f.advance(50 * time.Millisecond)
+	f.advanceClock(50 * time.Millisecond)
 	f.expectVote(makeSubject(Notarize, block), false)
 	f.expectVote(makeNullifySubject(3), false)
 	if requests := listSent[*BackfillRequest](f); len(requests) == 0 || requests[0].ThroughView != 1 {
 		t.Fatalf("backfill requests are %+v, expected one for view 1", requests)
 	}
-	f.receive(1, makeCertificate(makeNullifySubject(1)))
+	f.receiveMessage(1, makeCertificate(makeNullifySubject(1)))
 	f.expectVote(makeSubject(Notarize, block), true)
 }
 
 func TestRestartContinuesFromHighestViewNotLastRecord(t *testing.T) {
 	f := newFixture(t)
-	f.receive(1, makeCertificate(makeNullifySubject(5)))
-	f.receive(1, makeCertificate(makeNullifySubject(2)))
-	f.restart()
+	f.receiveMessage(1, makeCertificate(makeNullifySubject(5)))
+	f.receiveMessage(1, makeCertificate(makeNullifySubject(2)))
+	f.restartCore()
 	f.expectView(6)
 }
 
 func TestReplayedOwnVoteCountsExactlyOnce(t *testing.T) {
 	f := newFixture(t)
-	f.advance(time.Second)
+	f.advanceClock(time.Second)
 	subject := makeNullifySubject(1)
 	f.expectVote(subject, true)
-	f.restart()
-	f.receive(1, signTestVote(fixtureParty, subject))
-	f.receive(fixtureParty, signTestVote(fixtureParty, subject))
+	f.restartCore()
+	f.receiveMessage(1, signTestVote(fixtureParty, subject))
+	f.receiveMessage(fixtureParty, signTestVote(fixtureParty, subject))
 	f.receiveVotes(subject, 2, 3, 4, 4)
 	f.expectView(1)
 	f.receiveVotes(subject, 5)
@@ -98,12 +98,12 @@ func TestUnverifiedBackfillDoesNotShadowRealBlock(t *testing.T) {
 	f := newFixture(t)
 	parent := f.makeBlock(1, nil)
 	child := f.makeBlock(2, parent)
-	f.receive(1, makeCertificate(makeSubject(Finalize, child)))
+	f.receiveMessage(1, makeCertificate(makeSubject(Finalize, child)))
 	for _, block := range []*protocol.Block{child, parent} {
 		forged := *block
 		forged.TimestampMS++
-		f.receive(6, &BackfillBlock{Block: &forged})
-		f.receive(2, &BackfillBlock{Block: block})
+		f.receiveMessage(6, &BackfillBlock{Block: &forged})
+		f.receiveMessage(2, &BackfillBlock{Block: block})
 	}
 	if len(f.finalized) != 2 || len(f.core.chain.blocks) != 2 || f.finalized[0].Block.ComputeDigest() != child.Parent {
 		t.Errorf("finalized %d blocks and holds %d, expected exactly the two real ones", len(f.finalized), len(f.core.chain.blocks))
@@ -115,14 +115,14 @@ func TestCertificateForBlockThatWasNotVotedFor(t *testing.T) {
 	voted, certified := f.makeBlock(1, nil), f.makeBlock(1, nil)
 	certified.TimestampMS++
 	f.receiveProposal(voted)
-	f.receive(2, makeCertificate(makeSubject(Notarize, certified)))
+	f.receiveMessage(2, makeCertificate(makeSubject(Notarize, certified)))
 	f.expectVote(makeSubject(Finalize, certified), true)
 	f.expectVote(makeSubject(Finalize, voted), false)
 	f.receiveVotes(makeSubject(Finalize, certified), 1, 2, 3, 4)
 	if len(f.finalized) != 0 {
 		t.Fatal("a block was delivered before the certified one arrived")
 	}
-	f.receive(2, &BackfillBlock{Block: certified})
+	f.receiveMessage(2, &BackfillBlock{Block: certified})
 	if len(f.finalized) != 1 || f.finalized[0].Block.TimestampMS != certified.TimestampMS {
 		t.Errorf("finalized blocks are %+v, expected the certified one", f.finalized)
 	}
@@ -133,7 +133,7 @@ func TestInvalidVoteDoesNotBlockCertificate(t *testing.T) {
 	block := f.makeBlock(1, nil)
 	subject := makeSubject(Notarize, block)
 	f.receiveProposal(block)
-	f.receive(2, SignVote(protocol.Digest{1}, 2, testCluster.Secrets(2).ReplicaKey, subject))
+	f.receiveMessage(2, SignVote(protocol.Digest{1}, 2, testCluster.Secrets(2).ReplicaKey, subject))
 	f.receiveVotes(subject, 3, 4)
 	f.expectView(1)
 	f.receiveVotes(subject, 5)
@@ -144,9 +144,9 @@ func TestFarFutureFloodIsBounded(t *testing.T) {
 	f := newFixture(t)
 	for view := uint64(1); view < 5000; view++ {
 		for _, view := range []uint64{view, math.MaxUint64 - view + 1} {
-			f.receive(6, &Vote{Subject: makeNullifySubject(view), Signer: 6})
-			f.receive(6, &Proposal{Block: &protocol.Block{View: view}})
-			f.receive(6, &Certificate{Subject: makeNullifySubject(view), Signers: protocol.NewPartySet(1, 2, 3, 4, 6)})
+			f.receiveMessage(6, &Vote{Subject: makeNullifySubject(view), Signer: 6})
+			f.receiveMessage(6, &Proposal{Block: &protocol.Block{View: view}})
+			f.receiveMessage(6, &Certificate{Subject: makeNullifySubject(view), Signers: protocol.NewPartySet(1, 2, 3, 4, 6)})
 		}
 	}
 	f.expectView(1)
@@ -160,13 +160,13 @@ func TestAnswersAreBoundedAndRateLimitedPerPeer(t *testing.T) {
 	var block *protocol.Block
 	for view := uint64(1); view <= 2*maxAnswerItems; view++ {
 		block = f.makeBlock(view, block)
-		f.receive(1, makeCertificate(makeSubject(Finalize, block)))
-		f.receive(1, &BackfillBlock{Block: block})
+		f.receiveMessage(1, makeCertificate(makeSubject(Finalize, block)))
+		f.receiveMessage(1, &BackfillBlock{Block: block})
 	}
 	countAnswers := func(from protocol.PartyID, requestCount int) int {
 		f.sent = nil
 		for range requestCount {
-			f.receive(from, &BackfillRequest{Digest: block.ComputeDigest(), ThroughView: math.MaxUint64})
+			f.receiveMessage(from, &BackfillRequest{Digest: block.ComputeDigest(), ThroughView: math.MaxUint64})
 		}
 		return len(listSent[*BackfillBlock](f))
 	}
@@ -188,7 +188,7 @@ func TestBlockTimeIsCheckedOnlyWhenVoting(t *testing.T) {
 		f.receiveProposal(block)
 		f.expectVote(makeSubject(Notarize, block), isValid)
 		f.expectVote(makeNullifySubject(1), !isValid)
-		f.receive(2, makeCertificate(makeSubject(Finalize, block)))
+		f.receiveMessage(2, makeCertificate(makeSubject(Finalize, block)))
 		if len(f.finalized) != 1 {
 			t.Errorf("a certified block with time offset %s was not delivered", offset)
 		}
@@ -212,14 +212,14 @@ func TestCensoringLeaderIsSkipped(t *testing.T) {
 	var block *protocol.Block
 	for view := uint64(1); view <= 2*protocol.PartyCount; view++ {
 		if GetLeader(view) == fixtureParty {
-			f.receive(1, makeCertificate(makeNullifySubject(view)))
+			f.receiveMessage(1, makeCertificate(makeNullifySubject(view)))
 			continue
 		}
 		f.omitted = GetLeader(view) == 1
 		block = f.makeBlock(view, block)
 		f.receiveProposal(block)
 		f.expectVote(makeSubject(Notarize, block), true)
-		f.receive(1, makeCertificate(makeSubject(Finalize, block)))
+		f.receiveMessage(1, makeCertificate(makeSubject(Finalize, block)))
 	}
 	f.expectVote(makeNullifySubject(2*protocol.PartyCount+1), true)
 	if skipped := f.core.GetStatus().SkippedLeaders; skipped != protocol.NewPartySet(1) {
@@ -235,14 +235,14 @@ func TestVotedBlockIsKeptUntilStoredWithCertificate(t *testing.T) {
 	for view := uint64(1); view <= 2; view++ {
 		block = f.makeBlock(view, block)
 		f.receiveProposal(block)
-		f.receive(1, makeCertificate(makeSubject(Notarize, block)))
+		f.receiveMessage(1, makeCertificate(makeSubject(Notarize, block)))
 	}
 	f.lastStored = protocol.FinalizedBlock{Block: block}
-	f.restart()
+	f.restartCore()
 	f.core.voteLog.mustReplace = true
 	f.takeOutput()
-	f.restart()
-	f.receive(1, &BackfillRequest{Digest: block.ComputeDigest()})
+	f.restartCore()
+	f.receiveMessage(1, &BackfillRequest{Digest: block.ComputeDigest()})
 	if answers := listSent[*BackfillBlock](f); len(answers) != 2 {
 		t.Errorf("backfill returned %d blocks, expected 2", len(answers))
 	}

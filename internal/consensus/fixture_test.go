@@ -50,7 +50,7 @@ func (f *fixture) FindOmitted([]*protocol.Block, *protocol.Block, time.Time) boo
 // newFixture returns a party that votes in view 1.
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, now: simEpoch, verdict: Valid, records: [][]byte{CreateFirstStartRecord(testCluster.Genesis, fixtureParty)}}
-	f.restart()
+	f.restartCore()
 	return f
 }
 
@@ -61,8 +61,8 @@ func newTestConfig(payloads Payloads, challenge byte) Config {
 	}
 }
 
-// start replaces the Core with one that starts from the records.
-func (f *fixture) start() {
+// startCore replaces the Core with one that starts from the records.
+func (f *fixture) startCore() {
 	f.t.Helper()
 	f.startCount++
 	core, err := New(newTestConfig(f, f.startCount), Stored{Records: f.records, Finalized: f.lastStored}, f.now)
@@ -76,18 +76,18 @@ func (f *fixture) start() {
 // receiveReports answers the latest query without any certificate or vote.
 func (f *fixture) receiveReports(challenge [32]byte, reporters protocol.PartySet) {
 	for _, id := range reporters.Members() {
-		f.receive(id, &Report{Query: Query{Challenge: challenge, Sequence: f.core.recovery.sequence}})
+		f.receiveMessage(id, &Report{Query: Query{Challenge: challenge, Sequence: f.core.recovery.sequence}})
 	}
 }
 
-// restart starts a Core from the records, and lets it resume in a stalled cluster.
-func (f *fixture) restart() {
+// restartCore starts a Core from the records, and lets it resume in a stalled cluster.
+func (f *fixture) restartCore() {
 	f.t.Helper()
-	f.start()
+	f.startCore()
 	core := f.core
 	for range 100 {
 		f.receiveReports(core.recovery.challenge, core.others)
-		if f.advance(10 * time.Millisecond); core.getPhase() == PhaseResumed {
+		if f.advanceClock(10 * time.Millisecond); core.getPhase() == PhaseResumed {
 			f.sent = nil
 			return
 		}
@@ -95,17 +95,17 @@ func (f *fixture) restart() {
 	f.t.Fatalf("status is %+v, expected phase %s", core.GetStatus(), PhaseResumed)
 }
 
-// advance lets time pass while all peers keep sending probes.
-func (f *fixture) advance(duration time.Duration) {
+// advanceClock lets time pass while all peers keep sending probes.
+func (f *fixture) advanceClock(duration time.Duration) {
 	for end := f.now.Add(duration); f.now.Before(end); {
 		f.now = f.now.Add(10 * time.Millisecond)
 		for _, id := range f.core.others.Members() {
-			f.receive(id, &Probe{View: f.core.view, FinalizedView: f.core.finalizedView, Voting: true})
+			f.receiveMessage(id, &Probe{View: f.core.view, FinalizedView: f.core.finalizedView, Voting: true})
 		}
 	}
 }
 
-func (f *fixture) receive(from protocol.PartyID, message Message) {
+func (f *fixture) receiveMessage(from protocol.PartyID, message Message) {
 	f.core.Receive(f.now, from, message.Marshal())
 	f.takeOutput()
 }
@@ -127,7 +127,7 @@ func (f *fixture) takeOutput() {
 
 func (f *fixture) receiveVotes(subject Subject, signers ...protocol.PartyID) {
 	for _, signer := range signers {
-		f.receive(signer, signTestVote(signer, subject))
+		f.receiveMessage(signer, signTestVote(signer, subject))
 	}
 }
 
@@ -142,7 +142,7 @@ func (f *fixture) makeBlock(view uint64, parent *protocol.Block) *protocol.Block
 
 func (f *fixture) receiveProposal(block *protocol.Block) {
 	leader := GetLeader(block.View)
-	f.receive(leader, &Proposal{Signature: signTestVote(leader, makeSubject(Notarize, block)).Signature, Block: block})
+	f.receiveMessage(leader, &Proposal{Signature: signTestVote(leader, makeSubject(Notarize, block)).Signature, Block: block})
 }
 
 func listSent[T Message](f *fixture) []T {

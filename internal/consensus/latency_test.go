@@ -18,7 +18,7 @@ func startCluster(t *testing.T, roundTrip time.Duration) *simulation {
 	s := newSimulation(1)
 	s.network.delay = roundTrip / 2
 	for _, h := range s.hosts {
-		h.start()
+		h.startCore()
 	}
 	waitForPhase(t, s, PhaseRejoined, s.hosts...)
 	s.runFor(time.Second)
@@ -61,7 +61,7 @@ func delayProposals(s *simulation, hosts []*simHost, delay time.Duration, isActi
 		if data[1] != typeProposal || !slices.Contains(hosts, from) || !isActive(from) {
 			return true
 		}
-		s.queue.push(s.now+s.network.delay+delay, simEvent{host: to, from: from.id, data: data})
+		s.queue.pushEvent(s.now+s.network.delay+delay, simEvent{host: to, from: from.id, data: data})
 		return false
 	}
 }
@@ -190,7 +190,7 @@ func TestTwoLiarsCannotInflateRoundTrip(t *testing.T) {
 		}
 		probe := mustParse(data).(*Probe)
 		probe.EchoesUS[to.id-1] -= 1_000_000
-		s.queue.push(s.now, simEvent{host: to, from: from.id, data: probe.Marshal()})
+		s.queue.pushEvent(s.now, simEvent{host: to, from: from.id, data: probe.Marshal()})
 		return false
 	}
 	s.runFor(2 * time.Second)

@@ -58,8 +58,8 @@ func FuzzReceive(f *testing.F) {
 			t.Fatalf("%x was encoded again as %x", data, encoded)
 		}
 		party := newFixture(t)
-		party.receive(1, message)
-		party.advance(300 * time.Millisecond)
+		party.receiveMessage(1, message)
+		party.advanceClock(300 * time.Millisecond)
 	})
 }
 

@@ -37,7 +37,7 @@ type peer struct {
 	suspicion      suspicion
 }
 
-func (p *peer) rememberVote(vote *Vote) {
+func (p *peer) recordVote(vote *Vote) {
 	if vote.View > p.latestVotes[vote.Kind].View {
 		p.latestVotes[vote.Kind] = *vote
 	}
@@ -99,7 +99,7 @@ func (c *Core) sendProbe(to protocol.PartySet) {
 			probe.EchoesUS[i] = p.probe.TimestampUS + uint64((c.now - p.probedAt).Microseconds())
 		}
 	}
-	c.send(to, &probe)
+	c.sendMessage(to, &probe)
 }
 
 func (c *Core) handleProbe(from protocol.PartyID, probe *Probe) {

@@ -114,7 +114,7 @@ func (c *Core) handleQuery(from protocol.PartyID, query *Query) {
 		c.resendVotes(to)
 		c.expediteQuery()
 	}
-	c.send(to, &Report{Query: *query, Incarnation: c.recovery.challenge, Certificates: c.listHighestCertificates(), Votes: p.listLatestVotes()})
+	c.sendMessage(to, &Report{Query: *query, Incarnation: c.recovery.challenge, Certificates: c.listHighestCertificates(), Votes: p.listLatestVotes()})
 	if c.now >= p.nextHurryAt {
 		p.nextHurryAt = c.now + queryInterval - minQuerySpacing
 		c.recovery.hurryThroughView = c.view + hurryViewCount
@@ -257,6 +257,6 @@ func (c *Core) queryPeers() {
 	if c.hasReached(r.nextQueryAt) {
 		r.sequence++
 		r.queriedAt, r.nextQueryAt = c.now, c.scheduleAfter(queryInterval)
-		c.send(c.others, &Query{Challenge: r.challenge, Sequence: r.sequence})
+		c.sendMessage(c.others, &Query{Challenge: r.challenge, Sequence: r.sequence})
 	}
 }

@@ -10,16 +10,16 @@ import (
 
 func restartHosts(hosts ...*simHost) {
 	for _, h := range hosts {
-		h.crash()
+		h.simulateCrash()
 	}
 	for _, h := range hosts {
-		h.start()
+		h.startCore()
 	}
 }
 
 func wipeAndRestart(h *simHost) {
 	h.replaceDisk(simDisk{})
-	h.start()
+	h.startCore()
 }
 
 // expectStall checks that five seconds of work finalize nothing.
@@ -49,7 +49,7 @@ func TestServiceResumesAfterRestart(t *testing.T) {
 				s := startCluster(t, roundTrip)
 				liveCount := protocol.PartyCount - c.deadCount
 				for _, h := range s.hosts[liveCount:] {
-					h.crash()
+					h.simulateCrash()
 				}
 				measureLatencies(t, s, time.Second)
 				restartHosts(s.hosts[liveCount-c.restartedCount : liveCount]...)
@@ -90,11 +90,11 @@ func TestStalePartyWaitsForAnotherParty(t *testing.T) {
 			s := startCluster(t, 30*time.Millisecond)
 			stale := s.hosts[4]
 			stale.takeBackup()
-			s.hosts[5].crash()
-			s.hosts[6].crash()
+			s.hosts[5].simulateCrash()
+			s.hosts[6].simulateCrash()
 			measureLatencies(t, s, time.Second)
 			stale.replaceDisk(getDisk(stale))
-			stale.start()
+			stale.startCore()
 			expectStall(t, s)
 
 			// The flag is durable, although catching up has replaced the evidence.
@@ -103,7 +103,7 @@ func TestStalePartyWaitsForAnotherParty(t *testing.T) {
 			if status := stale.core.GetStatus(); !status.Stale || !status.CaughtUp {
 				t.Errorf("status is %+v, expected stale and caught up", status)
 			}
-			s.hosts[5].start()
+			s.hosts[5].startCore()
 			waitForPhase(t, s, PhaseRejoined, stale)
 			measureLatencies(t, s, time.Second)
 		})
@@ -113,11 +113,11 @@ func TestStalePartyWaitsForAnotherParty(t *testing.T) {
 func TestForceRecordAllowsOneResumption(t *testing.T) {
 	s := startCluster(t, 30*time.Millisecond)
 	stale := s.hosts[4]
-	s.hosts[5].crash()
-	s.hosts[6].crash()
+	s.hosts[5].simulateCrash()
+	s.hosts[6].simulateCrash()
 	measureLatencies(t, s, time.Second)
 	stale.replaceDisk(simDisk{records: [][]byte{startOwnedRecord(recordForce, protocol.Digest{}, stale.id)}})
-	stale.start()
+	stale.startCore()
 	measureLatencies(t, s, time.Second)
 
 	// A plain restart needs no second command.
@@ -127,18 +127,18 @@ func TestForceRecordAllowsOneResumption(t *testing.T) {
 
 	// Another rollback does.
 	stale.replaceDisk(stale.backups[1])
-	stale.start()
+	stale.startCore()
 	expectStall(t, s)
 }
 
 func TestLateFirstStartIsNotStale(t *testing.T) {
 	s := newSimulation(1)
 	for _, h := range s.hosts[:5] {
-		h.start()
+		h.startCore()
 	}
 	measureLatencies(t, s, 2*time.Second)
-	s.hosts[4].crash()
-	s.hosts[5].start()
+	s.hosts[4].simulateCrash()
+	s.hosts[5].startCore()
 	measureLatencies(t, s, time.Second)
 }
 
@@ -155,7 +155,7 @@ func TestReportsFromDifferentTimesDoNotAddUp(t *testing.T) {
 		return isVictimLink == isIsolatedLink
 	}
 	wipeOnceLinksAreEmpty := func(h *simHost) {
-		h.crash()
+		h.simulateCrash()
 		s.runFor(100 * time.Millisecond)
 		wipeAndRestart(h)
 	}
@@ -178,27 +178,27 @@ func TestReportsFromDifferentTimesDoNotAddUp(t *testing.T) {
 // Two peers lag and two hide their certificates, so all four reports are low.
 func TestFourReportsDoNotBoundEarlierVotes(t *testing.T) {
 	f := newFixture(t)
-	f.receive(1, makeCertificate(makeNullifySubject(4)))
-	f.advance(time.Second)
+	f.receiveMessage(1, makeCertificate(makeNullifySubject(4)))
+	f.advanceClock(time.Second)
 	f.expectVote(makeNullifySubject(5), true)
 	f.records, f.sent = nil, nil
-	f.start()
+	f.startCore()
 	for range 100 {
 		f.receiveReports(f.core.recovery.challenge, protocol.NewPartySet(1, 2, 3, 4))
-		f.advance(10 * time.Millisecond)
+		f.advanceClock(10 * time.Millisecond)
 	}
 	block := f.makeBlock(5, nil)
-	f.receive(1, makeCertificate(makeSubject(Notarize, block)))
+	f.receiveMessage(1, makeCertificate(makeSubject(Notarize, block)))
 	f.expectVote(makeSubject(Finalize, block), false)
 }
 
 func TestReportsForEarlierStartAreIgnored(t *testing.T) {
 	f := newFixture(t)
 	earlierChallenge := f.core.recovery.challenge
-	f.start()
+	f.startCore()
 	for range 100 {
 		f.receiveReports(earlierChallenge, f.core.others)
-		f.advance(10 * time.Millisecond)
+		f.advanceClock(10 * time.Millisecond)
 	}
 	if phase := f.core.GetStatus().Phase; phase != PhaseQuerying {
 		t.Errorf("phase is %s, expected %s", phase, PhaseQuerying)
@@ -250,7 +250,7 @@ func TestMemoryAndVoteLogStayBounded(t *testing.T) {
 	s := newSimulation(1)
 	s.limits.compactionBytes, s.limits.blockWindow = 10_000, 16
 	for _, h := range s.hosts {
-		h.start()
+		h.startCore()
 	}
 	measureLatencies(t, s, 20*time.Second)
 	h := s.hosts[0]

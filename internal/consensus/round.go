@@ -54,7 +54,7 @@ func (c *Core) handleVote(from protocol.PartyID, vote *Vote) {
 	if vote.Signer != from {
 		return
 	}
-	c.peers[from].rememberVote(vote)
+	c.peers[from].recordVote(vote)
 	if c.isInWindow(vote.View) {
 		c.countVote(vote)
 	}
@@ -135,7 +135,7 @@ func (c *Core) addCertificate(certificate *Certificate, holders protocol.PartySe
 		c.deferRecord(certificate)
 	}
 	if endsView || certificate.Kind == Finalize {
-		c.send(c.others&^holders, certificate)
+		c.sendMessage(c.others&^holders, certificate)
 	}
 	if certificate.View == c.view {
 		c.assessLeader(certificate.Kind)
@@ -153,7 +153,7 @@ func (c *Core) addCertificate(certificate *Certificate, holders protocol.PartySe
 func (c *Core) storeCertificate(certificate *Certificate) {
 	c.changed = true
 	for _, vote := range certificate.ListVotes() {
-		c.peers[vote.Signer].rememberVote(&vote)
+		c.peers[vote.Signer].recordVote(&vote)
 	}
 	r := c.getRound(certificate.View)
 	r.tallies[certificate.Kind].certificate = certificate
@@ -216,10 +216,10 @@ func (c *Core) castVote(subject Subject) {
 // sendOwnVote sends a leader's Notarize vote as a Proposal, and others as they are.
 func (c *Core) sendOwnVote(to protocol.PartySet, vote *Vote) {
 	if held := c.chain.blocks[vote.Digest]; vote.Kind == Notarize && GetLeader(vote.View) == c.self && held != nil {
-		c.send(to, &Proposal{Signature: vote.Signature, Block: held.block})
+		c.sendMessage(to, &Proposal{Signature: vote.Signature, Block: held.block})
 		return
 	}
-	c.send(to, vote)
+	c.sendMessage(to, vote)
 }
 
 // resendVotes repeats the stored votes that can still complete a certificate.
@@ -250,6 +250,6 @@ func (c *Core) listHighestCertificates() []*Certificate {
 
 func (c *Core) sendHighestCertificates(to protocol.PartySet) {
 	for _, certificate := range c.listHighestCertificates() {
-		c.send(to, certificate)
+		c.sendMessage(to, certificate)
 	}
 }

@@ -45,7 +45,7 @@ func (s *simulation) sendAsByzantine(h *simHost, message Outgoing) {
 	case s.drawBool(a.forgeryRate):
 		data = s.forgeMessage(mustParse(data)).Marshal()
 	}
-	s.broadcast(h, to, data)
+	s.broadcastMessage(h, to, data)
 }
 
 func (s *simulation) proposeAlteredBlock(h *simHost, to protocol.PartySet, block protocol.Block) {
@@ -73,7 +73,7 @@ func (s *simulation) proposeAlteredBlock(h *simHost, to protocol.PartySet, block
 		block.TimestampMS++
 	}
 	vote := signWithChecksum(h.id, Subject{Kind: Notarize, View: block.View, Digest: s.checker.observeBlock(&block)})
-	s.broadcast(h, to, (&Proposal{Signature: vote.Signature, Block: &block}).Marshal())
+	s.broadcastMessage(h, to, (&Proposal{Signature: vote.Signature, Block: &block}).Marshal())
 }
 
 // falsifyReport hides certificates and votes, and replays or forges a vote of the recipient.
@@ -119,5 +119,5 @@ func (s *simulation) exploitVotes(subject Subject, signers protocol.PartySet) {
 		certificate.Signatures[i] = signWithChecksum(signer, subject).Signature
 	}
 	event := simEvent{host: drawElement(s, s.hosts...), from: a.parties.Members()[0], data: certificate.Marshal()}
-	s.queue.push(s.now+drawElement(s, 0, 0, s.drawDuration(time.Second)), event)
+	s.queue.pushEvent(s.now+drawElement(s, 0, 0, s.drawDuration(time.Second)), event)
 }

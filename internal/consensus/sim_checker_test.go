@@ -18,7 +18,7 @@ type simCounts struct {
 	schedules, beyondBound, blocks, views, starts, rollbacks, staleStarts, rejoins, resumedVotes, doubleVotes, syncs uint64
 }
 
-func (c *simCounts) add(other simCounts) {
+func (c *simCounts) addCounts(other simCounts) {
 	c.schedules += other.schedules
 	c.beyondBound += other.beyondBound
 	c.blocks += other.blocks

@@ -37,7 +37,7 @@ func (s *simulation) submitEnvelope(spread time.Duration) int {
 	for _, h := range s.hosts {
 		delay := s.drawDuration(spread)
 		envelope.readyAt[h.index] = s.now + delay
-		s.schedule(delay, h.wake)
+		s.scheduleAction(delay, h.wakeCore)
 	}
 	s.envelopes = append(s.envelopes, envelope)
 	return len(s.envelopes) - 1
@@ -87,10 +87,10 @@ func (s *simulation) addHost(id protocol.PartyID) *simHost {
 
 func (h *simHost) getClock() time.Time { return simEpoch.Add(h.sim.now + h.clockOffset) }
 
-// schedule runs action after delay unless the host crashes first.
-func (h *simHost) schedule(delay time.Duration, action func()) {
+// scheduleAction runs action after delay unless the host crashes first.
+func (h *simHost) scheduleAction(delay time.Duration, action func()) {
 	incarnation := h.incarnation
-	h.sim.schedule(delay, func() {
+	h.sim.scheduleAction(delay, func() {
 		if h.incarnation == incarnation {
 			action()
 			h.takeOutput()
@@ -98,7 +98,7 @@ func (h *simHost) schedule(delay time.Duration, action func()) {
 	})
 }
 
-func (h *simHost) start() {
+func (h *simHost) startCore() {
 	if h.core != nil {
 		return
 	}
@@ -133,13 +133,13 @@ func (h *simHost) announceLinks(connected bool) {
 	}
 	for _, peer := range s.hosts {
 		if peer.core != nil && peer != h {
-			peer.schedule(s.network.delay, func() { peer.core.SetConnected(peer.getClock(), h.id, h.core != nil) })
+			peer.scheduleAction(s.network.delay, func() { peer.core.SetConnected(peer.getClock(), h.id, h.core != nil) })
 		}
 	}
 }
 
-// crash keeps a random prefix of the writes that are not yet durable.
-func (h *simHost) crash() {
+// simulateCrash keeps a random prefix of the writes that are not yet durable.
+func (h *simHost) simulateCrash() {
 	if h.core == nil {
 		return
 	}
@@ -162,7 +162,7 @@ func (h *simHost) takeBackup() {
 
 // replaceDisk crashes the host and makes its party faulty until it has rejoined.
 func (h *simHost) replaceDisk(disk simDisk) {
-	h.crash()
+	h.simulateCrash()
 	h.sim.logf("host %d (%s) is rolled back", h.index, h.id)
 	h.disk = simDisk{records: slices.Clip(disk.records), blocks: slices.Clip(disk.blocks)}
 	h.sim.checker.observeRollback(h.id)
@@ -175,14 +175,14 @@ func (h *simHost) writeRecords(records [][]byte, replace bool) {
 	h.disk.records = append(h.disk.records, records...)
 }
 
-func (h *simHost) receive(from protocol.PartyID, data []byte) {
+func (h *simHost) receiveMessage(from protocol.PartyID, data []byte) {
 	if h.core != nil {
 		h.core.Receive(h.getClock(), from, data)
 		h.takeOutput()
 	}
 }
 
-func (h *simHost) wake() {
+func (h *simHost) wakeCore() {
 	if h.core != nil {
 		h.core.Wake(h.getClock())
 		h.takeOutput()
@@ -211,7 +211,7 @@ func (h *simHost) takeOutput() {
 	}
 	if output.NeedsSync && !h.isSyncing {
 		h.isSyncing = true
-		h.schedule(4*s.network.delay+s.drawDuration(50*time.Millisecond), h.syncFromPeer)
+		h.scheduleAction(4*s.network.delay+s.drawDuration(50*time.Millisecond), h.syncFromPeer)
 	}
 	if wakeAt := output.Deadline.Sub(simEpoch) - h.clockOffset; wakeAt < h.wakeAt {
 		h.scheduleWake(wakeAt)
@@ -220,7 +220,7 @@ func (h *simHost) takeOutput() {
 
 func (h *simHost) scheduleWake(wakeAt time.Duration) {
 	h.wakeAt = wakeAt
-	h.schedule(wakeAt-h.sim.now, func() {
+	h.scheduleAction(wakeAt-h.sim.now, func() {
 		if h.wakeAt == wakeAt {
 			h.wakeAt = never
 			h.core.Wake(h.getClock())
@@ -231,7 +231,7 @@ func (h *simHost) scheduleWake(wakeAt time.Duration) {
 func (h *simHost) startWriting(output Output) {
 	h.writing = &output
 	hasRejoined := h.core.recovery.rejoined
-	h.schedule(h.sim.drawDuration(h.sim.diskDelay), func() {
+	h.scheduleAction(h.sim.drawDuration(h.sim.diskDelay), func() {
 		h.writeRecords(output.Records, output.ReplaceRecords)
 		h.writing, h.storableHeight = nil, len(h.chain)
 		if hasRejoined {
@@ -244,7 +244,7 @@ func (h *simHost) startWriting(output Output) {
 func (h *simHost) startStoring() {
 	h.isStoring = true
 	height := h.storableHeight
-	h.schedule(h.sim.drawDuration(h.sim.storeDelay), func() {
+	h.scheduleAction(h.sim.drawDuration(h.sim.storeDelay), func() {
 		h.isStoring, h.disk.blocks = false, h.chain[:height]
 		h.core.NotifyStored(h.getClock(), uint64(height))
 	})
@@ -263,15 +263,15 @@ func (h *simHost) sendMessages(messages []Outgoing) {
 		if s.adversary.parties.Contains(h.id) {
 			s.sendAsByzantine(h, message)
 		} else {
-			s.broadcast(h, message.To, message.Data)
+			s.broadcastMessage(h, message.To, message.Data)
 		}
 	}
 }
 
-func (s *simulation) broadcast(from *simHost, to protocol.PartySet, data []byte) {
+func (s *simulation) broadcastMessage(from *simHost, to protocol.PartySet, data []byte) {
 	for _, peer := range s.hosts {
 		if to.Contains(peer.id) {
-			s.transmit(from, peer, data)
+			s.transmitMessage(from, peer, data)
 		}
 	}
 }

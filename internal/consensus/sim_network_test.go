@@ -59,7 +59,7 @@ type eventQueue struct {
 
 const eventIndexBits = 24
 
-func (q *eventQueue) push(at time.Duration, event simEvent) {
+func (q *eventQueue) pushEvent(at time.Duration, event simEvent) {
 	index := len(q.events)
 	if last := len(q.free) - 1; last >= 0 {
 		index, q.free = q.free[last], q.free[:last]
@@ -82,7 +82,7 @@ func (q *eventQueue) peekTime() time.Duration {
 	return time.Duration(q.keys[0]>>eventIndexBits) * time.Microsecond
 }
 
-func (q *eventQueue) pop() simEvent {
+func (q *eventQueue) popEvent() simEvent {
 	index, last := int(q.keys[0]&(1<<eventIndexBits-1)), len(q.keys)-1
 	key, position := q.keys[last], 0
 	for child := 1; child < last; position, child = child, 2*child+1 {
@@ -166,24 +166,24 @@ func drawElement[T any](s *simulation, elements ...T) T {
 	return elements[s.random.IntN(len(elements))]
 }
 
-func (s *simulation) schedule(delay time.Duration, action func()) {
-	s.queue.push(s.now+delay, simEvent{action: action})
+func (s *simulation) scheduleAction(delay time.Duration, action func()) {
+	s.queue.pushEvent(s.now+delay, simEvent{action: action})
 }
 
-// transmit sends data from one host to another over the faulty network.
-func (s *simulation) transmit(from, to *simHost, data []byte) {
+// transmitMessage sends data from one host to another over the faulty network.
+func (s *simulation) transmitMessage(from, to *simHost, data []byte) {
 	n := &s.network
 	if n.blocked[from.index][to.index] || s.drawBool(n.lossRates[data[1]]) || s.intercept != nil && !s.intercept(from, to, data) {
 		return
 	}
 	event := simEvent{host: to, from: from.id, data: data}
 	if s.drawBool(n.lateRate) {
-		s.queue.push(s.now+s.drawDuration(2*time.Second), event)
+		s.queue.pushEvent(s.now+s.drawDuration(2*time.Second), event)
 		if s.drawBool(0.5) {
 			return
 		}
 	}
-	s.queue.push(s.now+n.delay+s.drawDuration(n.jitter), event)
+	s.queue.pushEvent(s.now+n.delay+s.drawDuration(n.jitter), event)
 }
 
 // runUntil processes events until isDone, which it polls every 20 virtual
@@ -201,10 +201,10 @@ func (s *simulation) runFor(duration time.Duration) {
 	end := s.now + duration
 	for at := s.queue.peekTime(); at <= end; at = s.queue.peekTime() {
 		s.now = max(s.now, at)
-		if event := s.queue.pop(); event.action != nil {
+		if event := s.queue.popEvent(); event.action != nil {
 			event.action()
 		} else {
-			event.host.receive(event.from, event.data)
+			event.host.receiveMessage(event.from, event.data)
 		}
 	}
 	s.now = end

@@ -49,7 +49,7 @@ func newSchedule(seed uint64) *schedule {
 	maxSkew := s.drawMilliseconds(5, 5, 4000)
 	for _, h := range s.hosts {
 		h.clockOffset = s.drawDuration(maxSkew)
-		s.schedule(s.drawDuration(100*time.Millisecond), h.start)
+		s.scheduleAction(s.drawDuration(100*time.Millisecond), h.startCore)
 	}
 	return s
 }
@@ -108,9 +108,9 @@ func (s *schedule) changeNetwork() {
 }
 
 func (s *schedule) scheduleRestart(h *simHost) {
-	s.schedule(s.drawDuration(s.drawMilliseconds(0, 50, 600)), func() {
+	s.scheduleAction(s.drawDuration(s.drawMilliseconds(0, 50, 600)), func() {
 		if !s.healed {
-			h.start()
+			h.startCore()
 		}
 	})
 }
@@ -118,7 +118,7 @@ func (s *schedule) scheduleRestart(h *simHost) {
 // rollBack gives h an old or empty disk if the fault bound allows it, and
 // otherwise only crashes it.
 func (s *schedule) rollBack(h *simHost) {
-	h.crash()
+	h.simulateCrash()
 	if (s.adversary.parties | s.checker.rolledBack).With(h.id).Count() <= s.faultBound {
 		latest := h.backups[len(h.backups)-1]
 		h.replaceDisk(drawElement(s.simulation, simDisk{}, latest, latest, drawElement(s.simulation, h.backups...),
@@ -141,7 +141,7 @@ func (s *schedule) rollBackAfterVote() {
 		if s.drawBool(0.7) {
 			s.network.lossRates[typeCertificate], s.network.lossRates[typeVote], s.network.lossRates[typeProposal] = 1, 1, 1
 		}
-		s.schedule(0, func() {
+		s.scheduleAction(0, func() {
 			if !s.healed {
 				s.rollBack(h)
 			}
@@ -156,13 +156,13 @@ func (s *schedule) injectFault() {
 	case 5, 6:
 		s.network = networkConditions{delay: s.baseDelay, jitter: s.baseDelay}
 	case 7, 8:
-		h.crash()
+		h.simulateCrash()
 		s.scheduleRestart(h)
 	case 9:
 		share := s.drawRate(0.4, 1)
 		for _, h := range s.hosts {
 			if s.drawBool(share) {
-				h.crash()
+				h.simulateCrash()
 				s.scheduleRestart(h)
 			}
 		}
@@ -177,16 +177,16 @@ func (s *schedule) injectFault() {
 	}
 }
 
-// heal ends the faults of the network, and leaves as few as five honest parties
+// removeFaults ends the faults of the network, and leaves as few as five honest parties
 // running. It returns those.
-func (s *schedule) heal() []*simHost {
+func (s *schedule) removeFaults() []*simHost {
 	s.logf("healed")
 	s.healed, s.onVote = true, nil
 	s.network = networkConditions{delay: s.baseDelay, jitter: s.baseDelay / 2}
 	s.diskDelay, s.storeDelay = time.Millisecond, 5*time.Millisecond
 	if s.drawBool(0.2) {
 		for _, h := range s.hosts {
-			h.crash()
+			h.simulateCrash()
 		}
 	}
 	faulty := s.adversary.parties | s.checker.rolledBack
@@ -199,10 +199,10 @@ func (s *schedule) heal() []*simHost {
 	var honest []*simHost
 	for _, h := range s.hosts {
 		if dead.Contains(h.id) {
-			h.crash()
+			h.simulateCrash()
 			continue
 		}
-		h.start()
+		h.startCore()
 		if !s.adversary.parties.Contains(h.id) {
 			honest = append(honest, h)
 		}
@@ -210,7 +210,7 @@ func (s *schedule) heal() []*simHost {
 	return honest
 }
 
-func (s *schedule) run() {
+func (s *schedule) runSchedule() {
 	s.runFor(s.drawDuration(time.Second))
 	faultGap := s.drawMilliseconds(60, 300, 600)
 	for range 2 + s.random.IntN(9) {
@@ -221,7 +221,7 @@ func (s *schedule) run() {
 		s.injectFault()
 	}
 	s.runFor(s.drawDuration(faultGap))
-	honest := s.heal()
+	honest := s.removeFaults()
 	if (s.adversary.parties | s.checker.rolledBack).Count() > protocol.MaxFaulty {
 		s.runFor(time.Second)
 		return
@@ -261,7 +261,7 @@ func runSchedule(seed uint64) (counts simCounts, err error) {
 			err = fmt.Errorf("seed %d at %s: %v", seed, s.now, violation)
 		}
 	}()
-	s.run()
+	s.runSchedule()
 	return counts, nil
 }
 
@@ -281,7 +281,7 @@ func TestSimulation(t *testing.T) {
 					t.Error(err)
 				}
 				mutex.Lock()
-				total.add(counts)
+				total.addCounts(counts)
 				mutex.Unlock()
 			}
 		})

@@ -56,7 +56,7 @@ func (c *Core) handleProposal(from protocol.PartyID, proposal *Proposal) {
 }
 
 // actInView proposes, votes and resends in the current view. A vote can end the
-// view, in which case step calls it again.
+// view, in which case applyRules calls it again.
 func (c *Core) actInView() {
 	c.chain.viewFetch.request = BackfillRequest{}
 	view, r := c.view, c.getRound(c.view)
@@ -151,7 +151,7 @@ func (c *Core) selectParent() (*heldBlock, []*protocol.Block, bool) {
 			break
 		}
 		if c.findCertificate(Nullify, view) == nil {
-			c.fetch(&c.chain.viewFetch, BackfillRequest{AboveView: finalView, ThroughView: view})
+			c.requestBackfill(&c.chain.viewFetch, BackfillRequest{AboveView: finalView, ThroughView: view})
 			return nil, nil, false
 		}
 	}
@@ -204,7 +204,7 @@ func (c *Core) checkParentCertificates(block *protocol.Block) Verdict {
 		}
 		certificate := c.findCertificate(kind, view)
 		if certificate == nil {
-			c.fetch(&c.chain.viewFetch, BackfillRequest{AboveView: max(finalView, block.ParentView, 1) - 1, ThroughView: view})
+			c.requestBackfill(&c.chain.viewFetch, BackfillRequest{AboveView: max(finalView, block.ParentView, 1) - 1, ThroughView: view})
 			return Pending
 		}
 		if kind == Notarize {

@@ -191,7 +191,7 @@ func (c *Core) replayMessage(data []byte) error {
 		if message.Signer == c.self {
 			c.storeOwnVote(message)
 		} else {
-			c.peers[message.Signer].rememberVote(message)
+			c.peers[message.Signer].recordVote(message)
 		}
 	case *Certificate:
 		if c.isNewCertificate(message.Subject) {

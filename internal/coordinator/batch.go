@@ -119,7 +119,7 @@ func mergeChunks(queue []*chunk) *batch {
 	merged := &batch{work: work{checkpoint: queue[0].checkpoint, holders: queue[0].holders}}
 	itemCount := 0
 	for i, next := range queue {
-		if next == nil || next.holders != merged.holders || slices.ContainsFunc(merged.chunks, next.overlaps) {
+		if next == nil || next.holders != merged.holders || slices.ContainsFunc(merged.chunks, next.overlapsChunk) {
 			continue
 		}
 		if itemCount+len(next.items) > wire.MaxSigningItems || merged.byteCount+next.byteCount > maxBatchBytes {
@@ -140,9 +140,9 @@ func mergeChunks(queue []*chunk) *batch {
 	return merged
 }
 
-// overlaps reports whether the chunks' index ranges intersect, as after a retry.
+// overlapsChunk reports whether the chunks' index ranges intersect, as after a retry.
 // A proof needs distinct indexes, so such chunks go in different batches.
-func (c *chunk) overlaps(other *chunk) bool {
+func (c *chunk) overlapsChunk(other *chunk) bool {
 	return c.indexes[0] <= other.indexes[len(other.indexes)-1] && other.indexes[0] <= c.indexes[len(c.indexes)-1]
 }
 

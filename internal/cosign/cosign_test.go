@@ -25,8 +25,8 @@ func createCheckpoint(parties ...protocol.PartyID) *wire.Checkpoint {
 }
 
 func TestVerifyQuorum(t *testing.T) {
-	if got, err := VerifyQuorum(cluster.Genesis, createCheckpoint(7, 2, 3, 4, 5)); err != nil || got != head {
-		t.Fatalf("got %+v and error %v, expected %+v", got, err, head)
+	if actual, err := VerifyQuorum(cluster.Genesis, createCheckpoint(7, 2, 3, 4, 5)); err != nil || actual != head {
+		t.Fatalf("got %+v and error %v, expected %+v", actual, err, head)
 	}
 	otherOrigin := *cluster.Genesis
 	otherOrigin.Origin = "example.com/other"

@@ -48,9 +48,9 @@ func newPipe(proxy *Proxy, direction Direction, source, destination *net.TCPConn
 	}
 }
 
-// run returns when the end of the stream is delivered, the destination fails or
+// forwardBytes returns when the end of the stream is delivered, the destination fails or
 // ctx ends. The opposite pipe reports a failed destination to the source.
-func (p *pipe) run(ctx context.Context) {
+func (p *pipe) forwardBytes(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	var reader sync.WaitGroup
 	reader.Go(func() { p.readChunks(ctx) })

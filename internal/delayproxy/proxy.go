@@ -96,8 +96,8 @@ func (p *Proxy) forwardConnection(ctx context.Context, dialer *net.TCPConn) {
 	})
 	defer stop()
 	var pipes sync.WaitGroup
-	pipes.Go(func() { newPipe(p, Upstream, dialer, target).run(ctx) })
-	pipes.Go(func() { newPipe(p, Downstream, target, dialer).run(ctx) })
+	pipes.Go(func() { newPipe(p, Upstream, dialer, target).forwardBytes(ctx) })
+	pipes.Go(func() { newPipe(p, Downstream, target, dialer).forwardBytes(ctx) })
 	pipes.Wait()
 }
 

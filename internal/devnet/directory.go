@@ -122,9 +122,9 @@ func (d *directory) loadState(options *Options) (err error) {
 
 func (d *directory) saveState() error { return statedir.WriteJSON(d.lock, stateFileName, d.state) }
 
-// prepare returns the genesis, after the offline ceremony if the directory is
+// prepareGenesis returns the genesis, after the offline ceremony if the directory is
 // new. The addresses follow the current base port; the cluster ID omits them.
-func (d *directory) prepare() (*protocol.Genesis, error) {
+func (d *directory) prepareGenesis() (*protocol.Genesis, error) {
 	if err := errors.Join(d.saveState(), os.MkdirAll(d.getPath(logDirectory), 0o700)); err != nil {
 		return nil, err
 	}

@@ -19,7 +19,7 @@ const maxRoundTrip = 500 * time.Millisecond
 // them; without Options.LinkProxies the parties share them too.
 type links [protocol.PartyCount + 1][protocol.PartyCount + 1]*delayproxy.Proxy
 
-func (l *links) start(ports portRange, options *Options) error {
+func (l *links) startProxies(ports portRange, options *Options) error {
 	for _, to := range protocol.AllParties.Members() {
 		for from := range protocol.PartyID(len(l)) {
 			address := "127.0.0.1:0"
@@ -49,7 +49,7 @@ func (l *links) getPartyAddresses(from protocol.PartyID) config.PartyAddresses {
 	return addresses
 }
 
-func (l *links) close() {
+func (l *links) closeProxies() {
 	for from := range l {
 		for _, proxy := range l[from] {
 			if proxy != nil {

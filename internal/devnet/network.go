@@ -34,7 +34,7 @@ type Network struct {
 // can sign with every key and dev.json is written. ctx bounds only the start;
 // the caller must call Stop.
 func Start(ctx context.Context, options Options) (*Network, error) {
-	if err := options.normalize(); err != nil {
+	if err := options.normalizeFields(); err != nil {
 		return nil, err
 	}
 	directory, err := openDirectory(&options)
@@ -42,7 +42,7 @@ func Start(ctx context.Context, options Options) (*Network, error) {
 		return nil, err
 	}
 	network := &Network{options: options, directory: directory, ports: portRange(directory.state.BasePort)}
-	if err := network.start(ctx); err != nil {
+	if err := network.startCluster(ctx); err != nil {
 		_ = network.Stop()
 		return nil, err
 	}
@@ -79,7 +79,7 @@ func (n *Network) Stop() (err error) {
 			stopping.Go(func() { failures[i] = process.Stop() })
 		}
 		stopping.Wait()
-		n.links.close()
+		n.links.closeProxies()
 		err = errors.Join(err, errors.Join(failures...), n.directory.lock.Close())
 	})
 	return err
@@ -88,11 +88,11 @@ func (n *Network) Stop() (err error) {
 func (n *Network) isProxied() bool       { return n.options.RoundTrip > 0 || n.options.LinkProxies }
 func (n *Network) getGatewayURL() string { return "http://" + n.ports.getAddress(gatewayOffset) }
 
-func (n *Network) start(ctx context.Context) (err error) {
+func (n *Network) startCluster(ctx context.Context) (err error) {
 	if err := n.ports.checkFree(n.options.SignerCount, n.isProxied()); err != nil {
 		return err
 	}
-	if n.Genesis, err = n.directory.prepare(); err != nil {
+	if n.Genesis, err = n.directory.prepareGenesis(); err != nil {
 		return err
 	}
 	if err := n.startParties(); err != nil {
@@ -125,7 +125,7 @@ func (n *Network) start(ctx context.Context) (err error) {
 // gateway, which needs the policy.
 func (n *Network) startParties() error {
 	if n.isProxied() {
-		if err := n.links.start(n.ports, &n.options); err != nil {
+		if err := n.links.startProxies(n.ports, &n.options); err != nil {
 			return err
 		}
 	}

@@ -72,8 +72,8 @@ type SignerPlan struct {
 // GetKeyID returns the ID of the payout key with the given index.
 func GetKeyID(index int) string { return fmt.Sprintf("key-%d", index) }
 
-// normalize validates o and sets the defaults that do not depend on the directory.
-func (o *Options) normalize() (err error) {
+// normalizeFields validates o and sets the defaults that do not depend on the directory.
+func (o *Options) normalizeFields() (err error) {
 	o.SignerCount = cmp.Or(o.SignerCount, 1)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	switch {

@@ -27,7 +27,7 @@ func TestProofsAndCiphertextsAreBound(t *testing.T) {
 		t.Fatal(err)
 	}
 	ciphertext := dealing.Ciphertexts[1]
-	shares, err := c.decrypt(key, sharesDomain, 1, 2, ciphertext)
+	shares, err := c.decryptAsRecipient(key, sharesDomain, 1, 2, ciphertext)
 	if err != nil || c.verifyDealing(dealing, 1, 2, shares) != nil {
 		t.Fatalf("valid dealing is rejected; decryption error: %v", err)
 	}
@@ -39,10 +39,10 @@ func TestProofsAndCiphertextsAreBound(t *testing.T) {
 		"proof for another ceremony":       otherCeremony.verifyDealing(dealing, 1, 2, shares),
 		"proof for another key":            c.verifyDealing(&Dealing{Contributions: swapHalves(dealing.Contributions)}, 1, 2, swapHalves(shares)),
 		"shares of another recipient":      c.verifyDealing(dealing, 1, 3, shares),
-		"ciphertext of another dealer":     getError(c.decrypt(key, sharesDomain, 3, 2, ciphertext)),
-		"ciphertext for another recipient": getError(c.decrypt(key, sharesDomain, 1, 3, ciphertext)),
-		"ciphertext of another ceremony":   getError(otherCeremony.decrypt(key, sharesDomain, 1, 2, ciphertext)),
-		"shares as a seed":                 getError(c.decrypt(key, seedDomain, 1, 2, ciphertext)),
+		"ciphertext of another dealer":     getError(c.decryptAsRecipient(key, sharesDomain, 3, 2, ciphertext)),
+		"ciphertext for another recipient": getError(c.decryptAsRecipient(key, sharesDomain, 1, 3, ciphertext)),
+		"ciphertext of another ceremony":   getError(otherCeremony.decryptAsRecipient(key, sharesDomain, 1, 2, ciphertext)),
+		"shares as a seed":                 getError(c.decryptAsRecipient(key, seedDomain, 1, 2, ciphertext)),
 	} {
 		if err == nil {
 			t.Errorf("%s is accepted", name)

@@ -86,7 +86,7 @@ func (c *Ceremony) createDealing(genesis *protocol.Genesis, dealer protocol.Part
 		}
 		payload = append(payload, ciphertext...)
 	}
-	seedCiphertext, err := c.encrypt(genesis, seedDomain, dealer, dealer, seed)
+	seedCiphertext, err := c.encryptForRecipient(genesis, seedDomain, dealer, dealer, seed)
 	if err != nil {
 		return nil, err
 	}

@@ -19,10 +19,10 @@ const (
 
 // EncryptShares returns the ciphertext of a dealing for recipient.
 func (c *Ceremony) EncryptShares(genesis *protocol.Genesis, dealer, recipient protocol.PartyID, shares []byte) ([]byte, error) {
-	return c.encrypt(genesis, sharesDomain, dealer, recipient, shares)
+	return c.encryptForRecipient(genesis, sharesDomain, dealer, recipient, shares)
 }
 
-func (c *Ceremony) encrypt(genesis *protocol.Genesis, domain string, dealer, recipient protocol.PartyID, plaintext []byte) ([]byte, error) {
+func (c *Ceremony) encryptForRecipient(genesis *protocol.Genesis, domain string, dealer, recipient protocol.PartyID, plaintext []byte) ([]byte, error) {
 	publicKey, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(genesis.Party(recipient).EncryptionKey)
 	if err != nil {
 		return nil, fmt.Errorf("encryption key of %v: %w", recipient, err)
@@ -34,7 +34,7 @@ func (c *Ceremony) encrypt(genesis *protocol.Genesis, domain string, dealer, rec
 	return ciphertext, nil
 }
 
-func (c *Ceremony) decrypt(privateKey hpke.PrivateKey, domain string, dealer, recipient protocol.PartyID, ciphertext []byte) ([]byte, error) {
+func (c *Ceremony) decryptAsRecipient(privateKey hpke.PrivateKey, domain string, dealer, recipient protocol.PartyID, ciphertext []byte) ([]byte, error) {
 	plaintext, err := hpke.Open(privateKey, hpke.HKDFSHA256(), hpke.AES256GCM(), c.buildInfo(domain, dealer, recipient), ciphertext)
 	if err != nil {
 		return nil, fmt.Errorf("decrypt the ciphertext from %v: %w", dealer, err)

@@ -87,7 +87,7 @@ func parseSignedHeader(genesis *protocol.Genesis, data []byte) (*Message, error)
 	if _, err := binary.Decode(data, binary.BigEndian, &m.Header); err != nil {
 		return nil, fmt.Errorf("decode ceremony message: %w", err)
 	}
-	if err := m.validate(); err != nil {
+	if err := m.validateFields(); err != nil {
 		return nil, err
 	}
 	input := protocol.BuildSigningInput(messageContext, genesis.ClusterID(), data[:headerSize])
@@ -97,7 +97,7 @@ func parseSignedHeader(genesis *protocol.Genesis, data []byte) (*Message, error)
 	return m, nil
 }
 
-func (h *Header) validate() error {
+func (h *Header) validateFields() error {
 	if h.Version != formatVersion {
 		return fmt.Errorf("ceremony message has version %d, expected %d", h.Version, formatVersion)
 	}

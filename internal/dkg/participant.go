@@ -242,7 +242,7 @@ func (p *Participant) readShares(c *openCeremony, dealer, recipient protocol.Par
 	if answer := dealing.answers[recipient-1]; answer != nil {
 		return slices.Clone(answer), nil
 	}
-	return c.decrypt(p.decryptionKey, sharesDomain, dealer, recipient, dealing.Ciphertexts[recipient-1])
+	return c.decryptAsRecipient(p.decryptionKey, sharesDomain, dealer, recipient, dealing.Ciphertexts[recipient-1])
 }
 
 // GetPendingMessages returns the bodies of the messages that this party owes,

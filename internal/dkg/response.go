@@ -73,7 +73,7 @@ func (p *Participant) listOwedAnswers(c *openCeremony) (answers [][]byte, err er
 		if dealing.answers[accuser-1] != nil {
 			continue
 		}
-		seed, err := c.decrypt(p.decryptionKey, seedDomain, p.self, p.self, dealing.SeedCiphertext)
+		seed, err := c.decryptAsRecipient(p.decryptionKey, seedDomain, p.self, p.self, dealing.SeedCiphertext)
 		if err != nil {
 			return nil, err
 		}

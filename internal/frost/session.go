@@ -119,7 +119,7 @@ func (s *Session) Aggregate(verifier *Verifier, shares [][]byte) (signatures []b
 			}
 			batch.addSignature(&responses[i], &s.groupCommitments[i], &s.transcripts[i].challenge, publicKey)
 		}
-		if batch.verify() {
+		if batch.verifySignatures() {
 			return s.encodeSignatures(responses), 0, nil
 		}
 	}

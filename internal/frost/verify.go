@@ -63,7 +63,7 @@ func (v *Verifier) VerifyBatch(batch []SignedMessage) bool {
 		challenge := hashes.computeChallenge(encodedR, statement{&signed.PublicKey, signed.Message})
 		equations.addSignature(&response, &groupCommitments[i], &challenge, publicKey)
 	}
-	return equations.verify()
+	return equations.verifySignatures()
 }
 
 func (v *Verifier) decodePublicKey(encoding *[32]byte) (*edwards25519.Point, error) {
@@ -96,7 +96,7 @@ func (b signatureBatch) addSignature(response *edwards25519.Scalar, groupCommitm
 	b.keyScalars[publicKey] = *keyScalar.MultiplyAdd(&weight, challenge, &keyScalar)
 }
 
-func (b signatureBatch) verify() bool {
+func (b signatureBatch) verifySignatures() bool {
 	for publicKey, scalar := range b.keyScalars {
 		b.equations.AddTerm(&scalar, publicKey)
 	}

@@ -141,7 +141,7 @@ func (l *Ledger) Apply(timestampMS uint64, proposal *ApprovedProposal) error {
 	if err := proposal.CheckExpiry(timestampMS); err != nil {
 		return err
 	}
-	draft := transaction{permissions: l.clone(), genesis: l.genesis, createdMS: proposal.CreatedMS, timestampMS: timestampMS}
+	draft := transaction{permissions: l.clonePermissions(), genesis: l.genesis, createdMS: proposal.CreatedMS, timestampMS: timestampMS}
 	for i := range proposal.Operations {
 		operation := &proposal.Operations[i]
 		if err := draft.applyOperation(operation); err != nil {
@@ -153,7 +153,7 @@ func (l *Ledger) Apply(timestampMS uint64, proposal *ApprovedProposal) error {
 	return nil
 }
 
-func (p *permissions) clone() permissions {
+func (p *permissions) clonePermissions() permissions {
 	return permissions{
 		keyIDs:      slices.Clip(p.keyIDs),
 		keys:        slices.Clone(p.keys),

@@ -96,9 +96,9 @@ func UnfreezeKeys(keyIDs []string) Operation {
 	return Operation{Kind: KindUnfreezeKeys, KeyPatterns: compressKeyIDs(keyIDs)}
 }
 
-// marshal writes kind (1), submitter_id (1 + n), public key (1 + n) and the key
+// marshalFields writes kind (1), submitter_id (1 + n), public key (1 + n) and the key
 // patterns (3 + n, each 1 + n). Fields that the kind does not use are empty.
-func (o *Operation) marshal(builder *cryptobyte.Builder) {
+func (o *Operation) marshalFields(builder *cryptobyte.Builder) {
 	builder.AddUint8(uint8(o.Kind))
 	addShortBytes(builder, []byte(o.SubmitterID))
 	addShortBytes(builder, o.PublicKey)
@@ -128,14 +128,14 @@ func parseOperation(input *cryptobyte.String) (Operation, error) {
 		}
 		operation.KeyPatterns = append(operation.KeyPatterns, string(pattern))
 	}
-	err := operation.validate()
+	err := operation.validateFields()
 	if err == nil {
 		operation.keyIDs, err = expandKeyPatterns(operation.KeyPatterns)
 	}
 	return operation, err
 }
 
-func (o *Operation) validate() error {
+func (o *Operation) validateFields() error {
 	spec, isKnown := kindSpecs[o.Kind]
 	switch {
 	case !isKnown:

@@ -64,7 +64,7 @@ func NewProposalAt(genesis *protocol.Genesis, created, expiry time.Time, operati
 	builder.AddUint64(uint64(created.UnixMilli()))
 	builder.AddUint64(uint64(expiry.UnixMilli()))
 	for i := range operations {
-		operations[i].marshal(&builder)
+		operations[i].marshalFields(&builder)
 	}
 	data, err := builder.Bytes()
 	if err != nil {

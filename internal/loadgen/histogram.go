@@ -50,7 +50,7 @@ func (h *histogram) addAnswer(latency time.Duration) {
 	h.answerCount++
 }
 
-func (h *histogram) merge(other *histogram) {
+func (h *histogram) mergeCounts(other *histogram) {
 	for bucket, count := range other.counts {
 		h.counts[bucket] += count
 	}

@@ -98,7 +98,7 @@ func (r *recorder) buildReport(now time.Time, scheduleLength time.Duration) *Rep
 	report := &r.report
 	var total histogram
 	for start, second := range r.seconds {
-		total.merge(second)
+		total.mergeCounts(second)
 		report.Series = append(report.Series, Second{
 			Second: start, AnswerCount: second.answerCount, MissCount: second.missCount,
 			P50: second.computePercentile(50), P99: second.computePercentile(99),
@@ -108,7 +108,7 @@ func (r *recorder) buildReport(now time.Time, scheduleLength time.Duration) *Rep
 	for start := range max(len(r.seconds)-windowSeconds, 0) + 1 {
 		var window histogram
 		for _, second := range r.seconds[start:min(start+windowSeconds, len(r.seconds))] {
-			window.merge(second)
+			window.mergeCounts(second)
 		}
 		if p99 := window.computePercentile(99); p99 > report.WorstWindowP99 {
 			report.WorstWindowP99, report.WorstWindowStart = p99, start

@@ -67,7 +67,7 @@ func (o *Outcome) IsMiss() bool {
 	return o.Violation != nil || (o.Result.Err != nil && o.Result.Err.IsRetryable())
 }
 
-func (o *Options) validate() error {
+func (o *Options) validateFields() error {
 	switch {
 	case !(o.Rate > 0) || math.IsInf(o.Rate, 0) || o.Duration <= 0:
 		return fmt.Errorf("rate is %g and duration is %s, expected positive values", o.Rate, o.Duration)
@@ -97,7 +97,7 @@ type run struct {
 // early, and the report then covers what was sent. Wrong answers are counted in
 // the report; the error concerns only options.
 func Run(ctx context.Context, options Options) (*Report, error) {
-	if err := options.validate(); err != nil {
+	if err := options.validateFields(); err != nil {
 		return nil, err
 	}
 	verifyTime := measureVerifyTime()
@@ -126,7 +126,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	report := r.recorder.buildReport(time.Now(), getOffset(sentCount))
 	report.OfferedRate, report.BatchSize, report.KeyCount = options.Rate, options.BatchSize, len(options.KeyIDs)
 	report.VerifiedCount = r.checker.verifiedCount.Load()
-	report.setUsage(usage.stop(), verifyTime)
+	report.setUsage(usage.stopSampling(), verifyTime)
 	return report, nil
 }
 

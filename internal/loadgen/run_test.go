@@ -208,7 +208,7 @@ func TestUsageCountsScrapedAndLocalProcesses(t *testing.T) {
 		fmt.Fprint(w, "# TYPE process_resident_memory_bytes gauge\nprocess_resident_memory_bytes 1e+06\n")
 	}))
 	defer server.Close()
-	roles := startUsageMonitor([]Process{{Role: RoleReplica, AdminURL: server.URL}, {Role: "bench", PID: os.Getpid()}}).stop()
+	roles := startUsageMonitor([]Process{{Role: RoleReplica, AdminURL: server.URL}, {Role: "bench", PID: os.Getpid()}}).stopSampling()
 	report := &Report{ReceiptCount: 1000}
 	report.setUsage(roles, time.Microsecond)
 	if roles[0].CPUMicroseconds != 3000 || roles[0].PeakRSSBytes != 1e6 || report.CPUMicroseconds != 0 {

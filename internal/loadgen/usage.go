@@ -136,8 +136,8 @@ func startUsageMonitor(processes []Process) *usageMonitor {
 	return m
 }
 
-// stop takes the last samples and returns the sums by role.
-func (m *usageMonitor) stop() (roles []Usage) {
+// stopSampling takes the last samples and returns the sums by role.
+func (m *usageMonitor) stopSampling() (roles []Usage) {
 	close(m.stopped)
 	m.samplers.Wait()
 	for _, usage := range m.usages {

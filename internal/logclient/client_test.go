@@ -98,8 +98,8 @@ func TestFailsOverFromFaultyParties(t *testing.T) {
 		if root, err := readTree(t, client, view); err != nil || root != view.Root {
 			t.Errorf("%s: got root %x and error %v, expected %x", name, root, err, view.Root)
 		}
-		if got := client.ListInvalidResponders(); got&^askFirstTwo.Preferred != 0 || (got != 0) != test.isInvalid {
-			t.Errorf("%s: got invalid responders %07b", name, got)
+		if actual := client.ListInvalidResponders(); actual&^askFirstTwo.Preferred != 0 || (actual != 0) != test.isInvalid {
+			t.Errorf("%s: got invalid responders %07b", name, actual)
 		}
 	}
 }
@@ -188,7 +188,7 @@ func TestObeysRetryAfterAndFollowsNoRedirect(t *testing.T) {
 			}
 		}
 	}
-	if got := requestCount.Load(); got != 1 {
-		t.Errorf("the rate-limited party received %d requests, expected 1", got)
+	if actual := requestCount.Load(); actual != 1 {
+		t.Errorf("the rate-limited party received %d requests, expected 1", actual)
 	}
 }

@@ -10,14 +10,14 @@ import (
 )
 
 func TestFormatTilePath(t *testing.T) {
-	for expected, got := range map[string]string{
+	for expected, actual := range map[string]string{
 		"/tile/0/000":                       formatTilePath("0", 0, TileWidth),
 		"/tile/2/999.p/1":                   formatTilePath("2", 999, 1),
 		"/tile/0/x001/000":                  formatTilePath("0", 1000, TileWidth),
 		"/tile/entries/x003/x006/250.p/255": formatTilePath("entries", 3_006_250, 255),
 	} {
-		if got != expected {
-			t.Errorf("got %s, expected %s", got, expected)
+		if actual != expected {
+			t.Errorf("got %s, expected %s", actual, expected)
 		}
 	}
 }
@@ -27,8 +27,8 @@ func TestRetryAfterIsBounded(t *testing.T) {
 		"": defaultRetryAfter, "0": defaultRetryAfter, "-1": defaultRetryAfter, "2": 2 * time.Second, "4294967295": maxRetryAfter,
 		time.Now().Add(time.Hour).UTC().Format(http.TimeFormat): maxRetryAfter,
 	} {
-		if got := parseRetryAfter(header); got != expected {
-			t.Errorf("header %q: got %v, expected %v", header, got, expected)
+		if actual := parseRetryAfter(header); actual != expected {
+			t.Errorf("header %q: got %v, expected %v", header, actual, expected)
 		}
 	}
 }

@@ -30,7 +30,7 @@ func newJSONResponse[T any](value T) (response, error) {
 	return response{body: append(body, '\n'), contentType: contentTypeJSON}, err
 }
 
-func (r *response) write(writer http.ResponseWriter, code int) {
+func (r *response) writeResponse(writer http.ResponseWriter, code int) {
 	header := writer.Header()
 	header.Set("Content-Type", r.contentType)
 	header.Set("Content-Length", strconv.Itoa(len(r.body)))

@@ -180,7 +180,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		code, result = s.describeError(err)
 	}
 	s.responses.WithLabelValues(matched.path, strconv.Itoa(code)).Inc()
-	result.write(writer, code)
+	result.writeResponse(writer, code)
 	if code == http.StatusTooManyRequests {
 		pauseConnection(request.Context(), writer)
 	}

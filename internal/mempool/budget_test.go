@@ -15,7 +15,7 @@ func TestUnadmittedEnvelopesAreBounded(t *testing.T) {
 		const envelopeSize = 256 << 10
 		pool := network.pools[1]
 		for i := range 100 {
-			network.deliver(2, newEnvelope(t, fmt.Sprint("!", i), envelopeSize), 1)
+			network.deliverEnvelope(2, newEnvelope(t, fmt.Sprint("!", i), envelopeSize), 1)
 		}
 		if size, limit := int(pool.sumBytes()), unadmittedBurstBytes+2*envelopeSize; size > limit {
 			t.Errorf("the pool holds %d bytes, expected at most %d", size, limit)

@@ -126,12 +126,12 @@ func (p *Pool) MarkApplied(block *protocol.Block, outcomes []*state.Outcome) {
 	p.chain.queue = p.chain.queue[1:]
 	p.chain.takenCount--
 	p.chain.appliedTimeMS = block.TimestampMS
-	p.outcomes.expire(block.TimestampMS)
+	p.outcomes.removeExpired(block.TimestampMS)
 	for position, ref := range block.Envelopes {
 		target := p.entries[ref.Digest]
 		target.outcome = outcomes[position]
-		p.outcomes.add(ref.Digest, target.prepared.Envelope.NotAfterMS, target.outcome)
-		p.remove(target)
+		p.outcomes.addOutcome(ref.Digest, target.prepared.Envelope.NotAfterMS, target.outcome)
+		p.removeEntry(target)
 		if target.segment != nil {
 			p.chain.spooled = append(p.chain.spooled, spoolReference{block.Height, target.segment})
 		}
@@ -143,7 +143,7 @@ func (p *Pool) MarkDurable(height uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for len(p.chain.spooled) > 0 && p.chain.spooled[0].height <= height {
-		p.chain.spooled[0].segment.release()
+		p.chain.spooled[0].segment.releaseReference()
 		p.chain.spooled = p.chain.spooled[1:]
 	}
 }

@@ -11,7 +11,7 @@ func TestCopiesOfOneMessageAreNotAllOrdered(t *testing.T) {
 	runNetworkTest(t, honestParties, func(t *testing.T, network *testNetwork) {
 		pool := network.pools[1]
 		for i := range 100 {
-			network.deliver(7, newEnvelope(t, fmt.Sprint("=", i), 0), honestParties...)
+			network.deliverEnvelope(7, newEnvelope(t, fmt.Sprint("=", i), 0), honestParties...)
 		}
 		time.Sleep(time.Second)
 		if count := len(pool.BuildPayload(nil, getNowMS())); count != 1 {

@@ -155,7 +155,7 @@ func (f *fetchPlan) addQuery(target *entry, height uint64, sources protocol.Part
 	}
 }
 
-func (f *fetchPlan) send() {
+func (f *fetchPlan) sendQueries() {
 	for _, source := range f.connected.Members() {
 		for queries := range slices.Chunk(f.queries[source], maxDigestsPerMessage/protocol.MaxBlockEnvelopes) {
 			f.pool.config.Control.Send(protocol.NewPartySet(source), transport.Marshal(&wire.Control{Queries: queries}))

@@ -47,10 +47,10 @@ func TestUnadmittedAnswersDoNotStopFetches(t *testing.T) {
 		pool.CheckPayload(nil, newBlock(1, forged...))
 		time.Sleep(2 * sweepInterval)
 		for i, envelope := range forged {
-			network.deliver(protocol.PartyID(6+i%2), envelope, 1)
+			network.deliverEnvelope(protocol.PartyID(6+i%2), envelope, 1)
 		}
 		withheld := newEnvelope(t, "withheld", 0)
-		network.deliver(7, withheld, 3, 4, 5)
+		network.deliverEnvelope(7, withheld, 3, 4, 5)
 		block := newBlock(1, withheld)
 		pool.CheckPayload(nil, block)
 		time.Sleep(fetchSilenceTimeout)

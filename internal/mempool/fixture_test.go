@@ -131,8 +131,8 @@ func (n *testNetwork) startPool(self protocol.PartyID, spoolDirectory string) (s
 	return stop
 }
 
-// deliver gives each receiver the envelope as if sender had sent it.
-func (n *testNetwork) deliver(sender protocol.PartyID, envelope *protocol.Envelope, receivers ...protocol.PartyID) {
+// deliverEnvelope gives each receiver the envelope as if sender had sent it.
+func (n *testNetwork) deliverEnvelope(sender protocol.PartyID, envelope *protocol.Envelope, receivers ...protocol.PartyID) {
 	for _, receiver := range receivers {
 		if err := n.pools[receiver].HandleFrame(sender, envelope.Bytes); err != nil {
 			n.t.Fatal(err)

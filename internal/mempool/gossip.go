@@ -132,7 +132,7 @@ func (p *Pool) addAcknowledgement(peer protocol.PartyID, digest protocol.Digest,
 		p.watched[target] = struct{}{}
 	}
 	if target.prepared != nil && !target.finalized && !p.isAccepted(target) && target.acknowledged.Count() >= protocol.WeakQuorum {
-		p.accept(target)
+		p.acceptEntry(target)
 		accepted = append(accepted, digest[:]...)
 	}
 	return accepted, p.updateReadiness(target)

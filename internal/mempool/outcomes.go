@@ -17,12 +17,12 @@ type cachedOutcome struct {
 	notAfterMS uint64
 }
 
-func (c *outcomeCache) add(digest protocol.Digest, notAfterMS uint64, outcome *state.Outcome) {
+func (c *outcomeCache) addOutcome(digest protocol.Digest, notAfterMS uint64, outcome *state.Outcome) {
 	c.byDigest[digest] = outcome
 	c.queue = append(c.queue, cachedOutcome{digest, notAfterMS})
 }
 
-func (c *outcomeCache) expire(blockTimeMS uint64) {
+func (c *outcomeCache) removeExpired(blockTimeMS uint64) {
 	for len(c.queue) > 0 && c.queue[0].notAfterMS < blockTimeMS {
 		delete(c.byDigest, c.queue[0].digest)
 		c.queue = c.queue[1:]

@@ -105,7 +105,7 @@ func (p *Pool) replaceProposal(block *protocol.Block) {
 		if target := p.entries[ref.Digest]; target != nil {
 			target.proposed = false
 			if target.prepared == nil && !target.finalized && target.acknowledged == 0 {
-				p.remove(target)
+				p.removeEntry(target)
 			}
 		}
 	}

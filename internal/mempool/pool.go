@@ -187,7 +187,7 @@ func (p *Pool) Run(ctx context.Context) error {
 	for _, peer := range p.peers.Members() {
 		group.Go(func() error { p.answerQueries(ctx, peer); return nil })
 	}
-	return errors.Join(group.Wait(), p.spool.close())
+	return errors.Join(group.Wait(), p.spool.closeLog())
 }
 
 // Submit broadcasts an envelope from a client and waits for its outcome.
@@ -234,7 +234,7 @@ func (p *Pool) addLocal(envelope *protocol.Envelope) (*entry, error) {
 			return nil, ErrFull
 		}
 		target = p.storeEnvelope(prepared, p.config.Self)
-		p.accept(target)
+		p.acceptEntry(target)
 	}
 	// An envelope that is not ready may have come from a party that withheld it from others.
 	if !target.broadcast && !target.finalized && p.isAccepted(target) && target.acknowledged.Count() < protocol.Quorum {
@@ -258,10 +258,10 @@ func (p *Pool) prepareIfNew(envelope *protocol.Envelope) (*state.Prepared, error
 		return nil, nil
 	}
 	prepared := p.config.Machine.Prepare(envelope)
-	return prepared, p.admit(prepared)
+	return prepared, p.admitEnvelope(prepared)
 }
 
-func (p *Pool) admit(prepared *state.Prepared) error {
+func (p *Pool) admitEnvelope(prepared *state.Prepared) error {
 	if nowMS := uint64(time.Now().UnixMilli()); !prepared.Envelope.IsValidAt(nowMS) {
 		return fmt.Errorf("not_after is %d ms, expected a time from %d ms to %s later", prepared.Envelope.NotAfterMS, nowMS, protocol.MaxEnvelopeLifetime)
 	}
@@ -297,8 +297,8 @@ func (p *Pool) storeEnvelope(prepared *state.Prepared, origin protocol.PartyID) 
 
 func (p *Pool) isAccepted(target *entry) bool { return target.acknowledged.Contains(p.config.Self) }
 
-// accept queues a held envelope for the spool. The caller tells the peers.
-func (p *Pool) accept(target *entry) {
+// acceptEntry queues a held envelope for the spool. The caller tells the peers.
+func (p *Pool) acceptEntry(target *entry) {
 	target.acknowledged = target.acknowledged.With(p.config.Self)
 	if !target.finalized {
 		p.unspooled = append(p.unspooled, target)
@@ -316,7 +316,7 @@ func (p *Pool) acceptAdmitted(target *entry) bool {
 		}
 		p.effects[effect{target.origin, key}] = target
 	}
-	p.accept(target)
+	p.acceptEntry(target)
 	return true
 }
 
@@ -330,8 +330,8 @@ func (p *Pool) updateReadiness(target *entry) bool {
 	return true
 }
 
-// remove forgets target. The caller releases its spool segment.
-func (p *Pool) remove(target *entry) {
+// removeEntry forgets target. The caller releases its spool segment.
+func (p *Pool) removeEntry(target *entry) {
 	delete(p.entries, target.digest)
 	delete(p.watched, target)
 	target.removed = true

@@ -25,7 +25,7 @@ func TestEnvelopeIsReadyAtFiveAcknowledgements(t *testing.T) {
 		if ready := network.listReady(); len(ready) > 0 {
 			t.Fatalf("parties %v would propose with four acknowledgements", ready)
 		}
-		network.deliver(7, envelope, 2)
+		network.deliverEnvelope(7, envelope, 2)
 		if ready := network.listReady(); !slices.Equal(ready, []protocol.PartyID{2}) {
 			t.Fatalf("parties %v would propose, expected only party 2", ready)
 		}
@@ -36,8 +36,8 @@ func TestWithheldEnvelopeIsReadyEverywhereOrNowhere(t *testing.T) {
 	for receiverCount, expected := range map[int][]protocol.PartyID{1: nil, 2: nil, 3: honestParties} {
 		runNetworkTest(t, honestParties, func(t *testing.T, network *testNetwork) {
 			envelope := newEnvelope(t, "a", 0)
-			network.deliver(6, envelope, honestParties[:receiverCount]...)
-			network.deliver(7, envelope, 1)
+			network.deliverEnvelope(6, envelope, honestParties[:receiverCount]...)
+			network.deliverEnvelope(7, envelope, 1)
 			time.Sleep(time.Second)
 			if ready := network.listReady(); !slices.Equal(ready, expected) {
 				t.Errorf("with %d receivers parties %v would propose, expected %v", receiverCount, ready, expected)
@@ -50,8 +50,8 @@ func TestTwoPartiesCannotGetAnUnadmittedEnvelopeVotedFor(t *testing.T) {
 	runNetworkTest(t, honestParties, func(t *testing.T, network *testNetwork) {
 		envelope := newEnvelope(t, "!forged", 0)
 		for range 5 {
-			network.deliver(6, envelope, honestParties...)
-			network.deliver(7, envelope, honestParties...)
+			network.deliverEnvelope(6, envelope, honestParties...)
+			network.deliverEnvelope(7, envelope, honestParties...)
 			for _, party := range honestParties {
 				if verdict := network.pools[party].CheckPayload(nil, newBlock(1, envelope)); verdict == consensus.Valid {
 					t.Fatalf("party %d would vote for the envelope", party)
@@ -69,9 +69,9 @@ func TestCheckPayload(t *testing.T) {
 	runNetworkTest(t, honestParties, func(t *testing.T, network *testNetwork) {
 		pool := network.pools[1]
 		held, applied, missing := newEnvelope(t, "held", 0), newEnvelope(t, "applied", 0), newEnvelope(t, "missing", 0)
-		network.deliver(7, held, 1)
-		network.deliver(7, applied, 1)
-		network.deliver(7, missing, 2)
+		network.deliverEnvelope(7, held, 1)
+		network.deliverEnvelope(7, applied, 1)
+		network.deliverEnvelope(7, missing, 2)
 		applyBlock(t, pool, newBlock(1, applied))
 		expired, resized := newBlock(2, held), newBlock(2, held)
 		expired.TimestampMS = held.NotAfterMS + 1
@@ -113,7 +113,7 @@ func TestOutcomeReachesEarlyAndLateSubmitters(t *testing.T) {
 		synctest.Wait()
 		applyBlock(t, pool, newBlock(1, envelope))
 		submit()
-		network.deliver(7, envelope, 1)
+		network.deliverEnvelope(7, envelope, 1)
 		if pool.HasWork(nil) || pool.sumBytes() != 0 {
 			t.Errorf("the pool holds %.0f bytes after the envelope was applied and replayed", pool.sumBytes())
 		}
@@ -133,10 +133,10 @@ func TestSpoolSurvivesRestartAndIsPruned(t *testing.T) {
 	runNetworkTest(t, nil, func(t *testing.T, network *testNetwork) {
 		directory, pending := t.TempDir(), newEnvelope(t, "pending", 0)
 		stop := network.startPool(1, directory)
-		network.deliver(7, pending, 1)
+		network.deliverEnvelope(7, pending, 1)
 		for height := uint64(1); height <= 5*segmentSize>>20; height++ {
 			envelope := newEnvelope(t, fmt.Sprint(height), 1<<20)
-			network.deliver(7, envelope, 1)
+			network.deliverEnvelope(7, envelope, 1)
 			applyBlock(t, network.pools[1], newBlock(height, envelope))
 		}
 		if files, _ := os.ReadDir(directory); len(files) > 3 {
@@ -154,7 +154,7 @@ func TestFloodFillsOnlyItsOwnQuota(t *testing.T) {
 	runNetworkTest(t, honestParties[:1], func(t *testing.T, network *testNetwork) {
 		pool := network.pools[1]
 		for i := range 2 * maxBytesPerOrigin >> 20 {
-			network.deliver(7, newEnvelope(t, fmt.Sprint("!", i), 1<<20), 1)
+			network.deliverEnvelope(7, newEnvelope(t, fmt.Sprint("!", i), 1<<20), 1)
 		}
 		for i := range 2 * maxPlaceholdersPerParty {
 			if err := pool.HandleControl(7, &wire.Control{Acknowledged: fmt.Appendf(nil, "%032d", i)}); err != nil {
@@ -165,7 +165,7 @@ func TestFloodFillsOnlyItsOwnQuota(t *testing.T) {
 			t.Errorf("the pool holds %.0f bytes in %d entries", pool.sumBytes(), len(pool.entries))
 		}
 		honest := newEnvelope(t, "honest", 1<<20)
-		network.deliver(2, honest, 1)
+		network.deliverEnvelope(2, honest, 1)
 		if verdict := pool.CheckPayload(nil, newBlock(1, honest)); verdict != consensus.Valid {
 			t.Errorf("another party's envelope has the verdict %v", verdict)
 		}
@@ -180,7 +180,7 @@ func TestFloodFillsOnlyItsOwnQuota(t *testing.T) {
 func TestFindOmitted(t *testing.T) {
 	runNetworkTest(t, honestParties, func(t *testing.T, network *testNetwork) {
 		pool, envelope := network.pools[1], newEnvelope(t, "a", 0)
-		network.deliver(7, envelope, honestParties...)
+		network.deliverEnvelope(7, envelope, honestParties...)
 		if pool.FindOmitted(nil, newBlock(1), time.Now()) {
 			t.Error("an envelope that has just become ready counts as omitted")
 		}

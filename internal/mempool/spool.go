@@ -25,8 +25,8 @@ type segment struct {
 	referenceCount atomic.Int64
 }
 
-// release drops one reference. A nil segment has none.
-func (s *segment) release() {
+// releaseReference drops one reference. A nil segment has none.
+func (s *segment) releaseReference() {
 	if s != nil {
 		s.referenceCount.Add(-1)
 	}
@@ -99,11 +99,11 @@ func (s *spool) startSegment() error {
 	return err
 }
 
-// write makes envelopes durable and returns their segment.
-func (s *spool) write(envelopes [][]byte) (*segment, error) {
+// writeEnvelopes makes envelopes durable and returns their segment.
+func (s *spool) writeEnvelopes(envelopes [][]byte) (*segment, error) {
 	if s.log.Size() >= segmentSize {
 		s.sealed = append(s.sealed, s.current)
-		if err := s.close(); err != nil {
+		if err := s.closeLog(); err != nil {
 			return nil, err
 		}
 		if err := s.startSegment(); err != nil {
@@ -116,7 +116,7 @@ func (s *spool) write(envelopes [][]byte) (*segment, error) {
 	return s.current, s.log.Sync()
 }
 
-func (s *spool) close() error {
+func (s *spool) closeLog() error {
 	log := s.log
 	if s.log = nil; log == nil {
 		return nil
@@ -154,7 +154,7 @@ func (p *Pool) writeSpool(ctx context.Context) error {
 		if len(batch) == 0 {
 			continue
 		}
-		written, err := p.spool.write(envelopes)
+		written, err := p.spool.writeEnvelopes(envelopes)
 		if err != nil {
 			return fmt.Errorf("write the envelope spool: %w", err)
 		}

@@ -28,7 +28,7 @@ func (p *Pool) runSweeps(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			p.sweep(time.Now())
+			p.sweepEntries(time.Now())
 		case <-placeholderTicker.C:
 			p.removeExpiredPlaceholders(time.Now())
 		}
@@ -40,13 +40,13 @@ func (p *Pool) removeExpiredPlaceholders(now time.Time) {
 	defer p.mutex.Unlock()
 	for _, target := range p.entries {
 		if target.prepared == nil && !target.finalized && p.isExpired(target, now) {
-			p.remove(target)
+			p.removeEntry(target)
 		}
 	}
 }
 
-// sweep removes expired entries, fetches missing envelopes and retries admission.
-func (p *Pool) sweep(now time.Time) {
+// sweepEntries removes expired entries, fetches missing envelopes and retries admission.
+func (p *Pool) sweepEntries(now time.Time) {
 	var unadmitted []*state.Prepared
 	p.mutex.Lock()
 	plan := p.newFetchPlan(now)
@@ -55,8 +55,8 @@ func (p *Pool) sweep(now time.Time) {
 		switch {
 		case target.finalized:
 		case p.isExpired(target, now):
-			p.remove(target)
-			target.segment.release()
+			p.removeEntry(target)
+			target.segment.releaseReference()
 		case target.prepared == nil:
 			plan.addUnfinalized(target)
 		case !p.isAccepted(target):
@@ -65,7 +65,7 @@ func (p *Pool) sweep(now time.Time) {
 	}
 	p.ready = slices.DeleteFunc(p.ready, func(target *entry) bool { return target.removed })
 	p.mutex.Unlock()
-	plan.send()
+	plan.sendQueries()
 	p.retryAdmission(unadmitted)
 }
 
@@ -85,7 +85,7 @@ func (p *Pool) isExpired(target *entry, now time.Time) bool {
 func (p *Pool) retryAdmission(unadmitted []*state.Prepared) {
 	var accepted []byte
 	for _, prepared := range unadmitted {
-		if p.admit(prepared) != nil {
+		if p.admitEnvelope(prepared) != nil {
 			continue
 		}
 		p.mutex.Lock()

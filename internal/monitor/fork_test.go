@@ -25,8 +25,8 @@ func checkCulprits(t *testing.T, report *Report, expected protocol.PartySet) {
 		names = append(names, alert.Parties...)
 	}
 	slices.Sort(names)
-	if got := strings.Join(slices.Compact(names), ", "); got != expected.String() {
-		t.Fatalf("alerts name %q, expected %q", got, expected)
+	if actual := strings.Join(slices.Compact(names), ", "); actual != expected.String() {
+		t.Fatalf("alerts name %q, expected %q", actual, expected)
 	}
 }
 

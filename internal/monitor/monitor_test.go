@@ -73,8 +73,8 @@ func checkReport(t *testing.T, report *Report, accepted *logtest.View, expected 
 func checkStates(t *testing.T, report *Report, parties protocol.PartySet, expected PartyState) {
 	t.Helper()
 	for _, party := range parties.Members() {
-		if got := report.Parties[party-1]; got.State != expected {
-			t.Errorf("got %+v, expected state %s", got, expected)
+		if actual := report.Parties[party-1]; actual.State != expected {
+			t.Errorf("got %+v, expected state %s", actual, expected)
 		}
 	}
 }
@@ -258,8 +258,8 @@ func TestAlertsReachMetricsAndOutput(t *testing.T) {
 		"tree_size": 100, "alert fork": 1, "alert frozen": 0, "party_state party-7 forked": 1,
 		"party_proven_faulty party-7": 1, "party_proven_faulty party-6": 0,
 	} {
-		if got, found := values[name]; !found || got != expected {
-			t.Errorf("metric %q is %v (found: %t), expected %v", name, got, found, expected)
+		if actual, found := values[name]; !found || actual != expected {
+			t.Errorf("metric %q is %v (found: %t), expected %v", name, actual, found, expected)
 		}
 	}
 

@@ -27,9 +27,9 @@ type batch struct {
 	done    chan struct{}
 }
 
-// sign repeats the call for the rows without a definitive result. An error means
+// signRows repeats the call for the rows without a definitive result. An error means
 // that the run must stop.
-func (b *batch) sign(ctx context.Context, options *Options) error {
+func (b *batch) signRows(ctx context.Context, options *Options) error {
 	deadline := time.Now().Add(options.RetryTimeout)
 	for delay := minRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxRetryDelay) {
 		err := b.signPendingRows(ctx, options)

@@ -40,7 +40,7 @@ type RowErrors struct {
 	Count  int
 }
 
-func (e *RowErrors) add(err *RowError) {
+func (e *RowErrors) addError(err *RowError) {
 	if e.Count++; e.Count <= maxListedErrors {
 		e.Errors = append(e.Errors, err)
 	}

@@ -64,7 +64,7 @@ func openReceiptFile(path string, rows *spool) (_ *receiptFile, err error) {
 		err = f.indexOldReceipts()
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		f.close()
+		f.closeFiles()
 		return nil, fmt.Errorf("refusing to replace %s, and nothing was signed: %w", path, err)
 	}
 	return f, nil
@@ -144,8 +144,8 @@ func (f *receiptFile) keepOldReceipt(requestID string) error {
 	return err
 }
 
-// commit makes the new file durable and renames it to the output path.
-func (f *receiptFile) commit() error {
+// commitFile makes the new file durable and renames it to the output path.
+func (f *receiptFile) commitFile() error {
 	if err := f.writer.Flush(); err != nil {
 		return err
 	}
@@ -159,8 +159,8 @@ func (f *receiptFile) commit() error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-// close discards the new file unless it was committed.
-func (f *receiptFile) close() {
+// closeFiles discards the new file unless it was committed.
+func (f *receiptFile) closeFiles() {
 	_ = f.pending.Cleanup()
 	if f.old != nil {
 		_ = f.old.Close()

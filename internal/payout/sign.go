@@ -91,11 +91,11 @@ func SignFile(ctx context.Context, options Options) (*Summary, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer output.close()
+	defer output.closeFiles()
 
 	run := &signingRun{options: &options, output: output, rowCount: summary.RowCount, progress: rate.Sometimes{Interval: progressInterval}}
 	if err = run.signRows(ctx, rows); err == nil && run.result.SignedCount > 0 {
-		err = output.commit()
+		err = output.commitFile()
 	}
 	switch {
 	case err != nil:
@@ -155,7 +155,7 @@ func (r *signingRun) startBatch(ctx context.Context, stop context.CancelCauseFun
 	b.results, b.done = make([]client.Result, len(b.rows)), make(chan struct{})
 	go func() {
 		defer close(b.done)
-		if err := b.sign(ctx, r.options); err != nil {
+		if err := b.signRows(ctx, r.options); err != nil {
 			stop(err)
 		}
 	}()
@@ -181,7 +181,7 @@ func (r *signingRun) writeResult(row *spooledRow, result client.Result) error {
 		r.result.SignedCount++
 		return r.output.writeReceipt(result.Receipt)
 	case result.Err != nil:
-		r.result.Refusals.add(&RowError{Line: row.line, Cause: fmt.Errorf("request_id %q with key_id %q: %w", row.RequestID, row.KeyID, result.Err)})
+		r.result.Refusals.addError(&RowError{Line: row.line, Cause: fmt.Errorf("request_id %q with key_id %q: %w", row.RequestID, row.KeyID, result.Err)})
 	default:
 		r.result.UnknownCount++
 	}

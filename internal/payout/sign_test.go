@@ -90,7 +90,7 @@ func (f *fixture) writeFile(path, content string) {
 	}
 }
 
-func (f *fixture) sign(signer *mockSigner) error {
+func (f *fixture) signFile(signer *mockSigner) error {
 	f.Signer = signer
 	_, err := SignFile(f.t.Context(), f.Options)
 	return err
@@ -131,7 +131,7 @@ func TestReceiptsAreInInputOrderDespiteRetries(t *testing.T) {
 			return ""
 		},
 	}
-	if err := f.sign(signer); err != nil {
+	if err := f.signFile(signer); err != nil {
 		t.Fatal(err)
 	}
 	ids := f.listReceiptIDs()
@@ -148,7 +148,7 @@ func TestReceiptsAreInInputOrderDespiteRetries(t *testing.T) {
 func TestInvalidLastRowPreventsAllSigning(t *testing.T) {
 	f, signer := newFixture(t, 3*maxBatchRows), new(mockSigner)
 	f.writeFile(f.InputPath, string(requireValue(os.ReadFile(f.InputPath)))+"last,key-0,x,EUR,A,\n")
-	checkError(t, f.sign(signer), "line 3002, column 3")
+	checkError(t, f.signFile(signer), "line 3002, column 3")
 	if _, err := os.Stat(f.OutputPath); signer.callCount != 0 || err == nil {
 		t.Fatalf("%d calls were made, or the output exists", signer.callCount)
 	}
@@ -156,11 +156,11 @@ func TestInvalidLastRowPreventsAllSigning(t *testing.T) {
 
 func TestRerunsOnlyAddReceipts(t *testing.T) {
 	f := newFixture(t, 4)
-	checkError(t, f.sign(failRequests(client.CodeForbidden, "0", "2")), `line 4: request_id "2" with key_id "key-0": forbidden`)
+	checkError(t, f.signFile(failRequests(client.CodeForbidden, "0", "2")), `line 4: request_id "2" with key_id "key-0": forbidden`)
 	f.checkReceiptIDs("1 3")
 
 	f.RetryTimeout = time.Nanosecond
-	err := f.sign(failRequests(client.CodeUnavailable, "2", "3"))
+	err := f.signFile(failRequests(client.CodeUnavailable, "2", "3"))
 	if incomplete, ok := errors.AsType[*IncompleteError](err); !ok || incomplete.SignedCount != 2 || incomplete.UnknownCount != 2 {
 		t.Fatalf("error is %v", err)
 	}
@@ -168,10 +168,10 @@ func TestRerunsOnlyAddReceipts(t *testing.T) {
 
 	signer := &mockSigner{failCall: func(int) client.Code { return client.CodeUnauthenticated }}
 	f.RetryTimeout = time.Hour
-	checkError(t, f.sign(signer), "unauthenticated")
+	checkError(t, f.signFile(signer), "unauthenticated")
 	f.checkReceiptIDs("0 1 3")
 
-	if err := f.sign(new(mockSigner)); err != nil {
+	if err := f.signFile(new(mockSigner)); err != nil {
 		t.Fatal(err)
 	}
 	f.checkReceiptIDs("0 1 2 3")
@@ -202,12 +202,12 @@ func TestOutputWithOtherContentIsNotReplaced(t *testing.T) {
 		"but the gateway serves": func(_ *fixture, signer *mockSigner) { signer.origin = "-other" },
 	} {
 		f, signer := newFixture(t, 2), new(mockSigner)
-		if err := f.sign(signer); err != nil {
+		if err := f.signFile(signer); err != nil {
 			t.Fatal(err)
 		}
 		change(f, signer)
 		before := requireValue(os.ReadFile(f.OutputPath))
-		checkError(t, f.sign(signer), expected)
+		checkError(t, f.signFile(signer), expected)
 		if !bytes.Equal(requireValue(os.ReadFile(f.OutputPath)), before) {
 			t.Errorf("%s: output was changed", expected)
 		}
@@ -216,7 +216,7 @@ func TestOutputWithOtherContentIsNotReplaced(t *testing.T) {
 
 func TestWrongReceiptIsNotWritten(t *testing.T) {
 	f := newFixture(t, 1)
-	checkError(t, f.sign(&mockSigner{failRequest: func(request *client.Request, _ int) client.Code {
+	checkError(t, f.signFile(&mockSigner{failRequest: func(request *client.Request, _ int) client.Code {
 		request.KeyID = "key-1"
 		return ""
 	}}), "another request_id, key_id or message")
@@ -227,7 +227,7 @@ func TestWrongReceiptIsNotWritten(t *testing.T) {
 	}
 	policy := cosign.FormatPolicy(genesis, protocoltest.GetPublicKey(protocoltest.DeriveKey("log")))
 	f.Verifier = receipt.NewVerifier(requireValue(receipt.ParsePolicy(policy)))
-	checkError(t, f.sign(new(mockSigner)), "receipt for line 2 is invalid")
+	checkError(t, f.signFile(new(mockSigner)), "receipt for line 2 is invalid")
 	if _, err := os.Stat(f.OutputPath); err == nil {
 		t.Fatal("output exists")
 	}

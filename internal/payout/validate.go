@@ -50,7 +50,7 @@ func validateRows(ctx context.Context, input io.Reader, separator DecimalSeparat
 		var next row
 		next, err = reader.readRow()
 		if problem, isRowError := errors.AsType[*RowError](err); isRowError {
-			v.problems.add(problem)
+			v.problems.addError(problem)
 			err = ctx.Err()
 		} else if err == nil {
 			err = errors.Join(v.validateRow(next), ctx.Err())
@@ -77,7 +77,7 @@ func (v *validator) validateRow(next row) error {
 	if errs != ([fieldCount]error{}) {
 		for f, err := range errs {
 			if err != nil {
-				v.problems.add(v.layout.newFieldError(next.line, field(f), err))
+				v.problems.addError(v.layout.newFieldError(next.line, field(f), err))
 			}
 		}
 		return nil
@@ -88,7 +88,7 @@ func (v *validator) validateRow(next row) error {
 		if len(parsed.values[fieldBeneficiary]) > len(parsed.values[longest]) {
 			longest = fieldBeneficiary
 		}
-		v.problems.add(v.layout.newFieldError(next.line, longest, fmt.Errorf("message would have %d bytes, the limit is %d", len(request.Message), client.MaxMessageSize)))
+		v.problems.addError(v.layout.newFieldError(next.line, longest, fmt.Errorf("message would have %d bytes, the limit is %d", len(request.Message), client.MaxMessageSize)))
 		return nil
 	}
 	earlier, err := v.rows.addRow(next.line, request)
@@ -100,7 +100,7 @@ func (v *validator) validateRow(next row) error {
 	case earlier.hasContent(request.KeyID, request.Message):
 		v.summary.RepeatedRowCount++
 	default:
-		v.problems.add(v.layout.newFieldError(next.line, fieldRequestID, fmt.Errorf("%q is also on line %d, with different content", request.RequestID, earlier.line)))
+		v.problems.addError(v.layout.newFieldError(next.line, fieldRequestID, fmt.Errorf("%q is also on line %d, with different content", request.RequestID, earlier.line)))
 	}
 	return nil
 }

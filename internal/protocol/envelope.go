@@ -116,7 +116,7 @@ func (e *Envelope) parseRequests(content []byte) error {
 			return fmt.Errorf("request %d is truncated", len(e.Requests))
 		}
 		request := Request{ID: id, KeyID: keyID, Opening: opening, OpeningOffset: len(content) - len(input) - len(opening)}
-		if err := request.validate(); err != nil {
+		if err := request.validateFields(); err != nil {
 			return fmt.Errorf("request %d: %w", len(e.Requests), err)
 		}
 		e.Requests = append(e.Requests, request)

@@ -53,8 +53,8 @@ func (g *Genesis) FindReplica(key ed25519.PublicKey) (PartyID, bool) {
 	return 0, false
 }
 
-// keyFields returns the party's keys in their encoding order.
-func (p *Party) keyFields() []*[]byte {
+// listKeyFields returns the party's keys in their encoding order.
+func (p *Party) listKeyFields() []*[]byte {
 	return []*[]byte{
 		(*[]byte)(&p.ReplicaKey), (*[]byte)(&p.CosignerKey), (*[]byte)(&p.SignerKey),
 		&p.EncryptionKey, (*[]byte)(&p.OperatorKey),
@@ -67,7 +67,7 @@ func (p *Party) keyFields() []*[]byte {
 func (g *Genesis) MarshalIdentity() []byte {
 	identity := append([]byte{identityVersion, byte(len(g.Origin))}, g.Origin...)
 	for i := range g.Parties {
-		for _, key := range g.Parties[i].keyFields() {
+		for _, key := range g.Parties[i].listKeyFields() {
 			identity = append(identity, *key...)
 		}
 	}
@@ -88,7 +88,7 @@ func ParseIdentity(identity []byte) (*Genesis, error) {
 	}
 	genesis := &Genesis{Origin: string(origin)}
 	for i := range genesis.Parties {
-		for _, key := range genesis.Parties[i].keyFields() {
+		for _, key := range genesis.Parties[i].listKeyFields() {
 			if !input.ReadBytes(key, publicKeySize) {
 				return nil, fmt.Errorf("cluster identity is truncated in the keys of party %d", i+1)
 			}

@@ -59,7 +59,7 @@ type Request struct {
 // Message returns the message to sign.
 func (r *Request) Message() []byte { return r.Opening[SaltSize:] }
 
-func (r *Request) validate() error {
+func (r *Request) validateFields() error {
 	if err := ValidateRequestID(r.ID); err != nil {
 		return err
 	}

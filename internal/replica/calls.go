@@ -15,14 +15,14 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
-// answer carries out one Submit or Fetch of the holder of clientKey.
-func (s *clientServer) answer(ctx context.Context, clientKey ed25519.PublicKey, request *wire.ClientRequest) (*wire.Results, error) {
+// answerRequest carries out one Submit or Fetch of the holder of clientKey.
+func (s *clientServer) answerRequest(ctx context.Context, clientKey ed25519.PublicKey, request *wire.ClientRequest) (*wire.Results, error) {
 	submitterID, isSubmitter := s.machine.FindSubmitter(clientKey)
 	if fetch := request.GetFetch(); fetch != nil {
 		if !isSubmitter {
 			return nil, errUnknownKey
 		}
-		return s.fetch(ctx, submitterID, fetch.RequestId)
+		return s.fetchReceipt(ctx, submitterID, fetch.RequestId)
 	}
 	envelope, err := protocol.ParseEnvelope(request.GetSubmit().GetEnvelope())
 	switch {
@@ -69,7 +69,7 @@ func (s *clientServer) submitRequests(ctx context.Context, envelope *protocol.En
 		}
 		isRequested[position] = true
 	}
-	release, hasRoom := s.reserve(len(envelope.Requests), len(envelope.Bytes))
+	release, hasRoom := s.reserveCapacity(len(envelope.Requests), len(envelope.Bytes))
 	defer release()
 	if !hasRoom {
 		return nil, errBusy
@@ -97,7 +97,7 @@ func (s *clientServer) submitRequests(ctx context.Context, envelope *protocol.En
 	return results, s.addReceipts(ctx, results)
 }
 
-func (s *clientServer) fetch(ctx context.Context, submitterID, requestID string) (*wire.Results, error) {
+func (s *clientServer) fetchReceipt(ctx context.Context, submitterID, requestID string) (*wire.Results, error) {
 	if err := protocol.ValidateRequestID(requestID); err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalidInput, err)
 	}
@@ -119,7 +119,7 @@ func (s *clientServer) fetch(ctx context.Context, submitterID, requestID string)
 	if !s.machine.IsGranted(submitterID, entry.KeyID) {
 		return newRefusal(wire.Refusal_CODE_FORBIDDEN, fmt.Sprintf("submitter %q may not use key %q", submitterID, entry.KeyID)), nil
 	}
-	release, hasRoom := s.reserve(1, len(records[0].Attachment))
+	release, hasRoom := s.reserveCapacity(1, len(records[0].Attachment))
 	defer release()
 	if !hasRoom {
 		return nil, errBusy

@@ -57,7 +57,7 @@ type clientConnection struct {
 	calls map[uint64]context.CancelFunc
 }
 
-func (s *clientServer) serve(conn *transport.Conn) {
+func (s *clientServer) serveConnection(conn *transport.Conn) {
 	client := &clientConnection{server: s, conn: conn, callLimit: maxCallsPerConnection, calls: make(map[uint64]context.CancelFunc)}
 	isAnonymous := !s.machine.IsActiveSubmitter(conn.PeerKey())
 	if isAnonymous {
@@ -79,7 +79,7 @@ func (s *clientServer) serve(conn *transport.Conn) {
 			isAnonymous = true
 			client.applyAnonymousLimits()
 		}
-		client.handle(request)
+		client.handleRequest(request)
 	}
 }
 
@@ -100,7 +100,7 @@ func (c *clientConnection) applyAnonymousLimits() {
 	s.anonymous = append(s.anonymous, c.conn)
 }
 
-func (c *clientConnection) handle(request *wire.ClientRequest) {
+func (c *clientConnection) handleRequest(request *wire.ClientRequest) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	cancelCall, isOpen := c.calls[request.Id]
@@ -110,28 +110,28 @@ func (c *clientConnection) handle(request *wire.ClientRequest) {
 			cancelCall()
 		}
 	case !c.server.isCaughtUp():
-		c.respond(request.Id, nil, errNotCaughtUp)
+		c.sendResponse(request.Id, nil, errNotCaughtUp)
 	case request.Body == nil:
 		c.conn.Send(&wire.ClientResponse{Id: request.Id})
 	case isOpen || len(c.calls) >= c.callLimit:
-		c.respond(request.Id, nil, errBusy)
+		c.sendResponse(request.Id, nil, errBusy)
 	default:
 		ctx, cancel := context.WithTimeout(c.conn.Context(), callTimeout)
 		c.calls[request.Id] = cancel
 		c.handlers.Go(func() {
 			defer cancel()
-			results, err := c.server.answer(ctx, c.conn.PeerKey(), request)
+			results, err := c.server.answerRequest(ctx, c.conn.PeerKey(), request)
 			c.mutex.Lock()
 			delete(c.calls, request.Id)
 			c.mutex.Unlock()
 			if !errors.Is(ctx.Err(), context.Canceled) {
-				c.respond(request.Id, results, err)
+				c.sendResponse(request.Id, results, err)
 			}
 		})
 	}
 }
 
-func (c *clientConnection) respond(id uint64, results *wire.Results, err error) {
+func (c *clientConnection) sendResponse(id uint64, results *wire.Results, err error) {
 	if err == nil {
 		c.conn.Send(&wire.ClientResponse{Id: id, Body: &wire.ClientResponse_Results{Results: results}})
 		return
@@ -147,9 +147,9 @@ func (c *clientConnection) respond(id uint64, results *wire.Results, err error) 
 	c.conn.Send(&wire.ClientResponse{Id: id, Body: &wire.ClientResponse_Failure{Failure: failure}})
 }
 
-// reserve counts a call against the replica's bounds. The caller must call
-// release even if reserve reports that there is no room.
-func (s *clientServer) reserve(requestCount, byteCount int) (release func(), hasRoom bool) {
+// reserveCapacity counts a call against the replica's bounds. The caller must call
+// release even if there is no room.
+func (s *clientServer) reserveCapacity(requestCount, byteCount int) (release func(), hasRoom bool) {
 	requests, bytes := s.openRequests.Add(int64(requestCount)), s.openBytes.Add(int64(byteCount))
 	return func() {
 		s.openRequests.Add(-int64(requestCount))

@@ -52,7 +52,7 @@ func startClientLane(t *testing.T) *clientLane {
 	}
 	go requireValue(transport.NewIdentity(identities.Secrets(1).ReplicaKey)).Serve(t.Context(), listener, logger,
 		func(transport.Lane, ed25519.PublicKey) bool { return true },
-		func(conn *transport.Conn) { lane.serve(conn); lane.ended <- conn })
+		func(conn *transport.Conn) { lane.serveConnection(conn); lane.ended <- conn })
 	return lane
 }
 

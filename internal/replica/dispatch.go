@@ -10,9 +10,9 @@ import (
 	"github.com/purlane/custody/internal/wire"
 )
 
-// authorize implements transport.Authorizer. The client lane accepts any key,
+// authorizePeer implements transport.Authorizer. The client lane accepts any key,
 // because an operator needs none; each request is authorized by itself.
-func (r *replica) authorize(lane transport.Lane, peerKey ed25519.PublicKey) bool {
+func (r *replica) authorizePeer(lane transport.Lane, peerKey ed25519.PublicKey) bool {
 	genesis, self := r.configuration.Genesis, r.configuration.Party
 	switch lane {
 	case transport.LaneClient:
@@ -25,8 +25,8 @@ func (r *replica) authorize(lane transport.Lane, peerKey ed25519.PublicKey) bool
 	}
 }
 
-// dispatch passes an authorized connection to the component of its lane.
-func (r *replica) dispatch(conn *transport.Conn) {
+// dispatchConnection passes an authorized connection to the component of its lane.
+func (r *replica) dispatchConnection(conn *transport.Conn) {
 	peer, _ := r.configuration.Genesis.FindReplica(conn.PeerKey())
 	switch conn.Lane() {
 	case transport.LaneConsensus:
@@ -46,7 +46,7 @@ func (r *replica) dispatch(conn *transport.Conn) {
 			r.relay.ServeSigner(conn)
 		}
 	case transport.LaneClient:
-		r.clients.serve(conn)
+		r.clients.serveConnection(conn)
 	}
 }
 

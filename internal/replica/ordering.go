@@ -68,7 +68,7 @@ func newOrdering(configuration *config.Replica, last protocol.FinalizedBlock, po
 	if last.Block.Height > 0 {
 		stored.Finalized = last
 	}
-	coreConfig := consensus.Config{Genesis: configuration.Genesis, Self: configuration.Party, PrivateKey: configuration.ReplicaKey, Payloads: newPacedPayloads(pool, o.wake)}
+	coreConfig := consensus.Config{Genesis: configuration.Genesis, Self: configuration.Party, PrivateKey: configuration.ReplicaKey, Payloads: newPacedPayloads(pool, o.wakeCore)}
 	rand.Read(coreConfig.Challenge[:])
 	if o.core, err = consensus.New(coreConfig, stored, time.Now()); err != nil {
 		return nil, errors.Join(fmt.Errorf("restore consensus from %s: %w", configuration.DataDirectory, err), o.voteLog.Close())
@@ -80,8 +80,8 @@ func newOrdering(configuration *config.Replica, last protocol.FinalizedBlock, po
 
 func (o *ordering) getStatus() *consensus.Status { return o.status.Load() }
 
-// step gives the core one input and takes its output.
-func (o *ordering) step(input func(now time.Time)) {
+// stepCore gives the core one input and takes its output.
+func (o *ordering) stepCore(input func(now time.Time)) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	select {
@@ -103,11 +103,11 @@ func (o *ordering) step(input func(now time.Time)) {
 	}
 	o.updateStatus()
 	if len(output.Records) > 0 || output.ReplaceRecords || len(output.Messages) > 0 || len(output.Finalized) > 0 {
-		o.enqueue(output)
+		o.enqueueOutput(output)
 	}
 }
 
-func (o *ordering) enqueue(output consensus.Output) {
+func (o *ordering) enqueueOutput(output consensus.Output) {
 	select {
 	case o.outputs <- pendingOutput{output, o.chainHeight}:
 	case <-o.stopped:
@@ -131,11 +131,11 @@ func (o *ordering) updateStatus() {
 	}
 }
 
-// run persists each output's records, and only then sends its messages and
+// processOutputs persists each output's records, and only then sends its messages and
 // releases its blocks.
-func (o *ordering) run(ctx context.Context) error {
+func (o *ordering) processOutputs(ctx context.Context) error {
 	defer close(o.stopped)
-	go o.wake()
+	go o.wakeCore()
 	var batch []pendingOutput
 	for {
 		select {
@@ -147,7 +147,7 @@ func (o *ordering) run(ctx context.Context) error {
 		for range len(o.outputs) {
 			batch = append(batch, <-o.outputs)
 		}
-		if err := o.persist(batch); err != nil {
+		if err := o.persistOutputs(batch); err != nil {
 			return fmt.Errorf("write the vote log: %w", err)
 		}
 		for _, output := range batch {
@@ -159,7 +159,7 @@ func (o *ordering) run(ctx context.Context) error {
 	}
 }
 
-func (o *ordering) persist(batch []pendingOutput) error {
+func (o *ordering) persistOutputs(batch []pendingOutput) error {
 	var records [][]byte
 	isReplacement := false
 	for _, output := range batch {
@@ -180,27 +180,27 @@ func (o *ordering) persist(batch []pendingOutput) error {
 	return o.voteLog.Sync()
 }
 
-func (o *ordering) wake() { o.step(o.core.Wake) }
+func (o *ordering) wakeCore() { o.stepCore(o.core.Wake) }
 
 func (o *ordering) handleTimer() {
-	o.step(func(now time.Time) {
+	o.stepCore(func(now time.Time) {
 		o.deadline = time.Time{} // The timer has fired, so even the same deadline must be set again.
 		o.core.Wake(now)
 	})
 }
 
 func (o *ordering) notifyStored(height uint64) {
-	o.step(func(now time.Time) { o.core.NotifyStored(now, height) })
+	o.stepCore(func(now time.Time) { o.core.NotifyStored(now, height) })
 }
 
 // HandleConnection implements transport.MeshHandler.
 func (o *ordering) HandleConnection(peer protocol.PartyID, connected bool) {
-	o.step(func(now time.Time) { o.core.SetConnected(now, peer, connected) })
+	o.stepCore(func(now time.Time) { o.core.SetConnected(now, peer, connected) })
 }
 
 // HandleFrame implements transport.MeshHandler.
 func (o *ordering) HandleFrame(peer protocol.PartyID, frame []byte) error {
-	o.step(func(now time.Time) { o.core.Receive(now, peer, frame) })
+	o.stepCore(func(now time.Time) { o.core.Receive(now, peer, frame) })
 	return nil
 }
 
@@ -215,11 +215,11 @@ func (o *ordering) GetSyncHeight() (uint64, bool) {
 
 // AddSynced implements blocksync.Chain.
 func (o *ordering) AddSynced(blocks []protocol.FinalizedBlock) {
-	o.step(func(now time.Time) {
+	o.stepCore(func(now time.Time) {
 		o.chainHeight = o.pool.AddFinalized(blocks)
 		if last := blocks[len(blocks)-1]; last.Block.Height <= o.chainHeight {
 			o.core.NotifySynced(now, last)
 		}
-		o.enqueue(consensus.Output{})
+		o.enqueueOutput(consensus.Output{})
 	})
 }

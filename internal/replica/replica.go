@@ -30,7 +30,7 @@ import (
 	"github.com/purlane/custody/internal/wire"
 )
 
-// replica holds the components. No field changes after assemble.
+// replica holds the components. No field changes after assembleComponents.
 type replica struct {
 	configuration *config.Replica
 	logger        *slog.Logger
@@ -65,14 +65,14 @@ func Run(ctx context.Context, configuration *config.Replica, logger *slog.Logger
 			err = closeErr
 		}
 	}()
-	if err := r.assemble(); err != nil {
+	if err := r.assembleComponents(); err != nil {
 		return err
 	}
-	return errors.Join(r.serve(ctx), r.ordering.voteLog.Close())
+	return errors.Join(r.runComponents(ctx), r.ordering.voteLog.Close())
 }
 
-// assemble restores the state from disk and creates the components.
-func (r *replica) assemble() (err error) {
+// assembleComponents restores the state from disk and creates the components.
+func (r *replica) assembleComponents() (err error) {
 	genesis, self := r.configuration.Genesis, r.configuration.Party
 	if r.identity, err = transport.NewIdentity(r.configuration.ReplicaKey); err != nil {
 		return err
@@ -90,7 +90,7 @@ func (r *replica) assemble() (err error) {
 	r.pool, err = mempool.Open(mempool.Config{
 		Self: self, SpoolDirectory: getSpoolDirectory(r.configuration.DataDirectory),
 		Machine: r.machine, Blocks: r.store, Control: r.controlMesh, Envelopes: r.envelopeMesh,
-		Wake: func() { r.ordering.wake() }, Logger: r.logger, Metrics: r.registry,
+		Wake: func() { r.ordering.wakeCore() }, Logger: r.logger, Metrics: r.registry,
 	}, last.Block)
 	if err != nil {
 		return err
@@ -113,7 +113,7 @@ func (r *replica) assemble() (err error) {
 	return nil
 }
 
-func (r *replica) serve(ctx context.Context) error {
+func (r *replica) runComponents(ctx context.Context) error {
 	listener, err := net.Listen("tcp", r.configuration.ListenAddress)
 	if err != nil {
 		return err
@@ -133,7 +133,7 @@ func (r *replica) serve(ctx context.Context) error {
 	publicServer := logserver.New(r.store, publicSource{r.publisher, r}, genesis, r.logger, r.registry)
 
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return r.ordering.run(ctx) })
+	group.Go(func() error { return r.ordering.processOutputs(ctx) })
 	group.Go(func() error { return r.pool.Run(ctx) })
 	group.Go(func() error { return r.applier.storeBlocks(ctx) })
 	group.Go(func() error { return r.applier.applyBlocks(ctx) })
@@ -149,7 +149,7 @@ func (r *replica) serve(ctx context.Context) error {
 		}
 	})
 	for _, run := range []func(){
-		func() { r.identity.Serve(ctx, listener, r.logger, r.authorize, r.dispatch) },
+		func() { r.identity.Serve(ctx, listener, r.logger, r.authorizePeer, r.dispatchConnection) },
 		func() { r.consensusMesh.Dial(ctx, r.identity, endpoints, r.logger, r.ordering) },
 		func() { r.controlMesh.Dial(ctx, r.identity, endpoints, r.logger, controlHandler{r.pool, r.collector}) },
 		func() { r.envelopeMesh.Dial(ctx, r.identity, endpoints, r.logger, r.pool) },

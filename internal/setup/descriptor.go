@@ -52,7 +52,7 @@ func BuildDescriptor(directory string, options DescriptorOptions) (*Descriptor, 
 		SignerKey: signerKeys.SignerKey, EncryptionKey: signerKeys.EncryptionKey,
 		OperatorKey: operator.GetPublicKey(), Address: options.Address, PublicURL: options.PublicURL,
 	}}
-	if err := descriptor.validate(); err != nil {
+	if err := descriptor.validateFields(); err != nil {
 		return nil, err
 	}
 	descriptor.Signature = ed25519.Sign(operator.GetPrivateKey(), descriptor.buildSigningInput())
@@ -65,7 +65,7 @@ func ParseDescriptor(data []byte) (*Descriptor, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := descriptor.validate(); err != nil {
+	if err := descriptor.validateFields(); err != nil {
 		return nil, err
 	}
 	if !ed25519.Verify(descriptor.OperatorKey, descriptor.buildSigningInput(), descriptor.Signature) {
@@ -74,7 +74,7 @@ func ParseDescriptor(data []byte) (*Descriptor, error) {
 	return descriptor, nil
 }
 
-func (d *Descriptor) validate() error {
+func (d *Descriptor) validateFields() error {
 	if !d.ID.IsValid() {
 		return fmt.Errorf("party is %d, expected 1 to %d", uint8(d.ID), protocol.PartyCount)
 	}

@@ -20,14 +20,14 @@ type appliedSet struct {
 
 func newAppliedSet() *appliedSet { return &appliedSet{digests: map[protocol.Digest]struct{}{}} }
 
-func (s *appliedSet) contains(digest protocol.Digest) bool {
+func (s *appliedSet) containsDigest(digest protocol.Digest) bool {
 	_, found := s.digests[digest]
 	return found
 }
 
-// add keeps the order of elements that are added in heap order, so a restored
+// addEnvelope keeps the order of elements that are added in heap order, so a restored
 // set has the same encoding as the original.
-func (s *appliedSet) add(envelope appliedEnvelope) {
+func (s *appliedSet) addEnvelope(envelope appliedEnvelope) {
 	s.digests[envelope.digest] = struct{}{}
 	heap.Push(&s.byExpiry, envelope)
 }

@@ -34,7 +34,7 @@ func BenchmarkMachine(b *testing.B) {
 	for i := range keyIDs {
 		keyIDs[i] = fmt.Sprint("key-", i)
 	}
-	n.govern(governance.CreateKeys(keyIDs), backendAdded, governance.GrantKeys("backend", keyIDs))
+	n.applyOperations(governance.CreateKeys(keyIDs), backendAdded, governance.GrantKeys("backend", keyIDs))
 	n.runCeremonies(protocol.AllParties)
 	snapshot := n.MarshalSnapshot()
 	reportPerRequest := func(b *testing.B) {

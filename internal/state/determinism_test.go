@@ -48,7 +48,7 @@ func (w *workload) drawEnvelope() []byte {
 	case draw == 0 && len(w.sent) > 0:
 		return w.sent[max(0, len(w.sent)-1-w.random.IntN(30))]
 	case draw <= 3:
-		return w.wrapProposal(w.propose(w.drawOperation()), 4+w.random.IntN(4))
+		return w.wrapProposal(w.createProposal(w.drawOperation()), 4+w.random.IntN(4))
 	}
 	requests := make([]request, 1+w.random.IntN(6))
 	for i := range requests {
@@ -71,7 +71,7 @@ func TestResultsDependOnBlocksAlone(t *testing.T) {
 				envelopes = append(envelopes, w.sent[len(w.sent)-1])
 			}
 			w.timestampMS += w.random.Uint64N(3000)
-			w.apply(envelopes...)
+			w.applyEnvelopes(envelopes...)
 			if blockNumber == 80 {
 				w.runCeremonies(protocol.AllParties)
 			}

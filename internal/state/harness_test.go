@@ -57,26 +57,26 @@ func newNode(t testing.TB) *node {
 // newReadyNode has the keys a, b and c, of which "backend" may use a and b.
 func newReadyNode(t testing.TB) *node {
 	n := newNode(t)
-	n.govern(governance.CreateKeys([]string{"a", "b", "c"}), backendAdded, governance.GrantKeys("backend", []string{"a", "b"}))
+	n.applyOperations(governance.CreateKeys([]string{"a", "b", "c"}), backendAdded, governance.GrantKeys("backend", []string{"a", "b"}))
 	n.runCeremonies(protocol.AllParties)
 	return n
 }
 
 func (n *node) getTime() time.Time { return time.UnixMilli(int64(n.timestampMS)) }
 
-func (n *node) prepare(envelope []byte) *state.Prepared {
+func (n *node) prepareEnvelope(envelope []byte) *state.Prepared {
 	return n.Prepare(requireValue(protocol.ParseEnvelope(envelope)))
 }
 
-// apply applies a block that is one millisecond later than the last.
-func (n *node) apply(envelopes ...[]byte) []*state.Outcome {
+// applyEnvelopes applies a block that is one millisecond later than the last.
+func (n *node) applyEnvelopes(envelopes ...[]byte) []*state.Outcome {
 	n.timestampMS++
 	return n.applyPrepared(n.prepareAll(envelopes)...)
 }
 
 func (n *node) prepareAll(envelopes [][]byte) (prepared []*state.Prepared) {
 	for _, envelope := range envelopes {
-		prepared = append(prepared, n.prepare(envelope))
+		prepared = append(prepared, n.prepareEnvelope(envelope))
 	}
 	return prepared
 }
@@ -103,7 +103,7 @@ func (n *node) restoreFromSnapshot() {
 	n.Machine = requireValue(state.New(identities.Genesis, n.store, n.MarshalSnapshot()))
 }
 
-func (n *node) propose(operations ...governance.Operation) *governance.Proposal {
+func (n *node) createProposal(operations ...governance.Operation) *governance.Proposal {
 	return requireValue(governance.NewProposalAt(identities.Genesis, n.getTime(), n.getTime().Add(time.Hour), operations...))
 }
 
@@ -119,10 +119,10 @@ func (n *node) wrapBody(kind protocol.EnvelopeKind, body []byte) []byte {
 	return protocol.WrapBody(kind, n.getTime().Add(protocol.DefaultEnvelopeLifetime), body)
 }
 
-// govern applies a proposal that must succeed.
-func (n *node) govern(operations ...governance.Operation) {
+// applyOperations applies a proposal that must succeed.
+func (n *node) applyOperations(operations ...governance.Operation) {
 	n.t.Helper()
-	if outcome := n.apply(n.wrapProposal(n.propose(operations...), protocol.Quorum))[0]; !outcome.Applied || len(outcome.Refusals) > 0 {
+	if outcome := n.applyEnvelopes(n.wrapProposal(n.createProposal(operations...), protocol.Quorum))[0]; !outcome.Applied || len(outcome.Refusals) > 0 {
 		n.t.Fatalf("proposal has outcome %v", outcome)
 	}
 }
@@ -151,7 +151,7 @@ func (n *node) runCeremonies(parties protocol.PartySet) {
 			return
 		}
 		for chunk := range slices.Chunk(envelopes, 4) {
-			n.apply(chunk...)
+			n.applyEnvelopes(chunk...)
 		}
 	}
 }
@@ -172,8 +172,8 @@ func (n *node) signRequests(submitterID string, key ed25519.PrivateKey, requests
 	return builder.Sign(identities.Genesis.ClusterID(), n.getTime().Add(protocol.DefaultEnvelopeLifetime), key)
 }
 
-func (n *node) submit(requests ...request) *state.Outcome {
-	return n.apply(n.signRequests("backend", backendKey, requests...))[0]
+func (n *node) submitRequests(requests ...request) *state.Outcome {
+	return n.applyEnvelopes(n.signRequests("backend", backendKey, requests...))[0]
 }
 
 // auditLog feeds the whole log to the auditor's checker.

@@ -144,13 +144,13 @@ func (m *Machine) beginBlock(block *protocol.Block) error {
 
 func (m *Machine) applyEnvelope(origin location, prepared *Prepared) (*Outcome, error) {
 	envelope := prepared.Envelope
-	if !envelope.IsValidAt(m.timestampMS) || m.applied.contains(envelope.Digest) {
+	if !envelope.IsValidAt(m.timestampMS) || m.applied.containsDigest(envelope.Digest) {
 		return &Outcome{}, nil
 	}
 	// The envelope is spent whatever its outcome, so that a refusal cannot turn
 	// into an entry when a faulty leader proposes it again.
 	m.mutex.Lock()
-	m.applied.add(appliedEnvelope{envelope.NotAfterMS, envelope.Digest})
+	m.applied.addEnvelope(appliedEnvelope{envelope.NotAfterMS, envelope.Digest})
 	m.mutex.Unlock()
 	switch envelope.Kind {
 	case protocol.KindRequests:

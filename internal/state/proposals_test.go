@@ -13,28 +13,28 @@ import (
 func TestUnauthenticatedBodyIsNotAdmittedAndHasNoEffect(t *testing.T) {
 	n := newReadyNode(t)
 	size := n.store.GetSize()
-	addition := n.propose(governance.AddSubmitter("new", protocoltest.GetPublicKey(protocoltest.DeriveKey("new"))))
+	addition := n.createProposal(governance.AddSubmitter("new", protocoltest.GetPublicKey(protocoltest.DeriveKey("new"))))
 	for name, envelope := range map[string][]byte{
 		"four approvals to add a submitter": n.wrapProposal(addition, 4),
-		"two approvals to freeze":           n.wrapProposal(n.propose(governance.FreezeKeys([]string{"a"})), 2),
+		"two approvals to freeze":           n.wrapProposal(n.createProposal(governance.FreezeKeys([]string{"a"})), 2),
 		"malformed proposal":                n.wrapBody(protocol.KindGovernance, []byte("malformed")),
 		"malformed ceremony message":        n.wrapBody(protocol.KindCeremony, []byte("malformed")),
 	} {
-		if n.Admit(n.prepare(envelope)) == nil {
+		if n.Admit(n.prepareEnvelope(envelope)) == nil {
 			t.Errorf("%s: envelope was admitted", name)
 		}
-		if n.apply(envelope); n.store.GetSize() != size {
+		if n.applyEnvelopes(envelope); n.store.GetSize() != size {
 			t.Fatalf("%s: envelope was logged", name)
 		}
 	}
 	// A copy with too few approvals must not decide the proposal.
-	checkOutcome(t, n.apply(n.wrapProposal(addition, 5))[0], size, "1")
+	checkOutcome(t, n.applyEnvelopes(n.wrapProposal(addition, 5))[0], size, "1")
 }
 
 func TestLoggedCeremonyMessageIsNotAdmittedAgain(t *testing.T) {
 	n := newReadyNode(t)
 	for _, block := range n.history[1:] {
-		if n.Admit(n.prepare(n.wrapBody(protocol.KindCeremony, block.envelopes[0][protocol.EnvelopeHeaderSize:]))) == nil {
+		if n.Admit(n.prepareEnvelope(n.wrapBody(protocol.KindCeremony, block.envelopes[0][protocol.EnvelopeHeaderSize:]))) == nil {
 			t.Fatal("replayed ceremony message was admitted")
 		}
 	}
@@ -43,19 +43,19 @@ func TestLoggedCeremonyMessageIsNotAdmittedAgain(t *testing.T) {
 func TestResubmittedProposalSucceedsWithoutEffect(t *testing.T) {
 	n := newReadyNode(t)
 	base := n.store.GetSize()
-	freeze := n.propose(governance.FreezeKeys([]string{"a"}))
-	checkOutcome(t, n.apply(n.wrapProposal(freeze, 3))[0], base, "1")
-	n.govern(governance.UnfreezeKeys([]string{"a"}))
+	freeze := n.createProposal(governance.FreezeKeys([]string{"a"}))
+	checkOutcome(t, n.applyEnvelopes(n.wrapProposal(freeze, 3))[0], base, "1")
+	n.applyOperations(governance.UnfreezeKeys([]string{"a"}))
 	size := n.store.GetSize()
 	for _, delay := range []time.Duration{0, 2 * time.Hour} {
 		n.timestampMS += uint64(delay.Milliseconds())
 		n.restoreFromSnapshot()
 		replay := n.wrapProposal(freeze, 4)
-		checkOutcome(t, n.FindOutcome(n.prepare(replay)), base, "1")
-		if n.Admit(n.prepare(replay)) == nil {
+		checkOutcome(t, n.FindOutcome(n.prepareEnvelope(replay)), base, "1")
+		if n.Admit(n.prepareEnvelope(replay)) == nil {
 			t.Fatal("replay was admitted")
 		}
-		checkOutcome(t, n.apply(replay)[0], base, "1")
+		checkOutcome(t, n.applyEnvelopes(replay)[0], base, "1")
 		if key, _ := n.FindKey([]byte("a")); key.Frozen || n.store.GetSize() != size {
 			t.Fatal("replay had an effect")
 		}
@@ -64,11 +64,11 @@ func TestResubmittedProposalSucceedsWithoutEffect(t *testing.T) {
 
 func TestRejectionIsPermanent(t *testing.T) {
 	n := newReadyNode(t)
-	grant := n.propose(governance.GrantKeys("backend", []string{"c", "d"}))
-	checkOutcome(t, n.apply(n.wrapProposal(grant, 5))[0], 0, "rejected")
-	n.govern(governance.CreateKeys([]string{"d"}))
+	grant := n.createProposal(governance.GrantKeys("backend", []string{"c", "d"}))
+	checkOutcome(t, n.applyEnvelopes(n.wrapProposal(grant, 5))[0], 0, "rejected")
+	n.applyOperations(governance.CreateKeys([]string{"d"}))
 	n.restoreFromSnapshot()
-	checkOutcome(t, n.apply(n.wrapProposal(grant, 5))[0], 0, "rejected")
+	checkOutcome(t, n.applyEnvelopes(n.wrapProposal(grant, 5))[0], 0, "rejected")
 	if n.IsGranted("backend", []byte("c")) {
 		t.Fatal("rejected proposal granted a key")
 	}
@@ -76,9 +76,9 @@ func TestRejectionIsPermanent(t *testing.T) {
 
 func TestExpiredProposalIsRejected(t *testing.T) {
 	n := newReadyNode(t)
-	freeze := n.propose(governance.FreezeKeys([]string{"a"}))
+	freeze := n.createProposal(governance.FreezeKeys([]string{"a"}))
 	n.timestampMS = freeze.ExpiryMS
-	checkOutcome(t, n.apply(n.wrapProposal(freeze, 3))[0], 0, "rejected")
+	checkOutcome(t, n.applyEnvelopes(n.wrapProposal(freeze, 3))[0], 0, "rejected")
 }
 
 func TestSnapshotMustMatchClusterAndLog(t *testing.T) {
@@ -92,7 +92,7 @@ func TestSnapshotMustMatchClusterAndLog(t *testing.T) {
 			t.Fatalf("snapshot truncated to %d of %d bytes was accepted", size, len(snapshot))
 		}
 	}
-	n.submit(request{"1", "a", "m"})
+	n.submitRequests(request{"1", "a", "m"})
 	if _, err := state.New(identities.Genesis, n.store, snapshot); err == nil {
 		t.Error("snapshot that is older than the log was accepted")
 	}
@@ -100,7 +100,7 @@ func TestSnapshotMustMatchClusterAndLog(t *testing.T) {
 
 func FuzzRestoreSnapshot(f *testing.F) {
 	n := newReadyNode(f)
-	n.submit(request{"1", "a", "m"})
+	n.submitRequests(request{"1", "a", "m"})
 	f.Add(n.MarshalSnapshot())
 	f.Fuzz(func(t *testing.T, snapshot []byte) {
 		machine, err := state.New(identities.Genesis, n.store, snapshot)

@@ -109,7 +109,7 @@ func (m *Machine) IsGranted(submitterID string, keyID []byte) bool {
 func (m *Machine) WasApplied(digest protocol.Digest) bool {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	return m.applied.contains(digest)
+	return m.applied.containsDigest(digest)
 }
 
 // ListCeremonyIndexes returns the indexes in [from, to) of ceremony entries.

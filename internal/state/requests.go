@@ -87,7 +87,7 @@ func (m *Machine) applyRequests(origin location, prepared *Prepared) (*Outcome, 
 	for _, key := range sequencer.entryKeys {
 		key.readableHeadIndex = key.headIndex
 	}
-	return outcome.build(), nil
+	return outcome.buildOutcome(), nil
 }
 
 // findRevocationOutcome returns the refusals of an envelope whose submitter is
@@ -97,7 +97,7 @@ func (m *Machine) findRevocationOutcome(prepared *Prepared) *Outcome {
 	envelope := prepared.Envelope
 	m.mutex.RLock()
 	submitter := m.ledger.GetSubmitter(envelope.SubmitterID)
-	isUnapplied := envelope.NotAfterMS >= m.timestampMS && !m.applied.contains(envelope.Digest)
+	isUnapplied := envelope.NotAfterMS >= m.timestampMS && !m.applied.containsDigest(envelope.Digest)
 	m.mutex.RUnlock()
 	if submitter == nil || !submitter.Revoked || !isUnapplied || !m.isSignedBy(prepared, submitter) {
 		return nil
@@ -110,7 +110,7 @@ func refuseRequests(requestCount int, cause error) *Outcome {
 	for range requestCount {
 		outcome.addResult(Refused, cause)
 	}
-	return outcome.build()
+	return outcome.buildOutcome()
 }
 
 // readLoggedRequests finds the requests that earlier envelopes logged under the
@@ -205,7 +205,7 @@ func (b *outcomeBuilder) addResult(index uint64, refusal error) {
 	b.indexes = append(b.indexes, index)
 }
 
-func (b *outcomeBuilder) build() *Outcome {
+func (b *outcomeBuilder) buildOutcome() *Outcome {
 	outcome := &Outcome{Applied: true, Indexes: b.indexes, Refusals: make([]*wire.Refusal, len(b.refusals))}
 	for i := range b.refusals {
 		outcome.Refusals[i] = &b.refusals[i]

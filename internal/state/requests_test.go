@@ -40,9 +40,9 @@ func checkOutcome(t *testing.T, outcome *state.Outcome, base uint64, expected st
 
 func TestFirstBlockLogsGenesisOnce(t *testing.T) {
 	n := newNode(t)
-	n.apply()
+	n.applyEnvelopes()
 	size := n.store.GetSize()
-	n.apply()
+	n.applyEnvelopes()
 	expected := governance.MarshalGenesisEntry(identities.Genesis, startTimeMS+1)
 	if entry := requireValue(n.store.ReadEntry(0)); !bytes.Equal(entry, expected) || n.store.GetSize() != size {
 		t.Fatalf("entry 0 is %x and an empty block changed the size from %d to %d", entry, size, n.store.GetSize())
@@ -52,8 +52,8 @@ func TestFirstBlockLogsGenesisOnce(t *testing.T) {
 func TestEntriesFormOneChainForEachKey(t *testing.T) {
 	n := newReadyNode(t)
 	base := n.store.GetSize()
-	checkOutcome(t, n.submit(request{"1", "a", "m1"}, request{"2", "b", "m2"}, request{"3", "a", "m3"}), base, "0 1 2")
-	checkOutcome(t, n.submit(request{"4", "a", "m4"}), base, "3")
+	checkOutcome(t, n.submitRequests(request{"1", "a", "m1"}, request{"2", "b", "m2"}, request{"3", "a", "m3"}), base, "0 1 2")
+	checkOutcome(t, n.submitRequests(request{"4", "a", "m4"}), base, "3")
 	key, _ := n.FindKey([]byte("a"))
 	index := key.HeadIndex
 	for _, id := range []string{"4", "3", "1"} {
@@ -79,8 +79,8 @@ func TestRequestIDYieldsOneEntry(t *testing.T) {
 	base := n.store.GetSize()
 	requests := []request{{"1", "a", "m"}, {"1", "a", "m"}, {"1", "a", "other"}, {"1", "b", "m"}}
 	const expected = "0 0 request_id_conflict request_id_conflict"
-	sameBlock := n.apply(n.signRequests("backend", backendKey, requests...), n.signRequests("backend", backendKey, requests...))
-	for _, outcome := range append(sameBlock, n.submit(requests...)) {
+	sameBlock := n.applyEnvelopes(n.signRequests("backend", backendKey, requests...), n.signRequests("backend", backendKey, requests...))
+	for _, outcome := range append(sameBlock, n.submitRequests(requests...)) {
 		checkOutcome(t, outcome, base, expected)
 	}
 	if size := n.store.GetSize(); size != base+1 {
@@ -91,15 +91,15 @@ func TestRequestIDYieldsOneEntry(t *testing.T) {
 func TestRefusedRequestDoesNotReserveItsID(t *testing.T) {
 	n := newReadyNode(t)
 	base := n.store.GetSize()
-	checkOutcome(t, n.submit(request{"1", "x", "m"}, request{"1", "c", "m"}, request{"1", "a", "m"}, request{"1", "a", "m"}), base, "unknown_key forbidden 0 0")
+	checkOutcome(t, n.submitRequests(request{"1", "x", "m"}, request{"1", "c", "m"}, request{"1", "a", "m"}, request{"1", "a", "m"}), base, "unknown_key forbidden 0 0")
 }
 
 func TestChecksHaveFixedOrder(t *testing.T) {
 	n := newReadyNode(t)
 	base := n.store.GetSize()
-	n.submit(request{"1", "a", "m"})
-	n.govern(governance.FreezeKeys([]string{"a"}), governance.CreateKeys([]string{"pending"}), governance.GrantKeys("backend", []string{"pending"}))
-	checkOutcome(t, n.submit(
+	n.submitRequests(request{"1", "a", "m"})
+	n.applyOperations(governance.FreezeKeys([]string{"a"}), governance.CreateKeys([]string{"pending"}), governance.GrantKeys("backend", []string{"pending"}))
+	checkOutcome(t, n.submitRequests(
 		request{"1", "x", "m"}, request{"1", "pending", "m"}, request{"1", "c", "m"},
 		request{"1", "a", "m"}, request{"1", "a", "other"}, request{"2", "a", "m"},
 	), base, "unknown_key unknown_key forbidden 0 request_id_conflict forbidden")
@@ -113,13 +113,13 @@ func TestRefusedEnvelopeIsNeverAppliedAgain(t *testing.T) {
 	lateKey := protocoltest.DeriveKey("late")
 	ungranted := n.signRequests("backend", backendKey, request{"1", "c", "m"})
 	unauthenticated := n.signRequests("late", lateKey, request{"2", "c", "m"})
-	for _, outcome := range n.apply(ungranted, unauthenticated) {
+	for _, outcome := range n.applyEnvelopes(ungranted, unauthenticated) {
 		checkOutcome(t, outcome, 0, "forbidden")
 	}
-	n.govern(governance.GrantKeys("backend", []string{"c"}), governance.AddSubmitter("late", protocoltest.GetPublicKey(lateKey)), governance.GrantKeys("late", []string{"c"}))
+	n.applyOperations(governance.GrantKeys("backend", []string{"c"}), governance.AddSubmitter("late", protocoltest.GetPublicKey(lateKey)), governance.GrantKeys("late", []string{"c"}))
 	n.restoreFromSnapshot()
 	size := n.store.GetSize()
-	if outcomes := n.apply(ungranted, unauthenticated); outcomes[0].Applied || outcomes[1].Applied || n.store.GetSize() != size {
+	if outcomes := n.applyEnvelopes(ungranted, unauthenticated); outcomes[0].Applied || outcomes[1].Applied || n.store.GetSize() != size {
 		t.Fatalf("second application has outcomes %v", outcomes)
 	}
 }
@@ -128,8 +128,8 @@ func TestEnvelopeAppliesOnlyInsideItsWindow(t *testing.T) {
 	n := newReadyNode(t)
 	base, now := n.store.GetSize(), n.timestampMS
 	n.timestampMS += 60_000
-	prepared := n.prepare(n.signRequests("backend", backendKey, request{"1", "a", "m"}))
-	expired := n.prepare(n.signRequests("backend", backendKey, request{"2", "a", "m"}))
+	prepared := n.prepareEnvelope(n.signRequests("backend", backendKey, request{"1", "a", "m"}))
+	expired := n.prepareEnvelope(n.signRequests("backend", backendKey, request{"2", "a", "m"}))
 	envelope := prepared.Envelope
 
 	n.timestampMS = now
@@ -160,21 +160,21 @@ func TestOnlySubmitterSignatureLogsRequest(t *testing.T) {
 		"unknown submitter": n.signRequests("nobody", backendKey, request{"1", "a", "m"}),
 		"other cluster":     otherCluster.Sign(protocol.Digest{1}, n.getTime().Add(protocol.DefaultEnvelopeLifetime), backendKey),
 	} {
-		if n.Admit(n.prepare(envelope)) == nil {
+		if n.Admit(n.prepareEnvelope(envelope)) == nil {
 			t.Errorf("%s: envelope was admitted", name)
 		}
-		checkOutcome(t, n.apply(envelope)[0], 0, "forbidden")
+		checkOutcome(t, n.applyEnvelopes(envelope)[0], 0, "forbidden")
 	}
 }
 
 func TestRotationAndRevocationOverrideEarlierPreparation(t *testing.T) {
 	n := newReadyNode(t)
 	newKey := protocoltest.DeriveKey("new")
-	withOldKey := n.prepare(n.signRequests("backend", backendKey, request{"1", "a", "m"}))
-	withNewKey := n.prepare(n.signRequests("backend", newKey, request{"2", "a", "m"}))
-	afterRevocation := n.prepare(n.signRequests("backend", newKey, request{"3", "a", "m"}, request{"4", "x", "m"}))
+	withOldKey := n.prepareEnvelope(n.signRequests("backend", backendKey, request{"1", "a", "m"}))
+	withNewKey := n.prepareEnvelope(n.signRequests("backend", newKey, request{"2", "a", "m"}))
+	afterRevocation := n.prepareEnvelope(n.signRequests("backend", newKey, request{"3", "a", "m"}, request{"4", "x", "m"}))
 
-	n.govern(governance.RotateSubmitter("backend", protocoltest.GetPublicKey(newKey)))
+	n.applyOperations(governance.RotateSubmitter("backend", protocoltest.GetPublicKey(newKey)))
 	if _, found := n.FindSubmitter(protocoltest.GetPublicKey(backendKey)); found || n.Admit(withOldKey) == nil || n.Admit(withNewKey) != nil {
 		t.Fatal("only the new key must be known after the rotation")
 	}
@@ -183,7 +183,7 @@ func TestRotationAndRevocationOverrideEarlierPreparation(t *testing.T) {
 	checkOutcome(t, outcomes[0], base, "forbidden")
 	checkOutcome(t, outcomes[1], base, "0")
 
-	n.govern(governance.RevokeSubmitter("backend"))
+	n.applyOperations(governance.RevokeSubmitter("backend"))
 	if id, _ := n.FindSubmitter(protocoltest.GetPublicKey(newKey)); id != "backend" || n.Admit(afterRevocation) == nil || n.IsGranted("backend", []byte("a")) {
 		t.Fatal("a revoked submitter must be found, not be admitted, and have no grant")
 	}
@@ -193,12 +193,12 @@ func TestRotationAndRevocationOverrideEarlierPreparation(t *testing.T) {
 
 func TestSeventhPartyBecomesHolder(t *testing.T) {
 	n := newReadyNode(t)
-	n.govern(governance.CreateKeys([]string{"d"}))
+	n.applyOperations(governance.CreateKeys([]string{"d"}))
 	sixParties := protocol.AllParties.Without(7)
 	for range 10 {
 		n.runCeremonies(sixParties)
 		n.timestampMS += 5000
-		n.apply()
+		n.applyEnvelopes()
 	}
 	if key, found := n.FindKey([]byte("d")); !found || key.Holders != sixParties {
 		t.Fatalf("key is %+v (found %t), expected six holders", key, found)
@@ -216,7 +216,7 @@ func buildFullEnvelope(n *node, batchNumber int, keyIDs []string) *state.Prepare
 	for i := range requests {
 		requests[i] = request{fmt.Sprintf("payout-%08d-%04d", batchNumber, i), keyIDs[i*7919%len(keyIDs)], strings.Repeat("m", 300)}
 	}
-	return n.prepare(n.signRequests("backend", backendKey, requests...))
+	return n.prepareEnvelope(n.signRequests("backend", backendKey, requests...))
 }
 
 func TestApplyDoesNotAllocateForEachRequest(t *testing.T) {

@@ -166,6 +166,6 @@ func (m *Machine) readDecision(input *cryptobyte.String) bool {
 func (m *Machine) readAppliedEnvelope(input *cryptobyte.String) bool {
 	var envelope appliedEnvelope
 	ok := input.ReadUint64(&envelope.notAfterMS) && input.CopyBytes(envelope.digest[:])
-	m.applied.add(envelope)
+	m.applied.addEnvelope(envelope)
 	return ok
 }

@@ -57,10 +57,10 @@ type blockStore struct {
 	buffer  []byte // owned by the writer
 }
 
-// open recovers the chain. Blocks up to trustedHeight were durable at a
+// openFiles recovers the chain. Blocks up to trustedHeight were durable at a
 // snapshot, and are ErrCorrupt if absent. The rest is verified and indexed, and
 // cut before the first block that is incomplete or damaged.
-func (s *blockStore) open(directory string, sizes limits, trustedHeight uint64, logger *slog.Logger) (err error) {
+func (s *blockStore) openFiles(directory string, sizes limits, trustedHeight uint64, logger *slog.Logger) (err error) {
 	s.cache.byteLimit = sizes.blockCacheBytes
 	if s.blocks, err = durable.OpenStream(filepath.Join(directory, "blocks"), blocksFormat, sizes.segmentBytes); err != nil {
 		return err

@@ -81,7 +81,7 @@ const (
 	subtileWidth  = 1 << subtileHeight
 )
 
-func (t *tile) marshal() []byte {
+func (t *tile) marshalHashes() []byte {
 	data := make([]byte, 0, tileRecordSize)
 	for i := 1; i < len(t); i++ {
 		data = append(data, t[i][:]...)

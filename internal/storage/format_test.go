@@ -102,10 +102,10 @@ func FuzzParseChunk(f *testing.F) {
 }
 
 func FuzzParseSnapshot(f *testing.F) {
-	f.Add((&snapshot{height: 3, edge: treeEdge{chunks: [][]byte{{1, 0, 3}}}, state: []byte("state")}).marshal())
+	f.Add((&snapshot{height: 3, edge: treeEdge{chunks: [][]byte{{1, 0, 3}}}, state: []byte("state")}).marshalFields())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if parsed, err := parseSnapshot(data); err == nil && !bytes.Equal(parsed.marshal(), data) {
-			t.Fatalf("snapshot re-encodes as %x", parsed.marshal())
+		if parsed, err := parseSnapshot(data); err == nil && !bytes.Equal(parsed.marshalFields(), data) {
+			t.Fatalf("snapshot re-encodes as %x", parsed.marshalFields())
 		}
 	})
 }

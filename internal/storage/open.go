@@ -98,11 +98,11 @@ func (s *Store) recoverFiles(sizes limits) error {
 func (s *Store) openFiles(saved *snapshot, sizes limits) (err error) {
 	s.openedSnapshot, s.idKey, s.blocks, s.tree = saved, saved.idKey, new(blockStore), new(tree)
 	derived := filepath.Join(s.directory, derivedDirectory)
-	if err = s.blocks.open(s.directory, sizes, saved.height, s.logger); err == nil {
-		err = s.tree.open(derived, sizes, &saved.edge)
+	if err = s.blocks.openFiles(s.directory, sizes, saved.height, s.logger); err == nil {
+		err = s.tree.openFiles(derived, sizes, &saved.edge)
 	}
 	if err == nil {
-		s.ids, err = idindex.Open(filepath.Join(derived, "ids"), saved.idSequence, sizes.ids, func(err error) { _ = s.stop(err) })
+		s.ids, err = idindex.Open(filepath.Join(derived, "ids"), saved.idSequence, sizes.ids, func(err error) { _ = s.stopWrites(err) })
 	}
 	if err != nil {
 		return errors.Join(err, s.closeStreams())

@@ -29,7 +29,7 @@ func (s *Store) getSnapshotPath() string {
 	return filepath.Join(s.directory, derivedDirectory, "snapshot")
 }
 
-func (s *snapshot) marshal() []byte {
+func (s *snapshot) marshalFields() []byte {
 	var builder cryptobyte.Builder
 	builder.AddUint64(s.height)
 	builder.AddBytes(s.idKey[:])
@@ -93,7 +93,7 @@ func (s *Store) writeSnapshots() {
 	for pending := range s.pendingSnapshot {
 		start := time.Now()
 		if err := s.writeSnapshot(pending); err != nil {
-			_ = s.stop(fmt.Errorf("write snapshot at height %d: %w", pending.height, err))
+			_ = s.stopWrites(fmt.Errorf("write snapshot at height %d: %w", pending.height, err))
 			continue
 		}
 		s.metrics.snapshotSeconds.Observe(time.Since(start).Seconds())
@@ -119,7 +119,7 @@ func (s *Store) writeSnapshot(pending *snapshot) error {
 	if err := s.Err(); err != nil {
 		return err
 	}
-	return durable.WriteDocument(s.getSnapshotPath(), snapshotFormat, pending.marshal())
+	return durable.WriteDocument(s.getSnapshotPath(), snapshotFormat, pending.marshalFields())
 }
 
 // discardSnapshot makes the next Open verify every block and rebuild all

@@ -76,8 +76,8 @@ func (s *Store) Err() error {
 	}
 }
 
-// stop refuses all further writes and returns the first cause.
-func (s *Store) stop(cause error) error {
+// stopWrites refuses all further writes and returns the first cause.
+func (s *Store) stopWrites(cause error) error {
 	if errors.Is(cause, ErrCorrupt) {
 		// The snapshot is removed before Failed lets the process exit, and the
 		// mutex keeps a new one from being written until the store has stopped.
@@ -98,7 +98,7 @@ func (s *Store) stop(cause error) error {
 // checkRead stops the store if err reports corruption, and returns err.
 func (s *Store) checkRead(err error) error {
 	if err != nil && errors.Is(err, ErrCorrupt) {
-		_ = s.stop(err)
+		_ = s.stopWrites(err)
 	}
 	return err
 }
@@ -118,7 +118,7 @@ func (s *Store) runWrite(mutex *sync.Mutex, write func() error) error {
 		return err
 	}
 	if err := write(); err != nil {
-		return s.stop(err)
+		return s.stopWrites(err)
 	}
 	return nil
 }
@@ -152,7 +152,7 @@ func (s *Store) syncBlocks() (uint64, error) {
 	}
 	start, height := time.Now(), s.GetHeight()
 	if err := s.blocks.blocks.Sync(); err != nil {
-		return 0, s.stop(fmt.Errorf("sync blocks up to height %d: %w", height, err))
+		return 0, s.stopWrites(fmt.Errorf("sync blocks up to height %d: %w", height, err))
 	}
 	s.metrics.syncSeconds.Observe(time.Since(start).Seconds())
 	return height, nil

@@ -83,8 +83,8 @@ func locateEdge(size uint64, level int) (number uint64, width int) {
 	return hashCount / TileWidth, int(hashCount % TileWidth)
 }
 
-// open cuts the files back to the size of edge and restores the rest from it.
-func (t *tree) open(directory string, sizes limits, edge *treeEdge) (err error) {
+// openFiles cuts the files back to the size of edge and restores the rest from it.
+func (t *tree) openFiles(directory string, sizes limits, edge *treeEdge) (err error) {
 	// The slots outnumber the bundles that the byte limit admits.
 	t.recent, t.recentByteLimit = make(slotCache[bundle], sizes.bundleCacheBytes/bundleOverhead+2), sizes.bundleCacheBytes
 	t.chunkCache, t.recordCache = make(slotCache[chunk], sizes.cacheSlots), make(slotCache[bundleRecord], sizes.cacheSlots)
@@ -211,7 +211,7 @@ func (t *tree) completeBundle(number uint64, full *bundle) error {
 		if !nodes.setHash(position, hash) {
 			break
 		}
-		if err := level.stream.AppendChecked(incomplete.marshal()); err != nil {
+		if err := level.stream.AppendChecked(incomplete.marshalHashes()); err != nil {
 			return err
 		}
 		level.edge.put(number+1, new(tile))

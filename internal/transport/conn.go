@@ -114,14 +114,14 @@ func (c *Conn) SendFrame(frame []byte) {
 	if c.ctx.Err() != nil {
 		return
 	}
-	if c.queuedBytes+queueCost(frame) > c.lane.maxQueuedBytes() {
+	if c.queuedBytes+queueCost(frame) > c.lane.getMaxQueuedBytes() {
 		c.queue = nil
 		c.cancel(ErrQueueFull)
 		return
 	}
 	c.queue = append(c.queue, frame)
 	c.queuedBytes += queueCost(frame)
-	signal(c.enqueued)
+	sendSignal(c.enqueued)
 }
 
 // queueCost includes the slice header, so that empty frames are bounded too.
@@ -143,7 +143,7 @@ func (c *Conn) SendFrameWait(frame []byte) error {
 	return context.Cause(c.ctx)
 }
 
-func signal(channel chan struct{}) {
+func sendSignal(channel chan struct{}) {
 	select {
 	case channel <- struct{}{}:
 	default:
@@ -185,7 +185,7 @@ func (c *Conn) writeFrames() error {
 		c.mutex.Lock()
 		c.queuedBytes -= writtenBytes
 		c.mutex.Unlock()
-		signal(c.dequeued)
+		sendSignal(c.dequeued)
 	}
 }
 

@@ -38,5 +38,5 @@ var maxFrameSizes = map[Lane]int{
 // MaxFrameSize returns the size in bytes of the lane's largest message.
 func (l Lane) MaxFrameSize() int { return maxFrameSizes[l] }
 
-// maxQueuedBytes returns the bound of a connection's send queue.
-func (l Lane) maxQueuedBytes() int { return 12 * l.MaxFrameSize() }
+// getMaxQueuedBytes returns the bound of a connection's send queue.
+func (l Lane) getMaxQueuedBytes() int { return 12 * l.MaxFrameSize() }

@@ -59,7 +59,7 @@ func (c *Checker) RecordOutcome(outcome loadgen.Outcome) {
 		isMiss = outcome.Result.Err == nil || outcome.Result.Err.Code != client.CodeRequestIDConflict
 	}
 	scheduledAt, latency := c.convertTime(outcome.ScheduledAt), outcome.CompletedAt.Sub(outcome.ScheduledAt)
-	c.enqueue(func() {
+	c.enqueueCheck(func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.latencies.addSample(scheduledAt, latency, isMiss)
@@ -73,7 +73,7 @@ func (c *Checker) RecordCall(call Call) {
 		c.convertTime(call.SentAt), c.convertTime(call.CompletedAt), call.IsFetch,
 	}
 	result := call.Result
-	c.enqueue(func() {
+	c.enqueueCheck(func() {
 		if (result.Receipt == nil) == (result.Err == nil) {
 			c.addViolation(InvalidReceipt, "request %q has receipt %t and error %v, expected exactly one", sent.requestID, result.Receipt != nil, result.Err)
 		} else if result.Err != nil {

@@ -124,9 +124,9 @@ func New(config Config) (*Checker, error) {
 	return c, nil
 }
 
-// enqueue passes check to a worker. It drops nothing before Close, so it blocks
+// enqueueCheck passes check to a worker. It drops nothing before Close, so it blocks
 // while the queue is full.
-func (c *Checker) enqueue(check func()) {
+func (c *Checker) enqueueCheck(check func()) {
 	c.queueMutex.RLock()
 	defer c.queueMutex.RUnlock()
 	if c.isFinished {

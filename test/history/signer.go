@@ -102,7 +102,7 @@ func (s *signerConnection) observeResponse(response *wire.SigningResponse) {
 	c.addCount(Shares, shareCount)
 	s.consumeNonces(request, uint64(shareCount))
 	releasedAt := c.convertTime(time.Now())
-	c.enqueue(func() {
+	c.enqueueCheck(func() {
 		if err := c.checkGate(s.party, job, releasedAt); err != nil {
 			c.addViolation(UngatedShare, "the signer of %s released shares for indexes %v at size %d: %v", s.party, request.Indexes, request.Checkpoint.GetSize(), err)
 		}

@@ -102,7 +102,7 @@ func (x *Index) createRun(info runInfo, sources []*run, produce func(*runWriter)
 		}
 	}
 	if err != nil {
-		if err = fmt.Errorf("write request ID index: %w", err); x.stop(err) {
+		if err = fmt.Errorf("write request ID index: %w", err); x.stopWrites(err) {
 			x.onFailure(err)
 		}
 	}

@@ -144,17 +144,17 @@ func (x *Index) WaitDurable(sequence uint64) error {
 
 // SearchRuns searches the pairs that are on disk, and returns their sequence.
 func (x *Index) SearchRuns(fingerprints []uint64) ([]Candidate, uint64, error) {
-	return x.search(fingerprints, 0, false)
+	return x.searchPairs(fingerprints, 0, false)
 }
 
 // SearchSince searches at least the pairs inserted after sequence. It reads
 // files only if a memtable was flushed since SearchRuns returned sequence.
 func (x *Index) SearchSince(fingerprints []uint64, sequence uint64) ([]Candidate, error) {
-	candidates, _, err := x.search(fingerprints, sequence, true)
+	candidates, _, err := x.searchPairs(fingerprints, sequence, true)
 	return candidates, err
 }
 
-func (x *Index) search(fingerprints []uint64, since uint64, includesMemtables bool) ([]Candidate, uint64, error) {
+func (x *Index) searchPairs(fingerprints []uint64, since uint64, includesMemtables bool) ([]Candidate, uint64, error) {
 	for x.ctx.Err() == nil {
 		var candidates []Candidate
 		x.mutex.RLock()
@@ -217,8 +217,8 @@ func (x *Index) CountRuns() int {
 	return len(x.runs)
 }
 
-// stop refuses further writes. It reports whether cause is the first cause.
-func (x *Index) stop(cause error) bool {
+// stopWrites refuses further writes. It reports whether cause is the first cause.
+func (x *Index) stopWrites(cause error) bool {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if x.err != nil {
@@ -231,7 +231,7 @@ func (x *Index) stop(cause error) bool {
 
 // Close abandons running merges and whatever is not flushed.
 func (x *Index) Close() error {
-	x.stop(fmt.Errorf("write to %s: %w", x.directory, os.ErrClosed))
+	x.stopWrites(fmt.Errorf("write to %s: %w", x.directory, os.ErrClosed))
 	x.cancel()
 	x.background.Wait()
 	return x.closeRuns()
