@@ -65,9 +65,10 @@ Worker time is wall time, summed over the honest signers; each honest coordinato
 | nothing | 771 ms | 783 ms | 21,002 | 2.1 million | not measured |
 | refusals and closed pools | 407 ms | 552 ms | 7,844 | 3.0 million | 37 s / 176 s |
 | those and repeated entries (chosen) | 247 ms | 798 ms | 7,829 | 1.6 million | 35 s / 64 s |
+| the same, at commit 3780406 | 270 ms | 410 ms | 5,403 | 1.5 million | not measured |
 
 Limiting refusals alone gave the freed CPU to the second liar. All waste needs fresh nonces, so one leaky bucket for each
-coordinator pauses its refills. The worst window did not improve; the burst of eight pools is not limited.
+coordinator pauses its refills. The worst window varies between runs; the first eight pools are not limited.
 
 A cap on one coordinator's share of the workers was rejected on paper: it also slows an honest coordinator that has most of
 the load. An honest refusal or reconnection wastes at most one pool, and each new entry pays for one repeat.
