@@ -30,7 +30,7 @@ func TestLogCommandExitCodes(t *testing.T) {
 	checkExitCode(1, "monitor", "--state", state, "--once")
 	checkExitCode(1, "audit")
 
-	view, liar := cluster.NewLog().ExtendTo(100, "a").Publish(), protocol.NewPartySet(7)
+	view, faultyParties := cluster.NewLog().ExtendTo(100, "a").Publish(), protocol.NewPartySet(7)
 	cluster.Serve(protocol.AllParties, view)
 	cluster.Serve(protocol.NewPartySet(6, 7), logtest.NewStatusHandler(http.StatusBadGateway))
 	receipts := writeInput("receipts.jsonl", view.CreateReceipt(99).AppendJSON(nil))
@@ -40,7 +40,7 @@ func TestLogCommandExitCodes(t *testing.T) {
 	checkExitCode(0, "monitor", "--state", state, "--once", "--key", "key-0")
 	checkExitCode(1, "monitor", "--state", state, "--once", "--key", "key-0", "--receipts", receipts)
 
-	cluster.Serve(liar, cluster.NewLog().ExtendTo(90, "b").PublishAs(liar, time.Now()))
+	cluster.Serve(faultyParties, cluster.NewLog().ExtendTo(90, "b").PublishAs(faultyParties, time.Now()))
 	checkExitCode(3, "monitor", "--state", state, "--once")
 	paths, err := filepath.Glob(filepath.Join(state, "evidence-*.json"))
 	if err != nil || len(paths) != 1 {

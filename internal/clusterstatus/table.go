@@ -62,7 +62,7 @@ func (c *Cluster) FormatText(now time.Time) string {
 	return text.String()
 }
 
-// getHeight returns the third-highest reported height, which two liars cannot
+// getHeight returns the third-highest reported height, which two Byzantine parties cannot
 // inflate. With fewer reports it returns the lowest.
 func (c *Cluster) getHeight() uint64 {
 	var heights []uint64

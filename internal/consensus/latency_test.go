@@ -182,7 +182,7 @@ func TestTimeoutsBackOffUntilSlowViewsFit(t *testing.T) {
 	}
 }
 
-func TestTwoLiarsCannotInflateRoundTrip(t *testing.T) {
+func TestTwoByzantinePartiesCannotInflateRoundTrip(t *testing.T) {
 	s := startCluster(t, 30*time.Millisecond)
 	s.intercept = func(from, to *simHost, data []byte) bool {
 		if data[1] != typeProbe || from.id < 6 {

@@ -132,7 +132,7 @@ func (p *peer) getRoundTrip() time.Duration {
 }
 
 // updateRoundTrip selects the fourth-fastest peer, which completes a quorum.
-// Unreachable peers count as the slowest, and two liars cannot move the result
+// Unreachable peers count as the slowest, and two Byzantine parties cannot move the result
 // outside the range of the honest peers.
 func (c *Core) updateRoundTrip() {
 	roundTrips := make([]time.Duration, 0, protocol.PartyCount)

@@ -234,10 +234,10 @@ func (c *cluster) waitForPoolDepth(party protocol.PartyID, depth int) {
 	})
 }
 
-// checkBlame fails the test if a party outside liars is charged with invalid data.
-func (c *cluster) checkBlame(liars protocol.PartySet) {
+// checkBlame fails the test if a party outside faultyParties is charged with invalid data.
+func (c *cluster) checkBlame(faultyParties protocol.PartySet) {
 	c.t.Helper()
-	for _, party := range (protocol.AllParties &^ liars).Members() {
+	for _, party := range (protocol.AllParties &^ faultyParties).Members() {
 		_, invalidShares := c.coordinator.GetPartyStatus(party)
 		if invalidShares > 0 || c.readMetric("faults_total", party.String(), "invalid_commitment") > 0 {
 			c.t.Errorf("%s is blamed for invalid data that it did not send", party)

@@ -116,11 +116,11 @@ func TestSignWithTwoFaultyParties(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, nil)
 			faulty := []protocol.PartyID{2, 5}
-			var liars protocol.PartySet
+			var faultyParties protocol.PartySet
 			for i, party := range faulty {
 				c.setBehavior(pair[i].behavior, party)
 				if strings.HasPrefix(pair[i].fault, "invalid") {
-					liars = liars.With(party)
+					faultyParties = faultyParties.With(party)
 				}
 			}
 			for i, party := range faulty {
@@ -130,7 +130,7 @@ func TestSignWithTwoFaultyParties(t *testing.T) {
 				})
 			}
 			c.signAndVerify(c.appendRequests(wire.MaxSigningItems+1, 0))
-			c.checkBlame(liars)
+			c.checkBlame(faultyParties)
 		})
 	}
 }

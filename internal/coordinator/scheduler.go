@@ -95,7 +95,7 @@ func (c *Coordinator) startNextSession(b *batch, suspects protocol.PartySet, now
 	}
 	group := candidates[:threshold]
 	// When healthy parties are merely busy, using a faulty one would waste the
-	// work of the others. The wait is bounded, as a liar can withhold its nonces.
+	// work of the others. The wait is bounded, as a Byzantine party can withhold its nonces.
 	if healthyCount >= threshold && group[threshold-1].party.standing != healthy &&
 		now.Sub(b.blockTime) < minBlockTimeout+2*c.getBaseline().roundTrip {
 		return false

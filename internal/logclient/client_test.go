@@ -161,7 +161,7 @@ func TestLookUpRequest(t *testing.T) {
 	if _, err := client.LookUpRequest(t.Context(), "absent"); !errors.Is(err, logclient.ErrNotFound) {
 		t.Errorf("got error %v, expected ErrNotFound", err)
 	}
-	// A cache or a liar returns the valid answer to another request.
+	// A cache or a Byzantine party returns the valid answer to another request.
 	cluster.Serve(protocol.AllParties, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		view.ServeHTTP(writer, httptest.NewRequest(http.MethodGet, "/lookup/request/plain", nil))
 	}))

@@ -35,23 +35,23 @@ func TestForkNamesItsCosignersAtAnySize(t *testing.T) {
 	honest := cluster.NewLog().ExtendTo(300, "a").Publish()
 	forkedLog := cluster.NewLog().ExtendTo(100, "a")
 	for _, size := range []uint64{101, 128, 256, 299, 300, 301, 512, 900} {
-		for _, liars := range []protocol.PartySet{protocol.NewPartySet(7), protocol.NewPartySet(2), protocol.NewPartySet(5, 6)} {
-			t.Run(fmt.Sprintf("size %d by %v", size, liars), func(t *testing.T) {
+		for _, faultyParties := range []protocol.PartySet{protocol.NewPartySet(7), protocol.NewPartySet(2), protocol.NewPartySet(5, 6)} {
+			t.Run(fmt.Sprintf("size %d by %v", size, faultyParties), func(t *testing.T) {
 				cluster.Serve(protocol.AllParties, honest)
-				cluster.Serve(liars, forkedLog.ExtendTo(size, "b").PublishAs(liars, time.Now()))
+				cluster.Serve(faultyParties, forkedLog.ExtendTo(size, "b").PublishAs(faultyParties, time.Now()))
 				config := Config{StateDirectory: t.TempDir()}
 				report := runOnce(t, cluster, config)
 				checkReport(t, report, honest, AlertFork)
-				checkCulprits(t, report, liars)
-				checkStates(t, report, liars, PartyForked)
+				checkCulprits(t, report, faultyParties)
+				checkStates(t, report, faultyParties, PartyForked)
 
 				evidence, err := LoadEvidence(report.Alerts[0].EvidenceFile)
 				if err != nil {
 					t.Fatal(err)
 				}
 				verdict, err := evidence.Verify(cluster.Policy)
-				if err != nil || uint64(verdict.Culprits) != uint64(liars) || uint64(verdict.Equivocators) != uint64(liars&logtest.Quorum) {
-					t.Fatalf("got verdict %+v and error %v, expected culprits %v", verdict, err, liars)
+				if err != nil || uint64(verdict.Culprits) != uint64(faultyParties) || uint64(verdict.Equivocators) != uint64(faultyParties&logtest.Quorum) {
+					t.Fatalf("got verdict %+v and error %v, expected culprits %v", verdict, err, faultyParties)
 				}
 
 				// The evidence outlasts a restart and the end of the misbehaviour.
@@ -88,7 +88,7 @@ func TestLargerForkIsProvenWhenLogReachesItsSize(t *testing.T) {
 	}
 }
 
-func TestLiarsCannotBlameHonestParty(t *testing.T) {
+func TestByzantinePartiesCannotBlameHonestParty(t *testing.T) {
 	cluster := logtest.NewCluster(t)
 	log, victim := cluster.NewLog(), protocol.NewPartySet(1)
 	current := log.ExtendTo(300, "a").Publish()
@@ -102,7 +102,7 @@ func TestLiarsCannotBlameHonestParty(t *testing.T) {
 	checkReport(t, report, current, AlertFork)
 	checkCulprits(t, report, faultyPair)
 
-	// The liars replay an honest cosignature that has no quorum yet, with the
+	// The Byzantine parties replay an honest cosignature that has no quorum yet, with the
 	// proofs of another tree.
 	cluster.Serve(faultyPair, logtest.RoutePrefix("/proof/", forked, log.ExtendTo(400, "a").PublishAs(victim, time.Now())))
 	m := newTestMonitor(t, cluster, Config{})
@@ -144,10 +144,10 @@ func TestClaimsAreBounded(t *testing.T) {
 	cluster := logtest.NewCluster(t)
 	view := cluster.NewLog().Publish()
 	cluster.Serve(protocol.AllParties, view)
-	m, liar := newTestMonitor(t, cluster, Config{}), protocol.NewPartySet(7)
+	m, faultyParties := newTestMonitor(t, cluster, Config{}), protocol.NewPartySet(7)
 	for i := range uint64(3 * maxClaimsPerSource) {
-		note := cluster.SignCheckpoint(1<<62+i, view.Root, liar, time.Now())
-		cluster.Serve(liar, logtest.RewriteBodies(view, "/checkpoint", func([]byte) []byte { return note }))
+		note := cluster.SignCheckpoint(1<<62+i, view.Root, faultyParties, time.Now())
+		cluster.Serve(faultyParties, logtest.RewriteBodies(view, "/checkpoint", func([]byte) []byte { return note }))
 		checkReport(t, runPass(t, m), view, AlertUnconfirmed)
 	}
 	if len(m.claims) != maxClaimsPerSource || m.claims[0].checkpoint.Size != 1<<62 {
@@ -155,7 +155,7 @@ func TestClaimsAreBounded(t *testing.T) {
 	}
 }
 
-// targetedTransport marks the requests of the monitors that the liars deceive.
+// targetedTransport marks the requests of the monitors that the Byzantine parties deceive.
 type targetedTransport struct{ http.RoundTripper }
 
 func (t targetedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -179,18 +179,18 @@ func TestSplitViewServedToHalfOfMonitors(t *testing.T) {
 		cluster.NewClient(logclient.Options{Transport: transport, Timeout: time.Minute}),
 		cluster.NewClient(logclient.Options{Transport: targetedTransport{transport}, Timeout: time.Minute}),
 	}
-	for _, liars := range []protocol.PartySet{protocol.NewPartySet(3), protocol.NewPartySet(1, 7)} {
+	for _, faultyParties := range []protocol.PartySet{protocol.NewPartySet(3), protocol.NewPartySet(1, 7)} {
 		for name, test := range map[string]struct {
 			view     *logtest.View
 			culprits protocol.PartySet
 		}{
 			"stale":        {initialViews[0], 0},
-			"smaller fork": {cluster.NewLog().ExtendTo(900, "a").ExtendTo(950, "b").PublishAs(liars, time.Now()), liars},
-			"larger fork":  {cluster.NewLog().ExtendTo(900, "a").ExtendTo(1100, "b").PublishAs(liars, time.Now()), liars},
+			"smaller fork": {cluster.NewLog().ExtendTo(900, "a").ExtendTo(950, "b").PublishAs(faultyParties, time.Now()), faultyParties},
+			"larger fork":  {cluster.NewLog().ExtendTo(900, "a").ExtendTo(1100, "b").PublishAs(faultyParties, time.Now()), faultyParties},
 		} {
-			t.Run(fmt.Sprintf("%s by %v", name, liars), func(t *testing.T) {
+			t.Run(fmt.Sprintf("%s by %v", name, faultyParties), func(t *testing.T) {
 				cluster.Serve(protocol.AllParties, current)
-				cluster.Serve(liars, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				cluster.Serve(faultyParties, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 					if request.Header.Get("X-Targeted") != "" {
 						test.view.ServeHTTP(writer, request)
 					} else {

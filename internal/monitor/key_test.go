@@ -83,7 +83,7 @@ func TestListsEachEntryOfKeyOnceWithoutTiles(t *testing.T) {
 	checkReport(t, runOnce(t, f.Cluster, Config{Key: f.key}), nil, AlertUnverified)
 }
 
-func TestLiarsCannotHideOrForgeEntry(t *testing.T) {
+func TestByzantinePartiesCannotHideOrForgeEntry(t *testing.T) {
 	f := newKeyFixture(t)
 	stale := f.log.Publish()
 	f.log.AddRequest("key-1", "fourth")

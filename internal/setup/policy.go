@@ -58,7 +58,7 @@ func WaitForPolicy(ctx context.Context, genesis *protocol.Genesis, logger *slog.
 // fetchPolicy trusts a log key only if three parties report it, one of which is
 // honest, and a published checkpoint verifies under the resulting policy. The
 // checkpoint alone is not enough: cosignatures do not cover the log key, so a
-// liar can add a signature by its own key to a real checkpoint.
+// Byzantine party can add a signature by its own key to a real checkpoint.
 func fetchPolicy(ctx context.Context, genesis *protocol.Genesis) ([]byte, error) {
 	cluster := clusterstatus.FetchCluster(ctx, genesis)
 	reporters := make(map[string]protocol.PartySet)

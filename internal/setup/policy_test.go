@@ -42,7 +42,7 @@ func serveParties(t *testing.T, logKeys [protocol.PartyCount]ed25519.PrivateKey,
 	return cluster.Genesis
 }
 
-func TestTwoLiarsCannotChooseLogKey(t *testing.T) {
+func TestTwoByzantinePartiesCannotChooseLogKey(t *testing.T) {
 	honest, forged := protocoltest.DeriveKey("honest"), protocoltest.DeriveKey("forged")
 	_, err := fetchPolicy(t.Context(), serveParties(t, [...]ed25519.PrivateKey{forged, forged, honest, honest, 6: nil}, 5))
 	checkErrorText(t, err, "fewer than 3 parties report the same log key")
