@@ -11,6 +11,7 @@ import (
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/wire"
+	"github.com/purlane/custody/test/assert"
 )
 
 func TestRetryAndFetchReturnTheSameEntry(t *testing.T) {
@@ -50,7 +51,7 @@ func TestBatchErrorsConcernOneRequest(t *testing.T) {
 		requests = append(requests, current.request)
 	}
 	results, err := c.client.SignBatch(t.Context(), requests)
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	for position, current := range cases {
 		if current.expected == "" {
 			c.requireReceipt(current.request, results[position])
@@ -80,7 +81,7 @@ func TestBatchSizeLimits(t *testing.T) {
 	}
 	requests[MaxBatchSize-1] = Request{"0", testKeyID, []byte("conflicts with the first")}
 	results, err := c.client.SignBatch(t.Context(), requests)
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	requireCode(t, results[MaxBatchSize-1].Err, CodeRequestIDConflict)
 	for position, result := range results[:MaxBatchSize-1] {
 		if result.Err != nil || result.Receipt.RequestID != requests[position].RequestID {
@@ -119,7 +120,7 @@ func TestRepeatedIDIsOrderedAcrossEnvelopes(t *testing.T) {
 		}
 	}
 	results, err := c.client.SignBatch(t.Context(), requests)
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	for position, result := range results {
 		switch {
 		case position < refusedCount:

@@ -23,6 +23,7 @@ import (
 	"github.com/purlane/custody/internal/transport"
 	"github.com/purlane/custody/internal/wire"
 	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
 )
 
 const (
@@ -211,11 +212,11 @@ func startCluster(t testing.TB) *fakeCluster {
 	t.Cleanup(servers.Wait)
 	for _, id := range protocol.AllParties.Members() {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		requireNoError(t, err)
+		assert.RequireNoError(t, err)
 		party := c.identities.Genesis.Party(id)
 		party.Address, party.PublicURL = listener.Addr().String(), "http://"+listener.Addr().String()
 		identity, err := transport.NewIdentity(c.identities.Secrets(id).ReplicaKey)
-		requireNoError(t, err)
+		assert.RequireNoError(t, err)
 		var ctx context.Context
 		ctx, c.stop[id-1] = context.WithCancel(t.Context())
 		servers.Go(func() {
@@ -226,7 +227,7 @@ func startCluster(t testing.TB) *fakeCluster {
 	}
 	var err error
 	c.client, err = New(c.getConfig())
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	t.Cleanup(c.client.Close)
 	waitUntil(t, "all parties are ready", func() bool { return c.client.pool.getReadyParties() == protocol.AllParties })
 	return c
@@ -325,8 +326,8 @@ func (c *fakeCluster) getPartyState(id protocol.PartyID) party {
 func (c *fakeCluster) requireReceipt(request Request, result Result) {
 	c.t.Helper()
 	signed, err := result.Unpack()
-	requireNoError(c.t, err)
-	requireNoError(c.t, c.client.verifier.checkpoints.Verify(signed))
+	assert.RequireNoError(c.t, err)
+	assert.RequireNoError(c.t, c.client.verifier.checkpoints.Verify(signed))
 	if signed.RequestID != request.RequestID || signed.KeyID != request.KeyID || !bytes.Equal(signed.Message, request.Message) {
 		c.t.Fatalf("receipt for %q does not match request %q", signed.RequestID, request.RequestID)
 	}
@@ -343,13 +344,6 @@ func (c *fakeCluster) fetchReceipt(requestID string) Result {
 }
 
 func newRequest(requestID string) Request { return Request{requestID, testKeyID, []byte("payout")} }
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func requireCode(t *testing.T, err *Error, expected Code) {
 	t.Helper()

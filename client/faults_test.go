@@ -10,6 +10,7 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/internal/wire"
+	"github.com/purlane/custody/test/assert"
 )
 
 var (
@@ -71,7 +72,7 @@ func TestPartialAnswerIsCompletedWithNarrowedPositions(t *testing.T) {
 	})
 	requests := []Request{newRequest("a"), newRequest("b"), newRequest("c")}
 	results, err := c.client.SignBatch(t.Context(), requests)
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	for position, request := range requests {
 		c.requireReceipt(request, results[position])
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/purlane/custody/internal/multiproof"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/wire"
+	"github.com/purlane/custody/test/assert"
 )
 
 // BenchmarkThroughput measures the highest rate of one Client, which verifies
@@ -26,7 +27,7 @@ func BenchmarkThroughput(b *testing.B) {
 		requests[i] = Request{RequestID: fmt.Sprint(i), KeyID: testKeyID, Message: bytes.Repeat(fmt.Appendf(nil, "%06d", i%100), 50)}
 	}
 	_, err := c.client.SignBatch(b.Context(), requests)
-	requireNoError(b, err)
+	assert.RequireNoError(b, err)
 	c.setBehavior(protocol.AllParties, c.newReplayBehavior())
 
 	for _, batchSize := range []int{1, 1000} {

@@ -15,6 +15,7 @@ import (
 	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/internal/wire"
 	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
 )
 
 // verifierFixture is an honest answer for requests, followed in the log by one
@@ -34,7 +35,7 @@ func newVerifierFixture(t testing.TB, requests ...Request) *verifierFixture {
 		f.identities.Genesis.Party(id).PublicURL = "http://test.example"
 	}
 	policy, err := receipt.ParsePolicy(f.formatPolicy())
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	f.verifier = newVerifier(policy)
 	builder := protocol.NewEnvelopeBuilder("backend")
 	for position, request := range requests {
@@ -43,7 +44,7 @@ func newVerifierFixture(t testing.TB, requests ...Request) *verifierFixture {
 	}
 	builder.AddRequest("other", testKeyID, [protocol.SaltSize]byte{}, requests[0].Message)
 	envelope, err := protocol.ParseEnvelope(builder.Sign(protocol.Digest{}, time.Time{}, protocoltest.DeriveKey("submitter")))
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	f.outcomes = f.applyEnvelope(envelope)
 	f.results = f.buildResults(f.outcomes, f.asked)
 	return f
@@ -118,7 +119,7 @@ func TestLoggedEntryMustMatchTheRequest(t *testing.T) {
 func FuzzVerifyResults(f *testing.F) {
 	fixture := newVerifierFixture(f, newRequest("a"), newRequest("b"), newRequest("a"), Request{"c", frozenKeyID, []byte("x")})
 	seed, err := proto.Marshal(fixture.results)
-	requireNoError(f, err)
+	assert.RequireNoError(f, err)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		results := &wire.Results{}
@@ -127,7 +128,7 @@ func FuzzVerifyResults(f *testing.F) {
 		}
 		receipts, _ := fixture.verifyResults(results)
 		for i := range receipts {
-			requireNoError(t, fixture.verifier.checkpoints.Verify(&receipts[i]))
+			assert.RequireNoError(t, fixture.verifier.checkpoints.Verify(&receipts[i]))
 		}
 	})
 }
@@ -143,7 +144,7 @@ func BenchmarkVerifyReceipts(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
 				_, err := f.verifyResults(f.results)
-				requireNoError(b, err)
+				assert.RequireNoError(b, err)
 			}
 			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*count), "µs/receipt")
 		})

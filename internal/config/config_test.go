@@ -13,6 +13,7 @@ import (
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
+	"github.com/purlane/custody/test/assert"
 )
 
 func newCluster(origin string) *protocoltest.Cluster {
@@ -24,27 +25,13 @@ func newCluster(origin string) *protocoltest.Cluster {
 	return cluster
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func checkErrorText(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Errorf("error is %v, expected one that contains %q", err, expected)
-	}
-}
-
 // writePartyDirectory writes the genesis and secrets of party 3, and returns the
 // directory and the text of a valid replica configuration.
 func writePartyDirectory(t *testing.T, cluster *protocoltest.Cluster) (directory, text string) {
 	directory = t.TempDir()
 	keys := cluster.Secrets(3)
 	replica := Secrets{Version: FormatVersion, Role: RoleReplica, Seed: keys.ReplicaKey.Seed(), CosignerSeed: keys.CosignerKey.Seed()}
-	requireNoError(t, errors.Join(
+	assert.RequireNoError(t, errors.Join(
 		replica.Create(filepath.Join(directory, "replica.key"), ""),
 		GenerateSecrets(RoleReplica).Create(filepath.Join(directory, "stranger.key"), ""),
 		GenerateSecrets(RoleSigner).Create(filepath.Join(directory, "signer.key"), ""),
@@ -64,7 +51,7 @@ party-5 = "moved.example:1"
 
 func loadReplicaText(t *testing.T, directory, text string) (*Replica, error) {
 	path := filepath.Join(directory, "replica.toml")
-	requireNoError(t, os.WriteFile(path, []byte(text), PublicMode))
+	assert.RequireNoError(t, os.WriteFile(path, []byte(text), PublicMode))
 	return LoadReplica(path)
 }
 
@@ -72,7 +59,7 @@ func TestLoadReplicaResolvesPartyPathsAndEndpoints(t *testing.T) {
 	cluster := newCluster("example/log")
 	directory, text := writePartyDirectory(t, cluster)
 	replica, err := loadReplicaText(t, directory, "\ufeff"+strings.ReplaceAll(text, "\n", "\r\n"))
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	if replica.Party != 3 || !replica.CosignerKey.Equal(cluster.Secrets(3).CosignerKey) || replica.DataDirectory != filepath.Join(directory, "data") {
 		t.Errorf("loaded %s with data directory %s", replica.Party, replica.DataDirectory)
 	}
@@ -100,7 +87,7 @@ func TestLoadReplicaNamesWrongField(t *testing.T) {
 		{"replica.key", "stranger.key", "secret_file: no party of example/log"},
 	} {
 		_, err := loadReplicaText(t, directory, strings.Replace(text, test.old, test.new, 1))
-		checkErrorText(t, err, test.expected)
+		assert.CheckErrorText(t, err, test.expected)
 	}
 }
 
@@ -119,10 +106,10 @@ func TestParseGenesisRejectsUnsafeMembership(t *testing.T) {
 		genesis := newCluster("example/log").Genesis
 		edit(genesis)
 		_, err := ParseGenesis(MarshalGenesis(genesis))
-		checkErrorText(t, err, expected)
+		assert.CheckErrorText(t, err, expected)
 	}
 	_, err := ParseGenesis([]byte(`{"version": 1, "origin": "a", "parties": []}`))
-	checkErrorText(t, err, "parties has 0 elements")
+	assert.CheckErrorText(t, err, "parties has 0 elements")
 }
 
 func TestFingerprintCoversEveryField(t *testing.T) {
@@ -149,7 +136,7 @@ func TestFingerprintCoversEveryField(t *testing.T) {
 func TestSecretFileIsPrivateAndNeverOverwritten(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "operator.key")
 	secrets := GenerateSecrets(RoleOperator)
-	requireNoError(t, secrets.Create(path, ""))
+	assert.RequireNoError(t, secrets.Create(path, ""))
 	if err := GenerateSecrets(RoleOperator).Create(path, ""); !errors.Is(err, fs.ErrExist) {
 		t.Errorf("second Create returned %v, expected fs.ErrExist", err)
 	}
@@ -160,23 +147,23 @@ func TestSecretFileIsPrivateAndNeverOverwritten(t *testing.T) {
 		t.Errorf("loading gave error %v or another key", err)
 	}
 	_, err := LoadPublicKey(path)
-	checkErrorText(t, err, "invalid public key file")
-	requireNoError(t, os.Chmod(path, PublicMode))
+	assert.CheckErrorText(t, err, "invalid public key file")
+	assert.RequireNoError(t, os.Chmod(path, PublicMode))
 	_, err = LoadPrivateKey(path)
-	checkErrorText(t, err, "chmod 600")
+	assert.CheckErrorText(t, err, "chmod 600")
 }
 
 func TestEncryptedSecretNeedsItsPassphrase(t *testing.T) {
 	directory := t.TempDir()
 	path, correct, wrong := filepath.Join(directory, "submitter.key"), filepath.Join(directory, "correct"), filepath.Join(directory, "wrong")
 	secrets := GenerateSecrets(RoleSubmitter)
-	requireNoError(t, errors.Join(secrets.Create(path, "two words"),
+	assert.RequireNoError(t, errors.Join(secrets.Create(path, "two words"),
 		os.WriteFile(correct, []byte("two words\r\n"), SecretMode), os.WriteFile(wrong, []byte("other words\n"), SecretMode)))
 	if data, err := os.ReadFile(path); err != nil || bytes.Contains(data, []byte("private_key")) {
 		t.Fatalf("reading gave error %v or plaintext", err)
 	}
 	_, err := LoadSecrets(path, wrong, RoleSubmitter)
-	checkErrorText(t, err, "incorrect passphrase")
+	assert.CheckErrorText(t, err, "incorrect passphrase")
 	t.Setenv(PassphraseVariable, correct)
 	if key, err := LoadPrivateKey(path); err != nil || !key.Equal(secrets.GetPrivateKey()) {
 		t.Errorf("loading gave error %v or another key", err)

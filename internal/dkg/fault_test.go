@@ -11,6 +11,7 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/internal/status"
+	"github.com/purlane/custody/test/assert"
 )
 
 const (
@@ -18,13 +19,6 @@ const (
 	answerTimeoutMS  = 10_000
 	stallTimeoutMS   = 30_000
 )
-
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // getOnlyMessage returns the single message that party owes.
 func getOnlyMessage(t *testing.T, c *dkgtest.Cluster, party protocol.PartyID, expected dkg.EntryType) *dkg.Message {
@@ -49,7 +43,7 @@ func submitOnce(c *dkgtest.Cluster, parties protocol.PartySet) {
 
 func submitCorruptDealing(t *testing.T, c *dkgtest.Cluster, ceremony *dkg.Ceremony, defect dkgtest.Defect, victims ...protocol.PartyID) {
 	dealing := getOnlyMessage(t, c, 1, dkg.TypeDealing)
-	c.SubmitMessage(requireValue(c.NewCheater(1).CorruptDealing(ceremony, dealing, defect, protocol.NewPartySet(victims...))))
+	c.SubmitMessage(assert.RequireValue(c.NewCheater(1).CorruptDealing(ceremony, dealing, defect, protocol.NewPartySet(victims...))))
 }
 
 // checkOutcome checks the payout ceremony's dealers, and that every party can sign in the end.
@@ -151,7 +145,7 @@ func TestCopiedProofOrCiphertextIsRejected(t *testing.T) {
 			earlier := getOnlyMessage(t, c, 1, dkg.TypeDealing)
 			c.AdvanceTime(stallTimeoutMS)
 			own, other := getOnlyMessage(t, c, 1, dkg.TypeDealing), getOnlyMessage(t, c, 2, dkg.TypeDealing)
-			size := len(requireValue(ceremony.SplitDealing(own.Payload)).Contributions)
+			size := len(assert.RequireValue(ceremony.SplitDealing(own.Payload)).Contributions)
 			c.SubmitMessage(c.NewCheater(1).SignAsOwn(own.Header, buildPayload(own.Payload, other.Payload, earlier.Payload, size)))
 			c.RunParties(allParties.Without(1))
 			checkExclusion(t, c, 1)
@@ -171,7 +165,7 @@ func TestRegistryIgnoresUnexpectedMessages(t *testing.T) {
 	answer.Type, answer.Subject = dkg.TypeAnswer, 2
 	secondSigner := c.NewSigner(2)
 	for _, record := range c.Log[:len(c.Log)-1] {
-		requireValue(secondSigner.Observe(record.Entry, record.Attachment))
+		assert.RequireValue(secondSigner.Observe(record.Entry, record.Attachment))
 	}
 	for name, body := range map[string][]byte{
 		"t+1 commitments":                 cheater.SignAsOwn(dealing.Header, slices.Concat(dealing.Payload, dealing.Payload[:2*64])),
@@ -180,7 +174,7 @@ func TestRegistryIgnoresUnexpectedMessages(t *testing.T) {
 		"complaint about another digest":  cheater.AccuseDealer(otherDigest),
 		"complaint about a silent dealer": cheater.AccuseDealer(notDealt),
 		"answer without a complaint":      cheater.SignAsOwn(answer, make([]byte, 2*32)),
-		"second dealing":                  requireValue(secondSigner.GetPendingMessages())[0],
+		"second dealing":                  assert.RequireValue(secondSigner.GetPendingMessages())[0],
 	} {
 		if c.SubmitMessage(body) {
 			t.Errorf("%s is logged", name)
@@ -267,10 +261,10 @@ func TestDealerRevealsAtMostTwoShares(t *testing.T) {
 		signer := c.NewSigner(1)
 		for _, record := range c.Log {
 			if dkg.EntryType(record.Entry[0]) != dkg.TypeExclusion { // The replica omits it.
-				requireValue(signer.Observe(record.Entry, record.Attachment))
+				assert.RequireValue(signer.Observe(record.Entry, record.Attachment))
 			}
 		}
-		if answers := requireValue(signer.GetPendingMessages()); len(answers) != expectedCount {
+		if answers := assert.RequireValue(signer.GetPendingMessages()); len(answers) != expectedCount {
 			t.Fatalf("got %d answers to %d complaints, expected %d", len(answers), i+1, expectedCount)
 		}
 	}
@@ -294,7 +288,7 @@ func TestLyingReplicaCausesNoComplaintOrReveal(t *testing.T) {
 		if _, err := c.Signers[0].Observe(record.Entry, record.Attachment); err == nil {
 			t.Errorf("%s is accepted", name)
 		}
-		if messages := requireValue(c.Signers[0].GetPendingMessages()); len(messages) != 0 {
+		if messages := assert.RequireValue(c.Signers[0].GetPendingMessages()); len(messages) != 0 {
 			t.Errorf("%s causes %d messages", name, len(messages))
 		}
 	}
@@ -322,7 +316,7 @@ func TestCheatedLatePartyGetsNoShare(t *testing.T) {
 			t.Fatalf("%v entry gives %d shares and error %v", dkg.EntryType(record.Entry[0]), len(shares), err)
 		}
 	}
-	if messages := requireValue(signer.GetPendingMessages()); len(messages) != 0 {
+	if messages := assert.RequireValue(signer.GetPendingMessages()); len(messages) != 0 {
 		t.Fatal("party-7 acknowledges keys that it does not hold")
 	}
 }
@@ -335,7 +329,7 @@ func TestQueueSplitsKeysAndFitsLimits(t *testing.T) {
 	}
 	c.CreateKeys(keyIDs...)
 	c.CreateKeys(keyIDs[0], keyIDs[5499])
-	c.Registry = requireValue(dkg.UnmarshalRegistry(c.Genesis, c.Registry.Marshal()))
+	c.Registry = assert.RequireValue(dkg.UnmarshalRegistry(c.Genesis, c.Registry.Marshal()))
 	ceremonies := c.Registry.ListCeremonies()
 	if len(ceremonies) != dkg.MaxOpenCeremonies+1 || ceremonies[dkg.MaxOpenCeremonies].KeyCount != 2500 || !c.Registry.IsPending(keyIDs[0]) || !c.Registry.IsPending(keyIDs[5499]) {
 		t.Fatalf("ceremonies are %v, expected 4 open ones and 2500 queued keys", ceremonies)

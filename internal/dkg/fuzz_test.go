@@ -10,6 +10,7 @@ import (
 	"github.com/purlane/custody/internal/dkg"
 	"github.com/purlane/custody/internal/dkg/dkgtest"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/assert"
 )
 
 // buildEventfulCluster returns a cluster whose log has an entry of every type, and an open ceremony.
@@ -41,7 +42,7 @@ func FuzzParseMessage(f *testing.F) {
 		if signed := dkg.SignMessage(c.Genesis, c.Secrets(m.Sender).SignerKey, m.Header, m.Payload); !bytes.Equal(signed, body) {
 			t.Fatal("accepted message is not canonical")
 		}
-		requireValue(dkg.UnmarshalRegistry(c.Genesis, snapshot)).Apply(c.TimestampMS, m)
+		assert.RequireValue(dkg.UnmarshalRegistry(c.Genesis, snapshot)).Apply(c.TimestampMS, m)
 	})
 }
 
@@ -73,7 +74,7 @@ func FuzzObserveEntry(f *testing.F) {
 	f.Fuzz(func(t *testing.T, index uint8, entry, attachment []byte) {
 		signer, auditor := c.NewSigner(1), dkg.NewAuditor(c.Genesis)
 		for _, record := range c.Log[:int(index)%len(c.Log)] {
-			requireValue(signer.Observe(record.Entry, record.Attachment))
+			assert.RequireValue(signer.Observe(record.Entry, record.Attachment))
 			if err := auditor.Observe(record.Entry); err != nil {
 				t.Fatal(err)
 			}
@@ -86,7 +87,7 @@ func FuzzObserveEntry(f *testing.F) {
 		if len(shares) > 0 && !slices.Equal(shares, c.Signers[0].Shares) {
 			t.Fatal("got a share of a key that was not generated")
 		}
-		requireValue(signer.GetPendingMessages())
+		assert.RequireValue(signer.GetPendingMessages())
 	})
 }
 
@@ -99,7 +100,7 @@ func FuzzUnmarshalRegistry(f *testing.F) {
 		if registry, err := dkg.UnmarshalRegistry(c.Genesis, data); err == nil {
 			registry.ListCeremonies()
 			registry.Advance(1 << 40)
-			requireValue(dkg.UnmarshalRegistry(c.Genesis, registry.Marshal()))
+			assert.RequireValue(dkg.UnmarshalRegistry(c.Genesis, registry.Marshal()))
 		}
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/purlane/custody/internal/dkg/dkgtest"
 	"github.com/purlane/custody/internal/frost"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/assert"
 )
 
 const (
@@ -125,7 +126,7 @@ func (s *simulation) runChaosStep() {
 
 func (s *simulation) restartRegistry() {
 	snapshot := s.Registry.Marshal()
-	s.Registry = requireValue(dkg.UnmarshalRegistry(s.Genesis, snapshot))
+	s.Registry = assert.RequireValue(dkg.UnmarshalRegistry(s.Genesis, snapshot))
 	if !bytes.Equal(s.Registry.Marshal(), snapshot) {
 		s.t.Fatal("snapshot changed in a round trip")
 	}
@@ -163,7 +164,7 @@ func (s *simulation) runSigner(party protocol.PartyID, signerIndex int) {
 			}
 		}
 	}
-	for _, body := range requireValue(signer.GetPendingMessages()) {
+	for _, body := range assert.RequireValue(signer.GetPendingMessages()) {
 		m := s.ParseMessage(body)
 		if s.faulty.Contains(party) {
 			body = s.corruptMessage(m, body)
@@ -206,7 +207,7 @@ func (s *simulation) corruptMessage(m *dkg.Message, body []byte) []byte {
 		if s.drawPercent(50) {
 			defect = dkgtest.WrongShares
 		}
-		return requireValue(cheater.CorruptDealing(ceremony, m, defect, victims))
+		return assert.RequireValue(cheater.CorruptDealing(ceremony, m, defect, victims))
 	case m.Type == dkg.TypeAnswer && s.drawPercent(40), m.Type == dkg.TypeAcknowledgement && s.drawPercent(20):
 		return cheater.CorruptPayload(m)
 	default:
@@ -283,10 +284,10 @@ func (s *simulation) checkAnswers(ceremonyID uint64, dealer protocol.PartyID, ac
 		case entry.Type == dkg.TypeAnswer:
 			loggedAnswers[entry.Message.Digest] = true
 		default:
-			requireValue(signer.Observe(record.Entry, record.Attachment))
+			assert.RequireValue(signer.Observe(record.Entry, record.Attachment))
 		}
 	}
-	for _, body := range requireValue(signer.GetPendingMessages()) {
+	for _, body := range assert.RequireValue(signer.GetPendingMessages()) {
 		if m := s.ParseMessage(body); m.Type == dkg.TypeAnswer && loggedAnswers[m.Digest] {
 			accusers = accusers.Without(m.Subject)
 		}

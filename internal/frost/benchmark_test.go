@@ -8,6 +8,7 @@ import (
 
 	"github.com/purlane/custody/internal/frost"
 	"github.com/purlane/custody/internal/frost/rfc9591"
+	"github.com/purlane/custody/test/assert"
 )
 
 func measureStage(b *testing.B, name string, itemCount int, runStage func()) {
@@ -29,18 +30,18 @@ func BenchmarkStages(b *testing.B) {
 			session, batch, verifier := f.createSession(), f.signBatch(), frost.NewVerifier()
 			shares, badShares, nonces := f.computeShares(session), f.computeShares(session), make([]frost.Nonce, n)
 			badShares[0][0] ^= 1
-			commitments := slices.Repeat([][]frost.Commitment{requireValue(frost.ParseCommitments(f.commitments[0]))}, len(f.members))
+			commitments := slices.Repeat([][]frost.Commitment{assert.RequireValue(frost.ParseCommitments(f.commitments[0]))}, len(f.members))
 
 			measureStage(b, "GenerateNonces", n, func() { frost.GenerateNonces(new([32]byte), nonces) })
-			measureStage(b, "ParseCommitments", n, func() { requireValue(frost.ParseCommitments(f.commitments[0])) })
-			measureStage(b, "NewSession", n, func() { requireValue(frost.NewSession(f.signers, f.items, commitments)) })
+			measureStage(b, "ParseCommitments", n, func() { assert.RequireValue(frost.ParseCommitments(f.commitments[0])) })
+			measureStage(b, "NewSession", n, func() { assert.RequireValue(frost.NewSession(f.signers, f.items, commitments)) })
 			measureStage(b, "Sign", n, func() {
 				copy(nonces, f.nonces[0])
-				requireValue(frost.Sign(f.members[0], f.signers, session.GetPackage(f.members[0]), f.signItems[0], nonces))
+				assert.RequireValue(frost.Sign(f.members[0], f.signers, session.GetPackage(f.members[0]), f.signItems[0], nonces))
 			})
 			measureStage(b, "Aggregate", n, func() {
 				signatures, _, err := session.Aggregate(verifier, shares)
-				requireValue(signatures, err)
+				assert.RequireValue(signatures, err)
 			})
 			measureStage(b, "AggregateWithCulprit", n, func() {
 				if _, culprits, _ := session.Aggregate(verifier, badShares); culprits == 0 {
@@ -64,5 +65,5 @@ func BenchmarkBaselines(b *testing.B) {
 			panic("signature is rejected")
 		}
 	})
-	measureStage(b, "ReferenceDeserializeElement", 1, func() { requireValue(rfc9591.DeserializeElement(signed.PublicKey[:])) })
+	measureStage(b, "ReferenceDeserializeElement", 1, func() { assert.RequireValue(rfc9591.DeserializeElement(signed.PublicKey[:])) })
 }

@@ -13,19 +13,13 @@ import (
 	"github.com/purlane/custody/internal/frost/frosttest"
 	"github.com/purlane/custody/internal/frost/rfc9591"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/assert"
 )
 
 var defaultSigners = protocol.NewPartySet(2, 3, 5, 7)
 
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func decodeScalar(data []byte) *edwards25519.Scalar {
-	return requireValue(new(edwards25519.Scalar).SetCanonicalBytes(data))
+	return assert.RequireValue(new(edwards25519.Scalar).SetCanonicalBytes(data))
 }
 
 func encodeAffine(point *edwards25519.Point) []byte {
@@ -42,8 +36,8 @@ func decodeWitness(data []byte) (witness, element *edwards25519.Point) {
 
 // listTorsionPoints returns the eight points of small order, the identity first.
 func listTorsionPoints() []*edwards25519.Point {
-	encoding := requireValue(hex.DecodeString("26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05"))
-	generator := requireValue(new(edwards25519.Point).SetBytes(encoding))
+	encoding := assert.RequireValue(hex.DecodeString("26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05"))
+	generator := assert.RequireValue(new(edwards25519.Point).SetBytes(encoding))
 	points := []*edwards25519.Point{edwards25519.NewIdentityPoint()}
 	for next := generator; !curve.IsIdentity(next); next = new(edwards25519.Point).Add(next, generator) {
 		if points = append(points, next); len(points) > 8 {
@@ -83,7 +77,7 @@ func newBatchFixture(signers protocol.PartySet, itemCount, keyCount int) *batchF
 	source := rand.NewChaCha8([32]byte{})
 	for i := range itemCount {
 		message := make([]byte, 1+source.Uint64()%600)
-		requireValue(source.Read(message))
+		assert.RequireValue(source.Read(message))
 		f.items = append(f.items, frost.Item{Key: keys[i%keyCount], Message: message})
 		for k, member := range f.members {
 			f.signItems[k] = append(f.signItems[k], frost.SignItem{Share: &shares[i%keyCount][member-1], Message: message})
@@ -99,15 +93,15 @@ func newBatchFixture(signers protocol.PartySet, itemCount, keyCount int) *batchF
 func (f *batchFixture) createSession() *frost.Session {
 	var commitments [][]frost.Commitment
 	for _, data := range f.commitments {
-		commitments = append(commitments, requireValue(frost.ParseCommitments(data)))
+		commitments = append(commitments, assert.RequireValue(frost.ParseCommitments(data)))
 	}
-	return requireValue(frost.NewSession(f.signers, f.items, commitments))
+	return assert.RequireValue(frost.NewSession(f.signers, f.items, commitments))
 }
 
 // computeShares signs with copies of the nonces, so that a test can use them again.
 func (f *batchFixture) computeShares(session *frost.Session) (shares [][]byte) {
 	for k, member := range f.members {
-		shares = append(shares, requireValue(frost.Sign(member, f.signers, session.GetPackage(member), f.signItems[k], slices.Clone(f.nonces[k]))))
+		shares = append(shares, assert.RequireValue(frost.Sign(member, f.signers, session.GetPackage(member), f.signItems[k], slices.Clone(f.nonces[k]))))
 	}
 	return shares
 }
@@ -115,7 +109,7 @@ func (f *batchFixture) computeShares(session *frost.Session) (shares [][]byte) {
 func (f *batchFixture) signBatch() (batch []frost.SignedMessage) {
 	session := f.createSession()
 	signatures, _, err := session.Aggregate(frost.NewVerifier(), f.computeShares(session))
-	for signature := range slices.Chunk(requireValue(signatures, err), frost.SignatureSize) {
+	for signature := range slices.Chunk(assert.RequireValue(signatures, err), frost.SignatureSize) {
 		item := f.items[len(batch)]
 		batch = append(batch, frost.SignedMessage{PublicKey: item.Key.PublicKey, Message: item.Message, Signature: signature})
 	}
@@ -131,14 +125,14 @@ func (f *batchFixture) buildReferencePackage(itemIndex int) (p *rfc9591.SigningP
 		nonces = append(nonces, rfc9591.Nonces{Hiding: hiding, Binding: binding})
 		commitments = append(commitments, rfc9591.CommitToNonces(rfc9591.Identifier(member), nonces[k]))
 	}
-	return newReferencePackage(requireValue(rfc9591.DeserializeElement(item.Key.PublicKey[:])), item.Message, commitments), nonces
+	return newReferencePackage(assert.RequireValue(rfc9591.DeserializeElement(item.Key.PublicKey[:])), item.Message, commitments), nonces
 }
 
 func (f *batchFixture) signWithReference(itemIndex int) (shares []*edwards25519.Scalar, signature []byte) {
 	p, nonces := f.buildReferencePackage(itemIndex)
 	for k, member := range f.members {
 		secret := decodeScalar(f.signItems[k][itemIndex].Share.Secret[:])
-		shares = append(shares, requireValue(p.ComputeShare(rfc9591.Identifier(member), secret, nonces[k])))
+		shares = append(shares, assert.RequireValue(p.ComputeShare(rfc9591.Identifier(member), secret, nonces[k])))
 	}
 	return shares, p.AggregateShares(shares)
 }

@@ -7,6 +7,7 @@ import (
 	"filippo.io/edwards25519"
 
 	"github.com/purlane/custody/internal/frost/rfc9591"
+	"github.com/purlane/custody/test/assert"
 )
 
 // newReferencePackage gives FROST3 without optimization: package rfc9591, which
@@ -27,5 +28,5 @@ func newReferencePackage(publicKey *edwards25519.Point, message []byte, commitme
 
 func computeReferenceBindingFactor(signers byte, hiding, binding *edwards25519.Point, publicKey, message []byte) *edwards25519.Scalar {
 	digest := sha512.Sum512(slices.Concat([]byte("custody/FROST3-ED25519-SHA512-v1/rho"), []byte{signers}, hiding.Bytes(), binding.Bytes(), publicKey, message))
-	return requireValue(new(edwards25519.Scalar).SetUniformBytes(digest[:]))
+	return assert.RequireValue(new(edwards25519.Scalar).SetUniformBytes(digest[:]))
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/purlane/custody/internal/frost/curve"
 	"github.com/purlane/custody/internal/frost/frosttest"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/assert"
 )
 
 func checkAgainstReference(t *testing.T, f *batchFixture) {
@@ -56,11 +57,11 @@ func TestSmallOrderComponentInCommitmentHasNoEffect(t *testing.T) {
 		}
 	}
 	session := f.createSession()
-	share := requireValue(frost.Sign(f.members[1], f.signers, session.GetPackage(f.members[1]), f.signItems[1], f.nonces[1]))
+	share := assert.RequireValue(frost.Sign(f.members[1], f.signers, session.GetPackage(f.members[1]), f.signItems[1], f.nonces[1]))
 	checkBytes(t, "share", share, honestShares[1])
 	signatures, _, err := session.Aggregate(frost.NewVerifier(), honestShares)
 	for i, item := range f.items {
-		signature := requireValue(signatures, err)[i*frost.SignatureSize:][:frost.SignatureSize]
+		signature := assert.RequireValue(signatures, err)[i*frost.SignatureSize:][:frost.SignatureSize]
 		batch := []frost.SignedMessage{{PublicKey: item.Key.PublicKey, Message: item.Message, Signature: signature}}
 		if !ed25519.Verify(item.Key.PublicKey[:], item.Message, signature[:ed25519.SignatureSize]) || !frost.NewVerifier().VerifyBatch(batch) {
 			t.Fatalf("signature %d is invalid", i)
@@ -77,7 +78,7 @@ func TestSmallOrderComponentInPackageHasNoEffect(t *testing.T) {
 			signingPackage := slices.Clone(session.GetPackage(f.members[0]))
 			witness, _ := decodeWitness(signingPackage[index*curve.AffineSize:])
 			copy(signingPackage[index*curve.AffineSize:], encodeAffine(witness.Add(witness, torsion)))
-			checkBytes(t, "share", requireValue(frost.Sign(f.members[0], f.signers, signingPackage, f.signItems[0], slices.Clone(f.nonces[0]))), expected)
+			checkBytes(t, "share", assert.RequireValue(frost.Sign(f.members[0], f.signers, signingPackage, f.signItems[0], slices.Clone(f.nonces[0]))), expected)
 		}
 	}
 }
@@ -125,7 +126,7 @@ func TestAggregateRefusesIdentityGroupCommitment(t *testing.T) {
 		sum.Add(sum, share)
 	}
 	challenge := curve.HashToScalar(slices.Concat(generator, f.items[0].Key.PublicKey[:], f.items[0].Message))
-	publicKey := requireValue(curve.DecodeElement(f.items[0].Key.PublicKey[:]))
+	publicKey := assert.RequireValue(curve.DecodeElement(f.items[0].Key.PublicKey[:]))
 	checkBytes(t, "z·G", new(edwards25519.Point).ScalarBaseMult(sum).Bytes(), publicKey.ScalarMult(&challenge, publicKey).Bytes())
 	if signatures, _, err := session.Aggregate(frost.NewVerifier(), shares); signatures != nil || err == nil {
 		t.Fatal("Aggregate returned a signature")
@@ -138,7 +139,7 @@ func TestOpenSSLAcceptsSignatures(t *testing.T) {
 	}
 	verifyWithOpenSSL := func(publicKey ed25519.PublicKey, message, signature []byte) error {
 		directory := t.TempDir()
-		for name, data := range map[string][]byte{"key": requireValue(x509.MarshalPKIXPublicKey(publicKey)), "message": message, "signature": signature} {
+		for name, data := range map[string][]byte{"key": assert.RequireValue(x509.MarshalPKIXPublicKey(publicKey)), "message": message, "signature": signature} {
 			if err := os.WriteFile(filepath.Join(directory, name), data, 0o600); err != nil {
 				t.Fatal(err)
 			}
@@ -173,7 +174,7 @@ func listInvalidWitnesses() map[string][]byte {
 		invalid["small order "+string(rune('0'+i))] = encodeAffine(torsion)
 	}
 	// The point with y = 3 is valid, and 3 + p still fits in 255 bits.
-	point := requireValue(new(edwards25519.Point).SetBytes(append([]byte{3}, make([]byte, 31)...)))
+	point := assert.RequireValue(new(edwards25519.Point).SetBytes(append([]byte{3}, make([]byte, 31)...)))
 	invalid["y above the modulus"] = slices.Concat(encodeAffine(point)[:32], []byte{0xed + 3}, bytes.Repeat([]byte{0xff}, 30), []byte{0x7f})
 	return invalid
 }
@@ -287,7 +288,7 @@ func TestAggregateNamesExactlyTheCulprits(t *testing.T) {
 			other := *f
 			other.commitments = slices.Clone(f.commitments)
 			other.commitments[1] = frost.GenerateNonces(new([32]byte), make([]frost.Nonce, len(f.items)))
-			shares[0] = requireValue(frost.Sign(f.members[0], f.signers, other.createSession().GetPackage(f.members[0]), f.signItems[0], slices.Clone(f.nonces[0])))
+			shares[0] = assert.RequireValue(frost.Sign(f.members[0], f.signers, other.createSession().GetPackage(f.members[0]), f.signItems[0], slices.Clone(f.nonces[0])))
 		},
 	} {
 		shares := f.computeShares(session)
@@ -353,7 +354,7 @@ func FuzzParseCommitments(f *testing.F) {
 		for encoding := range slices.Chunk(data, curve.AffineSize) {
 			witness, element := decodeWitness(encoding)
 			checkBytes(t, "re-encoded witness", encodeAffine(witness), encoding)
-			requireValue(curve.DecodeElement(element.Bytes()))
+			assert.RequireValue(curve.DecodeElement(element.Bytes()))
 		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/purlane/custody/internal/frost/curve"
 	"github.com/purlane/custody/internal/frost/rfc9591"
+	"github.com/purlane/custody/test/assert"
 )
 
 type hexBytes []byte
@@ -54,7 +55,7 @@ func readVector[T any](t *testing.T, name string) (vector T) {
 	if directory == "" {
 		t.Skip("CUSTODY_VECTORS_DIR is not set")
 	}
-	if err := json.Unmarshal(requireValue(os.ReadFile(filepath.Join(directory, name))), &vector); err != nil {
+	if err := json.Unmarshal(assert.RequireValue(os.ReadFile(filepath.Join(directory, name))), &vector); err != nil {
 		t.Fatal(err)
 	}
 	return vector
@@ -72,7 +73,7 @@ func TestReferenceReproducesVectors(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			vector := readVector[signingVector](t, name)
 			publicKey := append(vector.Inputs.GroupPublicKey, vector.Inputs.VerifyingKey...) // A file has one of the two.
-			p := rfc9591.SigningPackage{GroupPublicKey: requireValue(rfc9591.DeserializeElement(publicKey)), Message: vector.Inputs.Message}
+			p := rfc9591.SigningPackage{GroupPublicKey: assert.RequireValue(rfc9591.DeserializeElement(publicKey)), Message: vector.Inputs.Message}
 			secrets := make(map[rfc9591.Identifier]*rfc9591.Scalar)
 			for _, share := range vector.Inputs.Shares {
 				secrets[share.Identifier] = decodeScalar(share.Share)
@@ -92,7 +93,7 @@ func TestReferenceReproducesVectors(t *testing.T) {
 			for k, expected := range vector.RoundOne.Outputs {
 				secret := secrets[expected.Identifier]
 				checkBytes(t, "binding factor", p.ComputeBindingFactor(expected.Identifier).Bytes(), expected.BindingFactor)
-				share := requireValue(p.ComputeShare(expected.Identifier, secret, nonces[k]))
+				share := assert.RequireValue(p.ComputeShare(expected.Identifier, secret, nonces[k]))
 				checkBytes(t, "signature share", share.Bytes(), vector.RoundTwo.Outputs[k].Share)
 				publicShare := new(rfc9591.Element).ScalarBaseMult(secret)
 				if !p.VerifyShare(expected.Identifier, publicShare, share) || p.VerifyShare(expected.Identifier, publicShare, secret) {

@@ -14,6 +14,7 @@ import (
 	"github.com/purlane/custody/internal/frost/frosttest"
 	"github.com/purlane/custody/internal/frost/rfc9591"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/assert"
 )
 
 func TestVerifyBatchRejectsEveryChangedByte(t *testing.T) {
@@ -111,7 +112,7 @@ func FuzzDecodeElement(f *testing.F) {
 		}
 		var element edwards25519.Point
 		if curve.DecodeCompressedWitness(&element, data) == nil {
-			requireValue(rfc9591.DeserializeElement(element.Bytes()))
+			assert.RequireValue(rfc9591.DeserializeElement(element.Bytes()))
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/gatewayclient"
+	"github.com/purlane/custody/test/assert"
 )
 
 func TestCallBeyondTheCallLimitIsRefused(t *testing.T) {
@@ -28,8 +29,8 @@ func TestCallBeyondTheCallLimitIsRefused(t *testing.T) {
 		t.Errorf("second call got error %v, expected code %s", problem, client.CodeOverloaded)
 	}
 	close(released)
-	requireNoError(t, <-first)
-	requireNoError(t, sendCall())
+	assert.RequireNoError(t, <-first)
+	assert.RequireNoError(t, sendCall())
 }
 
 func TestKeepAliveEndsNearTheConnectionLimit(t *testing.T) {
@@ -53,7 +54,7 @@ func TestOversizedStringFailsOnlyItsRequest(t *testing.T) {
 	long := strings.Repeat("A", maxStringSize)
 	requests, results, err := decodeBatch(strings.NewReader(`{"` + long + `":1,"requests":[` +
 		strings.Replace(validRequest, "cGF5", long, 1) + "," + strings.Replace(validRequest, "key-0", long, 1) + "," + validRequest + `]}`))
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	if len(requests) != 1 || results[0].Err.Code != client.CodeTooLarge || results[1].Err.Code != client.CodeInvalidRequest {
 		t.Fatalf("got %d requests and results %v, expected too_large, invalid_request and one request", len(requests), results)
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/gatewayclient"
 	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
 )
 
 const (
@@ -63,13 +64,6 @@ func (s echoSigner) GetReceipt(ctx context.Context, requestID string) (*receipt.
 	return s.Sign(ctx, client.Request{RequestID: requestID, KeyID: "key-0", Message: []byte("pay")})
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // testServer checks every response against the OpenAPI document that it serves.
 type testServer struct {
 	*httptest.Server
@@ -86,8 +80,8 @@ func startServer(t *testing.T, signer Signer) *testServer {
 	t.Cleanup(s.Close)
 	var err error
 	s.document, err = openapi3.NewLoader().LoadFromData(s.sendRequest(http.MethodGet, "/openapi.yaml", "", nil).body)
-	requireNoError(t, err)
-	requireNoError(t, s.document.Validate(t.Context()))
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, s.document.Validate(t.Context()))
 	return s
 }
 
@@ -100,13 +94,13 @@ type testResponse struct {
 func (s *testServer) sendRequest(method, path, authorization string, body io.Reader) testResponse {
 	s.t.Helper()
 	request, err := http.NewRequestWithContext(s.t.Context(), method, s.URL+path, body)
-	requireNoError(s.t, err)
+	assert.RequireNoError(s.t, err)
 	request.Header.Set("Authorization", authorization)
 	response, err := s.Client().Do(request)
-	requireNoError(s.t, err)
+	assert.RequireNoError(s.t, err)
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
-	requireNoError(s.t, err)
+	assert.RequireNoError(s.t, err)
 
 	if strings.HasPrefix(path, receiptsPrefix) {
 		path = receiptsPrefix + "{request_id}"
@@ -114,7 +108,7 @@ func (s *testServer) sendRequest(method, path, authorization string, body io.Rea
 	if s.document != nil && s.document.Paths.Value(path) != nil {
 		if operation := s.document.Paths.Value(path).GetOperation(method); operation != nil {
 			s.seenResponses[fmt.Sprint(operation.OperationID, " ", response.StatusCode)] = true
-			requireNoError(s.t, openapi3filter.ValidateResponse(s.t.Context(), &openapi3filter.ResponseValidationInput{
+			assert.RequireNoError(s.t, openapi3filter.ValidateResponse(s.t.Context(), &openapi3filter.ResponseValidationInput{
 				RequestValidationInput: &openapi3filter.RequestValidationInput{Request: request, Route: &routers.Route{Spec: s.document, Operation: operation}},
 				Status:                 response.StatusCode, Header: response.Header, Body: io.NopCloser(bytes.NewReader(content)),
 				Options: &openapi3filter.Options{IncludeResponseStatus: true},
@@ -132,7 +126,7 @@ func (s *testServer) postBody(path, body string) testResponse {
 func (r testResponse) requireProblem(t *testing.T, status int, code client.Code, detail string) {
 	t.Helper()
 	var problem client.Error
-	requireNoError(t, json.Unmarshal(r.body, &problem))
+	assert.RequireNoError(t, json.Unmarshal(r.body, &problem))
 	if r.status != status || problem.Code != code || !strings.Contains(problem.Detail, detail) || r.header.Get("Content-Type") != "application/problem+json" {
 		t.Fatalf("got %d %s %s, expected a problem with %d, %s and %q", r.status, r.header.Get("Content-Type"), r.body, status, code, detail)
 	}
@@ -210,7 +204,7 @@ func TestInvalidRequestFailsOnlyItself(t *testing.T) {
 	for body, detail := range invalidRequests {
 		s.postBody("/v1/sign", body).requireProblem(t, 400, client.CodeInvalidRequest, detail)
 		var response struct{ Results []client.Result }
-		requireNoError(t, json.Unmarshal(s.postBody("/v1/sign-batch", wrapBatch(body, validRequest, body)).body, &response))
+		assert.RequireNoError(t, json.Unmarshal(s.postBody("/v1/sign-batch", wrapBatch(body, validRequest, body)).body, &response))
 		if len(response.Results) != 3 || response.Results[1].Receipt == nil || !reflect.DeepEqual(response.Results[0], response.Results[2]) ||
 			response.Results[0].Err == nil || !strings.Contains(response.Results[0].Err.Detail, detail) {
 			t.Errorf("%s: got results %+v, expected a receipt between two errors with %q", body, response.Results, detail)
@@ -235,7 +229,7 @@ func TestInvalidBodyFailsTheCall(t *testing.T) {
 func TestEscapesAndUnknownFieldsAreAccepted(t *testing.T) {
 	s := startServer(t, echoSigner{})
 	var signed receipt.Receipt
-	requireNoError(t, signed.UnmarshalJSON(s.postBody("/v1/sign", ` {"note":{"message":1}, "message":"Pz8\/", "key\u005fid":"k", "request_id":"\"\\\u0041"} `).body))
+	assert.RequireNoError(t, signed.UnmarshalJSON(s.postBody("/v1/sign", ` {"note":{"message":1}, "message":"Pz8\/", "key\u005fid":"k", "request_id":"\"\\\u0041"} `).body))
 	if signed.RequestID != `"\A` || signed.KeyID != "k" || string(signed.Message) != "???" {
 		t.Fatalf("got request_id %q, key_id %q and message %q", signed.RequestID, signed.KeyID, signed.Message)
 	}
@@ -250,16 +244,16 @@ func TestClientRoundTripsEveryRequestID(t *testing.T) {
 		request := client.Request{RequestID: requestID, KeyID: "key-0", Message: bytes.Repeat([]byte{0xff}, client.MaxMessageSize)}
 		requests = append(requests, request)
 		fetched, err := caller.GetReceipt(t.Context(), requestID)
-		requireNoError(t, err)
+		assert.RequireNoError(t, err)
 		signed, err := caller.Sign(t.Context(), request)
-		requireNoError(t, err)
+		assert.RequireNoError(t, err)
 		if fetched.RequestID != requestID || signed.RequestID != requestID {
 			t.Errorf("got IDs %q and %q, expected %q", fetched.RequestID, signed.RequestID, requestID)
 		}
 	}
 	requests = append(requests, client.Request{RequestID: "forbidden", Message: []byte{1}})
 	results, err := caller.SignBatch(t.Context(), requests)
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	if expected, _ := (echoSigner{}).SignBatch(t.Context(), requests); !reflect.DeepEqual(results, expected) {
 		t.Fatal("the batch's results changed in transit")
 	}
@@ -315,8 +309,8 @@ func FuzzDecodeBatch(f *testing.F) {
 		}
 		var members map[string]json.RawMessage
 		var elements []json.RawMessage
-		requireNoError(t, json.Unmarshal(body, &members))
-		requireNoError(t, json.Unmarshal(members["requests"], &elements))
+		assert.RequireNoError(t, json.Unmarshal(body, &members))
+		assert.RequireNoError(t, json.Unmarshal(members["requests"], &elements))
 		if len(elements) != len(results) {
 			t.Fatalf("got %d results, expected %d", len(results), len(elements))
 		}
@@ -326,9 +320,9 @@ func FuzzDecodeBatch(f *testing.F) {
 			}
 			var fields map[string]json.RawMessage
 			var expected client.Request
-			requireNoError(t, json.Unmarshal(element, &fields))
-			requireNoError(t, json.Unmarshal(fields["request_id"], &expected.RequestID))
-			requireNoError(t, json.Unmarshal(fields["message"], &expected.Message))
+			assert.RequireNoError(t, json.Unmarshal(element, &fields))
+			assert.RequireNoError(t, json.Unmarshal(fields["request_id"], &expected.RequestID))
+			assert.RequireNoError(t, json.Unmarshal(fields["message"], &expected.Message))
 			// Converting to runes replaces invalid UTF-8 as encoding/json does.
 			if string([]rune(requests[0].RequestID)) != expected.RequestID || !bytes.Equal(requests[0].Message, expected.Message) {
 				t.Fatalf("got request %+v, expected %+v", requests[0], expected)

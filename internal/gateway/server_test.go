@@ -16,6 +16,7 @@ import (
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/gatewayclient"
+	"github.com/purlane/custody/test/assert"
 )
 
 var discardLogger = slog.New(slog.DiscardHandler)
@@ -34,10 +35,10 @@ func writeCertificate(t *testing.T) (*config.Gateway, *x509.CertPool) {
 	source := httptest.NewTLSServer(nil)
 	source.Close()
 	key, err := x509.MarshalPKCS8PrivateKey(source.TLS.Certificates[0].PrivateKey)
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	configuration := &config.Gateway{TLSCertificateFile: filepath.Join(t.TempDir(), "certificate.pem"), TLSKeyFile: filepath.Join(t.TempDir(), "key.pem")}
-	requireNoError(t, os.WriteFile(configuration.TLSCertificateFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: source.Certificate().Raw}), 0o600))
-	requireNoError(t, os.WriteFile(configuration.TLSKeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
+	assert.RequireNoError(t, os.WriteFile(configuration.TLSCertificateFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: source.Certificate().Raw}), 0o600))
+	assert.RequireNoError(t, os.WriteFile(configuration.TLSKeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
 	roots := x509.NewCertPool()
 	roots.AddCert(source.Certificate())
 	return configuration, roots
@@ -46,9 +47,9 @@ func writeCertificate(t *testing.T) (*config.Gateway, *x509.CertPool) {
 func TestShutdownFinishesACallOverTLS(t *testing.T) {
 	configuration, roots := writeCertificate(t)
 	tlsConfig, err := loadTLSConfig(configuration)
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	listener, err := openListener("127.0.0.1:0", true)
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	observed := &observedListener{listener, make(chan struct{}, 2)}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -67,8 +68,8 @@ func TestShutdownFinishesACallOverTLS(t *testing.T) {
 	caller := gatewayclient.NewWithTLS(url, testToken, &tls.Config{RootCAs: roots})
 	defer caller.Close()
 	_, err = caller.GetReceipt(t.Context(), "a")
-	requireNoError(t, err)
-	requireNoError(t, <-stopped)
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, <-stopped)
 }
 
 type observedListener struct {

@@ -14,13 +14,14 @@ import (
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
 )
 
 var startTimeMS = uint64(startTime.UnixMilli())
 
 func approveAt(created time.Time, operations ...Operation) *ApprovedProposal {
 	proposal := proposeAt(created, operations...)
-	return requireValue(VerifyApprovals(cluster.Genesis, proposal.Bytes, collectApprovals(proposal, proposal.GetQuorum())))
+	return assert.RequireValue(VerifyApprovals(cluster.Genesis, proposal.Bytes, collectApprovals(proposal, proposal.GetQuorum())))
 }
 
 func applyAt(t *testing.T, ledger *Ledger, now time.Time, operations ...Operation) {
@@ -41,7 +42,7 @@ func marshalLedger(ledger *Ledger) []byte {
 
 func restoreLedger(ledger *Ledger) *Ledger {
 	input := cryptobyte.String(marshalLedger(ledger))
-	return requireValue(ParseLedger(cluster.Genesis, &input))
+	return assert.RequireValue(ParseLedger(cluster.Genesis, &input))
 }
 
 func TestRejectedProposalChangesNothing(t *testing.T) {
@@ -65,7 +66,7 @@ func TestRejectedProposalChangesNothing(t *testing.T) {
 		`was the key of submitter "revoke`: AddSubmitter("u", derivePublicKey("first")),
 		"belongs to a custody party":       AddSubmitter("u", cluster.Genesis.Party(2).ReplicaKey),
 	} {
-		checkError(t, ledger.Apply(startTimeMS, approveAt(startTime, append(slices.Clone(valid), invalid)...)), expected)
+		assert.CheckErrorText(t, ledger.Apply(startTimeMS, approveAt(startTime, append(slices.Clone(valid), invalid)...)), expected)
 		if !bytes.Equal(marshalLedger(ledger), before) {
 			t.Fatalf("proposal with the error %q changed the ledger", expected)
 		}
@@ -81,8 +82,8 @@ func TestEarlierProposalCannotUndoLaterChange(t *testing.T) {
 	applyAt(t, ledger, startTime.Add(2*time.Second), FreezeKeys([]string{"a"}), RotateSubmitter("s", derivePublicKey("current")))
 
 	ledger = restoreLedger(ledger)
-	checkError(t, ledger.Apply(startTimeMS+3000, unfreeze), "after the proposal was created")
-	checkError(t, ledger.Apply(startTimeMS+3000, rotation), "after the proposal was created")
+	assert.CheckErrorText(t, ledger.Apply(startTimeMS+3000, unfreeze), "after the proposal was created")
+	assert.CheckErrorText(t, ledger.Apply(startTimeMS+3000, rotation), "after the proposal was created")
 	if !ledger.IsFrozen(0) {
 		t.Fatal("earlier proposal lifted the freeze")
 	}
@@ -95,11 +96,11 @@ func TestProposalAppliesOnceAndBeforeExpiry(t *testing.T) {
 	ledger := NewLedger(cluster.Genesis)
 	applyAt(t, ledger, startTime, setUp...)
 	freeze := approveAt(startTime, FreezeKeys([]string{"a"}))
-	checkError(t, ledger.Apply(freeze.ExpiryMS+1, freeze), "expired")
+	assert.CheckErrorText(t, ledger.Apply(freeze.ExpiryMS+1, freeze), "expired")
 	if err := ledger.Apply(freeze.ExpiryMS, freeze); err != nil {
 		t.Fatal(err)
 	}
-	checkError(t, restoreLedger(ledger).Apply(freeze.ExpiryMS, freeze), "applied before")
+	assert.CheckErrorText(t, restoreLedger(ledger).Apply(freeze.ExpiryMS, freeze), "applied before")
 }
 
 func marshalActivation(keyID string) []byte {
@@ -151,12 +152,12 @@ func TestCheckerFindsUnauthorizedEntry(t *testing.T) {
 		"unknown type 6":         {newEntry(6, startTimeMS)},
 	} {
 		remaining, err := checkLog(slices.Concat(valid, suffix))
-		if checkError(t, err, expected); remaining != 0 {
+		if assert.CheckErrorText(t, err, expected); remaining != 0 {
 			t.Errorf("%s: error came %d entries early", expected, remaining)
 		}
 	}
 	_, err := checkLog(valid[1:])
-	checkError(t, err, "entry 0")
+	assert.CheckErrorText(t, err, "entry 0")
 }
 
 func TestLargeProposalFitsEntries(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
+	"github.com/purlane/custody/test/assert"
 )
 
 var (
@@ -21,26 +22,12 @@ var (
 	startTime    = time.Date(2027, 1, 7, 12, 0, 0, 0, time.UTC)
 )
 
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func checkError(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Errorf("error is %v, expected one with %q", err, expected)
-	}
-}
-
 func derivePublicKey(label string) ed25519.PublicKey {
 	return protocoltest.GetPublicKey(protocoltest.DeriveKey(label))
 }
 
 func proposeAt(created time.Time, operations ...Operation) *Proposal {
-	return requireValue(NewProposalAt(cluster.Genesis, created, created.Add(time.Hour), operations...))
+	return assert.RequireValue(NewProposalAt(cluster.Genesis, created, created.Add(time.Hour), operations...))
 }
 
 func collectApprovals(proposal *Proposal, count int) (approvals []Approval) {
@@ -96,23 +83,23 @@ func TestApprovalCountsOnlyForItsPartyProposalAndCluster(t *testing.T) {
 	sameOperators := *cluster.Genesis
 	sameOperators.Origin = "example.com/staging"
 	_, err := VerifyApprovals(&sameOperators, proposal.Bytes, valid)
-	checkError(t, err, "is not valid")
+	assert.CheckErrorText(t, err, "is not valid")
 }
 
 func TestCheckAndApprove(t *testing.T) {
 	proposal, operatorKey := proposeAt(startTime, UnfreezeKeys([]string{"a"})), cluster.Secrets(4).OperatorKey
-	approval := requireValue(proposal.CheckAndApprove(cluster.Genesis, operatorKey, startTime))
+	approval := assert.RequireValue(proposal.CheckAndApprove(cluster.Genesis, operatorKey, startTime))
 	if err := approval.Verify(cluster.Genesis, proposal.Digest); err != nil || approval.Party != 4 {
 		t.Fatalf("approval of %s: %v", approval.Party, err)
 	}
 	_, err := proposal.CheckAndApprove(cluster.Genesis, operatorKey, startTime.Add(-time.Second))
-	checkError(t, err, "after the local time")
+	assert.CheckErrorText(t, err, "after the local time")
 	_, err = proposal.CheckAndApprove(cluster.Genesis, operatorKey, startTime.Add(2*time.Hour))
-	checkError(t, err, "expired")
+	assert.CheckErrorText(t, err, "expired")
 	_, err = proposal.CheckAndApprove(otherCluster.Genesis, otherCluster.Secrets(4).OperatorKey, startTime)
-	checkError(t, err, "is for cluster")
+	assert.CheckErrorText(t, err, "is for cluster")
 	_, err = proposal.CheckAndApprove(cluster.Genesis, cluster.Secrets(4).SignerKey, startTime)
-	checkError(t, err, "not the operator key")
+	assert.CheckErrorText(t, err, "not the operator key")
 }
 
 func TestInvalidProposalIsRefusedWithItsCause(t *testing.T) {
@@ -133,11 +120,11 @@ func TestInvalidProposalIsRefusedWithItsCause(t *testing.T) {
 		"kind 9 is unknown":           {{Kind: 9}},
 	} {
 		_, err := NewProposalAt(cluster.Genesis, startTime, startTime.Add(time.Hour), operations...)
-		checkError(t, err, expected)
+		assert.CheckErrorText(t, err, expected)
 	}
 	for _, lifetime := range []time.Duration{0, MaxProposalLifetime + time.Second} {
 		_, err := NewProposalAt(cluster.Genesis, startTime, startTime.Add(lifetime), manyKeys)
-		checkError(t, err, "expected a time within")
+		assert.CheckErrorText(t, err, "expected a time within")
 	}
 }
 
@@ -159,7 +146,7 @@ func TestKeyRangesPreserveIDsAndOrder(t *testing.T) {
 
 func TestFilesRoundTripAndDescribeEveryField(t *testing.T) {
 	original := proposeAt(startTime, CreateKeys([]string{"k-08", "k-09", "k-10", "x"}), AddSubmitter("s", derivePublicKey("s")))
-	proposal := requireValue(ParseProposalPEM(bytes.ReplaceAll(original.MarshalPEM(), []byte("\n"), []byte("\r\n"))))
+	proposal := assert.RequireValue(ParseProposalPEM(bytes.ReplaceAll(original.MarshalPEM(), []byte("\n"), []byte("\r\n"))))
 	text := proposal.Describe(cluster.Genesis)
 	for _, expected := range []string{original.Digest.String(), "2027-01-07T13:00:00Z", "5 of 7", "1. create-keys", "key count   4", "k-{08..10}", "submitter   s", "public key  "} {
 		if !strings.Contains(text, expected) {
@@ -167,11 +154,11 @@ func TestFilesRoundTripAndDescribeEveryField(t *testing.T) {
 		}
 	}
 	approval := collectApprovals(proposal, 1)[0]
-	if parsed := requireValue(ParseApprovalPEM(approval.MarshalPEM())); parsed != approval {
+	if parsed := assert.RequireValue(ParseApprovalPEM(approval.MarshalPEM())); parsed != approval {
 		t.Errorf("approval is %v, expected %v", parsed, approval)
 	}
 	_, err := ParseProposalPEM(append(original.MarshalPEM(), original.MarshalPEM()...))
-	checkError(t, err, "exactly one PEM block")
+	assert.CheckErrorText(t, err, "exactly one PEM block")
 }
 
 func FuzzParseProposal(f *testing.F) {

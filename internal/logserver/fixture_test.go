@@ -17,6 +17,7 @@ import (
 	"github.com/purlane/custody/internal/status"
 	"github.com/purlane/custody/internal/storage"
 	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
 )
 
 const testKeyCount = 3
@@ -62,29 +63,22 @@ func (s *testSource) ListKeys(offset, limit int) []Key {
 	return s.keys[min(offset, len(s.keys)):min(offset+limit, len(s.keys))]
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openTestStore(t testing.TB, directory string) *storage.Store {
 	store, err := storage.Open(directory, slog.New(slog.DiscardHandler), nil)
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	t.Cleanup(func() { _ = store.Close() })
 	return store
 }
 
 func startServer(t testing.TB, server *Server) (baseURL string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error)
 	go func() { result <- server.Serve(ctx, listener) }()
 	t.Cleanup(func() {
 		cancel()
-		requireNoError(t, <-result)
+		assert.RequireNoError(t, <-result)
 	})
 	return "http://" + listener.Addr().String()
 }
@@ -157,7 +151,7 @@ func newTestLog(t testing.TB, size int) *testLog {
 		l.entries = append(l.entries, entries[index].Data)
 	}
 	l.reference.AppendData(l.entries...)
-	requireNoError(t, l.store.AppendEntries(0, 0, entries))
+	assert.RequireNoError(t, l.store.AppendEntries(0, 0, entries))
 	l.publishSize(uint64(size))
 	l.client = &http.Client{Transport: &http.Transport{DisableCompression: true}}
 	t.Cleanup(l.client.CloseIdleConnections)

@@ -25,6 +25,7 @@ import (
 
 	"github.com/purlane/custody/internal/status"
 	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
 )
 
 func decodeJSON[T any](t *testing.T, result testResponse) (value T) {
@@ -32,7 +33,7 @@ func decodeJSON[T any](t *testing.T, result testResponse) (value T) {
 	if contentType := result.header.Get("Content-Type"); contentType != "application/json" {
 		t.Fatalf("Content-Type is %q, expected application/json", contentType)
 	}
-	requireNoError(t, json.Unmarshal(result.body, &value))
+	assert.RequireNoError(t, json.Unmarshal(result.body, &value))
 	return value
 }
 
@@ -55,7 +56,7 @@ func TestProofsMatchReference(t *testing.T) {
 				continue
 			}
 			expected, err := buildProof(pair[0], pair[1])
-			requireNoError(t, err)
+			assert.RequireNoError(t, err)
 			result := log.fetchPath(t, fmt.Sprintf("/proof/%s/%d/%d", kind, pair[0], pair[1]), http.StatusOK, immutable)
 			if hashes := decodeJSON[map[string][][]byte](t, result)["hashes"]; hashes == nil || !slices.EqualFunc(hashes, expected, bytes.Equal) {
 				t.Fatalf("%s proof for %v is %s, expected %x", kind, pair, result.body, expected)
@@ -106,9 +107,9 @@ func TestBundleIsCompressedOnlyWhenAccepted(t *testing.T) {
 			}
 			if isGzipExpected {
 				reader, err := gzip.NewReader(bytes.NewReader(result.body))
-				requireNoError(t, err)
+				assert.RequireNoError(t, err)
 				result.body, err = io.ReadAll(reader)
-				requireNoError(t, err)
+				assert.RequireNoError(t, err)
 			}
 			if !bytes.Equal(result.body, encodeBundle(log.entries[:width])) {
 				t.Errorf("bundle %s differs with Accept-Encoding %q", path, acceptEncoding)
@@ -171,10 +172,10 @@ func (l *testLog) verifyProvenEntry(t *testing.T, fields map[string]json.RawMess
 	t.Helper()
 	var entry []byte
 	var proofText string
-	requireNoError(t, json.Unmarshal(fields["entry"], &entry))
-	requireNoError(t, json.Unmarshal(fields["proof"], &proofText))
+	assert.RequireNoError(t, json.Unmarshal(fields["entry"], &entry))
+	assert.RequireNoError(t, json.Unmarshal(fields["proof"], &proofText))
 	parsed, err := receipt.ParseProof([]byte(proofText))
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	if note, _ := l.source.GetPublished(); parsed.Index != index || !bytes.Equal(parsed.Checkpoint, note) {
 		t.Fatalf("proof has index %d and checkpoint %q, expected %d and %q", parsed.Index, parsed.Checkpoint, index, note)
 	}
@@ -182,7 +183,7 @@ func (l *testLog) verifyProvenEntry(t *testing.T, fields map[string]json.RawMess
 	for _, hash := range parsed.Hashes {
 		hashes = append(hashes, hash[:])
 	}
-	requireNoError(t, proof.VerifyInclusion(rfc6962.DefaultHasher, index, size, rfc6962.DefaultHasher.HashLeaf(entry), hashes, l.reference.HashAt(size)))
+	assert.RequireNoError(t, proof.VerifyInclusion(rfc6962.DefaultHasher, index, size, rfc6962.DefaultHasher.HashLeaf(entry), hashes, l.reference.HashAt(size)))
 }
 
 func TestRequestLookupUsesPublishedCheckpoint(t *testing.T) {
@@ -282,12 +283,12 @@ func TestConnectionWaitsForFreeSlot(t *testing.T) {
 func TestDamagedEntriesAreNotServed(t *testing.T) {
 	log := newTestLog(t, 300)
 	log.store.SaveSnapshot(0, nil)
-	requireNoError(t, log.store.Close())
+	assert.RequireNoError(t, log.store.Close())
 	path := filepath.Join(log.directory, "derived", "entries", "00000000.segment")
 	data, err := os.ReadFile(path)
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	data[len(data)/2] ^= 1
-	requireNoError(t, os.WriteFile(path, data, 0o600))
+	assert.RequireNoError(t, os.WriteFile(path, data, 0o600))
 	log.store = openTestStore(t, log.directory)
 	log.serveStore(t)
 	if body := log.fetchPath(t, "/tile/entries/000", http.StatusInternalServerError, "no-store").body; bytes.Contains(body, []byte(log.directory)) {

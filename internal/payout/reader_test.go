@@ -12,32 +12,19 @@ import (
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/examples"
+	"github.com/purlane/custody/test/assert"
 )
 
 const header = "request_id,key_id,amount,currency,beneficiary,reference\n"
 
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func checkError(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Errorf("error is %v, expected one with %q", err, expected)
-	}
-}
-
 func readMessages(t *testing.T, text string) (messages []string, summary *Summary, err error) {
-	rows := requireValue(newSpool(t.TempDir()))
+	rows := assert.RequireValue(newSpool(t.TempDir()))
 	defer rows.file.Close()
 	if summary, err = validateRows(t.Context(), strings.NewReader(text), "", rows); err != nil {
 		return nil, nil, err
 	}
 	for row, err := range rows.readRows() {
-		messages = append(messages, string(requireValue(row, err).Message))
+		messages = append(messages, string(assert.RequireValue(row, err).Message))
 	}
 	return messages, summary, nil
 }
@@ -48,7 +35,7 @@ func TestEqualPayoutsGiveEqualBytes(t *testing.T) {
 	for name, text := range map[string]string{
 		"standard":         header + row,
 		"byte-order mark":  "\ufeff" + header + row,
-		"UTF-16":           requireValue(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(header + row)),
+		"UTF-16":           assert.RequireValue(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(header + row)),
 		"CRLF":             strings.ReplaceAll(header+row, "\n", "\r\n"),
 		"no final newline": header + strings.TrimSpace(row),
 		"empty rows":       "\n,,,,,\n" + header + " \n,,,,,\n" + row + "\n\n",
@@ -102,7 +89,7 @@ func TestAmountHasOneReadingOrIsRefused(t *testing.T) {
 	} {
 		minorUnits, err := test.parser.parseAmount(test.text, test.code)
 		if test.err != "" {
-			checkError(t, err, test.err)
+			assert.CheckErrorText(t, err, test.err)
 		} else if err != nil || minorUnits != test.minorUnits {
 			t.Errorf("%s %s is %d minor units, error %v, expected %d", test.text, test.code, minorUnits, err, test.minorUnits)
 		}
@@ -138,7 +125,7 @@ func TestInvalidFileIsRefusedWithPositionAndCause(t *testing.T) {
 		"line 2: expected one JSON object a line":                           object + `,"amount":"1"}` + "\n[]",
 	} {
 		_, _, err := readMessages(t, text)
-		checkError(t, err, expected)
+		assert.CheckErrorText(t, err, expected)
 	}
 }
 
@@ -147,7 +134,7 @@ func TestAllErrorsAreCountedAndFirstAreListed(t *testing.T) {
 	if problems, ok := errors.AsType[*RowErrors](err); !ok || problems.Count != 2*maxListedErrors || len(problems.Errors) != maxListedErrors {
 		t.Fatalf("error is %.200v", err)
 	}
-	checkError(t, err, "and 1000 more errors")
+	assert.CheckErrorText(t, err, "and 1000 more errors")
 }
 
 func TestSummaryCountsRepeatedPayoutOnce(t *testing.T) {
@@ -164,11 +151,11 @@ func TestSummaryCountsRepeatedPayoutOnce(t *testing.T) {
 }
 
 func TestSpoolDistinguishesIDsWithEqualHash(t *testing.T) {
-	rows := requireValue(newSpool(t.TempDir()))
+	rows := assert.RequireValue(newSpool(t.TempDir()))
 	defer rows.file.Close()
-	requireValue(rows.addRow(1, client.Request{RequestID: "a"}))
+	assert.RequireValue(rows.addRow(1, client.Request{RequestID: "a"}))
 	rows.offsets[maphash.String(rows.seed, "b")] = 0
-	if earlier := requireValue(rows.addRow(2, client.Request{RequestID: "b"})); earlier != nil || requireValue(rows.findRow("b")).line != 2 {
+	if earlier := assert.RequireValue(rows.addRow(2, client.Request{RequestID: "b"})); earlier != nil || assert.RequireValue(rows.findRow("b")).line != 2 {
 		t.Fatalf("ID b was confused with %+v", earlier)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/purlane/custody/internal/cosign"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
 )
 
 // mockSigner returns receipts without valid signatures, unless failCall or
@@ -97,7 +98,7 @@ func (f *fixture) signFile(signer *mockSigner) error {
 }
 
 func (f *fixture) listReceiptIDs() (ids []string) {
-	for line := range bytes.Lines(requireValue(os.ReadFile(f.OutputPath))) {
+	for line := range bytes.Lines(assert.RequireValue(os.ReadFile(f.OutputPath))) {
 		var r receipt.Receipt
 		if err := r.UnmarshalJSON(line); err != nil {
 			f.t.Fatal(err)
@@ -112,7 +113,7 @@ func (f *fixture) checkReceiptIDs(expected string) {
 	if ids := strings.Join(f.listReceiptIDs(), " "); ids != expected {
 		f.t.Fatalf("output has receipts for %q, expected %q", ids, expected)
 	}
-	if files := requireValue(os.ReadDir(filepath.Dir(f.OutputPath))); len(files) != 2 {
+	if files := assert.RequireValue(os.ReadDir(filepath.Dir(f.OutputPath))); len(files) != 2 {
 		f.t.Fatalf("directory has %v, expected only input and output", files)
 	}
 }
@@ -147,8 +148,8 @@ func TestReceiptsAreInInputOrderDespiteRetries(t *testing.T) {
 
 func TestInvalidLastRowPreventsAllSigning(t *testing.T) {
 	f, signer := newFixture(t, 3*maxBatchRows), new(mockSigner)
-	f.writeFile(f.InputPath, string(requireValue(os.ReadFile(f.InputPath)))+"last,key-0,x,EUR,A,\n")
-	checkError(t, f.signFile(signer), "line 3002, column 3")
+	f.writeFile(f.InputPath, string(assert.RequireValue(os.ReadFile(f.InputPath)))+"last,key-0,x,EUR,A,\n")
+	assert.CheckErrorText(t, f.signFile(signer), "line 3002, column 3")
 	if _, err := os.Stat(f.OutputPath); signer.callCount != 0 || err == nil {
 		t.Fatalf("%d calls were made, or the output exists", signer.callCount)
 	}
@@ -156,7 +157,7 @@ func TestInvalidLastRowPreventsAllSigning(t *testing.T) {
 
 func TestRerunsOnlyAddReceipts(t *testing.T) {
 	f := newFixture(t, 4)
-	checkError(t, f.signFile(failRequests(client.CodeForbidden, "0", "2")), `line 4: request_id "2" with key_id "key-0": forbidden`)
+	assert.CheckErrorText(t, f.signFile(failRequests(client.CodeForbidden, "0", "2")), `line 4: request_id "2" with key_id "key-0": forbidden`)
 	f.checkReceiptIDs("1 3")
 
 	f.RetryTimeout = time.Nanosecond
@@ -168,7 +169,7 @@ func TestRerunsOnlyAddReceipts(t *testing.T) {
 
 	signer := &mockSigner{failCall: func(int) client.Code { return client.CodeUnauthenticated }}
 	f.RetryTimeout = time.Hour
-	checkError(t, f.signFile(signer), "unauthenticated")
+	assert.CheckErrorText(t, f.signFile(signer), "unauthenticated")
 	f.checkReceiptIDs("0 1 3")
 
 	if err := f.signFile(new(mockSigner)); err != nil {
@@ -206,9 +207,9 @@ func TestOutputWithOtherContentIsNotReplaced(t *testing.T) {
 			t.Fatal(err)
 		}
 		change(f, signer)
-		before := requireValue(os.ReadFile(f.OutputPath))
-		checkError(t, f.signFile(signer), expected)
-		if !bytes.Equal(requireValue(os.ReadFile(f.OutputPath)), before) {
+		before := assert.RequireValue(os.ReadFile(f.OutputPath))
+		assert.CheckErrorText(t, f.signFile(signer), expected)
+		if !bytes.Equal(assert.RequireValue(os.ReadFile(f.OutputPath)), before) {
 			t.Errorf("%s: output was changed", expected)
 		}
 	}
@@ -216,7 +217,7 @@ func TestOutputWithOtherContentIsNotReplaced(t *testing.T) {
 
 func TestWrongReceiptIsNotWritten(t *testing.T) {
 	f := newFixture(t, 1)
-	checkError(t, f.signFile(&mockSigner{failRequest: func(request *client.Request, _ int) client.Code {
+	assert.CheckErrorText(t, f.signFile(&mockSigner{failRequest: func(request *client.Request, _ int) client.Code {
 		request.KeyID = "key-1"
 		return ""
 	}}), "another request_id, key_id or message")
@@ -226,8 +227,8 @@ func TestWrongReceiptIsNotWritten(t *testing.T) {
 		genesis.Parties[i].PublicURL = "http://127.0.0.1:1"
 	}
 	policy := cosign.FormatPolicy(genesis, protocoltest.GetPublicKey(protocoltest.DeriveKey("log")))
-	f.Verifier = receipt.NewVerifier(requireValue(receipt.ParsePolicy(policy)))
-	checkError(t, f.signFile(new(mockSigner)), "receipt for line 2 is invalid")
+	f.Verifier = receipt.NewVerifier(assert.RequireValue(receipt.ParsePolicy(policy)))
+	assert.CheckErrorText(t, f.signFile(new(mockSigner)), "receipt for line 2 is invalid")
 	if _, err := os.Stat(f.OutputPath); err == nil {
 		t.Fatal("output exists")
 	}

@@ -18,16 +18,10 @@ import (
 	"github.com/purlane/custody/internal/storage"
 	"github.com/purlane/custody/internal/transport"
 	"github.com/purlane/custody/internal/wire"
+	"github.com/purlane/custody/test/assert"
 )
 
 var identities = protocoltest.NewCluster("example.org/replica")
-
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // clientLane serves the client lane of a replica that is recovering, and so
 // answers every request with a failure.
@@ -41,34 +35,34 @@ type clientLane struct {
 
 func startClientLane(t *testing.T) *clientLane {
 	logger := slog.New(slog.DiscardHandler)
-	r := &replica{registry: prometheus.NewRegistry(), ordering: new(ordering), store: requireValue(storage.Open(t.TempDir(), logger, nil))}
+	r := &replica{registry: prometheus.NewRegistry(), ordering: new(ordering), store: assert.RequireValue(storage.Open(t.TempDir(), logger, nil))}
 	t.Cleanup(func() { _ = r.store.Close() })
-	r.machine, r.metrics = requireValue(state.New(identities.Genesis, r.store, nil)), newMetrics(r)
+	r.machine, r.metrics = assert.RequireValue(state.New(identities.Genesis, r.store, nil)), newMetrics(r)
 	r.ordering.status.Store(new(consensus.Status))
-	listener := requireValue(net.Listen("tcp", "127.0.0.1:0"))
+	listener := assert.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
 	lane := &clientLane{
 		clientServer: &clientServer{replica: r}, t: t, ended: make(chan *transport.Conn, 2*maxAnonymousConnections),
 		endpoint: transport.Endpoint{Address: listener.Addr().String(), Key: identities.Genesis.Party(1).ReplicaKey},
 	}
-	go requireValue(transport.NewIdentity(identities.Secrets(1).ReplicaKey)).Serve(t.Context(), listener, logger,
+	go assert.RequireValue(transport.NewIdentity(identities.Secrets(1).ReplicaKey)).Serve(t.Context(), listener, logger,
 		func(transport.Lane, ed25519.PublicKey) bool { return true },
 		func(conn *transport.Conn) { lane.serveConnection(conn); lane.ended <- conn })
 	return lane
 }
 
 func (l *clientLane) dialAs(label string) *transport.Conn {
-	return requireValue(requireValue(transport.NewIdentity(protocoltest.DeriveKey(label))).Dial(l.t.Context(), l.endpoint, transport.LaneClient))
+	return assert.RequireValue(assert.RequireValue(transport.NewIdentity(protocoltest.DeriveKey(label))).Dial(l.t.Context(), l.endpoint, transport.LaneClient))
 }
 
 func (l *clientLane) applyOperation(operation governance.Operation) {
-	proposal := requireValue(governance.NewProposal(identities.Genesis, time.Now().Add(time.Hour), operation))
+	proposal := assert.RequireValue(governance.NewProposal(identities.Genesis, time.Now().Add(time.Hour), operation))
 	var approvals []governance.Approval
 	for _, party := range protocol.AllParties.Members() {
 		approvals = append(approvals, proposal.Approve(party, identities.Secrets(party).OperatorKey))
 	}
 	data := protocol.WrapBody(protocol.KindGovernance, time.Now().Add(protocol.DefaultEnvelopeLifetime), governance.MarshalBody(proposal, approvals))
-	prepared := l.machine.Prepare(requireValue(protocol.ParseEnvelope(data)))
-	outcome := requireValue(l.machine.Apply(&protocol.Block{TimestampMS: uint64(time.Now().UnixMilli())}, []*state.Prepared{prepared}))[0]
+	prepared := l.machine.Prepare(assert.RequireValue(protocol.ParseEnvelope(data)))
+	outcome := assert.RequireValue(l.machine.Apply(&protocol.Block{TimestampMS: uint64(time.Now().UnixMilli())}, []*state.Prepared{prepared}))[0]
 	if !outcome.Applied || len(outcome.Refusals) > 0 {
 		l.t.Fatalf("%s has outcome %v", operation.Kind, outcome)
 	}
@@ -116,7 +110,7 @@ func TestUnreadResponsesAreBoundedWithoutAuthority(t *testing.T) {
 func TestRepeatedPositionsAreRefused(t *testing.T) {
 	builder := protocol.NewEnvelopeBuilder("backend")
 	builder.AddRequest("1", "a", [protocol.SaltSize]byte{}, []byte("m"))
-	envelope := requireValue(protocol.ParseEnvelope(builder.Sign(protocol.Digest{}, time.Now(), protocoltest.DeriveKey("backend"))))
+	envelope := assert.RequireValue(protocol.ParseEnvelope(builder.Sign(protocol.Digest{}, time.Now(), protocoltest.DeriveKey("backend"))))
 	server := new(clientServer)
 	server.openRequests.Store(maxOpenRequests)
 	if _, err := server.submitRequests(t.Context(), envelope, []uint32{0, 0}); !errors.Is(err, errInvalidInput) {

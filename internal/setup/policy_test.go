@@ -14,6 +14,7 @@ import (
 	"github.com/purlane/custody/internal/status"
 	"github.com/purlane/custody/internal/wire"
 	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
 )
 
 // serveParties starts one public API for each party. Party i reports logKeys[i-1]
@@ -45,11 +46,11 @@ func serveParties(t *testing.T, logKeys [protocol.PartyCount]ed25519.PrivateKey,
 func TestTwoByzantinePartiesCannotChooseLogKey(t *testing.T) {
 	honest, forged := protocoltest.DeriveKey("honest"), protocoltest.DeriveKey("forged")
 	_, err := fetchPolicy(t.Context(), serveParties(t, [...]ed25519.PrivateKey{forged, forged, honest, honest, 6: nil}, 5))
-	checkErrorText(t, err, "fewer than 3 parties report the same log key")
+	assert.CheckErrorText(t, err, "fewer than 3 parties report the same log key")
 
 	genesis := serveParties(t, [...]ed25519.PrivateKey{forged, forged, honest, honest, honest, 6: nil}, 5)
 	policy, err := fetchPolicy(t.Context(), genesis)
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	if !bytes.Equal(policy, cosign.FormatPolicy(genesis, protocoltest.GetPublicKey(honest))) {
 		t.Errorf("policy does not have the honest log key:\n%s", policy)
 	}
@@ -58,11 +59,11 @@ func TestTwoByzantinePartiesCannotChooseLogKey(t *testing.T) {
 func TestPolicyNeedsValidCheckpoint(t *testing.T) {
 	key := protocoltest.DeriveKey("honest")
 	_, err := fetchPolicy(t.Context(), serveParties(t, [...]ed25519.PrivateKey{key, key, key, key, key, key, key}, 4))
-	checkErrorText(t, err, "checkpoint of party-1")
+	assert.CheckErrorText(t, err, "checkpoint of party-1")
 }
 
 func TestClusterWithLogKeyIsNotNew(t *testing.T) {
-	requireNoError(t, CheckClusterIsNew(t.Context(), serveParties(t, [protocol.PartyCount]ed25519.PrivateKey{}, 5)))
+	assert.RequireNoError(t, CheckClusterIsNew(t.Context(), serveParties(t, [protocol.PartyCount]ed25519.PrivateKey{}, 5)))
 	err := CheckClusterIsNew(t.Context(), serveParties(t, [...]ed25519.PrivateKey{6: protocoltest.DeriveKey("honest")}, 5))
-	checkErrorText(t, err, "custody setup restore")
+	assert.CheckErrorText(t, err, "custody setup restore")
 }

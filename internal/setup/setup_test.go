@@ -13,31 +13,18 @@ import (
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/assert"
 )
 
 var serverRoles = []config.Role{config.RoleReplica, config.RoleSigner}
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func checkErrorText(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Errorf("error is %v, expected one that contains %q", err, expected)
-	}
-}
-
 func createParty(t testing.TB, origin string, id protocol.PartyID) (string, *Descriptor) {
 	directory := t.TempDir()
-	requireNoError(t, CreateSecrets(directory, PartyRoles, ""))
+	assert.RequireNoError(t, CreateSecrets(directory, PartyRoles, ""))
 	descriptor, err := BuildDescriptor(directory, DescriptorOptions{
 		Origin: origin, ID: id, Address: fmt.Sprintf("%s.example:7410", id), PublicURL: fmt.Sprintf("http://%s.example:7411", id),
 	})
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	return directory, descriptor
 }
 
@@ -47,13 +34,13 @@ func createParties(t *testing.T) (directories []string, descriptors []*Descripto
 		directories, descriptors = append(directories, directory), append(descriptors, descriptor)
 	}
 	genesis, err := BuildGenesis(descriptors)
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	return directories, descriptors, genesis
 }
 
 func TestCreateSecretsWritesNothingIfOneFileExists(t *testing.T) {
 	directory := t.TempDir()
-	requireNoError(t, CreateSecrets(directory, []config.Role{config.RoleOperator}, ""))
+	assert.RequireNoError(t, CreateSecrets(directory, []config.Role{config.RoleOperator}, ""))
 	if err := CreateSecrets(directory, PartyRoles, ""); !errors.Is(err, fs.ErrExist) {
 		t.Errorf("error is %v, expected fs.ErrExist", err)
 	}
@@ -87,43 +74,43 @@ func TestGenesisNeedsEachPartyOnceAndOneOrigin(t *testing.T) {
 		t.Errorf("reordering the descriptors gave error %v or another fingerprint", err)
 	}
 	_, err := BuildGenesis(descriptors[1:])
-	checkErrorText(t, err, "no descriptor describes party-7")
+	assert.CheckErrorText(t, err, "no descriptor describes party-7")
 	_, err = BuildGenesis(append(descriptors[1:], descriptors[1]))
-	checkErrorText(t, err, "two descriptors describe party-6")
+	assert.CheckErrorText(t, err, "two descriptors describe party-6")
 	_, foreign := createParty(t, "other/log", 7)
 	_, err = BuildGenesis(append(descriptors[1:], foreign))
-	checkErrorText(t, err, `party-7 has origin "other/log"`)
+	assert.CheckErrorText(t, err, `party-7 has origin "other/log"`)
 }
 
 func TestPartyDetectsItsSubstitution(t *testing.T) {
 	directories, descriptors, genesis := createParties(t)
 	original := descriptors[3]
-	requireNoError(t, original.CheckIncluded(genesis))
+	assert.RequireNoError(t, original.CheckIncluded(genesis))
 	_, descriptors[3] = createParty(t, genesis.Origin, original.ID)
 	substituted, err := BuildGenesis(descriptors)
-	requireNoError(t, err)
-	checkErrorText(t, original.CheckIncluded(substituted), "differ from its descriptor")
+	assert.RequireNoError(t, err)
+	assert.CheckErrorText(t, original.CheckIncluded(substituted), "differ from its descriptor")
 	_, err = InitializeParty(directories[3], substituted, PartyOptions{Roles: serverRoles})
-	checkErrorText(t, err, "no party of example/log has the keys")
+	assert.CheckErrorText(t, err, "no party of example/log has the keys")
 }
 
 func TestOnlyInitializeWritesFirstStartMarker(t *testing.T) {
 	directories, _, genesis := createParties(t)
 	_, err := InitializeParty(directories[0], genesis, PartyOptions{Roles: serverRoles})
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	dataDirectory := filepath.Join(directories[0], DataDirectoryName)
 	if files, err := os.ReadDir(dataDirectory); len(files) == 0 {
 		t.Errorf("InitializeParty left the data directory empty: %v", err)
 	}
 
 	// A second initialization, after the disk was lost, must not mark it as new.
-	requireNoError(t, os.RemoveAll(dataDirectory))
+	assert.RequireNoError(t, os.RemoveAll(dataDirectory))
 	if _, err := InitializeParty(directories[0], genesis, PartyOptions{Roles: serverRoles}); !errors.Is(err, fs.ErrExist) {
 		t.Errorf("second InitializeParty returned %v, expected fs.ErrExist", err)
 	}
 	_, err = RestoreParty(directories[1], genesis, PartyOptions{Roles: serverRoles})
-	requireNoError(t, err)
-	requireNoError(t, checkAbsent(dataDirectory, filepath.Join(directories[1], DataDirectoryName)))
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, checkAbsent(dataDirectory, filepath.Join(directories[1], DataDirectoryName)))
 }
 
 func TestEachRoleNeedsOnlyItsOwnSecret(t *testing.T) {
@@ -131,22 +118,22 @@ func TestEachRoleNeedsOnlyItsOwnSecret(t *testing.T) {
 	machines := make(map[config.Role]string)
 	for _, role := range serverRoles {
 		machines[role] = t.TempDir()
-		requireNoError(t, os.Rename(GetSecretPath(directories[4], role), GetSecretPath(machines[role], role)))
+		assert.RequireNoError(t, os.Rename(GetSecretPath(directories[4], role), GetSecretPath(machines[role], role)))
 		_, err := InitializeParty(machines[role], genesis, PartyOptions{Roles: []config.Role{role}})
-		requireNoError(t, err)
+		assert.RequireNoError(t, err)
 	}
 	replica, err := config.LoadReplica(GetConfigPath(machines[config.RoleReplica], "replica"))
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	if replica.Party != 5 || replica.ListenAddress != ":7410" || replica.PublicListenAddress != ":7411" {
 		t.Errorf("replica is %s on %s and %s", replica.Party, replica.ListenAddress, replica.PublicListenAddress)
 	}
 	signer, err := config.LoadSigner(GetConfigPath(machines[config.RoleSigner], "signer"))
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	if signer.Party != 5 || signer.ReplicaAddress != "party-5.example:7410" {
 		t.Errorf("signer is %s and dials %s", signer.Party, signer.ReplicaAddress)
 	}
 	_, err = BuildDescriptor(directories[4], DescriptorOptions{Origin: "a", ID: 5, Address: "a.example:1", PublicURL: "https://a.example"})
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 }
 
 func FuzzParseDescriptor(f *testing.F) {

@@ -9,6 +9,7 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/state"
 	"github.com/purlane/custody/internal/storage"
+	"github.com/purlane/custody/test/assert"
 )
 
 var benchmarkKeyCount = flag.Int("keys", 2000, "number of keys that the benchmarks generate")
@@ -54,14 +55,14 @@ func BenchmarkMachine(b *testing.B) {
 		reportPerRequest(b)
 	})
 	b.Run("ApplyWithoutStorage", func(b *testing.B) {
-		machine := requireValue(state.New(identities.Genesis, &discardingLog{n.store, n.store.GetSize()}, snapshot))
+		machine := assert.RequireValue(state.New(identities.Genesis, &discardingLog{n.store, n.store.GetSize()}, snapshot))
 		batchNumber := 0
 		for b.Loop() {
 			b.StopTimer()
 			batchNumber++
 			prepared := []*state.Prepared{buildFullEnvelope(n, batchNumber, keyIDs)}
 			b.StartTimer()
-			if outcome := requireValue(machine.Apply(&protocol.Block{TimestampMS: n.timestampMS}, prepared))[0]; !outcome.Applied || len(outcome.Refusals) > 0 {
+			if outcome := assert.RequireValue(machine.Apply(&protocol.Block{TimestampMS: n.timestampMS}, prepared))[0]; !outcome.Applied || len(outcome.Refusals) > 0 {
 				b.Fatalf("outcome is %v", outcome)
 			}
 		}

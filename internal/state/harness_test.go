@@ -14,6 +14,7 @@ import (
 	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/internal/state"
 	"github.com/purlane/custody/internal/storage"
+	"github.com/purlane/custody/test/assert"
 )
 
 const startTimeMS = 1_800_000_000_000
@@ -23,13 +24,6 @@ var (
 	backendKey   = protocoltest.DeriveKey("backend")
 	backendAdded = governance.AddSubmitter("backend", protocoltest.GetPublicKey(backendKey))
 )
-
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // node is a machine on a real store.
 type node struct {
@@ -49,9 +43,9 @@ type recordedBlock struct {
 }
 
 func newNode(t testing.TB) *node {
-	store := requireValue(storage.Open(t.TempDir(), slog.New(slog.DiscardHandler), nil))
+	store := assert.RequireValue(storage.Open(t.TempDir(), slog.New(slog.DiscardHandler), nil))
 	t.Cleanup(func() { _ = store.Close() })
-	return &node{Machine: requireValue(state.New(identities.Genesis, store, nil)), t: t, store: store, timestampMS: startTimeMS}
+	return &node{Machine: assert.RequireValue(state.New(identities.Genesis, store, nil)), t: t, store: store, timestampMS: startTimeMS}
 }
 
 // newReadyNode has the keys a, b and c, of which "backend" may use a and b.
@@ -65,7 +59,7 @@ func newReadyNode(t testing.TB) *node {
 func (n *node) getTime() time.Time { return time.UnixMilli(int64(n.timestampMS)) }
 
 func (n *node) prepareEnvelope(envelope []byte) *state.Prepared {
-	return n.Prepare(requireValue(protocol.ParseEnvelope(envelope)))
+	return n.Prepare(assert.RequireValue(protocol.ParseEnvelope(envelope)))
 }
 
 // applyEnvelopes applies a block that is one millisecond later than the last.
@@ -82,7 +76,7 @@ func (n *node) prepareAll(envelopes [][]byte) (prepared []*state.Prepared) {
 }
 
 func (n *node) applyPrepared(prepared ...*state.Prepared) []*state.Outcome {
-	return requireValue(n.Apply(n.storeBlock(prepared), prepared))
+	return assert.RequireValue(n.Apply(n.storeBlock(prepared), prepared))
 }
 
 func (n *node) storeBlock(prepared []*state.Prepared) *protocol.Block {
@@ -100,11 +94,11 @@ func (n *node) storeBlock(prepared []*state.Prepared) *protocol.Block {
 }
 
 func (n *node) restoreFromSnapshot() {
-	n.Machine = requireValue(state.New(identities.Genesis, n.store, n.MarshalSnapshot()))
+	n.Machine = assert.RequireValue(state.New(identities.Genesis, n.store, n.MarshalSnapshot()))
 }
 
 func (n *node) createProposal(operations ...governance.Operation) *governance.Proposal {
-	return requireValue(governance.NewProposalAt(identities.Genesis, n.getTime(), n.getTime().Add(time.Hour), operations...))
+	return assert.RequireValue(governance.NewProposalAt(identities.Genesis, n.getTime(), n.getTime().Add(time.Hour), operations...))
 }
 
 func (n *node) wrapProposal(proposal *governance.Proposal, approvalCount int) []byte {
@@ -134,15 +128,15 @@ func (n *node) runCeremonies(parties protocol.PartySet) {
 		n.signers = append(n.signers, dkg.NewParticipant(identities.Genesis, party, secrets.SignerKey, secrets.EncryptionKey))
 	}
 	for {
-		records := requireValue(n.store.ReadRecords(n.ListCeremonyIndexes(n.signedSize, n.store.GetSize())))
+		records := assert.RequireValue(n.store.ReadRecords(n.ListCeremonyIndexes(n.signedSize, n.store.GetSize())))
 		n.signedSize = n.store.GetSize()
 		var envelopes [][]byte
 		for _, party := range protocol.AllParties.Members() {
 			for _, record := range records {
-				requireValue(n.signers[party-1].Observe(record.Entry, record.Attachment))
+				assert.RequireValue(n.signers[party-1].Observe(record.Entry, record.Attachment))
 			}
 			if parties.Contains(party) {
-				for _, body := range requireValue(n.signers[party-1].GetPendingMessages()) {
+				for _, body := range assert.RequireValue(n.signers[party-1].GetPendingMessages()) {
 					envelopes = append(envelopes, n.wrapBody(protocol.KindCeremony, body))
 				}
 			}
@@ -181,7 +175,7 @@ func (n *node) auditLog() {
 	n.t.Helper()
 	var checker governance.Checker
 	for index := range n.store.GetSize() {
-		if err := checker.CheckEntry(requireValue(n.store.ReadEntry(index))); err != nil {
+		if err := checker.CheckEntry(assert.RequireValue(n.store.ReadEntry(index))); err != nil {
 			n.t.Fatalf("entry %d: %v", index, err)
 		}
 	}

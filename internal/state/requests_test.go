@@ -14,6 +14,7 @@ import (
 	"github.com/purlane/custody/internal/state"
 	"github.com/purlane/custody/internal/wire"
 	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
 )
 
 // checkOutcome compares each position, as its index relative to base or its
@@ -44,7 +45,7 @@ func TestFirstBlockLogsGenesisOnce(t *testing.T) {
 	size := n.store.GetSize()
 	n.applyEnvelopes()
 	expected := governance.MarshalGenesisEntry(identities.Genesis, startTimeMS+1)
-	if entry := requireValue(n.store.ReadEntry(0)); !bytes.Equal(entry, expected) || n.store.GetSize() != size {
+	if entry := assert.RequireValue(n.store.ReadEntry(0)); !bytes.Equal(entry, expected) || n.store.GetSize() != size {
 		t.Fatalf("entry 0 is %x and an empty block changed the size from %d to %d", entry, size, n.store.GetSize())
 	}
 }
@@ -57,8 +58,8 @@ func TestEntriesFormOneChainForEachKey(t *testing.T) {
 	key, _ := n.FindKey([]byte("a"))
 	index := key.HeadIndex
 	for _, id := range []string{"4", "3", "1"} {
-		record := requireValue(n.store.ReadRecords([]uint64{index}))[0]
-		entry := requireValue(receipt.ParseRequestEntry(record.Entry))
+		record := assert.RequireValue(n.store.ReadRecords([]uint64{index}))[0]
+		entry := assert.RequireValue(receipt.ParseRequestEntry(record.Entry))
 		if err := entry.CheckRequest(id, "a", record.Attachment[:protocol.SaltSize], []byte("m"+id)); err != nil {
 			t.Fatal(err)
 		}
@@ -67,7 +68,7 @@ func TestEntriesFormOneChainForEachKey(t *testing.T) {
 		}
 		index = entry.PreviousIndex
 	}
-	activation := requireValue(receipt.ParseActivationEntry(requireValue(n.store.ReadEntry(index))))
+	activation := assert.RequireValue(receipt.ParseActivationEntry(assert.RequireValue(n.store.ReadEntry(index))))
 	if index != key.ActivationIndex || string(activation.KeyID) != "a" || activation.PublicKey != key.GroupKey.PublicKey {
 		t.Fatalf("chain ends at entry %d (%+v), expected the activation at %d", index, activation, key.ActivationIndex)
 	}
@@ -222,11 +223,11 @@ func buildFullEnvelope(n *node, batchNumber int, keyIDs []string) *state.Prepare
 func TestApplyDoesNotAllocateForEachRequest(t *testing.T) {
 	n := newReadyNode(t)
 	log := &discardingLog{Store: n.store, size: n.store.GetSize()}
-	n.Machine = requireValue(state.New(identities.Genesis, log, n.MarshalSnapshot()))
+	n.Machine = assert.RequireValue(state.New(identities.Genesis, log, n.MarshalSnapshot()))
 	prepared := []*state.Prepared{buildFullEnvelope(n, 0, []string{"a", "b", "c"})}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	outcome := requireValue(n.Apply(&protocol.Block{TimestampMS: n.timestampMS}, prepared))[0]
+	outcome := assert.RequireValue(n.Apply(&protocol.Block{TimestampMS: n.timestampMS}, prepared))[0]
 	runtime.ReadMemStats(&after)
 	if count := after.Mallocs - before.Mallocs; count > 200 || !slices.Contains(outcome.Indexes, log.size-1) || len(outcome.Refusals) == 0 {
 		t.Fatalf("%d allocations for %d requests with %d refusals", count, len(outcome.Indexes), len(outcome.Refusals))

@@ -16,6 +16,7 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/storage/idindex"
 	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
 )
 
 // One iteration of each benchmark is one request. Set the final size with a
@@ -24,7 +25,7 @@ const benchmarkBatchSize = 512
 
 func getUsage(b *testing.B) (cpuTime time.Duration, writtenBytes float64) {
 	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	assert.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), float64(usage.Oublock) * 512
 }
 
@@ -35,7 +36,7 @@ func startMeasurement(b *testing.B, directory string) (reportMetrics func()) {
 	return func() {
 		cpuTime, writtenBytes := getUsage(b)
 		var storedBytes int64
-		requireNoError(b, filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
+		assert.RequireNoError(b, filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
 			if err == nil {
 				storedBytes += info.Size()
 			}
@@ -63,31 +64,31 @@ func measureIndex(b *testing.B, directory string, index fingerprintIndex) {
 		}
 		fingerprints[0] = previous.Fingerprint
 		stored, sequence, err := index.SearchRuns(fingerprints)
-		requireNoError(b, err)
+		assert.RequireNoError(b, err)
 		recent, err := index.SearchSince(fingerprints, sequence)
-		requireNoError(b, err)
+		assert.RequireNoError(b, err)
 		if count > 0 && len(stored)+len(recent) == 0 {
 			b.Fatalf("pair %v was not found", previous)
 		}
 		start := time.Now()
-		requireNoError(b, index.Insert(pairs))
+		assert.RequireNoError(b, index.Insert(pairs))
 		longestInsert = max(longestInsert, time.Since(start))
 	}
 	sequence, err := index.Freeze()
-	requireNoError(b, err)
-	requireNoError(b, index.WaitDurable(sequence))
+	assert.RequireNoError(b, err)
+	assert.RequireNoError(b, index.WaitDurable(sequence))
 	endTime, _ := getUsage(b)
 	b.ReportMetric(float64(endTime-tailStartTime)/float64(max(b.N-tailStart, 1)), "last-5%-cpu-ns/op")
 	b.ReportMetric(float64(index.CountRuns()), "runs")
 	b.ReportMetric(longestInsert.Seconds()*1000, "max-insert-ms")
-	requireNoError(b, index.Close())
+	assert.RequireNoError(b, index.Close())
 	reportMetrics()
 }
 
 func BenchmarkSortedRuns(b *testing.B) {
 	directory := b.TempDir()
 	index, err := idindex.Open(directory, 0, idindex.DefaultLimits, func(err error) { b.Error(err) })
-	requireNoError(b, err)
+	assert.RequireNoError(b, err)
 	measureIndex(b, directory, index)
 }
 
@@ -97,7 +98,7 @@ func BenchmarkSortedRuns(b *testing.B) {
 func BenchmarkRequestPath(b *testing.B) {
 	directory, logger := b.TempDir(), slog.New(slog.DiscardHandler)
 	store, err := Open(directory, logger, nil)
-	requireNoError(b, err)
+	assert.RequireNoError(b, err)
 	source := rand.NewChaCha8([32]byte{})
 	keys := make([]receipt.RequestEntry, 2000)
 	for i := range keys {
@@ -121,15 +122,15 @@ func BenchmarkRequestPath(b *testing.B) {
 		}
 		probe := store.ProbeRequests(ids)
 		block := &protocol.Block{Height: height, Envelopes: []protocol.EnvelopeRef{{Origin: 1, Size: uint32(len(envelope))}}}
-		requireNoError(b, store.AppendBlock(protocol.FinalizedBlock{Block: block, Certificate: make([]byte, 360)}, [][]byte{envelope}))
+		assert.RequireNoError(b, store.AppendBlock(protocol.FinalizedBlock{Block: block, Certificate: make([]byte, 360)}, [][]byte{envelope}))
 		if matches, err := store.ResolveProbe(probe); err != nil || len(matches) > 0 {
 			b.Fatalf("new IDs have matches %v and error %v", matches, err)
 		}
-		requireNoError(b, store.AppendEntries(height, 0, entries))
+		assert.RequireNoError(b, store.AppendEntries(height, 0, entries))
 		_, err = store.SyncBlocks()
-		requireNoError(b, err)
+		assert.RequireNoError(b, err)
 		_, err = store.ReadRecords(indexes)
-		requireNoError(b, err)
+		assert.RequireNoError(b, err)
 		if height%1000 == 0 || store.GetSize() >= uint64(b.N) {
 			store.SaveSnapshot(height, nil)
 		}
@@ -138,12 +139,12 @@ func BenchmarkRequestPath(b *testing.B) {
 	runtime.GC()
 	runtime.ReadMemStats(&memory)
 	b.ReportMetric(float64(memory.HeapAlloc)/(1<<20), "heap-MiB")
-	requireNoError(b, store.Close())
+	assert.RequireNoError(b, store.Close())
 	reportMetrics()
 
 	start := time.Now()
 	store, err = Open(directory, logger, nil)
-	requireNoError(b, err)
+	assert.RequireNoError(b, err)
 	b.ReportMetric(time.Since(start).Seconds()*1000, "open-ms")
-	requireNoError(b, store.Close())
+	assert.RequireNoError(b, store.Close())
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/storage/idindex"
 	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
 )
 
 // testLimits make a few thousand entries span many segments, runs and evictions.
@@ -29,17 +30,10 @@ var testLimits = limits{
 	ids:              idindex.Limits{MemtablePairs: 256, FilteredRunPairs: 600},
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openTestStore(t testing.TB, directory string) *Store {
 	t.Helper()
 	store, err := openWithLimits(directory, slog.New(slog.DiscardHandler), nil, testLimits)
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	t.Cleanup(func() { _ = store.Close() })
 	return store
 }
@@ -130,10 +124,10 @@ func encodeTestState(height uint64) []byte { return fmt.Appendf(nil, "state at %
 func (c *testChain) buildStore(t testing.TB, snapshotHeight uint64) (directory string) {
 	directory = t.TempDir()
 	store := openTestStore(t, directory)
-	requireNoError(t, c.applyBlocks(store, 0, snapshotHeight))
+	assert.RequireNoError(t, c.applyBlocks(store, 0, snapshotHeight))
 	store.SaveSnapshot(snapshotHeight, encodeTestState(snapshotHeight))
-	requireNoError(t, c.applyBlocks(store, snapshotHeight, c.getHeight()))
-	requireNoError(t, store.Close())
+	assert.RequireNoError(t, c.applyBlocks(store, snapshotHeight, c.getHeight()))
+	assert.RequireNoError(t, store.Close())
 	return directory
 }
 
@@ -203,7 +197,7 @@ func (c *testChain) compareStore(t testing.TB, store *Store, height uint64) erro
 // listFileSizes returns the size of each file whose path, relative to directory, has the given suffix.
 func listFileSizes(t testing.TB, directory, suffix string) map[string]int64 {
 	sizes := make(map[string]int64)
-	requireNoError(t, fs.WalkDir(os.DirFS(directory), ".", func(path string, file fs.DirEntry, err error) error {
+	assert.RequireNoError(t, fs.WalkDir(os.DirFS(directory), ".", func(path string, file fs.DirEntry, err error) error {
 		if err != nil || file.IsDir() || !strings.HasSuffix(path, suffix) {
 			return err
 		}
@@ -218,14 +212,14 @@ func listFileSizes(t testing.TB, directory, suffix string) map[string]int64 {
 
 func copyDirectory(t testing.TB, source string) string {
 	destination := t.TempDir()
-	requireNoError(t, os.CopyFS(destination, os.DirFS(source)))
+	assert.RequireNoError(t, os.CopyFS(destination, os.DirFS(source)))
 	return destination
 }
 
 func editFile(t testing.TB, path string, edit func(data []byte) []byte) {
 	data, err := os.ReadFile(path)
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(path, edit(data), 0o600))
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, os.WriteFile(path, edit(data), 0o600))
 }
 
 func flipBit(t testing.TB, path string, offset int64) {

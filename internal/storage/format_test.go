@@ -14,30 +14,31 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/purlane/custody/internal/storage/durable"
+	"github.com/purlane/custody/test/assert"
 )
 
 // A change of any digest here is a change of a stored format, which needs a new version.
 func TestStoredFormatsAreUnchanged(t *testing.T) {
 	directory := t.TempDir()
 	store, err := Open(directory, slog.New(slog.DiscardHandler), nil)
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	store.idKey = [16]byte{1}
 	block := newEmptyBlock(1)
 	block.Block.Envelopes, block.Certificate = append(block.Block.Envelopes, newTestRef(8)), []byte("certificate")
-	requireNoError(t, store.AppendBlock(block, [][]byte{[]byte("envelope")}))
+	assert.RequireNoError(t, store.AppendBlock(block, [][]byte{[]byte("envelope")}))
 	entries := make([]Entry, TileWidth*TileWidth+TileWidth+chunkWidth+1)
 	for i := range entries {
 		entries[i] = newRequestEntry(fmt.Sprint(i))
 		entries[i].AttachmentOffset, entries[i].AttachmentLength = i%4, i%3
 	}
-	requireNoError(t, store.AppendEntries(1, 0, entries))
+	assert.RequireNoError(t, store.AppendEntries(1, 0, entries))
 	store.SaveSnapshot(1, []byte("state"))
-	requireNoError(t, store.Close())
+	assert.RequireNoError(t, store.Close())
 
 	files := make(map[string][]byte)
 	for name := range listFileSizes(t, directory, "") {
 		files[name], err = os.ReadFile(filepath.Join(directory, name))
-		requireNoError(t, err)
+		assert.RequireNoError(t, err)
 	}
 	// The compressor's output depends on its version and the platform, so these
 	// two streams are pinned without it: the first chunk and the first record's hashes.
@@ -45,13 +46,13 @@ func TestStoredFormatsAreUnchanged(t *testing.T) {
 	record, isRecordValid := durable.VerifyChecksum(bundlesFile[durable.HeaderSize:][:bundleRecordSize], 0)
 	compressed, isChunkValid := durable.VerifyChecksum(entriesFile[durable.HeaderSize:][:parseBundleRecord(record).offsets[1]], 0)
 	plain, err := s2.Decode(nil, compressed)
-	if requireNoError(t, err); !isRecordValid || !isChunkValid {
+	if assert.RequireNoError(t, err); !isRecordValid || !isChunkValid {
 		t.Fatal("the first bundle record or chunk fails its checksum")
 	}
 	files["derived/entries/00000000.segment"] = slices.Concat(entriesFile[:durable.HeaderSize], plain)
 	files["derived/bundles/00000000.segment"] = slices.Concat(bundlesFile[:durable.HeaderSize+8], record[8+4*chunksPerBundle:])
 	files["record log"], err = encodeRecordLog([]byte("\xff\xff\xff\xff12345678"), testRecords)
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 
 	digests := make(map[string]string)
 	for name, data := range files {
@@ -75,7 +76,7 @@ func TestStoredFormatsAreUnchanged(t *testing.T) {
 
 func FuzzParseRecordLog(f *testing.F) {
 	data, err := encodeRecordLog([]byte("\xff\xff\xff\xff12345678"), testRecords)
-	requireNoError(f, err)
+	assert.RequireNoError(f, err)
 	f.Add(data)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		records, length, err := parseRecordLog("log", data)

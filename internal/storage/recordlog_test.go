@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"testing"
+
+	"github.com/purlane/custody/test/assert"
 )
 
 var testRecords = [][]byte{[]byte("first"), {}, []byte("third"), []byte("fourth"), []byte("fifth")}
@@ -16,7 +18,7 @@ var testRecords = [][]byte{[]byte("first"), {}, []byte("third"), []byte("fourth"
 func openTestLog(t *testing.T, path string, expected [][]byte) *RecordLog {
 	t.Helper()
 	log, records, err := OpenRecordLog(path)
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	t.Cleanup(func() { _ = log.Close() })
 	if !slices.EqualFunc(records, expected, bytes.Equal) {
 		t.Fatalf("records are %q, expected %q", records, expected)
@@ -28,12 +30,12 @@ func openTestLog(t *testing.T, path string, expected [][]byte) *RecordLog {
 func buildTestLog(t *testing.T) (data []byte, syncedLength int) {
 	path := filepath.Join(t.TempDir(), "votes", "log")
 	log := openTestLog(t, path, nil)
-	requireNoError(t, log.Append(testRecords[:3]...))
+	assert.RequireNoError(t, log.Append(testRecords[:3]...))
 	syncedLength = int(log.Size())
-	requireNoError(t, log.Sync())
-	requireNoError(t, log.Append(testRecords[3:]...))
+	assert.RequireNoError(t, log.Sync())
+	assert.RequireNoError(t, log.Append(testRecords[3:]...))
 	data, err := os.ReadFile(path)
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	return data, syncedLength
 }
 
@@ -60,11 +62,11 @@ func TestRecordLogSeparatesTornTailFromCorruption(t *testing.T) {
 func TestRecordLogContinuesAfterTornTail(t *testing.T) {
 	data, _ := buildTestLog(t)
 	path := filepath.Join(t.TempDir(), "log")
-	requireNoError(t, os.WriteFile(path, data[:len(data)-1], 0o600))
+	assert.RequireNoError(t, os.WriteFile(path, data[:len(data)-1], 0o600))
 	log := openTestLog(t, path, testRecords[:4])
-	requireNoError(t, log.Append(testRecords[4]))
-	requireNoError(t, log.Close())
-	requireNoError(t, openTestLog(t, path, testRecords).Close())
+	assert.RequireNoError(t, log.Append(testRecords[4]))
+	assert.RequireNoError(t, log.Close())
+	assert.RequireNoError(t, openTestLog(t, path, testRecords).Close())
 
 	// Open returned the last record as durable, so damage to it is no longer a torn tail.
 	editFile(t, path, func(data []byte) []byte { return bytes.Replace(data, testRecords[4], []byte("fifty"), 1) })
@@ -77,26 +79,26 @@ func TestRecordCannotImitateSyncMarker(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "log")
 	log := openTestLog(t, path, nil)
 	guessedPrefix := append([]byte{0xff, 0xff, 0xff, 0xff}, make([]byte, 8)...)
-	requireNoError(t, log.Append(appendSyncMarker(nil, log.Size()+4, guessedPrefix, 1<<40)))
-	requireNoError(t, os.Truncate(path, log.Size()-1))
+	assert.RequireNoError(t, log.Append(appendSyncMarker(nil, log.Size()+4, guessedPrefix, 1<<40)))
+	assert.RequireNoError(t, os.Truncate(path, log.Size()-1))
 	openTestLog(t, path, nil)
 }
 
 func TestRecordLogReplace(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "log")
 	log := openTestLog(t, path, nil)
-	requireNoError(t, log.Append([]byte("old")))
-	requireNoError(t, log.Replace(testRecords[:2]))
-	requireNoError(t, log.Append(testRecords[2:]...))
-	requireNoError(t, errors.Join(log.Sync(), log.Close()))
+	assert.RequireNoError(t, log.Append([]byte("old")))
+	assert.RequireNoError(t, log.Replace(testRecords[:2]))
+	assert.RequireNoError(t, log.Append(testRecords[2:]...))
+	assert.RequireNoError(t, errors.Join(log.Sync(), log.Close()))
 	openTestLog(t, path, testRecords)
 }
 
 func TestRecordLogStopsAfterFailedSync(t *testing.T) {
 	log := openTestLog(t, filepath.Join(t.TempDir(), "log"), nil)
-	requireNoError(t, log.Append(testRecords...))
+	assert.RequireNoError(t, log.Append(testRecords...))
 	reader, writer, err := os.Pipe() // A pipe cannot be synced.
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	defer reader.Close()
 	defer writer.Close()
 	file := log.file
@@ -117,7 +119,7 @@ func TestRecordLogSyncsDuringAppends(t *testing.T) {
 	var expected [][]byte
 	for i := range 200 {
 		expected = append(expected, fmt.Append(nil, i))
-		requireNoError(t, log.Append(expected[i]))
+		assert.RequireNoError(t, log.Append(expected[i]))
 		syncers.Go(func() {
 			if err := log.Sync(); err != nil {
 				t.Error(err)

@@ -16,6 +16,7 @@ import (
 	"testing"
 
 	"github.com/purlane/custody/internal/storage/durable"
+	"github.com/purlane/custody/test/assert"
 )
 
 // damageUnsyncedData does to each segment what a power loss may do to the bytes
@@ -26,10 +27,10 @@ func damageUnsyncedData(t *testing.T, random *rand.Rand, directory string, synce
 		path, offset := filepath.Join(directory, name), syncedSizes[name]+random.Int64N(sizes[name]-syncedSizes[name]+1)
 		switch random.IntN(6) {
 		case 0:
-			requireNoError(t, os.Truncate(path, offset))
+			assert.RequireNoError(t, os.Truncate(path, offset))
 		case 1:
 			if syncedSizes[name] == 0 {
-				requireNoError(t, os.Remove(path))
+				assert.RequireNoError(t, os.Remove(path))
 			}
 		case 2: // A hole before intact data.
 			editFile(t, path, func(data []byte) []byte { clear(data[offset:min(offset+512, sizes[name])]); return data })
@@ -62,13 +63,13 @@ func TestRepeatedPowerLoss(t *testing.T) {
 			height := store.GetHeight()
 			durableHeight = height
 			markSynced("blocks")
-			requireNoError(t, chain.resumeStore(t, store, height))
-			requireNoError(t, chain.compareStore(t, store, height))
+			assert.RequireNoError(t, chain.resumeStore(t, store, height))
+			assert.RequireNoError(t, chain.compareStore(t, store, height))
 			if height == chain.getHeight() {
 				break
 			}
 			for end := min(height+1+random.Uint64N(30), chain.getHeight()); height < end; height++ {
-				requireNoError(t, chain.applyBlocks(store, height, height+1))
+				assert.RequireNoError(t, chain.applyBlocks(store, height, height+1))
 				switch random.IntN(12) {
 				case 0:
 					store.SaveSnapshot(height+1, encodeTestState(height+1))
@@ -80,11 +81,11 @@ func TestRepeatedPowerLoss(t *testing.T) {
 				case 1:
 					var err error
 					durableHeight, err = store.SyncBlocks()
-					requireNoError(t, err)
+					assert.RequireNoError(t, err)
 					markSynced("blocks")
 				}
 			}
-			requireNoError(t, store.Close())
+			assert.RequireNoError(t, store.Close())
 			damageUnsyncedData(t, random, directory, syncedSizes)
 		}
 	}
@@ -97,14 +98,14 @@ func TestEveryTruncationOfLastBlock(t *testing.T) {
 	directory := chain.buildStore(t, 2)
 	path := getSegmentPath(directory, "blocks", 0)
 	intact, err := os.ReadFile(path)
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	for missingCount := 1; missingCount < 8+50; missingCount++ {
-		requireNoError(t, os.WriteFile(path, intact[:len(intact)-missingCount], 0o600))
+		assert.RequireNoError(t, os.WriteFile(path, intact[:len(intact)-missingCount], 0o600))
 		store := openTestStore(t, directory)
 		if height, _ := store.GetSnapshot(); height != 2 || store.GetHeight() != 2 {
 			t.Fatalf("without %d bytes, snapshot height is %d and block height %d, expected 2", missingCount, height, store.GetHeight())
 		}
-		requireNoError(t, store.Close())
+		assert.RequireNoError(t, store.Close())
 	}
 }
 
@@ -124,9 +125,9 @@ func checkRepair(t *testing.T, chain *testChain, directory string, isBlockDamage
 	if height, _ := store.GetSnapshot(); height != 0 || isBlockDamage != (store.GetHeight() < chain.getHeight()) {
 		t.Fatalf("repaired store has snapshot height %d and block height %d of %d", height, store.GetHeight(), chain.getHeight())
 	}
-	requireNoError(t, chain.resumeStore(t, store, chain.getHeight()))
-	requireNoError(t, chain.compareStore(t, store, chain.getHeight()))
-	requireNoError(t, store.Close())
+	assert.RequireNoError(t, chain.resumeStore(t, store, chain.getHeight()))
+	assert.RequireNoError(t, chain.compareStore(t, store, chain.getHeight()))
+	assert.RequireNoError(t, store.Close())
 }
 
 // requireStopped checks that every write fails with cause, and closes the store.
@@ -154,8 +155,8 @@ func TestDamageInEachFile(t *testing.T) {
 			"header bit": func(path string) { flipBit(t, path, 9) },
 			"middle bit": func(path string) { flipBit(t, path, size/2+durable.HeaderSize/2) },
 			"last bit":   func(path string) { flipBit(t, path, size-1) },
-			"truncation": func(path string) { requireNoError(t, os.Truncate(path, size-1)) },
-			"removal":    func(path string) { requireNoError(t, os.Remove(path)) },
+			"truncation": func(path string) { assert.RequireNoError(t, os.Truncate(path, size-1)) },
+			"removal":    func(path string) { assert.RequireNoError(t, os.Remove(path)) },
 		} {
 			t.Run(name+"/"+damage, func(t *testing.T) {
 				directory := copyDirectory(t, intact)
@@ -169,17 +170,17 @@ func TestDamageInEachFile(t *testing.T) {
 func TestSnapshotAheadOfBlockStore(t *testing.T) {
 	chain := newTestChain(8, 30)
 	directory := chain.buildStore(t, 30)
-	requireNoError(t, os.RemoveAll(filepath.Join(directory, "blocks")))
-	requireNoError(t, os.CopyFS(filepath.Join(directory, "blocks"), os.DirFS(filepath.Join(newTestChain(8, 20).buildStore(t, 0), "blocks"))))
+	assert.RequireNoError(t, os.RemoveAll(filepath.Join(directory, "blocks")))
+	assert.RequireNoError(t, os.CopyFS(filepath.Join(directory, "blocks"), os.DirFS(filepath.Join(newTestChain(8, 20).buildStore(t, 0), "blocks"))))
 	// The discarded snapshot must not return once the block store has caught up with it.
 	for _, expectedHeight := range []uint64{20, 30} {
 		store := openTestStore(t, directory)
 		if height, _ := store.GetSnapshot(); height != 0 || store.GetHeight() != expectedHeight {
 			t.Fatalf("snapshot height is %d and block height %d, expected 0 and %d", height, store.GetHeight(), expectedHeight)
 		}
-		requireNoError(t, chain.resumeStore(t, store, 30))
-		requireNoError(t, chain.compareStore(t, store, 30))
-		requireNoError(t, store.Close())
+		assert.RequireNoError(t, chain.resumeStore(t, store, 30))
+		assert.RequireNoError(t, chain.compareStore(t, store, 30))
+		assert.RequireNoError(t, store.Close())
 	}
 }
 
@@ -193,11 +194,11 @@ func TestEntriesMustMatchTheirHashes(t *testing.T) {
 		for j := range entries {
 			entries[j].Data = []byte{byte(3 + i), byte(j)}
 		}
-		requireNoError(t, store.AppendEntries(0, 0, entries))
+		assert.RequireNoError(t, store.AppendEntries(0, 0, entries))
 		store.SaveSnapshot(0, nil)
-		requireNoError(t, store.Close())
+		assert.RequireNoError(t, store.Close())
 	}
-	requireNoError(t, os.Rename(getSegmentPath(directories[1], "derived/entries", 0), getSegmentPath(directories[0], "derived/entries", 0)))
+	assert.RequireNoError(t, os.Rename(getSegmentPath(directories[1], "derived/entries", 0), getSegmentPath(directories[0], "derived/entries", 0)))
 	if entry, err := openTestStore(t, directories[0]).ReadEntry(0); !errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "stored hash") {
 		t.Fatalf("entry is %x with error %v, expected a hash mismatch", entry, err)
 	}
@@ -206,9 +207,9 @@ func TestEntriesMustMatchTheirHashes(t *testing.T) {
 func TestFlippedBitInHashTile(t *testing.T) {
 	directory := t.TempDir()
 	store := openTestStore(t, directory)
-	requireNoError(t, store.AppendEntries(0, 0, slices.Repeat([]Entry{{Data: []byte{3}}}, TileWidth*TileWidth)))
+	assert.RequireNoError(t, store.AppendEntries(0, 0, slices.Repeat([]Entry{{Data: []byte{3}}}, TileWidth*TileWidth)))
 	store.SaveSnapshot(0, nil)
-	requireNoError(t, store.Close())
+	assert.RequireNoError(t, store.Close())
 	flipBit(t, getSegmentPath(directory, "derived/tiles-1", 0), 4000)
 	store = openTestStore(t, directory)
 	if _, err := store.ReadSubtreeHash(0, TileWidth); !errors.Is(err, ErrCorrupt) {
@@ -224,9 +225,9 @@ func TestFlippedBitInHashTile(t *testing.T) {
 func TestFlippedBitUnderCachedSubtile(t *testing.T) {
 	directory := t.TempDir()
 	store := openTestStore(t, directory)
-	requireNoError(t, store.AppendEntries(0, 0, slices.Repeat([]Entry{{Data: []byte{3}}}, 2*TileWidth*TileWidth)))
+	assert.RequireNoError(t, store.AppendEntries(0, 0, slices.Repeat([]Entry{{Data: []byte{3}}}, 2*TileWidth*TileWidth)))
 	_, err := store.ReadSubtreeHash(0, TileWidth)
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	flipBit(t, getSegmentPath(directory, "derived/tiles-1", 0), tileRecordSize-hashSize)
 	if _, err := store.ReadSubtreeHash((TileWidth-1)*TileWidth, TileWidth*TileWidth); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("read returned %v, expected ErrCorrupt", err)
@@ -257,7 +258,7 @@ func TestFailedWriteStopsStore(t *testing.T) {
 		t.Run(obstacle, func(t *testing.T) {
 			directory := t.TempDir()
 			store := openTestStore(t, directory)
-			requireNoError(t, os.Mkdir(filepath.Join(directory, obstacle), 0o700))
+			assert.RequireNoError(t, os.Mkdir(filepath.Join(directory, obstacle), 0o700))
 			if chain.applyBlocks(store, 0, 60) == nil {
 				store.SaveSnapshot(60, encodeTestState(60))
 			}
@@ -267,11 +268,11 @@ func TestFailedWriteStopsStore(t *testing.T) {
 				t.Fatalf("error is %q, expected it to name %s and the system error", store.Err(), obstacle)
 			}
 			// Writes must not resume when the cause is gone.
-			requireNoError(t, os.Remove(filepath.Join(directory, obstacle)))
+			assert.RequireNoError(t, os.Remove(filepath.Join(directory, obstacle)))
 			requireStopped(t, store, cause)
 			store = openTestStore(t, directory)
-			requireNoError(t, chain.resumeStore(t, store, 60))
-			requireNoError(t, chain.compareStore(t, store, 60))
+			assert.RequireNoError(t, chain.resumeStore(t, store, 60))
+			assert.RequireNoError(t, chain.compareStore(t, store, 60))
 		})
 	}
 }
@@ -279,12 +280,12 @@ func TestFailedWriteStopsStore(t *testing.T) {
 func TestFailedSyncIsNotRetried(t *testing.T) {
 	directory := t.TempDir()
 	store := openTestStore(t, directory)
-	requireNoError(t, store.AppendBlock(newEmptyBlock(1), nil))
-	requireNoError(t, os.Rename(filepath.Join(directory, "blocks"), filepath.Join(directory, "moved")))
+	assert.RequireNoError(t, store.AppendBlock(newEmptyBlock(1), nil))
+	assert.RequireNoError(t, os.Rename(filepath.Join(directory, "blocks"), filepath.Join(directory, "moved")))
 	if height, err := store.SyncBlocks(); err == nil {
 		t.Fatalf("SyncBlocks returned height %d without syncing the new segment's directory", height)
 	}
-	requireNoError(t, os.Rename(filepath.Join(directory, "moved"), filepath.Join(directory, "blocks")))
+	assert.RequireNoError(t, os.Rename(filepath.Join(directory, "moved"), filepath.Join(directory, "blocks")))
 	requireStopped(t, store, syscall.ENOENT)
 }
 
@@ -295,15 +296,15 @@ func TestFullDiskLosesNoSyncedBlock(t *testing.T) {
 	chain := newTestChain(11, 40)
 	if directory := os.Getenv(variable); directory != "" {
 		store := openTestStore(t, directory)
-		requireNoError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: 50_000, Max: 50_000}))
+		assert.RequireNoError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: 50_000, Max: 50_000}))
 		var durableHeight uint64
 		for chain.applyBlocks(store, durableHeight, durableHeight+1) == nil {
 			var err error
 			durableHeight, err = store.SyncBlocks()
-			requireNoError(t, err)
+			assert.RequireNoError(t, err)
 		}
 		requireStopped(t, store, syscall.EFBIG)
-		requireNoError(t, os.WriteFile(filepath.Join(directory, "acknowledged"), binary.BigEndian.AppendUint64(nil, durableHeight), 0o600))
+		assert.RequireNoError(t, os.WriteFile(filepath.Join(directory, "acknowledged"), binary.BigEndian.AppendUint64(nil, durableHeight), 0o600))
 		return
 	}
 	directory := t.TempDir()
@@ -313,11 +314,11 @@ func TestFullDiskLosesNoSyncedBlock(t *testing.T) {
 		t.Fatalf("writer failed: %v\n%s", err, output)
 	}
 	acknowledged, err := os.ReadFile(filepath.Join(directory, "acknowledged"))
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	store := openTestStore(t, directory)
 	if expected := binary.BigEndian.Uint64(acknowledged); expected == 0 || store.GetHeight() < expected {
 		t.Fatalf("store has height %d, expected at least %d and above 0", store.GetHeight(), expected)
 	}
-	requireNoError(t, chain.resumeStore(t, store, 40))
-	requireNoError(t, chain.compareStore(t, store, 40))
+	assert.RequireNoError(t, chain.resumeStore(t, store, 40))
+	assert.RequireNoError(t, chain.compareStore(t, store, 40))
 }

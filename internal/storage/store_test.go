@@ -16,6 +16,7 @@ import (
 	"github.com/transparency-dev/merkle/rfc6962"
 
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/assert"
 )
 
 func TestReopenResumesFromSnapshot(t *testing.T) {
@@ -24,8 +25,8 @@ func TestReopenResumesFromSnapshot(t *testing.T) {
 	if height, _ := store.GetSnapshot(); height != 50 || store.GetHeight() != 80 {
 		t.Fatalf("snapshot height is %d and block height %d, expected 50 and 80", height, store.GetHeight())
 	}
-	requireNoError(t, chain.resumeStore(t, store, 80))
-	requireNoError(t, chain.compareStore(t, store, 80))
+	assert.RequireNoError(t, chain.resumeStore(t, store, 80))
+	assert.RequireNoError(t, chain.compareStore(t, store, 80))
 	envelope, err := store.ReadEnvelope(7, len(chain.blocks[7].envelopes))
 	if !errors.Is(err, ErrOutOfRange) {
 		t.Fatalf("envelope past the end of a block is %x with error %v", envelope, err)
@@ -36,12 +37,12 @@ func TestSnapshotDuringReplay(t *testing.T) {
 	chain := newTestChain(2, 40)
 	directory := chain.buildStore(t, 10)
 	store := openTestStore(t, directory)
-	requireNoError(t, chain.resumeStore(t, store, 25))
+	assert.RequireNoError(t, chain.resumeStore(t, store, 25))
 	store.SaveSnapshot(25, encodeTestState(25))
-	requireNoError(t, store.Close())
+	assert.RequireNoError(t, store.Close())
 	store = openTestStore(t, directory)
-	requireNoError(t, chain.resumeStore(t, store, 40))
-	requireNoError(t, chain.compareStore(t, store, 40))
+	assert.RequireNoError(t, chain.resumeStore(t, store, 40))
+	assert.RequireNoError(t, chain.compareStore(t, store, 40))
 }
 
 // The tree has two full tiles of level 1, and is reopened on both sides of each kind of boundary.
@@ -54,14 +55,14 @@ func TestEveryNodeMatchesReference(t *testing.T) {
 		for index := store.GetSize(); index < size; index++ {
 			data := binary.BigEndian.AppendUint64([]byte{3}, index)
 			entries = append(entries, Entry{Data: data})
-			requireNoError(t, reference.Append(rfc6962.DefaultHasher.HashLeaf(data), func(id compact.NodeID, hash []byte) { expectedNodes[id] = [32]byte(hash) }))
+			assert.RequireNoError(t, reference.Append(rfc6962.DefaultHasher.HashLeaf(data), func(id compact.NodeID, hash []byte) { expectedNodes[id] = [32]byte(hash) }))
 		}
-		requireNoError(t, store.AppendEntries(0, 0, entries))
+		assert.RequireNoError(t, store.AppendEntries(0, 0, entries))
 		store.SaveSnapshot(0, nil)
-		requireNoError(t, store.Close())
+		assert.RequireNoError(t, store.Close())
 		store = openTestStore(t, directory)
 		expectedRoot, err := reference.GetRootHash(nil)
-		if requireNoError(t, err); size == 0 {
+		if assert.RequireNoError(t, err); size == 0 {
 			expectedRoot = rfc6962.DefaultHasher.EmptyRoot()
 		}
 		if actualSize, root := store.GetTreeHead(); actualSize != size || !bytes.Equal(root[:], expectedRoot) {
@@ -97,7 +98,7 @@ func TestInvalidReadsDoNotStopStore(t *testing.T) {
 			t.Errorf("read %d returned %v, expected ErrOutOfRange", i, err)
 		}
 	}
-	requireNoError(t, store.Err())
+	assert.RequireNoError(t, store.Err())
 }
 
 func TestInvalidWritesStopStore(t *testing.T) {
@@ -119,7 +120,7 @@ func TestInvalidWritesStopStore(t *testing.T) {
 		"snapshot height": func(s *Store) error { s.SaveSnapshot(2, nil); return s.Err() },
 	} {
 		store := openTestStore(t, t.TempDir())
-		requireNoError(t, store.AppendBlock(newBlock(1, 4), envelopes))
+		assert.RequireNoError(t, store.AppendBlock(newBlock(1, 4), envelopes))
 		if err := write(store); err == nil || store.Err() == nil || store.GetHeight() != 1 || store.GetSize() != 0 {
 			t.Errorf("%s: error is %v, height %d and size %d; expected a stop with no change", name, err, store.GetHeight(), store.GetSize())
 		}
@@ -129,17 +130,17 @@ func TestInvalidWritesStopStore(t *testing.T) {
 func TestLargestEntriesSurviveReopen(t *testing.T) {
 	directory, source := t.TempDir(), rand.NewChaCha8([32]byte{})
 	store, err := Open(directory, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	entries := make([]Entry, TileWidth+chunkWidth+1)
 	for i := range entries {
 		entries[i].Data = make([]byte, MaxEntrySize)
 		_, _ = source.Read(entries[i].Data[1:])
 	}
-	requireNoError(t, store.AppendEntries(0, 0, entries))
+	assert.RequireNoError(t, store.AppendEntries(0, 0, entries))
 	store.SaveSnapshot(0, nil)
-	requireNoError(t, store.Close())
+	assert.RequireNoError(t, store.Close())
 	store, err = Open(directory, slog.New(slog.DiscardHandler), nil)
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	defer store.Close()
 	for i := range entries {
 		if data, err := store.ReadEntry(uint64(i)); err != nil || !bytes.Equal(data, entries[i].Data) {
@@ -154,7 +155,7 @@ func TestDirectoryIsLocked(t *testing.T) {
 	if _, err := Open(directory, slog.New(slog.DiscardHandler), nil); err == nil {
 		t.Fatal("a second Open succeeded")
 	}
-	requireNoError(t, store.Close())
+	assert.RequireNoError(t, store.Close())
 	if err := store.AppendEntries(0, 0, []Entry{{Data: []byte{3}}}); !errors.Is(err, os.ErrClosed) {
 		t.Fatalf("write after Close returned %v, expected os.ErrClosed", err)
 	}
@@ -182,13 +183,13 @@ func TestCollidingIDsStayDistinct(t *testing.T) {
 				t.Fatalf("matches are %v with error %v, expected %v", matches, err, expected)
 			}
 			store.SaveSnapshot(0, nil)
-			requireNoError(t, store.Close())
+			assert.RequireNoError(t, store.Close())
 			store = openTestStore(t, directory)
 		}
 	}
-	requireNoError(t, store.AppendEntries(0, 0, []Entry{newRequestEntry(first)}))
+	assert.RequireNoError(t, store.AppendEntries(0, 0, []Entry{newRequestEntry(first)}))
 	checkMatches(Match{Position: 1, Index: 0})
-	requireNoError(t, store.AppendEntries(0, 0, []Entry{newRequestEntry(second)}))
+	assert.RequireNoError(t, store.AppendEntries(0, 0, []Entry{newRequestEntry(second)}))
 	checkMatches(Match{Position: 0, Index: 1}, Match{Position: 1, Index: 0})
 }
 
@@ -199,7 +200,7 @@ func TestProbeOfAnyAgeIsExact(t *testing.T) {
 	var probes []*Probe
 	for height := uint64(5); height < 80; height += 5 {
 		probes = append(probes, store.ProbeRequests(chain.ids))
-		requireNoError(t, chain.applyBlocks(store, height, height+5))
+		assert.RequireNoError(t, chain.applyBlocks(store, height, height+5))
 		var expected []Match
 		for index := range store.GetSize() {
 			if chain.ids[index] != nil {
@@ -263,7 +264,7 @@ func TestReadsAndSyncsDuringAppends(t *testing.T) {
 	}
 	close(done)
 	readers.Wait()
-	requireNoError(t, chain.compareStore(t, store, 200))
+	assert.RequireNoError(t, chain.compareStore(t, store, 200))
 	if store.blocks.cache.byteCount > testLimits.blockCacheBytes || store.tree.recentByteCount > testLimits.bundleCacheBytes {
 		t.Errorf("caches hold %d and %d bytes, which is above their limits", store.blocks.cache.byteCount, store.tree.recentByteCount)
 	}

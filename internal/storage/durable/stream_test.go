@@ -7,29 +7,24 @@ import (
 	"os"
 	"sync"
 	"testing"
+
+	"github.com/purlane/custody/test/assert"
 )
 
 const testSegmentSize = 100
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openTestStream(t *testing.T, directory string, length int64) *Stream {
 	stream, err := OpenStream(directory, Format{Magic: "TESTTEST", Version: 1}, testSegmentSize)
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	t.Cleanup(func() { _ = stream.Close() })
-	requireNoError(t, stream.Truncate(length))
+	assert.RequireNoError(t, stream.Truncate(length))
 	return stream
 }
 
 func TestConcurrentReadsKeepFewFilesOpen(t *testing.T) {
 	stream, data := openTestStream(t, t.TempDir(), 0), make([]byte, 3*maxOpenSegments*testSegmentSize)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
-	requireNoError(t, errors.Join(stream.Append(data[:150]), stream.Append(data[150:]), stream.Sync()))
+	assert.RequireNoError(t, errors.Join(stream.Append(data[:150]), stream.Append(data[150:]), stream.Sync()))
 	var readers sync.WaitGroup
 	for seed := range uint64(8) {
 		readers.Go(func() {
@@ -52,9 +47,9 @@ func TestAppendAfterTruncation(t *testing.T) {
 	for _, length := range []int{0, 1, 99, 100, 101, 300, 350} {
 		directory := t.TempDir()
 		stream := openTestStream(t, directory, 0)
-		requireNoError(t, errors.Join(stream.Append(bytes.Repeat([]byte("a"), 350)), stream.Close()))
+		assert.RequireNoError(t, errors.Join(stream.Append(bytes.Repeat([]byte("a"), 350)), stream.Close()))
 		stream = openTestStream(t, directory, int64(length))
-		requireNoError(t, stream.Append(bytes.Repeat([]byte("b"), 220)))
+		assert.RequireNoError(t, stream.Append(bytes.Repeat([]byte("b"), 220)))
 		expected := append(bytes.Repeat([]byte("a"), length), bytes.Repeat([]byte("b"), 220)...)
 		if actual, err := stream.Read(0, stream.GetLength()); err != nil || !bytes.Equal(actual, expected) {
 			t.Errorf("after truncation to %d the stream is %q with error %v", length, actual, err)
@@ -65,8 +60,8 @@ func TestAppendAfterTruncation(t *testing.T) {
 func TestMisplacedDataIsCorrupt(t *testing.T) {
 	stream := openTestStream(t, t.TempDir(), 0)
 	record := AppendChecksum(make([]byte, testSegmentSize-ChecksumSize), 0, 0)
-	requireNoError(t, stream.Append(bytes.Repeat(record, 3)))
-	requireNoError(t, os.Rename(stream.getSegmentPath(0), stream.getSegmentPath(2)))
+	assert.RequireNoError(t, stream.Append(bytes.Repeat(record, 3)))
+	assert.RequireNoError(t, os.Rename(stream.getSegmentPath(0), stream.getSegmentPath(2)))
 	_, missingErr := stream.Read(0, 1)
 	_, repeatedErr := stream.ReadChecked(testSegmentSize, testSegmentSize)
 	_, renamedErr := stream.Read(2*testSegmentSize, 1)

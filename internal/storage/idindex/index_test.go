@@ -10,28 +10,22 @@ import (
 	"testing"
 
 	"github.com/purlane/custody/internal/storage/durable"
+	"github.com/purlane/custody/test/assert"
 )
 
 var testLimits = Limits{MemtablePairs: 512, FilteredRunPairs: 2500}
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openTestIndex(t *testing.T, directory string, sequence uint64) *Index {
 	index, err := Open(directory, sequence, testLimits, func(err error) { t.Error(err) })
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	t.Cleanup(func() { _ = index.Close() })
 	return index
 }
 
 func flushIndex(t *testing.T, index *Index) uint64 {
 	sequence, err := index.Freeze()
-	requireNoError(t, err)
-	requireNoError(t, index.WaitDurable(sequence))
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, index.WaitDurable(sequence))
 	return sequence
 }
 
@@ -64,10 +58,10 @@ func TestSearchMatchesMap(t *testing.T) {
 					model[pairs[i].Fingerprint] = append(model[pairs[i].Fingerprint], pairs[i].Index)
 					inserted = append(inserted, pairs[i].Fingerprint)
 				}
-				requireNoError(t, index.Insert(pairs))
+				assert.RequireNoError(t, index.Insert(pairs))
 				if round%5 == 4 {
 					sequence := flushIndex(t, index)
-					requireNoError(t, index.Close())
+					assert.RequireNoError(t, index.Close())
 					index = openTestIndex(t, directory, sequence)
 				}
 				var fingerprints []uint64
@@ -95,7 +89,7 @@ func insertRandomPairs(t *testing.T, index *Index, random *rand.Rand, count int)
 	for i := range pairs {
 		pairs[i].Fingerprint = random.Uint64() >> (64 - FingerprintBits)
 	}
-	requireNoError(t, index.Insert(pairs))
+	assert.RequireNoError(t, index.Insert(pairs))
 }
 
 func TestMergesBoundRunsAndFilters(t *testing.T) {
@@ -117,7 +111,7 @@ func TestMergesBoundRunsAndFilters(t *testing.T) {
 			t.Fatalf("%d pairs have filters and %d runs have none", filteredCount, unfilteredRunCount)
 		}
 	}
-	requireNoError(t, index.Close())
+	assert.RequireNoError(t, index.Close())
 	if files, err := os.ReadDir(directory); err != nil || len(files) != len(index.runs)+1 {
 		t.Fatalf("directory has %d files and error %v, expected the manifest and %d runs", len(files), err, len(index.runs))
 	}
@@ -125,11 +119,11 @@ func TestMergesBoundRunsAndFilters(t *testing.T) {
 
 func TestOpenRemovesUnfinishedRun(t *testing.T) {
 	directory := t.TempDir()
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "0000000000.run"), []byte("torn"), 0o600))
+	assert.RequireNoError(t, os.WriteFile(filepath.Join(directory, "0000000000.run"), []byte("torn"), 0o600))
 	index := openTestIndex(t, directory, 0)
 	insertRandomPairs(t, index, rand.New(rand.NewPCG(5, 6)), 10)
 	sequence := flushIndex(t, index)
-	requireNoError(t, index.Close())
+	assert.RequireNoError(t, index.Close())
 	if _, err := Open(directory, sequence+1, testLimits, nil); !errors.Is(err, durable.ErrCorrupt) {
 		t.Fatalf("opening an index that is behind returned %v, expected ErrCorrupt", err)
 	}
@@ -138,15 +132,15 @@ func TestOpenRemovesUnfinishedRun(t *testing.T) {
 func TestMergeDoesNotCopyDamage(t *testing.T) {
 	directory, random, failures := t.TempDir(), rand.New(rand.NewPCG(7, 8)), make(chan error, 1)
 	index, err := Open(directory, 0, testLimits, func(err error) { failures <- err })
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	defer index.Close()
 	insertRandomPairs(t, index, random, 100)
 	flushIndex(t, index)
 	_, err = index.runs[0].file.WriteAt([]byte("damage"), getPageOffset(0))
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	insertRandomPairs(t, index, random, 300)
 	_, err = index.Freeze()
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	for _, err := range []error{<-failures, index.Insert([]Pair{{}})} {
 		if !errors.Is(err, durable.ErrCorrupt) {
 			t.Errorf("error is %v, expected ErrCorrupt", err)
