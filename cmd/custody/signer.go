@@ -19,12 +19,16 @@ const signerBallastSize = 32 << 20
 
 type signerCommand struct {
 	Config string `required:"" type:"path" placeholder:"FILE" help:"The signer's configuration file, signer.toml."`
+	Cores  uint16 `placeholder:"N" help:"Use at most N cores at a time, on a machine that other signers share (default: all)."`
 }
 
 func (c *signerCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	configuration, err := config.LoadSigner(c.Config)
 	if err != nil {
 		return err
+	}
+	if c.Cores > 0 {
+		runtime.GOMAXPROCS(min(int(c.Cores), runtime.GOMAXPROCS(0)))
 	}
 	logger = logger.With("self", configuration.Party.String())
 	defer runtime.KeepAlive(make([]byte, signerBallastSize))

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"runtime"
+	"strconv"
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/protocol"
@@ -62,6 +64,14 @@ func getSignerName(index int) string {
 	return fmt.Sprintf("signer-%d", index+1)
 }
 
+// computeSignerCoreCount divides machineCoreCount among the signers of all parties,
+// with at least 2 for each. With a worker for every core, signers under load delay
+// the replicas, whose hedges then add signing work (journal/one-machine.md).
+func computeSignerCoreCount(machineCoreCount, signersPerParty int) int {
+	signerCount := protocol.AllParties.Count() * signersPerParty
+	return max((machineCoreCount+signerCount-1)/signerCount, 2)
+}
+
 // planParty returns the party's plan for this start's ports, proxies and signers.
 func (n *Network) planParty(id protocol.PartyID) (*PartyPlan, error) {
 	directory := n.directory.getPath(id.String())
@@ -84,7 +94,9 @@ func (n *Network) planParty(id protocol.PartyID) (*PartyPlan, error) {
 	for index := range n.options.SignerCount {
 		file := *files.Signer
 		file.AdminListenAddress = n.ports.getPartyAddress(id, firstSignerAdminOffset+index)
-		plan.Signers = append(plan.Signers, SignerPlan{&file, n.buildCommand("signer", setup.GetConfigPath(directory, getSignerName(index)))})
+		command := n.buildCommand("signer", setup.GetConfigPath(directory, getSignerName(index)))
+		coreCount := computeSignerCoreCount(runtime.GOMAXPROCS(0), n.options.SignerCount)
+		plan.Signers = append(plan.Signers, SignerPlan{&file, append(command, "--cores", strconv.Itoa(coreCount))})
 	}
 	if n.options.EditParty != nil {
 		if err := n.options.EditParty(plan); err != nil {
