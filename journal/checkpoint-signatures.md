@@ -44,7 +44,7 @@ with `transparency-dev/merkle`.
   this, a lying party could get such a cosignature into a quorum, and every receipt of that batch would fail at the bank.
   Both sides call the same function.
 - **`quorum none` is refused.** It is valid in a policy file, but it silently removes the cosignature check.
-- **Receipt JSON is parsed by hand.** `encoding/json` matches field names without regard to case and lets the last one
+- **Receipt JSON has its own parser.** `encoding/json` matches field names without regard to case and lets the last one
   win, while JavaScript is case-sensitive. An object with `message` and `Message` would show a different payout to each.
   The parser accepts seven exact names, once each, and a fuzz target compares what it accepts with `encoding/json`.
   Decoding takes 12 µs and encoding 1.3 µs, without allocation.

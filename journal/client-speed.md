@@ -30,6 +30,16 @@ The last change shows no gain on a file, which has few checkpoints. It stays bec
 a new checkpoint arrive together; that case was not timed alone. `verify` keeps `crypto/ed25519` for every signature: an
 auditor's verifier should accept exactly what the standard one does.
 
+`custody sign` took the following at the time, against `custody dev` with 2,000 keys (load 45–90; 100–300 for the million rows):
+
+| Rows | Elapsed | CPU time of `custody sign` | `custody verify` |
+|---|---|---|---|
+| 1 | 0.03 s | 0.04 s | 0.02 s |
+| 15,000 (three runs) | 0.57–0.64 s | 0.5–0.6 s | 0.15–0.17 s |
+| 15,000 at 30 ms RTT (three runs) | 0.8–1.2 s | 0.6 s | |
+| 2,000 with messages of 16 KB | 0.72 s | 0.75 s | 0.09 s |
+| 1,000,000 with `--dry-run` | 5.5 s | 4.9 s | |
+
 ## The gap between envelopes
 
 | Gap for each envelope in flight; 30 ms RTT, 6,000/s, load 44 | p50, ms | p99, ms | Cluster CPU a signature, µs |

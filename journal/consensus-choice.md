@@ -9,8 +9,8 @@ seconds *while* two are faulty. The engine must also survive a disk that was rol
 
 | Option | Why not, or why |
 |---|---|
-| CometBFT | No protection against a rolled-back disk, and it waits for a dead proposer on every rotation. A survey run before this code (v0.40.1, ordering only, 12,000/s, 50 ms RTT, single runs) had p99 go from 310 to 1,279 ms with two nodes paused. |
-| `ava-labs/simplex` | The same survey found two reported safety bugs in the version that could be installed. |
+| CometBFT | No protection against a rolled-back disk, and it waits for a dead proposer on every rotation. A trial before this code was written (v0.40.1, ordering only, 12,000/s, 50 ms RTT, single runs) had p99 go from 310 to 1,279 ms with two nodes paused. |
+| `ava-labs/simplex` | The version that could be installed had two reported safety bugs. |
 | Simplex, own core | Three message delays, no view-change protocol, and no lock that spans views, so what a party can have forgotten is bounded by a view number. Recovery is built on that. |
 
 The cost is about 2,400 lines of safety-critical code of our own. Hence no I/O in the core, so that the same
@@ -38,7 +38,7 @@ has already been silent for most of a timeout when its view starts. The price is
 the cluster.
 
 **At most two parties are skipped on suspicion.** On a loaded machine honest leaders are sometimes slow. The cap
-lets the threshold be tight without skipping everyone. My first version filled the two slots by longest
+lets the threshold be tight without skipping everyone. The first version filled the two slots by longest
 probation. That was wrong: two honest leaders with long probations from a noisy period would have shielded a
 faulty one, which then cost a timeout in every rotation. The slots now go to recent and costly views.
 
@@ -59,7 +59,7 @@ So the block store can be ahead of the vote log, which a crash could cause anywa
 stored height looks natural and can deadlock: after a blackout the stores may end in uncertified blocks, which
 a lagging party cannot verify by block sync, and with five live parties its vote is needed.
 
-**Hand-written encodings, not protobuf.** Votes and certificates are signed, stored and compared, so one canonical
+**Fixed binary encodings, not protobuf.** Votes and certificates are signed, stored and compared, so one canonical
 fixed-size form is simpler. The fuzz test checks that every accepted message encodes back to the same bytes.
 
 ## What stays weak

@@ -43,5 +43,5 @@ until its own dial succeeded, so each pair now shares one connection, dialed by 
 
 ## not_found needs five answers
 
-The starting design asked for three matching answers. A receipt proves only that three honest parties applied the entry, so two liars
+The first plan was to require three matching answers. A receipt proves only that three honest parties applied the entry, so two liars
 and one lagging honest party can all say `not_found` about an acknowledged request. Five answers include one of the three.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A review of `test/faults` found that it checked safety only. A scenario passed with any receipt, even one from before its
+A model review of `test/faults` found that it checked safety only. A scenario passed with any receipt, even one from before its
 fault; it checked only the first behaviour of a combination; and it counted attempts, such as timer ticks, not effects.
 
 ## Liveness without a latency assertion
@@ -62,7 +62,7 @@ remain, in proportion to its bandwidth.
 | drain-pools | 716 ms | 719 ms | 172 ms |
 
 Draining misses the target of 400 ms while a fault lasts. The cause is not profiled; every signer generates nonces for the
-liar without pause. In `lost-quorum` the first receipt came 689 ms after the fifth party's catch-up, and no process grew by
+liar without pause. A [limit on wasted nonces](signing-sessions.md#a-coordinator-that-wastes-signer-time) later fixed it. In `lost-quorum` the first receipt came 689 ms after the fifth party's catch-up, and no process grew by
 more than 89 MiB.
 
 ## Planted defects

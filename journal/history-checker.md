@@ -4,7 +4,7 @@
 
 The fault scenarios judged the product by its own verifier and its own audit, and saw nothing of the signers. Reuse of
 one party's nonce leaks that party's share without repeating a final nonce point, so no client can see it. The checker
-was written from the promises, the docs and the protobuf files. The implementation was read only afterwards, and only
+was written from the service's stated guarantees, the docs and the protobuf files. The implementation was read only afterwards, and only
 around the lines that the mutations change.
 
 ## Decisions

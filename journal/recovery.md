@@ -27,9 +27,9 @@ faulty once it has rejoined, so more than two can be faulty *one after another*.
 4. Party 7 has five reports with h = 0 and abstains through view 2. An old finalization of view 3 would now make
    it "rejoined", and free to vote again in views 4 to 41.
 
-I found this by reading the argument, not by random simulation, which does not produce five wipes in a row
+Reading the argument found this, not random simulation, which does not produce five wipes in a row
 around one isolated party. `TestReportsFromDifferentTimesDoNotAddUp` plays it, and against the first rule fails
-with `party-7 abstains through view 2, but voted in view 41`. I did not extend it to a complete fork.
+with `party-7 abstains through view 2, but voted in view 41`. It was not extended to a complete fork.
 
 | Fix | Why not, or why |
 |---|---|

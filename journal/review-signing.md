@@ -16,7 +16,7 @@ Each test failed before its fix. The wire format is unchanged.
 
 | Commit | Who | Finding | Fix | Test |
 |---|---|---|---|---|
-| 96609d2 | two parties | A probe is recognizable, as one old index, and blamed nobody. Two parties that were late only as helpers failed 20 of 20 simulated probes of an honest party, which so stayed on probation. | A late helper gets probation; at most 2 of the 20 probes fail. | `TestLateHelpersCannotKeepPartyOnProbation` |
+| 96609d2 | two parties | A probe is recognizable, as one old index, and blamed nobody. Two parties that were late only as the probe's other members failed 20 of 20 simulated probes of an honest party, which so stayed on probation. | Such a late member gets probation; at most 2 of the 20 probes fail. | `TestLateHelpersCannotKeepPartyOnProbation` |
 | be7d6ba | a coordinator | The relay decoded requests without the field limit. 256 KiB of empty cosignatures allocated 16 MB. | It uses `transport.Unmarshal`. | `TestRequestOfEmptyCosignaturesIsRefusedBeforeDecoding` |
 | 356f5fe | the signer's replica | Queues are bounded by frame size, but empty list elements grow up to 50 times when decoded: about 3 GB in seven queues (calculated). | List lengths are checked before a job is queued. | `TestJobWithOverlongListIsNotQueued` |
 

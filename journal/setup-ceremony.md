@@ -37,7 +37,7 @@ liar can make it refuse, but that party could block the first ceremony anyway.
 A checkpoint with five cosignatures and a valid log signature looks like enough proof of a log key. It is
 not: cosignatures cover the checkpoint body, not the log key, so one liar can sign a real body with a key
 of its own. `setup policy` therefore needs three matching reports as well. Five would let two liars
-block it while two other parties are down. `TestTwoLiarsCannotChooseLogKey` has the case.
+block it while two other parties are down. `TestTwoByzantinePartiesCannotChooseLogKey` has the case.
 
 ## When `custody dev` is ready
 
