@@ -12,6 +12,10 @@ import (
 // ready at a leader that has to fetch it first.
 const omissionGrace = 2 * acknowledgedFetchDelay
 
+// acknowledgementGrace is how much later than a proposal the acknowledgements
+// that its leader counted may arrive here.
+const acknowledgementGrace = 100 * time.Millisecond
+
 func collectDigests(blocks []*protocol.Block) map[protocol.Digest]bool {
 	digests := make(map[protocol.Digest]bool)
 	for _, block := range blocks {
@@ -73,6 +77,7 @@ func (p *Pool) CheckPayload(ancestors []*protocol.Block, block *protocol.Block) 
 	included := collectDigests(ancestors)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	isNew := p.proposal != block
 	p.replaceProposal(block)
 	verdict := consensus.Valid
 	for _, ref := range block.Envelopes {
@@ -85,11 +90,19 @@ func (p *Pool) CheckPayload(ancestors []*protocol.Block, block *protocol.Block) 
 		if target.finalized {
 			return consensus.Invalid
 		}
+		// An honest leader has three honest acknowledgements, which were sent to all.
+		// Without them the view is nullified now, and not at its timeout.
+		if !p.isAccepted(target) && target.acknowledged.Count() < protocol.WeakQuorum && time.Since(p.proposedAt) >= acknowledgementGrace {
+			return consensus.Invalid
+		}
 		if target.segment == nil {
 			verdict = consensus.Pending
 		} else if envelope := target.prepared.Envelope; len(envelope.Bytes) != int(ref.Size) || !envelope.IsValidAt(block.TimestampMS) {
 			return consensus.Invalid
 		}
+	}
+	if isNew && verdict == consensus.Pending {
+		time.AfterFunc(acknowledgementGrace, p.config.Wake)
 	}
 	return verdict
 }
@@ -98,7 +111,10 @@ func (p *Pool) CheckPayload(ancestors []*protocol.Block, block *protocol.Block) 
 // faulty leader can name 1,024 envelopes that do not exist in each of its views.
 func (p *Pool) replaceProposal(block *protocol.Block) {
 	previous := p.proposal
-	if p.proposal = block; previous == nil || previous == block {
+	if previous == block {
+		return
+	}
+	if p.proposal, p.proposedAt = block, time.Now(); previous == nil {
 		return
 	}
 	for _, ref := range previous.Envelopes {

@@ -136,6 +136,7 @@ type Pool struct {
 	unspooled        []*entry
 	ready            []*entry        // in the order of readyAt
 	proposal         *protocol.Block // the last argument of CheckPayload
+	proposedAt       time.Time
 	chain            chain
 	outcomes         outcomeCache
 	sources          [protocol.PartyCount + 1]sourceState
