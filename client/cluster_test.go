@@ -261,7 +261,7 @@ func (c *fakeCluster) serveConnection(id protocol.PartyID, conn *transport.Conn)
 		}
 		c.mutex.Unlock()
 		switch {
-		case isPaused, request.GetCancel():
+		case isPaused, request.GetCancel(), request.GetOrder() != nil:
 		case request.Body == nil:
 			conn.Send(&wire.ClientResponse{Id: request.Id})
 		default:

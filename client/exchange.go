@@ -45,6 +45,7 @@ type exchange struct {
 	stragglerSince time.Time
 	// initialHedgeDelay is from before any stall that delays this exchange.
 	initialHedgeDelay time.Duration
+	isOrderingHedged  bool
 	retryAt           time.Time
 	retryDelay        time.Duration
 	lastFailure       string
@@ -118,6 +119,7 @@ func (e *exchange) resolvePositions(ctx context.Context, deadline time.Time) err
 			}
 			if len(e.answers) == 0 {
 				e.hedgeAttempts(now, e.findHedgeCause(now, e.getHedgeDelay(), confirmationTime))
+				e.hedgeOrdering(now)
 			}
 		case <-timer.C:
 			return fmt.Errorf("no verified answer within %s", e.client.callTimeout)

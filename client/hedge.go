@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/wire"
 )
 
 const (
@@ -107,4 +108,17 @@ func (e *exchange) hedgeAttempts(now time.Time, cause hedgeCause) {
 		e.overdue = awaited
 		e.client.metrics.hedges.Inc()
 	}
+}
+
+// hedgeOrdering has two more parties order an overdue envelope that a slow
+// cluster keeps from being hedged. That costs no signing. If the coordinator
+// has withheld the envelope, the hedge after the stall then finds it logged, and
+// takes four network delays instead of eleven.
+func (e *exchange) hedgeOrdering(now time.Time) {
+	if e.envelope == nil || e.isOrderingHedged || e.overdue != 0 || now.Sub(e.lastSentAt) < e.initialHedgeDelay {
+		return
+	}
+	e.isOrderingHedged = true
+	parties := e.client.pool.selectParties(now, hedgeWidth, protocol.AllParties&^(e.outstanding|e.finished))
+	e.client.pool.sendUnanswered(parties, &wire.ClientRequest{Body: &wire.ClientRequest_Order{Order: e.envelope}})
 }

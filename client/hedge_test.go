@@ -83,3 +83,24 @@ func TestEmptyHedgeBudgetStillReplacesAStraggler(t *testing.T) {
 		}
 	}
 }
+
+func TestOverdueEnvelopeIsOrderedOnceByTwoOtherParties(t *testing.T) {
+	c := startCluster(t)
+	if err := c.client.pool.waitForQuorum(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	e := newExchange(c.client, []Request{{RequestID: "a"}}, []byte("envelope"), nil)
+	e.outstanding, e.lastSentAt, e.initialHedgeDelay = protocol.NewPartySet(1), time.Now(), time.Second
+	if e.hedgeOrdering(e.lastSentAt.Add(time.Second - 1)); e.isOrderingHedged {
+		t.Fatal("ordering was hedged before the hedge delay")
+	}
+	e.hedgeOrdering(e.lastSentAt.Add(time.Second))
+	e.hedgeOrdering(e.lastSentAt.Add(2 * time.Second))
+	listOrders := func() []receivedRequest {
+		return c.listReceived(func(request receivedRequest) bool { return string(request.GetOrder()) == "envelope" })
+	}
+	waitUntil(t, "two parties have the envelope", func() bool { return len(listOrders()) >= hedgeWidth })
+	if orders := listOrders(); len(orders) != hedgeWidth || orders[0].party == 1 || orders[1].party == 1 {
+		t.Fatalf("received orders are %v, expected one at each of two parties other than party 1", orders)
+	}
+}

@@ -203,3 +203,15 @@ func (p *pool) getReadyParties() protocol.PartySet {
 	defer p.mutex.Unlock()
 	return p.ready
 }
+
+// sendUnanswered sends a request that has no response to the connected parties.
+func (p *pool) sendUnanswered(parties []protocol.PartyID, request *wire.ClientRequest) {
+	frame := transport.Marshal(request)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, id := range parties {
+		if conn := p.getParty(id).conn; conn != nil {
+			conn.SendFrame(frame)
+		}
+	}
+}

@@ -38,6 +38,18 @@ func (s *clientServer) answerRequest(ctx context.Context, clientKey ed25519.Publ
 	return s.submitRequests(ctx, envelope, request.GetSubmit().Positions)
 }
 
+// orderEnvelope broadcasts an envelope of the holder of clientKey, in case its
+// coordinator withholds it. The client learns of any failure from its Submit.
+func (s *clientServer) orderEnvelope(clientKey ed25519.PublicKey, data []byte) {
+	submitterID, isSubmitter := s.machine.FindSubmitter(clientKey)
+	if !isSubmitter {
+		return
+	}
+	if envelope, err := protocol.ParseEnvelope(data); err == nil && envelope.SubmitterID == submitterID {
+		_ = s.pool.Broadcast(envelope)
+	}
+}
+
 // obtainOutcome gets envelope ordered, unless the finalized state already decides it.
 func (s *clientServer) obtainOutcome(ctx context.Context, envelope *protocol.Envelope) (*state.Outcome, error) {
 	outcome, err := s.pool.Submit(ctx, envelope)

@@ -109,6 +109,10 @@ func (c *clientConnection) handleRequest(request *wire.ClientRequest) {
 		if isOpen {
 			cancelCall()
 		}
+	case request.GetOrder() != nil:
+		if c.server.isCaughtUp() {
+			c.server.orderEnvelope(c.conn.PeerKey(), request.GetOrder())
+		}
 	case !c.server.isCaughtUp():
 		c.sendResponse(request.Id, nil, errNotCaughtUp)
 	case request.Body == nil:

@@ -136,7 +136,7 @@ func (Refusal_Code) EnumDescriptor() ([]byte, []int) {
 }
 
 // ClientRequest is sent to a replica on the client lane. The replica answers
-// each with one ClientResponse of the same id, in any order. A request without
+// each call with one ClientResponse of the same id, in any order. A request without
 // a body is a ping: a replica that is ready answers it without a body.
 type ClientRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -146,6 +146,7 @@ type ClientRequest struct {
 	//	*ClientRequest_Submit
 	//	*ClientRequest_Fetch
 	//	*ClientRequest_Cancel
+	//	*ClientRequest_Order
 	Body          isClientRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -222,6 +223,15 @@ func (x *ClientRequest) GetCancel() bool {
 	return false
 }
 
+func (x *ClientRequest) GetOrder() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*ClientRequest_Order); ok {
+			return x.Order
+		}
+	}
+	return nil
+}
+
 type isClientRequest_Body interface {
 	isClientRequest_Body()
 }
@@ -239,11 +249,18 @@ type ClientRequest_Cancel struct {
 	Cancel bool `protobuf:"varint,4,opt,name=cancel,proto3,oneof"`
 }
 
+type ClientRequest_Order struct {
+	// A requests envelope to get ordered, and neither signed nor answered.
+	Order []byte `protobuf:"bytes,5,opt,name=order,proto3,oneof"`
+}
+
 func (*ClientRequest_Submit) isClientRequest_Body() {}
 
 func (*ClientRequest_Fetch) isClientRequest_Body() {}
 
 func (*ClientRequest_Cancel) isClientRequest_Body() {}
+
+func (*ClientRequest_Order) isClientRequest_Body() {}
 
 // Submit asks the replica to get an envelope ordered and to sign its requests.
 // Sending one envelope to several replicas, or twice, applies it once. For a
@@ -677,12 +694,13 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"custody.v1\"\x9a\x01\n" +
+	"custody.v1\"\xb2\x01\n" +
 	"\rClientRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x06submit\x18\x02 \x01(\v2\x12.custody.v1.SubmitH\x00R\x06submit\x12)\n" +
 	"\x05fetch\x18\x03 \x01(\v2\x11.custody.v1.FetchH\x00R\x05fetch\x12\x18\n" +
-	"\x06cancel\x18\x04 \x01(\bH\x00R\x06cancelB\x06\n" +
+	"\x06cancel\x18\x04 \x01(\bH\x00R\x06cancel\x12\x16\n" +
+	"\x05order\x18\x05 \x01(\fH\x00R\x05orderB\x06\n" +
 	"\x04body\"B\n" +
 	"\x06Submit\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x12\x1c\n" +
@@ -778,6 +796,7 @@ func file_client_proto_init() {
 		(*ClientRequest_Submit)(nil),
 		(*ClientRequest_Fetch)(nil),
 		(*ClientRequest_Cancel)(nil),
+		(*ClientRequest_Order)(nil),
 	}
 	file_client_proto_msgTypes[3].OneofWrappers = []any{
 		(*ClientResponse_Results)(nil),

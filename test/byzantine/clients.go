@@ -16,6 +16,9 @@ type clientLink struct {
 }
 
 func (c *clientLink) rewriteRequest(request *wire.ClientRequest) bool {
+	if request.GetOrder() != nil {
+		return !c.isEnabled(NeverAnswer)
+	}
 	submit := request.GetSubmit()
 	if submit == nil && request.GetFetch() == nil {
 		c.envelopes.Delete(request.Id)
