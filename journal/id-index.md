@@ -34,6 +34,15 @@ At 10 million pairs every run still has a filter, which flatters the runs. At 40
 With the other 1.8 µs of storage, that is already above the budget; the reads of runs without filters are the likely cause
 and the next thing to profile.
 
+## At 9 × 10^8 IDs
+
+An 8-core machine with 24 GB of free disk and 31 GiB of memory, so the index fitted the page cache. A run to 10^9 failed after 31 minutes, at
+roughly 9.3 × 10^8, with a full disk: merging the largest run needs as much free space again as the index has. I had not allowed for that.
+
+The run to 9 × 10^8 took 23 minutes. CPU a lookup and insert was 5.4 µs on average and 6.5 µs in the last 5%; in the failed run two thirds of
+it was system time, which fits one read for each run without a filter. The longest insert of a batch was 48 ms, peak RSS 197 MiB, and there were
+9 runs of 14.2 bytes an ID, with 141 bytes written for each. At 12,000 requests/s that is 0.08 cores, so it was left alone.
+
 ## Design notes
 
 - **The index only nominates candidates.** Each one is compared with the full ID in the entry. At 10^10 entries, one

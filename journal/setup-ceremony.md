@@ -70,3 +70,10 @@ of 400 MiB/s. One connection carried 439 MB/s at an 80 ms round trip
 
 A blackhole holds bytes instead of dropping them. Dropping part of a TCP stream would break TLS with an
 error, which a real partition does not do.
+
+## On seven machines
+
+The guide's commands ran once on seven machines and a backend machine, with only descriptors, proposals, approvals and `submitter.pub`
+copied between them: ceremony, a submitter, 2,000 keys (1.3 s), a signed file, and a freeze by three operators, after which the key was
+refused. All seven printed the same fingerprint and wrote the same `policy.txt`. Party 3 was then restored from its three secret files
+under 12,000 requests/s, and rejoined in 12 s with 2.1 million entries.
