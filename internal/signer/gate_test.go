@@ -38,10 +38,11 @@ type replica struct {
 	conn         *transport.Conn
 	commitments  []frost.Commitment // by sequence number
 	nextSequence uint64
+	isAnnounced  map[string]bool // by encoded commitment, over all pools and connections
 }
 
 func startReplica(t *testing.T) *replica {
-	r := &replica{Log: relaytest.NewLog(t, 2), t: t, conns: make(chan *transport.Conn, 8)}
+	r := &replica{Log: relaytest.NewLog(t, 2), t: t, conns: make(chan *transport.Conn, 8), isAnnounced: make(map[string]bool)}
 	r.RunCeremonies()
 	for _, activation := range r.ListActivations() {
 		if activation.IsLogKey {
@@ -111,6 +112,12 @@ func (r *replica) receiveEvent() *wire.SigningResponse {
 	commitments, err := frost.ParseCommitments(event.GetCommitments().GetCommitments())
 	if err != nil {
 		r.t.Fatal(err)
+	}
+	for encoded := range slices.Chunk(event.GetCommitments().GetCommitments(), frost.CommitmentSize) {
+		if r.isAnnounced[string(encoded)] {
+			r.t.Errorf("commitment %x was announced before", encoded)
+		}
+		r.isAnnounced[string(encoded)] = true
 	}
 	r.commitments = append(r.commitments, commitments...)
 	return event.GetResponse()
@@ -199,12 +206,18 @@ func (r *replica) collectShares(t *testing.T, a *attempt) [][]byte {
 	return shares
 }
 
-// checkNoncesReplaced checks that the signer answers a with other nonces than those it committed to.
-func (r *replica) checkNoncesReplaced(t *testing.T, a *attempt) {
+// checkNoncesReplaced checks that after replacePool a job on the old commitments
+// is answered with other nonces, and consumes them.
+func (r *replica) checkNoncesReplaced(t *testing.T, replacePool func()) {
 	t.Helper()
-	if _, culprits, _ := a.session.Aggregate(frost.NewVerifier(), r.collectShares(t, a)); culprits != protocol.NewPartySet(1) {
+	stale := r.newPayoutAttempt(nil)
+	replacePool()
+	if _, culprits, _ := stale.session.Aggregate(frost.NewVerifier(), r.collectShares(t, stale)); culprits != protocol.NewPartySet(1) {
 		t.Errorf("culprits is %q, expected party-1, whose old nonces are erased", culprits)
 	}
+	r.nextSequence = stale.job.Request.FirstSequence
+	checkRefused(t, r.runJob(coordinatorID, r.newPayoutAttempt(nil).job), "2 of the 2 nonces")
+	r.checkAccepted(t, r.newPayoutAttempt(nil))
 }
 
 // checkAccepted checks that the signer's shares complete valid signatures.
@@ -349,14 +362,12 @@ func TestNonceIsUsedOnce(t *testing.T) {
 		r.checkAccepted(t, valid)
 	})
 	t.Run("pool reopened under the same ID", func(t *testing.T) {
-		old := r.newPayoutAttempt(nil)
-		r.openPool(poolID)
-		r.checkNoncesReplaced(t, old)
+		r.checkNoncesReplaced(t, func() { r.openPool(poolID) })
 	})
 	t.Run("new connection", func(t *testing.T) {
-		old := r.newPayoutAttempt(nil)
-		r.conn.Close()
-		r.acceptSigner()
-		r.checkNoncesReplaced(t, old)
+		r.checkNoncesReplaced(t, func() {
+			r.conn.Close()
+			r.acceptSigner()
+		})
 	})
 }
