@@ -50,7 +50,9 @@ func (r *run) requireService(absent protocol.PartySet) uint64 {
 	first := cluster.NewRequest(0)
 	signed, refusal := cluster.CallUntilDefinitive(r.t, func(ctx context.Context) (*receipt.Receipt, error) { return r.gateway.Sign(ctx, first) })
 	if refusal != nil {
-		r.t.Fatalf("sign request %q: %v", first.RequestID, refusal)
+		// Not fatal, so that the history checker still reports a false refusal.
+		r.t.Errorf("sign request %q: %v", first.RequestID, refusal)
+		return 0
 	}
 	r.checkReceipt(first, signed, absent)
 
