@@ -78,3 +78,37 @@ All 44 scenarios take 57 s on 32 busy cores. Pinned to two cores of the same bus
 longest, took 206 s. That extrapolates to about 10 minutes, against a goal of 6. A scenario without a fault costs 17 s of CPU
 time, of which the 4 s of load can be at most 8; each start generates 200,000 nonces. Sharing a cluster between scenarios was
 rejected, because one scenario's suspicions would suppress the next one's behaviour.
+
+## At 12,000/s
+
+**Before any tuning** the service needed about 20 of the machine's 32 cores, and other jobs used the rest (load average 140 to 260). No answer was wrong
+in the 13 runs, but 10 missed the latency promise with `overloaded` refusals, so the table waited for faster arithmetic. Until then safety
+rested on all scenarios at 100/s with the history checker, and on seven separate machines.
+
+**Separate machines, before tuning.** 200 s at 30 ms RTT, with every receipt verified, 1% retries, 0.1% conflicts and an audit afterwards. The figure is the
+worst p99 of any single second.
+
+| Fault | Worst second | Note |
+|---|---|---|
+| one power loss and one crash | 547 ms | |
+| two parties cut off | 604 ms | |
+| two parties cut off one way | 569 ms | |
+| one disk really full, and one party wiped and restored from its secrets | 360 ms | the replica stopped with `no space left on device`; the other fetched 2.1 million entries in 12 s |
+| all seven lose power | refusals for 5 s | nothing lost |
+
+**Separate machines, at 86d63aa**, 100 s under the history checker: a second signer for each party joined and was killed twice (worst second 304 ms),
+two parties heard nothing for 12 s (775 ms), and all seven lost power twice, the second time with only five coming back at first. Requests
+were answered again about 2.5 s after each restart. No violation in 1,196,845 receipts.
+
+**A failed must.** In the first run of the table at 80 ms RTT, `withhold-envelopes` had a worst-window p99 of 2,159 ms and a stall of 1,166 ms.
+Three delays were in series: each of the two leaders held its view for the advance timeout of 440 ms, because their blocks were `Pending`; the SDK does
+not hedge while the whole cluster is slow; and the hedge after the stall took the whole path of 550 ms, since nobody else had the envelope.
+
+| Fix | Effect |
+|---|---|
+| Reject a block 100 ms after its proposal if an envelope lacks three acknowledgements, which an honest leader's always has | The stall fell to 433 ms, that of a healthy start. `propose-junk` went from 1,634 to 891 ms. |
+| The SDK has an overdue envelope ordered, not signed, by two more parties during a stall | `stall-in-every-role`, which the first fix does not touch, went from 1,465 and 1,540 ms to 1,394 ms. |
+
+Together they gave 1,326 ms for `withhold-envelopes`; they were not run separately on it. The first alone would not do, because a leader can wait
+until just before its timeout and then propose a withheld envelope. The table was then run again from the start. Its first 25 rows had otherwise passed, with
+worst windows from 564 to 1,634 ms.

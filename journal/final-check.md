@@ -113,3 +113,5 @@ Two tests were changed in this check:
 - **`TestProductMutations/sdk-trusts-one-refusal`** failed in both of two runs. When the gateway's call met the false refusal,
   `requireService` ended the scenario before the history check. It now fails the scenario without ending it, so the verdict is
   the same. Three runs then reported 10, 17 and 13 `false-refusal` violations.
+
+Both changes were read by a model that had not written them: each keeps every earlier assertion.
