@@ -36,10 +36,11 @@ const (
 const MaxSignerCount = portsPerParty - firstSignerAdminOffset
 
 // ReservePorts chooses base ports in this range, which lies below the ephemeral
-// ports of Linux and macOS, so that no outgoing connection can take one.
+// ports of Linux and macOS, also where they are extended down to 16384, so that
+// no outgoing connection can take one.
 const (
-	firstReservablePort = 12000
-	lastReservablePort  = 32000
+	firstReservablePort = 10000
+	lastReservablePort  = 16300
 )
 
 // portRange is a base port.
