@@ -82,7 +82,7 @@ rejected, because one scenario's suspicions would suppress the next one's behavi
 ## At 12,000/s
 
 **Before any tuning** the service needed about 20 of the machine's 32 cores, and other jobs used the rest (load average 140 to 260). No answer was wrong
-in the 13 runs, but 10 missed the latency promise with `overloaded` refusals, so the table waited for faster arithmetic. Until then safety
+in the 13 runs, but 9 missed the latency promise with `overloaded` refusals, so the table waited for faster arithmetic. Until then safety
 rested on all scenarios at 100/s with the history checker, and on seven separate machines.
 
 **Separate machines, before tuning.** 200 s at 30 ms RTT, with every receipt verified, 1% retries, 0.1% conflicts and an audit afterwards. The figure is the
