@@ -196,6 +196,8 @@ func TestFreezeHoldsUnderLoadAndFaults(t *testing.T) {
 
 	running.GetParty(7).Kill()
 	lostAt := time.Now()
+	// The checker rounds times, and does not place a call of the same tick inside the interval.
+	time.Sleep(10 * time.Millisecond)
 	if _, err := load.gateway.Sign(t.Context(), cluster.NewRequest(1)); err == nil || !client.AsError(err).IsRetryable() {
 		t.Errorf("signing without a quorum: error is %v, expected unavailable or overloaded", err)
 	}
