@@ -73,6 +73,11 @@ func (p *Pool) chooseQuota(envelope *protocol.Envelope, peer protocol.PartyID) (
 			return fetchedOrigin, true
 		}
 	}
+	// A party that is catching up would hold a new envelope until its block is
+	// due, which can be hours later. It fetches the envelope then instead.
+	if len(p.chain.queue) >= catchUpBlockCount {
+		return 0, false
+	}
 	return peer, envelope.NotAfterMS >= p.chain.appliedTimeMS && p.bytesByOrigin[peer]+computeCost(envelope) <= maxBytesPerOrigin
 }
 
