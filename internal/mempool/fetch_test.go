@@ -69,11 +69,11 @@ func TestNewEnvelopesAreNotHeldWhileCatchingUp(t *testing.T) {
 			backlog = append(backlog, protocol.FinalizedBlock{Block: newBlock(height)})
 		}
 		pool.AddFinalized(backlog)
-		if network.deliver(7, live, 1); pool.sumBytes() != 0 {
+		if network.deliverEnvelope(7, live, 1); pool.sumBytes() != 0 {
 			t.Fatalf("the pool holds %.0f bytes with a backlog of %d blocks", pool.sumBytes(), catchUpBlockCount)
 		}
 		applyBlock(t, pool, backlog[0].Block)
-		if network.deliver(7, live, 1); pool.sumBytes() == 0 {
+		if network.deliverEnvelope(7, live, 1); pool.sumBytes() == 0 {
 			t.Error("the pool drops a new envelope although its backlog is below the limit")
 		}
 	})
