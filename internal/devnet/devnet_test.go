@@ -10,9 +10,9 @@ import (
 )
 
 func TestReservedRangesAreDistinct(t *testing.T) {
-	// Without the reservations, 40 draws from 200 ranges would repeat one.
+	// Without the reservations, 24 draws from 63 ranges would repeat one in 99% of runs.
 	reserved := make(map[int]bool)
-	for range 40 {
+	for range 24 {
 		basePort, reservation, err := ReservePorts()
 		if err != nil {
 			t.Fatal(err)

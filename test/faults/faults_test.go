@@ -27,7 +27,7 @@ func TestMain(m *testing.M) { cluster.Main(m) }
 func listScenarios() []scenario { return slices.Concat(crashScenarios, byzantineScenarios) }
 
 func TestFaults(t *testing.T) {
-	slots := make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/4))
+	slots := make(chan struct{}, min(max(2, runtime.GOMAXPROCS(0)/4), 8))
 	for _, scenario := range listScenarios() {
 		t.Run(scenario.name, func(t *testing.T) {
 			t.Parallel()
