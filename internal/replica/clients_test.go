@@ -117,3 +117,25 @@ func TestRepeatedPositionsAreRefused(t *testing.T) {
 		t.Errorf("got error %v, expected %v", err, errInvalidInput)
 	}
 }
+
+func TestOnlyTheSubmitterCanHaveItsEnvelopeOrdered(t *testing.T) {
+	lane := startClientLane(t)
+	for _, id := range []string{"backend", "other"} {
+		lane.applyOperation(governance.AddSubmitter(id, protocoltest.GetPublicKey(protocoltest.DeriveKey(id))))
+	}
+	builder := protocol.NewEnvelopeBuilder("backend")
+	builder.AddRequest("1", "a", [protocol.SaltSize]byte{}, []byte("m"))
+	envelope := builder.Sign(identities.Genesis.ClusterID(), time.Now().Add(time.Second), protocoltest.DeriveKey("backend"))
+	// The fixture has no mempool, so reaching it panics.
+	reachesMempool := func(label string, data []byte) (isReached bool) {
+		defer func() { isReached = recover() != nil }()
+		lane.orderEnvelope(protocoltest.GetPublicKey(protocoltest.DeriveKey(label)), data)
+		return false
+	}
+	if !reachesMempool("backend", envelope) {
+		t.Error("the submitter's envelope did not reach the mempool")
+	}
+	if reachesMempool("other", envelope) || reachesMempool("anonymous", envelope) || reachesMempool("backend", envelope[:20]) {
+		t.Error("an envelope from another key, or a truncated one, reached the mempool")
+	}
+}
