@@ -14,9 +14,9 @@ import (
 const (
 	// MaxQueuedBlocks bounds the finalized blocks that wait to be applied.
 	MaxQueuedBlocks = 4096
-	// catchUpBlockCount is a backlog of finalized blocks at which consensus has
-	// stopped voting.
-	catchUpBlockCount = 512
+	// catchUpLag is the distance from the last applied block's time to a not_after
+	// beyond which the envelope cannot be in any block that is due soon.
+	catchUpLag = 2 * protocol.MaxEnvelopeLifetime
 	// lagThreshold is the age of the last applied block from which this party
 	// stops fetching envelopes that no block needs yet.
 	lagThreshold = 3 * time.Second

@@ -62,19 +62,18 @@ func TestUnadmittedAnswersDoNotStopFetches(t *testing.T) {
 
 func TestNewEnvelopesAreNotHeldWhileCatchingUp(t *testing.T) {
 	runNetworkTest(t, honestParties[:2], func(t *testing.T, network *testNetwork) {
-		pool, old, live := network.pools[1], newEnvelope(t, "old", 0), newEnvelope(t, "live", 0)
-		network.blocks = fakeBlocks{[]*protocol.Block{newBlock(1, old)}, [][]*protocol.Envelope{{old}}}
-		backlog := []protocol.FinalizedBlock{{Block: network.blocks.blocks[0]}}
-		for height := uint64(2); height <= catchUpBlockCount; height++ {
-			backlog = append(backlog, protocol.FinalizedBlock{Block: newBlock(height)})
-		}
-		pool.AddFinalized(backlog)
+		pool, old := network.pools[1], newEnvelope(t, "old", 0)
+		oldBlock := newBlock(1, old)
+		network.blocks = fakeBlocks{[]*protocol.Block{oldBlock}, [][]*protocol.Envelope{{old}}}
+		time.Sleep(catchUpLag)
+		live := newEnvelope(t, "live", 0)
+		pool.AddFinalized([]protocol.FinalizedBlock{{Block: oldBlock}})
 		if network.deliverEnvelope(7, live, 1); pool.sumBytes() != 0 {
-			t.Fatalf("the pool holds %.0f bytes with a backlog of %d blocks", pool.sumBytes(), catchUpBlockCount)
+			t.Fatalf("the pool holds %.0f bytes while it is %s behind", pool.sumBytes(), catchUpLag)
 		}
-		applyBlock(t, pool, backlog[0].Block)
+		applyBlock(t, pool, oldBlock)
 		if network.deliverEnvelope(7, live, 1); pool.sumBytes() == 0 {
-			t.Error("the pool drops a new envelope although its backlog is below the limit")
+			t.Error("the pool drops a new envelope although no block waits, as after a stall of the whole cluster")
 		}
 	})
 }

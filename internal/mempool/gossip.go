@@ -75,7 +75,7 @@ func (p *Pool) chooseQuota(envelope *protocol.Envelope, peer protocol.PartyID) (
 	}
 	// A party that is catching up would hold a new envelope until its block is
 	// due, which can be hours later. It fetches the envelope then instead.
-	if len(p.chain.queue) >= catchUpBlockCount {
+	if len(p.chain.queue) > 0 && envelope.NotAfterMS > p.chain.appliedTimeMS+uint64(catchUpLag.Milliseconds()) {
 		return 0, false
 	}
 	return peer, envelope.NotAfterMS >= p.chain.appliedTimeMS && p.bytesByOrigin[peer]+computeCost(envelope) <= maxBytesPerOrigin
