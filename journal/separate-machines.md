@@ -111,3 +111,17 @@ ran the ID index benchmark on three of its cores during the healthy runs. Each s
 
 Half of their healthy p99 at 30 ms is about 100 ms, and this protocol's ten to twelve delays are 150 to 180 ms, so that aim cannot be met
 without a shorter protocol. Proposing without waiting for acknowledgements would save one delay, and lets a faulty coordinator stall an honest leader.
+
+## One hot key, and single HTTP calls
+
+On one machine the hot key had a p99 of 80 ms against 45 ms, but it always ran third, when the first snapshot falls due and seven replicas
+sync one disk. On separate machines, at 12,000/s and 2 ms RTT, in turn, for 8 s each (p99 in ms):
+
+| | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| one key, SDK | 58 | 50 | 54 |
+| 2,000 keys, SDK | 51 | 49 | 54 |
+| gateway, one request a call | 80 | 61 | 68 |
+| gateway, 1,000 requests a call | 112 | 98 | 105 |
+
+So the key makes no difference. That the snapshot caused the difference on one machine is a guess.

@@ -1,0 +1,57 @@
+# Rehearsing an evening cutoff
+
+## Set-up
+
+Commit df13cd4. Seven 8-core machines, 30 ms apart, each with a replica and a signer, were set up with the commands of the operator's guide. `test/rehearsal` ran
+on an eighth, and `test/monitorload` with 250 monitors on each of two more. Parties 3 and 4 were behind Byzantine proxies for the whole run.
+
+Parties 1 and 2 used an 8 GiB disk that can drop unsynced writes, so messages had 16 bytes on average. A trial of 45 s gave about 170 bytes a request, and the run
+ended at 6.55 GB. Faults came in six rounds of about nine minutes, with pauses of 15 to 100 s in which the parties were healthy.
+
+| Fault | Count |
+|---|---|
+| two parties lie for 30 to 40 s, with two to four behaviours at once | 17 |
+| two parties lose power for 20 s | 6 |
+| two parties crash for 20 s | 6 |
+| two parties pause for 20 s | 5 |
+| two parties are cut off for 20 s | 1 |
+| one party is wiped; meanwhile another returns with an old disk (4) or lies in recovery (2) | 6 |
+
+`fork-checkpoint`, `cheat-as-dealer` and `accuse-falsely` were not among the behaviours, and signers were not tapped, so the check of nonces covers only final nonce points.
+
+## Result
+
+40,080,000 requests, none missed, p50 206 ms, p99 298 ms, worst window 688 ms, worst second 965 ms, longest stall 414 ms. All 40,085 conflicts were refused.
+The history checker verified all 40,039,915 receipts, 20,039 fetched ones, 143,492 served checkpoints and the whole log of each of the five honest parties, and
+found no violation. I removed the network delay during its final download, after the load had ended.
+`custody audit` found the log of 39,639,217 entries sound, in 99 s at 30 ms RTT beside the checker's downloads. The monitors raised no alert in
+1,670,000 passes; a third of the passes reported a party as unreachable or lagging, as they should.
+
+The median of each second's p99 was 247, 247, 249 and 254 ms in the four quarters. A replica restored its state 0.2 to 3.2 s after a start, with no clear trend up to
+38 million entries, and rejoined within 4.9 s after an outage of 20 s. A wiped party fetched 207,000 to 305,000 entries a second.
+
+## What degraded as the log grew
+
+**The memory of a wiped replica.** It grew by about 6 MB a second of catching up, to 1,449 MiB for the last wipe, which took 176 s. The replica accepted all live
+envelopes and kept them until it reached their blocks. The mempool's quota of 48 MiB a party counts encoded bytes, and parsed 16-byte requests take several
+times that, so the quota would have stopped it only near 2.5 GB (calculated). No short test could show it.
+
+A replica that is catching up now drops envelopes that it did not ask for, and fetches them with their blocks. Each attempt wiped party 4 of the same cluster
+under 12,000 requests/s, without the network delay:
+
+| Rule for "catching up" | Entries | Time | Peak RSS |
+|---|---|---|---|
+| none (the rehearsal, at 30 ms RTT) | 36 million | 176 s | 1,449 MiB and rising |
+| 512 finalized blocks are waiting | 41 million | 128 s | 812 MiB and rising |
+| a block is waiting, and block time is 60 s behind the envelope's `not_after` | 45 million | 139 s | 547 MiB, level in the second half |
+
+The first rule failed; a heap profile still showed live envelopes. I had assumed a backlog of thousands of blocks, but consensus asks for the next
+block sync only when fewer than 256 are waiting.
+
+A healthy replica grew from 250 to 400 MiB. The likely cause is the ID index's filters and the caches, which have limits; I did not profile it.
+
+## Changes after the rehearsal
+
+The rehearsal ran beside the last measurements, so these came later and were checked by the fault scenarios only: the limit on wasted nonces, `signer --cores`,
+the two fixes for withheld envelopes, the clean-up of repeated code, and the fix above. The full table of faults ran before that last fix; after it, all
+scenarios ran at 100/s, and four at 12,000/s.
