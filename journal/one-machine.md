@@ -124,3 +124,19 @@ The change by itself, alternately at 48,000/s for 30 s:
 
 It won each pair, but the ranges overlap except for memory. The single runs above suggested a gain of a quarter in rate;
 these runs do not confirm that much. Larger SDK envelopes were not tried.
+
+## After the last fix
+
+`baseline` against 47e39cb, alternately, on another such machine, loopback cases only, with loads of 5 s. Each cell lists three runs.
+
+| | `baseline` | 47e39cb |
+|---|---|---|
+| SDK at 12,000/s, p99 in ms | 564, 217, 286 | 54, 70, 53 |
+| gateway, single calls | 5,669, 4,377, 3,481 | 187, 172, 131 |
+| one hot key | 228, 257, 232 | 48, 55, 58 |
+| 24,000/s with two parties killed | over 1% missed in all | 104, 124, 110 |
+| 15,000-payout file, s | 1.48, 1.38, 1.28 | 0.69, 0.75, 0.70 |
+| CPU a signature at 12,000/s, µs | 1,973, 1,920, 1,910 | 1,024, 1,038, 1,004 |
+
+Both commits were slower than in the first comparison, which suggests a busier host; shorter runs also give the start more weight. The hot key ran
+before the first snapshot this time and was no slower, which supports the guess that the snapshot caused its earlier p99.

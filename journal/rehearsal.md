@@ -54,4 +54,4 @@ A healthy replica grew from 250 to 400 MiB. The likely cause is the ID index's f
 
 The rehearsal ran beside the last measurements, so these came later and were checked by the fault scenarios only: the limit on wasted nonces, `signer --cores`,
 the two fixes for withheld envelopes, the clean-up of repeated code, and the fix above. The full table of faults ran before that last fix; after it, all
-scenarios ran at 100/s, and four at 12,000/s.
+44 scenarios ran again at 12,000/s and 30 ms RTT, two at a time with faults of 6 s, under the history checker: no violation, and a worst window of 847 ms.
