@@ -9,8 +9,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/wire"
 	"github.com/purlane/custody/test/assert"
 )
 

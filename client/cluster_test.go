@@ -15,13 +15,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/purlane/custody/internal/config"
-	"github.com/purlane/custody/internal/cosign"
-	"github.com/purlane/custody/internal/frost/frosttest"
-	"github.com/purlane/custody/internal/multiproof"
+	"github.com/purlane/custody/internal/crypto/frost/frosttest"
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
-	"github.com/purlane/custody/internal/transport"
-	"github.com/purlane/custody/internal/wire"
+	"github.com/purlane/custody/internal/tlog/cosign"
+	"github.com/purlane/custody/internal/tlog/multiproof"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 )

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/wire"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
-	"github.com/purlane/custody/internal/wire"
 	"github.com/purlane/custody/test/assert"
 )
 

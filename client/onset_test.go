@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/wire"
 )
 
 // The schedule of BenchmarkFaultOnset: one call of 12 requests each millisecond.

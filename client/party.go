@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/transport"
 )
 
 const (

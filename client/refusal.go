@@ -1,8 +1,8 @@
 package client
 
 import (
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/wire"
 )
 
 // refusalCodes holds the refusals that a replica may give to a submitter.

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/purlane/custody/internal/frost"
-	"github.com/purlane/custody/internal/multiproof"
+	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/wire"
+	"github.com/purlane/custody/internal/tlog/multiproof"
 	"github.com/purlane/custody/test/assert"
 )
 

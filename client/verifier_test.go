@@ -9,11 +9,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/purlane/custody/internal/frost"
-	"github.com/purlane/custody/internal/frost/frosttest"
+	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/crypto/frost/frosttest"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
-	"github.com/purlane/custody/internal/wire"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 )

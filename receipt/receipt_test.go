@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/purlane/custody/internal/logclient/logtest"
+	"github.com/purlane/custody/internal/verify/logclient/logtest"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 )

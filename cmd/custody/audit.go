@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/term"
 
-	"github.com/purlane/custody/internal/audit"
+	"github.com/purlane/custody/internal/verify/audit"
 	"github.com/purlane/custody/receipt"
 )
 

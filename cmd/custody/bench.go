@@ -12,10 +12,10 @@ import (
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/config"
-	"github.com/purlane/custody/internal/devnet"
+	"github.com/purlane/custody/internal/dev/devnet"
+	"github.com/purlane/custody/internal/dev/loadgen"
 	"github.com/purlane/custody/internal/gateway"
-	"github.com/purlane/custody/internal/gatewayclient"
-	"github.com/purlane/custody/internal/loadgen"
+	"github.com/purlane/custody/internal/gateway/gatewayclient"
 	"github.com/purlane/custody/receipt"
 )
 

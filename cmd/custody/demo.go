@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/examples"
-	"github.com/purlane/custody/internal/devnet"
+	"github.com/purlane/custody/internal/dev/devnet"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/purlane/custody/internal/devnet"
+	"github.com/purlane/custody/internal/dev/devnet"
 )
 
 type devCommand struct {

@@ -3,7 +3,7 @@ package main
 import (
 	"fmt"
 
-	"github.com/purlane/custody/internal/monitor"
+	"github.com/purlane/custody/internal/verify/monitor"
 	"github.com/purlane/custody/receipt"
 )
 

@@ -39,16 +39,37 @@ func TestBinaryLinksNoTestPackage(t *testing.T) {
 	}
 }
 
-// The signer's own tests check its imports.
+// isUnder reports whether the package is one of roots or is below one.
+func isUnder(name string, roots []string) bool {
+	return slices.ContainsFunc(roots, func(root string) bool { return strings.HasPrefix(name+"/", root+"/") })
+}
+
+// TestImportBoundaries checks each package of the binary against the roots that
+// its role may depend on, directly or not.
 func TestImportBoundaries(t *testing.T) {
-	for directory, expected := range map[string][]string{
-		"receipt":            {"receipt"},
-		"internal/consensus": {"internal/consensus", "internal/frost/curve", "internal/protocol"},
-		"internal/frost":     {"internal/frost", "internal/frost/curve", "internal/protocol"},
-		"internal/dkg":       {"internal/dkg", "internal/frost", "internal/frost/curve", "internal/protocol", "internal/status"},
-	} {
-		if actual := listDependencies(t, directory); !slices.Equal(actual, expected) {
-			t.Errorf("%s is built from %v, expected exactly %v", directory, actual, expected)
+	common := []string{"receipt", "internal/protocol", "internal/crypto", "internal/tlog", "internal/network", "internal/platform"}
+	allowedByRoot := map[string][]string{
+		"receipt":           nil,
+		"internal/platform": nil,
+		"internal/protocol": {"receipt"},
+		"internal/crypto":   {"receipt", "internal/protocol"},
+		"internal/network":  {"receipt", "internal/protocol", "internal/platform"},
+
+		"internal/signer":      common,
+		"internal/coordinator": common,
+		"internal/verify":      append([]string{"internal/governance"}, common...),
+		"client":               append([]string{"internal/config", "internal/coordinator"}, common...),
+		"internal/replica":     append([]string{"internal/config", "internal/coordinator", "internal/governance"}, common...),
+
+		"internal/replica/ordering/consensus": {"receipt", "internal/protocol", "internal/crypto/curve", "internal/network/health"},
+	}
+	for _, name := range listDependencies(t, "cmd/custody") {
+		for _, dependency := range listDependencies(t, name) {
+			for root, allowed := range allowedByRoot {
+				if own := []string{root}; isUnder(name, own) && !isUnder(dependency, own) && !isUnder(dependency, allowed) {
+					t.Errorf("%s depends on %s, expected only packages under %s or %v", name, dependency, root, allowed)
+				}
+			}
 		}
 	}
 }

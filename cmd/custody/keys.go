@@ -8,10 +8,10 @@ import (
 	"os"
 	"text/tabwriter"
 
-	"github.com/purlane/custody/internal/audit"
-	"github.com/purlane/custody/internal/keyexport"
-	"github.com/purlane/custody/internal/logclient"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/verify/audit"
+	"github.com/purlane/custody/internal/verify/keyexport"
+	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
 )
 

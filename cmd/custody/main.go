@@ -13,7 +13,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/purlane/custody/internal/version"
+	"github.com/purlane/custody/internal/platform/version"
 )
 
 // commandLine lists the commands. Each is defined in the file of its name.

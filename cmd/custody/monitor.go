@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/purlane/custody/internal/admin"
-	"github.com/purlane/custody/internal/logclient"
-	"github.com/purlane/custody/internal/monitor"
+	"github.com/purlane/custody/internal/platform/admin"
+	"github.com/purlane/custody/internal/verify/logclient"
+	"github.com/purlane/custody/internal/verify/monitor"
 	"github.com/purlane/custody/receipt"
 )
 

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/purlane/custody/internal/logclient/logtest"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/verify/logclient/logtest"
 )
 
 func TestLogCommandExitCodes(t *testing.T) {

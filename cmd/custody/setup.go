@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/operator/setup"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/setup"
 )
 
 type setupCommand struct {

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/config"
-	"github.com/purlane/custody/internal/gatewayclient"
-	"github.com/purlane/custody/internal/payout"
+	"github.com/purlane/custody/internal/gateway/gatewayclient"
+	"github.com/purlane/custody/internal/gateway/payout"
 	"github.com/purlane/custody/receipt"
 )
 

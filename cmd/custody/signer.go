@@ -7,10 +7,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/purlane/custody/internal/admin"
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/platform/admin"
+	"github.com/purlane/custody/internal/platform/version"
 	"github.com/purlane/custody/internal/signer"
-	"github.com/purlane/custody/internal/version"
 )
 
 // signerBallastSize is the size of an untouched allocation that spaces out

@@ -6,8 +6,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/purlane/custody/internal/clusterstatus"
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/operator/clusterstatus"
 	"github.com/purlane/custody/internal/protocol"
 )
 

@@ -8,12 +8,12 @@ import (
 	"log/slog"
 	"os"
 
-	"github.com/purlane/custody/internal/audit"
 	"github.com/purlane/custody/internal/config"
-	"github.com/purlane/custody/internal/logclient"
+	"github.com/purlane/custody/internal/operator/storecheck"
 	"github.com/purlane/custody/internal/replica"
-	"github.com/purlane/custody/internal/storage"
-	"github.com/purlane/custody/internal/storecheck"
+	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/internal/verify/audit"
+	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
 )
 

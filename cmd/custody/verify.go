@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/purlane/custody/internal/receiptfile"
+	"github.com/purlane/custody/internal/verify/receiptfile"
 	"github.com/purlane/custody/receipt"
 )
 

@@ -8,8 +8,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/transport"
 )
 
 // IdentityFields are the fields that a replica's and a signer's file share.

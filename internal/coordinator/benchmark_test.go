@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/purlane/custody/internal/delayproxy"
+	"github.com/purlane/custody/internal/dev/delayproxy"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/wire"
 )
 
 // startDistantCluster puts all parties but the coordinator's own at roundTrip,

@@ -13,13 +13,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/purlane/custody/internal/coordinator"
-	"github.com/purlane/custody/internal/frost"
+	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/relay"
-	"github.com/purlane/custody/internal/relay/relaytest"
-	"github.com/purlane/custody/internal/storage"
-	"github.com/purlane/custody/internal/transport"
-	"github.com/purlane/custody/internal/wire"
+	"github.com/purlane/custody/internal/replica/relay"
+	"github.com/purlane/custody/internal/replica/relay/relaytest"
+	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/receipt"
 )
 

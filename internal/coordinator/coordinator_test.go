@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/coordinator"
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/relay/relaytest"
-	"github.com/purlane/custody/internal/transport"
-	"github.com/purlane/custody/internal/wire"
+	"github.com/purlane/custody/internal/replica/relay/relaytest"
 )
 
 func TestMain(m *testing.M) {

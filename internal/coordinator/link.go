@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/purlane/custody/internal/frost"
-	"github.com/purlane/custody/internal/transport"
-	"github.com/purlane/custody/internal/wire"
+	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
 )
 
 // poolEventQueueSize holds the initial fill of a few pools.

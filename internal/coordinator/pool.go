@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/purlane/custody/internal/frost"
-	"github.com/purlane/custody/internal/transport"
-	"github.com/purlane/custody/internal/wire"
+	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/purlane/custody/internal/frost"
+	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/protocol"
 )
 

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/purlane/custody/internal/frost"
+	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/wire"
 )
 
 // A party that failed a session of a batch is asked again after a delay that

@@ -7,9 +7,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/purlane/custody/internal/frost"
+	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/wire"
 )
 
 // These tests drive the policy on a simulated clock, without connections.

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/purlane/custody/client"
-	"github.com/purlane/custody/internal/gatewayclient"
+	"github.com/purlane/custody/internal/gateway/gatewayclient"
 	"github.com/purlane/custody/test/assert"
 )
 

@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/purlane/custody/client"
-	"github.com/purlane/custody/internal/descriptors"
+	"github.com/purlane/custody/internal/platform/descriptors"
 	"github.com/purlane/custody/receipt"
 )
 

@@ -17,7 +17,7 @@ import (
 	"github.com/getkin/kin-openapi/routers"
 
 	"github.com/purlane/custody/client"
-	"github.com/purlane/custody/internal/gatewayclient"
+	"github.com/purlane/custody/internal/gateway/gatewayclient"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 )

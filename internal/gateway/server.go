@@ -16,9 +16,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/purlane/custody/client"
-	"github.com/purlane/custody/internal/admin"
 	"github.com/purlane/custody/internal/config"
-	"github.com/purlane/custody/internal/descriptors"
+	"github.com/purlane/custody/internal/platform/admin"
+	"github.com/purlane/custody/internal/platform/descriptors"
 )
 
 const (

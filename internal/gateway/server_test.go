@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/config"
-	"github.com/purlane/custody/internal/gatewayclient"
+	"github.com/purlane/custody/internal/gateway/gatewayclient"
 	"github.com/purlane/custody/test/assert"
 )
 

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/state"
+	"github.com/purlane/custody/internal/replica/state"
 )
 
 // maxUncommittedBlocks bounds the applied blocks that wait for an fsync.

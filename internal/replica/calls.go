@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/purlane/custody/internal/mempool"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/state"
-	"github.com/purlane/custody/internal/wire"
+	"github.com/purlane/custody/internal/replica/ordering/mempool"
+	"github.com/purlane/custody/internal/replica/state"
 	"github.com/purlane/custody/receipt"
 )
 

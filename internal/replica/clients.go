@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/purlane/custody/internal/mempool"
-	"github.com/purlane/custody/internal/transport"
-	"github.com/purlane/custody/internal/wire"
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/replica/ordering/mempool"
 )
 
 const (

@@ -10,14 +10,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/purlane/custody/internal/consensus"
 	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
-	"github.com/purlane/custody/internal/state"
-	"github.com/purlane/custody/internal/storage"
-	"github.com/purlane/custody/internal/transport"
-	"github.com/purlane/custody/internal/wire"
+	"github.com/purlane/custody/internal/replica/ordering/consensus"
+	"github.com/purlane/custody/internal/replica/state"
+	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/test/assert"
 )
 

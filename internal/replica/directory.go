@@ -10,10 +10,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/purlane/custody/internal/config"
-	"github.com/purlane/custody/internal/consensus"
+	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/storage"
-	"github.com/purlane/custody/internal/storage/durable"
+	"github.com/purlane/custody/internal/replica/ordering/consensus"
+	"github.com/purlane/custody/internal/replica/storage"
 )
 
 // GetStoreDirectory returns the directory of the blocks and their derived data.

@@ -3,11 +3,11 @@ package replica
 import (
 	"crypto/ed25519"
 
-	"github.com/purlane/custody/internal/checkpoint"
-	"github.com/purlane/custody/internal/mempool"
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/transport"
-	"github.com/purlane/custody/internal/wire"
+	"github.com/purlane/custody/internal/replica/checkpoint"
+	"github.com/purlane/custody/internal/replica/ordering/mempool"
 )
 
 // authorizePeer implements transport.Authorizer. The client lane accepts any key,

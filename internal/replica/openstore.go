@@ -7,7 +7,7 @@ import (
 	"os"
 
 	"github.com/purlane/custody/internal/config"
-	"github.com/purlane/custody/internal/storage"
+	"github.com/purlane/custody/internal/replica/storage"
 )
 
 // OpenStore opens the store of a stopped replica for inspection. As a start of

@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/config"
-	"github.com/purlane/custody/internal/consensus"
-	"github.com/purlane/custody/internal/mempool"
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/storage"
-	"github.com/purlane/custody/internal/transport"
-	"github.com/purlane/custody/internal/wait"
+	"github.com/purlane/custody/internal/replica/ordering/consensus"
+	"github.com/purlane/custody/internal/replica/ordering/mempool"
+	"github.com/purlane/custody/internal/replica/storage"
 )
 
 // maxPendingOutputs bounds the outputs that wait for the vote log's fsync.

@@ -3,8 +3,8 @@ package replica
 import (
 	"time"
 
-	"github.com/purlane/custody/internal/consensus"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/ordering/consensus"
 )
 
 // minBlockInterval separates blocks that have envelopes. A block costs the

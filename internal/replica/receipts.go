@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/coordinator"
-	"github.com/purlane/custody/internal/frost"
-	"github.com/purlane/custody/internal/multiproof"
+	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/storage"
-	"github.com/purlane/custody/internal/wire"
+	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/internal/tlog/multiproof"
 	"github.com/purlane/custody/receipt"
 )
 

@@ -7,8 +7,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/state"
-	"github.com/purlane/custody/internal/storage"
+	"github.com/purlane/custody/internal/replica/state"
+	"github.com/purlane/custody/internal/replica/storage"
 )
 
 // restoreMachine loads the last snapshot and replays the blocks above it. It

@@ -4,13 +4,13 @@ import (
 	"context"
 	"time"
 
-	"github.com/purlane/custody/internal/checkpoint"
-	"github.com/purlane/custody/internal/logserver"
+	"github.com/purlane/custody/internal/platform/version"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/state"
-	"github.com/purlane/custody/internal/status"
-	"github.com/purlane/custody/internal/storage"
-	"github.com/purlane/custody/internal/version"
+	"github.com/purlane/custody/internal/protocol/status"
+	"github.com/purlane/custody/internal/replica/checkpoint"
+	"github.com/purlane/custody/internal/replica/logserver"
+	"github.com/purlane/custody/internal/replica/state"
+	"github.com/purlane/custody/internal/replica/storage"
 )
 
 // relayLog implements relay.Log.

@@ -7,9 +7,9 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/purlane/custody/internal/dkg"
-	"github.com/purlane/custody/internal/transport"
-	"github.com/purlane/custody/internal/wire"
+	"github.com/purlane/custody/internal/crypto/dkg"
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/receipt"
 )
 

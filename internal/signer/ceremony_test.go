@@ -5,11 +5,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/purlane/custody/internal/dkg"
+	"github.com/purlane/custody/internal/crypto/dkg"
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/relay/relaytest"
-	"github.com/purlane/custody/internal/transport"
-	"github.com/purlane/custody/internal/wire"
+	"github.com/purlane/custody/internal/replica/relay/relaytest"
 )
 
 func TestSignersGenerateKeysThroughRelays(t *testing.T) {

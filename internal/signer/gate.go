@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/purlane/custody/internal/frost"
+	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/wire"
 	"github.com/purlane/custody/receipt"
 )
 

@@ -9,16 +9,16 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/purlane/custody/internal/frost"
-	"github.com/purlane/custody/internal/frost/curve"
-	"github.com/purlane/custody/internal/frost/frosttest"
-	"github.com/purlane/custody/internal/multiproof"
+	"github.com/purlane/custody/internal/crypto/curve"
+	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/crypto/frost/frosttest"
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
-	"github.com/purlane/custody/internal/relay/relaytest"
-	"github.com/purlane/custody/internal/storage"
-	"github.com/purlane/custody/internal/transport"
-	"github.com/purlane/custody/internal/wire"
+	"github.com/purlane/custody/internal/replica/relay/relaytest"
+	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/internal/tlog/multiproof"
 	"github.com/purlane/custody/receipt"
 )
 

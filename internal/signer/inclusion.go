@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/purlane/custody/internal/cosign"
-	"github.com/purlane/custody/internal/multiproof"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/wire"
+	"github.com/purlane/custody/internal/tlog/cosign"
+	"github.com/purlane/custody/internal/tlog/multiproof"
 	"github.com/purlane/custody/receipt"
 )
 

@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/purlane/custody/internal/frost"
+	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/transport"
-	"github.com/purlane/custody/internal/wire"
 )
 
 // serveJobs runs one worker for each workspace until conn ends. All nonces are

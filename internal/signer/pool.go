@@ -3,8 +3,8 @@ package signer
 import (
 	"fmt"
 
-	"github.com/purlane/custody/internal/frost"
-	"github.com/purlane/custody/internal/wire"
+	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/network/wire"
 )
 
 // refillSize is the number of nonces that one refill generates. It is small, so

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/wire"
 )
 
 // refillHandicap is how much more worker time a coordinator with a waiting job

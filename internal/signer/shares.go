@@ -3,8 +3,8 @@ package signer
 import (
 	"sync"
 
-	"github.com/purlane/custody/internal/dkg"
-	"github.com/purlane/custody/internal/frost"
+	"github.com/purlane/custody/internal/crypto/dkg"
+	"github.com/purlane/custody/internal/crypto/frost"
 )
 
 // secretsPerSlab makes a slab 64 KiB.

@@ -21,9 +21,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
-	"github.com/purlane/custody/internal/dkg"
+	"github.com/purlane/custody/internal/crypto/dkg"
+	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/transport"
 )
 
 // maxWorkers bounds the locked memory that workspaces take.

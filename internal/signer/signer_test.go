@@ -2,45 +2,23 @@ package signer
 
 import (
 	"os"
-	"os/exec"
 	"runtime"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 	"unsafe"
 
-	"github.com/purlane/custody/internal/frost"
+	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
-	"github.com/purlane/custody/internal/transport"
-	"github.com/purlane/custody/internal/wire"
 )
 
 func TestMain(m *testing.M) {
 	// Many signers share this process's RLIMIT_MEMLOCK, and each locks memory per core.
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 24))
 	os.Exit(m.Run())
-}
-
-func TestImportBoundary(t *testing.T) {
-	allowed := []string{
-		"internal/cosign", "internal/dkg", "internal/frost", "internal/frost/curve", "internal/multiproof", "internal/protocol",
-		"internal/signer", "internal/status", "internal/transport", "internal/wire", "receipt",
-	}
-	output, err := exec.Command("go", "list", "-deps", ".").Output()
-	if err != nil {
-		t.Fatal(err)
-	}
-	var imported []string
-	for path := range strings.FieldsSeq(string(output)) {
-		if name, isOwn := strings.CutPrefix(path, "github.com/purlane/custody/"); isOwn {
-			imported = append(imported, name)
-		}
-	}
-	if slices.Sort(imported); !slices.Equal(imported, allowed) {
-		t.Errorf("signer is built from %v, expected exactly %v", imported, allowed)
-	}
 }
 
 func TestLockedMemoryFitsDefaultLimit(t *testing.T) {

@@ -3,7 +3,7 @@ package signer
 import (
 	"time"
 
-	"github.com/purlane/custody/internal/wire"
+	"github.com/purlane/custody/internal/network/wire"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/purlane/custody/internal/wire"
+	"github.com/purlane/custody/internal/network/wire"
 )
 
 // finishTestJob finishes a job for refillSize indexes from firstIndex on.

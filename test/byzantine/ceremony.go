@@ -6,10 +6,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/purlane/custody/internal/dkg"
-	"github.com/purlane/custody/internal/dkg/dkgtest"
+	"github.com/purlane/custody/internal/crypto/dkg"
+	"github.com/purlane/custody/internal/crypto/dkg/dkgtest"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/wire"
 )
 
 // signerLink misbehaves between the party's replica and its own signer.

@@ -3,8 +3,8 @@ package byzantine
 import (
 	"sync"
 
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/wire"
 )
 
 // clientLink acts as a lying coordinator towards one client.

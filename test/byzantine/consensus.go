@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/purlane/custody/internal/consensus"
+	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
-	"github.com/purlane/custody/internal/transport"
+	"github.com/purlane/custody/internal/replica/ordering/consensus"
 )
 
 // consensusLink misbehaves towards one peer on the consensus lane. The links

@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/purlane/custody/internal/frost"
-	"github.com/purlane/custody/internal/transport"
-	"github.com/purlane/custody/internal/wire"
+	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
 )
 
 // drainJobSize is the number of nonces that one draining request consumes.

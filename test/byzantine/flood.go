@@ -11,10 +11,10 @@ import (
 	"os"
 	"time"
 
-	"github.com/purlane/custody/internal/consensus"
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/transport"
-	"github.com/purlane/custody/internal/wire"
+	"github.com/purlane/custody/internal/replica/ordering/consensus"
 )
 
 // floodInterval gives each peer about 5,000 messages and 12 MB a second.

@@ -16,9 +16,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/purlane/custody/internal/config"
-	"github.com/purlane/custody/internal/consensus"
+	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/transport"
+	"github.com/purlane/custody/internal/replica/ordering/consensus"
 )
 
 // Proxy is the lying half of one party.

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/config"
-	"github.com/purlane/custody/internal/consensus"
-	"github.com/purlane/custody/internal/cosign"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/wire"
+	"github.com/purlane/custody/internal/replica/ordering/consensus"
+	"github.com/purlane/custody/internal/tlog/cosign"
 )
 
 // falseRoot is the root that both liars cosign for every size.

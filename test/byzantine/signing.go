@@ -7,8 +7,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/purlane/custody/internal/frost/curve"
-	"github.com/purlane/custody/internal/wire"
+	"github.com/purlane/custody/internal/crypto/curve"
+	"github.com/purlane/custody/internal/network/wire"
 )
 
 // signingLink misbehaves on one connection between a coordinator and a relay.

@@ -9,10 +9,10 @@ import (
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/config"
-	"github.com/purlane/custody/internal/devnet"
+	"github.com/purlane/custody/internal/dev/devnet"
 	"github.com/purlane/custody/internal/gateway"
+	"github.com/purlane/custody/internal/operator/setup"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/setup"
 )
 
 const (

@@ -9,10 +9,10 @@ import (
 	"testing"
 
 	"github.com/purlane/custody/client"
-	"github.com/purlane/custody/internal/clusterstatus"
 	"github.com/purlane/custody/internal/config"
-	"github.com/purlane/custody/internal/devnet"
-	"github.com/purlane/custody/internal/gatewayclient"
+	"github.com/purlane/custody/internal/dev/devnet"
+	"github.com/purlane/custody/internal/gateway/gatewayclient"
+	"github.com/purlane/custody/internal/operator/clusterstatus"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 )

@@ -18,7 +18,7 @@ import (
 	"testing"
 
 	"github.com/purlane/custody/client"
-	"github.com/purlane/custody/internal/devnet"
+	"github.com/purlane/custody/internal/dev/devnet"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/cluster"

@@ -15,8 +15,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/purlane/custody/internal/clusterstatus"
-	"github.com/purlane/custody/internal/devnet"
+	"github.com/purlane/custody/internal/dev/devnet"
+	"github.com/purlane/custody/internal/operator/clusterstatus"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/cluster"
 )

@@ -11,12 +11,12 @@ import (
 	"testing"
 
 	"github.com/purlane/custody/client"
-	"github.com/purlane/custody/internal/clusterstatus"
 	"github.com/purlane/custody/internal/config"
-	"github.com/purlane/custody/internal/delayproxy"
-	"github.com/purlane/custody/internal/devnet"
+	"github.com/purlane/custody/internal/dev/delayproxy"
+	"github.com/purlane/custody/internal/dev/devnet"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/operator/clusterstatus"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/wire"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/cluster"
 )

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/purlane/custody/client"
-	"github.com/purlane/custody/internal/devnet"
+	"github.com/purlane/custody/internal/dev/devnet"
 	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/wait"
 	"github.com/purlane/custody/test/cluster"
 	historycheck "github.com/purlane/custody/test/history"
 )

@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"github.com/purlane/custody/client"
-	"github.com/purlane/custody/internal/devnet"
+	"github.com/purlane/custody/internal/dev/devnet"
 	"github.com/purlane/custody/internal/governance"
-	"github.com/purlane/custody/internal/governance/submit"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/operator/submit"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
-	"github.com/purlane/custody/internal/wire"
 	"github.com/purlane/custody/test/cluster"
 )
 

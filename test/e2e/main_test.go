@@ -10,9 +10,9 @@ import (
 	"testing"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/transport"
-	"github.com/purlane/custody/internal/wire"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/cluster"
 )

@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"github.com/purlane/custody/client"
-	"github.com/purlane/custody/internal/clusterstatus"
-	"github.com/purlane/custody/internal/devnet"
+	"github.com/purlane/custody/internal/dev/devnet"
+	"github.com/purlane/custody/internal/operator/clusterstatus"
 	"github.com/purlane/custody/test/cluster"
 )
 

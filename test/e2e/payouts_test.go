@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"github.com/purlane/custody/examples"
-	"github.com/purlane/custody/internal/devnet"
+	"github.com/purlane/custody/internal/dev/devnet"
 	"github.com/purlane/custody/test/cluster"
 )
 

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/purlane/custody/client"
-	"github.com/purlane/custody/internal/dkg"
-	"github.com/purlane/custody/internal/dkg/dkgtest"
+	"github.com/purlane/custody/internal/crypto/dkg"
+	"github.com/purlane/custody/internal/crypto/dkg/dkgtest"
 	"github.com/purlane/custody/internal/governance"
-	"github.com/purlane/custody/internal/governance/submit"
+	"github.com/purlane/custody/internal/operator/submit"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/byzantine"
 	"github.com/purlane/custody/test/cluster"

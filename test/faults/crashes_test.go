@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/purlane/custody/internal/clusterstatus"
-	"github.com/purlane/custody/internal/devnet"
+	"github.com/purlane/custody/internal/dev/devnet"
+	"github.com/purlane/custody/internal/operator/clusterstatus"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/cluster"
 )

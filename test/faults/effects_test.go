@@ -7,9 +7,9 @@ import (
 	"regexp"
 	"slices"
 
-	"github.com/purlane/custody/internal/monitor"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/status"
+	"github.com/purlane/custody/internal/protocol/status"
+	"github.com/purlane/custody/internal/verify/monitor"
 	"github.com/purlane/custody/test/byzantine"
 	"github.com/purlane/custody/test/cluster"
 )

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/purlane/custody/internal/loadgen"
+	"github.com/purlane/custody/internal/dev/loadgen"
 	"github.com/purlane/custody/test/cluster"
 )
 

@@ -10,8 +10,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/purlane/custody/internal/clusterstatus"
-	"github.com/purlane/custody/internal/devnet"
+	"github.com/purlane/custody/internal/dev/devnet"
+	"github.com/purlane/custody/internal/operator/clusterstatus"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/byzantine"
 	"github.com/purlane/custody/test/cluster"

@@ -7,11 +7,11 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/purlane/custody/internal/clusterstatus"
-	"github.com/purlane/custody/internal/devnet"
-	"github.com/purlane/custody/internal/logclient"
+	"github.com/purlane/custody/internal/dev/devnet"
+	"github.com/purlane/custody/internal/operator/clusterstatus"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/status"
+	"github.com/purlane/custody/internal/protocol/status"
+	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/cluster"
 )

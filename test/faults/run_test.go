@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/purlane/custody/internal/devnet"
-	"github.com/purlane/custody/internal/loadgen"
+	"github.com/purlane/custody/internal/dev/devnet"
+	"github.com/purlane/custody/internal/dev/loadgen"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/cluster"
 	"github.com/purlane/custody/test/history"

@@ -10,7 +10,7 @@ import (
 	"github.com/transparency-dev/merkle/rfc6962"
 
 	"github.com/purlane/custody/client"
-	"github.com/purlane/custody/internal/loadgen"
+	"github.com/purlane/custody/internal/dev/loadgen"
 	"github.com/purlane/custody/receipt"
 )
 

@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/purlane/custody/client"
-	"github.com/purlane/custody/internal/loadgen"
-	"github.com/purlane/custody/internal/wire"
+	"github.com/purlane/custody/internal/dev/loadgen"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/cluster"
 )

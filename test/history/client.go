@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/client"
-	"github.com/purlane/custody/internal/loadgen"
+	"github.com/purlane/custody/internal/dev/loadgen"
 	"github.com/purlane/custody/receipt"
 )
 

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/purlane/custody/internal/loadgen"
+	"github.com/purlane/custody/internal/dev/loadgen"
 )
 
 const (

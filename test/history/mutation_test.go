@@ -26,7 +26,7 @@ func TestProductMutations(t *testing.T) {
 		{"signer-keeps-nonces", "internal/signer/pool.go", "p.nonces.values[slot], p.isUnused[slot] = frost.Nonce{}, false",
 			"if slot%2 == 0 { p.nonces.values[slot], p.isUnused[slot] = frost.Nonce{}, false }", "replay-commitments", ReusedNonce},
 		{"signer-ignores-opening", "internal/signer/gate.go", "if receipt.ComputeCommitment(salt, message) != entry.Commitment {", "if salt == nil {", "request-unlogged", UngatedShare},
-		{"nonces-are-not-random", "internal/frost/nonce.go", "rand.Read(input[:seedSize])", "rand.Read(input[:0]); input[0] = byte(i)", "none", RepeatedCommitment},
+		{"nonces-are-not-random", "internal/crypto/frost/nonce.go", "rand.Read(input[:seedSize])", "rand.Read(input[:0]); input[0] = byte(i)", "none", RepeatedCommitment},
 		{"sdk-trusts-one-refusal", "client/refusal.go", "Count() >= stated.getThreshold()", "Count() >= 1", "refuse-and-log", FalseRefusal},
 	} {
 		t.Run(mutation.name, func(t *testing.T) {

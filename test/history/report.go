@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/purlane/custody/internal/loadgen"
+	"github.com/purlane/custody/internal/dev/loadgen"
 )
 
 // Check names one class of violation.

@@ -11,9 +11,9 @@ import (
 
 	"github.com/transparency-dev/merkle/rfc6962"
 
-	"github.com/purlane/custody/internal/frost"
+	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/wire"
 )
 
 // release is the first share for a request ID.

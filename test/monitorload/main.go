@@ -17,8 +17,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/purlane/custody/internal/logclient"
-	"github.com/purlane/custody/internal/monitor"
+	"github.com/purlane/custody/internal/verify/logclient"
+	"github.com/purlane/custody/internal/verify/monitor"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/polling"
 )

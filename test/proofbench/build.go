@@ -9,7 +9,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/purlane/custody/internal/storage"
+	"github.com/purlane/custody/internal/replica/storage"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/purlane/custody/internal/logserver"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
-	"github.com/purlane/custody/internal/storage"
+	"github.com/purlane/custody/internal/replica/logserver"
+	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/receipt"
 )
 

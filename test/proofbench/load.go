@@ -16,7 +16,7 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/purlane/custody/internal/storage/durable"
+	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/polling"
 )

@@ -16,13 +16,13 @@ import (
 	"runtime/pprof"
 	"time"
 
-	"github.com/purlane/custody/internal/cosign"
-	"github.com/purlane/custody/internal/logserver"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
-	"github.com/purlane/custody/internal/status"
-	"github.com/purlane/custody/internal/storage"
-	"github.com/purlane/custody/internal/wire"
+	"github.com/purlane/custody/internal/protocol/status"
+	"github.com/purlane/custody/internal/replica/logserver"
+	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/internal/tlog/cosign"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/polling"
 )

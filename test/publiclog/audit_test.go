@@ -4,9 +4,9 @@ import (
 	"encoding/json"
 	"testing"
 
-	"github.com/purlane/custody/internal/audit"
-	"github.com/purlane/custody/internal/logclient/logtest"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/verify/audit"
+	"github.com/purlane/custody/internal/verify/logclient/logtest"
 	"github.com/purlane/custody/test/cluster"
 )
 

@@ -16,7 +16,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/purlane/custody/internal/audit"
+	"github.com/purlane/custody/internal/verify/audit"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/cluster"
 )

@@ -19,8 +19,8 @@ import (
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/dev/loadgen"
 	"github.com/purlane/custody/internal/gateway"
-	"github.com/purlane/custody/internal/loadgen"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/history"

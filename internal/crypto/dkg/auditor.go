@@ -1,0 +1,131 @@
+package dkg
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/purlane/custody/internal/crypto/curve"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// Auditor checks, from public entries alone, that every key comes from a
+// ceremony in which at least five parties signed a dealing and enough parties
+// signed an acknowledgement of that very public key.
+type Auditor struct {
+	genesis        *protocol.Genesis
+	lastCeremonyID uint64
+	open           map[uint64]*auditedCeremony
+	// generatedKeys holds, by key ID, the keys that VerifyActivation has not seen yet.
+	generatedKeys map[string][32]byte
+	logKey        *[32]byte
+}
+
+type auditedCeremony struct {
+	*Ceremony
+	dealt, excluded protocol.PartySet
+	// acknowledgements holds each party's latest, at index party-1.
+	acknowledgements [protocol.PartyCount]Header
+}
+
+// NewAuditor returns an Auditor that expects the log from its beginning.
+func NewAuditor(genesis *protocol.Genesis) *Auditor {
+	return &Auditor{genesis: genesis, open: make(map[uint64]*auditedCeremony), generatedKeys: make(map[string][32]byte)}
+}
+
+// Observe checks the next ceremony entry. It does not retain data.
+func (a *Auditor) Observe(data []byte) error {
+	entry, err := ParseEntry(a.genesis, data)
+	if err != nil {
+		return err
+	}
+	if err := a.checkEntry(entry); err != nil {
+		return fmt.Errorf("%v entry of ceremony %d: %w", entry.Type, entry.CeremonyID, err)
+	}
+	return nil
+}
+
+// VerifyActivation checks the fields of a key activation entry (type 2). It
+// accepts each generated key once.
+func (a *Auditor) VerifyActivation(keyID string, publicKey [32]byte) error {
+	generated, found := a.generatedKeys[keyID]
+	if !found {
+		return fmt.Errorf("key %q has no completed ceremony, or is already active", keyID)
+	}
+	if generated != publicKey {
+		return fmt.Errorf("key %q is activated with public key %x, but its ceremony generated %x", keyID, publicKey, generated)
+	}
+	delete(a.generatedKeys, keyID)
+	return nil
+}
+
+// GetLogKey returns the log's public key, once its ceremony has been observed.
+func (a *Auditor) GetLogKey() (publicKey [32]byte, found bool) {
+	if a.logKey == nil {
+		return publicKey, false
+	}
+	return *a.logKey, true
+}
+
+func (a *Auditor) checkEntry(entry *Entry) error {
+	if entry.Type == TypeStart {
+		if entry.CeremonyID != a.lastCeremonyID+1 || len(a.open) == MaxOpenCeremonies {
+			return fmt.Errorf("last ceremony ID is %d, and %d ceremonies are open", a.lastCeremonyID, len(a.open))
+		}
+		a.lastCeremonyID, a.open[entry.CeremonyID] = entry.CeremonyID, &auditedCeremony{Ceremony: entry.Ceremony}
+		return nil
+	}
+	c := a.open[entry.CeremonyID]
+	if c == nil {
+		if entry.Type == TypeAcknowledgement && entry.CeremonyID <= a.lastCeremonyID {
+			return nil // A late holder does not change the key.
+		}
+		return errors.New("ceremony is not open")
+	}
+	if entry.Message != nil {
+		if err := c.checkMessage(entry.Message); err != nil {
+			return err
+		}
+	}
+	switch entry.Type {
+	case TypeDealing:
+		c.dealt = c.dealt.With(entry.Message.Sender)
+	case TypeExclusion:
+		c.excluded = c.excluded.With(entry.Exclusion.Dealer)
+	case TypeAcknowledgement:
+		c.acknowledgements[entry.Message.Sender-1] = entry.Message.Header
+	case TypeActivation:
+		delete(a.open, c.ID)
+		return a.checkOutcome(c, &entry.Outcome, entry.PublicKeys)
+	case TypeAbort:
+		delete(a.open, c.ID)
+	}
+	return nil
+}
+
+func (a *Auditor) checkOutcome(c *auditedCeremony, outcome *Outcome, publicKeys []byte) error {
+	if missing := outcome.Dealers &^ (c.dealt &^ c.excluded); missing != 0 {
+		return fmt.Errorf("dealings of %v are missing or excluded", missing)
+	}
+	if len(publicKeys) != c.GetKeyCount()*curve.CompressedSize {
+		return fmt.Errorf("got %d bytes of public keys for %d keys", len(publicKeys), c.GetKeyCount())
+	}
+	if outcome.Holders.Count() < c.getRequiredHolders() {
+		return fmt.Errorf("got %d holders, expected at least %d", outcome.Holders.Count(), c.getRequiredHolders())
+	}
+	result := hashResult(publicKeys, outcome.CommitmentsDigest)
+	for _, holder := range outcome.Holders.Members() {
+		if signed := &c.acknowledgements[holder-1]; signed.Digest != result || signed.Round != outcome.Round || signed.Dealers != outcome.Dealers {
+			return fmt.Errorf("%v has not acknowledged these keys", holder)
+		}
+	}
+	if c.IsLogKey {
+		if a.logKey != nil {
+			return errors.New("log key is already active")
+		}
+		a.logKey = new([32]byte(publicKeys))
+	}
+	for i, keyID := range c.KeyIDs {
+		a.generatedKeys[keyID] = [32]byte(publicKeys[i*curve.CompressedSize:])
+	}
+	return nil
+}

@@ -1,0 +1,83 @@
+// Package dkg generates threshold keys without a trusted dealer: Pedersen's
+// protocol with proofs of possession (PedPoP), for many independent keys at
+// once, with the log as the broadcast channel. It has no I/O and no clock.
+//
+// A Registry, in the replicated state machine, orders messages, keeps deadlines
+// and compares digests. A Participant, in each signer, does all curve
+// arithmetic. An Auditor checks the outcome from public entries alone.
+// docs/key-generation.md describes the protocol and its formats.
+package dkg
+
+import (
+	"github.com/purlane/custody/internal/crypto/curve"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+const (
+	// MaxCeremonyKeys lets a dealing fit one envelope, and the key IDs one entry.
+	MaxCeremonyKeys = 1000
+	// MaxOpenCeremonies bounds the dealings that a signer holds in memory.
+	MaxOpenCeremonies = 4
+
+	// minDealers exceeds the number of compromised parties that any key tolerates.
+	minDealers = protocol.Quorum
+	// maxAccusers is the number of complaints that a dealer may answer. One more
+	// includes an honest accuser, and so proves that the dealer cheated.
+	maxAccusers = protocol.MaxFaulty
+
+	formatVersion = 1
+)
+
+// Ceremony holds the parameters of one run of the protocol, from its start entry.
+type Ceremony struct {
+	ID uint64
+	// Epoch is 0 for key generation. Other values are reserved for share refresh.
+	Epoch    uint32
+	IsLogKey bool
+	// KeyIDs is empty for the log key.
+	KeyIDs []string
+	// Context is a hash of the cluster ID and the start entry. Every signature,
+	// proof and ciphertext of the ceremony is bound to it.
+	Context protocol.Digest
+}
+
+// GetKeyCount returns the number of keys that the ceremony generates.
+func (c *Ceremony) GetKeyCount() int {
+	if c.IsLogKey {
+		return 1
+	}
+	return len(c.KeyIDs)
+}
+
+// GetThreshold returns the number of shares that a signature needs.
+func (c *Ceremony) GetThreshold() int {
+	if c.IsLogKey {
+		return protocol.LogThreshold
+	}
+	return protocol.PayoutThreshold
+}
+
+// getRequiredHolders returns the number of acknowledgements that activate the
+// keys: enough to leave a threshold of honest holders.
+func (c *Ceremony) getRequiredHolders() int { return c.GetThreshold() + protocol.MaxFaulty }
+
+// getSharesSize returns the size of one party's shares of all keys.
+func (c *Ceremony) getSharesSize() int { return c.GetKeyCount() * curve.ScalarSize }
+
+// getKeyCommitmentsSize returns the size of one frost.GroupKey's Commitments.
+func (c *Ceremony) getKeyCommitmentsSize() int { return c.GetThreshold() * curve.CompressedSize }
+
+// getPayloadSize returns the only valid payload size for a message of the given
+// type. For a dealing, it fixes the number of commitments of every key.
+func (c *Ceremony) getPayloadSize(messageType EntryType) int {
+	switch messageType {
+	case TypeDealing:
+		return c.GetKeyCount()*c.getContributionSize() + protocol.PartyCount*(c.getSharesSize()+hpkeOverhead) + seedSize + hpkeOverhead
+	case TypeAnswer:
+		return c.getSharesSize()
+	case TypeAcknowledgement:
+		return keyCountSize + c.GetKeyCount()*(curve.CompressedSize+c.getKeyCommitmentsSize())
+	default:
+		return 0
+	}
+}

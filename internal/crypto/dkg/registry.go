@@ -1,0 +1,247 @@
+package dkg
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/status"
+)
+
+// Effects is what the state machine must do after a call to the Registry: log
+// Records in order, then one key activation entry for each activated payout key.
+type Effects struct {
+	Records       []Record
+	Activations   []Activation
+	HolderUpdates []HolderUpdate
+}
+
+func (e *Effects) addEntry(entry []byte) { e.Records = append(e.Records, Record{Entry: entry}) }
+
+// Record is a log entry. Its attachment is a range of the applied message's
+// body; a length of 0 means none.
+type Record struct {
+	Entry                              []byte
+	AttachmentOffset, AttachmentLength int
+}
+
+// Activation reports the keys of a ceremony that succeeded.
+type Activation struct {
+	CeremonyID uint64
+	IsLogKey   bool
+	// KeyIDs names Keys. It is empty for the log key.
+	KeyIDs  []string
+	Keys    []frost.GroupKey
+	Holders protocol.PartySet
+}
+
+// HolderUpdate reports the complete, larger set of holders of a ceremony's keys.
+type HolderUpdate struct {
+	CeremonyID uint64
+	Holders    protocol.PartySet
+}
+
+// Registry is the replicated state of key generation. It is deterministic and
+// does no curve arithmetic. Its read-only methods may run concurrently with each
+// other, but not with CreateKeys, Apply or Advance.
+type Registry struct {
+	genesis *protocol.Genesis
+	state   registryState
+	// pendingKeyIDs indexes the key IDs of state.Open and state.Queue.
+	pendingKeyIDs map[string]bool
+}
+
+// registryState is the content of a snapshot.
+type registryState struct {
+	Version        int
+	LastCeremonyID uint64
+	// Open is in ascending order of ceremony ID.
+	Open []*tally
+	// Queue holds the key IDs that wait for a ceremony, oldest first.
+	Queue []string
+	// Incomplete holds the activated ceremonies that lack a holder, by ID.
+	Incomplete map[uint64]activatedCeremony
+}
+
+// activatedCeremony holds what a late acknowledgement must match.
+type activatedCeremony struct {
+	Context, Result  protocol.Digest
+	Round            uint8
+	Dealers, Holders protocol.PartySet
+}
+
+// NewRegistry returns the state before the first block. The first call to
+// Advance starts the log key's ceremony.
+func NewRegistry(genesis *protocol.Genesis) *Registry {
+	state := registryState{Version: formatVersion, Incomplete: make(map[uint64]activatedCeremony)}
+	return &Registry{genesis: genesis, state: state, pendingKeyIDs: make(map[string]bool)}
+}
+
+// CreateKeys queues the generation of payout keys. The caller passes valid names
+// that are not active yet; CreateKeys skips an invalid or a pending one.
+func (r *Registry) CreateKeys(timestampMS uint64, keyIDs []string) (effects Effects) {
+	for _, keyID := range keyIDs {
+		if !r.pendingKeyIDs[keyID] && protocol.ValidateName("key_id", keyID) == nil {
+			r.pendingKeyIDs[keyID] = true
+			r.state.Queue = append(r.state.Queue, keyID)
+		}
+	}
+	r.startQueuedCeremonies(timestampMS, &effects)
+	return effects
+}
+
+// IsPending reports whether keyID is queued or belongs to an open ceremony.
+func (r *Registry) IsPending(keyID string) bool { return r.pendingKeyIDs[keyID] }
+
+// Admit returns an error if Apply would ignore m now. It changes nothing.
+func (r *Registry) Admit(m *Message) error {
+	if t := r.findOpenCeremony(m.CeremonyID); t != nil {
+		return t.admitMessage(m)
+	}
+	a, found := r.state.Incomplete[m.CeremonyID]
+	if !found || m.Type != TypeAcknowledgement || a.Holders.Contains(m.Sender) {
+		return fmt.Errorf("%v of %v is for ceremony %d, which is not open", m.Type, m.Sender, m.CeremonyID)
+	}
+	if m.Context != a.Context || m.Round != a.Round || m.Dealers != a.Dealers || m.Digest != a.Result {
+		return fmt.Errorf("%v of %v does not match the activation of ceremony %d", m.Type, m.Sender, m.CeremonyID)
+	}
+	return nil
+}
+
+// Apply logs m and whatever follows from it, or ignores it if Admit fails.
+func (r *Registry) Apply(timestampMS uint64, m *Message) (effects Effects) {
+	if r.Admit(m) != nil {
+		return effects
+	}
+	record := Record{Entry: append(encodeEntryHeader(m.Type, timestampMS), m.signedHeader...)}
+	if m.Type == TypeDealing || m.Type == TypeAnswer {
+		record.AttachmentOffset, record.AttachmentLength = signedHeaderSize, len(m.Payload)
+	}
+	effects.Records = append(effects.Records, record)
+
+	t := r.findOpenCeremony(m.CeremonyID)
+	if t == nil {
+		activated := r.state.Incomplete[m.CeremonyID]
+		activated.Holders = activated.Holders.With(m.Sender)
+		r.setHolders(m.CeremonyID, activated)
+		effects.HolderUpdates = append(effects.HolderUpdates, HolderUpdate{m.CeremonyID, activated.Holders})
+		return effects
+	}
+	t.addMessage(timestampMS, m)
+	if m.Type != TypeAcknowledgement {
+		r.advanceCeremony(timestampMS, t, &effects)
+	} else if holders := t.getMatchingParties(m.Digest); holders.Count() >= t.getRequiredHolders() {
+		r.activateKeys(timestampMS, t, m, holders, &effects)
+	}
+	return effects
+}
+
+// Advance applies the timeouts. Call it once per block, before its envelopes.
+func (r *Registry) Advance(timestampMS uint64) (effects Effects) {
+	for _, t := range slices.Clone(r.state.Open) {
+		r.advanceCeremony(timestampMS, t, &effects)
+	}
+	r.startQueuedCeremonies(timestampMS, &effects)
+	return effects
+}
+
+// ListCeremonies describes the open ceremonies. Keys that wait for one appear as
+// a last element with ID 0 and phase "queued".
+func (r *Registry) ListCeremonies() (ceremonies []status.Ceremony) {
+	for _, t := range r.state.Open {
+		phase, waitingFor := t.getPhase()
+		ceremony := status.Ceremony{ID: t.ID, KeyCount: t.GetKeyCount(), Phase: phase}
+		for _, party := range waitingFor.Members() {
+			ceremony.WaitingFor = append(ceremony.WaitingFor, party.String())
+		}
+		ceremonies = append(ceremonies, ceremony)
+	}
+	if len(r.state.Queue) > 0 {
+		ceremonies = append(ceremonies, status.Ceremony{KeyCount: len(r.state.Queue), Phase: "queued", WaitingFor: []string{}})
+	}
+	return ceremonies
+}
+
+func (r *Registry) findOpenCeremony(id uint64) *tally {
+	for _, t := range r.state.Open {
+		if t.ID == id {
+			return t
+		}
+	}
+	return nil
+}
+
+func (r *Registry) closeCeremony(t *tally) {
+	r.state.Open = slices.DeleteFunc(r.state.Open, func(open *tally) bool { return open == t })
+}
+
+func (r *Registry) startQueuedCeremonies(timestampMS uint64, effects *Effects) {
+	if r.state.LastCeremonyID == 0 {
+		r.startCeremony(timestampMS, nil, 0, effects)
+	}
+	for len(r.state.Queue) > 0 && len(r.state.Open) < MaxOpenCeremonies {
+		keyCount := min(len(r.state.Queue), MaxCeremonyKeys)
+		r.startCeremony(timestampMS, slices.Clone(r.state.Queue[:keyCount]), 0, effects)
+		if r.state.Queue = r.state.Queue[keyCount:]; len(r.state.Queue) == 0 {
+			r.state.Queue = nil
+		}
+	}
+}
+
+// startCeremony opens a ceremony for keyIDs, or for the log key if there are none.
+func (r *Registry) startCeremony(timestampMS uint64, keyIDs []string, restartCount uint32, effects *Effects) {
+	r.state.LastCeremonyID++
+	t := &tally{
+		Ceremony:          Ceremony{ID: r.state.LastCeremonyID, IsLogKey: len(keyIDs) == 0, KeyIDs: keyIDs},
+		RestartCount:      restartCount,
+		DealingDeadlineMS: computeDeadline(timestampMS, dealingTimeout, 0),
+	}
+	t.resetStallDeadline(timestampMS)
+	entry := encodeStart(timestampMS, &t.Ceremony)
+	t.Context = computeContext(r.genesis, entry)
+	r.state.Open = append(r.state.Open, t)
+	effects.addEntry(entry)
+}
+
+func (r *Registry) advanceCeremony(timestampMS uint64, t *tally, effects *Effects) {
+	t.excludeDealers(timestampMS, effects)
+	t.selectDealers(timestampMS, effects)
+	if t.isStalled(timestampMS) {
+		_, waitingFor := t.getPhase()
+		effects.addEntry(encodeDecision(TypeAbort, timestampMS, t.ID, Abort{waitingFor | t.Excluded}))
+		r.closeCeremony(t)
+		r.startCeremony(timestampMS, t.KeyIDs, t.RestartCount+1, effects)
+	}
+}
+
+// activateKeys takes the keys from m, the last acknowledgement needed. At least
+// four honest parties computed the same bytes.
+func (r *Registry) activateKeys(timestampMS uint64, t *tally, m *Message, holders protocol.PartySet, effects *Effects) {
+	publicKeys, commitments := splitResult(m.Payload)
+	outcome := Outcome{Round: m.Round, Dealers: m.Dealers, Holders: holders, CommitmentsDigest: sha256.Sum256(commitments)}
+	effects.Records = append(effects.Records, Record{
+		Entry:            append(encodeDecision(TypeActivation, timestampMS, t.ID, outcome), publicKeys...),
+		AttachmentOffset: signedHeaderSize + len(m.Payload) - len(commitments),
+		AttachmentLength: len(commitments),
+	})
+	effects.Activations = append(effects.Activations, Activation{
+		CeremonyID: t.ID, IsLogKey: t.IsLogKey, KeyIDs: t.KeyIDs, Holders: holders,
+		Keys: t.decodeGroupKeys(publicKeys, slices.Clone(commitments)),
+	})
+	for _, keyID := range t.KeyIDs {
+		delete(r.pendingKeyIDs, keyID)
+	}
+	r.setHolders(t.ID, activatedCeremony{Context: t.Context, Result: m.Digest, Round: m.Round, Dealers: m.Dealers, Holders: holders})
+	r.closeCeremony(t)
+	r.startQueuedCeremonies(timestampMS, effects)
+}
+
+func (r *Registry) setHolders(ceremonyID uint64, activated activatedCeremony) {
+	if activated.Holders == protocol.AllParties {
+		delete(r.state.Incomplete, ceremonyID)
+	} else {
+		r.state.Incomplete[ceremonyID] = activated
+	}
+}

@@ -1,0 +1,151 @@
+package dkg
+
+import (
+	"slices"
+
+	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+type verdict uint8
+
+const (
+	verdictUnknown verdict = iota
+	verdictValid
+	verdictInvalid
+)
+
+func (p *Participant) signMessage(c *openCeremony, header Header, payload []byte) []byte {
+	header.Sender, header.CeremonyID, header.Context = p.self, c.ID, c.Context
+	return SignMessage(p.genesis, p.signerKey, header, payload)
+}
+
+// listOwedMessages returns this party's dealing, answers, complaints and
+// acknowledgement, as far as c lacks them.
+func (p *Participant) listOwedMessages(c *openCeremony) ([][]byte, error) {
+	dealing, err := p.getOwedDealing(c)
+	if err != nil {
+		return nil, err
+	}
+	answers, err := p.listOwedAnswers(c)
+	if err != nil {
+		return nil, err
+	}
+	complaints := p.listOwedComplaints(c)
+	acknowledgement, err := p.getOwedAcknowledgement(c)
+	if err != nil {
+		return nil, err
+	}
+	messages := slices.Concat([][]byte{dealing}, answers, complaints, [][]byte{acknowledgement})
+	return slices.DeleteFunc(messages, func(message []byte) bool { return message == nil }), nil
+}
+
+// getOwedDealing returns nil if no dealing is owed. Each signer of a party
+// creates a different dealing, and the first one in the log counts.
+func (p *Participant) getOwedDealing(c *openCeremony) ([]byte, error) {
+	if c.dealings[p.self-1] != nil {
+		c.ownDealing = nil
+		return nil, nil
+	}
+	if c.isSelected {
+		return nil, nil
+	}
+	if c.ownDealing == nil {
+		payload, err := c.createDealing(p.genesis, p.self)
+		if err != nil {
+			return nil, err
+		}
+		c.ownDealing = p.signMessage(c, Header{Type: TypeDealing}, payload)
+	}
+	return c.ownDealing, nil
+}
+
+// listOwedAnswers is the only code that reveals shares. It reveals those of a
+// party that signed a complaint about this very dealing, and no others. An
+// honest party never accuses an honest dealer, so the adversary learns only
+// shares that were encrypted to it.
+func (p *Participant) listOwedAnswers(c *openCeremony) (answers [][]byte, err error) {
+	dealing := c.dealings[p.self-1]
+	if dealing == nil || dealing.isExcluded || dealing.accusers.Count() > maxAccusers {
+		return nil, nil
+	}
+	for _, accuser := range dealing.accusers.Members() {
+		if dealing.answers[accuser-1] != nil {
+			continue
+		}
+		seed, err := c.decryptAsRecipient(p.decryptionKey, seedDomain, p.self, p.self, dealing.SeedCiphertext)
+		if err != nil {
+			return nil, err
+		}
+		secrets := c.expandSeed(seed)
+		answers = append(answers, p.signMessage(c, Header{Type: TypeAnswer, Subject: accuser}, c.computeShares(secrets, accuser)))
+		clear(secrets)
+		clear(seed)
+	}
+	return answers, nil
+}
+
+// listOwedComplaints accuses each dealer whose dealing or answer is invalid. A
+// complaint holds only the dealing's digest, whatever its cause.
+func (p *Participant) listOwedComplaints(c *openCeremony) (complaints [][]byte) {
+	for _, dealer := range protocol.AllParties.Without(p.self).Members() {
+		dealing := c.dealings[dealer-1]
+		if dealing != nil && !dealing.isExcluded && !dealing.accusers.Contains(p.self) && !p.isDealerValid(c, dealer) {
+			complaints = append(complaints, p.signMessage(c, Header{Type: TypeComplaint, Subject: dealer, Digest: dealing.digest}, nil))
+		}
+	}
+	return complaints
+}
+
+// isDealerValid checks an observed dealing with this party's shares, and with
+// every share that the dealer has revealed.
+func (p *Participant) isDealerValid(c *openCeremony, dealer protocol.PartyID) bool {
+	dealing := c.dealings[dealer-1]
+	for _, recipient := range protocol.AllParties.Members() {
+		if recipient != p.self && dealing.answers[recipient-1] == nil {
+			continue
+		}
+		cached := &dealing.verdicts[recipient-1]
+		if *cached == verdictUnknown {
+			*cached = verdictInvalid
+			shares, err := p.readShares(c, dealer, recipient)
+			if err == nil && c.verifyDealing(dealing.Dealing, dealer, recipient, shares) == nil {
+				*cached = verdictValid
+			}
+			clear(shares)
+		}
+		if *cached == verdictInvalid {
+			return false
+		}
+	}
+	return true
+}
+
+// getOwedAcknowledgement returns nil unless this party has verified every
+// dealing and every answer that the current selection lists.
+func (p *Participant) getOwedAcknowledgement(c *openCeremony) ([]byte, error) {
+	if !c.isSelected || c.acknowledgedRound >= c.selection.Round {
+		return nil, nil
+	}
+	var dealings []*Dealing
+	for _, dealer := range c.selection.Dealers.Members() {
+		dealing := c.dealings[dealer-1]
+		if dealing == nil || !dealing.hasAnswers(c.selection.Accusers[dealer-1]) || !p.isDealerValid(c, dealer) {
+			return nil, nil
+		}
+		dealings = append(dealings, dealing.Dealing)
+	}
+	if c.ownAcknowledgement == nil {
+		witnesses, err := c.sumCommitments(dealings)
+		if err != nil {
+			return nil, err
+		}
+		header := Header{Type: TypeAcknowledgement, Round: c.selection.Round, Dealers: c.selection.Dealers}
+		c.ownAcknowledgement = p.signMessage(c, header, encodeResult(frost.NewGroupKeys(witnesses, c.GetThreshold())))
+	}
+	return c.ownAcknowledgement, nil
+}
+
+func (d *observedDealing) hasAnswers(accusers protocol.PartySet) bool {
+	return !slices.ContainsFunc(accusers.Members(), func(accuser protocol.PartyID) bool { return d.answers[accuser-1] == nil })
+}

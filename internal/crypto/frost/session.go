@@ -1,0 +1,210 @@
+package frost
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"filippo.io/edwards25519"
+
+	"github.com/purlane/custody/internal/crypto/curve"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// Item is one message and the key to sign it with.
+type Item struct {
+	Key     *GroupKey
+	Message []byte
+}
+
+func (i *Item) getStatement() statement { return statement{&i.Key.PublicKey, i.Message} }
+
+// Session is a coordinator's attempt to sign one batch with one set of signers.
+// It is immutable, and retains the items and the commitments.
+type Session struct {
+	members     []protocol.PartyID
+	items       []Item
+	commitments [][]Commitment
+
+	signingPackage   []byte
+	transcripts      []transcript
+	groupCommitments []edwards25519.Point // D + ρ·E
+}
+
+// NewSession builds the signing package. commitments[k][i] is the commitment of
+// the k-th member of signers for items[i]. It takes a scalar multiplication for
+// each item, so callers run it in parallel.
+func NewSession(signers protocol.PartySet, items []Item, commitments [][]Commitment) (*Session, error) {
+	members, err := listSigners(signers)
+	if err != nil {
+		return nil, err
+	}
+	if len(commitments) != len(members) {
+		return nil, fmt.Errorf("got commitments of %d signers, expected %d", len(commitments), len(members))
+	}
+	for k, member := range members {
+		if len(commitments[k]) != len(items) {
+			return nil, fmt.Errorf("got %d commitments of %v for %d items", len(commitments[k]), member, len(items))
+		}
+	}
+	for i, item := range items {
+		if threshold := item.Key.GetThreshold(); threshold > len(members) {
+			return nil, fmt.Errorf("item %d needs %d signers, got %d", i, threshold, len(members))
+		}
+	}
+	s := &Session{members: members, items: items, commitments: commitments}
+	s.buildPackage(signers)
+	return s, nil
+}
+
+// buildPackage computes on witnesses, which yields a witness of R at no extra cost.
+func (s *Session) buildPackage(signers protocol.PartySet) {
+	witnesses := make([]edwards25519.Point, len(s.items)*packagePointCount)
+	sums := make([]edwards25519.Point, 2*len(s.items)) // D and E of each item
+	for j := range sums {
+		i, index := j/2, j%2
+		witness := witnesses[i*packagePointCount+index].Set(&s.commitments[0][i].witnesses[index])
+		for _, memberCommitments := range s.commitments[1:] {
+			witness.Add(witness, &memberCommitments[i].witnesses[index])
+		}
+		sums[j].MultByCofactor(witness)
+	}
+	encodedSums := curve.EncodeAll(sums)
+
+	s.transcripts, s.groupCommitments = make([]transcript, len(s.items)), make([]edwards25519.Point, len(s.items))
+	multiplier := curve.AcquireMultiplier()
+	defer multiplier.Release()
+	var hashes hasher
+	for i := range s.items {
+		t, item := &s.transcripts[i], witnesses[i*packagePointCount:]
+		t.bindingFactor = hashes.computeBindingFactor(signers, &encodedSums[2*i+hidingIndex], &encodedSums[2*i+bindingIndex], s.items[i].getStatement())
+		result := &item[resultIndex]
+		multiplier.AddTerm(&t.bindingFactor, &item[bindingIndex])
+		multiplier.TakeSum(result)
+		s.groupCommitments[i].MultByCofactor(result.Add(result, &item[hidingIndex]))
+	}
+
+	encodings := curve.EncodeAll(slices.Concat(witnesses, s.groupCommitments))
+	s.signingPackage = make([]byte, 0, len(s.items)*packageItemSize)
+	for j := range witnesses {
+		s.signingPackage = append(s.signingPackage, encodings[j][:]...)
+	}
+	for i := range s.items {
+		t := &s.transcripts[i]
+		t.encodedR = encodeGroupCommitment(&encodings[len(witnesses)+i])
+		t.challenge = hashes.computeChallenge(t.encodedR[:], s.items[i].getStatement())
+	}
+}
+
+// GetPackage returns the signing package for a signer; the caller must not
+// modify it. All signers get the same package.
+func (s *Session) GetPackage(protocol.PartyID) []byte { return s.signingPackage }
+
+// Aggregate returns a verified signature of SignatureSize bytes for each item.
+// shares[k] is the output of Sign for the k-th member. verifier caches the keys.
+//
+// On any failure err is not nil and signatures is nil. culprits then holds
+// exactly the members with an invalid share; it is empty if the fault lies with
+// the caller's own input.
+func (s *Session) Aggregate(verifier *Verifier, shares [][]byte) (signatures []byte, culprits protocol.PartySet, err error) {
+	if len(shares) != len(s.members) {
+		return nil, 0, fmt.Errorf("got shares of %d signers, expected %d", len(shares), len(s.members))
+	}
+	if responses, ok := s.sumShares(shares); ok && !s.hasCancelledCommitments() {
+		batch := newSignatureBatch(len(s.items))
+		for i, item := range s.items {
+			publicKey, err := verifier.decodePublicKey(&item.Key.PublicKey)
+			if err != nil {
+				return nil, 0, fmt.Errorf("key %x: %w", item.Key.PublicKey, err)
+			}
+			batch.addSignature(&responses[i], &s.groupCommitments[i], &s.transcripts[i].challenge, publicKey)
+		}
+		if batch.verifySignatures() {
+			return s.encodeSignatures(responses), 0, nil
+		}
+	}
+	if culprits, err = s.findCulprits(shares); err != nil {
+		return nil, 0, err
+	}
+	if culprits == 0 {
+		return nil, 0, errors.New("a signature is invalid although all shares are valid")
+	}
+	return nil, culprits, fmt.Errorf("invalid signature shares from %v", culprits)
+}
+
+// hasCancelledCommitments reports whether G stands in for some R. The equation
+// for D + ρ·E then says nothing about the signature.
+func (s *Session) hasCancelledCommitments() bool {
+	return slices.ContainsFunc(s.transcripts, func(t transcript) bool { return t.encodedR == encodedGenerator })
+}
+
+// sumShares returns z for each item, or false if a share is malformed.
+func (s *Session) sumShares(shares [][]byte) ([]edwards25519.Scalar, bool) {
+	responses := make([]edwards25519.Scalar, len(s.items))
+	var share edwards25519.Scalar
+	for _, memberShares := range shares {
+		for i := range responses {
+			if !s.decodeShare(&share, memberShares, i) {
+				return nil, false
+			}
+			responses[i].Add(&responses[i], &share)
+		}
+	}
+	return responses, true
+}
+
+func (s *Session) decodeShare(share *edwards25519.Scalar, memberShares []byte, itemIndex int) bool {
+	if len(memberShares) != len(s.items)*ShareSize {
+		return false
+	}
+	_, err := share.SetCanonicalBytes(memberShares[itemIndex*ShareSize:][:ShareSize])
+	return err == nil
+}
+
+// findCulprits checks the shares, zᵢ·G = Dᵢ + ρ·Eᵢ + c·λᵢ·PKᵢ, as one batch per member.
+func (s *Session) findCulprits(shares [][]byte) (culprits protocol.PartySet, err error) {
+	batches := make([]*curve.Batch, len(s.members))
+	lagrange := make([]*edwards25519.Scalar, len(s.members))
+	for k, member := range s.members {
+		batches[k], lagrange[k] = curve.NewBatch(), computeLagrangeCoefficient(s.members, member)
+	}
+	var share, scalar edwards25519.Scalar
+	var point edwards25519.Point
+	for i, item := range s.items {
+		keyCommitments, err := item.Key.decodeCommitments()
+		if err != nil {
+			return 0, err
+		}
+		if [32]byte(keyCommitments[0].Bytes()) != item.Key.PublicKey {
+			return 0, fmt.Errorf("key %x does not match its commitments", item.Key.PublicKey)
+		}
+		for k, member := range s.members {
+			if !s.decodeShare(&share, shares[k], i) {
+				culprits = culprits.With(member)
+				continue
+			}
+			witnesses := &s.commitments[k][i].witnesses
+			weight, publicShare := batches[k].AddEquation(&share), curve.EvaluateCommitments(keyCommitments, uint8(member))
+			batches[k].AddTerm(&weight, point.MultByCofactor(&witnesses[hidingIndex]))
+			batches[k].AddTerm(scalar.Multiply(&weight, &s.transcripts[i].bindingFactor), point.MultByCofactor(&witnesses[bindingIndex]))
+			scalar.Multiply(&weight, &s.transcripts[i].challenge)
+			batches[k].AddTerm(scalar.Multiply(&scalar, lagrange[k]), &publicShare)
+		}
+	}
+	for k, member := range s.members {
+		if !batches[k].Verify() {
+			culprits = culprits.With(member)
+		}
+	}
+	return culprits, nil
+}
+
+func (s *Session) encodeSignatures(responses []edwards25519.Scalar) []byte {
+	signatures := make([]byte, 0, len(responses)*SignatureSize)
+	for i := range responses {
+		signatures = append(signatures, s.transcripts[i].encodedR[:]...)
+		signatures = append(signatures, responses[i].Bytes()...)
+		signatures = append(signatures, s.signingPackage[i*packageItemSize+resultIndex*curve.AffineSize:][:curve.AffineSize]...)
+	}
+	return signatures
+}

@@ -1,0 +1,120 @@
+package delayproxy
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/purlane/custody/internal/platform/wait"
+)
+
+const (
+	// Consecutive reads share a slab, so a small message costs no allocation.
+	slabSize    = 256 << 10
+	minReadSize = 16 << 10
+	// A pipe holds minWindow bytes plus its delay's worth of windowRate, like a
+	// TCP window. A receiver that stops reading therefore blocks the sender.
+	minWindow       = 1 << 20
+	windowRate      = 400 << 20 // bytes per second
+	maxQueuedChunks = 8192
+)
+
+var slabPool = sync.Pool{New: func() any { return new([slabSize]byte) }}
+
+// chunk is the result of one read. Empty data marks the end of the stream.
+type chunk struct {
+	data    []byte
+	dueTime time.Time
+	// finishedSlab is the slab of data, if no later chunk uses it.
+	finishedSlab *[slabSize]byte
+}
+
+// pipe carries one direction of one connection.
+type pipe struct {
+	proxy               *Proxy
+	gate                *gate
+	source, destination *net.TCPConn
+	chunks              chan chunk
+	queuedBytes         atomic.Int64
+	written             chan struct{} // signals that queuedBytes decreased
+}
+
+func newPipe(proxy *Proxy, direction Direction, source, destination *net.TCPConn) *pipe {
+	return &pipe{
+		proxy: proxy, gate: &proxy.gates[direction], source: source, destination: destination,
+		chunks: make(chan chunk, maxQueuedChunks), written: make(chan struct{}, 1),
+	}
+}
+
+// forwardBytes returns when the end of the stream is delivered, the destination fails or
+// ctx ends. The opposite pipe reports a failed destination to the source.
+func (p *pipe) forwardBytes(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	var reader sync.WaitGroup
+	reader.Go(func() { p.readChunks(ctx) })
+	p.writeChunks(ctx)
+	cancel()
+	_ = p.source.SetReadDeadline(time.Now())
+	reader.Wait()
+}
+
+func (p *pipe) readChunks(ctx context.Context) {
+	var slab *[slabSize]byte
+	var unused []byte
+	for {
+		for p.queuedBytes.Load() > minWindow+int64(p.proxy.getDelay().Seconds()*windowRate) {
+			select {
+			case <-p.written:
+			case <-ctx.Done():
+				return
+			}
+		}
+		if len(unused) < minReadSize {
+			slab = slabPool.Get().(*[slabSize]byte)
+			unused = slab[:]
+		}
+		// A TCP read returns either bytes or an error, and any error ends the stream.
+		size, _ := p.source.Read(unused)
+		next := chunk{data: unused[:size], dueTime: time.Now().Add(p.proxy.getDelay())}
+		if unused = unused[size:]; len(unused) < minReadSize {
+			next.finishedSlab = slab
+		}
+		p.queuedBytes.Add(int64(size))
+		select {
+		case p.chunks <- next:
+		case <-ctx.Done():
+			return
+		}
+		if size == 0 {
+			return
+		}
+	}
+}
+
+func (p *pipe) writeChunks(ctx context.Context) {
+	for {
+		var next chunk
+		select {
+		case next = <-p.chunks:
+		case <-ctx.Done():
+			return
+		}
+		if wait.SleepUntil(ctx, next.dueTime) != nil || p.gate.waitUntilOpen(ctx) != nil {
+			return
+		}
+		if len(next.data) == 0 {
+			_ = p.destination.CloseWrite()
+			return
+		}
+		if _, err := p.destination.Write(next.data); err != nil {
+			return
+		}
+		if next.finishedSlab != nil {
+			slabPool.Put(next.finishedSlab)
+		}
+		p.queuedBytes.Add(-int64(len(next.data)))
+		wait.SendSignal(p.written)
+	}
+}

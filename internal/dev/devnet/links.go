@@ -1,0 +1,97 @@
+package devnet
+
+import (
+	"time"
+
+	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/dev/delayproxy"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// Clients is the node that stands for the gateway and every SDK.
+const Clients protocol.PartyID = 0
+
+// maxRoundTrip keeps the TCP and TLS handshakes inside the transport's timeout.
+const maxRoundTrip = 500 * time.Millisecond
+
+// links holds, at [from][to], the proxy through which node from dials party to.
+// The proxies of Clients listen on the genesis addresses, so that any SDK uses
+// them; without Options.LinkProxies the parties share them too.
+type links [protocol.PartyCount + 1][protocol.PartyCount + 1]*delayproxy.Proxy
+
+func (l *links) startProxies(ports portRange, options *Options) error {
+	for _, to := range protocol.AllParties.Members() {
+		for from := range protocol.PartyID(len(l)) {
+			address := "127.0.0.1:0"
+			if from == Clients {
+				address = ports.getPartyAddress(to, replicaOffset)
+			} else if from == to || !options.LinkProxies {
+				continue
+			}
+			proxy, err := delayproxy.Listen(address, ports.getAddress(proxiedOffset+int(to)))
+			if err != nil {
+				return err
+			}
+			proxy.SetRoundTrip(options.RoundTrip)
+			l[from][to] = proxy
+		}
+	}
+	return nil
+}
+
+func (l *links) getPartyAddresses(from protocol.PartyID) config.PartyAddresses {
+	addresses := make(config.PartyAddresses)
+	for to, proxy := range l[from] {
+		if proxy != nil {
+			addresses[protocol.PartyID(to).String()] = proxy.GetAddress()
+		}
+	}
+	return addresses
+}
+
+func (l *links) closeProxies() {
+	for from := range l {
+		for _, proxy := range l[from] {
+			if proxy != nil {
+				proxy.Close()
+			}
+		}
+	}
+}
+
+// visitProxies calls visit for each proxy between the nodes from and to, with
+// the direction in which it carries bytes from from to to.
+func (n *Network) visitProxies(from, to protocol.PartyID, visit func(*delayproxy.Proxy, delayproxy.Direction)) {
+	if !n.options.LinkProxies {
+		panic("devnet: changing a link requires Options.LinkProxies")
+	}
+	if proxy := n.links[from][to]; proxy != nil {
+		visit(proxy, delayproxy.Upstream)
+	}
+	if proxy := n.links[to][from]; proxy != nil {
+		visit(proxy, delayproxy.Downstream)
+	}
+}
+
+// SetRoundTrip changes the delay between two nodes, each a party or Clients.
+// It requires Options.LinkProxies.
+func (n *Network) SetRoundTrip(first, second protocol.PartyID, roundTrip time.Duration) {
+	n.visitProxies(first, second, func(proxy *delayproxy.Proxy, _ delayproxy.Direction) { proxy.SetRoundTrip(roundTrip) })
+}
+
+// SetBlackholed stops or resumes everything that node from sends to node to,
+// whichever of them dialed. It requires Options.LinkProxies.
+func (n *Network) SetBlackholed(from, to protocol.PartyID, isBlackholed bool) {
+	n.visitProxies(from, to, func(proxy *delayproxy.Proxy, direction delayproxy.Direction) {
+		proxy.SetBlackholed(direction, isBlackholed)
+	})
+}
+
+// SetIsolated blackholes or heals both directions between party id and every
+// other node, Clients included. It requires Options.LinkProxies.
+func (n *Network) SetIsolated(id protocol.PartyID, isIsolated bool) {
+	for other := range protocol.PartyID(len(n.links)) {
+		n.SetBlackholed(id, other, isIsolated)
+		n.SetBlackholed(other, id, isIsolated)
+	}
+}

@@ -1,0 +1,45 @@
+package loadgen
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+
+	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/verify/audit"
+	"github.com/purlane/custody/internal/verify/logclient"
+	"github.com/purlane/custody/receipt"
+)
+
+// CheckTarget returns an error unless target can reach a quorum. It logs
+// nothing, and leaves the target's connections open for the run.
+func CheckTarget(ctx context.Context, target Target) error {
+	_, err := target.GetReceipt(ctx, rand.Text())
+	if problem := client.AsError(err); problem != nil && problem.Code != client.CodeNotFound {
+		return fmt.Errorf("target is not ready: %w", err)
+	}
+	return nil
+}
+
+// ListKeyIDs returns the IDs of the first maxCount keys that are not frozen.
+func ListKeyIDs(ctx context.Context, policy *receipt.Policy, maxCount int) (keyIDs []string, err error) {
+	log, err := logclient.New(policy, logclient.Options{})
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	target, err := audit.SelectTarget(ctx, log, nil)
+	if err != nil {
+		return nil, fmt.Errorf("list keys: %w", err)
+	}
+	keys, err := log.ListKeys(ctx, target.Checkpoint.Checkpoint)
+	if err != nil {
+		return nil, fmt.Errorf("list keys: %w", err)
+	}
+	for _, key := range keys {
+		if !key.Frozen && len(keyIDs) < maxCount {
+			keyIDs = append(keyIDs, key.KeyID)
+		}
+	}
+	return keyIDs, nil
+}

@@ -1,0 +1,160 @@
+// Package gatewayclient calls the gateway's HTTP API with the signatures of the
+// SDK. It does not verify receipts: the caller does, with a receipt.Verifier.
+package gatewayclient
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/platform/descriptors"
+	"github.com/purlane/custody/receipt"
+)
+
+const (
+	// callTimeout covers the gateway's 10 seconds and the transfer of a large batch.
+	callTimeout = 60 * time.Second
+	// maxConnections is below the 28,232 ephemeral ports of a default Linux host.
+	maxConnections = 24000
+	// maxResponseSize exceeds the answer to a 64 MiB batch of 15,000 requests.
+	maxResponseSize = 256 << 20
+	maxProblemSize  = 64 << 10
+)
+
+// allowInvalidUTF8 lets the gateway refuse one bad ID without failing its batch.
+var allowInvalidUTF8 = jsontext.AllowInvalidUTF8(true)
+
+// Client calls one gateway. It is safe for concurrent use, never retries, and
+// returns only errors of type *client.Error.
+type Client struct {
+	baseURL       string
+	authorization string
+	transport     *http.Transport
+	// callCount is at most transport.MaxConnsPerHost, so that a call is refused
+	// at once instead of waiting for a connection.
+	callCount atomic.Int64
+}
+
+// New returns a client of the gateway at baseURL. An https URL is verified
+// against the system's roots, which SSL_CERT_FILE can replace.
+func New(baseURL, token string) *Client { return NewWithTLS(baseURL, token, nil) }
+
+// NewWithTLS is New with a TLS configuration.
+func NewWithTLS(baseURL, token string, tlsConfig *tls.Config) *Client {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	limit := descriptors.GetConnectionLimit(maxConnections)
+	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost, transport.MaxIdleConns = limit, limit, limit
+	transport.DisableCompression = true
+	transport.TLSClientConfig = tlsConfig
+	return &Client{
+		baseURL:       strings.TrimRight(baseURL, "/"),
+		authorization: "Bearer " + strings.TrimSpace(token),
+		transport:     transport,
+	}
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() { c.transport.CloseIdleConnections() }
+
+// Sign calls POST /v1/sign.
+func (c *Client) Sign(ctx context.Context, request client.Request) (*receipt.Receipt, error) {
+	body, err := json.Marshal(&request, allowInvalidUTF8)
+	if err != nil {
+		return nil, client.Errorf(client.CodeInvalidRequest, "encode request: %w", err)
+	}
+	return c.requestReceipt(ctx, http.MethodPost, "/v1/sign", body)
+}
+
+// GetReceipt calls GET /v1/receipts/{request_id}.
+func (c *Client) GetReceipt(ctx context.Context, requestID string) (*receipt.Receipt, error) {
+	// Escaped dots keep a proxy from resolving the IDs "." and ".." as path segments.
+	return c.requestReceipt(ctx, http.MethodGet, "/v1/receipts/"+strings.ReplaceAll(url.PathEscape(requestID), ".", "%2E"), nil)
+}
+
+// SignBatch calls POST /v1/sign-batch. After an error with CodeUnavailable the
+// outcome of every request is unknown.
+func (c *Client) SignBatch(ctx context.Context, requests []client.Request) ([]client.Result, error) {
+	body, err := json.Marshal(map[string][]client.Request{"requests": requests}, allowInvalidUTF8)
+	if err != nil {
+		return nil, client.Errorf(client.CodeInvalidRequest, "encode requests: %w", err)
+	}
+	var response struct {
+		Results []client.Result `json:"results"`
+	}
+	if err := c.sendRequest(ctx, http.MethodPost, "/v1/sign-batch", body, func(input io.Reader) error {
+		return json.UnmarshalRead(input, &response)
+	}); err != nil {
+		return nil, err
+	}
+	if len(response.Results) != len(requests) {
+		return nil, client.Errorf(client.CodeUnavailable, "gateway returned %d results, expected %d", len(response.Results), len(requests))
+	}
+	for position, result := range response.Results {
+		if (result.Receipt == nil) == (result.Err == nil) {
+			return nil, client.Errorf(client.CodeUnavailable, "result %d of the gateway must have either a receipt or an error", position)
+		}
+	}
+	return response.Results, nil
+}
+
+func (c *Client) requestReceipt(ctx context.Context, method, path string, body []byte) (*receipt.Receipt, error) {
+	decoded := &receipt.Receipt{}
+	if err := c.sendRequest(ctx, method, path, body, func(input io.Reader) error { return json.UnmarshalRead(input, decoded) }); err != nil {
+		return nil, err
+	}
+	return decoded, nil
+}
+
+// sendRequest calls decode with the body of a response with status 200. It
+// follows no redirect.
+func (c *Client) sendRequest(ctx context.Context, method, path string, body []byte, decode func(io.Reader) error) *client.Error {
+	defer c.callCount.Add(-1)
+	if limit := c.transport.MaxConnsPerHost; c.callCount.Add(1) > int64(limit) {
+		return client.Errorf(client.CodeOverloaded, "this client has %d calls in progress, one for each connection; this call sent nothing", limit)
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, bytes.NewReader(body))
+	if err != nil {
+		return client.Errorf(client.CodeInvalidRequest, "gateway URL: %w", err)
+	}
+	if scheme := request.URL.Scheme; scheme != "http" && scheme != "https" {
+		return client.Errorf(client.CodeInvalidRequest, "gateway URL %q must start with http:// or https://", c.baseURL)
+	}
+	request.Header.Set("Authorization", c.authorization)
+	if body != nil {
+		request.Header.Set("Content-Type", "application/json")
+	}
+	response, err := c.transport.RoundTrip(request)
+	if err != nil {
+		return client.Errorf(client.CodeUnavailable, "%s %s: %w", method, request.URL.Redacted(), err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return readProblem(response)
+	}
+	if err := decode(io.LimitReader(response.Body, maxResponseSize)); err != nil {
+		return client.Errorf(client.CodeUnavailable, "decode the gateway's response: %w", err)
+	}
+	return nil
+}
+
+// readProblem treats any response other than a problem document, such as a
+// proxy's error page, as an unknown outcome.
+func readProblem(response *http.Response) *client.Error {
+	problem := &client.Error{}
+	if json.UnmarshalRead(io.LimitReader(response.Body, maxProblemSize), problem) != nil || problem.Code == "" {
+		return client.Errorf(client.CodeUnavailable, "%s answered with status %d and no problem document", response.Request.URL.Host, response.StatusCode)
+	}
+	return problem
+}

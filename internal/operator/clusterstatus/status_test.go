@@ -1,0 +1,62 @@
+package clusterstatus
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/status"
+)
+
+func TestTableSurvivesLyingParties(t *testing.T) {
+	genesis := new(protocol.Genesis)
+	for _, id := range protocol.AllParties.Members() {
+		report := status.Report{
+			Party: id, Ready: true, Recovery: "active", Height: 100, SignerCount: 1,
+			Peers:      []status.Peer{{Party: 7}},
+			Ceremonies: []status.Ceremony{{ID: 4, KeyCount: 10, Phase: "dealing", WaitingFor: []string{"party-7"}}},
+		}
+		switch id {
+		case 1:
+			report.Height, report.Recovery = 1<<60, "\x1b[2J\nparty-2\tready"
+			report.Peers = append(report.Peers, status.Peer{Party: 2, Connected: true, InvalidShares: 1}, status.Peer{Party: 200})
+		case 5:
+			report.Height, report.Stale, report.Ready = 60, true, false
+		case 6:
+			report.Party = 2
+		}
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if id == 7 {
+				http.Redirect(w, r, genesis.Party(2).PublicURL+"/status", http.StatusFound)
+				return
+			}
+			_ = json.NewEncoder(w).Encode(report)
+		}))
+		defer server.Close()
+		genesis.Party(id).PublicURL = server.URL
+	}
+
+	text := FetchCluster(t.Context(), genesis).FormatText(time.Now())
+	for _, expected := range []string{
+		`(?m)^party-2 +ready +active +100 +0 `,
+		`(?m)^party-5 +stale +active +60 +40 `,
+		`party-6: .* describes party-2, expected party-6`,
+		`party-7: .* status 302`,
+		`party-2: sent invalid shares, reported by party-1\n`,
+		`party-7: disconnected, reported by party-1, party-2, party-3, party-4, party-5\n`,
+		`ceremony 4 .*: dealing, waiting for party-7; reported by party-1, party-2, party-3, party-4, party-5\n`,
+		`4 of 7 parties are ready`,
+	} {
+		if !regexp.MustCompile(expected).MatchString(text) {
+			t.Errorf("output does not match %q:\n%s", expected, text)
+		}
+	}
+	if strings.Contains(text, "\x1b") || strings.Count(text, "\nparty-2") != 1 {
+		t.Errorf("a report controls the terminal:\n%q", text)
+	}
+}

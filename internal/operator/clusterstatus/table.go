@@ -1,0 +1,148 @@
+package clusterstatus
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/status"
+)
+
+const (
+	maxTextSize           = 200
+	maxCeremoniesPerParty = 10
+)
+
+// suspicions lists what one party can report about another.
+var suspicions = []struct {
+	description string
+	isReported  func(status.Peer) bool
+}{
+	{"disconnected", func(peer status.Peer) bool { return !peer.Connected }},
+	{"skipped as leader", func(peer status.Peer) bool { return peer.SkippedLeader }},
+	{"slow as signer", func(peer status.Peer) bool { return peer.SlowSigner }},
+	{"sent invalid shares", func(peer status.Peer) bool { return peer.InvalidShares > 0 }},
+}
+
+// FormatText returns a table of the parties, followed by their errors, their
+// suspicions of each other and their unfinished ceremonies.
+func (c *Cluster) FormatText(now time.Time) string {
+	var text bytes.Buffer
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "PARTY\tSTATE\tRECOVERY\tHEIGHT\tLAG\tBLOCK AGE\tENTRIES\tKEYS\tSIGNERS\tVERSION")
+	clusterHeight := c.getHeight()
+	var failures []string
+	for _, party := range c {
+		report := party.Report
+		if report == nil {
+			fmt.Fprintf(table, "%s\tunreachable%s\n", party.Party, strings.Repeat("\t-", 8))
+			failures = append(failures, fmt.Sprintf("%s: %s", party.Party, escapeText(party.Error)))
+			continue
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%s\t%d\t%d\t%d\t%s\n", party.Party, describeState(report), escapeText(report.Recovery),
+			report.Height, clusterHeight-min(report.Height, clusterHeight), formatBlockAge(report, now),
+			report.TreeSize, report.KeyCount, report.SignerCount, escapeText(report.Version))
+	}
+	table.Flush()
+	writeSection := func(title string, lines []string) {
+		if len(lines) > 0 {
+			fmt.Fprintf(&text, "\n%s:\n  %s\n", title, strings.Join(lines, "\n  "))
+		}
+	}
+	writeSection("Errors", failures)
+	writeSection(fmt.Sprintf("Suspicion (%d reporters include an honest party)", protocol.WeakQuorum), c.describeSuspicions())
+	writeSection("Unfinished ceremonies", c.DescribeCeremonies())
+	fmt.Fprintf(&text, "\n%d of %d parties are ready; signing needs %d.\n", c.GetReadyParties().Count(), protocol.PartyCount, protocol.Quorum)
+	return text.String()
+}
+
+// getHeight returns the third-highest reported height, which two Byzantine parties cannot
+// inflate. With fewer reports it returns the lowest.
+func (c *Cluster) getHeight() uint64 {
+	var heights []uint64
+	for _, party := range c {
+		if party.Report != nil {
+			heights = append(heights, party.Report.Height)
+		}
+	}
+	if len(heights) == 0 {
+		return 0
+	}
+	slices.Sort(heights)
+	return heights[max(0, len(heights)-protocol.WeakQuorum)]
+}
+
+func describeState(report *status.Report) string {
+	switch {
+	case report.Stale:
+		return "stale"
+	case !report.Ready:
+		return "not ready"
+	case report.SignerCount == 0:
+		return "no signer"
+	}
+	return "ready"
+}
+
+func formatBlockAge(report *status.Report, now time.Time) string {
+	if report.BlockTimestampMS == 0 {
+		return "-"
+	}
+	return now.Sub(time.UnixMilli(int64(report.BlockTimestampMS))).Round(100 * time.Millisecond).String()
+}
+
+func (c *Cluster) describeSuspicions() []string {
+	var lines []string
+	for _, suspect := range protocol.AllParties.Members() {
+		for _, suspicion := range suspicions {
+			isAccusation := func(peer status.Peer) bool { return peer.Party == suspect && suspicion.isReported(peer) }
+			var reporters protocol.PartySet
+			for _, party := range c {
+				if party.Party != suspect && party.Report != nil && slices.ContainsFunc(party.Report.Peers, isAccusation) {
+					reporters = reporters.With(party.Party)
+				}
+			}
+			if reporters != 0 {
+				lines = append(lines, fmt.Sprintf("%s: %s, reported by %s", suspect, suspicion.description, reporters))
+			}
+		}
+	}
+	return lines
+}
+
+// DescribeCeremonies returns one line for each distinct report of an unfinished
+// key generation ceremony, with the parties that it waits for.
+func (c *Cluster) DescribeCeremonies() []string {
+	var lines []string
+	reporters := make(map[string]protocol.PartySet)
+	for _, party := range c {
+		if party.Report == nil {
+			continue
+		}
+		ceremonies := party.Report.Ceremonies
+		for _, ceremony := range ceremonies[:min(len(ceremonies), maxCeremoniesPerParty)] {
+			line := fmt.Sprintf("ceremony %d (key count %d): %s, waiting for %s", ceremony.ID, ceremony.KeyCount,
+				escapeText(ceremony.Phase), cmp.Or(escapeText(strings.Join(ceremony.WaitingFor, ", ")), "no party"))
+			if reporters[line] == 0 {
+				lines = append(lines, line)
+			}
+			reporters[line] = reporters[line].With(party.Party)
+		}
+	}
+	for i, line := range lines {
+		lines[i] = fmt.Sprintf("%s; reported by %s", line, reporters[line])
+	}
+	return lines
+}
+
+// escapeText keeps a party's text from controlling the operator's terminal.
+func escapeText(text string) string {
+	quoted := strconv.QuoteToASCII(text[:min(len(text), maxTextSize)])
+	return strings.ReplaceAll(quoted[1:len(quoted)-1], `\"`, `"`)
+}

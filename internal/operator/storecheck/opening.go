@@ -1,0 +1,61 @@
+package storecheck
+
+import (
+	"fmt"
+
+	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/receipt"
+)
+
+// Opening discloses the message of a request entry. Anyone can check it against
+// the public entry at Index.
+type Opening struct {
+	Index       uint64 `json:"index"`
+	RequestID   string `json:"request_id"`
+	KeyID       string `json:"key_id"`
+	SubmitterID string `json:"submitter_id"`
+	Message     []byte `json:"message"`
+	Salt        []byte `json:"salt"`
+	Entry       []byte `json:"entry"`
+}
+
+// OpenEntry returns the salt and message of the request entry at index, after
+// checking them against its commitment.
+func OpenEntry(store *storage.Store, index uint64) (*Opening, error) {
+	if size := store.GetSize(); index >= size {
+		return nil, fmt.Errorf("index is %d, but the store has %d entries", index, size)
+	}
+	records, err := store.ReadRecords([]uint64{index})
+	if err != nil {
+		return nil, err
+	}
+	return openRecord(index, records[0])
+}
+
+// OpenRequest is OpenEntry for the entry of requestID.
+func OpenRequest(store *storage.Store, requestID string) (*Opening, error) {
+	index, found, err := store.FindRequest([]byte(requestID))
+	if err != nil {
+		return nil, err
+	}
+	if !found {
+		return nil, fmt.Errorf("request %q is not in the store", requestID)
+	}
+	return OpenEntry(store, index)
+}
+
+func openRecord(index uint64, record storage.Record) (*Opening, error) {
+	entry, err := receipt.ParseRequestEntry(record.Entry)
+	if err != nil {
+		return nil, fmt.Errorf("entry %d: %w", index, err)
+	}
+	saltSize := min(len(record.Attachment), receipt.SaltSize)
+	opening := &Opening{
+		Index: index, RequestID: string(entry.RequestID), KeyID: string(entry.KeyID), SubmitterID: string(entry.SubmitterID),
+		Message: record.Attachment[saltSize:], Salt: record.Attachment[:saltSize], Entry: record.Entry,
+	}
+	if err := entry.CheckRequest(opening.RequestID, opening.KeyID, opening.Salt, opening.Message); err != nil {
+		return nil, fmt.Errorf("entry %d: %w", index, err)
+	}
+	return opening, nil
+}

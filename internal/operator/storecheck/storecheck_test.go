@@ -1,0 +1,63 @@
+package storecheck
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/verify/logclient"
+	"github.com/purlane/custody/internal/verify/logclient/logtest"
+	"github.com/purlane/custody/receipt"
+)
+
+func TestCheckStore(t *testing.T) {
+	cluster := logtest.NewCluster(t)
+	published := cluster.NewLog().ExtendTo(1000, "a").Publish()
+	cluster.Serve(protocol.AllParties, published)
+	client := cluster.NewClient(logclient.Options{})
+	wrongCommitment, wrongChain := cluster.NewLog().ExtendTo(1000, "a"), cluster.NewLog().ExtendTo(1000, "a")
+	wrongCommitment.AddRequest("key-0", "new", func(entry *receipt.RequestEntry) { entry.Commitment[0] ^= 1 })
+	wrongChain.AddRequest("key-0", "new", func(entry *receipt.RequestEntry) { entry.PreviousIndex-- })
+	for name, test := range map[string]struct {
+		log      *logtest.Log
+		client   *logclient.Client
+		expected string
+	}{
+		"equal":            {cluster.NewLog().ExtendTo(1000, "a"), nil, "warnings: []"},
+		"ahead":            {cluster.NewLog().ExtendTo(1300, "a"), nil, "warnings: [the checkpoint does not cover the last 300"},
+		"behind":           {cluster.NewLog().ExtendTo(600, "a"), client, "warnings: [the store lacks the last 400"},
+		"behind, offline":  {cluster.NewLog().ExtendTo(600, "a"), nil, "error: the checkpoint has size 1000"},
+		"forked, ahead":    {cluster.NewLog().ExtendTo(1300, "b"), nil, "error: at size 1000 the store has root"},
+		"forked, behind":   {cluster.NewLog().ExtendTo(600, "b"), client, "error: at size 600 the store has root"},
+		"wrong commitment": {wrongCommitment, nil, "entry 1000: salt and message do not match"},
+		"wrong chain":      {wrongChain, nil, "error: entry 1000: previous_index"},
+	} {
+		test.log.Publish()
+		summary, err := CheckStore(t.Context(), test.log.Store, cluster.Policy, published.Checkpoint, test.client, nil)
+		outcome := fmt.Sprint("error: ", err)
+		if err == nil {
+			outcome = fmt.Sprint("warnings: ", summary.Warnings)
+		}
+		if !strings.Contains(outcome, test.expected) {
+			t.Errorf("%s: got %q, expected %q", name, outcome, test.expected)
+		}
+	}
+}
+
+func TestOpenEntry(t *testing.T) {
+	log := logtest.NewCluster(t).NewLog().ExtendTo(100, "a")
+	log.Publish()
+	opening, err := OpenRequest(log.Store, "a-90")
+	if err != nil || opening.Index != 90 || string(opening.Message) != "pay a-90" || string(opening.Salt) != "0000000000000090" {
+		t.Fatalf("got %+v and error %v", opening, err)
+	}
+	if _, err := OpenRequest(log.Store, "absent"); err == nil {
+		t.Error("opened an absent request")
+	}
+	for _, index := range []uint64{0, 100} {
+		if _, err := OpenEntry(log.Store, index); err == nil {
+			t.Errorf("opened entry %d, which is not a request", index)
+		}
+	}
+}

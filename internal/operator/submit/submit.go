@@ -1,0 +1,158 @@
+// Package submit sends an approved governance proposal to a cluster.
+package submit
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/platform/wait"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+const (
+	attemptTimeout = 3 * time.Second
+	retryDelay     = 100 * time.Millisecond
+)
+
+// RejectedError means that the cluster rejected the proposal, which can then
+// never take effect.
+type RejectedError struct{ Detail string }
+
+func (e *RejectedError) Error() string { return "cluster rejected the proposal: " + e.Detail }
+
+// decision is one party's statement about the proposal.
+type decision struct {
+	isApplied bool
+	index     uint64 // of the approvals entry
+	detail    string // of the rejection
+}
+
+type answer struct {
+	party    protocol.PartyID
+	decision decision
+	err      error // set if the party gave no decision
+}
+
+// Submit gets the proposal applied. It succeeds for a proposal that was applied
+// before, and retries until three parties give the same answer or ctx ends.
+func Submit(ctx context.Context, genesis *protocol.Genesis, proposal *governance.Proposal, approvals []governance.Approval) error {
+	_, err := SubmitAndGetIndex(ctx, genesis, proposal, approvals)
+	return err
+}
+
+// SubmitAndGetIndex is Submit, and also returns the index of the log entry at
+// which the proposal took effect.
+func SubmitAndGetIndex(ctx context.Context, genesis *protocol.Genesis, proposal *governance.Proposal, approvals []governance.Approval) (uint64, error) { //nolint:revive // It is named after Submit.
+	if _, err := governance.VerifyApprovals(genesis, proposal.Bytes, approvals); err != nil {
+		return 0, err
+	}
+	// The approvals authenticate the proposal, so any TLS key will do.
+	_, tlsKey, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return 0, fmt.Errorf("generate TLS key: %w", err)
+	}
+	identity, err := transport.NewIdentity(tlsKey)
+	if err != nil {
+		return 0, err
+	}
+	source := &envelopeSource{body: governance.MarshalBody(proposal, approvals)}
+	answers := make(chan answer)
+	var pollers sync.WaitGroup
+	defer pollers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, party := range protocol.AllParties.Members() {
+		endpoint := transport.Endpoint{Address: genesis.Party(party).Address, Key: genesis.Party(party).ReplicaKey}
+		pollers.Go(func() {
+			for ctx.Err() == nil {
+				decision, err := requestDecision(ctx, identity, endpoint, source.getEnvelope())
+				select {
+				case answers <- answer{party, decision, err}:
+				case <-ctx.Done():
+				}
+				if err == nil {
+					return
+				}
+				_ = wait.SleepFor(ctx, retryDelay)
+			}
+		})
+	}
+	return waitForDecision(ctx, answers)
+}
+
+// waitForDecision returns the first decision that includes an honest party's.
+func waitForDecision(ctx context.Context, answers <-chan answer) (uint64, error) {
+	supporters := map[decision]protocol.PartySet{}
+	var lastErrors [protocol.PartyCount]error
+	for {
+		select {
+		case <-ctx.Done():
+			return 0, fmt.Errorf("outcome is unknown, and it is safe to submit again: fewer than %d parties gave the same answer: %w",
+				protocol.WeakQuorum, errors.Join(context.Cause(ctx), errors.Join(lastErrors[:]...)))
+		case answer := <-answers:
+			if answer.err != nil {
+				lastErrors[answer.party-1] = fmt.Errorf("%s: %w", answer.party, answer.err)
+				continue
+			}
+			lastErrors[answer.party-1] = nil
+			supporters[answer.decision] = supporters[answer.decision].With(answer.party)
+			if supporters[answer.decision].Count() < protocol.WeakQuorum {
+				continue
+			}
+			if !answer.decision.isApplied {
+				return 0, &RejectedError{Detail: answer.decision.detail}
+			}
+			return answer.decision.index, nil
+		}
+	}
+}
+
+func requestDecision(ctx context.Context, identity *transport.Identity, endpoint transport.Endpoint, envelope []byte) (decision, error) {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	conn, err := identity.Dial(ctx, endpoint, transport.LaneClient)
+	if err != nil {
+		return decision{}, err
+	}
+	defer conn.Close()
+	conn.Send(&wire.ClientRequest{Id: 1, Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{Envelope: envelope}}})
+	var response wire.ClientResponse
+	if err := conn.Receive(&response); err != nil {
+		return decision{}, err
+	}
+	refusals, indexes := response.GetResults().GetRefusals(), response.GetResults().GetIndexes()
+	switch {
+	case len(refusals) == 0 && len(indexes) == 1:
+		return decision{isApplied: true, index: indexes[0]}, nil
+	case len(refusals) == 1 && len(indexes) == 0:
+		return decision{detail: refusals[0].GetDetail()}, nil
+	}
+	return decision{}, fmt.Errorf("no decision: %s %.200q", response.GetFailure().GetReason(), response.GetFailure().GetDetail())
+}
+
+// envelopeSource gives all parties the same envelope, so that the cluster
+// orders one copy, and replaces it before it expires.
+type envelopeSource struct {
+	body []byte
+
+	mutex    sync.Mutex // guards the fields below
+	envelope []byte
+	notAfter time.Time
+}
+
+func (s *envelopeSource) getEnvelope() []byte {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if time.Until(s.notAfter) < protocol.DefaultEnvelopeLifetime/2 {
+		s.notAfter = time.Now().Add(protocol.DefaultEnvelopeLifetime)
+		s.envelope = protocol.WrapBody(protocol.KindGovernance, s.notAfter, s.body)
+	}
+	return s.envelope
+}

@@ -1,0 +1,104 @@
+package submit_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/operator/submit"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/protocoltest"
+)
+
+var (
+	applied  = &wire.Results{Indexes: []uint64{42}}
+	rejected = &wire.Results{Refusals: []*wire.Refusal{{Code: wire.Refusal_CODE_REJECTED, Detail: "no such key"}}}
+)
+
+// submitToMocks submits to replicas that give answer's results, or a failure for nil.
+func submitToMocks(ctx context.Context, t *testing.T, approvalCount int, answer func(party protocol.PartyID, attempt int32) *wire.Results) (uint64, error) {
+	cluster := protocoltest.NewCluster("example.com/submit")
+	proposal, err := governance.NewProposal(cluster.Genesis, time.Now().Add(time.Hour), governance.FreezeKeys([]string{"a"}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var approvals []governance.Approval
+	var servers sync.WaitGroup
+	t.Cleanup(servers.Wait)
+	for _, party := range protocol.AllParties.Members() {
+		approvals = append(approvals, proposal.Approve(party, cluster.Secrets(party).OperatorKey))
+		listener, listenErr := net.Listen("tcp", "127.0.0.1:0")
+		identity, identityErr := transport.NewIdentity(cluster.Secrets(party).ReplicaKey)
+		if err := errors.Join(listenErr, identityErr); err != nil {
+			t.Fatal(err)
+		}
+		cluster.Genesis.Party(party).Address = listener.Addr().String()
+		var attempts atomic.Int32
+		handle := func(conn *transport.Conn) {
+			var request wire.ClientRequest
+			for conn.Receive(&request) == nil {
+				response := &wire.ClientResponse{Id: request.Id, Body: &wire.ClientResponse_Failure{Failure: &wire.Failure{Detail: "recovering"}}}
+				if results := answer(party, attempts.Add(1)); results != nil {
+					response.Body = &wire.ClientResponse_Results{Results: results}
+				}
+				conn.Send(response)
+			}
+		}
+		servers.Go(func() {
+			identity.Serve(t.Context(), listener, slog.New(slog.DiscardHandler), func(transport.Lane, ed25519.PublicKey) bool { return true }, handle)
+		})
+	}
+	return submit.SubmitAndGetIndex(ctx, cluster.Genesis, proposal, approvals[:approvalCount])
+}
+
+func TestTwoFalseAnswersDoNotDecide(t *testing.T) {
+	for _, test := range []struct{ honest, faulty *wire.Results }{{applied, rejected}, {rejected, applied}} {
+		index, err := submitToMocks(t.Context(), t, 3, func(party protocol.PartyID, attempt int32) *wire.Results {
+			switch {
+			case party <= protocol.MaxFaulty:
+				return test.faulty
+			case party <= protocol.Quorum && attempt > 2:
+				return test.honest
+			}
+			return nil
+		})
+		if rejection, isRejected := errors.AsType[*submit.RejectedError](err); test.honest == applied && (err != nil || index != 42) ||
+			test.honest == rejected && (!isRejected || rejection.Detail != "no such key") {
+			t.Errorf("index is %d and error is %v, expected %v", index, err, test.honest)
+		}
+	}
+}
+
+func TestOutcomeIsUnknownWithTwoAnswers(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err := submitToMocks(ctx, t, 3, func(party protocol.PartyID, attempt int32) *wire.Results {
+		if attempt == 4 {
+			cancel()
+		}
+		if party <= protocol.MaxFaulty {
+			return applied
+		}
+		return nil
+	})
+	if !errors.Is(err, context.Canceled) || !strings.Contains(err.Error(), "outcome is unknown") {
+		t.Fatalf("error is %v", err)
+	}
+}
+
+func TestTooFewApprovalsAreNotSent(t *testing.T) {
+	_, err := submitToMocks(t.Context(), t, 2, func(protocol.PartyID, int32) *wire.Results { return applied })
+	if err == nil || !strings.Contains(err.Error(), "has 2 approvals") {
+		t.Fatalf("error is %v", err)
+	}
+}

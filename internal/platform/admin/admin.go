@@ -1,0 +1,98 @@
+// Package admin serves a process's metrics, health checks and profiles to its
+// own operator. The listener has no authentication.
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/purlane/custody/internal/platform/version"
+)
+
+const (
+	readHeaderTimeout = 5 * time.Second
+	idleTimeout       = 2 * time.Minute
+)
+
+// NewRegistry returns a registry with the Go runtime, process and build metrics.
+func NewRegistry() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name:        "custody_build_info",
+			Help:        "Always 1; the label is the version of the binary.",
+			ConstLabels: prometheus.Labels{"version": version.Get()},
+		}, func() float64 { return 1 }),
+	)
+	return registry
+}
+
+// Serve serves /metrics, /healthz, /readyz and /debug/pprof/ on address until
+// ctx ends, and then returns nil. With an empty address it only waits for ctx.
+// It adds the gauge custody_ready to registry.
+func Serve(ctx context.Context, address string, registry *prometheus.Registry, isReady func() bool) error {
+	mux := newMux(registry, isReady)
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return serveHandler(ctx, address, mux)
+}
+
+// ServeWithoutProfiles is Serve without /debug/pprof/. A signer uses it, because
+// goroutine dumps print function arguments, which can be parts of secrets.
+func ServeWithoutProfiles(ctx context.Context, address string, registry *prometheus.Registry, isReady func() bool) error {
+	return serveHandler(ctx, address, newMux(registry, isReady))
+}
+
+func newMux(registry *prometheus.Registry, isReady func() bool) *http.ServeMux {
+	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "custody_ready",
+		Help: "1 if /readyz answers 200, otherwise 0.",
+	}, func() float64 {
+		if isReady() {
+			return 1
+		}
+		return 0
+	}))
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if !isReady() {
+			http.Error(w, "not ready", http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ready")
+	})
+	return mux
+}
+
+func serveHandler(ctx context.Context, address string, handler http.Handler) error {
+	if address == "" {
+		<-ctx.Done()
+		return nil
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return fmt.Errorf("admin_listen_address: %w", err)
+	}
+	server := &http.Server{Handler: handler, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout}
+	stop := context.AfterFunc(ctx, func() { server.Close() })
+	defer stop()
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serve admin_listen_address %s: %w", address, err)
+	}
+	return nil
+}

@@ -1,0 +1,214 @@
+// Package logserver serves one party's public log API: C2SP tlog-tiles, proofs,
+// lookups and a status page. docs/log-api.md is its reference.
+package logserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/status"
+	"github.com/purlane/custody/internal/replica/storage"
+)
+
+const (
+	maxConnections    = 8192
+	maxHeaderBytes    = 8 << 10
+	readTimeout       = 5 * time.Second
+	writeTimeout      = 30 * time.Second
+	idleTimeout       = 60 * time.Second
+	shutdownTimeout   = time.Second
+	retryAfterSeconds = "1"
+)
+
+// Key is the public state of one payout key.
+type Key struct {
+	ID              string
+	PublicKey       [32]byte
+	ActivationIndex uint64
+	// HeadIndex is the key's latest type 1 entry, or else ActivationIndex. It may
+	// be above the published size.
+	HeadIndex uint64
+	Frozen    bool
+}
+
+// Source is the replica's state. Its methods must be safe for concurrent use.
+type Source interface {
+	IsReady() bool
+	// GetPublished returns the latest published checkpoint, or nil.
+	GetPublished() (note []byte, size uint64)
+	GetReport() status.Report
+	FindKey(id string) (Key, bool)
+	// ListKeys returns keys in activation order.
+	ListKeys(offset, limit int) []Key
+}
+
+// Server is the http.Handler of the public log API.
+type Server struct {
+	store     *storage.Store
+	source    Source
+	logger    *slog.Logger
+	routes    []route
+	admission *admission
+	bundles   *bundleCache
+	history   sizeHistory
+	responses *prometheus.CounterVec
+}
+
+// route serves the path, or all paths below it if it is a directory other
+// than the root.
+type route struct {
+	path string
+	// cost is the estimated CPU time of a request, HTTP included.
+	cost time.Duration
+	// isAlwaysServed routes answer while the replica is not ready.
+	isAlwaysServed bool
+	// handle receives the percent-decoded rest of the path.
+	handle func(request *http.Request, argument string) (response, error)
+}
+
+// New returns a server of the log in store. metrics may be nil.
+func New(store *storage.Store, source Source, genesis *protocol.Genesis, logger *slog.Logger, metrics prometheus.Registerer) *Server {
+	s := &Server{
+		store:     store,
+		source:    source,
+		logger:    logger.With("origin", genesis.Origin),
+		admission: newAdmission(runtime.GOMAXPROCS(0)),
+		bundles:   newBundleCache(),
+		responses: promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
+			Name: "custody_log_responses_total",
+			Help: "Responses of the public log API, by route and HTTP status.",
+		}, []string{"route", "status"}),
+	}
+	s.routes = []route{
+		{path: "/checkpoint", cost: baseCost, handle: s.serveCheckpoint},
+		{path: "/proof/inclusion/", cost: proofCost, handle: s.serveInclusionProof},
+		{path: "/proof/consistency/", cost: proofCost, handle: s.serveConsistencyProof},
+		{path: "/tile/entries/", cost: proofCost, handle: s.serveEntryBundle},
+		{path: "/tile/", cost: tileCost, handle: s.serveHashTile},
+		{path: "/entry/", cost: baseCost, handle: s.serveEntry},
+		{path: "/lookup/request/", cost: tileCost, handle: s.serveRequestLookup},
+		{path: "/lookup/key/", cost: tileCost, handle: s.serveKeyLookup},
+		{path: "/keys", cost: keyListCost, handle: s.serveKeyList},
+		{path: "/status", cost: proofCost, isAlwaysServed: true, handle: s.serveStatus},
+		{path: "/history", cost: tileCost, isAlwaysServed: true, handle: s.serveHistory},
+		newPageRoute("/", "text/html", pageHTML),
+		newPageRoute("/status.css", "text/css", pageStyle),
+		newPageRoute("/status.js", "text/javascript", pageScript),
+	}
+	return s
+}
+
+// Serve answers requests on listener, which it closes. It returns nil once ctx ends.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	var sampler sync.WaitGroup
+	defer sampler.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	sampler.Go(func() { s.recordHistory(ctx) })
+
+	server := &http.Server{
+		Handler:                      s,
+		ReadTimeout:                  readTimeout,
+		WriteTimeout:                 writeTimeout,
+		IdleTimeout:                  idleTimeout,
+		MaxHeaderBytes:               maxHeaderBytes,
+		DisableGeneralOptionsHandler: true,
+		ConnState:                    newConnectionLimiter(ctx, maxConnections),
+		ErrorLog:                     slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
+	}
+	result := make(chan error, 1)
+	go func() { result <- server.Serve(listener) }()
+	select {
+	case err := <-result:
+		return fmt.Errorf("serve the log API on %s: %w", listener.Addr(), errors.Join(err, server.Close()))
+	case <-ctx.Done():
+	}
+	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	if err := server.Shutdown(shutdownContext); err != nil {
+		_ = server.Close() // Slow readers must not delay the exit.
+	}
+	if err := <-result; !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("stop the log API on %s: %w", listener.Addr(), err)
+	}
+	return nil
+}
+
+// findRoute matches the path as it is. Unlike http.ServeMux it does not clean
+// it, since "..", "/" and "a//b" are valid request IDs.
+func (s *Server) findRoute(path string) (found route, argument string) {
+	for _, candidate := range s.routes {
+		takesArgument := candidate.path != "/" && strings.HasSuffix(candidate.path, "/")
+		if rest, ok := strings.CutPrefix(path, candidate.path); ok && (rest == "" || takesArgument) {
+			return candidate, rest
+		}
+	}
+	return route{path: "unknown", cost: baseCost, isAlwaysServed: true, handle: serveUnknownPath}, ""
+}
+
+func serveUnknownPath(*http.Request, string) (response, error) {
+	return response{}, newStatusError(http.StatusNotFound, "unknown path")
+}
+
+// ServeHTTP computes a response while holding a worker slot, and writes it after
+// releasing the slot, so that a slow reader holds only the response's memory.
+func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	matched, argument := s.findRoute(request.URL.Path)
+	result, err := s.computeResponse(request, matched, argument)
+	if err == nil {
+		if s.admission.reserveMemory(len(result.body)) {
+			defer s.admission.releaseMemory(len(result.body))
+		} else {
+			err = errOverloaded
+		}
+	}
+	code := http.StatusOK
+	if err != nil {
+		code, result = s.describeError(err)
+	}
+	s.responses.WithLabelValues(matched.path, strconv.Itoa(code)).Inc()
+	result.writeResponse(writer, code)
+	if code == http.StatusTooManyRequests {
+		pauseConnection(request.Context(), writer)
+	}
+}
+
+func (s *Server) computeResponse(request *http.Request, matched route, argument string) (response, error) {
+	if !s.admission.acquireWorker(request.Context(), matched.cost) {
+		return response{}, errOverloaded
+	}
+	defer s.admission.releaseWorker()
+	if request.Method != http.MethodGet && request.Method != http.MethodHead {
+		return response{}, newStatusError(http.StatusMethodNotAllowed, "only GET and HEAD are supported")
+	}
+	if !matched.isAlwaysServed {
+		if note, _ := s.source.GetPublished(); note == nil || !s.source.IsReady() || s.store.Err() != nil {
+			return response{}, errNotReady
+		}
+	}
+	return matched.handle(request, argument)
+}
+
+func (s *Server) describeError(err error) (int, response) {
+	var described *statusError
+	if !errors.As(err, &described) {
+		if described = errNotReady; !errors.Is(err, storage.ErrOutOfRange) {
+			s.logger.Error("cannot serve a log request", "cause", err)
+			described = &statusError{code: http.StatusInternalServerError, message: "cannot read the log; try another party"}
+		}
+	}
+	return described.code, response{body: []byte(described.message + "\n"), contentType: contentTypeText}
+}

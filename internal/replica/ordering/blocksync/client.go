@@ -1,0 +1,115 @@
+package blocksync
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/platform/wait"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+const (
+	pollInterval = 20 * time.Millisecond
+	// hedgeDelay is how long the other peers wait for the one that delivered last.
+	hedgeDelay     = 300 * time.Millisecond
+	requestTimeout = 5 * time.Second
+	// failureDelay is the pause after a peer sent invalid blocks or none in time.
+	failureDelay = time.Second
+)
+
+// Chain is the local finalized chain that a Client extends.
+type Chain interface {
+	// GetSyncHeight returns the next height, and whether to fetch it now.
+	GetSyncHeight() (height uint64, isNeeded bool)
+	// AddSynced takes consecutive proven blocks; the last has a certificate.
+	// The chain may already have some of them.
+	AddSynced(blocks []protocol.FinalizedBlock)
+}
+
+// Client fetches finalized blocks from all peers whenever its chain needs them.
+type Client struct {
+	Self      protocol.PartyID
+	Identity  *transport.Identity
+	Endpoints [protocol.PartyCount]transport.Endpoint
+	Chain     Chain
+	Verify    FinalizationVerifier
+	Logger    *slog.Logger
+
+	mutex sync.Mutex // guards the fields below
+	// preferred is the peer that last delivered a full response, at preferredAt.
+	preferred   protocol.PartyID
+	preferredAt time.Time
+}
+
+// Run fetches until ctx ends. All peers are asked at once, so that none can
+// delay the catch-up, except while one of them keeps delivering full responses.
+func (c *Client) Run(ctx context.Context) {
+	var fetchers sync.WaitGroup
+	for _, peer := range protocol.AllParties.Without(c.Self).Members() {
+		fetchers.Go(func() {
+			for wait.SleepFor(ctx, pollInterval) == nil {
+				if _, isDue := c.getDueHeight(peer); !isDue {
+					continue
+				}
+				if err := c.fetchFrom(ctx, peer); err != nil && ctx.Err() == nil {
+					c.Logger.Debug("block sync failed", "peer", peer, "error", err)
+					_ = wait.SleepFor(ctx, failureDelay)
+				}
+			}
+		})
+	}
+	fetchers.Wait()
+}
+
+func (c *Client) getDueHeight(peer protocol.PartyID) (uint64, bool) {
+	height, isNeeded := c.Chain.GetSyncHeight()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return height, isNeeded && (peer == c.preferred || time.Since(c.preferredAt) > hedgeDelay)
+}
+
+// fetchFrom asks peer for blocks for as long as they are due.
+func (c *Client) fetchFrom(ctx context.Context, peer protocol.PartyID) error {
+	conn, err := c.Identity.Dial(ctx, c.Endpoints[peer-1], transport.LaneSync)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	current := &segment{verify: c.Verify}
+	for {
+		height, isDue := c.getDueHeight(peer)
+		if !isDue {
+			return nil
+		}
+		if current.nextHeight-uint64(len(current.unproven)) != height {
+			current = &segment{verify: c.Verify, nextHeight: height}
+		}
+		timeout := time.AfterFunc(requestTimeout, conn.Close)
+		conn.Send(&wire.SyncRequest{FromHeight: current.nextHeight})
+		var response wire.SyncResponse
+		err := conn.Receive(&response)
+		timeout.Stop()
+		if err != nil {
+			return err
+		}
+		proven, err := current.appendBlocks(response.Blocks)
+		if err != nil {
+			c.Logger.Warn("peer sent invalid blocks", "peer", peer, "error", err)
+			return err
+		}
+		if len(proven) == 0 {
+			_ = wait.SleepFor(ctx, pollInterval)
+			continue
+		}
+		if len(proven) >= maxResponseBlocks/2 {
+			c.mutex.Lock()
+			c.preferred, c.preferredAt = peer, time.Now()
+			c.mutex.Unlock()
+		}
+		c.Chain.AddSynced(proven)
+	}
+}

@@ -1,0 +1,139 @@
+package consensus
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/purlane/custody/internal/crypto/curve"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+const (
+	voteContext = "custody/vote/v1"
+	subjectSize = 1 + 8 + 32
+)
+
+// VoteKind is one of the three votes of Simplex.
+type VoteKind uint8
+
+// The kinds of vote, and of the certificate that five equal votes form.
+const (
+	Notarize VoteKind = iota
+	Nullify
+	Finalize
+
+	voteKindCount = 3
+)
+
+// String returns the name of the vote.
+func (k VoteKind) String() string {
+	return [voteKindCount]string{"notarize", "nullify", "finalize"}[k]
+}
+
+// Signature is an Ed25519 signature by a party's ReplicaKey.
+type Signature [ed25519.SignatureSize]byte
+
+// Subject is the statement that a vote signs.
+type Subject struct {
+	Kind VoteKind
+	View uint64
+	// Digest identifies the block. It is zero if Kind is Nullify.
+	Digest protocol.Digest
+}
+
+func (s Subject) appendTo(data []byte) []byte {
+	data = binary.BigEndian.AppendUint64(append(data, byte(s.Kind)), s.View)
+	return append(data, s.Digest[:]...)
+}
+
+// Vote is one party's signature on a Subject.
+type Vote struct {
+	Subject
+	Signer    protocol.PartyID
+	Signature Signature
+}
+
+// Certificate is a notarization, nullification or finalization: the votes of
+// exactly five parties on one Subject.
+type Certificate struct {
+	Subject
+	Signers protocol.PartySet
+	// Signatures is in ascending order of signer.
+	Signatures [protocol.Quorum]Signature
+}
+
+// ListVotes returns the votes in c, which must have exactly five Signers.
+func (c *Certificate) ListVotes() (votes [protocol.Quorum]Vote) {
+	count := 0
+	for id := protocol.PartyID(1); id <= protocol.PartyCount; id++ {
+		if c.Signers.Contains(id) {
+			votes[count] = Vote{Subject: c.Subject, Signer: id, Signature: c.Signatures[count]}
+			count++
+		}
+	}
+	return votes
+}
+
+// GetLeader returns the party that proposes in view. Party 1 leads view 1.
+func GetLeader(view uint64) protocol.PartyID {
+	return protocol.PartyID((view+protocol.PartyCount-1)%protocol.PartyCount + 1)
+}
+
+// SignVote returns signer's vote on subject in the given cluster.
+func SignVote(clusterID protocol.Digest, signer protocol.PartyID, key ed25519.PrivateKey, subject Subject) *Vote {
+	return &Vote{Subject: subject, Signer: signer, Signature: Signature(ed25519.Sign(key, buildVoteInput(clusterID, subject)))}
+}
+
+func buildVoteInput(clusterID protocol.Digest, subject Subject) []byte {
+	return protocol.BuildSigningInput(voteContext, clusterID, subject.appendTo(make([]byte, 0, subjectSize)))
+}
+
+// VerifyFinalization checks that certificate is a finalization of block.
+func VerifyFinalization(genesis *protocol.Genesis, block *protocol.Block, certificate []byte) error {
+	finalization, err := parseFinalization(block, certificate)
+	if err != nil {
+		return err
+	}
+	scheme := ed25519Scheme{genesis: genesis, clusterID: genesis.ClusterID()}
+	for _, vote := range finalization.ListVotes() {
+		if !scheme.verifyVote(vote) {
+			return fmt.Errorf("finalization of view %d has an invalid signature of %s", block.View, vote.Signer)
+		}
+	}
+	return nil
+}
+
+// parseFinalization checks everything except the signatures.
+func parseFinalization(block *protocol.Block, data []byte) (*Certificate, error) {
+	message, err := ParseMessage(data)
+	if err != nil {
+		return nil, fmt.Errorf("finalization of height %d: %w", block.Height, err)
+	}
+	certificate, ok := message.(*Certificate)
+	if !ok || certificate.Subject != (Subject{Kind: Finalize, View: block.View, Digest: block.ComputeDigest()}) {
+		return nil, fmt.Errorf("certificate is not a finalization of the block with height %d and view %d", block.Height, block.View)
+	}
+	return certificate, nil
+}
+
+// signatureScheme signs as one party and verifies the votes of all parties.
+type signatureScheme interface {
+	signVote(subject Subject) *Vote
+	verifyVote(vote Vote) bool
+}
+
+type ed25519Scheme struct {
+	genesis    *protocol.Genesis
+	clusterID  protocol.Digest
+	self       protocol.PartyID
+	privateKey ed25519.PrivateKey
+}
+
+func (s *ed25519Scheme) signVote(subject Subject) *Vote {
+	return SignVote(s.clusterID, s.self, s.privateKey, subject)
+}
+
+func (s *ed25519Scheme) verifyVote(vote Vote) bool {
+	return curve.VerifyWithTable(s.genesis.Party(vote.Signer).ReplicaKey, buildVoteInput(s.clusterID, vote.Subject), vote.Signature[:])
+}

@@ -1,0 +1,97 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/replica/storage"
+)
+
+// A feed ends with the entry that reaches either limit. That entry's attachment
+// fits an envelope, so the feed fits a frame.
+const (
+	maxFeedEntries = 256
+	maxFeedBytes   = 4 << 20
+)
+
+// serveCeremonies answers a signer's feed requests and submits its ceremony
+// messages until conn ends.
+func (r *Relay) serveCeremonies(conn *transport.Conn) error {
+	requests := make(chan *wire.CeremonyFeedRequest, 1)
+	var feeder sync.WaitGroup
+	defer feeder.Wait()
+	defer close(requests)
+	defer conn.Close()
+	feeder.Go(func() {
+		defer conn.Close()
+		for request := range requests {
+			feed, err := r.buildFeed(conn.Context(), request)
+			if err != nil {
+				if conn.Context().Err() == nil {
+					r.logger.Warn("cannot build a ceremony feed", "from_index", request.FromIndex, "error", err)
+				}
+				return
+			}
+			conn.Send(feed)
+		}
+	})
+	for {
+		var update wire.CeremonyUpdate
+		if err := conn.Receive(&update); err != nil {
+			return err
+		}
+		switch body := update.Body.(type) {
+		case *wire.CeremonyUpdate_Message:
+			r.log.SubmitCeremonyMessage(body.Message)
+		case *wire.CeremonyUpdate_Request:
+			select {
+			case requests <- body.Request:
+			default:
+				return errors.New("signer has more than one unanswered feed request")
+			}
+		}
+	}
+}
+
+func (r *Relay) buildFeed(ctx context.Context, request *wire.CeremonyFeedRequest) (*wire.CeremonyFeed, error) {
+	checkpoint, indexes, err := r.waitForCeremonyEntries(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	var records []storage.Record
+	for byteCount := 0; len(records) < min(len(indexes), maxFeedEntries) && byteCount < maxFeedBytes; {
+		next, err := r.log.ReadRecords(indexes[len(records):][:1])
+		if err != nil {
+			return nil, fmt.Errorf("read entry %d: %w", indexes[len(records)], err)
+		}
+		records = append(records, next[0])
+		byteCount += len(next[0].Entry) + len(next[0].Attachment)
+	}
+	feed := &wire.CeremonyFeed{Checkpoint: checkpoint, Indexes: indexes[:len(records)], CaughtUp: len(records) == len(indexes)}
+	if len(records) > 0 {
+		feed.Entries, err = r.proveRecords(feed.Indexes, records, checkpoint.Size)
+	}
+	return feed, err
+}
+
+// waitForCeremonyEntries returns a checkpoint and the requested indexes under it.
+func (r *Relay) waitForCeremonyEntries(ctx context.Context, request *wire.CeremonyFeedRequest) (*wire.Checkpoint, []uint64, error) {
+	from, minSize := request.FromIndex, max(request.FromIndex, 1)
+	for {
+		checkpoint, err := r.log.WaitForCheckpoint(ctx, minSize)
+		if err != nil {
+			return nil, nil, err
+		}
+		if err := r.log.WaitForSize(ctx, checkpoint.Size); err != nil {
+			return nil, nil, err
+		}
+		if indexes := r.log.ListCeremonyIndexes(from, checkpoint.Size); len(indexes) > 0 || !request.Wait {
+			return checkpoint, indexes, nil
+		}
+		from, minSize = checkpoint.Size, checkpoint.Size+1
+	}
+}

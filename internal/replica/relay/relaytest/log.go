@@ -1,0 +1,198 @@
+// Package relaytest runs relays and signers on loopback, over an in-memory log
+// that stands in for consensus and storage.
+package relaytest
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"math/bits"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/purlane/custody/internal/crypto/dkg"
+	"github.com/purlane/custody/internal/crypto/dkg/dkgtest"
+	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/protocoltest"
+	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/internal/tlog/cosign"
+	"github.com/purlane/custody/receipt"
+)
+
+// Log implements relay.Log with a real ceremony registry. Every append is
+// cosigned at once.
+type Log struct {
+	*protocoltest.Cluster
+
+	mutex           sync.Mutex // guards the fields below
+	ceremonies      *dkgtest.Cluster
+	ceremonyIndexes []uint64
+	records         []storage.Record
+	// levels[k][i] is the hash of the i-th complete subtree of height k.
+	levels     [64][][32]byte
+	checkpoint *wire.Checkpoint
+	grown      chan struct{}
+}
+
+// NewLog returns a log whose ceremonies for the log key and for keyCount payout
+// keys wait for the parties.
+func NewLog(t testing.TB, keyCount int) *Log {
+	identities := protocoltest.NewCluster("example.test/signing")
+	l := &Log{Cluster: identities, ceremonies: dkgtest.NewCluster(t, identities), grown: make(chan struct{})}
+	for i := range keyCount {
+		l.ceremonies.CreateKeys(fmt.Sprint("key-", i))
+	}
+	l.copyCeremonyRecords()
+	return l
+}
+
+// RunCeremonies finishes the ceremonies on behalf of all parties, as if their
+// signers had run earlier.
+func (l *Log) RunCeremonies() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.ceremonies.RunParties(protocol.AllParties)
+	l.copyCeremonyRecords()
+}
+
+// ListActivations returns the ceremonies that have succeeded.
+func (l *Log) ListActivations() []dkg.Activation {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Clone(l.ceremonies.Activations)
+}
+
+func (l *Log) copyCeremonyRecords() {
+	var records []storage.Record
+	for _, record := range l.ceremonies.Log[len(l.ceremonyIndexes):] {
+		l.ceremonyIndexes = append(l.ceremonyIndexes, uint64(len(l.records)+len(records)))
+		records = append(records, storage.Record(record))
+	}
+	if len(records) > 0 {
+		l.addRecords(records)
+	}
+}
+
+// NewRequest returns the record of a request to sign message with publicKey.
+func NewRequest(publicKey [32]byte, message []byte) storage.Record {
+	digest := sha256.Sum256(message)
+	salt := digest[:protocol.SaltSize]
+	entry := receipt.RequestEntry{
+		PublicKey: publicKey, Commitment: receipt.ComputeCommitment(salt, message),
+		KeyID: []byte("key"), RequestID: fmt.Appendf(nil, "%x", digest[:8]), SubmitterID: []byte("submitter"),
+	}
+	return storage.Record{Entry: entry.Append(nil), Attachment: slices.Concat(salt, message)}
+}
+
+// AppendRecords returns the checkpoint that ends with records.
+func (l *Log) AppendRecords(records ...storage.Record) *wire.Checkpoint {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.addRecords(records)
+	return l.checkpoint
+}
+
+func (l *Log) addRecords(records []storage.Record) {
+	for _, record := range records {
+		l.records = append(l.records, record)
+		l.levels[0] = append(l.levels[0], receipt.HashLeaf(record.Entry))
+		for height := 0; len(l.levels[height])%2 == 0; height++ {
+			pair := l.levels[height][len(l.levels[height])-2:]
+			l.levels[height+1] = append(l.levels[height+1], receipt.HashChildren(pair[0], pair[1]))
+		}
+	}
+	size := uint64(len(l.records))
+	l.checkpoint = Cosign(l.Cluster, size, l.computeSubtreeHash(0, size), 1, 2, 3, 4, 5)
+	close(l.grown)
+	l.grown = make(chan struct{})
+}
+
+// Cosign returns a checkpoint with one cosignature for each of parties.
+func Cosign(cluster *protocoltest.Cluster, size uint64, root [32]byte, parties ...protocol.PartyID) *wire.Checkpoint {
+	checkpoint := &wire.Checkpoint{Size: size, Root: root[:]}
+	for i, party := range parties {
+		cosignature := cosign.Sign(cluster.Genesis, party, cluster.Secrets(party).CosignerKey, size, root, uint64(1000+i))
+		checkpoint.Cosignatures = append(checkpoint.Cosignatures, cosignature)
+	}
+	return checkpoint
+}
+
+func (l *Log) computeSubtreeHash(begin, end uint64) [32]byte {
+	height := bits.Len64(end-begin) - 1
+	left := l.levels[height][begin>>height]
+	if begin+1<<height == end {
+		return left
+	}
+	return receipt.HashChildren(left, l.computeSubtreeHash(begin+1<<height, end))
+}
+
+// ReadSubtreeHash implements relay.Log.
+func (l *Log) ReadSubtreeHash(begin, end uint64) ([32]byte, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.computeSubtreeHash(begin, end), nil
+}
+
+// ReadRecords implements relay.Log. It panics if an index is not in the log.
+func (l *Log) ReadRecords(indexes []uint64) ([]storage.Record, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	records := make([]storage.Record, len(indexes))
+	for i, index := range indexes {
+		records[i] = l.records[index]
+	}
+	return records, nil
+}
+
+// WaitForSize implements relay.Log.
+func (l *Log) WaitForSize(ctx context.Context, size uint64) error {
+	_, err := l.WaitForCheckpoint(ctx, size)
+	return err
+}
+
+// WaitForCheckpoint implements relay.Log.
+func (l *Log) WaitForCheckpoint(ctx context.Context, minSize uint64) (*wire.Checkpoint, error) {
+	for {
+		l.mutex.Lock()
+		checkpoint, grown := l.checkpoint, l.grown
+		l.mutex.Unlock()
+		if checkpoint.Size >= minSize {
+			return checkpoint, nil
+		}
+		select {
+		case <-grown:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// ListCeremonyIndexes implements relay.Log.
+func (l *Log) ListCeremonyIndexes(from, to uint64) []uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(l.ceremonyIndexes), func(index uint64) bool { return index < from || index >= to })
+}
+
+// SubmitCeremonyMessage implements relay.Log.
+func (l *Log) SubmitCeremonyMessage(body []byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.ceremonies.SubmitMessage(body)
+	l.copyCeremonyRecords()
+}
+
+// FindShare returns the party's share from RunCeremonies, or nil.
+func (l *Log) FindShare(party protocol.PartyID, publicKey [32]byte) *frost.KeyShare {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, share := range l.ceremonies.Signers[party-1].Shares {
+		if share.PublicKey == publicKey {
+			return &share.KeyShare
+		}
+	}
+	return nil
+}

@@ -1,0 +1,71 @@
+package state_test
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/state"
+	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/test/assert"
+)
+
+var benchmarkKeyCount = flag.Int("keys", 2000, "number of keys that the benchmarks generate")
+
+// discardingLog isolates the machine's own work from that of storage.
+type discardingLog struct {
+	*storage.Store
+	size uint64
+}
+
+func (l *discardingLog) GetSize() uint64 { return l.size }
+
+func (l *discardingLog) AppendEntries(_ uint64, _ int, entries []storage.Entry) error {
+	l.size += uint64(len(entries))
+	return nil
+}
+
+func (l *discardingLog) ResolveProbe(*storage.Probe) ([]storage.Match, error) { return nil, nil }
+
+func BenchmarkMachine(b *testing.B) {
+	n := newNode(b)
+	keyIDs := make([]string, *benchmarkKeyCount)
+	for i := range keyIDs {
+		keyIDs[i] = fmt.Sprint("key-", i)
+	}
+	n.applyOperations(governance.CreateKeys(keyIDs), backendAdded, governance.GrantKeys("backend", keyIDs))
+	n.runCeremonies(protocol.AllParties)
+	snapshot := n.MarshalSnapshot()
+	reportPerRequest := func(b *testing.B) {
+		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*protocol.MaxEnvelopeRequests), "ns/request")
+	}
+
+	b.Run("MarshalSnapshot", func(b *testing.B) {
+		for b.Loop() {
+			b.SetBytes(int64(len(n.MarshalSnapshot())))
+		}
+	})
+	b.Run("Prepare", func(b *testing.B) {
+		envelope := buildFullEnvelope(n, 0, keyIDs).Envelope
+		for b.Loop() {
+			n.Prepare(envelope)
+		}
+		reportPerRequest(b)
+	})
+	b.Run("ApplyWithoutStorage", func(b *testing.B) {
+		machine := assert.RequireValue(state.New(identities.Genesis, &discardingLog{n.store, n.store.GetSize()}, snapshot))
+		batchNumber := 0
+		for b.Loop() {
+			b.StopTimer()
+			batchNumber++
+			prepared := []*state.Prepared{buildFullEnvelope(n, batchNumber, keyIDs)}
+			b.StartTimer()
+			if outcome := assert.RequireValue(machine.Apply(&protocol.Block{TimestampMS: n.timestampMS}, prepared))[0]; !outcome.Applied || len(outcome.Refusals) > 0 {
+				b.Fatalf("outcome is %v", outcome)
+			}
+		}
+		reportPerRequest(b)
+	})
+}

@@ -1,0 +1,102 @@
+package state
+
+import (
+	"fmt"
+
+	"github.com/purlane/custody/internal/crypto/dkg"
+	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/receipt"
+)
+
+// activeKey is a payout key whose generation has ended.
+type activeKey struct {
+	ordinal         int // in the ledger
+	groupKey        frost.GroupKey
+	ceremonyID      uint64
+	activationIndex uint64
+	// headIndex is the key's latest entry. It belongs to the Apply goroutine,
+	// which copies it to readableHeadIndex, under the lock, once that entry is in
+	// the log.
+	headIndex, readableHeadIndex uint64
+}
+
+func (m *Machine) startKeyGeneration(origin location, keyIDs []string) error {
+	if len(keyIDs) == 0 {
+		return nil
+	}
+	m.mutex.Lock()
+	effects := m.registry.CreateKeys(m.timestampMS, keyIDs)
+	m.mutex.Unlock()
+	return m.applyEffects(origin, effects)
+}
+
+func (m *Machine) applyCeremonyMessage(origin location, prepared *Prepared) error {
+	if prepared.ceremonyMessage == nil {
+		return nil
+	}
+	m.mutex.Lock()
+	effects := m.registry.Apply(m.timestampMS, prepared.ceremonyMessage)
+	m.mutex.Unlock()
+	return m.applyEffects(origin, effects)
+}
+
+// applyEffects logs the registry's records, then one activation entry for each
+// new payout key, and only then shows the changes to other goroutines.
+func (m *Machine) applyEffects(origin location, effects dkg.Effects) error {
+	firstIndex := m.log.GetSize()
+	var entries []storage.Entry
+	for _, record := range effects.Records {
+		entry := storage.Entry{Data: record.Entry}
+		if record.AttachmentLength > 0 {
+			entry.AttachmentOffset, entry.AttachmentLength = protocol.EnvelopeHeaderSize+record.AttachmentOffset, record.AttachmentLength
+		}
+		entries = append(entries, entry)
+	}
+	for _, activation := range effects.Activations {
+		for i, keyID := range activation.KeyIDs { // empty for the log key
+			entry := receipt.ActivationEntry{TimestampMS: m.timestampMS, PublicKey: activation.Keys[i].PublicKey, KeyID: []byte(keyID)}
+			entries = append(entries, storage.Entry{Data: entry.Append(nil)})
+		}
+	}
+	if err := m.appendEntries(origin, entries); err != nil {
+		return err
+	}
+	m.recordEffects(firstIndex, effects)
+	return nil
+}
+
+// recordEffects updates the state for effects whose entries start at index.
+func (m *Machine) recordEffects(index uint64, effects dkg.Effects) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for range effects.Records {
+		m.ceremonyIndexes = append(m.ceremonyIndexes, index)
+		index++
+	}
+	for _, activation := range effects.Activations {
+		m.holders[activation.CeremonyID] = activation.Holders
+		if activation.IsLogKey {
+			m.logKey = &activation.Keys[0]
+			continue
+		}
+		for i, keyID := range activation.KeyIDs {
+			ordinal, err := m.ledger.ActivateKey(keyID)
+			if err != nil {
+				panic(fmt.Sprintf("state: ceremony %d activated a key that is not pending: %v", activation.CeremonyID, err))
+			}
+			m.addKey(&activeKey{ordinal, activation.Keys[i], activation.CeremonyID, index, index, index})
+			index++
+		}
+	}
+	for _, update := range effects.HolderUpdates {
+		m.holders[update.CeremonyID] = update.Holders
+	}
+}
+
+func (m *Machine) addKey(key *activeKey) {
+	m.keys = append(m.keys, make([]*activeKey, m.ledger.CountKeys()-len(m.keys))...)
+	m.keys[key.ordinal] = key
+	m.activationOrder = append(m.activationOrder, key)
+}

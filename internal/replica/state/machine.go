@@ -1,0 +1,163 @@
+// Package state is the deterministic state machine that turns finalized blocks
+// into log entries. Its results depend on the blocks alone: not on a clock, on
+// when an envelope was prepared, or on whether it was restored from a snapshot.
+package state
+
+import (
+	"fmt"
+	"math"
+	"sync"
+
+	"github.com/purlane/custody/internal/crypto/dkg"
+	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/storage"
+)
+
+// Log is the part of *storage.Store that the machine uses.
+type Log interface {
+	GetSize() uint64
+	// AppendEntries must not retain entries or their Data.
+	AppendEntries(height uint64, envelopePosition int, entries []storage.Entry) error
+	ProbeRequests(ids [][]byte) *storage.Probe
+	ResolveProbe(probe *storage.Probe) ([]storage.Match, error)
+	ReadRecords(indexes []uint64) ([]storage.Record, error)
+}
+
+// Refused is the element of Outcome.Indexes for a position without an entry.
+const Refused = math.MaxUint64
+
+// Outcome is the result of one envelope.
+type Outcome struct {
+	// Applied is false, and the other fields are empty, if the envelope was
+	// outside its time window or was applied before.
+	Applied bool
+	// Indexes holds the new or earlier entry of each position, or Refused. A
+	// governance envelope has one position and a ceremony envelope has none.
+	Indexes []uint64
+	// Refusals explains each refused position, in ascending order.
+	Refusals []*wire.Refusal
+}
+
+// Machine is the replicated state. Apply and MarshalSnapshot run on one
+// goroutine, and every other method on any.
+type Machine struct {
+	genesis   *protocol.Genesis
+	clusterID protocol.Digest
+	log       Log
+	sequencer *requestSequencer // belongs to the Apply goroutine
+
+	// mutex guards the fields below. Only the Apply goroutine writes them, so it
+	// reads them without the lock. It never holds the lock during I/O.
+	mutex       sync.RWMutex
+	timestampMS uint64 // of the latest block
+	applied     *appliedSet
+	ledger      *governance.Ledger
+	decisions   map[protocol.Digest]decision // by proposal
+	registry    *dkg.Registry
+	logKey      *frost.GroupKey // nil until its ceremony ends
+	// keys is indexed by the ledger's ordinals; a pending key is nil or absent.
+	keys            []*activeKey
+	activationOrder []*activeKey
+	holders         map[uint64]protocol.PartySet // by ceremony
+	ceremonyIndexes []uint64                     // ascending
+}
+
+// New restores the machine from snapshot, or starts it empty if snapshot is nil.
+// log must hold exactly the entries that it held when the snapshot was taken.
+func New(genesis *protocol.Genesis, log Log, snapshot []byte) (*Machine, error) {
+	m := &Machine{
+		genesis:   genesis,
+		clusterID: genesis.ClusterID(),
+		log:       log,
+		applied:   newAppliedSet(),
+		ledger:    governance.NewLedger(genesis),
+		decisions: map[protocol.Digest]decision{},
+		registry:  dkg.NewRegistry(genesis),
+		holders:   map[uint64]protocol.PartySet{},
+	}
+	m.sequencer = newRequestSequencer(m)
+	var expectedSize uint64
+	if snapshot != nil {
+		var err error
+		if expectedSize, err = m.restoreSnapshot(snapshot); err != nil {
+			return nil, fmt.Errorf("restore state snapshot: %w", err)
+		}
+	}
+	if size := log.GetSize(); size != expectedSize {
+		return nil, fmt.Errorf("log has %d entries, but the state snapshot covers %d", size, expectedSize)
+	}
+	return m, nil
+}
+
+// location identifies the envelope that entries derive from. Entries that derive
+// from the block itself have no attachment and use position 0.
+type location struct {
+	height   uint64
+	position int
+}
+
+func (m *Machine) appendEntries(origin location, entries []storage.Entry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	if err := m.log.AppendEntries(origin.height, origin.position, entries); err != nil {
+		return fmt.Errorf("append %d entries of block %d: %w", len(entries), origin.height, err)
+	}
+	return nil
+}
+
+// Apply executes the next finalized block, whose envelopes are given in block
+// order, and returns the outcome of each. It must see every block, empty ones
+// too. An error comes from storage, and the machine must not be used after it.
+func (m *Machine) Apply(block *protocol.Block, envelopes []*Prepared) ([]*Outcome, error) {
+	if err := m.beginBlock(block); err != nil {
+		return nil, err
+	}
+	outcomes := make([]*Outcome, len(envelopes))
+	for position, prepared := range envelopes {
+		var err error
+		if outcomes[position], err = m.applyEnvelope(location{block.Height, position}, prepared); err != nil {
+			return nil, err
+		}
+	}
+	return outcomes, nil
+}
+
+func (m *Machine) beginBlock(block *protocol.Block) error {
+	m.mutex.Lock()
+	m.timestampMS = max(m.timestampMS, block.TimestampMS)
+	m.applied.removeExpired(m.timestampMS)
+	effects := m.registry.Advance(m.timestampMS)
+	m.mutex.Unlock()
+	origin := location{height: block.Height}
+	if m.log.GetSize() == 0 {
+		genesisEntry := storage.Entry{Data: governance.MarshalGenesisEntry(m.genesis, m.timestampMS)}
+		if err := m.appendEntries(origin, []storage.Entry{genesisEntry}); err != nil {
+			return err
+		}
+	}
+	return m.applyEffects(origin, effects)
+}
+
+func (m *Machine) applyEnvelope(origin location, prepared *Prepared) (*Outcome, error) {
+	envelope := prepared.Envelope
+	if !envelope.IsValidAt(m.timestampMS) || m.applied.containsDigest(envelope.Digest) {
+		return &Outcome{}, nil
+	}
+	// The envelope is spent whatever its outcome, so that a refusal cannot turn
+	// into an entry when a faulty leader proposes it again.
+	m.mutex.Lock()
+	m.applied.addEnvelope(appliedEnvelope{envelope.NotAfterMS, envelope.Digest})
+	m.mutex.Unlock()
+	switch envelope.Kind {
+	case protocol.KindRequests:
+		return m.applyRequests(origin, prepared)
+	case protocol.KindGovernance:
+		return m.applyProposal(origin, prepared)
+	default:
+		return &Outcome{Applied: true}, m.applyCeremonyMessage(origin, prepared)
+	}
+}

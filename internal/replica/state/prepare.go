@@ -1,0 +1,151 @@
+package state
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"github.com/purlane/custody/internal/crypto/dkg"
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/storage"
+)
+
+// errNotAuthenticated does not say which of its two causes applies, so that it
+// is the same at every replica and every time.
+var errNotAuthenticated = errors.New("envelope is not signed by the current key of a known submitter")
+
+// Prepared is an envelope with the results of the work that needs no order. It
+// is immutable. Apply redoes any part that later blocks have made obsolete.
+type Prepared struct {
+	Envelope *protocol.Envelope
+	// EffectKey is equal for governance or ceremony envelopes of which only the
+	// first can have an effect. It is empty for the others.
+	EffectKey string
+
+	// For KindRequests: the submitter key that the signature was checked
+	// against, if any, and the batch, which is nil unless the check passed.
+	checkedKey ed25519.PublicKey
+	batch      *requestBatch
+
+	// For the other kinds: the authenticated body, or why there is none.
+	proposal        *governance.ApprovedProposal
+	ceremonyMessage *dkg.Message
+	bodyErr         error
+	// outcome replaces a proposal that was already decided or expired.
+	outcome *Outcome
+}
+
+// requestBatch holds what Apply needs of each request, by position.
+type requestBatch struct {
+	commitments [][sha256.Size]byte
+	// firstPositions holds the first position with the same request ID.
+	firstPositions []uint16
+	probe          *storage.Probe
+}
+
+// Prepare verifies signatures, hashes messages and reads the request ID index.
+// It may run at any time before Apply, and concurrently for many envelopes.
+func (m *Machine) Prepare(envelope *protocol.Envelope) *Prepared {
+	prepared := &Prepared{Envelope: envelope}
+	switch envelope.Kind {
+	case protocol.KindRequests:
+		if submitter := m.getSubmitter(envelope.SubmitterID); submitter != nil {
+			prepared.checkedKey = submitter.PublicKey
+			if envelope.VerifySignature(m.clusterID, submitter.PublicKey) {
+				prepared.batch = m.prepareBatch(envelope.Requests)
+			}
+		}
+	case protocol.KindGovernance:
+		prepared.proposal, prepared.bodyErr = governance.ParseBody(m.genesis, envelope.Body)
+		// Anybody can replay a proposal, whose expanded key ranges can take megabytes.
+		if prepared.outcome = m.FindOutcome(prepared); prepared.outcome != nil {
+			prepared.proposal = nil
+		} else if prepared.bodyErr == nil {
+			prepared.EffectKey = prepared.proposal.Digest.String()
+		}
+	default:
+		prepared.ceremonyMessage, prepared.bodyErr = dkg.ParseMessage(m.genesis, envelope.Body)
+		if message := prepared.ceremonyMessage; prepared.bodyErr == nil {
+			prepared.EffectKey = fmt.Sprint(message.CeremonyID, message.Type, message.Sender, message.Subject, message.Round)
+		}
+	}
+	return prepared
+}
+
+func (m *Machine) prepareBatch(requests []protocol.Request) *requestBatch {
+	batch := &requestBatch{
+		commitments:    make([][sha256.Size]byte, len(requests)),
+		firstPositions: findFirstPositions(requests),
+	}
+	ids := make([][]byte, len(requests))
+	for position := range requests {
+		request := &requests[position]
+		ids[position] = request.ID
+		batch.commitments[position] = sha256.Sum256(request.Opening)
+	}
+	batch.probe = m.log.ProbeRequests(ids)
+	return batch
+}
+
+// findFirstPositions returns, for each request, the first position with its ID.
+func findFirstPositions(requests []protocol.Request) []uint16 {
+	var buffer []byte
+	for position := range requests {
+		buffer = append(buffer, requests[position].ID...)
+	}
+	// The map's keys are slices of one string, which saves an allocation for each.
+	ids := string(buffer)
+	firstByID := make(map[string]uint16, len(requests))
+	firstPositions := make([]uint16, len(requests))
+	for position := range requests {
+		id := ids[:len(requests[position].ID)]
+		ids = ids[len(id):]
+		first, isDuplicate := firstByID[id]
+		if !isDuplicate {
+			first = uint16(position)
+			firstByID[id] = first
+		}
+		firstPositions[position] = first
+	}
+	return firstPositions
+}
+
+// isSignedBy reports whether the current key of submitter, which may be nil,
+// signed the KindRequests envelope.
+func (m *Machine) isSignedBy(prepared *Prepared, submitter *governance.Submitter) bool {
+	if submitter == nil {
+		return false
+	}
+	if submitter.PublicKey.Equal(prepared.checkedKey) {
+		return prepared.batch != nil
+	}
+	return prepared.Envelope.VerifySignature(m.clusterID, submitter.PublicKey)
+}
+
+// Admit returns an error unless the envelope is authenticated and can still have
+// an outcome that is not known yet.
+func (m *Machine) Admit(prepared *Prepared) error {
+	envelope := prepared.Envelope
+	if prepared.bodyErr != nil {
+		return prepared.bodyErr
+	}
+	if envelope.Kind == protocol.KindRequests && !m.isSignedBy(prepared, m.getSubmitter(envelope.SubmitterID)) {
+		return errNotAuthenticated
+	}
+	// Applied proposals are public and revoked keys may be stolen, so ordering
+	// such envelopes would let anybody fill the block store.
+	if m.FindOutcome(prepared) != nil {
+		return errors.New("submitter is revoked, or proposal is already applied, rejected or expired")
+	}
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	if envelope.NotAfterMS < m.timestampMS {
+		return fmt.Errorf("envelope has not_after_ms %d, which is before the block time %d", envelope.NotAfterMS, m.timestampMS)
+	}
+	if envelope.Kind == protocol.KindCeremony {
+		return m.registry.Admit(prepared.ceremonyMessage)
+	}
+	return nil
+}

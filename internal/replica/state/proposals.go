@@ -1,0 +1,83 @@
+package state
+
+import (
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/storage"
+)
+
+// decision is the permanent result of an approved proposal. A rejection is
+// permanent too: anybody can wrap the proposal in a new envelope, and it must
+// not take effect after its operators were told that it failed.
+type decision struct {
+	index  uint64 // of the approvals entry, or Refused
+	detail string // of the rejection
+}
+
+func newRejection(cause error) decision { return decision{index: Refused, detail: cause.Error()} }
+
+func (d decision) buildOutcome() *Outcome {
+	outcome := &Outcome{Applied: true, Indexes: []uint64{d.index}}
+	if d.index == Refused {
+		outcome.Refusals = []*wire.Refusal{{Code: wire.Refusal_CODE_REJECTED, Detail: d.detail}}
+	}
+	return outcome
+}
+
+// FindOutcome returns the outcome of an envelope that needs no ordering: one
+// whose proposal is already applied, rejected or expired, or whose submitter is
+// revoked. It returns nil for any other envelope.
+func (m *Machine) FindOutcome(prepared *Prepared) *Outcome {
+	if prepared.Envelope.Kind == protocol.KindRequests {
+		return m.findRevocationOutcome(prepared)
+	}
+	if prepared.proposal == nil {
+		return prepared.outcome
+	}
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	if decision, isDecided := m.decisions[prepared.proposal.Digest]; isDecided {
+		return decision.buildOutcome()
+	}
+	if err := prepared.proposal.CheckExpiry(m.timestampMS); err != nil {
+		return newRejection(err).buildOutcome()
+	}
+	return nil
+}
+
+func (m *Machine) applyProposal(origin location, prepared *Prepared) (*Outcome, error) {
+	if prepared.bodyErr != nil {
+		return newRejection(prepared.bodyErr).buildOutcome(), nil
+	}
+	if outcome := m.FindOutcome(prepared); outcome != nil {
+		return outcome, nil
+	}
+	result, err := m.decideProposal(origin, prepared.proposal)
+	if err != nil {
+		return nil, err
+	}
+	// Only now is the decision's entry readable.
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.decisions[prepared.proposal.Digest] = result
+	return result.buildOutcome(), nil
+}
+
+func (m *Machine) decideProposal(origin location, proposal *governance.ApprovedProposal) (decision, error) {
+	m.mutex.Lock()
+	rejection := m.ledger.Apply(m.timestampMS, proposal)
+	m.mutex.Unlock()
+	if rejection != nil {
+		return newRejection(rejection), nil //nolint:nilerr // A rejection is a result, not a storage failure.
+	}
+	var entries []storage.Entry
+	for _, data := range proposal.MarshalEntries(m.timestampMS) {
+		entries = append(entries, storage.Entry{Data: data})
+	}
+	if err := m.appendEntries(origin, entries); err != nil {
+		return decision{}, err
+	}
+	approvalsIndex := m.log.GetSize() - 1
+	return decision{index: approvalsIndex}, m.startKeyGeneration(origin, proposal.ListCreatedKeys())
+}

@@ -1,0 +1,114 @@
+package state_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/protocoltest"
+	"github.com/purlane/custody/internal/replica/state"
+)
+
+func TestUnauthenticatedBodyIsNotAdmittedAndHasNoEffect(t *testing.T) {
+	n := newReadyNode(t)
+	size := n.store.GetSize()
+	addition := n.createProposal(governance.AddSubmitter("new", protocoltest.GetPublicKey(protocoltest.DeriveKey("new"))))
+	for name, envelope := range map[string][]byte{
+		"four approvals to add a submitter": n.wrapProposal(addition, 4),
+		"two approvals to freeze":           n.wrapProposal(n.createProposal(governance.FreezeKeys([]string{"a"})), 2),
+		"malformed proposal":                n.wrapBody(protocol.KindGovernance, []byte("malformed")),
+		"malformed ceremony message":        n.wrapBody(protocol.KindCeremony, []byte("malformed")),
+	} {
+		if n.Admit(n.prepareEnvelope(envelope)) == nil {
+			t.Errorf("%s: envelope was admitted", name)
+		}
+		if n.applyEnvelopes(envelope); n.store.GetSize() != size {
+			t.Fatalf("%s: envelope was logged", name)
+		}
+	}
+	// A copy with too few approvals must not decide the proposal.
+	checkOutcome(t, n.applyEnvelopes(n.wrapProposal(addition, 5))[0], size, "1")
+}
+
+func TestLoggedCeremonyMessageIsNotAdmittedAgain(t *testing.T) {
+	n := newReadyNode(t)
+	for _, block := range n.history[1:] {
+		if n.Admit(n.prepareEnvelope(n.wrapBody(protocol.KindCeremony, block.envelopes[0][protocol.EnvelopeHeaderSize:]))) == nil {
+			t.Fatal("replayed ceremony message was admitted")
+		}
+	}
+}
+
+func TestResubmittedProposalSucceedsWithoutEffect(t *testing.T) {
+	n := newReadyNode(t)
+	base := n.store.GetSize()
+	freeze := n.createProposal(governance.FreezeKeys([]string{"a"}))
+	checkOutcome(t, n.applyEnvelopes(n.wrapProposal(freeze, 3))[0], base, "1")
+	n.applyOperations(governance.UnfreezeKeys([]string{"a"}))
+	size := n.store.GetSize()
+	for _, delay := range []time.Duration{0, 2 * time.Hour} {
+		n.timestampMS += uint64(delay.Milliseconds())
+		n.restoreFromSnapshot()
+		replay := n.wrapProposal(freeze, 4)
+		checkOutcome(t, n.FindOutcome(n.prepareEnvelope(replay)), base, "1")
+		if n.Admit(n.prepareEnvelope(replay)) == nil {
+			t.Fatal("replay was admitted")
+		}
+		checkOutcome(t, n.applyEnvelopes(replay)[0], base, "1")
+		if key, _ := n.FindKey([]byte("a")); key.Frozen || n.store.GetSize() != size {
+			t.Fatal("replay had an effect")
+		}
+	}
+}
+
+func TestRejectionIsPermanent(t *testing.T) {
+	n := newReadyNode(t)
+	grant := n.createProposal(governance.GrantKeys("backend", []string{"c", "d"}))
+	checkOutcome(t, n.applyEnvelopes(n.wrapProposal(grant, 5))[0], 0, "rejected")
+	n.applyOperations(governance.CreateKeys([]string{"d"}))
+	n.restoreFromSnapshot()
+	checkOutcome(t, n.applyEnvelopes(n.wrapProposal(grant, 5))[0], 0, "rejected")
+	if n.IsGranted("backend", []byte("c")) {
+		t.Fatal("rejected proposal granted a key")
+	}
+}
+
+func TestExpiredProposalIsRejected(t *testing.T) {
+	n := newReadyNode(t)
+	freeze := n.createProposal(governance.FreezeKeys([]string{"a"}))
+	n.timestampMS = freeze.ExpiryMS
+	checkOutcome(t, n.applyEnvelopes(n.wrapProposal(freeze, 3))[0], 0, "rejected")
+}
+
+func TestSnapshotMustMatchClusterAndLog(t *testing.T) {
+	n := newReadyNode(t)
+	snapshot := n.MarshalSnapshot()
+	if _, err := state.New(protocoltest.NewCluster("example.com/other").Genesis, n.store, snapshot); err == nil {
+		t.Error("snapshot of another cluster was accepted")
+	}
+	for size := range len(snapshot) {
+		if _, err := state.New(identities.Genesis, n.store, snapshot[:size]); err == nil {
+			t.Fatalf("snapshot truncated to %d of %d bytes was accepted", size, len(snapshot))
+		}
+	}
+	n.submitRequests(request{"1", "a", "m"})
+	if _, err := state.New(identities.Genesis, n.store, snapshot); err == nil {
+		t.Error("snapshot that is older than the log was accepted")
+	}
+}
+
+func FuzzRestoreSnapshot(f *testing.F) {
+	n := newReadyNode(f)
+	n.submitRequests(request{"1", "a", "m"})
+	f.Add(n.MarshalSnapshot())
+	f.Fuzz(func(t *testing.T, snapshot []byte) {
+		machine, err := state.New(identities.Genesis, n.store, snapshot)
+		if err != nil {
+			return
+		}
+		if keys := machine.ListKeys(0, machine.CountKeys()); len(keys) != machine.CountKeys() {
+			t.Fatalf("machine lists %d of %d keys", len(keys), machine.CountKeys())
+		}
+	})
+}

@@ -1,0 +1,129 @@
+package state
+
+import (
+	"crypto/ed25519"
+	"slices"
+
+	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/status"
+)
+
+// Key describes an active payout key.
+type Key struct {
+	ID       string
+	GroupKey *frost.GroupKey
+	// Holders are the parties that acknowledged a valid share.
+	Holders protocol.PartySet
+	// HeadIndex is the key's latest type 1 entry, or else ActivationIndex.
+	ActivationIndex, HeadIndex uint64
+	Frozen                     bool
+}
+
+func (m *Machine) describeKey(key *activeKey) Key {
+	return Key{
+		ID:              m.ledger.GetKeyID(key.ordinal),
+		GroupKey:        &key.groupKey,
+		Holders:         m.holders[key.ceremonyID],
+		ActivationIndex: key.activationIndex,
+		HeadIndex:       key.readableHeadIndex,
+		Frozen:          m.ledger.IsFrozen(key.ordinal),
+	}
+}
+
+// FindKey returns the active key with the given ID.
+func (m *Machine) FindKey(id []byte) (Key, bool) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	ordinal, found := m.ledger.FindActiveKey(id)
+	if !found {
+		return Key{}, false
+	}
+	return m.describeKey(m.keys[ordinal]), true
+}
+
+// ListKeys returns at most limit active keys from offset, in activation order.
+func (m *Machine) ListKeys(offset, limit int) []Key {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	remaining := m.activationOrder[min(max(offset, 0), len(m.activationOrder)):]
+	keys := make([]Key, min(max(limit, 0), len(remaining)))
+	for i := range keys {
+		keys[i] = m.describeKey(remaining[i])
+	}
+	return keys
+}
+
+// CountKeys returns the number of active payout keys.
+func (m *Machine) CountKeys() int {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return len(m.activationOrder)
+}
+
+// GetLogKey returns the log key, once its ceremony has ended.
+func (m *Machine) GetLogKey() (*frost.GroupKey, bool) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.logKey, m.logKey != nil
+}
+
+func (m *Machine) getSubmitter(id string) *governance.Submitter {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.ledger.GetSubmitter(id)
+}
+
+// FindSubmitter returns the submitter whose current key is publicKey. It finds a
+// revoked submitter, but not a key that a rotation replaced.
+func (m *Machine) FindSubmitter(publicKey ed25519.PublicKey) (id string, found bool) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.ledger.FindSubmitter(publicKey)
+}
+
+// IsActiveSubmitter reports whether publicKey is the current key of an unrevoked submitter.
+func (m *Machine) IsActiveSubmitter(publicKey ed25519.PublicKey) bool {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	id, found := m.ledger.FindSubmitter(publicKey)
+	return found && !m.ledger.GetSubmitter(id).Revoked
+}
+
+// IsGranted reports whether an unrevoked submitter may use an active key. It
+// ignores freezing, which does not affect logged requests.
+func (m *Machine) IsGranted(submitterID string, keyID []byte) bool {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	submitter := m.ledger.GetSubmitter(submitterID)
+	if submitter == nil {
+		return false
+	}
+	_, err := m.ledger.CheckAccess(submitter, keyID)
+	return err == nil
+}
+
+// WasApplied reports whether the envelope was applied. It is false again once
+// block time passes the envelope's not_after.
+func (m *Machine) WasApplied(digest protocol.Digest) bool {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.applied.containsDigest(digest)
+}
+
+// ListCeremonyIndexes returns the indexes in [from, to) of ceremony entries.
+func (m *Machine) ListCeremonyIndexes(from, to uint64) []uint64 {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	begin, _ := slices.BinarySearch(m.ceremonyIndexes, from)
+	end, _ := slices.BinarySearch(m.ceremonyIndexes, max(from, to))
+	return slices.Clone(m.ceremonyIndexes[begin:end])
+}
+
+// ListCeremonies returns the ceremonies that have not activated their keys.
+func (m *Machine) ListCeremonies() []status.Ceremony {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.registry.ListCeremonies()
+}

@@ -1,0 +1,225 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/receipt"
+)
+
+var errRequestIDConflict = errors.New("request_id is logged with another key_id or message")
+
+// loggedRequest is the request that owns a request ID. The zero value means that
+// the ID is unused.
+type loggedRequest struct {
+	index          uint64 // never 0, which is the genesis entry
+	keyID, message []byte
+}
+
+// requestSequencer gives the requests of one envelope their entries. Its slices
+// are reused for the next envelope.
+type requestSequencer struct {
+	machine     *Machine
+	submitter   *governance.Submitter
+	submitterID []byte
+	batch       *requestBatch
+	// logged is indexed by the first position of a request ID in the envelope.
+	logged []loggedRequest
+
+	firstIndex uint64 // of entries[0]
+	entries    []storage.Entry
+	entryKeys  []*activeKey // the key of each of entries
+	buffer     []byte       // holds the Data of all entries
+}
+
+func newRequestSequencer(machine *Machine) *requestSequencer {
+	const maxEntrySize = 512
+	return &requestSequencer{
+		machine:   machine,
+		logged:    make([]loggedRequest, protocol.MaxEnvelopeRequests),
+		entries:   make([]storage.Entry, 0, protocol.MaxEnvelopeRequests),
+		entryKeys: make([]*activeKey, 0, protocol.MaxEnvelopeRequests),
+		buffer:    make([]byte, 0, protocol.MaxEnvelopeRequests*maxEntrySize),
+	}
+}
+
+func (s *requestSequencer) beginEnvelope(submitterID string, submitter *governance.Submitter, batch *requestBatch) error {
+	// Clearing releases the previous envelope.
+	clear(s.logged)
+	clear(s.entries)
+	s.submitter, s.submitterID, s.batch = submitter, append(s.submitterID[:0], submitterID...), batch
+	s.logged, s.firstIndex = s.logged[:len(batch.commitments)], s.machine.log.GetSize()
+	s.entries, s.entryKeys, s.buffer = s.entries[:0], s.entryKeys[:0], s.buffer[:0]
+	return s.readLoggedRequests()
+}
+
+// applyRequests is the serial bottleneck of the service. It allocates only the
+// outcome, and takes the lock once.
+func (m *Machine) applyRequests(origin location, prepared *Prepared) (*Outcome, error) {
+	envelope := prepared.Envelope
+	requestCount := len(envelope.Requests)
+	submitter := m.ledger.GetSubmitter(envelope.SubmitterID)
+	if !m.isSignedBy(prepared, submitter) {
+		return refuseRequests(requestCount, errNotAuthenticated), nil
+	}
+	batch := prepared.batch
+	if batch == nil {
+		batch = m.prepareBatch(envelope.Requests)
+	}
+	sequencer := m.sequencer
+	if err := sequencer.beginEnvelope(envelope.SubmitterID, submitter, batch); err != nil {
+		return nil, err
+	}
+	outcome := outcomeBuilder{indexes: make([]uint64, 0, requestCount)}
+	for position := range envelope.Requests {
+		outcome.addResult(sequencer.sequenceRequest(position, &envelope.Requests[position]))
+	}
+	if err := m.appendEntries(origin, sequencer.entries); err != nil {
+		return nil, err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, key := range sequencer.entryKeys {
+		key.readableHeadIndex = key.headIndex
+	}
+	return outcome.buildOutcome(), nil
+}
+
+// findRevocationOutcome returns the refusals of an envelope whose submitter is
+// revoked. Revocation is permanent, so they are final unless the envelope was
+// applied before it, which is known only until the envelope expires.
+func (m *Machine) findRevocationOutcome(prepared *Prepared) *Outcome {
+	envelope := prepared.Envelope
+	m.mutex.RLock()
+	submitter := m.ledger.GetSubmitter(envelope.SubmitterID)
+	isUnapplied := envelope.NotAfterMS >= m.timestampMS && !m.applied.containsDigest(envelope.Digest)
+	m.mutex.RUnlock()
+	if submitter == nil || !submitter.Revoked || !isUnapplied || !m.isSignedBy(prepared, submitter) {
+		return nil
+	}
+	return refuseRequests(len(envelope.Requests), governance.ErrRevoked)
+}
+
+func refuseRequests(requestCount int, cause error) *Outcome {
+	outcome := outcomeBuilder{indexes: make([]uint64, 0, requestCount)}
+	for range requestCount {
+		outcome.addResult(Refused, cause)
+	}
+	return outcome.buildOutcome()
+}
+
+// readLoggedRequests finds the requests that earlier envelopes logged under the
+// batch's IDs.
+func (s *requestSequencer) readLoggedRequests() error {
+	matches, err := s.machine.log.ResolveProbe(s.batch.probe)
+	if err != nil {
+		return fmt.Errorf("look up request IDs: %w", err)
+	}
+	if len(matches) == 0 {
+		return nil
+	}
+	indexes := make([]uint64, len(matches))
+	for i, match := range matches {
+		indexes[i] = match.Index
+	}
+	records, err := s.machine.log.ReadRecords(indexes)
+	if err != nil {
+		return fmt.Errorf("read logged requests: %w", err)
+	}
+	for i, match := range matches {
+		entry, err := receipt.ParseRequestEntry(records[i].Entry)
+		if err != nil || len(records[i].Attachment) <= protocol.SaltSize {
+			return fmt.Errorf("request ID index points to entry %d, which is not a request: %w", match.Index, errors.Join(storage.ErrCorrupt, err))
+		}
+		s.logged[match.Position] = loggedRequest{match.Index, entry.KeyID, records[i].Attachment[protocol.SaltSize:]}
+	}
+	return nil
+}
+
+// sequenceRequest returns the index of the request's entry, or why it has none.
+// Access comes before the ID check, so that a submitter learns nothing about the
+// messages of keys that it may not use. The ID check comes before the freeze
+// check, so that a logged request is never reported as refused by a freeze.
+func (s *requestSequencer) sequenceRequest(position int, request *protocol.Request) (uint64, error) {
+	ledger := s.machine.ledger
+	ordinal, err := ledger.CheckAccess(s.submitter, request.KeyID)
+	if err != nil {
+		return Refused, err
+	}
+	logged := &s.logged[s.batch.firstPositions[position]]
+	if logged.index != 0 {
+		if !bytes.Equal(logged.keyID, request.KeyID) || !bytes.Equal(logged.message, request.Message()) {
+			return Refused, errRequestIDConflict
+		}
+		return logged.index, nil
+	}
+	if ledger.IsFrozen(ordinal) {
+		return Refused, governance.ErrFrozen
+	}
+	*logged = loggedRequest{s.addEntry(position, request, s.machine.keys[ordinal]), request.KeyID, request.Message()}
+	return logged.index, nil
+}
+
+func (s *requestSequencer) addEntry(position int, request *protocol.Request, key *activeKey) (index uint64) {
+	entry := receipt.RequestEntry{
+		TimestampMS:   s.machine.timestampMS,
+		PreviousIndex: key.headIndex,
+		PublicKey:     key.groupKey.PublicKey,
+		Commitment:    s.batch.commitments[position],
+		KeyID:         request.KeyID,
+		RequestID:     request.ID,
+		SubmitterID:   s.submitterID,
+	}
+	key.headIndex = s.firstIndex + uint64(len(s.entries))
+	start := len(s.buffer)
+	s.buffer = entry.Append(s.buffer)
+	s.entries = append(s.entries, storage.Entry{
+		Data:             s.buffer[start:len(s.buffer):len(s.buffer)],
+		RequestID:        request.ID,
+		AttachmentOffset: request.OpeningOffset,
+		AttachmentLength: len(request.Opening),
+	})
+	s.entryKeys = append(s.entryKeys, key)
+	return key.headIndex
+}
+
+// outcomeBuilder collects one result for each position. The capacity of indexes
+// is the number of positions.
+type outcomeBuilder struct {
+	indexes  []uint64
+	refusals []wire.Refusal // allocated at the first refusal, for all later positions
+}
+
+func (b *outcomeBuilder) addResult(index uint64, refusal error) {
+	if refusal != nil {
+		if b.refusals == nil {
+			b.refusals = make([]wire.Refusal, 0, cap(b.indexes)-len(b.indexes))
+		}
+		b.refusals = append(b.refusals, wire.Refusal{Position: uint32(len(b.indexes)), Code: getRefusalCode(refusal), Detail: refusal.Error()})
+	}
+	b.indexes = append(b.indexes, index)
+}
+
+func (b *outcomeBuilder) buildOutcome() *Outcome {
+	outcome := &Outcome{Applied: true, Indexes: b.indexes, Refusals: make([]*wire.Refusal, len(b.refusals))}
+	for i := range b.refusals {
+		outcome.Refusals[i] = &b.refusals[i]
+	}
+	return outcome
+}
+
+func getRefusalCode(refusal error) wire.Refusal_Code {
+	switch {
+	case errors.Is(refusal, governance.ErrUnknownKey):
+		return wire.Refusal_CODE_UNKNOWN_KEY
+	case errors.Is(refusal, errRequestIDConflict):
+		return wire.Refusal_CODE_REQUEST_ID_CONFLICT
+	default:
+		return wire.Refusal_CODE_FORBIDDEN
+	}
+}

@@ -1,0 +1,171 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/purlane/custody/internal/crypto/dkg"
+	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+const (
+	snapshotVersion = 1
+	// Upper estimates of encoded sizes, to allocate a snapshot once.
+	estimatedKeySize      = 512
+	estimatedEnvelopeSize = 64
+)
+
+// MarshalSnapshot returns the state after the latest block. Replicas that have
+// applied the same blocks return the same bytes.
+func (m *Machine) MarshalSnapshot() []byte {
+	registry := m.registry.Marshal()
+	builder := cryptobyte.NewBuilder(make([]byte, 0,
+		len(registry)+estimatedKeySize*m.ledger.CountKeys()+estimatedEnvelopeSize*len(m.applied.byExpiry)))
+	builder.AddUint8(snapshotVersion)
+	builder.AddBytes(m.clusterID[:])
+	builder.AddUint64(m.log.GetSize())
+	builder.AddUint64(m.timestampMS)
+	addSized(builder, registry)
+	m.ledger.MarshalSnapshot(builder)
+
+	if m.logKey == nil {
+		builder.AddUint32(0)
+	} else {
+		builder.AddUint32(1)
+		addGroupKey(builder, m.logKey)
+	}
+	builder.AddUint32(uint32(len(m.activationOrder)))
+	for _, key := range m.activationOrder {
+		builder.AddUint32(uint32(key.ordinal))
+		addGroupKey(builder, &key.groupKey)
+		builder.AddUint64(key.ceremonyID)
+		builder.AddUint64(key.activationIndex)
+		builder.AddUint64(key.headIndex)
+	}
+	builder.AddUint32(uint32(len(m.holders)))
+	for _, ceremonyID := range slices.Sorted(maps.Keys(m.holders)) {
+		builder.AddUint64(ceremonyID)
+		builder.AddUint8(uint8(m.holders[ceremonyID]))
+	}
+	builder.AddUint32(uint32(len(m.ceremonyIndexes)))
+	for _, index := range m.ceremonyIndexes {
+		builder.AddUint64(index)
+	}
+	builder.AddUint32(uint32(len(m.decisions)))
+	for _, digest := range slices.SortedFunc(maps.Keys(m.decisions), func(a, b protocol.Digest) int { return bytes.Compare(a[:], b[:]) }) {
+		builder.AddBytes(digest[:])
+		builder.AddUint64(m.decisions[digest].index)
+		addSized(builder, []byte(m.decisions[digest].detail))
+	}
+	builder.AddUint32(uint32(len(m.applied.byExpiry)))
+	for _, envelope := range m.applied.byExpiry {
+		builder.AddUint64(envelope.notAfterMS)
+		builder.AddBytes(envelope.digest[:])
+	}
+	return builder.BytesOrPanic()
+}
+
+func addSized(builder *cryptobyte.Builder, data []byte) {
+	builder.AddUint32(uint32(len(data)))
+	builder.AddBytes(data)
+}
+
+// readSized copies the data, so that the machine does not retain the snapshot.
+func readSized(input *cryptobyte.String, data *[]byte) bool {
+	var size uint32
+	if !input.ReadUint32(&size) || !input.ReadBytes(data, int(size)) {
+		return false
+	}
+	*data = bytes.Clone(*data)
+	return true
+}
+
+func addGroupKey(builder *cryptobyte.Builder, key *frost.GroupKey) {
+	builder.AddBytes(key.PublicKey[:])
+	addSized(builder, key.Commitments)
+}
+
+func readGroupKey(input *cryptobyte.String, key *frost.GroupKey) bool {
+	return input.CopyBytes(key.PublicKey[:]) && readSized(input, &key.Commitments)
+}
+
+// restoreSnapshot fills a new machine and returns the snapshot's log size.
+func (m *Machine) restoreSnapshot(input cryptobyte.String) (logSize uint64, err error) {
+	var version uint8
+	if !input.ReadUint8(&version) || version != snapshotVersion {
+		return 0, fmt.Errorf("version is %d, expected %d", version, snapshotVersion)
+	}
+	var clusterID protocol.Digest
+	var registry []byte
+	if !input.CopyBytes(clusterID[:]) || !input.ReadUint64(&logSize) || !input.ReadUint64(&m.timestampMS) || !readSized(&input, &registry) {
+		return 0, errors.New("header is truncated")
+	}
+	if clusterID != m.clusterID {
+		return 0, fmt.Errorf("cluster ID is %s, expected %s", clusterID, m.clusterID)
+	}
+	if m.registry, err = dkg.UnmarshalRegistry(m.genesis, registry); err != nil {
+		return 0, err
+	}
+	if m.ledger, err = governance.ParseLedger(m.genesis, &input); err != nil {
+		return 0, err
+	}
+	if !governance.ReadLists(&input, m.readLogKey, m.readKey, m.readHolders, m.readCeremonyIndex, m.readDecision, m.readAppliedEnvelope) || !input.Empty() {
+		return 0, errors.New("encoding is truncated or inconsistent")
+	}
+	return logSize, nil
+}
+
+func (m *Machine) readLogKey(input *cryptobyte.String) bool {
+	m.logKey = new(frost.GroupKey)
+	return readGroupKey(input, m.logKey)
+}
+
+func (m *Machine) readKey(input *cryptobyte.String) bool {
+	key := new(activeKey)
+	var ordinal uint32
+	if !input.ReadUint32(&ordinal) || int(ordinal) >= m.ledger.CountKeys() || !readGroupKey(input, &key.groupKey) ||
+		!input.ReadUint64(&key.ceremonyID) || !input.ReadUint64(&key.activationIndex) || !input.ReadUint64(&key.headIndex) {
+		return false
+	}
+	key.ordinal, key.readableHeadIndex = int(ordinal), key.headIndex
+	m.addKey(key)
+	return true
+}
+
+func (m *Machine) readHolders(input *cryptobyte.String) bool {
+	var ceremonyID uint64
+	var holders uint8
+	ok := input.ReadUint64(&ceremonyID) && input.ReadUint8(&holders)
+	m.holders[ceremonyID] = protocol.PartySet(holders)
+	return ok
+}
+
+func (m *Machine) readCeremonyIndex(input *cryptobyte.String) bool {
+	var index uint64
+	ok := input.ReadUint64(&index)
+	m.ceremonyIndexes = append(m.ceremonyIndexes, index)
+	return ok
+}
+
+func (m *Machine) readDecision(input *cryptobyte.String) bool {
+	var digest protocol.Digest
+	var index uint64
+	var detail []byte
+	ok := input.CopyBytes(digest[:]) && input.ReadUint64(&index) && readSized(input, &detail)
+	m.decisions[digest] = decision{index, string(detail)}
+	return ok
+}
+
+func (m *Machine) readAppliedEnvelope(input *cryptobyte.String) bool {
+	var envelope appliedEnvelope
+	ok := input.ReadUint64(&envelope.notAfterMS) && input.CopyBytes(envelope.digest[:])
+	m.applied.addEnvelope(envelope)
+	return ok
+}

@@ -1,0 +1,166 @@
+// Package audit downloads a whole custody log and checks every rule that its
+// public entries can show, in memory that does not grow with the log.
+package audit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/purlane/custody/internal/platform/statedir"
+	"github.com/purlane/custody/internal/verify/logclient"
+	"github.com/purlane/custody/receipt"
+)
+
+// Options configures an audit. The zero value is usable.
+type Options struct {
+	// StateDirectory makes the audit resumable, and holds 16 bytes per request.
+	// If it is empty, a temporary directory is used and removed.
+	StateDirectory string
+	// Progress, if set, is a terminal on which to draw a progress bar.
+	Progress io.Writer
+}
+
+// Summary describes a log that passed the audit.
+type Summary struct {
+	Origin string `json:"origin"`
+	Size   uint64 `json:"size"`
+	Root   []byte `json:"root"`
+	// ResumedSize is the number of entries that earlier runs had checked.
+	ResumedSize   uint64 `json:"resumed_size"`
+	RequestCount  uint64 `json:"request_count"`
+	KeyCount      int    `json:"key_count"`
+	ProposalCount int    `json:"proposal_count"`
+	// Warnings describes the parties that were unavailable or served bad data.
+	Warnings []string `json:"warnings"`
+}
+
+// String returns the summary as one sentence, without the warnings.
+func (s *Summary) String() string {
+	return fmt.Sprintf("%s is sound at size %d: %d requests, %d keys, %d approved proposals",
+		s.Origin, s.Size, s.RequestCount, s.KeyCount, s.ProposalCount)
+}
+
+// Run audits the log of policy through the parties' public URLs.
+func Run(ctx context.Context, policy *receipt.Policy, options Options) (*Summary, error) {
+	client, err := logclient.New(policy, logclient.Options{})
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	return RunWithClient(ctx, client, options)
+}
+
+// RunWithClient audits the log up to the largest valid checkpoint of any party.
+// A party that is down or serves bad data causes only a warning, as long as
+// another serves the authentic data.
+func RunWithClient(ctx context.Context, client *logclient.Client, options Options) (summary *Summary, err error) {
+	scan, err := openScanner(client.GetPolicy(), options)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, scan.closeDirectory()) }()
+	target, err := SelectTarget(ctx, client, scan.checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	tree, err := client.OpenTree(ctx, target.Checkpoint.Checkpoint, target.Sources)
+	if err != nil {
+		return nil, err
+	}
+	scan.checkpoint = target.Checkpoint
+	if summary, err = scan.scanLog(ctx, target.Checkpoint.Checkpoint, tree.FetchBundle); err != nil {
+		return nil, err
+	}
+	summary.Warnings = append(summary.Warnings, target.Warnings...)
+	for _, name := range client.GetPolicy().ListNames(client.ListInvalidResponders()) {
+		summary.Warnings = append(summary.Warnings, name+" served data that does not match the checkpoint")
+	}
+	return summary, nil
+}
+
+// BundleReader returns the entries of one bundle of logclient.TileWidth entries,
+// after checking them against the tree. It must be safe for concurrent use.
+type BundleReader func(ctx context.Context, bundleIndex uint64) ([][]byte, error)
+
+// CheckEntries audits the entries of the tree head, as readBundle returns them.
+// It is not resumable. progress may be nil.
+func CheckEntries(ctx context.Context, policy *receipt.Policy, head receipt.Checkpoint, readBundle BundleReader, progress io.Writer) (*Summary, error) {
+	scan, err := openScanner(policy, Options{Progress: progress})
+	if err != nil {
+		return nil, err
+	}
+	summary, err := scan.scanLog(ctx, head, readBundle)
+	return summary, errors.Join(err, scan.closeDirectory())
+}
+
+// Target is the checkpoint up to which to audit.
+type Target struct {
+	Checkpoint *receipt.SignedCheckpoint
+	Sources    logclient.Sources
+	Warnings   []string
+}
+
+// SelectTarget returns the largest valid checkpoint among the parties' and
+// saved, which may be nil. It fails unless all of them are of one history.
+func SelectTarget(ctx context.Context, client *logclient.Client, saved *receipt.SignedCheckpoint) (*Target, error) {
+	target := &Target{}
+	var checkpoints []*receipt.SignedCheckpoint
+	var failures []error
+	for witness, answer := range client.FetchCheckpoints(ctx) {
+		if answer.Err != nil {
+			failure := fmt.Errorf("%s: %w", client.GetPolicy().Witnesses[witness].Name, answer.Err)
+			failures, target.Warnings = append(failures, failure), append(target.Warnings, failure.Error())
+			continue
+		}
+		checkpoints, target.Sources.Preferred = append(checkpoints, answer.Value), target.Sources.Preferred.With(witness)
+	}
+	if len(checkpoints) == 0 {
+		return nil, fmt.Errorf("no party served a valid checkpoint:\n%w", errors.Join(failures...))
+	}
+	if saved != nil {
+		checkpoints = append(checkpoints, saved)
+	}
+	target.Checkpoint = slices.MaxFunc(checkpoints, func(a, b *receipt.SignedCheckpoint) int { return cmp.Compare(a.Size, b.Size) })
+	for _, other := range checkpoints {
+		prefix, err := client.FetchPrefix(ctx, other.Checkpoint, target.Checkpoint.Checkpoint, target.Sources)
+		if err != nil {
+			return nil, fmt.Errorf("prove consistency of sizes %d and %d: %w", other.Size, target.Checkpoint.Size, err)
+		}
+		if prefix.Root != other.Root {
+			return nil, fmt.Errorf("the log has forked: these two valid checkpoints are inconsistent:\n%s\n%s", other.Note, target.Checkpoint.Note)
+		}
+	}
+	return target, nil
+}
+
+// openScanner resumes from the state directory, or starts in a temporary one.
+func openScanner(policy *receipt.Policy, options Options) (*scanner, error) {
+	scan := &scanner{checker: newChecker(policy), progress: options.Progress, isTemporary: options.StateDirectory == ""}
+	path := options.StateDirectory
+	var err error
+	if scan.isTemporary {
+		if path, err = os.MkdirTemp("", "custody-audit-"); err != nil {
+			return nil, err
+		}
+	}
+	if scan.directory, err = statedir.Open(path); err != nil {
+		return nil, err
+	}
+	if err := scan.loadState(); err != nil {
+		return nil, errors.Join(fmt.Errorf("resume the audit in %s: %w", path, err), scan.closeDirectory())
+	}
+	return scan, nil
+}
+
+func (s *scanner) closeDirectory() error {
+	err := s.directory.Close()
+	if s.isTemporary {
+		err = errors.Join(err, os.RemoveAll(s.directory.GetPath(".")))
+	}
+	return err
+}

@@ -1,0 +1,255 @@
+package audit
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/protocoltest"
+	"github.com/purlane/custody/internal/verify/logclient"
+	"github.com/purlane/custody/internal/verify/logclient/logtest"
+	"github.com/purlane/custody/receipt"
+)
+
+func runAudit(t *testing.T, cluster *logtest.Cluster, stateDirectory string) (*Summary, error) {
+	return RunWithClient(t.Context(), cluster.NewClient(logclient.Options{Timeout: 2 * time.Second}), Options{StateDirectory: stateDirectory})
+}
+
+func checkSound(t *testing.T, cluster *logtest.Cluster, stateDirectory string, view *logtest.View) *Summary {
+	t.Helper()
+	summary, err := runAudit(t, cluster, stateDirectory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	requestCount := view.Size - uint64(len(cluster.ListSetUpEntries()))
+	if summary.Size != view.Size || !bytes.Equal(summary.Root, view.Root[:]) || summary.RequestCount != requestCount || summary.KeyCount != 3 || summary.ProposalCount != 1 {
+		t.Fatalf("got %+v, expected size %d with %d requests, 3 keys and 1 proposal", summary, view.Size, requestCount)
+	}
+	return summary
+}
+
+func checkFailure(t *testing.T, cluster *logtest.Cluster, stateDirectory, expected string) {
+	t.Helper()
+	if _, err := runAudit(t, cluster, stateDirectory); err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("got error %v, expected %q", err, expected)
+	}
+}
+
+func TestAuditsLargestCheckpointDespiteFaultyParties(t *testing.T) {
+	cluster := logtest.NewCluster(t)
+	log := cluster.NewLog()
+	cluster.Serve(protocol.AllParties, log.ExtendTo(100, "a").Publish())
+	view := log.ExtendTo(20_000, "a").Publish()
+	cluster.Serve(protocol.NewPartySet(3), view)
+	cluster.Serve(protocol.NewPartySet(4), logtest.RewriteBodies(view, "/tile/entries/", logtest.FlipLastBit))
+	cluster.Serve(protocol.NewPartySet(5), cluster.NewLog().ExtendTo(30_000, "b").PublishAs(protocol.NewPartySet(4, 5), time.Now()))
+	cluster.Serve(protocol.NewPartySet(6), logtest.NewClosingHandler())
+	warnings := strings.Join(checkSound(t, cluster, "", view).Warnings, "\n")
+	for _, party := range protocol.AllParties.Members() {
+		if strings.Contains(warnings, party.String()) != (party >= 4 && party <= 6) {
+			t.Errorf("got warnings %q, expected them to name parties 4 to 6", warnings)
+		}
+	}
+}
+
+func TestEveryViolationFailsAuditAlsoAfterResuming(t *testing.T) {
+	cluster := logtest.NewCluster(t)
+	editRequest := func(edit func(*receipt.RequestEntry)) func(*logtest.Log) {
+		return func(log *logtest.Log) { log.AddRequest("key-0", "new", edit) }
+	}
+	activate := func(keyID string) []byte {
+		return (&receipt.ActivationEntry{TimestampMS: logtest.TimestampMS, KeyID: []byte(keyID)}).Append(nil)
+	}
+	addAfter := func(operation governance.Operation) func(*logtest.Log) {
+		return func(log *logtest.Log) {
+			log.AddEntries(cluster.ApproveProposal(operation)...)
+			log.AddRequest("key-0", "new")
+		}
+	}
+	grant := cluster.ApproveProposal(governance.AddSubmitter("other", protocoltest.GetPublicKey(protocoltest.DeriveKey("other"))))
+	for name, test := range map[string]struct {
+		violate  func(*logtest.Log)
+		expected string
+	}{
+		"repeated request ID":  {func(log *logtest.Log) { log.AddRequest("key-1", "a-99") }, "entries 99 and 300 have the same request ID"},
+		"invalid request ID":   {func(log *logtest.Log) { log.AddRequest("key-1", "a\x00") }, "entry 300: request_id"},
+		"skipped chain entry":  {editRequest(func(e *receipt.RequestEntry) { e.PreviousIndex -= 3 }), "entry 300: previous_index is 294"},
+		"other public key":     {editRequest(func(e *receipt.RequestEntry) { e.PublicKey[0] ^= 1 }), "entry 300: public_key"},
+		"decreasing timestamp": {editRequest(func(e *receipt.RequestEntry) { e.TimestampMS-- }), "entry 300: timestamp_ms"},
+		"unknown submitter":    {editRequest(func(e *receipt.RequestEntry) { e.SubmitterID = []byte("other") }), "entry 300: request"},
+		"unknown key":          {func(log *logtest.Log) { log.AddRequest("key-9", "new") }, "entry 300: request"},
+		"frozen key":           {addAfter(governance.FreezeKeys([]string{"key-0"})), "entry 302: request"},
+		"revoked submitter":    {addAfter(governance.RevokeSubmitter(logtest.SubmitterID)), "entry 302: request"},
+		"second activation":    {func(log *logtest.Log) { log.AddEntries(activate("key-0")) }, "entry 300: "},
+		"unapproved key":       {func(log *logtest.Log) { log.AddEntries(activate("key-9")) }, "entry 300: "},
+		"key without ceremony": {func(log *logtest.Log) {
+			log.AddEntries(append(cluster.ApproveProposal(governance.CreateKeys([]string{"key-9"})), activate("key-9"))...)
+		}, "no completed ceremony"},
+		"forged approval":   {func(log *logtest.Log) { log.AddEntries(grant[0], logtest.FlipLastBit(bytes.Clone(grant[1]))) }, "entry 301: "},
+		"replayed proposal": {func(log *logtest.Log) { log.AddEntries(slices.Concat(grant, grant)...) }, "entry 303: "},
+		"unknown type":      {func(log *logtest.Log) { log.AddEntries([]byte{64, 0, 0, 0, 0, 0, 0, 0, 1}) }, "unknown type 64"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			log, stateDirectory := cluster.NewLog(), t.TempDir()
+			view := log.ExtendTo(300, "a").Publish()
+			cluster.Serve(protocol.AllParties, view)
+			checkSound(t, cluster, stateDirectory, view)
+			test.violate(log)
+			cluster.Serve(protocol.AllParties, log.Publish())
+			checkFailure(t, cluster, "", test.expected)
+			checkFailure(t, cluster, stateDirectory, test.expected)
+			checkFailure(t, cluster, stateDirectory, test.expected)
+		})
+	}
+}
+
+func TestGenesisAndLogKeyMustMatchPolicy(t *testing.T) {
+	cluster := logtest.NewCluster(t)
+	otherCosigner, otherOrigin := *cluster.Genesis, *cluster.Genesis
+	otherCosigner.Party(7).CosignerKey = otherCosigner.Party(7).OperatorKey
+	otherOrigin.Origin = "example.com/other"
+	for expected, genesis := range map[string]*protocol.Genesis{
+		"key of party-7": &otherCosigner, "genesis has origin": &otherOrigin, "no completed ceremony of the log key": cluster.Genesis,
+	} {
+		log := cluster.NewEmptyLog()
+		log.AddEntries(governance.MarshalGenesisEntry(genesis, 1))
+		cluster.Serve(protocol.AllParties, log.Publish())
+		checkFailure(t, cluster, "", expected)
+	}
+
+	otherPolicy := *cluster.Policy
+	otherPolicy.Log.PublicKey = cluster.Genesis.Party(1).OperatorKey
+	state := newChecker(&otherPolicy)
+	for index, entry := range cluster.ListSetUpEntries() {
+		if err := state.checkEntry(uint64(index), entry); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := state.checkLogKey(); err == nil {
+		t.Fatal("accepted a log key that no ceremony generated")
+	}
+}
+
+func TestForkFailsAudit(t *testing.T) {
+	cluster := logtest.NewCluster(t)
+	view, stateDirectory := cluster.NewLog().ExtendTo(300, "a").Publish(), t.TempDir()
+	cluster.Serve(protocol.AllParties, view)
+	checkSound(t, cluster, stateDirectory, view)
+	fork := cluster.NewLog().ExtendTo(400, "b").Publish()
+	cluster.Serve(protocol.NewPartySet(1), fork)
+	checkFailure(t, cluster, "", "forked")
+	cluster.Serve(protocol.AllParties, fork)
+	checkFailure(t, cluster, stateDirectory, "forked")
+}
+
+func TestResumesAfterFailedDownloadAndCrash(t *testing.T) {
+	cluster := logtest.NewCluster(t)
+	log, stateDirectory := cluster.NewLog(), t.TempDir()
+	view := log.ExtendTo(3000, "a").Publish()
+	cluster.Serve(protocol.AllParties, logtest.RoutePrefix("/tile/entries/005", http.NotFoundHandler(), view))
+	checkFailure(t, cluster, stateDirectory, "read entries from index 1280")
+
+	// A crash leaves bytes beyond the saved extents.
+	paths, err := filepath.Glob(filepath.Join(stateDirectory, "[ci]*"))
+	if err != nil || len(paths) < 200 {
+		t.Fatalf("found %d spill files, error %v", len(paths), err)
+	}
+	for _, path := range paths {
+		editFile(t, path, func(content []byte) []byte { return slices.Concat(content, content, []byte("torn")) })
+	}
+	view = log.ExtendTo(4000, "a").Publish()
+	cluster.Serve(protocol.AllParties, logtest.RoutePrefix("/tile/entries/004", http.NotFoundHandler(), view))
+	for _, expected := range []uint64{1280, 4000} {
+		if actual := checkSound(t, cluster, stateDirectory, view).ResumedSize; actual != expected {
+			t.Fatalf("resumed at size %d, expected %d", actual, expected)
+		}
+	}
+
+	cluster.Serve(protocol.AllParties, log.ExtendTo(20_000, "a").Publish())
+	for _, path := range []string{paths[1], paths[0], filepath.Join(stateDirectory, stateFileName)} {
+		editFile(t, path, func(content []byte) []byte { content[len(content)/8] ^= 1; return content })
+		checkFailure(t, cluster, stateDirectory, filepath.Base(path)+" fails its checksum")
+	}
+}
+
+func editFile(t *testing.T, path string, edit func([]byte) []byte) {
+	content, err := os.ReadFile(path)
+	if err == nil {
+		err = os.WriteFile(path, edit(content), 0o600)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newIDSet(directory string, tableRecords int) *idSet {
+	set := &idSet{tableRecords: tableRecords}
+	for i := range set.buckets {
+		set.buckets[i].file.path = filepath.Join(directory, fmt.Sprint(i))
+	}
+	return set
+}
+
+func TestFindsDuplicateInBucketLargerThanTable(t *testing.T) {
+	const recordCount = 11
+	for first := uint64(1); first <= recordCount; first++ {
+		// If first equals second, there is no duplicate.
+		for second := first; second <= recordCount; second++ {
+			set := newIDSet(t.TempDir(), 4)
+			for index := uint64(1); index <= recordCount; index++ {
+				// All fingerprints share the bucket and the table slot.
+				id := fingerprint{11: byte(index)}
+				if index == second {
+					id[11] = byte(first)
+				}
+				if err := set.addRequest(id, index); err != nil {
+					t.Fatal(err)
+				}
+			}
+			expected := "<nil>"
+			if first != second {
+				expected = fmt.Sprintf("entries %d and %d have the same request ID", first, second)
+			}
+			if err := set.checkUniqueness(t.Context(), func() {}); fmt.Sprint(err) != expected {
+				t.Fatalf("got error %v, expected %s", err, expected)
+			}
+		}
+	}
+}
+
+// BenchmarkAudit takes the log's size from -benchtime, as in 10000000x. The
+// seven log servers run in the same process and share one store.
+func BenchmarkAudit(b *testing.B) {
+	cluster := logtest.NewCluster(b)
+	cluster.Serve(protocol.AllParties, cluster.NewLog().ExtendTo(uint64(b.N), "benchmark-request").Publish())
+	b.ResetTimer()
+	if _, err := Run(b.Context(), cluster.Policy, Options{StateDirectory: b.TempDir()}); err != nil {
+		b.Fatal(err)
+	}
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "entries/s")
+}
+
+// BenchmarkUniqueness spills and checks the number of IDs given by -benchtime.
+func BenchmarkUniqueness(b *testing.B) {
+	set := newIDSet(b.TempDir(), maxTableRecords)
+	for index := range uint64(b.N) {
+		id := [5]byte{byte(index), byte(index >> 8), byte(index >> 16), byte(index >> 24), byte(index >> 32)}
+		if err := set.addRequest(set.computeFingerprint(id[:]), index+1); err != nil {
+			b.Fatal(err)
+		}
+	}
+	spillDuration := b.Elapsed()
+	if err := set.checkUniqueness(b.Context(), func() {}); err != nil {
+		b.Fatal(err)
+	}
+	b.ReportMetric(spillDuration.Seconds(), "spill-s")
+	b.ReportMetric((b.Elapsed() - spillDuration).Seconds(), "check-s")
+}

@@ -1,0 +1,138 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/purlane/custody/internal/crypto/dkg"
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
+)
+
+// checker applies the rules that depend on the order of entries. Its memory is
+// proportional to the number of keys, submitters and grants.
+type checker struct {
+	policy     *receipt.Policy
+	governance governance.Checker
+	ceremonies *dkg.Auditor // nil before entry 0
+
+	timestampMS uint64 // of the last entry
+	keys        map[string]*keyChain
+	// chains holds the values of keys in activation order.
+	chains        []*keyChain
+	requestCount  uint64
+	proposalCount int
+}
+
+type keyChain struct {
+	publicKey [32]byte
+	headIndex uint64
+}
+
+func newChecker(policy *receipt.Policy) *checker {
+	return &checker{policy: policy, keys: map[string]*keyChain{}}
+}
+
+// checkEntry checks the next entry. After an error the checker must not be used.
+func (c *checker) checkEntry(index uint64, entry []byte) error {
+	entryType, timestampMS, err := receipt.ParseEntryHeader(entry)
+	if err != nil {
+		return err
+	}
+	if timestampMS < c.timestampMS {
+		return fmt.Errorf("timestamp_ms is %d, below the previous entry's %d", timestampMS, c.timestampMS)
+	}
+	c.timestampMS = timestampMS
+	if err := c.governance.CheckEntry(entry); err != nil {
+		return err
+	}
+	switch {
+	case entryType == receipt.TypeRequest:
+		return c.checkRequest(index, entry)
+	case entryType == receipt.TypeActivation:
+		return c.checkActivation(index, entry)
+	case entryType == governance.TypeGenesis:
+		c.ceremonies = dkg.NewAuditor(c.governance.GetGenesis())
+		return c.checkGenesis(c.governance.GetGenesis())
+	case entryType == governance.TypeApprovals:
+		c.proposalCount++
+	case entryType == governance.TypeProposal:
+	case dkg.IsCeremonyEntry(entryType):
+		return c.ceremonies.Observe(entry)
+	default:
+		return fmt.Errorf("entry has unknown type %d", entryType)
+	}
+	return nil
+}
+
+// checkGenesis ties the operator and signer keys of entry 0, on which all later
+// checks rest, to the cluster that the policy describes.
+func (c *checker) checkGenesis(genesis *protocol.Genesis) error {
+	if genesis.Origin != c.policy.Log.Name {
+		return fmt.Errorf("genesis has origin %q, the policy has %q", genesis.Origin, c.policy.Log.Name)
+	}
+	if len(c.policy.Witnesses) != protocol.PartyCount {
+		return fmt.Errorf("genesis has %d parties, the policy has %d witnesses", protocol.PartyCount, len(c.policy.Witnesses))
+	}
+	for _, witness := range c.policy.Witnesses {
+		if !slices.ContainsFunc(genesis.Parties[:], func(party protocol.Party) bool { return party.CosignerKey.Equal(witness.Key.PublicKey) }) {
+			return fmt.Errorf("the policy's key of %s is not a cosigner key in the genesis", witness.Name)
+		}
+	}
+	return nil
+}
+
+func (c *checker) checkActivation(index uint64, entry []byte) error {
+	activation, err := receipt.ParseActivationEntry(entry)
+	if err != nil {
+		return err
+	}
+	// The governance checker has rejected a second activation of this key ID.
+	keyID := string(activation.KeyID)
+	if err := c.ceremonies.VerifyActivation(keyID, activation.PublicKey); err != nil {
+		return err
+	}
+	c.keys[keyID] = &keyChain{activation.PublicKey, index}
+	c.chains = append(c.chains, c.keys[keyID])
+	return nil
+}
+
+func (c *checker) checkRequest(index uint64, entry []byte) error {
+	request, err := receipt.ParseRequestEntry(entry)
+	if err != nil {
+		return err
+	}
+	if err := protocol.ValidateRequestID(request.RequestID); err != nil {
+		return err
+	}
+	chain := c.keys[string(request.KeyID)]
+	switch {
+	case chain == nil:
+		return fmt.Errorf("key %q is not active", request.KeyID)
+	case request.PublicKey != chain.publicKey:
+		return fmt.Errorf("public_key is %x, but key %q was activated with %x", request.PublicKey, request.KeyID, chain.publicKey)
+	case request.PreviousIndex != chain.headIndex:
+		return fmt.Errorf("previous_index is %d, but the previous entry of key %q is %d", request.PreviousIndex, request.KeyID, chain.headIndex)
+	}
+	chain.headIndex = index
+	c.requestCount++
+	return nil
+}
+
+// checkLogKey checks that the policy's log key comes from a logged ceremony.
+// Every checkpoint that the key signed includes that ceremony.
+func (c *checker) checkLogKey() error {
+	if c.ceremonies == nil {
+		return errors.New("the log has no genesis entry")
+	}
+	logKey, found := c.ceremonies.GetLogKey()
+	if !found {
+		return errors.New("the log has no completed ceremony of the log key")
+	}
+	if logKey != [32]byte(c.policy.Log.PublicKey) {
+		return fmt.Errorf("the log key ceremony generated %x, the policy has %x", logKey, []byte(c.policy.Log.PublicKey))
+	}
+	return nil
+}

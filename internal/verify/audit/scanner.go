@@ -1,0 +1,172 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+
+	"github.com/purlane/custody/internal/platform/statedir"
+	"github.com/purlane/custody/internal/verify/logclient"
+	"github.com/purlane/custody/receipt"
+)
+
+const (
+	// readerCount is the number of concurrent bundle reads. Each takes two round
+	// trips, so 128 reach 550,000 entries/s at a round trip of 30 ms.
+	readerCount = 128
+	// readAhead is the number of bundles in memory, which lets the other readers
+	// continue while one waits for a slow party.
+	readAhead    = 4 * readerCount
+	saveInterval = 30 * time.Second
+)
+
+// scanner feeds the entries of a log to the checks, in order.
+type scanner struct {
+	directory   *statedir.Directory
+	isTemporary bool
+	progress    io.Writer
+
+	// checkpoint includes the entries below nextIndex. It is nil in a new audit.
+	checkpoint *receipt.SignedCheckpoint
+	nextIndex  uint64
+	checker    *checker
+	requestIDs *idSet
+	// controlEntries holds all entries other than requests. Replaying them
+	// restores the checker, except for the heads of the key chains.
+	controlEntries *spillFile
+}
+
+// bundle is one concurrent read. The other fields are set before done closes.
+type bundle struct {
+	index        uint64
+	done         chan struct{}
+	entries      [][]byte
+	fingerprints []fingerprint // by entry; zero for other types than requests
+	err          error
+}
+
+func (s *scanner) scanLog(ctx context.Context, head receipt.Checkpoint, readBundle BundleReader) (*Summary, error) {
+	if head.Size > maxLogSize {
+		return nil, fmt.Errorf("the log has %d entries, the limit of an audit is %d", head.Size, uint64(maxLogSize))
+	}
+	resumedSize := s.nextIndex
+	if err := s.scanEntries(ctx, head.Size, readBundle); err != nil {
+		return nil, err
+	}
+	if err := s.checker.checkLogKey(); err != nil {
+		return nil, err
+	}
+	bar := s.newProgressBar("request IDs", bucketCount)
+	defer func() { _ = bar.Exit() }()
+	if err := errors.Join(s.requestIDs.checkUniqueness(ctx, func() { _ = bar.Add(1) }), s.saveState()); err != nil {
+		return nil, err
+	}
+	return &Summary{
+		Origin: head.Origin, Size: head.Size, Root: head.Root[:], ResumedSize: resumedSize, Warnings: []string{},
+		RequestCount: s.checker.requestCount, KeyCount: len(s.checker.keys), ProposalCount: s.checker.proposalCount,
+	}, nil
+}
+
+// scanEntries saves its progress if a read fails or ctx ends, but not after a
+// failed check, which the next run must therefore repeat.
+func (s *scanner) scanEntries(ctx context.Context, size uint64, readBundle BundleReader) error {
+	if s.nextIndex == size {
+		return nil
+	}
+	bar := s.newProgressBar("entries", size-s.nextIndex)
+	defer func() { _ = bar.Exit() }()
+	ctx, cancel := context.WithCancel(ctx)
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer cancel()
+
+	unread := make(chan *bundle, readAhead)
+	defer close(unread)
+	for range readerCount {
+		readers.Go(func() {
+			for next := range unread {
+				s.fillBundle(ctx, next, readBundle)
+			}
+		})
+	}
+	var queue []*bundle
+	nextBundle, lastSave := s.nextIndex/logclient.TileWidth, time.Now()
+	for s.nextIndex < size {
+		for ; len(queue) < readAhead && nextBundle*logclient.TileWidth < size; nextBundle++ {
+			queue = append(queue, &bundle{index: nextBundle, done: make(chan struct{})})
+			unread <- queue[len(queue)-1]
+		}
+		current, startIndex := queue[0], s.nextIndex
+		queue[0], queue = nil, queue[1:]
+		<-current.done
+		if err := cmp.Or(ctx.Err(), current.err); err != nil {
+			return errors.Join(fmt.Errorf("read entries from index %d: %w", s.nextIndex, err), s.saveState())
+		}
+		if err := s.checkBundle(current); err != nil {
+			return err
+		}
+		_ = bar.Add64(int64(s.nextIndex - startIndex))
+		if time.Since(lastSave) > saveInterval {
+			if err := s.saveState(); err != nil {
+				return err
+			}
+			lastSave = time.Now()
+		}
+	}
+	return nil
+}
+
+// fillBundle is safe for concurrent use.
+func (s *scanner) fillBundle(ctx context.Context, target *bundle, readBundle BundleReader) {
+	defer close(target.done)
+	if target.err = ctx.Err(); target.err != nil {
+		return
+	}
+	target.entries, target.err = readBundle(ctx, target.index)
+	target.fingerprints = make([]fingerprint, len(target.entries))
+	for i, entry := range target.entries {
+		if request, err := receipt.ParseRequestEntry(entry); err == nil {
+			target.fingerprints[i] = s.requestIDs.computeFingerprint(request.RequestID)
+		}
+	}
+}
+
+func (s *scanner) checkBundle(current *bundle) error {
+	for position := int(s.nextIndex % logclient.TileWidth); position < len(current.entries); position++ {
+		entry := current.entries[position]
+		err := s.checker.checkEntry(s.nextIndex, entry)
+		if err != nil {
+			return fmt.Errorf("entry %d: %w", s.nextIndex, err)
+		}
+		if entry[0] == receipt.TypeRequest {
+			err = s.requestIDs.addRequest(current.fingerprints[position], s.nextIndex)
+		} else {
+			err = s.controlEntries.appendData(encodeControlEntry(entry))
+		}
+		if err != nil {
+			return err
+		}
+		s.nextIndex++
+	}
+	return nil
+}
+
+func (s *scanner) newProgressBar(description string, total uint64) *progressbar.ProgressBar {
+	if s.progress == nil {
+		return progressbar.DefaultSilent(int64(total))
+	}
+	return progressbar.NewOptions64(int64(total),
+		progressbar.OptionSetWriter(s.progress),
+		progressbar.OptionSetDescription(description),
+		progressbar.OptionShowCount(),
+		progressbar.OptionShowIts(),
+		progressbar.OptionThrottle(100*time.Millisecond),
+		progressbar.OptionClearOnFinish(),
+	)
+}

@@ -1,0 +1,121 @@
+package audit
+
+import (
+	"bufio"
+	"crypto/rand"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/purlane/custody/internal/platform/durable"
+)
+
+const stateFileName = "audit.state"
+
+// stateFormat also versions the spill files, which the state describes.
+var stateFormat = durable.Format{Magic: "CUSTAUDT", Version: 1}
+
+// savedState is the audit's position after NextIndex entries.
+type savedState struct {
+	Checkpoint     string                   `json:"checkpoint"`
+	NextIndex      uint64                   `json:"next_index"`
+	TimestampMS    uint64                   `json:"timestamp_ms"`
+	RequestCount   uint64                   `json:"request_count"`
+	HeadIndexes    []uint64                 `json:"head_indexes"` // in activation order
+	ControlEntries extent                   `json:"control_entries"`
+	FingerprintKey [32]byte                 `json:"fingerprint_key"`
+	Buckets        [bucketCount]savedBucket `json:"buckets"`
+}
+
+type savedBucket struct {
+	extent
+	UniqueCount int64 `json:"unique_count"`
+}
+
+func encodeControlEntry(entry []byte) []byte {
+	return append(binary.BigEndian.AppendUint16(nil, uint16(len(entry))), entry...)
+}
+
+// loadState restores the saved state, or initializes a new audit if there is none.
+func (s *scanner) loadState() error {
+	var state savedState
+	body, err := durable.ReadDocument(s.directory.GetPath(stateFileName), stateFormat)
+	if errors.Is(err, fs.ErrNotExist) {
+		rand.Read(state.FingerprintKey[:])
+	} else if err != nil {
+		return err
+	} else if err := json.Unmarshal(body, &state); err != nil {
+		return err
+	} else if s.checkpoint, err = s.checker.policy.VerifyCheckpoint([]byte(state.Checkpoint)); err != nil {
+		return fmt.Errorf("the state belongs to another policy: %w", err)
+	}
+
+	s.nextIndex = state.NextIndex
+	s.controlEntries = &spillFile{path: s.directory.GetPath("control-entries"), written: state.ControlEntries}
+	s.requestIDs = &idSet{key: state.FingerprintKey, tableRecords: maxTableRecords}
+	for i, saved := range state.Buckets {
+		s.requestIDs.buckets[i] = bucket{spillFile{path: s.directory.GetPath(fmt.Sprintf("ids-%02x", i)), written: saved.extent}, saved.UniqueCount}
+	}
+	if err := s.controlEntries.readWritten(s.replayControlEntries); err != nil {
+		return err
+	}
+	if len(state.HeadIndexes) != len(s.checker.chains) {
+		return fmt.Errorf("the state has %d key heads for %d keys", len(state.HeadIndexes), len(s.checker.chains))
+	}
+	for i, headIndex := range state.HeadIndexes {
+		s.checker.chains[i].headIndex = headIndex
+	}
+	s.checker.timestampMS, s.checker.requestCount = state.TimestampMS, state.RequestCount
+	return nil
+}
+
+func (s *scanner) replayControlEntries(input *bufio.Reader) error {
+	for {
+		var length uint16
+		if err := binary.Read(input, binary.BigEndian, &length); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		entry := make([]byte, length)
+		if _, err := io.ReadFull(input, entry); err != nil {
+			return err
+		}
+		// The index only initializes a key's head, which the caller overwrites.
+		if err := s.checker.checkEntry(0, entry); err != nil {
+			return err
+		}
+	}
+}
+
+// saveState makes the spill files durable before the state that describes them.
+// A crash in between leaves the old state, whose extents are still valid.
+func (s *scanner) saveState() error {
+	if s.isTemporary {
+		return nil
+	}
+	err := s.controlEntries.flushBuffer(true)
+	state := savedState{
+		Checkpoint: string(s.checkpoint.Note), NextIndex: s.nextIndex, TimestampMS: s.checker.timestampMS,
+		RequestCount: s.checker.requestCount, ControlEntries: s.controlEntries.written, FingerprintKey: s.requestIDs.key,
+	}
+	for _, chain := range s.checker.chains {
+		state.HeadIndexes = append(state.HeadIndexes, chain.headIndex)
+	}
+	for i := 0; i < bucketCount && err == nil; i++ {
+		current := &s.requestIDs.buckets[i]
+		err = current.file.flushBuffer(true)
+		state.Buckets[i] = savedBucket{current.file.written, current.uniqueCount}
+	}
+	body, encodeErr := json.Marshal(&state)
+	if err = errors.Join(err, encodeErr, durable.SyncDirectory(s.directory.GetPath("."))); err == nil {
+		err = durable.WriteDocument(s.directory.GetPath(stateFileName), stateFormat, body)
+	}
+	if err != nil {
+		return fmt.Errorf("save the audit's state: %w", err)
+	}
+	return nil
+}

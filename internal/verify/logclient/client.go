@@ -1,0 +1,198 @@
+// Package logclient reads the public log API of all parties of a policy. It
+// trusts no party: everything that it returns is verified against a checkpoint,
+// and a request fails over from parties that are down, slow or dishonest.
+package logclient
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/purlane/custody/internal/platform/wait"
+	"github.com/purlane/custody/receipt"
+)
+
+const (
+	defaultTimeout = 5 * time.Second
+	// maxRetryAfter caps the delay that a party can impose with status 429.
+	maxRetryAfter       = 30 * time.Second
+	defaultRetryAfter   = 250 * time.Millisecond
+	checkpointCacheSize = 64
+	maxIdleConnections  = 64
+)
+
+var (
+	// ErrNotFound means that a party answered with status 404.
+	ErrNotFound = errors.New("not found")
+	// ErrInvalid means that a response with status 200 failed verification.
+	ErrInvalid = errors.New("invalid response")
+)
+
+// Options configures a Client. The zero value is usable.
+type Options struct {
+	// Transport defaults to a connection pool that belongs to the Client.
+	Transport http.RoundTripper
+	// Timeout bounds one request to one party, and defaults to 5 seconds. The
+	// delays of hedging and retrying are fractions of it.
+	Timeout time.Duration
+}
+
+// Client is safe for concurrent use. Monitors that share one also share its
+// connections and its cache of verified checkpoint signatures.
+type Client struct {
+	policy      *receipt.Policy
+	httpClient  *http.Client
+	timeout     time.Duration
+	parties     []*party // those with a URL
+	checkpoints *lru.Cache[string, *receipt.SignedCheckpoint]
+}
+
+type party struct {
+	witness int
+	name    string
+	baseURL string
+	// retryAt and demotedUntil are Unix times in nanoseconds. No request is sent
+	// before retryAt; before demotedUntil, other parties are asked first.
+	retryAt, demotedUntil atomic.Int64
+	invalidCount          atomic.Uint64
+}
+
+// New returns a client of the witnesses' URLs in policy.
+func New(policy *receipt.Policy, options Options) (*Client, error) {
+	if options.Transport == nil {
+		transport := http.DefaultTransport.(*http.Transport).Clone()
+		transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, maxIdleConnections
+		transport.MaxResponseHeaderBytes = 64 << 10
+		options.Transport = transport
+	}
+	checkpoints, err := lru.New[string, *receipt.SignedCheckpoint](checkpointCacheSize)
+	if err != nil {
+		return nil, err
+	}
+	client := &Client{
+		policy: policy,
+		httpClient: &http.Client{
+			Transport: options.Transport,
+			// A party must not be able to direct requests to a URL outside the policy.
+			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		},
+		timeout:     cmp.Or(options.Timeout, defaultTimeout),
+		checkpoints: checkpoints,
+	}
+	for index, witness := range policy.Witnesses {
+		if witness.URL != "" {
+			client.parties = append(client.parties, &party{witness: index, name: witness.Name, baseURL: strings.TrimRight(witness.URL, "/")})
+		}
+	}
+	if len(client.parties) == 0 {
+		return nil, errors.New("the policy has no witness line with a URL")
+	}
+	return client, nil
+}
+
+// Close closes idle connections.
+func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+
+// GetPolicy returns the client's policy.
+func (c *Client) GetPolicy() *receipt.Policy { return c.policy }
+
+// ListInvalidResponders returns the parties that have sent a tile, entry or
+// proof that failed verification. Such responses are unsigned, so this is a
+// diagnostic and no proof.
+func (c *Client) ListInvalidResponders() (witnesses receipt.WitnessSet) {
+	for _, party := range c.parties {
+		if party.invalidCount.Load() > 0 {
+			witnesses = witnesses.With(party.witness)
+		}
+	}
+	return witnesses
+}
+
+var errRateLimited = errors.New("status 429 Too Many Requests")
+
+// fetchPath returns the unverified body at path, of at most maxSize bytes. It
+// obeys Retry-After for as long as the timeout allows.
+func (c *Client) fetchPath(ctx context.Context, source *party, path string, maxSize int) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	deadline, _ := ctx.Deadline()
+	for {
+		retryAt := time.Unix(0, source.retryAt.Load())
+		if retryAt.After(deadline) || wait.SleepUntil(ctx, retryAt) != nil {
+			return nil, fmt.Errorf("GET %s: %w", path, cmp.Or(ctx.Err(), errRateLimited))
+		}
+		body, err := c.sendRequest(ctx, source, path, maxSize)
+		if err == nil {
+			return body, nil
+		}
+		if !errors.Is(err, errRateLimited) {
+			return nil, fmt.Errorf("GET %s: %w", path, err)
+		}
+	}
+}
+
+// sendRequest keeps the text of error responses out of its errors, since the
+// party controls it.
+func (c *Client) sendRequest(ctx context.Context, source *party, path string, maxSize int) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, source.baseURL+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		return nil, cmp.Or(errors.Unwrap(err), err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		// Reading a short error page keeps the connection reusable.
+		_, _ = io.CopyN(io.Discard, response.Body, 4<<10)
+	}
+	switch response.StatusCode {
+	case http.StatusOK:
+	case http.StatusNotFound:
+		return nil, ErrNotFound
+	case http.StatusTooManyRequests:
+		source.retryAt.Store(time.Now().Add(parseRetryAfter(response.Header.Get("Retry-After"))).UnixNano())
+		return nil, errRateLimited
+	default:
+		return nil, fmt.Errorf("status %d %s", response.StatusCode, http.StatusText(response.StatusCode))
+	}
+	var body bytes.Buffer
+	body.Grow(int(min(max(response.ContentLength, 0), int64(maxSize), 1<<20)) + bytes.MinRead)
+	if _, err := body.ReadFrom(io.LimitReader(response.Body, int64(maxSize)+1)); err != nil {
+		return nil, err
+	}
+	if body.Len() > maxSize {
+		return nil, fmt.Errorf("%w: body exceeds %d bytes", ErrInvalid, maxSize)
+	}
+	return slices.Clip(body.Bytes()), nil
+}
+
+func parseRetryAfter(header string) time.Duration {
+	var delay time.Duration
+	if seconds, err := strconv.ParseUint(header, 10, 32); err == nil {
+		delay = time.Duration(seconds) * time.Second
+	} else if date, err := http.ParseTime(header); err == nil {
+		delay = time.Until(date)
+	}
+	return min(max(delay, defaultRetryAfter), maxRetryAfter)
+}
+
+// markInvalid wraps a verification error in ErrInvalid. It returns nil for nil.
+func markInvalid(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrInvalid, err)
+}

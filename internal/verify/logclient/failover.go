@@ -1,0 +1,170 @@
+package logclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/purlane/custody/internal/platform/wait"
+	"github.com/purlane/custody/receipt"
+)
+
+const (
+	// roundCount is how often each party is asked before a request fails. A party
+	// may answer 404 for a moment after another has published a checkpoint.
+	roundCount       = 3
+	demotionDuration = 30 * time.Second
+)
+
+// Sources selects the parties to ask for data under a checkpoint.
+type Sources struct {
+	// Preferred are the parties that are known to have the data.
+	Preferred receipt.WitnessSet
+	// PreferredOnly excludes all other parties, and retries.
+	PreferredOnly bool
+}
+
+type outcome[Value any] struct {
+	source *party
+	value  Value
+	err    error
+}
+
+// orderParties returns the parties to ask: demoted ones last, preferred ones
+// first, and otherwise in random order, to spread the load.
+func (c *Client) orderParties(sources Sources) []*party {
+	now := time.Now().UnixNano()
+	var ranked [4][]*party
+	for _, position := range rand.Perm(len(c.parties)) {
+		candidate, rank := c.parties[position], 0
+		if !sources.Preferred.Contains(candidate.witness) {
+			if sources.PreferredOnly {
+				continue
+			}
+			rank++
+		}
+		if max(candidate.demotedUntil.Load(), candidate.retryAt.Load()) > now {
+			rank += 2
+		}
+		ranked[rank] = append(ranked[rank], candidate)
+	}
+	return slices.Concat(ranked[:]...)
+}
+
+func (p *party) recordFailure() { p.demotedUntil.Store(time.Now().Add(demotionDuration).UnixNano()) }
+
+// fetchFromAny returns the first result of fetch that verifies. It retries all
+// parties but those that sent an invalid response.
+func fetchFromAny[Value any](ctx context.Context, c *Client, sources Sources, fetch func(context.Context, *party) (Value, error)) (Value, error) {
+	failures := make([]error, len(c.policy.Witnesses))
+	candidates := c.orderParties(sources)
+	for round := 1; ; round++ {
+		value, found := fetchWithHedging(ctx, candidates, c.timeout/10, failures, fetch)
+		if found {
+			return value, nil
+		}
+		candidates = slices.DeleteFunc(candidates, func(p *party) bool { return errors.Is(failures[p.witness], ErrInvalid) })
+		if round == roundCount || len(candidates) == 0 || sources.PreferredOnly || wait.SleepFor(ctx, time.Duration(round)*c.timeout/20) != nil {
+			return value, cmp.Or(ctx.Err(), fmt.Errorf("no party sent a valid response:\n%w", errors.Join(failures...)))
+		}
+	}
+}
+
+// fetchWithHedging asks the next candidate whenever one fails or hedgeDelay
+// passes. It records errors in failures, by witness.
+func fetchWithHedging[Value any](ctx context.Context, candidates []*party, hedgeDelay time.Duration, failures []error,
+	fetch func(context.Context, *party) (Value, error),
+) (value Value, found bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcomes := make(chan outcome[Value], len(candidates))
+	hedgeTimer := time.NewTimer(hedgeDelay)
+	defer hedgeTimer.Stop()
+	for startedCount, failedCount := 0, 0; failedCount < len(candidates); {
+		if startedCount < len(candidates) {
+			source := candidates[startedCount]
+			startedCount++
+			hedgeTimer.Reset(hedgeDelay)
+			go func() {
+				value, err := fetch(ctx, source)
+				outcomes <- outcome[Value]{source, value, err}
+			}()
+		}
+		select {
+		case <-hedgeTimer.C:
+			candidates[startedCount-1].recordFailure()
+		case result := <-outcomes:
+			if result.err == nil {
+				return result.value, true
+			}
+			if ctx.Err() != nil {
+				return value, false
+			}
+			failedCount++
+			failures[result.source.witness] = fmt.Errorf("%s: %w", result.source.name, result.err)
+			if errors.Is(result.err, ErrInvalid) {
+				result.source.invalidCount.Add(1)
+			}
+			if !errors.Is(result.err, ErrNotFound) {
+				result.source.recordFailure()
+			}
+		}
+	}
+	return value, false
+}
+
+// Answer is one party's response to a request that was sent to all parties.
+type Answer[Value any] struct {
+	Value Value
+	Err   error
+}
+
+var (
+	errNoURL     = errors.New("the policy has no URL for this party")
+	errStraggler = errors.New("timed out after a quorum of parties had answered")
+)
+
+// fetchFromAll returns one answer for each witness of the policy. Once a quorum
+// has answered without an error, the others get a fifth of the timeout.
+func fetchFromAll[Value any](ctx context.Context, c *Client, fetch func(context.Context, *party) (Value, error)) []Answer[Value] {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make([]Answer[Value], len(c.policy.Witnesses))
+	for i := range answers {
+		answers[i].Err = errNoURL
+	}
+	outcomes := make(chan outcome[Value], len(c.parties))
+	for _, source := range c.parties {
+		answers[source.witness].Err = errStraggler
+		go func() {
+			value, err := fetch(ctx, source)
+			outcomes <- outcome[Value]{source, value, err}
+		}()
+	}
+	var answered receipt.WitnessSet
+	var stragglerTimeout <-chan time.Time
+	for range c.parties {
+		select {
+		case <-stragglerTimeout:
+			for _, source := range c.parties {
+				if errors.Is(answers[source.witness].Err, errStraggler) {
+					source.recordFailure()
+				}
+			}
+			return answers
+		case result := <-outcomes:
+			answers[result.source.witness] = Answer[Value]{result.value, result.err}
+			if result.err == nil {
+				answered = answered.With(result.source.witness)
+			}
+			if stragglerTimeout == nil && c.policy.IsQuorum(answered) {
+				stragglerTimeout = time.After(c.timeout / 5)
+			}
+		}
+	}
+	return answers
+}

@@ -1,0 +1,130 @@
+// Package logtest builds logs with real ceremonies and approvals, and serves
+// chosen views of them through the real store and log server, for tests.
+package logtest
+
+import (
+	"crypto/ed25519"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/crypto/dkg/dkgtest"
+	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/crypto/frost/frosttest"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/protocoltest"
+	"github.com/purlane/custody/internal/tlog/cosign"
+	"github.com/purlane/custody/internal/verify/logclient"
+	"github.com/purlane/custody/receipt"
+)
+
+// SubmitterID is the submitter that is granted all keys.
+const SubmitterID = "backend"
+
+// KeyIDs are the payout keys of every cluster.
+var KeyIDs = []string{"key-0", "key-1", "key-2"}
+
+// Cluster holds the keys of seven parties, and one HTTP server for each.
+type Cluster struct {
+	*protocoltest.Cluster
+	Policy     *receipt.Policy
+	PolicyText []byte
+
+	t          testing.TB
+	ceremonies *dkgtest.Cluster
+	// logKeyRecordCount is the number of entries of the log key's ceremony.
+	logKeyRecordCount int
+	// keys holds the payout keys by ID, and the log key under "".
+	keys     map[string]thresholdKey
+	proposal [][]byte
+	handlers [protocol.PartyCount]atomic.Pointer[http.Handler]
+}
+
+type thresholdKey struct {
+	group  *frost.GroupKey
+	shares frosttest.Shares
+}
+
+func (k thresholdKey) signMessage(message []byte) []byte {
+	return frosttest.Sign(k.group, k.shares, message)[:ed25519.SignatureSize]
+}
+
+// NewCluster generates the keys and starts servers that answer with status 503.
+func NewCluster(t testing.TB) *Cluster {
+	c := &Cluster{Cluster: protocoltest.NewCluster("example.com/log"), t: t, keys: map[string]thresholdKey{}}
+	c.Serve(protocol.AllParties, NewStatusHandler(http.StatusServiceUnavailable))
+	for _, party := range protocol.AllParties.Members() {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			(*c.handlers[party-1].Load()).ServeHTTP(writer, request)
+		}))
+		t.Cleanup(func() {
+			server.CloseClientConnections()
+			server.Close()
+		})
+		c.Genesis.Party(party).PublicURL = server.URL
+	}
+	c.generateKeys()
+	c.PolicyText = cosign.FormatPolicy(c.Genesis, c.keys[""].group.PublicKey[:])
+	var err error
+	if c.Policy, err = receipt.ParsePolicy(c.PolicyText); err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+func (c *Cluster) generateKeys() {
+	c.ceremonies = dkgtest.NewCluster(c.t, c.Cluster)
+	c.ceremonies.RunParties(protocol.AllParties)
+	c.logKeyRecordCount = len(c.ceremonies.Log)
+	c.ceremonies.CreateKeys(KeyIDs...)
+	c.ceremonies.RunParties(protocol.AllParties)
+	for _, activation := range c.ceremonies.Activations {
+		for position := range activation.Keys {
+			key, keyID := thresholdKey{group: &activation.Keys[position]}, ""
+			for i, signer := range c.ceremonies.Signers {
+				for _, share := range signer.Shares {
+					if share.PublicKey == key.group.PublicKey {
+						key.shares[i] = share.KeyShare
+					}
+				}
+			}
+			if !activation.IsLogKey {
+				keyID = activation.KeyIDs[position]
+			}
+			c.keys[keyID] = key
+		}
+	}
+}
+
+// Serve makes handler answer the requests to parties from now on.
+func (c *Cluster) Serve(parties protocol.PartySet, handler http.Handler) {
+	for _, party := range parties.Members() {
+		c.handlers[party-1].Store(&handler)
+	}
+}
+
+// NewClient returns a client that is closed at the end of the test.
+func (c *Cluster) NewClient(options logclient.Options) *logclient.Client {
+	client, err := logclient.New(c.Policy, options)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.t.Cleanup(client.Close)
+	return client
+}
+
+// SignCheckpoint returns a note that cosigners signed at the given time. As in
+// a real cluster, it has the log key's signature only if they are a quorum.
+func (c *Cluster) SignCheckpoint(size uint64, root [32]byte, cosigners protocol.PartySet, at time.Time) []byte {
+	checkpoint := &wire.Checkpoint{Size: size, Root: root[:]}
+	for _, party := range cosigners.Members() {
+		checkpoint.Cosignatures = append(checkpoint.Cosignatures, cosign.Sign(c.Genesis, party, c.Secrets(party).CosignerKey, size, root, uint64(at.Unix())))
+	}
+	if cosigners.Count() >= protocol.Quorum {
+		checkpoint.LogSignature = c.keys[""].signMessage(receipt.Checkpoint{Origin: c.Genesis.Origin, Size: size, Root: root}.Body())
+	}
+	return cosign.FormatNote(c.Genesis, c.Policy.Log.PublicKey, checkpoint)
+}

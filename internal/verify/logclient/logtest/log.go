@@ -1,0 +1,221 @@
+package logtest
+
+import (
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/http"
+	"time"
+
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/protocoltest"
+	"github.com/purlane/custody/internal/protocol/status"
+	"github.com/purlane/custody/internal/replica/logserver"
+	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/internal/tlog/multiproof"
+	"github.com/purlane/custody/receipt"
+)
+
+// TimestampMS is the timestamp of all entries that a Log creates.
+const TimestampMS = 1
+
+// Quorum is the set of cosigners of Publish.
+var Quorum = protocol.NewPartySet(1, 2, 3, 4, 5)
+
+// Log is one history. All logs of a cluster start with the same entries.
+type Log struct {
+	Store *storage.Store
+	// Keys holds the current state of the payout keys, by ID.
+	Keys map[string]logserver.Key
+
+	cluster *Cluster
+	// pending holds the entries that are not in Store yet. Their attachments are
+	// ranges of envelope.
+	pending  []storage.Entry
+	envelope []byte
+	parent   protocol.Digest
+}
+
+// NewEmptyLog returns a log without entries.
+func (c *Cluster) NewEmptyLog() *Log {
+	store, err := storage.Open(c.t.TempDir(), slog.New(slog.DiscardHandler), nil)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.t.Cleanup(func() { _ = store.Close() })
+	return &Log{Store: store, Keys: map[string]logserver.Key{}, cluster: c}
+}
+
+// ListSetUpEntries returns the entries from the genesis to the activations of KeyIDs.
+func (c *Cluster) ListSetUpEntries() [][]byte {
+	if c.proposal == nil {
+		submitterKey := protocoltest.GetPublicKey(protocoltest.DeriveKey(SubmitterID))
+		c.proposal = c.ApproveProposal(governance.CreateKeys(KeyIDs), governance.AddSubmitter(SubmitterID, submitterKey), governance.GrantKeys(SubmitterID, KeyIDs))
+	}
+	entries := [][]byte{governance.MarshalGenesisEntry(c.Genesis, TimestampMS)}
+	for i, record := range c.ceremonies.Log {
+		if i == c.logKeyRecordCount {
+			entries = append(entries, c.proposal...)
+		}
+		entries = append(entries, record.Entry)
+	}
+	for _, keyID := range KeyIDs {
+		activation := receipt.ActivationEntry{TimestampMS: TimestampMS, PublicKey: c.keys[keyID].group.PublicKey, KeyID: []byte(keyID)}
+		entries = append(entries, activation.Append(nil))
+	}
+	return entries
+}
+
+// ApproveProposal returns the entries of a proposal that Quorum approved.
+func (c *Cluster) ApproveProposal(operations ...governance.Operation) [][]byte {
+	proposal, err := governance.NewProposalAt(c.Genesis, time.UnixMilli(0), time.UnixMilli(0).Add(time.Hour), operations...)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	var approvals []governance.Approval
+	for _, party := range Quorum.Members() {
+		approvals = append(approvals, proposal.Approve(party, c.Secrets(party).OperatorKey))
+	}
+	approved, err := governance.VerifyApprovals(c.Genesis, proposal.Bytes, approvals)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return approved.MarshalEntries(TimestampMS)
+}
+
+// NewLog returns a sound log in which KeyIDs are active.
+func (c *Cluster) NewLog() *Log {
+	log := c.NewEmptyLog()
+	log.AddEntries(c.ListSetUpEntries()...)
+	return log
+}
+
+// GetSize returns the number of entries, published or not.
+func (l *Log) GetSize() uint64 { return l.Store.GetSize() + uint64(len(l.pending)) }
+
+// AddEntries appends entries that are not requests.
+func (l *Log) AddEntries(entries ...[]byte) {
+	for _, entry := range entries {
+		if activation, err := receipt.ParseActivationEntry(entry); err == nil {
+			keyID := string(activation.KeyID)
+			l.Keys[keyID] = logserver.Key{ID: keyID, PublicKey: activation.PublicKey, ActivationIndex: l.GetSize(), HeadIndex: l.GetSize()}
+		}
+		l.pending = append(l.pending, storage.Entry{Data: entry})
+	}
+}
+
+// AddRequest appends a valid request, altered by edits, and returns its index.
+// Its message is "pay " and requestID.
+func (l *Log) AddRequest(keyID, requestID string, edits ...func(*receipt.RequestEntry)) uint64 {
+	key, index, offset := l.Keys[keyID], l.GetSize(), len(l.envelope)
+	l.envelope = fmt.Appendf(l.envelope, "%016dpay %s", index, requestID)
+	entry := receipt.RequestEntry{
+		TimestampMS: TimestampMS, PreviousIndex: key.HeadIndex, PublicKey: key.PublicKey,
+		Commitment: receipt.ComputeCommitment(nil, l.envelope[offset:]),
+		KeyID:      []byte(keyID), RequestID: []byte(requestID), SubmitterID: []byte(SubmitterID),
+	}
+	for _, edit := range edits {
+		edit(&entry)
+	}
+	l.pending = append(l.pending, storage.Entry{
+		Data: entry.Append(nil), RequestID: entry.RequestID, AttachmentOffset: offset, AttachmentLength: len(l.envelope) - offset,
+	})
+	key.HeadIndex = index
+	l.Keys[keyID] = key
+	if len(l.envelope) > 256<<10 {
+		l.storeEntries()
+	}
+	return index
+}
+
+// ExtendTo appends requests up to size. The one at index i has the ID
+// "<prefix>-<i>" and the key KeyIDs[i%len(KeyIDs)].
+func (l *Log) ExtendTo(size uint64, prefix string) *Log {
+	for index := l.GetSize(); index < size; index++ {
+		l.AddRequest(KeyIDs[index%uint64(len(KeyIDs))], fmt.Sprintf("%s-%d", prefix, index))
+	}
+	return l
+}
+
+func (l *Log) storeEntries() {
+	envelope := append(l.envelope, 0)
+	block := &protocol.Block{
+		Height: l.Store.GetHeight() + 1, Parent: l.parent, Envelopes: []protocol.EnvelopeRef{{Origin: 1, Size: uint32(len(envelope))}},
+	}
+	err := l.Store.AppendBlock(protocol.FinalizedBlock{Block: block}, [][]byte{envelope})
+	if err == nil {
+		err = l.Store.AppendEntries(block.Height, 0, l.pending)
+	}
+	if err != nil {
+		l.cluster.t.Fatal(err)
+	}
+	l.pending, l.envelope, l.parent = nil, nil, block.ComputeDigest()
+}
+
+// View serves a log as of one checkpoint. Its fields must not change while it does.
+type View struct {
+	http.Handler
+	receipt.Checkpoint
+	Note []byte
+	Keys map[string]logserver.Key
+	log  *Log
+}
+
+// Publish returns the view of all entries so far, cosigned by Quorum now.
+func (l *Log) Publish() *View { return l.PublishAs(Quorum, time.Now()) }
+
+// PublishAs is Publish with chosen cosigners and time.
+func (l *Log) PublishAs(cosigners protocol.PartySet, at time.Time) *View {
+	l.storeEntries()
+	view := &View{Checkpoint: receipt.Checkpoint{Origin: l.cluster.Genesis.Origin}, Keys: maps.Clone(l.Keys), log: l}
+	view.Size, view.Root = l.Store.GetTreeHead()
+	view.Note = l.cluster.SignCheckpoint(view.Size, view.Root, cosigners, at)
+	view.Handler = logserver.New(l.Store, viewSource{view}, l.cluster.Genesis, slog.New(slog.DiscardHandler), nil)
+	return view
+}
+
+// CreateReceipt signs the request at index.
+func (v *View) CreateReceipt(index uint64) *receipt.Receipt {
+	checkError := func(err error) {
+		if err != nil {
+			v.log.cluster.t.Fatal(err)
+		}
+	}
+	indexes := []uint64{index}
+	records, err := v.log.Store.ReadRecords(indexes)
+	checkError(err)
+	entry, err := receipt.ParseRequestEntry(records[0].Entry)
+	checkError(err)
+	proof, err := multiproof.Build(v.log.Store, indexes, v.Size)
+	checkError(err)
+	tree, err := multiproof.Verify(indexes, [][32]byte{receipt.HashLeaf(records[0].Entry)}, v.Size, proof, v.Root)
+	checkError(err)
+	opening := append([]byte(nil), records[0].Attachment...)
+	return &receipt.Receipt{
+		RequestID: string(entry.RequestID), KeyID: string(entry.KeyID),
+		Salt: opening[:receipt.SaltSize:receipt.SaltSize], Message: opening[receipt.SaltSize:],
+		Signature: v.log.cluster.keys[string(entry.KeyID)].signMessage(opening[receipt.SaltSize:]),
+		Entry:     append([]byte(nil), records[0].Entry...),
+		Proof:     receipt.Proof{Index: index, Hashes: tree.GetInclusionProof(0), Checkpoint: v.Note},
+	}
+}
+
+// viewSource implements logserver.Source.
+type viewSource struct{ view *View }
+
+func (viewSource) IsReady() bool                    { return true }
+func (viewSource) GetReport() status.Report         { return status.Report{} }
+func (s viewSource) GetPublished() ([]byte, uint64) { return s.view.Note, s.view.Size }
+
+func (s viewSource) FindKey(id string) (logserver.Key, bool) {
+	key, found := s.view.Keys[id]
+	return key, found
+}
+
+func (s viewSource) ListKeys(offset, limit int) (keys []logserver.Key) {
+	for _, keyID := range KeyIDs[min(offset, len(KeyIDs)):min(offset+limit, len(KeyIDs))] {
+		keys = append(keys, s.view.Keys[keyID])
+	}
+	return keys
+}
