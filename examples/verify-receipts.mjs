@@ -3,7 +3,7 @@
 //   node verify-receipts.mjs policy.txt receipts.jsonl
 //
 // It supports the policy that a cluster generates: one log and one group.
-// docs/formats.md describes each step.
+// docs/reference/formats.md describes each step.
 import { createHash, createPublicKey, verify } from "node:crypto";
 import { createReadStream, readFileSync } from "node:fs";
 import { createInterface } from "node:readline";

@@ -3,7 +3,7 @@
 ## Problem
 
 One party should serve 50,000 consistency proofs a second on 8 cores, with a p99 of 20 ms, from a tree of 10^9 leaves.
-The method and the current figures are in `docs/log-api.md`. The machine had 32 cores and was shared, so each figure
+The method and the current figures are in `docs/reference/log-api.md`. The machine had 32 cores and was shared, so each figure
 here has the one-minute load average at its start. Pinning the server to 8 cores did not keep other jobs off them.
 
 Real entries would have needed over 100 GB, and 58 GB were free, so the tree has 24-byte entries. That flatters the

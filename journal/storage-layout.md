@@ -64,4 +64,4 @@ test covers this, since it needs a failing block device.
   12,000 proofs/s over HTTP. A cold proof is three dependent reads (bundle record, chunk, level 1 tile), so
   with a log much larger than memory, random old proofs are bound by the disk and not by the CPU.
 
-The current figures are in `docs/storage.md` and `docs/log-api.md`.
+The current figures are in `docs/design/storage.md` and `docs/reference/log-api.md`.

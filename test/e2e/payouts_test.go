@@ -17,7 +17,7 @@ import (
 	"github.com/purlane/custody/test/cluster"
 )
 
-// The commands of docs/governance.md and docs/payout-files.md, through a TLS
+// The commands of docs/reference/governance.md and docs/reference/payout-files.md, through a TLS
 // proxy with a private certificate.
 func TestPayoutFileResumesAfterUnfreeze(t *testing.T) {
 	manifest, directory := cluster.Start(t, devnet.Options{}).Manifest, t.TempDir()

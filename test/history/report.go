@@ -12,7 +12,7 @@ import (
 // Check names one class of violation.
 type Check string
 
-// The checks. docs/history-checker.md gives the claim behind each.
+// The checks. docs/design/history-checker.md gives the claim behind each.
 const (
 	InvalidReceipt     Check = "invalid-receipt"
 	MismatchedReceipt  Check = "mismatched-receipt"

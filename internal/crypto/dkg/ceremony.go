@@ -5,7 +5,7 @@
 // A Registry, in the replicated state machine, orders messages, keeps deadlines
 // and compares digests. A Participant, in each signer, does all curve
 // arithmetic. An Auditor checks the outcome from public entries alone.
-// docs/key-generation.md describes the protocol and its formats.
+// docs/design/key-generation.md describes the protocol and its formats.
 package dkg
 
 import (

@@ -1,5 +1,5 @@
 // Package logserver serves one party's public log API: C2SP tlog-tiles, proofs,
-// lookups and a status page. docs/log-api.md is its reference.
+// lookups and a status page. docs/reference/log-api.md is its reference.
 package logserver
 
 import (

@@ -1,6 +1,6 @@
 // Package storage keeps a replica's finalized blocks, which are the source of
 // truth, and the data derived from them: log entries, the Merkle tree and the
-// request ID index. docs/storage.md describes the files and their recovery.
+// request ID index. docs/design/storage.md describes the files and their recovery.
 package storage
 
 import (

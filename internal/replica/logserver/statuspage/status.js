@@ -144,7 +144,7 @@ function createLookupLink(kind, value) {
   return link;
 }
 
-// listEntryFields decodes an entry as docs/formats.md describes it.
+// listEntryFields decodes an entry as docs/reference/formats.md describes it.
 function listEntryFields(entry) {
   let offset = 9;
   const readBytes = (length) => entry.subarray(offset, (offset += length));

@@ -37,7 +37,7 @@ type durableRecovery struct {
 	abstainThrough uint64
 }
 
-// recovery decides when a party may vote after a start. docs/consensus.md gives
+// recovery decides when a party may vote after a start. docs/design/consensus.md gives
 // the rule and the argument for its safety.
 type recovery struct {
 	durableRecovery
