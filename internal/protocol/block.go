@@ -16,8 +16,18 @@ const (
 	MaxBlockBytesPerOrigin = 4 << 20
 )
 
+// The versions of a block. The version selects the rules by which the state
+// machine applies the block.
 const (
-	blockVersion    = 1
+	// BlockVersion1 blocks are still parsed and finalized, but no party proposes
+	// or notarizes one.
+	BlockVersion1 = 1
+	// BlockVersion2 is the current version. The first finalized block that has it
+	// is the switch block, and all later blocks have it too.
+	BlockVersion2 = 2
+)
+
+const (
 	blockHeaderSize = 1 + 3*8 + 32 + 8
 	envelopeRefSize = 32 + 1 + 4
 )
@@ -33,6 +43,7 @@ type EnvelopeRef struct {
 // Block is the unit of consensus. It is immutable once encoded. The chain
 // starts from the zero Block, at height 0 and view 0, which is never stored.
 type Block struct {
+	Version     uint8
 	Height      uint64
 	View        uint64
 	ParentView  uint64
@@ -41,11 +52,11 @@ type Block struct {
 	Envelopes   []EnvelopeRef
 }
 
-// Marshal returns the canonical encoding: version (1), the fields in their
-// order, and digest (32), origin (1) and size (4) for each envelope.
+// Marshal returns the canonical encoding: the fields in their order, with
+// digest (32), origin (1) and size (4) for each envelope.
 func (b *Block) Marshal() []byte {
 	data := make([]byte, 0, blockHeaderSize+len(b.Envelopes)*envelopeRefSize)
-	data = append(data, blockVersion)
+	data = append(data, b.Version)
 	data = binary.BigEndian.AppendUint64(data, b.Height)
 	data = binary.BigEndian.AppendUint64(data, b.View)
 	data = binary.BigEndian.AppendUint64(data, b.ParentView)
@@ -65,13 +76,12 @@ func (b *Block) ComputeDigest() Digest { return sha256.Sum256(b.Marshal()) }
 func ParseBlock(data []byte) (*Block, error) {
 	input := cryptobyte.String(data)
 	block := new(Block)
-	var version uint8
-	if !input.ReadUint8(&version) || !input.ReadUint64(&block.Height) || !input.ReadUint64(&block.View) ||
+	if !input.ReadUint8(&block.Version) || !input.ReadUint64(&block.Height) || !input.ReadUint64(&block.View) ||
 		!input.ReadUint64(&block.ParentView) || !input.CopyBytes(block.Parent[:]) || !input.ReadUint64(&block.TimestampMS) {
 		return nil, errors.New("block header is truncated")
 	}
-	if version != blockVersion {
-		return nil, fmt.Errorf("block has version %d, expected %d", version, blockVersion)
+	if block.Version != BlockVersion1 && block.Version != BlockVersion2 {
+		return nil, fmt.Errorf("block has version %d, expected %d or %d", block.Version, BlockVersion1, BlockVersion2)
 	}
 	var bytesByOrigin [PartyCount + 1]uint64
 	for !input.Empty() {

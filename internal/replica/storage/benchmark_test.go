@@ -121,7 +121,7 @@ func BenchmarkRequestPath(b *testing.B) {
 			key.PreviousIndex = indexes[i]
 		}
 		probe := store.ProbeRequests(ids)
-		block := &protocol.Block{Height: height, Envelopes: []protocol.EnvelopeRef{{Origin: 1, Size: uint32(len(envelope))}}}
+		block := &protocol.Block{Version: protocol.BlockVersion2, Height: height, Envelopes: []protocol.EnvelopeRef{{Origin: 1, Size: uint32(len(envelope))}}}
 		assert.RequireNoError(b, store.AppendBlock(protocol.FinalizedBlock{Block: block, Certificate: make([]byte, 360)}, [][]byte{envelope}))
 		if matches, err := store.ResolveProbe(probe); err != nil || len(matches) > 0 {
 			b.Fatalf("new IDs have matches %v and error %v", matches, err)

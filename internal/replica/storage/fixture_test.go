@@ -69,7 +69,7 @@ func newTestChain(seed byte, blockCount int) *testChain {
 	}
 	chain := &testChain{blocks: make([]testBlock, 1), reference: testonly.New(rfc6962.DefaultHasher)}
 	for height := 1; height <= blockCount; height++ {
-		next := testBlock{block: protocol.FinalizedBlock{Block: &protocol.Block{Height: uint64(height), View: uint64(2 * height)}}, envelopes: [][]byte{}}
+		next := testBlock{block: protocol.FinalizedBlock{Block: &protocol.Block{Version: protocol.BlockVersion2, Height: uint64(height), View: uint64(2 * height)}}, envelopes: [][]byte{}}
 		if height%3 != 0 {
 			next.block.Certificate = generateBytes(350)
 		}
@@ -234,7 +234,7 @@ func getSegmentPath(directory, stream string, number int) string {
 }
 
 func newEmptyBlock(height uint64) protocol.FinalizedBlock {
-	return protocol.FinalizedBlock{Block: &protocol.Block{Height: height}}
+	return protocol.FinalizedBlock{Block: &protocol.Block{Version: protocol.BlockVersion2, Height: height}}
 }
 
 func newTestRef(size int) protocol.EnvelopeRef {

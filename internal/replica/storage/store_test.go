@@ -103,7 +103,7 @@ func TestInvalidReadsDoNotStopStore(t *testing.T) {
 
 func TestInvalidWritesStopStore(t *testing.T) {
 	newBlock := func(height uint64, size uint32) protocol.FinalizedBlock {
-		return protocol.FinalizedBlock{Block: &protocol.Block{Height: height, Envelopes: []protocol.EnvelopeRef{{Origin: 1, Size: size}}}}
+		return protocol.FinalizedBlock{Block: &protocol.Block{Version: protocol.BlockVersion2, Height: height, Envelopes: []protocol.EnvelopeRef{{Origin: 1, Size: size}}}}
 	}
 	envelopes := [][]byte{[]byte("four")}
 	for name, write := range map[string]func(*Store) error{

@@ -145,7 +145,7 @@ func TestFarFutureFloodIsBounded(t *testing.T) {
 	for view := uint64(1); view < 5000; view++ {
 		for _, view := range []uint64{view, math.MaxUint64 - view + 1} {
 			f.receiveMessage(6, &Vote{Subject: makeNullifySubject(view), Signer: 6})
-			f.receiveMessage(6, &Proposal{Block: &protocol.Block{View: view}})
+			f.receiveMessage(6, &Proposal{Block: &protocol.Block{Version: protocol.BlockVersion2, View: view}})
 			f.receiveMessage(6, &Certificate{Subject: makeNullifySubject(view), Signers: protocol.NewPartySet(1, 2, 3, 4, 6)})
 		}
 	}
@@ -249,14 +249,14 @@ func TestVotedBlockIsKeptUntilStoredWithCertificate(t *testing.T) {
 }
 
 func TestVerifyFinalizationRejectsOtherCertificates(t *testing.T) {
-	block := &protocol.Block{Height: 1, View: 1}
+	block := &protocol.Block{Version: protocol.BlockVersion2, Height: 1, View: 1}
 	valid := makeCertificate(makeSubject(Finalize, block))
 	repeated, fourSigners := *valid, *valid
 	repeated.Signatures[1] = repeated.Signatures[0]
 	fourSigners.Signers = fourSigners.Signers.Without(5)
 	for name, message := range map[string]Message{
 		"notarization":       makeCertificate(makeSubject(Notarize, block)),
-		"another block":      makeCertificate(makeSubject(Finalize, &protocol.Block{Height: 2, View: 1})),
+		"another block":      makeCertificate(makeSubject(Finalize, &protocol.Block{Version: protocol.BlockVersion2, Height: 2, View: 1})),
 		"repeated signature": &repeated,
 		"four signers":       &fourSigners,
 		"single vote":        signTestVote(1, valid.Subject),

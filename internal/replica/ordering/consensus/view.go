@@ -118,6 +118,7 @@ func (c *Core) awaitProposal(r *round) {
 func (c *Core) proposeBlock(r *round, parent *heldBlock, ancestors []*protocol.Block) {
 	timestampMS := max(c.getClockMS(), parent.block.TimestampMS)
 	block := &protocol.Block{
+		Version:     protocol.BlockVersion2,
 		Height:      parent.block.Height + 1,
 		View:        c.view,
 		ParentView:  parent.block.View,
@@ -177,6 +178,9 @@ func (c *Core) voteOnProposal(r *round) {
 }
 
 func (c *Core) checkProposal(block *protocol.Block) ([]*protocol.Block, Verdict) {
+	if block.Version != protocol.BlockVersion2 {
+		return nil, Invalid
+	}
 	if verdict := c.checkParentCertificates(block); verdict != Valid {
 		return nil, verdict
 	}

@@ -161,7 +161,7 @@ func newEnvelope(t *testing.T, body string, size int) *protocol.Envelope {
 }
 
 func newBlock(height uint64, envelopes ...*protocol.Envelope) *protocol.Block {
-	block := &protocol.Block{Height: height, TimestampMS: getNowMS()}
+	block := &protocol.Block{Version: protocol.BlockVersion2, Height: height, TimestampMS: getNowMS()}
 	for _, envelope := range envelopes {
 		block.Envelopes = append(block.Envelopes, protocol.EnvelopeRef{Digest: envelope.Digest, Origin: 1, Size: uint32(len(envelope.Bytes))})
 	}
