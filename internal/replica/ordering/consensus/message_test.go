@@ -26,7 +26,7 @@ func listSampleMessages() []Message {
 }
 
 func TestMessagesRoundTrip(t *testing.T) {
-	largest := &Proposal{Block: new(protocol.Block)}
+	largest := &Proposal{Block: &protocol.Block{Version: protocol.BlockVersion2}}
 	for index := range protocol.MaxBlockEnvelopes {
 		largest.Block.Envelopes = append(largest.Block.Envelopes, makeEnvelopeRef(index))
 	}
