@@ -2,6 +2,7 @@ package receipt
 
 import (
 	"bytes"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -39,8 +40,10 @@ func appendEscaped[Text string | []byte](dst []byte, text Text) []byte {
 		switch {
 		case character == '\n':
 			dst = append(dst, `\n`...)
+		case character == '\t':
+			dst = append(dst, `\t`...)
 		case character < ' ':
-			dst = fmt.Appendf(dst, `\u%04x`, character)
+			dst = hex.AppendEncode(append(dst, `\u00`...), []byte{character})
 		default:
 			dst = append(dst, '\\', character)
 		}

@@ -98,8 +98,8 @@ func (v *Verifier) VerifyEntry(entry []byte, proof Proof) (*SignedCheckpoint, er
 
 // Verify returns nil only if every field of r is authentic: the checkpoint
 // satisfies the policy and includes the entry, the entry is a request with r's
-// IDs and commits to r's message, and crypto/ed25519 accepts the signature
-// under the entry's public key.
+// IDs and commits to r's message, crypto/ed25519 accepts the signature under
+// the entry's public key, and CheckMessage accepts the message.
 func (v *Verifier) Verify(r *Receipt) error {
 	if _, err := v.VerifyEntry(r.Entry, r.Proof); err != nil {
 		return err
@@ -114,7 +114,17 @@ func (v *Verifier) Verify(r *Receipt) error {
 	if !ed25519.Verify(entry.PublicKey[:], r.Message, r.Signature) {
 		return errors.New("signature is not valid for the message under the entry's public key")
 	}
-	return nil
+	_, _, err = CheckMessage(r.Message, entry.RequestID, entry.KeyID)
+	return err
+}
+
+// VerifyPayout is Verify, and returns the payout that r authorizes, or
+// ErrNotPayout. A bank must also pay each RequestID at most once.
+func (v *Verifier) VerifyPayout(r *Receipt) (Payout, error) {
+	if err := v.Verify(r); err != nil {
+		return Payout{}, err
+	}
+	return ParsePayout(r.Message)
 }
 
 // CheckRequest returns an error unless e records the request with the given

@@ -1,0 +1,171 @@
+package receipt
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// Replicas run this file's checks on every request, so their verdict on a given
+// message must never change. They use no currency or Unicode table of a library.
+
+const (
+	payoutTypePrefix = "custody/payout/"
+	payoutTypeV1     = payoutTypePrefix + "v1"
+	payoutTypeV2     = payoutTypePrefix + "v2"
+)
+
+// ErrNotPayout means that a message is opaque: it does not claim to be a payout.
+var ErrNotPayout = errors.New("message is not a payout")
+
+// Payout is an instruction to pay. Its text fields are UTF-8 without surrounding
+// white space, U+FFFD, or control characters other than line feed and tab.
+type Payout struct {
+	// RequestID and KeyID must be those of the signing request.
+	RequestID, KeyID string
+	Amount           Amount
+	Beneficiary      string
+	// Reference may be empty.
+	Reference string
+
+	// The remaining fields are optional. A message has version 2 if one is set.
+
+	// Account is the beneficiary's account. An IBAN has upper case and no spaces.
+	Account string
+	// ExecutingBank names the only bank that may pay, for example by its BIC.
+	ExecutingBank string
+	// PayBy is the last day, in UTC, on which the bank may pay, as YYYY-MM-DD.
+	PayBy string
+}
+
+// The members of a message, in canonical order.
+const (
+	memberAccount = iota
+	memberAmount
+	memberBeneficiary
+	memberCurrency
+	memberExecutingBank
+	memberKeyID
+	memberPayBy
+	memberReference
+	memberRequestID
+	memberType
+	memberCount
+)
+
+var memberNames = [memberCount]string{"account", "amount", "beneficiary", "currency", "executing_bank", "key_id", "pay_by", "reference", "request_id", "type"}
+
+func isOptionalMember(member int) bool {
+	return member == memberAccount || member == memberExecutingBank || member == memberPayBy
+}
+
+// BuildMessage returns the payout as canonical JSON (RFC 8785), the message to sign.
+func (p *Payout) BuildMessage() ([]byte, error) {
+	values := [memberCount]string{p.Account, p.Amount.FormatDecimal(), p.Beneficiary, p.Amount.Currency.String(),
+		p.ExecutingBank, p.KeyID, p.PayBy, p.Reference, p.RequestID, payoutTypeV2}
+	if p.Account == "" && p.ExecutingBank == "" && p.PayBy == "" {
+		values[memberType] = payoutTypeV1
+	}
+	message := append(make([]byte, 0, 256), '{')
+	for member, value := range values {
+		if value != "" || !isOptionalMember(member) {
+			message = append(append(append(message, '"'), memberNames[member]...), `":"`...)
+			message = append(appendEscaped(message, value), `",`...)
+		}
+	}
+	message[len(message)-1] = '}'
+	if _, err := new(payoutMembers).parseMessage(message); err != nil {
+		return nil, fmt.Errorf("payout is invalid: %w", err)
+	}
+	return message, nil
+}
+
+var textUnescaper = strings.NewReplacer(`\"`, `"`, `\\`, `\`, `\n`, "\n", `\t`, "\t")
+
+// ParsePayout accepts exactly the outputs of BuildMessage. It returns
+// ErrNotPayout for an opaque message. It verifies no signature: a bank calls
+// Verifier.VerifyPayout.
+func ParsePayout(message []byte) (Payout, error) {
+	var members payoutMembers
+	amount, err := members.classifyMessage(message)
+	if err != nil {
+		return Payout{}, err
+	}
+	getText := func(member int) string { return textUnescaper.Replace(string(members[member])) }
+	return Payout{
+		RequestID: getText(memberRequestID), KeyID: getText(memberKeyID), Amount: amount,
+		Beneficiary: getText(memberBeneficiary), Reference: getText(memberReference),
+		Account: getText(memberAccount), ExecutingBank: getText(memberExecutingBank), PayBy: getText(memberPayBy),
+	}, nil
+}
+
+// CheckMessage binds a message to its request. The error is nil for an opaque
+// message, and for a canonical payout that names requestID and keyID, in which
+// case amount is the payout's. It does not allocate for either.
+func CheckMessage(message, requestID, keyID []byte) (amount Amount, isPayout bool, err error) {
+	var members payoutMembers
+	amount, err = members.classifyMessage(message)
+	var escaped [256]byte
+	switch {
+	case errors.Is(err, ErrNotPayout):
+		return Amount{}, false, nil
+	case err != nil:
+		return Amount{}, false, err
+	case !bytes.Equal(members[memberRequestID], appendEscaped(escaped[:0], requestID)):
+		return Amount{}, false, fmt.Errorf("payout message has request_id %.128q, but its request has %.128q", string(members[memberRequestID]), string(requestID))
+	case !bytes.Equal(members[memberKeyID], appendEscaped(escaped[:0], keyID)):
+		return Amount{}, false, fmt.Errorf("payout message has key_id %.64q, but its request has %.64q", string(members[memberKeyID]), string(keyID))
+	}
+	return amount, true, nil
+}
+
+// payoutMembers holds the escaped value of each member, or nil if it is absent.
+type payoutMembers [memberCount][]byte
+
+// classifyMessage is parseMessage, but returns ErrNotPayout for an opaque message.
+func (m *payoutMembers) classifyMessage(message []byte) (Amount, error) {
+	if !hasPayoutType(message) {
+		return Amount{}, ErrNotPayout
+	}
+	amount, err := m.parseMessage(message)
+	if err != nil {
+		return Amount{}, fmt.Errorf("payout message is not canonical: %w", err)
+	}
+	return amount, nil
+}
+
+func (m *payoutMembers) parseMessage(message []byte) (Amount, error) {
+	rest, delimiter, expectedType := message, byte('{'), payoutTypeV1
+	for member, name := range memberNames {
+		valueOffset := len(`{"`) + len(name) + len(`":"`)
+		if len(rest) < valueOffset || rest[0] != delimiter || rest[1] != '"' || string(rest[2:valueOffset-3]) != name || string(rest[valueOffset-3:valueOffset]) != `":"` {
+			if isOptionalMember(member) {
+				continue
+			}
+			return Amount{}, fmt.Errorf(`expected %c"%s":" at offset %d; members are strings, sorted by name, without white space`, delimiter, name, len(message)-len(rest))
+		}
+		var err error
+		if m[member], rest, err = cutCanonicalText(rest[valueOffset:]); err != nil {
+			return Amount{}, fmt.Errorf("%s %w", name, err)
+		}
+		if len(m[member]) == 0 && member != memberReference {
+			return Amount{}, fmt.Errorf("%s is empty", name)
+		}
+		if delimiter = ','; isOptionalMember(member) {
+			expectedType = payoutTypeV2
+		}
+	}
+	switch {
+	case string(rest) != "}":
+		return Amount{}, fmt.Errorf("expected } and the end of the message at offset %d", len(message)-len(rest))
+	case string(m[memberType]) != expectedType:
+		return Amount{}, fmt.Errorf("type is %.40q, expected %q for these members", string(m[memberType]), expectedType)
+	case m[memberPayBy] != nil && !isCalendarDate(m[memberPayBy]):
+		return Amount{}, fmt.Errorf("pay_by is %.40q, expected a date as YYYY-MM-DD", string(m[memberPayBy]))
+	}
+	if err := checkAccount(m[memberAccount]); err != nil {
+		return Amount{}, err
+	}
+	return parseCanonicalAmount(m[memberAmount], m[memberCurrency])
+}

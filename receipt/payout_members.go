@@ -1,0 +1,136 @@
+package receipt
+
+import (
+	"errors"
+	"fmt"
+	"time"
+	"unicode/utf8"
+)
+
+// cutCanonicalText returns the escaped content of a JSON string whose opening
+// quote precedes input, and the input after its closing quote.
+func cutCanonicalText(input []byte) (text, rest []byte, err error) {
+	var character rune
+	for offset, size := 0, 0; offset < len(input); offset += size {
+		next := input[offset]
+		if next == '"' {
+			if isWhiteSpace(character) {
+				return nil, nil, errors.New("ends with white space")
+			}
+			return input[:offset], input[offset+1:], nil
+		}
+		character, size = rune(next), 1
+		switch {
+		case next == '\\':
+			if character, size = decodeCanonicalEscape(input[offset:]), 2; character == 0 {
+				return nil, nil, errors.New(`has an escape other than \", \\, \n and \t`)
+			}
+		case next < ' ' || next > '~':
+			if character, size = utf8.DecodeRune(input[offset:]); character == utf8.RuneError {
+				return nil, nil, errors.New("has invalid UTF-8 or U+FFFD")
+			} else if character < 0xa0 {
+				return nil, nil, fmt.Errorf("has the control character %U", character)
+			}
+		}
+		if offset == 0 && isWhiteSpace(character) {
+			return nil, nil, errors.New("starts with white space")
+		}
+	}
+	return nil, nil, errors.New("has no closing quote")
+}
+
+// decodeCanonicalEscape returns 0 unless input starts with a permitted escape.
+func decodeCanonicalEscape(input []byte) rune {
+	switch string(input[:min(2, len(input))]) {
+	case `\"`, `\\`:
+		return rune(input[1])
+	case `\n`:
+		return '\n'
+	case `\t`:
+		return '\t'
+	}
+	return 0
+}
+
+// isWhiteSpace is Unicode's White_Space property for the permitted characters.
+func isWhiteSpace(character rune) bool {
+	switch character {
+	case '\t', '\n', ' ', 0xa0, 0x1680, 0x2028, 0x2029, 0x202f, 0x205f, 0x3000:
+		return true
+	}
+	return 0x2000 <= character && character <= 0x200a
+}
+
+func isCalendarDate(text []byte) bool {
+	if len(text) != len(time.DateOnly) || text[4] != '-' || text[7] != '-' {
+		return false
+	}
+	digits := 0
+	for _, offset := range [...]int{0, 1, 2, 3, 5, 6, 8, 9} {
+		if !isDigit(text[offset]) {
+			return false
+		}
+		digits = digits*10 + int(text[offset]-'0')
+	}
+	year, month, day := time.Date(digits/10000, time.Month(digits/100%100), digits%100, 0, 0, 0, 0, time.UTC).Date()
+	return year*10000+int(month)*100+day == digits
+}
+
+const minIBANSize, maxIBANSize = 15, 34
+
+// compactIBAN returns account in upper case and without spaces, hyphens and
+// points, if it then has the form of an IBAN, and otherwise nil.
+func compactIBAN(buffer *[maxIBANSize]byte, account []byte) []byte {
+	iban := buffer[:0]
+	for _, character := range account {
+		if 'a' <= character && character <= 'z' {
+			character -= 'a' - 'A'
+		}
+		isCheckDigit := len(iban) == 2 || len(iban) == 3
+		switch {
+		case character == ' ' || character == '-' || character == '.':
+		case len(iban) < maxIBANSize && (isUpper(character) && !isCheckDigit || isDigit(character) && len(iban) >= 2):
+			iban = append(iban, character)
+		default:
+			return nil
+		}
+	}
+	if len(iban) < minIBANSize {
+		return nil
+	}
+	return iban
+}
+
+// NormalizeIBAN returns account as a payout must have it, if it has the form of
+// an IBAN: two letters, two digits and 11 to 30 letters or digits. It does not
+// verify the check digits.
+func NormalizeIBAN(account string) (iban string, isIBAN bool) {
+	iban = string(compactIBAN(new([maxIBANSize]byte), []byte(account)))
+	return iban, iban != ""
+}
+
+// CheckAccount returns an error if account has the form of an IBAN, but is not
+// normalized or has wrong check digits (ISO 13616).
+func CheckAccount(account string) error { return checkAccount([]byte(account)) }
+
+func checkAccount(account []byte) error {
+	iban := compactIBAN(new([maxIBANSize]byte), account)
+	if iban == nil {
+		return nil
+	}
+	if string(iban) != string(account) {
+		return fmt.Errorf("account is %.64q, expected the IBAN as %q", string(account), string(iban))
+	}
+	remainder := 0
+	for i := range iban {
+		if character := iban[(i+4)%len(iban)]; isDigit(character) {
+			remainder = (remainder*10 + int(character-'0')) % 97
+		} else {
+			remainder = (remainder*100 + int(character-'A') + 10) % 97
+		}
+	}
+	if checkDigits := string(iban[2:4]); remainder != 1 || checkDigits < "02" || checkDigits > "98" {
+		return fmt.Errorf("account %q is an IBAN with wrong check digits", string(iban))
+	}
+	return nil
+}

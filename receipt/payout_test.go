@@ -1,0 +1,82 @@
+package receipt_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/payoutcases"
+)
+
+func TestCheckMessageClassifiesMessages(t *testing.T) {
+	for _, test := range payoutcases.ListCases() {
+		_, isPayout, err := receipt.CheckMessage([]byte(test.Message), []byte(payoutcases.RequestID), []byte(payoutcases.KeyID))
+		if isPayout != (test.Verdict == payoutcases.Payout) || (err != nil) != (test.Verdict == payoutcases.Invalid) {
+			t.Errorf("%q: isPayout is %t and the error is %v, expected %s", test.Message, isPayout, err, test.Verdict)
+		}
+	}
+}
+
+func TestBuildMessageChoosesVersion(t *testing.T) {
+	payout := receipt.Payout{RequestID: payoutcases.RequestID, KeyID: payoutcases.KeyID, Beneficiary: "José",
+		Amount: assert.RequireValue(receipt.ParseAmount("12.5", receipt.Currency{'E', 'U', 'R'}))}
+	for _, expected := range []string{payoutcases.Version1, payoutcases.Version2} {
+		if message, err := payout.BuildMessage(); string(message) != expected {
+			t.Errorf("message is %s and the error is %v, expected %s", message, err, expected)
+		}
+		if parsed, err := receipt.ParsePayout([]byte(expected)); parsed != payout {
+			t.Errorf("payout is %+v and the error is %v, expected %+v", parsed, err, payout)
+		}
+		payout.Account, payout.ExecutingBank, payout.PayBy = "DE89370400440532013000", "BANKDEFF", "2028-02-29"
+	}
+	payout.Amount.MinorUnits = 0
+	_, err := payout.BuildMessage()
+	assert.CheckErrorText(t, err, "expected a positive number")
+}
+
+func TestCheckMessageDoesNotAllocate(t *testing.T) {
+	requestID, keyID := []byte(payoutcases.RequestID), []byte(payoutcases.KeyID)
+	for _, test := range payoutcases.ListCases() {
+		message := []byte(test.Message)
+		if count := testing.AllocsPerRun(10, func() { _, _, _ = receipt.CheckMessage(message, requestID, keyID) }); count > 0 && test.Verdict != payoutcases.Invalid {
+			t.Errorf("%q: %v allocations, expected 0", message, count)
+		}
+	}
+}
+
+// A payout has one encoding, and no opaque message is a payout to encoding/json.
+func FuzzParsePayout(f *testing.F) {
+	for _, test := range payoutcases.ListCases() {
+		f.Add([]byte(test.Message))
+	}
+	f.Fuzz(func(t *testing.T, message []byte) {
+		var decoded struct{ Type, Amount, Beneficiary string }
+		_ = json.NewDecoder(bytes.NewReader(message)).Decode(&decoded)
+		payout, err := receipt.ParsePayout(message)
+		if errors.Is(err, receipt.ErrNotPayout) && strings.HasPrefix(decoded.Type, "custody/payout/") {
+			t.Fatalf("%q is opaque, but has type %q", message, decoded.Type)
+		}
+		if err != nil {
+			return
+		}
+		if rebuilt, err := payout.BuildMessage(); !bytes.Equal(rebuilt, message) || decoded.Amount != payout.Amount.FormatDecimal() || decoded.Beneficiary != payout.Beneficiary {
+			t.Fatalf("%q is rebuilt as %q with error %v, and decoded as %+v", message, rebuilt, err, decoded)
+		}
+	})
+}
+
+func BenchmarkCheckMessage(b *testing.B) {
+	requestID, keyID := []byte(payoutcases.RequestID), []byte(payoutcases.KeyID)
+	for name, text := range map[string]string{"v1": payoutcases.Version1, "v2": payoutcases.Version2,
+		"opaque": strings.Repeat("pay 12.50 EUR to A. ", 10), "backslashes": strings.Repeat(`\`, 16384)} {
+		b.Run(name, func(b *testing.B) {
+			for message := []byte(text); b.Loop(); {
+				_, _, _ = receipt.CheckMessage(message, requestID, keyID)
+			}
+		})
+	}
+}
