@@ -32,8 +32,8 @@ const (
 // load is an amount of work in flight.
 type load struct{ requestCount, byteCount int }
 
-// fetchLoad counts a fetch as several requests, because it is signed alone.
-var fetchLoad = load{8, MaxMessageSize}
+// lookupLoad counts a lookup or cancellation as several requests, because it is signed alone.
+var lookupLoad = load{8, MaxMessageSize}
 
 func (l load) addLoad(other load) load {
 	return load{l.requestCount + other.requestCount, l.byteCount + other.byteCount}

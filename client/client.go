@@ -107,7 +107,7 @@ func New(configuration Config) (*Client, error) {
 		callTimeout:  CallTimeout,
 		logger:       configuration.Logger,
 		metrics:      newMetrics(configuration.Metrics),
-		verifier:     newVerifier(policy),
+		verifier:     newVerifier(genesis, policy),
 	}
 	if c.logger == nil {
 		c.logger = slog.New(slog.DiscardHandler)
@@ -179,22 +179,6 @@ func (c *Client) SignBatch(ctx context.Context, requests []Request) ([]Result, e
 	}
 	c.metrics.observeResults(results)
 	return results, nil
-}
-
-// GetReceipt returns a verified receipt for the logged request with requestID,
-// signing it again if necessary. The error is an *Error.
-func (c *Client) GetReceipt(ctx context.Context, requestID string) (*receipt.Receipt, error) {
-	if err := protocol.ValidateRequestID(requestID); err != nil {
-		return nil, Errorf(CodeInvalidRequest, "%w", err)
-	}
-	deadline := time.Now().Add(c.callTimeout)
-	if err := c.admitCall(ctx, fetchLoad); err != nil {
-		return nil, err
-	}
-	defer c.admission.releaseCapacity(fetchLoad)
-	var result Result
-	newExchange(c, []Request{{RequestID: requestID}}, nil, func(_ int, resolved Result) { result = resolved }).runAttempts(ctx, deadline)
-	return result.Unpack()
 }
 
 // admitCall reserves callLoad, which the caller must release unless admitCall fails.

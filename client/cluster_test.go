@@ -31,7 +31,7 @@ const (
 	frozenKeyID = "frozen"
 )
 
-// A behavior answers a Submit or Fetch, or returns nil to stay silent.
+// A behavior answers a Submit, or returns nil to stay silent.
 // answerHonestly applies the request and returns the honest answer.
 type behavior func(request *wire.ClientRequest, answerHonestly func() *wire.Results) *wire.ClientResponse
 
@@ -169,15 +169,15 @@ func (l *fakeLog) buildResults(outcomes []outcome, positions []uint32) *wire.Res
 	return proto.CloneOf(results)
 }
 
-func (l *fakeLog) signCheckpoint(cosignerCount int) []byte {
+func (l *fakeLog) signCheckpoint(cosignerCount int) *wire.Checkpoint {
 	genesis, size := l.identities.Genesis, uint64(len(l.requests))
 	root, _ := l.ReadSubtreeHash(0, size)
 	checkpoint := &wire.Checkpoint{Size: size, Root: root[:]}
 	checkpoint.LogSignature = ed25519.Sign(l.logKey, receipt.Checkpoint{Origin: genesis.Origin, Size: size, Root: root}.Body())
 	for _, id := range protocol.AllParties.Members()[:cosignerCount] {
-		checkpoint.Cosignatures = append(checkpoint.Cosignatures, cosign.Sign(genesis, id, l.identities.Secrets(id).CosignerKey, size, root, 1))
+		checkpoint.Cosignatures = append(checkpoint.Cosignatures, cosign.Sign(genesis, id, l.identities.Secrets(id).CosignerKey, size, root, uint64(time.Now().Unix())))
 	}
-	return cosign.FormatNote(genesis, protocoltest.GetPublicKey(l.logKey), checkpoint)
+	return checkpoint
 }
 
 // A receivedRequest is a message that a fake replica received, other than a ping.
@@ -189,9 +189,10 @@ type receivedRequest struct {
 // fakeCluster serves the client lane of seven parties on loopback.
 type fakeCluster struct {
 	*fakeLog
-	t      testing.TB
-	client *Client
-	stop   [protocol.PartyCount]context.CancelFunc
+	t       testing.TB
+	client  *Client
+	auditor *receipt.Verifier
+	stop    [protocol.PartyCount]context.CancelFunc
 
 	// fakeLog.mutex guards the fields below.
 	behaviors [protocol.PartyCount]behavior
@@ -225,6 +226,7 @@ func startCluster(t testing.TB) *fakeCluster {
 				func(conn *transport.Conn) { c.serveConnection(id, conn) })
 		})
 	}
+	c.auditor = receipt.NewVerifier(assert.RequireValue(receipt.ParsePolicy(c.formatPolicy())))
 	var err error
 	c.client, err = New(c.getConfig())
 	assert.RequireNoError(t, err)
@@ -278,19 +280,19 @@ func (c *fakeCluster) serveConnection(id protocol.PartyID, conn *transport.Conn)
 func (c *fakeCluster) answerRequest(request *wire.ClientRequest, peerKey ed25519.PublicKey) *wire.Results {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if fetch := request.GetFetch(); fetch != nil {
-		index, found := c.indexes[fetch.RequestId]
+	envelope, err := protocol.ParseEnvelope(request.GetSubmit().Envelope)
+	if err != nil || !envelope.VerifySignature(c.identities.Genesis.ClusterID(), peerKey) || !envelope.IsValidAt(uint64(time.Now().UnixMilli())) {
+		c.t.Errorf("envelope is malformed, expired or not signed by the TLS key: %v", err)
+		return &wire.Results{}
+	}
+	if envelope.Kind == protocol.KindLookups {
+		index, found := c.indexes[string(envelope.Requests[0].ID)]
 		if !found {
 			return c.buildResults([]outcome{{code: wire.Refusal_CODE_NOT_FOUND}}, nil)
 		}
 		results := c.buildResults([]outcome{{index: index}}, nil)
 		results.Message = bytes.Clone(c.requests[index].message)
 		return results
-	}
-	envelope, err := protocol.ParseEnvelope(request.GetSubmit().Envelope)
-	if err != nil || !envelope.VerifySignature(c.identities.Genesis.ClusterID(), peerKey) || !envelope.IsValidAt(uint64(time.Now().UnixMilli())) {
-		c.t.Errorf("envelope is malformed, expired or not signed by the TLS key: %v", err)
-		return &wire.Results{}
 	}
 	if c.applied[envelope.Digest] == nil {
 		c.applied[envelope.Digest] = c.applyEnvelope(envelope)
@@ -327,7 +329,7 @@ func (c *fakeCluster) requireReceipt(request Request, result Result) {
 	c.t.Helper()
 	signed, err := result.Unpack()
 	assert.RequireNoError(c.t, err)
-	assert.RequireNoError(c.t, c.client.verifier.checkpoints.Verify(signed))
+	assert.RequireNoError(c.t, c.auditor.Verify(signed))
 	if signed.RequestID != request.RequestID || signed.KeyID != request.KeyID || !bytes.Equal(signed.Message, request.Message) {
 		c.t.Fatalf("receipt for %q does not match request %q", signed.RequestID, request.RequestID)
 	}

@@ -10,7 +10,7 @@ type Code string
 
 // The error codes. Only CodeUnavailable leaves the outcome of a call unknown.
 const (
-	// CodeInvalidRequest means that a field violates a rule. Nothing was sent.
+	// CodeInvalidRequest means that a field or a payout message violates a rule.
 	CodeInvalidRequest Code = "invalid_request"
 	// CodeUnauthenticated means that a gateway did not accept the bearer token.
 	CodeUnauthenticated Code = "unauthenticated"
@@ -18,12 +18,16 @@ const (
 	CodeForbidden Code = "forbidden"
 	// CodeUnknownKey means that no active key has the key ID.
 	CodeUnknownKey Code = "unknown_key"
-	// CodeNotFound means that no acknowledged request has the request ID. An
-	// unexpired envelope of an earlier call can still log it.
+	// CodeNotFound means that the request ID was not logged at some time during the
+	// call. A request that is in flight can still be logged; Cancel prevents that.
 	CodeNotFound Code = "not_found"
 	// CodeRequestIDConflict means that the request ID is logged with another key
 	// or message.
 	CodeRequestIDConflict Code = "request_id_conflict"
+	// CodeCancelled means that the request ID is cancelled and will never be signed.
+	CodeCancelled Code = "cancelled"
+	// CodeLimitExceeded means that a spending limit, which Detail names, refuses the request.
+	CodeLimitExceeded Code = "limit_exceeded"
 	// CodeTooLarge means that a message or a batch exceeds its limit. Nothing was sent.
 	CodeTooLarge Code = "too_large"
 	// CodeOverloaded means that the call sent nothing to any party. Retry later.
@@ -33,7 +37,7 @@ const (
 	CodeUnavailable Code = "unavailable"
 )
 
-// Error is the type of every error that Sign, SignBatch and GetReceipt return.
+// Error is the type of every error that Sign, SignBatch, GetReceipt and Cancel return.
 type Error struct {
 	Code   Code   `json:"code"`
 	Detail string `json:"detail"`

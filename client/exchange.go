@@ -8,6 +8,7 @@ import (
 
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
 )
 
 const (
@@ -15,16 +16,19 @@ const (
 	maxRetryDelay = 500 * time.Millisecond
 )
 
-// An exchange obtains the results of one envelope, or of one fetch, from as many
+// An exchange obtains the results of one envelope from as many
 // parties as necessary. It runs on one goroutine, which also verifies the answers.
 type exchange struct {
 	client   *Client
 	requests []Request
-	// envelope is nil for a fetch. Every attempt carries these same bytes, which
-	// the cluster applies at most once.
+	// Every attempt carries the same envelope, which the cluster applies at most once.
 	envelope []byte
 	// deliver is called exactly once for each position.
 	deliver func(position int, result Result)
+
+	// cancellation is set, and the delivered Result is empty, if a cancellation
+	// entry answers the envelope.
+	cancellation *receipt.Cancellation
 
 	isResolved []bool
 	openCount  int
@@ -146,7 +150,7 @@ func (e *exchange) sendAttempts(now time.Time, count int, candidates protocol.Pa
 	positions := e.listOpenPositions()
 	for _, id := range selected {
 		sent := &attempt{party: id, sentAt: now, positions: positions, answers: e.answers}
-		sent.isPrimary = e.envelope != nil && e.lastSentAt.IsZero()
+		sent.isPrimary = e.requests[0].Message != nil && e.lastSentAt.IsZero()
 		e.attempts[id-1], e.lastSentAt, e.stragglerSince = sent, now, time.Time{}
 		e.outstanding, e.failed = e.outstanding.With(id), e.failed.Without(id)
 		e.client.pool.sendAttempt(sent, e.buildRequest(positions))
@@ -155,9 +159,6 @@ func (e *exchange) sendAttempts(now time.Time, count int, candidates protocol.Pa
 }
 
 func (e *exchange) buildRequest(positions []uint32) *wire.ClientRequest {
-	if e.envelope == nil {
-		return newFetchRequest(e.requests[0].RequestID)
-	}
 	submit := &wire.Submit{Envelope: e.envelope}
 	if len(positions) < len(e.requests) {
 		submit.Positions = positions
@@ -232,7 +233,14 @@ func (e *exchange) hasUnaskedParty() bool {
 // acceptResults resolves the positions that results decides. It keeps the valid
 // receipts of an answer that is only incomplete.
 func (e *exchange) acceptResults(now time.Time, answered *attempt, results *wire.Results) error {
-	if err := checkPositions(answered.positions, results, e.envelope == nil); err != nil {
+	if err := checkPositions(answered.positions, results, e.requests[0].KeyID == ""); err != nil {
+		return err
+	}
+	if e.requests[0].Message == nil && len(results.Positions) == 1 && len(results.Signatures) == 0 {
+		var err error
+		if e.cancellation, err = e.client.verifier.verifyCancellation(e.requests[0].RequestID, results); err == nil {
+			e.resolvePosition(0, Result{})
+		}
 		return err
 	}
 	receipts, err := e.client.verifier.verifyReceipts(e.requests, results)
@@ -262,12 +270,8 @@ func (e *exchange) acceptResults(now time.Time, answered *attempt, results *wire
 }
 
 // penalizeRefusals penalizes the parties whose refusal of position differs from
-// the definitive one. Honest parties can differ on a fetch, because it is
-// answered at each party's own height.
+// the definitive one.
 func (e *exchange) penalizeRefusals(now time.Time, position uint32, definitive refusal) {
-	if e.envelope == nil {
-		return
-	}
 	for stated, parties := range e.refusals[position] {
 		if stated != definitive {
 			for _, id := range parties.Members() {

@@ -16,7 +16,6 @@ import (
 var (
 	firstTwo   = protocol.NewPartySet(1, 2)
 	firstThree = protocol.NewPartySet(1, 2, 3)
-	firstFour  = protocol.NewPartySet(1, 2, 3, 4)
 )
 
 func modifyResults(modify func(*wire.Results)) behavior {
@@ -101,8 +100,8 @@ func TestRefusalsNeedEnoughMatchingAnswers(t *testing.T) {
 			results.Reset()
 			results.Refusals = slices.Repeat([]*wire.Refusal{{Code: wire.Refusal_CODE_FORBIDDEN}}, 3)
 		})}, CodeUnavailable},
-		"four not_found":  {true, assignment{firstFour: deny}, CodeUnavailable},
-		"five not_found":  {true, assignment{firstFour.With(7): deny}, CodeNotFound},
+		"two not_found":   {true, assignment{firstTwo: deny}, CodeUnavailable},
+		"three not_found": {true, assignment{firstThree: deny}, CodeNotFound},
 		"forbidden fetch": {true, assignment{firstThree: forbid}, CodeForbidden},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -123,11 +122,11 @@ func TestRefusalsNeedEnoughMatchingAnswers(t *testing.T) {
 	}
 }
 
-func TestReceiptOverridesFourNotFoundAnswers(t *testing.T) {
+func TestReceiptOverridesTwoNotFoundAnswers(t *testing.T) {
 	c := startCluster(t)
 	request := newRequest("a")
 	c.requireReceipt(request, c.signRequest(request))
-	c.setBehavior(protocol.NewPartySet(2, 3, 4, 5), refuseWith(wire.Refusal_CODE_NOT_FOUND, "absent"))
+	c.setBehavior(protocol.NewPartySet(2, 3), refuseWith(wire.Refusal_CODE_NOT_FOUND, "absent"))
 	c.requireReceipt(request, c.fetchReceipt("a"))
 }
 
@@ -195,7 +194,7 @@ func TestProbationEndsThroughAValidProbe(t *testing.T) {
 	c.setBehavior(protocol.NewPartySet(1), modifyResults(func(results *wire.Results) { results.Salts[0] ^= 1 }))
 	c.requireReceipt(newRequest("a"), c.signRequest(newRequest("a")))
 	waitUntil(t, "party 1 has failed a probe", func() bool {
-		return len(c.listReceived(func(request receivedRequest) bool { return request.party == 1 && request.GetFetch() != nil })) > 0
+		return len(c.listReceived(func(request receivedRequest) bool { return request.party == 1 && request.GetSubmit() != nil })) > 1
 	})
 	if c.client.sendProbe(1, "a") || !c.getPartyState(1).isOnProbation {
 		t.Fatal("a false receipt ended the probation")

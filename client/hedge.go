@@ -115,7 +115,7 @@ func (e *exchange) hedgeAttempts(now time.Time, cause hedgeCause) {
 // has withheld the envelope, the hedge after the stall then finds it logged, and
 // takes four network delays instead of eleven.
 func (e *exchange) hedgeOrdering(now time.Time) {
-	if e.envelope == nil || e.isOrderingHedged || e.overdue != 0 || now.Sub(e.lastSentAt) < e.initialHedgeDelay {
+	if e.isOrderingHedged || e.overdue != 0 || now.Sub(e.lastSentAt) < e.initialHedgeDelay {
 		return
 	}
 	e.isOrderingHedged = true

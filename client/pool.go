@@ -20,7 +20,7 @@ const (
 	quorumGracePeriod = 2 * time.Second
 )
 
-// An attempt is one Submit or Fetch on one connection.
+// An attempt is one Submit on one connection.
 type attempt struct {
 	id     uint64
 	party  protocol.PartyID

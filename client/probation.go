@@ -125,7 +125,7 @@ func (c *Client) probeParty(id protocol.PartyID) {
 func (c *Client) sendProbe(id protocol.PartyID, requestID string) bool {
 	answers := make(chan answer, 1)
 	probe := &attempt{party: id, sentAt: time.Now(), positions: []uint32{0}, answers: answers}
-	c.pool.sendAttempt(probe, newFetchRequest(requestID))
+	c.pool.sendAttempt(probe, &wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{Envelope: c.signLookup(requestID)}}})
 	defer c.pool.cancelAttempt(probe)
 	select {
 	case received := <-answers:
@@ -135,8 +135,4 @@ func (c *Client) sendProbe(id protocol.PartyID, requestID string) bool {
 	case <-c.ctx.Done():
 	}
 	return false
-}
-
-func newFetchRequest(requestID string) *wire.ClientRequest {
-	return &wire.ClientRequest{Body: &wire.ClientRequest_Fetch{Fetch: &wire.Fetch{RequestId: requestID}}}
 }

@@ -11,6 +11,9 @@ var refusalCodes = map[wire.Refusal_Code]Code{
 	wire.Refusal_CODE_UNKNOWN_KEY:         CodeUnknownKey,
 	wire.Refusal_CODE_REQUEST_ID_CONFLICT: CodeRequestIDConflict,
 	wire.Refusal_CODE_NOT_FOUND:           CodeNotFound,
+	wire.Refusal_CODE_CANCELLED:           CodeCancelled,
+	wire.Refusal_CODE_INVALID_REQUEST:     CodeInvalidRequest,
+	wire.Refusal_CODE_LIMIT_EXCEEDED:      CodeLimitExceeded,
 }
 
 // Two refusals match if they are equal, so a faulty party cannot select the
@@ -20,28 +23,17 @@ type refusal struct {
 	detail string
 }
 
-// getThreshold returns the number of matching answers that make r definitive.
-//
-// An envelope has one outcome, so one honest party among three suffices. But
-// not_found describes a party's current height: an acknowledged request has five
-// cosigners, so two honest parties can lag behind it while two others lie.
-func (r refusal) getThreshold() int {
-	if r.code == CodeNotFound {
-		return protocol.Quorum
-	}
-	return protocol.WeakQuorum
-}
-
 // refusalTally holds, for each open position, who gave which refusal.
 type refusalTally map[uint32]map[refusal]protocol.PartySet
 
-// addAnswer records a refusal and reports whether it is now definitive.
+// addAnswer records a refusal and reports whether it is now definitive. An
+// envelope has one outcome, so one honest party among three suffices.
 func (t refusalTally) addAnswer(position uint32, stated refusal, id protocol.PartyID) bool {
 	if t[position] == nil {
 		t[position] = map[refusal]protocol.PartySet{}
 	}
 	t[position][stated] = t[position][stated].With(id)
-	return t[position][stated].Count() >= stated.getThreshold()
+	return t[position][stated].Count() >= protocol.WeakQuorum
 }
 
 // countMissingAnswers returns the smallest number of further answers that could
@@ -50,8 +42,8 @@ func (t refusalTally) countMissingAnswers() int {
 	missingCount := 1
 	for _, refusals := range t {
 		fewest := protocol.PartyCount
-		for stated, parties := range refusals {
-			fewest = min(fewest, stated.getThreshold()-parties.Count())
+		for _, parties := range refusals {
+			fewest = min(fewest, protocol.WeakQuorum-parties.Count())
 		}
 		missingCount = max(missingCount, fewest)
 	}

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/tlog/cosign"
 	"github.com/purlane/custody/internal/tlog/multiproof"
 	"github.com/purlane/custody/receipt"
 )
@@ -17,17 +19,17 @@ import (
 // verifier expands a coordinator's answer into receipts that receipt.Verifier
 // accepts, sharing the cost of the checkpoint, the proof and the signatures.
 type verifier struct {
-	checkpoints *receipt.Verifier
+	checkpoints *cosign.NoteVerifier
 	signatures  *frost.Verifier
 }
 
-func newVerifier(policy *receipt.Policy) *verifier {
-	return &verifier{checkpoints: receipt.NewVerifier(policy), signatures: frost.NewVerifier()}
+func newVerifier(genesis *protocol.Genesis, policy *receipt.Policy) *verifier {
+	return &verifier{checkpoints: cosign.NewNoteVerifier(genesis, policy), signatures: frost.NewVerifier()}
 }
 
 // checkPositions checks that results answers only the ascending positions in
 // asked, each at most once, and has only refusals that apply to the operation.
-func checkPositions(asked []uint32, results *wire.Results, isFetch bool) error {
+func checkPositions(asked []uint32, results *wire.Results, isLookup bool) error {
 	isAnswered := make([]bool, len(asked))
 	markAnswered := func(position uint32) error {
 		i, found := slices.BinarySearch(asked, position)
@@ -46,7 +48,7 @@ func checkPositions(asked []uint32, results *wire.Results, isFetch bool) error {
 		if err := markAnswered(received.Position); err != nil {
 			return err
 		}
-		if code, found := refusalCodes[received.Code]; !found || (code == CodeNotFound && !isFetch) {
+		if code, found := refusalCodes[received.Code]; !found || (code == CodeNotFound && !isLookup) {
 			return fmt.Errorf("position %d has unexpected refusal code %s", received.Position, received.Code)
 		}
 	}
@@ -54,8 +56,8 @@ func checkPositions(asked []uint32, results *wire.Results, isFetch bool) error {
 }
 
 // verifyReceipts returns one receipt for each of results.Positions, or an error
-// if any is invalid. A request without a message is a fetch, which accepts the
-// logged key and message. The receipts alias requests and results.
+// if any is invalid. A request without a message accepts the logged one, and
+// likewise for the key. The receipts alias requests and results.
 func (v *verifier) verifyReceipts(requests []Request, results *wire.Results) ([]receipt.Receipt, error) {
 	count := len(results.GetPositions())
 	if count == 0 {
@@ -78,7 +80,7 @@ func (v *verifier) verifyReceipts(requests []Request, results *wire.Results) ([]
 		}
 		request := requests[position]
 		if request.Message == nil {
-			request.KeyID, request.Message = string(entry.KeyID), results.Message
+			request.KeyID, request.Message = cmp.Or(request.KeyID, string(entry.KeyID)), results.Message
 		}
 		salt := slices.Clip(results.Salts[i*protocol.SaltSize:][:protocol.SaltSize])
 		if string(entry.RequestID) != request.RequestID || string(entry.KeyID) != request.KeyID ||
@@ -94,7 +96,7 @@ func (v *verifier) verifyReceipts(requests []Request, results *wire.Results) ([]
 			Salt:      salt,
 			Signature: slices.Clip(signature[:ed25519.SignatureSize]),
 			Entry:     results.Entries[i],
-			Proof:     receipt.Proof{Index: results.Indexes[i], Checkpoint: results.Checkpoint},
+			Proof:     receipt.Proof{Index: results.Indexes[i]},
 		}
 	}
 	// Inclusion comes first, so that only logged keys reach the key cache.
@@ -107,10 +109,26 @@ func (v *verifier) verifyReceipts(requests []Request, results *wire.Results) ([]
 	return receipts, nil
 }
 
+// verifyCancellation returns the cancellation of requestID that results proves.
+func (v *verifier) verifyCancellation(requestID string, results *wire.Results) (*receipt.Cancellation, error) {
+	if len(results.Indexes) != 1 || len(results.Entries) != 1 {
+		return nil, fmt.Errorf("results has %d indexes and %d entries, expected 1", len(results.Indexes), len(results.Entries))
+	}
+	proven := []receipt.Receipt{{Entry: results.Entries[0], Proof: receipt.Proof{Index: results.Indexes[0]}}}
+	if err := v.verifyInclusion(proven, results); err != nil {
+		return nil, err
+	}
+	cancellation := &receipt.Cancellation{RequestID: requestID, Entry: proven[0].Entry, Proof: proven[0].Proof}
+	if err := cancellation.CheckEntry(); err != nil {
+		return nil, err
+	}
+	return cancellation, nil
+}
+
 // verifyInclusion verifies the checkpoint and the multiproof, and sets each
 // receipt's inclusion proof.
 func (v *verifier) verifyInclusion(receipts []receipt.Receipt, results *wire.Results) error {
-	checkpoint, err := v.checkpoints.VerifyCheckpoint(results.Checkpoint)
+	note, err := v.checkpoints.BuildNote(results.Checkpoint, time.Now())
 	if err != nil {
 		return err
 	}
@@ -128,7 +146,7 @@ func (v *verifier) verifyInclusion(receipts []receipt.Receipt, results *wire.Res
 			return fmt.Errorf("index %d has two different entries", current.Proof.Index)
 		}
 	}
-	tree, err := multiproof.Verify(indexes, leafHashes, checkpoint.Size, results.Proof, checkpoint.Root)
+	tree, err := multiproof.Verify(indexes, leafHashes, results.Checkpoint.Size, results.Proof, [32]byte(results.Checkpoint.Root))
 	if err != nil {
 		return err
 	}
@@ -137,7 +155,7 @@ func (v *verifier) verifyInclusion(receipts []receipt.Receipt, results *wire.Res
 		if indexes[leaf] != current.Proof.Index {
 			leaf++
 		}
-		current.Proof.Hashes = tree.GetInclusionProof(leaf)
+		current.Proof.Hashes, current.Proof.Checkpoint = tree.GetInclusionProof(leaf), note
 	}
 	return nil
 }

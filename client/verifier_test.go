@@ -23,6 +23,7 @@ import (
 type verifierFixture struct {
 	*fakeLog
 	verifier *verifier
+	policy   *receipt.Policy
 	requests []Request
 	asked    []uint32
 	outcomes []outcome
@@ -36,7 +37,7 @@ func newVerifierFixture(t testing.TB, requests ...Request) *verifierFixture {
 	}
 	policy, err := receipt.ParsePolicy(f.formatPolicy())
 	assert.RequireNoError(t, err)
-	f.verifier = newVerifier(policy)
+	f.policy, f.verifier = policy, newVerifier(f.identities.Genesis, policy)
 	builder := protocol.NewEnvelopeBuilder("backend")
 	for position, request := range requests {
 		builder.AddRequest(request.RequestID, request.KeyID, [protocol.SaltSize]byte{}, request.Message)
@@ -98,6 +99,7 @@ func TestFalseResultsAreRejected(t *testing.T) {
 	} {
 		results := proto.CloneOf(f.results)
 		modify(results)
+		f.verifier = newVerifier(f.identities.Genesis, f.policy) // A cached tree head needs no signatures.
 		if _, err := f.verifyResults(results); err == nil {
 			t.Errorf("%s: results were accepted", name)
 		}
@@ -128,7 +130,7 @@ func FuzzVerifyResults(f *testing.F) {
 		}
 		receipts, _ := fixture.verifyResults(results)
 		for i := range receipts {
-			assert.RequireNoError(t, fixture.verifier.checkpoints.Verify(&receipts[i]))
+			assert.RequireNoError(t, receipt.NewVerifier(fixture.policy).Verify(&receipts[i]))
 		}
 	})
 }

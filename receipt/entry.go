@@ -5,24 +5,36 @@ import (
 	"fmt"
 )
 
-// The entry types that a receipt verifier needs. Higher types record the
-// genesis, governance and key ceremonies.
+// The types of log entry. The type is an entry's first byte.
 const (
 	TypeRequest    = 1
 	TypeActivation = 2
+	// TypeGenesis is entry 0. It holds the cluster's identity.
+	TypeGenesis = 3
+	// TypeProposal holds a governance proposal, or one of its consecutive fragments.
+	TypeProposal = 4
+	// TypeApprovals follows a proposal's last fragment and holds its approvals.
+	// The proposal takes effect at this entry.
+	TypeApprovals    = 5
+	TypeCancellation = 6
+	// The types from TypeFirstCeremony to TypeLastCeremony record key ceremonies.
+	TypeFirstCeremony = 32
+	TypeLastCeremony  = 63
 )
 
+// EntryHeaderSize is the size of the type (1) and timestamp_ms (8) of an entry.
+const EntryHeaderSize = 1 + 8
+
 const (
-	entryHeaderSize     = 1 + 8
-	requestFixedSize    = entryHeaderSize + 8 + 32 + 32
-	activationFixedSize = entryHeaderSize + 32
+	requestFixedSize    = EntryHeaderSize + 8 + 32 + 32
+	activationFixedSize = EntryHeaderSize + 32
 )
 
 // ParseEntryHeader returns the type and the timestamp with which every log
 // entry starts.
 func ParseEntryHeader(entry []byte) (entryType byte, timestampMS uint64, err error) {
-	if len(entry) < entryHeaderSize {
-		return 0, 0, fmt.Errorf("entry has %d bytes, expected at least %d", len(entry), entryHeaderSize)
+	if len(entry) < EntryHeaderSize {
+		return 0, 0, fmt.Errorf("entry has %d bytes, expected at least %d", len(entry), EntryHeaderSize)
 	}
 	return entry[0], binary.BigEndian.Uint64(entry[1:]), nil
 }
@@ -49,27 +61,34 @@ func ParseRequestEntry(entry []byte) (RequestEntry, error) {
 	if err != nil {
 		return RequestEntry{}, err
 	}
-	fields := entry[entryHeaderSize:]
+	fields := entry[EntryHeaderSize:]
 	parsed := RequestEntry{
 		TimestampMS:   timestampMS,
 		PreviousIndex: binary.BigEndian.Uint64(fields),
 		PublicKey:     [32]byte(fields[8:]),
 		Commitment:    [32]byte(fields[40:]),
 	}
-	rest := entry[requestFixedSize:]
-	if parsed.KeyID, rest, err = cutID(rest, "key_id"); err != nil {
+	if parsed.KeyID, parsed.RequestID, parsed.SubmitterID, err = parseIDs(entry[requestFixedSize:]); err != nil {
 		return RequestEntry{}, err
-	}
-	if parsed.RequestID, rest, err = cutID(rest, "request_id"); err != nil {
-		return RequestEntry{}, err
-	}
-	if parsed.SubmitterID, rest, err = cutID(rest, "submitter_id"); err != nil {
-		return RequestEntry{}, err
-	}
-	if len(rest) != 0 {
-		return RequestEntry{}, fmt.Errorf("request entry has %d trailing bytes", len(rest))
 	}
 	return parsed, nil
+}
+
+// parseIDs decodes the IDs that end a request entry or a cancellation entry.
+func parseIDs(input []byte) (keyID, requestID, submitterID []byte, err error) {
+	if keyID, input, err = cutID(input, "key_id"); err != nil {
+		return nil, nil, nil, err
+	}
+	if requestID, input, err = cutID(input, "request_id"); err != nil {
+		return nil, nil, nil, err
+	}
+	if submitterID, input, err = cutID(input, "submitter_id"); err != nil {
+		return nil, nil, nil, err
+	}
+	if len(input) != 0 {
+		return nil, nil, nil, fmt.Errorf("entry has %d trailing bytes", len(input))
+	}
+	return keyID, requestID, submitterID, nil
 }
 
 // Append appends the encoded entry to dst. It panics if an ID exceeds 255 bytes.
@@ -101,7 +120,7 @@ func ParseActivationEntry(entry []byte) (ActivationEntry, error) {
 	if err != nil {
 		return ActivationEntry{}, err
 	}
-	return ActivationEntry{timestampMS, [32]byte(entry[entryHeaderSize:]), keyID, extension}, nil
+	return ActivationEntry{timestampMS, [32]byte(entry[EntryHeaderSize:]), keyID, extension}, nil
 }
 
 // Append appends the encoded entry to dst. It panics if KeyID exceeds 255 bytes.

@@ -56,7 +56,7 @@ func appendEscaped[Text string | []byte](dst []byte, text Text) []byte {
 // could show one message to the verifier and another to a different parser.
 // The result does not alias data.
 func (r *Receipt) UnmarshalJSON(data []byte) error {
-	values, err := splitFields(data)
+	values, err := splitFields(data, fieldNames[:])
 	if err != nil {
 		return fmt.Errorf("receipt JSON: %w", err)
 	}
@@ -73,8 +73,9 @@ func (r *Receipt) UnmarshalJSON(data []byte) error {
 	return nil
 }
 
-// splitFields returns the unescaped values in the order of fieldNames.
-func splitFields(data []byte) (values [len(fieldNames)][]byte, err error) {
+// splitFields returns the unescaped values in the order of names, which is
+// no longer than fieldNames.
+func splitFields(data []byte, names []string) (values [len(fieldNames)][]byte, err error) {
 	if !utf8.Valid(data) {
 		return values, errors.New("found invalid UTF-8")
 	}
@@ -87,7 +88,7 @@ func splitFields(data []byte) (values [len(fieldNames)][]byte, err error) {
 		if name, rest, err = cutString(rest); err != nil {
 			return values, fmt.Errorf("field name: %w", err)
 		}
-		position := slices.Index(fieldNames[:], string(name))
+		position := slices.Index(names, string(name))
 		if position < 0 {
 			return values, fmt.Errorf("unknown field %.32q", name)
 		}
@@ -104,9 +105,9 @@ func splitFields(data []byte) (values [len(fieldNames)][]byte, err error) {
 	if rest, found = cutDelimiter(rest, '}'); !found || len(trimSpace(rest)) != 0 {
 		return values, errors.New("expected a closing brace and the end of the input")
 	}
-	for position, value := range values {
-		if value == nil {
-			return values, fmt.Errorf("missing field %s", fieldNames[position])
+	for position, name := range names {
+		if values[position] == nil {
+			return values, fmt.Errorf("missing field %s", name)
 		}
 	}
 	return values, nil

@@ -12,9 +12,9 @@ import (
 	formatsproof "github.com/transparency-dev/formats/proof"
 	"golang.org/x/mod/sumdb/note"
 
-	"github.com/purlane/custody/internal/tlog/cosign"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
+	"github.com/purlane/custody/internal/tlog/cosign"
 	"github.com/purlane/custody/receipt"
 )
 

@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/purlane/custody/internal/verify/logclient/logtest"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/verify/logclient/logtest"
 	"github.com/purlane/custody/receipt"
 )
 

@@ -11,8 +11,8 @@ import (
 )
 
 // Checker verifies from public entries alone that each permission change, key
-// activation and request was authorized at its position in the log. It applies
-// the same Ledger as the state machine. The zero value expects entry 0.
+// activation, request and cancellation was authorized at its position in the log.
+// It applies the same Ledger as the state machine. The zero value expects entry 0.
 //
 // It cannot check submitters' signatures, which are not public, and it skips
 // ceremony entries.
@@ -38,29 +38,31 @@ func (c *Checker) CheckEntry(entry []byte) error {
 	if err != nil {
 		return err
 	}
-	if (c.ledger == nil) != (entryType == TypeGenesis) {
-		return fmt.Errorf("entry has type %d, but entry 0 and no other must have type %d", entryType, TypeGenesis)
+	if (c.ledger == nil) != (entryType == receipt.TypeGenesis) {
+		return fmt.Errorf("entry has type %d, but entry 0 and no other must have type %d", entryType, receipt.TypeGenesis)
 	}
-	if len(c.fragments) > 0 && entryType != TypeProposal && entryType != TypeApprovals {
+	if len(c.fragments) > 0 && entryType != receipt.TypeProposal && entryType != receipt.TypeApprovals {
 		return fmt.Errorf("entry of type %d follows a proposal, expected its approvals", entryType)
 	}
-	body := entry[entryHeaderSize:]
+	body := entry[receipt.EntryHeaderSize:]
 	switch entryType {
 	case receipt.TypeRequest:
 		return c.checkRequest(entry)
+	case receipt.TypeCancellation:
+		return c.checkCancellation(entry)
 	case receipt.TypeActivation:
 		return c.checkActivation(entry)
-	case TypeGenesis:
+	case receipt.TypeGenesis:
 		return c.checkGenesis(body)
-	case TypeProposal:
+	case receipt.TypeProposal:
 		if c.fragments = append(c.fragments, body...); len(body) == 0 || len(c.fragments) > MaxProposalSize {
 			return fmt.Errorf("proposal fragment is empty or extends the proposal beyond %d bytes", MaxProposalSize)
 		}
 		return nil
-	case TypeApprovals:
+	case receipt.TypeApprovals:
 		return c.checkApprovals(timestampMS, body)
 	}
-	if entryType <= lastReservedType {
+	if entryType < receipt.TypeFirstCeremony {
 		return fmt.Errorf("entry has unknown type %d", entryType)
 	}
 	return nil
@@ -105,16 +107,24 @@ func (c *Checker) checkRequest(entry []byte) error {
 	if err != nil {
 		return err
 	}
-	submitter := c.ledger.submitters[string(request.SubmitterID)]
-	if submitter == nil {
-		return fmt.Errorf("request %q names submitter %q, which no proposal added", request.RequestID, request.SubmitterID)
-	}
-	ordinal, err := c.ledger.CheckAccess(submitter, request.KeyID)
-	if err == nil && c.ledger.IsFrozen(ordinal) {
-		err = ErrFrozen
-	}
+	return c.checkAuthorization(receipt.TypeRequest, request.SubmitterID, request.KeyID, request.RequestID)
+}
+
+func (c *Checker) checkCancellation(entry []byte) error {
+	cancellation, err := receipt.ParseCancellationEntry(entry)
 	if err != nil {
-		return fmt.Errorf("request %q of submitter %q with key %q: %w", request.RequestID, request.SubmitterID, request.KeyID, err)
+		return err
+	}
+	return c.checkAuthorization(receipt.TypeCancellation, cancellation.SubmitterID, cancellation.KeyID, cancellation.RequestID)
+}
+
+func (c *Checker) checkAuthorization(entryType byte, submitterID, keyID, requestID []byte) error {
+	submitter := c.ledger.submitters[string(submitterID)]
+	if submitter == nil {
+		return fmt.Errorf("request %q names submitter %q, which no proposal added", requestID, submitterID)
+	}
+	if _, err := c.ledger.AuthorizeEntry(entryType, submitter, keyID); err != nil {
+		return fmt.Errorf("request %q of submitter %q with key %q: %w", requestID, submitterID, keyID, err)
 	}
 	return nil
 }

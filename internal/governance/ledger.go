@@ -9,11 +9,16 @@ import (
 	"slices"
 
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
 )
 
 // Limits of one cluster.
 const (
-	MaxKeys       = 1_000_000
+	// MaxKeys is the number of shares that a signer can lock in memory under
+	// Linux's default RLIMIT_MEMLOCK. It applies from block version 2.
+	MaxKeys = 100_000
+	// maxLoggedKeys applies to every log, whatever its block versions.
+	maxLoggedKeys = 1_000_000
 	MaxSubmitters = 4096
 )
 
@@ -117,6 +122,17 @@ func (l *Ledger) CheckAccess(submitter *Submitter, keyID []byte) (ordinal int, e
 		return 0, ErrNotGranted
 	}
 	return ordinal, nil
+}
+
+// AuthorizeEntry returns the key's ordinal if submitter may log a new request or
+// cancellation, as entryType says. The state machine and auditors both apply it.
+// A freeze does not stop a cancellation, which moves no money.
+func (l *Ledger) AuthorizeEntry(entryType byte, submitter *Submitter, keyID []byte) (ordinal int, err error) {
+	ordinal, err = l.CheckAccess(submitter, keyID)
+	if err == nil && entryType == receipt.TypeRequest && l.IsFrozen(ordinal) {
+		err = ErrFrozen
+	}
+	return ordinal, err
 }
 
 // ActivateKey records that generation of a pending key has ended.

@@ -34,8 +34,8 @@ func (t *transaction) applyOperation(operation *Operation) error {
 }
 
 func (t *transaction) createKeys(keyIDs []string) error {
-	if len(t.keys)+len(keyIDs) > MaxKeys {
-		return fmt.Errorf("cluster would have more than %d keys", MaxKeys)
+	if len(t.keys)+len(keyIDs) > maxLoggedKeys {
+		return fmt.Errorf("cluster would have more than %d keys", maxLoggedKeys)
 	}
 	for _, keyID := range keyIDs {
 		if _, exists := t.keyOrdinals[keyID]; exists {

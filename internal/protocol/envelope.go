@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -24,20 +25,30 @@ const (
 )
 
 const (
-	envelopeVersion = 1
-	envelopeContext = "custody/envelope/v1"
+	envelopeVersion   = 1
+	envelopeNonceSize = 16
+	envelopeContext   = "custody/envelope/v1"
 )
 
 // EnvelopeKind selects the format of an envelope's body.
 type EnvelopeKind uint8
 
-// The kinds of envelope. Only KindRequests has a signature at the envelope
-// level: the other bodies carry their own signatures and replay protection.
+// The kinds of envelope.
 const (
 	KindRequests   EnvelopeKind = 1
 	KindGovernance EnvelopeKind = 2
 	KindCeremony   EnvelopeKind = 3
+	// KindCancellations logs a cancellation of each request ID that is unused.
+	KindCancellations EnvelopeKind = 4
+	// KindLookups reads request IDs at its position in the order, and logs nothing.
+	KindLookups EnvelopeKind = 5
 )
+
+// HasSubmitter reports whether a submitter signs envelopes of this kind. The
+// bodies of the others carry their own signatures and replay protection.
+func (k EnvelopeKind) HasSubmitter() bool {
+	return k == KindRequests || k == KindCancellations || k == KindLookups
+}
 
 // Envelope is the unit that replicas disseminate and order. It is immutable,
 // and its slices alias Bytes.
@@ -45,7 +56,9 @@ const (
 // The encoding is version (1), kind (1), not_after_ms (8) and the body. A
 // KindRequests body is submitter_id (1 + n), one or more requests, each
 // request_id (1 + n), key_id (1 + n) and salt ‖ message (2 + n), and the
-// submitter's signature (64).
+// submitter's signature (64). KindCancellations and KindLookups have a random
+// nonce (16) after submitter_id, so that no call gets the outcome of an earlier
+// one. Their requests end after key_id and after request_id, respectively.
 type Envelope struct {
 	Bytes []byte
 	// Digest covers all of Bytes, including the signature, so that a copy with
@@ -55,7 +68,7 @@ type Envelope struct {
 	NotAfterMS uint64
 	Body       []byte
 
-	// SubmitterID and Requests are set for KindRequests only.
+	// SubmitterID and Requests are set only if Kind.HasSubmitter.
 	SubmitterID string
 	Requests    []Request
 
@@ -80,7 +93,7 @@ func ParseEnvelope(data []byte) (*Envelope, error) {
 	}
 	content := data
 	switch envelope.Kind {
-	case KindRequests:
+	case KindRequests, KindCancellations, KindLookups:
 		if len(envelope.Body) <= ed25519.SignatureSize {
 			return nil, errors.New("envelope is too short for a signature")
 		}
@@ -100,7 +113,7 @@ func ParseEnvelope(data []byte) (*Envelope, error) {
 func (e *Envelope) parseRequests(content []byte) error {
 	input := cryptobyte.String(content[EnvelopeHeaderSize:])
 	var submitterID cryptobyte.String
-	if !input.ReadUint8LengthPrefixed(&submitterID) || input.Empty() {
+	if !input.ReadUint8LengthPrefixed(&submitterID) || (e.Kind != KindRequests && !input.Skip(envelopeNonceSize)) || input.Empty() {
 		return errors.New("envelope has no request")
 	}
 	e.SubmitterID = string(submitterID)
@@ -112,11 +125,13 @@ func (e *Envelope) parseRequests(content []byte) error {
 			return fmt.Errorf("envelope has more than %d requests", MaxEnvelopeRequests)
 		}
 		var id, keyID, opening cryptobyte.String
-		if !input.ReadUint8LengthPrefixed(&id) || !input.ReadUint8LengthPrefixed(&keyID) || !input.ReadUint16LengthPrefixed(&opening) {
+		if !input.ReadUint8LengthPrefixed(&id) ||
+			(e.Kind != KindLookups && !input.ReadUint8LengthPrefixed(&keyID)) ||
+			(e.Kind == KindRequests && !input.ReadUint16LengthPrefixed(&opening)) {
 			return fmt.Errorf("request %d is truncated", len(e.Requests))
 		}
 		request := Request{ID: id, KeyID: keyID, Opening: opening, OpeningOffset: len(content) - len(input) - len(opening)}
-		if err := request.validateFields(); err != nil {
+		if err := request.validateFields(e.Kind); err != nil {
 			return fmt.Errorf("request %d: %w", len(e.Requests), err)
 		}
 		e.Requests = append(e.Requests, request)
@@ -124,8 +139,8 @@ func (e *Envelope) parseRequests(content []byte) error {
 	return nil
 }
 
-// VerifySignature reports whether submitterKey signed this KindRequests
-// envelope for the given cluster.
+// VerifySignature reports whether submitterKey signed this envelope for
+// the given cluster.
 func (e *Envelope) VerifySignature(clusterID Digest, submitterKey ed25519.PublicKey) bool {
 	return ed25519.Verify(submitterKey, BuildSigningInput(envelopeContext, clusterID, e.contentHash[:]), e.signature)
 }
@@ -156,7 +171,7 @@ type EnvelopeBuilder struct {
 // NewEnvelopeBuilder starts an envelope of the given submitter.
 func NewEnvelopeBuilder(submitterID string) *EnvelopeBuilder {
 	data := make([]byte, EnvelopeHeaderSize, 4096)
-	return &EnvelopeBuilder{data: append(append(data, byte(len(submitterID))), submitterID...)}
+	return &EnvelopeBuilder{data: appendID(data, submitterID)}
 }
 
 // AddRequest appends a request that the caller has validated. It returns false,
@@ -166,8 +181,7 @@ func (b *EnvelopeBuilder) AddRequest(requestID, keyID string, salt [SaltSize]byt
 	if b.requestCount == MaxEnvelopeRequests || len(b.data)+size+ed25519.SignatureSize > MaxEnvelopeSize {
 		return false
 	}
-	b.data = append(append(b.data, byte(len(requestID))), requestID...)
-	b.data = append(append(b.data, byte(len(keyID))), keyID...)
+	b.data = appendID(appendID(b.data, requestID), keyID)
 	b.data = binary.BigEndian.AppendUint16(b.data, uint16(SaltSize+len(message)))
 	b.data = append(append(b.data, salt[:]...), message...)
 	b.requestCount++
@@ -176,7 +190,34 @@ func (b *EnvelopeBuilder) AddRequest(requestID, keyID string, salt [SaltSize]byt
 
 // Sign returns the envelope's bytes. The builder must not be used afterwards.
 func (b *EnvelopeBuilder) Sign(clusterID Digest, notAfter time.Time, submitterKey ed25519.PrivateKey) []byte {
-	putEnvelopeHeader(b.data, KindRequests, notAfter)
-	contentHash := sha256.Sum256(b.data)
-	return append(b.data, ed25519.Sign(submitterKey, BuildSigningInput(envelopeContext, clusterID, contentHash[:]))...)
+	return signEnvelope(b.data, KindRequests, clusterID, notAfter, submitterKey)
+}
+
+// SignCancellation returns a KindCancellations envelope for one validated request ID and key ID.
+func SignCancellation(clusterID Digest, notAfter time.Time, submitterID string, submitterKey ed25519.PrivateKey, requestID, keyID string) []byte {
+	return signEnvelope(encodeIDs(submitterID, requestID, keyID), KindCancellations, clusterID, notAfter, submitterKey)
+}
+
+// SignLookup returns a KindLookups envelope for one validated request ID.
+func SignLookup(clusterID Digest, notAfter time.Time, submitterID string, submitterKey ed25519.PrivateKey, requestID string) []byte {
+	return signEnvelope(encodeIDs(submitterID, requestID), KindLookups, clusterID, notAfter, submitterKey)
+}
+
+// encodeIDs returns an unset header, submitterID, a new nonce and ids.
+func encodeIDs(submitterID string, ids ...string) []byte {
+	var nonce [envelopeNonceSize]byte
+	_, _ = rand.Read(nonce[:]) // It never returns an error.
+	data := append(appendID(make([]byte, EnvelopeHeaderSize), submitterID), nonce[:]...)
+	for _, id := range ids {
+		data = appendID(data, id)
+	}
+	return data
+}
+
+func appendID(data []byte, id string) []byte { return append(append(data, byte(len(id))), id...) }
+
+func signEnvelope(data []byte, kind EnvelopeKind, clusterID Digest, notAfter time.Time, submitterKey ed25519.PrivateKey) []byte {
+	putEnvelopeHeader(data, kind, notAfter)
+	contentHash := sha256.Sum256(data)
+	return append(data, ed25519.Sign(submitterKey, BuildSigningInput(envelopeContext, clusterID, contentHash[:]))...)
 }

@@ -45,8 +45,8 @@ func ValidateName[T string | []byte](field string, name T) error {
 	return nil
 }
 
-// Request is one signing request of a parsed envelope. Its slices alias the
-// envelope's bytes.
+// Request is one request of a parsed envelope. Its slices alias the envelope's
+// bytes. A cancellation has no Opening, and a lookup has no KeyID either.
 type Request struct {
 	ID    []byte
 	KeyID []byte
@@ -59,11 +59,11 @@ type Request struct {
 // Message returns the message to sign.
 func (r *Request) Message() []byte { return r.Opening[SaltSize:] }
 
-func (r *Request) validateFields() error {
-	if err := ValidateRequestID(r.ID); err != nil {
+func (r *Request) validateFields(kind EnvelopeKind) error {
+	if err := ValidateRequestID(r.ID); err != nil || kind == KindLookups {
 		return err
 	}
-	if err := ValidateName("key_id", r.KeyID); err != nil {
+	if err := ValidateName("key_id", r.KeyID); err != nil || kind == KindCancellations {
 		return err
 	}
 	if size := len(r.Opening) - SaltSize; size < 1 || size > MaxMessageSize {

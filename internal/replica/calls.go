@@ -12,18 +12,11 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/ordering/mempool"
 	"github.com/purlane/custody/internal/replica/state"
-	"github.com/purlane/custody/receipt"
 )
 
-// answerRequest carries out one Submit or Fetch of the holder of clientKey.
+// answerRequest carries out one Submit of the holder of clientKey.
 func (s *clientServer) answerRequest(ctx context.Context, clientKey ed25519.PublicKey, request *wire.ClientRequest) (*wire.Results, error) {
 	submitterID, isSubmitter := s.machine.FindSubmitter(clientKey)
-	if fetch := request.GetFetch(); fetch != nil {
-		if !isSubmitter {
-			return nil, errUnknownKey
-		}
-		return s.fetchReceipt(ctx, submitterID, fetch.RequestId)
-	}
 	envelope, err := protocol.ParseEnvelope(request.GetSubmit().GetEnvelope())
 	switch {
 	case err != nil:
@@ -32,8 +25,10 @@ func (s *clientServer) answerRequest(ctx context.Context, clientKey ed25519.Publ
 		return nil, fmt.Errorf("%w: a governance envelope takes no positions", errInvalidInput)
 	case envelope.Kind == protocol.KindGovernance:
 		return s.submitProposal(ctx, envelope)
-	case envelope.Kind != protocol.KindRequests || !isSubmitter || envelope.SubmitterID != submitterID:
+	case !envelope.Kind.HasSubmitter() || !isSubmitter || envelope.SubmitterID != submitterID:
 		return nil, errUnknownKey
+	case envelope.Kind != protocol.KindRequests && len(envelope.Requests) != 1:
+		return nil, fmt.Errorf("%w: envelope has %d lookups or cancellations, expected 1", errInvalidInput, len(envelope.Requests))
 	}
 	return s.submitRequests(ctx, envelope, request.GetSubmit().Positions)
 }
@@ -106,40 +101,8 @@ func (s *clientServer) submitRequests(ctx context.Context, envelope *protocol.En
 	if len(results.Indexes) == 0 {
 		return results, nil
 	}
+	if envelope.Kind != protocol.KindRequests {
+		return results, s.addOwnerProof(ctx, results)
+	}
 	return results, s.addReceipts(ctx, results)
-}
-
-func (s *clientServer) fetchReceipt(ctx context.Context, submitterID, requestID string) (*wire.Results, error) {
-	if err := protocol.ValidateRequestID(requestID); err != nil {
-		return nil, fmt.Errorf("%w: %w", errInvalidInput, err)
-	}
-	index, found, err := s.store.FindRequest([]byte(requestID))
-	if err != nil {
-		return nil, err
-	}
-	if !found {
-		return newRefusal(wire.Refusal_CODE_NOT_FOUND, fmt.Sprintf("request_id %q is not in the log", requestID)), nil
-	}
-	records, err := s.store.ReadRecords([]uint64{index})
-	if err != nil {
-		return nil, err
-	}
-	entry, err := receipt.ParseRequestEntry(records[0].Entry)
-	if err != nil {
-		return nil, err
-	}
-	if !s.machine.IsGranted(submitterID, entry.KeyID) {
-		return newRefusal(wire.Refusal_CODE_FORBIDDEN, fmt.Sprintf("submitter %q may not use key %q", submitterID, entry.KeyID)), nil
-	}
-	release, hasRoom := s.reserveCapacity(1, len(records[0].Attachment))
-	defer release()
-	if !hasRoom {
-		return nil, errBusy
-	}
-	results := &wire.Results{Positions: []uint32{0}, Indexes: []uint64{index}, Message: records[0].Attachment[protocol.SaltSize:]}
-	return results, s.addReceipts(ctx, results)
-}
-
-func newRefusal(code wire.Refusal_Code, detail string) *wire.Results {
-	return &wire.Results{Refusals: []*wire.Refusal{{Code: code, Detail: detail}}}
 }

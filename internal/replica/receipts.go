@@ -46,7 +46,8 @@ func (r *replica) addReceipts(ctx context.Context, results *wire.Results) error 
 	if results.Proof, err = multiproof.Build(r.store, indexes, signed.Size); err != nil {
 		return err
 	}
-	results.Checkpoint = r.publisher.Publish(signed)
+	r.publisher.Publish(signed)
+	results.Checkpoint = signed
 	results.Entries = make([][]byte, len(results.Indexes))
 	results.Salts = make([]byte, 0, len(results.Indexes)*protocol.SaltSize)
 	results.Signatures = make([]byte, 0, len(results.Indexes)*frost.SignatureSize)
@@ -58,6 +59,30 @@ func (r *replica) addReceipts(ctx context.Context, results *wire.Results) error 
 	}
 	r.metrics.receipts.Add(float64(len(indexes)))
 	return nil
+}
+
+// addOwnerProof completes the answer to a lookup or cancellation, whose request ID
+// the entry at results.Indexes[0] owns.
+func (r *replica) addOwnerProof(ctx context.Context, results *wire.Results) error {
+	records, err := r.store.ReadRecords(results.Indexes)
+	if err != nil {
+		return err
+	}
+	if records[0].Entry[0] == receipt.TypeRequest {
+		results.Message = records[0].Attachment[protocol.SaltSize:]
+		return r.addReceipts(ctx, results)
+	}
+	cosigned, err := r.collector.WaitForCheckpoint(ctx, results.Indexes[0]+1)
+	if err != nil {
+		return fmt.Errorf("wait for five cosignatures: %w", err)
+	}
+	if _, results.Checkpoint, err = r.coordinator.Sign(ctx, cosigned, nil); err != nil {
+		return fmt.Errorf("sign the checkpoint: %w", err)
+	}
+	r.publisher.Publish(results.Checkpoint)
+	results.Entries = [][]byte{records[0].Entry}
+	results.Proof, err = multiproof.Build(r.store, results.Indexes, results.Checkpoint.Size)
+	return err
 }
 
 func (r *replica) buildItems(indexes []uint64, records []storage.Record) ([]coordinator.Item, error) {

@@ -20,7 +20,7 @@ func (c *clientLink) rewriteRequest(request *wire.ClientRequest) bool {
 		return !c.isEnabled(NeverAnswer)
 	}
 	submit := request.GetSubmit()
-	if submit == nil && request.GetFetch() == nil {
+	if submit == nil {
 		c.envelopes.Delete(request.Id)
 		return true
 	}
@@ -33,7 +33,9 @@ func (c *clientLink) rewriteRequest(request *wire.ClientRequest) bool {
 		if c.isEnabled(WithholdEnvelopes) {
 			c.withheld.Store(envelope)
 		}
-		refusals = listRefusals(submit.Positions, len(envelope.Requests))
+		if envelope.Kind != protocol.KindLookups {
+			refusals = listRefusals(submit.Positions, len(envelope.Requests))
+		}
 	}
 	if c.act(RefuseAndLog) {
 		c.outer.Send(&wire.ClientResponse{Id: request.Id, Body: &wire.ClientResponse_Results{Results: &wire.Results{Refusals: refusals}}})
@@ -67,7 +69,7 @@ func (c *clientLink) rewriteResponse(response *wire.ClientResponse) bool {
 		c.lastSubmit.Store(envelope.(*[]byte))
 	}
 	if c.act(ForgeReceipts) {
-		fields := [][]byte{results.Signatures[32:], results.Entries[0][20:], results.Salts, results.Checkpoint, results.Proof}
+		fields := [][]byte{results.Signatures[32:], results.Entries[0][20:], results.Salts, results.Checkpoint.Root, results.Proof}
 		if field := fields[results.Indexes[0]%uint64(len(fields))]; len(field) > 0 {
 			field[0] ^= 1
 		}

@@ -193,8 +193,9 @@ func TestNetworkFaults(t *testing.T) {
 		cluster.RequireNoError(t, err)
 		var results *wire.Results
 		cluster.WaitUntil(t, "the receipt", func() error {
+			lookup := protocol.SignLookup(h.Genesis.ClusterID(), time.Now().Add(protocol.DefaultEnvelopeLifetime), gateway.SubmitterID, gateway.SubmitterKey, original.RequestID)
 			answer, err := callReplica(t, h.Cluster, bystander, gateway.SubmitterKey,
-				&wire.ClientRequest{Body: &wire.ClientRequest_Fetch{Fetch: &wire.Fetch{RequestId: original.RequestID}}})
+				&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{Envelope: lookup}}})
 			if results = answer.GetResults(); len(results.GetEntries()) != 1 {
 				return errors.Join(err, fmt.Errorf("answer is %v", answer))
 			}

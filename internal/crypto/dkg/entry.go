@@ -9,6 +9,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
 )
 
 // EntryType is the first byte of a ceremony's log entry.
@@ -17,7 +18,7 @@ type EntryType uint8
 // The four types from TypeDealing to TypeAcknowledgement log a party's message.
 // The others log a decision of the Registry.
 const (
-	TypeStart EntryType = 32 + iota
+	TypeStart EntryType = receipt.TypeFirstCeremony + iota
 	TypeDealing
 	TypeComplaint
 	TypeAnswer
@@ -26,13 +27,11 @@ const (
 	TypeSelection
 	TypeActivation
 	TypeAbort
-
-	lastReservedType = 63
 )
 
 const (
 	startContext    = "custody/ceremony-start/v1"
-	entryHeaderSize = 9 // type and timestamp_ms
+	entryHeaderSize = receipt.EntryHeaderSize
 )
 
 var typeNames = [...]string{"start", "dealing", "complaint", "answer", "acknowledgement", "exclusion", "selection", "activation", "abort"}
@@ -49,7 +48,7 @@ func (t EntryType) isMessage() bool { return t >= TypeDealing && t <= TypeAcknow
 
 // IsCeremonyEntry reports whether entryType is in the range reserved for ceremonies.
 func IsCeremonyEntry(entryType byte) bool {
-	return entryType >= byte(TypeStart) && entryType <= lastReservedType
+	return entryType >= byte(TypeStart) && entryType <= receipt.TypeLastCeremony
 }
 
 // Exclusion names a dealer whose dealing is left out. Three accusers prove that

@@ -73,7 +73,7 @@ func (x Failure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Reason.Descriptor instead.
 func (Failure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{4, 0}
+	return file_client_proto_rawDescGZIP(), []int{3, 0}
 }
 
 type Refusal_Code int32
@@ -85,7 +85,11 @@ const (
 	Refusal_CODE_REQUEST_ID_CONFLICT Refusal_Code = 3
 	Refusal_CODE_NOT_FOUND           Refusal_Code = 4
 	// A governance operation was rejected.
-	Refusal_CODE_REJECTED Refusal_Code = 5
+	Refusal_CODE_REJECTED  Refusal_Code = 5
+	Refusal_CODE_CANCELLED Refusal_Code = 6
+	// A payout message is not canonical, or names another request ID or key.
+	Refusal_CODE_INVALID_REQUEST Refusal_Code = 7
+	Refusal_CODE_LIMIT_EXCEEDED  Refusal_Code = 8
 )
 
 // Enum value maps for Refusal_Code.
@@ -97,6 +101,9 @@ var (
 		3: "CODE_REQUEST_ID_CONFLICT",
 		4: "CODE_NOT_FOUND",
 		5: "CODE_REJECTED",
+		6: "CODE_CANCELLED",
+		7: "CODE_INVALID_REQUEST",
+		8: "CODE_LIMIT_EXCEEDED",
 	}
 	Refusal_Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":         0,
@@ -105,6 +112,9 @@ var (
 		"CODE_REQUEST_ID_CONFLICT": 3,
 		"CODE_NOT_FOUND":           4,
 		"CODE_REJECTED":            5,
+		"CODE_CANCELLED":           6,
+		"CODE_INVALID_REQUEST":     7,
+		"CODE_LIMIT_EXCEEDED":      8,
 	}
 )
 
@@ -132,7 +142,7 @@ func (x Refusal_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Code.Descriptor instead.
 func (Refusal_Code) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{6, 0}
+	return file_client_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // ClientRequest is sent to a replica on the client lane. The replica answers
@@ -144,7 +154,6 @@ type ClientRequest struct {
 	// Types that are valid to be assigned to Body:
 	//
 	//	*ClientRequest_Submit
-	//	*ClientRequest_Fetch
 	//	*ClientRequest_Cancel
 	//	*ClientRequest_Order
 	Body          isClientRequest_Body `protobuf_oneof:"body"`
@@ -205,15 +214,6 @@ func (x *ClientRequest) GetSubmit() *Submit {
 	return nil
 }
 
-func (x *ClientRequest) GetFetch() *Fetch {
-	if x != nil {
-		if x, ok := x.Body.(*ClientRequest_Fetch); ok {
-			return x.Fetch
-		}
-	}
-	return nil
-}
-
 func (x *ClientRequest) GetCancel() bool {
 	if x != nil {
 		if x, ok := x.Body.(*ClientRequest_Cancel); ok {
@@ -240,10 +240,6 @@ type ClientRequest_Submit struct {
 	Submit *Submit `protobuf:"bytes,2,opt,name=submit,proto3,oneof"`
 }
 
-type ClientRequest_Fetch struct {
-	Fetch *Fetch `protobuf:"bytes,3,opt,name=fetch,proto3,oneof"`
-}
-
 type ClientRequest_Cancel struct {
 	// Abandons the earlier request with this id, which may stay unanswered.
 	Cancel bool `protobuf:"varint,4,opt,name=cancel,proto3,oneof"`
@@ -255,8 +251,6 @@ type ClientRequest_Order struct {
 }
 
 func (*ClientRequest_Submit) isClientRequest_Body() {}
-
-func (*ClientRequest_Fetch) isClientRequest_Body() {}
 
 func (*ClientRequest_Cancel) isClientRequest_Body() {}
 
@@ -319,52 +313,6 @@ func (x *Submit) GetPositions() []uint32 {
 	return nil
 }
 
-// Fetch asks for a receipt of a logged request, whose position in the answer is
-// 0. The connection's TLS key identifies the submitter.
-type Fetch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Fetch) Reset() {
-	*x = Fetch{}
-	mi := &file_client_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Fetch) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Fetch) ProtoMessage() {}
-
-func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
-func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Fetch) GetRequestId() string {
-	if x != nil {
-		return x.RequestId
-	}
-	return ""
-}
-
 type ClientResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -379,7 +327,7 @@ type ClientResponse struct {
 
 func (x *ClientResponse) Reset() {
 	*x = ClientResponse{}
-	mi := &file_client_proto_msgTypes[3]
+	mi := &file_client_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +339,7 @@ func (x *ClientResponse) String() string {
 func (*ClientResponse) ProtoMessage() {}
 
 func (x *ClientResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[3]
+	mi := &file_client_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +352,7 @@ func (x *ClientResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientResponse.ProtoReflect.Descriptor instead.
 func (*ClientResponse) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{3}
+	return file_client_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ClientResponse) GetId() uint64 {
@@ -467,7 +415,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_client_proto_msgTypes[4]
+	mi := &file_client_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +427,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[4]
+	mi := &file_client_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +440,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{4}
+	return file_client_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Failure) GetReason() Failure_Reason {
@@ -511,7 +459,7 @@ func (x *Failure) GetDetail() string {
 
 // Results answers every requested position, in refusals or in positions. An
 // applied governance envelope has one position, 0, with its entry and no
-// signature, proof or checkpoint.
+// signature, proof or checkpoint. A cancellation entry has no salt or signature.
 type Results struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Refusals []*Refusal             `protobuf:"bytes,1,rep,name=refusals,proto3" json:"refusals,omitempty"`
@@ -524,11 +472,11 @@ type Results struct {
 	Salts []byte `protobuf:"bytes,5,opt,name=salts,proto3" json:"salts,omitempty"`
 	// Concatenated signatures with their batch verification witnesses.
 	Signatures []byte `protobuf:"bytes,6,opt,name=signatures,proto3" json:"signatures,omitempty"`
-	// The published checkpoint, as a signed note.
-	Checkpoint []byte `protobuf:"bytes,7,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// The published checkpoint.
+	Checkpoint *Checkpoint `protobuf:"bytes,7,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// Concatenated hashes of the multiproof for the sorted, distinct indexes.
 	Proof []byte `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`
-	// The logged message, in the answer to Fetch only.
+	// The logged message, in the answer to a lookup or cancellation only.
 	Message       []byte `protobuf:"bytes,9,opt,name=message,proto3" json:"message,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -536,7 +484,7 @@ type Results struct {
 
 func (x *Results) Reset() {
 	*x = Results{}
-	mi := &file_client_proto_msgTypes[5]
+	mi := &file_client_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +496,7 @@ func (x *Results) String() string {
 func (*Results) ProtoMessage() {}
 
 func (x *Results) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[5]
+	mi := &file_client_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +509,7 @@ func (x *Results) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Results.ProtoReflect.Descriptor instead.
 func (*Results) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{5}
+	return file_client_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Results) GetRefusals() []*Refusal {
@@ -606,7 +554,7 @@ func (x *Results) GetSignatures() []byte {
 	return nil
 }
 
-func (x *Results) GetCheckpoint() []byte {
+func (x *Results) GetCheckpoint() *Checkpoint {
 	if x != nil {
 		return x.Checkpoint
 	}
@@ -640,7 +588,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +600,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +613,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{6}
+	return file_client_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Refusal) GetPosition() uint32 {
@@ -694,20 +642,16 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"custody.v1\"\xb2\x01\n" +
+	"custody.v1\x1a\x10checkpoint.proto\"\x87\x01\n" +
 	"\rClientRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
-	"\x06submit\x18\x02 \x01(\v2\x12.custody.v1.SubmitH\x00R\x06submit\x12)\n" +
-	"\x05fetch\x18\x03 \x01(\v2\x11.custody.v1.FetchH\x00R\x05fetch\x12\x18\n" +
+	"\x06submit\x18\x02 \x01(\v2\x12.custody.v1.SubmitH\x00R\x06submit\x12\x18\n" +
 	"\x06cancel\x18\x04 \x01(\bH\x00R\x06cancel\x12\x16\n" +
 	"\x05order\x18\x05 \x01(\fH\x00R\x05orderB\x06\n" +
 	"\x04body\"B\n" +
 	"\x06Submit\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x12\x1c\n" +
-	"\tpositions\x18\x02 \x03(\rR\tpositions\"&\n" +
-	"\x05Fetch\x12\x1d\n" +
-	"\n" +
-	"request_id\x18\x01 \x01(\tR\trequestId\"\x8a\x01\n" +
+	"\tpositions\x18\x02 \x03(\rR\tpositions\"\x8a\x01\n" +
 	"\x0eClientResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\aresults\x18\x02 \x01(\v2\x13.custody.v1.ResultsH\x00R\aresults\x12/\n" +
@@ -720,7 +664,7 @@ const file_client_proto_rawDesc = "" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vREASON_BUSY\x10\x01\x12\x16\n" +
 	"\x12REASON_UNAVAILABLE\x10\x02\x12\x17\n" +
-	"\x13REASON_NOT_ADMITTED\x10\x03\"\x92\x02\n" +
+	"\x13REASON_NOT_ADMITTED\x10\x03\"\xaa\x02\n" +
 	"\aResults\x12/\n" +
 	"\brefusals\x18\x01 \x03(\v2\x13.custody.v1.RefusalR\brefusals\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\rR\tpositions\x12\x18\n" +
@@ -729,23 +673,26 @@ const file_client_proto_rawDesc = "" +
 	"\x05salts\x18\x05 \x01(\fR\x05salts\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x06 \x01(\fR\n" +
-	"signatures\x12\x1e\n" +
+	"signatures\x126\n" +
 	"\n" +
-	"checkpoint\x18\a \x01(\fR\n" +
+	"checkpoint\x18\a \x01(\v2\x16.custody.v1.CheckpointR\n" +
 	"checkpoint\x12\x14\n" +
 	"\x05proof\x18\b \x01(\fR\x05proof\x12\x18\n" +
-	"\amessage\x18\t \x01(\fR\amessage\"\xf9\x01\n" +
+	"\amessage\x18\t \x01(\fR\amessage\"\xc0\x02\n" +
 	"\aRefusal\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\rR\bposition\x12,\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x18.custody.v1.Refusal.CodeR\x04code\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\x8b\x01\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xd2\x01\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCODE_FORBIDDEN\x10\x01\x12\x14\n" +
 	"\x10CODE_UNKNOWN_KEY\x10\x02\x12\x1c\n" +
 	"\x18CODE_REQUEST_ID_CONFLICT\x10\x03\x12\x12\n" +
 	"\x0eCODE_NOT_FOUND\x10\x04\x12\x11\n" +
-	"\rCODE_REJECTED\x10\x05B2Z0github.com/purlane/custody/internal/network/wireb\x06proto3"
+	"\rCODE_REJECTED\x10\x05\x12\x12\n" +
+	"\x0eCODE_CANCELLED\x10\x06\x12\x18\n" +
+	"\x14CODE_INVALID_REQUEST\x10\a\x12\x17\n" +
+	"\x13CODE_LIMIT_EXCEEDED\x10\bB2Z0github.com/purlane/custody/internal/network/wireb\x06proto3"
 
 var (
 	file_client_proto_rawDescOnce sync.Once
@@ -760,25 +707,25 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_client_proto_goTypes = []any{
 	(Failure_Reason)(0),    // 0: custody.v1.Failure.Reason
 	(Refusal_Code)(0),      // 1: custody.v1.Refusal.Code
 	(*ClientRequest)(nil),  // 2: custody.v1.ClientRequest
 	(*Submit)(nil),         // 3: custody.v1.Submit
-	(*Fetch)(nil),          // 4: custody.v1.Fetch
-	(*ClientResponse)(nil), // 5: custody.v1.ClientResponse
-	(*Failure)(nil),        // 6: custody.v1.Failure
-	(*Results)(nil),        // 7: custody.v1.Results
-	(*Refusal)(nil),        // 8: custody.v1.Refusal
+	(*ClientResponse)(nil), // 4: custody.v1.ClientResponse
+	(*Failure)(nil),        // 5: custody.v1.Failure
+	(*Results)(nil),        // 6: custody.v1.Results
+	(*Refusal)(nil),        // 7: custody.v1.Refusal
+	(*Checkpoint)(nil),     // 8: custody.v1.Checkpoint
 }
 var file_client_proto_depIdxs = []int32{
 	3, // 0: custody.v1.ClientRequest.submit:type_name -> custody.v1.Submit
-	4, // 1: custody.v1.ClientRequest.fetch:type_name -> custody.v1.Fetch
-	7, // 2: custody.v1.ClientResponse.results:type_name -> custody.v1.Results
-	6, // 3: custody.v1.ClientResponse.failure:type_name -> custody.v1.Failure
-	0, // 4: custody.v1.Failure.reason:type_name -> custody.v1.Failure.Reason
-	8, // 5: custody.v1.Results.refusals:type_name -> custody.v1.Refusal
+	6, // 1: custody.v1.ClientResponse.results:type_name -> custody.v1.Results
+	5, // 2: custody.v1.ClientResponse.failure:type_name -> custody.v1.Failure
+	0, // 3: custody.v1.Failure.reason:type_name -> custody.v1.Failure.Reason
+	7, // 4: custody.v1.Results.refusals:type_name -> custody.v1.Refusal
+	8, // 5: custody.v1.Results.checkpoint:type_name -> custody.v1.Checkpoint
 	1, // 6: custody.v1.Refusal.code:type_name -> custody.v1.Refusal.Code
 	7, // [7:7] is the sub-list for method output_type
 	7, // [7:7] is the sub-list for method input_type
@@ -792,13 +739,13 @@ func file_client_proto_init() {
 	if File_client_proto != nil {
 		return
 	}
+	file_checkpoint_proto_init()
 	file_client_proto_msgTypes[0].OneofWrappers = []any{
 		(*ClientRequest_Submit)(nil),
-		(*ClientRequest_Fetch)(nil),
 		(*ClientRequest_Cancel)(nil),
 		(*ClientRequest_Order)(nil),
 	}
-	file_client_proto_msgTypes[3].OneofWrappers = []any{
+	file_client_proto_msgTypes[2].OneofWrappers = []any{
 		(*ClientResponse_Results)(nil),
 		(*ClientResponse_Failure)(nil),
 	}
@@ -808,7 +755,7 @@ func file_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   7,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -88,8 +88,8 @@ func readBundle(store *storage.Store, begin, end uint64) ([][]byte, error) {
 		if err := checkNode(store, indexes[i], indexes[i]+1, leafHashes[i]); err != nil {
 			return nil, err
 		}
-		if len(record.Entry) > 0 && record.Entry[0] == receipt.TypeRequest {
-			if err := checkRequest(store, indexes[i], record); err != nil {
+		if requestID := receipt.ParseRequestID(record.Entry); requestID != nil {
+			if err := checkRequest(store, indexes[i], requestID, record); err != nil {
 				return nil, err
 			}
 		}
@@ -97,14 +97,16 @@ func readBundle(store *storage.Store, begin, end uint64) ([][]byte, error) {
 	return entries, checkNode(store, begin, end, receipt.HashTree(leafHashes))
 }
 
-func checkRequest(store *storage.Store, index uint64, record storage.Record) error {
-	opening, err := openRecord(index, record)
-	if err != nil {
-		return err
+// checkRequest checks a request entry or a cancellation entry.
+func checkRequest(store *storage.Store, index uint64, requestID []byte, record storage.Record) error {
+	if record.Entry[0] == receipt.TypeRequest {
+		if _, err := openRecord(index, record); err != nil {
+			return err
+		}
 	}
-	indexed, found, err := store.FindRequest([]byte(opening.RequestID))
+	indexed, found, err := store.FindRequest(requestID)
 	if err == nil && (!found || indexed != index) {
-		err = fmt.Errorf("the request ID index does not map %q to entry %d", opening.RequestID, index)
+		err = fmt.Errorf("the request ID index does not map %q to entry %d", requestID, index)
 	}
 	return err
 }

@@ -34,8 +34,9 @@ type Outcome struct {
 	// Applied is false, and the other fields are empty, if the envelope was
 	// outside its time window or was applied before.
 	Applied bool
-	// Indexes holds the new or earlier entry of each position, or Refused. A
-	// governance envelope has one position and a ceremony envelope has none.
+	// Indexes holds the new or earlier entry of each position, or Refused. For a
+	// cancellation or a lookup it is the request or cancellation that owns the ID.
+	// A governance envelope has one position and a ceremony envelope has none.
 	Indexes []uint64
 	// Refusals explains each refused position, in ascending order.
 	Refusals []*wire.Refusal
@@ -48,6 +49,9 @@ type Machine struct {
 	clusterID protocol.Digest
 	log       Log
 	sequencer *requestSequencer // belongs to the Apply goroutine
+	// isVersion1 is set while Apply runs a block of version 1, which must yield the
+	// entries that it first yielded: without payout binding or governance.MaxKeys.
+	isVersion1 bool
 
 	// mutex guards the fields below. Only the Apply goroutine writes them, so it
 	// reads them without the lock. It never holds the lock during I/O.
@@ -127,6 +131,7 @@ func (m *Machine) Apply(block *protocol.Block, envelopes []*Prepared) ([]*Outcom
 }
 
 func (m *Machine) beginBlock(block *protocol.Block) error {
+	m.isVersion1 = block.Version == protocol.BlockVersion1
 	m.mutex.Lock()
 	m.timestampMS = max(m.timestampMS, block.TimestampMS)
 	m.applied.removeExpired(m.timestampMS)
@@ -152,10 +157,10 @@ func (m *Machine) applyEnvelope(origin location, prepared *Prepared) (*Outcome, 
 	m.mutex.Lock()
 	m.applied.addEnvelope(appliedEnvelope{envelope.NotAfterMS, envelope.Digest})
 	m.mutex.Unlock()
-	switch envelope.Kind {
-	case protocol.KindRequests:
+	switch {
+	case envelope.Kind.HasSubmitter():
 		return m.applyRequests(origin, prepared)
-	case protocol.KindGovernance:
+	case envelope.Kind == protocol.KindGovernance:
 		return m.applyProposal(origin, prepared)
 	default:
 		return &Outcome{Applied: true}, m.applyCeremonyMessage(origin, prepared)

@@ -24,7 +24,7 @@ type Prepared struct {
 	// first can have an effect. It is empty for the others.
 	EffectKey string
 
-	// For KindRequests: the submitter key that the signature was checked
+	// For a submitter's envelope: the key that the signature was checked
 	// against, if any, and the batch, which is nil unless the check passed.
 	checkedKey ed25519.PublicKey
 	batch      *requestBatch
@@ -49,15 +49,15 @@ type requestBatch struct {
 // It may run at any time before Apply, and concurrently for many envelopes.
 func (m *Machine) Prepare(envelope *protocol.Envelope) *Prepared {
 	prepared := &Prepared{Envelope: envelope}
-	switch envelope.Kind {
-	case protocol.KindRequests:
+	switch {
+	case envelope.Kind.HasSubmitter():
 		if submitter := m.getSubmitter(envelope.SubmitterID); submitter != nil {
 			prepared.checkedKey = submitter.PublicKey
 			if envelope.VerifySignature(m.clusterID, submitter.PublicKey) {
 				prepared.batch = m.prepareBatch(envelope.Requests)
 			}
 		}
-	case protocol.KindGovernance:
+	case envelope.Kind == protocol.KindGovernance:
 		prepared.proposal, prepared.bodyErr = governance.ParseBody(m.genesis, envelope.Body)
 		// Anybody can replay a proposal, whose expanded key ranges can take megabytes.
 		if prepared.outcome = m.FindOutcome(prepared); prepared.outcome != nil {
@@ -113,7 +113,7 @@ func findFirstPositions(requests []protocol.Request) []uint16 {
 }
 
 // isSignedBy reports whether the current key of submitter, which may be nil,
-// signed the KindRequests envelope.
+// signed the envelope.
 func (m *Machine) isSignedBy(prepared *Prepared, submitter *governance.Submitter) bool {
 	if submitter == nil {
 		return false
@@ -131,7 +131,7 @@ func (m *Machine) Admit(prepared *Prepared) error {
 	if prepared.bodyErr != nil {
 		return prepared.bodyErr
 	}
-	if envelope.Kind == protocol.KindRequests && !m.isSignedBy(prepared, m.getSubmitter(envelope.SubmitterID)) {
+	if envelope.Kind.HasSubmitter() && !m.isSignedBy(prepared, m.getSubmitter(envelope.SubmitterID)) {
 		return errNotAuthenticated
 	}
 	// Applied proposals are public and revoked keys may be stolen, so ordering

@@ -1,9 +1,10 @@
 package state
 
 import (
+	"fmt"
+
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/network/wire"
-	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/storage"
 )
 
@@ -29,7 +30,7 @@ func (d decision) buildOutcome() *Outcome {
 // whose proposal is already applied, rejected or expired, or whose submitter is
 // revoked. It returns nil for any other envelope.
 func (m *Machine) FindOutcome(prepared *Prepared) *Outcome {
-	if prepared.Envelope.Kind == protocol.KindRequests {
+	if prepared.Envelope.Kind.HasSubmitter() {
 		return m.findRevocationOutcome(prepared)
 	}
 	if prepared.proposal == nil {
@@ -65,6 +66,10 @@ func (m *Machine) applyProposal(origin location, prepared *Prepared) (*Outcome, 
 }
 
 func (m *Machine) decideProposal(origin location, proposal *governance.ApprovedProposal) (decision, error) {
+	createdKeys := proposal.ListCreatedKeys()
+	if keyCount := m.ledger.CountKeys() + len(createdKeys); !m.isVersion1 && len(createdKeys) > 0 && keyCount > governance.MaxKeys {
+		return newRejection(fmt.Errorf("cluster would have %d keys, but a signer holds at most %d", keyCount, governance.MaxKeys)), nil
+	}
 	m.mutex.Lock()
 	rejection := m.ledger.Apply(m.timestampMS, proposal)
 	m.mutex.Unlock()
@@ -79,5 +84,5 @@ func (m *Machine) decideProposal(origin location, proposal *governance.ApprovedP
 		return decision{}, err
 	}
 	approvalsIndex := m.log.GetSize() - 1
-	return decision{index: approvalsIndex}, m.startKeyGeneration(origin, proposal.ListCreatedKeys())
+	return decision{index: approvalsIndex}, m.startKeyGeneration(origin, createdKeys)
 }

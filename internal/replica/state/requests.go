@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 
@@ -12,13 +13,31 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
-var errRequestIDConflict = errors.New("request_id is logged with another key_id or message")
+var (
+	errRequestIDConflict = errors.New("request_id is logged with another key_id or message")
+	errCancelled         = errors.New("request_id is cancelled")
+	errNotFound          = errors.New("request_id is not in the log; only a cancellation ensures that it never will be")
+)
 
-// loggedRequest is the request that owns a request ID. The zero value means that
-// the ID is unused.
+// loggedRequest is the request or cancellation that owns a request ID. The zero
+// value means that the ID is unused. It has no message, which may be archived.
 type loggedRequest struct {
-	index          uint64 // never 0, which is the genesis entry
-	keyID, message []byte
+	index       uint64 // never 0, which is the genesis entry
+	isCancelled bool
+	keyID, salt []byte
+	commitment  [sha256.Size]byte
+}
+
+func parseLoggedRequest(index uint64, record storage.Record) (loggedRequest, error) {
+	if record.Entry[0] == receipt.TypeCancellation {
+		entry, err := receipt.ParseCancellationEntry(record.Entry)
+		return loggedRequest{index: index, isCancelled: true, keyID: entry.KeyID}, err
+	}
+	if len(record.Attachment) < protocol.SaltSize {
+		return loggedRequest{}, errors.New("entry has no salt")
+	}
+	entry, err := receipt.ParseRequestEntry(record.Entry)
+	return loggedRequest{index: index, keyID: entry.KeyID, salt: record.Attachment[:protocol.SaltSize], commitment: entry.Commitment}, err
 }
 
 // requestSequencer gives the requests of one envelope their entries. Its slices
@@ -33,7 +52,7 @@ type requestSequencer struct {
 
 	firstIndex uint64 // of entries[0]
 	entries    []storage.Entry
-	entryKeys  []*activeKey // the key of each of entries
+	entryKeys  []*activeKey // the keys of the request entries
 	buffer     []byte       // holds the Data of all entries
 }
 
@@ -67,6 +86,9 @@ func (m *Machine) applyRequests(origin location, prepared *Prepared) (*Outcome, 
 	if !m.isSignedBy(prepared, submitter) {
 		return refuseRequests(requestCount, errNotAuthenticated), nil
 	}
+	if submitter.Revoked {
+		return refuseRequests(requestCount, governance.ErrRevoked), nil
+	}
 	batch := prepared.batch
 	if batch == nil {
 		batch = m.prepareBatch(envelope.Requests)
@@ -77,7 +99,7 @@ func (m *Machine) applyRequests(origin location, prepared *Prepared) (*Outcome, 
 	}
 	outcome := outcomeBuilder{indexes: make([]uint64, 0, requestCount)}
 	for position := range envelope.Requests {
-		outcome.addResult(sequencer.sequenceRequest(position, &envelope.Requests[position]))
+		outcome.addResult(sequencer.sequenceRequest(envelope.Kind, position, &envelope.Requests[position]))
 	}
 	if err := m.appendEntries(origin, sequencer.entries); err != nil {
 		return nil, err
@@ -132,40 +154,73 @@ func (s *requestSequencer) readLoggedRequests() error {
 		return fmt.Errorf("read logged requests: %w", err)
 	}
 	for i, match := range matches {
-		entry, err := receipt.ParseRequestEntry(records[i].Entry)
-		if err != nil || len(records[i].Attachment) <= protocol.SaltSize {
-			return fmt.Errorf("request ID index points to entry %d, which is not a request: %w", match.Index, errors.Join(storage.ErrCorrupt, err))
+		if s.logged[match.Position], err = parseLoggedRequest(match.Index, records[i]); err != nil {
+			return fmt.Errorf("request ID index points to entry %d: %w", match.Index, errors.Join(storage.ErrCorrupt, err))
 		}
-		s.logged[match.Position] = loggedRequest{match.Index, entry.KeyID, records[i].Attachment[protocol.SaltSize:]}
 	}
 	return nil
 }
 
-// sequenceRequest returns the index of the request's entry, or why it has none.
-// Access comes before the ID check, so that a submitter learns nothing about the
-// messages of keys that it may not use. The ID check comes before the freeze
-// check, so that a logged request is never reported as refused by a freeze.
-func (s *requestSequencer) sequenceRequest(position int, request *protocol.Request) (uint64, error) {
-	ledger := s.machine.ledger
-	ordinal, err := ledger.CheckAccess(s.submitter, request.KeyID)
+// sequenceRequest returns the index of the entry that answers the request, or why
+// there is none. The rules for new entries do not apply to a logged ID, so a
+// retry is never reported as refused by one of them.
+func (s *requestSequencer) sequenceRequest(kind protocol.EnvelopeKind, position int, request *protocol.Request) (uint64, error) {
+	logged := &s.logged[s.batch.firstPositions[position]]
+	var err error
+	switch {
+	case logged.index != 0:
+		err = s.checkLoggedRequest(kind, request, logged)
+	case kind == protocol.KindRequests:
+		*logged, err = s.addRequest(position, request)
+	case kind == protocol.KindCancellations:
+		*logged, err = s.addCancellation(request)
+	default:
+		err = errNotFound
+	}
 	if err != nil {
 		return Refused, err
 	}
-	logged := &s.logged[s.batch.firstPositions[position]]
-	if logged.index != 0 {
-		if !bytes.Equal(logged.keyID, request.KeyID) || !bytes.Equal(logged.message, request.Message()) {
-			return Refused, errRequestIDConflict
-		}
-		return logged.index, nil
-	}
-	if ledger.IsFrozen(ordinal) {
-		return Refused, governance.ErrFrozen
-	}
-	*logged = loggedRequest{s.addEntry(position, request, s.machine.keys[ordinal]), request.KeyID, request.Message()}
 	return logged.index, nil
 }
 
-func (s *requestSequencer) addEntry(position int, request *protocol.Request, key *activeKey) (index uint64) {
+// checkLoggedRequest returns nil if logged answers request. Access comes first, so
+// that a submitter learns nothing about the messages of keys that it may not use.
+func (s *requestSequencer) checkLoggedRequest(kind protocol.EnvelopeKind, request *protocol.Request, logged *loggedRequest) error {
+	keyID := request.KeyID
+	if kind == protocol.KindLookups {
+		keyID = logged.keyID
+	}
+	if _, err := s.machine.ledger.CheckAccess(s.submitter, keyID); err != nil {
+		return err
+	}
+	switch {
+	case logged.isCancelled && kind == protocol.KindRequests:
+		return errCancelled
+	case logged.isCancelled:
+		return nil
+	case !bytes.Equal(logged.keyID, keyID),
+		kind == protocol.KindRequests && receipt.ComputeCommitment(logged.salt, request.Message()) != logged.commitment:
+		return errRequestIDConflict
+	}
+	return nil
+}
+
+func (s *requestSequencer) addCancellation(request *protocol.Request) (loggedRequest, error) {
+	if _, err := s.machine.ledger.AuthorizeEntry(receipt.TypeCancellation, s.submitter, request.KeyID); err != nil {
+		return loggedRequest{}, err
+	}
+	entry := receipt.CancellationEntry{TimestampMS: s.machine.timestampMS, KeyID: request.KeyID, RequestID: request.ID, SubmitterID: s.submitterID}
+	index := s.firstIndex + uint64(len(s.entries))
+	s.entries = append(s.entries, storage.Entry{Data: entry.Append(nil), RequestID: request.ID})
+	return loggedRequest{index: index, isCancelled: true, keyID: request.KeyID}, nil
+}
+
+func (s *requestSequencer) addRequest(position int, request *protocol.Request) (loggedRequest, error) {
+	ordinal, err := s.machine.ledger.AuthorizeEntry(receipt.TypeRequest, s.submitter, request.KeyID)
+	if err != nil {
+		return loggedRequest{}, err
+	}
+	key := s.machine.keys[ordinal]
 	entry := receipt.RequestEntry{
 		TimestampMS:   s.machine.timestampMS,
 		PreviousIndex: key.headIndex,
@@ -185,7 +240,7 @@ func (s *requestSequencer) addEntry(position int, request *protocol.Request, key
 		AttachmentLength: len(request.Opening),
 	})
 	s.entryKeys = append(s.entryKeys, key)
-	return key.headIndex
+	return loggedRequest{index: key.headIndex, keyID: request.KeyID, salt: request.Opening[:protocol.SaltSize], commitment: entry.Commitment}, nil
 }
 
 // outcomeBuilder collects one result for each position. The capacity of indexes
@@ -219,6 +274,10 @@ func getRefusalCode(refusal error) wire.Refusal_Code {
 		return wire.Refusal_CODE_UNKNOWN_KEY
 	case errors.Is(refusal, errRequestIDConflict):
 		return wire.Refusal_CODE_REQUEST_ID_CONFLICT
+	case errors.Is(refusal, errCancelled):
+		return wire.Refusal_CODE_CANCELLED
+	case errors.Is(refusal, errNotFound):
+		return wire.Refusal_CODE_NOT_FOUND
 	default:
 		return wire.Refusal_CODE_FORBIDDEN
 	}

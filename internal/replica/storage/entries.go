@@ -6,12 +6,13 @@ import (
 
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/replica/storage/idindex"
+	"github.com/purlane/custody/receipt"
 )
 
 // Entry is a log entry to append.
 type Entry struct {
 	Data []byte
-	// RequestID is the request ID inside Data for a type 1 entry, and empty otherwise.
+	// RequestID is the request ID inside Data for a request or cancellation, and empty otherwise.
 	RequestID []byte
 	// The attachment is a private range of the entry's envelope. Length 0 means none.
 	AttachmentOffset, AttachmentLength int
@@ -62,7 +63,7 @@ func (s *Store) appendEntries(height uint64, envelopePosition int, entries []Ent
 		if len(entry.Data) == 0 || len(entry.Data) > MaxEntrySize {
 			return fmt.Errorf("entry %d has %d bytes, expected 1 to %d", i, len(entry.Data), MaxEntrySize)
 		}
-		if id := parseRequestID(entry.Data); !bytes.Equal(id, entry.RequestID) {
+		if id := receipt.ParseRequestID(entry.Data); !bytes.Equal(id, entry.RequestID) {
 			return fmt.Errorf("entry %d contains request ID %q, but RequestID is %q", i, id, entry.RequestID)
 		}
 		attachment, err := locateAttachment(envelope, entry.AttachmentOffset, entry.AttachmentLength)

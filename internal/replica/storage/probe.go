@@ -49,18 +49,6 @@ func (s *Store) computeFingerprint(id []byte) uint64 {
 	return binary.BigEndian.Uint64(hash[:]) >> (64 - idindex.FingerprintBits)
 }
 
-// parseRequestID returns the request ID of a type 1 entry, and otherwise nil.
-func parseRequestID(entry []byte) []byte {
-	if entry[0] != receipt.TypeRequest {
-		return nil
-	}
-	parsed, err := receipt.ParseRequestEntry(entry)
-	if err != nil {
-		return nil
-	}
-	return parsed.RequestID
-}
-
 // ProbeRequests does the disk reads of a lookup of ids, which it retains, so
 // that ResolveProbe normally needs only memory.
 func (s *Store) ProbeRequests(ids [][]byte) *Probe {
@@ -111,7 +99,7 @@ func (s *Store) confirmCandidates(ids [][]byte, candidates []idindex.Candidate) 
 		if err != nil {
 			return nil, nil, err
 		}
-		if id := parseRequestID(found.data); id != nil && bytes.Equal(id, ids[candidate.Position]) {
+		if id := receipt.ParseRequestID(found.data); id != nil && bytes.Equal(id, ids[candidate.Position]) {
 			matches = append(matches, Match(candidate))
 		}
 	}

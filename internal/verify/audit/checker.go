@@ -53,12 +53,12 @@ func (c *checker) checkEntry(index uint64, entry []byte) error {
 		return c.checkRequest(index, entry)
 	case entryType == receipt.TypeActivation:
 		return c.checkActivation(index, entry)
-	case entryType == governance.TypeGenesis:
+	case entryType == receipt.TypeGenesis:
 		c.ceremonies = dkg.NewAuditor(c.governance.GetGenesis())
 		return c.checkGenesis(c.governance.GetGenesis())
-	case entryType == governance.TypeApprovals:
+	case entryType == receipt.TypeApprovals:
 		c.proposalCount++
-	case entryType == governance.TypeProposal:
+	case entryType == receipt.TypeProposal:
 	case dkg.IsCeremonyEntry(entryType):
 		return c.ceremonies.Observe(entry)
 	default:
