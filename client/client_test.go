@@ -194,8 +194,8 @@ func TestOverloadedCallSendsNothing(t *testing.T) {
 	requireCode(t, c.signRequest(newRequest("refused")).Err, CodeOverloaded)
 	c.client.admission.releaseCapacity(load{0, byteLimit + 1})
 	requireCode(t, c.fetchReceipt("refused").Err, CodeNotFound)
-	if count := c.countEnvelopes(); count != 0 {
-		t.Fatalf("got %d envelopes, expected none", count)
+	if count := c.countEnvelopes(); count != 1 {
+		t.Fatalf("got %d envelopes, expected only the lookup", count)
 	}
 }
 

@@ -149,7 +149,7 @@ func TestCheckerFindsUnauthorizedEntry(t *testing.T) {
 		"is not valid":           {valid[1], freeze[1]},
 		"expected its approvals": {freeze[0], marshalRequest("s", "a")},
 		"no other":               {MarshalGenesisEntry(otherCluster.Genesis, startTimeMS)},
-		"unknown type 6":         {newEntry(6, startTimeMS)},
+		"unknown type 31":        {newEntry(31, startTimeMS)},
 	} {
 		remaining, err := checkLog(slices.Concat(valid, suffix))
 		if assert.CheckErrorText(t, err, expected); remaining != 0 {

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"testing"
+	"time"
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/config"

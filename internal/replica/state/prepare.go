@@ -10,6 +10,7 @@ import (
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/receipt"
 )
 
 // errNotAuthenticated does not say which of its two causes applies, so that it
@@ -40,12 +41,22 @@ type Prepared struct {
 // requestBatch holds what Apply needs of each request, by position.
 type requestBatch struct {
 	commitments [][sha256.Size]byte
+	messages    []checkedMessage
 	// firstPositions holds the first position with the same request ID.
 	firstPositions []uint16
 	probe          *storage.Probe
 }
 
-// Prepare verifies signatures, hashes messages and reads the request ID index.
+// checkedMessage is the result of binding a message to its request.
+type checkedMessage struct {
+	amount receipt.Amount // zero for an opaque message
+	err    error
+}
+
+// invalidMessageError is the refusal of a payout that is not bound to its request.
+type invalidMessageError struct{ error }
+
+// Prepare verifies signatures, checks messages and reads the request ID index.
 // It may run at any time before Apply, and concurrently for many envelopes.
 func (m *Machine) Prepare(envelope *protocol.Envelope) *Prepared {
 	prepared := &Prepared{Envelope: envelope}
@@ -77,13 +88,22 @@ func (m *Machine) Prepare(envelope *protocol.Envelope) *Prepared {
 func (m *Machine) prepareBatch(requests []protocol.Request) *requestBatch {
 	batch := &requestBatch{
 		commitments:    make([][sha256.Size]byte, len(requests)),
+		messages:       make([]checkedMessage, len(requests)),
 		firstPositions: findFirstPositions(requests),
 	}
 	ids := make([][]byte, len(requests))
 	for position := range requests {
 		request := &requests[position]
 		ids[position] = request.ID
+		if len(request.Opening) == 0 {
+			continue
+		}
 		batch.commitments[position] = sha256.Sum256(request.Opening)
+		amount, _, err := receipt.CheckMessage(request.Message(), request.ID, request.KeyID)
+		if err != nil {
+			err = invalidMessageError{err}
+		}
+		batch.messages[position] = checkedMessage{amount, err}
 	}
 	batch.probe = m.log.ProbeRequests(ids)
 	return batch

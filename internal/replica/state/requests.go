@@ -220,6 +220,10 @@ func (s *requestSequencer) addRequest(position int, request *protocol.Request) (
 	if err != nil {
 		return loggedRequest{}, err
 	}
+	message := &s.batch.messages[position]
+	if message.err != nil && !s.machine.isVersion1 {
+		return loggedRequest{}, message.err
+	}
 	key := s.machine.keys[ordinal]
 	entry := receipt.RequestEntry{
 		TimestampMS:   s.machine.timestampMS,
@@ -269,6 +273,9 @@ func (b *outcomeBuilder) buildOutcome() *Outcome {
 }
 
 func getRefusalCode(refusal error) wire.Refusal_Code {
+	if _, isInvalid := errors.AsType[invalidMessageError](refusal); isInvalid {
+		return wire.Refusal_CODE_INVALID_REQUEST
+	}
 	switch {
 	case errors.Is(refusal, governance.ErrUnknownKey):
 		return wire.Refusal_CODE_UNKNOWN_KEY
