@@ -16,9 +16,9 @@ var errNoShare = errors.New("no share")
 
 // workspace is the locked memory of one worker.
 type workspace struct {
-	nonces      [wire.MaxSigningItems]frost.Nonce
-	shares      [wire.MaxSigningItems]frost.KeyShare
-	hedgeSecret [32]byte
+	nonces       [wire.MaxSigningItems]frost.Nonce
+	shares       [wire.MaxSigningItems]frost.KeyShare
+	entropyState [32]byte
 }
 
 // gate decides what is signed. Every message that it signs comes from the log:

@@ -2,7 +2,6 @@ package signer
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -67,7 +66,6 @@ func handleCommand(scheduler *scheduler, frame []byte) error {
 }
 
 func (s *Signer) runWorker(conn *transport.Conn, scheduler *scheduler, space *workspace) {
-	rand.Read(space.hedgeSecret[:])
 	for {
 		next, ok := scheduler.takeTask(space)
 		if !ok {
@@ -79,7 +77,7 @@ func (s *Signer) runWorker(conn *transport.Conn, scheduler *scheduler, space *wo
 			conn.Send(answer)
 			scheduler.finishJob(next, time.Since(start), err)
 		} else {
-			commitments := frost.GenerateNonces(&space.hedgeSecret, space.nonces[:refillSize])
+			commitments := frost.GenerateNonces(&space.entropyState, space.nonces[:refillSize])
 			scheduler.finishRefill(next, time.Since(start), space, func(firstSequence uint64) {
 				conn.Send(&wire.SigningEvent{PoolId: next.pool.id, Body: &wire.SigningEvent_Commitments{
 					Commitments: &wire.NonceCommitments{FirstSequence: firstSequence, Commitments: commitments},

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/purlane/custody/internal/crypto/dkg"
+	"github.com/purlane/custody/internal/crypto/entropy"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/protocol"
 )
@@ -42,13 +43,14 @@ type Config struct {
 
 // Signer is one signer of a party. A party may run several.
 type Signer struct {
-	identity *transport.Identity
-	replica  transport.Endpoint
-	logger   *slog.Logger
-	metrics  *metrics
-	gate     *gate
-	follower *ceremonyFollower
-	isReady  atomic.Bool
+	signerKey ed25519.PrivateKey
+	identity  *transport.Identity
+	replica   transport.Endpoint
+	logger    *slog.Logger
+	metrics   *metrics
+	gate      *gate
+	follower  *ceremonyFollower
+	isReady   atomic.Bool
 	// refusalLog limits the log lines that a faulty coordinator can cause.
 	refusalLog rate.Sometimes
 }
@@ -73,6 +75,7 @@ func New(config Config) (*Signer, error) {
 		return nil, err
 	}
 	s := &Signer{
+		signerKey:  config.SignerKey,
 		identity:   identity,
 		replica:    transport.Endpoint{Address: config.ReplicaAddress, Key: party.ReplicaKey},
 		logger:     config.Logger,
@@ -104,6 +107,9 @@ func (s *Signer) Run(ctx context.Context) error {
 	}
 	defer workspaces.release()
 	defer s.gate.shares.release()
+	for i := range workspaces.values {
+		entropy.InitializeState(&workspaces.values[i].entropyState, s.signerKey)
+	}
 
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)

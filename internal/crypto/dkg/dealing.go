@@ -1,7 +1,6 @@
 package dkg
 
 import (
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,6 +8,7 @@ import (
 	"filippo.io/edwards25519"
 
 	"github.com/purlane/custody/internal/crypto/curve"
+	"github.com/purlane/custody/internal/crypto/entropy"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -53,10 +53,12 @@ func (c *Ceremony) SplitDealing(payload []byte) (*Dealing, error) {
 }
 
 // createDealing returns the payload of a dealing of fresh random polynomials.
-func (c *Ceremony) createDealing(genesis *protocol.Genesis, dealer protocol.PartyID) ([]byte, error) {
+func (c *Ceremony) createDealing(genesis *protocol.Genesis, dealer protocol.PartyID, longTermSecret []byte) ([]byte, error) {
+	var entropyState [32]byte
+	entropy.InitializeState(&entropyState, longTermSecret)
 	seed := make([]byte, seedSize)
 	defer clear(seed)
-	rand.Read(seed)
+	entropy.DrawSecret(&entropyState, (*[seedSize]byte)(seed))
 
 	// Each key has threshold coefficients, then the nonce of its proof.
 	threshold, stride := c.GetThreshold(), c.GetThreshold()+1

@@ -1,10 +1,13 @@
 package dkg
 
 import (
-	"crypto/ecdh"
+	"bytes"
 	"crypto/hpke"
 	"fmt"
 
+	circlhpke "github.com/cloudflare/circl/hpke"
+
+	"github.com/purlane/custody/internal/crypto/entropy"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -22,16 +25,29 @@ func (c *Ceremony) EncryptShares(genesis *protocol.Genesis, dealer, recipient pr
 	return c.encryptForRecipient(genesis, sharesDomain, dealer, recipient, shares)
 }
 
+// encryptForRecipient hashes the secret plaintext into the ephemeral key, so that
+// a predictable crypto/rand does not reveal it. Package crypto/hpke takes no
+// randomness from its caller, hence CIRCL's sender.
 func (c *Ceremony) encryptForRecipient(genesis *protocol.Genesis, domain string, dealer, recipient protocol.PartyID, plaintext []byte) ([]byte, error) {
-	publicKey, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(genesis.Party(recipient).EncryptionKey)
+	const kem = circlhpke.KEM_X25519_HKDF_SHA256
+	publicKey, err := kem.Scheme().UnmarshalBinaryPublicKey(genesis.Party(recipient).EncryptionKey)
 	if err != nil {
 		return nil, fmt.Errorf("encryption key of %v: %w", recipient, err)
 	}
-	ciphertext, err := hpke.Seal(publicKey, hpke.HKDFSHA256(), hpke.AES256GCM(), c.buildInfo(domain, dealer, recipient), plaintext)
+	sender, err := circlhpke.NewSuite(kem, circlhpke.KDF_HKDF_SHA256, circlhpke.AEAD_AES256GCM).NewSender(publicKey, c.buildInfo(domain, dealer, recipient))
+	if err != nil {
+		return nil, err
+	}
+	var entropyState, ephemeralSeed [32]byte
+	defer clear(ephemeralSeed[:])
+	entropy.InitializeState(&entropyState, plaintext)
+	entropy.DrawSecret(&entropyState, &ephemeralSeed)
+	encapsulatedKey, sealer, err := sender.Setup(bytes.NewReader(ephemeralSeed[:]))
 	if err != nil {
 		return nil, fmt.Errorf("encrypt to %v: %w", recipient, err)
 	}
-	return ciphertext, nil
+	ciphertext, err := sealer.Seal(plaintext, nil)
+	return append(encapsulatedKey, ciphertext...), err
 }
 
 func (c *Ceremony) decryptAsRecipient(privateKey hpke.PrivateKey, domain string, dealer, recipient protocol.PartyID, ciphertext []byte) ([]byte, error) {

@@ -51,7 +51,7 @@ func (p *Participant) getOwedDealing(c *openCeremony) ([]byte, error) {
 		return nil, nil
 	}
 	if c.ownDealing == nil {
-		payload, err := c.createDealing(p.genesis, p.self)
+		payload, err := c.createDealing(p.genesis, p.self, p.signerKey)
 		if err != nil {
 			return nil, err
 		}

@@ -1,14 +1,13 @@
 package frost
 
 import (
-	"crypto/rand"
-	"crypto/sha256"
 	"crypto/subtle"
 	"fmt"
 
 	"filippo.io/edwards25519"
 
 	"github.com/purlane/custody/internal/crypto/curve"
+	"github.com/purlane/custody/internal/crypto/entropy"
 )
 
 const seedSize = 32
@@ -22,20 +21,15 @@ type Nonce struct {
 	seed [seedSize]byte
 }
 
-// GenerateNonces fills nonces from crypto/rand and returns their commitments,
-// CommitmentSize bytes each. A nonce serves any key, so hedgeSecret replaces the
-// key share in RFC 9591's nonce_generate. It keeps nonces secret under a
-// predictable random source only if it was not predictable itself.
-func GenerateNonces(hedgeSecret *[32]byte, nonces []Nonce) (commitments []byte) {
+// GenerateNonces fills nonces and returns their commitments, CommitmentSize bytes
+// each. A nonce serves any key, so entropyState, from entropy.InitializeState,
+// replaces the key share in RFC 9591's nonce_generate.
+func GenerateNonces(entropyState *[32]byte, nonces []Nonce) (commitments []byte) {
 	witnesses := make([]edwards25519.Point, 2*len(nonces))
-	var input [2 * seedSize]byte
-	defer clear(input[:])
-	copy(input[seedSize:], hedgeSecret[:])
 	var scalars [2]edwards25519.Scalar
 	defer clear(scalars[:])
 	for i := range nonces {
-		rand.Read(input[:seedSize])
-		nonces[i].seed = sha256.Sum256(input[:])
+		entropy.DrawSecret(entropyState, &nonces[i].seed)
 		nonces[i].expandSeed(&scalars)
 		curve.ComputeWitness(&witnesses[2*i], &scalars[0])
 		curve.ComputeWitness(&witnesses[2*i+1], &scalars[1])

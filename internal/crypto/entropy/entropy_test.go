@@ -1,0 +1,29 @@
+package entropy
+
+import (
+	"testing"
+	"testing/cryptotest"
+)
+
+func TestSecretsAreDistinctIfRandomSourceRepeats(t *testing.T) {
+	seen := make(map[[32]byte]bool)
+	for stateIndex := range 10 {
+		var state, secret [32]byte
+		InitializeState(&state, []byte("long-term secret"))
+		for secretIndex := range 10 {
+			cryptotest.SetGlobalRandom(t, 1)
+			if DrawSecret(&state, &secret); seen[secret] || secret == state {
+				t.Fatalf("secret %d of state %d is repeated", secretIndex, stateIndex)
+			}
+			seen[secret] = true
+		}
+	}
+}
+
+func TestCopiedStateGivesDistinctSecrets(t *testing.T) {
+	var first, second [32]byte
+	DrawSecret(&[32]byte{1}, &first)
+	if DrawSecret(&[32]byte{1}, &second); first == second {
+		t.Error("the secret does not depend on crypto/rand")
+	}
+}
