@@ -10,11 +10,15 @@ import (
 	"io"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/purlane/custody/internal/platform/statedir"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
 )
+
+// rateLimitTimeout is how long an audit waits while all parties answer 429.
+const rateLimitTimeout = 10 * time.Minute
 
 // Options configures an audit. The zero value is usable.
 type Options struct {
@@ -31,23 +35,24 @@ type Summary struct {
 	Size   uint64 `json:"size"`
 	Root   []byte `json:"root"`
 	// ResumedSize is the number of entries that earlier runs had checked.
-	ResumedSize   uint64 `json:"resumed_size"`
-	RequestCount  uint64 `json:"request_count"`
-	KeyCount      int    `json:"key_count"`
-	ProposalCount int    `json:"proposal_count"`
+	ResumedSize       uint64 `json:"resumed_size"`
+	RequestCount      uint64 `json:"request_count"`
+	CancellationCount uint64 `json:"cancellation_count"`
+	KeyCount          int    `json:"key_count"`
+	ProposalCount     int    `json:"proposal_count"`
 	// Warnings describes the parties that were unavailable or served bad data.
 	Warnings []string `json:"warnings"`
 }
 
 // String returns the summary as one sentence, without the warnings.
 func (s *Summary) String() string {
-	return fmt.Sprintf("%s is sound at size %d: %d requests, %d keys, %d approved proposals",
-		s.Origin, s.Size, s.RequestCount, s.KeyCount, s.ProposalCount)
+	return fmt.Sprintf("%s is sound at size %d: %d requests, %d keys, %d approved proposals, %d cancellations",
+		s.Origin, s.Size, s.RequestCount, s.KeyCount, s.ProposalCount, s.CancellationCount)
 }
 
 // Run audits the log of policy through the parties' public URLs.
 func Run(ctx context.Context, policy *receipt.Policy, options Options) (*Summary, error) {
-	client, err := logclient.New(policy, logclient.Options{})
+	client, err := logclient.New(policy, logclient.Options{RateLimitTimeout: rateLimitTimeout})
 	if err != nil {
 		return nil, err
 	}

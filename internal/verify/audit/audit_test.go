@@ -79,17 +79,23 @@ func TestEveryViolationFailsAuditAlsoAfterResuming(t *testing.T) {
 		violate  func(*logtest.Log)
 		expected string
 	}{
-		"repeated request ID":  {func(log *logtest.Log) { log.AddRequest("key-1", "a-99") }, "entries 99 and 300 have the same request ID"},
-		"invalid request ID":   {func(log *logtest.Log) { log.AddRequest("key-1", "a\x00") }, "entry 300: request_id"},
-		"skipped chain entry":  {editRequest(func(e *receipt.RequestEntry) { e.PreviousIndex -= 3 }), "entry 300: previous_index is 294"},
-		"other public key":     {editRequest(func(e *receipt.RequestEntry) { e.PublicKey[0] ^= 1 }), "entry 300: public_key"},
-		"decreasing timestamp": {editRequest(func(e *receipt.RequestEntry) { e.TimestampMS-- }), "entry 300: timestamp_ms"},
-		"unknown submitter":    {editRequest(func(e *receipt.RequestEntry) { e.SubmitterID = []byte("other") }), "entry 300: request"},
-		"unknown key":          {func(log *logtest.Log) { log.AddRequest("key-9", "new") }, "entry 300: request"},
-		"frozen key":           {addAfter(governance.FreezeKeys([]string{"key-0"})), "entry 302: request"},
-		"revoked submitter":    {addAfter(governance.RevokeSubmitter(logtest.SubmitterID)), "entry 302: request"},
-		"second activation":    {func(log *logtest.Log) { log.AddEntries(activate("key-0")) }, "entry 300: "},
-		"unapproved key":       {func(log *logtest.Log) { log.AddEntries(activate("key-9")) }, "entry 300: "},
+		"repeated request ID": {func(log *logtest.Log) { log.AddRequest("key-1", "a-99") }, "entries 99 and 300 have the same request ID"},
+		"cancelled request":   {func(log *logtest.Log) { log.AddCancellation("key-1", "a-99") }, "entries 99 and 300 have the same request ID"},
+		"request after cancellation": {func(log *logtest.Log) {
+			log.AddCancellation("key-1", "new")
+			log.AddRequest("key-0", "new")
+		}, "entries 300 and 301 have the same request ID"},
+		"cancellation without grant": {func(log *logtest.Log) { log.AddCancellation("key-9", "new") }, "entry 300: request"},
+		"invalid request ID":         {func(log *logtest.Log) { log.AddRequest("key-1", "a\x00") }, "entry 300: request_id"},
+		"skipped chain entry":        {editRequest(func(e *receipt.RequestEntry) { e.PreviousIndex -= 3 }), "entry 300: previous_index is 294"},
+		"other public key":           {editRequest(func(e *receipt.RequestEntry) { e.PublicKey[0] ^= 1 }), "entry 300: public_key"},
+		"decreasing timestamp":       {editRequest(func(e *receipt.RequestEntry) { e.TimestampMS-- }), "entry 300: timestamp_ms"},
+		"unknown submitter":          {editRequest(func(e *receipt.RequestEntry) { e.SubmitterID = []byte("other") }), "entry 300: request"},
+		"unknown key":                {func(log *logtest.Log) { log.AddRequest("key-9", "new") }, "entry 300: request"},
+		"frozen key":                 {addAfter(governance.FreezeKeys([]string{"key-0"})), "entry 302: request"},
+		"revoked submitter":          {addAfter(governance.RevokeSubmitter(logtest.SubmitterID)), "entry 302: request"},
+		"second activation":          {func(log *logtest.Log) { log.AddEntries(activate("key-0")) }, "entry 300: "},
+		"unapproved key":             {func(log *logtest.Log) { log.AddEntries(activate("key-9")) }, "entry 300: "},
 		"key without ceremony": {func(log *logtest.Log) {
 			log.AddEntries(append(cluster.ApproveProposal(governance.CreateKeys([]string{"key-9"})), activate("key-9"))...)
 		}, "no completed ceremony"},
@@ -108,6 +114,18 @@ func TestEveryViolationFailsAuditAlsoAfterResuming(t *testing.T) {
 			checkFailure(t, cluster, stateDirectory, test.expected)
 			checkFailure(t, cluster, stateDirectory, test.expected)
 		})
+	}
+}
+
+func TestCountsCancellationsAcrossRuns(t *testing.T) {
+	cluster, stateDirectory := logtest.NewCluster(t), t.TempDir()
+	log := cluster.NewLog()
+	for expected := uint64(1); expected <= 2; expected++ {
+		log.AddCancellation("key-0", fmt.Sprint("cancelled-", expected))
+		cluster.Serve(protocol.AllParties, log.ExtendTo(100*expected, "a").Publish())
+		if summary, err := runAudit(t, cluster, stateDirectory); err != nil || summary.CancellationCount != expected {
+			t.Fatalf("got %+v and error %v, expected %d cancellations", summary, err, expected)
+		}
 	}
 }
 

@@ -21,9 +21,10 @@ type checker struct {
 	timestampMS uint64 // of the last entry
 	keys        map[string]*keyChain
 	// chains holds the values of keys in activation order.
-	chains        []*keyChain
-	requestCount  uint64
-	proposalCount int
+	chains            []*keyChain
+	requestCount      uint64
+	cancellationCount uint64
+	proposalCount     int
 }
 
 type keyChain struct {
@@ -51,6 +52,9 @@ func (c *checker) checkEntry(index uint64, entry []byte) error {
 	switch {
 	case entryType == receipt.TypeRequest:
 		return c.checkRequest(index, entry)
+	case entryType == receipt.TypeCancellation:
+		c.cancellationCount++
+		return protocol.ValidateRequestID(receipt.ParseRequestID(entry))
 	case entryType == receipt.TypeActivation:
 		return c.checkActivation(index, entry)
 	case entryType == receipt.TypeGenesis:

@@ -37,7 +37,7 @@ type scanner struct {
 	nextIndex  uint64
 	checker    *checker
 	requestIDs *idSet
-	// controlEntries holds all entries other than requests. Replaying them
+	// controlEntries holds all entries that own no request ID. Replaying them
 	// restores the checker, except for the heads of the key chains.
 	controlEntries *spillFile
 }
@@ -47,7 +47,7 @@ type bundle struct {
 	index        uint64
 	done         chan struct{}
 	entries      [][]byte
-	fingerprints []fingerprint // by entry; zero for other types than requests
+	fingerprints []fingerprint // by entry; zero if it owns no request ID
 	err          error
 }
 
@@ -69,7 +69,8 @@ func (s *scanner) scanLog(ctx context.Context, head receipt.Checkpoint, readBund
 	}
 	return &Summary{
 		Origin: head.Origin, Size: head.Size, Root: head.Root[:], ResumedSize: resumedSize, Warnings: []string{},
-		RequestCount: s.checker.requestCount, KeyCount: len(s.checker.keys), ProposalCount: s.checker.proposalCount,
+		RequestCount: s.checker.requestCount, CancellationCount: s.checker.cancellationCount,
+		KeyCount: len(s.checker.keys), ProposalCount: s.checker.proposalCount,
 	}, nil
 }
 
@@ -131,8 +132,8 @@ func (s *scanner) fillBundle(ctx context.Context, target *bundle, readBundle Bun
 	target.entries, target.err = readBundle(ctx, target.index)
 	target.fingerprints = make([]fingerprint, len(target.entries))
 	for i, entry := range target.entries {
-		if request, err := receipt.ParseRequestEntry(entry); err == nil {
-			target.fingerprints[i] = s.requestIDs.computeFingerprint(request.RequestID)
+		if requestID := receipt.ParseRequestID(entry); requestID != nil {
+			target.fingerprints[i] = s.requestIDs.computeFingerprint(requestID)
 		}
 	}
 }
@@ -144,7 +145,7 @@ func (s *scanner) checkBundle(current *bundle) error {
 		if err != nil {
 			return fmt.Errorf("entry %d: %w", s.nextIndex, err)
 		}
-		if entry[0] == receipt.TypeRequest {
+		if entry[0] == receipt.TypeRequest || entry[0] == receipt.TypeCancellation {
 			err = s.requestIDs.addRequest(current.fingerprints[position], s.nextIndex)
 		} else {
 			err = s.controlEntries.appendData(encodeControlEntry(entry))

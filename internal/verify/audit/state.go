@@ -20,14 +20,15 @@ var stateFormat = durable.Format{Magic: "CUSTAUDT", Version: 1}
 
 // savedState is the audit's position after NextIndex entries.
 type savedState struct {
-	Checkpoint     string                   `json:"checkpoint"`
-	NextIndex      uint64                   `json:"next_index"`
-	TimestampMS    uint64                   `json:"timestamp_ms"`
-	RequestCount   uint64                   `json:"request_count"`
-	HeadIndexes    []uint64                 `json:"head_indexes"` // in activation order
-	ControlEntries extent                   `json:"control_entries"`
-	FingerprintKey [32]byte                 `json:"fingerprint_key"`
-	Buckets        [bucketCount]savedBucket `json:"buckets"`
+	Checkpoint        string                   `json:"checkpoint"`
+	NextIndex         uint64                   `json:"next_index"`
+	TimestampMS       uint64                   `json:"timestamp_ms"`
+	RequestCount      uint64                   `json:"request_count"`
+	CancellationCount uint64                   `json:"cancellation_count"`
+	HeadIndexes       []uint64                 `json:"head_indexes"` // in activation order
+	ControlEntries    extent                   `json:"control_entries"`
+	FingerprintKey    [32]byte                 `json:"fingerprint_key"`
+	Buckets           [bucketCount]savedBucket `json:"buckets"`
 }
 
 type savedBucket struct {
@@ -68,7 +69,7 @@ func (s *scanner) loadState() error {
 	for i, headIndex := range state.HeadIndexes {
 		s.checker.chains[i].headIndex = headIndex
 	}
-	s.checker.timestampMS, s.checker.requestCount = state.TimestampMS, state.RequestCount
+	s.checker.timestampMS, s.checker.requestCount, s.checker.cancellationCount = state.TimestampMS, state.RequestCount, state.CancellationCount
 	return nil
 }
 
@@ -100,7 +101,8 @@ func (s *scanner) saveState() error {
 	err := s.controlEntries.flushBuffer(true)
 	state := savedState{
 		Checkpoint: string(s.checkpoint.Note), NextIndex: s.nextIndex, TimestampMS: s.checker.timestampMS,
-		RequestCount: s.checker.requestCount, ControlEntries: s.controlEntries.written, FingerprintKey: s.requestIDs.key,
+		RequestCount: s.checker.requestCount, CancellationCount: s.checker.cancellationCount,
+		ControlEntries: s.controlEntries.written, FingerprintKey: s.requestIDs.key,
 	}
 	for _, chain := range s.checker.chains {
 		state.HeadIndexes = append(state.HeadIndexes, chain.headIndex)

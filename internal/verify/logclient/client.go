@@ -46,16 +46,20 @@ type Options struct {
 	// Timeout bounds one request to one party, and defaults to 5 seconds. The
 	// delays of hedging and retrying are fractions of it.
 	Timeout time.Duration
+	// RateLimitTimeout bounds the time for which a request obeys one party's
+	// Retry-After, and defaults to Timeout. Other parties are asked meanwhile.
+	RateLimitTimeout time.Duration
 }
 
 // Client is safe for concurrent use. Monitors that share one also share its
 // connections and its cache of verified checkpoint signatures.
 type Client struct {
-	policy      *receipt.Policy
-	httpClient  *http.Client
-	timeout     time.Duration
-	parties     []*party // those with a URL
-	checkpoints *lru.Cache[string, *receipt.SignedCheckpoint]
+	policy           *receipt.Policy
+	httpClient       *http.Client
+	timeout          time.Duration
+	rateLimitTimeout time.Duration
+	parties          []*party // those with a URL
+	checkpoints      *lru.Cache[string, *receipt.SignedCheckpoint]
 }
 
 type party struct {
@@ -87,8 +91,9 @@ func New(policy *receipt.Policy, options Options) (*Client, error) {
 			// A party must not be able to direct requests to a URL outside the policy.
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
-		timeout:     cmp.Or(options.Timeout, defaultTimeout),
-		checkpoints: checkpoints,
+		timeout:          cmp.Or(options.Timeout, defaultTimeout),
+		rateLimitTimeout: cmp.Or(options.RateLimitTimeout, options.Timeout, defaultTimeout),
+		checkpoints:      checkpoints,
 	}
 	for index, witness := range policy.Witnesses {
 		if witness.URL != "" {
@@ -122,11 +127,9 @@ func (c *Client) ListInvalidResponders() (witnesses receipt.WitnessSet) {
 var errRateLimited = errors.New("status 429 Too Many Requests")
 
 // fetchPath returns the unverified body at path, of at most maxSize bytes. It
-// obeys Retry-After for as long as the timeout allows.
+// obeys Retry-After for as long as rateLimitTimeout allows.
 func (c *Client) fetchPath(ctx context.Context, source *party, path string, maxSize int) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
-	defer cancel()
-	deadline, _ := ctx.Deadline()
+	deadline := time.Now().Add(c.rateLimitTimeout)
 	for {
 		retryAt := time.Unix(0, source.retryAt.Load())
 		if retryAt.After(deadline) || wait.SleepUntil(ctx, retryAt) != nil {
@@ -145,6 +148,8 @@ func (c *Client) fetchPath(ctx context.Context, source *party, path string, maxS
 // sendRequest keeps the text of error responses out of its errors, since the
 // party controls it.
 func (c *Client) sendRequest(ctx context.Context, source *party, path string, maxSize int) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, source.baseURL+path, nil)
 	if err != nil {
 		return nil, err

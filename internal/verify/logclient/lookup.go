@@ -76,8 +76,8 @@ func fetchLookup[Response any](ctx context.Context, c *Client, source *party, ki
 	return response, markInvalid(json.Unmarshal(body, response))
 }
 
-// LookUpRequest returns the entry of requestID. The log has no proofs of
-// absence, so an error does not show that the request is not logged.
+// LookUpRequest returns the request or cancellation that owns requestID. The log has
+// no proofs of absence, so an error does not show that the request is not logged.
 func (c *Client) LookUpRequest(ctx context.Context, requestID string) (ProvenEntry, error) {
 	return fetchFromAny(ctx, c, Sources{}, func(ctx context.Context, source *party) (ProvenEntry, error) {
 		response, err := fetchLookup[entryResponse](ctx, c, source, "request", requestID)
@@ -88,9 +88,8 @@ func (c *Client) LookUpRequest(ctx context.Context, requestID string) (ProvenEnt
 		if err != nil {
 			return ProvenEntry{}, err
 		}
-		request, err := receipt.ParseRequestEntry(entry.Data)
-		if err == nil && string(request.RequestID) != requestID {
-			err = fmt.Errorf("entry %d has request ID %q, expected %q", entry.Index, request.RequestID, requestID)
+		if actual := receipt.ParseRequestID(entry.Data); string(actual) != requestID {
+			err = fmt.Errorf("entry %d has request ID %q, expected %q", entry.Index, actual, requestID)
 		}
 		return entry, markInvalid(err)
 	})

@@ -129,6 +129,12 @@ func (l *Log) AddRequest(keyID, requestID string, edits ...func(*receipt.Request
 	return index
 }
 
+// AddCancellation appends a cancellation of requestID.
+func (l *Log) AddCancellation(keyID, requestID string) {
+	entry := receipt.CancellationEntry{TimestampMS: TimestampMS, KeyID: []byte(keyID), RequestID: []byte(requestID), SubmitterID: []byte(SubmitterID)}
+	l.pending = append(l.pending, storage.Entry{Data: entry.Append(nil), RequestID: entry.RequestID})
+}
+
 // ExtendTo appends requests up to size. The one at index i has the ID
 // "<prefix>-<i>" and the key KeyIDs[i%len(KeyIDs)].
 func (l *Log) ExtendTo(size uint64, prefix string) *Log {
@@ -206,7 +212,7 @@ func (v *View) CreateReceipt(index uint64) *receipt.Receipt {
 type viewSource struct{ view *View }
 
 func (viewSource) IsReady() bool                    { return true }
-func (viewSource) GetReport() status.Report         { return status.Report{} }
+func (viewSource) GetReport() status.Report         { return status.Report{CanSign: true} }
 func (s viewSource) GetPublished() ([]byte, uint64) { return s.view.Note, s.view.Size }
 
 func (s viewSource) FindKey(id string) (logserver.Key, bool) {
