@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -171,8 +172,8 @@ type partyFlags struct {
 	Listen         string        `placeholder:"HOST:PORT" help:"The replica's mutual TLS listener (default: the port of its genesis address)."`
 	PublicListen   string        `placeholder:"HOST:PORT" help:"The replica's plain HTTP listener for the public log (default: the port of its public URL)."`
 	ReplicaAddress string        `placeholder:"HOST:PORT" help:"Where the signer reaches the replica (default: its genesis address)."`
-	ReplicaAdmin   string        `placeholder:"HOST:PORT" help:"The replica's listener for metrics and health checks (default: none)."`
-	SignerAdmin    string        `placeholder:"HOST:PORT" help:"The signer's listener for metrics and health checks (default: none)."`
+	ReplicaAdmin   string        `placeholder:"HOST:PORT" help:"The replica's listener for metrics and health checks, or none (default: none for init; for restore, loopback at its genesis port + 2)."`
+	SignerAdmin    string        `placeholder:"HOST:PORT" help:"The signer's listener for metrics and health checks, or none (default: none for init; for restore, loopback at its genesis port + 3)."`
 }
 
 func (f *partyFlags) getOptions() setup.PartyOptions {
@@ -183,8 +184,14 @@ func (f *partyFlags) getOptions() setup.PartyOptions {
 	}
 }
 
-func (f *partyFlags) printStartCommands(id protocol.PartyID) {
-	fmt.Printf("Configured %s. Start it with:\n", id)
+func (f *partyFlags) printStartCommands(files *setup.PartyFiles) {
+	if files.Replica != nil {
+		fmt.Printf("The replica's admin listener is %s.\n", cmp.Or(files.Replica.AdminListenAddress, "off"))
+	}
+	if files.Signer != nil {
+		fmt.Printf("The signer's admin listener is %s.\n", cmp.Or(files.Signer.AdminListenAddress, "off"))
+	}
+	fmt.Printf("Configured %s. Start it with:\n", files.ID)
 	for _, role := range f.Roles {
 		fmt.Printf("  custody %s --config %s\n", role, setup.GetConfigPath(f.Directory, string(role)))
 	}
@@ -211,7 +218,7 @@ func (c *setupInitCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.printStartCommands(files.ID)
+	c.printStartCommands(files)
 	return nil
 }
 
@@ -230,7 +237,7 @@ func (c *setupRestoreCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	c.printStartCommands(files.ID)
+	c.printStartCommands(files)
 	return nil
 }
 

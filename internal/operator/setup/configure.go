@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"path/filepath"
 	"slices"
+	"strconv"
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/protocol"
@@ -27,7 +28,22 @@ type PartyOptions struct {
 	PassphraseFile, DataDirectory           string
 	ListenAddress, PublicListenAddress      string
 	ReplicaAddress                          string // as the signer dials it
-	ReplicaAdminAddress, SignerAdminAddress string
+	ReplicaAdminAddress, SignerAdminAddress string // or "none"
+
+	hasDefaultAdminListeners bool
+}
+
+// resolveAdminAddress returns "" for no listener.
+func (o *PartyOptions) resolveAdminAddress(address, partyAddress string, portOffset int) string {
+	if address == "none" {
+		return ""
+	}
+	if address != "" || !o.hasDefaultAdminListeners {
+		return address
+	}
+	_, portText, _ := net.SplitHostPort(partyAddress)
+	port, _ := strconv.Atoi(portText)
+	return net.JoinHostPort("127.0.0.1", strconv.Itoa(port+portOffset))
 }
 
 // PartyFiles is the configuration of one party. The file of a role that was not
@@ -38,11 +54,11 @@ type PartyFiles struct {
 	Signer  *config.SignerFile
 }
 
-// InitializeParty configures a party that has never run: it is RestoreParty,
-// followed by the first-start marker. The marker lets the replica vote with an
+// InitializeParty configures a party that has never run: it writes the configuration
+// and the first-start marker. The marker lets the replica vote with an
 // empty disk, which is safe only if it has never voted.
 func InitializeParty(directory string, genesis *protocol.Genesis, options PartyOptions) (*PartyFiles, error) {
-	files, err := RestoreParty(directory, genesis, options)
+	files, err := writePartyFiles(directory, genesis, options)
 	if err != nil || files.Replica == nil {
 		return files, err
 	}
@@ -56,7 +72,16 @@ func InitializeParty(directory string, genesis *protocol.Genesis, options PartyO
 // RestoreParty writes the genesis file and the configuration files for the
 // secrets in directory. It does not touch the data directory, so a replica that
 // finds it empty recovers from its peers before it votes.
+//
+// A backup of the secrets does not record the admin listeners, and a party without
+// them raises no alerts. So they default to loopback, two and three ports above
+// the party's genesis address.
 func RestoreParty(directory string, genesis *protocol.Genesis, options PartyOptions) (*PartyFiles, error) {
+	options.hasDefaultAdminListeners = true
+	return writePartyFiles(directory, genesis, options)
+}
+
+func writePartyFiles(directory string, genesis *protocol.Genesis, options PartyOptions) (*PartyFiles, error) {
 	files, err := BuildPartyFiles(directory, genesis, options)
 	if err != nil {
 		return nil, err
@@ -107,7 +132,7 @@ func BuildPartyFiles(directory string, genesis *protocol.Genesis, options PartyO
 		files.Replica = &config.ReplicaFile{
 			IdentityFields: buildIdentity(config.RoleReplica), DataDirectory: cmp.Or(options.DataDirectory, DataDirectoryName),
 			ListenAddress:       cmp.Or(options.ListenAddress, deriveListenAddress(party.Address)),
-			PublicListenAddress: publicListenAddress, AdminListenAddress: options.ReplicaAdminAddress,
+			PublicListenAddress: publicListenAddress, AdminListenAddress: options.resolveAdminAddress(options.ReplicaAdminAddress, party.Address, 2),
 		}
 		if err := files.Replica.Validate(); err != nil {
 			return nil, err
@@ -116,7 +141,7 @@ func BuildPartyFiles(directory string, genesis *protocol.Genesis, options PartyO
 	if slices.Contains(options.Roles, config.RoleSigner) {
 		files.Signer = &config.SignerFile{
 			IdentityFields: buildIdentity(config.RoleSigner),
-			ReplicaAddress: cmp.Or(options.ReplicaAddress, party.Address), AdminListenAddress: options.SignerAdminAddress,
+			ReplicaAddress: cmp.Or(options.ReplicaAddress, party.Address), AdminListenAddress: options.resolveAdminAddress(options.SignerAdminAddress, party.Address, 3),
 		}
 		if err := files.Signer.Validate(); err != nil {
 			return nil, err
