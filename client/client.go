@@ -64,6 +64,7 @@ type Client struct {
 	batcher   *batcher
 
 	hedgeBudget hedgeBudget
+	readiness   readinessTracker
 
 	// ctx ends at Close.
 	ctx     context.Context
@@ -122,7 +123,7 @@ func New(configuration Config) (*Client, error) {
 			endpoint.Address = address
 		}
 		c.workers.Go(func() {
-			identity.Maintain(c.ctx, endpoint, transport.LaneClient, c.logger, func(conn *transport.Conn) { c.pool.serveConnection(id, conn) })
+			identity.Maintain(c.ctx, endpoint, transport.LaneClient, c.logger, func(conn *transport.Conn) { c.pool.serveConnection(id, conn, &c.readiness) })
 		})
 		c.workers.Go(func() { c.probeParty(id) })
 	}
@@ -134,9 +135,6 @@ func (c *Client) Close() {
 	c.cancel(errClosed)
 	c.workers.Wait()
 }
-
-// IsReady reports whether at least five parties are connected and ready.
-func (c *Client) IsReady() bool { return c.pool.getReadyParties().Count() >= protocol.Quorum }
 
 // Sign logs request and returns its verified receipt. Repeating a request
 // returns a receipt for the same log entry. The error is an *Error.

@@ -180,7 +180,7 @@ func TestMissingQuorumNamesTheParties(t *testing.T) {
 	for _, id := range firstThree.Members() {
 		c.stop[id-1]()
 	}
-	waitUntil(t, "the client is not ready", func() bool { return !c.client.IsReady() })
+	waitUntil(t, "the client is not ready", func() bool { return c.client.pool.getReadyParties().Count() < protocol.Quorum })
 	err := c.signRequest(newRequest("a")).Err
 	requireCode(t, err, CodeUnavailable)
 	if !strings.Contains(err.Detail, "4 of 7 parties") || !strings.Contains(err.Detail, firstThree.String()) || c.countEnvelopes() != 0 {

@@ -67,7 +67,7 @@ func newPool(now time.Time, logger *slog.Logger, metrics *metrics) *pool {
 func (p *pool) getParty(id protocol.PartyID) *party { return &p.parties[id-1] }
 
 // serveConnection pings the party and routes its responses until conn ends.
-func (p *pool) serveConnection(id protocol.PartyID, conn *transport.Conn) {
+func (p *pool) serveConnection(id protocol.PartyID, conn *transport.Conn, readiness *readinessTracker) {
 	member := p.getParty(id)
 	p.mutex.Lock()
 	member.conn, member.pingID = conn, 0
@@ -90,6 +90,7 @@ func (p *pool) serveConnection(id protocol.PartyID, conn *transport.Conn) {
 		if conn.Receive(response) != nil {
 			break
 		}
+		readiness.recordAnswer(id, response.Readiness, time.Now())
 		p.routeResponse(member, response)
 	}
 	pinger.Wait()

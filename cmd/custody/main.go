@@ -13,6 +13,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/purlane/custody/internal/platform/process"
 	"github.com/purlane/custody/internal/platform/version"
 )
 
@@ -98,6 +99,9 @@ func runCommand(arguments []string) int {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
+	if slices.Contains([]string{"replica", "signer", "monitor"}, command.Command()) {
+		process.IgnoreHangup(ctx, logger)
+	}
 
 	command.BindTo(ctx, (*context.Context)(nil))
 	if err = command.Run(logger); err == nil {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/operator/clusterstatus"
-	"github.com/purlane/custody/internal/protocol"
 )
 
 type statusCommand struct {
@@ -18,7 +17,7 @@ type statusCommand struct {
 
 func (*statusCommand) Help() string {
 	return "Asks each party's public URL for its report. The reports are not signed, so a faulty party can lie in its own. " +
-		"LAG counts blocks behind the third-highest party. The exit code is 0 if at least five parties are ready, otherwise 1."
+		"LAG counts blocks behind the third-highest party. The exit code is 0 if the cluster can sign, otherwise 1."
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
@@ -34,8 +33,8 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	if _, err := os.Stdout.Write(output); err != nil {
 		return err
 	}
-	if ready := cluster.GetReadyParties(); ready.Count() < protocol.Quorum {
-		return fmt.Errorf("no quorum: not ready: %s", protocol.AllParties&^ready)
+	if diagnosis := cluster.Diagnose(); !diagnosis.CanSign() {
+		return fmt.Errorf("no quorum: %s", diagnosis)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 # Alert rules for one party, a gateway or a monitor. They expect scrape jobs
-# whose names start with "custody". Each runbook annotation is a section of
-# docs/runbook.md. Alert on free disk space with the host's own exporter.
+# whose names start with "custody", and a scrape interval of at most a minute.
+# Each runbook annotation is a section of docs/runbook.md. alerts_test.yml tests them.
+# Alert on free disk space with the host's own exporter.
 groups:
   - name: custody-process
     rules:
@@ -28,6 +29,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has applied no block for a minute."
           runbook: no-quorum
+      - alert: CustodyCannotSign
+        expr: custody_healthy_parties < 5
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} sees {{ $value }} healthy parties; signing needs 5."
+          runbook: no-quorum
+      - alert: CustodyPartyUnhealthy
+        expr: custody_party_problem{cause!="unreachable"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.party }} has the problem {{ $labels.cause }}, seen by {{ $labels.instance }}."
+          runbook: reading-custody-status
       - alert: CustodyNoSpareParty
         expr: custody_connected_peers <= 4
         for: 1m
@@ -89,16 +104,25 @@ groups:
 
   - name: custody-gateway
     rules:
+      - alert: CustodyGatewayCannotSign
+        expr: custody_ready == 0 and on (job, instance) custody_client_receipts_total
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The gateway on {{ $labels.instance }} cannot sign; its /readyz names the cause."
+          runbook: no-quorum
       - alert: CustodySlowSigning
-        expr: histogram_quantile(0.99, sum by (instance, le) (rate(custody_gateway_call_seconds_bucket[1m]))) > 2
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(custody_gateway_call_seconds_bucket[4m]))) > 2
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "The p99 latency at {{ $labels.instance }} is {{ $value | humanizeDuration }}."
           runbook: sizing
       - alert: CustodyRequestsUnanswered
-        expr: rate(custody_client_errors_total{code=~"unavailable|overloaded"}[1m]) > 0
-        for: 1m
+        # increase() misses a first burst of errors, which creates the series.
+        expr: >-
+          increase(custody_client_errors_total{code=~"unavailable|overloaded"}[4m]) > 0
+          or (custody_client_errors_total{code=~"unavailable|overloaded"} > 0 unless custody_client_errors_total offset 4m)
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} answers {{ $labels.code }}."

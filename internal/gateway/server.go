@@ -61,7 +61,7 @@ func Run(ctx context.Context, configuration *config.Gateway, logger *slog.Logger
 
 	logger.Info("gateway is listening", "address", listener.Addr().String(), "tls", tlsConfig != nil, "submitter_id", configuration.SubmitterID)
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return admin.Serve(ctx, configuration.AdminListenAddress, registry, signer.IsReady) })
+	group.Go(func() error { return admin.Serve(ctx, configuration.AdminListenAddress, registry, signer.CheckReady) })
 	group.Go(func() error {
 		return serveAPI(ctx, listener, tlsConfig, NewHandler(signer, configuration.Token, registry), logger)
 	})

@@ -113,10 +113,10 @@ func (c *clientConnection) handleRequest(request *wire.ClientRequest) {
 		if c.server.isCaughtUp() {
 			c.server.orderEnvelope(c.conn.PeerKey(), request.GetOrder())
 		}
+	case request.Body == nil:
+		c.answerPing(request.Id)
 	case !c.server.isCaughtUp():
 		c.sendResponse(request.Id, nil, errNotCaughtUp)
-	case request.Body == nil:
-		c.conn.Send(&wire.ClientResponse{Id: request.Id})
 	case isOpen || len(c.calls) >= c.callLimit:
 		c.sendResponse(request.Id, nil, errBusy)
 	default:
@@ -133,6 +133,14 @@ func (c *clientConnection) handleRequest(request *wire.ClientRequest) {
 			}
 		})
 	}
+}
+
+func (c *clientConnection) answerPing(id uint64) {
+	response := &wire.ClientResponse{Id: id, Readiness: c.server.heartbeats.BuildReadiness(c.server.machine, c.conn.PeerKey())}
+	if !c.server.isCaughtUp() {
+		response.Body = &wire.ClientResponse_Failure{Failure: &wire.Failure{Reason: wire.Failure_REASON_UNAVAILABLE, Detail: errNotCaughtUp.Error()}}
+	}
+	c.conn.Send(response)
 }
 
 func (c *clientConnection) sendResponse(id uint64, results *wire.Results, err error) {

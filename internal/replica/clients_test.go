@@ -15,6 +15,7 @@ import (
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
+	"github.com/purlane/custody/internal/replica/heartbeat"
 	"github.com/purlane/custody/internal/replica/ordering/consensus"
 	"github.com/purlane/custody/internal/replica/state"
 	"github.com/purlane/custody/internal/replica/storage"
@@ -35,7 +36,7 @@ type clientLane struct {
 
 func startClientLane(t *testing.T) *clientLane {
 	logger := slog.New(slog.DiscardHandler)
-	r := &replica{registry: prometheus.NewRegistry(), ordering: new(ordering), store: assert.RequireValue(storage.Open(t.TempDir(), logger, nil))}
+	r := &replica{heartbeats: heartbeat.New(1, nil), registry: prometheus.NewRegistry(), ordering: new(ordering), store: assert.RequireValue(storage.Open(t.TempDir(), logger, nil))}
 	t.Cleanup(func() { _ = r.store.Close() })
 	r.machine, r.metrics = assert.RequireValue(state.New(identities.Genesis, r.store, nil)), newMetrics(r)
 	r.ordering.status.Store(new(consensus.Status))

@@ -35,6 +35,8 @@ func (r *replica) dispatchConnection(conn *transport.Conn) {
 		r.controlMesh.Serve(conn, peer, controlHandler{r.pool, r.collector})
 	case transport.LaneEnvelopes:
 		r.envelopeMesh.Serve(conn, peer, r.pool)
+	case transport.LaneStatus:
+		r.heartbeats.ServeConnection(conn, peer)
 	case transport.LaneSync:
 		r.syncServer.Serve(conn, peer)
 	case transport.LaneSigning:

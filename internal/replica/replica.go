@@ -20,6 +20,7 @@ import (
 	"github.com/purlane/custody/internal/platform/admin"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/checkpoint"
+	"github.com/purlane/custody/internal/replica/heartbeat"
 	"github.com/purlane/custody/internal/replica/logserver"
 	"github.com/purlane/custody/internal/replica/ordering/blocksync"
 	"github.com/purlane/custody/internal/replica/ordering/consensus"
@@ -51,6 +52,7 @@ type replica struct {
 	relay       *relay.Relay
 	coordinator *coordinator.Coordinator
 	clients     *clientServer
+	heartbeats  *heartbeat.Exchange
 }
 
 // Run serves until ctx ends, and then returns nil, or until a write fails or
@@ -109,6 +111,8 @@ func (r *replica) assembleComponents() (err error) {
 		Logger:      r.logger, Metrics: r.registry,
 	})
 	r.publisher = checkpoint.NewPublisher(r.collector, r.signCheckpoint, r.formatNote)
+	r.heartbeats = heartbeat.New(self, r.getLocalState)
+	r.registry.MustRegister(r.heartbeats)
 	r.clients = &clientServer{replica: r}
 	return nil
 }
@@ -139,7 +143,7 @@ func (r *replica) runComponents(ctx context.Context) error {
 	group.Go(func() error { return r.applier.applyBlocks(ctx) })
 	group.Go(func() error { return r.applier.commitBlocks(ctx) })
 	group.Go(func() error { return publicServer.Serve(ctx, publicListener) })
-	group.Go(func() error { return admin.Serve(ctx, r.configuration.AdminListenAddress, r.registry, r.isServing) })
+	group.Go(func() error { return admin.Serve(ctx, r.configuration.AdminListenAddress, r.registry, r.checkServing) })
 	group.Go(func() error {
 		select {
 		case <-ctx.Done():
@@ -153,6 +157,7 @@ func (r *replica) runComponents(ctx context.Context) error {
 		func() { r.consensusMesh.Dial(ctx, r.identity, endpoints, r.logger, r.ordering) },
 		func() { r.controlMesh.Dial(ctx, r.identity, endpoints, r.logger, controlHandler{r.pool, r.collector}) },
 		func() { r.envelopeMesh.Dial(ctx, r.identity, endpoints, r.logger, r.pool) },
+		func() { r.heartbeats.Run(ctx, r.identity, endpoints, r.logger) },
 		func() { syncClient.Run(ctx) },
 		func() { r.coordinator.Run(ctx) },
 		func() { r.publisher.Run(ctx) },
@@ -169,6 +174,18 @@ func (r *replica) isCaughtUp() bool { return r.ordering.getStatus().CaughtUp }
 func (r *replica) isServing() bool {
 	note, _ := r.publisher.GetPublished()
 	return note != nil && r.isCaughtUp()
+}
+
+func (r *replica) checkServing() error {
+	if !r.isServing() {
+		return errors.New("the replica has not caught up, or has published no checkpoint")
+	}
+	return nil
+}
+
+func (r *replica) getLocalState() heartbeat.LocalState {
+	ordered := r.ordering.getStatus()
+	return heartbeat.LocalState{IsReady: ordered.CaughtUp && !ordered.Stale, SignerCount: r.relay.CountSigners(), Height: r.applier.lastBlock.Load().Height}
 }
 
 var errNoLogKey = errors.New("the log key's ceremony has not finished")

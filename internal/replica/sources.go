@@ -83,5 +83,6 @@ func (s publicSource) GetReport() status.Report {
 		peer.SlowSigner, peer.InvalidShares = r.coordinator.GetPartyStatus(party)
 		report.Peers = append(report.Peers, peer)
 	}
+	r.heartbeats.AddDiagnosis(&report)
 	return report
 }

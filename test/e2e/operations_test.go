@@ -112,7 +112,8 @@ func TestAlertsNameRunbookSections(t *testing.T) {
 	}
 }
 
-func TestAlertRulesParse(t *testing.T) {
+func TestAlertsFireAtOneMinuteScrapeInterval(t *testing.T) {
 	requirePrograms(t, "promtool")
 	runProgram(t, cluster.GetRepositoryRoot(t), "promtool", "check", "rules", "deploy/prometheus/alerts.yml")
+	runProgram(t, cluster.GetRepositoryRoot(t), "promtool", "test", "rules", "deploy/prometheus/alerts_test.yml")
 }

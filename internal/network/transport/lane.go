@@ -20,6 +20,8 @@ const (
 	LaneSigning Lane = "custody-signing/1"
 	// LaneSigner connects a signer to its own party's replica.
 	LaneSigner Lane = "custody-signer/1"
+	// LaneStatus carries heartbeats between replicas.
+	LaneStatus Lane = "custody-status/1"
 	// LaneClient connects the SDK or an operator to a replica.
 	LaneClient Lane = "custody-client/1"
 )
@@ -32,6 +34,7 @@ var maxFrameSizes = map[Lane]int{
 	LaneSync:      8 << 20,
 	LaneSigning:   4 << 20,
 	LaneSigner:    8 << 20,
+	LaneStatus:    256,
 	LaneClient:    4 << 20,
 }
 

@@ -320,7 +320,9 @@ type ClientResponse struct {
 	//
 	//	*ClientResponse_Results
 	//	*ClientResponse_Failure
-	Body          isClientResponse_Body `protobuf_oneof:"body"`
+	Body isClientResponse_Body `protobuf_oneof:"body"`
+	// Set in every answer to a ping.
+	Readiness     *Readiness `protobuf:"bytes,15,opt,name=readiness,proto3" json:"readiness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -383,6 +385,13 @@ func (x *ClientResponse) GetFailure() *Failure {
 		if x, ok := x.Body.(*ClientResponse_Failure); ok {
 			return x.Failure
 		}
+	}
+	return nil
+}
+
+func (x *ClientResponse) GetReadiness() *Readiness {
+	if x != nil {
+		return x.Readiness
 	}
 	return nil
 }
@@ -642,7 +651,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"custody.v1\x1a\x10checkpoint.proto\"\x87\x01\n" +
+	"custody.v1\x1a\x10checkpoint.proto\x1a\fstatus.proto\"\x87\x01\n" +
 	"\rClientRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x06submit\x18\x02 \x01(\v2\x12.custody.v1.SubmitH\x00R\x06submit\x12\x18\n" +
@@ -651,11 +660,12 @@ const file_client_proto_rawDesc = "" +
 	"\x04body\"B\n" +
 	"\x06Submit\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x12\x1c\n" +
-	"\tpositions\x18\x02 \x03(\rR\tpositions\"\x8a\x01\n" +
+	"\tpositions\x18\x02 \x03(\rR\tpositions\"\xbf\x01\n" +
 	"\x0eClientResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\aresults\x18\x02 \x01(\v2\x13.custody.v1.ResultsH\x00R\aresults\x12/\n" +
-	"\afailure\x18\x03 \x01(\v2\x13.custody.v1.FailureH\x00R\afailureB\x06\n" +
+	"\afailure\x18\x03 \x01(\v2\x13.custody.v1.FailureH\x00R\afailure\x123\n" +
+	"\treadiness\x18\x0f \x01(\v2\x15.custody.v1.ReadinessR\treadinessB\x06\n" +
 	"\x04body\"\xb9\x01\n" +
 	"\aFailure\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.custody.v1.Failure.ReasonR\x06reason\x12\x16\n" +
@@ -717,21 +727,23 @@ var file_client_proto_goTypes = []any{
 	(*Failure)(nil),        // 5: custody.v1.Failure
 	(*Results)(nil),        // 6: custody.v1.Results
 	(*Refusal)(nil),        // 7: custody.v1.Refusal
-	(*Checkpoint)(nil),     // 8: custody.v1.Checkpoint
+	(*Readiness)(nil),      // 8: custody.v1.Readiness
+	(*Checkpoint)(nil),     // 9: custody.v1.Checkpoint
 }
 var file_client_proto_depIdxs = []int32{
 	3, // 0: custody.v1.ClientRequest.submit:type_name -> custody.v1.Submit
 	6, // 1: custody.v1.ClientResponse.results:type_name -> custody.v1.Results
 	5, // 2: custody.v1.ClientResponse.failure:type_name -> custody.v1.Failure
-	0, // 3: custody.v1.Failure.reason:type_name -> custody.v1.Failure.Reason
-	7, // 4: custody.v1.Results.refusals:type_name -> custody.v1.Refusal
-	8, // 5: custody.v1.Results.checkpoint:type_name -> custody.v1.Checkpoint
-	1, // 6: custody.v1.Refusal.code:type_name -> custody.v1.Refusal.Code
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	8, // 3: custody.v1.ClientResponse.readiness:type_name -> custody.v1.Readiness
+	0, // 4: custody.v1.Failure.reason:type_name -> custody.v1.Failure.Reason
+	7, // 5: custody.v1.Results.refusals:type_name -> custody.v1.Refusal
+	9, // 6: custody.v1.Results.checkpoint:type_name -> custody.v1.Checkpoint
+	1, // 7: custody.v1.Refusal.code:type_name -> custody.v1.Refusal.Code
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -740,6 +752,7 @@ func file_client_proto_init() {
 		return
 	}
 	file_checkpoint_proto_init()
+	file_status_proto_init()
 	file_client_proto_msgTypes[0].OneofWrappers = []any{
 		(*ClientRequest_Submit)(nil),
 		(*ClientRequest_Cancel)(nil),

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -109,4 +110,24 @@ func (c *Cluster) GetReadyParties() protocol.PartySet {
 		}
 	}
 	return ready
+}
+
+// Diagnose merges the parties' diagnoses. Fewer than five reports could have a
+// faulty majority, so then the parties without a report count as unreachable.
+func (c *Cluster) Diagnose() status.Diagnosis {
+	var diagnoses []status.Diagnosis
+	var unreachable status.Diagnosis
+	for _, party := range c {
+		if party.Report != nil {
+			diagnoses = append(diagnoses, party.Report.Problems)
+		} else {
+			unreachable = append(unreachable, status.Problem{Party: party.Party, Cause: status.CauseUnreachable})
+		}
+	}
+	if len(diagnoses) < protocol.Quorum {
+		for i := range diagnoses {
+			diagnoses[i] = slices.Concat(unreachable, diagnoses[i])
+		}
+	}
+	return status.MergeDiagnoses(diagnoses)
 }

@@ -18,12 +18,14 @@ func TestTableSurvivesLyingParties(t *testing.T) {
 	for _, id := range protocol.AllParties.Members() {
 		report := status.Report{
 			Party: id, Ready: true, Recovery: "active", Height: 100, SignerCount: 1,
+			Problems:   status.Diagnosis{{Party: 5, Cause: status.CauseRecovering}, {Party: 6, Cause: status.CauseClockSkew, ClockOffsetMS: 8000}, {Party: 7, Cause: status.CauseUnreachable}},
 			Peers:      []status.Peer{{Party: 7}},
 			Ceremonies: []status.Ceremony{{ID: 4, KeyCount: 10, Phase: "dealing", WaitingFor: []string{"party-7"}}},
 		}
 		switch id {
 		case 1:
 			report.Height, report.Recovery = 1<<60, "\x1b[2J\nparty-2\tready"
+			report.Problems = status.Diagnosis{{Party: 2, Cause: "\x1b[2J"}, {Party: 200}}
 			report.Peers = append(report.Peers, status.Peer{Party: 2, Connected: true, InvalidShares: 1}, status.Peer{Party: 200})
 		case 5:
 			report.Height, report.Stale, report.Ready = 60, true, false
@@ -50,7 +52,8 @@ func TestTableSurvivesLyingParties(t *testing.T) {
 		`party-2: sent invalid shares, reported by party-1\n`,
 		`party-7: disconnected, reported by party-1, party-2, party-3, party-4, party-5\n`,
 		`ceremony 4 .*: dealing, waiting for party-7; reported by party-1, party-2, party-3, party-4, party-5\n`,
-		`4 of 7 parties are ready`,
+		`party-6 has clock skew \(8s ahead\)`,
+		`4 of 7 parties are ready.* cannot sign`,
 	} {
 		if !regexp.MustCompile(expected).MatchString(text) {
 			t.Errorf("output does not match %q:\n%s", expected, text)

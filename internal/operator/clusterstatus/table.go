@@ -31,12 +31,12 @@ var suspicions = []struct {
 }
 
 // FormatText returns a table of the parties, followed by their errors, their
-// suspicions of each other and their unfinished ceremonies.
+// suspicions of each other, their unfinished ceremonies and the diagnosis.
 func (c *Cluster) FormatText(now time.Time) string {
 	var text bytes.Buffer
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "PARTY\tSTATE\tRECOVERY\tHEIGHT\tLAG\tBLOCK AGE\tENTRIES\tKEYS\tSIGNERS\tVERSION")
-	clusterHeight := c.getHeight()
+	clusterHeight, diagnosis := c.getHeight(), c.Diagnose()
 	var failures []string
 	for _, party := range c {
 		report := party.Report
@@ -45,7 +45,8 @@ func (c *Cluster) FormatText(now time.Time) string {
 			failures = append(failures, fmt.Sprintf("%s: %s", party.Party, escapeText(party.Error)))
 			continue
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%s\t%d\t%d\t%d\t%s\n", party.Party, describeState(report), escapeText(report.Recovery),
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%s\t%d\t%d\t%d\t%s\n", party.Party,
+			describeState(report, diagnosis.FindProblem(party.Party).Cause), escapeText(report.Recovery),
 			report.Height, clusterHeight-min(report.Height, clusterHeight), formatBlockAge(report, now),
 			report.TreeSize, report.KeyCount, report.SignerCount, escapeText(report.Version))
 	}
@@ -58,7 +59,16 @@ func (c *Cluster) FormatText(now time.Time) string {
 	writeSection("Errors", failures)
 	writeSection(fmt.Sprintf("Suspicion (%d reporters include an honest party)", protocol.WeakQuorum), c.describeSuspicions())
 	writeSection("Unfinished ceremonies", c.DescribeCeremonies())
-	fmt.Fprintf(&text, "\n%d of %d parties are ready; signing needs %d.\n", c.GetReadyParties().Count(), protocol.PartyCount, protocol.Quorum)
+	var problems []string
+	for _, problem := range diagnosis {
+		problems = append(problems, problem.String())
+	}
+	writeSection("Problems", problems)
+	verdict := "The cluster cannot sign."
+	if diagnosis.CanSign() {
+		verdict = "The cluster can sign."
+	}
+	fmt.Fprintf(&text, "\n%d of %d parties are ready; signing needs %d. %s\n", diagnosis.CountHealthy(), protocol.PartyCount, protocol.Quorum, verdict)
 	return text.String()
 }
 
@@ -78,14 +88,24 @@ func (c *Cluster) getHeight() uint64 {
 	return heights[max(0, len(heights)-protocol.WeakQuorum)]
 }
 
-func describeState(report *status.Report) string {
+func describeState(report *status.Report, cause status.Cause) string {
 	switch {
+	case cause == status.CauseDuplicated:
+		return "runs twice"
+	case cause == status.CauseClockSkew:
+		return "clock skew"
 	case report.Stale:
 		return "stale"
 	case !report.Ready:
 		return "not ready"
 	case report.SignerCount == 0:
 		return "no signer"
+	case cause == status.CauseUnreachable, cause == status.CausePartitioned:
+		return "partitioned"
+	case cause == status.CauseStalled:
+		return "stalled"
+	case cause != "":
+		return "not ready"
 	}
 	return "ready"
 }

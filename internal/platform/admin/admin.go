@@ -40,9 +40,9 @@ func NewRegistry() *prometheus.Registry {
 
 // Serve serves /metrics, /healthz, /readyz and /debug/pprof/ on address until
 // ctx ends, and then returns nil. With an empty address it only waits for ctx.
-// It adds the gauge custody_ready to registry.
-func Serve(ctx context.Context, address string, registry *prometheus.Registry, isReady func() bool) error {
-	mux := newMux(registry, isReady)
+// It adds the gauge custody_ready to registry. /readyz shows the error of checkReady.
+func Serve(ctx context.Context, address string, registry *prometheus.Registry, checkReady func() error) error {
+	mux := newMux(registry, checkReady)
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
@@ -53,15 +53,20 @@ func Serve(ctx context.Context, address string, registry *prometheus.Registry, i
 // ServeWithoutProfiles is Serve without /debug/pprof/. A signer uses it, because
 // goroutine dumps print function arguments, which can be parts of secrets.
 func ServeWithoutProfiles(ctx context.Context, address string, registry *prometheus.Registry, isReady func() bool) error {
-	return serveHandler(ctx, address, newMux(registry, isReady))
+	return serveHandler(ctx, address, newMux(registry, func() error {
+		if !isReady() {
+			return errors.New("see the process's output for the cause")
+		}
+		return nil
+	}))
 }
 
-func newMux(registry *prometheus.Registry, isReady func() bool) *http.ServeMux {
+func newMux(registry *prometheus.Registry, checkReady func() error) *http.ServeMux {
 	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "custody_ready",
 		Help: "1 if /readyz answers 200, otherwise 0.",
 	}, func() float64 {
-		if isReady() {
+		if checkReady() == nil {
 			return 1
 		}
 		return 0
@@ -70,8 +75,8 @@ func newMux(registry *prometheus.Registry, isReady func() bool) *http.ServeMux {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if !isReady() {
-			http.Error(w, "not ready", http.StatusServiceUnavailable)
+		if err := checkReady(); err != nil {
+			http.Error(w, "not ready: "+err.Error(), http.StatusServiceUnavailable)
 			return
 		}
 		fmt.Fprintln(w, "ready")

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -17,7 +18,15 @@ func getResponse(handler http.Handler, path string) *httptest.ResponseRecorder {
 
 func TestReadinessFollowsCallback(t *testing.T) {
 	var isReady bool
-	mux := newMux(NewRegistry(), func() bool { return isReady })
+	mux := newMux(NewRegistry(), func() error {
+		if !isReady {
+			return errors.New("party-3 has no signer")
+		}
+		return nil
+	})
+	if body := getResponse(mux, "/readyz").Body.String(); !strings.Contains(body, "party-3 has no signer") {
+		t.Errorf("/readyz has body %q, expected the cause", body)
+	}
 	for _, expected := range []struct {
 		isReady bool
 		status  int
@@ -42,7 +51,7 @@ func TestServeNamesBusyAddress(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	err = Serve(t.Context(), listener.Addr().String(), NewRegistry(), func() bool { return true })
+	err = Serve(t.Context(), listener.Addr().String(), NewRegistry(), func() error { return nil })
 	if err == nil || !strings.Contains(err.Error(), "admin_listen_address") {
 		t.Fatalf("error is %v, expected one that names admin_listen_address", err)
 	}
@@ -52,7 +61,7 @@ func TestServeReturnsNilWhenContextEnds(t *testing.T) {
 	for _, address := range []string{"", "127.0.0.1:0"} {
 		ctx, cancel := context.WithCancel(t.Context())
 		cancel()
-		if err := Serve(ctx, address, NewRegistry(), func() bool { return true }); err != nil {
+		if err := Serve(ctx, address, NewRegistry(), func() error { return nil }); err != nil {
 			t.Errorf("address %q: %v", address, err)
 		}
 	}

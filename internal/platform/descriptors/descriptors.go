@@ -14,3 +14,7 @@ func GetConnectionLimit(maxCount int) int {
 	}
 	return max(int(min(limit.Cur, uint64(maxCount+reservedCount)))-reservedCount, 1)
 }
+
+// GetPublicConnectionLimit is GetConnectionLimit for anonymous readers. They get
+// a quarter of the descriptors, because a replica stops if it cannot open a file.
+func GetPublicConnectionLimit(maxCount int) int { return max(GetConnectionLimit(4*maxCount)/4, 1) }

@@ -1,4 +1,5 @@
-// Package status defines the report that a replica serves at /status.
+// Package status defines the report that a replica serves at /status, and
+// diagnoses whether the cluster can sign.
 package status
 
 import "github.com/purlane/custody/internal/protocol"
@@ -8,6 +9,11 @@ import "github.com/purlane/custody/internal/protocol"
 type Report struct {
 	Party   protocol.PartyID `json:"party"`
 	Version string           `json:"version"`
+	// CanSign is true if, as far as the replica knows, five ready parties with
+	// signers reach each other. Problems names the others, and Summary is its text.
+	CanSign  bool      `json:"can_sign"`
+	Problems Diagnosis `json:"problems"`
+	Summary  string    `json:"summary"`
 	// Ready is true if the replica has caught up and serves requests.
 	Ready bool `json:"ready"`
 	// Recovery is the consensus recovery phase.
@@ -30,6 +36,11 @@ type Report struct {
 type Peer struct {
 	Party     protocol.PartyID `json:"party"`
 	Connected bool             `json:"connected"`
+	// Ready, SignerCount and ClockOffsetMS are from the party's heartbeat, or zero
+	// if it is unreachable. The offset is its clock minus this replica's.
+	Ready         bool  `json:"ready"`
+	SignerCount   int   `json:"signer_count"`
+	ClockOffsetMS int64 `json:"clock_offset_ms"`
 	// SkippedLeader is true while the replica nullifies the party's views on entry.
 	SkippedLeader bool `json:"skipped_leader"`
 	// SlowSigner is true while the party is last among signing candidates.

@@ -2,7 +2,6 @@ package logserver
 
 import (
 	"context"
-	"net"
 	"net/http"
 	"time"
 
@@ -94,27 +93,6 @@ func (a *admission) reserveMemory(byteCount int) bool {
 func (a *admission) releaseMemory(byteCount int) {
 	if byteCount >= minCountedResponse {
 		a.memory.Release(int64(byteCount))
-	}
-}
-
-// newConnectionLimiter returns a ConnState hook that blocks the accept loop while
-// limit connections are open, until ctx ends. A listener that wraps connections
-// would hide CloseWrite, without which a client can lose an error response to a reset.
-func newConnectionLimiter(ctx context.Context, limit int) func(net.Conn, http.ConnState) {
-	slots := make(chan struct{}, limit)
-	return func(_ net.Conn, state http.ConnState) {
-		switch state {
-		case http.StateNew:
-			select {
-			case slots <- struct{}{}:
-			case <-ctx.Done():
-			}
-		case http.StateClosed:
-			select {
-			case <-slots:
-			case <-ctx.Done():
-			}
-		}
 	}
 }
 

@@ -48,7 +48,9 @@ func (s *testSource) setState(isReady bool, note []byte, size uint64) {
 	s.isCatchingUp, s.note, s.size = !isReady, note, size
 }
 
-func (s *testSource) GetReport() status.Report { return status.Report{Party: 4, Ready: s.IsReady()} }
+func (s *testSource) GetReport() status.Report {
+	return status.Report{Party: 4, CanSign: true, Ready: s.IsReady()}
+}
 
 func (s *testSource) FindKey(id string) (Key, bool) {
 	for _, key := range s.keys {

@@ -15,6 +15,8 @@ const (
 	maxKeysPerPage = 1000
 	// maxChainHops bounds the unpublished entries of one key that a lookup skips.
 	maxChainHops = 1 << 16
+
+	reissueRule = "reissue a payout only with a verified cancellation of its request ID"
 )
 
 type provenEntry struct {
@@ -58,8 +60,17 @@ func (s *Server) serveRequestLookup(_ *http.Request, id string) (response, error
 	if err != nil {
 		return response{}, err
 	}
-	if !found || index >= size {
-		return response{}, newStatusError(http.StatusNotFound, "request_id %q is not in the published log of size %d", id, size)
+	switch {
+	case found && index < size:
+	case found:
+		return response{}, newStatusError(http.StatusServiceUnavailable,
+			"request_id %q is logged, but no published checkpoint covers it yet; it can be signed, so do not reissue the payout", id)
+	case !s.source.GetReport().CanSign:
+		return response{}, newStatusError(http.StatusServiceUnavailable,
+			"the outcome of request_id %q is unknown, because this party sees no signing quorum; %s", id, reissueRule)
+	default:
+		return response{}, newStatusError(http.StatusNotFound,
+			"this party has no entry for request_id %q at size %d; that is no proof of absence, and the request may still be logged; %s", id, size, reissueRule)
 	}
 	proven, err := s.proveEntry(index, note, size)
 	if err != nil {

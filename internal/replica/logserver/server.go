@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/purlane/custody/internal/platform/descriptors"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
 	"github.com/purlane/custody/internal/replica/storage"
@@ -113,6 +114,10 @@ func New(store *storage.Store, source Source, genesis *protocol.Genesis, logger 
 
 // Serve answers requests on listener, which it closes. It returns nil once ctx ends.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	limitConnections, err := newConnectionLimiter(descriptors.GetPublicConnectionLimit(maxConnections))
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
 	var sampler sync.WaitGroup
 	defer sampler.Wait()
 	ctx, stop := context.WithCancel(ctx)
@@ -126,7 +131,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		IdleTimeout:                  idleTimeout,
 		MaxHeaderBytes:               maxHeaderBytes,
 		DisableGeneralOptionsHandler: true,
-		ConnState:                    newConnectionLimiter(ctx, maxConnections),
+		ConnState:                    limitConnections,
 		ErrorLog:                     slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
 	}
 	result := make(chan error, 1)

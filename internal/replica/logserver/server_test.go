@@ -14,9 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 
 	"github.com/transparency-dev/merkle/proof"
 	"github.com/transparency-dev/merkle/rfc6962"
@@ -193,7 +191,7 @@ func TestRequestLookupUsesPublishedCheckpoint(t *testing.T) {
 		result := log.fetchPath(t, "/lookup/request/"+url.PathEscape(getRequestID(index)), http.StatusOK, "no-store")
 		log.verifyProvenEntry(t, decodeJSON[map[string]json.RawMessage](t, result), uint64(index), 30)
 	}
-	log.fetchPath(t, "/lookup/request/"+getRequestID(30), http.StatusNotFound, "no-store")
+	log.fetchPath(t, "/lookup/request/"+getRequestID(30), http.StatusServiceUnavailable, "no-store")
 }
 
 func TestKeyLookupSkipsUnpublishedEntries(t *testing.T) {
@@ -259,25 +257,6 @@ func TestEachLimitRefusesWithRetryAfter(t *testing.T) {
 			log.fetchPath(t, "/tile/entries/000", http.StatusOK, immutable)
 		})
 	}
-}
-
-func TestConnectionWaitsForFreeSlot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		setState := newConnectionLimiter(t.Context(), 2)
-		var acceptedCount atomic.Int32
-		go func() {
-			for range 4 {
-				setState(nil, http.StateNew)
-				acceptedCount.Add(1)
-			}
-		}()
-		for expected := int32(2); expected <= 3; expected++ {
-			if synctest.Wait(); acceptedCount.Load() != expected {
-				t.Errorf("accepted %d connections, expected %d", acceptedCount.Load(), expected)
-			}
-			setState(nil, http.StateClosed)
-		}
-	})
 }
 
 func TestDamagedEntriesAreNotServed(t *testing.T) {

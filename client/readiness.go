@@ -1,0 +1,103 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/status"
+)
+
+const (
+	// readinessTimeout is the age at which a party's answer to a ping is ignored.
+	readinessTimeout = 2 * time.Second
+	// maxClockOffset is the largest error of the local clock at which an envelope
+	// is neither too far in the future nor expires before it is ordered.
+	maxClockOffset = protocol.DefaultEnvelopeLifetime - 2*time.Second
+)
+
+// CheckReady returns nil if a request would be signed now. Otherwise its error
+// names the cause: the parties that are unreachable or unhealthy, a submitter
+// that is revoked or unknown, or a wrong local clock. It sends nothing, and
+// reflects a change within three seconds.
+func (c *Client) CheckReady() error {
+	if c.ctx.Err() != nil {
+		return errClosed
+	}
+	return c.readiness.checkAnswers(c.submitterID, time.Now())
+}
+
+// IsReady reports whether CheckReady returns nil.
+func (c *Client) IsReady() bool { return c.CheckReady() == nil }
+
+// readinessTracker holds each party's latest answer to a ping. The zero value is usable.
+type readinessTracker struct {
+	mutex   sync.Mutex // guards answers
+	answers [protocol.PartyCount]readinessAnswer
+}
+
+type readinessAnswer struct {
+	*wire.Readiness
+	receivedAt time.Time
+}
+
+// recordAnswer ignores a nil readiness.
+func (t *readinessTracker) recordAnswer(party protocol.PartyID, readiness *wire.Readiness, now time.Time) {
+	if readiness != nil && len(readiness.Problems) <= protocol.PartyCount {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.answers[party-1] = readinessAnswer{readiness, now}
+	}
+}
+
+// checkAnswers decides by majorities of at least five answers, so two faulty
+// parties can neither cause nor hide an error.
+func (t *readinessTracker) checkAnswers(submitterID string, now time.Time) error {
+	t.mutex.Lock()
+	answers := t.answers
+	t.mutex.Unlock()
+
+	var answered, revokedBy, unknownTo protocol.PartySet
+	var clockOffsets []time.Duration
+	var diagnoses []status.Diagnosis
+	for _, party := range protocol.AllParties.Members() {
+		answer := answers[party-1]
+		if answer.Readiness == nil || now.Sub(answer.receivedAt) > readinessTimeout {
+			continue
+		}
+		answered = answered.With(party)
+		if answer.SubmitterId != submitterID {
+			unknownTo = unknownTo.With(party)
+		} else if answer.SubmitterRevoked {
+			revokedBy = revokedBy.With(party)
+		}
+		clockOffsets = append(clockOffsets, answer.receivedAt.Sub(time.UnixMilli(answer.ClockMs)))
+		diagnoses = append(diagnoses, decodeDiagnosis(answer.Problems))
+	}
+	switch diagnosis, clockOffset := status.MergeDiagnoses(diagnoses), status.GetMedian(clockOffsets); {
+	case answered.Count() < protocol.Quorum:
+		return fmt.Errorf("%d of %d parties answer, expected at least %d; unreachable: %s",
+			answered.Count(), protocol.PartyCount, protocol.Quorum, protocol.AllParties&^answered)
+	case revokedBy.Count() >= protocol.WeakQuorum:
+		return fmt.Errorf("submitter %q is revoked, according to %s", submitterID, revokedBy)
+	case !diagnosis.CanSign():
+		return errors.New(diagnosis.String())
+	case unknownTo.Count() >= protocol.WeakQuorum:
+		return fmt.Errorf("the configured key is not the current key of submitter %q, according to %s", submitterID, unknownTo)
+	case clockOffset.Abs() > maxClockOffset:
+		return fmt.Errorf("this machine has clock skew (%s), expected at most %s from the parties' median clock",
+			status.DescribeClockOffset(clockOffset), maxClockOffset)
+	}
+	return nil
+}
+
+func decodeDiagnosis(problems []*wire.PartyProblem) (diagnosis status.Diagnosis) {
+	for _, problem := range problems {
+		diagnosis = append(diagnosis,
+			status.Problem{Party: protocol.PartyID(problem.Party), Cause: status.Cause(problem.Cause), ClockOffsetMS: problem.ClockOffsetMs})
+	}
+	return diagnosis
+}

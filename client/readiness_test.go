@@ -1,0 +1,41 @@
+package client
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+func TestReadinessNeedsThreeOfFiveReportsOfCause(t *testing.T) {
+	now := time.UnixMilli(1_000_000)
+	for expected, edit := range map[string]func(*wire.Readiness){
+		`submitter "backend" is revoked`:          func(r *wire.Readiness) { r.SubmitterRevoked = true },
+		"not the current key":                     func(r *wire.Readiness) { r.SubmitterId = "" },
+		"this machine has clock skew (20s ahead)": func(r *wire.Readiness) { r.ClockMs -= 20_000 },
+		"party-7 has no signer": func(r *wire.Readiness) {
+			r.Problems = []*wire.PartyProblem{{Party: 5, Cause: "\x1b"}, {Party: 6, Cause: "no_signer"}, {Party: 7, Cause: "no_signer"}}
+		},
+	} {
+		var tracker readinessTracker
+		for reporterCount := range protocol.PartyID(protocol.WeakQuorum + 1) {
+			for party := protocol.PartyID(1); party <= protocol.Quorum; party++ {
+				readiness := &wire.Readiness{ClockMs: now.UnixMilli(), SubmitterId: "backend"}
+				if party <= reporterCount {
+					edit(readiness)
+				}
+				tracker.recordAnswer(party, readiness, now)
+			}
+			err := tracker.checkAnswers("backend", now)
+			if (err != nil) != (reporterCount == protocol.WeakQuorum) || err != nil && !strings.Contains(err.Error(), expected) {
+				t.Errorf("%d parties report %q: error is %v", reporterCount, expected, err)
+			}
+		}
+		if err := tracker.checkAnswers("backend", now.Add(readinessTimeout+1)); !strings.Contains(fmt.Sprint(err), "0 of 7 parties answer") {
+			t.Errorf("error after readinessTimeout is %v, expected no answering party", err)
+		}
+	}
+}

@@ -1,0 +1,200 @@
+# Run with `promtool test rules alerts_test.yml`. Samples are one minute apart.
+# Each fault starts in minute 21, and its alert must be silent before that.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="custody-replica", instance="a"}', values: 1x20 0x30}
+    alert_rule_test:
+      - {alertname: CustodyProcessDown, eval_time: 20m}
+      - alertname: CustodyProcessDown
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: {instance: a, job: custody-replica, severity: critical}
+            exp_annotations: {summary: "custody-replica on a does not answer.", runbook: a-server-stops}
+  - interval: 1m
+    input_series:
+      - {series: 'custody_ready{job="custody-signer", instance="a"}', values: 1x20 0x30}
+    alert_rule_test:
+      - {alertname: CustodyProcessNotReady, eval_time: 20m}
+      - alertname: CustodyProcessNotReady
+        eval_time: 27m
+        exp_alerts:
+          - exp_labels: {instance: a, job: custody-signer, severity: warning}
+            exp_annotations: {summary: "custody-signer on a is not ready.", runbook: reading-custody-status}
+  - interval: 1m
+    input_series:
+      - {series: 'custody_block_height{instance="a"}', values: 0+60x20 1200x30}
+    alert_rule_test:
+      - {alertname: CustodyNoNewBlocks, eval_time: 20m}
+      - alertname: CustodyNoNewBlocks
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: "a has applied no block for a minute.", runbook: no-quorum}
+  - interval: 1m
+    input_series:
+      - {series: 'custody_healthy_parties{instance="a"}', values: 5x20 4x30}
+    alert_rule_test:
+      - {alertname: CustodyCannotSign, eval_time: 20m}
+      - alertname: CustodyCannotSign
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: "a sees 4 healthy parties; signing needs 5.", runbook: no-quorum}
+  - interval: 1m
+    input_series:
+      - {series: 'custody_party_problem{instance="a", party="party-2", cause="clock_skew"}', values: _x21 1x30}
+    alert_rule_test:
+      - {alertname: CustodyPartyUnhealthy, eval_time: 20m}
+      - alertname: CustodyPartyUnhealthy
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: {instance: a, party: party-2, cause: clock_skew, severity: warning}
+            exp_annotations: {summary: "party-2 has the problem clock_skew, seen by a.", runbook: reading-custody-status}
+  - interval: 1m
+    input_series:
+      - {series: 'custody_connected_peers{instance="a"}', values: 5x20 4x30}
+    alert_rule_test:
+      - {alertname: CustodyNoSpareParty, eval_time: 20m}
+      - alertname: CustodyNoSpareParty
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: "a reaches 4 peers; signing needs 4.", runbook: no-quorum}
+  - interval: 1m
+    input_series:
+      - {series: 'custody_connected_peers{instance="a"}', values: 6x20 5x30}
+    alert_rule_test:
+      - {alertname: CustodyPeerDisconnected, eval_time: 20m}
+      - alertname: CustodyPeerDisconnected
+        eval_time: 32m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "a does not reach one of its peers.", runbook: a-blamed-party}
+  - interval: 1m
+    input_series:
+      - {series: 'custody_stale{instance="a"}', values: 0x20 1x30}
+    alert_rule_test:
+      - {alertname: CustodyReplicaStale, eval_time: 20m}
+      - alertname: CustodyReplicaStale
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "a started from an old or empty disk and has not rejoined.", runbook: a-lost-disk}
+  - interval: 1m
+    input_series:
+      - {series: 'custody_relay_signers{instance="a"}', values: 1x20 0x30}
+    alert_rule_test:
+      - {alertname: CustodyNoSigner, eval_time: 20m}
+      - alertname: CustodyNoSigner
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: "No signer is connected to a.", runbook: a-server-stops}
+  - interval: 1m
+    input_series:
+      - {series: 'custody_coordinator_faults_total{instance="a", party="party-2", fault="invalid_share"}', values: _x21 1x30}
+    alert_rule_test:
+      - {alertname: CustodyInvalidShare, eval_time: 20m}
+      - alertname: CustodyInvalidShare
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: {instance: a, party: party-2, fault: invalid_share, severity: critical}
+            exp_annotations: {summary: "party-2 has the fault invalid_share, verified by a.", runbook: a-blamed-party}
+  - interval: 1m
+    input_series:
+      - {series: 'custody_coordinator_party_standing{instance="a", party="party-2"}', values: 0x20 1x30}
+    alert_rule_test:
+      - {alertname: CustodySlowSigner, eval_time: 20m}
+      - alertname: CustodySlowSigner
+        eval_time: 33m
+        exp_alerts:
+          - exp_labels: {instance: a, party: party-2, severity: warning}
+            exp_annotations: {summary: "a has avoided party-2 for most of ten minutes.", runbook: a-blamed-party}
+  - interval: 1m
+    input_series:
+      - {series: 'custody_open_ceremonies{instance="a"}', values: 0x20 1x30}
+    alert_rule_test:
+      - {alertname: CustodyCeremonyStalled, eval_time: 20m}
+      - alertname: CustodyCeremonyStalled
+        eval_time: 37m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "Key generation has been open for 15 minutes.", runbook: a-stalled-ceremony}
+  - interval: 1m
+    input_series:
+      - {series: 'custody_storage_sync_seconds_bucket{instance="a", le="0.05"}', values: 0+60x20 1200x30}
+      - {series: 'custody_storage_sync_seconds_bucket{instance="a", le="1"}', values: 0+60x20 1200x30}
+      - {series: 'custody_storage_sync_seconds_bucket{instance="a", le="+Inf"}', values: 0+60x51}
+    alert_rule_test:
+      - {alertname: CustodySlowDisk, eval_time: 20m}
+      - alertname: CustodySlowDisk
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "The p99 fsync on a takes 1s.", runbook: sizing}
+  - interval: 1m
+    input_series:
+      - {series: 'custody_ready{instance="a"}', values: 1x20 0x30}
+      - {series: 'custody_client_receipts_total{instance="a"}', values: 0x51}
+    alert_rule_test:
+      - {alertname: CustodyGatewayCannotSign, eval_time: 20m}
+      - alertname: CustodyGatewayCannotSign
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: "The gateway on a cannot sign; its /readyz names the cause.", runbook: no-quorum}
+  - interval: 1m
+    input_series:
+      - {series: 'custody_gateway_call_seconds_bucket{instance="a", le="1.28"}', values: 0+60x20 1200x30}
+      - {series: 'custody_gateway_call_seconds_bucket{instance="a", le="2.56"}', values: 0+60x20 1200x30}
+      - {series: 'custody_gateway_call_seconds_bucket{instance="a", le="+Inf"}', values: 0+60x51}
+    alert_rule_test:
+      - {alertname: CustodySlowSigning, eval_time: 20m}
+      - alertname: CustodySlowSigning
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: "The p99 latency at a is 2.56s.", runbook: sizing}
+  - interval: 1m
+    input_series:
+      - {series: 'custody_client_errors_total{instance="a", code="unavailable"}', values: _x21 500x30}
+    alert_rule_test:
+      - {alertname: CustodyRequestsUnanswered, eval_time: 20m}
+      - alertname: CustodyRequestsUnanswered
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: {instance: a, code: unavailable, severity: critical}
+            exp_annotations: {summary: "a answers unavailable.", runbook: no-quorum}
+  - interval: 1m
+    input_series:
+      - {series: 'custody_client_errors_total{instance="a", code="overloaded"}', values: 7x20 8x30}
+    alert_rule_test:
+      - {alertname: CustodyRequestsUnanswered, eval_time: 20m}
+      - alertname: CustodyRequestsUnanswered
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: {instance: a, code: overloaded, severity: critical}
+            exp_annotations: {summary: "a answers overloaded.", runbook: no-quorum}
+  - interval: 1m
+    input_series:
+      - {series: 'custody_monitor_alert{instance="a", kind="fork"}', values: 0x20 1x30}
+    alert_rule_test:
+      - {alertname: CustodyLogMisbehaviour, eval_time: 20m}
+      - alertname: CustodyLogMisbehaviour
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {instance: a, kind: fork, severity: critical}
+            exp_annotations: {summary: "The monitor on a reports fork.", runbook: a-fork-or-an-unknown-payout}
+  - interval: 1m
+    input_series:
+      - {series: 'custody_monitor_alert{instance="a", kind="frozen"}', values: 0x20 1x30}
+    alert_rule_test:
+      - {alertname: CustodyLogNotVerified, eval_time: 20m}
+      - alertname: CustodyLogNotVerified
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: {instance: a, kind: frozen, severity: warning}
+            exp_annotations: {summary: "The monitor on a reports frozen.", runbook: no-quorum}

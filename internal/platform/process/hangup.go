@@ -1,0 +1,32 @@
+// Package process handles the signals of a server process.
+package process
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+)
+
+// HandleHangup calls handle for each SIGHUP until ctx ends. From this call on,
+// the signal does not terminate the process.
+func HandleHangup(ctx context.Context, handle func()) {
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	go func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-hangups:
+				handle()
+			}
+		}
+	}()
+}
+
+// IgnoreHangup logs each SIGHUP, for a process that has nothing to reload.
+func IgnoreHangup(ctx context.Context, logger *slog.Logger) {
+	HandleHangup(ctx, func() { logger.Warn("ignored SIGHUP; restart the process to apply a new configuration") })
+}

@@ -1,0 +1,192 @@
+// Package heartbeat exchanges each replica's health with its peers, so that each
+// can say whether the cluster can sign. No protocol decision depends on it.
+package heartbeat
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/platform/wait"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/status"
+)
+
+const (
+	sendInterval = 500 * time.Millisecond
+	// receiveTimeout is the age of its last heartbeat at which a party is unreachable.
+	receiveTimeout = 3 * sendInterval
+	// stallTimeout is the time without a new block after which a replica is
+	// stalled. An idle cluster finalizes a block every second.
+	stallTimeout = 3 * time.Second
+	// maxStreamsPerParty bounds a party's incoming connections. The newest are kept.
+	maxStreamsPerParty = 4
+)
+
+// LocalState is the health of this replica.
+type LocalState struct {
+	// IsReady is true if the replica has caught up and votes.
+	IsReady     bool
+	SignerCount int
+	Height      uint64
+}
+
+// Exchange sends and receives heartbeats. It is safe for concurrent use.
+type Exchange struct {
+	self          protocol.PartyID
+	instanceID    uint64
+	getLocalState func() LocalState
+
+	mutex           sync.Mutex // guards the fields below and those of each stream
+	local           LocalState
+	heightChangedAt time.Time
+	outgoing        [protocol.PartyCount]*transport.Conn
+	incoming        [protocol.PartyCount][]*stream // oldest first
+}
+
+// stream is an incoming connection that has delivered a heartbeat.
+type stream struct {
+	conn                            *transport.Conn
+	latest                          *wire.Heartbeat
+	firstReceivedAt, lastReceivedAt time.Time
+}
+
+// New returns the exchange of party self. Only Run calls getLocalState.
+func New(self protocol.PartyID, getLocalState func() LocalState) *Exchange {
+	return &Exchange{self: self, instanceID: rand.Uint64(), getLocalState: getLocalState}
+}
+
+// Run sends heartbeats, and logs each change of the diagnosis, until ctx ends. It
+// dials every peer, so that they also receive from a second process of this
+// party that listens on another address.
+func (e *Exchange) Run(ctx context.Context, identity *transport.Identity, endpoints [protocol.PartyCount]transport.Endpoint, logger *slog.Logger) {
+	var dialers sync.WaitGroup
+	defer dialers.Wait()
+	for _, peer := range protocol.AllParties.Without(e.self).Members() {
+		dialers.Go(func() {
+			identity.Maintain(ctx, endpoints[peer-1], transport.LaneStatus, logger, func(conn *transport.Conn) {
+				e.mutex.Lock()
+				e.outgoing[peer-1] = conn
+				e.mutex.Unlock()
+				_, _ = conn.ReceiveFrame() // The peer sends no frame, so this waits for the connection to end.
+			})
+		})
+	}
+	var logged status.Diagnosis
+	for wait.SleepFor(ctx, sendInterval) == nil {
+		e.sendHeartbeats(e.getLocalState(), time.Now())
+		diagnosis := e.Diagnose()
+		if !slices.EqualFunc(diagnosis, logged, func(a, b status.Problem) bool { return a.Party == b.Party && a.Cause == b.Cause }) {
+			logger.Info("cluster health changed", "can_sign", diagnosis.CanSign(), "diagnosis", diagnosis.String())
+			logged = diagnosis
+		}
+	}
+}
+
+func (e *Exchange) sendHeartbeats(local LocalState, now time.Time) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if local.Height != e.local.Height {
+		e.heightChangedAt = now
+	}
+	e.local = local
+	frame := transport.Marshal(e.buildHeartbeat(now))
+	for _, conn := range e.outgoing {
+		if conn != nil {
+			conn.SendFrame(frame)
+		}
+	}
+}
+
+// ServeConnection receives the heartbeats of peer until conn ends.
+func (e *Exchange) ServeConnection(conn *transport.Conn, peer protocol.PartyID) {
+	source := &stream{conn: conn}
+	for heartbeat := new(wire.Heartbeat); conn.Receive(heartbeat) == nil; heartbeat = new(wire.Heartbeat) {
+		e.recordHeartbeat(peer, source, heartbeat, time.Now())
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.incoming[peer-1] = slices.DeleteFunc(e.incoming[peer-1], func(other *stream) bool { return other == source })
+}
+
+func (e *Exchange) recordHeartbeat(peer protocol.PartyID, source *stream, heartbeat *wire.Heartbeat, now time.Time) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if source.latest == nil {
+		streams := e.incoming[peer-1]
+		if len(streams) == maxStreamsPerParty {
+			streams[0].conn.Close()
+			streams = slices.Delete(streams, 0, 1)
+		}
+		source.firstReceivedAt, e.incoming[peer-1] = now, append(streams, source)
+	}
+	source.latest, source.lastReceivedAt = heartbeat, now
+}
+
+// findLiveStream returns the newest stream of party that has not timed out, or
+// nil. A party is duplicated if an older process still sends after a newer one
+// began, which a restart cannot cause. The caller holds mutex.
+func (e *Exchange) findLiveStream(party protocol.PartyID, now time.Time) (newest *stream, isDuplicated bool) {
+	for _, candidate := range slices.Backward(e.incoming[party-1]) {
+		switch {
+		case now.Sub(candidate.lastReceivedAt) > receiveTimeout:
+		case newest == nil:
+			newest = candidate
+		case candidate.latest.InstanceId != newest.latest.InstanceId && candidate.lastReceivedAt.After(newest.firstReceivedAt):
+			return newest, true
+		}
+	}
+	return newest, false
+}
+
+// buildHeartbeat requires the mutex.
+func (e *Exchange) buildHeartbeat(now time.Time) *wire.Heartbeat {
+	reachable, duplicated := protocol.NewPartySet(e.self), protocol.NewPartySet()
+	for _, party := range protocol.AllParties.Members() {
+		live, isDuplicated := e.findLiveStream(party, now)
+		if live != nil {
+			reachable = reachable.With(party)
+		}
+		if isDuplicated {
+			duplicated = duplicated.With(party)
+		}
+	}
+	return &wire.Heartbeat{
+		InstanceId: e.instanceID, ClockMs: now.UnixMilli(), Ready: e.local.IsReady, Stalled: now.Sub(e.heightChangedAt) > stallTimeout,
+		SignerCount: uint32(e.local.SignerCount), ReachableParties: uint32(reachable), DuplicatedParties: uint32(duplicated),
+	}
+}
+
+// ObserveParties returns what this replica knows about each party at time now.
+func (e *Exchange) ObserveParties(now time.Time) *status.Observations {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	var observations status.Observations
+	accuserCount := 0 // peers that receive from two processes of this party
+	for _, party := range protocol.AllParties.Members() {
+		if live, isDuplicated := e.findLiveStream(party, now); live != nil {
+			observations[party-1] = convertHeartbeat(live.latest, live.lastReceivedAt, isDuplicated)
+			if protocol.PartySet(live.latest.DuplicatedParties).Contains(e.self) {
+				accuserCount++
+			}
+		}
+	}
+	observations[e.self-1] = convertHeartbeat(e.buildHeartbeat(now), now, accuserCount >= protocol.WeakQuorum)
+	return &observations
+}
+
+func convertHeartbeat(heartbeat *wire.Heartbeat, receivedAt time.Time, isDuplicated bool) status.Observation {
+	return status.Observation{
+		IsReachable: true, IsReady: heartbeat.Ready, IsStalled: heartbeat.Stalled, IsDuplicated: isDuplicated,
+		SignerCount: int(heartbeat.SignerCount), ClockOffset: time.UnixMilli(heartbeat.ClockMs).Sub(receivedAt),
+		ReachableParties: protocol.PartySet(heartbeat.ReachableParties),
+	}
+}
+
+// Diagnose returns this replica's current diagnosis of the cluster.
+func (e *Exchange) Diagnose() status.Diagnosis { return e.ObserveParties(time.Now()).Diagnose() }

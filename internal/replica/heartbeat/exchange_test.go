@@ -1,0 +1,26 @@
+package heartbeat
+
+import (
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/network/wire"
+)
+
+func TestObservesRestartDuplicateClockAndTimeout(t *testing.T) {
+	exchange, now := New(1, nil), time.UnixMilli(1_000_000)
+	var streams [2]stream
+	for step, test := range []struct {
+		instanceID   uint64
+		isDuplicated bool
+	}{{0, false}, {1, false}, {0, true}, {1, true}, {1, true}, {1, true}, {1, false}} {
+		now = now.Add(sendInterval)
+		exchange.recordHeartbeat(2, &streams[test.instanceID], &wire.Heartbeat{InstanceId: test.instanceID, ClockMs: now.UnixMilli() + 8000}, now)
+		if actual := exchange.ObserveParties(now)[1]; !actual.IsReachable || actual.IsDuplicated != test.isDuplicated || actual.ClockOffset != 8*time.Second {
+			t.Fatalf("step %d: observation is %+v, expected IsDuplicated %t and ClockOffset 8s", step, actual, test.isDuplicated)
+		}
+	}
+	if exchange.ObserveParties(now.Add(receiveTimeout + time.Millisecond))[1].IsReachable {
+		t.Fatal("the party is reachable after receiveTimeout")
+	}
+}

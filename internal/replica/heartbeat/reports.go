@@ -1,0 +1,40 @@
+package heartbeat
+
+import (
+	"crypto/ed25519"
+	"time"
+
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol/status"
+)
+
+// Submitters is the replica's finalized record of submitter keys.
+type Submitters interface {
+	FindSubmitter(publicKey ed25519.PublicKey) (id string, found bool)
+	IsActiveSubmitter(publicKey ed25519.PublicKey) bool
+}
+
+// BuildReadiness returns the answer to a ping from the holder of clientKey.
+func (e *Exchange) BuildReadiness(submitters Submitters, clientKey ed25519.PublicKey) *wire.Readiness {
+	readiness := &wire.Readiness{ClockMs: time.Now().UnixMilli()}
+	if id, found := submitters.FindSubmitter(clientKey); found {
+		readiness.SubmitterId, readiness.SubmitterRevoked = id, !submitters.IsActiveSubmitter(clientKey)
+	}
+	for _, problem := range e.Diagnose() {
+		readiness.Problems = append(readiness.Problems,
+			&wire.PartyProblem{Party: uint32(problem.Party), Cause: string(problem.Cause), ClockOffsetMs: problem.ClockOffsetMS})
+	}
+	return readiness
+}
+
+// AddDiagnosis sets the fields of report, and of its peers, that come from heartbeats.
+func (e *Exchange) AddDiagnosis(report *status.Report) {
+	observations := e.ObserveParties(time.Now())
+	report.Problems = observations.Diagnose()
+	report.CanSign, report.Summary = report.Problems.CanSign(), report.Problems.String()
+	for i := range report.Peers {
+		peer := &report.Peers[i]
+		observation := observations[peer.Party-1]
+		peer.Ready, peer.SignerCount, peer.ClockOffsetMS = observation.IsReady, observation.SignerCount, observation.ClockOffset.Milliseconds()
+	}
+}
