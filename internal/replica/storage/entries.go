@@ -143,6 +143,23 @@ func (s *Store) ReadRecords(indexes []uint64) ([]Record, error) {
 	return records, nil
 }
 
+// SaltedEntry is a stored entry and, if it is a request, its salt.
+type SaltedEntry struct {
+	Entry, Salt []byte
+}
+
+// ReadSaltedEntries returns the entries at indexes with their salts. It needs no message.
+func (s *Store) ReadSaltedEntries(indexes []uint64) ([]SaltedEntry, error) {
+	records, err := s.ReadRecords(indexes)
+	entries := make([]SaltedEntry, len(records))
+	for i, record := range records {
+		if entries[i].Entry = record.Entry; record.Entry[0] == receipt.TypeRequest {
+			entries[i].Salt = record.Attachment[:min(len(record.Attachment), receipt.SaltSize)]
+		}
+	}
+	return entries, err
+}
+
 // ReadSubtreeHash returns the RFC 6962 hash of the entries [begin, end), which
 // must be a node of the tree of some size up to GetSize.
 func (s *Store) ReadSubtreeHash(begin, end uint64) ([32]byte, error) {

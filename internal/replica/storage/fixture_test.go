@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -179,7 +180,7 @@ func (c *testChain) compareStore(t testing.TB, store *Store, height uint64) erro
 	if err != nil {
 		return err
 	}
-	if !reflect.DeepEqual(matches, expectedMatches) {
+	if !areMatchesEqual(matches, expectedMatches) {
 		t.Fatalf("got %d matches, which differ from the %d expected", len(matches), len(expectedMatches))
 	}
 	for end := uint64(1); end <= size; end += 13 {
@@ -192,6 +193,10 @@ func (c *testChain) compareStore(t testing.TB, store *Store, height uint64) erro
 		}
 	}
 	return nil
+}
+
+func areMatchesEqual(actual, expected []Match) bool {
+	return slices.EqualFunc(actual, expected, func(a, b Match) bool { return a.Position == b.Position && a.Index == b.Index })
 }
 
 // listFileSizes returns the size of each file whose path, relative to directory, has the given suffix.

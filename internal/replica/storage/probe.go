@@ -28,6 +28,7 @@ type fingerprintIndex interface {
 type Match struct {
 	Position int
 	Index    uint64
+	SaltedEntry
 }
 
 // Probe is the on-disk part of a lookup of request IDs. It is immutable.
@@ -100,7 +101,11 @@ func (s *Store) confirmCandidates(ids [][]byte, candidates []idindex.Candidate) 
 			return nil, nil, err
 		}
 		if id := receipt.ParseRequestID(found.data); id != nil && bytes.Equal(id, ids[candidate.Position]) {
-			matches = append(matches, Match(candidate))
+			salted, err := s.ReadSaltedEntries([]uint64{candidate.Index})
+			if err != nil {
+				return nil, nil, err
+			}
+			matches = append(matches, Match{candidate.Position, candidate.Index, salted[0]})
 		}
 	}
 	return matches, pending, nil

@@ -22,6 +22,9 @@ var (
 	// ErrCorrupt reports stored data that is missing or damaged. It stops the
 	// store, and the next Open repairs it.
 	ErrCorrupt = durable.ErrCorrupt
+	// ErrMessageUnavailable reports a block, or a message in it, that this party
+	// has archived or has not fetched yet.
+	ErrMessageUnavailable = errors.New("this party does not hold the message")
 	// ErrOutOfRange reports a read of something that the store does not have yet.
 	ErrOutOfRange = errors.New("out of range")
 )

@@ -179,7 +179,7 @@ func TestCollidingIDsStayDistinct(t *testing.T) {
 		// The first pass reads the memtable, and the second a run.
 		for range 2 {
 			matches, err := store.ResolveProbe(store.ProbeRequests([][]byte{[]byte(second), []byte(first)}))
-			if err != nil || !reflect.DeepEqual(matches, expected) {
+			if err != nil || !areMatchesEqual(matches, expected) {
 				t.Fatalf("matches are %v with error %v, expected %v", matches, err, expected)
 			}
 			store.SaveSnapshot(0, nil)
@@ -208,7 +208,7 @@ func TestProbeOfAnyAgeIsExact(t *testing.T) {
 			}
 		}
 		for _, probe := range []*Probe{probes[0], probes[len(probes)/2], probes[len(probes)-1]} {
-			if matches, err := store.ResolveProbe(probe); err != nil || !reflect.DeepEqual(matches, expected) {
+			if matches, err := store.ResolveProbe(probe); err != nil || !areMatchesEqual(matches, expected) {
 				t.Fatalf("at height %d a probe has %d matches and error %v, expected %d", height+5, len(matches), err, len(expected))
 			}
 		}
