@@ -121,18 +121,25 @@ func (c *Checker) checkReceipt(sent attempt, signed *receipt.Receipt) bool {
 
 func (c *Checker) hashEntry(entry []byte) digest { return max(1, c.hashBytes(entry)) }
 
-func (c *Checker) verifyReceipt(signed *receipt.Receipt) error {
-	head := c.observeNote(signed.Proof.Checkpoint, "a receipt")
+func (c *Checker) verifyInclusion(entry []byte, inclusion receipt.Proof) error {
+	head := c.observeNote(inclusion.Checkpoint, "a receipt")
 	if head.err != nil {
 		return head.err
 	}
-	path := make([][]byte, len(signed.Proof.Hashes))
+	path := make([][]byte, len(inclusion.Hashes))
 	for level := range path {
-		path[level] = signed.Proof.Hashes[level][:]
+		path[level] = inclusion.Hashes[level][:]
 	}
 	hasher := rfc6962.DefaultHasher
-	if err := proof.VerifyInclusion(hasher, signed.Proof.Index, head.size, hasher.HashLeaf(signed.Entry), path, head.root[:]); err != nil {
+	if err := proof.VerifyInclusion(hasher, inclusion.Index, head.size, hasher.HashLeaf(entry), path, head.root[:]); err != nil {
 		return fmt.Errorf("inclusion at size %d: %w", head.size, err)
+	}
+	return nil
+}
+
+func (c *Checker) verifyReceipt(signed *receipt.Receipt) error {
+	if err := c.verifyInclusion(signed.Entry, signed.Proof); err != nil {
+		return err
 	}
 	entry, err := parseRequestEntry(signed.Entry)
 	if err != nil {
@@ -151,7 +158,7 @@ func (c *Checker) verifyReceipt(signed *receipt.Receipt) error {
 }
 
 func (c *Checker) addAcknowledgement(signed *receipt.Receipt, current acknowledgement) {
-	id, index := c.hashID(signed.RequestID), signed.Proof.Index
+	index := signed.Proof.Index
 	noncePoint, signature := c.hashBytes(signed.Signature[:32]), c.hashPair(current.entry, c.hashBytes(signed.Signature))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -162,10 +169,16 @@ func (c *Checker) addAcknowledgement(signed *receipt.Receipt, current acknowledg
 	} else if first != signature {
 		c.addViolation(RepeatedNoncePoint, "nonce point %x of request %q at index %d is also in another signature", signed.Signature[:32], signed.RequestID, index)
 	}
+	c.addAcknowledgedEntry(signed.RequestID, index, current)
+}
+
+// addAcknowledgedEntry requires c.mutex.
+func (c *Checker) addAcknowledgedEntry(requestID string, index uint64, current acknowledgement) {
+	id := c.hashID(requestID)
 	if first, isKnown := c.indexes[id]; !isKnown {
 		c.indexes[id] = index
 	} else if first != index {
-		c.addViolation(DuplicateID, "request %q has receipts for indexes %d and %d", signed.RequestID, first, index)
+		c.addViolation(DuplicateID, "request %q is acknowledged at indexes %d and %d", requestID, first, index)
 	}
 	if c.pages[index/pageSize] == nil {
 		c.pages[index/pageSize] = new(acknowledgementPage)
@@ -176,7 +189,7 @@ func (c *Checker) addAcknowledgement(signed *receipt.Receipt, current acknowledg
 	case current.entry:
 		stored.sentAt, stored.acknowledgedAt = min(stored.sentAt, current.sentAt), min(stored.acknowledgedAt, current.acknowledgedAt)
 	default:
-		c.addViolation(ForkedLog, "index %d has a receipt of request %q and one of another entry", index, signed.RequestID)
+		c.addViolation(ForkedLog, "index %d has a receipt of request %q and one of another entry", index, requestID)
 	}
 }
 

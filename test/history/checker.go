@@ -86,6 +86,8 @@ type Checker struct {
 	signatures map[digest]digest
 	// failures holds the calls without a receipt, by request ID.
 	failures map[digest][]failure
+	// sentCancellations holds the request IDs with a cancellation that was not refused.
+	sentCancellations map[digest]bool
 	// releases holds the first share that a signer released for a request ID.
 	releases map[digest]release
 	// commitments tells, for each announced nonce commitment, whether it has a share.
@@ -112,7 +114,8 @@ func New(config Config) (*Checker, error) {
 		},
 		heads: make(map[uint64]observedHead), indexes: make(map[digest]uint64), pages: make(map[uint64]*acknowledgementPage),
 		signatures: make(map[digest]digest), failures: make(map[digest][]failure), releases: make(map[digest]release),
-		commitments: make(map[digest]bool), report: Report{ViolationCounts: make(map[Check]int), Counts: make(map[Counter]int)},
+		sentCancellations: make(map[digest]bool),
+		commitments:       make(map[digest]bool), report: Report{ViolationCounts: make(map[Check]int), Counts: make(map[Counter]int)},
 	}
 	for range cmp.Or(config.WorkerCount, runtime.GOMAXPROCS(0)) {
 		c.workers.Go(func() {

@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	requestEntryType    = 1
-	activationEntryType = 2
-	genesisEntryType    = 3
+	requestEntryType      = 1
+	activationEntryType   = 2
+	genesisEntryType      = 3
+	cancellationEntryType = 6
 	// entryHeaderSize covers the type and timestamp_ms.
 	entryHeaderSize = 9
 )
@@ -29,8 +30,7 @@ func parseRequestEntry(data []byte) (entry requestEntry, err error) {
 	var keyID, requestID, submitterID cryptobyte.String
 	if !input.Skip(entryHeaderSize) || data[0] != requestEntryType || !input.ReadUint64(&entry.previousIndex) ||
 		!input.CopyBytes(entry.publicKey[:]) || !input.CopyBytes(entry.commitment[:]) ||
-		!input.ReadUint8LengthPrefixed(&keyID) || !input.ReadUint8LengthPrefixed(&requestID) || !input.ReadUint8LengthPrefixed(&submitterID) ||
-		!input.Empty() || keyID.Empty() || requestID.Empty() || submitterID.Empty() {
+		!readIDs(input, &keyID, &requestID, &submitterID) {
 		return entry, fmt.Errorf("entry %.120x is not a well-formed type 1 entry", data)
 	}
 	entry.keyID, entry.requestID = string(keyID), string(requestID)
@@ -45,6 +45,25 @@ func (e *requestEntry) checkOpening(salt, message []byte) error {
 		return errors.New("salt and message do not open the entry's commitment")
 	}
 	return nil
+}
+
+func parseCancellationEntry(data []byte) (string, error) {
+	input := cryptobyte.String(data)
+	var keyID, requestID, submitterID cryptobyte.String
+	if !input.Skip(entryHeaderSize) || data[0] != cancellationEntryType || !readIDs(input, &keyID, &requestID, &submitterID) {
+		return "", fmt.Errorf("entry %.120x is not a well-formed type 6 entry", data)
+	}
+	return string(requestID), nil
+}
+
+// readIDs reports whether input consists of exactly these non-empty IDs.
+func readIDs(input cryptobyte.String, ids ...*cryptobyte.String) bool {
+	for _, id := range ids {
+		if !input.ReadUint8LengthPrefixed(id) || id.Empty() {
+			return false
+		}
+	}
+	return input.Empty()
 }
 
 func parseActivationEntry(data []byte) (keyID string, publicKey [32]byte, err error) {

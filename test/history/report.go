@@ -39,6 +39,7 @@ type Counter string
 const (
 	Receipts           Counter = "receipts"
 	FetchedReceipts    Counter = "fetched-receipts"
+	Cancellations      Counter = "cancellations"
 	Refusals           Counter = "refusals"
 	UnknownOutcomes    Counter = "unknown-outcomes"
 	ServedCheckpoints  Counter = "served-checkpoints"

@@ -20,13 +20,14 @@ type logScan struct {
 	timestampMS uint64
 	// unacknowledged maps the logged request IDs without a receipt to their indexes.
 	unacknowledged map[digest]uint64
+	cancelled      map[digest]bool
 	// latestSentAt is the latest first send of the requests so far, at latestIndex.
 	latestSentAt tick
 	latestIndex  uint64
 }
 
 func newLogScan(c *Checker) *logScan {
-	return &logScan{Checker: c, keys: make(map[string]*keyState), unacknowledged: make(map[digest]uint64)}
+	return &logScan{Checker: c, keys: make(map[string]*keyState), unacknowledged: make(map[digest]uint64), cancelled: make(map[digest]bool)}
 }
 
 func (s *logScan) checkEntries(firstIndex uint64, entries [][]byte) {
@@ -59,6 +60,8 @@ func (s *logScan) checkEntry(index uint64, data []byte) {
 			s.addViolation(InvalidEntry, "entry %d activates key %q again or is malformed (%v)", index, keyID, err)
 		}
 		s.keys[keyID] = &keyState{publicKey, index}
+	case cancellationEntryType:
+		s.checkCancellation(index, data)
 	case requestEntryType:
 		entry, err := parseRequestEntry(data)
 		if err != nil {
@@ -85,13 +88,19 @@ func (s *logScan) findIndex(id digest) (index uint64, isLogged bool) {
 	return index, isLogged
 }
 
-func (s *logScan) checkRequest(index uint64, entry requestEntry, acknowledged acknowledgement) {
-	id := s.hashID(entry.requestID)
+// checkUniqueID records the entry that owns requestID, and returns the ID's hash.
+func (s *logScan) checkUniqueID(requestID string, index uint64) digest {
+	id := s.hashID(requestID)
 	if other, isLogged := s.findIndex(id); !isLogged {
 		s.unacknowledged[id] = index
 	} else if other != index {
-		s.addViolation(DuplicateID, "request %q is at indexes %d and %d", entry.requestID, other, index)
+		s.addViolation(DuplicateID, "request %q is at indexes %d and %d", requestID, other, index)
 	}
+	return id
+}
+
+func (s *logScan) checkRequest(index uint64, entry requestEntry, acknowledged acknowledgement) {
+	id := s.checkUniqueID(entry.requestID, index)
 	if index < s.config.FirstIndex {
 		return
 	}
@@ -151,7 +160,7 @@ func (s *logScan) checkRemainingRecords() {
 			acknowledged = s.getAcknowledgement(index)
 		}
 		for _, failed := range failures {
-			if isContradicted(failed, isLogged, acknowledged) {
+			if isContradicted(failed, isLogged, s.cancelled[id], acknowledged) {
 				s.addViolation(FalseRefusal, "request %q, sent at %s, got %s; logged: %t, index %d, acknowledged: %t at %s",
 					failed.requestID, failed.sentAt, failed.code, isLogged, index, acknowledged.entry != 0, acknowledged.acknowledgedAt)
 			}
@@ -166,15 +175,17 @@ func (s *logScan) countIfWithoutQuorum(sentAt tick) {
 	}
 }
 
-func isContradicted(failed failure, isLogged bool, acknowledged acknowledgement) bool {
+func isContradicted(failed failure, isLogged, isCancelled bool, acknowledged acknowledgement) bool {
 	wasAcknowledged := acknowledged.entry != 0 && acknowledged.acknowledgedAt < failed.sentAt
 	isSameContent := acknowledged.entry != 0 && acknowledged.content == failed.content
 	switch failed.code {
 	case client.CodeRequestIDConflict:
-		return !isLogged || isSameContent
+		return !isLogged || isCancelled || isSameContent
+	case client.CodeCancelled:
+		return !isCancelled
 	case client.CodeNotFound:
 		return wasAcknowledged
-	case client.CodeForbidden, client.CodeUnknownKey:
+	case client.CodeForbidden, client.CodeUnknownKey, client.CodeInvalidRequest, client.CodeLimitExceeded:
 		return wasAcknowledged && (failed.isFetch || isSameContent)
 	}
 	return false
