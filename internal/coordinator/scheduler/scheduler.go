@@ -1,0 +1,209 @@
+// Package scheduler is the core of the signing coordinator: it decides which
+// parties get which session, and when a session is hedged. It performs no I/O,
+// reads no clock, starts no goroutine and sees no cryptographic value.
+//
+// The host reports events, and calls Schedule after them and at its deadline.
+package scheduler
+
+import (
+	"slices"
+	"time"
+
+	"github.com/purlane/custody/internal/platform/wait"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+const (
+	// inspectionInterval is the resolution at which late jobs are noticed.
+	inspectionInterval = 4 * time.Millisecond
+	// A task that too many parties have refused asks them again after a backoff.
+	minRetryDelay = 25 * time.Millisecond
+	maxRetryDelay = 500 * time.Millisecond
+)
+
+// Task is work that any Threshold of Holders can do. The host sets the exported
+// fields.
+type Task struct {
+	Holders   protocol.PartySet
+	Threshold int
+	// NonceCount is the number of nonces that each member of a session spends.
+	NonceCount int
+
+	// dueAt is zero until the members can answer.
+	dueAt     time.Time
+	isRemoved bool
+	isStarted bool
+	// sessions holds those that can still succeed.
+	sessions []*Session
+	// failedParties get no session of this task before retryAt.
+	failedParties protocol.PartySet
+	retryAt       time.Time
+	backoff       wait.Backoff
+}
+
+// Cause says why a session was started.
+type Cause string
+
+// The causes of a session.
+const (
+	CauseFirst Cause = "first"
+	// CauseHedge means that every running session waits for a late party.
+	CauseHedge Cause = "hedge"
+	// CauseRetry means that every earlier session has failed.
+	CauseRetry Cause = "retry"
+)
+
+// Session is one attempt at a task. Its exported fields do not change.
+type Session struct {
+	ID      uint64
+	Task    *Task
+	Cause   Cause
+	Signers protocol.PartySet
+	// Jobs ascend by party.
+	Jobs []Job
+
+	sentAt         time.Time
+	pendingSigners protocol.PartySet
+}
+
+// Job names the nonces of one member. PoolID is 0 if the task needs none.
+type Job struct {
+	Party                 protocol.PartyID
+	PoolID, FirstSequence uint64
+}
+
+// getAge returns the time since the members could start to answer.
+func (s *Session) getAge(now time.Time) time.Duration {
+	if s.sentAt.IsZero() || s.Task.dueAt.IsZero() {
+		return 0
+	}
+	return min(now.Sub(s.sentAt), now.Sub(s.Task.dueAt))
+}
+
+// Output is the work that the host must carry out.
+type Output struct {
+	// The host sends the jobs of each of Sessions, even if its task is removed
+	// meanwhile, and then calls MarkSent.
+	Sessions []*Session
+	Faults   []Fault
+	// Deadline is when the host must call Schedule again, or zero.
+	Deadline time.Time
+}
+
+// Scheduler is not safe for concurrent use.
+type Scheduler struct {
+	parties [protocol.PartyCount]party
+	// tasks are in the order of their arrival.
+	tasks []*Task
+	// sessions holds, by ID, those with pending signers.
+	sessions      map[uint64]*Session
+	lastSessionID uint64
+	// hedgeBudget is in nonces.
+	hedgeBudget int
+	faults      []Fault
+
+	available protocol.PartySet
+	// inspectedAt is when assessment was made.
+	inspectedAt time.Time
+	assessment  assessment
+}
+
+// New returns a scheduler to which no party is available.
+func New() *Scheduler {
+	return &Scheduler{sessions: make(map[uint64]*Session), hedgeBudget: maxHedgeBudget}
+}
+
+// AddTask queues task. Its first session starts as soon as there are nonces.
+func (s *Scheduler) AddTask(task *Task) {
+	task.backoff = wait.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
+	s.tasks = append(s.tasks, task)
+}
+
+// MarkDue starts timing the members of task: its requests are now in the log.
+func (s *Scheduler) MarkDue(now time.Time, task *Task) { task.dueAt = now }
+
+// RemoveTask ends a task that is finished or abandoned. If it was due, its pending
+// signers still owe their results.
+func (s *Scheduler) RemoveTask(task *Task) { task.isRemoved, task.sessions = true, nil }
+
+// MarkSent records that the jobs of session are on their way.
+func (s *Scheduler) MarkSent(now time.Time, session *Session) { session.sentAt = now }
+
+// HandleResult records a party's result. It returns the session if that can still
+// succeed, and whether it now has all results. The host then calls RemoveTask or
+// RejectSession.
+func (s *Scheduler) HandleResult(now time.Time, id protocol.PartyID, sessionID uint64, isRefusal bool) (session *Session, isComplete bool) {
+	session = s.sessions[sessionID]
+	if session == nil || !session.pendingSigners.Contains(id) {
+		return nil, false
+	}
+	s.settleJob(session, id)
+	if age := session.getAge(now); age > 0 && !isRefusal {
+		// One pause must not raise the estimate for long.
+		s.getParty(id).lag.AddSample(min(age, 2*s.assessment.slack))
+		if state, _ := s.GetHealth(now, id); state == Healthy {
+			s.getParty(id).credit += session.Task.getCost()
+		}
+	}
+	if !slices.Contains(session.Task.sessions, session) {
+		return nil, false
+	}
+	if isRefusal {
+		s.ReportFault(now, id, FaultRefusal)
+		s.RejectSession(now, session, protocol.NewPartySet(id))
+		return nil, false
+	}
+	return session, session.pendingSigners == 0
+}
+
+func (s *Scheduler) settleJob(session *Session, id protocol.PartyID) {
+	s.getParty(id).load -= session.Task.getCost()
+	if session.pendingSigners = session.pendingSigners.Without(id); session.pendingSigners == 0 {
+		delete(s.sessions, session.ID)
+	}
+}
+
+// RejectSession ends a session that cannot succeed. The task's next sessions
+// leave out failedParties.
+func (s *Scheduler) RejectSession(now time.Time, session *Session, failedParties protocol.PartySet) {
+	task := session.Task
+	task.sessions = slices.DeleteFunc(task.sessions, func(other *Session) bool { return other == session })
+	if task.failedParties == 0 {
+		task.retryAt = now.Add(task.backoff.NextDelay())
+	}
+	task.failedParties |= failedParties
+}
+
+// Schedule starts a session for each task that has none with a prospect of
+// finishing in time.
+func (s *Scheduler) Schedule(now time.Time) Output {
+	if now.Sub(s.inspectedAt) >= inspectionInterval {
+		s.inspectParties(now)
+	}
+	s.tasks = slices.DeleteFunc(s.tasks, func(task *Task) bool { return task.isRemoved })
+	var output Output
+	// The parties that lack nonces for one task keep the rest for it.
+	var depleted protocol.PartySet
+	for _, task := range s.tasks {
+		if s.isBlocked(now, task) {
+			output.Sessions = append(output.Sessions, s.startSessions(now, task, &depleted)...)
+		}
+	}
+	output.Faults, s.faults = s.faults, nil
+	if len(s.tasks) > 0 {
+		output.Deadline = s.inspectedAt.Add(inspectionInterval)
+	}
+	return output
+}
+
+// isBlocked reports whether each of the task's sessions, if any, waits for a
+// party that is unavailable or late.
+func (s *Scheduler) isBlocked(now time.Time, task *Task) bool {
+	for _, session := range task.sessions {
+		isLate := session.pendingSigners&^s.assessment.usable != 0 && session.getAge(now) > s.assessment.slack
+		if !isLate && session.pendingSigners&^s.available == 0 {
+			return false
+		}
+	}
+	return true
+}

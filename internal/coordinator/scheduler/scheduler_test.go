@@ -1,0 +1,232 @@
+package scheduler
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+const (
+	oneWayDelay   = 15 * time.Millisecond
+	orderingDelay = 5 * oneWayDelay
+	never         = time.Hour
+)
+
+type behavior struct {
+	delay              time.Duration
+	refuses, isInvalid bool
+}
+
+type pendingJob struct {
+	session *Session
+	party   protocol.PartyID
+	behavior
+}
+
+// model hosts a scheduler on a simulated clock and plays the parties.
+type model struct {
+	*Scheduler
+	t         *testing.T
+	now       time.Time
+	behaviors [protocol.PartyCount + 1]behavior
+	dueTimes  map[*Task]time.Time
+	jobs      []pendingJob
+	culprits  map[*Session]protocol.PartySet
+	usedJobs  map[Job]bool
+	// maxLatency is measured from the due time.
+	maxLatency    time.Duration
+	sessionCounts map[Cause]int
+	nonceCounts   [protocol.PartyCount + 1]int
+}
+
+func newModel(t *testing.T) *model {
+	m := &model{
+		Scheduler: New(), t: t, now: time.Unix(1000, 0), dueTimes: map[*Task]time.Time{},
+		culprits: map[*Session]protocol.PartySet{}, usedJobs: map[Job]bool{}, sessionCounts: map[Cause]int{},
+	}
+	m.SetAvailable(protocol.AllParties)
+	for _, id := range protocol.AllParties.Members() {
+		m.AddNonces(id, 1, 1<<30)
+	}
+	return m
+}
+
+func (m *model) addTask(task Task, delay time.Duration) {
+	m.AddTask(&task)
+	m.dueTimes[&task] = m.now.Add(delay)
+}
+
+// runLoad adds a payout task and a log key task every 10 ms.
+func (m *model) runLoad(duration time.Duration) {
+	for range duration / (10 * time.Millisecond) {
+		m.addTask(Task{Holders: protocol.AllParties, Threshold: 4, NonceCount: 120}, orderingDelay)
+		m.addTask(Task{Holders: protocol.AllParties, Threshold: 5, NonceCount: 1}, orderingDelay)
+		m.advanceClock(10 * time.Millisecond)
+	}
+}
+
+func (m *model) advanceClock(duration time.Duration) {
+	for range duration / time.Millisecond {
+		for task, dueAt := range m.dueTimes {
+			if dueAt.Equal(m.now) {
+				m.MarkDue(m.now, task)
+			}
+		}
+		m.jobs = slices.DeleteFunc(m.jobs, m.answerJob)
+		for _, session := range m.Schedule(m.now).Sessions {
+			m.MarkSent(m.now, session)
+			m.sessionCounts[session.Cause]++
+			for _, job := range session.Jobs {
+				if m.usedJobs[job] || !session.Task.Holders.Contains(job.Party) {
+					m.t.Fatalf("job %+v repeats nonces or is not for a holder", job)
+				}
+				m.usedJobs[job] = true
+				m.nonceCounts[job.Party] += session.Task.NonceCount
+				m.jobs = append(m.jobs, pendingJob{session, job.Party, m.behaviors[job.Party]})
+			}
+		}
+		m.now = m.now.Add(time.Millisecond)
+	}
+}
+
+func (m *model) answerJob(job pendingJob) bool {
+	if job.session.getAge(m.now) < oneWayDelay+job.delay || m.now.Sub(job.session.sentAt) < 2*oneWayDelay+job.delay {
+		return false
+	}
+	if job.isInvalid {
+		m.culprits[job.session] = m.culprits[job.session].With(job.party)
+	}
+	session, isComplete := m.HandleResult(m.now, job.party, job.session.ID, job.refuses)
+	if culprits := m.culprits[session]; isComplete && culprits != 0 {
+		for _, id := range culprits.Members() {
+			m.ReportFault(m.now, id, FaultInvalidShare)
+		}
+		m.RejectSession(m.now, session, culprits)
+	} else if isComplete {
+		m.maxLatency = max(m.maxLatency, m.now.Sub(m.dueTimes[session.Task]))
+		m.RemoveTask(session.Task)
+		delete(m.dueTimes, session.Task)
+	}
+	return true
+}
+
+func (m *model) requireCompletion(maxLatency time.Duration) {
+	m.t.Helper()
+	m.advanceClock(orderingDelay + maxLatency + time.Millisecond)
+	if len(m.dueTimes) > 0 || m.maxLatency > maxLatency {
+		m.t.Fatalf("%d tasks are open and the slowest took %v, expected none and at most %v", len(m.dueTimes), m.maxLatency, maxLatency)
+	}
+}
+
+func TestHealthyPartiesShareTheLoadWithoutHedges(t *testing.T) {
+	m := newModel(t)
+	m.runLoad(7 * time.Second)
+	m.requireCompletion(oneWayDelay)
+	if counts := m.nonceCounts[1:]; len(m.sessionCounts) != 1 || slices.Max(counts) > slices.Min(counts)*5/4 {
+		t.Errorf("got sessions %v and nonce counts %v, expected only first sessions and an even load", m.sessionCounts, counts)
+	}
+}
+
+func TestAnyTwoFaultyPartiesCostOneHedge(t *testing.T) {
+	behaviors := []behavior{{delay: never}, {delay: 300 * time.Millisecond}, {refuses: true}, {isInvalid: true}}
+	for seed := range uint64(64) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			m, order := newModel(t), rand.New(rand.NewPCG(seed, 0)).Perm(protocol.PartyCount)
+			m.runLoad(300 * time.Millisecond)
+			m.behaviors[order[0]+1], m.behaviors[order[1]+1] = behaviors[seed%4], behaviors[seed/4%4]
+			m.runLoad(2 * time.Second)
+			// The round trip of the hedges themselves can raise the slack.
+			const slack = minSlack + 3*oneWayDelay
+			m.requireCompletion(slack + inspectionInterval + 2*oneWayDelay)
+			if extra := m.sessionCounts[CauseHedge] + m.sessionCounts[CauseRetry]; extra > m.sessionCounts[CauseFirst]/2 {
+				t.Errorf("got sessions %v, expected at most half as many repeated ones as first ones", m.sessionCounts)
+			}
+		})
+	}
+}
+
+func TestHedgeAvoidsEveryPossibleSecondFault(t *testing.T) {
+	for expectedCount, task := range map[int]Task{
+		3: {Holders: protocol.AllParties, Threshold: 4, NonceCount: 10},
+		5: {Holders: protocol.AllParties.Without(7), Threshold: 4, NonceCount: 10},
+		6: {Holders: protocol.AllParties, Threshold: 5, NonceCount: 1},
+	} {
+		m := newModel(t)
+		m.AddTask(&task)
+		m.MarkDue(m.now, &task)
+		m.HandleResult(m.now, 1, m.Schedule(m.now).Sessions[0].ID, true)
+		sessions, common := m.Schedule(m.now).Sessions, protocol.AllParties
+		for _, session := range sessions {
+			if common &= session.Signers; session.Signers.Contains(1) {
+				t.Errorf("a new session has the party that refused")
+			}
+		}
+		if len(sessions) != expectedCount || common != 0 {
+			t.Errorf("got %d sessions that all need %q, expected %d without a common member", len(sessions), common, expectedCount)
+		}
+	}
+}
+
+func TestStalledOrderingAndUniformSlownessCauseNoHedge(t *testing.T) {
+	m := newModel(t)
+	m.runLoad(time.Second)
+	m.addTask(Task{Holders: protocol.AllParties, Threshold: 4, NonceCount: 1}, 2*time.Second)
+	for id := range m.behaviors {
+		m.behaviors[id].delay = 700 * time.Millisecond
+	}
+	m.runLoad(3 * time.Second)
+	m.requireCompletion(700*time.Millisecond + oneWayDelay)
+	if len(m.sessionCounts) != 1 {
+		t.Errorf("got sessions %v, expected only first ones", m.sessionCounts)
+	}
+}
+
+func TestUnavailablePartiesAreReplacedBeforeTheTaskIsDue(t *testing.T) {
+	m := newModel(t)
+	m.behaviors[1].delay, m.behaviors[2].delay = never, never
+	m.addTask(Task{Holders: protocol.AllParties, Threshold: 5, NonceCount: 1}, orderingDelay)
+	m.advanceClock(oneWayDelay)
+	m.SetAvailable(protocol.AllParties.Without(1).Without(2))
+	m.requireCompletion(oneWayDelay)
+}
+
+func TestPastFaultsDoNotKeepOutTheOnlyWorkingParties(t *testing.T) {
+	m := newModel(t)
+	m.behaviors[1], m.behaviors[2] = behavior{isInvalid: true}, behavior{delay: never}
+	m.runLoad(time.Second)
+	m.advanceClock(time.Second)
+	m.behaviors, m.maxLatency = [protocol.PartyCount + 1]behavior{3: {delay: never}, 4: {delay: never}}, 0
+	m.SetAvailable(protocol.AllParties.Without(3).Without(4))
+	m.runLoad(time.Second)
+	m.requireCompletion(oneWayDelay)
+}
+
+func TestSmallTasksDoNotStarveALargeOne(t *testing.T) {
+	m := newModel(t)
+	for _, id := range protocol.AllParties.Members() {
+		m.CloseConnection(m.now, id)
+		m.AddNonces(id, 2, 64)
+	}
+	m.addTask(Task{Holders: protocol.AllParties, Threshold: 4, NonceCount: 100}, orderingDelay)
+	m.addTask(Task{Holders: protocol.AllParties, Threshold: 4, NonceCount: 20}, orderingDelay)
+	if m.advanceClock(oneWayDelay); len(m.jobs) != 0 {
+		t.Fatalf("got %d jobs, expected the small task to wait", len(m.jobs))
+	}
+	for _, id := range protocol.AllParties.Members() {
+		m.AddNonces(id, 2, 64)
+	}
+	m.requireCompletion(oneWayDelay)
+}
+
+func TestClosedPoolRestartsItsSessions(t *testing.T) {
+	m := newModel(t)
+	m.behaviors[1].delay = never
+	m.addTask(Task{Holders: protocol.AllParties, Threshold: 4, NonceCount: 5}, orderingDelay)
+	m.advanceClock(oneWayDelay)
+	m.ClosePool(m.now, 1, 1)
+	m.requireCompletion(oneWayDelay)
+}
