@@ -17,6 +17,8 @@ import (
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/purlane/custody/internal/platform/durable"
 )
 
 // FormatVersion is the version of every file format in this package.
@@ -47,30 +49,10 @@ func ReadFile(path string) ([]byte, error) {
 	return data, nil
 }
 
-// CreateFile writes data to path durably and atomically. It never overwrites:
+// CreateFile writes data to path durably. It never overwrites:
 // if path exists, the error matches fs.ErrExist.
 func CreateFile(path string, data []byte, mode fs.FileMode) error {
-	directory := filepath.Dir(path)
-	temporary, err := os.CreateTemp(directory, ".tmp-*")
-	if err != nil {
-		return fmt.Errorf("create %s: %w", path, err)
-	}
-	defer os.Remove(temporary.Name())
-	_, err = temporary.Write(data)
-	if err = errors.Join(err, temporary.Chmod(mode), temporary.Sync(), temporary.Close()); err != nil {
-		return fmt.Errorf("write %s: %w", path, err)
-	}
-	// Unlike rename, link fails if path exists.
-	if err := os.Link(temporary.Name(), path); errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("refusing to overwrite %s: %w", path, fs.ErrExist)
-	} else if err != nil {
-		return fmt.Errorf("create %s: %w", path, err)
-	}
-	parent, err := os.Open(directory)
-	if err != nil {
-		return fmt.Errorf("sync directory of %s: %w", path, err)
-	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return durable.CreateFile(path, data, mode)
 }
 
 // MarshalJSON returns document as indented JSON with a final newline.

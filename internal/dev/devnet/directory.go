@@ -11,10 +11,9 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/operator/setup"
+	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/platform/statedir"
 	"github.com/purlane/custody/internal/protocol"
 )
@@ -196,7 +195,7 @@ func (d *directory) replaceFiles(name string, data []byte, subdirectories ...str
 		if existing, err := config.ReadFile(path); err == nil && slices.Equal(existing, data) {
 			continue
 		}
-		if err := renameio.WriteFile(path, data, config.PublicMode); err != nil {
+		if err := durable.ReplaceFile(path, data); err != nil {
 			return err
 		}
 	}

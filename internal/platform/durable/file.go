@@ -40,26 +40,6 @@ func CreateDirectory(path string) error {
 	return SyncDirectory(filepath.Dir(path))
 }
 
-// ReplaceFile durably sets the content of path. A crash leaves either the old
-// or the new content. Calls for one path must not be concurrent.
-func ReplaceFile(path string, data []byte) error {
-	temporaryPath := path + ".tmp"
-	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, FileMode)
-	if err != nil {
-		return err
-	}
-	if _, err = file.Write(data); err == nil {
-		err = SyncData(file)
-	}
-	if err = errors.Join(err, file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(temporaryPath, path); err != nil {
-		return err
-	}
-	return SyncDirectory(filepath.Dir(path))
-}
-
 // RemoveFile durably removes path, if it exists.
 func RemoveFile(path string) error {
 	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
