@@ -30,6 +30,10 @@ const (
 	CodeLimitExceeded Code = "limit_exceeded"
 	// CodeTooLarge means that a message or a batch exceeds its limit. Nothing was sent.
 	CodeTooLarge Code = "too_large"
+	// CodeUnknownRoute means that a gateway has no route with the path. Nothing was sent.
+	CodeUnknownRoute Code = "unknown_route"
+	// CodeRequestTimeout means that the body did not reach a gateway in time. Nothing was sent.
+	CodeRequestTimeout Code = "request_timeout"
 	// CodeOverloaded means that the call sent nothing to any party. Retry later.
 	CodeOverloaded Code = "overloaded"
 	// CodeUnavailable means that the outcome is unknown. Retry with the same
@@ -58,7 +62,9 @@ func (e *Error) Error() string { return string(e.Code) + ": " + e.Detail }
 func (e *Error) Unwrap() error { return e.Cause }
 
 // IsRetryable reports whether repeating the call unchanged can succeed.
-func (e *Error) IsRetryable() bool { return e.Code == CodeOverloaded || e.Code == CodeUnavailable }
+func (e *Error) IsRetryable() bool {
+	return e.Code == CodeOverloaded || e.Code == CodeUnavailable || e.Code == CodeRequestTimeout
+}
 
 // AsError returns the Error in err's chain, or nil if err is nil. Any other
 // error becomes CodeUnavailable, which claims nothing about the outcome.

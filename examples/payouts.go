@@ -7,3 +7,8 @@ import _ "embed"
 //
 //go:embed payouts.csv
 var PayoutsCSV []byte
+
+// VerifierModule is the JavaScript verifier, an ES module that needs only WebCrypto.
+//
+//go:embed receipt-verifier.mjs
+var VerifierModule []byte

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 )
 
 // Replicas run this file's checks on every request, so their verdict on a given
@@ -79,6 +80,20 @@ func (p *Payout) BuildMessage() ([]byte, error) {
 		return nil, fmt.Errorf("payout is invalid: %w", err)
 	}
 	return message, nil
+}
+
+// CheckExecution returns an error unless the payout names bank, in either letter
+// case, and its PayBy date has not passed at now.
+func (p *Payout) CheckExecution(bank string, now time.Time) error {
+	switch {
+	case p.ExecutingBank == "":
+		return errors.New("payout names no executing_bank, so another bank could pay it too")
+	case !strings.EqualFold(p.ExecutingBank, bank):
+		return fmt.Errorf("executing_bank is %.64q, expected %q", p.ExecutingBank, bank)
+	case p.PayBy != "" && p.PayBy < now.UTC().Format(time.DateOnly):
+		return fmt.Errorf("pay_by date %s has passed", p.PayBy)
+	}
+	return nil
 }
 
 var textUnescaper = strings.NewReplacer(`\"`, `"`, `\\`, `\`, `\n`, "\n", `\t`, "\t")

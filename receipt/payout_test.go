@@ -6,6 +6,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
@@ -79,4 +80,13 @@ func BenchmarkCheckMessage(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestCheckExecutionRequiresBankAndDate(t *testing.T) {
+	payout := assert.RequireValue(receipt.ParsePayout([]byte(payoutcases.Version2)))
+	expiry := time.Date(2028, time.March, 1, 0, 0, 0, 0, time.UTC)
+	assert.RequireNoError(t, payout.CheckExecution("bankdeff", expiry.Add(-time.Second)))
+	assert.CheckErrorText(t, payout.CheckExecution("BANKDEFF", expiry), "has passed")
+	assert.CheckErrorText(t, payout.CheckExecution("BANKGB2L", time.Time{}), "executing_bank is")
+	assert.CheckErrorText(t, new(receipt.Payout).CheckExecution("", time.Time{}), "names no executing_bank")
 }

@@ -104,6 +104,29 @@ func (v *Verifier) Verify(r *Receipt) error {
 	if _, err := v.VerifyEntry(r.Entry, r.Proof); err != nil {
 		return err
 	}
+	return r.verifySignature()
+}
+
+// VerifyBatch returns the result of Verify for each receipt.
+func (v *Verifier) VerifyBatch(receipts []*Receipt) []error {
+	errs := make([]error, len(receipts))
+	for i, r := range receipts {
+		errs[i] = v.Verify(r)
+	}
+	return errs
+}
+
+// VerifySignatures is VerifyBatch without the proofs. It detects damage, but not
+// forgery, since only the proof authenticates the entry's public key.
+func VerifySignatures(receipts []*Receipt) []error {
+	errs := make([]error, len(receipts))
+	for i, r := range receipts {
+		errs[i] = r.verifySignature()
+	}
+	return errs
+}
+
+func (r *Receipt) verifySignature() error {
 	entry, err := ParseRequestEntry(r.Entry)
 	if err != nil {
 		return err

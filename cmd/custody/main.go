@@ -30,6 +30,7 @@ type commandLine struct {
 	// Commands of the group "payouts".
 	Verify verifyCommand `cmd:"" group:"payouts" help:"Verify a file of receipts, offline."`
 	Sign   signCommand   `cmd:"" group:"payouts" help:"Sign a payout file and write its receipts."`
+	Cancel cancelCommand `cmd:"" group:"payouts" help:"Make sure that a request ID is never signed, or get its receipt."`
 
 	// Commands of the group "log".
 	Audit    auditCommand    `cmd:"" group:"log" help:"Download the whole log and check it."`

@@ -1,5 +1,5 @@
 #!/bin/sh
-# Calls each route of the gateway and prints four receipts, one a line.
+# Calls each route of the gateway and prints four receipts and a cancellation, one a line.
 #
 #   examples/curl/sign.sh http://127.0.0.1:7400 DIR/gateway/token > receipts.jsonl
 #   custody verify --policy DIR/policy.txt receipts.jsonl
@@ -7,10 +7,11 @@
 # It needs curl and jq.
 set -eu
 gateway_url=${1:?usage: sign.sh GATEWAY_URL TOKEN_FILE}
+gateway_url=${gateway_url%/}
 token=$(cat "${2:?usage: sign.sh GATEWAY_URL TOKEN_FILE}")
 
 # The token goes through standard input, where other users cannot list it.
-# --retry repeats a 429 or a 503 with the same request ID, which is safe.
+# --retry repeats a 408, a 429 or a 503 with the same request ID, which is safe.
 call_gateway() {
 	path=$1
 	shift
@@ -19,13 +20,24 @@ call_gateway() {
 			--header 'Content-Type: application/json' "$@" "$gateway_url$path"
 }
 
-# The message is the base64 of "pay 12.50 EUR".
-call_gateway /v1/sign --data '{"request_id": "example/1", "key_id": "key-0", "message": "cGF5IDEyLjUwIEVVUg=="}'
+# A payout message is JSON with sorted names and no white space. It names the
+# request's ID and key, and its amount has exactly the currency's decimals.
+build_request() {
+	jq --null-input --compact-output --arg id "$1" --arg key "$2" --arg amount "$3" '
+		{amount: $amount, beneficiary: "Example Ltd", currency: "EUR", key_id: $key,
+			reference: "Invoice 7", request_id: $id, type: "custody/payout/v1"}
+		| {request_id, key_id, message: (tojson | @base64)}'
+}
 
-call_gateway /v1/receipts/example%2F1
+call_gateway /v1/sign --data "$(build_request example/payout-1 key-0 12.50)"
+
+call_gateway /v1/receipts/example%2Fpayout-1
 
 # A batch has status 200 even if some requests fail, so check each result.
-results=$(call_gateway /v1/sign-batch --data '{"requests": [
-	{"request_id": "example/2", "key_id": "key-0", "message": "cGF5IDcuMDAgRVVS"},
-	{"request_id": "example/3", "key_id": "key-1", "message": "cGF5IDkuMDAgRVVS"}]}')
+results=$(call_gateway /v1/sign-batch --data "{\"requests\": [
+	$(build_request example/payout-2 key-0 7.00), $(build_request example/payout-3 key-1 9.00)]}")
 printf '%s' "$results" | jq --compact-output '.results[] | .receipt // error(.error.detail)'
+
+# Only a cancellation makes it safe to issue a payout under a new ID.
+result=$(call_gateway /v1/cancel --data '{"request_id": "example/payout-4", "key_id": "key-0"}')
+printf '%s' "$result" | jq --compact-output '.cancellation // error("the payout is signed")'

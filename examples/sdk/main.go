@@ -1,6 +1,6 @@
-// Command sdk signs one message through the Go SDK and prints its receipt.
+// Command sdk signs one payout through the Go SDK and prints its receipt.
 //
-//	go run ./examples/sdk DIR/gateway payout-0001 key-0 'pay 12.50 EUR'
+//	go run ./examples/sdk DIR/gateway payout-0001 key-0 12.50 EUR 'Example Ltd'
 //
 // DIR is the directory of a running `custody dev`.
 package main
@@ -21,21 +21,39 @@ import (
 const submitterID = "gateway"
 
 func main() {
-	if len(os.Args) != 5 {
-		log.Fatal("usage: sdk DIRECTORY REQUEST_ID KEY_ID MESSAGE")
+	if len(os.Args) != 7 {
+		log.Fatal("usage: sdk DIRECTORY REQUEST_ID KEY_ID AMOUNT CURRENCY BENEFICIARY")
+	}
+	request, err := buildRequest(os.Args[2], os.Args[3], os.Args[4], os.Args[5], os.Args[6])
+	if err != nil {
+		log.Fatal(err)
 	}
 	signer, err := openClient(os.Args[1])
 	if err != nil {
 		log.Fatal(err)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
-	signed, err := signWithRetries(ctx, signer, client.Request{RequestID: os.Args[2], KeyID: os.Args[3], Message: []byte(os.Args[4])})
+	signed, err := signWithRetries(ctx, signer, request)
 	cancel()
 	signer.Close()
 	if err != nil {
 		log.Fatal(err)
 	}
 	fmt.Printf("%s\n", signed.AppendJSON(nil))
+}
+
+func buildRequest(requestID, keyID, decimal, code, beneficiary string) (client.Request, error) {
+	currency, err := receipt.ParseCurrency(code)
+	if err != nil {
+		return client.Request{}, err
+	}
+	amount, err := receipt.ParseAmount(decimal, currency)
+	if err != nil {
+		return client.Request{}, err
+	}
+	payout := receipt.Payout{RequestID: requestID, KeyID: keyID, Amount: amount, Beneficiary: beneficiary}
+	message, err := payout.BuildMessage()
+	return client.Request{RequestID: requestID, KeyID: keyID, Message: message}, err
 }
 
 func openClient(directory string) (*client.Client, error) {

@@ -35,7 +35,7 @@ type Gateway struct {
 	SubmitterKey    ed25519.PrivateKey
 	// Addresses replaces genesis addresses, by party number.
 	Addresses                         map[int]string
-	Token                             string
+	Token, TokenFile                  string
 	ListenAddress, AdminListenAddress string
 	// TLSCertificateFile and TLSKeyFile are both absolute or both empty.
 	TLSCertificateFile, TLSKeyFile string
@@ -86,11 +86,8 @@ func (f *GatewayFile) resolve(base baseDirectory) (*Gateway, error) {
 	if gateway.Policy, err = ReadFile(base.resolvePath(f.PolicyFile)); err != nil {
 		return nil, prefixError("policy_file", err)
 	}
-	tokenFile := base.resolvePath(f.TokenFile)
-	if gateway.Token, err = LoadToken(tokenFile); err != nil {
-		return nil, prefixError("token_file", err)
-	}
-	if err := checkSecretMode(tokenFile); err != nil {
+	gateway.TokenFile = base.resolvePath(f.TokenFile)
+	if gateway.Token, err = LoadPrivateToken(gateway.TokenFile); err != nil {
 		return nil, prefixError("token_file", err)
 	}
 	secrets, err := LoadSecrets(base.resolvePath(f.SecretFile), base.resolvePath(f.PassphraseFile), RoleSubmitter)
@@ -100,6 +97,15 @@ func (f *GatewayFile) resolve(base baseDirectory) (*Gateway, error) {
 	defer secrets.Clear()
 	gateway.SubmitterKey = secrets.GetPrivateKey()
 	return gateway, nil
+}
+
+// LoadPrivateToken is LoadToken for a file that other users must not be able to read.
+func LoadPrivateToken(path string) (string, error) {
+	token, err := LoadToken(path)
+	if err != nil {
+		return "", err
+	}
+	return token, checkSecretMode(path)
 }
 
 // LoadToken returns the trimmed content of a gateway's token file.

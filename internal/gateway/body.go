@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
 	"strings"
 	"sync/atomic"
 
@@ -84,6 +85,9 @@ func (b *requestBody) releaseMemory() {
 // before reading would otherwise see a connection reset instead of the problem.
 func (b *requestBody) discardRest(cause error) *client.Error {
 	b.releaseMemory()
+	if errors.Is(cause, os.ErrDeadlineExceeded) {
+		return client.Errorf(client.CodeRequestTimeout, "only %d bytes of the body arrived in time; this call sent nothing", b.readBytes)
+	}
 	awaitsContinue := b.readBytes == 0 && strings.EqualFold(b.request.Header.Get("Expect"), "100-continue")
 	if !awaitsContinue && b.request.ContentLength <= maxDiscardSize {
 		_, _ = io.CopyN(io.Discard, b.request.Body, maxDiscardSize)

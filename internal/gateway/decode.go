@@ -16,6 +16,9 @@ const (
 	fieldRequestID = iota
 	fieldKeyID
 	fieldMessage
+
+	// cancelFieldCount counts the leading fields, which a cancellation has.
+	cancelFieldCount = fieldMessage
 )
 
 // maxStringSize exceeds the largest message with every base64 character escaped.
@@ -33,10 +36,10 @@ func newDecoder(body io.Reader) *jsontext.Decoder {
 	return jsontext.NewDecoder(body, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 }
 
-// decodeRequest reads the body of POST /v1/sign.
-func decodeRequest(body io.Reader) (client.Request, error) {
+// decodeRequest reads the body of POST /v1/sign or POST /v1/cancel.
+func decodeRequest(body io.Reader, fieldCount int) (client.Request, error) {
 	decoder := newDecoder(body)
-	request, problem, err := readRequest(decoder)
+	request, problem, err := readRequest(decoder, fieldCount)
 	if err != nil {
 		return request, err
 	}
@@ -84,7 +87,7 @@ func readRequests(decoder *jsontext.Decoder) (requests []client.Request, results
 		return nil, nil, err
 	}
 	for decoder.PeekKind() != ']' {
-		request, problem, err := readRequest(decoder)
+		request, problem, err := readRequest(decoder, len(fieldNames))
 		if err != nil {
 			return nil, nil, err
 		}
@@ -101,7 +104,7 @@ func readRequests(decoder *jsontext.Decoder) (requests []client.Request, results
 
 // readRequest consumes one value. problem concerns only that value, and err the
 // whole body. It ignores unknown fields, and leaves the limits to the SDK.
-func readRequest(decoder *jsontext.Decoder) (request client.Request, problem *client.Error, err error) {
+func readRequest(decoder *jsontext.Decoder, fieldCount int) (request client.Request, problem *client.Error, err error) {
 	reject := func(format string, operands ...any) {
 		if problem == nil {
 			problem = client.Errorf(client.CodeInvalidRequest, format, operands...)
@@ -121,6 +124,7 @@ func readRequest(decoder *jsontext.Decoder) (request client.Request, problem *cl
 			return request, nil, err
 		}
 		field, isKnown := findField(name)
+		isKnown = isKnown && field < fieldCount
 		if !isKnown || decoder.PeekKind() != '"' {
 			if isKnown {
 				reject("%s must be a string", fieldNames[field])
@@ -156,7 +160,7 @@ func readRequest(decoder *jsontext.Decoder) (request client.Request, problem *cl
 			}
 		}
 	}
-	for field, name := range fieldNames {
+	for field, name := range fieldNames[:fieldCount] {
 		if !isPresent[field] {
 			reject("%s is missing", name)
 		}

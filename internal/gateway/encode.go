@@ -26,6 +26,10 @@ var statusByCode = map[client.Code]int{
 	client.CodeNotFound:          http.StatusNotFound,
 	codeMethodNotAllowed:         http.StatusMethodNotAllowed,
 	client.CodeRequestIDConflict: http.StatusConflict,
+	client.CodeUnknownRoute:      http.StatusNotFound,
+	client.CodeRequestTimeout:    http.StatusRequestTimeout,
+	client.CodeCancelled:         http.StatusGone,
+	client.CodeLimitExceeded:     http.StatusForbidden,
 	client.CodeTooLarge:          http.StatusRequestEntityTooLarge,
 	client.CodeOverloaded:        http.StatusTooManyRequests,
 	client.CodeUnavailable:       http.StatusServiceUnavailable,
@@ -59,6 +63,11 @@ func writeReceipt(w http.ResponseWriter, signed *receipt.Receipt) {
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Content-Length", strconv.Itoa(len(*buffer)))
 	_, _ = w.Write(*buffer)
+}
+
+func writeCancelResult(w http.ResponseWriter, result client.CancelResult) {
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(result)
 }
 
 // writeResults streams the response, which is about 3 KB for each receipt.

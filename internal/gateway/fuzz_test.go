@@ -13,7 +13,7 @@ func FuzzDecodeRequest(f *testing.F) {
 		f.Add(body)
 	}
 	f.Fuzz(func(t *testing.T, body string) {
-		request, err := decodeRequest(strings.NewReader(body))
+		request, err := decodeRequest(strings.NewReader(body), len(fieldNames))
 		if err != nil {
 			return
 		}

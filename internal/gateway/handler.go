@@ -28,12 +28,13 @@ type Signer interface {
 	Sign(ctx context.Context, request client.Request) (*receipt.Receipt, error)
 	SignBatch(ctx context.Context, requests []client.Request) ([]client.Result, error)
 	GetReceipt(ctx context.Context, requestID string) (*receipt.Receipt, error)
+	Cancel(ctx context.Context, requestID, keyID string) (client.CancelResult, error)
 }
 
 // Handler implements the gateway API.
 type Handler struct {
 	signer    Signer
-	tokenHash [sha256.Size]byte
+	tokenHash atomic.Pointer[[sha256.Size]byte]
 	memory    *memoryBudget
 	// callCount counts the HTTP/1 calls in progress, each of which occupies a
 	// connection. callLimit leaves connections free to carry the refusals.
@@ -52,6 +53,7 @@ type route struct {
 var (
 	signRoute      = route{"sign", http.MethodPost, false, (*Handler).serveSign}
 	signBatchRoute = route{"sign_batch", http.MethodPost, false, (*Handler).serveSignBatch}
+	cancelRoute    = route{"cancel", http.MethodPost, false, (*Handler).serveCancel}
 	receiptRoute   = route{"get_receipt", http.MethodGet, false, (*Handler).serveReceipt}
 	openAPIRoute   = route{"openapi", http.MethodGet, true, (*Handler).serveOpenAPI}
 	unknownRoute   = route{name: "unknown"}
@@ -65,6 +67,8 @@ func findRoute(path string) *route {
 		return &signRoute
 	case path == "/v1/sign-batch":
 		return &signBatchRoute
+	case path == "/v1/cancel":
+		return &cancelRoute
 	case strings.HasPrefix(path, receiptsPrefix):
 		return &receiptRoute
 	case path == "/openapi.yaml":
@@ -75,9 +79,8 @@ func findRoute(path string) *route {
 
 // NewHandler returns the API for callers that present token. metrics may be nil.
 func NewHandler(signer Signer, token string, metrics prometheus.Registerer) *Handler {
-	return &Handler{
+	h := &Handler{
 		signer:    signer,
-		tokenHash: sha256.Sum256([]byte(token)),
 		memory:    &memoryBudget{limit: memoryLimit},
 		callLimit: max(int64(descriptors.GetConnectionLimit(maxConnections))*callLimitPercent/100, 1),
 		callSeconds: promauto.With(metrics).NewHistogramVec(prometheus.HistogramOpts{
@@ -86,7 +89,11 @@ func NewHandler(signer Signer, token string, metrics prometheus.Registerer) *Han
 			Buckets: prometheus.ExponentialBuckets(0.005, 2, 12),
 		}, []string{"route", "code"}),
 	}
+	h.setToken(token)
+	return h
 }
+
+func (h *Handler) setToken(token string) { h.tokenHash.Store(new(sha256.Sum256([]byte(token)))) }
 
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	startedAt := time.Now()
@@ -107,7 +114,7 @@ func (h *Handler) serveRoute(matched *route, w http.ResponseWriter, r *http.Requ
 		return client.Errorf(client.CodeUnauthenticated, "the Authorization header must be Bearer and the gateway's token")
 	}
 	if matched == &unknownRoute {
-		return client.Errorf(client.CodeNotFound, "no route has the path %.200q; see /openapi.yaml", r.URL.Path)
+		return client.Errorf(client.CodeUnknownRoute, "no route has the path %.200q; see /openapi.yaml", r.URL.Path)
 	}
 	if r.Method != matched.method {
 		w.Header().Set("Allow", matched.method)
@@ -129,13 +136,13 @@ func (h *Handler) serveRoute(matched *route, w http.ResponseWriter, r *http.Requ
 func (h *Handler) isAuthenticated(r *http.Request) bool {
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	tokenHash := sha256.Sum256([]byte(strings.TrimSpace(token)))
-	return strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare(tokenHash[:], h.tokenHash[:]) == 1
+	return strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare(tokenHash[:], h.tokenHash.Load()[:]) == 1
 }
 
 func (h *Handler) serveSign(w http.ResponseWriter, r *http.Request) error {
 	body := newRequestBody(r, h.memory)
 	defer body.releaseMemory()
-	request, err := decodeRequest(body)
+	request, err := decodeRequest(body, len(fieldNames))
 	if err == nil {
 		err = body.reserveResults(1)
 	}
@@ -172,6 +179,21 @@ func (h *Handler) serveSignBatch(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	writeResults(w, results)
+	return nil
+}
+
+func (h *Handler) serveCancel(w http.ResponseWriter, r *http.Request) error {
+	body := newRequestBody(r, h.memory)
+	defer body.releaseMemory()
+	request, err := decodeRequest(body, cancelFieldCount)
+	if err != nil {
+		return body.discardRest(err)
+	}
+	result, err := h.signer.Cancel(r.Context(), request.RequestID, request.KeyID)
+	if err != nil {
+		return err
+	}
+	writeCancelResult(w, result)
 	return nil
 }
 

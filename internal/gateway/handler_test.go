@@ -64,6 +64,14 @@ func (s echoSigner) GetReceipt(ctx context.Context, requestID string) (*receipt.
 	return s.Sign(ctx, client.Request{RequestID: requestID, KeyID: "key-0", Message: []byte("pay")})
 }
 
+func (s echoSigner) Cancel(ctx context.Context, requestID, _ string) (client.CancelResult, error) {
+	signed, err := s.GetReceipt(ctx, requestID)
+	if err != nil || requestID == "signed" {
+		return client.CancelResult{Receipt: signed}, err
+	}
+	return client.CancelResult{Cancellation: &receipt.Cancellation{RequestID: requestID, Entry: signed.Entry, Proof: signed.Proof}}, nil
+}
+
 // testServer checks every response against the OpenAPI document that it serves.
 type testServer struct {
 	*httptest.Server
@@ -142,17 +150,23 @@ func TestServerGivesExactlyTheDocumentedResponses(t *testing.T) {
 	for code, status := range map[client.Code]int{
 		"invalid_request": 400, "forbidden": 403, "unknown_key": 404, "not_found": 404,
 		"request_id_conflict": 409, "too_large": 413, "overloaded": 429, "unavailable": 503,
+		"cancelled": 410, "limit_exceeded": 403, "request_timeout": 408,
 	} {
 		body := strings.Replace(validRequest, `"a"`, `"`+string(code)+`"`, 1)
 		s.postBody("/v1/sign", body).requireProblem(t, status, code, "newline")
 		s.postBody("/v1/sign-batch", wrapBatch(body, validRequest))
-		if status != http.StatusConflict && status != http.StatusRequestEntityTooLarge {
+		if status != http.StatusGone {
+			s.postBody("/v1/cancel", body).requireProblem(t, status, code, "newline")
+		}
+		if status != http.StatusConflict && status != http.StatusRequestTimeout && status != http.StatusRequestEntityTooLarge {
 			s.sendRequest(http.MethodGet, receiptsPrefix+string(code), bearer, nil).requireProblem(t, status, code, "newline")
 		}
 	}
 	for _, authorization := range []string{bearer, ""} {
 		s.sendRequest(http.MethodPost, "/v1/sign", authorization, strings.NewReader(validRequest))
 		s.sendRequest(http.MethodPost, "/v1/sign-batch", authorization, strings.NewReader("{}"))
+		s.sendRequest(http.MethodPost, "/v1/cancel", authorization, strings.NewReader(`{"request_id":"a","key_id":"k"}`))
+		s.sendRequest(http.MethodPost, "/v1/cancel", authorization, strings.NewReader(`{"request_id":"signed","key_id":"k"}`))
 		s.sendRequest(http.MethodGet, receiptsPrefix+"a", authorization, nil)
 		s.sendRequest(http.MethodGet, "/openapi.yaml", authorization, nil)
 	}
@@ -173,8 +187,8 @@ func TestAuthenticationAndRouting(t *testing.T) {
 	for _, authorization := range []string{"", "Bearer", "Bearer ", testToken, "Basic " + testToken, "Bearer " + testToken + "x", "Bearer " + testToken[1:]} {
 		s.sendRequest(http.MethodPost, "/v1/sign", authorization, strings.NewReader(validRequest)).requireProblem(t, 401, client.CodeUnauthenticated, "")
 	}
-	for _, path := range []string{"/", "/v1/sign/", "/v1//sign", "/v1/receipts", "/v2/sign"} {
-		s.sendRequest(http.MethodPost, path, "bearer "+testToken, nil).requireProblem(t, 404, client.CodeNotFound, "route")
+	for _, path := range []string{"/", "/v1/sign/", "/v1//sign", "/v1/receipts", "/v2/sign", "//v1/receipts/a"} {
+		s.sendRequest(http.MethodPost, path, "bearer "+testToken, nil).requireProblem(t, 404, client.CodeUnknownRoute, "route")
 	}
 	response := s.sendRequest(http.MethodGet, "/v1/sign", "Bearer "+testToken, nil)
 	response.requireProblem(t, 405, codeMethodNotAllowed, "POST")

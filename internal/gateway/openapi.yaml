@@ -5,7 +5,8 @@ info:
   description: >-
     Signs payout messages with threshold keys. A receipt is the only
     acknowledgement. After `unavailable`, or after no response, the outcome is
-    unknown: retry with the same request ID, key and message. A body has at most
+    unknown: retry with the same request ID, key and message. Issue a payout under a
+    new ID only after /v1/cancel has returned a cancellation. A body has at most
     64 MiB, and a call is answered within 10 seconds of the end of its body.
 security:
   - token: []
@@ -26,7 +27,9 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "408": {$ref: "#/components/responses/RequestTimeout"}
         "409": {$ref: "#/components/responses/Conflict"}
+        "410": {$ref: "#/components/responses/Cancelled"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "429": {$ref: "#/components/responses/Overloaded"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -64,6 +67,44 @@ paths:
                     items: {$ref: "#/components/schemas/Result"}
         "400": {$ref: "#/components/responses/InvalidRequest"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
+        "408": {$ref: "#/components/responses/RequestTimeout"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/cancel:
+    post:
+      operationId: cancel
+      summary: Make sure that a request ID is never signed, or get its receipt
+      description: Repeating the call returns a proof of the same log entry.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [request_id, key_id]
+              properties:
+                request_id: {$ref: "#/components/schemas/RequestID"}
+                key_id: {$ref: "#/components/schemas/KeyID"}
+      responses:
+        "200":
+          description: The cancellation or, if the request was logged first, its receipt.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                minProperties: 1
+                maxProperties: 1
+                properties:
+                  cancellation: {$ref: "#/components/schemas/Cancellation"}
+                  receipt: {$ref: "#/components/schemas/Receipt"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "408": {$ref: "#/components/responses/RequestTimeout"}
+        "409": {$ref: "#/components/responses/Conflict"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "429": {$ref: "#/components/responses/Overloaded"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -83,6 +124,7 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/Cancelled"}
         "429": {$ref: "#/components/responses/Overloaded"}
         "503": {$ref: "#/components/responses/Unavailable"}
   /openapi.yaml:
@@ -119,10 +161,12 @@ components:
     Message:
       type: string
       format: byte
-      description: 1 to 16,384 bytes in standard, padded base64.
+      description: >-
+        1 to 16,384 bytes in standard, padded base64. A payout message must be
+        canonical, and must name the request_id and key_id of its request.
       minLength: 4
       maxLength: 21848
-      example: cGF5IDEyLjUwIEVVUg==
+      example: eyJhbW91bnQiOiIxMi41MCIsImJlbmVmaWNpYXJ5IjoiRXhhbXBsZSBMdGQiLCJjdXJyZW5jeSI6IkVVUiIsImtleV9pZCI6ImtleS0wIiwicmVmZXJlbmNlIjoiIiwicmVxdWVzdF9pZCI6InBheW91dC0wMDAxIiwidHlwZSI6ImN1c3RvZHkvcGF5b3V0L3YxIn0=
     Request:
       type: object
       required: [request_id, key_id, message]
@@ -154,6 +198,15 @@ components:
           type: string
           description: The entry's index, inclusion proof and checkpoint, in the C2SP tlog-proof format.
           pattern: "^c2sp\\.org/tlog-proof@v1\\n"
+    Cancellation:
+      type: object
+      description: The proof that the request ID never was and never will be signed.
+      additionalProperties: false
+      required: [request_id, entry, proof]
+      properties:
+        request_id: {$ref: "#/components/schemas/RequestID"}
+        entry: {type: string, format: byte}
+        proof: {type: string, description: As in a receipt.}
     Result:
       type: object
       description: Exactly one of receipt and error.
@@ -177,6 +230,10 @@ components:
             - not_found
             - method_not_allowed
             - request_id_conflict
+            - cancelled
+            - limit_exceeded
+            - unknown_route
+            - request_timeout
             - too_large
             - overloaded
             - unavailable
@@ -207,12 +264,24 @@ components:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
     Forbidden:
-      description: "`forbidden`: the key is frozen, or is not granted to the submitter."
+      description: "`forbidden`: the key is frozen, or is not granted to the submitter. `limit_exceeded`: detail names the spending limit."
       content:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
     NotFound:
-      description: "`unknown_key`: no active key has the ID. `not_found`: the request is not logged."
+      description: "`unknown_key`: no active key has the ID. `not_found`: the request is not logged yet, and still can be."
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    RequestTimeout:
+      description: "`request_timeout`: the body did not arrive in time, and nothing was sent; retry."
+      headers:
+        Retry-After: {$ref: "#/components/headers/RetryAfter"}
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Cancelled:
+      description: "`cancelled`: the request ID is cancelled."
       content:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}

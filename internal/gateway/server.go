@@ -19,6 +19,7 @@ import (
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/platform/admin"
 	"github.com/purlane/custody/internal/platform/descriptors"
+	"github.com/purlane/custody/internal/platform/process"
 )
 
 const (
@@ -40,10 +41,11 @@ func Run(ctx context.Context, configuration *config.Gateway, logger *slog.Logger
 	if configuration.Token == "" {
 		return errors.New("the bearer token is empty")
 	}
-	tlsConfig, err := loadTLSConfig(configuration)
-	if err != nil {
+	certificates := &certificateStore{configuration: configuration}
+	if err := certificates.loadCertificate(); err != nil {
 		return err
 	}
+	tlsConfig := certificates.buildTLSConfig()
 	listener, err := openListener(configuration.ListenAddress, tlsConfig != nil)
 	if err != nil {
 		return err
@@ -58,12 +60,20 @@ func Run(ctx context.Context, configuration *config.Gateway, logger *slog.Logger
 		return err
 	}
 	defer signer.Close()
+	handler := NewHandler(signer, configuration.Token, registry)
+	process.HandleHangup(ctx, func() {
+		if err := reloadCredentials(certificates, handler); err != nil {
+			logger.Error("reload failed; the previous token and certificate stay in use", "error", err)
+		} else {
+			logger.Info("reloaded the token and the certificate")
+		}
+	})
 
 	logger.Info("gateway is listening", "address", listener.Addr().String(), "tls", tlsConfig != nil, "submitter_id", configuration.SubmitterID)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return admin.Serve(ctx, configuration.AdminListenAddress, registry, signer.CheckReady) })
 	group.Go(func() error {
-		return serveAPI(ctx, listener, tlsConfig, NewHandler(signer, configuration.Token, registry), logger)
+		return serveAPI(ctx, listener, tlsConfig, handler, logger)
 	})
 	return group.Wait()
 }
@@ -77,18 +87,6 @@ func NewClientConfig(configuration *config.Gateway) client.Config {
 		SubmitterKey: configuration.SubmitterKey,
 		Addresses:    configuration.Addresses,
 	}
-}
-
-// loadTLSConfig returns nil if configuration names no certificate.
-func loadTLSConfig(configuration *config.Gateway) (*tls.Config, error) {
-	if configuration.TLSCertificateFile == "" {
-		return nil, nil
-	}
-	certificate, err := tls.LoadX509KeyPair(configuration.TLSCertificateFile, configuration.TLSKeyFile)
-	if err != nil {
-		return nil, fmt.Errorf("load tls_certificate_file and tls_key_file: %w", err)
-	}
-	return &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{certificate}}, nil
 }
 
 func openListener(address string, hasTLS bool) (net.Listener, error) {

@@ -46,8 +46,8 @@ func writeCertificate(t *testing.T) (*config.Gateway, *x509.CertPool) {
 
 func TestShutdownFinishesACallOverTLS(t *testing.T) {
 	configuration, roots := writeCertificate(t)
-	tlsConfig, err := loadTLSConfig(configuration)
-	assert.RequireNoError(t, err)
+	certificates := &certificateStore{configuration: configuration}
+	assert.RequireNoError(t, certificates.loadCertificate())
 	listener, err := openListener("127.0.0.1:0", true)
 	assert.RequireNoError(t, err)
 	observed := &observedListener{listener, make(chan struct{}, 2)}
@@ -59,7 +59,7 @@ func TestShutdownFinishesACallOverTLS(t *testing.T) {
 		time.Sleep(50 * time.Millisecond) // Lets an abrupt shutdown close the connection.
 	}}, testToken, nil)
 	stopped := make(chan error)
-	go func() { stopped <- serveAPI(ctx, observed, tlsConfig, handler, discardLogger) }()
+	go func() { stopped <- serveAPI(ctx, observed, certificates.buildTLSConfig(), handler, discardLogger) }()
 
 	url := "https://" + listener.Addr().String()
 	if _, err := gatewayclient.New(url, testToken).GetReceipt(t.Context(), "a"); err == nil {

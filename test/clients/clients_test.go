@@ -23,9 +23,14 @@ func TestClients(t *testing.T) {
 		output := cluster.Command{Arguments: arguments, Directory: cluster.GetRepositoryRoot(t)}.RequireSuccess(t)
 		receiptCount := 0
 		for line := range strings.Lines(output) {
+			if cancellation := new(receipt.Cancellation); cancellation.UnmarshalJSON([]byte(line)) == nil {
+				cluster.RequireNoError(t, c.Verifier.VerifyCancellation(cancellation))
+				continue
+			}
 			var signed receipt.Receipt
 			cluster.RequireNoError(t, signed.UnmarshalJSON([]byte(line)))
-			cluster.RequireNoError(t, c.Verifier.Verify(&signed))
+			_, err := c.Verifier.VerifyPayout(&signed)
+			cluster.RequireNoError(t, err)
 			receiptCount++
 		}
 		if receiptCount != expectedCount {
@@ -34,7 +39,7 @@ func TestClients(t *testing.T) {
 	}
 
 	t.Run("SDKExample", func(t *testing.T) {
-		runExample(t, 1, "go", "run", "./examples/sdk", filepath.Join(directory, "gateway"), "payout-0001", "key-0", "pay 12.50 EUR")
+		runExample(t, 1, "go", "run", "./examples/sdk", filepath.Join(directory, "gateway"), "payout-0001", "key-0", "12.5", "EUR", "Example Ltd")
 	})
 	t.Run("CurlExample", func(t *testing.T) {
 		for _, program := range []string{"curl", "jq"} {
@@ -44,6 +49,7 @@ func TestClients(t *testing.T) {
 		}
 		runExample(t, 4, "sh", "examples/curl/sign.sh", c.Manifest.Gateway.URL, c.Manifest.Gateway.TokenFile)
 	})
+	t.Run("PayoutCommands", func(t *testing.T) { testPayoutCommands(t, c.Manifest) })
 	for name, arguments := range map[string][]string{
 		"BenchSDK":     {"--config", c.Manifest.Gateway.ConfigFile, "--verify-all"},
 		"BenchGateway": {"--dir", directory, "--via", "gateway", "--batch", "10"},
@@ -64,4 +70,6 @@ func TestClients(t *testing.T) {
 			}
 		})
 	}
+	// This replaces the token, so it runs last.
+	t.Run("TokenReload", func(t *testing.T) { testTokenReload(t, c.Manifest) })
 }

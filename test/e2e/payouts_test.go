@@ -61,7 +61,7 @@ func TestPayoutFileResumesAfterUnfreeze(t *testing.T) {
 	freeze := approveOperation("freeze-keys", 3)
 	newCommand(freeze[:len(freeze)-1]...).RequireFailure(t, "has 2 approvals")
 	frozen := newCommand(freeze...).RequireSuccess(t)
-	newCommand(sign...).RequireFailure(t, "8 signed, 4 refused")
+	newCommand(sign...).RequireFailure(t, "8 signed, 0 already signed, 4 refused")
 	requireText(newCommand("keys", "list", "--policy", manifest.PolicyFile).RequireSuccess(t), "key-3 frozen")
 	requireText(newCommand("keys", "export", "--policy", manifest.PolicyFile, "--format", "jwk", "key-3").RequireSuccess(t), `"kid": "key-3"`)
 

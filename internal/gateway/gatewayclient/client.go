@@ -6,7 +6,9 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -38,6 +40,7 @@ var allowInvalidUTF8 = jsontext.AllowInvalidUTF8(true)
 // returns only errors of type *client.Error.
 type Client struct {
 	baseURL       string
+	urlErr        error
 	authorization string
 	transport     *http.Transport
 	// callCount is at most transport.MaxConnsPerHost, so that a call is refused
@@ -58,9 +61,23 @@ func NewWithTLS(baseURL, token string, tlsConfig *tls.Config) *Client {
 	transport.TLSClientConfig = tlsConfig
 	return &Client{
 		baseURL:       strings.TrimRight(baseURL, "/"),
+		urlErr:        CheckURL(baseURL),
 		authorization: "Bearer " + strings.TrimSpace(token),
 		transport:     transport,
 	}
+}
+
+// CheckURL returns an error unless a token can be sent to baseURL without
+// exposing it on a network.
+func CheckURL(baseURL string) error {
+	parsed, err := url.Parse(baseURL)
+	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return fmt.Errorf("gateway URL %q must start with http:// or https:// and a host", baseURL)
+	}
+	if host := parsed.Hostname(); parsed.Scheme == "http" && host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		return fmt.Errorf("gateway host %q is not a loopback address, so http would send the token unencrypted; use https", host)
+	}
+	return nil
 }
 
 // Close closes the idle connections.
@@ -79,6 +96,24 @@ func (c *Client) Sign(ctx context.Context, request client.Request) (*receipt.Rec
 func (c *Client) GetReceipt(ctx context.Context, requestID string) (*receipt.Receipt, error) {
 	// Escaped dots keep a proxy from resolving the IDs "." and ".." as path segments.
 	return c.requestReceipt(ctx, http.MethodGet, "/v1/receipts/"+strings.ReplaceAll(url.PathEscape(requestID), ".", "%2E"), nil)
+}
+
+// Cancel calls POST /v1/cancel.
+func (c *Client) Cancel(ctx context.Context, requestID, keyID string) (client.CancelResult, error) {
+	body, err := json.Marshal(map[string]string{"request_id": requestID, "key_id": keyID}, allowInvalidUTF8)
+	if err != nil {
+		return client.CancelResult{}, client.Errorf(client.CodeInvalidRequest, "encode request: %w", err)
+	}
+	var result client.CancelResult
+	if err := c.sendRequest(ctx, http.MethodPost, "/v1/cancel", body, func(input io.Reader) error { return json.UnmarshalRead(input, &result) }); err != nil {
+		return client.CancelResult{}, err
+	}
+	isSigned := result.Cancellation == nil && result.Receipt != nil && result.Receipt.RequestID == requestID
+	isCancelled := result.Receipt == nil && result.Cancellation != nil && result.Cancellation.RequestID == requestID
+	if !isSigned && !isCancelled {
+		return client.CancelResult{}, client.Errorf(client.CodeUnavailable, "the gateway's response must have either a cancellation or a receipt of request_id %q", requestID)
+	}
+	return result, nil
 }
 
 // SignBatch calls POST /v1/sign-batch. After an error with CodeUnavailable the
@@ -118,6 +153,9 @@ func (c *Client) requestReceipt(ctx context.Context, method, path string, body [
 // sendRequest calls decode with the body of a response with status 200. It
 // follows no redirect.
 func (c *Client) sendRequest(ctx context.Context, method, path string, body []byte, decode func(io.Reader) error) *client.Error {
+	if c.urlErr != nil {
+		return client.Errorf(client.CodeInvalidRequest, "%w", c.urlErr)
+	}
 	defer c.callCount.Add(-1)
 	if limit := c.transport.MaxConnsPerHost; c.callCount.Add(1) > int64(limit) {
 		return client.Errorf(client.CodeOverloaded, "this client has %d calls in progress, one for each connection; this call sent nothing", limit)
@@ -127,9 +165,6 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body []by
 	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, bytes.NewReader(body))
 	if err != nil {
 		return client.Errorf(client.CodeInvalidRequest, "gateway URL: %w", err)
-	}
-	if scheme := request.URL.Scheme; scheme != "http" && scheme != "https" {
-		return client.Errorf(client.CodeInvalidRequest, "gateway URL %q must start with http:// or https://", c.baseURL)
 	}
 	request.Header.Set("Authorization", c.authorization)
 	if body != nil {
@@ -150,10 +185,14 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body []by
 }
 
 // readProblem treats any response other than a problem document, such as a
-// proxy's error page, as an unknown outcome.
+// proxy's error page, as an unknown outcome. The exception is status 413: the
+// gateway never received the whole body.
 func readProblem(response *http.Response) *client.Error {
 	problem := &client.Error{}
 	if json.UnmarshalRead(io.LimitReader(response.Body, maxProblemSize), problem) != nil || problem.Code == "" {
+		if response.StatusCode == http.StatusRequestEntityTooLarge {
+			return client.Errorf(client.CodeTooLarge, "a proxy at %s refused the size of the body", response.Request.URL.Host)
+		}
 		return client.Errorf(client.CodeUnavailable, "%s answered with status %d and no problem document", response.Request.URL.Host, response.StatusCode)
 	}
 	return problem

@@ -17,6 +17,7 @@ func TestOnlyAProblemDocumentIsDefinitive(t *testing.T) {
 	}{
 		{http.StatusTooManyRequests, `{"code":"overloaded","detail":"d"}`, client.CodeOverloaded},
 		{http.StatusTooManyRequests, `<html>Too Many Requests</html>`, client.CodeUnavailable},
+		{http.StatusRequestEntityTooLarge, `<html>`, client.CodeTooLarge},
 		{http.StatusNotFound, `{}`, client.CodeUnavailable},
 		{http.StatusTemporaryRedirect, ``, client.CodeUnavailable},
 		{http.StatusOK, `{"results":[`, client.CodeUnavailable},
@@ -57,5 +58,16 @@ func TestCallWithoutAFreeConnectionIsRefusedAtOnce(t *testing.T) {
 	<-entered
 	if _, err := caller.Sign(t.Context(), client.Request{}); err == nil || client.AsError(err).Code != client.CodeOverloaded {
 		t.Fatalf("got error %v, expected code %s", err, client.CodeOverloaded)
+	}
+}
+
+func TestPlainHTTPRequiresLoopback(t *testing.T) {
+	for baseURL, isAccepted := range map[string]bool{
+		"http://127.0.0.1:7400/": true, "http://[::1]": true, "http://localhost:1": true, "https://gateway.invalid": true,
+		"http://gateway.invalid": false, "HTTP://192.0.2.1": false, "http://localhost.invalid": false, "localhost:7400": false,
+	} {
+		if err := CheckURL(baseURL); (err == nil) != isAccepted {
+			t.Errorf("%s: error is %v, expected acceptance to be %t", baseURL, err, isAccepted)
+		}
 	}
 }

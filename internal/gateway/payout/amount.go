@@ -1,12 +1,16 @@
 package payout
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
-	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/bojanz/currency"
+	textcurrency "golang.org/x/text/currency"
+
+	"github.com/purlane/custody/receipt"
 )
 
 // DecimalSeparator says how a file writes the fraction of an amount.
@@ -19,18 +23,15 @@ const (
 	DecimalComma DecimalSeparator = "comma"
 )
 
-// maxAmountDigits keeps an amount in minor units within an int64.
-const maxAmountDigits = 18
-
 var (
 	pointSyntax = compileAmountSyntax(`\.`, `,`)
 	commaSyntax = compileAmountSyntax(`,`, `\.`)
 )
 
-// compileAmountSyntax matches an integer, which may be grouped in threes by one
-// kind of separator, and an optional fraction.
+// compileAmountSyntax matches an integer and a fraction, each optional. One kind of
+// separator may group the integer in threes, or as in India (1,20,00,000).
 func compileAmountSyntax(decimalSeparator, groupSeparator string) *regexp.Regexp {
-	integer := `[0-9]+`
+	integer := `[0-9]*|[1-9][0-9]?(?:` + groupSeparator + `[0-9]{2})+` + groupSeparator + `[0-9]{3}`
 	for _, separator := range []string{groupSeparator, `\pZ`, `['’]`} {
 		integer += `|[1-9][0-9]{0,2}(?:` + separator + `[0-9]{3})+`
 	}
@@ -42,7 +43,7 @@ type decimal struct{ integer, fraction string }
 
 func readDecimal(syntax *regexp.Regexp, text string) (decimal, bool) {
 	match := syntax.FindStringSubmatch(text)
-	if match == nil {
+	if match == nil || text == "" {
 		return decimal{}, false
 	}
 	digits := strings.Map(func(r rune) rune {
@@ -54,7 +55,9 @@ func readDecimal(syntax *regexp.Regexp, text string) (decimal, bool) {
 	return decimal{strings.TrimLeft(digits, "0"), strings.TrimRight(match[2], "0")}, true
 }
 
-func (d decimal) String() string { return strings.TrimSuffix(d.integer+"."+d.fraction, ".") }
+func (d decimal) String() string {
+	return strings.TrimSuffix(cmp.Or(d.integer, "0")+"."+d.fraction, ".")
+}
 
 // amountParser reads the amounts of one file.
 type amountParser struct {
@@ -66,29 +69,50 @@ type amountParser struct {
 	usedPointDefault, hasDecimalComma bool
 }
 
-// parseAmount returns text in minor units of the valid currency code.
-func (p *amountParser) parseAmount(text, code string) (int64, error) {
-	digits, _ := currency.GetDigits(code)
-	amount, err := p.chooseReading(text, int(digits))
+func (p *amountParser) parseAmount(text string, code receipt.Currency) (receipt.Amount, error) {
+	number, err := trimCurrency(strings.TrimPrefix(text, "+"), code.String())
 	if err != nil {
-		return 0, err
+		return receipt.Amount{}, err
 	}
-	if len(amount.fraction) > int(digits) {
-		return 0, fmt.Errorf("%.40q has %d decimals, but %s has %d", text, len(amount.fraction), code, digits)
+	// IQD has three decimals in ISO 4217, but is normally written without any.
+	amount, err := p.chooseReading(strings.TrimPrefix(number, "+"), code.GetDecimals() == 3 && code.String() != "IQD")
+	switch {
+	case err != nil:
+		return receipt.Amount{}, err
+	case len(amount.fraction) > code.GetDecimals():
+		return receipt.Amount{}, fmt.Errorf("%.40q has %d decimals, but %s has %d", text, len(amount.fraction), code, code.GetDecimals())
+	case amount == decimal{}:
+		return receipt.Amount{}, fmt.Errorf("%.40q is zero, expected a positive amount", text)
 	}
-	if len(amount.integer)+int(digits) > maxAmountDigits {
-		return 0, fmt.Errorf("%.40q has more than %d digits in minor units", text, maxAmountDigits)
+	return receipt.ParseAmount(amount.String(), code)
+}
+
+// trimCurrency removes code, or one of its symbols, from either end of text.
+func trimCurrency(text, code string) (string, error) {
+	number := strings.TrimFunc(text, func(r rune) bool { return unicode.In(r, unicode.L, unicode.Sc, unicode.Z) })
+	if number == text || !strings.ContainsAny(number, digits) {
+		return text, nil
 	}
-	if amount == (decimal{}) {
-		return 0, fmt.Errorf("%.40q is zero, expected a positive amount", text)
+	symbol, _ := currency.GetSymbol(code, currency.NewLocale("en"))
+	narrowSymbol := symbol
+	if unit, err := textcurrency.ParseISO(code); err == nil {
+		narrowSymbol = fmt.Sprint(textcurrency.NarrowSymbol(unit))
 	}
-	return strconv.ParseInt(amount.integer+amount.fraction+strings.Repeat("0", int(digits)-len(amount.fraction)), 10, 64)
+	prefix, suffix, _ := strings.Cut(text, number)
+	for _, affix := range []string{strings.TrimSpace(prefix), strings.TrimSpace(suffix)} {
+		// A single letter may be a multiplier, as in 5K.
+		isSymbol := affix == symbol || affix == narrowSymbol && (len(affix) > 1 || affix == "$")
+		if affix != "" && !strings.EqualFold(affix, code) && !isSymbol {
+			return "", fmt.Errorf("%.40q contains %.16q, which is not the code or the symbol of the row's currency, %s", text, affix, code)
+		}
+	}
+	return number, nil
 }
 
 // chooseReading reads text with a decimal point and with a decimal comma, and
 // refuses it if both readings are valid and differ. The currency never decides
 // between them, since an amount with too many decimals may be a mistake.
-func (p *amountParser) chooseReading(text string, digits int) (decimal, error) {
+func (p *amountParser) chooseReading(text string, hasThreeDecimals bool) (decimal, error) {
 	withPoint, isPointValid := readDecimal(pointSyntax, text)
 	withComma, isCommaValid := readDecimal(commaSyntax, text)
 	isPointValid = isPointValid && p.separator != DecimalComma
@@ -103,7 +127,7 @@ func (p *amountParser) chooseReading(text string, digits int) (decimal, error) {
 		amount, p.hasDecimalComma = withComma, true
 	case !isCommaValid || withPoint == withComma:
 		return amount, nil
-	case p.isPointDefault && digits == 3 && strings.Contains(text, ".") && !p.hasDecimalComma:
+	case p.isPointDefault && hasThreeDecimals && strings.Contains(text, ".") && !p.hasDecimalComma:
 		p.usedPointDefault = true
 	default:
 		return amount, fmt.Errorf("%q is ambiguous: it is %s with a decimal point and %s with a decimal comma; rewrite it, or set --decimal-separator", text, withPoint, withComma)
@@ -112,15 +136,4 @@ func (p *amountParser) chooseReading(text string, digits int) (decimal, error) {
 		return amount, fmt.Errorf("%.40q has a decimal comma, which makes an earlier amount of the form 1.234 ambiguous; use one decimal separator in the file", text)
 	}
 	return amount, nil
-}
-
-// formatAmount writes a decimal count of minor units with a point and exactly
-// the currency's number of decimals.
-func formatAmount(minorUnits, code string) string {
-	digits, _ := currency.GetDigits(code)
-	if digits == 0 {
-		return minorUnits
-	}
-	padded := strings.Repeat("0", max(0, int(digits)+1-len(minorUnits))) + minorUnits
-	return padded[:len(padded)-int(digits)] + "." + padded[len(padded)-int(digits):]
 }

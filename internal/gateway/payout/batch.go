@@ -5,7 +5,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"net"
+	"slices"
 	"time"
 
 	"github.com/purlane/custody/client"
@@ -18,76 +19,149 @@ const (
 	maxRetryDelay = 2 * time.Second
 )
 
-// batch is consecutive rows that go to the signer in one call.
-type batch struct {
-	rows []spooledRow
-	// results has one element for each row, and is final once done is closed. An
-	// element without receipt or error means that the outcome is unknown.
-	results []client.Result
-	done    chan struct{}
+// batchRow is a row with what this run knows about its outcome.
+type batchRow struct {
+	spooledRow
+	// oldLine locates the row's receipt in the old output file, if it has one.
+	oldLine lineRange
+	receipt *receipt.Receipt
+	// isAlreadySigned means that receipt is from the old output file.
+	isAlreadySigned bool
+	refusal         *client.Error
+	// mayBeLogged means that some call for the row had an unknown outcome.
+	mayBeLogged bool
 }
 
-// signRows repeats the call for the rows without a definitive result. An error means
-// that the run must stop.
-func (b *batch) signRows(ctx context.Context, options *Options) error {
-	deadline := time.Now().Add(options.RetryTimeout)
-	for delay := minRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxRetryDelay) {
-		err := b.signPendingRows(ctx, options)
-		if !isRetryable(err) {
+func (r *batchRow) isAnswered() bool { return r.receipt != nil || r.refusal != nil }
+
+// batch is consecutive rows that go to the signer together.
+type batch struct {
+	// rows is final once done is closed.
+	rows []*batchRow
+	done chan struct{}
+}
+
+// retryCall repeats call while its error is retryable, for at most timeout.
+func retryCall(ctx context.Context, timeout time.Duration, call func() error) error {
+	deadline, backoff := time.Now().Add(timeout), wait.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
+	for ctx.Err() == nil {
+		err := call()
+		if typed, isTyped := errors.AsType[*client.Error](err); !isTyped || !typed.IsRetryable() || isCertificateError(err) {
 			return err
 		}
 		if time.Now().After(deadline) {
-			return fmt.Errorf("no answer after retrying for %s: %w", options.RetryTimeout, err)
+			return fmt.Errorf("no answer after retrying for %s: %w", timeout, err)
 		}
-		_ = wait.SleepFor(ctx, delay/2+rand.N(delay/2))
+		_ = backoff.Sleep(ctx)
 	}
 	return context.Cause(ctx)
 }
 
-func isRetryable(err error) bool {
-	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
-		return false
-	}
-	typed, isTyped := errors.AsType[*client.Error](err)
-	return isTyped && typed.IsRetryable()
+func isCertificateError(err error) bool {
+	_, found := errors.AsType[*tls.CertificateVerificationError](err)
+	return found
 }
 
-// signPendingRows makes one call. It returns nil if every row then has a receipt
-// or a refusal.
-func (b *batch) signPendingRows(ctx context.Context, options *Options) error {
-	var positions []int
-	var requests []client.Request
-	for position, result := range b.results {
-		if result == (client.Result{}) {
-			positions, requests = append(positions, position), append(requests, b.rows[position].Request)
-		}
-	}
-	results, err := options.Signer.SignBatch(ctx, requests)
-	if err != nil {
+// isOutcomeUnknown reports whether a call that failed with err may have reached a party.
+func isOutcomeUnknown(err error) bool {
+	networkErr, isNetworkErr := errors.AsType[*net.OpError](err)
+	return client.AsError(err).Code == client.CodeUnavailable && !isCertificateError(err) && (!isNetworkErr || networkErr.Op != "dial")
+}
+
+// signBatch repeats the call for the rows without an answer until ctx ends. An
+// error means that the run must stop.
+func (r *signingRun) signBatch(ctx, callCtx context.Context, b *batch) error {
+	if err := r.restoreReceipts(b); err != nil {
 		return err
 	}
-	for i, position := range positions {
-		result := results[i]
-		if result.Err != nil && result.Err.IsRetryable() {
-			err = result.Err
-			continue
+	return retryCall(ctx, r.options.RetryTimeout, func() error {
+		return r.sendRows(ctx, callCtx, slices.DeleteFunc(slices.Clone(b.rows), (*batchRow).isAnswered))
+	})
+}
+
+// restoreReceipts takes the intact receipts of the old output file. A row whose
+// receipt is damaged is sent again.
+func (r *signingRun) restoreReceipts(b *batch) error {
+	rows := slices.DeleteFunc(slices.Clone(b.rows), func(row *batchRow) bool { return row.oldLine.length == 0 })
+	receipts := make([]*receipt.Receipt, len(rows))
+	for i, row := range rows {
+		line, err := r.output.readOldLine(row.oldLine)
+		if err != nil {
+			return err
 		}
-		if result.Err == nil {
-			if err := checkReceipt(result.Receipt, &b.rows[position], options.Verifier); err != nil {
-				return fmt.Errorf("receipt for line %d is invalid: %w", b.rows[position].line, err)
-			}
+		receipts[i] = new(receipt.Receipt)
+		if err := receipts[i].UnmarshalJSON(line); err != nil {
+			return err
 		}
-		b.results[position] = result
+	}
+	verifyReceipts := receipt.VerifySignatures
+	if r.options.Verifier != nil {
+		verifyReceipts = r.options.Verifier.VerifyBatch
+	}
+	for i, err := range verifyReceipts(receipts) {
+		if err == nil {
+			rows[i].receipt, rows[i].isAlreadySigned = receipts[i], true
+		}
+	}
+	return nil
+}
+
+// sendRows makes one call, or splits it if the body is too large for the gateway
+// or a proxy. It returns nil if every row then has an answer.
+func (r *signingRun) sendRows(ctx, callCtx context.Context, rows []*batchRow) error {
+	if len(rows) == 0 || ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	requests := make([]client.Request, len(rows))
+	for i, row := range rows {
+		requests[i] = row.Request
+	}
+	results, err := r.options.Signer.SignBatch(callCtx, requests)
+	switch problem := client.AsError(err); {
+	case err == nil:
+		return r.recordResults(rows, results)
+	case problem.Code == client.CodeTooLarge && len(rows) == 1:
+		rows[0].refusal = problem
+		return nil
+	case problem.Code == client.CodeTooLarge:
+		if err := r.sendRows(ctx, callCtx, rows[:len(rows)/2]); err != nil {
+			return err
+		}
+		return r.sendRows(ctx, callCtx, rows[len(rows)/2:])
+	case isOutcomeUnknown(err):
+		for _, row := range rows {
+			row.mayBeLogged = true
+		}
 	}
 	return err
 }
 
-func checkReceipt(r *receipt.Receipt, row *spooledRow, verifier *receipt.Verifier) error {
-	if r.RequestID != row.RequestID || !row.hasContent(r.KeyID, r.Message) {
-		return errors.New("it has another request_id, key_id or message than the row")
+func (r *signingRun) recordResults(rows []*batchRow, results []client.Result) (err error) {
+	var signedRows []*batchRow
+	var receipts []*receipt.Receipt
+	for i, row := range rows {
+		switch result := results[i]; {
+		case result.Err == nil:
+			row.mayBeLogged = true
+			signedRows, receipts = append(signedRows, row), append(receipts, result.Receipt)
+		case result.Err.IsRetryable():
+			err, row.mayBeLogged = result.Err, row.mayBeLogged || isOutcomeUnknown(result.Err)
+		default:
+			row.refusal = result.Err
+		}
 	}
-	if verifier == nil {
-		return nil
+	errs := make([]error, len(receipts))
+	if r.options.Verifier != nil {
+		errs = r.options.Verifier.VerifyBatch(receipts)
 	}
-	return verifier.Verify(r)
+	for i, row := range signedRows {
+		if receipts[i].RequestID != row.RequestID || !row.hasContent(receipts[i].KeyID, receipts[i].Message) {
+			errs[i] = errors.New("it has another request_id, key_id or message than the row")
+		}
+		if errs[i] != nil {
+			return fmt.Errorf("receipt for line %d is invalid: %w", row.line, errs[i])
+		}
+		row.receipt = receipts[i]
+	}
+	return err
 }

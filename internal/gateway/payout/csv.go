@@ -2,86 +2,91 @@ package payout
 
 import (
 	"bufio"
-	"bytes"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/bojanz/currency"
 )
 
 // maxHeaderLine is the last line on which the header is searched.
 const maxHeaderLine = 50
 
-var fieldSeparators = []rune{',', ';', '\t', '|'}
+const digits = "0123456789"
+
+var (
+	fieldSeparators  = []rune{',', ';', '\t', '|'}
+	totalLabelSyntax = regexp.MustCompile(`(?i)^\W*((grand |sub-?)?total(s|e|es)?|sum(me|a)?|gesamt\w*|totaal)\b`)
+)
 
 // csvReader reads the rows below a header.
 type csvReader struct {
 	layout
-	records     *csv.Reader
-	limiter     *io.LimitedReader // reset for each record
-	headerLine  int
-	columnCount int
-}
-
-func newRecordReader(text io.Reader, separator rune) *csv.Reader {
-	records := csv.NewReader(text)
-	records.Comma, records.TrimLeadingSpace = separator, separator != '\t'
-	records.FieldsPerRecord, records.ReuseRecord = -1, true
-	return records
-}
-
-// splitLine returns nil if line is not one valid record.
-func splitLine(line []byte, separator rune) []string {
-	cells, err := newRecordReader(bytes.NewReader(line), separator).Read()
-	if err != nil {
-		return nil
-	}
-	return cells
+	text      *bufio.Reader
+	line      int // the last one read
+	separator rune
+	// The header has columnCount cells, of which those after namedCount are blank.
+	namedCount, columnCount int
+	// cellCount is the number of cells of the first row, which every row must have.
+	cellCount int
 }
 
 func isBlank(cell string) bool { return strings.TrimSpace(cell) == "" }
 
-func countFieldNames(cells []string) (count int) {
+func countCells(cells []string, isCounted func(string) bool) (count int) {
 	for _, cell := range cells {
-		if _, isField := findField(cell); isField {
+		if isCounted(cell) {
 			count++
 		}
 	}
 	return count
 }
 
+func countValues(cells []string) int { return len(cells) - countCells(cells, isBlank) }
+
+func isFieldName(cell string) bool {
+	_, isField := findField(cell)
+	return isField
+}
+
 // newCSVReader skips to the header: the first line in which some separator yields
-// at least half of the field names.
+// at least half of the required field names.
 func newCSVReader(text *bufio.Reader) (*csvReader, error) {
-	var titleLines [][]byte
+	r := &csvReader{text: text}
+	var titleLines []string
 	for len(titleLines) < maxHeaderLine {
-		line, err := readLine(text, len(titleLines)+1)
+		line, err := r.readNextLine()
 		if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("%w; %s", err, acceptedFormats)
 		}
 		for _, separator := range fieldSeparators {
-			if header := splitLine(line, separator); countFieldNames(header) >= int(fieldCount)/2 {
-				reader := &csvReader{limiter: &io.LimitedReader{R: text}, headerLine: len(titleLines) + 1, columnCount: len(header)}
-				reader.records, reader.isStandard = newRecordReader(reader.limiter, separator), separator == ','
-				return reader, errors.Join(checkTitleLines(titleLines, separator), reader.mapColumns(header))
+			header := splitLine(line, separator)
+			if countCells(header, isFieldName) >= requiredFieldCount/2 && !strings.ContainsAny(strings.TrimSpace(line), "\x00\r") {
+				r.separator, r.isStandard = separator, separator == ','
+				return r, errors.Join(checkTitleLines(titleLines, separator), r.mapColumns(header))
 			}
 		}
-		titleLines = append(titleLines, bytes.Clone(line))
+		titleLines = append(titleLines, line)
 	}
-	return nil, fmt.Errorf("no CSV header (%s) in the first %d lines, and no JSON object on line 1; lines must end with LF or CRLF",
-		strings.Join(fieldNames[:], ","), maxHeaderLine)
+	return nil, fmt.Errorf("%s; %s", describeContent(strings.Join(titleLines, "")), acceptedFormats)
+}
+
+func (r *csvReader) readNextLine() (string, error) {
+	r.line++
+	line, err := readLine(r.text, r.line)
+	return string(line), err
 }
 
 // checkTitleLines keeps a payout from being skipped as a title, as after sorting
 // a sheet together with its header.
-func checkTitleLines(lines [][]byte, separator rune) error {
+func checkTitleLines(lines []string, separator rune) error {
 	for i, line := range lines {
-		cells := slices.DeleteFunc(splitLine(line, separator), isBlank)
-		if len(cells) >= int(fieldCount)-1 && bytes.ContainsAny(line, "0123456789") {
+		if countValues(strings.Split(line, string(separator))) >= requiredFieldCount-1 && strings.ContainsAny(line, digits) {
 			return fmt.Errorf("line %d may be a payout, but is above the header on line %d; move or delete it", i+1, len(lines)+1)
 		}
 	}
@@ -89,60 +94,104 @@ func checkTitleLines(lines [][]byte, separator rune) error {
 }
 
 func (r *csvReader) mapColumns(header []string) error {
+	r.columnCount = len(header)
 	for i, name := range header {
 		f, isField := findField(name)
 		switch {
+		case isBlank(name):
+			continue
 		case isField && r.columns[f] != 0:
-			return fmt.Errorf("line %d: header has %s in columns %d and %d", r.headerLine, fieldNames[f], r.columns[f], i+1)
+			return fmt.Errorf("line %d: header has %s in columns %d and %d", r.line, fieldNames[f], r.columns[f], i+1)
 		case isField:
-			r.columns[f] = i + 1
-		case !isBlank(name):
-			r.ignoreColumn(name)
+			r.columns[f], r.requiresIBAN = i+1, r.requiresIBAN || isIBANName(name)
+		default:
+			if err := r.ignoreColumn(name); err != nil {
+				return fmt.Errorf("line %d: %w", r.line, err)
+			}
 		}
+		r.namedCount = i + 1
 	}
 	var missing []string
-	for f, column := range r.columns {
+	for f, column := range r.columns[:requiredFieldCount] {
 		if column == 0 {
 			missing = append(missing, fieldNames[f])
 		}
 	}
 	if len(missing) > 0 {
-		return fmt.Errorf("line %d: header has no column named %s", r.headerLine, strings.Join(missing, " or "))
+		return fmt.Errorf("line %d: header has no column named %s", r.line, strings.Join(missing, " or "))
 	}
 	return nil
 }
 
 func (r *csvReader) readRow() (row, error) {
 	for {
-		r.limiter.N = maxRowSize
-		cells, err := r.records.Read()
-		syntaxErr, isSyntaxErr := errors.AsType[*csv.ParseError](err)
-		if err != nil && !isSyntaxErr {
+		line, err := r.readNextLine()
+		if err != nil {
 			return row{}, err
 		}
-		result := row{line: r.headerLine}
-		if isSyntaxErr {
-			result.line += syntaxErr.StartLine
-		} else {
-			line, _ := r.records.FieldPos(0)
-			result.line += line
-		}
+		result := row{line: r.line}
+		cells, err := splitRecord(line, r.separator, r.readNextLine)
 		switch {
-		case r.limiter.N == 0:
-			return row{}, fmt.Errorf("line %d: row is longer than %d bytes, or has an unclosed quote", result.line, maxRowSize)
-		case isSyntaxErr:
-			// cells holds the fields before the malformed one.
-			return row{}, &RowError{Line: result.line, Column: len(cells) + 1, Cause: fmt.Errorf("%w; enclose the field in quotes and double each quote in it", syntaxErr.Err)}
-		case !slices.ContainsFunc(cells, func(cell string) bool { return !isBlank(cell) }):
+		case errors.Is(err, errQuote):
+			return row{}, &RowError{Line: result.line, Column: len(cells) + 1, Cause: err}
+		case err != nil:
+			return row{}, fmt.Errorf("line %d: %w", result.line, err)
+		case countValues(cells) == 0:
 			continue
-		case len(cells) != r.columnCount:
-			// Even an empty extra field may come from a separator inside a value.
-			return row{}, &RowError{Line: result.line, Column: min(len(cells), r.columnCount) + 1,
-				Cause: fmt.Errorf("row has %d fields, but the header has %d; a value that contains %q needs quotes", len(cells), r.columnCount, r.records.Comma)}
+		}
+		if column, err := r.checkCells(cells); err != nil {
+			return row{}, &RowError{Line: result.line, Column: column, Cause: err}
 		}
 		for f, column := range r.columns {
-			result.values[f] = cells[column-1]
+			if column > 0 {
+				result.values[f] = cells[column-1]
+			}
 		}
 		return result, nil
 	}
+}
+
+// checkCells returns an error, and its column or 0, unless cells are one payout row.
+func (r *csvReader) checkCells(cells []string) (column int, err error) {
+	if r.isTotalsRow(cells) {
+		return 0, errors.New("row is a totals row, not a payout; delete it, and state the totals with --expect-total")
+	}
+	if i := slices.IndexFunc(cells, r.containsRow); i >= 0 {
+		return i + 1, fmt.Errorf("a quoted field extends to line %d and holds lines that read as payout rows; remove the stray quote or ditto mark", r.line)
+	}
+	// Even an empty extra field may come from a separator inside a value.
+	if len(cells) < r.namedCount || len(cells) > r.columnCount || countValues(cells[r.namedCount:]) > 0 {
+		advice := fmt.Sprintf("a value that contains %q needs quotes, and a column needs a name", r.separator)
+		if len(cells) < r.namedCount {
+			advice = "the row is truncated, or lacks the separator before an empty value"
+		}
+		return min(len(cells), r.namedCount) + 1, fmt.Errorf("row has %d fields, but the header has %d; %s", len(cells), r.namedCount, advice)
+	}
+	if r.cellCount == 0 {
+		r.cellCount = len(cells)
+	}
+	if len(cells) != r.cellCount {
+		return 0, fmt.Errorf("row has %d fields, but the first row has %d; a value that contains %q needs quotes", len(cells), r.cellCount, r.separator)
+	}
+	return 0, nil
+}
+
+// isTotalsRow is true only for a row with too few values to be a payout.
+func (r *csvReader) isTotalsRow(cells []string) bool {
+	hasValue := func(f field) bool { return r.columns[f] <= len(cells) && !isBlank(cells[r.columns[f]-1]) }
+	return countValues(cells) < requiredFieldCount-1 && (slices.ContainsFunc(cells, totalLabelSyntax.MatchString) ||
+		hasValue(fieldAmount) && strings.ContainsAny(cells[r.columns[fieldAmount]-1], digits) && !hasValue(fieldRequestID) && !hasValue(fieldKeyID) && !hasValue(fieldBeneficiary))
+}
+
+// containsRow reports whether cell runs from a column of one row to the same
+// column of a later row. It then holds a cell of every other column.
+func (r *csvReader) containsRow(cell string) bool {
+	if !strings.Contains(cell, "\n") || strings.Count(cell, string(r.separator)) < requiredFieldCount-1 {
+		return false
+	}
+	parts := strings.FieldsFunc(cell, func(character rune) bool { return character == r.separator || character == '\n' })
+	return slices.ContainsFunc(parts, func(part string) bool {
+		code := strings.ToUpper(strings.Trim(part, " \r\""))
+		return code != "" && currency.IsValid(code)
+	})
 }

@@ -39,6 +39,7 @@ func (r *jsonReader) parseObject(line []byte) (row, error) {
 		return row{}, &RowError{Line: r.line, Cause: errors.New("expected one JSON object a line")}
 	}
 	result := row{line: r.line}
+	r.requiresIBAN = false
 	var isPresent [fieldCount]bool
 	decoder := json.NewDecoder(bytes.NewReader(line))
 	if _, err := decoder.Token(); err != nil {
@@ -53,7 +54,9 @@ func (r *jsonReader) parseObject(line []byte) (row, error) {
 		f, isField := findField(name)
 		switch {
 		case !isField:
-			r.ignoreColumn(name)
+			if err := r.ignoreColumn(name); err != nil {
+				return row{}, fmt.Errorf("line %d: %w", r.line, err)
+			}
 			if err := decoder.Decode(new(json.RawMessage)); err != nil {
 				return row{}, err
 			}
@@ -62,10 +65,10 @@ func (r *jsonReader) parseObject(line []byte) (row, error) {
 		case decoder.Decode(&result.values[f]) != nil:
 			return row{}, r.newFieldError(r.line, f, errors.New("value is not a JSON string; enclose it in quotes"))
 		default:
-			isPresent[f] = true
+			isPresent[f], r.requiresIBAN = true, r.requiresIBAN || f == fieldAccount && isIBANName(name)
 		}
 	}
-	if f := slices.Index(isPresent[:], false); f >= 0 {
+	if f := slices.Index(isPresent[:requiredFieldCount], false); f >= 0 {
 		return row{}, r.newFieldError(r.line, field(f), errors.New("field is missing"))
 	}
 	return result, nil

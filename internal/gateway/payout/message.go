@@ -6,20 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 	"unicode"
-	"unicode/utf8"
 
 	"github.com/bojanz/currency"
-	"golang.org/x/text/unicode/norm"
 
-	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
 )
 
-// messageType names the format of a message, and its version.
-const messageType = "custody/payout/v1"
-
-// field is one of the six fields of a row.
+// field is one of the fields of a row.
 type field int
 
 const (
@@ -29,86 +25,98 @@ const (
 	fieldCurrency
 	fieldBeneficiary
 	fieldReference
+	fieldAccount
+	fieldExecutingBank
+	fieldPayBy
 	fieldCount
+
+	// requiredFieldCount counts the leading fields, which every file must have.
+	requiredFieldCount = int(fieldAccount)
 )
 
-var fieldNames = [fieldCount]string{"request_id", "key_id", "amount", "currency", "beneficiary", "reference"}
+var fieldNames = [fieldCount]string{"request_id", "key_id", "amount", "currency", "beneficiary", "reference", "account", "executing_bank", "pay_by"}
 
-// findField ignores letter case and word separators, as in "Request ID".
-func findField(name string) (field, bool) {
-	name = strings.Map(func(r rune) rune {
-		if unicode.IsSpace(r) || r == '_' || r == '-' {
+// fieldsByName is keyed by the result of foldName.
+var fieldsByName = func() map[string]field {
+	fields := map[string]field{"payingbank": fieldExecutingBank, "paybydate": fieldPayBy}
+	for f, name := range fieldNames {
+		fields[foldName(name)] = field(f)
+	}
+	for _, prefix := range []string{"", "beneficiary", "payee"} {
+		for _, name := range []string{"account", "iban", "accountnumber", "accountno", "bankaccount", "bankaccountnumber"} {
+			fields[prefix+name] = fieldAccount
+		}
+	}
+	return fields
+}()
+
+// foldName removes letter case and word separators, as in "Request ID".
+func foldName(name string) string {
+	return strings.Map(func(r rune) rune {
+		if !unicode.IsLetter(r) && !unicode.IsDigit(r) {
 			return -1
 		}
-		return r
+		return unicode.ToLower(r)
 	}, name)
+}
+
+func findField(name string) (field, bool) {
+	f, found := fieldsByName[foldName(name)]
+	return f, found
+}
+
+// parsePayout returns the row's payout, or an error for each invalid field.
+func parsePayout(values [fieldCount]string, amounts *amountParser) (parsed receipt.Payout, errs [fieldCount]error) {
 	for f := range fieldCount {
-		if strings.EqualFold(name, strings.ReplaceAll(fieldNames[f], "_", "")) {
-			return f, true
-		}
+		values[f], errs[f] = parseField(f, values[f])
 	}
-	return 0, false
-}
-
-// payout is a valid row in canonical form.
-type payout struct {
-	values     [fieldCount]string
-	minorUnits int64
-}
-
-// parsePayout returns the row in canonical form, or an error for each invalid field.
-func parsePayout(values [fieldCount]string, amounts *amountParser) (parsed payout, errs [fieldCount]error) {
-	for f, value := range values {
-		if parsed.values[f], errs[f] = normalizeText(value); errs[f] == nil && parsed.values[f] == "" && field(f) != fieldReference {
-			errs[f] = errors.New("value is empty")
-		}
-	}
-	if errs[fieldRequestID] == nil {
-		errs[fieldRequestID] = protocol.ValidateRequestID(parsed.values[fieldRequestID])
-	}
-	if errs[fieldKeyID] == nil {
-		errs[fieldKeyID] = protocol.ValidateName("key_id", parsed.values[fieldKeyID])
-	}
-	code := strings.ToUpper(parsed.values[fieldCurrency])
-	if errs[fieldCurrency] == nil && !currency.IsValid(code) {
-		errs[fieldCurrency] = fmt.Errorf("%.40q is not a current ISO 4217 code, such as EUR", parsed.values[fieldCurrency])
+	parsed = receipt.Payout{
+		RequestID: values[fieldRequestID], KeyID: values[fieldKeyID], Beneficiary: values[fieldBeneficiary], Reference: values[fieldReference],
+		Account: values[fieldAccount], ExecutingBank: values[fieldExecutingBank], PayBy: values[fieldPayBy],
 	}
 	if errs[fieldAmount] == nil && errs[fieldCurrency] == nil {
-		parsed.minorUnits, errs[fieldAmount] = amounts.parseAmount(parsed.values[fieldAmount], code)
-		parsed.values[fieldAmount], parsed.values[fieldCurrency] = formatAmount(fmt.Sprint(parsed.minorUnits), code), code
+		parsed.Amount, errs[fieldAmount] = amounts.parseAmount(values[fieldAmount], receipt.Currency([]byte(values[fieldCurrency])))
 	}
 	return parsed, errs
 }
 
-// normalizeText removes the differences that a reader cannot see: surrounding
-// white space, the form of line ends, and the Unicode composition of accents.
-func normalizeText(text string) (string, error) {
-	text = strings.ReplaceAll(strings.TrimSpace(text), "\r\n", "\n")
-	for _, r := range text {
-		if r == utf8.RuneError {
-			return "", fmt.Errorf("%.80q is not valid UTF-8 or contains U+FFFD; save the file as UTF-8", text)
-		}
-		if unicode.IsControl(r) && r != '\n' && r != '\t' {
-			return "", fmt.Errorf("%.80q contains the control character %U", text, r)
-		}
+// parseField returns the canonical form of any field but the amount.
+func parseField(f field, text string) (string, error) {
+	value, err := normalizeText(text)
+	switch {
+	case err != nil:
+		return "", err
+	case value == "" && f < fieldReference:
+		return "", errors.New("value is empty")
+	case value == "":
+		return "", nil
 	}
-	return norm.NFC.String(text), nil
-}
-
-// jsonEscaper covers all characters that RFC 8785 escapes and normalizeText allows.
-var jsonEscaper = strings.NewReplacer(`"`, `\"`, `\`, `\\`, "\n", `\n`, "\t", `\t`)
-
-// sortedFields is the order of the members in a message.
-var sortedFields = [fieldCount]field{fieldAmount, fieldBeneficiary, fieldCurrency, fieldKeyID, fieldReference, fieldRequestID}
-
-// buildRequest encodes the payout as canonical JSON (RFC 8785).
-func (p *payout) buildRequest() client.Request {
-	message := append(make([]byte, 0, 256), '{')
-	for _, f := range sortedFields {
-		for _, text := range [...]string{`"`, fieldNames[f], `":"`, jsonEscaper.Replace(p.values[f]), `",`} {
-			message = append(message, text...)
-		}
+	if err := checkSpreadsheetDamage(f, value); err != nil {
+		return "", err
 	}
-	message = append(message, `"type":"`+messageType+`"}`...)
-	return client.Request{RequestID: p.values[fieldRequestID], KeyID: p.values[fieldKeyID], Message: message}
+	switch f {
+	case fieldRequestID:
+		return value, protocol.ValidateRequestID(value)
+	case fieldKeyID:
+		return value, protocol.ValidateName("key_id", value)
+	case fieldCurrency:
+		if code := strings.ToUpper(value); currency.IsValid(code) {
+			return code, nil
+		}
+		return "", fmt.Errorf("%.40q is not a current ISO 4217 code, such as EUR", value)
+	case fieldAccount:
+		compact := strings.TrimPrefix(strings.TrimPrefix(strings.ToUpper(strings.Join(strings.Fields(value), "")), "IBAN"), ":")
+		if iban, isIBAN := receipt.NormalizeIBAN(compact); isIBAN {
+			value = iban
+		}
+		return value, receipt.CheckAccount(value)
+	case fieldPayBy:
+		date, err := time.Parse("2006-1-2", strings.ReplaceAll(value, "/", "-"))
+		if err != nil {
+			return "", fmt.Errorf("%.40q is not a date of the form YYYY-MM-DD; another order of day and month is ambiguous", value)
+		}
+		return date.Format(time.DateOnly), nil
+	default:
+		return value, nil
+	}
 }

@@ -3,20 +3,28 @@ package payout
 import (
 	"bufio"
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/google/renameio/v2"
 
+	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/receipt"
 )
 
 // receiptFileMode is private because receipts hold messages and salts.
 const receiptFileMode = 0o600
+
+// maxOrphans bounds the memory for explaining an output file of other payouts.
+const maxOrphans = 100_000
 
 // receiptFile replaces the output file with one that has a receipt for every row
 // for which the old file or this run has one. So no run loses a receipt.
@@ -26,9 +34,23 @@ type receiptFile struct {
 	writer  *bufio.Writer
 	rows    *spool
 
-	old       *os.File // nil if path does not exist
-	oldOrigin string
-	oldLines  map[int64]lineRange // by the offset of the request ID's first row
+	old      *os.File // nil if path does not exist
+	firstOld *receipt.Receipt
+	oldLines map[int64]lineRange // by the offset of the request ID's first row
+	// orphans holds the old receipts whose request ID no row has. It maps each
+	// one's payee to that ID.
+	orphans map[payee]string
+}
+
+// payee is what a payout keeps when its row is given another request ID.
+type payee struct {
+	beneficiary string
+	amount      receipt.Amount
+}
+
+func parsePayee(message []byte) payee {
+	parsed, _ := receipt.ParsePayout(message) // The zero value matches no row.
+	return payee{parsed.Beneficiary, parsed.Amount}
 }
 
 type lineRange struct{ offset, length int64 }
@@ -54,7 +76,7 @@ func resolveOutputPath(outputPath, inputPath string) (string, error) {
 
 // openReceiptFile fails if path holds anything but receipts of rows.
 func openReceiptFile(path string, rows *spool) (_ *receiptFile, err error) {
-	f := &receiptFile{path: path, rows: rows, oldLines: map[int64]lineRange{}}
+	f := &receiptFile{path: path, rows: rows, oldLines: map[int64]lineRange{}, orphans: map[payee]string{}}
 	if f.pending, err = renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)),
 		renameio.WithPermissions(receiptFileMode), renameio.WithExistingPermissions()); err != nil {
 		return nil, fmt.Errorf("create output file: %w", err)
@@ -74,8 +96,8 @@ func (f *receiptFile) indexOldReceipts() error {
 	text := bufio.NewReaderSize(f.old, maxRowSize)
 	for number, offset := 1, int64(0); ; number++ {
 		line, err := readLine(text, number)
-		if errors.Is(err, io.EOF) {
-			return nil
+		if errors.Is(err, io.EOF) || len(f.orphans) == maxOrphans {
+			return f.checkOrphans()
 		} else if err != nil {
 			return err
 		}
@@ -98,13 +120,14 @@ func (f *receiptFile) indexOldReceipt(line []byte, offset int64) error {
 	case err != nil:
 		return fmt.Errorf("was not checked: %w", err)
 	case row == nil:
-		return fmt.Errorf("is a receipt for request_id %q, which is not in the payout file; choose another output file", old.RequestID)
+		f.orphans[parsePayee(old.Message)] = old.RequestID
+		return nil
 	case !row.hasContent(old.KeyID, old.Message):
-		return fmt.Errorf("is a receipt for request_id %q, which conflicts with the content of line %d of the payout file", old.RequestID, row.line)
-	case f.oldOrigin != "" && f.oldOrigin != getOrigin(&old):
+		return fmt.Errorf("is a receipt for request_id %q, which conflicts with the content of line %d of the payout file; that payout is signed, so restore the row", old.RequestID, row.line)
+	case f.firstOld != nil && getOrigin(f.firstOld) != getOrigin(&old):
 		return errors.New("is a receipt of another log than the lines before it")
 	}
-	f.oldOrigin = getOrigin(&old)
+	f.firstOld = cmp.Or(f.firstOld, &old)
 	f.oldLines[row.offset] = lineRange{offset, int64(len(line))}
 	return nil
 }
@@ -114,31 +137,75 @@ func getOrigin(r *receipt.Receipt) string {
 	return string(origin)
 }
 
-// writeReceipt appends a new receipt, which supersedes the row's old one.
-func (f *receiptFile) writeReceipt(r *receipt.Receipt) error {
-	if f.oldOrigin != "" && f.oldOrigin != getOrigin(r) {
-		return fmt.Errorf("refusing to replace %s: it holds receipts of the log %q, but the gateway serves %q", f.path, f.oldOrigin, getOrigin(r))
+// checkOrphans returns an error if an old receipt has no row.
+func (f *receiptFile) checkOrphans() error {
+	if len(f.orphans) == 0 {
+		return nil
 	}
-	_, err := f.writer.Write(append(r.AppendJSON(f.writer.AvailableBuffer()), '\n'))
-	return err
+	for row, err := range f.rows.readRows() {
+		if err != nil {
+			return err
+		}
+		if signedID, found := f.orphans[parsePayee(row.Message)]; found {
+			return fmt.Errorf("it has a receipt for request_id %q, which is not in the payout file, and line %d pays the same amount to the same beneficiary as %q; "+
+				"if that is one payout, signing it under a changed ID pays it twice, so restore the original IDs", signedID, row.line, row.RequestID)
+		}
+	}
+	return fmt.Errorf("it has a receipt for request_id %q, which is not in the payout file; a receipt file belongs to one payout file, "+
+		"and a signed row must stay in that file with its request_id, since a changed ID pays it twice", slices.Min(slices.Collect(maps.Values(f.orphans))))
 }
 
-// keepOldReceipt appends the old file's receipt for requestID, if it has one.
-func (f *receiptFile) keepOldReceipt(requestID string) error {
-	if len(f.oldLines) == 0 {
+// checkLog returns an error unless the old receipts are of the log that signer
+// serves. Otherwise the receipts of a test cluster would pass for signed rows.
+func (f *receiptFile) checkLog(ctx context.Context, signer Signer) error {
+	if f.firstOld == nil {
 		return nil
 	}
-	row, err := f.rows.findRow(requestID)
+	current, err := signer.GetReceipt(ctx, f.firstOld.RequestID)
+	switch problem := client.AsError(err); {
+	case err == nil && getOrigin(current) == getOrigin(f.firstOld):
+		return nil
+	case err != nil && problem.Code == client.CodeForbidden:
+		return nil // The ID is logged, and its key is now frozen.
+	case err != nil && problem.Code != client.CodeNotFound && problem.Code != client.CodeCancelled:
+		return fmt.Errorf("look up request_id %q of its first receipt: %w", f.firstOld.RequestID, err)
+	}
+	return fmt.Errorf("it holds receipts of the log %q, but the gateway serves another log; check --gateway", getOrigin(f.firstOld))
+}
+
+// findOldLine returns the zero value if the old file has no receipt for row.
+func (f *receiptFile) findOldLine(row *spooledRow) (lineRange, error) {
+	if old, found := f.oldLines[row.offset]; found || len(f.oldLines) == 0 {
+		return old, nil
+	}
+	first, err := f.rows.findRow(row.RequestID)
 	if err != nil {
-		return err
+		return lineRange{}, err
 	}
-	old, found := f.oldLines[row.offset]
-	if !found {
-		return nil
-	}
+	return f.oldLines[first.offset], nil
+}
+
+// readOldLine is safe for concurrent use.
+func (f *receiptFile) readOldLine(old lineRange) ([]byte, error) {
 	line := make([]byte, old.length, old.length+1)
-	if _, err := f.old.ReadAt(line, old.offset); err != nil {
-		return err
+	_, err := f.old.ReadAt(line, old.offset)
+	return line, err
+}
+
+// writeRow appends the row's receipt or else its old line, if it has either.
+func (f *receiptFile) writeRow(row *batchRow) (err error) {
+	var line []byte
+	switch {
+	case row.receipt != nil && f.firstOld != nil && getOrigin(row.receipt) != getOrigin(f.firstOld):
+		return fmt.Errorf("refusing to replace %s: it holds receipts of the log %q, but the gateway serves %q", f.path, getOrigin(f.firstOld), getOrigin(row.receipt))
+	case row.receipt != nil:
+		line = row.receipt.AppendJSON(f.writer.AvailableBuffer())
+	case row.oldLine.length == 0:
+		return nil
+	default:
+		if line, err = f.readOldLine(row.oldLine); err != nil {
+			return err
+		}
 	}
 	_, err = f.writer.Write(append(line, '\n'))
 	return err

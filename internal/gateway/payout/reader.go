@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
+	"strings"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -17,6 +19,26 @@ const (
 	maxRowSize        = 1 << 20
 	maxIgnoredColumns = 20
 )
+
+const acceptedFormats = "expected CSV with the header request_id,key_id,amount,currency,beneficiary,reference, " +
+	"or JSON Lines with one object a line, in UTF-8 or in UTF-16 with a byte-order mark"
+
+var accountNameSyntax = regexp.MustCompile(`(?i)iban([^a-z]|$)|(^|[^a-z])iban|(account|acct|a/c)[^a-z]*(number|num|no|nr|#)([^a-z]|$)|(recipient|creditor|destination)[^a-z]*account`)
+
+// describeContent says why start, the beginning of a file, has no header.
+func describeContent(start string) string {
+	switch start = strings.TrimSpace(start); {
+	case start == "":
+		return fmt.Sprintf("file is empty, or starts with %d empty lines", maxHeaderLine)
+	case strings.Contains(start, "\x00"):
+		return "file is binary, such as a workbook, or is UTF-16 without a byte-order mark"
+	case start[0] == '[':
+		return "file is a JSON array"
+	case strings.Contains(start, "\r") && !strings.Contains(start, "\n"):
+		return "lines end with CR alone, but must end with LF or CRLF"
+	}
+	return fmt.Sprintf("no CSV header in the first %d lines", maxHeaderLine)
+}
 
 // row is one record of a file, not yet validated.
 type row struct {
@@ -39,14 +61,26 @@ type layout struct {
 	// isStandard is true for JSON Lines and for comma-separated values.
 	isStandard     bool
 	ignoredColumns []string
+	// requiresIBAN is true if the current row's account is in a column named IBAN.
+	requiresIBAN bool
 }
 
 func (l *layout) getLayout() *layout { return l }
 
-func (l *layout) ignoreColumn(name string) {
-	if len(l.ignoredColumns) < maxIgnoredColumns && !slices.Contains(l.ignoredColumns, name) {
+func isIBANName(name string) bool { return strings.Contains(foldName(name), "iban") }
+
+// ignoreColumn refuses a column that may hold the account to pay.
+func (l *layout) ignoreColumn(name string) error {
+	if slices.Contains(l.ignoredColumns, name) {
+		return nil
+	}
+	if accountNameSyntax.MatchString(name) {
+		return fmt.Errorf("column %.64q would not be signed; name it account if it is the beneficiary's account, or else remove it", name)
+	}
+	if len(l.ignoredColumns) < maxIgnoredColumns {
 		l.ignoredColumns = append(l.ignoredColumns, name)
 	}
+	return nil
 }
 
 func (l *layout) newFieldError(line int, f field, cause error) *RowError {

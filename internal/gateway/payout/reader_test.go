@@ -12,6 +12,7 @@ import (
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/examples"
+	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -20,7 +21,7 @@ const header = "request_id,key_id,amount,currency,beneficiary,reference\n"
 func readMessages(t *testing.T, text string) (messages []string, summary *Summary, err error) {
 	rows := assert.RequireValue(newSpool(t.TempDir()))
 	defer rows.file.Close()
-	if summary, err = validateRows(t.Context(), strings.NewReader(text), "", rows); err != nil {
+	if summary, err = validateRows(t.Context(), strings.NewReader(text), ReadOptions{}, rows); err != nil {
 		return nil, nil, err
 	}
 	for row, err := range rows.readRows() {
@@ -57,7 +58,7 @@ func TestAmountHasOneReadingOrIsRefused(t *testing.T) {
 	for _, test := range []struct {
 		parser     amountParser
 		text, code string
-		minorUnits int64
+		minorUnits uint64
 		err        string
 	}{
 		{text: "12.5", code: "EUR", minorUnits: 1250},
@@ -83,11 +84,27 @@ func TestAmountHasOneReadingOrIsRefused(t *testing.T) {
 		{text: "0.5", code: "JPY", err: "JPY has 0"},
 		{text: "0.00", code: "EUR", err: "zero"},
 		{text: "10000000000000000", code: "EUR", err: "more than 18 digits"},
+		{text: "3,40,000.00", code: "INR", minorUnits: 34000000},
+		{text: "₹1,10,00,000", code: "INR", minorUnits: 1100000000},
+		{text: "+8,25", code: "EUR", minorUnits: 825},
+		{text: ".75", code: "USD", minorUnits: 75},
+		{text: "1.300,10\u00a0€", code: "EUR", minorUnits: 130010},
+		{text: "$5", code: "CAD", minorUnits: 500},
+		{text: "5 zł", code: "PLN", minorUnits: 500},
+		{text: "chf 5", code: "CHF", minorUnits: 500},
+		{text: "$5", code: "EUR", err: "not the code or the symbol"},
+		{text: "5K", code: "MMK", err: "not the code or the symbol"},
+		{text: "-€5", code: "EUR", err: "not a positive"},
+		{text: "+", code: "EUR", err: "not a positive"},
+		{text: "12.", code: "EUR", err: "not a positive"},
+		{parser: standard, text: "120.000", code: "IQD", err: "ambiguous"},
+		{parser: point, text: "120.000", code: "IQD", minorUnits: 120000},
 		{text: "-5", code: "EUR", err: "not a positive"},
 		{text: "1.2E+5", code: "EUR", err: "not a positive"},
 		{text: "12,34.5", code: "EUR", err: "not a positive"},
 	} {
-		minorUnits, err := test.parser.parseAmount(test.text, test.code)
+		amount, err := test.parser.parseAmount(test.text, receipt.Currency([]byte(test.code)))
+		minorUnits := amount.MinorUnits
 		if test.err != "" {
 			assert.CheckErrorText(t, err, test.err)
 		} else if err != nil || minorUnits != test.minorUnits {
@@ -100,7 +117,7 @@ func TestInvalidFileIsRefusedWithPositionAndCause(t *testing.T) {
 	const valid = "p-1,key-0,1.00,EUR,A,r\n"
 	const object = `{"request_id":"p-1","key_id":"k","currency":"EUR","beneficiary":"A","reference":""`
 	for expected, text := range map[string]string{
-		"no CSV header":  "",
+		"no CSV header":  "a,b",
 		"no payout rows": header,
 		"line 1: header has no column named key_id":                         "request_id,amount,currency,beneficiary,reference\n",
 		"amount in columns 1 and 4":                                         "Amount," + header,
@@ -171,6 +188,9 @@ func FuzzReadPayoutFile(f *testing.F) {
 			var compact bytes.Buffer
 			if err := json.Compact(&compact, []byte(message)); err != nil || compact.String() != message {
 				t.Fatalf("message %q is not compact JSON: %v", message, err)
+			}
+			if strings.Contains(message, "IQD") {
+				continue // Its canonical amounts need --decimal-separator.
 			}
 			if again, _, err := readMessages(t, message); err != nil || again[0] != message {
 				t.Fatalf("message %q reads back as %q, error %v", message, again, err)

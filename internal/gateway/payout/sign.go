@@ -3,7 +3,6 @@ package payout
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -24,12 +23,15 @@ const (
 	// maxPendingBatches lets a file of 15,000 rows finish in one round trip.
 	maxPendingBatches = 16
 	progressInterval  = time.Second
+	// drainTimeout is how long the calls in flight may still take once a run stops.
+	drainTimeout = 2 * time.Second
 )
 
 // Signer is a *gatewayclient.Client or a *client.Client.
 type Signer interface {
 	// SignBatch returns one result for each request, or an error.
 	SignBatch(ctx context.Context, requests []client.Request) ([]client.Result, error)
+	GetReceipt(ctx context.Context, requestID string) (*receipt.Receipt, error)
 }
 
 // Options configures SignFile. Only the first three fields are required.
@@ -39,33 +41,11 @@ type Options struct {
 	// Verifier checks each receipt before it is written.
 	Verifier *receipt.Verifier
 	// Progress receives about one line a second.
-	Progress         io.Writer
-	DecimalSeparator DecimalSeparator
+	Progress io.Writer
+	ReadOptions
 	// RetryTimeout bounds how long one batch is retried.
 	RetryTimeout time.Duration
 }
-
-// IncompleteError means that some rows got no receipt. Signing the same file
-// again is safe.
-type IncompleteError struct {
-	SignedCount int
-	// Refusals lists the rows that the service refused.
-	Refusals RowErrors
-	// UnknownCount counts the rows that may or may not be logged, and Cause says why.
-	UnknownCount int
-	Cause        error
-}
-
-func (e *IncompleteError) Error() string {
-	text := fmt.Sprintf("not every row has a receipt: %d signed, %d refused, %d without an answer", e.SignedCount, e.Refusals.Count, e.UnknownCount)
-	if e.UnknownCount > 0 {
-		text += "\nrows without an answer may be signed: run the same command again, and do not give them new IDs"
-	}
-	return errors.Join(errors.New(text), e.Refusals.getError(), e.Cause).Error()
-}
-
-// Unwrap returns Cause.
-func (e *IncompleteError) Unwrap() error { return e.Cause }
 
 // SignFile validates the whole input file, gets each row signed, and writes the
 // receipts in input order. If it returns an *IncompleteError, the output file
@@ -82,7 +62,7 @@ func SignFile(ctx context.Context, options Options) (*Summary, error) {
 		return nil, err
 	}
 	defer rows.file.Close()
-	summary, err := validateFile(ctx, options.InputPath, options.DecimalSeparator, rows)
+	summary, err := validateFile(ctx, options.InputPath, options.ReadOptions, rows)
 	if err != nil {
 		return nil, err
 	}
@@ -92,6 +72,9 @@ func SignFile(ctx context.Context, options Options) (*Summary, error) {
 		return nil, err
 	}
 	defer output.closeFiles()
+	if err := retryCall(ctx, options.RetryTimeout, func() error { return output.checkLog(ctx, options.Signer) }); err != nil {
+		return nil, fmt.Errorf("this run sent no row, and %s is unchanged: %w", outputPath, err)
+	}
 
 	run := &signingRun{options: &options, output: output, rowCount: summary.RowCount, progress: rate.Sometimes{Interval: progressInterval}}
 	if err = run.signRows(ctx, rows); err == nil && run.result.SignedCount > 0 {
@@ -100,9 +83,10 @@ func SignFile(ctx context.Context, options Options) (*Summary, error) {
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("receipts were not saved, although rows may be signed; signing the file again recovers them: %w", err)
-	case run.result.SignedCount < summary.RowCount:
+	case run.result.countReceipts() < summary.RowCount:
 		return nil, &run.result
 	}
+	summary.Outcome = run.result.Outcome
 	return summary, nil
 }
 
@@ -120,17 +104,33 @@ type signingRun struct {
 func (r *signingRun) signRows(ctx context.Context, rows *spool) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
+	callCtx, cancelCalls := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelCalls()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(drainTimeout, cancelCalls) })()
 	var pending []*batch
+	startBatch := func(b *batch) {
+		b.done, pending = make(chan struct{}), append(pending, b)
+		go func() {
+			defer close(b.done)
+			if err := r.signBatch(ctx, callCtx, b); err != nil {
+				stop(err)
+			}
+		}()
+	}
 	next, nextBytes := new(batch), 0
 	for row, err := range rows.readRows() {
 		if err != nil {
 			return err
 		}
-		next.rows, nextBytes = append(next.rows, row), nextBytes+len(row.Message)
+		oldLine, err := r.output.findOldLine(&row)
+		if err != nil {
+			return err
+		}
+		next.rows, nextBytes = append(next.rows, &batchRow{spooledRow: row, oldLine: oldLine}), nextBytes+len(row.Message)
 		if len(next.rows) < maxBatchRows && nextBytes < maxBatchBytes {
 			continue
 		}
-		pending = append(pending, r.startBatch(ctx, stop, next))
+		startBatch(next)
 		next, nextBytes = new(batch), 0
 		if len(pending) == maxPendingBatches {
 			if err := r.writeBatch(pending[0]); err != nil {
@@ -140,7 +140,7 @@ func (r *signingRun) signRows(ctx context.Context, rows *spool) error {
 		}
 	}
 	if len(next.rows) > 0 {
-		pending = append(pending, r.startBatch(ctx, stop, next))
+		startBatch(next)
 	}
 	for _, b := range pending {
 		if err := r.writeBatch(b); err != nil {
@@ -151,39 +151,20 @@ func (r *signingRun) signRows(ctx context.Context, rows *spool) error {
 	return nil
 }
 
-func (r *signingRun) startBatch(ctx context.Context, stop context.CancelCauseFunc, b *batch) *batch {
-	b.results, b.done = make([]client.Result, len(b.rows)), make(chan struct{})
-	go func() {
-		defer close(b.done)
-		if err := b.signRows(ctx, r.options); err != nil {
-			stop(err)
-		}
-	}()
-	return b
-}
-
 func (r *signingRun) writeBatch(b *batch) error {
 	<-b.done
-	for position, result := range b.results {
-		if err := r.writeResult(&b.rows[position], result); err != nil {
+	for _, row := range b.rows {
+		r.result.countRow(row)
+		if row.refusal != nil {
+			r.result.Refusals.addError(&RowError{Line: row.line, Cause: fmt.Errorf("request_id %q with key_id %q: %w", row.RequestID, row.KeyID, row.refusal)})
+		}
+		if err := r.output.writeRow(row); err != nil {
 			return err
 		}
 	}
 	r.progress.Do(func() {
-		fmt.Fprintf(r.options.Progress, "Signed %d of %d rows (%d%%)\n", r.result.SignedCount, r.rowCount, 100*r.result.SignedCount/r.rowCount)
+		count := r.result.countReceipts()
+		fmt.Fprintf(r.options.Progress, "Receipts so far: %d of %d (%d%%)\n", count, r.rowCount, 100*count/r.rowCount)
 	})
 	return nil
-}
-
-func (r *signingRun) writeResult(row *spooledRow, result client.Result) error {
-	switch {
-	case result.Receipt != nil:
-		r.result.SignedCount++
-		return r.output.writeReceipt(result.Receipt)
-	case result.Err != nil:
-		r.result.Refusals.addError(&RowError{Line: row.line, Cause: fmt.Errorf("request_id %q with key_id %q: %w", row.RequestID, row.KeyID, result.Err)})
-	default:
-		r.result.UnknownCount++
-	}
-	return r.output.keepOldReceipt(row.RequestID)
 }

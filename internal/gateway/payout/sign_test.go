@@ -3,6 +3,7 @@ package payout
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"os"
@@ -19,10 +20,11 @@ import (
 	"github.com/purlane/custody/test/assert"
 )
 
-// mockSigner returns receipts without valid signatures, unless failCall or
+// mockSigner returns receipts without valid proofs, unless failCall or
 // failRequest returns a code.
 type mockSigner struct {
 	origin      string
+	maxRows     int // 0 means no limit
 	failCall    func(callNumber int) client.Code
 	failRequest func(request *client.Request, attempt int) client.Code
 
@@ -37,6 +39,9 @@ func (s *mockSigner) SignBatch(_ context.Context, requests []client.Request) ([]
 	if s.callCount++; s.failCall != nil && s.failCall(s.callCount) != "" {
 		return nil, &client.Error{Code: s.failCall(s.callCount)}
 	}
+	if s.maxRows > 0 && len(requests) > s.maxRows {
+		return nil, &client.Error{Code: client.CodeTooLarge}
+	}
 	if s.attempts == nil {
 		s.attempts = map[string]int{}
 	}
@@ -49,12 +54,25 @@ func (s *mockSigner) SignBatch(_ context.Context, requests []client.Request) ([]
 				continue
 			}
 		}
-		results[i].Receipt = &receipt.Receipt{
-			RequestID: request.RequestID, KeyID: request.KeyID, Message: request.Message,
-			Salt: make([]byte, 16), Signature: make([]byte, 64), Entry: []byte{1}, Proof: receipt.Proof{Checkpoint: []byte("log" + s.origin + "\n1\n")},
-		}
+		results[i].Receipt = s.createReceipt(request)
 	}
 	return results, nil
+}
+
+func (s *mockSigner) GetReceipt(_ context.Context, requestID string) (*receipt.Receipt, error) {
+	return s.createReceipt(client.Request{RequestID: requestID}), nil
+}
+
+var mockKey = protocoltest.DeriveKey("payout")
+
+func (s *mockSigner) createReceipt(request client.Request) *receipt.Receipt {
+	salt := make([]byte, receipt.SaltSize)
+	entry := receipt.RequestEntry{PublicKey: [32]byte(mockKey[32:]), Commitment: receipt.ComputeCommitment(salt, request.Message),
+		KeyID: []byte(request.KeyID), RequestID: []byte(request.RequestID), SubmitterID: []byte("s")}
+	return &receipt.Receipt{
+		RequestID: request.RequestID, KeyID: request.KeyID, Message: request.Message, Salt: salt,
+		Signature: ed25519.Sign(mockKey, request.Message), Entry: entry.Append(nil), Proof: receipt.Proof{Checkpoint: []byte("log" + s.origin + "\n1\n")},
+	}
 }
 
 func failRequests(code client.Code, ids ...string) *mockSigner {
@@ -162,7 +180,7 @@ func TestRerunsOnlyAddReceipts(t *testing.T) {
 
 	f.RetryTimeout = time.Nanosecond
 	err := f.signFile(failRequests(client.CodeUnavailable, "2", "3"))
-	if incomplete, ok := errors.AsType[*IncompleteError](err); !ok || incomplete.SignedCount != 2 || incomplete.UnknownCount != 2 {
+	if incomplete, ok := errors.AsType[*IncompleteError](err); !ok || incomplete.Outcome != (Outcome{SignedCount: 1, AlreadySignedCount: 2, UnknownCount: 1}) {
 		t.Fatalf("error is %v", err)
 	}
 	f.checkReceiptIDs("0 1 3")
@@ -196,11 +214,12 @@ func TestInterruptionKeepsReceivedReceipts(t *testing.T) {
 
 func TestOutputWithOtherContentIsNotReplaced(t *testing.T) {
 	for expected, change := range map[string]func(*fixture, *mockSigner){
-		"not in the payout file": func(f *fixture, _ *mockSigner) { f.writeFile(f.InputPath, header+"0,key-0,1,EUR,A,\n") },
-		"conflicts with":         func(f *fixture, _ *mockSigner) { f.writeFile(f.InputPath, header+"0,key-0,2,EUR,A,\n") },
-		"is not a receipt":       func(f *fixture, _ *mockSigner) { f.writeFile(f.OutputPath, "notes\n") },
-		"is the input file":      func(f *fixture, _ *mockSigner) { f.OutputPath = f.InputPath },
-		"but the gateway serves": func(_ *fixture, signer *mockSigner) { signer.origin = "-other" },
+		"not in the payout file":  func(f *fixture, _ *mockSigner) { f.writeFile(f.InputPath, header+"0,key-0,1,EUR,A,\n") },
+		`same beneficiary as "x"`: func(f *fixture, _ *mockSigner) { f.writeFile(f.InputPath, header+"x,key-0,1,EUR,A,\n") },
+		"conflicts with":          func(f *fixture, _ *mockSigner) { f.writeFile(f.InputPath, header+"0,key-0,2,EUR,A,\n") },
+		"is not a receipt":        func(f *fixture, _ *mockSigner) { f.writeFile(f.OutputPath, "notes\n") },
+		"is the input file":       func(f *fixture, _ *mockSigner) { f.OutputPath = f.InputPath },
+		"but the gateway serves":  func(_ *fixture, signer *mockSigner) { signer.origin = "-other" },
 	} {
 		f, signer := newFixture(t, 2), new(mockSigner)
 		if err := f.signFile(signer); err != nil {

@@ -1,11 +1,13 @@
 package payout
 
 import (
-	"cmp"
+	"bytes"
 	"fmt"
 	"math/big"
 	"slices"
 	"strings"
+
+	"github.com/purlane/custody/receipt"
 )
 
 // Summary describes a valid payout file.
@@ -18,24 +20,29 @@ type Summary struct {
 	Totals []Total
 	// IgnoredColumns names columns that are not part of the messages.
 	IgnoredColumns []string
+	// Outcome is set by SignFile.
+	Outcome Outcome
 }
 
 // Total is the number and the sum of the payouts in one currency.
 type Total struct {
-	Currency   string
+	Currency   receipt.Currency
 	Count      int
 	MinorUnits *big.Int
 }
 
-func (s *Summary) addPayout(p *payout) {
-	code := p.values[fieldCurrency]
-	position, found := slices.BinarySearchFunc(s.Totals, code, func(total Total, code string) int { return cmp.Compare(total.Currency, code) })
+func (s *Summary) findTotal(currency receipt.Currency) (index int, found bool) {
+	return slices.BinarySearchFunc(s.Totals, currency, func(total Total, currency receipt.Currency) int { return bytes.Compare(total.Currency[:], currency[:]) })
+}
+
+func (s *Summary) addAmount(amount receipt.Amount) {
+	index, found := s.findTotal(amount.Currency)
 	if !found {
-		s.Totals = slices.Insert(s.Totals, position, Total{Currency: code, MinorUnits: new(big.Int)})
+		s.Totals = slices.Insert(s.Totals, index, Total{Currency: amount.Currency, MinorUnits: new(big.Int)})
 	}
-	total := &s.Totals[position]
+	total := &s.Totals[index]
 	total.Count++
-	total.MinorUnits.Add(total.MinorUnits, big.NewInt(p.minorUnits))
+	total.MinorUnits.Add(total.MinorUnits, new(big.Int).SetUint64(amount.MinorUnits))
 }
 
 // String returns a table of the count and sum per currency, and any notes.
@@ -43,7 +50,7 @@ func (s *Summary) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%-8s %9s %20s\n", "Currency", "Payouts", "Sum")
 	for _, total := range s.Totals {
-		fmt.Fprintf(&text, "%-8s %9d %20s\n", total.Currency, total.Count, formatAmount(total.MinorUnits.String(), total.Currency))
+		fmt.Fprintf(&text, "%-8s %9d %20s\n", total.Currency, total.Count, total.Currency.FormatSum(total.MinorUnits))
 	}
 	if s.RepeatedRowCount > 0 {
 		fmt.Fprintf(&text, "Rows that repeat an earlier row, and are counted once: %d\n", s.RepeatedRowCount)

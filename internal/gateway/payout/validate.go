@@ -9,6 +9,7 @@ import (
 	"os"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/receipt"
 )
 
 // MaxRows bounds the memory for detecting repeated request IDs, which is the only
@@ -26,26 +27,26 @@ type validator struct {
 
 // validateFile adds all rows of the file at path to rows, or returns an error
 // that lists the invalid ones.
-func validateFile(ctx context.Context, path string, separator DecimalSeparator, rows *spool) (*Summary, error) {
+func validateFile(ctx context.Context, path string, options ReadOptions, rows *spool) (*Summary, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	summary, err := validateRows(ctx, file, separator, rows)
+	summary, err := validateRows(ctx, file, options, rows)
 	if err != nil {
 		return nil, fmt.Errorf("validation of %s failed, and nothing was signed:\n%w", path, err)
 	}
 	return summary, nil
 }
 
-func validateRows(ctx context.Context, input io.Reader, separator DecimalSeparator, rows *spool) (*Summary, error) {
+func validateRows(ctx context.Context, input io.Reader, options ReadOptions, rows *spool) (*Summary, error) {
 	reader, err := newRowReader(input)
 	if err != nil {
 		return nil, err
 	}
 	v := validator{layout: reader.getLayout(), rows: rows}
-	v.amounts = amountParser{separator: separator, isPointDefault: v.layout.isStandard}
+	v.amounts = amountParser{separator: options.DecimalSeparator, isPointDefault: v.layout.isStandard}
 	for err == nil {
 		var next row
 		next, err = reader.readRow()
@@ -65,7 +66,7 @@ func validateRows(ctx context.Context, input io.Reader, separator DecimalSeparat
 		return nil, errors.New("file has no payout rows")
 	}
 	v.summary.IgnoredColumns = v.layout.ignoredColumns
-	return &v.summary, nil
+	return &v.summary, options.checkControlTotals(&v.summary)
 }
 
 // validateRow returns an error only if validation cannot continue.
@@ -74,6 +75,9 @@ func (v *validator) validateRow(next row) error {
 		return fmt.Errorf("file has more than %d rows; split it", MaxRows)
 	}
 	parsed, errs := parsePayout(next.values, &v.amounts)
+	if _, isIBAN := receipt.NormalizeIBAN(parsed.Account); v.layout.requiresIBAN && parsed.Account != "" && !isIBAN {
+		errs[fieldAccount] = fmt.Errorf("%.64q is not an IBAN; name the column account if it holds other account numbers", parsed.Account)
+	}
 	if errs != ([fieldCount]error{}) {
 		for f, err := range errs {
 			if err != nil {
@@ -82,11 +86,17 @@ func (v *validator) validateRow(next row) error {
 		}
 		return nil
 	}
-	request := parsed.buildRequest()
+	message, err := parsed.BuildMessage()
+	if err != nil {
+		return &RowError{Line: next.line, Cause: err}
+	}
+	request := client.Request{RequestID: parsed.RequestID, KeyID: parsed.KeyID, Message: message}
 	if len(request.Message) > client.MaxMessageSize {
 		longest := fieldReference
-		if len(parsed.values[fieldBeneficiary]) > len(parsed.values[longest]) {
-			longest = fieldBeneficiary
+		for f := range fieldCount {
+			if len(next.values[f]) > len(next.values[longest]) {
+				longest = f
+			}
 		}
 		v.problems.addError(v.layout.newFieldError(next.line, longest, fmt.Errorf("message would have %d bytes, the limit is %d", len(request.Message), client.MaxMessageSize)))
 		return nil
@@ -96,7 +106,7 @@ func (v *validator) validateRow(next row) error {
 	case err != nil:
 		return err
 	case earlier == nil:
-		v.summary.addPayout(&parsed)
+		v.summary.addAmount(parsed.Amount)
 	case earlier.hasContent(request.KeyID, request.Message):
 		v.summary.RepeatedRowCount++
 	default:
@@ -107,13 +117,13 @@ func (v *validator) validateRow(next row) error {
 
 // PrintMessages validates the payout file at path, then writes the message of
 // each row to output, one a line. It signs nothing.
-func PrintMessages(ctx context.Context, path string, separator DecimalSeparator, output io.Writer) (*Summary, error) {
+func PrintMessages(ctx context.Context, path string, options ReadOptions, output io.Writer) (*Summary, error) {
 	rows, err := newSpool("")
 	if err != nil {
 		return nil, err
 	}
 	defer rows.file.Close()
-	summary, err := validateFile(ctx, path, separator, rows)
+	summary, err := validateFile(ctx, path, options, rows)
 	if err != nil {
 		return nil, err
 	}

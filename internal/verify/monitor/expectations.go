@@ -58,22 +58,18 @@ func (e *expectations) reloadFiles(ctx context.Context, listedSize uint64) error
 		return err
 	}
 	return e.receipts.reloadFile(func(input io.Reader, requestIDs map[string]struct{}) error {
-		var firstFailure error
-		err := receiptfile.VerifyLines(ctx, receipt.NewVerifier(e.policy), input, func(line *receiptfile.Line) {
+		return receiptfile.VerifyLines(ctx, receipt.NewVerifier(e.policy), input, func(line *receiptfile.Line) error {
 			switch {
-			case line.Err != nil && firstFailure == nil:
-				firstFailure = fmt.Errorf("line %d: %w", line.Number, line.Err)
+			case line.Err != nil:
+				return fmt.Errorf("line %d: %w", line.Number, line.Err)
 			case line.Err == nil && line.Receipt.KeyID == e.keyID:
 				requestIDs[line.Receipt.RequestID] = struct{}{}
 				if line.Receipt.Proof.Index >= listedSize {
 					e.unlistedReceipts[line.Receipt.Proof.Index] = line.Receipt.RequestID
 				}
 			}
+			return nil
 		})
-		if err != nil {
-			return err
-		}
-		return firstFailure
 	})
 }
 

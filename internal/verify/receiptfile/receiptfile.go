@@ -1,14 +1,15 @@
-// Package receiptfile verifies files of receipts in JSON Lines format.
+// Package receiptfile verifies files of receipts and cancellations in JSON Lines format.
 package receiptfile
 
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"os"
+	"regexp"
 	"runtime"
 
 	"golang.org/x/text/encoding/unicode"
@@ -46,10 +47,11 @@ func ScanLines(input io.Reader, visit func(lineNumber int, line []byte) error) e
 // Line is the outcome for one line of the input.
 type Line struct {
 	Number int
-	// Receipt is authentic only if Err is nil.
-	Receipt receipt.Receipt
-	Err     error
-	text    []byte
+	// If Err is nil, then Cancellation is authentic or, if that is nil, Receipt is.
+	Receipt      receipt.Receipt
+	Cancellation *receipt.Cancellation
+	Err          error
+	text         []byte
 }
 
 type batch struct {
@@ -58,26 +60,55 @@ type batch struct {
 	done      chan struct{}
 }
 
+// resultSyntax matches a response of POST /v1/cancel.
+var resultSyntax = regexp.MustCompile(`^\{\s*"(?:cancellation|receipt)"\s*:(.*)\}$`)
+
+// parseText sets Receipt or Cancellation.
+func (l *Line) parseText() error {
+	err := l.Receipt.UnmarshalJSON(l.text)
+	if err == nil {
+		return nil
+	}
+	text := l.text
+	if match := resultSyntax.FindSubmatch(text); match != nil {
+		text, err = match[1], l.Receipt.UnmarshalJSON(match[1])
+	}
+	if cancellation := new(receipt.Cancellation); cancellation.UnmarshalJSON(text) == nil {
+		l.Cancellation = cancellation
+		return nil
+	}
+	return err
+}
+
 func (b *batch) verifyLines(verifier *receipt.Verifier) {
 	defer close(b.done)
+	var lines []*Line
+	var receipts []*receipt.Receipt
 	for i := range b.lines {
 		line := &b.lines[i]
-		if line.Err = line.Receipt.UnmarshalJSON(line.text); line.Err == nil {
-			line.Err = verifier.Verify(&line.Receipt)
+		if line.Err = line.parseText(); line.Cancellation != nil {
+			line.Err = verifier.VerifyCancellation(line.Cancellation)
+		} else if line.Err == nil {
+			lines, receipts = append(lines, line), append(receipts, &line.Receipt)
 		}
+	}
+	for i, err := range verifier.VerifyBatch(receipts) {
+		lines[i].Err = err
 	}
 }
 
 // VerifyLines verifies the receipts of input on all cores, in bounded memory,
-// and calls visit for each in input order. It returns only errors of reading.
-func VerifyLines(ctx context.Context, verifier *receipt.Verifier, input io.Reader, visit func(*Line)) error {
+// and calls visit for each in input order. It returns only errors of reading and
+// of visit.
+func VerifyLines(ctx context.Context, verifier *receipt.Verifier, input io.Reader, visit func(*Line) error) error {
 	// lineOverhead bounds the number of short lines in a batch.
 	const lineOverhead = 512
 	var running []*batch
+	var visitErr error
 	finishOldest := func() {
 		<-running[0].done
-		for i := range running[0].lines {
-			visit(&running[0].lines[i])
+		for i := 0; i < len(running[0].lines) && visitErr == nil; i++ {
+			visitErr = visit(&running[0].lines[i])
 		}
 		running[0], running = nil, running[1:]
 	}
@@ -95,39 +126,10 @@ func VerifyLines(ctx context.Context, verifier *receipt.Verifier, input io.Reade
 		if current.byteCount += len(text) + lineOverhead; current.byteCount >= batchSize {
 			startCurrent()
 		}
-		return ctx.Err()
+		return cmp.Or(visitErr, ctx.Err())
 	})
 	for startCurrent(); len(running) > 0; {
 		finishOldest()
 	}
-	return err
-}
-
-// VerifyFile verifies the receipts in the file at path, and writes one line to
-// failures for each invalid one. The error is nil only if the file has at least
-// one receipt and all are valid.
-func VerifyFile(ctx context.Context, policy *receipt.Policy, path string, failures io.Writer) (validCount int, err error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return 0, err
-	}
-	defer file.Close()
-	invalidCount := 0
-	err = VerifyLines(ctx, receipt.NewVerifier(policy), file, func(line *Line) {
-		if line.Err == nil {
-			validCount++
-			return
-		}
-		invalidCount++
-		fmt.Fprintf(failures, "%s: line %d: %v\n", path, line.Number, line.Err)
-	})
-	switch {
-	case err != nil:
-		return validCount, fmt.Errorf("%s: %w", path, err)
-	case invalidCount > 0:
-		return validCount, fmt.Errorf("%s: %d of %d receipts are invalid", path, invalidCount, invalidCount+validCount)
-	case validCount == 0:
-		return 0, fmt.Errorf("%s contains no receipt", path)
-	}
-	return validCount, nil
+	return cmp.Or(err, visitErr)
 }

@@ -39,7 +39,8 @@ func TestVerifyFile(t *testing.T) {
 			t.Fatal(err)
 		}
 		var failures strings.Builder
-		validCount, err := VerifyFile(t.Context(), cluster.Policy, path, &failures)
+		counts, err := VerifyFile(t.Context(), cluster.Policy, path, Options{Failures: &failures})
+		validCount := counts.ReceiptCount
 		if validCount != test.validCount || (err == nil) != (test.expectedError == "") || !strings.Contains(fmt.Sprint(err), test.expectedError) {
 			t.Errorf("%s: got %d valid receipts and error %v, expected %d and %q", name, validCount, err, test.validCount, test.expectedError)
 		}

@@ -108,8 +108,13 @@ func (l *Log) AddEntries(entries ...[]byte) {
 // AddRequest appends a valid request, altered by edits, and returns its index.
 // Its message is "pay " and requestID.
 func (l *Log) AddRequest(keyID, requestID string, edits ...func(*receipt.RequestEntry)) uint64 {
+	return l.AddMessage(keyID, requestID, []byte("pay "+requestID), edits...)
+}
+
+// AddMessage is AddRequest with any message.
+func (l *Log) AddMessage(keyID, requestID string, message []byte, edits ...func(*receipt.RequestEntry)) uint64 {
 	key, index, offset := l.Keys[keyID], l.GetSize(), len(l.envelope)
-	l.envelope = fmt.Appendf(l.envelope, "%016dpay %s", index, requestID)
+	l.envelope = fmt.Appendf(l.envelope, "%016d%s", index, message)
 	entry := receipt.RequestEntry{
 		TimestampMS: TimestampMS, PreviousIndex: key.HeadIndex, PublicKey: key.PublicKey,
 		Commitment: receipt.ComputeCommitment(nil, l.envelope[offset:]),

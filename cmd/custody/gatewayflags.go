@@ -1,0 +1,57 @@
+package main
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+
+	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/gateway/gatewayclient"
+	"github.com/purlane/custody/receipt"
+)
+
+// gatewayFlags are the options of the commands that call a gateway.
+type gatewayFlags struct {
+	Gateway   string `help:"Base URL of the gateway: https, or http on this machine." placeholder:"URL"`
+	TokenFile string `help:"File with the gateway's bearer token." placeholder:"FILE"`
+	Policy    string `help:"Trust policy to verify each answer against, rather than trust the gateway." placeholder:"FILE"`
+	CAFile    string `name:"ca-file" help:"PEM certificates to trust for an https gateway, instead of the system's." placeholder:"FILE"`
+}
+
+func (f *gatewayFlags) createClient() (*gatewayclient.Client, error) {
+	if f.Gateway == "" || f.TokenFile == "" {
+		return nil, errors.New("--gateway and --token-file are required")
+	}
+	if err := gatewayclient.CheckURL(f.Gateway); err != nil {
+		return nil, err
+	}
+	token, err := config.LoadToken(f.TokenFile)
+	if err != nil {
+		return nil, err
+	}
+	if f.CAFile == "" {
+		return gatewayclient.New(f.Gateway, token), nil
+	}
+	certificates, err := config.ReadFile(f.CAFile)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(certificates) {
+		return nil, fmt.Errorf("%s has no PEM certificate", f.CAFile)
+	}
+	return gatewayclient.NewWithTLS(f.Gateway, token, &tls.Config{RootCAs: roots}), nil
+}
+
+// loadVerifier returns nil without --policy.
+func (f *gatewayFlags) loadVerifier() (*receipt.Verifier, error) {
+	if f.Policy == "" {
+		return nil, nil
+	}
+	policy, err := receipt.LoadPolicy(f.Policy)
+	if err != nil {
+		return nil, err
+	}
+	return receipt.NewVerifier(policy), nil
+}

@@ -1,0 +1,194 @@
+// Verifies custody receipts and cancellations offline. It needs only WebCrypto with
+// Ed25519, so it runs in Node 20 and in a browser's secure context.
+//
+// It supports the policy that a cluster generates: one log and one group.
+// docs/reference/formats.md describes each step.
+
+function check(condition, message) {
+  if (!condition) throw new Error(message);
+}
+
+const encodeText = (text) => new TextEncoder().encode(text);
+const decodeLatin1 = (bytes) => Array.from(bytes, (byte) => String.fromCharCode(byte)).join("");
+const encodeHex = (bytes) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+const areEqual = (left, right) => left.length === right.length && left.every((byte, i) => byte === right[i]);
+const readUint64 = (bytes, offset) => new DataView(bytes.buffer, bytes.byteOffset, bytes.length).getBigUint64(offset);
+
+function decodeBase64(text) {
+  const binary = atob(text);
+  check(btoa(binary) === text, "base64 is not canonical");
+  return Uint8Array.from(binary, (character) => character.charCodeAt(0));
+}
+
+async function computeHash(...parts) {
+  return new Uint8Array(await crypto.subtle.digest("SHA-256", Uint8Array.from(parts.flatMap((part) => [...part]))));
+}
+
+async function verifySignature(publicKey, message, signature) {
+  const key = await crypto.subtle.importKey("raw", publicKey, "Ed25519", false, ["verify"]);
+  return crypto.subtle.verify("Ed25519", key, signature, message);
+}
+
+async function parseKey(text, expectedType) {
+  const [, name, id, encoded] = text.match(/^([^+]+)\+([0-9a-f]{8})\+(.+)$/) ?? [];
+  const material = decodeBase64(encoded ?? "");
+  check(material.length === 33 && material[0] === expectedType, `key ${text} is not of type ${expectedType}`);
+  check(encodeHex(await computeHash(encodeText(`${name}\n`), material)).startsWith(id), `key ${name} has a wrong ID`);
+  return { name, id, publicKey: material.subarray(1) };
+}
+
+// Parses the text of policy.txt.
+export async function parsePolicy(text) {
+  const lines = text.split("\n").map((line) => line.trim().split(/[ \t]+/));
+  const findLines = (keyword) => lines.filter((fields) => fields[0] === keyword);
+  const [logs, groups, quorums] = ["log", "group", "quorum"].map(findLines);
+  check(logs.length === 1 && groups.length === 1 && quorums.length === 1 && quorums[0][1] === groups[0][1],
+    "expected one log and one group, which is the quorum");
+  const [, , threshold, ...members] = groups[0];
+  check(/^[1-9]\d*$/.test(threshold), "expected a numeric threshold");
+  const witnesses = await Promise.all(findLines("witness").filter(([, name]) => members.includes(name)).map(([, , key]) => parseKey(key, 4)));
+  return { log: await parseKey(logs[0][1], 1), witnesses, threshold: Number(threshold), verifiedNotes: new Map() };
+}
+
+const maxVerifiedNotes = 256;
+
+// Returns {size, root, cosignerCount} if the signed note satisfies the policy.
+export async function verifyCheckpoint(policy, note) {
+  if (policy.verifiedNotes.has(note)) return policy.verifiedNotes.get(note);
+  const match = note.match(/^(([^\n]+)\n(0|[1-9]\d*)\n(\S{44})\n)\n((?:— \S+ \S+\n)+)$/);
+  check(match, "checkpoint is malformed");
+  const [, body, origin, size, root, signatureLines] = match;
+  check(origin === policy.log.name, "checkpoint has another origin");
+  let hasLogSignature = false;
+  const cosigners = new Set();
+  for (const [, name, encoded] of signatureLines.matchAll(/— (\S+) (\S+)\n/g)) {
+    const payload = decodeBase64(encoded);
+    const key = [policy.log, ...policy.witnesses].find((key) => key.name === name && key.id === encodeHex(payload.subarray(0, 4)));
+    if (key === policy.log) {
+      check(await verifySignature(key.publicKey, encodeText(body), payload.subarray(4)), "signature of the log key is invalid");
+      hasLogSignature = true;
+    } else if (key) {
+      const timestamp = readUint64(payload, 4);
+      const message = encodeText(`cosignature/v1\ntime ${timestamp}\n${body}`);
+      check(timestamp < 2n ** 63n && await verifySignature(key.publicKey, message, payload.subarray(12)), `cosignature of ${name} is invalid`);
+      cosigners.add(encodeHex(key.publicKey));
+    }
+  }
+  check(hasLogSignature, "checkpoint has no signature of the log key");
+  check(cosigners.size >= policy.threshold, `checkpoint has ${cosigners.size} cosigners, expected ${policy.threshold}`);
+  const checkpoint = { size: BigInt(size), root: decodeBase64(root), cosignerCount: cosigners.size };
+  if (policy.verifiedNotes.size >= maxVerifiedNotes) policy.verifiedNotes.clear();
+  policy.verifiedNotes.set(note, checkpoint);
+  return checkpoint;
+}
+
+async function verifyInclusion(entry, index, path, { size, root }) {
+  check(index < size, "index is outside the tree");
+  let node = await computeHash([0], entry);
+  for (let lastIndex = size - 1n; lastIndex > 0n; index >>= 1n, lastIndex >>= 1n) {
+    // The last node of a level has no sibling if its index is even.
+    if (index % 2n === 0n && index === lastIndex) continue;
+    check(path.length > 0, "inclusion proof is too short");
+    node = await (index % 2n === 1n ? computeHash([1], path.shift(), node) : computeHash([1], node, path.shift()));
+  }
+  check(path.length === 0 && areEqual(node, root), "inclusion proof does not match the checkpoint");
+}
+
+async function verifyProof(policy, entry, proof) {
+  const match = proof.match(/^c2sp\.org\/tlog-proof@v1\n(?:extra \S*\n)?index (0|[1-9]\d*)\n((?:\S{43}=\n)*)\n(.*)$/s);
+  check(match, "proof is malformed");
+  const [, index, hashLines, note] = match;
+  const checkpoint = await verifyCheckpoint(policy, note);
+  await verifyInclusion(entry, BigInt(index), hashLines.split("\n").slice(0, -1).map(decodeBase64), checkpoint);
+  return { index: BigInt(index), checkpoint };
+}
+
+// Reads the fields that request and cancellation entries share. The IDs start at offset.
+function parseEntry(entry, expectedType, offset) {
+  check(entry[0] === expectedType, `entry has type ${entry[0]}, expected ${expectedType}`);
+  const readID = () => decodeLatin1(entry.subarray(offset + 1, (offset += 1 + entry[offset])));
+  const [keyID, requestID, submitterID] = [readID(), readID(), readID()];
+  check(offset === entry.length, "entry has a wrong length");
+  return { loggedAt: new Date(Number(readUint64(entry, 1))), keyID, requestID, submitterID };
+}
+
+// Matches text in either letter case, with any character escaped.
+const buildLenientPattern = (text) => Array.from(text, (character) => {
+  const codes = [character, character.toUpperCase()].map((variant) => variant.charCodeAt(0).toString(16));
+  return String.raw`(?:${character === "u" ? "" : "\\\\?"}${character}|\\(?:u00|x)(?:${codes.join("|")}))`;
+}).join("");
+
+// Matches if a JSON parser, however lenient, could find a payout's type in the visible ASCII of a message.
+const payoutTypeSyntax = new RegExp(
+  String.raw`${buildLenientPattern("type")}(?:[:=>]*["']["':=>]*|["':=>]*(?=[/#]|\\[^"]).*)${buildLenientPattern("custody/payout/")}`, "i");
+
+const optionalMembers = ["account", "executing_bank", "pay_by"];
+const payoutMembers = [...optionalMembers, "amount", "beneficiary", "currency", "key_id", "reference", "request_id", "type"].sort();
+
+// The table is part of the message format, and does not follow changes of ISO 4217.
+function getDecimals(currency) {
+  if (/BIF|CLP|DJF|GNF|ISK|JPY|KMF|KRW|PYG|RWF|UGX|UYI|VND|VUV|XAF|XOF|XPF/.test(currency)) return 0;
+  if (/BHD|IQD|JOD|KWD|LYD|OMR|TND/.test(currency)) return 3;
+  return /CLF|UYW/.test(currency) ? 4 : 2;
+}
+
+function checkAccount(account) {
+  const iban = account.replace(/[ .-]/g, "");
+  if (!/^[A-Z]{2}\d{2}[A-Z\d]{11,30}$/i.test(iban)) return;
+  check(account === iban.toUpperCase(), "payout has an IBAN with separators or lower case");
+  const number = BigInt(Array.from(iban.slice(4) + iban.slice(0, 4), (character) => parseInt(character, 36)).join(""));
+  check(number % 97n === 1n && !/^..(00|01|99)/.test(iban), "payout has an IBAN with wrong check digits");
+}
+
+// Returns the members of a canonical payout message, or null for an opaque message.
+function parsePayout(message) {
+  if (!payoutTypeSyntax.test(decodeLatin1(message).replace(/[^!-~]/g, ""))) return null;
+  const text = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(message);
+  const payout = JSON.parse(text);
+  check(JSON.stringify(payout, payoutMembers) === text, "payout message is not canonical");
+  for (const name of payoutMembers.filter((name) => payout[name] !== undefined || !optionalMembers.includes(name))) {
+    const value = payout[name];
+    check(typeof value === "string" && (value !== "" || name === "reference"), `payout has no ${name}`);
+    check(!/[\0-\x08\x0b-\x1f\x7f-\x9f\ufffd\p{Surrogate}]|^\p{White_Space}|\p{White_Space}$/u.test(value), `payout's ${name} is not canonical text`);
+  }
+  check(payout.type === `custody/payout/v${optionalMembers.some((name) => name in payout) ? 2 : 1}`, "payout has a wrong type");
+  check(/^[A-Z]{3}$/.test(payout.currency), "payout has an invalid currency");
+  const [, integer, fraction = ""] = payout.amount.match(/^(0|[1-9]\d*)(?:\.(\d+))?$/) ?? [];
+  check(integer && fraction.length === getDecimals(payout.currency) && /^0*[1-9]\d{0,17}$/.test(integer + fraction), "payout has an invalid amount");
+  check(!payout.pay_by || (/^\d{4}-\d\d-\d\d$/.test(payout.pay_by) && new Date(payout.pay_by).toJSON()?.startsWith(payout.pay_by)), "payout has an invalid pay_by date");
+  checkAccount(payout.account ?? "");
+  return payout;
+}
+
+// Parses an object of strings, alone or inside a response of POST /v1/cancel. It refuses a
+// repeated name, which would show one value to this parser and another to the next.
+function parseFields(line) {
+  const text = line.trim().match(/^\{\s*"(?:cancellation|receipt)"\s*:(.*)\}$/s)?.[1] ?? line.trim();
+  const fields = JSON.parse(text);
+  const values = Object.values(fields ?? {});
+  check(values.every((value) => typeof value === "string") && text.match(/"(?:[^"\\]|\\.)*"/g)?.length === 2 * values.length,
+    "expected an object of strings without a repeated name");
+  return fields;
+}
+
+// Verifies the JSON text of a receipt or a cancellation, or throws an Error. It returns
+// {kind, requestID, keyID, submitterID, loggedAt, index, checkpoint, payout}, where kind is
+// "receipt" or "cancellation", and payout is null unless a payout message was signed.
+export async function verifyLine(policy, line) {
+  const fields = parseFields(line);
+  const names = Object.keys(fields).sort().join();
+  const isCancellation = names === "entry,proof,request_id";
+  check(isCancellation || names === "entry,key_id,message,proof,request_id,salt,signature", "expected the fields of a receipt or a cancellation");
+  const entry = decodeBase64(fields.entry);
+  const logged = { ...await verifyProof(policy, entry, fields.proof), ...(isCancellation ? parseEntry(entry, 6, 9) : parseEntry(entry, 1, 81)) };
+  check(logged.requestID === fields.request_id, "request_id differs from the entry's");
+  if (isCancellation) return { kind: "cancellation", ...logged, payout: null };
+
+  const [message, salt, signature] = [fields.message, fields.salt, fields.signature].map(decodeBase64);
+  check(logged.keyID === fields.key_id, "key_id differs from the entry's");
+  check(salt.length === 16 && areEqual(await computeHash(salt, message), entry.subarray(49, 81)), "commitment does not match");
+  check(await verifySignature(entry.subarray(17, 49), message, signature), "signature is invalid");
+  const payout = parsePayout(message);
+  check(!payout || (payout.request_id === logged.requestID && payout.key_id === logged.keyID), "payout names another request_id or key_id than its entry");
+  return { kind: "receipt", ...logged, payout };
+}

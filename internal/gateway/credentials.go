@@ -1,0 +1,53 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/purlane/custody/internal/config"
+)
+
+// certificateStore holds the certificate for new TLS connections.
+type certificateStore struct {
+	configuration *config.Gateway
+	current       atomic.Pointer[tls.Certificate]
+}
+
+// loadCertificate does nothing if the configuration names no certificate.
+func (s *certificateStore) loadCertificate() error {
+	if s.configuration.TLSCertificateFile == "" {
+		return nil
+	}
+	certificate, err := tls.LoadX509KeyPair(s.configuration.TLSCertificateFile, s.configuration.TLSKeyFile)
+	if err != nil {
+		return fmt.Errorf("load tls_certificate_file and tls_key_file: %w", err)
+	}
+	s.current.Store(&certificate)
+	return nil
+}
+
+// buildTLSConfig returns nil if no certificate is loaded.
+func (s *certificateStore) buildTLSConfig() *tls.Config {
+	if s.current.Load() == nil {
+		return nil
+	}
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS12,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.current.Load(), nil },
+	}
+}
+
+// reloadCredentials replaces both the certificate and the token or, after an
+// error, neither. Connections and calls in progress continue.
+func reloadCredentials(certificates *certificateStore, handler *Handler) error {
+	token, err := config.LoadPrivateToken(certificates.configuration.TokenFile)
+	if err != nil {
+		return fmt.Errorf("token_file: %w", err)
+	}
+	if err := certificates.loadCertificate(); err != nil {
+		return err
+	}
+	handler.setToken(token)
+	return nil
+}

@@ -1,0 +1,64 @@
+package payout
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/purlane/custody/client"
+)
+
+// Outcome counts each row of a run exactly once.
+type Outcome struct {
+	// SignedCount counts the receipts that this run received, and
+	// AlreadySignedCount those that it found in the output file.
+	SignedCount, AlreadySignedCount int
+	RefusedCount                    int
+	// UnknownCount counts the rows that this run may have logged, and UnsentCount
+	// those that it sent to no party.
+	UnknownCount, UnsentCount int
+}
+
+func (o *Outcome) countReceipts() int { return o.SignedCount + o.AlreadySignedCount }
+
+func (o *Outcome) countRow(row *batchRow) {
+	// Any other refusal leaves an earlier call for the row able to log it.
+	isPermanent := row.refusal != nil && (row.refusal.Code == client.CodeCancelled || row.refusal.Code == client.CodeRequestIDConflict)
+	switch {
+	case row.isAlreadySigned:
+		o.AlreadySignedCount++
+	case row.receipt != nil:
+		o.SignedCount++
+	case row.mayBeLogged && !isPermanent:
+		o.UnknownCount++
+	case row.refusal != nil:
+		o.RefusedCount++
+	default:
+		o.UnsentCount++
+	}
+}
+
+func (o Outcome) String() string {
+	return fmt.Sprintf("%d signed, %d already signed, %d refused, %d unknown, %d unsent", o.SignedCount, o.AlreadySignedCount, o.RefusedCount, o.UnknownCount, o.UnsentCount)
+}
+
+// IncompleteError means that some rows got no receipt. Signing the same file
+// again is safe.
+type IncompleteError struct {
+	Outcome
+	// Refusals lists the rows whose last answer was a refusal.
+	Refusals RowErrors
+	// Cause says why the run stopped early, if it did.
+	Cause error
+}
+
+func (e *IncompleteError) Error() string {
+	text := "not every row has a receipt: " + e.String()
+	if e.UnknownCount+e.UnsentCount > 0 {
+		text += "\nunknown rows may be signed: run the same command again to complete the file"
+	}
+	text += "\ngive a row a new request_id only after `custody cancel` has returned a cancellation of the old one"
+	return errors.Join(errors.New(text), e.Refusals.getError(), e.Cause).Error()
+}
+
+// Unwrap returns Cause.
+func (e *IncompleteError) Unwrap() error { return e.Cause }

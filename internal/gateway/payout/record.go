@@ -1,0 +1,60 @@
+package payout
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"unicode"
+)
+
+var errQuote = errors.New(`extraneous or missing " in a quoted field; enclose the field in quotes and double each quote in it`)
+
+// splitRecord splits the CSV record that starts with line, and calls readNextLine
+// while a quoted field is open. After errQuote it returns the preceding cells.
+//
+// A quote inside an unquoted field is text. encoding/csv permits that only with
+// LazyQuotes, under which an unclosed quote consumes the following rows.
+func splitRecord(line string, separator rune, readNextLine func() (string, error)) (cells []string, err error) {
+	isPadding := func(r rune) bool { return r != separator && unicode.IsSpace(r) }
+	cells = make([]string, 0, fieldCount)
+	for hasCell, size := true, len(line); hasCell; {
+		rest, isQuoted := strings.CutPrefix(strings.TrimLeftFunc(line, isPadding), `"`)
+		if !isQuoted {
+			var cell string
+			cell, line, hasCell = strings.Cut(rest, string(separator))
+			cells = append(cells, strings.TrimSpace(cell))
+			continue
+		}
+		var cell strings.Builder
+		for isOpen := true; isOpen; {
+			text, after, hasQuote := strings.Cut(rest, `"`)
+			cell.WriteString(text)
+			if hasQuote {
+				if rest, isOpen = strings.CutPrefix(after, `"`); isOpen {
+					cell.WriteByte('"')
+				}
+			} else if rest, err = readNextLine(); errors.Is(err, io.EOF) {
+				return cells, errQuote
+			} else if err != nil {
+				return nil, err
+			} else if size += len(rest); size > maxRowSize {
+				return nil, fmt.Errorf("row is longer than %d bytes, or has an unclosed quote", maxRowSize)
+			}
+		}
+		if line, hasCell = strings.CutPrefix(strings.TrimLeftFunc(rest, isPadding), string(separator)); !hasCell && line != "" {
+			return cells, errQuote
+		}
+		cells = append(cells, cell.String())
+	}
+	return cells, nil
+}
+
+// splitLine returns nil if line is not one valid record.
+func splitLine(line string, separator rune) []string {
+	cells, err := splitRecord(line, separator, func() (string, error) { return "", io.EOF })
+	if err != nil {
+		return nil
+	}
+	return cells
+}

@@ -1,0 +1,81 @@
+package clients
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/dev/devnet"
+	"github.com/purlane/custody/internal/gateway/gatewayclient"
+	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/cluster"
+)
+
+// testPayoutCommands follows docs/signing-payouts.md and docs/banks.md, through a
+// proxy whose body limit admits one request.
+func testPayoutCommands(t *testing.T, manifest *devnet.Manifest) {
+	directory, gateway := t.TempDir(), httputil.NewSingleHostReverseProxy(assert.RequireValue(url.Parse(manifest.Gateway.URL)))
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength > 500 {
+			http.Error(w, "too large", http.StatusRequestEntityTooLarge)
+			return
+		}
+		gateway.ServeHTTP(w, r)
+	}))
+	defer proxy.Close()
+	writeFile := func(name, content string) {
+		assert.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
+	}
+	runCommand := func(expectedCode int, expectedText, line string) string {
+		t.Helper()
+		command := cluster.NewCommand(t, append(strings.Fields(line), "--policy", manifest.PolicyFile)...)
+		if command.Directory = directory; strings.HasPrefix(line, "sign") || strings.HasPrefix(line, "cancel") {
+			command.Arguments = append(command.Arguments, "--gateway", proxy.URL+"/", "--token-file", manifest.Gateway.TokenFile)
+		}
+		result := command.Run(t)
+		if result.ExitCode != expectedCode || !strings.Contains(result.Stdout+result.Stderr, expectedText) {
+			t.Fatalf("%s: result is %+v, expected exit code %d and %q", line, result, expectedCode, expectedText)
+		}
+		return result.Stdout
+	}
+
+	const values = ",key-2,10.5,EUR,Example Ltd,,GB82 WEST 1234 5698 7654 32,BANKGB2L,2999-12-31\n"
+	writeFile("payouts.csv", "request_id,key_id,amount,currency,beneficiary,reference,IBAN,executing_bank,pay_by\nf-1"+values+"f-2"+values+"f-3"+values+"f-1"+values)
+	writeFile("cancellation.json", runCommand(0, "is cancelled", "cancel --key key-2 f-3"))
+	runCommand(0, "1 of 1 cancellations", "verify cancellation.json")
+	runCommand(1, "not a payout", "verify --payouts cancellation.json")
+
+	runCommand(1, "add up to 31.50", "sign --out receipts.jsonl --expect-total EUR=42.00 payouts.csv")
+	runCommand(1, "3 signed, 0 already signed, 1 refused, 0 unknown, 0 unsent", "sign --out receipts.jsonl --expect-count 3 --expect-total EUR=31.50 payouts.csv")
+	runCommand(1, "0 signed, 3 already signed, 1 refused", "sign --out receipts.jsonl payouts.csv")
+	runCommand(2, `"signature"`, "cancel --key key-2 f-1")
+
+	if output := runCommand(0, `"account":"GB82WEST12345698765432"`, "verify --bank BANKGB2L receipts.jsonl"); strings.Count(output, "\n") != 2 {
+		t.Fatalf("output is %q, expected 2 distinct payouts", output)
+	}
+	if output := runCommand(1, "executing_bank is", "verify --bank BANKDEFF receipts.jsonl"); output != "" {
+		t.Fatalf("output is %q, expected no payout for another bank", output)
+	}
+}
+
+func testTokenReload(t *testing.T, manifest *devnet.Manifest) {
+	const newToken = "a-token-after-the-reload"
+	oldToken := assert.RequireValue(os.ReadFile(manifest.Gateway.TokenFile))
+	assert.RequireNoError(t, os.WriteFile(manifest.Gateway.TokenFile, []byte(newToken), 0o600))
+	assert.RequireNoError(t, syscall.Kill(manifest.Gateway.PID, syscall.SIGHUP))
+	signWith := func(token string) error {
+		caller := gatewayclient.New(manifest.Gateway.URL, token)
+		defer caller.Close()
+		_, err := caller.Sign(t.Context(), cluster.NewRequest(0))
+		return err
+	}
+	cluster.WaitUntil(t, "the gateway accepts the new token", func() error { return signWith(newToken) })
+	assert.CheckErrorText(t, signWith(string(oldToken)), string(client.CodeUnauthenticated))
+}
