@@ -25,9 +25,9 @@ func newMetrics(r *replica) *metrics {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read)
 	}
 	addGauge("custody_block_height", "Height of the last applied block.",
-		func() float64 { return float64(r.applier.lastBlock.Load().Height) })
+		func() float64 { return float64(r.chain.GetLastBlock().Height) })
 	addGauge("custody_block_timestamp_seconds", "Agreed time of the last applied block.",
-		func() float64 { return float64(r.applier.lastBlock.Load().TimestampMS) / 1000 })
+		func() float64 { return float64(r.chain.GetLastBlock().TimestampMS) / 1000 })
 	addGauge("custody_published_size", "Tree size of the published checkpoint.",
 		func() float64 { _, size := r.publisher.GetPublished(); return float64(size) })
 	addGauge("custody_consensus_view", "Current consensus view.",

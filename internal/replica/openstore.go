@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/replica/chain"
 	"github.com/purlane/custody/internal/replica/storage"
 )
 
@@ -21,7 +22,7 @@ func OpenStore(configuration *config.Replica, logger *slog.Logger) (*storage.Sto
 	if err != nil {
 		return nil, err
 	}
-	if _, _, err := restoreMachine(configuration.Genesis, store); err != nil {
+	if _, _, err := chain.RestoreMachine(configuration.Genesis, store); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
 	return store, nil

@@ -12,8 +12,8 @@ import (
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/network/transport"
-	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/chain"
 	"github.com/purlane/custody/internal/replica/ordering/consensus"
 	"github.com/purlane/custody/internal/replica/ordering/mempool"
 	"github.com/purlane/custody/internal/replica/storage"
@@ -33,16 +33,15 @@ type pendingOutput struct {
 // and run carries out its outputs in order, so that the core keeps verifying
 // votes during an fsync.
 type ordering struct {
-	pool    *mempool.Pool
-	mesh    *transport.Mesh
-	voteLog *storage.RecordLog
-	logger  *slog.Logger
-	outputs chan pendingOutput
-	stopped chan struct{}
-	// caughtUpSignal is signalled when the status changes to CaughtUp.
-	caughtUpSignal chan struct{}
-	status         atomic.Pointer[consensus.Status]
-	needsSync      atomic.Bool
+	pool      *mempool.Pool
+	mesh      *transport.Mesh
+	voteLog   *storage.RecordLog
+	logger    *slog.Logger
+	outputs   chan pendingOutput
+	stopped   chan struct{}
+	chain     *chain.Chain
+	status    atomic.Pointer[consensus.Status]
+	needsSync atomic.Bool
 
 	mutex    sync.Mutex // guards the fields below
 	core     *consensus.Core
@@ -53,12 +52,12 @@ type ordering struct {
 	chainHeight, deliveredHeight uint64
 }
 
-func newOrdering(configuration *config.Replica, last protocol.FinalizedBlock, pool *mempool.Pool, mesh *transport.Mesh, logger *slog.Logger) (*ordering, error) {
+func newOrdering(configuration *config.Replica, last protocol.FinalizedBlock, pool *mempool.Pool, blocks *chain.Chain, mesh *transport.Mesh, logger *slog.Logger) (*ordering, error) {
 	o := &ordering{
 		pool: pool, mesh: mesh, logger: logger, chainHeight: last.Block.Height,
-		outputs:        make(chan pendingOutput, maxPendingOutputs),
-		stopped:        make(chan struct{}),
-		caughtUpSignal: make(chan struct{}, 1),
+		outputs: make(chan pendingOutput, maxPendingOutputs),
+		stopped: make(chan struct{}),
+		chain:   blocks,
 	}
 	var stored consensus.Stored
 	var err error
@@ -120,9 +119,7 @@ func (o *ordering) updateStatus() {
 		return
 	}
 	o.status.Store(&current)
-	if current.CaughtUp && !previous.CaughtUp {
-		wait.SendSignal(o.caughtUpSignal)
-	}
+	o.chain.SetCosigning(current.CaughtUp)
 	if current.Phase != previous.Phase || current.Stale != previous.Stale || current.CaughtUp != previous.CaughtUp {
 		o.logger.Info("recovery state changed", "phase", current.Phase, "stale", current.Stale, "caught_up", current.CaughtUp, "view", current.View)
 	}
@@ -178,6 +175,17 @@ func (o *ordering) persistOutputs(batch []pendingOutput) error {
 		return err
 	}
 	return o.voteLog.Sync()
+}
+
+// deliverBlocks passes each finalized block to the chain once its envelopes are held.
+func (o *ordering) deliverBlocks(ctx context.Context) {
+	for {
+		finalized, envelopes, ok := o.pool.NextFinalized(ctx)
+		if !ok {
+			return
+		}
+		o.chain.Append(finalized, envelopes)
+	}
 }
 
 func (o *ordering) wakeCore() { o.stepCore(o.core.Wake) }

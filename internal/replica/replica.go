@@ -19,6 +19,7 @@ import (
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/platform/admin"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/chain"
 	"github.com/purlane/custody/internal/replica/checkpoint"
 	"github.com/purlane/custody/internal/replica/heartbeat"
 	"github.com/purlane/custody/internal/replica/logserver"
@@ -45,7 +46,7 @@ type replica struct {
 	machine     *state.Machine
 	pool        *mempool.Pool
 	ordering    *ordering
-	applier     *applier
+	chain       *chain.Chain
 	syncServer  *blocksync.Server
 	collector   *checkpoint.Collector
 	publisher   *checkpoint.Publisher
@@ -85,7 +86,7 @@ func (r *replica) assembleComponents() (err error) {
 	r.envelopeMesh = transport.NewMesh(transport.LaneEnvelopes, self)
 
 	var last protocol.FinalizedBlock
-	if r.machine, last, err = restoreMachine(genesis, r.store); err != nil {
+	if r.machine, last, err = chain.RestoreMachine(genesis, r.store); err != nil {
 		return err
 	}
 	r.logger.Info("restored the state", "height", last.Block.Height, "tree_size", r.store.GetSize())
@@ -97,11 +98,14 @@ func (r *replica) assembleComponents() (err error) {
 	if err != nil {
 		return err
 	}
-	if r.ordering, err = newOrdering(r.configuration, last, r.pool, r.consensusMesh, r.logger); err != nil {
+	r.collector = checkpoint.NewCollector(genesis, self, r.configuration.CosignerKey, r.controlMesh)
+	r.chain = chain.New(chain.Config{
+		Store: r.store, Machine: r.machine, OnApplied: r.observeApplied, OnDurable: r.observeDurable, Cosign: r.collector.Cosign,
+		ApplySeconds: r.metrics.applySeconds, SyncSeconds: r.metrics.syncSeconds,
+	}, last.Block)
+	if r.ordering, err = newOrdering(r.configuration, last, r.pool, r.chain, r.consensusMesh, r.logger); err != nil {
 		return err
 	}
-	r.collector = checkpoint.NewCollector(genesis, self, r.configuration.CosignerKey, r.controlMesh)
-	r.applier = newApplier(r, last.Block)
 	r.syncServer = blocksync.NewServer(r.store)
 	r.relay = relay.New(relayLog{r.store, r.collector, r}, r.logger, r.registry)
 	r.coordinator = coordinator.New(coordinator.Config{
@@ -115,6 +119,15 @@ func (r *replica) assembleComponents() (err error) {
 	r.registry.MustRegister(r.heartbeats)
 	r.clients = &clientServer{replica: r}
 	return nil
+}
+
+func (r *replica) observeApplied(applied chain.AppliedBlock) {
+	r.pool.MarkApplied(applied.Block, applied.Outcomes)
+}
+
+func (r *replica) observeDurable(height uint64) {
+	r.pool.MarkDurable(height)
+	r.ordering.notifyStored(height)
 }
 
 func (r *replica) runComponents(ctx context.Context) error {
@@ -139,9 +152,7 @@ func (r *replica) runComponents(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.ordering.processOutputs(ctx) })
 	group.Go(func() error { return r.pool.Run(ctx) })
-	group.Go(func() error { return r.applier.storeBlocks(ctx) })
-	group.Go(func() error { return r.applier.applyBlocks(ctx) })
-	group.Go(func() error { return r.applier.commitBlocks(ctx) })
+	group.Go(func() error { return r.chain.Run(ctx) })
 	group.Go(func() error { return publicServer.Serve(ctx, publicListener) })
 	group.Go(func() error { return admin.Serve(ctx, r.configuration.AdminListenAddress, r.registry, r.checkServing) })
 	group.Go(func() error {
@@ -159,6 +170,7 @@ func (r *replica) runComponents(ctx context.Context) error {
 		func() { r.envelopeMesh.Dial(ctx, r.identity, endpoints, r.logger, r.pool) },
 		func() { r.heartbeats.Run(ctx, r.identity, endpoints, r.logger) },
 		func() { syncClient.Run(ctx) },
+		func() { r.ordering.deliverBlocks(ctx) },
 		func() { r.coordinator.Run(ctx) },
 		func() { r.publisher.Run(ctx) },
 	} {
@@ -185,7 +197,7 @@ func (r *replica) checkServing() error {
 
 func (r *replica) getLocalState() heartbeat.LocalState {
 	ordered := r.ordering.getStatus()
-	return heartbeat.LocalState{IsReady: ordered.CaughtUp && !ordered.Stale, SignerCount: r.relay.CountSigners(), Height: r.applier.lastBlock.Load().Height}
+	return heartbeat.LocalState{IsReady: ordered.CaughtUp && !ordered.Stale, SignerCount: r.relay.CountSigners(), Height: r.chain.GetLastBlock().Height}
 }
 
 var errNoLogKey = errors.New("the log key's ceremony has not finished")

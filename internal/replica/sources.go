@@ -21,7 +21,7 @@ type relayLog struct {
 }
 
 func (l relayLog) WaitForSize(ctx context.Context, size uint64) error {
-	return l.replica.applier.waitForSize(ctx, size)
+	return l.replica.chain.WaitForSize(ctx, size)
 }
 
 func (l relayLog) ListCeremonyIndexes(from, to uint64) []uint64 {
@@ -69,7 +69,7 @@ func describeKey(key state.Key) logserver.Key {
 
 func (s publicSource) GetReport() status.Report {
 	r := s.replica
-	ordered, lastBlock := r.ordering.getStatus(), r.applier.lastBlock.Load()
+	ordered, lastBlock := r.ordering.getStatus(), r.chain.GetLastBlock()
 	report := status.Report{
 		Party: r.configuration.Party, Version: version.Get(), Ready: r.isServing(),
 		Recovery: ordered.Phase, Stale: ordered.Stale, View: ordered.View,

@@ -1,4 +1,4 @@
-package replica
+package chain
 
 import (
 	"fmt"
@@ -11,9 +11,9 @@ import (
 	"github.com/purlane/custody/internal/replica/storage"
 )
 
-// restoreMachine loads the last snapshot and replays the blocks above it. It
+// RestoreMachine loads the last snapshot and replays the blocks above it. It
 // returns the last block, which is the zero Block if the store has none.
-func restoreMachine(genesis *protocol.Genesis, store *storage.Store) (*state.Machine, protocol.FinalizedBlock, error) {
+func RestoreMachine(genesis *protocol.Genesis, store *storage.Store) (*state.Machine, protocol.FinalizedBlock, error) {
 	last := protocol.FinalizedBlock{Block: new(protocol.Block)}
 	snapshotHeight, snapshot := store.GetSnapshot()
 	machine, err := state.New(genesis, store, snapshot)

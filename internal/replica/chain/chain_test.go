@@ -1,0 +1,161 @@
+package chain_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/protocoltest"
+	"github.com/purlane/custody/internal/replica/chain"
+	"github.com/purlane/custody/internal/replica/state"
+	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/test/assert"
+)
+
+var (
+	identities = protocoltest.NewCluster("example.com/chain")
+	blockTime  = time.UnixMilli(1_800_000_000_000)
+)
+
+// fixture is a running chain on a real store. Its channels record the callbacks.
+type fixture struct {
+	*chain.Chain
+	store    *storage.Store
+	machine  *state.Machine
+	applied  chan chain.AppliedBlock
+	cosigned chan chain.TreeHead
+	durable  chan uint64
+	result   chan error
+	stop     func()
+}
+
+func startChain(t *testing.T, directory string) *fixture {
+	f := &fixture{
+		store:   assert.RequireValue(storage.Open(directory, slog.New(slog.DiscardHandler), nil)),
+		applied: make(chan chain.AppliedBlock, 64), cosigned: make(chan chain.TreeHead, 64), durable: make(chan uint64, 64), result: make(chan error, 1),
+	}
+	machine, last, err := chain.RestoreMachine(identities.Genesis, f.store)
+	if err != nil {
+		t.Fatal(err)
+	}
+	discard := prometheus.ObserverFunc(func(float64) {})
+	f.machine, f.Chain = machine, chain.New(chain.Config{
+		Store: f.store, Machine: machine, ApplySeconds: discard, SyncSeconds: discard,
+		OnApplied: func(block chain.AppliedBlock) { f.applied <- block },
+		OnDurable: func(height uint64) { f.durable <- height },
+		Cosign:    func(size uint64, root [32]byte) { f.cosigned <- chain.TreeHead{Size: size, Root: root} },
+	}, last.Block)
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() { f.result <- f.Run(ctx); close(f.result) }()
+	f.stop = sync.OnceFunc(func() { cancel(); <-f.result; _ = f.store.Close() })
+	t.Cleanup(f.stop)
+	return f
+}
+
+// appendBlock appends a block with one approved proposal, which yields one entry.
+func (f *fixture) appendBlock(height uint64) {
+	name := fmt.Sprint("submitter-", height)
+	operation := governance.AddSubmitter(name, protocoltest.GetPublicKey(protocoltest.DeriveKey(name)))
+	proposal := assert.RequireValue(governance.NewProposalAt(identities.Genesis, blockTime, blockTime.Add(time.Hour), operation))
+	var approvals []governance.Approval
+	for _, party := range protocol.AllParties.Members()[:protocol.Quorum] {
+		approvals = append(approvals, proposal.Approve(party, identities.Secrets(party).OperatorKey))
+	}
+	data := protocol.WrapBody(protocol.KindGovernance, blockTime.Add(time.Second), governance.MarshalBody(proposal, approvals))
+	envelope := assert.RequireValue(protocol.ParseEnvelope(data))
+	block := &protocol.Block{
+		Version: protocol.BlockVersion2, Height: height, TimestampMS: uint64(blockTime.UnixMilli()),
+		Envelopes: []protocol.EnvelopeRef{{Digest: envelope.Digest, Origin: 1, Size: uint32(len(data))}},
+	}
+	f.Append(protocol.FinalizedBlock{Block: block}, []*state.Prepared{f.machine.Prepare(envelope)})
+}
+
+func (f *fixture) waitUntilDurable(t *testing.T, height uint64) {
+	for durableHeight := uint64(0); durableHeight < height; {
+		select {
+		case durableHeight = <-f.durable:
+		case err := <-f.result:
+			t.Fatalf("chain stopped: %v", err)
+		}
+	}
+}
+
+func TestEachBlockIsObservedAndCosignedInOrder(t *testing.T) {
+	f := startChain(t, t.TempDir())
+	f.SetCosigning(true)
+	for height := range uint64(10) {
+		f.appendBlock(height + 1)
+	}
+	f.waitUntilDurable(t, 10)
+	var cosigned chain.TreeHead
+	for height := range uint64(10) {
+		applied := <-f.applied
+		if applied.Head.Height != height+1 || applied.Outcomes[0].Indexes[0] != applied.Head.Size-1 {
+			t.Fatalf("block %d has head %+v and outcome %+v", height+1, applied.Head, applied.Outcomes[0])
+		}
+		// SetCosigning may repeat one head.
+		for previous := cosigned; cosigned == previous; {
+			cosigned = <-f.cosigned
+		}
+		if cosigned.Size != applied.Head.Size || cosigned.Root != applied.Head.Root {
+			t.Fatalf("cosigned %+v, expected %+v", cosigned, applied.Head)
+		}
+	}
+}
+
+func TestOnlyTheLastHeadIsCosignedAfterCatchUpAndRestart(t *testing.T) {
+	directory := t.TempDir()
+	f := startChain(t, directory)
+	f.appendBlock(1)
+	f.appendBlock(2)
+	f.waitUntilDurable(t, 2)
+	size, root := f.store.GetTreeHead()
+	checkCosigning := func(f *fixture) {
+		if len(f.cosigned) > 0 {
+			t.Fatal("cosigned while cosigning was disabled")
+		}
+		f.SetCosigning(true)
+		if cosigned := <-f.cosigned; cosigned.Size != size || cosigned.Root != root || f.GetLastBlock().Height != 2 {
+			t.Fatalf("cosigned size %d at height %d, expected size %d at height 2", cosigned.Size, f.GetLastBlock().Height, size)
+		}
+	}
+	checkCosigning(f)
+	f.stop()
+	restarted := startChain(t, directory)
+	restarted.waitUntilDurable(t, 2)
+	checkCosigning(restarted)
+}
+
+func TestWaitForSizeEndsWithTheEntryOrTheContext(t *testing.T) {
+	f := startChain(t, t.TempDir())
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := f.WaitForSize(canceled, 2); !errors.Is(err, context.Canceled) {
+		t.Fatalf("WaitForSize on an empty log returned %v, expected context.Canceled", err)
+	}
+	f.appendBlock(1)
+	if err := f.WaitForSize(t.Context(), 2); err != nil || f.store.GetSize() < 2 {
+		t.Fatalf("WaitForSize returned %v at size %d", err, f.store.GetSize())
+	}
+}
+
+func TestFailedWriteStopsTheChainBeforeApply(t *testing.T) {
+	f := startChain(t, t.TempDir())
+	f.SetCosigning(true)
+	f.appendBlock(2)
+	if err := <-f.result; err == nil || !strings.Contains(err.Error(), "expected 1") {
+		t.Fatalf("Run returned %v, expected a height mismatch", err)
+	}
+	if len(f.applied)+len(f.cosigned) > 0 {
+		t.Fatal("a block that was not stored was applied or cosigned")
+	}
+}
