@@ -14,9 +14,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -30,7 +29,7 @@ const maxOrphans = 100_000
 // for which the old file or this run has one. So no run loses a receipt.
 type receiptFile struct {
 	path    string
-	pending *renameio.PendingFile
+	pending *durable.PendingFile
 	writer  *bufio.Writer
 	rows    *spool
 
@@ -77,10 +76,14 @@ func resolveOutputPath(outputPath, inputPath string) (string, error) {
 // openReceiptFile fails if path holds anything but receipts of rows.
 func openReceiptFile(path string, rows *spool) (_ *receiptFile, err error) {
 	f := &receiptFile{path: path, rows: rows, oldLines: map[int64]lineRange{}, orphans: map[payee]string{}}
-	if f.pending, err = renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)),
-		renameio.WithPermissions(receiptFileMode), renameio.WithExistingPermissions()); err != nil {
+	mode := fs.FileMode(receiptFileMode)
+	if existing, err := os.Stat(path); err == nil {
+		mode = existing.Mode().Perm()
+	}
+	if f.pending, err = durable.NewPendingFile(path, mode); err != nil {
 		return nil, fmt.Errorf("create output file: %w", err)
 	}
+	_ = f.pending.Chmod(mode) // It undoes the umask, and fails on FAT media, which have no permissions.
 	f.writer = bufio.NewWriterSize(f.pending, 1<<20)
 	if f.old, err = os.Open(path); err == nil {
 		err = f.indexOldReceipts()
@@ -216,19 +219,12 @@ func (f *receiptFile) commitFile() error {
 	if err := f.writer.Flush(); err != nil {
 		return err
 	}
-	if err := f.pending.CloseAtomicallyReplace(); err != nil {
-		return err
-	}
-	directory, err := os.Open(filepath.Dir(f.path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return f.pending.Commit()
 }
 
 // closeFiles discards the new file unless it was committed.
 func (f *receiptFile) closeFiles() {
-	_ = f.pending.Cleanup()
+	f.pending.Discard()
 	if f.old != nil {
 		_ = f.old.Close()
 	}
