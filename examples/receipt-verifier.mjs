@@ -10,11 +10,11 @@ function check(condition, message) {
 
 const encodeText = (text) => new TextEncoder().encode(text);
 const decodeLatin1 = (bytes) => Array.from(bytes, (byte) => String.fromCharCode(byte)).join("");
-const encodeHex = (bytes) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+export const encodeHex = (bytes) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
 const areEqual = (left, right) => left.length === right.length && left.every((byte, i) => byte === right[i]);
-const readUint64 = (bytes, offset) => new DataView(bytes.buffer, bytes.byteOffset, bytes.length).getBigUint64(offset);
+export const readUint64 = (bytes, offset) => new DataView(bytes.buffer, bytes.byteOffset, bytes.length).getBigUint64(offset);
 
-function decodeBase64(text) {
+export function decodeBase64(text) {
   const binary = atob(text);
   check(btoa(binary) === text, "base64 is not canonical");
   return Uint8Array.from(binary, (character) => character.charCodeAt(0));

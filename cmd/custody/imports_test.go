@@ -59,7 +59,7 @@ func TestImportBoundaries(t *testing.T) {
 		"internal/coordinator": common,
 		"internal/verify":      append([]string{"internal/governance"}, common...),
 		"client":               append([]string{"internal/config", "internal/coordinator"}, common...),
-		"internal/replica":     append([]string{"internal/config", "internal/coordinator", "internal/governance"}, common...),
+		"internal/replica":     append([]string{"examples", "internal/config", "internal/coordinator", "internal/governance"}, common...),
 
 		"internal/replica/ordering/consensus": {"receipt", "internal/protocol", "internal/crypto/curve", "internal/network/health"},
 	}

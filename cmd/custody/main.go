@@ -34,7 +34,7 @@ type commandLine struct {
 
 	// Commands of the group "log".
 	Audit    auditCommand    `cmd:"" group:"log" help:"Download the whole log and check it."`
-	Monitor  monitorCommand  `cmd:"" group:"log" help:"Follow the log, and optionally one key, and report forks."`
+	Monitor  monitorCommand  `cmd:"" group:"log" help:"Follow the log, and optionally some keys, and report forks."`
 	Evidence evidenceCommand `cmd:"" group:"log" help:"Check a monitor's evidence of a fork, offline."`
 
 	// Commands of the group "operations".

@@ -20,9 +20,11 @@ type monitorCommand struct {
 	Policy        string        `required:"" placeholder:"FILE" help:"The cluster's trust policy, policy.txt."`
 	State         string        `required:"" placeholder:"DIR" help:"Directory for the accepted checkpoint and for evidence files."`
 	Once          bool          `help:"Make one pass and exit: 0 if all is consistent, 3 with signed proof of misbehaviour, 1 otherwise."`
-	Key           string        `placeholder:"KEY_ID" help:"Also list the entries of this key, newest first."`
+	Keys          []string      `name:"key" placeholder:"KEY_ID" help:"Also list the new entries of these keys. Repeat the flag, or separate IDs with commas."`
 	Receipts      string        `placeholder:"FILE" help:"With --key: report payouts that have no receipt in FILE."`
 	ExpectedIDs   string        `name:"expected-ids" placeholder:"FILE" help:"With --key: report payouts whose request ID is not a line of FILE."`
+	Grace         time.Duration `default:"30s" help:"How long a logged payout may be missing from those files."`
+	MaxLag        time.Duration `default:"10s" help:"Raise key_lagging if the reading of a key is further behind the log."`
 	Interval      time.Duration `default:"1s" help:"Time between passes."`
 	Timeout       time.Duration `default:"5s" help:"Timeout of one request to one party."`
 	MaxAge        time.Duration `default:"2m" help:"Report the log as frozen if its newest checkpoint is older."`
@@ -32,9 +34,11 @@ type monitorCommand struct {
 
 func (c *monitorCommand) Validate() error {
 	switch {
-	case c.Interval <= 0 || c.Timeout <= 0 || c.MaxAge <= 0:
-		return errors.New("--interval, --timeout and --max-age must be positive")
-	case c.Key == "" && (c.Receipts != "" || c.ExpectedIDs != ""):
+	case c.Interval <= 0 || c.Timeout <= 0 || c.MaxAge <= 0 || c.MaxLag <= 0:
+		return errors.New("--interval, --timeout, --max-age and --max-lag must be positive")
+	case c.Grace < 0:
+		return errors.New("--grace must not be negative")
+	case len(c.Keys) == 0 && (c.Receipts != "" || c.ExpectedIDs != ""):
 		return errors.New("--receipts and --expected-ids require --key")
 	case c.Once && c.MetricsListen != "":
 		return errors.New("--metrics-listen cannot be used with --once")
@@ -54,8 +58,11 @@ func (c *monitorCommand) Run(ctx context.Context) error {
 	defer client.Close()
 	printer, registry := &monitor.Printer{Output: os.Stdout, UseJSON: c.JSON}, admin.NewRegistry()
 	configuration := monitor.Config{Client: client, StateDirectory: c.State, MaxAge: c.MaxAge, Metrics: registry}
-	if c.Key != "" {
-		configuration.Key = &monitor.KeyConfig{ID: c.Key, ReceiptsFile: c.Receipts, ExpectedIDsFile: c.ExpectedIDs, EmitEntry: printer.PrintEntry}
+	if len(c.Keys) > 0 {
+		configuration.Keys = &monitor.KeyConfig{
+			IDs: c.Keys, ReceiptsFile: c.Receipts, ExpectedIDsFile: c.ExpectedIDs,
+			GracePeriod: c.Grace, MaxLag: c.MaxLag, EmitEntries: printer.PrintEntries,
+		}
 	}
 	follower, err := monitor.New(configuration)
 	if err != nil {
@@ -68,19 +75,18 @@ func (c *monitorCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		printer.PrintReport(report)
-		if len(report.Alerts) > 0 {
-			return alertError{report}
+		if err = printer.PrintReport(report); len(report.Alerts) > 0 {
+			return errors.Join(alertError{report}, err)
 		}
-		return nil
+		return err
 	}
 	var isConsistent atomic.Bool
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return admin.ServeWithoutProfiles(ctx, c.MetricsListen, registry, isConsistent.Load) })
 	group.Go(func() error {
-		return follower.Run(ctx, c.Interval, func(report *monitor.Report) {
+		return follower.Run(ctx, c.Interval, func(report *monitor.Report) error {
 			isConsistent.Store(len(report.Alerts) == 0)
-			printer.PrintReport(report)
+			return printer.PrintReport(report)
 		})
 	})
 	return group.Wait()

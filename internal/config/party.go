@@ -24,11 +24,22 @@ type IdentityFields struct {
 // ReplicaFile is a replica's configuration file.
 type ReplicaFile struct {
 	IdentityFields
-	DataDirectory       string         `toml:"data_directory"`
-	ListenAddress       string         `toml:"listen_address"`
-	PublicListenAddress string         `toml:"public_listen_address"`
-	AdminListenAddress  string         `toml:"admin_listen_address,omitempty"`
-	PartyAddresses      PartyAddresses `toml:"party_addresses,omitempty"`
+	DataDirectory       string `toml:"data_directory"`
+	ListenAddress       string `toml:"listen_address"`
+	PublicListenAddress string `toml:"public_listen_address"`
+	AdminListenAddress  string `toml:"admin_listen_address,omitempty"`
+	PublicBandwidth
+	PartyAddresses PartyAddresses `toml:"party_addresses,omitempty"`
+}
+
+// defaultPublicMbit leaves most of a 100 Mbit/s uplink to signing.
+const defaultPublicMbit = 20
+
+// PublicBandwidth limits what the public log API sends, in Mbit/s.
+type PublicBandwidth struct {
+	// BulkMbit is for tiles and key chains, and ProofMbit for all other responses.
+	BulkMbit  uint32 `toml:"public_bulk_mbit,omitempty"`
+	ProofMbit uint32 `toml:"public_proof_mbit,omitempty"`
 }
 
 // SignerFile is a signer's configuration file.
@@ -47,6 +58,7 @@ type Replica struct {
 	ListenAddress           string
 	PublicListenAddress     string
 	AdminListenAddress      string
+	PublicBandwidth         PublicBandwidth
 	// Endpoints holds party i at index i-1: the genesis address or the file's
 	// override. The replica's own entry reaches ListenAddress by default.
 	Endpoints [protocol.PartyCount]transport.Endpoint
@@ -98,6 +110,7 @@ func (f *ReplicaFile) resolve(base baseDirectory) (*Replica, error) {
 		Genesis: genesis, Party: party, ReplicaKey: secrets.GetPrivateKey(), CosignerKey: secrets.GetCosignerKey(),
 		DataDirectory: base.resolvePath(f.DataDirectory), ListenAddress: f.ListenAddress,
 		PublicListenAddress: f.PublicListenAddress, AdminListenAddress: f.AdminListenAddress,
+		PublicBandwidth: PublicBandwidth{cmp.Or(f.BulkMbit, defaultPublicMbit), cmp.Or(f.ProofMbit, defaultPublicMbit)},
 	}
 	for _, id := range protocol.AllParties.Members() {
 		address := genesis.Party(id).Address

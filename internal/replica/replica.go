@@ -147,7 +147,7 @@ func (r *replica) runComponents(ctx context.Context) error {
 			return consensus.VerifyFinalization(genesis, block, certificate)
 		},
 	}
-	publicServer := logserver.New(r.store, publicSource{r.publisher, r}, genesis, r.logger, r.registry)
+	publicServer := logserver.New(r.store, publicSource{r.publisher, r}, genesis, r.configuration.PublicBandwidth, r.logger, r.registry)
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.ordering.processOutputs(ctx) })

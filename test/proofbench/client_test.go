@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/internal/replica/logserver"
 	"github.com/purlane/custody/internal/replica/storage"
@@ -35,7 +36,7 @@ func TestClientVerifiesEveryHash(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	handler := logserver.New(store, fixedSource{note, size}, keys.Genesis, logger, nil)
+	handler := logserver.New(store, fixedSource{note, size}, keys.Genesis, config.PublicBandwidth{}, logger, nil)
 	var corruptPosition atomic.Int64 // -1 for none
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		recorder := httptest.NewRecorder()

@@ -16,6 +16,7 @@ import (
 	"runtime/pprof"
 	"time"
 
+	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
@@ -104,7 +105,7 @@ func runServer(arguments []string) (err error) {
 		defer cancel()
 		_, _ = io.Copy(io.Discard, os.Stdin)
 	}()
-	err = logserver.New(store, fixedSource{note, size}, keys.Genesis, slog.Default(), nil).Serve(ctx, listener)
+	err = logserver.New(store, fixedSource{note, size}, keys.Genesis, config.PublicBandwidth{}, slog.Default(), nil).Serve(ctx, listener)
 	fmt.Printf("server: %.1f s of CPU, peak RSS %s\n", polling.GetCPUTime().Seconds(), readPeakMemory())
 	return err
 }

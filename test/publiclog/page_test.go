@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"testing"
 
 	"github.com/chromedp/chromedp"
 
+	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/cluster"
 )
@@ -52,6 +54,18 @@ func (b browser) waitForText(t *testing.T, selector, pattern string) {
 	b.waitForValue(t, fmt.Sprintf("document.querySelector(%q).innerText", selector), pattern)
 }
 
+func (b browser) waitUntilOnScreen(t *testing.T, selector string) {
+	t.Helper()
+	b.waitForValue(t, fmt.Sprintf("(box => box.top >= 0 && box.bottom <= innerHeight)(document.querySelector(%q).getBoundingClientRect())", selector), "true")
+}
+
+// saveScreenshot writes a file that `go test -artifacts` keeps.
+func (b browser) saveScreenshot(t *testing.T, name string) {
+	image, err := chromedp.Run(b.ctx, chromedp.CaptureScreenshot())
+	cluster.RequireNoError(t, err)
+	cluster.RequireNoError(t, os.WriteFile(filepath.Join(t.ArtifactDir(), name+".png"), image, 0o600))
+}
+
 // submitLookup fills in the form and waits for a result that matches pattern.
 func (b browser) submitLookup(t *testing.T, kind, value, pattern string) {
 	t.Helper()
@@ -65,7 +79,7 @@ func (b browser) submitLookup(t *testing.T, kind, value, pattern string) {
 
 func (l *testLog) testStatusPage(t *testing.T) {
 	tab := startBrowser(t)
-	cluster.RequireNoError(t, chromedp.Do(tab.ctx, chromedp.Navigate(l.partyURL)))
+	cluster.RequireNoError(t, chromedp.Do(tab.ctx, chromedp.EmulateViewport(1200, 900), chromedp.Navigate(l.partyURL)))
 	signRequest := func(t *testing.T, id string) uint64 {
 		request := cluster.NewRequest(3)
 		request.RequestID = id
@@ -75,49 +89,97 @@ func (l *testLog) testStatusPage(t *testing.T) {
 	}
 
 	t.Run("FollowsTheLog", func(t *testing.T) {
-		tab.waitForText(t, "#health", "^Up to date$")
+		tab.waitForText(t, "#health", "can sign, and tolerates 2 more failures")
 		tab.waitForText(t, "#origin", regexp.QuoteMeta(l.policy.Log.Name))
 		checkpoint := l.extendLog(t, 100)
 		tab.waitForText(t, "#root", regexp.QuoteMeta(base64.StdEncoding.EncodeToString(checkpoint.Root[:])))
 		tab.waitForValue(t, `document.querySelector("#size").innerText.replaceAll(",", "")`, fmt.Sprintf("^%d$", checkpoint.Size))
 		tab.waitForText(t, "#age", `^\d+ s$`)
-		tab.waitForValue(t, `document.querySelectorAll("#cosigners .cosigned").length`, "^[567]$")
+		tab.waitForValue(t, `document.querySelectorAll("#parties .success").length`, "^7$")
 		tab.waitForValue(t, `document.querySelector("#rate-line").getBBox().height > 0`, "true")
 	})
 	t.Run("Lookups", func(t *testing.T) {
 		first, second := signRequest(t, "invoice 1/a?b#c%d+e&f"), signRequest(t, "..")
-		tab.submitLookup(t, "request", "invoice 1/a?b#c%d+e&f", fmt.Sprintf(`(?s)^Entry %d\b.*key-3`, first))
-		tab.submitLookup(t, "request", "..", fmt.Sprintf(`^Entry %d\b`, second))
-		tab.submitLookup(t, "key", "key-3", fmt.Sprintf(`(?s)is active.*Latest request: entry %d\b.*key activation`, second))
+		tab.submitLookup(t, "request", "invoice 1/a?b#c%d+e&f", fmt.Sprintf(`(?s)as logged.*Entry %d\b.*key-3`, first))
+		tab.submitLookup(t, "request", "..", fmt.Sprintf(`Entry %d\b`, second))
+		tab.submitLookup(t, "key", "key-3", fmt.Sprintf(`(?s)as active.*Latest request: entry %d\b.*key activation`, second))
 		// The first link leads to the key's previous entry.
 		cluster.RequireNoError(t, chromedp.Do(tab.ctx, chromedp.Click(chromedp.CSS("#lookup-result a"))))
 		tab.waitForText(t, "#lookup-result", fmt.Sprintf(`(?s)^Entry %d\b.*invoice 1/a`, first))
 		tab.submitLookup(t, "index", "0", "genesis")
-		tab.submitLookup(t, "index", "-1", "expected a decimal number")
-		tab.submitLookup(t, "index", strconv.Itoa(1<<30), "beyond this party's tree")
-		tab.submitLookup(t, "key", "absent", "not in the published log")
+		tab.submitLookup(t, "index", "-1", "is a whole number")
+		tab.submitLookup(t, "index", strconv.Itoa(1<<30), "no such entry")
+		tab.submitLookup(t, "key", "absent", "no such key")
+		tab.submitLookup(t, "request", "café", "only unaccented letters")
+		tab.submitLookup(t, "request", "absent", "does not prove.*Do not reissue")
 	})
 	t.Run("MarkupStaysText", func(t *testing.T) {
 		const markup = "<b>bold</b><img src=x>&amp;"
 		signRequest(t, markup)
-		// The first ID comes from an entry, and the second from an error message.
-		for id, suffix := range map[string]string{markup: `\s+Submitter`, markup + "!": `" is not in`} {
-			tab.submitLookup(t, "request", id, regexp.QuoteMeta(id)+suffix)
-			tab.waitForValue(t, `document.querySelectorAll("b, img").length`, "^0$")
-		}
+		tab.submitLookup(t, "request", markup, regexp.QuoteMeta(markup)+`\s+Submitter`)
+		tab.waitForValue(t, `document.querySelectorAll("b, img").length`, "^0$")
 	})
 	t.Run("SecurityPolicyIsEnforced", func(t *testing.T) {
 		tab.waitForValue(t, `performance.getEntriesByType("resource").every(entry => entry.name.startsWith(location.origin + "/"))`, "true")
 		tab.waitForValue(t, `getComputedStyle(document.querySelector("main")).display`, "grid")
 		tab.waitForValue(t, `(() => { try { document.createElement("p").innerHTML = "text"; } catch (error) { return error.message; } })()`, "TrustedHTML")
 	})
-	t.Run("ShowsFailures", func(t *testing.T) {
-		l.KillParties(protocol.NewPartySet(6, 7))
-		l.extendLog(t, 1)
-		tab.waitForText(t, "#cosigners", `^(party-[1-5]\s+✓ cosigned\s+connected\s+){5}(party-[67]\s+no cosignature\s+disconnected\s*){2}$`)
-		l.KillParties(protocol.NewPartySet(5))
-		tab.waitForText(t, "#health", "^(Checkpoint is stale|No checkpoint from this party)$")
-		l.KillParties(protocol.NewPartySet(1))
-		tab.waitForText(t, "#health", "^Party unreachable")
+	t.Run("Receipts", func(t *testing.T) { l.testPastedReceipts(t, tab) })
+	t.Run("Phone", func(t *testing.T) {
+		cluster.RequireNoError(t, chromedp.Do(tab.ctx, chromedp.EmulateViewport(375, 600), chromedp.Navigate(l.partyURL+"/?phone")))
+		tab.waitUntilOnScreen(t, "#parties li:nth-child(7)")
+		tab.saveScreenshot(t, "phone")
+		cluster.RequireNoError(t, chromedp.Do(tab.ctx, chromedp.Navigate(l.partyURL+"/#request=absent")))
+		tab.waitUntilOnScreen(t, "#lookup-result .verdict")
+		tab.waitForValue(t, "document.documentElement.scrollWidth <= innerWidth", "true")
+		tab.saveScreenshot(t, "phone-link")
+		cluster.RequireNoError(t, chromedp.Do(tab.ctx, chromedp.EmulateViewport(1200, 900), chromedp.Navigate(l.partyURL+"/?desktop")))
 	})
+	t.Run("HeadlineAgreesWithSigning", func(t *testing.T) {
+		l.KillParties(protocol.NewPartySet(7))
+		tab.waitForText(t, "#health", "can sign, and tolerates 1 more failure\n")
+		l.GetParty(6).Signers[0].Kill()
+		tab.waitForText(t, "#health", "can sign, but tolerates no more")
+		l.extendLog(t, 1)
+		l.GetParty(5).Signers[0].Kill()
+		tab.waitForText(t, "#health", "cannot sign")
+		tab.waitForText(t, "#parties", `(?s)party-4\s+Ready\s+Replica up\s+1 signer.*party-6\s+No signer\s+Replica up\s+0 signers.*party-7\s+Unreachable`)
+		request := cluster.NewRequest(0)
+		if _, err := l.Client.Sign(t.Context(), request); err == nil {
+			t.Error("the cluster signed while the page said that it cannot")
+		}
+		tab.submitLookup(t, "request", request.RequestID, "(?s)cannot answer now.*do not reissue")
+		tab.saveScreenshot(t, "outage")
+		l.StartParties(t, protocol.NewPartySet(5))
+		tab.waitForText(t, "#health", "can sign")
+		l.Sign(t, request)
+
+		l.KillParties(protocol.NewPartySet(1))
+		tab.waitForText(t, "#health", "^This party does not answer")
+		tab.waitForValue(t, `document.querySelectorAll("#parties .unknown").length`, "^7$")
+		cluster.RequireNoError(t, chromedp.Do(tab.ctx, chromedp.Click(chromedp.CSS("#parties li:nth-child(2) a"))))
+		tab.waitForText(t, "#party", "party-2")
+		tab.waitForText(t, "#parties", `^party-1\s+Unreachable`)
+	})
+}
+
+func (l *testLog) testPastedReceipts(t *testing.T, tab browser) {
+	signed := l.Sign(t, client.Request{RequestID: "pasted", KeyID: "key-1", Message: []byte(
+		`{"amount":"12.50","beneficiary":"<b>Café</b>","currency":"EUR","key_id":"key-1","reference":"","request_id":"pasted","type":"custody/payout/v1"}`)})
+	cancelled, err := l.Client.Cancel(t.Context(), "cancelled", "key-1")
+	cluster.RequireNoError(t, err)
+	l.GetCheckpoint(t, 1, cancelled.Cancellation.Proof.Index+1)
+	tab.submitLookup(t, "request", "cancelled", `(?s)as cancelled.*cancellation \(6\).*key-1`)
+
+	tab.waitForValue(t, "performance.clearResourceTimings()", "undefined")
+	text := string(signed.AppendJSON(nil))
+	tab.submitLookup(t, "request", text, `(?s)^The receipt is valid\n.*EUR 12\.50.*<b>Café</b>`)
+	tab.saveScreenshot(t, "receipt")
+	tab.submitLookup(t, "request", text[:128], "not a complete receipt")
+	tab.submitLookup(t, "receipt", string(cancelled.Cancellation.AppendJSON(nil)), "^The cancellation is valid")
+	tab.submitLookup(t, "receipt", string(l.Sign(t, cluster.NewRequest(0)).AppendJSON(nil)), "not a payout")
+	signed.Signature[0] ^= 1
+	tab.submitLookup(t, "receipt", text+"\n"+string(signed.AppendJSON(nil)), "(?s)^The receipt is not valid.*The receipt is valid")
+	tab.waitForValue(t, `location.hash + performance.getEntriesByType("resource").map(entry => entry.name.slice(location.origin.length)).join("")`,
+		"^(/status|/history|/checkpoint)+$")
 }

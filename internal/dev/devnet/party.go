@@ -87,6 +87,8 @@ func (n *Network) planParty(id protocol.PartyID) (*PartyPlan, error) {
 		return nil, err
 	}
 	files.Replica.PartyAddresses = n.links.getPartyAddresses(id)
+	// Loopback has no uplink to protect. The bulk limit stays, since it also paces local audits.
+	files.Replica.ProofMbit = 1000
 	plan := &PartyPlan{
 		ID: id, Genesis: n.Genesis, Directory: directory,
 		Replica: files.Replica, ReplicaCommand: n.buildCommand("replica", setup.GetConfigPath(directory, "replica")),

@@ -35,6 +35,7 @@ type Report struct {
 // Peer is a replica's opinion of one party.
 type Peer struct {
 	Party     protocol.PartyID `json:"party"`
+	PublicURL string           `json:"public_url"`
 	Connected bool             `json:"connected"`
 	// Ready, SignerCount and ClockOffsetMS are from the party's heartbeat, or zero
 	// if it is unreachable. The offset is its clock minus this replica's.

@@ -13,6 +13,7 @@ import (
 	"github.com/transparency-dev/merkle/rfc6962"
 	"github.com/transparency-dev/merkle/testonly"
 
+	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
 	"github.com/purlane/custody/internal/replica/storage"
@@ -162,7 +163,7 @@ func newTestLog(t testing.TB, size int) *testLog {
 }
 
 func (l *testLog) serveStore(t testing.TB) {
-	l.server = New(l.store, l.source, &protocol.Genesis{}, slog.New(slog.DiscardHandler), nil)
+	l.server = New(l.store, l.source, &protocol.Genesis{}, config.PublicBandwidth{}, slog.New(slog.DiscardHandler), nil)
 	l.baseURL = startServer(t, l.server)
 }
 

@@ -1,11 +1,9 @@
 package logserver
 
 import (
-	"fmt"
 	"math"
 	"net/http"
 	"net/url"
-	"time"
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
@@ -79,7 +77,7 @@ func (s *Server) serveRequestLookup(_ *http.Request, id string) (response, error
 	return newJSONResponse(proven)
 }
 
-func (s *Server) serveKeyLookup(_ *http.Request, id string) (response, error) {
+func (s *Server) serveKeyLookup(request *http.Request, id string) (response, error) {
 	if err := protocol.ValidateName("key_id", id); err != nil {
 		return response{}, newStatusError(http.StatusBadRequest, "%v", err)
 	}
@@ -89,7 +87,7 @@ func (s *Server) serveKeyLookup(_ *http.Request, id string) (response, error) {
 	if !found || key.ActivationIndex >= size {
 		return response{}, newStatusError(http.StatusNotFound, "key_id %q is not in the published log of size %d", id, size)
 	}
-	headIndex, err := s.findPublishedHead(key.HeadIndex, size)
+	headIndex, err := s.findHead(request.Context(), key, size)
 	if err != nil {
 		return response{}, err
 	}
@@ -101,27 +99,6 @@ func (s *Server) serveKeyLookup(_ *http.Request, id string) (response, error) {
 		return response{}, err
 	}
 	return newJSONResponse(result)
-}
-
-// findPublishedHead follows previous_index from index to the first entry below size.
-func (s *Server) findPublishedHead(index, size uint64) (uint64, error) {
-	hopCount := 0
-	defer func() { s.admission.chargeCost(time.Duration(hopCount) * costPerChainHop) }()
-	for ; index >= size; hopCount++ {
-		if hopCount == maxChainHops {
-			return 0, errNotReady
-		}
-		data, err := s.store.ReadEntry(index)
-		if err != nil {
-			return 0, err
-		}
-		entry, err := receipt.ParseRequestEntry(data)
-		if err != nil {
-			return 0, fmt.Errorf("entry %d in the chain of a key: %w", index, err)
-		}
-		index = entry.PreviousIndex
-	}
-	return index, nil
 }
 
 // parseQueryNumber returns the named parameter, or fallback if it is absent or empty.
@@ -156,5 +133,9 @@ func (s *Server) serveKeyList(request *http.Request, _ string) (response, error)
 }
 
 func (s *Server) serveStatus(*http.Request, string) (response, error) {
-	return newJSONResponse(s.source.GetReport())
+	report := s.source.GetReport()
+	for i, peer := range report.Peers {
+		report.Peers[i].PublicURL = s.genesis.Party(peer.Party).PublicURL
+	}
+	return newJSONResponse(report)
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/purlane/custody/internal/tlog/cosign"
 )
 
 var (
@@ -15,7 +17,13 @@ var (
 	//go:embed statuspage/status.css
 	pageStyle []byte
 	//go:embed statuspage/status.js
-	pageScript []byte
+	statusScript []byte
+	//go:embed statuspage/lookup.js
+	lookupScript []byte
+	//go:embed statuspage/receipts.js
+	receiptsScript []byte
+	//go:embed statuspage/common.js
+	commonScript []byte
 )
 
 // pageSecurityPolicy allows only this server's script, style and API. Trusted
@@ -27,6 +35,15 @@ const pageSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'se
 func newPageRoute(path, contentType string, body []byte) route {
 	file := response{body: body, contentType: contentType + "; charset=utf-8", securityPolicy: pageSecurityPolicy}
 	return route{path: path, cost: baseCost, isAlwaysServed: true, handle: func(*http.Request, string) (response, error) { return file, nil }}
+}
+
+// servePolicy serves the policy with which the page verifies receipts.
+func (s *Server) servePolicy(*http.Request, string) (response, error) {
+	logKey := s.source.GetReport().LogKey
+	if len(logKey) == 0 {
+		return response{}, errNotReady
+	}
+	return response{body: cosign.FormatPolicy(s.genesis, logKey), contentType: contentTypeText}, nil
 }
 
 const (

@@ -94,9 +94,16 @@ func (s *Server) serveConsistencyProof(_ *http.Request, argument string) (respon
 	return s.buildProofResponse(newSize, listConsistencyNodes(oldSize, newSize))
 }
 
-func (s *Server) buildProofResponse(size uint64, nodes []leafRange) (response, error) {
+func (s *Server) checkSizeReached(size uint64) error {
 	if localSize := s.store.GetSize(); size > localSize {
-		return response{}, newStatusError(http.StatusNotFound, "size %d is beyond this party's tree of size %d", size, localSize)
+		return newStatusError(http.StatusNotFound, "size %d is beyond this party's tree of size %d", size, localSize)
+	}
+	return nil
+}
+
+func (s *Server) buildProofResponse(size uint64, nodes []leafRange) (response, error) {
+	if err := s.checkSizeReached(size); err != nil {
+		return response{}, err
 	}
 	hashes, err := s.readHashes(nodes)
 	if err != nil {

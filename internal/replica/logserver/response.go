@@ -30,7 +30,7 @@ func newJSONResponse[T any](value T) (response, error) {
 	return response{body: append(body, '\n'), contentType: contentTypeJSON}, err
 }
 
-func (r *response) writeResponse(writer http.ResponseWriter, code int) {
+func (r *response) writeHeader(writer http.ResponseWriter, code int) {
 	header := writer.Header()
 	header.Set("Content-Type", r.contentType)
 	header.Set("Content-Length", strconv.Itoa(len(r.body)))
@@ -57,7 +57,6 @@ func (r *response) writeResponse(writer http.ResponseWriter, code int) {
 		header.Set("Allow", "GET, HEAD")
 	}
 	writer.WriteHeader(code)
-	_, _ = writer.Write(r.body) // A reader that disconnects is not the server's error.
 }
 
 // statusError is an error whose message is meant for the client.

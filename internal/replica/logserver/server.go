@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -18,6 +17,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/purlane/custody/examples"
+	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/platform/descriptors"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
@@ -60,12 +61,15 @@ type Source interface {
 type Server struct {
 	store     *storage.Store
 	source    Source
+	genesis   *protocol.Genesis
 	logger    *slog.Logger
 	routes    []route
-	admission *admission
 	bundles   *bundleCache
 	history   sizeHistory
 	responses *prometheus.CounterVec
+
+	// Bulk readers have their own budgets, so that audits cannot starve monitors.
+	proofAdmission, bulkAdmission *admission
 }
 
 // route serves the path, or all paths below it if it is a directory other
@@ -76,18 +80,23 @@ type route struct {
 	cost time.Duration
 	// isAlwaysServed routes answer while the replica is not ready.
 	isAlwaysServed bool
+	// isBulk routes serve ranges of the log.
+	isBulk bool
 	// handle receives the percent-decoded rest of the path.
 	handle func(request *http.Request, argument string) (response, error)
 }
 
-// New returns a server of the log in store. metrics may be nil.
-func New(store *storage.Store, source Source, genesis *protocol.Genesis, logger *slog.Logger, metrics prometheus.Registerer) *Server {
+// New returns a server of the log in store. metrics may be nil, and a bandwidth
+// of 0 is unlimited.
+func New(store *storage.Store, source Source, genesis *protocol.Genesis, bandwidth config.PublicBandwidth, logger *slog.Logger, metrics prometheus.Registerer) *Server {
 	s := &Server{
-		store:     store,
-		source:    source,
-		logger:    logger.With("origin", genesis.Origin),
-		admission: newAdmission(runtime.GOMAXPROCS(0)),
-		bundles:   newBundleCache(),
+		store:          store,
+		source:         source,
+		genesis:        genesis,
+		logger:         logger.With("origin", genesis.Origin),
+		proofAdmission: newAdmission(proofCPUShare, bandwidth.ProofMbit),
+		bulkAdmission:  newAdmission(bulkCPUShare, bandwidth.BulkMbit),
+		bundles:        newBundleCache(),
 		responses: promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "custody_log_responses_total",
 			Help: "Responses of the public log API, by route and HTTP status.",
@@ -97,17 +106,25 @@ func New(store *storage.Store, source Source, genesis *protocol.Genesis, logger 
 		{path: "/checkpoint", cost: baseCost, handle: s.serveCheckpoint},
 		{path: "/proof/inclusion/", cost: proofCost, handle: s.serveInclusionProof},
 		{path: "/proof/consistency/", cost: proofCost, handle: s.serveConsistencyProof},
-		{path: "/tile/entries/", cost: proofCost, handle: s.serveEntryBundle},
-		{path: "/tile/", cost: tileCost, handle: s.serveHashTile},
+		{path: "/tile/entries/", cost: proofCost, isBulk: true, handle: s.serveEntryBundle},
+		{path: "/tile/", cost: tileCost, isBulk: true, handle: s.serveHashTile},
+		{path: "/chain/", cost: proofCost, isBulk: true, handle: s.serveChainPage},
+		{path: "/chain-starts/", cost: proofCost, isBulk: true, handle: s.serveChainStarts},
+		{path: "/heads/", cost: tileCost, handle: s.serveKeyHeads},
 		{path: "/entry/", cost: baseCost, handle: s.serveEntry},
 		{path: "/lookup/request/", cost: tileCost, handle: s.serveRequestLookup},
 		{path: "/lookup/key/", cost: tileCost, handle: s.serveKeyLookup},
 		{path: "/keys", cost: keyListCost, handle: s.serveKeyList},
 		{path: "/status", cost: proofCost, isAlwaysServed: true, handle: s.serveStatus},
 		{path: "/history", cost: tileCost, isAlwaysServed: true, handle: s.serveHistory},
+		{path: "/policy", cost: proofCost, isAlwaysServed: true, handle: s.servePolicy},
 		newPageRoute("/", "text/html", pageHTML),
 		newPageRoute("/status.css", "text/css", pageStyle),
-		newPageRoute("/status.js", "text/javascript", pageScript),
+		newPageRoute("/status.js", "text/javascript", statusScript),
+		newPageRoute("/lookup.js", "text/javascript", lookupScript),
+		newPageRoute("/receipts.js", "text/javascript", receiptsScript),
+		newPageRoute("/common.js", "text/javascript", commonScript),
+		newPageRoute("/verifier.js", "text/javascript", examples.VerifierModule),
 	}
 	return s
 }
@@ -172,10 +189,14 @@ func serveUnknownPath(*http.Request, string) (response, error) {
 // releasing the slot, so that a slow reader holds only the response's memory.
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	matched, argument := s.findRoute(request.URL.Path)
-	result, err := s.computeResponse(request, matched, argument)
+	budget := s.proofAdmission
+	if matched.isBulk {
+		budget = s.bulkAdmission
+	}
+	result, err := s.computeResponse(request, matched, argument, budget)
 	if err == nil {
-		if s.admission.reserveMemory(len(result.body)) {
-			defer s.admission.releaseMemory(len(result.body))
+		if budget.reserveMemory(len(result.body)) {
+			defer budget.releaseMemory(len(result.body))
 		} else {
 			err = errOverloaded
 		}
@@ -185,17 +206,18 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		code, result = s.describeError(err)
 	}
 	s.responses.WithLabelValues(matched.path, strconv.Itoa(code)).Inc()
-	result.writeResponse(writer, code)
-	if code == http.StatusTooManyRequests {
+	result.writeHeader(writer, code)
+	// A reader that disconnects is not the server's error.
+	if budget.writeBody(request.Context(), writer, result.body) == nil && code == http.StatusTooManyRequests {
 		pauseConnection(request.Context(), writer)
 	}
 }
 
-func (s *Server) computeResponse(request *http.Request, matched route, argument string) (response, error) {
-	if !s.admission.acquireWorker(request.Context(), matched.cost) {
+func (s *Server) computeResponse(request *http.Request, matched route, argument string, budget *admission) (response, error) {
+	if !budget.acquireWorker(request.Context(), matched.cost) {
 		return response{}, errOverloaded
 	}
-	defer s.admission.releaseWorker()
+	defer budget.releaseWorker()
 	if request.Method != http.MethodGet && request.Method != http.MethodHead {
 		return response{}, newStatusError(http.StatusMethodNotAllowed, "only GET and HEAD are supported")
 	}

@@ -249,7 +249,7 @@ func TestEachLimitRefusesWithRetryAfter(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			log := newTestLog(t, 300)
-			release := exhaust(log.server.admission)
+			release := exhaust(log.server.bulkAdmission)
 			if log.fetchPath(t, "/tile/entries/000", http.StatusTooManyRequests, "no-store").header.Get("Retry-After") != "1" {
 				t.Error("429 has no Retry-After of 1")
 			}

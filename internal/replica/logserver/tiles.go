@@ -117,13 +117,17 @@ func (s *Server) serveEntryBundle(request *http.Request, argument string) (respo
 		if err != nil {
 			return response{}, err
 		}
-		result.body = append(binary.BigEndian.AppendUint16(result.body, uint16(len(entry))), entry...)
+		result.body = appendEntry(result.body, entry)
 	}
-	s.admission.chargeCost(time.Duration(len(result.body)) * costPerByte)
+	s.bulkAdmission.chargeCost(time.Duration(len(result.body)) * costPerByte)
 	if result.isGzipped {
 		result.body, err = s.bundles.compressBundle(address, result.body)
 	}
 	return result, err
+}
+
+func appendEntry(body, entry []byte) []byte {
+	return append(binary.BigEndian.AppendUint16(body, uint16(len(entry))), entry...)
 }
 
 // isGzipAccepted reports whether Accept-Encoding lists gzip with a nonzero weight.
@@ -169,13 +173,20 @@ func (c *bundleCache) compressBundle(address tileAddress, plain []byte) ([]byte,
 	return buffer.Bytes(), nil
 }
 
+func (s *Server) checkEntryExists(index uint64) error {
+	if size := s.store.GetSize(); index >= size {
+		return newStatusError(http.StatusNotFound, "entry %d is beyond this party's tree of size %d", index, size)
+	}
+	return nil
+}
+
 func (s *Server) serveEntry(_ *http.Request, argument string) (response, error) {
 	index, err := parseNumber("index", argument)
 	if err != nil {
 		return response{}, err
 	}
-	if size := s.store.GetSize(); index >= size {
-		return response{}, newStatusError(http.StatusNotFound, "entry %d is beyond this party's tree of size %d", index, size)
+	if err := s.checkEntryExists(index); err != nil {
+		return response{}, err
 	}
 	entry, err := s.store.ReadEntry(index)
 	return response{body: entry, contentType: contentTypeBinary, isImmutable: true}, err

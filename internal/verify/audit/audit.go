@@ -17,8 +17,12 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
-// rateLimitTimeout is how long an audit waits while all parties answer 429.
-const rateLimitTimeout = 10 * time.Minute
+const (
+	// requestTimeout puts the hedging delay above a busy party's bandwidth queue.
+	requestTimeout = 12 * time.Second
+	// rateLimitTimeout is how long an audit waits while all parties answer 429.
+	rateLimitTimeout = 10 * time.Minute
+)
 
 // Options configures an audit. The zero value is usable.
 type Options struct {
@@ -52,7 +56,7 @@ func (s *Summary) String() string {
 
 // Run audits the log of policy through the parties' public URLs.
 func Run(ctx context.Context, policy *receipt.Policy, options Options) (*Summary, error) {
-	client, err := logclient.New(policy, logclient.Options{RateLimitTimeout: rateLimitTimeout})
+	client, err := logclient.New(policy, logclient.Options{Timeout: requestTimeout, RateLimitTimeout: rateLimitTimeout})
 	if err != nil {
 		return nil, err
 	}

@@ -60,6 +60,7 @@ type Client struct {
 	rateLimitTimeout time.Duration
 	parties          []*party // those with a URL
 	checkpoints      *lru.Cache[string, *receipt.SignedCheckpoint]
+	longWalks        chan struct{} // a semaphore
 }
 
 type party struct {
@@ -93,6 +94,7 @@ func New(policy *receipt.Policy, options Options) (*Client, error) {
 		},
 		timeout:          cmp.Or(options.Timeout, defaultTimeout),
 		rateLimitTimeout: cmp.Or(options.RateLimitTimeout, options.Timeout, defaultTimeout),
+		longWalks:        make(chan struct{}, maxLongWalks),
 		checkpoints:      checkpoints,
 	}
 	for index, witness := range policy.Witnesses {

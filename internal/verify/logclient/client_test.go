@@ -115,8 +115,9 @@ func TestProofsAreComparedWithCheckpointRoot(t *testing.T) {
 	if _, err := client.FetchPrefix(t.Context(), older.Checkpoint, view.Checkpoint, logclient.Sources{}); !errors.Is(err, logclient.ErrInvalid) {
 		t.Errorf("FetchPrefix: got error %v, expected ErrInvalid", err)
 	}
-	if _, err := client.FetchEntry(t.Context(), view.Checkpoint, 200, logclient.Sources{}); !errors.Is(err, logclient.ErrInvalid) {
-		t.Errorf("FetchEntry: got error %v, expected ErrInvalid", err)
+	chain := logclient.ChainRange{Checkpoint: view.Checkpoint, FirstIndex: 200}
+	if err := client.WalkChain(t.Context(), chain, func([]logclient.ChainEntry) error { return nil }); !errors.Is(err, logclient.ErrInvalid) {
+		t.Errorf("WalkChain: got error %v, expected ErrInvalid", err)
 	}
 }
 

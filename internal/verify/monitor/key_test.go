@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
@@ -26,11 +27,11 @@ type keyFixture struct {
 func newKeyFixture(t *testing.T) *keyFixture {
 	f := &keyFixture{Cluster: logtest.NewCluster(t)}
 	f.log = f.NewLog()
-	f.key = &KeyConfig{ID: "key-1", EmitEntry: func(entry *KeyEntry) {
-		if entry.IsUnknown {
-			entry.RequestID += "!"
+	f.key = &KeyConfig{IDs: []string{"key-1"}, MaxLag: time.Hour, EmitEntries: func(entries []*KeyEntry) error {
+		for _, entry := range entries {
+			f.listed = append(f.listed, entry.RequestID+map[bool]string{true: "!"}[entry.IsUnknown])
 		}
-		f.listed = append(f.listed, entry.RequestID)
+		return nil
 	}}
 	for _, requestID := range []string{"first", "second", "third"} {
 		f.indexes = append(f.indexes, f.log.AddRequest("key-1", requestID))
@@ -58,7 +59,7 @@ func writeFile(t *testing.T, path, content string) {
 
 func TestListsEachEntryOfKeyOnceWithoutTiles(t *testing.T) {
 	f := newKeyFixture(t)
-	m := newTestMonitor(t, f.Cluster, Config{Key: f.key})
+	m := newTestMonitor(t, f.Cluster, Config{Keys: f.key})
 	publishAndPoll := func() *Report {
 		view := f.log.Publish()
 		f.Serve(protocol.AllParties, logtest.RoutePrefix("/tile/", http.NotFoundHandler(), view))
@@ -76,11 +77,11 @@ func TestListsEachEntryOfKeyOnceWithoutTiles(t *testing.T) {
 	}
 	f.checkListed(t, "fourth")
 
-	f.key.ID = "key-2"
-	checkReport(t, runOnce(t, f.Cluster, Config{Key: f.key}), nil)
+	f.key.IDs = []string{"key-2"}
+	checkReport(t, runOnce(t, f.Cluster, Config{Keys: f.key}), nil)
 	f.checkListed(t)
-	f.key.ID = "no-such-key"
-	checkReport(t, runOnce(t, f.Cluster, Config{Key: f.key}), nil, AlertUnverified)
+	f.key.IDs = []string{"no-such-key"}
+	checkReport(t, runOnce(t, f.Cluster, Config{Keys: f.key}), nil, AlertUnverified)
 }
 
 func TestByzantinePartiesCannotHideOrForgeEntry(t *testing.T) {
@@ -96,14 +97,14 @@ func TestByzantinePartiesCannotHideOrForgeEntry(t *testing.T) {
 	}{
 		"old head under the new checkpoint": {omitting, []AlertKind{AlertOmittedEntry}},
 		"lagging":                           {stale, nil},
-		"head of another key":               {otherKey, nil},
-		"altered entries":                   {logtest.RewriteBodies(view, "/entry/", logtest.FlipLastBit), nil},
-		"key denied":                        {logtest.RoutePrefix("/lookup/", http.NotFoundHandler(), view), nil},
+		"head of another key":               {otherKey, []AlertKind{AlertOmittedEntry}},
+		"altered entries":                   {logtest.RewriteBodies(view, "/chain/", logtest.FlipLastBit), nil},
+		"key denied":                        {logtest.RoutePrefix("/heads/", http.NotFoundHandler(), view), nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f.Serve(logtest.Quorum, view)
 			f.Serve(faultyPair, test.handler)
-			report := runOnce(t, f.Cluster, Config{Key: f.key})
+			report := runOnce(t, f.Cluster, Config{Keys: f.key})
 			checkReport(t, report, view, test.expected...)
 			f.checkListed(t, "fourth", "third", "second", "first")
 			if test.expected != nil && !strings.Contains(report.Alerts[0].Detail, "[party-6 party-7]") {
@@ -113,23 +114,9 @@ func TestByzantinePartiesCannotHideOrForgeEntry(t *testing.T) {
 	}
 
 	// Two answers alone may both be false.
-	f.Serve(logtest.Quorum, logtest.RoutePrefix("/lookup/", http.NotFoundHandler(), view))
+	f.Serve(logtest.Quorum, logtest.RoutePrefix("/heads/", http.NotFoundHandler(), view))
 	f.Serve(faultyPair, omitting)
-	checkReport(t, runOnce(t, f.Cluster, Config{Key: f.key}), view, AlertUnverified)
-}
-
-func TestInterruptedWalkContinues(t *testing.T) {
-	f := newKeyFixture(t)
-	view := f.log.Publish()
-	f.Serve(protocol.AllParties, logtest.RoutePrefix(fmt.Sprint("/entry/", f.indexes[0]), logtest.NewStatusHandler(http.StatusBadGateway), view))
-	m := newTestMonitor(t, f.Cluster, Config{Key: f.key})
-	checkReport(t, runPass(t, m), view, AlertUnverified)
-	f.checkListed(t, "third", "second")
-	f.log.AddRequest("key-1", "fourth")
-	view = f.log.Publish()
-	f.Serve(protocol.AllParties, view)
-	checkReport(t, runPass(t, m), view)
-	f.checkListed(t, "first", "fourth")
+	checkReport(t, runOnce(t, f.Cluster, Config{Keys: f.key}), view, AlertUnverified)
 }
 
 func TestReportsUnknownPayoutsUntilFilesListThem(t *testing.T) {
@@ -140,7 +127,7 @@ func TestReportsUnknownPayoutsUntilFilesListThem(t *testing.T) {
 	receipts := string(view.CreateReceipt(f.indexes[0]).AppendJSON(nil)) + "\n"
 	writeFile(t, f.key.ReceiptsFile, receipts)
 	writeFile(t, f.key.ExpectedIDsFile, "\ufeffthird\r\n\r\n")
-	m := newTestMonitor(t, f.Cluster, Config{Key: f.key})
+	m := newTestMonitor(t, f.Cluster, Config{Keys: f.key})
 	checkReport(t, runPass(t, m), view, AlertUnknownPayout)
 	f.checkListed(t, "third", "second!", "first")
 	checkReport(t, runPass(t, m), view, AlertUnknownPayout)
@@ -148,12 +135,12 @@ func TestReportsUnknownPayoutsUntilFilesListThem(t *testing.T) {
 	// A receipt that is still being written does not stop a running monitor.
 	second := string(view.CreateReceipt(f.indexes[1]).AppendJSON(nil))
 	writeFile(t, f.key.ReceiptsFile, receipts+second[:100])
-	checkReport(t, runPass(t, m), view, AlertUnverified, AlertUnknownPayout)
+	checkReport(t, runPass(t, m), view, AlertUnknownPayout)
 	writeFile(t, f.key.ReceiptsFile, receipts+second)
 	checkReport(t, runPass(t, m), view)
 
 	writeFile(t, f.key.ReceiptsFile, receipts+strings.Replace(second, "second", "forged", 1))
-	report := runOnce(t, f.Cluster, Config{Key: f.key})
+	report := runOnce(t, f.Cluster, Config{Keys: f.key})
 	checkReport(t, report, view, AlertUnverified)
 	if !strings.Contains(report.Alerts[0].Detail, "line 2") {
 		t.Fatalf("got %q, expected it to name line 2", report.Alerts[0].Detail)
@@ -163,7 +150,7 @@ func TestReportsUnknownPayoutsUntilFilesListThem(t *testing.T) {
 func TestDetectsEntryThatChainSkips(t *testing.T) {
 	f := newKeyFixture(t)
 	f.Serve(protocol.AllParties, f.log.Publish())
-	running := newTestMonitor(t, f.Cluster, Config{Key: &KeyConfig{ID: "key-1"}})
+	running := newTestMonitor(t, f.Cluster, Config{Keys: new(*f.key)})
 	runPass(t, running)
 	f.log.AddRequest("key-1", "fourth", func(entry *receipt.RequestEntry) { entry.PreviousIndex = f.indexes[1] })
 	view := f.log.Publish()
@@ -172,5 +159,5 @@ func TestDetectsEntryThatChainSkips(t *testing.T) {
 
 	f.key.ReceiptsFile = filepath.Join(t.TempDir(), "receipts")
 	writeFile(t, f.key.ReceiptsFile, string(view.CreateReceipt(f.indexes[2]).AppendJSON(nil)))
-	checkReport(t, runOnce(t, f.Cluster, Config{Key: f.key}), view, AlertOmittedEntry, AlertUnknownPayout)
+	checkReport(t, runOnce(t, f.Cluster, Config{Keys: f.key}), view, AlertOmittedEntry, AlertUnknownPayout)
 }

@@ -47,8 +47,8 @@ func (m *metrics) recordReport(report *Report) {
 		isNamed := slices.ContainsFunc(report.Alerts, func(alert Alert) bool { return slices.Contains(alert.Parties, party.Name) })
 		setFlag(m.culprits.WithLabelValues(party.Name), isNamed)
 	}
-	if report.Key != nil {
-		m.unknownPayouts.WithLabelValues(report.Key.ID).Set(float64(report.Key.UnknownCount))
+	for _, key := range report.Keys {
+		m.unknownPayouts.WithLabelValues(key.ID).Set(float64(key.UnknownCount))
 	}
 	m.passes.Inc()
 }

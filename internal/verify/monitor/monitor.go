@@ -6,12 +6,13 @@ package monitor
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/purlane/custody/internal/platform/statedir"
-	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
 )
@@ -30,12 +31,12 @@ type Config struct {
 	InitialCheckpoint []byte
 	// MaxAge is the age of the newest checkpoint at which the log is frozen.
 	MaxAge time.Duration
-	// Key selects a key whose entries to list.
-	Key     *KeyConfig
+	// Keys selects the keys whose entries to list.
+	Keys    *KeyConfig
 	Metrics prometheus.Registerer
 }
 
-// Monitor is not safe for concurrent use. It starts no background goroutine.
+// Monitor is not safe for concurrent use. No goroutine outlives Run or RunPass.
 type Monitor struct {
 	client    *logclient.Client
 	policy    *receipt.Policy
@@ -70,12 +71,6 @@ type Fork struct {
 func New(config Config) (*Monitor, error) {
 	m := &Monitor{client: config.Client, policy: config.Client.GetPolicy(), maxAge: cmp.Or(config.MaxAge, DefaultMaxAge)}
 	var err error
-	if config.Key != nil {
-		if err = protocol.ValidateName("key ID", config.Key.ID); err != nil {
-			return nil, err
-		}
-		m.follower = newKeyFollower(config.Client, config.Key)
-	}
 	if config.InitialCheckpoint != nil {
 		if m.accepted, err = m.client.VerifyCheckpoint(config.InitialCheckpoint); err != nil {
 			return nil, err
@@ -89,6 +84,15 @@ func New(config Config) (*Monitor, error) {
 		if err := m.loadState(); err != nil {
 			m.directory.Close()
 			return nil, err
+		}
+	}
+	if config.Keys != nil {
+		state, err := loadKeys(m.directory, config.Keys)
+		if err == nil {
+			m.follower, err = newKeyFollower(config.Client, config.Keys, state)
+		}
+		if err != nil {
+			return nil, errors.Join(err, m.Close())
 		}
 	}
 	if config.Metrics != nil {
@@ -108,9 +112,26 @@ func (m *Monitor) Close() error {
 // ListForks returns the evidence that the monitor holds.
 func (m *Monitor) ListForks() []Fork { return m.forks }
 
-// RunPass polls all parties once. Whatever the parties do is in the report; an
-// error means that ctx ended or that the state could not be saved.
+// pendingPollInterval is how often RunPass reads the merchant's files while an
+// entry is in its grace period.
+const pendingPollInterval = 250 * time.Millisecond
+
+// RunPass polls all parties once, reads the keys up to the accepted checkpoint,
+// and waits until each entry is expected or its grace period has ended. Whatever
+// the parties do is in the report; an error means that ctx ended, or that the
+// state could not be saved or an entry emitted.
 func (m *Monitor) RunPass(ctx context.Context) (*Report, error) {
+	report, err := m.runPass(ctx, func() {
+		m.follower.waitForTasks(context.WithoutCancel(ctx))
+		for m.follower.countPending() > 0 && wait.SleepFor(ctx, pendingPollInterval) == nil {
+			m.follower.reloadFiles(ctx)
+		}
+	})
+	return report, cmp.Or(err, m.stopFollower(ctx))
+}
+
+// runPass calls waitForKeys after starting the follower's tasks, if there are any.
+func (m *Monitor) runPass(ctx context.Context, waitForKeys func()) (*Report, error) {
 	current := newPass(ctx, m)
 	current.advanceCheckpoint()
 	current.compareCheckpoints()
@@ -119,8 +140,10 @@ func (m *Monitor) RunPass(ctx context.Context) (*Report, error) {
 	}
 	report := current.buildReport(time.Now())
 	if m.follower != nil && m.accepted != nil {
-		if m.follower.updateKey(ctx, m.accepted.Size, report); ctx.Err() != nil {
-			return nil, ctx.Err()
+		m.follower.startTasks(ctx, m.accepted.Checkpoint)
+		waitForKeys()
+		if err := cmp.Or(ctx.Err(), m.follower.addFindings(report, time.Now())); err != nil {
+			return nil, err
 		}
 	}
 	if m.metrics != nil {
@@ -129,20 +152,42 @@ func (m *Monitor) RunPass(ctx context.Context) (*Report, error) {
 	return report, nil
 }
 
-// Run calls RunPass once per interval and passes each report to emit. It
-// returns nil when ctx ends.
-func (m *Monitor) Run(ctx context.Context, interval time.Duration, emit func(*Report)) error {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for ctx.Err() == nil {
-		if report, err := m.RunPass(ctx); err == nil {
-			emit(report)
-		} else if ctx.Err() == nil {
-			return err
+// stopFollower waits for the follower's tasks and saves their progress.
+func (m *Monitor) stopFollower(ctx context.Context) error {
+	if m.follower == nil {
+		return nil
+	}
+	m.follower.waitForTasks(context.WithoutCancel(ctx))
+	return m.follower.saveKeys(m.directory)
+}
+
+// Run polls all parties once per interval and passes each report to emit. A pass
+// waits half an interval for the keys, whose reading then continues in the
+// background. Run returns nil when ctx ends.
+func (m *Monitor) Run(ctx context.Context, interval time.Duration, emit func(*Report) error) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer func() {
+		cancel()
+		err = cmp.Or(err, m.stopFollower(ctx))
+	}()
+	for nextPass := time.Now(); wait.SleepUntil(ctx, nextPass) == nil; {
+		nextPass = time.Now().Add(interval)
+		report, err := m.runPass(ctx, func() {
+			waitCtx, cancelWait := context.WithTimeout(ctx, interval/2)
+			defer cancelWait()
+			m.follower.waitForTasks(waitCtx)
+		})
+		if ctx.Err() != nil {
+			return nil
 		}
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
+		if err == nil {
+			err = emit(report)
+		}
+		if err == nil && m.follower != nil && time.Since(m.follower.savedAt) > keysSaveInterval {
+			err = m.follower.saveKeys(m.directory)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -18,6 +18,7 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
+	"github.com/purlane/custody/test/assert"
 )
 
 var (
@@ -264,15 +265,15 @@ func TestAlertsReachMetricsAndOutput(t *testing.T) {
 	}
 
 	var output bytes.Buffer
-	(&Printer{Output: &output, UseJSON: true}).PrintReport(report)
+	assert.RequireNoError(t, (&Printer{Output: &output, UseJSON: true}).PrintReport(report))
 	var decoded Report
 	if err := json.Unmarshal(output.Bytes(), &decoded); err != nil || fmt.Sprint(decoded.Alerts) != fmt.Sprint(report.Alerts) {
 		t.Errorf("got JSON %s and error %v, expected alerts %v", &output, err, report.Alerts)
 	}
 	output.Reset()
 	printer := &Printer{Output: &output}
-	printer.PrintReport(report)
-	printer.PrintReport(report)
+	assert.RequireNoError(t, printer.PrintReport(report))
+	assert.RequireNoError(t, printer.PrintReport(report))
 	if strings.Count(output.String(), "ALERT fork") != 1 || !strings.Contains(output.String(), "[party-7]") {
 		t.Errorf("got text %q, expected one alert that names party-7", &output)
 	}

@@ -24,9 +24,11 @@ const (
 	AlertOmittedEntry AlertKind = "omitted_entry"
 	// AlertUnknownPayout: the key has an entry that the merchant does not expect.
 	AlertUnknownPayout AlertKind = "unknown_payout"
+	// AlertKeyLagging: the monitor has not read a key up to a recent checkpoint.
+	AlertKeyLagging AlertKind = "key_lagging"
 )
 
-var alertKinds = []AlertKind{AlertFork, AlertUnverified, AlertFrozen, AlertUnconfirmed, AlertOmittedEntry, AlertUnknownPayout}
+var alertKinds = []AlertKind{AlertFork, AlertUnverified, AlertFrozen, AlertUnconfirmed, AlertOmittedEntry, AlertUnknownPayout, AlertKeyLagging}
 
 // Alert is a finding that needs an operator's attention.
 type Alert struct {
@@ -78,8 +80,10 @@ type Report struct {
 	// CosignedAt is the latest time at which an honest party confirmed the log.
 	CosignedAt time.Time     `json:"cosigned_at,omitzero"`
 	Parties    []PartyReport `json:"parties"`
-	Key        *KeyReport    `json:"key,omitempty"`
-	Alerts     []Alert       `json:"alerts"`
+	Keys       []KeyReport   `json:"keys,omitempty"`
+	// Key is set if Keys has exactly one element.
+	Key    *KeyReport `json:"key,omitempty"`
+	Alerts []Alert    `json:"alerts"`
 }
 
 // HasAlert reports whether r has an alert of the given kind.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
@@ -183,7 +184,7 @@ func (l *Log) PublishAs(cosigners protocol.PartySet, at time.Time) *View {
 	view := &View{Checkpoint: receipt.Checkpoint{Origin: l.cluster.Genesis.Origin}, Keys: maps.Clone(l.Keys), log: l}
 	view.Size, view.Root = l.Store.GetTreeHead()
 	view.Note = l.cluster.SignCheckpoint(view.Size, view.Root, cosigners, at)
-	view.Handler = logserver.New(l.Store, viewSource{view}, l.cluster.Genesis, slog.New(slog.DiscardHandler), nil)
+	view.Handler = logserver.New(l.Store, viewSource{view}, l.cluster.Genesis, config.PublicBandwidth{}, slog.New(slog.DiscardHandler), nil)
 	return view
 }
 

@@ -1,0 +1,53 @@
+package logserver
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestResponsesArePacedAndRefusedAfterOneQueuedSecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const bytesPerSecond = 1_000_000
+		budget, start, body := newAdmission(1, 8), time.Now(), bytes.Repeat([]byte("abc"), bytesPerSecond)
+		var output bytes.Buffer
+		if err := budget.writeBody(t.Context(), &output, body); err != nil || !bytes.Equal(output.Bytes(), body) {
+			t.Fatalf("wrote %d of %d bytes, with error %v", output.Len(), len(body), err)
+		}
+		if simulated := time.Since(start).Round(100 * time.Millisecond); simulated != 3*time.Second {
+			t.Errorf("writing took %s of simulated time, expected 3s", simulated)
+		}
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		for range bytesPerSecond/writeSize + 1 {
+			writers.Go(func() { _ = budget.writeBody(t.Context(), io.Discard, body[:writeSize]) })
+		}
+		if synctest.Wait(); budget.acquireWorker(t.Context(), 0) {
+			t.Error("a request was admitted behind more than a second of queued responses")
+		}
+	})
+}
+
+func TestBulkReadersDoNotBlockCheckpoint(t *testing.T) {
+	log := newTestLog(t, 300)
+	log.server.bulkAdmission.chargeCost(time.Hour)
+	log.fetchPath(t, "/chain/299/0/300", http.StatusTooManyRequests, "no-store")
+	log.fetchPath(t, "/checkpoint", http.StatusOK, "no-store")
+}
+
+func TestChainRoutesRefuseBadArguments(t *testing.T) {
+	log := newTestLog(t, 300)
+	for expected, paths := range map[int]string{
+		http.StatusBadRequest: "/chain/ /chain/5/5/9 /chain/9/0/9 /chain-starts/x/0 /heads/9 /heads/9?keys=a,,b /heads/9?keys=a" + strings.Repeat(",a", 100),
+		http.StatusNotFound:   "/chain/5/0/301 /chain-starts/300/0 /heads/301?keys=key-0",
+	} {
+		for path := range strings.FieldsSeq(paths) {
+			log.fetchPath(t, path, expected, "no-store")
+		}
+	}
+}

@@ -1,0 +1,142 @@
+package logserver
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/tlog/multiproof"
+	"github.com/purlane/custody/receipt"
+)
+
+// walkChain visits the entry at index and its predecessors by previous_index,
+// until visit returns false or an entry is not a request.
+func (s *Server) walkChain(ctx context.Context, index uint64, budget *admission, visit func(index uint64, entry []byte) bool) error {
+	var cost time.Duration
+	defer func() { budget.chargeCost(cost) }()
+	for ctx.Err() == nil {
+		entry, err := s.store.ReadEntry(index)
+		if err != nil || !visit(index, entry) || entry[0] != receipt.TypeRequest {
+			return err
+		}
+		request, err := receipt.ParseRequestEntry(entry)
+		if err != nil {
+			return err
+		}
+		cost += costPerChainEntry * time.Duration(min(index-request.PreviousIndex, maxEntriesPerRead))
+		index = request.PreviousIndex
+	}
+	return errOverloaded
+}
+
+// findHead follows the key's chain to its last entry below size.
+func (s *Server) findHead(ctx context.Context, key Key, size uint64) (uint64, error) {
+	head, hopCount := key.HeadIndex, 0
+	if head < size {
+		return head, nil
+	}
+	err := s.walkChain(ctx, head, s.proofAdmission, func(index uint64, _ []byte) bool {
+		head = index
+		hopCount++
+		return head >= size && hopCount < maxChainHops
+	})
+	if err == nil && head >= size {
+		err = errNotReady
+	}
+	return head, err
+}
+
+type indexList struct {
+	Indexes []uint64 `json:"indexes"`
+}
+
+// serveKeyHeads answers /heads/<size>?keys=a,b. An inactive key has head 0.
+func (s *Server) serveKeyHeads(request *http.Request, argument string) (response, error) {
+	size, err := parseNumber("size", argument)
+	if err != nil {
+		return response{}, err
+	}
+	keyIDs := strings.Split(request.URL.Query().Get("keys"), ",")
+	if len(keyIDs) > protocol.MaxHeadsPerRequest {
+		return response{}, newStatusError(http.StatusBadRequest, "keys has %d IDs, expected at most %d", len(keyIDs), protocol.MaxHeadsPerRequest)
+	}
+	if _, publishedSize := s.source.GetPublished(); size > publishedSize {
+		return response{}, newStatusError(http.StatusNotFound, "size %d is beyond this party's published size %d", size, publishedSize)
+	}
+	heads := make([]uint64, len(keyIDs))
+	for i, keyID := range keyIDs {
+		if err := protocol.ValidateName("key_id", keyID); err != nil {
+			return response{}, newStatusError(http.StatusBadRequest, "%v", err)
+		}
+		if key, found := s.source.FindKey(keyID); found && key.ActivationIndex < size {
+			if heads[i], err = s.findHead(request.Context(), key, size); err != nil {
+				return response{}, err
+			}
+		}
+	}
+	return newJSONResponse(indexList{heads})
+}
+
+// serveChainPage answers /chain/<index>/<after>/<size> with the
+// length-prefixed entries, newest first, and their multiproof.
+func (s *Server) serveChainPage(request *http.Request, argument string) (response, error) {
+	firstText, rest, _ := strings.Cut(argument, "/")
+	firstIndex, err := parseNumber("index", firstText)
+	if err != nil {
+		return response{}, err
+	}
+	afterIndex, size, err := parseNumberPair("after", "size", rest)
+	if err != nil {
+		return response{}, err
+	}
+	if afterIndex >= firstIndex || firstIndex >= size {
+		return response{}, newStatusError(http.StatusBadRequest, "index is %d, expected more than after %d and less than size %d", firstIndex, afterIndex, size)
+	}
+	if err := s.checkSizeReached(size); err != nil {
+		return response{}, err
+	}
+	var indexes []uint64
+	var entries []byte
+	if err := s.walkChain(request.Context(), firstIndex, s.bulkAdmission, func(index uint64, entry []byte) bool {
+		if index <= afterIndex {
+			return false
+		}
+		indexes, entries = append(indexes, index), appendEntry(entries, entry)
+		return len(indexes) < protocol.ChainPageSize
+	}); err != nil {
+		return response{}, err
+	}
+	slices.Reverse(indexes)
+	proof, err := multiproof.Build(s.store, indexes, size)
+	body := slices.Concat(entries, proof)
+	s.bulkAdmission.chargeCost(time.Duration(len(body)) * costPerByte)
+	return response{body: body, contentType: contentTypeBinary, isImmutable: true}, err
+}
+
+// serveChainStarts answers /chain-starts/<index>/<after> with the first indexes
+// of the pages after the one at index, so that a reader can fetch them in parallel.
+func (s *Server) serveChainStarts(request *http.Request, argument string) (response, error) {
+	firstIndex, afterIndex, err := parseNumberPair("index", "after", argument)
+	if err != nil {
+		return response{}, err
+	}
+	if err := s.checkEntryExists(firstIndex); err != nil {
+		return response{}, err
+	}
+	starts, position := []uint64{}, 0
+	if err := s.walkChain(request.Context(), firstIndex, s.bulkAdmission, func(index uint64, _ []byte) bool {
+		if index > afterIndex && position > 0 && position%protocol.ChainPageSize == 0 {
+			starts = append(starts, index)
+		}
+		position++
+		return index > afterIndex && len(starts) < protocol.MaxChainStarts
+	}); err != nil {
+		return response{}, err
+	}
+	result, err := newJSONResponse(indexList{starts})
+	result.isImmutable = true
+	return result, err
+}

@@ -1,0 +1,194 @@
+package logclient
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/purlane/custody/internal/platform/wait"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/tlog/multiproof"
+	"github.com/purlane/custody/receipt"
+)
+
+const (
+	maxChainPageSize = 4 << 20
+	// maxPrefetchedPages bounds the pages that one walk requests ahead, and
+	// maxLongWalks the walks that do so at a time.
+	maxPrefetchedPages = 24
+	maxLongWalks       = 2
+	// headsAttemptCount covers the time by which a party publishes after another.
+	headsAttemptCount = 5
+)
+
+// FetchHeads asks every party for the index of each key's last entry below size,
+// which is 0 for an inactive key. The answers, by witness, have no proof.
+func (c *Client) FetchHeads(ctx context.Context, size uint64, keyIDs []string) []Answer[[]uint64] {
+	path := fmt.Sprintf("/heads/%d?keys=%s", size, strings.Join(keyIDs, ","))
+	return fetchFromAll(ctx, c, func(ctx context.Context, source *party) ([]uint64, error) {
+		backoff := wait.Backoff{Min: 25 * time.Millisecond, Max: time.Second}
+		heads, err := c.fetchIndexes(ctx, source, path)
+		for attempt := 1; errors.Is(err, ErrNotFound) && attempt < headsAttemptCount && backoff.Sleep(ctx) == nil; attempt++ {
+			heads, err = c.fetchIndexes(ctx, source, path)
+		}
+		if err == nil && len(heads) != len(keyIDs) {
+			err = fmt.Errorf("%w: %d heads for %d keys", ErrInvalid, len(heads), len(keyIDs))
+		}
+		return heads, err
+	})
+}
+
+func (c *Client) fetchIndexes(ctx context.Context, source *party, path string) ([]uint64, error) {
+	body, err := c.fetchPath(ctx, source, path, maxProofResponseSize)
+	if err != nil {
+		return nil, err
+	}
+	var response struct{ Indexes []uint64 }
+	err = json.Unmarshal(body, &response)
+	return response.Indexes, markInvalid(err)
+}
+
+// ChainEntry is an entry whose inclusion at Index is verified.
+type ChainEntry struct {
+	Index uint64
+	Data  []byte
+}
+
+// ChainRange selects the entry at FirstIndex and its predecessors by
+// previous_index that are above AfterIndex. It also ends with the first entry
+// that is not a request, or whose previous_index does not decrease.
+type ChainRange struct {
+	Checkpoint             receipt.Checkpoint
+	FirstIndex, AfterIndex uint64
+}
+
+type chainPage struct {
+	entries []ChainEntry
+	// nextIndex starts the next page, unless it is at most AfterIndex.
+	nextIndex uint64
+}
+
+// WalkChain passes the entries of chain to visit in pages, newest first.
+func (c *Client) WalkChain(ctx context.Context, chain ChainRange, visit func([]ChainEntry) error) error {
+	for chain.FirstIndex > chain.AfterIndex {
+		page, err := c.fetchChainPage(ctx, chain)
+		if err != nil {
+			return err
+		}
+		if err := visit(page.entries); err != nil || page.nextIndex <= chain.AfterIndex {
+			return err
+		}
+		chain.FirstIndex = page.nextIndex
+		select {
+		case c.longWalks <- struct{}{}:
+			chain.FirstIndex, err = c.walkWithPrefetch(ctx, chain, visit)
+			<-c.longWalks
+		default:
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type prefetchedPage struct {
+	firstIndex  uint64
+	waitForPage func() (chainPage, error)
+}
+
+// walkWithPrefetch visits pages for as long as the parties predict their starts
+// correctly, and returns the index at which to continue.
+func (c *Client) walkWithPrefetch(ctx context.Context, chain ChainRange, visit func([]ChainEntry) error) (uint64, error) {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	pages := make(chan prefetchedPage, maxPrefetchedPages)
+	requests.Go(func() { c.prefetchPages(ctx, chain, &requests, pages) })
+	nextIndex := chain.FirstIndex
+	for prefetched := range pages {
+		if prefetched.firstIndex != nextIndex || nextIndex <= chain.AfterIndex {
+			break
+		}
+		page, err := prefetched.waitForPage()
+		if err == nil {
+			err = visit(page.entries)
+		}
+		if err != nil {
+			return 0, err
+		}
+		nextIndex = page.nextIndex
+	}
+	return nextIndex, nil
+}
+
+// prefetchPages closes pages when no further start is known.
+func (c *Client) prefetchPages(ctx context.Context, chain ChainRange, requests *sync.WaitGroup, pages chan<- prefetchedPage) {
+	defer close(pages)
+	starts, mayHaveMore := []uint64{chain.FirstIndex}, true
+	for {
+		for _, start := range starts {
+			fetchPage := sync.OnceValues(func() (chainPage, error) {
+				return c.fetchChainPage(ctx, ChainRange{chain.Checkpoint, start, chain.AfterIndex})
+			})
+			select {
+			case pages <- prefetchedPage{start, fetchPage}:
+				requests.Go(func() { _, _ = fetchPage() })
+			case <-ctx.Done():
+				return
+			}
+		}
+		if !mayHaveMore {
+			return
+		}
+		path := fmt.Sprintf("/chain-starts/%d/%d", starts[len(starts)-1], chain.AfterIndex)
+		// Without starts, the walk continues one page at a time.
+		starts, _ = fetchFromAny(ctx, c, Sources{}, func(ctx context.Context, source *party) ([]uint64, error) {
+			return c.fetchIndexes(ctx, source, path)
+		})
+		mayHaveMore = len(starts) == protocol.MaxChainStarts
+	}
+}
+
+func (c *Client) fetchChainPage(ctx context.Context, chain ChainRange) (chainPage, error) {
+	path := fmt.Sprintf("/chain/%d/%d/%d", chain.FirstIndex, chain.AfterIndex, chain.Checkpoint.Size)
+	return fetchFromAny(ctx, c, Sources{}, func(ctx context.Context, source *party) (chainPage, error) {
+		body, err := c.fetchPath(ctx, source, path, maxChainPageSize)
+		if err != nil {
+			return chainPage{}, err
+		}
+		page, err := verifyChainPage(body, chain)
+		return page, markInvalid(err)
+	})
+}
+
+// verifyChainPage derives each index from the entry before it, so a page that
+// matches the checkpoint can omit nothing.
+func verifyChainPage(input cryptobyte.String, chain ChainRange) (chainPage, error) {
+	page := chainPage{nextIndex: chain.FirstIndex}
+	var indexes []uint64
+	var leafHashes [][32]byte
+	for page.nextIndex > chain.AfterIndex && len(page.entries) < protocol.ChainPageSize {
+		entry := ChainEntry{Index: page.nextIndex}
+		if !input.ReadUint16LengthPrefixed((*cryptobyte.String)(&entry.Data)) {
+			return chainPage{}, fmt.Errorf("chain page is truncated after %d entries", len(page.entries))
+		}
+		page.entries, page.nextIndex = append(page.entries, entry), 0
+		indexes, leafHashes = append(indexes, entry.Index), append(leafHashes, receipt.HashLeaf(entry.Data))
+		if request, err := receipt.ParseRequestEntry(entry.Data); err == nil && request.PreviousIndex < entry.Index {
+			page.nextIndex = request.PreviousIndex
+		}
+	}
+	slices.Reverse(indexes)
+	slices.Reverse(leafHashes)
+	_, err := multiproof.Verify(indexes, leafHashes, chain.Checkpoint.Size, input, chain.Checkpoint.Root)
+	return page, err
+}

@@ -1,0 +1,165 @@
+package monitor
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/verify/receiptfile"
+	"github.com/purlane/custody/receipt"
+)
+
+// tailSize exceeds the size of a receipt with the largest message.
+const tailSize = 64 << 10
+
+// merchantFiles holds the payouts that a merchant knows. Its memory is
+// proportional to the merchant's own files.
+type merchantFiles struct {
+	verifier              *receipt.Verifier
+	receiptsFile, idsFile watchedFile
+	// verifiedSize is the end of a line of the receipts file, up to which the file
+	// is valid. verifiedTail precedes it, and shows whether the file only grew.
+	verifiedSize int64
+	verifiedTail []byte
+
+	expectedIDs map[string]bool
+	// outcomes is true for an ID with a receipt, and false for one with a cancellation.
+	outcomes map[string]bool
+}
+
+func (m *merchantFiles) hasPayout(requestID string) bool {
+	isSigned, hasOutcome := m.outcomes[requestID]
+	return isSigned || !hasOutcome && m.expectedIDs[requestID]
+}
+
+// reloadFiles reads the files that changed, and compares the pending and unknown
+// entries with them.
+func (f *keyFollower) reloadFiles(ctx context.Context) {
+	startedAt := time.Now()
+	err := errors.Join(
+		f.files.idsFile.readIfChanged(f.config.ExpectedIDsFile, f.readExpectedIDs),
+		f.files.receiptsFile.readIfChanged(f.config.ReceiptsFile, func(file *os.File, info os.FileInfo) error { return f.readReceipts(ctx, file, info) }),
+	)
+	if ctx.Err() != nil {
+		return
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.filesErr, f.filesReadAt, f.hasReadFiles = err, startedAt, f.hasReadFiles || err == nil
+	f.resolvePending(0)
+	f.clearUnknowns()
+}
+
+func (f *keyFollower) readExpectedIDs(file *os.File, _ os.FileInfo) error {
+	requestIDs := map[string]bool{}
+	if err := receiptfile.ScanLines(file, func(lineNumber int, line []byte) error {
+		if err := protocol.ValidateRequestID(line); err != nil {
+			return fmt.Errorf("line %d: %w", lineNumber, err)
+		}
+		requestIDs[string(line)] = true
+		return nil
+	}); err != nil {
+		return err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.files.expectedIDs = requestIDs
+	return nil
+}
+
+// readTail returns at most tailSize bytes of file that end at endOffset.
+func readTail(file *os.File, endOffset int64) ([]byte, error) {
+	tail := make([]byte, min(endOffset, tailSize))
+	_, err := file.ReadAt(tail, endOffset-int64(len(tail)))
+	return tail, err
+}
+
+// readReceipts verifies only the new lines of a file that was appended to. It
+// ignores a last line that is incomplete, because its writer may be running.
+func (f *keyFollower) readReceipts(ctx context.Context, file *os.File, info os.FileInfo) error {
+	offset := f.files.verifiedSize
+	if oldTail, err := readTail(file, offset); err != nil || !bytes.Equal(oldTail, f.files.verifiedTail) {
+		offset = 0
+	}
+	var input io.Reader = file // A pipe has no size and no offsets.
+	if info.Mode().IsRegular() {
+		input = io.NewSectionReader(file, offset, info.Size()-offset)
+	}
+	tail, err := readTail(file, info.Size())
+	if err != nil {
+		return err
+	}
+	outcomes, fragmentSize := map[string]bool{}, len(tail)-1-bytes.LastIndexByte(tail, '\n')
+	var firstFailure, lastLineFailure error
+	err = receiptfile.VerifyLines(ctx, f.files.verifier, input, func(line *receiptfile.Line) error {
+		firstFailure, lastLineFailure = cmp.Or(firstFailure, lastLineFailure), nil
+		if line.Err != nil {
+			lastLineFailure = fmt.Errorf("line %d from byte offset %d: %w", line.Number, offset, line.Err)
+		} else {
+			f.recordOutcome(line, outcomes)
+		}
+		return nil
+	})
+	if fragmentSize == 0 || bytes.HasSuffix(tail, []byte("}")) {
+		firstFailure = cmp.Or(firstFailure, lastLineFailure)
+	}
+	f.mutex.Lock()
+	if offset == 0 {
+		f.files.outcomes = outcomes
+	} else {
+		maps.Copy(f.files.outcomes, outcomes)
+	}
+	f.mutex.Unlock()
+	if err = cmp.Or(err, firstFailure); err == nil {
+		offset = info.Size() - int64(fragmentSize)
+	}
+	verifiedTail, tailErr := readTail(file, offset)
+	f.files.verifiedSize, f.files.verifiedTail = offset, verifiedTail
+	return cmp.Or(err, tailErr)
+}
+
+func (f *keyFollower) recordOutcome(line *receiptfile.Line, outcomes map[string]bool) {
+	if line.Cancellation != nil {
+		outcomes[line.Cancellation.RequestID] = false
+	} else if key := f.keysByID[line.Receipt.KeyID]; key != nil {
+		outcomes[line.Receipt.RequestID] = true
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		key.addReceipt(line.Receipt.Proof.Index, line.Receipt.RequestID)
+	}
+}
+
+// watchedFile remembers which version of a file was read, and with what result.
+type watchedFile struct {
+	info os.FileInfo
+	err  error
+}
+
+// readIfChanged does nothing if path is empty.
+func (w *watchedFile) readIfChanged(path string, read func(*os.File, os.FileInfo) error) error {
+	if path == "" {
+		return nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if w.info == nil || !os.SameFile(info, w.info) || info.Size() != w.info.Size() || !info.ModTime().Equal(w.info.ModTime()) {
+		if w.info, w.err = info, read(file, info); w.err != nil {
+			w.err = fmt.Errorf("%s: %w", path, w.err)
+		}
+	}
+	return w.err
+}

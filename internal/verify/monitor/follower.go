@@ -1,0 +1,242 @@
+package monitor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/verify/logclient"
+	"github.com/purlane/custody/receipt"
+)
+
+const (
+	defaultMaxKeyLag   = 10 * time.Second
+	maxConcurrentWalks = 256
+	// maxListedIDs bounds the examples in an alert, and the alerts about single keys.
+	maxListedIDs = 5
+)
+
+// KeyConfig selects the merchant's view of some keys.
+type KeyConfig struct {
+	IDs []string
+	// ReceiptsFile and ExpectedIDsFile list the payouts that the merchant knows:
+	// as receipts, and as one request ID a line. Each is read again when it
+	// changes. If both are empty, no payout is reported as unknown.
+	ReceiptsFile, ExpectedIDsFile string
+	// GracePeriod is how long after an entry's time the files may fail to list it.
+	GracePeriod time.Duration
+	// MaxLag is how far the reading of a key may be behind the log; 10 s by default.
+	MaxLag time.Duration
+	// EmitEntries receives each entry once it is expected or its grace period has
+	// ended. A crash can repeat entries. An error stops the monitor.
+	EmitEntries func([]*KeyEntry) error
+}
+
+func (c *KeyConfig) hasFiles() bool { return c.ReceiptsFile != "" || c.ExpectedIDsFile != "" }
+
+// keyFollower reads the keys' chains and the merchant's files in background
+// tasks, so that neither can delay the polling of checkpoints.
+type keyFollower struct {
+	client               *logclient.Client
+	config               *KeyConfig
+	keys                 []*keyState // in the order of config.IDs
+	keysByID             map[string]*keyState
+	walkSlots            chan struct{}
+	reloadTask, pollTask task
+	// files belongs to reloadTask, except for the sets of IDs, which mutex guards.
+	files   merchantFiles
+	savedAt time.Time
+
+	mutex sync.Mutex // guards the fields below and each keyState but its walkTask
+	state savedKeys
+	// filesReadAt is when the last finished reload began.
+	filesReadAt  time.Time
+	hasReadFiles bool
+	// omitters reported a head below the agreed one since the last report.
+	omitters          receipt.WitnessSet
+	filesErr, emitErr error
+}
+
+func newKeyFollower(client *logclient.Client, config *KeyConfig, state savedKeys) (*keyFollower, error) {
+	f := &keyFollower{client: client, config: config, state: state, keysByID: map[string]*keyState{}, walkSlots: make(chan struct{}, maxConcurrentWalks)}
+	f.files.verifier = receipt.NewVerifier(client.GetPolicy())
+	for _, id := range config.IDs {
+		if err := protocol.ValidateName("key ID", id); err != nil {
+			return nil, err
+		}
+		if f.keysByID[id] == nil {
+			key := cmp.Or(state.Keys[id], &keyState{KeyReport: KeyReport{ID: id}})
+			key.completeAt = time.Now()
+			f.keys, f.keysByID[id], state.Keys[id] = append(f.keys, key), key, key
+		}
+	}
+	return f, nil
+}
+
+// startTasks begins to read the files, and the keys up to checkpoint.
+func (f *keyFollower) startTasks(ctx context.Context, checkpoint receipt.Checkpoint) {
+	acceptedAt := time.Now()
+	f.reloadTask.startUnlessRunning(func() { f.reloadFiles(ctx) })
+	reload := f.reloadTask
+	f.pollTask.startUnlessRunning(func() {
+		// Without the files, the whole history would be unknown.
+		if !f.canMatchEntries() && (!reload.waitUntilIdle(ctx) || !f.canMatchEntries()) {
+			return
+		}
+		var requests sync.WaitGroup
+		for keys := range slices.Chunk(f.keys, protocol.MaxHeadsPerRequest) {
+			requests.Go(func() { f.pollHeads(ctx, checkpoint, acceptedAt, keys) })
+		}
+		requests.Wait()
+	})
+}
+
+func (f *keyFollower) canMatchEntries() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.hasReadFiles
+}
+
+// waitForTasks returns when all tasks are idle or ctx ends.
+func (f *keyFollower) waitForTasks(ctx context.Context) {
+	if f.reloadTask.waitUntilIdle(ctx) && f.pollTask.waitUntilIdle(ctx) {
+		for _, key := range f.keys {
+			key.walkTask.waitUntilIdle(ctx)
+		}
+	}
+}
+
+// pollHeads starts a walk for each of keys that is not being read.
+func (f *keyFollower) pollHeads(ctx context.Context, checkpoint receipt.Checkpoint, acceptedAt time.Time, keys []*keyState) {
+	var keyIDs []string
+	for _, key := range keys {
+		keyIDs = append(keyIDs, key.ID)
+	}
+	answers := f.client.FetchHeads(ctx, checkpoint.Size, keyIDs)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for position, key := range keys {
+		headIndex, omitters, found := findAgreedHead(answers, position)
+		if !found {
+			key.err = fmt.Errorf("fewer than %d parties reported the same head at size %d", protocol.WeakQuorum, checkpoint.Size)
+			continue
+		}
+		f.omitters |= omitters
+		key.walkTask.startUnlessRunning(func() {
+			f.walkSlots <- struct{}{}
+			defer func() { <-f.walkSlots }()
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
+			if key.err = f.readKey(ctx, key, checkpoint, headIndex); key.err == nil {
+				key.completeAt, key.err = acceptedAt, key.checkReceipts()
+			}
+		})
+	}
+}
+
+// findAgreedHead returns the highest head that three parties report, one of which
+// is honest, and the parties that report a lower one.
+func findAgreedHead(answers []logclient.Answer[[]uint64], position int) (headIndex uint64, omitters receipt.WitnessSet, found bool) {
+	reporters := map[uint64]receipt.WitnessSet{}
+	for witness, answer := range answers {
+		if answer.Err != nil {
+			continue
+		}
+		reported := answer.Value[position]
+		if reporters[reported] = reporters[reported].With(witness); reporters[reported].Count() >= protocol.WeakQuorum {
+			headIndex, found = max(headIndex, reported), true
+		}
+	}
+	for reported, witnesses := range reporters {
+		if reported < headIndex {
+			omitters |= witnesses
+		}
+	}
+	return headIndex, omitters, found
+}
+
+// readKey finishes the key's interrupted walk, if any, and then one from
+// headIndex. The caller holds mutex.
+func (f *keyFollower) readKey(ctx context.Context, key *keyState, checkpoint receipt.Checkpoint, headIndex uint64) error {
+	if key.Walk != nil {
+		if err := f.runWalk(ctx, key, checkpoint); err != nil {
+			return err
+		}
+	}
+	if err := key.startWalk(checkpoint.Size, headIndex); err != nil {
+		return err
+	}
+	return f.runWalk(ctx, key, checkpoint)
+}
+
+// runWalk requires the mutex, and releases it while it waits for the parties.
+func (f *keyFollower) runWalk(ctx context.Context, key *keyState, checkpoint receipt.Checkpoint) error {
+	chain := logclient.ChainRange{Checkpoint: checkpoint, FirstIndex: key.Walk.NextIndex, AfterIndex: key.HeadIndex}
+	f.mutex.Unlock()
+	err := f.client.WalkChain(ctx, chain, func(page []logclient.ChainEntry) error { return f.addPage(key, page) })
+	f.mutex.Lock()
+	if err == nil {
+		key.finishWalk()
+	}
+	return err
+}
+
+func (f *keyFollower) addPage(key *keyState, page []logclient.ChainEntry) (err error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	var entries []*KeyEntry
+	for i := 0; i < len(page) && err == nil; i++ {
+		var entry *KeyEntry
+		if entry, err = key.advanceWalk(page[i]); entry != nil {
+			entries = append(entries, entry)
+		}
+	}
+	f.matchNewEntries(entries)
+	return cmp.Or(f.emitErr, err)
+}
+
+// addFindings adds the keys and their alerts to report. It fails if an entry
+// could not be emitted.
+func (f *keyFollower) addFindings(report *Report, now time.Time) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.filesErr != nil {
+		report.addAlert(AlertUnverified, "read the expected payouts: %v", f.filesErr)
+	}
+	var laggingIDs []string
+	maxLag, alertCounts := cmp.Or(f.config.MaxLag, defaultMaxKeyLag), map[AlertKind]int{}
+	for _, key := range f.keys {
+		report.Keys = append(report.Keys, key.KeyReport)
+		if key.CompleteSize < report.Size && now.Sub(key.completeAt) > maxLag {
+			laggingIDs = append(laggingIDs, key.ID)
+		}
+		if key.err == nil {
+			continue
+		}
+		kind := AlertUnverified
+		if errors.Is(key.err, errBrokenChain) {
+			kind = AlertOmittedEntry
+		}
+		if alertCounts[kind]++; alertCounts[kind] <= maxListedIDs {
+			report.addAlert(kind, "list the entries of key %q: %v", key.ID, key.err)
+		}
+	}
+	if len(report.Keys) == 1 {
+		report.Key = &report.Keys[0]
+	}
+	if f.omitters != 0 {
+		report.addAlert(AlertOmittedEntry, "%v reported a key's head that omits a later entry", f.client.GetPolicy().ListNames(f.omitters))
+		f.omitters = 0
+	}
+	if len(laggingIDs) > 0 {
+		report.addAlert(AlertKeyLagging, "the monitor is more than %v behind the log for %d keys, including %q",
+			maxLag, len(laggingIDs), laggingIDs[:min(len(laggingIDs), maxListedIDs)])
+	}
+	f.addUnknownAlerts(report)
+	return f.emitErr
+}

@@ -1,0 +1,104 @@
+package monitor
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// maxPendingEntries bounds the entries that wait in their grace period. Any
+	// further ones are unknown at once.
+	maxPendingEntries = 1_000_000
+	// maxTrackedUnknowns bounds the unknown payouts that a later update of the
+	// merchant's files can clear. Any further ones are only counted.
+	maxTrackedUnknowns = 1_000_000
+)
+
+// pendingEntry is an entry that the merchant's files do not list yet.
+type pendingEntry struct {
+	*KeyEntry
+	Deadline time.Time `json:"deadline"`
+}
+
+type unknownPayout struct {
+	KeyID     string `json:"key_id"`
+	RequestID string `json:"request_id"`
+}
+
+// The methods in this file, except countPending, require the mutex.
+
+func (f *keyFollower) isExpected(requestID string) bool {
+	return !f.config.hasFiles() || f.files.hasPayout(requestID)
+}
+
+func (f *keyFollower) matchNewEntries(entries []*KeyEntry) {
+	now, firstNew := time.Now(), len(f.state.Pending)
+	for _, entry := range entries {
+		// The local clock bounds the grace period of an entry from the future.
+		start := slices.MinFunc([]time.Time{entry.Time, now}, time.Time.Compare)
+		f.state.Pending = append(f.state.Pending, pendingEntry{entry, start.Add(f.config.GracePeriod)})
+		f.keysByID[entry.KeyID].PendingCount++
+	}
+	f.resolvePending(firstNew)
+}
+
+// resolvePending emits the pending entries, from position first on, that are
+// expected or that the files did not list when read after the deadline.
+func (f *keyFollower) resolvePending(first int) {
+	var resolved []*KeyEntry
+	kept := f.state.Pending[:first]
+	for _, entry := range f.state.Pending[first:] {
+		key, isExpected := f.keysByID[entry.KeyID], f.isExpected(entry.RequestID)
+		if key == nil || !isExpected && entry.Deadline.After(f.filesReadAt) && len(kept) < maxPendingEntries {
+			kept = append(kept, entry)
+			continue
+		}
+		key.PendingCount--
+		if entry.IsUnknown = !isExpected; entry.IsUnknown {
+			key.UnknownCount++
+			if len(f.state.Unknown) < maxTrackedUnknowns {
+				f.state.Unknown = append(f.state.Unknown, unknownPayout{entry.KeyID, entry.RequestID})
+			}
+		}
+		resolved = append(resolved, entry.KeyEntry)
+	}
+	clear(f.state.Pending[len(kept):])
+	f.state.Pending = kept
+	if len(resolved) > 0 && f.emitErr == nil {
+		f.emitErr = f.config.EmitEntries(resolved)
+	}
+}
+
+// clearUnknowns forgets the unknown payouts that the files list now.
+func (f *keyFollower) clearUnknowns() {
+	f.state.Unknown = slices.DeleteFunc(f.state.Unknown, func(payout unknownPayout) bool {
+		isCleared := f.files.hasPayout(payout.RequestID) && f.keysByID[payout.KeyID] != nil
+		if isCleared {
+			f.keysByID[payout.KeyID].UnknownCount--
+		}
+		return isCleared
+	})
+}
+
+func (f *keyFollower) addUnknownAlerts(report *Report) {
+	examples := map[string][]string{}
+	for _, payout := range f.state.Unknown {
+		if len(examples[payout.KeyID]) < maxListedIDs {
+			examples[payout.KeyID] = append(examples[payout.KeyID], payout.RequestID)
+		}
+	}
+	for _, key := range f.keys {
+		if key.UnknownCount > 0 {
+			report.addAlert(AlertUnknownPayout, "key %q has %d unknown payouts, including %q", key.ID, key.UnknownCount, examples[key.ID])
+		}
+	}
+}
+
+func (f *keyFollower) countPending() (count int) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, key := range f.keys {
+		count += key.PendingCount
+	}
+	return count
+}
