@@ -1,41 +1,98 @@
 package gateway
 
 import (
+	"container/list"
+	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
-	"sync/atomic"
+	"sync"
+
+	"github.com/purlane/custody/client"
 )
 
-// Percentages of the connection limit. At the limit itself a caller waits in the
-// accept queue, where it cannot be refused.
-const (
-	// callLimitPercent may be occupied by calls in progress.
-	callLimitPercent = 90
-	// keepAlivePercent may stay open after a call.
-	keepAlivePercent = 95
-)
+// busyPercent is the part of the connection limit that admitted calls may occupy.
+// The rest gives a new connection the time to send its request.
+const busyPercent = 90
 
-// connectionGuard ends keep-alive near the connection limit, so that new callers
-// are still accepted and answered.
-type connectionGuard struct {
-	next      http.Handler
-	limit     int64
-	openCount atomic.Int64
+var errConnectionsBusy = client.Errorf(client.CodeOverloaded, "calls in progress occupy %d%% of the gateway's connections; this call sent nothing", busyPercent)
+
+// connectionTable keeps at most limit connections open. To accept another it closes
+// the one that has been without an admitted call for longest, be it idle or stalled.
+type connectionTable struct {
+	limit int
+
+	mutex       sync.Mutex // guards the fields below, and those of every connection
+	connections map[net.Conn]*connection
+	// unused holds each *connection without an admitted call, oldest first.
+	unused list.List
 }
 
-func (g *connectionGuard) observeState(_ net.Conn, state http.ConnState) {
-	switch state {
-	case http.StateNew:
-		g.openCount.Add(1)
-	case http.StateClosed, http.StateHijacked:
-		g.openCount.Add(-1)
-	default:
+type connection struct {
+	table     *connectionTable
+	conn      net.Conn
+	callCount int
+	element   *list.Element // in table.unused, or removed from it
+}
+
+// connectionKey is the context key of a request's *connection.
+type connectionKey struct{}
+
+func newConnectionTable(limit int) *connectionTable {
+	return &connectionTable{limit: limit, connections: map[net.Conn]*connection{}}
+}
+
+// addConnection is an http.Server's ConnContext.
+func (t *connectionTable) addConnection(ctx context.Context, conn net.Conn) context.Context {
+	added := &connection{table: t, conn: conn}
+	var evicted net.Conn
+	t.mutex.Lock()
+	t.connections[conn], added.element = added, t.unused.PushBack(added)
+	if len(t.connections) > t.limit {
+		evicted = t.unused.Remove(t.unused.Front()).(*connection).conn
+		delete(t.connections, evicted)
+	}
+	t.mutex.Unlock()
+	if secured, isTLS := evicted.(*tls.Conn); isTLS {
+		evicted = secured.NetConn() // Closing the TLS layer would write to the peer.
+	}
+	if evicted != nil {
+		_ = evicted.Close()
+	}
+	return context.WithValue(ctx, connectionKey{}, added)
+}
+
+// observeState is an http.Server's ConnState.
+func (t *connectionTable) observeState(conn net.Conn, state http.ConnState) {
+	if state != http.StateClosed {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if closed, found := t.connections[conn]; found {
+		t.unused.Remove(closed.element)
+		delete(t.connections, conn)
 	}
 }
 
-func (g *connectionGuard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if r.ProtoMajor == 1 && g.openCount.Load()*100 > g.limit*keepAlivePercent {
-		w.Header().Set("Connection", "close")
+func (c *connection) startCall() error {
+	t := c.table
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	busyCount := len(t.connections) - t.unused.Len()
+	if t.connections[c.conn] == nil || c.callCount == 0 && busyCount*100 >= t.limit*busyPercent {
+		return errConnectionsBusy
 	}
-	g.next.ServeHTTP(w, r)
+	t.unused.Remove(c.element)
+	c.callCount++
+	return nil
+}
+
+func (c *connection) endCall() {
+	t := c.table
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if c.callCount--; c.callCount == 0 && t.connections[c.conn] != nil {
+		c.element = t.unused.PushBack(c)
+	}
 }

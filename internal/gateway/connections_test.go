@@ -1,7 +1,8 @@
 package gateway
 
 import (
-	"net/http"
+	"io"
+	"net"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -11,43 +12,43 @@ import (
 	"github.com/purlane/custody/test/assert"
 )
 
-func TestCallBeyondTheCallLimitIsRefused(t *testing.T) {
-	entered, released := make(chan struct{}, 2), make(chan struct{})
-	handler := NewHandler(echoSigner{onCall: func() { entered <- struct{}{}; <-released }}, testToken, nil)
-	handler.callLimit = 1
-	server := httptest.NewServer(handler)
-	defer server.Close()
-	caller := gatewayclient.New(server.URL, testToken)
-	sendCall := func() error {
-		_, err := caller.Sign(t.Context(), client.Request{RequestID: "a", KeyID: "key-0", Message: []byte("pay")})
+func startLimitedServer(t *testing.T, signer Signer, connectionLimit int) (server *httptest.Server, sendCall func() error) {
+	server = httptest.NewUnstartedServer(NewHandler(signer, testToken, nil))
+	connections := newConnectionTable(connectionLimit)
+	server.Config.ConnContext, server.Config.ConnState = connections.addConnection, connections.observeState
+	server.Start()
+	t.Cleanup(server.Close)
+	return server, func() error {
+		_, err := gatewayclient.New(server.URL, testToken).Sign(t.Context(), client.Request{RequestID: "a", KeyID: "key-0", Message: []byte("pay")})
 		return err
 	}
-	first := make(chan error)
-	go func() { first <- sendCall() }()
-	<-entered
-	if problem := client.AsError(sendCall()); problem == nil || problem.Code != client.CodeOverloaded {
-		t.Errorf("second call got error %v, expected code %s", problem, client.CodeOverloaded)
-	}
-	close(released)
-	assert.RequireNoError(t, <-first)
-	assert.RequireNoError(t, sendCall())
 }
 
-func TestKeepAliveEndsNearTheConnectionLimit(t *testing.T) {
-	guard := &connectionGuard{next: http.NotFoundHandler(), limit: 100}
-	isClosing := func() bool {
-		response := httptest.NewRecorder()
-		guard.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil))
-		return response.Header().Get("Connection") == "close"
-	}
-	for openCount := 1; openCount <= keepAlivePercent+1; openCount++ {
-		if guard.observeState(nil, http.StateNew); isClosing() != (openCount > keepAlivePercent) {
-			t.Fatalf("%d of 100 connections are open, and closing is %t", openCount, isClosing())
+func TestConnectionLimitClosesOnlyUnusedConnections(t *testing.T) {
+	const connectionLimit, busyLimit = 10, 9
+	entered, released, errs := make(chan struct{}, connectionLimit), make(chan struct{}), make(chan error)
+	server, sendCall := startLimitedServer(t, echoSigner{onCall: func() { entered <- struct{}{}; <-released }}, connectionLimit)
+	var unused []net.Conn
+	for range busyLimit {
+		const header = "POST /v1/sign HTTP/1.1\r\nHost: a\r\nContent-Length: 99\r\n"
+		for _, start := range []string{"", header, header + "\r\n", header + "Authorization: Bearer " + testToken + "\r\n\r\n{"} {
+			conn := assert.RequireValue(net.Dial("tcp", server.Listener.Addr().String()))
+			defer conn.Close()
+			assert.RequireValue(io.WriteString(conn, start))
+			unused = append(unused, conn)
 		}
+		go func() { errs <- sendCall() }()
+		<-entered
 	}
-	if guard.observeState(nil, http.StateClosed); isClosing() {
-		t.Fatal("keep-alive did not resume after a connection closed")
+	assert.CheckErrorText(t, sendCall(), errConnectionsBusy.Error())
+	for _, conn := range unused {
+		_, _ = io.Copy(io.Discard, conn) // It returns only if the server has closed conn.
 	}
+	close(released)
+	for range busyLimit {
+		assert.RequireNoError(t, <-errs)
+	}
+	assert.RequireNoError(t, sendCall())
 }
 
 func TestOversizedStringFailsOnlyItsRequest(t *testing.T) {

@@ -14,11 +14,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/purlane/custody/client"
-	"github.com/purlane/custody/internal/platform/descriptors"
 	"github.com/purlane/custody/receipt"
 )
 
-const receiptsPrefix = "/v1/receipts/"
+const (
+	receiptsPrefix = "/v1/receipts/"
+	// anonymousTimeout bounds the exchange with a caller that has no token.
+	anonymousTimeout = 2 * time.Second
+)
 
 //go:embed openapi.yaml
 var openAPIDocument []byte
@@ -33,29 +36,24 @@ type Signer interface {
 
 // Handler implements the gateway API.
 type Handler struct {
-	signer    Signer
-	tokenHash atomic.Pointer[[sha256.Size]byte]
-	memory    *memoryBudget
-	// callCount counts the HTTP/1 calls in progress, each of which occupies a
-	// connection. callLimit leaves connections free to carry the refusals.
-	callCount   atomic.Int64
-	callLimit   int64
+	signer      Signer
+	tokenHash   atomic.Pointer[[sha256.Size]byte]
+	memory      *memoryBudget
 	callSeconds *prometheus.HistogramVec
 }
 
 // A route's serve function either writes the response or returns an error.
 type route struct {
 	name, method string
-	isPublic     bool
-	serve        func(*Handler, http.ResponseWriter, *http.Request) error
+	serve        func(*Handler, *call) error
 }
 
 var (
-	signRoute      = route{"sign", http.MethodPost, false, (*Handler).serveSign}
-	signBatchRoute = route{"sign_batch", http.MethodPost, false, (*Handler).serveSignBatch}
-	cancelRoute    = route{"cancel", http.MethodPost, false, (*Handler).serveCancel}
-	receiptRoute   = route{"get_receipt", http.MethodGet, false, (*Handler).serveReceipt}
-	openAPIRoute   = route{"openapi", http.MethodGet, true, (*Handler).serveOpenAPI}
+	signRoute      = route{"sign", http.MethodPost, (*Handler).serveSign}
+	signBatchRoute = route{"sign_batch", http.MethodPost, (*Handler).serveSignBatch}
+	cancelRoute    = route{"cancel", http.MethodPost, (*Handler).serveCancel}
+	receiptRoute   = route{"get_receipt", http.MethodGet, (*Handler).serveReceipt}
+	openAPIRoute   = route{name: "openapi", method: http.MethodGet}
 	unknownRoute   = route{name: "unknown"}
 )
 
@@ -80,9 +78,8 @@ func findRoute(path string) *route {
 // NewHandler returns the API for callers that present token. metrics may be nil.
 func NewHandler(signer Signer, token string, metrics prometheus.Registerer) *Handler {
 	h := &Handler{
-		signer:    signer,
-		memory:    &memoryBudget{limit: memoryLimit},
-		callLimit: max(int64(descriptors.GetConnectionLimit(maxConnections))*callLimitPercent/100, 1),
+		signer: signer,
+		memory: &memoryBudget{limit: memoryLimit},
 		callSeconds: promauto.With(metrics).NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "custody_gateway_call_seconds",
 			Help:    "Duration of HTTP calls, by route and by error code or ok.",
@@ -109,9 +106,12 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (h *Handler) serveRoute(matched *route, w http.ResponseWriter, r *http.Request) error {
-	if !matched.isPublic && !h.isAuthenticated(r) {
-		w.Header().Set("WWW-Authenticate", "Bearer")
-		return client.Errorf(client.CodeUnauthenticated, "the Authorization header must be Bearer and the gateway's token")
+	if !h.isAuthenticated(r) {
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(anonymousTimeout))
+		if matched != &openAPIRoute {
+			w.Header().Set("WWW-Authenticate", "Bearer")
+			return client.Errorf(client.CodeUnauthenticated, "the Authorization header must be Bearer and the gateway's token")
+		}
 	}
 	if matched == &unknownRoute {
 		return client.Errorf(client.CodeUnknownRoute, "no route has the path %.200q; see /openapi.yaml", r.URL.Path)
@@ -120,15 +120,22 @@ func (h *Handler) serveRoute(matched *route, w http.ResponseWriter, r *http.Requ
 		w.Header().Set("Allow", matched.method)
 		return client.Errorf(codeMethodNotAllowed, "method is %.20q, expected %s", r.Method, matched.method)
 	}
-	if r.ProtoMajor == 1 && !matched.isPublic {
-		if h.callCount.Add(1) > h.callLimit {
-			h.callCount.Add(-1)
-			return newRequestBody(r, h.memory).discardRest(client.Errorf(client.CodeOverloaded,
-				"%d calls are in progress, each on its own connection; this call sent nothing", h.callLimit))
-		}
-		defer h.callCount.Add(-1)
+	if matched == &openAPIRoute {
+		w.Header().Set("Content-Type", "application/yaml")
+		_, _ = w.Write(openAPIDocument)
+		return nil
 	}
-	return matched.serve(h, w, r)
+	c := &call{reservation: reservation{budget: h.memory, writer: w}, request: r}
+	defer c.closeCall()
+	if err := c.openCall(); err != nil {
+		return err
+	}
+	if r.Method == http.MethodGet {
+		if err := c.admitCall(1, nil); err != nil {
+			return err
+		}
+	}
+	return matched.serve(h, c)
 }
 
 // isAuthenticated compares hashes, so that the time reveals neither the token's
@@ -139,36 +146,26 @@ func (h *Handler) isAuthenticated(r *http.Request) bool {
 	return strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare(tokenHash[:], h.tokenHash.Load()[:]) == 1
 }
 
-func (h *Handler) serveSign(w http.ResponseWriter, r *http.Request) error {
-	body := newRequestBody(r, h.memory)
-	defer body.releaseMemory()
-	request, err := decodeRequest(body, len(fieldNames))
-	if err == nil {
-		err = body.reserveResults(1)
+func (h *Handler) serveSign(c *call) error {
+	request, err := decodeRequest(c, len(fieldNames))
+	if err := c.admitCall(1, err); err != nil {
+		return err
 	}
-	if err != nil {
-		return body.discardRest(err)
-	}
-	signed, err := h.signer.Sign(r.Context(), request)
+	signed, err := h.signer.Sign(c.request.Context(), request)
 	if err != nil {
 		return err
 	}
-	writeReceipt(w, signed)
+	writeReceipt(c.writer, signed)
 	return nil
 }
 
-func (h *Handler) serveSignBatch(w http.ResponseWriter, r *http.Request) error {
-	body := newRequestBody(r, h.memory)
-	defer body.releaseMemory()
-	requests, results, err := decodeBatch(body)
-	if err == nil {
-		err = body.reserveResults(len(results))
-	}
-	if err != nil {
-		return body.discardRest(err)
+func (h *Handler) serveSignBatch(c *call) error {
+	requests, results, err := decodeBatch(c)
+	if err := c.admitCall(len(results), err); err != nil {
+		return err
 	}
 	if len(requests) > 0 {
-		signed, err := h.signer.SignBatch(r.Context(), requests)
+		signed, err := h.signer.SignBatch(c.request.Context(), requests)
 		if err != nil {
 			return err
 		}
@@ -178,36 +175,29 @@ func (h *Handler) serveSignBatch(w http.ResponseWriter, r *http.Request) error {
 			}
 		}
 	}
-	writeResults(w, results)
+	c.startTransfer((*http.ResponseController).SetWriteDeadline)
+	writeResults(c.writer, results)
 	return nil
 }
 
-func (h *Handler) serveCancel(w http.ResponseWriter, r *http.Request) error {
-	body := newRequestBody(r, h.memory)
-	defer body.releaseMemory()
-	request, err := decodeRequest(body, cancelFieldCount)
-	if err != nil {
-		return body.discardRest(err)
+func (h *Handler) serveCancel(c *call) error {
+	request, err := decodeRequest(c, cancelFieldCount)
+	if err := c.admitCall(1, err); err != nil {
+		return err
 	}
-	result, err := h.signer.Cancel(r.Context(), request.RequestID, request.KeyID)
+	result, err := h.signer.Cancel(c.request.Context(), request.RequestID, request.KeyID)
 	if err != nil {
 		return err
 	}
-	writeCancelResult(w, result)
+	writeCancelResult(c.writer, result)
 	return nil
 }
 
-func (h *Handler) serveReceipt(w http.ResponseWriter, r *http.Request) error {
-	signed, err := h.signer.GetReceipt(r.Context(), strings.TrimPrefix(r.URL.Path, receiptsPrefix))
+func (h *Handler) serveReceipt(c *call) error {
+	signed, err := h.signer.GetReceipt(c.request.Context(), strings.TrimPrefix(c.request.URL.Path, receiptsPrefix))
 	if err != nil {
 		return err
 	}
-	writeReceipt(w, signed)
-	return nil
-}
-
-func (h *Handler) serveOpenAPI(w http.ResponseWriter, _ *http.Request) error {
-	w.Header().Set("Content-Type", "application/yaml")
-	_, _ = w.Write(openAPIDocument)
+	writeReceipt(c.writer, signed)
 	return nil
 }

@@ -305,8 +305,8 @@ func TestMemoryBudgetRefusesAndRecovers(t *testing.T) {
 		}
 	}
 	close(calls)
-	if status := <-firstStatus; status != http.StatusOK || handler.memory.reserved.Load() != 0 {
-		t.Fatalf("got status %d and %d reserved bytes, expected 200 and 0", status, handler.memory.reserved.Load())
+	if status := <-firstStatus; status != http.StatusOK || handler.memory.reservedBytes != 0 {
+		t.Fatalf("got status %d and %d reserved bytes, expected 200 and 0", status, handler.memory.reservedBytes)
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/purlane/custody/client"
@@ -23,10 +22,10 @@ import (
 )
 
 const (
-	// maxConnections exceeds the SDK's burst limit, so that single calls over
-	// HTTP/1.1 get a 429 before they wait in the accept queue.
+	// maxConnections allows single calls over HTTP/1.1 at 12,000/s through a stall of 3 s.
 	maxConnections       = 50000
 	maxConcurrentStreams = 1024
+	maxFrameSize         = 16 << 10
 	maxHeaderSize        = 16 << 10
 
 	readHeaderTimeout = 10 * time.Second
@@ -101,16 +100,17 @@ func openListener(address string, hasTLS bool) (net.Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen_address: %w", err)
 	}
-	return netutil.LimitListener(listener, descriptors.GetConnectionLimit(maxConnections)), nil
+	return listener, nil
 }
 
 func serveAPI(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, handler http.Handler, logger *slog.Logger) error {
-	connections := &connectionGuard{next: handler, limit: int64(descriptors.GetConnectionLimit(maxConnections))}
+	connections := newConnectionTable(descriptors.GetConnectionLimit(maxConnections))
 	server := &http.Server{
-		Handler:           connections,
+		Handler:           handler,
+		ConnContext:       connections.addConnection,
 		ConnState:         connections.observeState,
 		TLSConfig:         tlsConfig,
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams},
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams, MaxReadFrameSize: maxFrameSize},
 		MaxHeaderBytes:    maxHeaderSize,
 		ReadHeaderTimeout: readHeaderTimeout,
 		ReadTimeout:       readTimeout,

@@ -1,0 +1,97 @@
+package gateway
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+
+	"github.com/purlane/custody/client"
+)
+
+const (
+	maxBodySize = 64 << 20
+	// maxDiscardSize bounds what is read of a body after an error.
+	maxDiscardSize = 2 * maxBodySize
+)
+
+var errBodyTooLarge = client.Errorf(client.CodeTooLarge, "body has more than %d bytes", maxBodySize)
+
+// call is an authenticated request, with the memory and the connection that it holds.
+type call struct {
+	reservation
+	request   *http.Request
+	readBytes int64
+	// connection is set while the call keeps it from being closed.
+	connection *connection
+}
+
+// openCall refuses what it can before any of the body is decoded.
+func (c *call) openCall() error {
+	if c.request.ContentLength > maxBodySize {
+		return c.discardBody(errBodyTooLarge)
+	}
+	if err := c.reserveBytes(callSize); err != nil {
+		return c.discardBody(err)
+	}
+	c.startTransfer((*http.ResponseController).SetReadDeadline)
+	return nil
+}
+
+// Read reads the body within maxBodySize and the memory budget.
+func (c *call) Read(buffer []byte) (int, error) {
+	count, err := c.request.Body.Read(buffer)
+	if c.readBytes += int64(count); c.readBytes > maxBodySize {
+		return 0, errBodyTooLarge
+	}
+	if err := c.reserveBytes(int64(count)); err != nil {
+		return 0, err
+	}
+	return count, err
+}
+
+// admitCall ends the upload, whose error is decodeErr. After it succeeds, no other
+// caller can interrupt the call while it waits for the parties.
+func (c *call) admitCall(resultCount int, decodeErr error) error {
+	c.endTransfer()
+	if err := cmp.Or(decodeErr, c.reserveBytes(int64(resultCount)*resultSize)); err != nil {
+		return c.discardBody(err)
+	}
+	if current, isTracked := c.request.Context().Value(connectionKey{}).(*connection); isTracked {
+		if err := current.startCall(); err != nil {
+			return err
+		}
+		c.connection = current
+	}
+	return nil
+}
+
+func (c *call) closeCall() {
+	c.releaseBytes()
+	if c.connection != nil {
+		c.connection.endCall()
+	}
+}
+
+// discardBody returns the problem for cause, an error of reading or decoding.
+// It first reads the rest of the body, because a caller that writes all of it
+// before reading would otherwise see a connection reset instead of the problem.
+func (c *call) discardBody(cause error) *client.Error {
+	c.releaseBytes()
+	if errors.Is(cause, os.ErrDeadlineExceeded) || c.isEvicted {
+		if c.request.ProtoMajor == 1 {
+			c.writer.Header().Set("Connection", "close")
+		}
+		return client.Errorf(client.CodeRequestTimeout, "only %d bytes of the body arrived in time; this call sent nothing", c.readBytes)
+	}
+	awaitsContinue := c.readBytes == 0 && strings.EqualFold(c.request.Header.Get("Expect"), "100-continue")
+	if !awaitsContinue && c.request.ContentLength <= maxDiscardSize {
+		_, _ = io.CopyN(io.Discard, c.request.Body, maxDiscardSize)
+	}
+	if problem, ok := errors.AsType[*client.Error](cause); ok {
+		return problem
+	}
+	return client.Errorf(client.CodeInvalidRequest, "body is not valid JSON: %.200s", strings.TrimPrefix(cause.Error(), "jsontext: "))
+}

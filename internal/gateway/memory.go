@@ -1,0 +1,113 @@
+package gateway
+
+import (
+	"container/list"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/purlane/custody/client"
+)
+
+const (
+	// memoryLimit bounds the bodies and results of all calls in progress.
+	memoryLimit = 256 << 20
+	// callSize and resultSize estimate the memory of a call and of each of its
+	// results, apart from the messages.
+	callSize   = 4 << 10
+	resultSize = 2 << 10
+	// minEvictionAge is how long a transfer may take before other calls may end it.
+	minEvictionAge = time.Second
+)
+
+var errMemoryFull = client.Errorf(client.CodeOverloaded, "calls in progress fill the gateway's %d bytes of memory; this call sent nothing", memoryLimit)
+
+// memoryBudget charges a call for the bytes that have arrived, not for those that
+// it declares. When it is exhausted it ends the oldest transfers, so callers that
+// stall cannot keep the memory from those that do not.
+type memoryBudget struct {
+	limit int64
+
+	mutex         sync.Mutex // guards the fields below, and those of every reservation
+	reservedBytes int64
+	// transfers holds each *reservation that waits for its caller, oldest first.
+	transfers list.List
+}
+
+// reservation is one call's part of a memoryBudget.
+type reservation struct {
+	budget        *memoryBudget
+	writer        http.ResponseWriter
+	reservedBytes int64
+
+	transfer      *list.Element // nil unless the call waits for its caller
+	transferStart time.Time
+	// setDeadline interrupts the transfer.
+	setDeadline func(*http.ResponseController, time.Time) error
+	isEvicted   bool
+}
+
+// reserveBytes returns os.ErrDeadlineExceeded if another call has evicted r.
+func (r *reservation) reserveBytes(byteCount int64) error {
+	b := r.budget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for !r.isEvicted && b.reservedBytes+byteCount > b.limit {
+		if !b.evictOldest() {
+			return errMemoryFull
+		}
+	}
+	if r.isEvicted {
+		return os.ErrDeadlineExceeded
+	}
+	b.reservedBytes += byteCount
+	r.reservedBytes += byteCount
+	return nil
+}
+
+func (b *memoryBudget) evictOldest() bool {
+	if b.transfers.Len() == 0 {
+		return false
+	}
+	oldest := b.transfers.Front().Value.(*reservation)
+	if time.Since(oldest.transferStart) < minEvictionAge {
+		return false
+	}
+	_ = oldest.setDeadline(http.NewResponseController(oldest.writer), oldest.transferStart) // It fails only on a closed connection.
+	oldest.isEvicted = true
+	oldest.releaseLocked()
+	return true
+}
+
+func (r *reservation) startTransfer(setDeadline func(*http.ResponseController, time.Time) error) {
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	r.transfer, r.transferStart, r.setDeadline = r.budget.transfers.PushBack(r), time.Now(), setDeadline
+}
+
+func (r *reservation) endTransfer() {
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	r.endTransferLocked()
+}
+
+func (r *reservation) endTransferLocked() {
+	if r.transfer != nil {
+		r.budget.transfers.Remove(r.transfer)
+		r.transfer = nil
+	}
+}
+
+// releaseBytes must be called before the handler returns.
+func (r *reservation) releaseBytes() {
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	r.releaseLocked()
+}
+
+func (r *reservation) releaseLocked() {
+	r.endTransferLocked()
+	r.budget.reservedBytes -= r.reservedBytes
+	r.reservedBytes = 0
+}
