@@ -16,6 +16,7 @@ type devCommand struct {
 	Keys      *int          `placeholder:"N" help:"Payout keys to generate in a new directory, key-0 to key-<N-1> (default 2000)."`
 	BasePort  *int          `placeholder:"P" help:"Use ports P to P+99 on 127.0.0.1 (default: as in the previous run, or 7400)."`
 	RoundTrip time.Duration `name:"rtt" placeholder:"DURATION" help:"Round-trip time between parties, and from the gateway and SDKs to them, such as 30ms."`
+	Bandwidth int           `placeholder:"MBIT" help:"Bandwidth of each party on the same links, in Mbit/s in each direction (default: no limit)."`
 	Signers   int           `default:"1" placeholder:"K" help:"Signer processes of each party, 1 to 7 (default 1)."`
 }
 
@@ -26,7 +27,7 @@ func (*devCommand) Help() string {
 }
 
 func (c *devCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	options := devnet.Options{Directory: c.Directory, RoundTrip: c.RoundTrip, SignerCount: c.Signers, Logger: logger}
+	options := devnet.Options{Directory: c.Directory, RoundTrip: c.RoundTrip, Bandwidth: c.Bandwidth, SignerCount: c.Signers, Logger: logger}
 	for _, flag := range []struct {
 		name          string
 		value, option *int

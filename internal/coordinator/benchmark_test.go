@@ -19,7 +19,7 @@ func startDistantCluster(b *testing.B, roundTrip time.Duration) *cluster {
 		if party == 1 {
 			return address
 		}
-		proxy, err := delayproxy.Listen("127.0.0.1:0", address)
+		proxy, err := delayproxy.Listen("127.0.0.1:0", address, delayproxy.Bottlenecks{})
 		if err != nil {
 			b.Fatal(err)
 		}

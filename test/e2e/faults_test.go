@@ -229,7 +229,7 @@ func TestEditedPartyRunsBehindProxy(t *testing.T) {
 		if plan.ID != 2 {
 			return nil
 		}
-		if proxy, err = delayproxy.Listen(plan.Replica.ListenAddress, movedAddress); err != nil {
+		if proxy, err = delayproxy.Listen(plan.Replica.ListenAddress, movedAddress, delayproxy.Bottlenecks{}); err != nil {
 			return err
 		}
 		t.Cleanup(proxy.Close)

@@ -14,10 +14,10 @@ const (
 	// Consecutive reads share a slab, so a small message costs no allocation.
 	slabSize    = 256 << 10
 	minReadSize = 16 << 10
-	// A pipe holds minWindow bytes plus its delay's worth of windowRate, like a
-	// TCP window. A receiver that stops reading therefore blocks the sender.
-	minWindow       = 1 << 20
-	windowRate      = 400 << 20 // bytes per second
+	// A pipe holds the bytes that it transmits in its delay plus queueDuration,
+	// like a TCP window. A receiver that stops reading therefore blocks the sender.
+	queueDuration   = 5 * time.Millisecond
+	maxWindowRate   = 400 << 20 // bytes per second
 	maxQueuedChunks = 8192
 )
 
@@ -35,6 +35,7 @@ type chunk struct {
 type pipe struct {
 	proxy               *Proxy
 	gate                *gate
+	bottlenecks         []*Bottleneck
 	source, destination *net.TCPConn
 	chunks              chan chunk
 	queuedBytes         atomic.Int64
@@ -43,7 +44,7 @@ type pipe struct {
 
 func newPipe(proxy *Proxy, direction Direction, source, destination *net.TCPConn) *pipe {
 	return &pipe{
-		proxy: proxy, gate: &proxy.gates[direction], source: source, destination: destination,
+		proxy: proxy, gate: &proxy.gates[direction], bottlenecks: proxy.bottlenecks[direction], source: source, destination: destination,
 		chunks: make(chan chunk, maxQueuedChunks), written: make(chan struct{}, 1),
 	}
 }
@@ -60,11 +61,44 @@ func (p *pipe) forwardBytes(ctx context.Context) {
 	reader.Wait()
 }
 
+func (p *pipe) getWindow() int64 {
+	bytesPerSecond := float64(maxWindowRate)
+	for _, bottleneck := range p.bottlenecks {
+		if limiter := bottleneck.limiter.Load(); limiter != nil {
+			bytesPerSecond = min(bytesPerSecond, float64(limiter.Limit()))
+		}
+	}
+	return int64((p.proxy.getDelay() + queueDuration).Seconds() * bytesPerSecond)
+}
+
+func (p *pipe) writeBytes(ctx context.Context, data []byte) error {
+	for len(data) > 0 {
+		size, now := len(data), time.Now()
+		var delay time.Duration
+		for _, bottleneck := range p.bottlenecks {
+			if limiter := bottleneck.limiter.Load(); limiter != nil {
+				size = min(size, quantumSize)
+				delay = max(delay, limiter.ReserveN(now, size).DelayFrom(now))
+			}
+		}
+		if err := wait.SleepFor(ctx, delay); err != nil {
+			return err
+		}
+		if _, err := p.destination.Write(data[:size]); err != nil {
+			return err
+		}
+		data = data[size:]
+		p.queuedBytes.Add(-int64(size))
+		wait.SendSignal(p.written)
+	}
+	return nil
+}
+
 func (p *pipe) readChunks(ctx context.Context) {
 	var slab *[slabSize]byte
 	var unused []byte
 	for {
-		for p.queuedBytes.Load() > minWindow+int64(p.proxy.getDelay().Seconds()*windowRate) {
+		for p.queuedBytes.Load() > p.getWindow() {
 			select {
 			case <-p.written:
 			case <-ctx.Done():
@@ -108,13 +142,11 @@ func (p *pipe) writeChunks(ctx context.Context) {
 			_ = p.destination.CloseWrite()
 			return
 		}
-		if _, err := p.destination.Write(next.data); err != nil {
+		if p.writeBytes(ctx, next.data) != nil {
 			return
 		}
 		if next.finishedSlab != nil {
 			slabPool.Put(next.finishedSlab)
 		}
-		p.queuedBytes.Add(-int64(len(next.data)))
-		wait.SendSignal(p.written)
 	}
 }

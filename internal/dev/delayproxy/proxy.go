@@ -1,5 +1,5 @@
 // Package delayproxy is a TCP proxy that emulates a wide-area link: it delays
-// both directions, and can blackhole either of them.
+// both directions, and can limit the bandwidth of either or blackhole it.
 package delayproxy
 
 import (
@@ -28,22 +28,23 @@ const (
 // Proxy forwards every connection on its listener to one target address. Its
 // methods are safe for concurrent use, and also affect existing connections.
 type Proxy struct {
-	listener  net.Listener
-	target    string
-	roundTrip atomic.Int64 // time.Duration
-	gates     [2]gate      // by Direction
-	cancel    context.CancelFunc
-	workers   sync.WaitGroup
+	listener    net.Listener
+	target      string
+	roundTrip   atomic.Int64 // time.Duration
+	gates       [2]gate      // by Direction
+	bottlenecks Bottlenecks
+	cancel      context.CancelFunc
+	workers     sync.WaitGroup
 }
 
 // Listen starts a proxy from address to target, with no delay.
-func Listen(address, target string) (*Proxy, error) {
+func Listen(address, target string, bottlenecks Bottlenecks) (*Proxy, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	proxy := &Proxy{listener: listener, target: target, cancel: cancel}
+	proxy := &Proxy{listener: listener, target: target, bottlenecks: bottlenecks, cancel: cancel}
 	proxy.workers.Go(func() { proxy.acceptConnections(ctx) })
 	return proxy, nil
 }

@@ -14,14 +14,14 @@ import (
 const testTimeout = 30 * time.Second
 
 // connectThroughProxy returns a proxy and both ends of one connection through it.
-func connectThroughProxy(t testing.TB, roundTrip time.Duration) (proxy *Proxy, dialer, target *net.TCPConn) {
+func connectThroughProxy(t testing.TB, roundTrip time.Duration, upstream ...*Bottleneck) (proxy *Proxy, dialer, target *net.TCPConn) {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	if proxy, err = Listen("127.0.0.1:0", listener.Addr().String()); err != nil {
+	if proxy, err = Listen("127.0.0.1:0", listener.Addr().String(), Bottlenecks{Upstream: upstream}); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(proxy.Close)
@@ -83,6 +83,27 @@ func TestBytesNeverArriveEarly(t *testing.T) {
 		if elapsed := time.Since(startTime); elapsed < roundTrip/2 {
 			t.Errorf("one direction took %s, expected at least %s", elapsed, roundTrip/2)
 		}
+	}
+}
+
+func TestProxiesShareOneBottleneck(t *testing.T) {
+	const textSize, bytesPerSecond = 2 * burstSize, 1e6
+	var bottleneck Bottleneck
+	bottleneck.SetBandwidth(8 * bytesPerSecond / 1e6)
+	startTime := time.Now()
+	var targets []net.Conn
+	for range 2 {
+		_, dialer, target := connectThroughProxy(t, 0, &bottleneck)
+		go func() { _, _ = dialer.Write(make([]byte, textSize)) }()
+		targets = append(targets, target)
+	}
+	for _, target := range targets {
+		if _, err := io.CopyN(io.Discard, target, textSize); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if elapsed, minimum := time.Since(startTime), (2*textSize-burstSize)*time.Second/bytesPerSecond; elapsed < minimum {
+		t.Errorf("both transfers took %s, expected at least %s", elapsed, minimum)
 	}
 }
 

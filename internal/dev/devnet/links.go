@@ -19,7 +19,10 @@ const maxRoundTrip = 500 * time.Millisecond
 // them; without Options.LinkProxies the parties share them too.
 type links [protocol.PartyCount + 1][protocol.PartyCount + 1]*delayproxy.Proxy
 
-func (l *links) startProxies(ports portRange, options *Options) error {
+// networkInterfaces holds each node's bandwidth limits.
+type networkInterfaces [protocol.PartyCount + 1]struct{ inbound, outbound delayproxy.Bottleneck }
+
+func (l *links) startProxies(ports portRange, options *Options, interfaces *networkInterfaces) error {
 	for _, to := range protocol.AllParties.Members() {
 		for from := range protocol.PartyID(len(l)) {
 			address := "127.0.0.1:0"
@@ -28,7 +31,10 @@ func (l *links) startProxies(ports portRange, options *Options) error {
 			} else if from == to || !options.LinkProxies {
 				continue
 			}
-			proxy, err := delayproxy.Listen(address, ports.getAddress(proxiedOffset+int(to)))
+			proxy, err := delayproxy.Listen(address, ports.getAddress(proxiedOffset+int(to)), delayproxy.Bottlenecks{
+				delayproxy.Upstream:   {&interfaces[from].outbound, &interfaces[to].inbound},
+				delayproxy.Downstream: {&interfaces[to].outbound, &interfaces[from].inbound},
+			})
 			if err != nil {
 				return err
 			}
@@ -77,6 +83,15 @@ func (n *Network) visitProxies(from, to protocol.PartyID, visit func(*delayproxy
 // It requires Options.LinkProxies.
 func (n *Network) SetRoundTrip(first, second protocol.PartyID, roundTrip time.Duration) {
 	n.visitProxies(first, second, func(proxy *delayproxy.Proxy, _ delayproxy.Direction) { proxy.SetRoundTrip(roundTrip) })
+}
+
+// SetBandwidth limits what each party sends, and what it receives, to
+// megabitsPerSecond; 0 removes the limits. It requires Options.LinkProxies.
+func (n *Network) SetBandwidth(megabitsPerSecond int) {
+	for _, id := range protocol.AllParties.Members() {
+		n.interfaces[id].inbound.SetBandwidth(megabitsPerSecond)
+		n.interfaces[id].outbound.SetBandwidth(megabitsPerSecond)
+	}
 }
 
 // SetBlackholed stops or resumes everything that node from sends to node to,

@@ -22,12 +22,13 @@ type Network struct {
 	Policy  []byte
 	Gateway *Process
 
-	options   Options
-	directory *directory
-	ports     portRange
-	links     links
-	parties   []*Party
-	stopOnce  sync.Once
+	options    Options
+	directory  *directory
+	ports      portRange
+	links      links
+	interfaces networkInterfaces
+	parties    []*Party
+	stopOnce   sync.Once
 }
 
 // Start sets up or resumes the network in options.Directory, and returns once it
@@ -125,7 +126,8 @@ func (n *Network) startCluster(ctx context.Context) (err error) {
 // gateway, which needs the policy.
 func (n *Network) startParties() error {
 	if n.isProxied() {
-		if err := n.links.startProxies(n.ports, &n.options); err != nil {
+		n.SetBandwidth(n.options.Bandwidth)
+		if err := n.links.startProxies(n.ports, &n.options, &n.interfaces); err != nil {
 			return err
 		}
 	}

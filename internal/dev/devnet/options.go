@@ -40,6 +40,9 @@ type Options struct {
 	// RoundTrip is the delay between parties, and between clients and parties.
 	// It does not apply inside a party or to the public log API.
 	RoundTrip time.Duration
+	// Bandwidth limits each party's traffic on the same links, in Mbit/s in each
+	// direction. The default is no limit. It implies LinkProxies.
+	Bandwidth int
 	// LinkProxies gives every ordered pair of nodes its own proxy, for
 	// SetRoundTrip and SetBlackholed. The operating system chooses their ports.
 	LinkProxies bool
@@ -76,6 +79,7 @@ func GetKeyID(index int) string { return fmt.Sprintf("key-%d", index) }
 func (o *Options) normalizeFields() (err error) {
 	o.SignerCount = cmp.Or(o.SignerCount, 1)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	o.LinkProxies = o.LinkProxies || o.Bandwidth > 0
 	switch {
 	case o.Directory == "":
 		return errors.New("directory is required")
@@ -85,6 +89,8 @@ func (o *Options) normalizeFields() (err error) {
 		return fmt.Errorf("base port is %d, expected 1 to %d", o.BasePort, math.MaxUint16+1-PortCount)
 	case o.SignerCount < 1 || o.SignerCount > MaxSignerCount:
 		return fmt.Errorf("signer count is %d, expected 1 to %d", o.SignerCount, MaxSignerCount)
+	case o.Bandwidth < 0:
+		return fmt.Errorf("bandwidth is %d Mbit/s, expected a positive value, or 0 for no limit", o.Bandwidth)
 	case o.RoundTrip < 0 || o.RoundTrip > maxRoundTrip:
 		return fmt.Errorf("round trip is %s, expected 0 to %s", o.RoundTrip, maxRoundTrip)
 	}
