@@ -1,10 +1,9 @@
 package transport
 
 import (
-	"bufio"
+	"cmp"
 	"context"
 	"crypto/ed25519"
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -12,61 +11,112 @@ import (
 	"math"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/purlane/custody/internal/platform/wait"
+)
+
+// A frame's prefix is its length, or one of the markers, which have no content.
+const (
+	prefixSize = 4
+	// keepaliveMarker shows that the sender is alive.
+	keepaliveMarker = math.MaxUint32
+	// invitationMarker, from the listener, allows the dialer to add stripes.
+	invitationMarker = math.MaxUint32 - 1
 )
 
 const (
-	// keepaliveLength in a frame's length prefix marks a frame without a message.
-	keepaliveLength   = math.MaxUint32
-	keepaliveInterval = 500 * time.Millisecond
-	// idleTimeout ends a connection whose peer sends nothing, which avoids
-	// waiting for TCP's retransmission backoff after a partition.
+	keepaliveInterval = time.Second
+	// idleTimeout ends a connection whose peer sends nothing.
 	idleTimeout = 4 * time.Second
-	bufferSize  = 64 << 10
+	// defaultQueuedFrameCount is the default send queue, in frames of the lane's largest size.
+	defaultQueuedFrameCount = 12
 )
 
 // ErrQueueFull is the cause of a connection that was closed because its peer
 // did not read fast enough.
 var ErrQueueFull = errors.New("send queue is full")
 
-// Conn is a connection that carries length-prefixed frames. Any goroutine may
-// send; only one may receive. Frames arrive in order, or the connection ends.
+var errIdle = fmt.Errorf("peer sent nothing for %s", idleTimeout)
+
+// Limits bound the resources of one connection. A zero field selects the lane's default.
+type Limits struct {
+	// MaxFrameSize is the size in bytes of the largest incoming frame.
+	MaxFrameSize int
+	// MaxQueuedBytes bounds the send queue.
+	MaxQueuedBytes int
+	// IsSingleSocket refuses further TCP connections from the dialer.
+	IsSingleSocket bool
+}
+
+// Conn carries length-prefixed frames over one or more TCP connections, its
+// stripes. Any goroutine may send; only one may receive. Frames arrive in order,
+// or the connection ends.
 type Conn struct {
-	tlsConn *tls.Conn
-	reader  *bufio.Reader
 	lane    Lane
 	peerKey ed25519.PublicKey
+	// roundTrip is the kernel's measurement during the handshake, or 0 if unknown.
+	roundTrip time.Duration
+	// dialStripes is nil on the listener's side.
+	dialStripes func()
 
 	ctx    context.Context
 	cancel context.CancelCauseFunc
+
+	reader      chunkReader // owned by the receiving goroutine
+	hasReceived bool        // likewise
+	isReceiving atomic.Bool
+	// idleTickCount is the number of keepalive intervals that the receiver has waited for.
+	idleTickCount atomic.Int64
 
 	enqueued chan struct{}
 	dequeued chan struct{}
 
 	mutex       sync.Mutex // guards the fields below
+	limits      Limits
+	stripes     []*stripe // append-only
 	queue       [][]byte
 	queuedBytes int
+	// marker, unless 0, is sent before the frames in queue.
+	marker uint32
 }
 
-// newConn wraps a connection whose handshake is complete. The connection ends
-// with ctx.
-func newConn(ctx context.Context, tlsConn *tls.Conn) *Conn {
-	state := tlsConn.ConnectionState()
+// newConn starts a connection on its first stripe. The connection ends with ctx.
+func (i *Identity) newConn(ctx context.Context, first *stripe) *Conn {
 	c := &Conn{
-		tlsConn:  tlsConn,
-		reader:   bufio.NewReaderSize(idleReader{tlsConn}, bufferSize),
-		lane:     Lane(state.NegotiatedProtocol),
-		peerKey:  state.PeerCertificates[0].PublicKey.(ed25519.PublicKey),
-		enqueued: make(chan struct{}, 1),
-		dequeued: make(chan struct{}, 1),
+		lane:      first.getLane(),
+		peerKey:   first.getPeerKey(),
+		roundTrip: i.measureRoundTrip(first.socket),
+		enqueued:  make(chan struct{}, 1),
+		dequeued:  make(chan struct{}, 1),
 	}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
-	// Closing the TCP connection, unlike the TLS one, never blocks on a write.
-	context.AfterFunc(c.ctx, func() { _ = tlsConn.NetConn().Close() })
-	go func() { c.cancel(c.writeFrames()) }()
+	c.reader = chunkReader{conn: c, current: first, arrivals: make(chan *stripe, maxStripeCount)}
+	c.SetLimits(Limits{})
+	c.stripes = []*stripe{first}
+	context.AfterFunc(c.ctx, first.closeSocket)
+	go func() { c.cancel((&chunkWriter{conn: c}).writeFrames()) }()
+	go c.monitorLiveness()
 	return c
+}
+
+// SetLimits replaces the connection's limits. A handler calls it before its
+// first Receive, and may call it again later.
+func (c *Conn) SetLimits(limits Limits) {
+	limits.MaxFrameSize = cmp.Or(limits.MaxFrameSize, c.lane.MaxFrameSize())
+	limits.MaxQueuedBytes = cmp.Or(limits.MaxQueuedBytes, defaultQueuedFrameCount*c.lane.MaxFrameSize())
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.limits = limits
+}
+
+func (c *Conn) getLimits() Limits {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.limits
 }
 
 // Lane returns the negotiated lane.
@@ -114,14 +164,14 @@ func (c *Conn) SendFrame(frame []byte) {
 	if c.ctx.Err() != nil {
 		return
 	}
-	if c.queuedBytes+queueCost(frame) > c.lane.getMaxQueuedBytes() {
+	if c.queuedBytes+queueCost(frame) > c.limits.MaxQueuedBytes {
 		c.queue = nil
 		c.cancel(ErrQueueFull)
 		return
 	}
 	c.queue = append(c.queue, frame)
 	c.queuedBytes += queueCost(frame)
-	sendSignal(c.enqueued)
+	wait.SendSignal(c.enqueued)
 }
 
 // queueCost includes the slice header, so that empty frames are bounded too.
@@ -131,9 +181,10 @@ func queueCost(frame []byte) int { return len(frame) + 24 }
 func (c *Conn) SendWait(message proto.Message) error { return c.SendFrameWait(Marshal(message)) }
 
 // SendFrameWait is SendFrame with backpressure: it first waits until at most
-// one maximum frame is queued. It returns an error if the connection has ended.
+// one maximum frame is queued, and frame fits. It returns an error if the connection has ended.
 func (c *Conn) SendFrameWait(frame []byte) error {
-	for c.QueuedBytes() > c.lane.MaxFrameSize() && c.ctx.Err() == nil {
+	threshold := min(c.lane.MaxFrameSize(), max(c.getLimits().MaxQueuedBytes-queueCost(frame), 0))
+	for c.QueuedBytes() > threshold && c.ctx.Err() == nil {
 		select {
 		case <-c.dequeued:
 		case <-c.ctx.Done():
@@ -143,55 +194,37 @@ func (c *Conn) SendFrameWait(frame []byte) error {
 	return context.Cause(c.ctx)
 }
 
-func sendSignal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
+// sendMarker queues marker. Any marker serves as a keepalive, so one slot suffices.
+func (c *Conn) sendMarker(marker uint32) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.marker != invitationMarker {
+		c.marker = marker
 	}
+	wait.SendSignal(c.enqueued)
 }
 
-func (c *Conn) writeFrames() error {
-	writer := bufio.NewWriterSize(c.tlsConn, bufferSize)
-	keepalive := time.NewTicker(keepaliveInterval)
-	defer keepalive.Stop()
-	var prefix [4]byte
-	writeFrame := func(length uint32, frame []byte) {
-		// bufio.Writer keeps its first error, which Flush returns.
-		binary.BigEndian.PutUint32(prefix[:], length)
-		_, _ = writer.Write(prefix[:])
-		_, _ = writer.Write(frame)
-	}
-	var frames [][]byte
-	for {
-		select {
-		case <-c.ctx.Done():
-			return nil
-		case <-keepalive.C:
-			writeFrame(keepaliveLength, nil)
-		case <-c.enqueued:
+// monitorLiveness sends keepalives and enforces idleTimeout. It counts intervals,
+// so a suspension of this process is not attributed to the peer. The intervals of
+// all connections are aligned, so an idle process wakes once for all of them.
+func (c *Conn) monitorLiveness() {
+	for wait.SleepUntil(c.ctx, time.Now().Truncate(keepaliveInterval).Add(keepaliveInterval)) == nil {
+		c.sendMarker(keepaliveMarker)
+		if c.isReceiving.Load() && c.idleTickCount.Add(1) > int64(idleTimeout/keepaliveInterval) {
+			c.cancel(errIdle)
 		}
-		c.mutex.Lock()
-		frames, c.queue = c.queue, frames[:0]
-		c.mutex.Unlock()
-		writtenBytes := 0
-		for _, frame := range frames {
-			writeFrame(uint32(len(frame)), frame)
-			writtenBytes += queueCost(frame)
-		}
-		clear(frames)
-		if err := writer.Flush(); err != nil {
-			return err
-		}
-		c.mutex.Lock()
-		c.queuedBytes -= writtenBytes
-		c.mutex.Unlock()
-		sendSignal(c.dequeued)
 	}
 }
 
 // ReceiveFrame returns the next frame, which the caller owns. Any error ends
 // the connection.
 func (c *Conn) ReceiveFrame() ([]byte, error) {
+	if !c.hasReceived {
+		c.hasReceived = true
+		c.inviteStripes()
+	}
+	c.isReceiving.Store(true)
+	defer c.isReceiving.Store(false)
 	frame, err := c.readFrame()
 	if err != nil {
 		c.cancel(err)
@@ -201,21 +234,23 @@ func (c *Conn) ReceiveFrame() ([]byte, error) {
 }
 
 func (c *Conn) readFrame() ([]byte, error) {
-	var prefix [4]byte
+	var prefix [prefixSize]byte
 	for {
-		if _, err := io.ReadFull(c.reader, prefix[:]); err != nil {
+		if _, err := io.ReadFull(&c.reader, prefix[:]); err != nil {
 			return nil, err
 		}
-		length := binary.BigEndian.Uint32(prefix[:])
-		if length == keepaliveLength {
-			continue
+		switch length := binary.BigEndian.Uint32(prefix[:]); length {
+		case keepaliveMarker:
+		case invitationMarker:
+			c.acceptInvitation()
+		default:
+			if limit := c.getLimits().MaxFrameSize; int64(length) > int64(limit) {
+				return nil, fmt.Errorf("incoming frame has %d bytes, the limit of this %s connection is %d", length, c.lane, limit)
+			}
+			frame := make([]byte, length)
+			_, err := io.ReadFull(&c.reader, frame)
+			return frame, err
 		}
-		if int64(length) > int64(c.lane.MaxFrameSize()) {
-			return nil, fmt.Errorf("incoming frame has %d bytes, the limit of %s is %d", length, c.lane, c.lane.MaxFrameSize())
-		}
-		frame := make([]byte, length)
-		_, err := io.ReadFull(c.reader, frame)
-		return frame, err
 	}
 }
 
@@ -231,14 +266,4 @@ func (c *Conn) Receive(message proto.Message) error {
 		return err
 	}
 	return nil
-}
-
-// idleReader fails a read that receives nothing within idleTimeout.
-type idleReader struct{ conn net.Conn }
-
-func (r idleReader) Read(buffer []byte) (int, error) {
-	if err := r.conn.SetReadDeadline(time.Now().Add(idleTimeout)); err != nil {
-		return 0, err
-	}
-	return r.conn.Read(buffer)
 }

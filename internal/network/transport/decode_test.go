@@ -31,6 +31,9 @@ func TestFrameWithTooManyFieldsIsRefused(t *testing.T) {
 	if err := receiveEcho(t, encodeRefusals(100_000), new(wire.ClientResponse)); err == nil {
 		t.Error("a frame of 100,000 nested messages was decoded")
 	}
+	if err := receiveEcho(t, Marshal(&wire.Results{Indexes: make([]uint64, 200_000)}), new(wire.Results)); err == nil {
+		t.Error("a frame of 200,000 packed integers was decoded")
+	}
 	response := &wire.ClientResponse_Results{Results: &wire.Results{Proof: encodeRefusals(100_000)}}
 	if err := receiveEcho(t, Marshal(&wire.ClientResponse{Body: response}), new(wire.ClientResponse)); err != nil {
 		t.Errorf("a frame with one large bytes field was refused: %v", err)
@@ -45,12 +48,12 @@ func TestUnknownFieldsAreNotRetained(t *testing.T) {
 	}
 }
 
-func FuzzCountFields(f *testing.F) {
+func FuzzEstimateOverhead(f *testing.F) {
 	f.Add(encodeRefusals(3))
 	f.Add([]byte{0x12, 0x02, 0x0a, 0xff})
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		var response wire.ClientResponse
-		count := countFields(frame, response.ProtoReflect().Descriptor())
+		count := estimateOverhead(frame, response.ProtoReflect().Descriptor()) / messageOverhead
 		if Unmarshal(frame, &response) == nil && count < len(response.GetResults().GetRefusals()) {
 			t.Errorf("counted %d fields in a message with %d refusals", count, len(response.GetResults().GetRefusals()))
 		}

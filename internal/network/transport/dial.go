@@ -4,15 +4,25 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/purlane/custody/internal/platform/wait"
 )
 
 const (
 	handshakeTimeout = 2 * time.Second
 	minRedialDelay   = 20 * time.Millisecond
 	maxRedialDelay   = 250 * time.Millisecond
+	// maxConcurrentJoins bounds the handshakes of one connection's stripes.
+	maxConcurrentJoins = 16
+	maxJoinAttempts    = 5
 )
 
 // Endpoint is a listener's address and its pinned key.
@@ -22,40 +32,136 @@ type Endpoint struct {
 }
 
 // Dial connects to endpoint on lane. The connection ends with ctx.
-func (i *Identity) Dial(ctx context.Context, endpoint Endpoint, lane Lane) (*Conn, error) {
-	dialer := tls.Dialer{Config: i.newTLSConfig([]Lane{lane}, func(_ Lane, peerKey ed25519.PublicKey) bool {
-		return peerKey.Equal(endpoint.Key)
-	})}
-	dialCtx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	conn, err := dialer.DialContext(dialCtx, "tcp", endpoint.Address)
+func (i *Identity) Dial(ctx context.Context, endpoint Endpoint, lane Lane) (_ *Conn, err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("dial %s on %s: %w", endpoint.Address, lane, err)
+		}
+	}()
+	// TLS has no way to name a listener's protocols, except to let it select one.
+	first, err := i.dialStripe(ctx, endpoint, lane, lane.getPreviousVersion())
 	if err != nil {
-		return nil, fmt.Errorf("dial %s on %s: %w", endpoint.Address, lane, err)
+		return nil, err
 	}
-	return newConn(ctx, conn.(*tls.Conn)), nil
+	token, err := first.exportJoinToken()
+	if first.getLane() != lane {
+		err = &VersionError{Dialer: lane, Listener: first.getLane()}
+	}
+	if err != nil {
+		first.closeSocket()
+		return nil, err
+	}
+	first.socket.enableReadBuffer()
+	conn := i.newConn(ctx, first)
+	conn.dialStripes = func() { i.joinStripes(conn, endpoint, token) }
+	return conn, nil
+}
+
+func (i *Identity) dialStripe(ctx context.Context, endpoint Endpoint, offered ...Lane) (*stripe, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	tcpConn, err := connectTCP(ctx, endpoint.Address)
+	if err != nil {
+		return nil, err
+	}
+	s := &stripe{socket: newSocket(tcpConn)}
+	s.tlsConn = tls.Client(s.socket, i.newTLSConfig(offered, func(_ Lane, peerKey ed25519.PublicKey) bool {
+		return peerKey.Equal(endpoint.Key)
+	}))
+	if err := s.tlsConn.HandshakeContext(ctx); err != nil {
+		s.closeSocket()
+		return nil, err
+	}
+	return s, nil
+}
+
+// connectTCP starts another attempt every maxRedialDelay and returns the first
+// result, because the kernel repeats a lost SYN only after a second.
+func connectTCP(ctx context.Context, address string) (net.Conn, error) {
+	type result struct {
+		conn net.Conn
+		err  error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan result)
+	for {
+		go func() {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			select {
+			case results <- result{conn, err}:
+			case <-ctx.Done():
+				if err == nil {
+					_ = conn.Close()
+				}
+			}
+		}()
+		select {
+		case first := <-results:
+			return first.conn, first.err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(maxRedialDelay):
+		}
+	}
+}
+
+// joinStripes adds stripes to conn, which works without those that fail to join.
+func (i *Identity) joinStripes(conn *Conn, endpoint Endpoint, token joinToken) {
+	var joins errgroup.Group
+	joins.SetLimit(maxConcurrentJoins)
+	for range conn.lane.getStripeCount(conn.roundTrip) - 1 {
+		joins.Go(func() error {
+			backoff := wait.Backoff{Min: maxRedialDelay, Max: idleTimeout}
+			for range maxJoinAttempts {
+				if i.joinStripe(conn, endpoint, token) == nil || backoff.Sleep(conn.ctx) != nil {
+					break
+				}
+			}
+			return nil
+		})
+	}
+}
+
+func (i *Identity) joinStripe(conn *Conn, endpoint Endpoint, token joinToken) error {
+	s, err := i.dialStripe(conn.ctx, endpoint, laneStripe)
+	if err != nil {
+		return err
+	}
+	// The confirmation has no timeout, since the listener may already use the stripe.
+	defer context.AfterFunc(conn.ctx, s.closeSocket)()
+	if _, err = s.tlsConn.Write(token[:]); err == nil {
+		err = s.readHeader()
+	}
+	if err != nil {
+		s.closeSocket()
+		return err
+	}
+	conn.addStripe(s)
+	return nil
 }
 
 // Maintain keeps one connection to endpoint until ctx ends. It calls handle for
 // each new connection, closes the connection when handle returns, and redials.
 // handle must keep receiving, since that is what detects a dead peer.
 func (i *Identity) Maintain(ctx context.Context, endpoint Endpoint, lane Lane, logger *slog.Logger, handle func(*Conn)) {
-	delay := minRedialDelay
+	backoff := wait.Backoff{Min: minRedialDelay, Max: maxRedialDelay}
+	versionWarnings := rate.Sometimes{Interval: versionWarningInterval}
 	for ctx.Err() == nil {
-		start := time.Now()
+		startTime := time.Now()
 		conn, err := i.Dial(ctx, endpoint, lane)
 		if err == nil {
 			handle(conn)
 			conn.Close()
 			err = context.Cause(conn.Context())
 		}
+		if _, isMismatch := errors.AsType[*VersionError](err); isMismatch {
+			versionWarnings.Do(func() { logger.Warn("incompatible peer", "error", err) })
+		}
 		logger.Debug("no connection", "address", endpoint.Address, "lane", lane, "error", err)
-		if time.Since(start) > time.Second {
-			delay = minRedialDelay
+		if time.Since(startTime) > time.Second {
+			backoff.Reset()
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(delay):
-		}
-		delay = min(2*delay, maxRedialDelay)
+		_ = backoff.Sleep(ctx)
 	}
 }

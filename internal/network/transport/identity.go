@@ -8,11 +8,16 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"time"
 )
 
 // Identity is an Ed25519 key in a self-signed certificate. Peers compare only
 // the key, so the certificate has no name, issuer or validity period.
-type Identity struct{ certificate tls.Certificate }
+type Identity struct {
+	certificate tls.Certificate
+	// measureRoundTrip is replaced by tests, to use stripes on the loopback interface.
+	measureRoundTrip func(*socket) time.Duration
+}
 
 // NewIdentity returns the TLS identity of privateKey.
 func NewIdentity(privateKey ed25519.PrivateKey) (*Identity, error) {
@@ -21,7 +26,10 @@ func NewIdentity(privateKey ed25519.PrivateKey) (*Identity, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create TLS certificate: %w", err)
 	}
-	return &Identity{tls.Certificate{Certificate: [][]byte{der}, PrivateKey: privateKey}}, nil
+	return &Identity{
+		certificate:      tls.Certificate{Certificate: [][]byte{der}, PrivateKey: privateKey},
+		measureRoundTrip: func(s *socket) time.Duration { return s.getSendState().minRoundTrip },
+	}, nil
 }
 
 // Authorizer reports whether the holder of peerKey may use lane.
@@ -29,7 +37,7 @@ type Authorizer func(lane Lane, peerKey ed25519.PublicKey) bool
 
 // newTLSConfig returns a configuration for both clients and servers. TLS itself
 // verifies that the peer holds the key that authorize is given.
-func (i *Identity) newTLSConfig(lanes []Lane, authorize Authorizer) *tls.Config {
+func (i *Identity) newTLSConfig(offered []Lane, authorize Authorizer) *tls.Config {
 	config := &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{i.certificate},
@@ -39,7 +47,7 @@ func (i *Identity) newTLSConfig(lanes []Lane, authorize Authorizer) *tls.Config 
 		DynamicRecordSizingDisabled: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
 			lane := Lane(state.NegotiatedProtocol)
-			if lane.MaxFrameSize() == 0 {
+			if lane == "" {
 				return errors.New("peer negotiated no lane")
 			}
 			peerKey, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
@@ -52,7 +60,7 @@ func (i *Identity) newTLSConfig(lanes []Lane, authorize Authorizer) *tls.Config 
 			return nil
 		},
 	}
-	for _, lane := range lanes {
+	for _, lane := range offered {
 		config.NextProtos = append(config.NextProtos, string(lane))
 	}
 	return config

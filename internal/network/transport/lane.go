@@ -2,6 +2,8 @@
 // 1.3 connections with pinned Ed25519 keys.
 package transport
 
+import "time"
+
 // Lane is the purpose of a connection, negotiated as its ALPN protocol. Each
 // lane has its own TCP connections, so that bulk data cannot delay votes.
 type Lane string
@@ -9,37 +11,71 @@ type Lane string
 // The lanes of a replica's listener.
 const (
 	// LaneConsensus carries consensus and recovery messages between replicas.
-	LaneConsensus Lane = "custody-consensus/1"
+	LaneConsensus Lane = "custody-consensus/2"
 	// LaneControl carries acknowledgements and cosignatures between replicas.
-	LaneControl Lane = "custody-control/1"
+	LaneControl Lane = "custody-control/2"
 	// LaneEnvelopes carries envelopes between replicas.
-	LaneEnvelopes Lane = "custody-envelopes/1"
+	LaneEnvelopes Lane = "custody-envelopes/2"
 	// LaneSync serves finalized blocks to a replica that is catching up.
-	LaneSync Lane = "custody-sync/1"
+	LaneSync Lane = "custody-sync/2"
 	// LaneSigning connects a coordinator to a party's relay.
-	LaneSigning Lane = "custody-signing/1"
+	LaneSigning Lane = "custody-signing/2"
 	// LaneSigner connects a signer to its own party's replica.
-	LaneSigner Lane = "custody-signer/1"
-	// LaneStatus carries heartbeats between replicas.
-	LaneStatus Lane = "custody-status/1"
+	LaneSigner Lane = "custody-signer/2"
 	// LaneClient connects the SDK or an operator to a replica.
-	LaneClient Lane = "custody-client/1"
+	LaneClient Lane = "custody-client/2"
+	// LaneStatus carries heartbeats between replicas.
+	LaneStatus Lane = "custody-status/2"
 )
 
-// maxFrameSizes holds the largest message of each lane, in bytes.
-var maxFrameSizes = map[Lane]int{
-	LaneConsensus: 1 << 20,
-	LaneControl:   256 << 10,
-	LaneEnvelopes: 3 << 20,
-	LaneSync:      8 << 20,
-	LaneSigning:   4 << 20,
-	LaneSigner:    8 << 20,
-	LaneStatus:    256,
-	LaneClient:    4 << 20,
+// laneStripe is the ALPN protocol of a TCP connection that joins an existing Conn.
+const laneStripe Lane = "custody-stripe/2"
+
+// maxStripeCount bounds the TCP connections of one Conn.
+const maxStripeCount = 64
+
+type laneProperties struct {
+	maxFrameSize int
+	// maxStripeCount is the number of stripes at fullStripingRoundTrip and above.
+	maxStripeCount int
+	// isRedundant sends each chunk on every stripe that has room for it.
+	isRedundant bool
+}
+
+var lanes = map[Lane]laneProperties{
+	LaneConsensus: {maxFrameSize: 1 << 20, maxStripeCount: 2, isRedundant: true},
+	LaneControl:   {maxFrameSize: 256 << 10, maxStripeCount: 2, isRedundant: true},
+	LaneEnvelopes: {maxFrameSize: 3 << 20, maxStripeCount: maxStripeCount / 2},
+	LaneSync:      {maxFrameSize: 8 << 20, maxStripeCount: maxStripeCount / 2},
+	LaneSigning:   {maxFrameSize: 4 << 20, maxStripeCount: 2},
+	LaneSigner:    {maxFrameSize: 8 << 20, maxStripeCount: 1},
+	LaneClient:    {maxFrameSize: 4 << 20, maxStripeCount: maxStripeCount},
+	LaneStatus:    {maxFrameSize: 256, maxStripeCount: 1},
 }
 
 // MaxFrameSize returns the size in bytes of the lane's largest message.
-func (l Lane) MaxFrameSize() int { return maxFrameSizes[l] }
+func (l Lane) MaxFrameSize() int { return lanes[l].maxFrameSize }
 
-// getMaxQueuedBytes returns the bound of a connection's send queue.
-func (l Lane) getMaxQueuedBytes() int { return 12 * l.MaxFrameSize() }
+const (
+	minStripingRoundTrip  = time.Millisecond
+	fullStripingRoundTrip = 64 * time.Millisecond
+)
+
+// getStripeCount returns the number of TCP connections for a path. Under packet
+// loss, the throughput of each is inversely proportional to roundTrip.
+func (l Lane) getStripeCount(roundTrip time.Duration) int {
+	if roundTrip < minStripingRoundTrip {
+		return 1
+	}
+	if Experiment.StripeCount > 0 {
+		return Experiment.StripeCount
+	}
+	limit := lanes[l].maxStripeCount
+	return min(2+int(time.Duration(limit)*roundTrip/fullStripingRoundTrip), limit)
+}
+
+// Experiment selects the variants that journal/transport.md compares.
+var Experiment = struct {
+	StripeCount, ProbeTickCount, Cap    int
+	IsRedundant, UsesBBR, Restart, Rwnd bool
+}{ProbeTickCount: 2, IsRedundant: true}

@@ -2,28 +2,51 @@ package transport
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
+	"io"
 	"log/slog"
-	"maps"
 	"net"
-	"slices"
+	"net/netip"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
-// maxPendingHandshakes bounds the memory held for unauthenticated peers.
-const maxPendingHandshakes = 1024
+// server is the state of one call of Serve.
+type server struct {
+	identity        *Identity
+	config          *tls.Config
+	logger          *slog.Logger
+	handle          func(*Conn)
+	handshakes      handshakeTable
+	versionWarnings rate.Sometimes
+
+	mutex sync.Mutex // guards conns
+	conns map[joinToken]*Conn
+}
 
 // Serve accepts connections until ctx ends. It calls handle in a new goroutine
 // for each connection that authorize admits, and closes the connection when
 // handle returns. Serve closes listener and waits for the handlers.
 func (i *Identity) Serve(ctx context.Context, listener net.Listener, logger *slog.Logger, authorize Authorizer, handle func(*Conn)) {
-	config := i.newTLSConfig(slices.Sorted(maps.Keys(maxFrameSizes)), authorize)
+	offered := []Lane{laneStripe}
+	for lane := range lanes {
+		offered = append(offered, lane, lane.getPreviousVersion()) // in order of preference
+	}
+	s := &server{
+		identity: i, logger: logger, handle: handle, conns: make(map[joinToken]*Conn),
+		handshakes:      handshakeTable{counts: make(map[netip.Prefix]int)},
+		versionWarnings: rate.Sometimes{Interval: versionWarningInterval},
+		config: i.newTLSConfig(offered, func(lane Lane, peerKey ed25519.PublicKey) bool {
+			return lane == laneStripe || authorize(lane.getCurrentVersion(), peerKey) // A stripe needs a join token.
+		}),
+	}
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
-	handshakes := make(chan struct{}, maxPendingHandshakes)
 	for {
 		tcpConn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -34,21 +57,68 @@ func (i *Identity) Serve(ctx context.Context, listener net.Listener, logger *slo
 			time.Sleep(maxRedialDelay)
 			continue
 		}
-		handshakes <- struct{}{}
+		s.handshakes.addConnection(tcpConn)
 		handlers.Go(func() {
-			defer tcpConn.Close()
-			tlsConn := tls.Server(tcpConn, config)
-			handshakeCtx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-			err := tlsConn.HandshakeContext(handshakeCtx)
-			cancel()
-			<-handshakes
-			if err != nil {
+			if err := s.serveSocket(ctx, tcpConn); err != nil {
+				_ = tcpConn.Close()
 				logger.Debug("handshake failed", "address", tcpConn.RemoteAddr(), "error", err)
-				return
 			}
-			conn := newConn(ctx, tlsConn)
-			defer conn.Close()
-			handle(conn)
 		})
+	}
+}
+
+// serveSocket makes tcpConn a stripe of a new or an existing Conn, or returns an error.
+func (s *server) serveSocket(ctx context.Context, tcpConn net.Conn) error {
+	accepted := &stripe{socket: newSocket(tcpConn)}
+	accepted.tlsConn = tls.Server(accepted.socket, s.config)
+	token, err := s.completeHandshake(ctx, accepted)
+	s.handshakes.removeConnection(tcpConn)
+	if err != nil {
+		return err
+	}
+	if accepted.getLane() == laneStripe {
+		s.mutex.Lock()
+		conn := s.conns[token]
+		s.mutex.Unlock()
+		if conn == nil || !conn.peerKey.Equal(accepted.getPeerKey()) {
+			return errors.New("join token names no connection of the peer")
+		}
+		conn.addStripe(accepted)
+		return nil
+	}
+	accepted.socket.enableReadBuffer()
+	conn := s.identity.newConn(ctx, accepted)
+	defer conn.Close()
+	s.mutex.Lock()
+	s.conns[token] = conn
+	s.mutex.Unlock()
+	s.handle(conn)
+	s.mutex.Lock()
+	delete(s.conns, token)
+	s.mutex.Unlock()
+	return nil
+}
+
+// completeHandshake returns the token of the Conn that accepted starts or joins.
+func (s *server) completeHandshake(ctx context.Context, accepted *stripe) (token joinToken, err error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, accepted.closeSocket)()
+	if err := accepted.tlsConn.Handshake(); err != nil {
+		return token, err
+	}
+	switch lane := accepted.getLane(); lane {
+	case laneStripe:
+		_, err := io.ReadFull(accepted.tlsConn, token[:])
+		return token, err
+	case lane.getCurrentVersion():
+		return accepted.exportJoinToken()
+	default:
+		mismatch := &VersionError{Dialer: lane, Listener: lane.getCurrentVersion()}
+		s.versionWarnings.Do(func() { s.logger.Warn("incompatible peer", "address", accepted.socket.RemoteAddr(), "error", mismatch) })
+		if mismatch.Listener == LaneClient {
+			refuseVersion1Calls(accepted.tlsConn, mismatch)
+		}
+		return token, mismatch
 	}
 }

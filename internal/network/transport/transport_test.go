@@ -1,21 +1,19 @@
 package transport
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"crypto/ed25519"
-	"encoding/binary"
 	"errors"
 	"log/slog"
 	"net"
-	"strings"
 	"testing"
+	"time"
 
 	"github.com/purlane/custody/internal/protocol/protocoltest"
 )
 
-func newTestIdentity(t *testing.T, label string) (*Identity, ed25519.PublicKey) {
+func newTestIdentity(t testing.TB, label string) (*Identity, ed25519.PublicKey) {
 	key := protocoltest.DeriveKey(label)
 	identity, err := NewIdentity(key)
 	if err != nil {
@@ -24,16 +22,19 @@ func newTestIdentity(t *testing.T, label string) (*Identity, ed25519.PublicKey) 
 	return identity, protocoltest.GetPublicKey(key)
 }
 
-// startServer admits only the key "client", and only on LaneControl.
-func startServer(t *testing.T, handle func(*Conn)) Endpoint {
+func startServer(t testing.TB, handle func(*Conn)) Endpoint { return startDistantServer(t, 0, handle) }
+
+// startDistantServer admits only the key "client", and not on LaneSigner.
+func startDistantServer(t testing.TB, roundTrip time.Duration, handle func(*Conn)) Endpoint {
 	identity, serverKey := newTestIdentity(t, "server")
+	identity.measureRoundTrip = func(*socket) time.Duration { return roundTrip }
 	_, clientKey := newTestIdentity(t, "client")
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	authorize := func(lane Lane, peerKey ed25519.PublicKey) bool {
-		return lane == LaneControl && peerKey.Equal(clientKey)
+		return lane != LaneSigner && peerKey.Equal(clientKey)
 	}
 	go identity.Serve(t.Context(), listener, slog.New(slog.DiscardHandler), authorize, handle)
 	return Endpoint{listener.Addr().String(), serverKey}
@@ -49,7 +50,7 @@ func echoFrames(conn *Conn) {
 	}
 }
 
-func dialAs(t *testing.T, label string, endpoint Endpoint, lane Lane) (*Conn, error) {
+func dialAs(t testing.TB, label string, endpoint Endpoint, lane Lane) (*Conn, error) {
 	identity, _ := newTestIdentity(t, label)
 	return identity.Dial(t.Context(), endpoint, lane)
 }
@@ -101,22 +102,4 @@ func TestPeerThatDoesNotReadIsDisconnected(t *testing.T) {
 	if cause := context.Cause(conn.Context()); !errors.Is(cause, ErrQueueFull) {
 		t.Errorf("the connection's cause is %v, expected %v", cause, ErrQueueFull)
 	}
-}
-
-func TestOversizedFrameIsRefusedByItsLength(t *testing.T) {
-	prefix := binary.BigEndian.AppendUint32(nil, uint32(LaneControl.MaxFrameSize()+1))
-	conn := &Conn{lane: LaneControl, reader: bufio.NewReader(bytes.NewReader(prefix))}
-	if _, err := conn.readFrame(); err == nil || !strings.Contains(err.Error(), "the limit of") {
-		t.Errorf("got error %v, expected the frame limit", err)
-	}
-}
-
-func FuzzReadFrame(f *testing.F) {
-	f.Add([]byte{0xff, 0xff, 0xff, 0xff, 0, 0, 0, 2, 'h', 'i'})
-	f.Fuzz(func(t *testing.T, data []byte) {
-		conn := &Conn{lane: LaneControl, reader: bufio.NewReader(bytes.NewReader(data))}
-		if frame, err := conn.readFrame(); err == nil && !bytes.Contains(data, append(binary.BigEndian.AppendUint32(nil, uint32(len(frame))), frame...)) {
-			t.Fatalf("frame %x is not in the input", frame)
-		}
-	})
 }

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package transport
+
+func (s *socket) limitRetransmissionBackoff() {}
+
+// getSendState reports no round trip, so a connection keeps to one stripe.
+func (s *socket) getSendState() sendState { return sendState{} }
