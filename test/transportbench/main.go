@@ -31,13 +31,6 @@ var (
 )
 
 func main() {
-	flag.IntVar(&transport.Experiment.StripeCount, "stripes", 0, "fixed stripe count")
-	flag.IntVar(&transport.Experiment.ProbeTickCount, "probe", 2, "ticks before a probe")
-	flag.BoolVar(&transport.Experiment.IsRedundant, "redundant", true, "duplicate chunks on the small lanes")
-	flag.BoolVar(&transport.Experiment.UsesBBR, "bbr", false, "select BBR")
-	flag.BoolVar(&transport.Experiment.Restart, "restart", true, "")
-	flag.BoolVar(&transport.Experiment.Rwnd, "rwnd", true, "")
-	flag.IntVar(&transport.Experiment.Cap, "cap", 0, "")
 	flag.Parse()
 	if err := runBenchmark(context.Background()); err != nil {
 		log.Fatal(err)

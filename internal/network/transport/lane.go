@@ -38,13 +38,13 @@ type laneProperties struct {
 	maxFrameSize int
 	// maxStripeCount is the number of stripes at fullStripingRoundTrip and above.
 	maxStripeCount int
-	// isRedundant sends each chunk on every stripe that has room for it.
+	// isRedundant sends each chunk on two stripes, so that one lost packet delays nothing.
 	isRedundant bool
 }
 
 var lanes = map[Lane]laneProperties{
-	LaneConsensus: {maxFrameSize: 1 << 20, maxStripeCount: 2, isRedundant: true},
-	LaneControl:   {maxFrameSize: 256 << 10, maxStripeCount: 2, isRedundant: true},
+	LaneConsensus: {maxFrameSize: 1 << 20, maxStripeCount: 4, isRedundant: true},
+	LaneControl:   {maxFrameSize: 256 << 10, maxStripeCount: 4, isRedundant: true},
 	LaneEnvelopes: {maxFrameSize: 3 << 20, maxStripeCount: maxStripeCount / 2},
 	LaneSync:      {maxFrameSize: 8 << 20, maxStripeCount: maxStripeCount / 2},
 	LaneSigning:   {maxFrameSize: 4 << 20, maxStripeCount: 2},
@@ -57,7 +57,9 @@ var lanes = map[Lane]laneProperties{
 func (l Lane) MaxFrameSize() int { return lanes[l].maxFrameSize }
 
 const (
-	minStripingRoundTrip  = time.Millisecond
+	minStripingRoundTrip = time.Millisecond
+	// minLoadedRoundTrip allows for the queueing delay that dominates a short path.
+	minLoadedRoundTrip    = 20 * time.Millisecond
 	fullStripingRoundTrip = 64 * time.Millisecond
 )
 
@@ -67,15 +69,6 @@ func (l Lane) getStripeCount(roundTrip time.Duration) int {
 	if roundTrip < minStripingRoundTrip {
 		return 1
 	}
-	if Experiment.StripeCount > 0 {
-		return Experiment.StripeCount
-	}
 	limit := lanes[l].maxStripeCount
-	return min(2+int(time.Duration(limit)*roundTrip/fullStripingRoundTrip), limit)
+	return min(2+int(time.Duration(limit)*max(roundTrip, minLoadedRoundTrip)/fullStripingRoundTrip), limit)
 }
-
-// Experiment selects the variants that journal/transport.md compares.
-var Experiment = struct {
-	StripeCount, ProbeTickCount, Cap    int
-	IsRedundant, UsesBBR, Restart, Rwnd bool
-}{ProbeTickCount: 2, IsRedundant: true}

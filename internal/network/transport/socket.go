@@ -31,6 +31,7 @@ type sendState struct {
 	minRoundTrip time.Duration
 	// freeWindow is the number of bytes that congestion control would send at once.
 	freeWindow        int
+	segmentSize       int
 	unsentBytes       int
 	acknowledgedBytes uint64
 }
@@ -40,7 +41,7 @@ func newSocket(conn net.Conn) *socket {
 	if descriptor, ok := conn.(syscall.Conn); ok {
 		s.rawConn, _ = descriptor.SyscallConn() // It fails only on a nil connection.
 	}
-	s.limitRetransmissionBackoff()
+	s.setOptions()
 	return s
 }
 

@@ -16,15 +16,13 @@ func (s *socket) accessDescriptor(access func(descriptor int)) {
 	}
 }
 
-// limitRetransmissionBackoff makes TCP resume soon after a short outage. On a
-// kernel without these options, idleTimeout bounds the delay.
-func (s *socket) limitRetransmissionBackoff() {
+// setOptions makes TCP resume soon after a short outage, and selects BBR, which
+// does not slow down on random loss. The kernel may refuse each; none is required.
+func (s *socket) setOptions() {
 	s.accessDescriptor(func(descriptor int) {
 		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, maxRetransmissionTimeoutMS)
-		if Experiment.UsesBBR {
-			_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
-		}
+		_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
 	})
 }
 
@@ -32,20 +30,10 @@ func (s *socket) limitRetransmissionBackoff() {
 func (s *socket) getSendState() (state sendState) {
 	s.accessDescriptor(func(descriptor int) {
 		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			window := int(info.Snd_cwnd)
-			if Experiment.Restart && int64(info.Last_data_sent)*1000 > int64(info.Rto) {
-				window = min(window, 10)
-			}
-			if Experiment.Cap > 0 {
-				window = min(window, Experiment.Cap)
-			}
-			window *= int(info.Snd_mss)
-			if Experiment.Rwnd {
-				window = min(window, int(info.Snd_wnd))
-			}
 			state = sendState{
 				minRoundTrip:      time.Duration(info.Min_rtt) * time.Microsecond,
-				freeWindow:        window - int(info.Unacked)*int(info.Snd_mss) - int(info.Notsent_bytes),
+				freeWindow:        (int(info.Snd_cwnd)-int(info.Unacked))*int(info.Snd_mss) - int(info.Notsent_bytes),
+				segmentSize:       int(info.Snd_mss),
 				unsentBytes:       int(info.Notsent_bytes),
 				acknowledgedBytes: info.Bytes_acked,
 			}

@@ -3,6 +3,7 @@ package transport
 import (
 	"encoding/binary"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/purlane/custody/internal/platform/wait"
@@ -14,7 +15,12 @@ const (
 	// The kernel has no event for an opening congestion window, so the writer polls.
 	minWindowPollInterval = time.Millisecond
 	maxWindowPollInterval = 8 * time.Millisecond
-	minProbeInterval      = 5 * time.Millisecond
+	// A stripe is probed after probeTickCount ticks of half a round trip without a write.
+	probeTickCount   = 2
+	minProbeInterval = 5 * time.Millisecond
+	// A stripe may always have minFlightSegmentCount segments unacknowledged.
+	minFlightSegmentCount = 16
+	sampleRoundTripCount  = 4
 )
 
 // chunkWriter cuts a connection's queued frames into chunks and assigns them to stripes.
@@ -26,6 +32,9 @@ type chunkWriter struct {
 	unsentBytes int
 	// chargedBytes is the part of Conn.queuedBytes that stands for unsent.
 	chargedBytes int
+	// sampledBytes were sent since sampleStart.
+	sampledBytes, flightLimit int
+	sampleStart               time.Time
 	// The backing arrays of these slices are reused.
 	frames, segments [][]byte
 	prefixes         []byte
@@ -68,11 +77,12 @@ func (w *chunkWriter) writeFrames() error {
 func (w *chunkWriter) fillWindows(stripes []*stripe) error {
 	buffer := chunkBuffers.Get().(*chunkBuffer)
 	defer chunkBuffers.Put(buffer)
+	flightLimit := w.updateFlightLimit() / len(stripes)
 	for index := 0; index < len(stripes) && w.dequeueFrames(); {
 		size := min(w.unsentBytes, maxChunkSize-chunkHeaderSize)
 		target, others := stripes[index], stripes[index+1:]
 		if len(stripes) > 1 {
-			if capacity := target.getCapacity(); capacity < size {
+			if capacity := target.getCapacity(flightLimit); capacity < size {
 				index++
 				if size = capacity; size < minPayloadSize {
 					continue
@@ -83,12 +93,11 @@ func (w *chunkWriter) fillWindows(stripes []*stripe) error {
 		if err := target.writeChunk(chunk); err != nil {
 			return err
 		}
-		for _, other := range others {
-			if !lanes[w.conn.lane].isRedundant || !Experiment.IsRedundant || other.getCapacity() < size {
-				break
-			}
-			if err := other.writeChunk(chunk); err != nil {
-				return err
+		if lanes[w.conn.lane].isRedundant {
+			if second := slices.IndexFunc(others, func(s *stripe) bool { return s.getCapacity(flightLimit) >= size }); second >= 0 {
+				if err := others[second].writeChunk(chunk); err != nil {
+					return err
+				}
 			}
 		}
 		w.releaseQueuedBytes()
@@ -96,9 +105,23 @@ func (w *chunkWriter) fillWindows(stripes []*stripe) error {
 	return nil
 }
 
-// getCapacity returns the largest payload that fits into the stripe's congestion window.
-func (s *stripe) getCapacity() int {
-	window := s.socket.getSendState().freeWindow
+// updateFlightLimit returns twice the bytes recently sent in a round trip. Without
+// this bound on unacknowledged bytes, all stripes double their windows together in
+// slow start, and overflow the queue of the path's bottleneck.
+func (w *chunkWriter) updateFlightLimit() int {
+	roundTrip := max(w.conn.roundTrip, minLoadedRoundTrip)
+	if elapsed := time.Since(w.sampleStart); elapsed > sampleRoundTripCount*roundTrip {
+		w.flightLimit = int(2 * float64(w.sampledBytes) * float64(roundTrip) / float64(elapsed))
+		w.sampleStart, w.sampledBytes = time.Now(), 0
+	}
+	return w.flightLimit
+}
+
+// getCapacity returns the largest payload that the stripe may send at once.
+func (s *stripe) getCapacity(flightLimit int) int {
+	state := s.socket.getSendState()
+	flightSize := int(s.payloadEnd - min(s.payloadEnd, state.acknowledgedBytes))
+	window := min(state.freeWindow, max(flightLimit, minFlightSegmentCount*state.segmentSize)-flightSize)
 	return window - (window/tlsRecordSize+1)*tlsRecordOverhead - chunkHeaderSize
 }
 
@@ -137,6 +160,7 @@ func (w *chunkWriter) cutChunk(chunk []byte) []byte {
 	binary.BigEndian.PutUint32(chunk, w.sequence)
 	binary.BigEndian.PutUint32(chunk[4:], uint32(size))
 	w.sequence++
+	w.sampledBytes += size
 	w.unsentBytes -= size
 	return chunk
 }
@@ -155,7 +179,7 @@ func (w *chunkWriter) releaseQueuedBytes() {
 // if a later packet arrives; otherwise it waits for a timeout of at least 200 ms.
 func (w *chunkWriter) sendProbes() (hasUnacknowledged bool) {
 	for _, s := range w.conn.getStripes() {
-		if s.idleTickCount++; s.payloadEnd > 0 && s.idleTickCount >= Experiment.ProbeTickCount {
+		if s.idleTickCount++; s.payloadEnd > 0 && s.idleTickCount >= probeTickCount {
 			if state := s.socket.getSendState(); state.acknowledgedBytes >= s.payloadEnd {
 				s.payloadEnd = 0
 			} else if state.unsentBytes == 0 {
