@@ -111,14 +111,14 @@ func (i *Identity) joinStripes(conn *Conn, endpoint Endpoint, token joinToken) {
 	var joins errgroup.Group
 	joins.SetLimit(maxConcurrentJoins)
 	for range conn.lane.getStripeCount(conn.roundTrip) - 1 {
-		joins.Go(func() error {
+		joins.Go(func() (err error) {
 			backoff := wait.Backoff{Min: maxRedialDelay, Max: idleTimeout}
 			for range maxJoinAttempts {
-				if i.joinStripe(conn, endpoint, token) == nil || backoff.Sleep(conn.ctx) != nil {
+				if err = i.joinStripe(conn, endpoint, token); err == nil || backoff.Sleep(conn.ctx) != nil {
 					break
 				}
 			}
-			return nil
+			return err
 		})
 	}
 }

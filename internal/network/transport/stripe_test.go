@@ -127,7 +127,9 @@ func TestJoinNeedsTokenKeyAndFreeSlot(t *testing.T) {
 		{"unknown token", "client", joinToken{}, false},
 		{"another key", "other", token, false},
 		{"second stripe", "client", token, true},
-		{"third stripe", "client", token, false},
+		{"third stripe", "client", token, true},
+		{"fourth stripe", "client", token, true},
+		{"fifth stripe", "client", token, false},
 	} {
 		if _, err := joinAs(t, join.label, endpoint, join.token); (err == nil) != join.isAdmitted {
 			t.Errorf("%s: got error %v, expected admission to be %t", join.name, err, join.isAdmitted)
