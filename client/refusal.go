@@ -14,6 +14,7 @@ var refusalCodes = map[wire.Refusal_Code]Code{
 	wire.Refusal_CODE_CANCELLED:           CodeCancelled,
 	wire.Refusal_CODE_INVALID_REQUEST:     CodeInvalidRequest,
 	wire.Refusal_CODE_LIMIT_EXCEEDED:      CodeLimitExceeded,
+	wire.Refusal_CODE_ALLOWANCES:          codeAllowances,
 }
 
 // Two refusals match if they are equal, so a faulty party cannot select the

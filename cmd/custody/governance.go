@@ -18,10 +18,12 @@ import (
 const maxProposalFileSize = 2 * governance.MaxProposalSize
 
 type governanceCommand struct {
-	Propose proposeCommand `cmd:"" help:"Write a proposal file."`
-	Inspect inspectCommand `cmd:"" help:"Print a proposal in readable form, and check approvals of it."`
-	Approve approveCommand `cmd:"" help:"Sign a proposal with an operator key. It needs no network."`
-	Submit  submitCommand  `cmd:"" help:"Send a proposal and its approvals to the cluster."`
+	Propose    proposeCommand        `cmd:"" help:"Write a proposal file."`
+	Inspect    inspectCommand        `cmd:"" help:"Print a proposal in readable form, and check approvals of it."`
+	Approve    approveCommand        `cmd:"" help:"Sign a proposal with an operator key. It needs no network."`
+	Submit     submitCommand         `cmd:"" help:"Send a proposal and its approvals to the cluster."`
+	List       listGovernanceCommand `cmd:"" help:"List submitters, grants, freezes and spending limits, verified from the public log."`
+	RevokeSelf revokeSelfCommand     `cmd:"" help:"Revoke a submitter at once and permanently, with its own key and no approvals."`
 }
 
 // proposalFlags are common to the commands that read a proposal.
@@ -79,10 +81,11 @@ func loadApprovals(genesis *protocol.Genesis, proposal *governance.Proposal, pat
 
 type inspectCommand struct {
 	proposalFlags
+	previewFlags
 	Approvals []string `arg:"" optional:"" help:"Approval files."`
 }
 
-func (c *inspectCommand) Run() error {
+func (c *inspectCommand) Run(ctx context.Context) error {
 	genesis, proposal, err := c.loadProposal()
 	if err != nil {
 		return err
@@ -95,7 +98,11 @@ func (c *inspectCommand) Run() error {
 	if len(c.Approvals) > 0 {
 		fmt.Printf("\nValid approvals: %d of the %d required (%s)\n", approvers.Count(), proposal.GetQuorum(), approvers)
 	}
-	return nil
+	preview, err := c.previewProposal(ctx, proposal)
+	if err == nil {
+		fmt.Printf("\n%s\n", preview)
+	}
+	return err
 }
 
 type approveCommand struct {
@@ -151,4 +158,33 @@ func (c *submitCommand) Run(ctx context.Context) error {
 		fmt.Printf("Its %d keys appear in \"custody keys list\" once they are generated\n", keyCount)
 	}
 	return nil
+}
+
+type revokeSelfCommand struct {
+	Genesis      string        `required:"" help:"The cluster's genesis file." placeholder:"FILE"`
+	SubmitterKey string        `required:"" help:"The submitter's private key file." placeholder:"FILE"`
+	Timeout      time.Duration `help:"How long to wait for the cluster's decision." default:"1m"`
+	Submitter    string        `arg:"" help:"Submitter ID."`
+}
+
+func (c *revokeSelfCommand) Run(ctx context.Context) error {
+	genesis, err := config.LoadGenesis(c.Genesis)
+	if err != nil {
+		return err
+	}
+	key, err := config.LoadPrivateKey(c.SubmitterKey)
+	if err != nil {
+		return err
+	}
+	proposal, approvals, err := governance.NewSelfRevocation(genesis, time.Now(), c.Submitter, key)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, c.Timeout, errors.New("timed out"))
+	defer cancel()
+	index, err := submit.SubmitAndGetIndex(ctx, genesis, proposal, approvals)
+	if err == nil {
+		fmt.Printf("Submitter %s is revoked from log entry %d\n", c.Submitter, index)
+	}
+	return err
 }

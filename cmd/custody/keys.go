@@ -22,8 +22,8 @@ type keysCommand struct {
 	Export exportKeyCommand `cmd:"" help:"Print a public key with the proof that the log activated it."`
 }
 
-func (c *keysCommand) createLogClient() (*logclient.Client, error) {
-	policy, err := receipt.LoadPolicy(c.Policy)
+func createLogClient(policyPath string) (*logclient.Client, error) {
+	policy, err := receipt.LoadPolicy(policyPath)
 	if err != nil {
 		return nil, err
 	}
@@ -35,7 +35,7 @@ type listKeysCommand struct {
 }
 
 func (c *listKeysCommand) Run(ctx context.Context, parent *keysCommand) error {
-	log, err := parent.createLogClient()
+	log, err := createLogClient(parent.Policy)
 	if err != nil {
 		return err
 	}
@@ -82,7 +82,7 @@ func (c *exportKeyCommand) Run(ctx context.Context, parent *keysCommand) error {
 	if err := protocol.ValidateName("key_id", c.KeyID); err != nil {
 		return err
 	}
-	log, err := parent.createLogClient()
+	log, err := createLogClient(parent.Policy)
 	if err != nil {
 		return err
 	}

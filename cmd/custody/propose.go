@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/ed25519"
 	"fmt"
 	"strings"
@@ -18,6 +19,7 @@ type proposeCommand struct {
 	Genesis   string        `required:"" help:"The cluster's genesis file." placeholder:"FILE"`
 	Out       string        `required:"" help:"Proposal file to create." placeholder:"FILE"`
 	ExpiresIn time.Duration `help:"How long the proposal can be approved and submitted; at most 720h." default:"72h"`
+	previewFlags
 
 	CreateKeys      createKeysCommand      `cmd:"" help:"Generate payout keys under new IDs (5 approvals)."`
 	AddSubmitter    addSubmitterCommand    `cmd:"" help:"Register a submitter (5 approvals)."`
@@ -26,9 +28,13 @@ type proposeCommand struct {
 	GrantKeys       grantKeysCommand       `cmd:"" help:"Let a submitter sign with keys (5 approvals)."`
 	FreezeKeys      freezeKeysCommand      `cmd:"" help:"Refuse new requests for keys (3 approvals)."`
 	UnfreezeKeys    unfreezeKeysCommand    `cmd:"" help:"Accept new requests for frozen keys again (5 approvals)."`
+	WithdrawKeys    withdrawKeysCommand    `cmd:"" help:"End a submitter's grant of keys (3 approvals)."`
+	SetLimits       setLimitsCommand       `cmd:"" help:"Replace the spending limit of keys or of a submitter in one currency (3 approvals to narrow, 5 to widen)."`
+	RemoveLimits    removeLimitsCommand    `cmd:"" help:"Remove all spending limits of keys or of a submitter (5 approvals)."`
+	SetPrefix       setPrefixCommand       `cmd:"" help:"Confine a submitter to request IDs with a prefix (3 approvals to narrow, 5 to widen)."`
 }
 
-func (c *proposeCommand) writeProposal(operations ...governance.Operation) error {
+func (c *proposeCommand) writeProposal(ctx context.Context, operations ...governance.Operation) error {
 	genesis, err := config.LoadGenesis(c.Genesis)
 	if err != nil {
 		return err
@@ -38,10 +44,14 @@ func (c *proposeCommand) writeProposal(operations ...governance.Operation) error
 	if err != nil {
 		return err
 	}
+	preview, err := c.previewProposal(ctx, proposal)
+	if err != nil {
+		return err
+	}
 	if err := config.CreateFile(c.Out, proposal.MarshalPEM(), config.PublicMode); err != nil {
 		return err
 	}
-	fmt.Printf("%s\nWrote the proposal to %s\n", proposal.Describe(genesis), c.Out)
+	fmt.Printf("%s\n%s\nWrote the proposal to %s\n", proposal.Describe(genesis), preview, c.Out)
 	return nil
 }
 
@@ -52,7 +62,7 @@ type keySelection struct {
 }
 
 // proposeForKeys proposes one operation on the selected keys for each of builders.
-func (s *keySelection) proposeForKeys(propose *proposeCommand, builders ...func(keyIDs []string) governance.Operation) error {
+func (s *keySelection) proposeForKeys(ctx context.Context, propose *proposeCommand, builders ...func(keyIDs []string) governance.Operation) error {
 	keyIDs := s.Keys
 	if s.KeysFile != "" {
 		text, err := readLimitedFile(s.KeysFile, maxKeyFileSize)
@@ -65,7 +75,7 @@ func (s *keySelection) proposeForKeys(propose *proposeCommand, builders ...func(
 	for _, build := range builders {
 		operations = append(operations, build(keyIDs))
 	}
-	return propose.writeProposal(operations...)
+	return propose.writeProposal(ctx, operations...)
 }
 
 func bindGrant(submitterID string) func(keyIDs []string) governance.Operation {
@@ -74,14 +84,23 @@ func bindGrant(submitterID string) func(keyIDs []string) governance.Operation {
 
 type createKeysCommand struct {
 	keySelection
+	limitFlags
 	GrantTo string `help:"Also grant the keys to this existing submitter." placeholder:"SUBMITTER"`
 }
 
-func (c *createKeysCommand) Run(propose *proposeCommand) error {
-	if c.GrantTo == "" {
-		return c.proposeForKeys(propose, governance.CreateKeys)
+func (c *createKeysCommand) Run(ctx context.Context, propose *proposeCommand) error {
+	builders := []func(keyIDs []string) governance.Operation{governance.CreateKeys}
+	if c.limitFlags != (limitFlags{}) {
+		limit, err := c.parseLimit()
+		if err != nil {
+			return err
+		}
+		builders = append(builders, func(keyIDs []string) governance.Operation { return governance.SetLimits("", keyIDs, limit) })
 	}
-	return c.proposeForKeys(propose, governance.CreateKeys, bindGrant(c.GrantTo))
+	if c.GrantTo != "" {
+		builders = append(builders, bindGrant(c.GrantTo))
+	}
+	return c.proposeForKeys(ctx, propose, builders...)
 }
 
 type grantKeysCommand struct {
@@ -89,20 +108,20 @@ type grantKeysCommand struct {
 	keySelection
 }
 
-func (c *grantKeysCommand) Run(propose *proposeCommand) error {
-	return c.proposeForKeys(propose, bindGrant(c.Submitter))
+func (c *grantKeysCommand) Run(ctx context.Context, propose *proposeCommand) error {
+	return c.proposeForKeys(ctx, propose, bindGrant(c.Submitter))
 }
 
 type freezeKeysCommand struct{ keySelection }
 
-func (c *freezeKeysCommand) Run(propose *proposeCommand) error {
-	return c.proposeForKeys(propose, governance.FreezeKeys)
+func (c *freezeKeysCommand) Run(ctx context.Context, propose *proposeCommand) error {
+	return c.proposeForKeys(ctx, propose, governance.FreezeKeys)
 }
 
 type unfreezeKeysCommand struct{ keySelection }
 
-func (c *unfreezeKeysCommand) Run(propose *proposeCommand) error {
-	return c.proposeForKeys(propose, governance.UnfreezeKeys)
+func (c *unfreezeKeysCommand) Run(ctx context.Context, propose *proposeCommand) error {
+	return c.proposeForKeys(ctx, propose, governance.UnfreezeKeys)
 }
 
 // submitterKeyArguments name a submitter and a new public key for it.
@@ -111,30 +130,45 @@ type submitterKeyArguments struct {
 	PublicKey string `arg:"" help:"The submitter's public key file."`
 }
 
-func (a *submitterKeyArguments) proposeForSubmitter(propose *proposeCommand, build func(string, ed25519.PublicKey) governance.Operation) error {
+func (a *submitterKeyArguments) proposeForSubmitter(ctx context.Context, propose *proposeCommand, build func(string, ed25519.PublicKey) governance.Operation) error {
 	publicKey, err := config.LoadPublicKey(a.PublicKey)
 	if err != nil {
 		return err
 	}
-	return propose.writeProposal(build(a.Submitter, publicKey))
+	return propose.writeProposal(ctx, build(a.Submitter, publicKey))
 }
 
 type addSubmitterCommand struct{ submitterKeyArguments }
 
-func (c *addSubmitterCommand) Run(propose *proposeCommand) error {
-	return c.proposeForSubmitter(propose, governance.AddSubmitter)
+func (c *addSubmitterCommand) Run(ctx context.Context, propose *proposeCommand) error {
+	return c.proposeForSubmitter(ctx, propose, governance.AddSubmitter)
 }
 
 type rotateSubmitterCommand struct{ submitterKeyArguments }
 
-func (c *rotateSubmitterCommand) Run(propose *proposeCommand) error {
-	return c.proposeForSubmitter(propose, governance.RotateSubmitter)
+func (c *rotateSubmitterCommand) Run(ctx context.Context, propose *proposeCommand) error {
+	return c.proposeForSubmitter(ctx, propose, governance.RotateSubmitter)
 }
 
 type revokeSubmitterCommand struct {
 	Submitter string `arg:"" help:"Submitter ID."`
 }
 
-func (c *revokeSubmitterCommand) Run(propose *proposeCommand) error {
-	return propose.writeProposal(governance.RevokeSubmitter(c.Submitter))
+func (c *revokeSubmitterCommand) Run(ctx context.Context, propose *proposeCommand) error {
+	return propose.writeProposal(ctx, governance.RevokeSubmitter(c.Submitter))
+}
+
+type withdrawKeysCommand grantKeysCommand
+
+func (c *withdrawKeysCommand) Run(ctx context.Context, propose *proposeCommand) error {
+	return c.proposeForKeys(ctx, propose, func(keyIDs []string) governance.Operation { return governance.WithdrawKeys(c.Submitter, keyIDs) })
+}
+
+type setPrefixCommand struct {
+	Submitter string `arg:"" help:"Submitter ID."`
+	Prefix    string `arg:"" help:"The start of its new request IDs, or '' for any."`
+}
+
+func (c *setPrefixCommand) Run(ctx context.Context, propose *proposeCommand) error {
+	return propose.writeProposal(ctx, governance.SetPrefix(c.Submitter, c.Prefix))
 }

@@ -49,11 +49,14 @@ func (p *Proposal) CheckAndApprove(genesis *protocol.Genesis, operatorKey ed2551
 // Verify returns an error unless the approval is valid for the proposal with
 // the given digest in genesis's cluster.
 func (a *Approval) Verify(genesis *protocol.Genesis, proposalDigest protocol.Digest) error {
-	input := protocol.BuildSigningInput(approvalContext, genesis.ClusterID(), proposalDigest[:])
-	if !a.Party.IsValid() || !ed25519.Verify(genesis.Party(a.Party).OperatorKey, input, a.Signature[:]) {
+	if !a.Party.IsValid() || !a.isSignedBy(genesis.Party(a.Party).OperatorKey, genesis, proposalDigest) {
 		return fmt.Errorf("approval of %s is not valid for proposal %s in cluster %s", a.Party, proposalDigest, genesis.Origin)
 	}
 	return nil
+}
+
+func (a *Approval) isSignedBy(key ed25519.PublicKey, genesis *protocol.Genesis, proposalDigest protocol.Digest) bool {
+	return ed25519.Verify(key, protocol.BuildSigningInput(approvalContext, genesis.ClusterID(), proposalDigest[:]), a.Signature[:])
 }
 
 // appendApprovals writes a count (1), then party (1) and signature (64) of each.
@@ -86,9 +89,15 @@ type ApprovedProposal struct {
 	approvals []Approval
 }
 
+// CanWiden reports whether the proposal has enough approvals to add authority.
+func (p *ApprovedProposal) CanWiden() bool { return len(p.approvals) >= protocol.Quorum }
+
 // VerifyApprovals checks that the approvals are valid, from distinct parties and
-// a quorum for the encoded proposal.
+// a quorum for the encoded proposal, or that they are a submitter's own revocation.
 func VerifyApprovals(genesis *protocol.Genesis, proposalBytes []byte, approvals []Approval) (*ApprovedProposal, error) {
+	if len(approvals) == 1 && approvals[0].Party == submitterParty {
+		return verifySelfRevocation(genesis, proposalBytes, approvals[0])
+	}
 	// Parsing expands key ranges, so it is done only for authenticated input.
 	if len(approvals) < protocol.WeakQuorum {
 		return nil, fmt.Errorf("proposal has %d approvals, and no operation needs fewer than %d", len(approvals), protocol.WeakQuorum)

@@ -17,6 +17,11 @@ import (
 // It cannot check submitters' signatures, which are not public, and it skips
 // ceremony entries.
 type Checker struct {
+	// ReadMessage is optional, and enables the check of spending limits. It returns
+	// the private message of the entry being checked. If it fails, CheckEntry returns
+	// its error without counting the request, and the checker remains usable.
+	ReadMessage func() ([]byte, error)
+
 	ledger *Ledger // nil before entry 0
 	// fragments holds the proposal whose approvals entry has not come yet.
 	fragments []byte
@@ -30,6 +35,9 @@ func (c *Checker) GetGenesis() *protocol.Genesis {
 	}
 	return c.ledger.genesis
 }
+
+// GetLedger returns the state after the entries so far, or nil before entry 0.
+func (c *Checker) GetLedger() *Ledger { return c.ledger }
 
 // CheckEntry checks the next entry of the log, and does not retain it. After an
 // error the checker must not be used.
@@ -107,7 +115,7 @@ func (c *Checker) checkRequest(entry []byte) error {
 	if err != nil {
 		return err
 	}
-	return c.checkAuthorization(receipt.TypeRequest, request.SubmitterID, request.KeyID, request.RequestID)
+	return c.checkAuthorization(receipt.TypeRequest, request.TimestampMS, request.SubmitterID, request.KeyID, request.RequestID)
 }
 
 func (c *Checker) checkCancellation(entry []byte) error {
@@ -115,15 +123,23 @@ func (c *Checker) checkCancellation(entry []byte) error {
 	if err != nil {
 		return err
 	}
-	return c.checkAuthorization(receipt.TypeCancellation, cancellation.SubmitterID, cancellation.KeyID, cancellation.RequestID)
+	return c.checkAuthorization(receipt.TypeCancellation, cancellation.TimestampMS, cancellation.SubmitterID, cancellation.KeyID, cancellation.RequestID)
 }
 
-func (c *Checker) checkAuthorization(entryType byte, submitterID, keyID, requestID []byte) error {
+func (c *Checker) checkAuthorization(entryType byte, timestampMS uint64, submitterID, keyID, requestID []byte) error {
 	submitter := c.ledger.submitters[string(submitterID)]
 	if submitter == nil {
 		return fmt.Errorf("request %q names submitter %q, which no proposal added", requestID, submitterID)
 	}
-	if _, err := c.ledger.AuthorizeEntry(entryType, submitter, keyID); err != nil {
+	ordinal, err := c.ledger.AuthorizeEntry(entryType, submitter, keyID, requestID)
+	if err == nil && entryType == receipt.TypeRequest && c.ReadMessage != nil && len(submitter.limits)+len(c.ledger.keys[ordinal].limits) > 0 {
+		var message []byte
+		if message, err = c.ReadMessage(); err == nil {
+			amount, _, invalid := receipt.CheckMessage(message, requestID, keyID)
+			err = errors.Join(invalid, c.ledger.ChargeAmount(timestampMS, submitter, ordinal, amount))
+		}
+	}
+	if err != nil {
 		return fmt.Errorf("request %q of submitter %q with key %q: %w", requestID, submitterID, keyID, err)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -29,15 +30,23 @@ var (
 	ErrRevoked    = errors.New("submitter is revoked")
 	ErrNotGranted = errors.New("key_id is not granted to the submitter")
 	ErrFrozen     = errors.New("key is frozen")
+	ErrPrefix     = errors.New("request_id does not start with the submitter's prefix")
 )
+
+// ErrNeedsQuorum rejects a proposal that widens authority with too few approvals.
+var ErrNeedsQuorum = errors.New("proposal needs 5 approvals")
 
 // Submitter is the state of one submitter. It is immutable: a change replaces it.
 type Submitter struct {
 	PublicKey ed25519.PublicKey
 	Revoked   bool
 
-	keySinceMS uint64   // when PublicKey was registered
-	grants     *big.Int // a bit set of key ordinals
+	keySinceMS       uint64   // when PublicKey was registered
+	grants           *big.Int // a bit set of key ordinals
+	lastWithdrawalMS uint64
+	prefix           string // of every new request ID
+	prefixSinceMS    uint64
+	limits           limitSet
 }
 
 // keyStatus is the state of one key. A key's ordinal is its position in the
@@ -45,6 +54,7 @@ type Submitter struct {
 type keyStatus struct {
 	isActive, isFrozen bool
 	lastFreezeMS       uint64
+	limits             limitSet
 }
 
 // permissions is the part of a Ledger that operations change.
@@ -127,12 +137,17 @@ func (l *Ledger) CheckAccess(submitter *Submitter, keyID []byte) (ordinal int, e
 // AuthorizeEntry returns the key's ordinal if submitter may log a new request or
 // cancellation, as entryType says. The state machine and auditors both apply it.
 // A freeze does not stop a cancellation, which moves no money.
-func (l *Ledger) AuthorizeEntry(entryType byte, submitter *Submitter, keyID []byte) (ordinal int, err error) {
+func (l *Ledger) AuthorizeEntry(entryType byte, submitter *Submitter, keyID, requestID []byte) (ordinal int, err error) {
 	ordinal, err = l.CheckAccess(submitter, keyID)
-	if err == nil && entryType == receipt.TypeRequest && l.IsFrozen(ordinal) {
-		err = ErrFrozen
+	switch {
+	case err != nil:
+		return 0, err
+	case entryType == receipt.TypeRequest && l.IsFrozen(ordinal):
+		return 0, ErrFrozen
+	case !bytes.HasPrefix(requestID, []byte(submitter.prefix)):
+		return 0, ErrPrefix
 	}
-	return ordinal, err
+	return ordinal, nil
 }
 
 // ActivateKey records that generation of a pending key has ended.
@@ -151,22 +166,52 @@ func (l *Ledger) ActivateKey(keyID string) (ordinal int, err error) {
 // Apply performs all operations of the proposal, in order, at the agreed time
 // timestampMS. If it returns an error, the ledger is unchanged.
 func (l *Ledger) Apply(timestampMS uint64, proposal *ApprovedProposal) error {
-	if l.applied[proposal.Digest] {
-		return fmt.Errorf("proposal %s was applied before", proposal.Digest)
-	}
-	if err := proposal.CheckExpiry(timestampMS); err != nil {
+	if err := l.CheckSelfRevocation(proposal); err != nil {
 		return err
 	}
-	draft := transaction{permissions: l.clonePermissions(), genesis: l.genesis, createdMS: proposal.CreatedMS, timestampMS: timestampMS}
-	for i := range proposal.Operations {
-		operation := &proposal.Operations[i]
-		if err := draft.applyOperation(operation); err != nil {
-			return fmt.Errorf("operation %d (%s): %w", i+1, operation.Kind, err)
-		}
+	draft, err := l.runTransaction(timestampMS, proposal.Proposal)
+	if err != nil {
+		return err
+	}
+	if draft.widenedSubject != "" && !proposal.CanWiden() {
+		return fmt.Errorf("%w, because it widens %s", ErrNeedsQuorum, draft.widenedSubject)
 	}
 	l.permissions = draft.permissions
 	l.applied[proposal.Digest] = true
 	return nil
+}
+
+// PreviewProposal returns the number of approvals with which Apply would succeed
+// at timestampMS, or why it would fail with any. It changes nothing.
+func (l *Ledger) PreviewProposal(timestampMS uint64, proposal *Proposal) (quorum int, err error) {
+	if err := proposal.CheckCluster(l.genesis); err != nil {
+		return 0, err
+	}
+	draft, err := l.runTransaction(timestampMS, proposal)
+	if err != nil {
+		return 0, err
+	}
+	if draft.widenedSubject != "" {
+		return protocol.Quorum, nil
+	}
+	return proposal.GetQuorum(), nil
+}
+
+func (l *Ledger) runTransaction(timestampMS uint64, proposal *Proposal) (*transaction, error) {
+	if l.applied[proposal.Digest] {
+		return nil, fmt.Errorf("proposal %s was applied before", proposal.Digest)
+	}
+	if err := proposal.CheckExpiry(timestampMS); err != nil {
+		return nil, err
+	}
+	draft := &transaction{permissions: l.clonePermissions(), original: &l.permissions, genesis: l.genesis, createdMS: proposal.CreatedMS, timestampMS: timestampMS}
+	for i := range proposal.Operations {
+		operation := &proposal.Operations[i]
+		if err := draft.applyOperation(operation); err != nil {
+			return nil, fmt.Errorf("operation %d (%s): %w", i+1, operation.Kind, err)
+		}
+	}
+	return draft, nil
 }
 
 func (p *permissions) clonePermissions() permissions {

@@ -24,6 +24,11 @@ const (
 	KindGrantKeys       Kind = 5
 	KindFreezeKeys      Kind = 6
 	KindUnfreezeKeys    Kind = 7
+	KindSetLimits       Kind = 8
+	KindRemoveLimits    Kind = 9
+	KindWithdrawKeys    Kind = 10
+	KindSetPrefix       Kind = 11
+	KindRevokeSelf      Kind = 12
 )
 
 // kindSpec holds a kind's quorum and says which fields of Operation it uses.
@@ -31,10 +36,13 @@ type kindSpec struct {
 	name                                string
 	quorum                              int
 	hasSubmitter, hasPublicKey, hasKeys bool
+	// hasOwner means either a submitter or keys.
+	hasOwner bool
 }
 
 // Adding authority takes a quorum. Removing it takes only enough operators to
-// include an honest one.
+// include an honest one. set-limits and set-prefix can do either, which the ledger
+// judges when it applies them.
 var kindSpecs = map[Kind]kindSpec{
 	KindCreateKeys:      {name: "create-keys", quorum: protocol.Quorum, hasKeys: true},
 	KindAddSubmitter:    {name: "add-submitter", quorum: protocol.Quorum, hasSubmitter: true, hasPublicKey: true},
@@ -43,6 +51,11 @@ var kindSpecs = map[Kind]kindSpec{
 	KindGrantKeys:       {name: "grant-keys", quorum: protocol.Quorum, hasSubmitter: true, hasKeys: true},
 	KindFreezeKeys:      {name: "freeze-keys", quorum: protocol.WeakQuorum, hasKeys: true},
 	KindUnfreezeKeys:    {name: "unfreeze-keys", quorum: protocol.Quorum, hasKeys: true},
+	KindSetLimits:       {name: "set-limits", quorum: protocol.WeakQuorum, hasOwner: true},
+	KindRemoveLimits:    {name: "remove-limits", quorum: protocol.Quorum, hasOwner: true},
+	KindWithdrawKeys:    {name: "withdraw-keys", quorum: protocol.WeakQuorum, hasSubmitter: true, hasKeys: true},
+	KindSetPrefix:       {name: "set-prefix", quorum: protocol.WeakQuorum, hasSubmitter: true},
+	KindRevokeSelf:      {name: "revoke-self", quorum: protocol.WeakQuorum, hasSubmitter: true, hasPublicKey: true},
 }
 
 // String returns the kind's name on the command line.
@@ -56,6 +69,9 @@ type Operation struct {
 	PublicKey   ed25519.PublicKey
 	// KeyPatterns holds key IDs and ranges of key IDs.
 	KeyPatterns []string
+	// Limit belongs to KindSetLimits, and Prefix to KindSetPrefix.
+	Limit  Limit
+	Prefix string
 
 	keyIDs []string // KeyPatterns expanded; set by parseOperation
 }
@@ -96,8 +112,32 @@ func UnfreezeKeys(keyIDs []string) Operation {
 	return Operation{Kind: KindUnfreezeKeys, KeyPatterns: compressKeyIDs(keyIDs)}
 }
 
+// WithdrawKeys ends a submitter's grants of keys, and cancels every earlier
+// proposal to grant it any key.
+func WithdrawKeys(submitterID string, keyIDs []string) Operation {
+	return Operation{Kind: KindWithdrawKeys, SubmitterID: submitterID, KeyPatterns: compressKeyIDs(keyIDs)}
+}
+
+// SetLimits replaces the limit in one currency of a submitter or, if submitterID
+// is empty, of each of keyIDs.
+func SetLimits(submitterID string, keyIDs []string, limit Limit) Operation {
+	return Operation{Kind: KindSetLimits, SubmitterID: submitterID, KeyPatterns: compressKeyIDs(keyIDs), Limit: limit}
+}
+
+// RemoveLimits removes all limits of a submitter or, if submitterID is empty, of
+// each of keyIDs.
+func RemoveLimits(submitterID string, keyIDs []string) Operation {
+	return Operation{Kind: KindRemoveLimits, SubmitterID: submitterID, KeyPatterns: compressKeyIDs(keyIDs)}
+}
+
+// SetPrefix confines a submitter's new request IDs to those that start with prefix.
+func SetPrefix(submitterID, prefix string) Operation {
+	return Operation{Kind: KindSetPrefix, SubmitterID: submitterID, Prefix: prefix}
+}
+
 // marshalFields writes kind (1), submitter_id (1 + n), public key (1 + n) and the key
 // patterns (3 + n, each 1 + n). Fields that the kind does not use are empty.
+// KindSetLimits appends its limit (19), and KindSetPrefix its prefix (1 + n).
 func (o *Operation) marshalFields(builder *cryptobyte.Builder) {
 	builder.AddUint8(uint8(o.Kind))
 	addShortBytes(builder, []byte(o.SubmitterID))
@@ -107,6 +147,12 @@ func (o *Operation) marshalFields(builder *cryptobyte.Builder) {
 			addShortBytes(list, []byte(pattern))
 		}
 	})
+	if o.Kind == KindSetLimits {
+		o.Limit.marshalFields(builder)
+	}
+	if o.Kind == KindSetPrefix {
+		addShortBytes(builder, []byte(o.Prefix))
+	}
 }
 
 func addShortBytes(builder *cryptobyte.Builder, value []byte) {
@@ -115,12 +161,16 @@ func addShortBytes(builder *cryptobyte.Builder, value []byte) {
 
 func parseOperation(input *cryptobyte.String) (Operation, error) {
 	var operation Operation
-	var submitterID, publicKey, patterns cryptobyte.String
+	var submitterID, publicKey, patterns, prefix cryptobyte.String
 	if !input.ReadUint8((*uint8)(&operation.Kind)) || !input.ReadUint8LengthPrefixed(&submitterID) ||
-		!input.ReadUint8LengthPrefixed(&publicKey) || !input.ReadUint24LengthPrefixed(&patterns) {
+		!input.ReadUint8LengthPrefixed(&publicKey) || !input.ReadUint24LengthPrefixed(&patterns) ||
+		(operation.Kind == KindSetPrefix && !input.ReadUint8LengthPrefixed(&prefix)) {
 		return operation, errors.New("encoding is truncated")
 	}
-	operation.SubmitterID, operation.PublicKey = string(submitterID), ed25519.PublicKey(publicKey)
+	if operation.Kind == KindSetLimits && !operation.Limit.readFields(input) {
+		return operation, errors.New("limit is truncated, or has an invalid currency or amount")
+	}
+	operation.SubmitterID, operation.PublicKey, operation.Prefix = string(submitterID), ed25519.PublicKey(publicKey), string(prefix)
 	for !patterns.Empty() {
 		var pattern cryptobyte.String
 		if !patterns.ReadUint8LengthPrefixed(&pattern) {
@@ -137,6 +187,9 @@ func parseOperation(input *cryptobyte.String) (Operation, error) {
 
 func (o *Operation) validateFields() error {
 	spec, isKnown := kindSpecs[o.Kind]
+	if spec.hasOwner {
+		spec.hasSubmitter, spec.hasKeys = o.SubmitterID != "", o.SubmitterID == ""
+	}
 	switch {
 	case !isKnown:
 		return fmt.Errorf("kind %d is unknown", o.Kind)
@@ -148,6 +201,11 @@ func (o *Operation) validateFields() error {
 	if spec.hasSubmitter {
 		if err := protocol.ValidateName("submitter_id", o.SubmitterID); err != nil {
 			return err
+		}
+	}
+	if o.Prefix != "" {
+		if err := protocol.ValidateRequestID(o.Prefix); err != nil {
+			return fmt.Errorf("prefix must be a valid request ID: %w", err)
 		}
 	}
 	if spec.hasPublicKey {

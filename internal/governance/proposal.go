@@ -26,8 +26,9 @@ const (
 )
 
 const (
-	proposalVersion = 1
-	nonceSize       = 16
+	proposalVersion    = 1
+	nonceSize          = 16
+	proposalHeaderSize = 1 + sha256.Size + nonceSize + 8 + 8
 	// maxTimestampMS is the end of the year 9999.
 	maxTimestampMS = 253402300799999
 )
@@ -110,8 +111,8 @@ func ParseProposal(data []byte) (*Proposal, error) {
 	return proposal, nil
 }
 
-// GetQuorum returns the number of approvals that the proposal needs: the
-// largest quorum among its operations.
+// GetQuorum returns the number of approvals that the proposal needs at least:
+// the largest quorum among its operations.
 func (p *Proposal) GetQuorum() int {
 	quorum := 0
 	for i := range p.Operations {

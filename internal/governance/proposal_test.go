@@ -117,7 +117,7 @@ func TestInvalidProposalIsRefusedWithItsCause(t *testing.T) {
 		"submitter_id has 0 bytes":    {RevokeSubmitter("")},
 		"large order":                 {AddSubmitter("s", make(ed25519.PublicKey, ed25519.PublicKeySize))},
 		"does not use":                {{Kind: KindRevokeSubmitter, SubmitterID: "s", KeyPatterns: []string{"a"}}},
-		"kind 9 is unknown":           {{Kind: 9}},
+		"kind 99 is unknown":          {{Kind: 99}},
 	} {
 		_, err := NewProposalAt(cluster.Genesis, startTime, startTime.Add(time.Hour), operations...)
 		assert.CheckErrorText(t, err, expected)

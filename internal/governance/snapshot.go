@@ -14,7 +14,8 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 )
 
-const snapshotVersion = 1
+// Version 1 lacks the last two lists, and is still read.
+const snapshotVersion = 2
 
 const (
 	flagActive = 1 << iota
@@ -32,7 +33,8 @@ func encodeFlag(flag uint8, isSet bool) uint8 {
 func compareArrays[T ~[32]byte](a, b T) int { return bytes.Compare(a[:], b[:]) }
 
 // MarshalSnapshot writes the ledger's canonical encoding: a version, then the
-// keys, submitters, submitter keys and applied proposals, each after a count.
+// keys, submitters, submitter keys, applied proposals, limits of keys and
+// restrictions of submitters, each after a count.
 func (l *Ledger) MarshalSnapshot(builder *cryptobyte.Builder) {
 	addName := func(name string) {
 		builder.AddUint8(uint8(len(name)))
@@ -46,7 +48,8 @@ func (l *Ledger) MarshalSnapshot(builder *cryptobyte.Builder) {
 		builder.AddUint64(key.lastFreezeMS)
 	}
 	builder.AddUint32(uint32(len(l.submitters)))
-	for _, id := range slices.Sorted(maps.Keys(l.submitters)) {
+	submitterIDs := slices.Sorted(maps.Keys(l.submitters))
+	for _, id := range submitterIDs {
 		submitter := l.submitters[id]
 		addName(id)
 		builder.AddUint8(encodeFlag(flagRevoked, submitter.Revoked))
@@ -63,17 +66,45 @@ func (l *Ledger) MarshalSnapshot(builder *cryptobyte.Builder) {
 	for _, digest := range slices.SortedFunc(maps.Keys(l.applied), compareArrays) {
 		builder.AddBytes(digest[:])
 	}
+	builder.AddUint32(uint32(len(l.keys)))
+	for ordinal, key := range l.keys {
+		builder.AddUint32(uint32(ordinal))
+		key.limits.marshalLimits(builder)
+	}
+	builder.AddUint32(uint32(len(submitterIDs)))
+	for _, id := range submitterIDs {
+		submitter := l.submitters[id]
+		addName(id)
+		builder.AddUint64(submitter.lastWithdrawalMS)
+		addName(submitter.prefix)
+		builder.AddUint64(submitter.prefixSinceMS)
+		submitter.limits.marshalLimits(builder)
+	}
+}
+
+func (s limitSet) marshalLimits(builder *cryptobyte.Builder) {
+	builder.AddUint32(uint32(len(s)))
+	for _, limit := range s {
+		limit.marshalFields(builder)
+		builder.AddUint64(limit.sinceMS)
+		builder.AddUint32(uint32(len(limit.spending.buckets)))
+		for _, bucket := range limit.spending.buckets {
+			builder.AddUint64(bucket.lastMS)
+			builder.AddUint64(bucket.minorUnits)
+		}
+	}
 }
 
 // ParseLedger reads the output of MarshalSnapshot from input, which it does not
 // retain.
 func ParseLedger(genesis *protocol.Genesis, input *cryptobyte.String) (*Ledger, error) {
 	var version uint8
-	if !input.ReadUint8(&version) || version != snapshotVersion {
-		return nil, fmt.Errorf("ledger snapshot has version %d, expected %d", version, snapshotVersion)
+	if !input.ReadUint8(&version) || version < 1 || version > snapshotVersion {
+		return nil, fmt.Errorf("ledger snapshot has version %d, expected 1 to %d", version, snapshotVersion)
 	}
 	ledger := NewLedger(genesis)
-	if !ReadLists(input, ledger.readKey, ledger.readSubmitter, ledger.readKeyOwner, ledger.readAppliedDigest) {
+	if !ReadLists(input, ledger.readKey, ledger.readSubmitter, ledger.readKeyOwner, ledger.readAppliedDigest) ||
+		(version > 1 && !ReadLists(input, ledger.readKeyLimits, ledger.readRestrictions)) {
 		return nil, errors.New("ledger snapshot is truncated or inconsistent")
 	}
 	return ledger, nil
@@ -140,4 +171,36 @@ func (l *Ledger) readAppliedDigest(input *cryptobyte.String) bool {
 	}
 	l.applied[digest] = true
 	return true
+}
+
+func (l *Ledger) readKeyLimits(input *cryptobyte.String) bool {
+	var ordinal uint32
+	return input.ReadUint32(&ordinal) && int(ordinal) < len(l.keys) && readLimits(input, &l.keys[ordinal].limits)
+}
+
+func (l *Ledger) readRestrictions(input *cryptobyte.String) bool {
+	var id, prefix cryptobyte.String
+	if !input.ReadUint8LengthPrefixed(&id) || l.submitters[string(id)] == nil {
+		return false
+	}
+	submitter := l.submitters[string(id)]
+	ok := input.ReadUint64(&submitter.lastWithdrawalMS) && input.ReadUint8LengthPrefixed(&prefix) && input.ReadUint64(&submitter.prefixSinceMS)
+	submitter.prefix = string(prefix)
+	return ok && readLimits(input, &submitter.limits)
+}
+
+func readLimits(input *cryptobyte.String, limits *limitSet) bool {
+	return ReadLists(input, func(input *cryptobyte.String) bool {
+		limit := activeLimit{spending: new(spendingWindow)}
+		ok := limit.readFields(input) && input.ReadUint64(&limit.sinceMS) && ReadLists(input, limit.spending.readBucket)
+		*limits = append(*limits, limit)
+		return ok
+	})
+}
+
+func (w *spendingWindow) readBucket(input *cryptobyte.String) bool {
+	var bucket spendingBucket
+	ok := input.ReadUint64(&bucket.lastMS) && input.ReadUint64(&bucket.minorUnits)
+	w.addAmount(bucket.lastMS, bucket.minorUnits)
+	return ok
 }

@@ -5,6 +5,8 @@ import (
 	"encoding/base64"
 	"encoding/pem"
 	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -70,21 +72,55 @@ func decodePEM(text []byte, blockType string) ([]byte, error) {
 // Describe returns everything that an approval of the proposal covers, in
 // readable form. The caller must have checked that it is for genesis's cluster.
 func (p *Proposal) Describe(genesis *protocol.Genesis) string {
+	quorum := fmt.Sprintf("%d of %d operators", p.GetQuorum(), protocol.PartyCount)
+	if p.GetQuorum() < protocol.Quorum && slices.ContainsFunc(p.Operations, func(o Operation) bool { return o.Kind == KindSetLimits || o.Kind == KindSetPrefix }) {
+		quorum += fmt.Sprintf(", or %d if it permits anything that is refused when it is applied", protocol.Quorum)
+	}
 	var text strings.Builder
-	fmt.Fprintf(&text, "Proposal  %s\nCluster   %s\nCreated   %s\nExpires   %s\nQuorum    %d of %d operators\n",
-		p.Digest, genesis.Origin, formatTime(p.CreatedMS), formatTime(p.ExpiryMS), p.GetQuorum(), protocol.PartyCount)
+	fmt.Fprintf(&text, "Proposal  %s\nCluster   %s\nCreated   %s\nExpires   %s\nQuorum    %s\n",
+		p.Digest, genesis.Origin, formatTime(p.CreatedMS), formatTime(p.ExpiryMS), quorum)
 	for i := range p.Operations {
-		operation := &p.Operations[i]
-		fmt.Fprintf(&text, "\n%d. %s\n", i+1, operation.Kind)
-		if operation.SubmitterID != "" {
-			fmt.Fprintf(&text, "   submitter   %s\n", operation.SubmitterID)
-		}
-		if len(operation.PublicKey) > 0 {
-			fmt.Fprintf(&text, "   public key  %s\n", base64.StdEncoding.EncodeToString(operation.PublicKey))
-		}
-		if len(operation.keyIDs) > 0 {
-			fmt.Fprintf(&text, "   key count   %d\n   keys        %s\n", len(operation.keyIDs), strings.Join(operation.KeyPatterns, "\n               "))
-		}
+		fmt.Fprintf(&text, "\n%d. %s\n", i+1, p.Operations[i].Kind)
+		p.Operations[i].describeFields(&text)
+	}
+	if keyCount := p.countUnlimitedKeys(); keyCount > 0 {
+		fmt.Fprintf(&text, "\n%d of the new keys will have no spending limits: they will sign any amount and any message.\n", keyCount)
 	}
 	return text.String()
+}
+
+func (o *Operation) describeFields(text *strings.Builder) {
+	if o.SubmitterID != "" {
+		writeField(text, "submitter", o.SubmitterID)
+	}
+	if len(o.PublicKey) > 0 {
+		writeField(text, "public key", base64.StdEncoding.EncodeToString(o.PublicKey))
+	}
+	if len(o.keyIDs) > 0 {
+		writeField(text, "key count", strconv.Itoa(len(o.keyIDs)))
+		writeField(text, "keys", o.KeyPatterns...)
+	}
+	switch o.Kind {
+	case KindSetLimits:
+		writeField(text, "new limit", describeLimits(limitSet{{Limit: o.Limit}}.listBounds())...)
+		writeField(text, "refused", "currencies without a limit, and messages that are not payouts")
+	case KindRemoveLimits:
+		writeField(text, "new limit", "no spending limits: any amount and any message")
+	case KindSetPrefix:
+		writeField(text, "request IDs", describePrefix(o.Prefix))
+	default:
+	}
+}
+
+// countUnlimitedKeys returns the number of keys that the proposal creates without limits.
+func (p *Proposal) countUnlimitedKeys() (keyCount int) {
+	isLimited := map[string]bool{}
+	for i := range p.Operations {
+		if operation := &p.Operations[i]; kindSpecs[operation.Kind].hasOwner {
+			for _, keyID := range operation.keyIDs {
+				isLimited[keyID] = operation.Kind == KindSetLimits
+			}
+		}
+	}
+	return len(slices.DeleteFunc(p.ListCreatedKeys(), func(keyID string) bool { return isLimited[keyID] }))
 }

@@ -2,6 +2,7 @@ package governance
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"math/big"
@@ -13,9 +14,12 @@ import (
 // errors reach the operator and depend only on replicated state.
 type transaction struct {
 	permissions
+	original    *permissions // before the proposal
 	genesis     *protocol.Genesis
 	createdMS   uint64 // of the proposal
 	timestampMS uint64 // of the block
+	// widenedSubject names a limit or prefix that the proposal widens, if there is one.
+	widenedSubject string
 }
 
 func (t *transaction) applyOperation(operation *Operation) error {
@@ -28,6 +32,11 @@ func (t *transaction) applyOperation(operation *Operation) error {
 		return t.forEachKey(operation.keyIDs, t.unfreezeKey)
 	case KindAddSubmitter:
 		return t.addSubmitter(operation)
+	case KindSetLimits, KindRemoveLimits:
+		if operation.SubmitterID == "" {
+			return t.changeKeyLimits(operation)
+		}
+		fallthrough
 	default:
 		return t.changeSubmitter(operation)
 	}
@@ -88,7 +97,7 @@ func (t *transaction) addSubmitter(operation *Operation) error {
 	return t.registerPublicKey(submitter, operation)
 }
 
-// changeSubmitter revokes, rotates or grants, on a copy of the submitter.
+// changeSubmitter applies operation to a copy of its submitter.
 func (t *transaction) changeSubmitter(operation *Operation) error {
 	current := t.submitters[operation.SubmitterID]
 	if current == nil {
@@ -96,8 +105,9 @@ func (t *transaction) changeSubmitter(operation *Operation) error {
 	}
 	submitter := new(*current)
 	t.submitters[operation.SubmitterID] = submitter
+	original := cmp.Or(t.original.submitters[operation.SubmitterID], new(Submitter))
 	switch {
-	case operation.Kind == KindRevokeSubmitter:
+	case operation.Kind == KindRevokeSubmitter, operation.Kind == KindRevokeSelf:
 		// Revoking twice succeeds, so that overlapping emergency proposals do.
 		submitter.Revoked = true
 		return nil
@@ -108,13 +118,27 @@ func (t *transaction) changeSubmitter(operation *Operation) error {
 			return fmt.Errorf("submitter %q got its key at %s, after the proposal was created; create a new proposal", operation.SubmitterID, formatTime(submitter.keySinceMS))
 		}
 		return t.registerPublicKey(submitter, operation)
+	case operation.Kind == KindGrantKeys:
+		if original.lastWithdrawalMS > t.createdMS {
+			return fmt.Errorf("a grant of submitter %q was withdrawn at %s, after the proposal was created; create a new proposal", operation.SubmitterID, formatTime(original.lastWithdrawalMS))
+		}
+		return t.setGrants(submitter, operation.keyIDs, 1)
+	case operation.Kind == KindWithdrawKeys:
+		submitter.lastWithdrawalMS = t.timestampMS
+		return t.setGrants(submitter, operation.keyIDs, 0)
+	case operation.Kind == KindSetPrefix:
+		return t.setPrefix(submitter, original, operation)
 	default:
-		submitter.grants = new(big.Int).Set(current.grants)
-		return t.forEachKey(operation.keyIDs, func(ordinal int) error {
-			submitter.grants.SetBit(submitter.grants, ordinal, 1)
-			return nil
-		})
+		return t.changeLimits("submitter "+operation.SubmitterID, &submitter.limits, original.limits, operation)
 	}
+}
+
+func (t *transaction) setGrants(submitter *Submitter, keyIDs []string, bit uint) error {
+	submitter.grants = new(big.Int).Set(submitter.grants)
+	return t.forEachKey(keyIDs, func(ordinal int) error {
+		submitter.grants.SetBit(submitter.grants, ordinal, bit)
+		return nil
+	})
 }
 
 // registerPublicKey accepts each key once, so that a replaced or revoked key

@@ -42,12 +42,14 @@ const (
 	KindCancellations EnvelopeKind = 4
 	// KindLookups reads request IDs at its position in the order, and logs nothing.
 	KindLookups EnvelopeKind = 5
+	// KindAllowances reads the spending limits for one key, and logs nothing.
+	KindAllowances EnvelopeKind = 6
 )
 
 // HasSubmitter reports whether a submitter signs envelopes of this kind. The
 // bodies of the others carry their own signatures and replay protection.
 func (k EnvelopeKind) HasSubmitter() bool {
-	return k == KindRequests || k == KindCancellations || k == KindLookups
+	return k == KindRequests || k == KindCancellations || k == KindLookups || k == KindAllowances
 }
 
 // Envelope is the unit that replicas disseminate and order. It is immutable,
@@ -56,9 +58,9 @@ func (k EnvelopeKind) HasSubmitter() bool {
 // The encoding is version (1), kind (1), not_after_ms (8) and the body. A
 // KindRequests body is submitter_id (1 + n), one or more requests, each
 // request_id (1 + n), key_id (1 + n) and salt ‖ message (2 + n), and the
-// submitter's signature (64). KindCancellations and KindLookups have a random
-// nonce (16) after submitter_id, so that no call gets the outcome of an earlier
-// one. Their requests end after key_id and after request_id, respectively.
+// submitter's signature (64). A submitter's other kinds have a random nonce (16)
+// after submitter_id, so that no call gets the outcome of an earlier one. Their
+// requests have only the fields that Request describes.
 type Envelope struct {
 	Bytes []byte
 	// Digest covers all of Bytes, including the signature, so that a copy with
@@ -93,7 +95,7 @@ func ParseEnvelope(data []byte) (*Envelope, error) {
 	}
 	content := data
 	switch envelope.Kind {
-	case KindRequests, KindCancellations, KindLookups:
+	case KindRequests, KindCancellations, KindLookups, KindAllowances:
 		if len(envelope.Body) <= ed25519.SignatureSize {
 			return nil, errors.New("envelope is too short for a signature")
 		}
@@ -121,11 +123,11 @@ func (e *Envelope) parseRequests(content []byte) error {
 		return err
 	}
 	for !input.Empty() {
-		if len(e.Requests) == MaxEnvelopeRequests {
-			return fmt.Errorf("envelope has more than %d requests", MaxEnvelopeRequests)
+		if len(e.Requests) == MaxEnvelopeRequests || (e.Kind == KindAllowances && len(e.Requests) == 1) {
+			return fmt.Errorf("envelope has more than %d requests", len(e.Requests))
 		}
 		var id, keyID, opening cryptobyte.String
-		if !input.ReadUint8LengthPrefixed(&id) ||
+		if (e.Kind != KindAllowances && !input.ReadUint8LengthPrefixed(&id)) ||
 			(e.Kind != KindLookups && !input.ReadUint8LengthPrefixed(&keyID)) ||
 			(e.Kind == KindRequests && !input.ReadUint16LengthPrefixed(&opening)) {
 			return fmt.Errorf("request %d is truncated", len(e.Requests))
@@ -201,6 +203,11 @@ func SignCancellation(clusterID Digest, notAfter time.Time, submitterID string, 
 // SignLookup returns a KindLookups envelope for one validated request ID.
 func SignLookup(clusterID Digest, notAfter time.Time, submitterID string, submitterKey ed25519.PrivateKey, requestID string) []byte {
 	return signEnvelope(encodeIDs(submitterID, requestID), KindLookups, clusterID, notAfter, submitterKey)
+}
+
+// SignAllowancesQuery returns a KindAllowances envelope for one validated key ID.
+func SignAllowancesQuery(clusterID Digest, notAfter time.Time, submitterID string, submitterKey ed25519.PrivateKey, keyID string) []byte {
+	return signEnvelope(encodeIDs(submitterID, keyID), KindAllowances, clusterID, notAfter, submitterKey)
 }
 
 // encodeIDs returns an unset header, submitterID, a new nonce and ids.

@@ -46,7 +46,8 @@ func ValidateName[T string | []byte](field string, name T) error {
 }
 
 // Request is one request of a parsed envelope. Its slices alias the envelope's
-// bytes. A cancellation has no Opening, and a lookup has no KeyID either.
+// bytes. A cancellation has no Opening, a lookup has only ID, and a query of
+// allowances has only KeyID.
 type Request struct {
 	ID    []byte
 	KeyID []byte
@@ -60,6 +61,9 @@ type Request struct {
 func (r *Request) Message() []byte { return r.Opening[SaltSize:] }
 
 func (r *Request) validateFields(kind EnvelopeKind) error {
+	if kind == KindAllowances {
+		return ValidateName("key_id", r.KeyID)
+	}
 	if err := ValidateRequestID(r.ID); err != nil || kind == KindLookups {
 		return err
 	}

@@ -63,6 +63,10 @@ func (s publicSource) ListKeys(offset, limit int) []logserver.Key {
 	return keys
 }
 
+func (s publicSource) ListProposalIndexes(size uint64) []uint64 {
+	return s.replica.machine.ListProposalIndexes(size)
+}
+
 func describeKey(key state.Key) logserver.Key {
 	return logserver.Key{ID: key.ID, PublicKey: key.GroupKey.PublicKey, ActivationIndex: key.ActivationIndex, HeadIndex: key.HeadIndex, Frozen: key.Frozen}
 }

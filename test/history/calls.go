@@ -72,6 +72,7 @@ func (c *Checker) RecordCall(call Call) {
 		call.Request.RequestID, c.hashID(call.Request.KeyID), c.hashContent(call.Request.KeyID, call.Request.Message),
 		c.convertTime(call.SentAt), c.convertTime(call.CompletedAt), call.IsFetch,
 	}
+	c.recordPayment(sent.content, call.Request.Message)
 	result := call.Result
 	c.enqueueCheck(func() {
 		if (result.Receipt == nil) == (result.Err == nil) {

@@ -40,6 +40,8 @@ type Config struct {
 	// FirstIndex is the size of the log before the recorded clients began, or 0 if
 	// it had no request. Entries below it need no recorded sender.
 	FirstIndex uint64
+	// Limits holds the spending limits in force.
+	Limits []Limit
 	// WorkerCount is the number of verifying goroutines; the default is GOMAXPROCS.
 	WorkerCount int
 }
@@ -88,6 +90,8 @@ type Checker struct {
 	failures map[digest][]failure
 	// sentCancellations holds the request IDs with a cancellation that was not refused.
 	sentCancellations map[digest]bool
+	// payments holds what each sent content pays, if there are limits.
+	payments map[digest]payment
 	// releases holds the first share that a signer released for a request ID.
 	releases map[digest]release
 	// commitments tells, for each announced nonce commitment, whether it has a share.
@@ -114,8 +118,8 @@ func New(config Config) (*Checker, error) {
 		},
 		heads: make(map[uint64]observedHead), indexes: make(map[digest]uint64), pages: make(map[uint64]*acknowledgementPage),
 		signatures: make(map[digest]digest), failures: make(map[digest][]failure), releases: make(map[digest]release),
-		sentCancellations: make(map[digest]bool),
-		commitments:       make(map[digest]bool), report: Report{ViolationCounts: make(map[Check]int), Counts: make(map[Counter]int)},
+		sentCancellations: make(map[digest]bool), payments: make(map[digest]payment),
+		commitments: make(map[digest]bool), report: Report{ViolationCounts: make(map[Check]int), Counts: make(map[Counter]int)},
 	}
 	for range cmp.Or(config.WorkerCount, runtime.GOMAXPROCS(0)) {
 		c.workers.Go(func() {

@@ -29,6 +29,7 @@ const (
 	ReorderedRequest   Check = "reordered-request"
 	UnsentRequest      Check = "unsent-request"
 	FalseRefusal       Check = "false-refusal"
+	ExceededLimit      Check = "exceeded-limit"
 	SignedWithNoQuorum Check = "signed-with-no-quorum"
 )
 
@@ -41,6 +42,7 @@ const (
 	FetchedReceipts    Counter = "fetched-receipts"
 	Cancellations      Counter = "cancellations"
 	Refusals           Counter = "refusals"
+	LimitRefusals      Counter = "limit-refusals"
 	UnknownOutcomes    Counter = "unknown-outcomes"
 	ServedCheckpoints  Counter = "served-checkpoints"
 	InvalidCheckpoints Counter = "invalid-checkpoints"

@@ -21,13 +21,15 @@ type logScan struct {
 	// unacknowledged maps the logged request IDs without a receipt to their indexes.
 	unacknowledged map[digest]uint64
 	cancelled      map[digest]bool
+	totals         map[Limit]uint64
 	// latestSentAt is the latest first send of the requests so far, at latestIndex.
 	latestSentAt tick
 	latestIndex  uint64
 }
 
 func newLogScan(c *Checker) *logScan {
-	return &logScan{Checker: c, keys: make(map[string]*keyState), unacknowledged: make(map[digest]uint64), cancelled: make(map[digest]bool)}
+	return &logScan{Checker: c, keys: make(map[string]*keyState), unacknowledged: make(map[digest]uint64),
+		cancelled: make(map[digest]bool), totals: make(map[Limit]uint64)}
 }
 
 func (s *logScan) checkEntries(firstIndex uint64, entries [][]byte) {
@@ -110,6 +112,7 @@ func (s *logScan) checkRequest(index uint64, entry requestEntry, acknowledged ac
 		// The message is known only if a signer has seen the opening.
 		acknowledged = acknowledgement{content: released.content, sentAt: never, acknowledgedAt: never}
 	}
+	s.checkLimits(index, entry, acknowledged.content)
 	isSameRequest := func(failed failure) bool {
 		return !failed.isFetch && failed.key == s.hashID(entry.keyID) && (acknowledged.content == 0 || failed.content == acknowledged.content)
 	}
@@ -160,7 +163,7 @@ func (s *logScan) checkRemainingRecords() {
 			acknowledged = s.getAcknowledgement(index)
 		}
 		for _, failed := range failures {
-			if isContradicted(failed, isLogged, s.cancelled[id], acknowledged) {
+			if isContradicted(failed, isLogged, s.cancelled[id], acknowledged) || s.isFalseLimitRefusal(failed) {
 				s.addViolation(FalseRefusal, "request %q, sent at %s, got %s; logged: %t, index %d, acknowledged: %t at %s",
 					failed.requestID, failed.sentAt, failed.code, isLogged, index, acknowledged.entry != 0, acknowledged.acknowledgedAt)
 			}

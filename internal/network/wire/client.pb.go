@@ -90,6 +90,8 @@ const (
 	// A payout message is not canonical, or names another request ID or key.
 	Refusal_CODE_INVALID_REQUEST Refusal_Code = 7
 	Refusal_CODE_LIMIT_EXCEEDED  Refusal_Code = 8
+	// The answer to a query of allowances. The detail is their JSON encoding.
+	Refusal_CODE_ALLOWANCES Refusal_Code = 9
 )
 
 // Enum value maps for Refusal_Code.
@@ -104,6 +106,7 @@ var (
 		6: "CODE_CANCELLED",
 		7: "CODE_INVALID_REQUEST",
 		8: "CODE_LIMIT_EXCEEDED",
+		9: "CODE_ALLOWANCES",
 	}
 	Refusal_Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":         0,
@@ -115,6 +118,7 @@ var (
 		"CODE_CANCELLED":           6,
 		"CODE_INVALID_REQUEST":     7,
 		"CODE_LIMIT_EXCEEDED":      8,
+		"CODE_ALLOWANCES":          9,
 	}
 )
 
@@ -688,11 +692,11 @@ const file_client_proto_rawDesc = "" +
 	"checkpoint\x18\a \x01(\v2\x16.custody.v1.CheckpointR\n" +
 	"checkpoint\x12\x14\n" +
 	"\x05proof\x18\b \x01(\fR\x05proof\x12\x18\n" +
-	"\amessage\x18\t \x01(\fR\amessage\"\xc0\x02\n" +
+	"\amessage\x18\t \x01(\fR\amessage\"\xd5\x02\n" +
 	"\aRefusal\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\rR\bposition\x12,\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x18.custody.v1.Refusal.CodeR\x04code\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xd2\x01\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xe7\x01\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCODE_FORBIDDEN\x10\x01\x12\x14\n" +
@@ -702,7 +706,8 @@ const file_client_proto_rawDesc = "" +
 	"\rCODE_REJECTED\x10\x05\x12\x12\n" +
 	"\x0eCODE_CANCELLED\x10\x06\x12\x18\n" +
 	"\x14CODE_INVALID_REQUEST\x10\a\x12\x17\n" +
-	"\x13CODE_LIMIT_EXCEEDED\x10\bB2Z0github.com/purlane/custody/internal/network/wireb\x06proto3"
+	"\x13CODE_LIMIT_EXCEEDED\x10\b\x12\x13\n" +
+	"\x0fCODE_ALLOWANCES\x10\tB2Z0github.com/purlane/custody/internal/network/wireb\x06proto3"
 
 var (
 	file_client_proto_rawDescOnce sync.Once

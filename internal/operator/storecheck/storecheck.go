@@ -40,6 +40,11 @@ func CheckStore(ctx context.Context, store *storage.Store, policy *receipt.Polic
 	if err := checkHistory(ctx, store, head, reference, client); err != nil {
 		return nil, err
 	}
+	if skippedCount, err := CheckLimits(ctx, store); err != nil {
+		return nil, err
+	} else if skippedCount > 0 {
+		summary.Warnings = append(summary.Warnings, fmt.Sprintf("%d requests were not checked against their spending limits, because the store lacks their messages", skippedCount))
+	}
 	if head.Size < reference.Size {
 		summary.Warnings = append(summary.Warnings, fmt.Sprintf("the store lacks the last %d entries of the checkpoint", reference.Size-head.Size))
 	} else if head.Size > reference.Size {

@@ -62,6 +62,8 @@ func (s *testSource) FindKey(id string) (Key, bool) {
 	return Key{}, false
 }
 
+func (*testSource) ListProposalIndexes(uint64) []uint64 { return nil }
+
 func (s *testSource) ListKeys(offset, limit int) []Key {
 	return s.keys[min(offset, len(s.keys)):min(offset+limit, len(s.keys))]
 }

@@ -55,6 +55,8 @@ type Source interface {
 	FindKey(id string) (Key, bool)
 	// ListKeys returns keys in activation order.
 	ListKeys(offset, limit int) []Key
+	// ListProposalIndexes returns the ascending indexes below size of approvals entries.
+	ListProposalIndexes(size uint64) []uint64
 }
 
 // Server is the http.Handler of the public log API.
@@ -115,6 +117,7 @@ func New(store *storage.Store, source Source, genesis *protocol.Genesis, bandwid
 		{path: "/lookup/request/", cost: tileCost, handle: s.serveRequestLookup},
 		{path: "/lookup/key/", cost: tileCost, handle: s.serveKeyLookup},
 		{path: "/keys", cost: keyListCost, handle: s.serveKeyList},
+		{path: "/proposals/", cost: keyListCost, handle: s.serveProposalList},
 		{path: "/status", cost: proofCost, isAlwaysServed: true, handle: s.serveStatus},
 		{path: "/history", cost: tileCost, isAlwaysServed: true, handle: s.serveHistory},
 		{path: "/policy", cost: proofCost, isAlwaysServed: true, handle: s.servePolicy},

@@ -1,7 +1,9 @@
 package state
 
 import (
+	"bytes"
 	"container/heap"
+	"slices"
 
 	"github.com/purlane/custody/internal/protocol"
 )
@@ -25,8 +27,11 @@ func (s *appliedSet) containsDigest(digest protocol.Digest) bool {
 	return found
 }
 
-// addEnvelope keeps the order of elements that are added in heap order, so a restored
-// set has the same encoding as the original.
+// listEnvelopes returns the set in canonical order, by digest.
+func (s *appliedSet) listEnvelopes() []appliedEnvelope {
+	return slices.SortedFunc(slices.Values(s.byExpiry), func(a, b appliedEnvelope) int { return bytes.Compare(a.digest[:], b.digest[:]) })
+}
+
 func (s *appliedSet) addEnvelope(envelope appliedEnvelope) {
 	s.digests[envelope.digest] = struct{}{}
 	heap.Push(&s.byExpiry, envelope)

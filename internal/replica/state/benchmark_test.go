@@ -37,7 +37,6 @@ func BenchmarkMachine(b *testing.B) {
 	}
 	n.applyOperations(governance.CreateKeys(keyIDs), backendAdded, governance.GrantKeys("backend", keyIDs))
 	n.runCeremonies(protocol.AllParties)
-	snapshot := n.MarshalSnapshot()
 	reportPerRequest := func(b *testing.B) {
 		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*protocol.MaxEnvelopeRequests), "ns/request")
 	}
@@ -54,8 +53,8 @@ func BenchmarkMachine(b *testing.B) {
 		}
 		reportPerRequest(b)
 	})
-	b.Run("ApplyWithoutStorage", func(b *testing.B) {
-		machine := assert.RequireValue(state.New(identities.Genesis, &discardingLog{n.store, n.store.GetSize()}, snapshot))
+	measureApply := func(b *testing.B, keyIDs []string) {
+		machine := assert.RequireValue(state.New(identities.Genesis, &discardingLog{n.store, n.store.GetSize()}, n.MarshalSnapshot()))
 		batchNumber := 0
 		for b.Loop() {
 			b.StopTimer()
@@ -67,5 +66,11 @@ func BenchmarkMachine(b *testing.B) {
 			}
 		}
 		reportPerRequest(b)
-	})
+	}
+	b.Run("ApplyWithoutStorage", func(b *testing.B) { measureApply(b, keyIDs) })
+	b.Run("ApplyOneKey", func(b *testing.B) { measureApply(b, keyIDs[:1]) })
+	limit := newEuroLimit(1e6, 1e17)
+	n.applyOperations(governance.SetLimits("", keyIDs, limit), governance.SetLimits("backend", nil, limit))
+	b.Run("ApplyWithLimits", func(b *testing.B) { measureApply(b, keyIDs) })
+	b.Run("ApplyOneKeyWithLimits", func(b *testing.B) { measureApply(b, keyIDs[:1]) })
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"testing"
 
@@ -35,6 +36,9 @@ func (w *workload) drawOperation() governance.Operation {
 	if w.random.IntN(40) == 0 {
 		return governance.RevokeSubmitter(submitterID)
 	}
+	if w.random.IntN(8) == 0 {
+		return governance.SetLimits("", keyIDs, newEuroLimit(100+w.random.Uint64N(200), w.random.Uint64N(600)))
+	}
 	operations := []governance.Operation{
 		governance.AddSubmitter(submitterID, publicKey), governance.RotateSubmitter(submitterID, publicKey),
 		governance.GrantKeys(submitterID, keyIDs), governance.GrantKeys(submitterID, []string{"a", "b"}),
@@ -52,7 +56,7 @@ func (w *workload) drawEnvelope() []byte {
 	}
 	requests := make([]request, 1+w.random.IntN(6))
 	for i := range requests {
-		requests[i] = request{fmt.Sprint(len(w.sent)/4 + w.random.IntN(8)), w.drawName("a", "a", "a", "b", "c", "d"), w.drawName("m", "m", "n")}
+		requests[i] = newPayout(fmt.Sprint(len(w.sent)/4+w.random.IntN(8)), w.drawName("a", "a", "a", "b", "c", "d"), w.drawName("1.00 EUR", "1.00 EUR", "2.00 EUR"))
 	}
 	submitterID := w.drawName("s", "t", "u")
 	return w.signRequests(submitterID, w.drawSubmitterKey(submitterID), requests...)
@@ -81,7 +85,7 @@ func TestResultsDependOnBlocksAlone(t *testing.T) {
 	}
 	for _, detail := range []string{
 		governance.ErrFrozen.Error(), governance.ErrNotGranted.Error(), governance.ErrRevoked.Error(), governance.ErrUnknownKey.Error(),
-		"request_id is logged with another key_id or message", "envelope is not signed by the current key of a known submitter",
+		"request_id is logged with another key_id or message", "envelope is not signed by the current key of a known submitter", "spending limit of key a",
 	} {
 		if detailCounts[detail] == 0 {
 			t.Errorf("workload never caused the refusal %q", detail)
@@ -119,7 +123,8 @@ func compareReplays(t *testing.T, history []recordedBlock, random *rand.Rand, de
 				t.Fatalf("block %d, envelope %d: outcome is %v, expected %v", height+1, position, actual[position], outcome)
 			}
 			for _, refusal := range outcome.Refusals {
-				detailCounts[refusal.Detail]++
+				cause, _, _ := strings.Cut(refusal.Detail, ":")
+				detailCounts[cause]++
 			}
 		}
 		_, expectedRoot := reference.store.GetTreeHead()

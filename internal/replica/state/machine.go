@@ -23,7 +23,6 @@ type Log interface {
 	AppendEntries(height uint64, envelopePosition int, entries []storage.Entry) error
 	ProbeRequests(ids [][]byte) *storage.Probe
 	ResolveProbe(probe *storage.Probe) ([]storage.Match, error)
-	ReadRecords(indexes []uint64) ([]storage.Record, error)
 }
 
 // Refused is the element of Outcome.Indexes for a position without an entry.
@@ -54,7 +53,8 @@ type Machine struct {
 	isVersion1 bool
 
 	// mutex guards the fields below. Only the Apply goroutine writes them, so it
-	// reads them without the lock. It never holds the lock during I/O.
+	// reads them without the lock. It never holds the lock during I/O. The ledger's
+	// spending belongs to the Apply goroutine alone.
 	mutex       sync.RWMutex
 	timestampMS uint64 // of the latest block
 	applied     *appliedSet

@@ -30,12 +30,11 @@ type Prepared struct {
 	checkedKey ed25519.PublicKey
 	batch      *requestBatch
 
-	// For the other kinds: the authenticated body, or why there is none.
+	// For the other kinds: the authenticated body, or why there is none. A
+	// proposal that was already decided or expired has no operations.
 	proposal        *governance.ApprovedProposal
 	ceremonyMessage *dkg.Message
 	bodyErr         error
-	// outcome replaces a proposal that was already decided or expired.
-	outcome *Outcome
 }
 
 // requestBatch holds what Apply needs of each request, by position.
@@ -70,11 +69,13 @@ func (m *Machine) Prepare(envelope *protocol.Envelope) *Prepared {
 		}
 	case envelope.Kind == protocol.KindGovernance:
 		prepared.proposal, prepared.bodyErr = governance.ParseBody(m.genesis, envelope.Body)
-		// Anybody can replay a proposal, whose expanded key ranges can take megabytes.
-		if prepared.outcome = m.FindOutcome(prepared); prepared.outcome != nil {
-			prepared.proposal = nil
-		} else if prepared.bodyErr == nil {
-			prepared.EffectKey = prepared.proposal.Digest.String()
+		if proposal := prepared.proposal; prepared.bodyErr == nil {
+			if m.findDecision(proposal) == nil {
+				prepared.EffectKey = fmt.Sprint(proposal.Digest, proposal.CanWiden())
+			} else {
+				// Anybody can replay a proposal, whose expanded key ranges can take megabytes.
+				proposal.Operations = nil
+			}
 		}
 	default:
 		prepared.ceremonyMessage, prepared.bodyErr = dkg.ParseMessage(m.genesis, envelope.Body)

@@ -1,7 +1,10 @@
 package state
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/network/wire"
@@ -12,16 +15,27 @@ import (
 // permanent too: anybody can wrap the proposal in a new envelope, and it must
 // not take effect after its operators were told that it failed.
 type decision struct {
-	index  uint64 // of the approvals entry, or Refused
-	detail string // of the rejection
+	index uint64 // of the approvals entry, or Refused
+	// needsQuorum limits a rejection to copies with fewer than five approvals.
+	// Otherwise anybody could void a proposal by submitting it with three of them.
+	needsQuorum bool
+	// detail explains a rejection. It is not replicated state, and no snapshot has it.
+	detail string
 }
 
-func newRejection(cause error) decision { return decision{index: Refused, detail: cause.Error()} }
+func newRejection(cause error) decision {
+	return decision{index: Refused, needsQuorum: errors.Is(cause, governance.ErrNeedsQuorum), detail: cause.Error()}
+}
 
+// buildOutcome gives one of two details, so three of five honest parties agree.
 func (d decision) buildOutcome() *Outcome {
 	outcome := &Outcome{Applied: true, Indexes: []uint64{d.index}}
 	if d.index == Refused {
-		outcome.Refusals = []*wire.Refusal{{Code: wire.Refusal_CODE_REJECTED, Detail: d.detail}}
+		restoredDetail := "proposal was rejected earlier; inspect it with --policy for the cause"
+		if d.needsQuorum {
+			restoredDetail = governance.ErrNeedsQuorum.Error()
+		}
+		outcome.Refusals = []*wire.Refusal{{Code: wire.Refusal_CODE_REJECTED, Detail: cmp.Or(d.detail, restoredDetail)}}
 	}
 	return outcome
 }
@@ -34,17 +48,48 @@ func (m *Machine) FindOutcome(prepared *Prepared) *Outcome {
 		return m.findRevocationOutcome(prepared)
 	}
 	if prepared.proposal == nil {
-		return prepared.outcome
+		return nil
 	}
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	if decision, isDecided := m.decisions[prepared.proposal.Digest]; isDecided {
-		return decision.buildOutcome()
+	if outcome := m.findDecisionLocked(prepared.proposal); outcome != nil {
+		return outcome
 	}
-	if err := prepared.proposal.CheckExpiry(m.timestampMS); err != nil {
+	// Any key can sign a self-revocation, so such a rejection is neither ordered nor recorded.
+	if err := m.ledger.CheckSelfRevocation(prepared.proposal); err != nil {
 		return newRejection(err).buildOutcome()
 	}
 	return nil
+}
+
+func (m *Machine) findDecision(proposal *governance.ApprovedProposal) *Outcome {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.findDecisionLocked(proposal)
+}
+
+// findDecisionLocked never returns nil for a proposal for which it once did not.
+func (m *Machine) findDecisionLocked(proposal *governance.ApprovedProposal) *Outcome {
+	if decision, isDecided := m.decisions[proposal.Digest]; isDecided && (!decision.needsQuorum || !proposal.CanWiden()) {
+		return decision.buildOutcome()
+	}
+	if err := proposal.CheckExpiry(m.timestampMS); err != nil {
+		return newRejection(err).buildOutcome()
+	}
+	return nil
+}
+
+// ListProposalIndexes returns the ascending indexes below size of approvals entries.
+func (m *Machine) ListProposalIndexes(size uint64) (indexes []uint64) {
+	m.mutex.RLock()
+	for _, decision := range m.decisions {
+		if decision.index < size {
+			indexes = append(indexes, decision.index)
+		}
+	}
+	m.mutex.RUnlock()
+	slices.Sort(indexes)
+	return indexes
 }
 
 func (m *Machine) applyProposal(origin location, prepared *Prepared) (*Outcome, error) {

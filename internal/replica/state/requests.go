@@ -28,16 +28,16 @@ type loggedRequest struct {
 	commitment  [sha256.Size]byte
 }
 
-func parseLoggedRequest(index uint64, record storage.Record) (loggedRequest, error) {
-	if record.Entry[0] == receipt.TypeCancellation {
-		entry, err := receipt.ParseCancellationEntry(record.Entry)
-		return loggedRequest{index: index, isCancelled: true, keyID: entry.KeyID}, err
+func parseLoggedRequest(match storage.Match) (loggedRequest, error) {
+	if match.Entry[0] == receipt.TypeCancellation {
+		entry, err := receipt.ParseCancellationEntry(match.Entry)
+		return loggedRequest{index: match.Index, isCancelled: true, keyID: entry.KeyID}, err
 	}
-	if len(record.Attachment) < protocol.SaltSize {
+	if len(match.Salt) != protocol.SaltSize {
 		return loggedRequest{}, errors.New("entry has no salt")
 	}
-	entry, err := receipt.ParseRequestEntry(record.Entry)
-	return loggedRequest{index: index, keyID: entry.KeyID, salt: record.Attachment[:protocol.SaltSize], commitment: entry.Commitment}, err
+	entry, err := receipt.ParseRequestEntry(match.Entry)
+	return loggedRequest{index: match.Index, keyID: entry.KeyID, salt: match.Salt, commitment: entry.Commitment}, err
 }
 
 // requestSequencer gives the requests of one envelope their entries. Its slices
@@ -88,6 +88,9 @@ func (m *Machine) applyRequests(origin location, prepared *Prepared) (*Outcome, 
 	}
 	if submitter.Revoked {
 		return refuseRequests(requestCount, governance.ErrRevoked), nil
+	}
+	if envelope.Kind == protocol.KindAllowances {
+		return m.answerAllowances(submitter, envelope.Requests[0].KeyID)
 	}
 	batch := prepared.batch
 	if batch == nil {
@@ -142,19 +145,8 @@ func (s *requestSequencer) readLoggedRequests() error {
 	if err != nil {
 		return fmt.Errorf("look up request IDs: %w", err)
 	}
-	if len(matches) == 0 {
-		return nil
-	}
-	indexes := make([]uint64, len(matches))
-	for i, match := range matches {
-		indexes[i] = match.Index
-	}
-	records, err := s.machine.log.ReadRecords(indexes)
-	if err != nil {
-		return fmt.Errorf("read logged requests: %w", err)
-	}
-	for i, match := range matches {
-		if s.logged[match.Position], err = parseLoggedRequest(match.Index, records[i]); err != nil {
+	for _, match := range matches {
+		if s.logged[match.Position], err = parseLoggedRequest(match); err != nil {
 			return fmt.Errorf("request ID index points to entry %d: %w", match.Index, errors.Join(storage.ErrCorrupt, err))
 		}
 	}
@@ -206,7 +198,7 @@ func (s *requestSequencer) checkLoggedRequest(kind protocol.EnvelopeKind, reques
 }
 
 func (s *requestSequencer) addCancellation(request *protocol.Request) (loggedRequest, error) {
-	if _, err := s.machine.ledger.AuthorizeEntry(receipt.TypeCancellation, s.submitter, request.KeyID); err != nil {
+	if _, err := s.machine.ledger.AuthorizeEntry(receipt.TypeCancellation, s.submitter, request.KeyID, request.ID); err != nil {
 		return loggedRequest{}, err
 	}
 	entry := receipt.CancellationEntry{TimestampMS: s.machine.timestampMS, KeyID: request.KeyID, RequestID: request.ID, SubmitterID: s.submitterID}
@@ -216,13 +208,16 @@ func (s *requestSequencer) addCancellation(request *protocol.Request) (loggedReq
 }
 
 func (s *requestSequencer) addRequest(position int, request *protocol.Request) (loggedRequest, error) {
-	ordinal, err := s.machine.ledger.AuthorizeEntry(receipt.TypeRequest, s.submitter, request.KeyID)
+	ordinal, err := s.machine.ledger.AuthorizeEntry(receipt.TypeRequest, s.submitter, request.KeyID, request.ID)
 	if err != nil {
 		return loggedRequest{}, err
 	}
 	message := &s.batch.messages[position]
 	if message.err != nil && !s.machine.isVersion1 {
 		return loggedRequest{}, message.err
+	}
+	if err := s.machine.ledger.ChargeAmount(s.machine.timestampMS, s.submitter, ordinal, message.amount); err != nil {
+		return loggedRequest{}, err
 	}
 	key := s.machine.keys[ordinal]
 	entry := receipt.RequestEntry{
@@ -281,6 +276,8 @@ func getRefusalCode(refusal error) wire.Refusal_Code {
 		return wire.Refusal_CODE_UNKNOWN_KEY
 	case errors.Is(refusal, errRequestIDConflict):
 		return wire.Refusal_CODE_REQUEST_ID_CONFLICT
+	case errors.Is(refusal, governance.ErrLimitExceeded):
+		return wire.Refusal_CODE_LIMIT_EXCEEDED
 	case errors.Is(refusal, errCancelled):
 		return wire.Refusal_CODE_CANCELLED
 	case errors.Is(refusal, errNotFound):

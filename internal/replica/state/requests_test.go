@@ -215,7 +215,7 @@ func TestSeventhPartyBecomesHolder(t *testing.T) {
 func buildFullEnvelope(n *node, batchNumber int, keyIDs []string) *state.Prepared {
 	requests := make([]request, protocol.MaxEnvelopeRequests)
 	for i := range requests {
-		requests[i] = request{fmt.Sprintf("payout-%08d-%04d", batchNumber, i), keyIDs[i*7919%len(keyIDs)], strings.Repeat("m", 300)}
+		requests[i] = newPayout(fmt.Sprintf("payout-%08d-%04d", batchNumber, i), keyIDs[i*7919%len(keyIDs)], "1250.00 EUR")
 	}
 	return n.prepareEnvelope(n.signRequests("backend", backendKey, requests...))
 }

@@ -68,7 +68,7 @@ func (c *Client) ListKeys(ctx context.Context, checkpoint receipt.Checkpoint) ([
 	answers := fetchFromAll(ctx, c, func(ctx context.Context, source *party) ([]ListedKey, error) {
 		return c.fetchKeyList(ctx, source, checkpoint.Size)
 	})
-	keys, err := c.selectKeyList(answers)
+	keys, err := selectList(c.policy, "key", answers, isSameKey)
 	if err != nil {
 		return nil, err
 	}
@@ -116,19 +116,19 @@ func (c *Client) fetchKeyList(ctx context.Context, source *party, size uint64) (
 	return nil, markInvalid(fmt.Errorf("key list has more than %d pages", maxKeyPageCount))
 }
 
-// selectKeyList returns the list that the most parties gave.
-func (c *Client) selectKeyList(answers []Answer[[]ListedKey]) ([]ListedKey, error) {
-	var selected []ListedKey
+// selectList returns the list that the most parties gave.
+func selectList[Element any](policy *receipt.Policy, name string, answers []Answer[[]Element], isEqual func(a, b Element) bool) ([]Element, error) {
+	var selected []Element
 	var selectedCount int
 	var errs []error
 	for witness, answer := range answers {
 		if answer.Err != nil {
-			errs = append(errs, fmt.Errorf("%s: %w", c.policy.Witnesses[witness].Name, answer.Err))
+			errs = append(errs, fmt.Errorf("%s: %w", policy.Witnesses[witness].Name, answer.Err))
 			continue
 		}
 		count := 0
 		for _, other := range answers {
-			if other.Err == nil && slices.EqualFunc(answer.Value, other.Value, isSameKey) {
+			if other.Err == nil && slices.EqualFunc(answer.Value, other.Value, isEqual) {
 				count++
 			}
 		}
@@ -137,7 +137,7 @@ func (c *Client) selectKeyList(answers []Answer[[]ListedKey]) ([]ListedKey, erro
 		}
 	}
 	if selectedCount < protocol.WeakQuorum {
-		return nil, errors.Join(fmt.Errorf("%d parties gave the same key list, expected at least %d", selectedCount, protocol.WeakQuorum), errors.Join(errs...))
+		return nil, errors.Join(fmt.Errorf("%d parties gave the same %s list, expected at least %d", selectedCount, name, protocol.WeakQuorum), errors.Join(errs...))
 	}
 	return selected, nil
 }

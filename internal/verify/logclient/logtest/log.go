@@ -217,9 +217,10 @@ func (v *View) CreateReceipt(index uint64) *receipt.Receipt {
 // viewSource implements logserver.Source.
 type viewSource struct{ view *View }
 
-func (viewSource) IsReady() bool                    { return true }
-func (viewSource) GetReport() status.Report         { return status.Report{CanSign: true} }
-func (s viewSource) GetPublished() ([]byte, uint64) { return s.view.Note, s.view.Size }
+func (viewSource) ListProposalIndexes(uint64) []uint64 { return nil }
+func (viewSource) IsReady() bool                       { return true }
+func (viewSource) GetReport() status.Report            { return status.Report{CanSign: true} }
+func (s viewSource) GetPublished() ([]byte, uint64)    { return s.view.Note, s.view.Size }
 
 func (s viewSource) FindKey(id string) (logserver.Key, bool) {
 	key, found := s.view.Keys[id]

@@ -1,0 +1,76 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/verify/audit"
+	"github.com/purlane/custody/internal/verify/logclient"
+	"github.com/purlane/custody/receipt"
+)
+
+// publicLedger is the governance state under the latest checkpoint.
+type publicLedger struct {
+	*governance.Ledger
+	log        *logclient.Client
+	checkpoint receipt.Checkpoint
+}
+
+func fetchPublicLedger(ctx context.Context, policyPath string) (*publicLedger, error) {
+	log, err := createLogClient(policyPath)
+	if err != nil {
+		return nil, err
+	}
+	target, err := audit.SelectTarget(ctx, log, nil)
+	if err != nil {
+		return nil, err
+	}
+	ledger, err := log.FetchLedger(ctx, target.Checkpoint.Checkpoint)
+	if err != nil {
+		return nil, fmt.Errorf("read the proposals of the log: %w", err)
+	}
+	return &publicLedger{ledger, log, target.Checkpoint.Checkpoint}, nil
+}
+
+type listGovernanceCommand struct {
+	Policy string `required:"" help:"The cluster's trust policy, policy.txt." placeholder:"FILE"`
+	JSON   bool   `help:"Print one JSON object."`
+}
+
+func (c *listGovernanceCommand) Run(ctx context.Context) error {
+	ledger, err := fetchPublicLedger(ctx, c.Policy)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return json.NewEncoder(os.Stdout).Encode(ledger.BuildListing())
+	}
+	_, err = fmt.Printf("Verified from %s at %d entries\n\n%s", ledger.checkpoint.Origin, ledger.checkpoint.Size, ledger.BuildListing())
+	return err
+}
+
+// previewFlags lets a command try a proposal on the cluster's current state.
+type previewFlags struct {
+	Policy string `help:"Check the names and the number of approvals against the public log of this trust policy." placeholder:"FILE"`
+}
+
+// previewProposal returns an error if the cluster would reject proposal now, and
+// otherwise a line for the operator.
+func (f *previewFlags) previewProposal(ctx context.Context, proposal *governance.Proposal) (string, error) {
+	if f.Policy == "" {
+		return "Not checked against the cluster, where one unknown name rejects the whole proposal. Pass --policy to check.", nil
+	}
+	ledger, err := fetchPublicLedger(ctx, f.Policy)
+	if err != nil {
+		return "", err
+	}
+	quorum, err := ledger.PreviewProposal(uint64(time.Now().UnixMilli()), proposal)
+	if err != nil {
+		return "", fmt.Errorf("the cluster would not apply the proposal: %w", err)
+	}
+	return fmt.Sprintf("Checked against the log at %d entries: the proposal would take effect with %d approvals.", ledger.checkpoint.Size, quorum), nil
+}

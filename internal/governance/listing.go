@@ -1,0 +1,127 @@
+package governance
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"encoding/base64"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// Listing is the public part of a Ledger. Its key lists hold IDs and ranges.
+type Listing struct {
+	Submitters []ListedSubmitter `json:"submitters"`
+	FrozenKeys []string          `json:"frozen_keys"`
+	// KeyGroups partitions all keys by their limits.
+	KeyGroups []KeyGroup `json:"key_groups"`
+}
+
+// ListedSubmitter is one submitter of a Listing.
+type ListedSubmitter struct {
+	ID          string               `json:"submitter_id"`
+	PublicKey   ed25519.PublicKey    `json:"public_key"`
+	Revoked     bool                 `json:"revoked"`
+	Prefix      string               `json:"request_id_prefix"`
+	GrantedKeys []string             `json:"granted_keys"`
+	Limits      []protocol.Allowance `json:"limits"`
+}
+
+// KeyGroup is a set of keys of which each has the same limits.
+type KeyGroup struct {
+	Keys   []string             `json:"keys"`
+	Limits []protocol.Allowance `json:"limits"`
+}
+
+// BuildListing returns the submitters, grants, freezes and limits.
+func (l *Ledger) BuildListing() Listing {
+	listing := Listing{Submitters: []ListedSubmitter{}, FrozenKeys: l.selectKeys(l.IsFrozen), KeyGroups: []KeyGroup{}}
+	for _, id := range slices.Sorted(maps.Keys(l.submitters)) {
+		submitter := l.submitters[id]
+		grantedKeys := l.selectKeys(func(ordinal int) bool { return !submitter.Revoked && submitter.grants.Bit(ordinal) == 1 })
+		listing.Submitters = append(listing.Submitters, ListedSubmitter{id, submitter.PublicKey, submitter.Revoked, submitter.prefix, grantedKeys, submitter.limits.listBounds()})
+	}
+	groupIndexes := map[string]int{}
+	for ordinal, key := range l.keys {
+		limits := key.limits.listBounds()
+		description := fmt.Sprint(limits)
+		if _, exists := groupIndexes[description]; !exists {
+			groupIndexes[description] = len(listing.KeyGroups)
+			listing.KeyGroups = append(listing.KeyGroups, KeyGroup{Limits: limits})
+		}
+		group := &listing.KeyGroups[groupIndexes[description]]
+		group.Keys = append(group.Keys, l.keyIDs[ordinal])
+	}
+	for i := range listing.KeyGroups {
+		listing.KeyGroups[i].Keys = compressKeyIDs(listing.KeyGroups[i].Keys)
+	}
+	return listing
+}
+
+func (l *Ledger) selectKeys(isSelected func(ordinal int) bool) []string {
+	var keyIDs []string
+	for ordinal, keyID := range l.keyIDs {
+		if isSelected(ordinal) {
+			keyIDs = append(keyIDs, keyID)
+		}
+	}
+	return append([]string{}, compressKeyIDs(keyIDs)...)
+}
+
+// String returns the listing in readable form.
+func (l Listing) String() string {
+	var text strings.Builder
+	for _, submitter := range l.Submitters {
+		if submitter.Revoked {
+			fmt.Fprintf(&text, "Submitter %s is revoked\n\n", submitter.ID)
+			continue
+		}
+		fmt.Fprintf(&text, "Submitter %s\n", submitter.ID)
+		writeField(&text, "public key", base64.StdEncoding.EncodeToString(submitter.PublicKey))
+		writeField(&text, "request IDs", describePrefix(submitter.Prefix))
+		writeField(&text, "keys", submitter.GrantedKeys...)
+		writeField(&text, "limits", describeLimits(submitter.Limits)...)
+		text.WriteString("\n")
+	}
+	for _, group := range l.KeyGroups {
+		if len(group.Limits) == 0 {
+			text.WriteString("Keys with no spending limits, which sign any amount and any message\n")
+		} else {
+			text.WriteString("Keys with spending limits\n")
+			writeField(&text, "each key", describeLimits(group.Limits)...)
+		}
+		writeField(&text, "keys", group.Keys...)
+		text.WriteString("\n")
+	}
+	text.WriteString("Frozen\n")
+	writeField(&text, "keys", l.FrozenKeys...)
+	return text.String()
+}
+
+// writeField writes one value a line, or "none".
+func writeField(text *strings.Builder, name string, values ...string) {
+	fmt.Fprintf(text, "   %-11s %s\n", name, cmp.Or(strings.Join(values, "\n               "), "none"))
+}
+
+func describePrefix(prefix string) string {
+	if prefix == "" {
+		return "any"
+	}
+	return fmt.Sprintf("only those that start with %q", prefix)
+}
+
+func describeLimits(limits []protocol.Allowance) (lines []string) {
+	describeBound := func(bound string) string {
+		if bound == "" {
+			return "any amount"
+		}
+		return "at most " + bound
+	}
+	for _, limit := range limits {
+		lines = append(lines, fmt.Sprintf("%s: %s in one payout, %s in any 24 hours", limit.Currency, describeBound(limit.MaxAmount), describeBound(limit.MaxDailyTotal)))
+	}
+	return lines
+}

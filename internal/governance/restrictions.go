@@ -1,0 +1,68 @@
+package governance
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// MaxCurrencies bounds the limits of one key or submitter.
+const MaxCurrencies = 64
+
+// recordWidening notes that the proposal widens the authority of subject, which
+// was last restricted at sinceMS. It lifts only a restriction that its approvers
+// could have known about.
+func (t *transaction) recordWidening(subject string, sinceMS uint64) error {
+	if sinceMS > t.createdMS {
+		return fmt.Errorf("%s changed at %s, after the proposal was created; create a new proposal", subject, formatTime(sinceMS))
+	}
+	t.widenedSubject = subject
+	return nil
+}
+
+// changeLimits applies a KindSetLimits or KindRemoveLimits operation to limits.
+// It judges widening against original, the limits before the proposal, so that
+// one proposal can give an unlimited owner several currencies.
+func (t *transaction) changeLimits(owner string, limits *limitSet, original limitSet, operation *Operation) error {
+	if operation.Kind == KindRemoveLimits {
+		var sinceMS uint64
+		for _, limit := range original {
+			sinceMS = max(sinceMS, limit.sinceMS)
+		}
+		*limits = nil
+		return t.recordWidening("the limits of "+owner, sinceMS)
+	}
+	limit := operation.Limit
+	*limits = slices.Clone(*limits)
+	if current := limits.findLimit(limit.Currency); current != nil {
+		current.Limit, current.sinceMS = limit, t.timestampMS
+	} else if *limits = append(*limits, activeLimit{limit, t.timestampMS, new(spendingWindow)}); len(*limits) > MaxCurrencies {
+		return fmt.Errorf("%s would have limits in more than %d currencies", owner, MaxCurrencies)
+	}
+	previous := original.findLimit(limit.Currency)
+	if previous == nil {
+		previous = new(activeLimit) // An unlisted currency permits nothing.
+	}
+	if len(original) > 0 && (limit.MaxAmount > previous.MaxAmount || limit.MaxDailyTotal > previous.MaxDailyTotal) {
+		return t.recordWidening(fmt.Sprintf("the %s limit of %s", limit.Currency, owner), previous.sinceMS)
+	}
+	return nil
+}
+
+func (t *transaction) changeKeyLimits(operation *Operation) error {
+	return t.forEachKey(operation.keyIDs, func(ordinal int) error {
+		var original limitSet
+		if ordinal < len(t.original.keys) {
+			original = t.original.keys[ordinal].limits
+		}
+		return t.changeLimits("key "+t.keyIDs[ordinal], &t.keys[ordinal].limits, original, operation)
+	})
+}
+
+func (t *transaction) setPrefix(submitter, original *Submitter, operation *Operation) error {
+	submitter.prefix, submitter.prefixSinceMS = operation.Prefix, t.timestampMS
+	if strings.HasPrefix(operation.Prefix, original.prefix) {
+		return nil
+	}
+	return t.recordWidening("the request ID prefix of submitter "+operation.SubmitterID, original.prefixSinceMS)
+}

@@ -1,0 +1,74 @@
+package logclient
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/receipt"
+)
+
+const (
+	maxProposalListSize = 8 << 20
+	// proposalBatchSize is the number of proposals that are fetched concurrently.
+	proposalBatchSize = 16
+)
+
+// FetchLedger returns the submitters, grants, freezes and limits under checkpoint,
+// without downloading the log. It verifies the inclusion and the approvals of every
+// proposal. That none is missing is what at least three parties say, of which one
+// is honest. All keys of the ledger are pending, and it knows no spending.
+func (c *Client) FetchLedger(ctx context.Context, checkpoint receipt.Checkpoint) (*governance.Ledger, error) {
+	answers := fetchFromAll(ctx, c, func(ctx context.Context, source *party) ([]uint64, error) {
+		body, err := c.fetchPath(ctx, source, fmt.Sprintf("/proposals/%d", checkpoint.Size), maxProposalListSize)
+		if err != nil {
+			return nil, err
+		}
+		var list struct{ Indexes []uint64 }
+		err = json.Unmarshal(body, &list)
+		return list.Indexes, markInvalid(err)
+	})
+	indexes, err := selectList(c.policy, "proposal", answers, func(a, b uint64) bool { return a == b })
+	if err != nil {
+		return nil, err
+	}
+	var checker governance.Checker
+	for batch := range slices.Chunk(append([]uint64{0}, indexes...), proposalBatchSize) {
+		entries := make([][][]byte, len(batch))
+		var fetches errgroup.Group
+		for i, index := range batch {
+			fetches.Go(func() (err error) {
+				entries[i], err = c.fetchWithFragments(ctx, checkpoint, index)
+				return err
+			})
+		}
+		if err := fetches.Wait(); err != nil {
+			return nil, err
+		}
+		for _, entry := range slices.Concat(entries...) {
+			if err := checker.CheckEntry(entry); err != nil {
+				return nil, markInvalid(fmt.Errorf("proposals at indexes %v: %w", batch, err))
+			}
+		}
+	}
+	return checker.GetLedger(), nil
+}
+
+// fetchWithFragments returns the entry at index, after the proposal fragments that precede it.
+func (c *Client) fetchWithFragments(ctx context.Context, checkpoint receipt.Checkpoint, index uint64) (entries [][]byte, err error) {
+	for offset := range index + 1 {
+		entry, err := c.FetchEntry(ctx, checkpoint, index-offset, Sources{})
+		if err != nil {
+			return nil, err
+		}
+		if offset > 0 && entry[0] != receipt.TypeProposal {
+			break
+		}
+		entries = slices.Insert(entries, 0, entry)
+	}
+	return entries, nil
+}
