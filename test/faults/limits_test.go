@@ -59,12 +59,12 @@ func TestLimitsHoldUnderFaults(t *testing.T) {
 		governance.SetLimits("", []string{"key-0"}, governance.Limit{Currency: euro, MaxAmount: 1000, MaxDailyTotal: 30000}),
 		governance.SetLimits(devnet.SubmitterID, nil, governance.Limit{Currency: euro, MaxAmount: 1000, MaxDailyTotal: 78000})))
 	cluster.RequireNoError(t, submit.Submit(t.Context(), r.Genesis, proposal, assert.RequireValue(r.ApproveProposal(proposal, protocol.AllParties))))
-	checker := assert.RequireValue(history.New(history.Config{Policy: r.Policy, Honest: r.getHonestParties(), Limits: []history.Limit{
+	r.checker = assert.RequireValue(history.New(history.Config{Policy: r.Policy, Honest: r.getHonestParties(), Limits: []history.Limit{
 		{KeyID: "key-0", Currency: "EUR", MaxAmount: 1000, MaxTotal: 30000}, {Currency: "EUR", MaxAmount: 1000, MaxTotal: 78000},
 	}}))
-	t.Cleanup(checker.Close)
-	r.tap.Attach(checker)
-	r.sdk = checker.NewClient(r.NewClient(t, nil))
+	t.Cleanup(r.checker.Close)
+	r.tap.Attach(r.checker)
+	r.sdk = r.checker.NewClient(r.NewClient(t, nil))
 
 	r.setBehaviors(byzantine.RefuseAndLog)
 	r.sendPayouts(1)
@@ -84,7 +84,7 @@ func TestLimitsHoldUnderFaults(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), cluster.Timeout)
 	defer cancel()
-	report := checker.Finish(ctx)
+	report := r.checker.Finish(ctx)
 	t.Log("history:", report, "lies:", r.sumEvents())
 	cluster.RequireNoError(t, report.GetError())
 	if report.Counts[history.LimitRefusals] == 0 || report.Counts[history.Receipts] == 0 || len(r.sumEvents()) == 0 {
