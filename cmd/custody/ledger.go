@@ -36,6 +36,23 @@ func fetchPublicLedger(ctx context.Context, policyPath string) (*publicLedger, e
 	return &publicLedger{ledger, log, target.Checkpoint.Checkpoint}, nil
 }
 
+func fetchPayoutCheck(ctx context.Context, policyPath, submitterID string) (governance.PayoutCheck, error) {
+	ledger, err := fetchPublicLedger(ctx, policyPath)
+	if err != nil {
+		return nil, err
+	}
+	keys, err := ledger.log.ListKeys(ctx, ledger.checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range keys {
+		if _, err := ledger.ActivateKey(key.KeyID); err != nil {
+			return nil, err
+		}
+	}
+	return ledger.NewPayoutCheck(submitterID)
+}
+
 type listGovernanceCommand struct {
 	Policy string `required:"" help:"The cluster's trust policy, policy.txt." placeholder:"FILE"`
 	JSON   bool   `help:"Print one JSON object."`

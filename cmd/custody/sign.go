@@ -17,12 +17,21 @@ type signCommand struct {
 	ExpectTotal      []string      `help:"Sign nothing unless the payouts add up to this. Repeat it for each currency." sep:"none" placeholder:"EUR=1250.00"`
 	DecimalSeparator string        `help:"Read every amount with a decimal point or comma. Without it, an amount such as 1,234 is refused." enum:",point,comma" default:"" placeholder:"point|comma"`
 	RetryTimeout     time.Duration `help:"How long to retry while the service is overloaded or unavailable." default:"30s"`
-	DryRun           bool          `help:"Validate the file and print its messages, without signing. It needs no other flag."`
+	DryRun           bool          `help:"Validate the file and print its messages, without signing. With --policy, also check its keys and limits against the public log."`
+	Submitter        string        `help:"With --dry-run and --policy, also check this submitter's grants, prefix and limits." placeholder:"SUBMITTER"`
 	File             string        `arg:"" help:"CSV or JSON Lines with the fields request_id, key_id, amount, currency, beneficiary and reference, and optionally account, executing_bank and pay_by."`
 }
 
 func (c *signCommand) Run(ctx context.Context) error {
 	readOptions := payout.ReadOptions{DecimalSeparator: payout.DecimalSeparator(c.DecimalSeparator), ExpectedCount: c.ExpectCount, ExpectedTotals: c.ExpectTotal}
+	if c.DryRun && c.Connection.Policy != "" {
+		var err error
+		if readOptions.CheckPayout, err = fetchPayoutCheck(ctx, c.Connection.Policy, c.Submitter); err != nil {
+			return err
+		}
+	} else if c.Submitter != "" {
+		return errors.New("--submitter needs --dry-run and --policy")
+	}
 	if c.DryRun {
 		summary, err := payout.PrintMessages(ctx, c.File, readOptions, os.Stdout)
 		if err == nil {

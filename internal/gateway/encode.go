@@ -65,7 +65,7 @@ func writeReceipt(w http.ResponseWriter, signed *receipt.Receipt) {
 	_, _ = w.Write(*buffer)
 }
 
-func writeCancelResult(w http.ResponseWriter, result client.CancelResult) {
+func writeJSON[Result client.CancelResult | client.Allowances](w http.ResponseWriter, result Result) {
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(result)
 }

@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	receiptsPrefix = "/v1/receipts/"
+	receiptsPrefix   = "/v1/receipts/"
+	allowancesPrefix = "/v1/allowances/"
 	// anonymousTimeout bounds the exchange with a caller that has no token.
 	anonymousTimeout = 2 * time.Second
 )
@@ -32,6 +33,7 @@ type Signer interface {
 	SignBatch(ctx context.Context, requests []client.Request) ([]client.Result, error)
 	GetReceipt(ctx context.Context, requestID string) (*receipt.Receipt, error)
 	Cancel(ctx context.Context, requestID, keyID string) (client.CancelResult, error)
+	GetAllowances(ctx context.Context, keyID string) (client.Allowances, error)
 }
 
 // Handler implements the gateway API.
@@ -49,12 +51,13 @@ type route struct {
 }
 
 var (
-	signRoute      = route{"sign", http.MethodPost, (*Handler).serveSign}
-	signBatchRoute = route{"sign_batch", http.MethodPost, (*Handler).serveSignBatch}
-	cancelRoute    = route{"cancel", http.MethodPost, (*Handler).serveCancel}
-	receiptRoute   = route{"get_receipt", http.MethodGet, (*Handler).serveReceipt}
-	openAPIRoute   = route{name: "openapi", method: http.MethodGet}
-	unknownRoute   = route{name: "unknown"}
+	signRoute       = route{"sign", http.MethodPost, (*Handler).serveSign}
+	signBatchRoute  = route{"sign_batch", http.MethodPost, (*Handler).serveSignBatch}
+	cancelRoute     = route{"cancel", http.MethodPost, (*Handler).serveCancel}
+	receiptRoute    = route{"get_receipt", http.MethodGet, (*Handler).serveReceipt}
+	allowancesRoute = route{"get_allowances", http.MethodGet, (*Handler).serveAllowances}
+	openAPIRoute    = route{name: "openapi", method: http.MethodGet}
+	unknownRoute    = route{name: "unknown"}
 )
 
 // findRoute replaces http.ServeMux, which would redirect the request IDs that
@@ -69,6 +72,8 @@ func findRoute(path string) *route {
 		return &cancelRoute
 	case strings.HasPrefix(path, receiptsPrefix):
 		return &receiptRoute
+	case strings.HasPrefix(path, allowancesPrefix):
+		return &allowancesRoute
 	case path == "/openapi.yaml":
 		return &openAPIRoute
 	}
@@ -189,7 +194,7 @@ func (h *Handler) serveCancel(c *call) error {
 	if err != nil {
 		return err
 	}
-	writeCancelResult(c.writer, result)
+	writeJSON(c.writer, result)
 	return nil
 }
 
@@ -199,5 +204,14 @@ func (h *Handler) serveReceipt(c *call) error {
 		return err
 	}
 	writeReceipt(c.writer, signed)
+	return nil
+}
+
+func (h *Handler) serveAllowances(c *call) error {
+	allowances, err := h.signer.GetAllowances(c.request.Context(), strings.TrimPrefix(c.request.URL.Path, allowancesPrefix))
+	if err != nil {
+		return err
+	}
+	writeJSON(c.writer, allowances)
 	return nil
 }

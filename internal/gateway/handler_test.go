@@ -64,6 +64,11 @@ func (s echoSigner) GetReceipt(ctx context.Context, requestID string) (*receipt.
 	return s.Sign(ctx, client.Request{RequestID: requestID, KeyID: "key-0", Message: []byte("pay")})
 }
 
+func (s echoSigner) GetAllowances(ctx context.Context, keyID string) (client.Allowances, error) {
+	_, err := s.GetReceipt(ctx, keyID)
+	return client.Allowances{Key: []client.Allowance{{Currency: "EUR", MaxDailyTotal: "2.00", Remaining: "1.00"}}, Submitter: []client.Allowance{}}, err
+}
+
 func (s echoSigner) Cancel(ctx context.Context, requestID, _ string) (client.CancelResult, error) {
 	signed, err := s.GetReceipt(ctx, requestID)
 	if err != nil || requestID == "signed" {
@@ -160,6 +165,9 @@ func TestServerGivesExactlyTheDocumentedResponses(t *testing.T) {
 		}
 		if status != http.StatusConflict && status != http.StatusRequestTimeout && status != http.StatusRequestEntityTooLarge {
 			s.sendRequest(http.MethodGet, receiptsPrefix+string(code), bearer, nil).requireProblem(t, status, code, "newline")
+			if status != http.StatusGone {
+				s.sendRequest(http.MethodGet, allowancesPrefix+string(code), bearer, nil).requireProblem(t, status, code, "newline")
+			}
 		}
 	}
 	for _, authorization := range []string{bearer, ""} {
@@ -168,6 +176,7 @@ func TestServerGivesExactlyTheDocumentedResponses(t *testing.T) {
 		s.sendRequest(http.MethodPost, "/v1/cancel", authorization, strings.NewReader(`{"request_id":"a","key_id":"k"}`))
 		s.sendRequest(http.MethodPost, "/v1/cancel", authorization, strings.NewReader(`{"request_id":"signed","key_id":"k"}`))
 		s.sendRequest(http.MethodGet, receiptsPrefix+"a", authorization, nil)
+		s.sendRequest(http.MethodGet, allowancesPrefix+"a", authorization, nil)
 		s.sendRequest(http.MethodGet, "/openapi.yaml", authorization, nil)
 	}
 	s.postBody("/v1/sign-batch", wrapBatch(strings.Repeat("{},", client.MaxBatchSize)+"{}")).requireProblem(t, 413, client.CodeTooLarge, "15000")

@@ -127,6 +127,32 @@ paths:
         "410": {$ref: "#/components/responses/Cancelled"}
         "429": {$ref: "#/components/responses/Overloaded"}
         "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/allowances/{key_id}:
+    get:
+      operationId: getAllowances
+      summary: Get the spending limits of a key and of the submitter, and what remains of them
+      parameters:
+        - name: key_id
+          in: path
+          required: true
+          schema: {$ref: "#/components/schemas/KeyID"}
+      responses:
+        "200":
+          description: A payout must fit both lists.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [key, submitter]
+                properties:
+                  key: {$ref: "#/components/schemas/Allowances"}
+                  submitter: {$ref: "#/components/schemas/Allowances"}
+        "400": {$ref: "#/components/responses/InvalidRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
   /openapi.yaml:
     get:
       operationId: getOpenAPIDocument
@@ -198,6 +224,19 @@ components:
           type: string
           description: The entry's index, inclusion proof and checkpoint, in the C2SP tlog-proof format.
           pattern: "^c2sp\\.org/tlog-proof@v1\\n"
+    Allowances:
+      type: array
+      description: >-
+        An empty list permits every message. Any other permits only payouts in its
+        currencies. Amounts are decimals, and an absent one has no bound.
+      items:
+        type: object
+        required: [currency]
+        properties:
+          currency: {type: string}
+          max_amount: {type: string}
+          max_daily_total: {type: string}
+          remaining: {type: string}
     Cancellation:
       type: object
       description: The proof that the request ID never was and never will be signed.

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"crypto/rand"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -66,13 +67,11 @@ func TestLimitsAndEmergencyCommands(t *testing.T) {
 		logged := newEuroPayout("key-0", 600)
 		running.Sign(t, logged)
 		running.Sign(t, logged)
-		sdk := running.NewClient(t, nil)
 		for _, request := range []client.Request{newEuroPayout("key-0", 401), newEuroPayout("key-1", 601), cluster.NewRequest(1)} {
-			requireSignRefusal(t, sdk, request, client.CodeLimitExceeded)
+			requireSignRefusal(t, running.Client, request, client.CodeLimitExceeded)
 		}
-		if allowances, err := sdk.GetAllowances(t.Context(), "key-0"); err != nil || allowances.Key[0].Remaining != "4.00" {
-			t.Errorf("allowances are %+v with error %v, expected 4.00 to remain", allowances, err)
-		}
+		allowances := sendHTTP(t, http.MethodGet, running.Manifest.Gateway.URL+"/v1/allowances/key-0", running.Token, "")
+		checkSubstrings(t, string(allowances.body), `"remaining":"4.00"}],"submitter":[]`)
 	})
 
 	t.Run("WideningNeedsFive", func(t *testing.T) {
@@ -104,6 +103,20 @@ func TestLimitsAndEmergencyCommands(t *testing.T) {
 			`"request_id_prefix":"own-","granted_keys":["key-{1..3}"],"limits":[{"currency":"EUR","max_daily_total":"99.00"}]`,
 			`"frozen_keys":["key-2"]`, `{"keys":["key-0"],"limits":[{"currency":"EUR","max_amount":"6.00"}]}`, `{"keys":["key-3"],"limits":[]}`)
 		checkSubstrings(t, cluster.NewCommand(t, "governance", "list", policyFlag).RequireSuccess(t), "Submitter gateway", "Keys with no spending limits")
+	})
+
+	t.Run("DryRunChecksRowsAgainstTheLog", func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "payouts.csv")
+		command := cluster.NewCommand(t, "sign", "--dry-run", policyFlag, "--submitter", devnet.SubmitterID, path)
+		const valid = "request_id,key_id,amount,currency,beneficiary,reference\nown-1,key-1,6.00,EUR,Payee,r\n"
+		cluster.RequireNoError(t, os.WriteFile(path, []byte(valid), 0o600))
+		command.RequireSuccess(t)
+		for row, expected := range map[string]string{
+			"own-2,kye-1": "not an active key", "own-2,key-0": "not granted", "own-2,key-2": "frozen", "other,key-3": "prefix", "own-2,key-1": "max-daily-total",
+		} {
+			cluster.RequireNoError(t, os.WriteFile(path, []byte(valid+row+",5.00,EUR,Payee,r\n"), 0o600))
+			command.RequireFailure(t, expected)
+		}
 	})
 
 	t.Run("SubmitterRevokesItself", func(t *testing.T) {

@@ -18,11 +18,12 @@ const MaxRows = 5_000_000
 
 // validator checks the rows of one file and copies them to a spool.
 type validator struct {
-	layout   *layout
-	amounts  amountParser
-	rows     *spool
-	summary  Summary
-	problems RowErrors
+	layout      *layout
+	amounts     amountParser
+	rows        *spool
+	summary     Summary
+	problems    RowErrors
+	checkPayout func(*receipt.Payout) error
 }
 
 // validateFile adds all rows of the file at path to rows, or returns an error
@@ -45,7 +46,7 @@ func validateRows(ctx context.Context, input io.Reader, options ReadOptions, row
 	if err != nil {
 		return nil, err
 	}
-	v := validator{layout: reader.getLayout(), rows: rows}
+	v := validator{layout: reader.getLayout(), rows: rows, checkPayout: options.CheckPayout}
 	v.amounts = amountParser{separator: options.DecimalSeparator, isPointDefault: v.layout.isStandard}
 	for err == nil {
 		var next row
@@ -107,6 +108,11 @@ func (v *validator) validateRow(next row) error {
 		return err
 	case earlier == nil:
 		v.summary.addAmount(parsed.Amount)
+		if v.checkPayout != nil {
+			if err := v.checkPayout(new(parsed)); err != nil {
+				v.problems.addError(&RowError{Line: next.line, Cause: err})
+			}
+		}
 	case earlier.hasContent(request.KeyID, request.Message):
 		v.summary.RepeatedRowCount++
 	default:
