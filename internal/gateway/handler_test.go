@@ -117,6 +117,8 @@ func (s *testServer) sendRequest(method, path, authorization string, body io.Rea
 
 	if strings.HasPrefix(path, receiptsPrefix) {
 		path = receiptsPrefix + "{request_id}"
+	} else if strings.HasPrefix(path, allowancesPrefix) {
+		path = allowancesPrefix + "{key_id}"
 	}
 	if s.document != nil && s.document.Paths.Value(path) != nil {
 		if operation := s.document.Paths.Value(path).GetOperation(method); operation != nil {

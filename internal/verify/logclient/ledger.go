@@ -3,17 +3,21 @@ package logclient
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/receipt"
 )
 
 const (
 	maxProposalListSize = 8 << 20
+	publicationDelay    = 100 * time.Millisecond
 	// proposalBatchSize is the number of proposals that are fetched concurrently.
 	proposalBatchSize = 16
 )
@@ -24,13 +28,7 @@ const (
 // is honest. All keys of the ledger are pending, and it knows no spending.
 func (c *Client) FetchLedger(ctx context.Context, checkpoint receipt.Checkpoint) (*governance.Ledger, error) {
 	answers := fetchFromAll(ctx, c, func(ctx context.Context, source *party) ([]uint64, error) {
-		body, err := c.fetchPath(ctx, source, fmt.Sprintf("/proposals/%d", checkpoint.Size), maxProposalListSize)
-		if err != nil {
-			return nil, err
-		}
-		var list struct{ Indexes []uint64 }
-		err = json.Unmarshal(body, &list)
-		return list.Indexes, markInvalid(err)
+		return c.fetchProposalList(ctx, source, checkpoint.Size)
 	})
 	indexes, err := selectList(c.policy, "proposal", answers, func(a, b uint64) bool { return a == b })
 	if err != nil {
@@ -56,6 +54,24 @@ func (c *Client) FetchLedger(ctx context.Context, checkpoint receipt.Checkpoint)
 		}
 	}
 	return checker.GetLedger(), nil
+}
+
+// fetchProposalList waits for source to publish size, which under load is a moment
+// after the first party has.
+func (c *Client) fetchProposalList(ctx context.Context, source *party, size uint64) ([]uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	for {
+		body, err := c.fetchPath(ctx, source, fmt.Sprintf("/proposals/%d", size), maxProposalListSize)
+		if err == nil {
+			var list struct{ Indexes []uint64 }
+			err = json.Unmarshal(body, &list)
+			return list.Indexes, markInvalid(err)
+		}
+		if !errors.Is(err, ErrNotFound) || wait.SleepFor(ctx, publicationDelay) != nil {
+			return nil, err
+		}
+	}
 }
 
 // fetchWithFragments returns the entry at index, after the proposal fragments that precede it.

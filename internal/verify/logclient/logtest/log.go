@@ -168,6 +168,8 @@ func (l *Log) storeEntries() {
 
 // View serves a log as of one checkpoint. Its fields must not change while it does.
 type View struct {
+	// HidesProposals empties the list of proposals.
+	HidesProposals bool
 	http.Handler
 	receipt.Checkpoint
 	Note []byte
@@ -217,10 +219,9 @@ func (v *View) CreateReceipt(index uint64) *receipt.Receipt {
 // viewSource implements logserver.Source.
 type viewSource struct{ view *View }
 
-func (viewSource) ListProposalIndexes(uint64) []uint64 { return nil }
-func (viewSource) IsReady() bool                       { return true }
-func (viewSource) GetReport() status.Report            { return status.Report{CanSign: true} }
-func (s viewSource) GetPublished() ([]byte, uint64)    { return s.view.Note, s.view.Size }
+func (viewSource) IsReady() bool                    { return true }
+func (viewSource) GetReport() status.Report         { return status.Report{CanSign: true} }
+func (s viewSource) GetPublished() ([]byte, uint64) { return s.view.Note, s.view.Size }
 
 func (s viewSource) FindKey(id string) (logserver.Key, bool) {
 	key, found := s.view.Keys[id]
@@ -232,4 +233,13 @@ func (s viewSource) ListKeys(offset, limit int) (keys []logserver.Key) {
 		keys = append(keys, s.view.Keys[keyID])
 	}
 	return keys
+}
+
+func (s viewSource) ListProposalIndexes(size uint64) (indexes []uint64) {
+	for index := range size {
+		if entry, err := s.view.log.Store.ReadEntry(index); err == nil && entry[0] == receipt.TypeApprovals && !s.view.HidesProposals {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }
