@@ -34,13 +34,17 @@ func (c *Client) FetchLedger(ctx context.Context, checkpoint receipt.Checkpoint)
 	if err != nil {
 		return nil, err
 	}
+	tree, err := c.OpenTree(ctx, checkpoint, Sources{})
+	if err != nil {
+		return nil, err
+	}
 	var checker governance.Checker
 	for batch := range slices.Chunk(append([]uint64{0}, indexes...), proposalBatchSize) {
 		entries := make([][][]byte, len(batch))
 		var fetches errgroup.Group
 		for i, index := range batch {
 			fetches.Go(func() (err error) {
-				entries[i], err = c.fetchWithFragments(ctx, checkpoint, index)
+				entries[i], err = tree.fetchWithFragments(ctx, index)
 				return err
 			})
 		}
@@ -75,12 +79,19 @@ func (c *Client) fetchProposalList(ctx context.Context, source *party, size uint
 }
 
 // fetchWithFragments returns the entry at index, after the proposal fragments that precede it.
-func (c *Client) fetchWithFragments(ctx context.Context, checkpoint receipt.Checkpoint, index uint64) (entries [][]byte, err error) {
+func (t *Tree) fetchWithFragments(ctx context.Context, index uint64) (entries [][]byte, err error) {
+	var bundle [][]byte
 	for offset := range index + 1 {
-		entry, err := c.FetchEntry(ctx, checkpoint, index-offset, Sources{})
-		if err != nil {
-			return nil, err
+		position := int((index - offset) % TileWidth)
+		if offset == 0 || position == TileWidth-1 {
+			if bundle, err = t.FetchBundle(ctx, (index-offset)/TileWidth); err != nil {
+				return nil, err
+			}
 		}
+		if position >= len(bundle) {
+			return nil, fmt.Errorf("%w: index %d is outside the tree", ErrInvalid, index)
+		}
+		entry := bundle[position]
 		if offset > 0 && entry[0] != receipt.TypeProposal {
 			break
 		}
