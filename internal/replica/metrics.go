@@ -32,9 +32,11 @@ func newMetrics(r *replica) *metrics {
 		func() float64 { _, size := r.publisher.GetPublished(); return float64(size) })
 	addGauge("custody_consensus_view", "Current consensus view.",
 		func() float64 { return float64(r.ordering.getStatus().View) })
+	addGauge("custody_consensus_term", "Current consensus term. It rises with each change of leader.",
+		func() float64 { return float64(r.ordering.getStatus().Term) })
 	addGauge("custody_consensus_round_trip_seconds", "Round trip from which consensus timeouts are derived.",
 		func() float64 { return r.ordering.getStatus().RoundTrip.Seconds() })
-	addGauge("custody_skipped_leaders", "Parties whose views this replica nullifies on entry.",
+	addGauge("custody_skipped_leaders", "Parties that a change of leader would pass over.",
 		func() float64 { return float64(r.ordering.getStatus().SkippedLeaders.Count()) })
 	addGauge("custody_connected_peers", "Peers with a consensus connection.",
 		func() float64 { return float64(r.consensusMesh.GetConnected().Count()) })

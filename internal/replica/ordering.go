@@ -67,7 +67,7 @@ func newOrdering(configuration *config.Replica, last protocol.FinalizedBlock, po
 	if last.Block.Height > 0 {
 		stored.Finalized = last
 	}
-	coreConfig := consensus.Config{Genesis: configuration.Genesis, Self: configuration.Party, PrivateKey: configuration.ReplicaKey, Payloads: newPacedPayloads(pool, o.wakeCore)}
+	coreConfig := consensus.Config{Genesis: configuration.Genesis, Self: configuration.Party, PrivateKey: configuration.ReplicaKey, Payloads: pool}
 	rand.Read(coreConfig.Challenge[:])
 	if o.core, err = consensus.New(coreConfig, stored, time.Now()); err != nil {
 		return nil, errors.Join(fmt.Errorf("restore consensus from %s: %w", configuration.DataDirectory, err), o.voteLog.Close())
@@ -123,8 +123,8 @@ func (o *ordering) updateStatus() {
 	if current.Phase != previous.Phase || current.Stale != previous.Stale || current.CaughtUp != previous.CaughtUp {
 		o.logger.Info("recovery state changed", "phase", current.Phase, "stale", current.Stale, "caught_up", current.CaughtUp, "view", current.View)
 	}
-	if current.SkippedLeaders != previous.SkippedLeaders {
-		o.logger.Info("skipped leaders changed", "parties", current.SkippedLeaders.String(), "view", current.View)
+	if current.Term != previous.Term {
+		o.logger.Info("term changed", "term", current.Term, "leader", current.Leader.String(), "leader_timeout", current.LeaderTimeout)
 	}
 }
 

@@ -77,6 +77,7 @@ func (s publicSource) GetReport() status.Report {
 	report := status.Report{
 		Party: r.configuration.Party, Version: version.Get(), Ready: r.isServing(),
 		Recovery: ordered.Phase, Stale: ordered.Stale, View: ordered.View,
+		Term: ordered.Term, Leader: ordered.Leader, Successor: ordered.Successor,
 		Height: lastBlock.Height, BlockTimestampMS: lastBlock.TimestampMS, TreeSize: r.store.GetSize(),
 		KeyCount: r.machine.CountKeys(), SignerCount: r.relay.CountSigners(),
 		LogKey: r.getLogPublicKey(), Ceremonies: r.machine.ListCeremonies(),

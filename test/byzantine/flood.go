@@ -68,7 +68,7 @@ func (p *Proxy) buildFlood(round uint64) map[transport.Lane][][]byte {
 		frames[transport.LaneConsensus] = append(frames[transport.LaneConsensus],
 			p.signVote(consensus.Notarize, view, protocol.Digest(newRandomBytes(32))).Marshal(),
 			(&consensus.Certificate{Subject: consensus.Subject{Kind: consensus.Nullify, View: view}, Signers: protocol.AllParties >> 2}).Marshal(),
-			(&consensus.BackfillRequest{ThroughView: view}).Marshal())
+			(&consensus.BackfillRequest{AboveView: view}).Marshal())
 		frames[transport.LaneControl] = append(frames[transport.LaneControl], transport.Marshal(&wire.Control{
 			Acknowledged: newRandomBytes(32 * 32),
 			Queries:      []*wire.EnvelopeQuery{{Height: 1 + round%64, Digests: newRandomBytes(32)}},

@@ -26,6 +26,10 @@ type Report struct {
 	TreeSize         uint64 `json:"tree_size"`
 	KeyCount         int    `json:"key_count"`
 	SignerCount      int    `json:"signer_count"`
+	// Leader proposes the blocks of Term, and Successor would replace it.
+	Term      uint64           `json:"term"`
+	Leader    protocol.PartyID `json:"leader"`
+	Successor protocol.PartyID `json:"successor"`
 	// LogKey is the log's public key; it is empty until the genesis ceremony ends.
 	LogKey     []byte     `json:"log_key,omitempty"`
 	Peers      []Peer     `json:"peers"`
@@ -42,7 +46,7 @@ type Peer struct {
 	Ready         bool  `json:"ready"`
 	SignerCount   int   `json:"signer_count"`
 	ClockOffsetMS int64 `json:"clock_offset_ms"`
-	// SkippedLeader is true while the replica nullifies the party's views on entry.
+	// SkippedLeader is true while a change of leader would pass over the party.
 	SkippedLeader bool `json:"skipped_leader"`
 	// SlowSigner is true while the party is last among signing candidates.
 	SlowSigner bool `json:"slow_signer"`

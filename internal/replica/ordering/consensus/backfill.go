@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// maxAnswerItems bounds the blocks, and the views, in one backfill answer.
-	maxAnswerItems = 32
+	// maxAnswerBlocks bounds the blocks in one backfill answer.
+	maxAnswerBlocks = 32
 
 	// Each answer to a peer draws on a budget of time that refills in real time:
 	// at most 200 answers, or 4 MB, a second, after a burst of answerBurst.
@@ -32,13 +32,13 @@ type fetchState struct {
 // until the data has arrived.
 func (c *Core) requestBackfill(state *fetchState, request BackfillRequest) {
 	state.request = request
-	if state == &c.chain.viewFetch && request == c.chain.deliveryFetch.request {
+	if state == &c.chain.pipelineFetch && request == c.chain.deliveryFetch.request {
 		return
 	}
-	retryDelay := c.pacing.roundTrip + fetchRetryGrace
+	retryDelay := c.timing.roundTrip + fetchRetryGrace
 	delay := retryDelay
 	if request != state.sent {
-		delay = c.pacing.roundTrip/2 + minFetchSpacing
+		delay = c.timing.roundTrip/2 + minFetchSpacing
 	}
 	if c.hasReached(state.sentAt + delay) {
 		state.sent, state.sentAt = request, c.now
@@ -69,24 +69,11 @@ func (c *Core) handleBackfillRequest(from protocol.PartyID, request *BackfillReq
 		return
 	}
 	held := c.chain.blocks[request.Digest]
-	for count := 0; count < maxAnswerItems && held != nil && held.block.View > request.AboveView; count++ {
+	for count := 0; count < maxAnswerBlocks && held != nil && held.block.View > request.AboveView; count++ {
 		if !c.sendAnswer(from, &BackfillBlock{Block: held.block}) {
 			return
 		}
 		held = c.chain.blocks[held.block.Parent]
-	}
-	if request.ThroughView == 0 {
-		return
-	}
-	if c.finalizedView > request.AboveView {
-		c.sendAnswer(from, c.finalization)
-	}
-	for view := request.ThroughView; view > request.AboveView && request.ThroughView-view < maxAnswerItems; view-- {
-		for _, kind := range [...]VoteKind{Notarize, Nullify} {
-			if certificate := c.findCertificate(kind, view); certificate != nil && !c.sendAnswer(from, certificate) {
-				return
-			}
-		}
 	}
 }
 
@@ -94,11 +81,11 @@ func (c *Core) handleBackfillRequest(from protocol.PartyID, request *BackfillReq
 // which always comes from a certificate or from a certified block.
 func (c *Core) handleBackfillBlock(block *protocol.Block) {
 	ch := &c.chain
-	if ch.deliveryFetch.request.Digest == (protocol.Digest{}) && ch.viewFetch.request.Digest == (protocol.Digest{}) {
+	if ch.deliveryFetch.request.Digest == (protocol.Digest{}) && ch.pipelineFetch.request.Digest == (protocol.Digest{}) {
 		return
 	}
 	digest := block.ComputeDigest()
-	if digest != ch.deliveryFetch.request.Digest && digest != ch.viewFetch.request.Digest {
+	if digest != ch.deliveryFetch.request.Digest && digest != ch.pipelineFetch.request.Digest {
 		return
 	}
 	if digest == ch.deliveryFetch.request.Digest && !ch.needsSync {

@@ -8,9 +8,8 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 )
 
-// heldBlock is a block in memory. Nothing but a certificate, or the Parent of a
-// certified block, is ever used to look one up, so that an unverified block
-// cannot stand in for a certified one.
+// heldBlock is a block in memory. It is looked up only by its digest, so that an
+// unverified block cannot stand in for a certified one.
 type heldBlock struct {
 	block  *protocol.Block
 	digest protocol.Digest
@@ -38,7 +37,7 @@ type chain struct {
 	// Peers can fetch every block up to it from the host's store.
 	archivedView uint64
 
-	deliveryFetch, viewFetch fetchState
+	deliveryFetch, pipelineFetch fetchState
 	// blockedSince is when delivery last made progress towards a missing block,
 	// or never.
 	blockedSince instant
@@ -101,8 +100,9 @@ func (ch *chain) markStored(height, blockWindow uint64) {
 	})
 }
 
-// collectBranch returns the blocks above the delivered one up to the certified
-// digest, newest first. If one is missing, it returns those above it and its digest.
+// collectBranch returns the blocks above the delivered one up to digest, newest
+// first. That block must be certified, or checked to extend a certified one.
+// If one is missing, it returns those above it and its digest.
 func (ch *chain) collectBranch(digest protocol.Digest) (branch []*heldBlock, missing protocol.Digest, ok bool) {
 	for digest != ch.delivered.digest {
 		held := ch.blocks[digest]
@@ -119,13 +119,13 @@ func (ch *chain) collectBranch(digest protocol.Digest) (branch []*heldBlock, mis
 	return branch, protocol.Digest{}, true
 }
 
-// listAncestors returns the block with the certified digest, and the ancestors
+// listAncestors returns the block with digest, and the ancestors
 // that Payloads needs for a child of it. It starts backfill and returns false if
 // a block is missing.
 func (c *Core) listAncestors(digest protocol.Digest) (*heldBlock, []*protocol.Block, bool) {
 	branch, missing, ok := c.chain.collectBranch(digest)
 	if !ok {
-		c.requestBackfill(&c.chain.viewFetch, BackfillRequest{Digest: missing, AboveView: c.chain.delivered.block.View})
+		c.requestBackfill(&c.chain.pipelineFetch, BackfillRequest{Digest: missing, AboveView: c.chain.delivered.block.View})
 		return nil, nil, false
 	}
 	ancestors := make([]*protocol.Block, 0, len(c.output.Finalized)+len(branch))
@@ -155,7 +155,8 @@ func (c *Core) deliverFinalized() {
 			return
 		}
 		if len(branch) == 0 {
-			panic(fmt.Sprintf("consensus: block %s of view %d is finalized in view %d", finalization.Digest, ch.delivered.block.View, finalization.View))
+			panic(fmt.Sprintf("consensus: block %s of view %s is finalized in view %s",
+				finalization.Digest, FormatView(ch.delivered.block.View), FormatView(finalization.View)))
 		}
 		for i := len(branch) - 1; i >= 0 && !c.isHostBehind(); i-- {
 			finalized := protocol.FinalizedBlock{Block: branch[i].block}
@@ -180,7 +181,7 @@ func (c *Core) fetchFinalized(branch []*heldBlock, missing protocol.Digest) {
 		c.requestBackfill(&ch.deliveryFetch, BackfillRequest{Digest: missing, AboveView: ch.delivered.block.View})
 	}
 	ch.blockedSince = min(ch.blockedSince, c.now)
-	ch.needsSync = gap > c.limits.blockWindow || c.hasReached(ch.blockedSince+c.getBaseTimeout())
+	ch.needsSync = gap > c.limits.blockWindow || c.hasReached(ch.blockedSince+c.getStallTimeout())
 }
 
 // skipDelivery continues delivery after a final block that the host already has.

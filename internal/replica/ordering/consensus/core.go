@@ -16,9 +16,14 @@ type instant = time.Duration
 // never is later than every real instant, and far from overflow.
 const never instant = math.MaxInt64 / 2
 
-// limits holds the parameters that a simulation scales down in order to reach
-// rare states within a few views. Safety depends on none of them.
+// limits holds the parameters that a simulation scales in order to reach rare
+// states within a few views.
 type limits struct {
+	// pipelineDepth must be the same for all parties: see PipelineDepth.
+	pipelineDepth uint64
+	// blockInterval is the least average time between blocks. Most of a block's
+	// CPU cost does not depend on its size.
+	blockInterval time.Duration
 	probeInterval time.Duration
 	// compactionBytes is the growth of the vote log that triggers its replacement.
 	compactionBytes int
@@ -27,7 +32,13 @@ type limits struct {
 	blockWindow uint64
 }
 
-var productionLimits = limits{probeInterval: 100 * time.Millisecond, compactionBytes: 4 << 20, blockWindow: 256}
+var productionLimits = limits{
+	pipelineDepth:   PipelineDepth,
+	blockInterval:   10 * time.Millisecond,
+	probeInterval:   100 * time.Millisecond,
+	compactionBytes: 4 << 20,
+	blockWindow:     256,
+}
 
 // Core is one party's consensus state. It is not safe for concurrent use. Its
 // methods panic if valid certificates contradict each other, which takes more
@@ -48,22 +59,27 @@ type Core struct {
 	deadline instant
 	output   Output
 
-	// view is one more than the view of highest.
-	view    uint64
-	current viewTimers
-	// highest and finalization are nil until there is such a certificate.
-	highest, finalization *Certificate
-	finalizedView         uint64
-	finalizedAt           instant
-	// rounds has entries only for views above finalizedView.
-	rounds map[uint64]*round
-	// ownVotes has every vote that this party remembers signing above
-	// finalizedView. Lower ones remain while the recovery query is open.
-	ownVotes map[uint64]*[voteKindCount]*Vote
+	// highest and finalization are nil, and their views zero, until there is such
+	// a certificate. The term of certifiedView is the current term.
+	highest, finalization        *Certificate
+	certifiedView, finalizedView uint64
+	finalizedAt                  instant
+	// notarizations, in ascending order, and rounds are for views above finalizedView.
+	notarizations []*Certificate
+	rounds        map[uint64]*round
+	// nullifyTallies has entries only for later terms and certified parents.
+	nullifyTallies map[Subject]*tally
+	// ownVotes has every live vote that this party remembers signing, oldest first.
+	// Others remain while the recovery query is open.
+	ownVotes []*Vote
+	// sentProbe is the last one that was broadcast, at sentProbeAt.
+	sentProbe   Probe
+	sentProbeAt instant
 
+	term     termState
 	chain    chain
 	peers    [protocol.PartyCount + 1]peer
-	pacing   pacing
+	timing   timing
 	recovery recovery
 	voteLog  voteLog
 }
@@ -85,22 +101,23 @@ func New(config Config, stored Stored, now time.Time) (*Core, error) {
 
 func newCore(config Config, clusterID protocol.Digest, scheme signatureScheme, limits limits, stored Stored, now time.Time) (*Core, error) {
 	c := &Core{
-		self:      config.Self,
-		others:    protocol.AllParties.Without(config.Self),
-		clusterID: clusterID,
-		scheme:    scheme,
-		payloads:  config.Payloads,
-		limits:    limits,
-		start:     now,
-		clock:     now,
-		rounds:    make(map[uint64]*round),
-		ownVotes:  make(map[uint64]*[voteKindCount]*Vote),
-		chain:     newChain(stored.Finalized),
-		recovery:  recovery{challenge: config.Challenge, quorumAt: never},
-		pacing:    pacing{votingSince: never},
-		changed:   true,
+		self:           config.Self,
+		others:         protocol.AllParties.Without(config.Self),
+		clusterID:      clusterID,
+		scheme:         scheme,
+		payloads:       config.Payloads,
+		limits:         limits,
+		start:          now,
+		clock:          now,
+		rounds:         make(map[uint64]*round),
+		nullifyTallies: make(map[Subject]*tally),
+		chain:          newChain(stored.Finalized),
+		recovery:       recovery{challenge: config.Challenge, quorumAt: never},
+		changed:        true,
 	}
-	c.enterView(1)
+	if block := stored.Finalized.Block; block != nil && block.Version == protocol.BlockVersion1 && GetTerm(block.View) != 0 {
+		return nil, fmt.Errorf("last stored block has version 1 and view %d, expected a view below %d", block.View, MakeView(1, 0))
+	}
 	if err := c.replayVoteLog(stored); err != nil {
 		return nil, err
 	}
@@ -109,7 +126,7 @@ func newCore(config Config, clusterID protocol.Digest, scheme signatureScheme, l
 		if err != nil {
 			return nil, fmt.Errorf("last stored block: %w", err)
 		}
-		c.addCertificate(finalization, c.others)
+		c.addCertificate(finalization)
 	}
 	c.applyRules()
 	return c, nil
@@ -123,6 +140,8 @@ func (c *Core) Receive(now time.Time, from protocol.PartyID, data []byte) {
 		return
 	}
 	c.setTime(now)
+	// The end of a silence can change the term that this party asks for.
+	c.changed = c.changed || c.isSilent(from)
 	c.peers[from].heardAt = c.now
 	switch message := message.(type) {
 	case *Vote:
@@ -153,7 +172,7 @@ func (c *Core) Wake(now time.Time) {
 }
 
 // SetConnected reports that the link to peer came up, which triggers a resend,
-// or went down, which makes this party skip peer's views.
+// or went down, which makes peer unavailable as a leader.
 func (c *Core) SetConnected(now time.Time, peer protocol.PartyID, connected bool) {
 	if !c.others.Contains(peer) {
 		return
@@ -179,7 +198,7 @@ func (c *Core) NotifySynced(now time.Time, block protocol.FinalizedBlock) {
 		panic(fmt.Errorf("consensus: NotifySynced: %w", err))
 	}
 	c.setTime(now)
-	c.addCertificate(finalization, c.others)
+	c.addCertificate(finalization)
 	c.skipDelivery(block.Block, finalization.Digest)
 	c.Wake(now)
 }
@@ -202,19 +221,32 @@ func (c *Core) TakeOutput() Output {
 
 // GetStatus returns the state as of the last event.
 func (c *Core) GetStatus() Status {
+	reachable, _ := c.classifyPeers()
+	var skipped protocol.PartySet
+	for id := protocol.PartyID(1); id <= protocol.PartyCount; id++ {
+		if id != c.self && !c.isAvailable(id) {
+			skipped = skipped.With(id)
+		}
+	}
 	return Status{
-		View:           c.view,
+		View:           c.certifiedView + 1,
+		Term:           c.getTerm(),
+		Leader:         GetLeader(c.certifiedView),
+		Successor:      getTermLeader(c.selectNextTerm()),
 		Phase:          c.getPhase(),
 		Stale:          c.recovery.stale,
 		CaughtUp:       c.isCaughtUp(),
-		SkippedLeaders: c.listSkippedLeaders(),
-		RoundTrip:      c.pacing.roundTrip,
+		Reachable:      reachable,
+		SkippedLeaders: skipped,
+		RoundTrip:      c.timing.roundTrip,
+		LeaderTimeout:  c.getLeaderTimeout(),
 	}
 }
 
 func (c *Core) setTime(now time.Time) {
 	c.clock, c.now = now, max(c.now, now.Sub(c.start))
 	c.changed = c.changed || c.now >= c.deadline
+	c.detectPause()
 }
 
 // applyRules evaluates all rules until none changes the state. Each rule that waits
@@ -224,8 +256,12 @@ func (c *Core) applyRules() {
 		c.changed, c.deadline = false, never
 		c.deliverFinalized()
 		c.advanceRecovery()
-		c.probePeers()
-		c.actInView()
+		c.castDueVotes()
+		if !c.changed {
+			c.updateDueTime()
+			c.updateTargetTerm()
+			c.probePeers()
+		}
 	}
 }
 

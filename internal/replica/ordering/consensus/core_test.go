@@ -12,7 +12,7 @@ import (
 
 func TestHealthyViewVerifiesEightSignatures(t *testing.T) {
 	f := newFixture(t)
-	block := f.makeBlock(1, nil)
+	block := f.makeBlock(MakeView(1, 1), nil)
 	f.receiveProposal(block)
 	for _, kind := range []VoteKind{Notarize, Finalize} {
 		f.receiveVotes(makeSubject(kind, block), 1, 2, 3, 4, 5, 6)
@@ -26,61 +26,9 @@ func TestHealthyViewVerifiesEightSignatures(t *testing.T) {
 	}
 }
 
-func TestResendNeverSignsFinalizeAfterNullify(t *testing.T) {
-	f := newFixture(t)
-	block := f.makeBlock(1, nil)
-	f.receiveProposal(block)
-	f.advanceClock(time.Second)
-	f.expectVote(makeNullifySubject(1), true)
-	f.restartCore()
-	f.receiveMessage(1, makeCertificate(makeSubject(Notarize, block)))
-	f.expectView(2)
-	f.core.SetConnected(f.now, 1, true)
-	f.receiveMessage(2, &Query{Challenge: [32]byte{9}, Sequence: 1})
-	f.advanceClock(time.Second)
-	f.expectVote(makeSubject(Finalize, block), false)
-}
-
-func TestProposalThatSkipsViewNeedsItsNullification(t *testing.T) {
-	f := newFixture(t)
-	f.receiveMessage(1, makeCertificate(makeNullifySubject(2)))
-	block := f.makeBlock(3, nil)
-	f.receiveProposal(block)
-	f.advanceClock(50 * time.Millisecond)
-	f.expectVote(makeSubject(Notarize, block), false)
-	f.expectVote(makeNullifySubject(3), false)
-	if requests := listSent[*BackfillRequest](f); len(requests) == 0 || requests[0].ThroughView != 1 {
-		t.Fatalf("backfill requests are %+v, expected one for view 1", requests)
-	}
-	f.receiveMessage(1, makeCertificate(makeNullifySubject(1)))
-	f.expectVote(makeSubject(Notarize, block), true)
-}
-
-func TestRestartContinuesFromHighestViewNotLastRecord(t *testing.T) {
-	f := newFixture(t)
-	f.receiveMessage(1, makeCertificate(makeNullifySubject(5)))
-	f.receiveMessage(1, makeCertificate(makeNullifySubject(2)))
-	f.restartCore()
-	f.expectView(6)
-}
-
-func TestReplayedOwnVoteCountsExactlyOnce(t *testing.T) {
-	f := newFixture(t)
-	f.advanceClock(time.Second)
-	subject := makeNullifySubject(1)
-	f.expectVote(subject, true)
-	f.restartCore()
-	f.receiveMessage(1, signTestVote(fixtureParty, subject))
-	f.receiveMessage(fixtureParty, signTestVote(fixtureParty, subject))
-	f.receiveVotes(subject, 2, 3, 4, 4)
-	f.expectView(1)
-	f.receiveVotes(subject, 5)
-	f.expectView(2)
-}
-
 func TestEquivocatingLeaderCannotFloodVerification(t *testing.T) {
 	f := newFixture(t)
-	first := f.makeBlock(1, nil)
+	first := f.makeBlock(MakeView(1, 1), nil)
 	for i := range uint64(200) {
 		block := *first
 		block.TimestampMS += i
@@ -96,8 +44,8 @@ func TestEquivocatingLeaderCannotFloodVerification(t *testing.T) {
 
 func TestUnverifiedBackfillDoesNotShadowRealBlock(t *testing.T) {
 	f := newFixture(t)
-	parent := f.makeBlock(1, nil)
-	child := f.makeBlock(2, parent)
+	parent := f.makeBlock(MakeView(1, 1), nil)
+	child := f.makeBlock(MakeView(1, 2), parent)
 	f.receiveMessage(1, makeCertificate(makeSubject(Finalize, child)))
 	for _, block := range []*protocol.Block{child, parent} {
 		forged := *block
@@ -112,7 +60,7 @@ func TestUnverifiedBackfillDoesNotShadowRealBlock(t *testing.T) {
 
 func TestCertificateForBlockThatWasNotVotedFor(t *testing.T) {
 	f := newFixture(t)
-	voted, certified := f.makeBlock(1, nil), f.makeBlock(1, nil)
+	voted, certified := f.makeBlock(MakeView(1, 1), nil), f.makeBlock(MakeView(1, 1), nil)
 	certified.TimestampMS++
 	f.receiveProposal(voted)
 	f.receiveMessage(2, makeCertificate(makeSubject(Notarize, certified)))
@@ -130,27 +78,30 @@ func TestCertificateForBlockThatWasNotVotedFor(t *testing.T) {
 
 func TestInvalidVoteDoesNotBlockCertificate(t *testing.T) {
 	f := newFixture(t)
-	block := f.makeBlock(1, nil)
+	block := f.makeBlock(MakeView(1, 1), nil)
 	subject := makeSubject(Notarize, block)
 	f.receiveProposal(block)
 	f.receiveMessage(2, SignVote(protocol.Digest{1}, 2, testCluster.Secrets(2).ReplicaKey, subject))
 	f.receiveVotes(subject, 3, 4)
-	f.expectView(1)
+	f.expectView(1, 1)
 	f.receiveVotes(subject, 5)
-	f.expectView(2)
+	f.expectView(1, 2)
 }
 
 func TestFarFutureFloodIsBounded(t *testing.T) {
 	f := newFixture(t)
-	for view := uint64(1); view < 5000; view++ {
-		for _, view := range []uint64{view, math.MaxUint64 - view + 1} {
-			f.receiveMessage(6, &Vote{Subject: makeNullifySubject(view), Signer: 6})
-			f.receiveMessage(6, &Proposal{Block: &protocol.Block{Version: protocol.BlockVersion2, View: view}})
-			f.receiveMessage(6, &Certificate{Subject: makeNullifySubject(view), Signers: protocol.NewPartySet(1, 2, 3, 4, 6)})
+	for i := uint64(1); i < 5000; i++ {
+		for _, view := range []uint64{MakeView(1, i), MakeView(i, 1), math.MaxUint64 - i + 1} {
+			nullify := Subject{Kind: Nullify, View: MakeView(GetTerm(view)+1, 0), ParentView: view}
+			f.receiveMessage(1, &Vote{Subject: nullify, Signer: 1})
+			f.receiveMessage(1, &Vote{Subject: makeNullifySubject(nil, i), Signer: 1})
+			f.receiveMessage(1, &Vote{Subject: Subject{Kind: Finalize, View: view}, Signer: 1})
+			f.receiveMessage(1, &Proposal{Block: &protocol.Block{Version: protocol.BlockVersion2, View: view}})
+			f.receiveMessage(1, &Certificate{Subject: nullify, Signers: protocol.NewPartySet(1, 2, 3, 4, 6)})
 		}
 	}
-	f.expectView(1)
-	if len(f.core.rounds) > viewWindow+1 || len(f.core.chain.blocks) > 2 || f.scheme.verifyCount != 1 {
+	f.expectView(1, 1)
+	if len(f.core.rounds) > slotWindow+maxTermStep || len(f.core.chain.blocks) > slotWindow || len(f.core.nullifyTallies) > maxTermStep || f.scheme.verifyCount != 1 {
 		t.Errorf("the flood left %d rounds and %d blocks and caused %d verifications", len(f.core.rounds), len(f.core.chain.blocks), f.scheme.verifyCount)
 	}
 }
@@ -158,36 +109,39 @@ func TestFarFutureFloodIsBounded(t *testing.T) {
 func TestAnswersAreBoundedAndRateLimitedPerPeer(t *testing.T) {
 	f := newFixture(t)
 	var block *protocol.Block
-	for view := uint64(1); view <= 2*maxAnswerItems; view++ {
-		block = f.makeBlock(view, block)
+	for _, block = range f.makeChain(1, 2*maxAnswerBlocks, nil) {
 		f.receiveMessage(1, makeCertificate(makeSubject(Finalize, block)))
 		f.receiveMessage(1, &BackfillBlock{Block: block})
 	}
 	countAnswers := func(from protocol.PartyID, requestCount int) int {
 		f.sent = nil
 		for range requestCount {
-			f.receiveMessage(from, &BackfillRequest{Digest: block.ComputeDigest(), ThroughView: math.MaxUint64})
+			f.receiveMessage(from, &BackfillRequest{Digest: block.ComputeDigest()})
 		}
 		return len(listSent[*BackfillBlock](f))
 	}
-	if count, limit := countAnswers(6, 1000), int(answerBurst/answerCost)*maxAnswerItems; count == 0 || count > limit {
+	if count, limit := countAnswers(6, 1000), int(answerBurst/answerCost)*maxAnswerBlocks; count == 0 || count > limit {
 		t.Errorf("a flood of requests got %d blocks, expected 1 to %d", count, limit)
 	}
-	if count := countAnswers(5, 1); count != maxAnswerItems {
-		t.Errorf("another peer got %d blocks, expected %d", count, maxAnswerItems)
+	if count := countAnswers(5, 1); count != maxAnswerBlocks {
+		t.Errorf("another peer got %d blocks, expected %d", count, maxAnswerBlocks)
 	}
 }
 
 func TestBlockTimeIsCheckedOnlyWhenVoting(t *testing.T) {
 	for offset, isValid := range map[time.Duration]bool{
-		-MaxClockSkew - time.Millisecond: false, -MaxClockSkew: true, MaxClockSkew: true, MaxClockSkew + time.Millisecond: false,
+		-protocol.MaxClockSkew - time.Millisecond: false, -protocol.MaxClockSkew: true,
+		protocol.MaxClockSkew:                    true,
+		protocol.MaxClockSkew + time.Millisecond: false,
 	} {
 		f := newFixture(t)
-		block := f.makeBlock(1, nil)
+		block := f.makeBlock(MakeView(1, 1), nil)
 		block.TimestampMS = uint64(f.now.Add(offset).UnixMilli())
 		f.receiveProposal(block)
 		f.expectVote(makeSubject(Notarize, block), isValid)
-		f.expectVote(makeNullifySubject(1), !isValid)
+		if !isValid {
+			f.expectTarget(2)
+		}
 		f.receiveMessage(2, makeCertificate(makeSubject(Finalize, block)))
 		if len(f.finalized) != 1 {
 			t.Errorf("a certified block with time offset %s was not delivered", offset)
@@ -197,7 +151,7 @@ func TestBlockTimeIsCheckedOnlyWhenVoting(t *testing.T) {
 
 func TestPendingPayloadDelaysVote(t *testing.T) {
 	f := newFixture(t)
-	block := f.makeBlock(1, nil)
+	block := f.makeBlock(MakeView(1, 1), nil)
 	f.verdict = Pending
 	f.receiveProposal(block)
 	f.expectVote(makeSubject(Notarize, block), false)
@@ -207,33 +161,12 @@ func TestPendingPayloadDelaysVote(t *testing.T) {
 	f.expectVote(makeSubject(Notarize, block), true)
 }
 
-func TestCensoringLeaderIsSkipped(t *testing.T) {
-	f := newFixture(t)
-	var block *protocol.Block
-	for view := uint64(1); view <= 2*protocol.PartyCount; view++ {
-		if GetLeader(view) == fixtureParty {
-			f.receiveMessage(1, makeCertificate(makeNullifySubject(view)))
-			continue
-		}
-		f.omitted = GetLeader(view) == 1
-		block = f.makeBlock(view, block)
-		f.receiveProposal(block)
-		f.expectVote(makeSubject(Notarize, block), true)
-		f.receiveMessage(1, makeCertificate(makeSubject(Finalize, block)))
-	}
-	f.expectVote(makeNullifySubject(2*protocol.PartyCount+1), true)
-	if skipped := f.core.GetStatus().SkippedLeaders; skipped != protocol.NewPartySet(1) {
-		t.Errorf("skipped leaders are [%s], expected party-1", skipped)
-	}
-}
-
 // Peers cannot verify a stored block that has no certificate and no stored
 // descendant, so the vote log must keep it for backfill.
 func TestVotedBlockIsKeptUntilStoredWithCertificate(t *testing.T) {
 	f := newFixture(t)
 	var block *protocol.Block
-	for view := uint64(1); view <= 2; view++ {
-		block = f.makeBlock(view, block)
+	for _, block = range f.makeChain(1, 2, nil) {
 		f.receiveProposal(block)
 		f.receiveMessage(1, makeCertificate(makeSubject(Notarize, block)))
 	}
@@ -277,7 +210,7 @@ func TestNewRejectsForeignVoteLog(t *testing.T) {
 	for expected, record := range map[string][]byte{
 		"belongs to party-1": CreateFirstStartRecord(testCluster.Genesis, 1),
 		"belongs to party-7": CreateForceRecord(protocoltest.NewCluster("other.test").Genesis, fixtureParty),
-		"has version 2":      append([]byte{2}, own[1:]...),
+		"has version 3":      append([]byte{3}, own[1:]...),
 		"is malformed":       own[:len(own)-1],
 	} {
 		if _, err := New(newTestConfig(new(fixture), 1), Stored{Records: [][]byte{record}}, simEpoch); err == nil || !strings.Contains(err.Error(), expected) {

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ var (
 	testClusterID = testCluster.Genesis.ClusterID()
 )
 
-// fixtureParty leads none of the first six views.
+// fixtureParty leads none of the first six terms.
 const fixtureParty protocol.PartyID = 7
 
 type countingScheme struct {
@@ -33,7 +34,10 @@ type fixture struct {
 	scheme  *countingScheme
 	now     time.Time
 	verdict Verdict
-	omitted bool
+	// waitingSince is when an envelope became ready, or zero.
+	waitingSince time.Time
+	// targets holds the term that each peer asks for.
+	targets [protocol.PartyCount + 1]uint64
 
 	startCount byte
 	records    [][]byte
@@ -42,15 +46,19 @@ type fixture struct {
 	finalized  []protocol.FinalizedBlock
 }
 
-func (*fixture) HasWork([]*protocol.Block) bool                                   { return true }
-func (*fixture) BuildPayload([]*protocol.Block, uint64) []protocol.EnvelopeRef    { return nil }
-func (f *fixture) CheckPayload([]*protocol.Block, *protocol.Block) Verdict        { return f.verdict }
-func (f *fixture) FindOmitted([]*protocol.Block, *protocol.Block, time.Time) bool { return f.omitted }
+func (*fixture) HasWork([]*protocol.Block) bool                                { return true }
+func (*fixture) BuildPayload([]*protocol.Block, uint64) []protocol.EnvelopeRef { return nil }
+func (f *fixture) CheckPayload([]*protocol.Block, *protocol.Block) Verdict     { return f.verdict }
+func (f *fixture) GetWaitingSince() (time.Time, bool) {
+	return f.waitingSince, !f.waitingSince.IsZero()
+}
 
-// newFixture returns a party that votes in view 1.
+// newFixture returns a party that votes in term 1.
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, now: simEpoch, verdict: Valid, records: [][]byte{CreateFirstStartRecord(testCluster.Genesis, fixtureParty)}}
 	f.restartCore()
+	f.receiveMessage(1, makeCertificate(makeNullifySubject(nil, 1)))
+	f.scheme.verifyCount = 0
 	return f
 }
 
@@ -85,7 +93,7 @@ func (f *fixture) restartCore() {
 	f.t.Helper()
 	f.startCore()
 	core := f.core
-	for range 100 {
+	for range 200 {
 		f.receiveReports(core.recovery.challenge, core.others)
 		if f.advanceClock(10 * time.Millisecond); core.getPhase() == PhaseResumed {
 			f.sent = nil
@@ -100,9 +108,33 @@ func (f *fixture) advanceClock(duration time.Duration) {
 	for end := f.now.Add(duration); f.now.Before(end); {
 		f.now = f.now.Add(10 * time.Millisecond)
 		for _, id := range f.core.others.Members() {
-			f.receiveMessage(id, &Probe{View: f.core.view, FinalizedView: f.core.finalizedView, Voting: true})
+			f.receiveProbe(id)
 		}
 	}
+}
+
+func (f *fixture) receiveProbe(from protocol.PartyID) {
+	f.receiveMessage(from, &Probe{
+		CertifiedView: f.core.certifiedView, FinalizedView: f.core.finalizedView, TargetTerm: f.targets[from], TimestampUS: 1, Voting: true,
+	})
+}
+
+// setTargets makes the peers ask for term.
+func (f *fixture) setTargets(term uint64, peers ...protocol.PartyID) {
+	for _, id := range peers {
+		f.targets[id] = term
+		f.receiveProbe(id)
+	}
+}
+
+// makeChain returns blocks for the first slotCount slots of term.
+func (f *fixture) makeChain(term, slotCount uint64, parent *protocol.Block) []*protocol.Block {
+	var blocks []*protocol.Block
+	for slot := uint64(1); slot <= slotCount; slot++ {
+		parent = f.makeBlock(MakeView(term, slot), parent)
+		blocks = append(blocks, parent)
+	}
+	return blocks
 }
 
 func (f *fixture) receiveMessage(from protocol.PartyID, message Message) {
@@ -162,14 +194,21 @@ func (f *fixture) expectVote(subject Subject, expected bool) {
 		isSent = isSent || vote.Subject == subject
 	}
 	if isSent != expected {
-		f.t.Fatalf("%s vote in view %d was sent: %t, expected %t", subject.Kind, subject.View, isSent, expected)
+		f.t.Fatalf("%s was sent: %t, expected %t", formatSubject(subject), isSent, expected)
 	}
 }
 
-func (f *fixture) expectView(expected uint64) {
+func (f *fixture) expectView(term, slot uint64) {
 	f.t.Helper()
-	if view := f.core.GetStatus().View; view != expected {
-		f.t.Fatalf("view is %d, expected %d", view, expected)
+	if view := f.core.GetStatus().View; view != MakeView(term, slot) {
+		f.t.Fatalf("view is %s, expected %d.%d", FormatView(view), term, slot)
+	}
+}
+
+func (f *fixture) expectTarget(expected uint64) {
+	f.t.Helper()
+	if target := f.core.sentProbe.TargetTerm; target != expected {
+		f.t.Fatalf("the last probe has target term %d, expected %d", target, expected)
 	}
 }
 
@@ -177,7 +216,14 @@ func makeSubject(kind VoteKind, block *protocol.Block) Subject {
 	return Subject{Kind: kind, View: block.View, Digest: block.ComputeDigest()}
 }
 
-func makeNullifySubject(view uint64) Subject { return Subject{Kind: Nullify, View: view} }
+// makeNullifySubject lets term start from parent, which is nil for the first block.
+func makeNullifySubject(parent *protocol.Block, term uint64) Subject {
+	subject := Subject{Kind: Nullify, View: MakeView(term, 0)}
+	if parent != nil {
+		subject.ParentView, subject.Digest = parent.View, parent.ComputeDigest()
+	}
+	return subject
+}
 
 func signTestVote(signer protocol.PartyID, subject Subject) *Vote {
 	return SignVote(testClusterID, signer, testCluster.Secrets(signer).ReplicaKey, subject)
@@ -190,4 +236,29 @@ func makeCertificate(subject Subject) *Certificate {
 		certificate.Signatures[i] = signTestVote(signer, subject).Signature
 	}
 	return certificate
+}
+
+// finalizeBlocks delivers consecutive blocks through a finalization of the last one.
+func (f *fixture) finalizeBlocks(blocks ...*protocol.Block) {
+	f.receiveMessage(1, makeCertificate(makeSubject(Finalize, blocks[len(blocks)-1])))
+	for _, block := range slices.Backward(blocks) {
+		f.receiveMessage(1, &BackfillBlock{Block: block})
+	}
+}
+
+func (f *fixture) expectPhase(expected string) {
+	f.t.Helper()
+	if status := f.core.GetStatus(); status.Phase != expected {
+		f.t.Fatalf("phase in view %s is %s, expected %s", FormatView(status.View), status.Phase, expected)
+	}
+}
+
+// wipeCore starts a Core from an empty disk, and lets the reporters answer it.
+func (f *fixture) wipeCore(reporters protocol.PartySet) {
+	f.records, f.sent = nil, nil
+	f.startCore()
+	for range 200 {
+		f.receiveReports(f.core.recovery.challenge, reporters)
+		f.advanceClock(10 * time.Millisecond)
+	}
 }

@@ -1,7 +1,7 @@
-// Package consensus implements Simplex for seven parties, and recovery from an
-// old or empty disk, as a deterministic state machine. It performs no I/O, reads
-// no clock and starts no goroutine: the host passes events to a Core and carries
-// out its Output. See docs/design/consensus.md.
+// Package consensus implements Simplex with a stable, pipelined leader for seven
+// parties, and recovery from an old or empty disk, as a deterministic state
+// machine. It performs no I/O, reads no clock and starts no goroutine: the host
+// passes events to a Core and carries out its Output. See docs/design/consensus.md.
 package consensus
 
 import (
@@ -26,19 +26,23 @@ const (
 
 // Payloads is the source of block contents. A Core calls it only from inside
 // its own methods. The ancestors are the blocks that TakeOutput has not yet
-// returned, up to and including the parent, oldest first.
+// returned, up to and including the parent, oldest first. A term change can
+// abandon any block that is not finalized.
 type Payloads interface {
-	// HasWork reports whether an envelope with five acknowledgements is in none
-	// of the ancestors.
+	// HasWork reports whether BuildPayload would select an envelope. Only the
+	// leader calls it.
 	HasWork(ancestors []*protocol.Block) bool
-	// BuildPayload selects envelopes that the host holds durably, within the
-	// limits of one block.
+	// BuildPayload selects envelopes that the host holds durably and that are in
+	// none of the ancestors, within the limits of one block.
 	BuildPayload(ancestors []*protocol.Block, timestampMS uint64) []protocol.EnvelopeRef
-	// CheckPayload checks the envelopes of another party's proposal.
+	// CheckPayload checks the envelopes of another party's proposal, and starts to
+	// fetch the missing ones. Up to PipelineDepth blocks can be Pending at once,
+	// and each is checked again, with the same pointer, after every Wake.
 	CheckPayload(ancestors []*protocol.Block, block *protocol.Block) Verdict
-	// FindOmitted reports whether block has room for, and omits, an envelope
-	// that was ready before readyBefore.
-	FindOmitted(ancestors []*protocol.Block, block *protocol.Block, readyBefore time.Time) bool
+	// GetWaitingSince returns the time at which the oldest envelope that is neither
+	// finalized nor expired had five acknowledgements, or false if there is none.
+	// It starts the leader timeout, and is called after most events.
+	GetWaitingSince() (time.Time, bool)
 }
 
 // Config identifies the party that a Core runs for.
@@ -97,8 +101,8 @@ const (
 	PhaseQuerying = "querying"
 	// PhaseCatchingUp means that the block store is behind the finalized chain.
 	PhaseCatchingUp = "catching-up"
-	// PhaseAbstaining means that the party may have voted in the current view
-	// before it started.
+	// PhaseAbstaining means that the party waits for a finalization above every
+	// vote that it may have cast before it started.
 	PhaseAbstaining = "abstaining"
 	// PhaseResumed means that the party votes but has not rejoined. If its disk
 	// was rolled back, it still counts as faulty.
@@ -109,14 +113,25 @@ const (
 
 // Status describes a Core to its host and to operators.
 type Status struct {
-	View  uint64
-	Phase string
+	// View follows the view of the highest certificate, and Term is its term.
+	View, Term uint64
+	// Leader proposes in Term, and is zero in term 0. Successor is the party that
+	// this one would replace it with.
+	Leader, Successor protocol.PartyID
+	Phase             string
 	// Stale is true from detecting an old or empty disk until rejoining.
 	Stale bool
 	// CaughtUp is true if the replica may cosign, coordinate and serve.
 	CaughtUp bool
-	// SkippedLeaders are the peers whose views this party nullifies on entry.
+	// Reachable are the peers that are connected and have sent a recent message.
+	Reachable protocol.PartySet
+	// SkippedLeaders are the peers that a term change would pass over now, because
+	// they are unreachable, silent or not voting.
 	SkippedLeaders protocol.PartySet
-	// RoundTrip is the round-trip time to the third-slowest peer.
+	// RoundTrip is the round-trip time to the fourth-fastest peer, or zero until
+	// it has been measured.
 	RoundTrip time.Duration
+	// LeaderTimeout is the time from a ready envelope to its finalization above
+	// which this party suspects the leader.
+	LeaderTimeout time.Duration
 }

@@ -16,7 +16,8 @@ import (
 func startCluster(t *testing.T, roundTrip time.Duration) *simulation {
 	t.Helper()
 	s := newSimulation(1)
-	s.network.delay = roundTrip / 2
+	s.network.delay, s.network.isOrdered = roundTrip/2, true
+	s.checker.historyLimit = 4 * PipelineDepth
 	for _, h := range s.hosts {
 		h.startCore()
 	}
@@ -35,30 +36,43 @@ func waitForPhase(t *testing.T, s *simulation, phase string, hosts ...*simHost) 
 }
 
 // measureLatencies submits an envelope every 10 ms for duration, and returns
-// the sorted times from submission to delivery at party 1.
+// the sorted times from submission until five parties can cosign.
 func measureLatencies(t *testing.T, s *simulation, duration time.Duration) []time.Duration {
 	t.Helper()
 	first := len(s.envelopes)
 	for end := s.now + duration; s.now < end; s.runFor(10 * time.Millisecond) {
 		s.submitEnvelope(time.Millisecond)
 	}
-	if !s.runUntil(10*time.Second, func() bool { return s.hosts[0].firstOpen == len(s.envelopes) }) {
-		t.Fatalf("envelope %d was not finalized", s.hosts[0].firstOpen)
-	}
 	var latencies []time.Duration
-	for _, envelope := range s.envelopes[first:] {
-		latencies = append(latencies, (envelope.finalizedAt[0] - envelope.submittedAt).Round(time.Millisecond))
+	for index := first; index < len(s.envelopes); index++ {
+		if !s.runUntil(20*time.Second, func() bool { return getCosignableTime(s, index) != never }) {
+			t.Fatalf("envelope %d was not finalized", index)
+		}
+		latencies = append(latencies, (getCosignableTime(s, index) - s.envelopes[index].submittedAt).Round(time.Millisecond))
 	}
 	slices.Sort(latencies)
 	return latencies
 }
 
+func getCosignableTime(s *simulation, index int) time.Duration {
+	var times []time.Duration
+	for _, h := range s.hosts {
+		if at := s.envelopes[index].finalizedAt[h.index]; at != 0 && !h.withholdsCosignatures {
+			times = append(times, at)
+		}
+	}
+	if slices.Sort(times); len(times) < protocol.Quorum {
+		return never
+	}
+	return times[protocol.Quorum-1]
+}
+
 func getP99(sorted []time.Duration) time.Duration { return sorted[len(sorted)*99/100] }
 
-// delayProposals makes the hosts' proposals late by delay while isActive.
-func delayProposals(s *simulation, hosts []*simHost, delay time.Duration, isActive func(*simHost) bool) {
+// delayProposals makes the hosts' proposals late by delay.
+func delayProposals(s *simulation, hosts []*simHost, delay time.Duration) {
 	s.intercept = func(from, to *simHost, data []byte) bool {
-		if data[1] != typeProposal || !slices.Contains(hosts, from) || !isActive(from) {
+		if data[1] != typeProposal || !slices.Contains(hosts, from) {
 			return true
 		}
 		s.queue.pushEvent(s.now+s.network.delay+delay, simEvent{host: to, from: from.id, data: data})
@@ -76,109 +90,161 @@ func TestIdleBlockTakesThreeMessageDelays(t *testing.T) {
 
 func TestIdleClusterMakesOneBlockASecond(t *testing.T) {
 	s := startCluster(t, 30*time.Millisecond)
-	height, view := len(s.hosts[0].chain), s.hosts[0].core.view
+	height, view := len(s.hosts[0].chain), s.hosts[0].core.certifiedView
 	s.runFor(21 * time.Second)
-	blockCount, viewCount := len(s.hosts[0].chain)-height, int(s.hosts[0].core.view-view)
+	blockCount, viewCount := len(s.hosts[0].chain)-height, int(s.hosts[0].core.certifiedView-view)
 	if blockCount < 19 || blockCount > 21 || viewCount > blockCount+1 {
 		t.Errorf("21 idle seconds made %d blocks in %d views, expected about 20 of each", blockCount, viewCount)
 	}
 }
 
-func TestLatencyWithTwoFaultyLeaders(t *testing.T) {
-	isAlways := func(*simHost) bool { return true }
-	faults := []struct {
-		name string
-		// relapses is true if the fault returns whenever a probation ends.
-		relapses bool
-		inject   func(s *simulation, hosts []*simHost, roundTrip time.Duration)
-	}{
-		{"none", false, func(*simulation, []*simHost, time.Duration) {}},
-		{"dead", false, func(s *simulation, hosts []*simHost, _ time.Duration) {
-			s.intercept = func(from, _ *simHost, _ []byte) bool { return !slices.Contains(hosts, from) }
-		}},
-		{"never proposes", false, func(_ *simulation, hosts []*simHost, _ time.Duration) {
-			hosts[0].withholdsProposals, hosts[1].withholdsProposals = true, true
-		}},
-		{"censors", false, func(_ *simulation, hosts []*simHost, _ time.Duration) {
-			hosts[0].censors, hosts[1].censors = true, true
-		}},
-		{"just inside the timeout", false, func(s *simulation, hosts []*simHost, roundTrip time.Duration) {
-			delayProposals(s, hosts, timeoutFloor+roundTrip*3/2-10*time.Millisecond, isAlways)
-		}},
-		{"just inside the slow threshold", true, func(s *simulation, hosts []*simHost, roundTrip time.Duration) {
-			delayProposals(s, hosts, slowMargin+roundTrip/2-5*time.Millisecond, isAlways)
-		}},
-		{"timely only on probation", true, func(s *simulation, hosts []*simHost, _ time.Duration) {
-			delayProposals(s, hosts, time.Second, func(h *simHost) bool { return !h.core.isSkippedByPeers() })
-		}},
+// getLeaders returns the leader of the latest term and the next party.
+func getLeaders(s *simulation) []*simHost {
+	term := GetTerm(s.checker.highestView)
+	return []*simHost{s.hosts[getTermLeader(term)-1], s.hosts[getTermLeader(term+1)-1]}
+}
+
+// pausePairs pauses one pair after another, each for 0.3 to 1 s.
+func pausePairs(s *simulation, selectPair func(*simulation) []*simHost) {
+	duration := 300*time.Millisecond + s.drawDuration(700*time.Millisecond)
+	for _, h := range selectPair(s) {
+		h.pauseFor(duration)
 	}
+	s.scheduleAction(duration+time.Microsecond, func() { pausePairs(s, selectPair) })
+}
+
+func drawPair(s *simulation) []*simHost {
+	indexes := s.random.Perm(protocol.PartyCount)
+	return []*simHost{s.hosts[indexes[0]], s.hosts[indexes[1]]}
+}
+
+// leaderFault is a fault of the leader and its successor. An envelope may wait for
+// onsetTimeouts timeouts when it begins, and for lastingTimeouts later on.
+type leaderFault struct {
+	name                           string
+	onsetTimeouts, lastingTimeouts time.Duration
+	inject                         func(s *simulation, hosts []*simHost, roundTrip time.Duration)
+}
+
+var leaderFaults = []leaderFault{
+	{"none", 0, 0, func(*simulation, []*simHost, time.Duration) {}},
+	{"paused", 1, 0, func(_ *simulation, hosts []*simHost, _ time.Duration) {
+		hosts[0].pauseFor(time.Hour)
+		hosts[1].pauseFor(time.Hour)
+	}},
+	{"never proposes", 2, 0, func(_ *simulation, hosts []*simHost, _ time.Duration) {
+		hosts[0].withholdsProposals, hosts[1].withholdsProposals = true, true
+	}},
+	{"censors", 2, 0, func(_ *simulation, hosts []*simHost, _ time.Duration) {
+		hosts[0].censors, hosts[1].censors = true, true
+	}},
+	{"just inside the timeout", 1, 1, func(s *simulation, hosts []*simHost, roundTrip time.Duration) {
+		delayProposals(s, hosts, roundTrip+timeoutMargin-25*time.Millisecond)
+	}},
+	{"just outside the timeout", 2, 0, func(s *simulation, hosts []*simHost, roundTrip time.Duration) {
+		delayProposals(s, hosts, roundTrip+timeoutMargin+10*time.Millisecond)
+	}},
+	{"starves two parties", 0, 0, func(s *simulation, hosts []*simHost, _ time.Duration) {
+		starved := []*simHost{s.hosts[(hosts[1].index+1)%protocol.PartyCount], s.hosts[(hosts[1].index+2)%protocol.PartyCount]}
+		s.intercept = func(from, to *simHost, _ []byte) bool {
+			return !slices.Contains(hosts, from) || !slices.Contains(starved, to)
+		}
+	}},
+}
+
+func checkLatencies(t *testing.T, s *simulation, roundTrip, onsetTimeouts, lastingTimeouts time.Duration) {
+	t.Helper()
+	onset := getP99(measureLatencies(t, s, 10*time.Second))
+	lasting := getP99(measureLatencies(t, s, 10*time.Second))
+	t.Logf("p99 is %s at the onset and %s afterwards, in term %d", onset, lasting, s.checker.counts.terms)
+
+	// A starved party takes four delays. A timeout is followed by two.
+	healthy, timeoutCost := 2*roundTrip+20*time.Millisecond, 3*roundTrip+timeoutMargin
+	if onsetLimit, lastingLimit := healthy+onsetTimeouts*timeoutCost, healthy+lastingTimeouts*timeoutCost; onset > onsetLimit || lasting > lastingLimit {
+		t.Errorf("expected at most %s at the onset and %s afterwards", onsetLimit, lastingLimit)
+	}
+}
+
+func TestLatencyWithTwoFaultyLeaders(t *testing.T) {
 	for _, roundTrip := range []time.Duration{30 * time.Millisecond, 80 * time.Millisecond} {
-		for _, fault := range faults {
+		for _, fault := range leaderFaults {
 			t.Run(fmt.Sprint(roundTrip, "/", fault.name), func(t *testing.T) {
 				s := startCluster(t, roundTrip)
-				// Consecutive leaders are the worst case, since their delays add up.
-				fault.inject(s, s.hosts[2:4], roundTrip)
-				onset := getP99(measureLatencies(t, s, 10*time.Second))
-				lasting := max(getP99(measureLatencies(t, s, 10*time.Second)), getP99(measureLatencies(t, s, 10*time.Second)))
-				t.Logf("p99 is %s at the onset and %s afterwards", onset, lasting)
-
-				// An envelope may wait one view for the next proposal, and then three delays.
-				healthy := roundTrip*5/2 + 15*time.Millisecond
-				onsetLimit, lastingLimit := healthy+2*(3*roundTrip+timeoutFloor), healthy+2*roundTrip
-				if fault.relapses {
-					lastingLimit = onsetLimit
-				}
-				if onset > onsetLimit || lasting > lastingLimit {
-					t.Errorf("expected at most %s at the onset and %s afterwards", onsetLimit, lastingLimit)
-				}
+				measureLatencies(t, s, time.Second)
+				hosts := getLeaders(s)
+				hosts[0].withholdsCosignatures, hosts[1].withholdsCosignatures = true, true
+				fault.inject(s, hosts, roundTrip)
+				checkLatencies(t, s, roundTrip, fault.onsetTimeouts, fault.lastingTimeouts)
 			})
 		}
 	}
 }
 
-func TestProbationEndsAndDoublesOnRelapse(t *testing.T) {
-	s := startCluster(t, 30*time.Millisecond)
-	leader, observer := s.hosts[2], s.hosts[0].core
-	for _, expected := range []time.Duration{minProbation, 2 * minProbation} {
-		leader.withholdsProposals = true
-		measureLatencies(t, s, time.Second)
-		if skipped, probation := observer.GetStatus().SkippedLeaders, observer.peers[leader.id].suspicion.probation; skipped != protocol.NewPartySet(leader.id) || probation != expected {
-			t.Fatalf("skipped leaders are [%s] for %s, expected %s for %s", skipped, probation, leader.id, expected)
-		}
-		leader.withholdsProposals = false
-		latencies := measureLatencies(t, s, expected)
-		if skipped := observer.GetStatus().SkippedLeaders; skipped != 0 || slices.Max(latencies) > timeoutFloor {
-			t.Fatalf("after the probation [%s] are skipped and the highest latency was %s", skipped, slices.Max(latencies))
+func TestLatencyWithChangingPausedPair(t *testing.T) {
+	for _, roundTrip := range []time.Duration{30 * time.Millisecond, 80 * time.Millisecond} {
+		for name, selectPair := range map[string]func(*simulation) []*simHost{"random": drawPair, "follows the leader": getLeaders} {
+			t.Run(fmt.Sprint(roundTrip, "/", name), func(t *testing.T) {
+				s := startCluster(t, roundTrip)
+				pausePairs(s, selectPair)
+				checkLatencies(t, s, roundTrip, 2, 2)
+			})
 		}
 	}
 }
 
-func TestLongProbationOfHonestLeadersDoesNotShieldFaultyOne(t *testing.T) {
-	s := startCluster(t, 30*time.Millisecond)
-	for _, h := range s.hosts {
-		for _, id := range protocol.NewPartySet(5, 6).Without(h.id).Members() {
-			h.core.peers[id].suspicion.probation = maxProbation
-			h.core.peers[id].suspicion.startProbation(h.core.now, h.core.getBaseTimeout())
-		}
+func TestLatencyAndLeaderAreStableWithoutFaults(t *testing.T) {
+	conditions := map[string]func(*simulation){
+		"1% loss":         func(s *simulation) { s.network.retransmitRate = 0.01 },
+		"20 ms fsync":     func(s *simulation) { s.minDiskDelay, s.diskDelay = 20*time.Millisecond, 10*time.Millisecond },
+		"150 ms fsync":    func(s *simulation) { s.minDiskDelay, s.diskDelay = 100*time.Millisecond, 100*time.Millisecond },
+		"two far parties": func(s *simulation) { setExtraDelays(s, 20, 20, 0, 0, 0, 0, 0) },
+		"2 to 80 ms":      func(s *simulation) { setExtraDelays(s, 20, 19, 0, 10, 5, 0, 15) },
+		"CPU overload": func(s *simulation) {
+			for _, h := range s.hosts {
+				descheduleRepeatedly(h, 150*time.Millisecond)
+			}
+		},
 	}
-	s.hosts[2].withholdsProposals = true
-	measureLatencies(t, s, time.Second)
-	if latency := slices.Max(measureLatencies(t, s, 3*time.Second)); latency > 200*time.Millisecond {
-		t.Errorf("highest latency is %s, expected no further timeout", latency)
+	for name, setConditions := range conditions {
+		t.Run(name, func(t *testing.T) {
+			s := startCluster(t, 30*time.Millisecond)
+			setConditions(s)
+			measureLatencies(t, s, 5*time.Second)
+			term := s.checker.counts.terms
+			latency := getP99(measureLatencies(t, s, 30*time.Second))
+			t.Logf("p99 is %s from term %d to term %d", latency, term, s.checker.counts.terms)
+			if step := s.checker.counts.terms - term; step > 2*maxTermStep {
+				t.Errorf("the term rose by %d in 30 s, expected at most %d", step, 2*maxTermStep)
+			}
+		})
 	}
 }
 
-func TestTimeoutsBackOffUntilSlowViewsFit(t *testing.T) {
+func setExtraDelays(s *simulation, milliseconds ...time.Duration) {
+	s.network.delay = time.Millisecond
+	for i, delay := range milliseconds {
+		s.network.extraDelays[i] = delay * time.Millisecond
+	}
+}
+
+// descheduleRepeatedly pauses h for half of the time, for up to limit at once.
+func descheduleRepeatedly(h *simHost, limit time.Duration) {
+	duration := h.sim.drawDuration(limit)
+	h.pauseFor(duration)
+	h.sim.scheduleAction(duration+h.sim.drawDuration(limit), func() { descheduleRepeatedly(h, limit) })
+}
+
+func TestTimeoutsBackOffUntilSlowBlocksFit(t *testing.T) {
 	s := startCluster(t, 30*time.Millisecond)
-	delayProposals(s, s.hosts, 700*time.Millisecond, func(*simHost) bool { return true })
-	measureLatencies(t, s, 5*time.Second)
-	if s.hosts[0].core.pacing.backoff == 0 {
-		t.Error("the timeout did not back off")
+	delayProposals(s, s.hosts, 700*time.Millisecond)
+	measureLatencies(t, s, 10*time.Second)
+	if timeout := s.hosts[0].core.GetStatus().LeaderTimeout; timeout < 3*timeoutMargin {
+		t.Errorf("timeout is %s, expected it to back off", timeout)
 	}
 	s.intercept = nil
-	measureLatencies(t, s, 5*time.Second)
-	if backoff := s.hosts[0].core.pacing.backoff; backoff != 0 {
-		t.Errorf("backoff is %d after the delay ended, expected 0", backoff)
+	s.runFor((maxMarginBackoff + 1) * marginBackoffDecay)
+	if timeout := s.hosts[0].core.GetStatus().LeaderTimeout; timeout > timeoutMargin+70*time.Millisecond {
+		t.Errorf("timeout is %s after the delay ended, expected no back-off", timeout)
 	}
 }
 
@@ -196,18 +262,5 @@ func TestTwoByzantinePartiesCannotInflateRoundTrip(t *testing.T) {
 	s.runFor(2 * time.Second)
 	if roundTrip := s.hosts[0].core.GetStatus().RoundTrip; roundTrip < 30*time.Millisecond || roundTrip > 33*time.Millisecond {
 		t.Errorf("round trip is %s, expected about 30 ms", roundTrip)
-	}
-}
-
-func TestNotarizedBlockGetsPromptDescendant(t *testing.T) {
-	s := startCluster(t, 30*time.Millisecond)
-	s.runUntil(2*time.Second, func() bool { return s.hosts[0].core.now-s.hosts[0].core.finalizedAt < 50*time.Millisecond })
-	view := s.hosts[0].core.view
-	s.intercept = func(_, _ *simHost, data []byte) bool {
-		vote, ok := mustParse(data).(*Vote)
-		return !ok || vote.Kind != Finalize || vote.View != view
-	}
-	if latency := measureLatencies(t, s, time.Millisecond)[0]; latency < 75*time.Millisecond || latency > 150*time.Millisecond {
-		t.Errorf("latency without a finalization of the block's own view is %s, expected 75 to 150 ms", latency)
 	}
 }

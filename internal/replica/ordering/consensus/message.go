@@ -17,9 +17,9 @@ const MaxMessageSize = 64 << 10
 const (
 	messageVersion    = 1
 	messageHeaderSize = 2
-	voteSize          = subjectSize + 1 + len(Signature{})
-	certificateSize   = subjectSize + 1 + protocol.Quorum*len(Signature{})
-	probeSize         = (3+protocol.PartyCount)*8 + 2
+	voteSize          = maxSubjectSize + 1 + len(Signature{})
+	certificateSize   = maxSubjectSize + 1 + protocol.Quorum*len(Signature{})
+	probeSize         = (4+protocol.PartyCount)*8 + 2
 	querySize         = 32 + 8
 
 	maxReportCertificates = 2
@@ -53,8 +53,10 @@ type Proposal struct {
 // Probe is a party's periodic, unsigned description of itself. It affects
 // only timing.
 type Probe struct {
-	View          uint64
+	CertifiedView uint64
 	FinalizedView uint64
+	// TargetTerm is the later term that the sender asks for, or zero.
+	TargetTerm uint64
 	// TimestampUS is the sender's clock.
 	TimestampUS uint64
 	// EchoesUS holds, at index i-1, the last TimestampUS received from party i
@@ -62,8 +64,8 @@ type Probe struct {
 	EchoesUS [protocol.PartyCount]uint64
 	// Voting is false while the sender recovers or catches up.
 	Voting bool
-	// Skipped are the leaders that the sender skips.
-	Skipped protocol.PartySet
+	// Overdue is true if the sender has waited half a timeout for a finalization.
+	Overdue bool
 }
 
 // Query asks for a Report. A party sends it at every start.
@@ -84,14 +86,11 @@ type Report struct {
 	Votes []*Vote
 }
 
-// BackfillRequest asks for a block with its ancestors, or for certificates.
+// BackfillRequest asks for a block with its ancestors.
 type BackfillRequest struct {
-	// Digest identifies the block, or is zero.
 	Digest protocol.Digest
-	// AboveView excludes the blocks and certificates of this and earlier views.
+	// AboveView excludes the blocks of this and earlier views.
 	AboveView uint64
-	// ThroughView is the highest view whose certificates are requested, or zero.
-	ThroughView uint64
 }
 
 // BackfillBlock answers a BackfillRequest with one block.
@@ -159,8 +158,13 @@ func readPartySet(input *cryptobyte.String, set *protocol.PartySet) bool {
 }
 
 func readSubject(input *cryptobyte.String, s *Subject) bool {
-	return input.ReadUint8((*uint8)(&s.Kind)) && input.ReadUint64(&s.View) && input.CopyBytes(s.Digest[:]) &&
-		s.Kind < voteKindCount && s.View > 0 && (s.Kind != Nullify || s.Digest == protocol.Digest{})
+	if !input.ReadUint8((*uint8)(&s.Kind)) || !input.ReadUint64(&s.View) || !input.CopyBytes(s.Digest[:]) {
+		return false
+	}
+	if s.Kind == Nullify {
+		return input.ReadUint64(&s.ParentView) && s.ParentView < s.View && GetSlot(s.View) == 0
+	}
+	return s.Kind < voteKindCount && GetSlot(s.View) > 0
 }
 
 // readBlock consumes the rest of input.
@@ -215,21 +219,23 @@ func (p *Proposal) readFields(input *cryptobyte.String) bool {
 
 // Marshal implements Message.
 func (p *Probe) Marshal() []byte {
-	data := binary.BigEndian.AppendUint64(startMessage(typeProbe, probeSize), p.View)
+	data := binary.BigEndian.AppendUint64(startMessage(typeProbe, probeSize), p.CertifiedView)
 	data = binary.BigEndian.AppendUint64(data, p.FinalizedView)
+	data = binary.BigEndian.AppendUint64(data, p.TargetTerm)
 	data = binary.BigEndian.AppendUint64(data, p.TimestampUS)
 	for _, echo := range p.EchoesUS {
 		data = binary.BigEndian.AppendUint64(data, echo)
 	}
-	return append(appendBool(data, p.Voting), byte(p.Skipped))
+	return appendBool(appendBool(data, p.Voting), p.Overdue)
 }
 
 func (p *Probe) readFields(input *cryptobyte.String) bool {
-	ok := input.ReadUint64(&p.View) && input.ReadUint64(&p.FinalizedView) && input.ReadUint64(&p.TimestampUS)
+	ok := input.ReadUint64(&p.CertifiedView) && input.ReadUint64(&p.FinalizedView) &&
+		input.ReadUint64(&p.TargetTerm) && input.ReadUint64(&p.TimestampUS)
 	for i := range p.EchoesUS {
 		ok = ok && input.ReadUint64(&p.EchoesUS[i])
 	}
-	return ok && readBool(input, &p.Voting) && readPartySet(input, &p.Skipped)
+	return ok && readBool(input, &p.Voting) && readBool(input, &p.Overdue)
 }
 
 // Marshal implements Message.
@@ -284,12 +290,12 @@ func (r *Report) readFields(input *cryptobyte.String) bool {
 
 // Marshal implements Message.
 func (r *BackfillRequest) Marshal() []byte {
-	data := append(startMessage(typeBackfillRequest, len(r.Digest)+2*8), r.Digest[:]...)
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, r.AboveView), r.ThroughView)
+	data := append(startMessage(typeBackfillRequest, len(r.Digest)+8), r.Digest[:]...)
+	return binary.BigEndian.AppendUint64(data, r.AboveView)
 }
 
 func (r *BackfillRequest) readFields(input *cryptobyte.String) bool {
-	return input.CopyBytes(r.Digest[:]) && input.ReadUint64(&r.AboveView) && input.ReadUint64(&r.ThroughView)
+	return input.CopyBytes(r.Digest[:]) && input.ReadUint64(&r.AboveView)
 }
 
 // Marshal implements Message.

@@ -10,17 +10,19 @@ import (
 )
 
 func listSampleMessages() []Message {
-	block := &protocol.Block{Version: protocol.BlockVersion2, Height: 1, View: 1, TimestampMS: uint64(simEpoch.UnixMilli()), Envelopes: []protocol.EnvelopeRef{makeEnvelopeRef(1)}}
+	block := &protocol.Block{Version: protocol.BlockVersion2, Height: 1, View: MakeView(1, 1), TimestampMS: uint64(simEpoch.UnixMilli()), Envelopes: []protocol.EnvelopeRef{makeEnvelopeRef(1)}}
 	vote, certificate := signTestVote(1, makeSubject(Notarize, block)), makeCertificate(makeSubject(Finalize, block))
 	query := Query{Challenge: [32]byte{1}, Sequence: 1}
 	return []Message{
 		vote,
 		&Proposal{Signature: vote.Signature, Block: block},
 		certificate,
-		&Probe{View: 3, FinalizedView: 2, TimestampUS: 5, EchoesUS: [protocol.PartyCount]uint64{6: 4}, Voting: true, Skipped: 3},
+		signTestVote(1, makeNullifySubject(block, 2)),
+		makeCertificate(makeNullifySubject(block, 2)),
+		&Probe{CertifiedView: 3, TargetTerm: 1, FinalizedView: 2, TimestampUS: 5, EchoesUS: [protocol.PartyCount]uint64{6: 4}, Voting: true, Overdue: true},
 		&query,
 		&Report{Query: query, Incarnation: [32]byte{2}, Certificates: []*Certificate{certificate}, Votes: []*Vote{vote}},
-		&BackfillRequest{Digest: vote.Digest, AboveView: 1, ThroughView: 9},
+		&BackfillRequest{Digest: vote.Digest, AboveView: 1},
 		&BackfillBlock{Block: block},
 	}
 }

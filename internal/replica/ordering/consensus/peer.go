@@ -9,6 +9,8 @@ import (
 
 const (
 	maxRoundTrip = 2 * time.Second
+	// idleProbeFactor multiplies the probe interval while no envelope is ready.
+	idleProbeFactor = 5
 	// forgeryPenalty is how long a peer's relayed signatures are ignored after an
 	// invalid one. An honest peer relays none.
 	forgeryPenalty = time.Second
@@ -29,17 +31,16 @@ type peer struct {
 	latestVotes [voteKindCount]Vote
 	report      reportState
 	// challenge is from the peer's last Query.
-	challenge   [32]byte
-	nextHurryAt instant
+	challenge [32]byte
 
 	answeredUntil  instant
 	penalizedUntil instant
-	suspicion      suspicion
+	nextResendAt   instant
 }
 
 func (p *peer) recordVote(vote *Vote) {
-	if vote.View > p.latestVotes[vote.Kind].View {
-		p.latestVotes[vote.Kind] = *vote
+	if latest := &p.latestVotes[vote.Kind]; vote.View > latest.View || vote.ParentView > latest.ParentView {
+		*latest = *vote
 	}
 }
 
@@ -66,33 +67,36 @@ func (c *Core) verifyRelayedVote(from protocol.PartyID, vote Vote) bool {
 	return true
 }
 
-// probePeers sends a Probe periodically, and at once when this party starts or
-// stops voting.
+// probePeers broadcasts a Probe periodically, and at once when this party starts
+// or stops voting, or changes its target term.
 func (c *Core) probePeers() {
-	voting := c.mayVote(c.view)
-	votingChanged := voting != (c.pacing.votingSince != never)
-	if votingChanged {
-		c.pacing.votingSince = never
-		if voting {
-			c.pacing.votingSince = c.now
-		}
+	interval := c.limits.probeInterval
+	if !c.timing.hasReadyEnvelope {
+		interval *= idleProbeFactor
 	}
-	if votingChanged || c.hasReached(c.pacing.nextProbeAt) {
-		c.pacing.nextProbeAt = c.scheduleAfter(c.limits.probeInterval)
-		c.sendProbe(c.others)
+	// These probes show which parties are running before the leader times out.
+	if _, voting := c.classifyPeers(); c.isOverdue() && c.mayVote() && voting.Count() >= protocol.Quorum-1 {
+		interval = min(interval, c.getSilenceTimeout()/4)
+	}
+	if c.mayVote() != c.sentProbe.Voting || c.term.target != c.sentProbe.TargetTerm || c.hasReached(c.sentProbeAt+interval) {
+		c.sentProbe, c.sentProbeAt = c.sendProbe(c.others), c.now
+		c.scheduleAfter(interval)
 	}
 }
+
+func (c *Core) isOverdue() bool { return c.hasReached(c.timing.dueAt + c.getSilenceTimeout()/2) }
 
 // getProbeClockUS is monotonic within one run, and comparable between runs.
 func (c *Core) getProbeClockUS() uint64 { return uint64(c.start.UnixMicro() + c.now.Microseconds()) }
 
-func (c *Core) sendProbe(to protocol.PartySet) {
+func (c *Core) sendProbe(to protocol.PartySet) Probe {
 	probe := Probe{
-		View:          c.view,
+		CertifiedView: c.certifiedView,
 		FinalizedView: c.finalizedView,
+		TargetTerm:    c.term.target,
 		TimestampUS:   c.getProbeClockUS(),
-		Voting:        c.mayVote(c.view),
-		Skipped:       c.listSkippedLeaders(),
+		Voting:        c.mayVote(),
+		Overdue:       c.isOverdue(),
 	}
 	for i := range probe.EchoesUS {
 		if p := &c.peers[i+1]; p.probe.TimestampUS != 0 {
@@ -100,16 +104,13 @@ func (c *Core) sendProbe(to protocol.PartySet) {
 		}
 	}
 	c.sendMessage(to, &probe)
+	return probe
 }
 
 func (c *Core) handleProbe(from protocol.PartyID, probe *Probe) {
 	p := &c.peers[from]
-	isStuck := probe.View == p.probe.View && probe.View < c.view ||
-		probe.FinalizedView == p.probe.FinalizedView && probe.FinalizedView < c.finalizedView && c.now-c.finalizedAt > c.pacing.roundTrip
-	if isStuck && c.admitAnswer(from) {
-		c.sendHighestCertificates(protocol.NewPartySet(from))
-	}
-	c.changed = c.changed || probe.Voting != p.probe.Voting || probe.Skipped != p.probe.Skipped
+	c.retransmitMissing(from, probe)
+	c.changed = c.changed || probe.Voting != p.probe.Voting || probe.TargetTerm != 0 || p.probe.TargetTerm != 0
 	p.probe, p.probedAt = *probe, c.now
 
 	if echoUS, clockUS := probe.EchoesUS[c.self-1], c.getProbeClockUS(); echoUS != 0 && echoUS <= clockUS {
@@ -117,6 +118,21 @@ func (c *Core) handleProbe(from protocol.PartyID, probe *Probe) {
 		copy(p.roundTrips[1:], p.roundTrips[:])
 		p.roundTrips[0] = time.Duration(sampleUS+1) * time.Microsecond
 		c.updateRoundTrip()
+	}
+}
+
+// retransmitMissing sends what probe shows that peer may have lost or dropped.
+func (c *Core) retransmitMissing(peer protocol.PartyID, probe *Probe) {
+	p, to := &c.peers[peer], protocol.NewPartySet(peer)
+	isBehind := probe.CertifiedView < c.certifiedView || probe.FinalizedView < c.finalizedView
+	isStuck := probe.FinalizedView == p.probe.FinalizedView
+	hasMissedFinalization := isStuck && probe.FinalizedView < c.finalizedView && c.now-c.finalizedAt > c.timing.roundTrip
+	if (isBehind && probe.Overdue || hasMissedFinalization) && c.admitAnswer(peer) {
+		c.sendHighestCertificates(to)
+	}
+	if isStuck && probe.Overdue && p.probe.Overdue && c.now >= p.nextResendAt {
+		p.nextResendAt = c.now + c.getStallTimeout()
+		c.resendVotes(to)
 	}
 }
 
@@ -132,29 +148,29 @@ func (p *peer) getRoundTrip() time.Duration {
 }
 
 // updateRoundTrip selects the fourth-fastest peer, which completes a quorum.
-// Unreachable peers count as the slowest, and two Byzantine parties cannot move the result
-// outside the range of the honest peers.
+// Unreachable and silent peers count as the slowest, and two Byzantine parties
+// cannot move the result outside the range of the honest peers.
 func (c *Core) updateRoundTrip() {
 	roundTrips := make([]time.Duration, 0, protocol.PartyCount)
 	for id := protocol.PartyID(1); id <= protocol.PartyCount; id++ {
-		if roundTrip := c.peers[id].getRoundTrip(); roundTrip != 0 && c.isReachable(id) {
+		if roundTrip := c.peers[id].getRoundTrip(); roundTrip != 0 && c.isReachable(id) && !c.isSilent(id) {
 			roundTrips = append(roundTrips, roundTrip)
 		}
 	}
 	if len(roundTrips) >= protocol.Quorum-1 {
 		slices.Sort(roundTrips)
-		c.pacing.roundTrip = roundTrips[protocol.Quorum-2]
+		c.timing.roundTrip = roundTrips[protocol.Quorum-2]
 	}
 }
 
-// getSilenceDeadline returns the time at which a peer that has sent nothing
-// more has missed a probe by a whole timeout.
-func (c *Core) getSilenceDeadline(id protocol.PartyID) instant {
-	return c.peers[id].heardAt + c.limits.probeInterval + c.getTimeout()
+// isReachable reports whether peer is connected and has not missed two idle probes.
+func (c *Core) isReachable(peer protocol.PartyID) bool {
+	p := &c.peers[peer]
+	return p.probe.TimestampUS != 0 && !p.disconnected && c.now < p.heardAt+2*idleProbeFactor*c.limits.probeInterval+2*c.timing.roundTrip
 }
 
-func (c *Core) isReachable(id protocol.PartyID) bool {
-	return c.peers[id].probe.View > 0 && !c.peers[id].disconnected && c.now < c.getSilenceDeadline(id)
+func (c *Core) isVoting(peer protocol.PartyID) bool {
+	return c.isReachable(peer) && c.peers[peer].probe.Voting
 }
 
 // classifyPeers returns the reachable peers, and those of them that say they vote.

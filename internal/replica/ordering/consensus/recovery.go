@@ -1,7 +1,7 @@
 package consensus
 
 import (
-	"maps"
+	"slices"
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
@@ -19,22 +19,17 @@ const (
 	// queryTimeout, plus one round trip, is how long a party with four reports
 	// waits for the others before it may resume.
 	queryTimeout = 300 * time.Millisecond
-	// stallTimeoutCount is the number of timeouts without a finalization after
-	// which the cluster counts as stalled although five peers say that they vote.
-	stallTimeoutCount = 4
-	// hurryViewCount covers an abstention, two skipped views and a finalization.
-	hurryViewCount = 6
+	// stallMargin, plus two round trips, is the time without progress after which
+	// a party resumes, resends its votes or asks its host for blocks.
+	stallMargin = 150 * time.Millisecond
 )
 
 // durableRecovery is the part of recovery that the vote log stores.
 type durableRecovery struct {
 	stale bool
 	// evidenceFloor is the view up to which the vote log need not be complete,
-	// because of pruning or a completed abstention.
+	// because of pruning or a forced resumption.
 	evidenceFloor uint64
-	// abstainThrough is the last view in which an earlier incarnation can have
-	// voted, as of the last start that could determine it.
-	abstainThrough uint64
 }
 
 // recovery decides when a party may vote after a start. docs/design/consensus.md gives
@@ -54,14 +49,17 @@ type recovery struct {
 	quorumAt instant
 	// catchUpView is the finalized view at quorumAt.
 	catchUpView uint64
+	// abstainThrough is set when reportCount reaches rejoinReportCount: see
+	// isAboveLostVotes.
+	abstainThrough uint64
 
-	// resumed is true if the party votes without regard to abstainThrough.
+	// resumed is true if the party votes although it has not rejoined.
 	resumed  bool
 	rejoined bool
 
-	// hurryThroughView is the last view in which this party proposes even without
-	// work, so that a recovering party's abstention passes quickly.
-	hurryThroughView uint64
+	// emptyBlocksUntil is the time until which a leader proposes even without work,
+	// so that a recovering peer's abstention passes quickly.
+	emptyBlocksUntil instant
 }
 
 // reportState describes the reports of one incarnation of a peer. It was running
@@ -76,11 +74,17 @@ func (c *Core) isCaughtUp() bool {
 	return c.recovery.quorumAt != never && c.chain.stored.view >= c.recovery.catchUpView && !c.chain.needsSync && !c.isHostBehind()
 }
 
-// mayVote reports whether recovery and catch-up allow a vote in view.
-func (c *Core) mayVote(view uint64) bool {
-	r := &c.recovery
-	isPastAbstention := r.reportCount >= rejoinReportCount && view > r.abstainThrough
-	return (isPastAbstention || r.resumed) && c.isCaughtUp() && view > c.chain.delivered.block.View
+// mayVote reports whether recovery and catch-up allow votes. After a rollback of
+// the vote log alone, the block store can be ahead of every certificate.
+func (c *Core) mayVote() bool {
+	return (c.recovery.rejoined || c.recovery.resumed) && c.isCaughtUp() && c.certifiedView >= c.chain.delivered.block.View
+}
+
+// isAboveLostVotes reports whether a finalization of view leaves no vote of an
+// earlier incarnation live. Such a vote starts at or below abstainThrough, or is
+// in the first pipeline of a term that is not after the term of view.
+func (c *Core) isAboveLostVotes(view uint64) bool {
+	return view > c.recovery.abstainThrough && GetSlot(view) > c.limits.pipelineDepth
 }
 
 func (c *Core) getPhase() string {
@@ -91,7 +95,7 @@ func (c *Core) getPhase() string {
 		return PhaseCatchingUp
 	case r.rejoined:
 		return PhaseRejoined
-	case c.mayVote(c.view):
+	case c.mayVote():
 		return PhaseResumed
 	case r.reportCount < rejoinReportCount:
 		return PhaseQuerying
@@ -115,11 +119,7 @@ func (c *Core) handleQuery(from protocol.PartyID, query *Query) {
 		c.expediteQuery()
 	}
 	c.sendMessage(to, &Report{Query: *query, Incarnation: c.recovery.challenge, Certificates: c.listHighestCertificates(), Votes: p.listLatestVotes()})
-	if c.now >= p.nextHurryAt {
-		p.nextHurryAt = c.now + queryInterval - minQuerySpacing
-		c.recovery.hurryThroughView = c.view + hurryViewCount
-		c.changed = true
-	}
+	c.recovery.emptyBlocksUntil, c.changed = c.now+queryInterval+minQuerySpacing, true
 }
 
 func (c *Core) handleReport(from protocol.PartyID, report *Report) {
@@ -180,9 +180,8 @@ func (c *Core) setReportCount(count int) {
 		r.quorumAt, r.catchUpView = c.now, c.finalizedView
 	}
 	if count >= rejoinReportCount && r.reportCount < rejoinReportCount {
-		highestCertifiedView := c.view - 1
-		r.abstainThrough = max(r.abstainThrough, highestCertifiedView+2)
-		c.persistRecovery()
+		// Votes in term 0 followed other rules, so no view of it is high enough.
+		r.abstainThrough = max(c.certifiedView+2*c.limits.pipelineDepth, MakeView(1, 0))
 	}
 	r.reportCount, c.changed = count, true
 }
@@ -190,7 +189,7 @@ func (c *Core) setReportCount(count int) {
 // isEvidenceOfLoss reports whether a valid own vote on subject would prove that
 // the vote log has lost records.
 func (c *Core) isEvidenceOfLoss(subject Subject) bool {
-	return !c.recovery.rejoined && subject.View > c.recovery.evidenceFloor && c.findOwnVote(subject.Kind, subject.View) == nil
+	return !c.recovery.rejoined && subject.getFirstView() > c.recovery.evidenceFloor && !c.hasOwnVote(subject)
 }
 
 // adoptLostVote marks the disk as stale, and keeps vote so that even a forced
@@ -200,19 +199,19 @@ func (c *Core) adoptLostVote(vote Vote) {
 		r.stale, r.resumed, c.changed = true, false, true
 		c.persistRecovery()
 	}
-	c.storeOwnVote(&vote)
+	c.ownVotes = append(c.ownVotes, &vote)
 	c.persistMessage(&vote)
 }
 
 func (c *Core) advanceRecovery() {
 	r := &c.recovery
 	// The blocks must be stored too: they replace those that this party voted for and lost.
-	hasRejoined := !r.rejoined && r.reportCount >= rejoinReportCount && min(c.finalizedView, c.chain.stored.view) > r.abstainThrough
-	isQueryClosed := r.rejoined || hasRejoined || r.reportCount == allReportCount || c.hasReached(r.quorumAt+queryTimeout+c.pacing.roundTrip)
+	hasRejoined := !r.rejoined && r.reportCount >= rejoinReportCount && c.isAboveLostVotes(c.finalizedView) && c.isAboveLostVotes(c.chain.stored.view)
+	isQueryClosed := r.rejoined || hasRejoined || r.reportCount == allReportCount || c.hasReached(r.quorumAt+queryTimeout+c.timing.roundTrip)
 	if isQueryClosed && r.evidenceFloor < c.finalizedView {
 		// Pruning raises the floor, so it waits for the reports and their evidence.
 		r.evidenceFloor = c.finalizedView
-		maps.DeleteFunc(c.ownVotes, func(view uint64, _ *[voteKindCount]*Vote) bool { return view <= c.finalizedView })
+		c.ownVotes = slices.DeleteFunc(c.ownVotes, func(vote *Vote) bool { return !c.isLive(vote) })
 	}
 	if hasRejoined {
 		r.rejoined, r.stale, r.forced = true, false, false
@@ -221,23 +220,26 @@ func (c *Core) advanceRecovery() {
 	if r.rejoined {
 		return
 	}
-	if isQueryClosed && (!r.stale || r.forced) && !r.resumed && c.isCaughtUp() && !c.mayVote(c.view) && c.isStalled() {
+	if isQueryClosed && (!r.stale || r.forced) && !r.resumed && c.isCaughtUp() && !c.mayVote() && c.isStalled() {
 		r.resumed = true
 		if r.forced {
 			// The votes that the operator gave up must not count as evidence again.
-			r.stale, r.forced, r.evidenceFloor = false, false, max(r.evidenceFloor, c.view+1)
+			r.stale, r.forced, r.evidenceFloor = false, false, max(r.evidenceFloor, c.certifiedView+2*c.limits.pipelineDepth)
 			c.persistRecovery()
 		}
 	}
 	c.queryPeers()
 }
 
+func (c *Core) getStallTimeout() time.Duration { return stallMargin + 2*c.timing.roundTrip }
+
 // isStalled reports whether the cluster finalizes nothing without this party.
 func (c *Core) isStalled() bool {
-	timeout := c.getBaseTimeout()
-	// A peer that withholds its report must not also set the pace for long.
+	timeout := c.getStallTimeout()
+	// Five voting peers finalize at least the heartbeat. A peer that withholds its
+	// report must not also prolong the wait by claiming to vote.
 	if _, voting := c.classifyPeers(); voting.Count() >= protocol.Quorum && c.recovery.reportCount >= rejoinReportCount {
-		timeout *= stallTimeoutCount
+		timeout += heartbeatInterval
 	}
 	return c.hasReached(max(c.finalizedAt, c.recovery.quorumAt) + timeout)
 }

@@ -71,7 +71,7 @@ func TestWipedPartyRejoinsWithoutDelayingTraffic(t *testing.T) {
 	if status := wiped.core.GetStatus(); !status.Stale || status.CaughtUp {
 		t.Errorf("status after a wipe is %+v, expected stale and not caught up", status)
 	}
-	if latency := slices.Max(measureLatencies(t, s, 2*time.Second)); latency > timeoutFloor {
+	if latency := slices.Max(measureLatencies(t, s, 2*time.Second)); latency > 100*time.Millisecond {
 		t.Errorf("highest latency during recovery is %s, expected no timeout", latency)
 	}
 	if status := wiped.core.GetStatus(); status.Phase != PhaseRejoined || status.Stale || s.checker.counts.syncs == 0 {
@@ -144,7 +144,7 @@ func TestLateFirstStartIsNotStale(t *testing.T) {
 
 // Five peers lose their disks one after another, and each reports to the victim
 // while it is empty. At most two parties are faulty at any time. If these reports
-// added up, the victim would abstain only through view 2 and vote again above it.
+// added up, the victim would rejoin below its lost votes.
 func TestReportsFromDifferentTimesDoNotAddUp(t *testing.T) {
 	s := startCluster(t, 30*time.Millisecond)
 	measureLatencies(t, s, time.Second)
@@ -168,8 +168,8 @@ func TestReportsFromDifferentTimesDoNotAddUp(t *testing.T) {
 		waitForPhase(t, s, PhaseRejoined, h)
 		s.runFor(100 * time.Millisecond)
 	}
-	if reporterCount, status := victim.core.countReporters(), victim.core.GetStatus(); reporterCount != 5 || status.View != 1 || status.Phase != PhaseQuerying {
-		t.Fatalf("status is %+v after %d reports, expected to be querying in view 1 after 5", status, reporterCount)
+	if reporterCount, status := victim.core.countReporters(), victim.core.GetStatus(); reporterCount != 5 || status.Term != 0 || status.Phase != PhaseQuerying {
+		t.Fatalf("status is %+v after %d reports, expected to be querying in term 0 after 5", status, reporterCount)
 	}
 	s.intercept = nil
 	waitForPhase(t, s, PhaseRejoined, victim)
@@ -178,18 +178,47 @@ func TestReportsFromDifferentTimesDoNotAddUp(t *testing.T) {
 // Two peers lag and two hide their certificates, so all four reports are low.
 func TestFourReportsDoNotBoundEarlierVotes(t *testing.T) {
 	f := newFixture(t)
-	f.receiveMessage(1, makeCertificate(makeNullifySubject(4)))
-	f.advanceClock(time.Second)
-	f.expectVote(makeNullifySubject(5), true)
-	f.records, f.sent = nil, nil
-	f.startCore()
-	for range 100 {
-		f.receiveReports(f.core.recovery.challenge, protocol.NewPartySet(1, 2, 3, 4))
+	blocks := f.makeChain(1, 3*PipelineDepth, nil)
+	parent, lost := blocks[len(blocks)-2], blocks[len(blocks)-1]
+	f.finalizeBlocks(blocks[:len(blocks)-1]...)
+	f.receiveProposal(lost)
+	f.expectVote(makeSubject(Notarize, lost), true)
+	f.wipeCore(protocol.NewPartySet(1, 2, 3, 4))
+	f.finalizeBlocks(blocks[:len(blocks)-1]...)
+	other := f.makeBlock(lost.View, parent)
+	f.receiveProposal(other)
+	f.expectVote(makeSubject(Notarize, other), false)
+}
+
+func TestRejoinNeedsTwoPipelinesAboveReports(t *testing.T) {
+	f := newFixture(t)
+	f.wipeCore(protocol.NewPartySet(1, 2, 3, 4))
+	blocks := f.makeChain(1, 2*PipelineDepth+2, nil)
+	f.receiveMessage(1, makeCertificate(makeSubject(Notarize, blocks[0])))
+	for f.core.recovery.reportCount < rejoinReportCount {
+		f.receiveReports(f.core.recovery.challenge, f.core.others)
 		f.advanceClock(10 * time.Millisecond)
 	}
-	block := f.makeBlock(5, nil)
-	f.receiveMessage(1, makeCertificate(makeSubject(Notarize, block)))
-	f.expectVote(makeSubject(Finalize, block), false)
+	for _, block := range blocks {
+		f.expectPhase(PhaseAbstaining)
+		f.receiveProposal(block)
+		f.finalizeBlocks(block)
+	}
+	f.expectPhase(PhaseRejoined)
+	if votes := listSent[*Vote](f); len(votes) > 0 {
+		t.Errorf("the party voted %s while it abstained", formatSubject(votes[0].Subject))
+	}
+}
+
+// The party may have been the only one to enter the later term before its wipe.
+func TestRejoinInLaterTermNeedsWholePipeline(t *testing.T) {
+	f := newFixture(t)
+	f.wipeCore(f.core.others)
+	for _, block := range f.makeChain(4, PipelineDepth+1, nil) {
+		f.expectPhase(PhaseAbstaining)
+		f.finalizeBlocks(block)
+	}
+	f.expectPhase(PhaseRejoined)
 }
 
 func TestReportsForEarlierStartAreIgnored(t *testing.T) {
@@ -200,9 +229,7 @@ func TestReportsForEarlierStartAreIgnored(t *testing.T) {
 		f.receiveReports(earlierChallenge, f.core.others)
 		f.advanceClock(10 * time.Millisecond)
 	}
-	if phase := f.core.GetStatus().Phase; phase != PhaseQuerying {
-		t.Errorf("phase is %s, expected %s", phase, PhaseQuerying)
-	}
+	f.expectPhase(PhaseQuerying)
 }
 
 // No block store holds the notarized block, so only the vote logs can supply it.
@@ -239,8 +266,8 @@ func TestHostFarBehindDoesNotVote(t *testing.T) {
 	if blockCount := uint64(len(slow.core.chain.blocks)); blockCount > 9*s.limits.blockWindow {
 		t.Errorf("%d blocks are in memory, expected at most %d", blockCount, 9*s.limits.blockWindow)
 	}
-	if len(s.checker.parties[slow.id].votes) != voteCount || slow.core.GetStatus().CaughtUp || !s.hosts[0].core.GetStatus().SkippedLeaders.Contains(slow.id) {
-		t.Errorf("%s has status %+v, expected it to be skipped and not to vote", slow.id, slow.core.GetStatus())
+	if len(s.checker.parties[slow.id].votes) != voteCount || slow.core.GetStatus().CaughtUp || s.hosts[0].core.isAvailable(slow.id) {
+		t.Errorf("%s has status %+v, expected it to be unavailable and not to vote", slow.id, slow.core.GetStatus())
 	}
 	slow.isStoring = false
 	waitForPhase(t, s, PhaseRejoined, slow)
@@ -254,8 +281,8 @@ func TestMemoryAndVoteLogStayBounded(t *testing.T) {
 	}
 	measureLatencies(t, s, 20*time.Second)
 	h := s.hosts[0]
-	if len(h.chain) < 500 || len(h.disk.records) > 150 || len(h.core.rounds) > 3 || len(h.core.ownVotes) > 3 || len(h.core.chain.blocks) > 20 {
-		t.Errorf("at height %d there are %d records, %d rounds, %d voted views and %d blocks",
+	if len(h.chain) < 500 || len(h.disk.records) > 200 || len(h.core.rounds) > 3 || len(h.core.ownVotes) > 3 || len(h.core.chain.blocks) > 20 {
+		t.Errorf("at height %d there are %d records, %d rounds, %d own votes and %d blocks",
 			len(h.chain), len(h.disk.records), len(h.core.rounds), len(h.core.ownVotes), len(h.core.chain.blocks))
 	}
 }

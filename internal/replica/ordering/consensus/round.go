@@ -1,25 +1,24 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/purlane/custody/internal/protocol"
 )
 
-// viewWindow is the largest distance from the current view at which votes and
-// proposals are kept. Certificates are accepted at any distance.
-const viewWindow = 8
+// slotWindow is the largest distance from the highest certificate at which votes
+// and proposals are kept. It lets a party that was paused read its peers' queues
+// at different speeds. Certificates are accepted at any distance.
+const slotWindow = 256
 
-// round holds what is known about one view.
+// round holds what is known about one slot.
 type round struct {
-	tallies [voteKindCount]tally
+	notarize, finalize tally
 	// proposal is the leader's first one.
-	proposal   *heldBlock
-	proposedAt instant
-	// enteredAt is zero if this party has not been in the view.
-	enteredAt   instant
-	notarizedAt instant
+	proposal *heldBlock
 }
 
 // tally holds each party's first vote of one kind in one view. Signatures are
@@ -27,7 +26,6 @@ type round struct {
 type tally struct {
 	votes                       [protocol.PartyCount + 1]*Vote
 	received, verified, invalid protocol.PartySet
-	certificate                 *Certificate
 }
 
 func (c *Core) getRound(view uint64) *round {
@@ -39,38 +37,80 @@ func (c *Core) getRound(view uint64) *round {
 	return r
 }
 
-func (c *Core) findCertificate(kind VoteKind, view uint64) *Certificate {
-	if r := c.rounds[view]; r != nil {
-		return r.tallies[kind].certificate
+func (c *Core) isInWindow(view uint64) bool {
+	switch term := GetTerm(view); {
+	case view <= c.finalizedView || GetSlot(view) == 0:
+		return false
+	case c.rounds[view] != nil:
+		return true
+	case term == c.getTerm():
+		return view <= c.certifiedView+slotWindow && view+slotWindow >= c.certifiedView
+	default:
+		return c.isNextTerm(term) && GetSlot(view) <= c.limits.pipelineDepth
 	}
-	return nil
 }
 
-func (c *Core) isInWindow(view uint64) bool {
-	return view > c.finalizedView && view <= c.view+viewWindow && view+viewWindow >= c.view
+func (c *Core) isNextTerm(term uint64) bool {
+	return term > c.getTerm() && term <= c.getTerm()+maxTermStep
+}
+
+// findNotarization returns the index of view in c.notarizations, or the index at
+// which to insert it and false.
+func (c *Core) findNotarization(view uint64) (int, bool) {
+	return slices.BinarySearchFunc(c.notarizations, view, func(notarization *Certificate, view uint64) int {
+		return cmp.Compare(notarization.View, view)
+	})
+}
+
+// isCertifiedBlock reports whether the block is the last finalized one, or is
+// above it and notarized.
+func (c *Core) isCertifiedBlock(view uint64, digest protocol.Digest) bool {
+	if index, ok := c.findNotarization(view); ok {
+		return c.notarizations[index].Digest == digest
+	}
+	if c.finalization == nil {
+		return view == 0 && digest == protocol.Digest{}
+	}
+	return view == c.finalizedView && digest == c.finalization.Digest
+}
+
+// getTally returns the tally for votes on subject, or nil if they are not kept.
+func (c *Core) getTally(subject Subject) *tally {
+	switch {
+	case subject.Kind == Nullify:
+		if !c.isNextTerm(GetTerm(subject.View)) || !c.isCertifiedBlock(subject.ParentView, subject.Digest) {
+			return nil
+		}
+		if c.nullifyTallies[subject] == nil {
+			c.nullifyTallies[subject] = new(tally)
+		}
+		return c.nullifyTallies[subject]
+	case !c.isInWindow(subject.View):
+		return nil
+	case subject.Kind == Notarize:
+		return &c.getRound(subject.View).notarize
+	default:
+		return &c.getRound(subject.View).finalize
+	}
 }
 
 func (c *Core) handleVote(from protocol.PartyID, vote *Vote) {
-	if vote.Signer != from {
-		return
-	}
-	c.peers[from].recordVote(vote)
-	if c.isInWindow(vote.View) {
+	if vote.Signer == from {
+		c.peers[from].recordVote(vote)
 		c.countVote(vote)
 	}
 }
 
 // countVote adds vote to its tally and forms a certificate if possible.
 func (c *Core) countVote(vote *Vote) {
-	t := &c.getRound(vote.View).tallies[vote.Kind]
-	if t.certificate != nil || t.received.Contains(vote.Signer) {
+	t := c.getTally(vote.Subject)
+	if t == nil || t.received.Contains(vote.Signer) {
 		return
 	}
 	t.votes[vote.Signer], t.received = vote, t.received.With(vote.Signer)
 	if vote.Signer == c.self {
 		t.verified = t.verified.With(c.self)
 	}
-	c.changed = c.changed || vote.Kind == Nullify
 
 	var signers protocol.PartySet
 	for _, other := range t.votes {
@@ -78,8 +118,8 @@ func (c *Core) countVote(vote *Vote) {
 			signers = signers.With(other.Signer)
 		}
 	}
-	// The count grows by one vote at a time, so it is never above five here.
-	if signers.Count() < protocol.Quorum {
+	// The count grows by one vote at a time, so it is five when the certificate is new.
+	if signers.Count() != protocol.Quorum || !c.isNewCertificate(vote.Subject) {
 		return
 	}
 	certificate := &Certificate{Subject: vote.Subject, Signers: signers}
@@ -91,33 +131,58 @@ func (c *Core) countVote(vote *Vote) {
 		t.verified = t.verified.With(signer)
 		certificate.Signatures[i] = t.votes[signer].Signature
 	}
-	c.addCertificate(certificate, 0)
+	if vote.Kind == Finalize {
+		c.pushFinalization(certificate)
+	}
+	c.addCertificate(certificate)
+}
+
+// pushFinalization sends finalization and its block to the peers that have not
+// voted in its view. The leader may have left them out, and their cosignatures
+// may be needed. All other peers form the certificate from the same votes.
+func (c *Core) pushFinalization(finalization *Certificate) {
+	reachable, _ := c.classifyPeers()
+	r := c.rounds[finalization.View]
+	to := reachable &^ (r.notarize.received | r.finalize.received)
+	c.sendMessage(to, finalization)
+	if held := c.chain.blocks[finalization.Digest]; held != nil {
+		c.sendMessage(to, &BackfillBlock{Block: held.block})
+	}
 }
 
 // isNewCertificate reports whether a certificate on subject would add knowledge.
 func (c *Core) isNewCertificate(subject Subject) bool {
-	return subject.View > c.finalizedView && c.findCertificate(subject.Kind, subject.View) == nil
+	switch subject.Kind {
+	case Nullify:
+		return subject.View > c.certifiedView || subject.View == c.certifiedView && !slices.Contains(c.term.firstParents, subject.Digest)
+	case Notarize:
+		_, isKnown := c.findNotarization(subject.View)
+		return !isKnown && subject.View > c.finalizedView
+	default:
+		return subject.View > c.finalizedView
+	}
 }
 
 func (c *Core) handleCertificate(from protocol.PartyID, certificate *Certificate) {
 	if !c.isNewCertificate(certificate.Subject) {
 		return
 	}
+	t := c.getTally(certificate.Subject)
 	for _, vote := range certificate.ListVotes() {
-		if !c.isVerified(vote) && !c.verifyRelayedVote(from, vote) {
+		isVerified := t != nil && t.verified.Contains(vote.Signer) && *t.votes[vote.Signer] == vote
+		if !isVerified && !c.verifyRelayedVote(from, vote) {
 			return
 		}
 	}
-	c.addCertificate(certificate, protocol.NewPartySet(from))
+	if certificate.Kind == Finalize {
+		// The votes that did not reach this party may not have reached others either.
+		c.sendMessage(c.others.Without(from), certificate)
+	}
+	c.addCertificate(certificate)
 }
 
-func (c *Core) isVerified(vote Vote) bool {
-	r := c.rounds[vote.View]
-	return r != nil && r.tallies[vote.Kind].verified.Contains(vote.Signer) && *r.tallies[vote.Kind].votes[vote.Signer] == vote
-}
-
-// addCertificate applies a verified certificate. The holders need no copy.
-func (c *Core) addCertificate(certificate *Certificate, holders protocol.PartySet) {
+// addCertificate applies a verified certificate.
+func (c *Core) addCertificate(certificate *Certificate) {
 	if !c.isNewCertificate(certificate.Subject) {
 		return
 	}
@@ -126,27 +191,17 @@ func (c *Core) addCertificate(certificate *Certificate, holders protocol.PartySe
 			c.adoptLostVote(vote)
 		}
 	}
-	endsView := certificate.View >= c.view
-	if endsView || certificate.Kind != Finalize {
-		// Every later vote follows this record, so this party signs in a view only
-		// after a certificate for the previous view is durable.
-		c.persistMessage(certificate)
-	} else {
+	if certificate.Kind == Finalize && certificate.View <= c.certifiedView {
 		c.deferRecord(certificate)
+	} else {
+		// Every later vote follows this record, so the certificate that admits a vote
+		// is durable before the vote is sent.
+		c.persistMessage(certificate)
 	}
-	if endsView || certificate.Kind == Finalize {
-		c.sendMessage(c.others&^holders, certificate)
-	}
-	if certificate.View == c.view {
-		c.assessLeader(certificate.Kind)
-	}
-	if certificate.Kind == Finalize {
-		c.relaxTimeouts()
+	if GetTerm(certificate.View) > c.getTerm() {
+		c.sendMessage(c.others, certificate)
 	}
 	c.storeCertificate(certificate)
-	if endsView && certificate.Kind == Notarize && c.mayVote(certificate.View) {
-		c.castVote(Subject{Kind: Finalize, View: certificate.View, Digest: certificate.Digest})
-	}
 }
 
 // storeCertificate updates memory only, for a new or replayed certificate.
@@ -155,94 +210,45 @@ func (c *Core) storeCertificate(certificate *Certificate) {
 	for _, vote := range certificate.ListVotes() {
 		c.peers[vote.Signer].recordVote(&vote)
 	}
-	r := c.getRound(certificate.View)
-	r.tallies[certificate.Kind].certificate = certificate
-	if certificate.View >= c.view {
-		c.highest = certificate
-		c.enterView(certificate.View + 1)
-	}
 	switch certificate.Kind {
 	case Notarize:
-		r.notarizedAt = c.now
+		index, _ := c.findNotarization(certificate.View)
+		c.notarizations = slices.Insert(c.notarizations, index, certificate)
 	case Finalize:
-		if r.tallies[Nullify].certificate != nil {
-			panic(fmt.Sprintf("consensus: view %d is both nullified and finalized", certificate.View))
-		}
-		c.finalization, c.finalizedView, c.finalizedAt = certificate, certificate.View, c.now
-		maps.DeleteFunc(c.rounds, func(view uint64, _ *round) bool { return view <= c.finalizedView })
-		c.chain.addFinalization(certificate, c.limits.blockWindow)
+		c.storeFinalization(certificate)
 	}
-}
-
-func (c *Core) findOwnVote(kind VoteKind, view uint64) *Vote {
-	if votes := c.ownVotes[view]; votes != nil {
-		return votes[kind]
-	}
-	return nil
-}
-
-func (c *Core) storeOwnVote(vote *Vote) {
-	if c.ownVotes[vote.View] == nil {
-		c.ownVotes[vote.View] = new([voteKindCount]*Vote)
-	}
-	c.ownVotes[vote.View][vote.Kind] = vote
-}
-
-// castVote is the only place that signs. It does nothing if this party has cast
-// the same kind of vote in the view, or if that would make it vote both Nullify
-// and Finalize.
-func (c *Core) castVote(subject Subject) {
-	if c.findOwnVote(subject.Kind, subject.View) != nil ||
-		subject.Kind == Finalize && c.findOwnVote(Nullify, subject.View) != nil ||
-		subject.Kind == Nullify && c.findOwnVote(Finalize, subject.View) != nil {
-		return
-	}
-	vote := c.scheme.signVote(subject)
-	if subject.Kind == Notarize {
-		// The voters' logs may hold the only copies of a notarized block.
-		held := c.chain.blocks[subject.Digest]
-		held.voted = true
-		c.persistMessage(&BackfillBlock{Block: held.block})
-	}
-	c.storeOwnVote(vote)
-	c.persistMessage(vote)
-	c.sendOwnVote(c.others, vote)
-	if subject.View == c.view {
-		c.current.resendAt = c.scheduleAfter(c.getBaseTimeout())
-	}
-	c.countVote(vote)
-}
-
-// sendOwnVote sends a leader's Notarize vote as a Proposal, and others as they are.
-func (c *Core) sendOwnVote(to protocol.PartySet, vote *Vote) {
-	if held := c.chain.blocks[vote.Digest]; vote.Kind == Notarize && GetLeader(vote.View) == c.self && held != nil {
-		c.sendMessage(to, &Proposal{Signature: vote.Signature, Block: held.block})
-		return
-	}
-	c.sendMessage(to, vote)
-}
-
-// resendVotes repeats the stored votes that can still complete a certificate.
-// It signs nothing.
-func (c *Core) resendVotes(to protocol.PartySet) {
-	if vote := c.findOwnVote(Finalize, c.view-1); vote != nil && vote.View > c.finalizedView {
-		c.sendOwnVote(to, vote)
-	}
-	for kind := range VoteKind(voteKindCount) {
-		if vote := c.findOwnVote(kind, c.view); vote != nil {
-			c.sendOwnVote(to, vote)
+	if previousTerm := c.getTerm(); certificate.View > c.certifiedView {
+		c.highest, c.certifiedView = certificate, certificate.View
+		if c.getTerm() > previousTerm {
+			c.enterTerm()
 		}
 	}
+	if certificate.Kind == Nullify {
+		c.term.firstParents = append(c.term.firstParents, certificate.Digest)
+	}
+	if c.highest.coversView(c.finalizedView) {
+		panic(fmt.Sprintf("consensus: view %s is both nullified and finalized", FormatView(c.finalizedView)))
+	}
+}
+
+func (c *Core) storeFinalization(finalization *Certificate) {
+	view := finalization.View
+	c.adjustBackoff(view)
+	c.finalization, c.finalizedView, c.finalizedAt = finalization, view, c.now
+	c.notarizations = slices.DeleteFunc(c.notarizations, func(notarization *Certificate) bool { return notarization.View <= view })
+	maps.DeleteFunc(c.rounds, func(roundView uint64, _ *round) bool { return roundView <= view })
+	maps.DeleteFunc(c.nullifyTallies, func(subject Subject, _ *tally) bool { return subject.ParentView < view })
+	c.chain.addFinalization(finalization, c.limits.blockWindow)
 }
 
 // listHighestCertificates returns the highest finalization and, if it is a
-// different one, the certificate that admitted this party to its view.
+// different one, the highest certificate.
 func (c *Core) listHighestCertificates() []*Certificate {
 	var certificates []*Certificate
 	if c.finalization != nil {
 		certificates = append(certificates, c.finalization)
 	}
-	if c.highest != nil && c.highest.View > c.finalizedView {
+	if c.certifiedView > c.finalizedView {
 		certificates = append(certificates, c.highest)
 	}
 	return certificates

@@ -18,11 +18,18 @@ type adversary struct {
 	equivocationRate float64
 	// lieRate falsifies a recovery report.
 	lieRate float64
+	// suspicionRate asks for a random term.
+	suspicionRate float64
 	// forgeryRate corrupts a vote, a certificate or a backfilled block.
 	forgeryRate float64
 	// certificateRate completes a certificate as soon as honest votes allow it,
 	// and shows it to only some parties.
 	certificateRate float64
+
+	// variants maps the digest of a proposal to its altered block, which the parties
+	// in variantGroup received.
+	variants     map[protocol.Digest]protocol.Digest
+	variantGroup protocol.PartySet
 }
 
 func (s *simulation) drawParties() protocol.PartySet {
@@ -36,20 +43,41 @@ func (s *simulation) sendAsByzantine(h *simHost, message Outgoing) {
 		to &= drawElement(s, 0, s.drawParties())
 	}
 	switch messageType := data[1]; {
-	case messageType == typeProposal && s.drawBool(a.equivocationRate):
-		group := drawElement(s, to, to&s.drawParties())
-		s.proposeAlteredBlock(h, group, *mustParse(data).(*Proposal).Block)
-		to &^= group
+	case messageType == typeProposal && a.equivocationRate > 0:
+		to &^= s.proposeVariant(h, to, *mustParse(data).(*Proposal).Block)
 	case messageType == typeReport && s.drawBool(a.lieRate):
 		data = s.falsifyReport(mustParse(data).(*Report), message.To.Members()[0]).Marshal()
+	case messageType == typeProbe && s.drawBool(a.suspicionRate):
+		probe := mustParse(data).(*Probe)
+		probe.TargetTerm = GetTerm(probe.CertifiedView) + s.random.Uint64N(2*maxTermStep)
+		data = probe.Marshal()
 	case s.drawBool(a.forgeryRate):
 		data = s.forgeMessage(mustParse(data)).Marshal()
 	}
 	s.broadcastMessage(h, to, data)
 }
 
-func (s *simulation) proposeAlteredBlock(h *simHost, to protocol.PartySet, block protocol.Block) {
-	switch s.random.IntN(10) {
+// proposeVariant may send an altered block to some of the parties, and returns
+// those. It usually extends an altered parent, so that the pipeline forks.
+func (s *simulation) proposeVariant(h *simHost, to protocol.PartySet, block protocol.Block) protocol.PartySet {
+	a, original := &s.adversary, block.ComputeDigest()
+	if parent, ok := a.variants[block.Parent]; ok && s.drawBool(0.8) {
+		block.Parent = parent
+		a.variantGroup = drawElement(s, a.variantGroup, a.variantGroup, protocol.AllParties)
+	} else if s.drawBool(a.equivocationRate) {
+		s.alterBlock(&block)
+		a.variantGroup = drawElement(s, protocol.AllParties, s.drawParties())
+	} else {
+		return 0
+	}
+	a.variants[original] = s.checker.observeBlock(&block)
+	vote := signWithChecksum(h.id, Subject{Kind: Notarize, View: block.View, Digest: a.variants[original]})
+	s.broadcastMessage(h, to&a.variantGroup, (&Proposal{Signature: vote.Signature, Block: &block}).Marshal())
+	return a.variantGroup
+}
+
+func (s *simulation) alterBlock(block *protocol.Block) {
+	switch s.random.IntN(13) {
 	case 0, 1, 2, 3:
 		// Another recent parent, which may be uncertified or skip a finalized view.
 		digests := s.checker.digests
@@ -69,11 +97,11 @@ func (s *simulation) proposeAlteredBlock(h *simHost, to protocol.PartySet, block
 		if len(s.envelopes) > 0 {
 			block.Envelopes = []protocol.EnvelopeRef{makeEnvelopeRef(s.random.IntN(len(s.envelopes)))}
 		}
+	case 8:
+		block.Version = protocol.BlockVersion1
 	default:
 		block.TimestampMS++
 	}
-	vote := signWithChecksum(h.id, Subject{Kind: Notarize, View: block.View, Digest: s.checker.observeBlock(&block)})
-	s.broadcastMessage(h, to, (&Proposal{Signature: vote.Signature, Block: &block}).Marshal())
 }
 
 // falsifyReport hides certificates and votes, and replays or forges a vote of the recipient.
@@ -82,7 +110,7 @@ func (s *simulation) falsifyReport(report *Report, recipient protocol.PartyID) *
 	if votes := s.checker.parties[recipient].votes; len(votes) > 0 && s.drawBool(0.3) {
 		vote := signWithChecksum(recipient, drawElement(s, votes...))
 		if s.drawBool(0.3) {
-			vote.View += 100
+			vote.View += MakeView(9, 0)
 		}
 		report.Votes = []*Vote{vote}
 	}
@@ -97,12 +125,12 @@ func (s *simulation) forgeMessage(message Message) Message {
 		if message.Kind == Notarize {
 			message.Kind = Finalize
 		} else {
-			message.View += s.random.Uint64N(3) + 1
+			message.View += MakeView(s.random.Uint64N(3)+1, 0)
 		}
 	case *BackfillBlock:
 		message.Block.TimestampMS++
 	case *Probe:
-		message.Voting, message.Skipped = s.drawBool(0.5), s.drawParties()
+		message.Voting, message.Overdue = s.drawBool(0.5), s.drawBool(0.5)
 	}
 	return message
 }
@@ -114,10 +142,15 @@ func (s *simulation) exploitVotes(subject Subject, signers protocol.PartySet) {
 	if a.parties == 0 || !s.drawBool(a.certificateRate) {
 		return
 	}
-	certificate := &Certificate{Subject: subject, Signers: signers | a.parties}
-	for i, signer := range certificate.Signers.Members() {
-		certificate.Signatures[i] = signWithChecksum(signer, subject).Signature
-	}
+	certificate := makeChecksumCertificate(subject, signers|a.parties)
 	event := simEvent{host: drawElement(s, s.hosts...), from: a.parties.Members()[0], data: certificate.Marshal()}
 	s.queue.pushEvent(s.now+drawElement(s, 0, 0, s.drawDuration(time.Second)), event)
+}
+
+func makeChecksumCertificate(subject Subject, signers protocol.PartySet) *Certificate {
+	certificate := &Certificate{Subject: subject, Signers: signers}
+	for i, signer := range signers.Members() {
+		certificate.Signatures[i] = signWithChecksum(signer, subject).Signature
+	}
+	return certificate
 }

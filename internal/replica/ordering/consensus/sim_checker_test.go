@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
@@ -15,14 +17,18 @@ var errBeyondFaultBound = errors.New("a rolled-back party resumed beside two Byz
 
 // simCounts shows that schedules reach the states that they are meant to.
 type simCounts struct {
-	schedules, beyondBound, blocks, views, starts, rollbacks, staleStarts, rejoins, resumedVotes, doubleVotes, syncs uint64
+	schedules, beyondBound, blocks, terms, starts, rollbacks, staleStarts, rejoins, resumedVotes, doubleVotes, syncs uint64
+	// releasedVotes counts Finalize votes that an own Nullify vote had covered.
+	releasedVotes, upgrades uint64
 }
 
 func (c *simCounts) addCounts(other simCounts) {
 	c.schedules += other.schedules
 	c.beyondBound += other.beyondBound
 	c.blocks += other.blocks
-	c.views += other.views
+	c.terms += other.terms
+	c.releasedVotes += other.releasedVotes
+	c.upgrades += other.upgrades
 	c.starts += other.starts
 	c.rollbacks += other.rollbacks
 	c.staleStarts += other.staleStarts
@@ -34,16 +40,15 @@ func (c *simCounts) addCounts(other simCounts) {
 
 // partyHistory spans all incarnations and disks of one honest party.
 type partyHistory struct {
-	// votes lists what the party has sent, in order.
-	votes       []Subject
-	highestView uint64
-	// viewAtStart is highestView when the current incarnation started.
-	viewAtStart    uint64
-	everRolledBack bool
-	isStale        bool
-	// excusedThrough is the highest view in which the party signed after resuming
-	// from a rolled-back disk. It counted as faulty then, and may have voted twice.
-	excusedThrough uint64
+	// votes lists what the party has stored or sent, in order.
+	votes []Subject
+	// earlierVoteCount is the number of votes of earlier incarnations.
+	earlierVoteCount int
+	// isStale and hasRejoined describe the current incarnation.
+	isStale, hasRejoined bool
+	// faultyVotes were signed after resuming from a rolled-back disk. The party
+	// counted as faulty then, so they may contradict others.
+	faultyVotes []Subject
 }
 
 // checker asserts safety. Most of its properties are stricter than the absence
@@ -53,38 +58,44 @@ type checker struct {
 	rolledBack protocol.PartySet
 	parties    [protocol.PartyCount + 1]partyHistory
 	// signers holds the honest parties that have sent each vote.
-	signers  map[Subject]protocol.PartySet
-	subjects map[uint64][]Subject
+	signers map[Subject]protocol.PartySet
+	// highestView is the highest first view of an honest vote.
+	highestView uint64
 	// blocks and digests hold every proposed block.
 	blocks  map[protocol.Digest]*protocol.Block
 	digests []protocol.Digest
 	// certifiable holds the subjects for which the adversary can form a certificate.
-	certifiable []Subject
-	chain       []protocol.Digest
-	ordered     map[int]bool
-	counts      simCounts
+	certifiable   []Subject
+	isCertifiable map[Subject]bool
+	// historyLimit bounds the earlier votes that each vote is compared with. Only
+	// long directed tests lower it.
+	historyLimit int
+	chain        []protocol.Digest
+	ordered      map[int]bool
+	counts       simCounts
 }
 
 func newChecker() checker {
 	return checker{
-		signers:  make(map[Subject]protocol.PartySet),
-		subjects: make(map[uint64][]Subject),
-		blocks:   map[protocol.Digest]*protocol.Block{{}: {}},
-		digests:  []protocol.Digest{{}},
-		chain:    []protocol.Digest{{}},
-		ordered:  make(map[int]bool),
+		historyLimit:  math.MaxInt,
+		isCertifiable: make(map[Subject]bool),
+		signers:       make(map[Subject]protocol.PartySet),
+		blocks:        map[protocol.Digest]*protocol.Block{{}: {}},
+		digests:       []protocol.Digest{{}},
+		chain:         []protocol.Digest{{}},
+		ordered:       make(map[int]bool),
 	}
 }
 
 func (c *checker) observeStart(h *simHost) {
 	c.counts.starts++
 	party := &c.parties[h.id]
-	party.viewAtStart, party.isStale = party.highestView, false
+	party.earlierVoteCount, party.isStale, party.hasRejoined = len(party.votes), false, false
 }
 
 func (c *checker) observeRollback(id protocol.PartyID) {
 	c.counts.rollbacks++
-	c.rolledBack, c.parties[id].everRolledBack = c.rolledBack.With(id), true
+	c.rolledBack = c.rolledBack.With(id)
 }
 
 func (c *checker) observeRejoin(id protocol.PartyID) {
@@ -106,18 +117,23 @@ func (c *checker) observeSigning(h *simHost, subject Subject) {
 		panic(fmt.Sprintf("%s resumed although it is stale", h.id))
 	}
 	c.counts.resumedVotes++
-	c.parties[h.id].excusedThrough = max(c.parties[h.id].excusedThrough, subject.View)
+	c.parties[h.id].faultyVotes = append(c.parties[h.id].faultyVotes, subject)
 }
 
-// checkRecovery asserts the claim that recovery rests on: the abstention covers
-// every vote of every earlier incarnation.
+// checkRecovery asserts the claim that recovery rests on: when a party rejoins,
+// no vote of an earlier incarnation is live.
 func (c *checker) checkRecovery(h *simHost) {
 	r, party := &h.core.recovery, &c.parties[h.id]
 	if h.sim.adversary.parties.Contains(h.id) {
 		return
 	}
-	if r.reportCount >= rejoinReportCount && r.abstainThrough < party.viewAtStart {
-		panic(fmt.Sprintf("%s abstains through view %d, but voted in view %d", h.id, r.abstainThrough, party.viewAtStart))
+	if r.rejoined && !party.hasRejoined {
+		party.hasRejoined = true
+		for _, subject := range party.votes[:party.earlierVoteCount] {
+			if subject.getFirstView() > h.core.finalizedView {
+				panic(fmt.Sprintf("%s rejoins at view %s, but voted %s", h.id, FormatView(h.core.finalizedView), formatSubject(subject)))
+			}
+		}
 	}
 	if r.stale && !party.isStale {
 		party.isStale = true
@@ -136,28 +152,39 @@ func (c *checker) observeBlock(block *protocol.Block) protocol.Digest {
 	return digest
 }
 
-// observeMessage sees every message that leaves a host.
-func (c *checker) observeMessage(h *simHost, data []byte) {
-	if data[1] > typeCertificate && data[1] != typeReport {
+// observeRecord sees the records of a crashed host. A durable vote counts as cast
+// even if it was not sent, because it can leave the host inside a certificate.
+func (c *checker) observeRecord(h *simHost, record []byte) {
+	if record[0] != recordVersion || record[1] != recordMessage {
 		return
 	}
-	var certificates []*Certificate
+	if record[3] == typeBackfillBlock {
+		c.observeBlock(mustParse(record[2:]).(*BackfillBlock).Block)
+	} else {
+		c.observeMessage(h, record[2:])
+	}
+}
+
+// observeMessage sees every message that leaves a host.
+func (c *checker) observeMessage(h *simHost, data []byte) {
+	if data[1] > typeProposal {
+		return
+	}
 	switch message := mustParse(data).(type) {
 	case *Vote:
-		c.checkVote(h, message.Subject)
+		if message.Signer == h.id {
+			c.checkVote(h, message.Subject)
+		}
 	case *Proposal:
 		c.checkVote(h, Subject{Kind: Notarize, View: message.Block.View, Digest: c.observeBlock(message.Block)})
-	case *Certificate:
-		certificates = []*Certificate{message}
-	case *Report:
-		certificates = message.Certificates
 	}
-	// After a crash, a durable vote may first leave inside a certificate.
-	for _, certificate := range certificates {
-		if certificate.Signers.Contains(h.id) {
-			c.checkVote(h, certificate.Subject)
-		}
+}
+
+func formatSubject(subject Subject) string {
+	if subject.Kind == Nullify {
+		return fmt.Sprintf("nullify(%s, %s)", FormatView(subject.ParentView), FormatView(subject.View))
 	}
+	return fmt.Sprintf("%s(%s, %x)", subject.Kind, FormatView(subject.View), subject.Digest[:2])
 }
 
 func mustParse(data []byte) Message {
@@ -168,11 +195,13 @@ func mustParse(data []byte) Message {
 	return message
 }
 
+// isCovered restates Subject.coversView, so that a defect there cannot hide itself.
+func isCovered(final, nullify Subject) bool {
+	return final.Kind == Finalize && nullify.Kind == Nullify && final.View > nullify.ParentView && GetTerm(final.View) < GetTerm(nullify.View)
+}
+
 func areConflicting(a, b Subject) bool {
-	if a.Kind == b.Kind {
-		return a.Digest != b.Digest
-	}
-	return a.Kind != Notarize && b.Kind != Notarize
+	return isCovered(a, b) || isCovered(b, a) || a.Kind == b.Kind && a.Kind != Nullify && a.View == b.View && a.Digest != b.Digest
 }
 
 func (c *checker) checkVote(h *simHost, subject Subject) {
@@ -180,52 +209,65 @@ func (c *checker) checkVote(h *simHost, subject Subject) {
 	if s.adversary.parties.Contains(h.id) || c.signers[subject].Contains(h.id) {
 		return
 	}
-	s.logf("%s votes %s in view %d for %x", h.id, subject.Kind, subject.View, subject.Digest[:2])
-	if subject.View > 1 && !hasDurableCertificate(h.disk.records, subject.View-1) {
-		panic(fmt.Sprintf("%s votes in view %d without a durable certificate for view %d or later", h.id, subject.View, subject.View-1))
+	if s.trace {
+		s.logf("%s votes %s", h.id, formatSubject(subject))
 	}
-	for _, other := range c.subjects[subject.View] {
-		if !areConflicting(subject, other) || !c.signers[other].Contains(h.id) {
-			continue
+	if !hasDurableCertificate(h.disk.records, subject, s.limits.pipelineDepth) {
+		panic(fmt.Sprintf("%s votes %s without a durable certificate that admits it", h.id, formatSubject(subject)))
+	}
+	for _, other := range c.listRecent(party.votes) {
+		switch {
+		case !areConflicting(subject, other):
+		case slices.Contains(party.faultyVotes, subject):
+			c.counts.doubleVotes++
+		case slices.ContainsFunc(c.certifiable, func(final Subject) bool { return isCovered(final, other) }):
+			c.counts.releasedVotes++
+		default:
+			panic(fmt.Sprintf("%s votes %s after %s", h.id, formatSubject(subject), formatSubject(other)))
 		}
-		if subject.View > party.excusedThrough {
-			panic(fmt.Sprintf("%s votes %s after %s in view %d", h.id, subject.Kind, other.Kind, subject.View))
-		}
-		c.counts.doubleVotes++
 	}
-	if c.signers[subject] == 0 {
-		c.subjects[subject.View] = append(c.subjects[subject.View], subject)
-	}
-	signers := c.signers[subject].With(h.id)
-	c.signers[subject] = signers
-	party.votes, party.highestView = append(party.votes, subject), max(party.highestView, subject.View)
-	c.counts.views = max(c.counts.views, subject.View)
 	if subject.Kind == Notarize {
 		c.checkBlock(h, subject)
 	}
-	if (signers | s.adversary.parties).Count() == protocol.Quorum {
-		c.checkCertifiable(subject)
-		s.exploitVotes(subject, signers)
-	}
+	c.addVote(s, h.id, subject)
 	if s.onVote != nil {
 		s.onVote(h, subject)
 	}
 }
 
-func hasDurableCertificate(records [][]byte, minView uint64) bool {
-	for i := len(records) - 1; i >= 0; i-- {
-		if record := records[i]; record[1] == recordMessage && record[3] == typeCertificate && binary.BigEndian.Uint64(record[5:]) >= minView {
+func (c *checker) addVote(s *simulation, signer protocol.PartyID, subject Subject) {
+	signers := c.signers[subject].With(signer)
+	c.signers[subject], c.parties[signer].votes = signers, append(c.parties[signer].votes, subject)
+	c.highestView = max(c.highestView, subject.getFirstView())
+	c.counts.terms = GetTerm(c.highestView)
+	if (signers | s.adversary.parties).Count() == protocol.Quorum {
+		c.checkCertifiable(subject)
+		s.exploitVotes(subject, signers)
+	}
+}
+
+func hasDurableCertificate(records [][]byte, subject Subject, pipelineDepth uint64) bool {
+	minView := subject.View
+	switch subject.Kind {
+	case Notarize:
+		minView -= min(pipelineDepth, GetSlot(subject.View))
+	case Nullify:
+		minView = subject.ParentView
+	}
+	for _, record := range slices.Backward(records) {
+		if record[1] == recordMessage && record[3] == typeCertificate && binary.BigEndian.Uint64(record[5:]) >= minView {
 			return true
 		}
 	}
-	return false
+	return minView == 0
 }
 
 // checkBlock asserts that an honest party votes only for well-formed blocks.
 func (c *checker) checkBlock(h *simHost, subject Subject) {
 	block := c.blocks[subject.Digest]
 	parent := c.blocks[block.Parent]
-	if parent == nil || block.Height != parent.Height+1 || block.ParentView != parent.View || block.TimestampMS < parent.TimestampMS {
+	if parent == nil || block.Version != protocol.BlockVersion2 ||
+		block.Height != parent.Height+1 || block.ParentView != parent.View || block.TimestampMS < parent.TimestampMS {
 		panic(fmt.Sprintf("%s votes for %+v, which cannot follow %+v", h.id, block, parent))
 	}
 	if offset := time.UnixMilli(int64(block.TimestampMS)).Sub(h.getClock()); offset.Abs() > time.Minute {
@@ -236,9 +278,9 @@ func (c *checker) checkBlock(h *simHost, subject Subject) {
 // checkCertifiable asserts that no certificates could be combined into a fork,
 // whether or not anybody has assembled them.
 func (c *checker) checkCertifiable(subject Subject) {
-	for _, other := range c.certifiable {
-		if other.View == subject.View && areConflicting(subject, other) {
-			panic(fmt.Sprintf("view %d can be certified for both %s and %s", subject.View, subject.Kind, other.Kind))
+	for _, other := range c.listRecent(c.certifiable) {
+		if areConflicting(subject, other) {
+			panic(fmt.Sprintf("both %s and %s can be certified", formatSubject(subject), formatSubject(other)))
 		}
 		final, later := other, subject
 		if final.View > later.View {
@@ -249,10 +291,18 @@ func (c *checker) checkCertifiable(subject Subject) {
 		}
 		// By induction over notarized parents, it suffices that no block skips a final one.
 		if block := c.blocks[later.Digest]; block.ParentView < final.View || block.ParentView == final.View && block.Parent != final.Digest {
-			panic(fmt.Sprintf("notarized block of view %d does not extend the finalized block of view %d", later.View, final.View))
+			panic(fmt.Sprintf("notarized block of view %s does not extend the finalized block of view %s", FormatView(later.View), FormatView(final.View)))
 		}
 	}
-	c.certifiable = append(c.certifiable, subject)
+	if block := c.blocks[subject.Digest]; subject.Kind == Notarize && block.Height > 1 &&
+		!c.isCertifiable[Subject{Kind: Notarize, View: block.ParentView, Digest: block.Parent}] {
+		panic(fmt.Sprintf("%s can be certified, but its parent cannot", formatSubject(subject)))
+	}
+	c.certifiable, c.isCertifiable[subject] = append(c.certifiable, subject), true
+}
+
+func (c *checker) listRecent(subjects []Subject) []Subject {
+	return subjects[max(len(subjects)-c.historyLimit, 0):]
 }
 
 // checkDelivery asserts that all hosts are given one chain of certified blocks
@@ -278,7 +328,7 @@ func (c *checker) checkDelivery(h *simHost, finalized protocol.FinalizedBlock) {
 		}
 		return
 	}
-	h.sim.logf("%s is first to deliver height %d of view %d", h.id, block.Height, block.View)
+	h.sim.logf("%s is first to deliver height %d of view %s", h.id, block.Height, FormatView(block.View))
 	c.chain = append(c.chain, digest)
 	c.counts.blocks++
 	for _, ref := range block.Envelopes {

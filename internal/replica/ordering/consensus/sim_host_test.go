@@ -15,8 +15,9 @@ const junkEnvelope = 1<<32 - 1
 // simEnvelope is one unit of work. Its digest is its index.
 type simEnvelope struct {
 	submittedAt time.Duration
-	// readyAt is when each host holds it with five acknowledgements.
-	readyAt [maxSimHosts]time.Duration
+	// heldAt is when each host holds it durably, and readyAt when it also has five
+	// acknowledgements.
+	heldAt, readyAt [maxSimHosts]time.Duration
 	// finalizedAt is when each host last delivered it, or zero.
 	finalizedAt [maxSimHosts]time.Duration
 }
@@ -31,13 +32,14 @@ func getEnvelopeIndex(ref protocol.EnvelopeRef) int {
 	return int(binary.BigEndian.Uint32(ref.Digest[:]))
 }
 
-// submitEnvelope makes a new envelope ready at each host within spread.
+// submitEnvelope gives each host a new envelope within spread.
 func (s *simulation) submitEnvelope(spread time.Duration) int {
 	envelope := simEnvelope{submittedAt: s.now}
 	for _, h := range s.hosts {
 		delay := s.drawDuration(spread)
-		envelope.readyAt[h.index] = s.now + delay
+		envelope.heldAt[h.index], envelope.readyAt[h.index] = s.now+delay, s.now+delay+s.network.delay
 		s.scheduleAction(delay, h.wakeCore)
+		s.scheduleAction(delay+s.network.delay, h.wakeCore)
 	}
 	s.envelopes = append(s.envelopes, envelope)
 	return len(s.envelopes) - 1
@@ -71,10 +73,14 @@ type simHost struct {
 	firstOpen int
 
 	// writing is the Output whose records are not yet durable.
-	writing                     *Output
-	isStoring, isSyncing        bool
-	wakeAt                      time.Duration
-	censors, withholdsProposals bool
+	writing              *Output
+	isStoring, isSyncing bool
+	wakeAt               time.Duration
+	// backlog holds the events that arrive while isPaused.
+	backlog  []func()
+	isPaused bool
+
+	censors, withholdsProposals, withholdsCosignatures bool
 }
 
 func (s *simulation) addHost(id protocol.PartyID) *simHost {
@@ -92,8 +98,32 @@ func (h *simHost) scheduleAction(delay time.Duration, action func()) {
 	incarnation := h.incarnation
 	h.sim.scheduleAction(delay, func() {
 		if h.incarnation == incarnation {
-			action()
-			h.takeOutput()
+			h.runAction(action)
+		}
+	})
+}
+
+func (h *simHost) runAction(action func()) {
+	if h.isPaused {
+		h.backlog = append(h.backlog, action)
+	} else if h.core != nil {
+		action()
+		h.takeOutput()
+	}
+}
+
+// pauseFor stops the process for duration, as SIGSTOP does: nothing is lost.
+func (h *simHost) pauseFor(duration time.Duration) {
+	if h.core == nil || h.isPaused {
+		return
+	}
+	h.sim.logf("host %d (%s) pauses for %s", h.index, h.id, duration)
+	h.isPaused = true
+	h.sim.scheduleAction(duration, func() {
+		backlog := h.backlog
+		h.isPaused, h.backlog = false, nil
+		for _, action := range backlog {
+			h.runAction(action)
 		}
 	})
 }
@@ -144,14 +174,18 @@ func (h *simHost) simulateCrash() {
 		return
 	}
 	s := h.sim
-	s.logf("host %d (%s) crashes in view %d", h.index, h.id, h.core.view)
+	s.logf("host %d (%s) crashes at position %s", h.index, h.id, FormatView(h.core.certifiedView))
 	if w := h.writing; w != nil && !w.ReplaceRecords {
 		h.writeRecords(w.Records[:s.random.IntN(len(w.Records)+1)], false)
 	} else if w != nil && s.drawBool(0.5) {
 		h.writeRecords(w.Records, true)
 	}
+	for _, record := range h.disk.records {
+		s.checker.observeRecord(h, record)
+	}
 	h.disk.blocks = h.chain[:len(h.disk.blocks)+s.random.IntN(h.storableHeight-len(h.disk.blocks)+1)]
 	h.core, h.writing, h.isStoring, h.isSyncing = nil, nil, false, false
+	h.isPaused, h.backlog = false, nil
 	h.incarnation++
 	h.announceLinks(false)
 }
@@ -176,18 +210,10 @@ func (h *simHost) writeRecords(records [][]byte, replace bool) {
 }
 
 func (h *simHost) receiveMessage(from protocol.PartyID, data []byte) {
-	if h.core != nil {
-		h.core.Receive(h.getClock(), from, data)
-		h.takeOutput()
-	}
+	h.runAction(func() { h.core.Receive(h.getClock(), from, data) })
 }
 
-func (h *simHost) wakeCore() {
-	if h.core != nil {
-		h.core.Wake(h.getClock())
-		h.takeOutput()
-	}
-}
+func (h *simHost) wakeCore() { h.runAction(func() { h.core.Wake(h.getClock()) }) }
 
 func (h *simHost) takeOutput() {
 	s := h.sim
@@ -315,10 +341,10 @@ func (h *simHost) isOrdered(index int, blocks []*protocol.Block) bool {
 		slices.ContainsFunc(blocks, func(block *protocol.Block) bool { return slices.Contains(block.Envelopes, ref) })
 }
 
-func (h *simHost) listWork(blocks []*protocol.Block, readyBy time.Duration) []protocol.EnvelopeRef {
+func (h *simHost) listWork(blocks []*protocol.Block) []protocol.EnvelopeRef {
 	var refs []protocol.EnvelopeRef
 	for index := h.firstOpen; index < len(h.sim.envelopes); index++ {
-		if h.sim.envelopes[index].readyAt[h.index] <= readyBy && !h.isOrdered(index, blocks) {
+		if h.sim.envelopes[index].heldAt[h.index] <= h.sim.now && !h.isOrdered(index, blocks) {
 			refs = append(refs, makeEnvelopeRef(index))
 		}
 	}
@@ -326,14 +352,14 @@ func (h *simHost) listWork(blocks []*protocol.Block, readyBy time.Duration) []pr
 }
 
 func (h *simHost) HasWork(ancestors []*protocol.Block) bool {
-	return len(h.listWork(ancestors, h.sim.now)) > 0
+	return len(h.listWork(ancestors)) > 0
 }
 
 func (h *simHost) BuildPayload(ancestors []*protocol.Block, _ uint64) []protocol.EnvelopeRef {
 	if h.censors {
 		return nil
 	}
-	return h.listWork(ancestors, h.sim.now)
+	return h.listWork(ancestors)
 }
 
 func (h *simHost) CheckPayload(ancestors []*protocol.Block, block *protocol.Block) Verdict {
@@ -343,13 +369,19 @@ func (h *simHost) CheckPayload(ancestors []*protocol.Block, block *protocol.Bloc
 		if index == junkEnvelope || h.isOrdered(index, ancestors) {
 			return Invalid
 		}
-		if h.sim.envelopes[index].readyAt[h.index] > h.sim.now {
+		if h.sim.envelopes[index].heldAt[h.index] > h.sim.now {
 			verdict = Pending
 		}
 	}
 	return verdict
 }
 
-func (h *simHost) FindOmitted(ancestors []*protocol.Block, block *protocol.Block, readyBefore time.Time) bool {
-	return len(h.listWork(append(ancestors, block), readyBefore.Sub(simEpoch)-h.clockOffset)) > 0
+func (h *simHost) GetWaitingSince() (time.Time, bool) {
+	since := never
+	for index := h.firstOpen; index < len(h.sim.envelopes); index++ {
+		if envelope := &h.sim.envelopes[index]; envelope.finalizedAt[h.index] == 0 {
+			since = min(since, envelope.readyAt[h.index])
+		}
+	}
+	return simEpoch.Add(since + h.clockOffset), since <= h.sim.now
 }

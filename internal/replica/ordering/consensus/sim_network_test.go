@@ -28,7 +28,7 @@ func signWithChecksum(signer protocol.PartyID, subject Subject) *Vote {
 }
 
 func computeChecksum(vote *Vote) uint64 {
-	return (vote.View<<8|uint64(vote.Kind)<<4|uint64(vote.Signer))*0x9e3779b97f4a7c15 ^ binary.BigEndian.Uint64(vote.Digest[:])
+	return (vote.View<<8|uint64(vote.Kind)<<4|uint64(vote.Signer))*0x9e3779b97f4a7c15 ^ vote.ParentView ^ binary.BigEndian.Uint64(vote.Digest[:])
 }
 
 func (s checksumScheme) signVote(subject Subject) *Vote {
@@ -109,26 +109,36 @@ type networkConditions struct {
 	lateRate float64
 	// blocked[i][j] drops messages from host i to host j.
 	blocked [maxSimHosts][maxSimHosts]bool
+	// extraDelays[i] is added to the delay of each link of host i.
+	extraDelays [maxSimHosts]time.Duration
+	// isOrdered makes each link a TCP stream, on which retransmitRate is the share
+	// of messages that arrive 1.5 round trips late, or one in ten 200 ms late.
+	isOrdered      bool
+	retransmitRate float64
 }
 
 // simulation runs production Cores in virtual time. All of its behaviour
 // follows from the seed. It reports a violated property by panicking.
 type simulation struct {
-	random     *rand.Rand
-	now        time.Duration
-	queue      eventQueue
-	limits     limits
-	hosts      []*simHost
-	network    networkConditions
-	diskDelay  time.Duration
-	storeDelay time.Duration
+	random  *rand.Rand
+	now     time.Duration
+	queue   eventQueue
+	limits  limits
+	hosts   []*simHost
+	network networkConditions
+	// lastArrivals[i][j] is when the last message from host i reaches host j.
+	lastArrivals [maxSimHosts][maxSimHosts]time.Duration
+	// An fsync of the vote log takes minDiskDelay plus up to diskDelay.
+	minDiskDelay time.Duration
+	diskDelay    time.Duration
+	storeDelay   time.Duration
 
 	checker   checker
 	adversary adversary
 	envelopes []simEnvelope
 	// intercept, if set, returns false to drop a message.
 	intercept func(from, to *simHost, data []byte) bool
-	// onVote, if set, is called after a host has sent a vote for the first time.
+	// onVote, if set, is called after a host has stored or sent a vote for the first time.
 	onVote func(*simHost, Subject)
 	trace  bool
 }
@@ -183,7 +193,24 @@ func (s *simulation) transmitMessage(from, to *simHost, data []byte) {
 			return
 		}
 	}
-	s.queue.pushEvent(s.now+n.delay+s.drawDuration(n.jitter), event)
+	s.queue.pushEvent(s.drawArrival(from, to), event)
+}
+
+func (s *simulation) drawArrival(from, to *simHost) time.Duration {
+	n := &s.network
+	delay := n.delay + n.extraDelays[from.index] + n.extraDelays[to.index]
+	arrival := s.now + delay + s.drawDuration(n.jitter)
+	if !n.isOrdered {
+		return arrival
+	}
+	if s.drawBool(n.retransmitRate) {
+		if arrival += 3 * delay; s.drawBool(0.1) {
+			arrival += 200 * time.Millisecond
+		}
+	}
+	last := &s.lastArrivals[from.index][to.index]
+	*last = max(arrival, *last+time.Microsecond)
+	return *last
 }
 
 // runUntil processes events until isDone, which it polls every 20 virtual

@@ -38,7 +38,9 @@ func newSchedule(seed uint64) *schedule {
 	s := &schedule{simulation: newSimulation(seed), faultBound: protocol.MaxFaulty}
 	s.trace = *traceSchedule
 	s.limits = limits{
-		probeInterval:   400 * time.Millisecond,
+		pipelineDepth:   drawElement[uint64](s.simulation, 1, 2, 2, 3, 5),
+		blockInterval:   s.drawMilliseconds(10, 40, 80),
+		probeInterval:   200 * time.Millisecond,
 		compactionBytes: drawElement(s.simulation, 0, 3000, 1<<20),
 		blockWindow:     drawElement[uint64](s.simulation, 2, 6, 256),
 	}
@@ -46,6 +48,9 @@ func newSchedule(seed uint64) *schedule {
 	s.diskDelay, s.storeDelay = s.drawMilliseconds(1, 5, 40), s.drawMilliseconds(2, 30, 300)
 	s.network = networkConditions{delay: s.baseDelay, jitter: s.baseDelay / 2}
 	s.corruptParties(drawElement(s.simulation, 0, 0, 1, 1, 1, 2, 2))
+	if s.drawBool(0.2) {
+		s.writeVersion1History()
+	}
 	maxSkew := s.drawMilliseconds(5, 5, 4000)
 	for _, h := range s.hosts {
 		h.clockOffset = s.drawDuration(maxSkew)
@@ -65,12 +70,15 @@ func (s *schedule) drawHost() *simHost { return drawElement(s.simulation, s.host
 func (s *schedule) corruptParties(count int) {
 	s.adversary = adversary{
 		dropRate:         s.drawRate(0, 0.3, 1),
-		equivocationRate: s.drawRate(0, 0.5, 1),
+		equivocationRate: s.drawRate(0, 0.2, 1),
+		suspicionRate:    s.drawRate(0, 0.5, 1),
+		variants:         make(map[protocol.Digest]protocol.Digest),
 		lieRate:          s.drawRate(0.5, 1),
 		forgeryRate:      s.drawRate(0, 0, 0.2),
 		certificateRate:  s.drawRate(0, 0.5, 1),
 	}
-	for _, index := range s.random.Perm(protocol.PartyCount)[:count] {
+	// The first parties lead the first terms.
+	for _, index := range s.random.Perm(drawElement(s.simulation, 3, protocol.PartyCount))[:count] {
 		h := s.hosts[index]
 		s.adversary.parties = s.adversary.parties.With(h.id)
 		h.censors = s.drawBool(0.2)
@@ -134,7 +142,7 @@ func (s *schedule) rollBackAfterVote() {
 		h.takeBackup()
 	}
 	s.onVote = func(h *simHost, subject Subject) {
-		if subject.View < s.checker.counts.views || s.drawBool(0.6) {
+		if subject.Kind != Nullify && subject.View < s.checker.highestView || s.drawBool(0.6) {
 			return
 		}
 		s.onVote = nil
@@ -150,7 +158,7 @@ func (s *schedule) rollBackAfterVote() {
 }
 
 func (s *schedule) injectFault() {
-	switch h := s.drawHost(); s.random.IntN(16) {
+	switch h := s.drawHost(); s.random.IntN(19) {
 	case 0, 1, 2, 3, 4:
 		s.changeNetwork()
 	case 5, 6:
@@ -169,6 +177,13 @@ func (s *schedule) injectFault() {
 	case 10:
 		for _, h := range s.hosts {
 			h.takeBackup()
+		}
+	case 13, 14:
+		h.pauseFor(s.drawDuration(time.Second))
+		s.drawHost().pauseFor(s.drawDuration(time.Second))
+	case 15:
+		if leader := GetLeader(s.checker.highestView); leader != 0 {
+			s.hosts[leader-1].pauseFor(s.drawDuration(time.Second))
 		}
 	case 11, 12:
 		s.rollBack(h)
@@ -214,9 +229,9 @@ func (s *schedule) runSchedule() {
 	s.runFor(s.drawDuration(time.Second))
 	faultGap := s.drawMilliseconds(60, 300, 600)
 	for range 2 + s.random.IntN(9) {
-		for range 2 {
+		for range 3 {
 			s.submitEnvelope(s.drawMilliseconds(10, 10, 200))
-			s.runFor(s.drawDuration(faultGap / 2))
+			s.runFor(s.drawDuration(faultGap / 3))
 		}
 		s.injectFault()
 	}
@@ -231,7 +246,7 @@ func (s *schedule) runSchedule() {
 		for _, h := range honest {
 			// A Byzantine party can withhold the fifth report, but only while it votes in h's stead.
 			isReplaced := s.adversary.parties != 0 && h.core.recovery.reportCount < rejoinReportCount
-			if s.envelopes[envelope].finalizedAt[h.index] == 0 || !h.core.GetStatus().CaughtUp || !h.core.mayVote(h.core.view) && !isReplaced {
+			if s.envelopes[envelope].finalizedAt[h.index] == 0 || !h.core.GetStatus().CaughtUp || !h.core.mayVote() && !isReplaced {
 				return false
 			}
 		}

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	voteContext = "custody/vote/v1"
-	subjectSize = 1 + 8 + 32
+	voteContext    = "custody/vote/v1"
+	maxSubjectSize = 1 + 8 + 32 + 8
 )
 
 // VoteKind is one of the three votes of Simplex.
@@ -34,17 +34,36 @@ func (k VoteKind) String() string {
 // Signature is an Ed25519 signature by a party's ReplicaKey.
 type Signature [ed25519.SignatureSize]byte
 
-// Subject is the statement that a vote signs.
+// Subject is the statement that a vote signs. A Notarize or Finalize vote is for
+// the block with Digest in View. A Nullify vote covers every view between the
+// block with Digest in ParentView and View, which is slot 0 of a later term.
 type Subject struct {
-	Kind VoteKind
-	View uint64
-	// Digest identifies the block. It is zero if Kind is Nullify.
+	Kind   VoteKind
+	View   uint64
 	Digest protocol.Digest
+	// ParentView is zero, and is not encoded, unless Kind is Nullify.
+	ParentView uint64
 }
 
 func (s Subject) appendTo(data []byte) []byte {
-	data = binary.BigEndian.AppendUint64(append(data, byte(s.Kind)), s.View)
-	return append(data, s.Digest[:]...)
+	data = append(binary.BigEndian.AppendUint64(append(data, byte(s.Kind)), s.View), s.Digest[:]...)
+	if s.Kind == Nullify {
+		data = binary.BigEndian.AppendUint64(data, s.ParentView)
+	}
+	return data
+}
+
+// coversView reports whether s nullifies view.
+func (s Subject) coversView(view uint64) bool {
+	return s.Kind == Nullify && s.ParentView < view && view < s.View
+}
+
+// getFirstView returns the lowest view that s is about.
+func (s Subject) getFirstView() uint64 {
+	if s.Kind == Nullify {
+		return s.ParentView + 1
+	}
+	return s.View
 }
 
 // Vote is one party's signature on a Subject.
@@ -75,18 +94,13 @@ func (c *Certificate) ListVotes() (votes [protocol.Quorum]Vote) {
 	return votes
 }
 
-// GetLeader returns the party that proposes in view. Party 1 leads view 1.
-func GetLeader(view uint64) protocol.PartyID {
-	return protocol.PartyID((view+protocol.PartyCount-1)%protocol.PartyCount + 1)
-}
-
 // SignVote returns signer's vote on subject in the given cluster.
 func SignVote(clusterID protocol.Digest, signer protocol.PartyID, key ed25519.PrivateKey, subject Subject) *Vote {
 	return &Vote{Subject: subject, Signer: signer, Signature: Signature(ed25519.Sign(key, buildVoteInput(clusterID, subject)))}
 }
 
 func buildVoteInput(clusterID protocol.Digest, subject Subject) []byte {
-	return protocol.BuildSigningInput(voteContext, clusterID, subject.appendTo(make([]byte, 0, subjectSize)))
+	return protocol.BuildSigningInput(voteContext, clusterID, subject.appendTo(make([]byte, 0, maxSubjectSize)))
 }
 
 // VerifyFinalization checks that certificate is a finalization of block.
@@ -98,7 +112,7 @@ func VerifyFinalization(genesis *protocol.Genesis, block *protocol.Block, certif
 	scheme := ed25519Scheme{genesis: genesis, clusterID: genesis.ClusterID()}
 	for _, vote := range finalization.ListVotes() {
 		if !scheme.verifyVote(vote) {
-			return fmt.Errorf("finalization of view %d has an invalid signature of %s", block.View, vote.Signer)
+			return fmt.Errorf("finalization of view %s has an invalid signature of %s", FormatView(block.View), vote.Signer)
 		}
 	}
 	return nil
@@ -112,7 +126,7 @@ func parseFinalization(block *protocol.Block, data []byte) (*Certificate, error)
 	}
 	certificate, ok := message.(*Certificate)
 	if !ok || certificate.Subject != (Subject{Kind: Finalize, View: block.View, Digest: block.ComputeDigest()}) {
-		return nil, fmt.Errorf("certificate is not a finalization of the block with height %d and view %d", block.Height, block.View)
+		return nil, fmt.Errorf("certificate is not a finalization of the block with height %d and view %s", block.Height, FormatView(block.View))
 	}
 	return certificate, nil
 }

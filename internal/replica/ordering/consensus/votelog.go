@@ -14,12 +14,15 @@ import (
 )
 
 // A record is version (1), type (1) and a body. The body of recordRecovery is
-// cluster ID (32), party (1), stale (1), evidence floor (8) and abstention (8);
-// that of recordForce is cluster ID and party; that of recordMessage is an
-// encoded Vote, Certificate or BackfillBlock. A vote log starts with
-// recordRecovery, and each of its prefixes is a valid state.
+// cluster ID (32), party (1), stale (1) and evidence floor (8); that of
+// recordForce is cluster ID and party; that of recordMessage is an encoded Vote,
+// Certificate or BackfillBlock. A vote log starts with recordRecovery, and each
+// of its prefixes is a valid state.
 const (
-	recordVersion = 1
+	// recordVersion1 differs in two ways: recordRecovery ends with a view (8) that
+	// is now unused, and a Nullify vote covers one view of term 0.
+	recordVersion1 = 1
+	recordVersion  = 2
 
 	recordRecovery = 1
 	recordForce    = 2
@@ -55,7 +58,7 @@ func startOwnedRecord(recordType byte, clusterID protocol.Digest, self protocol.
 
 func encodeRecovery(clusterID protocol.Digest, self protocol.PartyID, state durableRecovery) []byte {
 	record := appendBool(startOwnedRecord(recordRecovery, clusterID, self), state.stale)
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(record, state.evidenceFloor), state.abstainThrough)
+	return binary.BigEndian.AppendUint64(record, state.evidenceFloor)
 }
 
 func encodeMessageRecord(message Message) []byte {
@@ -93,12 +96,11 @@ func (c *Core) compactVoteLog() {
 	if c.finalization != nil {
 		c.persistMessage(c.finalization)
 	}
-	for _, view := range slices.Sorted(maps.Keys(c.rounds)) {
-		for kind := range VoteKind(voteKindCount) {
-			if certificate := c.findCertificate(kind, view); certificate != nil {
-				c.persistMessage(certificate)
-			}
-		}
+	for _, notarization := range c.notarizations {
+		c.persistMessage(notarization)
+	}
+	if c.highest != nil && c.highest.Kind == Nullify {
+		c.persistMessage(c.highest)
 	}
 	compareViews := func(a, b *heldBlock) int {
 		return cmp.Or(cmp.Compare(a.block.View, b.block.View), slices.Compare(a.digest[:], b.digest[:]))
@@ -108,12 +110,8 @@ func (c *Core) compactVoteLog() {
 			c.persistMessage(&BackfillBlock{Block: held.block})
 		}
 	}
-	for _, view := range slices.Sorted(maps.Keys(c.ownVotes)) {
-		for _, vote := range c.ownVotes[view] {
-			if vote != nil {
-				c.persistMessage(vote)
-			}
-		}
+	for _, vote := range c.ownVotes {
+		c.persistMessage(vote)
 	}
 	for _, id := range c.others.Members() {
 		for _, vote := range c.peers[id].listLatestVotes() {
@@ -135,18 +133,8 @@ func (c *Core) replayVoteLog(stored Stored) error {
 	if stored.VoteLogLost || len(stored.Records) == 0 || stored.Records[0][1] != recordRecovery {
 		c.recovery.stale, c.voteLog.mustReplace = true, true
 	}
-	for _, view := range slices.Sorted(maps.Keys(c.ownVotes)) {
-		if !c.isInWindow(view) {
-			continue
-		}
-		for _, vote := range c.ownVotes[view] {
-			if vote != nil {
-				c.countVote(vote)
-			}
-		}
-		if vote := c.findOwnVote(Notarize, view); vote != nil {
-			c.getRound(view).proposal = c.chain.blocks[vote.Digest]
-		}
+	for _, vote := range c.ownVotes {
+		c.countVote(vote)
 	}
 	return nil
 }
@@ -157,10 +145,14 @@ func (c *Core) replayRecord(record []byte) error {
 	if !input.ReadUint8(&version) || !input.ReadUint8(&recordType) {
 		return errors.New("record is truncated")
 	}
-	if version != recordVersion {
-		return fmt.Errorf("record has version %d, expected %d", version, recordVersion)
+	if version != recordVersion1 && version != recordVersion {
+		return fmt.Errorf("record has version %d, expected %d or %d", version, recordVersion1, recordVersion)
 	}
 	if recordType == recordMessage {
+		if version == recordVersion1 && isNullifyMessage(input) {
+			// It forbids a Finalize vote in term 0, and no party casts one any more.
+			return nil
+		}
 		return c.replayMessage(input)
 	}
 	var clusterID protocol.Digest
@@ -174,11 +166,15 @@ func (c *Core) replayRecord(record []byte) error {
 	r := &c.recovery
 	r.forced = recordType == recordForce
 	isValid := r.forced || recordType == recordRecovery &&
-		readBool(&input, &r.stale) && input.ReadUint64(&r.evidenceFloor) && input.ReadUint64(&r.abstainThrough)
+		readBool(&input, &r.stale) && input.ReadUint64(&r.evidenceFloor) && (version != recordVersion1 || input.Skip(8))
 	if !isValid || !input.Empty() {
 		return fmt.Errorf("record of type %d and %d bytes is malformed", recordType, len(record))
 	}
 	return nil
+}
+
+func isNullifyMessage(data []byte) bool {
+	return len(data) > messageHeaderSize && (data[1] == typeVote || data[1] == typeCertificate) && VoteKind(data[messageHeaderSize]) == Nullify
 }
 
 func (c *Core) replayMessage(data []byte) error {
@@ -189,7 +185,7 @@ func (c *Core) replayMessage(data []byte) error {
 	switch message := message.(type) {
 	case *Vote:
 		if message.Signer == c.self {
-			c.storeOwnVote(message)
+			c.ownVotes = append(c.ownVotes, message)
 		} else {
 			c.peers[message.Signer].recordVote(message)
 		}

@@ -2,19 +2,12 @@ package mempool
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/ordering/consensus"
 )
-
-// omissionGrace covers the time from an envelope being ready here to its being
-// ready at a leader that has to fetch it first.
-const omissionGrace = 2 * acknowledgedFetchDelay
-
-// acknowledgementGrace is how much later than a proposal the acknowledgements
-// that its leader counted may arrive here.
-const acknowledgementGrace = 100 * time.Millisecond
 
 func collectDigests(blocks []*protocol.Block) map[protocol.Digest]bool {
 	digests := make(map[protocol.Digest]bool)
@@ -77,8 +70,7 @@ func (p *Pool) CheckPayload(ancestors []*protocol.Block, block *protocol.Block) 
 	included := collectDigests(ancestors)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	isNew := p.proposal != block
-	p.replaceProposal(block)
+	p.trackProposal(block)
 	verdict := consensus.Valid
 	for _, ref := range block.Envelopes {
 		if _, isApplied := p.outcomes.byDigest[ref.Digest]; isApplied || included[ref.Digest] {
@@ -90,62 +82,43 @@ func (p *Pool) CheckPayload(ancestors []*protocol.Block, block *protocol.Block) 
 		if target.finalized {
 			return consensus.Invalid
 		}
-		// An honest leader has three honest acknowledgements, which were sent to all.
-		// Without them the view is nullified now, and not at its timeout.
-		if !p.isAccepted(target) && target.acknowledged.Count() < protocol.WeakQuorum && time.Since(p.proposedAt) >= acknowledgementGrace {
-			return consensus.Invalid
-		}
 		if target.segment == nil {
 			verdict = consensus.Pending
 		} else if envelope := target.prepared.Envelope; len(envelope.Bytes) != int(ref.Size) || !envelope.IsValidAt(block.TimestampMS) {
 			return consensus.Invalid
 		}
 	}
-	if isNew && verdict == consensus.Pending {
-		time.AfterFunc(acknowledgementGrace, p.config.Wake)
-	}
 	return verdict
 }
 
-// replaceProposal stops the fetches that only the previous proposal needed: a
-// faulty leader can name 1,024 envelopes that do not exist in each of its views.
-func (p *Pool) replaceProposal(block *protocol.Block) {
-	previous := p.proposal
-	if previous == block {
-		return
-	}
-	if p.proposal, p.proposedAt = block, time.Now(); previous == nil {
-		return
-	}
-	for _, ref := range previous.Envelopes {
-		if target := p.entries[ref.Digest]; target != nil {
-			target.proposed = false
-			if target.prepared == nil && !target.finalized && target.acknowledged == 0 {
-				p.removeEntry(target)
-			}
-		}
-	}
-}
-
-// FindOmitted implements consensus.Payloads. The leader may attribute envelopes
-// to other origins than this party does, so only a block that is below every
-// origin's limit in total is known to have room.
-func (p *Pool) FindOmitted(ancestors []*protocol.Block, block *protocol.Block, readyBefore time.Time) bool {
-	blockBytes := 0
-	for _, ref := range block.Envelopes {
-		blockBytes += int(ref.Size)
-	}
-	if len(block.Envelopes) == protocol.MaxBlockEnvelopes || blockBytes+protocol.MaxEnvelopeSize > protocol.MaxBlockBytesPerOrigin {
-		return false
-	}
-	included := collectDigests(ancestors)
-	for _, ref := range block.Envelopes {
-		included[ref.Digest] = true
-	}
+// GetWaitingSince implements consensus.Payloads.
+func (p *Pool) GetWaitingSince() (time.Time, bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for oldest := range p.listProposable(included, block.TimestampMS) {
-		return oldest.readyAt.Add(omissionGrace).Before(readyBefore)
+	for oldest := range p.listProposable(nil, uint64(time.Now().UnixMilli())) {
+		return oldest.readyAt, true
 	}
-	return false
+	return time.Time{}, false
+}
+
+// trackProposal stops the fetches that only the proposals which block replaces
+// needed: a faulty leader can name 1,024 envelopes that do not exist in each.
+func (p *Pool) trackProposal(block *protocol.Block) {
+	if slices.Contains(p.proposals, block) {
+		return
+	}
+	p.proposals = append(slices.DeleteFunc(p.proposals, func(previous *protocol.Block) bool {
+		if consensus.GetTerm(previous.View) == consensus.GetTerm(block.View) && previous.View != block.View && previous.View+consensus.PipelineDepth > block.View {
+			return false
+		}
+		for _, ref := range previous.Envelopes {
+			if target := p.entries[ref.Digest]; target != nil {
+				target.proposed = false
+				if target.prepared == nil && !target.finalized && target.acknowledged == 0 {
+					p.removeEntry(target)
+				}
+			}
+		}
+		return true
+	}), block)
 }

@@ -134,9 +134,8 @@ type Pool struct {
 	bytesByOrigin    [protocol.PartyCount + 1]int
 	placeholderCount [protocol.PartyCount + 1]int
 	unspooled        []*entry
-	ready            []*entry        // in the order of readyAt
-	proposal         *protocol.Block // the last argument of CheckPayload
-	proposedAt       time.Time
+	proposals        []*protocol.Block // the recent arguments of CheckPayload
+	ready            []*entry          // in the order of readyAt
 	chain            chain
 	outcomes         outcomeCache
 	sources          [protocol.PartyCount + 1]sourceState

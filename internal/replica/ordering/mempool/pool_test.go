@@ -176,36 +176,3 @@ func TestFloodFillsOnlyItsOwnQuota(t *testing.T) {
 		}
 	})
 }
-
-func TestFindOmitted(t *testing.T) {
-	runNetworkTest(t, honestParties, func(t *testing.T, network *testNetwork) {
-		pool, envelope := network.pools[1], newEnvelope(t, "a", 0)
-		network.deliverEnvelope(7, envelope, honestParties...)
-		if pool.FindOmitted(nil, newBlock(1), time.Now()) {
-			t.Error("an envelope that has just become ready counts as omitted")
-		}
-		time.Sleep(time.Second)
-		if !pool.FindOmitted(nil, newBlock(1), time.Now()) || pool.FindOmitted(nil, newBlock(1, envelope), time.Now()) {
-			t.Error("omission does not follow the block's content")
-		}
-	})
-}
-
-func TestProposalWithoutAcknowledgementsIsRejectedBeforeTheTimeout(t *testing.T) {
-	for acknowledgerCount, expected := range map[int]consensus.Verdict{2: consensus.Invalid, 3: consensus.Pending} {
-		runNetworkTest(t, honestParties[:1], func(t *testing.T, network *testNetwork) {
-			pool, withheld := network.pools[1], newEnvelope(t, "withheld", 0)
-			for _, party := range []protocol.PartyID{7, 6, 5}[:acknowledgerCount] {
-				if err := pool.HandleControl(party, &wire.Control{Acknowledged: withheld.Digest[:]}); err != nil {
-					t.Fatal(err)
-				}
-			}
-			block := newBlock(1, withheld)
-			first := pool.CheckPayload(nil, block)
-			time.Sleep(acknowledgementGrace)
-			if second := pool.CheckPayload(nil, block); first != consensus.Pending || second != expected {
-				t.Errorf("with %d acknowledgements the verdicts are %v and %v, expected %v and %v", acknowledgerCount, first, second, consensus.Pending, expected)
-			}
-		})
-	}
-}

@@ -1,0 +1,155 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+const (
+	// PipelineDepth is the number of slots above its highest certificate in which
+	// a party may propose or notarize. Recovery is safe only if no party, in any
+	// earlier run, has used a larger value.
+	PipelineDepth = 16
+
+	// heartbeatInterval separates the empty blocks that advance block time.
+	heartbeatInterval = time.Second
+)
+
+// advancePipeline casts the Finalize and Notarize votes of the current term.
+func (c *Core) advancePipeline() {
+	// A vote can complete a finalization, which shortens c.notarizations.
+	for _, notarization := range slices.Clone(c.notarizations) {
+		if GetTerm(notarization.View) == c.getTerm() && notarization.View > c.finalizedView {
+			c.castVote(Subject{Kind: Finalize, View: notarization.View, Digest: notarization.Digest})
+		}
+	}
+	view, digest, ok := c.findPipelineHead()
+	switch {
+	case !ok:
+	case GetLeader(view) == c.self:
+		c.proposeBlock(view+1, digest)
+	default:
+		c.notarizeProposals(view+1, digest)
+	}
+}
+
+// findPipelineHead follows this party's Notarize votes from its highest
+// certificate, and returns the last view and the digest that the next block must
+// extend. It returns false if those votes are for another branch.
+func (c *Core) findPipelineHead() (view uint64, digest protocol.Digest, ok bool) {
+	for view, digest = c.certifiedView, c.highest.Digest; ; view++ {
+		vote := c.findOwnVote(Notarize, view+1)
+		if vote == nil {
+			return view, digest, true
+		}
+		// In slot 1 the vote may rest on another nullification than c.highest.
+		if held := c.chain.blocks[vote.Digest]; held == nil || GetSlot(view) > 0 && held.block.Parent != digest {
+			return 0, protocol.Digest{}, false
+		}
+		digest = vote.Digest
+	}
+}
+
+func (c *Core) isInPipeline(view uint64) bool {
+	return GetTerm(view) == c.getTerm() && view <= c.certifiedView+c.limits.pipelineDepth
+}
+
+// getBlockInterval returns the average time between blocks under load. On a slow
+// network it grows, so that the pipeline does not fill within a round trip.
+func (c *Core) getBlockInterval() time.Duration {
+	return max(c.limits.blockInterval, 2*c.timing.roundTrip/PipelineDepth)
+}
+
+// proposeBlock proposes a child of parentDigest in view if one is due.
+func (c *Core) proposeBlock(view uint64, parentDigest protocol.Digest) {
+	if !c.isInPipeline(view) || !c.hasReached(c.term.nextBlockAt) {
+		return
+	}
+	parent, ancestors, ok := c.listAncestors(parentDigest)
+	if !ok {
+		return
+	}
+	isDue := GetSlot(view) == 1 || c.now < c.recovery.emptyBlocksUntil || c.payloads.HasWork(ancestors) ||
+		c.hasReached(max(c.finalizedAt, c.term.nextBlockAt)+heartbeatInterval)
+	if !isDue {
+		return
+	}
+	// A late block shortens the next interval, so that envelopes which arrive at
+	// the block rate, with jitter, do not wait.
+	c.term.nextBlockAt = max(c.term.nextBlockAt+c.getBlockInterval(), c.now+c.getBlockInterval()/2)
+	timestampMS := max(c.getClockMS(), parent.block.TimestampMS)
+	block := &protocol.Block{
+		Version:     protocol.BlockVersion2,
+		Height:      parent.block.Height + 1,
+		View:        view,
+		ParentView:  parent.block.View,
+		Parent:      parent.digest,
+		TimestampMS: timestampMS,
+		Envelopes:   c.payloads.BuildPayload(ancestors, timestampMS),
+	}
+	c.castVote(Subject{Kind: Notarize, View: view, Digest: c.chain.addBlock(block, block.ComputeDigest()).digest})
+	c.changed = true
+}
+
+func (c *Core) getClockMS() uint64 { return uint64(c.clock.UnixMilli()) }
+
+func (c *Core) handleProposal(from protocol.PartyID, proposal *Proposal) {
+	view := proposal.Block.View
+	if from != GetLeader(view) || !c.isInWindow(view) || c.getRound(view).proposal != nil {
+		return
+	}
+	held := c.chain.addBlock(proposal.Block, proposal.Block.ComputeDigest())
+	c.getRound(view).proposal, c.changed = held, true
+	subject := Subject{Kind: Notarize, View: view, Digest: held.digest}
+	c.handleVote(from, &Vote{Subject: subject, Signer: from, Signature: proposal.Signature})
+}
+
+// notarizeProposals votes for the valid proposals from view on, in slot order.
+// It checks those above a Pending one too, so that their fetches overlap.
+func (c *Core) notarizeProposals(view uint64, parentDigest protocol.Digest) {
+	for isParentVoted := true; c.isInPipeline(view); view++ {
+		r := c.rounds[view]
+		if r == nil || r.proposal == nil || !c.hasValidParent(r.proposal.block, parentDigest) {
+			return
+		}
+		parent, ancestors, ok := c.listAncestors(r.proposal.block.Parent)
+		if !ok {
+			return
+		}
+		verdict := c.checkProposal(r.proposal.block, parent.block, ancestors)
+		if verdict == Invalid {
+			c.term.hasInvalidProposal = true
+			return
+		}
+		if isParentVoted = isParentVoted && verdict == Valid; isParentVoted {
+			c.castVote(Subject{Kind: Notarize, View: view, Digest: r.proposal.digest})
+		}
+		parentDigest = r.proposal.digest
+	}
+}
+
+// hasValidParent reports whether block extends the block of the preceding slot,
+// which has precedingDigest, or in slot 1 the parent that a nullification names.
+func (c *Core) hasValidParent(block *protocol.Block, precedingDigest protocol.Digest) bool {
+	if GetSlot(block.View) == 1 {
+		return slices.Contains(c.term.firstParents, block.Parent)
+	}
+	return block.Parent == precedingDigest
+}
+
+func (c *Core) checkProposal(block, parent *protocol.Block, ancestors []*protocol.Block) Verdict {
+	if block.Version != protocol.BlockVersion2 || block.Height != parent.Height+1 || block.ParentView != parent.View ||
+		!isValidTime(block.TimestampMS, parent.TimestampMS, c.getClockMS()) {
+		return Invalid
+	}
+	return c.payloads.CheckPayload(ancestors, block)
+}
+
+// isValidTime applies only to proposals, never to certified blocks. A block may
+// always be as far ahead as its parent, because its leader has no other choice.
+func isValidTime(blockMS, parentMS, clockMS uint64) bool {
+	skewMS := uint64(protocol.MaxClockSkew.Milliseconds())
+	return blockMS >= parentMS && blockMS <= max(parentMS, clockMS+skewMS) && blockMS+skewMS >= clockMS
+}

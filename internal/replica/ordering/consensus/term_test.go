@@ -1,0 +1,202 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+func TestSuspectingPartyKeepsVoting(t *testing.T) {
+	f := newFixture(t)
+	f.advanceClock(2 * timeoutMargin)
+	f.expectTarget(2)
+	block := f.makeChain(1, 1, nil)[0]
+	f.receiveProposal(block)
+	f.receiveVotes(makeSubject(Notarize, block), 2, 3, 4)
+	f.receiveVotes(makeSubject(Finalize, block), 1, 2, 3, 4)
+	f.expectVote(makeNullifySubject(nil, 2), false)
+	f.expectVote(makeSubject(Finalize, block), true)
+	f.expectTarget(0)
+}
+
+func TestSuspicionIsEchoedAtThreeAndActedOnAtFive(t *testing.T) {
+	f := newFixture(t)
+	f.setTargets(3, 2, 3)
+	f.expectTarget(0)
+	f.setTargets(2, 4)
+	f.expectTarget(2)
+	f.expectVote(makeNullifySubject(nil, 2), false)
+	f.setTargets(2, 5)
+	f.expectVote(makeNullifySubject(nil, 2), true)
+	f.expectVote(makeNullifySubject(nil, 3), false)
+
+	block := f.makeChain(1, 1, nil)[0]
+	f.receiveProposal(block)
+	f.expectVote(makeSubject(Notarize, block), false)
+}
+
+func TestFinalizedBlocksDoNotRestartTimeoutOfWaitingEnvelope(t *testing.T) {
+	f := newFixture(t)
+	f.waitingSince = f.now
+	for _, block := range f.makeChain(1, 6, nil) {
+		f.expectTarget(0)
+		f.finalizeBlocks(block)
+		f.advanceClock(timeoutMargin / 6)
+	}
+	f.expectTarget(2)
+}
+
+func TestUnavailableSuccessorIsSkippedOnlyWhileUnavailable(t *testing.T) {
+	f := newFixture(t)
+	f.core.SetConnected(f.now, 1, false)
+	f.core.SetConnected(f.now, 2, false)
+	f.expectTarget(3)
+	f.core.SetConnected(f.now, 2, true)
+	f.expectTarget(2)
+	f.core.SetConnected(f.now, 1, true)
+	f.expectTarget(0)
+}
+
+func TestOwnPauseRestartsTimeoutOnce(t *testing.T) {
+	f := newFixture(t)
+	f.finalizeBlocks(f.makeChain(1, 1, nil)...)
+	f.waitingSince = f.now
+	f.core.Wake(f.now)
+	for _, expected := range []uint64{0, 2} {
+		f.now = f.now.Add(400 * time.Millisecond)
+		f.core.Wake(f.now)
+		f.expectTarget(expected)
+	}
+}
+
+func TestNullifyNeverCoversOwnFinalize(t *testing.T) {
+	f := newFixture(t)
+	blocks := f.makeChain(1, 2, nil)
+	for _, block := range blocks {
+		f.receiveMessage(1, makeCertificate(makeSubject(Notarize, block)))
+	}
+	f.restartCore()
+	f.setTargets(2, 2, 3, 4, 5)
+	f.expectVote(makeNullifySubject(nil, 2), false)
+	f.expectVote(makeNullifySubject(blocks[0], 2), false)
+	f.expectVote(makeNullifySubject(blocks[1], 2), true)
+}
+
+// A faulty leader reveals the higher notarization first, to keep the parties'
+// votes from agreeing.
+func TestNullifyIsCastForEveryNotarization(t *testing.T) {
+	f := newFixture(t)
+	f.setTargets(2, 2, 3, 4, 5)
+	for _, block := range slices.Backward(f.makeChain(1, 2, nil)) {
+		f.receiveMessage(1, makeCertificate(makeSubject(Notarize, block)))
+		f.expectVote(makeNullifySubject(block, 2), true)
+	}
+}
+
+func TestNullifyForbidsFinalizeUntilCoveredViewIsFinalized(t *testing.T) {
+	f := newFixture(t)
+	f.setTargets(3, 2, 3, 4, 5)
+	f.expectVote(makeNullifySubject(nil, 3), true)
+	f.setTargets(0, 2, 3, 4, 5)
+	f.restartCore()
+	f.expectTarget(3)
+
+	// The vote covers the skipped term too.
+	blocks := f.makeChain(2, 3, nil)
+	for _, block := range blocks {
+		f.receiveMessage(1, makeCertificate(makeSubject(Notarize, block)))
+		f.core.SetConnected(f.now, 1, true)
+		f.advanceClock(time.Second)
+		f.expectVote(makeSubject(Finalize, block), false)
+	}
+	f.finalizeBlocks(blocks[0])
+	f.expectVote(makeSubject(Finalize, blocks[2]), true)
+	f.expectTarget(0)
+}
+
+func TestFirstSlotNeedsNullificationForItsParent(t *testing.T) {
+	f := newFixture(t)
+	notarized := f.makeChain(1, 1, nil)[0]
+	f.receiveMessage(1, makeCertificate(makeNullifySubject(notarized, 2)))
+	block := f.makeChain(2, 1, nil)[0]
+	f.receiveProposal(block)
+	f.expectVote(makeSubject(Notarize, block), false)
+	f.receiveMessage(2, makeCertificate(makeNullifySubject(nil, 2)))
+	f.expectVote(makeSubject(Notarize, block), true)
+}
+
+func TestReplayedOwnVoteCountsExactlyOnce(t *testing.T) {
+	f := newFixture(t)
+	f.setTargets(2, 2, 3, 4, 5)
+	subject := makeNullifySubject(nil, 2)
+	f.expectVote(subject, true)
+	f.restartCore()
+	f.receiveMessage(1, signTestVote(fixtureParty, subject))
+	f.receiveMessage(fixtureParty, signTestVote(fixtureParty, subject))
+	f.receiveVotes(subject, 2, 3, 4, 4)
+	f.expectView(1, 1)
+	f.receiveVotes(subject, 5)
+	f.expectView(2, 1)
+}
+
+func TestRestartContinuesFromHighestViewNotLastRecord(t *testing.T) {
+	f := newFixture(t)
+	f.receiveMessage(1, makeCertificate(makeNullifySubject(nil, 5)))
+	f.receiveMessage(1, makeCertificate(makeSubject(Notarize, f.makeChain(2, 1, nil)[0])))
+	f.restartCore()
+	f.expectView(5, 1)
+}
+
+// The parent has no certificate of its own, and the next leader has never seen it.
+func TestNotarizedChildAloneLetsNextTermStart(t *testing.T) {
+	f := newFixture(t)
+	blocks := f.makeChain(1, 2, nil)
+	f.receiveMessage(2, makeCertificate(makeNullifySubject(blocks[1], uint64(fixtureParty))))
+	for _, block := range slices.Backward(blocks) {
+		f.receiveMessage(2, &BackfillBlock{Block: block})
+	}
+	if proposals := listSent[*Proposal](f); len(proposals) != 1 || proposals[0].Block.Parent != blocks[1].ComputeDigest() {
+		t.Fatalf("proposals are %+v, expected one child of the notarized block", proposals)
+	}
+}
+
+func TestVoterStaysWithinPipelineDepth(t *testing.T) {
+	f := newFixture(t)
+	blocks := f.makeChain(1, PipelineDepth+1, nil)
+	for i, block := range blocks {
+		f.receiveProposal(block)
+		f.expectVote(makeSubject(Notarize, block), i < PipelineDepth)
+	}
+	f.receiveVotes(makeSubject(Notarize, blocks[0]), 2, 3, 4)
+	f.expectVote(makeSubject(Notarize, blocks[PipelineDepth]), true)
+}
+
+func TestLeaderStaysWithinPipelineDepthAcrossRestart(t *testing.T) {
+	f := newFixture(t)
+	f.receiveMessage(1, makeCertificate(makeNullifySubject(nil, uint64(fixtureParty))))
+	f.advanceClock(50 * time.Millisecond)
+	if count := len(listSent[*Proposal](f)); count != 6 {
+		t.Errorf("50 ms gave %d proposals, expected 6", count)
+	}
+	f.restartCore()
+	f.advanceClock(time.Second)
+	if count := len(f.core.ownVotes); count != PipelineDepth {
+		t.Errorf("the leader has signed %d proposals, expected %d", count, PipelineDepth)
+	}
+}
+
+func TestFinalizationIsPushedToPartiesThatDidNotVote(t *testing.T) {
+	for expected, voters := range [][]protocol.PartyID{{2, 3, 4, 5, 6}, {2, 3, 4}} {
+		f := newFixture(t)
+		block := f.makeChain(1, 1, nil)[0]
+		f.receiveProposal(block)
+		f.sent = nil
+		f.receiveVotes(makeSubject(Notarize, block), voters...)
+		f.receiveVotes(makeSubject(Finalize, block), 1, 2, 3, 4)
+		if certificateCount, blockCount := len(listSent[*Certificate](f)), len(listSent[*BackfillBlock](f)); certificateCount != expected || blockCount != expected {
+			t.Errorf("with voters %v, %d certificates and %d blocks were sent, expected %d of each", voters, certificateCount, blockCount, expected)
+		}
+	}
+}

@@ -1,0 +1,121 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+const (
+	// timeoutMargin, plus two round trips, is the leader timeout. It absorbs the
+	// block interval, scheduling and fsyncs. A faulty leader can add nearly this
+	// margin and one round trip to every envelope without being replaced.
+	timeoutMargin = 60 * time.Millisecond
+	// maxMarginBackoff is the number of doublings of the margin after term changes
+	// whose leader was running. Two faulty leaders in a row then cost under 2 s at
+	// a round trip of 80 ms.
+	maxMarginBackoff = 3
+	// marginBackoffDecay is the time in which one doubling is undone.
+	marginBackoffDecay = 20 * time.Second
+	// maxStallBackoff is the number of doublings of the whole timeout while terms
+	// finalize nothing.
+	maxStallBackoff = 5
+)
+
+// timing is the state behind the leader timeout. It affects latency, never safety.
+type timing struct {
+	roundTrip time.Duration
+	// dueAt is the time since which this party expects a finalization. It may be
+	// in the future.
+	dueAt instant
+	// hasReadyEnvelope is true if an envelope waits for its finalization.
+	hasReadyEnvelope bool
+	// observingSince is when this party started to vote or came out of a pause.
+	// Earlier time counts against no peer.
+	observingSince instant
+
+	termsSinceFinalization int
+	// marginBackoffUntil is a leaky bucket of term changes whose leader was running.
+	marginBackoffUntil instant
+}
+
+// detectPause restarts the timeout if the host was not running at the deadline.
+// It does so once between finalizations, or a slow host would never time out.
+func (c *Core) detectPause() {
+	if c.now > c.deadline+timeoutMargin && c.timing.observingSince <= c.finalizedAt {
+		c.timing.observingSince = c.now
+	}
+}
+
+func (c *Core) updateDueTime() {
+	t := &c.timing
+	t.dueAt = c.finalizedAt + heartbeatInterval
+	if GetTerm(c.finalizedView) < c.getTerm() {
+		t.dueAt = min(t.dueAt, c.term.enteredAt)
+	}
+	var readyAt time.Time
+	if readyAt, t.hasReadyEnvelope = c.payloads.GetWaitingSince(); t.hasReadyEnvelope {
+		t.dueAt = min(t.dueAt, readyAt.Sub(c.start))
+	}
+	if c.mayVote() && !c.sentProbe.Voting {
+		t.observingSince = c.now
+	}
+	t.dueAt = max(t.dueAt, t.observingSince)
+}
+
+func (c *Core) computeTimeout(marginBackoffLimit int) time.Duration {
+	t := &c.timing
+	marginBackoff := min(int(max(t.marginBackoffUntil-c.now-1, 0)/marginBackoffDecay), marginBackoffLimit)
+	// Faulty leaders explain the first two terms without a finalization.
+	stallBackoff := min(max(t.termsSinceFinalization-protocol.MaxFaulty, 0), maxStallBackoff)
+	return (2*t.roundTrip + timeoutMargin<<marginBackoff) << stallBackoff
+}
+
+// getLeaderTimeout returns the time that a due finalization may take.
+func (c *Core) getLeaderTimeout() time.Duration { return c.computeTimeout(maxMarginBackoff) }
+
+// getSilenceTimeout returns the timeout for a leader that sends nothing at all.
+// It backs off less, because load delays a finalization more than a probe.
+func (c *Core) getSilenceTimeout() time.Duration { return c.computeTimeout(1) }
+
+// adjustBackoff is called for a finalization of view, before c.finalizedView
+// changes. If the replaced leader is running, its term may have ended only
+// because the timeout is too short for the present load.
+func (c *Core) adjustBackoff(view uint64) {
+	t := &c.timing
+	t.termsSinceFinalization = 0
+	if leader := GetLeader(c.finalizedView); GetTerm(view) > GetTerm(c.finalizedView) && leader != 0 && c.isAvailable(leader) {
+		t.marginBackoffUntil = min(max(t.marginBackoffUntil, c.now), c.now+maxMarginBackoff*marginBackoffDecay) + marginBackoffDecay
+	}
+}
+
+func (c *Core) isLeaderSuspected() bool {
+	leader := GetLeader(c.certifiedView)
+	if leader == 0 || c.term.hasInvalidProposal {
+		return true
+	}
+	if leader != c.self && (!c.isVoting(leader) || c.hasReached(c.getSilenceStart(leader)+c.getSilenceTimeout())) {
+		return true
+	}
+	return c.hasReached(max(c.timing.dueAt, c.term.enteredAt) + c.getLeaderTimeout())
+}
+
+// getSilenceStart returns the time since which peer has sent nothing although a
+// finalization is due.
+func (c *Core) getSilenceStart(peer protocol.PartyID) instant {
+	return max(c.timing.dueAt, c.peers[peer].heardAt)
+}
+
+// isSilent reports whether peer has missed the probes that a running party sends
+// while a finalization is overdue.
+func (c *Core) isSilent(peer protocol.PartyID) bool {
+	return c.now >= c.getSilenceStart(peer)+c.getSilenceTimeout()*3/4
+}
+
+// isAvailable reports whether party could lead now. It has no memory of faults.
+func (c *Core) isAvailable(party protocol.PartyID) bool {
+	if party == c.self {
+		return c.mayVote()
+	}
+	return c.isVoting(party) && !c.isSilent(party)
+}
