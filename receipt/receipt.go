@@ -104,41 +104,26 @@ func (v *Verifier) Verify(r *Receipt) error {
 	if _, err := v.VerifyEntry(r.Entry, r.Proof); err != nil {
 		return err
 	}
-	return r.verifySignature()
-}
-
-// VerifyBatch returns the result of Verify for each receipt.
-func (v *Verifier) VerifyBatch(receipts []*Receipt) []error {
-	errs := make([]error, len(receipts))
-	for i, r := range receipts {
-		errs[i] = v.Verify(r)
+	publicKey, err := r.checkEntry()
+	if err == nil && !ed25519.Verify(publicKey[:], r.Message, r.Signature) {
+		return errInvalidSignature
 	}
-	return errs
+	return err
 }
 
-// VerifySignatures is VerifyBatch without the proofs. It detects damage, but not
-// forgery, since only the proof authenticates the entry's public key.
-func VerifySignatures(receipts []*Receipt) []error {
-	errs := make([]error, len(receipts))
-	for i, r := range receipts {
-		errs[i] = r.verifySignature()
-	}
-	return errs
-}
+var errInvalidSignature = errors.New("signature is not valid for the message under the entry's public key")
 
-func (r *Receipt) verifySignature() error {
+// checkEntry returns the public key of r's entry, if that records r's request.
+func (r *Receipt) checkEntry() (publicKey [32]byte, err error) {
 	entry, err := ParseRequestEntry(r.Entry)
 	if err != nil {
-		return err
+		return publicKey, err
 	}
 	if err := entry.CheckRequest(r.RequestID, r.KeyID, r.Salt, r.Message); err != nil {
-		return err
-	}
-	if !ed25519.Verify(entry.PublicKey[:], r.Message, r.Signature) {
-		return errors.New("signature is not valid for the message under the entry's public key")
+		return publicKey, err
 	}
 	_, _, err = CheckMessage(r.Message, entry.RequestID, entry.KeyID)
-	return err
+	return entry.PublicKey, err
 }
 
 // VerifyPayout is Verify, and returns the payout that r authorizes, or

@@ -49,11 +49,11 @@ func isUnder(name string, roots []string) bool {
 func TestImportBoundaries(t *testing.T) {
 	common := []string{"receipt", "internal/protocol", "internal/crypto", "internal/tlog", "internal/network", "internal/platform"}
 	allowedByRoot := map[string][]string{
-		"receipt":           nil,
+		"receipt":           {"internal/crypto/curve"},
 		"internal/platform": nil,
-		"internal/protocol": {"receipt"},
+		"internal/protocol": {"receipt", "internal/crypto/curve"},
 		"internal/crypto":   {"receipt", "internal/protocol"},
-		"internal/network":  {"receipt", "internal/protocol", "internal/platform"},
+		"internal/network":  {"receipt", "internal/protocol", "internal/platform", "internal/crypto/curve"},
 
 		"internal/signer":      common,
 		"internal/coordinator": common,

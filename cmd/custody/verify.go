@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/purlane/custody/internal/verify/receiptfile"
@@ -20,6 +21,7 @@ type verifyCommand struct {
 }
 
 func (c *verifyCommand) Run(ctx context.Context) error {
+	defer runtime.KeepAlive(allocateBallast())
 	policy, err := receipt.LoadPolicy(c.Policy)
 	if err != nil {
 		return err

@@ -104,7 +104,7 @@ func TestVerifyWithTableMatchesStandardLibrary(t *testing.T) {
 			}
 			for _, candidate := range candidates {
 				expected := ed25519.Verify(point.Bytes(), message, candidate)
-				if VerifyWithTable(point.Bytes(), message, candidate) != expected {
+				if VerifyWithTable(point.Bytes(), message, candidate) != expected || verifyWithFrequentKey(point.Bytes(), message, candidate) != expected {
 					t.Fatalf("key %d, signature %x: expected %t", i, candidate, expected)
 				}
 				if expected {
@@ -150,4 +150,12 @@ func BenchmarkOperations(b *testing.B) {
 	publicKey, signature := ed25519.PublicKey(privateKey[32:]), ed25519.Sign(privateKey, nil)
 	measureOperation("verify/library", func([]*edwards25519.Scalar) { ed25519.Verify(publicKey, nil, signature) })
 	measureOperation("verify/table", func([]*edwards25519.Scalar) { VerifyWithTable(publicKey, nil, signature) })
+}
+
+// verifyWithFrequentKey makes VerifySignatures use a table for publicKey.
+func verifyWithFrequentKey(publicKey, message, signature []byte) bool {
+	for range tableUseCount {
+		countKeyUse([CompressedSize]byte(publicKey))
+	}
+	return VerifySignatures([]SignedMessage{{[CompressedSize]byte(publicKey), message, signature}})[0]
 }

@@ -118,7 +118,7 @@ func TestVerifyWithTableMatchesStandardLibraryOnNonCanonicalEncodings(t *testing
 			for _, response := range [][32]byte{{}, groupOrder} {
 				signature := slices.Concat(encodedR, response[:])
 				expected := ed25519.Verify(publicKey, nil, signature)
-				if VerifyWithTable(publicKey, nil, signature) != expected {
+				if VerifyWithTable(publicKey, nil, signature) != expected || verifyWithFrequentKey(publicKey, nil, signature) != expected {
 					t.Fatalf("key %x, signature %x: expected %t", publicKey, signature, expected)
 				}
 				if expected {
