@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/purlane/custody/internal/gateway/payout"
@@ -23,6 +24,7 @@ type signCommand struct {
 }
 
 func (c *signCommand) Run(ctx context.Context) error {
+	defer runtime.KeepAlive(allocateBallast())
 	readOptions := payout.ReadOptions{DecimalSeparator: payout.DecimalSeparator(c.DecimalSeparator), ExpectedCount: c.ExpectCount, ExpectedTotals: c.ExpectTotal}
 	if c.DryRun && c.Connection.Policy != "" {
 		var err error

@@ -70,6 +70,12 @@ type amountParser struct {
 }
 
 func (p *amountParser) parseAmount(text string, code receipt.Currency) (receipt.Amount, error) {
+	// A plain amount has a second reading only if it has exactly three decimals.
+	if _, fraction, _ := strings.Cut(text, "."); len(fraction) != 3 && p.separator != DecimalComma {
+		if amount, err := receipt.ParseAmount(text, code); err == nil && amount.MinorUnits > 0 {
+			return amount, nil
+		}
+	}
 	number, err := trimCurrency(strings.TrimPrefix(text, "+"), code.String())
 	if err != nil {
 		return receipt.Amount{}, err

@@ -36,8 +36,11 @@ func (r *batchRow) isAnswered() bool { return r.receipt != nil || r.refusal != n
 
 // batch is consecutive rows that go to the signer together.
 type batch struct {
-	// rows is final once done is closed.
 	rows []*batchRow
+	// lines and encodeErr are the result of receiptFile.encodeRows.
+	lines     []byte
+	encodeErr error
+	// done is closed once the other fields are final.
 	done chan struct{}
 }
 

@@ -30,7 +30,6 @@ const maxOrphans = 100_000
 type receiptFile struct {
 	path    string
 	pending *durable.PendingFile
-	writer  *bufio.Writer
 	rows    *spool
 
 	old      *os.File // nil if path does not exist
@@ -84,7 +83,6 @@ func openReceiptFile(path string, rows *spool) (_ *receiptFile, err error) {
 		return nil, fmt.Errorf("create output file: %w", err)
 	}
 	_ = f.pending.Chmod(mode) // It undoes the umask, and fails on FAT media, which have no permissions.
-	f.writer = bufio.NewWriterSize(f.pending, 1<<20)
 	if f.old, err = os.Open(path); err == nil {
 		err = f.indexOldReceipts()
 	}
@@ -158,18 +156,21 @@ func (f *receiptFile) checkOrphans() error {
 		"and a signed row must stay in that file with its request_id, since a changed ID pays it twice", slices.Min(slices.Collect(maps.Values(f.orphans))))
 }
 
-// checkLog returns an error unless the old receipts are of the log that signer
-// serves. Otherwise the receipts of a test cluster would pass for signed rows.
-func (f *receiptFile) checkLog(ctx context.Context, signer Signer) error {
+// checkLog returns an error unless the old receipts are of the log that the
+// gateway serves. Otherwise the receipts of a test cluster would pass for signed rows.
+func (f *receiptFile) checkLog(ctx context.Context, options *Options) error {
 	if f.firstOld == nil {
 		return nil
 	}
-	current, err := signer.GetReceipt(ctx, f.firstOld.RequestID)
+	current, err := options.Signer.GetReceipt(ctx, f.firstOld.RequestID)
 	switch problem := client.AsError(err); {
 	case err == nil && getOrigin(current) == getOrigin(f.firstOld):
 		return nil
 	case err != nil && problem.Code == client.CodeForbidden:
-		return nil // The ID is logged, and its key is now frozen.
+		if options.Verifier != nil {
+			return nil // The policy identifies the log.
+		}
+		return fmt.Errorf("set --policy to verify its receipts, since the lookup of request_id %q is %w", f.firstOld.RequestID, err)
 	case err != nil && problem.Code != client.CodeNotFound && problem.Code != client.CodeCancelled:
 		return fmt.Errorf("look up request_id %q of its first receipt: %w", f.firstOld.RequestID, err)
 	}
@@ -190,36 +191,32 @@ func (f *receiptFile) findOldLine(row *spooledRow) (lineRange, error) {
 
 // readOldLine is safe for concurrent use.
 func (f *receiptFile) readOldLine(old lineRange) ([]byte, error) {
-	line := make([]byte, old.length, old.length+1)
+	line := make([]byte, old.length)
 	_, err := f.old.ReadAt(line, old.offset)
 	return line, err
 }
 
-// writeRow appends the row's receipt or else its old line, if it has either.
-func (f *receiptFile) writeRow(row *batchRow) (err error) {
-	var line []byte
-	switch {
-	case row.receipt != nil && f.firstOld != nil && getOrigin(row.receipt) != getOrigin(f.firstOld):
-		return fmt.Errorf("refusing to replace %s: it holds receipts of the log %q, but the gateway serves %q", f.path, getOrigin(f.firstOld), getOrigin(row.receipt))
-	case row.receipt != nil:
-		line = row.receipt.AppendJSON(f.writer.AvailableBuffer())
-	case row.oldLine.length == 0:
-		return nil
-	default:
-		if line, err = f.readOldLine(row.oldLine); err != nil {
-			return err
+// encodeRows returns each row's receipt or else its old line, if it has either.
+// It is safe for concurrent use.
+func (f *receiptFile) encodeRows(rows []*batchRow) (lines []byte, err error) {
+	for i, row := range rows {
+		switch {
+		case row.receipt != nil && f.firstOld != nil && getOrigin(row.receipt) != getOrigin(f.firstOld):
+			return nil, fmt.Errorf("refusing to replace %s: it holds receipts of the log %q, but the gateway serves %q", f.path, getOrigin(f.firstOld), getOrigin(row.receipt))
+		case row.receipt != nil:
+			lines = append(row.receipt.AppendJSON(lines), '\n')
+		case row.oldLine.length > 0:
+			line, err := f.readOldLine(row.oldLine)
+			if err != nil {
+				return nil, err
+			}
+			lines = append(append(lines, line...), '\n')
+		}
+		if i == 0 {
+			lines = slices.Grow(lines, len(lines)*len(rows)*9/8)
 		}
 	}
-	_, err = f.writer.Write(append(line, '\n'))
-	return err
-}
-
-// commitFile makes the new file durable and renames it to the output path.
-func (f *receiptFile) commitFile() error {
-	if err := f.writer.Flush(); err != nil {
-		return err
-	}
-	return f.pending.Commit()
+	return lines, nil
 }
 
 // closeFiles discards the new file unless it was committed.

@@ -72,13 +72,13 @@ func SignFile(ctx context.Context, options Options) (*Summary, error) {
 		return nil, err
 	}
 	defer output.closeFiles()
-	if err := retryCall(ctx, options.RetryTimeout, func() error { return output.checkLog(ctx, options.Signer) }); err != nil {
+	if err := retryCall(ctx, options.RetryTimeout, func() error { return output.checkLog(ctx, &options) }); err != nil {
 		return nil, fmt.Errorf("this run sent no row, and %s is unchanged: %w", outputPath, err)
 	}
 
 	run := &signingRun{options: &options, output: output, rowCount: summary.RowCount, progress: rate.Sometimes{Interval: progressInterval}}
 	if err = run.signRows(ctx, rows); err == nil && run.result.SignedCount > 0 {
-		err = output.commitFile()
+		err = output.pending.Commit()
 	}
 	switch {
 	case err != nil:
@@ -115,6 +115,7 @@ func (r *signingRun) signRows(ctx context.Context, rows *spool) error {
 			if err := r.signBatch(ctx, callCtx, b); err != nil {
 				stop(err)
 			}
+			b.lines, b.encodeErr = r.output.encodeRows(b.rows)
 		}()
 	}
 	next, nextBytes := new(batch), 0
@@ -153,13 +154,16 @@ func (r *signingRun) signRows(ctx context.Context, rows *spool) error {
 
 func (r *signingRun) writeBatch(b *batch) error {
 	<-b.done
+	if b.encodeErr != nil {
+		return b.encodeErr
+	}
+	if _, err := r.output.pending.Write(b.lines); err != nil {
+		return err
+	}
 	for _, row := range b.rows {
 		r.result.countRow(row)
 		if row.refusal != nil {
 			r.result.Refusals.addError(&RowError{Line: row.line, Cause: fmt.Errorf("request_id %q with key_id %q: %w", row.RequestID, row.KeyID, row.refusal)})
-		}
-		if err := r.output.writeRow(row); err != nil {
-			return err
 		}
 	}
 	r.progress.Do(func() {

@@ -18,6 +18,9 @@ const rightToLeftOverride = '\u202e'
 // characters, surrounding white space, the form of line ends, and the Unicode
 // composition of accents.
 func normalizeText(text string) (string, error) {
+	if !strings.ContainsFunc(text, func(r rune) bool { return r < ' ' || r > '~' }) {
+		return strings.TrimSpace(text), nil
+	}
 	if strings.ContainsRune(text, utf8.RuneError) {
 		return "", fmt.Errorf("%.80q is not valid UTF-8 or contains U+FFFD; save the file as UTF-8", text)
 	}
