@@ -33,8 +33,10 @@ func (s *certificateStore) buildTLSConfig() *tls.Config {
 		return nil
 	}
 	return &tls.Config{
-		MinVersion:     tls.VersionTLS12,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.current.Load(), nil },
+		MinVersion: tls.VersionTLS12,
+		// Small initial records would split each receipt into three writes.
+		DynamicRecordSizingDisabled: true,
+		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.current.Load(), nil },
 	}
 }
 

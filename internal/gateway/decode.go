@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"io"
+	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -30,15 +31,31 @@ var (
 	strictBase64 = base64.StdEncoding.Strict()
 )
 
-// newDecoder leaves duplicate names and invalid UTF-8 to the checks of each
+// maxPooledInput bounds the buffer of a decoder that is used again.
+const maxPooledInput = 32 << 10
+
+// decoders keeps buffers that take a single request in one read. Each read of an
+// HTTP/2 body is a message to the connection's goroutine.
+var decoders = sync.Pool{New: func() any { return new(jsontext.Decoder) }}
+
+// acquireDecoder leaves duplicate names and invalid UTF-8 to the checks of each
 // request, so that they fail one request and not its whole batch.
-func newDecoder(body io.Reader) *jsontext.Decoder {
-	return jsontext.NewDecoder(body, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+func acquireDecoder(body io.Reader) *jsontext.Decoder {
+	decoder := decoders.Get().(*jsontext.Decoder)
+	decoder.Reset(body, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	return decoder
+}
+
+func releaseDecoder(decoder *jsontext.Decoder) {
+	if decoder.InputOffset()+int64(len(decoder.UnreadBuffer())) <= maxPooledInput {
+		decoders.Put(decoder)
+	}
 }
 
 // decodeRequest reads the body of POST /v1/sign or POST /v1/cancel.
 func decodeRequest(body io.Reader, fieldCount int) (client.Request, error) {
-	decoder := newDecoder(body)
+	decoder := acquireDecoder(body)
+	defer releaseDecoder(decoder)
 	request, problem, err := readRequest(decoder, fieldCount)
 	if err != nil {
 		return request, err
@@ -52,7 +69,8 @@ func decodeRequest(body io.Reader, fieldCount int) (client.Request, error) {
 // decodeBatch reads the body of POST /v1/sign-batch. It returns one result for
 // each element, and one request for each result without an error.
 func decodeBatch(body io.Reader) (requests []client.Request, results []client.Result, err error) {
-	decoder := newDecoder(body)
+	decoder := acquireDecoder(body)
+	defer releaseDecoder(decoder)
 	if err := expectToken(decoder, '{', "body must be a JSON object"); err != nil {
 		return nil, nil, err
 	}

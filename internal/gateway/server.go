@@ -105,6 +105,7 @@ func openListener(address string, hasTLS bool) (net.Listener, error) {
 
 func serveAPI(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, handler http.Handler, logger *slog.Logger) error {
 	connections := newConnectionTable(descriptors.GetConnectionLimit(maxConnections))
+	descriptors.GrowTable(connections.limit)
 	server := &http.Server{
 		Handler:           handler,
 		ConnContext:       connections.addConnection,

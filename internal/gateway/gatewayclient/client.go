@@ -28,6 +28,9 @@ const (
 	callTimeout = 60 * time.Second
 	// maxConnections is below the 28,232 ephemeral ports of a default Linux host.
 	maxConnections = 24000
+	// transportCount spreads calls over that many HTTP/2 connections. One goroutine at
+	// each end serves a connection, and it saturates at about 10,000 calls a second.
+	transportCount = 8
 	// maxResponseSize exceeds the answer to a 64 MiB batch of 15,000 requests.
 	maxResponseSize = 256 << 20
 	maxProblemSize  = 64 << 10
@@ -42,9 +45,12 @@ type Client struct {
 	baseURL       string
 	urlErr        error
 	authorization string
-	transport     *http.Transport
-	// callCount is at most transport.MaxConnsPerHost, so that a call is refused
-	// at once instead of waiting for a connection.
+	// transports take calls in turn.
+	transports [transportCount]*http.Transport
+	sentCount  atomic.Uint64
+	// callCount is at most callLimit, so that a call is refused at once instead of
+	// waiting for a connection.
+	callLimit int
 	callCount atomic.Int64
 }
 
@@ -54,17 +60,22 @@ func New(baseURL, token string) *Client { return NewWithTLS(baseURL, token, nil)
 
 // NewWithTLS is New with a TLS configuration.
 func NewWithTLS(baseURL, token string, tlsConfig *tls.Config) *Client {
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	limit := descriptors.GetConnectionLimit(maxConnections)
-	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost, transport.MaxIdleConns = limit, limit, limit
-	transport.DisableCompression = true
-	transport.TLSClientConfig = tlsConfig
-	return &Client{
+	c := &Client{
 		baseURL:       strings.TrimRight(baseURL, "/"),
 		urlErr:        CheckURL(baseURL),
 		authorization: "Bearer " + strings.TrimSpace(token),
-		transport:     transport,
+		callLimit:     descriptors.GetConnectionLimit(maxConnections),
 	}
+	go descriptors.GrowTable(c.callLimit)
+	for i := range c.transports {
+		transport := http.DefaultTransport.(*http.Transport).Clone()
+		limit := max(c.callLimit/transportCount, 1)
+		transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost, transport.MaxIdleConns = limit, limit, limit
+		transport.DisableCompression = true
+		transport.TLSClientConfig = tlsConfig.Clone()
+		c.transports[i] = transport
+	}
+	return c
 }
 
 // CheckURL returns an error unless a token can be sent to baseURL without
@@ -81,7 +92,11 @@ func CheckURL(baseURL string) error {
 }
 
 // Close closes the idle connections.
-func (c *Client) Close() { c.transport.CloseIdleConnections() }
+func (c *Client) Close() {
+	for _, transport := range c.transports {
+		transport.CloseIdleConnections()
+	}
+}
 
 // Sign calls POST /v1/sign.
 func (c *Client) Sign(ctx context.Context, request client.Request) (*receipt.Receipt, error) {
@@ -157,8 +172,8 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body []by
 		return client.Errorf(client.CodeInvalidRequest, "%w", c.urlErr)
 	}
 	defer c.callCount.Add(-1)
-	if limit := c.transport.MaxConnsPerHost; c.callCount.Add(1) > int64(limit) {
-		return client.Errorf(client.CodeOverloaded, "this client has %d calls in progress, one for each connection; this call sent nothing", limit)
+	if c.callCount.Add(1) > int64(c.callLimit) {
+		return client.Errorf(client.CodeOverloaded, "this client has %d calls in progress, one for each connection; this call sent nothing", c.callLimit)
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -170,7 +185,7 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body []by
 	if body != nil {
 		request.Header.Set("Content-Type", "application/json")
 	}
-	response, err := c.transport.RoundTrip(request)
+	response, err := c.transports[c.sentCount.Add(1)%transportCount].RoundTrip(request)
 	if err != nil {
 		return client.Errorf(client.CodeUnavailable, "%s %s: %w", method, request.URL.Redacted(), err)
 	}

@@ -53,7 +53,7 @@ func TestCallWithoutAFreeConnectionIsRefusedAtOnce(t *testing.T) {
 	defer server.Close()
 	defer close(released)
 	caller := New(server.URL, "token")
-	caller.transport.MaxConnsPerHost = 1
+	caller.callLimit = 1
 	go func() { _, _ = caller.Sign(t.Context(), client.Request{}) }()
 	<-entered
 	if _, err := caller.Sign(t.Context(), client.Request{}); err == nil || client.AsError(err).Code != client.CodeOverloaded {
