@@ -18,15 +18,6 @@ func (*cancelCommand) Help() string {
 		"Exit code 2: the payout is signed, and the line is its receipt. Exit code 1: nothing is decided."
 }
 
-// alreadySignedError keeps a script from reissuing a signed payout.
-type alreadySignedError struct{ requestID string }
-
-func (e alreadySignedError) Error() string {
-	return fmt.Sprintf("request_id %q is signed and cannot be cancelled; do not issue the payout again", e.requestID)
-}
-
-func (alreadySignedError) ExitCode() int { return 2 }
-
 func (c *cancelCommand) Run(ctx context.Context) error {
 	verifier, err := c.Connection.loadVerifier()
 	if err != nil {
@@ -52,7 +43,7 @@ func (c *cancelCommand) Run(ctx context.Context) error {
 		if _, err := fmt.Printf("%s\n", result.Receipt.AppendJSON(nil)); err != nil {
 			return err
 		}
-		return alreadySignedError{c.RequestID}
+		return negativeResult(fmt.Sprintf("request_id %q is signed and cannot be cancelled; do not issue the payout again", c.RequestID))
 	}
 	if _, err := fmt.Printf("%s\n", result.Cancellation.AppendJSON(nil)); err != nil {
 		return err

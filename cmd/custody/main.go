@@ -28,9 +28,10 @@ type commandLine struct {
 	Bench benchCommand `cmd:"" group:"local" help:"Send open-loop load to a test cluster, check every answer and report latency."`
 
 	// Commands of the group "payouts".
-	Verify verifyCommand `cmd:"" group:"payouts" help:"Verify a file of receipts, offline."`
-	Sign   signCommand   `cmd:"" group:"payouts" help:"Sign a payout file and write its receipts."`
-	Cancel cancelCommand `cmd:"" group:"payouts" help:"Make sure that a request ID is never signed, or get its receipt."`
+	Verify    verifyCommand    `cmd:"" group:"payouts" help:"Verify a file of receipts, offline."`
+	Sign      signCommand      `cmd:"" group:"payouts" help:"Sign a payout file and write its receipts."`
+	Cancel    cancelCommand    `cmd:"" group:"payouts" help:"Make sure that a request ID is never signed, or get its receipt."`
+	Reconcile reconcileCommand `cmd:"" group:"payouts" help:"Compare receipts with a day or a range of the log, and total them."`
 
 	// Commands of the group "log".
 	Audit    auditCommand    `cmd:"" group:"log" help:"Download the whole log and check it."`
@@ -67,6 +68,13 @@ type exitCoder interface {
 	error
 	ExitCode() int
 }
+
+// negativeResult is a definitive answer that a script must not take for success.
+type negativeResult string
+
+func (r negativeResult) Error() string { return string(r) }
+
+func (negativeResult) ExitCode() int { return 2 }
 
 func main() { os.Exit(runCommand(os.Args[1:])) }
 

@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -56,6 +57,14 @@ func testPayoutCommands(t *testing.T, manifest *devnet.Manifest) {
 	runCommand(1, "3 signed, 0 already signed, 1 refused, 0 unknown, 0 unsent", "sign --out receipts.jsonl --expect-count 3 --expect-total EUR=31.50 payouts.csv")
 	runCommand(1, "0 signed, 3 already signed, 1 refused", "sign --out receipts.jsonl payouts.csv")
 	runCommand(2, `"signature"`, "cancel --key key-2 f-1")
+	cluster.WaitUntil(t, "a published checkpoint covers the receipts", func() error {
+		result := cluster.NewCommand(t, "reconcile", "--policy", manifest.PolicyFile, "--key", "key-2", "--format", "csv", filepath.Join(directory, "receipts.jsonl")).Run(t)
+		if result.ExitCode != 0 || !strings.Contains(result.Stdout, "total,key-2,EUR,2,21.00") {
+			return fmt.Errorf("result of reconcile is %+v", result)
+		}
+		return nil
+	})
+	runCommand(2, `request_id "f-2"`, "reconcile --key key-2 cancellation.json")
 
 	if output := runCommand(0, `"account":"GB82WEST12345698765432"`, "verify --bank BANKGB2L receipts.jsonl"); strings.Count(output, "\n") != 2 {
 		t.Fatalf("output is %q, expected 2 distinct payouts", output)

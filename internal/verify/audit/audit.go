@@ -54,9 +54,14 @@ func (s *Summary) String() string {
 		s.Origin, s.Size, s.RequestCount, s.KeyCount, s.ProposalCount, s.CancellationCount)
 }
 
+// NewClient returns a log client with the timeouts for a bulk download.
+func NewClient(policy *receipt.Policy) (*logclient.Client, error) {
+	return logclient.New(policy, logclient.Options{Timeout: requestTimeout, RateLimitTimeout: rateLimitTimeout})
+}
+
 // Run audits the log of policy through the parties' public URLs.
 func Run(ctx context.Context, policy *receipt.Policy, options Options) (*Summary, error) {
-	client, err := logclient.New(policy, logclient.Options{Timeout: requestTimeout, RateLimitTimeout: rateLimitTimeout})
+	client, err := NewClient(policy)
 	if err != nil {
 		return nil, err
 	}

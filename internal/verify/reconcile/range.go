@@ -1,0 +1,110 @@
+package reconcile
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/purlane/custody/internal/verify/audit"
+	"github.com/purlane/custody/internal/verify/logclient"
+	"github.com/purlane/custody/receipt"
+)
+
+// readAhead is the number of entry bundles in flight.
+const readAhead = 64
+
+// Selection names a day or a range of indexes.
+type Selection struct {
+	// Day is the midnight that starts a day, in its time zone, or the zero value.
+	Day  time.Time
+	From uint64
+	// To is the first index after the range, or nil for the end of the log.
+	To *uint64
+}
+
+// Range is the entries from index From up to, but not including, index To.
+type Range struct {
+	Origin string `json:"origin"`
+	From   uint64 `json:"from"`
+	To     uint64 `json:"to"`
+	// IsFinal is false if later entries can still belong to the selection.
+	IsFinal bool `json:"is_final"`
+}
+
+type logRange struct {
+	Range
+	tree *logclient.Tree
+}
+
+func openRange(ctx context.Context, client *logclient.Client, selection Selection) (*logRange, error) {
+	target, err := audit.SelectTarget(ctx, client, nil)
+	if err != nil {
+		return nil, err
+	}
+	size := target.Checkpoint.Size
+	r := &logRange{Range: Range{Origin: target.Checkpoint.Origin, From: selection.From, To: size}}
+	if r.tree, err = client.OpenTree(ctx, target.Checkpoint.Checkpoint, target.Sources); err != nil {
+		return nil, err
+	}
+	if selection.To != nil {
+		r.To, r.IsFinal = *selection.To, true
+	}
+	if !selection.Day.IsZero() {
+		if r.From, err = r.findTime(ctx, size, selection.Day); err != nil {
+			return nil, err
+		}
+		if r.To, err = r.findTime(ctx, size, selection.Day.AddDate(0, 0, 1)); err != nil {
+			return nil, err
+		}
+		r.IsFinal = r.To < size
+	}
+	if r.From > r.To || r.To > size {
+		return nil, fmt.Errorf("the range from index %d to %d is reversed or exceeds the published log of %d entries", r.From, r.To, size)
+	}
+	return r, nil
+}
+
+// findTime returns the first index whose timestamp is not before start, or size.
+func (r *logRange) findTime(ctx context.Context, size uint64, start time.Time) (found uint64, err error) {
+	found = uint64(sort.Search(int(size), func(index int) bool {
+		var entries [][]byte
+		var timestampMS uint64
+		if err == nil {
+			entries, err = r.tree.FetchBundle(ctx, uint64(index/logclient.TileWidth))
+		}
+		if err == nil {
+			_, timestampMS, err = receipt.ParseEntryHeader(entries[index%logclient.TileWidth])
+		}
+		return int64(timestampMS) >= start.UnixMilli()
+	}))
+	return found, err
+}
+
+// scanEntries calls visit with each verified entry of the range, in order.
+func (r *logRange) scanEntries(ctx context.Context, visit func(index uint64, entry []byte) error) error {
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var pending []func() ([][]byte, error)
+	for index := r.From; index < r.To; pending = pending[1:] {
+		for next := index/logclient.TileWidth + uint64(len(pending)); len(pending) < readAhead && next*logclient.TileWidth < r.To; next++ {
+			getBundle := sync.OnceValues(func() ([][]byte, error) { return r.tree.FetchBundle(ctx, next) })
+			readers.Go(func() { _, _ = getBundle() })
+			pending = append(pending, getBundle)
+		}
+		entries, err := pending[0]()
+		for offset := int(index % logclient.TileWidth); err == nil && offset < len(entries) && index < r.To; offset++ {
+			if err = visit(index, entries[offset]); err == nil {
+				index++
+			}
+		}
+		if err := cmp.Or(ctx.Err(), err); err != nil {
+			return fmt.Errorf("entry %d: %w", index, err)
+		}
+	}
+	return nil
+}

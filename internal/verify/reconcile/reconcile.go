@@ -1,0 +1,177 @@
+// Package reconcile compares files of receipts with a range of the public log.
+package reconcile
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"maps"
+	"math/big"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/purlane/custody/internal/verify/logclient"
+	"github.com/purlane/custody/internal/verify/receiptfile"
+	"github.com/purlane/custody/receipt"
+)
+
+// Options selects the entries and the receipts to compare.
+type Options struct {
+	Selection
+	// KeyIDs and SubmitterID restrict both sides, unless they are empty.
+	KeyIDs      []string
+	SubmitterID string
+	// ReceiptPaths are files or pipes, each of which is read once.
+	ReceiptPaths []string
+}
+
+type totalKey struct {
+	keyID    string
+	currency receipt.Currency // zero for opaque messages
+}
+
+type runningTotal struct {
+	count      uint64
+	minorUnits big.Int
+}
+
+// comparison keeps one bit for each receipt in the range, and a total for each
+// key and currency.
+type comparison struct {
+	keyIDs      map[string]bool
+	submitterID string
+	report      Report
+	summary     Summary
+	hasReceipt  receiptfile.IndexSet
+	totals      map[totalKey]*runningTotal
+	// checksum adds the hashes of the receipts' entries and subtracts those of the
+	// log's entries at the same indexes.
+	checksum uint64
+	seed     maphash.Seed
+}
+
+// Run verifies the receipts and the selected entries, and writes to report each
+// difference and then the summary.
+func Run(ctx context.Context, client *logclient.Client, options Options, report Report) (*Summary, error) {
+	log, err := openRange(ctx, client, options.Selection)
+	if err != nil {
+		return nil, err
+	}
+	c := &comparison{
+		keyIDs: map[string]bool{}, submitterID: options.SubmitterID, report: report, summary: Summary{Range: log.Range, Totals: []Total{}},
+		hasReceipt: receiptfile.IndexSet{}, totals: map[totalKey]*runningTotal{}, seed: maphash.MakeSeed(),
+	}
+	for _, keyID := range options.KeyIDs {
+		c.keyIDs[keyID] = true
+	}
+	verifier := receipt.NewVerifier(client.GetPolicy())
+	for _, path := range options.ReceiptPaths {
+		if err := c.readReceipts(ctx, verifier, path); err != nil {
+			return nil, fmt.Errorf("read receipts from %s: %w", path, err)
+		}
+	}
+	if err := log.scanEntries(ctx, c.addEntry); err != nil {
+		return nil, err
+	}
+	if c.checksum != 0 {
+		return nil, errors.New("the log has forked: a valid receipt has another entry than the log has at its index; keep the receipts, and run custody monitor")
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(c.totals), func(a, b totalKey) int {
+		return cmp.Or(cmp.Compare(a.keyID, b.keyID), cmp.Compare(a.currency.String(), b.currency.String()))
+	}) {
+		total := Total{KeyID: key.keyID, Count: c.totals[key].count}
+		if key.currency != (receipt.Currency{}) {
+			total.Currency, total.Amount = key.currency.String(), key.currency.FormatSum(&c.totals[key].minorUnits)
+		}
+		c.summary.Totals = append(c.summary.Totals, total)
+	}
+	return &c.summary, report.writeSummary(&c.summary)
+}
+
+func (c *comparison) isSelected(keyID, submitterID []byte) bool {
+	return (len(c.keyIDs) == 0 || c.keyIDs[string(keyID)]) && (c.submitterID == "" || c.submitterID == string(submitterID))
+}
+
+func (c *comparison) readReceipts(ctx context.Context, verifier *receipt.Verifier, path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return receiptfile.VerifyLines(ctx, verifier, file, func(line *receiptfile.Line) error {
+		switch {
+		case line.Err != nil:
+			c.summary.InvalidCount++
+			return c.report.writeDifference(&Difference{Kind: kindInvalid, Detail: fmt.Sprintf("%s: line %d: %v", path, line.Number, line.Err)})
+		case line.Cancellation != nil:
+			return nil
+		}
+		return c.addReceipt(&line.Receipt)
+	})
+}
+
+func (c *comparison) addReceipt(r *receipt.Receipt) error {
+	entry, err := receipt.ParseRequestEntry(r.Entry)
+	if err != nil {
+		return err
+	}
+	amount, isPayout, err := receipt.CheckMessage(r.Message, entry.RequestID, entry.KeyID)
+	switch index := r.Proof.Index; {
+	case err != nil:
+		return err
+	case !c.isSelected(entry.KeyID, entry.SubmitterID):
+		c.summary.ExcludedCount++
+	case index < c.summary.From || index >= c.summary.To:
+		c.summary.OutsideCount++
+		difference := describeEntry(kindOutside, index, &entry)
+		if isPayout {
+			difference.Currency, difference.Amount = amount.Currency.String(), amount.FormatDecimal()
+		}
+		return c.report.writeDifference(difference)
+	case !c.hasReceipt.AddIndex(index):
+		c.summary.RepeatedCount++
+	default:
+		c.checksum += maphash.Bytes(c.seed, r.Entry)
+		key := totalKey{r.KeyID, amount.Currency}
+		total := c.totals[key]
+		if total == nil {
+			total = new(runningTotal)
+			c.totals[key] = total
+		}
+		total.count++
+		total.minorUnits.Add(&total.minorUnits, new(big.Int).SetUint64(amount.MinorUnits))
+	}
+	return nil
+}
+
+func (c *comparison) addEntry(index uint64, data []byte) error {
+	entryType, _, err := receipt.ParseEntryHeader(data)
+	if entryType == receipt.TypeCancellation {
+		entry, err := receipt.ParseCancellationEntry(data)
+		if c.isSelected(entry.KeyID, entry.SubmitterID) {
+			c.summary.CancellationCount++
+		}
+		return err
+	}
+	if entryType != receipt.TypeRequest {
+		return err
+	}
+	entry, err := receipt.ParseRequestEntry(data)
+	if err != nil || !c.isSelected(entry.KeyID, entry.SubmitterID) {
+		return err
+	}
+	if c.summary.RequestCount++; c.hasReceipt.Contains(index) {
+		c.checksum -= maphash.Bytes(c.seed, data)
+		return nil
+	}
+	c.summary.MissingCount++
+	return c.report.writeDifference(describeEntry(kindMissing, index, &entry))
+}
+
+func describeEntry(kind string, index uint64, entry *receipt.RequestEntry) *Difference {
+	return &Difference{Kind: kind, Index: index, Time: time.UnixMilli(int64(entry.TimestampMS)).UTC().Format(time.RFC3339),
+		KeyID: string(entry.KeyID), RequestID: string(entry.RequestID), SubmitterID: string(entry.SubmitterID)}
+}

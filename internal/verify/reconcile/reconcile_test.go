@@ -1,0 +1,109 @@
+package reconcile
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/verify/logclient"
+	"github.com/purlane/custody/internal/verify/logclient/logtest"
+	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
+)
+
+const payoutsPerDay = 300
+
+var firstDay = time.Date(2040, time.January, 1, 0, 0, 0, 0, time.FixedZone("", 3600))
+
+// fixture is a log of three days. Payouts alternate between 1.50 EUR of key-0 and
+// the largest JPY amount of key-1.
+type fixture struct {
+	*logtest.Cluster
+	t          *testing.T
+	view       *logtest.View
+	firstIndex uint64
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{Cluster: logtest.NewCluster(t), t: t}
+	log := f.NewLog()
+	f.firstIndex = log.GetSize()
+	amounts := []receipt.Amount{{Currency: receipt.Currency{'E', 'U', 'R'}, MinorUnits: 150}, {Currency: receipt.Currency{'J', 'P', 'Y'}, MinorUnits: 1e18 - 1}}
+	for i := range 3 * payoutsPerDay {
+		payout := receipt.Payout{RequestID: fmt.Sprint("=", i), KeyID: fmt.Sprint("key-", i%2), Amount: amounts[i%2], Beneficiary: "A"}
+		// A day's entries span its first and its last millisecond.
+		loggedAt := firstDay.AddDate(0, 0, i/payoutsPerDay).Add((24*time.Hour - 1) * time.Duration(i%payoutsPerDay) / (payoutsPerDay - 1))
+		log.AddMessage(payout.KeyID, payout.RequestID, assert.RequireValue(payout.BuildMessage()), func(entry *receipt.RequestEntry) {
+			entry.TimestampMS = uint64(loggedAt.UnixMilli())
+		})
+	}
+	f.view = log.Publish()
+	f.Serve(protocol.AllParties, f.view)
+	return f
+}
+
+func (f *fixture) formatReceipts(from, to uint64) (text string) {
+	for i := from; i < to; i++ {
+		text += string(f.view.CreateReceipt(f.firstIndex+i).AppendJSON(nil)) + "\n"
+	}
+	return text
+}
+
+func (f *fixture) runComparison(options Options, format, receipts string) (string, error) {
+	options.ReceiptPaths = []string{filepath.Join(f.t.TempDir(), "receipts.jsonl")}
+	assert.RequireNoError(f.t, os.WriteFile(options.ReceiptPaths[0], []byte(receipts), 0o600))
+	var output strings.Builder
+	_, err := Run(f.t.Context(), f.NewClient(logclient.Options{}), options, NewReport(format, &output))
+	return output.String(), err
+}
+
+func TestDayIsTotalledAndDifferencesAreListed(t *testing.T) {
+	f := newFixture(t)
+	receipts := f.formatReceipts(299, 400) + f.formatReceipts(401, 601) + f.formatReceipts(310, 312) + "damaged\n"
+	options := Options{Selection: Selection{Day: firstDay.AddDate(0, 0, 1)}}
+	var report struct {
+		Differences []Difference
+		Summary     Summary
+	}
+	assert.RequireNoError(t, json.Unmarshal([]byte(assert.RequireValue(f.runComparison(options, "json", receipts))), &report))
+	expected := Summary{
+		Range:        Range{Origin: f.Genesis.Origin, From: f.firstIndex + 300, To: f.firstIndex + 600, IsFinal: true},
+		RequestCount: 300, MissingCount: 1, OutsideCount: 2, InvalidCount: 1, RepeatedCount: 2,
+		Totals: []Total{{"key-0", "EUR", 149, "223.50"}, {"key-1", "JPY", 150, "149999999999999999850"}},
+	}
+	if !reflect.DeepEqual(report.Summary, expected) || len(report.Differences) != 4 {
+		t.Errorf("report is %+v, expected 4 differences and %+v", report, expected)
+	}
+	for format, expectedTexts := range map[string][]string{
+		"csv":   {"receipt_outside_range,key-0,EUR,,1.50,", "entry_without_receipt,key-0,", ",'=400,", "total,key-0,EUR,149,223.50,"},
+		"table": {`request_id "=400"`, "key-0 EUR 149 223.50", "line 304"},
+	} {
+		output := strings.Join(strings.Fields(assert.RequireValue(f.runComparison(options, format, receipts))), " ")
+		for _, text := range expectedTexts {
+			if !strings.Contains(output, text) {
+				t.Errorf("%s lacks %q: %s", format, text, output)
+			}
+		}
+	}
+
+	options = Options{Selection: Selection{Day: firstDay.AddDate(0, 0, 2)}, KeyIDs: []string{"key-0"}}
+	assert.RequireNoError(t, json.Unmarshal([]byte(assert.RequireValue(f.runComparison(options, "json", f.formatReceipts(600, 610)))), &report))
+	if summary := report.Summary; summary.IsFinal || summary.RequestCount != 150 || summary.MissingCount != 145 || summary.ExcludedCount != 5 {
+		t.Errorf("summary of one key on the last day is %+v", summary)
+	}
+}
+
+func TestForkAndInvalidRangeAreErrors(t *testing.T) {
+	f := newFixture(t)
+	forked := f.NewLog().ExtendTo(f.firstIndex+1, "fork").Publish().CreateReceipt(f.firstIndex)
+	_, err := f.runComparison(Options{}, "table", string(forked.AppendJSON(nil)))
+	assert.CheckErrorText(t, err, "has forked")
+	_, err = f.runComparison(Options{Selection: Selection{To: new(f.view.Size + 1)}}, "table", "")
+	assert.CheckErrorText(t, err, "exceeds the published log")
+}
