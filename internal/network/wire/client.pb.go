@@ -73,7 +73,7 @@ func (x Failure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Reason.Descriptor instead.
 func (Failure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{3, 0}
+	return file_client_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type Refusal_Code int32
@@ -146,20 +146,22 @@ func (x Refusal_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Code.Descriptor instead.
 func (Refusal_Code) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{5, 0}
+	return file_client_proto_rawDescGZIP(), []int{6, 0}
 }
 
-// ClientRequest is sent to a replica on the client lane. The replica answers
-// each call with one ClientResponse of the same id, in any order. A request without
-// a body is a ping: a replica that is ready answers it without a body.
+// ClientRequest is sent to a replica by the SDK or an operator on the client
+// lane. On the signing lane, a peer that publishes checkpoints sends only
+// pool_depth and jobs of KIND_CHECKPOINT that have their own checkpoint.
 type ClientRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
+	//	*ClientRequest_Ping
 	//	*ClientRequest_Submit
-	//	*ClientRequest_Cancel
-	//	*ClientRequest_Order
+	//	*ClientRequest_Release
+	//	*ClientRequest_KeyQuery
+	//	*ClientRequest_PoolDepth
+	//	*ClientRequest_Job
 	Body          isClientRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -195,18 +197,20 @@ func (*ClientRequest) Descriptor() ([]byte, []int) {
 	return file_client_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *ClientRequest) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
 func (x *ClientRequest) GetBody() isClientRequest_Body {
 	if x != nil {
 		return x.Body
 	}
 	return nil
+}
+
+func (x *ClientRequest) GetPing() bool {
+	if x != nil {
+		if x, ok := x.Body.(*ClientRequest_Ping); ok {
+			return x.Ping
+		}
+	}
+	return false
 }
 
 func (x *ClientRequest) GetSubmit() *Submit {
@@ -218,19 +222,37 @@ func (x *ClientRequest) GetSubmit() *Submit {
 	return nil
 }
 
-func (x *ClientRequest) GetCancel() bool {
+func (x *ClientRequest) GetRelease() uint64 {
 	if x != nil {
-		if x, ok := x.Body.(*ClientRequest_Cancel); ok {
-			return x.Cancel
+		if x, ok := x.Body.(*ClientRequest_Release); ok {
+			return x.Release
 		}
 	}
-	return false
+	return 0
 }
 
-func (x *ClientRequest) GetOrder() []byte {
+func (x *ClientRequest) GetKeyQuery() *KeyQuery {
 	if x != nil {
-		if x, ok := x.Body.(*ClientRequest_Order); ok {
-			return x.Order
+		if x, ok := x.Body.(*ClientRequest_KeyQuery); ok {
+			return x.KeyQuery
+		}
+	}
+	return nil
+}
+
+func (x *ClientRequest) GetPoolDepth() uint32 {
+	if x != nil {
+		if x, ok := x.Body.(*ClientRequest_PoolDepth); ok {
+			return x.PoolDepth
+		}
+	}
+	return 0
+}
+
+func (x *ClientRequest) GetJob() *Job {
+	if x != nil {
+		if x, ok := x.Body.(*ClientRequest_Job); ok {
+			return x.Job
 		}
 	}
 	return nil
@@ -240,100 +262,66 @@ type isClientRequest_Body interface {
 	isClientRequest_Body()
 }
 
+type ClientRequest_Ping struct {
+	// Answered at once by a Pong.
+	Ping bool `protobuf:"varint,1,opt,name=ping,proto3,oneof"`
+}
+
 type ClientRequest_Submit struct {
 	Submit *Submit `protobuf:"bytes,2,opt,name=submit,proto3,oneof"`
 }
 
-type ClientRequest_Cancel struct {
-	// Abandons the earlier request with this id, which may stay unanswered.
-	Cancel bool `protobuf:"varint,4,opt,name=cancel,proto3,oneof"`
+type ClientRequest_Release struct {
+	// The ID of a call that the replica may forget. Its open jobs are still
+	// answered, possibly with a refusal.
+	Release uint64 `protobuf:"varint,3,opt,name=release,proto3,oneof"`
 }
 
-type ClientRequest_Order struct {
-	// A requests envelope to get ordered, and neither signed nor answered.
-	Order []byte `protobuf:"bytes,5,opt,name=order,proto3,oneof"`
+type ClientRequest_KeyQuery struct {
+	KeyQuery *KeyQuery `protobuf:"bytes,4,opt,name=key_query,json=keyQuery,proto3,oneof"`
 }
+
+type ClientRequest_PoolDepth struct {
+	// The number of unused nonces that the party's signers together should keep
+	// for this connection. It has no pool until it asks for one.
+	PoolDepth uint32 `protobuf:"varint,5,opt,name=pool_depth,json=poolDepth,proto3,oneof"`
+}
+
+type ClientRequest_Job struct {
+	Job *Job `protobuf:"bytes,6,opt,name=job,proto3,oneof"`
+}
+
+func (*ClientRequest_Ping) isClientRequest_Body() {}
 
 func (*ClientRequest_Submit) isClientRequest_Body() {}
 
-func (*ClientRequest_Cancel) isClientRequest_Body() {}
+func (*ClientRequest_Release) isClientRequest_Body() {}
 
-func (*ClientRequest_Order) isClientRequest_Body() {}
+func (*ClientRequest_KeyQuery) isClientRequest_Body() {}
 
-// Submit asks the replica to get an envelope ordered and to sign its requests.
-// Sending one envelope to several replicas, or twice, applies it once. For a
-// requests envelope the connection's TLS key must be the submitter's key; a
-// governance envelope is accepted from any TLS key.
-type Submit struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Envelope []byte                 `protobuf:"bytes,1,opt,name=envelope,proto3" json:"envelope,omitempty"`
-	// The ascending positions of the requests to answer; empty means all.
-	Positions     []uint32 `protobuf:"varint,2,rep,packed,name=positions,proto3" json:"positions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
+func (*ClientRequest_PoolDepth) isClientRequest_Body() {}
 
-func (x *Submit) Reset() {
-	*x = Submit{}
-	mi := &file_client_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Submit) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Submit) ProtoMessage() {}
-
-func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Submit.ProtoReflect.Descriptor instead.
-func (*Submit) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Submit) GetEnvelope() []byte {
-	if x != nil {
-		return x.Envelope
-	}
-	return nil
-}
-
-func (x *Submit) GetPositions() []uint32 {
-	if x != nil {
-		return x.Positions
-	}
-	return nil
-}
+func (*ClientRequest_Job) isClientRequest_Body() {}
 
 type ClientResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
-	//	*ClientResponse_Results
+	//	*ClientResponse_Pong
+	//	*ClientResponse_Outcome
 	//	*ClientResponse_Failure
-	Body isClientResponse_Body `protobuf_oneof:"body"`
-	// Set in every answer to a ping.
-	Readiness     *Readiness `protobuf:"bytes,15,opt,name=readiness,proto3" json:"readiness,omitempty"`
+	//	*ClientResponse_Keys
+	//	*ClientResponse_Commitments
+	//	*ClientResponse_ClosedPool
+	//	*ClientResponse_Result
+	Body          isClientResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClientResponse) Reset() {
 	*x = ClientResponse{}
-	mi := &file_client_proto_msgTypes[2]
+	mi := &file_client_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +333,7 @@ func (x *ClientResponse) String() string {
 func (*ClientResponse) ProtoMessage() {}
 
 func (x *ClientResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[2]
+	mi := &file_client_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,14 +346,7 @@ func (x *ClientResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientResponse.ProtoReflect.Descriptor instead.
 func (*ClientResponse) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *ClientResponse) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
+	return file_client_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ClientResponse) GetBody() isClientResponse_Body {
@@ -375,10 +356,19 @@ func (x *ClientResponse) GetBody() isClientResponse_Body {
 	return nil
 }
 
-func (x *ClientResponse) GetResults() *Results {
+func (x *ClientResponse) GetPong() *Pong {
 	if x != nil {
-		if x, ok := x.Body.(*ClientResponse_Results); ok {
-			return x.Results
+		if x, ok := x.Body.(*ClientResponse_Pong); ok {
+			return x.Pong
+		}
+	}
+	return nil
+}
+
+func (x *ClientResponse) GetOutcome() *Outcome {
+	if x != nil {
+		if x, ok := x.Body.(*ClientResponse_Outcome); ok {
+			return x.Outcome
 		}
 	}
 	return nil
@@ -393,9 +383,38 @@ func (x *ClientResponse) GetFailure() *Failure {
 	return nil
 }
 
-func (x *ClientResponse) GetReadiness() *Readiness {
+func (x *ClientResponse) GetKeys() *KeyList {
 	if x != nil {
-		return x.Readiness
+		if x, ok := x.Body.(*ClientResponse_Keys); ok {
+			return x.Keys
+		}
+	}
+	return nil
+}
+
+func (x *ClientResponse) GetCommitments() *NonceCommitments {
+	if x != nil {
+		if x, ok := x.Body.(*ClientResponse_Commitments); ok {
+			return x.Commitments
+		}
+	}
+	return nil
+}
+
+func (x *ClientResponse) GetClosedPool() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*ClientResponse_ClosedPool); ok {
+			return x.ClosedPool
+		}
+	}
+	return 0
+}
+
+func (x *ClientResponse) GetResult() *JobResult {
+	if x != nil {
+		if x, ok := x.Body.(*ClientResponse_Result); ok {
+			return x.Result
+		}
 	}
 	return nil
 }
@@ -404,17 +423,250 @@ type isClientResponse_Body interface {
 	isClientResponse_Body()
 }
 
-type ClientResponse_Results struct {
-	Results *Results `protobuf:"bytes,2,opt,name=results,proto3,oneof"`
+type ClientResponse_Pong struct {
+	Pong *Pong `protobuf:"bytes,1,opt,name=pong,proto3,oneof"`
+}
+
+type ClientResponse_Outcome struct {
+	Outcome *Outcome `protobuf:"bytes,2,opt,name=outcome,proto3,oneof"`
 }
 
 type ClientResponse_Failure struct {
 	Failure *Failure `protobuf:"bytes,3,opt,name=failure,proto3,oneof"`
 }
 
-func (*ClientResponse_Results) isClientResponse_Body() {}
+type ClientResponse_Keys struct {
+	Keys *KeyList `protobuf:"bytes,4,opt,name=keys,proto3,oneof"`
+}
+
+type ClientResponse_Commitments struct {
+	Commitments *NonceCommitments `protobuf:"bytes,5,opt,name=commitments,proto3,oneof"`
+}
+
+type ClientResponse_ClosedPool struct {
+	// The ID of a pool whose signer is gone or has erased it to free memory. Its
+	// open jobs may stay unanswered.
+	ClosedPool uint64 `protobuf:"varint,6,opt,name=closed_pool,json=closedPool,proto3,oneof"`
+}
+
+type ClientResponse_Result struct {
+	Result *JobResult `protobuf:"bytes,7,opt,name=result,proto3,oneof"`
+}
+
+func (*ClientResponse_Pong) isClientResponse_Body() {}
+
+func (*ClientResponse_Outcome) isClientResponse_Body() {}
 
 func (*ClientResponse_Failure) isClientResponse_Body() {}
+
+func (*ClientResponse_Keys) isClientResponse_Body() {}
+
+func (*ClientResponse_Commitments) isClientResponse_Body() {}
+
+func (*ClientResponse_ClosedPool) isClientResponse_Body() {}
+
+func (*ClientResponse_Result) isClientResponse_Body() {}
+
+type Pong struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Whether the replica has caught up, and so takes envelopes and jobs.
+	CaughtUp bool `protobuf:"varint,1,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	// Absent on the signing lane.
+	Readiness     *Readiness `protobuf:"bytes,2,opt,name=readiness,proto3" json:"readiness,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pong) Reset() {
+	*x = Pong{}
+	mi := &file_client_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pong) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pong) ProtoMessage() {}
+
+func (x *Pong) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pong.ProtoReflect.Descriptor instead.
+func (*Pong) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Pong) GetCaughtUp() bool {
+	if x != nil {
+		return x.CaughtUp
+	}
+	return false
+}
+
+func (x *Pong) GetReadiness() *Readiness {
+	if x != nil {
+		return x.Readiness
+	}
+	return nil
+}
+
+// Submit opens a call: it asks the replica to get an envelope ordered. The
+// replica answers with one Outcome, or with a Failure, which ends the call. An
+// envelope is applied once, however often it is submitted, and the ID of an
+// ended call may be used again. The connection's TLS key must be the submitter's,
+// except for a governance envelope.
+type Submit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CallId        uint64                 `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	Envelope      []byte                 `protobuf:"bytes,2,opt,name=envelope,proto3" json:"envelope,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Submit) Reset() {
+	*x = Submit{}
+	mi := &file_client_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Submit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Submit) ProtoMessage() {}
+
+func (x *Submit) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Submit.ProtoReflect.Descriptor instead.
+func (*Submit) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Submit) GetCallId() uint64 {
+	if x != nil {
+		return x.CallId
+	}
+	return 0
+}
+
+func (x *Submit) GetEnvelope() []byte {
+	if x != nil {
+		return x.Envelope
+	}
+	return nil
+}
+
+// Outcome is the result of an envelope in finalized state. All honest replicas
+// send the same one.
+type Outcome struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	CallId uint64                 `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// In ascending order of position. Every other position has an entry.
+	Refusals []*Refusal `protobuf:"bytes,2,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	// The tree head that ends the block which applied the envelope. Both are
+	// omitted for a governance envelope, and if every position is refused.
+	TreeSize uint64 `protobuf:"varint,3,opt,name=tree_size,json=treeSize,proto3" json:"tree_size,omitempty"`
+	TreeRoot []byte `protobuf:"bytes,4,opt,name=tree_root,json=treeRoot,proto3" json:"tree_root,omitempty"`
+	// The first entry of an applied governance envelope, and its index.
+	ProposalEntry []byte `protobuf:"bytes,5,opt,name=proposal_entry,json=proposalEntry,proto3" json:"proposal_entry,omitempty"`
+	ProposalIndex uint64 `protobuf:"varint,6,opt,name=proposal_index,json=proposalIndex,proto3" json:"proposal_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outcome) Reset() {
+	*x = Outcome{}
+	mi := &file_client_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outcome) ProtoMessage() {}
+
+func (x *Outcome) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
+func (*Outcome) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Outcome) GetCallId() uint64 {
+	if x != nil {
+		return x.CallId
+	}
+	return 0
+}
+
+func (x *Outcome) GetRefusals() []*Refusal {
+	if x != nil {
+		return x.Refusals
+	}
+	return nil
+}
+
+func (x *Outcome) GetTreeSize() uint64 {
+	if x != nil {
+		return x.TreeSize
+	}
+	return 0
+}
+
+func (x *Outcome) GetTreeRoot() []byte {
+	if x != nil {
+		return x.TreeRoot
+	}
+	return nil
+}
+
+func (x *Outcome) GetProposalEntry() []byte {
+	if x != nil {
+		return x.ProposalEntry
+	}
+	return nil
+}
+
+func (x *Outcome) GetProposalIndex() uint64 {
+	if x != nil {
+		return x.ProposalIndex
+	}
+	return 0
+}
 
 // Failure means that the replica has no answer from finalized state. It says
 // nothing about the outcome.
@@ -422,13 +674,14 @@ type Failure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reason        Failure_Reason         `protobuf:"varint,1,opt,name=reason,proto3,enum=custody.v1.Failure_Reason" json:"reason,omitempty"`
 	Detail        string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	CallId        uint64                 `protobuf:"varint,3,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_client_proto_msgTypes[3]
+	mi := &file_client_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +693,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[3]
+	mi := &file_client_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +706,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{3}
+	return file_client_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Failure) GetReason() Failure_Reason {
@@ -470,122 +723,11 @@ func (x *Failure) GetDetail() string {
 	return ""
 }
 
-// Results answers every requested position, in refusals or in positions. An
-// applied governance envelope has one position, 0, with its entry and no
-// signature, proof or checkpoint. A cancellation entry has no salt or signature.
-type Results struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Refusals []*Refusal             `protobuf:"bytes,1,rep,name=refusals,proto3" json:"refusals,omitempty"`
-	// One element of each of these five fields for each signed request, in
-	// ascending order of position. Two positions may have the same index.
-	Positions []uint32 `protobuf:"varint,2,rep,packed,name=positions,proto3" json:"positions,omitempty"`
-	Indexes   []uint64 `protobuf:"varint,3,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
-	Entries   [][]byte `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
-	// Concatenated 16-byte salts of the logged entries.
-	Salts []byte `protobuf:"bytes,5,opt,name=salts,proto3" json:"salts,omitempty"`
-	// Concatenated signatures with their batch verification witnesses.
-	Signatures []byte `protobuf:"bytes,6,opt,name=signatures,proto3" json:"signatures,omitempty"`
-	// The published checkpoint.
-	Checkpoint *Checkpoint `protobuf:"bytes,7,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	// Concatenated hashes of the multiproof for the sorted, distinct indexes.
-	Proof []byte `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`
-	// The logged message, in the answer to a lookup or cancellation only.
-	Message       []byte `protobuf:"bytes,9,opt,name=message,proto3" json:"message,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Results) Reset() {
-	*x = Results{}
-	mi := &file_client_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Results) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Results) ProtoMessage() {}
-
-func (x *Results) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[4]
+func (x *Failure) GetCallId() uint64 {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
+		return x.CallId
 	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Results.ProtoReflect.Descriptor instead.
-func (*Results) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Results) GetRefusals() []*Refusal {
-	if x != nil {
-		return x.Refusals
-	}
-	return nil
-}
-
-func (x *Results) GetPositions() []uint32 {
-	if x != nil {
-		return x.Positions
-	}
-	return nil
-}
-
-func (x *Results) GetIndexes() []uint64 {
-	if x != nil {
-		return x.Indexes
-	}
-	return nil
-}
-
-func (x *Results) GetEntries() [][]byte {
-	if x != nil {
-		return x.Entries
-	}
-	return nil
-}
-
-func (x *Results) GetSalts() []byte {
-	if x != nil {
-		return x.Salts
-	}
-	return nil
-}
-
-func (x *Results) GetSignatures() []byte {
-	if x != nil {
-		return x.Signatures
-	}
-	return nil
-}
-
-func (x *Results) GetCheckpoint() *Checkpoint {
-	if x != nil {
-		return x.Checkpoint
-	}
-	return nil
-}
-
-func (x *Results) GetProof() []byte {
-	if x != nil {
-		return x.Proof
-	}
-	return nil
-}
-
-func (x *Results) GetMessage() []byte {
-	if x != nil {
-		return x.Message
-	}
-	return nil
+	return 0
 }
 
 // Refusal is one replica's statement about finalized state.
@@ -601,7 +743,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_client_proto_msgTypes[5]
+	mi := &file_client_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +755,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[5]
+	mi := &file_client_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +768,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{5}
+	return file_client_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Refusal) GetPosition() uint32 {
@@ -650,49 +792,213 @@ func (x *Refusal) GetDetail() string {
 	return ""
 }
 
+// KeyQuery asks for up to 2,048 keys. It is answered by one KeyList, which omits
+// the keys that are unknown or not granted to the submitter.
+type KeyQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	KeyIds        []string               `protobuf:"bytes,1,rep,name=key_ids,json=keyIds,proto3" json:"key_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyQuery) Reset() {
+	*x = KeyQuery{}
+	mi := &file_client_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyQuery) ProtoMessage() {}
+
+func (x *KeyQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyQuery.ProtoReflect.Descriptor instead.
+func (*KeyQuery) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *KeyQuery) GetKeyIds() []string {
+	if x != nil {
+		return x.KeyIds
+	}
+	return nil
+}
+
+type KeyList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []*Key                 `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyList) Reset() {
+	*x = KeyList{}
+	mi := &file_client_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyList) ProtoMessage() {}
+
+func (x *KeyList) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyList.ProtoReflect.Descriptor instead.
+func (*KeyList) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *KeyList) GetKeys() []*Key {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+type Key struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	KeyId     string                 `protobuf:"bytes,1,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	PublicKey []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// The commitments to the sharing polynomial.
+	Commitments []byte `protobuf:"bytes,3,opt,name=commitments,proto3" json:"commitments,omitempty"`
+	// The parties that hold a share: bit i-1 is set for party i.
+	Holders       uint32 `protobuf:"varint,4,opt,name=holders,proto3" json:"holders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Key) Reset() {
+	*x = Key{}
+	mi := &file_client_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Key) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Key) ProtoMessage() {}
+
+func (x *Key) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Key.ProtoReflect.Descriptor instead.
+func (*Key) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Key) GetKeyId() string {
+	if x != nil {
+		return x.KeyId
+	}
+	return ""
+}
+
+func (x *Key) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *Key) GetCommitments() []byte {
+	if x != nil {
+		return x.Commitments
+	}
+	return nil
+}
+
+func (x *Key) GetHolders() uint32 {
+	if x != nil {
+		return x.Holders
+	}
+	return 0
+}
+
 var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"custody.v1\x1a\x10checkpoint.proto\x1a\fstatus.proto\"\x87\x01\n" +
-	"\rClientRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
-	"\x06submit\x18\x02 \x01(\v2\x12.custody.v1.SubmitH\x00R\x06submit\x12\x18\n" +
-	"\x06cancel\x18\x04 \x01(\bH\x00R\x06cancel\x12\x16\n" +
-	"\x05order\x18\x05 \x01(\fH\x00R\x05orderB\x06\n" +
-	"\x04body\"B\n" +
-	"\x06Submit\x12\x1a\n" +
-	"\benvelope\x18\x01 \x01(\fR\benvelope\x12\x1c\n" +
-	"\tpositions\x18\x02 \x03(\rR\tpositions\"\xbf\x01\n" +
-	"\x0eClientResponse\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
-	"\aresults\x18\x02 \x01(\v2\x13.custody.v1.ResultsH\x00R\aresults\x12/\n" +
-	"\afailure\x18\x03 \x01(\v2\x13.custody.v1.FailureH\x00R\afailure\x123\n" +
-	"\treadiness\x18\x0f \x01(\v2\x15.custody.v1.ReadinessR\treadinessB\x06\n" +
-	"\x04body\"\xb9\x01\n" +
+	"custody.v1\x1a\rsigning.proto\x1a\fstatus.proto\"\xf2\x01\n" +
+	"\rClientRequest\x12\x14\n" +
+	"\x04ping\x18\x01 \x01(\bH\x00R\x04ping\x12,\n" +
+	"\x06submit\x18\x02 \x01(\v2\x12.custody.v1.SubmitH\x00R\x06submit\x12\x1a\n" +
+	"\arelease\x18\x03 \x01(\x04H\x00R\arelease\x123\n" +
+	"\tkey_query\x18\x04 \x01(\v2\x14.custody.v1.KeyQueryH\x00R\bkeyQuery\x12\x1f\n" +
+	"\n" +
+	"pool_depth\x18\x05 \x01(\rH\x00R\tpoolDepth\x12#\n" +
+	"\x03job\x18\x06 \x01(\v2\x0f.custody.v1.JobH\x00R\x03jobB\x06\n" +
+	"\x04body\"\xe3\x02\n" +
+	"\x0eClientResponse\x12&\n" +
+	"\x04pong\x18\x01 \x01(\v2\x10.custody.v1.PongH\x00R\x04pong\x12/\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x13.custody.v1.OutcomeH\x00R\aoutcome\x12/\n" +
+	"\afailure\x18\x03 \x01(\v2\x13.custody.v1.FailureH\x00R\afailure\x12)\n" +
+	"\x04keys\x18\x04 \x01(\v2\x13.custody.v1.KeyListH\x00R\x04keys\x12@\n" +
+	"\vcommitments\x18\x05 \x01(\v2\x1c.custody.v1.NonceCommitmentsH\x00R\vcommitments\x12!\n" +
+	"\vclosed_pool\x18\x06 \x01(\x04H\x00R\n" +
+	"closedPool\x12/\n" +
+	"\x06result\x18\a \x01(\v2\x15.custody.v1.JobResultH\x00R\x06resultB\x06\n" +
+	"\x04body\"X\n" +
+	"\x04Pong\x12\x1b\n" +
+	"\tcaught_up\x18\x01 \x01(\bR\bcaughtUp\x123\n" +
+	"\treadiness\x18\x02 \x01(\v2\x15.custody.v1.ReadinessR\treadiness\"=\n" +
+	"\x06Submit\x12\x17\n" +
+	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12\x1a\n" +
+	"\benvelope\x18\x02 \x01(\fR\benvelope\"\xdb\x01\n" +
+	"\aOutcome\x12\x17\n" +
+	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12/\n" +
+	"\brefusals\x18\x02 \x03(\v2\x13.custody.v1.RefusalR\brefusals\x12\x1b\n" +
+	"\ttree_size\x18\x03 \x01(\x04R\btreeSize\x12\x1b\n" +
+	"\ttree_root\x18\x04 \x01(\fR\btreeRoot\x12%\n" +
+	"\x0eproposal_entry\x18\x05 \x01(\fR\rproposalEntry\x12%\n" +
+	"\x0eproposal_index\x18\x06 \x01(\x04R\rproposalIndex\"\xd2\x01\n" +
 	"\aFailure\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.custody.v1.Failure.ReasonR\x06reason\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\tR\x06detail\"b\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x17\n" +
+	"\acall_id\x18\x03 \x01(\x04R\x06callId\"b\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vREASON_BUSY\x10\x01\x12\x16\n" +
 	"\x12REASON_UNAVAILABLE\x10\x02\x12\x17\n" +
-	"\x13REASON_NOT_ADMITTED\x10\x03\"\xaa\x02\n" +
-	"\aResults\x12/\n" +
-	"\brefusals\x18\x01 \x03(\v2\x13.custody.v1.RefusalR\brefusals\x12\x1c\n" +
-	"\tpositions\x18\x02 \x03(\rR\tpositions\x12\x18\n" +
-	"\aindexes\x18\x03 \x03(\x04R\aindexes\x12\x18\n" +
-	"\aentries\x18\x04 \x03(\fR\aentries\x12\x14\n" +
-	"\x05salts\x18\x05 \x01(\fR\x05salts\x12\x1e\n" +
-	"\n" +
-	"signatures\x18\x06 \x01(\fR\n" +
-	"signatures\x126\n" +
-	"\n" +
-	"checkpoint\x18\a \x01(\v2\x16.custody.v1.CheckpointR\n" +
-	"checkpoint\x12\x14\n" +
-	"\x05proof\x18\b \x01(\fR\x05proof\x12\x18\n" +
-	"\amessage\x18\t \x01(\fR\amessage\"\xd5\x02\n" +
+	"\x13REASON_NOT_ADMITTED\x10\x03\"\xd5\x02\n" +
 	"\aRefusal\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\rR\bposition\x12,\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x18.custody.v1.Refusal.CodeR\x04code\x12\x16\n" +
@@ -707,7 +1013,17 @@ const file_client_proto_rawDesc = "" +
 	"\x0eCODE_CANCELLED\x10\x06\x12\x18\n" +
 	"\x14CODE_INVALID_REQUEST\x10\a\x12\x17\n" +
 	"\x13CODE_LIMIT_EXCEEDED\x10\b\x12\x13\n" +
-	"\x0fCODE_ALLOWANCES\x10\tB2Z0github.com/purlane/custody/internal/network/wireb\x06proto3"
+	"\x0fCODE_ALLOWANCES\x10\t\"#\n" +
+	"\bKeyQuery\x12\x17\n" +
+	"\akey_ids\x18\x01 \x03(\tR\x06keyIds\".\n" +
+	"\aKeyList\x12#\n" +
+	"\x04keys\x18\x01 \x03(\v2\x0f.custody.v1.KeyR\x04keys\"w\n" +
+	"\x03Key\x12\x15\n" +
+	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\x12 \n" +
+	"\vcommitments\x18\x03 \x01(\fR\vcommitments\x12\x18\n" +
+	"\aholders\x18\x04 \x01(\rR\aholdersB2Z0github.com/purlane/custody/internal/network/wireb\x06proto3"
 
 var (
 	file_client_proto_rawDescOnce sync.Once
@@ -722,33 +1038,45 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_client_proto_goTypes = []any{
-	(Failure_Reason)(0),    // 0: custody.v1.Failure.Reason
-	(Refusal_Code)(0),      // 1: custody.v1.Refusal.Code
-	(*ClientRequest)(nil),  // 2: custody.v1.ClientRequest
-	(*Submit)(nil),         // 3: custody.v1.Submit
-	(*ClientResponse)(nil), // 4: custody.v1.ClientResponse
-	(*Failure)(nil),        // 5: custody.v1.Failure
-	(*Results)(nil),        // 6: custody.v1.Results
-	(*Refusal)(nil),        // 7: custody.v1.Refusal
-	(*Readiness)(nil),      // 8: custody.v1.Readiness
-	(*Checkpoint)(nil),     // 9: custody.v1.Checkpoint
+	(Failure_Reason)(0),      // 0: custody.v1.Failure.Reason
+	(Refusal_Code)(0),        // 1: custody.v1.Refusal.Code
+	(*ClientRequest)(nil),    // 2: custody.v1.ClientRequest
+	(*ClientResponse)(nil),   // 3: custody.v1.ClientResponse
+	(*Pong)(nil),             // 4: custody.v1.Pong
+	(*Submit)(nil),           // 5: custody.v1.Submit
+	(*Outcome)(nil),          // 6: custody.v1.Outcome
+	(*Failure)(nil),          // 7: custody.v1.Failure
+	(*Refusal)(nil),          // 8: custody.v1.Refusal
+	(*KeyQuery)(nil),         // 9: custody.v1.KeyQuery
+	(*KeyList)(nil),          // 10: custody.v1.KeyList
+	(*Key)(nil),              // 11: custody.v1.Key
+	(*Job)(nil),              // 12: custody.v1.Job
+	(*NonceCommitments)(nil), // 13: custody.v1.NonceCommitments
+	(*JobResult)(nil),        // 14: custody.v1.JobResult
+	(*Readiness)(nil),        // 15: custody.v1.Readiness
 }
 var file_client_proto_depIdxs = []int32{
-	3, // 0: custody.v1.ClientRequest.submit:type_name -> custody.v1.Submit
-	6, // 1: custody.v1.ClientResponse.results:type_name -> custody.v1.Results
-	5, // 2: custody.v1.ClientResponse.failure:type_name -> custody.v1.Failure
-	8, // 3: custody.v1.ClientResponse.readiness:type_name -> custody.v1.Readiness
-	0, // 4: custody.v1.Failure.reason:type_name -> custody.v1.Failure.Reason
-	7, // 5: custody.v1.Results.refusals:type_name -> custody.v1.Refusal
-	9, // 6: custody.v1.Results.checkpoint:type_name -> custody.v1.Checkpoint
-	1, // 7: custody.v1.Refusal.code:type_name -> custody.v1.Refusal.Code
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	5,  // 0: custody.v1.ClientRequest.submit:type_name -> custody.v1.Submit
+	9,  // 1: custody.v1.ClientRequest.key_query:type_name -> custody.v1.KeyQuery
+	12, // 2: custody.v1.ClientRequest.job:type_name -> custody.v1.Job
+	4,  // 3: custody.v1.ClientResponse.pong:type_name -> custody.v1.Pong
+	6,  // 4: custody.v1.ClientResponse.outcome:type_name -> custody.v1.Outcome
+	7,  // 5: custody.v1.ClientResponse.failure:type_name -> custody.v1.Failure
+	10, // 6: custody.v1.ClientResponse.keys:type_name -> custody.v1.KeyList
+	13, // 7: custody.v1.ClientResponse.commitments:type_name -> custody.v1.NonceCommitments
+	14, // 8: custody.v1.ClientResponse.result:type_name -> custody.v1.JobResult
+	15, // 9: custody.v1.Pong.readiness:type_name -> custody.v1.Readiness
+	8,  // 10: custody.v1.Outcome.refusals:type_name -> custody.v1.Refusal
+	0,  // 11: custody.v1.Failure.reason:type_name -> custody.v1.Failure.Reason
+	1,  // 12: custody.v1.Refusal.code:type_name -> custody.v1.Refusal.Code
+	11, // 13: custody.v1.KeyList.keys:type_name -> custody.v1.Key
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -756,16 +1084,24 @@ func file_client_proto_init() {
 	if File_client_proto != nil {
 		return
 	}
-	file_checkpoint_proto_init()
+	file_signing_proto_init()
 	file_status_proto_init()
 	file_client_proto_msgTypes[0].OneofWrappers = []any{
+		(*ClientRequest_Ping)(nil),
 		(*ClientRequest_Submit)(nil),
-		(*ClientRequest_Cancel)(nil),
-		(*ClientRequest_Order)(nil),
+		(*ClientRequest_Release)(nil),
+		(*ClientRequest_KeyQuery)(nil),
+		(*ClientRequest_PoolDepth)(nil),
+		(*ClientRequest_Job)(nil),
 	}
-	file_client_proto_msgTypes[2].OneofWrappers = []any{
-		(*ClientResponse_Results)(nil),
+	file_client_proto_msgTypes[1].OneofWrappers = []any{
+		(*ClientResponse_Pong)(nil),
+		(*ClientResponse_Outcome)(nil),
 		(*ClientResponse_Failure)(nil),
+		(*ClientResponse_Keys)(nil),
+		(*ClientResponse_Commitments)(nil),
+		(*ClientResponse_ClosedPool)(nil),
+		(*ClientResponse_Result)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -773,7 +1109,7 @@ func file_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   6,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,21 +2,30 @@ package wire
 
 // Limits of the signing protocol, which coordinators, relays and signers share.
 const (
-	// MaxSigningItems is the largest number of indexes in a SigningRequest.
-	MaxSigningItems = 128
-	// MaxSigningRequestSize bounds an encoded SigningRequest, in bytes.
-	MaxSigningRequestSize = 256 << 10
-	// PoolCapacity bounds the span from a pool's oldest unused sequence number
-	// to its newest.
-	PoolCapacity = 4096
-	// MaxPoolJobs and MaxPoolJobBytes bound the unanswered jobs of one
-	// coordinator at one signer. Seven times MaxPoolJobBytes fits the send queue
-	// of the signer's connection.
-	MaxPoolJobs     = 256
-	MaxPoolJobBytes = 10 << 20
+	// MaxSigningItems is the largest number of positions in a Job, and of nonces
+	// in a NonceCommitments.
+	MaxSigningItems = 256
+	// MaxReadItems is the largest number of positions in a Job of KIND_READ.
+	MaxReadItems = 128
+	// MaxQueriedKeys is the largest number of key IDs in a KeyQuery.
+	MaxQueriedKeys = 2048
+	// MaxPoolDepth bounds the depth that a connection may request, and the unused
+	// nonces of one pool.
+	MaxPoolDepth = 16384
 	// MaxPartySigners is the largest number of signers that serve one party.
 	MaxPartySigners = 16
+	// MaxOpenJobBytes bounds the size of the unanswered jobs at one signer.
+	MaxOpenJobBytes = 96 << 20
 )
 
-// CountNonces returns the number of nonces that the request consumes.
-func (r *SigningRequest) CountNonces() int { return max(1, len(r.GetIndexes())) }
+// CountNonces returns the number of nonces that the job consumes.
+func (j *Job) CountNonces() int {
+	switch j.GetKind() {
+	case Job_KIND_PAYOUTS:
+		return len(j.Positions)
+	case Job_KIND_CHECKPOINT:
+		return 1
+	default:
+		return 0
+	}
+}

@@ -21,11 +21,68 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Job_Kind int32
+
+const (
+	Job_KIND_UNSPECIFIED Job_Kind = 0
+	// One share for each position, on the message that the position's entry
+	// commits to. For a requests envelope the job may precede the outcome.
+	Job_KIND_PAYOUTS Job_Kind = 1
+	// One share of the log key, on checkpoint or, if that is absent, on the tree
+	// head of the call's outcome, which the job may precede.
+	Job_KIND_CHECKPOINT Job_Kind = 2
+	// The entries and messages of the positions, without nonces or shares.
+	Job_KIND_READ Job_Kind = 3
+)
+
+// Enum value maps for Job_Kind.
+var (
+	Job_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_PAYOUTS",
+		2: "KIND_CHECKPOINT",
+		3: "KIND_READ",
+	}
+	Job_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_PAYOUTS":     1,
+		"KIND_CHECKPOINT":  2,
+		"KIND_READ":        3,
+	}
+)
+
+func (x Job_Kind) Enum() *Job_Kind {
+	p := new(Job_Kind)
+	*p = x
+	return p
+}
+
+func (x Job_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Job_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_signing_proto_enumTypes[0].Descriptor()
+}
+
+func (Job_Kind) Type() protoreflect.EnumType {
+	return &file_signing_proto_enumTypes[0]
+}
+
+func (x Job_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Job_Kind.Descriptor instead.
+func (Job_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_signing_proto_rawDescGZIP(), []int{0, 0}
+}
+
 type SignerHello_Purpose int32
 
 const (
 	SignerHello_PURPOSE_UNSPECIFIED SignerHello_Purpose = 0
-	// The signer receives SignerCommand and sends SigningEvent.
+	// The signer receives SignerCommand and sends SignerEvent.
 	SignerHello_PURPOSE_SIGNING SignerHello_Purpose = 1
 	// The signer sends CeremonyUpdate and receives CeremonyFeed.
 	SignerHello_PURPOSE_CEREMONY SignerHello_Purpose = 2
@@ -56,11 +113,11 @@ func (x SignerHello_Purpose) String() string {
 }
 
 func (SignerHello_Purpose) Descriptor() protoreflect.EnumDescriptor {
-	return file_signing_proto_enumTypes[0].Descriptor()
+	return file_signing_proto_enumTypes[1].Descriptor()
 }
 
 func (SignerHello_Purpose) Type() protoreflect.EnumType {
-	return &file_signing_proto_enumTypes[0]
+	return &file_signing_proto_enumTypes[1]
 }
 
 func (x SignerHello_Purpose) Number() protoreflect.EnumNumber {
@@ -69,43 +126,48 @@ func (x SignerHello_Purpose) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SignerHello_Purpose.Descriptor instead.
 func (SignerHello_Purpose) EnumDescriptor() ([]byte, []int) {
-	return file_signing_proto_rawDescGZIP(), []int{4, 0}
+	return file_signing_proto_rawDescGZIP(), []int{3, 0}
 }
 
-// SigningRequest is the only message from a coordinator to a relay. It asks for
-// one share for each index or, without indexes, for the log key's share on the
-// checkpoint. Each share consumes one nonce, whatever the outcome. The request
-// gets one SigningResponse unless its pool is closed first.
-type SigningRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	PoolId uint64                 `protobuf:"varint,1,opt,name=pool_id,json=poolId,proto3" json:"pool_id,omitempty"`
+// Job is one party's part of a session. It takes its nonces on arrival, whatever
+// its outcome, and gets exactly one JobResult unless its pool is closed first.
+// Jobs need not arrive in the order of their sequence numbers.
+type Job struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The coordinator's identifier, which the result repeats.
+	SessionId uint64   `protobuf:"varint,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	Kind      Job_Kind `protobuf:"varint,2,opt,name=kind,proto3,enum=custody.v1.Job_Kind" json:"kind,omitempty"`
+	// An open call of this connection.
+	CallId uint64 `protobuf:"varint,3,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// 1 to 256 ascending positions in the call's envelope; at most 128 for KIND_READ.
+	Positions []uint32 `protobuf:"varint,4,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	// A checkpoint with five cosignatures.
+	Checkpoint *Checkpoint `protobuf:"bytes,5,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	PoolId     uint64      `protobuf:"varint,6,opt,name=pool_id,json=poolId,proto3" json:"pool_id,omitempty"`
 	// The sequence number of the first nonce; the others follow it.
-	FirstSequence uint64 `protobuf:"varint,2,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	FirstSequence uint64 `protobuf:"varint,7,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
 	// The session's participants: bit i-1 is set for party i.
-	Signers uint32 `protobuf:"varint,3,opt,name=signers,proto3" json:"signers,omitempty"`
-	// A checkpoint with five cosignatures that covers the indexes.
-	Checkpoint *Checkpoint `protobuf:"bytes,4,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	// Ascending indexes of request entries.
-	Indexes        []uint64 `protobuf:"varint,5,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
-	SigningPackage []byte   `protobuf:"bytes,6,opt,name=signing_package,json=signingPackage,proto3" json:"signing_package,omitempty"`
+	Signers uint32 `protobuf:"varint,8,opt,name=signers,proto3" json:"signers,omitempty"`
+	// D, E and R for each position. KIND_CHECKPOINT has only D and E.
+	SigningPackage []byte `protobuf:"bytes,9,opt,name=signing_package,json=signingPackage,proto3" json:"signing_package,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
-func (x *SigningRequest) Reset() {
-	*x = SigningRequest{}
+func (x *Job) Reset() {
+	*x = Job{}
 	mi := &file_signing_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SigningRequest) String() string {
+func (x *Job) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SigningRequest) ProtoMessage() {}
+func (*Job) ProtoMessage() {}
 
-func (x *SigningRequest) ProtoReflect() protoreflect.Message {
+func (x *Job) ProtoReflect() protoreflect.Message {
 	mi := &file_signing_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -117,82 +179,112 @@ func (x *SigningRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SigningRequest.ProtoReflect.Descriptor instead.
-func (*SigningRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use Job.ProtoReflect.Descriptor instead.
+func (*Job) Descriptor() ([]byte, []int) {
 	return file_signing_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *SigningRequest) GetPoolId() uint64 {
+func (x *Job) GetSessionId() uint64 {
 	if x != nil {
-		return x.PoolId
+		return x.SessionId
 	}
 	return 0
 }
 
-func (x *SigningRequest) GetFirstSequence() uint64 {
+func (x *Job) GetKind() Job_Kind {
 	if x != nil {
-		return x.FirstSequence
+		return x.Kind
+	}
+	return Job_KIND_UNSPECIFIED
+}
+
+func (x *Job) GetCallId() uint64 {
+	if x != nil {
+		return x.CallId
 	}
 	return 0
 }
 
-func (x *SigningRequest) GetSigners() uint32 {
+func (x *Job) GetPositions() []uint32 {
 	if x != nil {
-		return x.Signers
+		return x.Positions
 	}
-	return 0
+	return nil
 }
 
-func (x *SigningRequest) GetCheckpoint() *Checkpoint {
+func (x *Job) GetCheckpoint() *Checkpoint {
 	if x != nil {
 		return x.Checkpoint
 	}
 	return nil
 }
 
-func (x *SigningRequest) GetIndexes() []uint64 {
+func (x *Job) GetPoolId() uint64 {
 	if x != nil {
-		return x.Indexes
+		return x.PoolId
 	}
-	return nil
+	return 0
 }
 
-func (x *SigningRequest) GetSigningPackage() []byte {
+func (x *Job) GetFirstSequence() uint64 {
+	if x != nil {
+		return x.FirstSequence
+	}
+	return 0
+}
+
+func (x *Job) GetSigners() uint32 {
+	if x != nil {
+		return x.Signers
+	}
+	return 0
+}
+
+func (x *Job) GetSigningPackage() []byte {
 	if x != nil {
 		return x.SigningPackage
 	}
 	return nil
 }
 
-// SigningEvent is sent by a signer to its relay, and by the relay to the
-// coordinator that owns the pool.
-type SigningEvent struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	PoolId uint64                 `protobuf:"varint,1,opt,name=pool_id,json=poolId,proto3" json:"pool_id,omitempty"`
-	// Types that are valid to be assigned to Body:
-	//
-	//	*SigningEvent_Commitments
-	//	*SigningEvent_Response
-	//	*SigningEvent_PoolClosed
-	Body          isSigningEvent_Body `protobuf_oneof:"body"`
+// JobResult has either a refusal or the other fields. These cover the job's
+// positions in order, except those that the outcome refuses.
+type JobResult struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	SessionId uint64                 `protobuf:"varint,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	Refusal   string                 `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// Concatenated signature shares.
+	Shares []byte `protobuf:"bytes,3,opt,name=shares,proto3" json:"shares,omitempty"`
+	// The checkpoint that opened the gate, with five cosignatures. It is the
+	// outcome's tree head, or a later one if that gets no quorum at this party.
+	Checkpoint *Checkpoint `protobuf:"bytes,4,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// Two positions may have the same index.
+	Indexes []uint64 `protobuf:"varint,5,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	Entries [][]byte `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Concatenated 16-byte logged salts; zero for a cancellation.
+	Salts []byte `protobuf:"bytes,7,opt,name=salts,proto3" json:"salts,omitempty"`
+	// Concatenated hashes of the multiproof for the sorted, distinct indexes.
+	Proof []byte `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`
+	// For KIND_READ. It is empty for a cancellation and for an archived message.
+	Messages      [][]byte `protobuf:"bytes,9,rep,name=messages,proto3" json:"messages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SigningEvent) Reset() {
-	*x = SigningEvent{}
+func (x *JobResult) Reset() {
+	*x = JobResult{}
 	mi := &file_signing_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SigningEvent) String() string {
+func (x *JobResult) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SigningEvent) ProtoMessage() {}
+func (*JobResult) ProtoMessage() {}
 
-func (x *SigningEvent) ProtoReflect() protoreflect.Message {
+func (x *JobResult) ProtoReflect() protoreflect.Message {
 	mi := &file_signing_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -204,81 +296,81 @@ func (x *SigningEvent) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SigningEvent.ProtoReflect.Descriptor instead.
-func (*SigningEvent) Descriptor() ([]byte, []int) {
+// Deprecated: Use JobResult.ProtoReflect.Descriptor instead.
+func (*JobResult) Descriptor() ([]byte, []int) {
 	return file_signing_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *SigningEvent) GetPoolId() uint64 {
+func (x *JobResult) GetSessionId() uint64 {
 	if x != nil {
-		return x.PoolId
+		return x.SessionId
 	}
 	return 0
 }
 
-func (x *SigningEvent) GetBody() isSigningEvent_Body {
+func (x *JobResult) GetRefusal() string {
 	if x != nil {
-		return x.Body
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *JobResult) GetShares() []byte {
+	if x != nil {
+		return x.Shares
 	}
 	return nil
 }
 
-func (x *SigningEvent) GetCommitments() *NonceCommitments {
+func (x *JobResult) GetCheckpoint() *Checkpoint {
 	if x != nil {
-		if x, ok := x.Body.(*SigningEvent_Commitments); ok {
-			return x.Commitments
-		}
+		return x.Checkpoint
 	}
 	return nil
 }
 
-func (x *SigningEvent) GetResponse() *SigningResponse {
+func (x *JobResult) GetIndexes() []uint64 {
 	if x != nil {
-		if x, ok := x.Body.(*SigningEvent_Response); ok {
-			return x.Response
-		}
+		return x.Indexes
 	}
 	return nil
 }
 
-func (x *SigningEvent) GetPoolClosed() bool {
+func (x *JobResult) GetEntries() [][]byte {
 	if x != nil {
-		if x, ok := x.Body.(*SigningEvent_PoolClosed); ok {
-			return x.PoolClosed
-		}
+		return x.Entries
 	}
-	return false
+	return nil
 }
 
-type isSigningEvent_Body interface {
-	isSigningEvent_Body()
+func (x *JobResult) GetSalts() []byte {
+	if x != nil {
+		return x.Salts
+	}
+	return nil
 }
 
-type SigningEvent_Commitments struct {
-	Commitments *NonceCommitments `protobuf:"bytes,2,opt,name=commitments,proto3,oneof"`
+func (x *JobResult) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
 }
 
-type SigningEvent_Response struct {
-	Response *SigningResponse `protobuf:"bytes,3,opt,name=response,proto3,oneof"`
+func (x *JobResult) GetMessages() [][]byte {
+	if x != nil {
+		return x.Messages
+	}
+	return nil
 }
 
-type SigningEvent_PoolClosed struct {
-	// From the relay only: the pool's signer is gone.
-	PoolClosed bool `protobuf:"varint,4,opt,name=pool_closed,json=poolClosed,proto3,oneof"`
-}
-
-func (*SigningEvent_Commitments) isSigningEvent_Body() {}
-
-func (*SigningEvent_Response) isSigningEvent_Body() {}
-
-func (*SigningEvent_PoolClosed) isSigningEvent_Body() {}
-
-// NonceCommitments extends a pool, without a gap. The first one, with sequence
-// number 0, announces the pool to the coordinator.
+// NonceCommitments extends a pool by up to 256 nonces, without a gap. The first
+// one, with sequence number 0, announces the pool, whose ID is not 0.
 type NonceCommitments struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	FirstSequence uint64                 `protobuf:"varint,1,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
-	Commitments   []byte                 `protobuf:"bytes,2,opt,name=commitments,proto3" json:"commitments,omitempty"`
+	PoolId        uint64                 `protobuf:"varint,1,opt,name=pool_id,json=poolId,proto3" json:"pool_id,omitempty"`
+	FirstSequence uint64                 `protobuf:"varint,2,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	Commitments   []byte                 `protobuf:"bytes,3,opt,name=commitments,proto3" json:"commitments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +405,13 @@ func (*NonceCommitments) Descriptor() ([]byte, []int) {
 	return file_signing_proto_rawDescGZIP(), []int{2}
 }
 
+func (x *NonceCommitments) GetPoolId() uint64 {
+	if x != nil {
+		return x.PoolId
+	}
+	return 0
+}
+
 func (x *NonceCommitments) GetFirstSequence() uint64 {
 	if x != nil {
 		return x.FirstSequence
@@ -327,77 +426,6 @@ func (x *NonceCommitments) GetCommitments() []byte {
 	return nil
 }
 
-type SigningResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The request's first_sequence.
-	FirstSequence uint64 `protobuf:"varint,1,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
-	// Concatenated signature shares; empty in a refusal.
-	Shares  []byte `protobuf:"bytes,2,opt,name=shares,proto3" json:"shares,omitempty"`
-	Refusal string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// The SignerJob's id, which has a meaning only to the relay.
-	JobId         uint64 `protobuf:"varint,4,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SigningResponse) Reset() {
-	*x = SigningResponse{}
-	mi := &file_signing_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SigningResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SigningResponse) ProtoMessage() {}
-
-func (x *SigningResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_signing_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SigningResponse.ProtoReflect.Descriptor instead.
-func (*SigningResponse) Descriptor() ([]byte, []int) {
-	return file_signing_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *SigningResponse) GetFirstSequence() uint64 {
-	if x != nil {
-		return x.FirstSequence
-	}
-	return 0
-}
-
-func (x *SigningResponse) GetShares() []byte {
-	if x != nil {
-		return x.Shares
-	}
-	return nil
-}
-
-func (x *SigningResponse) GetRefusal() string {
-	if x != nil {
-		return x.Refusal
-	}
-	return ""
-}
-
-func (x *SigningResponse) GetJobId() uint64 {
-	if x != nil {
-		return x.JobId
-	}
-	return 0
-}
-
 // SignerHello is the first message of a signer on each of its two connections.
 type SignerHello struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -408,7 +436,7 @@ type SignerHello struct {
 
 func (x *SignerHello) Reset() {
 	*x = SignerHello{}
-	mi := &file_signing_proto_msgTypes[4]
+	mi := &file_signing_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +448,7 @@ func (x *SignerHello) String() string {
 func (*SignerHello) ProtoMessage() {}
 
 func (x *SignerHello) ProtoReflect() protoreflect.Message {
-	mi := &file_signing_proto_msgTypes[4]
+	mi := &file_signing_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +461,7 @@ func (x *SignerHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignerHello.ProtoReflect.Descriptor instead.
 func (*SignerHello) Descriptor() ([]byte, []int) {
-	return file_signing_proto_rawDescGZIP(), []int{4}
+	return file_signing_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SignerHello) GetPurpose() SignerHello_Purpose {
@@ -443,16 +471,18 @@ func (x *SignerHello) GetPurpose() SignerHello_Purpose {
 	return SignerHello_PURPOSE_UNSPECIFIED
 }
 
-// SignerCommand is sent by a relay to a signer.
+// SignerCommand is sent by a relay to a signer. Lists of integers that a signer
+// receives have a fixed width, so that decoding does not multiply their size.
 type SignerCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The party whose coordinator the command concerns.
-	Coordinator uint32 `protobuf:"varint,1,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
-	//	*SignerCommand_OpenPool
+	//	*SignerCommand_SetPool
 	//	*SignerCommand_ClosePool
 	//	*SignerCommand_Job
+	//	*SignerCommand_Evidence
+	//	*SignerCommand_AbortJob
+	//	*SignerCommand_Discard
 	Body          isSignerCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -460,7 +490,7 @@ type SignerCommand struct {
 
 func (x *SignerCommand) Reset() {
 	*x = SignerCommand{}
-	mi := &file_signing_proto_msgTypes[5]
+	mi := &file_signing_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +502,7 @@ func (x *SignerCommand) String() string {
 func (*SignerCommand) ProtoMessage() {}
 
 func (x *SignerCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_signing_proto_msgTypes[5]
+	mi := &file_signing_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,14 +515,7 @@ func (x *SignerCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignerCommand.ProtoReflect.Descriptor instead.
 func (*SignerCommand) Descriptor() ([]byte, []int) {
-	return file_signing_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *SignerCommand) GetCoordinator() uint32 {
-	if x != nil {
-		return x.Coordinator
-	}
-	return 0
+	return file_signing_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SignerCommand) GetBody() isSignerCommand_Body {
@@ -502,22 +525,22 @@ func (x *SignerCommand) GetBody() isSignerCommand_Body {
 	return nil
 }
 
-func (x *SignerCommand) GetOpenPool() uint64 {
+func (x *SignerCommand) GetSetPool() *PoolSettings {
 	if x != nil {
-		if x, ok := x.Body.(*SignerCommand_OpenPool); ok {
-			return x.OpenPool
+		if x, ok := x.Body.(*SignerCommand_SetPool); ok {
+			return x.SetPool
 		}
 	}
-	return 0
+	return nil
 }
 
-func (x *SignerCommand) GetClosePool() bool {
+func (x *SignerCommand) GetClosePool() uint64 {
 	if x != nil {
 		if x, ok := x.Body.(*SignerCommand_ClosePool); ok {
 			return x.ClosePool
 		}
 	}
-	return false
+	return 0
 }
 
 func (x *SignerCommand) GetJob() *SignerJob {
@@ -529,46 +552,220 @@ func (x *SignerCommand) GetJob() *SignerJob {
 	return nil
 }
 
+func (x *SignerCommand) GetEvidence() *JobEvidence {
+	if x != nil {
+		if x, ok := x.Body.(*SignerCommand_Evidence); ok {
+			return x.Evidence
+		}
+	}
+	return nil
+}
+
+func (x *SignerCommand) GetAbortJob() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*SignerCommand_AbortJob); ok {
+			return x.AbortJob
+		}
+	}
+	return 0
+}
+
+func (x *SignerCommand) GetDiscard() *NonceRange {
+	if x != nil {
+		if x, ok := x.Body.(*SignerCommand_Discard); ok {
+			return x.Discard
+		}
+	}
+	return nil
+}
+
 type isSignerCommand_Body interface {
 	isSignerCommand_Body()
 }
 
-type SignerCommand_OpenPool struct {
-	// Drops the coordinator's pool and creates one with this nonzero ID.
-	OpenPool uint64 `protobuf:"varint,2,opt,name=open_pool,json=openPool,proto3,oneof"`
+type SignerCommand_SetPool struct {
+	SetPool *PoolSettings `protobuf:"bytes,1,opt,name=set_pool,json=setPool,proto3,oneof"`
 }
 
 type SignerCommand_ClosePool struct {
-	// Drops the coordinator's pool.
-	ClosePool bool `protobuf:"varint,3,opt,name=close_pool,json=closePool,proto3,oneof"`
+	// The ID of a pool whose unused nonces the signer erases.
+	ClosePool uint64 `protobuf:"varint,2,opt,name=close_pool,json=closePool,proto3,oneof"`
 }
 
 type SignerCommand_Job struct {
-	Job *SignerJob `protobuf:"bytes,4,opt,name=job,proto3,oneof"`
+	Job *SignerJob `protobuf:"bytes,3,opt,name=job,proto3,oneof"`
 }
 
-func (*SignerCommand_OpenPool) isSignerCommand_Body() {}
+type SignerCommand_Evidence struct {
+	Evidence *JobEvidence `protobuf:"bytes,4,opt,name=evidence,proto3,oneof"`
+}
+
+type SignerCommand_AbortJob struct {
+	// The ID of a job that gets no evidence. The signer erases its nonces and refuses it.
+	AbortJob uint64 `protobuf:"varint,5,opt,name=abort_job,json=abortJob,proto3,oneof"`
+}
+
+type SignerCommand_Discard struct {
+	// The nonces of a Job that the relay refused by itself. The signer erases them.
+	Discard *NonceRange `protobuf:"bytes,6,opt,name=discard,proto3,oneof"`
+}
+
+func (*SignerCommand_SetPool) isSignerCommand_Body() {}
 
 func (*SignerCommand_ClosePool) isSignerCommand_Body() {}
 
 func (*SignerCommand_Job) isSignerCommand_Body() {}
 
-// SignerJob is a request with the evidence that the relay added. The signer
-// answers every job, also one for a pool that it has dropped.
+func (*SignerCommand_Evidence) isSignerCommand_Body() {}
+
+func (*SignerCommand_AbortJob) isSignerCommand_Body() {}
+
+func (*SignerCommand_Discard) isSignerCommand_Body() {}
+
+// PoolSettings creates a pool or changes its depth.
+type PoolSettings struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	PoolId uint64                 `protobuf:"varint,1,opt,name=pool_id,json=poolId,proto3" json:"pool_id,omitempty"`
+	// The submitter or party to which the pool's memory and time are charged.
+	Account string `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	// The requested number of unused nonces. The signer may keep fewer.
+	Depth         uint32 `protobuf:"varint,3,opt,name=depth,proto3" json:"depth,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PoolSettings) Reset() {
+	*x = PoolSettings{}
+	mi := &file_signing_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PoolSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PoolSettings) ProtoMessage() {}
+
+func (x *PoolSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_signing_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PoolSettings.ProtoReflect.Descriptor instead.
+func (*PoolSettings) Descriptor() ([]byte, []int) {
+	return file_signing_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PoolSettings) GetPoolId() uint64 {
+	if x != nil {
+		return x.PoolId
+	}
+	return 0
+}
+
+func (x *PoolSettings) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *PoolSettings) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
+}
+
+type NonceRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PoolId        uint64                 `protobuf:"varint,1,opt,name=pool_id,json=poolId,proto3" json:"pool_id,omitempty"`
+	FirstSequence uint64                 `protobuf:"varint,2,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	Count         uint32                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NonceRange) Reset() {
+	*x = NonceRange{}
+	mi := &file_signing_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NonceRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NonceRange) ProtoMessage() {}
+
+func (x *NonceRange) ProtoReflect() protoreflect.Message {
+	mi := &file_signing_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NonceRange.ProtoReflect.Descriptor instead.
+func (*NonceRange) Descriptor() ([]byte, []int) {
+	return file_signing_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *NonceRange) GetPoolId() uint64 {
+	if x != nil {
+		return x.PoolId
+	}
+	return 0
+}
+
+func (x *NonceRange) GetFirstSequence() uint64 {
+	if x != nil {
+		return x.FirstSequence
+	}
+	return 0
+}
+
+func (x *NonceRange) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+// SignerJob binds nonces to a signing package. It gets exactly one SignerResult.
 type SignerJob struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Request *SigningRequest        `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
-	Entries *ProvenEntries         `protobuf:"bytes,3,opt,name=entries,proto3" json:"entries,omitempty"`
-	// Why the relay added no entries. The signer deletes the nonces and refuses.
-	RelayError    string `protobuf:"bytes,4,opt,name=relay_error,json=relayError,proto3" json:"relay_error,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// KIND_PAYOUTS or KIND_CHECKPOINT.
+	Kind           Job_Kind    `protobuf:"varint,2,opt,name=kind,proto3,enum=custody.v1.Job_Kind" json:"kind,omitempty"`
+	Nonces         *NonceRange `protobuf:"bytes,3,opt,name=nonces,proto3" json:"nonces,omitempty"`
+	Signers        uint32      `protobuf:"varint,4,opt,name=signers,proto3" json:"signers,omitempty"`
+	SigningPackage []byte      `protobuf:"bytes,5,opt,name=signing_package,json=signingPackage,proto3" json:"signing_package,omitempty"`
+	// For each item of KIND_PAYOUTS: the ascending offset of its nonce in the range,
+	// its 32-byte public key and its message. The package covers only these items.
+	NonceOffsets  []uint32 `protobuf:"fixed32,6,rep,packed,name=nonce_offsets,json=nonceOffsets,proto3" json:"nonce_offsets,omitempty"`
+	PublicKeys    []byte   `protobuf:"bytes,7,opt,name=public_keys,json=publicKeys,proto3" json:"public_keys,omitempty"`
+	Messages      [][]byte `protobuf:"bytes,8,rep,name=messages,proto3" json:"messages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SignerJob) Reset() {
 	*x = SignerJob{}
-	mi := &file_signing_proto_msgTypes[6]
+	mi := &file_signing_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +777,7 @@ func (x *SignerJob) String() string {
 func (*SignerJob) ProtoMessage() {}
 
 func (x *SignerJob) ProtoReflect() protoreflect.Message {
-	mi := &file_signing_proto_msgTypes[6]
+	mi := &file_signing_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +790,7 @@ func (x *SignerJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignerJob.ProtoReflect.Descriptor instead.
 func (*SignerJob) Descriptor() ([]byte, []int) {
-	return file_signing_proto_rawDescGZIP(), []int{6}
+	return file_signing_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SignerJob) GetId() uint64 {
@@ -603,33 +800,318 @@ func (x *SignerJob) GetId() uint64 {
 	return 0
 }
 
-func (x *SignerJob) GetRequest() *SigningRequest {
+func (x *SignerJob) GetKind() Job_Kind {
 	if x != nil {
-		return x.Request
+		return x.Kind
+	}
+	return Job_KIND_UNSPECIFIED
+}
+
+func (x *SignerJob) GetNonces() *NonceRange {
+	if x != nil {
+		return x.Nonces
 	}
 	return nil
 }
 
-func (x *SignerJob) GetEntries() *ProvenEntries {
+func (x *SignerJob) GetSigners() uint32 {
+	if x != nil {
+		return x.Signers
+	}
+	return 0
+}
+
+func (x *SignerJob) GetSigningPackage() []byte {
+	if x != nil {
+		return x.SigningPackage
+	}
+	return nil
+}
+
+func (x *SignerJob) GetNonceOffsets() []uint32 {
+	if x != nil {
+		return x.NonceOffsets
+	}
+	return nil
+}
+
+func (x *SignerJob) GetPublicKeys() []byte {
+	if x != nil {
+		return x.PublicKeys
+	}
+	return nil
+}
+
+func (x *SignerJob) GetMessages() [][]byte {
+	if x != nil {
+		return x.Messages
+	}
+	return nil
+}
+
+// JobEvidence is the input of the gate. A job takes at most one.
+type JobEvidence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	JobId uint64                 `protobuf:"varint,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	// A checkpoint with five cosignatures.
+	Checkpoint *Checkpoint `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// For each item of KIND_PAYOUTS to sign: its ascending nonce offset, and the
+	// index, entry and 16-byte salt in the log. The job's other items are dropped.
+	NonceOffsets []uint32 `protobuf:"fixed32,3,rep,packed,name=nonce_offsets,json=nonceOffsets,proto3" json:"nonce_offsets,omitempty"`
+	Indexes      []uint64 `protobuf:"fixed64,4,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	Entries      [][]byte `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
+	Salts        []byte   `protobuf:"bytes,6,opt,name=salts,proto3" json:"salts,omitempty"`
+	// Concatenated hashes of the multiproof for the sorted, distinct indexes.
+	Proof         []byte `protobuf:"bytes,7,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobEvidence) Reset() {
+	*x = JobEvidence{}
+	mi := &file_signing_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobEvidence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobEvidence) ProtoMessage() {}
+
+func (x *JobEvidence) ProtoReflect() protoreflect.Message {
+	mi := &file_signing_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobEvidence.ProtoReflect.Descriptor instead.
+func (*JobEvidence) Descriptor() ([]byte, []int) {
+	return file_signing_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *JobEvidence) GetJobId() uint64 {
+	if x != nil {
+		return x.JobId
+	}
+	return 0
+}
+
+func (x *JobEvidence) GetCheckpoint() *Checkpoint {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *JobEvidence) GetNonceOffsets() []uint32 {
+	if x != nil {
+		return x.NonceOffsets
+	}
+	return nil
+}
+
+func (x *JobEvidence) GetIndexes() []uint64 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+func (x *JobEvidence) GetEntries() [][]byte {
 	if x != nil {
 		return x.Entries
 	}
 	return nil
 }
 
-func (x *SignerJob) GetRelayError() string {
+func (x *JobEvidence) GetSalts() []byte {
 	if x != nil {
-		return x.RelayError
+		return x.Salts
+	}
+	return nil
+}
+
+func (x *JobEvidence) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+// SignerEvent is sent by a signer to its relay.
+type SignerEvent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Body:
+	//
+	//	*SignerEvent_Commitments
+	//	*SignerEvent_Result
+	//	*SignerEvent_EvictedPool
+	Body          isSignerEvent_Body `protobuf_oneof:"body"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignerEvent) Reset() {
+	*x = SignerEvent{}
+	mi := &file_signing_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignerEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignerEvent) ProtoMessage() {}
+
+func (x *SignerEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_signing_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignerEvent.ProtoReflect.Descriptor instead.
+func (*SignerEvent) Descriptor() ([]byte, []int) {
+	return file_signing_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SignerEvent) GetBody() isSignerEvent_Body {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *SignerEvent) GetCommitments() *NonceCommitments {
+	if x != nil {
+		if x, ok := x.Body.(*SignerEvent_Commitments); ok {
+			return x.Commitments
+		}
+	}
+	return nil
+}
+
+func (x *SignerEvent) GetResult() *SignerResult {
+	if x != nil {
+		if x, ok := x.Body.(*SignerEvent_Result); ok {
+			return x.Result
+		}
+	}
+	return nil
+}
+
+func (x *SignerEvent) GetEvictedPool() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*SignerEvent_EvictedPool); ok {
+			return x.EvictedPool
+		}
+	}
+	return 0
+}
+
+type isSignerEvent_Body interface {
+	isSignerEvent_Body()
+}
+
+type SignerEvent_Commitments struct {
+	Commitments *NonceCommitments `protobuf:"bytes,1,opt,name=commitments,proto3,oneof"`
+}
+
+type SignerEvent_Result struct {
+	Result *SignerResult `protobuf:"bytes,2,opt,name=result,proto3,oneof"`
+}
+
+type SignerEvent_EvictedPool struct {
+	// The ID of a pool that the signer has closed to free memory.
+	EvictedPool uint64 `protobuf:"varint,3,opt,name=evicted_pool,json=evictedPool,proto3,oneof"`
+}
+
+func (*SignerEvent_Commitments) isSignerEvent_Body() {}
+
+func (*SignerEvent_Result) isSignerEvent_Body() {}
+
+func (*SignerEvent_EvictedPool) isSignerEvent_Body() {}
+
+// SignerResult has either shares or a refusal.
+type SignerResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	JobId         uint64                 `protobuf:"varint,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	Shares        []byte                 `protobuf:"bytes,2,opt,name=shares,proto3" json:"shares,omitempty"`
+	Refusal       string                 `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignerResult) Reset() {
+	*x = SignerResult{}
+	mi := &file_signing_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignerResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignerResult) ProtoMessage() {}
+
+func (x *SignerResult) ProtoReflect() protoreflect.Message {
+	mi := &file_signing_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignerResult.ProtoReflect.Descriptor instead.
+func (*SignerResult) Descriptor() ([]byte, []int) {
+	return file_signing_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SignerResult) GetJobId() uint64 {
+	if x != nil {
+		return x.JobId
+	}
+	return 0
+}
+
+func (x *SignerResult) GetShares() []byte {
+	if x != nil {
+		return x.Shares
+	}
+	return nil
+}
+
+func (x *SignerResult) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
 	}
 	return ""
 }
 
 // ProvenEntries holds an entry and an attachment for each of a list of indexes.
 type ProvenEntries struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Entries [][]byte               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
-	// For a request entry, salt ‖ message.
-	Attachments [][]byte `protobuf:"bytes,2,rep,name=attachments,proto3" json:"attachments,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Entries     [][]byte               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	Attachments [][]byte               `protobuf:"bytes,2,rep,name=attachments,proto3" json:"attachments,omitempty"`
 	// Concatenated hashes of the multiproof.
 	Proof         []byte `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -638,7 +1120,7 @@ type ProvenEntries struct {
 
 func (x *ProvenEntries) Reset() {
 	*x = ProvenEntries{}
-	mi := &file_signing_proto_msgTypes[7]
+	mi := &file_signing_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +1132,7 @@ func (x *ProvenEntries) String() string {
 func (*ProvenEntries) ProtoMessage() {}
 
 func (x *ProvenEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_signing_proto_msgTypes[7]
+	mi := &file_signing_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +1145,7 @@ func (x *ProvenEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvenEntries.ProtoReflect.Descriptor instead.
 func (*ProvenEntries) Descriptor() ([]byte, []int) {
-	return file_signing_proto_rawDescGZIP(), []int{7}
+	return file_signing_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProvenEntries) GetEntries() [][]byte {
@@ -701,7 +1183,7 @@ type CeremonyUpdate struct {
 
 func (x *CeremonyUpdate) Reset() {
 	*x = CeremonyUpdate{}
-	mi := &file_signing_proto_msgTypes[8]
+	mi := &file_signing_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +1195,7 @@ func (x *CeremonyUpdate) String() string {
 func (*CeremonyUpdate) ProtoMessage() {}
 
 func (x *CeremonyUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_signing_proto_msgTypes[8]
+	mi := &file_signing_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +1208,7 @@ func (x *CeremonyUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CeremonyUpdate.ProtoReflect.Descriptor instead.
 func (*CeremonyUpdate) Descriptor() ([]byte, []int) {
-	return file_signing_proto_rawDescGZIP(), []int{8}
+	return file_signing_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CeremonyUpdate) GetBody() isCeremonyUpdate_Body {
@@ -783,7 +1265,7 @@ type CeremonyFeedRequest struct {
 
 func (x *CeremonyFeedRequest) Reset() {
 	*x = CeremonyFeedRequest{}
-	mi := &file_signing_proto_msgTypes[9]
+	mi := &file_signing_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +1277,7 @@ func (x *CeremonyFeedRequest) String() string {
 func (*CeremonyFeedRequest) ProtoMessage() {}
 
 func (x *CeremonyFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_signing_proto_msgTypes[9]
+	mi := &file_signing_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +1290,7 @@ func (x *CeremonyFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CeremonyFeedRequest.ProtoReflect.Descriptor instead.
 func (*CeremonyFeedRequest) Descriptor() ([]byte, []int) {
-	return file_signing_proto_rawDescGZIP(), []int{9}
+	return file_signing_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CeremonyFeedRequest) GetFromIndex() uint64 {
@@ -829,7 +1311,7 @@ func (x *CeremonyFeedRequest) GetWait() bool {
 type CeremonyFeed struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Checkpoint *Checkpoint            `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	Indexes    []uint64               `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	Indexes    []uint64               `protobuf:"fixed64,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
 	Entries    *ProvenEntries         `protobuf:"bytes,3,opt,name=entries,proto3" json:"entries,omitempty"`
 	// Whether the checkpoint covers no later ceremony entry.
 	CaughtUp      bool `protobuf:"varint,4,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
@@ -839,7 +1321,7 @@ type CeremonyFeed struct {
 
 func (x *CeremonyFeed) Reset() {
 	*x = CeremonyFeed{}
-	mi := &file_signing_proto_msgTypes[10]
+	mi := &file_signing_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +1333,7 @@ func (x *CeremonyFeed) String() string {
 func (*CeremonyFeed) ProtoMessage() {}
 
 func (x *CeremonyFeed) ProtoReflect() protoreflect.Message {
-	mi := &file_signing_proto_msgTypes[10]
+	mi := &file_signing_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +1346,7 @@ func (x *CeremonyFeed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CeremonyFeed.ProtoReflect.Descriptor instead.
 func (*CeremonyFeed) Descriptor() ([]byte, []int) {
-	return file_signing_proto_rawDescGZIP(), []int{10}
+	return file_signing_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CeremonyFeed) GetCheckpoint() *Checkpoint {
@@ -900,50 +1382,95 @@ var File_signing_proto protoreflect.FileDescriptor
 const file_signing_proto_rawDesc = "" +
 	"\n" +
 	"\rsigning.proto\x12\n" +
-	"custody.v1\x1a\x10checkpoint.proto\"\xe5\x01\n" +
-	"\x0eSigningRequest\x12\x17\n" +
-	"\apool_id\x18\x01 \x01(\x04R\x06poolId\x12%\n" +
-	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12\x18\n" +
-	"\asigners\x18\x03 \x01(\rR\asigners\x126\n" +
+	"custody.v1\x1a\x10checkpoint.proto\"\x94\x03\n" +
+	"\x03Job\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x01 \x01(\x04R\tsessionId\x12(\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x14.custody.v1.Job.KindR\x04kind\x12\x17\n" +
+	"\acall_id\x18\x03 \x01(\x04R\x06callId\x12\x1c\n" +
+	"\tpositions\x18\x04 \x03(\rR\tpositions\x126\n" +
+	"\n" +
+	"checkpoint\x18\x05 \x01(\v2\x16.custody.v1.CheckpointR\n" +
+	"checkpoint\x12\x17\n" +
+	"\apool_id\x18\x06 \x01(\x04R\x06poolId\x12%\n" +
+	"\x0efirst_sequence\x18\a \x01(\x04R\rfirstSequence\x12\x18\n" +
+	"\asigners\x18\b \x01(\rR\asigners\x12'\n" +
+	"\x0fsigning_package\x18\t \x01(\fR\x0esigningPackage\"R\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fKIND_PAYOUTS\x10\x01\x12\x13\n" +
+	"\x0fKIND_CHECKPOINT\x10\x02\x12\r\n" +
+	"\tKIND_READ\x10\x03\"\x90\x02\n" +
+	"\tJobResult\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x18\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal\x12\x16\n" +
+	"\x06shares\x18\x03 \x01(\fR\x06shares\x126\n" +
 	"\n" +
 	"checkpoint\x18\x04 \x01(\v2\x16.custody.v1.CheckpointR\n" +
 	"checkpoint\x12\x18\n" +
-	"\aindexes\x18\x05 \x03(\x04R\aindexes\x12'\n" +
-	"\x0fsigning_package\x18\x06 \x01(\fR\x0esigningPackage\"\xcf\x01\n" +
-	"\fSigningEvent\x12\x17\n" +
-	"\apool_id\x18\x01 \x01(\x04R\x06poolId\x12@\n" +
-	"\vcommitments\x18\x02 \x01(\v2\x1c.custody.v1.NonceCommitmentsH\x00R\vcommitments\x129\n" +
-	"\bresponse\x18\x03 \x01(\v2\x1b.custody.v1.SigningResponseH\x00R\bresponse\x12!\n" +
-	"\vpool_closed\x18\x04 \x01(\bH\x00R\n" +
-	"poolClosedB\x06\n" +
-	"\x04body\"[\n" +
-	"\x10NonceCommitments\x12%\n" +
-	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12 \n" +
-	"\vcommitments\x18\x02 \x01(\fR\vcommitments\"\x81\x01\n" +
-	"\x0fSigningResponse\x12%\n" +
-	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12\x16\n" +
-	"\x06shares\x18\x02 \x01(\fR\x06shares\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\tR\arefusal\x12\x15\n" +
-	"\x06job_id\x18\x04 \x01(\x04R\x05jobId\"\x97\x01\n" +
+	"\aindexes\x18\x05 \x03(\x04R\aindexes\x12\x18\n" +
+	"\aentries\x18\x06 \x03(\fR\aentries\x12\x14\n" +
+	"\x05salts\x18\a \x01(\fR\x05salts\x12\x14\n" +
+	"\x05proof\x18\b \x01(\fR\x05proof\x12\x1a\n" +
+	"\bmessages\x18\t \x03(\fR\bmessages\"t\n" +
+	"\x10NonceCommitments\x12\x17\n" +
+	"\apool_id\x18\x01 \x01(\x04R\x06poolId\x12%\n" +
+	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12 \n" +
+	"\vcommitments\x18\x03 \x01(\fR\vcommitments\"\x97\x01\n" +
 	"\vSignerHello\x129\n" +
 	"\apurpose\x18\x01 \x01(\x0e2\x1f.custody.v1.SignerHello.PurposeR\apurpose\"M\n" +
 	"\aPurpose\x12\x17\n" +
 	"\x13PURPOSE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPURPOSE_SIGNING\x10\x01\x12\x14\n" +
-	"\x10PURPOSE_CEREMONY\x10\x02\"\xa4\x01\n" +
-	"\rSignerCommand\x12 \n" +
-	"\vcoordinator\x18\x01 \x01(\rR\vcoordinator\x12\x1d\n" +
-	"\topen_pool\x18\x02 \x01(\x04H\x00R\bopenPool\x12\x1f\n" +
+	"\x10PURPOSE_CEREMONY\x10\x02\"\xa4\x02\n" +
+	"\rSignerCommand\x125\n" +
+	"\bset_pool\x18\x01 \x01(\v2\x18.custody.v1.PoolSettingsH\x00R\asetPool\x12\x1f\n" +
 	"\n" +
-	"close_pool\x18\x03 \x01(\bH\x00R\tclosePool\x12)\n" +
-	"\x03job\x18\x04 \x01(\v2\x15.custody.v1.SignerJobH\x00R\x03jobB\x06\n" +
-	"\x04body\"\xa7\x01\n" +
+	"close_pool\x18\x02 \x01(\x04H\x00R\tclosePool\x12)\n" +
+	"\x03job\x18\x03 \x01(\v2\x15.custody.v1.SignerJobH\x00R\x03job\x125\n" +
+	"\bevidence\x18\x04 \x01(\v2\x17.custody.v1.JobEvidenceH\x00R\bevidence\x12\x1d\n" +
+	"\tabort_job\x18\x05 \x01(\x04H\x00R\babortJob\x122\n" +
+	"\adiscard\x18\x06 \x01(\v2\x16.custody.v1.NonceRangeH\x00R\adiscardB\x06\n" +
+	"\x04body\"W\n" +
+	"\fPoolSettings\x12\x17\n" +
+	"\apool_id\x18\x01 \x01(\x04R\x06poolId\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x14\n" +
+	"\x05depth\x18\x03 \x01(\rR\x05depth\"b\n" +
+	"\n" +
+	"NonceRange\x12\x17\n" +
+	"\apool_id\x18\x01 \x01(\x04R\x06poolId\x12%\n" +
+	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\x9a\x02\n" +
 	"\tSignerJob\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
-	"\arequest\x18\x02 \x01(\v2\x1a.custody.v1.SigningRequestR\arequest\x123\n" +
-	"\aentries\x18\x03 \x01(\v2\x19.custody.v1.ProvenEntriesR\aentries\x12\x1f\n" +
-	"\vrelay_error\x18\x04 \x01(\tR\n" +
-	"relayError\"a\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x14.custody.v1.Job.KindR\x04kind\x12.\n" +
+	"\x06nonces\x18\x03 \x01(\v2\x16.custody.v1.NonceRangeR\x06nonces\x12\x18\n" +
+	"\asigners\x18\x04 \x01(\rR\asigners\x12'\n" +
+	"\x0fsigning_package\x18\x05 \x01(\fR\x0esigningPackage\x12#\n" +
+	"\rnonce_offsets\x18\x06 \x03(\aR\fnonceOffsets\x12\x1f\n" +
+	"\vpublic_keys\x18\a \x01(\fR\n" +
+	"publicKeys\x12\x1a\n" +
+	"\bmessages\x18\b \x03(\fR\bmessages\"\xe1\x01\n" +
+	"\vJobEvidence\x12\x15\n" +
+	"\x06job_id\x18\x01 \x01(\x04R\x05jobId\x126\n" +
+	"\n" +
+	"checkpoint\x18\x02 \x01(\v2\x16.custody.v1.CheckpointR\n" +
+	"checkpoint\x12#\n" +
+	"\rnonce_offsets\x18\x03 \x03(\aR\fnonceOffsets\x12\x18\n" +
+	"\aindexes\x18\x04 \x03(\x06R\aindexes\x12\x18\n" +
+	"\aentries\x18\x05 \x03(\fR\aentries\x12\x14\n" +
+	"\x05salts\x18\x06 \x01(\fR\x05salts\x12\x14\n" +
+	"\x05proof\x18\a \x01(\fR\x05proof\"\xb0\x01\n" +
+	"\vSignerEvent\x12@\n" +
+	"\vcommitments\x18\x01 \x01(\v2\x1c.custody.v1.NonceCommitmentsH\x00R\vcommitments\x122\n" +
+	"\x06result\x18\x02 \x01(\v2\x18.custody.v1.SignerResultH\x00R\x06result\x12#\n" +
+	"\fevicted_pool\x18\x03 \x01(\x04H\x00R\vevictedPoolB\x06\n" +
+	"\x04body\"W\n" +
+	"\fSignerResult\x12\x15\n" +
+	"\x06job_id\x18\x01 \x01(\x04R\x05jobId\x12\x16\n" +
+	"\x06shares\x18\x02 \x01(\fR\x06shares\x12\x18\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\"a\n" +
 	"\rProvenEntries\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12 \n" +
 	"\vattachments\x18\x02 \x03(\fR\vattachments\x12\x14\n" +
@@ -960,7 +1487,7 @@ const file_signing_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x16.custody.v1.CheckpointR\n" +
 	"checkpoint\x12\x18\n" +
-	"\aindexes\x18\x02 \x03(\x04R\aindexes\x123\n" +
+	"\aindexes\x18\x02 \x03(\x06R\aindexes\x123\n" +
 	"\aentries\x18\x03 \x01(\v2\x19.custody.v1.ProvenEntriesR\aentries\x12\x1b\n" +
 	"\tcaught_up\x18\x04 \x01(\bR\bcaughtUpB2Z0github.com/purlane/custody/internal/network/wireb\x06proto3"
 
@@ -976,39 +1503,50 @@ func file_signing_proto_rawDescGZIP() []byte {
 	return file_signing_proto_rawDescData
 }
 
-var file_signing_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_signing_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_signing_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_signing_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_signing_proto_goTypes = []any{
-	(SignerHello_Purpose)(0),    // 0: custody.v1.SignerHello.Purpose
-	(*SigningRequest)(nil),      // 1: custody.v1.SigningRequest
-	(*SigningEvent)(nil),        // 2: custody.v1.SigningEvent
-	(*NonceCommitments)(nil),    // 3: custody.v1.NonceCommitments
-	(*SigningResponse)(nil),     // 4: custody.v1.SigningResponse
+	(Job_Kind)(0),               // 0: custody.v1.Job.Kind
+	(SignerHello_Purpose)(0),    // 1: custody.v1.SignerHello.Purpose
+	(*Job)(nil),                 // 2: custody.v1.Job
+	(*JobResult)(nil),           // 3: custody.v1.JobResult
+	(*NonceCommitments)(nil),    // 4: custody.v1.NonceCommitments
 	(*SignerHello)(nil),         // 5: custody.v1.SignerHello
 	(*SignerCommand)(nil),       // 6: custody.v1.SignerCommand
-	(*SignerJob)(nil),           // 7: custody.v1.SignerJob
-	(*ProvenEntries)(nil),       // 8: custody.v1.ProvenEntries
-	(*CeremonyUpdate)(nil),      // 9: custody.v1.CeremonyUpdate
-	(*CeremonyFeedRequest)(nil), // 10: custody.v1.CeremonyFeedRequest
-	(*CeremonyFeed)(nil),        // 11: custody.v1.CeremonyFeed
-	(*Checkpoint)(nil),          // 12: custody.v1.Checkpoint
+	(*PoolSettings)(nil),        // 7: custody.v1.PoolSettings
+	(*NonceRange)(nil),          // 8: custody.v1.NonceRange
+	(*SignerJob)(nil),           // 9: custody.v1.SignerJob
+	(*JobEvidence)(nil),         // 10: custody.v1.JobEvidence
+	(*SignerEvent)(nil),         // 11: custody.v1.SignerEvent
+	(*SignerResult)(nil),        // 12: custody.v1.SignerResult
+	(*ProvenEntries)(nil),       // 13: custody.v1.ProvenEntries
+	(*CeremonyUpdate)(nil),      // 14: custody.v1.CeremonyUpdate
+	(*CeremonyFeedRequest)(nil), // 15: custody.v1.CeremonyFeedRequest
+	(*CeremonyFeed)(nil),        // 16: custody.v1.CeremonyFeed
+	(*Checkpoint)(nil),          // 17: custody.v1.Checkpoint
 }
 var file_signing_proto_depIdxs = []int32{
-	12, // 0: custody.v1.SigningRequest.checkpoint:type_name -> custody.v1.Checkpoint
-	3,  // 1: custody.v1.SigningEvent.commitments:type_name -> custody.v1.NonceCommitments
-	4,  // 2: custody.v1.SigningEvent.response:type_name -> custody.v1.SigningResponse
-	0,  // 3: custody.v1.SignerHello.purpose:type_name -> custody.v1.SignerHello.Purpose
-	7,  // 4: custody.v1.SignerCommand.job:type_name -> custody.v1.SignerJob
-	1,  // 5: custody.v1.SignerJob.request:type_name -> custody.v1.SigningRequest
-	8,  // 6: custody.v1.SignerJob.entries:type_name -> custody.v1.ProvenEntries
-	10, // 7: custody.v1.CeremonyUpdate.request:type_name -> custody.v1.CeremonyFeedRequest
-	12, // 8: custody.v1.CeremonyFeed.checkpoint:type_name -> custody.v1.Checkpoint
-	8,  // 9: custody.v1.CeremonyFeed.entries:type_name -> custody.v1.ProvenEntries
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	0,  // 0: custody.v1.Job.kind:type_name -> custody.v1.Job.Kind
+	17, // 1: custody.v1.Job.checkpoint:type_name -> custody.v1.Checkpoint
+	17, // 2: custody.v1.JobResult.checkpoint:type_name -> custody.v1.Checkpoint
+	1,  // 3: custody.v1.SignerHello.purpose:type_name -> custody.v1.SignerHello.Purpose
+	7,  // 4: custody.v1.SignerCommand.set_pool:type_name -> custody.v1.PoolSettings
+	9,  // 5: custody.v1.SignerCommand.job:type_name -> custody.v1.SignerJob
+	10, // 6: custody.v1.SignerCommand.evidence:type_name -> custody.v1.JobEvidence
+	8,  // 7: custody.v1.SignerCommand.discard:type_name -> custody.v1.NonceRange
+	0,  // 8: custody.v1.SignerJob.kind:type_name -> custody.v1.Job.Kind
+	8,  // 9: custody.v1.SignerJob.nonces:type_name -> custody.v1.NonceRange
+	17, // 10: custody.v1.JobEvidence.checkpoint:type_name -> custody.v1.Checkpoint
+	4,  // 11: custody.v1.SignerEvent.commitments:type_name -> custody.v1.NonceCommitments
+	12, // 12: custody.v1.SignerEvent.result:type_name -> custody.v1.SignerResult
+	15, // 13: custody.v1.CeremonyUpdate.request:type_name -> custody.v1.CeremonyFeedRequest
+	17, // 14: custody.v1.CeremonyFeed.checkpoint:type_name -> custody.v1.Checkpoint
+	13, // 15: custody.v1.CeremonyFeed.entries:type_name -> custody.v1.ProvenEntries
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_signing_proto_init() }
@@ -1017,17 +1555,20 @@ func file_signing_proto_init() {
 		return
 	}
 	file_checkpoint_proto_init()
-	file_signing_proto_msgTypes[1].OneofWrappers = []any{
-		(*SigningEvent_Commitments)(nil),
-		(*SigningEvent_Response)(nil),
-		(*SigningEvent_PoolClosed)(nil),
-	}
-	file_signing_proto_msgTypes[5].OneofWrappers = []any{
-		(*SignerCommand_OpenPool)(nil),
+	file_signing_proto_msgTypes[4].OneofWrappers = []any{
+		(*SignerCommand_SetPool)(nil),
 		(*SignerCommand_ClosePool)(nil),
 		(*SignerCommand_Job)(nil),
+		(*SignerCommand_Evidence)(nil),
+		(*SignerCommand_AbortJob)(nil),
+		(*SignerCommand_Discard)(nil),
 	}
-	file_signing_proto_msgTypes[8].OneofWrappers = []any{
+	file_signing_proto_msgTypes[9].OneofWrappers = []any{
+		(*SignerEvent_Commitments)(nil),
+		(*SignerEvent_Result)(nil),
+		(*SignerEvent_EvictedPool)(nil),
+	}
+	file_signing_proto_msgTypes[12].OneofWrappers = []any{
 		(*CeremonyUpdate_Request)(nil),
 		(*CeremonyUpdate_Message)(nil),
 	}
@@ -1036,8 +1577,8 @@ func file_signing_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_signing_proto_rawDesc), len(file_signing_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   11,
+			NumEnums:      2,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
