@@ -10,6 +10,8 @@ import (
 	"github.com/purlane/custody/internal/crypto/dkg"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/signer/gate"
+	"github.com/purlane/custody/internal/signer/share"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -22,8 +24,8 @@ const resendInterval = 2 * time.Second
 // connection at a time and resumes on the next.
 type ceremonyFollower struct {
 	participant *dkg.Participant
-	log         *logVerifier
-	shares      *shareStore
+	log         *gate.LogVerifier
+	shares      *share.Store
 	logger      *slog.Logger
 	metrics     *metrics
 	// nextIndex is one more than the index of the last entry that was observed.
@@ -98,7 +100,10 @@ func (f *ceremonyFollower) observeFeed(feed *wire.CeremonyFeed) error {
 	if feed.Indexes[0] < f.nextIndex {
 		return fmt.Errorf("feed starts at index %d, expected at least %d", feed.Indexes[0], f.nextIndex)
 	}
-	if err := f.log.verifyInclusion(feed.Checkpoint, feed.Indexes, feed.Entries); err != nil {
+	if count := len(feed.Entries.GetAttachments()); count != len(feed.Indexes) {
+		return fmt.Errorf("feed has %d attachments for %d indexes", count, len(feed.Indexes))
+	}
+	if err := f.log.VerifyInclusion(feed.Checkpoint, feed.Indexes, feed.Entries.Entries, feed.Entries.Proof); err != nil {
 		return err
 	}
 	for i, index := range feed.Indexes {
@@ -115,7 +120,7 @@ func (f *ceremonyFollower) observeFeed(feed *wire.CeremonyFeed) error {
 		if len(shares) == 0 {
 			continue
 		}
-		keyCount, err := f.shares.addShares(shares)
+		keyCount, err := f.shares.AddShares(shares)
 		if err != nil {
 			return err
 		}

@@ -5,112 +5,158 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
+	"slices"
 	"time"
 
 	"github.com/purlane/custody/internal/crypto/frost"
-	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/signer/gate"
+	"github.com/purlane/custody/internal/signer/nonce"
 )
 
-// serveJobs runs one worker for each workspace until conn ends. All nonces are
-// created for conn and erased before serveJobs returns.
-func (s *Signer) serveJobs(conn *transport.Conn, workspaces []workspace) error {
-	conn.Send(&wire.SignerHello{Purpose: wire.SignerHello_PURPOSE_SIGNING})
-	scheduler := newScheduler(len(workspaces))
-	var workers sync.WaitGroup
-	for i := range workspaces {
-		workers.Go(func() { s.runWorker(conn, scheduler, &workspaces[i]) })
-	}
-	defer workers.Wait()
-	defer scheduler.close()
-	s.isReady.Store(true)
-	defer s.isReady.Store(false)
-	for {
-		frame, err := conn.ReceiveFrame()
-		if err != nil {
-			return err
-		}
-		if err := handleCommand(scheduler, frame); err != nil {
-			return err
-		}
-	}
+// jobTimeout bounds the wait for evidence. A correct relay aborts a job sooner.
+const jobTimeout = 30 * time.Second
+
+var (
+	errAborted = errors.New("the relay aborted the job")
+	errExpired = fmt.Errorf("the job got no evidence within %v", jobTimeout)
+)
+
+// job holds its nonces from its arrival to its result. scheduler.mutex guards it.
+type job struct {
+	id        uint64
+	account   *account
+	nonces    *nonce.Batch
+	deadline  time.Time
+	byteCount int // of the encoded request and evidence
+	// request is nil once a worker has started to prepare it.
+	request  *wire.SignerJob
+	prepared *gate.Job
+	evidence *wire.JobEvidence
 }
 
-func handleCommand(scheduler *scheduler, frame []byte) error {
-	var command wire.SignerCommand
-	if err := transport.Unmarshal(frame, &command); err != nil {
-		return fmt.Errorf("decode command: %w", err)
+// openJob takes the nonces before anything else about the job is checked, so
+// that each nonce reaches at most one signing package.
+func (s *scheduler) openJob(request *wire.SignerJob, byteCount int) error {
+	if s.jobs[request.Id] != nil {
+		return fmt.Errorf("job %d is already open", request.Id)
 	}
-	if command.Coordinator < 1 || command.Coordinator > protocol.PartyCount {
-		return fmt.Errorf("command has coordinator %d, expected 1 to %d", command.Coordinator, protocol.PartyCount)
-	}
-	coordinator := protocol.PartyID(command.Coordinator)
-	switch body := command.Body.(type) {
-	case *wire.SignerCommand_Job:
-		return scheduler.enqueueJob(coordinator, body.Job, len(frame))
-	case *wire.SignerCommand_OpenPool:
-		scheduler.replacePool(coordinator, nil) // Two at once could exceed RLIMIT_MEMLOCK.
-		pool, err := newPool(body.OpenPool)
-		if err != nil {
-			return err
+	nonces, err := s.takeNonces(request.Nonces)
+	source := s.pools[request.Nonces.GetPoolId()]
+	if err != nil {
+		if source != nil {
+			s.recordRefusal(source.account, err)
 		}
-		scheduler.replacePool(coordinator, pool)
-	case *wire.SignerCommand_ClosePool:
-		scheduler.replacePool(coordinator, nil)
-	default:
-		return fmt.Errorf("command for %s has no known body", coordinator)
+		s.sendResult(request.Id, nil, err)
+		return nil
+	}
+	opened := &job{id: request.Id, account: source.account, nonces: nonces, deadline: time.Now().Add(jobTimeout), request: request}
+	s.jobs[opened.id] = opened
+	if s.chargeMessage(opened, byteCount, len(request.Messages) <= int(request.Nonces.Count)) {
+		opened.account.newJobs = append(opened.account.newJobs, opened)
 	}
 	return nil
 }
 
-func (s *Signer) runWorker(conn *transport.Conn, scheduler *scheduler, space *workspace) {
-	for {
-		next, ok := scheduler.takeTask(space)
-		if !ok {
-			return
-		}
-		start := time.Now()
-		if next.job != nil {
-			answer, err := s.answerJob(next, space)
-			conn.Send(answer)
-			scheduler.finishJob(next, time.Since(start), err)
-		} else {
-			commitments := frost.GenerateNonces(&space.entropyState, space.nonces[:refillSize])
-			scheduler.finishRefill(next, time.Since(start), space, func(firstSequence uint64) {
-				conn.Send(&wire.SigningEvent{PoolId: next.pool.id, Body: &wire.SigningEvent_Commitments{
-					Commitments: &wire.NonceCommitments{FirstSequence: firstSequence, Commitments: commitments},
-				}})
-			})
-		}
-		s.metrics.busySeconds[next.account.coordinator-1].Add(time.Since(start).Seconds())
+// addEvidence ignores a job that has ended or has its evidence.
+func (s *scheduler) addEvidence(evidence *wire.JobEvidence, byteCount int) {
+	target := s.jobs[evidence.JobId]
+	if target == nil || target.evidence != nil {
+		return
+	}
+	hasShortLists := len(evidence.Entries) <= len(evidence.Indexes) && len(evidence.Indexes) <= wire.MaxSigningItems &&
+		len(evidence.Checkpoint.GetCosignatures()) <= protocol.PartyCount
+	if !s.chargeMessage(target, byteCount, hasShortLists) {
+		return
+	}
+	target.evidence = evidence
+	if isPreparing := target.request == nil && target.prepared == nil; !isPreparing {
+		target.removeFromNewJobs()
+		target.account.provenJobs = append(target.account.provenJobs, target)
 	}
 }
 
-// answerJob returns the job's shares, or a refusal and its cause. No copy of the
-// job's nonces is left in the pool or in space.
-func (s *Signer) answerJob(next task, space *workspace) (*wire.SigningEvent, error) {
-	request, coordinator := next.job.Request, next.account.coordinator
-	var shares []byte
-	err := next.nonceErr
-	if err == nil {
-		shares, err = s.gate.signJob(next.job, space)
+// chargeMessage counts a message of byteCount bytes that the job retains, or
+// refuses the job. byteCount bounds the decoded size only if the lists are short.
+func (s *scheduler) chargeMessage(target *job, byteCount int, hasShortLists bool) bool {
+	target.byteCount += byteCount
+	s.openJobBytes += byteCount
+	switch {
+	case !hasShortLists:
+		s.endJob(target, nil, errors.New("the job has too many messages, entries or cosignatures"))
+	case s.openJobBytes > wire.MaxOpenJobBytes:
+		s.endJob(target, nil, fmt.Errorf("open jobs have more than %d bytes", wire.MaxOpenJobBytes))
+	default:
+		return true
 	}
-	response := &wire.SigningResponse{FirstSequence: request.FirstSequence, JobId: next.job.Id}
-	if err != nil {
-		response.Refusal = fmt.Sprintf("%.200s", err)
-		s.metrics.refusals[coordinator-1].Inc()
-		level := slog.LevelWarn
-		if errors.Is(err, errNoShare) {
-			level = slog.LevelInfo
-		}
-		s.refusalLog.Do(func() {
-			s.logger.Log(context.Background(), level, "refused to sign", "coordinator", coordinator.String(), "error", response.Refusal)
-		})
-	} else {
-		response.Shares = shares
-		s.metrics.shares.Add(float64(request.CountNonces()))
+	return false
+}
+
+// abortJob ends a job that has no evidence. One that has is about to end anyway.
+func (s *scheduler) abortJob(id uint64, cause error) {
+	if target := s.jobs[id]; target != nil && target.evidence == nil {
+		s.endJob(target, nil, cause)
 	}
-	return &wire.SigningEvent{PoolId: request.PoolId, Body: &wire.SigningEvent_Response{Response: response}}, err
+}
+
+func (j *job) removeFromNewJobs() {
+	if j.request != nil {
+		j.account.newJobs = slices.DeleteFunc(j.account.newJobs, func(other *job) bool { return other == j })
+	}
+}
+
+// advanceJob removes the first job from queue, prepares it if necessary, and
+// signs it if it has evidence by then. It releases the mutex for both steps.
+func (s *scheduler) advanceJob(queue *[]*job) {
+	target := (*queue)[0]
+	(*queue)[0], *queue = nil, (*queue)[1:]
+	request, prepared := target.request, target.prepared
+	var err error
+	if request != nil {
+		target.request = nil
+		s.runUnlocked(target.account, func() { prepared, err = s.gate.PrepareJob(request) })
+		target.prepared = prepared
+	}
+	switch evidence := target.evidence; {
+	case s.jobs[target.id] != target:
+	case err != nil:
+		s.endJob(target, nil, err)
+	case evidence != nil:
+		var shares []byte
+		s.runUnlocked(target.account, func() { shares, err = s.gate.SignJob(prepared, evidence, target.nonces) })
+		s.endJob(target, shares, err)
+	}
+}
+
+// endJob erases the job's nonces, if the gate has not, and then sends its result.
+func (s *scheduler) endJob(target *job, shares []byte, refusal error) {
+	target.nonces.EraseNonces()
+	target.removeFromNewJobs()
+	delete(s.jobs, target.id)
+	s.openJobBytes -= target.byteCount
+	s.sendResult(target.id, shares, refusal)
+	s.metrics.shares.Add(float64(len(shares) / frost.ShareSize))
+	if refusal != nil && !errors.Is(refusal, errAborted) {
+		s.recordRefusal(target.account, refusal)
+	}
+}
+
+func (s *scheduler) sendResult(jobID uint64, shares []byte, refusal error) {
+	result := &wire.SignerResult{JobId: jobID, Shares: shares}
+	if refusal != nil {
+		result.Refusal = fmt.Sprintf("%.200s", refusal)
+	}
+	s.sendEvent(&wire.SignerEvent{Body: &wire.SignerEvent_Result{Result: result}})
+}
+
+func (s *scheduler) recordRefusal(owner *account, refusal error) {
+	owner.refusals.Inc()
+	level := slog.LevelWarn
+	if errors.Is(refusal, gate.ErrNoShare) {
+		level = slog.LevelInfo
+	}
+	s.refusalLog.Do(func() {
+		s.logger.Log(context.Background(), level, "refused to sign", "coordinator", owner.name, "error", refusal)
+	})
 }

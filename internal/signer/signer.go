@@ -2,8 +2,8 @@
 // signature share only for a request that it has itself found in the log.
 //
 // A signer talks only to its own party's replica and does not trust it. The only
-// call that produces a share is in gate.go; the only code that hands out a nonce
-// is in pool.go.
+// call that produces a share is in package gate; the only code that hands out a
+// nonce is in package nonce.
 package signer
 
 import (
@@ -19,16 +19,20 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/time/rate"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/purlane/custody/internal/crypto/dkg"
-	"github.com/purlane/custody/internal/crypto/entropy"
 	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/signer/gate"
+	"github.com/purlane/custody/internal/signer/locked"
+	"github.com/purlane/custody/internal/signer/share"
 )
 
-// maxWorkers bounds the locked memory that workspaces take.
-const maxWorkers = 128
+// reclaimInterval is also the time that a pool gets to drain to a reduced depth.
+const reclaimInterval = 2 * time.Second
 
 // Config holds a signer's identity and the address of its replica.
 type Config struct {
@@ -48,11 +52,10 @@ type Signer struct {
 	replica   transport.Endpoint
 	logger    *slog.Logger
 	metrics   *metrics
-	gate      *gate
+	gate      *gate.Gate
+	shares    *share.Store
 	follower  *ceremonyFollower
 	isReady   atomic.Bool
-	// refusalLog limits the log lines that a faulty coordinator can cause.
-	refusalLog rate.Sometimes
 }
 
 // New checks config against the genesis and disables core dumps for the process.
@@ -67,26 +70,27 @@ func New(config Config) (*Signer, error) {
 	if string(party.EncryptionKey) != string(config.EncryptionKey.PublicKey().Bytes()) {
 		return nil, fmt.Errorf("the encryption key is not that of %s in the genesis", config.Party)
 	}
-	if err := disableCoreDumps(); err != nil {
+	if err := locked.DisableCoreDumps(); err != nil {
 		return nil, fmt.Errorf("disable core dumps: %w", err)
 	}
 	identity, err := transport.NewIdentity(config.SignerKey)
 	if err != nil {
 		return nil, err
 	}
+	log, shares := gate.NewLogVerifier(config.Genesis), share.NewStore()
 	s := &Signer{
-		signerKey:  config.SignerKey,
-		identity:   identity,
-		replica:    transport.Endpoint{Address: config.ReplicaAddress, Key: party.ReplicaKey},
-		logger:     config.Logger,
-		refusalLog: rate.Sometimes{Interval: time.Second},
-		metrics:    newMetrics(config.Metrics),
-		gate:       &gate{self: config.Party, log: &logVerifier{genesis: config.Genesis}, shares: newShareStore()},
+		signerKey: config.SignerKey,
+		identity:  identity,
+		replica:   transport.Endpoint{Address: config.ReplicaAddress, Key: party.ReplicaKey},
+		logger:    config.Logger,
+		metrics:   newMetrics(config.Metrics),
+		gate:      gate.New(config.Party, log, shares),
+		shares:    shares,
 	}
 	s.follower = &ceremonyFollower{
 		participant: dkg.NewParticipant(config.Genesis, config.Party, config.SignerKey, config.EncryptionKey),
-		log:         s.gate.log,
-		shares:      s.gate.shares,
+		log:         log,
+		shares:      shares,
 		logger:      s.logger,
 		metrics:     s.metrics,
 		caughtUp:    make(chan struct{}),
@@ -101,22 +105,13 @@ func (s *Signer) IsReady() bool { return s.isReady.Load() }
 // Run serves until ctx ends, then erases all shares and nonces and returns nil.
 // It returns an error if memory cannot be locked. Call it once.
 func (s *Signer) Run(ctx context.Context) error {
-	workspaces, err := allocateLocked[workspace](min(runtime.GOMAXPROCS(0), maxWorkers))
-	if err != nil {
-		return err
-	}
-	defer workspaces.release()
-	defer s.gate.shares.release()
-	for i := range workspaces.values {
-		entropy.InitializeState(&workspaces.values[i].entropyState, s.signerKey)
-	}
-
+	defer s.shares.Release()
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	maintainConnection := func(serve func(*transport.Conn) error) {
 		s.identity.Maintain(ctx, s.replica, transport.LaneSigner, s.logger, func(conn *transport.Conn) {
 			err := serve(conn)
-			if errors.Is(err, errLockMemory) {
+			if errors.Is(err, locked.ErrLockMemory) {
 				stop(err)
 			} else if ctx.Err() == nil {
 				s.logger.Info("connection to the replica ended", "error", err)
@@ -129,12 +124,51 @@ func (s *Signer) Run(ctx context.Context) error {
 	ceremonies.Go(func() { maintainConnection(s.follower.followFeed) })
 	select {
 	case <-s.follower.caughtUp:
-		maintainConnection(func(conn *transport.Conn) error { return s.serveJobs(conn, workspaces.values) })
+		maintainConnection(s.serveJobs)
 	case <-ctx.Done():
 	}
 	ceremonies.Wait()
-	if err := context.Cause(ctx); errors.Is(err, errLockMemory) {
+	if err := context.Cause(ctx); errors.Is(err, locked.ErrLockMemory) {
 		return err
 	}
 	return nil
+}
+
+// serveJobs runs one worker for each core until conn ends. All nonces are created
+// for conn and erased before serveJobs returns.
+func (s *Signer) serveJobs(conn *transport.Conn) error {
+	conn.Send(&wire.SignerHello{Purpose: wire.SignerHello_PURPOSE_SIGNING})
+	workerCount := runtime.GOMAXPROCS(0)
+	scheduler := s.newScheduler(workerCount, func(event *wire.SignerEvent) { conn.Send(event) })
+	defer scheduler.nonces.Release()
+	s.isReady.Store(true)
+	defer s.isReady.Store(false)
+
+	group, ctx := errgroup.WithContext(conn.Context())
+	for range workerCount {
+		group.Go(scheduler.runWorker)
+	}
+	group.Go(func() error { return receiveCommands(conn, scheduler) })
+	for wait.SleepFor(ctx, reclaimInterval) == nil {
+		scheduler.reclaimMemory(time.Now())
+	}
+	conn.Close()
+	scheduler.stopWorkers()
+	return group.Wait()
+}
+
+func receiveCommands(conn *transport.Conn, scheduler *scheduler) error {
+	for {
+		frame, err := conn.ReceiveFrame()
+		if err != nil {
+			return err
+		}
+		var command wire.SignerCommand
+		if err := transport.Unmarshal(frame, &command); err != nil {
+			return fmt.Errorf("decode command: %w", err)
+		}
+		if err := scheduler.handleCommand(&command, len(frame)); err != nil {
+			return err
+		}
+	}
 }

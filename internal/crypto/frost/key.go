@@ -2,7 +2,8 @@
 // (Ruffing, Ronge, Jin, Schneider-Bensch and Schröder, "ROAST", 2022). As in
 // BIP 445, the binding factor also covers the set of signers.
 //
-// A signer calls GenerateNonces ahead of time and Sign once per batch. A
+// A signer calls GenerateNonces ahead of time, PrepareShares once per batch and
+// PreparedShare.AppendShare for each item that it agrees to sign. A
 // coordinator calls ParseCommitments, NewSession and Session.Aggregate. A client
 // calls Verifier.VerifyBatch. Every signature has its own nonces and binding
 // factor: a batch shares only arithmetic.

@@ -25,6 +25,15 @@ type Nonce struct {
 // each. A nonce serves any key, so entropyState, from entropy.InitializeState,
 // replaces the key share in RFC 9591's nonce_generate.
 func GenerateNonces(entropyState *[32]byte, nonces []Nonce) (commitments []byte) {
+	pointers := make([]*Nonce, len(nonces))
+	for i := range nonces {
+		pointers[i] = &nonces[i]
+	}
+	return GenerateNoncesAt(entropyState, pointers)
+}
+
+// GenerateNoncesAt is GenerateNonces for nonces that are not contiguous.
+func GenerateNoncesAt(entropyState *[32]byte, nonces []*Nonce) (commitments []byte) {
 	witnesses := make([]edwards25519.Point, 2*len(nonces))
 	var scalars [2]edwards25519.Scalar
 	defer clear(scalars[:])

@@ -1,6 +1,7 @@
 package frost
 
 import (
+	"errors"
 	"fmt"
 
 	"filippo.io/edwards25519"
@@ -8,17 +9,45 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 )
 
-// SignItem is one message and the key share to sign it with.
-type SignItem struct {
-	Share   *KeyShare
-	Message []byte
+// PreparedShare holds the public factors of one signer's share of one signature.
+// Preparing is most of the work of signing, and needs no secret.
+type PreparedShare struct {
+	bindingFactor edwards25519.Scalar // ρ
+	keyFactor     edwards25519.Scalar // λ·c
 }
 
-// Sign returns one signature share of ShareSize bytes for each item, using
-// nonces[i] for items[i]. It treats signers and signingPackage as untrusted, and
-// returns either all shares or none. It zeroes nonces, on failure too.
-func Sign(self protocol.PartyID, signers protocol.PartySet, signingPackage []byte, items []SignItem, nonces []Nonce) (shares []byte, err error) {
-	defer clear(nonces)
+// PrepareShares checks signers and signingPackage, which are untrusted, and
+// returns a PreparedShare for each message under the public key at its index.
+func PrepareShares(self protocol.PartyID, signers protocol.PartySet, signingPackage []byte, publicKeys [][32]byte, messages [][]byte) ([]PreparedShare, error) {
+	if len(publicKeys) != len(messages) {
+		return nil, fmt.Errorf("got %d public keys for %d messages", len(publicKeys), len(messages))
+	}
+	statements := make([]statement, len(messages))
+	for i, message := range messages {
+		statements[i] = statement{&publicKeys[i], message}
+	}
+	transcripts, err := verifyPackage(signers, signingPackage, statements)
+	if err != nil {
+		return nil, err
+	}
+	return prepareTranscripts(self, signers, transcripts)
+}
+
+// PrepareShareFromSums is PrepareShares for one message and a package without R,
+// which a coordinator can send before it knows the message.
+func PrepareShareFromSums(self protocol.PartyID, signers protocol.PartySet, commitmentSums []byte, publicKey *[32]byte, message []byte) (*PreparedShare, error) {
+	t, err := deriveTranscript(signers, commitmentSums, statement{publicKey, message})
+	if err != nil {
+		return nil, err
+	}
+	prepared, err := prepareTranscripts(self, signers, []transcript{t})
+	if err != nil {
+		return nil, err
+	}
+	return &prepared[0], nil
+}
+
+func prepareTranscripts(self protocol.PartyID, signers protocol.PartySet, transcripts []transcript) ([]PreparedShare, error) {
 	members, err := listSigners(signers)
 	if err != nil {
 		return nil, err
@@ -26,44 +55,60 @@ func Sign(self protocol.PartyID, signers protocol.PartySet, signingPackage []byt
 	if !self.IsValid() || !signers.Contains(self) {
 		return nil, fmt.Errorf("%v is not among the signers (%v)", self, signers)
 	}
-	if len(nonces) != len(items) {
-		return nil, fmt.Errorf("got %d nonces for %d items", len(nonces), len(items))
-	}
-	statements := make([]statement, len(items))
-	for i, item := range items {
-		if nonces[i].isZero() {
-			return nil, fmt.Errorf("item %d: the nonce is used", i)
-		}
-		statements[i] = statement{&item.Share.PublicKey, item.Message}
-	}
-	transcripts, err := verifyPackage(signers, signingPackage, statements)
-	if err != nil {
-		return nil, err
-	}
-
 	lagrange := computeLagrangeCoefficient(members, self)
-	shares = make([]byte, len(items)*ShareSize)
+	prepared := make([]PreparedShare, len(transcripts))
 	for i := range transcripts {
-		share, err := computeShare(&transcripts[i], lagrange, items[i].Share, &nonces[i])
-		if err != nil {
-			clear(shares)
-			return nil, fmt.Errorf("item %d: %w", i, err)
-		}
-		copy(shares[i*ShareSize:], share.Bytes())
+		prepared[i].bindingFactor = transcripts[i].bindingFactor
+		prepared[i].keyFactor.Multiply(lagrange, &transcripts[i].challenge)
 	}
-	return shares, nil
+	return prepared, nil
 }
 
-// computeShare returns z = d + e·ρ + λ·s·c.
-func computeShare(t *transcript, lagrange *edwards25519.Scalar, key *KeyShare, nonce *Nonce) (z edwards25519.Scalar, err error) {
-	if _, err := z.SetCanonicalBytes(key.Secret[:]); err != nil {
-		return z, fmt.Errorf("share of key %x: %w", key.PublicKey, err)
+// AppendShare appends z = d + ρ·e + λ·c·s, of ShareSize bytes, to shares. secret
+// is s, the key share. It zeroes nonce, on failure too.
+func (p *PreparedShare) AppendShare(shares []byte, secret *[32]byte, nonce *Nonce) ([]byte, error) {
+	if nonce.isZero() {
+		return nil, errors.New("the nonce is used")
 	}
 	var scalars [2]edwards25519.Scalar
 	defer clear(scalars[:])
 	nonce.expandSeed(&scalars)
-	z.Multiply(&z, lagrange)
-	z.MultiplyAdd(&z, &t.challenge, &scalars[0])
-	z.MultiplyAdd(&scalars[1], &t.bindingFactor, &z)
-	return z, nil
+	*nonce = Nonce{}
+	var z edwards25519.Scalar
+	if _, err := z.SetCanonicalBytes(secret[:]); err != nil {
+		return nil, fmt.Errorf("key share: %w", err)
+	}
+	z.MultiplyAdd(&z, &p.keyFactor, &scalars[hidingIndex])
+	z.MultiplyAdd(&scalars[bindingIndex], &p.bindingFactor, &z)
+	return append(shares, z.Bytes()...), nil
+}
+
+// SignItem is one message and the key share to sign it with.
+type SignItem struct {
+	Share   *KeyShare
+	Message []byte
+}
+
+// Sign is PrepareShares and AppendShare in one step, with nonces[i] for items[i].
+// It returns either all shares or none. It zeroes nonces, on failure too.
+func Sign(self protocol.PartyID, signers protocol.PartySet, signingPackage []byte, items []SignItem, nonces []Nonce) ([]byte, error) {
+	defer clear(nonces)
+	if len(nonces) != len(items) {
+		return nil, fmt.Errorf("got %d nonces for %d items", len(nonces), len(items))
+	}
+	publicKeys, messages := make([][32]byte, len(items)), make([][]byte, len(items))
+	for i, item := range items {
+		publicKeys[i], messages[i] = item.Share.PublicKey, item.Message
+	}
+	prepared, err := PrepareShares(self, signers, signingPackage, publicKeys, messages)
+	if err != nil {
+		return nil, err
+	}
+	shares := make([]byte, 0, len(items)*ShareSize)
+	for i := range prepared {
+		if shares, err = prepared[i].AppendShare(shares, &items[i].Share.Secret, &nonces[i]); err != nil {
+			return nil, fmt.Errorf("item %d: %w", i, err)
+		}
+	}
+	return shares, nil
 }

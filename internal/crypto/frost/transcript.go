@@ -27,6 +27,14 @@ const (
 	packageItemSize = packagePointCount * curve.AffineSize
 )
 
+// Sizes of signing packages, in bytes.
+const (
+	// PackageItemSize covers one item of Session.GetPackage.
+	PackageItemSize = packageItemSize
+	// CommitmentSumsSize covers the witnesses of D and E alone.
+	CommitmentSumsSize = resultIndex * curve.AffineSize
+)
+
 // statement is what one signature signs.
 type statement struct {
 	publicKey *[32]byte
@@ -51,12 +59,9 @@ func verifyPackage(signers protocol.PartySet, signingPackage []byte, statements 
 	if len(signingPackage) != len(statements)*packageItemSize {
 		return nil, fmt.Errorf("signing package has %d bytes, expected %d for %d items", len(signingPackage), len(statements)*packageItemSize, len(statements))
 	}
-	points := make([]edwards25519.Point, len(statements)*packagePointCount)
-	for j := range points {
-		if err := curve.DecodeAffine(&points[j], (*curve.Affine)(signingPackage[j*curve.AffineSize:])); err != nil {
-			return nil, fmt.Errorf("item %d, point %d: %w", j/packagePointCount, j%packagePointCount, err)
-		}
-		points[j].MultByCofactor(&points[j])
+	points, err := decodePackage(signingPackage)
+	if err != nil {
+		return nil, err
 	}
 	encodings := curve.EncodeAll(points)
 
@@ -80,6 +85,41 @@ func verifyPackage(signers protocol.PartySet, signingPackage []byte, statements 
 		return nil, errors.New("a group commitment does not follow from the signing package")
 	}
 	return transcripts, nil
+}
+
+// deriveTranscript computes D + ρ·E itself, from the witnesses of D and E.
+func deriveTranscript(signers protocol.PartySet, commitmentSums []byte, s statement) (t transcript, err error) {
+	if len(commitmentSums) != CommitmentSumsSize {
+		return t, fmt.Errorf("signing package has %d bytes, expected %d", len(commitmentSums), CommitmentSumsSize)
+	}
+	sums, err := decodePackage(commitmentSums)
+	if err != nil {
+		return t, err
+	}
+	var hashes hasher
+	encoded := curve.EncodeAll(sums)
+	t.bindingFactor = hashes.computeBindingFactor(signers, &encoded[hidingIndex], &encoded[bindingIndex], s)
+	multiplier := curve.AcquireMultiplier()
+	defer multiplier.Release()
+	var result edwards25519.Point
+	multiplier.AddTerm(&t.bindingFactor, &sums[bindingIndex])
+	multiplier.TakeSum(&result)
+	result.Add(&result, &sums[hidingIndex])
+	t.encodedR = encodeGroupCommitment(&curve.EncodeAll([]edwards25519.Point{result})[0])
+	t.challenge = hashes.computeChallenge(t.encodedR[:], s)
+	return t, nil
+}
+
+// decodePackage returns the point of each witness in signingPackage.
+func decodePackage(signingPackage []byte) ([]edwards25519.Point, error) {
+	points := make([]edwards25519.Point, len(signingPackage)/curve.AffineSize)
+	for j := range points {
+		if err := curve.DecodeAffine(&points[j], (*curve.Affine)(signingPackage[j*curve.AffineSize:])); err != nil {
+			return nil, fmt.Errorf("item %d, point %d: %w", j/packagePointCount, j%packagePointCount, err)
+		}
+		points[j].MultByCofactor(&points[j])
+	}
+	return points, nil
 }
 
 var (

@@ -1,4 +1,4 @@
-package signer
+package locked
 
 import "golang.org/x/sys/unix"
 

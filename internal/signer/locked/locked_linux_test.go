@@ -1,4 +1,4 @@
-package signer
+package locked
 
 import (
 	"fmt"
@@ -14,7 +14,7 @@ import (
 )
 
 func TestSecretsAreLockedAndNotDumped(t *testing.T) {
-	if err := disableCoreDumps(); err != nil {
+	if err := DisableCoreDumps(); err != nil {
 		t.Fatal(err)
 	}
 	var limit unix.Rlimit
@@ -25,12 +25,12 @@ func TestSecretsAreLockedAndNotDumped(t *testing.T) {
 		t.Errorf("dumpable flag is %d with error %v, expected 0", dumpable, err)
 	}
 
-	secrets, err := allocateLocked[[32]byte](secretsPerSlab)
+	secrets, err := Allocate[[32]byte](secretsPerSlab)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer secrets.release()
-	flags, err := readMappingFlags(uint64(uintptr(unsafe.Pointer(&secrets.values[0]))))
+	defer secrets.Release()
+	flags, err := readMappingFlags(uint64(uintptr(unsafe.Pointer(&secrets.Values[0]))))
 	if err != nil || !slices.Contains(flags, "lo") || !slices.Contains(flags, "dd") {
 		t.Errorf("mapping has flags %v with error %v, expected lo (locked) and dd (do not dump)", flags, err)
 	}

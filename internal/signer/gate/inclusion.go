@@ -1,9 +1,11 @@
-package signer
+package gate
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/purlane/custody/internal/network/wire"
@@ -17,8 +19,8 @@ import (
 // over all slots.
 const checkpointCacheSize = 251
 
-// logVerifier verifies checkpoints and inclusion against the genesis alone.
-type logVerifier struct {
+// LogVerifier verifies checkpoints and inclusion against the genesis alone.
+type LogVerifier struct {
 	genesis *protocol.Genesis
 	// cache is direct-mapped by size. A slot stays locked during verification,
 	// so that concurrent jobs under one checkpoint verify it once.
@@ -28,9 +30,12 @@ type logVerifier struct {
 	}
 }
 
+// NewLogVerifier returns a verifier for the log of genesis.
+func NewLogVerifier(genesis *protocol.Genesis) *LogVerifier { return &LogVerifier{genesis: genesis} }
+
 // verifyCheckpoint returns the tree head if five distinct parties have cosigned
 // it under this origin, as shown by checkpoint or by an earlier one.
-func (v *logVerifier) verifyCheckpoint(checkpoint *wire.Checkpoint) (receipt.Checkpoint, error) {
+func (v *LogVerifier) verifyCheckpoint(checkpoint *wire.Checkpoint) (receipt.Checkpoint, error) {
 	if checkpoint == nil {
 		return receipt.Checkpoint{}, errors.New("checkpoint is missing")
 	}
@@ -48,22 +53,32 @@ func (v *logVerifier) verifyCheckpoint(checkpoint *wire.Checkpoint) (receipt.Che
 	return head, nil
 }
 
-// verifyInclusion checks that checkpoint has a quorum and that proven holds the
-// log's entry, and an attachment that it does not check, for each index.
-func (v *logVerifier) verifyInclusion(checkpoint *wire.Checkpoint, indexes []uint64, proven *wire.ProvenEntries) error {
+// VerifyInclusion checks that checkpoint has a quorum, and that entries[i] is at
+// indexes[i] in its tree. The indexes may be unordered and repeated.
+func (v *LogVerifier) VerifyInclusion(checkpoint *wire.Checkpoint, indexes []uint64, entries [][]byte, proof []byte) error {
 	head, err := v.verifyCheckpoint(checkpoint)
 	if err != nil {
 		return err
 	}
-	entries, attachments := proven.GetEntries(), proven.GetAttachments()
-	if len(entries) != len(indexes) || len(attachments) != len(indexes) {
-		return fmt.Errorf("got %d entries and %d attachments for %d indexes", len(entries), len(attachments), len(indexes))
+	if len(entries) != len(indexes) {
+		return fmt.Errorf("got %d entries for %d indexes", len(entries), len(indexes))
 	}
-	leafHashes := make([][32]byte, len(entries))
+	type leaf struct {
+		index uint64
+		hash  [32]byte
+	}
+	leaves := make([]leaf, len(entries))
 	for i, entry := range entries {
-		leafHashes[i] = receipt.HashLeaf(entry)
+		leaves[i] = leaf{indexes[i], receipt.HashLeaf(entry)}
 	}
-	if _, err := multiproof.Verify(indexes, leafHashes, head.Size, proven.GetProof(), head.Root); err != nil {
+	slices.SortFunc(leaves, func(a, b leaf) int { return cmp.Compare(a.index, b.index) })
+	// Different entries for one index both remain, and Verify rejects the repeated index.
+	leaves = slices.Compact(leaves)
+	distinctIndexes, leafHashes := make([]uint64, len(leaves)), make([][32]byte, len(leaves))
+	for i := range leaves {
+		distinctIndexes[i], leafHashes[i] = leaves[i].index, leaves[i].hash
+	}
+	if _, err := multiproof.Verify(distinctIndexes, leafHashes, head.Size, proof, head.Root); err != nil {
 		return fmt.Errorf("verify inclusion at size %d: %w", head.Size, err)
 	}
 	return nil

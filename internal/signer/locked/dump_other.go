@@ -1,6 +1,6 @@
 //go:build !linux
 
-package signer
+package locked
 
 // Outside Linux, RLIMIT_CORE is the only protection against core dumps.
 

@@ -1,0 +1,180 @@
+// Package gate decides what a signer signs, and is the only code in a signer that
+// computes a share. Every message that it signs comes from the log: the opening
+// of a request entry's commitment, or the body of a cosigned checkpoint. It
+// trusts only the genesis.
+package gate
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/signer/nonce"
+	"github.com/purlane/custody/internal/signer/share"
+	"github.com/purlane/custody/receipt"
+)
+
+const publicKeySize = 32
+
+// ErrNoShare is normal just after an activation, which a signer learns of later
+// than a coordinator.
+var ErrNoShare = errors.New("no share")
+
+// Gate is safe for concurrent use.
+type Gate struct {
+	self   protocol.PartyID
+	log    *LogVerifier
+	shares *share.Store
+}
+
+// New returns the gate of party self.
+func New(self protocol.PartyID, log *LogVerifier, shares *share.Store) *Gate {
+	return &Gate{self: self, log: log, shares: shares}
+}
+
+// Job is a checked signing package. It holds no secret, and is not authorized.
+type Job struct {
+	kind    wire.Job_Kind
+	signers protocol.PartySet
+	// commitmentSums is the package of KIND_CHECKPOINT.
+	commitmentSums []byte
+	// These have an element for each item of KIND_PAYOUTS.
+	nonceOffsets []uint32
+	publicKeys   [][publicKeySize]byte
+	messages     [][]byte
+	prepared     []frost.PreparedShare
+}
+
+// PrepareJob does the work that needs neither the log nor a secret.
+func (g *Gate) PrepareJob(request *wire.SignerJob) (*Job, error) {
+	job := &Job{kind: request.Kind, signers: protocol.PartySet(request.Signers)}
+	var threshold int
+	switch request.Kind {
+	case wire.Job_KIND_PAYOUTS:
+		threshold = protocol.PayoutThreshold
+	case wire.Job_KIND_CHECKPOINT:
+		threshold = protocol.LogThreshold
+	default:
+		return nil, fmt.Errorf("job has kind %v, which is not signed", request.Kind)
+	}
+	if request.Signers > uint32(protocol.AllParties) || job.signers.Count() != threshold || !job.signers.Contains(g.self) {
+		return nil, fmt.Errorf("signers is %#b, expected %d parties including %s", request.Signers, threshold, g.self)
+	}
+	if request.Kind == wire.Job_KIND_CHECKPOINT {
+		job.commitmentSums = request.SigningPackage
+		return job, nil
+	}
+
+	itemCount := len(request.NonceOffsets)
+	if len(request.Messages) != itemCount || len(request.PublicKeys) != itemCount*publicKeySize {
+		return nil, fmt.Errorf("got %d messages and %d bytes of public keys for %d items", len(request.Messages), len(request.PublicKeys), itemCount)
+	}
+	if err := checkOffsets(request.NonceOffsets, int(request.Nonces.GetCount())); err != nil {
+		return nil, err
+	}
+	job.nonceOffsets, job.messages, job.publicKeys = request.NonceOffsets, request.Messages, make([][publicKeySize]byte, itemCount)
+	for i := range job.publicKeys {
+		job.publicKeys[i] = [publicKeySize]byte(request.PublicKeys[i*publicKeySize:])
+	}
+	var err error
+	if job.prepared, err = frost.PrepareShares(g.self, job.signers, request.SigningPackage, job.publicKeys, job.messages); err != nil {
+		return nil, err
+	}
+	return job, nil
+}
+
+// checkOffsets ensures that there is an item, and that each has its own nonce.
+func checkOffsets(offsets []uint32, nonceCount int) error {
+	if len(offsets) == 0 {
+		return errors.New("nonce_offsets is empty")
+	}
+	for i, offset := range offsets {
+		if offset >= uint32(nonceCount) || i > 0 && offset <= offsets[i-1] {
+			return fmt.Errorf("nonce offset %d is not ascending or not below %d", offset, nonceCount)
+		}
+	}
+	return nil
+}
+
+// SignJob returns a share for each item that evidence names, or no share. All of
+// batch is erased when it returns.
+func (g *Gate) SignJob(job *Job, evidence *wire.JobEvidence, batch *nonce.Batch) ([]byte, error) {
+	return batch.UseNonces(func(nonces []*frost.Nonce) ([]byte, error) {
+		if job.kind == wire.Job_KIND_CHECKPOINT {
+			return g.signCheckpoint(job, evidence.Checkpoint, nonces)
+		}
+		return g.signPayouts(job, evidence, nonces)
+	})
+}
+
+func (g *Gate) signPayouts(job *Job, evidence *wire.JobEvidence, nonces []*frost.Nonce) ([]byte, error) {
+	itemCount := len(evidence.NonceOffsets)
+	if err := checkOffsets(evidence.NonceOffsets, len(nonces)); err != nil {
+		return nil, err
+	}
+	// A salt of another size would move bytes into or out of the message under
+	// the same commitment.
+	if len(evidence.Indexes) != itemCount || len(evidence.Salts) != itemCount*protocol.SaltSize {
+		return nil, fmt.Errorf("got %d indexes and %d bytes of salts for %d items", len(evidence.Indexes), len(evidence.Salts), itemCount)
+	}
+	if err := g.log.VerifyInclusion(evidence.Checkpoint, evidence.Indexes, evidence.Entries, evidence.Proof); err != nil {
+		return nil, err
+	}
+	shares := make([]byte, 0, itemCount*frost.ShareSize)
+	for i, offset := range evidence.NonceOffsets {
+		item, found := slices.BinarySearch(job.nonceOffsets, offset)
+		if !found {
+			return nil, fmt.Errorf("the job has no item with nonce offset %d", offset)
+		}
+		salt := evidence.Salts[i*protocol.SaltSize:][:protocol.SaltSize]
+		secret, err := g.authorizePayout(evidence.Entries[i], salt, job.publicKeys[item], job.messages[item])
+		if err != nil {
+			return nil, fmt.Errorf("entry %d: %w", evidence.Indexes[i], err)
+		}
+		if shares, err = job.prepared[item].AppendShare(shares, secret, nonces[offset]); err != nil {
+			return nil, err
+		}
+	}
+	return shares, nil
+}
+
+// authorizePayout returns the share of publicKey if loggedEntry is a request to
+// sign message with that key.
+func (g *Gate) authorizePayout(loggedEntry, salt []byte, publicKey [publicKeySize]byte, message []byte) (*[32]byte, error) {
+	entry, err := receipt.ParseRequestEntry(loggedEntry) // It accepts type 1 only.
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("not a request: %w", err)
+	case entry.PublicKey != publicKey:
+		return nil, errors.New("its public key is not the job's")
+	case len(message) == 0 || receipt.ComputeCommitment(salt, message) != entry.Commitment:
+		return nil, errors.New("its commitment does not match the salt and the job's message")
+	}
+	secret := g.shares.FindPayoutSecret(publicKey)
+	if secret == nil {
+		return nil, fmt.Errorf("%w of its key", ErrNoShare)
+	}
+	return secret, nil
+}
+
+func (g *Gate) signCheckpoint(job *Job, checkpoint *wire.Checkpoint, nonces []*frost.Nonce) ([]byte, error) {
+	if len(nonces) != 1 {
+		return nil, fmt.Errorf("got %d nonces for a checkpoint, expected 1", len(nonces))
+	}
+	head, err := g.log.verifyCheckpoint(checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	publicKey, secret := g.shares.FindLogSecret()
+	if secret == nil {
+		return nil, fmt.Errorf("%w of the log key", ErrNoShare)
+	}
+	prepared, err := frost.PrepareShareFromSums(g.self, job.signers, job.commitmentSums, &publicKey, head.Body())
+	if err != nil {
+		return nil, err
+	}
+	return prepared.AppendShare(nil, secret, nonces[0])
+}

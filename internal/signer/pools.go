@@ -1,0 +1,168 @@
+package signer
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/signer/nonce"
+)
+
+const (
+	// nonceCapacity takes 4.5 MiB of locked memory, which leaves room for the
+	// shares of 100,000 keys under the default RLIMIT_MEMLOCK.
+	nonceCapacity = 9 * wire.MaxPoolDepth
+	// poolBudget is the part that is divided among the pools. Open jobs use the rest.
+	poolBudget = 3*wire.MaxPoolDepth + 2048
+	// refillSize is small, so that a refill holds a worker briefly and a new pool
+	// is usable at once.
+	refillSize = 64
+
+	maxPools           = 4096
+	maxAccountNameSize = 128
+)
+
+// pool is the nonces of one coordinator connection. scheduler.mutex guards it.
+type pool struct {
+	id      uint64
+	account *account
+	nonces  *nonce.Pool
+	// grantedDepth is at most requestedDepth.
+	requestedDepth, grantedDepth int
+	// pendingCount is the number of nonces that running refills will add.
+	pendingCount int
+	// hadExcess is whether the last call of evictPools found the pool above its depth.
+	hadExcess bool
+}
+
+func (s *scheduler) setPool(settings *wire.PoolSettings) error {
+	target := s.pools[settings.PoolId]
+	if target == nil {
+		if len(s.pools) == maxPools || len(settings.Account) > maxAccountNameSize {
+			return fmt.Errorf("pool %d exceeds the limit of %d pools, or of %d bytes in an account name", settings.PoolId, maxPools, maxAccountNameSize)
+		}
+		owner, err := s.openAccount(settings.Account)
+		if err != nil {
+			return err
+		}
+		target = &pool{id: settings.PoolId, account: owner, nonces: s.nonces.NewPool()}
+		s.pools[target.id], owner.pools = target, append(owner.pools, target)
+	}
+	target.requestedDepth = int(min(settings.Depth, wire.MaxPoolDepth))
+	s.grantDepths()
+	return nil
+}
+
+func (s *scheduler) closePool(id uint64) {
+	if target := s.pools[id]; target != nil {
+		target.nonces.Close()
+		delete(s.pools, id)
+		target.account.pools = slices.DeleteFunc(target.account.pools, func(other *pool) bool { return other == target })
+		s.grantDepths()
+	}
+}
+
+// grantDepths divides poolBudget among the accounts, and each account's part
+// among its pools. Every pool may hold the nonces of one full job.
+func (s *scheduler) grantDepths() {
+	accountDemands := make([]int, len(s.accounts))
+	for i, owner := range s.accounts {
+		for _, target := range owner.pools {
+			accountDemands[i] += target.requestedDepth
+		}
+	}
+	accountShare := min(computeFairShare(accountDemands, poolBudget), poolBudget)
+	for _, owner := range s.accounts {
+		poolDemands := make([]int, len(owner.pools))
+		for i, target := range owner.pools {
+			poolDemands[i] = target.requestedDepth
+		}
+		poolShare := max(computeFairShare(poolDemands, accountShare), wire.MaxSigningItems)
+		for _, target := range owner.pools {
+			target.grantedDepth = min(target.requestedDepth, poolShare)
+		}
+	}
+}
+
+// computeFairShare returns the largest limit under which the sum of demands fits
+// capacity (max-min fairness). It sorts demands.
+func computeFairShare(demands []int, capacity int) int {
+	slices.Sort(demands)
+	for i, demand := range demands {
+		if share := capacity / (len(demands) - i); demand > share {
+			return share
+		}
+		capacity -= demand
+	}
+	return math.MaxInt
+}
+
+// selectRefill returns the smallest of the account's pools that are below their
+// depth, and the number of nonces to add. It returns nil while the account holds
+// far more than it is granted, in pools whose depth was reduced.
+func (a *account) selectRefill() (selected *pool, nonceCount int) {
+	var selectedSize, totalSize, totalDepth int
+	for _, candidate := range a.pools {
+		size := candidate.nonces.CountUnused() + candidate.pendingCount
+		totalSize, totalDepth = totalSize+size, totalDepth+candidate.grantedDepth
+		if size < candidate.grantedDepth && (selected == nil || size < selectedSize) {
+			selected, selectedSize = candidate, size
+		}
+	}
+	if selected == nil || totalSize >= totalDepth+wire.MaxPoolDepth {
+		return nil, 0
+	}
+	return selected, min(refillSize, selected.grantedDepth, wire.MaxPoolDepth-selectedSize)
+}
+
+// evictPools closes the pools that have stayed above their depth since the last
+// call, if the pools together exceed their budget. A busy pool drains by itself.
+func (s *scheduler) evictPools() {
+	totalSize := 0
+	for _, target := range s.pools {
+		totalSize += target.nonces.CountUnused()
+	}
+	for _, target := range s.pools {
+		size := target.nonces.CountUnused()
+		hasExcess := totalSize > poolBudget && size > target.grantedDepth+target.grantedDepth/4+refillSize
+		if hasExcess && target.hadExcess {
+			totalSize -= size
+			s.closePool(target.id)
+			s.sendEvent(&wire.SignerEvent{Body: &wire.SignerEvent_EvictedPool{EvictedPool: target.id}})
+		}
+		target.hadExcess = hasExcess
+	}
+}
+
+// takeNonces removes the nonces of a job from their pool.
+func (s *scheduler) takeNonces(nonces *wire.NonceRange) (*nonce.Batch, error) {
+	source := s.pools[nonces.GetPoolId()]
+	if source == nil {
+		return nil, fmt.Errorf("pool %d is closed", nonces.GetPoolId())
+	}
+	if nonces.GetCount() < 1 || nonces.GetCount() > wire.MaxSigningItems {
+		return nil, fmt.Errorf("job has %d nonces, expected 1 to %d", nonces.GetCount(), wire.MaxSigningItems)
+	}
+	return source.nonces.TakeNonces(nonces.FirstSequence, int(nonces.Count))
+}
+
+// refillPool releases the mutex while it generates nonces.
+func (s *scheduler) refillPool(owner *account) (err error) {
+	target, nonceCount := owner.selectRefill()
+	if target == nil {
+		return nil // A running refill has just added its nonces.
+	}
+	s.refillCount++
+	target.pendingCount += nonceCount
+	s.runUnlocked(owner, func() {
+		err = target.nonces.AddNonces(nonceCount, func(firstSequence uint64, commitments []byte) {
+			s.sendEvent(&wire.SignerEvent{Body: &wire.SignerEvent_Commitments{
+				Commitments: &wire.NonceCommitments{PoolId: target.id, FirstSequence: firstSequence, Commitments: commitments},
+			}})
+		})
+	})
+	s.refillCount--
+	target.pendingCount -= nonceCount
+	return err
+}
