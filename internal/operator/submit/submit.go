@@ -122,17 +122,16 @@ func requestDecision(ctx context.Context, identity *transport.Identity, endpoint
 		return decision{}, err
 	}
 	defer conn.Close()
-	conn.Send(&wire.ClientRequest{Id: 1, Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{Envelope: envelope}}})
+	conn.Send(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{CallId: 1, Envelope: envelope}}})
 	var response wire.ClientResponse
 	if err := conn.Receive(&response); err != nil {
 		return decision{}, err
 	}
-	refusals, indexes := response.GetResults().GetRefusals(), response.GetResults().GetIndexes()
-	switch {
-	case len(refusals) == 0 && len(indexes) == 1:
-		return decision{isApplied: true, index: indexes[0]}, nil
-	case len(refusals) == 1 && len(indexes) == 0:
-		return decision{detail: refusals[0].GetDetail()}, nil
+	switch outcome := response.GetOutcome(); {
+	case len(outcome.GetRefusals()) == 0 && len(outcome.GetProposalEntry()) > 0:
+		return decision{isApplied: true, index: outcome.ProposalIndex}, nil
+	case len(outcome.GetRefusals()) == 1:
+		return decision{detail: outcome.Refusals[0].GetDetail()}, nil
 	}
 	return decision{}, fmt.Errorf("no decision: %s %.200q", response.GetFailure().GetReason(), response.GetFailure().GetDetail())
 }

@@ -10,24 +10,26 @@ import (
 	"sync"
 	"time"
 
-	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/tlog/cosign"
 )
 
 const (
-	// maxHeads bounds the local tree heads that wait for a quorum, and each
-	// peer's cosignatures on sizes that the local tree has not reached.
+	// maxHeads bounds the retained tree heads, and each peer's cosignatures on
+	// sizes that the local tree has not reached.
 	maxHeads = 1024
 	// maxAge and maxClockLead bound a cosignature's time around the local clock.
 	// A verifier may reject a whole note for one time in the future, so the lead
 	// is only the distance between two clocks that are both 5 s from a block's.
 	maxAge       = 5 * time.Minute
 	maxClockLead = 10 * time.Second
-	// idleAge is the age from which a head that has a quorum takes further
-	// cosignatures. Under load heads are replaced sooner, which saves verifying them.
-	idleAge = 500 * time.Millisecond
+	// idleAge is the age from which the latest checkpoint takes further cosignatures,
+	// and the least time between two of one party. Under load checkpoints are replaced
+	// sooner, which saves verifying them.
+	idleAge = refreshInterval / 2
+	// minGrace is added to the round trip in WaitForHead.
+	minGrace = 10 * time.Millisecond
 )
 
 // Sender is the control lane's connections to the peers.
@@ -35,83 +37,76 @@ type Sender interface {
 	Send(peers protocol.PartySet, frame []byte)
 }
 
-// head is a durable local tree head with the valid cosignatures on it.
+// Config holds the dependencies of a Collector.
+type Config struct {
+	Genesis     *protocol.Genesis
+	Self        protocol.PartyID
+	CosignerKey ed25519.PrivateKey
+	Sender      Sender
+	// GetRoundTrip returns the current round trip to a quorum.
+	GetRoundTrip func() time.Duration
+	// IsCaughtUp reports whether the last tree head is the latest that the replica knows of.
+	IsCaughtUp func() bool
+}
+
+// head is the local tree at the end of a finalized block. Its arrays are indexed by party.
 type head struct {
-	size         uint64
-	root         [32]byte
-	createdAt    time.Time
-	cosignatures [protocol.PartyCount + 1]*wire.Cosignature
-	cosigners    protocol.PartySet
-	// rejected holds the parties that sent an invalid cosignature on this head.
-	rejected protocol.PartySet
+	size      uint64
+	root      [32]byte
+	createdAt time.Time
+	// supersededAt is when the replica first had a larger tree, or zero.
+	supersededAt time.Time
+	cosignatures [protocol.PartyCount + 1]*wire.Cosignature // all valid
+	// verifiedAt is when a party's cosignature, valid or not, was last verified.
+	verifiedAt [protocol.PartyCount + 1]time.Time
+	// checkpoint is nil until the head has a quorum, which it got at quorumAt.
+	checkpoint *wire.Checkpoint
+	quorumAt   time.Time
 }
 
 // Collector is safe for concurrent use.
 type Collector struct {
-	genesis *protocol.Genesis
-	self    protocol.PartyID
-	key     ed25519.PrivateKey
-	sender  Sender
+	config Config
 
 	mutex sync.Mutex // guards the fields below and those of every head
-	// heads ascend by size, from the latest with a quorum.
-	heads []*head
+	heads []*head    // ascending by size
+	// durableSize is the size of the last head that this party has cosigned.
+	durableSize uint64
 	// early holds each peer's unverified cosignatures above the last head, ascending by size.
 	early [protocol.PartyCount + 1][]*wire.SizedCosignature
-	// cosigned is the latest checkpoint with a quorum; changed is closed when it is replaced.
+	// cosigned is the latest checkpoint with a quorum. changed is closed and replaced
+	// whenever the checkpoint of a head is set.
 	cosigned *wire.Checkpoint
 	changed  chan struct{}
 }
 
-// NewCollector returns a collector that cosigns with key.
-func NewCollector(genesis *protocol.Genesis, self protocol.PartyID, key ed25519.PrivateKey, sender Sender) *Collector {
-	return &Collector{genesis: genesis, self: self, key: key, sender: sender, changed: make(chan struct{})}
+// NewCollector returns a collector without tree heads.
+func NewCollector(config Config) *Collector {
+	return &Collector{config: config, changed: make(chan struct{})}
 }
 
-// Cosign signs and broadcasts the tree head at the end of a finalized, durable
-// block. Calls must be in block order. For an unchanged tree it refreshes the
-// cosignature's timestamp.
-func (c *Collector) Cosign(size uint64, root [32]byte) {
-	timestamp := uint64(time.Now().Unix())
+// AddHead takes the tree head at the end of each finalized block, in order. The
+// block need not be durable: five peers' cosignatures are a quorum too.
+func (c *Collector) AddHead(size uint64, root [32]byte) {
 	c.mutex.Lock()
-	target := c.findHead(size)
-	if target == nil {
-		target = &head{size: size, root: root, createdAt: time.Now()}
-		c.heads = append(c.heads[max(0, len(c.heads)-maxHeads+1):], target)
+	defer c.mutex.Unlock()
+	added := &head{size: size, root: root, createdAt: time.Now()}
+	if len(c.heads) > 0 {
+		last := c.heads[len(c.heads)-1]
+		if last.size >= size {
+			return
+		}
+		last.supersededAt = added.createdAt
 	}
-	isCurrent := target.cosignatures[c.self].GetTimestamp() >= timestamp
-	var early []*wire.SizedCosignature
+	c.heads = append(c.heads[max(0, len(c.heads)-maxHeads+1):], added)
 	for peer, queue := range c.early {
-		for len(queue) > 0 && queue[0].Size <= size {
-			early, queue = append(early, queue[0]), queue[1:]
+		for ; len(queue) > 0 && queue[0].Size <= size; queue = queue[1:] {
+			if queue[0].Size == size {
+				c.verifyIfUseful(added, queue[0].Cosignature, added.createdAt)
+			}
 		}
 		c.early[peer] = queue
 	}
-	c.mutex.Unlock()
-
-	if !isCurrent {
-		own := cosign.Sign(c.genesis, c.self, c.key, size, root, timestamp)
-		c.sender.Send(protocol.AllParties, transport.Marshal(&wire.Control{Cosignatures: []*wire.SizedCosignature{{Size: size, Cosignature: own}}}))
-		c.mutex.Lock()
-		c.addValid(target, own)
-		c.mutex.Unlock()
-	}
-	for _, sized := range early {
-		c.Receive(protocol.PartyID(sized.Cosignature.Party), sized)
-	}
-}
-
-// Resend repeats this party's cosignatures to a peer that has connected.
-func (c *Collector) Resend(peer protocol.PartyID) {
-	message := new(wire.Control)
-	c.mutex.Lock()
-	for _, target := range c.heads {
-		if own := target.cosignatures[c.self]; own != nil {
-			message.Cosignatures = append(message.Cosignatures, &wire.SizedCosignature{Size: target.size, Cosignature: own})
-		}
-	}
-	c.mutex.Unlock()
-	c.sender.Send(protocol.NewPartySet(peer), transport.Marshal(message))
 }
 
 // Receive takes a cosignature from peer, and ignores it unless it is valid and useful.
@@ -122,61 +117,69 @@ func (c *Collector) Receive(peer protocol.PartyID, sized *wire.SizedCosignature)
 		cosignature.Timestamp < uint64(now.Add(-maxAge).Unix()) || cosignature.Timestamp > uint64(now.Add(maxClockLead).Unix()) {
 		return
 	}
-	// The copy drops unknown fields, which would otherwise be retained and forwarded.
-	cosignature = &wire.Cosignature{Party: cosignature.Party, Timestamp: cosignature.Timestamp, Signature: cosignature.Signature}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(c.heads) == 0 || sized.Size > c.heads[len(c.heads)-1].size {
-		c.bufferEarlyCosignature(peer, &wire.SizedCosignature{Size: sized.Size, Cosignature: cosignature})
+	switch index, found := c.findHead(sized.Size); {
+	case found:
+		c.verifyIfUseful(c.heads[index], cosignature, now)
+	case index == len(c.heads):
+		c.bufferEarlyCosignature(peer, sized)
+	}
+}
+
+// verifyIfUseful verifies one cosignature of each party on a head without a quorum,
+// and refreshed ones on an idle checkpoint. It holds the mutex meanwhile, so that
+// a sixth and seventh cosignature find the quorum complete.
+func (c *Collector) verifyIfUseful(target *head, cosignature *wire.Cosignature, now time.Time) {
+	verifiedAt := &target.verifiedAt[cosignature.Party]
+	isUseful := verifiedAt.IsZero()
+	if target.checkpoint != nil {
+		isUseful = target.checkpoint == c.cosigned && now.Sub(target.createdAt) >= idleAge && now.Sub(*verifiedAt) >= idleAge
+	}
+	if !isUseful || cosignature.Timestamp <= target.cosignatures[cosignature.Party].GetTimestamp() {
 		return
 	}
-	target := c.findHead(sized.Size)
-	if target == nil || target.rejected.Contains(peer) || cosignature.Timestamp <= target.cosignatures[peer].GetTimestamp() ||
-		target.cosigners.Count() >= protocol.Quorum && now.Sub(target.createdAt) < idleAge {
-		return
-	}
-	// Verifying under the mutex makes a sixth and seventh cosignature wait and
-	// then find the quorum complete, instead of being verified in parallel.
-	if cosign.Verify(c.genesis, target.size, target.root, cosignature) {
+	*verifiedAt = now
+	if cosign.Verify(c.config.Genesis, target.size, target.root, cosignature) {
 		c.addValid(target, cosignature)
-	} else {
-		target.rejected = target.rejected.With(peer)
 	}
 }
 
 func (c *Collector) bufferEarlyCosignature(peer protocol.PartyID, sized *wire.SizedCosignature) {
 	queue := c.early[peer]
-	for len(queue) > 0 && queue[len(queue)-1].Size >= sized.Size {
-		queue = queue[:len(queue)-1]
+	index, found := slices.BinarySearchFunc(queue, sized, func(a, b *wire.SizedCosignature) int { return cmp.Compare(a.Size, b.Size) })
+	if found {
+		queue[index] = sized
+		return
 	}
-	c.early[peer] = append(queue[max(0, len(queue)-maxHeads+1):], sized)
+	queue = slices.Insert(queue, index, sized)
+	c.early[peer] = queue[max(0, len(queue)-maxHeads):]
 }
 
-func (c *Collector) findHead(size uint64) *head {
-	index, found := slices.BinarySearchFunc(c.heads, size, func(target *head, size uint64) int { return cmp.Compare(target.size, size) })
-	if !found {
-		return nil
-	}
-	return c.heads[index]
+// findHead returns the index of the first head with at least the given size.
+func (c *Collector) findHead(size uint64) (index int, isExact bool) {
+	return slices.BinarySearchFunc(c.heads, size, func(target *head, size uint64) int { return cmp.Compare(target.size, size) })
 }
 
 func (c *Collector) addValid(target *head, cosignature *wire.Cosignature) {
 	target.cosignatures[cosignature.Party] = cosignature
-	target.cosigners = target.cosigners.With(protocol.PartyID(cosignature.Party))
-	if target.cosigners.Count() < protocol.Quorum || target.size < c.cosigned.GetSize() {
+	cosignatures := slices.DeleteFunc(slices.Clone(target.cosignatures[:]), func(other *wire.Cosignature) bool { return other == nil })
+	if len(cosignatures) < protocol.Quorum {
 		return
 	}
-	c.heads = slices.DeleteFunc(c.heads, func(old *head) bool { return old.size < target.size })
-	c.cosigned = &wire.Checkpoint{Size: target.size, Root: target.root[:]}
-	for _, party := range target.cosigners.Members() {
-		c.cosigned.Cosignatures = append(c.cosigned.Cosignatures, target.cosignatures[party])
+	if target.checkpoint == nil {
+		target.quorumAt = time.Now()
+	}
+	target.checkpoint = &wire.Checkpoint{Size: target.size, Root: target.root[:], Cosignatures: cosignatures}
+	if target.size >= c.cosigned.GetSize() {
+		c.cosigned = target.checkpoint
 	}
 	close(c.changed)
 	c.changed = make(chan struct{})
 }
 
-// GetCosigned returns the latest checkpoint with a quorum of cosignatures, or
-// nil, and a channel that is closed when it is replaced. It must not be modified.
+// GetCosigned returns the latest checkpoint with a quorum of cosignatures, or nil,
+// and a channel that is closed when it may have changed. It must not be modified.
 func (c *Collector) GetCosigned() (*wire.Checkpoint, <-chan struct{}) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -197,4 +200,41 @@ func (c *Collector) WaitForCheckpoint(ctx context.Context, minSize uint64) (*wir
 		case <-changed:
 		}
 	}
+}
+
+// WaitForHead returns the checkpoint of the given size once it has a quorum. All
+// members of a log key session need the same one, and faulty parties can make a
+// later head reach its quorum first. So it returns a later checkpoint only after
+// that has had its quorum for a round trip.
+func (c *Collector) WaitForHead(ctx context.Context, size uint64) (*wire.Checkpoint, error) {
+	for {
+		checkpoint, quorumAt, changed := c.findCheckpoint(size)
+		var graceEnd <-chan time.Time
+		if checkpoint != nil {
+			remaining := time.Until(quorumAt.Add(minGrace + c.config.GetRoundTrip()))
+			if checkpoint.Size == size || remaining <= 0 {
+				return checkpoint, nil
+			}
+			graceEnd = time.After(remaining)
+		}
+		select {
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-changed:
+		case <-graceEnd:
+		}
+	}
+}
+
+// findCheckpoint returns the smallest checkpoint with at least minSize entries, or nil.
+func (c *Collector) findCheckpoint(minSize uint64) (checkpoint *wire.Checkpoint, quorumAt time.Time, changed <-chan struct{}) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index, _ := c.findHead(minSize)
+	for _, candidate := range c.heads[index:] {
+		if candidate.checkpoint != nil {
+			return candidate.checkpoint, candidate.quorumAt, c.changed
+		}
+	}
+	return nil, time.Time{}, c.changed
 }

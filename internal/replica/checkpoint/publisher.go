@@ -10,15 +10,14 @@ import (
 )
 
 const (
-	// publishInterval is the longest that the published checkpoint stays behind
-	// the cosigned one before the publisher asks for a log signature itself.
-	publishInterval = 100 * time.Millisecond
+	// sessionInterval is the least time between the starts of two log key sessions.
+	// It leaves a margin for publishing within 100 ms and two round trips of finality.
+	sessionInterval = 90 * time.Millisecond
 	signTimeout     = 2 * time.Second
 )
 
-// LogSigner returns a checkpoint that is at least as large as cosigned and has
-// the log key's signature.
-type LogSigner func(ctx context.Context, cosigned *wire.Checkpoint) (*wire.Checkpoint, error)
+// LogSigner returns the log key's verified signature on a checkpoint.
+type LogSigner func(ctx context.Context, cosigned *wire.Checkpoint) ([]byte, error)
 
 // NoteFormatter returns the signed note of a checkpoint with a log signature.
 type NoteFormatter func(published *wire.Checkpoint) []byte
@@ -30,10 +29,9 @@ type Publisher struct {
 	sign      LogSigner
 	format    NoteFormatter
 
-	mutex       sync.Mutex // guards the fields below
-	published   *wire.Checkpoint
-	note        []byte
-	publishedAt time.Time
+	mutex sync.Mutex // guards the fields below
+	note  []byte
+	size  uint64
 }
 
 // NewPublisher returns a publisher of collector's checkpoints.
@@ -41,66 +39,42 @@ func NewPublisher(collector *Collector, sign LogSigner, format NoteFormatter) *P
 	return &Publisher{collector: collector, sign: sign, format: format}
 }
 
-// Publish returns the signed note of signed, and makes it the published
-// checkpoint if it is the largest so far.
-func (p *Publisher) Publish(signed *wire.Checkpoint) []byte {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	switch {
-	case p.published == nil || signed.Size > p.published.Size:
-		p.published, p.note, p.publishedAt = signed, p.format(signed), time.Now()
-	case signed.Size < p.published.Size:
-		return p.format(signed)
-	}
-	return p.note
-}
-
 // GetPublished returns the published checkpoint's note and size, or nil and 0.
 func (p *Publisher) GetPublished() (note []byte, size uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.note, p.published.GetSize()
+	return p.note, p.size
 }
 
-// Run publishes the checkpoints that no payout needs, until ctx ends.
+// Run publishes checkpoints until ctx ends.
 func (p *Publisher) Run(ctx context.Context) {
-	for ctx.Err() == nil {
+	var published *wire.Checkpoint
+	var logSignature []byte
+	var nextSessionTime time.Time
+	for wait.SleepUntil(ctx, nextSessionTime) == nil {
 		cosigned, changed := p.collector.GetCosigned()
-		delay, isBehind := p.refreshCheckpoint(cosigned)
-		if !isBehind {
+		if cosigned == published {
 			select {
 			case <-ctx.Done():
 			case <-changed:
 			}
 			continue
 		}
-		if delay <= 0 {
+		// Newer cosignatures on the published tree need no new log signature.
+		if cosigned.Size > published.GetSize() {
+			nextSessionTime = time.Now().Add(sessionInterval)
 			signCtx, cancel := context.WithTimeout(ctx, signTimeout)
-			signed, err := p.sign(signCtx, cosigned)
+			signature, err := p.sign(signCtx, cosigned)
 			cancel()
-			if err == nil {
-				p.Publish(signed)
+			if err != nil {
 				continue
 			}
-			delay = publishInterval
+			logSignature = signature
 		}
-		_ = wait.SleepFor(ctx, delay)
+		published = cosigned
+		note := p.format(&wire.Checkpoint{Size: cosigned.Size, Root: cosigned.Root, Cosignatures: cosigned.Cosignatures, LogSignature: logSignature})
+		p.mutex.Lock()
+		p.note, p.size = note, cosigned.Size
+		p.mutex.Unlock()
 	}
-}
-
-// refreshCheckpoint publishes newer cosignatures on the published tree, whose log
-// signature still holds. If cosigned is larger, it returns the time left until
-// a log signature is due.
-func (p *Publisher) refreshCheckpoint(cosigned *wire.Checkpoint) (delay time.Duration, isBehind bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	switch {
-	case cosigned == nil:
-	case p.published == nil || cosigned.Size > p.published.Size:
-		return publishInterval - time.Since(p.publishedAt), true
-	case cosigned.Size == p.published.Size:
-		p.published = &wire.Checkpoint{Size: cosigned.Size, Root: cosigned.Root, Cosignatures: cosigned.Cosignatures, LogSignature: p.published.LogSignature}
-		p.note = p.format(p.published)
-	}
-	return 0, false
 }

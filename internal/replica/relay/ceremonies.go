@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/storage"
 )
 
@@ -32,7 +34,7 @@ func (r *Relay) serveCeremonies(conn *transport.Conn) error {
 			feed, err := r.buildFeed(conn.Context(), request)
 			if err != nil {
 				if conn.Context().Err() == nil {
-					r.logger.Warn("cannot build a ceremony feed", "from_index", request.FromIndex, "error", err)
+					r.config.Logger.Warn("cannot build a ceremony feed", "from_index", request.FromIndex, "error", err)
 				}
 				return
 			}
@@ -46,7 +48,7 @@ func (r *Relay) serveCeremonies(conn *transport.Conn) error {
 		}
 		switch body := update.Body.(type) {
 		case *wire.CeremonyUpdate_Message:
-			r.log.SubmitCeremonyMessage(body.Message)
+			r.submitCeremonyMessage(body.Message)
 		case *wire.CeremonyUpdate_Request:
 			select {
 			case requests <- body.Request:
@@ -57,6 +59,18 @@ func (r *Relay) serveCeremonies(conn *transport.Conn) error {
 	}
 }
 
+// submitCeremonyMessage only logs a failure, because the signer sends its messages again.
+func (r *Relay) submitCeremonyMessage(body []byte) {
+	notAfter := time.Now().Add(protocol.DefaultEnvelopeLifetime)
+	envelope, err := protocol.ParseEnvelope(protocol.WrapBody(protocol.KindCeremony, notAfter, body))
+	if err == nil {
+		err = r.config.Submit(envelope)
+	}
+	if err != nil {
+		r.config.Logger.Debug("dropped a ceremony message", "error", err)
+	}
+}
+
 func (r *Relay) buildFeed(ctx context.Context, request *wire.CeremonyFeedRequest) (*wire.CeremonyFeed, error) {
 	checkpoint, indexes, err := r.waitForCeremonyEntries(ctx, request)
 	if err != nil {
@@ -64,7 +78,7 @@ func (r *Relay) buildFeed(ctx context.Context, request *wire.CeremonyFeedRequest
 	}
 	var records []storage.Record
 	for byteCount := 0; len(records) < min(len(indexes), maxFeedEntries) && byteCount < maxFeedBytes; {
-		next, err := r.log.ReadRecords(indexes[len(records):][:1])
+		next, err := r.config.Store.ReadRecords(indexes[len(records):][:1])
 		if err != nil {
 			return nil, fmt.Errorf("read entry %d: %w", indexes[len(records)], err)
 		}
@@ -73,7 +87,12 @@ func (r *Relay) buildFeed(ctx context.Context, request *wire.CeremonyFeedRequest
 	}
 	feed := &wire.CeremonyFeed{Checkpoint: checkpoint, Indexes: indexes[:len(records)], CaughtUp: len(records) == len(indexes)}
 	if len(records) > 0 {
-		feed.Entries, err = r.proveRecords(feed.Indexes, records, checkpoint.Size)
+		feed.Entries = new(wire.ProvenEntries)
+		for _, record := range records {
+			feed.Entries.Entries = append(feed.Entries.Entries, record.Entry)
+			feed.Entries.Attachments = append(feed.Entries.Attachments, record.Attachment)
+		}
+		feed.Entries.Proof, err = buildProof(r.config.Store, feed.Indexes, checkpoint.Size)
 	}
 	return feed, err
 }
@@ -82,14 +101,11 @@ func (r *Relay) buildFeed(ctx context.Context, request *wire.CeremonyFeedRequest
 func (r *Relay) waitForCeremonyEntries(ctx context.Context, request *wire.CeremonyFeedRequest) (*wire.Checkpoint, []uint64, error) {
 	from, minSize := request.FromIndex, max(request.FromIndex, 1)
 	for {
-		checkpoint, err := r.log.WaitForCheckpoint(ctx, minSize)
+		checkpoint, err := r.config.Checkpoints.WaitForCheckpoint(ctx, minSize)
 		if err != nil {
 			return nil, nil, err
 		}
-		if err := r.log.WaitForSize(ctx, checkpoint.Size); err != nil {
-			return nil, nil, err
-		}
-		if indexes := r.log.ListCeremonyIndexes(from, checkpoint.Size); len(indexes) > 0 || !request.Wait {
+		if indexes := r.config.State.ListCeremonyIndexes(from, checkpoint.Size); len(indexes) > 0 || !request.Wait {
 			return checkpoint, indexes, nil
 		}
 		from, minSize = checkpoint.Size, checkpoint.Size+1

@@ -4,180 +4,240 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"sync"
-	"time"
+	"strings"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/replica/storage"
-	"github.com/purlane/custody/internal/tlog/multiproof"
-	"github.com/purlane/custody/receipt"
 )
 
 const (
-	// maxConcurrentReads bounds the log reads of one coordinator.
-	maxConcurrentReads = 4
-	// catchUpTimeout bounds the wait for a checkpoint that the local log has not
-	// reached.
-	catchUpTimeout = time.Second
-	// jobOverhead bounds what a SignerCommand adds to a request and its entries.
-	jobOverhead = 512
-	// maxJobSize admits MaxSigningItems messages of the largest size.
-	maxJobSize = 3 << 20
+	maxOpenReadBytes  = 64 << 20
+	maxCheckpointSize = 1 << 10
+	// jobCost and minItemCost are charged against a budget, in bytes. The second
+	// also bounds the nonces that open jobs hold at a signer.
+	jobCost     = 4 << 10
+	minItemCost = 1 << 10
 )
 
-var errOverBudget = errors.New("the coordinator has too many unanswered bytes")
+var (
+	errPoolClosed = errors.New("the pool is closed")
+	errNoCall     = errors.New("the call is not open")
+	errOverBudget = errors.New("the submitter has too many open jobs")
+	errAllRefused = errors.New("the outcome refuses every position")
+)
 
-// job is a request that is charged to its coordinator until the signer answers.
+// job is served by one goroutine, from its arrival until both the coordinator and
+// the signer are finished with it.
 type job struct {
-	id        uint64
-	pool      *pool
-	byteCount int // guarded by Relay.mutex
+	config      *Config
+	coordinator *Coordinator
+	request     *wire.Job
+	call        *Call // nil for a job that brings its checkpoint
+	nonces      *wire.NonceRange
+	signer      *signerLink // nil for KIND_READ, and if the pool is closed
+	// ctx ends with the call or the connection, or when the signer answers.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+
+	// id is 0 until the job is sent to the signer.
+	id uint64
+	// answered is closed once shares or refusal is set.
+	answered chan struct{}
+	shares   []byte
+	refusal  error
 }
 
-// receiveRequests starts a job for each request, until conn ends or the
-// coordinator exceeds a limit that an honest one keeps to.
-func (r *Relay) receiveRequests(conn *transport.Conn, jobs *sync.WaitGroup) error {
-	for {
-		frame, err := conn.ReceiveFrame()
-		if err != nil {
-			return err
+// StartJob answers request in the background. call is the open call that it names,
+// or nil. An error means that the coordinator is faulty.
+func (c *Coordinator) StartJob(request *wire.Job, call *Call) (err error) {
+	if len(request.Positions) > wire.MaxSigningItems {
+		return fmt.Errorf("job has %d positions, the limit is %d", len(request.Positions), wire.MaxSigningItems)
+	}
+	j := &job{
+		config: &c.relay.config, coordinator: c, request: request, answered: make(chan struct{}),
+		nonces: &wire.NonceRange{PoolId: request.PoolId, FirstSequence: request.FirstSequence, Count: uint32(request.CountNonces())},
+	}
+	parent := c.conn.Context()
+	if call != nil && request.Checkpoint == nil {
+		j.call, parent = call, call.ctx
+	}
+	if j.signer, err = c.chargeNonces(j.nonces); err != nil {
+		return err
+	}
+	if refusal := j.checkRequest(); refusal != nil {
+		j.sendRefusal(refusal)
+		return nil
+	}
+	budget, cost := c.relay.readBudget, j.computeCost()
+	if j.signer != nil {
+		budget = j.signer.budget
+	}
+	if !budget.ReserveBytes(c.account.name, cost) {
+		j.sendRefusal(errOverBudget)
+		return nil
+	}
+	j.ctx, j.cancel = context.WithCancelCause(parent)
+	c.jobs.Go(func() {
+		defer budget.ReleaseBytes(c.account.name, cost)
+		defer j.cancel(nil)
+		if result, err := j.obtainResult(); err != nil {
+			j.sendRefusal(err)
+		} else {
+			c.account.forwardedJobs.Inc()
+			j.sendResult(result)
 		}
-		request, err := parseRequest(frame)
-		if err != nil {
-			return err
-		}
-		admitted, err := r.admitJob(conn, request.PoolId, len(frame)+jobOverhead)
-		if err != nil {
-			return err
-		}
-		if admitted != nil {
-			jobs.Go(func() { r.forwardJob(admitted, request) })
-		}
-	}
-}
-
-func parseRequest(frame []byte) (*wire.SigningRequest, error) {
-	if len(frame) > wire.MaxSigningRequestSize {
-		return nil, fmt.Errorf("request has %d bytes, the limit is %d", len(frame), wire.MaxSigningRequestSize)
-	}
-	request := new(wire.SigningRequest)
-	if err := transport.Unmarshal(frame, request); err != nil {
-		return nil, fmt.Errorf("decode request: %w", err)
-	}
-	if len(request.Indexes) > wire.MaxSigningItems {
-		return nil, fmt.Errorf("request has %d indexes, the limit is %d", len(request.Indexes), wire.MaxSigningItems)
-	}
-	if count := len(request.Checkpoint.GetCosignatures()); count > protocol.PartyCount {
-		return nil, fmt.Errorf("checkpoint has %d cosignatures, the limit is %d", count, protocol.PartyCount)
-	}
-	return request, nil
-}
-
-// admitJob charges a job of byteCount bytes to the coordinator. It returns nil
-// if conn has no such pool, which is normal just after a signer has left.
-func (r *Relay) admitJob(conn *transport.Conn, poolID uint64, byteCount int) (*job, error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	pool := r.pools[poolID]
-	if pool == nil || pool.coordinator != conn {
-		return nil, nil
-	}
-	usage := &pool.signer.usages[pool.party-1]
-	if usage.jobCount >= wire.MaxPoolJobs || usage.byteCount+byteCount > wire.MaxPoolJobBytes {
-		return nil, fmt.Errorf("pool %d is at its limit with %d unanswered jobs of %d bytes", poolID, usage.jobCount, usage.byteCount)
-	}
-	r.lastJobID++
-	admitted := &job{id: r.lastJobID, pool: pool, byteCount: byteCount}
-	pool.signer.jobs[admitted.id] = admitted
-	usage.jobCount++
-	usage.byteCount += byteCount
-	return admitted, nil
-}
-
-// chargeEntries adds the size of a job's entries to its coordinator's usage.
-func (r *Relay) chargeEntries(admitted *job, byteCount int) error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	usage := &admitted.pool.signer.usages[admitted.pool.party-1]
-	if admitted.byteCount+byteCount > maxJobSize || usage.byteCount+byteCount > wire.MaxPoolJobBytes {
-		return errOverBudget
-	}
-	admitted.byteCount += byteCount
-	usage.byteCount += byteCount
+	})
 	return nil
 }
 
-// forwardJob sends the request to the signer, even if its entries cannot be
-// added: only the signer can delete the nonces and so make room for new ones.
-func (r *Relay) forwardJob(admitted *job, request *wire.SigningRequest) {
-	pool := admitted.pool
-	message, outcome := &wire.SignerJob{Id: admitted.id, Request: request}, "forwarded"
-	if len(request.Indexes) > 0 {
-		entries, err := r.loadRequestEntries(pool.coordinator.Context(), pool.party, request)
-		if err == nil {
-			err = r.chargeEntries(admitted, proto.Size(entries))
-		}
-		if err == nil {
-			message.Entries = entries
-		} else {
-			message.RelayError, outcome = fmt.Sprintf("%.100s", err), "refused"
+// checkRequest bounds what the job retains. The signer decides what is signed.
+func (j *job) checkRequest() error {
+	request := j.request
+	var packageSize, minPositions, maxPositions, checkpointLimit int
+	switch request.Kind {
+	case wire.Job_KIND_PAYOUTS:
+		packageSize, minPositions, maxPositions = len(request.Positions)*frost.PackageItemSize, 1, wire.MaxSigningItems
+	case wire.Job_KIND_CHECKPOINT:
+		packageSize, checkpointLimit = frost.CommitmentSumsSize, maxCheckpointSize
+	case wire.Job_KIND_READ:
+		minPositions, maxPositions = 1, wire.MaxReadItems
+	default:
+		return fmt.Errorf("job has the unknown kind %d", request.Kind)
+	}
+	switch {
+	case len(request.Positions) < minPositions || len(request.Positions) > maxPositions:
+		return fmt.Errorf("job has %d positions, expected %d to %d", len(request.Positions), minPositions, maxPositions)
+	case len(request.SigningPackage) != packageSize:
+		return fmt.Errorf("signing package has %d bytes, expected %d", len(request.SigningPackage), packageSize)
+	case len(request.Checkpoint.GetCosignatures()) > protocol.PartyCount || proto.Size(request.Checkpoint) > checkpointLimit:
+		return fmt.Errorf("checkpoint has more than %d cosignatures or %d bytes", protocol.PartyCount, checkpointLimit)
+	case j.signer == nil && request.Kind != wire.Job_KIND_READ:
+		return errPoolClosed
+	case j.call == nil && (request.Kind != wire.Job_KIND_CHECKPOINT || request.Checkpoint == nil):
+		return errNoCall
+	}
+	for i, position := range request.Positions {
+		if count := len(j.call.envelope.Requests); int(position) >= count || i > 0 && position <= request.Positions[i-1] {
+			return fmt.Errorf("position %d is not ascending or not below %d", position, count)
 		}
 	}
-	r.jobCounters.WithLabelValues(pool.party.String(), outcome).Inc()
-	pool.signer.conn.Send(&wire.SignerCommand{Coordinator: uint32(pool.party), Body: &wire.SignerCommand_Job{Job: message}})
+	return nil
 }
 
-// loadRequestEntries reads the request's entries. Its checks only protect the
-// replica's store from wasted reads; the signer decides what is signed.
-func (r *Relay) loadRequestEntries(ctx context.Context, party protocol.PartyID, request *wire.SigningRequest) (*wire.ProvenEntries, error) {
-	indexes, size := request.Indexes, request.Checkpoint.GetSize()
-	for i, index := range indexes {
-		if index >= size || i > 0 && index <= indexes[i-1] {
-			return nil, fmt.Errorf("index %d is not ascending or not below size %d", index, size)
+// computeCost counts each message twice, for its copy in a frame.
+func (j *job) computeCost() int {
+	cost := jobCost
+	for _, position := range j.request.Positions {
+		messageSize := protocol.MaxMessageSize
+		if envelope := j.call.envelope; envelope.Kind == protocol.KindRequests {
+			messageSize = len(envelope.Requests[position].Message())
+		}
+		cost += max(minItemCost, 2*messageSize)
+	}
+	return cost
+}
+
+// obtainResult does everything that it can before the fifth cosignature exists.
+func (j *job) obtainResult() (*wire.JobResult, error) {
+	if early := j.buildEarlyJob(); early != nil {
+		j.sendToSigner(early)
+	}
+	evidence := &wire.JobEvidence{Checkpoint: j.request.Checkpoint}
+	var messages [][]byte
+	if j.call != nil {
+		var err error
+		if messages, err = j.collectEvidence(evidence); err != nil {
+			return nil, err
 		}
 	}
-	catchUpCtx, cancel := context.WithTimeout(ctx, catchUpTimeout)
-	defer cancel()
-	if err := r.log.WaitForSize(catchUpCtx, size); err != nil {
-		return nil, fmt.Errorf("wait for log size %d: %w", size, err)
+	result := &wire.JobResult{
+		Checkpoint: evidence.Checkpoint, Indexes: evidence.Indexes, Entries: evidence.Entries, Salts: evidence.Salts, Proof: evidence.Proof,
 	}
+	if j.request.Kind == wire.Job_KIND_READ {
+		result.Messages = messages
+		return result, nil
+	}
+	defer prometheus.NewTimer(j.config.SignSeconds).ObserveDuration()
+	evidence.JobId = j.id
+	j.signer.conn.Send(&wire.SignerCommand{Body: &wire.SignerCommand_Evidence{Evidence: evidence}})
+	<-j.answered
+	result.Shares = j.shares
+	return result, j.refusal
+}
+
+// collectEvidence waits for the call's outcome and then for its checkpoint. In
+// between, it sends a job to the signer that could not be sent early.
+func (j *job) collectEvidence(evidence *wire.JobEvidence) (messages [][]byte, err error) {
 	select {
-	case r.readSlots[party-1] <- struct{}{}:
-		defer func() { <-r.readSlots[party-1] }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	case <-j.call.decided:
+	case <-j.ctx.Done():
+		return nil, context.Cause(j.ctx)
 	}
-	// A dealing's attachment is too large to read before its type is checked.
-	for _, index := range r.log.ListCeremonyIndexes(indexes[0], indexes[len(indexes)-1]+1) {
-		if _, found := slices.BinarySearch(indexes, index); found {
-			return nil, fmt.Errorf("entry %d is not a request", index)
+	if j.request.Kind != wire.Job_KIND_CHECKPOINT {
+		if messages, err = j.readEntries(evidence); err != nil {
+			return nil, err
 		}
 	}
-	records, err := r.log.ReadRecords(indexes)
-	if err != nil {
-		return nil, fmt.Errorf("read entries: %w", err)
-	}
-	for i, record := range records {
-		if len(record.Entry) == 0 || record.Entry[0] != receipt.TypeRequest {
-			return nil, fmt.Errorf("entry %d is not a request", indexes[i])
+	if j.request.Kind == wire.Job_KIND_PAYOUTS && j.id == 0 {
+		late, err := j.buildLateJob(evidence, messages)
+		if err != nil {
+			return nil, err
 		}
+		j.sendToSigner(late)
 	}
-	return r.proveRecords(indexes, records, size)
+	timer := prometheus.NewTimer(j.config.CosignSeconds)
+	if evidence.Checkpoint, err = j.config.Checkpoints.WaitForHead(j.ctx, j.call.treeSize); err != nil {
+		return nil, err
+	}
+	timer.ObserveDuration()
+	if size := evidence.Checkpoint.Size; size != j.call.treeSize && len(evidence.Indexes) > 0 {
+		evidence.Proof, err = buildProof(j.config.Store, evidence.Indexes, size)
+	}
+	return messages, err
 }
 
-func (r *Relay) proveRecords(indexes []uint64, records []storage.Record, size uint64) (*wire.ProvenEntries, error) {
-	proof, err := multiproof.Build(r.log, indexes, size)
-	if err != nil {
-		return nil, fmt.Errorf("build proof at size %d: %w", size, err)
+// sendToSigner fills in the fields that do not depend on the items.
+func (j *job) sendToSigner(message *wire.SignerJob) {
+	r := j.coordinator.relay
+	r.mutex.Lock()
+	r.lastJobID++
+	j.id = r.lastJobID
+	if j.signer.jobs == nil {
+		j.recordAnswer(nil, errPoolClosed)
+	} else {
+		j.signer.jobs[j.id] = j
 	}
-	proven := &wire.ProvenEntries{Entries: make([][]byte, len(records)), Attachments: make([][]byte, len(records)), Proof: proof}
-	for i, record := range records {
-		proven.Entries[i], proven.Attachments[i] = record.Entry, record.Attachment
+	r.mutex.Unlock()
+	message.Id, message.Kind, message.Nonces, message.Signers = j.id, j.request.Kind, j.nonces, j.request.Signers
+	j.signer.conn.Send(&wire.SignerCommand{Body: &wire.SignerCommand_Job{Job: message}})
+}
+
+// recordAnswer is called once for each job that has an ID.
+func (j *job) recordAnswer(shares []byte, refusal error) {
+	j.shares, j.refusal = shares, refusal
+	close(j.answered)
+	j.cancel(refusal)
+}
+
+// sendRefusal answers the coordinator, and has the signer erase the job's nonces.
+// If the signer has the job, it returns only once the signer has freed it.
+func (j *job) sendRefusal(refusal error) {
+	j.coordinator.account.refusedJobs.Inc()
+	j.sendResult(&wire.JobResult{Refusal: strings.ToValidUTF8(fmt.Sprintf("%.200s", refusal), "?")})
+	switch {
+	case j.id != 0:
+		j.signer.conn.Send(&wire.SignerCommand{Body: &wire.SignerCommand_AbortJob{AbortJob: j.id}})
+		<-j.answered
+	case j.signer != nil:
+		j.signer.conn.Send(&wire.SignerCommand{Body: &wire.SignerCommand_Discard{Discard: j.nonces}})
 	}
-	return proven, nil
+}
+
+func (j *job) sendResult(result *wire.JobResult) {
+	result.SessionId = j.request.SessionId
+	j.coordinator.conn.Send(&wire.ClientResponse{Body: &wire.ClientResponse_Result{Result: result}})
 }

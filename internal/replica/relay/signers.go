@@ -1,60 +1,65 @@
 package relay
 
 import (
+	"errors"
 	"fmt"
 
+	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
-	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/platform/quota"
 )
 
 // signerLink is the signing connection of one signer.
 type signerLink struct {
 	conn *transport.Conn
-	// jobs holds the unanswered jobs by ID.
+	// budget covers each job from its arrival until the signer has answered it.
+	budget *quota.Budget
+	// jobs holds the unanswered jobs by ID, and is nil once the signer is gone.
+	// Relay.mutex guards it.
 	jobs map[uint64]*job
-	// usages is by party, not by pool, so that reconnecting does not reset it.
-	usages [protocol.PartyCount]struct{ jobCount, byteCount int }
 }
 
-// forwardEvents opens the signer's pools and passes its events to their
-// coordinators until conn ends.
-func (r *Relay) forwardEvents(conn *transport.Conn) error {
-	signer := &signerLink{conn: conn, jobs: make(map[uint64]*job)}
+// receiveEvents opens the signer's pools and handles its events until conn ends.
+func (r *Relay) receiveEvents(conn *transport.Conn) error {
+	signer := &signerLink{conn: conn, budget: quota.NewBudget(wire.MaxOpenJobBytes), jobs: make(map[uint64]*job)}
 	if err := r.addSigner(signer); err != nil {
 		return err
 	}
 	defer r.removeSigner(signer)
 	for {
-		frame, err := conn.ReceiveFrame()
-		if err != nil {
+		var event wire.SignerEvent
+		if err := conn.Receive(&event); err != nil {
 			return err
 		}
-		var event wire.SigningEvent
-		if err := transport.Unmarshal(frame, &event); err != nil {
-			return fmt.Errorf("decode event: %w", err)
-		}
-		if coordinator := r.routeEvent(signer, &event); coordinator != nil {
-			coordinator.SendFrame(frame)
-		}
+		r.handleEvent(signer, &event)
 	}
 }
 
-// routeEvent releases the job that event answers, and returns the connection of
-// the pool's coordinator, or nil if the pool is closed.
-func (r *Relay) routeEvent(signer *signerLink, event *wire.SigningEvent) *transport.Conn {
+func (r *Relay) handleEvent(signer *signerLink, event *wire.SignerEvent) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if answered := signer.jobs[event.GetResponse().GetJobId()]; answered != nil {
-		delete(signer.jobs, answered.id)
-		usage := &signer.usages[answered.pool.party-1]
-		usage.jobCount--
-		usage.byteCount -= answered.byteCount
+	switch body := event.Body.(type) {
+	case *wire.SignerEvent_Commitments:
+		if extended := r.pools[body.Commitments.PoolId]; extended != nil && extended.signer == signer {
+			extended.unusedCount += len(body.Commitments.Commitments) / frost.CommitmentSize
+			extended.coordinator.conn.Send(&wire.ClientResponse{Body: &wire.ClientResponse_Commitments{Commitments: body.Commitments}})
+		}
+	case *wire.SignerEvent_Result:
+		if answered := signer.jobs[body.Result.JobId]; answered != nil {
+			delete(signer.jobs, body.Result.JobId)
+			if len(body.Result.Shares) == 0 {
+				answered.recordAnswer(nil, errors.New(body.Result.Refusal))
+			} else {
+				answered.recordAnswer(body.Result.Shares, nil)
+			}
+		}
+	case *wire.SignerEvent_EvictedPool:
+		if evicted := r.pools[body.EvictedPool]; evicted != nil && evicted.signer == signer {
+			r.removePool(evicted)
+			evicted.coordinator.updatePools()
+		}
 	}
-	if pool := r.pools[event.PoolId]; pool != nil && pool.signer == signer {
-		return pool.coordinator
-	}
-	return nil
 }
 
 func (r *Relay) addSigner(signer *signerLink) error {
@@ -64,12 +69,10 @@ func (r *Relay) addSigner(signer *signerLink) error {
 		return fmt.Errorf("the party already has %d signers, which is the limit", len(r.signers))
 	}
 	r.signers[signer] = struct{}{}
-	for _, party := range protocol.AllParties.Members() {
-		if r.coordinators[party-1] != nil {
-			r.openPool(party, signer)
-		}
+	for coordinator := range r.coordinators {
+		coordinator.updatePools()
 	}
-	r.logger.Info("signer joined", "signer_count", len(r.signers))
+	r.config.Logger.Info("signer joined", "signer_count", len(r.signers))
 	return nil
 }
 
@@ -77,10 +80,14 @@ func (r *Relay) removeSigner(signer *signerLink) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	delete(r.signers, signer)
-	for id, pool := range r.pools {
-		if pool.signer == signer {
-			delete(r.pools, id)
-			pool.coordinator.Send(&wire.SigningEvent{PoolId: id, Body: &wire.SigningEvent_PoolClosed{PoolClosed: true}})
+	for coordinator := range r.coordinators {
+		if closed := coordinator.pools[signer]; closed != nil {
+			r.removePool(closed)
+			coordinator.updatePools()
 		}
 	}
+	for _, unanswered := range signer.jobs {
+		unanswered.recordAnswer(nil, errPoolClosed)
+	}
+	signer.jobs = nil
 }

@@ -1,0 +1,74 @@
+package checkpoint
+
+import (
+	"context"
+	"time"
+
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/platform/wait"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/tlog/cosign"
+)
+
+// refreshInterval is the resolution of a cosignature's timestamp.
+const refreshInterval = time.Second
+
+// Cosign signs and broadcasts every retained head up to durableSize that it has not
+// signed yet, so the heads of a period without cosigning get their quorums too. The
+// blocks up to that size must be durable.
+func (c *Collector) Cosign(durableSize uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if previous := c.durableSize; durableSize > previous {
+		c.durableSize = durableSize
+		c.cosignHeads(previous + 1)
+	}
+}
+
+// Run refreshes the cosignature on an unchanged tree until ctx ends.
+func (c *Collector) Run(ctx context.Context) {
+	for wait.SleepFor(ctx, refreshInterval) == nil {
+		if c.config.IsCaughtUp() {
+			c.mutex.Lock()
+			c.cosignHeads(c.durableSize)
+			c.mutex.Unlock()
+		}
+	}
+}
+
+// cosignHeads cosigns the heads from minSize to durableSize. It requires the mutex.
+func (c *Collector) cosignHeads(minSize uint64) {
+	begin, _ := c.findHead(minSize)
+	end, _ := c.findHead(c.durableSize + 1)
+	message := new(wire.Control)
+	for _, target := range c.heads[begin:end] {
+		// A cosignature states that its tree is the largest one that the cosigner
+		// had seen at its timestamp (c2sp.org/tlog-cosignature).
+		timestamp := uint64(time.Now().Unix())
+		if !target.supersededAt.IsZero() {
+			timestamp = uint64(target.supersededAt.Unix())
+		}
+		if timestamp > target.cosignatures[c.config.Self].GetTimestamp() {
+			own := cosign.Sign(c.config.Genesis, c.config.Self, c.config.CosignerKey, target.size, target.root, timestamp)
+			message.Cosignatures = append(message.Cosignatures, &wire.SizedCosignature{Size: target.size, Cosignature: own})
+			c.addValid(target, own)
+		}
+	}
+	if len(message.Cosignatures) > 0 {
+		c.config.Sender.Send(protocol.AllParties, transport.Marshal(message))
+	}
+}
+
+// Resend repeats this party's cosignatures to a peer that has connected.
+func (c *Collector) Resend(peer protocol.PartyID) {
+	message := new(wire.Control)
+	c.mutex.Lock()
+	for _, target := range c.heads {
+		if own := target.cosignatures[c.config.Self]; own != nil {
+			message.Cosignatures = append(message.Cosignatures, &wire.SizedCosignature{Size: target.size, Cosignature: own})
+		}
+	}
+	c.mutex.Unlock()
+	c.config.Sender.Send(protocol.NewPartySet(peer), transport.Marshal(message))
+}

@@ -1,0 +1,207 @@
+package clientapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/ordering/mempool"
+	"github.com/purlane/custody/internal/replica/relay"
+)
+
+const (
+	// callTimeout bounds a call's wait for its outcome, and its lifetime after that.
+	callTimeout = 10 * time.Second
+	// applyTimeout bounds the time from applying an envelope to the end of its block.
+	applyTimeout = time.Second
+	// callCost and requestCost are charged for a call in addition to its envelope, in bytes.
+	callCost    = 8 << 10
+	requestCost = 128
+)
+
+var (
+	errBusy         = errors.New("too many calls are open")
+	errNotCaughtUp  = errors.New("the replica is recovering")
+	errUnknownKey   = errors.New("the connection's key is not that of the submitter")
+	errInvalidInput = errors.New("invalid call")
+	errTimeout      = errors.New("the call has timed out")
+	errNothingToSign = errors.New("the outcome refuses every position")
+	errReleased     = errors.New("the call is released")
+)
+
+// call is served by one goroutine, from its Submit until it fails, is released or times out.
+type call struct {
+	id       uint64
+	envelope *protocol.Envelope
+	cancel   context.CancelCauseFunc
+	// signing is nil unless the envelope is an unrevoked submitter's.
+	signing *relay.Call
+}
+
+func (c *connection) openCall(submit *wire.Submit) error {
+	if !c.server.config.IsCaughtUp() {
+		return errNotCaughtUp
+	}
+	envelope, err := protocol.ParseEnvelope(submit.Envelope)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errInvalidInput, err)
+	}
+	if envelope.Kind != protocol.KindGovernance {
+		// A revoked submitter passes, to get its refusals.
+		if id, found := c.server.config.Machine.FindSubmitter(c.conn.PeerKey()); !found || id != envelope.SubmitterID {
+			return errUnknownKey
+		}
+	}
+	// Anonymous calls are bounded by their number, so that no submitter can block a freeze.
+	cost := 0
+	if c.submitterID != "" {
+		cost = callCost + len(envelope.Bytes) + requestCost*len(envelope.Requests)
+	} else if c.runningCallCount.Load() >= maxAnonymousCalls {
+		return errBusy
+	}
+	if !c.server.callBudget.ReserveBytes(c.submitterID, cost) {
+		return errBusy
+	}
+
+	ctx, cancel := context.WithCancelCause(c.conn.Context())
+	opened := &call{id: submit.CallId, envelope: envelope, cancel: cancel}
+	if c.submitterID != "" && envelope.Kind.HasSubmitter() {
+		opened.signing = relay.NewCall(ctx, envelope)
+	}
+	c.mutex.Lock()
+	c.calls[opened.id] = opened
+	c.mutex.Unlock()
+	c.runningCallCount.Add(1)
+	c.runningCalls.Go(func() {
+		lastResponse := c.runCall(ctx, opened)
+		c.server.callBudget.ReleaseBytes(c.submitterID, cost)
+		c.runningCallCount.Add(-1)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if c.calls[opened.id] == opened {
+			delete(c.calls, opened.id)
+			if lastResponse != nil {
+				c.conn.Send(lastResponse)
+			}
+		}
+	})
+	return nil
+}
+
+// runCall returns when the call has ended, with its response if that is not sent yet.
+func (c *connection) runCall(ctx context.Context, running *call) *wire.ClientResponse {
+	start := time.Now()
+	timeout := time.AfterFunc(callTimeout, func() { running.cancel(errTimeout) })
+	defer timeout.Stop()
+	decided, err := c.obtainDecision(ctx, running.envelope, timeout)
+	var outcome *wire.Outcome
+	if err == nil {
+		outcome, err = c.buildOutcome(running, decided)
+	}
+	if err != nil {
+		running.cancel(err)
+		if errors.Is(err, errReleased) || c.conn.Context().Err() != nil {
+			return nil
+		}
+		return c.buildFailure(running.id, err)
+	}
+	c.server.config.OrderSeconds.Observe(time.Since(start).Seconds())
+	response := &wire.ClientResponse{Body: &wire.ClientResponse_Outcome{Outcome: outcome}}
+	if running.signing == nil || outcome.TreeSize == 0 {
+		running.cancel(errNothingToSign)
+		return response
+	}
+	c.conn.Send(response)
+	running.signing.SetOutcome(decided.outcome.Indexes, outcome.TreeSize)
+	timeout.Reset(callTimeout)
+	<-ctx.Done()
+	return nil
+}
+
+// obtainDecision gets envelope ordered, unless the finalized state already decides it.
+func (c *connection) obtainDecision(ctx context.Context, envelope *protocol.Envelope, timeout *time.Timer) (*decision, error) {
+	config := &c.server.config
+	decided, stopWaiting := config.Outcomes.addWaiter(envelope.Digest)
+	defer stopWaiting()
+	switch {
+	case len(decided) > 0:
+	case config.Machine.WasApplied(envelope.Digest) && envelope.Kind.HasSubmitter():
+		// Either its block is being applied, or its outcome is no longer known.
+		timeout.Reset(applyTimeout)
+	default:
+		if known, err := c.submitEnvelope(ctx, envelope); len(decided) == 0 && (known != nil || err != nil) {
+			return known, err
+		}
+	}
+	select {
+	case known := <-decided:
+		return known, nil
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+// submitEnvelope returns a decision only for an envelope that needs no ordering.
+func (c *connection) submitEnvelope(ctx context.Context, envelope *protocol.Envelope) (*decision, error) {
+	if c.group.submits.Acquire(ctx, 1) != nil {
+		return nil, context.Cause(ctx)
+	}
+	defer c.group.submits.Release(1)
+	config := &c.server.config
+	err := config.Submit(envelope)
+	if errors.Is(err, mempool.ErrNotAdmitted) || envelope.Kind == protocol.KindGovernance {
+		if outcome := config.Machine.FindOutcome(config.Machine.Prepare(envelope)); outcome != nil {
+			return &decision{outcome: outcome}, nil
+		}
+	}
+	return nil, err
+}
+
+func (c *connection) buildOutcome(running *call, decided *decision) (outcome *wire.Outcome, err error) {
+	indexes, refusals := decided.outcome.Indexes, decided.outcome.Refusals
+	outcome = &wire.Outcome{CallId: running.id, Refusals: refusals}
+	switch {
+	case len(refusals) >= len(indexes):
+	case running.envelope.Kind == protocol.KindGovernance:
+		outcome.ProposalIndex = indexes[0]
+		outcome.ProposalEntry, err = c.server.config.ReadEntry(indexes[0])
+	default:
+		outcome.TreeSize, outcome.TreeRoot = decided.head.Size, decided.head.Root[:]
+	}
+	return outcome, err
+}
+
+func (c *connection) buildFailure(callID uint64, err error) *wire.ClientResponse {
+	failure := &wire.Failure{CallId: callID, Reason: wire.Failure_REASON_UNAVAILABLE, Detail: strings.ToValidUTF8(err.Error(), "?")}
+	switch {
+	case errors.Is(err, errBusy), errors.Is(err, mempool.ErrFull):
+		failure.Reason = wire.Failure_REASON_BUSY
+	case errors.Is(err, errUnknownKey), errors.Is(err, errInvalidInput), errors.Is(err, mempool.ErrNotAdmitted):
+		failure.Reason = wire.Failure_REASON_NOT_ADMITTED
+	}
+	c.server.failures.WithLabelValues(strings.ToLower(strings.TrimPrefix(failure.Reason.String(), "REASON_"))).Inc()
+	return &wire.ClientResponse{Body: &wire.ClientResponse_Failure{Failure: failure}}
+}
+
+// releaseCall ends the call with the given ID, if it is open, without a response.
+func (c *connection) releaseCall(id uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if released := c.calls[id]; released != nil {
+		delete(c.calls, id)
+		released.cancel(errReleased)
+	}
+}
+
+func (c *connection) findSigningCall(id uint64) *relay.Call {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if open := c.calls[id]; open != nil {
+		return open.signing
+	}
+	return nil
+}

@@ -1,0 +1,128 @@
+package clientapi
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/relay"
+)
+
+const (
+	// maxRequestSize bounds every request but a Submit, and admits a full KeyQuery.
+	maxRequestSize    = 160 << 10
+	submitFieldNumber = 2
+)
+
+// connection is one client connection and its open calls.
+type connection struct {
+	server *Server
+	conn   *transport.Conn
+	group  *connectionGroup
+	// submitterID is empty, and coordinator nil, for an anonymous connection.
+	submitterID      string
+	coordinator      *relay.Coordinator
+	runningCalls     sync.WaitGroup
+	runningCallCount atomic.Int32
+
+	mutex sync.Mutex // guards calls
+	calls map[uint64]*call
+}
+
+// receiveRequests returns when the connection ends or the client is faulty.
+func (c *connection) receiveRequests() error {
+	for {
+		frame, err := c.conn.ReceiveFrame()
+		if err != nil {
+			return err
+		}
+		request, err := parseRequest(frame)
+		if err != nil {
+			return err
+		}
+		// The client reconnects, and so gets the rights and limits that now apply.
+		if c.server.findActiveSubmitter(c.conn.PeerKey()) != c.submitterID {
+			return errors.New("the connection's key has become, or has ceased to be, a submitter's")
+		}
+		if c.submitterID == "" && c.conn.QueuedBytes() > maxAnonymousQueuedBytes {
+			return transport.ErrQueueFull
+		}
+		c.server.limitQueuedBytes(c.group)
+		if err := c.handleRequest(request); err != nil {
+			return err
+		}
+	}
+}
+
+// parseRequest checks the size first, because decoding can multiply that of a list.
+func parseRequest(frame []byte) (*wire.ClientRequest, error) {
+	if len(frame) > maxRequestSize {
+		if number, _, size := protowire.ConsumeField(frame); number != submitFieldNumber || size != len(frame) {
+			return nil, fmt.Errorf("request has %d bytes, the limit is %d", len(frame), maxRequestSize)
+		}
+	}
+	request := new(wire.ClientRequest)
+	if err := transport.Unmarshal(frame, request); err != nil {
+		return nil, fmt.Errorf("decode request: %w", err)
+	}
+	return request, nil
+}
+
+func (c *connection) handleRequest(request *wire.ClientRequest) error {
+	config := &c.server.config
+	switch body := request.Body.(type) {
+	case *wire.ClientRequest_Ping:
+		pong := &wire.Pong{CaughtUp: config.IsCaughtUp(), Readiness: config.BuildReadiness(c.conn.PeerKey())}
+		c.conn.Send(&wire.ClientResponse{Body: &wire.ClientResponse_Pong{Pong: pong}})
+	case *wire.ClientRequest_Submit:
+		c.releaseCall(body.Submit.CallId)
+		if err := c.openCall(body.Submit); err != nil {
+			c.conn.Send(c.buildFailure(body.Submit.CallId, err))
+		}
+	case *wire.ClientRequest_Release:
+		c.releaseCall(body.Release)
+	case *wire.ClientRequest_KeyQuery:
+		return c.sendKeys(body.KeyQuery.KeyIds)
+	case *wire.ClientRequest_PoolDepth:
+		if c.coordinator != nil {
+			return c.coordinator.SetPoolDepth(body.PoolDepth)
+		}
+	case *wire.ClientRequest_Job:
+		if c.coordinator != nil {
+			return c.coordinator.StartJob(body.Job, c.findSigningCall(body.Job.CallId))
+		}
+		refusal := &wire.JobResult{SessionId: body.Job.SessionId, Refusal: errUnknownKey.Error()}
+		c.conn.Send(&wire.ClientResponse{Body: &wire.ClientResponse_Result{Result: refusal}})
+	default:
+		return errors.New("request has no known body")
+	}
+	return nil
+}
+
+func (c *connection) sendKeys(keyIDs []string) error {
+	if len(keyIDs) > wire.MaxQueriedKeys {
+		return fmt.Errorf("query has %d key IDs, the limit is %d", len(keyIDs), wire.MaxQueriedKeys)
+	}
+	machine, list := c.server.config.Machine, new(wire.KeyList)
+	addKey := func(id string, key *frost.GroupKey, holders protocol.PartySet) {
+		list.Keys = append(list.Keys, &wire.Key{KeyId: id, PublicKey: key.PublicKey[:], Commitments: key.Commitments, Holders: uint32(holders)})
+	}
+	for _, id := range keyIDs {
+		if id == "" {
+			if logKey, found := machine.GetLogKey(); found {
+				addKey(id, logKey, protocol.AllParties)
+			}
+		} else if key, found := machine.FindGrantedKey(c.submitterID, []byte(id)); found {
+			addKey(id, key.GroupKey, key.Holders)
+		}
+	}
+	c.conn.Send(&wire.ClientResponse{Body: &wire.ClientResponse_Keys{Keys: list}})
+	return nil
+}

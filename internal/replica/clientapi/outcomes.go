@@ -1,0 +1,100 @@
+package clientapi
+
+import (
+	"sync"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/chain"
+	"github.com/purlane/custody/internal/replica/state"
+)
+
+// The retained outcomes are bounded by their estimated size in bytes.
+const (
+	maxOutcomeBytes = 64 << 20
+	decisionSize    = 256
+	indexSize       = 8
+	refusalSize     = 96
+)
+
+// decision is the outcome of an envelope, and the tree head that ends its block.
+type decision struct {
+	outcome    *state.Outcome
+	head       chain.TreeHead
+	digest     protocol.Digest
+	notAfterMS uint64
+	byteCount  int
+}
+
+// Outcomes retains the outcomes of applied envelopes until they expire, so that a
+// late or repeated Submit gets the same answer. It is safe for concurrent use.
+type Outcomes struct {
+	mutex     sync.Mutex // guards the fields below
+	decisions map[protocol.Digest]*decision
+	queue     []*decision // in block order
+	byteCount int
+	waiters   map[protocol.Digest]map[chan *decision]struct{}
+}
+
+// NewOutcomes returns an empty set of outcomes.
+func NewOutcomes() *Outcomes {
+	return &Outcomes{decisions: make(map[protocol.Digest]*decision), waiters: make(map[protocol.Digest]map[chan *decision]struct{})}
+}
+
+// RecordBlock takes each applied block, including those that a restart replays.
+// It does not block.
+func (o *Outcomes) RecordBlock(applied chain.AppliedBlock) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for position, outcome := range applied.Outcomes {
+		envelope := applied.Envelopes[position].Envelope
+		if !outcome.Applied || envelope.Kind == protocol.KindCeremony {
+			continue
+		}
+		decided := &decision{outcome, applied.Head, envelope.Digest, envelope.NotAfterMS, estimateSize(outcome)}
+		o.decisions[decided.digest], o.queue = decided, append(o.queue, decided)
+		o.byteCount += decided.byteCount
+		for waiter := range o.waiters[decided.digest] {
+			waiter <- decided
+		}
+		delete(o.waiters, decided.digest)
+	}
+	for len(o.queue) > 0 && (o.byteCount > maxOutcomeBytes || o.queue[0].notAfterMS < applied.Block.TimestampMS) {
+		delete(o.decisions, o.queue[0].digest)
+		o.byteCount -= o.queue[0].byteCount
+		o.queue[0], o.queue = nil, o.queue[1:]
+	}
+}
+
+func estimateSize(outcome *state.Outcome) int {
+	size := decisionSize + indexSize*len(outcome.Indexes)
+	if len(outcome.Refusals) > 0 {
+		// The refusals share one array, which can have an element for each position.
+		size += refusalSize * len(outcome.Indexes)
+	}
+	for _, refusal := range outcome.Refusals {
+		size += len(refusal.Detail)
+	}
+	return size
+}
+
+// addWaiter returns a channel that holds, or will receive, the envelope's decision.
+func (o *Outcomes) addWaiter(digest protocol.Digest) (decided <-chan *decision, stopWaiting func()) {
+	waiter := make(chan *decision, 1)
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if known := o.decisions[digest]; known != nil {
+		waiter <- known
+		return waiter, func() {}
+	}
+	if o.waiters[digest] == nil {
+		o.waiters[digest] = make(map[chan *decision]struct{})
+	}
+	o.waiters[digest][waiter] = struct{}{}
+	return waiter, func() {
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		if delete(o.waiters[digest], waiter); len(o.waiters[digest]) == 0 {
+			delete(o.waiters, digest)
+		}
+	}
+}

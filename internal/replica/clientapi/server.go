@@ -1,0 +1,159 @@
+// Package clientapi serves a replica's client lane. It gets envelopes ordered,
+// reports their outcomes from finalized state, and passes signing jobs to the relay.
+package clientapi
+
+import (
+	"crypto/ed25519"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/platform/quota"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/relay"
+	"github.com/purlane/custody/internal/replica/state"
+)
+
+const (
+	// maxOpenCallBytes is shared by all submitters.
+	maxOpenCallBytes = 128 << 20
+	// These apply to each submitter, over all its connections.
+	maxSubmitterConnections = 32
+	maxSubmitterQueuedBytes = 48 << 20
+	maxConcurrentSubmits    = 16
+
+	// A connection whose key is not an unrevoked submitter's can only submit
+	// governance proposals or be refused. Few are kept, and not for long.
+	maxAnonymousConnections = 64
+	maxAnonymousCalls       = 2
+	maxAnonymousQueuedBytes = 256 << 10
+	anonymousLifetime       = 2 * callTimeout
+)
+
+// Config holds the dependencies of a Server.
+type Config struct {
+	Machine  *state.Machine
+	Outcomes *Outcomes
+	Relay    *relay.Relay
+	// Submit starts the ordering of an envelope, and does not wait for it. It returns
+	// nil for one that is held or applied already.
+	Submit         func(*protocol.Envelope) error
+	ReadEntry      func(index uint64) ([]byte, error)
+	IsCaughtUp     func() bool
+	BuildReadiness func(clientKey ed25519.PublicKey) *wire.Readiness
+	// OrderSeconds records the time from a Submit to its outcome.
+	OrderSeconds prometheus.Observer
+	Logger       *slog.Logger
+	Metrics      prometheus.Registerer
+}
+
+// Server is safe for concurrent use.
+type Server struct {
+	config     Config
+	callBudget *quota.Budget
+	failures   *prometheus.CounterVec
+
+	mutex sync.Mutex // guards groups, and the conns of each
+	// groups is indexed by submitter ID, which is empty for anonymous connections.
+	groups map[string]*connectionGroup
+}
+
+// connectionGroup is the connections that share limits.
+type connectionGroup struct {
+	conns   []*transport.Conn // oldest first
+	submits *semaphore.Weighted
+}
+
+// NewServer returns a server without connections.
+func NewServer(config Config) *Server {
+	return &Server{
+		config: config, callBudget: quota.NewBudget(maxOpenCallBytes), groups: make(map[string]*connectionGroup),
+		failures: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
+			Name: "custody_client_failures_total", Help: "Client calls that got no answer from finalized state.",
+		}, []string{"reason"}),
+	}
+}
+
+// ServeConnection serves conn until it ends, and closes it.
+func (s *Server) ServeConnection(conn *transport.Conn) {
+	defer conn.Close()
+	c := &connection{server: s, conn: conn, submitterID: s.findActiveSubmitter(conn.PeerKey()), calls: make(map[uint64]*call)}
+	if c.group = s.joinGroup(c.submitterID, conn); c.group == nil {
+		s.config.Logger.Debug("submitter has too many connections", "submitter_id", c.submitterID, "limit", maxSubmitterConnections)
+		return
+	}
+	defer s.leaveGroup(c.group, conn)
+	if c.submitterID == "" {
+		defer time.AfterFunc(anonymousLifetime, conn.Close).Stop()
+	} else {
+		// No party has a name with a slash.
+		c.coordinator = s.config.Relay.AddCoordinator(conn, "submitter/"+c.submitterID)
+		defer c.coordinator.Close()
+	}
+	err := c.receiveRequests()
+	s.config.Logger.Debug("client connection ended", "submitter_id", c.submitterID, "error", err)
+	conn.Close()
+	c.runningCalls.Wait()
+}
+
+// findActiveSubmitter returns the unrevoked submitter that has clientKey, or "".
+func (s *Server) findActiveSubmitter(clientKey ed25519.PublicKey) string {
+	if id, found := s.config.Machine.FindSubmitter(clientKey); found && s.config.Machine.IsActiveSubmitter(clientKey) {
+		return id
+	}
+	return ""
+}
+
+// joinGroup returns nil if the submitter has too many connections. Among anonymous
+// ones it closes the oldest instead, or idle ones could block an emergency freeze.
+func (s *Server) joinGroup(submitterID string, conn *transport.Conn) *connectionGroup {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	group := s.groups[submitterID]
+	if group == nil {
+		group = &connectionGroup{submits: semaphore.NewWeighted(maxConcurrentSubmits)}
+		s.groups[submitterID] = group
+	}
+	switch {
+	case submitterID != "" && len(group.conns) == maxSubmitterConnections:
+		return nil
+	case len(group.conns) == maxAnonymousConnections:
+		group.conns[0].Close()
+		group.conns = slices.Delete(group.conns, 0, 1)
+	}
+	group.conns = append(group.conns, conn)
+	return group
+}
+
+func (s *Server) leaveGroup(group *connectionGroup, conn *transport.Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	group.conns = slices.DeleteFunc(group.conns, func(other *transport.Conn) bool { return other == conn })
+}
+
+// limitQueuedBytes closes the connection with the most unread responses, if those
+// of the group exceed their limit.
+func (s *Server) limitQueuedBytes(group *connectionGroup) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var slowest *transport.Conn
+	var totalBytes, slowestBytes int
+	for _, conn := range group.conns {
+		if byteCount := conn.QueuedBytes(); conn.Context().Err() == nil {
+			totalBytes += byteCount
+			if byteCount > slowestBytes {
+				slowest, slowestBytes = conn, byteCount
+			}
+		}
+	}
+	if totalBytes > maxSubmitterQueuedBytes {
+		slowest.Close()
+	}
+}

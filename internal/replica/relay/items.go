@@ -1,0 +1,126 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/state"
+	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/internal/tlog/multiproof"
+	"github.com/purlane/custody/receipt"
+)
+
+// buildEarlyJob returns what the signer can get before the outcome, or nil if the
+// envelope has no messages or a key is not granted in the current state.
+func (j *job) buildEarlyJob() *wire.SignerJob {
+	request := j.request
+	if request.Kind == wire.Job_KIND_CHECKPOINT {
+		return &wire.SignerJob{SigningPackage: request.SigningPackage}
+	}
+	envelope, itemCount := j.call.envelope, len(request.Positions)
+	if request.Kind != wire.Job_KIND_PAYOUTS || envelope.Kind != protocol.KindRequests {
+		return nil
+	}
+	early := &wire.SignerJob{
+		SigningPackage: request.SigningPackage,
+		NonceOffsets:   make([]uint32, itemCount), Messages: make([][]byte, itemCount), PublicKeys: make([]byte, 0, 32*itemCount),
+	}
+	for offset, position := range request.Positions {
+		item := &envelope.Requests[position]
+		key, isGranted := j.config.State.FindGrantedKey(envelope.SubmitterID, item.KeyID)
+		if !isGranted {
+			return nil
+		}
+		early.NonceOffsets[offset], early.Messages[offset] = uint32(offset), item.Message()
+		early.PublicKeys = append(early.PublicKeys, key.GroupKey.PublicKey[:]...)
+	}
+	return early
+}
+
+// buildLateJob returns a job of only the items in evidence.
+func (j *job) buildLateJob(evidence *wire.JobEvidence, messages [][]byte) (*wire.SignerJob, error) {
+	late := &wire.SignerJob{NonceOffsets: evidence.NonceOffsets, Messages: messages}
+	for i, offset := range evidence.NonceOffsets {
+		entry, err := receipt.ParseRequestEntry(evidence.Entries[i])
+		if err != nil || len(messages[i]) == 0 {
+			return nil, fmt.Errorf("entry %d is not a request, or its message is archived", evidence.Indexes[i])
+		}
+		late.PublicKeys = append(late.PublicKeys, entry.PublicKey[:]...)
+		late.SigningPackage = append(late.SigningPackage, j.request.SigningPackage[offset*frost.PackageItemSize:][:frost.PackageItemSize]...)
+	}
+	return late, nil
+}
+
+// readEntries adds the positions that the outcome accepts to evidence. It returns
+// their messages, unless the signer has them already.
+func (j *job) readEntries(evidence *wire.JobEvidence) ([][]byte, error) {
+	positions := j.request.Positions
+	evidence.NonceOffsets, evidence.Indexes = make([]uint32, 0, len(positions)), make([]uint64, 0, len(positions))
+	for offset, position := range positions {
+		if index := j.call.indexes[position]; index != state.Refused {
+			evidence.NonceOffsets, evidence.Indexes = append(evidence.NonceOffsets, uint32(offset)), append(evidence.Indexes, index)
+		}
+	}
+	if len(evidence.Indexes) == 0 {
+		return nil, errAllRefused
+	}
+	reads := j.coordinator.account.reads
+	if reads.Acquire(j.ctx, 1) != nil {
+		return nil, context.Cause(j.ctx)
+	}
+	defer reads.Release(1)
+
+	entries, err := j.config.Store.ReadSaltedEntries(evidence.Indexes)
+	if err != nil {
+		return nil, fmt.Errorf("read entries: %w", err)
+	}
+	evidence.Entries, evidence.Salts = make([][]byte, len(entries)), make([]byte, len(entries)*protocol.SaltSize)
+	for i, salted := range entries {
+		evidence.Entries[i] = salted.Entry
+		copy(evidence.Salts[i*protocol.SaltSize:], salted.Salt)
+	}
+	if evidence.Proof, err = buildProof(j.config.Store, evidence.Indexes, j.call.treeSize); err != nil {
+		return nil, err
+	}
+	if j.id != 0 {
+		return nil, nil
+	}
+	messages := make([][]byte, len(entries))
+	for i, offset := range evidence.NonceOffsets {
+		if messages[i], err = j.readMessage(positions[offset]); err != nil {
+			return nil, fmt.Errorf("read the message of entry %d: %w", evidence.Indexes[i], err)
+		}
+	}
+	return messages, nil
+}
+
+// readMessage returns nil for a cancellation and for an archived message.
+func (j *job) readMessage(position uint32) ([]byte, error) {
+	if envelope := j.call.envelope; envelope.Kind == protocol.KindRequests {
+		return envelope.Requests[position].Message(), nil
+	}
+	records, err := j.config.Store.ReadRecords(j.call.indexes[position:][:1])
+	if errors.Is(err, storage.ErrMessageUnavailable) {
+		return nil, nil
+	}
+	if err != nil || len(records[0].Attachment) < protocol.SaltSize {
+		return nil, err
+	}
+	return records[0].Attachment[protocol.SaltSize:], nil
+}
+
+// buildProof returns the multiproof for the sorted, distinct indexes.
+func buildProof(store Store, indexes []uint64, size uint64) ([]byte, error) {
+	sorted := slices.Clone(indexes)
+	slices.Sort(sorted)
+	proof, err := multiproof.Build(store, slices.Compact(sorted), size)
+	if err != nil {
+		return nil, fmt.Errorf("build proof at size %d: %w", size, err)
+	}
+	return proof, nil
+}
