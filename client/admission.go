@@ -1,39 +1,33 @@
 package client
 
 import (
+	"context"
 	"sync"
 	"time"
 )
 
 const (
-	// burstRequestLimit applies while there is no congestion. It holds three
-	// seconds of 12,000 requests/s, so that a stall causes no refusal.
-	burstRequestLimit = 36000
-	minRequestLimit   = 512
-	maxRequestLimit   = 400000
-	byteLimit         = 128 << 20
-
-	// maxQueueDelay is the latency at which sustained overload settles, unless
-	// the network needs more: see roundTripsPerQueueDelay.
-	maxQueueDelay           = 1500 * time.Millisecond
-	minQueueDelay           = 200 * time.Millisecond
-	roundTripsPerQueueDelay = 15
-
-	controlPeriod = 250 * time.Millisecond
-	// throughputPeriods is the number of periods over which throughput is averaged.
-	throughputPeriods = 8
-	// standingQueuePeriods is the number of consecutive periods without one
-	// timely answer that distinguishes a standing queue from a stall's backlog.
-	standingQueuePeriods = 4
-	// congestionTimeout ends congestion after its last signal or refusal.
-	congestionTimeout = 2 * time.Second
+	// The window holds windowDuration of work at the cluster's capacity, which is
+	// therefore the latency under overload.
+	windowDuration = 600 * time.Millisecond
+	// nominalCapacity, in requests a second, is assumed unless more is measured or
+	// calls were refused within the last capacityMemory.
+	nominalCapacity = 12000
+	minCapacity     = 400
+	capacityMemory  = 10 * time.Second
+	// measurementPeriod is the least time over which throughput is measured.
+	measurementPeriod = 300 * time.Millisecond
+	// maxWait lets calls wait out a stall of the cluster, within the promised latency.
+	maxWait = 1200 * time.Millisecond
+	// overloadWait replaces maxWait while calls are being refused.
+	overloadWait = 100 * time.Millisecond
+	// bytesPerCost is the message size that weighs as much as one more request.
+	bytesPerCost     = 1024
+	maxInFlightBytes = 128 << 20
 )
 
-// load is an amount of work in flight.
+// load is an amount of work.
 type load struct{ requestCount, byteCount int }
-
-// lookupLoad counts a lookup or cancellation as several requests, because it is signed alone.
-var lookupLoad = load{8, MaxMessageSize}
 
 func (l load) addLoad(other load) load {
 	return load{l.requestCount + other.requestCount, l.byteCount + other.byteCount}
@@ -43,120 +37,163 @@ func (l load) exceedsLimit(limit load) bool {
 	return l.requestCount > limit.requestCount || l.byteCount > limit.byteCount
 }
 
-// admission bounds the work in flight. By Little's law, a limit of throughput ×
-// queueDelay keeps the cluster saturated at a latency of queueDelay. That limit
-// applies only under congestion, because an uncongested client's throughput
-// measures its demand and not the cluster's capacity.
+// getCost returns the work in units of a request with a typical payout message.
+func (l load) getCost() float64 {
+	return 0.7 * (float64(l.requestCount) + float64(l.byteCount)/bytesPerCost)
+}
+
+// priority orders the calls that wait for admission.
+type priority int
+
+const (
+	priorityWrite priority = iota
+	// priorityRead may use only half of the window.
+	priorityRead
+	priorityCount
+)
+
+// A waiter is a call that has sent nothing yet.
+type waiter struct {
+	load      load
+	arrivedAt time.Time
+	// verdict receives whether the call is admitted.
+	verdict chan bool
+}
+
+// admission bounds the work in flight. By Little's law, a window of capacity ×
+// windowDuration keeps the cluster saturated at a latency of windowDuration.
+//
+// Calls beyond the window wait, and the newest is admitted first. After a stall
+// all of them are served. Under overload the old ones are refused, and those that
+// are admitted have hardly waited.
 type admission struct {
 	metrics *metrics
 
-	mutex        sync.Mutex // guards the fields below
-	inFlight     load
-	requestLimit int
-	queueDelay   time.Duration
-	networkDelay time.Duration
-	// congestedUntil is in the past while there is no congestion.
-	congestedUntil time.Time
-
-	periodStart time.Time
-	// answerCounts holds the current period first.
-	answerCounts    [throughputPeriods]int
-	hasTimelyAnswer bool
-	isClusterBusy   bool
-	latePeriodCount int
+	mutex    sync.Mutex // guards the fields below
+	inFlight load
+	// waiters holds those of each priority, oldest first.
+	waiters      [priorityCount][]*waiter
+	waitingCosts [priorityCount]float64
+	// capacity is in cost a second.
+	capacity      float64
+	refusedAt     time.Time
+	periodStart   time.Time
+	periodAnswers float64
 }
 
-func newAdmission(now time.Time, metrics *metrics) *admission {
-	return &admission{metrics: metrics, requestLimit: burstRequestLimit, queueDelay: maxQueueDelay, periodStart: now}
+func (a *admission) getWindow(now time.Time) float64 {
+	if now.Sub(a.refusedAt) > capacityMemory {
+		a.capacity = max(a.capacity, nominalCapacity)
+	}
+	return a.capacity * windowDuration.Seconds()
 }
 
-// acquireCapacity admits a whole call if the work already in flight is below the limits,
-// so that a large batch is never refused for its own size.
-func (a *admission) acquireCapacity(now time.Time, callLoad load) *Error {
+// hasRoom ignores the size of the call, so that a large batch is never refused for
+// its own size.
+func (a *admission) hasRoom(now time.Time, rank priority) bool {
+	return a.inFlight.getCost()*float64(1+rank) < a.getWindow(now) && a.inFlight.byteCount < maxInFlightBytes
+}
+
+// acquireCapacity reserves callLoad, which the caller must release unless it fails.
+func (a *admission) acquireCapacity(ctx context.Context, callLoad load, rank priority) *Error {
+	queued := a.enqueueCall(time.Now(), callLoad, rank)
+	if queued == nil {
+		return nil
+	}
+	select {
+	case isAdmitted := <-queued.verdict:
+		if isAdmitted {
+			return nil
+		}
+		return &Error{Code: CodeOverloaded, Detail: "more requests arrive than the cluster signs; this call sent nothing"}
+	case <-ctx.Done():
+		go func() {
+			if <-queued.verdict {
+				a.releaseCapacity(time.Now(), callLoad, false)
+			}
+		}()
+		return Errorf(CodeUnavailable, "%w; this call sent nothing", context.Cause(ctx))
+	}
+}
+
+// enqueueCall returns nil if it admits the call at once.
+func (a *admission) enqueueCall(now time.Time, callLoad load, rank priority) *waiter {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.advancePeriods(now)
-	if a.inFlight.exceedsLimit(load{a.requestLimit, byteLimit}) {
-		if now.Before(a.congestedUntil) {
-			a.congestedUntil = now.Add(congestionTimeout)
-		}
-		return Errorf(CodeOverloaded, "%d requests of %d bytes are in flight, the limits are %d and %d; this call sent nothing",
-			a.inFlight.requestCount, a.inFlight.byteCount, a.requestLimit, byteLimit)
+	if a.inFlight.requestCount == 0 {
+		a.periodStart, a.periodAnswers = now, 0
 	}
-	a.inFlight = a.inFlight.addLoad(callLoad)
-	a.metrics.inFlightRequests.Set(float64(a.inFlight.requestCount))
-	return nil
+	if a.hasRoom(now, rank) {
+		a.inFlight = a.inFlight.addLoad(callLoad)
+		return nil
+	}
+	queued := &waiter{callLoad, now, make(chan bool, 1)}
+	a.waiters[rank] = append(a.waiters[rank], queued)
+	a.waitingCosts[rank] += callLoad.getCost()
+	a.decideWaiters(now)
+	return queued
 }
 
-func (a *admission) releaseCapacity(done load) {
+// releaseCapacity ends admitted work. Only answered work measures the capacity.
+func (a *admission) releaseCapacity(now time.Time, done load, isAnswered bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.inFlight = a.inFlight.addLoad(load{-done.requestCount, -done.byteCount})
+	if isAnswered {
+		a.measureCapacity(now, done)
+	}
+	a.decideWaiters(now)
+}
+
+// measureCapacity raises the capacity to any throughput, but lowers it only while
+// writes are refused: at other times throughput measures the demand.
+func (a *admission) measureCapacity(now time.Time, done load) {
+	a.periodAnswers += done.getCost()
+	elapsed := now.Sub(a.periodStart)
+	if elapsed < measurementPeriod {
+		return
+	}
+	throughput := a.periodAnswers / elapsed.Seconds()
+	if throughput > a.capacity || a.refusedAt.After(a.periodStart) {
+		a.capacity = max((a.capacity+throughput)/2, minCapacity)
+	}
+	a.periodStart, a.periodAnswers = now, 0
+}
+
+// expireWaiters must be called periodically while work is in flight.
+func (a *admission) expireWaiters(now time.Time) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.decideWaiters(now)
 	a.metrics.inFlightRequests.Set(float64(a.inFlight.requestCount))
+	a.metrics.requestLimit.Set(a.getWindow(now))
 }
 
-func (a *admission) getInFlightCount() int {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.inFlight.requestCount
-}
-
-// observeAnswers records that an envelope got answerCount answers after latency.
-func (a *admission) observeAnswers(now time.Time, answerCount int, latency, roundTrip time.Duration) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.advancePeriods(now)
-	a.networkDelay = roundTripsPerQueueDelay * roundTrip
-	a.answerCounts[0] += answerCount
-	a.hasTimelyAnswer = a.hasTimelyAnswer || latency <= max(maxQueueDelay, a.networkDelay)
-}
-
-// observeBusyCluster records that at least one honest party has a full queue.
-func (a *admission) observeBusyCluster(now time.Time) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.advancePeriods(now)
-	a.isClusterBusy = true
-}
-
-func (a *admission) advancePeriods(now time.Time) {
-	for closedCount := 0; now.Sub(a.periodStart) >= controlPeriod; closedCount++ {
-		a.periodStart = a.periodStart.Add(controlPeriod)
-		if closedCount > 2*throughputPeriods {
-			a.periodStart = now // All history has expired.
+// decideWaiters admits the newest waiters that fit, and refuses the oldest ones
+// that cannot be served in time.
+func (a *admission) decideWaiters(now time.Time) {
+	for rank := range priorityCount {
+		queue := a.waiters[rank]
+		for len(queue) > 0 {
+			allowance := maxWait
+			if now.Sub(a.refusedAt) < windowDuration {
+				allowance = overloadWait
+			}
+			decided, isAdmitted := queue[0], a.hasRoom(now, rank)
+			newerCost := a.waitingCosts[rank] - decided.load.getCost()
+			if isAdmitted {
+				decided, queue = queue[len(queue)-1], queue[:len(queue)-1]
+				a.inFlight = a.inFlight.addLoad(decided.load)
+			} else if now.Sub(decided.arrivedAt) > allowance || newerCost > 2*a.capacity*allowance.Seconds() {
+				if queue = queue[1:]; rank == priorityWrite {
+					a.refusedAt = now
+				}
+			} else {
+				break
+			}
+			a.waitingCosts[rank] -= decided.load.getCost()
+			decided.verdict <- isAdmitted
 		}
-		a.closePeriod(a.periodStart)
+		a.waiters[rank] = queue
 	}
-}
-
-func (a *admission) closePeriod(end time.Time) {
-	switch {
-	case a.hasTimelyAnswer, a.inFlight.requestCount == 0:
-		a.latePeriodCount = 0
-	case a.answerCounts[0] > 0:
-		a.latePeriodCount++
-	}
-	if a.isClusterBusy || (a.latePeriodCount >= standingQueuePeriods && a.answerCounts[0] > 0) {
-		a.congestedUntil = end.Add(congestionTimeout)
-	}
-	if a.isClusterBusy {
-		a.queueDelay = max(a.queueDelay*4/5, minQueueDelay)
-	} else {
-		a.queueDelay = min(a.queueDelay*21/20, maxQueueDelay)
-	}
-
-	answerCount := 0
-	for _, count := range a.answerCounts {
-		answerCount += count
-	}
-	throughput := float64(answerCount) / (throughputPeriods * controlPeriod).Seconds()
-	lowerBound := burstRequestLimit
-	if end.Before(a.congestedUntil) {
-		lowerBound = minRequestLimit
-	}
-	a.requestLimit = min(max(int(throughput*max(a.queueDelay, a.networkDelay).Seconds()), lowerBound), maxRequestLimit)
-	a.metrics.requestLimit.Set(float64(a.requestLimit))
-
-	copy(a.answerCounts[1:], a.answerCounts[:])
-	a.answerCounts[0], a.hasTimelyAnswer, a.isClusterBusy = 0, false, false
 }

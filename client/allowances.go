@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"encoding/json"
-	"time"
 
 	"github.com/purlane/custody/internal/protocol"
 )
@@ -26,10 +25,8 @@ func (c *Client) GetAllowances(ctx context.Context, keyID string) (Allowances, e
 	if err := protocol.ValidateName("key_id", keyID); err != nil {
 		return Allowances{}, Errorf(CodeInvalidRequest, "%w", err)
 	}
-	envelope := protocol.SignAllowancesQuery(c.clusterID, time.Now().Add(protocol.DefaultEnvelopeLifetime), c.submitterID, c.submitterKey, keyID)
 	// No entry has an empty request ID, so every answer is an error.
-	_, err := c.resolveRequestID(ctx, Request{KeyID: keyID}, envelope)
-	answer := AsError(err)
+	answer := c.resolveRequestID(ctx, protocol.KindAllowances, Request{KeyID: keyID}, priorityRead).Err
 	if answer.Code != codeAllowances {
 		return Allowances{}, answer
 	}

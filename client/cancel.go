@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
@@ -28,9 +30,25 @@ func (c *Client) Cancel(ctx context.Context, requestID, keyID string) (CancelRes
 	if err := protocol.ValidateName("key_id", keyID); err != nil {
 		return CancelResult{}, Errorf(CodeInvalidRequest, "%w", err)
 	}
-	notAfter := time.Now().Add(protocol.DefaultEnvelopeLifetime)
-	return c.resolveRequestID(ctx, Request{RequestID: requestID, KeyID: keyID},
-		protocol.SignCancellation(c.clusterID, notAfter, c.submitterID, c.submitterKey, requestID, keyID))
+	result := c.resolveRequestID(ctx, protocol.KindCancellations, Request{RequestID: requestID, KeyID: keyID}, priorityWrite)
+	if result.Err != nil {
+		if proof, isCancelled := errors.AsType[cancellationProof](result.Err); isCancelled {
+			return CancelResult{Cancellation: proof.Cancellation}, nil
+		}
+		return CancelResult{}, result.Err
+	}
+	return CancelResult{Receipt: result.Receipt}, nil
+}
+
+// cancellationProof is the cause of a CodeCancelled error that has a verified proof.
+type cancellationProof struct{ *receipt.Cancellation }
+
+func (p cancellationProof) Error() string {
+	return fmt.Sprintf("request_id is cancelled by log entry %d", p.Proof.Index)
+}
+
+func newCancelledError(cancellation *receipt.Cancellation) *Error {
+	return Errorf(CodeCancelled, "%w", cancellationProof{cancellation})
 }
 
 // GetReceipt returns a verified receipt for the logged request with requestID,
@@ -39,28 +57,18 @@ func (c *Client) GetReceipt(ctx context.Context, requestID string) (*receipt.Rec
 	if err := protocol.ValidateRequestID(requestID); err != nil {
 		return nil, Errorf(CodeInvalidRequest, "%w", err)
 	}
-	result, err := c.resolveRequestID(ctx, Request{RequestID: requestID}, c.signLookup(requestID))
-	if result.Cancellation != nil {
-		return nil, Errorf(CodeCancelled, "request_id is cancelled by log entry %d", result.Cancellation.Proof.Index)
-	}
-	return result.Receipt, err
+	return c.resolveRequestID(ctx, protocol.KindLookups, Request{RequestID: requestID}, priorityRead).Unpack()
 }
 
-func (c *Client) signLookup(requestID string) []byte {
-	return protocol.SignLookup(c.clusterID, time.Now().Add(protocol.DefaultEnvelopeLifetime), c.submitterID, c.submitterKey, requestID)
-}
-
-// resolveRequestID submits the lookup or cancellation envelope of request, and
-// returns the proof of the entry that owns its ID.
-func (c *Client) resolveRequestID(ctx context.Context, request Request, envelope []byte) (CancelResult, error) {
-	deadline := time.Now().Add(c.callTimeout)
-	if err := c.admitCall(ctx, lookupLoad); err != nil {
-		return CancelResult{}, err
+// resolveRequestID returns the receipt or cancellation of the entry that owns the
+// request's ID after a lookup or cancellation. Concurrent calls share envelopes.
+func (c *Client) resolveRequestID(ctx context.Context, kind protocol.EnvelopeKind, request Request, rank priority) Result {
+	part := newChunk([]Request{request}, []int{0}, time.Now().Add(c.callTimeout))
+	if err := c.admitCall(ctx, part.load, rank); err != nil {
+		return Result{Err: err}
 	}
-	defer c.admission.releaseCapacity(lookupLoad)
-	var result Result
-	call := newExchange(c, []Request{request}, envelope, func(_ int, resolved Result) { result = resolved })
-	call.runAttempts(ctx, deadline)
-	signed, err := result.Unpack()
-	return CancelResult{Cancellation: call.cancellation, Receipt: signed}, err
+	c.batchers[kind].addChunk(part, true)
+	var results [1]Result
+	_ = collectResults(ctx, []*chunk{part}, results[:]) // The error is also in results.
+	return results[0]
 }

@@ -11,10 +11,6 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 )
 
-// minSplitSize is the smallest chunk that justifies the fixed cost of a separate
-// envelope when a batch is split.
-const minSplitSize = 256
-
 // A chunk is the part of one call that travels in one envelope.
 type chunk struct {
 	// positions holds the position in the call of each request.
@@ -109,25 +105,20 @@ func splitPositions(requests []Request, positions []int, target load) (parts [][
 // signPositions fills results at positions, whose load has been admitted.
 func (c *Client) signPositions(ctx context.Context, deadline time.Time, requests []Request, positions []int, results []Result) {
 	groupByRequestID(requests, positions)
-	target := targetEnvelopeLoad
-	if len(positions) > minSplitSize {
-		evenSize := 1 + (len(positions)-1)/c.pool.countCoordinators(time.Now())
-		target.requestCount = min(max(evenSize, minSplitSize), target.requestCount)
-	}
 	for round := 0; len(positions) > 0; round++ {
 		var parts [][]int
-		parts, positions = splitPositions(requests, positions, target)
+		parts, positions = splitPositions(requests, positions, targetEnvelopeLoad)
 		chunks := make([]*chunk, len(parts))
 		for i, part := range parts {
 			chunks[i] = newChunk(requests, part, deadline)
-			c.batcher.addChunk(chunks[i], len(parts) == 1 && round == 0)
+			c.batchers[protocol.KindRequests].addChunk(chunks[i], len(parts) == 1 && round == 0)
 		}
 		if unknown := collectResults(ctx, chunks, results); unknown != nil {
 			// A deferred request could overtake the one whose outcome is unknown.
 			for _, position := range positions {
 				results[position].Err = unknown
 			}
-			c.admission.releaseCapacity(measureLoad(requests, positions))
+			c.admission.releaseCapacity(time.Now(), measureLoad(requests, positions), false)
 			return
 		}
 	}
@@ -164,7 +155,7 @@ func newUnknownOutcomeError(cause error) *Error {
 }
 
 // submitChunks sends chunks in one envelope and returns when all are done.
-func (c *Client) submitChunks(chunks []*chunk, total load) {
+func (c *Client) submitChunks(kind protocol.EnvelopeKind, chunks []*chunk, total load) {
 	type origin struct {
 		part  *chunk
 		index int
@@ -178,31 +169,28 @@ func (c *Client) submitChunks(chunks []*chunk, total load) {
 			origins = append(origins, origin{part, index})
 		}
 	}
-	answeredCount := 0
-	newExchange(c, requests, c.buildEnvelope(requests), func(position int, result Result) {
-		if result.Err == nil || result.Err.Code != CodeUnavailable {
-			answeredCount++
-		}
+	ctx, cancel := context.WithDeadlineCause(c.ctx, chunks[0].deadline, errTimeout)
+	defer cancel()
+	byteCount := int64(total.byteCount)
+	if c.unorderedBytes.Acquire(ctx, byteCount) != nil {
+		byteCount = 0 // The exchange ends at once, with the cause of ctx.
+	}
+	c.runExchange(ctx, kind, requests, c.buildEnvelope(kind, requests), func(position int, result Result) {
 		part := origins[position].part
 		part.results[origins[position].index] = result
 		if part.openCount--; part.openCount == 0 {
-			c.admission.releaseCapacity(part.load)
+			c.admission.releaseCapacity(time.Now(), part.load, result.Err == nil || result.Err.Code != CodeUnavailable)
 			close(part.done)
 		}
-	}).runAttempts(c.ctx, chunks[0].deadline)
-
-	now := time.Now()
+	}, func() { c.unorderedBytes.Release(byteCount) })
 	c.metrics.envelopeRequests.Observe(float64(len(requests)))
-	c.metrics.envelopeSeconds.Observe(now.Sub(startedAt).Seconds())
-	if answeredCount > 0 {
-		c.admission.observeAnswers(now, answeredCount, now.Sub(startedAt), c.pool.getTypicalRoundTrip())
-	}
+	c.metrics.envelopeSeconds.Observe(time.Since(startedAt).Seconds())
 }
 
-func (c *Client) buildEnvelope(requests []Request) []byte {
+func (c *Client) buildEnvelope(kind protocol.EnvelopeKind, requests []Request) []byte {
 	salts := make([]byte, len(requests)*protocol.SaltSize)
 	_, _ = rand.Read(salts) // It never returns an error.
-	builder := protocol.NewEnvelopeBuilder(c.submitterID)
+	builder := protocol.NewEnvelopeBuilderOfKind(kind, c.submitterID)
 	for i, request := range requests {
 		if !builder.AddRequest(request.RequestID, request.KeyID, [protocol.SaltSize]byte(salts[i*protocol.SaltSize:]), request.Message) {
 			panic(fmt.Sprintf("client: request %d of %d exceeds an envelope limit", i, len(requests)))

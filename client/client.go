@@ -1,25 +1,30 @@
 // Package client is the Go SDK of the custody service.
 //
-// A Client merges concurrent calls into signed envelopes, spreads them over the
-// seven parties and hedges against slow or faulty ones. It trusts no single
-// party: it returns a receipt only after verifying it against the trust policy,
-// and a refusal only after enough parties have given the same one.
+// A Client merges concurrent calls into signed envelopes, sends each to all seven
+// parties, and coordinates the signing itself. It trusts no single party: it
+// returns a receipt only after verifying it against the trust policy, and a
+// refusal only after three parties have given the same one.
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/coordinator"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/tlog/cosign"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -27,7 +32,14 @@ import (
 // with CodeUnavailable.
 const CallTimeout = 9 * time.Second
 
-var errClosed = errors.New("client is closed")
+// maxUnorderedBytes bounds the envelopes that are sent and not yet ordered, below a
+// replica's quota for one submitter.
+const maxUnorderedBytes = 16 << 20
+
+var (
+	errClosed  = errors.New("client is closed")
+	errTimeout = fmt.Errorf("no verified answer within %s", CallTimeout)
+)
 
 // Config identifies a cluster and a submitter.
 type Config struct {
@@ -39,6 +51,10 @@ type Config struct {
 	SubmitterKey ed25519.PrivateKey
 	// Addresses overrides the genesis address of a party, numbered from 1.
 	Addresses map[int]string
+	// BurstSize is the number of requests for which the signers keep nonces ready
+	// from the start. Without it the reserve follows the load, and the first large
+	// batch waits for its nonces.
+	BurstSize int
 	// Logger and Metrics are optional.
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -56,15 +72,17 @@ type Client struct {
 	submitterKey ed25519.PrivateKey
 	callTimeout  time.Duration
 
-	logger    *slog.Logger
-	metrics   *metrics
-	verifier  *verifier
-	pool      *pool
-	admission *admission
-	batcher   *batcher
-
-	hedgeBudget hedgeBudget
-	readiness   readinessTracker
+	metrics        *metrics
+	admission      *admission
+	batchers       map[protocol.EnvelopeKind]*batcher
+	unorderedBytes *semaphore.Weighted
+	lastCallID     atomic.Uint64
+	exchanges      exchangeTable
+	connections    *connections
+	readiness      readinessTracker
+	coordinator    *coordinator.Coordinator
+	keys           *keyCache
+	heads          *headCache
 
 	// ctx ends at Close.
 	ctx     context.Context
@@ -101,31 +119,38 @@ func New(configuration Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	logger := cmp.Or(configuration.Logger, slog.New(slog.DiscardHandler))
 	c := &Client{
-		clusterID:    genesis.ClusterID(),
-		submitterID:  configuration.SubmitterID,
-		submitterKey: configuration.SubmitterKey,
-		callTimeout:  CallTimeout,
-		logger:       configuration.Logger,
-		metrics:      newMetrics(configuration.Metrics),
-		verifier:     newVerifier(genesis, policy),
-	}
-	if c.logger == nil {
-		c.logger = slog.New(slog.DiscardHandler)
+		clusterID:      genesis.ClusterID(),
+		submitterID:    configuration.SubmitterID,
+		submitterKey:   configuration.SubmitterKey,
+		callTimeout:    CallTimeout,
+		metrics:        newMetrics(configuration.Metrics),
+		batchers:       make(map[protocol.EnvelopeKind]*batcher),
+		unorderedBytes: semaphore.NewWeighted(maxUnorderedBytes),
+		exchanges:      exchangeTable{added: make(chan struct{}, 1), byCallID: make(map[uint64]*exchange)},
+		heads:          newHeadCache(genesis.Origin, cosign.NewNoteVerifier(genesis, policy)),
+		coordinator: coordinator.New(coordinator.Config{
+			PoolDepth: configuration.BurstSize * protocol.PayoutThreshold / protocol.Quorum, Logger: logger, Metrics: configuration.Metrics,
+		}),
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
-	c.pool = newPool(time.Now(), c.logger, c.metrics)
-	c.admission = newAdmission(time.Now(), c.metrics)
-	c.batcher = newBatcher(c.submitChunks)
+	c.admission = &admission{metrics: c.metrics}
+	c.connections = newConnections(c.metrics, c.coordinator.SetUnresponsive)
+	c.keys = newKeyCache(c.connections.broadcastRequest)
+	for _, kind := range []protocol.EnvelopeKind{protocol.KindRequests, protocol.KindCancellations, protocol.KindLookups, protocol.KindAllowances} {
+		c.batchers[kind] = newBatcher(func(chunks []*chunk, total load) { c.submitChunks(kind, chunks, total) })
+	}
+	c.workers.Go(func() { c.coordinator.Run(c.ctx) })
+	c.workers.Go(c.monitorParties)
 	for _, id := range protocol.AllParties.Members() {
 		endpoint := transport.Endpoint{Address: genesis.Party(id).Address, Key: genesis.Party(id).ReplicaKey}
 		if address, found := configuration.Addresses[int(id)]; found {
 			endpoint.Address = address
 		}
 		c.workers.Go(func() {
-			identity.Maintain(c.ctx, endpoint, transport.LaneClient, c.logger, func(conn *transport.Conn) { c.pool.serveConnection(id, conn, &c.readiness) })
+			identity.Maintain(c.ctx, endpoint, transport.LaneClient, logger, func(conn *transport.Conn) { c.serveConnection(id, conn) })
 		})
-		c.workers.Go(func() { c.probeParty(id) })
 	}
 	return c, nil
 }
@@ -169,7 +194,7 @@ func (c *Client) SignBatch(ctx context.Context, requests []Request) ([]Result, e
 		}
 	}
 	if len(positions) > 0 {
-		if err := c.admitCall(ctx, total); err != nil {
+		if err := c.admitCall(ctx, total, priorityWrite); err != nil {
 			c.metrics.countResults(err.Code, len(requests))
 			return nil, err
 		}
@@ -180,16 +205,12 @@ func (c *Client) SignBatch(ctx context.Context, requests []Request) ([]Result, e
 }
 
 // admitCall reserves callLoad, which the caller must release unless admitCall fails.
-func (c *Client) admitCall(ctx context.Context, callLoad load) *Error {
+func (c *Client) admitCall(ctx context.Context, callLoad load, rank priority) *Error {
 	if c.ctx.Err() != nil {
 		return Errorf(CodeUnavailable, "%w; this call sent nothing", errClosed)
 	}
-	if err := c.admission.acquireCapacity(time.Now(), callLoad); err != nil {
-		return err
-	}
-	if err := c.pool.waitForQuorum(ctx); err != nil {
-		c.admission.releaseCapacity(callLoad)
+	if err := c.connections.waitForQuorum(ctx); err != nil {
 		return Errorf(CodeUnavailable, "%w; this call sent nothing", err)
 	}
-	return nil
+	return c.admission.acquireCapacity(ctx, callLoad, rank)
 }

@@ -2,281 +2,232 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
+	"github.com/purlane/custody/internal/coordinator"
+	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/receipt"
 )
 
+// A party that answered with a failure gets the envelope again after a backoff.
 const (
-	minRetryDelay = 50 * time.Millisecond
-	maxRetryDelay = 500 * time.Millisecond
+	minResendDelay = 50 * time.Millisecond
+	maxResendDelay = time.Second
 )
 
-// An exchange obtains the results of one envelope from as many
-// parties as necessary. It runs on one goroutine, which also verifies the answers.
+// refusalCodes holds the refusals that a replica may give to a submitter.
+var refusalCodes = map[wire.Refusal_Code]Code{
+	wire.Refusal_CODE_FORBIDDEN:           CodeForbidden,
+	wire.Refusal_CODE_UNKNOWN_KEY:         CodeUnknownKey,
+	wire.Refusal_CODE_REQUEST_ID_CONFLICT: CodeRequestIDConflict,
+	wire.Refusal_CODE_NOT_FOUND:           CodeNotFound,
+	wire.Refusal_CODE_CANCELLED:           CodeCancelled,
+	wire.Refusal_CODE_INVALID_REQUEST:     CodeInvalidRequest,
+	wire.Refusal_CODE_LIMIT_EXCEEDED:      CodeLimitExceeded,
+	wire.Refusal_CODE_ALLOWANCES:          codeAllowances,
+}
+
+// An exchange gets one envelope ordered and each of its positions resolved. The
+// envelope is never replaced, so it has one outcome however often it is sent.
 type exchange struct {
 	client   *Client
+	kind     protocol.EnvelopeKind
 	requests []Request
-	// Every attempt carries the same envelope, which the cluster applies at most once.
-	envelope []byte
-	// deliver is called exactly once for each position.
-	deliver func(position int, result Result)
+	// keys holds the key of each position that is being signed.
+	keys  []*signingKey
+	call  coordinator.Call
+	frame []byte
+	// ctx ends with the exchange, and stops its workers.
+	ctx     context.Context
+	abort   context.CancelCauseFunc
+	workers sync.WaitGroup
 
-	// cancellation is set, and the delivered Result is empty, if a cancellation
-	// entry answers the envelope.
-	cancellation *receipt.Cancellation
+	// ordered is closed once the next two fields are set, unless every position is
+	// refused.
+	ordered   chan struct{}
+	isRefused []bool
+	head      *treeHead
 
-	isResolved []bool
-	openCount  int
-	refusals   refusalTally
-
-	answers chan answer
-	// attempts holds the latest attempt at party i at index i-1.
-	attempts [protocol.PartyCount]*attempt
-	// The parties by the state of their latest attempt. overdue is the subset of
-	// outstanding that has been hedged. A party in finished is not asked again.
-	outstanding, overdue, failed, finished protocol.PartySet
-	// excused holds the parties whose failure was not their own fault.
-	excused     protocol.PartySet
+	mutex sync.Mutex // guards the fields below, and calls of deliver
+	// conns holds the connection on which each party has the call open, or nil.
+	conns       [protocol.PartyCount]*transport.Conn
+	outcomes    answerTally
 	notAdmitted protocol.PartySet
-
-	lastSentAt time.Time
-	// stragglerSince is zero unless the awaited parties are slower than the cluster.
-	stragglerSince time.Time
-	// initialHedgeDelay is from before any stall that delays this exchange.
-	initialHedgeDelay time.Duration
-	isOrderingHedged  bool
-	retryAt           time.Time
-	retryDelay        time.Duration
-	lastFailure       string
-	// reservedCount is the exchange's part of the hedge budget.
-	reservedCount int
+	lastFailure string
+	resendAt    time.Time
+	backoff     wait.Backoff
+	deliver     func(position int, result Result)
+	isResolved  []bool
+	openCount   int
 }
 
-func newExchange(client *Client, requests []Request, envelope []byte, deliver func(int, Result)) *exchange {
-	return &exchange{
-		client:     client,
-		requests:   requests,
-		envelope:   envelope,
-		deliver:    deliver,
-		isResolved: make([]bool, len(requests)),
-		openCount:  len(requests),
-		refusals:   refusalTally{},
-		answers:    make(chan answer, protocol.PartyCount),
+// runExchange sends envelope, which holds requests, and calls deliver once for
+// each position. It calls onOrdered once the parties need not hold the envelope
+// in their queues any longer.
+func (c *Client) runExchange(ctx context.Context, kind protocol.EnvelopeKind, requests []Request, envelope []byte, deliver func(int, Result), onOrdered func()) {
+	e := &exchange{
+		client: c, kind: kind, requests: requests, deliver: deliver, ordered: make(chan struct{}),
+		keys:      make([]*signingKey, len(requests)),
+		backoff:   wait.Backoff{Min: minResendDelay, Max: maxResendDelay},
+		isRefused: make([]bool, len(requests)), isResolved: make([]bool, len(requests)), openCount: len(requests),
 	}
+	e.ctx, e.abort = context.WithCancelCause(ctx)
+	e.call = coordinator.Call{ID: c.lastCallID.Add(1), Ordered: e.ordered, Open: e.openCall}
+	e.frame = transport.Marshal(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{CallId: e.call.ID, Envelope: envelope}}})
+	c.exchanges.addExchange(e)
+	defer c.exchanges.removeExchange(e)
+	e.broadcastEnvelope(time.Now(), c.connections.listRecipients())
+	e.workers.Go(e.signTreeHead)
+	if kind == protocol.KindRequests {
+		e.workers.Go(func() { e.signPositions(e.listPositions()) })
+	}
+	select {
+	case <-e.ordered:
+		if kind != protocol.KindRequests {
+			e.readPositions(e.removeRefused(e.listPositions()), protocol.AllParties)
+		}
+	case <-e.ctx.Done():
+	}
+	onOrdered()
+	<-e.ctx.Done()
+	e.workers.Wait()
+	e.closeCall()
 }
 
-// runAttempts returns once every position has been delivered.
-func (e *exchange) runAttempts(ctx context.Context, deadline time.Time) {
-	err := e.resolvePositions(ctx, deadline)
-	for _, id := range e.outstanding.Members() {
-		e.client.pool.cancelAttempt(e.attempts[id-1])
-	}
-	e.client.hedgeBudget.releaseRequests(e.reservedCount)
-	if err != nil {
-		if e.lastFailure != "" {
-			err = fmt.Errorf("%w (last failure: %s)", err, e.lastFailure)
-		}
-		unknown := Result{Err: newUnknownOutcomeError(err)}
-		for _, position := range e.listOpenPositions() {
-			e.resolvePosition(position, unknown)
-		}
-		return
-	}
-	// Other parties did answer, so the cluster was not the cause.
-	for _, id := range e.overdue.Members() {
-		e.client.pool.penalizeAttempt(time.Now(), e.attempts[id-1], faultTimeout)
-	}
-	for _, id := range (e.failed &^ e.excused).Members() {
-		e.client.pool.penalizeAttempt(time.Now(), e.attempts[id-1], faultFailure)
-	}
-}
-
-func (e *exchange) resolvePositions(ctx context.Context, deadline time.Time) error {
-	timer := time.NewTimer(time.Until(deadline))
-	defer timer.Stop()
-	e.initialHedgeDelay = e.getHedgeDelay()
-	confirmationTime := min(e.initialHedgeDelay/confirmationDivisor, maxRetryDelay)
-	ticker := time.NewTicker(min(confirmationTime, maxCheckInterval))
-	defer ticker.Stop()
-	for e.openCount > 0 {
-		if e.notAdmitted.Count() >= protocol.Quorum {
-			return fmt.Errorf("%d parties did not admit the request; check the submitter's ID and key, and the clock", e.notAdmitted.Count())
-		}
-		if e.finished == protocol.AllParties {
-			return errors.New("the parties' answers do not agree")
-		}
-		if now := time.Now(); !now.Before(e.retryAt) {
-			e.sendAttempts(now, e.refusals.countMissingAnswers()-(e.outstanding&^e.overdue).Count(), protocol.AllParties)
-		}
-		select {
-		case received := <-e.answers:
-			e.handleAnswer(time.Now(), received)
-		case <-ticker.C:
-			now := time.Now()
-			if err := e.client.pool.checkQuorum(now); err != nil {
-				return err
-			}
-			if len(e.answers) == 0 {
-				e.hedgeAttempts(now, e.findHedgeCause(now, e.getHedgeDelay(), confirmationTime))
-				e.hedgeOrdering(now)
-			}
-		case <-timer.C:
-			return fmt.Errorf("no verified answer within %s", e.client.callTimeout)
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-e.client.ctx.Done():
-			return errClosed
-		}
-	}
-	return nil
-}
-
-// sendAttempts asks up to count more candidates for the open positions, and
-// returns their number. It repeats a failed party only if no other one is available.
-func (e *exchange) sendAttempts(now time.Time, count int, candidates protocol.PartySet) int {
-	if count <= 0 {
-		return 0
-	}
-	allowed := candidates &^ e.outstanding &^ e.finished
-	selected := e.client.pool.selectParties(now, count, allowed&^e.failed)
-	if len(selected) < count && e.failed != 0 {
-		selected = append(selected, e.client.pool.selectParties(now, count-len(selected), allowed&e.failed)...)
-	}
-	positions := e.listOpenPositions()
-	for _, id := range selected {
-		sent := &attempt{party: id, sentAt: now, positions: positions, answers: e.answers}
-		sent.isPrimary = e.requests[0].Message != nil && e.lastSentAt.IsZero()
-		e.attempts[id-1], e.lastSentAt, e.stragglerSince = sent, now, time.Time{}
-		e.outstanding, e.failed = e.outstanding.With(id), e.failed.Without(id)
-		e.client.pool.sendAttempt(sent, e.buildRequest(positions))
-	}
-	return len(selected)
-}
-
-func (e *exchange) buildRequest(positions []uint32) *wire.ClientRequest {
-	submit := &wire.Submit{Envelope: e.envelope}
-	if len(positions) < len(e.requests) {
-		submit.Positions = positions
-	}
-	return &wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: submit}}
-}
-
-func (e *exchange) listOpenPositions() []uint32 {
-	positions := make([]uint32, 0, e.openCount)
-	for position, isResolved := range e.isResolved {
-		if !isResolved {
-			positions = append(positions, uint32(position))
-		}
+func (e *exchange) listPositions() []uint32 {
+	positions := make([]uint32, len(e.requests))
+	for i := range positions {
+		positions[i] = uint32(i)
 	}
 	return positions
 }
 
-func (e *exchange) resolvePosition(position uint32, result Result) {
-	e.isResolved[position] = true
-	e.openCount--
-	delete(e.refusals, position)
-	e.deliver(int(position), result)
+// removeRefused returns those of positions that have an entry. It requires the outcome.
+func (e *exchange) removeRefused(positions []uint32) []uint32 {
+	return slices.DeleteFunc(slices.Clone(positions), func(position uint32) bool { return e.isRefused[position] })
 }
 
-func (e *exchange) handleAnswer(now time.Time, received answer) {
-	id := received.attempt.party
-	e.outstanding, e.overdue = e.outstanding.Without(id), e.overdue.Without(id)
-	results := received.response.GetResults()
-	if results == nil {
-		e.handleFailure(now, id, received.response.GetFailure())
+func (e *exchange) isOrdered() bool {
+	select {
+	case <-e.ordered:
+		return true
+	default:
+		return false
+	}
+}
+
+// broadcastEnvelope opens the call on each of conns that is not nil, until the
+// envelope is ordered.
+func (e *exchange) broadcastEnvelope(now time.Time, conns [protocol.PartyCount]*transport.Conn) {
+	e.mutex.Lock()
+	isDue := !now.Before(e.resendAt) && !e.isOrdered()
+	e.mutex.Unlock()
+	for i, conn := range conns {
+		if isDue && conn != nil {
+			e.openCall(protocol.PartyID(i+1), conn)
+		}
+	}
+}
+
+func (e *exchange) openCall(id protocol.PartyID, conn *transport.Conn) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.conns[id-1] != conn && e.ctx.Err() == nil && conn.Context().Err() == nil {
+		e.conns[id-1] = conn
+		conn.SendFrame(e.frame)
+	}
+}
+
+// closeCall releases the call at the parties, and resolves the positions that are
+// still open as unknown.
+func (e *exchange) closeCall() {
+	release := transport.Marshal(&wire.ClientRequest{Body: &wire.ClientRequest_Release{Release: e.call.ID}})
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, conn := range e.conns {
+		if conn != nil {
+			conn.SendFrame(release)
+		}
+	}
+	if e.openCount == 0 {
 		return
 	}
-	e.finished = e.finished.With(id)
-	if err := e.acceptResults(now, received.attempt, results); err != nil {
-		e.lastFailure = fmt.Sprintf("%s gave an invalid answer: %.200q", id, err)
-		e.client.logger.Debug("invalid answer", "party", id, "error", err)
-		e.client.pool.penalizeAttempt(now, received.attempt, faultInvalidAnswer)
+	cause := context.Cause(e.ctx)
+	if e.lastFailure != "" {
+		cause = fmt.Errorf("%w (last failure: %s)", cause, e.lastFailure)
+	}
+	unknown := Result{Err: newUnknownOutcomeError(cause)}
+	for position := range e.requests {
+		e.resolvePosition(uint32(position), unknown)
 	}
 }
 
-// handleFailure fails over at once after the first two failures, which faulty
-// parties can cause, and with backoff after more.
+// resolvePosition keeps only the first result of a position. It requires the mutex.
+func (e *exchange) resolvePosition(position uint32, result Result) {
+	if e.isResolved[position] {
+		return
+	}
+	e.isResolved[position] = true
+	e.deliver(int(position), result)
+	if e.openCount--; e.openCount == 0 {
+		e.abort(nil)
+	}
+}
+
+func (e *exchange) resolvePositions(positions []uint32, getResult func(i int) Result) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for i, position := range positions {
+		e.resolvePosition(position, getResult(i))
+	}
+}
+
+// handleOutcome accepts an outcome that three parties have given. They match in
+// every byte, so a faulty party cannot select the detail that the caller sees.
+func (e *exchange) handleOutcome(id protocol.PartyID, outcome *wire.Outcome) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.isOrdered() || !e.isWellFormed(outcome) || !e.outcomes.addAnswer(id, outcome) {
+		return
+	}
+	for _, refusal := range outcome.Refusals {
+		e.isRefused[refusal.Position] = true
+		e.resolvePosition(refusal.Position, Result{Err: &Error{Code: refusalCodes[refusal.Code], Detail: refusal.Detail}})
+	}
+	if e.openCount > 0 {
+		e.head = e.client.heads.getHead(outcome.TreeSize, [32]byte(outcome.TreeRoot))
+		close(e.ordered)
+	}
+}
+
+func (e *exchange) isWellFormed(outcome *wire.Outcome) bool {
+	nextPosition := int64(0)
+	for _, refusal := range outcome.Refusals {
+		position := int64(refusal.GetPosition())
+		if position < nextPosition || position >= int64(len(e.requests)) || refusalCodes[refusal.GetCode()] == "" {
+			return false
+		}
+		nextPosition = position + 1
+	}
+	return len(outcome.Refusals) == len(e.requests) || len(outcome.TreeRoot) == 32
+}
+
 func (e *exchange) handleFailure(now time.Time, id protocol.PartyID, failure *wire.Failure) {
-	e.failed = e.failed.With(id)
-	if failure == nil {
-		e.lastFailure = fmt.Sprintf("%s disconnected or sent an empty answer", id)
-	} else {
-		e.lastFailure = fmt.Sprintf("%s answered %s %.200q", id, failure.Reason, failure.Detail)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.conns[id-1], e.lastFailure = nil, fmt.Sprintf("%s answered %s %.200q", id, failure.Reason, failure.Detail)
+	if !now.Before(e.resendAt) {
+		e.resendAt = now.Add(e.backoff.NextDelay())
 	}
-	switch failure.GetReason() {
-	case wire.Failure_REASON_NOT_ADMITTED:
+	if failure.Reason == wire.Failure_REASON_NOT_ADMITTED {
 		e.notAdmitted = e.notAdmitted.With(id)
-	case wire.Failure_REASON_BUSY:
-		if e.client.pool.observeBusy(now, id) {
-			e.client.admission.observeBusyCluster(now)
-			e.excused = e.excused.With(id)
-		}
 	}
-	isRepeated := e.retryDelay > 0 || e.failed.Count() > protocol.MaxFaulty || !e.hasUnaskedParty()
-	if isRepeated {
-		e.retryDelay = min(max(2*e.retryDelay, minRetryDelay), maxRetryDelay)
-		e.retryAt = now.Add(e.retryDelay)
-		e.excused |= e.failed
-	}
-}
-
-// hasUnaskedParty reports whether a ready party has had no attempt yet.
-func (e *exchange) hasUnaskedParty() bool {
-	return e.client.pool.getReadyParties()&^(e.outstanding|e.failed|e.finished) != 0
-}
-
-// acceptResults resolves the positions that results decides. It keeps the valid
-// receipts of an answer that is only incomplete.
-func (e *exchange) acceptResults(now time.Time, answered *attempt, results *wire.Results) error {
-	if err := checkPositions(answered.positions, results, e.requests[0].KeyID == ""); err != nil {
-		return err
-	}
-	if e.requests[0].Message == nil && len(results.Positions) == 1 && len(results.Signatures) == 0 {
-		var err error
-		if e.cancellation, err = e.client.verifier.verifyCancellation(e.requests[0].RequestID, results); err == nil {
-			e.resolvePosition(0, Result{})
-		}
-		return err
-	}
-	receipts, err := e.client.verifier.verifyReceipts(e.requests, results)
-	if err != nil {
-		return err
-	}
-	for i, position := range results.Positions {
-		if !e.isResolved[position] {
-			e.penalizeRefusals(now, position, refusal{})
-			e.resolvePosition(position, Result{Receipt: &receipts[i]})
-		}
-	}
-	for _, received := range results.Refusals {
-		stated := refusal{refusalCodes[received.Code], received.Detail}
-		if !e.isResolved[received.Position] && e.refusals.addAnswer(received.Position, stated, answered.party) {
-			e.penalizeRefusals(now, received.Position, stated)
-			e.resolvePosition(received.Position, Result{Err: &Error{Code: stated.code, Detail: stated.detail}})
-		}
-	}
-	if answeredCount := len(results.Positions) + len(results.Refusals); answeredCount < len(answered.positions) {
-		return fmt.Errorf("results has %d positions, expected %d", answeredCount, len(answered.positions))
-	}
-	if len(receipts) > 0 {
-		e.client.pool.observeReceipt(now, answered, receipts[0].RequestID)
-	}
-	return nil
-}
-
-// penalizeRefusals penalizes the parties whose refusal of position differs from
-// the definitive one.
-func (e *exchange) penalizeRefusals(now time.Time, position uint32, definitive refusal) {
-	for stated, parties := range e.refusals[position] {
-		if stated != definitive {
-			for _, id := range parties.Members() {
-				e.client.pool.penalizeAttempt(now, e.attempts[id-1], faultFalseRefusal)
-			}
-		}
+	if e.notAdmitted.Count() >= protocol.Quorum {
+		e.abort(fmt.Errorf("%d parties did not admit the request; check the submitter's ID and key, and the clock", e.notAdmitted.Count()))
 	}
 }

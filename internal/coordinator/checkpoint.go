@@ -1,79 +1,49 @@
 package coordinator
 
 import (
-	"bytes"
+	"context"
 	"crypto/ed25519"
 	"slices"
 
 	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/receipt"
 )
 
-func (c *Coordinator) requestLogSignature(waiting *call) {
-	if !c.offerPublished(waiting) {
-		c.logCalls = append(c.logCalls, waiting)
-	}
+// SignCheckpoint returns the log key's signature on body, the text of the
+// checkpoint cosigned, which has five cosignatures. It retries until ctx ends.
+func (c *Coordinator) SignCheckpoint(ctx context.Context, logKey *frost.GroupKey, body []byte, cosigned *wire.Checkpoint) ([]byte, error) {
+	return c.SignTreeHead(ctx, nil, logKey, func() []byte { return body }, func() *wire.Checkpoint { return cosigned })
 }
 
-// offerPublished gives the call the published checkpoint if that is large enough.
-// At equal size the call keeps its own cosignatures, which may be newer.
-func (c *Coordinator) offerPublished(waiting *call) bool {
-	switch own := waiting.checkpoint; {
-	case c.published == nil || c.published.Size < own.Size:
-		return false
-	case c.published.Size == own.Size && bytes.Equal(c.published.Root, own.Root):
-		waiting.published = attachLogSignature(own, c.published.LogSignature)
-	default:
-		waiting.published = c.published
-	}
-	waiting.finishStep()
-	return true
-}
-
-func attachLogSignature(checkpoint *wire.Checkpoint, signature []byte) *wire.Checkpoint {
-	return &wire.Checkpoint{
-		Size: checkpoint.Size, Root: checkpoint.Root, Cosignatures: checkpoint.Cosignatures,
-		LogSignature: signature[:ed25519.SignatureSize:ed25519.SignatureSize],
-	}
-}
-
-// publishCheckpoint serves every call with a checkpoint up to this size.
-func (c *Coordinator) publishCheckpoint(checkpoint *wire.Checkpoint, signature []byte) {
-	if c.published == nil || checkpoint.Size > c.published.Size {
-		c.published = attachLogSignature(checkpoint, signature)
-	}
-	c.logCalls = slices.DeleteFunc(c.logCalls, c.offerPublished)
-}
-
-// updateLogBatches ensures that a batch covers the largest checkpoint that a call
-// waits for. It ends the batches that serve no call, and those without a running
-// session that a larger one replaces, so an outage accumulates none.
-func (c *Coordinator) updateLogBatches(logKey *frost.GroupKey) {
-	c.logCalls = slices.DeleteFunc(c.logCalls, func(waiting *call) bool { return waiting.isCanceled })
-	var smallest, largest *wire.Checkpoint
-	for _, waiting := range c.logCalls {
-		if smallest == nil || waiting.checkpoint.Size < smallest.Size {
-			smallest = waiting.checkpoint
-		}
-		if largest == nil || waiting.checkpoint.Size > largest.Size {
-			largest = waiting.checkpoint
+// SignTreeHead returns the log key's signature on the tree head of the call's
+// outcome. It calls getBody only after call.Ordered is closed. getCosigned returns
+// that tree head with five cosignatures, or nil while they are unknown.
+func (c *Coordinator) SignTreeHead(ctx context.Context, call *Call, logKey *frost.GroupKey, getBody func() []byte, getCosigned func() *wire.Checkpoint) (signature []byte, err error) {
+	task := &Task{Call: call, Holders: protocol.AllParties, Threshold: protocol.LogThreshold, NonceCount: 1}
+	task.BeginSession = func(signers protocol.PartySet, commitments [][]frost.Commitment) (*wire.Job, FinishSession) {
+		job := &wire.Job{Kind: wire.Job_KIND_CHECKPOINT, Checkpoint: getCosigned(), SigningPackage: frost.SumCommitments(slices.Concat(commitments...))}
+		return job, func(results []*wire.JobResult) (protocol.PartySet, error) {
+			session, err := frost.NewSession(signers, []frost.Item{{Key: logKey, Message: getBody()}}, commitments)
+			if err != nil {
+				return 0, err
+			}
+			signatures, culprits, err := c.AggregateShares(session, results)
+			if err == nil {
+				signature = signatures[:ed25519.SignatureSize]
+			}
+			return culprits, err
 		}
 	}
-	c.logBatches = slices.DeleteFunc(c.logBatches, func(b *batch) bool {
-		if smallest == nil || b.checkpoint.Size < smallest.Size || b.checkpoint.Size < largest.Size && len(b.sessions) == 0 {
-			b.isFinished = true
-		}
-		return b.isFinished
-	})
-	if largest == nil || logKey == nil || slices.ContainsFunc(c.logBatches, func(b *batch) bool { return b.checkpoint.Size >= largest.Size }) {
-		return
+	err = c.RunTask(ctx, task)
+	return signature, err
+}
+
+// AggregateShares calls session.Aggregate with the shares of results.
+func (c *Coordinator) AggregateShares(session *frost.Session, results []*wire.JobResult) (signatures []byte, culprits protocol.PartySet, err error) {
+	shares := make([][]byte, len(results))
+	for i, result := range results {
+		shares[i] = result.Shares
 	}
-	body := receipt.Checkpoint{Origin: c.config.Genesis.Origin, Size: largest.Size, Root: [32]byte(largest.Root)}.Body()
-	next := &batch{work: work{
-		checkpoint: largest, holders: protocol.AllParties, items: []frost.Item{{Key: logKey, Message: body}}, byteCount: itemOverhead,
-	}}
-	c.logBatches = append(c.logBatches, next)
-	c.waiting = slices.Insert(c.waiting, 0, next) // Every call depends on it.
+	return session.Aggregate(c.verifier, shares)
 }

@@ -1,156 +1,127 @@
 package coordinator
 
 import (
-	"errors"
 	"fmt"
-	"slices"
-	"sync"
 	"time"
 
+	"github.com/purlane/custody/internal/coordinator/scheduler"
 	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
 )
 
-// poolEventQueueSize holds the initial fill of a few pools.
-const poolEventQueueSize = 256
+// maxPartyCommitments bounds the unused commitments of one party, whose signers
+// each round their part of the pool depth up.
+const maxPartyCommitments = 4 * wire.MaxPoolDepth
 
-// logKeyGracePeriod is how long after the coordinator first has the log key a
-// refusal to sign with it is no fault. The batch still moves to other parties.
-const logKeyGracePeriod = 2 * time.Second
+// link is the connection to one party.
+type link struct {
+	conn               *transport.Conn
+	queues             map[uint64]*commitmentQueue // by pool ID
+	invalidResultCount uint64
+}
 
-// serveLink handles the events of one party's relay until conn ends.
-func (c *Coordinator) serveLink(party *party, conn *transport.Conn) {
-	// Commitments are validated on a second goroutine, so that no share waits
-	// behind them.
-	poolEvents := make(chan *wire.SigningEvent, poolEventQueueSize)
-	var validator sync.WaitGroup
-	validator.Go(func() {
-		for event := range poolEvents {
-			if conn.Context().Err() == nil {
-				c.handlePoolEvent(party, conn, event)
-			}
-		}
+// commitmentQueue holds the commitments to one pool's unused nonces.
+type commitmentQueue struct {
+	commitments []frost.Commitment
+	endSequence uint64
+}
+
+func (l *link) countCommitments() (count int) {
+	for _, queue := range l.queues {
+		count += len(queue.commitments)
+	}
+	return count
+}
+
+// ServeConnection uses conn for the party's jobs until it ends. It passes the
+// responses that do not concern signing to handleOther, which may be nil. A party
+// has one connection at a time.
+func (c *Coordinator) ServeConnection(id protocol.PartyID, conn *transport.Conn, handleOther func(*wire.ClientResponse)) {
+	current := &c.links[id-1]
+	c.stepScheduler(func(time.Time) {
+		current.conn, current.queues, c.connected = conn, make(map[uint64]*commitmentQueue), c.connected.With(id)
+		c.scheduler.SetAvailable(c.connected &^ c.unresponsive)
+		c.requestPoolDepth(conn)
+	})
+	defer c.stepScheduler(func(now time.Time) {
+		current.queues, c.connected = nil, c.connected.Without(id)
+		c.scheduler.SetAvailable(c.connected &^ c.unresponsive)
+		c.scheduler.CloseConnection(now, id)
 	})
 	for {
-		event := new(wire.SigningEvent)
-		if conn.Receive(event) != nil {
-			break
+		response := new(wire.ClientResponse)
+		if conn.Receive(response) != nil {
+			return
 		}
-		if response := event.GetResponse(); response != nil {
-			c.handleResponse(party, event.PoolId, response)
-		} else if size := len(event.GetCommitments().GetCommitments()); size > wire.MaxSigningItems*frost.CommitmentSize {
-			c.rejectLink(party, conn, faultProtocol, fmt.Errorf("event has %d bytes of commitments", size))
-		} else {
-			event.ProtoReflect().SetUnknown(nil)
-			poolEvents <- event
-		}
-	}
-	close(poolEvents)
-	validator.Wait()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for len(party.pools) > 0 {
-		c.closePool(party.pools[0])
-	}
-}
-
-func (c *Coordinator) rejectLink(party *party, conn *transport.Conn, kind fault, err error) {
-	conn.Close()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.reportFault(party, kind, err)
-}
-
-func (c *Coordinator) handlePoolEvent(party *party, conn *transport.Conn, event *wire.SigningEvent) {
-	switch body := event.Body.(type) {
-	case *wire.SigningEvent_Commitments:
-		commitments, err := frost.ParseCommitments(body.Commitments.Commitments)
-		if err != nil {
-			c.rejectLink(party, conn, faultInvalidCommitment, err)
-		} else if err := c.addCommitments(party, conn, event.PoolId, body.Commitments.FirstSequence, commitments); err != nil {
-			c.rejectLink(party, conn, faultProtocol, err)
-		}
-	case *wire.SigningEvent_PoolClosed:
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		if pool := party.findPool(event.PoolId); pool != nil {
-			c.closePool(pool)
+		switch body := response.Body.(type) {
+		case *wire.ClientResponse_Result:
+			c.handleResult(id, body.Result)
+		case *wire.ClientResponse_Commitments:
+			if err := c.addCommitments(id, body.Commitments); err != nil {
+				c.logger.Warn("party sent invalid data", "party", id.String(), "fault", scheduler.FaultInvalidCommitment, "error", err)
+				c.stepScheduler(func(now time.Time) { c.scheduler.ReportFault(now, id, scheduler.FaultInvalidCommitment) })
+				return
+			}
+		case *wire.ClientResponse_ClosedPool:
+			c.stepScheduler(func(now time.Time) {
+				delete(current.queues, body.ClosedPool)
+				c.scheduler.ClosePool(now, id, body.ClosedPool)
+			})
+		default:
+			if handleOther != nil {
+				handleOther(response)
+			}
 		}
 	}
 }
 
-func (c *Coordinator) addCommitments(party *party, conn *transport.Conn, poolID, firstSequence uint64, commitments []frost.Commitment) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	extended := party.findPool(poolID)
-	if extended == nil {
-		if len(party.pools) >= wire.MaxPartySigners {
-			return fmt.Errorf("party offers more than %d pools", wire.MaxPartySigners)
+// requestPoolDepth requires the mutex.
+func (c *Coordinator) requestPoolDepth(conn *transport.Conn) {
+	conn.Send(&wire.ClientRequest{Body: &wire.ClientRequest_PoolDepth{PoolDepth: uint32(c.poolDepth)}})
+}
+
+// growPools keeps the pools deeper than the work in flight, which exceeds what a
+// party spends in the round trip of a refill. It requires the mutex.
+func (c *Coordinator) growPools() {
+	if c.openNonceCount <= c.poolDepth || c.poolDepth == wire.MaxPoolDepth {
+		return
+	}
+	c.poolDepth = min(2*c.openNonceCount, wire.MaxPoolDepth)
+	for _, id := range c.connected.Members() {
+		c.requestPoolDepth(c.links[id-1].conn)
+	}
+}
+
+func (c *Coordinator) addCommitments(id protocol.PartyID, received *wire.NonceCommitments) error {
+	if size := len(received.Commitments); received.PoolId == 0 || size > wire.MaxSigningItems*frost.CommitmentSize {
+		return fmt.Errorf("pool %d has %d bytes of commitments, expected a nonzero ID and at most %d commitments", received.PoolId, size, wire.MaxSigningItems)
+	}
+	commitments, err := frost.ParseCommitments(received.Commitments)
+	if err != nil {
+		return err
+	}
+	c.stepScheduler(func(time.Time) {
+		if err = c.links[id-1].extendQueue(received, commitments); err == nil {
+			c.scheduler.AddNonces(id, received.PoolId, len(commitments))
 		}
-		extended = &pool{id: poolID, party: party, conn: conn}
-		party.pools = append(party.pools, extended)
+	})
+	return err
+}
+
+func (l *link) extendQueue(received *wire.NonceCommitments, commitments []frost.Commitment) error {
+	queue := l.queues[received.PoolId]
+	if queue == nil {
+		queue = new(commitmentQueue)
+		l.queues[received.PoolId] = queue
 	}
-	if firstSequence != extended.endSequence {
-		return fmt.Errorf("commitments of pool %d start at %d, expected %d", poolID, firstSequence, extended.endSequence)
+	if len(l.queues) > wire.MaxPartySigners || l.countCommitments() > maxPartyCommitments {
+		return fmt.Errorf("party offers more than %d pools or %d commitments", wire.MaxPartySigners, maxPartyCommitments)
 	}
-	if extended.countCommitments()+len(commitments) > wire.PoolCapacity {
-		return fmt.Errorf("pool %d has more than %d commitments", poolID, wire.PoolCapacity)
+	if received.FirstSequence != queue.endSequence {
+		return fmt.Errorf("commitments of pool %d start at %d, expected %d", received.PoolId, received.FirstSequence, queue.endSequence)
 	}
-	for i := range commitments {
-		if extended.endSequence < wire.PoolCapacity {
-			extended.commitments = append(extended.commitments, commitments[i])
-		} else {
-			extended.commitments[extended.endSequence%wire.PoolCapacity] = commitments[i]
-		}
-		extended.endSequence++
-	}
-	if len(c.waiting) > 0 {
-		c.wakeScheduler()
-	}
+	queue.commitments, queue.endSequence = append(queue.commitments, commitments...), queue.endSequence+uint64(len(commitments))
 	return nil
-}
-
-// closePool fails the sessions that wait for the pool's signer.
-func (c *Coordinator) closePool(closed *pool) {
-	party := closed.party
-	party.pools = slices.DeleteFunc(party.pools, func(p *pool) bool { return p == closed })
-	if len(closed.requests) > 0 {
-		c.reportFault(party, faultDisconnect, errors.New("signer left with unanswered requests"))
-	}
-	for _, request := range closed.requests {
-		c.failSession(request.session, party.getSet())
-	}
-	closed.requests, closed.commitments, closed.endSequence = nil, nil, closed.nextSequence
-}
-
-func (c *Coordinator) handleResponse(party *party, poolID uint64, response *wire.SigningResponse) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	pool := party.findPool(poolID)
-	if pool == nil {
-		return
-	}
-	answered := pool.removeRequest(response.FirstSequence)
-	if answered == nil {
-		return
-	}
-	if len(c.waiting) > 0 {
-		c.wakeScheduler()
-	}
-	session := answered.session
-	switch expectedSize := len(session.batch.items) * frost.ShareSize; {
-	case session.sendTime.IsZero() && !session.isEnded:
-		c.reportFault(party, faultProtocol, errors.New("response precedes its request"))
-	case len(response.Shares) == expectedSize:
-		c.acceptShares(answered, response.Shares)
-		return
-	case len(response.Shares) != 0:
-		c.reportFault(party, faultInvalidShare, fmt.Errorf("shares have %d bytes, expected %d", len(response.Shares), expectedSize))
-	case session.batch.isLog() && session.batch.probed == nil && time.Since(c.logKeyTime) < logKeyGracePeriod:
-		// The signer may not have read the end of the log key's ceremony yet.
-	case !session.isEnded:
-		c.reportFault(party, faultRefusal, fmt.Errorf("%.200s", response.Refusal))
-	}
-	c.failSession(session, party.getSet())
 }

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -8,15 +10,13 @@ import (
 )
 
 type metrics struct {
-	signatures                  prometheus.Counter
-	sessions, faults            *prometheus.CounterVec
-	batchItems                  prometheus.Histogram
-	signSeconds, sessionSeconds prometheus.Histogram
-	// These are by party.
-	poolDepths, standings, lags [protocol.PartyCount]prometheus.Gauge
+	signatures              prometheus.Counter
+	sessions, faults        *prometheus.CounterVec
+	batchItems, signSeconds prometheus.Histogram
+	sessionSeconds          prometheus.Histogram
 }
 
-func newMetrics(registerer prometheus.Registerer) *metrics {
+func newMetrics(registerer prometheus.Registerer, c *Coordinator) *metrics {
 	const prefix = "custody_coordinator_"
 	factory := promauto.With(registerer)
 	newCounters := func(name, help string, labels ...string) *prometheus.CounterVec {
@@ -25,51 +25,51 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	newHistogram := func(name, help string, start float64, count int) prometheus.Histogram {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: prefix + name, Help: help, Buckets: prometheus.ExponentialBuckets(start, 2, count)})
 	}
-	newGauges := func(name, help string) (gauges [protocol.PartyCount]prometheus.Gauge) {
-		vector := factory.NewGaugeVec(prometheus.GaugeOpts{Name: prefix + name, Help: help}, []string{"party"})
-		for i, party := range protocol.AllParties.Members() {
-			gauges[i] = vector.WithLabelValues(party.String())
+	for _, id := range protocol.AllParties.Members() {
+		addGauge := func(name, help string, getValue func() float64) {
+			factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help, ConstLabels: prometheus.Labels{"party": id.String()}}, func() float64 {
+				c.mutex.Lock()
+				defer c.mutex.Unlock()
+				return getValue()
+			})
 		}
-		return gauges
+		addGauge("pool_depth", "Unused nonce commitments over all signers of the party.", func() float64 {
+			return float64(c.links[id-1].countCommitments())
+		})
+		addGauge("party_standing", "0 if the party is healthy, 1 if ejected, 2 if excluded.", func() float64 {
+			state, _ := c.scheduler.GetHealth(time.Now(), id)
+			return float64(state)
+		})
+		addGauge("party_lag_seconds", "Recent time from a job being due to the party's result.", func() float64 {
+			_, lag := c.scheduler.GetHealth(time.Now(), id)
+			return lag.Seconds()
+		})
 	}
 	return &metrics{
-		signatures:     newCounters("signatures_total", "Verified payout signatures.").WithLabelValues(),
-		sessions:       newCounters("sessions_total", "Sessions started, by key (payout, log) and cause (first, hedge, retry, probe).", "key", "cause"),
+		signatures:     newCounters("signatures_total", "Payouts in batches that were signed.").WithLabelValues(),
+		sessions:       newCounters("sessions_total", "Sessions started, by key (payout, log, none) and cause (first, hedge, retry).", "key", "cause"),
 		faults:         newCounters("faults_total", "Faults that this coordinator observed.", "party", "fault"),
 		batchItems:     newHistogram("batch_items", "Payouts in a batch.", 1, 8),
-		signSeconds:    newHistogram("sign_seconds", "Time to sign an envelope and its checkpoint.", 0.001, 14),
-		sessionSeconds: newHistogram("session_seconds", "Time from sending a session to its verified signatures.", 0.001, 14),
-		poolDepths:     newGauges("pool_depth", "Unused nonce commitments over all signers of the party."),
-		standings:      newGauges("party_standing", "0 if the party is healthy, 1 on probation, 2 if excluded."),
-		lags:           newGauges("party_lag_seconds", "Recent delay of the party's shares behind the rest of its group."),
+		signSeconds:    newHistogram("sign_seconds", "Time from a batch being in the log to its verified signatures.", 0.001, 14),
+		sessionSeconds: newHistogram("session_seconds", "Time from starting a session to its verified result.", 0.001, 14),
 	}
 }
 
-// countSession is called before the session is added to b.
-func (m *metrics) countSession(b *batch) {
-	key, cause := "payout", "first"
-	if b.isLog() {
+func (m *metrics) countSession(s *session) {
+	key := "none"
+	switch s.run.Threshold {
+	case protocol.PayoutThreshold:
+		key = "payout"
+	case protocol.LogThreshold:
 		key = "log"
 	}
-	switch {
-	case b.probed != nil:
-		cause = "probe"
-	case len(b.sessions) > 0:
-		cause = "hedge"
-	case b.attemptCount > 0:
-		cause = "retry"
-	case !b.isLog():
-		m.batchItems.Observe(float64(len(b.items)))
-	}
-	m.sessions.WithLabelValues(key, cause).Inc()
+	m.sessions.WithLabelValues(key, string(s.Cause)).Inc()
 }
 
-func (m *metrics) updateParty(p *party) {
-	depth := 0
-	for _, pool := range p.pools {
-		depth += pool.countCommitments()
+func (m *metrics) observeTask(task *Task, latency time.Duration) {
+	if task.Threshold == protocol.PayoutThreshold {
+		m.signatures.Add(float64(task.NonceCount))
+		m.batchItems.Observe(float64(task.NonceCount))
+		m.signSeconds.Observe(latency.Seconds())
 	}
-	m.poolDepths[p.id-1].Set(float64(depth))
-	m.standings[p.id-1].Set(float64(p.standing))
-	m.lags[p.id-1].Set(p.lag.Seconds())
 }

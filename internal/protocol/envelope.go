@@ -52,6 +52,13 @@ func (k EnvelopeKind) HasSubmitter() bool {
 	return k == KindRequests || k == KindCancellations || k == KindLookups || k == KindAllowances
 }
 
+func (k EnvelopeKind) getMaxRequests() int {
+	if k == KindAllowances {
+		return 1
+	}
+	return MaxEnvelopeRequests
+}
+
 // Envelope is the unit that replicas disseminate and order. It is immutable,
 // and its slices alias Bytes.
 //
@@ -123,7 +130,7 @@ func (e *Envelope) parseRequests(content []byte) error {
 		return err
 	}
 	for !input.Empty() {
-		if len(e.Requests) == MaxEnvelopeRequests || (e.Kind == KindAllowances && len(e.Requests) == 1) {
+		if len(e.Requests) == e.Kind.getMaxRequests() {
 			return fmt.Errorf("envelope has more than %d requests", len(e.Requests))
 		}
 		var id, keyID, opening cryptobyte.String
@@ -164,67 +171,55 @@ func putEnvelopeHeader(data []byte, kind EnvelopeKind, notAfter time.Time) {
 	binary.BigEndian.PutUint64(data[2:], uint64(notAfter.UnixMilli()))
 }
 
-// EnvelopeBuilder encodes one KindRequests envelope.
+// EnvelopeBuilder encodes one envelope of a submitter.
 type EnvelopeBuilder struct {
+	kind         EnvelopeKind
 	data         []byte
 	requestCount int
 }
 
-// NewEnvelopeBuilder starts an envelope of the given submitter.
+// NewEnvelopeBuilder starts a KindRequests envelope of the given submitter.
 func NewEnvelopeBuilder(submitterID string) *EnvelopeBuilder {
-	data := make([]byte, EnvelopeHeaderSize, 4096)
-	return &EnvelopeBuilder{data: appendID(data, submitterID)}
+	return NewEnvelopeBuilderOfKind(KindRequests, submitterID)
 }
 
-// AddRequest appends a request that the caller has validated. It returns false,
+// NewEnvelopeBuilderOfKind starts an envelope of a kind that has a submitter.
+func NewEnvelopeBuilderOfKind(kind EnvelopeKind, submitterID string) *EnvelopeBuilder {
+	data := appendID(make([]byte, EnvelopeHeaderSize, 4096), submitterID)
+	if kind != KindRequests {
+		data = data[:len(data)+envelopeNonceSize]
+		_, _ = rand.Read(data[len(data)-envelopeNonceSize:]) // It never returns an error.
+	}
+	return &EnvelopeBuilder{kind: kind, data: data}
+}
+
+// AddRequest appends a request that the caller has validated, without the fields
+// that the envelope's kind lacks. It returns false,
 // and appends nothing, if the request would exceed an envelope limit.
 func (b *EnvelopeBuilder) AddRequest(requestID, keyID string, salt [SaltSize]byte, message []byte) bool {
 	size := 1 + len(requestID) + 1 + len(keyID) + 2 + SaltSize + len(message)
-	if b.requestCount == MaxEnvelopeRequests || len(b.data)+size+ed25519.SignatureSize > MaxEnvelopeSize {
+	if b.requestCount == b.kind.getMaxRequests() || len(b.data)+size+ed25519.SignatureSize > MaxEnvelopeSize {
 		return false
 	}
-	b.data = appendID(appendID(b.data, requestID), keyID)
-	b.data = binary.BigEndian.AppendUint16(b.data, uint16(SaltSize+len(message)))
-	b.data = append(append(b.data, salt[:]...), message...)
+	if b.kind != KindAllowances {
+		b.data = appendID(b.data, requestID)
+	}
+	if b.kind != KindLookups {
+		b.data = appendID(b.data, keyID)
+	}
+	if b.kind == KindRequests {
+		b.data = binary.BigEndian.AppendUint16(b.data, uint16(SaltSize+len(message)))
+		b.data = append(append(b.data, salt[:]...), message...)
+	}
 	b.requestCount++
 	return true
 }
 
 // Sign returns the envelope's bytes. The builder must not be used afterwards.
 func (b *EnvelopeBuilder) Sign(clusterID Digest, notAfter time.Time, submitterKey ed25519.PrivateKey) []byte {
-	return signEnvelope(b.data, KindRequests, clusterID, notAfter, submitterKey)
-}
-
-// SignCancellation returns a KindCancellations envelope for one validated request ID and key ID.
-func SignCancellation(clusterID Digest, notAfter time.Time, submitterID string, submitterKey ed25519.PrivateKey, requestID, keyID string) []byte {
-	return signEnvelope(encodeIDs(submitterID, requestID, keyID), KindCancellations, clusterID, notAfter, submitterKey)
-}
-
-// SignLookup returns a KindLookups envelope for one validated request ID.
-func SignLookup(clusterID Digest, notAfter time.Time, submitterID string, submitterKey ed25519.PrivateKey, requestID string) []byte {
-	return signEnvelope(encodeIDs(submitterID, requestID), KindLookups, clusterID, notAfter, submitterKey)
-}
-
-// SignAllowancesQuery returns a KindAllowances envelope for one validated key ID.
-func SignAllowancesQuery(clusterID Digest, notAfter time.Time, submitterID string, submitterKey ed25519.PrivateKey, keyID string) []byte {
-	return signEnvelope(encodeIDs(submitterID, keyID), KindAllowances, clusterID, notAfter, submitterKey)
-}
-
-// encodeIDs returns an unset header, submitterID, a new nonce and ids.
-func encodeIDs(submitterID string, ids ...string) []byte {
-	var nonce [envelopeNonceSize]byte
-	_, _ = rand.Read(nonce[:]) // It never returns an error.
-	data := append(appendID(make([]byte, EnvelopeHeaderSize), submitterID), nonce[:]...)
-	for _, id := range ids {
-		data = appendID(data, id)
-	}
-	return data
+	putEnvelopeHeader(b.data, b.kind, notAfter)
+	contentHash := sha256.Sum256(b.data)
+	return append(b.data, ed25519.Sign(submitterKey, BuildSigningInput(envelopeContext, clusterID, contentHash[:]))...)
 }
 
 func appendID(data []byte, id string) []byte { return append(append(data, byte(len(id))), id...) }
-
-func signEnvelope(data []byte, kind EnvelopeKind, clusterID Digest, notAfter time.Time, submitterKey ed25519.PrivateKey) []byte {
-	putEnvelopeHeader(data, kind, notAfter)
-	contentHash := sha256.Sum256(data)
-	return append(data, ed25519.Sign(submitterKey, BuildSigningInput(envelopeContext, clusterID, contentHash[:]))...)
-}

@@ -22,14 +22,8 @@ func (t *Task) getCost() int { return t.NonceCount + sessionOverhead }
 // startSessions starts one session for task, if enough parties can take it. After
 // one fault it starts enough for one of them to avoid any second faulty party.
 func (s *Scheduler) startSessions(now time.Time, task *Task, depleted *protocol.PartySet) (started []*Session) {
-	candidates := s.assessment.usable & task.Holders
-	if task.NonceCount > 0 {
-		candidates = s.removeDepleted(candidates, task.NonceCount, depleted)
-	}
-	if (candidates&^task.failedParties).Count() < task.Threshold && !now.Before(task.retryAt) {
-		task.failedParties = 0
-	}
-	if candidates &^= task.failedParties; candidates.Count() < task.Threshold {
+	candidates := s.listCandidates(now, task, depleted)
+	if candidates.Count() < task.Threshold {
 		return nil
 	}
 	cause := CauseRetry
@@ -55,6 +49,23 @@ func (s *Scheduler) startSessions(now time.Time, task *Task, depleted *protocol.
 		started, common = append(started, s.startSession(task, signers, cause)), common&signers
 	}
 	return started
+}
+
+// listCandidates returns the parties that can take a session of task. A task without
+// any session takes late parties too, since the others may withhold their nonces.
+func (s *Scheduler) listCandidates(now time.Time, task *Task, depleted *protocol.PartySet) protocol.PartySet {
+	candidates := s.available & task.Holders
+	if task.NonceCount > 0 {
+		candidates = s.removeDepleted(candidates, task.NonceCount, depleted)
+	}
+	if (candidates&s.assessment.usable&^task.failedParties).Count() < task.Threshold && !now.Before(task.retryAt) {
+		task.failedParties = 0
+	}
+	candidates &^= task.failedParties
+	if usable := candidates & s.assessment.usable; usable.Count() >= task.Threshold || len(task.sessions) > 0 {
+		return usable
+	}
+	return candidates
 }
 
 // removeDepleted removes the parties that lack nonceCount nonces for this task or

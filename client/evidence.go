@@ -1,0 +1,98 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/tlog/multiproof"
+	"github.com/purlane/custody/receipt"
+)
+
+// evidence is a job result whose entries, one for each of positions, match the
+// requests and are included under a cosigned head.
+type evidence struct {
+	*wire.JobResult
+	positions []uint32
+	head      *treeHead
+	// leafIndexes holds the distinct Indexes, ascending.
+	leafIndexes []uint64
+	tree        *multiproof.Tree
+}
+
+func (v *evidence) getSalt(i int) []byte {
+	return slices.Clip(v.Salts[i*protocol.SaltSize:][:protocol.SaltSize])
+}
+
+// getProof returns a proof without its checkpoint.
+func (v *evidence) getProof(i int) receipt.Proof {
+	leaf, _ := slices.BinarySearch(v.leafIndexes, v.Indexes[i])
+	return receipt.Proof{Index: v.Indexes[i], Hashes: v.tree.GetInclusionProof(leaf)}
+}
+
+// selectEvidence returns the valid result with the smallest checkpoint, which is
+// normally the outcome's. culprits sent the invalid ones that it met before.
+func (e *exchange) selectEvidence(positions []uint32, signers protocol.PartySet, results []*wire.JobResult) (proven *evidence, culprits protocol.PartySet, err error) {
+	for _, result := range slices.SortedFunc(slices.Values(results), func(a, b *wire.JobResult) int {
+		return cmp.Compare(a.Checkpoint.GetSize(), b.Checkpoint.GetSize())
+	}) {
+		if proven, err = e.verifyEvidence(positions, result, e.matchPayout); err == nil {
+			break
+		}
+		culprits = culprits.With(signers.Members()[slices.Index(results, result)])
+	}
+	return proven, culprits, err
+}
+
+// matchPayout checks that entry i logs the request that was signed.
+func (e *exchange) matchPayout(v *evidence, i int) bool {
+	request := &e.requests[v.positions[i]]
+	entry, err := receipt.ParseRequestEntry(v.Entries[i])
+	return err == nil && string(entry.RequestID) == request.RequestID && string(entry.KeyID) == request.KeyID &&
+		entry.PublicKey == e.keys[v.positions[i]].PublicKey && entry.Commitment == receipt.ComputeCommitment(v.getSalt(i), request.Message)
+}
+
+func (e *exchange) verifyEvidence(positions []uint32, result *wire.JobResult, matchEntry func(*evidence, int) bool) (*evidence, error) {
+	count, checkpoint := len(positions), result.Checkpoint
+	if len(result.Indexes) != count || len(result.Entries) != count || len(result.Salts) != count*protocol.SaltSize {
+		return nil, fmt.Errorf("result has %d indexes, %d entries and %d salt bytes for %d positions", len(result.Indexes), len(result.Entries), len(result.Salts), count)
+	}
+	if len(checkpoint.GetRoot()) != 32 || checkpoint.Size < e.head.Size {
+		return nil, fmt.Errorf("checkpoint has size %d and a root of %d bytes, expected at least %d and 32", checkpoint.GetSize(), len(checkpoint.GetRoot()), e.head.Size)
+	}
+	v := &evidence{JobResult: result, positions: positions, head: e.head}
+	for i, position := range positions {
+		if !matchEntry(v, i) {
+			return nil, fmt.Errorf("entry of position %d does not match the request", position)
+		}
+	}
+	if root := [32]byte(checkpoint.Root); checkpoint.Size != e.head.Size || root != e.head.Root {
+		v.head = e.client.heads.getHead(checkpoint.Size, root)
+	}
+	if err := v.head.addCosignatures(checkpoint); err != nil {
+		return nil, err
+	}
+	return v, v.verifyInclusion()
+}
+
+func (v *evidence) verifyInclusion() (err error) {
+	order := make([]int, len(v.Indexes))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(v.Indexes[a], v.Indexes[b]) })
+	v.leafIndexes = make([]uint64, 0, len(order))
+	leafHashes := make([][32]byte, 0, len(order))
+	for rank, i := range order {
+		if rank == 0 || v.Indexes[i] != v.Indexes[order[rank-1]] {
+			v.leafIndexes, leafHashes = append(v.leafIndexes, v.Indexes[i]), append(leafHashes, receipt.HashLeaf(v.Entries[i]))
+		} else if !bytes.Equal(v.Entries[i], v.Entries[order[rank-1]]) {
+			return fmt.Errorf("index %d has two different entries", v.Indexes[i])
+		}
+	}
+	v.tree, err = multiproof.Verify(v.leafIndexes, leafHashes, v.head.Size, v.Proof, v.head.Root)
+	return err
+}

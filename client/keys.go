@@ -1,0 +1,133 @@
+package client
+
+import (
+	"context"
+	"crypto/sha256"
+	"maps"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+const (
+	// logKeyID names the log key in a query.
+	logKeyID = ""
+	// keyQueryInterval separates the queries for a key that is not confirmed.
+	keyQueryInterval = 200 * time.Millisecond
+)
+
+// answerTally holds a digest of each party's latest answer to one question.
+type answerTally [protocol.PartyCount][sha256.Size]byte
+
+// addAnswer reports whether three parties, and so an honest one, have given answer.
+func (t *answerTally) addAnswer(id protocol.PartyID, answer proto.Message) bool {
+	t[id-1] = sha256.Sum256(transport.Marshal(answer))
+	matchCount := 0
+	for _, digest := range t {
+		if digest == t[id-1] {
+			matchCount++
+		}
+	}
+	return matchCount >= protocol.WeakQuorum
+}
+
+// signingKey is what a coordinator needs of a key. It is immutable.
+type signingKey struct {
+	frost.GroupKey
+	holders protocol.PartySet
+}
+
+type keyQuery struct {
+	sentAt  time.Time
+	answers answerTally
+}
+
+// keyCache holds the keys that three parties have confirmed. A receipt is also
+// checked against the public key in its own log entry.
+type keyCache struct {
+	broadcast func(*wire.ClientRequest)
+
+	mutex   sync.Mutex // guards the fields below
+	keys    map[string]*signingKey
+	queries map[string]*keyQuery
+	// prunedAt is when the queries for keys that do not exist were last removed.
+	prunedAt time.Time
+	// changed is closed and replaced when keys grows.
+	changed chan struct{}
+}
+
+func newKeyCache(broadcast func(*wire.ClientRequest)) *keyCache {
+	return &keyCache{broadcast: broadcast, keys: map[string]*signingKey{}, queries: map[string]*keyQuery{}, changed: make(chan struct{})}
+}
+
+// findKeys returns each key, or nil after asking the parties for it, and a channel
+// that is closed when more keys are known.
+func (c *keyCache) findKeys(now time.Time, keyIDs []string) ([]*signingKey, <-chan struct{}) {
+	keys := make([]*signingKey, len(keyIDs))
+	var missing []string
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if now.Sub(c.prunedAt) > CallTimeout {
+		maps.DeleteFunc(c.queries, func(_ string, query *keyQuery) bool { return query.sentAt.Before(c.prunedAt) })
+		c.prunedAt = now
+	}
+	for i, keyID := range keyIDs {
+		if keys[i] = c.keys[keyID]; keys[i] != nil {
+			continue
+		}
+		if c.queries[keyID] == nil {
+			c.queries[keyID] = new(keyQuery)
+		}
+		if query := c.queries[keyID]; now.Sub(query.sentAt) >= keyQueryInterval {
+			query.sentAt, missing = now, append(missing, keyID)
+		}
+	}
+	if len(missing) > 0 {
+		c.broadcast(&wire.ClientRequest{Body: &wire.ClientRequest_KeyQuery{KeyQuery: &wire.KeyQuery{KeyIds: missing}}})
+	}
+	return keys, c.changed
+}
+
+func (c *keyCache) addAnswers(id protocol.PartyID, keys []*wire.Key) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	knownCount := len(c.keys)
+	for _, key := range keys {
+		if query := c.queries[key.GetKeyId()]; query != nil && len(key.GetPublicKey()) == 32 && query.answers.addAnswer(id, key) {
+			c.keys[key.KeyId] = &signingKey{frost.GroupKey{PublicKey: [32]byte(key.PublicKey), Commitments: key.Commitments}, protocol.PartySet(key.Holders)}
+			delete(c.queries, key.KeyId)
+		}
+	}
+	if len(c.keys) > knownCount {
+		close(c.changed)
+		c.changed = make(chan struct{})
+	}
+}
+
+// waitForKeys returns once changed is closed or the next query is due.
+func waitForKeys(ctx context.Context, changed <-chan struct{}) error {
+	select {
+	case <-changed:
+	case <-time.After(keyQueryInterval):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+func (c *keyCache) waitForLogKey(ctx context.Context) (*frost.GroupKey, error) {
+	for {
+		keys, changed := c.findKeys(time.Now(), []string{logKeyID})
+		if keys[0] != nil {
+			return &keys[0].GroupKey, nil
+		}
+		if err := waitForKeys(ctx, changed); err != nil {
+			return nil, err
+		}
+	}
+}
