@@ -1,108 +1,123 @@
 package client
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
 
-// queueModel is a cluster with a fixed capacity and base latency, in virtual time.
+const baseLatency = 130 * time.Millisecond
+
+type modelCall struct {
+	*waiter
+	rank       priority
+	admittedAt time.Time
+}
+
+// queueModel is a cluster of fixed capacity behind an admission, on a simulated clock.
 type queueModel struct {
-	admission *admission
-	now       time.Time
-	// queue holds the admission time of each group of modelGroupSize requests.
-	queue  []time.Time
-	credit float64
+	admission        admission
+	now              time.Time
+	waiting, running []modelCall
+	latencies        [priorityCount][]time.Duration
+	refusalCounts    [priorityCount]int
 }
 
-const (
-	modelStep      = 5 * time.Millisecond
-	modelGroupSize = 5
-	modelLatency   = 500 * time.Millisecond
-)
-
-type modelResult struct {
-	answeredRate float64
-	refusedCount int
-	maxLatency   time.Duration
-}
+// callLoad is ten payouts.
+var callLoad = load{10, 3400}
 
 func newQueueModel() *queueModel {
-	now := time.Unix(1e9, 0)
-	return &queueModel{admission: newAdmission(now, newMetrics(nil)), now: now}
+	return &queueModel{admission: admission{metrics: newMetrics(nil)}, now: time.Unix(1000, 0)}
 }
 
-func (m *queueModel) runPhase(duration time.Duration, offeredRate, capacity float64) (result modelResult) {
-	group := load{modelGroupSize, modelGroupSize * 330}
-	for end := m.now.Add(duration); m.now.Before(end); m.now = m.now.Add(modelStep) {
-		for range int(offeredRate * modelStep.Seconds() / modelGroupSize) {
-			if m.admission.acquireCapacity(m.now, group) == nil {
-				m.queue = append(m.queue, m.now)
-			} else {
-				result.refusedCount += modelGroupSize
+// runLoad takes rates and capacity in thousands of requests a second.
+func (m *queueModel) runLoad(duration time.Duration, writeRate, readRate, capacity int) {
+	const step = 10 * time.Millisecond
+	for range duration / step {
+		for rank, callCount := range [priorityCount]int{writeRate, readRate} {
+			for range callCount {
+				if queued := m.admission.enqueueCall(m.now, callLoad, priority(rank)); queued != nil {
+					m.waiting = append(m.waiting, modelCall{waiter: queued, rank: priority(rank)})
+				} else {
+					m.running = append(m.running, modelCall{&waiter{arrivedAt: m.now}, priority(rank), m.now})
+				}
 			}
 		}
-		m.credit = min(m.credit, 1) + capacity*modelStep.Seconds()/modelGroupSize
-		for ; m.credit >= 1 && len(m.queue) > 0 && m.now.Sub(m.queue[0]) >= modelLatency; m.credit-- {
-			latency := m.now.Sub(m.queue[0])
-			m.queue = m.queue[1:]
-			m.admission.releaseCapacity(group)
-			m.admission.observeAnswers(m.now, modelGroupSize, latency, 0)
-			result.answeredRate += modelGroupSize / duration.Seconds()
-			result.maxLatency = max(result.maxLatency, latency)
+		for served := 0; served < capacity && len(m.running) > 0 && m.now.Sub(m.running[0].admittedAt) >= baseLatency; served++ {
+			call := m.running[0]
+			m.running, m.latencies[call.rank] = m.running[1:], append(m.latencies[call.rank], m.now.Sub(call.arrivedAt))
+			m.admission.releaseCapacity(m.now, callLoad, true)
 		}
+		m.admission.expireWaiters(m.now)
+		m.waiting = slices.DeleteFunc(m.waiting, func(call modelCall) bool {
+			if len(call.verdict) == 0 {
+				return false
+			}
+			if call.admittedAt = m.now; <-call.verdict {
+				m.running = append(m.running, call)
+			} else {
+				m.refusalCounts[call.rank]++
+			}
+			return true
+		})
+		m.now = m.now.Add(step)
 	}
-	return result
 }
 
-func TestSustainedOverloadKeepsGoodputAndBoundsLatency(t *testing.T) {
-	for _, capacity := range []float64{2000, 15000, 120000} {
-		m := newQueueModel()
-		onset := m.runPhase(15*time.Second, 2*capacity, capacity)
-		steady := m.runPhase(20*time.Second, 2*capacity, capacity)
-		t.Logf("capacity %.0f/s: onset %+v, steady %+v", capacity, onset, steady)
-		if onset.maxLatency >= CallTimeout || steady.answeredRate < 0.99*capacity || steady.maxLatency > 2*time.Second {
-			t.Errorf("capacity %.0f/s: got onset %+v and steady state %+v", capacity, onset, steady)
-		}
-		m.runPhase(5*time.Second, capacity/2, capacity)
-		if recovered := m.runPhase(5*time.Second, capacity/2, capacity); recovered.refusedCount > 0 || m.admission.requestLimit < burstRequestLimit {
-			t.Errorf("capacity %.0f/s: got %+v and limit %d after the overload", capacity, recovered, m.admission.requestLimit)
+func (m *queueModel) getWriteP99() time.Duration {
+	sorted := slices.Sorted(slices.Values(m.latencies[priorityWrite]))
+	return sorted[len(sorted)*99/100]
+}
+
+func TestOverloadKeepsGoodputAndBoundsLatencyFromItsOnset(t *testing.T) {
+	for _, capacity := range []int{10, 16, 100} {
+		for _, factor := range []int{2, 5} {
+			m := newQueueModel()
+			m.runLoad(10*time.Second, factor*capacity, 0, capacity)
+			if goodput, p99 := len(m.latencies[priorityWrite]), m.getWriteP99(); goodput < 900*capacity || p99 > time.Second {
+				t.Errorf("%d times %d,000/s gave %d/s with a p99 of %v, expected 90%% of the capacity within 1s", factor, capacity, goodput, p99)
+			}
 		}
 	}
 }
 
 func TestBacklogOfAStallIsNotRefused(t *testing.T) {
-	for _, current := range []struct {
-		stall    time.Duration
-		capacity float64
-	}{{time.Second, 14000}, {time.Second, 60000}, {2 * time.Second, 60000}} {
-		m := newQueueModel()
-		refusedCount := m.runPhase(5*time.Second, 12000, current.capacity).refusedCount
-		refusedCount += m.runPhase(current.stall, 12000, 0).refusedCount
-		refusedCount += m.runPhase(10*time.Second, 12000, current.capacity).refusedCount
-		if refusedCount > 0 {
-			t.Errorf("%+v: %d requests were refused", current, refusedCount)
-		}
+	m := newQueueModel()
+	for range 3 {
+		m.runLoad(2*time.Second, 12, 0, 24)
+		m.runLoad(time.Second, 12, 0, 0)
+	}
+	m.runLoad(2*time.Second, 12, 0, 24)
+	if count, p99 := m.refusalCounts[priorityWrite], m.getWriteP99(); count != 0 || p99 >= 2*time.Second {
+		t.Errorf("got %d refusals and a p99 of %v, expected none and under 2s", count, p99)
+	}
+}
+
+func TestOutageLeavesNoBacklog(t *testing.T) {
+	m := newQueueModel()
+	m.runLoad(8*time.Second, 12, 0, 0)
+	m.runLoad(time.Second, 12, 0, 16)
+	m.latencies, m.refusalCounts = [priorityCount][]time.Duration{}, [priorityCount]int{}
+	m.runLoad(5*time.Second, 12, 0, 16)
+	if count, p99 := m.refusalCounts[priorityWrite], m.getWriteP99(); count != 0 || p99 > time.Second {
+		t.Errorf("got %d refusals and a p99 of %v, expected none and at most 1s", count, p99)
+	}
+}
+
+func TestReadsDoNotDisplaceWrites(t *testing.T) {
+	m := newQueueModel()
+	m.runLoad(10*time.Second, 12, 30, 16)
+	if m.refusalCounts[priorityWrite] != 0 || m.getWriteP99() > windowDuration || len(m.latencies[priorityRead]) < 3000 {
+		t.Errorf("got %d refused writes, a p99 of %v and %d reads a second, expected the reads to get only the spare 4,000",
+			m.refusalCounts[priorityWrite], m.getWriteP99(), len(m.latencies[priorityRead]))
 	}
 }
 
 func TestIdleClientAdmitsTheLargestBatchAfterOverload(t *testing.T) {
 	m := newQueueModel()
-	m.runPhase(20*time.Second, 4000, 2000)
-	m.runPhase(1600*time.Millisecond, 0, 2000)
-	if err := m.admission.acquireCapacity(m.now, load{MaxBatchSize, MaxBatchSize * MaxMessageSize}); err != nil {
-		t.Fatal(err)
-	}
-	requireCode(t, m.admission.acquireCapacity(m.now, load{1, 1}), CodeOverloaded)
-}
-
-func TestBusyClusterLowersTheLimit(t *testing.T) {
-	m := newQueueModel()
-	m.runPhase(3*time.Second, 12000, 60000)
-	for range 8 {
-		m.admission.observeBusyCluster(m.now)
-		m.runPhase(controlPeriod, 12000, 60000)
-	}
-	if inFlight := int(12000 * modelLatency.Seconds()); m.admission.requestLimit >= inFlight {
-		t.Fatalf("limit is %d, expected less than the %d requests at which the cluster was busy", m.admission.requestLimit, inFlight)
+	m.runLoad(10*time.Second, 5, 0, 1)
+	m.runLoad(2*time.Second, 0, 0, 1)
+	if m.admission.enqueueCall(m.now, load{MaxBatchSize, 64 << 20}, priorityWrite) != nil {
+		t.Errorf("the batch has to wait with %+v in flight", m.admission.inFlight)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
@@ -59,12 +60,8 @@ func TestBatchErrorsConcernOneRequest(t *testing.T) {
 			requireCode(t, results[position].Err, current.expected)
 		}
 	}
-	var refusers protocol.PartySet
-	for _, submit := range c.listSubmits() {
-		refusers = refusers.With(submit.party)
-	}
-	if refusers.Count() < protocol.WeakQuorum || c.countEnvelopes() != 1 {
-		t.Fatalf("%d envelopes went to %s, expected one envelope at three or more parties", c.countEnvelopes(), refusers)
+	if count := c.countEnvelopes(); count != 1 {
+		t.Fatalf("got %d envelopes, expected 1", count)
 	}
 }
 
@@ -75,6 +72,7 @@ func TestBatchSizeLimits(t *testing.T) {
 	_, err = c.client.SignBatch(t.Context(), make([]Request, MaxBatchSize+1))
 	requireCode(t, AsError(err), CodeTooLarge)
 
+	c.client.callTimeout = time.Minute // One process does the arithmetic of all parties.
 	requests := make([]Request, MaxBatchSize)
 	for i := range requests {
 		requests[i] = newRequest(fmt.Sprint(i))
@@ -90,13 +88,6 @@ func TestBatchSizeLimits(t *testing.T) {
 		if position%97 == 0 {
 			c.requireReceipt(requests[position], result)
 		}
-	}
-	var coordinators protocol.PartySet
-	for _, submit := range c.listSubmits() {
-		coordinators = coordinators.With(submit.party)
-	}
-	if coordinators.Count() < protocol.WeakQuorum {
-		t.Fatalf("the batch went only to %s", coordinators)
 	}
 	c.requireNoLoad()
 }
@@ -169,10 +160,12 @@ func TestCancelledCallIsUnavailableAndReleasesItsMessage(t *testing.T) {
 	c := startCluster(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	returned := make(chan struct{})
-	c.setBehavior(protocol.AllParties, func(_ *wire.ClientRequest, answerHonestly func() *wire.Results) *wire.ClientResponse {
-		cancel()
-		<-returned
-		return answerWith(answerHonestly())
+	c.setBehavior(protocol.AllParties, func(response *wire.ClientResponse) bool {
+		if response.GetOutcome() != nil {
+			cancel()
+			<-returned
+		}
+		return true
 	})
 	request := newRequest("a")
 	_, err := c.client.Sign(ctx, request)
@@ -189,10 +182,10 @@ func TestCancelledCallIsUnavailableAndReleasesItsMessage(t *testing.T) {
 func TestOverloadedCallSendsNothing(t *testing.T) {
 	c := startCluster(t)
 	c.client.admission.mutex.Lock()
-	c.client.admission.inFlight = load{0, byteLimit + 1}
+	c.client.admission.inFlight = load{0, maxInFlightBytes}
 	c.client.admission.mutex.Unlock()
 	requireCode(t, c.signRequest(newRequest("refused")).Err, CodeOverloaded)
-	c.client.admission.releaseCapacity(load{0, byteLimit + 1})
+	c.client.admission.releaseCapacity(time.Now(), load{0, maxInFlightBytes}, false)
 	requireCode(t, c.fetchReceipt("refused").Err, CodeNotFound)
 	if count := c.countEnvelopes(); count != 1 {
 		t.Fatalf("got %d envelopes, expected only the lookup", count)
@@ -201,9 +194,11 @@ func TestOverloadedCallSendsNothing(t *testing.T) {
 
 func TestCloseEndsCallsInProgress(t *testing.T) {
 	c := startCluster(t)
-	c.setBehavior(protocol.AllParties, func(*wire.ClientRequest, func() *wire.Results) *wire.ClientResponse {
-		c.client.Close()
-		return nil
+	c.setBehavior(protocol.AllParties, func(response *wire.ClientResponse) bool {
+		if response.GetOutcome() != nil {
+			c.client.Close()
+		}
+		return true
 	})
 	for _, requestID := range []string{"during", "after"} {
 		if err := c.signRequest(newRequest(requestID)).Err; err == nil || !errors.Is(err, errClosed) {

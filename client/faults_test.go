@@ -1,15 +1,19 @@
 package client
 
 import (
+	"bytes"
 	"fmt"
-	"slices"
+	"math"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -18,132 +22,198 @@ var (
 	firstThree = protocol.NewPartySet(1, 2, 3)
 )
 
-func modifyResults(modify func(*wire.Results)) behavior {
-	return func(_ *wire.ClientRequest, answerHonestly func() *wire.Results) *wire.ClientResponse {
-		results := answerHonestly()
-		modify(results)
-		return answerWith(results)
+// rewriteProofs returns a behavior that modifies each result with entries.
+func rewriteProofs(modify func(*wire.JobResult)) behavior {
+	return func(response *wire.ClientResponse) bool {
+		if len(response.GetResult().GetEntries()) > 0 {
+			modify(response.GetResult())
+		}
+		return true
 	}
 }
 
-func TestTwoFaultyCoordinatorsCostOnlyTime(t *testing.T) {
-	for name, behave := range map[string]behavior{
-		"accepts and never answers": omitResponse,
-		"refuses and logs":          refuseWith(wire.Refusal_CODE_FORBIDDEN, "false"),
-		"not_found for a submit":    refuseWith(wire.Refusal_CODE_NOT_FOUND, "false"),
-		"false signature":           modifyResults(func(results *wire.Results) { results.Signatures[40] ^= 1 }),
-		"false entry":               modifyResults(func(results *wire.Results) { results.Entries[0][1] ^= 1 }),
-		"empty results":             modifyResults(func(results *wire.Results) { results.Reset() }),
-		"empty response":            func(*wire.ClientRequest, func() *wire.Results) *wire.ClientResponse { return &wire.ClientResponse{} },
-		"busy":                      failWith(wire.Failure_REASON_BUSY),
-		"unavailable":               failWith(wire.Failure_REASON_UNAVAILABLE),
-		"not admitted":              failWith(wire.Failure_REASON_NOT_ADMITTED),
-	} {
+func rewriteOutcomes(modify func(*wire.ClientResponse, *wire.Outcome)) behavior {
+	return func(response *wire.ClientResponse) bool {
+		if outcome := response.GetOutcome(); outcome != nil {
+			modify(response, outcome)
+		}
+		return true
+	}
+}
+
+func refuseWith(detail string) behavior {
+	return rewriteOutcomes(func(_ *wire.ClientResponse, outcome *wire.Outcome) {
+		outcome.Refusals = []*wire.Refusal{{Code: wire.Refusal_CODE_FORBIDDEN, Detail: detail}}
+	})
+}
+
+func failWith(reason wire.Failure_Reason) behavior {
+	return rewriteOutcomes(func(response *wire.ClientResponse, outcome *wire.Outcome) {
+		response.Body = &wire.ClientResponse_Failure{Failure: &wire.Failure{Reason: reason, CallId: outcome.CallId}}
+	})
+}
+
+// falsifications apply to the result for the requests a, b and a.
+var falsifications = map[string]func(*wire.JobResult){
+	"share":                 func(r *wire.JobResult) { r.Shares[0] ^= 1 },
+	"short shares":          func(r *wire.JobResult) { r.Shares = r.Shares[1:] },
+	"salt":                  func(r *wire.JobResult) { r.Salts[0] ^= 1 },
+	"short salts":           func(r *wire.JobResult) { r.Salts = r.Salts[1:] },
+	"missing entry":         func(r *wire.JobResult) { r.Entries = r.Entries[1:] },
+	"missing index":         func(r *wire.JobResult) { r.Indexes = r.Indexes[1:] },
+	"entry type":            func(r *wire.JobResult) { r.Entries[1][0]++ },
+	"two entries at index":  func(r *wire.JobResult) { r.Entries[2][1] ^= 1 },
+	"index":                 func(r *wire.JobResult) { r.Indexes[1] = 0 },
+	"index beyond the tree": func(r *wire.JobResult) { r.Indexes[1] = 1 << 63 },
+	"proof":                 func(r *wire.JobResult) { r.Proof[0] ^= 1 },
+	"no checkpoint":         func(r *wire.JobResult) { r.Checkpoint = nil },
+	"root":                  func(r *wire.JobResult) { r.Checkpoint.Root[0] ^= 1 },
+	"four cosignatures":     func(r *wire.JobResult) { r.Checkpoint.Cosignatures = r.Checkpoint.Cosignatures[1:] },
+	"repeated cosignature":  func(r *wire.JobResult) { r.Checkpoint.Cosignatures[1] = r.Checkpoint.Cosignatures[0] },
+	"timestamp":             func(r *wire.JobResult) { r.Checkpoint.Cosignatures[0].Timestamp = math.MaxInt64 },
+	"entry of another ID": func(r *wire.JobResult) {
+		r.Entries[2], r.Indexes[2], r.Salts = r.Entries[1], r.Indexes[1], append(r.Salts[:32], r.Salts[16:32]...)
+	},
+}
+
+func newTriple(round int) []Request {
+	return []Request{newRequest(fmt.Sprint("a", round)), newRequest(fmt.Sprint("b", round)), newRequest(fmt.Sprint("a", round))}
+}
+
+func TestFalseResultsAreRejected(t *testing.T) {
+	for name, modify := range falsifications {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
-			c.setBehavior(firstTwo, behave)
-			request := newRequest("a")
-			c.requireReceipt(request, c.signRequest(request))
-			if count := c.countEnvelopes(); count != 1 {
-				t.Fatalf("the request went out in %d envelopes, expected 1", count)
+			var resultCount atomic.Int32
+			c.setBehavior(protocol.AllParties, rewriteProofs(func(result *wire.JobResult) {
+				if name == "share" { // Equal changes of all four shares could cancel.
+					clear(result.Shares)
+				}
+				if modify(result); resultCount.Add(1) > 5*protocol.PayoutThreshold {
+					c.client.cancel(errClosed)
+				}
+			}))
+			for _, result := range assert.RequireValue(c.client.SignBatch(t.Context(), newTriple(0))) {
+				requireCode(t, result.Err, CodeUnavailable)
 			}
-			waitUntil(t, "party 1 has been penalized", func() bool { return c.getPartyState(1).probation > 0 })
 		})
 	}
 }
 
-func TestHedgeReachesTwoPartiesAndCancelsTheLosers(t *testing.T) {
+func TestTwoFaultyPartiesCostOnlyTime(t *testing.T) {
+	behaviors := map[string]behavior{
+		"pause":            func(*wire.ClientResponse) bool { return false },
+		"withhold results": func(response *wire.ClientResponse) bool { return response.GetResult() == nil },
+		"withhold nonces":  func(response *wire.ClientResponse) bool { return response.GetCommitments() == nil },
+		"false refusal":    refuseWith("false detail"),
+		"busy":             failWith(wire.Failure_REASON_BUSY),
+		"not admitted":     failWith(wire.Failure_REASON_NOT_ADMITTED),
+		"refuse jobs":      rewriteProofs(func(result *wire.JobResult) { result.Refusal = "no" }),
+		"false tree head":  rewriteOutcomes(func(_ *wire.ClientResponse, outcome *wire.Outcome) { outcome.TreeSize++ }),
+		"false keys and commitments": func(response *wire.ClientResponse) bool {
+			for _, key := range response.GetKeys().GetKeys() {
+				key.PublicKey[0] ^= 1
+			}
+			clear(response.GetCommitments().GetCommitments())
+			return true
+		},
+	}
+	for name, modify := range falsifications {
+		behaviors[name] = rewriteProofs(modify)
+	}
+	for name, behave := range behaviors {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t)
+			var hasActed atomic.Bool
+			c.setBehavior(firstTwo, func(response *wire.ClientResponse) bool {
+				original := proto.CloneOf(response)
+				isSent := behave(response)
+				hasActed.CompareAndSwap(false, !isSent || !proto.Equal(original, response))
+				return isSent
+			})
+			for round := 0; round < 4 || !hasActed.Load(); round++ {
+				requests := newTriple(round)
+				for position, result := range assert.RequireValue(c.client.SignBatch(t.Context(), requests)) {
+					c.requireReceipt(requests[position], result)
+				}
+			}
+			for _, id := range (protocol.AllParties &^ firstTwo).Members() {
+				if _, invalidCount := c.client.coordinator.GetPartyStatus(id); invalidCount != 0 {
+					t.Errorf("honest %s is blamed for %d invalid results", id, invalidCount)
+				}
+			}
+		})
+	}
+}
+
+func TestRefusalNeedsThreeMatchingAnswers(t *testing.T) {
 	c := startCluster(t)
-	c.setBehavior(firstTwo, omitResponse)
+	c.setBehavior(firstTwo, refuseWith("first detail"))
+	c.setBehavior(protocol.NewPartySet(3, 4), refuseWith("second detail"))
 	c.requireReceipt(newRequest("a"), c.signRequest(newRequest("a")))
-	waitUntil(t, "both silent parties have a cancellation", func() bool {
-		return len(c.listReceived(func(request receivedRequest) bool { return request.GetCancel() && firstTwo.Contains(request.party) })) == 2
-	})
+	if err := c.signRequest(Request{"b", frozenKeyID, []byte("payout")}).Err; err == nil || err.Detail != "honest detail" {
+		t.Fatalf("got error %v, expected the detail of the three matching parties", err)
+	}
 }
 
-func TestPartialAnswerIsCompletedWithNarrowedPositions(t *testing.T) {
+func TestLaterHeadIsSignedIfTheOutcomeHeadHasNoQuorum(t *testing.T) {
 	c := startCluster(t)
-	c.setBehavior(protocol.NewPartySet(1), func(request *wire.ClientRequest, _ func() *wire.Results) *wire.ClientResponse {
-		if request.GetSubmit() != nil {
-			request = &wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{Envelope: request.GetSubmit().Envelope, Positions: []uint32{1}}}}
-		}
-		return answerWith(c.answerRequest(request, protocoltest.GetPublicKey(c.client.submitterKey)))
-	})
-	requests := []Request{newRequest("a"), newRequest("b"), newRequest("c")}
-	results, err := c.client.SignBatch(t.Context(), requests)
-	assert.RequireNoError(t, err)
-	for position, request := range requests {
-		c.requireReceipt(request, results[position])
-	}
-	// A hedge before the partial answer would ask for all positions.
-	for _, submit := range c.listSubmits() {
-		if positions := submit.GetSubmit().Positions; positions != nil && !slices.Equal(positions, []uint32{0, 2}) {
-			t.Fatalf("%s was asked for positions %v, expected [0 2]", submit.party, positions)
-		}
-	}
+	c.mutex.Lock()
+	c.skipsOutcomeHeads = true
+	c.mutex.Unlock()
+	c.requireReceipt(newRequest("a"), c.signRequest(newRequest("a")))
+	assert.RequireNoError(t, c.auditor.VerifyCancellation(assert.RequireValue(c.client.Cancel(t.Context(), "b", testKeyID)).Cancellation))
 }
 
-func TestRefusalsNeedEnoughMatchingAnswers(t *testing.T) {
-	forbid := refuseWith(wire.Refusal_CODE_FORBIDDEN, "frozen")
-	deny := refuseWith(wire.Refusal_CODE_NOT_FOUND, "absent")
-	type assignment map[protocol.PartySet]behavior
-	for name, current := range map[string]struct {
-		isFetch   bool
-		behaviors assignment
-		expected  Code
-	}{
-		"two refusals":   {false, assignment{firstTwo: forbid}, CodeUnavailable},
-		"three refusals": {false, assignment{firstThree: forbid}, CodeForbidden},
-		"other detail":   {false, assignment{firstTwo: forbid, protocol.NewPartySet(3): refuseWith(wire.Refusal_CODE_FORBIDDEN, "other")}, CodeUnavailable},
-		"other code":     {false, assignment{firstTwo: forbid, protocol.NewPartySet(3): refuseWith(wire.Refusal_CODE_UNKNOWN_KEY, "frozen")}, CodeUnavailable},
-		"one party thrice": {false, assignment{firstTwo: modifyResults(func(results *wire.Results) {
-			results.Reset()
-			results.Refusals = slices.Repeat([]*wire.Refusal{{Code: wire.Refusal_CODE_FORBIDDEN}}, 3)
-		})}, CodeUnavailable},
-		"two not_found":   {true, assignment{firstTwo: deny}, CodeUnavailable},
-		"three not_found": {true, assignment{firstThree: deny}, CodeNotFound},
-		"forbidden fetch": {true, assignment{firstThree: forbid}, CodeForbidden},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := startCluster(t)
-			if current.expected == CodeUnavailable {
-				c.client.callTimeout = time.Second
-			}
-			c.setBehavior(protocol.AllParties, failWith(wire.Failure_REASON_UNAVAILABLE))
-			for parties, behave := range current.behaviors {
-				c.setBehavior(parties, behave)
-			}
-			if current.isFetch {
-				requireCode(t, c.fetchReceipt("a").Err, current.expected)
-			} else {
-				requireCode(t, c.signRequest(newRequest("a")).Err, current.expected)
+func TestCancellationOrReceiptDecidesAnID(t *testing.T) {
+	c := startCluster(t)
+	c.requireReceipt(newRequest("signed"), c.signRequest(newRequest("signed")))
+	c.requireReceipt(newRequest("signed"), Result{Receipt: assert.RequireValue(c.client.Cancel(t.Context(), "signed", testKeyID)).Receipt})
+	first, second := assert.RequireValue(c.client.Cancel(t.Context(), "a", testKeyID)), assert.RequireValue(c.client.Cancel(t.Context(), "a", testKeyID))
+	assert.RequireNoError(t, c.auditor.VerifyCancellation(first.Cancellation))
+	if !bytes.Equal(first.Cancellation.Entry, second.Cancellation.Entry) {
+		t.Errorf("a repeated cancellation has another entry")
+	}
+	requireCode(t, c.signRequest(newRequest("a")).Err, CodeCancelled)
+	requireCode(t, c.fetchReceipt("a").Err, CodeCancelled)
+}
+
+func TestLookupReadsTheMessageFromAnyPartyThatHasIt(t *testing.T) {
+	c := startCluster(t)
+	c.requireReceipt(newRequest("a"), c.signRequest(newRequest("a")))
+	replaceMessages := func(message []byte) behavior {
+		return rewriteProofs(func(result *wire.JobResult) {
+			for i := range result.Messages {
+				result.Messages[i] = message
 			}
 		})
 	}
+	c.setBehavior(protocol.AllParties, replaceMessages(nil))
+	if err := c.fetchReceipt("a").Err; err == nil || err.Detail != errArchived.Detail {
+		t.Fatalf("got error %v, expected %v", err, errArchived)
+	}
+	c.setBehavior(firstTwo, replaceMessages([]byte("not the logged message")))
+	c.setBehavior(protocol.NewPartySet(5, 6, 7), nil)
+	results := make([]Result, 50)
+	var calls sync.WaitGroup
+	for i := range results {
+		calls.Go(func() { results[i] = c.fetchReceipt("a") })
+	}
+	calls.Wait()
+	for _, result := range results {
+		c.requireReceipt(newRequest("a"), result)
+	}
 }
 
-func TestReceiptOverridesTwoNotFoundAnswers(t *testing.T) {
+func TestEnvelopeIsResentToABusyCluster(t *testing.T) {
 	c := startCluster(t)
-	request := newRequest("a")
-	c.requireReceipt(request, c.signRequest(request))
-	c.setBehavior(protocol.NewPartySet(2, 3), refuseWith(wire.Refusal_CODE_NOT_FOUND, "absent"))
-	c.requireReceipt(request, c.fetchReceipt("a"))
-}
-
-func TestRefusalIsConfirmedDespiteTwoSilentParties(t *testing.T) {
-	c := startCluster(t)
-	c.setBehavior(protocol.NewPartySet(2, 3), omitResponse)
-	requireCode(t, c.signRequest(Request{"a", frozenKeyID, []byte("payout")}).Err, CodeForbidden)
-	requireCode(t, c.fetchReceipt("a").Err, CodeNotFound)
-}
-
-func TestBusyClusterIsUnavailableAndNotOverloaded(t *testing.T) {
-	c := startCluster(t)
-	c.client.callTimeout = time.Second
-	c.setBehavior(protocol.AllParties, failWith(wire.Failure_REASON_BUSY))
-	requireCode(t, c.signRequest(newRequest("a")).Err, CodeUnavailable)
-	if count := len(c.listSubmits()); count > 2*protocol.PartyCount {
-		t.Fatalf("got %d attempts, expected backoff to allow at most %d", count, 2*protocol.PartyCount)
+	var outcomeCount atomic.Int32
+	c.setBehavior(protocol.AllParties, func(response *wire.ClientResponse) bool {
+		return response.GetOutcome() == nil || outcomeCount.Add(1) > 3*protocol.PartyCount || failWith(wire.Failure_REASON_BUSY)(response)
+	})
+	c.requireReceipt(newRequest("a"), c.signRequest(newRequest("a")))
+	if count := c.countEnvelopes(); count != 1 {
+		t.Fatalf("got %d envelopes, expected 1", count)
 	}
 }
 
@@ -157,48 +227,15 @@ func TestUnadmittedSubmitterGetsTheCause(t *testing.T) {
 	}
 }
 
-func TestPausedAndDeadPartiesAreAvoided(t *testing.T) {
-	c := startCluster(t)
-	c.mutex.Lock()
-	c.paused = protocol.NewPartySet(1)
-	c.mutex.Unlock()
-	c.setBehavior(protocol.NewPartySet(2), func(*wire.ClientRequest, func() *wire.Results) *wire.ClientResponse {
-		c.stop[1]()
-		return nil
-	})
-	for i := range 3 * protocol.PartyCount {
-		request := newRequest(fmt.Sprint(i))
-		c.requireReceipt(request, c.signRequest(request))
-	}
-	waitUntil(t, "the five other parties are preferred", func() bool {
-		return protocol.NewPartySet(c.client.pool.selectParties(time.Now(), protocol.Quorum, protocol.AllParties)...) == protocol.AllParties&^firstTwo
-	})
-}
-
 func TestMissingQuorumNamesTheParties(t *testing.T) {
 	c := startCluster(t)
 	for _, id := range firstThree.Members() {
 		c.stop[id-1]()
 	}
-	waitUntil(t, "the client is not ready", func() bool { return c.client.pool.getReadyParties().Count() < protocol.Quorum })
+	waitUntil(t, "the quorum is lost", func() bool { return c.client.connections.checkQuorum(time.Now()) != nil })
 	err := c.signRequest(newRequest("a")).Err
 	requireCode(t, err, CodeUnavailable)
 	if !strings.Contains(err.Detail, "4 of 7 parties") || !strings.Contains(err.Detail, firstThree.String()) || c.countEnvelopes() != 0 {
-		t.Fatalf("got detail %q and %d envelopes, expected the missing parties and no envelope", err.Detail, c.countEnvelopes())
+		t.Fatalf("got detail %q and %d envelopes, expected the missing parties and none", err.Detail, c.countEnvelopes())
 	}
-	c.requireNoLoad()
-}
-
-func TestProbationEndsThroughAValidProbe(t *testing.T) {
-	c := startCluster(t)
-	c.setBehavior(protocol.NewPartySet(1), modifyResults(func(results *wire.Results) { results.Salts[0] ^= 1 }))
-	c.requireReceipt(newRequest("a"), c.signRequest(newRequest("a")))
-	waitUntil(t, "party 1 has failed a probe", func() bool {
-		return len(c.listReceived(func(request receivedRequest) bool { return request.party == 1 && request.GetSubmit() != nil })) > 1
-	})
-	if c.client.sendProbe(1, "a") || !c.getPartyState(1).isOnProbation {
-		t.Fatal("a false receipt ended the probation")
-	}
-	c.setBehavior(protocol.AllParties, behaveHonestly)
-	waitUntil(t, "party 1 is reinstated", func() bool { return !c.getPartyState(1).isOnProbation })
 }

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"crypto/ed25519"
-	"slices"
 
 	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/network/wire"
@@ -22,7 +21,7 @@ func (c *Coordinator) SignCheckpoint(ctx context.Context, logKey *frost.GroupKey
 func (c *Coordinator) SignTreeHead(ctx context.Context, call *Call, logKey *frost.GroupKey, getBody func() []byte, getCosigned func() *wire.Checkpoint) (signature []byte, err error) {
 	task := &Task{Call: call, Holders: protocol.AllParties, Threshold: protocol.LogThreshold, NonceCount: 1}
 	task.BeginSession = func(signers protocol.PartySet, commitments [][]frost.Commitment) (*wire.Job, FinishSession) {
-		job := &wire.Job{Kind: wire.Job_KIND_CHECKPOINT, Checkpoint: getCosigned(), SigningPackage: frost.SumCommitments(slices.Concat(commitments...))}
+		job := &wire.Job{Kind: wire.Job_KIND_CHECKPOINT, Checkpoint: getCosigned(), SigningPackage: frost.SumCommitments(commitments)}
 		return job, func(results []*wire.JobResult) (protocol.PartySet, error) {
 			session, err := frost.NewSession(signers, []frost.Item{{Key: logKey, Message: getBody()}}, commitments)
 			if err != nil {

@@ -63,11 +63,7 @@ func (s *Session) buildPackage(signers protocol.PartySet) {
 	sums := make([]edwards25519.Point, 2*len(s.items)) // D and E of each item
 	for j := range sums {
 		i, index := j/2, j%2
-		witness := witnesses[i*packagePointCount+index].Set(&s.commitments[0][i].witnesses[index])
-		for _, memberCommitments := range s.commitments[1:] {
-			witness.Add(witness, &memberCommitments[i].witnesses[index])
-		}
-		sums[j].MultByCofactor(witness)
+		sums[j].MultByCofactor(sumWitnesses(&witnesses[i*packagePointCount+index], s.commitments, i, index))
 	}
 	encodedSums := curve.EncodeAll(sums)
 
@@ -96,9 +92,52 @@ func (s *Session) buildPackage(signers protocol.PartySet) {
 	}
 }
 
-// GetPackage returns the signing package for a signer; the caller must not
-// modify it. All signers get the same package.
-func (s *Session) GetPackage(protocol.PartyID) []byte { return s.signingPackage }
+// sumWitnesses sets sum to the witness of an item's D or E, as pointIndex selects.
+func sumWitnesses(sum *edwards25519.Point, commitments [][]Commitment, itemIndex, pointIndex int) *edwards25519.Point {
+	sum.Set(&commitments[0][itemIndex].witnesses[pointIndex])
+	for _, memberCommitments := range commitments[1:] {
+		sum.Add(sum, &memberCommitments[itemIndex].witnesses[pointIndex])
+	}
+	return sum
+}
+
+// SumCommitments returns the affine witnesses of D and E for one item, whose message
+// need not be known yet. commitments is as for NewSession.
+func SumCommitments(commitments [][]Commitment) []byte {
+	witnesses := make([]edwards25519.Point, 2)
+	for index := range witnesses {
+		sumWitnesses(&witnesses[index], commitments, 0, index)
+	}
+	encodings := curve.EncodeAll(witnesses)
+	return slices.Concat(encodings[hidingIndex][:], encodings[bindingIndex][:])
+}
+
+// GetPackage returns the signing package, which the caller must not modify.
+func (s *Session) GetPackage() []byte { return s.signingPackage }
+
+// SelectItems returns the session of only the items whose indexes are selected.
+// Each signature has its own nonces and binding factor, so theirs are unchanged.
+func (s *Session) SelectItems(isSelected func(index int) bool) *Session {
+	var indexes []int
+	for i := range s.items {
+		if isSelected(i) {
+			indexes = append(indexes, i)
+		}
+	}
+	if len(indexes) == len(s.items) {
+		return s
+	}
+	selected := &Session{members: s.members, commitments: make([][]Commitment, len(s.members))}
+	for _, i := range indexes {
+		selected.items, selected.transcripts = append(selected.items, s.items[i]), append(selected.transcripts, s.transcripts[i])
+		selected.groupCommitments = append(selected.groupCommitments, s.groupCommitments[i])
+		selected.signingPackage = append(selected.signingPackage, s.signingPackage[i*packageItemSize:][:packageItemSize]...)
+		for k := range s.members {
+			selected.commitments[k] = append(selected.commitments[k], s.commitments[k][i])
+		}
+	}
+	return selected
+}
 
 // Aggregate returns a verified signature of SignatureSize bytes for each item.
 // shares[k] is the output of Sign for the k-th member. verifier caches the keys.

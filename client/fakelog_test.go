@@ -1,0 +1,151 @@
+package client
+
+import (
+	"bytes"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/purlane/custody/internal/crypto/frost/frosttest"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/protocoltest"
+	"github.com/purlane/custody/internal/tlog/cosign"
+	"github.com/purlane/custody/internal/tlog/multiproof"
+	"github.com/purlane/custody/receipt"
+)
+
+const (
+	testKeyID   = "key-0"
+	frozenKeyID = "frozen"
+)
+
+var (
+	testGroupKey, testShares  = frosttest.Deal(testKeyID, protocol.PayoutThreshold)
+	testLogKey, testLogShares = frosttest.Deal("log", protocol.LogThreshold)
+)
+
+// loggedRequest has no message if it is a cancellation.
+type loggedRequest struct {
+	entry, salt, message []byte
+	keyID                string
+}
+
+// fakeLog is the finalized state that all fake parties share.
+type fakeLog struct {
+	identities *protocoltest.Cluster
+	requests   []loggedRequest
+	indexes    map[string]uint64
+	subtrees   map[[2]uint64][32]byte
+	applied    map[protocol.Digest]*appliedEnvelope
+}
+
+// appliedEnvelope has the index of each position that is not refused.
+type appliedEnvelope struct {
+	indexes    map[uint32]uint64
+	refusals   []*wire.Refusal
+	checkpoint *wire.Checkpoint
+}
+
+func newFakeLog() *fakeLog {
+	return &fakeLog{
+		identities: protocoltest.NewCluster("test.example/client"), requests: []loggedRequest{{entry: []byte("genesis")}},
+		indexes: map[string]uint64{}, subtrees: map[[2]uint64][32]byte{}, applied: map[protocol.Digest]*appliedEnvelope{},
+	}
+}
+
+func (l *fakeLog) formatPolicy() []byte {
+	return cosign.FormatPolicy(l.identities.Genesis, testLogKey.PublicKey[:])
+}
+
+func (l *fakeLog) ReadSubtreeHash(begin, end uint64) ([32]byte, error) {
+	hash, found := l.subtrees[[2]uint64{begin, end}]
+	switch {
+	case found:
+	case end-begin == 1:
+		hash = receipt.HashLeaf(l.requests[begin].entry)
+	default:
+		middle := begin + 1<<(bits.Len64(end-begin-1)-1)
+		left, _ := l.ReadSubtreeHash(begin, middle)
+		right, _ := l.ReadSubtreeHash(middle, end)
+		hash = receipt.HashChildren(left, right)
+	}
+	l.subtrees[[2]uint64{begin, end}] = hash
+	return hash, nil
+}
+
+func (l *fakeLog) applyRequest(kind protocol.EnvelopeKind, request *protocol.Request) (uint64, wire.Refusal_Code) {
+	index, found := l.indexes[string(request.ID)]
+	switch keyID := string(request.KeyID); {
+	case found && kind != protocol.KindRequests:
+		return index, 0
+	case kind == protocol.KindLookups:
+		return 0, wire.Refusal_CODE_NOT_FOUND
+	case found && l.requests[index].message == nil:
+		return 0, wire.Refusal_CODE_CANCELLED
+	case found && (l.requests[index].keyID != keyID || !bytes.Equal(l.requests[index].message, request.Message())):
+		return 0, wire.Refusal_CODE_REQUEST_ID_CONFLICT
+	case found:
+		return index, 0
+	case keyID == frozenKeyID:
+		return 0, wire.Refusal_CODE_FORBIDDEN
+	case keyID != testKeyID:
+		return 0, wire.Refusal_CODE_UNKNOWN_KEY
+	}
+	logged := loggedRequest{salt: make([]byte, protocol.SaltSize), keyID: testKeyID}
+	if kind == protocol.KindCancellations {
+		entry := receipt.CancellationEntry{KeyID: request.KeyID, RequestID: request.ID, SubmitterID: []byte("backend")}
+		logged.entry = entry.Append(nil)
+	} else {
+		logged.salt, logged.message = request.Opening[:protocol.SaltSize], request.Message()
+		entry := receipt.RequestEntry{
+			PublicKey: testGroupKey.PublicKey, Commitment: receipt.ComputeCommitment(logged.salt, logged.message),
+			KeyID: request.KeyID, RequestID: request.ID, SubmitterID: []byte("backend"),
+		}
+		logged.entry = entry.Append(nil)
+	}
+	index = uint64(len(l.requests))
+	l.indexes[string(request.ID)], l.requests = index, append(l.requests, logged)
+	return index, 0
+}
+
+// applyEnvelope applies envelope at most once, in a block of its own.
+func (l *fakeLog) applyEnvelope(envelope *protocol.Envelope) *appliedEnvelope {
+	if applied := l.applied[envelope.Digest]; applied != nil {
+		return applied
+	}
+	applied := &appliedEnvelope{indexes: map[uint32]uint64{}}
+	for position := range envelope.Requests {
+		if index, code := l.applyRequest(envelope.Kind, &envelope.Requests[position]); code == 0 {
+			applied.indexes[uint32(position)] = index
+		} else {
+			applied.refusals = append(applied.refusals, &wire.Refusal{Position: uint32(position), Code: code, Detail: "honest detail"})
+		}
+	}
+	applied.checkpoint, l.applied[envelope.Digest] = l.cosignTree(), applied
+	return applied
+}
+
+// proveEntries returns a result without shares, and with the messages.
+func (l *fakeLog) proveEntries(applied *appliedEnvelope, positions []uint32, checkpoint *wire.Checkpoint) *wire.JobResult {
+	result := &wire.JobResult{Checkpoint: checkpoint}
+	for _, position := range positions {
+		if index, found := applied.indexes[position]; found {
+			logged := l.requests[index]
+			result.Indexes, result.Entries = append(result.Indexes, index), append(result.Entries, logged.entry)
+			result.Salts, result.Messages = append(result.Salts, logged.salt...), append(result.Messages, logged.message)
+		}
+	}
+	result.Proof, _ = multiproof.Build(l, slices.Compact(slices.Sorted(slices.Values(result.Indexes))), checkpoint.Size)
+	return result
+}
+
+func (l *fakeLog) cosignTree() *wire.Checkpoint {
+	genesis, size := l.identities.Genesis, uint64(len(l.requests))
+	root, _ := l.ReadSubtreeHash(0, size)
+	checkpoint := &wire.Checkpoint{Size: size, Root: root[:]}
+	for _, id := range protocol.AllParties.Members()[:protocol.Quorum] {
+		checkpoint.Cosignatures = append(checkpoint.Cosignatures, cosign.Sign(genesis, id, l.identities.Secrets(id).CosignerKey, size, root, uint64(time.Now().Unix())))
+	}
+	return checkpoint
+}

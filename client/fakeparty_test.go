@@ -1,0 +1,132 @@
+package client
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
+)
+
+// A behavior rewrites an honest response, or returns false to drop it.
+type behavior func(*wire.ClientResponse) bool
+
+// fakeParty is the replica and signer behind one connection.
+type fakeParty struct {
+	cluster *fakeCluster
+	id      protocol.PartyID
+	conn    *transport.Conn
+	calls   map[uint64]*appliedEnvelope
+	// nonces is indexed by sequence number.
+	nonces []frost.Nonce
+}
+
+func (p *fakeParty) serveRequests() {
+	for {
+		request := new(wire.ClientRequest)
+		if p.conn.Receive(request) != nil {
+			return
+		}
+		switch body := request.Body.(type) {
+		case *wire.ClientRequest_Ping:
+			p.sendResponse(&wire.ClientResponse{Body: &wire.ClientResponse_Pong{Pong: &wire.Pong{CaughtUp: true}}})
+		case *wire.ClientRequest_PoolDepth:
+			p.addNonces(wire.MaxSigningItems)
+		case *wire.ClientRequest_KeyQuery:
+			p.sendResponse(&wire.ClientResponse{Body: &wire.ClientResponse_Keys{Keys: listKeys(body.KeyQuery.KeyIds)}})
+		case *wire.ClientRequest_Submit:
+			p.sendResponse(&wire.ClientResponse{Body: &wire.ClientResponse_Outcome{Outcome: p.orderEnvelope(body.Submit)}})
+		case *wire.ClientRequest_Job:
+			result := p.runJob(body.Job)
+			result.SessionId = body.Job.SessionId
+			p.sendResponse(&wire.ClientResponse{Body: &wire.ClientResponse_Result{Result: result}})
+			p.addNonces(body.Job.CountNonces())
+		}
+	}
+}
+
+func (p *fakeParty) sendResponse(response *wire.ClientResponse) {
+	p.cluster.mutex.Lock()
+	behave := p.cluster.behaviors[p.id-1]
+	p.cluster.mutex.Unlock()
+	if response = proto.CloneOf(response); behave == nil || behave(response) {
+		p.conn.Send(response)
+	}
+}
+
+func (p *fakeParty) addNonces(count int) {
+	added := &wire.NonceCommitments{PoolId: 1, FirstSequence: uint64(len(p.nonces))}
+	p.nonces = append(p.nonces, make([]frost.Nonce, count)...)
+	added.Commitments = frost.GenerateNonces(new([32]byte), p.nonces[added.FirstSequence:])
+	p.sendResponse(&wire.ClientResponse{Body: &wire.ClientResponse_Commitments{Commitments: added}})
+}
+
+func listKeys(keyIDs []string) *wire.KeyList {
+	list := new(wire.KeyList)
+	for _, keyID := range keyIDs {
+		if key := map[string]*frost.GroupKey{testKeyID: testGroupKey, frozenKeyID: testGroupKey, logKeyID: testLogKey}[keyID]; key != nil {
+			list.Keys = append(list.Keys, &wire.Key{KeyId: keyID, PublicKey: key.PublicKey[:], Commitments: key.Commitments, Holders: uint32(protocol.AllParties)})
+		}
+	}
+	return list
+}
+
+func (p *fakeParty) orderEnvelope(submit *wire.Submit) *wire.Outcome {
+	c := p.cluster
+	envelope := assert.RequireValue(protocol.ParseEnvelope(submit.Envelope))
+	if !envelope.VerifySignature(c.identities.Genesis.ClusterID(), p.conn.PeerKey()) || !envelope.IsValidAt(uint64(time.Now().UnixMilli())) {
+		c.t.Errorf("envelope is expired or not signed by the TLS key")
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	applied := c.applyEnvelope(envelope)
+	p.calls[submit.CallId] = applied
+	return &wire.Outcome{CallId: submit.CallId, Refusals: applied.refusals, TreeSize: applied.checkpoint.Size, TreeRoot: applied.checkpoint.Root}
+}
+
+// collectEvidence returns the job's result without shares.
+func (p *fakeParty) collectEvidence(job *wire.Job) *wire.JobResult {
+	c, applied := p.cluster, p.calls[job.CallId]
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case job.Checkpoint != nil:
+		return &wire.JobResult{Checkpoint: job.Checkpoint}
+	case applied == nil || c.skipsOutcomeHeads && job.Kind == wire.Job_KIND_CHECKPOINT:
+		return &wire.JobResult{Refusal: "no cosigned tree head"}
+	case !c.skipsOutcomeHeads:
+		return c.proveEntries(applied, job.Positions, applied.checkpoint)
+	}
+	c.requests = append(c.requests, loggedRequest{entry: []byte("later entry")})
+	return c.proveEntries(applied, job.Positions, c.cosignTree())
+}
+
+func (p *fakeParty) runJob(job *wire.Job) *wire.JobResult {
+	result := p.collectEvidence(job)
+	if result.Refusal != "" || job.Kind == wire.Job_KIND_READ {
+		return result
+	}
+	signers, nonces := protocol.PartySet(job.Signers), p.nonces[job.FirstSequence:]
+	if job.Kind == wire.Job_KIND_CHECKPOINT {
+		head := receipt.Checkpoint{Origin: p.cluster.identities.Genesis.Origin, Size: result.Checkpoint.Size, Root: [32]byte(result.Checkpoint.Root)}
+		signingPackage := assert.RequireValue(frost.CompletePackage(signers, job.SigningPackage, &testLogKey.PublicKey, head.Body()))
+		result.Shares = assert.RequireValue(frost.Sign(p.id, signers, signingPackage, []frost.SignItem{{Share: &testLogShares[p.id-1], Message: head.Body()}}, nonces[:1]))
+		return result
+	}
+	var items []frost.SignItem
+	var loggedNonces []frost.Nonce
+	var signingPackage []byte
+	for i, position := range job.Positions {
+		if _, isLogged := p.calls[job.CallId].indexes[position]; isLogged {
+			items, loggedNonces = append(items, frost.SignItem{Share: &testShares[p.id-1], Message: result.Messages[len(items)]}), append(loggedNonces, nonces[i])
+			signingPackage = append(signingPackage, job.SigningPackage[i*frost.PackageItemSize:][:frost.PackageItemSize]...)
+		}
+	}
+	clear(nonces[:len(job.Positions)]) // frost.Sign refuses a nonce that is named again.
+	result.Shares, result.Messages = assert.RequireValue(frost.Sign(p.id, signers, signingPackage, items, loggedNonces)), nil
+	return result
+}
