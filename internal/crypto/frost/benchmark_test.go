@@ -37,7 +37,7 @@ func BenchmarkStages(b *testing.B) {
 			measureStage(b, "NewSession", n, func() { assert.RequireValue(frost.NewSession(f.signers, f.items, commitments)) })
 			measureStage(b, "Sign", n, func() {
 				copy(nonces, f.nonces[0])
-				assert.RequireValue(frost.Sign(f.members[0], f.signers, session.GetPackage(f.members[0]), f.signItems[0], nonces))
+				assert.RequireValue(frost.Sign(f.members[0], f.signers, session.GetPackage(), f.signItems[0], nonces))
 			})
 			measureStage(b, "Aggregate", n, func() {
 				signatures, _, err := session.Aggregate(verifier, shares)

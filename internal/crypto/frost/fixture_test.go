@@ -101,7 +101,7 @@ func (f *batchFixture) createSession() *frost.Session {
 // computeShares signs with copies of the nonces, so that a test can use them again.
 func (f *batchFixture) computeShares(session *frost.Session) (shares [][]byte) {
 	for k, member := range f.members {
-		shares = append(shares, assert.RequireValue(frost.Sign(member, f.signers, session.GetPackage(member), f.signItems[k], slices.Clone(f.nonces[k]))))
+		shares = append(shares, assert.RequireValue(frost.Sign(member, f.signers, session.GetPackage(), f.signItems[k], slices.Clone(f.nonces[k]))))
 	}
 	return shares
 }

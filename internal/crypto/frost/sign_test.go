@@ -57,7 +57,7 @@ func TestSmallOrderComponentInCommitmentHasNoEffect(t *testing.T) {
 		}
 	}
 	session := f.createSession()
-	share := assert.RequireValue(frost.Sign(f.members[1], f.signers, session.GetPackage(f.members[1]), f.signItems[1], f.nonces[1]))
+	share := assert.RequireValue(frost.Sign(f.members[1], f.signers, session.GetPackage(), f.signItems[1], f.nonces[1]))
 	checkBytes(t, "share", share, honestShares[1])
 	signatures, _, err := session.Aggregate(frost.NewVerifier(), honestShares)
 	for i, item := range f.items {
@@ -75,7 +75,7 @@ func TestSmallOrderComponentInPackageHasNoEffect(t *testing.T) {
 	expected := f.computeShares(session)[0]
 	for _, torsion := range listTorsionPoints() {
 		for index := range 3 {
-			signingPackage := slices.Clone(session.GetPackage(f.members[0]))
+			signingPackage := slices.Clone(session.GetPackage())
 			witness, _ := decodeWitness(signingPackage[index*curve.AffineSize:])
 			copy(signingPackage[index*curve.AffineSize:], encodeAffine(witness.Add(witness, torsion)))
 			checkBytes(t, "share", assert.RequireValue(frost.Sign(f.members[0], f.signers, signingPackage, f.signItems[0], slices.Clone(f.nonces[0]))), expected)
@@ -242,7 +242,7 @@ func TestSignRejectsBadInputAndZeroesNonces(t *testing.T) {
 	}
 	cases["valid"] = func(*input) {}
 	for name, corruptInput := range cases {
-		in := input{f.signers, slices.Clone(f.createSession().GetPackage(self)), slices.Clone(f.signItems[0]), slices.Clone(f.nonces[0])}
+		in := input{f.signers, slices.Clone(f.createSession().GetPackage()), slices.Clone(f.signItems[0]), slices.Clone(f.nonces[0])}
 		corruptInput(&in)
 		shares, err := frost.Sign(self, in.signers, in.signingPackage, in.items, in.nonces)
 		if isValid := name == "valid"; (err == nil) != isValid || (shares != nil) != isValid {
@@ -288,7 +288,7 @@ func TestAggregateNamesExactlyTheCulprits(t *testing.T) {
 			other := *f
 			other.commitments = slices.Clone(f.commitments)
 			other.commitments[1] = frost.GenerateNonces(new([32]byte), make([]frost.Nonce, len(f.items)))
-			shares[0] = assert.RequireValue(frost.Sign(f.members[0], f.signers, other.createSession().GetPackage(f.members[0]), f.signItems[0], slices.Clone(f.nonces[0])))
+			shares[0] = assert.RequireValue(frost.Sign(f.members[0], f.signers, other.createSession().GetPackage(), f.signItems[0], slices.Clone(f.nonces[0])))
 		},
 	} {
 		shares := f.computeShares(session)
@@ -362,7 +362,7 @@ func FuzzParseCommitments(f *testing.F) {
 func FuzzSign(f *testing.F) {
 	fixture := newBatchFixture(defaultSigners, 1, 1)
 	self := fixture.members[0]
-	valid := fixture.createSession().GetPackage(self)
+	valid := fixture.createSession().GetPackage()
 	// The input is a mask, since each fuzzing process has its own nonces.
 	f.Add(uint8(defaultSigners), make([]byte, len(valid)))
 	f.Fuzz(func(t *testing.T, signers uint8, mask []byte) {

@@ -155,7 +155,7 @@ func (r *replica) newAttempt(signers protocol.PartySet, checkpoint *wire.Checkpo
 	}
 	a.job = &wire.SignerJob{Request: &wire.SigningRequest{
 		PoolId: poolID, FirstSequence: r.nextSequence, Signers: uint32(signers),
-		Checkpoint: checkpoint, Indexes: indexes, SigningPackage: a.session.GetPackage(1),
+		Checkpoint: checkpoint, Indexes: indexes, SigningPackage: a.session.GetPackage(),
 	}}
 	if len(indexes) > 0 {
 		a.job.Entries = proveEntries(r.t, r.Log, indexes, checkpoint.Size)
@@ -197,7 +197,7 @@ func (r *replica) collectShares(t *testing.T, a *attempt) [][]byte {
 		for _, item := range a.items {
 			items = append(items, frost.SignItem{Share: r.FindShare(party, item.Key.PublicKey), Message: item.Message})
 		}
-		partyShares, err := frost.Sign(party, a.signers, a.session.GetPackage(party), items, a.nonces[k])
+		partyShares, err := frost.Sign(party, a.signers, a.session.GetPackage(), items, a.nonces[k])
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -63,7 +63,7 @@ func SignWith(signers protocol.PartySet, key *frost.GroupKey, shares Shares, mes
 	signatureShares := make([][]byte, len(members))
 	for k, member := range members {
 		items := []frost.SignItem{{Share: &shares[member-1], Message: message}}
-		if signatureShares[k], err = frost.Sign(member, signers, session.GetPackage(member), items, nonces[k:k+1]); err != nil {
+		if signatureShares[k], err = frost.Sign(member, signers, session.GetPackage(), items, nonces[k:k+1]); err != nil {
 			return nil, err
 		}
 	}
