@@ -114,8 +114,8 @@ func (p *fakeParty) runJob(job *wire.Job) *wire.JobResult {
 	signers, nonces := protocol.PartySet(job.Signers), p.nonces[job.FirstSequence:]
 	if job.Kind == wire.Job_KIND_CHECKPOINT {
 		head := receipt.Checkpoint{Origin: p.cluster.identities.Genesis.Origin, Size: result.Checkpoint.Size, Root: [32]byte(result.Checkpoint.Root)}
-		signingPackage := assert.RequireValue(frost.CompletePackage(signers, job.SigningPackage, &testLogKey.PublicKey, head.Body()))
-		result.Shares = assert.RequireValue(frost.Sign(p.id, signers, signingPackage, []frost.SignItem{{Share: &testLogShares[p.id-1], Message: head.Body()}}, nonces[:1]))
+		prepared := assert.RequireValue(frost.PrepareShareFromSums(p.id, signers, job.SigningPackage, &testLogKey.PublicKey, head.Body()))
+		result.Shares = assert.RequireValue(prepared.AppendShare(nil, &testLogShares[p.id-1].Secret, &nonces[0]))
 		return result
 	}
 	var items []frost.SignItem

@@ -34,6 +34,7 @@ type benchCommand struct {
 	Batch       int           `help:"Requests per call." default:"1"`
 	Keys        int           `help:"Use at most this many keys, with Zipf-distributed traffic; 1 gives one hot key." default:"2000"`
 	MessageSize int           `help:"Mean of the log-normal message sizes, in bytes." default:"300"`
+	Payouts     bool          `help:"Send payout messages of about 250 bytes instead of random bytes."`
 	Retries     float64       `help:"Fraction of requests that repeat an acknowledged request." placeholder:"FRACTION"`
 	Conflicts   float64       `help:"Fraction of requests that reuse an acknowledged ID for another message." placeholder:"FRACTION"`
 	Seed        uint64        `help:"Seed of the keys and messages. Request IDs are always fresh." default:"1"`
@@ -50,7 +51,7 @@ func (c *benchCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		c.Via = "gateway"
 	}
 	options := loadgen.Options{
-		Rate: c.Rate, Duration: c.Duration, BatchSize: c.Batch, MeanMessageSize: c.MessageSize,
+		Rate: c.Rate, Duration: c.Duration, BatchSize: c.Batch, MeanMessageSize: c.MessageSize, SendsPayouts: c.Payouts,
 		RetryFraction: c.Retries, ConflictFraction: c.Conflicts, Seed: c.Seed, VerifyFraction: 1,
 	}
 	var manifest *devnet.Manifest
@@ -81,7 +82,7 @@ func (c *benchCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		options.Target = target
 	} else {
 		clientConfig := gateway.NewClientConfig(configuration)
-		clientConfig.Logger = logger
+		clientConfig.Logger, clientConfig.BurstSize = logger, max(c.Batch, int(c.Rate/4))
 		target, err := client.New(clientConfig)
 		if err != nil {
 			return err

@@ -53,6 +53,7 @@ func Run(ctx context.Context, configuration *config.Gateway, logger *slog.Logger
 
 	registry := admin.NewRegistry()
 	clientConfig := NewClientConfig(configuration)
+	clientConfig.BurstSize = client.MaxBatchSize
 	clientConfig.Logger, clientConfig.Metrics = logger, registry
 	signer, err := client.New(clientConfig)
 	if err != nil {

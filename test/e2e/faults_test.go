@@ -18,6 +18,7 @@ import (
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/operator/clusterstatus"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/cluster"
 )
@@ -194,7 +195,7 @@ func TestNetworkFaults(t *testing.T) {
 		cluster.RequireNoError(t, err)
 		var results *wire.Results
 		cluster.WaitUntil(t, "the receipt", func() error {
-			lookup := protocol.SignLookup(h.Genesis.ClusterID(), time.Now().Add(protocol.DefaultEnvelopeLifetime), gateway.SubmitterID, gateway.SubmitterKey, original.RequestID)
+			lookup := protocoltest.SignLookup(h.Genesis.ClusterID(), time.Now().Add(protocol.DefaultEnvelopeLifetime), gateway.SubmitterID, gateway.SubmitterKey, original.RequestID)
 			answer, err := callReplica(t, h.Cluster, bystander, gateway.SubmitterKey,
 				&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{Envelope: lookup}}})
 			if results = answer.GetResults(); len(results.GetEntries()) != 1 {

@@ -48,8 +48,8 @@ type Report struct {
 
 	// VerifyMicroseconds is the time of one crypto/ed25519.Verify before the load.
 	VerifyMicroseconds float64 `json:"ed25519_verify_us"`
-	// CPUMicroseconds is the CPU time of the replicas and signers for each
-	// receipt, or 0 if it was not measured for both roles.
+	// CPUMicroseconds is the CPU time of all measured processes for each receipt,
+	// or 0 unless replicas and signers are among them.
 	CPUMicroseconds float64 `json:"cpu_per_signature_us,omitempty"`
 	Roles           []Usage `json:"roles,omitempty"`
 
@@ -71,17 +71,17 @@ func (r *Report) setUsage(roles []Usage, verifyTime time.Duration) {
 	if r.ReceiptCount == 0 {
 		return
 	}
-	serverRoleCount, serverMicroseconds := 0, 0.0
+	serverRoleCount, totalMicroseconds := 0, 0.0
 	for i := range roles {
 		usage := &roles[i]
 		usage.CPUMicroseconds = usage.CPUSeconds * 1e6 / float64(r.ReceiptCount)
 		if (usage.Role == RoleReplica || usage.Role == RoleSigner) && usage.ProcessCount > 0 {
 			serverRoleCount++
-			serverMicroseconds += usage.CPUMicroseconds
 		}
+		totalMicroseconds += usage.CPUMicroseconds
 	}
 	if serverRoleCount == 2 {
-		r.CPUMicroseconds = serverMicroseconds
+		r.CPUMicroseconds = totalMicroseconds
 	}
 }
 
@@ -114,7 +114,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	}
 	writeRow("ed25519.Verify", "%.1f µs", r.VerifyMicroseconds)
 	if r.CPUMicroseconds > 0 {
-		writeRow("CPU per signature", "%.0f µs in replicas and signers, %.1f × ed25519.Verify", r.CPUMicroseconds, r.CPUMicroseconds/r.VerifyMicroseconds)
+		writeRow("CPU per signature", "%.0f µs in all processes below, %.1f × ed25519.Verify", r.CPUMicroseconds, r.CPUMicroseconds/r.VerifyMicroseconds)
 	} else {
 		writeRow("CPU per signature", "not measured")
 	}

@@ -38,6 +38,8 @@ type Options struct {
 	// KeyIDs get Zipf-distributed traffic, the first one the most.
 	KeyIDs          []string
 	MeanMessageSize int
+	// SendsPayouts replaces the random messages with payouts in euros.
+	SendsPayouts bool
 	// RetryFraction and ConflictFraction of the requests reuse an acknowledged ID.
 	RetryFraction, ConflictFraction float64
 	// Verifier checks VerifyFraction of the receipts. All receipts are compared

@@ -15,7 +15,7 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// The roles whose CPU time makes up the CPU time of a signature.
+// The roles that the CPU time of a signature must include.
 const (
 	RoleReplica = "replica"
 	RoleSigner  = "signer"

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	cryptorand "crypto/rand"
 	"encoding/binary"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"strconv"
 	"sync"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/receipt"
 )
 
 const (
@@ -84,6 +86,8 @@ func (w *workload) generateRequest() plannedRequest {
 		planned = plannedRequest{Request: w.generateFreshRequest()}
 	case draw < w.options.RetryFraction:
 		planned.kind = KindRetry
+	case w.options.SendsPayouts:
+		planned.kind, planned.Message = KindConflict, w.generatePayout(planned.Request)
 	default:
 		planned.kind, planned.Message = KindConflict, bytes.Clone(planned.Message)
 		planned.Message[0] ^= 1
@@ -93,15 +97,38 @@ func (w *workload) generateRequest() plannedRequest {
 }
 
 func (w *workload) generateFreshRequest() client.Request {
-	factor := math.Exp(messageSizeSigma*w.random.NormFloat64() - messageSizeSigma*messageSizeSigma/2)
-	message := make([]byte, min(max(int(math.Round(float64(w.options.MeanMessageSize)*factor)), 1), client.MaxMessageSize))
-	_, _ = w.source.Read(message) // It never returns an error.
 	w.sequence++
-	return client.Request{
-		RequestID: w.runID + strconv.FormatInt(w.sequence, 36),
-		KeyID:     w.options.KeyIDs[w.zipf.Uint64()],
-		Message:   message,
+	request := client.Request{RequestID: w.runID + strconv.FormatInt(w.sequence, 36), KeyID: w.options.KeyIDs[w.zipf.Uint64()]}
+	if w.options.SendsPayouts {
+		request.Message = w.generatePayout(request)
+		return request
 	}
+	factor := math.Exp(messageSizeSigma*w.random.NormFloat64() - messageSizeSigma*messageSizeSigma/2)
+	request.Message = make([]byte, min(max(int(math.Round(float64(w.options.MeanMessageSize)*factor)), 1), client.MaxMessageSize))
+	_, _ = w.source.Read(request.Message) // It never returns an error.
+	return request
+}
+
+// generatePayout returns a payout of up to 1,000 euros to one of a million
+// beneficiaries, with a random reference.
+func (w *workload) generatePayout(request client.Request) []byte {
+	merchant := w.random.Uint64N(1e6)
+	euro, err := receipt.ParseCurrency("EUR")
+	if err != nil {
+		panic(err)
+	}
+	payout := receipt.Payout{
+		RequestID: request.RequestID, KeyID: request.KeyID,
+		Amount:      receipt.Amount{Currency: euro, MinorUnits: 1 + w.random.Uint64N(100000)},
+		Beneficiary: fmt.Sprintf("Merchant %d Trading GmbH", merchant),
+		Account:     fmt.Sprintf("%020d", merchant*0x9e3779b97f4a7c15),
+		Reference:   fmt.Sprintf("Settlement of invoice %012d", w.random.Uint64N(1e12)),
+	}
+	message, err := payout.BuildMessage()
+	if err != nil {
+		panic(fmt.Sprintf("loadgen: generated an invalid payout: %v", err))
+	}
+	return message
 }
 
 func (w *workload) selectAcknowledged() (plannedRequest, bool) {

@@ -20,12 +20,12 @@ func formatPayout(requestID, keyID, amount string) string {
 
 func (n *node) cancelRequest(submitterID, requestID, keyID string) *state.Outcome {
 	notAfter := n.getTime().Add(protocol.DefaultEnvelopeLifetime)
-	return n.applyEnvelopes(protocol.SignCancellation(identities.Genesis.ClusterID(), notAfter, submitterID, protocoltest.DeriveKey(submitterID), requestID, keyID))[0]
+	return n.applyEnvelopes(protocoltest.SignCancellation(identities.Genesis.ClusterID(), notAfter, submitterID, protocoltest.DeriveKey(submitterID), requestID, keyID))[0]
 }
 
 func (n *node) signLookup(submitterID, requestID string) []byte {
 	notAfter := n.getTime().Add(protocol.DefaultEnvelopeLifetime)
-	return protocol.SignLookup(identities.Genesis.ClusterID(), notAfter, submitterID, protocoltest.DeriveKey(submitterID), requestID)
+	return protocoltest.SignLookup(identities.Genesis.ClusterID(), notAfter, submitterID, protocoltest.DeriveKey(submitterID), requestID)
 }
 
 func (n *node) lookUpRequest(submitterID, requestID string) *state.Outcome {

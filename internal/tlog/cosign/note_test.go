@@ -29,7 +29,12 @@ func TestBuildNoteKeepsOnlyVerifiedLines(t *testing.T) {
 	}
 	policy := cosign.FormatPolicy(genesis, protocoltest.GetPublicKey(logKey))
 	buildNote := func(policy []byte, checkpoint *wire.Checkpoint) ([]byte, error) {
-		return cosign.NewNoteVerifier(genesis, assert.RequireValue(receipt.ParsePolicy(policy))).BuildNote(checkpoint, time.Unix(now, 0))
+		verifier := cosign.NewNoteVerifier(genesis, assert.RequireValue(receipt.ParsePolicy(policy)))
+		cosigned, err := verifier.VerifyCosignatures(checkpoint, time.Unix(now, 0))
+		if err != nil {
+			return nil, err
+		}
+		return verifier.BuildNote(cosigned, checkpoint.LogSignature)
 	}
 	expected := assert.RequireValue(buildNote(policy, newCheckpoint()))
 	assert.RequireValue(assert.RequireValue(receipt.ParsePolicy(policy)).VerifyCheckpoint(expected))
