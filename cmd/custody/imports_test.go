@@ -55,7 +55,7 @@ func TestImportBoundaries(t *testing.T) {
 		"internal/crypto":   {"receipt", "internal/protocol"},
 		"internal/network":  {"receipt", "internal/protocol", "internal/platform", "internal/crypto/curve"},
 
-		"internal/signer":      common,
+		"internal/signer":      append([]string{"internal/config"}, common...),
 		"internal/coordinator": common,
 		"internal/verify":      append([]string{"internal/governance"}, common...),
 		"client":               append([]string{"internal/config", "internal/coordinator"}, common...),
