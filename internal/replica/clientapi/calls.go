@@ -24,13 +24,13 @@ const (
 )
 
 var (
-	errBusy         = errors.New("too many calls are open")
-	errNotCaughtUp  = errors.New("the replica is recovering")
-	errUnknownKey   = errors.New("the connection's key is not that of the submitter")
-	errInvalidInput = errors.New("invalid call")
-	errTimeout      = errors.New("the call has timed out")
+	errBusy          = errors.New("too many calls are open")
+	errNotCaughtUp   = errors.New("the replica is recovering")
+	errUnknownKey    = errors.New("the connection's key is not that of the submitter")
+	errInvalidInput  = errors.New("invalid call")
+	errTimeout       = errors.New("the call has timed out")
 	errNothingToSign = errors.New("the outcome refuses every position")
-	errReleased     = errors.New("the call is released")
+	errReleased      = errors.New("the call is released")
 )
 
 // call is served by one goroutine, from its Submit until it fails, is released or times out.

@@ -25,7 +25,7 @@ func TestSecretsAreLockedAndNotDumped(t *testing.T) {
 		t.Errorf("dumpable flag is %d with error %v, expected 0", dumpable, err)
 	}
 
-	secrets, err := Allocate[[32]byte](secretsPerSlab)
+	secrets, err := Allocate[[32]byte](2048)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -17,12 +17,13 @@ import (
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
+	"github.com/purlane/custody/internal/replica/state"
 	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/internal/tlog/cosign"
 	"github.com/purlane/custody/receipt"
 )
 
-// Log implements relay.Log with a real ceremony registry. Every append is
+// Log implements the dependencies of a relay, with a real ceremony registry. Every append is
 // cosigned at once.
 type Log struct {
 	*protocoltest.Cluster
@@ -129,14 +130,14 @@ func (l *Log) computeSubtreeHash(begin, end uint64) [32]byte {
 	return receipt.HashChildren(left, l.computeSubtreeHash(begin+1<<height, end))
 }
 
-// ReadSubtreeHash implements relay.Log.
+// ReadSubtreeHash implements relay.Store.
 func (l *Log) ReadSubtreeHash(begin, end uint64) ([32]byte, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.computeSubtreeHash(begin, end), nil
 }
 
-// ReadRecords implements relay.Log. It panics if an index is not in the log.
+// ReadRecords implements relay.Store. It panics if an index is not in the log.
 func (l *Log) ReadRecords(indexes []uint64) ([]storage.Record, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -147,13 +148,28 @@ func (l *Log) ReadRecords(indexes []uint64) ([]storage.Record, error) {
 	return records, nil
 }
 
-// WaitForSize implements relay.Log.
-func (l *Log) WaitForSize(ctx context.Context, size uint64) error {
-	_, err := l.WaitForCheckpoint(ctx, size)
-	return err
+// ReadSaltedEntries implements relay.Store.
+func (l *Log) ReadSaltedEntries(indexes []uint64) ([]storage.SaltedEntry, error) {
+	records, err := l.ReadRecords(indexes)
+	entries := make([]storage.SaltedEntry, len(records))
+	for i, record := range records {
+		entries[i] = storage.SaltedEntry{Entry: record.Entry, Salt: record.Attachment[:min(len(record.Attachment), protocol.SaltSize)]}
+	}
+	return entries, err
 }
 
-// WaitForCheckpoint implements relay.Log.
+// FindGrantedKey implements relay.State. Every key but "forbidden" is granted, and
+// its public key is the hash of its ID.
+func (l *Log) FindGrantedKey(_ string, keyID []byte) (state.Key, bool) {
+	return state.Key{GroupKey: &frost.GroupKey{PublicKey: sha256.Sum256(keyID)}}, string(keyID) != "forbidden"
+}
+
+// WaitForHead implements relay.Checkpoints. It returns the latest checkpoint.
+func (l *Log) WaitForHead(ctx context.Context, size uint64) (*wire.Checkpoint, error) {
+	return l.WaitForCheckpoint(ctx, size)
+}
+
+// WaitForCheckpoint implements relay.Checkpoints.
 func (l *Log) WaitForCheckpoint(ctx context.Context, minSize uint64) (*wire.Checkpoint, error) {
 	for {
 		l.mutex.Lock()
@@ -170,19 +186,20 @@ func (l *Log) WaitForCheckpoint(ctx context.Context, minSize uint64) (*wire.Chec
 	}
 }
 
-// ListCeremonyIndexes implements relay.Log.
+// ListCeremonyIndexes implements relay.State.
 func (l *Log) ListCeremonyIndexes(from, to uint64) []uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return slices.DeleteFunc(slices.Clone(l.ceremonyIndexes), func(index uint64) bool { return index < from || index >= to })
 }
 
-// SubmitCeremonyMessage implements relay.Log.
-func (l *Log) SubmitCeremonyMessage(body []byte) {
+// SubmitEnvelope applies a ceremony envelope.
+func (l *Log) SubmitEnvelope(envelope *protocol.Envelope) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.ceremonies.SubmitMessage(body)
+	l.ceremonies.SubmitMessage(envelope.Body)
 	l.copyCeremonyRecords()
+	return nil
 }
 
 // FindShare returns the party's share from RunCeremonies, or nil.

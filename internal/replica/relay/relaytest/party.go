@@ -70,14 +70,23 @@ func ServeConnections(t testing.TB, key ed25519.PrivateKey, handle func(*transpo
 	return transport.Endpoint{Address: listener.Addr().String(), Key: protocoltest.GetPublicKey(key)}
 }
 
+// NewRelayConfig returns the configuration of a relay on the log.
+func (l *Log) NewRelayConfig() relay.Config {
+	ignored := prometheus.ObserverFunc(func(float64) {})
+	return relay.Config{
+		Store: l, State: l, Checkpoints: l, Submit: l.SubmitEnvelope,
+		CosignSeconds: ignored, SignSeconds: ignored, Logger: Logger, Metrics: prometheus.NewRegistry(),
+	}
+}
+
 // StartRelay serves a relay of party on log.
 func StartRelay(t testing.TB, log *Log, party protocol.PartyID) (*relay.Relay, transport.Endpoint) {
-	started := relay.New(log, Logger, prometheus.NewRegistry())
+	started := relay.New(log.NewRelayConfig())
 	return started, ServeConnections(t, log.Secrets(party).ReplicaKey, func(conn *transport.Conn) {
 		if conn.Lane() == transport.LaneSigner {
 			started.ServeSigner(conn)
 		} else if coordinator, ok := log.Genesis.FindReplica(conn.PeerKey()); ok {
-			started.ServeCoordinator(conn, coordinator)
+			started.ServePeer(conn, coordinator)
 		}
 	})
 }
