@@ -10,8 +10,6 @@ type metrics struct {
 	errors           *prometheus.CounterVec
 	envelopeRequests prometheus.Histogram
 	envelopeSeconds  prometheus.Histogram
-	hedges           prometheus.Counter
-	probations       *prometheus.CounterVec
 	readyParties     prometheus.Gauge
 	inFlightRequests prometheus.Gauge
 	requestLimit     prometheus.Gauge
@@ -29,10 +27,6 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "custody_client_envelope_requests", Help: "Requests in an envelope.", Buckets: prometheus.ExponentialBuckets(1, 2, 12)}),
 		envelopeSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "custody_client_envelope_seconds", Help: "Time from building an envelope to its last result.", Buckets: prometheus.ExponentialBuckets(0.005, 2, 12)}),
-		hedges: factory.NewCounter(prometheus.CounterOpts{
-			Name: "custody_client_hedges_total", Help: "Times that an envelope or a fetch was hedged."}),
-		probations: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "custody_client_probations_total", Help: "Times that a coordinator was put on probation."}, []string{"party", "reason"}),
 		readyParties: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "custody_client_ready_parties", Help: "Parties that are connected and ready."}),
 		inFlightRequests: factory.NewGauge(prometheus.GaugeOpts{
