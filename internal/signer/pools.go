@@ -116,8 +116,8 @@ func (a *account) selectRefill() (selected *pool, nonceCount int) {
 	return selected, min(refillSize, selected.grantedDepth, wire.MaxPoolDepth-selectedSize)
 }
 
-// evictPools closes the pools that have stayed above their depth since the last
-// call, if the pools together exceed their budget. A busy pool drains by itself.
+// evictPools closes the pools that have stayed well above their depth since the
+// last call, if the pools together exceed their budget. A busy pool drains by itself.
 func (s *scheduler) evictPools() {
 	totalSize := 0
 	for _, target := range s.pools {

@@ -2,6 +2,8 @@ package checkpoint
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,10 +11,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/internal/tlog/cosign"
 )
+
+const roundTrip = 30 * time.Millisecond
 
 var cluster = protocoltest.NewCluster("example.org/log")
 
@@ -20,9 +25,31 @@ type recordingSender struct{ frames [][]byte }
 
 func (s *recordingSender) Send(_ protocol.PartySet, frame []byte) { s.frames = append(s.frames, frame) }
 
+// takeTimestamps returns the timestamps sent since the last call, by tree size.
+func (s *recordingSender) takeTimestamps(t *testing.T) map[uint64]int64 {
+	timestamps := make(map[uint64]int64)
+	var message wire.Control
+	if err := proto.Unmarshal(slices.Concat(s.frames...), &message); err != nil {
+		t.Fatal(err)
+	}
+	for _, sized := range message.Cosignatures {
+		timestamps[sized.Size] = int64(sized.Cosignature.Timestamp)
+	}
+	s.frames = nil
+	return timestamps
+}
+
 func newTestCollector() (*Collector, *recordingSender) {
 	sender := new(recordingSender)
-	return NewCollector(cluster.Genesis, 1, cluster.Secrets(1).CosignerKey, sender), sender
+	return NewCollector(Config{
+		Genesis: cluster.Genesis, Self: 1, CosignerKey: cluster.Secrets(1).CosignerKey, Sender: sender,
+		GetRoundTrip: func() time.Duration { return roundTrip }, IsCaughtUp: func() bool { return true },
+	}), sender
+}
+
+func cosignHead(collector *Collector, size uint64) {
+	collector.AddHead(size, getRoot(size))
+	collector.Cosign(size)
 }
 
 func getRoot(size uint64) [32]byte { return [32]byte{byte(size)} }
@@ -52,7 +79,7 @@ func expectCosignedSize(t *testing.T, collector *Collector, expected uint64) {
 
 func TestQuorumNeedsFiveDistinctValidCosignatures(t *testing.T) {
 	collector, _ := newTestCollector()
-	collector.Cosign(5, getRoot(5))
+	cosignHead(collector, 5)
 	receiveFrom(collector, 5, 2, 3, 4, 4)
 	collector.Receive(5, signHead(5, 5, getRoot(6), time.Now()))
 	collector.Receive(6, signHead(2, 5, getRoot(5), time.Now()))
@@ -68,16 +95,16 @@ func TestCosignaturesAheadOfTheLocalTreeAreKept(t *testing.T) {
 	receiveFrom(collector, 5, 2, 3, 4, 5, 6)
 	receiveFrom(collector, 9, 2, 3, 4, 5)
 	expectCosignedSize(t, collector, 0)
-	collector.Cosign(5, getRoot(5))
+	cosignHead(collector, 5)
 	expectCosignedSize(t, collector, 5)
-	collector.Cosign(9, getRoot(9))
+	cosignHead(collector, 9)
 	expectCosignedSize(t, collector, 9)
 }
 
 func TestLateQuorumDoesNotShrinkTheCheckpoint(t *testing.T) {
 	collector, _ := newTestCollector()
-	collector.Cosign(5, getRoot(5))
-	collector.Cosign(9, getRoot(9))
+	cosignHead(collector, 5)
+	cosignHead(collector, 9)
 	receiveFrom(collector, 9, 2, 3, 4, 5)
 	receiveFrom(collector, 5, 2, 3, 4, 5)
 	expectCosignedSize(t, collector, 9)
@@ -85,12 +112,12 @@ func TestLateQuorumDoesNotShrinkTheCheckpoint(t *testing.T) {
 
 func TestResendCoversEveryHeadWithoutQuorum(t *testing.T) {
 	collector, sender := newTestCollector()
-	collector.Cosign(5, getRoot(5))
-	collector.Cosign(9, getRoot(9))
+	cosignHead(collector, 5)
+	cosignHead(collector, 9)
+	sender.takeTimestamps(t)
 	collector.Resend(2)
-	var message wire.Control
-	if err := proto.Unmarshal(sender.frames[len(sender.frames)-1], &message); err != nil || len(message.Cosignatures) != 2 {
-		t.Fatalf("resent %d cosignatures with error %v, expected 2", len(message.Cosignatures), err)
+	if sent := sender.takeTimestamps(t); len(sent) != 2 {
+		t.Fatalf("resent cosignatures %v, expected 2", sent)
 	}
 }
 
@@ -98,18 +125,20 @@ func TestIdleCheckpointIsRefreshedWithoutANewLogSignature(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		collector, _ := newTestCollector()
 		signCount := 0
-		publisher := NewPublisher(collector, func(_ context.Context, cosigned *wire.Checkpoint) (*wire.Checkpoint, error) {
+		publisher := NewPublisher(collector, func(_ context.Context, _ *wire.Checkpoint) ([]byte, error) {
 			signCount++
-			return cosigned, nil
+			return []byte("signature"), nil
 		}, func(published *wire.Checkpoint) []byte {
-			return []byte(time.Unix(int64(published.Cosignatures[4].Timestamp), 0).String())
+			oldest := min(published.Cosignatures[0].Timestamp, published.Cosignatures[4].Timestamp)
+			return []byte(string(published.LogSignature) + time.Unix(int64(oldest), 0).String())
 		})
 		go publisher.Run(t.Context())
+		go collector.Run(t.Context())
+		cosignHead(collector, 5)
 		for range 3 {
-			collector.Cosign(5, getRoot(5))
 			receiveFrom(collector, 5, 2, 3, 4, 5)
 			synctest.Wait()
-			if note, size := publisher.GetPublished(); size != 5 || string(note) != time.Now().String() || signCount != 1 {
+			if note, size := publisher.GetPublished(); size != 5 || string(note) != "signature"+time.Now().String() || signCount != 1 {
 				t.Fatalf("published size %d cosigned at %s after %d log signatures, at %s", size, note, signCount, time.Now())
 			}
 			time.Sleep(time.Second)
@@ -120,10 +149,99 @@ func TestIdleCheckpointIsRefreshedWithoutANewLogSignature(t *testing.T) {
 // A verifier may reject a cosignature from the future, and with it the whole note.
 func TestFutureCosignatureIsNotPublished(t *testing.T) {
 	collector, _ := newTestCollector()
-	collector.Cosign(5, getRoot(5))
+	cosignHead(collector, 5)
 	collector.Receive(7, signHead(7, 5, getRoot(5), time.Now().Add(4*time.Minute)))
 	receiveFrom(collector, 5, 2, 3, 4)
 	expectCosignedSize(t, collector, 0)
 	receiveFrom(collector, 5, 5)
 	expectCosignedSize(t, collector, 5)
+}
+
+func TestSupersededHeadIsCosignedWithTheTimeAtWhichItWasLargest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		collector, sender := newTestCollector()
+		go collector.Run(t.Context())
+		start := time.Now().Unix()
+		for _, size := range []uint64{5, 7, 7, 9} {
+			collector.AddHead(size, getRoot(size))
+			time.Sleep(2 * time.Second)
+		}
+		if synctest.Wait(); len(sender.frames) != 0 {
+			t.Fatal("a head was cosigned before it was durable")
+		}
+		collector.Cosign(7)
+		time.Sleep(2 * time.Second)
+		synctest.Wait()
+		if sent, expected := sender.takeTimestamps(t), map[uint64]int64{5: start + 2, 7: start + 6}; !maps.Equal(sent, expected) {
+			t.Errorf("sent timestamps %v by size, expected %v", sent, expected)
+		}
+		collector.Cosign(9)
+		if sent, expected := sender.takeTimestamps(t), map[uint64]int64{9: start + 10}; !maps.Equal(sent, expected) {
+			t.Errorf("sent timestamps %v by size, expected %v", sent, expected)
+		}
+	})
+}
+
+func TestSelectiveCosignersDoNotChangeTheCheckpointOfABlock(t *testing.T) {
+	for lastCosignatureDelay, expectedSize := range map[time.Duration]uint64{roundTrip: 5, 2 * roundTrip: 7} {
+		synctest.Test(t, func(t *testing.T) {
+			collector, _ := newTestCollector()
+			cosignHead(collector, 5)
+			receiveFrom(collector, 5, 2, 3, 4)
+			for _, size := range []uint64{7, 9} {
+				cosignHead(collector, size)
+				receiveFrom(collector, size, 2, 3, 6, 7)
+			}
+			time.AfterFunc(lastCosignatureDelay, func() { receiveFrom(collector, 5, 5) })
+			if checkpoint, err := collector.WaitForHead(t.Context(), 5); checkpoint.GetSize() != expectedSize {
+				t.Errorf("got size %d and error %v with a cosignature after %v, expected size %d", checkpoint.GetSize(), err, lastCosignatureDelay, expectedSize)
+			}
+		})
+	}
+}
+
+func TestPeerCausesOneVerificationForEachHead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		collector, _ := newTestCollector()
+		cosignHead(collector, 5)
+		// Every cosignature is valid and newer, so the stored one is the last that was verified.
+		checkOnlyFirstIsVerified := func(first time.Time) {
+			for age := range 10 {
+				collector.Receive(7, signHead(7, 5, getRoot(5), first.Add(time.Duration(age)*time.Second)))
+			}
+			if timestamp := collector.heads[0].cosignatures[7].Timestamp; timestamp != uint64(first.Unix()) {
+				t.Errorf("the stored timestamp is %d, expected %d", timestamp, first.Unix())
+			}
+		}
+		checkOnlyFirstIsVerified(time.Now().Add(-2 * time.Minute))
+		receiveFrom(collector, 5, 2, 3, 4)
+		time.Sleep(idleAge)
+		checkOnlyFirstIsVerified(time.Now().Add(-time.Minute))
+	})
+}
+
+func TestPublisherKeepsItsDeadlineWithFewSessions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const blockInterval, blockCount = 5 * time.Millisecond, 200
+		collector, _ := newTestCollector()
+		sessionCount := 0
+		publisher := NewPublisher(collector, func(ctx context.Context, _ *wire.Checkpoint) ([]byte, error) {
+			sessionCount++
+			return nil, wait.SleepFor(ctx, roundTrip)
+		}, func(*wire.Checkpoint) []byte { return nil })
+		go publisher.Run(t.Context())
+		for size := uint64(1); size <= blockCount; size++ {
+			cosignHead(collector, size)
+			receiveFrom(collector, size, 2, 3, 4, 5)
+			time.Sleep(blockInterval)
+			synctest.Wait()
+			// The cosignatures take half of a round trip after finality.
+			if _, published := publisher.GetPublished(); time.Duration(size-published)*blockInterval > 100*time.Millisecond+roundTrip*3/2 {
+				t.Fatalf("size %d is published when size %d is cosigned", published, size)
+			}
+		}
+		if sessionCount > 12 {
+			t.Errorf("the publisher ran %d sessions in one second, expected at most 12", sessionCount)
+		}
+	})
 }

@@ -1,178 +1,262 @@
 package relay_test
 
 import (
-	"strings"
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"slices"
 	"testing"
+	"time"
 
-	"github.com/purlane/custody/internal/network/transport"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/replica/relay"
+	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/internal/replica/relay/relaytest"
 	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/internal/signer/gate"
+	"github.com/purlane/custody/receipt"
 )
 
-// fixture is a relay of party 1 whose signer and coordinators the test plays.
-type fixture struct {
-	*relaytest.Log
-	t        *testing.T
-	relay    *relay.Relay
-	endpoint transport.Endpoint
-	signer   *transport.Conn
-}
-
-func startFixture(t *testing.T) *fixture {
-	f := &fixture{Log: relaytest.NewLog(t, 0), t: t}
-	f.relay, f.endpoint = relaytest.StartRelay(t, f.Log, 1)
-	var err error
-	if f.signer, err = relaytest.NewIdentity(t, f.Secrets(1).SignerKey).Dial(t.Context(), f.endpoint, transport.LaneSigner); err != nil {
-		t.Fatal(err)
-	}
-	f.signer.Send(&wire.SignerHello{Purpose: wire.SignerHello_PURPOSE_SIGNING})
-	return f
-}
-
-func (f *fixture) receiveCommand() *wire.SignerCommand {
-	command := new(wire.SignerCommand)
-	if err := f.signer.Receive(command); err != nil {
-		f.t.Fatal(err)
-	}
-	return command
-}
-
-func (f *fixture) connectCoordinator(party protocol.PartyID) (conn *transport.Conn, poolID uint64) {
-	conn, err := relaytest.NewIdentity(f.t, f.Secrets(party).ReplicaKey).Dial(f.t.Context(), f.endpoint, transport.LaneSigning)
-	if err != nil {
-		f.t.Fatal(err)
-	}
-	for {
-		if command := f.receiveCommand(); command.GetOpenPool() != 0 && command.Coordinator == uint32(party) {
-			return conn, command.GetOpenPool()
-		}
-	}
-}
-
-// appendRequests returns a request for count new entries with messages of size bytes.
-func (f *fixture) appendRequests(poolID uint64, count, size int) *wire.SigningRequest {
-	records := make([]storage.Record, count)
-	for i := range records {
-		records[i] = relaytest.NewRequest([32]byte{byte(i)}, make([]byte, size))
-	}
-	request := &wire.SigningRequest{PoolId: poolID, Checkpoint: f.AppendRecords(records...)}
-	for i := range records {
-		request.Indexes = append(request.Indexes, request.Checkpoint.Size-uint64(count-i))
-	}
-	return request
-}
-
-func (f *fixture) checkDisconnected(conn *transport.Conn) {
+// finishJob supplies checkpoint, checks the evidence that the signer gets, and checks
+// that the signer's shares reach the coordinator together with that evidence.
+func (c *coordinator) finishJob(checkpoint *wire.Checkpoint, expectedOffsets ...uint32) *wire.JobEvidence {
+	f := c.fixture
 	f.t.Helper()
-	var event wire.SigningEvent
-	if err := conn.Receive(&event); err == nil {
-		f.t.Errorf("got %v, expected the connection to end", &event)
+	f.cosigned <- checkpoint
+	evidence := f.receiveCommand().GetEvidence()
+	if !proto.Equal(evidence.GetCheckpoint(), checkpoint) || !slices.Equal(evidence.NonceOffsets, expectedOffsets) {
+		f.t.Fatalf("got evidence %v, expected size %d and nonce offsets %v", evidence, checkpoint.Size, expectedOffsets)
+	}
+	if len(expectedOffsets) > 0 {
+		if err := gate.NewLogVerifier(f.Genesis).VerifyInclusion(checkpoint, evidence.Indexes, evidence.Entries, evidence.Proof); err != nil {
+			f.t.Error(err)
+		}
+	}
+	f.sendResult(&wire.SignerResult{JobId: evidence.JobId, Shares: []byte("shares")})
+	expected := &wire.JobResult{
+		SessionId: 9, Shares: []byte("shares"), Checkpoint: checkpoint, Indexes: evidence.Indexes, Entries: evidence.Entries, Salts: evidence.Salts, Proof: evidence.Proof,
+	}
+	if result := c.receiveResponse().GetResult(); !proto.Equal(result, expected) {
+		f.t.Errorf("got result %v, expected %v", result, expected)
+	}
+	return evidence
+}
+
+func TestEarlyJobsReachTheSignerBeforeTheOutcome(t *testing.T) {
+	f := startFixture(t)
+	c, call := f.connectSubmitter("a"), f.openCall(buildRequests(1, "a", "frozen", "b", "c"))
+	c.sendJob(c.newJob(wire.Job_KIND_PAYOUTS, 1, 3))
+	job, publicKey := f.receiveCommand().GetJob(), sha256.Sum256([]byte("c"))
+	if string(slices.Concat(job.GetMessages()...)) != "13" || !bytes.HasSuffix(job.PublicKeys, publicKey[:]) || job.Nonces.Count != 2 {
+		t.Fatalf("got job %v, expected the keys and messages of positions 1 and 3", job)
+	}
+	f.archived.Store(uint64(3), true)
+	checkpoint := f.logRequests(call)
+	if salts := c.finishJob(checkpoint, 1).Salts; !bytes.Equal(salts, relaytest.NewRequest(publicKey, []byte("3")).Attachment[:protocol.SaltSize]) {
+		t.Errorf("got salts %x, expected the logged one", salts)
+	}
+
+	call = f.openCall(buildRequests(1, "a"))
+	c.sendJob(c.newJob(wire.Job_KIND_CHECKPOINT))
+	if job := f.receiveCommand().GetJob(); job.GetKind() != wire.Job_KIND_CHECKPOINT || job.Nonces.Count != 1 {
+		t.Fatalf("got job %v, expected one for a checkpoint", job)
+	}
+	c.finishJob(f.logRequests(call))
+}
+
+func TestProofFollowsALaterCheckpoint(t *testing.T) {
+	f := startFixture(t)
+	c, call := f.connectSubmitter("a"), f.openCall(buildRequests(1, "a"))
+	c.sendJob(c.newJob(wire.Job_KIND_PAYOUTS, 0))
+	f.receiveCommand()
+	f.logRequests(call)
+	c.finishJob(f.AppendRecords(storage.Record{Entry: []byte{3}}), 0)
+}
+
+func TestSignerGetsNoPackageForAnUngrantedKey(t *testing.T) {
+	f := startFixture(t)
+	c, call := f.connectSubmitter("a"), f.openCall(buildRequests(1, "forbidden", "a"))
+	sent := c.newJob(wire.Job_KIND_PAYOUTS, 0, 1)
+	c.sendJob(sent)
+	checkpoint := f.logRequests(call)
+	job := f.receiveCommand().GetJob()
+	if !slices.Equal(job.GetNonceOffsets(), []uint32{1}) || job.Nonces.Count != 2 || !bytes.Equal(job.SigningPackage, sent.SigningPackage[frost.PackageItemSize:]) {
+		t.Fatalf("got job %v, expected both nonces and only the second item", job)
+	}
+	c.finishJob(checkpoint, 1)
+}
+
+func TestLookupUsesTheStoredMessage(t *testing.T) {
+	f := startFixture(t)
+	c := f.connectSubmitter("a")
+	request := relaytest.NewRequest([32]byte{7}, []byte("stored"))
+	checkpoint := f.AppendRecords(request, request, storage.Record{Entry: []byte{receipt.TypeCancellation}})
+	f.archived.Store(uint64(2), true)
+	for index, expected := range map[uint64]string{1: "stored", 2: "", 3: ""} {
+		call := f.openCall(protocol.SignLookup(protocol.Digest{}, time.Now(), "backend", protocoltest.DeriveKey("backend"), "id"))
+		c.sendJob(c.newJob(wire.Job_KIND_READ, 0))
+		call.SetOutcome([]uint64{index}, checkpoint.Size)
+		f.cosigned <- checkpoint
+		if result := c.receiveResponse().GetResult(); len(result.GetMessages()) != 1 || string(result.Messages[0]) != expected || result.Indexes[0] != index {
+			t.Fatalf("got result %v, expected entry %d with message %q", result, index, expected)
+		}
+
+		c.sendJob(c.newJob(wire.Job_KIND_PAYOUTS, 0))
+		switch command := f.receiveCommand(); {
+		case expected == "" && command.GetDiscard().GetCount() == 1:
+			c.checkRefused("is not a request, or its message is archived")
+		case expected != "" && string(slices.Concat(command.GetJob().GetMessages()...)) == expected && command.GetJob().PublicKeys[0] == 7:
+			c.finishJob(checkpoint, 0)
+		default:
+			t.Fatalf("got command %v for entry %d", command, index)
+		}
 	}
 }
 
-func TestUnservableRequestReachesSignerWithoutEntries(t *testing.T) {
+func TestRefusedJobHasItsNoncesDiscarded(t *testing.T) {
 	f := startFixture(t)
-	conn, poolID := f.connectCoordinator(2)
-	valid := f.appendRequests(poolID, 2, 10) // Index 0 starts a ceremony.
-	checkpoint := f.AppendRecords(storage.Record{Entry: []byte{4}})
-	for _, test := range []struct {
-		indexes  []uint64
-		size     uint64
-		expected string
-	}{
-		{[]uint64{2, 1}, 4, "not ascending"},
-		{[]uint64{4}, 4, "not below size"},
-		{[]uint64{0, 1}, 4, "entry 0 is not a request"},
-		{[]uint64{3}, 4, "entry 3 is not a request"},
-		{[]uint64{1}, 99, "wait for log size 99"},
+	c := f.connectSubmitter("a")
+	f.logRequests(f.openCall(buildRequests(1, "a", "forbidden", "b")))
+	for expected, alter := range map[string]func(*wire.Job){
+		"position 0 is not ascending": func(job *wire.Job) { job.Positions = []uint32{2, 0} },
+		"not below 3":                 func(job *wire.Job) { job.Positions[1] = 3 },
+		"signing package has 383":     func(job *wire.Job) { job.SigningPackage = job.SigningPackage[1:] },
+		"call is not open":            func(job *wire.Job) { job.CallId = 2 },
+		"checkpoint has more than":    func(job *wire.Job) { job.Checkpoint = &wire.Checkpoint{Size: 1} },
+		"expected 0 to 0":             func(job *wire.Job) { job.Kind = wire.Job_KIND_CHECKPOINT },
+		"refuses every position": func(job *wire.Job) {
+			job.Positions, job.SigningPackage = []uint32{1}, job.SigningPackage[:frost.PackageItemSize]
+		},
 	} {
-		conn.Send(&wire.SigningRequest{PoolId: poolID, Indexes: test.indexes, Checkpoint: &wire.Checkpoint{Size: test.size, Root: checkpoint.Root}})
-		if job := f.receiveCommand().GetJob(); job.GetEntries() != nil || !strings.Contains(job.GetRelayError(), test.expected) {
-			t.Errorf("got job %v, expected the error %q", job, test.expected)
+		job := c.newJob(wire.Job_KIND_PAYOUTS, 0, 2)
+		alter(job)
+		c.sendJob(job)
+		c.checkRefused(expected)
+		nonces := &wire.NonceRange{PoolId: c.poolID, FirstSequence: 5, Count: uint32(job.CountNonces())}
+		if command := f.receiveCommand(); !proto.Equal(command.GetDiscard(), nonces) {
+			t.Errorf("%s: got command %v, expected a discard of %v", expected, command, nonces)
 		}
 	}
-	conn.Send(valid)
-	if job := f.receiveCommand().GetJob(); len(job.GetEntries().GetEntries()) != 2 {
-		t.Errorf("got job %v, expected two entries", job)
+}
+
+func TestOpenJobIsRefusedWithoutAnOutcome(t *testing.T) {
+	f := startFixture(t)
+	c, call := f.connectSubmitter("a"), f.openCall(buildRequests(1, "a"))
+	c.sendJob(c.newJob(wire.Job_KIND_PAYOUTS, 0))
+	f.sendResult(&wire.SignerResult{JobId: f.receiveCommand().GetJob().GetId(), Refusal: "invalid package"})
+	c.checkRefused("invalid package")
+	f.receiveCommand()
+
+	c.sendJob(c.newJob(wire.Job_KIND_PAYOUTS, 0))
+	jobID := f.receiveCommand().GetJob().GetId()
+	call.cancel(errors.New("never logged"))
+	c.checkRefused("never logged")
+	if command := f.receiveCommand(); command.GetAbortJob() != jobID {
+		t.Errorf("got command %v, expected job %d to be aborted", command, jobID)
 	}
 }
 
 func TestPoolBelongsToOneConnectionPair(t *testing.T) {
 	f := startFixture(t)
-	first, firstPoolID := f.connectCoordinator(2)
-	other, otherPoolID := f.connectCoordinator(3)
-	second, secondPoolID := f.connectCoordinator(2)
-	f.checkDisconnected(first)
-
-	second.Send(&wire.SigningRequest{PoolId: firstPoolID})
-	second.Send(&wire.SigningRequest{PoolId: otherPoolID})
-	second.Send(&wire.SigningRequest{PoolId: secondPoolID})
-	if job := f.receiveCommand().GetJob(); job.GetRequest().GetPoolId() != secondPoolID || job.Id != 1 {
-		t.Errorf("got job %v, expected the first job to be for pool %d", job, secondPoolID)
-	}
+	f.openCall(buildRequests(1, "a"))
+	first, second := f.connectSubmitter("a"), f.connectSubmitter("a")
+	second.sendJob(first.newJob(wire.Job_KIND_PAYOUTS, 0))
+	second.checkRefused("pool is closed")
 	second.Close()
-	if command := f.receiveCommand(); !command.GetClosePool() || command.Coordinator != 2 {
-		t.Errorf("got %v, expected the pool of party 2 to close", command)
+	if command := f.receiveCommand(); command.GetClosePool() != second.poolID {
+		t.Errorf("got command %v, expected pool %d to close", command, second.poolID)
+	}
+
+	f.signer.Send(&wire.SignerEvent{Body: &wire.SignerEvent_EvictedPool{EvictedPool: first.poolID}})
+	replacementID := f.receiveCommand().GetSetPool().GetPoolId()
+	if response := first.receiveResponse(); response.GetClosedPool() != first.poolID || replacementID <= second.poolID {
+		t.Errorf("got %v and pool %d, expected pool %d to be replaced by a new one", response, replacementID, first.poolID)
+	}
+	f.connectSigner()
+	if settings := f.receiveCommand().GetSetPool(); settings.GetDepth() != wire.MaxPoolDepth/2 {
+		t.Errorf("got settings %v, expected half of the depth", settings)
 	}
 	f.signer.Close()
-	var event wire.SigningEvent
-	if err := other.Receive(&event); err != nil || !event.GetPoolClosed() || event.PoolId != otherPoolID || f.relay.CountSigners() != 0 {
-		t.Errorf("got %v and error %v, expected pool %d to close", &event, err, otherPoolID)
+	if response := first.receiveResponse(); response.GetClosedPool() != replacementID || f.relay.CountSigners() != 1 {
+		t.Errorf("got %v, expected pool %d to close with its signer", response, replacementID)
 	}
 }
 
-func TestJobLimitSurvivesReconnectionAndSparesOthers(t *testing.T) {
+func TestPeerSignsOnlyItsOwnCheckpoints(t *testing.T) {
 	f := startFixture(t)
-	greedy, poolID := f.connectCoordinator(2)
-	for range wire.MaxPoolJobs {
-		greedy.Send(&wire.SigningRequest{PoolId: poolID})
-		f.receiveCommand()
+	checkpoint := f.logRequests(f.openCall(buildRequests(1, "a")))
+	replaced, peer := f.connectPeer(2), f.connectPeer(2)
+	replaced.checkDisconnected()
+	for _, job := range []*wire.Job{peer.newJob(wire.Job_KIND_READ, 0), peer.newJob(wire.Job_KIND_PAYOUTS, 0), peer.newJob(wire.Job_KIND_CHECKPOINT)} {
+		peer.sendJob(job)
+		peer.checkRefused("call is not open")
 	}
-	greedy, poolID = f.connectCoordinator(2)
-	greedy.Send(&wire.SigningRequest{PoolId: poolID})
-	f.checkDisconnected(greedy)
+	job := peer.newJob(wire.Job_KIND_CHECKPOINT)
+	job.Checkpoint = checkpoint
+	peer.sendJob(job)
+	var evidence *wire.JobEvidence
+	for evidence == nil {
+		evidence = f.receiveCommand().GetEvidence()
+	}
+	if !proto.Equal(evidence.Checkpoint, checkpoint) {
+		t.Errorf("got evidence %v, expected the job's checkpoint", evidence)
+	}
+}
 
-	honest, poolID := f.connectCoordinator(3)
-	for range wire.MaxPoolJobs + 1 {
-		honest.Send(&wire.SigningRequest{PoolId: poolID})
-		command := f.receiveCommand()
-		for command.GetJob() == nil {
-			command = f.receiveCommand()
+func listPositions(count int) []uint32 {
+	positions := make([]uint32, count)
+	for i := range positions {
+		positions[i] = uint32(i)
+	}
+	return positions
+}
+
+func TestFaultyJobEndsTheConnection(t *testing.T) {
+	f := startFixture(t)
+	c := f.connectSubmitter("a")
+	c.sendJob(c.newJob(wire.Job_KIND_PAYOUTS, listPositions(wire.MaxSigningItems+1)...))
+	c.checkDisconnected()
+
+	c = f.connectSubmitter("a")
+	for range 4 {
+		c.sendJob(c.newJob(wire.Job_KIND_PAYOUTS, listPositions(wire.MaxSigningItems)...))
+		c.checkRefused("call is not open")
+	}
+	c.sendJob(c.newJob(wire.Job_KIND_CHECKPOINT)) // No announced nonce is left.
+	c.checkDisconnected()
+}
+
+// countAdmittedItems sends jobs of itemCount items until the relay refuses one, and
+// returns the number of items before that.
+func (c *coordinator) countAdmittedItems(itemCount int) (admittedCount int) {
+	for ; ; admittedCount += itemCount {
+		if admittedCount%1024 == 0 {
+			c.announceNonces()
 		}
-		f.signer.Send(&wire.SigningEvent{PoolId: poolID, Body: &wire.SigningEvent_Response{Response: &wire.SigningResponse{JobId: command.GetJob().Id}}})
-		if err := honest.Receive(new(wire.SigningEvent)); err != nil {
-			t.Fatal(err)
+		c.sendJob(c.newJob(wire.Job_KIND_PAYOUTS, listPositions(itemCount)...))
+		if c.fixture.receiveCommand().GetJob() == nil {
+			c.checkRefused("too many open jobs")
+			return admittedCount
 		}
 	}
 }
 
-func TestUnansweredBytesAreBounded(t *testing.T) {
+func TestOpenJobsAreBoundedBySubmitter(t *testing.T) {
 	f := startFixture(t)
-	conn, poolID := f.connectCoordinator(2)
-	request := f.appendRequests(poolID, wire.MaxSigningItems, protocol.MaxMessageSize)
-	forwardedCount := 0
-	for range 8 {
-		conn.Send(request)
-		if f.receiveCommand().GetJob().GetEntries() != nil {
-			forwardedCount++
-		}
+	const itemCount, stalledCount = 64, 3 * 2 * 12_000 // Three sessions each, for 2 s at 12,000/s.
+	f.openCall(buildRequests(256, slices.Repeat([]string{"a"}, itemCount)...))
+	count := f.connectSubmitter("a").countAdmittedItems(itemCount)
+	secondConnectionCount, otherSubmitterCount := f.connectSubmitter("a").countAdmittedItems(itemCount), f.connectSubmitter("b").countAdmittedItems(itemCount)
+	if count < stalledCount || secondConnectionCount != 0 || otherSubmitterCount < 12_000 || count+otherSubmitterCount > 6*wire.MaxPoolDepth {
+		t.Errorf("admitted %d items, %d on a second connection and %d of another submitter", count, secondConnectionCount, otherSubmitterCount)
 	}
-	if forwardedCount != 4 {
-		t.Errorf("%d jobs of over 2 MiB were forwarded, expected 4 within %d bytes", forwardedCount, wire.MaxPoolJobBytes)
-	}
-}
 
-func TestOversizedRequestEndsConnection(t *testing.T) {
-	f := startFixture(t)
-	for _, request := range []*wire.SigningRequest{
-		{Indexes: make([]uint64, wire.MaxSigningItems+1)},
-		{SigningPackage: make([]byte, wire.MaxSigningRequestSize)},
-	} {
-		conn, _ := f.connectCoordinator(2)
-		conn.Send(request)
-		f.checkDisconnected(conn)
+	f = startFixture(t)
+	f.openCall(buildRequests(protocol.MaxMessageSize, slices.Repeat([]string{"a"}, itemCount)...))
+	if size := f.connectSubmitter("a").countAdmittedItems(itemCount) * protocol.MaxMessageSize; size > wire.MaxOpenJobBytes/2 {
+		t.Errorf("admitted %d bytes of messages, expected at most %d", size, wire.MaxOpenJobBytes/2)
 	}
 }
