@@ -41,14 +41,14 @@ func (r *replica) dispatchConnection(conn *transport.Conn) {
 		r.syncServer.Serve(conn, peer)
 	case transport.LaneSigning:
 		if r.isCaughtUp() {
-			r.relay.ServeCoordinator(conn, peer)
+			r.relay.ServePeer(conn, peer)
 		}
 	case transport.LaneSigner:
 		if r.isCaughtUp() {
 			r.relay.ServeSigner(conn)
 		}
 	case transport.LaneClient:
-		r.clients.serveConnection(conn)
+		r.clients.ServeConnection(conn)
 	}
 }
 

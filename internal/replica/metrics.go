@@ -1,20 +1,15 @@
 package replica
 
 import (
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
 type metrics struct {
-	// The stages of an envelope at its coordinator.
+	// The stages of an envelope.
 	orderSeconds, cosignSeconds, signSeconds prometheus.Observer
 	// The stages of a block.
 	applySeconds, syncSeconds prometheus.Observer
-
-	receipts prometheus.Counter
-	failures *prometheus.CounterVec
 }
 
 // newMetrics registers the replica's metrics. The gauges read components of r
@@ -51,16 +46,10 @@ func newMetrics(r *replica) *metrics {
 
 	stages := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "custody_stage_seconds", Buckets: prometheus.ExponentialBuckets(0.00025, 2, 16),
-		Help: "Duration of a stage: order, cosign and sign for an envelope; apply and sync for a block.",
+		Help: "Duration of a stage: order for an envelope; cosign and sign for a signing job; apply and sync for a block.",
 	}, []string{"stage"})
 	return &metrics{
 		orderSeconds: stages.WithLabelValues("order"), cosignSeconds: stages.WithLabelValues("cosign"), signSeconds: stages.WithLabelValues("sign"),
 		applySeconds: stages.WithLabelValues("apply"), syncSeconds: stages.WithLabelValues("sync"),
-		receipts: factory.NewCounter(prometheus.CounterOpts{Name: "custody_receipts_total", Help: "Signatures that this replica coordinated and returned."}),
-		failures: factory.NewCounterVec(prometheus.CounterOpts{Name: "custody_client_failures_total", Help: "Client calls that got no answer from finalized state."}, []string{"reason"}),
 	}
-}
-
-func observeSince(observer prometheus.Observer, start time.Time) {
-	observer.Observe(time.Since(start).Seconds())
 }

@@ -4,7 +4,6 @@ package replica
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,11 +15,11 @@ import (
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/coordinator"
 	"github.com/purlane/custody/internal/network/transport"
-	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/platform/admin"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/chain"
 	"github.com/purlane/custody/internal/replica/checkpoint"
+	"github.com/purlane/custody/internal/replica/clientapi"
 	"github.com/purlane/custody/internal/replica/heartbeat"
 	"github.com/purlane/custody/internal/replica/logserver"
 	"github.com/purlane/custody/internal/replica/ordering/blocksync"
@@ -29,7 +28,6 @@ import (
 	"github.com/purlane/custody/internal/replica/relay"
 	"github.com/purlane/custody/internal/replica/state"
 	"github.com/purlane/custody/internal/replica/storage"
-	"github.com/purlane/custody/internal/tlog/cosign"
 )
 
 // replica holds the components. No field changes after assembleComponents.
@@ -52,7 +50,8 @@ type replica struct {
 	publisher   *checkpoint.Publisher
 	relay       *relay.Relay
 	coordinator *coordinator.Coordinator
-	clients     *clientServer
+	clients     *clientapi.Server
+	outcomes    *clientapi.Outcomes
 	heartbeats  *heartbeat.Exchange
 }
 
@@ -85,8 +84,9 @@ func (r *replica) assembleComponents() (err error) {
 	r.controlMesh = transport.NewMesh(transport.LaneControl, self)
 	r.envelopeMesh = transport.NewMesh(transport.LaneEnvelopes, self)
 
+	r.outcomes = clientapi.NewOutcomes()
 	var last protocol.FinalizedBlock
-	if r.machine, last, err = chain.RestoreMachine(genesis, r.store); err != nil {
+	if r.machine, last, err = chain.RestoreMachine(genesis, r.store, r.outcomes.RecordBlock); err != nil {
 		return err
 	}
 	r.logger.Info("restored the state", "height", last.Block.Height, "tree_size", r.store.GetSize())
@@ -98,30 +98,24 @@ func (r *replica) assembleComponents() (err error) {
 	if err != nil {
 		return err
 	}
-	r.collector = checkpoint.NewCollector(genesis, self, r.configuration.CosignerKey, r.controlMesh)
 	r.chain = chain.New(chain.Config{
-		Store: r.store, Machine: r.machine, OnApplied: r.observeApplied, OnDurable: r.observeDurable, Cosign: r.collector.Cosign,
+		Store: r.store, Machine: r.machine, OnApplied: r.observeApplied, OnDurable: r.observeDurable,
+		Cosign:       func(size uint64, _ [32]byte) { r.collector.Cosign(size) },
 		ApplySeconds: r.metrics.applySeconds, SyncSeconds: r.metrics.syncSeconds,
 	}, last.Block)
 	if r.ordering, err = newOrdering(r.configuration, last, r.pool, r.chain, r.consensusMesh, r.logger); err != nil {
 		return err
 	}
 	r.syncServer = blocksync.NewServer(r.store)
-	r.relay = relay.New(relayLog{r.store, r.collector, r}, r.logger, r.registry)
-	r.coordinator = coordinator.New(coordinator.Config{
-		Genesis: genesis, Self: self, Identity: r.identity, Endpoints: r.configuration.Endpoints,
-		GetLogKey:   r.machine.GetLogKey,
-		GetSuspects: func() protocol.PartySet { return r.ordering.getStatus().SkippedLeaders },
-		Logger:      r.logger, Metrics: r.registry,
-	})
-	r.publisher = checkpoint.NewPublisher(r.collector, r.signCheckpoint, r.formatNote)
 	r.heartbeats = heartbeat.New(self, r.getLocalState)
 	r.registry.MustRegister(r.heartbeats)
-	r.clients = &clientServer{replica: r}
+	r.assembleSigning()
 	return nil
 }
 
 func (r *replica) observeApplied(applied chain.AppliedBlock) {
+	r.outcomes.RecordBlock(applied)
+	r.collector.AddHead(applied.Head.Size, applied.Head.Root)
 	r.pool.MarkApplied(applied.Block, applied.Outcomes)
 }
 
@@ -171,8 +165,7 @@ func (r *replica) runComponents(ctx context.Context) error {
 		func() { r.heartbeats.Run(ctx, r.identity, endpoints, r.logger) },
 		func() { syncClient.Run(ctx) },
 		func() { r.ordering.deliverBlocks(ctx) },
-		func() { r.coordinator.Run(ctx) },
-		func() { r.publisher.Run(ctx) },
+		func() { r.runSigning(ctx) },
 	} {
 		group.Go(func() error { run(); return nil })
 	}
@@ -198,26 +191,4 @@ func (r *replica) checkServing() error {
 func (r *replica) getLocalState() heartbeat.LocalState {
 	ordered := r.ordering.getStatus()
 	return heartbeat.LocalState{IsReady: ordered.CaughtUp && !ordered.Stale, SignerCount: r.relay.CountSigners(), Height: r.chain.GetLastBlock().Height}
-}
-
-var errNoLogKey = errors.New("the log key's ceremony has not finished")
-
-func (r *replica) signCheckpoint(ctx context.Context, cosigned *wire.Checkpoint) (*wire.Checkpoint, error) {
-	if _, found := r.machine.GetLogKey(); !found {
-		return nil, errNoLogKey
-	}
-	_, signed, err := r.coordinator.Sign(ctx, cosigned, nil)
-	return signed, err
-}
-
-// getLogPublicKey returns nil until the log key's ceremony has finished.
-func (r *replica) getLogPublicKey() ed25519.PublicKey {
-	if logKey, found := r.machine.GetLogKey(); found {
-		return logKey.PublicKey[:]
-	}
-	return nil
-}
-
-func (r *replica) formatNote(published *wire.Checkpoint) []byte {
-	return cosign.FormatNote(r.configuration.Genesis, r.getLogPublicKey(), published)
 }

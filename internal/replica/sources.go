@@ -1,43 +1,13 @@
 package replica
 
 import (
-	"context"
-	"time"
-
 	"github.com/purlane/custody/internal/platform/version"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
 	"github.com/purlane/custody/internal/replica/checkpoint"
 	"github.com/purlane/custody/internal/replica/logserver"
 	"github.com/purlane/custody/internal/replica/state"
-	"github.com/purlane/custody/internal/replica/storage"
 )
-
-// relayLog implements relay.Log.
-type relayLog struct {
-	*storage.Store
-	*checkpoint.Collector
-	replica *replica
-}
-
-func (l relayLog) WaitForSize(ctx context.Context, size uint64) error {
-	return l.replica.chain.WaitForSize(ctx, size)
-}
-
-func (l relayLog) ListCeremonyIndexes(from, to uint64) []uint64 {
-	return l.replica.machine.ListCeremonyIndexes(from, to)
-}
-
-func (l relayLog) SubmitCeremonyMessage(body []byte) {
-	notAfter := time.Now().Add(protocol.DefaultEnvelopeLifetime)
-	envelope, err := protocol.ParseEnvelope(protocol.WrapBody(protocol.KindCeremony, notAfter, body))
-	if err == nil {
-		err = l.replica.pool.Broadcast(envelope)
-	}
-	if err != nil {
-		l.replica.logger.Debug("dropped a ceremony message", "error", err)
-	}
-}
 
 // publicSource implements logserver.Source.
 type publicSource struct {

@@ -24,7 +24,7 @@ func NewBudget(byteCount int) *Budget {
 func (b *Budget) ReserveBytes(account string, byteCount int) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.usedBytes[account]+byteCount > thresholdFactor*(b.freeBytes-byteCount) {
+	if byteCount > 0 && b.usedBytes[account]+byteCount > thresholdFactor*(b.freeBytes-byteCount) {
 		return false
 	}
 	b.usedBytes[account] += byteCount

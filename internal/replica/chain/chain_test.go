@@ -43,7 +43,7 @@ func startChain(t *testing.T, directory string) *fixture {
 		store:   assert.RequireValue(storage.Open(directory, slog.New(slog.DiscardHandler), nil)),
 		applied: make(chan chain.AppliedBlock, 64), cosigned: make(chan chain.TreeHead, 64), durable: make(chan uint64, 64), result: make(chan error, 1),
 	}
-	machine, last, err := chain.RestoreMachine(identities.Genesis, f.store)
+	machine, last, err := chain.RestoreMachine(identities.Genesis, f.store, func(chain.AppliedBlock) {})
 	if err != nil {
 		t.Fatal(err)
 	}

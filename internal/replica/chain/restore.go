@@ -11,9 +11,10 @@ import (
 	"github.com/purlane/custody/internal/replica/storage"
 )
 
-// RestoreMachine loads the last snapshot and replays the blocks above it. It
-// returns the last block, which is the zero Block if the store has none.
-func RestoreMachine(genesis *protocol.Genesis, store *storage.Store) (*state.Machine, protocol.FinalizedBlock, error) {
+// RestoreMachine loads the last snapshot and replays the blocks above it, each of
+// which it passes to onApplied. It returns the last block, which is the zero Block
+// if the store has none.
+func RestoreMachine(genesis *protocol.Genesis, store *storage.Store, onApplied func(AppliedBlock)) (*state.Machine, protocol.FinalizedBlock, error) {
 	last := protocol.FinalizedBlock{Block: new(protocol.Block)}
 	snapshotHeight, snapshot := store.GetSnapshot()
 	machine, err := state.New(genesis, store, snapshot)
@@ -27,7 +28,7 @@ func RestoreMachine(genesis *protocol.Genesis, store *storage.Store) (*state.Mac
 	}
 	schedule := snapshotSchedule{store: store, machine: machine, height: snapshotHeight, size: store.GetSize()}
 	for height := snapshotHeight + 1; height <= lastHeight; height++ {
-		if err := replayBlock(machine, store, height); err != nil {
+		if err := replayBlock(machine, store, height, onApplied); err != nil {
 			return nil, last, fmt.Errorf("replay block %d: %w", height, err)
 		}
 		schedule.saveIfDue(height)
@@ -36,7 +37,7 @@ func RestoreMachine(genesis *protocol.Genesis, store *storage.Store) (*state.Mac
 	return machine, last, err
 }
 
-func replayBlock(machine *state.Machine, store *storage.Store, height uint64) error {
+func replayBlock(machine *state.Machine, store *storage.Store, height uint64, onApplied func(AppliedBlock)) error {
 	finalized, encoded, err := store.ReadBlock(height)
 	if err != nil {
 		return err
@@ -56,8 +57,13 @@ func replayBlock(machine *state.Machine, store *storage.Store, height uint64) er
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	_, err = machine.Apply(finalized.Block, envelopes)
-	return err
+	outcomes, err := machine.Apply(finalized.Block, envelopes)
+	if err != nil {
+		return err
+	}
+	size, root := store.GetTreeHead()
+	onApplied(AppliedBlock{finalized.Block, envelopes, outcomes, TreeHead{height, size, root}})
+	return nil
 }
 
 // The distance between snapshots bounds the replay at a restart.

@@ -162,6 +162,11 @@ func TestSupersededHeadIsCosignedWithTheTimeAtWhichItWasLargest(t *testing.T) {
 		collector, sender := newTestCollector()
 		go collector.Run(t.Context())
 		start := time.Now().Unix()
+		collector.AddHead(1, getRoot(1))
+		cosignHead(collector, 3)
+		if sent, expected := sender.takeTimestamps(t), map[uint64]int64{3: start}; !maps.Equal(sent, expected) {
+			t.Errorf("sent timestamps %v by size after a start, expected %v", sent, expected)
+		}
 		for _, size := range []uint64{5, 7, 7, 9} {
 			collector.AddHead(size, getRoot(size))
 			time.Sleep(2 * time.Second)

@@ -20,10 +20,16 @@ const refreshInterval = time.Second
 func (c *Collector) Cosign(durableSize uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if previous := c.durableSize; durableSize > previous {
-		c.durableSize = durableSize
-		c.cosignHeads(previous + 1)
+	if durableSize <= c.durableSize {
+		return
 	}
+	minSize := c.durableSize + 1
+	if c.durableSize == 0 {
+		// An earlier process may have seen larger trees than the other heads, at unknown times.
+		minSize = durableSize
+	}
+	c.durableSize = durableSize
+	c.cosignHeads(minSize)
 }
 
 // Run refreshes the cosignature on an unchanged tree until ctx ends.

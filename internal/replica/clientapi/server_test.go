@@ -1,142 +1,346 @@
-package replica
+package clientapi
 
 import (
 	"crypto/ed25519"
-	"errors"
-	"log/slog"
-	"net"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
-	"github.com/purlane/custody/internal/replica/heartbeat"
-	"github.com/purlane/custody/internal/replica/ordering/consensus"
+	"github.com/purlane/custody/internal/replica/chain"
+	"github.com/purlane/custody/internal/replica/ordering/mempool"
+	"github.com/purlane/custody/internal/replica/relay"
+	"github.com/purlane/custody/internal/replica/relay/relaytest"
 	"github.com/purlane/custody/internal/replica/state"
 	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/test/assert"
 )
 
-var identities = protocoltest.NewCluster("example.org/replica")
-
-// clientLane serves the client lane of a replica that is recovering, and so
-// answers every request with a failure.
-type clientLane struct {
-	*clientServer
-	t        *testing.T
-	endpoint transport.Endpoint
-	// ended receives the server's side of each connection that it stops serving.
-	ended chan *transport.Conn
+// fixture is a server with the submitters "backend" and "other". The test orders envelopes.
+type fixture struct {
+	*Server
+	t            *testing.T
+	log          *relaytest.Log
+	endpoint     transport.Endpoint
+	isRecovering atomic.Bool
+	// submitted receives each envelope that the state admits.
+	submitted chan *protocol.Envelope
 }
 
-func startClientLane(t *testing.T) *clientLane {
-	logger := slog.New(slog.DiscardHandler)
-	r := &replica{heartbeats: heartbeat.New(1, nil), registry: prometheus.NewRegistry(), ordering: new(ordering), store: assert.RequireValue(storage.Open(t.TempDir(), logger, nil))}
-	t.Cleanup(func() { _ = r.store.Close() })
-	r.machine, r.metrics = assert.RequireValue(state.New(identities.Genesis, r.store, nil)), newMetrics(r)
-	r.ordering.status.Store(new(consensus.Status))
-	listener := assert.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
-	lane := &clientLane{
-		clientServer: &clientServer{replica: r}, t: t, ended: make(chan *transport.Conn, 2*maxAnonymousConnections),
-		endpoint: transport.Endpoint{Address: listener.Addr().String(), Key: identities.Genesis.Party(1).ReplicaKey},
+func startFixture(t *testing.T) *fixture {
+	f := &fixture{t: t, log: relaytest.NewLog(t, 0), submitted: make(chan *protocol.Envelope, 128)}
+	store := assert.RequireValue(storage.Open(t.TempDir(), relaytest.Logger, nil))
+	t.Cleanup(func() { _ = store.Close() })
+	machine := assert.RequireValue(state.New(f.log.Genesis, store, nil))
+	f.Server = NewServer(Config{
+		Machine: machine, Outcomes: NewOutcomes(), Relay: relay.New(f.log.NewRelayConfig()), ReadEntry: store.ReadEntry,
+		Submit: func(envelope *protocol.Envelope) error {
+			if err := machine.Admit(machine.Prepare(envelope)); err != nil {
+				return fmt.Errorf("%w: %w", mempool.ErrNotAdmitted, err)
+			}
+			f.submitted <- envelope
+			return nil
+		},
+		IsCaughtUp: func() bool { return !f.isRecovering.Load() },
+		BuildReadiness: func(ed25519.PublicKey) *wire.Readiness {
+			return &wire.Readiness{SubmitterId: strings.Repeat("x", 1<<12)}
+		},
+		OrderSeconds: prometheus.ObserverFunc(func(float64) {}), Logger: relaytest.Logger,
+	})
+	f.endpoint = relaytest.ServeConnections(t, f.log.Secrets(1).ReplicaKey, f.ServeConnection)
+	for _, id := range []string{"backend", "other"} {
+		f.applyEnvelope(f.buildProposal(governance.AddSubmitter(id, protocoltest.GetPublicKey(protocoltest.DeriveKey(id)))))
 	}
-	go assert.RequireValue(transport.NewIdentity(identities.Secrets(1).ReplicaKey)).Serve(t.Context(), listener, logger,
-		func(transport.Lane, ed25519.PublicKey) bool { return true },
-		func(conn *transport.Conn) { lane.serveConnection(conn); lane.ended <- conn })
-	return lane
+	return f
 }
 
-func (l *clientLane) dialAs(label string) *transport.Conn {
-	return assert.RequireValue(assert.RequireValue(transport.NewIdentity(protocoltest.DeriveKey(label))).Dial(l.t.Context(), l.endpoint, transport.LaneClient))
-}
-
-func (l *clientLane) applyOperation(operation governance.Operation) {
-	proposal := assert.RequireValue(governance.NewProposal(identities.Genesis, time.Now().Add(time.Hour), operation))
+func (f *fixture) buildProposal(operation governance.Operation) *protocol.Envelope {
+	proposal := assert.RequireValue(governance.NewProposal(f.log.Genesis, time.Now().Add(time.Hour), operation))
 	var approvals []governance.Approval
 	for _, party := range protocol.AllParties.Members() {
-		approvals = append(approvals, proposal.Approve(party, identities.Secrets(party).OperatorKey))
+		approvals = append(approvals, proposal.Approve(party, f.log.Secrets(party).OperatorKey))
 	}
 	data := protocol.WrapBody(protocol.KindGovernance, time.Now().Add(protocol.DefaultEnvelopeLifetime), governance.MarshalBody(proposal, approvals))
-	prepared := l.machine.Prepare(assert.RequireValue(protocol.ParseEnvelope(data)))
-	outcome := assert.RequireValue(l.machine.Apply(&protocol.Block{TimestampMS: uint64(time.Now().UnixMilli())}, []*state.Prepared{prepared}))[0]
-	if !outcome.Applied || len(outcome.Refusals) > 0 {
-		l.t.Fatalf("%s has outcome %v", operation.Kind, outcome)
+	return assert.RequireValue(protocol.ParseEnvelope(data))
+}
+
+// buildRequests returns an envelope with requestCount messages of the largest size.
+func (f *fixture) buildRequests(submitterID string, requestCount int) *protocol.Envelope {
+	builder := protocol.NewEnvelopeBuilder(submitterID)
+	for i := range requestCount {
+		builder.AddRequest(fmt.Sprint(i), "key", [protocol.SaltSize]byte{}, make([]byte, protocol.MaxMessageSize))
+	}
+	data := builder.Sign(f.log.Genesis.ClusterID(), time.Now().Add(protocol.DefaultEnvelopeLifetime), protocoltest.DeriveKey(submitterID))
+	return assert.RequireValue(protocol.ParseEnvelope(data))
+}
+
+func newBlock(envelope *protocol.Envelope, outcome *state.Outcome) chain.AppliedBlock {
+	return chain.AppliedBlock{
+		Block: &protocol.Block{TimestampMS: uint64(time.Now().UnixMilli())}, Envelopes: []*state.Prepared{{Envelope: envelope}}, Outcomes: []*state.Outcome{outcome},
 	}
 }
 
-func sendPing(conn *transport.Conn) error {
-	conn.Send(new(wire.ClientRequest))
-	return conn.Receive(new(wire.ClientResponse))
+func (f *fixture) applyWithoutRecording(envelope *protocol.Envelope) chain.AppliedBlock {
+	applied := newBlock(envelope, nil)
+	applied.Outcomes = assert.RequireValue(f.config.Machine.Apply(applied.Block, []*state.Prepared{f.config.Machine.Prepare(envelope)}))
+	return applied
 }
 
-func TestIdleAnonymousConnectionsDoNotExcludeAnOperator(t *testing.T) {
-	lane := startClientLane(t)
-	var conns []*transport.Conn
-	for range maxAnonymousConnections + 1 {
-		conns = append(conns, lane.dialAs("anonymous"))
-		if err := sendPing(conns[len(conns)-1]); err != nil {
-			t.Fatalf("connection %d: %v", len(conns), err)
-		}
+func (f *fixture) applyEnvelope(envelope *protocol.Envelope) {
+	f.config.Outcomes.RecordBlock(f.applyWithoutRecording(envelope))
+}
+
+type client struct {
+	*transport.Conn
+	t *testing.T
+}
+
+func (f *fixture) dialAs(label string) client {
+	return client{assert.RequireValue(relaytest.NewIdentity(f.t, protocoltest.DeriveKey(label)).Dial(f.t.Context(), f.endpoint, transport.LaneClient)), f.t}
+}
+
+var pingRequest = &wire.ClientRequest{Body: &wire.ClientRequest_Ping{Ping: true}}
+
+// receiveResponse returns nil if the connection has ended.
+func (c client) receiveResponse() *wire.ClientResponse {
+	if response := new(wire.ClientResponse); c.Receive(response) == nil {
+		return response
 	}
-	if sendPing(conns[0]) == nil {
-		t.Errorf("more than %d anonymous connections are served", maxAnonymousConnections)
+	return nil
+}
+
+// exchangePing returns nil unless the next response is a Pong.
+func (c client) exchangePing() *wire.Pong {
+	c.Send(pingRequest)
+	return c.receiveResponse().GetPong()
+}
+
+func (c client) sendSubmit(callID uint64, envelope []byte) {
+	_ = c.SendWait(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{CallId: callID, Envelope: envelope}}})
+}
+
+func (c client) sendRead(callID uint64) {
+	c.Send(&wire.ClientRequest{Body: &wire.ClientRequest_Job{Job: &wire.Job{Kind: wire.Job_KIND_READ, CallId: callID, Positions: []uint32{0}}}})
+}
+
+func (c client) checkFailure(callID uint64, expected wire.Failure_Reason) {
+	c.t.Helper()
+	if response := c.receiveResponse(); response.GetFailure().GetReason() != expected || response.GetFailure().CallId != callID {
+		c.t.Errorf("got %v, expected call %d to fail with %v", response, callID, expected)
 	}
 }
 
-func TestUnreadResponsesAreBoundedWithoutAuthority(t *testing.T) {
-	for _, label := range []string{"anonymous", "revoked"} {
-		lane := startClientLane(t)
-		lane.applyOperation(governance.AddSubmitter("revoked", protocoltest.GetPublicKey(protocoltest.DeriveKey("revoked"))))
-		conn := lane.dialAs(label)
-		if err := sendPing(conn); err != nil {
-			t.Fatal(err)
-		}
-		lane.applyOperation(governance.RevokeSubmitter("revoked"))
-		var err error
-		for err == nil {
-			err = conn.SendFrameWait(nil)
-		}
-		if queued := (<-lane.ended).QueuedBytes(); queued > 1<<20 {
-			t.Errorf("%s key: the replica queued %d bytes, expected at most 1 MiB", label, queued)
-		}
+func (c client) checkJobRefused(expected string) {
+	c.t.Helper()
+	if response := c.receiveResponse(); !strings.Contains(response.GetResult().GetRefusal(), expected) {
+		c.t.Errorf("got %v, expected the refusal %q", response, expected)
 	}
 }
 
-// A call retains its positions until it ends, and no quota counts them.
-func TestRepeatedPositionsAreRefused(t *testing.T) {
-	builder := protocol.NewEnvelopeBuilder("backend")
-	builder.AddRequest("1", "a", [protocol.SaltSize]byte{}, []byte("m"))
-	envelope := assert.RequireValue(protocol.ParseEnvelope(builder.Sign(protocol.Digest{}, time.Now(), protocoltest.DeriveKey("backend"))))
-	server := new(clientServer)
-	server.openRequests.Store(maxOpenRequests)
-	if _, err := server.submitRequests(t.Context(), envelope, []uint32{0, 0}); !errors.Is(err, errInvalidInput) {
-		t.Errorf("got error %v, expected %v", err, errInvalidInput)
+func TestCallReportsItsOutcomeAndAuthorizesJobsUntilReleased(t *testing.T) {
+	f := startFixture(t)
+	c, envelope := f.dialAs("backend"), f.buildRequests("backend", 1)
+	c.sendSubmit(7, envelope.Bytes)
+	c.sendRead(7)
+	checkpoint := f.log.AppendRecords(relaytest.NewRequest([32]byte{}, []byte("m")))
+	applied := newBlock(<-f.submitted, &state.Outcome{Applied: true, Indexes: []uint64{1}})
+	applied.Head = chain.TreeHead{Size: checkpoint.Size, Root: [32]byte(checkpoint.Root)}
+	// A block outside the envelope's time window, and one that repeats it, decide nothing.
+	for _, block := range []chain.AppliedBlock{newBlock(envelope, new(state.Outcome)), applied, newBlock(envelope, new(state.Outcome))} {
+		f.config.Outcomes.RecordBlock(block)
 	}
+	late := f.dialAs("backend")
+	late.sendRead(7)
+	late.checkJobRefused("call is not open")
+	late.sendSubmit(7, envelope.Bytes)
+	late.sendRead(7)
+	for _, caller := range []client{c, late} {
+		expected := &wire.Outcome{CallId: 7, TreeSize: checkpoint.Size, TreeRoot: checkpoint.Root}
+		if response := caller.receiveResponse(); !proto.Equal(response.GetOutcome(), expected) {
+			t.Fatalf("got %v, expected %v", response, expected)
+		}
+		if response := caller.receiveResponse(); !slices.Equal(response.GetResult().GetIndexes(), []uint64{1}) {
+			t.Fatalf("got %v, expected entry 1", response)
+		}
+	}
+	c.Send(&wire.ClientRequest{Body: &wire.ClientRequest_Release{Release: 7}})
+	c.sendRead(7)
+	c.checkJobRefused("call is not open")
+}
+
+func TestReleaseRefusesOpenJobsAndRemovesTheWaiter(t *testing.T) {
+	f := startFixture(t)
+	c := f.dialAs("backend")
+	c.sendSubmit(1, f.buildRequests("backend", 1).Bytes)
+	c.sendRead(1)
+	<-f.submitted
+	c.Send(&wire.ClientRequest{Body: &wire.ClientRequest_Release{Release: 1}})
+	c.checkJobRefused("released")
+	relaytest.WaitUntil(t, "no waiter is left", func() bool {
+		f.config.Outcomes.mutex.Lock()
+		defer f.config.Outcomes.mutex.Unlock()
+		return len(f.config.Outcomes.waiters) == 0
+	})
+}
+
+func TestAppliedEnvelopeWithoutARetainedOutcomeIsUnavailable(t *testing.T) {
+	f := startFixture(t)
+	c, envelope := f.dialAs("backend"), f.buildRequests("backend", 1)
+	f.applyWithoutRecording(envelope)
+	c.sendSubmit(1, envelope.Bytes)
+	c.checkFailure(1, wire.Failure_REASON_UNAVAILABLE)
 }
 
 func TestOnlyTheSubmitterCanHaveItsEnvelopeOrdered(t *testing.T) {
-	lane := startClientLane(t)
-	for _, id := range []string{"backend", "other"} {
-		lane.applyOperation(governance.AddSubmitter(id, protocoltest.GetPublicKey(protocoltest.DeriveKey(id))))
+	f := startFixture(t)
+	envelope := f.buildRequests("backend", 1).Bytes
+	ceremony := protocol.WrapBody(protocol.KindCeremony, time.Now(), []byte("body"))
+	for label, envelopes := range map[string][][]byte{
+		"other": {envelope}, "anonymous": {envelope, ceremony}, "backend": {envelope[:20], ceremony, slices.Concat(envelope[:len(envelope)-8], make([]byte, 8))},
+	} {
+		for _, data := range envelopes {
+			c := f.dialAs(label)
+			c.sendSubmit(1, data)
+			c.checkFailure(1, wire.Failure_REASON_NOT_ADMITTED)
+		}
 	}
-	builder := protocol.NewEnvelopeBuilder("backend")
-	builder.AddRequest("1", "a", [protocol.SaltSize]byte{}, []byte("m"))
-	envelope := builder.Sign(identities.Genesis.ClusterID(), time.Now().Add(time.Second), protocoltest.DeriveKey("backend"))
-	// The fixture has no mempool, so reaching it panics.
-	reachesMempool := func(label string, data []byte) (isReached bool) {
-		defer func() { isReached = recover() != nil }()
-		lane.orderEnvelope(protocoltest.GetPublicKey(protocoltest.DeriveKey(label)), data)
-		return false
+	f.isRecovering.Store(true)
+	c := f.dialAs("backend")
+	c.sendSubmit(1, envelope)
+	c.checkFailure(1, wire.Failure_REASON_UNAVAILABLE)
+	if pong := c.exchangePing(); pong.GetCaughtUp() || pong.GetReadiness() == nil || len(f.submitted) > 0 {
+		t.Errorf("got pong %v and %d submitted envelopes, expected a recovering replica and none", pong, len(f.submitted))
 	}
-	if !reachesMempool("backend", envelope) {
-		t.Error("the submitter's envelope did not reach the mempool")
+}
+
+func TestRevokedSubmitterGetsOnlyRefusals(t *testing.T) {
+	f := startFixture(t)
+	c, operator := f.dialAs("backend"), f.dialAs("anonymous")
+	c.exchangePing()
+	revocation := f.buildProposal(governance.RevokeSubmitter("backend"))
+	operator.sendSubmit(1, revocation.Bytes)
+	f.applyEnvelope(<-f.submitted)
+	first := operator.receiveResponse().GetOutcome()
+	operator.sendSubmit(1, protocol.WrapBody(protocol.KindGovernance, time.Now().Add(protocol.MaxEnvelopeLifetime), revocation.Body))
+	if second := operator.receiveResponse().GetOutcome(); len(first.GetProposalEntry()) == 0 || !proto.Equal(first, second) {
+		t.Errorf("got outcomes %v and %v, expected the same entry for both envelopes of the proposal", first, second)
 	}
-	if reachesMempool("other", envelope) || reachesMempool("anonymous", envelope) || reachesMempool("backend", envelope[:20]) {
-		t.Error("an envelope from another key, or a truncated one, reached the mempool")
+
+	if c.exchangePing() != nil {
+		t.Error("the revoked submitter has kept its connection")
+	}
+	c = f.dialAs("backend")
+	for range maxAnonymousCalls + 1 {
+		c.sendSubmit(1, f.buildRequests("backend", 1).Bytes)
+		if outcome := c.receiveResponse().GetOutcome(); len(outcome.GetRefusals()) != 1 || outcome.Refusals[0].Code != wire.Refusal_CODE_FORBIDDEN {
+			t.Errorf("got outcome %v, expected a refusal", outcome)
+		}
+		c.sendRead(1)
+		c.checkJobRefused("not that of the submitter")
+	}
+}
+
+func TestOpenCallsAreBoundedBySubmitter(t *testing.T) {
+	f := startFixture(t)
+	// fillBudget opens calls until one fails, and returns the number before it.
+	fillBudget := func(label string, envelope *protocol.Envelope) (callCount int) {
+		for c := f.dialAs(label); ; callCount++ {
+			c.sendSubmit(uint64(callCount), envelope.Bytes)
+			c.Send(pingRequest)
+			if c.receiveResponse().GetFailure().GetReason() == wire.Failure_REASON_BUSY {
+				return callCount
+			}
+		}
+	}
+	large := f.buildRequests("backend", 127)
+	first, second, other := fillBudget("backend", large), fillBudget("backend", large), fillBudget("other", f.buildRequests("other", 127))
+	if (first+other)*len(large.Bytes) > maxOpenCallBytes || first < other || second != 0 || other == 0 {
+		t.Errorf("opened %d calls, %d on a second connection and %d of another submitter", first, second, other)
+	}
+	if count := fillBudget("anonymous", f.buildProposal(governance.RevokeSubmitter("backend"))); count != maxAnonymousCalls {
+		t.Errorf("an operator opened %d calls, expected %d", count, maxAnonymousCalls)
+	}
+}
+
+func TestConnectionsAreBounded(t *testing.T) {
+	f := startFixture(t)
+	for label, limit := range map[string]int{"anonymous": maxAnonymousConnections, "backend": maxSubmitterConnections} {
+		var clients []client
+		for range limit {
+			if clients = append(clients, f.dialAs(label)); clients[len(clients)-1].exchangePing() == nil {
+				t.Fatalf("%s: connection %d is not served", label, len(clients))
+			}
+		}
+		// Idle connections must not exclude an operator.
+		isNewestServed, isOldestServed := f.dialAs(label).exchangePing() != nil, clients[0].exchangePing() != nil
+		if isNewestServed == isOldestServed || isNewestServed != (label == "anonymous") {
+			t.Errorf("%s: isNewestServed is %t and isOldestServed is %t", label, isNewestServed, isOldestServed)
+		}
+	}
+}
+
+func TestUnreadResponsesAreBounded(t *testing.T) {
+	f := startFixture(t)
+	const connectionCount = 4
+	for submitterID, limit := range map[string]int{"": connectionCount * maxAnonymousQueuedBytes, "backend": maxSubmitterQueuedBytes} {
+		var clients []client
+		for range connectionCount {
+			clients = append(clients, f.dialAs(submitterID))
+			clients[len(clients)-1].exchangePing()
+		}
+		f.mutex.Lock()
+		served := slices.Clone(f.groups[submitterID].conns)
+		f.mutex.Unlock()
+		for !slices.ContainsFunc(served, func(conn *transport.Conn) bool { return conn.Context().Err() != nil }) {
+			queuedBytes := 0
+			for i, c := range clients {
+				for range 16 {
+					c.Send(pingRequest)
+				}
+				if byteCount := served[i].QueuedBytes(); served[i].Context().Err() == nil {
+					queuedBytes += byteCount
+				}
+			}
+			if time.Sleep(time.Millisecond); queuedBytes > 2*limit {
+				t.Fatalf("submitter %q has %d queued bytes, the limit is %d", submitterID, queuedBytes, limit)
+			}
+		}
+	}
+}
+
+func TestOnlyASubmitMayBeLarge(t *testing.T) {
+	submit := transport.Marshal(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{Envelope: make([]byte, maxRequestSize)}}})
+	job := transport.Marshal(&wire.ClientRequest{Body: &wire.ClientRequest_Job{Job: &wire.Job{Positions: make([]uint32, maxRequestSize)}}})
+	keyIDs := slices.Repeat([]string{strings.Repeat("k", protocol.MaxNameSize)}, wire.MaxQueriedKeys)
+	query := transport.Marshal(&wire.ClientRequest{Body: &wire.ClientRequest_KeyQuery{KeyQuery: &wire.KeyQuery{KeyIds: keyIDs}}})
+	for i, frame := range [][]byte{submit, query, job, slices.Concat(submit, job)} {
+		if _, err := parseRequest(frame); (err == nil) != (i < 2) {
+			t.Errorf("frame %d gives error %v", i, err)
+		}
+	}
+}
+
+func TestOutcomesAreBoundedBySizeAndExpiry(t *testing.T) {
+	outcomes := NewOutcomes()
+	outcome := &state.Outcome{Applied: true, Indexes: make([]uint64, 1<<20/indexSize)}
+	notAfterMS := uint64(time.Now().Add(time.Hour).UnixMilli())
+	for i := range byte(100) {
+		outcomes.RecordBlock(newBlock(&protocol.Envelope{Digest: protocol.Digest{i}, NotAfterMS: notAfterMS}, outcome))
+	}
+	if len(outcomes.decisions) != maxOutcomeBytes>>20-1 || outcomes.decisions[protocol.Digest{99}] == nil {
+		t.Errorf("%d outcomes of 1 MiB are retained, expected the newest within %d bytes", len(outcomes.decisions), maxOutcomeBytes)
+	}
+	if outcomes.RecordBlock(chain.AppliedBlock{Block: &protocol.Block{TimestampMS: notAfterMS + 1}}); len(outcomes.decisions) != 0 || outcomes.byteCount != 0 {
+		t.Errorf("%d expired outcomes of %d bytes are retained", len(outcomes.decisions), outcomes.byteCount)
 	}
 }

@@ -111,7 +111,8 @@ func (j *job) readMessage(position uint32) ([]byte, error) {
 	if err != nil || len(records[0].Attachment) < protocol.SaltSize {
 		return nil, err
 	}
-	return records[0].Attachment[protocol.SaltSize:], nil
+	message := records[0].Attachment[protocol.SaltSize:]
+	return message, j.reserveBytes(computeItemCost(message) - minItemCost)
 }
 
 // buildProof returns the multiproof for the sorted, distinct indexes.

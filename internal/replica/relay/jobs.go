@@ -11,6 +11,7 @@ import (
 
 	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/platform/quota"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -43,6 +44,9 @@ type job struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
+	budget        *quota.Budget
+	reservedBytes int
+
 	// id is 0 until the job is sent to the signer.
 	id uint64
 	// answered is closed once shares or refusal is set.
@@ -72,17 +76,16 @@ func (c *Coordinator) StartJob(request *wire.Job, call *Call) (err error) {
 		j.sendRefusal(refusal)
 		return nil
 	}
-	budget, cost := c.relay.readBudget, j.computeCost()
-	if j.signer != nil {
-		budget = j.signer.budget
+	if j.budget = c.relay.readBudget; j.signer != nil {
+		j.budget = j.signer.budget
 	}
-	if !budget.ReserveBytes(c.account.name, cost) {
-		j.sendRefusal(errOverBudget)
+	if refusal := j.reserveBytes(j.computeCost()); refusal != nil {
+		j.sendRefusal(refusal)
 		return nil
 	}
 	j.ctx, j.cancel = context.WithCancelCause(parent)
 	c.jobs.Go(func() {
-		defer budget.ReleaseBytes(c.account.name, cost)
+		defer func() { j.budget.ReleaseBytes(c.account.name, j.reservedBytes) }()
 		defer j.cancel(nil)
 		if result, err := j.obtainResult(); err != nil {
 			j.sendRefusal(err)
@@ -128,17 +131,24 @@ func (j *job) checkRequest() error {
 	return nil
 }
 
-// computeCost counts each message twice, for its copy in a frame.
+// computeCost leaves out the messages that the job will read from the store.
 func (j *job) computeCost() int {
 	cost := jobCost
 	for _, position := range j.request.Positions {
-		messageSize := protocol.MaxMessageSize
-		if envelope := j.call.envelope; envelope.Kind == protocol.KindRequests {
-			messageSize = len(envelope.Requests[position].Message())
-		}
-		cost += max(minItemCost, 2*messageSize)
+		cost += computeItemCost(j.call.envelope.Requests[position].Opening)
 	}
 	return cost
+}
+
+// computeItemCost counts message twice, for its copy in a frame.
+func computeItemCost(message []byte) int { return max(minItemCost, 2*len(message)) }
+
+func (j *job) reserveBytes(byteCount int) error {
+	if !j.budget.ReserveBytes(j.coordinator.account.name, byteCount) {
+		return errOverBudget
+	}
+	j.reservedBytes += byteCount
+	return nil
 }
 
 // obtainResult does everything that it can before the fifth cosignature exists.

@@ -96,7 +96,9 @@ func TestLookupUsesTheStoredMessage(t *testing.T) {
 	checkpoint := f.AppendRecords(request, request, storage.Record{Entry: []byte{receipt.TypeCancellation}})
 	f.archived.Store(uint64(2), true)
 	for index, expected := range map[uint64]string{1: "stored", 2: "", 3: ""} {
-		call := f.openCall(protocol.SignLookup(protocol.Digest{}, time.Now(), "backend", protocoltest.DeriveKey("backend"), "id"))
+		builder := protocol.NewEnvelopeBuilderOfKind(protocol.KindLookups, "backend")
+		builder.AddRequest("id", "", [protocol.SaltSize]byte{}, nil)
+		call := f.openCall(builder.Sign(protocol.Digest{}, time.Now(), protocoltest.DeriveKey("backend")))
 		c.sendJob(c.newJob(wire.Job_KIND_READ, 0))
 		call.SetOutcome([]uint64{index}, checkpoint.Size)
 		f.cosigned <- checkpoint

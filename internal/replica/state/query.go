@@ -91,17 +91,20 @@ func (m *Machine) IsActiveSubmitter(publicKey ed25519.PublicKey) bool {
 	return found && !m.ledger.GetSubmitter(id).Revoked
 }
 
-// IsGranted reports whether an unrevoked submitter may use an active key. It
+// FindGrantedKey returns an active key if an unrevoked submitter may use it. It
 // ignores freezing, which does not affect logged requests.
-func (m *Machine) IsGranted(submitterID string, keyID []byte) bool {
+func (m *Machine) FindGrantedKey(submitterID string, keyID []byte) (Key, bool) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	submitter := m.ledger.GetSubmitter(submitterID)
 	if submitter == nil {
-		return false
+		return Key{}, false
 	}
-	_, err := m.ledger.CheckAccess(submitter, keyID)
-	return err == nil
+	ordinal, err := m.ledger.CheckAccess(submitter, keyID)
+	if err != nil {
+		return Key{}, false
+	}
+	return m.describeKey(m.keys[ordinal]), true
 }
 
 // WasApplied reports whether the envelope was applied. It is false again once
