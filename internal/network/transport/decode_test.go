@@ -22,8 +22,8 @@ func receiveEcho(t *testing.T, frame []byte, message proto.Message) error {
 }
 
 func encodeRefusals(count int) []byte {
-	results := &wire.Results{Refusals: slices.Repeat([]*wire.Refusal{{}}, count)}
-	return Marshal(&wire.ClientResponse{Body: &wire.ClientResponse_Results{Results: results}})
+	outcome := &wire.Outcome{Refusals: slices.Repeat([]*wire.Refusal{{}}, count)}
+	return Marshal(&wire.ClientResponse{Body: &wire.ClientResponse_Outcome{Outcome: outcome}})
 }
 
 // An empty element has 2 bytes in a frame and about 100 in memory.
@@ -31,10 +31,10 @@ func TestFrameWithTooManyFieldsIsRefused(t *testing.T) {
 	if err := receiveEcho(t, encodeRefusals(100_000), new(wire.ClientResponse)); err == nil {
 		t.Error("a frame of 100,000 nested messages was decoded")
 	}
-	if err := receiveEcho(t, Marshal(&wire.Results{Indexes: make([]uint64, 200_000)}), new(wire.Results)); err == nil {
+	if err := receiveEcho(t, Marshal(&wire.JobResult{Indexes: make([]uint64, 200_000)}), new(wire.JobResult)); err == nil {
 		t.Error("a frame of 200,000 packed integers was decoded")
 	}
-	response := &wire.ClientResponse_Results{Results: &wire.Results{Proof: encodeRefusals(100_000)}}
+	response := &wire.ClientResponse_Outcome{Outcome: &wire.Outcome{ProposalEntry: encodeRefusals(100_000)}}
 	if err := receiveEcho(t, Marshal(&wire.ClientResponse{Body: response}), new(wire.ClientResponse)); err != nil {
 		t.Errorf("a frame with one large bytes field was refused: %v", err)
 	}
@@ -54,8 +54,8 @@ func FuzzEstimateOverhead(f *testing.F) {
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		var response wire.ClientResponse
 		count := estimateOverhead(frame, response.ProtoReflect().Descriptor()) / messageOverhead
-		if Unmarshal(frame, &response) == nil && count < len(response.GetResults().GetRefusals()) {
-			t.Errorf("counted %d fields in a message with %d refusals", count, len(response.GetResults().GetRefusals()))
+		if Unmarshal(frame, &response) == nil && count < len(response.GetOutcome().GetRefusals()) {
+			t.Errorf("counted %d fields in a message with %d refusals", count, len(response.GetOutcome().GetRefusals()))
 		}
 	})
 }

@@ -21,12 +21,12 @@ import (
 )
 
 var (
-	applied  = &wire.Results{Indexes: []uint64{42}}
-	rejected = &wire.Results{Refusals: []*wire.Refusal{{Code: wire.Refusal_CODE_REJECTED, Detail: "no such key"}}}
+	applied  = &wire.Outcome{ProposalIndex: 42, ProposalEntry: []byte("entry")}
+	rejected = &wire.Outcome{Refusals: []*wire.Refusal{{Code: wire.Refusal_CODE_REJECTED, Detail: "no such key"}}}
 )
 
-// submitToMocks submits to replicas that give answer's results, or a failure for nil.
-func submitToMocks(ctx context.Context, t *testing.T, approvalCount int, answer func(party protocol.PartyID, attempt int32) *wire.Results) (uint64, error) {
+// submitToMocks submits to replicas that give answer's outcome, or a failure for nil.
+func submitToMocks(ctx context.Context, t *testing.T, approvalCount int, answer func(party protocol.PartyID, attempt int32) *wire.Outcome) (uint64, error) {
 	cluster := protocoltest.NewCluster("example.com/submit")
 	proposal, err := governance.NewProposal(cluster.Genesis, time.Now().Add(time.Hour), governance.FreezeKeys([]string{"a"}))
 	if err != nil {
@@ -47,9 +47,9 @@ func submitToMocks(ctx context.Context, t *testing.T, approvalCount int, answer 
 		handle := func(conn *transport.Conn) {
 			var request wire.ClientRequest
 			for conn.Receive(&request) == nil {
-				response := &wire.ClientResponse{Id: request.Id, Body: &wire.ClientResponse_Failure{Failure: &wire.Failure{Detail: "recovering"}}}
-				if results := answer(party, attempts.Add(1)); results != nil {
-					response.Body = &wire.ClientResponse_Results{Results: results}
+				response := &wire.ClientResponse{Body: &wire.ClientResponse_Failure{Failure: &wire.Failure{Detail: "recovering"}}}
+				if outcome := answer(party, attempts.Add(1)); outcome != nil {
+					response.Body = &wire.ClientResponse_Outcome{Outcome: outcome}
 				}
 				conn.Send(response)
 			}
@@ -62,8 +62,8 @@ func submitToMocks(ctx context.Context, t *testing.T, approvalCount int, answer 
 }
 
 func TestTwoFalseAnswersDoNotDecide(t *testing.T) {
-	for _, test := range []struct{ honest, faulty *wire.Results }{{applied, rejected}, {rejected, applied}} {
-		index, err := submitToMocks(t.Context(), t, 3, func(party protocol.PartyID, attempt int32) *wire.Results {
+	for _, test := range []struct{ honest, faulty *wire.Outcome }{{applied, rejected}, {rejected, applied}} {
+		index, err := submitToMocks(t.Context(), t, 3, func(party protocol.PartyID, attempt int32) *wire.Outcome {
 			switch {
 			case party <= protocol.MaxFaulty:
 				return test.faulty
@@ -82,7 +82,7 @@ func TestTwoFalseAnswersDoNotDecide(t *testing.T) {
 func TestOutcomeIsUnknownWithTwoAnswers(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	_, err := submitToMocks(ctx, t, 3, func(party protocol.PartyID, attempt int32) *wire.Results {
+	_, err := submitToMocks(ctx, t, 3, func(party protocol.PartyID, attempt int32) *wire.Outcome {
 		if attempt == 4 {
 			cancel()
 		}
@@ -97,7 +97,7 @@ func TestOutcomeIsUnknownWithTwoAnswers(t *testing.T) {
 }
 
 func TestTooFewApprovalsAreNotSent(t *testing.T) {
-	_, err := submitToMocks(t.Context(), t, 2, func(protocol.PartyID, int32) *wire.Results { return applied })
+	_, err := submitToMocks(t.Context(), t, 2, func(protocol.PartyID, int32) *wire.Outcome { return applied })
 	if err == nil || !strings.Contains(err.Error(), "has 2 approvals") {
 		t.Fatalf("error is %v", err)
 	}
