@@ -47,7 +47,7 @@ var lanes = map[Lane]laneProperties{
 	LaneControl:   {maxFrameSize: 256 << 10, maxStripeCount: 4, isRedundant: true},
 	LaneEnvelopes: {maxFrameSize: 3 << 20, maxStripeCount: maxStripeCount / 2},
 	LaneSync:      {maxFrameSize: 8 << 20, maxStripeCount: maxStripeCount / 2},
-	LaneSigning:   {maxFrameSize: 4 << 20, maxStripeCount: 2},
+	LaneSigning:   {maxFrameSize: 256 << 10, maxStripeCount: 2},
 	LaneSigner:    {maxFrameSize: 8 << 20, maxStripeCount: 1},
 	LaneClient:    {maxFrameSize: 4 << 20, maxStripeCount: maxStripeCount},
 	LaneStatus:    {maxFrameSize: 256, maxStripeCount: 1},

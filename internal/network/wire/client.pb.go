@@ -523,9 +523,9 @@ func (x *Pong) GetReadiness() *Readiness {
 
 // Submit opens a call: it asks the replica to get an envelope ordered. The
 // replica answers with one Outcome, or with a Failure, which ends the call. An
-// envelope is applied once, however often it is submitted, and the ID of an
-// ended call may be used again. The connection's TLS key must be the submitter's,
-// except for a governance envelope.
+// envelope is applied once, however often it is submitted. A Submit with the ID
+// of an open call releases that call first. The connection's TLS key must be the
+// submitter's, except for a governance envelope.
 type Submit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CallId        uint64                 `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
@@ -793,7 +793,8 @@ func (x *Refusal) GetDetail() string {
 }
 
 // KeyQuery asks for up to 2,048 keys. It is answered by one KeyList, which omits
-// the keys that are unknown or not granted to the submitter.
+// the keys that are unknown or not granted to the submitter. The empty ID names the
+// log key.
 type KeyQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	KeyIds        []string               `protobuf:"bytes,1,rep,name=key_ids,json=keyIds,proto3" json:"key_ids,omitempty"`

@@ -471,8 +471,7 @@ func (x *SignerHello) GetPurpose() SignerHello_Purpose {
 	return SignerHello_PURPOSE_UNSPECIFIED
 }
 
-// SignerCommand is sent by a relay to a signer. Lists of integers that a signer
-// receives have a fixed width, so that decoding does not multiply their size.
+// SignerCommand is sent by a relay to a signer.
 type SignerCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Body:
@@ -756,7 +755,7 @@ type SignerJob struct {
 	SigningPackage []byte      `protobuf:"bytes,5,opt,name=signing_package,json=signingPackage,proto3" json:"signing_package,omitempty"`
 	// For each item of KIND_PAYOUTS: the ascending offset of its nonce in the range,
 	// its 32-byte public key and its message. The package covers only these items.
-	NonceOffsets  []uint32 `protobuf:"fixed32,6,rep,packed,name=nonce_offsets,json=nonceOffsets,proto3" json:"nonce_offsets,omitempty"`
+	NonceOffsets  []uint32 `protobuf:"varint,6,rep,packed,name=nonce_offsets,json=nonceOffsets,proto3" json:"nonce_offsets,omitempty"`
 	PublicKeys    []byte   `protobuf:"bytes,7,opt,name=public_keys,json=publicKeys,proto3" json:"public_keys,omitempty"`
 	Messages      [][]byte `protobuf:"bytes,8,rep,name=messages,proto3" json:"messages,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -857,8 +856,8 @@ type JobEvidence struct {
 	Checkpoint *Checkpoint `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// For each item of KIND_PAYOUTS to sign: its ascending nonce offset, and the
 	// index, entry and 16-byte salt in the log. The job's other items are dropped.
-	NonceOffsets []uint32 `protobuf:"fixed32,3,rep,packed,name=nonce_offsets,json=nonceOffsets,proto3" json:"nonce_offsets,omitempty"`
-	Indexes      []uint64 `protobuf:"fixed64,4,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	NonceOffsets []uint32 `protobuf:"varint,3,rep,packed,name=nonce_offsets,json=nonceOffsets,proto3" json:"nonce_offsets,omitempty"`
+	Indexes      []uint64 `protobuf:"varint,4,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
 	Entries      [][]byte `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
 	Salts        []byte   `protobuf:"bytes,6,opt,name=salts,proto3" json:"salts,omitempty"`
 	// Concatenated hashes of the multiproof for the sorted, distinct indexes.
@@ -1311,7 +1310,7 @@ func (x *CeremonyFeedRequest) GetWait() bool {
 type CeremonyFeed struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Checkpoint *Checkpoint            `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	Indexes    []uint64               `protobuf:"fixed64,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	Indexes    []uint64               `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
 	Entries    *ProvenEntries         `protobuf:"bytes,3,opt,name=entries,proto3" json:"entries,omitempty"`
 	// Whether the checkpoint covers no later ceremony entry.
 	CaughtUp      bool `protobuf:"varint,4,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
@@ -1448,7 +1447,7 @@ const file_signing_proto_rawDesc = "" +
 	"\x06nonces\x18\x03 \x01(\v2\x16.custody.v1.NonceRangeR\x06nonces\x12\x18\n" +
 	"\asigners\x18\x04 \x01(\rR\asigners\x12'\n" +
 	"\x0fsigning_package\x18\x05 \x01(\fR\x0esigningPackage\x12#\n" +
-	"\rnonce_offsets\x18\x06 \x03(\aR\fnonceOffsets\x12\x1f\n" +
+	"\rnonce_offsets\x18\x06 \x03(\rR\fnonceOffsets\x12\x1f\n" +
 	"\vpublic_keys\x18\a \x01(\fR\n" +
 	"publicKeys\x12\x1a\n" +
 	"\bmessages\x18\b \x03(\fR\bmessages\"\xe1\x01\n" +
@@ -1457,8 +1456,8 @@ const file_signing_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\v2\x16.custody.v1.CheckpointR\n" +
 	"checkpoint\x12#\n" +
-	"\rnonce_offsets\x18\x03 \x03(\aR\fnonceOffsets\x12\x18\n" +
-	"\aindexes\x18\x04 \x03(\x06R\aindexes\x12\x18\n" +
+	"\rnonce_offsets\x18\x03 \x03(\rR\fnonceOffsets\x12\x18\n" +
+	"\aindexes\x18\x04 \x03(\x04R\aindexes\x12\x18\n" +
 	"\aentries\x18\x05 \x03(\fR\aentries\x12\x14\n" +
 	"\x05salts\x18\x06 \x01(\fR\x05salts\x12\x14\n" +
 	"\x05proof\x18\a \x01(\fR\x05proof\"\xb0\x01\n" +
@@ -1487,7 +1486,7 @@ const file_signing_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x16.custody.v1.CheckpointR\n" +
 	"checkpoint\x12\x18\n" +
-	"\aindexes\x18\x02 \x03(\x06R\aindexes\x123\n" +
+	"\aindexes\x18\x02 \x03(\x04R\aindexes\x123\n" +
 	"\aentries\x18\x03 \x01(\v2\x19.custody.v1.ProvenEntriesR\aentries\x12\x1b\n" +
 	"\tcaught_up\x18\x04 \x01(\bR\bcaughtUpB2Z0github.com/purlane/custody/internal/network/wireb\x06proto3"
 

@@ -6,19 +6,11 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/relay"
-)
-
-const (
-	// maxRequestSize bounds every request but a Submit, and admits a full KeyQuery.
-	maxRequestSize    = 160 << 10
-	submitFieldNumber = 2
 )
 
 // connection is one client connection and its open calls.
@@ -39,40 +31,19 @@ type connection struct {
 // receiveRequests returns when the connection ends or the client is faulty.
 func (c *connection) receiveRequests() error {
 	for {
-		frame, err := c.conn.ReceiveFrame()
-		if err != nil {
-			return err
-		}
-		request, err := parseRequest(frame)
-		if err != nil {
+		request := new(wire.ClientRequest)
+		if err := c.conn.Receive(request); err != nil {
 			return err
 		}
 		// The client reconnects, and so gets the rights and limits that now apply.
 		if c.server.findActiveSubmitter(c.conn.PeerKey()) != c.submitterID {
 			return errors.New("the connection's key has become, or has ceased to be, a submitter's")
 		}
-		if c.submitterID == "" && c.conn.QueuedBytes() > maxAnonymousQueuedBytes {
-			return transport.ErrQueueFull
-		}
 		c.server.limitQueuedBytes(c.group)
 		if err := c.handleRequest(request); err != nil {
 			return err
 		}
 	}
-}
-
-// parseRequest checks the size first, because decoding can multiply that of a list.
-func parseRequest(frame []byte) (*wire.ClientRequest, error) {
-	if len(frame) > maxRequestSize {
-		if number, _, size := protowire.ConsumeField(frame); number != submitFieldNumber || size != len(frame) {
-			return nil, fmt.Errorf("request has %d bytes, the limit is %d", len(frame), maxRequestSize)
-		}
-	}
-	request := new(wire.ClientRequest)
-	if err := transport.Unmarshal(frame, request); err != nil {
-		return nil, fmt.Errorf("decode request: %w", err)
-	}
-	return request, nil
 }
 
 func (c *connection) handleRequest(request *wire.ClientRequest) error {

@@ -22,6 +22,7 @@ import (
 )
 
 const (
+	maxRequestSize = protocol.MaxEnvelopeSize + 1<<10
 	// maxOpenCallBytes is shared by all submitters.
 	maxOpenCallBytes = 128 << 20
 	// These apply to each submitter, over all its connections.
@@ -33,7 +34,7 @@ const (
 	// governance proposals or be refused. Few are kept, and not for long.
 	maxAnonymousConnections = 64
 	maxAnonymousCalls       = 2
-	maxAnonymousQueuedBytes = 256 << 10
+	maxAnonymousQueuedBytes = 512 << 10
 	anonymousLifetime       = 2 * callTimeout
 )
 
@@ -91,8 +92,10 @@ func (s *Server) ServeConnection(conn *transport.Conn) {
 	}
 	defer s.leaveGroup(c.group, conn)
 	if c.submitterID == "" {
+		conn.SetLimits(transport.Limits{MaxFrameSize: maxRequestSize, MaxQueuedBytes: maxAnonymousQueuedBytes, IsSingleSocket: true})
 		defer time.AfterFunc(anonymousLifetime, conn.Close).Stop()
 	} else {
+		conn.SetLimits(transport.Limits{MaxFrameSize: maxRequestSize, MaxQueuedBytes: maxSubmitterQueuedBytes})
 		// No party has a name with a slash.
 		c.coordinator = s.config.Relay.AddCoordinator(conn, "submitter/"+c.submitterID)
 		defer c.coordinator.Close()

@@ -318,18 +318,6 @@ func TestUnreadResponsesAreBounded(t *testing.T) {
 	}
 }
 
-func TestOnlyASubmitMayBeLarge(t *testing.T) {
-	submit := transport.Marshal(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{Envelope: make([]byte, maxRequestSize)}}})
-	job := transport.Marshal(&wire.ClientRequest{Body: &wire.ClientRequest_Job{Job: &wire.Job{Positions: make([]uint32, maxRequestSize)}}})
-	keyIDs := slices.Repeat([]string{strings.Repeat("k", protocol.MaxNameSize)}, wire.MaxQueriedKeys)
-	query := transport.Marshal(&wire.ClientRequest{Body: &wire.ClientRequest_KeyQuery{KeyQuery: &wire.KeyQuery{KeyIds: keyIDs}}})
-	for i, frame := range [][]byte{submit, query, job, slices.Concat(submit, job)} {
-		if _, err := parseRequest(frame); (err == nil) != (i < 2) {
-			t.Errorf("frame %d gives error %v", i, err)
-		}
-	}
-}
-
 func TestOutcomesAreBoundedBySizeAndExpiry(t *testing.T) {
 	outcomes := NewOutcomes()
 	outcome := &state.Outcome{Applied: true, Indexes: make([]uint64, 1<<20/indexSize)}

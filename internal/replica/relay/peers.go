@@ -3,13 +3,21 @@ package relay
 import (
 	"errors"
 
+	"golang.org/x/time/rate"
+
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 )
 
-// maxPeerPoolDepth is small because a peer signs only checkpoints.
-const maxPeerPoolDepth = 256
+// A peer signs only checkpoints, so it gets a small part of the signers' time.
+const (
+	maxPeerPoolDepth = 256
+	// maxPeerJobRate is in jobs a second. It covers six sessions for each checkpoint.
+	maxPeerJobRate = 100
+	// poolJobEquivalent is the number of jobs that cost as much as filling a pool.
+	poolJobEquivalent = 20
+)
 
 // ServePeer serves the signing lane, on which party gets checkpoints signed, until
 // conn ends. It replaces an earlier connection of that party.
@@ -23,11 +31,11 @@ func (r *Relay) ServePeer(conn *transport.Conn, party protocol.PartyID) {
 
 	coordinator := r.AddCoordinator(conn, party.String())
 	defer coordinator.Close()
-	err := coordinator.receivePeerRequests()
+	err := coordinator.receivePeerRequests(r.peerLimiters[party-1])
 	r.config.Logger.Debug("signing connection ended", "party", party.String(), "error", err)
 }
 
-func (c *Coordinator) receivePeerRequests() (err error) {
+func (c *Coordinator) receivePeerRequests(limiter *rate.Limiter) (err error) {
 	for err == nil {
 		var request wire.ClientRequest
 		if err := c.conn.Receive(&request); err != nil {
@@ -37,10 +45,14 @@ func (c *Coordinator) receivePeerRequests() (err error) {
 		case *wire.ClientRequest_Ping:
 			c.conn.Send(&wire.ClientResponse{Body: &wire.ClientResponse_Pong{Pong: &wire.Pong{CaughtUp: true}}})
 		case *wire.ClientRequest_PoolDepth:
-			err = c.SetPoolDepth(min(body.PoolDepth, maxPeerPoolDepth))
+			if err = limiter.WaitN(c.conn.Context(), poolJobEquivalent); err == nil {
+				err = c.SetPoolDepth(min(body.PoolDepth, maxPeerPoolDepth))
+			}
 		case *wire.ClientRequest_Job:
 			// Without a call, only a job that brings its checkpoint is served.
-			err = c.StartJob(body.Job, nil)
+			if err = limiter.WaitN(c.conn.Context(), 1+body.Job.CountNonces()*poolJobEquivalent/maxPeerPoolDepth); err == nil {
+				err = c.StartJob(body.Job, nil)
+			}
 		default:
 			err = errors.New("request is not a ping, a pool depth or a job")
 		}

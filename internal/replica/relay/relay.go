@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
@@ -63,7 +64,8 @@ type Relay struct {
 	config      Config
 	jobCounters *prometheus.CounterVec
 	// readBudget covers the open jobs of KIND_READ, which have no signer.
-	readBudget *quota.Budget
+	readBudget   *quota.Budget
+	peerLimiters [protocol.PartyCount]*rate.Limiter
 
 	mutex        sync.Mutex // guards the fields below
 	accounts     map[string]*account
@@ -80,6 +82,9 @@ func New(config Config) *Relay {
 	r := &Relay{
 		config: config, readBudget: quota.NewBudget(maxOpenReadBytes), accounts: make(map[string]*account),
 		coordinators: make(map[*Coordinator]struct{}), signers: make(map[*signerLink]struct{}), pools: make(map[uint64]*pool),
+	}
+	for i := range r.peerLimiters {
+		r.peerLimiters[i] = rate.NewLimiter(maxPeerJobRate, maxPeerJobRate)
 	}
 	factory := promauto.With(config.Metrics)
 	r.jobCounters = factory.NewCounterVec(prometheus.CounterOpts{

@@ -208,6 +208,17 @@ func TestPeerSignsOnlyItsOwnCheckpoints(t *testing.T) {
 	}
 }
 
+// A slow machine only makes the lower bound on the duration easier to meet.
+func TestReconnectingPeerIsLimitedByRate(t *testing.T) {
+	f, start := startFixture(t), time.Now()
+	for range 7 {
+		f.connectPeer(2)
+	}
+	if elapsed := time.Since(start); elapsed < 399*time.Millisecond {
+		t.Errorf("a peer got 7 pools in %v, expected a burst of 5 and then 5 a second", elapsed)
+	}
+}
+
 func listPositions(count int) []uint32 {
 	positions := make([]uint32, count)
 	for i := range positions {
