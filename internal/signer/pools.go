@@ -13,8 +13,6 @@ const (
 	// nonceCapacity takes 4.5 MiB of locked memory, which leaves room for the
 	// shares of 100,000 keys under the default RLIMIT_MEMLOCK.
 	nonceCapacity = 9 * wire.MaxPoolDepth
-	// poolBudget is the part that is divided among the pools. Open jobs use the rest.
-	poolBudget = 3*wire.MaxPoolDepth + 2048
 	// refillSize is small, so that a refill holds a worker briefly and a new pool
 	// is usable at once.
 	refillSize = 64
@@ -22,6 +20,15 @@ const (
 	maxPools           = 4096
 	maxAccountNameSize = 128
 )
+
+// poolLimits is in nonces.
+type poolLimits struct {
+	maxDepth int
+	// budget is divided among the pools. Open jobs use the rest of nonceCapacity.
+	budget int
+}
+
+var defaultPoolLimits = poolLimits{maxDepth: wire.MaxPoolDepth, budget: 3*wire.MaxPoolDepth + 2048}
 
 // pool is the nonces of one coordinator connection. scheduler.mutex guards it.
 type pool struct {
@@ -49,7 +56,7 @@ func (s *scheduler) setPool(settings *wire.PoolSettings) error {
 		target = &pool{id: settings.PoolId, account: owner, nonces: s.nonces.NewPool()}
 		s.pools[target.id], owner.pools = target, append(owner.pools, target)
 	}
-	target.requestedDepth = int(min(settings.Depth, wire.MaxPoolDepth))
+	target.requestedDepth = min(int(settings.Depth), s.limits.maxDepth)
 	s.grantDepths()
 	return nil
 }
@@ -63,7 +70,7 @@ func (s *scheduler) closePool(id uint64) {
 	}
 }
 
-// grantDepths divides poolBudget among the accounts, and each account's part
+// grantDepths divides the budget among the accounts, and each account's part
 // among its pools. Every pool may hold the nonces of one full job.
 func (s *scheduler) grantDepths() {
 	accountDemands := make([]int, len(s.accounts))
@@ -72,7 +79,7 @@ func (s *scheduler) grantDepths() {
 			accountDemands[i] += target.requestedDepth
 		}
 	}
-	accountShare := min(computeFairShare(accountDemands, poolBudget), poolBudget)
+	accountShare := min(computeFairShare(accountDemands, s.limits.budget), s.limits.budget)
 	for _, owner := range s.accounts {
 		poolDemands := make([]int, len(owner.pools))
 		for i, target := range owner.pools {
@@ -101,19 +108,19 @@ func computeFairShare(demands []int, capacity int) int {
 // selectRefill returns the smallest of the account's pools that are below their
 // depth, and the number of nonces to add. It returns nil while the account holds
 // far more than it is granted, in pools whose depth was reduced.
-func (a *account) selectRefill() (selected *pool, nonceCount int) {
+func (s *scheduler) selectRefill(owner *account) (selected *pool, nonceCount int) {
 	var selectedSize, totalSize, totalDepth int
-	for _, candidate := range a.pools {
+	for _, candidate := range owner.pools {
 		size := candidate.nonces.CountUnused() + candidate.pendingCount
 		totalSize, totalDepth = totalSize+size, totalDepth+candidate.grantedDepth
 		if size < candidate.grantedDepth && (selected == nil || size < selectedSize) {
 			selected, selectedSize = candidate, size
 		}
 	}
-	if selected == nil || totalSize >= totalDepth+wire.MaxPoolDepth {
+	if selected == nil || totalSize >= totalDepth+s.limits.maxDepth {
 		return nil, 0
 	}
-	return selected, min(refillSize, selected.grantedDepth, wire.MaxPoolDepth-selectedSize)
+	return selected, min(refillSize, selected.grantedDepth, s.limits.maxDepth-selectedSize)
 }
 
 // evictPools closes the pools that have stayed well above their depth since the
@@ -125,7 +132,7 @@ func (s *scheduler) evictPools() {
 	}
 	for _, target := range s.pools {
 		size := target.nonces.CountUnused()
-		hasExcess := totalSize > poolBudget && size > target.grantedDepth+target.grantedDepth/4+refillSize
+		hasExcess := totalSize > s.limits.budget && size > target.grantedDepth+target.grantedDepth/4+refillSize
 		if hasExcess && target.hadExcess {
 			totalSize -= size
 			s.closePool(target.id)
@@ -149,7 +156,7 @@ func (s *scheduler) takeNonces(nonces *wire.NonceRange) (*nonce.Batch, error) {
 
 // refillPool releases the mutex while it generates nonces.
 func (s *scheduler) refillPool(owner *account) (err error) {
-	target, nonceCount := owner.selectRefill()
+	target, nonceCount := s.selectRefill(owner)
 	if target == nil {
 		return nil // A running refill has just added its nonces.
 	}

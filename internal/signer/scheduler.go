@@ -54,6 +54,7 @@ type scheduler struct {
 	refusalLog rate.Sometimes
 	// maxRefills keeps some workers free for jobs.
 	maxRefills int
+	limits     poolLimits
 
 	mutex   sync.Mutex // guards the fields below
 	hasWork sync.Cond
@@ -71,7 +72,7 @@ func (s *Signer) newScheduler(workerCount int, sendEvent func(*wire.SignerEvent)
 	created := &scheduler{
 		gate: s.gate, nonces: nonce.NewStore(nonceCapacity, s.signerKey), sendEvent: sendEvent, logger: s.logger, metrics: s.metrics,
 		refusalLog: rate.Sometimes{Interval: time.Second}, maxRefills: max(1, workerCount*3/4),
-		pools: make(map[uint64]*pool), jobs: make(map[uint64]*job),
+		limits: defaultPoolLimits, pools: make(map[uint64]*pool), jobs: make(map[uint64]*job),
 	}
 	created.hasWork.L = &created.mutex
 	return created
@@ -175,7 +176,7 @@ func (s *scheduler) selectTask() (selected *account, selectedKind taskKind) {
 	var selectedTime time.Duration
 	canRefill := s.refillCount < s.maxRefills && s.nonces.CountAvailable() > 0
 	for _, candidate := range s.accounts {
-		kind := candidate.getMostUrgentKind(canRefill)
+		kind := s.getMostUrgentKind(candidate, canRefill)
 		if kind == taskNone {
 			continue
 		}
@@ -188,14 +189,14 @@ func (s *scheduler) selectTask() (selected *account, selectedKind taskKind) {
 	return selected, selectedKind
 }
 
-func (a *account) getMostUrgentKind(canRefill bool) taskKind {
+func (s *scheduler) getMostUrgentKind(owner *account, canRefill bool) taskKind {
 	switch {
-	case len(a.provenJobs) > 0:
+	case len(owner.provenJobs) > 0:
 		return taskSign
-	case len(a.newJobs) > 0:
+	case len(owner.newJobs) > 0:
 		return taskPrepare
 	case canRefill:
-		if target, _ := a.selectRefill(); target != nil {
+		if target, _ := s.selectRefill(owner); target != nil {
 			return taskRefill
 		}
 	}

@@ -19,6 +19,9 @@ import (
 	"github.com/purlane/custody/internal/signer/share"
 )
 
+// The default limits are scaled down, because generating nonces takes time.
+const maxDepth, poolBudget = 1024, 3200
+
 var testGenesis = protocoltest.NewCluster("example.test/scheduler").Genesis
 
 // fixture is a scheduler without workers, whose tasks the test runs.
@@ -39,6 +42,7 @@ func newFixture(t *testing.T) *fixture {
 			f.evicted = append(f.evicted, id)
 		}
 	})
+	f.limits = poolLimits{maxDepth, poolBudget}
 	t.Cleanup(f.nonces.Release)
 	return f
 }
@@ -139,7 +143,7 @@ func TestWorkerTimeIsSharedByAccount(t *testing.T) {
 		f.accounts[0].provenJobs, f.accounts[1].newJobs = []*job{{}}, []*job{{}}
 		usedTimes := make(map[string]time.Duration)
 		for start, poolID := time.Now(), uint64(3); time.Since(start) < 3*time.Second; poolID++ {
-			f.requestDepth(poolID, "refills", wire.MaxPoolDepth)
+			f.requestDepth(poolID, "refills", maxDepth)
 			f.mutex.Lock()
 			owner, _ := f.selectTask()
 			f.runUnlocked(owner, func() { time.Sleep(durations[owner.name]) })
@@ -158,16 +162,16 @@ func TestWorkerTimeIsSharedByAccount(t *testing.T) {
 func TestPoolMemoryIsSharedByAccount(t *testing.T) {
 	f := newFixture(t)
 	for poolID := range uint64(8) {
-		f.requestDepth(10+poolID, "many gateways", wire.MaxPoolDepth)
+		f.requestDepth(10+poolID, "many gateways", maxDepth)
 	}
 	f.runTasks()
-	f.requestDepth(1, "one gateway", wire.MaxPoolDepth)
+	f.requestDepth(1, "one gateway", maxDepth)
 	f.requestDepth(2, "party", 64)
 	f.runTasks()
-	if size, partySize := f.pools[1].nonces.CountUnused(), f.pools[2].nonces.CountUnused(); size != wire.MaxPoolDepth || partySize != 64 {
+	if size, partySize := f.pools[1].nonces.CountUnused(), f.pools[2].nonces.CountUnused(); size != maxDepth || partySize != 64 {
 		t.Errorf("the new pools have %d and %d nonces, expected their requested depths", size, partySize)
 	}
-	if depth, expected := f.pools[10].grantedDepth, (poolBudget-wire.MaxPoolDepth-64)/8; depth != expected {
+	if depth, expected := f.pools[10].grantedDepth, (poolBudget-maxDepth-64)/8; depth != expected {
 		t.Errorf("each of eight gateways is granted %d nonces, expected %d", depth, expected)
 	}
 
@@ -183,7 +187,7 @@ func TestPoolMemoryIsSharedByAccount(t *testing.T) {
 func TestReducedDepthsDoNotLetAnAccountAccumulateNonces(t *testing.T) {
 	f := newFixture(t)
 	for poolID := range uint64(5) {
-		f.requestDepth(poolID, "a", wire.MaxPoolDepth)
+		f.requestDepth(poolID, "a", maxDepth)
 		f.runTasks()
 		f.requestDepth(poolID, "a", 0)
 	}

@@ -154,9 +154,10 @@ func (c *coordinator) receiveResponse() *wire.ClientResponse {
 // newJob returns a job for call 1 whose package has the right size.
 func (c *coordinator) newJob(kind wire.Job_Kind, positions ...uint32) *wire.Job {
 	job := &wire.Job{SessionId: 9, Kind: kind, CallId: 1, Positions: positions, PoolId: c.poolID, FirstSequence: 5}
-	if kind == wire.Job_KIND_CHECKPOINT {
+	switch kind {
+	case wire.Job_KIND_CHECKPOINT:
 		job.SigningPackage = make([]byte, frost.CommitmentSumsSize)
-	} else if kind == wire.Job_KIND_PAYOUTS {
+	case wire.Job_KIND_PAYOUTS:
 		job.SigningPackage = make([]byte, len(positions)*frost.PackageItemSize)
 		for i := range positions {
 			job.SigningPackage[i*frost.PackageItemSize] = byte(i)
