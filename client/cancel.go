@@ -67,7 +67,11 @@ func (c *Client) resolveRequestID(ctx context.Context, kind protocol.EnvelopeKin
 	if err := c.admitCall(ctx, part.load, rank); err != nil {
 		return Result{Err: err}
 	}
-	c.batchers[kind].addChunk(part, true)
+	if kind == protocol.KindAllowances {
+		go c.submitChunks(kind, []*chunk{part}, part.load) // Such an envelope has one request.
+	} else {
+		c.batchers[kind].addChunk(part, true)
+	}
 	var results [1]Result
 	_ = collectResults(ctx, []*chunk{part}, results[:]) // The error is also in results.
 	return results[0]

@@ -138,7 +138,7 @@ func New(configuration Config) (*Client, error) {
 	c.admission = &admission{metrics: c.metrics}
 	c.connections = newConnections(c.metrics, c.coordinator.SetUnresponsive)
 	c.keys = newKeyCache(c.connections.broadcastRequest)
-	for _, kind := range []protocol.EnvelopeKind{protocol.KindRequests, protocol.KindCancellations, protocol.KindLookups, protocol.KindAllowances} {
+	for _, kind := range []protocol.EnvelopeKind{protocol.KindRequests, protocol.KindCancellations, protocol.KindLookups} {
 		c.batchers[kind] = newBatcher(func(chunks []*chunk, total load) { c.submitChunks(kind, chunks, total) })
 	}
 	c.workers.Go(func() { c.coordinator.Run(c.ctx) })

@@ -38,7 +38,9 @@ func TestLimitsApplyInLogOrder(t *testing.T) {
 	// The submitter's total refuses request 3, which must not count against the key.
 	checkOutcome(t, n.submitRequests(first, newPayout("3", "a", "4.00 EUR")), base, "0 limit_exceeded")
 	queryAllowances := func(keyID string) []byte {
-		return protocol.SignAllowancesQuery(identities.Genesis.ClusterID(), n.getTime().Add(protocol.DefaultEnvelopeLifetime), "backend", backendKey, keyID)
+		builder := protocol.NewEnvelopeBuilderOfKind(protocol.KindAllowances, "backend")
+		builder.AddRequest("", keyID, [protocol.SaltSize]byte{}, nil)
+		return builder.Sign(identities.Genesis.ClusterID(), n.getTime().Add(protocol.DefaultEnvelopeLifetime), backendKey)
 	}
 	outcomes := n.applyEnvelopes(queryAllowances("a"), queryAllowances("c"))
 	checkOutcome(t, outcomes[1], base, "forbidden")
