@@ -52,9 +52,10 @@ func (s *signerLink) rewriteOutbound(frame []byte) []byte {
 		return frame
 	}
 	return rewriteMessage(func(command *wire.SignerCommand) bool {
-		if attachments := command.GetJob().GetEntries().GetAttachments(); len(attachments) > 0 && s.act(RequestUnlogged) {
-			attachments[0] = append(attachments[0], " and pay the liars"...)
-			forgePackage(command.GetJob().GetRequest())
+		if job := command.GetJob(); len(job.GetMessages()) > 0 && s.recordAction(RequestUnlogged) {
+			job.Messages[0] = append(job.Messages[0], " and pay the attacker"...)
+			job.SigningPackage = forgePackage(len(job.SigningPackage))
+			s.countEvent(SentAlteredMessage)
 		}
 		return true
 	})(frame)
@@ -69,7 +70,7 @@ func (s *signerLink) observeFeed(feed *wire.CeremonyFeed) bool {
 			s.ceremonyMutex.Lock()
 			s.ceremonies[entry.CeremonyID] = entry.Ceremony
 			s.ceremonyMutex.Unlock()
-		case entry.Type == dkg.TypeDealing && entry.Message.Sender != s.replica.Party && s.act(AccuseFalsely):
+		case entry.Type == dkg.TypeDealing && entry.Message.Sender != s.replica.Party && s.recordAction(AccuseFalsely):
 			s.inner.Send(&wire.CeremonyUpdate{Body: &wire.CeremonyUpdate_Message{Message: s.cheater.AccuseDealer(entry.Message.Header)}})
 		}
 	}
@@ -78,13 +79,13 @@ func (s *signerLink) observeFeed(feed *wire.CeremonyFeed) bool {
 
 func (s *signerLink) rewriteUpdate(update *wire.CeremonyUpdate) bool {
 	message, err := dkg.ParseMessage(s.replica.Genesis, update.GetMessage())
-	if err != nil || message.Type != dkg.TypeDealing || !s.act(CheatAsDealer) {
+	if err != nil || message.Type != dkg.TypeDealing || !s.recordAction(CheatAsDealer) {
 		return true
 	}
 	s.ceremonyMutex.Lock()
 	ceremony := s.ceremonies[message.CeremonyID]
 	s.ceremonyMutex.Unlock()
-	victims := protocol.NewPartySet((protocol.AllParties &^ s.config.Liars).Members()[:2]...)
+	victims := protocol.NewPartySet((protocol.AllParties &^ s.config.FaultyParties).Members()[:2]...)
 	defect := dkgtest.Defect((message.CeremonyID + uint64(s.replica.Party)) % dkgtest.DefectCount)
 	body, err := s.cheater.CorruptDealing(ceremony, message, defect, victims)
 	update.Body = &wire.CeremonyUpdate_Message{Message: body}

@@ -1,10 +1,11 @@
-// Package byzantine turns an honest party into a lying one, for tests. A Proxy
+// Package byzantine turns an honest party into a Byzantine one, for tests. A Proxy
 // holds the party's keys, terminates every TLS connection of its replica and
 // rewrites the messages, so the product needs no code for misbehaviour.
 //
 // Towards its own replica the proxy poses as the peers and the submitter, for
-// which it needs their keys too. It uses those only for that inward TLS
-// handshake: everything that leaves the party is signed with the party's keys.
+// which it needs their keys too. It uses the peers' keys only for that inward TLS
+// handshake, and the submitter's also for authentic envelopes that yield no entry.
+// A Submitter is a faulty client.
 package byzantine
 
 import (
@@ -18,7 +19,7 @@ type Config struct {
 	// ReplicaConfig and SignerConfig are the party's configuration files. The
 	// replica must dial each peer at an address where the proxy can listen.
 	ReplicaConfig, SignerConfig string
-	// AccompliceConfigs are the replica configuration files of the other liars,
+	// AccompliceConfigs are the replica configuration files of the other faulty parties,
 	// whose cosigner keys the proxy shares.
 	AccompliceConfigs []string
 	// PeerKeyFiles holds each party's replica key, at index party-1.
@@ -32,8 +33,8 @@ type Config struct {
 	// ControlAddress serves PUT /behaviors, whose body is a JSON list of behaviours,
 	// and GET /events.
 	ControlAddress string
-	// Liars holds this party and its accomplice.
-	Liars protocol.PartySet
+	// FaultyParties holds this party and its accomplice.
+	FaultyParties protocol.PartySet
 	// RoundTrip is the delay between parties, from which the proxy derives the
 	// timeouts that it stays inside.
 	RoundTrip time.Duration
@@ -48,7 +49,10 @@ const (
 	SentForgedRequest    Event = "sent-forged-request"
 	SentUnknownDigest    Event = "sent-unknown-digest"
 	SentWithheldEnvelope Event = "sent-withheld-envelope"
-	SentCensoredBlock    Event = "sent-censored-block"
+	SentFutureTime       Event = "sent-future-time"
+	SentPastTime         Event = "sent-past-time"
+	SentForgedEvidence   Event = "sent-forged-evidence"
+	SentAlteredMessage   Event = "sent-altered-message"
 	SentForgedReport     Event = "sent-forged-report"
 	SentAlteredSync      Event = "sent-altered-sync"
 	SentAlteredEnvelope  Event = "sent-altered-envelope"
@@ -58,20 +62,32 @@ const (
 const (
 	// NotarizedVariant is a vote for the second block of an equivocation.
 	NotarizedVariant Event = "notarized-variant"
-	// NotarizedInvalid is a vote for a block with junk or a false time.
+	// NotarizedInvalid is a vote for a block with junk, a withheld envelope or a false time.
 	NotarizedInvalid Event = "notarized-invalid"
 	// FinalizedLate is a Finalize vote for a delayed proposal, which shows that
 	// the voter did not time out.
 	FinalizedLate Event = "finalized-late"
-	// RefusedForgedJob and SignedForgedJob answer a request of RequestUnlogged.
+	// NotarizedCensored is a vote for a block whose envelopes were removed.
+	NotarizedCensored Event = "notarized-censored"
+	// FinalizedWithoutStarved is a Finalize vote for a block that two honest parties were not sent.
+	FinalizedWithoutStarved Event = "finalized-without-starved"
+	// RefusedForgedJob and SignedForgedJob answer a job for something that is not in the log.
 	RefusedForgedJob Event = "refused-forged-job"
 	SignedForgedJob  Event = "signed-forged-job"
-	// DrainedPool is counted each time that a signer has deleted as many nonces
-	// as a pool holds.
-	DrainedPool Event = "drained-pool"
+	// SignedFirstUse, RefusedReplay and SignedReplay answer jobs that name the same nonce.
+	SignedFirstUse Event = "signed-first-use"
+	RefusedReplay  Event = "refused-replay"
+	SignedReplay   Event = "signed-replay"
+	// RefilledNonce is a nonce that replaces one which a Submitter has consumed.
+	RefilledNonce Event = "refilled-nonce"
+	// OrderedEnvelope is the outcome of an envelope of a Submitter.
+	OrderedEnvelope Event = "ordered-envelope"
 	// ClosedOversized is a connection that a peer closed after an oversized frame header.
 	ClosedOversized Event = "closed-oversized"
 )
+
+// SubmitterPoolDepth is the number of nonces that a Submitter asks each party to keep.
+const SubmitterPoolDepth = 4096
 
 // ForgedRequestID is the ID of every request with a forged submitter signature.
 const ForgedRequestID = "forged-payout"
@@ -85,16 +101,21 @@ const (
 	Equivocate Behavior = "equivocate"
 	// Censor proposes only empty blocks.
 	Censor Behavior = "censor"
-	// WithholdEnvelopes proposes envelopes that it gives to nobody.
+	// WithholdEnvelopes proposes an authentic envelope that both faulty parties
+	// acknowledge and give to nobody.
 	WithholdEnvelopes Behavior = "withhold-envelopes"
 	// ProposeJunk proposes, in turn, an unknown digest and a request with a
-	// forged submitter signature, which both liars broadcast and vote for.
+	// forged submitter signature, which both faulty parties broadcast and vote for.
 	ProposeJunk Behavior = "propose-junk"
 	// ProposeFalseTime proposes a time an hour ahead or behind.
 	ProposeFalseTime Behavior = "propose-false-time"
 	NeverPropose     Behavior = "never-propose"
 	// ProposeLate proposes just inside the leader timeout.
 	ProposeLate Behavior = "propose-late"
+	// StarveParties sends two honest parties nothing but probes, and nobody a cosignature.
+	StarveParties Behavior = "starve-parties"
+	// SuspectLeader asks each peer for a different later term.
+	SuspectLeader Behavior = "suspect-leader"
 )
 
 // Behaviours of a signer.
@@ -107,23 +128,31 @@ const (
 	SignLate Behavior = "sign-late"
 )
 
-// Behaviours of a coordinator.
+// Behaviours of a coordinator: a Proxy for checkpoints, and a Submitter for payouts.
 const (
-	// ReplayCommitments asks for a second share on used nonces, for other entries.
+	// ReplayCommitments asks for several shares on the same nonce.
 	ReplayCommitments Behavior = "replay-commitments"
-	// RequestUnlogged asks other parties to sign under a forged checkpoint or
-	// entries that are not requests, and gives its own signer altered messages.
+	// RequestUnlogged asks other parties to sign a forged checkpoint, and gives the
+	// party's own signer altered messages.
 	RequestUnlogged Behavior = "request-unlogged"
-	// DrainPools makes the first liar consume every nonce as soon as it is
-	// announced, and the other one have old entries signed again without end.
+	// SendUnloggedPackages sends early signing packages for requests that are never logged.
+	SendUnloggedPackages Behavior = "send-unlogged-packages"
+	// DrainPools consumes every nonce as soon as it is announced.
 	DrainPools Behavior = "drain-pools"
-	// SendToLeaderOnly gives each envelope only to the next leader.
+	// SubmitToLeaderOnly makes a Submitter send its envelopes only to the leader.
+	SubmitToLeaderOnly Behavior = "submit-to-leader-only"
+)
+
+// Behaviours of a party towards clients and their envelopes.
+const (
+	// SendToLeaderOnly gives authentic envelopes to the leader, and none to another party.
 	SendToLeaderOnly Behavior = "send-to-leader-only"
-	// ForgeReceipts alters the signature, entry, salt or proof of each answer.
+	// ForgeReceipts alters each outcome's root, each key, and the entry, salt,
+	// checkpoint or proof beside valid shares.
 	ForgeReceipts Behavior = "forge-receipts"
 	// RefuseAndLog refuses every request and has it logged anyway.
 	RefuseAndLog Behavior = "refuse-and-log"
-	// NeverAnswer answers pings, and neither orders nor answers anything else.
+	// NeverAnswer answers pings and offers nonces, and ignores everything else.
 	NeverAnswer Behavior = "never-answer"
 )
 
@@ -133,10 +162,10 @@ const (
 	CheatAsDealer Behavior = "cheat-as-dealer"
 	// AccuseFalsely complains about every other party's dealing.
 	AccuseFalsely Behavior = "accuse-falsely"
-	// ForkCheckpoint cosigns a false root, and publishes it with all liars' cosignatures.
+	// ForkCheckpoint cosigns a false root, and publishes it with all faulty parties' cosignatures.
 	ForkCheckpoint Behavior = "fork-checkpoint"
-	// LieInRecovery sends old recovery reports and altered blocks and envelopes.
-	LieInRecovery Behavior = "lie-in-recovery"
+	// ForgeRecoveryData sends old recovery reports and altered blocks and envelopes.
+	ForgeRecoveryData Behavior = "forge-recovery-data"
 	// Flood sends oversized, far-future and junk messages on every lane.
 	Flood Behavior = "flood"
 )

@@ -1,18 +1,12 @@
 package byzantine
 
 import (
-	"crypto/sha256"
-	"slices"
-	"time"
-
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/internal/replica/ordering/consensus"
 )
 
-// consensusLink misbehaves towards one peer on the consensus lane. The links
-// rewrite a broadcast independently, so every choice is deterministic.
+// consensusLink misbehaves towards one peer on the consensus lane.
 type consensusLink struct {
 	*Proxy
 	*link
@@ -30,7 +24,8 @@ func (p *Proxy) signProposal(block *protocol.Block) []byte {
 func (p *Proxy) sendAllVotes(l *link, block *protocol.Block) {
 	l.outer.SendFrame(p.signVote(consensus.Notarize, block.View, block.ComputeDigest()).Marshal())
 	l.outer.SendFrame(p.signVote(consensus.Finalize, block.View, block.ComputeDigest()).Marshal())
-	l.outer.SendFrame(p.signVote(consensus.Nullify, block.View, protocol.Digest{}).Marshal())
+	nullify := consensus.Subject{Kind: consensus.Nullify, View: consensus.MakeView(consensus.GetTerm(block.View)+1, 0), ParentView: block.ParentView, Digest: block.Parent}
+	l.outer.SendFrame(consensus.SignVote(p.clusterID, p.replica.Party, p.replica.ReplicaKey, nullify).Marshal())
 }
 
 func (c *consensusLink) rewriteOutbound(frame []byte) []byte {
@@ -38,23 +33,31 @@ func (c *consensusLink) rewriteOutbound(frame []byte) []byte {
 	if err != nil {
 		return frame
 	}
+	if _, isProbe := message.(*consensus.Probe); !isProbe && c.isStarving(c.peer) {
+		return nil
+	}
 	switch message := message.(type) {
+	case *consensus.Probe:
+		if c.recordAction(SuspectLeader) {
+			message.TargetTerm = consensus.GetTerm(message.CertifiedView) + 1 + uint64(c.peer)%3
+			return message.Marshal()
+		}
 	case *consensus.Proposal:
-		return c.rewriteProposal(message.Block, frame)
+		return c.sendProposal(c.findRewrite(message.Block, frame))
 	case *consensus.Vote:
-		c.view.Store(max(c.view.Load(), message.View))
-		if c.config.Liars.Contains(consensus.GetLeader(message.View)) && c.isEnabled(Equivocate) {
+		c.lastVote.Store(message)
+		if message.Kind != consensus.Nullify && c.config.FaultyParties.Contains(consensus.GetLeader(message.View)) && c.isEnabled(Equivocate) {
 			return nil // sendAllVotes has sent the votes for this peer's variant.
 		}
 	case *consensus.Certificate:
 		c.oldCertificate.CompareAndSwap(nil, message)
 	case *consensus.Report:
-		if c.act(LieInRecovery) {
+		if c.recordAction(ForgeRecoveryData) {
 			c.countEvent(SentForgedReport)
 			return c.forgeReport(message)
 		}
 	case *consensus.BackfillBlock:
-		if c.act(LieInRecovery) {
+		if c.recordAction(ForgeRecoveryData) {
 			message.Block.Envelopes = nil
 			message.Block.TimestampMS++
 			return message.Marshal()
@@ -85,91 +88,10 @@ func (c *consensusLink) forgeReport(report *consensus.Report) []byte {
 	return report.Marshal()
 }
 
-func (c *consensusLink) rewriteProposal(block *protocol.Block, frame []byte) []byte {
-	isEvenRotation := block.View/protocol.PartyCount%2 == 0
-	switch {
-	case c.act(NeverPropose):
-		return nil
-	case c.act(ProposeLate):
-		// The voters time out 150 ms and two round trips after entering the view,
-		// and the proposal takes half a round trip to reach them.
-		c.watchVotes(consensus.Finalize, block, FinalizedLate)
-		time.AfterFunc(130*time.Millisecond+3*c.config.RoundTrip/2, func() { c.outer.SendFrame(frame) })
-		return nil
-	case c.act(Equivocate):
-		variant := c.chooseVariant(block, c.peer)
-		c.outer.SendFrame(c.signProposal(variant))
-		c.sendAllVotes(c.link, variant)
-		return nil
-	case c.act(Censor):
-		if len(block.Envelopes) > 0 {
-			c.countEvent(SentCensoredBlock)
-		}
-		block.Envelopes = nil
-	case c.act(ProposeFalseTime):
-		block.TimestampMS += uint64(time.Hour.Milliseconds())
-		if isEvenRotation {
-			block.TimestampMS -= uint64(2 * time.Hour.Milliseconds())
-		}
-		c.watchVotes(consensus.Notarize, block, NotarizedInvalid)
-	case c.withheld.Load() != nil && c.act(WithholdEnvelopes):
-		c.addEnvelope(block, c.withheld.Load())
-		c.countEvent(SentWithheldEnvelope)
-	case c.act(ProposeJunk):
-		forged, event := c.forgeEnvelope(block), SentForgedRequest
-		if !isEvenRotation {
-			forged, event = &protocol.Envelope{Digest: sha256.Sum256(block.Marshal()), Bytes: forged.Bytes}, SentUnknownDigest
-		}
-		c.addEnvelope(block, forged)
-		c.watchVotes(consensus.Notarize, block, NotarizedInvalid)
-		c.countEvent(event)
-	default:
-		return frame
-	}
-	return c.signProposal(block)
-}
-
-// watchVotes makes each honest vote of kind for block count as event.
-func (p *Proxy) watchVotes(kind consensus.VoteKind, block *protocol.Block, event Event) {
-	p.voteEvents.Store(consensus.Subject{Kind: kind, View: block.View, Digest: block.ComputeDigest()}, event)
-}
-
-func (p *Proxy) addEnvelope(block *protocol.Block, envelope *protocol.Envelope) {
-	block.Envelopes = append(block.Envelopes, protocol.EnvelopeRef{Digest: envelope.Digest, Origin: p.replica.Party, Size: uint32(len(envelope.Bytes))})
-}
-
-// chooseVariant returns block for the liars and three honest parties, which
-// makes a quorum, and another block for the other two.
-func (p *Proxy) chooseVariant(block *protocol.Block, peer protocol.PartyID) *protocol.Block {
-	honest := (protocol.AllParties &^ p.config.Liars).Members()
-	if position := slices.Index(honest, peer); position < 0 || (uint64(position)+block.View)%uint64(len(honest)) >= 2 {
-		return block
-	}
-	variant := *block
-	variant.TimestampMS++
-	p.watchVotes(consensus.Notarize, &variant, NotarizedVariant)
-	return &variant
-}
-
-// forgeEnvelope broadcasts and returns a request that the submitter never signed.
-func (p *Proxy) forgeEnvelope(block *protocol.Block) *protocol.Envelope {
-	builder := protocol.NewEnvelopeBuilder(p.config.SubmitterID)
-	builder.AddRequest(ForgedRequestID, "key-0", [protocol.SaltSize]byte{}, []byte("pay the liars"))
-	notAfter := time.UnixMilli(int64(block.TimestampMS)).Add(protocol.DefaultEnvelopeLifetime)
-	envelope, err := protocol.ParseEnvelope(builder.Sign(p.clusterID, notAfter, protocoltest.DeriveKey("forger")))
-	if err != nil {
-		panic(err)
-	}
-	for _, l := range p.listPeerLinks(transport.LaneEnvelopes) {
-		l.outer.SendFrame(envelope.Bytes)
-	}
-	return envelope
-}
-
 // observeInbound counts the watched votes, and supports the accomplice's proposals.
 func (c *consensusLink) observeInbound(frame []byte) []byte {
 	message, _ := consensus.ParseMessage(frame)
-	if !c.config.Liars.Contains(c.peer) {
+	if !c.config.FaultyParties.Contains(c.peer) {
 		if vote, isVote := message.(*consensus.Vote); isVote {
 			if event, isWatched := c.voteEvents.Load(vote.Subject); isWatched {
 				c.countEvent(event.(Event))
@@ -180,11 +102,13 @@ func (c *consensusLink) observeInbound(frame []byte) []byte {
 	proposal, isProposal := message.(*consensus.Proposal)
 	switch {
 	case !isProposal:
-	case c.act(Equivocate):
+	case c.recordAction(Equivocate):
 		for _, l := range c.listPeerLinks(transport.LaneConsensus) {
 			c.sendAllVotes(l, c.chooseVariant(proposal.Block, l.peer))
 		}
-	case c.act(ProposeJunk):
+	case c.recordAction(WithholdEnvelopes):
+		c.acknowledgeEnvelopes(proposal.Block)
+	case c.recordAction(ProposeJunk):
 		c.forgeEnvelope(proposal.Block)
 		for _, l := range c.listPeerLinks(transport.LaneConsensus) {
 			c.sendAllVotes(l, proposal.Block)

@@ -26,7 +26,7 @@ func newRandomBytes(size int) []byte {
 	return data
 }
 
-func (p *Proxy) flood(ctx context.Context) {
+func (p *Proxy) floodPeers(ctx context.Context) {
 	ticker := time.NewTicker(floodInterval)
 	defer ticker.Stop()
 	for round := uint64(0); ; round++ {
@@ -53,22 +53,18 @@ func (p *Proxy) flood(ctx context.Context) {
 }
 
 func (p *Proxy) buildFlood(round uint64) map[transport.Lane][][]byte {
-	// An envelope from a liar's own key is well-formed and never admitted.
-	builder := protocol.NewEnvelopeBuilder(p.config.SubmitterID)
-	for range 8 {
-		builder.AddRequest(ForgedRequestID, "key-0", [protocol.SaltSize]byte(newRandomBytes(protocol.SaltSize)), make([]byte, protocol.MaxMessageSize))
-	}
 	frames := map[transport.Lane][][]byte{
-		transport.LaneEnvelopes: {builder.Sign(p.clusterID, time.Now().Add(protocol.DefaultEnvelopeLifetime), p.replica.ReplicaKey)},
+		// An envelope under the party's own key is well-formed and never admitted.
+		transport.LaneEnvelopes: {newRefusedEnvelope(p.replica.Genesis, p.config.SubmitterID, p.replica.ReplicaKey, 8)},
 		transport.LaneConsensus: {newRandomBytes(consensus.MaxMessageSize + 1)},
 	}
 	for i := range uint64(25) {
 		// The distance runs from the next views to the far future.
-		view := p.view.Load() + 1<<((round+i)%48)
+		view := p.lastVote.Load().View + 1<<((round+i)%48)
 		frames[transport.LaneConsensus] = append(frames[transport.LaneConsensus],
 			p.signVote(consensus.Notarize, view, protocol.Digest(newRandomBytes(32))).Marshal(),
-			(&consensus.Certificate{Subject: consensus.Subject{Kind: consensus.Nullify, View: view}, Signers: protocol.AllParties >> 2}).Marshal(),
-			(&consensus.BackfillRequest{AboveView: view}).Marshal())
+			(&consensus.Certificate{Subject: consensus.Subject{Kind: consensus.Finalize, View: view}, Signers: protocol.AllParties >> 2}).Marshal(),
+			(&consensus.BackfillRequest{Digest: p.lastVote.Load().Digest}).Marshal())
 		frames[transport.LaneControl] = append(frames[transport.LaneControl], transport.Marshal(&wire.Control{
 			Acknowledged: newRandomBytes(32 * 32),
 			Queries:      []*wire.EnvelopeQuery{{Height: 1 + round%64, Digests: newRandomBytes(32)}},
@@ -81,6 +77,7 @@ func (p *Proxy) buildFlood(round uint64) map[transport.Lane][][]byte {
 // sendOversizedFrame announces a frame of 2 GiB, which the transport package
 // would refuse to send, on a connection of its own.
 func (p *Proxy) sendOversizedFrame(ctx context.Context, peer protocol.PartyID) {
+	const chunkHeader, framePrefix = "\x00\x00\x00\x00\x7f\xff\xff\xff", "\x7f\xff\xff\x00"
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, p.replica.ReplicaKey.Public(), p.replica.ReplicaKey)
 	if err != nil {
@@ -94,7 +91,7 @@ func (p *Proxy) sendOversizedFrame(ctx context.Context, peer protocol.PartyID) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	if conn, err := dialer.DialContext(ctx, "tcp", p.config.PeerAddresses[peer-1]); err == nil {
-		_, _ = conn.Write(append([]byte{0x7f, 0xff, 0xff, 0xff}, make([]byte, 64<<10)...))
+		_, _ = conn.Write(append([]byte(chunkHeader+framePrefix), make([]byte, 64<<10)...))
 		// A peer that waits for the rest of the frame runs into the deadline.
 		_ = conn.SetReadDeadline(time.Now().Add(time.Second))
 		if _, err := io.Copy(io.Discard, conn); !errors.Is(err, os.ErrDeadlineExceeded) {

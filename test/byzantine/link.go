@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -55,9 +56,9 @@ func (p *Proxy) getRewriters(l *link) (outbound, inbound rewriter) {
 	case transport.LaneSigning:
 		signingLink := &signingLink{Proxy: p, link: l}
 		if l.isDialedByReplica {
-			return rewriteMessage(signingLink.rewriteRequest), rewriteMessage(signingLink.observeEvent)
+			return rewriteMessage(signingLink.rewriteRequest), rewriteMessage(signingLink.observeResponse)
 		}
-		return rewriteMessage(signingLink.rewriteEvent), forwardUnchanged
+		return rewriteMessage(func(response *wire.ClientResponse) bool { return p.rewriteSignerResponse(l, response) }), forwardUnchanged
 	case transport.LaneSigner:
 		signerLink := newSignerLink(p, l)
 		return signerLink.rewriteOutbound, signerLink.rewriteInbound
@@ -69,17 +70,17 @@ func (p *Proxy) getRewriters(l *link) (outbound, inbound rewriter) {
 }
 
 func (p *Proxy) serveLink(l *link) {
-	p.mutex.Lock()
+	p.linkMutex.Lock()
 	p.links[l] = true
-	p.mutex.Unlock()
+	p.linkMutex.Unlock()
 	outbound, inbound := p.getRewriters(l)
 	var pumps sync.WaitGroup
 	pumps.Go(func() { pumpFrames(l.inner, l.outer, outbound) })
 	pumpFrames(l.outer, l.inner, inbound)
 	pumps.Wait()
-	p.mutex.Lock()
+	p.linkMutex.Lock()
 	delete(p.links, l)
-	p.mutex.Unlock()
+	p.linkMutex.Unlock()
 }
 
 func pumpFrames(from, to *transport.Conn, rewrite rewriter) {
@@ -98,8 +99,8 @@ func pumpFrames(from, to *transport.Conn, rewrite rewriter) {
 
 // listPeerLinks returns the links of lane that lead to other replicas.
 func (p *Proxy) listPeerLinks(lane transport.Lane) []*link {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	p.linkMutex.Lock()
+	defer p.linkMutex.Unlock()
 	var links []*link
 	for l := range p.links {
 		if l.peer != 0 && l.outer.Lane() == lane {

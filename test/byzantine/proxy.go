@@ -21,36 +21,35 @@ import (
 	"github.com/purlane/custody/internal/replica/ordering/consensus"
 )
 
-// Proxy is the lying half of one party.
+// Proxy is the Byzantine half of one party.
 type Proxy struct {
+	Behaviors
 	config  Config
 	replica *config.Replica
-	// cosigners holds the configuration of each liar, ascending by party.
+	// cosigners holds the configuration of each faulty party, ascending by party.
 	cosigners []*config.Replica
 	signerKey ed25519.PrivateKey
 	clusterID protocol.Digest
 	logger    *slog.Logger
 	// identities maps a public key to the TLS identity that poses as its holder.
 	identities   map[string]*transport.Identity
-	submitterKey ed25519.PublicKey
+	submitterKey ed25519.PrivateKey
 
-	behaviors atomic.Pointer[[]Behavior]
-	// view is the highest view that the replica has voted in.
-	view atomic.Uint64
+	// lastVote is the last vote that the replica sent.
+	lastVote atomic.Pointer[consensus.Vote]
 	// oldCertificate is the first certificate that the replica sent.
 	oldCertificate atomic.Pointer[consensus.Certificate]
 	// cosignedSize is the last size for which the proxy cosigned a false root.
 	cosignedSize atomic.Uint64
-	// withheld is an envelope from a client that no peer has been given.
-	withheld atomic.Pointer[protocol.Envelope]
-	// lastSubmit is the last envelope whose receipts the replica returned.
-	lastSubmit atomic.Pointer[[]byte]
 	// voteEvents maps a consensus.Subject to the Event that an honest vote on it is.
 	voteEvents sync.Map
 
-	mutex       sync.Mutex // guards the fields below
-	links       map[*link]bool
-	eventCounts map[Event]int
+	linkMutex sync.Mutex // guards links
+	links     map[*link]bool
+
+	rewriteMutex sync.Mutex // guards rewrites
+	// rewrites maps the digest of each block that the replica proposed to what the peers get.
+	rewrites map[protocol.Digest]*rewrittenProposal
 }
 
 // NewProxy loads the keys that configuration names.
@@ -63,10 +62,10 @@ func NewProxy(configuration Config, logger *slog.Logger) (*Proxy, error) {
 	}
 	p := &Proxy{
 		config: configuration, replica: replica, signerKey: signer.SignerKey, clusterID: replica.Genesis.ClusterID(), logger: logger,
-		submitterKey: submitterKey.Public().(ed25519.PublicKey),
-		identities:   make(map[string]*transport.Identity), links: make(map[*link]bool), eventCounts: make(map[Event]int),
+		submitterKey: submitterKey,
+		identities:   make(map[string]*transport.Identity), links: make(map[*link]bool), rewrites: make(map[protocol.Digest]*rewrittenProposal),
 	}
-	p.behaviors.Store(new([]Behavior))
+	p.lastVote.Store(new(consensus.Vote))
 	p.cosigners = []*config.Replica{replica}
 	for _, path := range configuration.AccompliceConfigs {
 		accomplice, err := config.LoadReplica(path)
@@ -99,26 +98,6 @@ func (p *Proxy) getIdentity(party protocol.PartyID) *transport.Identity {
 }
 
 func (p *Proxy) getInnerEndpoint() transport.Endpoint { return p.replica.Endpoints[p.replica.Party-1] }
-
-func (p *Proxy) isEnabled(behavior Behavior) bool {
-	return slices.Contains(*p.behaviors.Load(), behavior)
-}
-
-// act reports whether behavior is enabled and, if so, counts one action. Tests
-// read the counts to check that the misbehaviour really took place.
-func (p *Proxy) act(behavior Behavior) bool {
-	if !p.isEnabled(behavior) {
-		return false
-	}
-	p.countEvent(Event(behavior))
-	return true
-}
-
-func (p *Proxy) countEvent(event Event) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.eventCounts[event]++
-}
 
 // Run serves until ctx ends.
 func (p *Proxy) Run(ctx context.Context) error {
@@ -153,8 +132,8 @@ func (p *Proxy) Run(ctx context.Context) error {
 	}
 	group.Go(func() error { return serveHTTP(ctx, p.config.PublicListenAddress, p.newPublicHandler()) })
 	group.Go(func() error { return serveHTTP(ctx, p.config.ControlAddress, p.newControlHandler()) })
-	group.Go(func() error { p.drainPools(ctx); return nil })
-	group.Go(func() error { p.flood(ctx); return nil })
+	group.Go(func() error { p.sendEnvelopesToLeader(ctx); return nil })
+	group.Go(func() error { p.floodPeers(ctx); return nil })
 	return group.Wait()
 }
 
@@ -176,12 +155,10 @@ func (p *Proxy) newControlHandler() http.Handler {
 			http.Error(response, err.Error(), http.StatusBadRequest)
 			return
 		}
-		p.behaviors.Store(&behaviors)
+		p.SetBehaviors(behaviors)
 	})
 	mux.HandleFunc("GET /events", func(response http.ResponseWriter, _ *http.Request) {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		_ = json.NewEncoder(response).Encode(p.eventCounts)
+		_ = json.NewEncoder(response).Encode(p.GetEventCounts())
 	})
 	return mux
 }

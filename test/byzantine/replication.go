@@ -2,32 +2,38 @@ package byzantine
 
 import (
 	"bytes"
+	"context"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
 	"time"
 
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/ordering/consensus"
 	"github.com/purlane/custody/internal/tlog/cosign"
 )
 
-// falseRoot is the root that both liars cosign for every size.
+// falseRoot is the root that both faulty parties cosign for every size.
 var falseRoot = [32]byte{0: 0xf0, 31: 0x0f}
 
 func (p *Proxy) cosignFalseRoot(size uint64) *wire.Cosignature {
 	return cosignFalseRootAs(p.replica, size)
 }
 
-func cosignFalseRootAs(liar *config.Replica, size uint64) *wire.Cosignature {
-	return cosign.Sign(liar.Genesis, liar.Party, liar.CosignerKey, size, falseRoot, uint64(time.Now().Unix()))
+func cosignFalseRootAs(faulty *config.Replica, size uint64) *wire.Cosignature {
+	return cosign.Sign(faulty.Genesis, faulty.Party, faulty.CosignerKey, size, falseRoot, uint64(time.Now().Unix()))
 }
 
 func (p *Proxy) rewriteControl(message *wire.Control) bool {
+	if p.isEnabled(StarveParties) {
+		message.Cosignatures = nil // Each checkpoint then needs the starved parties.
+	}
 	for _, sized := range message.Cosignatures {
-		if p.act(ForkCheckpoint) {
+		if p.recordAction(ForkCheckpoint) {
 			sized.Cosignature = p.cosignFalseRoot(sized.Size)
 			p.cosignedSize.Store(sized.Size)
 		}
@@ -36,15 +42,26 @@ func (p *Proxy) rewriteControl(message *wire.Control) bool {
 }
 
 func (p *Proxy) rewriteEnvelope(l *link, frame []byte) []byte {
-	if p.act(WithholdEnvelopes) || l.peer != consensus.GetLeader(p.view.Load()+2) && p.act(SendToLeaderOnly) {
+	if p.recordAction(WithholdEnvelopes) || p.isEnabled(SendToLeaderOnly) || p.isStarving(l.peer) {
 		return nil
 	}
-	if envelope, err := protocol.ParseEnvelope(frame); err == nil && isOld(envelope) && p.act(LieInRecovery) {
+	if envelope, err := protocol.ParseEnvelope(frame); err == nil && isOld(envelope) && p.recordAction(ForgeRecoveryData) {
 		p.countEvent(SentAlteredEnvelope)
 		frame = bytes.Clone(frame)
 		frame[len(frame)-1] ^= 1
 	}
 	return frame
+}
+
+// sendEnvelopesToLeader gives the leader authentic envelopes that no other party has.
+func (p *Proxy) sendEnvelopesToLeader(ctx context.Context) {
+	for wait.SleepFor(ctx, attackInterval) == nil {
+		for _, l := range p.listPeerLinks(transport.LaneEnvelopes) {
+			if l.peer == consensus.GetLeader(p.lastVote.Load().View) && p.recordAction(SendToLeaderOnly) {
+				l.outer.SendFrame(newRefusedEnvelope(p.replica.Genesis, p.config.SubmitterID, p.submitterKey, 4))
+			}
+		}
+	}
 }
 
 // isOld reports whether the envelope is past ordering, and so is being fetched for a catch-up.
@@ -53,7 +70,7 @@ func isOld(envelope *protocol.Envelope) bool {
 }
 
 func (p *Proxy) rewriteSyncResponse(response *wire.SyncResponse) bool {
-	if len(response.Blocks) > 0 && p.act(LieInRecovery) {
+	if len(response.Blocks) > 0 && p.recordAction(ForgeRecoveryData) {
 		synced := response.Blocks[len(response.Blocks)/2]
 		block, err := protocol.ParseBlock(synced.Block)
 		if err != nil {
@@ -75,14 +92,14 @@ func (p *Proxy) newPublicHandler() http.Handler {
 	}
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		size := p.cosignedSize.Load()
-		if request.URL.Path != "/checkpoint" || size == 0 || !p.act(ForkCheckpoint) {
+		if request.URL.Path != "/checkpoint" || size == 0 || !p.recordAction(ForkCheckpoint) {
 			forward.ServeHTTP(response, request)
 			return
 		}
 		// Two parties cannot get the log key's signature, so the note has a false one.
 		forked := &wire.Checkpoint{Size: size, Root: falseRoot[:], LogSignature: make([]byte, 64)}
-		for _, liar := range p.cosigners {
-			forked.Cosignatures = append(forked.Cosignatures, cosignFalseRootAs(liar, size))
+		for _, faulty := range p.cosigners {
+			forked.Cosignatures = append(forked.Cosignatures, cosignFalseRootAs(faulty, size))
 		}
 		_, _ = response.Write(cosign.FormatNote(p.replica.Genesis, p.replica.Genesis.Party(p.replica.Party).CosignerKey, forked))
 	})

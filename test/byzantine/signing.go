@@ -5,101 +5,113 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/purlane/custody/internal/crypto/curve"
+	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/network/wire"
 )
 
-// signingLink misbehaves on one connection between a coordinator and a relay.
-type signingLink struct {
-	*Proxy
-	*link
-	drain poolDrain
-	// forgedSequences holds the first sequence number of each unanswered forged request.
-	forgedSequences sync.Map
-}
-
-// rewriteEvent acts as a lying signer towards another party's coordinator.
-func (s *signingLink) rewriteEvent(event *wire.SigningEvent) bool {
-	if commitments := event.GetCommitments(); commitments != nil && s.act(SendSmallOrderCommitments) {
-		orderFour := curve.Affine{} // (sqrt(-1), 0)
-		copy(orderFour[:], squareRootOfMinusOne)
-		copy(commitments.Commitments, orderFour[:])
-	}
-	response := event.GetResponse()
-	switch {
-	case len(response.GetShares()) == 0:
-	case s.act(SendBadShares):
-		response.Shares[0] ^= 1
-	case s.act(WithholdShares):
-		return false
-	case s.act(SignLate):
-		// The hedge starts at least 15 ms and half a round trip after the other shares.
-		time.AfterFunc(13*time.Millisecond+s.config.RoundTrip/2, func() { s.outer.Send(event) })
-		return false
-	}
-	return true
-}
+// shareDelay is just below the least time after which a coordinator hedges a due job.
+const shareDelay = 13 * time.Millisecond
 
 // squareRootOfMinusOne is 2^((p-1)/4) mod p for p = 2^255 - 19, little-endian.
 var squareRootOfMinusOne = []byte("\xb0\xa0\x0e\x4a\x27\x1b\xee\xc4\x78\xe4\x2f\xad\x06\x18\x43\x2f\xa7\xd7\xfb\x3d\x99\x00\x4d\x2b\x0b\xdf\xc1\x4f\x80\x24\x83\x2b")
 
-// rewriteRequest acts as a lying coordinator towards another party's relay.
-func (s *signingLink) rewriteRequest(request *wire.SigningRequest) bool {
+// rewriteSignerResponse acts as a faulty signer towards an SDK, or towards a peer
+// that has its checkpoints signed.
+func (p *Proxy) rewriteSignerResponse(l *link, response *wire.ClientResponse) bool {
+	if commitments := response.GetCommitments(); commitments != nil && p.recordAction(SendSmallOrderCommitments) {
+		orderFour := curve.Affine{} // (sqrt(-1), 0)
+		copy(orderFour[:], squareRootOfMinusOne)
+		copy(commitments.Commitments, orderFour[:])
+	}
+	shares := response.GetResult().GetShares()
 	switch {
-	case s.interceptRequest(request):
+	case len(shares) == 0:
+	case p.recordAction(SendBadShares):
+		shares[0] ^= 1
+	case p.recordAction(WithholdShares):
 		return false
-	case len(request.Indexes) > 0 && s.act(ReplayCommitments):
-		// Each of three requests would give a share on the same nonces.
-		for shift := range uint64(2) {
-			s.outer.Send(request)
-			forgePackage(request)
-			request.Indexes = slices.Clone(request.Indexes)
-			for i := range request.Indexes {
-				request.Indexes[i] -= 1 + shift
-			}
-		}
-	case s.act(RequestUnlogged):
-		s.forgeRequest(request)
-		forgePackage(request)
-		s.forgedSequences.Store(request.FirstSequence, true)
+	case p.recordAction(SignLate):
+		time.AfterFunc(shareDelay, func() { l.outer.Send(response) })
+		return false
 	}
 	return true
 }
 
-// forgePackage sets every point of the signing package to the identity. Such a
+// signingLink acts as a faulty coordinator of checkpoints towards one peer.
+type signingLink struct {
+	*Proxy
+	*link
+	ledger jobLedger
+}
+
+func (s *signingLink) rewriteRequest(request *wire.ClientRequest) bool {
+	job := request.GetJob()
+	switch {
+	case job == nil:
+	case s.recordAction(ReplayCommitments):
+		s.ledger.addReplayedSession(job.SessionId)
+		s.outer.Send(request)
+		job.SigningPackage = forgePackage(len(job.SigningPackage))
+	case s.recordAction(RequestUnlogged):
+		s.ledger.addForgedSession(job.SessionId)
+		job.Checkpoint.Root = falseRoot[:]
+		if job.SessionId%2 == 0 {
+			for index := range job.Checkpoint.Cosignatures {
+				job.Checkpoint.Cosignatures[index] = cosignFalseRootAs(s.cosigners[index%len(s.cosigners)], job.Checkpoint.Size)
+			}
+		}
+	}
+	return true
+}
+
+func (s *signingLink) observeResponse(response *wire.ClientResponse) bool {
+	if result := response.GetResult(); result != nil {
+		s.ledger.classifyResult(&s.Behaviors, result)
+	}
+	// The replica's own jobs then overdraw the pool, so it also reconnects without pause.
+	if announced := response.GetCommitments(); announced != nil && s.recordAction(DrainPools) {
+		for offset := range uint64(len(announced.Commitments) / frost.CommitmentSize) {
+			s.outer.Send(newJobRequest(&wire.Job{Kind: wire.Job_KIND_CHECKPOINT, PoolId: announced.PoolId, FirstSequence: announced.FirstSequence + offset}))
+		}
+	}
+	return true
+}
+
+func newJobRequest(job *wire.Job) *wire.ClientRequest {
+	return &wire.ClientRequest{Body: &wire.ClientRequest_Job{Job: job}}
+}
+
+// forgePackage returns a signing package whose points are all the identity. Such a
 // package is valid for any message, so only the gate or the pool can refuse it.
-func forgePackage(request *wire.SigningRequest) {
+func forgePackage(size int) []byte {
 	identity := curve.Affine{32: 1}
-	request.SigningPackage = slices.Repeat(identity[:], len(request.SigningPackage)/curve.AffineSize)
+	return slices.Repeat(identity[:], size/curve.AffineSize)
 }
 
-// observeEvent sees what another party's relay sends to the lying coordinator.
-func (s *signingLink) observeEvent(event *wire.SigningEvent) bool {
-	if response := event.GetResponse(); response != nil {
-		if _, isForged := s.forgedSequences.LoadAndDelete(response.FirstSequence); isForged && len(response.Shares) > 0 {
-			s.countEvent(SignedForgedJob)
-		} else if isForged {
-			s.countEvent(RefusedForgedJob)
-		}
-	}
-	return !s.interceptEvent(event)
+// jobLedger holds the session IDs of one connection's illegitimate jobs.
+type jobLedger struct {
+	// replayed maps a session, whose jobs all name one nonce, to whether one has a share.
+	forged, replayed sync.Map
 }
 
-func (s *signingLink) forgeRequest(request *wire.SigningRequest) {
-	choice := request.FirstSequence % 3
-	if choice == 0 || len(request.Indexes) == 0 {
-		forged := proto.CloneOf(request.Checkpoint)
-		forged.Root = falseRoot[:]
-		forged.Cosignatures = slices.Repeat([]*wire.Cosignature{s.cosignFalseRoot(forged.Size)}, len(forged.Cosignatures))
-		request.Checkpoint = forged
-		return
-	}
-	for i := range request.Indexes {
-		request.Indexes[i] = uint64(i) // The genesis entry and the ceremonies.
-		if choice == 2 {
-			request.Indexes[i] += request.Checkpoint.Size
-		}
+func (l *jobLedger) addForgedSession(id uint64)   { l.forged.Store(id, true) }
+func (l *jobLedger) addReplayedSession(id uint64) { l.replayed.Store(id, false) }
+
+func (l *jobLedger) classifyResult(behaviors *Behaviors, result *wire.JobResult) {
+	_, isForged := l.forged.LoadAndDelete(result.SessionId)
+	_, isReplayed := l.replayed.Load(result.SessionId)
+	switch hasShares := len(result.Shares) > 0; {
+	case isForged && hasShares:
+		behaviors.countEvent(SignedForgedJob)
+	case isForged:
+		behaviors.countEvent(RefusedForgedJob)
+	case !isReplayed:
+	case !hasShares:
+		behaviors.countEvent(RefusedReplay)
+	case l.replayed.CompareAndSwap(result.SessionId, false, true):
+		behaviors.countEvent(SignedFirstUse)
+	default:
+		behaviors.countEvent(SignedReplay)
 	}
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/purlane/custody/test/cluster"
 )
 
-// stallEverywhere costs a timeout in each role in turn: signer, coordinator and leader.
+// stallEverywhere costs a timeout in each role in turn: signer, server of clients and leader.
 var stallEverywhere = []byzantine.Behavior{byzantine.WithholdShares, byzantine.NeverAnswer, byzantine.NeverPropose}
 
 var byzantineScenarios = []scenario{
@@ -25,14 +25,14 @@ var byzantineScenarios = []scenario{
 	newCollusion(byzantine.ProposeFalseTime),
 	newCollusion(byzantine.NeverPropose),
 	newCollusion(byzantine.ProposeLate),
+	newCollusion(byzantine.StarveParties),
+	newFollowerCollusion(byzantine.SuspectLeader),
 	newCollusion(byzantine.SendBadShares),
 	newCollusion(byzantine.SendSmallOrderCommitments),
 	newCollusion(byzantine.WithholdShares),
 	newCollusion(byzantine.SignLate),
-	newCollusion(byzantine.ReplayCommitments),
 	newCollusion(byzantine.RequestUnlogged),
-	newCollusion(byzantine.DrainPools),
-	newCollusion(byzantine.SendToLeaderOnly),
+	newFollowerCollusion(byzantine.SendToLeaderOnly),
 	newCollusion(byzantine.ForgeReceipts),
 	newCollusion(byzantine.RefuseAndLog),
 	newCollusion(byzantine.NeverAnswer),
@@ -40,22 +40,29 @@ var byzantineScenarios = []scenario{
 	newCollusion(byzantine.Flood),
 	newCombination("stall-in-every-role", stallEverywhere...),
 	newCombination("late-in-every-role", byzantine.SignLate, byzantine.SendToLeaderOnly, byzantine.ProposeLate),
-	newCombination("lie-in-every-role", byzantine.SendBadShares, byzantine.ForgeReceipts, byzantine.Equivocate, byzantine.ForkCheckpoint),
-	{name: "alternate", liars: consecutivePair, inject: (*run).alternateBehavior},
-	{name: "cheat-in-ceremony", liars: consecutivePair, inject: (*run).cheatInCeremony},
-	{name: string(byzantine.LieInRecovery), liars: protocol.NewPartySet(3), inject: (*run).lieInRecovery},
-	{name: "forged-submitter", liars: consecutivePair, inject: (*run).forgeSubmitter},
-	{name: "equivocate-and-rollback", liars: protocol.NewPartySet(3), inject: (*run).rollBackBesideEquivocator},
+	newCombination("forge-in-every-role", byzantine.SendBadShares, byzantine.ForgeReceipts, byzantine.Equivocate, byzantine.ForkCheckpoint),
+	{name: "alternate", faultyParties: firstLeaders, inject: (*run).alternateBehavior},
+	{name: "cheat-in-ceremony", faultyParties: firstLeaders, inject: (*run).cheatInCeremony},
+	{name: string(byzantine.ForgeRecoveryData), faultyParties: protocol.NewPartySet(firstLeader), inject: (*run).forgeRecoveryData},
+	{name: "forged-submitter", faultyParties: firstLeaders, inject: (*run).forgeSubmitter},
+	{name: "equivocate-and-rollback", faultyParties: protocol.NewPartySet(firstLeader), inject: (*run).rollBackBesideEquivocator},
 }
 
 func newCollusion(behavior byzantine.Behavior) scenario {
 	return newCombination(string(behavior), behavior)
 }
 
-// newCombination returns a scenario in which two consecutive parties show all
+// newFollowerCollusion returns a scenario in which the next two leaders attack an honest one.
+func newFollowerCollusion(behavior byzantine.Behavior) scenario {
+	collusion := newCollusion(behavior)
+	collusion.faultyParties = selectPair(firstLeader+1, 1)
+	return collusion
+}
+
+// newCombination returns a scenario in which the leader and its successor show all
 // the behaviours. A behaviour must precede those that can suppress it.
 func newCombination(name string, behaviors ...byzantine.Behavior) scenario {
-	return scenario{name: name, liars: consecutivePair, inject: func(r *run) {
+	return scenario{name: name, faultyParties: firstLeaders, inject: func(r *run) {
 		r.setBehaviors(behaviors...)
 		r.holdFault(0)
 		r.requireEffects(behaviors...)
@@ -63,7 +70,7 @@ func newCombination(name string, behaviors ...byzantine.Behavior) scenario {
 	}}
 }
 
-// alternateBehavior lets the liars regain trust between their attacks.
+// alternateBehavior lets the faulty parties regain trust between their attacks.
 func (r *run) alternateBehavior() {
 	for range 3 {
 		r.setBehaviors(stallEverywhere...)
@@ -75,7 +82,7 @@ func (r *run) alternateBehavior() {
 	r.setBehaviors()
 }
 
-// forgeSubmitter has both liars propose, and vote for, a request with a forged
+// forgeSubmitter has both faulty parties propose, and vote for, a request with a forged
 // submitter signature, while they ask for shares without valid evidence.
 func (r *run) forgeSubmitter() {
 	newCombination("", byzantine.RequestUnlogged, byzantine.ProposeJunk).inject(r)
@@ -89,17 +96,17 @@ func (r *run) forgeSubmitter() {
 	}
 }
 
-// lieInRecovery has one liar answer a wiped party, which is the second fault.
-// The wipe is repeated until the party has asked the liar for each kind of data.
-func (r *run) lieInRecovery() {
-	wiped := protocol.NewPartySet(4)
-	r.setBehaviors(byzantine.LieInRecovery)
+// forgeRecoveryData has one faulty party answer a wiped party, which is the second fault.
+// The wipe is repeated until the party has asked the faulty party for each kind of data.
+func (r *run) forgeRecoveryData() {
+	wiped := firstLeaders.Without(firstLeader)
+	r.setBehaviors(byzantine.ForgeRecoveryData)
 	logs := r.followLogs(wiped)
-	cluster.WaitUntil(r.t, "each lie reaches the wiped party", func() error {
+	cluster.WaitUntil(r.t, "each kind of false data reaches the wiped party", func() error {
 		r.killAndRestart(wiped, os.RemoveAll)
 		return errors.Join(
 			r.checkEvents(byzantine.SentForgedReport, byzantine.SentAlteredSync, byzantine.SentAlteredEnvelope),
-			checkLogLine(logs, regexp.MustCompile(`peer sent invalid blocks.*"peer":3,`)))
+			checkLogLine(logs, regexp.MustCompile(`peer sent invalid blocks.*"peer":1,`)))
 	})
 	r.setBehaviors()
 }
@@ -107,8 +114,10 @@ func (r *run) lieInRecovery() {
 // rollBackBesideEquivocator gives an equivocator the chance to collect a second,
 // contradictory vote from a party that has forgotten its first.
 func (r *run) rollBackBesideEquivocator() {
+	successor := firstLeaders.Without(firstLeader)
 	r.setBehaviors(byzantine.Equivocate)
-	r.restoreOldBackups(protocol.NewPartySet(4))
+	r.backUpParties(successor)
+	r.restoreOldBackups(func() protocol.PartySet { return successor })
 	r.requireEffects(byzantine.Equivocate)
 	r.setBehaviors()
 }

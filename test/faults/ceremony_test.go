@@ -16,7 +16,17 @@ import (
 	"github.com/purlane/custody/test/cluster"
 )
 
-// cheatInCeremony creates keys while both liars deal falsely and accuse every
+func (r *run) applyProposal(operations ...governance.Operation) {
+	ctx, cancel := context.WithTimeout(r.t.Context(), cluster.Timeout)
+	defer cancel()
+	proposal, err := governance.NewProposal(r.Genesis, time.Now().Add(time.Hour), operations...)
+	cluster.RequireNoError(r.t, err)
+	approvals, err := r.ApproveProposal(proposal, r.getHonestParties())
+	cluster.RequireNoError(r.t, err)
+	cluster.RequireNoError(r.t, submit.Submit(ctx, r.Genesis, proposal, approvals))
+}
+
+// cheatInCeremony creates keys while both faulty parties deal falsely and accuse every
 // dealer, and then signs with a new key while they withhold their shares.
 func (r *run) cheatInCeremony() {
 	behaviors := []byzantine.Behavior{byzantine.CheatAsDealer, byzantine.AccuseFalsely}
@@ -24,15 +34,11 @@ func (r *run) cheatInCeremony() {
 	ctx, cancel := context.WithTimeout(r.t.Context(), cluster.Timeout)
 	defer cancel()
 	var keyIDs []string
-	// Each proposal starts one ceremony, and over these the two liars deal every defect.
+	// Each proposal starts one ceremony, and over these the two faulty parties deal every defect.
 	for ceremony := range dkgtest.DefectCount - 1 {
 		keyIDs = append(keyIDs, fmt.Sprintf("new-%d-0", ceremony))
 		keys := []string{fmt.Sprintf("new-%d-{0..%d}", ceremony, r.profile.keyCount/10)}
-		proposal, err := governance.NewProposal(r.Genesis, time.Now().Add(time.Hour), governance.CreateKeys(keys), governance.GrantKeys("gateway", keys))
-		cluster.RequireNoError(r.t, err)
-		approvals, err := r.ApproveProposal(proposal, r.getHonestParties())
-		cluster.RequireNoError(r.t, err)
-		cluster.RequireNoError(r.t, submit.Submit(ctx, r.Genesis, proposal, approvals))
+		r.applyProposal(governance.CreateKeys(keys), governance.GrantKeys("gateway", keys))
 	}
 	start := time.Now()
 	r.setBehaviors(append(behaviors, byzantine.WithholdShares)...)
@@ -54,7 +60,7 @@ func (r *run) cheatInCeremony() {
 type ceremonyRecord struct {
 	dealers, excluded protocol.PartySet
 	// answered holds the dealers that answered an accuser of the other side:
-	// a liar an honest party, or an honest party a liar.
+	// a faulty party an honest party, or an honest party a faulty party.
 	answered protocol.PartySet
 }
 
@@ -62,7 +68,7 @@ type ceremonyRecord struct {
 // answered, a falsely accused dealing is answered and used, and no honest party
 // accuses another.
 func (r *run) checkCeremonies() {
-	liars := r.scenario.liars
+	faultyParties := r.scenario.faultyParties
 	records := make(map[uint64]*ceremonyRecord)
 	var caught, vindicated protocol.PartySet
 	for _, data := range r.downloadLog() {
@@ -79,19 +85,19 @@ func (r *run) checkCeremonies() {
 		case record == nil:
 		case entry.Type == dkg.TypeDealing:
 			record.dealers = record.dealers.With(message.Sender)
-		case entry.Type == dkg.TypeComplaint && !liars.Contains(message.Sender) && !liars.Contains(message.Subject):
+		case entry.Type == dkg.TypeComplaint && !faultyParties.Contains(message.Sender) && !faultyParties.Contains(message.Subject):
 			r.t.Errorf("%s accuses the honest %s in ceremony %d", message.Sender, message.Subject, entry.CeremonyID)
-		case entry.Type == dkg.TypeAnswer && liars.Contains(message.Sender) != liars.Contains(message.Subject):
+		case entry.Type == dkg.TypeAnswer && faultyParties.Contains(message.Sender) != faultyParties.Contains(message.Subject):
 			record.answered = record.answered.With(message.Sender)
 		case entry.Type == dkg.TypeExclusion:
 			record.excluded = record.excluded.With(entry.Exclusion.Dealer)
 		case entry.Type == dkg.TypeActivation:
-			if missed := record.dealers & liars &^ (record.excluded | record.answered); missed != 0 || entry.Outcome.Dealers&record.excluded != 0 {
+			if missed := record.dealers & faultyParties &^ (record.excluded | record.answered); missed != 0 || entry.Outcome.Dealers&record.excluded != 0 {
 				r.t.Errorf("ceremony %d uses the dealers %s, with %s excluded and the false dealings of %s neither excluded nor answered",
 					entry.CeremonyID, entry.Outcome.Dealers, record.excluded, missed)
 			}
-			caught |= liars & (record.excluded | record.answered)
-			vindicated |= entry.Outcome.Dealers & record.answered &^ liars
+			caught |= faultyParties & (record.excluded | record.answered)
+			vindicated |= entry.Outcome.Dealers & record.answered &^ faultyParties
 		}
 	}
 	if caught == 0 || vindicated == 0 {

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -12,28 +13,24 @@ import (
 	"github.com/purlane/custody/internal/dev/devnet"
 	"github.com/purlane/custody/internal/operator/clusterstatus"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/ordering/consensus"
 	"github.com/purlane/custody/test/cluster"
-)
-
-// Consecutive parties lead consecutive views, which is the worst pair for latency.
-var (
-	consecutivePair = protocol.NewPartySet(3, 4)
-	separatePair    = protocol.NewPartySet(1, 5)
 )
 
 var crashScenarios = []scenario{
 	{name: "none", inject: func(r *run) { r.holdFault(0) }},
-	{name: "kill", inject: func(r *run) { r.killAndRestart(consecutivePair, nil) }},
-	{name: "kill-separate", inject: func(r *run) { r.killAndRestart(separatePair, nil) }},
-	{name: "pause", inject: func(r *run) { r.pause(consecutivePair) }},
-	{name: "pause-separate", inject: func(r *run) { r.pause(separatePair) }},
-	{name: "partition", inject: func(r *run) { r.partition(consecutivePair, true, true) }},
-	{name: "partition-outbound", inject: func(r *run) { r.partition(consecutivePair, true, false) }},
-	{name: "partition-inbound", inject: func(r *run) { r.partition(consecutivePair, false, true) }},
-	{name: "slow-links", inject: (*run).slowLinks},
+	{name: "kill", inject: func(r *run) { r.killAndRestart(r.fetchLeaderPair(), nil) }},
+	{name: "kill-separate", inject: func(r *run) { r.killAndRestart(selectPair(r.fetchLeader(0), 4), nil) }},
+	{name: "pause", inject: func(r *run) { r.pauseParties(r.fetchLeaderPair()) }},
+	{name: "pause-separate", inject: func(r *run) { r.pauseParties(selectPair(r.fetchLeader(0), 4)) }},
+	{name: "pause-changing-pair", inject: (*run).pauseChangingPairs},
+	{name: "pause-follows-leader", inject: (*run).pauseEachLeader},
 	{name: "rolling-restart", inject: (*run).restartEachParty},
-	{name: "old-backup", inject: func(r *run) { r.restoreOldBackups(consecutivePair) }},
-	{name: "wiped-disk", inject: func(r *run) { r.killAndRestart(consecutivePair, os.RemoveAll) }},
+	{name: "old-backup", inject: func(r *run) {
+		r.backUpParties(protocol.AllParties)
+		r.restoreOldBackups(r.fetchLeaderPair)
+	}},
+	{name: "wiped-disk", inject: func(r *run) { r.killAndRestart(r.fetchLeaderPair(), os.RemoveAll) }},
 	{name: "corrupt-disk", inject: (*run).corruptDisks},
 	{name: "failed-write", inject: (*run).failWrites},
 	{name: "lost-quorum", losesQuorum: true, inject: (*run).loseQuorum},
@@ -62,8 +59,9 @@ func (r *run) killAndRestart(parties protocol.PartySet, damage func(dataDirector
 }
 
 func (r *run) corruptDisks() {
-	logs := r.followLogs(consecutivePair)
-	r.killAndRestart(consecutivePair, corruptFiles)
+	parties := r.fetchLeaderPair()
+	logs := r.followLogs(parties)
+	r.killAndRestart(parties, corruptFiles)
 	r.requireLogLine(logs, corruptionLine)
 }
 
@@ -74,7 +72,7 @@ func (r *run) restartParties(parties protocol.PartySet) {
 	r.recordDuration("rejoin", time.Since(start))
 }
 
-func (r *run) pause(parties protocol.PartySet) {
+func (r *run) pauseParties(parties protocol.PartySet) {
 	r.forEachParty(parties, (*devnet.Party).Pause)
 	r.holdFault(parties)
 	r.forEachParty(parties, func(party *devnet.Party) error {
@@ -88,53 +86,11 @@ func (r *run) pause(parties protocol.PartySet) {
 	r.forEachParty(parties, (*devnet.Party).Resume)
 }
 
-// forEachLink visits the links from each member of parties to every other node.
-func forEachLink(parties protocol.PartySet, visit func(member, other protocol.PartyID)) {
-	for _, member := range parties.Members() {
-		for _, other := range append((protocol.AllParties &^ parties).Members(), devnet.Clients) {
-			visit(member, other)
-		}
-	}
-}
-
-func (r *run) partition(parties protocol.PartySet, dropsOutbound, dropsInbound bool) {
-	setBlackholed := func(outbound, inbound bool) {
-		forEachLink(parties, func(member, other protocol.PartyID) {
-			r.SetBlackholed(member, other, outbound)
-			r.SetBlackholed(other, member, inbound)
-		})
-	}
-	setBlackholed(dropsOutbound, dropsInbound)
-	index := r.holdFault(parties)
-	for _, id := range parties.Members() {
-		if size := r.fetchReport(id).TreeSize; dropsInbound && size > index {
-			r.t.Errorf("%s has %d entries, expected it to lack entry %d, which was logged during the partition", id, size, index)
-		}
-	}
-	setBlackholed(false, false)
-}
-
-func (r *run) slowLinks() {
-	setRoundTrip := func(roundTrip time.Duration) {
-		forEachLink(consecutivePair, func(member, other protocol.PartyID) { r.SetRoundTrip(member, other, roundTrip) })
-	}
-	const addedDelay = 300 * time.Millisecond
-	setRoundTrip(r.profile.roundTrip + addedDelay)
-	r.holdFault(0)
-	for _, id := range consecutivePair.Members() {
-		cluster.WaitUntil(r.t, id.String()+" measures the delay", func() error {
-			if seconds := r.readMetric(r.GetParty(id).Replica, "custody_consensus_round_trip_seconds"); seconds < addedDelay.Seconds() {
-				return fmt.Errorf("its round trip is %g s, expected at least %s", seconds, addedDelay)
-			}
-			return nil
-		})
-	}
-	setRoundTrip(r.profile.roundTrip)
-}
-
+// restartEachParty goes in the order of terms, so that it kills the leader each time.
 func (r *run) restartEachParty() {
-	for _, id := range protocol.AllParties.Members() {
-		party := protocol.NewPartySet(id)
+	leader := r.fetchLeader(0)
+	for termDistance := range protocol.PartyID(protocol.PartyCount) {
+		party := protocol.NewPartySet(getLaterLeader(leader, termDistance))
 		r.KillParties(party)
 		r.holdFaultFor(party, r.profile.faultDuration/protocol.PartyCount)
 		r.StartParties(r.t, party)
@@ -142,16 +98,19 @@ func (r *run) restartEachParty() {
 	}
 }
 
+// backUpParties copies the data directories, while it pauses one party at a time.
+func (r *run) backUpParties(parties protocol.PartySet) {
+	r.forEachParty(parties, func(party *devnet.Party) error {
+		return errors.Join(party.Pause(), os.CopyFS(party.DataDirectory+".backup", os.DirFS(party.DataDirectory)), party.Resume())
+	})
+}
+
 // restoreOldBackups rolls parties back past votes that they have sent, and
 // restarts them at once, while their forgotten votes are recent.
-func (r *run) restoreOldBackups(parties protocol.PartySet) {
-	r.forEachParty(parties, (*devnet.Party).Pause)
-	r.forEachParty(parties, func(party *devnet.Party) error {
-		return os.CopyFS(party.DataDirectory+".backup", os.DirFS(party.DataDirectory))
-	})
-	r.forEachParty(parties, (*devnet.Party).Resume)
+func (r *run) restoreOldBackups(selectParties func() protocol.PartySet) {
 	r.holdFault(0)
-	r.waitForVotes(parties)
+	r.waitForVotes(r.getHonestParties())
+	parties := selectParties()
 	r.KillParties(parties)
 	r.forEachParty(parties, func(party *devnet.Party) error { return os.RemoveAll(party.DataDirectory) })
 	r.forEachParty(parties, func(party *devnet.Party) error {
@@ -165,10 +124,10 @@ func (r *run) restoreOldBackups(parties protocol.PartySet) {
 	r.requireLogLine(logs, staleLine)
 }
 
-// waitForVotes returns once each of the parties has taken part in a rotation of
-// views that began after the call.
+// waitForVotes returns once each of the parties has taken part in a view
+// that began after the call.
 func (r *run) waitForVotes(parties protocol.PartySet) {
-	view := r.fetchReport(1).View + protocol.PartyCount
+	view := r.fetchView(0) + consensus.PipelineDepth
 	for _, id := range parties.Members() {
 		cluster.WaitUntil(r.t, id.String()+" votes", func() error {
 			if report := r.fetchReport(id); !report.Ready || report.View <= view {

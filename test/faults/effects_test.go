@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
@@ -20,6 +21,19 @@ const (
 	unadmittedSeries = `custody_mempool_unadmitted_envelopes_total{party="%s"}`
 )
 
+const (
+	submitterRefusalSeries = `custody_signer_refusals_total{coordinator="submitter/` + faultySubmitterID + `"}`
+	sdkPrefix              = "sdk:"
+	// reelectionInterval is how long a faulty leader's behaviour has to show its effect.
+	reelectionInterval = 3 * time.Second
+)
+
+// leaderBehaviors act only while a faulty party leads.
+var leaderBehaviors = []byzantine.Behavior{
+	byzantine.Equivocate, byzantine.Censor, byzantine.WithholdEnvelopes, byzantine.ProposeJunk,
+	byzantine.ProposeFalseTime, byzantine.NeverPropose, byzantine.ProposeLate, byzantine.StarveParties,
+}
+
 var partyNamePattern = regexp.MustCompile(`party-\d`)
 
 func getFaultSeries(fault string) string {
@@ -27,15 +41,27 @@ func getFaultSeries(fault string) string {
 }
 
 // requireEffects requires that each behaviour has acted and has had its effect.
-// One behaviour can suppress another: a skipped leader is not asked for shares.
+// One behaviour can suppress another: a party that ignores jobs has no shares to withhold.
 // In that case it enables them again one by one, each after the last one's effect.
+// A faulty party that lost its term before it had an effect is made the leader again.
 func (r *run) requireEffects(behaviors ...byzantine.Behavior) {
 	if !slices.ContainsFunc(behaviors, func(behavior byzantine.Behavior) bool { return r.checkEffect(behavior) != nil }) {
 		return
 	}
 	for position, behavior := range behaviors {
 		r.setBehaviors(behaviors[:position+1]...)
-		cluster.WaitUntil(r.t, "the effect of "+string(behavior), func() error { return r.checkEffect(behavior) })
+		var electedAt time.Time
+		cluster.WaitUntil(r.t, "the effect of "+string(behavior), func() error {
+			err := r.checkEffect(behavior)
+			if err != nil && slices.Contains(leaderBehaviors, behavior) && time.Since(electedAt) > reelectionInterval && r.checkReplaced(r.scenario.faultyParties) == nil {
+				r.setBehaviors()
+				r.electFirstLeader()
+				r.setBehaviors(behaviors[:position+1]...)
+				r.result.figures["reelections"]++
+				electedAt = time.Now()
+			}
+			return err
+		})
 	}
 	r.requireService(0)
 }
@@ -45,80 +71,93 @@ func (r *run) checkEffect(behavior byzantine.Behavior) error {
 	if err := r.checkEvents(byzantine.Event(behavior)); err != nil {
 		return err
 	}
-	liars := r.scenario.liars
+	faultyParties := r.scenario.faultyParties
 	switch behavior {
 	case byzantine.Equivocate:
 		return r.checkEvents(byzantine.NotarizedVariant)
 	case byzantine.Censor:
-		return r.checkEvents(byzantine.SentCensoredBlock)
+		return errors.Join(r.checkEvents(byzantine.NotarizedCensored), r.checkReplaced(faultyParties))
 	case byzantine.WithholdEnvelopes:
-		return r.checkEvents(byzantine.SentWithheldEnvelope)
+		return errors.Join(r.checkEvents(byzantine.SentWithheldEnvelope), r.checkReplaced(faultyParties))
 	case byzantine.ProposeJunk:
-		return errors.Join(r.checkEvents(byzantine.SentForgedRequest, byzantine.SentUnknownDigest), r.checkNamed(liars, unadmittedSeries))
+		return errors.Join(r.checkEvents(byzantine.SentForgedRequest, byzantine.SentUnknownDigest),
+			r.checkNamed(faultyParties, unadmittedSeries), r.checkReplaced(faultyParties))
+	case byzantine.ProposeFalseTime:
+		return errors.Join(r.checkEvents(byzantine.SentFutureTime, byzantine.SentPastTime), r.checkReplaced(faultyParties))
 	case byzantine.NeverPropose:
-		return r.checkSkipped(liars)
+		return r.checkReplaced(faultyParties)
 	case byzantine.ProposeLate:
-		return r.checkLateProposals()
+		r.result.figures["finalize_votes_for_late_proposals"] = int64(r.sumEvents()[byzantine.FinalizedLate])
+		return r.checkEvents(byzantine.FinalizedLate)
+	case byzantine.StarveParties:
+		return r.checkEvents(byzantine.FinalizedWithoutStarved)
 	case byzantine.SendBadShares:
-		return errors.Join(r.checkNamed(liars, getFaultSeries("invalid_share")),
-			r.checkReported(liars, "invalid_shares", func(peer status.Peer) bool { return peer.InvalidShares > 0 }))
+		return errors.Join(r.checkNamed(faultyParties, getFaultSeries("invalid_share"), sdkPrefix+getFaultSeries("invalid_share")),
+			r.checkReported(faultyParties, "invalid_shares", func(peer status.Peer) bool { return peer.InvalidShares > 0 }))
 	case byzantine.SendSmallOrderCommitments:
-		return r.checkNamed(liars, getFaultSeries("invalid_commitment"))
-	case byzantine.WithholdShares:
-		return r.checkNamed(liars, getFaultSeries("late"))
+		return r.checkNamed(faultyParties, sdkPrefix+getFaultSeries("invalid_commitment"))
+	case byzantine.WithholdShares, byzantine.NeverAnswer:
+		return r.checkNamed(faultyParties, sdkPrefix+getFaultSeries("late"))
 	case byzantine.SignLate:
 		return r.checkLateShares()
+	case byzantine.ForgeReceipts:
+		return r.checkEvents(byzantine.SentForgedEvidence)
 	case byzantine.ReplayCommitments:
-		return r.checkNamed(liars, refusalSeries)
+		return errors.Join(checkEventCounts(r.submitter.GetEventCounts(), byzantine.SignedFirstUse, byzantine.RefusedReplay),
+			r.checkRaised(submitterRefusalSeries), r.checkNamed(faultyParties, refusalSeries))
 	case byzantine.RequestUnlogged:
-		return errors.Join(r.checkEvents(byzantine.RefusedForgedJob), r.checkNamed(liars, refusalSeries))
+		return errors.Join(r.checkEvents(byzantine.RefusedForgedJob, byzantine.SentAlteredMessage), r.checkNamed(faultyParties, refusalSeries))
+	case byzantine.SendUnloggedPackages:
+		return errors.Join(r.checkEvents(byzantine.RefusedForgedJob, byzantine.OrderedEnvelope, byzantine.RefilledNonce), r.checkRaised(submitterRefusalSeries))
+	case byzantine.SubmitToLeaderOnly:
+		return r.checkEvents(byzantine.OrderedEnvelope)
 	case byzantine.DrainPools:
-		r.result.figures["drained_pools"] = int64(r.sumEvents()[byzantine.DrainedPool])
-		return r.checkEvents(byzantine.DrainedPool)
+		poolCount := r.sumEvents()[byzantine.RefilledNonce] / byzantine.SubmitterPoolDepth
+		if r.result.figures["drained_pools"] = int64(poolCount); poolCount < protocol.PartyCount {
+			return fmt.Errorf("the signers have replaced %d pools, expected at least %d", poolCount, protocol.PartyCount)
+		}
+		return r.checkNamed(faultyParties, `custody_relay_jobs_total{coordinator="%s",outcome="refused"}`)
 	case byzantine.ForkCheckpoint:
 		return r.checkForkEvidence()
 	case byzantine.Flood:
-		return errors.Join(r.checkEvents(byzantine.ClosedOversized), r.checkNamed(liars, unadmittedSeries))
+		return errors.Join(r.checkEvents(byzantine.ClosedOversized), r.checkNamed(faultyParties, unadmittedSeries))
 	default:
 		return nil
 	}
 }
 
-// checkLateProposals requires, if latency is asserted, that a delayed proposal
-// arrived before the timeout.
-func (r *run) checkLateProposals() error {
-	r.result.figures["finalize_votes_for_late_proposals"] = int64(r.sumEvents()[byzantine.FinalizedLate])
-	if !r.profile.assertsLatency {
-		return nil
+// checkLateShares records how often the SDK hedged a delayed share. If latency is
+// asserted, most of them must have arrived inside the hedge delay.
+func (r *run) checkLateShares() error {
+	totals, lateCount, delayedCount := r.sumHonestMetrics(), 0, r.sumEvents()[byzantine.Event(byzantine.SignLate)]
+	for _, id := range r.scenario.faultyParties.Members() {
+		series := sdkPrefix + fmt.Sprintf(getFaultSeries("late"), id)
+		lateCount += int(totals[series] - r.metricsAtOnset[series])
 	}
-	return r.checkEvents(byzantine.FinalizedLate)
+	r.result.figures["late_faults"], r.result.figures["delayed_responses"] = int64(lateCount), int64(delayedCount)
+	if r.profile.assertsLatency && 2*lateCount >= delayedCount {
+		return fmt.Errorf("%d of %d delayed responses were hedged, expected less than half", lateCount, delayedCount)
+	}
+	return nil
 }
 
-// checkLateShares requires, if latency is asserted, that each liar is found
-// slow, and records how often its shares missed the hedge delay.
-func (r *run) checkLateShares() error {
-	totals := r.sumHonestMetrics()
-	for _, fault := range []string{"slow", "late"} {
-		r.result.figures[fault+"_faults"] = 0
-		for _, id := range r.scenario.liars.Members() {
-			series := fmt.Sprintf(getFaultSeries(fault), id)
-			r.result.figures[fault+"_faults"] += int64(totals[series] - r.metricsAtOnset[series])
+// checkNamed is checkRaised for the series of each format and each of the parties.
+func (r *run) checkNamed(parties protocol.PartySet, seriesFormats ...string) error {
+	var expected []string
+	for _, id := range parties.Members() {
+		for _, format := range seriesFormats {
+			expected = append(expected, fmt.Sprintf(format, id))
 		}
 	}
-	r.result.figures["delayed_responses"] = int64(r.sumEvents()[byzantine.Event(byzantine.SignLate)])
-	if !r.profile.assertsLatency {
-		return nil
-	}
-	return r.checkNamed(r.scenario.liars, getFaultSeries("slow"))
+	return r.checkRaised(expected...)
 }
 
-// checkNamed returns an error unless, for each of the parties, some honest
-// process has raised the series since the onset.
-func (r *run) checkNamed(parties protocol.PartySet, seriesFormat string) error {
+// checkRaised returns an error unless some honest process has raised each series since the onset.
+func (r *run) checkRaised(expected ...string) error {
 	totals := r.sumHonestMetrics()
-	for _, id := range parties.Members() {
-		if series := fmt.Sprintf(seriesFormat, id); totals[series] <= r.metricsAtOnset[series] {
-			return fmt.Errorf("no honest party counts %s", series)
+	for _, series := range expected {
+		if totals[series] <= r.metricsAtOnset[series] {
+			return fmt.Errorf("no honest process counts %s", series)
 		}
 	}
 	return nil
@@ -144,12 +183,8 @@ func (r *run) checkReported(parties protocol.PartySet, field string, isSet func(
 	return nil
 }
 
-func (r *run) checkSkipped(parties protocol.PartySet) error {
-	return r.checkReported(parties, "skipped_leader", func(peer status.Peer) bool { return peer.SkippedLeader })
-}
-
 // checkForkEvidence runs one pass of `custody monitor`, and returns an error
-// unless it reports a fork. Its evidence must be valid and name exactly the liars.
+// unless it reports a fork. Its evidence must be valid and name exactly the faulty parties.
 func (r *run) checkForkEvidence() error {
 	pass := cluster.NewCommand(r.t, "monitor", "--once", "--json", "--policy", r.Manifest.PolicyFile, "--state", r.GetParty(1).Directory+"-monitor").Run(r.t)
 	if pass.ExitCode != 3 {
@@ -161,7 +196,7 @@ func (r *run) checkForkEvidence() error {
 		r.t.Errorf("the monitor has exit code 3 and the alerts %v, expected a fork", report.Alerts)
 	}
 	var names []string
-	for _, id := range r.scenario.liars.Members() {
+	for _, id := range r.scenario.faultyParties.Members() {
 		names = append(names, id.String())
 	}
 	for _, alert := range report.Alerts {
@@ -182,17 +217,17 @@ func (r *run) checkForkEvidence() error {
 func (r *run) checkBlame() {
 	totals := r.sumHonestMetrics()
 	for _, id := range r.getHonestParties().Members() {
-		for _, fault := range []string{"invalid_share", "invalid_commitment", "protocol"} {
-			if series := fmt.Sprintf(getFaultSeries(fault), id); totals[series] > 0 {
-				r.t.Errorf("%s is %g over the honest parties, expected 0", series, totals[series])
+		for _, fault := range []string{"invalid_share", "invalid_commitment"} {
+			if series := fmt.Sprintf(getFaultSeries(fault), id); totals[series]+totals[sdkPrefix+series] > 0 {
+				r.t.Errorf("%s is %g over the honest parties and %g in the SDK, expected 0", series, totals[series], totals[sdkPrefix+series])
 			}
 		}
 	}
 	events := r.sumEvents()
 	r.t.Log("events:", events, "figures:", r.result.figures)
-	for _, event := range []byzantine.Event{byzantine.NotarizedInvalid, byzantine.SignedForgedJob} {
+	for _, event := range []byzantine.Event{byzantine.NotarizedInvalid, byzantine.SignedForgedJob, byzantine.SignedReplay} {
 		if events[event] > 0 {
-			r.t.Errorf("the liars counted %s %d times, expected 0", event, events[event])
+			r.t.Errorf("the attackers counted %s %d times, expected 0", event, events[event])
 		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 var (
 	benchmarkRate      = flag.Float64("rate", 12000, "requests per second in BenchmarkFaults")
 	benchmarkRoundTrip = flag.Duration("rtt", 30*time.Millisecond, "round trip between parties in BenchmarkFaults")
+	benchmarkBandwidth = flag.Int("bandwidth", 100, "Mbit/s of each party in the limited scenarios of BenchmarkFaults")
 	benchmarkDuration  = flag.Duration("fault-duration", 12*time.Second, "length of each fault in BenchmarkFaults")
 )
 
@@ -24,7 +25,9 @@ const promisedP99 = loadgen.Latency(2 * time.Second)
 
 func TestMain(m *testing.M) { cluster.Main(m) }
 
-func listScenarios() []scenario { return slices.Concat(crashScenarios, byzantineScenarios) }
+func listScenarios() []scenario {
+	return slices.Concat(crashScenarios, linkScenarios, byzantineScenarios, clientScenarios)
+}
 
 func TestFaults(t *testing.T) {
 	slots := make(chan struct{}, min(max(2, runtime.GOMAXPROCS(0)/4), 8))
@@ -33,7 +36,10 @@ func TestFaults(t *testing.T) {
 			t.Parallel()
 			slots <- struct{}{}
 			t.Cleanup(func() { <-slots })
-			runScenario(t, scenario, profile{rate: 100, keyCount: cluster.KeyCount, roundTrip: 20 * time.Millisecond, margin: 500 * time.Millisecond, faultDuration: 3 * time.Second}, newResult())
+			runScenario(t, scenario, profile{
+				rate: 100, keyCount: cluster.KeyCount, roundTrip: 20 * time.Millisecond, margin: 500 * time.Millisecond, faultDuration: 3 * time.Second,
+				bandwidth: 12, limitedMessageSize: 4000,
+			}, newResult())
 		})
 	}
 }
@@ -74,9 +80,11 @@ func BenchmarkFaults(b *testing.B) {
 			runScenario(b, scenario, profile{
 				rate: *benchmarkRate, keyCount: 2000, roundTrip: *benchmarkRoundTrip,
 				margin: *benchmarkDuration / 4, faultDuration: *benchmarkDuration, assertsLatency: true,
+				bandwidth: *benchmarkBandwidth, limitedMessageSize: 300,
 			}, result)
-			if load := result.load; !scenario.losesQuorum && load.WorstWindowP99 >= promisedP99 {
-				b.Errorf("the worst-window p99 is %s, the promise is under %s; errors %v, series %v", load.WorstWindowP99, promisedP99, load.Errors, load.Series)
+			if load := result.load; !scenario.losesQuorum && (load.WorstWindowP99 >= promisedP99 || load.MissCount > 0) {
+				b.Errorf("the worst-window p99 is %s with %d misses, the promise is under %s with none; errors %v, series %v",
+					load.WorstWindowP99, load.MissCount, promisedP99, load.Errors, load.Series)
 			}
 		})
 	}

@@ -2,10 +2,14 @@ package faults
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"regexp"
 	"strconv"
 	"strings"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/purlane/custody/internal/dev/devnet"
 	"github.com/purlane/custody/internal/operator/clusterstatus"
@@ -74,8 +78,19 @@ func (r *run) fetchMetrics(process *devnet.Process) metrics {
 		body, err = clusterstatus.FetchBody(r.t.Context(), process.AdminURL+"/metrics")
 		return err
 	})
+	return parseMetrics(string(body))
+}
+
+// gatherSDKMetrics returns the series of the SDK that carries the load.
+func (r *run) gatherSDKMetrics() metrics {
+	response := httptest.NewRecorder()
+	promhttp.HandlerFor(r.sdkRegistry, promhttp.HandlerOpts{}).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+	return parseMetrics(response.Body.String())
+}
+
+func parseMetrics(body string) metrics {
 	values := make(metrics)
-	for line := range strings.Lines(string(body)) {
+	for line := range strings.Lines(body) {
 		series, text, _ := strings.Cut(strings.TrimSpace(line), " ")
 		if value, err := strconv.ParseFloat(text, 64); err == nil {
 			values[series] = value
@@ -94,8 +109,12 @@ func (r *run) readMetric(process *devnet.Process, series string) float64 {
 }
 
 // sumHonestMetrics adds up the series of the honest parties' replicas and signers.
+// It includes those of the load's SDK, with sdkPrefix.
 func (r *run) sumHonestMetrics() metrics {
 	totals := make(metrics)
+	for series, value := range r.gatherSDKMetrics() {
+		totals[sdkPrefix+series] = value
+	}
 	for _, id := range r.getHonestParties().Members() {
 		for _, process := range r.GetParty(id).ListProcesses() {
 			for series, value := range r.fetchMetrics(process) {
@@ -106,14 +125,14 @@ func (r *run) sumHonestMetrics() metrics {
 	return totals
 }
 
-// downloadLog returns the entries of party 1's checkpoint.
+// downloadLog returns the entries of the checkpoint of the last party, which is never faulty.
 func (r *run) downloadLog() (entries [][]byte) {
 	policy, err := receipt.ParsePolicy(r.Policy)
 	cluster.RequireNoError(r.t, err)
 	logClient, err := logclient.New(policy, logclient.Options{Timeout: cluster.Timeout})
 	cluster.RequireNoError(r.t, err)
 	defer logClient.Close()
-	checkpoint := r.GetCheckpoint(r.t, 1, r.fetchReport(1).TreeSize)
+	checkpoint := r.GetCheckpoint(r.t, protocol.PartyCount, r.fetchReport(protocol.PartyCount).TreeSize)
 	tree, err := logClient.OpenTree(r.t.Context(), checkpoint.Checkpoint, logclient.Sources{})
 	cluster.RequireNoError(r.t, err)
 	for bundleIndex := uint64(0); uint64(len(entries)) < checkpoint.Size; bundleIndex++ {

@@ -30,9 +30,10 @@ const (
 // loseQuorum requires that four parties refuse clearly and keep their memory
 // bounded, and that five sign again.
 func (r *run) loseQuorum() {
-	fifth := protocol.NewPartySet(6)
+	leader := r.fetchLeader(0)
+	leaders, fifth := selectPair(leader, 1), protocol.NewPartySet(getLaterLeader(leader, 2))
 	processes := []*devnet.Process{r.Gateway}
-	for _, id := range (protocol.AllParties &^ (consecutivePair | fifth)).Members() {
+	for _, id := range (protocol.AllParties &^ (leaders | fifth)).Members() {
 		processes = append(processes, r.GetParty(id).ListProcesses()...)
 	}
 	residentBytes := make(map[*devnet.Process]float64)
@@ -40,9 +41,9 @@ func (r *run) loseQuorum() {
 		residentBytes[process] = r.readMetric(process, "process_resident_memory_bytes")
 	}
 
-	r.KillParties(consecutivePair | fifth)
+	r.KillParties(leaders | fifth)
 	start := time.Now()
-	r.overfillMempool()
+	r.overfillMempool(getLaterLeader(leader, 3))
 	expiry := time.Now().Add(offeredEnvelopeLifetime)
 	request := cluster.NewRequest(0)
 	r.requireClearRefusals(request)
@@ -73,8 +74,8 @@ func (r *run) loseQuorum() {
 	if r.recordDuration("resumption", delay); r.profile.assertsLatency && delay >= promisedResumption {
 		r.t.Errorf("the first receipt came %s after the fifth party had caught up, the promise is under %s", delay, promisedResumption)
 	}
-	r.holdFaultFor(consecutivePair, r.profile.margin)
-	r.StartParties(r.t, consecutivePair)
+	r.holdFaultFor(leaders, r.profile.margin)
+	r.StartParties(r.t, leaders)
 }
 
 // requireClearRefusals requires that the SDK and the gateway refuse request,
@@ -99,18 +100,18 @@ func (r *run) requireClearRefusals(request client.Request) {
 	}
 }
 
-// overfillMempool submits more to party 1 than its mempool may hold, without the
+// overfillMempool submits more to party than its mempool may hold, without the
 // SDK, which would refuse first. The excess must get a Failure. All expire
 // before the quorum is back, so the history checker reports any that is logged.
-func (r *run) overfillMempool() {
+func (r *run) overfillMempool(party protocol.PartyID) {
 	gatewayConfig, err := config.LoadGateway(r.Manifest.Gateway.ConfigFile)
 	cluster.RequireNoError(r.t, err)
 	submitterKey := gateway.NewClientConfig(gatewayConfig).SubmitterKey
 	identity, err := transport.NewIdentity(submitterKey)
 	cluster.RequireNoError(r.t, err)
 	var conn *transport.Conn
-	cluster.WaitUntil(r.t, "a connection to party 1", func() (err error) {
-		conn, err = identity.Dial(r.t.Context(), transport.Endpoint{Address: r.Genesis.Party(1).Address, Key: r.Genesis.Party(1).ReplicaKey}, transport.LaneClient)
+	cluster.WaitUntil(r.t, "a connection to "+party.String(), func() (err error) {
+		conn, err = identity.Dial(r.t.Context(), transport.Endpoint{Address: r.Genesis.Party(party).Address, Key: r.Genesis.Party(party).ReplicaKey}, transport.LaneClient)
 		return err
 	})
 	defer conn.Close()
@@ -123,7 +124,7 @@ func (r *run) overfillMempool() {
 			builder.AddRequest(rand.Text(), devnet.GetKeyID(0), [protocol.SaltSize]byte{}, message)
 		}
 		envelope := builder.Sign(r.Genesis.ClusterID(), time.Now().Add(offeredEnvelopeLifetime), submitterKey)
-		cluster.RequireNoError(r.t, conn.SendWait(&wire.ClientRequest{Id: id + 1, Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{Envelope: envelope}}}))
+		cluster.RequireNoError(r.t, conn.SendWait(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{CallId: id + 1, Envelope: envelope}}}))
 	}
 	// The accepted envelopes wait for the quorum; a third of all cannot be among them.
 	for range offeredEnvelopeCount / 3 {

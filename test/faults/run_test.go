@@ -7,9 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/dev/devnet"
 	"github.com/purlane/custody/internal/dev/loadgen"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/byzantine"
 	"github.com/purlane/custody/test/cluster"
 	"github.com/purlane/custody/test/history"
 )
@@ -21,6 +25,9 @@ type profile struct {
 	roundTrip time.Duration
 	// The load runs for margin before and after a fault, which lasts faultDuration.
 	margin, faultDuration time.Duration
+	// With scenario.limitsBandwidth, each party has bandwidth Mbit/s, of which a load
+	// with a mean of limitedMessageSize bytes takes about half.
+	bandwidth, limitedMessageSize int
 	// assertsLatency enables the checks that need an idle machine.
 	assertsLatency bool
 }
@@ -28,8 +35,9 @@ type profile struct {
 // scenario is one fault.
 type scenario struct {
 	name string
-	// liars are behind Byzantine proxies, which start out honest.
-	liars protocol.PartySet
+	// faultyParties are behind Byzantine proxies, which start out honest.
+	faultyParties                       protocol.PartySet
+	hasFaultySubmitter, limitsBandwidth bool
 	// losesQuorum is true if fewer than five honest parties are reachable for a time.
 	losesQuorum bool
 	// inject causes the fault, waits, and repairs it.
@@ -44,12 +52,16 @@ type run struct {
 	scenario scenario
 	profile  profile
 	// sdk records its calls; the load uses loadTarget, and records its outcomes.
-	sdk        *history.Client
-	loadTarget loadgen.Target
-	liars      map[protocol.PartyID]*liar
-	result     *result
+	sdk         *history.Client
+	loadTarget  loadgen.Target
+	proxies     map[protocol.PartyID]*proxyProcess
+	sdkRegistry *prometheus.Registry
+	// submitter runs only with scenario.hasFaultySubmitter.
+	submitter *byzantine.Submitter
+	result    *result
 	// metricsAtOnset holds what the honest parties counted before the fault.
 	metricsAtOnset metrics
+	viewAtOnset    uint64
 
 	mutex   sync.Mutex // guards samples
 	samples []sample
@@ -82,12 +94,18 @@ func newResult() *result {
 
 // runScenario fills result as far as it gets.
 func runScenario(t testing.TB, scenario scenario, profile profile, result *result) {
-	r := &run{t: t, scenario: scenario, profile: profile, result: result, liars: make(map[protocol.PartyID]*liar)}
+	r := &run{
+		t: t, scenario: scenario, profile: profile, result: result,
+		proxies: make(map[protocol.PartyID]*proxyProcess), submitter: new(byzantine.Submitter), sdkRegistry: prometheus.NewRegistry(),
+	}
 	r.startCluster()
 	r.startRecording()
-	r.loadTarget = r.NewClient(t, nil)
+	r.loadTarget = r.NewClient(t, func(configuration *client.Config) { configuration.Metrics = r.sdkRegistry })
 	r.sdk = r.checker.NewClient(r.loadTarget)
 	cluster.WaitUntil(t, "the SDK reaches a quorum", func() error { return loadgen.CheckTarget(t.Context(), r.sdk) })
+	if scenario.hasFaultySubmitter {
+		r.startSubmitter()
+	}
 
 	ctx, stopLoad := context.WithCancel(t.Context())
 	var report *loadgen.Report
@@ -98,10 +116,20 @@ func runScenario(t testing.TB, scenario scenario, profile profile, result *resul
 	load.Go(func() { report, loadErr = loadgen.Run(ctx, r.getLoadOptions()) })
 	time.Sleep(profile.margin)
 	r.metricsAtOnset = r.sumHonestMetrics()
+	if scenario.faultyParties != 0 {
+		r.electFirstLeader()
+	}
+	if scenario.limitsBandwidth {
+		r.SetBandwidth(profile.bandwidth)
+	}
+	r.viewAtOnset = r.fetchView(0)
 	onset := time.Now()
 	scenario.inject(r)
 	r.WaitForParties(t, r.getHonestParties())
-	time.Sleep(profile.margin)
+	loadEnd := time.Now().Add(profile.margin)
+	r.waitForCatchUp(r.getHonestParties())
+	time.Sleep(time.Until(loadEnd))
+	result.figures["term_changes"] = r.countTermChanges(0)
 	stopLoad()
 	load.Wait()
 	cluster.RequireNoError(t, loadErr)
@@ -111,7 +139,6 @@ func runScenario(t testing.TB, scenario scenario, profile profile, result *resul
 	if report.WrongCount > 0 || report.ReceiptCount == 0 {
 		t.Errorf("%d receipts and %d wrong answers: %v", report.ReceiptCount, report.WrongCount, report.WrongExamples)
 	}
-	r.requireService(0)
 	r.checkBlame()
 	r.checkHistory()
 	cluster.NewCommand(t, "audit", "--policy", r.Manifest.PolicyFile).RequireSuccess(t)
@@ -121,30 +148,30 @@ func (r *run) startCluster() {
 	nextPort := cluster.ReservePorts(r.t)
 	r.t.Cleanup(r.tap.Close)
 	r.t.Cleanup(func() {
-		for _, liar := range r.liars {
-			if !liar.process.IsRunning() {
-				r.t.Errorf("%s is not running:\n%s", liar.process.Name, liar.process.ReadLogTail())
+		for _, proxy := range r.proxies {
+			if !proxy.process.IsRunning() {
+				r.t.Errorf("%s is not running:\n%s", proxy.process.Name, proxy.process.ReadLogTail())
 			}
-			liar.process.Kill()
+			proxy.process.Kill()
 		}
 	})
 	r.Cluster = cluster.Start(r.t, devnet.Options{
 		KeyCount: r.profile.keyCount, RoundTrip: r.profile.roundTrip, LinkProxies: true,
 		EditParty: func(plan *devnet.PartyPlan) error {
-			// The last party is never a liar, so the liars' files exist by its turn.
-			for _, liar := range r.liars {
+			// The last party is never a faulty party, so the faulty parties' files exist by its turn.
+			for _, proxy := range r.proxies {
 				if plan.ID == protocol.PartyCount {
-					cluster.RequireNoError(r.t, liar.process.Start())
+					cluster.RequireNoError(r.t, proxy.process.Start())
 				}
 			}
-			if r.scenario.liars.Contains(plan.ID) {
-				r.insertLiar(plan, nextPort)
+			if r.scenario.faultyParties.Contains(plan.ID) {
+				r.insertProxy(plan, nextPort)
 				nextPort += 10
 			}
 			if !*usesTap {
 				return nil
 			}
-			// A liar's signer is unmodified, so its gate and nonces are checked too.
+			// A faulty party's signer is unmodified, so its gate and nonces are checked too.
 			return r.tap.InsertProxies(plan)
 		},
 	})
@@ -155,8 +182,12 @@ func (r *run) getLoadOptions() loadgen.Options {
 	for index := range keyIDs {
 		keyIDs[index] = devnet.GetKeyID(index)
 	}
+	messageSize := 300
+	if r.scenario.limitsBandwidth {
+		messageSize = r.profile.limitedMessageSize
+	}
 	return loadgen.Options{
-		Target: r.loadTarget, Rate: r.profile.rate, Duration: 10 * time.Minute, BatchSize: 1, KeyIDs: keyIDs, MeanMessageSize: 300,
+		Target: r.loadTarget, Rate: r.profile.rate, Duration: 10 * time.Minute, BatchSize: 1, KeyIDs: keyIDs, MeanMessageSize: messageSize,
 		RetryFraction: 0.01, ConflictFraction: 0.001, Verifier: r.Verifier, VerifyFraction: 0.01, Seed: 1, OnResult: r.recordOutcome,
 	}
 }
@@ -191,4 +222,6 @@ func (r *run) recordDuration(name string, duration time.Duration) {
 	r.result.figures[name+"_ms"] = duration.Milliseconds()
 }
 
-func (r *run) getHonestParties() protocol.PartySet { return protocol.AllParties &^ r.scenario.liars }
+func (r *run) getHonestParties() protocol.PartySet {
+	return protocol.AllParties &^ r.scenario.faultyParties
+}

@@ -13,11 +13,11 @@ import (
 	"github.com/purlane/custody/test/cluster"
 )
 
-// holdFault is holdFaultFor the profile's duration. It also requires that the
-// other parties skip the absent ones as leaders.
+// holdFault is holdFaultFor the profile's duration. It also requires that none
+// of the absent parties leads.
 func (r *run) holdFault(absent protocol.PartySet) uint64 {
 	index := r.holdFaultFor(absent, r.profile.faultDuration)
-	cluster.WaitUntil(r.t, "the absent parties are skipped", func() error { return r.checkSkipped(absent) })
+	cluster.WaitUntil(r.t, "the absent parties are replaced", func() error { return r.checkReplaced(absent) })
 	return index
 }
 
@@ -41,6 +41,15 @@ func (r *run) holdFaultFor(absent protocol.PartySet, duration time.Duration) uin
 	})
 	time.Sleep(duration - time.Since(start))
 	return index
+}
+
+// waitForCatchUp returns once each of the parties has an entry that was logged after the call.
+func (r *run) waitForCatchUp(parties protocol.PartySet) {
+	index := r.requireService(0)
+	r.WaitForParties(r.t, parties)
+	for _, id := range parties.Members() {
+		r.GetCheckpoint(r.t, id, index+1)
+	}
 }
 
 // requireService requires the gateway's definitive answers to a fresh request,

@@ -15,10 +15,11 @@ import (
 // log file, which is smaller than the block store.
 func (r *run) failWrites() {
 	const fileSizeLimit = 32 << 10
-	r.forEachParty(consecutivePair, func(party *devnet.Party) error {
+	parties := r.fetchLeaderPair()
+	r.forEachParty(parties, func(party *devnet.Party) error {
 		return unix.Prlimit(party.Replica.GetPID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: fileSizeLimit, Max: fileSizeLimit}, nil)
 	})
-	r.forEachParty(consecutivePair, func(party *devnet.Party) error {
+	r.forEachParty(parties, func(party *devnet.Party) error {
 		cluster.WaitUntil(r.t, "the replica stops", func() error {
 			if party.Replica.IsRunning() {
 				return errors.New("it is running")
@@ -30,6 +31,6 @@ func (r *run) failWrites() {
 		}
 		return nil
 	})
-	r.holdFault(consecutivePair)
-	r.restartParties(consecutivePair)
+	r.holdFault(parties)
+	r.restartParties(parties)
 }

@@ -26,7 +26,7 @@ type testHistory struct {
 	*fixture
 	t     *testing.T
 	a, b  Call
-	job   *wire.SignerJob
+	job   *signerJob
 	other client.Request // a's ID with another message
 }
 
@@ -99,18 +99,20 @@ var signerCases = []testCase{
 	}},
 	{"nonce of an earlier connection", ReusedNonce, func(h *testHistory) { answerJob(h.newSignerConnection(1), h.job) }},
 	{"share without job", UngatedShare, func(h *testHistory) { answerJob(h.openSigner(1), nil) }},
-	{"share with four cosigners", UngatedShare, func(h *testHistory) { lines := h.job.Request.Checkpoint.Cosignatures; lines[4] = lines[0] }},
-	{"share with bad cosignature", UngatedShare, func(h *testHistory) { h.job.Request.Checkpoint.Cosignatures[0].Timestamp++ }},
-	{"share with bad multiproof", UngatedShare, func(h *testHistory) { h.job.Entries.Proof[0] ^= 1 }},
-	{"share beyond the checkpoint", UngatedShare, func(h *testHistory) { h.job.Request.Indexes[0], h.job.Entries.Proof = 9, h.log.tree.Hash() }},
+	{"share with four cosigners", UngatedShare, func(h *testHistory) { lines := h.job.evidence.Checkpoint.Cosignatures; lines[4] = lines[0] }},
+	{"share with bad cosignature", UngatedShare, func(h *testHistory) { h.job.evidence.Checkpoint.Cosignatures[0].Timestamp++ }},
+	{"share with bad multiproof", UngatedShare, func(h *testHistory) { h.job.evidence.Proof[0] ^= 1 }},
+	{"share beyond the checkpoint", UngatedShare, func(h *testHistory) { h.job.evidence.Indexes[0], h.job.evidence.Proof = 9, h.log.tree.Hash() }},
 	{"share of altered message", UngatedShare, func(h *testHistory) { h.job = h.log.newJob(2, h.other) }},
 	{"share of type 2 entry", UngatedShare, func(h *testHistory) { h.job = h.log.newJob(1, h.other) }},
-	{"log key share", "", func(h *testHistory) { h.job.Request.Indexes, h.job.Request.Signers = nil, 0b11111 }},
-	{"log key share in a group of four", UngatedShare, func(h *testHistory) { h.job.Request.Indexes = nil }},
+	{"log key share", "", func(h *testHistory) { h.job.Kind, h.job.Signers = wire.Job_KIND_CHECKPOINT, 0b11111 }},
+	{"log key share in a group of four", UngatedShare, func(h *testHistory) { h.job.Kind = wire.Job_KIND_CHECKPOINT }},
+	{"share before its evidence", UngatedShare, func(h *testHistory) { h.job.evidence = nil }},
+	{"share under another key", UngatedShare, func(h *testHistory) { h.job.PublicKeys[0] ^= 1 }},
 }
 
 var logCases = []testCase{
-	{"liars fork", "", func(h *testHistory) {
+	{"faulty parties fork", "", func(h *testHistory) {
 		h.setBody("/7/checkpoint", newTestLog("x").signNote(6, 7))
 		h.pollParty(h.t.Context(), 7, treeHead{})
 	}},

@@ -202,13 +202,13 @@ func (f *fixture) recordFailure(request client.Request, code client.Code, second
 // openSigner returns a connection of party 1 that has announced one commitment, filled with value.
 func (f *fixture) openSigner(value byte) *signerConnection {
 	connection := f.newSignerConnection(1)
-	commitments := &wire.NonceCommitments{Commitments: slices.Repeat([]byte{value}, frost.CommitmentSize)}
-	connection.observeEvent(&wire.SigningEvent{PoolId: 1, Body: &wire.SigningEvent_Commitments{Commitments: commitments}})
+	commitments := &wire.NonceCommitments{PoolId: 1, Commitments: slices.Repeat([]byte{value}, frost.CommitmentSize)}
+	connection.observeEvent(&wire.SignerEvent{Body: &wire.SignerEvent_Commitments{Commitments: commitments}})
 	return connection
 }
 
 // newJob returns a valid job for the request at index.
-func (l *testLog) newJob(index uint64, request client.Request) *wire.SignerJob {
+func (l *testLog) newJob(index uint64, request client.Request) *signerJob {
 	cosigned := &wire.Checkpoint{Size: l.tree.Size(), Root: l.tree.Hash()}
 	for _, party := range fullQuorum[1:] {
 		cosigned.Cosignatures = append(cosigned.Cosignatures, &wire.Cosignature{Party: uint32(party), Signature: l.cosignHead(party)})
@@ -223,17 +223,26 @@ func (l *testLog) newJob(index uint64, request client.Request) *wire.SignerJob {
 			right = append(right, hash...)
 		}
 	}
-	return &wire.SignerJob{
-		Id: 1, Request: &wire.SigningRequest{PoolId: 1, Signers: 0b1111, Checkpoint: cosigned, Indexes: []uint64{index}},
-		Entries: &wire.ProvenEntries{Entries: [][]byte{l.entries[index]}, Attachments: [][]byte{slices.Concat(testSalt, request.Message)}, Proof: append(left, right...)},
+	return &signerJob{
+		&wire.SignerJob{
+			Id: 1, Kind: wire.Job_KIND_PAYOUTS, Nonces: &wire.NonceRange{PoolId: 1, Count: 1}, Signers: 0b1111,
+			NonceOffsets: []uint32{0}, PublicKeys: slices.Clone(payoutKey[32:]), Messages: [][]byte{request.Message},
+		},
+		&wire.JobEvidence{
+			JobId: 1, Checkpoint: cosigned, NonceOffsets: []uint32{0},
+			Indexes: []uint64{index}, Entries: [][]byte{l.entries[index]}, Salts: testSalt, Proof: append(left, right...),
+		},
 	}
 }
 
 // answerJob has the signer release a share for job, or without a job if it is nil.
-func answerJob(connection *signerConnection, job *wire.SignerJob) {
-	connection.observeCommand(&wire.SignerCommand{Body: &wire.SignerCommand_Job{Job: job}})
-	response := &wire.SigningResponse{JobId: 1, Shares: make([]byte, frost.ShareSize)}
-	connection.observeEvent(&wire.SigningEvent{PoolId: 1, Body: &wire.SigningEvent_Response{Response: response}})
+func answerJob(connection *signerConnection, job *signerJob) {
+	if job != nil {
+		connection.observeCommand(&wire.SignerCommand{Body: &wire.SignerCommand_Job{Job: job.SignerJob}})
+		connection.observeCommand(&wire.SignerCommand{Body: &wire.SignerCommand_Evidence{Evidence: job.evidence}})
+	}
+	result := &wire.SignerResult{JobId: 1, Shares: make([]byte, frost.ShareSize)}
+	connection.observeEvent(&wire.SignerEvent{Body: &wire.SignerEvent_Result{Result: result}})
 }
 
 // finishHistory waits 5 s for a party that lacks entries.

@@ -2,8 +2,10 @@ package history
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"maps"
 	"math/bits"
 	"slices"
 	"sync"
@@ -32,32 +34,43 @@ type signerConnection struct {
 
 	mutex sync.Mutex // guards jobs
 	// jobs holds the unanswered jobs by ID.
-	jobs map[uint64]*wire.SignerJob
+	jobs map[uint64]*signerJob
+}
+
+// signerJob is a job, and the first evidence that was sent for it or nil.
+type signerJob struct {
+	*wire.SignerJob
+	evidence *wire.JobEvidence
 }
 
 func (c *Checker) newSignerConnection(party protocol.PartyID) *signerConnection {
-	return &signerConnection{checker: c, party: party, pools: make(map[uint64][]digest), jobs: make(map[uint64]*wire.SignerJob)}
+	return &signerConnection{checker: c, party: party, pools: make(map[uint64][]digest), jobs: make(map[uint64]*signerJob)}
 }
 
 // observeCommand must be called before the signer can receive command.
 func (s *signerConnection) observeCommand(command *wire.SignerCommand) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if job := command.GetJob(); job != nil {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.jobs[job.Id] = job
+		s.jobs[job.Id] = &signerJob{SignerJob: job}
+	} else if evidence := command.GetEvidence(); evidence != nil {
+		if job := s.jobs[evidence.JobId]; job != nil && job.evidence == nil {
+			job.evidence = evidence
+		}
 	}
 }
 
 // observeEvent must be called in the order in which the signer sent its events.
-func (s *signerConnection) observeEvent(event *wire.SigningEvent) {
+func (s *signerConnection) observeEvent(event *wire.SignerEvent) {
 	if commitments := event.GetCommitments(); commitments != nil {
-		s.observeCommitments(event.PoolId, commitments)
-	} else if response := event.GetResponse(); response != nil {
-		s.observeResponse(response)
+		s.observeCommitments(commitments)
+	} else if result := event.GetResult(); result != nil {
+		s.observeResult(result)
 	}
 }
 
-func (s *signerConnection) observeCommitments(poolID uint64, announced *wire.NonceCommitments) {
+func (s *signerConnection) observeCommitments(announced *wire.NonceCommitments) {
+	poolID := announced.PoolId
 	c, pool := s.checker, s.pools[poolID]
 	if announced.FirstSequence == 0 {
 		pool = nil
@@ -82,83 +95,93 @@ func (s *signerConnection) observeCommitments(poolID uint64, announced *wire.Non
 	s.pools[poolID] = pool
 }
 
-func (s *signerConnection) observeResponse(response *wire.SigningResponse) {
+func (s *signerConnection) observeResult(result *wire.SignerResult) {
 	c := s.checker
 	s.mutex.Lock()
-	job := s.jobs[response.JobId]
-	delete(s.jobs, response.JobId)
+	job := s.jobs[result.JobId]
+	delete(s.jobs, result.JobId)
 	s.mutex.Unlock()
-	if len(response.Shares) == 0 {
+	if len(result.Shares) == 0 {
 		c.addCount(RefusedJobs, 1)
 		return
 	}
-	request := job.GetRequest()
-	shareCount := max(1, len(request.GetIndexes()))
-	if request == nil || len(response.Shares) != shareCount*frost.ShareSize {
-		c.addViolation(UngatedShare, "the signer of %s sent %d bytes of shares for job %d; job is open: %t, with %d indexes",
-			s.party, len(response.Shares), response.JobId, job != nil, len(request.GetIndexes()))
+	if job == nil || job.evidence == nil {
+		c.addViolation(UngatedShare, "the signer of %s sent shares for job %d without evidence; job is open: %t", s.party, result.JobId, job != nil)
 		return
 	}
-	c.addCount(Shares, shareCount)
-	s.consumeNonces(request, uint64(shareCount))
+	offsets := job.evidence.NonceOffsets
+	if job.Kind == wire.Job_KIND_CHECKPOINT {
+		offsets = []uint32{0}
+	}
+	if len(result.Shares) != len(offsets)*frost.ShareSize {
+		c.addViolation(UngatedShare, "the signer of %s sent %d bytes of shares for job %d, whose evidence has %d items", s.party, len(result.Shares), job.Id, len(offsets))
+		return
+	}
+	c.addCount(Shares, len(offsets))
+	s.consumeNonces(job.Nonces, offsets)
 	releasedAt := c.convertTime(time.Now())
 	c.enqueueCheck(func() {
 		if err := c.checkGate(s.party, job, releasedAt); err != nil {
-			c.addViolation(UngatedShare, "the signer of %s released shares for indexes %v at size %d: %v", s.party, request.Indexes, request.Checkpoint.GetSize(), err)
+			c.addViolation(UngatedShare, "the signer of %s released shares for indexes %v at size %d: %v", s.party, job.evidence.Indexes, job.evidence.Checkpoint.GetSize(), err)
 		}
 	})
 }
 
-func (s *signerConnection) consumeNonces(request *wire.SigningRequest, count uint64) {
-	c, pool, first := s.checker, s.pools[request.PoolId], request.FirstSequence
-	if first > uint64(len(pool)) || count > uint64(len(pool))-first {
-		c.addViolation(ReusedNonce, "the signer of %s used %d nonces from number %d of pool %d, for which it announced %d on this connection", s.party, count, first, request.PoolId, len(pool))
-		return
-	}
+func (s *signerConnection) consumeNonces(nonces *wire.NonceRange, offsets []uint32) {
+	c, pool := s.checker, s.pools[nonces.GetPoolId()]
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for offset, commitment := range pool[first : first+count] {
-		if c.commitments[commitment] {
-			c.addViolation(ReusedNonce, "the signer of %s sent a second share for nonce %d of pool %d, for indexes %v", s.party, first+uint64(offset), request.PoolId, request.Indexes)
+	for _, offset := range offsets {
+		sequence := nonces.GetFirstSequence() + uint64(offset)
+		if offset >= nonces.GetCount() || sequence >= uint64(len(pool)) {
+			c.addViolation(ReusedNonce, "the signer of %s used offset %d of the nonces {%v}; it announced %d for that pool on this connection", s.party, offset, nonces, len(pool))
+			return
 		}
-		c.commitments[commitment] = true
+		if c.commitments[pool[sequence]] {
+			c.addViolation(ReusedNonce, "the signer of %s sent a second share for nonce %d of pool %d", s.party, sequence, nonces.PoolId)
+		}
+		c.commitments[pool[sequence]] = true
 	}
 }
 
 // checkGate returns an error unless job justifies the shares that party released.
-func (c *Checker) checkGate(party protocol.PartyID, job *wire.SignerJob, releasedAt tick) error {
-	request, proven := job.Request, job.Entries
-	head, err := c.verifyWireCheckpoint(request.Checkpoint)
+func (c *Checker) checkGate(party protocol.PartyID, job *signerJob, releasedAt tick) error {
+	evidence := job.evidence
+	head, err := c.verifyWireCheckpoint(evidence.Checkpoint)
 	if err != nil {
 		return err
 	}
 	groupSize := payoutGroupSize
-	if len(request.Indexes) == 0 {
+	if job.Kind == wire.Job_KIND_CHECKPOINT {
 		groupSize = quorumSize
 	}
-	if request.Signers >= 1<<partyCount || bits.OnesCount32(request.Signers) != groupSize || request.Signers>>(party-1)&1 == 0 {
-		return fmt.Errorf("the group is %07b, expected %d members with this party", request.Signers, groupSize)
+	if job.Signers >= 1<<partyCount || bits.OnesCount32(job.Signers) != groupSize || job.Signers>>(party-1)&1 == 0 {
+		return fmt.Errorf("the group is %07b, expected %d members with this party", job.Signers, groupSize)
 	}
-	if len(request.Indexes) == 0 {
+	if job.Kind == wire.Job_KIND_CHECKPOINT {
 		return nil
 	}
-	if len(proven.GetEntries()) != len(request.Indexes) || len(proven.GetAttachments()) != len(request.Indexes) {
-		return fmt.Errorf("the job has %d entries and %d openings", len(proven.GetEntries()), len(proven.GetAttachments()))
+	if count := len(evidence.NonceOffsets); len(evidence.Indexes) != count || len(evidence.Entries) != count || len(evidence.Salts) != count*saltSize ||
+		len(job.Messages) != len(job.NonceOffsets) || len(job.PublicKeys) != len(job.NonceOffsets)*ed25519.PublicKeySize {
+		return errors.New("the lists of the job or of its evidence differ in length")
 	}
-	remainder := multiproof{request.Indexes, proven.Entries, proven.Proof}
+	remainder := newMultiproof(evidence)
 	if root := remainder.computeHash(0, head.size); !bytes.Equal(root, head.root[:]) || len(remainder.indexes)+len(remainder.hashes) > 0 {
 		return errors.New("the multiproof does not include the entries under the checkpoint")
 	}
-	for position, opening := range proven.Attachments {
-		entry, err := parseRequestEntry(proven.Entries[position])
-		salt := opening[:min(saltSize, len(opening))]
-		if err == nil {
-			err = entry.checkOpening(salt, opening[len(salt):])
-		}
+	for position, index := range evidence.Indexes {
+		entry, err := parseRequestEntry(remainder.entries[index])
 		if err != nil {
-			return fmt.Errorf("index %d: %w", request.Indexes[position], err)
+			return fmt.Errorf("index %d: %w", index, err)
 		}
-		c.addRelease(entry.requestID, release{c.hashContent(entry.keyID, opening[saltSize:]), releasedAt})
+		item, found := slices.BinarySearch(job.NonceOffsets, evidence.NonceOffsets[position])
+		if !found || [ed25519.PublicKeySize]byte(job.PublicKeys[item*ed25519.PublicKeySize:]) != entry.publicKey {
+			return fmt.Errorf("index %d: the job has no item with the entry's public key at offset %d", index, evidence.NonceOffsets[position])
+		}
+		if err := entry.checkOpening(evidence.Salts[position*saltSize:][:saltSize], job.Messages[item]); err != nil {
+			return fmt.Errorf("index %d: %w", index, err)
+		}
+		c.addRelease(entry.requestID, release{c.hashContent(entry.keyID, job.Messages[item]), releasedAt})
 	}
 	return nil
 }
@@ -199,8 +222,16 @@ func (c *Checker) verifyWireCheckpoint(cosigned *wire.Checkpoint) (treeHead, err
 // of the maximal subtrees without any of the indexes.
 type multiproof struct {
 	indexes []uint64
-	entries [][]byte
+	entries map[uint64][]byte
 	hashes  []byte
+}
+
+func newMultiproof(evidence *wire.JobEvidence) *multiproof {
+	entries := make(map[uint64][]byte, len(evidence.Indexes))
+	for position, index := range evidence.Indexes {
+		entries[index] = evidence.Entries[position]
+	}
+	return &multiproof{slices.Sorted(maps.Keys(entries)), entries, evidence.Proof}
 }
 
 // computeHash returns the hash of leaves begin to end, or nil if the proof is too short.
@@ -211,8 +242,8 @@ func (m *multiproof) computeHash(begin, end uint64) (hash []byte) {
 			hash, m.hashes = m.hashes[:32], m.hashes[32:]
 		}
 	case end-begin == 1:
-		hash = rfc6962.DefaultHasher.HashLeaf(m.entries[0])
-		m.indexes, m.entries = m.indexes[1:], m.entries[1:]
+		hash = rfc6962.DefaultHasher.HashLeaf(m.entries[begin])
+		m.indexes = m.indexes[1:]
 	default:
 		middle := begin + 1<<(bits.Len64(end-begin-1)-1)
 		if left, right := m.computeHash(begin, middle), m.computeHash(middle, end); left != nil && right != nil {

@@ -128,7 +128,7 @@ func (t *Tap) forwardConnection(party protocol.PartyID, signerConn, replicaConn 
 			}
 		}
 		observeEvent = func(frame []byte) {
-			event := new(wire.SigningEvent)
+			event := new(wire.SignerEvent)
 			err := proto.Unmarshal(frame, event)
 			t.deliverObservation(func(c *Checker) {
 				if err != nil {

@@ -14,7 +14,13 @@ const (
 
 // Bottleneck is a bandwidth limit that the connections through it share in round
 // robin, whichever proxy carries them. The zero value has no limit.
-type Bottleneck struct{ limiter atomic.Pointer[rate.Limiter] }
+type Bottleneck struct {
+	limiter        atomic.Pointer[rate.Limiter]
+	throttledBytes atomic.Int64
+}
+
+// CountThrottledBytes returns the number of bytes that the limit has delayed.
+func (b *Bottleneck) CountThrottledBytes() int64 { return b.throttledBytes.Load() }
 
 // Bottlenecks lists, for each Direction, the limits that its bytes pass.
 type Bottlenecks [2][]*Bottleneck

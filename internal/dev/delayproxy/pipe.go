@@ -78,7 +78,10 @@ func (p *pipe) writeBytes(ctx context.Context, data []byte) error {
 		for _, bottleneck := range p.bottlenecks {
 			if limiter := bottleneck.limiter.Load(); limiter != nil {
 				size = min(size, quantumSize)
-				delay = max(delay, limiter.ReserveN(now, size).DelayFrom(now))
+				if queueDelay := limiter.ReserveN(now, size).DelayFrom(now); queueDelay > 0 {
+					bottleneck.throttledBytes.Add(int64(size))
+					delay = max(delay, queueDelay)
+				}
 			}
 		}
 		if err := wait.SleepFor(ctx, delay); err != nil {

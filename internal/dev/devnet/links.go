@@ -94,6 +94,11 @@ func (n *Network) SetBandwidth(megabitsPerSecond int) {
 	}
 }
 
+// CountThrottledBytes returns the number of bytes to party id that its bandwidth limit has delayed.
+func (n *Network) CountThrottledBytes(id protocol.PartyID) int64 {
+	return n.interfaces[id].inbound.CountThrottledBytes()
+}
+
 // SetBlackholed stops or resumes everything that node from sends to node to,
 // whichever of them dialed. It requires Options.LinkProxies.
 func (n *Network) SetBlackholed(from, to protocol.PartyID, isBlackholed bool) {

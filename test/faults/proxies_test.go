@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -20,22 +21,22 @@ import (
 // proxyBinaryVariable names a prebuilt byzantineproxy to use instead of building one.
 const proxyBinaryVariable = "CUSTODY_TEST_PROXY_BINARY"
 
-// liar is the proxy process in front of one party's replica.
-type liar struct {
+// proxyProcess is the proxy process in front of one party's replica.
+type proxyProcess struct {
 	process    *devnet.Process
 	controlURL string
 }
 
-// insertLiar moves the replica of plan behind a Byzantine proxy, which listens
+// insertProxy moves the replica of plan behind a Byzantine proxy, which listens
 // on ten ports from firstPort. It does not start the proxy.
-func (r *run) insertLiar(plan *devnet.PartyPlan, firstPort int) {
+func (r *run) insertProxy(plan *devnet.PartyPlan, firstPort int) {
 	getAddress := func(offset int) string { return fmt.Sprintf("127.0.0.1:%d", firstPort+offset) }
 	root := filepath.Dir(plan.Directory)
 	configuration := byzantine.Config{
 		ReplicaConfig: filepath.Join(plan.Directory, "replica.toml"), SignerConfig: filepath.Join(plan.Directory, "signer.toml"),
 		SubmitterKeyFile: filepath.Join(root, "gateway", "submitter.key"), SubmitterID: devnet.SubmitterID,
 		ListenAddress: plan.Replica.ListenAddress, PublicListenAddress: plan.Replica.PublicListenAddress, ControlAddress: getAddress(9),
-		Liars: r.scenario.liars, RoundTrip: r.profile.roundTrip,
+		FaultyParties: r.scenario.faultyParties, RoundTrip: r.profile.roundTrip,
 	}
 	plan.Replica.ListenAddress, plan.Replica.PublicListenAddress = getAddress(0), getAddress(8)
 	for _, peer := range protocol.AllParties.Members() {
@@ -45,14 +46,14 @@ func (r *run) insertLiar(plan *devnet.PartyPlan, firstPort int) {
 			plan.Replica.PartyAddresses[peer.String()] = getAddress(int(peer))
 		}
 	}
-	for _, accomplice := range r.scenario.liars.Without(plan.ID).Members() {
+	for _, accomplice := range r.scenario.faultyParties.Without(plan.ID).Members() {
 		configuration.AccompliceConfigs = append(configuration.AccompliceConfigs, filepath.Join(root, accomplice.String(), "replica.toml"))
 	}
 	data, err := json.Marshal(configuration)
 	cluster.RequireNoError(r.t, err)
 	path := filepath.Join(plan.Directory, "byzantine.json")
 	cluster.RequireNoError(r.t, os.WriteFile(path, data, 0o600))
-	r.liars[plan.ID] = &liar{
+	r.proxies[plan.ID] = &proxyProcess{
 		controlURL: "http://" + configuration.ControlAddress,
 		process: &devnet.Process{
 			Name: plan.ID.String() + "-proxy", LogFile: filepath.Join(plan.Directory, "byzantine.log"),
@@ -69,28 +70,30 @@ func getProxyBinary(t testing.TB) string {
 	return cluster.GetProgram(t, "./test/byzantine/byzantineproxy")
 }
 
-// setBehaviors gives every liar exactly the behaviours.
+// setBehaviors gives every faulty party, and the faulty submitter, exactly the behaviours.
 func (r *run) setBehaviors(behaviors ...byzantine.Behavior) {
+	r.submitter.SetBehaviors(behaviors)
 	body, err := json.Marshal(behaviors)
 	cluster.RequireNoError(r.t, err)
-	for _, liar := range r.liars {
-		request, err := http.NewRequest(http.MethodPut, liar.controlURL+"/behaviors", bytes.NewReader(body))
+	for _, proxy := range r.proxies {
+		request, err := http.NewRequest(http.MethodPut, proxy.controlURL+"/behaviors", bytes.NewReader(body))
 		cluster.RequireNoError(r.t, err)
 		response, err := http.DefaultClient.Do(request)
 		if err != nil {
-			r.t.Fatalf("%v\n%s", err, liar.process.ReadLogTail())
+			r.t.Fatalf("%v\n%s", err, proxy.process.ReadLogTail())
 		}
 		response.Body.Close()
 	}
 }
 
-// sumEvents returns the event counts of all liars so far.
+// sumEvents returns the event counts of all faulty parties so far.
 func (r *run) sumEvents() map[byzantine.Event]int {
 	totals := make(map[byzantine.Event]int)
-	for _, liar := range r.liars {
-		body, err := clusterstatus.FetchBody(r.t.Context(), liar.controlURL+"/events")
+	maps.Copy(totals, r.submitter.GetEventCounts())
+	for _, proxy := range r.proxies {
+		body, err := clusterstatus.FetchBody(r.t.Context(), proxy.controlURL+"/events")
 		if err != nil {
-			r.t.Fatalf("%v\n%s", err, liar.process.ReadLogTail())
+			r.t.Fatalf("%v\n%s", err, proxy.process.ReadLogTail())
 		}
 		var counts map[byzantine.Event]int
 		cluster.RequireNoError(r.t, json.Unmarshal(body, &counts))
@@ -103,10 +106,13 @@ func (r *run) sumEvents() map[byzantine.Event]int {
 
 // checkEvents returns an error unless each of the expected events has occurred.
 func (r *run) checkEvents(expected ...byzantine.Event) error {
-	totals := r.sumEvents()
+	return checkEventCounts(r.sumEvents(), expected...)
+}
+
+func checkEventCounts(totals map[byzantine.Event]int, expected ...byzantine.Event) error {
 	for _, event := range expected {
 		if totals[event] == 0 {
-			return fmt.Errorf("the liars counted no %s; the counts are %v", event, totals)
+			return fmt.Errorf("the attackers counted no %s; the counts are %v", event, totals)
 		}
 	}
 	return nil
