@@ -230,3 +230,14 @@ func TestClosedPoolRestartsItsSessions(t *testing.T) {
 	m.ClosePool(m.now, 1, 1)
 	m.requireCompletion(oneWayDelay)
 }
+
+func TestHedgesStopWhenTheyEmptyThePools(t *testing.T) {
+	m := newModel(t)
+	for _, id := range protocol.AllParties.Members() {
+		m.CloseConnection(m.now, id)
+		m.AddNonces(id, 2, 20)
+	}
+	m.behaviors[1].refuses = true
+	m.addTask(Task{Holders: protocol.AllParties, Threshold: 4, NonceCount: 10}, 0)
+	m.requireCompletion(4 * oneWayDelay)
+}

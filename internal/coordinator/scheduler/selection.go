@@ -41,6 +41,9 @@ func (s *Scheduler) startSessions(now time.Time, task *Task, depleted *protocol.
 		return started
 	}
 	for s.hedgeBudget >= task.getCost() {
+		if candidates &= s.listCandidates(now, task, new(protocol.PartySet)); candidates.Count() < task.Threshold {
+			break
+		}
 		signers := s.selectSigners(candidates, task.Threshold, common)
 		if signers&common == common {
 			break
