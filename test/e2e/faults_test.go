@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"os"
@@ -12,13 +11,10 @@ import (
 	"time"
 
 	"github.com/purlane/custody/client"
-	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/dev/delayproxy"
 	"github.com/purlane/custody/internal/dev/devnet"
-	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/operator/clusterstatus"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/cluster"
 )
@@ -178,7 +174,7 @@ func TestStalePartyVotesOnlyAfterForcedRecovery(t *testing.T) {
 
 func TestNetworkFaults(t *testing.T) {
 	h := startHistory(t, devnet.Options{LinkProxies: true})
-	t.Run("FetchFromPartyThatDidNotCoordinate", func(t *testing.T) {
+	t.Run("LookupWithPartyThatTheSubmitterDidNotReach", func(t *testing.T) {
 		const bystander = 7
 		h.SetBlackholed(devnet.Clients, bystander, true)
 		sdk := h.NewClient(t, nil)
@@ -190,23 +186,14 @@ func TestNetworkFaults(t *testing.T) {
 		sdk.Close()
 		h.SetBlackholed(devnet.Clients, bystander, false)
 
-		// The SDK chooses its own coordinator, so this asks the party directly.
-		gateway, err := config.LoadGateway(h.Manifest.Gateway.ConfigFile)
+		// With two others unreachable, the receipt needs this party's share of the log key.
+		for _, party := range []protocol.PartyID{1, 2} {
+			h.SetBlackholed(devnet.Clients, party, true)
+			defer h.SetBlackholed(devnet.Clients, party, false)
+		}
+		again, err := h.NewClient(t, nil).GetReceipt(t.Context(), original.RequestID)
 		cluster.RequireNoError(t, err)
-		var results *wire.Results
-		cluster.WaitUntil(t, "the receipt", func() error {
-			lookup := protocoltest.SignLookup(h.Genesis.ClusterID(), time.Now().Add(protocol.DefaultEnvelopeLifetime), gateway.SubmitterID, gateway.SubmitterKey, original.RequestID)
-			answer, err := callReplica(t, h.Cluster, bystander, gateway.SubmitterKey,
-				&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{Envelope: lookup}}})
-			if results = answer.GetResults(); len(results.GetEntries()) != 1 {
-				return errors.Join(err, fmt.Errorf("answer is %v", answer))
-			}
-			return nil
-		})
-		again := *original
-		again.Entry, again.Salt, again.Message, again.Signature = results.Entries[0], results.Salts, results.Message, results.Signatures[:ed25519.SignatureSize]
-		again.Proof.Index = results.Indexes[0]
-		requireSameEntry(t, h.Endpoint, original, &again, nil)
+		requireSameEntry(t, h.Endpoint, original, again, nil)
 	})
 	t.Run("OnePausedAndOneIsolated", func(t *testing.T) {
 		h.SetIsolated(3, true)

@@ -55,7 +55,7 @@ func requireReplicasRefuse(t *testing.T, running *cluster.Cluster, proposal *gov
 			if err != nil {
 				return err
 			}
-			if len(answer.GetResults().GetIndexes()) > 0 {
+			if len(answer.GetOutcome().GetIndexes()) > 0 {
 				t.Fatalf("%s applied the proposal", id)
 			}
 			if answer.GetFailure().GetReason() != wire.Failure_REASON_NOT_ADMITTED && len(answer.GetResults().GetRefusals()) == 0 {
