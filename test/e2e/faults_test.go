@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"testing"
-	"time"
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/dev/delayproxy"

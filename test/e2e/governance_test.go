@@ -55,10 +55,10 @@ func requireReplicasRefuse(t *testing.T, running *cluster.Cluster, proposal *gov
 			if err != nil {
 				return err
 			}
-			if len(answer.GetOutcome().GetIndexes()) > 0 {
+			if len(answer.GetOutcome().GetProposalEntry()) > 0 {
 				t.Fatalf("%s applied the proposal", id)
 			}
-			if answer.GetFailure().GetReason() != wire.Failure_REASON_NOT_ADMITTED && len(answer.GetResults().GetRefusals()) == 0 {
+			if answer.GetFailure().GetReason() != wire.Failure_REASON_NOT_ADMITTED && len(answer.GetOutcome().GetRefusals()) == 0 {
 				return errors.New(answer.String())
 			}
 			return nil
