@@ -177,11 +177,13 @@ func (c *Core) fetchFinalized(branch []*heldBlock, missing protocol.Digest) {
 	if len(branch) > 0 {
 		gap = branch[0].block.Height - ch.delivered.block.Height
 	}
-	if gap <= 2*c.limits.blockWindow {
+	ch.blockedSince = min(ch.blockedSince, c.now)
+	isStalled := c.hasReached(ch.blockedSince + c.getStallTimeout())
+	// One finalization can commit a long branch that is in no party's store yet.
+	if gap <= 2*c.limits.blockWindow || isStalled {
 		c.requestBackfill(&ch.deliveryFetch, BackfillRequest{Digest: missing, AboveView: ch.delivered.block.View})
 	}
-	ch.blockedSince = min(ch.blockedSince, c.now)
-	ch.needsSync = gap > c.limits.blockWindow || c.hasReached(ch.blockedSince+c.getStallTimeout())
+	ch.needsSync = gap > c.limits.blockWindow || isStalled
 }
 
 // skipDelivery continues delivery after a final block that the host already has.

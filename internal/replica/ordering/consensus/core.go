@@ -180,10 +180,8 @@ func (c *Core) SetConnected(now time.Time, peer protocol.PartyID, connected bool
 	c.setTime(now)
 	c.peers[peer].disconnected = !connected
 	if connected && c.admitAnswer(peer) {
-		to := protocol.NewPartySet(peer)
-		c.sendProbe(to)
-		c.sendHighestCertificates(to)
-		c.resendVotes(to)
+		c.sendProbe(protocol.NewPartySet(peer))
+		c.resendVotes(peer)
 		c.expediteQuery()
 	}
 	c.Wake(now)

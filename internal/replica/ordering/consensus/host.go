@@ -32,8 +32,9 @@ type Payloads interface {
 	// HasWork reports whether BuildPayload would select an envelope. Only the
 	// leader calls it.
 	HasWork(ancestors []*protocol.Block) bool
-	// BuildPayload selects envelopes that the host holds durably and that are in
-	// none of the ancestors, within the limits of one block.
+	// BuildPayload selects envelopes that are in none of the ancestors, within the
+	// limits of one block. They need not be durable yet: a notarization has two
+	// honest voters besides the leader.
 	BuildPayload(ancestors []*protocol.Block, timestampMS uint64) []protocol.EnvelopeRef
 	// CheckPayload checks the envelopes of another party's proposal, and starts to
 	// fetch the missing ones. Up to PipelineDepth blocks can be Pending at once,

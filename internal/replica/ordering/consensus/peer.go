@@ -130,9 +130,8 @@ func (c *Core) retransmitMissing(peer protocol.PartyID, probe *Probe) {
 	if (isBehind && probe.Overdue || hasMissedFinalization) && c.admitAnswer(peer) {
 		c.sendHighestCertificates(to)
 	}
-	if isStuck && probe.Overdue && p.probe.Overdue && c.now >= p.nextResendAt {
-		p.nextResendAt = c.now + c.getStallTimeout()
-		c.resendVotes(to)
+	if isStuck && probe.Overdue && p.probe.Overdue {
+		c.resendVotes(peer)
 	}
 }
 

@@ -123,11 +123,26 @@ func (c *Core) notarizeProposals(view uint64, parentDigest protocol.Digest) {
 			c.term.hasInvalidProposal = true
 			return
 		}
-		if isParentVoted = isParentVoted && verdict == Valid; isParentVoted {
+		if isParentVoted = isParentVoted && verdict == Valid && c.admitNotarize(); isParentVoted {
 			c.castVote(Subject{Kind: Notarize, View: view, Digest: r.proposal.digest})
 		}
 		parentDigest = r.proposal.digest
 	}
+}
+
+// notarizeBurst is the number of Notarize votes that may exceed the rate limit.
+const notarizeBurst = 128
+
+// admitNotarize limits a voter to 1.25 times the leader's block rate, so that a
+// faulty leader cannot make blocks faster than the hosts store them. The burst
+// covers the proposals that queue up during a pause.
+func (c *Core) admitNotarize() bool {
+	cost := c.limits.blockInterval * 4 / 5
+	if !c.hasReached(c.term.nextBlockAt - notarizeBurst*cost) {
+		return false
+	}
+	c.term.nextBlockAt = max(c.term.nextBlockAt, c.now) + cost
+	return true
 }
 
 // hasValidParent reports whether block extends the block of the preceding slot,

@@ -115,7 +115,7 @@ func (c *Core) handleQuery(from protocol.PartyID, query *Query) {
 		// The peer has restarted, and has lost what was sent to it before.
 		p.challenge = query.Challenge
 		c.sendProbe(to)
-		c.resendVotes(to)
+		c.resendVotes(from)
 		c.expediteQuery()
 	}
 	c.sendMessage(to, &Report{Query: *query, Incarnation: c.recovery.challenge, Certificates: c.listHighestCertificates(), Votes: p.listLatestVotes()})
@@ -223,12 +223,25 @@ func (c *Core) advanceRecovery() {
 	if isQueryClosed && (!r.stale || r.forced) && !r.resumed && c.isCaughtUp() && !c.mayVote() && c.isStalled() {
 		r.resumed = true
 		if r.forced {
-			// The votes that the operator gave up must not count as evidence again.
-			r.stale, r.forced, r.evidenceFloor = false, false, max(r.evidenceFloor, c.certifiedView+2*c.limits.pipelineDepth)
-			c.persistRecovery()
+			c.discardLostVotes()
 		}
 	}
 	c.queryPeers()
+}
+
+// discardLostVotes carries out the operator's decision to resume without the lost
+// votes, which must not count as evidence again. An adopted Finalize vote whose
+// notarization was lost with it would forbid every Nullify vote, so it goes too.
+func (c *Core) discardLostVotes() {
+	r := &c.recovery
+	r.stale, r.forced, r.evidenceFloor = false, false, max(r.evidenceFloor, c.certifiedView+2*c.limits.pipelineDepth)
+	for _, vote := range c.ownVotes {
+		r.evidenceFloor = max(r.evidenceFloor, vote.getFirstView())
+	}
+	c.ownVotes = slices.DeleteFunc(c.ownVotes, func(vote *Vote) bool {
+		return vote.Kind == Finalize && !c.isCertifiedBlock(vote.View, vote.Digest)
+	})
+	c.voteLog.mustReplace = true
 }
 
 func (c *Core) getStallTimeout() time.Duration { return stallMargin + 2*c.timing.roundTrip }

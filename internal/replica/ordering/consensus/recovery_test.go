@@ -286,3 +286,47 @@ func TestMemoryAndVoteLogStayBounded(t *testing.T) {
 			len(h.chain), len(h.disk.records), len(h.core.rounds), len(h.core.ownVotes), len(h.core.chain.blocks))
 	}
 }
+
+func TestForcedPartyNullifiesWithoutLostNotarization(t *testing.T) {
+	for _, hasLostVote := range []bool{false, true} {
+		f := newFixture(t)
+		block := f.makeChain(1, 1, nil)[0]
+		f.wipeCore(protocol.NewPartySet(3, 4, 5, 6))
+		report := &Report{Query: Query{Challenge: f.core.recovery.challenge, Sequence: f.core.recovery.sequence}, Certificates: []*Certificate{makeCertificate(makeNullifySubject(nil, 1))}}
+		if hasLostVote {
+			report.Votes = []*Vote{signTestVote(fixtureParty, makeSubject(Finalize, block))}
+		}
+		f.receiveMessage(3, report)
+		f.records = append(f.records, CreateForceRecord(testCluster.Genesis, fixtureParty))
+		f.restartCore()
+		f.setTargets(3, 3, 4, 5, 6)
+		f.advanceClock(10 * time.Second)
+		if !f.core.hasOwnVote(makeNullifySubject(nil, 3)) {
+			t.Errorf("hasLostVote %t: no Nullify vote in phase %s, expected one", hasLostVote, f.core.getPhase())
+		}
+	}
+}
+
+// Only the victim and the Byzantine leader see notarizations, so the victim votes
+// two pipelines above every honest report. The checker examines its abstention.
+func TestLostVotesReachTwoPipelinesAboveReports(t *testing.T) {
+	s := startCluster(t, 30*time.Millisecond)
+	leaders := getLeaders(s)
+	victim := s.hosts[(leaders[1].index+1)%protocol.PartyCount]
+	s.adversary = adversary{parties: protocol.NewPartySet(leaders[0].id, leaders[1].id), lieRate: 1}
+	reportedView := victim.core.certifiedView
+	s.intercept = func(_, to *simHost, data []byte) bool {
+		return data[1] == typeProposal || data[1] == typeQuery || data[1] == typeReport || data[1] == typeVote && (to == victim || to == leaders[0])
+	}
+	for range 3 * PipelineDepth {
+		s.submitEnvelope(0)
+		s.runFor(s.limits.blockInterval)
+	}
+	if expected := reportedView + 2*PipelineDepth; victim.core.findOwnVote(Notarize, expected) == nil {
+		t.Fatalf("the victim has no vote in view %s, expected one", FormatView(expected))
+	}
+	wipeAndRestart(victim)
+	waitForPhase(t, s, PhaseAbstaining, victim)
+	s.intercept = nil
+	waitForPhase(t, s, PhaseRejoined, victim)
+}

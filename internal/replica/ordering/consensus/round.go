@@ -28,6 +28,17 @@ type tally struct {
 	received, verified, invalid protocol.PartySet
 }
 
+// listSigners returns the parties whose vote is for digest and not known to be invalid.
+func (t *tally) listSigners(digest protocol.Digest) protocol.PartySet {
+	var signers protocol.PartySet
+	for _, vote := range t.votes {
+		if vote != nil && vote.Digest == digest {
+			signers = signers.With(vote.Signer)
+		}
+	}
+	return signers &^ t.invalid
+}
+
 func (c *Core) getRound(view uint64) *round {
 	r := c.rounds[view]
 	if r == nil {
@@ -111,13 +122,7 @@ func (c *Core) countVote(vote *Vote) {
 	if vote.Signer == c.self {
 		t.verified = t.verified.With(c.self)
 	}
-
-	var signers protocol.PartySet
-	for _, other := range t.votes {
-		if other != nil && other.Digest == vote.Digest && !t.invalid.Contains(other.Signer) {
-			signers = signers.With(other.Signer)
-		}
-	}
+	signers := t.listSigners(vote.Digest)
 	// The count grows by one vote at a time, so it is five when the certificate is new.
 	if signers.Count() != protocol.Quorum || !c.isNewCertificate(vote.Subject) {
 		return
@@ -138,12 +143,12 @@ func (c *Core) countVote(vote *Vote) {
 }
 
 // pushFinalization sends finalization and its block to the peers that have not
-// voted in its view. The leader may have left them out, and their cosignatures
+// voted for it. The leader may have left them out, and their cosignatures
 // may be needed. All other peers form the certificate from the same votes.
 func (c *Core) pushFinalization(finalization *Certificate) {
 	reachable, _ := c.classifyPeers()
 	r := c.rounds[finalization.View]
-	to := reachable &^ (r.notarize.received | r.finalize.received)
+	to := reachable &^ (r.notarize.listSigners(finalization.Digest) | r.finalize.listSigners(finalization.Digest))
 	c.sendMessage(to, finalization)
 	if held := c.chain.blocks[finalization.Digest]; held != nil {
 		c.sendMessage(to, &BackfillBlock{Block: held.block})

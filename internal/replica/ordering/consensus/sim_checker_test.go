@@ -44,8 +44,8 @@ type partyHistory struct {
 	votes []Subject
 	// earlierVoteCount is the number of votes of earlier incarnations.
 	earlierVoteCount int
-	// isStale and hasRejoined describe the current incarnation.
-	isStale, hasRejoined bool
+	// isStale, hasBound and hasRejoined describe the current incarnation.
+	isStale, hasBound, hasRejoined bool
 	// faultyVotes were signed after resuming from a rolled-back disk. The party
 	// counted as faulty then, so they may contradict others.
 	faultyVotes []Subject
@@ -90,7 +90,7 @@ func newChecker() checker {
 func (c *checker) observeStart(h *simHost) {
 	c.counts.starts++
 	party := &c.parties[h.id]
-	party.earlierVoteCount, party.isStale, party.hasRejoined = len(party.votes), false, false
+	party.earlierVoteCount, party.isStale, party.hasBound, party.hasRejoined = len(party.votes), false, false, false
 }
 
 func (c *checker) observeRollback(id protocol.PartyID) {
@@ -126,6 +126,15 @@ func (c *checker) checkRecovery(h *simHost) {
 	r, party := &h.core.recovery, &c.parties[h.id]
 	if h.sim.adversary.parties.Contains(h.id) {
 		return
+	}
+	if r.reportCount >= rejoinReportCount && !party.hasBound {
+		party.hasBound = true
+		for _, subject := range party.votes[:party.earlierVoteCount] {
+			isInFirstPipeline := subject.Kind == Notarize && GetSlot(subject.View) <= h.sim.limits.pipelineDepth
+			if subject.getFirstView() > r.abstainThrough && !isInFirstPipeline {
+				panic(fmt.Sprintf("%s abstains through view %s, but voted %s", h.id, FormatView(r.abstainThrough), formatSubject(subject)))
+			}
+		}
 	}
 	if r.rejoined && !party.hasRejoined {
 		party.hasRejoined = true

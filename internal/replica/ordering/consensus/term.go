@@ -17,7 +17,7 @@ type termState struct {
 	// firstParents are the blocks that the known nullifications allow as the
 	// parent of slot 1.
 	firstParents []protocol.Digest
-	// nextBlockAt is the earliest time of the leader's next proposal.
+	// nextBlockAt paces the leader's proposals, or another party's Notarize votes.
 	nextBlockAt instant
 	// hasInvalidProposal is true while an invalid proposal blocks the pipeline.
 	hasInvalidProposal bool

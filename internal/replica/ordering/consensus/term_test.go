@@ -62,6 +62,7 @@ func TestUnavailableSuccessorIsSkippedOnlyWhileUnavailable(t *testing.T) {
 func TestOwnPauseRestartsTimeoutOnce(t *testing.T) {
 	f := newFixture(t)
 	f.finalizeBlocks(f.makeChain(1, 1, nil)...)
+	f.advanceClock(10 * time.Millisecond)
 	f.waitingSince = f.now
 	f.core.Wake(f.now)
 	for _, expected := range []uint64{0, 2} {
@@ -198,5 +199,69 @@ func TestFinalizationIsPushedToPartiesThatDidNotVote(t *testing.T) {
 		if certificateCount, blockCount := len(listSent[*Certificate](f)), len(listSent[*BackfillBlock](f)); certificateCount != expected || blockCount != expected {
 			t.Errorf("with voters %v, %d certificates and %d blocks were sent, expected %d of each", voters, certificateCount, blockCount, expected)
 		}
+	}
+}
+
+// The leader finalizes only empty blocks. The store is backlogCount blocks behind.
+func TestStoreBacklogDoesNotRestartTimeout(t *testing.T) {
+	for _, backlogCount := range []int{100, 255} {
+		f := newFixture(t)
+		var hasSuspected bool
+		for i, block := range f.makeChain(1, uint64(backlogCount)+1000, nil) {
+			if i == backlogCount {
+				f.waitingSince = f.now
+			}
+			f.core.Receive(f.now, 1, makeCertificate(makeSubject(Finalize, block)).Marshal())
+			f.core.Receive(f.now, 1, (&BackfillBlock{Block: block}).Marshal())
+			f.core.TakeOutput()
+			if i >= backlogCount {
+				f.core.NotifyStored(f.now, uint64(i+1-backlogCount))
+				f.advanceClock(10 * time.Millisecond)
+				hasSuspected = hasSuspected || f.core.sentProbe.TargetTerm != 0
+			}
+		}
+		if !hasSuspected {
+			t.Errorf("backlogCount %d: no suspicion after %s, expected one (phase %s)", backlogCount, f.now.Sub(f.waitingSince), f.core.getPhase())
+		}
+	}
+}
+
+func TestFinalizationIsPushedToVotersOfAnotherBlock(t *testing.T) {
+	f := newFixture(t)
+	block := f.makeChain(1, 1, nil)[0]
+	other := *block
+	other.TimestampMS++
+	f.receiveProposal(block)
+	f.sent = nil
+	f.receiveVotes(makeSubject(Notarize, &other), 5, 6)
+	f.receiveVotes(makeSubject(Notarize, block), 2, 3, 4)
+	f.receiveVotes(makeSubject(Finalize, block), 1, 2, 3, 4)
+	if count := len(listSent[*Certificate](f)); count != 1 {
+		t.Errorf("%d blocks finalized and %d certificates sent, expected 1", len(f.finalized), count)
+	}
+}
+
+func TestVoterLimitsBlockRate(t *testing.T) {
+	f := newFixture(t)
+	blocks := f.makeChain(1, notarizeBurst+2, nil)
+	for _, block := range blocks {
+		f.receiveProposal(block)
+		f.receiveVotes(makeSubject(Notarize, block), 2, 3, 4)
+	}
+	last := makeSubject(Notarize, blocks[len(blocks)-1])
+	f.expectVote(last, false)
+	f.advanceClock(productionLimits.blockInterval)
+	f.expectVote(last, true)
+}
+
+func TestBranchBeyondBlockWindowIsBackfilledIfSyncStalls(t *testing.T) {
+	f := newFixture(t)
+	f.core.limits.blockWindow = 2
+	blocks := f.makeChain(1, 10, nil)
+	f.finalizeBlocks(blocks...)
+	f.advanceClock(stallMargin)
+	f.finalizeBlocks(blocks...)
+	if len(f.finalized) != len(blocks) {
+		t.Errorf("%d blocks were delivered, expected %d", len(f.finalized), len(blocks))
 	}
 }

@@ -30,9 +30,10 @@ type timing struct {
 	dueAt instant
 	// hasReadyEnvelope is true if an envelope waits for its finalization.
 	hasReadyEnvelope bool
-	// observingSince is when this party started to vote or came out of a pause.
+	// observingSince is when this party first could vote or came out of a pause.
 	// Earlier time counts against no peer.
-	observingSince instant
+	observingSince   instant
+	hasStartedVoting bool
 
 	termsSinceFinalization int
 	// marginBackoffUntil is a leaky bucket of term changes whose leader was running.
@@ -40,9 +41,9 @@ type timing struct {
 }
 
 // detectPause restarts the timeout if the host was not running at the deadline.
-// It does so once between finalizations, or a slow host would never time out.
+// It does so once for each due time, or a slow host would never time out.
 func (c *Core) detectPause() {
-	if c.now > c.deadline+timeoutMargin && c.timing.observingSince <= c.finalizedAt {
+	if c.now > c.deadline+timeoutMargin && c.timing.observingSince < c.timing.dueAt {
 		c.timing.observingSince = c.now
 	}
 }
@@ -57,8 +58,8 @@ func (c *Core) updateDueTime() {
 	if readyAt, t.hasReadyEnvelope = c.payloads.GetWaitingSince(); t.hasReadyEnvelope {
 		t.dueAt = min(t.dueAt, readyAt.Sub(c.start))
 	}
-	if c.mayVote() && !c.sentProbe.Voting {
-		t.observingSince = c.now
+	if !t.hasStartedVoting && c.mayVote() {
+		t.observingSince, t.hasStartedVoting = c.now, true
 	}
 	t.dueAt = max(t.dueAt, t.observingSince)
 }
@@ -68,7 +69,7 @@ func (c *Core) computeTimeout(marginBackoffLimit int) time.Duration {
 	marginBackoff := min(int(max(t.marginBackoffUntil-c.now-1, 0)/marginBackoffDecay), marginBackoffLimit)
 	// Faulty leaders explain the first two terms without a finalization.
 	stallBackoff := min(max(t.termsSinceFinalization-protocol.MaxFaulty, 0), maxStallBackoff)
-	return (2*t.roundTrip + timeoutMargin<<marginBackoff) << stallBackoff
+	return max(2*t.roundTrip+timeoutMargin<<marginBackoff, (2*t.roundTrip+timeoutMargin)<<stallBackoff)
 }
 
 // getLeaderTimeout returns the time that a due finalization may take.

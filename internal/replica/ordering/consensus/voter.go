@@ -72,8 +72,15 @@ func (c *Core) sendOwnVote(to protocol.PartySet, vote *Vote) {
 }
 
 // resendVotes repeats the stored votes that can still complete a useful
-// certificate. It signs nothing.
-func (c *Core) resendVotes(to protocol.PartySet) {
+// certificate. It signs nothing, and does so at most once in a stall timeout.
+func (c *Core) resendVotes(peer protocol.PartyID) {
+	p, to := &c.peers[peer], protocol.NewPartySet(peer)
+	if c.now < p.nextResendAt {
+		return
+	}
+	p.nextResendAt = c.now + c.getStallTimeout()
+	// The peer may hold another nullification than the one that slot 1 rests on.
+	c.sendHighestCertificates(to)
 	for _, vote := range c.ownVotes {
 		if c.isLive(vote) && (vote.Kind == Finalize || vote.View > c.certifiedView) {
 			c.sendOwnVote(to, vote)
