@@ -66,7 +66,8 @@ func (r *Receipt) UnmarshalJSON(data []byte) error {
 			return fmt.Errorf("receipt field %s: %w", fieldNames[2+i], err)
 		}
 	}
-	if err := parsed.Proof.UnmarshalText(values[6]); err != nil {
+	// A valid proof has escapes, so its value is a copy.
+	if parsed.Proof, err = ParseProof(values[6]); err != nil {
 		return err
 	}
 	*r = parsed
