@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"time"
 
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/operator/storecheck"
 	"github.com/purlane/custody/internal/replica"
 	"github.com/purlane/custody/internal/replica/storage"
@@ -18,12 +20,13 @@ import (
 )
 
 type storeCommand struct {
-	Check storeCheckCommand `cmd:"" help:"Audit the store and compare it with a published checkpoint."`
-	Open  storeOpenCommand  `cmd:"" help:"Print the private message and salt of one request."`
+	Check   storeCheckCommand   `cmd:"" help:"Audit the store of a stopped replica and compare it with a published checkpoint."`
+	Open    storeOpenCommand    `cmd:"" help:"Print the private message and salt of one request."`
+	Archive storeArchiveCommand `cmd:"" help:"Move old messages to an archive directory."`
 }
 
 type storeFlags struct {
-	Config string `required:"" placeholder:"FILE" help:"The configuration file of the stopped replica."`
+	Config string `required:"" placeholder:"FILE" help:"The configuration file of the replica."`
 }
 
 // useStore calls use with the open store, and then closes it.
@@ -83,17 +86,40 @@ type storeOpenCommand struct {
 	RequestID string  `required:"" xor:"entry" placeholder:"ID" help:"The entry's request ID."`
 }
 
-func (c *storeOpenCommand) Run(logger *slog.Logger) error {
-	return c.useStore(logger, func(store *storage.Store) (err error) {
-		var opening *storecheck.Opening
-		if c.Index != nil {
-			opening, err = storecheck.OpenEntry(store, *c.Index)
-		} else {
-			opening, err = storecheck.OpenRequest(store, c.RequestID)
-		}
-		if err != nil {
-			return err
-		}
-		return json.NewEncoder(os.Stdout).Encode(opening)
-	})
+func (c *storeOpenCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	configuration, err := config.LoadReplica(c.Config)
+	if err != nil {
+		return err
+	}
+	query := &wire.OpeningQuery{RequestId: c.RequestID}
+	if c.Index != nil {
+		query.Index = *c.Index
+	}
+	index, record, err := replica.ReadOpening(ctx, configuration, logger, query)
+	if err != nil {
+		return err
+	}
+	opening, err := storecheck.OpenRecord(index, record)
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(os.Stdout).Encode(opening)
+}
+
+type storeArchiveCommand struct {
+	storeFlags
+	Before time.Time `required:"" format:"2006-01-02" placeholder:"YYYY-MM-DD" help:"Archive only messages from before this day (UTC)."`
+	To     string    `required:"" placeholder:"DIR" help:"The archive directory."`
+}
+
+func (c *storeArchiveCommand) Run(ctx context.Context) error {
+	configuration, err := config.LoadReplica(c.Config)
+	if err != nil {
+		return err
+	}
+	summary, err := storage.ArchiveBlocks(ctx, replica.GetStoreDirectory(configuration.DataDirectory), c.To, c.Before)
+	if err == nil || summary.SegmentCount > 0 {
+		fmt.Printf("segments moved to %s: %d\nlast archived block: %d\n", c.To, summary.SegmentCount, summary.Height)
+	}
+	return err
 }

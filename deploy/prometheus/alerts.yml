@@ -1,7 +1,6 @@
 # Alert rules for one party, a gateway or a monitor. They expect scrape jobs
 # whose names start with "custody", and a scrape interval of at most a minute.
 # Each runbook annotation is a section of docs/runbook.md. alerts_test.yml tests them.
-# Alert on free disk space with the host's own exporter.
 groups:
   - name: custody-process
     rules:
@@ -101,6 +100,26 @@ groups:
         annotations:
           summary: "The p99 fsync on {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
           runbook: sizing
+      - alert: CustodyDiskFilling
+        expr: predict_linear(custody_storage_free_bytes[1d], 30 * 86400) < 0 and custody_storage_free_bytes offset 1d
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "At the last day's rate, the disk of {{ $labels.instance }} is full within 30 days."
+          runbook: a-filling-disk
+      - alert: CustodyDiskAlmostFull
+        expr: custody_storage_free_bytes < 0.1 * custody_storage_capacity_bytes
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Less than a tenth of the disk of {{ $labels.instance }} is free."
+          runbook: a-filling-disk
+      - alert: CustodyStoreDamaged
+        expr: custody_storage_damaged_ranges > 0 or increase(custody_storage_repairs_total[1d]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found damaged data on its disk."
+          runbook: damaged-data
 
   - name: custody-gateway
     rules:

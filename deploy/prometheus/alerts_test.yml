@@ -198,3 +198,36 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, kind: frozen, severity: warning}
             exp_annotations: {summary: "The monitor on a reports frozen.", runbook: no-quorum}
+  - interval: 1m
+    input_series:
+      # The disk of a is full after 20 days, and that of b after 40.
+      - {series: 'custody_storage_free_bytes{instance="a"}', values: 28800-1x1510}
+      - {series: 'custody_storage_free_bytes{instance="b"}', values: 57600-1x1510}
+    alert_rule_test:
+      - {alertname: CustodyDiskFilling, eval_time: 24h}
+      - alertname: CustodyDiskFilling
+        eval_time: 25h1m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "At the last day's rate, the disk of a is full within 30 days.", runbook: a-filling-disk}
+  - interval: 1m
+    input_series:
+      - {series: 'custody_storage_free_bytes{instance="a"}', values: 11x20 9x30}
+      - {series: 'custody_storage_capacity_bytes{instance="a"}', values: 100x50}
+    alert_rule_test:
+      - {alertname: CustodyDiskAlmostFull, eval_time: 20m}
+      - alertname: CustodyDiskAlmostFull
+        eval_time: 26m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: "Less than a tenth of the disk of a is free.", runbook: a-filling-disk}
+  - interval: 1m
+    input_series:
+      - {series: 'custody_storage_repairs_total{instance="a"}', values: 0x20 1x30}
+    alert_rule_test:
+      - {alertname: CustodyStoreDamaged, eval_time: 20m}
+      - alertname: CustodyStoreDamaged
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "a has found damaged data on its disk.", runbook: damaged-data}

@@ -14,7 +14,6 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 )
 
-// Version 1 lacks the last two lists, and is still read.
 const snapshotVersion = 2
 
 const (
@@ -99,12 +98,11 @@ func (s limitSet) marshalLimits(builder *cryptobyte.Builder) {
 // retain.
 func ParseLedger(genesis *protocol.Genesis, input *cryptobyte.String) (*Ledger, error) {
 	var version uint8
-	if !input.ReadUint8(&version) || version < 1 || version > snapshotVersion {
-		return nil, fmt.Errorf("ledger snapshot has version %d, expected 1 to %d", version, snapshotVersion)
+	if !input.ReadUint8(&version) || version != snapshotVersion {
+		return nil, fmt.Errorf("ledger snapshot has version %d, expected %d", version, snapshotVersion)
 	}
 	ledger := NewLedger(genesis)
-	if !ReadLists(input, ledger.readKey, ledger.readSubmitter, ledger.readKeyOwner, ledger.readAppliedDigest) ||
-		(version > 1 && !ReadLists(input, ledger.readKeyLimits, ledger.readRestrictions)) {
+	if !ReadLists(input, ledger.readKey, ledger.readSubmitter, ledger.readKeyOwner, ledger.readAppliedDigest, ledger.readKeyLimits, ledger.readRestrictions) {
 		return nil, errors.New("ledger snapshot is truncated or inconsistent")
 	}
 	return ledger, nil

@@ -21,7 +21,7 @@ func (r *replica) authorizePeer(lane transport.Lane, peerKey ed25519.PublicKey) 
 		return genesis.Party(self).SignerKey.Equal(peerKey)
 	default:
 		peer, found := genesis.FindReplica(peerKey)
-		return found && (peer != self || lane == transport.LaneSigning)
+		return found && (peer != self || lane == transport.LaneSigning || lane == transport.LaneStore)
 	}
 }
 
@@ -37,6 +37,8 @@ func (r *replica) dispatchConnection(conn *transport.Conn) {
 		r.envelopeMesh.Serve(conn, peer, r.pool)
 	case transport.LaneStatus:
 		r.heartbeats.ServeConnection(conn, peer)
+	case transport.LaneStore:
+		r.storeServer.Serve(conn, peer)
 	case transport.LaneSync:
 		r.syncServer.Serve(conn, peer)
 	case transport.LaneSigning:

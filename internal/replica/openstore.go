@@ -1,14 +1,19 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
+	"syscall"
 
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/replica/chain"
 	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/internal/replica/storesync"
 )
 
 // OpenStore opens the store of a stopped replica for inspection. As a start of
@@ -26,4 +31,21 @@ func OpenStore(configuration *config.Replica, logger *slog.Logger) (*storage.Sto
 		return nil, errors.Join(err, store.Close())
 	}
 	return store, nil
+}
+
+// ReadOpening returns the record that query names: from the store or, if the
+// running replica has locked it, from that replica.
+func ReadOpening(ctx context.Context, configuration *config.Replica, logger *slog.Logger, query *wire.OpeningQuery) (index uint64, record storage.Record, err error) {
+	store, err := OpenStore(configuration, logger)
+	if err == nil {
+		index, record, err = storesync.ReadOpening(store, query)
+		return index, record, errors.Join(err, store.Close())
+	} else if !errors.Is(err, syscall.EWOULDBLOCK) {
+		return 0, record, err
+	}
+	identity, err := transport.NewIdentity(configuration.ReplicaKey)
+	if err != nil {
+		return 0, record, err
+	}
+	return storesync.FetchOpening(ctx, identity, configuration.Endpoints[configuration.Party-1], query)
 }

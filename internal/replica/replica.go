@@ -28,6 +28,7 @@ import (
 	"github.com/purlane/custody/internal/replica/relay"
 	"github.com/purlane/custody/internal/replica/state"
 	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/internal/replica/storesync"
 )
 
 // replica holds the components. No field changes after assembleComponents.
@@ -41,6 +42,7 @@ type replica struct {
 	consensusMesh, controlMesh, envelopeMesh *transport.Mesh
 
 	store       *storage.Store
+	storeServer *storesync.Server
 	machine     *state.Machine
 	pool        *mempool.Pool
 	ordering    *ordering
@@ -55,30 +57,9 @@ type replica struct {
 	heartbeats  *heartbeat.Exchange
 }
 
-// Run serves until ctx ends, and then returns nil, or until a write fails or
-// stored data is found corrupt.
-func Run(ctx context.Context, configuration *config.Replica, logger *slog.Logger) (err error) {
-	r := &replica{configuration: configuration, logger: logger, registry: admin.NewRegistry()}
-	if r.store, err = storage.Open(GetStoreDirectory(configuration.DataDirectory), logger, r.registry); err != nil {
-		return err
-	}
-	defer func() {
-		if closeErr := r.store.Close(); err == nil {
-			err = closeErr
-		}
-	}()
-	if err := r.assembleComponents(); err != nil {
-		return err
-	}
-	return errors.Join(r.runComponents(ctx), r.ordering.voteLog.Close())
-}
-
 // assembleComponents restores the state from disk and creates the components.
 func (r *replica) assembleComponents() (err error) {
 	genesis, self := r.configuration.Genesis, r.configuration.Party
-	if r.identity, err = transport.NewIdentity(r.configuration.ReplicaKey); err != nil {
-		return err
-	}
 	r.metrics = newMetrics(r)
 	r.consensusMesh = transport.NewMesh(transport.LaneConsensus, self)
 	r.controlMesh = transport.NewMesh(transport.LaneControl, self)

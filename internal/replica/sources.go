@@ -50,7 +50,7 @@ func (s publicSource) GetReport() status.Report {
 		Term: ordered.Term, Leader: ordered.Leader, Successor: ordered.Successor,
 		Height: lastBlock.Height, BlockTimestampMS: lastBlock.TimestampMS, TreeSize: r.store.GetSize(),
 		KeyCount: r.machine.CountKeys(), SignerCount: r.relay.CountSigners(),
-		LogKey: r.getLogPublicKey(), Ceremonies: r.machine.ListCeremonies(),
+		LogKey: r.getLogPublicKey(), Ceremonies: r.machine.ListCeremonies(), Storage: r.store.GetStatus(),
 	}
 	connected := r.consensusMesh.GetConnected().With(r.configuration.Party)
 	for _, party := range protocol.AllParties.Members() {

@@ -18,6 +18,8 @@ const (
 	LaneEnvelopes Lane = "custody-envelopes/2"
 	// LaneSync serves finalized blocks to a replica that is catching up.
 	LaneSync Lane = "custody-sync/2"
+	// LaneStore serves snapshots and stored records to a replica that lacks them.
+	LaneStore Lane = "custody-store/2"
 	// LaneSigning connects a coordinator to a party's relay.
 	LaneSigning Lane = "custody-signing/2"
 	// LaneSigner connects a signer to its own party's replica.
@@ -48,6 +50,7 @@ var lanes = map[Lane]laneProperties{
 	LaneEnvelopes: {maxFrameSize: 3 << 20, maxStripeCount: maxStripeCount / 2},
 	LaneSync:      {maxFrameSize: 8 << 20, maxStripeCount: maxStripeCount / 2},
 	LaneSigning:   {maxFrameSize: 256 << 10, maxStripeCount: 2},
+	LaneStore:     {maxFrameSize: 32 << 20, maxStripeCount: 4},
 	LaneSigner:    {maxFrameSize: 8 << 20, maxStripeCount: 1},
 	LaneClient:    {maxFrameSize: 4 << 20, maxStripeCount: maxStripeCount},
 	LaneStatus:    {maxFrameSize: 256, maxStripeCount: 1},

@@ -59,6 +59,7 @@ func (c *Cluster) FormatText(now time.Time) string {
 	writeSection("Errors", failures)
 	writeSection(fmt.Sprintf("Suspicion (%d reporters include an honest party)", protocol.WeakQuorum), c.describeSuspicions())
 	writeSection("Unfinished ceremonies", c.DescribeCeremonies())
+	writeSection("Stores", c.describeStores())
 	var problems []string
 	for _, problem := range diagnosis {
 		problems = append(problems, problem.String())
@@ -131,6 +132,21 @@ func (c *Cluster) describeSuspicions() []string {
 			if reporters != 0 {
 				lines = append(lines, fmt.Sprintf("%s: %s, reported by %s", suspect, suspicion.description, reporters))
 			}
+		}
+	}
+	return lines
+}
+
+func (c *Cluster) describeStores() (lines []string) {
+	for _, party := range c {
+		if party.Report == nil {
+			continue
+		}
+		if count := party.Report.Storage.MissingBlockCount; count > 0 {
+			lines = append(lines, fmt.Sprintf("%s: old messages are incomplete; blocks to fetch: %d", party.Party, count))
+		}
+		if count := party.Report.Storage.DamagedRangeCount; count > 0 {
+			lines = append(lines, fmt.Sprintf("%s: damaged ranges to repair: %d", party.Party, count))
 		}
 	}
 	return lines

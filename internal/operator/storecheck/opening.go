@@ -19,32 +19,9 @@ type Opening struct {
 	Entry       []byte `json:"entry"`
 }
 
-// OpenEntry returns the salt and message of the request entry at index, after
+// OpenRecord returns the salt and message of the request entry at index, after
 // checking them against its commitment.
-func OpenEntry(store *storage.Store, index uint64) (*Opening, error) {
-	if size := store.GetSize(); index >= size {
-		return nil, fmt.Errorf("index is %d, but the store has %d entries", index, size)
-	}
-	records, err := store.ReadRecords([]uint64{index})
-	if err != nil {
-		return nil, err
-	}
-	return openRecord(index, records[0])
-}
-
-// OpenRequest is OpenEntry for the entry of requestID.
-func OpenRequest(store *storage.Store, requestID string) (*Opening, error) {
-	index, found, err := store.FindRequest([]byte(requestID))
-	if err != nil {
-		return nil, err
-	}
-	if !found {
-		return nil, fmt.Errorf("request %q is not in the store", requestID)
-	}
-	return OpenEntry(store, index)
-}
-
-func openRecord(index uint64, record storage.Record) (*Opening, error) {
+func OpenRecord(index uint64, record storage.Record) (*Opening, error) {
 	entry, err := receipt.ParseRequestEntry(record.Entry)
 	if err != nil {
 		return nil, fmt.Errorf("entry %d: %w", index, err)

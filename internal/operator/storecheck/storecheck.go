@@ -4,6 +4,7 @@ package storecheck
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -34,8 +35,10 @@ func CheckStore(ctx context.Context, store *storage.Store, policy *receipt.Polic
 	} else if root != head.Root {
 		return nil, fmt.Errorf("the entries have root %x, the stored tree head has %x", root, head.Root)
 	}
-	if err := checkBlocks(ctx, store); err != nil {
+	if absentCount, err := checkBlocks(ctx, store); err != nil {
 		return nil, err
+	} else if absentCount > 0 {
+		summary.Warnings = append(summary.Warnings, fmt.Sprintf("%d blocks and their messages were not checked, because they are archived or not fetched yet", absentCount))
 	}
 	if err := checkHistory(ctx, store, head, reference, client); err != nil {
 		return nil, err
@@ -79,35 +82,36 @@ func checkHistory(ctx context.Context, store *storage.Store, head, reference rec
 // readBundle returns the entries [begin, end) after checking the stored hashes
 // of each and of all together, and the private data of the requests.
 func readBundle(store *storage.Store, begin, end uint64) ([][]byte, error) {
-	indexes := make([]uint64, 0, end-begin)
+	entries, leafHashes := make([][]byte, end-begin), make([][32]byte, end-begin)
 	for index := begin; index < end; index++ {
-		indexes = append(indexes, index)
-	}
-	records, err := store.ReadRecords(indexes)
-	if err != nil {
-		return nil, err
-	}
-	entries, leafHashes := make([][]byte, len(records)), make([][32]byte, len(records))
-	for i, record := range records {
-		entries[i], leafHashes[i] = record.Entry, receipt.HashLeaf(record.Entry)
-		if err := checkNode(store, indexes[i], indexes[i]+1, leafHashes[i]); err != nil {
+		entry, err := store.ReadEntry(index)
+		if err != nil {
 			return nil, err
 		}
-		if requestID := receipt.ParseRequestID(record.Entry); requestID != nil {
-			if err := checkRequest(store, indexes[i], requestID, record); err != nil {
-				return nil, err
-			}
+		entries[index-begin], leafHashes[index-begin] = entry, receipt.HashLeaf(entry)
+		if err := errors.Join(checkNode(store, index, index+1, leafHashes[index-begin]), checkAttachment(store, index), checkRequestID(store, index, entry)); err != nil {
+			return nil, err
 		}
 	}
 	return entries, checkNode(store, begin, end, receipt.HashTree(leafHashes))
 }
 
-// checkRequest checks a request entry or a cancellation entry.
-func checkRequest(store *storage.Store, index uint64, requestID []byte, record storage.Record) error {
-	if record.Entry[0] == receipt.TypeRequest {
-		if _, err := openRecord(index, record); err != nil {
-			return err
-		}
+// checkAttachment passes over a message that is archived or not fetched yet.
+func checkAttachment(store *storage.Store, index uint64) error {
+	records, err := store.ReadRecords([]uint64{index})
+	if errors.Is(err, storage.ErrMessageUnavailable) {
+		return nil
+	}
+	if err == nil && records[0].Entry[0] == receipt.TypeRequest {
+		_, err = OpenRecord(index, records[0])
+	}
+	return err
+}
+
+func checkRequestID(store *storage.Store, index uint64, entry []byte) error {
+	requestID := receipt.ParseRequestID(entry)
+	if requestID == nil {
+		return nil
 	}
 	indexed, found, err := store.FindRequest(requestID)
 	if err == nil && (!found || indexed != index) {
@@ -145,17 +149,20 @@ func checkUpperNodes(store *storage.Store, begin, end uint64) ([32]byte, error) 
 
 // checkBlocks reads every block, which verifies its checksums, and checks that
 // the blocks form a hash chain.
-func checkBlocks(ctx context.Context, store *storage.Store) error {
-	var parent protocol.Digest
+func checkBlocks(ctx context.Context, store *storage.Store) (absentCount uint64, err error) {
+	parent := new(protocol.Digest) // nil after an absent block
 	for height := uint64(1); height <= store.GetHeight() && ctx.Err() == nil; height++ {
 		finalized, _, err := store.ReadBlock(height)
-		if err != nil {
-			return fmt.Errorf("block %d: %w", height, err)
+		if errors.Is(err, storage.ErrMessageUnavailable) {
+			absentCount, parent = absentCount+1, nil
+			continue
+		} else if err != nil {
+			return 0, fmt.Errorf("block %d: %w", height, err)
 		}
-		if finalized.Block.Parent != parent {
-			return fmt.Errorf("block %d has parent %v, expected %v", height, finalized.Block.Parent, parent)
+		if parent != nil && finalized.Block.Parent != *parent {
+			return 0, fmt.Errorf("block %d has parent %v, expected %v", height, finalized.Block.Parent, *parent)
 		}
-		parent = finalized.Block.ComputeDigest()
+		parent = new(finalized.Block.ComputeDigest())
 	}
-	return ctx.Err()
+	return absentCount, ctx.Err()
 }

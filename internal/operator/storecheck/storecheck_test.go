@@ -5,7 +5,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/storesync"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
 	"github.com/purlane/custody/receipt"
@@ -48,15 +50,22 @@ func TestCheckStore(t *testing.T) {
 func TestOpenEntry(t *testing.T) {
 	log := logtest.NewCluster(t).NewLog().ExtendTo(100, "a")
 	log.Publish()
-	opening, err := OpenRequest(log.Store, "a-90")
+	openQuery := func(query *wire.OpeningQuery) (*Opening, error) {
+		index, record, err := storesync.ReadOpening(log.Store, query)
+		if err != nil {
+			return nil, err
+		}
+		return OpenRecord(index, record)
+	}
+	opening, err := openQuery(&wire.OpeningQuery{RequestId: "a-90"})
 	if err != nil || opening.Index != 90 || string(opening.Message) != "pay a-90" || string(opening.Salt) != "0000000000000090" {
 		t.Fatalf("got %+v and error %v", opening, err)
 	}
-	if _, err := OpenRequest(log.Store, "absent"); err == nil {
+	if _, err := openQuery(&wire.OpeningQuery{RequestId: "absent"}); err == nil {
 		t.Error("opened an absent request")
 	}
 	for _, index := range []uint64{0, 100} {
-		if _, err := OpenEntry(log.Store, index); err == nil {
+		if _, err := openQuery(&wire.OpeningQuery{Index: index}); err == nil {
 			t.Errorf("opened entry %d, which is not a request", index)
 		}
 	}

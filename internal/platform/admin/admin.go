@@ -40,7 +40,7 @@ func NewRegistry() *prometheus.Registry {
 
 // Serve serves /metrics, /healthz, /readyz and /debug/pprof/ on address until
 // ctx ends, and then returns nil. With an empty address it only waits for ctx.
-// It adds the gauge custody_ready to registry. /readyz shows the error of checkReady.
+// /metrics also has the gauge custody_ready. /readyz shows the error of checkReady.
 func Serve(ctx context.Context, address string, registry *prometheus.Registry, checkReady func() error) error {
 	mux := newMux(registry, checkReady)
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
@@ -62,7 +62,8 @@ func ServeWithoutProfiles(ctx context.Context, address string, registry *prometh
 }
 
 func newMux(registry *prometheus.Registry, checkReady func() error) *http.ServeMux {
-	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+	readiness := prometheus.NewRegistry()
+	readiness.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "custody_ready",
 		Help: "1 if /readyz answers 200, otherwise 0.",
 	}, func() float64 {
@@ -72,7 +73,7 @@ func newMux(registry *prometheus.Registry, checkReady func() error) *http.ServeM
 		return 0
 	}))
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{registry, readiness}, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if err := checkReady(); err != nil {

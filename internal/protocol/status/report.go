@@ -34,6 +34,7 @@ type Report struct {
 	LogKey     []byte     `json:"log_key,omitempty"`
 	Peers      []Peer     `json:"peers"`
 	Ceremonies []Ceremony `json:"ceremonies,omitempty"`
+	Storage    Storage    `json:"storage"`
 }
 
 // Peer is a replica's opinion of one party.

@@ -159,7 +159,6 @@ func (c *Chain) storeBlocks(ctx context.Context) error {
 }
 
 func (c *Chain) applyBlocks(ctx context.Context) error {
-	schedule := snapshotSchedule{store: c.config.Store, machine: c.config.Machine}
 	for {
 		var next completeBlock
 		select {
@@ -176,7 +175,7 @@ func (c *Chain) applyBlocks(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
-		schedule.saveIfDue(next.Block.Height)
+		c.config.Store.SaveSnapshotIfDue(next.Block.Height, c.config.Machine.MarshalSnapshot)
 	}
 }
 

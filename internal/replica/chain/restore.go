@@ -26,12 +26,11 @@ func RestoreMachine(genesis *protocol.Genesis, store *storage.Store, onApplied f
 	if err != nil || lastHeight == 0 {
 		return machine, last, err
 	}
-	schedule := snapshotSchedule{store: store, machine: machine, height: snapshotHeight, size: store.GetSize()}
 	for height := snapshotHeight + 1; height <= lastHeight; height++ {
 		if err := replayBlock(machine, store, height, onApplied); err != nil {
 			return nil, last, fmt.Errorf("replay block %d: %w", height, err)
 		}
-		schedule.saveIfDue(height)
+		store.SaveSnapshotIfDue(height, machine.MarshalSnapshot)
 	}
 	last, err = store.ReadHeader(lastHeight)
 	return machine, last, err
@@ -64,24 +63,4 @@ func replayBlock(machine *state.Machine, store *storage.Store, height uint64, on
 	size, root := store.GetTreeHead()
 	onApplied(AppliedBlock{finalized.Block, envelopes, outcomes, TreeHead{height, size, root}})
 	return nil
-}
-
-// The distance between snapshots bounds the replay at a restart.
-const (
-	snapshotEntryInterval = 1 << 18
-	snapshotBlockInterval = 1 << 12
-)
-
-// snapshotSchedule remembers the height and tree size of the last snapshot.
-type snapshotSchedule struct {
-	store        *storage.Store
-	machine      *state.Machine
-	height, size uint64
-}
-
-func (s *snapshotSchedule) saveIfDue(height uint64) {
-	if size := s.store.GetSize(); height-s.height >= snapshotBlockInterval || size-s.size >= snapshotEntryInterval {
-		s.store.SaveSnapshot(height, s.machine.MarshalSnapshot())
-		s.height, s.size = height, size
-	}
 }

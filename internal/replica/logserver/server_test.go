@@ -263,17 +263,19 @@ func TestDamagedEntriesAreNotServed(t *testing.T) {
 	log := newTestLog(t, 300)
 	log.store.SaveSnapshot(0, nil)
 	assert.RequireNoError(t, log.store.Close())
-	path := filepath.Join(log.directory, "derived", "entries", "00000000.segment")
+	path := filepath.Join(log.directory, "log", "level-0", "00000000.segment")
 	data, err := os.ReadFile(path)
 	assert.RequireNoError(t, err)
-	data[len(data)/2] ^= 1
+	data[len(data)-1] ^= 1
 	assert.RequireNoError(t, os.WriteFile(path, data, 0o600))
 	log.store = openTestStore(t, log.directory)
 	log.serveStore(t)
-	if body := log.fetchPath(t, "/tile/entries/000", http.StatusInternalServerError, "no-store").body; bytes.Contains(body, []byte(log.directory)) {
+	if body := log.fetchPath(t, "/tile/entries/001.p/44", http.StatusInternalServerError, "no-store").body; bytes.Contains(body, []byte(log.directory)) {
 		t.Errorf("error %q reveals a local path", body)
 	}
-	log.fetchPath(t, "/checkpoint", http.StatusServiceUnavailable, "no-store")
+	if status := log.store.GetStatus(); status.DamagedRangeCount != 1 || log.store.Err() != nil {
+		t.Errorf("store has status %+v and error %v, expected it to run with one damaged range", status, log.store.Err())
+	}
 }
 
 func FuzzParseTileAddress(f *testing.F) {

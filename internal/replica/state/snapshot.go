@@ -16,7 +16,6 @@ import (
 )
 
 const (
-	// Version 1 has the text of each rejection in place of needsQuorum, and is still read.
 	snapshotVersion = 2
 	// Upper estimates of encoded sizes, to allocate a snapshot once.
 	estimatedKeySize      = 512
@@ -104,8 +103,8 @@ func readGroupKey(input *cryptobyte.String, key *frost.GroupKey) bool {
 // restoreSnapshot fills a new machine and returns the snapshot's log size.
 func (m *Machine) restoreSnapshot(input cryptobyte.String) (logSize uint64, err error) {
 	var version uint8
-	if !input.ReadUint8(&version) || version < 1 || version > snapshotVersion {
-		return 0, fmt.Errorf("version is %d, expected 1 to %d", version, snapshotVersion)
+	if !input.ReadUint8(&version) || version != snapshotVersion {
+		return 0, fmt.Errorf("version is %d, expected %d", version, snapshotVersion)
 	}
 	var clusterID protocol.Digest
 	var registry []byte
@@ -121,8 +120,7 @@ func (m *Machine) restoreSnapshot(input cryptobyte.String) (logSize uint64, err 
 	if m.ledger, err = governance.ParseLedger(m.genesis, &input); err != nil {
 		return 0, err
 	}
-	readDecision := func(input *cryptobyte.String) bool { return m.readDecision(input, version) }
-	if !governance.ReadLists(&input, m.readLogKey, m.readKey, m.readHolders, m.readCeremonyIndex, readDecision, m.readAppliedEnvelope) || !input.Empty() {
+	if !governance.ReadLists(&input, m.readLogKey, m.readKey, m.readHolders, m.readCeremonyIndex, m.readDecision, m.readAppliedEnvelope) || !input.Empty() {
 		return 0, errors.New("encoding is truncated or inconsistent")
 	}
 	return logSize, nil
@@ -160,16 +158,11 @@ func (m *Machine) readCeremonyIndex(input *cryptobyte.String) bool {
 	return ok
 }
 
-func (m *Machine) readDecision(input *cryptobyte.String, version uint8) bool {
+func (m *Machine) readDecision(input *cryptobyte.String) bool {
 	var digest protocol.Digest
 	var index uint64
 	var needsQuorum uint8
-	ok := input.CopyBytes(digest[:]) && input.ReadUint64(&index)
-	if version == 1 {
-		ok = ok && readSized(input, new([]byte))
-	} else {
-		ok = ok && input.ReadUint8(&needsQuorum)
-	}
+	ok := input.CopyBytes(digest[:]) && input.ReadUint64(&index) && input.ReadUint8(&needsQuorum)
 	m.decisions[digest] = decision{index: index, needsQuorum: needsQuorum != 0}
 	return ok
 }

@@ -7,20 +7,18 @@ import (
 	"testing"
 
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/replica/state"
 	"github.com/purlane/custody/test/assert"
 )
 
 // Commit 0bf4ecd wrote testdata/version1.json. Its blocks log payouts that are
 // negative or name another request, and create more than governance.MaxKeys keys.
-func TestVersion1BlocksAndSnapshotYieldTheirEntries(t *testing.T) {
+func TestVersion1BlocksYieldTheirEntries(t *testing.T) {
 	var stored struct {
 		Blocks []struct {
 			Block     []byte
 			Envelopes [][]byte
 		}
-		Root, Snapshot []byte
-		SnapshotHeight uint64
+		Root []byte
 	}
 	assert.RequireNoError(t, json.Unmarshal(assert.RequireValue(os.ReadFile("testdata/version1.json")), &stored))
 	n := newNode(t)
@@ -29,13 +27,6 @@ func TestVersion1BlocksAndSnapshotYieldTheirEntries(t *testing.T) {
 		assert.RequireNoError(t, n.store.AppendBlock(protocol.FinalizedBlock{Block: block}, encoded.Envelopes))
 		assert.RequireValue(n.Apply(block, n.prepareAll(encoded.Envelopes)))
 		n.timestampMS = block.TimestampMS
-		if block.Height == stored.SnapshotHeight {
-			replayed := n.MarshalSnapshot()
-			n.Machine = assert.RequireValue(state.New(identities.Genesis, n.store, stored.Snapshot))
-			if !bytes.Equal(n.MarshalSnapshot(), replayed) {
-				t.Fatal("the migrated snapshot differs from that of a replay")
-			}
-		}
 	}
 	if _, root := n.store.GetTreeHead(); !bytes.Equal(root[:], stored.Root) {
 		t.Fatalf("root is %x, expected %x", root, stored.Root)

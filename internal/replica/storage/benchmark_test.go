@@ -48,7 +48,7 @@ func startMeasurement(b *testing.B, directory string) (reportMetrics func()) {
 	}
 }
 
-func measureIndex(b *testing.B, directory string, index fingerprintIndex) {
+func measureIndex(b *testing.B, directory string, index *idindex.Index) {
 	reportMetrics, random := startMeasurement(b, directory), rand.New(rand.NewPCG(1, 2))
 	fingerprints, pairs := make([]uint64, benchmarkBatchSize), make([]idindex.Pair, benchmarkBatchSize)
 	var longestInsert, tailStartTime time.Duration
@@ -63,20 +63,19 @@ func measureIndex(b *testing.B, directory string, index fingerprintIndex) {
 			pairs[i] = idindex.Pair{Fingerprint: fingerprints[i], Index: uint64(count + i)}
 		}
 		fingerprints[0] = previous.Fingerprint
-		stored, sequence, err := index.SearchRuns(fingerprints)
+		stored, end, err := index.SearchRuns(fingerprints)
 		assert.RequireNoError(b, err)
-		recent, err := index.SearchSince(fingerprints, sequence)
+		recent, err := index.SearchSince(fingerprints, end)
 		assert.RequireNoError(b, err)
 		if count > 0 && len(stored)+len(recent) == 0 {
 			b.Fatalf("pair %v was not found", previous)
 		}
 		start := time.Now()
-		assert.RequireNoError(b, index.Insert(pairs))
+		assert.RequireNoError(b, index.Insert(pairs, uint64(count+len(pairs))))
 		longestInsert = max(longestInsert, time.Since(start))
 	}
-	sequence, err := index.Freeze()
-	assert.RequireNoError(b, err)
-	assert.RequireNoError(b, index.WaitDurable(sequence))
+	assert.RequireNoError(b, index.Freeze())
+	assert.RequireNoError(b, index.WaitDurable(index.GetEnd()))
 	endTime, _ := getUsage(b)
 	b.ReportMetric(float64(endTime-tailStartTime)/float64(max(b.N-tailStart, 1)), "last-5%-cpu-ns/op")
 	b.ReportMetric(float64(index.CountRuns()), "runs")
@@ -87,7 +86,7 @@ func measureIndex(b *testing.B, directory string, index fingerprintIndex) {
 
 func BenchmarkSortedRuns(b *testing.B) {
 	directory := b.TempDir()
-	index, err := idindex.Open(directory, 0, idindex.DefaultLimits, func(err error) { b.Error(err) })
+	index, err := idindex.Open(directory, idindex.DefaultLimits, func(err error) { b.Error(err) })
 	assert.RequireNoError(b, err)
 	measureIndex(b, directory, index)
 }

@@ -2,19 +2,24 @@ package storage
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/replica/storage/idindex"
 	"github.com/purlane/custody/receipt"
 )
 
+var attachmentsFormat = durable.Format{Magic: "CSTDATCH", Version: 1}
+
 // Entry is a log entry to append.
 type Entry struct {
 	Data []byte
 	// RequestID is the request ID inside Data for a request or cancellation, and empty otherwise.
 	RequestID []byte
-	// The attachment is a private range of the entry's envelope. Length 0 means none.
+	// The attachment is a private range of the entry's envelope. Length 0 means
+	// none. That of a request is its salt and message.
 	AttachmentOffset, AttachmentLength int
 }
 
@@ -41,22 +46,22 @@ func (s *Store) appendEntries(height uint64, envelopePosition int, entries []Ent
 	}
 	byteCount, hasAttachment := 0, false
 	for i := range entries {
-		byteCount += len(entries[i].Data)
+		byteCount += len(entries[i].Data) + receipt.SaltSize
 		hasAttachment = hasAttachment || entries[i].AttachmentLength != 0
 	}
-	var envelope cachedEnvelope
+	var envelope []byte
 	if hasAttachment {
-		block, err := s.blocks.readBlock(height)
-		if err != nil {
+		var err error
+		if envelope, err = s.ReadEnvelope(height, envelopePosition); err != nil {
 			return err
 		}
-		if envelope.data, err = s.blocks.readEnvelope(block, envelopePosition); err != nil {
-			return err
-		}
-		envelope.offset = block.offsets[envelopePosition]
 	}
 
 	copies, firstIndex := make([]byte, 0, byteCount), s.GetSize()
+	copyBytes := func(data []byte) []byte {
+		copies = append(copies, data...)
+		return slices.Clip(copies[len(copies)-len(data):])
+	}
 	s.leaves, s.pairs = s.leaves[:0], s.pairs[:0]
 	for i := range entries {
 		entry := &entries[i]
@@ -66,34 +71,32 @@ func (s *Store) appendEntries(height uint64, envelopePosition int, entries []Ent
 		if id := receipt.ParseRequestID(entry.Data); !bytes.Equal(id, entry.RequestID) {
 			return fmt.Errorf("entry %d contains request ID %q, but RequestID is %q", i, id, entry.RequestID)
 		}
-		attachment, err := locateAttachment(envelope, entry.AttachmentOffset, entry.AttachmentLength)
-		if err != nil {
-			return fmt.Errorf("entry %d: %w", i, err)
+		offset, length, index := entry.AttachmentOffset, entry.AttachmentLength, firstIndex+uint64(i)
+		if length != 0 && (offset < 0 || length < 0 || length > len(envelope)-offset) {
+			return fmt.Errorf("entry %d has an attachment of %d bytes at offset %d, outside its envelope of %d bytes", i, length, offset, len(envelope))
 		}
-		start := len(copies)
-		copies = append(copies, entry.Data...)
-		s.leaves = append(s.leaves, leaf{data: copies[start:len(copies):len(copies)], attachment: attachment})
+		value := leaf{data: copyBytes(entry.Data)}
+		if length > 0 && value.isRequest() {
+			value.secret = copyBytes(envelope[offset:][:min(length, receipt.SaltSize)])
+			value.opening = locator{height, uint32(envelopePosition), uint32(offset), uint32(length)}
+		} else if length > 0 {
+			digest := sha256.Sum256(envelope[offset:][:length])
+			value.secret = digest[:]
+			if err := s.attachments.Put(index, envelope[offset:][:length]); err != nil {
+				return err
+			}
+		}
+		s.leaves = append(s.leaves, value)
 		if len(entry.RequestID) > 0 {
-			s.pairs = append(s.pairs, idindex.Pair{Fingerprint: s.computeFingerprint(entry.RequestID), Index: firstIndex + uint64(i)})
+			s.pairs = append(s.pairs, idindex.Pair{Fingerprint: s.ids.ComputeFingerprint(entry.RequestID), Index: index})
 		}
 	}
 	// The index goes first, so that every readable entry can be found by its ID.
-	if err := s.ids.Insert(s.pairs); err != nil {
+	if err := s.ids.Insert(s.pairs, firstIndex+uint64(len(entries))); err != nil {
 		return err
 	}
 	defer clear(s.leaves)
 	return s.tree.appendLeaves(s.leaves)
-}
-
-func locateAttachment(envelope cachedEnvelope, offset, length int) (locator, error) {
-	if length == 0 {
-		return locator{}, nil
-	}
-	if offset < 0 || length < 0 || length > len(envelope.data)-offset {
-		return locator{}, fmt.Errorf("attachment of %d bytes at offset %d is outside its envelope of %d bytes", length, offset, len(envelope.data))
-	}
-	checksum := durable.ComputeChecksum(0, envelope.data[offset:offset+length])
-	return locator{offset: envelope.offset + int64(offset), length: uint32(length), checksum: checksum}, nil
 }
 
 // GetSize returns the number of entries.
@@ -105,42 +108,18 @@ func (s *Store) GetTreeHead() (size uint64, root [32]byte) {
 	return head.size, head.root
 }
 
-// ReadEntry returns the entry at index.
-func (s *Store) ReadEntry(index uint64) ([]byte, error) {
-	found, err := s.tree.readLeaf(index)
-	if err != nil {
-		return nil, s.checkRead(err)
-	}
-	return found.data, nil
+func (s *Store) readLeaf(index uint64) (*leaf, error) {
+	found, err := s.tree.head.Load().readLeaf(index)
+	return found, s.checkLogRead(index, err)
 }
 
-// ReadRecords returns the entries at indexes with their attachments. A recent
-// record comes from memory, and an older one costs at most three small reads.
-func (s *Store) ReadRecords(indexes []uint64) ([]Record, error) {
-	records := make([]Record, len(indexes))
-	var envelope cachedEnvelope // Consecutive entries usually share one.
-	for i, index := range indexes {
-		found, err := s.tree.readLeaf(index)
-		if err != nil {
-			return nil, s.checkRead(err)
-		}
-		records[i].Entry = found.data
-		if found.attachment.length == 0 {
-			continue
-		}
-		attachment := envelope.getRange(found.attachment)
-		if attachment == nil {
-			envelope = s.blocks.cache.findEnvelope(found.attachment.offset)
-			attachment = envelope.getRange(found.attachment)
-		}
-		if attachment == nil {
-			if attachment, err = s.blocks.readRange(found.attachment); err != nil {
-				return nil, s.checkRead(fmt.Errorf("attachment of entry %d: %w", index, err))
-			}
-		}
-		records[i].Attachment = attachment
+// ReadEntry returns the entry at index.
+func (s *Store) ReadEntry(index uint64) ([]byte, error) {
+	found, err := s.readLeaf(index)
+	if err != nil {
+		return nil, err
 	}
-	return records, nil
+	return found.data, nil
 }
 
 // SaltedEntry is a stored entry and, if it is a request, its salt.
@@ -148,21 +127,80 @@ type SaltedEntry struct {
 	Entry, Salt []byte
 }
 
+func (l *leaf) getSaltedEntry() SaltedEntry {
+	if l.isRequest() {
+		return SaltedEntry{l.data, l.secret}
+	}
+	return SaltedEntry{Entry: l.data}
+}
+
 // ReadSaltedEntries returns the entries at indexes with their salts. It needs no message.
 func (s *Store) ReadSaltedEntries(indexes []uint64) ([]SaltedEntry, error) {
-	records, err := s.ReadRecords(indexes)
-	entries := make([]SaltedEntry, len(records))
-	for i, record := range records {
-		if entries[i].Entry = record.Entry; record.Entry[0] == receipt.TypeRequest {
-			entries[i].Salt = record.Attachment[:min(len(record.Attachment), receipt.SaltSize)]
+	entries := make([]SaltedEntry, len(indexes))
+	for i, index := range indexes {
+		found, err := s.readLeaf(index)
+		if err != nil {
+			return nil, err
+		}
+		entries[i] = found.getSaltedEntry()
+	}
+	return entries, nil
+}
+
+// ReadRecords returns the entries at indexes with their attachments. For a
+// request it can return ErrMessageUnavailable. Ascending indexes are fastest,
+// because an old message costs the decompression of its block.
+func (s *Store) ReadRecords(indexes []uint64) ([]Record, error) {
+	records := make([]Record, len(indexes))
+	for i, index := range indexes {
+		found, err := s.readLeaf(index)
+		if err != nil {
+			return nil, err
+		}
+		records[i].Entry = found.data
+		if found.opening.length > 0 {
+			records[i].Attachment, err = s.readOpening(found.opening)
+		} else if found.hasSeparateAttachment() {
+			records[i].Attachment, err = s.readAttachment(index, found.secret)
+			err = s.checkLogRead(index, err)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("entry %d: %w", index, err)
 		}
 	}
-	return entries, err
+	return records, nil
+}
+
+func (s *Store) readOpening(opening locator) ([]byte, error) {
+	envelope, err := s.ReadEnvelope(opening.height, int(opening.position))
+	if err != nil {
+		return nil, err
+	}
+	end := int(opening.offset) + int(opening.length)
+	if end > len(envelope) {
+		return nil, fmt.Errorf("envelope %d of block %d has %d bytes, expected at least %d", opening.position, opening.height, len(envelope), end)
+	}
+	return envelope[opening.offset:end:end], nil
+}
+
+func (s *Store) readAttachment(index uint64, digest []byte) ([]byte, error) {
+	attachment, err := s.attachments.Read(index)
+	if err != nil {
+		return nil, err
+	}
+	return attachment, verifyAttachment(index, attachment, digest)
+}
+
+func verifyAttachment(index uint64, attachment, digest []byte) error {
+	if actual := sha256.Sum256(attachment); !bytes.Equal(actual[:], digest) {
+		return durable.NewCorruptError("attachment of entry %d does not match its digest", index)
+	}
+	return nil
 }
 
 // ReadSubtreeHash returns the RFC 6962 hash of the entries [begin, end), which
 // must be a node of the tree of some size up to GetSize.
 func (s *Store) ReadSubtreeHash(begin, end uint64) ([32]byte, error) {
-	hash, err := s.tree.readSubtreeHash(begin, end)
-	return hash, s.checkRead(err)
+	hash, err := s.tree.head.Load().readSubtreeHash(begin, end)
+	return hash, s.checkLogRead(end-1, err)
 }

@@ -12,31 +12,43 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/transparency-dev/merkle/rfc6962"
 	"github.com/transparency-dev/merkle/testonly"
 
+	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/storage/idindex"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 )
 
-// testLimits make a few thousand entries span many segments, runs and evictions.
+// testLimits make a few thousand entries span many runs and evictions.
 var testLimits = limits{
-	segmentBytes:     64 << 10,
-	blockCacheBytes:  16 << 10,
-	bundleCacheBytes: 128 << 10,
-	cacheSlots:       2,
-	ids:              idindex.Limits{MemtablePairs: 256, FilteredRunPairs: 600},
+	blockCacheBytes: 16 << 10,
+	cacheSlots:      2,
+	ids:             idindex.Limits{MemtablePairs: 256, FilteredRunPairs: 600},
 }
 
 func openTestStore(t testing.TB, directory string) *Store {
 	t.Helper()
-	store, err := openWithLimits(directory, slog.New(slog.DiscardHandler), nil, testLimits)
+	return openTestStoreWithPeers(t, directory, nil)
+}
+
+func openTestStoreWithPeers(t testing.TB, directory string, peers Peers) *Store {
+	t.Helper()
+	store, err := openWithLimits(t.Context(), directory, peers, slog.New(slog.DiscardHandler), nil, testLimits)
 	assert.RequireNoError(t, err)
 	t.Cleanup(func() { _ = store.Close() })
+	assert.RequireNoError(t, store.Start())
 	return store
+}
+
+// setFingerprintKey gives the new store in directory a known key.
+func setFingerprintKey(t testing.TB, directory string, key [16]byte) {
+	assert.RequireNoError(t, durable.CreateDirectory(filepath.Join(directory, "ids")))
+	assert.RequireNoError(t, durable.WriteDocument(filepath.Join(directory, "ids", "manifest"), durable.Format{Magic: "CSTDIMAN", Version: 2}, key[:]))
 }
 
 func newRequestEntry(id string) Entry {
@@ -71,15 +83,21 @@ func newTestChain(seed byte, blockCount int) *testChain {
 	chain := &testChain{blocks: make([]testBlock, 1), reference: testonly.New(rfc6962.DefaultHasher)}
 	for height := 1; height <= blockCount; height++ {
 		next := testBlock{block: protocol.FinalizedBlock{Block: &protocol.Block{Version: protocol.BlockVersion2, Height: uint64(height), View: uint64(2 * height)}}, envelopes: [][]byte{}}
+		if height > 1 {
+			next.block.Block.Parent = chain.blocks[height-1].block.Block.ComputeDigest()
+		}
 		if height%3 != 0 {
 			next.block.Certificate = generateBytes(350)
 		}
 		for range random.IntN(4) {
-			envelope := generateBytes(100 + random.IntN(3000))
+			envelope := protocol.WrapBody(protocol.KindCeremony, time.UnixMilli(0), generateBytes(100+random.IntN(3000)))
 			entries := make([]Entry, random.IntN(80))
 			for i := range entries {
 				if entries[i] = newRequestEntry(fmt.Sprintf("id-%d-%d", seed, len(chain.records))); random.IntN(10) == 0 {
 					entries[i] = Entry{Data: append([]byte{32}, generateBytes(random.IntN(600))...)}
+				}
+				if len(chain.records) == 100 { // All later requests are stored without their public key.
+					entries[i] = Entry{Data: (&receipt.ActivationEntry{KeyID: []byte("key")}).Append(nil)}
 				}
 				record := Record{Entry: entries[i].Data}
 				if offset := random.IntN(len(envelope)); random.IntN(8) != 0 {
@@ -89,8 +107,10 @@ func newTestChain(seed byte, blockCount int) *testChain {
 				chain.records, chain.ids = append(chain.records, record), append(chain.ids, entries[i].RequestID)
 				chain.reference.AppendData(record.Entry)
 			}
+			ref := newTestRef(len(envelope))
+			ref.Digest = assert.RequireValue(protocol.ParseEnvelope(envelope)).Digest
 			next.envelopes, next.entries = append(next.envelopes, envelope), append(next.entries, entries)
-			next.block.Block.Envelopes = append(next.block.Block.Envelopes, newTestRef(len(envelope)))
+			next.block.Block.Envelopes = append(next.block.Block.Envelopes, ref)
 		}
 		next.size = chain.reference.Size()
 		chain.blocks = append(chain.blocks, next)
@@ -183,6 +203,11 @@ func (c *testChain) compareStore(t testing.TB, store *Store, height uint64) erro
 	if !areMatchesEqual(matches, expectedMatches) {
 		t.Fatalf("got %d matches, which differ from the %d expected", len(matches), len(expectedMatches))
 	}
+	for _, match := range matches {
+		if expected := c.records[match.Index]; !bytes.Equal(match.Entry, expected.Entry) || !bytes.Equal(match.Salt, expected.Attachment[:min(len(expected.Attachment), receipt.SaltSize)]) {
+			t.Fatalf("match of entry %d has salt %x, expected that of %x", match.Index, match.Salt, expected)
+		}
+	}
 	for end := uint64(1); end <= size; end += 13 {
 		root, err := store.ReadSubtreeHash(0, end)
 		if err != nil {
@@ -234,8 +259,8 @@ func flipBit(t testing.TB, path string, offset int64) {
 	})
 }
 
-func getSegmentPath(directory, stream string, number int) string {
-	return filepath.Join(directory, stream, fmt.Sprintf("%08d.segment", number))
+func getSegmentPath(directory, table string, number int) string {
+	return filepath.Join(directory, table, fmt.Sprintf("%08d.segment", number))
 }
 
 func newEmptyBlock(height uint64) protocol.FinalizedBlock {

@@ -2,28 +2,47 @@ package storage
 
 import (
 	"bytes"
-	"encoding/binary"
+	"reflect"
+	"slices"
 	"testing"
 
-	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/test/assert"
 )
 
-func FuzzParseBundleRecord(f *testing.F) {
-	f.Add([]byte{})
-	f.Add(bytes.Repeat([]byte{0xff, 1, 2}, bundleRecordSize/3))
-	f.Fuzz(func(t *testing.T, prefix []byte) {
-		data := make([]byte, bundleRecordSize-durable.ChecksumSize)
-		copy(data, prefix)
-		record := parseBundleRecord(data)
-		encoded := binary.BigEndian.AppendUint64(nil, uint64(record.offsets[0]))
-		for i := range chunksPerBundle {
-			encoded = binary.BigEndian.AppendUint32(encoded, uint32(record.offsets[i+1]-record.offsets[i]))
+func FuzzParseChunk(f *testing.F) {
+	publicKeys, keyNumbers := [][32]byte{{}}, map[[32]byte]uint64{{}: 1}
+	f.Add(appendLeaves(nil, slices.Repeat([]leaf{{newRequestEntry("id").Data, []byte("salt"), locator{9, 1, 3, 7}}, {data: []byte("entry")}}, fanOut/2), keyNumbers))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		parsed, err := parseChunk(data, fanOut, publicKeys)
+		if err != nil {
+			return
 		}
-		for _, hash := range record.nodes[chunksPerBundle:] {
-			encoded = append(encoded, hash[:]...)
+		if again, err := parseChunk(appendLeaves(nil, parsed.leaves[:], keyNumbers), fanOut, publicKeys); err != nil || !reflect.DeepEqual(parsed, again) {
+			t.Fatalf("the re-encoded chunk differs, or has error %v", err)
 		}
-		if !bytes.Equal(encoded, data) {
-			t.Fatalf("record %x was encoded again as %x", data, encoded)
+	})
+}
+
+func FuzzParseSnapshot(f *testing.F) {
+	f.Add((&snapshot{newEmptyBlock(3).Block, treeEdge{size: 1, publicKeys: [][32]byte{{1}}, records: [levelCount][]byte{{0, 1, 0, 3}}}, []byte("state")}).marshalFields())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if parsed, err := parseSnapshot(data); err == nil && parsed.block.Height > 0 && !bytes.Equal(parsed.marshalFields(), data) {
+			t.Fatalf("snapshot re-encodes as %x", parsed.marshalFields())
+		}
+	})
+}
+
+func FuzzParseBlockRecord(f *testing.F) {
+	block := &storedBlock{newEmptyBlock(1), [][]byte{[]byte("envelope")}}
+	block.Block.Envelopes = append(block.Block.Envelopes, newTestRef(8))
+	f.Add(assert.RequireValue(block.marshalRecord()))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		parsed, err := parseBlockRecord(data, 1)
+		if err != nil {
+			return
+		}
+		if again, err := parseBlockRecord(assert.RequireValue(parsed.marshalRecord()), 1); err != nil || !slices.EqualFunc(parsed.envelopes, again.envelopes, bytes.Equal) {
+			t.Fatalf("the re-encoded block differs, or has error %v", err)
 		}
 	})
 }

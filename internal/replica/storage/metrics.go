@@ -6,8 +6,9 @@ import (
 )
 
 type storeMetrics struct {
-	syncSeconds     prometheus.Histogram
-	snapshotSeconds prometheus.Histogram
+	syncSeconds            prometheus.Histogram
+	snapshotSeconds        prometheus.Histogram
+	scrubbedBytes, repairs prometheus.Counter
 }
 
 func newStoreMetrics(registerer prometheus.Registerer, store *Store) storeMetrics {
@@ -20,10 +21,16 @@ func newStoreMetrics(registerer prometheus.Registerer, store *Store) storeMetric
 	}
 	addGauge("height", "Height of the last stored block.", func() float64 { return float64(store.GetHeight()) })
 	addGauge("entries", "Number of log entries.", func() float64 { return float64(store.GetSize()) })
-	addGauge("block_bytes", "Size of the block store.", func() float64 { return float64(store.blocks.blocks.GetLength()) })
+	addGauge("free_bytes", "Free space of the store's file system.", func() float64 { return float64(store.GetStatus().FreeBytes) })
+	addGauge("capacity_bytes", "Size of the store's file system.", func() float64 { return float64(store.GetStatus().CapacityBytes) })
+	addGauge("missing_blocks", "Number of old blocks whose messages are yet to be fetched.", func() float64 { return float64(store.GetStatus().MissingBlockCount) })
+	addGauge("damaged_ranges", "Number of damaged ranges that are not repaired yet.", func() float64 { return float64(store.GetStatus().DamagedRangeCount) })
+	addGauge("indexed_entries", "Number of log entries that the request ID index covers.", func() float64 { return float64(store.ids.GetEnd()) })
 	addGauge("id_index_runs", "Number of sorted runs in the request ID index.", func() float64 { return float64(store.ids.CountRuns()) })
 	return storeMetrics{
 		syncSeconds:     addHistogram("sync_seconds", "Time to make appended blocks durable."),
 		snapshotSeconds: addHistogram("snapshot_seconds", "Time to make a snapshot durable."),
+		scrubbedBytes:   factory.NewCounter(prometheus.CounterOpts{Name: "custody_storage_scrubbed_bytes_total", Help: "Bytes verified in the background."}),
+		repairs:         factory.NewCounter(prometheus.CounterOpts{Name: "custody_storage_repairs_total", Help: "Damaged ranges that were repaired."}),
 	}
 }

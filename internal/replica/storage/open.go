@@ -1,12 +1,10 @@
 package storage
 
 import (
-	"crypto/rand"
+	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,50 +13,50 @@ import (
 	"github.com/purlane/custody/internal/replica/storage/idindex"
 )
 
-// derivedDirectory holds everything that can be rebuilt from the blocks.
-const derivedDirectory = "derived"
-
-// limits are the sizes of files and caches.
+// limits are the sizes of caches and buffers.
 type limits struct {
-	// segmentBytes is part of the stored format.
-	segmentBytes     int64
-	blockCacheBytes  int
-	bundleCacheBytes int
-	// cacheSlots is the capacity of the caches of older chunks and bundle records,
-	// and the unit of those of subtiles.
+	blockCacheBytes int
+	// cacheSlots is the capacity of the caches of recent chunks and of each level's branches.
 	cacheSlots int
 	ids        idindex.Limits
 }
 
-var defaultLimits = limits{
-	segmentBytes:     1 << 30,
-	blockCacheBytes:  16 << 20,
-	bundleCacheBytes: 40 << 20,
-	cacheSlots:       512,
-	ids:              idindex.DefaultLimits,
-}
+var defaultLimits = limits{blockCacheBytes: 16 << 20, cacheSlots: 8192, ids: idindex.DefaultLimits}
 
-// Open locks directory, creating it if necessary, and recovers the store. It
-// cuts the block store back to its valid prefix, all of which is then durable,
-// and resets the derived data to the last snapshot. If that snapshot or what it
-// refers to is missing or damaged, Open verifies every block and starts with no
-// entries. The caller replays the blocks above the snapshot's height.
-//
-// metrics may be nil.
+// Open opens the store in directory for offline use: it is OpenWithPeers and
+// Start for a store that can neither fetch nor repair anything.
 func Open(directory string, logger *slog.Logger, metrics prometheus.Registerer) (*Store, error) {
-	return openWithLimits(directory, logger, metrics, defaultLimits)
+	s, err := OpenWithPeers(context.Background(), directory, nil, logger, metrics)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.Start(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open store: %w", err), s.Close())
+	}
+	return s, nil
 }
 
-func openWithLimits(directory string, logger *slog.Logger, metrics prometheus.Registerer, sizes limits) (*Store, error) {
-	if err := durable.CreateDirectory(filepath.Join(directory, derivedDirectory)); err != nil {
+// OpenWithPeers locks directory, creating it if necessary, and resets the log to
+// the last intact snapshot. The chain ends with the intact blocks that follow the
+// snapshot, all of which are then durable. The caller calls Start and replays
+// those blocks. The background work stops when ctx ends. metrics may be nil.
+func OpenWithPeers(ctx context.Context, directory string, peers Peers, logger *slog.Logger, metrics prometheus.Registerer) (*Store, error) {
+	return openWithLimits(ctx, directory, peers, logger, metrics, defaultLimits)
+}
+
+func openWithLimits(ctx context.Context, directory string, peers Peers, logger *slog.Logger, metrics prometheus.Registerer, sizes limits) (*Store, error) {
+	if err := durable.CreateDirectory(filepath.Join(directory, snapshotDirectory)); err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
 	lock, err := durable.LockDirectory(directory)
 	if err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
-	s := &Store{directory: directory, logger: logger, lock: lock, failed: make(chan struct{}), pendingSnapshot: make(chan *snapshot, 1)}
-	if err := s.recoverFiles(sizes); err != nil {
+	s := &Store{directory: directory, logger: logger, lock: lock, peers: peers, failed: make(chan struct{}), pendingSnapshot: make(chan *snapshot, 1)}
+	s.damage.ranges, s.damage.signal = map[dataRange]bool{}, make(chan struct{}, 1)
+	s.ctx, s.cancel = context.WithCancel(ctx)
+	if err := s.openFiles(sizes); err != nil {
+		s.cancel()
 		return nil, errors.Join(fmt.Errorf("open store: %w", err), lock.Close())
 	}
 	s.metrics = newStoreMetrics(metrics, s)
@@ -66,55 +64,54 @@ func openWithLimits(directory string, logger *slog.Logger, metrics prometheus.Re
 	return s, nil
 }
 
-func (s *Store) recoverFiles(sizes limits) error {
-	body, err := durable.ReadDocument(s.getSnapshotPath(), snapshotFormat)
-	hasSnapshot := !errors.Is(err, fs.ErrNotExist)
-	if err == nil {
-		var saved *snapshot
-		if saved, err = parseSnapshot(body); err == nil {
-			err = s.openFiles(saved, sizes)
+// openFiles leaves no file open if it fails.
+func (s *Store) openFiles(sizes limits) (err error) {
+	if err := migrateStreams(s.directory, s.logger); err != nil {
+		return err
+	}
+	if s.openedSnapshot, err = s.loadSnapshots(); err != nil {
+		return err
+	}
+	s.snapshotSize = s.openedSnapshot.edge.size
+	if s.blocks, err = openBlockStore(s.directory, sizes.blockCacheBytes, s.openedSnapshot.block); err != nil {
+		return err
+	}
+	if s.tree, err = openTree(filepath.Join(s.directory, "log"), sizes.cacheSlots, &s.openedSnapshot.edge); err != nil {
+		return err
+	}
+	s.attachments = durable.NewTable(filepath.Join(s.directory, "attachments"), attachmentsFormat)
+	if err := s.progress.loadProgress(s.directory, s.openedSnapshot.block.Height); err != nil {
+		return err
+	}
+	s.ids, err = idindex.Open(filepath.Join(s.directory, "ids"), sizes.ids, func(err error) {
+		if !errors.Is(s.checkIndexRead(err), ErrCorrupt) {
+			_ = s.stopWrites(err)
 		}
-	}
-	if !errors.Is(err, ErrCorrupt) {
-		return err
-	}
-	if hasSnapshot {
-		s.logger.Warn("discarding the snapshot and rebuilding derived data from the blocks", "cause", err)
-	}
-	// The snapshot goes first, so that a crash cannot leave it with other files
-	// than those that it describes.
-	if err := s.discardSnapshot(); err != nil {
-		return err
-	}
-	if err := os.RemoveAll(filepath.Join(s.directory, derivedDirectory)); err != nil {
-		return err
-	}
-	empty := &snapshot{edge: treeEdge{treeHead: emptyTreeHead}}
-	rand.Read(empty.idKey[:])
-	return s.openFiles(empty, sizes)
+	})
+	return err
 }
 
-// openFiles opens all files at the given snapshot, or leaves none open.
-func (s *Store) openFiles(saved *snapshot, sizes limits) (err error) {
-	s.openedSnapshot, s.idKey, s.blocks, s.tree = saved, saved.idKey, new(blockStore), new(tree)
-	derived := filepath.Join(s.directory, derivedDirectory)
-	if err = s.blocks.openFiles(s.directory, sizes, saved.height, s.logger); err == nil {
-		err = s.tree.openFiles(derived, sizes, &saved.edge)
+// Start returns once the store holds and has indexed all entries, salts and
+// attachments of its snapshot. That takes long only after InstallSnapshot or the
+// loss of the index. It then starts to scrub, to repair and to fetch old blocks.
+func (s *Store) Start() error {
+	if err := s.completeIndex(); err != nil {
+		return err
 	}
-	if err == nil {
-		s.ids, err = idindex.Open(filepath.Join(derived, "ids"), saved.idSequence, sizes.ids, func(err error) { _ = s.stopWrites(err) })
-	}
-	if err != nil {
-		return errors.Join(err, s.closeStreams())
+	if s.peers != nil {
+		s.background.Go(s.repairDamage)
+		s.background.Go(s.scrubRepeatedly)
+		s.background.Go(func() { _ = s.retryUntilDone("fetch old blocks", s.backfillBlocks) })
 	}
 	return nil
 }
 
-func (s *Store) closeStreams() (err error) {
-	for _, stream := range append(s.tree.listStreams(), s.blocks.blocks, s.blocks.heights) {
-		if stream != nil {
-			err = errors.Join(err, stream.Close())
-		}
+func (s *Store) listLogTables() []*durable.Table { return append(s.tree.tables[:], s.attachments) }
+
+// syncLog makes the written records of the log durable.
+func (s *Store) syncLog() (err error) {
+	for _, table := range s.listLogTables() {
+		err = errors.Join(err, table.Sync())
 	}
 	return err
 }
@@ -129,12 +126,12 @@ func (s *Store) Close() error {
 	if s.isClosed.Swap(true) {
 		return nil
 	}
+	s.cancel()
 	close(s.pendingSnapshot)
 	s.background.Wait()
-	err := errors.Join(s.ids.Close(), s.closeStreams(), s.Err())
-	s.snapshotMutex.Lock()
-	defer s.snapshotMutex.Unlock()
-	err = errors.Join(err, s.lock.Close())
-	s.lock = nil
-	return err
+	err := s.ids.Close()
+	for _, table := range append(s.listLogTables(), s.blocks.table) {
+		err = errors.Join(err, table.Close())
+	}
+	return errors.Join(err, s.Err(), s.lock.Close())
 }

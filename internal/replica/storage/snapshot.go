@@ -1,69 +1,81 @@
 package storage
 
 import (
-	"errors"
 	"fmt"
-	"path/filepath"
 	"time"
 
 	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/internal/protocol"
 )
 
-var snapshotFormat = durable.Format{Magic: "CSTDSNAP", Version: 1}
+// The distance between snapshots bounds the replay at a restart.
+const (
+	snapshotEntryInterval = 1 << 18
+	snapshotBlockInterval = 1 << 12
+)
 
-// snapshot is the commit record of the derived files: they are valid exactly as
-// far as it says, and not at all without it.
+// snapshot is the result of the chain up to block. Its encoding is the same at
+// all parties. It authenticates the earlier blocks through block, and the
+// entries, salts and attachments through edge.
 type snapshot struct {
-	height uint64
-	// idKey keys the fingerprints in the ID index.
-	idKey [16]byte
-	// idSequence is the number of insertions that the ID index holds durably.
-	idSequence uint64
-	edge       treeEdge
-	state      []byte
-}
-
-func (s *Store) getSnapshotPath() string {
-	return filepath.Join(s.directory, derivedDirectory, "snapshot")
+	block *protocol.Block
+	edge  treeEdge
+	state []byte
 }
 
 func (s *snapshot) marshalFields() []byte {
 	var builder cryptobyte.Builder
-	builder.AddUint64(s.height)
-	builder.AddBytes(s.idKey[:])
-	builder.AddUint64(s.idSequence)
-	builder.AddUint64(s.edge.size)
-	builder.AddBytes(s.edge.root[:])
-	builder.AddUint8(uint8(len(s.edge.chunks)))
-	for _, data := range append(s.edge.tiles[:], s.edge.chunks...) {
-		builder.AddUint24LengthPrefixed(func(field *cryptobyte.Builder) { field.AddBytes(data) })
+	var encodedBlock []byte
+	if s.block.Height > 0 {
+		encodedBlock = s.block.Marshal()
 	}
+	addFields(&builder, encodedBlock)
+	builder.AddUint64(s.edge.size)
+	builder.AddUint32(uint32(len(s.edge.publicKeys)))
+	for _, publicKey := range s.edge.publicKeys {
+		builder.AddBytes(publicKey[:])
+	}
+	addFields(&builder, s.edge.records[:]...)
 	builder.AddBytes(s.state)
 	return builder.BytesOrPanic() // maxChunkSize fits in 24 bits.
 }
 
-func parseSnapshot(input cryptobyte.String) (*snapshot, error) {
-	s := new(snapshot)
-	var chunkCount uint8
-	ok := input.ReadUint64(&s.height) && input.CopyBytes(s.idKey[:]) && input.ReadUint64(&s.idSequence) &&
-		input.ReadUint64(&s.edge.size) && input.CopyBytes(s.edge.root[:]) && input.ReadUint8(&chunkCount)
-	fields := make([][]byte, tileLevelCount+int(chunkCount))
-	for i := range fields {
-		ok = ok && input.ReadUint24LengthPrefixed((*cryptobyte.String)(&fields[i]))
+func parseSnapshot(input cryptobyte.String) (s *snapshot, err error) {
+	s = &snapshot{block: new(protocol.Block)}
+	var encodedBlock cryptobyte.String
+	var keyCount uint32
+	ok := input.ReadUint24LengthPrefixed(&encodedBlock) && input.ReadUint64(&s.edge.size) && input.ReadUint32(&keyCount)
+	for ; ok && keyCount > 0; keyCount-- {
+		var publicKey [32]byte
+		ok = input.CopyBytes(publicKey[:])
+		s.edge.publicKeys = append(s.edge.publicKeys, publicKey)
+	}
+	for level := range s.edge.records {
+		ok = ok && input.ReadUint24LengthPrefixed((*cryptobyte.String)(&s.edge.records[level]))
 	}
 	if !ok || s.edge.size > maxTreeSize {
 		return nil, durable.NewCorruptError("snapshot is malformed")
 	}
-	s.edge.tiles, s.edge.chunks, s.state = [tileLevelCount][]byte(fields), fields[tileLevelCount:], input
-	return s, nil
+	if s.state = input; len(encodedBlock) > 0 {
+		s.block, err = protocol.ParseBlock(encodedBlock)
+	}
+	return s, err
 }
 
 // GetSnapshot returns the snapshot that Open found, or 0 and nil. The caller
 // replays the blocks above height through AppendEntries.
 func (s *Store) GetSnapshot() (height uint64, state []byte) {
-	return s.openedSnapshot.height, s.openedSnapshot.state
+	return s.openedSnapshot.block.Height, s.openedSnapshot.state
+}
+
+// SaveSnapshotIfDue calls SaveSnapshot at heights that are the same for all
+// parties. The writer calls it after every block.
+func (s *Store) SaveSnapshotIfDue(height uint64, marshalState func() []byte) {
+	if height%snapshotBlockInterval == 0 || s.GetSize()/snapshotEntryInterval != s.snapshotSize/snapshotEntryInterval {
+		s.SaveSnapshot(height, marshalState())
+	}
 }
 
 // SaveSnapshot records that state and the current entries result from the
@@ -71,19 +83,22 @@ func (s *Store) GetSnapshot() (height uint64, state []byte) {
 // state and returns without waiting for the disk; a later snapshot replaces one
 // that has not been started. Failures are reported through Failed.
 func (s *Store) SaveSnapshot(height uint64, state []byte) {
-	_ = s.runWrite(&s.writeMutex, func() error {
-		if top := s.GetHeight(); height > top {
-			return fmt.Errorf("snapshot has height %d, expected at most %d", height, top)
+	_ = s.runWrite(&s.writeMutex, func() (err error) {
+		header := protocol.FinalizedBlock{Block: new(protocol.Block)}
+		if height > 0 {
+			if header, err = s.blocks.readHeader(height); err != nil {
+				return fmt.Errorf("save snapshot: %w", err)
+			}
 		}
-		sequence, err := s.ids.Freeze()
-		if err != nil {
+		if err := s.ids.Freeze(); err != nil {
 			return err
 		}
 		select {
 		case <-s.pendingSnapshot:
 		default:
 		}
-		s.pendingSnapshot <- &snapshot{height: height, idKey: s.idKey, idSequence: sequence, edge: s.tree.captureEdge(), state: state}
+		s.snapshotSize = s.GetSize()
+		s.pendingSnapshot <- &snapshot{header.Block, s.tree.captureEdge(), state}
 		return nil
 	})
 }
@@ -93,40 +108,22 @@ func (s *Store) writeSnapshots() {
 	for pending := range s.pendingSnapshot {
 		start := time.Now()
 		if err := s.writeSnapshot(pending); err != nil {
-			_ = s.stopWrites(fmt.Errorf("write snapshot at height %d: %w", pending.height, err))
+			_ = s.stopWrites(fmt.Errorf("write snapshot at height %d: %w", pending.block.Height, err))
 			continue
 		}
 		s.metrics.snapshotSeconds.Observe(time.Since(start).Seconds())
 	}
 }
 
-// writeSnapshot syncs everything that pending refers to and then replaces the
-// snapshot file. A crash before the rename leaves the previous snapshot, and
-// files that are longer than it says, which Open truncates.
+// writeSnapshot syncs everything that pending refers to and then adds its file.
+// A crash before that leaves records beyond the last snapshot, which the replay
+// writes again.
 func (s *Store) writeSnapshot(pending *snapshot) error {
-	if _, err := s.syncBlocks(); err != nil {
-		return err
+	waitForIndex := func() error { return s.ids.WaitDurable(pending.edge.size) }
+	for _, step := range []func() error{s.blocks.table.Sync, s.syncLog, waitForIndex, s.Err} {
+		if err := step(); err != nil {
+			return err
+		}
 	}
-	err := s.ids.WaitDurable(pending.idSequence)
-	for _, stream := range append(s.tree.listStreams(), s.blocks.heights) {
-		err = errors.Join(err, stream.Sync())
-	}
-	if err != nil {
-		return err
-	}
-	s.snapshotMutex.Lock()
-	defer s.snapshotMutex.Unlock()
-	if err := s.Err(); err != nil {
-		return err
-	}
-	return durable.WriteDocument(s.getSnapshotPath(), snapshotFormat, pending.marshalFields())
-}
-
-// discardSnapshot makes the next Open verify every block and rebuild all
-// derived data. After Open, the caller must hold snapshotMutex.
-func (s *Store) discardSnapshot() error {
-	if s.lock == nil {
-		return nil // The directory may belong to another process by now.
-	}
-	return durable.RemoveFile(s.getSnapshotPath())
+	return s.addSnapshotFile(pending)
 }

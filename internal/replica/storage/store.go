@@ -1,9 +1,11 @@
-// Package storage keeps a replica's finalized blocks, which are the source of
-// truth, and the data derived from them: log entries, the Merkle tree and the
-// request ID index. docs/design/storage.md describes the files and their recovery.
+// Package storage keeps a replica's finalized blocks, its log with the salts and
+// attachments of the entries, the request ID index and snapshots. It verifies
+// them in the background and restores what is missing or damaged from peers.
+// docs/design/storage.md describes the files and their recovery.
 package storage
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -19,8 +21,8 @@ import (
 )
 
 var (
-	// ErrCorrupt reports stored data that is missing or damaged. It stops the
-	// store, and the next Open repairs it.
+	// ErrCorrupt reports stored data that is missing or damaged. A store with peers
+	// repairs it in the background.
 	ErrCorrupt = durable.ErrCorrupt
 	// ErrMessageUnavailable reports a block, or a message in it, that this party
 	// has archived or has not fetched yet.
@@ -37,11 +39,18 @@ type Store struct {
 	logger         *slog.Logger
 	metrics        storeMetrics
 	openedSnapshot *snapshot
+	lock           io.Closer
+	// peers is nil for a store that is opened offline.
+	peers Peers
 
-	blocks *blockStore
-	tree   *tree
-	ids    fingerprintIndex
-	idKey  [16]byte
+	blocks      *blockStore
+	tree        *tree
+	attachments *durable.Table
+	ids         *idindex.Index
+	damage      damageSet
+	progress    progressFile
+	// archivedHeight is the value that was last read from its file.
+	archivedHeight atomic.Uint64
 
 	// blockMutex and writeMutex exclude Close during a write of blocks and of
 	// derived data, which may run concurrently. writeMutex guards the scratch slices.
@@ -50,15 +59,17 @@ type Store struct {
 	leaves     []leaf
 	pairs      []idindex.Pair
 	isClosed   atomic.Bool
-	// syncMutex ensures that the caller of a failed fsync stops the store before
-	// another caller retries it, which could succeed with the data lost.
-	syncMutex sync.Mutex
 
+	// snapshotSize is the tree size of the last snapshot. It belongs to the writer.
+	snapshotSize    uint64
 	pendingSnapshot chan *snapshot
-	background      sync.WaitGroup
-	// snapshotMutex guards the snapshot file and lock, which is nil after Close.
-	snapshotMutex sync.Mutex
-	lock          io.Closer
+	// snapshots lists the snapshot files, oldest first.
+	snapshots atomic.Pointer[[]SnapshotInfo]
+
+	// ctx ends the background work, and the waits for a repair.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	background sync.WaitGroup
 
 	stopOnce sync.Once
 	failed   chan struct{}
@@ -66,7 +77,7 @@ type Store struct {
 }
 
 // Failed returns a channel that is closed once the store has stopped: after a
-// failed write or fsync, or on finding corruption. Every write fails from then on.
+// failed write or fsync. Every write fails from then on.
 func (s *Store) Failed() <-chan struct{} { return s.failed }
 
 // Err returns the cause of the stop, or nil while the store is running.
@@ -81,29 +92,21 @@ func (s *Store) Err() error {
 
 // stopWrites refuses all further writes and returns the first cause.
 func (s *Store) stopWrites(cause error) error {
-	if errors.Is(cause, ErrCorrupt) {
-		// The snapshot is removed before Failed lets the process exit, and the
-		// mutex keeps a new one from being written until the store has stopped.
-		s.snapshotMutex.Lock()
-		defer s.snapshotMutex.Unlock()
-		if err := s.discardSnapshot(); err != nil {
-			s.logger.Error("cannot discard the snapshot of a corrupt store", "cause", err)
-		}
-	}
 	s.stopOnce.Do(func() {
 		s.logger.Error("storage stopped", "cause", cause)
 		s.failure = fmt.Errorf("storage stopped: %w", cause)
 		close(s.failed)
+		s.cancel()
 	})
 	return s.failure
 }
 
-// checkRead stops the store if err reports corruption, and returns err.
-func (s *Store) checkRead(err error) error {
-	if err != nil && errors.Is(err, ErrCorrupt) {
-		_ = s.stopWrites(err)
+// checkWrite stops the store unless err is nil.
+func (s *Store) checkWrite(err error) error {
+	if err != nil {
+		return s.stopWrites(err)
 	}
-	return err
+	return nil
 }
 
 func (s *Store) checkWritable() error {
@@ -120,10 +123,7 @@ func (s *Store) runWrite(mutex *sync.Mutex, write func() error) error {
 	if err := s.checkWritable(); err != nil {
 		return err
 	}
-	if err := write(); err != nil {
-		return s.stopWrites(err)
-	}
-	return nil
+	return s.checkWrite(write())
 }
 
 // AppendBlock writes the next block and its envelopes, which it retains. The
@@ -144,17 +144,8 @@ func (s *Store) SyncBlocks() (durableHeight uint64, err error) {
 	if err := s.checkWritable(); err != nil {
 		return 0, err
 	}
-	return s.syncBlocks()
-}
-
-func (s *Store) syncBlocks() (uint64, error) {
-	s.syncMutex.Lock()
-	defer s.syncMutex.Unlock()
-	if err := s.Err(); err != nil {
-		return 0, err
-	}
 	start, height := time.Now(), s.GetHeight()
-	if err := s.blocks.blocks.Sync(); err != nil {
+	if err := s.blocks.table.Sync(); err != nil {
 		return 0, s.stopWrites(fmt.Errorf("sync blocks up to height %d: %w", height, err))
 	}
 	s.metrics.syncSeconds.Observe(time.Since(start).Seconds())
@@ -162,33 +153,31 @@ func (s *Store) syncBlocks() (uint64, error) {
 }
 
 // GetHeight returns the height of the last appended block, or 0.
-func (s *Store) GetHeight() uint64 { return s.blocks.height.Load() }
+func (s *Store) GetHeight() uint64 { return s.blocks.getHeight() }
 
-// ReadHeader returns a block and its certificate without reading its envelopes.
+// ReadHeader returns a block and its certificate without decompressing its envelopes.
 func (s *Store) ReadHeader(height uint64) (protocol.FinalizedBlock, error) {
-	block, err := s.blocks.readBlock(height)
-	if err != nil {
-		return protocol.FinalizedBlock{}, s.checkRead(err)
-	}
-	return block.FinalizedBlock, nil
+	header, err := s.blocks.readHeader(height)
+	return header, s.checkBlockRead(height, err)
 }
 
 // ReadEnvelope returns one envelope of a block.
 func (s *Store) ReadEnvelope(height uint64, position int) ([]byte, error) {
-	block, err := s.blocks.readBlock(height)
+	_, envelopes, err := s.ReadBlock(height)
 	if err != nil {
-		return nil, s.checkRead(err)
+		return nil, err
 	}
-	envelope, err := s.blocks.readEnvelope(block, position)
-	return envelope, s.checkRead(err)
+	if position < 0 || position >= len(envelopes) {
+		return nil, fmt.Errorf("%w: envelope %d of block %d, which has %d", ErrOutOfRange, position, height, len(envelopes))
+	}
+	return envelopes[position], nil
 }
 
 // ReadBlock returns a block, its certificate and all its envelopes.
 func (s *Store) ReadBlock(height uint64) (protocol.FinalizedBlock, [][]byte, error) {
 	block, err := s.blocks.readBlock(height)
 	if err != nil {
-		return protocol.FinalizedBlock{}, nil, s.checkRead(err)
+		return protocol.FinalizedBlock{}, nil, s.checkBlockRead(height, err)
 	}
-	envelopes, err := s.blocks.readEnvelopes(block)
-	return block.FinalizedBlock, envelopes, s.checkRead(err)
+	return block.FinalizedBlock, block.envelopes, nil
 }

@@ -45,7 +45,7 @@ func TestSnapshotDuringReplay(t *testing.T) {
 	assert.RequireNoError(t, chain.compareStore(t, store, 40))
 }
 
-// The tree has two full tiles of level 1, and is reopened on both sides of each kind of boundary.
+// The tree has two full branches of level 3, and is reopened on both sides of each kind of boundary.
 func TestEveryNodeMatchesReference(t *testing.T) {
 	directory, expectedNodes := t.TempDir(), make(map[compact.NodeID][32]byte)
 	reference := (&compact.RangeFactory{Hash: rfc6962.DefaultHasher.HashChildren}).NewEmptyRange(0)
@@ -131,7 +131,7 @@ func TestLargestEntriesSurviveReopen(t *testing.T) {
 	directory, source := t.TempDir(), rand.NewChaCha8([32]byte{})
 	store, err := Open(directory, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
 	assert.RequireNoError(t, err)
-	entries := make([]Entry, TileWidth+chunkWidth+1)
+	entries := make([]Entry, TileWidth+fanOut+1)
 	for i := range entries {
 		entries[i].Data = make([]byte, MaxEntrySize)
 		_, _ = source.Read(entries[i].Data[1:])
@@ -166,12 +166,12 @@ func TestCollidingIDsStayDistinct(t *testing.T) {
 	// A birthday search found this collision for the zero key.
 	const first, second = "payout-1404843", "payout-23250020"
 	directory := t.TempDir()
+	setFingerprintKey(t, directory, [16]byte{})
 	store := openTestStore(t, directory)
-	if store.idKey == [16]byte{} {
+	if store.ids.ComputeFingerprint([]byte(first)) == openTestStore(t, t.TempDir()).ids.ComputeFingerprint([]byte(first)) {
 		t.Fatal("a new store has the zero fingerprint key")
 	}
-	store.idKey = [16]byte{}
-	if store.computeFingerprint([]byte(first)) != store.computeFingerprint([]byte(second)) {
+	if store.ids.ComputeFingerprint([]byte(first)) != store.ids.ComputeFingerprint([]byte(second)) {
 		t.Fatal("the IDs do not collide")
 	}
 	checkMatches := func(expected ...Match) {
@@ -265,7 +265,7 @@ func TestReadsAndSyncsDuringAppends(t *testing.T) {
 	close(done)
 	readers.Wait()
 	assert.RequireNoError(t, chain.compareStore(t, store, 200))
-	if store.blocks.cache.byteCount > testLimits.blockCacheBytes || store.tree.recentByteCount > testLimits.bundleCacheBytes {
-		t.Errorf("caches hold %d and %d bytes, which is above their limits", store.blocks.cache.byteCount, store.tree.recentByteCount)
+	if byteCount := store.blocks.recent.byteCount; byteCount > testLimits.blockCacheBytes {
+		t.Errorf("the block cache holds %d bytes, expected at most %d", byteCount, testLimits.blockCacheBytes)
 	}
 }

@@ -1,169 +1,130 @@
 package storage
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"math/bits"
+
+	"github.com/klauspost/compress/s2"
 
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/receipt"
 )
 
-func (t *tree) readLeaf(index uint64) (*leaf, error) {
-	if size := t.head.Load().size; index >= size {
-		return nil, fmt.Errorf("%w: entry %d of a tree of size %d", ErrOutOfRange, index, size)
+func (h *treeHead) readLeaf(index uint64) (*leaf, error) {
+	if index >= h.size {
+		return nil, fmt.Errorf("%w: entry %d of a tree of size %d", ErrOutOfRange, index, h.size)
 	}
-	found, err := t.readChunk(index / chunkWidth)
+	found, err := h.readChunk(index / fanOut)
 	if err != nil {
 		return nil, err
 	}
-	return &found.leaves[index%chunkWidth], nil
+	return &found.leaves[index%fanOut], nil
 }
 
-func (t *tree) readSubtreeHash(begin, end uint64) ([32]byte, error) {
-	if size := t.head.Load().size; begin >= end || end > size {
-		return [32]byte{}, fmt.Errorf("%w: leaves [%d, %d) of a tree of size %d", ErrOutOfRange, begin, end, size)
+func (h *treeHead) readSubtreeHash(begin, end uint64) ([32]byte, error) {
+	if begin >= end || end > h.size {
+		return [32]byte{}, fmt.Errorf("%w: leaves [%d, %d) of a tree of size %d", ErrOutOfRange, begin, end, h.size)
 	}
 	if bits.TrailingZeros64(begin) < bits.Len64(end-begin-1) {
 		return [32]byte{}, fmt.Errorf("%w: leaves [%d, %d) are not a node of any tree", ErrOutOfRange, begin, end)
 	}
-	return t.hashRange(begin, end)
+	return h.hashRange(begin, end)
 }
 
 // hashRange folds the perfect subtrees of an aligned range from right to left.
-func (t *tree) hashRange(begin, end uint64) (hash [32]byte, err error) {
+// It reads only records that contain the leaf end-1.
+func (h *treeHead) hashRange(begin, end uint64) (hash [32]byte, err error) {
 	for right := end; right > begin; {
-		level := bits.TrailingZeros64(right - begin)
-		node, err := t.readNode(level, right>>level-1)
+		height := bits.TrailingZeros64(right - begin)
+		node, err := h.readNode(height, right>>height-1)
 		if err != nil {
 			return hash, err
 		}
 		if right < end {
 			node = receipt.HashChildren(node, hash)
 		}
-		hash, right = node, right-1<<level
+		hash, right = node, right-1<<height
 	}
 	return hash, nil
 }
 
-// readNode returns the hash of a complete node.
-func (t *tree) readNode(level int, index uint64) ([32]byte, error) {
-	switch {
-	case level < chunkHeight:
-		found, err := t.readChunk(index >> (chunkHeight - level))
+// readNode returns the hash of a complete node of the RFC 6962 tree.
+func (h *treeHead) readNode(height int, index uint64) ([32]byte, error) {
+	level, row := height/fanOutBits, height%fanOutBits
+	if level == 0 {
+		found, err := h.readChunk(index >> (fanOutBits - row))
 		if err != nil {
 			return [32]byte{}, err
 		}
-		return nodeTable(found.nodes[:]).getNode(level, index), nil
-	case level < tileHeight:
-		number := index >> (tileHeight - level)
-		if recent := t.recent.get(number); recent != nil {
-			return nodeTable(recent.nodes[:]).getNode(level-chunkHeight, index), nil
-		}
-		record, err := t.readBundleRecord(number)
-		if err != nil {
-			return [32]byte{}, err
-		}
-		return nodeTable(record.nodes[:]).getNode(level-chunkHeight, index), nil
-	default:
-		return t.levels[level/tileHeight-1].readNode(level%tileHeight, index)
+		return found.nodes.getNode(row, index), nil
 	}
-}
-
-// readNode returns a node, given its level above the bottom row of the tiles.
-func (l *tileLevel) readNode(level int, index uint64) ([32]byte, error) {
-	number := index >> (tileHeight - level)
-	if found := l.edge.get(number); found != nil {
-		return nodeTable(found[:]).getNode(level, index), nil
-	}
-	var found *subtile
-	var err error
-	if level < subtileHeight {
-		found, err = l.readLowerSubtile(index >> (subtileHeight - level))
-	} else {
-		found, err = l.readUpperSubtile(number)
-	}
+	found, err := h.readBranch(level, index>>(fanOutBits-row))
 	if err != nil {
 		return [32]byte{}, err
 	}
-	return nodeTable(found[:]).getNode(level%subtileHeight, index), nil
+	return found.nodes.getNode(row, index), nil
 }
 
-// readUpperSubtile reads a whole tile, for its checksum, unless the result is cached.
-func (l *tileLevel) readUpperSubtile(tileNumber uint64) (*subtile, error) {
-	if upper := l.upperCache.get(tileNumber); upper != nil {
-		return upper, nil
+func (h *treeHead) readBranch(level int, number uint64) (*branch, error) {
+	if number == countRecords(h.size, level) {
+		return h.edgeBranches[level], nil
 	}
-	hashes, err := l.stream.ReadChecked(int64(tileNumber)*tileRecordSize, tileRecordSize)
-	if err != nil {
-		return nil, err
-	}
-	upper := parseUpperSubtile(hashes)
-	l.upperCache.put(tileNumber, upper)
-	return upper, nil
-}
-
-// readLowerSubtile reads 16 hashes of a tile's bottom row. The tile's checksum
-// cannot cover that, so they are checked against the upper subtile.
-func (l *tileLevel) readLowerSubtile(number uint64) (*subtile, error) {
-	if lower := l.lowerCache.get(number); lower != nil {
-		return lower, nil
-	}
-	upper, err := l.readUpperSubtile(number / subtileWidth)
-	if err != nil {
-		return nil, err
-	}
-	const size, bottomRowOffset = subtileWidth * hashSize, (TileWidth - 1) * hashSize
-	hashes, err := l.stream.Read(int64(number/subtileWidth*tileRecordSize+bottomRowOffset+number%subtileWidth*size), size)
-	if err != nil {
-		return nil, err
-	}
-	lower := new(subtile)
-	nodeTable(lower[:]).setHashes(hashes)
-	if lower[1] != nodeTable(upper[:]).getNode(0, number) {
-		return nil, durable.NewCorruptError("tile hashes from index %d do not match their ancestor", number*subtileWidth)
-	}
-	l.lowerCache.put(number, lower)
-	return lower, nil
-}
-
-func (t *tree) readBundleRecord(number uint64) (*bundleRecord, error) {
-	if record := t.recordCache.get(number); record != nil {
-		return record, nil
-	}
-	data, err := t.bundles.ReadChecked(int64(number)*bundleRecordSize, bundleRecordSize)
-	if err != nil {
-		return nil, err
-	}
-	record := parseBundleRecord(data)
-	t.recordCache.put(number, record)
-	return record, nil
-}
-
-func (t *tree) readChunk(number uint64) (*chunk, error) {
-	position := number % chunksPerBundle
-	if recent := t.recent.get(number / chunksPerBundle); recent != nil {
-		return &recent.chunks[position], nil
-	}
-	if found := t.chunkCache.get(number); found != nil {
+	if found := h.branches[level].get(number); found != nil {
 		return found, nil
 	}
-	record, err := t.readBundleRecord(number / chunksPerBundle)
+	data, err := h.readRecord(h.tables[level], level, number)
 	if err != nil {
 		return nil, err
 	}
-	compressed, err := t.entries.ReadChecked(record.offsets[position], record.offsets[position+1]-record.offsets[position])
-	if err != nil {
-		return nil, err
-	}
-	found, size, err := parseChunk(compressed)
-	if err != nil {
-		return nil, durable.NewCorruptError("entries from index %d: %w", number*chunkWidth, err)
-	}
-	if found.nodes[1] != nodeTable(record.nodes[:]).getNode(0, number) {
-		return nil, durable.NewCorruptError("entries from index %d do not match their stored hash", number*chunkWidth)
-	}
-	if size <= maxCachedChunkSize {
-		t.chunkCache.put(number, found)
-	}
+	found := parseBranch(data)
+	h.branches[level].put(number, found)
 	return found, nil
+}
+
+func (h *treeHead) readChunk(number uint64) (*chunk, error) {
+	if number == countRecords(h.size, 0) {
+		return h.edgeChunk, nil
+	}
+	for _, cache := range []slotCache[chunk]{h.recentChunks, h.oldChunks} {
+		if found := cache.get(number); found != nil {
+			return found, nil
+		}
+	}
+	data, err := h.readRecord(h.tables[0], 0, number)
+	if err != nil {
+		return nil, err
+	}
+	found, err := parseChunk(data, fanOut, h.publicKeys)
+	if err == nil && len(data) <= maxCachedChunkSize {
+		h.oldChunks.put(number, found)
+	}
+	return found, err
+}
+
+// recordReader is a table or a cursor.
+type recordReader interface {
+	Read(number uint64) ([]byte, error)
+}
+
+// readRecord returns the verified canonical encoding of a full record.
+func (h *treeHead) readRecord(reader recordReader, level int, number uint64) ([]byte, error) {
+	compressed, err := reader.Read(number)
+	if err != nil {
+		return nil, err
+	}
+	var data []byte
+	if size, err := s2.DecodedLen(compressed); err == nil && size <= maxChunkSize {
+		data, _ = s2.Decode(nil, compressed) // verifyRecord reports a failure.
+	}
+	return data, h.verifyRecord(level, number, data)
+}
+
+// verifyRecord compares the encoding of a full record with the digest in its parent.
+func (h *treeHead) verifyRecord(level int, number uint64, data []byte) error {
+	parent, err := h.readBranch(level+1, number/fanOut)
+	if err == nil && sha256.Sum256(data) != parent.digests[number%fanOut] {
+		return durable.NewCorruptError("record %d of log level %d does not match its digest", number, level)
+	}
+	return err
 }

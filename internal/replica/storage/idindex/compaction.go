@@ -1,61 +1,12 @@
 package idindex
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/purlane/custody/internal/platform/durable"
 )
-
-// The manifest lists the runInfo of every run, oldest first.
-var manifestFormat = durable.Format{Magic: "CSTDIMAN", Version: 1}
-
-const manifestName = "manifest"
-
-// loadManifest opens the listed runs and removes all other files, which are
-// left by interrupted flushes and merges.
-func (x *Index) loadManifest(durableSequence uint64) error {
-	if err := durable.CreateDirectory(x.directory); err != nil {
-		return err
-	}
-	body, err := durable.ReadDocument(filepath.Join(x.directory, manifestName), manifestFormat)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	// The previous process may have renamed the manifest without syncing.
-	if err := durable.SyncDirectory(x.directory); err != nil {
-		return err
-	}
-	isListed := map[string]bool{manifestName: true}
-	for len(body) > 0 {
-		var info runInfo
-		size, err := binary.Decode(body, binary.BigEndian, &info)
-		if err != nil {
-			return durable.NewCorruptError("manifest of %s: %w", x.directory, err)
-		}
-		opened, err := openRun(x.directory, info)
-		if err != nil {
-			return err
-		}
-		body, x.runs, x.nextRunNumber = body[size:], append(x.runs, opened), max(x.nextRunNumber, info.Number+1)
-		isListed[filepath.Base(opened.file.Name())] = true
-	}
-	if sequence := getSequence(x.runs); sequence < durableSequence {
-		return durable.NewCorruptError("%s has %d insertions, expected at least %d", x.directory, sequence, durableSequence)
-	}
-	files, err := os.ReadDir(x.directory)
-	for _, file := range files {
-		if !isListed[file.Name()] {
-			err = errors.Join(err, os.Remove(filepath.Join(x.directory, file.Name())))
-		}
-	}
-	return err
-}
 
 // flushMemtables writes frozen memtables to runs, in order, until the index stops.
 func (x *Index) flushMemtables() {
@@ -70,37 +21,16 @@ func (x *Index) flushMemtables() {
 		}
 		table := x.frozen[0]
 		x.mutex.Unlock()
-		x.createRun(runInfo{PairCount: uint64(table.count), Sequence: table.sequence}, nil, func(w *runWriter) error {
-			for _, pair := range table.sortPairs() {
-				if err := w.addPair(pair); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
+		created, err := x.writeRun(runInfo{PairCount: uint64(table.count), Begin: table.begin, End: table.end}, sortPairs(table.listPairs()))
+		if err == nil {
+			err = x.installRuns([]*run{created}, nil)
+		}
+		x.checkWrite(err)
 	}
 }
 
-// createRun writes a run that replaces sources or, if there are none, the oldest
-// frozen memtable. On failure it stops the index.
-func (x *Index) createRun(info runInfo, sources []*run, produce func(*runWriter) error) {
-	x.mutex.Lock()
-	info.Number = x.nextRunNumber
-	x.nextRunNumber++
-	x.mutex.Unlock()
-	created, err := writeRun(x.directory, info, info.PairCount <= x.limits.FilteredRunPairs, produce)
-	if err == nil {
-		err = x.installRun(created, sources)
-	}
-	if err != nil && created != nil {
-		err = errors.Join(err, created.file.Close())
-	}
-	if err == nil {
-		// A crash before the removal leaves files that the manifest does not list.
-		for _, source := range sources {
-			err = errors.Join(err, source.file.Close(), os.Remove(source.file.Name()))
-		}
-	}
+// checkWrite stops the index unless err is nil.
+func (x *Index) checkWrite(err error) {
 	if err != nil {
 		if err = fmt.Errorf("write request ID index: %w", err); x.stopWrites(err) {
 			x.onFailure(err)
@@ -108,68 +38,118 @@ func (x *Index) createRun(info runInfo, sources []*run, produce func(*runWriter)
 	}
 }
 
-// installRun makes created visible, first in the manifest and then to searches.
-func (x *Index) installRun(created *run, sources []*run) error {
+// installRuns makes created replace sources or, if there are none, the oldest
+// frozen memtable: first in the manifest and then for searches. A crash leaves
+// at worst files that the manifest does not list.
+func (x *Index) installRuns(created, sources []*run) error {
 	x.manifestMutex.Lock()
-	defer x.manifestMutex.Unlock()
 	start := len(x.runs)
-	if len(sources) > 0 {
+	if len(sources) > 0 && sources[0].Partition == created[0].Partition {
 		start = slices.Index(x.runs, sources[0])
 	}
-	runs := slices.Replace(slices.Clone(x.runs), start, start+len(sources), created)
-	var body []byte
-	for _, listed := range runs {
-		var err error
-		if body, err = binary.Append(body, binary.BigEndian, &listed.runInfo); err != nil {
-			return err
-		}
-	}
-	if err := durable.WriteDocument(filepath.Join(x.directory, manifestName), manifestFormat, body); err != nil {
-		return err
+	runs := slices.DeleteFunc(slices.Insert(slices.Clone(x.runs), start, created...), func(r *run) bool { return slices.Contains(sources, r) })
+	if err := x.writeManifest(runs); err != nil {
+		x.manifestMutex.Unlock()
+		return errors.Join(err, closeRuns(created))
 	}
 	x.mutex.Lock()
-	defer x.mutex.Unlock()
 	x.runs = runs
 	if len(sources) == 0 {
 		x.frozen = slices.Delete(x.frozen, 0, 1)
 	}
 	x.changed.Broadcast()
-	for isStarted := x.err == nil; isStarted; {
-		isStarted = x.startMerge()
-	}
-	return nil
+	x.mutex.Unlock()
+	x.manifestMutex.Unlock()
+	// The next merge starts only once the space of this one's sources is free.
+	defer x.startMerges()
+	return removeRuns(sources...)
 }
 
-// startMerge starts to merge the oldest run that is due with the idle runs that
-// directly follow it, and reports whether there was one. Each merge has its own
-// goroutine, so a long one does not hold back the merges of newer runs.
+// startMerges starts the merges that are due. Each has its own goroutine, so a
+// long one does not hold back those of newer runs. Only one partition is merged
+// at a time, which bounds the free space that the index needs.
+func (x *Index) startMerges() {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for within := allFingerprints; within <= partitionCount && x.err == nil; {
+		sources := x.selectMerge(within)
+		if sources == nil || within != allFingerprints && slices.ContainsFunc(x.runs, func(r *run) bool { return r.isMerging && isPartitioned(r) }) {
+			within++
+			continue
+		}
+		for _, source := range sources {
+			source.isMerging = true
+		}
+		x.background.Go(func() {
+			if err := x.mergeRuns(sources, sources); errors.Is(err, durable.ErrCorrupt) {
+				x.releaseRuns(sources)
+				x.onFailure(err)
+			} else {
+				x.checkWrite(err)
+			}
+		})
+	}
+}
+
+func (x *Index) releaseRuns(sources []*run) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for _, source := range sources {
+		source.isMerging = false
+	}
+	x.changed.Broadcast()
+}
+
+// selectMerge returns a partition's oldest run that is due, with the idle runs
+// that directly follow it.
 //
 // A run with a filter costs a search almost nothing, so it is due only when the
 // newer runs have three times its size. Any other run costs a read, and is due
 // when they have a quarter of its size. The caller holds mutex.
-func (x *Index) startMerge() bool {
-	var sources []*run
-	var info runInfo
-	end, newerCount := len(x.runs), uint64(0)
-	for i, candidate := range slices.Backward(x.runs) {
-		if candidate.isMerging {
+func (x *Index) selectMerge(within partition) (sources []*run) {
+	runs := slices.DeleteFunc(slices.Clone(x.runs), func(r *run) bool { return r.Partition != within })
+	end, newerCount := len(runs), uint64(0)
+	for i, candidate := range slices.Backward(runs) {
+		if candidate.isMerging || candidate.isDamaged.Load() {
 			end, newerCount = i, 0
 			continue
 		}
-		if newerCount >= 3*candidate.PairCount || len(candidate.filter) == 0 && 4*newerCount >= candidate.PairCount {
-			sources = x.runs[i:end]
-			info = runInfo{PairCount: candidate.PairCount + newerCount, Sequence: getSequence(sources)}
-		}
+		isDue := newerCount >= 3*candidate.PairCount || within != allFingerprints && 4*newerCount >= candidate.PairCount
 		newerCount += candidate.PairCount
+		// Runs are split in order, so that those of each partition stay contiguous.
+		if isDue && end-i > 1 && (i == 0 || !x.needsSplit(within, newerCount)) {
+			sources = runs[i:end]
+		}
 	}
-	if sources == nil {
-		return false
+	return sources
+}
+
+func (x *Index) needsSplit(within partition, pairCount uint64) bool {
+	return within == allFingerprints && pairCount > x.limits.FilteredRunPairs
+}
+
+// mergeRuns writes the pairs of sources to one run or, if they are too many for
+// a filter, to one for each partition, and installs the result in place of replaced.
+func (x *Index) mergeRuns(sources, replaced []*run) error {
+	reader, err := newMergeReader(x.ctx, sources)
+	if err != nil {
+		return err
 	}
+	info := runInfo{Begin: sources[0].Begin, End: getEnd(sources), Partition: sources[0].Partition}
 	for _, source := range sources {
-		source.isMerging = true
+		info.PairCount += source.PairCount
 	}
-	x.background.Go(func() {
-		x.createRun(info, sources, func(w *runWriter) error { return mergePairs(x.ctx, w, sources) })
-	})
-	return true
+	lastPartition := info.Partition
+	if x.needsSplit(info.Partition, info.PairCount) {
+		info.Partition, lastPartition, info.PairCount = 1, partitionCount, info.PairCount/partitionCount
+	}
+	var created []*run
+	for ; info.Partition <= lastPartition; info.Partition++ {
+		next, err := x.writeRun(info, reader)
+		if err != nil {
+			return errors.Join(err, removeRuns(created...))
+		}
+		created = append(created, next)
+	}
+	return x.installRuns(created, replaced)
 }

@@ -6,11 +6,14 @@ package idindex
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -24,7 +27,7 @@ const (
 	maxFrozenMemtables = 8
 	// A search of runs without filters is split among goroutines, so that the
 	// device serves its reads in parallel.
-	fingerprintsPerWorker = 128
+	fingerprintsPerWorker = 8
 	maxSearchWorkers      = 16
 )
 
@@ -50,12 +53,15 @@ type Candidate struct {
 	Index    uint64
 }
 
-// Index is safe for concurrent use. A sequence is a count of insertions, and
-// identifies the pairs inserted up to some moment.
+// Index is safe for concurrent use. It has the pairs of all log indexes below
+// its end, and a log index always yields the same pair.
 type Index struct {
 	directory string
 	limits    Limits
 	onFailure func(error)
+	// key is the secret of the fingerprints.
+	key           [16]byte
+	nextRunNumber atomic.Uint64
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -69,35 +75,50 @@ type Index struct {
 	changed *sync.Cond
 	active  *memtable
 	frozen  []*memtable
-	// runs is ordered from oldest to newest. It is replaced, never modified.
-	runs          []*run
-	nextRunNumber uint64
-	err           error
+	// runs has the runs of each partition from oldest to newest. It is replaced,
+	// never modified.
+	runs []*run
+	err  error
 }
 
-// Open opens or creates the index in directory. It returns durable.ErrCorrupt
-// unless at least durableSequence insertions are there. onFailure is called if a
-// background write fails or finds corruption; every write fails from then on.
-func Open(directory string, durableSequence uint64, limits Limits, onFailure func(error)) (*Index, error) {
+// Open opens or creates the index in directory. It drops missing and damaged
+// files, which lowers the end. onFailure is called if a merge finds corruption,
+// which Repair removes, or if a background write fails, after which all do.
+func Open(directory string, limits Limits, onFailure func(error)) (*Index, error) {
 	x := &Index{directory: directory, limits: limits, onFailure: onFailure}
-	if err := x.loadManifest(durableSequence); err != nil {
-		return nil, errors.Join(err, x.closeRuns())
+	if err := x.loadManifest(); err != nil {
+		return nil, errors.Join(err, closeRuns(x.runs))
 	}
-	x.changed, x.active = sync.NewCond(&x.mutex), newMemtable(limits.MemtablePairs, getSequence(x.runs))
+	x.changed, x.active = sync.NewCond(&x.mutex), newMemtable(limits.MemtablePairs, getEnd(x.runs))
 	x.ctx, x.cancel = context.WithCancel(context.Background())
 	x.background.Go(x.flushMemtables)
 	return x, nil
 }
 
-func getSequence(runs []*run) uint64 {
-	if len(runs) == 0 {
-		return 0
+func getEnd(runs []*run) (end uint64) {
+	for _, listed := range runs {
+		end = max(end, listed.End)
 	}
-	return runs[len(runs)-1].Sequence
+	return end
 }
 
-// Insert adds pairs, which are searchable at once. It never waits for a merge.
-func (x *Index) Insert(pairs []Pair) error {
+// GetEnd returns the log index below which all pairs have been inserted.
+func (x *Index) GetEnd() uint64 {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return x.active.end
+}
+
+// ComputeFingerprint returns the index key of id. The hash is keyed with a local
+// secret, so a submitter cannot choose IDs that collide or share a page.
+func (x *Index) ComputeFingerprint(id []byte) uint64 {
+	hash := sha256.Sum256(append(append(make([]byte, 0, 256), x.key[:]...), id...))
+	return binary.BigEndian.Uint64(hash[:]) >> (64 - FingerprintBits)
+}
+
+// Insert adds the remaining pairs below end, in ascending order of Index, and
+// ignores those that it has. They are searchable at once. It never waits for a merge.
+func (x *Index) Insert(pairs []Pair, end uint64) error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	for _, pair := range pairs {
@@ -105,21 +126,24 @@ func (x *Index) Insert(pairs []Pair) error {
 			x.freezeActive()
 		}
 		if x.err != nil {
-			break
+			return x.err
 		}
-		x.active.insertPair(pair)
+		if pair.Index >= x.active.end {
+			x.active.insertPair(pair)
+		}
 	}
+	x.active.end = max(x.active.end, end)
 	return x.err
 }
 
-// Freeze starts to flush everything inserted so far, and returns its sequence.
-func (x *Index) Freeze() (sequence uint64, err error) {
+// Freeze starts to flush everything inserted so far.
+func (x *Index) Freeze() error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	if x.active.count > 0 {
+	if x.active.end > x.active.begin {
 		x.freezeActive()
 	}
-	return x.active.sequence, x.err
+	return x.err
 }
 
 func (x *Index) freezeActive() {
@@ -127,34 +151,34 @@ func (x *Index) freezeActive() {
 		x.changed.Wait()
 	}
 	if x.err == nil {
-		x.frozen, x.active = append(x.frozen, x.active), newMemtable(x.limits.MemtablePairs, x.active.sequence)
+		x.frozen, x.active = append(x.frozen, x.active), newMemtable(x.limits.MemtablePairs, x.active.end)
 		x.changed.Broadcast()
 	}
 }
 
-// WaitDurable waits until the insertions up to a result of Freeze are durable.
-func (x *Index) WaitDurable(sequence uint64) error {
+// WaitDurable waits until the pairs below end, which are frozen, are durable.
+func (x *Index) WaitDurable(end uint64) error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	for getSequence(x.runs) < sequence && x.err == nil {
+	for getEnd(x.runs) < end && x.err == nil {
 		x.changed.Wait()
 	}
 	return x.err
 }
 
-// SearchRuns searches the pairs that are on disk, and returns their sequence.
+// SearchRuns searches the pairs that are on disk, and returns their end.
 func (x *Index) SearchRuns(fingerprints []uint64) ([]Candidate, uint64, error) {
 	return x.searchPairs(fingerprints, 0, false)
 }
 
-// SearchSince searches at least the pairs inserted after sequence. It reads
-// files only if a memtable was flushed since SearchRuns returned sequence.
-func (x *Index) SearchSince(fingerprints []uint64, sequence uint64) ([]Candidate, error) {
-	candidates, _, err := x.searchPairs(fingerprints, sequence, true)
+// SearchSince searches at least the pairs from the log index begin onwards. It
+// reads files only if a memtable was flushed since SearchRuns returned begin.
+func (x *Index) SearchSince(fingerprints []uint64, begin uint64) ([]Candidate, error) {
+	candidates, _, err := x.searchPairs(fingerprints, begin, true)
 	return candidates, err
 }
 
-func (x *Index) searchPairs(fingerprints []uint64, since uint64, includesMemtables bool) ([]Candidate, uint64, error) {
+func (x *Index) searchPairs(fingerprints []uint64, begin uint64, includesMemtables bool) ([]Candidate, uint64, error) {
 	for x.ctx.Err() == nil {
 		var candidates []Candidate
 		x.mutex.RLock()
@@ -166,25 +190,29 @@ func (x *Index) searchPairs(fingerprints []uint64, since uint64, includesMemtabl
 			}
 		}
 		x.mutex.RUnlock()
-		sequence := getSequence(runs)
-		for len(runs) > 0 && runs[0].Sequence <= since {
-			runs = runs[1:]
+		var searched []*run
+		for _, listed := range runs {
+			if listed.End > begin {
+				searched = append(searched, listed)
+			}
 		}
-		stored, err := searchInParallel(runs, fingerprints)
+		stored, err := searchInParallel(searched, fingerprints)
 		// os.ErrClosed means that a merge replaced one of the runs meanwhile.
 		if !errors.Is(err, os.ErrClosed) {
-			return append(candidates, stored...), sequence, err
+			return append(candidates, stored...), getEnd(runs), err
 		}
 	}
 	return nil, 0, fmt.Errorf("search %s: %w", x.directory, os.ErrClosed)
 }
+
+func isPartitioned(r *run) bool { return r.Partition != allFingerprints }
 
 func searchInParallel(runs []*run, fingerprints []uint64) ([]Candidate, error) {
 	if len(runs) == 0 {
 		return nil, nil
 	}
 	workerCount := min(len(fingerprints)/fingerprintsPerWorker, maxSearchWorkers)
-	if workerCount < 2 || len(runs[0].filter) > 0 {
+	if workerCount < 2 || !slices.ContainsFunc(runs, isPartitioned) {
 		return searchRuns(runs, fingerprints, 0)
 	}
 	results := make([][]Candidate, workerCount)
@@ -204,17 +232,19 @@ func searchRuns(runs []*run, fingerprints []uint64, firstPosition int) (candidat
 	page := make([]byte, pageSize)
 	for _, source := range runs {
 		if candidates, err = source.appendCandidates(candidates, fingerprints, firstPosition, page); err != nil {
-			return nil, err
+			return nil, source.checkRead(err)
 		}
 	}
 	return candidates, nil
 }
 
 // CountRuns returns the number of run files in use.
-func (x *Index) CountRuns() int {
+func (x *Index) CountRuns() int { return len(x.listRuns()) }
+
+func (x *Index) listRuns() []*run {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	return len(x.runs)
+	return x.runs
 }
 
 // stopWrites refuses further writes. It reports whether cause is the first cause.
@@ -234,12 +264,12 @@ func (x *Index) Close() error {
 	x.stopWrites(fmt.Errorf("write to %s: %w", x.directory, os.ErrClosed))
 	x.cancel()
 	x.background.Wait()
-	return x.closeRuns()
+	return closeRuns(x.runs)
 }
 
-func (x *Index) closeRuns() (err error) {
-	for _, source := range x.runs {
-		err = errors.Join(err, source.file.Close())
+func closeRuns(runs []*run) (err error) {
+	for _, listed := range runs {
+		err = errors.Join(err, listed.file.Close())
 	}
 	return err
 }

@@ -15,26 +15,28 @@ import (
 
 var testLimits = Limits{MemtablePairs: 512, FilteredRunPairs: 2500}
 
-func openTestIndex(t *testing.T, directory string, sequence uint64) *Index {
-	index, err := Open(directory, sequence, testLimits, func(err error) { t.Error(err) })
+func openTestIndex(t *testing.T, directory string) *Index {
+	index, err := Open(directory, testLimits, func(err error) { t.Error(err) })
 	assert.RequireNoError(t, err)
 	t.Cleanup(func() { _ = index.Close() })
 	return index
 }
 
-func flushIndex(t *testing.T, index *Index) uint64 {
-	sequence, err := index.Freeze()
-	assert.RequireNoError(t, err)
-	assert.RequireNoError(t, index.WaitDurable(sequence))
-	return sequence
+func flushIndex(t *testing.T, index *Index) {
+	assert.RequireNoError(t, errors.Join(index.Freeze(), index.WaitDurable(index.GetEnd())))
 }
 
-// waitForMerges returns once no merge is running, and so none is due.
+// waitForMerges returns once no merge is running or due.
 func waitForMerges(index *Index) {
 	index.mutex.Lock()
 	defer index.mutex.Unlock()
-	for index.err == nil && slices.ContainsFunc(index.runs, func(r *run) bool { return r.isMerging }) {
-		index.changed.Wait()
+	for within := allFingerprints; within <= partitionCount && index.err == nil; {
+		if slices.ContainsFunc(index.runs, func(r *run) bool { return r.isMerging }) || index.selectMerge(within) != nil {
+			index.changed.Wait()
+			within = allFingerprints
+		} else {
+			within++
+		}
 	}
 }
 
@@ -49,20 +51,20 @@ func TestSearchMatchesMap(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory, random, model := t.TempDir(), rand.New(rand.NewPCG(1, 2)), make(map[uint64][]uint64)
-			index := openTestIndex(t, directory, 0)
+			index := openTestIndex(t, directory)
 			var inserted []uint64
 			for round := range 12 {
 				pairs := make([]Pair, 1000)
 				for i := range pairs {
-					pairs[i] = Pair{Fingerprint: generateFingerprint(random), Index: random.Uint64() & maxIndex}
+					pairs[i] = Pair{Fingerprint: generateFingerprint(random), Index: uint64(round)<<44 + uint64(i)<<20}
 					model[pairs[i].Fingerprint] = append(model[pairs[i].Fingerprint], pairs[i].Index)
 					inserted = append(inserted, pairs[i].Fingerprint)
 				}
-				assert.RequireNoError(t, index.Insert(pairs))
+				assert.RequireNoError(t, index.Insert(pairs, 0))
 				if round%5 == 4 {
-					sequence := flushIndex(t, index)
+					flushIndex(t, index)
 					assert.RequireNoError(t, index.Close())
-					index = openTestIndex(t, directory, sequence)
+					index = openTestIndex(t, directory)
 				}
 				var fingerprints []uint64
 				var expected []Candidate
@@ -84,34 +86,66 @@ func TestSearchMatchesMap(t *testing.T) {
 	}
 }
 
-func insertRandomPairs(t *testing.T, index *Index, random *rand.Rand, count int) {
-	pairs := make([]Pair, count)
-	for i := range pairs {
-		pairs[i].Fingerprint = random.Uint64() >> (64 - FingerprintBits)
+// testLog has one pair for each log index.
+type testLog []Pair
+
+func (l *testLog) insertRandomPairs(t *testing.T, index *Index, random *rand.Rand, count int) {
+	for range count {
+		*l = append(*l, Pair{Fingerprint: random.Uint64() >> (64 - FingerprintBits), Index: uint64(len(*l))})
 	}
-	assert.RequireNoError(t, index.Insert(pairs))
+	assert.RequireNoError(t, l.scanPairs(index.GetEnd(), uint64(len(*l)), index.Insert))
 }
 
-func TestMergesBoundRunsAndFilters(t *testing.T) {
-	directory, random := t.TempDir(), rand.New(rand.NewPCG(3, 4))
-	index := openTestIndex(t, directory, 0)
-	for range 80 {
-		insertRandomPairs(t, index, random, 1+random.IntN(1500))
+func (l *testLog) scanPairs(begin, end uint64, visit func([]Pair, uint64) error) (err error) {
+	for ; begin < end && err == nil; begin += 700 {
+		err = visit((*l)[begin:min(begin+700, end)], min(begin+700, end))
+	}
+	return err
+}
+
+// searchAllPairs fails the test unless the search fails or finds each pair once.
+func (l *testLog) searchAllPairs(t *testing.T, index *Index) error {
+	fingerprints := make([]uint64, len(*l))
+	for i, pair := range *l {
+		fingerprints[i] = pair.Fingerprint
+	}
+	candidates, err := index.SearchSince(fingerprints, 0)
+	if err == nil && (len(candidates) != len(*l) || slices.ContainsFunc(candidates, func(c Candidate) bool { return c.Index != uint64(c.Position) })) {
+		t.Fatalf("got %d candidates, which differ from the %d pairs", len(candidates), len(*l))
+	}
+	return err
+}
+
+func buildTestIndex(t *testing.T, directory string) (*Index, *testLog) {
+	index, log, random := openTestIndex(t, directory), new(testLog), rand.New(rand.NewPCG(9, 10))
+	for range 54 {
+		log.insertRandomPairs(t, index, random, 500)
 		flushIndex(t, index)
 		waitForMerges(index)
-		var filteredCount, unfilteredRunCount uint64
+	}
+	return index, log
+}
+
+func TestMergesBoundRunsFiltersAndFileSizes(t *testing.T) {
+	directory, random := t.TempDir(), rand.New(rand.NewPCG(3, 4))
+	index, log := openTestIndex(t, directory), new(testLog)
+	for range 80 {
+		log.insertRandomPairs(t, index, random, 1+random.IntN(1500))
+		flushIndex(t, index)
+		waitForMerges(index)
+		var filteredCount, partitionRunCount uint64
 		for _, source := range index.runs {
 			if len(source.filter) > 0 {
 				filteredCount += source.PairCount
-			} else {
-				unfilteredRunCount++
+			} else if partitionRunCount++; source.PairCount > uint64(len(*log))/12 {
+				t.Fatalf("a run has %d of %d pairs, expected about a sixteenth at most", source.PairCount, len(*log))
 			}
 		}
-		if filteredCount > 4*testLimits.FilteredRunPairs || unfilteredRunCount > 3 {
-			t.Fatalf("%d pairs have filters and %d runs have none", filteredCount, unfilteredRunCount)
+		if filteredCount > 4*testLimits.FilteredRunPairs || partitionRunCount > 3*partitionCount {
+			t.Fatalf("%d pairs have filters and %d runs have none", filteredCount, partitionRunCount)
 		}
 	}
-	assert.RequireNoError(t, index.Close())
+	assert.RequireNoError(t, errors.Join(log.searchAllPairs(t, index), index.Close()))
 	if files, err := os.ReadDir(directory); err != nil || len(files) != len(index.runs)+1 {
 		t.Fatalf("directory has %d files and error %v, expected the manifest and %d runs", len(files), err, len(index.runs))
 	}
@@ -120,30 +154,57 @@ func TestMergesBoundRunsAndFilters(t *testing.T) {
 func TestOpenRemovesUnfinishedRun(t *testing.T) {
 	directory := t.TempDir()
 	assert.RequireNoError(t, os.WriteFile(filepath.Join(directory, "0000000000.run"), []byte("torn"), 0o600))
-	index := openTestIndex(t, directory, 0)
-	insertRandomPairs(t, index, rand.New(rand.NewPCG(5, 6)), 10)
-	sequence := flushIndex(t, index)
+	index := openTestIndex(t, directory)
+	new(testLog).insertRandomPairs(t, index, rand.New(rand.NewPCG(5, 6)), 10)
+	flushIndex(t, index)
+}
+
+func TestOpenKeepsPrefixBeforeMissingRun(t *testing.T) {
+	original := t.TempDir()
+	index, log := buildTestIndex(t, original)
 	assert.RequireNoError(t, index.Close())
-	if _, err := Open(directory, sequence+1, testLimits, nil); !errors.Is(err, durable.ErrCorrupt) {
-		t.Fatalf("opening an index that is behind returned %v, expected ErrCorrupt", err)
+	for _, missing := range []*run{index.runs[3], index.runs[len(index.runs)-2], index.runs[len(index.runs)-1]} {
+		directory := t.TempDir()
+		assert.RequireNoError(t, errors.Join(os.CopyFS(directory, os.DirFS(original)), os.Remove(missing.getPath(directory))))
+		reopened := openTestIndex(t, directory)
+		if end := reopened.GetEnd(); end != missing.Begin {
+			t.Fatalf("without run %+v the index ends at %d", missing.runInfo, end)
+		}
+		log.insertRandomPairs(t, reopened, nil, 0)
+		assert.RequireNoError(t, log.searchAllPairs(t, reopened))
+	}
+}
+
+func TestRepairRebuildsOnlyDamagedRun(t *testing.T) {
+	index, log := buildTestIndex(t, t.TempDir())
+	runs := index.listRuns()
+	for _, damaged := range []*run{runs[2], runs[len(runs)-1]} {
+		assert.RequireValue(damaged.file.WriteAt([]byte("damage"), getPageOffset(1)))
+		for _, err := range []error{index.Scrub(t.Context(), func(int) error { return nil }), log.searchAllPairs(t, index)} {
+			if !errors.Is(err, durable.ErrCorrupt) {
+				t.Fatalf("error is %v, expected ErrCorrupt", err)
+			}
+		}
+		assert.RequireNoError(t, errors.Join(index.Repair(log.scanPairs), log.searchAllPairs(t, index)))
+	}
+	if replaced := slices.DeleteFunc(slices.Clone(runs), func(r *run) bool { return slices.Contains(index.listRuns(), r) }); len(replaced) != 2 {
+		t.Fatalf("%d runs were replaced, expected 2", len(replaced))
 	}
 }
 
 func TestMergeDoesNotCopyDamage(t *testing.T) {
-	directory, random, failures := t.TempDir(), rand.New(rand.NewPCG(7, 8)), make(chan error, 1)
-	index, err := Open(directory, 0, testLimits, func(err error) { failures <- err })
+	random, failures, log := rand.New(rand.NewPCG(7, 8)), make(chan error, 1), new(testLog)
+	index, err := Open(t.TempDir(), testLimits, func(err error) { failures <- err })
 	assert.RequireNoError(t, err)
 	defer index.Close()
-	insertRandomPairs(t, index, random, 100)
+	log.insertRandomPairs(t, index, random, 100)
 	flushIndex(t, index)
-	_, err = index.runs[0].file.WriteAt([]byte("damage"), getPageOffset(0))
-	assert.RequireNoError(t, err)
-	insertRandomPairs(t, index, random, 300)
-	_, err = index.Freeze()
-	assert.RequireNoError(t, err)
-	for _, err := range []error{<-failures, index.Insert([]Pair{{}})} {
-		if !errors.Is(err, durable.ErrCorrupt) {
-			t.Errorf("error is %v, expected ErrCorrupt", err)
-		}
+	assert.RequireValue(index.listRuns()[0].file.WriteAt([]byte("damage"), getPageOffset(0)))
+	log.insertRandomPairs(t, index, random, 300)
+	flushIndex(t, index)
+	if err := <-failures; !errors.Is(err, durable.ErrCorrupt) {
+		t.Fatalf("error is %v, expected ErrCorrupt", err)
 	}
+	log.insertRandomPairs(t, index, random, 10)
+	assert.RequireNoError(t, errors.Join(index.Repair(log.scanPairs), log.searchAllPairs(t, index)))
 }

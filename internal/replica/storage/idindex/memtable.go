@@ -1,10 +1,6 @@
 package idindex
 
-import (
-	"cmp"
-	"math/bits"
-	"slices"
-)
+import "math/bits"
 
 // scaleFingerprint maps a fingerprint to [0, count), preserving order.
 func scaleFingerprint(fingerprint, count uint64) uint64 {
@@ -18,12 +14,12 @@ type memtable struct {
 	// half of the slots are in use.
 	slots []Pair
 	count int
-	// sequence is the index's insertion count after the table's last insertion.
-	sequence uint64
+	// The table has the pairs of the log indexes [begin, end).
+	begin, end uint64
 }
 
-func newMemtable(capacity int, sequence uint64) *memtable {
-	return &memtable{slots: make([]Pair, 2<<bits.Len(uint(capacity-1))), sequence: sequence}
+func newMemtable(capacity int, begin uint64) *memtable {
+	return &memtable{slots: make([]Pair, 2<<bits.Len(uint(capacity-1))), begin: begin, end: begin}
 }
 
 func (m *memtable) insertPair(pair Pair) {
@@ -34,7 +30,7 @@ func (m *memtable) insertPair(pair Pair) {
 	}
 	m.slots[slot] = Pair{Fingerprint: pair.Fingerprint, Index: pair.Index + 1}
 	m.count++
-	m.sequence++
+	m.end = pair.Index + 1
 }
 
 func (m *memtable) appendCandidates(candidates []Candidate, fingerprints []uint64) []Candidate {
@@ -49,13 +45,12 @@ func (m *memtable) appendCandidates(candidates []Candidate, fingerprints []uint6
 	return candidates
 }
 
-func (m *memtable) sortPairs() []Pair {
+func (m *memtable) listPairs() []Pair {
 	pairs := make([]Pair, 0, m.count)
 	for _, slot := range m.slots {
 		if slot.Index != 0 {
 			pairs = append(pairs, Pair{Fingerprint: slot.Fingerprint, Index: slot.Index - 1})
 		}
 	}
-	slices.SortFunc(pairs, func(a, b Pair) int { return cmp.Compare(a.Fingerprint, b.Fingerprint) })
 	return pairs
 }

@@ -7,11 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"sort"
+	"sync/atomic"
 
 	"github.com/purlane/custody/internal/platform/durable"
 )
 
-var runFormat = durable.Format{Magic: "CSTDIRUN", Version: 1}
+var runFormat = durable.Format{Magic: "CSTDIRUN", Version: 2}
 
 // A run file is a header padded to one page, the pages of pairs, and an optional
 // filter with its checksum. A page is up to 84 pairs of fingerprint (6) and
@@ -32,15 +33,36 @@ const (
 
 // runInfo is a run's record in the manifest.
 type runInfo struct {
-	Number      uint64
-	PairCount   uint64
-	PageCount   uint64
-	FilterWords uint64
-	// Sequence is the index's insertion count after the run's last insertion.
-	Sequence uint64
+	Number        uint64
+	PairCount     uint64
+	PageCount     uint64
+	HomePageCount uint64
+	FilterWords   uint64
+	// The run has the pairs of the log indexes [Begin, End) that are in Partition.
+	Begin, End uint64
+	Partition  partition
 }
 
-func (r *runInfo) countHomePages() uint64 { return r.PairCount/pairsPerHome + 1 }
+// partition is a range of fingerprints: all of them, or from 1 to partitionCount
+// one of that many equal parts. Only a run of all fingerprints has a filter.
+type partition uint8
+
+const (
+	allFingerprints partition = 0
+	partitionBits             = 4
+	partitionCount            = 1 << partitionBits
+)
+
+func (p partition) containsFingerprint(fingerprint uint64) bool {
+	return p == allFingerprints || fingerprint>>(FingerprintBits-partitionBits) == uint64(p-1)
+}
+
+func (r *runInfo) getHomePage(fingerprint uint64) uint64 {
+	if r.Partition != allFingerprints {
+		fingerprint <<= partitionBits
+	}
+	return scaleFingerprint(fingerprint, r.HomePageCount)
+}
 
 func (r *runInfo) getPath(directory string) string {
 	return filepath.Join(directory, fmt.Sprintf("%010d.run", r.Number))
@@ -60,6 +82,15 @@ type run struct {
 	filter filter
 	// isMerging is guarded by Index.mutex.
 	isMerging bool
+	isDamaged atomic.Bool
+}
+
+// checkRead marks the run as damaged if err reports corruption, and returns err.
+func (r *run) checkRead(err error) error {
+	if errors.Is(err, durable.ErrCorrupt) {
+		r.isDamaged.Store(true)
+	}
+	return err
 }
 
 // filter is a Bloom filter that keeps each fingerprint's bits in one word.
@@ -111,12 +142,15 @@ func encodePair(data []byte, pair Pair) {
 // appendCandidates searches the run. fingerprints[0] has position firstPosition.
 func (r *run) appendCandidates(candidates []Candidate, fingerprints []uint64, firstPosition int, page []byte) ([]Candidate, error) {
 	for i, fingerprint := range fingerprints {
+		if !r.Partition.containsFingerprint(fingerprint) {
+			continue
+		}
 		if len(r.filter) > 0 {
 			if word, mask := r.filter.locateBits(fingerprint); *word&mask != mask {
 				continue
 			}
 		}
-		for pageNumber := scaleFingerprint(fingerprint, r.countHomePages()); pageNumber < r.PageCount; pageNumber++ {
+		for pageNumber := r.getHomePage(fingerprint); pageNumber < r.PageCount; pageNumber++ {
 			if err := durable.ReadAt(r.file, page, getPageOffset(pageNumber)); err != nil {
 				return nil, err
 			}

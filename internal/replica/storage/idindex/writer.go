@@ -1,11 +1,11 @@
 package idindex
 
 import (
-	"context"
+	"cmp"
 	"encoding/binary"
 	"errors"
-	"math"
 	"os"
+	"slices"
 
 	"github.com/purlane/custody/internal/platform/durable"
 )
@@ -20,40 +20,82 @@ const (
 // runWriter writes pairs, given in order of fingerprint, to a new run.
 type runWriter struct {
 	run
-	homeCount uint64
 	// buffer holds complete pages that are not written yet.
 	buffer    []byte
 	page      [pageSize]byte
 	slotCount int
 }
 
-// writeRun creates a durable run from the info.PairCount pairs that produce adds.
-func writeRun(directory string, info runInfo, hasFilter bool, produce func(*runWriter) error) (*run, error) {
-	file, err := os.OpenFile(info.getPath(directory), os.O_RDWR|os.O_CREATE|os.O_EXCL, durable.FileMode)
-	if err != nil {
+// pairSource returns pairs in order of fingerprint.
+type pairSource interface {
+	// takePair returns the next pair, unless there is none or it is outside within.
+	takePair(within partition) (pair Pair, found bool, err error)
+}
+
+// sortedPairs is a pairSource in memory.
+type sortedPairs []Pair
+
+func sortPairs(pairs []Pair) *sortedPairs {
+	slices.SortFunc(pairs, func(a, b Pair) int { return cmp.Compare(a.Fingerprint, b.Fingerprint) })
+	return (*sortedPairs)(&pairs)
+}
+
+func (s *sortedPairs) takePair(within partition) (pair Pair, found bool, err error) {
+	if found = len(*s) > 0 && within.containsFingerprint((*s)[0].Fingerprint); found {
+		pair, *s = (*s)[0], (*s)[1:]
+	}
+	return pair, found, nil
+}
+
+// writeRun creates a durable run from the next pairs of source that are in
+// info.Partition. info.PairCount is an estimate of their number.
+func (x *Index) writeRun(info runInfo, source pairSource) (*run, error) {
+	w := new(runWriter)
+	w.runInfo = runInfo{Number: x.nextRunNumber.Add(1) - 1, HomePageCount: info.PairCount/pairsPerHome + 1, Begin: info.Begin, End: info.End, Partition: info.Partition}
+	var err error
+	if w.file, err = os.OpenFile(w.getPath(x.directory), os.O_RDWR|os.O_CREATE|os.O_EXCL, durable.FileMode); err != nil {
 		return nil, err
 	}
-	if hasFilter {
-		info.FilterWords = info.PairCount*filterBitsPerPair/64 + 1
+	if info.Partition == allFingerprints {
+		w.FilterWords = info.PairCount*filterBitsPerPair/64 + 1
 	}
-	w := &runWriter{run: run{runInfo: info, file: file, filter: make(filter, info.FilterWords)}, homeCount: info.countHomePages()}
-	w.buffer = make([]byte, pageSize, (min(w.homeCount, pagesPerBatch)+2)*pageSize)
-	copy(w.buffer, runFormat.EncodeHeader(int64(info.Number)))
-	if err = produce(w); err == nil {
-		err = w.finishFile()
+	w.filter, w.buffer = make(filter, w.FilterWords), make([]byte, pageSize, (min(w.HomePageCount, pagesPerBatch)+2)*pageSize)
+	copy(w.buffer, runFormat.EncodeHeader(int64(w.Number)))
+	if err = w.addPairs(source); err == nil {
+		err = errors.Join(w.finishFile(), durable.SyncDirectory(x.directory))
 	}
 	if err != nil {
-		return nil, errors.Join(err, file.Close(), os.Remove(file.Name()))
+		return nil, errors.Join(err, removeRuns(&w.run))
 	}
-	return &run{runInfo: w.runInfo, file: file, filter: w.filter}, durable.SyncDirectory(directory)
+	return &run{runInfo: w.runInfo, file: w.file, filter: w.filter}, nil
+}
+
+func removeRuns(runs ...*run) (err error) {
+	for _, removed := range runs {
+		err = errors.Join(err, removed.file.Close(), os.RemoveAll(removed.file.Name()))
+	}
+	return err
+}
+
+func (w *runWriter) addPairs(source pairSource) error {
+	for {
+		pair, found, err := source.takePair(w.Partition)
+		if err != nil || !found {
+			return err
+		}
+		if err := w.addPair(pair); err != nil {
+			return err
+		}
+	}
 }
 
 func (w *runWriter) addPair(pair Pair) error {
-	for home := scaleFingerprint(pair.Fingerprint, w.homeCount); w.PageCount < home || w.slotCount == pageCapacity; {
+	for home := w.getHomePage(pair.Fingerprint); w.PageCount < home || w.slotCount == pageCapacity; {
 		if err := w.finishPage(); err != nil {
 			return err
 		}
 	}
+	w.PairCount++
 	encodePair(w.page[w.slotCount*pairSize:], pair)
 	w.slotCount++
 	if len(w.filter) > 0 {
@@ -94,65 +136,4 @@ func (w *runWriter) finishFile() error {
 		return err
 	}
 	return durable.SyncData(w.file)
-}
-
-// runReader reads a run's pairs in order.
-type runReader struct {
-	source *run
-	// head is the current pair. Its fingerprint is exhausted after the last one.
-	head                 Pair
-	buffer, pages, pairs []byte
-	nextPage             uint64
-}
-
-const exhausted = math.MaxUint64
-
-func (r *runReader) advanceHead(ctx context.Context) (err error) {
-	for len(r.pairs) == 0 {
-		if r.nextPage == r.source.PageCount {
-			r.head.Fingerprint = exhausted
-			return nil
-		}
-		if len(r.pages) == 0 {
-			r.pages = r.buffer[:min(uint64(len(r.buffer)), (r.source.PageCount-r.nextPage)*pageSize)]
-			if err := errors.Join(ctx.Err(), durable.ReadAt(r.source.file, r.pages, getPageOffset(r.nextPage))); err != nil {
-				return err
-			}
-		}
-		if r.pairs, err = r.source.verifyPage(r.pages[:pageSize], r.nextPage); err != nil {
-			return err
-		}
-		r.pages = r.pages[pageSize:]
-		r.nextPage++
-	}
-	r.head, r.pairs = decodePair(r.pairs), r.pairs[pairSize:]
-	return nil
-}
-
-// mergePairs adds all pairs of sources to w.
-func mergePairs(ctx context.Context, w *runWriter, sources []*run) error {
-	readers := make([]runReader, len(sources))
-	for i, source := range sources {
-		readers[i] = runReader{source: source, buffer: make([]byte, min(source.PageCount, pagesPerBatch)*pageSize)}
-		if err := readers[i].advanceHead(ctx); err != nil {
-			return err
-		}
-	}
-	for {
-		least, leastFingerprint := 0, readers[0].head.Fingerprint
-		for i := 1; i < len(readers); i++ {
-			if fingerprint := readers[i].head.Fingerprint; fingerprint < leastFingerprint {
-				least, leastFingerprint = i, fingerprint
-			}
-		}
-		if leastFingerprint == exhausted {
-			return nil
-		}
-		if err := w.addPair(readers[least].head); err != nil {
-			return err
-		}
-		if err := readers[least].advanceHead(ctx); err != nil {
-			return err
-		}
-	}
 }

@@ -1,0 +1,73 @@
+package durable
+
+import (
+	"encoding/binary"
+	"os"
+)
+
+// Bounds of a slot's fields, beyond which the slot is damaged.
+const (
+	maxRecordOffset = 1 << 48
+	maxRecordSize   = 64 << 20
+)
+
+// Read returns one record. A record that was never written is ErrCorrupt. Read
+// keeps no file open, so another process may remove or restore segments.
+func (t *Table) Read(number uint64) ([]byte, error) {
+	t.readPermits <- struct{}{}
+	defer func() { <-t.readPermits }()
+	cursor := t.NewCursor()
+	defer cursor.Close()
+	return cursor.Read(number)
+}
+
+// Cursor reads many records of a table on one goroutine, in any order. It keeps
+// the last segment open.
+type Cursor struct {
+	table   *Table
+	segment uint64
+	file    *os.File
+}
+
+// NewCursor returns a cursor, which the caller must close.
+func (t *Table) NewCursor() *Cursor { return &Cursor{table: t} }
+
+// Read is like Table.Read.
+func (c *Cursor) Read(number uint64) (record []byte, err error) {
+	if segment := number / SegmentRecordCount; c.file == nil || c.segment != segment {
+		c.Close()
+		if c.file, err = OpenFile(c.table.getSegmentPath(segment), os.O_RDONLY, c.table.format, int64(segment)); err != nil {
+			return nil, err
+		}
+		c.segment = segment
+	}
+	return readRecord(c.file, number)
+}
+
+// Close releases the open segment.
+func (c *Cursor) Close() {
+	if c.file != nil {
+		_ = c.file.Close() // It was not written.
+		c.file = nil
+	}
+}
+
+func readRecord(file *os.File, number uint64) ([]byte, error) {
+	slot := make([]byte, slotSize)
+	if err := ReadAt(file, slot, getSlotOffset(number)); err != nil {
+		return nil, err
+	}
+	offset, size := binary.BigEndian.Uint64(slot), binary.BigEndian.Uint32(slot[8:])
+	if offset < dataOffset || offset > maxRecordOffset || size > maxRecordSize {
+		return nil, NewCorruptError("%s has no record %d", file.Name(), number)
+	}
+	data := make([]byte, size)
+	if err := ReadAt(file, data, int64(offset)); err != nil {
+		return nil, err
+	}
+	record, ok := VerifyChecksum(data, int64(number))
+	if !ok {
+		return nil, NewCorruptError("record %d of %s fails its checksum", number, file.Name())
+	}
+	return record, nil
+}

@@ -1,0 +1,223 @@
+package durable
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+)
+
+const (
+	// SegmentRecordCount is the number of records in one file of a table.
+	SegmentRecordCount = 1 << 16
+
+	slotSize   = 8 + 4
+	dataOffset = HeaderSize + SegmentRecordCount*slotSize
+	// maxConcurrentReads bounds the descriptors that Table.Read has open.
+	maxConcurrentReads = 32
+)
+
+// Table is a sparse array of checksummed records, stored in a directory of
+// numbered segment files. A segment is a header, one slot with the offset (8)
+// and size (4) of each record, and the records in the order of their writing.
+// A record can be written in any order, and again if it is damaged. All methods
+// are safe for concurrent use.
+type Table struct {
+	directory   string
+	format      Format
+	readPermits chan struct{}
+
+	// syncMutex is acquired before mutex, and unlike it is held during an fsync.
+	syncMutex sync.Mutex
+	mutex     sync.Mutex // guards the fields below
+	// writers holds the segments that were written since the Sync before the last.
+	writers       map[uint64]*segmentWriter
+	hasNewSegment bool
+	// err is the first failure of a write or fsync. All later ones return it,
+	// because a repeated fsync can succeed with the data lost.
+	err error
+}
+
+type segmentWriter struct {
+	file    *os.File
+	isDirty bool
+}
+
+// NewTable returns the table in directory, which the first write creates.
+func NewTable(directory string, format Format) *Table {
+	return &Table{directory: directory, format: format, readPermits: make(chan struct{}, maxConcurrentReads), writers: map[uint64]*segmentWriter{}}
+}
+
+func (t *Table) getSegmentPath(segment uint64) string {
+	return filepath.Join(t.directory, fmt.Sprintf("%08d.segment", segment))
+}
+
+func getSlotOffset(number uint64) int64 {
+	return HeaderSize + int64(number%SegmentRecordCount)*slotSize
+}
+
+// Put stores records under consecutive numbers from first. They are readable at
+// once and durable after Sync. A crash before that leaves each of them intact
+// or ErrCorrupt.
+func (t *Table) Put(first uint64, records ...[]byte) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for len(records) > 0 && t.err == nil {
+		count := min(uint64(len(records)), SegmentRecordCount-first%SegmentRecordCount)
+		t.err = t.writeRecords(first, records[:count])
+		first, records = first+count, records[count:]
+	}
+	return t.err
+}
+
+// writeRecords writes records of one segment. It skips the leading ones that are
+// stored already, so that a replay does not grow the file.
+func (t *Table) writeRecords(first uint64, records [][]byte) error {
+	writer, err := t.openWriter(first / SegmentRecordCount)
+	if err != nil {
+		return err
+	}
+	writer.isDirty = true
+	for ; len(records) > 0; first, records = first+1, records[1:] {
+		if stored, err := readRecord(writer.file, first); err != nil || !bytes.Equal(stored, records[0]) {
+			break
+		}
+	}
+	info, err := writer.file.Stat()
+	if err != nil {
+		return err
+	}
+	byteCount := 0
+	for _, record := range records {
+		byteCount += len(record) + ChecksumSize
+	}
+	end, data, slots := max(info.Size(), dataOffset), make([]byte, 0, byteCount), make([]byte, 0, len(records)*slotSize)
+	for i, record := range records {
+		start := len(data)
+		data = AppendChecksum(append(data, record...), start, int64(first)+int64(i))
+		slots = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(slots, uint64(end)+uint64(start)), uint32(len(data)-start))
+	}
+	if _, err := writer.file.WriteAt(data, end); err != nil {
+		return err
+	}
+	_, err = writer.file.WriteAt(slots, getSlotOffset(first))
+	return err
+}
+
+// openWriter creates a missing segment, and replaces a damaged header.
+func (t *Table) openWriter(segment uint64) (*segmentWriter, error) {
+	if writer := t.writers[segment]; writer != nil {
+		return writer, nil
+	}
+	file, err := OpenFile(t.getSegmentPath(segment), os.O_RDWR, t.format, int64(segment))
+	if errors.Is(err, ErrCorrupt) {
+		t.hasNewSegment = true
+		if err := CreateDirectory(t.directory); err != nil {
+			return nil, err
+		}
+		if file, err = os.OpenFile(t.getSegmentPath(segment), os.O_RDWR|os.O_CREATE, FileMode); err != nil {
+			return nil, err
+		}
+		if _, err := file.Write(t.format.EncodeHeader(int64(segment))); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+	} else if err != nil {
+		return nil, err
+	}
+	t.writers[segment] = &segmentWriter{file: file}
+	return t.writers[segment], nil
+}
+
+// Repair is Put for records that failed a read. The cause may be a segment
+// whose file or header was lost while it was open for writing.
+func (t *Table) Repair(first uint64, records ...[]byte) error {
+	t.syncMutex.Lock()
+	t.mutex.Lock()
+	for segment, writer := range t.writers {
+		file, err := OpenFile(t.getSegmentPath(segment), os.O_RDONLY, t.format, int64(segment))
+		if err == nil {
+			_ = file.Close() // It was not written.
+		} else if errors.Is(err, ErrCorrupt) {
+			t.err = errors.Join(t.err, SyncData(writer.file), writer.file.Close())
+			delete(t.writers, segment)
+		}
+	}
+	t.mutex.Unlock()
+	t.syncMutex.Unlock()
+	return t.Put(first, records...)
+}
+
+// Sync makes durable every Put that returned before it, with one fdatasync for
+// each written segment. It does not delay Put.
+func (t *Table) Sync() error {
+	t.syncMutex.Lock()
+	defer t.syncMutex.Unlock()
+	var dirtyFiles []*os.File
+	t.mutex.Lock()
+	err, hasNewSegment := t.err, t.hasNewSegment
+	t.hasNewSegment = false
+	for segment, writer := range t.writers {
+		if writer.isDirty {
+			dirtyFiles, writer.isDirty = append(dirtyFiles, writer.file), false
+		} else if len(t.writers) > 1 {
+			err = errors.Join(err, writer.file.Close())
+			delete(t.writers, segment)
+		}
+	}
+	t.mutex.Unlock()
+	for _, file := range dirtyFiles {
+		err = errors.Join(err, SyncData(file))
+	}
+	if hasNewSegment {
+		err = errors.Join(err, SyncDirectory(t.directory))
+	}
+	if err != nil {
+		t.mutex.Lock()
+		t.err = err
+		t.mutex.Unlock()
+	}
+	return err
+}
+
+// SyncExisting makes the records from first onwards, which an earlier process
+// wrote and may not have synced, durable, and later reads come from the device.
+func (t *Table) SyncExisting(first uint64) error {
+	for segment := first / SegmentRecordCount; ; segment++ {
+		file, err := os.Open(t.getSegmentPath(segment))
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := errors.Join(SyncData(file), DropCache(file, 0), file.Close(), SyncDirectory(t.directory)); err != nil {
+			return err
+		}
+	}
+}
+
+// RemoveBelow deletes the segments that have only record numbers below end.
+func (t *Table) RemoveBelow(end uint64) error {
+	for segment := range end / SegmentRecordCount {
+		if err := os.Remove(t.getSegmentPath(segment)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return SyncDirectory(t.directory)
+}
+
+// Close releases all descriptors without syncing. Every write fails afterwards.
+func (t *Table) Close() (err error) {
+	t.syncMutex.Lock()
+	defer t.syncMutex.Unlock()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, writer := range t.writers {
+		err = errors.Join(err, writer.file.Close())
+	}
+	t.writers, t.err = nil, fmt.Errorf("write to %s: %w", t.directory, os.ErrClosed)
+	return err
+}

@@ -1,0 +1,59 @@
+package durable
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"testing"
+
+	"github.com/purlane/custody/test/assert"
+)
+
+func newTestTable(t *testing.T) *Table {
+	table := NewTable(t.TempDir(), Format{Magic: "TESTTEST", Version: 1})
+	t.Cleanup(func() { _ = table.Close() })
+	return table
+}
+
+func TestConcurrentWritesInAnyOrder(t *testing.T) {
+	table := newTestTable(t)
+	formatRecord := func(number uint64) []byte { return fmt.Appendf(nil, "record %d", number) }
+	var writers sync.WaitGroup
+	for seed := range uint64(4) {
+		writers.Go(func() {
+			random := rand.New(rand.NewPCG(seed, 0))
+			for round := range 100 {
+				first := (1+random.Uint64N(5))*SegmentRecordCount - random.Uint64N(20)
+				err := table.Put(first, formatRecord(first), formatRecord(first+1), formatRecord(first+2))
+				if round%20 == 0 {
+					err = errors.Join(err, table.Sync())
+				}
+				if actual, readErr := table.Read(first + 2); errors.Join(err, readErr) != nil || !bytes.Equal(actual, formatRecord(first+2)) {
+					t.Errorf("record %d is %q with error %v", first+2, actual, errors.Join(err, readErr))
+				}
+			}
+		})
+	}
+	writers.Wait()
+	if assert.RequireNoError(t, errors.Join(table.Sync(), table.Sync())); len(table.writers) != 1 {
+		t.Errorf("%d idle segments are open, expected 1", len(table.writers))
+	}
+}
+
+func TestMisplacedDataIsCorrupt(t *testing.T) {
+	table := newTestTable(t)
+	assert.RequireNoError(t, table.Put(0, []byte("zero"), []byte("one")))
+	data := assert.RequireValue(os.ReadFile(table.getSegmentPath(0)))
+	copy(data[getSlotOffset(1):], data[getSlotOffset(0):getSlotOffset(1)])
+	for segment := range uint64(2) {
+		assert.RequireNoError(t, os.WriteFile(table.getSegmentPath(segment), data, FileMode))
+	}
+	for _, number := range []uint64{1, 2, SegmentRecordCount, 2 * SegmentRecordCount} {
+		if record, err := table.Read(number); !errors.Is(err, ErrCorrupt) {
+			t.Errorf("record %d is %q with error %v, expected ErrCorrupt", number, record, err)
+		}
+	}
+}

@@ -1,0 +1,15 @@
+package status
+
+// Storage describes a replica's store. None of it affects signing.
+type Storage struct {
+	// MissingBlockCount is the number of old blocks whose messages the party has
+	// yet to fetch after a snapshot sync.
+	MissingBlockCount uint64 `json:"missing_block_count"`
+	// ArchivedHeight is the last block that the operator has archived, or 0.
+	ArchivedHeight uint64 `json:"archived_height"`
+	// DamagedRangeCount is the number of damaged ranges that are not repaired yet.
+	DamagedRangeCount int `json:"damaged_range_count"`
+	// The sizes of the file system are only in the party's own metrics.
+	FreeBytes     uint64 `json:"-"`
+	CapacityBytes uint64 `json:"-"`
+}

@@ -1,0 +1,108 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// backfillBlocks fetches the blocks that a snapshot sync has skipped, newest first.
+func (s *Store) backfillBlocks() error {
+	for begin, end := s.getMissingBlocks(); begin < end; begin, end = s.getMissingBlocks() {
+		rangeBegin := end - min(end-begin, blocksPerRange)
+		if err := s.restoreBlocks(rangeBegin, end); err != nil {
+			return err
+		}
+		if err := s.checkWrite(s.progress.saveProgress(func(p *progress) { p.MissingEnd = rangeBegin })); err != nil {
+			return err
+		}
+		if rangeBegin == begin {
+			s.logger.Info("fetched all old blocks")
+		}
+	}
+	return nil
+}
+
+// restoreBlocks fetches those of the blocks [begin, end) that are not intact,
+// and makes them durable. begin is at least 1.
+func (s *Store) restoreBlocks(begin, end uint64) error {
+	// Only an intact child authenticates a block, so the damaged blocks above are included.
+	expected, err := s.blocks.readDigest(end - 1)
+	for errors.Is(err, ErrCorrupt) && s.explainAbsence(end) == nil {
+		end++
+		expected, err = s.blocks.readDigest(end - 1)
+	}
+	if err != nil {
+		return err
+	}
+	cursor := s.blocks.table.NewCursor()
+	defer cursor.Close()
+	// The blocks [gapBegin, end) are known not to be intact.
+	for gapBegin := end; end > begin && s.ctx.Err() == nil; {
+		if gapBegin < end {
+			var count uint64
+			if count, expected, err = s.fetchBlocks(RecordRange{TableBlocks, end - 1, end - gapBegin}, expected); err != nil {
+				return fmt.Errorf("fetch block %d: %w", end-1, err)
+			}
+			end -= count
+			continue
+		}
+		for ; gapBegin > begin; gapBegin-- {
+			header, err := readBlockHeader(cursor, gapBegin-1)
+			if err == nil && gapBegin < end {
+				break
+			} else if err == nil {
+				end, expected = end-1, header.Block.Parent
+			}
+		}
+	}
+	return errors.Join(s.checkWrite(s.blocks.table.Sync()), s.ctx.Err())
+}
+
+// fetchBlocks stores a prefix of requested, whose first block has the digest
+// expected. It returns their number and the digest of the next lower block.
+func (s *Store) fetchBlocks(requested RecordRange, expected protocol.Digest) (count uint64, parent protocol.Digest, err error) {
+	var ascending [][]byte
+	_, err = s.peers.FetchRecords(s.ctx, requested, func(records [][]byte) error {
+		ascending, parent = make([][]byte, len(records)), expected
+		for i, record := range records {
+			block, err := s.verifyBlock(record, requested.First-uint64(i), parent)
+			if err != nil {
+				return err
+			}
+			// A peer's own encoding could be padded.
+			if ascending[len(records)-1-i], err = block.marshalRecord(); err != nil {
+				return err
+			}
+			parent = block.Block.Parent
+		}
+		return nil
+	})
+	if err != nil {
+		return 0, parent, err
+	}
+	count = uint64(len(ascending))
+	return count, parent, s.checkWrite(s.blocks.table.Repair(requested.First+1-count, ascending...))
+}
+
+// verifyBlock checks a peer's record. It drops an invalid certificate, since the
+// digest alone proves the block.
+func (s *Store) verifyBlock(record []byte, height uint64, digest protocol.Digest) (*storedBlock, error) {
+	block, err := parseBlockRecord(record, height)
+	if err != nil {
+		return nil, err
+	}
+	if actual := block.Block.ComputeDigest(); actual != digest {
+		return nil, fmt.Errorf("block %d has digest %s, expected %s", height, actual, digest)
+	}
+	for position, ref := range block.Block.Envelopes {
+		if envelope, err := protocol.ParseEnvelope(block.envelopes[position]); err != nil || envelope.Digest != ref.Digest {
+			return nil, fmt.Errorf("envelope %d of block %d does not match its digest", position, height)
+		}
+	}
+	if block.Certificate != nil && s.peers.VerifyFinalization(block.Block, block.Certificate) != nil {
+		block.Certificate = nil
+	}
+	return block, nil
+}

@@ -1,0 +1,91 @@
+package idindex
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+)
+
+// sortBufferFactor times Limits.MemtablePairs is the number of pairs that a
+// repair sorts in memory.
+const sortBufferFactor = 32
+
+// Scrub verifies every page, and returns the first corruption. It calls
+// throttle with the size of each page.
+func (x *Index) Scrub(ctx context.Context, throttle func(byteCount int) error) error {
+	for _, listed := range x.listRuns() {
+		for reader := newRunReader(listed); reader.nextPage < listed.PageCount; {
+			err := errors.Join(throttle(pageSize), reader.readPage(ctx))
+			if errors.Is(err, os.ErrClosed) {
+				break // A merge has read and replaced the run.
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Scanner calls visit with the pairs of the log indexes [begin, end), in
+// batches that are valid arguments of Insert.
+type Scanner func(begin, end uint64, visit func(pairs []Pair, end uint64) error) error
+
+// Repair builds again each run in which a read has found corruption. Searches
+// and insertions continue meanwhile. Calls must not be concurrent.
+func (x *Index) Repair(scan Scanner) error {
+	for {
+		damaged := x.findDamagedRun()
+		if damaged == nil {
+			return nil
+		}
+		if err := x.rebuildRun(damaged, scan); err != nil {
+			return err
+		}
+	}
+}
+
+// findDamagedRun waits for the end of a merge that reads the run. No new merge selects it.
+func (x *Index) findDamagedRun() *run {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for ; x.err == nil; x.changed.Wait() {
+		i := slices.IndexFunc(x.runs, func(r *run) bool { return r.isDamaged.Load() })
+		if i < 0 {
+			break
+		}
+		if !x.runs[i].isMerging {
+			return x.runs[i]
+		}
+	}
+	return nil
+}
+
+// rebuildRun is an external merge sort of the pairs that damaged covers.
+func (x *Index) rebuildRun(damaged *run, scan Scanner) (err error) {
+	var sorted []*run
+	defer func() { err = errors.Join(err, removeRuns(sorted...)) }()
+	var buffer []Pair
+	err = scan(damaged.Begin, damaged.End, func(pairs []Pair, end uint64) error {
+		for _, pair := range pairs {
+			if damaged.Partition.containsFingerprint(pair.Fingerprint) {
+				buffer = append(buffer, pair)
+			}
+		}
+		if end < damaged.End && len(buffer) < sortBufferFactor*x.limits.MemtablePairs {
+			return nil
+		}
+		info := damaged.runInfo
+		info.PairCount = uint64(len(buffer))
+		created, err := x.writeRun(info, sortPairs(buffer))
+		if x.checkWrite(err); err == nil {
+			sorted, buffer = append(sorted, created), buffer[:0]
+		}
+		return err
+	})
+	if err == nil {
+		err = x.mergeRuns(sorted, []*run{damaged})
+		x.checkWrite(err)
+	}
+	return err
+}

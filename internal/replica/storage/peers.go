@@ -1,0 +1,107 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/purlane/custody/internal/platform/wait"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// TableID identifies a kind of record that parties exchange. The values below
+// TableAttachments are the levels of the log.
+type TableID uint32
+
+const (
+	// TableChunks has the entries with their salts.
+	TableChunks TableID = 0
+	// TableAttachments is numbered by log index.
+	TableAttachments TableID = levelCount
+	// TableBlocks is numbered by height.
+	TableBlocks TableID = levelCount + 1
+)
+
+// RecordRange is Count records from First. Blocks are in descending order,
+// because each authenticates its parent. Other records are in ascending order.
+type RecordRange struct {
+	Table        TableID
+	First, Count uint64
+}
+
+// Peers is the store's access to the other parties, none of which it trusts.
+type Peers interface {
+	// FetchRecords returns a non-empty prefix of requested that verify has
+	// accepted, or an error once it has tried several peers.
+	FetchRecords(ctx context.Context, requested RecordRange, verify func(records [][]byte) error) ([][]byte, error)
+	// VerifyFinalization checks that certificate finalizes block.
+	VerifyFinalization(block *protocol.Block, certificate []byte) error
+}
+
+// ExportRecords returns a prefix of requested for a peer. It ends with the record
+// that reaches byteLimit, or before one that is missing or damaged.
+func (s *Store) ExportRecords(requested RecordRange, byteLimit int) (records [][]byte) {
+	head := s.tree.head.Load()
+	var read func(offset uint64) ([]byte, error)
+	switch first, level := requested.First, int(requested.Table); {
+	case requested.Table == TableBlocks && first <= s.GetHeight():
+		cursor := s.blocks.table.NewCursor()
+		defer cursor.Close()
+		requested.Count = min(requested.Count, first)
+		read = func(offset uint64) ([]byte, error) {
+			record, err := cursor.Read(first - offset)
+			return record, s.checkBlockRead(first-offset, err)
+		}
+	case requested.Table == TableAttachments:
+		read = func(offset uint64) ([]byte, error) { return s.exportAttachment(first + offset) }
+	case requested.Table < TableAttachments && first < countRecords(head.size, level):
+		cursor := head.tables[level].NewCursor()
+		defer cursor.Close()
+		requested.Count = min(requested.Count, countRecords(head.size, level)-first)
+		read = func(offset uint64) ([]byte, error) {
+			record, err := head.readRecord(cursor, level, first+offset)
+			return record, s.checkLogRead((first+offset)<<(fanOutBits*(level+1)), err)
+		}
+	default:
+		return nil
+	}
+	for offset := uint64(0); offset < requested.Count && byteLimit > 0; offset++ {
+		record, err := read(offset)
+		if err != nil {
+			break
+		}
+		records, byteLimit = append(records, record), byteLimit-len(record)
+	}
+	return records
+}
+
+func (s *Store) exportAttachment(index uint64) ([]byte, error) {
+	found, err := s.readLeaf(index)
+	if err != nil {
+		return nil, err
+	}
+	if !found.hasSeparateAttachment() {
+		return nil, fmt.Errorf("entry %d has no separate attachment", index)
+	}
+	attachment, err := s.readAttachment(index, found.secret)
+	return attachment, s.checkLogRead(index, err)
+}
+
+func newRetryBackoff() wait.Backoff {
+	return wait.Backoff{Min: 100 * time.Millisecond, Max: 30 * time.Second}
+}
+
+// retryUntilDone repeats a task that depends on peers until it succeeds or the store stops.
+func (s *Store) retryUntilDone(description string, task func() error) error {
+	for backoff := newRetryBackoff(); ; {
+		err := task()
+		if err == nil || s.peers == nil || s.ctx.Err() != nil {
+			return err
+		}
+		s.logger.Warn("cannot "+description+" yet", "error", err)
+		if sleepErr := backoff.Sleep(s.ctx); sleepErr != nil {
+			return errors.Join(err, sleepErr)
+		}
+	}
+}

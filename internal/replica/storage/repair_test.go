@@ -1,0 +1,197 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/assert"
+)
+
+// testPeers serves the records of source. Before each true response it offers a
+// false one, which the store must reject.
+type testPeers struct {
+	t      *testing.T
+	source *Store
+	// responseBudget is the number of responses that are still given.
+	responseBudget  atomic.Int64
+	withholdsBlocks atomic.Bool
+	chunkCount      atomic.Int64
+}
+
+func newTestPeers(t *testing.T, source *Store) *testPeers {
+	peers := &testPeers{t: t, source: source}
+	peers.responseBudget.Store(1 << 40)
+	return peers
+}
+
+func (p *testPeers) FetchRecords(_ context.Context, requested RecordRange, verify func([][]byte) error) ([][]byte, error) {
+	records, sequence := p.source.ExportRecords(requested, 20<<10), p.responseBudget.Add(-1)
+	if len(records) == 0 || sequence < 0 || requested.Table == TableBlocks && p.withholdsBlocks.Load() {
+		return nil, errors.New("no party has the data")
+	}
+	forged, last := slices.Clone(records), bytes.Clone(records[len(records)-1])
+	if requested.Table != TableBlocks {
+		last[int(sequence*131)%len(last)] ^= 1
+	} else {
+		block := assert.RequireValue(parseBlockRecord(last, requested.First+1-uint64(len(records))))
+		if len(block.envelopes) > 0 {
+			block.envelopes[0][50] ^= 1
+		} else {
+			block.Block.TimestampMS++
+		}
+		last = assert.RequireValue(block.marshalRecord())
+	}
+	if forged[len(forged)-1] = last; verify(forged) == nil {
+		p.t.Errorf("the store accepted a false response to %+v", requested)
+	}
+	if requested.Table == TableChunks {
+		p.chunkCount.Add(int64(len(records)))
+	}
+	return records, verify(records)
+}
+
+func (*testPeers) VerifyFinalization(*protocol.Block, []byte) error { return nil }
+
+func waitUntil(t *testing.T, check func() error) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); check() != nil; time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal(check())
+		}
+	}
+}
+
+func TestDamageInEachFileIsRepaired(t *testing.T) {
+	chain := newTestChain(7, 30)
+	intact := chain.buildStore(t, chain.getHeight())
+	sizes := listFileSizes(t, intact, "")
+	source := openTestStore(t, copyDirectory(t, intact))
+	for name, size := range sizes {
+		for damage, apply := range map[string]func(path string){
+			"header bit": func(path string) { flipBit(t, path, 9) },
+			"slot bit":   func(path string) { flipBit(t, path, 35) },
+			"last bit":   func(path string) { flipBit(t, path, size-1) },
+			"truncation": func(path string) { assert.RequireNoError(t, os.Truncate(path, max(size-2000, 1))) },
+			"removal":    func(path string) { assert.RequireNoError(t, os.Remove(path)) },
+		} {
+			t.Run(name+"/"+damage, func(t *testing.T) {
+				t.Parallel()
+				directory := copyDirectory(t, intact)
+				apply(filepath.Join(directory, name))
+				store := openTestStoreWithPeers(t, directory, newTestPeers(t, source))
+				assert.RequireNoError(t, chain.resumeStore(t, store, chain.getHeight()))
+				// compareStore fails the test if a read returns damaged data.
+				waitUntil(t, func() error { return chain.compareStore(t, store, chain.getHeight()) })
+				assert.RequireNoError(t, store.Close())
+				store = openTestStore(t, directory)
+				assert.RequireNoError(t, chain.resumeStore(t, store, chain.getHeight()))
+				assert.RequireNoError(t, chain.compareStore(t, store, chain.getHeight()))
+			})
+		}
+	}
+}
+
+// The segments are damaged while they are open for writing, and nothing else reads them.
+func TestScrubFindsDamageInRunningStore(t *testing.T) {
+	chain, directory := newTestChain(13, 100), t.TempDir()
+	peers := newTestPeers(t, openTestStore(t, chain.buildStore(t, 100)))
+	store := openTestStoreWithPeers(t, directory, peers)
+	assert.RequireNoError(t, chain.applyBlocks(store, 0, 100))
+	peers.responseBudget.Store(0)
+	flipBit(t, getSegmentPath(directory, "chain", 0), 3)
+	assert.RequireNoError(t, os.Remove(getSegmentPath(directory, "log/level-0", 0)))
+	assert.RequireNoError(t, store.scrubRanges(func(int) error { return nil }))
+	if count := store.GetStatus().DamagedRangeCount; count != 2 {
+		t.Fatalf("%d ranges are damaged, expected 2", count)
+	}
+	for _, requested := range []RecordRange{{TableChunks, 0, 1}, {TableBlocks, 1, 1}} {
+		if records := store.ExportRecords(requested, 1); len(records) > 0 {
+			t.Errorf("the store exported the damaged range %+v", requested)
+		}
+	}
+	peers.responseBudget.Store(1 << 40)
+	waitUntil(t, func() error {
+		if ranges := store.damage.listRanges(); len(ranges) > 0 {
+			return errors.New(ranges[0].String())
+		}
+		return nil
+	})
+	store.SaveSnapshot(100, encodeTestState(100))
+	assert.RequireNoError(t, store.Close())
+	assert.RequireNoError(t, chain.compareStore(t, openTestStore(t, directory), 100))
+}
+
+func TestLookupWaitsForRepair(t *testing.T) {
+	chain := newTestChain(14, 30)
+	directory := chain.buildStore(t, 30)
+	peers := newTestPeers(t, openTestStore(t, copyDirectory(t, directory)))
+	assert.RequireNoError(t, os.RemoveAll(filepath.Join(directory, "log")))
+	for name := range listFileSizes(t, directory, ".run") {
+		flipBit(t, filepath.Join(directory, name), 1030)
+	}
+	store := openTestStoreWithPeers(t, directory, peers)
+	matches, err := store.ResolveProbe(store.ProbeRequests(chain.ids))
+	if expected := len(slices.DeleteFunc(slices.Clone(chain.ids), func(id []byte) bool { return id == nil })); err != nil || len(matches) != expected {
+		t.Fatalf("got %d matches and error %v, expected %d", len(matches), err, expected)
+	}
+}
+
+func TestSnapshotIsIndependentOfRestarts(t *testing.T) {
+	chain := newTestChain(15, 50)
+	restarted := openTestStore(t, chain.buildStore(t, 17))
+	assert.RequireNoError(t, chain.resumeStore(t, restarted, 50))
+	restarted.SaveSnapshot(50, encodeTestState(50))
+	assert.RequireNoError(t, restarted.Close())
+	if actual, expected := restarted.ListSnapshots()[1], openTestStore(t, chain.buildStore(t, 50)).ListSnapshots()[0]; actual != expected {
+		t.Fatalf("snapshot is %+v, expected %+v", actual, expected)
+	}
+}
+
+func TestInstalledSnapshotIsCompletedFromPeers(t *testing.T) {
+	chain := newTestChain(16, 120)
+	source := openTestStore(t, chain.buildStore(t, 100))
+	for _, oldHeight := range []uint64{0, 60} {
+		directory, peers := newTestChain(16, int(oldHeight)).buildStore(t, oldHeight), newTestPeers(t, source)
+		assert.RequireNoError(t, InstallSnapshot(directory, assert.RequireValue(source.ReadSnapshot(100))))
+
+		// The first attempt is interrupted, and leaves a store that refuses offline use.
+		peers.responseBudget.Store(40)
+		ctx, cancel := context.WithCancel(t.Context())
+		store := assert.RequireValue(openWithLimits(ctx, directory, peers, slog.New(slog.DiscardHandler), nil, testLimits))
+		go func() {
+			defer cancel()
+			for peers.responseBudget.Load() >= 0 {
+				time.Sleep(time.Millisecond)
+			}
+		}()
+		if store.Start() == nil {
+			t.Fatal("Start succeeded without all entries")
+		}
+		assert.RequireNoError(t, store.Close())
+		if _, err := Open(directory, slog.New(slog.DiscardHandler), nil); !errors.Is(err, ErrCorrupt) {
+			t.Fatalf("opening the incomplete store returned %v, expected ErrCorrupt", err)
+		}
+
+		peers.responseBudget.Store(1 << 40)
+		peers.withholdsBlocks.Store(true)
+		store = openTestStoreWithPeers(t, directory, peers)
+		if count, expected := peers.chunkCount.Load(), chain.blocks[100].size/fanOut-chain.blocks[oldHeight].size/fanOut; count != int64(expected) {
+			t.Errorf("%d chunks were fetched, expected each of the %d missing ones once", count, expected)
+		}
+		assert.RequireNoError(t, chain.resumeStore(t, store, 120))
+		if _, _, err := store.ReadBlock(99); !errors.Is(err, ErrMessageUnavailable) || store.GetStatus().MissingBlockCount != 100-oldHeight {
+			t.Fatalf("an old block has error %v and the status is %+v, expected %d missing blocks", err, store.GetStatus(), 100-oldHeight)
+		}
+		peers.withholdsBlocks.Store(false)
+		waitUntil(t, func() error { return chain.compareStore(t, store, 120) })
+	}
+}

@@ -1,0 +1,204 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/klauspost/compress/s2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/purlane/custody/internal/replica/storage/idindex"
+	"github.com/purlane/custody/receipt"
+)
+
+// syncWorkerCount keeps all peers busy while some ranges are being verified.
+const syncWorkerCount = 10
+
+// logScan verifies a range of the log from the root downwards. Scrubbing, repair,
+// snapshot sync and building the index are all such scans.
+type logScan struct {
+	ctx   context.Context
+	store *Store
+	head  *treeHead
+	// peers supplies the records that fail. If it is nil, the first one ends the scan.
+	peers Peers
+	// throttle, unless nil, is called with the size of each stored record.
+	throttle func(byteCount int) error
+	// visitEntry, unless nil, is called with each entry of the range's chunks, in order.
+	visitEntry func(index uint64, entry []byte)
+	hasFetched bool
+}
+
+// scanEntries verifies the entries [begin, end) with all that belongs to them.
+// What it has fetched is durable when it returns nil.
+func (s *logScan) scanEntries(begin, end uint64) error {
+	s.head = s.store.tree.head.Load()
+	end = min(end, s.head.size)
+	for level := levelCount - 1; level >= 0; level-- {
+		if err := s.scanLevel(level, countRecords(begin, level), min(countRecords(end-1, level)+1, countRecords(s.head.size, level))); err != nil {
+			return err
+		}
+	}
+	if edgeNumber := countRecords(s.head.size, 0); end > edgeNumber*fanOut {
+		if err := s.scanLeaves(edgeNumber, s.head.edgeChunk.leaves[:countEdgeChildren(s.head.size, 0)]); err != nil {
+			return err
+		}
+	}
+	if s.hasFetched {
+		return s.store.checkWrite(s.store.syncLog())
+	}
+	return nil
+}
+
+func (s *logScan) scanLevel(level int, number, end uint64) error {
+	cursor := s.head.tables[level].NewCursor()
+	defer cursor.Close()
+	for number < end && s.ctx.Err() == nil {
+		record, err := s.head.readRecord(cursor, level, number)
+		next := number + 1
+		if errors.Is(err, ErrCorrupt) && s.peers != nil {
+			// One probe for each parent finds the end of a long gap.
+			for next = min(number/fanOut*fanOut+fanOut, end); next < end; next = min(next+fanOut, end) {
+				if _, err := cursor.Read(next); err == nil {
+					break
+				}
+			}
+			err = s.fetchRecords(level, number, next)
+		} else if err == nil {
+			err = s.scanRecord(level, number, record)
+		}
+		if err != nil {
+			return err
+		}
+		number = next
+	}
+	return s.ctx.Err()
+}
+
+func (s *logScan) fetchRecords(level int, number, end uint64) error {
+	for number < end {
+		records, err := s.peers.FetchRecords(s.ctx, RecordRange{TableID(level), number, end - number}, func(records [][]byte) error {
+			for i, record := range records {
+				if err := s.head.verifyRecord(level, number+uint64(i), record); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return fmt.Errorf("fetch record %d of log level %d: %w", number, level, err)
+		}
+		compressed := make([][]byte, len(records))
+		for i, record := range records {
+			compressed[i] = s2.Encode(nil, record)
+		}
+		s.hasFetched = true
+		if err := s.store.checkWrite(s.head.tables[level].Repair(number, compressed...)); err != nil {
+			return err
+		}
+		for _, record := range records {
+			if err := s.scanRecord(level, number, record); err != nil {
+				return err
+			}
+			number++
+		}
+	}
+	return nil
+}
+
+func (s *logScan) scanRecord(level int, number uint64, record []byte) error {
+	if s.throttle != nil {
+		if err := s.throttle(len(record)); err != nil {
+			return err
+		}
+	}
+	if level > 0 {
+		return nil
+	}
+	var leaves [fanOut]leaf
+	if err := parseLeaves(leaves[:], record, s.head.publicKeys); err != nil {
+		return err
+	}
+	return s.scanLeaves(number, leaves[:])
+}
+
+func (s *logScan) scanLeaves(chunkNumber uint64, leaves []leaf) error {
+	for position := range leaves {
+		value, index := &leaves[position], chunkNumber*fanOut+uint64(position)
+		if value.hasSeparateAttachment() {
+			if err := s.scanAttachment(index, value.secret); err != nil {
+				return err
+			}
+		}
+		if s.visitEntry != nil {
+			s.visitEntry(index, value.data)
+		}
+	}
+	return nil
+}
+
+func (s *logScan) scanAttachment(index uint64, digest []byte) error {
+	if _, err := s.store.readAttachment(index, digest); !errors.Is(err, ErrCorrupt) || s.peers == nil {
+		return err
+	}
+	records, err := s.peers.FetchRecords(s.ctx, RecordRange{TableAttachments, index, 1}, func(records [][]byte) error {
+		return verifyAttachment(index, records[0], digest)
+	})
+	if err != nil {
+		return fmt.Errorf("fetch the attachment of entry %d: %w", index, err)
+	}
+	s.hasFetched = true
+	return s.store.checkWrite(s.store.attachments.Repair(index, records[0]))
+}
+
+// scanPairs is an idindex.Scanner that reads workerCount ranges at a time.
+func (s *Store) scanPairs(workerCount int, begin, end uint64, visit func(pairs []idindex.Pair, end uint64) error) error {
+	workers, ctx := errgroup.WithContext(s.ctx)
+	workers.SetLimit(workerCount)
+	// Each worker calls visit once the previous one has closed its channel.
+	lastVisited := make(chan struct{})
+	close(lastVisited)
+	for ; begin < end && ctx.Err() == nil; begin = (begin/entriesPerRange + 1) * entriesPerRange {
+		rangeBegin, rangeEnd := begin, min((begin/entriesPerRange+1)*entriesPerRange, end)
+		previousVisited, visited := lastVisited, make(chan struct{})
+		lastVisited = visited
+		workers.Go(func() error {
+			pairs := make([]idindex.Pair, 0, rangeEnd-rangeBegin)
+			scan := logScan{ctx: ctx, store: s, peers: s.peers, visitEntry: func(index uint64, entry []byte) {
+				if id := receipt.ParseRequestID(entry); id != nil && rangeBegin <= index && index < rangeEnd {
+					pairs = append(pairs, idindex.Pair{Fingerprint: s.ids.ComputeFingerprint(id), Index: index})
+				}
+			}}
+			if err := scan.scanEntries(rangeBegin, rangeEnd); err != nil {
+				return err
+			}
+			select {
+			case <-previousVisited:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			err := visit(pairs, rangeEnd)
+			if err == nil {
+				close(visited)
+			}
+			return err
+		})
+	}
+	return errors.Join(workers.Wait(), s.ctx.Err())
+}
+
+// completeIndex indexes the entries that the index lacks, and so fetches them.
+// The end of the index is the point from which an interrupted sync resumes.
+func (s *Store) completeIndex() error {
+	size := s.GetSize()
+	if s.ids.GetEnd() >= size {
+		return nil
+	}
+	s.logger.Info("verifying and indexing the entries of the snapshot", "from_index", s.ids.GetEnd(), "tree_size", size)
+	err := s.retryUntilDone("complete the log", func() error { return s.scanPairs(syncWorkerCount, s.ids.GetEnd(), size, s.ids.Insert) })
+	if err != nil {
+		return err
+	}
+	return s.ids.Freeze()
+}

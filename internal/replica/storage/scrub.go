@@ -1,0 +1,83 @@
+package storage
+
+import (
+	"errors"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/purlane/custody/internal/platform/wait"
+)
+
+const (
+	// scrubBytesPerSecond verifies a terabyte in 17 hours.
+	scrubBytesPerSecond = 16 << 20
+	scrubBurstBytes     = 256 << 10
+	// scrubPassInterval is the pause after a pass over all data.
+	scrubPassInterval = time.Hour
+)
+
+// scrubRepeatedly verifies all stored data, again and again, until the store stops.
+func (s *Store) scrubRepeatedly() {
+	limiter, unchargedBytes := rate.NewLimiter(scrubBytesPerSecond, scrubBurstBytes), 0
+	throttle := func(byteCount int) (err error) {
+		s.metrics.scrubbedBytes.Add(float64(byteCount))
+		for unchargedBytes += byteCount; unchargedBytes >= scrubBurstBytes && err == nil; unchargedBytes -= scrubBurstBytes {
+			err = limiter.WaitN(s.ctx, scrubBurstBytes)
+		}
+		return err
+	}
+	for s.ctx.Err() == nil {
+		_ = s.retryUntilDone("finish scrubbing", func() error { return s.scrubRanges(throttle) })
+		_ = wait.SleepFor(s.ctx, scrubPassInterval)
+	}
+}
+
+// scrubRanges completes the running pass. It schedules a repair for each damaged range.
+func (s *Store) scrubRanges(throttle func(byteCount int) error) error {
+	rangeCounts := [rangeKindCount]uint64{logRange: (s.GetSize() + entriesPerRange - 1) / entriesPerRange, blockRange: s.GetHeight()/blocksPerRange + 1, indexRange: 1}
+	saves := rate.Sometimes{Interval: time.Minute}
+	for kind := range rangeKindCount {
+		for number := s.progress.current.Load().ScrubbedRanges[kind]; number < rangeCounts[kind]; number++ {
+			target := dataRange{kind, number}
+			if err := s.checkRead(target, s.scrubRange(target, throttle)); err != nil && !errors.Is(err, ErrCorrupt) {
+				return err
+			}
+			saves.Do(func() {
+				_ = s.checkWrite(s.progress.saveProgress(func(p *progress) { p.ScrubbedRanges[kind] = number }))
+			})
+			if err := s.ctx.Err(); err != nil {
+				return err
+			}
+		}
+	}
+	return s.checkWrite(s.progress.saveProgress(func(p *progress) { clear(p.ScrubbedRanges[:]) }))
+}
+
+func (s *Store) scrubRange(target dataRange, throttle func(byteCount int) error) error {
+	switch target.kind {
+	case logRange:
+		scan := logScan{ctx: s.ctx, store: s, throttle: throttle}
+		return scan.scanEntries(target.number*entriesPerRange, (target.number+1)*entriesPerRange)
+	case blockRange:
+		return s.scrubBlocks(target, throttle)
+	default:
+		return s.ids.Scrub(s.ctx, throttle)
+	}
+}
+
+func (s *Store) scrubBlocks(target dataRange, throttle func(byteCount int) error) error {
+	cursor := s.blocks.table.NewCursor()
+	defer cursor.Close()
+	missingBegin, missingEnd := s.getMissingBlocks()
+	for height, end := s.getRetainedBlocks(target); height < end; height++ {
+		if missingBegin <= height && height < missingEnd {
+			continue
+		}
+		record, err := cursor.Read(height)
+		if err = errors.Join(err, throttle(len(record))); err != nil {
+			return err
+		}
+	}
+	return nil
+}

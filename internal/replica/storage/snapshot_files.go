@@ -1,0 +1,121 @@
+package storage
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+var snapshotFormat = durable.Format{Magic: "CSTDSNAP", Version: 2}
+
+const (
+	snapshotDirectory = "snapshots"
+	snapshotExtension = ".snapshot"
+	// RetainedSnapshotCount lets parties at different heights offer a common
+	// snapshot, and a start fall back from a damaged one.
+	RetainedSnapshotCount = 4
+)
+
+// SnapshotInfo describes the encoding of a snapshot.
+type SnapshotInfo struct {
+	Height, TreeSize, ByteCount uint64
+	Digest                      protocol.Digest
+}
+
+func (s *snapshot) describeEncoding(encoded []byte) SnapshotInfo {
+	return SnapshotInfo{s.block.Height, s.edge.size, uint64(len(encoded)), sha256.Sum256(encoded)}
+}
+
+func getSnapshotPath(directory string, height uint64) string {
+	return filepath.Join(directory, snapshotDirectory, fmt.Sprintf("%016d%s", height, snapshotExtension))
+}
+
+// readSnapshots returns the last intact snapshot, or the empty one, and lists
+// the intact snapshots and the paths of all other files.
+func readSnapshots(directory string) (last *snapshot, intact []SnapshotInfo, otherPaths []string, err error) {
+	last = &snapshot{block: new(protocol.Block)}
+	files, err := os.ReadDir(filepath.Join(directory, snapshotDirectory))
+	for _, file := range files {
+		path := filepath.Join(directory, snapshotDirectory, file.Name())
+		encoded, err := durable.ReadDocument(path, snapshotFormat)
+		if errors.Is(err, ErrCorrupt) || filepath.Ext(path) != snapshotExtension {
+			otherPaths = append(otherPaths, path)
+			continue
+		}
+		if err == nil {
+			last, err = parseSnapshot(encoded)
+		}
+		if err != nil {
+			return nil, nil, nil, err
+		}
+		intact = append(intact, last.describeEncoding(encoded))
+	}
+	return last, intact, otherPaths, err
+}
+
+func (s *Store) loadSnapshots() (*snapshot, error) {
+	last, intact, otherPaths, err := readSnapshots(s.directory)
+	s.snapshots.Store(&intact)
+	for _, path := range otherPaths {
+		if filepath.Ext(path) == snapshotExtension {
+			s.logger.Warn("discarding the snapshot, which is corrupt", "path", path)
+		}
+		err = errors.Join(err, os.Remove(path))
+	}
+	return last, err
+}
+
+func (s *Store) addSnapshotFile(added *snapshot) error {
+	encoded := added.marshalFields()
+	err := durable.WriteDocument(getSnapshotPath(s.directory, added.block.Height), snapshotFormat, encoded)
+	if err != nil {
+		return err
+	}
+	retained := slices.DeleteFunc(slices.Clone(s.ListSnapshots()), func(info SnapshotInfo) bool { return info.Height == added.block.Height })
+	for retained = append(retained, added.describeEncoding(encoded)); len(retained) > RetainedSnapshotCount; retained = retained[1:] {
+		err = errors.Join(err, os.RemoveAll(getSnapshotPath(s.directory, retained[0].Height)))
+	}
+	s.snapshots.Store(&retained)
+	return err
+}
+
+// ListSnapshots returns the latest durable snapshots, oldest first.
+func (s *Store) ListSnapshots() []SnapshotInfo { return *s.snapshots.Load() }
+
+// ReadSnapshot returns the encoding of a snapshot that ListSnapshots still has.
+func (s *Store) ReadSnapshot(height uint64) ([]byte, error) {
+	return durable.ReadDocument(getSnapshotPath(s.directory, height), snapshotFormat)
+}
+
+// InstallSnapshot adds another party's snapshot, which the caller has
+// authenticated, to the closed store in directory. The next Start fetches what
+// the store lacks of it. No stored data is discarded.
+func InstallSnapshot(directory string, encoded []byte) error {
+	installed, err := parseSnapshot(encoded)
+	if err != nil {
+		return err
+	}
+	lock, err := durable.LockDirectory(directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	previous, _, _, err := readSnapshots(directory)
+	if err != nil {
+		return err
+	}
+	var file progressFile
+	if err := file.loadProgress(directory, previous.block.Height); err != nil {
+		return err
+	}
+	if err := file.saveProgress(func(p *progress) { p.addMissingBlocks(previous.block.Height+1, installed.block.Height+1) }); err != nil {
+		return err
+	}
+	return durable.WriteDocument(getSnapshotPath(directory, installed.block.Height), snapshotFormat, encoded)
+}

@@ -1,0 +1,62 @@
+package storesync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/replica/storage"
+)
+
+// ReadOpening returns the record that query names.
+func ReadOpening(store *storage.Store, query *wire.OpeningQuery) (index uint64, record storage.Record, err error) {
+	index, found := query.GetIndex(), true
+	if query.GetRequestId() != "" {
+		if index, found, err = store.FindRequest([]byte(query.RequestId)); err != nil {
+			return 0, record, err
+		}
+	}
+	if !found {
+		return 0, record, fmt.Errorf("request %q is not in the store", query.RequestId)
+	}
+	if size := store.GetSize(); index >= size {
+		return 0, record, fmt.Errorf("index is %d, but the store has %d entries", index, size)
+	}
+	records, err := store.ReadRecords([]uint64{index})
+	if err != nil {
+		return 0, record, err
+	}
+	return index, records[0], nil
+}
+
+func (s *Server) serveOperator(conn *transport.Conn) {
+	for request := new(wire.StoreRequest); conn.Receive(request) == nil; {
+		if index, record, err := ReadOpening(s.store, request.GetOpening()); err != nil {
+			conn.Send(&wire.StoreResponse{Error: err.Error()})
+		} else {
+			conn.Send(&wire.StoreResponse{Index: index, Records: EncodeRecords([][]byte{record.Entry, record.Attachment})})
+		}
+	}
+}
+
+// FetchOpening is ReadOpening in the running replica at endpoint. identity must
+// have that replica's own key.
+func FetchOpening(ctx context.Context, identity *transport.Identity, endpoint transport.Endpoint, query *wire.OpeningQuery) (index uint64, record storage.Record, err error) {
+	conn, err := identity.Dial(ctx, endpoint, transport.LaneStore)
+	if err != nil {
+		return 0, record, err
+	}
+	defer conn.Close()
+	conn.Send(&wire.StoreRequest{Body: &wire.StoreRequest_Opening{Opening: query}})
+	var response wire.StoreResponse
+	if err := conn.Receive(&response); err != nil {
+		return 0, record, err
+	}
+	records, err := DecodeRecords(response.Records, 2)
+	if len(records) < 2 {
+		return 0, record, errors.Join(err, errors.New(response.Error))
+	}
+	return response.Index, storage.Record{Entry: records[0], Attachment: records[1]}, nil
+}

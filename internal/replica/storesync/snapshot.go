@@ -1,0 +1,115 @@
+package storesync
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/platform/wait"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/storage"
+)
+
+const (
+	// A party takes a snapshot that is this many entries ahead of its store, or
+	// storage.RetainedBlockCount blocks. A smaller distance is quicker to replay.
+	minSnapshotEntryDistance = 1 << 20
+	offerPollInterval        = time.Second
+)
+
+// offerTally holds the snapshots that each party last offered.
+type offerTally struct {
+	mutex  sync.Mutex
+	offers [protocol.PartyCount + 1][]storage.SnapshotInfo
+}
+
+// recordOffers returns the highest of party's offers that three parties make.
+func (t *offerTally) recordOffers(party protocol.PartyID, received []*wire.SnapshotOffer) (agreed storage.SnapshotInfo) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.offers[party] = nil
+	for _, offer := range received[:min(len(received), storage.RetainedSnapshotCount+1)] {
+		info := storage.SnapshotInfo{Height: offer.Height, TreeSize: offer.TreeSize, ByteCount: offer.ByteCount}
+		copy(info.Digest[:], offer.Digest)
+		t.offers[party] = append(t.offers[party], info)
+		partyCount := 0
+		for _, offers := range t.offers {
+			if slices.Contains(offers, info) {
+				partyCount++
+			}
+		}
+		if partyCount >= protocol.WeakQuorum && info.Height > agreed.Height {
+			agreed = info
+		}
+	}
+	return agreed
+}
+
+// WaitForSnapshot returns a snapshot that three parties offer and that is far
+// ahead of store, or nil once ctx has ended. It asks only while isBehind.
+func (c *Client) WaitForSnapshot(ctx context.Context, store *storage.Store, isBehind func() bool) []byte {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var tally offerTally
+	fetched := make(chan []byte, len(c.peers))
+	// Each peer has its own loop, so that none can delay the download from another.
+	for _, peer := range c.peers {
+		go func() {
+			for err := ctx.Err(); err == nil; err = wait.SleepFor(ctx, offerPollInterval) {
+				if !isBehind() {
+					continue
+				}
+				if snapshot := c.pollSnapshots(ctx, store, peer, &tally); snapshot != nil {
+					fetched <- snapshot
+					return
+				}
+			}
+		}()
+	}
+	select {
+	case snapshot := <-fetched:
+		return snapshot
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+func (c *Client) pollSnapshots(ctx context.Context, store *storage.Store, peer *remotePeer, tally *offerTally) []byte {
+	response, err := c.exchangeMessages(ctx, peer, &wire.StoreRequest{Body: &wire.StoreRequest_ListSnapshots{ListSnapshots: true}})
+	if err != nil {
+		return nil
+	}
+	agreed := tally.recordOffers(peer.party, response.Snapshots)
+	if height := store.GetHeight(); agreed.Height <= height || agreed.Height < height+storage.RetainedBlockCount && agreed.TreeSize < store.GetSize()+minSnapshotEntryDistance {
+		return nil
+	}
+	snapshot, err := c.fetchSnapshot(ctx, peer, agreed)
+	if err != nil && ctx.Err() == nil {
+		c.config.Logger.Warn("cannot fetch the agreed snapshot", "peer", peer.party, "height", agreed.Height, "error", err)
+	}
+	return snapshot
+}
+
+func (c *Client) fetchSnapshot(ctx context.Context, peer *remotePeer, agreed storage.SnapshotInfo) (snapshot []byte, err error) {
+	for uint64(len(snapshot)) < agreed.ByteCount {
+		piece := &wire.SnapshotPiece{Height: agreed.Height, Offset: uint64(len(snapshot))}
+		response, err := c.exchangeMessages(ctx, peer, &wire.StoreRequest{Body: &wire.StoreRequest_SnapshotPiece{SnapshotPiece: piece}})
+		if err != nil {
+			return nil, err
+		}
+		records, err := DecodeRecords(response.Records, 1)
+		if len(records) == 0 || len(records[0]) == 0 {
+			return nil, errors.Join(fmt.Errorf("the response has no bytes at offset %d", piece.Offset), err)
+		}
+		snapshot = append(snapshot, records[0]...)
+	}
+	if digest := protocol.Digest(sha256.Sum256(snapshot)); digest != agreed.Digest {
+		return nil, fmt.Errorf("the snapshot has digest %s, expected %s", digest, agreed.Digest)
+	}
+	return snapshot, nil
+}

@@ -1,0 +1,75 @@
+package largelog
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/internal/replica"
+)
+
+// CloneStore gives all parties of the stopped cluster in directory the store of
+// party 1, and lets them vote with empty vote logs. The parties share the full segments and
+// the runs as hard links, so damage to one of those affects them all.
+func CloneStore(directory string) error {
+	replicas, err := loadReplicas(directory)
+	if err != nil {
+		return err
+	}
+	source := replica.GetStoreDirectory(replicas[0].DataDirectory)
+	for i, party := range replicas {
+		files, err := os.ReadDir(party.DataDirectory)
+		for _, file := range files {
+			if path := filepath.Join(party.DataDirectory, file.Name()); path != source {
+				err = errors.Join(err, os.RemoveAll(path))
+			}
+		}
+		if i > 0 {
+			err = errors.Join(err, cloneDirectory(source, replica.GetStoreDirectory(party.DataDirectory)))
+		}
+		if err := errors.Join(err, replica.ForceRecovery(party)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func cloneDirectory(source, destination string) error {
+	files, err := os.ReadDir(source)
+	if err := errors.Join(err, durable.CreateDirectory(destination)); err != nil {
+		return err
+	}
+	for i, file := range files {
+		clone := CopyFile
+		if extension := filepath.Ext(file.Name()); file.IsDir() {
+			clone = cloneDirectory
+		} else if extension == ".run" || extension == ".segment" && i < len(files)-1 {
+			clone = os.Link
+		}
+		if err := clone(filepath.Join(source, file.Name()), filepath.Join(destination, file.Name())); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CopyFile replaces destination with a copy of source. With equal paths, it
+// separates a file from its other hard links.
+func CopyFile(source, destination string) error {
+	original, err := os.Open(source)
+	if err != nil {
+		return err
+	}
+	defer original.Close()
+	copied, err := durable.NewPendingFile(destination, durable.FileMode)
+	if err != nil {
+		return err
+	}
+	defer copied.Discard()
+	if _, err := io.Copy(copied.File, original); err != nil {
+		return err
+	}
+	return copied.Commit()
+}

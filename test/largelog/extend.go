@@ -1,0 +1,208 @@
+// Package largelog gives a stopped development cluster a long history, far
+// faster than the cluster could order it. The production state machine and store
+// apply blocks of signed envelopes, each block with a real finalization.
+package largelog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/operator/setup"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica"
+	"github.com/purlane/custody/internal/replica/chain"
+	"github.com/purlane/custody/internal/replica/ordering/consensus"
+	"github.com/purlane/custody/internal/replica/state"
+	"github.com/purlane/custody/internal/replica/storage"
+)
+
+// Options describe the history that ExtendLog appends.
+type Options struct {
+	Workload
+	// The requests have the numbers from FirstNumber onwards.
+	FirstNumber, RequestCount              uint64
+	RequestsPerEnvelope, EnvelopesPerBlock uint64
+	// EmptyBlockCount blocks without envelopes follow the requests.
+	EmptyBlockCount uint64
+	Logger          *slog.Logger
+}
+
+// distinctLog skips the lookups of request IDs, which are distinct by construction.
+type distinctLog struct{ *storage.Store }
+
+func (distinctLog) ProbeRequests([][]byte) *storage.Probe { return nil }
+
+func (distinctLog) ResolveProbe(*storage.Probe) ([]storage.Match, error) { return nil, nil }
+
+type extender struct {
+	Options
+	replicas []*config.Replica
+	gateway  *config.Gateway
+	store    *storage.Store
+	machine  *state.Machine
+}
+
+// pendingBlock passes through the stages of an extender.
+type pendingBlock struct {
+	block     protocol.Block
+	envelopes []*state.Prepared
+	// prepared has the result of filling in the envelopes.
+	prepared chan error
+}
+
+func loadReplicas(directory string) (replicas []*config.Replica, err error) {
+	for _, id := range protocol.AllParties.Members() {
+		loaded, err := config.LoadReplica(setup.GetConfigPath(filepath.Join(directory, id.String()), "replica"))
+		if err != nil {
+			return nil, err
+		}
+		replicas = append(replicas, loaded)
+	}
+	return replicas, nil
+}
+
+// ExtendLog appends to the store of party 1 of the stopped cluster in directory,
+// and then calls CloneStore.
+func ExtendLog(ctx context.Context, directory string, options Options) (err error) {
+	e := &extender{Options: options}
+	e.Logger = cmp.Or(e.Logger, slog.New(slog.DiscardHandler))
+	if e.replicas, err = loadReplicas(directory); err != nil {
+		return err
+	}
+	if e.gateway, err = config.LoadGateway(setup.GetConfigPath(filepath.Join(directory, "gateway"), "gateway")); err != nil {
+		return err
+	}
+	if e.store, err = storage.Open(replica.GetStoreDirectory(e.replicas[0].DataDirectory), e.Logger, nil); err != nil {
+		return err
+	}
+	if err := errors.Join(e.appendBlocks(ctx), e.store.Close()); err != nil {
+		return err
+	}
+	return CloneStore(directory)
+}
+
+func (e *extender) appendBlocks(ctx context.Context) error {
+	genesis := e.replicas[0].Genesis
+	restored, last, err := chain.RestoreMachine(genesis, e.store, func(chain.AppliedBlock) {})
+	if err != nil {
+		return err
+	}
+	if e.machine, err = state.New(genesis, distinctLog{e.store}, restored.MarshalSnapshot()); err != nil {
+		return err
+	}
+	stages, ctx := errgroup.WithContext(ctx)
+	planned, stored := make(chan *pendingBlock, 2*runtime.GOMAXPROCS(0)), make(chan *pendingBlock, 4)
+	stages.Go(func() error { return e.planBlocks(ctx, planned) })
+	stages.Go(func() error { return e.storeBlocks(ctx, last.Block, planned, stored) })
+	stages.Go(func() error { return e.applyBlocks(stored) })
+	return stages.Wait()
+}
+
+func sendBlock(ctx context.Context, destination chan<- *pendingBlock, next *pendingBlock) error {
+	select {
+	case destination <- next:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (e *extender) planBlocks(ctx context.Context, planned chan<- *pendingBlock) error {
+	defer close(planned)
+	requestsPerBlock := e.RequestsPerEnvelope * e.EnvelopesPerBlock
+	for i := range (e.RequestCount+requestsPerBlock-1)/requestsPerBlock + e.EmptyBlockCount {
+		next := &pendingBlock{block: protocol.Block{TimestampMS: uint64(time.Now().UnixMilli())}, prepared: make(chan error, 1)}
+		go func() {
+			next.prepared <- e.prepareEnvelopes(next, e.FirstNumber+i*requestsPerBlock, e.FirstNumber+min((i+1)*requestsPerBlock, e.RequestCount))
+		}()
+		if err := sendBlock(ctx, planned, next); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *extender) prepareEnvelopes(next *pendingBlock, begin, end uint64) error {
+	clusterID := e.replicas[0].Genesis.ClusterID()
+	for ; begin < end; begin += e.RequestsPerEnvelope {
+		builder := protocol.NewEnvelopeBuilder(e.gateway.SubmitterID)
+		for number := begin; number < min(begin+e.RequestsPerEnvelope, end); number++ {
+			request, salt := e.BuildRequest(number)
+			if !builder.AddRequest(request.RequestID, request.KeyID, salt, request.Message) {
+				return fmt.Errorf("%d requests exceed the limits of an envelope", e.RequestsPerEnvelope)
+			}
+		}
+		envelope, err := protocol.ParseEnvelope(builder.Sign(clusterID, time.UnixMilli(int64(next.block.TimestampMS)), e.gateway.SubmitterKey))
+		if err != nil {
+			return err
+		}
+		next.envelopes = append(next.envelopes, e.machine.Prepare(envelope))
+		next.block.Envelopes = append(next.block.Envelopes, protocol.EnvelopeRef{Digest: envelope.Digest, Origin: 1, Size: uint32(len(envelope.Bytes))})
+	}
+	return nil
+}
+
+func (e *extender) storeBlocks(ctx context.Context, parent *protocol.Block, planned <-chan *pendingBlock, stored chan<- *pendingBlock) error {
+	defer close(stored)
+	clusterID := e.replicas[0].Genesis.ClusterID()
+	for next := range planned {
+		if err := <-next.prepared; err != nil {
+			return err
+		}
+		block := &next.block
+		block.Version, block.Height, block.View, block.ParentView, block.Parent = parent.Version, parent.Height+1, parent.View+1, parent.View, parent.ComputeDigest()
+		var encoded [][]byte
+		for _, prepared := range next.envelopes {
+			encoded = append(encoded, prepared.Envelope.Bytes)
+		}
+		finalized := protocol.FinalizedBlock{Block: block}
+		if len(encoded) > 0 || len(planned) == 0 { // The last block is among these.
+			finalized.Certificate = e.signFinalization(clusterID, block)
+		}
+		if err := errors.Join(e.store.AppendBlock(finalized, encoded), sendBlock(ctx, stored, next)); err != nil {
+			return err
+		}
+		parent = block
+	}
+	return nil
+}
+
+func (e *extender) signFinalization(clusterID protocol.Digest, block *protocol.Block) []byte {
+	certificate := consensus.Certificate{Subject: consensus.Subject{Kind: consensus.Finalize, View: block.View, Digest: block.ComputeDigest()}}
+	for i, voter := range e.replicas[:protocol.Quorum] {
+		certificate.Signers = certificate.Signers.With(voter.Party)
+		certificate.Signatures[i] = consensus.SignVote(clusterID, voter.Party, voter.ReplicaKey, certificate.Subject).Signature
+	}
+	return certificate.Marshal()
+}
+
+func (e *extender) applyBlocks(stored <-chan *pendingBlock) error {
+	reports := rate.Sometimes{Interval: 30 * time.Second}
+	for next := range stored {
+		outcomes, err := e.machine.Apply(&next.block, next.envelopes)
+		if err != nil {
+			return err
+		}
+		for _, outcome := range outcomes {
+			if !outcome.Applied || len(outcome.Refusals) > 0 {
+				return fmt.Errorf("block %d has an envelope that was not logged: %v", next.block.Height, outcome.Refusals)
+			}
+		}
+		e.store.SaveSnapshotIfDue(next.block.Height, e.machine.MarshalSnapshot)
+		reports.Do(func() {
+			e.Logger.Info("extending the log", "height", next.block.Height, "tree_size", e.store.GetSize())
+		})
+	}
+	_, err := e.store.SyncBlocks()
+	return err
+}

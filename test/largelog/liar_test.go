@@ -1,0 +1,95 @@
+package largelog
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"log/slog"
+	"math"
+	"net"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/dev/devnet"
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/operator/setup"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/internal/replica/storesync"
+	"github.com/purlane/custody/test/assert"
+)
+
+const syncingParty protocol.PartyID = 7
+
+var lyingParties = protocol.NewPartySet(1, 2)
+
+// storeLiars alters what lyingParties send to syncingParty on the store lane.
+// They offer the same false snapshots, and change one byte in each response that
+// has snapshot bytes, entries and salts, attachments or blocks.
+type storeLiars struct {
+	isEnabled                         atomic.Bool
+	falseOfferCount, falseChunksCount atomic.Int64
+}
+
+// insertProxies is a devnet.Options.EditParty.
+func (l *storeLiars) insertProxies(t testing.TB, plan *devnet.PartyPlan) {
+	if plan.ID != syncingParty {
+		return
+	}
+	loadIdentity := func(id protocol.PartyID) *transport.Identity {
+		path := setup.GetSecretPath(filepath.Join(filepath.Dir(plan.Directory), id.String()), config.RoleReplica)
+		return assert.RequireValue(transport.NewIdentity(assert.RequireValue(config.LoadSecrets(path, "", config.RoleReplica)).GetPrivateKey()))
+	}
+	if plan.Replica.PartyAddresses == nil {
+		plan.Replica.PartyAddresses = config.PartyAddresses{}
+	}
+	victim, acceptAll := loadIdentity(plan.ID), func(transport.Lane, ed25519.PublicKey) bool { return true }
+	for _, id := range lyingParties.Members() {
+		listener, liar := assert.RequireValue(net.Listen("tcp", "127.0.0.1:0")), plan.Genesis.Party(id)
+		endpoint := transport.Endpoint{Address: cmp.Or(plan.Replica.PartyAddresses[id.String()], liar.Address), Key: liar.ReplicaKey}
+		plan.Replica.PartyAddresses[id.String()] = listener.Addr().String()
+		go loadIdentity(id).Serve(t.Context(), listener, slog.New(slog.DiscardHandler), acceptAll, func(inner *transport.Conn) {
+			if outer, err := victim.Dial(inner.Context(), endpoint, inner.Lane()); err == nil {
+				go l.forwardFrames(inner, outer, false)
+				l.forwardFrames(outer, inner, inner.Lane() == transport.LaneStore)
+			}
+		})
+	}
+}
+
+func (l *storeLiars) forwardFrames(source, destination *transport.Conn, hasStoreResponses bool) {
+	defer destination.Close()
+	for {
+		frame, err := source.ReceiveFrame()
+		if err == nil && hasStoreResponses && l.isEnabled.Load() {
+			frame = l.alterResponse(frame)
+		}
+		if err != nil || destination.SendFrameWait(frame) != nil {
+			return
+		}
+	}
+}
+
+func (l *storeLiars) alterResponse(frame []byte) []byte {
+	var response wire.StoreResponse
+	if err := transport.Unmarshal(frame, &response); err != nil {
+		panic(err)
+	}
+	for _, offer := range response.Snapshots {
+		offer.Height += storage.RetainedBlockCount
+		offer.Digest[0] ^= 1
+		l.falseOfferCount.Add(1)
+	}
+	// Branches, which have this size, stay true so that the liars are still asked for chunks.
+	const branchSize = 1024
+	if records := assert.RequireValue(storesync.DecodeRecords(response.Records, math.MaxUint64)); len(records) > 0 && len(records[0]) != branchSize {
+		last := records[len(records)-1]
+		last[max(len(last)-12, 0)] ^= 1 // In a chunk, this is a byte of the last salt.
+		if response.Records = storesync.EncodeRecords(records); len(records) > 1 {
+			l.falseChunksCount.Add(1)
+		}
+	}
+	return transport.Marshal(&response)
+}
