@@ -8,7 +8,7 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
-var errArchived = Errorf(CodeUnavailable, "the request is logged, but no reachable party has its message online; send the request again to get its receipt")
+var errArchived = Errorf(CodeUnavailable, "the request is logged, but its message is archived; send the request again with its message to get the receipt")
 
 // readPositions resolves the positions of a lookup or cancellation that have an
 // entry, which it reads from one of sources.

@@ -204,7 +204,10 @@ func (j *job) collectEvidence(evidence *wire.JobEvidence) (messages [][]byte, er
 		return nil, err
 	}
 	timer.ObserveDuration()
-	if size := evidence.Checkpoint.Size; size != j.call.treeSize && len(evidence.Indexes) > 0 {
+	if size := evidence.Checkpoint.Size; size != j.call.treeSize {
+		if j.request.Kind == wire.Job_KIND_CHECKPOINT {
+			return nil, fmt.Errorf("the tree head of size %d has no quorum of cosignatures", j.call.treeSize)
+		}
 		evidence.Proof, err = buildProof(j.config.Store, evidence.Indexes, size)
 	}
 	return messages, err
