@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/operator/clusterstatus"
 	"github.com/purlane/custody/internal/operator/setup"
 	"github.com/purlane/custody/internal/protocol"
 )
@@ -262,7 +263,7 @@ func (c *setupPolicyCommand) Run(ctx context.Context, logger *slog.Logger) error
 		return err
 	}
 	fmt.Printf("Wrote %s. It is all that a verifier needs.\n", c.Out)
-	return nil
+	return setup.WaitUntil(ctx, logger, "a signing quorum", func() error { return clusterstatus.FetchCluster(ctx, genesis).Diagnose().CheckQuorum() })
 }
 
 type setupGatewayCommand struct {

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"time"
 
@@ -33,8 +32,5 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	if _, err := os.Stdout.Write(output); err != nil {
 		return err
 	}
-	if diagnosis := cluster.Diagnose(); !diagnosis.CanSign() {
-		return fmt.Errorf("no quorum: %s", diagnosis)
-	}
-	return nil
+	return cluster.Diagnose().CheckQuorum()
 }

@@ -1,11 +1,16 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/purlane/custody/internal/protocol/status"
 )
 
 type metrics struct {
+	recentLatency status.LatencyWindow
 	// The stages of an envelope.
 	orderSeconds, cosignSeconds, signSeconds prometheus.Observer
 	// The stages of a block.
@@ -52,4 +57,9 @@ func newMetrics(r *replica) *metrics {
 		orderSeconds: stages.WithLabelValues("order"), cosignSeconds: stages.WithLabelValues("cosign"), signSeconds: stages.WithLabelValues("sign"),
 		applySeconds: stages.WithLabelValues("apply"), syncSeconds: stages.WithLabelValues("sync"),
 	}
+}
+
+func (m *metrics) observeOrdering(seconds float64) {
+	m.orderSeconds.Observe(seconds)
+	m.recentLatency.AddSample(time.Now(), seconds)
 }

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/purlane/custody/internal/coordinator"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
@@ -35,7 +37,7 @@ func (r *replica) assembleSigning() {
 	r.clients = clientapi.NewServer(clientapi.Config{
 		Machine: r.machine, Outcomes: r.outcomes, Relay: r.relay, Submit: r.submitEnvelope, ReadEntry: r.store.ReadEntry, IsCaughtUp: r.isCaughtUp,
 		BuildReadiness: func(key ed25519.PublicKey) *wire.Readiness { return r.heartbeats.BuildReadiness(r.machine, key) },
-		OrderSeconds:   r.metrics.orderSeconds, Logger: r.logger, Metrics: r.registry,
+		OrderSeconds:   prometheus.ObserverFunc(r.metrics.observeOrdering), Logger: r.logger, Metrics: r.registry,
 	})
 	r.coordinator = coordinator.New(coordinator.Config{Logger: r.logger, Metrics: r.registry})
 	r.publisher = checkpoint.NewPublisher(r.collector, r.signCheckpoint, r.formatNote)

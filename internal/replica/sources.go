@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/purlane/custody/internal/platform/version"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
@@ -51,6 +53,7 @@ func (s publicSource) GetReport() status.Report {
 		Height: lastBlock.Height, BlockTimestampMS: lastBlock.TimestampMS, TreeSize: r.store.GetSize(),
 		KeyCount: r.machine.CountKeys(), SignerCount: r.relay.CountSigners(),
 		LogKey: r.getLogPublicKey(), Ceremonies: r.machine.ListCeremonies(), Storage: r.store.GetStatus(),
+		Latency: r.metrics.recentLatency.ComputeLatency(time.Now()),
 	}
 	connected := r.consensusMesh.GetConnected().With(r.configuration.Party)
 	for _, party := range protocol.AllParties.Members() {

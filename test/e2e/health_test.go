@@ -80,12 +80,15 @@ func TestHealthReports(t *testing.T) {
 		waitForDiagnosis(t, running, true, "7 of 7")
 	})
 
-	t.Run("three signers are dead", func(t *testing.T) {
+	t.Run("three signers are paused or dead", func(t *testing.T) {
 		parties := protocol.NewPartySet(1, 2, 3)
+		for _, id := range parties.Members() {
+			cluster.RequireNoError(t, running.GetParty(id).Signers[0].Pause())
+		}
+		waitForDiagnosis(t, running, false, "party-1 has no signer; party-2 has no signer; party-3 has no signer")
 		for _, id := range parties.Members() {
 			running.GetParty(id).Signers[0].Kill()
 		}
-		waitForDiagnosis(t, running, false, "party-1 has no signer; party-2 has no signer; party-3 has no signer")
 		if lookup := sendHTTP(t, http.MethodGet, running.GetParty(7).PublicURL+"/lookup/request/absent", "", ""); lookup.status != http.StatusServiceUnavailable {
 			t.Errorf("the lookup has status %d, expected 503", lookup.status)
 		}

@@ -72,6 +72,9 @@ func (n *Network) waitUntilSigning(ctx context.Context) error {
 		if len(failures) > 0 && time.Since(quorumTime) < stragglerTimeout {
 			return failures[0]
 		}
+		if err := n.checkHealthReports(ctx, time.Since(quorumTime) >= stragglerTimeout); err != nil {
+			return err
+		}
 		if err := n.checkGateway(ctx); err != nil {
 			return err
 		}
@@ -80,6 +83,18 @@ func (n *Network) waitUntilSigning(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+// checkHealthReports returns nil once the parties' and the gateway's reports have
+// caught up with the start.
+func (n *Network) checkHealthReports(ctx context.Context, allowsProblems bool) error {
+	for _, party := range clusterstatus.FetchCluster(ctx, n.Genesis) {
+		if !allowsProblems && party.Report != nil && len(party.Report.Problems) > 0 {
+			return fmt.Errorf("%s reports that %s", party.Party, party.Report.Problems)
+		}
+	}
+	_, err := clusterstatus.FetchBody(ctx, n.Gateway.AdminURL+"/readyz")
+	return err
 }
 
 // CheckParty returns nil if party id has caught up, has published a checkpoint

@@ -71,6 +71,7 @@ type Conn struct {
 	isReceiving atomic.Bool
 	// idleTickCount is the number of keepalive intervals that the receiver has waited for.
 	idleTickCount atomic.Int64
+	lastReadAt    atomic.Int64 // nanoseconds after processStart
 
 	enqueued chan struct{}
 	dequeued chan struct{}
@@ -130,6 +131,20 @@ func (c *Conn) Context() context.Context { return c.ctx }
 
 // Close ends the connection and discards queued frames.
 func (c *Conn) Close() { c.cancel(net.ErrClosed) }
+
+// IsSilent reports whether the peer's keepalive is overdue by half an interval or
+// more. That shows a paused peer well before idleTimeout ends the connection.
+func (c *Conn) IsSilent() bool {
+	return time.Since(processStart)-time.Duration(c.lastReadAt.Load()) > keepaliveInterval*3/2
+}
+
+func (c *Conn) recordRead() {
+	c.idleTickCount.Store(0)
+	c.lastReadAt.Store(int64(time.Since(processStart)))
+}
+
+// processStart is the origin of monotonic times that are stored atomically.
+var processStart = time.Now()
 
 // QueuedBytes returns the size of the frames that are not yet written.
 func (c *Conn) QueuedBytes() int {

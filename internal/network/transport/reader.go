@@ -30,7 +30,7 @@ func (r *chunkReader) Read(buffer []byte) (size int, _ error) {
 	if r.err == nil {
 		size, r.err = r.current.tlsConn.Read(buffer[:min(int64(len(buffer)), r.current.unreadBytes)])
 		r.current.unreadBytes -= int64(size)
-		r.conn.idleTickCount.Store(0)
+		r.conn.recordRead()
 	}
 	return size, r.err
 }

@@ -146,3 +146,15 @@ func FuzzParseDescriptor(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyRestoreDefaultsToAdminListener(t *testing.T) {
+	restoring := PartyOptions{hasDefaultAdminListeners: true}
+	for address, expected := range map[string]string{"": "127.0.0.1:7412", "none": "", "10.0.0.1:9": "10.0.0.1:9"} {
+		if actual := restoring.resolveAdminAddress(address, "bank.example:7410", 2); actual != expected {
+			t.Errorf("address %q resolves to %q, expected %q", address, actual, expected)
+		}
+	}
+	if actual := new(PartyOptions).resolveAdminAddress("", "bank.example:7410", 2); actual != "" {
+		t.Errorf("the default of a first start is %q, expected no listener", actual)
+	}
+}

@@ -71,6 +71,14 @@ func (d Diagnosis) CountHealthy() int { return protocol.PartyCount - len(d) }
 // CanSign reports whether the healthy parties are a quorum.
 func (d Diagnosis) CanSign() bool { return d.CountHealthy() >= protocol.Quorum }
 
+// CheckQuorum returns an error that names the problems, unless CanSign is true.
+func (d Diagnosis) CheckQuorum() error {
+	if d.CanSign() {
+		return nil
+	}
+	return fmt.Errorf("no quorum: %s", d)
+}
+
 // FindProblem returns the problem of party, whose Cause is empty if it has none.
 func (d Diagnosis) FindProblem(party protocol.PartyID) Problem {
 	if index := slices.IndexFunc(d, func(problem Problem) bool { return problem.Party == party }); index >= 0 {

@@ -30,6 +30,8 @@ type Report struct {
 	Term      uint64           `json:"term"`
 	Leader    protocol.PartyID `json:"leader"`
 	Successor protocol.PartyID `json:"successor"`
+	// Latency is nil if no envelope arrived in the last minute.
+	Latency *Latency `json:"latency,omitempty"`
 	// LogKey is the log's public key; it is empty until the genesis ceremony ends.
 	LogKey     []byte     `json:"log_key,omitempty"`
 	Peers      []Peer     `json:"peers"`

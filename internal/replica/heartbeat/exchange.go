@@ -78,7 +78,8 @@ func (e *Exchange) Run(ctx context.Context, identity *transport.Identity, endpoi
 		})
 	}
 	var logged status.Diagnosis
-	for wait.SleepFor(ctx, sendInterval) == nil {
+	// The ticks of all parties are aligned, so that an idle replica wakes once for all heartbeats.
+	for wait.SleepUntil(ctx, time.Now().Truncate(sendInterval).Add(sendInterval)) == nil {
 		e.sendHeartbeats(e.getLocalState(), time.Now())
 		diagnosis := e.Diagnose()
 		if !slices.EqualFunc(diagnosis, logged, func(a, b status.Problem) bool { return a.Party == b.Party && a.Cause == b.Cause }) {

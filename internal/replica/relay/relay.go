@@ -95,11 +95,16 @@ func New(config Config) *Relay {
 	return r
 }
 
-// CountSigners returns the number of signers that are ready to sign.
-func (r *Relay) CountSigners() int {
+// CountSigners returns the number of signers that are ready to sign and not silent.
+func (r *Relay) CountSigners() (count int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return len(r.signers)
+	for signer := range r.signers {
+		if !signer.conn.IsSilent() {
+			count++
+		}
+	}
+	return count
 }
 
 // ServeSigner serves either of a signer's two connections until it ends.

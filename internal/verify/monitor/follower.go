@@ -15,8 +15,12 @@ import (
 )
 
 const (
-	defaultMaxKeyLag   = 10 * time.Second
-	maxConcurrentWalks = 256
+	defaultMaxKeyLag = 10 * time.Second
+	// A walk over more than historyDistance log entries can fetch full pages. Few
+	// run at a time, or they would time out in the parties' bandwidth queues.
+	historyDistance = 100_000
+	maxHistoryWalks = 24
+	maxRecentWalks  = 256
 	// maxListedIDs bounds the examples in an alert, and the alerts about single keys.
 	maxListedIDs = 5
 )
@@ -42,12 +46,12 @@ func (c *KeyConfig) hasFiles() bool { return c.ReceiptsFile != "" || c.ExpectedI
 // keyFollower reads the keys' chains and the merchant's files in background
 // tasks, so that neither can delay the polling of checkpoints.
 type keyFollower struct {
-	client               *logclient.Client
-	config               *KeyConfig
-	keys                 []*keyState // in the order of config.IDs
-	keysByID             map[string]*keyState
-	walkSlots            chan struct{}
-	reloadTask, pollTask task
+	client                    *logclient.Client
+	config                    *KeyConfig
+	keys                      []*keyState // in the order of config.IDs
+	keysByID                  map[string]*keyState
+	historySlots, recentSlots chan struct{}
+	reloadTask, pollTask      task
 	// files belongs to reloadTask, except for the sets of IDs, which mutex guards.
 	files   merchantFiles
 	savedAt time.Time
@@ -63,7 +67,8 @@ type keyFollower struct {
 }
 
 func newKeyFollower(client *logclient.Client, config *KeyConfig, state savedKeys) (*keyFollower, error) {
-	f := &keyFollower{client: client, config: config, state: state, keysByID: map[string]*keyState{}, walkSlots: make(chan struct{}, maxConcurrentWalks)}
+	f := &keyFollower{client: client, config: config, state: state, keysByID: map[string]*keyState{}}
+	f.historySlots, f.recentSlots = make(chan struct{}, maxHistoryWalks), make(chan struct{}, maxRecentWalks)
 	f.files.verifier = receipt.NewVerifier(client.GetPolicy())
 	for _, id := range config.IDs {
 		if err := protocol.ValidateName("key ID", id); err != nil {
@@ -127,9 +132,13 @@ func (f *keyFollower) pollHeads(ctx context.Context, checkpoint receipt.Checkpoi
 			continue
 		}
 		f.omitters |= omitters
+		slots := f.recentSlots
+		if headIndex > key.CompleteSize+historyDistance {
+			slots = f.historySlots
+		}
 		key.walkTask.startUnlessRunning(func() {
-			f.walkSlots <- struct{}{}
-			defer func() { <-f.walkSlots }()
+			slots <- struct{}{}
+			defer func() { <-slots }()
 			f.mutex.Lock()
 			defer f.mutex.Unlock()
 			if key.err = f.readKey(ctx, key, checkpoint, headIndex); key.err == nil {

@@ -108,7 +108,8 @@ async function showResult(result) {
   const children = await result;
   if (latestResult !== result) return;
   getElement("lookup-result").replaceChildren(...children);
-  getElement("lookup").parentElement.scrollIntoView();
+  const section = getElement("lookup").parentElement;
+  section.scrollIntoView({ block: section.offsetHeight < innerHeight ? "nearest" : "start" });
 }
 
 // showLinkedLookup shows the lookup in the URL's fragment, such as #index=17.

@@ -44,7 +44,7 @@ function showParties(report) {
 
 function createHeadline(report) {
   const readyCount = report.peers.length - report.problems.length;
-  const explanation = `${readyCount} of ${report.peers.length} parties are ready, and signing needs ${quorum}.`;
+  const explanation = `${readyCount} of ${report.peers.length} parties are ready; signing needs ${quorum}.`;
   if (!report.can_sign) return createVerdict("error", "The cluster cannot sign", `${explanation} Payouts are delayed; do not reissue them.`);
   if (readyCount === quorum) return createVerdict("warning", "The cluster can sign, but tolerates no more failures", explanation);
   return createVerdict("success", `The cluster can sign, and tolerates ${formatCount(readyCount - quorum, "more failure")}`, explanation);
@@ -56,7 +56,8 @@ let knownPeers = [];
 async function refreshHealth() {
   const report = await fetchJSON("status", healthTimeoutMS).catch(() => null);
   const latency = report?.can_sign && report.latency;
-  setText("latency", latency ? `${formatNumber(latency.median_ms)} / ${formatNumber(latency.p99_ms)} ms` : "–");
+  setText("latency", latency ? `${formatNumber(latency.median_ms)} ms` : "–");
+  setText("latency-p99", latency ? `p99 ${formatNumber(latency.p99_ms)} ms` : "");
   if (!report) {
     setChildren("health", createVerdict("unknown", "This party does not answer", "It is unknown whether the cluster can sign. Open another party's page."));
     setChildren("parties", ...knownPeers.map((peer) => createPartyCard(peer, "unknown", "Unknown", ["Replica unknown", "Signers unknown"])));
