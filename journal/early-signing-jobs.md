@@ -44,6 +44,10 @@ needs one checkpoint that all five members have. So a superseded head is dated a
 version also did this for the heads of a catch-up, which is wrong after a wipe: the earlier process had seen larger trees. A
 process now starts with its latest head.
 
+Retaining heads caused a regression, which the history checker found: peers resent cosignatures on old heads, so a replica
+that restarted behind formed a quorum on one and published a smaller checkpoint than before. A peer now resends its latest
+cosignature first, and a process ignores those below the first that it got from that peer.
+
 ## Measurement
 
 One run each on a machine with a load average of 38 on 32 cores, so the figures are noisy. `custody bench --rate 4000 --duration 6s

@@ -74,6 +74,10 @@ type Collector struct {
 	durableSize uint64
 	// early holds each peer's unverified cosignatures above the last head, ascending by size.
 	early [protocol.PartyCount + 1][]*wire.SizedCosignature
+	// firstSizes holds the size of each peer's first cosignature, which was its latest.
+	// Smaller ones are ignored. Two quorums share an honest party, so no checkpoint is
+	// smaller than one that an earlier process of this party published.
+	firstSizes [protocol.PartyCount + 1]uint64
 	// cosigned is the latest checkpoint with a quorum. changed is closed and replaced
 	// whenever the checkpoint of a head is set.
 	cosigned *wire.Checkpoint
@@ -119,7 +123,9 @@ func (c *Collector) Receive(peer protocol.PartyID, sized *wire.SizedCosignature)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.firstSizes[peer] = cmp.Or(c.firstSizes[peer], sized.Size)
 	switch index, found := c.findHead(sized.Size); {
+	case sized.Size < c.firstSizes[peer]:
 	case found:
 		c.verifyIfUseful(c.heads[index], cosignature, now)
 	case index == len(c.heads):

@@ -250,3 +250,25 @@ func TestPublisherKeepsItsDeadlineWithFewSessions(t *testing.T) {
 		}
 	})
 }
+
+func TestRestartedReplicaFormsNoQuorumOnAnOldHead(t *testing.T) {
+	collector, _ := newTestCollector()
+	collector.AddHead(5, getRoot(5))
+	for party := protocol.PartyID(2); party.IsValid(); party++ {
+		peer, sender := newTestCollector()
+		peer.config.Self, peer.config.CosignerKey = party, cluster.Secrets(party).CosignerKey
+		cosignHead(peer, 5)
+		cosignHead(peer, 9)
+		peer.Resend(1)
+		var resent wire.Control
+		if err := proto.Unmarshal(sender.frames[len(sender.frames)-1], &resent); err != nil {
+			t.Fatal(err)
+		}
+		for _, sized := range resent.Cosignatures {
+			collector.Receive(party, sized)
+		}
+	}
+	expectCosignedSize(t, collector, 0)
+	collector.AddHead(9, getRoot(9))
+	expectCosignedSize(t, collector, 9)
+}

@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/purlane/custody/internal/network/transport"
@@ -66,11 +67,11 @@ func (c *Collector) cosignHeads(minSize uint64) {
 	}
 }
 
-// Resend repeats this party's cosignatures to a peer that has connected.
+// Resend repeats this party's cosignatures to a peer that has connected, the latest first.
 func (c *Collector) Resend(peer protocol.PartyID) {
 	message := new(wire.Control)
 	c.mutex.Lock()
-	for _, target := range c.heads {
+	for _, target := range slices.Backward(c.heads) {
 		if own := target.cosignatures[c.config.Self]; own != nil {
 			message.Cosignatures = append(message.Cosignatures, &wire.SizedCosignature{Size: target.size, Cosignature: own})
 		}
