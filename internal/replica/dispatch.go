@@ -7,7 +7,7 @@ import (
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/checkpoint"
-	"github.com/purlane/custody/internal/replica/ordering/mempool"
+	"github.com/purlane/custody/internal/replica/ordering"
 )
 
 // authorizePeer implements transport.Authorizer. The client lane accepts any key,
@@ -30,11 +30,11 @@ func (r *replica) dispatchConnection(conn *transport.Conn) {
 	peer, _ := r.configuration.Genesis.FindReplica(conn.PeerKey())
 	switch conn.Lane() {
 	case transport.LaneConsensus:
-		r.consensusMesh.Serve(conn, peer, r.ordering)
+		r.consensusMesh.Serve(conn, peer, ordering.ConsensusHandler{Host: r.ordering})
 	case transport.LaneControl:
-		r.controlMesh.Serve(conn, peer, controlHandler{r.pool, r.collector})
+		r.controlMesh.Serve(conn, peer, controlHandler{r.ordering, r.collector})
 	case transport.LaneEnvelopes:
-		r.envelopeMesh.Serve(conn, peer, r.pool)
+		r.envelopeMesh.Serve(conn, peer, ordering.EnvelopeHandler{Host: r.ordering})
 	case transport.LaneStatus:
 		r.heartbeats.ServeConnection(conn, peer)
 	case transport.LaneStore:
@@ -56,13 +56,13 @@ func (r *replica) dispatchConnection(conn *transport.Conn) {
 
 // controlHandler implements transport.MeshHandler for the control lane.
 type controlHandler struct {
-	pool      *mempool.Pool
+	ordering  *ordering.Host
 	collector *checkpoint.Collector
 }
 
 func (h controlHandler) HandleConnection(peer protocol.PartyID, connected bool) {
+	h.ordering.SetLaneConnected(peer, connected)
 	if connected {
-		h.pool.ResendAcknowledgements(peer)
 		h.collector.Resend(peer)
 	}
 }
@@ -75,5 +75,5 @@ func (h controlHandler) HandleFrame(peer protocol.PartyID, frame []byte) error {
 	for _, sized := range message.Cosignatures {
 		h.collector.Receive(peer, sized)
 	}
-	return h.pool.HandleControl(peer, &message)
+	return h.ordering.HandleControl(peer, &message)
 }

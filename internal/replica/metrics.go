@@ -31,17 +31,17 @@ func newMetrics(r *replica) *metrics {
 	addGauge("custody_published_size", "Tree size of the published checkpoint.",
 		func() float64 { _, size := r.publisher.GetPublished(); return float64(size) })
 	addGauge("custody_consensus_view", "Current consensus view.",
-		func() float64 { return float64(r.ordering.getStatus().View) })
+		func() float64 { return float64(r.ordering.GetStatus().View) })
 	addGauge("custody_consensus_term", "Current consensus term. It rises with each change of leader.",
-		func() float64 { return float64(r.ordering.getStatus().Term) })
+		func() float64 { return float64(r.ordering.GetStatus().Term) })
 	addGauge("custody_consensus_round_trip_seconds", "Round trip from which consensus timeouts are derived.",
-		func() float64 { return r.ordering.getStatus().RoundTrip.Seconds() })
+		func() float64 { return r.ordering.GetStatus().RoundTrip.Seconds() })
 	addGauge("custody_skipped_leaders", "Parties that a change of leader would pass over.",
-		func() float64 { return float64(r.ordering.getStatus().SkippedLeaders.Count()) })
+		func() float64 { return float64(r.ordering.GetStatus().SkippedLeaders.Count()) })
 	addGauge("custody_connected_peers", "Peers with a consensus connection.",
 		func() float64 { return float64(r.consensusMesh.GetConnected().Count()) })
 	addGauge("custody_stale", "1 from detecting an old or empty disk until rejoining.", func() float64 {
-		if r.ordering.getStatus().Stale {
+		if r.ordering.GetStatus().Stale {
 			return 1
 		}
 		return 0

@@ -22,9 +22,9 @@ import (
 	"github.com/purlane/custody/internal/replica/clientapi"
 	"github.com/purlane/custody/internal/replica/heartbeat"
 	"github.com/purlane/custody/internal/replica/logserver"
+	"github.com/purlane/custody/internal/replica/ordering"
 	"github.com/purlane/custody/internal/replica/ordering/blocksync"
 	"github.com/purlane/custody/internal/replica/ordering/consensus"
-	"github.com/purlane/custody/internal/replica/ordering/mempool"
 	"github.com/purlane/custody/internal/replica/relay"
 	"github.com/purlane/custody/internal/replica/state"
 	"github.com/purlane/custody/internal/replica/storage"
@@ -44,8 +44,7 @@ type replica struct {
 	store       *storage.Store
 	storeServer *storesync.Server
 	machine     *state.Machine
-	pool        *mempool.Pool
-	ordering    *ordering
+	ordering    *ordering.Host
 	chain       *chain.Chain
 	syncServer  *blocksync.Server
 	collector   *checkpoint.Collector
@@ -71,20 +70,17 @@ func (r *replica) assembleComponents() (err error) {
 		return err
 	}
 	r.logger.Info("restored the state", "height", last.Block.Height, "tree_size", r.store.GetSize())
-	r.pool, err = mempool.Open(mempool.Config{
-		Self: self, SpoolDirectory: getSpoolDirectory(r.configuration.DataDirectory),
-		Machine: r.machine, Blocks: r.store, Control: r.controlMesh, Envelopes: r.envelopeMesh,
-		Wake: func() { r.ordering.wakeCore() }, Logger: r.logger, Metrics: r.registry,
-	}, last.Block)
-	if err != nil {
-		return err
-	}
 	r.chain = chain.New(chain.Config{
-		Store: r.store, Machine: r.machine, OnApplied: r.observeApplied, OnDurable: r.observeDurable,
-		Cosign:       func(size uint64, _ [32]byte) { r.collector.Cosign(size) },
+		Store: r.store, Machine: r.machine, OnApplied: r.observeApplied,
+		OnDurable:    func(block *protocol.Block) { r.ordering.MarkDurable(block) },
+		Cosign:       func(durableSize uint64) { r.collector.Cosign(durableSize) },
 		ApplySeconds: r.metrics.applySeconds, SyncSeconds: r.metrics.syncSeconds,
 	}, last.Block)
-	if r.ordering, err = newOrdering(r.configuration, last, r.pool, r.chain, r.consensusMesh, r.logger); err != nil {
+	r.ordering, err = ordering.Open(ordering.Config{
+		Replica: r.configuration, Store: r.store, Machine: r.machine, Chain: r.chain,
+		Consensus: r.consensusMesh, Control: r.controlMesh, Envelopes: r.envelopeMesh, Logger: r.logger, Metrics: r.registry,
+	}, last)
+	if err != nil {
 		return err
 	}
 	r.syncServer = blocksync.NewServer(r.store)
@@ -97,12 +93,7 @@ func (r *replica) assembleComponents() (err error) {
 func (r *replica) observeApplied(applied chain.AppliedBlock) {
 	r.outcomes.RecordBlock(applied)
 	r.collector.AddHead(applied.Head.Size, applied.Head.Root)
-	r.pool.MarkApplied(applied.Block, applied.Outcomes)
-}
-
-func (r *replica) observeDurable(height uint64) {
-	r.pool.MarkDurable(height)
-	r.ordering.notifyStored(height)
+	r.ordering.MarkApplied()
 }
 
 func (r *replica) runComponents(ctx context.Context) error {
@@ -125,8 +116,7 @@ func (r *replica) runComponents(ctx context.Context) error {
 	publicServer := logserver.New(r.store, publicSource{r.publisher, r}, genesis, r.configuration.PublicBandwidth, r.logger, r.registry)
 
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return r.ordering.processOutputs(ctx) })
-	group.Go(func() error { return r.pool.Run(ctx) })
+	group.Go(func() error { return r.ordering.Run(ctx) })
 	group.Go(func() error { return r.chain.Run(ctx) })
 	group.Go(func() error { return publicServer.Serve(ctx, publicListener) })
 	group.Go(func() error { return admin.Serve(ctx, r.configuration.AdminListenAddress, r.registry, r.checkServing) })
@@ -140,12 +130,17 @@ func (r *replica) runComponents(ctx context.Context) error {
 	})
 	for _, run := range []func(){
 		func() { r.identity.Serve(ctx, listener, r.logger, r.authorizePeer, r.dispatchConnection) },
-		func() { r.consensusMesh.Dial(ctx, r.identity, endpoints, r.logger, r.ordering) },
-		func() { r.controlMesh.Dial(ctx, r.identity, endpoints, r.logger, controlHandler{r.pool, r.collector}) },
-		func() { r.envelopeMesh.Dial(ctx, r.identity, endpoints, r.logger, r.pool) },
+		func() {
+			r.consensusMesh.Dial(ctx, r.identity, endpoints, r.logger, ordering.ConsensusHandler{Host: r.ordering})
+		},
+		func() {
+			r.controlMesh.Dial(ctx, r.identity, endpoints, r.logger, controlHandler{r.ordering, r.collector})
+		},
+		func() {
+			r.envelopeMesh.Dial(ctx, r.identity, endpoints, r.logger, ordering.EnvelopeHandler{Host: r.ordering})
+		},
 		func() { r.heartbeats.Run(ctx, r.identity, endpoints, r.logger) },
 		func() { syncClient.Run(ctx) },
-		func() { r.ordering.deliverBlocks(ctx) },
 		func() { r.runSigning(ctx) },
 	} {
 		group.Go(func() error { run(); return nil })
@@ -154,7 +149,7 @@ func (r *replica) runComponents(ctx context.Context) error {
 }
 
 // isCaughtUp reports whether the replica may cosign, coordinate and serve.
-func (r *replica) isCaughtUp() bool { return r.ordering.getStatus().CaughtUp }
+func (r *replica) isCaughtUp() bool { return r.ordering.GetStatus().CaughtUp }
 
 // isServing reports whether the replica is caught up and has published a checkpoint.
 func (r *replica) isServing() bool {
@@ -170,6 +165,6 @@ func (r *replica) checkServing() error {
 }
 
 func (r *replica) getLocalState() heartbeat.LocalState {
-	ordered := r.ordering.getStatus()
+	ordered := r.ordering.GetStatus()
 	return heartbeat.LocalState{IsReady: ordered.CaughtUp && !ordered.Stale, SignerCount: r.relay.CountSigners(), Height: r.chain.GetLastBlock().Height}
 }

@@ -72,7 +72,7 @@ func (r *replica) runUntilSnapshot(ctx context.Context) (snapshot []byte, err er
 	err = r.runComponents(ctx)
 	cancel()
 	watcher.Wait()
-	return snapshot, errors.Join(err, r.ordering.voteLog.Close())
+	return snapshot, errors.Join(err, r.ordering.Close())
 }
 
 // startStore serves only the admin listener while the store fetches its entries.

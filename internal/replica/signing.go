@@ -15,7 +15,6 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/checkpoint"
 	"github.com/purlane/custody/internal/replica/clientapi"
-	"github.com/purlane/custody/internal/replica/ordering/mempool"
 	"github.com/purlane/custody/internal/replica/relay"
 	"github.com/purlane/custody/internal/tlog/cosign"
 	"github.com/purlane/custody/receipt"
@@ -25,17 +24,17 @@ import (
 func (r *replica) assembleSigning() {
 	r.collector = checkpoint.NewCollector(checkpoint.Config{
 		Genesis: r.configuration.Genesis, Self: r.configuration.Party, CosignerKey: r.configuration.CosignerKey, Sender: r.controlMesh,
-		GetRoundTrip: func() time.Duration { return r.ordering.getStatus().RoundTrip }, IsCaughtUp: r.isCaughtUp,
+		GetRoundTrip: func() time.Duration { return r.ordering.GetStatus().RoundTrip }, IsCaughtUp: r.isCaughtUp,
 	})
 	if size, root := r.store.GetTreeHead(); size > 0 {
 		r.collector.AddHead(size, root)
 	}
 	r.relay = relay.New(relay.Config{
-		Store: r.store, State: r.machine, Checkpoints: r.collector, Submit: r.submitEnvelope,
+		Store: r.store, State: r.machine, Checkpoints: r.collector, Submit: r.ordering.Submit,
 		CosignSeconds: r.metrics.cosignSeconds, SignSeconds: r.metrics.signSeconds, Logger: r.logger, Metrics: r.registry,
 	})
 	r.clients = clientapi.NewServer(clientapi.Config{
-		Machine: r.machine, Outcomes: r.outcomes, Relay: r.relay, Submit: r.submitEnvelope, ReadEntry: r.store.ReadEntry, IsCaughtUp: r.isCaughtUp,
+		Machine: r.machine, Outcomes: r.outcomes, Relay: r.relay, Submit: r.ordering.Submit, ReadEntry: r.store.ReadEntry, IsCaughtUp: r.isCaughtUp,
 		BuildReadiness: func(key ed25519.PublicKey) *wire.Readiness { return r.heartbeats.BuildReadiness(r.machine, key) },
 		OrderSeconds:   prometheus.ObserverFunc(r.metrics.observeOrdering), Logger: r.logger, Metrics: r.registry,
 	})
@@ -57,13 +56,6 @@ func (r *replica) runSigning(ctx context.Context) {
 			})
 		})
 	}
-}
-
-func (r *replica) submitEnvelope(envelope *protocol.Envelope) error {
-	if err := r.pool.Broadcast(envelope); !errors.Is(err, mempool.ErrNoOutcome) {
-		return err
-	}
-	return nil
 }
 
 func (r *replica) signCheckpoint(ctx context.Context, cosigned *wire.Checkpoint) ([]byte, error) {

@@ -45,7 +45,7 @@ func describeKey(key state.Key) logserver.Key {
 
 func (s publicSource) GetReport() status.Report {
 	r := s.replica
-	ordered, lastBlock := r.ordering.getStatus(), r.chain.GetLastBlock()
+	ordered, lastBlock := r.ordering.GetStatus(), r.chain.GetLastBlock()
 	report := status.Report{
 		Party: r.configuration.Party, Version: version.Get(), Ready: r.isServing(),
 		Recovery: ordered.Phase, Stale: ordered.Stale, View: ordered.View,

@@ -103,12 +103,12 @@ func (p *Proxy) isStarving(peer protocol.PartyID) bool {
 
 // acknowledgeEnvelopes tells all peers that the party holds the envelopes of block.
 func (p *Proxy) acknowledgeEnvelopes(block *protocol.Block) {
-	message := new(wire.Control)
+	list := &wire.Acknowledgements{Fetched: make([]bool, len(block.Envelopes))}
 	for _, reference := range block.Envelopes {
-		message.Acknowledged = append(message.Acknowledged, reference.Digest[:]...)
+		list.Digests, list.Sizes = append(list.Digests, reference.Digest[:]...), append(list.Sizes, reference.Size)
 	}
 	for _, l := range p.listPeerLinks(transport.LaneControl) {
-		l.outer.Send(message)
+		l.outer.Send(&wire.Control{Acknowledgements: list})
 	}
 }
 

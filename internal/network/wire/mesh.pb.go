@@ -22,15 +22,14 @@ const (
 )
 
 // Control is a message on the control lane. The envelopes lane has no message
-// type: each of its frames is the bytes of one envelope, and acknowledges it.
+// type: each of its frames is the bytes of one envelope, and answers a query.
 type Control struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Concatenated digests of envelopes that the sender holds and has accepted.
-	Acknowledged  []byte              `protobuf:"bytes,1,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
-	Queries       []*EnvelopeQuery    `protobuf:"bytes,2,rep,name=queries,proto3" json:"queries,omitempty"`
-	Cosignatures  []*SizedCosignature `protobuf:"bytes,3,rep,name=cosignatures,proto3" json:"cosignatures,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Acknowledgements *Acknowledgements      `protobuf:"bytes,1,opt,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
+	Queries          *EnvelopeQueries       `protobuf:"bytes,2,opt,name=queries,proto3" json:"queries,omitempty"`
+	Cosignatures     []*SizedCosignature    `protobuf:"bytes,3,rep,name=cosignatures,proto3" json:"cosignatures,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Control) Reset() {
@@ -63,14 +62,14 @@ func (*Control) Descriptor() ([]byte, []int) {
 	return file_mesh_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Control) GetAcknowledged() []byte {
+func (x *Control) GetAcknowledgements() *Acknowledgements {
 	if x != nil {
-		return x.Acknowledged
+		return x.Acknowledgements
 	}
 	return nil
 }
 
-func (x *Control) GetQueries() []*EnvelopeQuery {
+func (x *Control) GetQueries() *EnvelopeQueries {
 	if x != nil {
 		return x.Queries
 	}
@@ -84,31 +83,32 @@ func (x *Control) GetCosignatures() []*SizedCosignature {
 	return nil
 }
 
-// EnvelopeQuery asks for envelopes, which the receiver sends on the envelopes lane.
-type EnvelopeQuery struct {
+// Acknowledgements lists envelopes that the sender has accepted and holds durably.
+type Acknowledgements struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The height of the finalized block that has the envelopes, or 0 if there is none yet.
-	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	// Concatenated digests.
-	Digests       []byte `protobuf:"bytes,2,opt,name=digests,proto3" json:"digests,omitempty"`
+	// Concatenated digests. The other fields have one element for each.
+	Digests []byte   `protobuf:"bytes,1,opt,name=digests,proto3" json:"digests,omitempty"`
+	Sizes   []uint32 `protobuf:"varint,2,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	// Whether the sender got the envelope from a peer.
+	Fetched       []bool `protobuf:"varint,3,rep,packed,name=fetched,proto3" json:"fetched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *EnvelopeQuery) Reset() {
-	*x = EnvelopeQuery{}
+func (x *Acknowledgements) Reset() {
+	*x = Acknowledgements{}
 	mi := &file_mesh_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *EnvelopeQuery) String() string {
+func (x *Acknowledgements) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*EnvelopeQuery) ProtoMessage() {}
+func (*Acknowledgements) ProtoMessage() {}
 
-func (x *EnvelopeQuery) ProtoReflect() protoreflect.Message {
+func (x *Acknowledgements) ProtoReflect() protoreflect.Message {
 	mi := &file_mesh_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -120,21 +120,83 @@ func (x *EnvelopeQuery) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use EnvelopeQuery.ProtoReflect.Descriptor instead.
-func (*EnvelopeQuery) Descriptor() ([]byte, []int) {
+// Deprecated: Use Acknowledgements.ProtoReflect.Descriptor instead.
+func (*Acknowledgements) Descriptor() ([]byte, []int) {
 	return file_mesh_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *EnvelopeQuery) GetHeight() uint64 {
-	if x != nil {
-		return x.Height
-	}
-	return 0
-}
-
-func (x *EnvelopeQuery) GetDigests() []byte {
+func (x *Acknowledgements) GetDigests() []byte {
 	if x != nil {
 		return x.Digests
+	}
+	return nil
+}
+
+func (x *Acknowledgements) GetSizes() []uint32 {
+	if x != nil {
+		return x.Sizes
+	}
+	return nil
+}
+
+func (x *Acknowledgements) GetFetched() []bool {
+	if x != nil {
+		return x.Fetched
+	}
+	return nil
+}
+
+// EnvelopeQueries asks for envelopes, which the receiver sends on the envelopes lane.
+type EnvelopeQueries struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Concatenated digests.
+	Digests []byte `protobuf:"bytes,1,opt,name=digests,proto3" json:"digests,omitempty"`
+	// For each, the height of the finalized block that has it, or 0 if there is none yet.
+	Heights       []uint64 `protobuf:"varint,2,rep,packed,name=heights,proto3" json:"heights,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EnvelopeQueries) Reset() {
+	*x = EnvelopeQueries{}
+	mi := &file_mesh_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EnvelopeQueries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EnvelopeQueries) ProtoMessage() {}
+
+func (x *EnvelopeQueries) ProtoReflect() protoreflect.Message {
+	mi := &file_mesh_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EnvelopeQueries.ProtoReflect.Descriptor instead.
+func (*EnvelopeQueries) Descriptor() ([]byte, []int) {
+	return file_mesh_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *EnvelopeQueries) GetDigests() []byte {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *EnvelopeQueries) GetHeights() []uint64 {
+	if x != nil {
+		return x.Heights
 	}
 	return nil
 }
@@ -150,7 +212,7 @@ type SizedCosignature struct {
 
 func (x *SizedCosignature) Reset() {
 	*x = SizedCosignature{}
-	mi := &file_mesh_proto_msgTypes[2]
+	mi := &file_mesh_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -162,7 +224,7 @@ func (x *SizedCosignature) String() string {
 func (*SizedCosignature) ProtoMessage() {}
 
 func (x *SizedCosignature) ProtoReflect() protoreflect.Message {
-	mi := &file_mesh_proto_msgTypes[2]
+	mi := &file_mesh_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -175,7 +237,7 @@ func (x *SizedCosignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SizedCosignature.ProtoReflect.Descriptor instead.
 func (*SizedCosignature) Descriptor() ([]byte, []int) {
-	return file_mesh_proto_rawDescGZIP(), []int{2}
+	return file_mesh_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SizedCosignature) GetSize() uint64 {
@@ -202,7 +264,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_mesh_proto_msgTypes[3]
+	mi := &file_mesh_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -214,7 +276,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mesh_proto_msgTypes[3]
+	mi := &file_mesh_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -227,7 +289,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_mesh_proto_rawDescGZIP(), []int{3}
+	return file_mesh_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SyncRequest) GetFromHeight() uint64 {
@@ -247,7 +309,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_mesh_proto_msgTypes[4]
+	mi := &file_mesh_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -259,7 +321,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mesh_proto_msgTypes[4]
+	mi := &file_mesh_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -272,7 +334,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_mesh_proto_rawDescGZIP(), []int{4}
+	return file_mesh_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SyncResponse) GetBlocks() []*SyncedBlock {
@@ -293,7 +355,7 @@ type SyncedBlock struct {
 
 func (x *SyncedBlock) Reset() {
 	*x = SyncedBlock{}
-	mi := &file_mesh_proto_msgTypes[5]
+	mi := &file_mesh_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -305,7 +367,7 @@ func (x *SyncedBlock) String() string {
 func (*SyncedBlock) ProtoMessage() {}
 
 func (x *SyncedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_mesh_proto_msgTypes[5]
+	mi := &file_mesh_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -318,7 +380,7 @@ func (x *SyncedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncedBlock.ProtoReflect.Descriptor instead.
 func (*SyncedBlock) Descriptor() ([]byte, []int) {
-	return file_mesh_proto_rawDescGZIP(), []int{5}
+	return file_mesh_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SyncedBlock) GetBlock() []byte {
@@ -341,14 +403,18 @@ const file_mesh_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"mesh.proto\x12\n" +
-	"custody.v1\x1a\x10checkpoint.proto\"\xa4\x01\n" +
-	"\aControl\x12\"\n" +
-	"\facknowledged\x18\x01 \x01(\fR\facknowledged\x123\n" +
-	"\aqueries\x18\x02 \x03(\v2\x19.custody.v1.EnvelopeQueryR\aqueries\x12@\n" +
-	"\fcosignatures\x18\x03 \x03(\v2\x1c.custody.v1.SizedCosignatureR\fcosignatures\"A\n" +
-	"\rEnvelopeQuery\x12\x16\n" +
-	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
-	"\adigests\x18\x02 \x01(\fR\adigests\"a\n" +
+	"custody.v1\x1a\x10checkpoint.proto\"\xcc\x01\n" +
+	"\aControl\x12H\n" +
+	"\x10acknowledgements\x18\x01 \x01(\v2\x1c.custody.v1.AcknowledgementsR\x10acknowledgements\x125\n" +
+	"\aqueries\x18\x02 \x01(\v2\x1b.custody.v1.EnvelopeQueriesR\aqueries\x12@\n" +
+	"\fcosignatures\x18\x03 \x03(\v2\x1c.custody.v1.SizedCosignatureR\fcosignatures\"\\\n" +
+	"\x10Acknowledgements\x12\x18\n" +
+	"\adigests\x18\x01 \x01(\fR\adigests\x12\x14\n" +
+	"\x05sizes\x18\x02 \x03(\rR\x05sizes\x12\x18\n" +
+	"\afetched\x18\x03 \x03(\bR\afetched\"E\n" +
+	"\x0fEnvelopeQueries\x12\x18\n" +
+	"\adigests\x18\x01 \x01(\fR\adigests\x12\x18\n" +
+	"\aheights\x18\x02 \x03(\x04R\aheights\"a\n" +
 	"\x10SizedCosignature\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x129\n" +
 	"\vcosignature\x18\x02 \x01(\v2\x17.custody.v1.CosignatureR\vcosignature\".\n" +
@@ -373,26 +439,28 @@ func file_mesh_proto_rawDescGZIP() []byte {
 	return file_mesh_proto_rawDescData
 }
 
-var file_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_mesh_proto_goTypes = []any{
 	(*Control)(nil),          // 0: custody.v1.Control
-	(*EnvelopeQuery)(nil),    // 1: custody.v1.EnvelopeQuery
-	(*SizedCosignature)(nil), // 2: custody.v1.SizedCosignature
-	(*SyncRequest)(nil),      // 3: custody.v1.SyncRequest
-	(*SyncResponse)(nil),     // 4: custody.v1.SyncResponse
-	(*SyncedBlock)(nil),      // 5: custody.v1.SyncedBlock
-	(*Cosignature)(nil),      // 6: custody.v1.Cosignature
+	(*Acknowledgements)(nil), // 1: custody.v1.Acknowledgements
+	(*EnvelopeQueries)(nil),  // 2: custody.v1.EnvelopeQueries
+	(*SizedCosignature)(nil), // 3: custody.v1.SizedCosignature
+	(*SyncRequest)(nil),      // 4: custody.v1.SyncRequest
+	(*SyncResponse)(nil),     // 5: custody.v1.SyncResponse
+	(*SyncedBlock)(nil),      // 6: custody.v1.SyncedBlock
+	(*Cosignature)(nil),      // 7: custody.v1.Cosignature
 }
 var file_mesh_proto_depIdxs = []int32{
-	1, // 0: custody.v1.Control.queries:type_name -> custody.v1.EnvelopeQuery
-	2, // 1: custody.v1.Control.cosignatures:type_name -> custody.v1.SizedCosignature
-	6, // 2: custody.v1.SizedCosignature.cosignature:type_name -> custody.v1.Cosignature
-	5, // 3: custody.v1.SyncResponse.blocks:type_name -> custody.v1.SyncedBlock
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	1, // 0: custody.v1.Control.acknowledgements:type_name -> custody.v1.Acknowledgements
+	2, // 1: custody.v1.Control.queries:type_name -> custody.v1.EnvelopeQueries
+	3, // 2: custody.v1.Control.cosignatures:type_name -> custody.v1.SizedCosignature
+	7, // 3: custody.v1.SizedCosignature.cosignature:type_name -> custody.v1.Cosignature
+	6, // 4: custody.v1.SyncResponse.blocks:type_name -> custody.v1.SyncedBlock
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_mesh_proto_init() }
@@ -407,7 +475,7 @@ func file_mesh_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mesh_proto_rawDesc), len(file_mesh_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,5 +1,5 @@
 // Package chain is the one-way pipeline from a finalized block to its
-// cosignature: store, apply, fsync, cosign. A crash between the stages loses
+// cosignature: store, apply and fsync, cosign. A crash between the stages loses
 // only blocks that this party has not cosigned; its vote log and spool, or its
 // peers, still have them.
 package chain
@@ -47,10 +47,10 @@ type Config struct {
 	Machine *state.Machine
 	// OnApplied is called after each block is applied. The block may not be durable yet.
 	OnApplied func(AppliedBlock)
-	// OnDurable is called when the blocks up to height are applied and durable.
-	OnDurable func(height uint64)
-	// Cosign is called with the tree head of each durable block while cosigning is enabled.
-	Cosign func(size uint64, root [32]byte)
+	// OnDurable is called when the blocks up to block are applied and durable.
+	OnDurable func(block *protocol.Block)
+	// Cosign precedes OnDurable while cosigning is enabled, with the tree size after that block.
+	Cosign func(durableSize uint64)
 	// ApplySeconds and SyncSeconds record the duration of those stages.
 	ApplySeconds, SyncSeconds prometheus.Observer
 }
@@ -60,32 +60,35 @@ type completeBlock struct {
 	envelopes []*state.Prepared
 }
 
+type uncommittedBlock struct {
+	TreeHead
+	block *protocol.Block
+}
+
 // Chain is safe for concurrent use.
 type Chain struct {
-	config    Config
-	lastBlock atomic.Pointer[protocol.Block]
-	// grown is closed and replaced after each applied block.
-	grown           atomic.Pointer[chan struct{}]
-	isCosigning     atomic.Bool
-	cosigningSignal chan struct{}
+	config       Config
+	lastBlock    atomic.Pointer[protocol.Block]
+	isCosigning  atomic.Bool
+	commitSignal chan struct{}
 	// The channels are the inputs of storeBlocks, applyBlocks and commitBlocks.
 	finalized, stored chan completeBlock
-	heads             chan TreeHead
+	applied           chan uncommittedBlock
 }
 
 // New returns a chain that continues after lastBlock, as returned by RestoreMachine.
 func New(config Config, lastBlock *protocol.Block) *Chain {
 	c := &Chain{
-		config:          config,
-		cosigningSignal: make(chan struct{}, 1),
-		finalized:       make(chan completeBlock, MaxQueuedBlocks),
-		stored:          make(chan completeBlock),
-		heads:           make(chan TreeHead, maxUncommittedBlocks),
+		config:       config,
+		commitSignal: make(chan struct{}, 1),
+		finalized:    make(chan completeBlock, MaxQueuedBlocks),
+		stored:       make(chan completeBlock),
+		applied:      make(chan uncommittedBlock, maxUncommittedBlocks),
 	}
 	c.lastBlock.Store(lastBlock)
-	c.grown.Store(new(make(chan struct{})))
 	if lastBlock.Height > 0 {
-		c.heads <- c.getTreeHead(lastBlock)
+		c.applied <- uncommittedBlock{c.getTreeHead(lastBlock), lastBlock}
+		wait.SendSignal(c.commitSignal)
 	}
 	return c
 }
@@ -108,27 +111,12 @@ func (c *Chain) Append(block protocol.FinalizedBlock, envelopes []*state.Prepare
 // Enabling it cosigns the last durable tree head.
 func (c *Chain) SetCosigning(isEnabled bool) {
 	if wasEnabled := c.isCosigning.Swap(isEnabled); isEnabled && !wasEnabled {
-		wait.SendSignal(c.cosigningSignal)
+		wait.SendSignal(c.commitSignal)
 	}
 }
 
 // GetLastBlock returns the last applied block, or the zero Block.
 func (c *Chain) GetLastBlock() *protocol.Block { return c.lastBlock.Load() }
-
-// WaitForSize returns once the local tree has at least size entries.
-func (c *Chain) WaitForSize(ctx context.Context, size uint64) error {
-	for {
-		grown := *c.grown.Load()
-		if c.config.Store.GetSize() >= size {
-			return nil
-		}
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-grown:
-		}
-	}
-}
 
 func (c *Chain) getTreeHead(lastBlock *protocol.Block) TreeHead {
 	size, root := c.config.Store.GetTreeHead()
@@ -150,6 +138,7 @@ func (c *Chain) storeBlocks(ctx context.Context) error {
 		if err := c.config.Store.AppendBlock(next.FinalizedBlock, encoded); err != nil {
 			return err
 		}
+		wait.SendSignal(c.commitSignal)
 		select {
 		case c.stored <- next:
 		case <-ctx.Done():
@@ -171,7 +160,7 @@ func (c *Chain) applyBlocks(ctx context.Context) error {
 			return fmt.Errorf("apply block %d: %w", next.Block.Height, err)
 		}
 		select {
-		case c.heads <- head:
+		case c.applied <- uncommittedBlock{head, next.Block}:
 		case <-ctx.Done():
 			return nil
 		}
@@ -188,40 +177,38 @@ func (c *Chain) applyBlock(block *protocol.Block, envelopes []*state.Prepared) (
 	head := c.getTreeHead(block)
 	c.lastBlock.Store(block)
 	c.config.OnApplied(AppliedBlock{block, envelopes, outcomes, head})
-	close(*c.grown.Swap(new(make(chan struct{}))))
 	return head, nil
 }
 
-// commitBlocks makes applied blocks durable, with one fsync for all that are
-// waiting, and then cosigns each of their tree heads.
+// commitBlocks makes the stored blocks durable, with one fsync for all that are
+// waiting and while they are being applied, and then cosigns.
 func (c *Chain) commitBlocks(ctx context.Context) error {
-	var heads []TreeHead
+	var last uncommittedBlock
 	for {
-		// Without a new block, the last head is kept for when cosigning is enabled.
-		heads = heads[max(0, len(heads)-1):]
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-c.cosigningSignal:
-		case head := <-c.heads:
-			heads = append(heads[:0], head)
-			for range len(c.heads) {
-				heads = append(heads, <-c.heads)
-			}
-			start := time.Now()
-			if _, err := c.config.Store.SyncBlocks(); err != nil {
-				return err
-			}
-			c.config.SyncSeconds.Observe(time.Since(start).Seconds())
+		case <-c.commitSignal:
 		}
-		if len(heads) == 0 {
+		start := time.Now()
+		durableHeight, err := c.config.Store.SyncBlocks()
+		if err != nil {
+			return err
+		}
+		c.config.SyncSeconds.Observe(time.Since(start).Seconds())
+		for last.Height < durableHeight {
+			select {
+			case <-ctx.Done():
+				return nil
+			case last = <-c.applied:
+			}
+		}
+		if last.Height == 0 {
 			continue
 		}
 		if c.isCosigning.Load() {
-			for _, head := range heads {
-				c.config.Cosign(head.Size, head.Root)
-			}
+			c.config.Cosign(last.Size)
 		}
-		c.config.OnDurable(heads[len(heads)-1].Height)
+		c.config.OnDurable(last.block)
 	}
 }

@@ -2,9 +2,9 @@ package chain_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -32,7 +32,7 @@ type fixture struct {
 	store    *storage.Store
 	machine  *state.Machine
 	applied  chan chain.AppliedBlock
-	cosigned chan chain.TreeHead
+	cosigned chan uint64
 	durable  chan uint64
 	result   chan error
 	stop     func()
@@ -41,7 +41,7 @@ type fixture struct {
 func startChain(t *testing.T, directory string) *fixture {
 	f := &fixture{
 		store:   assert.RequireValue(storage.Open(directory, slog.New(slog.DiscardHandler), nil)),
-		applied: make(chan chain.AppliedBlock, 64), cosigned: make(chan chain.TreeHead, 64), durable: make(chan uint64, 64), result: make(chan error, 1),
+		applied: make(chan chain.AppliedBlock, 64), cosigned: make(chan uint64, 64), durable: make(chan uint64, 64), result: make(chan error, 1),
 	}
 	machine, last, err := chain.RestoreMachine(identities.Genesis, f.store, func(chain.AppliedBlock) {})
 	if err != nil {
@@ -51,12 +51,12 @@ func startChain(t *testing.T, directory string) *fixture {
 	f.machine, f.Chain = machine, chain.New(chain.Config{
 		Store: f.store, Machine: machine, ApplySeconds: discard, SyncSeconds: discard,
 		OnApplied: func(block chain.AppliedBlock) { f.applied <- block },
-		OnDurable: func(height uint64) { f.durable <- height },
-		Cosign:    func(size uint64, root [32]byte) { f.cosigned <- chain.TreeHead{Size: size, Root: root} },
+		OnDurable: func(block *protocol.Block) { f.durable <- block.Height },
+		Cosign:    func(size uint64) { f.cosigned <- size },
 	}, last.Block)
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() { f.result <- f.Run(ctx); close(f.result) }()
-	f.stop = sync.OnceFunc(func() { cancel(); <-f.result; _ = f.store.Close() })
+	f.stop = sync.OnceFunc(func() { cancel(); _ = <-f.result; _ = f.store.Close() })
 	t.Cleanup(f.stop)
 	return f
 }
@@ -96,19 +96,19 @@ func TestEachBlockIsObservedAndCosignedInOrder(t *testing.T) {
 		f.appendBlock(height + 1)
 	}
 	f.waitUntilDurable(t, 10)
-	var cosigned chain.TreeHead
+	var applied chain.AppliedBlock
 	for height := range uint64(10) {
-		applied := <-f.applied
+		applied = <-f.applied
 		if applied.Head.Height != height+1 || applied.Outcomes[0].Indexes[0] != applied.Head.Size-1 {
 			t.Fatalf("block %d has head %+v and outcome %+v", height+1, applied.Head, applied.Outcomes[0])
 		}
-		// SetCosigning may repeat one head.
-		for previous := cosigned; cosigned == previous; {
-			cosigned = <-f.cosigned
-		}
-		if cosigned.Size != applied.Head.Size || cosigned.Root != applied.Head.Root {
-			t.Fatalf("cosigned %+v, expected %+v", cosigned, applied.Head)
-		}
+	}
+	var sizes []uint64
+	for range len(f.cosigned) {
+		sizes = append(sizes, <-f.cosigned)
+	}
+	if !slices.IsSorted(sizes) || slices.Max(sizes) != applied.Head.Size {
+		t.Fatalf("cosigned sizes %v, expected ascending ones up to %d", sizes, applied.Head.Size)
 	}
 }
 
@@ -118,14 +118,14 @@ func TestOnlyTheLastHeadIsCosignedAfterCatchUpAndRestart(t *testing.T) {
 	f.appendBlock(1)
 	f.appendBlock(2)
 	f.waitUntilDurable(t, 2)
-	size, root := f.store.GetTreeHead()
+	size := f.store.GetSize()
 	checkCosigning := func(f *fixture) {
 		if len(f.cosigned) > 0 {
 			t.Fatal("cosigned while cosigning was disabled")
 		}
 		f.SetCosigning(true)
-		if cosigned := <-f.cosigned; cosigned.Size != size || cosigned.Root != root || f.GetLastBlock().Height != 2 {
-			t.Fatalf("cosigned size %d at height %d, expected size %d at height 2", cosigned.Size, f.GetLastBlock().Height, size)
+		if cosigned := <-f.cosigned; cosigned != size || f.GetLastBlock().Height != 2 {
+			t.Fatalf("cosigned size %d at height %d, expected size %d at height 2", cosigned, f.GetLastBlock().Height, size)
 		}
 	}
 	checkCosigning(f)
@@ -133,19 +133,6 @@ func TestOnlyTheLastHeadIsCosignedAfterCatchUpAndRestart(t *testing.T) {
 	restarted := startChain(t, directory)
 	restarted.waitUntilDurable(t, 2)
 	checkCosigning(restarted)
-}
-
-func TestWaitForSizeEndsWithTheEntryOrTheContext(t *testing.T) {
-	f := startChain(t, t.TempDir())
-	canceled, cancel := context.WithCancel(t.Context())
-	cancel()
-	if err := f.WaitForSize(canceled, 2); !errors.Is(err, context.Canceled) {
-		t.Fatalf("WaitForSize on an empty log returned %v, expected context.Canceled", err)
-	}
-	f.appendBlock(1)
-	if err := f.WaitForSize(t.Context(), 2); err != nil || f.store.GetSize() < 2 {
-		t.Fatalf("WaitForSize returned %v at size %d", err, f.store.GetSize())
-	}
 }
 
 func TestFailedWriteStopsTheChainBeforeApply(t *testing.T) {

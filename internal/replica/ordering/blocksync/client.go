@@ -13,7 +13,6 @@ import (
 )
 
 const (
-	pollInterval = 20 * time.Millisecond
 	// hedgeDelay is how long the other peers wait for the one that delivered last.
 	hedgeDelay     = 300 * time.Millisecond
 	requestTimeout = 5 * time.Second
@@ -23,8 +22,9 @@ const (
 
 // Chain is the local finalized chain that a Client extends.
 type Chain interface {
-	// GetSyncHeight returns the next height, and whether to fetch it now.
-	GetSyncHeight() (height uint64, isNeeded bool)
+	// GetSyncHeight returns the next height to fetch, or 0 if none is needed now,
+	// and a channel that is closed when the answer changes.
+	GetSyncHeight() (height uint64, changed <-chan struct{})
 	// AddSynced takes consecutive proven blocks; the last has a certificate.
 	// The chain may already have some of them.
 	AddSynced(blocks []protocol.FinalizedBlock)
@@ -51,10 +51,7 @@ func (c *Client) Run(ctx context.Context) {
 	var fetchers sync.WaitGroup
 	for _, peer := range protocol.AllParties.Without(c.Self).Members() {
 		fetchers.Go(func() {
-			for wait.SleepFor(ctx, pollInterval) == nil {
-				if _, isDue := c.getDueHeight(peer); !isDue {
-					continue
-				}
+			for c.waitUntilDue(ctx, peer) {
 				if err := c.fetchFrom(ctx, peer); err != nil && ctx.Err() == nil {
 					c.Logger.Debug("block sync failed", "peer", peer, "error", err)
 					_ = wait.SleepFor(ctx, failureDelay)
@@ -65,11 +62,31 @@ func (c *Client) Run(ctx context.Context) {
 	fetchers.Wait()
 }
 
-func (c *Client) getDueHeight(peer protocol.PartyID) (uint64, bool) {
-	height, isNeeded := c.Chain.GetSyncHeight()
+// waitUntilDue returns false if ctx ends before peer is to be asked.
+func (c *Client) waitUntilDue(ctx context.Context, peer protocol.PartyID) bool {
+	for ctx.Err() == nil {
+		if height, changed := c.Chain.GetSyncHeight(); height == 0 {
+			select {
+			case <-ctx.Done():
+			case <-changed:
+			}
+		} else if delay := c.getHedgeDelay(peer); delay > 0 {
+			_ = wait.SleepFor(ctx, delay)
+		} else {
+			return true
+		}
+	}
+	return false
+}
+
+// getHedgeDelay returns how much longer peer leaves the fetching to another one.
+func (c *Client) getHedgeDelay(peer protocol.PartyID) time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return height, isNeeded && (peer == c.preferred || time.Since(c.preferredAt) > hedgeDelay)
+	if peer == c.preferred {
+		return 0
+	}
+	return hedgeDelay - time.Since(c.preferredAt)
 }
 
 // fetchFrom asks peer for blocks for as long as they are due.
@@ -81,8 +98,8 @@ func (c *Client) fetchFrom(ctx context.Context, peer protocol.PartyID) error {
 	defer conn.Close()
 	current := &segment{verify: c.Verify}
 	for {
-		height, isDue := c.getDueHeight(peer)
-		if !isDue {
+		height, _ := c.Chain.GetSyncHeight()
+		if height == 0 || c.getHedgeDelay(peer) > 0 {
 			return nil
 		}
 		if current.nextHeight-uint64(len(current.unproven)) != height {
@@ -102,7 +119,7 @@ func (c *Client) fetchFrom(ctx context.Context, peer protocol.PartyID) error {
 			return err
 		}
 		if len(proven) == 0 {
-			_ = wait.SleepFor(ctx, pollInterval)
+			_ = wait.SleepFor(ctx, time.Second/maxRequestsPerSecond)
 			continue
 		}
 		if len(proven) >= maxResponseBlocks/2 {

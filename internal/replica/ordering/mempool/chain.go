@@ -1,152 +1,118 @@
 package mempool
 
 import (
-	"context"
-	"fmt"
 	"slices"
-	"time"
 
-	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/replica/state"
 )
 
 const (
-	// MaxQueuedBlocks bounds the finalized blocks that wait to be applied.
-	MaxQueuedBlocks = 4096
-	// catchUpLag is the distance from the last applied block's time to a not_after
-	// beyond which the envelope cannot be in any block that is due soon.
-	catchUpLag = 2 * protocol.MaxEnvelopeLifetime
-	// lagThreshold is the age of the last applied block from which this party
-	// stops fetching envelopes that no block needs yet.
-	lagThreshold = 3 * time.Second
+	// MaxQueuedBlocks and maxQueuedEnvelopes bound the finalized blocks that wait to be applied.
+	MaxQueuedBlocks    = 4096
+	maxQueuedEnvelopes = 1 << 17
 )
 
-// chain is the finalized chain above the last durable block.
+// chain is the finalized chain above the last applied block.
 type chain struct {
 	// queue holds the blocks that are not yet applied; height is the last one's.
-	queue  []protocol.FinalizedBlock
-	height uint64
-	// takenCount is the number of queued blocks that NextFinalized has returned.
-	takenCount int
-	// releasedHeight is the highest block that NextFinalized may return.
-	releasedHeight uint64
+	queue         []queuedBlock
+	height        uint64
+	envelopeCount int
+	// deliveredCount is the number of queued blocks that an Output has had.
+	deliveredCount int
 	appliedTimeMS  uint64
-	// spooled holds the spool references of applied blocks that are not yet durable.
-	spooled []spoolReference
+	// applied keeps each applied envelope at least until block time passes its not_after.
+	applied      map[protocol.Digest]appliedEnvelope
+	appliedOrder []protocol.Digest
 }
 
-type spoolReference struct {
-	height  uint64
-	segment *segment
+type queuedBlock struct {
+	protocol.FinalizedBlock
+	entries []*entry
 }
 
-func (p *Pool) isLagging(now time.Time) bool {
-	return now.Sub(time.UnixMilli(int64(p.chain.appliedTimeMS))) > lagThreshold
+type appliedEnvelope struct {
+	height, notAfterMS uint64
+	createdAt          instant
 }
 
-// AddFinalized appends the blocks that extend the finalized chain, up to
-// MaxQueuedBlocks, and ignores the others. It returns the chain's height.
-func (p *Pool) AddFinalized(blocks []protocol.FinalizedBlock) uint64 {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+func (c *Core) isApplied(digest protocol.Digest) bool {
+	_, found := c.chain.applied[digest]
+	return found || c.wasApplied(digest)
+}
+
+// AddFinalized appends the blocks that extend the finalized chain while there is
+// room, and ignores the others.
+func (c *Core) AddFinalized(blocks []protocol.FinalizedBlock) {
+	ch := &c.chain
 	for _, finalized := range blocks {
-		if finalized.Block.Height != p.chain.height+1 || len(p.chain.queue) >= MaxQueuedBlocks {
+		if finalized.Block.Height != ch.height+1 || len(ch.queue) >= MaxQueuedBlocks || ch.envelopeCount >= maxQueuedEnvelopes {
 			continue
 		}
-		p.chain.queue = append(p.chain.queue, finalized)
-		p.chain.height++
-		for _, ref := range finalized.Block.Envelopes {
-			p.getEntry(ref.Digest, fetchedOrigin).finalized = true
+		ch.height++
+		entries := make([]*entry, len(finalized.Block.Envelopes))
+		for position, ref := range finalized.Block.Envelopes {
+			target := c.getEntry(ref.Digest, int(ref.Size))
+			target.height, target.size, target.fetch.retryAt = ch.height, int(ref.Size), 0
+			entries[position] = target
 		}
-	}
-	p.ready = slices.DeleteFunc(p.ready, func(target *entry) bool { return target.finalized })
-	return p.chain.height
-}
-
-// GetChainStatus returns the height of the finalized chain and the number of
-// its blocks that wait to be applied.
-func (p *Pool) GetChainStatus() (height uint64, queuedBlockCount int) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.chain.height, len(p.chain.queue)
-}
-
-// ReleaseFinalized lets NextFinalized return the blocks up to height. The caller
-// first makes its own votes durable, since their certificates may count them.
-func (p *Pool) ReleaseFinalized(height uint64) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if height > p.chain.releasedHeight {
-		p.chain.releasedHeight = height
-		wait.SendSignal(p.finalizedSignal)
+		ch.queue = append(ch.queue, queuedBlock{finalized, entries})
+		ch.envelopeCount += len(entries)
 	}
 }
 
-// NextFinalized waits until the next block is released and all its envelopes
-// are held. It returns false once ctx has ended. One goroutine calls it, and may
-// run ahead of MarkApplied.
-func (p *Pool) NextFinalized(ctx context.Context) (protocol.FinalizedBlock, []*state.Prepared, bool) {
-	for ctx.Err() == nil {
-		if finalized, envelopes := p.takeCompleteBlock(); finalized.Block != nil {
-			return finalized, envelopes, true
-		}
-		select {
-		case <-ctx.Done():
-		case <-p.finalizedSignal:
-		}
-	}
-	return protocol.FinalizedBlock{}, nil, false
+// GetChainStatus returns the height of the finalized chain, and whether its queue
+// of unapplied blocks is less than half full.
+func (c *Core) GetChainStatus() (height uint64, hasRoom bool) {
+	return c.chain.height, len(c.chain.queue) < MaxQueuedBlocks/2 && c.chain.envelopeCount < maxQueuedEnvelopes/2
 }
 
-func (p *Pool) takeCompleteBlock() (protocol.FinalizedBlock, []*state.Prepared) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if len(p.chain.queue) == p.chain.takenCount || p.chain.queue[p.chain.takenCount].Block.Height > p.chain.releasedHeight {
-		return protocol.FinalizedBlock{}, nil
-	}
-	next := p.chain.queue[p.chain.takenCount]
-	envelopes := make([]*state.Prepared, len(next.Block.Envelopes))
-	for position, ref := range next.Block.Envelopes {
-		target := p.entries[ref.Digest]
-		if target == nil {
-			panic(fmt.Sprintf("mempool: block %d repeats the finalized envelope %s", next.Block.Height, ref.Digest))
+func (c *Core) deliverBlocks() {
+	for ch := &c.chain; ch.deliveredCount < len(ch.queue); ch.deliveredCount++ {
+		next := ch.queue[ch.deliveredCount]
+		if slices.ContainsFunc(next.entries, func(target *entry) bool { return target.envelope == nil }) {
+			return
 		}
-		if envelopes[position] = target.prepared; target.prepared == nil {
-			return protocol.FinalizedBlock{}, nil
-		}
-	}
-	p.chain.takenCount++
-	return next, envelopes
-}
-
-// MarkApplied removes the oldest block that NextFinalized returned, which must be
-// in the block store, and hands its outcomes to the waiting submitters.
-func (p *Pool) MarkApplied(block *protocol.Block, outcomes []*state.Outcome) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.chain.queue[0] = protocol.FinalizedBlock{}
-	p.chain.queue = p.chain.queue[1:]
-	p.chain.takenCount--
-	p.chain.appliedTimeMS = block.TimestampMS
-	p.outcomes.removeExpired(block.TimestampMS)
-	for position, ref := range block.Envelopes {
-		target := p.entries[ref.Digest]
-		target.outcome = outcomes[position]
-		p.outcomes.addOutcome(ref.Digest, target.prepared.Envelope.NotAfterMS, target.outcome)
-		p.removeEntry(target)
-		if target.segment != nil {
-			p.chain.spooled = append(p.chain.spooled, spoolReference{block.Height, target.segment})
-		}
+		c.output.Blocks = append(c.output.Blocks, next.FinalizedBlock)
 	}
 }
 
-// MarkDurable lets the spool drop the envelopes of the applied blocks up to height.
-func (p *Pool) MarkDurable(height uint64) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for len(p.chain.spooled) > 0 && p.chain.spooled[0].height <= height {
-		p.chain.spooled[0].segment.releaseReference()
-		p.chain.spooled = p.chain.spooled[1:]
+// MarkApplied reports that the oldest unapplied block of Output.Blocks is stored
+// and applied. It returns the envelopes that are no longer held: those of the
+// block, and those that have expired.
+func (c *Core) MarkApplied() (removed []protocol.Digest) {
+	ch := &c.chain
+	block, entries := ch.queue[0].Block, ch.queue[0].entries
+	ch.queue[0] = queuedBlock{}
+	ch.queue, ch.appliedTimeMS = ch.queue[1:], block.TimestampMS
+	ch.deliveredCount--
+	ch.envelopeCount -= len(entries)
+	for len(ch.appliedOrder) > 0 && ch.applied[ch.appliedOrder[0]].notAfterMS < ch.appliedTimeMS {
+		delete(ch.applied, ch.appliedOrder[0])
+		ch.appliedOrder = ch.appliedOrder[1:]
 	}
+	for _, target := range entries {
+		ch.applied[target.digest] = appliedEnvelope{block.Height, target.envelope.NotAfterMS, target.createdAt}
+		ch.appliedOrder, removed = append(ch.appliedOrder, target.digest), append(removed, target.digest)
+		c.removeEntry(target)
+	}
+	c.accepted = slices.DeleteFunc(c.accepted, func(target *entry) bool {
+		// Block time never decreases, so no later block can include the envelope.
+		// The local clock would not do: a block that has it may yet be finalized.
+		if target.isPending() && target.envelope.NotAfterMS < ch.appliedTimeMS {
+			removed = append(removed, target.digest)
+			c.removeEntry(target)
+		}
+		return !target.isPending()
+	})
+	return removed
+}
+
+// FindEnvelope answers a Query. It returns the envelope's bytes if it is held,
+// and otherwise the height of its stored block, or 0 if that is not known.
+func (c *Core) FindEnvelope(digest protocol.Digest) (data []byte, height uint64) {
+	if target := c.entries[digest]; target != nil && target.envelope != nil {
+		return target.envelope.Bytes, 0
+	}
+	return nil, c.chain.applied[digest].height
 }

@@ -1,164 +1,159 @@
 package mempool
 
 import (
-	"math/rand/v2"
+	"errors"
 	"slices"
 	"time"
 
-	"github.com/purlane/custody/internal/network/transport"
-	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 )
 
 const (
-	// proposalFetchDelay and acknowledgedFetchDelay let an envelope that is in
-	// transit arrive before it is fetched a second time.
-	proposalFetchDelay     = 10 * time.Millisecond
-	acknowledgedFetchDelay = 100 * time.Millisecond
-	// A fetch is repeated once its sources have been silent for
-	// fetchSilenceTimeout, or after fetchTimeout in any case.
-	fetchSilenceTimeout = 200 * time.Millisecond
-	fetchTimeout        = 1500 * time.Millisecond
-	// sourceProbation is how long a source that failed a fetch is chosen last.
-	sourceProbation = 5 * time.Second
-	// fetchWindowBytes is the prefix of the finalized chain that is fetched at once.
-	fetchWindowBytes = 32 << 20
-	maxFetchedBytes  = 2 * fetchWindowBytes
-	// bulkFetchBlockCount is the backlog of finalized blocks from which each
-	// block is first asked of one source, for throughput, rather than of three.
-	bulkFetchBlockCount = 16
+	// transferTimePerByte is that of 50 Mbit/s, which is about what a party's
+	// link has left for envelopes if it has the minimum bandwidth.
+	transferTimePerByte = 160 * time.Nanosecond
+	// A late stream of direct copies postpones a fetch until it has been silent
+	// for streamSilenceGracePeriods, but by at most maxStreamGracePeriods plus
+	// the transfer time of the missing envelopes that it has delivered.
+	streamSilenceGracePeriods = 2
+	maxStreamGracePeriods     = 8
+	// lookaheadBytes is the prefix of the unapplied blocks whose envelopes are fetched.
+	lookaheadBytes = 64 << 20
+	// placeholderLifetime is the longest that an acknowledged envelope can remain valid.
+	placeholderLifetime = protocol.MaxEnvelopeLifetime + protocol.MaxClockSkew
 )
 
-// fetchState describes the last query for a missing envelope.
+// fetchState describes the queries for one missing envelope.
 type fetchState struct {
+	isInFlight   bool
 	attemptCount int
-	askedAt      time.Time
-	sources      protocol.PartySet
+	// asked are the peers that were ever queried, and tried those of the current round.
+	asked, tried protocol.PartySet
+	// retryAt is when an envelope that was fetched and not accepted is fetched again.
+	retryAt instant
+	// priorTransferTime is lateCopies.transferTime at the entry's creation.
+	priorTransferTime time.Duration
 }
 
-// sourceState describes how a peer has answered queries.
-type sourceState struct {
-	lastReplyAt  time.Time
-	lastFailedAt time.Time
+// lateCopies describes the direct copies that arrived after their digest was
+// known. A submitter sends in order, so while its older envelopes are still
+// arriving, the newer ones are on their way and a fetch would double the traffic.
+type lateCopies struct {
+	// knownAt and arrivedAt belong to the last such copy.
+	knownAt, arrivedAt instant
+	// transferTime is the sum over those that were still missing.
+	transferTime time.Duration
 }
 
-// fetchPlan collects the queries of one sweep.
-type fetchPlan struct {
-	pool      *Pool
-	now       time.Time
-	connected protocol.PartySet
-	queries   [protocol.PartyCount + 1][]*wire.EnvelopeQuery
-}
+func getTransferTime(size int) time.Duration { return time.Duration(size) * transferTimePerByte }
 
-func (p *Pool) newFetchPlan(now time.Time) *fetchPlan {
-	return &fetchPlan{pool: p, now: now, connected: p.config.Envelopes.GetConnected() & p.config.Control.GetConnected()}
-}
-
-// addFinalized plans queries for the missing envelopes in the fetch window.
-func (f *fetchPlan) addFinalized() {
-	windowBytes := 0
-	for _, queued := range f.pool.chain.queue {
-		if windowBytes >= fetchWindowBytes {
-			return
+// recordDirectCopy notes the arrival of envelope, whose entry is target or nil.
+func (c *Core) recordDirectCopy(envelope *protocol.Envelope, target *entry) {
+	late := &c.lateCopies
+	if target == nil {
+		if applied, found := c.chain.applied[envelope.Digest]; found {
+			late.knownAt, late.arrivedAt = applied.createdAt, c.now
 		}
-		var sources protocol.PartySet
-		for _, ref := range queued.Block.Envelopes {
-			windowBytes += max(int(ref.Size), minEnvelopeCost)
-			target := f.pool.entries[ref.Digest]
-			if target == nil || target.prepared != nil || !f.isDue(target, proposalFetchDelay) {
-				continue
-			}
-			if sources == 0 {
-				sourceCount := protocol.WeakQuorum
-				if len(f.pool.chain.queue) >= bulkFetchBlockCount {
-					sourceCount = min(1+target.fetch.attemptCount, protocol.WeakQuorum)
-				}
-				sources = f.chooseSources(target, sourceCount)
-			}
-			f.addQuery(target, queued.Block.Height, sources)
-		}
-	}
-}
-
-// addUnfinalized plans a query for a missing envelope that a proposal needs, or
-// that an honest party holds.
-func (f *fetchPlan) addUnfinalized(target *entry) {
-	delay := proposalFetchDelay
-	if !target.proposed {
-		if target.acknowledged.Count() < protocol.WeakQuorum || f.pool.isLagging(f.now) {
-			return
-		}
-		delay = acknowledgedFetchDelay
-	}
-	if f.pool.bytesByOrigin[fetchedOrigin] < maxFetchedBytes && f.isDue(target, delay) {
-		f.addQuery(target, 0, f.chooseSources(target, protocol.WeakQuorum))
-	}
-}
-
-// isDue reports whether to ask for target now. It marks the sources of a query
-// that has timed out as failed.
-func (f *fetchPlan) isDue(target *entry, firstDelay time.Duration) bool {
-	if target.fetch.attemptCount == 0 {
-		return f.now.Sub(target.createdAt) >= firstDelay
-	}
-	elapsed := f.now.Sub(target.fetch.askedAt)
-	if elapsed < min(fetchSilenceTimeout*time.Duration(target.fetch.attemptCount), fetchTimeout) {
-		return false
-	}
-	sources := target.fetch.sources.Members()
-	if elapsed < fetchTimeout && slices.ContainsFunc(sources, func(source protocol.PartyID) bool {
-		return f.now.Sub(f.pool.sources[source].lastReplyAt) < fetchSilenceTimeout
-	}) {
-		return false
-	}
-	for _, source := range sources {
-		f.pool.sources[source].lastFailedAt = f.now
-	}
-	return true
-}
-
-// chooseSources returns up to count connected peers at random, preferring those
-// not asked last time, then known holders, then those not on probation.
-func (f *fetchPlan) chooseSources(target *entry, count int) protocol.PartySet {
-	computePenalty := func(peer protocol.PartyID) int {
-		penalty := 0
-		if target.fetch.sources.Contains(peer) {
-			penalty += 4
-		}
-		if !target.acknowledged.Contains(peer) {
-			penalty += 2
-		}
-		if f.now.Sub(f.pool.sources[peer].lastFailedAt) < sourceProbation {
-			penalty++
-		}
-		return penalty
-	}
-	candidates := f.connected.Members()
-	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
-	slices.SortStableFunc(candidates, func(a, b protocol.PartyID) int { return computePenalty(a) - computePenalty(b) })
-	return protocol.NewPartySet(candidates[:min(count, len(candidates))]...)
-}
-
-func (f *fetchPlan) addQuery(target *entry, height uint64, sources protocol.PartySet) {
-	if sources == 0 {
 		return
 	}
-	target.fetch = fetchState{attemptCount: target.fetch.attemptCount + 1, askedAt: f.now, sources: sources}
-	for _, source := range sources.Members() {
-		queries := f.queries[source]
-		if len(queries) == 0 || queries[len(queries)-1].Height != height || len(queries[len(queries)-1].Digests) == protocol.MaxBlockEnvelopes*digestSize {
-			queries = append(queries, &wire.EnvelopeQuery{Height: height})
-		}
-		last := queries[len(queries)-1]
-		last.Digests = append(last.Digests, target.digest[:]...)
-		f.queries[source] = queries
+	late.knownAt, late.arrivedAt = target.createdAt, c.now
+	if target.envelope == nil && !target.isVerifying && target.hasHonestHolder() {
+		late.transferTime += getTransferTime(len(envelope.Bytes))
 	}
 }
 
-func (f *fetchPlan) sendQueries() {
-	for _, source := range f.connected.Members() {
-		for queries := range slices.Chunk(f.queries[source], maxDigestsPerMessage/protocol.MaxBlockEnvelopes) {
-			f.pool.config.Control.Send(protocol.NewPartySet(source), transport.Marshal(&wire.Control{Queries: queries}))
+// fetchMissing adds the queries that are due to the output, the most urgent first.
+func (c *Core) fetchMissing() {
+	for id := protocol.PartyID(1); id.IsValid(); id++ {
+		c.expireQueries(id)
+	}
+	c.fetchFinalized()
+	for id := protocol.PartyID(1); id.IsValid() && !c.network.IsBehind; id++ {
+		c.fetchAcknowledged(id)
+	}
+	for id := protocol.PartyID(1); id.IsValid(); id++ {
+		if p := &c.peers[id]; len(p.unsent) > 0 {
+			c.output.Messages = append(c.output.Messages, Message{To: protocol.NewPartySet(id), Queries: p.unsent})
+			p.unsent = nil
 		}
+	}
+}
+
+func (c *Core) fetchFinalized() {
+	if c.chain.deliveredCount == len(c.chain.queue) {
+		return
+	}
+	costBytes := 0
+	for _, queued := range c.chain.queue {
+		if costBytes >= lookaheadBytes {
+			return
+		}
+		for _, target := range queued.entries {
+			if costBytes += target.estimateCost(); c.isFetchDue(target) {
+				c.sendQuery(target, c.connected)
+			}
+		}
+	}
+}
+
+// fetchAcknowledged fetches what holder has acknowledged, each from any of its
+// holders. It does no work for a holder that cannot be queried, so that a faulty
+// one's thousands of placeholders cost little.
+func (c *Core) fetchAcknowledged(holder protocol.PartyID) {
+	p := &c.peers[holder]
+	if len(p.placeholders) == 0 || !c.connected.Contains(holder) || !c.hasReached(p.failedAt+c.getQueryTimeout()) {
+		return
+	}
+	visitedCount := 0
+	for ; visitedCount < len(p.placeholders) && p.hasWindow(); visitedCount++ {
+		switch target := p.placeholders[visitedCount]; {
+		case !target.isPending() || target.envelope != nil:
+		case c.now > target.createdAt+placeholderLifetime:
+			target.acknowledged = 0
+			c.removeIfUnused(target)
+		case c.isFetchDue(target):
+			c.sendQuery(target, c.connected&target.acknowledged)
+		}
+	}
+	// The remaining placeholders of the visited prefix move to its end.
+	kept := slices.DeleteFunc(p.placeholders[:visitedCount], func(target *entry) bool { return !target.isPending() || target.envelope != nil })
+	p.placeholders = p.placeholders[visitedCount-len(kept):]
+	copy(p.placeholders, kept)
+}
+
+func (c *Core) isFetchDue(target *entry) bool {
+	if target.envelope != nil || target.isVerifying || target.fetch.isInFlight {
+		return false
+	}
+	return c.network.IsBehind || c.hasReached(max(c.getFetchTime(target), target.fetch.retryAt))
+}
+
+// getFetchTime returns the time until which a direct copy is still expected.
+func (c *Core) getFetchTime(target *entry) instant {
+	grace, transferTime := c.getGracePeriod(), getTransferTime(target.size)
+	fetchAt := target.createdAt + grace/4 + transferTime
+	if !target.hasHonestHolder() && !target.isProposed {
+		// Two parties at a time fetch from a sole holder. The first two make three
+		// holders, over which the other four then spread their queries.
+		holder := target.acknowledged.Members()
+		if len(holder) > 0 {
+			distance := int(c.self+protocol.PartyCount-holder[0]) % protocol.PartyCount
+			turn := (distance + int(target.digest[0])) % (protocol.PartyCount - 1) / 2
+			fetchAt += grace/4 + time.Duration(turn)*2*(grace+transferTime)
+		}
+	}
+	if late := c.lateCopies; target.createdAt >= late.knownAt {
+		limit := target.createdAt + maxStreamGracePeriods*grace + late.transferTime - target.fetch.priorTransferTime
+		fetchAt = max(fetchAt, min(late.arrivedAt+streamSilenceGracePeriods*grace+transferTime, limit))
+	}
+	return fetchAt
+}
+
+// postponeFetch backs off after the envelope from source was not accepted because
+// of cause. The local state may only lag behind that of source.
+func (c *Core) postponeFetch(target *entry, source protocol.PartyID, cause error) {
+	target.fetch.retryAt = c.now + c.getQueryTimeout()<<min(target.fetch.attemptCount-1, maxBackoffShift)
+	if errors.Is(cause, ErrNotAdmitted) {
+		c.peers[source].failedAt = c.now
 	}
 }

@@ -1,79 +1,156 @@
 package mempool
 
 import (
-	"fmt"
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/replica/ordering/consensus"
 )
 
-// A faulty leader's proposals name envelopes that nobody holds. The queries for
-// them must not displace those for a finalized block.
-func TestAbandonedProposalsDoNotDelayFetches(t *testing.T) {
-	runNetworkTest(t, honestParties, func(t *testing.T, network *testNetwork) {
-		pool := network.pools[1]
-		for view := range 50 {
-			var envelopes []*protocol.Envelope
-			for i := range protocol.MaxBlockEnvelopes {
-				envelopes = append(envelopes, newEnvelope(t, fmt.Sprint(view, " ", i), 0))
-			}
-			pool.CheckPayload(nil, newBlock(1, envelopes...))
-			time.Sleep(50 * time.Millisecond)
-			pool.CheckPayload(nil, newBlock(1))
-			time.Sleep(50 * time.Millisecond)
-		}
-		withheld := newEnvelope(t, "withheld", 0)
-		block := newBlock(1, withheld)
-		network.blocks = fakeBlocks{[]*protocol.Block{block}, [][]*protocol.Envelope{{withheld}}}
-		start := time.Now()
-		applyBlock(t, pool, block)
-		if elapsed := time.Since(start); elapsed > fetchSilenceTimeout {
-			t.Errorf("the fetch took %s of simulated time, expected at most %s", elapsed, fetchSilenceTimeout)
-		}
-	})
+const (
+	// These describe 12,000 requests a second.
+	envelopeSize     = 40 << 10
+	envelopeInterval = 10 * time.Millisecond
+)
+
+func TestBroadcastEnvelopesCauseOnlyCoalescedAcknowledgements(t *testing.T) {
+	c := newCluster(t)
+	var envelopes []*protocol.Envelope
+	for range 100 {
+		envelopes = append(envelopes, c.submitTo(c.createEnvelope("a", 100)))
+		c.advanceTime(time.Millisecond)
+	}
+	c.advanceTime(grace)
+	requireEqual(t, "ready parties", c.listReady(envelopes[99]), protocol.AllParties)
+	requireEqual(t, "query count", c.countQueries(), 0)
+	requireEqual(t, "message count", c.messageCount, 9*protocol.PartyCount)
+	c.finalizeBlock(c.createBlock(1, envelopes...))
+	requireEqual(t, "deadline of an idle core", c.outputs[1].Deadline, time.Time{})
+	requireEqual(t, "entries and bytes", len(c.cores[1].entries)+c.cores[1].quotas.usedBytes+c.cores[1].GetHeldBytes(), 0)
 }
 
-// Faulty parties answer the queries for their own proposals with envelopes that
-// the state does not admit. These must not fill the quota of fetched envelopes.
-func TestUnadmittedAnswersDoNotStopFetches(t *testing.T) {
-	runNetworkTest(t, honestParties, func(t *testing.T, network *testNetwork) {
-		pool := network.pools[1]
-		var forged []*protocol.Envelope
-		for i := range maxFetchedBytes / (1 << 20) {
-			forged = append(forged, newEnvelope(t, fmt.Sprint("!", i), 1<<20))
+func TestPartialBroadcastIsFetchedOnceAndSpreadOverHolders(t *testing.T) {
+	for holderCount := 1; holderCount < protocol.PartyCount; holderCount++ {
+		c := newCluster(t)
+		envelope := c.submitTo(c.createEnvelope("a", envelopeSize), protocol.AllParties.Members()[:holderCount]...)
+		c.advanceTime(5 * grace)
+		requireEqual(t, "ready parties", c.listReady(envelope), protocol.AllParties)
+		requireEqual(t, "query count", c.countQueries(), protocol.PartyCount-holderCount)
+		if served := slices.Max(c.queryCounts[:]); served > 4 {
+			t.Fatalf("one of %d holders served %d copies", holderCount, served)
 		}
-		pool.CheckPayload(nil, newBlock(1, forged...))
-		time.Sleep(2 * sweepInterval)
-		for i, envelope := range forged {
-			network.deliverEnvelope(protocol.PartyID(6+i%2), envelope, 1)
-		}
-		withheld := newEnvelope(t, "withheld", 0)
-		network.deliverEnvelope(7, withheld, 3, 4, 5)
-		block := newBlock(1, withheld)
-		pool.CheckPayload(nil, block)
-		time.Sleep(fetchSilenceTimeout)
-		if verdict := pool.CheckPayload(nil, block); verdict != consensus.Valid {
-			t.Errorf("verdict is %v, expected %v", verdict, consensus.Valid)
-		}
-	})
+	}
 }
 
-func TestNewEnvelopesAreNotHeldWhileCatchingUp(t *testing.T) {
-	runNetworkTest(t, honestParties[:2], func(t *testing.T, network *testNetwork) {
-		pool, old := network.pools[1], newEnvelope(t, "old", 0)
-		oldBlock := newBlock(1, old)
-		network.blocks = fakeBlocks{[]*protocol.Block{oldBlock}, [][]*protocol.Envelope{{old}}}
-		time.Sleep(catchUpLag)
-		live := newEnvelope(t, "live", 0)
-		pool.AddFinalized([]protocol.FinalizedBlock{{Block: oldBlock}})
-		if network.deliverEnvelope(7, live, 1); pool.sumBytes() != 0 {
-			t.Fatalf("the pool holds %.0f bytes while it is %s behind", pool.sumBytes(), catchUpLag)
+func TestLateDirectCopiesCauseNoQueries(t *testing.T) {
+	c := newCluster(t)
+	// The stream to party 7 falls behind by 1 ms with each envelope, up to 300 ms.
+	var backlog []*protocol.Envelope
+	for tick := range 600 {
+		envelope := c.submitTo(c.createEnvelope("a", envelopeSize), 1, 2, 3, 4, 5, 6)
+		c.advanceTime(envelopeInterval)
+		c.finalizeBlock(c.createBlock(uint64(tick+1), envelope))
+		if backlog = append(backlog, envelope); tick >= 300 || tick%10 != 9 {
+			c.submitTo(backlog[0], 7)
+			backlog = backlog[1:]
 		}
-		applyBlock(t, pool, oldBlock)
-		if network.deliverEnvelope(7, live, 1); pool.sumBytes() == 0 {
-			t.Error("the pool drops a new envelope although no block waits, as after a stall of the whole cluster")
+	}
+	requireEqual(t, "query count", c.countQueries(), 0)
+	// The submitter dies with the backlog unsent.
+	c.advanceTime(5 * grace)
+	requireEqual(t, "applied height", c.appliedHeights[7], 600)
+	requireEqual(t, "query count", c.countQueries(), len(backlog))
+}
+
+func TestLateCopiesOfNewerEnvelopesDoNotPostponeAFetch(t *testing.T) {
+	c := newCluster(t)
+	skipped := c.submitTo(c.createEnvelope("a", 100), 1, 2, 3, 4, 5)
+	for range 4 {
+		late := c.submitTo(c.createEnvelope("b", 100), 1, 2, 3, 4, 5, 6)
+		c.advanceTime(roundTrip/2 + 5*time.Millisecond)
+		c.submitTo(late, 7)
+	}
+	requireEqual(t, "ready parties", c.listReady(skipped), protocol.AllParties)
+}
+
+func TestFetchPassesOverTwoMuteHolders(t *testing.T) {
+	c := newCluster(t)
+	c.mute = protocol.NewPartySet(1, 2)
+	for range 20 {
+		envelope := c.submitTo(c.createEnvelope("a", 100), 1, 2, 3)
+		c.advanceTime(8 * grace)
+		requireEqual(t, "ready parties", c.listReady(envelope), protocol.AllParties)
+	}
+	if count := c.queryCounts[1] + c.queryCounts[2]; count > 2*4 {
+		t.Fatalf("four parties sent %d queries to the mute holders, expected at most one to each", count)
+	}
+}
+
+func TestEnvelopeIsReadyEverywhereOrNowhere(t *testing.T) {
+	for admittingCount, expected := range map[int]protocol.PartySet{2: 0, 3: protocol.AllParties} {
+		c := newCluster(t)
+		for _, id := range protocol.AllParties.Members()[admittingCount:] {
+			c.admissionErrs[id] = errors.New("unknown submitter")
 		}
-	})
+		envelope := c.submitTo(c.createEnvelope("a", 100), 1)
+		c.advanceTime(time.Second)
+		requireEqual(t, "ready parties", c.listReady(envelope), expected)
+		c.advanceTime(2 * placeholderLifetime)
+		if c.countQueries() > 12*protocol.PartyCount || !c.outputs[7].Deadline.IsZero() {
+			t.Fatalf("%d queries for one envelope, and a deadline at %v", c.countQueries(), c.outputs[7].Deadline)
+		}
+	}
+}
+
+func TestUnrequestedEnvelopeIsNotVerified(t *testing.T) {
+	c := newCluster(t)
+	if isNeeded, err := c.cores[1].Offer(c.createEnvelope("a", 100), 2); isNeeded || !errors.Is(err, ErrNotAdmitted) {
+		t.Fatalf("Offer returned %t and %v", isNeeded, err)
+	}
+}
+
+func TestFalseAcknowledgementsAreBoundedAndDelayNoOtherFetch(t *testing.T) {
+	c := newCluster(t)
+	for i := range 3 * maxPlaceholdersPerPeer {
+		c.cores[1].ReceiveAcknowledgements(7, []Acknowledgement{{Digest: protocol.Digest{byte(i), byte(i >> 8), byte(i >> 16)}}})
+	}
+	requireEqual(t, "entry count", len(c.cores[1].entries), maxPlaceholdersPerPeer)
+	envelope := c.submitTo(c.createEnvelope("a", 100), 2, 3, 4, 5, 6)
+	c.advanceTime(2 * grace)
+	requireEqual(t, "ready parties", c.listReady(envelope), protocol.AllParties)
+	c.advanceTime(2 * placeholderLifetime)
+	requireEqual(t, "entry count", len(c.cores[1].entries), 1)
+}
+
+func TestReconnectionRepeatsAcknowledgementsOfRestoredEnvelopes(t *testing.T) {
+	c := newCluster(t)
+	envelope := c.createEnvelope("a", 100)
+	requireEqual(t, "first Restore", c.cores[1].Restore(envelope), true)
+	requireEqual(t, "second Restore", c.cores[1].Restore(envelope), false)
+	c.cores[1].SetConnected(2, true)
+	c.advanceTime(time.Second)
+	requireEqual(t, "ready parties", c.listReady(envelope), protocol.AllParties)
+}
+
+func TestCatchUpFetchesOnlyFinalizedEnvelopesWithinTheLookahead(t *testing.T) {
+	c := newCluster(t)
+	core := c.cores[7]
+	core.SetNetwork(Network{RoundTrip: roundTrip, Reachable: protocol.AllParties, IsBehind: true})
+	live := c.submitTo(c.createEnvelope("a", envelopeSize), 1, 2, 3, 4, 5, 6)
+	c.mute = protocol.NewPartySet(1, 2)
+	for height := range uint64(MaxQueuedBlocks + 1) {
+		core.AddFinalized([]protocol.FinalizedBlock{{Block: c.createBlock(height+1, c.createEnvelope("a", envelopeSize))}})
+	}
+	for range 500 {
+		if c.advanceTime(10 * time.Millisecond); core.quotas.usedBytes > lookaheadBytes+2*envelopeSize {
+			t.Fatalf("%d bytes are held, the lookahead is %d", core.quotas.usedBytes, lookaheadBytes)
+		}
+	}
+	requireEqual(t, "applied height", c.appliedHeights[7], MaxQueuedBlocks)
+	requireEqual(t, "answered queries", c.countQueries()-c.queryCounts[1]-c.queryCounts[2], MaxQueuedBlocks)
+	core.SetNetwork(Network{RoundTrip: roundTrip, Reachable: protocol.AllParties})
+	c.advanceTime(grace)
+	requireEqual(t, "ready parties", c.listReady(live), protocol.AllParties)
 }

@@ -1,182 +1,192 @@
 package mempool
 
 import (
-	"context"
-	"errors"
-	"log/slog"
-	"slices"
-	"sync"
+	"crypto/sha256"
+	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"google.golang.org/protobuf/proto"
-
-	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/replica/state"
+	"github.com/purlane/custody/internal/replica/ordering/consensus"
 )
 
-// fakeMachine admits every envelope whose body does not start with '!'. The
-// bodies that start with '=' are copies of one message.
-type fakeMachine struct{}
+const (
+	roundTrip = 30 * time.Millisecond
+	grace     = roundTrip + graceMargin
+)
 
-func (fakeMachine) Prepare(envelope *protocol.Envelope) *state.Prepared {
-	if envelope.Body[0] == '=' {
-		return &state.Prepared{Envelope: envelope, EffectKey: "="}
-	}
-	return &state.Prepared{Envelope: envelope}
+var (
+	startTime = time.UnixMilli(1_800_000_000_000)
+	zeroBytes = make([]byte, protocol.MaxEnvelopeSize)
+)
+
+// cluster runs seven cores in virtual time, with instant disks and no consensus.
+type cluster struct {
+	t       *testing.T
+	now     time.Time
+	cores   [protocol.PartyCount + 1]*Core
+	outputs [protocol.PartyCount + 1]Output
+	// inTransit is in order of arrival, since all messages have the same delay.
+	inTransit []delivery
+	envelopes map[protocol.Digest]*protocol.Envelope
+	// mute parties answer no query. admissionErrs holds each party's verdict on every envelope.
+	mute          protocol.PartySet
+	admissionErrs [protocol.PartyCount + 1]error
+	effectKey     string
+	// queryCounts is by asked party, and appliedHeights by applying party.
+	queryCounts    [protocol.PartyCount + 1]int
+	appliedHeights [protocol.PartyCount + 1]uint64
+	messageCount   int
 }
 
-func (fakeMachine) Admit(prepared *state.Prepared) error {
-	if prepared.Envelope.Body[0] == '!' {
-		return errors.New("not authenticated")
-	}
-	return nil
+type delivery struct {
+	at      time.Time
+	deliver func()
 }
 
-func (fakeMachine) WasApplied(protocol.Digest) bool { return false }
-
-// fakeBlocks is a block store in memory that all parties share.
-type fakeBlocks struct {
-	blocks    []*protocol.Block
-	envelopes [][]*protocol.Envelope
-}
-
-func (b *fakeBlocks) GetHeight() uint64 { return uint64(len(b.blocks)) }
-
-func (b *fakeBlocks) ReadHeader(height uint64) (protocol.FinalizedBlock, error) {
-	return protocol.FinalizedBlock{Block: b.blocks[height-1]}, nil
-}
-
-func (b *fakeBlocks) ReadEnvelope(height uint64, position int) ([]byte, error) {
-	return b.envelopes[height-1][position].Bytes, nil
-}
-
-// testNetwork runs pools in a synctest bubble. A party without a pool is
-// connected but silent, and the test speaks for it.
-type testNetwork struct {
-	t      *testing.T
-	blocks fakeBlocks
-
-	mutex sync.Mutex
-	pools [protocol.PartyCount + 1]*Pool
-}
-
-type testSender struct {
-	network *testNetwork
-	self    protocol.PartyID
-	deliver func(receiver *Pool, frame []byte) error
-}
-
-func (s testSender) Send(peers protocol.PartySet, frame []byte) {
-	s.network.mutex.Lock()
-	defer s.network.mutex.Unlock()
-	for _, peer := range peers.Without(s.self).Members() {
-		if receiver := s.network.pools[peer]; receiver != nil {
-			go func() {
-				if err := s.deliver(receiver, frame); err != nil {
-					s.network.t.Error(err)
-				}
-			}()
+func newCluster(t *testing.T) *cluster {
+	c := &cluster{t: t, now: startTime, envelopes: make(map[protocol.Digest]*protocol.Envelope)}
+	for _, id := range protocol.AllParties.Members() {
+		c.cores[id] = New(Config{Self: id, LastBlock: new(protocol.Block), WasApplied: func(protocol.Digest) bool { return false }}, c.now)
+		c.cores[id].SetNetwork(Network{RoundTrip: roundTrip, Reachable: protocol.AllParties})
+		for _, peer := range protocol.AllParties.Without(id).Members() {
+			c.cores[id].SetConnected(peer, true)
 		}
 	}
+	return c
 }
 
-func (s testSender) SendWait(peer protocol.PartyID, frame []byte) bool {
-	s.Send(protocol.NewPartySet(peer), frame)
-	return true
-}
-
-func (s testSender) GetConnected() protocol.PartySet { return protocol.AllParties.Without(s.self) }
-
-func runNetworkTest(t *testing.T, parties []protocol.PartyID, test func(t *testing.T, network *testNetwork)) {
-	synctest.Test(t, func(t *testing.T) {
-		network := &testNetwork{t: t}
-		for _, party := range parties {
-			network.startPool(party, t.TempDir())
-		}
-		test(t, network)
-	})
-}
-
-// startPool returns a function that stops the pool.
-func (n *testNetwork) startPool(self protocol.PartyID, spoolDirectory string) (stop func()) {
-	pool, err := Open(Config{
-		Self: self, SpoolDirectory: spoolDirectory, Machine: fakeMachine{}, Blocks: &n.blocks,
-		Control: testSender{n, self, func(receiver *Pool, frame []byte) error {
-			var message wire.Control
-			return errors.Join(proto.Unmarshal(frame, &message), receiver.HandleControl(self, &message))
-		}},
-		Envelopes: testSender{n, self, func(receiver *Pool, frame []byte) error { return receiver.HandleFrame(self, frame) }},
-		Wake:      func() {}, Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
-	}, &protocol.Block{TimestampMS: getNowMS()})
-	if err != nil {
-		n.t.Fatal(err)
+func (c *cluster) createEnvelope(submitterID string, size int) *protocol.Envelope {
+	envelope := &protocol.Envelope{
+		Bytes: zeroBytes[:size], Digest: sha256.Sum256(fmt.Append(nil, len(c.envelopes))), Kind: protocol.KindRequests,
+		NotAfterMS: uint64(c.now.Add(protocol.DefaultEnvelopeLifetime).UnixMilli()), SubmitterID: submitterID,
 	}
-	n.mutex.Lock()
-	n.pools[self] = pool
-	n.mutex.Unlock()
-	ctx, cancel := context.WithCancel(context.Background())
-	done := make(chan error)
-	go func() { done <- pool.Run(ctx) }()
-	stop = sync.OnceFunc(func() {
-		cancel()
-		if err := <-done; err != nil {
-			n.t.Error(err)
-		}
-	})
-	n.t.Cleanup(stop)
-	return stop
+	c.envelopes[envelope.Digest] = envelope
+	return envelope
 }
 
-// deliverEnvelope gives each receiver the envelope as if sender had sent it.
-func (n *testNetwork) deliverEnvelope(sender protocol.PartyID, envelope *protocol.Envelope, receivers ...protocol.PartyID) {
-	for _, receiver := range receivers {
-		if err := n.pools[receiver].HandleFrame(sender, envelope.Bytes); err != nil {
-			n.t.Fatal(err)
-		}
+func (c *cluster) addEnvelope(to protocol.PartyID, envelope *protocol.Envelope, source protocol.PartyID) error {
+	if isNeeded, err := c.cores[to].Offer(envelope, source); !isNeeded {
+		return err
 	}
-	synctest.Wait()
+	return c.cores[to].AddVerified(envelope, source, Verification{Err: c.admissionErrs[to], EffectKey: c.effectKey})
 }
 
-// listReady returns the parties that would propose an envelope now.
-func (n *testNetwork) listReady() []protocol.PartyID {
-	synctest.Wait()
-	return slices.DeleteFunc(protocol.AllParties.Members(), func(party protocol.PartyID) bool {
-		return n.pools[party] == nil || !n.pools[party].HasWork(nil)
-	})
-}
-
-func getNowMS() uint64 { return uint64(time.Now().UnixMilli()) }
-
-func newEnvelope(t *testing.T, body string, size int) *protocol.Envelope {
-	padded := append([]byte(body), make([]byte, size)...)
-	envelope, err := protocol.ParseEnvelope(protocol.WrapBody(protocol.KindCeremony, time.Now().Add(protocol.DefaultEnvelopeLifetime), padded))
-	if err != nil {
-		t.Fatal(err)
+// submitTo sends a direct copy to each of parties, or to all if there is none.
+func (c *cluster) submitTo(envelope *protocol.Envelope, parties ...protocol.PartyID) *protocol.Envelope {
+	c.t.Helper()
+	if len(parties) == 0 {
+		parties = protocol.AllParties.Members()
+	}
+	for _, id := range parties {
+		if err := c.addEnvelope(id, envelope, Direct); err != nil {
+			c.t.Fatalf("%s refused an envelope: %v", id, err)
+		}
 	}
 	return envelope
 }
 
-func newBlock(height uint64, envelopes ...*protocol.Envelope) *protocol.Block {
-	block := &protocol.Block{Version: protocol.BlockVersion2, Height: height, TimestampMS: getNowMS()}
+func (c *cluster) sendLater(deliver func()) {
+	c.inTransit = append(c.inTransit, delivery{c.now.Add(roundTrip / 2), deliver})
+}
+
+// advanceTime calls TakeOutput only after deliveries and at deadlines, as a host does.
+func (c *cluster) advanceTime(duration time.Duration) {
+	for end := c.now.Add(duration); ; {
+		next := end
+		for _, id := range protocol.AllParties.Members() {
+			if deadline := c.stepParty(id); !deadline.IsZero() && deadline.Before(next) {
+				next = deadline
+			}
+		}
+		if c.now.Equal(end) {
+			return
+		}
+		if len(c.inTransit) > 0 && c.inTransit[0].at.Before(next) {
+			next = c.inTransit[0].at
+		}
+		c.now = next
+		for _, core := range c.cores[1:] {
+			core.SetTime(c.now)
+		}
+		for ; len(c.inTransit) > 0 && !c.inTransit[0].at.After(c.now); c.inTransit = c.inTransit[1:] {
+			c.inTransit[0].deliver()
+		}
+	}
+}
+
+func (c *cluster) stepParty(id protocol.PartyID) time.Time {
+	core := c.cores[id]
+	core.MarkSpooled(core.TakeUnspooled())
+	output := core.TakeOutput()
+	c.outputs[id] = output
+	for _, message := range output.Messages {
+		c.messageCount++
+		for _, to := range message.To.Members() {
+			c.sendLater(func() { c.deliverMessage(id, to, message) })
+		}
+	}
+	for _, finalized := range output.Blocks {
+		c.appliedHeights[id] = finalized.Block.Height
+		core.MarkApplied()
+	}
+	if len(output.Blocks) > 0 {
+		return c.stepParty(id)
+	}
+	return output.Deadline
+}
+
+func (c *cluster) deliverMessage(from, to protocol.PartyID, message Message) {
+	c.cores[to].ReceiveAcknowledgements(from, message.Acknowledgements)
+	for _, query := range message.Queries {
+		c.queryCounts[to]++
+		if data, height := c.cores[to].FindEnvelope(query.Digest); !c.mute.Contains(to) && (data != nil || height+query.Height > 0) {
+			c.sendLater(func() { _ = c.addEnvelope(from, c.envelopes[query.Digest], to) })
+		}
+	}
+}
+
+func (c *cluster) countQueries() (total int) {
+	for _, count := range c.queryCounts {
+		total += count
+	}
+	return total
+}
+
+func (c *cluster) listReady(envelope *protocol.Envelope) (ready protocol.PartySet) {
+	for _, id := range protocol.AllParties.Members() {
+		if target := c.cores[id].entries[envelope.Digest]; target != nil && target.readyAt != never {
+			ready = ready.With(id)
+		}
+	}
+	return ready
+}
+
+func (c *cluster) createBlock(height uint64, envelopes ...*protocol.Envelope) *protocol.Block {
+	block := &protocol.Block{Height: height, View: consensus.MakeView(1, 1), TimestampMS: uint64(c.now.UnixMilli())}
 	for _, envelope := range envelopes {
 		block.Envelopes = append(block.Envelopes, protocol.EnvelopeRef{Digest: envelope.Digest, Origin: 1, Size: uint32(len(envelope.Bytes))})
 	}
 	return block
 }
 
-// applyBlock finalizes and applies block; each outcome has the block's height as its index.
-func applyBlock(t *testing.T, pool *Pool, block *protocol.Block) {
-	pool.ReleaseFinalized(pool.AddFinalized([]protocol.FinalizedBlock{{Block: block}}))
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-	defer cancel()
-	_, envelopes, ok := pool.NextFinalized(ctx)
-	if !ok {
-		t.Fatalf("the envelopes of block %d did not arrive", block.Height)
+// proposeBlock returns party 1's child of ancestors.
+func (c *cluster) proposeBlock(ancestors ...*protocol.Block) *protocol.Block {
+	block := c.createBlock(c.cores[1].chain.height + uint64(len(ancestors)) + 1)
+	block.Envelopes = c.cores[1].BuildPayload(ancestors, block.TimestampMS)
+	return block
+}
+
+func (c *cluster) finalizeBlock(block *protocol.Block) {
+	for _, core := range c.cores[1:] {
+		core.AddFinalized([]protocol.FinalizedBlock{{Block: block}})
 	}
-	pool.MarkApplied(block, slices.Repeat([]*state.Outcome{{Applied: true, Indexes: []uint64{block.Height}}}, len(envelopes)))
-	pool.MarkDurable(block.Height)
+	c.advanceTime(0)
+}
+
+func requireEqual[T comparable](t *testing.T, name string, actual, expected T) {
+	t.Helper()
+	if actual != expected {
+		t.Fatalf("%s is %v, expected %v", name, actual, expected)
+	}
 }

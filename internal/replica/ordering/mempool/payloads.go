@@ -1,12 +1,23 @@
 package mempool
 
 import (
-	"iter"
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/ordering/consensus"
+)
+
+const (
+	// maxBlockBytes bounds the envelopes of a new block, whose origin is its leader.
+	maxBlockBytes = protocol.MaxBlockBytesPerOrigin
+	// minUnacknowledgedBytes may be proposed without acknowledgements. If the
+	// envelopes reached only the leader, its uplink must serve them six times.
+	minUnacknowledgedBytes = 128 << 10
+	// overdueGracePeriods is the age from which an envelope without five
+	// acknowledgements makes all those of its submitter wait for theirs.
+	overdueGracePeriods = 4
 )
 
 func collectDigests(blocks []*protocol.Block) map[protocol.Digest]bool {
@@ -19,106 +30,128 @@ func collectDigests(blocks []*protocol.Block) map[protocol.Digest]bool {
 	return digests
 }
 
-// listProposable yields, oldest first, the ready envelopes that are not in
-// included and are valid at timestampMS.
-func (p *Pool) listProposable(included map[protocol.Digest]bool, timestampMS uint64) iter.Seq[*entry] {
-	return func(yield func(*entry) bool) {
-		for _, target := range p.ready {
-			if !target.finalized && !included[target.digest] && target.prepared.Envelope.IsValidAt(timestampMS) && !yield(target) {
-				return
+// isValidOnAllClocks reports whether no honest party's clock excludes the envelope.
+func (c *Core) isValidOnAllClocks(envelope *protocol.Envelope) bool {
+	skewMS := uint64(protocol.MaxClockSkew.Milliseconds())
+	return envelope.IsValidAt(c.clockMS-skewMS) && envelope.IsValidAt(c.clockMS+skewMS)
+}
+
+// listProposable returns the envelopes that a child of ancestors may have at
+// timestampMS: first the ready ones, then the direct ones within their budget.
+func (c *Core) listProposable(ancestors []*protocol.Block, timestampMS uint64) []*entry {
+	included := collectDigests(ancestors)
+	var proposable, direct []*entry
+	var overdue []*account
+	readyBytes, unacknowledgedBytes := 0, 0
+	for _, target := range c.accepted {
+		switch {
+		case !target.isPending():
+		case target.readyAt != never:
+			if readyBytes += target.size; !included[target.digest] && target.envelope.IsValidAt(timestampMS) {
+				proposable = append(proposable, target)
 			}
+		case included[target.digest]:
+			unacknowledgedBytes += target.size
+		case slices.Contains(overdue, target.account):
+		case c.now > target.acceptedAt+overdueGracePeriods*c.getGracePeriod():
+			overdue = append(overdue, target.account)
+		case target.source == Direct && target.envelope.Kind.HasSubmitter() && c.now >= target.account.distrustedUntil &&
+			c.isValidOnAllClocks(target.envelope) && target.envelope.IsValidAt(timestampMS):
+			direct = append(direct, target)
 		}
 	}
+	// An envelope is ready for about twice as long as it is unacknowledged, so
+	// this budget follows any rate that five parties have been shown to receive.
+	budget := minUnacknowledgedBytes + min(readyBytes, maxBlockBytes) - unacknowledgedBytes
+	return append(proposable, selectFairly(direct, budget)...)
+}
+
+// selectFairly returns as many candidates as fit in byteLimit and in one block.
+// Each account gets an equal share of the bytes, and keeps its own order.
+func selectFairly(candidates []*entry, byteLimit int) []*entry {
+	type rankedEntry struct {
+		*entry
+		// rank is the account's bytes up to and including this entry.
+		rank int
+	}
+	ranked := make([]rankedEntry, len(candidates))
+	bytesByAccount := make(map[*account]int)
+	for i, target := range candidates {
+		bytesByAccount[target.account] += max(target.size, maxBlockBytes/protocol.MaxBlockEnvelopes)
+		ranked[i] = rankedEntry{target, bytesByAccount[target.account]}
+	}
+	// The oldest candidate keeps its position, so that small ones cannot starve a large one.
+	slices.SortStableFunc(ranked[min(1, len(ranked)):], func(a, b rankedEntry) int { return cmp.Compare(a.rank, b.rank) })
+	selected, isFull := candidates[:0], make(map[*account]bool)
+	for _, next := range ranked {
+		if isFull[next.account] || next.size > byteLimit || len(selected) == protocol.MaxBlockEnvelopes {
+			isFull[next.account] = true
+			continue
+		}
+		selected, byteLimit = append(selected, next.entry), byteLimit-next.size
+	}
+	return selected
 }
 
 // HasWork implements consensus.Payloads.
-func (p *Pool) HasWork(ancestors []*protocol.Block) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for range p.listProposable(collectDigests(ancestors), uint64(time.Now().UnixMilli())) {
-		return true
-	}
-	return false
+func (c *Core) HasWork(ancestors []*protocol.Block) bool {
+	return len(c.listProposable(ancestors, c.clockMS)) > 0
 }
 
-// BuildPayload implements consensus.Payloads.
-func (p *Pool) BuildPayload(ancestors []*protocol.Block, timestampMS uint64) []protocol.EnvelopeRef {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+// BuildPayload implements consensus.Payloads. It does not wait for the spool, whose
+// fsync thus overlaps that of the proposal. A notarization has four other votes,
+// and the two honest ones among them keep the envelopes available.
+func (c *Core) BuildPayload(ancestors []*protocol.Block, timestampMS uint64) []protocol.EnvelopeRef {
 	var refs []protocol.EnvelopeRef
-	var bytesByOrigin [protocol.PartyCount + 1]int
-	for target := range p.listProposable(collectDigests(ancestors), timestampMS) {
-		origin, size := target.origin, len(target.prepared.Envelope.Bytes)
-		if origin == fetchedOrigin {
-			origin = p.config.Self
-		}
-		if bytesByOrigin[origin]+size > protocol.MaxBlockBytesPerOrigin {
-			continue
-		}
-		bytesByOrigin[origin] += size
-		refs = append(refs, protocol.EnvelopeRef{Digest: target.digest, Origin: origin, Size: uint32(size)})
-		if len(refs) == protocol.MaxBlockEnvelopes {
-			break
-		}
+	for _, target := range selectFairly(c.listProposable(ancestors, timestampMS), maxBlockBytes) {
+		refs = append(refs, protocol.EnvelopeRef{Digest: target.digest, Origin: c.self, Size: uint32(target.size)})
 	}
 	return refs
 }
 
-// CheckPayload implements consensus.Payloads. A valid block has no envelope
-// that is already in the chain or outside its time window.
-func (p *Pool) CheckPayload(ancestors []*protocol.Block, block *protocol.Block) consensus.Verdict {
-	included := collectDigests(ancestors)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.trackProposal(block)
-	verdict := consensus.Valid
+// CheckPayload implements consensus.Payloads. A valid block has no envelope that
+// is already in the chain or outside its time window.
+func (c *Core) CheckPayload(ancestors []*protocol.Block, block *protocol.Block) consensus.Verdict {
+	if !slices.Contains(c.checkedProposals, block) && !c.addProposal(ancestors, block) {
+		return consensus.Invalid
+	}
 	for _, ref := range block.Envelopes {
-		if _, isApplied := p.outcomes.byDigest[ref.Digest]; isApplied || included[ref.Digest] {
-			return consensus.Invalid
+		target := c.entries[ref.Digest]
+		if target == nil || !target.acknowledged.Contains(c.self) {
+			return consensus.Pending
 		}
-		included[ref.Digest] = true
-		target := p.getEntry(ref.Digest, fetchedOrigin)
-		target.proposed, p.watched[target] = true, struct{}{}
-		if target.finalized {
-			return consensus.Invalid
-		}
-		if target.segment == nil {
-			verdict = consensus.Pending
-		} else if envelope := target.prepared.Envelope; len(envelope.Bytes) != int(ref.Size) || !envelope.IsValidAt(block.TimestampMS) {
+		if target.size != int(ref.Size) || !target.envelope.IsValidAt(block.TimestampMS) {
 			return consensus.Invalid
 		}
 	}
-	return verdict
+	return consensus.Valid
+}
+
+// addProposal counts block as its leader's acknowledgement of each envelope. It
+// returns false if the block is too large or repeats an envelope.
+func (c *Core) addProposal(ancestors []*protocol.Block, block *protocol.Block) bool {
+	included, blockBytes := collectDigests(ancestors), 0
+	for _, ref := range block.Envelopes {
+		target := c.entries[ref.Digest]
+		blockBytes += int(ref.Size)
+		if blockBytes > maxBlockBytes || included[ref.Digest] || target == nil && c.isApplied(ref.Digest) || target != nil && target.isFinalized() {
+			return false
+		}
+		included[ref.Digest] = true
+	}
+	for _, ref := range block.Envelopes {
+		c.addAcknowledgement(consensus.GetLeader(block.View), Acknowledgement{Digest: ref.Digest, Size: ref.Size}).isProposed = true
+	}
+	c.checkedProposals = append(c.checkedProposals[max(len(c.checkedProposals)-consensus.PipelineDepth, 0):], block)
+	return true
 }
 
 // GetWaitingSince implements consensus.Payloads.
-func (p *Pool) GetWaitingSince() (time.Time, bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for oldest := range p.listProposable(nil, uint64(time.Now().UnixMilli())) {
-		return oldest.readyAt, true
+func (c *Core) GetWaitingSince() (time.Time, bool) {
+	for ; len(c.ready) > 0; c.ready = c.ready[1:] {
+		if oldest := c.ready[0]; oldest.isPending() && c.isValidOnAllClocks(oldest.envelope) {
+			return c.start.Add(oldest.readyAt), true
+		}
 	}
 	return time.Time{}, false
-}
-
-// trackProposal stops the fetches that only the proposals which block replaces
-// needed: a faulty leader can name 1,024 envelopes that do not exist in each.
-func (p *Pool) trackProposal(block *protocol.Block) {
-	if slices.Contains(p.proposals, block) {
-		return
-	}
-	p.proposals = append(slices.DeleteFunc(p.proposals, func(previous *protocol.Block) bool {
-		if consensus.GetTerm(previous.View) == consensus.GetTerm(block.View) && previous.View != block.View && previous.View+consensus.PipelineDepth > block.View {
-			return false
-		}
-		for _, ref := range previous.Envelopes {
-			if target := p.entries[ref.Digest]; target != nil {
-				target.proposed = false
-				if target.prepared == nil && !target.finalized && target.acknowledged == 0 {
-					p.removeEntry(target)
-				}
-			}
-		}
-		return true
-	}), block)
 }

@@ -1,0 +1,158 @@
+// Package ordering hosts the consensus and mempool cores. One event loop owns
+// both. Verification, disk reads and fsyncs run on other goroutines.
+package ordering
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/ordering/consensus"
+	"github.com/purlane/custody/internal/replica/ordering/mempool"
+	"github.com/purlane/custody/internal/replica/ordering/spool"
+	"github.com/purlane/custody/internal/replica/state"
+	"github.com/purlane/custody/internal/replica/storage"
+)
+
+// Mesh is one lane's connections to the peers.
+type Mesh interface {
+	Send(peers protocol.PartySet, frame []byte)
+	SendWait(peer protocol.PartyID, frame []byte) bool
+}
+
+// Chain takes the finalized blocks. It calls MarkApplied and MarkDurable for them.
+type Chain interface {
+	// Append must take mempool.MaxQueuedBlocks unapplied blocks without blocking.
+	Append(block protocol.FinalizedBlock, envelopes []*state.Prepared)
+	SetCosigning(isEnabled bool)
+}
+
+// Config holds the dependencies of a Host.
+type Config struct {
+	Replica *config.Replica
+	Store   *storage.Store
+	Machine *state.Machine
+	Chain   Chain
+	// The meshes of the lanes with these names.
+	Consensus, Control, Envelopes Mesh
+	Logger                        *slog.Logger
+	Metrics                       prometheus.Registerer
+}
+
+// Host is safe for concurrent use. Its methods that pass an event to the loop
+// block until Run has started, and do nothing once it has returned.
+type Host struct {
+	config  Config
+	metrics metrics
+	voteLog *storage.RecordLog
+	spool   *spool.Spool
+
+	// events is unbuffered, so that each connection has at most one waiting event
+	// and a flooding peer gets no more turns than any other.
+	events  chan func(now time.Time)
+	stopped chan struct{}
+	// outputs, spoolBatches and queries are the inputs of writeVotes, writeSpool and answerQueries.
+	outputs      chan pendingOutput
+	spoolBatches chan spoolBatch
+	queries      [protocol.PartyCount + 1]chan mempool.Query
+
+	// The loop publishes these.
+	status      atomic.Pointer[consensus.Status]
+	syncDemand  atomic.Pointer[syncDemand]
+	isCongested atomic.Bool
+
+	loop loopState
+}
+
+// Open restores the cores from the data directory, to continue after last, the
+// last applied block. The caller must call Close.
+func Open(configuration Config, last protocol.FinalizedBlock) (*Host, error) {
+	replica, now := configuration.Replica, time.Now()
+	h := &Host{
+		config: configuration, metrics: newMetrics(configuration.Metrics),
+		events: make(chan func(time.Time)), stopped: make(chan struct{}),
+		outputs: make(chan pendingOutput, maxPendingOutputs), spoolBatches: make(chan spoolBatch, 1),
+		loop: loopState{
+			pool:          mempool.New(mempool.Config{Self: replica.Party, LastBlock: last.Block, WasApplied: configuration.Machine.WasApplied}, now),
+			prepared:      make(map[protocol.Digest]*state.Prepared),
+			durableTimeMS: last.Block.TimestampMS,
+		},
+	}
+	h.status.Store(new(consensus.Status))
+	h.syncDemand.Store(&syncDemand{changed: make(chan struct{})})
+	for _, peer := range h.listPeers() {
+		h.queries[peer] = make(chan mempool.Query, mempool.MaxOpenQueries)
+	}
+
+	var stored consensus.Stored
+	var err error
+	if h.voteLog, stored.Records, err = OpenVoteLog(replica.DataDirectory, configuration.Logger); err != nil {
+		return nil, err
+	}
+	h.spool, err = spool.Open(filepath.Join(replica.DataDirectory, "spool"), configuration.Logger, func(envelope *protocol.Envelope) {
+		if h.loop.pool.Restore(envelope) {
+			h.loop.prepared[envelope.Digest] = configuration.Machine.Prepare(envelope)
+		}
+	})
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open the envelope spool: %w", err), h.voteLog.Close())
+	}
+	if stored.VoteLogLost = len(stored.Records) == 0; last.Block.Height > 0 {
+		stored.Finalized = last
+	}
+	coreConfig := consensus.Config{Genesis: replica.Genesis, Self: replica.Party, PrivateKey: replica.ReplicaKey, Payloads: h.loop.pool}
+	rand.Read(coreConfig.Challenge[:])
+	if h.loop.core, err = consensus.New(coreConfig, stored, time.Now()); err != nil {
+		return nil, errors.Join(fmt.Errorf("restore consensus from %s: %w", replica.DataDirectory, err), h.Close())
+	}
+	return h, nil
+}
+
+// Run serves until ctx ends or a write fails.
+func (h *Host) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { h.runLoop(ctx); return nil })
+	group.Go(func() error { return h.writeVotes(ctx) })
+	group.Go(func() error { return h.writeSpool(ctx) })
+	for _, peer := range h.listPeers() {
+		group.Go(func() error { h.answerQueries(ctx, peer); return nil })
+	}
+	return group.Wait()
+}
+
+// Close releases the files. Run must not be running.
+func (h *Host) Close() error { return errors.Join(h.voteLog.Close(), h.spool.Close()) }
+
+// GetStatus returns the state of consensus after the last event.
+func (h *Host) GetStatus() *consensus.Status { return h.status.Load() }
+
+// MarkApplied reports that the oldest unapplied block of Chain.Append is applied.
+func (h *Host) MarkApplied() {
+	h.postEvent(func(time.Time) {
+		for _, digest := range h.loop.pool.MarkApplied() {
+			delete(h.loop.prepared, digest)
+		}
+	})
+}
+
+// MarkDurable reports that the applied blocks up to block are durable.
+func (h *Host) MarkDurable(block *protocol.Block) {
+	h.postEvent(func(now time.Time) {
+		h.loop.durableTimeMS = block.TimestampMS
+		h.loop.core.NotifyStored(now, block.Height)
+	})
+}
+
+func (h *Host) listPeers() []protocol.PartyID {
+	return protocol.AllParties.Without(h.config.Replica.Party).Members()
+}

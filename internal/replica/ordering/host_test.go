@@ -1,0 +1,225 @@
+package ordering
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/protocoltest"
+	"github.com/purlane/custody/internal/replica/chain"
+	"github.com/purlane/custody/internal/replica/ordering/consensus"
+	"github.com/purlane/custody/internal/replica/ordering/mempool"
+	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/test/assert"
+)
+
+var (
+	identities   = protocoltest.NewCluster("example.com/ordering")
+	submitterKey = protocoltest.DeriveKey("backend")
+)
+
+// cluster runs hosts on real stores, joined by channels.
+type cluster struct {
+	t       *testing.T
+	parties [protocol.PartyCount + 1]party
+}
+
+type party struct {
+	directory string
+	host      atomic.Pointer[Host]
+	inbox     chan func(*Host)
+	stop      func()
+}
+
+// memoryMesh implements Mesh for one sender and lane.
+type memoryMesh struct {
+	cluster *cluster
+	deliver func(receiver *Host, frame []byte) error
+}
+
+func (m memoryMesh) Send(peers protocol.PartySet, frame []byte) {
+	for _, peer := range peers.Members() {
+		m.SendWait(peer, frame)
+	}
+}
+
+func (m memoryMesh) SendWait(peer protocol.PartyID, frame []byte) bool {
+	select {
+	case m.cluster.parties[peer].inbox <- func(receiver *Host) { m.cluster.checkNoError(m.deliver(receiver, frame)) }:
+		return true
+	default:
+		return false
+	}
+}
+
+func (c *cluster) checkNoError(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Error(err)
+	}
+}
+
+// startCluster runs parties 1 to 5, so that each is needed, and adds the submitter "backend".
+func startCluster(t *testing.T) *cluster {
+	c := &cluster{t: t}
+	for id := protocol.PartyID(1); id <= protocol.Quorum; id++ {
+		c.parties[id].directory, c.parties[id].inbox = t.TempDir(), make(chan func(*Host), 1<<14)
+		log, _, err := OpenVoteLog(c.parties[id].directory, nil)
+		c.checkNoError(errors.Join(err, log.Append(consensus.CreateFirstStartRecord(identities.Genesis, id)), log.Sync(), log.Close()))
+	}
+	c.startParties()
+	operation := governance.AddSubmitter("backend", protocoltest.GetPublicKey(submitterKey))
+	proposal := assert.RequireValue(governance.NewProposal(identities.Genesis, time.Now().Add(time.Hour), operation))
+	var approvals []governance.Approval
+	for _, id := range protocol.AllParties.Members() {
+		approvals = append(approvals, proposal.Approve(id, identities.Secrets(id).OperatorKey))
+	}
+	envelope := assert.RequireValue(protocol.ParseEnvelope(protocol.WrapBody(protocol.KindGovernance, getNotAfter(), governance.MarshalBody(proposal, approvals))))
+	c.checkNoError(c.parties[3].host.Load().Submit(envelope))
+	c.waitUntilApplied(envelope)
+	return c
+}
+
+func getNotAfter() time.Time { return time.Now().Add(protocol.DefaultEnvelopeLifetime) }
+
+func (c *cluster) startParties() {
+	for id := protocol.PartyID(1); id <= protocol.Quorum; id++ {
+		host := c.startParty(id)
+		for _, peer := range host.listPeers() {
+			if (ConsensusHandler{host}).HandleConnection(peer, peer <= protocol.Quorum); peer <= protocol.Quorum {
+				host.SetLaneConnected(peer, true)
+				EnvelopeHandler{host}.HandleConnection(peer, true)
+			}
+		}
+	}
+}
+
+func (c *cluster) startParty(id protocol.PartyID) *Host {
+	p, logger, discard := &c.parties[id], slog.New(slog.DiscardHandler), prometheus.ObserverFunc(func(float64) {})
+	store := assert.RequireValue(storage.Open(filepath.Join(p.directory, "store"), logger, nil))
+	machine, last, err := chain.RestoreMachine(identities.Genesis, store, func(chain.AppliedBlock) {})
+	c.checkNoError(err)
+	var host *Host
+	blocks := chain.New(chain.Config{
+		Store: store, Machine: machine, ApplySeconds: discard, SyncSeconds: discard, Cosign: func(uint64) {},
+		OnApplied: func(chain.AppliedBlock) { host.MarkApplied() }, OnDurable: func(block *protocol.Block) { host.MarkDurable(block) },
+	}, last.Block)
+	host = assert.RequireValue(Open(Config{
+		Replica: &config.Replica{Genesis: identities.Genesis, Party: id, ReplicaKey: identities.Secrets(id).ReplicaKey, DataDirectory: p.directory},
+		Store:   store, Machine: machine, Chain: blocks, Logger: logger,
+		Consensus: memoryMesh{c, func(receiver *Host, frame []byte) error { return ConsensusHandler{receiver}.HandleFrame(id, frame) }},
+		Envelopes: memoryMesh{c, func(receiver *Host, frame []byte) error { return EnvelopeHandler{receiver}.HandleFrame(id, frame) }},
+		Control: memoryMesh{c, func(receiver *Host, frame []byte) error {
+			var control wire.Control
+			return errors.Join(transport.Unmarshal(frame, &control), receiver.HandleControl(id, &control))
+		}},
+	}, last))
+	p.host.Store(host)
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var group errgroup.Group
+	group.Go(func() error { return host.Run(ctx) })
+	group.Go(func() error { return blocks.Run(ctx) })
+	group.Go(func() error {
+		for {
+			select {
+			case <-ctx.Done():
+				return nil
+			case deliver := <-p.inbox:
+				deliver(host)
+			}
+		}
+	})
+	p.stop = sync.OnceFunc(func() { cancel(); c.checkNoError(errors.Join(group.Wait(), host.Close(), store.Close())) })
+	c.t.Cleanup(p.stop)
+	return host
+}
+
+func (c *cluster) waitUntilApplied(envelope *protocol.Envelope) {
+	for id := protocol.PartyID(1); id <= protocol.Quorum; id++ {
+		for !c.parties[id].host.Load().config.Machine.WasApplied(envelope.Digest) {
+			if time.Sleep(5 * time.Millisecond); uint64(time.Now().UnixMilli()) > envelope.NotAfterMS {
+				c.t.Fatalf("envelope expired before %s applied it", id)
+			}
+		}
+	}
+}
+
+func signRequests(key []byte, requestCount int, message string) []byte {
+	builder := protocol.NewEnvelopeBuilder("backend")
+	for i := range requestCount {
+		builder.AddRequest(fmt.Sprint(i), "k", [protocol.SaltSize]byte{}, []byte(message))
+	}
+	return builder.Sign(identities.Genesis.ClusterID(), getNotAfter(), key)
+}
+
+func TestSubmitAuthenticatesAndIsIdempotent(t *testing.T) {
+	c := startCluster(t)
+	host := c.parties[5].host.Load()
+	forged := assert.RequireValue(protocol.ParseEnvelope(signRequests(protocoltest.DeriveKey("other"), 1, "m")))
+	if err := host.Submit(forged); !errors.Is(err, mempool.ErrNotAdmitted) {
+		t.Fatalf("Submit of a forged envelope returned %v", err)
+	}
+	envelope := assert.RequireValue(protocol.ParseEnvelope(signRequests(submitterKey, 1, "m")))
+	c.checkNoError(errors.Join(host.Submit(envelope), host.Submit(envelope)))
+	c.waitUntilApplied(envelope)
+	c.checkNoError(host.Submit(envelope))
+	if data, _ := host.findEnvelope(mempool.Query{Digest: envelope.Digest}); string(data) != string(envelope.Bytes) {
+		t.Fatal("a query without a height did not find the applied envelope")
+	}
+}
+
+func TestAcknowledgedEnvelopeSurvivesARestartOfAllParties(t *testing.T) {
+	c := startCluster(t)
+	for id := 2; id <= protocol.Quorum; id++ {
+		c.parties[id].stop()
+	}
+	host, envelope := c.parties[1].host.Load(), assert.RequireValue(protocol.ParseEnvelope(signRequests(submitterKey, 1, "m")))
+	c.checkNoError(host.Submit(envelope))
+	for isBusy := true; isBusy; {
+		c.checkNoError(host.callLoop(func() error { isBusy = host.loop.isSpoolBusy; return nil }))
+	}
+	c.parties[1].stop()
+	c.startParties()
+	c.waitUntilApplied(envelope)
+}
+
+func TestQuotaCoversTheMemoryOfAPreparedEnvelope(t *testing.T) {
+	c := startCluster(t)
+	for id := 2; id <= protocol.Quorum; id++ {
+		c.parties[id].stop()
+	}
+	readHeap := func() int {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&statistics)
+		return int(statistics.HeapAlloc)
+	}
+	for requestCount, envelopeCount := range map[int]int{1: 2000, protocol.MaxEnvelopeRequests: 20} {
+		heapBytes, chargedBytes := -readHeap(), 0
+		for i := range envelopeCount {
+			// The message is refused as a payout, so each request also keeps an error.
+			data := signRequests(submitterKey, requestCount, fmt.Sprintf(`{"type":"payout","request_id":"%d"}`, i))
+			c.checkNoError(c.parties[1].host.Load().Submit(assert.RequireValue(protocol.ParseEnvelope([]byte(string(data))))))
+			chargedBytes += len(data) + mempool.EnvelopeOverhead + requestCount*mempool.RequestOverhead
+		}
+		if heapBytes += readHeap(); heapBytes > chargedBytes {
+			t.Errorf("envelopes of %d requests use %d bytes and are charged %d", requestCount, heapBytes, chargedBytes)
+		}
+		t.Log(requestCount, heapBytes, chargedBytes)
+	}
+}

@@ -1,0 +1,128 @@
+package ordering
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/ordering/mempool"
+)
+
+const (
+	digestSize = len(protocol.Digest{})
+	// maxDigestsPerMessage bounds the time for which one message occupies the loop.
+	maxDigestsPerMessage = 512
+)
+
+// ConsensusHandler implements transport.MeshHandler for the consensus lane.
+type ConsensusHandler struct{ Host *Host }
+
+// HandleConnection implements transport.MeshHandler.
+func (c ConsensusHandler) HandleConnection(peer protocol.PartyID, isConnected bool) {
+	c.Host.postEvent(func(now time.Time) { c.Host.loop.core.SetConnected(now, peer, isConnected) })
+}
+
+// HandleFrame implements transport.MeshHandler.
+func (c ConsensusHandler) HandleFrame(peer protocol.PartyID, frame []byte) error {
+	c.Host.postEvent(func(now time.Time) { c.Host.loop.core.Receive(now, peer, frame) })
+	return nil
+}
+
+// EnvelopeHandler implements transport.MeshHandler for the envelopes lane.
+type EnvelopeHandler struct{ Host *Host }
+
+// HandleConnection implements transport.MeshHandler.
+func (e EnvelopeHandler) HandleConnection(peer protocol.PartyID, isConnected bool) {
+	e.Host.SetLaneConnected(peer, isConnected)
+}
+
+// HandleFrame implements transport.MeshHandler.
+func (e EnvelopeHandler) HandleFrame(peer protocol.PartyID, frame []byte) error {
+	envelope, err := protocol.ParseEnvelope(frame)
+	if err != nil {
+		return err
+	}
+	e.Host.metrics.fetchedBytes.Add(float64(len(frame)))
+	if errors.Is(e.Host.addEnvelope(envelope, peer), mempool.ErrNotAdmitted) {
+		e.Host.metrics.unadmitted.WithLabelValues(peer.String()).Inc()
+	}
+	return nil
+}
+
+// SetLaneConnected reports that the control or envelopes lane to peer came up or
+// went down. The mempool uses a peer only while both are up.
+func (h *Host) SetLaneConnected(peer protocol.PartyID, isConnected bool) {
+	h.postEvent(func(time.Time) {
+		if isConnected {
+			h.loop.laneCounts[peer]++
+		} else {
+			h.loop.laneCounts[peer]--
+		}
+		h.loop.pool.SetConnected(peer, h.loop.laneCounts[peer] == 2)
+	})
+}
+
+// HandleControl takes the acknowledgements and queries of a control message.
+func (h *Host) HandleControl(peer protocol.PartyID, control *wire.Control) error {
+	message, err := decodeControl(control)
+	if err != nil {
+		return err
+	}
+	for _, query := range message.Queries {
+		select {
+		case h.queries[peer] <- query:
+		default:
+		}
+	}
+	if len(message.Acknowledgements) > 0 {
+		h.postEvent(func(time.Time) { h.loop.pool.ReceiveAcknowledgements(peer, message.Acknowledgements) })
+	}
+	return nil
+}
+
+func decodeControl(control *wire.Control) (message mempool.Message, err error) {
+	acknowledged, queried := control.GetAcknowledgements(), control.GetQueries()
+	if err := errors.Join(
+		checkDigestCount(acknowledged.GetDigests(), len(acknowledged.GetSizes())),
+		checkDigestCount(acknowledged.GetDigests(), len(acknowledged.GetFetched())),
+		checkDigestCount(queried.GetDigests(), len(queried.GetHeights())),
+	); err != nil {
+		return message, err
+	}
+	for i, size := range acknowledged.GetSizes() {
+		digest := protocol.Digest(acknowledged.Digests[i*digestSize:])
+		message.Acknowledgements = append(message.Acknowledgements, mempool.Acknowledgement{Digest: digest, Size: size, IsFetched: acknowledged.Fetched[i]})
+	}
+	for i, height := range queried.GetHeights() {
+		message.Queries = append(message.Queries, mempool.Query{Digest: protocol.Digest(queried.Digests[i*digestSize:]), Height: height})
+	}
+	return message, nil
+}
+
+func checkDigestCount(digests []byte, count int) error {
+	if count > maxDigestsPerMessage || len(digests) != count*digestSize {
+		return fmt.Errorf("control message has %d digest bytes for %d items, expected %d bytes each and at most %d items", len(digests), count, digestSize, maxDigestsPerMessage)
+	}
+	return nil
+}
+
+func (h *Host) sendControl(message mempool.Message) {
+	for chunk := range slices.Chunk(message.Acknowledgements, maxDigestsPerMessage) {
+		list := new(wire.Acknowledgements)
+		for _, item := range chunk {
+			list.Digests, list.Sizes, list.Fetched = append(list.Digests, item.Digest[:]...), append(list.Sizes, item.Size), append(list.Fetched, item.IsFetched)
+		}
+		h.config.Control.Send(message.To, transport.Marshal(&wire.Control{Acknowledgements: list}))
+	}
+	for chunk := range slices.Chunk(message.Queries, maxDigestsPerMessage) {
+		list := new(wire.EnvelopeQueries)
+		for _, item := range chunk {
+			list.Digests, list.Heights = append(list.Digests, item.Digest[:]...), append(list.Heights, item.Height)
+		}
+		h.config.Control.Send(message.To, transport.Marshal(&wire.Control{Queries: list}))
+	}
+}

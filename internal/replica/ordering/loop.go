@@ -1,0 +1,150 @@
+package ordering
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/ordering/consensus"
+	"github.com/purlane/custody/internal/replica/ordering/mempool"
+	"github.com/purlane/custody/internal/replica/state"
+)
+
+// maxEventsPerStep bounds the waiting events that share one output.
+const maxEventsPerStep = 16
+
+var errStopped = errors.New("the replica is stopping")
+
+// loopState belongs to the goroutine in runLoop.
+type loopState struct {
+	core *consensus.Core
+	pool *mempool.Core
+	// prepared has the envelopes that pool holds.
+	prepared map[protocol.Digest]*state.Prepared
+	// deliveredHeight is above the height of pool's chain if pool's queue was
+	// full when core delivered. Block sync then closes the gap.
+	deliveredHeight uint64
+	durableTimeMS   uint64
+	isSpoolBusy     bool
+	// laneCounts is the number of connected lanes, of control and envelopes, by peer.
+	laneCounts [protocol.PartyCount + 1]int
+}
+
+// postEvent returns once the loop has taken event, or false if it has stopped.
+func (h *Host) postEvent(event func(now time.Time)) bool {
+	select {
+	case h.events <- event:
+		return true
+	case <-h.stopped:
+		return false
+	}
+}
+
+// callLoop runs event on the loop and returns its result.
+func (h *Host) callLoop(event func() error) error {
+	result := make(chan error, 1)
+	if !h.postEvent(func(time.Time) { result <- event() }) {
+		return errStopped
+	}
+	return <-result
+}
+
+func (h *Host) runLoop(ctx context.Context) {
+	defer close(h.stopped)
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var deadline time.Time
+	for {
+		var now time.Time
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+			now, deadline = h.handleEvents(h.loop.core.Wake), time.Time{}
+		case event := <-h.events:
+			now = h.handleEvents(event)
+		}
+		if next := h.dispatchOutputs(ctx); !next.Equal(deadline) {
+			deadline = next
+			timer.Reset(next.Sub(now))
+		}
+	}
+}
+
+// handleEvents runs event and those that are waiting, and returns the time of the last.
+func (h *Host) handleEvents(event func(time.Time)) (now time.Time) {
+	for eventCount := 1; event != nil; eventCount++ {
+		now = time.Now()
+		h.loop.pool.SetTime(now)
+		event(now)
+		if event = nil; eventCount < maxEventsPerStep {
+			select {
+			case event = <-h.events:
+			default:
+			}
+		}
+	}
+	if h.loop.pool.TakePayloadChange() {
+		h.loop.core.Wake(now)
+	}
+	return now
+}
+
+// dispatchOutputs hands on the work of both cores and returns their earlier deadline.
+func (h *Host) dispatchOutputs(ctx context.Context) time.Time {
+	l := &h.loop
+	output := pendingOutput{Output: l.core.TakeOutput()}
+	if len(output.Finalized) > 0 {
+		l.deliveredHeight = output.Finalized[len(output.Finalized)-1].Block.Height
+		l.pool.AddFinalized(output.Finalized)
+	}
+	h.publishStatus()
+	h.publishSyncDemand(output.NeedsSync)
+
+	poolOutput := l.pool.TakeOutput()
+	for _, finalized := range poolOutput.Blocks {
+		envelopes := make([]*state.Prepared, len(finalized.Block.Envelopes))
+		for position, ref := range finalized.Block.Envelopes {
+			envelopes[position] = l.prepared[ref.Digest]
+		}
+		output.blocks = append(output.blocks, completeBlock{finalized, envelopes})
+	}
+	if output.hasRecords() || len(output.Messages) > 0 || len(output.blocks) > 0 {
+		select {
+		case h.outputs <- output:
+		case <-ctx.Done():
+		}
+	}
+	if !l.isSpoolBusy {
+		if envelopes := l.pool.TakeUnspooled(); len(envelopes) > 0 {
+			l.isSpoolBusy = true
+			h.spoolBatches <- spoolBatch{envelopes, l.durableTimeMS}
+		}
+	}
+	for _, message := range poolOutput.Messages {
+		h.sendControl(message)
+	}
+	h.metrics.heldBytes.Set(float64(l.pool.GetHeldBytes()))
+	if !poolOutput.Deadline.IsZero() && poolOutput.Deadline.Before(output.Deadline) {
+		return poolOutput.Deadline
+	}
+	return output.Deadline
+}
+
+func (h *Host) publishStatus() {
+	previous, current := h.GetStatus(), h.loop.core.GetStatus()
+	h.loop.pool.SetNetwork(mempool.Network{RoundTrip: current.RoundTrip, Reachable: current.Reachable, IsBehind: !current.CaughtUp})
+	h.isCongested.Store(h.loop.pool.IsCongested())
+	if current == *previous {
+		return
+	}
+	h.status.Store(new(current))
+	h.config.Chain.SetCosigning(current.CaughtUp)
+	if current.Phase != previous.Phase || current.Stale != previous.Stale || current.CaughtUp != previous.CaughtUp {
+		h.config.Logger.Info("recovery state changed", "phase", current.Phase, "stale", current.Stale, "caught_up", current.CaughtUp, "view", current.View)
+	}
+	if current.Term != previous.Term {
+		h.config.Logger.Info("term changed", "term", current.Term, "leader", current.Leader.String(), "leader_timeout", current.LeaderTimeout)
+	}
+}

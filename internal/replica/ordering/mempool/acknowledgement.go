@@ -1,0 +1,99 @@
+package mempool
+
+import "github.com/purlane/custody/internal/protocol"
+
+const (
+	// maxPlaceholdersPerPeer bounds one peer's acknowledgements of envelopes that
+	// have not arrived. Beyond it the oldest is forgotten.
+	maxPlaceholdersPerPeer = 1 << 15
+	// distrustGracePeriods is how long a submitter's envelopes wait for
+	// acknowledgements after one of them reached five parties only by fetching.
+	distrustGracePeriods = 64
+)
+
+func (e *entry) buildAcknowledgement() Acknowledgement {
+	return Acknowledgement{Digest: e.digest, Size: uint32(e.size), IsFetched: e.source != Direct}
+}
+
+// ReceiveAcknowledgements handles acknowledgements from an authenticated peer.
+func (c *Core) ReceiveAcknowledgements(from protocol.PartyID, acknowledgements []Acknowledgement) {
+	for _, received := range acknowledgements {
+		if c.entries[received.Digest] != nil || !c.isApplied(received.Digest) {
+			c.addAcknowledgement(from, received)
+		}
+	}
+}
+
+func (c *Core) addAcknowledgement(from protocol.PartyID, received Acknowledgement) *entry {
+	size := int(min(received.Size, protocol.MaxEnvelopeSize))
+	target := c.getEntry(received.Digest, size)
+	if target.acknowledged.Contains(from) {
+		return target
+	}
+	target.acknowledged = target.acknowledged.With(from)
+	target.wasFetchedByPeer = target.wasFetchedByPeer || received.IsFetched
+	switch {
+	case target.isFinalized():
+	case target.envelope != nil:
+		c.updateReadiness(target)
+	default:
+		target.size = min(target.size, size)
+		if target.acknowledged.Count() == protocol.WeakQuorum {
+			target.fetch.retryAt = 0
+		}
+		c.addPlaceholder(from, target)
+	}
+	return target
+}
+
+func (c *Core) addPlaceholder(holder protocol.PartyID, target *entry) {
+	p := &c.peers[holder]
+	if p.placeholders = append(p.placeholders, target); len(p.placeholders) <= maxPlaceholdersPerPeer {
+		return
+	}
+	oldest := p.placeholders[0]
+	if p.placeholders = p.placeholders[1:]; oldest.envelope == nil {
+		oldest.acknowledged = oldest.acknowledged.Without(holder)
+		c.removeIfUnused(oldest)
+	}
+}
+
+// updateReadiness is called for a held, pending entry that may have a new acknowledgement.
+func (c *Core) updateReadiness(target *entry) {
+	if target.readyAt != never || target.acknowledged.Count() < protocol.Quorum {
+		return
+	}
+	target.readyAt, c.hasPayloadChange = c.now, true
+	c.ready = append(c.ready, target)
+	// Lateness alone can be this party's own, and a faulty peer can always claim a fetch.
+	if (target.wasFetchedByPeer || target.source != Direct) && c.now > target.createdAt+c.getGracePeriod() {
+		target.account.distrustedUntil = c.now + distrustGracePeriods*c.getGracePeriod()
+	}
+}
+
+// flushAcknowledgements sends at most four messages in a grace period.
+func (c *Core) flushAcknowledgements() {
+	if len(c.unsent) > 0 && c.hasReached(c.acknowledgedAt+c.getGracePeriod()/4) {
+		c.output.Messages = append(c.output.Messages, Message{To: protocol.AllParties.Without(c.self), Acknowledgements: c.unsent})
+		c.unsent, c.acknowledgedAt = nil, c.now
+	}
+}
+
+// SetConnected reports that the link to peer came up, which repeats this party's
+// acknowledgements, or went down, which cancels the queries to peer.
+func (c *Core) SetConnected(peer protocol.PartyID, isConnected bool) {
+	c.cancelQueries(peer, never)
+	if c.connected = c.connected.Without(peer); !isConnected {
+		return
+	}
+	c.connected = c.connected.With(peer)
+	message := Message{To: protocol.NewPartySet(peer)}
+	for _, target := range c.accepted {
+		if target.isPending() && target.acknowledged.Contains(c.self) && target.envelope.NotAfterMS >= c.clockMS {
+			message.Acknowledgements = append(message.Acknowledgements, target.buildAcknowledgement())
+		}
+	}
+	if len(message.Acknowledgements) > 0 {
+		c.output.Messages = append(c.output.Messages, message)
+	}
+}

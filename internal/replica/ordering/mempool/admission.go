@@ -1,0 +1,135 @@
+package mempool
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// Direct is the source of an envelope that came from a client or a local signer.
+// If the envelope has a submitter, the client must be that submitter.
+const Direct protocol.PartyID = 0
+
+// The reasons for which an envelope is not held. Another replica may still accept it.
+var (
+	ErrFull        = errors.New("the mempool is full")
+	ErrNotAdmitted = errors.New("the envelope is not admitted")
+
+	errUnrequested = fmt.Errorf("%w: it was not requested", ErrNotAdmitted)
+	errExpired     = fmt.Errorf("%w: its not_after is before the last block's time", ErrNotAdmitted)
+	errCopy        = fmt.Errorf("%w: it holds another envelope with the same content", ErrFull)
+)
+
+// Verification is the host's judgement of an envelope.
+type Verification struct {
+	// Err is the reason why the local state or clock does not admit the envelope.
+	Err error
+	// EffectKey is equal for envelopes of which only the first can have an
+	// effect, and empty for an envelope that has no such copies.
+	EffectKey string
+}
+
+// Offer reports the arrival of an unverified envelope from source, which is
+// Direct or a peer. If it returns true, the host must verify the envelope and
+// call AddVerified. It returns false and nil for one that is held or applied.
+func (c *Core) Offer(envelope *protocol.Envelope, source protocol.PartyID) (bool, error) {
+	target := c.entries[envelope.Digest]
+	if source == Direct {
+		c.recordDirectCopy(envelope, target)
+	} else {
+		c.completeQuery(source, envelope.Digest)
+	}
+	switch {
+	case target == nil && c.isApplied(envelope.Digest), target != nil && (target.envelope != nil || target.isVerifying):
+		return false, nil
+	case source != Direct && (target == nil || !target.fetch.asked.Contains(source)):
+		return false, errUnrequested
+	case source == Direct && !c.quotas.hasRoom(envelope, target):
+		return false, ErrFull
+	}
+	c.getEntry(envelope.Digest, len(envelope.Bytes)).isVerifying = true
+	return true, nil
+}
+
+// AddVerified completes an Offer. If it returns nil, the envelope is held until
+// MarkApplied returns its digest.
+func (c *Core) AddVerified(envelope *protocol.Envelope, source protocol.PartyID, verification Verification) error {
+	target := c.entries[envelope.Digest]
+	target.isVerifying = false
+	if err := c.checkAcceptance(target, envelope, source, verification); err != nil {
+		if source != Direct {
+			c.postponeFetch(target, source, err)
+		}
+		c.removeIfUnused(target)
+		return err
+	}
+	c.holdEnvelope(target, envelope, source, verification.EffectKey)
+	if target.isPending() {
+		c.unspooled = append(c.unspooled, target)
+	}
+	return nil
+}
+
+func (c *Core) checkAcceptance(target *entry, envelope *protocol.Envelope, source protocol.PartyID, verification Verification) error {
+	switch {
+	case target.isFinalized():
+		// The fetch lookahead bounds these, and Offer has checked a direct one.
+		return nil
+	case envelope.NotAfterMS < c.chain.appliedTimeMS:
+		return errExpired
+	case verification.Err != nil && !target.hasHonestHolder():
+		return fmt.Errorf("%w: %w", ErrNotAdmitted, verification.Err)
+	case c.quotas.effects[effect{source, verification.EffectKey}] && !target.hasHonestHolder():
+		return errCopy
+	case !c.quotas.hasRoom(envelope, target):
+		return ErrFull
+	}
+	return nil
+}
+
+// Restore adds an envelope of the spool before the first connection. It reports
+// false if no later block can include the envelope, or if it is held already.
+func (c *Core) Restore(envelope *protocol.Envelope) bool {
+	if envelope.NotAfterMS < c.chain.appliedTimeMS || c.entries[envelope.Digest] != nil || c.isApplied(envelope.Digest) {
+		return false
+	}
+	target := c.getEntry(envelope.Digest, len(envelope.Bytes))
+	c.holdEnvelope(target, envelope, c.self, "")
+	target.acknowledged = protocol.NewPartySet(c.self)
+	return true
+}
+
+func (c *Core) holdEnvelope(target *entry, envelope *protocol.Envelope, source protocol.PartyID, effectKey string) {
+	target.envelope, target.size, target.source, target.acceptedAt = envelope, len(envelope.Bytes), source, c.now
+	c.quotas.chargeEntry(target, effectKey)
+	if target.isPending() {
+		c.accepted, c.hasPayloadChange = append(c.accepted, target), true
+		c.updateReadiness(target)
+	}
+}
+
+// TakeUnspooled returns the accepted envelopes that the host must make durable
+// and then pass to MarkSpooled. The host calls it whenever its spool is idle.
+func (c *Core) TakeUnspooled() []*protocol.Envelope {
+	var envelopes []*protocol.Envelope
+	for _, target := range c.unspooled {
+		if target.isPending() {
+			envelopes = append(envelopes, target.envelope)
+		}
+	}
+	c.unspooled = nil
+	return envelopes
+}
+
+// MarkSpooled reports that the result of TakeUnspooled is durable.
+func (c *Core) MarkSpooled(envelopes []*protocol.Envelope) {
+	for _, envelope := range envelopes {
+		if target := c.entries[envelope.Digest]; target != nil && target.envelope != nil && target.isPending() {
+			target.acknowledged = target.acknowledged.With(c.self)
+			c.unsent = append(c.unsent, target.buildAcknowledgement())
+			c.hasPayloadChange = c.hasPayloadChange || target.isProposed
+			c.updateReadiness(target)
+		}
+	}
+}

@@ -1,0 +1,252 @@
+// Package mempool holds envelopes from their arrival until their block is
+// applied, as a deterministic state machine. It performs no I/O, reads no clock
+// and starts no goroutine: the host passes events to a Core and carries out its
+// Output. See docs/design/architecture.md.
+//
+// A replica accepts an envelope that its state admits, or that three parties
+// have acknowledged, since one of those is honest. It then writes the envelope
+// to the spool and acknowledges it to all. Five acknowledgements make it ready.
+// Three of those five are honest, so an envelope that is ready at one honest
+// replica is fetched, accepted and ready at all of them.
+package mempool
+
+import (
+	"math"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// instant is the time since the Core was created.
+type instant = time.Duration
+
+// never is later than every real instant, and far from overflow.
+const never instant = math.MaxInt64 / 2
+
+const (
+	// graceMargin, plus one round trip, is the grace period, from which every
+	// delay and timeout of this package is derived. It absorbs scheduling and fsyncs.
+	graceMargin = 20 * time.Millisecond
+	// baseRoundTripDrift is the elapsed time per unit by which the base round
+	// trip may rise, so that it follows a changed route but not a queue.
+	baseRoundTripDrift = 1000
+)
+
+// Config identifies the party that a Core runs for.
+type Config struct {
+	Self protocol.PartyID
+	// LastBlock is the last applied block, or the zero Block.
+	LastBlock *protocol.Block
+	// WasApplied must report true for each envelope of the blocks up to
+	// LastBlock whose not_after has not passed in block time.
+	WasApplied func(protocol.Digest) bool
+}
+
+// Acknowledgement states that its sender has accepted an envelope and holds it durably.
+type Acknowledgement struct {
+	Digest protocol.Digest
+	Size   uint32
+	// IsFetched is true if the sender got the envelope from a peer.
+	IsFetched bool
+}
+
+// Query asks for one envelope. Height is that of its finalized block, or 0.
+type Query struct {
+	Digest protocol.Digest
+	Height uint64
+}
+
+// Message is for the parties in To. Messages to a connected peer must not be lost.
+type Message struct {
+	To               protocol.PartySet
+	Acknowledgements []Acknowledgement
+	Queries          []Query
+}
+
+// Output is the work that the host must carry out.
+type Output struct {
+	Messages []Message
+	// Blocks continues the finalized chain with blocks whose envelopes are all held.
+	Blocks []protocol.FinalizedBlock
+	// Deadline is the time at which the host must call TakeOutput again, or zero.
+	Deadline time.Time
+}
+
+// Network is the consensus core's knowledge of the other parties.
+type Network struct {
+	RoundTrip time.Duration
+	// Reachable are the peers that have sent a recent message.
+	Reachable protocol.PartySet
+	// IsBehind restricts fetching to the envelopes of finalized blocks.
+	IsBehind bool
+}
+
+// entry is the knowledge of one digest that is not yet applied. Without envelope
+// it is a placeholder, which exists while it is acknowledged, finalized or being verified.
+type entry struct {
+	digest    protocol.Digest
+	createdAt instant
+	// size is exact once the envelope is held or finalized. Until then it is the
+	// smallest that a peer has stated.
+	size int
+	// acknowledged includes this party once the envelope is in the spool.
+	acknowledged protocol.PartySet
+	// height is that of the finalized block that has the envelope, or 0.
+	height uint64
+	fetch  fetchState
+
+	envelope   *protocol.Envelope
+	account    *account
+	source     protocol.PartyID
+	effectKey  string
+	acceptedAt instant
+	// readyAt is the time of the fifth acknowledgement, or never.
+	readyAt instant
+
+	isVerifying, isProposed, isRemoved bool
+	// wasFetchedByPeer is true if an acknowledgement had IsFetched.
+	wasFetchedByPeer bool
+}
+
+func (e *entry) isFinalized() bool { return e.height != 0 }
+
+// isPending reports whether a future block can still include the envelope.
+func (e *entry) isPending() bool { return !e.isFinalized() && !e.isRemoved }
+
+// hasHonestHolder reports whether an honest party is known to have accepted the envelope.
+func (e *entry) hasHonestHolder() bool {
+	return e.isFinalized() || e.acknowledged.Count() >= protocol.WeakQuorum
+}
+
+// Core is one party's mempool. It is not safe for concurrent use. The host calls
+// SetTime before, and TakeOutput after, each group of calls of this Core or of
+// the consensus core that uses it.
+type Core struct {
+	self       protocol.PartyID
+	wasApplied func(protocol.Digest) bool
+
+	start    time.Time
+	clockMS  uint64
+	now      instant
+	deadline instant
+	output   Output
+	// hasPayloadChange is true if an answer of consensus.Payloads may have changed.
+	hasPayloadChange bool
+
+	network       Network
+	baseRoundTrip time.Duration
+	connected     protocol.PartySet
+	peers         [protocol.PartyCount + 1]peer
+
+	entries map[protocol.Digest]*entry
+	// accepted and ready are in the order of acceptedAt and of readyAt. Like
+	// unspooled, they may still list entries that are no longer pending.
+	accepted, ready, unspooled []*entry
+	unsent                     []Acknowledgement
+	acknowledgedAt             instant
+	// checkedProposals are the latest blocks that are known to repeat no envelope.
+	checkedProposals []*protocol.Block
+
+	quotas     quotas
+	lateCopies lateCopies
+	chain      chain
+}
+
+// New returns an empty Core without connections.
+func New(config Config, now time.Time) *Core {
+	c := &Core{
+		self: config.Self, wasApplied: config.WasApplied, start: now, acknowledgedAt: -never,
+		entries:    make(map[protocol.Digest]*entry),
+		quotas:     quotas{accounts: make(map[accountKey]*account), effects: make(map[effect]bool)},
+		lateCopies: lateCopies{knownAt: never},
+		chain: chain{
+			height: config.LastBlock.Height, appliedTimeMS: config.LastBlock.TimestampMS,
+			applied: make(map[protocol.Digest]appliedEnvelope),
+		},
+	}
+	for id := range c.peers {
+		c.peers[id] = peer{window: minWindowBytes, failedAt: -never}
+	}
+	c.SetTime(now)
+	return c
+}
+
+// SetTime sets the time of the following calls.
+func (c *Core) SetTime(now time.Time) {
+	elapsed := max(now.Sub(c.start)-c.now, 0)
+	c.clockMS, c.now = uint64(now.UnixMilli()), c.now+elapsed
+	c.baseRoundTrip = min(c.baseRoundTrip+elapsed/baseRoundTripDrift, c.network.RoundTrip)
+}
+
+// SetNetwork replaces the knowledge of the other parties.
+func (c *Core) SetNetwork(network Network) {
+	if c.network.RoundTrip == 0 {
+		c.baseRoundTrip = network.RoundTrip
+	}
+	c.network = network
+}
+
+// IsCongested reports whether the round trip is well above its recent minimum,
+// which means that this party's link has no spare capacity.
+func (c *Core) IsCongested() bool { return c.network.RoundTrip > c.baseRoundTrip+graceMargin/2 }
+
+// TakePayloadChange reports whether the host must wake the consensus core.
+func (c *Core) TakePayloadChange() bool {
+	hasChange := c.hasPayloadChange
+	c.hasPayloadChange = false
+	return hasChange
+}
+
+// TakeOutput returns the work that is due.
+func (c *Core) TakeOutput() Output {
+	c.deadline = never
+	c.deliverBlocks()
+	c.flushAcknowledgements()
+	c.fetchMissing()
+	output := c.output
+	if c.output = (Output{}); c.deadline != never {
+		output.Deadline = c.start.Add(c.deadline)
+	}
+	return output
+}
+
+// GetHeldBytes returns the encoded size of the envelopes that are held.
+func (c *Core) GetHeldBytes() int { return c.quotas.encodedBytes }
+
+func (c *Core) getGracePeriod() time.Duration { return c.network.RoundTrip + graceMargin }
+
+// hasReached reports whether the time is at least at, and otherwise includes at
+// in the deadline of the Output that is being built.
+func (c *Core) hasReached(at instant) bool {
+	if c.now < at {
+		c.deadline = min(c.deadline, at)
+	}
+	return c.now >= at
+}
+
+// getEntry returns the entry of digest, which it creates with size if there is none.
+func (c *Core) getEntry(digest protocol.Digest, size int) *entry {
+	target := c.entries[digest]
+	if target == nil {
+		target = &entry{digest: digest, createdAt: c.now, size: size, readyAt: never}
+		target.fetch.priorTransferTime = c.lateCopies.transferTime
+		c.entries[digest] = target
+	}
+	return target
+}
+
+func (c *Core) removeEntry(target *entry) {
+	delete(c.entries, target.digest)
+	if target.isRemoved = true; target.envelope != nil {
+		c.quotas.releaseEntry(target)
+		// Lists that are pruned later must not keep the bytes alive.
+		target.envelope = nil
+	}
+}
+
+// removeIfUnused removes a placeholder that nothing refers to.
+func (c *Core) removeIfUnused(target *entry) {
+	if target.envelope == nil && target.isPending() && !target.isVerifying && target.acknowledged == 0 {
+		c.removeEntry(target)
+	}
+}

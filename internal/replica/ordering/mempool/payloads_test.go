@@ -1,0 +1,136 @@
+package mempool
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/ordering/consensus"
+)
+
+func hasEnvelope(block *protocol.Block, envelope *protocol.Envelope) bool {
+	return slices.ContainsFunc(block.Envelopes, func(ref protocol.EnvelopeRef) bool { return ref.Digest == envelope.Digest })
+}
+
+func TestUnacknowledgedBytesAreCappedAcrossThePipeline(t *testing.T) {
+	c := newCluster(t)
+	for range 10 {
+		c.submitTo(c.createEnvelope("a", envelopeSize), 1)
+	}
+	first := c.proposeBlock()
+	requireEqual(t, "envelope count", len(first.Envelopes), minUnacknowledgedBytes/envelopeSize)
+	requireEqual(t, "HasWork", c.cores[1].HasWork([]*protocol.Block{first}), false)
+}
+
+func TestCapFollowsTheRateThatFivePartiesReceive(t *testing.T) {
+	c := newCluster(t)
+	var pipeline []*protocol.Block
+	// 250,000 requests a second, and a block is finalized after three delays.
+	for tick := range 100 {
+		envelope := c.submitTo(c.createEnvelope("a", 860<<10))
+		pipeline = append(pipeline, c.proposeBlock(pipeline...))
+		if tick > 20 && !hasEnvelope(pipeline[len(pipeline)-1], envelope) {
+			t.Fatalf("envelope %d waited for acknowledgements", tick)
+		}
+		if c.advanceTime(envelopeInterval); len(pipeline) > 5 {
+			c.finalizeBlock(pipeline[0])
+			pipeline = pipeline[1:]
+		}
+	}
+}
+
+func TestOnlyFreshDirectEnvelopesOfSubmittersSkipAcknowledgements(t *testing.T) {
+	c := newCluster(t)
+	proposal, expiring := c.createEnvelope("", 100), c.createEnvelope("a", 100)
+	proposal.Kind, expiring.NotAfterMS = protocol.KindGovernance, uint64(c.now.Add(time.Second).UnixMilli())
+	c.submitTo(proposal)
+	c.submitTo(expiring)
+	requireEqual(t, "HasWork", c.cores[1].HasWork(nil), false)
+	c.advanceTime(grace)
+	requireEqual(t, "envelope count", len(c.proposeBlock().Envelopes), 2)
+}
+
+func TestSubmitterThatSendsOnlyToTheLeaderIsDistrustedEverywhere(t *testing.T) {
+	c := newCluster(t)
+	c.submitTo(c.createEnvelope("a", 100), 1)
+	block := c.proposeBlock()
+	for _, expected := range []consensus.Verdict{consensus.Pending, consensus.Valid} {
+		c.advanceTime(roundTrip / 2)
+		for _, voter := range c.cores[2:] {
+			requireEqual(t, "verdict", voter.CheckPayload(nil, block), expected)
+		}
+		c.advanceTime(grace)
+	}
+	c.finalizeBlock(block)
+	c.submitTo(c.createEnvelope("a", 100))
+	for _, core := range c.cores[1:] {
+		requireEqual(t, "HasWork", core.HasWork(nil), false)
+	}
+	other := c.submitTo(c.createEnvelope("b", 100))
+	requireEqual(t, "another submitter's inclusion", hasEnvelope(c.proposeBlock(), other), true)
+	c.advanceTime(distrustGracePeriods * grace)
+	later := c.submitTo(c.createEnvelope("a", 100))
+	requireEqual(t, "inclusion after the distrust", hasEnvelope(c.proposeBlock(), later), true)
+}
+
+func TestBusySubmitterDoesNotDelayAQuietOne(t *testing.T) {
+	for _, size := range []int{100, 1 << 20} {
+		c := newCluster(t)
+		for range min(2*protocol.MaxBlockEnvelopes, 4*maxBlockBytes/size) {
+			c.submitTo(c.createEnvelope("busy", size))
+		}
+		quiet := c.submitTo(c.createEnvelope("quiet", envelopeSize))
+		c.advanceTime(grace)
+		block := c.proposeBlock()
+		requireEqual(t, "inclusion", hasEnvelope(block, quiet), true)
+		requireEqual(t, "verdict", c.cores[2].CheckPayload(nil, block), consensus.Valid)
+	}
+}
+
+func TestVoteWaitsForTheSpool(t *testing.T) {
+	c := newCluster(t)
+	voter, block := c.cores[2], c.createBlock(1, c.submitTo(c.createEnvelope("a", 100)))
+	requireEqual(t, "verdict", voter.CheckPayload(nil, block), consensus.Pending)
+	requireEqual(t, "message count", len(voter.TakeOutput().Messages), 0)
+	voter.TakePayloadChange()
+	voter.MarkSpooled(voter.TakeUnspooled())
+	requireEqual(t, "payload change", voter.TakePayloadChange(), true)
+	requireEqual(t, "verdict", voter.CheckPayload(nil, block), consensus.Valid)
+}
+
+func TestInvalidPayloads(t *testing.T) {
+	c := newCluster(t)
+	applied, held := c.submitTo(c.createEnvelope("a", 100)), c.submitTo(c.createEnvelope("a", 100))
+	c.finalizeBlock(c.createBlock(1, applied))
+	inAncestor := c.createEnvelope("a", 100)
+	falseSize, expired := c.createBlock(3, held), c.createBlock(3, held)
+	falseSize.Envelopes[0].Size++
+	expired.TimestampMS = held.NotAfterMS + 1
+	for name, block := range map[string]*protocol.Block{
+		"applied": c.createBlock(3, applied), "repeated": c.createBlock(3, held, held), "in an ancestor": c.createBlock(3, inAncestor),
+		"false size": falseSize, "expired": expired,
+		"too large": c.createBlock(3, held, c.createEnvelope("a", maxBlockBytes/2), c.createEnvelope("a", maxBlockBytes/2)),
+	} {
+		requireEqual(t, name, c.cores[2].CheckPayload([]*protocol.Block{c.createBlock(2, inAncestor)}, block), consensus.Invalid)
+	}
+}
+
+func TestOnlyReadyUnexpiredEnvelopesCountAgainstTheLeader(t *testing.T) {
+	c := newCluster(t)
+	isWaiting := func() bool { _, found := c.cores[2].GetWaitingSince(); return found }
+	first := c.submitTo(c.createEnvelope("a", 100))
+	requireEqual(t, "waiting without acknowledgements", isWaiting(), false)
+	c.advanceTime(grace)
+	since, _ := c.cores[2].GetWaitingSince()
+	requireEqual(t, "ready time", since.Sub(startTime), roundTrip/2)
+	c.finalizeBlock(c.createBlock(1, first))
+	requireEqual(t, "waiting after finalization", isWaiting(), false)
+
+	c.submitTo(c.createEnvelope("a", 100))
+	c.advanceTime(protocol.MaxEnvelopeLifetime)
+	requireEqual(t, "waiting after expiry", isWaiting(), false)
+	requireEqual(t, "bytes held until block time passes not_after", c.cores[2].GetHeldBytes(), 100)
+	c.finalizeBlock(c.createBlock(2))
+	requireEqual(t, "bytes held", c.cores[2].GetHeldBytes(), 0)
+}

@@ -1,0 +1,118 @@
+package mempool
+
+import "github.com/purlane/custody/internal/protocol"
+
+// Quotas count the memory of a parsed and verified envelope, not only its encoding.
+const (
+	// EnvelopeOverhead and RequestOverhead are upper bounds of that memory, in
+	// bytes, beyond the encoding.
+	EnvelopeOverhead = 2 << 10
+	RequestOverhead  = 320
+	// capacityBytes is shared by the envelopes that no peer has acknowledged.
+	capacityBytes = 96 << 20
+	// maxPoolBytes bounds all envelopes but those that are fetched for finalized blocks.
+	maxPoolBytes = 256 << 20
+)
+
+// accountKey is a submitter, or the kind of an envelope that has no submitter.
+type accountKey struct {
+	submitterID string
+	kind        protocol.EnvelopeKind
+}
+
+// account is created for an accepted envelope only, so governance bounds their number.
+type account struct {
+	usedBytes int
+	// distrustedUntil is when the submitter's envelopes may again be proposed
+	// without acknowledgements.
+	distrustedUntil instant
+}
+
+func (a *account) getExcessBytes() int { return max(a.usedBytes-capacityBytes/2, 0) }
+
+// effect identifies the envelopes from one source of which only the first
+// matters. Anybody can wrap a proposal in new envelopes, and each one that is
+// ordered is stored for ever. A limit of one in total would let different copies
+// at different replicas block each other.
+type effect struct {
+	source protocol.PartyID
+	key    string
+}
+
+type quotas struct {
+	accounts                map[accountKey]*account
+	effects                 map[effect]bool
+	usedBytes, encodedBytes int
+	// excessBytes is the part of usedBytes by which accounts exceed half of
+	// capacityBytes. It does not count against the other accounts.
+	excessBytes int
+}
+
+func getAccountKey(envelope *protocol.Envelope) accountKey {
+	if envelope.Kind.HasSubmitter() {
+		return accountKey{submitterID: envelope.SubmitterID}
+	}
+	return accountKey{kind: envelope.Kind}
+}
+
+func computeCost(envelope *protocol.Envelope) int {
+	return len(envelope.Bytes) + EnvelopeOverhead + len(envelope.Requests)*RequestOverhead
+}
+
+// estimateCost is an upper bound of computeCost, which is exact for a held envelope.
+func (e *entry) estimateCost() int {
+	if e.envelope != nil {
+		return computeCost(e.envelope)
+	}
+	// The smallest request, a lookup, has two bytes.
+	return e.size + EnvelopeOverhead + min(e.size/2, protocol.MaxEnvelopeRequests)*RequestOverhead
+}
+
+// hasRoom lets an account use as much as remains free, so that busy submitters
+// converge on equal shares and always leave room for a quiet one. An envelope
+// that peers have accepted gets more room, since their pools never fill at quite
+// the same moment. target is the envelope's entry, or nil.
+func (q *quotas) hasRoom(envelope *protocol.Envelope, target *entry) bool {
+	neededBytes := q.usedBytes + computeCost(envelope)
+	var owner account
+	if existing := q.accounts[getAccountKey(envelope)]; existing != nil {
+		owner = *existing
+	}
+	if neededBytes += owner.usedBytes; neededBytes > maxPoolBytes {
+		return false
+	}
+	if target != nil && target.hasHonestHolder() {
+		return true
+	}
+	neededBytes -= q.excessBytes - owner.getExcessBytes()
+	if target != nil && target.acknowledged != 0 {
+		return neededBytes <= capacityBytes*3/2
+	}
+	return neededBytes <= capacityBytes
+}
+
+func (q *quotas) chargeEntry(target *entry, effectKey string) {
+	key := getAccountKey(target.envelope)
+	if q.accounts[key] == nil {
+		q.accounts[key] = new(account)
+	}
+	target.account = q.accounts[key]
+	q.addUsage(target, 1)
+	if held := (effect{target.source, effectKey}); effectKey != "" && !q.effects[held] {
+		target.effectKey, q.effects[held] = effectKey, true
+	}
+}
+
+func (q *quotas) releaseEntry(target *entry) {
+	q.addUsage(target, -1)
+	delete(q.effects, effect{target.source, target.effectKey})
+}
+
+func (q *quotas) addUsage(target *entry, sign int) {
+	cost := sign * computeCost(target.envelope)
+	q.excessBytes -= target.account.getExcessBytes()
+	target.account.usedBytes += cost
+	q.excessBytes += target.account.getExcessBytes()
+	q.usedBytes += cost
+	q.encodedBytes += sign * target.size
+}

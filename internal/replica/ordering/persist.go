@@ -1,0 +1,131 @@
+package ordering
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/ordering/consensus"
+	"github.com/purlane/custody/internal/replica/state"
+	"github.com/purlane/custody/internal/replica/storage"
+)
+
+// maxPendingOutputs bounds the outputs that wait for the vote log's fsync.
+// Beyond it the loop takes no more events.
+const maxPendingOutputs = 1024
+
+// pendingOutput is work that waits for its own and all earlier vote log records.
+type pendingOutput struct {
+	consensus.Output
+	blocks []completeBlock
+}
+
+type completeBlock struct {
+	protocol.FinalizedBlock
+	envelopes []*state.Prepared
+}
+
+type spoolBatch struct {
+	envelopes     []*protocol.Envelope
+	durableTimeMS uint64
+}
+
+func (o pendingOutput) hasRecords() bool { return len(o.Records) > 0 || o.ReplaceRecords }
+
+// GetVoteLogPath returns the path of the vote log in dataDirectory.
+func GetVoteLogPath(dataDirectory string) string { return filepath.Join(dataDirectory, "votes.log") }
+
+// OpenVoteLog replaces a corrupt vote log with an empty one, which recovery
+// treats as a wiped disk. The damaged file stays beside it for inspection.
+func OpenVoteLog(dataDirectory string, logger *slog.Logger) (*storage.RecordLog, [][]byte, error) {
+	path := GetVoteLogPath(dataDirectory)
+	log, records, err := storage.OpenRecordLog(path)
+	if errors.Is(err, storage.ErrCorrupt) {
+		logger.Error("the vote log is corrupt; recovering as from an empty disk", "error", err)
+		if err = os.Rename(path, path+".corrupt"); err == nil {
+			log, records, err = storage.OpenRecordLog(path)
+		}
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("open the vote log: %w", err)
+	}
+	return log, records, nil
+}
+
+// writeVotes persists the records of all waiting outputs with one fsync, and only
+// then releases their messages and blocks.
+func (h *Host) writeVotes(ctx context.Context) error {
+	var batch []pendingOutput
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case output := <-h.outputs:
+			if !output.hasRecords() {
+				h.releaseOutput(output)
+				continue
+			}
+			batch = append(batch, output)
+		}
+		for range len(h.outputs) {
+			batch = append(batch, <-h.outputs)
+		}
+		if err := h.persistRecords(batch); err != nil {
+			return fmt.Errorf("write the vote log: %w", err)
+		}
+		for _, output := range batch {
+			h.releaseOutput(output)
+		}
+		batch = slices.Delete(batch, 0, len(batch))
+	}
+}
+
+func (h *Host) persistRecords(batch []pendingOutput) error {
+	var records [][]byte
+	isReplacement := false
+	for _, output := range batch {
+		if output.ReplaceRecords {
+			records, isReplacement = nil, true
+		}
+		records = append(records, output.Records...)
+	}
+	if isReplacement {
+		return h.voteLog.Replace(records)
+	}
+	if err := h.voteLog.Append(records...); err != nil {
+		return err
+	}
+	return h.voteLog.Sync()
+}
+
+func (h *Host) releaseOutput(output pendingOutput) {
+	for _, message := range output.Messages {
+		h.config.Consensus.Send(message.To, message.Data)
+	}
+	for _, block := range output.blocks {
+		h.config.Chain.Append(block.FinalizedBlock, block.envelopes)
+	}
+}
+
+func (h *Host) writeSpool(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case batch := <-h.spoolBatches:
+			if err := h.spool.Write(batch.envelopes, batch.durableTimeMS); err != nil {
+				return fmt.Errorf("write the envelope spool: %w", err)
+			}
+			h.postEvent(func(time.Time) {
+				h.loop.isSpoolBusy = false
+				h.loop.pool.MarkSpooled(batch.envelopes)
+			})
+		}
+	}
+}

@@ -1,0 +1,149 @@
+// Package spool keeps accepted envelopes on disk until they are in the block
+// store or expired, so that a block stays available if all its voters lose power.
+package spool
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/storage"
+)
+
+const segmentSize = 16 << 20
+
+// segment is one record log of the spool; each record is an envelope.
+type segment struct {
+	path string
+	// notAfterMS is the latest not_after among its envelopes.
+	notAfterMS uint64
+}
+
+// openSegment is a segment that takes writes, or the error of its creation.
+type openSegment struct {
+	segment
+	log *storage.RecordLog
+	err error
+}
+
+// Spool is not safe for concurrent use.
+type Spool struct {
+	directory  string
+	nextNumber uint64
+	sealed     []segment
+	current    openSegment
+	// next delivers the segment after current. It is created ahead, because that
+	// takes several fsyncs, and all replicas fill a segment at the same moment.
+	next chan openSegment
+}
+
+// Open calls restore for each stored envelope and starts a new segment.
+func Open(directory string, logger *slog.Logger, restore func(*protocol.Envelope)) (*Spool, error) {
+	if err := durable.CreateDirectory(directory); err != nil {
+		return nil, err
+	}
+	files, err := os.ReadDir(directory)
+	if err != nil {
+		return nil, err
+	}
+	s := &Spool{directory: directory, next: make(chan openSegment, 1)}
+	for _, file := range files {
+		number, err := strconv.ParseUint(file.Name(), 10, 64)
+		if err != nil {
+			continue
+		}
+		stored := segment{path: filepath.Join(directory, file.Name())}
+		if err := stored.restoreEnvelopes(restore); errors.Is(err, storage.ErrCorrupt) {
+			logger.Warn("discarding a corrupt spool segment; peers hold its envelopes", "error", err)
+		} else if err != nil {
+			return nil, err
+		}
+		s.sealed, s.nextNumber = append(s.sealed, stored), max(s.nextNumber, number+1)
+	}
+	s.prepareSegment(0)
+	if s.current = <-s.next; s.current.err != nil {
+		return nil, s.current.err
+	}
+	s.prepareSegment(0)
+	return s, nil
+}
+
+func (s *segment) restoreEnvelopes(restore func(*protocol.Envelope)) error {
+	log, records, err := storage.OpenRecordLog(s.path)
+	if err != nil {
+		return err
+	}
+	for _, data := range records {
+		// A copy, so that one restored envelope does not keep the whole file in memory.
+		envelope, err := protocol.ParseEnvelope(slices.Clone(data))
+		if err != nil {
+			return errors.Join(fmt.Errorf("%s: %w", s.path, err), log.Close())
+		}
+		s.notAfterMS = max(s.notAfterMS, envelope.NotAfterMS)
+		restore(envelope)
+	}
+	return log.Close()
+}
+
+// prepareSegment starts to delete the segments that expired before
+// durableTimeMS, and to create the next one.
+func (s *Spool) prepareSegment(durableTimeMS uint64) {
+	var expiredPaths []string
+	s.sealed = slices.DeleteFunc(s.sealed, func(old segment) bool {
+		if old.notAfterMS < durableTimeMS || old.notAfterMS == 0 {
+			expiredPaths = append(expiredPaths, old.path)
+			return true
+		}
+		return false
+	})
+	next := openSegment{segment: segment{path: filepath.Join(s.directory, fmt.Sprintf("%012d", s.nextNumber))}}
+	s.nextNumber++
+	go func() {
+		for _, path := range expiredPaths {
+			next.err = errors.Join(next.err, os.Remove(path))
+		}
+		if next.err == nil {
+			next.log, _, next.err = storage.OpenRecordLog(next.path)
+		}
+		s.next <- next
+	}()
+}
+
+// Write makes envelopes durable with one fsync. durableTimeMS is the time of the
+// last durable block: no later block has an envelope that expired before it.
+func (s *Spool) Write(envelopes []*protocol.Envelope, durableTimeMS uint64) error {
+	if s.current.log.Size() >= segmentSize {
+		full, next := s.current, <-s.next
+		s.sealed = append(s.sealed, full.segment)
+		if s.prepareSegment(durableTimeMS); next.err != nil {
+			return next.err
+		}
+		s.current = next
+		if err := full.log.Close(); err != nil {
+			return err
+		}
+	}
+	// One write for each, because the log keeps a buffer as large as its largest write.
+	for _, envelope := range envelopes {
+		s.current.notAfterMS = max(s.current.notAfterMS, envelope.NotAfterMS)
+		if err := s.current.log.Append(envelope.Bytes); err != nil {
+			return err
+		}
+	}
+	return s.current.log.Sync()
+}
+
+// Close releases the files.
+func (s *Spool) Close() error {
+	next := <-s.next
+	if next.err == nil {
+		next.err = next.log.Close()
+	}
+	return errors.Join(next.err, s.current.log.Close())
+}

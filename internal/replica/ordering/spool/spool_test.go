@@ -1,0 +1,61 @@
+package spool
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/assert"
+)
+
+// openSpool returns the not_after of each restored envelope.
+func openSpool(directory string) (s *Spool, restored []uint64) {
+	s = assert.RequireValue(Open(directory, slog.New(slog.DiscardHandler), func(envelope *protocol.Envelope) {
+		restored = append(restored, envelope.NotAfterMS)
+	}))
+	return s, restored
+}
+
+// writeEnvelopes writes envelopes with not_after 1 to count, eight to a segment.
+func writeEnvelopes(t *testing.T, directory string, count int64, durableTimeMS uint64) {
+	s, _ := openSpool(directory)
+	body := make([]byte, segmentSize/8-protocol.EnvelopeHeaderSize)
+	for i := range count {
+		envelope := assert.RequireValue(protocol.ParseEnvelope(protocol.WrapBody(protocol.KindCeremony, time.UnixMilli(i+1), body)))
+		if err := s.Write([]*protocol.Envelope{envelope}, durableTimeMS); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := s.Close(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireRestored(t *testing.T, directory string, expected ...uint64) {
+	s, restored := openSpool(directory)
+	if err := s.Close(); err != nil || !slices.Equal(restored, expected) {
+		t.Fatalf("restored %v with error %v, expected %v", restored, err, expected)
+	}
+}
+
+func TestOnlyWhollyExpiredSegmentsAreDeleted(t *testing.T) {
+	directory := t.TempDir()
+	writeEnvelopes(t, directory, 17, 16)
+	requireRestored(t, directory, 9, 10, 11, 12, 13, 14, 15, 16, 17)
+}
+
+func TestCorruptSegmentIsDiscarded(t *testing.T) {
+	directory := t.TempDir()
+	writeEnvelopes(t, directory, 9, 0)
+	path := filepath.Join(directory, "000000000000")
+	data := assert.RequireValue(os.ReadFile(path))
+	data[1000] ^= 1
+	if err := os.WriteFile(path, data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	requireRestored(t, directory, 9)
+}
