@@ -47,7 +47,8 @@ type recovery struct {
 	reportCount int
 	// quorumAt is when reportCount reached resumeReportCount, or never.
 	quorumAt instant
-	// catchUpView is the finalized view at quorumAt.
+	// catchUpView is the finalized view at quorumAt, or when delivery last waited for
+	// the host. Otherwise a party would count as caught up between two batches of blocks.
 	catchUpView uint64
 	// abstainThrough is set when reportCount reaches rejoinReportCount: see
 	// isAboveLostVotes.
@@ -205,6 +206,9 @@ func (c *Core) adoptLostVote(vote Vote) {
 
 func (c *Core) advanceRecovery() {
 	r := &c.recovery
+	if c.isHostBehind() && len(c.chain.finalizations) > 0 {
+		r.catchUpView = c.finalizedView
+	}
 	// The blocks must be stored too: they replace those that this party voted for and lost.
 	hasRejoined := !r.rejoined && r.reportCount >= rejoinReportCount && c.isAboveLostVotes(c.finalizedView) && c.isAboveLostVotes(c.chain.stored.view)
 	isQueryClosed := r.rejoined || hasRejoined || r.reportCount == allReportCount || c.hasReached(r.quorumAt+queryTimeout+c.timing.roundTrip)
