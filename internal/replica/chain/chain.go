@@ -102,7 +102,8 @@ func (c *Chain) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-// Append queues the next finalized block with its envelopes, in block order.
+// Append queues the next finalized block with its envelopes, in block order. A
+// governance envelope needs only the Envelope field.
 func (c *Chain) Append(block protocol.FinalizedBlock, envelopes []*state.Prepared) {
 	c.finalized <- completeBlock{block, envelopes}
 }
@@ -133,7 +134,9 @@ func (c *Chain) storeBlocks(ctx context.Context) error {
 		}
 		encoded := make([][]byte, len(next.envelopes))
 		for position, prepared := range next.envelopes {
-			encoded[position] = prepared.Envelope.Bytes
+			if encoded[position] = prepared.Envelope.Bytes; prepared.Envelope.Kind == protocol.KindGovernance {
+				next.envelopes[position] = c.config.Machine.Prepare(prepared.Envelope)
+			}
 		}
 		if err := c.config.Store.AppendBlock(next.FinalizedBlock, encoded); err != nil {
 			return err

@@ -101,7 +101,7 @@ func Open(configuration Config, last protocol.FinalizedBlock) (*Host, error) {
 	}
 	h.spool, err = spool.Open(filepath.Join(replica.DataDirectory, "spool"), configuration.Logger, func(envelope *protocol.Envelope) {
 		if h.loop.pool.Restore(envelope) {
-			h.loop.prepared[envelope.Digest] = configuration.Machine.Prepare(envelope)
+			h.loop.keepPrepared(configuration.Machine.Prepare(envelope))
 		}
 	})
 	if err != nil {

@@ -83,16 +83,19 @@ func startCluster(t *testing.T) *cluster {
 		c.checkNoError(errors.Join(err, log.Append(consensus.CreateFirstStartRecord(identities.Genesis, id)), log.Sync(), log.Close()))
 	}
 	c.startParties()
-	operation := governance.AddSubmitter("backend", protocoltest.GetPublicKey(submitterKey))
+	envelope := wrapProposal(governance.AddSubmitter("backend", protocoltest.GetPublicKey(submitterKey)))
+	c.checkNoError(c.parties[3].host.Load().Submit(envelope))
+	c.waitUntilApplied(envelope)
+	return c
+}
+
+func wrapProposal(operation governance.Operation) *protocol.Envelope {
 	proposal := assert.RequireValue(governance.NewProposal(identities.Genesis, time.Now().Add(time.Hour), operation))
 	var approvals []governance.Approval
 	for _, id := range protocol.AllParties.Members() {
 		approvals = append(approvals, proposal.Approve(id, identities.Secrets(id).OperatorKey))
 	}
-	envelope := assert.RequireValue(protocol.ParseEnvelope(protocol.WrapBody(protocol.KindGovernance, getNotAfter(), governance.MarshalBody(proposal, approvals))))
-	c.checkNoError(c.parties[3].host.Load().Submit(envelope))
-	c.waitUntilApplied(envelope)
-	return c
+	return assert.RequireValue(protocol.ParseEnvelope(protocol.WrapBody(protocol.KindGovernance, getNotAfter(), governance.MarshalBody(proposal, approvals))))
 }
 
 func getNotAfter() time.Time { return time.Now().Add(protocol.DefaultEnvelopeLifetime) }
@@ -220,6 +223,16 @@ func TestQuotaCoversTheMemoryOfAPreparedEnvelope(t *testing.T) {
 		if heapBytes += readHeap(); heapBytes > chargedBytes {
 			t.Errorf("envelopes of %d requests use %d bytes and are charged %d", requestCount, heapBytes, chargedBytes)
 		}
-		t.Log(requestCount, heapBytes, chargedBytes)
+	}
+
+	keyIDs := make([]string, governance.MaxOperationKeys)
+	for i := range keyIDs {
+		keyIDs[i] = fmt.Sprint("key-", i)
+	}
+	proposal := wrapProposal(governance.GrantKeys("backend", keyIDs))
+	heapBytes := -readHeap()
+	c.checkNoError(c.parties[1].host.Load().Submit(proposal))
+	if heapBytes += readHeap(); heapBytes > 8*governance.MaxOperationKeys {
+		t.Errorf("a proposal of %d bytes uses %d", len(proposal.Bytes), heapBytes)
 	}
 }

@@ -31,10 +31,19 @@ func (h *Host) addEnvelope(envelope *protocol.Envelope, source protocol.PartyID)
 	return h.callLoop(func() error {
 		err := h.loop.pool.AddVerified(envelope, source, verification)
 		if err == nil {
-			h.loop.prepared[envelope.Digest] = prepared
+			h.loop.keepPrepared(prepared)
 		}
 		return err
 	})
+}
+
+// keepPrepared keeps only the bytes of a governance envelope, which the chain
+// prepares again: its key ranges expand to megabytes that no quota counts.
+func (l *loopState) keepPrepared(prepared *state.Prepared) {
+	if prepared.Envelope.Kind == protocol.KindGovernance {
+		prepared = &state.Prepared{Envelope: prepared.Envelope}
+	}
+	l.prepared[prepared.Envelope.Digest] = prepared
 }
 
 func (h *Host) checkAdmission(prepared *state.Prepared) error {

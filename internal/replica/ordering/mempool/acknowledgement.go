@@ -67,7 +67,7 @@ func (c *Core) updateReadiness(target *entry) {
 	c.ready = append(c.ready, target)
 	// Lateness alone can be this party's own, and a faulty peer can always claim a fetch.
 	if (target.wasFetchedByPeer || target.source != Direct) && c.now > target.createdAt+c.getGracePeriod() {
-		target.account.distrustedUntil = c.now + distrustGracePeriods*c.getGracePeriod()
+		target.account.lateAt = c.now
 	}
 }
 

@@ -23,9 +23,8 @@ type accountKey struct {
 // account is created for an accepted envelope only, so governance bounds their number.
 type account struct {
 	usedBytes int
-	// distrustedUntil is when the submitter's envelopes may again be proposed
-	// without acknowledgements.
-	distrustedUntil instant
+	// lateAt is when an envelope last reached five parties only by fetching.
+	lateAt instant
 }
 
 func (a *account) getExcessBytes() int { return max(a.usedBytes-capacityBytes/2, 0) }
@@ -94,7 +93,7 @@ func (q *quotas) hasRoom(envelope *protocol.Envelope, target *entry) bool {
 func (q *quotas) chargeEntry(target *entry, effectKey string) {
 	key := getAccountKey(target.envelope)
 	if q.accounts[key] == nil {
-		q.accounts[key] = new(account)
+		q.accounts[key] = &account{lateAt: -never}
 	}
 	target.account = q.accounts[key]
 	q.addUsage(target, 1)
