@@ -16,6 +16,11 @@ const (
 	MaxBlockBytesPerOrigin = 4 << 20
 )
 
+// PipelineDepth is the number of slots above its highest certificate in which a
+// party may propose or notarize. Recovery is safe only if no party, in any earlier
+// run, has used a larger value.
+const PipelineDepth = 16
+
 // The versions of a block. The version selects the rules by which the state
 // machine applies the block.
 const (
@@ -110,3 +115,16 @@ type FinalizedBlock struct {
 	// that is known to be final only as the ancestor of a later one.
 	Certificate []byte
 }
+
+// Verdict is the result of checking a proposed block.
+type Verdict uint8
+
+// The verdicts on a proposed block.
+const (
+	// BlockValid means that the replica holds all of the block's envelopes durably.
+	BlockValid Verdict = iota + 1
+	// BlockInvalid means that no honest leader would have proposed the block.
+	BlockInvalid
+	// BlockPending means that the replica is still fetching envelopes.
+	BlockPending
+)

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// proposalMargin plus one round trip delays a proposal to just inside the leader
-	// timeout, which is two round trips and 60 ms. Finalization itself takes the rest.
-	proposalMargin = 30 * time.Millisecond
+	// proposalMargin plus half a round trip delays a proposal to just inside the leader
+	// timeout, which is 1.5 round trips and 75 ms. Finalization itself takes the rest.
+	proposalMargin = 45 * time.Millisecond
 	// variantSlotCount is the number of slots for which an equivocator keeps its victims.
 	variantSlotCount = 64
 )
@@ -83,7 +83,7 @@ func (c *consensusLink) sendProposal(proposal *rewrittenProposal) []byte {
 		return nil
 	case c.recordAction(ProposeLate):
 		c.watchVotes(consensus.Finalize, proposal.block, FinalizedLate)
-		time.AfterFunc(c.config.RoundTrip+proposalMargin, func() { c.outer.SendFrame(proposal.frame) })
+		time.AfterFunc(c.config.RoundTrip/2+proposalMargin, func() { c.outer.SendFrame(proposal.frame) })
 		return nil
 	case c.recordAction(Equivocate):
 		variant := c.chooseVariant(proposal.block, c.peer)

@@ -13,7 +13,6 @@ import (
 	"github.com/purlane/custody/internal/dev/devnet"
 	"github.com/purlane/custody/internal/operator/clusterstatus"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/replica/ordering/consensus"
 	"github.com/purlane/custody/test/cluster"
 )
 
@@ -127,7 +126,7 @@ func (r *run) restoreOldBackups(selectParties func() protocol.PartySet) {
 // waitForVotes returns once each of the parties has taken part in a view
 // that began after the call.
 func (r *run) waitForVotes(parties protocol.PartySet) {
-	view := r.fetchView(0) + consensus.PipelineDepth
+	view := r.fetchView(0) + protocol.PipelineDepth
 	for _, id := range parties.Members() {
 		cluster.WaitUntil(r.t, id.String()+" votes", func() error {
 			if report := r.fetchReport(id); !report.Ready || report.View <= view {

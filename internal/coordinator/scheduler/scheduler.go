@@ -139,8 +139,10 @@ func (s *Scheduler) HandleResult(now time.Time, id protocol.PartyID, sessionID u
 	}
 	s.settleJob(session, id)
 	if age := session.getAge(now); age > 0 && !isRefusal {
-		// One pause must not raise the estimate for long.
-		s.getParty(id).lag.AddSample(min(age, 2*s.assessment.slack))
+		// The results that queue up during a pause must not raise the estimate.
+		if age <= s.assessment.slack {
+			s.getParty(id).lag.AddSample(age)
+		}
 		if state, _ := s.GetHealth(now, id); state == Healthy {
 			s.getParty(id).credit += session.Task.getCost()
 		}

@@ -33,7 +33,7 @@ type limits struct {
 }
 
 var productionLimits = limits{
-	pipelineDepth:   PipelineDepth,
+	pipelineDepth:   protocol.PipelineDepth,
 	blockInterval:   10 * time.Millisecond,
 	probeInterval:   100 * time.Millisecond,
 	compactionBytes: 4 << 20,

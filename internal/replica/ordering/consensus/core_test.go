@@ -152,10 +152,10 @@ func TestBlockTimeIsCheckedOnlyWhenVoting(t *testing.T) {
 func TestPendingPayloadDelaysVote(t *testing.T) {
 	f := newFixture(t)
 	block := f.makeBlock(MakeView(1, 1), nil)
-	f.verdict = Pending
+	f.verdict = protocol.BlockPending
 	f.receiveProposal(block)
 	f.expectVote(makeSubject(Notarize, block), false)
-	f.verdict = Valid
+	f.verdict = protocol.BlockValid
 	f.core.Wake(f.now)
 	f.takeOutput()
 	f.expectVote(makeSubject(Notarize, block), true)

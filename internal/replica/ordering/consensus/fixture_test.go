@@ -33,7 +33,7 @@ type fixture struct {
 	core    *Core
 	scheme  *countingScheme
 	now     time.Time
-	verdict Verdict
+	verdict protocol.Verdict
 	// waitingSince is when an envelope became ready, or zero.
 	waitingSince time.Time
 	// targets holds the term that each peer asks for.
@@ -48,14 +48,16 @@ type fixture struct {
 
 func (*fixture) HasWork([]*protocol.Block) bool                                { return true }
 func (*fixture) BuildPayload([]*protocol.Block, uint64) []protocol.EnvelopeRef { return nil }
-func (f *fixture) CheckPayload([]*protocol.Block, *protocol.Block) Verdict     { return f.verdict }
+func (f *fixture) CheckPayload([]*protocol.Block, *protocol.Block, protocol.PartyID) protocol.Verdict {
+	return f.verdict
+}
 func (f *fixture) GetWaitingSince() (time.Time, bool) {
 	return f.waitingSince, !f.waitingSince.IsZero()
 }
 
 // newFixture returns a party that votes in term 1.
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, now: simEpoch, verdict: Valid, records: [][]byte{CreateFirstStartRecord(testCluster.Genesis, fixtureParty)}}
+	f := &fixture{t: t, now: simEpoch, verdict: protocol.BlockValid, records: [][]byte{CreateFirstStartRecord(testCluster.Genesis, fixtureParty)}}
 	f.restartCore()
 	f.receiveMessage(1, makeCertificate(makeNullifySubject(nil, 1)))
 	f.scheme.verifyCount = 0

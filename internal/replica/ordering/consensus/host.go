@@ -11,19 +11,6 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 )
 
-// Verdict is the result of checking a proposed block.
-type Verdict uint8
-
-// The results of Payloads.CheckPayload.
-const (
-	// Valid means that the host holds all of the block's envelopes durably.
-	Valid Verdict = iota + 1
-	// Invalid means that no honest leader would have proposed the block.
-	Invalid
-	// Pending means that the host is fetching envelopes and will call Wake.
-	Pending
-)
-
 // Payloads is the source of block contents. A Core calls it only from inside
 // its own methods. The ancestors are the blocks that TakeOutput has not yet
 // returned, up to and including the parent, oldest first. A term change can
@@ -39,7 +26,7 @@ type Payloads interface {
 	// CheckPayload checks the envelopes of another party's proposal, and starts to
 	// fetch the missing ones. Up to PipelineDepth blocks can be Pending at once,
 	// and each is checked again, with the same pointer, after every Wake.
-	CheckPayload(ancestors []*protocol.Block, block *protocol.Block) Verdict
+	CheckPayload(ancestors []*protocol.Block, block *protocol.Block, leader protocol.PartyID) protocol.Verdict
 	// GetWaitingSince returns the time at which the oldest envelope that is neither
 	// finalized nor expired had five acknowledgements, or false if there is none.
 	// It starts the leader timeout, and is called after most events.

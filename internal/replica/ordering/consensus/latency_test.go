@@ -17,7 +17,7 @@ func startCluster(t *testing.T, roundTrip time.Duration) *simulation {
 	t.Helper()
 	s := newSimulation(1)
 	s.network.delay, s.network.isOrdered = roundTrip/2, true
-	s.checker.historyLimit = 4 * PipelineDepth
+	s.checker.historyLimit = 4 * protocol.PipelineDepth
 	for _, h := range s.hosts {
 		h.startCore()
 	}
@@ -36,35 +36,22 @@ func waitForPhase(t *testing.T, s *simulation, phase string, hosts ...*simHost) 
 }
 
 // measureLatencies submits an envelope every 10 ms for duration, and returns
-// the sorted times from submission until five parties can cosign.
+// the sorted times from submission until the client has all shares.
 func measureLatencies(t *testing.T, s *simulation, duration time.Duration) []time.Duration {
 	t.Helper()
-	first := len(s.envelopes)
+	var indexes []int
 	for end := s.now + duration; s.now < end; s.runFor(10 * time.Millisecond) {
-		s.submitEnvelope(time.Millisecond)
+		indexes = append(indexes, s.submitPayouts(time.Millisecond))
 	}
 	var latencies []time.Duration
-	for index := first; index < len(s.envelopes); index++ {
-		if !s.runUntil(20*time.Second, func() bool { return getCosignableTime(s, index) != never }) {
-			t.Fatalf("envelope %d was not finalized", index)
+	for _, index := range indexes {
+		if !s.runUntil(20*time.Second, func() bool { return s.envelopes[index].signedAt != 0 }) {
+			t.Fatalf("envelope %d was not signed", index)
 		}
-		latencies = append(latencies, (getCosignableTime(s, index) - s.envelopes[index].submittedAt).Round(time.Millisecond))
+		latencies = append(latencies, (s.envelopes[index].signedAt - s.envelopes[index].submittedAt).Round(time.Millisecond))
 	}
 	slices.Sort(latencies)
 	return latencies
-}
-
-func getCosignableTime(s *simulation, index int) time.Duration {
-	var times []time.Duration
-	for _, h := range s.hosts {
-		if at := s.envelopes[index].finalizedAt[h.index]; at != 0 && !h.withholdsCosignatures {
-			times = append(times, at)
-		}
-	}
-	if slices.Sort(times); len(times) < protocol.Quorum {
-		return never
-	}
-	return times[protocol.Quorum-1]
 }
 
 func getP99(sorted []time.Duration) time.Duration { return sorted[len(sorted)*99/100] }
@@ -80,11 +67,11 @@ func delayProposals(s *simulation, hosts []*simHost, delay time.Duration) {
 	}
 }
 
-func TestIdleBlockTakesThreeMessageDelays(t *testing.T) {
+func TestIdlePayoutTakesSixMessageDelays(t *testing.T) {
 	s := startCluster(t, 80*time.Millisecond)
 	s.runUntil(2*time.Second, func() bool { return s.hosts[0].core.now-s.hosts[0].core.finalizedAt > 100*time.Millisecond })
-	if latency := measureLatencies(t, s, time.Millisecond)[0]; latency < 120*time.Millisecond || latency > 130*time.Millisecond {
-		t.Errorf("latency is %s, expected three delays of 40 ms", latency)
+	if latency := measureLatencies(t, s, time.Millisecond)[0]; latency < 240*time.Millisecond || latency > 255*time.Millisecond {
+		t.Errorf("latency is %s, expected six delays of 40 ms", latency)
 	}
 }
 
@@ -127,7 +114,7 @@ type leaderFault struct {
 }
 
 var leaderFaults = []leaderFault{
-	{"none", 0, 0, func(*simulation, []*simHost, time.Duration) {}},
+	{"only withholds signatures", 1, 1, func(*simulation, []*simHost, time.Duration) {}},
 	{"paused", 1, 0, func(_ *simulation, hosts []*simHost, _ time.Duration) {
 		hosts[0].pauseFor(time.Hour)
 		hosts[1].pauseFor(time.Hour)
@@ -139,12 +126,13 @@ var leaderFaults = []leaderFault{
 		hosts[0].censors, hosts[1].censors = true, true
 	}},
 	{"just inside the timeout", 1, 1, func(s *simulation, hosts []*simHost, roundTrip time.Duration) {
-		delayProposals(s, hosts, roundTrip+timeoutMargin-25*time.Millisecond)
+		delayProposals(s, hosts, roundTrip/2+timeoutMargin-25*time.Millisecond)
 	}},
 	{"just outside the timeout", 2, 0, func(s *simulation, hosts []*simHost, roundTrip time.Duration) {
-		delayProposals(s, hosts, roundTrip+timeoutMargin+10*time.Millisecond)
+		delayProposals(s, hosts, roundTrip/2+timeoutMargin+10*time.Millisecond)
 	}},
-	{"starves two parties", 0, 0, func(s *simulation, hosts []*simHost, _ time.Duration) {
+	{"a second submitter sends only to the leader", 1, 0, func(s *simulation, _ []*simHost, _ time.Duration) { submitOnlyToLeader(s) }},
+	{"starves two parties", 1, 1, func(s *simulation, hosts []*simHost, _ time.Duration) {
 		starved := []*simHost{s.hosts[(hosts[1].index+1)%protocol.PartyCount], s.hosts[(hosts[1].index+2)%protocol.PartyCount]}
 		s.intercept = func(from, to *simHost, _ []byte) bool {
 			return !slices.Contains(hosts, from) || !slices.Contains(starved, to)
@@ -152,14 +140,19 @@ var leaderFaults = []leaderFault{
 	}},
 }
 
+func submitOnlyToLeader(s *simulation) {
+	s.submitEnvelopeTo(protocol.NewPartySet(getLeaders(s)[0].id), "faulty", 0)
+	s.scheduleAction(50*time.Millisecond, func() { submitOnlyToLeader(s) })
+}
+
 func checkLatencies(t *testing.T, s *simulation, roundTrip, onsetTimeouts, lastingTimeouts time.Duration) {
 	t.Helper()
 	onset := getP99(measureLatencies(t, s, 10*time.Second))
-	lasting := getP99(measureLatencies(t, s, 10*time.Second))
+	lasting := getP99(measureLatencies(t, s, 2*time.Second))
 	t.Logf("p99 is %s at the onset and %s afterwards, in term %d", onset, lasting, s.checker.counts.terms)
 
-	// A starved party takes four delays. A timeout is followed by two.
-	healthy, timeoutCost := 2*roundTrip+20*time.Millisecond, 3*roundTrip+timeoutMargin
+	// A starved party adds one delay to the six. A timeout is followed by two.
+	healthy, timeoutCost := roundTrip*7/2+25*time.Millisecond, roundTrip*5/2+timeoutMargin
 	if onsetLimit, lastingLimit := healthy+onsetTimeouts*timeoutCost, healthy+lastingTimeouts*timeoutCost; onset > onsetLimit || lasting > lastingLimit {
 		t.Errorf("expected at most %s at the onset and %s afterwards", onsetLimit, lastingLimit)
 	}
@@ -172,7 +165,7 @@ func TestLatencyWithTwoFaultyLeaders(t *testing.T) {
 				s := startCluster(t, roundTrip)
 				measureLatencies(t, s, time.Second)
 				hosts := getLeaders(s)
-				hosts[0].withholdsCosignatures, hosts[1].withholdsCosignatures = true, true
+				hosts[0].withholdsSignatures, hosts[1].withholdsSignatures = true, true
 				fault.inject(s, hosts, roundTrip)
 				checkLatencies(t, s, roundTrip, fault.onsetTimeouts, fault.lastingTimeouts)
 			})
@@ -186,7 +179,8 @@ func TestLatencyWithChangingPausedPair(t *testing.T) {
 			t.Run(fmt.Sprint(roundTrip, "/", name), func(t *testing.T) {
 				s := startCluster(t, roundTrip)
 				pausePairs(s, selectPair)
-				checkLatencies(t, s, roundTrip, 2, 2)
+				// Two pairs in turn can each cost a term, and the client a hedge.
+				checkLatencies(t, s, roundTrip, 3, 3)
 			})
 		}
 	}
@@ -199,6 +193,12 @@ func TestLatencyAndLeaderAreStableWithoutFaults(t *testing.T) {
 		"150 ms fsync":    func(s *simulation) { s.minDiskDelay, s.diskDelay = 100*time.Millisecond, 100*time.Millisecond },
 		"two far parties": func(s *simulation) { setExtraDelays(s, 20, 20, 0, 0, 0, 0, 0) },
 		"2 to 80 ms":      func(s *simulation) { setExtraDelays(s, 20, 19, 0, 10, 5, 0, 15) },
+		"CPU overload on loopback": func(s *simulation) {
+			setExtraDelays(s)
+			for _, h := range s.hosts {
+				descheduleRepeatedly(h, 150*time.Millisecond)
+			}
+		},
 		"CPU overload": func(s *simulation) {
 			for _, h := range s.hosts {
 				descheduleRepeatedly(h, 150*time.Millisecond)
@@ -211,10 +211,10 @@ func TestLatencyAndLeaderAreStableWithoutFaults(t *testing.T) {
 			setConditions(s)
 			measureLatencies(t, s, 5*time.Second)
 			term := s.checker.counts.terms
-			latency := getP99(measureLatencies(t, s, 30*time.Second))
+			latency := getP99(measureLatencies(t, s, 15*time.Second))
 			t.Logf("p99 is %s from term %d to term %d", latency, term, s.checker.counts.terms)
-			if step := s.checker.counts.terms - term; step > 2*maxTermStep {
-				t.Errorf("the term rose by %d in 30 s, expected at most %d", step, 2*maxTermStep)
+			if step := s.checker.counts.terms - term; step > maxTermStep {
+				t.Errorf("the term rose by %d in 15 s, expected at most %d", step, maxTermStep)
 			}
 		})
 	}
@@ -243,7 +243,7 @@ func TestTimeoutsBackOffUntilSlowBlocksFit(t *testing.T) {
 	}
 	s.intercept = nil
 	s.runFor((maxMarginBackoff + 1) * marginBackoffDecay)
-	if timeout := s.hosts[0].core.GetStatus().LeaderTimeout; timeout > timeoutMargin+70*time.Millisecond {
+	if timeout := s.hosts[0].core.GetStatus().LeaderTimeout; timeout > timeoutMargin+50*time.Millisecond {
 		t.Errorf("timeout is %s after the delay ended, expected no back-off", timeout)
 	}
 }

@@ -29,8 +29,8 @@ func listSampleMessages() []Message {
 
 func TestMessagesRoundTrip(t *testing.T) {
 	largest := &Proposal{Block: &protocol.Block{Version: protocol.BlockVersion2}}
-	for index := range protocol.MaxBlockEnvelopes {
-		largest.Block.Envelopes = append(largest.Block.Envelopes, makeEnvelopeRef(index))
+	for range protocol.MaxBlockEnvelopes {
+		largest.Block.Envelopes = append(largest.Block.Envelopes, protocol.EnvelopeRef{Origin: 1})
 	}
 	for _, message := range append(listSampleMessages(), largest) {
 		data := message.Marshal()

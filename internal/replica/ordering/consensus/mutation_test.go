@@ -35,7 +35,7 @@ var mutations = []mutation{
 	{"PipelineOneSlotDeeper", "pipeline.go", "view <= c.certifiedView+c.limits.pipelineDepth", "view <= c.certifiedView+c.limits.pipelineDepth+1"},
 	{"FirstSlotNeedsNoNullification", "pipeline.go", "slices.Contains(c.term.firstParents, block.Parent)", "true"},
 	{"ParentIsNotPrecedingSlot", "pipeline.go", "block.Parent == precedingDigest", "true"},
-	{"ChildOfPendingBlockNotarized", "pipeline.go", "isParentVoted && verdict == Valid", "verdict == Valid"},
+	{"ChildOfPendingBlockNotarized", "pipeline.go", "isParentVoted && verdict == protocol.BlockValid", "verdict == protocol.BlockValid"},
 	{"Version1Notarized", "pipeline.go", "block.Version != protocol.BlockVersion2 || ", ""},
 	{"HeightNotChecked", "pipeline.go", "block.Height != parent.Height+1 || ", ""},
 	{"TimeMayDecrease", "pipeline.go", "blockMS >= parentMS && ", ""},

@@ -7,15 +7,8 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 )
 
-const (
-	// PipelineDepth is the number of slots above its highest certificate in which
-	// a party may propose or notarize. Recovery is safe only if no party, in any
-	// earlier run, has used a larger value.
-	PipelineDepth = 16
-
-	// heartbeatInterval separates the empty blocks that advance block time.
-	heartbeatInterval = time.Second
-)
+// heartbeatInterval separates the empty blocks that advance block time.
+const heartbeatInterval = time.Second
 
 // advancePipeline casts the Finalize and Notarize votes of the current term.
 func (c *Core) advancePipeline() {
@@ -59,7 +52,7 @@ func (c *Core) isInPipeline(view uint64) bool {
 // getBlockInterval returns the average time between blocks under load. On a slow
 // network it grows, so that the pipeline does not fill within a round trip.
 func (c *Core) getBlockInterval() time.Duration {
-	return max(c.limits.blockInterval, 2*c.timing.roundTrip/PipelineDepth)
+	return max(c.limits.blockInterval, 2*c.timing.roundTrip/protocol.PipelineDepth)
 }
 
 // proposeBlock proposes a child of parentDigest in view if one is due.
@@ -119,11 +112,11 @@ func (c *Core) notarizeProposals(view uint64, parentDigest protocol.Digest) {
 			return
 		}
 		verdict := c.checkProposal(r.proposal.block, parent.block, ancestors)
-		if verdict == Invalid {
+		if verdict == protocol.BlockInvalid {
 			c.term.hasInvalidProposal = true
 			return
 		}
-		if isParentVoted = isParentVoted && verdict == Valid && c.admitNotarize(); isParentVoted {
+		if isParentVoted = isParentVoted && verdict == protocol.BlockValid && c.admitNotarize(); isParentVoted {
 			c.castVote(Subject{Kind: Notarize, View: view, Digest: r.proposal.digest})
 		}
 		parentDigest = r.proposal.digest
@@ -154,12 +147,12 @@ func (c *Core) hasValidParent(block *protocol.Block, precedingDigest protocol.Di
 	return block.Parent == precedingDigest
 }
 
-func (c *Core) checkProposal(block, parent *protocol.Block, ancestors []*protocol.Block) Verdict {
+func (c *Core) checkProposal(block, parent *protocol.Block, ancestors []*protocol.Block) protocol.Verdict {
 	if block.Version != protocol.BlockVersion2 || block.Height != parent.Height+1 || block.ParentView != parent.View ||
 		!isValidTime(block.TimestampMS, parent.TimestampMS, c.getClockMS()) {
-		return Invalid
+		return protocol.BlockInvalid
 	}
-	return c.payloads.CheckPayload(ancestors, block)
+	return c.payloads.CheckPayload(ancestors, block, GetLeader(block.View))
 }
 
 // isValidTime applies only to proposals, never to certified blocks. A block may

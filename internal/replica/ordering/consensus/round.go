@@ -215,6 +215,10 @@ func (c *Core) storeCertificate(certificate *Certificate) {
 	for _, vote := range certificate.ListVotes() {
 		c.peers[vote.Signer].recordVote(&vote)
 	}
+	isNewTerm := GetTerm(certificate.View) > c.getTerm()
+	if isNewTerm {
+		c.countTermChange()
+	}
 	switch certificate.Kind {
 	case Notarize:
 		index, _ := c.findNotarization(certificate.View)
@@ -222,11 +226,11 @@ func (c *Core) storeCertificate(certificate *Certificate) {
 	case Finalize:
 		c.storeFinalization(certificate)
 	}
-	if previousTerm := c.getTerm(); certificate.View > c.certifiedView {
+	if certificate.View > c.certifiedView {
 		c.highest, c.certifiedView = certificate, certificate.View
-		if c.getTerm() > previousTerm {
-			c.enterTerm()
-		}
+	}
+	if isNewTerm {
+		c.enterTerm()
 	}
 	if certificate.Kind == Nullify {
 		c.term.firstParents = append(c.term.firstParents, certificate.Digest)
@@ -238,7 +242,7 @@ func (c *Core) storeCertificate(certificate *Certificate) {
 
 func (c *Core) storeFinalization(finalization *Certificate) {
 	view := finalization.View
-	c.adjustBackoff(view)
+	c.timing.termsSinceFinalization = 0
 	c.finalization, c.finalizedView, c.finalizedAt = finalization, view, c.now
 	c.notarizations = slices.DeleteFunc(c.notarizations, func(notarization *Certificate) bool { return notarization.View <= view })
 	maps.DeleteFunc(c.rounds, func(roundView uint64, _ *round) bool { return roundView <= view })

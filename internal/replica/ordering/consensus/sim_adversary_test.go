@@ -36,6 +36,11 @@ func (s *simulation) drawParties() protocol.PartySet {
 	return protocol.PartySet(s.random.Uint32()) & protocol.AllParties
 }
 
+// drawOmission reports whether h withholds an acknowledgement, query or envelope.
+func (s *simulation) drawOmission(h *simHost) bool {
+	return s.adversary.parties.Contains(h.id) && s.drawBool(s.adversary.dropRate)
+}
+
 func (s *simulation) sendAsByzantine(h *simHost, message Outgoing) {
 	a := &s.adversary
 	to, data := message.To, message.Data
@@ -92,7 +97,7 @@ func (s *simulation) alterBlock(block *protocol.Block) {
 	case 5:
 		block.Height++
 	case 6:
-		block.Envelopes = []protocol.EnvelopeRef{makeEnvelopeRef(junkEnvelope)}
+		block.Envelopes = []protocol.EnvelopeRef{makeEnvelopeRef(unknownEnvelope)}
 	case 7:
 		if len(s.envelopes) > 0 {
 			block.Envelopes = []protocol.EnvelopeRef{makeEnvelopeRef(s.random.IntN(len(s.envelopes)))}

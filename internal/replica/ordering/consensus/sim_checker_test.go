@@ -341,8 +341,8 @@ func (c *checker) checkDelivery(h *simHost, finalized protocol.FinalizedBlock) {
 	c.chain = append(c.chain, digest)
 	c.counts.blocks++
 	for _, ref := range block.Envelopes {
-		index := getEnvelopeIndex(ref)
-		if index == junkEnvelope || c.ordered[index] {
+		index := getEnvelopeIndex(ref.Digest)
+		if index == unknownEnvelope || c.ordered[index] {
 			panic(fmt.Sprintf("height %d holds the invalid or repeated envelope %d", block.Height, index))
 		}
 		c.ordered[index] = true

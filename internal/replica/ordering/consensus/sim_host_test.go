@@ -7,58 +7,30 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/ordering/mempool"
 )
-
-// junkEnvelope is the index of an envelope that no honest host accepts.
-const junkEnvelope = 1<<32 - 1
-
-// simEnvelope is one unit of work. Its digest is its index.
-type simEnvelope struct {
-	submittedAt time.Duration
-	// heldAt is when each host holds it durably, and readyAt when it also has five
-	// acknowledgements.
-	heldAt, readyAt [maxSimHosts]time.Duration
-	// finalizedAt is when each host last delivered it, or zero.
-	finalizedAt [maxSimHosts]time.Duration
-}
-
-func makeEnvelopeRef(index int) protocol.EnvelopeRef {
-	ref := protocol.EnvelopeRef{Origin: 1}
-	binary.BigEndian.PutUint32(ref.Digest[:], uint32(index))
-	return ref
-}
-
-func getEnvelopeIndex(ref protocol.EnvelopeRef) int {
-	return int(binary.BigEndian.Uint32(ref.Digest[:]))
-}
-
-// submitEnvelope gives each host a new envelope within spread.
-func (s *simulation) submitEnvelope(spread time.Duration) int {
-	envelope := simEnvelope{submittedAt: s.now}
-	for _, h := range s.hosts {
-		delay := s.drawDuration(spread)
-		envelope.heldAt[h.index], envelope.readyAt[h.index] = s.now+delay, s.now+delay+s.network.delay
-		s.scheduleAction(delay, h.wakeCore)
-		s.scheduleAction(delay+s.network.delay, h.wakeCore)
-	}
-	s.envelopes = append(s.envelopes, envelope)
-	return len(s.envelopes) - 1
-}
 
 // simDisk is durable state. Its slices are shared with backups and never modified in place.
 type simDisk struct {
 	records [][]byte
 	blocks  []protocol.FinalizedBlock
+	spool   []*protocol.Envelope
 }
 
-// simHost follows the contract of Output and Payloads as a replica does. While
+func (d simDisk) cloneDisk() simDisk {
+	return simDisk{records: slices.Clip(d.records), blocks: slices.Clip(d.blocks), spool: slices.Clip(d.spool)}
+}
+
+// simHost runs a consensus core and a mempool core as a replica does. While
 // it waits for an fsync, further inputs accumulate in the next Output.
 type simHost struct {
 	sim   *simulation
 	index int
 	id    protocol.PartyID
 	// core is nil while the host is down.
-	core *Core
+	core   *Core
+	pool   *mempool.Core
+	signer simSigner
 	// incarnation invalidates the scheduled actions of a crashed process.
 	incarnation uint64
 	clockOffset time.Duration
@@ -69,18 +41,18 @@ type simHost struct {
 	chain []protocol.FinalizedBlock
 	// storableHeight is the part of chain whose preceding records are durable.
 	storableHeight int
-	// firstOpen is the index of the first envelope that is not in chain.
-	firstOpen int
+	// completeHeight is the part of chain whose envelopes are all held.
+	completeHeight int
 
 	// writing is the Output whose records are not yet durable.
-	writing              *Output
-	isStoring, isSyncing bool
-	wakeAt               time.Duration
+	writing                          *Output
+	isStoring, isSyncing, isSpooling bool
+	wakeAt                           time.Duration
 	// backlog holds the events that arrive while isPaused.
 	backlog  []func()
 	isPaused bool
 
-	censors, withholdsProposals, withholdsCosignatures bool
+	censors, withholdsProposals, withholdsSignatures bool
 }
 
 func (s *simulation) addHost(id protocol.PartyID) *simHost {
@@ -107,6 +79,7 @@ func (h *simHost) runAction(action func()) {
 	if h.isPaused {
 		h.backlog = append(h.backlog, action)
 	} else if h.core != nil {
+		h.pool.SetTime(h.getClock())
 		action()
 		h.takeOutput()
 	}
@@ -134,15 +107,14 @@ func (h *simHost) startCore() {
 	}
 	s := h.sim
 	s.logf("host %d (%s) starts with %d records and %d blocks", h.index, h.id, len(h.disk.records), len(h.disk.blocks))
-	h.chain, h.storableHeight, h.firstOpen, h.wakeAt = nil, len(h.disk.blocks), 0, never
-	for i := range s.envelopes {
-		s.envelopes[i].finalizedAt[h.index] = 0
-	}
+	h.chain, h.storableHeight, h.wakeAt = slices.Clip(h.disk.blocks), len(h.disk.blocks), never
 	stored := Stored{Records: h.disk.records}
-	for _, stored.Finalized = range h.disk.blocks {
-		h.appendBlock(stored.Finalized)
+	if len(h.chain) > 0 {
+		stored.Finalized = h.chain[len(h.chain)-1]
 	}
-	config := Config{Self: h.id, Payloads: h}
+	h.startMempool()
+	h.startSigner()
+	config := Config{Self: h.id, Payloads: simPayloads{h.pool, h}}
 	binary.BigEndian.PutUint64(config.Challenge[:], s.random.Uint64())
 	scheme := checksumScheme{self: h.id, onSign: func(subject Subject) { s.checker.observeSigning(h, subject) }}
 	s.checker.observeStart(h)
@@ -153,6 +125,7 @@ func (h *simHost) startCore() {
 	h.core = core
 	h.takeOutput()
 	h.announceLinks(true)
+	h.connectPeers()
 }
 
 // announceLinks gives most peers the hint that a TCP connection would.
@@ -183,22 +156,23 @@ func (h *simHost) simulateCrash() {
 	for _, record := range h.disk.records {
 		s.checker.observeRecord(h, record)
 	}
-	h.disk.blocks = h.chain[:len(h.disk.blocks)+s.random.IntN(h.storableHeight-len(h.disk.blocks)+1)]
-	h.core, h.writing, h.isStoring, h.isSyncing = nil, nil, false, false
+	h.disk.blocks = h.chain[:len(h.disk.blocks)+s.random.IntN(h.getApplicableHeight()-len(h.disk.blocks)+1)]
+	h.core, h.writing, h.isStoring, h.isSyncing, h.isSpooling = nil, nil, false, false, false
 	h.isPaused, h.backlog = false, nil
+	h.disconnectClient()
 	h.incarnation++
 	h.announceLinks(false)
 }
 
 func (h *simHost) takeBackup() {
-	h.backups = append(h.backups, simDisk{records: slices.Clip(h.disk.records), blocks: slices.Clip(h.disk.blocks)})
+	h.backups = append(h.backups, h.disk.cloneDisk())
 }
 
 // replaceDisk crashes the host and makes its party faulty until it has rejoined.
 func (h *simHost) replaceDisk(disk simDisk) {
 	h.simulateCrash()
 	h.sim.logf("host %d (%s) is rolled back", h.index, h.id)
-	h.disk = simDisk{records: slices.Clip(disk.records), blocks: slices.Clip(disk.blocks)}
+	h.disk = disk.cloneDisk()
 	h.sim.checker.observeRollback(h.id)
 }
 
@@ -213,18 +187,33 @@ func (h *simHost) receiveMessage(from protocol.PartyID, data []byte) {
 	h.runAction(func() { h.core.Receive(h.getClock(), from, data) })
 }
 
-func (h *simHost) wakeCore() { h.runAction(func() { h.core.Wake(h.getClock()) }) }
+func (h *simHost) getApplicableHeight() int { return min(h.storableHeight, h.completeHeight) }
 
 func (h *simHost) takeOutput() {
-	s := h.sim
-	if h.core == nil || h.writing != nil {
-		return
+	if h.pool.TakePayloadChange() {
+		h.core.Wake(h.getClock())
 	}
+	if h.writing == nil {
+		h.takeConsensusOutput()
+	}
+	h.takeMempoolOutput()
+	if h.getApplicableHeight() > len(h.disk.blocks) && !h.isStoring {
+		h.startStoring()
+	}
+}
+
+func (h *simHost) takeConsensusOutput() {
+	s := h.sim
 	output := h.core.TakeOutput()
 	s.checker.checkRecovery(h)
 	for _, finalized := range output.Finalized {
 		s.checker.checkDelivery(h, finalized)
-		h.appendBlock(finalized)
+		h.chain = append(h.chain, finalized)
+	}
+	h.pool.AddFinalized(output.Finalized)
+	if len(output.Messages) > 0 {
+		status := h.core.GetStatus()
+		h.pool.SetNetwork(mempool.Network{RoundTrip: status.RoundTrip, Reachable: status.Reachable, IsBehind: !status.CaughtUp})
 	}
 	if len(output.Records) == 0 {
 		h.storableHeight = len(h.chain)
@@ -232,19 +221,18 @@ func (h *simHost) takeOutput() {
 	} else {
 		h.startWriting(output)
 	}
-	if h.storableHeight > len(h.disk.blocks) && !h.isStoring {
-		h.startStoring()
-	}
 	if output.NeedsSync && !h.isSyncing {
 		h.isSyncing = true
 		h.scheduleAction(4*s.network.delay+s.drawDuration(50*time.Millisecond), h.syncFromPeer)
 	}
-	if wakeAt := output.Deadline.Sub(simEpoch) - h.clockOffset; wakeAt < h.wakeAt {
-		h.scheduleWake(wakeAt)
-	}
+	h.scheduleWake(output.Deadline)
 }
 
-func (h *simHost) scheduleWake(wakeAt time.Duration) {
+func (h *simHost) scheduleWake(deadline time.Time) {
+	wakeAt := deadline.Sub(simEpoch) - h.clockOffset
+	if wakeAt >= h.wakeAt {
+		return
+	}
 	h.wakeAt = wakeAt
 	h.scheduleAction(wakeAt-h.sim.now, func() {
 		if h.wakeAt == wakeAt {
@@ -257,7 +245,7 @@ func (h *simHost) scheduleWake(wakeAt time.Duration) {
 func (h *simHost) startWriting(output Output) {
 	h.writing = &output
 	hasRejoined := h.core.recovery.rejoined
-	h.scheduleAction(h.sim.drawDuration(h.sim.diskDelay), func() {
+	h.scheduleAction(h.sim.drawDiskDelay(), func() {
 		h.writeRecords(output.Records, output.ReplaceRecords)
 		h.writing, h.storableHeight = nil, len(h.chain)
 		if hasRejoined {
@@ -269,10 +257,16 @@ func (h *simHost) startWriting(output Output) {
 
 func (h *simHost) startStoring() {
 	h.isStoring = true
-	height := h.storableHeight
+	height := h.getApplicableHeight()
 	h.scheduleAction(h.sim.drawDuration(h.sim.storeDelay), func() {
+		for range height - len(h.disk.blocks) {
+			h.pool.MarkApplied()
+		}
 		h.isStoring, h.disk.blocks = false, h.chain[:height]
 		h.core.NotifyStored(h.getClock(), uint64(height))
+		for _, peer := range h.sim.hosts {
+			h.sendCosignature(peer)
+		}
 	})
 }
 
@@ -318,70 +312,8 @@ func (h *simHost) syncFromPeer() {
 		return
 	}
 	s.checker.counts.syncs++
-	for _, finalized := range peer.disk.blocks[len(h.chain):height] {
-		h.appendBlock(finalized)
-	}
+	blocks := peer.disk.blocks[len(h.chain):height]
+	h.chain = append(h.chain, blocks...)
+	h.pool.AddFinalized(blocks)
 	h.core.NotifySynced(h.getClock(), h.chain[height-1])
-}
-
-func (h *simHost) appendBlock(finalized protocol.FinalizedBlock) {
-	envelopes := h.sim.envelopes
-	h.chain = append(h.chain, finalized)
-	for _, ref := range finalized.Block.Envelopes {
-		envelopes[getEnvelopeIndex(ref)].finalizedAt[h.index] = h.sim.now + 1
-	}
-	for h.firstOpen < len(envelopes) && envelopes[h.firstOpen].finalizedAt[h.index] != 0 {
-		h.firstOpen++
-	}
-}
-
-func (h *simHost) isOrdered(index int, blocks []*protocol.Block) bool {
-	ref := makeEnvelopeRef(index)
-	return h.sim.envelopes[index].finalizedAt[h.index] != 0 ||
-		slices.ContainsFunc(blocks, func(block *protocol.Block) bool { return slices.Contains(block.Envelopes, ref) })
-}
-
-func (h *simHost) listWork(blocks []*protocol.Block) []protocol.EnvelopeRef {
-	var refs []protocol.EnvelopeRef
-	for index := h.firstOpen; index < len(h.sim.envelopes); index++ {
-		if h.sim.envelopes[index].heldAt[h.index] <= h.sim.now && !h.isOrdered(index, blocks) {
-			refs = append(refs, makeEnvelopeRef(index))
-		}
-	}
-	return refs
-}
-
-func (h *simHost) HasWork(ancestors []*protocol.Block) bool {
-	return len(h.listWork(ancestors)) > 0
-}
-
-func (h *simHost) BuildPayload(ancestors []*protocol.Block, _ uint64) []protocol.EnvelopeRef {
-	if h.censors {
-		return nil
-	}
-	return h.listWork(ancestors)
-}
-
-func (h *simHost) CheckPayload(ancestors []*protocol.Block, block *protocol.Block) Verdict {
-	verdict := Valid
-	for _, ref := range block.Envelopes {
-		index := getEnvelopeIndex(ref)
-		if index == junkEnvelope || h.isOrdered(index, ancestors) {
-			return Invalid
-		}
-		if h.sim.envelopes[index].heldAt[h.index] > h.sim.now {
-			verdict = Pending
-		}
-	}
-	return verdict
-}
-
-func (h *simHost) GetWaitingSince() (time.Time, bool) {
-	since := never
-	for index := h.firstOpen; index < len(h.sim.envelopes); index++ {
-		if envelope := &h.sim.envelopes[index]; envelope.finalizedAt[h.index] == 0 {
-			since = min(since, envelope.readyAt[h.index])
-		}
-	}
-	return simEpoch.Add(since + h.clockOffset), since <= h.sim.now
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/purlane/custody/internal/coordinator/scheduler"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -128,14 +129,15 @@ type simulation struct {
 	network networkConditions
 	// lastArrivals[i][j] is when the last message from host i reaches host j.
 	lastArrivals [maxSimHosts][maxSimHosts]time.Duration
-	// An fsync of the vote log takes minDiskDelay plus up to diskDelay.
+	// An fsync of the vote log or the spool takes minDiskDelay plus up to diskDelay.
 	minDiskDelay time.Duration
 	diskDelay    time.Duration
 	storeDelay   time.Duration
 
 	checker   checker
 	adversary adversary
-	envelopes []simEnvelope
+	envelopes []*simEnvelope
+	client    simClient
 	// intercept, if set, returns false to drop a message.
 	intercept func(from, to *simHost, data []byte) bool
 	// onVote, if set, is called after a host has stored or sent a vote for the first time.
@@ -151,6 +153,7 @@ func newSimulation(seed uint64) *simulation {
 		diskDelay:  time.Millisecond,
 		storeDelay: 2 * time.Millisecond,
 		checker:    newChecker(),
+		client:     simClient{scheduler: scheduler.New(), envelopes: make(map[*scheduler.Task]int)},
 	}
 	for _, id := range protocol.AllParties.Members() {
 		s.addHost(id)
@@ -170,6 +173,10 @@ func (s *simulation) drawBool(probability float64) bool {
 
 func (s *simulation) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(s.random.Int64N(int64(limit) + 1))
+}
+
+func (s *simulation) drawDiskDelay() time.Duration {
+	return s.minDiskDelay + s.drawDuration(s.diskDelay)
 }
 
 func drawElement[T any](s *simulation, elements ...T) T {

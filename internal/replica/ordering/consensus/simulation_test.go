@@ -230,7 +230,11 @@ func (s *schedule) runSchedule() {
 	faultGap := s.drawMilliseconds(60, 300, 600)
 	for range 2 + s.random.IntN(9) {
 		for range 3 {
-			s.submitEnvelope(s.drawMilliseconds(10, 10, 200))
+			if spread := s.drawMilliseconds(10, 10, 200); s.drawBool(0.6) {
+				s.submitPayouts(spread)
+			} else {
+				s.submitEnvelopeTo(s.drawParties(), "faulty", spread)
+			}
 			s.runFor(s.drawDuration(faultGap / 3))
 		}
 		s.injectFault()
@@ -241,7 +245,7 @@ func (s *schedule) runSchedule() {
 		s.runFor(time.Second)
 		return
 	}
-	envelope := s.submitEnvelope(s.baseDelay)
+	envelope := s.submitPayouts(s.baseDelay)
 	hasProgressed := func() bool {
 		for _, h := range honest {
 			// A Byzantine party can withhold the fifth report, but only while it votes in h's stead.
@@ -250,7 +254,7 @@ func (s *schedule) runSchedule() {
 				return false
 			}
 		}
-		return true
+		return s.envelopes[envelope].signedAt != 0
 	}
 	if !s.runUntil(progressTimeout, hasProgressed) {
 		report := "no progress after healing"

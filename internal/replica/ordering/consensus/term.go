@@ -33,7 +33,6 @@ func (c *Core) getTerm() uint64 { return GetTerm(c.certifiedView) }
 // uncertified behind.
 func (c *Core) enterTerm() {
 	c.term = termState{enteredAt: c.now}
-	c.timing.termsSinceFinalization++
 	termStart, notarizedView := MakeView(c.getTerm(), 0), c.finalizedView
 	if count := len(c.notarizations); count > 0 {
 		notarizedView = c.notarizations[count-1].View

@@ -40,10 +40,10 @@ func TestSuspicionIsEchoedAtThreeAndActedOnAtFive(t *testing.T) {
 func TestFinalizedBlocksDoNotRestartTimeoutOfWaitingEnvelope(t *testing.T) {
 	f := newFixture(t)
 	f.waitingSince = f.now
-	for _, block := range f.makeChain(1, 6, nil) {
+	for _, block := range f.makeChain(1, 8, nil) {
 		f.expectTarget(0)
 		f.finalizeBlocks(block)
-		f.advanceClock(timeoutMargin / 6)
+		f.advanceClock(timeoutMargin / 8)
 	}
 	f.expectTarget(2)
 }
@@ -165,13 +165,13 @@ func TestNotarizedChildAloneLetsNextTermStart(t *testing.T) {
 
 func TestVoterStaysWithinPipelineDepth(t *testing.T) {
 	f := newFixture(t)
-	blocks := f.makeChain(1, PipelineDepth+1, nil)
+	blocks := f.makeChain(1, protocol.PipelineDepth+1, nil)
 	for i, block := range blocks {
 		f.receiveProposal(block)
-		f.expectVote(makeSubject(Notarize, block), i < PipelineDepth)
+		f.expectVote(makeSubject(Notarize, block), i < protocol.PipelineDepth)
 	}
 	f.receiveVotes(makeSubject(Notarize, blocks[0]), 2, 3, 4)
-	f.expectVote(makeSubject(Notarize, blocks[PipelineDepth]), true)
+	f.expectVote(makeSubject(Notarize, blocks[protocol.PipelineDepth]), true)
 }
 
 func TestLeaderStaysWithinPipelineDepthAcrossRestart(t *testing.T) {
@@ -183,8 +183,8 @@ func TestLeaderStaysWithinPipelineDepthAcrossRestart(t *testing.T) {
 	}
 	f.restartCore()
 	f.advanceClock(time.Second)
-	if count := len(f.core.ownVotes); count != PipelineDepth {
-		t.Errorf("the leader has signed %d proposals, expected %d", count, PipelineDepth)
+	if count := len(f.core.ownVotes); count != protocol.PipelineDepth {
+		t.Errorf("the leader has signed %d proposals, expected %d", count, protocol.PipelineDepth)
 	}
 }
 

@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// timeoutMargin, plus two round trips, is the leader timeout. It absorbs the
+	// timeoutMargin, plus three one-way delays, is the leader timeout. It absorbs the
 	// block interval, scheduling and fsyncs. A faulty leader can add nearly this
-	// margin and one round trip to every envelope without being replaced.
-	timeoutMargin = 60 * time.Millisecond
+	// margin and one delay to every envelope without being replaced.
+	timeoutMargin = 75 * time.Millisecond
 	// maxMarginBackoff is the number of doublings of the margin after term changes
 	// whose leader was running. Two faulty leaders in a row then cost under 2 s at
 	// a round trip of 80 ms.
@@ -69,7 +69,8 @@ func (c *Core) computeTimeout(marginBackoffLimit int) time.Duration {
 	marginBackoff := min(int(max(t.marginBackoffUntil-c.now-1, 0)/marginBackoffDecay), marginBackoffLimit)
 	// Faulty leaders explain the first two terms without a finalization.
 	stallBackoff := min(max(t.termsSinceFinalization-protocol.MaxFaulty, 0), maxStallBackoff)
-	return max(2*t.roundTrip+timeoutMargin<<marginBackoff, (2*t.roundTrip+timeoutMargin)<<stallBackoff)
+	threeDelays := t.roundTrip * 3 / 2
+	return max(threeDelays+timeoutMargin<<marginBackoff, (threeDelays+timeoutMargin)<<stallBackoff)
 }
 
 // getLeaderTimeout returns the time that a due finalization may take.
@@ -79,15 +80,14 @@ func (c *Core) getLeaderTimeout() time.Duration { return c.computeTimeout(maxMar
 // It backs off less, because load delays a finalization more than a probe.
 func (c *Core) getSilenceTimeout() time.Duration { return c.computeTimeout(1) }
 
-// adjustBackoff is called for a finalization of view, before c.finalizedView
-// changes. If the replaced leader is running, its term may have ended only
-// because the timeout is too short for the present load.
-func (c *Core) adjustBackoff(view uint64) {
+// countTermChange is called just before this party leaves its term. If the leader
+// is running, the timeout may be too short for the present load.
+func (c *Core) countTermChange() {
 	t := &c.timing
-	t.termsSinceFinalization = 0
-	if leader := GetLeader(c.finalizedView); GetTerm(view) > GetTerm(c.finalizedView) && leader != 0 && c.isAvailable(leader) {
+	if leader := GetLeader(c.certifiedView); t.termsSinceFinalization == 0 && leader != 0 && c.isAvailable(leader) {
 		t.marginBackoffUntil = min(max(t.marginBackoffUntil, c.now), c.now+maxMarginBackoff*marginBackoffDecay) + marginBackoffDecay
 	}
+	t.termsSinceFinalization++
 }
 
 func (c *Core) isLeaderSuspected() bool {

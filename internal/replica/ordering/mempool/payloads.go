@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/replica/ordering/consensus"
 )
 
 const (
@@ -111,25 +110,25 @@ func (c *Core) BuildPayload(ancestors []*protocol.Block, timestampMS uint64) []p
 
 // CheckPayload implements consensus.Payloads. A valid block has no envelope that
 // is already in the chain or outside its time window.
-func (c *Core) CheckPayload(ancestors []*protocol.Block, block *protocol.Block) consensus.Verdict {
-	if !slices.Contains(c.checkedProposals, block) && !c.addProposal(ancestors, block) {
-		return consensus.Invalid
+func (c *Core) CheckPayload(ancestors []*protocol.Block, block *protocol.Block, leader protocol.PartyID) protocol.Verdict {
+	if !slices.Contains(c.checkedProposals, block) && !c.addProposal(ancestors, block, leader) {
+		return protocol.BlockInvalid
 	}
 	for _, ref := range block.Envelopes {
 		target := c.entries[ref.Digest]
 		if target == nil || !target.acknowledged.Contains(c.self) {
-			return consensus.Pending
+			return protocol.BlockPending
 		}
 		if target.size != int(ref.Size) || !target.envelope.IsValidAt(block.TimestampMS) {
-			return consensus.Invalid
+			return protocol.BlockInvalid
 		}
 	}
-	return consensus.Valid
+	return protocol.BlockValid
 }
 
 // addProposal counts block as its leader's acknowledgement of each envelope. It
 // returns false if the block is too large or repeats an envelope.
-func (c *Core) addProposal(ancestors []*protocol.Block, block *protocol.Block) bool {
+func (c *Core) addProposal(ancestors []*protocol.Block, block *protocol.Block, leader protocol.PartyID) bool {
 	included, blockBytes := collectDigests(ancestors), 0
 	for _, ref := range block.Envelopes {
 		target := c.entries[ref.Digest]
@@ -140,9 +139,9 @@ func (c *Core) addProposal(ancestors []*protocol.Block, block *protocol.Block) b
 		included[ref.Digest] = true
 	}
 	for _, ref := range block.Envelopes {
-		c.addAcknowledgement(consensus.GetLeader(block.View), Acknowledgement{Digest: ref.Digest, Size: ref.Size}).isProposed = true
+		c.addAcknowledgement(leader, Acknowledgement{Digest: ref.Digest, Size: ref.Size}).isProposed = true
 	}
-	c.checkedProposals = append(c.checkedProposals[max(len(c.checkedProposals)-consensus.PipelineDepth, 0):], block)
+	c.checkedProposals = append(c.checkedProposals[max(len(c.checkedProposals)-protocol.PipelineDepth, 0):], block)
 	return true
 }
 

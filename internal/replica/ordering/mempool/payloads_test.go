@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/replica/ordering/consensus"
 )
 
 func hasEnvelope(block *protocol.Block, envelope *protocol.Envelope) bool {
@@ -55,10 +54,10 @@ func TestSubmitterThatSendsOnlyToTheLeaderIsDistrustedEverywhere(t *testing.T) {
 	c := newCluster(t)
 	c.submitTo(c.createEnvelope("a", 100), 1)
 	block := c.proposeBlock()
-	for _, expected := range []consensus.Verdict{consensus.Pending, consensus.Valid} {
+	for _, expected := range []protocol.Verdict{protocol.BlockPending, protocol.BlockValid} {
 		c.advanceTime(roundTrip / 2)
 		for _, voter := range c.cores[2:] {
-			requireEqual(t, "verdict", voter.CheckPayload(nil, block), expected)
+			requireEqual(t, "verdict", voter.CheckPayload(nil, block, 1), expected)
 		}
 		c.advanceTime(grace)
 	}
@@ -84,19 +83,19 @@ func TestBusySubmitterDoesNotDelayAQuietOne(t *testing.T) {
 		c.advanceTime(grace)
 		block := c.proposeBlock()
 		requireEqual(t, "inclusion", hasEnvelope(block, quiet), true)
-		requireEqual(t, "verdict", c.cores[2].CheckPayload(nil, block), consensus.Valid)
+		requireEqual(t, "verdict", c.cores[2].CheckPayload(nil, block, 1), protocol.BlockValid)
 	}
 }
 
 func TestVoteWaitsForTheSpool(t *testing.T) {
 	c := newCluster(t)
 	voter, block := c.cores[2], c.createBlock(1, c.submitTo(c.createEnvelope("a", 100)))
-	requireEqual(t, "verdict", voter.CheckPayload(nil, block), consensus.Pending)
+	requireEqual(t, "verdict", voter.CheckPayload(nil, block, 1), protocol.BlockPending)
 	requireEqual(t, "message count", len(voter.TakeOutput().Messages), 0)
 	voter.TakePayloadChange()
 	voter.MarkSpooled(voter.TakeUnspooled())
 	requireEqual(t, "payload change", voter.TakePayloadChange(), true)
-	requireEqual(t, "verdict", voter.CheckPayload(nil, block), consensus.Valid)
+	requireEqual(t, "verdict", voter.CheckPayload(nil, block, 1), protocol.BlockValid)
 }
 
 func TestInvalidPayloads(t *testing.T) {
@@ -112,7 +111,7 @@ func TestInvalidPayloads(t *testing.T) {
 		"false size": falseSize, "expired": expired,
 		"too large": c.createBlock(3, held, c.createEnvelope("a", maxBlockBytes/2), c.createEnvelope("a", maxBlockBytes/2)),
 	} {
-		requireEqual(t, name, c.cores[2].CheckPayload([]*protocol.Block{c.createBlock(2, inAncestor)}, block), consensus.Invalid)
+		requireEqual(t, name, c.cores[2].CheckPayload([]*protocol.Block{c.createBlock(2, inAncestor)}, block, 1), protocol.BlockInvalid)
 	}
 }
 
