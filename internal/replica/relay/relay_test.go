@@ -76,6 +76,19 @@ func TestProofFollowsALaterCheckpoint(t *testing.T) {
 	c.finishJob(f.AppendRecords(storage.Record{Entry: []byte{3}}), 0)
 }
 
+func TestEarlyLogKeyJobSignsNoLaterCheckpoint(t *testing.T) {
+	f := startFixture(t)
+	c, call := f.connectSubmitter("a"), f.openCall(buildRequests(1, "a"))
+	c.sendJob(c.newJob(wire.Job_KIND_CHECKPOINT))
+	jobID := f.receiveCommand().GetJob().GetId()
+	f.logRequests(call)
+	f.cosigned <- f.AppendRecords(storage.Record{Entry: []byte{3}})
+	c.checkRefused("has no quorum")
+	if command := f.receiveCommand(); command.GetAbortJob() != jobID {
+		t.Errorf("got command %v, expected job %d to be aborted", command, jobID)
+	}
+}
+
 func TestSignerGetsNoPackageForAnUngrantedKey(t *testing.T) {
 	f := startFixture(t)
 	c, call := f.connectSubmitter("a"), f.openCall(buildRequests(1, "forbidden", "a"))
