@@ -48,6 +48,10 @@ Retaining heads caused a regression, which the history checker found: peers rese
 that restarted behind formed a quorum on one and published a smaller checkpoint than before. A peer now resends its latest
 cosignature first, and a process ignores those below the first that it got from that peer.
 
+In the scenario `starve-parties`, one starved party's cosignatures were missing for about 100 blocks. A guess was that it stopped
+cosigning whenever it was not caught up. Cosigning regardless did not help (worst-window p99 2,047 and 1,044 ms before, 2,007 and
+1,679 ms after, at a load average above 100), so that change was dropped. The party itself seems to get its blocks late.
+
 ## Measurement
 
 One run each on a machine with a load average of 38 on 32 cores, so the figures are noisy. `custody bench --rate 4000 --duration 6s

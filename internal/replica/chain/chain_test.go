@@ -43,7 +43,7 @@ func startChain(t *testing.T, directory string) *fixture {
 		store:   assert.RequireValue(storage.Open(directory, slog.New(slog.DiscardHandler), nil)),
 		applied: make(chan chain.AppliedBlock, 64), cosigned: make(chan uint64, 64), durable: make(chan uint64, 64), result: make(chan error, 1),
 	}
-	machine, last, err := chain.RestoreMachine(identities.Genesis, f.store, func(chain.AppliedBlock) {})
+	machine, last, err := chain.RestoreMachine(identities.Genesis, f.store, func(block chain.AppliedBlock) { f.applied <- block })
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -133,6 +133,14 @@ func TestOnlyTheLastHeadIsCosignedAfterCatchUpAndRestart(t *testing.T) {
 	restarted := startChain(t, directory)
 	restarted.waitUntilDurable(t, 2)
 	checkCosigning(restarted)
+	if len(restarted.applied) != 2 {
+		t.Fatalf("the restart reported %d replayed blocks, expected 2", len(restarted.applied))
+	}
+	for range 2 {
+		if first, replayed := <-f.applied, <-restarted.applied; replayed.Head != first.Head || replayed.Outcomes[0].Indexes[0] != first.Outcomes[0].Indexes[0] {
+			t.Errorf("the replay of block %d has another tree head or outcome", first.Block.Height)
+		}
+	}
 }
 
 func TestFailedWriteStopsTheChainBeforeApply(t *testing.T) {
