@@ -56,7 +56,7 @@ func startChain(t *testing.T, directory string) *fixture {
 	}, last.Block)
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() { f.result <- f.Run(ctx); close(f.result) }()
-	f.stop = sync.OnceFunc(func() { cancel(); _ = <-f.result; _ = f.store.Close() })
+	f.stop = sync.OnceFunc(func() { cancel(); <-f.result; _ = f.store.Close() })
 	t.Cleanup(f.stop)
 	return f
 }
