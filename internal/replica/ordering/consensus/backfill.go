@@ -77,19 +77,16 @@ func (c *Core) handleBackfillRequest(from protocol.PartyID, request *BackfillReq
 	}
 }
 
-// handleBackfillBlock keeps block only if it has a digest that is being fetched,
-// which always comes from a certificate or from a certified block.
+// handleBackfillBlock keeps block only if a certificate, or the Parent of a
+// certified block, has its digest. It need not have been requested.
 func (c *Core) handleBackfillBlock(block *protocol.Block) {
 	ch := &c.chain
-	if ch.deliveryFetch.request.Digest == (protocol.Digest{}) && ch.pipelineFetch.request.Digest == (protocol.Digest{}) {
+	if block.View <= ch.delivered.block.View {
 		return
 	}
 	digest := block.ComputeDigest()
-	if digest != ch.deliveryFetch.request.Digest && digest != ch.pipelineFetch.request.Digest {
+	if digest != ch.pipelineFetch.request.Digest && !ch.isMissingFinalBlock(block.View, digest) {
 		return
-	}
-	if digest == ch.deliveryFetch.request.Digest && !ch.needsSync {
-		ch.blockedSince = c.now
 	}
 	ch.addBlock(block, digest)
 	c.changed = true

@@ -38,8 +38,7 @@ type chain struct {
 	archivedView uint64
 
 	deliveryFetch, pipelineFetch fetchState
-	// blockedSince is when delivery last made progress towards a missing block,
-	// or never.
+	// blockedSince is when delivery stopped at a missing block, or never.
 	blockedSince instant
 	needsSync    bool
 }
@@ -119,6 +118,17 @@ func (ch *chain) collectBranch(digest protocol.Digest) (branch []*heldBlock, mis
 	return branch, protocol.Digest{}, true
 }
 
+// isMissingFinalBlock reports whether digest is the first block that the lowest
+// finalization at or above view lacks.
+func (ch *chain) isMissingFinalBlock(view uint64, digest protocol.Digest) bool {
+	index := slices.IndexFunc(ch.finalizations, func(finalization *Certificate) bool { return finalization.View >= view })
+	if index < 0 {
+		return false
+	}
+	_, missing, ok := ch.collectBranch(ch.finalizations[index].Digest)
+	return !ok && missing == digest
+}
+
 // listAncestors returns the block with digest, and the ancestors
 // that Payloads needs for a child of it. It starts backfill and returns false if
 // a block is missing.
@@ -149,9 +159,9 @@ func (c *Core) deliverFinalized() {
 	ch.deliveryFetch.request, ch.needsSync = BackfillRequest{}, false
 	for len(ch.finalizations) > 0 && !c.isHostBehind() {
 		finalization := ch.finalizations[0]
-		branch, missing, ok := ch.collectBranch(finalization.Digest)
+		branch, _, ok := ch.collectBranch(finalization.Digest)
 		if !ok {
-			c.fetchFinalized(branch, missing)
+			c.fetchFinalized(branch)
 			return
 		}
 		if len(branch) == 0 {
@@ -169,9 +179,9 @@ func (c *Core) deliverFinalized() {
 	}
 }
 
-// fetchFinalized obtains the missing block below branch: by backfill if it is
+// fetchFinalized obtains the missing blocks below branch: by backfill if it is
 // recent, and through the host if it is old or backfill makes no progress.
-func (c *Core) fetchFinalized(branch []*heldBlock, missing protocol.Digest) {
+func (c *Core) fetchFinalized(branch []*heldBlock) {
 	ch := &c.chain
 	var gap uint64
 	if len(branch) > 0 {
@@ -181,6 +191,8 @@ func (c *Core) fetchFinalized(branch []*heldBlock, missing protocol.Digest) {
 	isStalled := c.hasReached(ch.blockedSince + c.getStallTimeout())
 	// One finalization can commit a long branch that is in no party's store yet.
 	if gap <= 2*c.limits.blockWindow || isStalled {
+		// An answer runs from child to parent, so one request serves many finalizations.
+		_, missing, _ := ch.collectBranch(ch.finalizations[min(len(ch.finalizations), maxAnswerBlocks)-1].Digest)
 		c.requestBackfill(&ch.deliveryFetch, BackfillRequest{Digest: missing, AboveView: ch.delivered.block.View})
 	}
 	ch.needsSync = gap > c.limits.blockWindow || isStalled

@@ -134,8 +134,10 @@ var leaderFaults = []leaderFault{
 	{"a second submitter sends only to the leader", 1, 0, func(s *simulation, _ []*simHost, _ time.Duration) { submitOnlyToLeader(s) }},
 	{"starves two parties", 1, 1, func(s *simulation, hosts []*simHost, _ time.Duration) {
 		starved := []*simHost{s.hosts[(hosts[1].index+1)%protocol.PartyCount], s.hosts[(hosts[1].index+2)%protocol.PartyCount]}
-		s.intercept = func(from, to *simHost, _ []byte) bool {
-			return !slices.Contains(hosts, from) || !slices.Contains(starved, to)
+		// The first pushed blocks are lost, so the starved parties must also close a gap.
+		gapEnd := s.now + 150*time.Millisecond
+		s.intercept = func(from, to *simHost, data []byte) bool {
+			return !slices.Contains(starved, to) || !slices.Contains(hosts, from) && (data[1] != typeBackfillBlock || s.now > gapEnd)
 		}
 	}},
 }
