@@ -78,10 +78,15 @@ func TestIdlePayoutTakesSixMessageDelays(t *testing.T) {
 func TestIdleClusterMakesOneBlockASecond(t *testing.T) {
 	s := startCluster(t, 30*time.Millisecond)
 	height, view := len(s.hosts[0].chain), s.hosts[0].core.certifiedView
+	messageCount := 0
+	s.intercept = func(_, _ *simHost, _ []byte) bool { messageCount++; return true }
 	s.runFor(21 * time.Second)
 	blockCount, viewCount := len(s.hosts[0].chain)-height, int(s.hosts[0].core.certifiedView-view)
 	if blockCount < 19 || blockCount > 21 || viewCount > blockCount+1 {
 		t.Errorf("21 idle seconds made %d blocks in %d views, expected about 20 of each", blockCount, viewCount)
+	}
+	if limit := (blockCount + 1) * 3 * protocol.PartyCount * (protocol.PartyCount - 1); messageCount > limit {
+		t.Errorf("%d messages were sent, expected at most %d: two votes and a probe for each block and link", messageCount, limit)
 	}
 }
 

@@ -9,8 +9,6 @@ import (
 
 const (
 	maxRoundTrip = 2 * time.Second
-	// idleProbeFactor multiplies the probe interval while no envelope is ready.
-	idleProbeFactor = 5
 	// forgeryPenalty is how long a peer's relayed signatures are ignored after an
 	// invalid one. An honest peer relays none.
 	forgeryPenalty = time.Second
@@ -67,20 +65,21 @@ func (c *Core) verifyRelayedVote(from protocol.PartyID, vote Vote) bool {
 	return true
 }
 
-// probePeers broadcasts a Probe periodically, and at once when this party starts
-// or stops voting, or changes its target term.
+// probePeers broadcasts a Probe when this party starts or stops voting, or changes
+// its target term, and periodically while a finalization is overdue. At other
+// times a Probe only accompanies other messages, so that it wakes no idle peer.
 func (c *Core) probePeers() {
-	interval := c.limits.probeInterval
-	if !c.timing.hasReadyEnvelope {
-		interval *= idleProbeFactor
-	}
+	interval, isOverdue := c.limits.probeInterval, c.isOverdue()
 	// These probes show which parties are running before the leader times out.
-	if _, voting := c.classifyPeers(); c.isOverdue() && c.mayVote() && voting.Count() >= protocol.Quorum-1 {
+	if _, voting := c.classifyPeers(); isOverdue && c.mayVote() && voting.Count() >= protocol.Quorum-1 {
 		interval = min(interval, c.getSilenceTimeout()/4)
 	}
-	if c.mayVote() != c.sentProbe.Voting || c.term.target != c.sentProbe.TargetTerm || c.hasReached(c.sentProbeAt+interval) {
+	hasChanged := c.mayVote() != c.sentProbe.Voting || c.term.target != c.sentProbe.TargetTerm
+	if hasChanged || (isOverdue || len(c.output.Messages) > 0) && c.now >= c.sentProbeAt+interval {
 		c.sentProbe, c.sentProbeAt = c.sendProbe(c.others), c.now
-		c.scheduleAfter(interval)
+	}
+	if isOverdue {
+		c.scheduleAfter(c.sentProbeAt + interval - c.now)
 	}
 }
 
@@ -126,8 +125,7 @@ func (c *Core) retransmitMissing(peer protocol.PartyID, probe *Probe) {
 	p, to := &c.peers[peer], protocol.NewPartySet(peer)
 	isBehind := probe.CertifiedView < c.certifiedView || probe.FinalizedView < c.finalizedView
 	isStuck := probe.FinalizedView == p.probe.FinalizedView
-	hasMissedFinalization := isStuck && probe.FinalizedView < c.finalizedView && c.now-c.finalizedAt > c.timing.roundTrip
-	if (isBehind && probe.Overdue || hasMissedFinalization) && c.admitAnswer(peer) {
+	if isBehind && probe.Overdue && c.admitAnswer(peer) {
 		c.sendHighestCertificates(to)
 	}
 	if isStuck && probe.Overdue && p.probe.Overdue {
@@ -162,10 +160,10 @@ func (c *Core) updateRoundTrip() {
 	}
 }
 
-// isReachable reports whether peer is connected and has not missed two idle probes.
+// isReachable reports whether peer is connected and has not missed a heartbeat block.
 func (c *Core) isReachable(peer protocol.PartyID) bool {
 	p := &c.peers[peer]
-	return p.probe.TimestampUS != 0 && !p.disconnected && c.now < p.heardAt+2*idleProbeFactor*c.limits.probeInterval+2*c.timing.roundTrip
+	return p.probe.TimestampUS != 0 && !p.disconnected && c.now < p.heardAt+heartbeatInterval+2*c.getStallTimeout()
 }
 
 func (c *Core) isVoting(peer protocol.PartyID) bool {

@@ -167,10 +167,17 @@ func (c *checker) observeRecord(h *simHost, record []byte) {
 	if record[0] != recordVersion || record[1] != recordMessage {
 		return
 	}
-	if record[3] == typeBackfillBlock {
-		c.observeBlock(mustParse(record[2:]).(*BackfillBlock).Block)
-	} else {
-		c.observeMessage(h, record[2:])
+	switch message := mustParse(record[2:]).(type) {
+	case *BackfillBlock:
+		c.observeBlock(message.Block)
+	case *Vote:
+		if message.Signer == h.id {
+			c.checkVote(h, message.Subject)
+		}
+	case *Certificate:
+		if message.Signers.Contains(h.id) {
+			c.checkVote(h, message.Subject)
+		}
 	}
 }
 

@@ -28,8 +28,6 @@ type timing struct {
 	// dueAt is the time since which this party expects a finalization. It may be
 	// in the future.
 	dueAt instant
-	// hasReadyEnvelope is true if an envelope waits for its finalization.
-	hasReadyEnvelope bool
 	// observingSince is when this party first could vote or came out of a pause.
 	// Earlier time counts against no peer.
 	observingSince   instant
@@ -54,8 +52,7 @@ func (c *Core) updateDueTime() {
 	if GetTerm(c.finalizedView) < c.getTerm() {
 		t.dueAt = min(t.dueAt, c.term.enteredAt)
 	}
-	var readyAt time.Time
-	if readyAt, t.hasReadyEnvelope = c.payloads.GetWaitingSince(); t.hasReadyEnvelope {
+	if readyAt, ok := c.payloads.GetWaitingSince(); ok {
 		t.dueAt = min(t.dueAt, readyAt.Sub(c.start))
 	}
 	if !t.hasStartedVoting && c.mayVote() {
