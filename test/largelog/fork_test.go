@@ -34,8 +34,7 @@ func insertForkingProxy(t testing.TB, plan *devnet.PartyPlan) {
 	}
 	forked := &wire.Checkpoint{Size: *oldRequestCount/2 + 1, Root: make([]byte, 32), LogSignature: make([]byte, 64)}
 	for _, id := range lyingParties.Members() {
-		liar := assert.RequireValue(loadReplicas(*directory))[id-1]
-		forked.Cosignatures = append(forked.Cosignatures, cosign.Sign(liar.Genesis, id, liar.CosignerKey, forked.Size, [32]byte{}, uint64(time.Now().Unix())))
+		forked.Cosignatures = append(forked.Cosignatures, cosign.Sign(plan.Genesis, id, loadSecrets(plan, id).GetCosignerKey(), forked.Size, [32]byte{}, uint64(time.Now().Unix())))
 	}
 	note := cosign.FormatNote(plan.Genesis, plan.Genesis.Party(plan.ID).CosignerKey, forked)
 	listener := assert.RequireValue(net.Listen("tcp", plan.Replica.PublicListenAddress))

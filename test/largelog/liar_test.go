@@ -33,14 +33,18 @@ type storeLiars struct {
 	falseOfferCount, falseChunksCount atomic.Int64
 }
 
+func loadSecrets(plan *devnet.PartyPlan, id protocol.PartyID) *config.Secrets {
+	path := setup.GetSecretPath(filepath.Join(filepath.Dir(plan.Directory), id.String()), config.RoleReplica)
+	return assert.RequireValue(config.LoadSecrets(path, "", config.RoleReplica))
+}
+
 // insertProxies is a devnet.Options.EditParty.
 func (l *storeLiars) insertProxies(t testing.TB, plan *devnet.PartyPlan) {
 	if plan.ID != syncingParty {
 		return
 	}
 	loadIdentity := func(id protocol.PartyID) *transport.Identity {
-		path := setup.GetSecretPath(filepath.Join(filepath.Dir(plan.Directory), id.String()), config.RoleReplica)
-		return assert.RequireValue(transport.NewIdentity(assert.RequireValue(config.LoadSecrets(path, "", config.RoleReplica)).GetPrivateKey()))
+		return assert.RequireValue(transport.NewIdentity(loadSecrets(plan, id).GetPrivateKey()))
 	}
 	if plan.Replica.PartyAddresses == nil {
 		plan.Replica.PartyAddresses = config.PartyAddresses{}

@@ -33,12 +33,8 @@ type logScan struct {
 // scanEntries verifies the entries [begin, end) with all that belongs to them.
 // What it has fetched is durable when it returns nil.
 func (s *logScan) scanEntries(begin, end uint64) error {
-	s.head = s.store.tree.head.Load()
-	end = min(end, s.head.size)
-	for level := levelCount - 1; level >= 0; level-- {
-		if err := s.scanLevel(level, countRecords(begin, level), min(countRecords(end-1, level)+1, countRecords(s.head.size, level))); err != nil {
-			return err
-		}
+	if err := s.scanLevels(0, begin, end); err != nil {
+		return err
 	}
 	if edgeNumber := countRecords(s.head.size, 0); end > edgeNumber*fanOut {
 		if err := s.scanLeaves(edgeNumber, s.head.edgeChunk.leaves[:countEdgeChildren(s.head.size, 0)]); err != nil {
@@ -47,6 +43,17 @@ func (s *logScan) scanEntries(begin, end uint64) error {
 	}
 	if s.hasFetched {
 		return s.store.checkWrite(s.store.syncLog())
+	}
+	return nil
+}
+
+// scanLevels verifies the full records above the entries [begin, end), down to lowestLevel.
+func (s *logScan) scanLevels(lowestLevel int, begin, end uint64) error {
+	s.head = s.store.tree.head.Load()
+	for level := levelCount - 1; level >= lowestLevel; level-- {
+		if err := s.scanLevel(level, countRecords(begin, level), min(countRecords(end-1, level)+1, countRecords(s.head.size, level))); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -196,7 +203,14 @@ func (s *Store) completeIndex() error {
 		return nil
 	}
 	s.logger.Info("verifying and indexing the entries of the snapshot", "from_index", s.ids.GetEnd(), "tree_size", size)
-	err := s.retryUntilDone("complete the log", func() error { return s.scanPairs(syncWorkerCount, s.ids.GetEnd(), size, s.ids.Insert) })
+	err := s.retryUntilDone("complete the log", func() error {
+		// Fetching the small upper levels first saves each range two round trips.
+		scan := logScan{ctx: s.ctx, store: s, peers: s.peers}
+		if err := scan.scanLevels(2, s.ids.GetEnd(), size); err != nil {
+			return err
+		}
+		return s.scanPairs(syncWorkerCount, s.ids.GetEnd(), size, s.ids.Insert)
+	})
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,7 @@ import "time"
 
 const (
 	minResponseBytes = 32 << 10
-	maxResponseBytes = 2 << 20
+	maxResponseBytes = 4 << 20
 	// targetDelay is the time for which one response may occupy the path, and so
 	// about the most by which it delays live traffic.
 	targetDelay = 15 * time.Millisecond

@@ -66,8 +66,8 @@ func (s *Server) Serve(conn *transport.Conn, party protocol.PartyID) {
 	peer.snapshot = nil
 }
 
-// serveRequest follows each response with a pause as long as the response has
-// occupied this machine and the path. So a peer gets at most half of either.
+// serveRequest spaces the responses so that a peer occupies one core, and the
+// path, for at most half of the time.
 func (s *Server) serveRequest(conn *transport.Conn, peer *servedPeer) error {
 	var request wire.StoreRequest
 	if err := conn.Receive(&request); err != nil {
@@ -81,7 +81,8 @@ func (s *Server) serveRequest(conn *transport.Conn, peer *servedPeer) error {
 	sent := time.Now()
 	conn.Send(response)
 	token, err := conn.ReceiveFrame()
-	peer.pauseEnd = time.Now().Add(min(sent.Sub(start)+peer.pacer.observeResponse(byteCount, time.Since(sent)), maxPause))
+	elapsed := time.Since(sent)
+	peer.pauseEnd = sent.Add(min(max(sent.Sub(start), 2*peer.pacer.observeResponse(byteCount, elapsed)), elapsed+maxPause))
 	if err == nil && !bytes.Equal(token, response.Token) {
 		err = errors.New("the acknowledgement has another token than the response")
 	}
