@@ -14,6 +14,7 @@ import (
 	"github.com/purlane/custody/internal/operator/storecheck"
 	"github.com/purlane/custody/internal/replica"
 	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/internal/replica/storesync"
 	"github.com/purlane/custody/internal/verify/audit"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
@@ -120,6 +121,9 @@ func (c *storeArchiveCommand) Run(ctx context.Context) error {
 	summary, err := storage.ArchiveBlocks(ctx, replica.GetStoreDirectory(configuration.DataDirectory), c.To, c.Before)
 	if err == nil || summary.SegmentCount > 0 {
 		fmt.Printf("segments moved to %s: %d\nlast archived block: %d\n", c.To, summary.SegmentCount, summary.Height)
+	}
+	if absent, ok := errors.AsType[*storage.AbsentBlockError](err); ok && storesync.RequestRepair(ctx, configuration, absent.Height) == nil {
+		return fmt.Errorf("%w; the replica is fetching it, so repeat this command", err)
 	}
 	return err
 }

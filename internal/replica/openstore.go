@@ -9,7 +9,6 @@ import (
 	"syscall"
 
 	"github.com/purlane/custody/internal/config"
-	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/replica/chain"
 	"github.com/purlane/custody/internal/replica/storage"
@@ -43,9 +42,5 @@ func ReadOpening(ctx context.Context, configuration *config.Replica, logger *slo
 	} else if !errors.Is(err, syscall.EWOULDBLOCK) {
 		return 0, record, err
 	}
-	identity, err := transport.NewIdentity(configuration.ReplicaKey)
-	if err != nil {
-		return 0, record, err
-	}
-	return storesync.FetchOpening(ctx, identity, configuration.Endpoints[configuration.Party-1], query)
+	return storesync.FetchOpening(ctx, configuration, query)
 }

@@ -165,7 +165,17 @@ func (h *longHistory) checkScrubbing(t *testing.T) {
 func (h *longHistory) checkArchiving(t *testing.T) {
 	tomorrow := time.Now().UTC().AddDate(0, 0, 1).Format(time.DateOnly)
 	for _, id := range protocol.AllParties.Members() {
-		h.newStoreCommand(t, id, "archive", "--before", tomorrow, "--to", t.TempDir()).RequireSuccess(t)
+		archive := h.newStoreCommand(t, id, "archive", "--before", tomorrow, "--to", t.TempDir())
+		if id == syncingParty {
+			h.flipBit(t, id, "chain/00000000.segment")
+			archive.RequireFailure(t, "repeat this command")
+		}
+		cluster.WaitUntil(t, "the repair of blocks that only archiving reads", func() error {
+			if result := archive.Run(t); result.ExitCode != 0 {
+				return errors.New(result.Stderr)
+			}
+			return nil
+		})
 		waitForStorageStatus(t, h.GetParty(id), status.Storage{ArchivedHeight: 65535})
 	}
 	h.requireRetryAndConflict(t, 55_555)

@@ -83,7 +83,7 @@ func ArchiveBlocks(ctx context.Context, directory, archiveDirectory string, befo
 		}
 		last, err := readBlockHeader(source, lastHeight)
 		if err != nil {
-			return summary, newAbsentBlockError(lastHeight, err)
+			return summary, &AbsentBlockError{lastHeight, err}
 		}
 		if !time.UnixMilli(int64(last.Block.TimestampMS)).Before(before) {
 			return summary, nil
@@ -98,8 +98,14 @@ func ArchiveBlocks(ctx context.Context, directory, archiveDirectory string, befo
 	}
 }
 
-func newAbsentBlockError(height uint64, cause error) error {
-	return fmt.Errorf("block %d cannot be archived until the replica has fetched or repaired it: %w", height, cause)
+// AbsentBlockError reports a block that ArchiveBlocks cannot read.
+type AbsentBlockError struct {
+	Height uint64
+	cause  error
+}
+
+func (e *AbsentBlockError) Error() string {
+	return fmt.Sprintf("block %d cannot be archived until the replica has fetched or repaired it: %v", e.Height, e.cause)
 }
 
 // copyBlocks copies the blocks [begin, end), and compares the durable copy with the source.
@@ -111,7 +117,7 @@ func copyBlocks(ctx context.Context, source, destination *durable.Table, begin, 
 		for height := begin; height < end; height++ {
 			record, err := originals.Read(height)
 			if err != nil {
-				return newAbsentBlockError(height, err)
+				return &AbsentBlockError{height, err}
 			}
 			if err := errors.Join(visit(height, record), ctx.Err()); err != nil {
 				return err

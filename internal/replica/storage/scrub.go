@@ -10,9 +10,12 @@ import (
 )
 
 const (
-	// scrubBytesPerSecond verifies a terabyte in 17 hours.
-	scrubBytesPerSecond = 16 << 20
-	scrubBurstBytes     = 256 << 10
+	// scrubBytesPerSecond verifies a terabyte in three days. The burst lets a
+	// start verify a small store at once.
+	scrubBytesPerSecond = 4 << 20
+	scrubBurstBytes     = 64 << 20
+	// scrubStepBytes is the amount of data between two pauses.
+	scrubStepBytes = 128 << 10
 	// scrubPassInterval is the pause after a pass over all data.
 	scrubPassInterval = time.Hour
 )
@@ -22,8 +25,8 @@ func (s *Store) scrubRepeatedly() {
 	limiter, unchargedBytes := rate.NewLimiter(scrubBytesPerSecond, scrubBurstBytes), 0
 	throttle := func(byteCount int) (err error) {
 		s.metrics.scrubbedBytes.Add(float64(byteCount))
-		for unchargedBytes += byteCount; unchargedBytes >= scrubBurstBytes && err == nil; unchargedBytes -= scrubBurstBytes {
-			err = limiter.WaitN(s.ctx, scrubBurstBytes)
+		for unchargedBytes += byteCount; unchargedBytes >= scrubStepBytes && err == nil; unchargedBytes -= scrubStepBytes {
+			err = limiter.WaitN(s.ctx, scrubStepBytes)
 		}
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/replica/storage"
@@ -33,7 +34,10 @@ func ReadOpening(store *storage.Store, query *wire.OpeningQuery) (index uint64, 
 
 func (s *Server) serveOperator(conn *transport.Conn) {
 	for request := new(wire.StoreRequest); conn.Receive(request) == nil; {
-		if index, record, err := ReadOpening(s.store, request.GetOpening()); err != nil {
+		if block := request.GetRecords(); block != nil {
+			_, _, _ = s.store.ReadBlock(block.First) // A failure starts the repair.
+			conn.Send(new(wire.StoreResponse))
+		} else if index, record, err := ReadOpening(s.store, request.GetOpening()); err != nil {
 			conn.Send(&wire.StoreResponse{Error: err.Error()})
 		} else {
 			conn.Send(&wire.StoreResponse{Index: index, Records: EncodeRecords([][]byte{record.Entry, record.Attachment})})
@@ -41,17 +45,32 @@ func (s *Server) serveOperator(conn *transport.Conn) {
 	}
 }
 
-// FetchOpening is ReadOpening in the running replica at endpoint. identity must
-// have that replica's own key.
-func FetchOpening(ctx context.Context, identity *transport.Identity, endpoint transport.Endpoint, query *wire.OpeningQuery) (index uint64, record storage.Record, err error) {
-	conn, err := identity.Dial(ctx, endpoint, transport.LaneStore)
+// callOwnReplica sends request to the running replica, with that replica's own key.
+func callOwnReplica(ctx context.Context, replica *config.Replica, request *wire.StoreRequest) (*wire.StoreResponse, error) {
+	identity, err := transport.NewIdentity(replica.ReplicaKey)
 	if err != nil {
-		return 0, record, err
+		return nil, err
+	}
+	conn, err := identity.Dial(ctx, replica.Endpoints[replica.Party-1], transport.LaneStore)
+	if err != nil {
+		return nil, err
 	}
 	defer conn.Close()
-	conn.Send(&wire.StoreRequest{Body: &wire.StoreRequest_Opening{Opening: query}})
-	var response wire.StoreResponse
-	if err := conn.Receive(&response); err != nil {
+	conn.Send(request)
+	response := new(wire.StoreResponse)
+	return response, conn.Receive(response)
+}
+
+// RequestRepair makes the running replica verify the block at height.
+func RequestRepair(ctx context.Context, replica *config.Replica, height uint64) error {
+	_, err := callOwnReplica(ctx, replica, &wire.StoreRequest{Body: &wire.StoreRequest_Records{Records: &wire.RecordRange{Table: uint32(storage.TableBlocks), First: height, Count: 1}}})
+	return err
+}
+
+// FetchOpening is ReadOpening in the running replica.
+func FetchOpening(ctx context.Context, replica *config.Replica, query *wire.OpeningQuery) (index uint64, record storage.Record, err error) {
+	response, err := callOwnReplica(ctx, replica, &wire.StoreRequest{Body: &wire.StoreRequest_Opening{Opening: query}})
+	if err != nil {
 		return 0, record, err
 	}
 	records, err := DecodeRecords(response.Records, 2)

@@ -3,7 +3,7 @@ package storesync
 import "time"
 
 const (
-	minResponseBytes = 32 << 10
+	minResponseBytes = 64 << 10
 	maxResponseBytes = 4 << 20
 	// targetDelay is the time for which one response may occupy the path, and so
 	// about the most by which it delays live traffic.
