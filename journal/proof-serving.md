@@ -79,3 +79,51 @@ entries and 2,000 keys it took 1.47, 1.07 and 0.84 s (load 38), process start an
   party's last cosignature, so the page now shows its age and the connection too.
 - `monitorload` first opened a connection for every concurrent request, ran out of file descriptors, and reported that
   as unreachable parties. Its pools are now bounded, and it prints the cause of each failure.
+
+## Figures with a CPU budget of half the cores
+
+The machine was a virtual machine with 32 AMD EPYC cores, 125 GiB of memory and a virtual disk. It was shared,
+at a load average of 15 to 35. All traffic used the loopback interface.
+
+### Proofs in a tree of 10^9 entries
+
+```sh
+go build ./test/proofbench
+./proofbench build --dir tree        # 29 GB, under 7 minutes
+taskset -c 8-31 ./proofbench run --dir tree --server-cpus 0-7 FLAGS
+```
+
+All 10^9 distinct entries were hashed and written by the production store: 26.6 GB of entries, 2.3 GB of bundle
+records and 0.25 GB of tiles. The entries are synthetic, with 24 bytes where a request has about 110. The store has
+no blocks and an empty request ID index, and the checkpoint is fixed and signed with test keys.
+
+The production log server runs in its own process on 8 cores, with no signing beside it. Each client has its own
+connection, and picks a new uniformly random old size, not a power of two, for every proof. It verifies every
+proof against the signed root, taking the old root from the proof. Latency counts from the time at which a poll
+was due. No request failed in any run.
+
+| Load | Flags | Page cache | Proofs/s | p50 | p99 |
+|---|---|---|---|---|---|
+| 500 monitors: a checkpoint and a proof each second | `--clients 500` | warm | 500 | 1.3 ms | 3.0 ms |
+| | with `--cold` | cold | 500 | 1.5 ms | 3.3 ms |
+| 5,000 monitors | `--clients 5000` | warm | 5,000 | 0.6 ms | 6.9 ms |
+| | with `--cold` | cold | 5,000 | 0.7 to 0.8 ms | 4.1 to 5.1 ms |
+| Fixed rate | `--proofs-only --rate 50000` | warm | 50,000 | 0.4 to 0.5 ms | 7.6 to 10.9 ms |
+| Saturation | `--proofs-only --rate 0 --clients 128` | warm | 60,000 to 61,000 | 1.9 to 2.2 ms | 8.2 to 11.3 ms |
+| | with `--cold` | cold | 22,500 to 26,500 | 4.6 to 5.4 ms | 10.4 to 12.4 ms |
+
+Runs lasted 8 to 20 s, and a range covers two or three. 50,000 proofs/s needs about 4.5 of the 8 cores: a third run,
+with more runnable threads than cores on the machine, fell behind to 48,600/s and a p99 of 1.8 s. Two runs with
+`--inclusion`, on the busy machine too, gave 50,000/s with a p99 of 102 ms, and 40,500/s.
+
+The warm saturation rate is about that of the CPU limit, 57,000/s; the limiter lets some 5% more through. A proof takes 80 to
+97 µs of CPU at these rates, more than the limit's estimate of 70 µs. At 5,000 monitors a poll takes about 360 µs,
+or 1.8 cores in all.
+
+`--cold` evicts the store's files with `posix_fadvise` before the server starts. The cache then refills during the run,
+and the hypervisor may cache the disk. A proof makes three small reads, so a log that is much larger than memory is
+bound by its disk.
+
+Opening the store takes 4 to 13 ms and 11 MiB, warm or cold. A replica's restart also restores its state and replays the
+blocks above its snapshot, which this benchmark does not cover. The server's peak memory was 80 MiB at 50,000 proofs/s,
+and 211 MiB with 5,000 connections.
