@@ -123,7 +123,7 @@ func (c *storeArchiveCommand) Run(ctx context.Context) error {
 		fmt.Printf("segments moved to %s: %d\nlast archived block: %d\n", c.To, summary.SegmentCount, summary.Height)
 	}
 	if absent, ok := errors.AsType[*storage.AbsentBlockError](err); ok && storesync.RequestRepair(ctx, configuration, absent.Height) == nil {
-		return fmt.Errorf("%w; the replica is fetching it, so repeat this command", err)
+		return fmt.Errorf("%w; repeat this command, and if no peer holds the block, first copy its segment from another party's archive", err)
 	}
 	return err
 }

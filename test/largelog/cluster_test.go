@@ -15,9 +15,11 @@ import (
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/dev/devnet"
+	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/operator/clusterstatus"
 	"github.com/purlane/custody/internal/operator/setup"
 	"github.com/purlane/custody/internal/operator/storecheck"
+	"github.com/purlane/custody/internal/operator/submit"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
 	"github.com/purlane/custody/internal/replica"
@@ -27,6 +29,14 @@ import (
 )
 
 func TestMain(m *testing.M) { cluster.Main(m) }
+
+// limitedKeyIndex is the key that has a spending limit, and no generated requests.
+const limitedKeyIndex = cluster.KeyCount - 1
+
+func newLimitedPayout(requestID string, minorUnits uint64) client.Request {
+	payout := receipt.Payout{RequestID: requestID, KeyID: devnet.GetKeyID(limitedKeyIndex), Beneficiary: "Payee", Amount: receipt.Amount{Currency: euro, MinorUnits: minorUnits}}
+	return client.Request{RequestID: requestID, KeyID: payout.KeyID, Message: assert.RequireValue(payout.BuildMessage())}
+}
 
 // longHistory is a running cluster with enough history for a snapshot sync and for archiving.
 type longHistory struct {
@@ -38,8 +48,13 @@ type longHistory struct {
 // The steps share one cluster, and each depends on the earlier ones.
 func TestLongHistory(t *testing.T) {
 	options := devnet.Options{Directory: t.TempDir(), BasePort: cluster.ReservePorts(t)}
-	history := &longHistory{Workload: Workload{KeyCount: cluster.KeyCount, HasPayouts: true}}
-	assert.RequireNoError(t, cluster.Start(t, options).Stop())
+	history := &longHistory{Workload: Workload{KeyCount: limitedKeyIndex, HasPayouts: true}}
+	initial := cluster.Start(t, options)
+	limit := governance.SetLimits("", []string{devnet.GetKeyID(limitedKeyIndex)}, governance.Limit{Currency: euro, MaxAmount: 100, MaxDailyTotal: 100})
+	proposal := assert.RequireValue(governance.NewProposal(initial.Genesis, time.Now().Add(time.Hour), limit))
+	assert.RequireNoError(t, submit.Submit(t.Context(), initial.Genesis, proposal, assert.RequireValue(initial.ApproveProposal(proposal, protocol.AllParties))))
+	initial.Sign(t, newLimitedPayout("first", 60))
+	assert.RequireNoError(t, initial.Stop())
 	assert.RequireNoError(t, ExtendLog(t.Context(), options.Directory, Options{
 		Workload: history.Workload, RequestCount: 200_000, RequestsPerEnvelope: 250, EnvelopesPerBlock: 2, EmptyBlockCount: 150_000,
 	}))
@@ -70,9 +85,13 @@ func (h *longHistory) requireRetryAndConflict(t *testing.T, number uint64) {
 		t.Fatalf("the retry of request %d has salt %x, expected the logged %x", number, signed.Salt, salt)
 	}
 	request.Message = []byte("another message")
+	h.requireRefusal(t, request, client.CodeRequestIDConflict)
+}
+
+func (h *longHistory) requireRefusal(t *testing.T, request client.Request, expected client.Code) {
 	_, refusal := cluster.CallUntilDefinitive(t, func(ctx context.Context) (*receipt.Receipt, error) { return h.Client.Sign(ctx, request) })
-	if refusal == nil || refusal.Code != client.CodeRequestIDConflict {
-		t.Fatalf("another message for request %d got error %v, expected a conflict", number, refusal)
+	if refusal == nil || refusal.Code != expected {
+		t.Fatalf("request %q got error %v, expected %s", request.RequestID, refusal, expected)
 	}
 }
 
@@ -144,7 +163,8 @@ func (h *longHistory) checkSnapshotSync(t *testing.T) {
 	// Without the liars, no checkpoint has five cosignatures unless the party agrees.
 	h.KillParties(lyingParties)
 	h.requireRetryAndConflict(t, 199_999)
-	h.SignWithEveryKey(t)
+	h.requireRefusal(t, newLimitedPayout("second", 41), client.CodeLimitExceeded)
+	h.Sign(t, newLimitedPayout("third", 40))
 	h.StartParties(t, lyingParties)
 	h.WaitForParties(t, lyingParties)
 }
@@ -166,7 +186,7 @@ func (h *longHistory) checkArchiving(t *testing.T) {
 	tomorrow := time.Now().UTC().AddDate(0, 0, 1).Format(time.DateOnly)
 	for _, id := range protocol.AllParties.Members() {
 		archive := h.newStoreCommand(t, id, "archive", "--before", tomorrow, "--to", t.TempDir())
-		if id == syncingParty {
+		if id == 1 { // Its peers still hold the block.
 			h.flipBit(t, id, "chain/00000000.segment")
 			archive.RequireFailure(t, "repeat this command")
 		}

@@ -21,6 +21,7 @@ type Workload struct {
 }
 
 var (
+	euro            = receipt.Currency([]byte("EUR"))
 	constantMessage = []byte("an opaque message")
 	nameSyllables   = []string{"al", "ber", "con", "dra", "el", "fin", "gar", "hol", "in", "kra", "lo", "mar", "nor", "ost", "per", "qui", "ro", "sta", "tec", "ul", "ver", "wes", "zi"}
 	legalForms      = []string{"GmbH", "Ltd", "S.A.", "B.V.", "& Co. KG", "Inc."}
@@ -36,7 +37,6 @@ func (w Workload) BuildRequest(number uint64) (request client.Request, salt [rec
 	random := rand.New(rand.NewPCG(number, 1))
 	binary.BigEndian.PutUint64(salt[:], random.Uint64())
 	binary.BigEndian.PutUint64(salt[8:], random.Uint64())
-	currency, _ := receipt.ParseCurrency("EUR")
 	name := string(rune('A' + random.IntN(26)))
 	for range 2 + random.IntN(4) {
 		name += nameSyllables[random.IntN(len(nameSyllables))]
@@ -44,7 +44,7 @@ func (w Workload) BuildRequest(number uint64) (request client.Request, salt [rec
 	payout := receipt.Payout{
 		RequestID:   fmt.Sprintf("payout-2027-%010d", number),
 		KeyID:       devnet.GetKeyID(int(rand.NewZipf(random, 1.1, 1, uint64(w.KeyCount-1)).Uint64())),
-		Amount:      receipt.Amount{Currency: currency, MinorUnits: 1 + random.Uint64N(1000<<random.IntN(14))},
+		Amount:      receipt.Amount{Currency: euro, MinorUnits: 1 + random.Uint64N(1000<<random.IntN(14))},
 		Beneficiary: name + " " + legalForms[random.IntN(len(legalForms))],
 		Reference:   fmt.Sprintf("Invoice 2027-%06d", random.IntN(1e6)),
 		Account:     generateIBAN(random), ExecutingBank: []string{"DEUTDEFF", "COBADEFF"}[random.IntN(2)], PayBy: "2099-01-31",
