@@ -2,6 +2,7 @@ package chain_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -56,7 +57,7 @@ func startChain(t *testing.T, directory string) *fixture {
 	}, last.Block)
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() { f.result <- f.Run(ctx); close(f.result) }()
-	f.stop = sync.OnceFunc(func() { cancel(); <-f.result; _ = f.store.Close() })
+	f.stop = sync.OnceFunc(func() { cancel(); _ = errors.Join(<-f.result, f.store.Close()) })
 	t.Cleanup(f.stop)
 	return f
 }
