@@ -188,6 +188,11 @@ func TestLatencyWithChangingPausedPair(t *testing.T) {
 				pausePairs(s, selectPair)
 				// Two pairs in turn can each cost a term, and the client a hedge.
 				checkLatencies(t, s, roundTrip, 3, 3)
+				for _, h := range s.hosts {
+					if status := h.core.GetStatus(); status.LeaderTimeout > status.RoundTrip*3/2+2*timeoutMargin {
+						t.Errorf("%s has the timeout %s at a round trip of %s, expected at most one doubling", h.id, status.LeaderTimeout, status.RoundTrip)
+					}
+				}
 			})
 		}
 	}

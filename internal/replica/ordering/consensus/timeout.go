@@ -77,11 +77,11 @@ func (c *Core) getLeaderTimeout() time.Duration { return c.computeTimeout(maxMar
 // It backs off less, because load delays a finalization more than a probe.
 func (c *Core) getSilenceTimeout() time.Duration { return c.computeTimeout(1) }
 
-// countTermChange is called just before this party leaves its term. If the leader
-// is running, the timeout may be too short for the present load.
+// countTermChange is called just before this party leaves its term. If it has timed
+// out on a leader that is running, its timeout may be too short for the present load.
 func (c *Core) countTermChange() {
 	t := &c.timing
-	if leader := GetLeader(c.certifiedView); t.termsSinceFinalization == 0 && leader != 0 && c.isAvailable(leader) {
+	if leader := GetLeader(c.certifiedView); t.termsSinceFinalization == 0 && c.term.hasTimedOut && c.isAvailable(leader) {
 		t.marginBackoffUntil = min(max(t.marginBackoffUntil, c.now), c.now+maxMarginBackoff*marginBackoffDecay) + marginBackoffDecay
 	}
 	t.termsSinceFinalization++
@@ -89,13 +89,13 @@ func (c *Core) countTermChange() {
 
 func (c *Core) isLeaderSuspected() bool {
 	leader := GetLeader(c.certifiedView)
-	if leader == 0 || c.term.hasInvalidProposal {
+	if leader == 0 || c.term.hasInvalidProposal || leader != c.self && !c.isVoting(leader) {
 		return true
 	}
-	if leader != c.self && (!c.isVoting(leader) || c.hasReached(c.getSilenceStart(leader)+c.getSilenceTimeout())) {
-		return true
-	}
-	return c.hasReached(max(c.timing.dueAt, c.term.enteredAt) + c.getLeaderTimeout())
+	isLate := c.hasReached(max(c.timing.dueAt, c.term.enteredAt)+c.getLeaderTimeout()) ||
+		leader != c.self && c.hasReached(c.getSilenceStart(leader)+c.getSilenceTimeout())
+	c.term.hasTimedOut = c.term.hasTimedOut || isLate
+	return isLate
 }
 
 // getSilenceStart returns the time since which peer has sent nothing although a
