@@ -48,5 +48,5 @@ each checkpoint once would nearly halve those bytes, but needs a second format, 
 
 Sorting receipts or keeping their IDs needs gigabytes for a day. A receipt names its index, so one bit for each entry is enough, and a sum of keyed
 hashes on both sides detects a receipt from a fork. With a generated log and signed receipts of 2,000 keys, 200,000 payouts took 15 s of CPU and
-323 MiB, and the four withheld receipts were found. A run on 40 million was stopped for lack of time after 76 GB of receipts, over 30 million,
-and before its scan of the log. Its peak RSS was 546 MiB, and had been 525 MiB after a tenth of that.
+323 MiB, and the four withheld receipts were found. A run on 40 million was stopped for lack of time after 76 GB of receipts, an estimated 27 million,
+and before its scan of the log. Its peak RSS was 546 MiB, and had been 525 MiB after a seventh of its CPU time.
