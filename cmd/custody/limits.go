@@ -14,9 +14,9 @@ import (
 
 // limitFlags describe the whole spending limit in one currency.
 type limitFlags struct {
-	Currency      string `help:"Currency of the spending limit, such as EUR. Currencies without a limit are then refused." placeholder:"CODE"`
-	MaxAmount     string `help:"Largest payout, such as 2500.00. Without it, one payout has no bound." placeholder:"AMOUNT"`
-	MaxDailyTotal string `help:"Largest total in any 24 hours. Without it, the total has no bound." placeholder:"AMOUNT"`
+	Currency      string  `help:"Currency of the spending limit, such as EUR. Currencies without a limit are then refused." placeholder:"CODE"`
+	MaxAmount     *string `help:"Largest payout, such as 2500.00. Without it, one payout has no bound." placeholder:"AMOUNT"`
+	MaxDailyTotal *string `help:"Largest total in any 24 hours. Without it, the total has no bound." placeholder:"AMOUNT"`
 }
 
 func (f *limitFlags) parseLimit() (limit governance.Limit, err error) {
@@ -24,11 +24,11 @@ func (f *limitFlags) parseLimit() (limit governance.Limit, err error) {
 	if limit.Currency, err = receipt.ParseCurrency(code); err != nil || !currency.IsValid(code) {
 		return limit, fmt.Errorf("--currency is %q, expected a current ISO 4217 code, such as EUR", f.Currency)
 	}
-	parseBound := func(flag, decimal string) uint64 {
-		if decimal == "" {
+	parseBound := func(flag string, decimal *string) uint64 {
+		if decimal == nil {
 			return governance.Unlimited
 		}
-		amount, parseErr := receipt.ParseAmount(decimal, limit.Currency)
+		amount, parseErr := receipt.ParseAmount(*decimal, limit.Currency)
 		if parseErr != nil {
 			err = fmt.Errorf("%s: %w", flag, parseErr)
 		}

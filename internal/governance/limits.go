@@ -36,6 +36,13 @@ func (l *Limit) readFields(input *cryptobyte.String) bool {
 	return isComplete && err == nil && max(l.MaxAmount, l.MaxDailyTotal) <= Unlimited
 }
 
+// isWiderThan reports whether l permits a sequence of payouts that other refuses.
+// The daily total bounds one payout too, and a limit with a bound of 0 permits none.
+func (l Limit) isWiderThan(other Limit) bool {
+	largestPayout := min(l.MaxAmount, l.MaxDailyTotal)
+	return largestPayout > 0 && (largestPayout > other.MaxAmount || l.MaxDailyTotal > other.MaxDailyTotal)
+}
+
 // formatAmount returns minorUnits as a decimal, or "" for Unlimited.
 func (l Limit) formatAmount(minorUnits uint64) string {
 	if minorUnits == Unlimited {

@@ -62,6 +62,9 @@ func TestThreeNarrowAndFiveWiden(t *testing.T) {
 	}{
 		"first limits":       {3, false, []Operation{setKeyLimit("b", "EUR", 99, 999), setKeyLimit("b", "USD", Unlimited, Unlimited)}},
 		"lower amount":       {3, false, []Operation{setKeyLimit("a", "EUR", 0, 100)}},
+		"only a zero amount": {3, false, []Operation{setKeyLimit("a", "EUR", 0, Unlimited)}},
+		"only a low total":   {3, false, []Operation{setKeyLimit("a", "EUR", Unlimited, 10)}},
+		"only a high total":  {5, true, []Operation{setKeyLimit("a", "EUR", Unlimited, 11)}},
 		"higher amount":      {5, true, []Operation{setKeyLimit("a", "EUR", 11, 99)}},
 		"no daily total":     {5, true, []Operation{setKeyLimit("a", "EUR", 9, Unlimited)}},
 		"second currency":    {5, false, []Operation{setKeyLimit("a", "USD", 1, 1)}},

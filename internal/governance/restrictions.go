@@ -43,7 +43,7 @@ func (t *transaction) changeLimits(owner string, limits *limitSet, original limi
 	if previous == nil {
 		previous = new(activeLimit) // An unlisted currency permits nothing.
 	}
-	if len(original) > 0 && (limit.MaxAmount > previous.MaxAmount || limit.MaxDailyTotal > previous.MaxDailyTotal) {
+	if len(original) > 0 && limit.isWiderThan(previous.Limit) {
 		return t.recordWidening(fmt.Sprintf("the %s limit of %s", limit.Currency, owner), previous.sinceMS)
 	}
 	return nil
