@@ -36,7 +36,7 @@ func (c *reconcileCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("--time-zone: %w", err)
 		}
-		if options.Day, err = time.ParseInLocation(time.DateOnly, c.Day, location); err != nil {
+		if options.Day, err = time.ParseInLocation(time.DateTime, c.Day+" 12:00:00", location); err != nil {
 			return fmt.Errorf("--day is %q, expected a date as YYYY-MM-DD", c.Day)
 		}
 	}

@@ -111,6 +111,12 @@ func (l *Ledger) FindActiveKey(keyID []byte) (ordinal int, found bool) {
 	return ordinal, found && l.keys[ordinal].isActive
 }
 
+// HasKey reports whether a key with keyID was created.
+func (l *Ledger) HasKey(keyID string) bool {
+	_, found := l.keyOrdinals[keyID]
+	return found
+}
+
 // CountKeys returns the number of created keys, whether active or pending.
 func (l *Ledger) CountKeys() int { return len(l.keys) }
 

@@ -18,7 +18,7 @@ const readAhead = 64
 
 // Selection names a day or a range of indexes.
 type Selection struct {
-	// Day is the midnight that starts a day, in its time zone, or the zero value.
+	// Day is any time of the day, in its time zone, or the zero value.
 	Day  time.Time
 	From uint64
 	// To is the first index after the range, or nil for the end of the log.
@@ -36,7 +36,8 @@ type Range struct {
 
 type logRange struct {
 	Range
-	tree *logclient.Tree
+	checkpoint receipt.Checkpoint
+	tree       *logclient.Tree
 }
 
 func openRange(ctx context.Context, client *logclient.Client, selection Selection) (*logRange, error) {
@@ -45,7 +46,7 @@ func openRange(ctx context.Context, client *logclient.Client, selection Selectio
 		return nil, err
 	}
 	size := target.Checkpoint.Size
-	r := &logRange{Range: Range{Origin: target.Checkpoint.Origin, From: selection.From, To: size}}
+	r := &logRange{Range: Range{Origin: target.Checkpoint.Origin, From: selection.From, To: size}, checkpoint: target.Checkpoint.Checkpoint}
 	if r.tree, err = client.OpenTree(ctx, target.Checkpoint.Checkpoint, target.Sources); err != nil {
 		return nil, err
 	}
@@ -53,10 +54,13 @@ func openRange(ctx context.Context, client *logclient.Client, selection Selectio
 		r.To, r.IsFinal = *selection.To, true
 	}
 	if !selection.Day.IsZero() {
-		if r.From, err = r.findTime(ctx, size, selection.Day); err != nil {
+		// Dates are compared because a change to daylight saving time can skip midnight.
+		day := selection.Day.Format(time.DateOnly)
+		formatDate := func(loggedAt time.Time) string { return loggedAt.In(selection.Day.Location()).Format(time.DateOnly) }
+		if r.From, err = r.findTime(ctx, size, func(loggedAt time.Time) bool { return formatDate(loggedAt) >= day }); err != nil {
 			return nil, err
 		}
-		if r.To, err = r.findTime(ctx, size, selection.Day.AddDate(0, 0, 1)); err != nil {
+		if r.To, err = r.findTime(ctx, size, func(loggedAt time.Time) bool { return formatDate(loggedAt) > day }); err != nil {
 			return nil, err
 		}
 		r.IsFinal = r.To < size
@@ -67,8 +71,8 @@ func openRange(ctx context.Context, client *logclient.Client, selection Selectio
 	return r, nil
 }
 
-// findTime returns the first index whose timestamp is not before start, or size.
-func (r *logRange) findTime(ctx context.Context, size uint64, start time.Time) (found uint64, err error) {
+// findTime returns the first index whose timestamp satisfies isReached, or size.
+func (r *logRange) findTime(ctx context.Context, size uint64, isReached func(time.Time) bool) (found uint64, err error) {
 	found = uint64(sort.Search(int(size), func(index int) bool {
 		var entries [][]byte
 		var timestampMS uint64
@@ -78,7 +82,7 @@ func (r *logRange) findTime(ctx context.Context, size uint64, start time.Time) (
 		if err == nil {
 			_, timestampMS, err = receipt.ParseEntryHeader(entries[index%logclient.TileWidth])
 		}
-		return int64(timestampMS) >= start.UnixMilli()
+		return isReached(time.UnixMilli(int64(timestampMS)))
 	}))
 	return found, err
 }

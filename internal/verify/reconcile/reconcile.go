@@ -28,6 +28,27 @@ type Options struct {
 	ReceiptPaths []string
 }
 
+// checkNames refuses a key or submitter that the log does not have. It would select
+// nothing on either side, and the comparison would succeed.
+func (o *Options) checkNames(ctx context.Context, client *logclient.Client, checkpoint receipt.Checkpoint) error {
+	if len(o.KeyIDs) == 0 && o.SubmitterID == "" {
+		return nil
+	}
+	ledger, err := client.FetchLedger(ctx, checkpoint)
+	if err != nil {
+		return fmt.Errorf("read the keys and submitters of the log: %w", err)
+	}
+	if o.SubmitterID != "" && ledger.GetSubmitter(o.SubmitterID) == nil {
+		return fmt.Errorf("submitter %q does not exist", o.SubmitterID)
+	}
+	for _, keyID := range o.KeyIDs {
+		if !ledger.HasKey(keyID) {
+			return fmt.Errorf("key %q does not exist", keyID)
+		}
+	}
+	return nil
+}
+
 type totalKey struct {
 	keyID    string
 	currency receipt.Currency // zero for opaque messages
@@ -58,6 +79,9 @@ type comparison struct {
 func Run(ctx context.Context, client *logclient.Client, options Options, report Report) (*Summary, error) {
 	log, err := openRange(ctx, client, options.Selection)
 	if err != nil {
+		return nil, err
+	}
+	if err := options.checkNames(ctx, client, log.checkpoint); err != nil {
 		return nil, err
 	}
 	c := &comparison{

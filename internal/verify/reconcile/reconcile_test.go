@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 	"time"
+	_ "time/tzdata"
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/verify/logclient"
@@ -106,4 +107,29 @@ func TestForkAndInvalidRangeAreErrors(t *testing.T) {
 	assert.CheckErrorText(t, err, "has forked")
 	_, err = f.runComparison(Options{Selection: Selection{To: new(f.view.Size + 1)}}, "table", "")
 	assert.CheckErrorText(t, err, "exceeds the published log")
+}
+
+func TestUnknownKeyOrSubmitterIsAnError(t *testing.T) {
+	f := newFixture(t)
+	_, err := f.runComparison(Options{KeyIDs: []string{"key-1", "key-O"}, SubmitterID: logtest.SubmitterID}, "table", "")
+	assert.CheckErrorText(t, err, `key "key-O" does not exist`)
+	_, err = f.runComparison(Options{SubmitterID: "unknown"}, "table", "")
+	assert.CheckErrorText(t, err, `submitter "unknown" does not exist`)
+}
+
+func TestDayWithoutMidnightHas23Hours(t *testing.T) {
+	for zone, noon := range map[string]string{"Africa/Cairo": "2040-04-27 12:00:00", "America/Santiago": "2040-09-02 12:00:00"} {
+		day := assert.RequireValue(time.ParseInLocation(time.DateTime, noon, assert.RequireValue(time.LoadLocation(zone))))
+		f := &fixture{Cluster: logtest.NewCluster(t), t: t}
+		log := f.NewLog()
+		for hour := -24; hour < 24; hour++ {
+			log.AddMessage("key-0", fmt.Sprint(hour), []byte("message"), func(entry *receipt.RequestEntry) {
+				entry.TimestampMS = uint64(day.Add(time.Duration(hour) * time.Hour).UnixMilli())
+			})
+		}
+		f.Serve(protocol.AllParties, log.Publish())
+		if output := assert.RequireValue(f.runComparison(Options{Selection: Selection{Day: day}}, "json", "")); !strings.Contains(output, `"request_count":23,`) {
+			t.Errorf("%s: expected 23 hourly requests in %s", zone, output)
+		}
+	}
 }
