@@ -147,7 +147,7 @@ func (r *csvReader) readRow() (row, error) {
 				result.values[f] = cells[column-1]
 			}
 		}
-		return result, nil
+		return result, result.checkIgnoredValues(cells)
 	}
 }
 

@@ -31,8 +31,13 @@ func TestDamagedFileIsRefusedWithItsCause(t *testing.T) {
 			addColumns("IBAN") + "a,k,1,EUR,A,,GB82WEST\n",
 			`{"request_id":"a","key_id":"k","amount":"1","currency":"EUR","beneficiary":"A","reference":"","iban":"12"}`,
 		},
-		"would not be signed": {addColumns("Supplier IBAN") + "a,k,1,EUR,A,,x\n", addColumns("acct_no") + "a,k,1,EUR,A,,x\n"},
-		"YYYY-MM-DD":          {addColumns("Pay by") + "a,k,1,EUR,A,,01/02/2027\n", addColumns("pay_by") + "a,k,1,EUR,A,,2027-02-29\n"},
+		"would not be signed": {
+			addColumns("Supplier IBAN") + "a,k,1,EUR,A,,x\n", addColumns("acct_no") + "a,k,1,EUR,A,,x\n",
+			addColumns("Executing Bank BIC") + "a,k,1,EUR,A,,x\n", addColumns("Pay by (UTC)") + "a,k,1,EUR,A,,x\n",
+			addColumns("Konto") + "a,k,1,EUR,A,,GB82 WEST 1234 5698 7654 32\n",
+			`{"request_id":"a","key_id":"k","amount":"1","currency":"EUR","beneficiary":"A","reference":"","to":"GB82WEST12345698765432"}`,
+		},
+		"YYYY-MM-DD": {addColumns("Pay by") + "a,k,1,EUR,A,,01/02/2027\n", addColumns("pay_by") + "a,k,1,EUR,A,,2027-02-29\n"},
 	} {
 		for _, text := range texts {
 			if _, _, err := readMessages(t, text); err == nil || !strings.Contains(err.Error(), expected) {
@@ -75,5 +80,16 @@ func TestControlTotalsMustMatch(t *testing.T) {
 		"without grouping":                            {ExpectedTotals: []string{"EUR=1,350"}},
 	} {
 		assert.CheckErrorText(t, options.checkControlTotals(summary), expected)
+	}
+}
+
+func TestIgnoredValueThatIsNoMissingAccountIsAccepted(t *testing.T) {
+	for _, text := range []string{
+		addColumns("trace") + "a,k,1,EUR,A,,cf766ede-4ad3-4fb5-a554-83e395679759\n",
+		addColumns("account,debtor") + "a,k,1,EUR,A,,42,GB82WEST12345698765432\n",
+		addColumns("note") + "a,k,1,EUR,GB82WEST12345698765432,,x\n",
+	} {
+		_, _, err := readMessages(t, text)
+		assert.RequireNoError(t, err)
 	}
 }

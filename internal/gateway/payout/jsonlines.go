@@ -40,6 +40,7 @@ func (r *jsonReader) parseObject(line []byte) (row, error) {
 	}
 	result := row{line: r.line}
 	r.requiresIBAN = false
+	var ignoredValues []string
 	var isPresent [fieldCount]bool
 	decoder := json.NewDecoder(bytes.NewReader(line))
 	if _, err := decoder.Token(); err != nil {
@@ -57,9 +58,11 @@ func (r *jsonReader) parseObject(line []byte) (row, error) {
 			if err := r.ignoreColumn(name); err != nil {
 				return row{}, fmt.Errorf("line %d: %w", r.line, err)
 			}
-			if err := decoder.Decode(new(json.RawMessage)); err != nil {
+			var value json.RawMessage
+			if err := decoder.Decode(&value); err != nil {
 				return row{}, err
 			}
+			ignoredValues = append(ignoredValues, string(bytes.Trim(value, `"`)))
 		case isPresent[f]:
 			return row{}, r.newFieldError(r.line, f, errors.New("field occurs twice"))
 		case decoder.Decode(&result.values[f]) != nil:
@@ -71,5 +74,5 @@ func (r *jsonReader) parseObject(line []byte) (row, error) {
 	if f := slices.Index(isPresent[:requiredFieldCount], false); f >= 0 {
 		return row{}, r.newFieldError(r.line, field(f), errors.New("field is missing"))
 	}
-	return result, nil
+	return result, result.checkIgnoredValues(ignoredValues)
 }

@@ -12,6 +12,8 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/purlane/custody/receipt"
 )
 
 const (
@@ -69,7 +71,13 @@ func (l *layout) getLayout() *layout { return l }
 
 func isIBANName(name string) bool { return strings.Contains(foldName(name), "iban") }
 
-// ignoreColumn refuses a column that may hold the account to pay.
+var (
+	restrictionNameSyntax = regexp.MustCompile(`(?i)(executing|paying)[\W_]*bank|^\W*pay[\W_]*by`)
+	// uuidSyntax matches a UUID without hyphens. About 1 in 2,000 passes the IBAN check.
+	uuidSyntax = regexp.MustCompile(`^[0-9A-F]{32}$`)
+)
+
+// ignoreColumn refuses a column that may hold an optional field.
 func (l *layout) ignoreColumn(name string) error {
 	if slices.Contains(l.ignoredColumns, name) {
 		return nil
@@ -77,8 +85,28 @@ func (l *layout) ignoreColumn(name string) error {
 	if accountNameSyntax.MatchString(name) {
 		return fmt.Errorf("column %.64q would not be signed; name it account if it is the beneficiary's account, or else remove it", name)
 	}
+	if restrictionNameSyntax.MatchString(name) {
+		return fmt.Errorf("column %.64q would not be signed; name it executing_bank or pay_by if it restricts the payment, or else remove it", name)
+	}
 	if len(l.ignoredColumns) < maxIgnoredColumns {
 		l.ignoredColumns = append(l.ignoredColumns, name)
+	}
+	return nil
+}
+
+// checkIgnoredValues refuses a row without an account if one of values is a valid
+// IBAN that the row would not sign. The column's name may be in any language.
+func (r *row) checkIgnoredValues(values []string) error {
+	if !isBlank(r.values[fieldAccount]) {
+		return nil
+	}
+	for _, value := range values {
+		if slices.Contains(r.values[:], value) {
+			continue
+		}
+		if iban, isIBAN := receipt.NormalizeIBAN(value); isIBAN && receipt.CheckAccount(iban) == nil && !uuidSyntax.MatchString(iban) {
+			return &RowError{Line: r.line, Cause: fmt.Errorf("the IBAN %s would not be signed; name its column account if it is the beneficiary's account, or else remove it", iban)}
+		}
 	}
 	return nil
 }
