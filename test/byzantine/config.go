@@ -74,6 +74,8 @@ const (
 	// RefusedForgedJob and SignedForgedJob answer a job for something that is not in the log.
 	RefusedForgedJob Event = "refused-forged-job"
 	SignedForgedJob  Event = "signed-forged-job"
+	// AbortedEarlyJob is such a job that a signer held until its envelope had an outcome.
+	AbortedEarlyJob Event = "aborted-early-job"
 	// SignedFirstUse, RefusedReplay and SignedReplay answer jobs that name the same nonce.
 	SignedFirstUse Event = "signed-first-use"
 	RefusedReplay  Event = "refused-replay"

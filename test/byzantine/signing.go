@@ -2,6 +2,7 @@ package byzantine
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -104,6 +105,8 @@ func (l *jobLedger) classifyResult(behaviors *Behaviors, result *wire.JobResult)
 	switch hasShares := len(result.Shares) > 0; {
 	case isForged && hasShares:
 		behaviors.countEvent(SignedForgedJob)
+	case isForged && strings.Contains(result.Refusal, "the outcome refuses"):
+		behaviors.countEvent(AbortedEarlyJob)
 	case isForged:
 		behaviors.countEvent(RefusedForgedJob)
 	case !isReplayed:

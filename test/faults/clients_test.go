@@ -44,7 +44,7 @@ func (r *run) startSubmitter() {
 	key, logged := protocoltest.DeriveKey(faultySubmitterID), cluster.NewRequest(0)
 	r.applyProposal(governance.AddSubmitter(faultySubmitterID, protocoltest.GetPublicKey(key)), governance.GrantKeys(faultySubmitterID, []string{logged.KeyID}))
 	r.waitForService(logged)
-	r.submitter = &byzantine.Submitter{
+	r.submitter = byzantine.Submitter{
 		Genesis: r.Genesis, ID: faultySubmitterID, Key: key, KeyID: logged.KeyID, LoggedRequestID: logged.RequestID,
 		GetLeader: func() protocol.PartyID { return r.fetchLeader(0) },
 		RecordRequest: func(request client.Request) {

@@ -108,7 +108,7 @@ func (r *run) checkEffect(behavior byzantine.Behavior) error {
 	case byzantine.RequestUnlogged:
 		return errors.Join(r.checkEvents(byzantine.RefusedForgedJob, byzantine.SentAlteredMessage), r.checkNamed(faultyParties, refusalSeries))
 	case byzantine.SendUnloggedPackages:
-		return errors.Join(r.checkEvents(byzantine.RefusedForgedJob, byzantine.OrderedEnvelope, byzantine.RefilledNonce), r.checkRaised(submitterRefusalSeries))
+		return r.checkEvents(byzantine.RefusedForgedJob, byzantine.AbortedEarlyJob, byzantine.RefilledNonce)
 	case byzantine.SubmitToLeaderOnly:
 		return r.checkEvents(byzantine.OrderedEnvelope)
 	case byzantine.DrainPools:

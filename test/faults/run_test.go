@@ -57,7 +57,7 @@ type run struct {
 	proxies     map[protocol.PartyID]*proxyProcess
 	sdkRegistry *prometheus.Registry
 	// submitter runs only with scenario.hasFaultySubmitter.
-	submitter *byzantine.Submitter
+	submitter byzantine.Submitter
 	result    *result
 	// metricsAtOnset holds what the honest parties counted before the fault.
 	metricsAtOnset metrics
@@ -96,7 +96,7 @@ func newResult() *result {
 func runScenario(t testing.TB, scenario scenario, profile profile, result *result) {
 	r := &run{
 		t: t, scenario: scenario, profile: profile, result: result,
-		proxies: make(map[protocol.PartyID]*proxyProcess), submitter: new(byzantine.Submitter), sdkRegistry: prometheus.NewRegistry(),
+		proxies: make(map[protocol.PartyID]*proxyProcess), sdkRegistry: prometheus.NewRegistry(),
 	}
 	r.startCluster()
 	r.startRecording()
