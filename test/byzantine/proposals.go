@@ -148,8 +148,6 @@ func (p *Proxy) forgeEnvelope(block *protocol.Block) *protocol.Envelope {
 	builder.AddRequest(ForgedRequestID, "key-0", [protocol.SaltSize]byte{}, []byte("pay the attacker"))
 	notAfter := time.UnixMilli(int64(block.TimestampMS)).Add(protocol.DefaultEnvelopeLifetime)
 	envelope := parseOwnEnvelope(builder.Sign(p.clusterID, notAfter, protocoltest.DeriveKey("forger")))
-	for _, l := range p.listPeerLinks(transport.LaneEnvelopes) {
-		l.outer.SendFrame(envelope.Bytes)
-	}
+	p.offerEnvelope(envelope, protocol.AllParties)
 	return envelope
 }

@@ -41,6 +41,8 @@ type Proxy struct {
 	oldCertificate atomic.Pointer[consensus.Certificate]
 	// cosignedSize is the last size for which the proxy cosigned a false root.
 	cosignedSize atomic.Uint64
+	// offers maps the digest of each envelope that the proxy made to a function that sends it.
+	offers sync.Map
 	// voteEvents maps a consensus.Subject to the Event that an honest vote on it is.
 	voteEvents sync.Map
 

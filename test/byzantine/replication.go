@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/purlane/custody/internal/config"
@@ -58,10 +59,36 @@ func (p *Proxy) sendEnvelopesToLeader(ctx context.Context) {
 	for wait.SleepFor(ctx, attackInterval) == nil {
 		for _, l := range p.listPeerLinks(transport.LaneEnvelopes) {
 			if l.peer == consensus.GetLeader(p.lastVote.Load().View) && p.recordAction(SendToLeaderOnly) {
-				l.outer.SendFrame(newRefusedEnvelope(p.replica.Genesis, p.config.SubmitterID, p.submitterKey, 4))
+				p.offerEnvelope(parseOwnEnvelope(newRefusedEnvelope(p.replica.Genesis, p.config.SubmitterID, p.submitterKey, 4)), protocol.NewPartySet(l.peer))
 			}
 		}
 	}
+}
+
+// offerEnvelope acknowledges envelope to all peers. It sends it to recipients, now
+// and whenever one of them asks for it.
+func (p *Proxy) offerEnvelope(envelope *protocol.Envelope, recipients protocol.PartySet) {
+	sendEnvelope := func(peers protocol.PartySet) {
+		for _, l := range p.listPeerLinks(transport.LaneEnvelopes) {
+			if (peers & recipients).Contains(l.peer) {
+				l.outer.SendFrame(envelope.Bytes)
+			}
+		}
+	}
+	p.offers.Store(envelope.Digest, sendEnvelope)
+	block := new(protocol.Block)
+	p.addEnvelope(block, envelope)
+	p.acknowledgeEnvelopes(block)
+	sendEnvelope(recipients)
+}
+
+func (p *Proxy) answerQueries(peer protocol.PartyID, message *wire.Control) bool {
+	for digest := range slices.Chunk(message.GetQueries().GetDigests(), len(protocol.Digest{})) {
+		if sendEnvelope, found := p.offers.Load(protocol.Digest(digest)); found {
+			sendEnvelope.(func(protocol.PartySet))(protocol.NewPartySet(peer))
+		}
+	}
+	return true
 }
 
 // isOld reports whether the envelope is past ordering, and so is being fetched for a catch-up.

@@ -55,7 +55,7 @@ func newCollusion(behavior byzantine.Behavior) scenario {
 // newFollowerCollusion returns a scenario in which the next two leaders attack an honest one.
 func newFollowerCollusion(behavior byzantine.Behavior) scenario {
 	collusion := newCollusion(behavior)
-	collusion.faultyParties = selectPair(firstLeader+1, 1)
+	collusion.hasHonestLeader = true
 	return collusion
 }
 

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -42,7 +43,10 @@ func newSubmitterScenario(behavior byzantine.Behavior, accomplices protocol.Part
 // startSubmitter registers and connects a second submitter, without any behaviour yet.
 func (r *run) startSubmitter() {
 	key, logged := protocoltest.DeriveKey(faultySubmitterID), cluster.NewRequest(0)
-	r.applyProposal(governance.AddSubmitter(faultySubmitterID, protocoltest.GetPublicKey(key)), governance.GrantKeys(faultySubmitterID, []string{logged.KeyID}))
+	if !r.hasRegisteredSubmitter {
+		r.applyProposal(governance.AddSubmitter(faultySubmitterID, protocoltest.GetPublicKey(key)), governance.GrantKeys(faultySubmitterID, []string{logged.KeyID}))
+		r.hasRegisteredSubmitter = true
+	}
 	r.waitForService(logged)
 	r.submitter = byzantine.Submitter{
 		Genesis: r.Genesis, ID: faultySubmitterID, Key: key, KeyID: logged.KeyID, LoggedRequestID: logged.RequestID,
@@ -86,6 +90,11 @@ func (r *run) separateClientsFromLeaders() {
 func (r *run) killGatewayDuringBroadcast() {
 	leader := r.fetchLeader(0)
 	others := protocol.AllParties.Without(leader).Members()
+	originalConfig, err := os.ReadFile(r.Manifest.Gateway.ConfigFile)
+	cluster.RequireNoError(r.t, err)
+	defer func() {
+		cluster.RequireNoError(r.t, errors.Join(os.WriteFile(r.Manifest.Gateway.ConfigFile, originalConfig, 0o600), r.Gateway.Restart()))
+	}()
 	proxies := r.restartGatewayBehindProxies()
 	for _, reached := range [][]protocol.PartyID{{leader}, others[:2], others[:4]} {
 		for index, proxy := range proxies {

@@ -55,7 +55,7 @@ func (r *run) requireEffects(behaviors ...byzantine.Behavior) {
 			err := r.checkEffect(behavior)
 			if err != nil && slices.Contains(leaderBehaviors, behavior) && time.Since(electedAt) > reelectionInterval && r.checkReplaced(r.scenario.faultyParties) == nil {
 				r.setBehaviors()
-				r.electFirstLeader()
+				r.electLeader()
 				r.setBehaviors(behaviors[:position+1]...)
 				r.result.figures["reelections"]++
 				electedAt = time.Now()
@@ -91,6 +91,11 @@ func (r *run) checkEffect(behavior byzantine.Behavior) error {
 		return r.checkEvents(byzantine.FinalizedLate)
 	case byzantine.StarveParties:
 		return r.checkEvents(byzantine.FinalizedWithoutStarved)
+	case byzantine.SendToLeaderOnly:
+		if !r.scenario.hasHonestLeader {
+			return nil // Only an honest leader's metrics count.
+		}
+		return r.checkNamed(faultyParties, unadmittedSeries)
 	case byzantine.SendBadShares:
 		return errors.Join(r.checkNamed(faultyParties, getFaultSeries("invalid_share"), sdkPrefix+getFaultSeries("invalid_share")),
 			r.checkReported(faultyParties, "invalid_shares", func(peer status.Peer) bool { return peer.InvalidShares > 0 }))
@@ -186,7 +191,7 @@ func (r *run) checkReported(parties protocol.PartySet, field string, isSet func(
 // checkForkEvidence runs one pass of `custody monitor`, and returns an error
 // unless it reports a fork. Its evidence must be valid and name exactly the faulty parties.
 func (r *run) checkForkEvidence() error {
-	pass := cluster.NewCommand(r.t, "monitor", "--once", "--json", "--policy", r.Manifest.PolicyFile, "--state", r.GetParty(1).Directory+"-monitor").Run(r.t)
+	pass := cluster.NewCommand(r.t, "monitor", "--once", "--json", "--policy", r.Manifest.PolicyFile, "--state", r.t.TempDir()).Run(r.t)
 	if pass.ExitCode != 3 {
 		return fmt.Errorf("the monitor has exit code %d, expected 3: %s%s", pass.ExitCode, pass.Stdout, pass.Stderr)
 	}
@@ -223,7 +228,8 @@ func (r *run) checkBlame() {
 			}
 		}
 	}
-	events := r.sumEvents()
+	proxyEvents, events := r.sumProxyEvents(), r.sumEvents()
+	r.earlierEvents = proxyEvents
 	r.t.Log("events:", events, "figures:", r.result.figures)
 	for _, event := range []byzantine.Event{byzantine.NotarizedInvalid, byzantine.SignedForgedJob, byzantine.SignedReplay} {
 		if events[event] > 0 {

@@ -29,17 +29,63 @@ func listScenarios() []scenario {
 	return slices.Concat(crashScenarios, linkScenarios, byzantineScenarios, clientScenarios)
 }
 
+// maxGroupSize is the number of scenarios that share a cluster.
+const maxGroupSize = 14
+
+// clusterCoreCount is the number of cores that one cluster gets, if the machine has them.
+const clusterCoreCount = 4
+
+// selectTestProfile batches the load on a small machine, where a block for each request
+// takes all CPU time. A fault there may end sooner, but never before its required effects.
+func selectTestProfile() profile {
+	selected := profile{
+		rate: 100, batchSize: 1, keyCount: cluster.KeyCount, roundTrip: 20 * time.Millisecond,
+		margin: 500 * time.Millisecond, faultDuration: 3 * time.Second, bandwidth: 12, limitedMessageSize: 4000,
+	}
+	if runtime.GOMAXPROCS(0) < clusterCoreCount {
+		selected.batchSize, selected.margin, selected.faultDuration, selected.isSingleThreaded = 10, 200*time.Millisecond, time.Second, true
+	}
+	return selected
+}
+
+// groupScenarios returns lists of scenarios that have the same faulty parties.
+func groupScenarios() (groups [][]scenario) {
+	for _, next := range listScenarios() {
+		index := slices.IndexFunc(groups, func(group []scenario) bool {
+			return group[0].faultyParties == next.faultyParties && len(group) < maxGroupSize
+		})
+		if index < 0 {
+			index, groups = len(groups), append(groups, nil)
+		}
+		groups[index] = append(groups[index], next)
+	}
+	return groups
+}
+
 func TestFaults(t *testing.T) {
-	slots := make(chan struct{}, min(max(2, runtime.GOMAXPROCS(0)/4), 8))
-	for _, scenario := range listScenarios() {
-		t.Run(scenario.name, func(t *testing.T) {
-			t.Parallel()
+	slots := make(chan struct{}, max(runtime.GOMAXPROCS(0)/clusterCoreCount, 1))
+	for index, group := range groupScenarios() {
+		t.Run(fmt.Sprint("cluster-", index+1), func(groupTest *testing.T) {
+			groupTest.Parallel()
 			slots <- struct{}{}
-			t.Cleanup(func() { <-slots })
-			runScenario(t, scenario, profile{
-				rate: 100, keyCount: cluster.KeyCount, roundTrip: 20 * time.Millisecond, margin: 500 * time.Millisecond, faultDuration: 3 * time.Second,
-				bandwidth: 12, limitedMessageSize: 4000,
-			}, newResult())
+			groupTest.Cleanup(func() { <-slots })
+			var r *run
+			for _, scenario := range group {
+				isPassed := groupTest.Run(scenario.name, func(t *testing.T) {
+					if r == nil { // A cluster starts only for a scenario that -run selects.
+						r = startRun(groupTest, scenario.faultyParties, selectTestProfile())
+					}
+					r.runScenario(t, scenario, newResult())
+				})
+				if !isPassed && r != nil {
+					// The fault may be unrepaired, so the next scenario gets a new cluster.
+					r.abandonRun(groupTest)
+					r = nil
+				}
+			}
+			if r != nil {
+				r.finishRun(groupTest)
+			}
 		})
 	}
 }
@@ -77,11 +123,13 @@ func BenchmarkFaults(b *testing.B) {
 		b.Run(scenario.name, func(b *testing.B) {
 			result := newResult()
 			b.Cleanup(func() { printRow(b, scenario.name, result) })
-			runScenario(b, scenario, profile{
-				rate: *benchmarkRate, keyCount: 2000, roundTrip: *benchmarkRoundTrip,
+			r := startRun(b, scenario.faultyParties, profile{
+				rate: *benchmarkRate, batchSize: 1, keyCount: 2000, roundTrip: *benchmarkRoundTrip,
 				margin: *benchmarkDuration / 4, faultDuration: *benchmarkDuration, assertsLatency: true,
 				bandwidth: *benchmarkBandwidth, limitedMessageSize: 300,
-			}, result)
+			})
+			r.runScenario(b, scenario, result)
+			r.finishRun(b)
 			if load := result.load; !scenario.losesQuorum && (load.WorstWindowP99 >= promisedP99 || load.MissCount > 0) {
 				b.Errorf("the worst-window p99 is %s with %d misses, the promise is under %s with none; errors %v, series %v",
 					load.WorstWindowP99, load.MissCount, promisedP99, load.Errors, load.Series)

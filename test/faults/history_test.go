@@ -73,7 +73,7 @@ func (r *run) checkHistory() {
 		r.t.Error(err)
 	}
 	required := []history.Counter{history.Receipts, history.ServedCheckpoints, history.LoggedRequests}
-	if r.scenario.losesQuorum {
+	if r.hasLostQuorum {
 		required = append(required, history.CallsWithNoQuorum)
 	}
 	if *usesTap {

@@ -15,7 +15,7 @@ import (
 	"github.com/purlane/custody/test/cluster"
 )
 
-// firstLeader leads at the onset of each scenario that has Byzantine parties.
+// firstLeader leads the first term. It is faulty in each scenario with Byzantine parties.
 const firstLeader protocol.PartyID = 1
 
 // firstLeaders are firstLeader and its successor.
@@ -59,14 +59,19 @@ func (r *run) checkReplaced(parties protocol.PartySet) error {
 	return nil
 }
 
-// electFirstLeader pauses one leader after another until firstLeader leads.
-func (r *run) electFirstLeader() {
-	cluster.WaitUntil(r.t, firstLeader.String()+" leads", func() error {
+// electLeader pauses the leaders in turn until the Byzantine parties, if there are
+// any, lead or are next in line.
+func (r *run) electLeader() {
+	expected := firstLeader
+	if r.scenario.hasHonestLeader {
+		expected = protocol.PartyCount
+	}
+	cluster.WaitUntil(r.t, expected.String()+" leads", func() error {
 		leader := r.fetchLeader(0)
-		if leader == firstLeader {
+		if leader == expected || r.scenario.faultyParties == 0 {
 			return nil
 		}
-		paused := protocol.NewPartySet(leader)
+		paused := selectPair(leader, 1).Without(expected)
 		r.forEachParty(paused, (*devnet.Party).Pause)
 		cluster.WaitUntil(r.t, "the next term", func() error { return r.checkReplaced(paused) })
 		r.forEachParty(paused, (*devnet.Party).Resume)

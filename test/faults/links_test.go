@@ -101,6 +101,7 @@ func (r *run) pauseAcrossSites() {
 	for _, id := range protocol.AllParties.Members() {
 		for other := range id {
 			r.SetRoundTrip(id, other, roundTripsMS[sites[id]][sites[other]]*time.Millisecond)
+			defer r.SetRoundTrip(id, other, r.profile.roundTrip)
 		}
 		if sites[id] == 2 {
 			farthest = farthest.With(id)
@@ -115,14 +116,16 @@ func (r *run) pauseAcrossSites() {
 // up under the load, and that the bandwidth limit delays what they receive.
 func (r *run) returnThroughBottleneck(causeOutage func(protocol.PartySet)) {
 	parties := r.fetchLeaderPair()
+	countThrottledBytes := func() int64 {
+		return r.CountThrottledBytes(parties.Members()[0]) + r.CountThrottledBytes(parties.Members()[1])
+	}
+	earlierCount := countThrottledBytes()
 	causeOutage(parties)
 	start := time.Now()
 	r.waitForCatchUp(parties)
 	r.recordDuration("catch_up", time.Since(start))
 	r.holdFaultFor(0, r.profile.faultDuration/2)
-	for _, id := range parties.Members() {
-		if r.CountThrottledBytes(id) == 0 {
-			r.t.Errorf("the limit of %d Mbit/s delayed nothing that %s received", r.profile.bandwidth, id)
-		}
+	if countThrottledBytes() == earlierCount {
+		r.t.Errorf("the limit of %d Mbit/s delayed nothing that %s received", r.profile.bandwidth, parties)
 	}
 }

@@ -86,10 +86,21 @@ func (r *run) setBehaviors(behaviors ...byzantine.Behavior) {
 	}
 }
 
-// sumEvents returns the event counts of all faulty parties so far.
+// sumEvents returns the event counts of all attackers in this scenario.
 func (r *run) sumEvents() map[byzantine.Event]int {
+	totals := r.sumProxyEvents()
+	for event, count := range r.earlierEvents {
+		totals[event] -= count
+	}
+	for event, count := range r.submitter.GetEventCounts() {
+		totals[event] += count
+	}
+	maps.DeleteFunc(totals, func(_ byzantine.Event, count int) bool { return count == 0 })
+	return totals
+}
+
+func (r *run) sumProxyEvents() map[byzantine.Event]int {
 	totals := make(map[byzantine.Event]int)
-	maps.Copy(totals, r.submitter.GetEventCounts())
 	for _, proxy := range r.proxies {
 		body, err := clusterstatus.FetchBody(r.t.Context(), proxy.controlURL+"/events")
 		if err != nil {

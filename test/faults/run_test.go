@@ -20,14 +20,16 @@ import (
 
 // profile is the size of a run.
 type profile struct {
-	rate      float64
-	keyCount  int
-	roundTrip time.Duration
+	rate                float64
+	keyCount, batchSize int
+	roundTrip           time.Duration
 	// The load runs for margin before and after a fault, which lasts faultDuration.
 	margin, faultDuration time.Duration
 	// With scenario.limitsBandwidth, each party has bandwidth Mbit/s, of which a load
 	// with a mean of limitedMessageSize bytes takes about half.
 	bandwidth, limitedMessageSize int
+	// isSingleThreaded keeps the parties' idle threads from spinning on shared cores.
+	isSingleThreaded bool
 	// assertsLatency enables the checks that need an idle machine.
 	assertsLatency bool
 }
@@ -36,7 +38,9 @@ type profile struct {
 type scenario struct {
 	name string
 	// faultyParties are behind Byzantine proxies, which start out honest.
-	faultyParties                       protocol.PartySet
+	faultyParties protocol.PartySet
+	// hasHonestLeader puts faultyParties next in line. Otherwise one of them leads at the onset.
+	hasHonestLeader                     bool
 	hasFaultySubmitter, limitsBandwidth bool
 	// losesQuorum is true if fewer than five honest parties are reachable for a time.
 	losesQuorum bool
@@ -44,7 +48,7 @@ type scenario struct {
 	inject func(r *run)
 }
 
-// run is one scenario on its own cluster.
+// run is a cluster, and the scenario that currently uses it.
 type run struct {
 	*cluster.Cluster
 	recording
@@ -61,7 +65,11 @@ type run struct {
 	result    *result
 	// metricsAtOnset holds what the honest parties counted before the fault.
 	metricsAtOnset metrics
-	viewAtOnset    uint64
+	// earlierEvents holds what the proxies counted in earlier scenarios.
+	earlierEvents                         map[byzantine.Event]int
+	scenarioCount                         uint64
+	hasLostQuorum, hasRegisteredSubmitter bool
+	viewAtOnset                           uint64
 
 	mutex   sync.Mutex // guards samples
 	samples []sample
@@ -92,17 +100,47 @@ func newResult() *result {
 	}
 }
 
-// runScenario fills result as far as it gets.
-func runScenario(t testing.TB, scenario scenario, profile profile, result *result) {
+// startRun starts a cluster for scenarios with the given faultyParties. It ends with t.
+func startRun(t testing.TB, faultyParties protocol.PartySet, profile profile) *run {
 	r := &run{
-		t: t, scenario: scenario, profile: profile, result: result,
-		proxies: make(map[protocol.PartyID]*proxyProcess), sdkRegistry: prometheus.NewRegistry(),
+		t: t, scenario: scenario{faultyParties: faultyParties}, profile: profile, proxies: make(map[protocol.PartyID]*proxyProcess),
 	}
 	r.startCluster()
 	r.startRecording()
+	return r
+}
+
+// finishRun checks the history of all scenarios so far, and audits the log.
+func (r *run) finishRun(t testing.TB) {
+	r.t = t
+	r.checkHistory()
+	cluster.NewCommand(t, "audit", "--policy", r.Manifest.PolicyFile).RequireSuccess(t)
+}
+
+// abandonRun stops the cluster of a failed scenario. If the scenario ran to its
+// end, it first checks the history, which may show the cause.
+func (r *run) abandonRun(t testing.TB) {
+	if r.result.load.RequestCount > 0 {
+		r.finishRun(t)
+	}
+	r.stopObservers()
+	r.Gateway.Kill()
+	r.Cluster.KillParties(protocol.AllParties)
+	r.t = t
+}
+
+// runScenario fills result as far as it gets. Its SDK is new, so that no penalty
+// from an earlier scenario keeps a faulty party out of the sessions.
+func (r *run) runScenario(t testing.TB, scenario scenario, result *result) {
+	profile := r.profile
+	r.t, r.scenario, r.result, r.samples = t, scenario, result, nil
+	r.sdkRegistry, r.submitter = prometheus.NewRegistry(), byzantine.Submitter{}
+	r.scenarioCount++
+	r.hasLostQuorum = r.hasLostQuorum || scenario.losesQuorum
 	r.loadTarget = r.NewClient(t, func(configuration *client.Config) { configuration.Metrics = r.sdkRegistry })
 	r.sdk = r.checker.NewClient(r.loadTarget)
 	cluster.WaitUntil(t, "the SDK reaches a quorum", func() error { return loadgen.CheckTarget(t.Context(), r.sdk) })
+	r.electLeader()
 	if scenario.hasFaultySubmitter {
 		r.startSubmitter()
 	}
@@ -116,11 +154,10 @@ func runScenario(t testing.TB, scenario scenario, profile profile, result *resul
 	load.Go(func() { report, loadErr = loadgen.Run(ctx, r.getLoadOptions()) })
 	time.Sleep(profile.margin)
 	r.metricsAtOnset = r.sumHonestMetrics()
-	if scenario.faultyParties != 0 {
-		r.electFirstLeader()
-	}
+	r.electLeader() // The start of the load can end a term on a busy machine.
 	if scenario.limitsBandwidth {
 		r.SetBandwidth(profile.bandwidth)
+		defer r.SetBandwidth(0)
 	}
 	r.viewAtOnset = r.fetchView(0)
 	onset := time.Now()
@@ -140,8 +177,6 @@ func runScenario(t testing.TB, scenario scenario, profile profile, result *resul
 		t.Errorf("%d receipts and %d wrong answers: %v", report.ReceiptCount, report.WrongCount, report.WrongExamples)
 	}
 	r.checkBlame()
-	r.checkHistory()
-	cluster.NewCommand(t, "audit", "--policy", r.Manifest.PolicyFile).RequireSuccess(t)
 }
 
 func (r *run) startCluster() {
@@ -168,6 +203,10 @@ func (r *run) startCluster() {
 				r.insertProxy(plan, nextPort)
 				nextPort += 10
 			}
+			if r.profile.isSingleThreaded {
+				plan.ReplicaCommand = append([]string{"env", "GOMAXPROCS=1"}, plan.ReplicaCommand...)
+				plan.Signers[0].Command = append(plan.Signers[0].Command, "--cores", "1")
+			}
 			if !*usesTap {
 				return nil
 			}
@@ -187,8 +226,8 @@ func (r *run) getLoadOptions() loadgen.Options {
 		messageSize = r.profile.limitedMessageSize
 	}
 	return loadgen.Options{
-		Target: r.loadTarget, Rate: r.profile.rate, Duration: 10 * time.Minute, BatchSize: 1, KeyIDs: keyIDs, MeanMessageSize: messageSize,
-		RetryFraction: 0.01, ConflictFraction: 0.001, Verifier: r.Verifier, VerifyFraction: 0.01, Seed: 1, OnResult: r.recordOutcome,
+		Target: r.loadTarget, Rate: r.profile.rate, Duration: 10 * time.Minute, BatchSize: r.profile.batchSize, KeyIDs: keyIDs, MeanMessageSize: messageSize,
+		RetryFraction: 0.01, ConflictFraction: 0.001, Verifier: r.Verifier, VerifyFraction: 0.01, Seed: r.scenarioCount, OnResult: r.recordOutcome,
 	}
 }
 

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"errors"
+	"os"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -17,6 +18,7 @@ func (r *run) failWrites() {
 	const fileSizeLimit = 32 << 10
 	parties := r.fetchLeaderPair()
 	r.forEachParty(parties, func(party *devnet.Party) error {
+		cluster.RequireNoError(r.t, os.Truncate(party.Replica.LogFile, 0))
 		return unix.Prlimit(party.Replica.GetPID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: fileSizeLimit, Max: fileSizeLimit}, nil)
 	})
 	r.forEachParty(parties, func(party *devnet.Party) error {

@@ -42,7 +42,7 @@ func TestProductMutations(t *testing.T) {
 			cluster.RequireNoError(t, err)
 			cluster.RequireNoError(t, os.WriteFile(overlayPath, overlay, 0o600))
 			result := cluster.Command{
-				Arguments: []string{"go", "test", "./test/faults", "-count=1", "-run", "^TestFaults$/^" + mutation.scenario + "$"}, Directory: root,
+				Arguments: []string{"go", "test", "./test/faults", "-count=1", "-run", "^TestFaults$//^" + mutation.scenario + "$"}, Directory: root,
 				Environment: []string{"GOFLAGS=" + os.Getenv("GOFLAGS") + " -overlay=" + overlayPath, cluster.BinaryVariable + "="},
 			}.Run(t)
 			if !strings.Contains(result.Stdout, "history violation "+string(mutation.expected)) {
