@@ -112,3 +112,45 @@ not hedge while the whole cluster is slow; and the hedge after the stall took th
 Together they gave 1,326 ms for `withhold-envelopes`; they were not run separately on it. The first alone would not do, because a leader can wait
 until just before its timeout and then propose a withheld envelope. The table was then run again from the start. Its first 25 rows had otherwise passed, with
 worst windows from 564 to 1,634 ms.
+
+## Port to the stable leader and the SDK as coordinator
+
+A fixed pair of parties tests nothing when one leader keeps its term. Crash and link faults now read the leader from `/status`. Byzantine
+proxies stay at parties 1 and 2, and the test pauses the other leaders in turn until party 1 leads.
+
+| Before | Now | Difference |
+|---|---|---|
+| `none`, `kill`, `pause`, their `-separate` forms, three partitions, `slow-links`, `rolling-restart`, `old-backup`, `wiped-disk`, `corrupt-disk`, `failed-write`, `lost-quorum`, `kill-all` | the same | They hit the leader. "Skipped as leader" became "another party leads", since there is no skip list. |
+| `equivocate`, `censor`, `propose-junk`, `propose-false-time`, `never-propose`, `forged-submitter`, `equivocate-and-rollback` | the same | The proxy re-parents the blocks in the pipeline. New effects: honest votes for a censored block, both false times, and an honest successor. |
+| `propose-late` | the same | The delay follows the new timer. Finalize votes for late blocks are now required in the test too. |
+| `withhold-envelopes` | the same | A party can no longer withhold a client's envelope. It proposes an authentic one of its own, which both faulty parties acknowledge and nobody gets. A vote for that block now fails the test. |
+| `send-bad-shares`, `send-small-order-commitments`, `withhold-shares` | the same | They act on the client lane and the signing lane. The load's SDK must name both parties. |
+| `sign-late` | the same | There is no `slow` fault any more. The benchmark requires instead that most delayed shares are not hedged. |
+| `replay-commitments`, `drain-pools` | the same | Parties coordinate only checkpoints, so a faulty submitter joins them for payouts. A second share on a nonce fails the test even without the tap. Seven drained pools are required, not one. |
+| `request-unlogged` | the same, and `send-unlogged-packages` | Jobs no longer name indexes, so no coordinator can ask for a ceremony entry or one beyond the checkpoint; only the gate's unit tests cover those. Forged checkpoints and altered messages remain. |
+| `send-to-leader-only` | the same, and `submit-to-leader-only` | A party offers authentic envelopes to an honest leader alone; a submitter sends them only there. |
+| `forge-receipts`, `refuse-and-log`, `never-answer` | the same | They forge outcomes, keys and the evidence beside valid shares; send matching false outcomes; ignore envelopes and jobs, for which the SDK must now blame them. |
+| `fork-checkpoint`, `flood`, `cheat-in-ceremony`, `stall-in-every-role`, `late-in-every-role` | the same | |
+| `alternate` | the same | Only its first attack meets a faulty leader, because a deposed leader does not return. `pause-follows-leader` repeats the loss of the leader. |
+| `lie-in-every-role`, `lie-in-recovery` | `forge-in-every-role`, `forge-recovery-data` | renamed |
+| | `pause-changing-pair`, `pause-follows-leader`, `starve-parties`, `suspect-leader`, `brief-partition`, `gateway-killed`, `gateway-reaches-five`, `unequal-distances`, `limited-pause`, `limited-wiped-disk` | new |
+
+Every scenario now also requires that all honest parties publish a fresh entry while the load still runs, and the benchmark fails on any miss.
+
+One check was wrong at first: `send-unlogged-packages` waited for the signers' refusal counter, which does not count aborted jobs. It now
+waits for the refusal that a relay sends after the outcome, when the signer already holds the job.
+
+### Defects found
+
+| Scenario | Defect |
+|---|---|
+| the first four that ran | The SDK panicked when its extra hedges emptied a nonce pool. |
+| `wiped-disk`, `old-backup` | A recovering party served an old checkpoint. |
+| `starve-parties` | Signers fell back to a later checkpoint, and the SDK blamed four honest parties for invalid shares. |
+
+### Duration
+
+On a 2-core virtual machine a scenario on its own cluster took 17 s of both cores, 5 s of it set-up. With a block for each request, 100/s alone
+saturates them, and the time goes to system calls for small messages. Two clusters at once were slower than one after the other.
+Scenarios now share clusters, which had been rejected because of remembered suspicions: consensus no longer keeps any, and each scenario has a new SDK.
+On fewer than four cores the load comes in batches of 10, a fault lasts at least 1 s instead of 3 s, and each process has one thread. The required effects are the same.

@@ -22,12 +22,13 @@ func TestProductMutations(t *testing.T) {
 		name, file, original, replacement, scenario string
 		expected                                    Check
 	}{
-		// It keeps only half of them, because the scenario waits for a refused replay.
-		{"signer-keeps-nonces", "internal/signer/pool.go", "p.nonces.values[slot], p.isUnused[slot] = frost.Nonce{}, false",
-			"if slot%2 == 0 { p.nonces.values[slot], p.isUnused[slot] = frost.Nonce{}, false }", "replay-commitments", ReusedNonce},
-		{"signer-ignores-opening", "internal/signer/gate.go", "if receipt.ComputeCommitment(salt, message) != entry.Commitment {", "if salt == nil {", "request-unlogged", UngatedShare},
-		{"nonces-are-not-random", "internal/crypto/frost/nonce.go", "rand.Read(input[:seedSize])", "rand.Read(input[:0]); input[0] = byte(i)", "none", RepeatedCommitment},
-		{"sdk-trusts-one-refusal", "client/refusal.go", "Count() >= stated.getThreshold()", "Count() >= 1", "refuse-and-log", FalseRefusal},
+		// It keeps only a few of them, because the scenario waits for a refused replay.
+		{"signer-keeps-nonces", "internal/signer/nonce/pool.go", "delete(p.unused, firstSequence+offset)",
+			"if (firstSequence+offset)%8 == 1 { slot = new(*slot) } else { delete(p.unused, firstSequence+offset) }", "replay-commitments", ReusedNonce},
+		{"signer-ignores-opening", "internal/signer/gate/gate.go", "receipt.ComputeCommitment(salt, message) != entry.Commitment", "salt == nil", "request-unlogged", UngatedShare},
+		{"nonces-are-not-random", "internal/crypto/frost/nonce.go", "entropy.DrawSecret(entropyState, &nonces[i].seed)",
+			"entropy.DrawSecret(entropyState, new([32]byte)); nonces[i].seed = [32]byte{byte(i), 1}", "none", RepeatedCommitment},
+		{"sdk-trusts-one-refusal", "client/keys.go", "matchCount >= protocol.WeakQuorum", "matchCount >= 1", "refuse-and-log", FalseRefusal},
 	} {
 		t.Run(mutation.name, func(t *testing.T) {
 			path, directory := filepath.Join(root, mutation.file), t.TempDir()
