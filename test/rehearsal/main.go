@@ -37,7 +37,7 @@ func main() {
 	flag.DurationVar(&options.Duration, "duration", time.Minute, "length of the load; SIGINT ends it early")
 	flag.IntVar(&options.MeanMessageSize, "message-size", 300, "mean message size in bytes")
 	flag.Uint64Var(&checkerConfig.FirstIndex, "first-index", 0, "size of the log, if it already has requests")
-	flag.Func("liar", "number of a party that may lie; repeatable", func(value string) error {
+	flag.Func("faulty", "number of a party that may be Byzantine; repeatable", func(value string) error {
 		number, err := strconv.ParseUint(value, 10, 8)
 		if err != nil || !protocol.PartyID(number).IsValid() {
 			return fmt.Errorf("expected a number from 1 to %d", protocol.PartyCount)

@@ -61,7 +61,7 @@ func (i *Identity) Serve(ctx context.Context, listener net.Listener, logger *slo
 		handlers.Go(func() {
 			if err := s.serveSocket(ctx, tcpConn); err != nil {
 				_ = tcpConn.Close()
-				logger.Debug("handshake failed", "address", tcpConn.RemoteAddr(), "error", err)
+				logger.Debug("handshake failed", "address", tcpConn.RemoteAddr().String(), "error", err)
 			}
 		})
 	}
@@ -115,7 +115,7 @@ func (s *server) completeHandshake(ctx context.Context, accepted *stripe) (token
 		return accepted.exportJoinToken()
 	default:
 		mismatch := &VersionError{Dialer: lane, Listener: lane.getCurrentVersion()}
-		s.versionWarnings.Do(func() { s.logger.Warn("incompatible peer", "address", accepted.socket.RemoteAddr(), "error", mismatch) })
+		s.versionWarnings.Do(func() { s.logger.Warn("incompatible peer", "address", accepted.socket.RemoteAddr().String(), "error", mismatch) })
 		if mismatch.Listener == LaneClient {
 			refuseVersion1Calls(accepted.tlsConn, mismatch)
 		}
