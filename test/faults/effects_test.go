@@ -191,7 +191,7 @@ func (r *run) checkReported(parties protocol.PartySet, field string, isSet func(
 // checkForkEvidence runs one pass of `custody monitor`, and returns an error
 // unless it reports a fork. Its evidence must be valid and name exactly the faulty parties.
 func (r *run) checkForkEvidence() error {
-	pass := cluster.NewCommand(r.t, "monitor", "--once", "--json", "--policy", r.Manifest.PolicyFile, "--state", r.t.TempDir()).Run(r.t)
+	pass := cluster.NewCommand(r.t, "monitor", "--once", "--json", "--policy", r.Manifest.PolicyFile, "--state", fmt.Sprint(r.GetParty(1).Directory, "-monitor-", r.scenarioCount)).Run(r.t)
 	if pass.ExitCode != 3 {
 		return fmt.Errorf("the monitor has exit code %d, expected 3: %s%s", pass.ExitCode, pass.Stdout, pass.Stderr)
 	}
