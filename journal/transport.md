@@ -65,3 +65,9 @@ The variants are in the commit "Stripe connections over several sockets, with va
 - Decoding: the limit of 32,768 fields counted a packed list as one field, which allowed 8 times the frame. The limit is now 1 MiB of
   estimated overhead.
 - `Conn.SetLimits` bounds the frame size, send queue and sockets of one connection, for unknown keys and for submitters.
+
+## A new connection under load
+
+With the whole service at 12,000/s and 1% loss, a new client missed 48,000 requests in its first 6 s. Handshakes are slow under loss, and
+the first stripe took everything until the second had joined: megabytes in one socket that carries 6 Mbit/s, in front of every later chunk.
+The writer now respects the window from the invitation on. Three new clients then had a p99 of 316 to 394 ms and no miss.

@@ -73,7 +73,8 @@ func (w *chunkWriter) writeFrames() error {
 // fillWindows writes until the queue is empty or all congestion windows are full.
 // A stripe gets only what it can send at once, so no chunk waits behind a stripe
 // that a loss has slowed. Using the stripes in a fixed order keeps the traffic on
-// as few as it needs. A single stripe takes everything, and blocks instead.
+// as few as it needs. That holds from the invitation on, or the first stripe would
+// collect a backlog while the others join. Without striping, writes block instead.
 func (w *chunkWriter) fillWindows(stripes []*stripe) error {
 	buffer := chunkBuffers.Get().(*chunkBuffer)
 	defer chunkBuffers.Put(buffer)
@@ -81,7 +82,7 @@ func (w *chunkWriter) fillWindows(stripes []*stripe) error {
 	for index := 0; index < len(stripes) && w.dequeueFrames(); {
 		size := min(w.unsentBytes, maxChunkSize-chunkHeaderSize)
 		target, others := stripes[index], stripes[index+1:]
-		if len(stripes) > 1 {
+		if w.conn.reader.isStriped.Load() {
 			if capacity := target.getCapacity(flightLimit); capacity < size {
 				index++
 				if size = capacity; size < minPayloadSize {
