@@ -120,6 +120,14 @@ func (l *Ledger) HasKey(keyID string) bool {
 // CountKeys returns the number of created keys, whether active or pending.
 func (l *Ledger) CountKeys() int { return len(l.keys) }
 
+// CheckKeyCapacity returns an error if creating createdCount keys exceeds MaxKeys.
+func (l *Ledger) CheckKeyCapacity(createdCount int) error {
+	if keyCount := len(l.keys) + createdCount; createdCount > 0 && keyCount > MaxKeys {
+		return fmt.Errorf("cluster would have %d keys, but a signer holds at most %d", keyCount, MaxKeys)
+	}
+	return nil
+}
+
 // GetKeyID returns the ID of the key with the given ordinal.
 func (l *Ledger) GetKeyID(ordinal int) string { return l.keyIDs[ordinal] }
 
@@ -195,6 +203,9 @@ func (l *Ledger) PreviewProposal(timestampMS uint64, proposal *Proposal) (quorum
 	}
 	draft, err := l.runTransaction(timestampMS, proposal)
 	if err != nil {
+		return 0, err
+	}
+	if err := l.CheckKeyCapacity(len(draft.keys) - len(l.keys)); err != nil {
 		return 0, err
 	}
 	if draft.widenedSubject != "" {

@@ -120,3 +120,10 @@ func TestSubmitterApprovesOnlyItsOwnRevocation(t *testing.T) {
 		t.Errorf("error is %v, expected %v", err, ErrRevoked)
 	}
 }
+
+func TestPreviewRefusesMoreThanMaxKeys(t *testing.T) {
+	ledger := NewLedger(cluster.Genesis)
+	applyAt(t, ledger, startTime, setUp...)
+	_, err := ledger.PreviewProposal(startTimeMS, proposeAt(startTime, CreateKeys([]string{"k{1..100000}"})))
+	assert.CheckErrorText(t, err, "a signer holds at most 100000")
+}

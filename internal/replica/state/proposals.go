@@ -3,7 +3,6 @@ package state
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/purlane/custody/internal/governance"
@@ -112,8 +111,8 @@ func (m *Machine) applyProposal(origin location, prepared *Prepared) (*Outcome, 
 
 func (m *Machine) decideProposal(origin location, proposal *governance.ApprovedProposal) (decision, error) {
 	createdKeys := proposal.ListCreatedKeys()
-	if keyCount := m.ledger.CountKeys() + len(createdKeys); !m.isVersion1 && len(createdKeys) > 0 && keyCount > governance.MaxKeys {
-		return newRejection(fmt.Errorf("cluster would have %d keys, but a signer holds at most %d", keyCount, governance.MaxKeys)), nil
+	if rejection := m.ledger.CheckKeyCapacity(len(createdKeys)); rejection != nil && !m.isVersion1 {
+		return newRejection(rejection), nil //nolint:nilerr // A rejection is a result, not a storage failure.
 	}
 	m.mutex.Lock()
 	rejection := m.ledger.Apply(m.timestampMS, proposal)
