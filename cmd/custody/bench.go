@@ -36,6 +36,7 @@ type benchCommand struct {
 	MessageSize int           `help:"Mean of the log-normal message sizes, in bytes." default:"300"`
 	Payouts     bool          `help:"Send payout messages of about 250 bytes instead of random bytes."`
 	Retries     float64       `help:"Fraction of requests that repeat an acknowledged request." placeholder:"FRACTION"`
+	Lookups     bool          `help:"Fetch the receipts of the retries by ID instead of sending them again. Needs --batch 1."`
 	Conflicts   float64       `help:"Fraction of requests that reuse an acknowledged ID for another message." placeholder:"FRACTION"`
 	Seed        uint64        `help:"Seed of the keys and messages. Request IDs are always fresh." default:"1"`
 
@@ -52,7 +53,7 @@ func (c *benchCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	options := loadgen.Options{
 		Rate: c.Rate, Duration: c.Duration, BatchSize: c.Batch, MeanMessageSize: c.MessageSize, SendsPayouts: c.Payouts,
-		RetryFraction: c.Retries, ConflictFraction: c.Conflicts, Seed: c.Seed, VerifyFraction: 1,
+		RetryFraction: c.Retries, RetriesByLookup: c.Lookups, ConflictFraction: c.Conflicts, Seed: c.Seed, VerifyFraction: 1,
 	}
 	var manifest *devnet.Manifest
 	if c.Dir != "" {

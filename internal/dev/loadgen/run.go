@@ -42,6 +42,8 @@ type Options struct {
 	SendsPayouts bool
 	// RetryFraction and ConflictFraction of the requests reuse an acknowledged ID.
 	RetryFraction, ConflictFraction float64
+	// RetriesByLookup makes each retry in a call of its own use GetReceipt.
+	RetriesByLookup bool
 	// Verifier checks VerifyFraction of the receipts. All receipts are compared
 	// with their requests.
 	Verifier       *receipt.Verifier
@@ -162,6 +164,10 @@ func (r *run) sendCall(ctx context.Context, scheduledAt time.Time, planned []pla
 }
 
 func (r *run) callTarget(ctx context.Context, planned []plannedRequest) ([]client.Result, error) {
+	if r.options.BatchSize == 1 && r.options.RetriesByLookup && planned[0].kind == KindRetry {
+		signed, err := r.options.Target.GetReceipt(ctx, planned[0].RequestID)
+		return []client.Result{{Receipt: signed}}, err
+	}
 	if r.options.BatchSize == 1 {
 		signed, err := r.options.Target.Sign(ctx, planned[0].Request)
 		return []client.Result{{Receipt: signed}}, err
