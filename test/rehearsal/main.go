@@ -10,17 +10,16 @@ import (
 	"flag"
 	"fmt"
 	"log"
-	"log/slog"
 	"os"
 	"os/signal"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
-	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/dev/loadgen"
-	"github.com/purlane/custody/internal/gateway"
+	"github.com/purlane/custody/internal/gateway/gatewayclient"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/history"
@@ -30,12 +29,13 @@ import (
 const finishTimeout = 15 * time.Minute
 
 func main() {
-	options := loadgen.Options{BatchSize: 1, RetryFraction: 0.01, ConflictFraction: 0.001, Seed: 1}
+	options := loadgen.Options{SendsPayouts: true, RetryFraction: 0.01, ConflictFraction: 0.001, Seed: 1}
 	checkerConfig := history.Config{Honest: protocol.AllParties}
 	configPath := flag.String("config", "", "gateway configuration file of the cluster")
 	flag.Float64Var(&options.Rate, "rate", 12000, "requests per second")
 	flag.DurationVar(&options.Duration, "duration", time.Minute, "length of the load; SIGINT ends it early")
-	flag.IntVar(&options.MeanMessageSize, "message-size", 300, "mean message size in bytes")
+	flag.IntVar(&options.BatchSize, "batch", 1, "requests in a call")
+	gatewayURLs := flag.String("gateways", "", "comma-separated URLs of gateways that share the configuration's token")
 	flag.Uint64Var(&checkerConfig.FirstIndex, "first-index", 0, "size of the log, if it already has requests")
 	flag.Func("faulty", "number of a party that may be Byzantine; repeatable", func(value string) error {
 		number, err := strconv.ParseUint(value, 10, 8)
@@ -46,12 +46,12 @@ func main() {
 		return nil
 	})
 	flag.Parse()
-	if err := runRehearsal(*configPath, options, checkerConfig); err != nil {
+	if err := runRehearsal(*configPath, strings.Split(*gatewayURLs, ","), options, checkerConfig); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func runRehearsal(configPath string, options loadgen.Options, checkerConfig history.Config) error {
+func runRehearsal(configPath string, gatewayURLs []string, options loadgen.Options, checkerConfig history.Config) error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
 	configuration, err := config.LoadGateway(configPath)
@@ -65,14 +65,13 @@ func runRehearsal(configPath string, options loadgen.Options, checkerConfig hist
 	if options.KeyIDs, err = loadgen.ListKeyIDs(ctx, policy, 2000); err != nil {
 		return err
 	}
-	clientConfig := gateway.NewClientConfig(configuration)
-	clientConfig.Logger = slog.Default()
-	sdk, err := client.New(clientConfig)
-	if err != nil {
-		return err
+	gateways := new(balancer)
+	for _, url := range gatewayURLs {
+		target := gatewayclient.New(url, configuration.Token)
+		defer target.Close()
+		gateways.targets = append(gateways.targets, target)
 	}
-	defer sdk.Close()
-	if err := loadgen.CheckTarget(ctx, sdk); err != nil {
+	if err := loadgen.CheckTarget(ctx, gateways); err != nil {
 		return err
 	}
 	checkerConfig.Policy = configuration.Policy
@@ -80,11 +79,11 @@ func runRehearsal(configPath string, options loadgen.Options, checkerConfig hist
 	if err != nil {
 		return err
 	}
-	options.Target, options.OnResult, options.Verifier = sdk, checker.RecordOutcome, receipt.NewVerifier(policy)
+	options.Target, options.OnResult, options.Verifier = gateways, checker.RecordOutcome, receipt.NewVerifier(policy)
 
 	var observers sync.WaitGroup
 	observers.Go(func() { checker.RunMonitors(ctx) })
-	observers.Go(func() { checker.NewClient(sdk).RunFetcher(ctx) })
+	observers.Go(func() { checker.NewClient(gateways).RunFetcher(ctx) })
 	loadReport, err := loadgen.Run(ctx, options)
 	stop()
 	observers.Wait()

@@ -79,7 +79,7 @@ func (o *Options) validateFields() error {
 		return fmt.Errorf("batch size is %d, expected 1 to %d", o.BatchSize, client.MaxBatchSize)
 	case len(o.KeyIDs) == 0:
 		return errors.New("there is no key to sign with")
-	case o.MeanMessageSize < 1 || o.MeanMessageSize > client.MaxMessageSize:
+	case o.MeanMessageSize < 1 && !o.SendsPayouts || o.MeanMessageSize > client.MaxMessageSize:
 		return fmt.Errorf("mean message size is %d, expected 1 to %d", o.MeanMessageSize, client.MaxMessageSize)
 	case !(o.RetryFraction >= 0 && o.ConflictFraction >= 0 && o.RetryFraction+o.ConflictFraction <= 1):
 		return fmt.Errorf("retry fraction is %g and conflict fraction is %g, expected a sum of 0 to 1", o.RetryFraction, o.ConflictFraction)
