@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/crypto/frost/frosttest"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
@@ -62,7 +63,7 @@ func (p *fakeParty) sendResponse(response *wire.ClientResponse) {
 func (p *fakeParty) addNonces(count int) {
 	added := &wire.NonceCommitments{PoolId: 1, FirstSequence: uint64(len(p.nonces))}
 	p.nonces = append(p.nonces, make([]frost.Nonce, count)...)
-	added.Commitments = frost.GenerateNonces(new([32]byte), p.nonces[added.FirstSequence:])
+	added.Commitments = frosttest.GenerateNonces(new([32]byte), p.nonces[added.FirstSequence:])
 	p.sendResponse(&wire.ClientResponse{Body: &wire.ClientResponse_Commitments{Commitments: added}})
 }
 
@@ -118,16 +119,16 @@ func (p *fakeParty) runJob(job *wire.Job) *wire.JobResult {
 		result.Shares = assert.RequireValue(prepared.AppendShare(nil, &testLogShares[p.id-1].Secret, &nonces[0]))
 		return result
 	}
-	var items []frost.SignItem
+	var items []frosttest.SignItem
 	var loggedNonces []frost.Nonce
 	var signingPackage []byte
 	for i, position := range job.Positions {
 		if _, isLogged := p.calls[job.CallId].indexes[position]; isLogged {
-			items, loggedNonces = append(items, frost.SignItem{Share: &testShares[p.id-1], Message: result.Messages[len(items)]}), append(loggedNonces, nonces[i])
+			items, loggedNonces = append(items, frosttest.SignItem{Share: &testShares[p.id-1], Message: result.Messages[len(items)]}), append(loggedNonces, nonces[i])
 			signingPackage = append(signingPackage, job.SigningPackage[i*frost.PackageItemSize:][:frost.PackageItemSize]...)
 		}
 	}
-	clear(nonces[:len(job.Positions)]) // frost.Sign refuses a nonce that is named again.
-	result.Shares, result.Messages = assert.RequireValue(frost.Sign(p.id, signers, signingPackage, items, loggedNonces)), nil
+	clear(nonces[:len(job.Positions)]) // frosttest.ComputeShares refuses a nonce that is named again.
+	result.Shares, result.Messages = assert.RequireValue(frosttest.ComputeShares(p.id, signers, signingPackage, items, loggedNonces)), nil
 	return result
 }

@@ -11,6 +11,7 @@ import (
 	"os/signal"
 	"syscall"
 
+	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/platform/process"
 	"github.com/purlane/custody/internal/platform/version"
 	"github.com/purlane/custody/internal/signer/daemon"
@@ -25,6 +26,7 @@ func main() {
 	flag.Parse()
 	if *printsVersion {
 		fmt.Println("custody-signer", version.Get())
+		fmt.Println(curve.DescribeBackend())
 		return
 	}
 	if *configPath == "" || *maxCores < 0 || flag.NArg() > 0 {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/platform/process"
 	"github.com/purlane/custody/internal/platform/version"
 )
@@ -83,7 +84,7 @@ func runCommand(arguments []string) int {
 	parser := kong.Must(&options,
 		kong.Name("custody"),
 		kong.Description("Threshold payout signing by seven parties, with a public transparency log."),
-		kong.Vars{"version": "custody " + version.Get()},
+		kong.Vars{"version": "custody " + version.Get() + "\n" + curve.DescribeBackend()},
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		commandGroups,
 	)

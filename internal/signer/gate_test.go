@@ -172,7 +172,7 @@ func (r *replica) newAttempt(kind wire.Job_Kind, signers protocol.PartySet, item
 	commitments := [][]frost.Commitment{r.commitments[r.nextSequence:][:len(items)]}
 	for range signers.Count() - 1 {
 		nonces := make([]frost.Nonce, len(items))
-		parsed, _ := frost.ParseCommitments(frost.GenerateNonces(new([32]byte), nonces))
+		parsed, _ := frost.ParseCommitments(frosttest.GenerateNonces(new([32]byte), nonces))
 		a.nonces, commitments = append(a.nonces, nonces), append(commitments, parsed)
 	}
 	var err error
@@ -232,11 +232,11 @@ func (r *replica) aggregateShares(t *testing.T, a *attempt, result *wire.SignerR
 	}
 	shares := [][]byte{result.Shares}
 	for k, party := range a.signers.Members()[1:] {
-		var items []frost.SignItem
+		var items []frosttest.SignItem
 		for _, item := range a.items {
-			items = append(items, frost.SignItem{Share: r.FindShare(party, item.Key.PublicKey), Message: item.Message})
+			items = append(items, frosttest.SignItem{Share: r.FindShare(party, item.Key.PublicKey), Message: item.Message})
 		}
-		partyShares, err := frost.Sign(party, a.signers, a.session.GetPackage(), items, a.nonces[k])
+		partyShares, err := frosttest.ComputeShares(party, a.signers, a.session.GetPackage(), items, a.nonces[k])
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -45,7 +45,7 @@ func TestInstalledBinariesRunDemo(t *testing.T) {
 	runProgram(t, released, "sha256sum", "--check", "SHA256SUMS")
 	runProgram(t, released, "tar", "-xzf", name+".tar.gz")
 	releasedBinary := filepath.Join(released, name, "custody")
-	if version := runProgram(t, "", releasedBinary, "--version"); version != "custody "+revision+"\n" {
+	if version := runProgram(t, "", releasedBinary, "--version"); !strings.HasPrefix(version, "custody "+revision+"\n") {
 		t.Errorf("--version printed %q, expected %s", version, revision)
 	}
 

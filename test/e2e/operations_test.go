@@ -16,8 +16,8 @@ import (
 )
 
 func TestEveryCommandHasHelp(t *testing.T) {
-	if output := cluster.NewCommand(t, "--version").RequireSuccess(t); len(strings.Fields(output)) != 2 {
-		t.Errorf("--version printed %q, expected the name and a version", output)
+	if output := cluster.NewCommand(t, "--version").RequireSuccess(t); !strings.HasPrefix(output, "custody ") || !strings.Contains(output, "\narithmetic: ") {
+		t.Errorf("--version printed %q, expected the name, a version and the arithmetic", output)
 	}
 	help := cluster.NewCommand(t, "--help").RequireSuccess(t)
 	for _, command := range strings.Fields("demo dev sign verify audit monitor bench setup status recover governance keys replica signer gateway") {

@@ -4,29 +4,43 @@ import (
 	"crypto/rand"
 
 	"filippo.io/edwards25519"
+
+	"github.com/purlane/custody/internal/crypto/freelist"
 )
 
 const weightSize = 16
 
 // Batch checks many equations of the form s·G = Σ aᵢ·Pᵢ at once, by checking
-// their sum under random 128-bit weights. If every Pᵢ is in the prime-order
-// subgroup, a batch with a false equation passes with probability 2⁻¹²⁸.
+// their sum under random 127-bit weights. If every Pᵢ is in the prime-order
+// subgroup, a batch with a false equation passes with probability 2⁻¹²⁷.
 //
 // Each s may be secret. The aᵢ and Pᵢ are handled in variable time.
 type Batch struct {
 	generatorScalar edwards25519.Scalar
-	rightSide       *Multiplier
+	hasLeftSide     bool
 
-	randomness      [64 * weightSize]byte
+	// The right side is sum and the first termCount terms.
+	sum       Point
+	scalars   [maxAddendCount]scalarBits
+	points    [maxAddendCount]Point
+	termCount int
+
+	randomness      [32 * weightSize]byte
 	unusedByteCount int
 }
 
-// NewBatch returns an empty batch.
-func NewBatch() *Batch { return &Batch{rightSide: AcquireMultiplier()} }
+var batches freelist.List[Batch]
 
-// AddEquation adds the left side s·G of an equation and returns its weight. The
+// NewBatch returns an empty batch.
+func NewBatch() *Batch {
+	b := batches.Get()
+	b.sum, b.hasLeftSide, b.unusedByteCount = identityPoint, false, 0
+	return b
+}
+
+// DrawWeight returns the weight of an equation whose left side is the identity. The
 // caller multiplies the right side by that weight and passes it to AddTerm.
-func (b *Batch) AddEquation(s *edwards25519.Scalar) edwards25519.Scalar {
+func (b *Batch) DrawWeight() (weight edwards25519.Scalar) {
 	if b.unusedByteCount == 0 {
 		rand.Read(b.randomness[:])
 		b.unusedByteCount = len(b.randomness)
@@ -34,25 +48,52 @@ func (b *Batch) AddEquation(s *edwards25519.Scalar) edwards25519.Scalar {
 	b.unusedByteCount -= weightSize
 	var encoding [ScalarSize]byte
 	copy(encoding[:weightSize], b.randomness[b.unusedByteCount:])
-	var weight edwards25519.Scalar
-	if _, err := weight.SetCanonicalBytes(encoding[:]); err != nil {
-		panic(err) // Every 128-bit value is below the group order.
-	}
+	encoding[weightSize-1] &= 0x7f // The signed digits then end at bit 128.
+	SetTruncatedScalar(&weight, &encoding)
+	return weight
+}
+
+// AddEquation is DrawWeight for an equation with the left side s·G.
+func (b *Batch) AddEquation(s *edwards25519.Scalar) edwards25519.Scalar {
+	weight := b.DrawWeight()
 	b.generatorScalar.MultiplyAdd(&weight, s, &b.generatorScalar)
+	b.hasLeftSide = true
 	return weight
 }
 
 // AddTerm adds scalar·point to the right side.
-func (b *Batch) AddTerm(scalar *edwards25519.Scalar, point *edwards25519.Point) {
-	b.rightSide.AddTerm(scalar, point)
+func (b *Batch) AddTerm(scalar *edwards25519.Scalar, point *Point) {
+	if b.termCount == len(b.points) {
+		b.flushTerms()
+	}
+	b.scalars[b.termCount].setScalar(scalar)
+	b.points[b.termCount] = *point
+	b.termCount++
+}
+
+func (b *Batch) flushTerms() {
+	w := acquireWorkspace()
+	defer releaseWorkspace(w)
+	sum := w.sumTerms(b.scalars[:b.termCount], b.points[:b.termCount])
+	b.sum.addPoint(&sum)
+	b.termCount = 0
 }
 
 // Verify reports whether all equations hold. The batch must not be used again.
 func (b *Batch) Verify() bool {
-	var left, right edwards25519.Point
-	b.rightSide.TakeSum(&right)
-	b.rightSide.Release()
-	MultiplyGenerator(&left, &b.generatorScalar)
-	*b = Batch{}
+	defer batches.Put(b)
+	left := *identity
+	if b.hasLeftSide {
+		var witness Affine
+		ComputeWitnesses(witness[:], func(group []edwards25519.Scalar, _ int) { group[0] = b.generatorScalar })
+		b.generatorScalar = edwards25519.Scalar{}
+		if DecodeAffine(&left, &witness) != nil {
+			panic(faultMessage)
+		}
+		left.MultByCofactor(&left)
+	}
+	b.flushTerms()
+	var right edwards25519.Point
+	b.sum.storePoint(&right)
 	return left.Equal(&right) == 1
 }

@@ -45,44 +45,6 @@ func listTestPoints(t testing.TB) []*edwards25519.Point {
 	return points
 }
 
-func TestFixedBaseMatchesLibrary(t *testing.T) {
-	for _, scalar := range listTestScalars() {
-		var actual, public edwards25519.Point
-		MultiplyGenerator(&actual, scalar)
-		sum := extendedIdentity
-		getGeneratorTable().addPublicMultiple(&sum, scalar)
-		sum.storePoint(&public)
-		if expected := new(edwards25519.Point).ScalarBaseMult(scalar).Bytes(); !bytes.Equal(actual.Bytes(), expected) || !bytes.Equal(public.Bytes(), expected) {
-			t.Fatalf("product for scalar %x is wrong", scalar.Bytes())
-		}
-	}
-}
-
-func TestMultiplierMatchesLibrary(t *testing.T) {
-	scalars, points, multiplier := listTestScalars(), listTestPoints(t), AcquireMultiplier()
-	for _, termCount := range []int{1, 3, maxTerms, maxTerms + 1, len(scalars)} {
-		for chunk := range slices.Chunk(scalars, termCount) {
-			actual, expected := new(edwards25519.Point), edwards25519.NewIdentityPoint()
-			for _, scalar := range chunk {
-				points = append(points[1:], points[0])
-				multiplier.AddTerm(scalar, points[0])
-				expected.Add(expected, new(edwards25519.Point).ScalarMult(scalar, points[0]))
-			}
-			if multiplier.TakeSum(actual); !bytes.Equal(actual.Bytes(), expected.Bytes()) {
-				t.Fatalf("sum of %d terms from scalar %x is wrong", len(chunk), chunk[0].Bytes())
-			}
-		}
-	}
-}
-
-func TestHasSmallOrder(t *testing.T) {
-	for i, point := range listTestPoints(t) {
-		if HasSmallOrder(point) != (i < 8) {
-			t.Errorf("result for point %d is wrong", i)
-		}
-	}
-}
-
 // The keys and values of R include points of small and of mixed order, for which
 // cofactored and cofactorless verification disagree.
 func TestVerifyWithTableMatchesStandardLibrary(t *testing.T) {
@@ -134,22 +96,31 @@ func BenchmarkOperations(b *testing.B) {
 	}
 	var product edwards25519.Point
 	measureOperation("generator/library", func(s []*edwards25519.Scalar) { product.ScalarBaseMult(s[0]) })
-	measureOperation("generator/table", func(s []*edwards25519.Scalar) { MultiplyGenerator(&product, s[0]) })
-	for _, n := range []int{1, 128} {
-		measureOperation(fmt.Sprintf("terms=%d/library", n), func(s []*edwards25519.Scalar) { product.VarTimeMultiScalarMult(s[:n], points[:n]) })
-		measureOperation(fmt.Sprintf("terms=%d/multiplier", n), func(s []*edwards25519.Scalar) {
-			multiplier := AcquireMultiplier()
+	for _, n := range []int{1, 2, 8, 12, 16, 128} {
+		inputs, products, values, encodings := convertPoints(points[:n]), make([]Point, n), make([]edwards25519.Scalar, n), make([]byte, n*AffineSize)
+		measureOperation(fmt.Sprintf("n=%d/witnesses", n), func(s []*edwards25519.Scalar) { ComputeWitnesses(encodings, copySecrets(s)) })
+		measureOperation(fmt.Sprintf("n=%d/products", n), func(s []*edwards25519.Scalar) {
+			copySecrets(s)(values, 0)
+			MultiplyPoints(products, values, inputs)
+		})
+		measureOperation(fmt.Sprintf("n=%d/sum/library", n), func(s []*edwards25519.Scalar) { product.VarTimeMultiScalarMult(s[:n], points[:n]) })
+		measureOperation(fmt.Sprintf("n=%d/sum/batch", n), func(s []*edwards25519.Scalar) {
+			batch := NewBatch()
 			for i := range n {
-				multiplier.AddTerm(s[i], points[i])
+				batch.AddTerm(s[i], &inputs[i])
 			}
-			multiplier.TakeSum(&product)
-			multiplier.Release()
+			batch.Verify()
+		})
+		measureOperation(fmt.Sprintf("n=%d/hashes", n), func([]*edwards25519.Scalar) {
+			HashToScalars(values, func(buffer []byte, i int) []byte { return append(buffer, make([]byte, 200+i*97%400)...) })
 		})
 	}
 	privateKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	publicKey, signature := ed25519.PublicKey(privateKey[32:]), ed25519.Sign(privateKey, nil)
 	measureOperation("verify/library", func([]*edwards25519.Scalar) { ed25519.Verify(publicKey, nil, signature) })
 	measureOperation("verify/table", func([]*edwards25519.Scalar) { VerifyWithTable(publicKey, nil, signature) })
+	batch := slices.Repeat([]SignedMessage{{[CompressedSize]byte(publicKey), nil, signature}}, 128)
+	measureOperation("verify/n=128", func([]*edwards25519.Scalar) { VerifySignatures(batch) })
 }
 
 // verifyWithFrequentKey makes VerifySignatures use a table for publicKey.

@@ -133,9 +133,9 @@ func TestVerifyWithTableMatchesStandardLibraryOnNonCanonicalEncodings(t *testing
 }
 
 func TestBatchRejectsErrorsThatCancelUnderEqualWeights(t *testing.T) {
-	one, generator := NewSmallScalar(1), edwards25519.NewGeneratorPoint()
-	// One draw of randomness holds 64 weights; the distances span several draws.
-	for _, distance := range []int{1, 63, 64, 128, maxTerms} {
+	one, generator := NewSmallScalar(1), &generatorPoint
+	// One draw of randomness holds 32 weights; the distances span several draws.
+	for _, distance := range []int{1, 31, 32, 128, maxTerms, maxAddendCount} {
 		batch := NewBatch()
 		for i := range distance + 1 {
 			leftSide := one

@@ -22,8 +22,13 @@ var (
 	curveD2 = fp.Elt(new(field.Element).Add(curveD, curveD).Bytes())
 )
 
-// extendedPoint is the point (x/z, y/z), with t = xy/z.
-type extendedPoint struct{ x, y, z, t fp.Elt }
+// fieldHalf is 1/2.
+var fieldHalf = fp.Elt(new(field.Element).Invert(new(field.Element).Add(fieldOne, fieldOne)).Bytes())
+
+const faultMessage = "curve: a computed point is not on the curve"
+
+// Point is the curve point (x/z, y/z), with t = xy/z. The zero value is invalid.
+type Point struct{ x, y, z, t fp.Elt }
 
 // completedPoint is the point (x/denominators[0], y/denominators[1]): the result
 // of an addition or a doubling, before its last multiplications.
@@ -38,23 +43,27 @@ type cachedPoint struct {
 	z2, t2d          fp.Elt
 }
 
-// affineAddend is a cachedPoint that is scaled to z2 = 1, which saves a
-// multiplication in each addition.
-type affineAddend struct{ sum, difference, t2d fp.Elt }
-
 var (
-	extendedIdentity  = extendedPoint{y: fp.Elt{1}, z: fp.Elt{1}}
+	identityPoint     = Point{y: fp.Elt{1}, z: fp.Elt{1}}
+	generatorPoint    = *NewPoint(edwards25519.NewGeneratorPoint())
 	completedIdentity = completedPoint{y: fp.Elt{1}, denominators: [2]fp.Elt{{1}, {1}}}
 )
 
-func (p *extendedPoint) setPoint(point *edwards25519.Point) {
+// NewPoint converts a point of the curve library.
+func NewPoint(point *edwards25519.Point) *Point {
+	p := new(Point)
+	p.setPoint(point)
+	return p
+}
+
+func (p *Point) setPoint(point *edwards25519.Point) {
 	x, y, z, t := point.ExtendedCoordinates()
 	p.x, p.y, p.z, p.t = fp.Elt(x.Bytes()), fp.Elt(y.Bytes()), fp.Elt(z.Bytes()), fp.Elt(t.Bytes())
 }
 
 // storePoint sets point to p. The curve library checks the curve equation in its
 // own field, so an arithmetic or memory fault stops the process.
-func (p *extendedPoint) storePoint(point *edwards25519.Point) {
+func (p *Point) storePoint(point *edwards25519.Point) {
 	var coordinates [4]field.Element
 	for i, value := range [4]*fp.Elt{&p.x, &p.y, &p.z, &p.t} {
 		fp.Modp(value)
@@ -62,23 +71,23 @@ func (p *extendedPoint) storePoint(point *edwards25519.Point) {
 	}
 	// With z = 0 the equation can hold, and the value would equal every point.
 	if _, err := point.SetExtendedCoordinates(&coordinates[0], &coordinates[1], &coordinates[2], &coordinates[3]); err != nil || fp.IsZero(&p.z) {
-		panic("curve: a computed point is not on the curve")
+		panic(faultMessage)
 	}
 }
 
 // setProjective sets all coordinates but t, which a doubling does not read.
-func (p *extendedPoint) setProjective(c *completedPoint) {
+func (p *Point) setProjective(c *completedPoint) {
 	fp.Mul(&p.x, &c.x, &c.denominators[1])
 	fp.Mul(&p.y, &c.y, &c.denominators[0])
 	fp.Mul(&p.z, &c.denominators[0], &c.denominators[1])
 }
 
-func (p *extendedPoint) setCompleted(c *completedPoint) {
+func (p *Point) setCompleted(c *completedPoint) {
 	p.setProjective(c)
 	fp.Mul(&p.t, &c.x, &c.y)
 }
 
-func (q *cachedPoint) setExtended(p *extendedPoint) {
+func (q *cachedPoint) setExtended(p *Point) {
 	fp.Add(&q.sumAndDifference[0], &p.y, &p.x)
 	fp.Sub(&q.sumAndDifference[1], &p.y, &p.x)
 	fp.Add(&q.z2, &p.z, &p.z)
@@ -86,7 +95,7 @@ func (q *cachedPoint) setExtended(p *extendedPoint) {
 }
 
 // setDouble sets c to 2p.
-func (c *completedPoint) setDouble(p *extendedPoint) {
+func (c *completedPoint) setDouble(p *Point) {
 	fp.Add(&c.x, &p.x, &p.y)
 	fp.Sqr(&c.y, &p.y)
 	fp.Sqr(&c.denominators[0], &p.x)
@@ -100,7 +109,7 @@ func (c *completedPoint) setDouble(p *extendedPoint) {
 
 // setSum sets c to p + q if the low bit of sign is 0, and to p − q if it is 1.
 // Memory addresses depend on sign, so it must be public.
-func (c *completedPoint) setSum(p *extendedPoint, q *cachedPoint, sign uint16) {
+func (c *completedPoint) setSum(p *Point, q *cachedPoint, sign uint16) {
 	first, second := sign&1, ^sign&1
 	fp.Add(&c.y, &p.y, &p.x)
 	fp.Sub(&c.x, &p.y, &p.x)
@@ -112,18 +121,21 @@ func (c *completedPoint) setSum(p *extendedPoint, q *cachedPoint, sign uint16) {
 	fp.AddSub(&c.y, &c.x)
 }
 
-// addAffine adds q to p if sign is 0, and subtracts it if sign is 1, in constant
-// time. It overwrites q.
-func (p *extendedPoint) addAffine(q *affineAddend, sign uint) {
-	var c completedPoint
-	fp.Cswap(&q.sum, &q.difference, sign)
-	fp.AddSub(&p.y, &p.x)
-	fp.Mul(&c.y, &p.y, &q.sum)
-	fp.Mul(&c.x, &p.x, &q.difference)
-	fp.Mul(&p.t, &p.t, &q.t2d)
-	fp.AddSub(&c.y, &c.x)
-	fp.Add(&c.denominators[0], &p.z, &p.t)
-	fp.Sub(&c.denominators[1], &p.z, &p.t)
-	fp.Cswap(&c.denominators[0], &c.denominators[1], sign)
-	p.setCompleted(&c)
+// addPoint adds q to p.
+func (p *Point) addPoint(q *Point) {
+	var addend cachedPoint
+	var sum completedPoint
+	addend.setExtended(q)
+	sum.setSum(p, &addend, 0)
+	p.setCompleted(&sum)
+}
+
+// doublePoint multiplies p by 2^count, for a positive count.
+func (p *Point) doublePoint(count uint) {
+	var double completedPoint
+	for range count {
+		double.setDouble(p)
+		p.setProjective(&double)
+	}
+	fp.Mul(&p.t, &double.x, &double.y)
 }

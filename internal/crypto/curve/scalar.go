@@ -1,25 +1,15 @@
 package curve
 
 import (
-	"crypto/sha512"
 	"math/bits"
 
 	"filippo.io/edwards25519"
 )
 
-var cofactorInverse = new(edwards25519.Scalar).Invert(NewSmallScalar(8))
-
 // NewSmallScalar returns value as a scalar.
 func NewSmallScalar(value uint8) *edwards25519.Scalar {
 	scalar := reduceWide(&[64]byte{value})
 	return &scalar
-}
-
-// HashToScalar returns SHA-512(input) modulo the group order, in constant time.
-func HashToScalar(input []byte) edwards25519.Scalar {
-	digest := sha512.Sum512(input)
-	defer clear(digest[:])
-	return reduceWide(&digest)
 }
 
 func reduceWide(wide *[64]byte) (scalar edwards25519.Scalar) {
@@ -29,11 +19,15 @@ func reduceWide(wide *[64]byte) (scalar edwards25519.Scalar) {
 	return scalar
 }
 
-// ComputeWitness sets witness to (secret/8)·G, in constant time.
-func ComputeWitness(witness *edwards25519.Point, secret *edwards25519.Scalar) {
-	var eighth edwards25519.Scalar
-	MultiplyGenerator(witness, eighth.Multiply(secret, cofactorInverse))
-	eighth = edwards25519.Scalar{}
+// SetTruncatedScalar clears the top four bits of data, and sets scalar to the result.
+// The group order exceeds 2²⁵² by less than 2¹²⁵, so uniform data gives a scalar
+// within statistical distance 2⁻¹²⁷ of uniform. It takes constant time: the library's
+// comparison with the group order always ends at the top byte.
+func SetTruncatedScalar(scalar *edwards25519.Scalar, data *[ScalarSize]byte) {
+	data[ScalarSize-1] &= 0x0f
+	if _, err := scalar.SetCanonicalBytes(data[:]); err != nil {
+		panic(err) // Every 252-bit value is below the group order.
+	}
 }
 
 // EvaluatePolynomial returns the value at x of the polynomial whose constant

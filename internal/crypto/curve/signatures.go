@@ -1,13 +1,14 @@
 package curve
 
 import (
-	"crypto/ed25519"
 	"sync/atomic"
 
 	"filippo.io/edwards25519"
 )
 
 const (
+	// narrowWindowBits gives a table of 51 rows, which takes 81 KiB.
+	narrowWindowBits = 5
 	// maxTrackedKeys bounds the tables of VerifySignatures to about 160 MiB.
 	maxTrackedKeys = 2048
 	// tableUseCount is the use of a key at which its table is built. The table
@@ -22,40 +23,88 @@ type SignedMessage struct {
 }
 
 type trackedKey struct {
+	negatedKey   *Point // nil if the key is not a point
 	useCount     atomic.Int64
 	negatedTable atomic.Pointer[fixedBaseTable]
 }
 
 var trackedKeys = newKeyCache[*trackedKey](maxTrackedKeys)
 
+// signatureCheck is a well-formed input of VerifySignatures.
+type signatureCheck struct {
+	*SignedMessage
+	key      *trackedKey
+	response edwards25519.Scalar
+	isValid  *bool
+}
+
 // VerifySignatures returns what ed25519.Verify returns for each element. It checks
 // each equation by itself: a random linear combination would equal the cofactorless
 // rule only after a subgroup check of each R, which costs as much as it saves.
 func VerifySignatures(batch []SignedMessage) []bool {
 	results := make([]bool, len(batch))
-	indexes, commitments := make([]int, 0, len(batch)), make([]edwards25519.Point, len(batch))
-	for i, signed := range batch {
-		if table := countKeyUse(signed.PublicKey); table == nil {
-			results[i] = ed25519.Verify(signed.PublicKey[:], signed.Message, signed.Signature)
-		} else if table.recoverCommitment(&commitments[len(indexes)], signed.PublicKey[:], signed.Message, signed.Signature) {
-			indexes = append(indexes, i)
+	// The checks with a table fill checks from its start, and the others from its end.
+	checks, tableCount, otherStart := make([]signatureCheck, len(batch)), 0, len(batch)
+	for i := range batch {
+		check := signatureCheck{SignedMessage: &batch[i], key: countKeyUse(batch[i].PublicKey), isValid: &results[i]}
+		if check.key.negatedKey == nil || !decodeResponse(&check.response, check.Signature) {
+			continue
+		}
+		if check.key.negatedTable.Load() != nil {
+			checks[tableCount] = check
+			tableCount++
+		} else {
+			otherStart--
+			checks[otherStart] = check
 		}
 	}
-	for j, encoding := range EncodeAll(commitments[:len(indexes)]) {
-		results[indexes[j]] = encoding.Compress() == [CompressedSize]byte(batch[indexes[j]].Signature)
-	}
+	w := acquireWorkspace()
+	defer releaseWorkspace(w)
+	w.runChecks(checks[:tableCount], true)
+	w.runChecks(checks[otherStart:], false)
 	return results
 }
 
-// countKeyUse returns the table of a frequent key, and otherwise nil.
-func countKeyUse(publicKey [CompressedSize]byte) *fixedBaseTable {
+// runChecks compares each R with the encoding of s·G − c·A.
+func (w *workspace) runChecks(checks []signatureCheck, hasTables bool) {
+	challenges, sums := make([]edwards25519.Scalar, len(checks)), make([]Point, len(checks))
+	w.hashToScalars(challenges, func(buffer []byte, i int) []byte {
+		return AppendChallengeInput(buffer, checks[i].Signature[:CompressedSize], checks[i].PublicKey[:], checks[i].Message)
+	})
+	for i := range sums {
+		if sums[i] = identityPoint; !hasTables {
+			sums[i] = *checks[i].key.negatedKey
+		}
+	}
+	if !hasTables {
+		w.multiplyPoints(sums, challenges, sums)
+	}
+	for start, end := range w.iterateGroups(len(checks)) {
+		entryCount := 0
+		for i := start; i < end; i++ {
+			entryCount = w.copyEntries(entryCount, getWideGeneratorTable(), &checks[i].response)
+			if hasTables {
+				entryCount = w.copyEntries(entryCount, checks[i].key.negatedTable.Load(), &challenges[i])
+			}
+		}
+		w.addRuns(sums[start:end], entryCount)
+	}
+	encodings := make([]Affine, len(checks))
+	w.encodePoints(sums, func(index int) *Affine { return &encodings[index] })
+	for i, check := range checks {
+		*check.isValid = encodings[i].Compress() == [CompressedSize]byte(check.Signature)
+	}
+}
+
+// countKeyUse returns the state of publicKey, and builds its table once it is frequent.
+func countKeyUse(publicKey [CompressedSize]byte) *trackedKey {
 	key, found := trackedKeys.Get(publicKey)
 	if !found {
-		key = new(trackedKey)
+		key = &trackedKey{negatedKey: decodeNegatedKey(publicKey[:])}
 		trackedKeys.Add(publicKey, key)
 	}
-	if key.useCount.Add(1) == tableUseCount {
-		key.negatedTable.Store(newNegatedTable(publicKey[:]))
+	if key.useCount.Add(1) == tableUseCount && key.negatedKey != nil {
+		key.negatedTable.Store(newFixedBaseTable(key.negatedKey, narrowWindowBits))
 	}
-	return key.negatedTable.Load()
+	return key
 }

@@ -1,19 +1,24 @@
 package curve
 
 import (
-	"bytes"
 	"crypto/ed25519"
-	"slices"
 
 	"filippo.io/edwards25519"
 	lru "github.com/hashicorp/golang-lru/v2"
 )
 
-// maxKeyTables bounds keyTables to about 5 MiB.
-const maxKeyTables = 64
+const (
+	// wideWindowBits gives a table of 32 rows, which takes 387 KiB.
+	wideWindowBits = 8
+	// maxKeyTables bounds keyTables to about 24 MiB. One cluster needs 15 tables.
+	maxKeyTables = 64
+)
 
-// keyTables holds a table of −A for each recent public key A.
-var keyTables = newKeyCache[*fixedBaseTable](maxKeyTables)
+var (
+	getWideGeneratorTable = defineGeneratorTable(wideWindowBits)
+	// keyTables holds a table of −A for each recent public key A.
+	keyTables = newKeyCache[*fixedBaseTable](maxKeyTables)
+)
 
 func newKeyCache[Value any](size int) *lru.Cache[[CompressedSize]byte, Value] {
 	cache, err := lru.New[[CompressedSize]byte, Value](size)
@@ -24,47 +29,56 @@ func newKeyCache[Value any](size int) *lru.Cache[[CompressedSize]byte, Value] {
 }
 
 // VerifyWithTable returns what ed25519.Verify returns, for every input: it too
-// compares R with the encoding of s·G − c·A. It is about three times as fast, but
+// compares R with the encoding of s·G − c·A. It is several times as fast, but
 // builds a table at the first use of publicKey. Pass only keys of the genesis,
 // never a key that a peer chooses.
 func VerifyWithTable(publicKey ed25519.PublicKey, message, signature []byte) bool {
-	if len(publicKey) != ed25519.PublicKeySize {
+	var response edwards25519.Scalar
+	if len(publicKey) != ed25519.PublicKeySize || !decodeResponse(&response, signature) {
 		return false
 	}
 	negatedTable, found := keyTables.Get([CompressedSize]byte(publicKey))
 	if !found {
-		if negatedTable = newNegatedTable(publicKey); negatedTable == nil {
+		negatedKey := decodeNegatedKey(publicKey)
+		if negatedKey == nil {
 			return false
 		}
+		negatedTable = newFixedBaseTable(negatedKey, wideWindowBits)
 		keyTables.Add([CompressedSize]byte(publicKey), negatedTable)
 	}
-	var expectedR edwards25519.Point
-	return negatedTable.recoverCommitment(&expectedR, publicKey, message, signature) && bytes.Equal(expectedR.Bytes(), signature[:CompressedSize])
+	w := acquireWorkspace()
+	defer releaseWorkspace(w)
+	entryCount := w.copyEntries(0, getWideGeneratorTable(), &response)
+	w.hashInputs[0] = AppendChallengeInput(w.hashInputs[0][:0], signature[:CompressedSize], publicKey, message)
+	challenge := HashToScalar(w.hashInputs[0])
+	entryCount = w.copyEntries(entryCount, negatedTable, &challenge)
+
+	partialSums := w.points[:countParallelLanes()]
+	for i := range partialSums {
+		partialSums[i] = identityPoint
+	}
+	w.addRuns(partialSums, entryCount)
+	for i := 1; i < len(partialSums); i++ {
+		partialSums[0].addPoint(&partialSums[i])
+	}
+	w.encodePoints(partialSums[:1], func(int) *Affine { return &w.expectedR })
+	return w.expectedR.Compress() == [CompressedSize]byte(signature)
 }
 
-// newNegatedTable returns the table of −A, or nil if publicKey encodes no point A.
-func newNegatedTable(publicKey []byte) *fixedBaseTable {
+// decodeNegatedKey returns −A, or nil if publicKey encodes no point A.
+func decodeNegatedKey(publicKey []byte) *Point {
 	point, err := new(edwards25519.Point).SetBytes(publicKey)
 	if err != nil {
 		return nil
 	}
-	return newFixedBaseTable(point.Negate(point))
+	return NewPoint(point.Negate(point))
 }
 
-// recoverCommitment sets expectedR to s·G − c·A, where t is the table of −A. It
-// returns false if signature is malformed.
-func (t *fixedBaseTable) recoverCommitment(expectedR *edwards25519.Point, publicKey, message, signature []byte) bool {
+// decodeResponse sets response to s. It returns false if signature is malformed.
+func decodeResponse(response *edwards25519.Scalar, signature []byte) bool {
 	if len(signature) != ed25519.SignatureSize {
 		return false
 	}
-	var response edwards25519.Scalar
-	if _, err := response.SetCanonicalBytes(signature[CompressedSize:]); err != nil {
-		return false
-	}
-	challenge := HashToScalar(slices.Concat(signature[:CompressedSize], publicKey, message))
-	sum := extendedIdentity
-	getGeneratorTable().addPublicMultiple(&sum, &response)
-	t.addPublicMultiple(&sum, &challenge)
-	sum.storePoint(expectedR)
-	return true
+	_, err := response.SetCanonicalBytes(signature[CompressedSize:])
+	return err == nil
 }

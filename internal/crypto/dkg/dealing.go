@@ -64,19 +64,14 @@ func (c *Ceremony) createDealing(genesis *protocol.Genesis, dealer protocol.Part
 	threshold, stride := c.GetThreshold(), c.GetThreshold()+1
 	secrets := c.expandSeed(seed)
 	defer clear(secrets)
-	witnesses := make([]edwards25519.Point, len(secrets))
-	for i := range secrets {
-		curve.ComputeWitness(&witnesses[i], &secrets[i])
-	}
-	encodings := curve.EncodeAll(witnesses)
+	encodings := make([]byte, len(secrets)*curve.AffineSize)
+	curve.ComputeWitnesses(encodings, func(group []edwards25519.Scalar, firstIndex int) { copy(group, secrets[firstIndex:]) })
 
 	payload := make([]byte, 0, c.getPayloadSize(TypeDealing))
 	for keyIndex := range c.GetKeyCount() {
-		keySecrets, keyEncodings := secrets[keyIndex*stride:][:stride], encodings[keyIndex*stride:][:stride]
-		for i := range keyEncodings {
-			payload = append(payload, keyEncodings[i][:]...)
-		}
-		z := c.computeProofChallenge(dealer, keyIndex, keyEncodings[0][:], keyEncodings[threshold][:])
+		keySecrets, keyEncodings := secrets[keyIndex*stride:][:stride], encodings[keyIndex*stride*curve.AffineSize:][:stride*curve.AffineSize]
+		payload = append(payload, keyEncodings...)
+		z := c.computeProofChallenge(dealer, keyIndex, keyEncodings[:curve.AffineSize], keyEncodings[threshold*curve.AffineSize:])
 		payload = append(payload, z.MultiplyAdd(&z, &keySecrets[0], &keySecrets[threshold]).Bytes()...)
 	}
 	for _, recipient := range protocol.AllParties.Members() {
@@ -158,15 +153,15 @@ func (c *Ceremony) verifyDealing(dealing *Dealing, dealer, recipient protocol.Pa
 		}
 		challenge := c.computeProofChallenge(dealer, keyIndex, contribution[:curve.AffineSize], proof[:curve.AffineSize])
 		weight := batch.AddEquation(&z)
-		batch.AddTerm(&weight, &elements[threshold])
-		batch.AddTerm(challenge.Multiply(&challenge, &weight), &elements[0])
+		batch.AddTerm(&weight, curve.NewPoint(&elements[threshold]))
+		batch.AddTerm(challenge.Multiply(&challenge, &weight), curve.NewPoint(&elements[0]))
 
 		if err := decodeShare(&share, shares, keyIndex); err != nil {
 			return err
 		}
 		weight = batch.AddEquation(&share)
 		publicShare := curve.EvaluateCommitments(elements[:threshold], uint8(recipient))
-		batch.AddTerm(&weight, &publicShare)
+		batch.AddTerm(&weight, curve.NewPoint(&publicShare))
 	}
 	if !batch.Verify() {
 		return errors.New("a proof of possession or a share is invalid")

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/crypto/frost/frosttest"
 	"github.com/purlane/custody/internal/crypto/frost/rfc9591"
 	"github.com/purlane/custody/test/assert"
 )
@@ -27,17 +28,17 @@ func BenchmarkStages(b *testing.B) {
 	for _, size := range []struct{ itemCount, keyCount int }{{1, 1}, {32, 24}, {128, 80}} {
 		b.Run(fmt.Sprintf("items=%d,keys=%d", size.itemCount, size.keyCount), func(b *testing.B) {
 			n, f := size.itemCount, newBatchFixture(defaultSigners, size.itemCount, size.keyCount)
-			session, batch, verifier := f.createSession(), f.signBatch(), frost.NewVerifier()
+			session, verifier := f.createSession(), frost.NewVerifier()
 			shares, badShares, nonces := f.computeShares(session), f.computeShares(session), make([]frost.Nonce, n)
 			badShares[0][0] ^= 1
 			commitments := slices.Repeat([][]frost.Commitment{assert.RequireValue(frost.ParseCommitments(f.commitments[0]))}, len(f.members))
 
-			measureStage(b, "GenerateNonces", n, func() { frost.GenerateNonces(new([32]byte), nonces) })
+			measureStage(b, "GenerateNonces", n, func() { frosttest.GenerateNonces(new([32]byte), nonces) })
 			measureStage(b, "ParseCommitments", n, func() { assert.RequireValue(frost.ParseCommitments(f.commitments[0])) })
 			measureStage(b, "NewSession", n, func() { assert.RequireValue(frost.NewSession(f.signers, f.items, commitments)) })
 			measureStage(b, "Sign", n, func() {
 				copy(nonces, f.nonces[0])
-				assert.RequireValue(frost.Sign(f.members[0], f.signers, session.GetPackage(), f.signItems[0], nonces))
+				assert.RequireValue(frosttest.ComputeShares(f.members[0], f.signers, session.GetPackage(), f.signItems[0], nonces))
 			})
 			measureStage(b, "Aggregate", n, func() {
 				signatures, _, err := session.Aggregate(verifier, shares)
@@ -46,11 +47,6 @@ func BenchmarkStages(b *testing.B) {
 			measureStage(b, "AggregateWithCulprit", n, func() {
 				if _, culprits, _ := session.Aggregate(verifier, badShares); culprits == 0 {
 					panic("no culprit found")
-				}
-			})
-			measureStage(b, "VerifyBatch", n, func() {
-				if !verifier.VerifyBatch(batch) {
-					panic("batch is rejected")
 				}
 			})
 		})

@@ -63,13 +63,13 @@ type batchFixture struct {
 	signers     protocol.PartySet
 	members     []protocol.PartyID
 	items       []frost.Item
-	signItems   [][]frost.SignItem
+	signItems   [][]frosttest.SignItem
 	nonces      [][]frost.Nonce
 	commitments [][]byte
 }
 
 func newBatchFixture(signers protocol.PartySet, itemCount, keyCount int) *batchFixture {
-	f := &batchFixture{signers: signers, members: signers.Members(), signItems: make([][]frost.SignItem, signers.Count())}
+	f := &batchFixture{signers: signers, members: signers.Members(), signItems: make([][]frosttest.SignItem, signers.Count())}
 	keys, shares := make([]*frost.GroupKey, keyCount), make([]frosttest.Shares, keyCount)
 	for i := range keys {
 		keys[i], shares[i] = frosttest.Deal(fmt.Sprint(i), min(signers.Count(), protocol.LogThreshold))
@@ -80,12 +80,12 @@ func newBatchFixture(signers protocol.PartySet, itemCount, keyCount int) *batchF
 		assert.RequireValue(source.Read(message))
 		f.items = append(f.items, frost.Item{Key: keys[i%keyCount], Message: message})
 		for k, member := range f.members {
-			f.signItems[k] = append(f.signItems[k], frost.SignItem{Share: &shares[i%keyCount][member-1], Message: message})
+			f.signItems[k] = append(f.signItems[k], frosttest.SignItem{Share: &shares[i%keyCount][member-1], Message: message})
 		}
 	}
 	for k := range f.members {
 		f.nonces = append(f.nonces, make([]frost.Nonce, itemCount))
-		f.commitments = append(f.commitments, frost.GenerateNonces(new([32]byte), f.nonces[k]))
+		f.commitments = append(f.commitments, frosttest.GenerateNonces(new([32]byte), f.nonces[k]))
 	}
 	return f
 }
@@ -101,17 +101,17 @@ func (f *batchFixture) createSession() *frost.Session {
 // computeShares signs with copies of the nonces, so that a test can use them again.
 func (f *batchFixture) computeShares(session *frost.Session) (shares [][]byte) {
 	for k, member := range f.members {
-		shares = append(shares, assert.RequireValue(frost.Sign(member, f.signers, session.GetPackage(), f.signItems[k], slices.Clone(f.nonces[k]))))
+		shares = append(shares, assert.RequireValue(frosttest.ComputeShares(member, f.signers, session.GetPackage(), f.signItems[k], slices.Clone(f.nonces[k]))))
 	}
 	return shares
 }
 
-func (f *batchFixture) signBatch() (batch []frost.SignedMessage) {
+func (f *batchFixture) signBatch() (batch []curve.SignedMessage) {
 	session := f.createSession()
 	signatures, _, err := session.Aggregate(frost.NewVerifier(), f.computeShares(session))
 	for signature := range slices.Chunk(assert.RequireValue(signatures, err), frost.SignatureSize) {
 		item := f.items[len(batch)]
-		batch = append(batch, frost.SignedMessage{PublicKey: item.Key.PublicKey, Message: item.Message, Signature: signature})
+		batch = append(batch, curve.SignedMessage{PublicKey: item.Key.PublicKey, Message: item.Message, Signature: signature})
 	}
 	return batch
 }

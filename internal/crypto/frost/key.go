@@ -2,11 +2,10 @@
 // (Ruffing, Ronge, Jin, Schneider-Bensch and Schröder, "ROAST", 2022). As in
 // BIP 445, the binding factor also covers the set of signers.
 //
-// A signer calls GenerateNonces ahead of time, PrepareShares once per batch and
+// A signer calls GenerateNoncesAt ahead of time, PrepareShares once per batch and
 // PreparedShare.AppendShare for each item that it agrees to sign. A
-// coordinator calls ParseCommitments, NewSession and Session.Aggregate. A client
-// calls Verifier.VerifyBatch. Every signature has its own nonces and binding
-// factor: a batch shares only arithmetic.
+// coordinator calls ParseCommitments, NewSession and Session.Aggregate. Every
+// signature has its own nonces and binding factor: a batch shares only arithmetic.
 //
 // Secret scalars reach only constant-time operations. No function starts a
 // goroutine; callers run batches in parallel.
@@ -27,10 +26,8 @@ const (
 	// CommitmentSize covers the affine witnesses of a hiding and a binding commitment.
 	CommitmentSize = 2 * curve.AffineSize
 	ShareSize      = curve.ScalarSize
-	// SignatureSize covers an Ed25519 signature and the affine witness of its R.
-	SignatureSize = ed25519SignatureSize + curve.AffineSize
-
-	ed25519SignatureSize = curve.CompressedSize + curve.ScalarSize
+	// SignatureSize covers an Ed25519 signature.
+	SignatureSize = curve.CompressedSize + curve.ScalarSize
 )
 
 // GroupKey is the public part of a threshold key.
@@ -103,7 +100,7 @@ func VerifyKeyShares(party protocol.PartyID, keys []GroupKey, shares []KeyShare)
 		}
 		constantTerms[i] = commitments[0]
 		weight, publicShare := batch.AddEquation(&secret), curve.EvaluateCommitments(commitments, uint8(party))
-		batch.AddTerm(&weight, &publicShare)
+		batch.AddTerm(&weight, curve.NewPoint(&publicShare))
 	}
 	if !batch.Verify() {
 		return errors.New("a key share does not match the commitments of its key")

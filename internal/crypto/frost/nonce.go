@@ -1,6 +1,7 @@
 package frost
 
 import (
+	"crypto/sha512"
 	"crypto/subtle"
 	"fmt"
 
@@ -13,51 +14,36 @@ import (
 const seedSize = 32
 
 // Nonce is the secret of one signature share. It holds no pointer, so it can be
-// stored in locked memory. Sign refuses the zero value.
+// stored in locked memory. AppendShare refuses the zero value.
 //
-// A Nonce must reach Sign at most once: whoever copies one must zero the original.
+// A Nonce must reach AppendShare at most once: whoever copies one must zero the original.
 type Nonce struct {
 	// seed expands to the hiding and the binding nonce.
 	seed [seedSize]byte
 }
 
-// GenerateNonces fills nonces and returns their commitments, CommitmentSize bytes
+// GenerateNoncesAt fills nonces and returns their commitments, CommitmentSize bytes
 // each. A nonce serves any key, so entropyState, from entropy.InitializeState,
 // replaces the key share in RFC 9591's nonce_generate.
-func GenerateNonces(entropyState *[32]byte, nonces []Nonce) (commitments []byte) {
-	pointers := make([]*Nonce, len(nonces))
-	for i := range nonces {
-		pointers[i] = &nonces[i]
-	}
-	return GenerateNoncesAt(entropyState, pointers)
-}
-
-// GenerateNoncesAt is GenerateNonces for nonces that are not contiguous.
 func GenerateNoncesAt(entropyState *[32]byte, nonces []*Nonce) (commitments []byte) {
-	witnesses := make([]edwards25519.Point, 2*len(nonces))
-	var scalars [2]edwards25519.Scalar
-	defer clear(scalars[:])
-	for i := range nonces {
-		entropy.DrawSecret(entropyState, &nonces[i].seed)
-		nonces[i].expandSeed(&scalars)
-		curve.ComputeWitness(&witnesses[2*i], &scalars[0])
-		curve.ComputeWitness(&witnesses[2*i+1], &scalars[1])
-	}
-	commitments = make([]byte, 0, len(nonces)*CommitmentSize)
-	for _, encoding := range curve.EncodeAll(witnesses) {
-		commitments = append(commitments, encoding[:]...)
-	}
+	commitments = make([]byte, len(nonces)*CommitmentSize)
+	curve.ComputeWitnesses(commitments, func(scalars []edwards25519.Scalar, firstIndex int) {
+		for i, nonce := range nonces[firstIndex/2:][:len(scalars)/2] {
+			entropy.DrawSecret(entropyState, &nonce.seed)
+			nonce.expandSeed((*[2]edwards25519.Scalar)(scalars[2*i:]))
+		}
+	})
 	return commitments
 }
 
-// expandSeed sets scalars to the hiding nonce H(seed ‖ 0) and the binding nonce H(seed ‖ 1).
+// expandSeed sets scalars to the hiding and the binding nonce, which are 252 bits of
+// each half of H(seed). It leaves secrets on the stack, for the caller to erase.
 func (n *Nonce) expandSeed(scalars *[2]edwards25519.Scalar) {
-	var input [len(nonceDomain) + seedSize + 1]byte
-	defer clear(input[:])
+	var input [len(nonceDomain) + seedSize]byte
 	copy(input[copy(input[:], nonceDomain):], n.seed[:])
+	digest := sha512.Sum512(input[:])
 	for i := range scalars {
-		input[len(input)-1] = byte(i)
-		scalars[i] = curve.HashToScalar(input[:])
+		curve.SetTruncatedScalar(&scalars[i], (*[curve.ScalarSize]byte)(digest[i*curve.ScalarSize:]))
 	}
 }
 
@@ -70,23 +56,26 @@ func (n *Nonce) isZero() bool {
 // Commitment is a signer's validated commitment to one Nonce.
 type Commitment struct {
 	// witnesses holds those of Dᵢ and Eᵢ, at hidingIndex and bindingIndex.
-	witnesses [2]edwards25519.Point
+	witnesses [2]curve.Point
 }
 
-// ParseCommitments validates and decodes the output of GenerateNonces.
+// ParseCommitments validates and decodes the output of GenerateNoncesAt.
 func ParseCommitments(data []byte) ([]Commitment, error) {
 	if len(data)%CommitmentSize != 0 {
 		return nil, fmt.Errorf("commitments have %d bytes, expected a multiple of %d", len(data), CommitmentSize)
 	}
 	commitments := make([]Commitment, len(data)/CommitmentSize)
-	for j := range 2 * len(commitments) {
-		witness := &commitments[j/2].witnesses[j%2]
-		if err := curve.DecodeAffine(witness, (*curve.Affine)(data[j*curve.AffineSize:])); err != nil {
-			return nil, fmt.Errorf("commitment %d: %w", j/2, err)
-		}
-		if curve.HasSmallOrder(witness) {
-			return nil, fmt.Errorf("commitment %d: point has small order", j/2)
-		}
+	temporaries := acquireScratch(len(commitments))
+	defer scratches.Put(temporaries)
+	witnesses := temporaries.points[:2*len(commitments)]
+	if index, err := curve.DecodePoints(witnesses, data, curve.AffineSize); err != nil {
+		return nil, fmt.Errorf("commitment %d: %w", index/2, err)
+	}
+	if index := curve.FindSmallOrder(witnesses); index >= 0 {
+		return nil, fmt.Errorf("commitment %d: point has small order", index/2)
+	}
+	for i := range commitments {
+		commitments[i].witnesses = [2]curve.Point(witnesses[2*i:])
 	}
 	return commitments, nil
 }

@@ -17,8 +17,6 @@ type Item struct {
 	Message []byte
 }
 
-func (i *Item) getStatement() statement { return statement{&i.Key.PublicKey, i.Message} }
-
 // Session is a coordinator's attempt to sign one batch with one set of signers.
 // It is immutable, and retains the items and the commitments.
 type Session struct {
@@ -28,7 +26,7 @@ type Session struct {
 
 	signingPackage   []byte
 	transcripts      []transcript
-	groupCommitments []edwards25519.Point // D + ρ·E
+	groupCommitments []curve.Point // D + ρ·E
 }
 
 // NewSession builds the signing package. commitments[k][i] is the commitment of
@@ -59,57 +57,59 @@ func NewSession(signers protocol.PartySet, items []Item, commitments [][]Commitm
 
 // buildPackage computes on witnesses, which yields a witness of R at no extra cost.
 func (s *Session) buildPackage(signers protocol.PartySet) {
-	witnesses := make([]edwards25519.Point, len(s.items)*packagePointCount)
-	sums := make([]edwards25519.Point, 2*len(s.items)) // D and E of each item
-	for j := range sums {
-		i, index := j/2, j%2
-		sums[j].MultByCofactor(sumWitnesses(&witnesses[i*packagePointCount+index], s.commitments, i, index))
+	witnesses, elements := acquireScratch(len(s.items)), acquireScratch(len(s.items))
+	defer scratches.Put(witnesses)
+	defer scratches.Put(elements)
+	statements := make([]statement, len(s.items))
+	for i, item := range s.items {
+		statements[i] = statement{&item.Key.PublicKey, item.Message}
 	}
-	encodedSums := curve.EncodeAll(sums)
+	witnesses.sumWitnesses(s.commitments)
+	elements.setElements(witnesses, hidingIndex, bindingIndex)
+	s.transcripts = elements.computeBindingFactors(signers, statements)
+	witnesses.computeGroupCommitments(s.transcripts)
+	elements.setElements(witnesses, resultIndex, resultIndex)
+	elements.computeChallenges(s.transcripts, statements)
+	s.groupCommitments = slices.Clone(elements.getColumn(resultIndex))
+	s.signingPackage = witnesses.encodePackage(resultIndex)
+}
 
-	s.transcripts, s.groupCommitments = make([]transcript, len(s.items)), make([]edwards25519.Point, len(s.items))
-	multiplier := curve.AcquireMultiplier()
-	defer multiplier.Release()
-	var hashes hasher
-	for i := range s.items {
-		t, item := &s.transcripts[i], witnesses[i*packagePointCount:]
-		t.bindingFactor = hashes.computeBindingFactor(signers, &encodedSums[2*i+hidingIndex], &encodedSums[2*i+bindingIndex], s.items[i].getStatement())
-		result := &item[resultIndex]
-		multiplier.AddTerm(&t.bindingFactor, &item[bindingIndex])
-		multiplier.TakeSum(result)
-		s.groupCommitments[i].MultByCofactor(result.Add(result, &item[hidingIndex]))
+// sumWitnesses sets the columns of D and E to their witnesses. It overwrites the result column.
+func (s *scratch) sumWitnesses(commitments [][]Commitment) {
+	copyWitnesses := func(column []curve.Point, memberCommitments []Commitment, pointIndex int) []curve.Point {
+		for i := range column {
+			column[i] = memberCommitments[i].witnesses[pointIndex]
+		}
+		return column
 	}
-
-	encodings := curve.EncodeAll(slices.Concat(witnesses, s.groupCommitments))
-	s.signingPackage = make([]byte, 0, len(s.items)*packageItemSize)
-	for j := range witnesses {
-		s.signingPackage = append(s.signingPackage, encodings[j][:]...)
-	}
-	for i := range s.items {
-		t := &s.transcripts[i]
-		t.encodedR = encodeGroupCommitment(&encodings[len(witnesses)+i])
-		t.challenge = hashes.computeChallenge(t.encodedR[:], s.items[i].getStatement())
+	for index := range resultIndex {
+		sums := copyWitnesses(s.getColumn(index), commitments[0], index)
+		for _, memberCommitments := range commitments[1:] {
+			curve.AddPoints(sums, copyWitnesses(s.getColumn(resultIndex), memberCommitments, index))
+		}
 	}
 }
 
-// sumWitnesses sets sum to the witness of an item's D or E, as pointIndex selects.
-func sumWitnesses(sum *edwards25519.Point, commitments [][]Commitment, itemIndex, pointIndex int) *edwards25519.Point {
-	sum.Set(&commitments[0][itemIndex].witnesses[pointIndex])
-	for _, memberCommitments := range commitments[1:] {
-		sum.Add(sum, &memberCommitments[itemIndex].witnesses[pointIndex])
+// encodePackage returns the encodings of the columns up to lastIndex, ordered by item.
+func (s *scratch) encodePackage(lastIndex int) []byte {
+	pointCount := (lastIndex + 1) * s.itemCount
+	curve.EncodePoints(s.encodings[:pointCount], s.points[:pointCount])
+	signingPackage := make([]byte, 0, pointCount*curve.AffineSize)
+	for i := range s.itemCount {
+		for index := range lastIndex + 1 {
+			signingPackage = append(signingPackage, s.getEncoding(index, i)[:]...)
+		}
 	}
-	return sum
+	return signingPackage
 }
 
 // SumCommitments returns the affine witnesses of D and E for one item, whose message
 // need not be known yet. commitments is as for NewSession.
 func SumCommitments(commitments [][]Commitment) []byte {
-	witnesses := make([]edwards25519.Point, 2)
-	for index := range witnesses {
-		sumWitnesses(&witnesses[index], commitments, 0, index)
-	}
-	encodings := curve.EncodeAll(witnesses)
-	return slices.Concat(encodings[hidingIndex][:], encodings[bindingIndex][:])
+	witnesses := acquireScratch(1)
+	defer scratches.Put(witnesses)
+	witnesses.sumWitnesses(commitments)
+	return witnesses.encodePackage(bindingIndex)
 }
 
 // GetPackage returns the signing package, which the caller must not modify.
@@ -140,7 +140,7 @@ func (s *Session) SelectItems(isSelected func(index int) bool) *Session {
 }
 
 // Aggregate returns a verified signature of SignatureSize bytes for each item.
-// shares[k] is the output of Sign for the k-th member. verifier caches the keys.
+// shares[k] holds the shares of the k-th member. verifier caches the keys.
 //
 // On any failure err is not nil and signatures is nil. culprits then holds
 // exactly the members with an invalid share; it is empty if the fault lies with
@@ -150,15 +150,11 @@ func (s *Session) Aggregate(verifier *Verifier, shares [][]byte) (signatures []b
 		return nil, 0, fmt.Errorf("got shares of %d signers, expected %d", len(shares), len(s.members))
 	}
 	if responses, ok := s.sumShares(shares); ok && !s.hasCancelledCommitments() {
-		batch := newSignatureBatch(len(s.items))
-		for i, item := range s.items {
-			publicKey, err := verifier.decodePublicKey(&item.Key.PublicKey)
-			if err != nil {
-				return nil, 0, fmt.Errorf("key %x: %w", item.Key.PublicKey, err)
-			}
-			batch.addSignature(&responses[i], &s.groupCommitments[i], &s.transcripts[i].challenge, publicKey)
+		isValid, err := verifier.verifyResponses(s, responses)
+		if err != nil {
+			return nil, 0, err
 		}
-		if batch.verifySignatures() {
+		if isValid {
 			return s.encodeSignatures(responses), 0, nil
 		}
 	}
@@ -208,7 +204,7 @@ func (s *Session) findCulprits(shares [][]byte) (culprits protocol.PartySet, err
 		batches[k], lagrange[k] = curve.NewBatch(), computeLagrangeCoefficient(s.members, member)
 	}
 	var share, scalar edwards25519.Scalar
-	var point edwards25519.Point
+	var nonceCommitments [2]curve.Point
 	for i, item := range s.items {
 		keyCommitments, err := item.Key.decodeCommitments()
 		if err != nil {
@@ -222,12 +218,12 @@ func (s *Session) findCulprits(shares [][]byte) (culprits protocol.PartySet, err
 				culprits = culprits.With(member)
 				continue
 			}
-			witnesses := &s.commitments[k][i].witnesses
+			curve.ClearCofactors(nonceCommitments[:], s.commitments[k][i].witnesses[:])
 			weight, publicShare := batches[k].AddEquation(&share), curve.EvaluateCommitments(keyCommitments, uint8(member))
-			batches[k].AddTerm(&weight, point.MultByCofactor(&witnesses[hidingIndex]))
-			batches[k].AddTerm(scalar.Multiply(&weight, &s.transcripts[i].bindingFactor), point.MultByCofactor(&witnesses[bindingIndex]))
+			batches[k].AddTerm(&weight, &nonceCommitments[hidingIndex])
+			batches[k].AddTerm(scalar.Multiply(&weight, &s.transcripts[i].bindingFactor), &nonceCommitments[bindingIndex])
 			scalar.Multiply(&weight, &s.transcripts[i].challenge)
-			batches[k].AddTerm(scalar.Multiply(&scalar, lagrange[k]), &publicShare)
+			batches[k].AddTerm(scalar.Multiply(&scalar, lagrange[k]), curve.NewPoint(&publicShare))
 		}
 	}
 	for k, member := range s.members {
@@ -243,7 +239,6 @@ func (s *Session) encodeSignatures(responses []edwards25519.Scalar) []byte {
 	for i := range responses {
 		signatures = append(signatures, s.transcripts[i].encodedR[:]...)
 		signatures = append(signatures, responses[i].Bytes()...)
-		signatures = append(signatures, s.signingPackage[i*packageItemSize+resultIndex*curve.AffineSize:][:curve.AffineSize]...)
 	}
 	return signatures
 }

@@ -6,6 +6,7 @@ import (
 
 	"filippo.io/edwards25519"
 
+	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -70,45 +71,19 @@ func (p *PreparedShare) AppendShare(shares []byte, secret *[32]byte, nonce *Nonc
 	if nonce.isZero() {
 		return nil, errors.New("the nonce is used")
 	}
-	var scalars [2]edwards25519.Scalar
-	defer clear(scalars[:])
-	nonce.expandSeed(&scalars)
-	*nonce = Nonce{}
 	var z edwards25519.Scalar
-	if _, err := z.SetCanonicalBytes(secret[:]); err != nil {
+	var err error
+	curve.RunAndEraseStack(func() {
+		var scalars [2]edwards25519.Scalar
+		nonce.expandSeed(&scalars)
+		*nonce = Nonce{}
+		if _, err = z.SetCanonicalBytes(secret[:]); err == nil {
+			z.MultiplyAdd(&z, &p.keyFactor, &scalars[hidingIndex])
+			z.MultiplyAdd(&scalars[bindingIndex], &p.bindingFactor, &z)
+		}
+	})
+	if err != nil {
 		return nil, fmt.Errorf("key share: %w", err)
 	}
-	z.MultiplyAdd(&z, &p.keyFactor, &scalars[hidingIndex])
-	z.MultiplyAdd(&scalars[bindingIndex], &p.bindingFactor, &z)
 	return append(shares, z.Bytes()...), nil
-}
-
-// SignItem is one message and the key share to sign it with.
-type SignItem struct {
-	Share   *KeyShare
-	Message []byte
-}
-
-// Sign is PrepareShares and AppendShare in one step, with nonces[i] for items[i].
-// It returns either all shares or none. It zeroes nonces, on failure too.
-func Sign(self protocol.PartyID, signers protocol.PartySet, signingPackage []byte, items []SignItem, nonces []Nonce) ([]byte, error) {
-	defer clear(nonces)
-	if len(nonces) != len(items) {
-		return nil, fmt.Errorf("got %d nonces for %d items", len(nonces), len(items))
-	}
-	publicKeys, messages := make([][32]byte, len(items)), make([][]byte, len(items))
-	for i, item := range items {
-		publicKeys[i], messages[i] = item.Share.PublicKey, item.Message
-	}
-	prepared, err := PrepareShares(self, signers, signingPackage, publicKeys, messages)
-	if err != nil {
-		return nil, err
-	}
-	shares := make([]byte, 0, len(items)*ShareSize)
-	for i := range prepared {
-		if shares, err = prepared[i].AppendShare(shares, &items[i].Share.Secret, &nonces[i]); err != nil {
-			return nil, fmt.Errorf("item %d: %w", i, err)
-		}
-	}
-	return shares, nil
 }

@@ -59,27 +59,22 @@ func verifyPackage(signers protocol.PartySet, signingPackage []byte, statements 
 	if len(signingPackage) != len(statements)*packageItemSize {
 		return nil, fmt.Errorf("signing package has %d bytes, expected %d for %d items", len(signingPackage), len(statements)*packageItemSize, len(statements))
 	}
-	points, err := decodePackage(signingPackage)
-	if err != nil {
+	elements := acquireScratch(len(statements))
+	defer scratches.Put(elements)
+	if err := elements.decodePackage(signingPackage, resultIndex); err != nil {
 		return nil, err
 	}
-	encodings := curve.EncodeAll(points)
+	transcripts := elements.computeBindingFactors(signers, statements)
+	elements.computeChallenges(transcripts, statements)
 
-	transcripts := make([]transcript, len(statements))
+	// 0·G = (D − R) + ρ·E
+	differences, binding := elements.getColumn(hidingIndex), elements.getColumn(bindingIndex)
+	curve.SubtractPoints(differences, elements.getColumn(resultIndex))
 	equations := curve.NewBatch()
-	var hashes hasher
-	var zero, scalar edwards25519.Scalar
-	var difference edwards25519.Point
-	for i, s := range statements {
-		t, item, encoded := &transcripts[i], points[i*packagePointCount:], encodings[i*packagePointCount:]
-		t.bindingFactor = hashes.computeBindingFactor(signers, &encoded[hidingIndex], &encoded[bindingIndex], s)
-		t.encodedR = encodeGroupCommitment(&encoded[resultIndex])
-		t.challenge = hashes.computeChallenge(t.encodedR[:], s)
-
-		// 0·G = (D − R) + ρ·E
-		weight := equations.AddEquation(&zero)
-		equations.AddTerm(&weight, difference.Subtract(&item[hidingIndex], &item[resultIndex]))
-		equations.AddTerm(scalar.Multiply(&weight, &t.bindingFactor), &item[bindingIndex])
+	for i := range transcripts {
+		weight := equations.DrawWeight()
+		equations.AddTerm(&weight, &differences[i])
+		equations.AddTerm(weight.Multiply(&weight, &transcripts[i].bindingFactor), &binding[i])
 	}
 	if !equations.Verify() {
 		return nil, errors.New("a group commitment does not follow from the signing package")
@@ -92,34 +87,36 @@ func deriveTranscript(signers protocol.PartySet, commitmentSums []byte, s statem
 	if len(commitmentSums) != CommitmentSumsSize {
 		return t, fmt.Errorf("signing package has %d bytes, expected %d", len(commitmentSums), CommitmentSumsSize)
 	}
-	sums, err := decodePackage(commitmentSums)
-	if err != nil {
+	elements, statements := acquireScratch(1), []statement{s}
+	defer scratches.Put(elements)
+	if err := elements.decodePackage(commitmentSums, bindingIndex); err != nil {
 		return t, err
 	}
-	var hashes hasher
-	encoded := curve.EncodeAll(sums)
-	t.bindingFactor = hashes.computeBindingFactor(signers, &encoded[hidingIndex], &encoded[bindingIndex], s)
-	multiplier := curve.AcquireMultiplier()
-	defer multiplier.Release()
-	var result edwards25519.Point
-	multiplier.AddTerm(&t.bindingFactor, &sums[bindingIndex])
-	multiplier.TakeSum(&result)
-	result.Add(&result, &sums[hidingIndex])
-	t.encodedR = encodeGroupCommitment(&curve.EncodeAll([]edwards25519.Point{result})[0])
-	t.challenge = hashes.computeChallenge(t.encodedR[:], s)
-	return t, nil
+	transcripts := elements.computeBindingFactors(signers, statements)
+	elements.computeGroupCommitments(transcripts)
+	curve.EncodePoints(elements.encodings[resultIndex:], elements.getColumn(resultIndex))
+	elements.computeChallenges(transcripts, statements)
+	return transcripts[0], nil
 }
 
-// decodePackage returns the point of each witness in signingPackage.
-func decodePackage(signingPackage []byte) ([]edwards25519.Point, error) {
-	points := make([]edwards25519.Point, len(signingPackage)/curve.AffineSize)
-	for j := range points {
-		if err := curve.DecodeAffine(&points[j], (*curve.Affine)(signingPackage[j*curve.AffineSize:])); err != nil {
-			return nil, fmt.Errorf("item %d, point %d: %w", j/packagePointCount, j%packagePointCount, err)
+// decodePackage sets the columns up to lastIndex to the points of the witnesses in signingPackage.
+func (s *scratch) decodePackage(signingPackage []byte, lastIndex int) error {
+	for index := 0; index <= lastIndex && s.itemCount > 0; index++ {
+		if itemIndex, err := curve.DecodePoints(s.getColumn(index), signingPackage[index*curve.AffineSize:], (lastIndex+1)*curve.AffineSize); err != nil {
+			return fmt.Errorf("item %d, point %d: %w", itemIndex, index, err)
 		}
-		points[j].MultByCofactor(&points[j])
 	}
-	return points, nil
+	s.setElements(s, hidingIndex, lastIndex)
+	return nil
+}
+
+// computeGroupCommitments sets the result column to D + ρ·E.
+func (s *scratch) computeGroupCommitments(transcripts []transcript) {
+	for i := range transcripts {
+		s.scalars[i] = transcripts[i].bindingFactor
+	}
+	curve.MultiplyPoints(s.getColumn(resultIndex), s.scalars, s.getColumn(bindingIndex))
+	curve.AddPoints(s.getColumn(resultIndex), s.getColumn(hidingIndex))
 }
 
 var (
@@ -137,21 +134,32 @@ func encodeGroupCommitment(sum *curve.Affine) [curve.CompressedSize]byte {
 	return sum.Compress()
 }
 
-// hasher reuses one buffer for the inputs of the hash functions.
-type hasher struct{ input []byte }
-
-// computeBindingFactor returns ρ = H(signers ‖ D ‖ E ‖ PK ‖ message). Only the
-// last field has a variable length.
-func (h *hasher) computeBindingFactor(signers protocol.PartySet, hiding, binding *curve.Affine, s statement) edwards25519.Scalar {
-	encodedD, encodedE := hiding.Compress(), binding.Compress()
-	h.input = append(append(h.input[:0], bindingDomain...), byte(signers))
-	h.input = append(append(h.input, encodedD[:]...), encodedE[:]...)
-	h.input = append(append(h.input, s.publicKey[:]...), s.message...)
-	return curve.HashToScalar(h.input)
+// computeBindingFactors returns transcripts with ρ = H(signers ‖ D ‖ E ‖ PK ‖ message),
+// from the encodings of D and E. Only the last field has a variable length.
+func (s *scratch) computeBindingFactors(signers protocol.PartySet, statements []statement) []transcript {
+	curve.HashToScalars(s.scalars, func(input []byte, i int) []byte {
+		encodedD, encodedE := s.getEncoding(hidingIndex, i).Compress(), s.getEncoding(bindingIndex, i).Compress()
+		input = append(append(input, bindingDomain...), byte(signers))
+		input = append(append(input, encodedD[:]...), encodedE[:]...)
+		return append(append(input, statements[i].publicKey[:]...), statements[i].message...)
+	})
+	transcripts := make([]transcript, len(statements))
+	for i := range transcripts {
+		transcripts[i].bindingFactor = s.scalars[i]
+	}
+	return transcripts
 }
 
-// computeChallenge returns the challenge of Ed25519, c = H(R ‖ PK ‖ message).
-func (h *hasher) computeChallenge(encodedR []byte, s statement) edwards25519.Scalar {
-	h.input = append(append(append(h.input[:0], encodedR...), s.publicKey[:]...), s.message...)
-	return curve.HashToScalar(h.input)
+// computeChallenges sets R and the challenge of Ed25519, c = H(R ‖ PK ‖ message), in
+// each transcript, from the encodings of D + ρ·E.
+func (s *scratch) computeChallenges(transcripts []transcript, statements []statement) {
+	for i := range transcripts {
+		transcripts[i].encodedR = encodeGroupCommitment(s.getEncoding(resultIndex, i))
+	}
+	curve.HashToScalars(s.scalars, func(input []byte, i int) []byte {
+		return curve.AppendChallengeInput(input, transcripts[i].encodedR[:], statements[i].publicKey[:], statements[i].message)
+	})
+	for i := range transcripts {
+		transcripts[i].challenge = s.scalars[i]
+	}
 }

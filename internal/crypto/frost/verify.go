@@ -1,104 +1,73 @@
 package frost
 
 import (
+	"fmt"
+
 	"filippo.io/edwards25519"
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/purlane/custody/internal/crypto/curve"
+	"github.com/purlane/custody/internal/crypto/freelist"
 )
 
 // keyCacheSize bounds a Verifier's cache to about 40 MiB.
 const keyCacheSize = 1 << 17
 
-// SignedMessage is one input of VerifyBatch. Signature has SignatureSize bytes.
-type SignedMessage struct {
-	PublicKey          [32]byte
-	Message, Signature []byte
-}
-
-// Verifier checks batches of signatures. It is safe for concurrent use.
+// Verifier checks the signatures of Session.Aggregate. It is safe for concurrent use.
 type Verifier struct {
 	// publicKeys holds keys that passed the subgroup check.
-	publicKeys *lru.Cache[[32]byte, *edwards25519.Point]
+	publicKeys *lru.Cache[[32]byte, *curve.Point]
 }
 
 // NewVerifier returns a Verifier with an empty key cache.
 func NewVerifier() *Verifier {
-	publicKeys, err := lru.New[[32]byte, *edwards25519.Point](keyCacheSize)
+	publicKeys, err := lru.New[[32]byte, *curve.Point](keyCacheSize)
 	if err != nil {
 		panic(err) // It fails only for a size below 1.
 	}
 	return &Verifier{publicKeys}
 }
 
-// VerifyBatch returns true only if strict, cofactorless Ed25519 verification
-// accepts every signature, except with probability 2⁻¹²⁸. It also requires a
-// valid witness and a public key of prime order, as Session.Aggregate does:
-// small-order components could cancel in a batch.
-func (v *Verifier) VerifyBatch(batch []SignedMessage) bool {
-	groupCommitments := make([]edwards25519.Point, len(batch))
-	var witness edwards25519.Point
-	for i := range batch {
-		signature := batch[i].Signature
-		if len(signature) != SignatureSize || curve.DecodeAffineWitness(&witness, &groupCommitments[i], (*curve.Affine)(signature[ed25519SignatureSize:])) != nil {
-			return false
-		}
-	}
-	equations := newSignatureBatch(len(batch))
-	var hashes hasher
-	var response edwards25519.Scalar
-	for i, encoding := range curve.EncodeAll(groupCommitments) {
-		signed := &batch[i]
-		encodedR := signed.Signature[:curve.CompressedSize]
-		if encoding.Compress() != [curve.CompressedSize]byte(encodedR) {
-			return false
-		}
-		if _, err := response.SetCanonicalBytes(signed.Signature[curve.CompressedSize:ed25519SignatureSize]); err != nil {
-			return false
-		}
-		publicKey, err := v.decodePublicKey(&signed.PublicKey)
-		if err != nil {
-			return false
-		}
-		challenge := hashes.computeChallenge(encodedR, statement{&signed.PublicKey, signed.Message})
-		equations.addSignature(&response, &groupCommitments[i], &challenge, publicKey)
-	}
-	return equations.verifySignatures()
-}
-
-func (v *Verifier) decodePublicKey(encoding *[32]byte) (*edwards25519.Point, error) {
+func (v *Verifier) decodePublicKey(encoding *[32]byte) (*curve.Point, error) {
 	if publicKey, found := v.publicKeys.Peek(*encoding); found {
 		return publicKey, nil
 	}
-	publicKey, err := curve.DecodeElement(encoding[:])
+	element, err := curve.DecodeElement(encoding[:])
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("key %x: %w", *encoding, err)
 	}
+	publicKey := curve.NewPoint(element)
 	v.publicKeys.Add(*encoding, publicKey)
 	return publicKey, nil
 }
 
-// signatureBatch checks equations z·G = R + c·PK between points of prime order.
-// Signatures that pass the same pointer for PK share one term.
-type signatureBatch struct {
-	equations  *curve.Batch
-	keyScalars map[*edwards25519.Point]edwards25519.Scalar
+// keyTerms holds the scalar of each public key, so that signatures under one key share a term.
+type keyTerms struct {
+	scalars map[*curve.Point]edwards25519.Scalar
 }
 
-func newSignatureBatch(signatureCount int) signatureBatch {
-	return signatureBatch{curve.NewBatch(), make(map[*edwards25519.Point]edwards25519.Scalar, signatureCount)}
-}
+var idleKeyTerms freelist.List[keyTerms]
 
-func (b signatureBatch) addSignature(response *edwards25519.Scalar, groupCommitment *edwards25519.Point, challenge *edwards25519.Scalar, publicKey *edwards25519.Point) {
-	weight := b.equations.AddEquation(response)
-	b.equations.AddTerm(&weight, groupCommitment)
-	keyScalar := b.keyScalars[publicKey]
-	b.keyScalars[publicKey] = *keyScalar.MultiplyAdd(&weight, challenge, &keyScalar)
-}
-
-func (b signatureBatch) verifySignatures() bool {
-	for publicKey, scalar := range b.keyScalars {
-		b.equations.AddTerm(&scalar, publicKey)
+// verifyResponses checks z·G = R + c·PK for each item, as one batch. R and PK have
+// prime order, so the result is that of strict, cofactorless Ed25519 verification.
+func (v *Verifier) verifyResponses(s *Session, responses []edwards25519.Scalar) (bool, error) {
+	terms := idleKeyTerms.Get()
+	defer idleKeyTerms.Put(terms)
+	if clear(terms.scalars); terms.scalars == nil {
+		terms.scalars = make(map[*curve.Point]edwards25519.Scalar)
 	}
-	return b.equations.Verify()
+	equations := curve.NewBatch()
+	for i, item := range s.items {
+		publicKey, err := v.decodePublicKey(&item.Key.PublicKey)
+		if err != nil {
+			return false, err
+		}
+		weight, keyScalar := equations.AddEquation(&responses[i]), terms.scalars[publicKey]
+		equations.AddTerm(&weight, &s.groupCommitments[i])
+		terms.scalars[publicKey] = *keyScalar.MultiplyAdd(&weight, &s.transcripts[i].challenge, &keyScalar)
+	}
+	for publicKey, scalar := range terms.scalars {
+		equations.AddTerm(&scalar, publicKey)
+	}
+	return equations.Verify(), nil
 }

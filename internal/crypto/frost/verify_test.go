@@ -2,8 +2,6 @@ package frost_test
 
 import (
 	"bytes"
-	"crypto/ed25519"
-	"fmt"
 	"slices"
 	"testing"
 
@@ -17,86 +15,43 @@ import (
 	"github.com/purlane/custody/test/assert"
 )
 
-func TestVerifyBatchRejectsEveryChangedByte(t *testing.T) {
-	batch, verifier := newBatchFixture(defaultSigners, 3, 2).signBatch(), frost.NewVerifier()
-	signed := &batch[2]
-	for name, data := range map[string][]byte{"signature": signed.Signature, "public key": signed.PublicKey[:], "message": signed.Message[:1]} {
-		for i := range data {
-			for _, mask := range []byte{0x01, 0x80} {
-				data[i] ^= mask
-				if verifier.VerifyBatch(batch) {
-					t.Errorf("%s with byte %d changed is accepted", name, i)
-				}
-				data[i] ^= mask
+// Random weights alone would pass up to half of the signatures under such a key.
+func TestAggregateRejectsKeyWithSmallOrderComponent(t *testing.T) {
+	for i, torsion := range listTorsionPoints() {
+		for range 16 {
+			f := newBatchFixture(defaultSigners, 1, 1)
+			publicKey := assert.RequireValue(curve.DecodeElement(f.items[0].Key.PublicKey[:]))
+			f.items[0].Key.PublicKey = [32]byte(publicKey.Add(publicKey, torsion).Bytes())
+			for _, items := range f.signItems {
+				items[0].Share.PublicKey = f.items[0].Key.PublicKey
 			}
-		}
-	}
-	if !verifier.VerifyBatch(batch) {
-		t.Fatal("the unchanged batch is rejected")
-	}
-}
-
-func TestVerifyBatchRejectsMalleatedSignatures(t *testing.T) {
-	f := newBatchFixture(defaultSigners, 200, 1)
-	valid := f.signBatch()
-	for name, corruptBatch := range map[string]func([]frost.SignedMessage){
-		"no witness":      func(batch []frost.SignedMessage) { batch[0].Signature = batch[0].Signature[:ed25519.SignatureSize] },
-		"another witness": func(batch []frost.SignedMessage) { copy(batch[0].Signature[64:], batch[1].Signature[64:]) },
-		"z plus L": func(batch []frost.SignedMessage) {
-			copy(batch[0].Signature[32:], addGroupOrder(batch[0].Signature[32:64]))
-		},
-		"z exchanged": func(batch []frost.SignedMessage) {
-			copy(batch[0].Signature[32:64], valid[199].Signature[32:])
-			copy(batch[199].Signature[32:64], valid[0].Signature[32:])
-		},
-	} {
-		batch := slices.Clone(valid)
-		for i := range batch {
-			batch[i].Signature = slices.Clone(batch[i].Signature)
-		}
-		if corruptBatch(batch); frost.NewVerifier().VerifyBatch(batch) {
-			t.Errorf("%s is accepted", name)
-		}
-	}
-}
-
-// A holder of the whole key can make signatures that only cofactored
-// verification accepts. Random weights alone would pass up to half of them.
-func TestVerifyBatchRejectsSmallOrderComponents(t *testing.T) {
-	secret, nonce := curve.HashToScalar([]byte("secret")), curve.HashToScalar([]byte("nonce"))
-	signWithTorsion := func(keyTorsion, nonceTorsion *edwards25519.Point, message []byte) frost.SignedMessage {
-		var publicKey, r, witness edwards25519.Point
-		publicKey.Add(publicKey.ScalarBaseMult(&secret), keyTorsion)
-		r.Add(r.ScalarBaseMult(&nonce), nonceTorsion)
-		curve.ComputeWitness(&witness, &nonce)
-		z := curve.HashToScalar(slices.Concat(r.Bytes(), publicKey.Bytes(), message))
-		signature := slices.Concat(r.Bytes(), z.MultiplyAdd(&z, &secret, &nonce).Bytes(), encodeAffine(witness.Add(&witness, nonceTorsion)))
-		return frost.SignedMessage{PublicKey: [32]byte(publicKey.Bytes()), Message: message, Signature: signature}
-	}
-	verifier, torsionPoints := frost.NewVerifier(), listTorsionPoints()
-	for i, keyTorsion := range torsionPoints {
-		for j, nonceTorsion := range torsionPoints {
-			for attempt := range 16 {
-				signed := signWithTorsion(keyTorsion, nonceTorsion, fmt.Append(nil, attempt))
-				if isAccepted := verifier.VerifyBatch([]frost.SignedMessage{signed}); isAccepted != (i == 0 && j == 0) {
-					t.Fatalf("torsion point %d in the key and %d in R: VerifyBatch returned %t", i, j, isAccepted)
-				}
+			session := f.createSession()
+			if _, _, err := session.Aggregate(frost.NewVerifier(), f.computeShares(session)); (err == nil) != (i == 0) {
+				t.Fatalf("torsion point %d in the key: got error %v", i, err)
 			}
 		}
 	}
 }
 
-func FuzzVerifyBatch(f *testing.F) {
-	key, shares := frosttest.Deal("key", protocol.PayoutThreshold)
-	f.Add(key.PublicKey[:], []byte("payout"), frosttest.Sign(key, shares, []byte("payout")))
-	verifier := frost.NewVerifier()
-	f.Fuzz(func(t *testing.T, publicKey, message, signature []byte) {
-		signed := frost.SignedMessage{Message: message, Signature: signature}
-		copy(signed.PublicKey[:], publicKey)
-		if verifier.VerifyBatch([]frost.SignedMessage{signed}) && !ed25519.Verify(signed.PublicKey[:], message, signature[:ed25519.SignatureSize]) {
-			t.Fatal("VerifyBatch accepts what crypto/ed25519 rejects")
+// The batch is large enough for every vector path, and ends in a short group.
+func TestBatchChecksCoverEveryItem(t *testing.T) {
+	f, verifier := newBatchFixture(defaultSigners, 27, 5), frost.NewVerifier()
+	session := f.createSession()
+	shares := f.computeShares(session)
+	for i := range f.items {
+		signingPackage := slices.Clone(session.GetPackage())
+		encoding := signingPackage[i*frost.PackageItemSize+frost.CommitmentSumsSize:]
+		witness, _ := decodeWitness(encoding)
+		copy(encoding, encodeAffine(witness.Add(witness, edwards25519.NewGeneratorPoint())))
+		if _, err := frosttest.ComputeShares(f.members[0], f.signers, signingPackage, f.signItems[0], slices.Clone(f.nonces[0])); err == nil {
+			t.Errorf("a false R of item %d is accepted", i)
 		}
-	})
+		shares[0][i*frost.ShareSize] ^= 1
+		if _, culprits, _ := session.Aggregate(verifier, shares); culprits != protocol.NewPartySet(f.members[0]) {
+			t.Errorf("a false share of item %d gives culprits %q", i, culprits)
+		}
+		shares[0][i*frost.ShareSize] ^= 1
+	}
 }
 
 func FuzzDecodeElement(f *testing.F) {

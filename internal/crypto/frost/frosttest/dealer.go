@@ -16,6 +16,8 @@ import (
 // Shares holds the share of party i at index i-1.
 type Shares = [protocol.PartyCount]frost.KeyShare
 
+var cofactorInverse = new(edwards25519.Scalar).Invert(curve.NewSmallScalar(8))
+
 // Deal returns a key that depends only on seed and threshold.
 func Deal(seed string, threshold int) (*frost.GroupKey, Shares) {
 	if !testing.Testing() {
@@ -25,7 +27,7 @@ func Deal(seed string, threshold int) (*frost.GroupKey, Shares) {
 	witnesses := make([]edwards25519.Point, threshold)
 	for i := range coefficients {
 		coefficients[i] = curve.HashToScalar(fmt.Appendf(nil, "%d/%d/%s", threshold, i, seed))
-		curve.ComputeWitness(&witnesses[i], &coefficients[i])
+		witnesses[i].ScalarBaseMult(new(edwards25519.Scalar).Multiply(&coefficients[i], cofactorInverse))
 	}
 	key := &frost.NewGroupKeys(witnesses, threshold)[0]
 	var shares Shares
@@ -52,7 +54,7 @@ func SignWith(signers protocol.PartySet, key *frost.GroupKey, shares Shares, mes
 	nonces := make([]frost.Nonce, len(members))
 	commitments := make([][]frost.Commitment, len(members))
 	for k := range members {
-		if commitments[k], err = frost.ParseCommitments(frost.GenerateNonces(new([32]byte), nonces[k:k+1])); err != nil {
+		if commitments[k], err = frost.ParseCommitments(GenerateNonces(new([32]byte), nonces[k:k+1])); err != nil {
 			return nil, err
 		}
 	}
@@ -62,8 +64,8 @@ func SignWith(signers protocol.PartySet, key *frost.GroupKey, shares Shares, mes
 	}
 	signatureShares := make([][]byte, len(members))
 	for k, member := range members {
-		items := []frost.SignItem{{Share: &shares[member-1], Message: message}}
-		if signatureShares[k], err = frost.Sign(member, signers, session.GetPackage(), items, nonces[k:k+1]); err != nil {
+		items := []SignItem{{Share: &shares[member-1], Message: message}}
+		if signatureShares[k], err = ComputeShares(member, signers, session.GetPackage(), items, nonces[k:k+1]); err != nil {
 			return nil, err
 		}
 	}

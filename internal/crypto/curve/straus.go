@@ -2,7 +2,6 @@ package curve
 
 import (
 	"math/bits"
-	"sync"
 
 	"filippo.io/edwards25519"
 )
@@ -18,9 +17,9 @@ const (
 	positionCount = 254
 )
 
-// Multiplier computes Σ aᵢ·Pᵢ by Straus's method, in which all terms share the
+// strausTables computes Σ aᵢ·Pᵢ by Straus's method, in which all terms share the
 // doublings. It runs in variable time, so the aᵢ and Pᵢ must be public.
-type Multiplier struct {
+type strausTables struct {
 	// oddMultiples holds P, 3P, 5P, … of each term.
 	oddMultiples [maxTerms * oddMultipleCount]cachedPoint
 	termCount    int
@@ -28,57 +27,36 @@ type Multiplier struct {
 	// oddMultiples, then a sign bit. The padding spreads rows over cache sets.
 	additions      [positionCount][maxTerms + 32]uint16
 	additionCounts [positionCount]uint16
-	// sum covers the terms that no longer fit the tables.
-	sum    edwards25519.Point
-	hasSum bool
 }
 
-// maxIdleMultipliers bounds idleMultipliers to about 13 MiB.
-const maxIdleMultipliers = 32
-
-// idleMultipliers is a stack. A sync.Pool would keep one for each processor and
-// drop them at collections, which made them half of a signer's allocation.
-var idleMultipliers struct {
-	sync.Mutex
-	stack []*Multiplier
-}
-
-// AcquireMultiplier returns a Multiplier without terms.
-func AcquireMultiplier() *Multiplier {
-	idle := &idleMultipliers
-	idle.Lock()
-	defer idle.Unlock()
-	if len(idle.stack) == 0 {
-		return new(Multiplier)
+// sumTerms returns Σ scalars[i]·points[i].
+func (m *strausTables) sumTerms(scalars []scalarBits, points []Point) Point {
+	sum := identityPoint
+	for i := range points {
+		m.addTerm(&scalars[i], &points[i])
+		if m.termCount == maxTerms || i == len(points)-1 {
+			partial := m.takeSum()
+			sum.addPoint(&partial)
+		}
 	}
-	m := idle.stack[len(idle.stack)-1]
-	idle.stack = idle.stack[:len(idle.stack)-1]
-	return m
+	return sum
 }
 
-// Release lets AcquireMultiplier reuse the memory of m, which must not be used again.
-func (m *Multiplier) Release() {
-	m.termCount, m.additionCounts, m.hasSum = 0, [positionCount]uint16{}, false
-	idle := &idleMultipliers
-	idle.Lock()
-	defer idle.Unlock()
-	if len(idle.stack) < maxIdleMultipliers {
-		idle.stack = append(idle.stack, m)
+// multiplyPoints sets products[i] to scalars[i]·points[i].
+func (m *strausTables) multiplyPoints(products []Point, scalars []edwards25519.Scalar, points []Point) {
+	var digits scalarBits
+	for i := range points {
+		digits.setScalar(&scalars[i])
+		m.addTerm(&digits, &points[i])
+		products[i] = m.takeSum()
 	}
 }
 
-// AddTerm adds scalar·point to the sum.
-func (m *Multiplier) AddTerm(scalar *edwards25519.Scalar, point *edwards25519.Point) {
-	if m.termCount == maxTerms {
-		m.TakeSum(&m.sum)
-		m.hasSum = true
-	}
+func (m *strausTables) addTerm(digits *scalarBits, point *Point) {
 	firstIndex := m.termCount * oddMultipleCount
 	m.termCount++
 	computeOddMultiples(m.oddMultiples[firstIndex:][:oddMultipleCount], point)
 
-	var digits scalarBits
-	digits.setScalar(scalar)
 	// After a negative digit the carry is 1, and turns a run of ones into zeros.
 	for position, carry := uint(0), uint64(0); position < positionCount; {
 		window := digits.getBits(position)
@@ -96,11 +74,11 @@ func (m *Multiplier) AddTerm(scalar *edwards25519.Scalar, point *edwards25519.Po
 	}
 }
 
-func computeOddMultiples(multiples []cachedPoint, point *edwards25519.Point) {
-	var multiple, double extendedPoint
+func computeOddMultiples(multiples []cachedPoint, point *Point) {
+	var double Point
 	var completed completedPoint
 	var step cachedPoint
-	multiple.setPoint(point)
+	multiple := *point
 	multiples[0].setExtended(&multiple)
 	completed.setDouble(&multiple)
 	double.setCompleted(&completed)
@@ -112,14 +90,14 @@ func computeOddMultiples(multiples []cachedPoint, point *edwards25519.Point) {
 	}
 }
 
-// TakeSum sets sum to the sum of the terms, and removes them.
-func (m *Multiplier) TakeSum(sum *edwards25519.Point) {
+// takeSum returns the sum of the terms, and removes them.
+func (m *strausTables) takeSum() Point {
 	position := positionCount - 1
 	for position > 0 && m.additionCounts[position] == 0 {
 		position--
 	}
 	completed := completedIdentity
-	var partial extendedPoint
+	var partial Point
 	for ; position >= 0; position-- {
 		partial.setProjective(&completed)
 		completed.setDouble(&partial)
@@ -130,10 +108,6 @@ func (m *Multiplier) TakeSum(sum *edwards25519.Point) {
 		m.additionCounts[position] = 0
 	}
 	partial.setCompleted(&completed)
-	var result edwards25519.Point
-	partial.storePoint(&result)
-	if m.hasSum {
-		result.Add(&result, &m.sum)
-	}
-	*sum, m.termCount, m.hasSum = result, 0, false
+	m.termCount = 0
+	return partial
 }

@@ -1,6 +1,6 @@
 // Package curve holds the edwards25519 operations that signing and key
 // generation share: point validation, batched encoding, batched equation checks
-// and polynomials.
+// and polynomials. docs/design/arithmetic.md describes its two backends.
 //
 // A point P travels as a witness: any curve point W with 8·W = P. The receiver
 // computes 8·W, which is in the prime-order subgroup whatever the sender chose.
@@ -14,6 +14,7 @@ import (
 
 	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
+	fp "github.com/cloudflare/circl/math/fp25519"
 )
 
 // Sizes of the encodings, in bytes.
@@ -42,39 +43,28 @@ func (a *Affine) Compress() [CompressedSize]byte {
 	return compressed
 }
 
-// EncodeAll encodes points with a single field inversion (Montgomery's trick).
-// Z is never zero for a point on the curve, so the product is invertible.
+// EncodeAll is EncodePoints for points of the curve library.
 func EncodeAll(points []edwards25519.Point) []Affine {
-	prefixes := make([]field.Element, len(points))
-	product := *fieldOne
+	converted, encodings := make([]Point, len(points)), make([]Affine, len(points))
 	for i := range points {
-		_, _, z, _ := points[i].ExtendedCoordinates()
-		prefixes[i] = product
-		product.Multiply(&product, z)
+		converted[i].setPoint(&points[i])
 	}
-	var inverse, zInverse field.Element
-	inverse.Invert(&product)
-	encodings := make([]Affine, len(points))
-	for i := len(points) - 1; i >= 0; i-- {
-		x, y, z, _ := points[i].ExtendedCoordinates()
-		zInverse.Multiply(&inverse, &prefixes[i])
-		inverse.Multiply(&inverse, z)
-		copy(encodings[i][:32], x.Multiply(x, &zInverse).Bytes())
-		copy(encodings[i][32:], y.Multiply(y, &zInverse).Bytes())
-	}
+	EncodePoints(encodings, converted)
 	return encodings
 }
 
-// DecodeAffine sets point to the curve point that data encodes, of any order.
+// DecodeAffine is DecodePoints for one point of the curve library.
 func DecodeAffine(point *edwards25519.Point, data *Affine) error {
-	var x, y, t field.Element
-	if !decodeCoordinate(&x, (*[32]byte)(data[:32])) || !decodeCoordinate(&y, (*[32]byte)(data[32:])) {
-		return errors.New("point has a non-canonical coordinate")
+	if !isCanonical((*fp.Elt)(data[:32])) || !isCanonical((*fp.Elt)(data[32:])) {
+		return errNonCanonical
 	}
+	var x, y, t field.Element
+	setCoordinate(&x, (*[32]byte)(data[:32]))
+	setCoordinate(&y, (*[32]byte)(data[32:]))
 	// Z is fixed here because SetExtendedCoordinates accepts Z = 0, and such a
 	// value compares equal to every point.
 	if _, err := point.SetExtendedCoordinates(&x, &y, fieldOne, t.Multiply(&x, &y)); err != nil {
-		return errors.New("point is not on the curve")
+		return errNotOnCurve
 	}
 	return nil
 }
@@ -87,14 +77,6 @@ func DecodeAffineWitness(witness, element *edwards25519.Point, data *Affine) err
 		return err
 	}
 	return clearCofactor(element, witness)
-}
-
-// HasSmallOrder reports whether 8·point is the identity. Points of order 1, 2
-// and 4 have xy = 0, and points of order 8 have x² + y² = 0.
-func HasSmallOrder(point *edwards25519.Point) bool {
-	x, y, _, t := point.ExtendedCoordinates()
-	x.Add(x.Square(x), y.Square(y))
-	return x.Multiply(x, t).Equal(new(field.Element)) == 1
 }
 
 // DecodeCompressedWitness sets element to 8 times the point that data encodes,
@@ -131,12 +113,6 @@ func DecodeElement(data []byte) (*edwards25519.Point, error) {
 // IsIdentity reports whether point is the identity element.
 func IsIdentity(point *edwards25519.Point) bool { return point.Equal(identity) == 1 }
 
-// decodeCoordinate reports whether data is below the modulus 2²⁵⁵ − 19.
-func decodeCoordinate(coordinate *field.Element, data *[32]byte) bool {
-	setCoordinate(coordinate, data)
-	return data[31] < 0x7f || bytes.Equal(coordinate.Bytes(), data[:])
-}
-
 func setCoordinate(coordinate *field.Element, data *[32]byte) {
 	if _, err := coordinate.SetBytes(data[:]); err != nil {
 		panic(err) // It fails only for a length other than 32.
@@ -144,9 +120,8 @@ func setCoordinate(coordinate *field.Element, data *[32]byte) {
 }
 
 func clearCofactor(element, witness *edwards25519.Point) error {
-	if HasSmallOrder(witness) {
+	if IsIdentity(element.MultByCofactor(witness)) {
 		return errSmallOrder
 	}
-	element.MultByCofactor(witness)
 	return nil
 }

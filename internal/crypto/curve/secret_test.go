@@ -1,0 +1,153 @@
+package curve
+
+import (
+	"bytes"
+	"math"
+	"math/rand/v2"
+	"os"
+	"runtime/debug"
+	"slices"
+	"testing"
+	"time"
+	"unsafe"
+
+	"filippo.io/edwards25519"
+)
+
+// inspectedStack receives the stack below the frame of captureStack.
+var inspectedStack [2 * erasedStackSize]byte
+
+//go:noinline
+func zeroStackDeeply(depth int) byte {
+	var frame [erasedStackSize]byte
+	if frame[depth] = 0; depth > 0 {
+		frame[depth] = zeroStackDeeply(depth - 1)
+	}
+	return frame[depth/2]
+}
+
+// captureStack calls runOperation, and copies the stack that it used to inspectedStack.
+//
+//go:noinline
+//go:nocheckptr
+//go:norace
+func captureStack(runOperation func()) {
+	var marker byte
+	zeroStackDeeply(4)
+	runOperation()
+	for i := range inspectedStack {
+		inspectedStack[i] = *(*byte)(unsafe.Add(unsafe.Pointer(&marker), -i))
+	}
+}
+
+// Two runs that differ only in their secrets must leave the same bytes in the
+// workspace and on the stack. The control omits the erasure.
+func TestComputeWitnessesLeavesNoSecret(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // A collection could move the stack.
+	w := acquireWorkspace()
+	releaseWorkspace(w) // ComputeWitnesses acquires it next.
+	for _, count := range []int{1, 2, 19, maxInversionSize + 3} {
+		encodings, seed := make([]byte, count*AffineSize), new([2]byte)
+		deriveSecrets := func(group []edwards25519.Scalar, firstIndex int) {
+			for i := range group {
+				seed[1] = byte(firstIndex + i)
+				group[i] = HashToScalar(seed[:])
+			}
+		}
+		for isErased, runOperation := range map[bool]func(){
+			true:  func() { ComputeWitnesses(encodings, deriveSecrets) },
+			false: func() { w.computeWitnesses(encodings, deriveSecrets) },
+		} {
+			// Preemption also writes to the stack, so one equal pair of stacks suffices.
+			var previousWorkspace, previousStack []byte
+			const runCount = 8
+			equalWorkspaceCount, equalStackCount := 0, 0
+			for range runCount {
+				seed[0]++
+				captureStack(runOperation)
+				contents := unsafe.Slice((*byte)(unsafe.Pointer(w)), unsafe.Sizeof(*w))
+				if bytes.Equal(contents, previousWorkspace) {
+					equalWorkspaceCount++
+				}
+				if bytes.Equal(inspectedStack[:], previousStack) {
+					equalStackCount++
+				}
+				previousWorkspace, previousStack = append(previousWorkspace[:0], contents...), append(previousStack[:0], inspectedStack[:]...)
+			}
+			if (equalWorkspaceCount == runCount-1) != isErased || (equalStackCount > 0) != isErased {
+				t.Errorf("%d secrets, isErased %t: %d workspaces and %d stacks equal the previous one", count, isErased, equalWorkspaceCount, equalStackCount)
+			}
+		}
+	}
+}
+
+// measureLeakage times runOperation on a fixed and on random secrets, in random order.
+// It returns the largest |t| of Welch's test over several percentile cutoffs, as in
+// "Dude, is my code constant time?" by Reparaz, Balasch and Verbauwhede.
+func measureLeakage(fixed *edwards25519.Scalar, runOperation func(secrets *[laneCount]edwards25519.Scalar)) (largestT float64) {
+	const sampleCount = 40_000
+	source := rand.NewChaCha8([32]byte{})
+	classes, inputs, durations := make([]uint64, sampleCount), make([][laneCount]edwards25519.Scalar, sampleCount), make([]float64, sampleCount)
+	var wide [64]byte
+	for i := range inputs {
+		classes[i] = source.Uint64() % 2
+		for lane := range inputs[i] {
+			_, _ = source.Read(wide[:])
+			inputs[i][lane] = [2]edwards25519.Scalar{*fixed, reduceWide(&wide)}[classes[i]]
+		}
+	}
+	for i := range inputs {
+		start := time.Now()
+		runOperation(&inputs[i])
+		durations[i] = float64(time.Since(start))
+	}
+	sorted := slices.Sorted(slices.Values(durations))
+	for _, percentile := range []int{10, 25, 50, 75, 90, 99} {
+		var counts, sums, squareSums [2]float64
+		for i, duration := range durations {
+			if class := classes[i]; duration <= sorted[sampleCount*percentile/100] {
+				counts[class], sums[class], squareSums[class] = counts[class]+1, sums[class]+duration, squareSums[class]+duration*duration
+			}
+		}
+		means, variance := [2]float64{sums[0] / counts[0], sums[1] / counts[1]}, 0.0
+		for class, mean := range means {
+			variance += (squareSums[class]/counts[class] - mean*mean) / (counts[class] - 1)
+		}
+		if min(counts[0], counts[1]) < 2 {
+			return math.Inf(1)
+		}
+		largestT = max(largestT, math.Abs(means[0]-means[1])/math.Sqrt(variance))
+	}
+	return largestT
+}
+
+func TestComputeWitnessesTakesConstantTime(t *testing.T) {
+	if os.Getenv("CUSTODY_TIMING") == "" {
+		t.Skip("set CUSTODY_TIMING=1 to run the statistical timing test")
+	}
+	const threshold = 4.5
+	var encodings [laneCount * AffineSize]byte
+	computeWitnesses := func(secrets *[laneCount]edwards25519.Scalar) {
+		ComputeWitnesses(encodings[:], func(group []edwards25519.Scalar, _ int) { copy(group, secrets[:]) })
+	}
+	// The control does one more addition for each secret with a nonzero low byte.
+	leakLowBytes := func(secrets *[laneCount]edwards25519.Scalar) {
+		computeWitnesses(secrets)
+		for _, secret := range secrets {
+			if sum := identityPoint; secret.Bytes()[0] != 0 {
+				sum.addPoint(&generatorPoint)
+			}
+		}
+	}
+	hashed := HashToScalar(nil)
+	for name, fixed := range map[string]*edwards25519.Scalar{"zero": NewSmallScalar(0), "hashed": &hashed} {
+		statistic := measureLeakage(fixed, computeWitnesses)
+		if t.Logf("%s, %s secret: |t| = %.1f", DescribeBackend(), name, statistic); statistic > threshold {
+			t.Errorf("|t| exceeds %.1f", threshold)
+		}
+	}
+	statistic := measureLeakage(NewSmallScalar(0), leakLowBytes)
+	if t.Logf("control: |t| = %.1f", statistic); statistic <= threshold {
+		t.Error("the control's leak is not detected, so the machine is too noisy for this test")
+	}
+}

@@ -1,0 +1,26 @@
+//go:build !goexperiment.simd || !amd64 || go1.27
+
+package curve
+
+import "filippo.io/edwards25519"
+
+const (
+	isVectorEnabled = false
+	elementPadding  = 0
+)
+
+type backend struct{ scalarBackend }
+
+func releaseVectorRegisters() {}
+
+func (w *workspace) sumTerms(scalars []scalarBits, points []Point) Point {
+	return w.straus.sumTerms(scalars, points)
+}
+
+func (w *workspace) multiplyPoints(products []Point, scalars []edwards25519.Scalar, points []Point) {
+	w.straus.multiplyPoints(products, scalars, points)
+}
+
+func (w *workspace) hashToScalars(scalars []edwards25519.Scalar, appendInput AppendInput) {
+	w.hashSerially(scalars, appendInput)
+}

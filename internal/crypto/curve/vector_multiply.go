@@ -1,0 +1,163 @@
+//go:build goexperiment.simd && amd64 && !go1.27
+
+package curve
+
+import (
+	"slices"
+
+	"filippo.io/edwards25519"
+	fp "github.com/cloudflare/circl/math/fp25519"
+)
+
+// The lanes of a vector cannot skip different zero digits, as Straus's method with
+// non-adjacent forms does. The methods in this file use fixed windows. Their memory
+// addresses depend on the scalars, which must be public.
+
+// pointRecord is one lane of a reduced pointLanes. Row i holds limb i of x, y, z and t.
+type pointRecord [len(limbVectors{})]fp.Elt
+
+var identityRecord = pointRecord{{8: 1, 16: 1}}
+
+const maxRecordWindowBits = 6
+
+// recordTable holds a point for each magnitude of a digit and for each lane.
+type recordTable [1<<(maxRecordWindowBits-1) + 1][laneCount]pointRecord
+
+// resetRecords sets the records up to and including maxMagnitude to the identity.
+func (t *recordTable) resetRecords(maxMagnitude uint8) {
+	for lane := range laneCount {
+		t[0][lane] = identityRecord
+	}
+	for magnitude := range maxMagnitude {
+		t[magnitude+1] = t[0]
+	}
+}
+
+func (t *recordTable) locateRecords(addresses *laneAddresses, digits laneDigits) {
+	for lane := range addresses {
+		addresses[lane] = &t[digits.getMagnitude(lane)][lane][0]
+	}
+}
+
+// gatherPoints sets each lane of p to its record for the magnitude of its digit.
+func (t *recordTable) gatherPoints(p *pointLanes, digits laneDigits) {
+	var addresses laneAddresses
+	t.locateRecords(&addresses, digits)
+	x, y, z, xy := p.x.asVector(), p.y.asVector(), p.z.asVector(), p.t.asVector()
+	x.termCount, y.termCount, z.termCount, xy.termCount = 1, 1, 1, 1
+	for i := range x.limbs {
+		w0, w1, w2, w3 := loadTransposed(&addresses, i)
+		x.limbs[i], y.limbs[i], z.limbs[i], xy.limbs[i] = w0.AsInt64x8(), w1.AsInt64x8(), w2.AsInt64x8(), w3.AsInt64x8()
+	}
+}
+
+// scatterPoints is the inverse of gatherPoints.
+func (t *recordTable) scatterPoints(p *pointLanes, digits laneDigits) {
+	var addresses laneAddresses
+	t.locateRecords(&addresses, digits)
+	x, y, z, xy := p.x.asVector(), p.y.asVector(), p.z.asVector(), p.t.asVector()
+	if x.termCount|y.termCount|z.termCount|xy.termCount != 1 {
+		panic("curve: scatterPoints got an unreduced coordinate")
+	}
+	for i := range x.limbs {
+		storeTransposed(&addresses, i, x.limbs[i], y.limbs[i], z.limbs[i], xy.limbs[i])
+	}
+}
+
+// broadcastDigit returns the same positive digit in all lanes.
+func broadcastDigit(magnitude uint8) laneDigits {
+	return laneDigits{magnitudes: uint64(magnitude) * 0x0101010101010101}
+}
+
+// multiplyPoints computes one product in each lane.
+func (w *workspace) multiplyPoints(products []Point, scalars []edwards25519.Scalar, points []Point) {
+	if !isVectorEnabled || len(points) == 1 {
+		w.straus.multiplyPoints(products, scalars, points)
+		return
+	}
+	const windowBits = 5
+	w.records.resetRecords(0)
+	for start, end := range w.iterateGroups(len(points)) {
+		w.loadScalars(scalars[start:end])
+		w.loadPoints(&w.operand, points[start:end])
+		w.records.gatherPoints(&w.point, broadcastDigit(0))
+		for magnitude := range uint8(1 << (windowBits - 1)) {
+			w.addLanes(&w.point, &w.operand, 0)
+			w.records.scatterPoints(&w.point, broadcastDigit(magnitude+1))
+		}
+		w.records.gatherPoints(&w.point, broadcastDigit(0))
+		for index := countWindows(windowBits); index > 0; index-- {
+			digits := w.getDigits(index-1, windowBits)
+			w.records.gatherPoints(&w.operand, digits)
+			w.addLanes(&w.point, &w.operand, digits.signs)
+			if index > 1 {
+				w.doubleLanes(&w.point, windowBits)
+			}
+		}
+		w.storePoints(products[start:end], &w.point)
+	}
+}
+
+// minBucketTermCount is the number of terms at which the bucket method overtakes Straus's.
+const minBucketTermCount = 12
+
+// bucketWindowBits holds the width of the eight windows of each pass, from the top
+// of a 256-bit scalar. A weight of Batch has digits in only the last three passes.
+var bucketWindowBits = [...]uint{maxRecordWindowBits, 5, 5, 5, 5, maxRecordWindowBits}
+
+// sumTerms returns Σ scalars[i]·points[i] by Pippenger's bucket method. Each lane
+// handles another window of the same term, so no two lanes share a bucket.
+func (w *workspace) sumTerms(scalars []scalarBits, points []Point) Point {
+	if !isVectorEnabled || len(points) < minBucketTermCount {
+		return w.straus.sumTerms(scalars, points)
+	}
+	addends := w.addends[:len(points)]
+	w.computeAddends(addends, points)
+	sum, position := identityPoint, uint(256)
+	for _, windowBits := range bucketWindowBits {
+		position -= laneCount * windowBits
+		w.fillBuckets(scalars, addends, position, windowBits)
+		var windowSums [laneCount]Point
+		w.sumBuckets(&windowSums, 1<<(windowBits-1))
+		for lane := range slices.Backward(windowSums[:]) {
+			sum.doublePoint(windowBits)
+			sum.addPoint(&windowSums[lane])
+		}
+	}
+	return sum
+}
+
+// fillBuckets adds each addend to the buckets of its eight digits from bit position on.
+func (w *workspace) fillBuckets(scalars []scalarBits, addends []affineAddend, position, windowBits uint) {
+	w.records.resetRecords(1 << (windowBits - 1))
+	for i := range addends {
+		windows := scalars[i].getWindow(position) & (2<<(laneCount*windowBits) - 1)
+		if windows == 0 {
+			continue
+		}
+		var digits laneDigits
+		for range laneCount {
+			digits = digits.appendDigit(recodeWindow(windows, windowBits))
+			windows >>= windowBits % 64
+		}
+		for coordinate := range w.addend {
+			value := &addends[i][coordinate]
+			w.addend[coordinate].asVector().setWords(broadcastWord(value[0:]), broadcastWord(value[8:]), broadcastWord(value[16:]), broadcastWord(value[24:]))
+		}
+		w.records.gatherPoints(&w.point, digits)
+		w.addAddend(&w.point, digits.signs)
+		w.records.scatterPoints(&w.point, digits)
+	}
+}
+
+// sumBuckets sets each lane's sum to Σ magnitude·bucket, as a sum of suffix sums.
+func (w *workspace) sumBuckets(sums *[laneCount]Point, maxMagnitude uint8) {
+	w.records.gatherPoints(&w.suffixSum, broadcastDigit(maxMagnitude))
+	w.records.gatherPoints(&w.point, broadcastDigit(maxMagnitude))
+	for magnitude := maxMagnitude - 1; magnitude > 0; magnitude-- {
+		w.records.gatherPoints(&w.operand, broadcastDigit(magnitude))
+		w.addLanes(&w.suffixSum, &w.operand, 0)
+		w.addLanes(&w.point, &w.suffixSum, 0)
+	}
+	w.storePoints(sums[:], &w.point)
+}

@@ -1,0 +1,84 @@
+//go:build goexperiment.simd && amd64 && !go1.27
+
+package curve
+
+import (
+	"encoding/binary"
+	"simd/archsimd"
+	"sync"
+)
+
+const permutedWindowBits = 6
+
+// permutedTable is the generator's table, transposed so that one word of all
+// entries of a row fills four registers.
+type permutedTable struct {
+	// rows is indexed by row, coordinate and word.
+	rows [(scalarBitCount + permutedWindowBits) / permutedWindowBits][3][4]permutedWord
+}
+
+// permutedWord holds the word for magnitude m at index m − 1.
+type permutedWord [4][laneCount]uint64
+
+// identityAddend is the entry for magnitude 0.
+var identityAddend = affineAddend{fieldHalf, fieldHalf}
+
+var getPermutedTable = sync.OnceValue(func() *permutedTable {
+	source, table := newFixedBaseTable(&generatorPoint, permutedWindowBits), new(permutedTable)
+	for rowIndex := range table.rows {
+		for i, entry := range source.getRow(uint(rowIndex))[1:] {
+			for coordinate := range entry {
+				for word := range 4 {
+					table.rows[rowIndex][coordinate][word][i/laneCount][i%laneCount] = binary.LittleEndian.Uint64(entry[coordinate][8*word:])
+				}
+			}
+		}
+	}
+	return table
+})
+
+func (b *backend) getSecretWindowBits() uint {
+	if !isVectorEnabled {
+		return b.scalarBackend.getSecretWindowBits()
+	}
+	return permutedWindowBits
+}
+
+// magnitudeShifts moves byte i of a word to the low byte of lane i.
+var magnitudeShifts = [laneCount]uint64{0, 8, 16, 24, 32, 40, 48, 56}
+
+// selectBits returns the bits of ifSet where mask is 1, and those of ifClear elsewhere.
+func selectBits(mask, ifSet, ifClear archsimd.Uint64x8) archsimd.Uint64x8 {
+	return ifSet.Xor(ifClear).And(mask).Xor(ifClear)
+}
+
+func broadcastWord(data []byte) archsimd.Uint64x8 {
+	return archsimd.BroadcastUint64x8(binary.LittleEndian.Uint64(data))
+}
+
+// selectGeneratorMultiples loads the whole row, and uses the digits only as the
+// indexes of register permutations and in bitwise operations.
+func (b *backend) selectGeneratorMultiples(q *addendLanes, rowIndex uint, digits laneDigits) {
+	if !isVectorEnabled {
+		b.scalarBackend.selectGeneratorMultiples(q, rowIndex, digits)
+		return
+	}
+	row := &getPermutedTable().rows[rowIndex]
+	magnitudes := archsimd.BroadcastUint64x8(digits.magnitudes).ShiftRight(archsimd.LoadUint64x8(&magnitudeShifts)).And(archsimd.BroadcastUint64x8(0xff))
+	indexes := magnitudes.Sub(archsimd.BroadcastUint64x8(1))
+	isZero := indexes.AsInt64x8().ShiftAllRight(63).AsUint64x8()
+	isHigh := indexes.AsInt64x8().ShiftAllLeft(59).ShiftAllRight(63).AsUint64x8()
+	for coordinate := range row {
+		z := q[coordinate].asVector()
+		for i := range row[coordinate] {
+			word := &row[coordinate][i]
+			low := archsimd.LoadUint64x8(&word[0]).ConcatPermute(archsimd.LoadUint64x8(&word[1]), indexes)
+			high := archsimd.LoadUint64x8(&word[2]).ConcatPermute(archsimd.LoadUint64x8(&word[3]), indexes)
+			z.limbs[i] = selectBits(isZero, broadcastWord(identityAddend[coordinate][8*i:]), selectBits(isHigh, high, low)).AsInt64x8()
+		}
+	}
+	for coordinate := range q {
+		z := q[coordinate].asVector() // Its first four limbs hold the selected words.
+		z.setWords(z.limbs[0].AsUint64x8(), z.limbs[1].AsUint64x8(), z.limbs[2].AsUint64x8(), z.limbs[3].AsUint64x8())
+	}
+}

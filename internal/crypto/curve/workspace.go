@@ -1,0 +1,106 @@
+package curve
+
+import (
+	"iter"
+
+	"filippo.io/edwards25519"
+	fp "github.com/cloudflare/circl/math/fp25519"
+
+	"github.com/purlane/custody/internal/crypto/freelist"
+)
+
+//go:generate go run ./kernelgen
+
+const (
+	// maxInversionSize is the number of points that share one field inversion.
+	maxInversionSize = 48 * laneCount
+	// maxAddendCount bounds the terms of sumTerms and the entries of addRuns.
+	maxAddendCount = 1024
+)
+
+// workspace holds the temporaries of one operation on a batch. It is large enough
+// to be page-aligned, and its elements come first, which aligns them to cache lines.
+type workspace struct {
+	temporaries
+	// prefixes holds the partial products of normalizePoints.
+	prefixes [maxInversionSize/laneCount + 1]element
+	// These constants have the same value in all lanes.
+	one, half, curveD, curveD2 element
+	backend
+
+	hasConstants bool
+	points       [maxInversionSize]Point
+	addends      [maxAddendCount]affineAddend
+	addendSigns  [maxAddendCount]laneMask
+	hashInputs   [laneCount][]byte
+	expectedR    Affine
+	straus       strausTables
+}
+
+// temporaries holds the operands of the formulas.
+type temporaries struct {
+	point, operand pointLanes
+	addend         addendLanes
+	e, f, g, h     element
+	inverse        element
+	scalars        [laneCount]scalarBits
+	secrets        [laneCount]edwards25519.Scalar
+}
+
+var workspaces freelist.List[workspace]
+
+func acquireWorkspace() *workspace {
+	w := workspaces.Get()
+	if !w.hasConstants {
+		w.activeLaneCount, w.hasConstants = laneCount, true
+		w.broadcastElement(&w.one, &fp.Elt{1})
+		w.broadcastElement(&w.half, &fieldHalf)
+		w.broadcastElement(&w.curveD2, &curveD2)
+		w.setProduct(&w.curveD, &w.curveD2, &w.half)
+	}
+	return w
+}
+
+func releaseWorkspace(w *workspace) {
+	releaseVectorRegisters()
+	workspaces.Put(w)
+}
+
+func (w *workspace) broadcastElement(z *element, value *fp.Elt) {
+	w.loadElement(z, &laneAddresses{value, value, value, value, value, value, value, value})
+}
+
+// iterateGroups yields the bounds of each group of up to laneCount indexes below
+// count, and activates that many lanes.
+func (w *workspace) iterateGroups(count int) iter.Seq2[int, int] {
+	return func(yield func(start, end int) bool) {
+		for start := 0; start < count; start += laneCount {
+			w.activeLaneCount = min(laneCount, count-start)
+			if !yield(start, start+w.activeLaneCount) {
+				return
+			}
+		}
+	}
+}
+
+// getLaneValue returns the value of a lane. The lanes after the end of a short
+// group repeat its last value, so that they compute and store the same result.
+func getLaneValue[Value any](group []Value, lane int) *Value {
+	return &group[min(lane, len(group)-1)]
+}
+
+// countParallelLanes returns the number of lanes that cost no more than one.
+func countParallelLanes() int {
+	if isVectorEnabled {
+		return laneCount
+	}
+	return 1
+}
+
+// DescribeBackend names the arithmetic that this binary uses on this processor.
+func DescribeBackend() string {
+	if isVectorEnabled {
+		return "arithmetic: vector (AVX-512)"
+	}
+	return "arithmetic: scalar"
+}

@@ -1,0 +1,47 @@
+package frosttest
+
+import (
+	"fmt"
+
+	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// GenerateNonces is frost.GenerateNoncesAt for contiguous nonces.
+func GenerateNonces(entropyState *[32]byte, nonces []frost.Nonce) (commitments []byte) {
+	pointers := make([]*frost.Nonce, len(nonces))
+	for i := range nonces {
+		pointers[i] = &nonces[i]
+	}
+	return frost.GenerateNoncesAt(entropyState, pointers)
+}
+
+// SignItem is one message and the key share to sign it with.
+type SignItem struct {
+	Share   *frost.KeyShare
+	Message []byte
+}
+
+// ComputeShares is PrepareShares and AppendShare in one step, with nonces[i] for items[i].
+// It returns either all shares or none. It zeroes nonces, on failure too.
+func ComputeShares(self protocol.PartyID, signers protocol.PartySet, signingPackage []byte, items []SignItem, nonces []frost.Nonce) ([]byte, error) {
+	defer clear(nonces)
+	if len(nonces) != len(items) {
+		return nil, fmt.Errorf("got %d nonces for %d items", len(nonces), len(items))
+	}
+	publicKeys, messages := make([][32]byte, len(items)), make([][]byte, len(items))
+	for i, item := range items {
+		publicKeys[i], messages[i] = item.Share.PublicKey, item.Message
+	}
+	prepared, err := frost.PrepareShares(self, signers, signingPackage, publicKeys, messages)
+	if err != nil {
+		return nil, err
+	}
+	shares := make([]byte, 0, len(items)*frost.ShareSize)
+	for i := range prepared {
+		if shares, err = prepared[i].AppendShare(shares, &items[i].Share.Secret, &nonces[i]); err != nil {
+			return nil, fmt.Errorf("item %d: %w", i, err)
+		}
+	}
+	return shares, nil
+}
