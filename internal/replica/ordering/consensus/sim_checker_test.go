@@ -161,23 +161,30 @@ func (c *checker) observeBlock(block *protocol.Block) protocol.Digest {
 	return digest
 }
 
-// observeRecord sees the records of a crashed host. A durable vote counts as cast
+// observeVoteLog sees the records of a crashed host. A durable vote counts as cast
 // even if it was not sent, because it can leave the host inside a certificate.
-func (c *checker) observeRecord(h *simHost, record []byte) {
-	if record[0] != recordVersion || record[1] != recordMessage {
-		return
+func (c *checker) observeVoteLog(h *simHost) {
+	// Compaction writes certificates first, but only the votes are in signing order.
+	var certified []Subject
+	for _, record := range h.disk.records {
+		if record[0] != recordVersion || record[1] != recordMessage {
+			continue
+		}
+		switch message := mustParse(record[2:]).(type) {
+		case *BackfillBlock:
+			c.observeBlock(message.Block)
+		case *Vote:
+			if message.Signer == h.id {
+				c.checkVote(h, message.Subject)
+			}
+		case *Certificate:
+			if message.Signers.Contains(h.id) {
+				certified = append(certified, message.Subject)
+			}
+		}
 	}
-	switch message := mustParse(record[2:]).(type) {
-	case *BackfillBlock:
-		c.observeBlock(message.Block)
-	case *Vote:
-		if message.Signer == h.id {
-			c.checkVote(h, message.Subject)
-		}
-	case *Certificate:
-		if message.Signers.Contains(h.id) {
-			c.checkVote(h, message.Subject)
-		}
+	for _, subject := range certified {
+		c.checkVote(h, subject)
 	}
 }
 

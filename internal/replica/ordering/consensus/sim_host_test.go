@@ -153,9 +153,7 @@ func (h *simHost) simulateCrash() {
 	} else if w != nil && s.drawBool(0.5) {
 		h.writeRecords(w.Records, true)
 	}
-	for _, record := range h.disk.records {
-		s.checker.observeRecord(h, record)
-	}
+	s.checker.observeVoteLog(h)
 	h.disk.blocks = h.chain[:len(h.disk.blocks)+s.random.IntN(h.getApplicableHeight()-len(h.disk.blocks)+1)]
 	h.core, h.writing, h.isStoring, h.isSyncing, h.isSpooling = nil, nil, false, false, false
 	h.isPaused, h.backlog = false, nil
