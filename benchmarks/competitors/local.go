@@ -52,7 +52,7 @@ func (c *localCommand) Run(ctx context.Context) error {
 		}
 		hosts[index].port += proxyPortOffset
 		for offset := range 2 {
-			proxy, err := delayproxy.Listen(hosts[index].addToPort(offset).String(), c.getServerAddress(index).addToPort(offset).String())
+			proxy, err := delayproxy.Listen(hosts[index].addToPort(offset).String(), c.getServerAddress(index).addToPort(offset).String(), delayproxy.Bottlenecks{})
 			if err != nil {
 				return err
 			}
