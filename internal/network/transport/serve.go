@@ -115,7 +115,9 @@ func (s *server) completeHandshake(ctx context.Context, accepted *stripe) (token
 		return accepted.exportJoinToken()
 	default:
 		mismatch := &VersionError{Dialer: lane, Listener: lane.getCurrentVersion()}
-		s.versionWarnings.Do(func() { s.logger.Warn("incompatible peer", "address", accepted.socket.RemoteAddr().String(), "error", mismatch) })
+		s.versionWarnings.Do(func() {
+			s.logger.Warn("incompatible peer", "address", accepted.socket.RemoteAddr().String(), "error", mismatch)
+		})
 		if mismatch.Listener == LaneClient {
 			refuseVersion1Calls(accepted.tlsConn, mismatch)
 		}
