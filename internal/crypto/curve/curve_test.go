@@ -96,7 +96,7 @@ func BenchmarkOperations(b *testing.B) {
 	}
 	var product edwards25519.Point
 	measureOperation("generator/library", func(s []*edwards25519.Scalar) { product.ScalarBaseMult(s[0]) })
-	for _, n := range []int{1, 2, 8, 12, 16, 128} {
+	for _, n := range []int{1, 2, 3, 8, 16, 24, 128} {
 		inputs, products, values, encodings := convertPoints(points[:n]), make([]Point, n), make([]edwards25519.Scalar, n), make([]byte, n*AffineSize)
 		measureOperation(fmt.Sprintf("n=%d/witnesses", n), func(s []*edwards25519.Scalar) { ComputeWitnesses(encodings, copySecrets(s)) })
 		measureOperation(fmt.Sprintf("n=%d/products", n), func(s []*edwards25519.Scalar) {

@@ -27,7 +27,7 @@ func (x *element) asVector() *vectorElement { return (*vectorElement)(unsafe.Poi
 
 // backend overrides each operation of scalarBackend if the processor has AVX-512.
 type backend struct {
-	canonical limbVectors
+	scratch   limbVectors
 	suffixSum pointLanes
 	hashLanes hashLanes
 	records   recordTable
@@ -76,7 +76,7 @@ func (b *backend) storeElement(destinations *laneAddresses, x *element) {
 		b.scalarBackend.storeElement(destinations, x)
 		return
 	}
-	limbs := &b.canonical
+	limbs := &b.scratch
 	canonicalizeLimbs(limbs, &x.asVector().limbs)
 	storeTransposed(destinations, 0,
 		limbs[0].Or(limbs[1].ShiftAllLeft(51)),
@@ -92,7 +92,7 @@ func (b *backend) setProduct(z, x, y *element) {
 		return
 	}
 	z.asVector().termCount = 1
-	multiplyLimbs(&z.asVector().limbs, &x.asVector().limbs, &y.asVector().limbs)
+	multiplyLimbs(&z.asVector().limbs, &x.asVector().limbs, &y.asVector().limbs, &b.scratch)
 }
 
 func (b *backend) setSquare(z, x *element) {
@@ -101,7 +101,7 @@ func (b *backend) setSquare(z, x *element) {
 		return
 	}
 	z.asVector().termCount = 1
-	squareLimbs(&z.asVector().limbs, &x.asVector().limbs)
+	squareLimbs(&z.asVector().limbs, &x.asVector().limbs, &b.scratch)
 }
 
 func (b *backend) setSum(z, x, y *element) {

@@ -99,7 +99,7 @@ func (w *workspace) multiplyPoints(products []Point, scalars []edwards25519.Scal
 }
 
 // minBucketTermCount is the number of terms at which the bucket method overtakes Straus's.
-const minBucketTermCount = 12
+const minBucketTermCount = 16
 
 // bucketWindowBits holds the width of the eight windows of each pass, from the top
 // of a 256-bit scalar. A weight of Batch has digits in only the last three passes.

@@ -15,13 +15,12 @@ const permutedWindowBits = 6
 type permutedTable struct {
 	// rows is indexed by row, coordinate and word.
 	rows [(scalarBitCount + permutedWindowBits) / permutedWindowBits][3][4]permutedWord
+	// identity holds the words for magnitude 0, in all lanes.
+	identity [3][4]archsimd.Uint64x8
 }
 
 // permutedWord holds the word for magnitude m at index m − 1.
 type permutedWord [4][laneCount]uint64
-
-// identityAddend is the entry for magnitude 0.
-var identityAddend = affineAddend{fieldHalf, fieldHalf}
 
 var getPermutedTable = sync.OnceValue(func() *permutedTable {
 	source, table := newFixedBaseTable(&generatorPoint, permutedWindowBits), new(permutedTable)
@@ -32,6 +31,11 @@ var getPermutedTable = sync.OnceValue(func() *permutedTable {
 					table.rows[rowIndex][coordinate][word][i/laneCount][i%laneCount] = binary.LittleEndian.Uint64(entry[coordinate][8*word:])
 				}
 			}
+		}
+	}
+	for coordinate, value := range source.getRow(0)[0] {
+		for word := range 4 {
+			table.identity[coordinate][word] = broadcastWord(value[8*word:])
 		}
 	}
 	return table
@@ -63,7 +67,8 @@ func (b *backend) selectGeneratorMultiples(q *addendLanes, rowIndex uint, digits
 		b.scalarBackend.selectGeneratorMultiples(q, rowIndex, digits)
 		return
 	}
-	row := &getPermutedTable().rows[rowIndex]
+	table := getPermutedTable()
+	row := &table.rows[rowIndex]
 	magnitudes := archsimd.BroadcastUint64x8(digits.magnitudes).ShiftRight(archsimd.LoadUint64x8(&magnitudeShifts)).And(archsimd.BroadcastUint64x8(0xff))
 	indexes := magnitudes.Sub(archsimd.BroadcastUint64x8(1))
 	isZero := indexes.AsInt64x8().ShiftAllRight(63).AsUint64x8()
@@ -74,7 +79,7 @@ func (b *backend) selectGeneratorMultiples(q *addendLanes, rowIndex uint, digits
 			word := &row[coordinate][i]
 			low := archsimd.LoadUint64x8(&word[0]).ConcatPermute(archsimd.LoadUint64x8(&word[1]), indexes)
 			high := archsimd.LoadUint64x8(&word[2]).ConcatPermute(archsimd.LoadUint64x8(&word[3]), indexes)
-			z.limbs[i] = selectBits(isZero, broadcastWord(identityAddend[coordinate][8*i:]), selectBits(isHigh, high, low)).AsInt64x8()
+			z.limbs[i] = selectBits(isZero, table.identity[coordinate][i], selectBits(isHigh, high, low)).AsInt64x8()
 		}
 	}
 	for coordinate := range q {

@@ -17,12 +17,10 @@ const (
 
 type limbs [limbCount]integer
 
-func (p *program) loadOperand(name string, termCount int64) (x limbs) {
+// loadLimb reads one limb of an operand that is a signed sum of termCount reduced elements.
+func (p *program) loadLimb(operand string, index int, termCount int64) integer {
 	largest := newRational(termCount * maxReducedLimb)
-	for i := range x {
-		x[i] = p.newInteger(p.emitExpression(fmt.Sprintf("%s[%d]", name, i)), negateRational(largest), largest)
-	}
-	return x
+	return p.newInteger(p.emitExpression(fmt.Sprintf("%s[%d]", operand, index)), negateRational(largest), largest)
 }
 
 // storeResult stores z, and requires each limb to be in [low, high].
@@ -75,28 +73,32 @@ func listPartialProducts(isSquare bool) (products []partialProduct) {
 	return products
 }
 
-// buildProduct multiplies the operands with the given names. The floating-point
-// phase ends before the integer phase begins, so that each fits the registers.
-func buildProduct(leftName, rightName string, termCount int64) *program {
-	p := newProgram()
-	x, y := p.loadOperand(leftName, termCount), p.loadOperand(rightName, termCount)
-	products := listPartialProducts(leftName == rightName)
+// buildProduct multiplies the operands named x and y. The compiler allocates only 15
+// vector registers, so the floating-point phase leaves its quotients in memory, and
+// the integer phase loads the operands again.
+func buildProduct(x, y string, termCount int64) *program {
+	p, products := newProgram(), listPartialProducts(x == y)
 	var estimates [limbCount]estimate
 	for _, term := range products {
-		left, right := p.estimateInteger(x[term.left], term.leftFactor, 0), p.estimateInteger(y[term.right], term.rightFactor, -limbBits)
-		estimates[term.column] = p.accumulateEstimate(left, right, estimates[term.column])
+		left := p.scaleEstimate(p.estimateInteger(p.loadLimb(x, term.left, termCount)), term.leftFactor, 0)
+		right := p.scaleEstimate(p.estimateInteger(p.loadLimb(y, term.right, termCount)), 1, limbBits)
+		estimates[term.column] = p.accumulateEstimate(left, p.scaleEstimate(right, term.rightFactor, 0), estimates[term.column])
 	}
-	var quotients, remainders limbs
-	for i := range quotients {
-		quotients[i] = p.truncateEstimate(estimates[i])
+	var quotientLoaders [limbCount]func() integer
+	for i := range estimates {
+		quotientLoaders[i] = p.spillInteger(p.truncateEstimate(estimates[i]), fmt.Sprintf("scratch[%d]", i))
 	}
+	clear(p.names)
 	var columns [limbCount]residue
 	for _, term := range products {
-		left, right := p.scaleInteger(x[term.left], term.leftFactor), p.scaleInteger(y[term.right], term.rightFactor)
+		left := p.scaleInteger(p.loadLimb(x, term.left, termCount), term.leftFactor)
+		right := p.scaleInteger(p.loadLimb(y, term.right, termCount), term.rightFactor)
 		columns[term.column] = p.accumulateResidue(left, right, columns[term.column])
 	}
-	for i := range remainders {
-		remainders[i] = p.recoverRemainder(columns[i], estimates[i])
+	var quotients, remainders limbs
+	for i, loadQuotient := range quotientLoaders {
+		quotients[i] = loadQuotient()
+		remainders[i] = p.recoverRemainder(columns[i], estimates[i], quotients[i])
 	}
 	p.storeResult(p.propagateCarries(p.addCarries(remainders, quotients)), minReducedLimb, maxReducedLimb)
 	return p
@@ -105,10 +107,10 @@ func buildProduct(leftName, rightName string, termCount int64) *program {
 // buildCanonicalization computes the representative in [0, p).
 func buildCanonicalization(termCount int64) *program {
 	p := newProgram()
-	x := p.loadOperand("x", termCount)
+	var x limbs
 	// Adding 8p makes every limb positive.
 	for i, modulusLimb := range [limbCount]int64{1<<limbBits - wrapFactor, limbMask, limbMask, limbMask, limbMask} {
-		x[i] = p.addIntegers(x[i], p.emitConstant(8*modulusLimb))
+		x[i] = p.addIntegers(p.loadLimb("x", i, termCount), p.emitConstant(8*modulusLimb))
 	}
 	x = p.propagateCarries(x)
 	// With these limbs x is in [0, 2p), so ⌊(x + 19) / 2²⁵⁵⌋ is ⌊x / p⌋.

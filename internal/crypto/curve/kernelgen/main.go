@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"go/format"
 	"log"
+	"maps"
 	"math"
 	"math/big"
 	"os"
+	"slices"
 )
 
 const outputPath = "vector_kernels.go"
@@ -43,12 +45,13 @@ func main() {
 func generateSource(termCount int64) ([]byte, error) {
 	var source bytes.Buffer
 	fmt.Fprintf(&source, header, termCount, int64(minReducedLimb), int64(maxReducedLimb))
+	constants := make(map[string]string)
 	for _, kernel := range []struct {
 		name, parameters, result string
 		body                     *program
 	}{
-		{"multiplyLimbs", "z, x, y", "x·y, reduced", buildProduct("x", "y", termCount)},
-		{"squareLimbs", "z, x", "x², reduced", buildProduct("x", "x", termCount)},
+		{"multiplyLimbs", "z, x, y, scratch", "x·y, reduced", buildProduct("x", "y", termCount)},
+		{"squareLimbs", "z, x, scratch", "x², reduced", buildProduct("x", "x", termCount)},
 		{"canonicalizeLimbs", "z, x", "x modulo p", buildCanonicalization(termCount)},
 	} {
 		if err := errors.Join(kernel.body.violations...); err != nil {
@@ -57,6 +60,10 @@ func generateSource(termCount int64) ([]byte, error) {
 		magnitude, _ := kernel.body.largestMagnitude.Float64()
 		fmt.Fprintf(&source, "\n// %s sets z to %s. Its exact integers are at most 2^%.2f in magnitude.\n", kernel.name, kernel.result, math.Ceil(100*math.Log2(magnitude))/100)
 		fmt.Fprintf(&source, "func %s(%s *limbVectors) {\n%s}\n", kernel.name, kernel.parameters, &kernel.body.source)
+		maps.Copy(constants, kernel.body.constants)
+	}
+	for _, name := range slices.Sorted(maps.Keys(constants)) {
+		fmt.Fprintf(&source, "\nvar %s = %s\n", name, constants[name])
 	}
 	writeRootFractions(&source, "sha512InitialState", 8, 2)
 	writeRootFractions(&source, "sha512RoundConstants", 80, 3)

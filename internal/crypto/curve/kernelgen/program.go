@@ -12,6 +12,9 @@ type program struct {
 	source strings.Builder
 	// names maps each emitted expression to its variable, so that none is emitted twice.
 	names map[string]string
+	// constants maps the name of each vector constant to its initializer.
+	constants     map[string]string
+	variableCount int
 	// largestMagnitude covers every integer that must not wrap.
 	largestMagnitude *big.Rat
 	violations       []error
@@ -48,12 +51,13 @@ func multiplyRationals(a, b *big.Rat) *big.Rat { return new(big.Rat).Mul(a, b) }
 func negateRational(a *big.Rat) *big.Rat       { return new(big.Rat).Neg(a) }
 
 func newProgram() *program {
-	return &program{names: make(map[string]string), largestMagnitude: new(big.Rat)}
+	return &program{names: make(map[string]string), constants: make(map[string]string), largestMagnitude: new(big.Rat)}
 }
 
 func (p *program) emitExpression(expression string) string {
 	if p.names[expression] == "" {
-		p.names[expression] = fmt.Sprintf("v%d", len(p.names))
+		p.names[expression] = fmt.Sprintf("v%d", p.variableCount)
+		p.variableCount++
 		fmt.Fprintf(&p.source, "%s := %s\n", p.names[expression], expression)
 	}
 	return p.names[expression]
@@ -82,8 +86,21 @@ func (p *program) newInteger(name string, low, high *big.Rat) integer {
 	return x
 }
 
+// loadConstant reads a global variable. The compiler would schedule an inlined
+// broadcast, and all that depends on it, after the other instructions.
+func (p *program) loadConstant(name, laneType, value string) string {
+	p.constants[name] = fmt.Sprintf("[laneCount]%s{%s}", strings.ToLower(laneType), strings.Repeat(value+", ", 8))
+	return p.emitCall("archsimd", "Load"+laneType+"x8", "&"+name)
+}
+
 func (p *program) emitConstant(value int64) integer {
-	return p.newInteger(p.emitCall("archsimd", "BroadcastInt64x8", fmt.Sprint(value)), newRational(value), newRational(value))
+	return p.newInteger(p.loadConstant(fmt.Sprintf("integer%d", value), "Int64", fmt.Sprintf("%#x", value)), newRational(value), newRational(value))
+}
+
+// spillInteger stores x at location. The returned function loads it again.
+func (p *program) spillInteger(x integer, location string) (loadInteger func() integer) {
+	fmt.Fprintf(&p.source, "%s = %s\n", location, x.name)
+	return func() integer { return integer{p.emitExpression(location), x.low, x.high} }
 }
 
 func (p *program) addIntegers(x, y integer) integer {
@@ -136,19 +153,22 @@ func (p *program) roundEstimate(x estimate) estimate {
 	return x
 }
 
-// estimateInteger returns x·factor·2^exponent, for a small positive factor.
-func (p *program) estimateInteger(x integer, factor int64, exponent int) estimate {
+func (p *program) estimateInteger(x integer) estimate {
 	magnitude := x.high
 	if negated := negateRational(x.low); negated.Cmp(magnitude) > 0 {
 		magnitude = negated
 	}
-	converted := p.roundEstimate(estimate{p.emitCall(x.name, "ConvertToFloat64"), magnitude, new(big.Rat), 0})
-	if factor == 1 && exponent == 0 {
-		return converted
+	return p.roundEstimate(estimate{p.emitCall(x.name, "ConvertToFloat64"), magnitude, new(big.Rat), 0})
+}
+
+// scaleEstimate returns x·factor / 2^shift, for a small positive factor.
+func (p *program) scaleEstimate(x estimate, factor int64, shift int) estimate {
+	if factor == 1 && shift == 0 {
+		return x
 	}
-	scale := multiplyRationals(newRational(factor), computePowerOfTwo(exponent))
-	name := p.emitCall(converted.name, "Mul", p.emitCall("archsimd", "BroadcastFloat64x8", fmt.Sprintf("%#xp%d", factor, exponent)))
-	return p.roundEstimate(estimate{name, multiplyRationals(magnitude, scale), multiplyRationals(converted.maxError, scale), exponent})
+	scale := multiplyRationals(newRational(factor), computePowerOfTwo(-shift))
+	constant := p.loadConstant(fmt.Sprintf("float%dShift%d", factor, shift), "Float64", fmt.Sprintf("%#xp%d", factor, -shift))
+	return p.roundEstimate(estimate{p.emitCall(x.name, "Mul", constant), multiplyRationals(x.magnitude, scale), multiplyRationals(x.maxError, scale), x.unitExponent - shift})
 }
 
 // accumulateEstimate returns x·y + sum, rounded once. A sum without a name is zero.
@@ -172,8 +192,8 @@ func (p *program) truncateEstimate(x estimate) integer {
 // recoverRemainder returns c − q·2^limbBits, where column is c modulo 2⁶⁴, quotient
 // estimates c / 2^limbBits, and q is its truncation. The result is computed modulo
 // 2⁶⁴, so it is exact if its range fits an int64.
-func (p *program) recoverRemainder(column residue, quotient estimate) integer {
-	shifted := p.emitCall(p.truncateEstimate(quotient).name, "ShiftAllLeft", fmt.Sprint(limbBits))
+func (p *program) recoverRemainder(column residue, quotient estimate, q integer) integer {
+	shifted := p.emitCall(q.name, "ShiftAllLeft", fmt.Sprint(limbBits))
 	largest := multiplyRationals(addRationals(quotient.maxError, newRational(1)), computePowerOfTwo(limbBits))
 	return p.newInteger(p.emitCall(string(column), "Sub", shifted), negateRational(largest), largest)
 }
