@@ -14,10 +14,10 @@ const weightSize = 16
 // their sum under random 127-bit weights. If every Pᵢ is in the prime-order
 // subgroup, a batch with a false equation passes with probability 2⁻¹²⁷.
 //
-// Each s may be secret. The aᵢ and Pᵢ are handled in variable time.
+// The aᵢ and Pᵢ are handled in variable time.
 type Batch struct {
 	generatorScalar edwards25519.Scalar
-	hasLeftSide     bool
+	hasSecret       bool
 
 	// The right side is sum and the first termCount terms.
 	sum       Point
@@ -34,7 +34,7 @@ var batches freelist.List[Batch]
 // NewBatch returns an empty batch.
 func NewBatch() *Batch {
 	b := batches.Get()
-	b.sum, b.hasLeftSide, b.unusedByteCount = identityPoint, false, 0
+	b.sum, b.hasSecret, b.unusedByteCount = identityPoint, false, 0
 	return b
 }
 
@@ -53,11 +53,17 @@ func (b *Batch) DrawWeight() (weight edwards25519.Scalar) {
 	return weight
 }
 
-// AddEquation is DrawWeight for an equation with the left side s·G.
-func (b *Batch) AddEquation(s *edwards25519.Scalar) edwards25519.Scalar {
+// AddPublicEquation is DrawWeight for an equation with the left side s·G.
+func (b *Batch) AddPublicEquation(s *edwards25519.Scalar) edwards25519.Scalar {
 	weight := b.DrawWeight()
 	b.generatorScalar.MultiplyAdd(&weight, s, &b.generatorScalar)
-	b.hasLeftSide = true
+	return weight
+}
+
+// AddEquation is AddPublicEquation for an s that may be secret.
+func (b *Batch) AddEquation(s *edwards25519.Scalar) (weight edwards25519.Scalar) {
+	b.hasSecret = true
+	RunAndEraseStack(func() { weight = b.AddPublicEquation(s) })
 	return weight
 }
 
@@ -82,18 +88,30 @@ func (b *Batch) flushTerms() {
 // Verify reports whether all equations hold. The batch must not be used again.
 func (b *Batch) Verify() bool {
 	defer batches.Put(b)
-	left := *identity
-	if b.hasLeftSide {
+	var left, right edwards25519.Point
+	if b.hasSecret {
 		var witness Affine
 		ComputeWitnesses(witness[:], func(group []edwards25519.Scalar, _ int) { group[0] = b.generatorScalar })
-		b.generatorScalar = edwards25519.Scalar{}
 		if DecodeAffine(&left, &witness) != nil {
 			panic(faultMessage)
 		}
 		left.MultByCofactor(&left)
+	} else {
+		product := multiplyGeneratorPublicly(&b.generatorScalar)
+		product.storePoint(&left)
 	}
+	b.generatorScalar = edwards25519.Scalar{}
 	b.flushTerms()
-	var right edwards25519.Point
 	b.sum.storePoint(&right)
 	return left.Equal(&right) == 1
+}
+
+// multiplyGeneratorPublicly returns scalar·G, in variable time.
+func multiplyGeneratorPublicly(scalar *edwards25519.Scalar) Point {
+	if scalar.Equal(edwards25519.NewScalar()) == 1 {
+		return identityPoint
+	}
+	w := acquireWorkspace()
+	defer releaseWorkspace(w)
+	return w.sumEntries(w.copyEntries(0, getWideGeneratorTable(), scalar))
 }

@@ -80,3 +80,16 @@ func (w *workspace) addRuns(group []Point, entryCount int) {
 	}
 	w.storePoints(group, &w.point)
 }
+
+// sumEntries returns the sum of the first entryCount of w.addends, a multiple of laneCount.
+func (w *workspace) sumEntries(entryCount int) Point {
+	partialSums := w.points[:countParallelLanes()]
+	for i := range partialSums {
+		partialSums[i] = identityPoint
+	}
+	w.addRuns(partialSums, entryCount)
+	for i := 1; i < len(partialSums); i++ {
+		partialSums[0].addPoint(&partialSums[i])
+	}
+	return partialSums[0]
+}

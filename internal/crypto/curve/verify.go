@@ -52,16 +52,8 @@ func VerifyWithTable(publicKey ed25519.PublicKey, message, signature []byte) boo
 	w.hashInputs[0] = AppendChallengeInput(w.hashInputs[0][:0], signature[:CompressedSize], publicKey, message)
 	challenge := HashToScalar(w.hashInputs[0])
 	entryCount = w.copyEntries(entryCount, negatedTable, &challenge)
-
-	partialSums := w.points[:countParallelLanes()]
-	for i := range partialSums {
-		partialSums[i] = identityPoint
-	}
-	w.addRuns(partialSums, entryCount)
-	for i := 1; i < len(partialSums); i++ {
-		partialSums[0].addPoint(&partialSums[i])
-	}
-	w.encodePoints(partialSums[:1], func(int) *Affine { return &w.expectedR })
+	w.points[0] = w.sumEntries(entryCount)
+	w.encodePoints(w.points[:1], func(int) *Affine { return &w.expectedR })
 	return w.expectedR.Compress() == [CompressedSize]byte(signature)
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/crypto/frost/frosttest"
 	"github.com/purlane/custody/internal/crypto/frost/rfc9591"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -62,4 +63,23 @@ func BenchmarkBaselines(b *testing.B) {
 		}
 	})
 	measureStage(b, "ReferenceDeserializeElement", 1, func() { assert.RequireValue(rfc9591.DeserializeElement(signed.PublicKey[:])) })
+}
+
+// BenchmarkLogKeySession times the arithmetic of all parties for one checkpoint.
+func BenchmarkLogKeySession(b *testing.B) {
+	f, verifier := newBatchFixture(protocol.NewPartySet(1, 2, 3, 4, 5), 1, 1), frost.NewVerifier()
+	commitments, shares := make([][]frost.Commitment, len(f.members)), make([][]byte, len(f.members))
+	measureStage(b, "signers=5", 1, func() {
+		for k := range f.members {
+			commitments[k] = assert.RequireValue(frost.ParseCommitments(frosttest.GenerateNonces(new([32]byte), f.nonces[k])))
+		}
+		sums, session := frost.SumCommitments(commitments), assert.RequireValue(frost.NewSession(f.signers, f.items, commitments))
+		for k, member := range f.members {
+			item := f.signItems[k][0]
+			prepared := assert.RequireValue(frost.PrepareShareFromSums(member, f.signers, sums, &item.Share.PublicKey, item.Message))
+			shares[k] = assert.RequireValue(prepared.AppendShare(nil, &item.Share.Secret, &f.nonces[k][0]))
+		}
+		signature, _, err := session.Aggregate(verifier, shares)
+		assert.RequireValue(signature, err)
+	})
 }

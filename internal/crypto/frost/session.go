@@ -219,7 +219,7 @@ func (s *Session) findCulprits(shares [][]byte) (culprits protocol.PartySet, err
 				continue
 			}
 			curve.ClearCofactors(nonceCommitments[:], s.commitments[k][i].witnesses[:])
-			weight, publicShare := batches[k].AddEquation(&share), curve.EvaluateCommitments(keyCommitments, uint8(member))
+			weight, publicShare := batches[k].AddPublicEquation(&share), curve.EvaluateCommitments(keyCommitments, uint8(member))
 			batches[k].AddTerm(&weight, &nonceCommitments[hidingIndex])
 			batches[k].AddTerm(scalar.Multiply(&weight, &s.transcripts[i].bindingFactor), &nonceCommitments[bindingIndex])
 			scalar.Multiply(&weight, &s.transcripts[i].challenge)

@@ -62,7 +62,7 @@ func (v *Verifier) verifyResponses(s *Session, responses []edwards25519.Scalar) 
 		if err != nil {
 			return false, err
 		}
-		weight, keyScalar := equations.AddEquation(&responses[i]), terms.scalars[publicKey]
+		weight, keyScalar := equations.AddPublicEquation(&responses[i]), terms.scalars[publicKey]
 		equations.AddTerm(&weight, &s.groupCommitments[i])
 		terms.scalars[publicKey] = *keyScalar.MultiplyAdd(&weight, &s.transcripts[i].challenge, &keyScalar)
 	}

@@ -28,7 +28,7 @@ func TestRangeAnalysisRejectsLargerOperands(t *testing.T) {
 
 func TestRangeAnalysisRejectsSubnormalValues(t *testing.T) {
 	p := newProgram()
-	tiny := p.estimateInteger(p.emitConstant(1), 1, -512)
+	tiny := p.scaleEstimate(p.estimateInteger(p.emitConstant(1)), 1, 512)
 	if p.accumulateEstimate(tiny, tiny, estimate{}); len(p.violations) != 1 {
 		t.Errorf("got violations %v, expected one for 2^-1024", p.violations)
 	}
