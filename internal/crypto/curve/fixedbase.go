@@ -2,7 +2,6 @@ package curve
 
 import (
 	"slices"
-	"sync"
 
 	"filippo.io/edwards25519"
 )
@@ -12,11 +11,6 @@ import (
 type fixedBaseTable struct {
 	windowBits, rowLength uint
 	entries               []affineAddend
-}
-
-// defineGeneratorTable returns the getter of a table that is built at its first use.
-func defineGeneratorTable(windowBits uint) func() *fixedBaseTable {
-	return sync.OnceValue(func() *fixedBaseTable { return newFixedBaseTable(&generatorPoint, windowBits) })
 }
 
 func newFixedBaseTable(base *Point, windowBits uint) *fixedBaseTable {

@@ -2,6 +2,7 @@ package curve
 
 import (
 	"crypto/ed25519"
+	"sync"
 
 	"filippo.io/edwards25519"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -15,7 +16,7 @@ const (
 )
 
 var (
-	getWideGeneratorTable = defineGeneratorTable(wideWindowBits)
+	getWideGeneratorTable = sync.OnceValue(func() *fixedBaseTable { return newFixedBaseTable(&generatorPoint, wideWindowBits) })
 	// keyTables holds a table of −A for each recent public key A.
 	keyTables = newKeyCache[*fixedBaseTable](maxKeyTables)
 )
