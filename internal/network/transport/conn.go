@@ -50,6 +50,9 @@ type Limits struct {
 	MaxQueuedBytes int
 	// IsSingleSocket refuses further TCP connections from the dialer.
 	IsSingleSocket bool
+	// OnFrameHeader, if not nil, gets the size in bytes of each incoming frame before
+	// its buffer is allocated. It runs on the receiving goroutine.
+	OnFrameHeader func(frameSize int)
 }
 
 // Conn carries length-prefixed frames over one or more TCP connections, its
@@ -259,8 +262,12 @@ func (c *Conn) readFrame() ([]byte, error) {
 		case invitationMarker:
 			c.acceptInvitation()
 		default:
-			if limit := c.getLimits().MaxFrameSize; int64(length) > int64(limit) {
-				return nil, fmt.Errorf("incoming frame has %d bytes, the limit of this %s connection is %d", length, c.lane, limit)
+			limits := c.getLimits()
+			if int64(length) > int64(limits.MaxFrameSize) {
+				return nil, fmt.Errorf("incoming frame has %d bytes, the limit of this %s connection is %d", length, c.lane, limits.MaxFrameSize)
+			}
+			if limits.OnFrameHeader != nil {
+				limits.OnFrameHeader(int(length))
 			}
 			frame := make([]byte, length)
 			_, err := io.ReadFull(&c.reader, frame)

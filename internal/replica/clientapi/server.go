@@ -36,6 +36,10 @@ const (
 	maxAnonymousCalls       = 2
 	maxAnonymousQueuedBytes = 512 << 10
 	anonymousLifetime       = 2 * callTimeout
+	// Only maxLargeFrameSenders of them may have sent a frame above maxSmallFrameSize,
+	// so frames and open calls hold tens of MiB in all, not hundreds.
+	maxSmallFrameSize    = 128 << 10
+	maxLargeFrameSenders = 4
 )
 
 // Config holds the dependencies of a Server.
@@ -61,9 +65,12 @@ type Server struct {
 	callBudget *quota.Budget
 	failures   *prometheus.CounterVec
 
-	mutex sync.Mutex // guards groups, and the conns of each
+	mutex sync.Mutex // guards groups, the conns of each, and largeFrameSenders
 	// groups is indexed by submitter ID, which is empty for anonymous connections.
 	groups map[string]*connectionGroup
+	// largeFrameSenders are the anonymous connections that last began a frame above
+	// maxSmallFrameSize, oldest first. Some may have ended.
+	largeFrameSenders []*transport.Conn
 }
 
 // connectionGroup is the connections that share limits.
@@ -92,7 +99,10 @@ func (s *Server) ServeConnection(conn *transport.Conn) {
 	}
 	defer s.leaveGroup(c.group, conn)
 	if c.submitterID == "" {
-		conn.SetLimits(transport.Limits{MaxFrameSize: maxRequestSize, MaxQueuedBytes: maxAnonymousQueuedBytes, IsSingleSocket: true})
+		conn.SetLimits(transport.Limits{
+			MaxFrameSize: maxRequestSize, MaxQueuedBytes: maxAnonymousQueuedBytes, IsSingleSocket: true,
+			OnFrameHeader: func(frameSize int) { s.limitLargeFrameSenders(conn, frameSize) },
+		})
 		defer time.AfterFunc(anonymousLifetime, conn.Close).Stop()
 	} else {
 		conn.SetLimits(transport.Limits{MaxFrameSize: maxRequestSize, MaxQueuedBytes: maxSubmitterQueuedBytes})
@@ -139,6 +149,21 @@ func (s *Server) leaveGroup(group *connectionGroup, conn *transport.Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	group.conns = slices.DeleteFunc(group.conns, func(other *transport.Conn) bool { return other == conn })
+}
+
+// limitLargeFrameSenders closes the oldest sender of large frames, if a frame of
+// frameSize bytes makes the anonymous conn one more than maxLargeFrameSenders.
+func (s *Server) limitLargeFrameSenders(conn *transport.Conn, frameSize int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if frameSize <= maxSmallFrameSize || slices.Contains(s.largeFrameSenders, conn) {
+		return
+	}
+	if len(s.largeFrameSenders) == maxLargeFrameSenders {
+		s.largeFrameSenders[0].Close()
+		s.largeFrameSenders = slices.Delete(s.largeFrameSenders, 0, 1)
+	}
+	s.largeFrameSenders = append(s.largeFrameSenders, conn)
 }
 
 // limitQueuedBytes closes the connection with the most unread responses, if those
