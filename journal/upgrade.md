@@ -1,0 +1,44 @@
+# Upgrading from the first version
+
+Blocks, vote logs, the store and every lane changed after commit `0bf4ecd`. Each conversion had a unit test, but nothing had started
+whole parties on files that the first version left.
+
+## Rehearsal
+
+A cluster of the first version was killed with SIGKILL under load, and its servers were started with the new binaries and the old
+configuration files. These are single runs on a busy 32-core machine, over loopback.
+
+| Entries at the kill | A wiped party afterwards |
+|---|---|
+| 164,151 | It replayed the blocks, and rejoined in 3 s. |
+| 1.1 million | It took a snapshot, rejoined in 3 s, and had all old blocks 6 s later. |
+
+In both runs, 3,000 old receipts verified, and signing their file again returned the same entries. The monitor and the audit continued
+from their old state. The wiped party signed with two others stopped, and passed `store check`. The first version's `sign`, `verify`,
+`monitor`, `audit`, `status` and `keys`, and its curl and JavaScript examples, worked against the upgraded cluster. Its operator's
+guide ran unchanged with the new binary.
+
+No step failed. The changelog was incomplete, though: comparing `/metrics` and the sources showed three removed counters and the
+coordinator's move to the gateway, and it did not mention the gateway's bandwidth.
+
+## The fixture
+
+Building the old commit inside the test would need the Git history and a second compilation. A stored directory needs neither, and is
+exactly what the old binary wrote. The seven stores are nearly equal, which gzip's 32 KiB window cannot use: a first directory took
+1.7 MB with gzip and 273 KB with xz. Most of it was idle blocks. Killed within seconds of its start, and compressed with Zstandard,
+which the store already depends on, it takes 100 KB. It is too short to contain a snapshot or an index run; the conversion deletes those
+unread.
+
+## Sizing
+
+The runbook's figures come from the growth of the stores, and from the byte counters of the TCP sockets (`ss -tinp`), during one run of
+`custody bench --dir DIR --via gateway --rate 5000 --batch 100 --duration 60s` on a dev cluster. They omit TCP and IP headers. The first
+version's run was at 2,000 requests/s.
+
+| Bytes a request, mean of the parties | First version | Now |
+|---|---|---|
+| blocks; entries and tree; ID index | 344; 90; 15 | 340; 80; 14 |
+| replica to other parties and gateways | 635 | 223 |
+| replica from other parties and gateways | 645 | 498 |
+| replica to its signers; back | 380; 98 | 394; 96 |
+| gateway to all parties; back | not measured | 3,174; 1,244 |
