@@ -45,3 +45,17 @@ All 42 scenarios of `TestFaults` passed, in one run, with no violation. So did 6
 - `send-small-order-commitments` looked unable to fail, because a refill joins the end of a pool of 4,096 and the scenario
   uses few nonces. The coordinators' `invalid_commitment` counters rose on all five honest parties, so it does reach them.
 - The oversized frame of `flood` looked likely to end the liar's own connection. The lane's limit is 1 MiB, so it is sent.
+
+## Measured cost
+
+Single runs on a busy 32-core AMD EPYC machine:
+
+| Figure | Value | Command |
+|---|---|---|
+| CPU time of a request, without the tap | 74 µs, or 0.9 cores at 12,000/s | `go test ./test/history -run - -bench RecordOutcome -benchtime 150000x -cpu 2` |
+| retained memory of a request | 87 bytes | the same |
+| final download of five parties, over loopback | 5 µs an entry | the same |
+| CPU time of a request, with seven taps and without their TLS writes | 106 µs, or 1.3 cores at 12,000/s | a CPU profile of `BenchmarkFaults/none` |
+
+By extrapolation, 40 million requests retain 3.5 GB. Set `GOMEMLIMIT=5GiB`, or Go's heap grows to twice that. Calls
+without a receipt are kept whole, except for their messages.

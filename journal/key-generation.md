@@ -74,3 +74,18 @@ took 0.65 s and the slowest 1.59 s, so none of them hangs. They need 20 minutes 
 ```sh
 CUSTODY_DKG_SIMULATION_COUNT=2000 go test ./internal/dkg -run 'TestSimulation$' -parallel 4 -timeout 60m
 ```
+
+## Measured cost
+
+[Performance](../docs/performance.md) has the time that a cluster takes to generate keys. These figures are of the package
+alone, on a shared 32-core AMD EPYC machine, with one core a party and no network, disk or consensus:
+
+| Operation | Result |
+|---|---|
+| longest `Registry.Apply` | 0.9 ms |
+| logged entries and attachments | 4.2 kB a key |
+| rebuild 2,000 shares at start | 0.09 s |
+
+```sh
+go test ./internal/crypto/dkg -run '^$' -bench . -benchtime 1x
+```

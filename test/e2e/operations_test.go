@@ -74,8 +74,8 @@ func checkDocumentedMetrics(t *testing.T, running *cluster.Cluster) {
 	defer func() { cluster.RequireNoError(t, running.GetParty(7).Resume()) }()
 
 	var names []string
-	for _, path := range []string{"deploy/prometheus/alerts.yml", "docs/operations.md", "docs/runbook.md"} {
-		names = append(names, regexp.MustCompile(`\bcustody_[a-z0-9_]+`).FindAllString(readRepositoryFile(t, path), -1)...)
+	for _, path := range []string{"deploy/prometheus/alerts.yml", "docs/reference/metrics.md", "docs/runbook.md"} {
+		names = append(names, regexp.MustCompile(`\bcustody_[a-z0-9_]*[a-z0-9]\b`).FindAllString(readRepositoryFile(t, path), -1)...)
 	}
 	if len(names) == 0 {
 		t.Fatal("the files name no metric")

@@ -1,5 +1,5 @@
 // Command proofbench measures the production store and log server on a large
-// tree. docs/reference/log-api.md has the method and the results.
+// tree. docs/reference/bench.md has the commands.
 //
 //	proofbench build --dir DIR [--entries N]
 //	proofbench run --dir DIR [--clients N] [--rate R] [--cold] ...
