@@ -1,0 +1,68 @@
+# Journal
+
+Each file records one decision: the problem, the options that were tried, their numbers, and what failed. A file describes the code at
+the time of that decision, and a later one may replace it. The [documentation](../docs/README.md) describes the present.
+
+## Ordering and replication
+
+- [Consensus: Simplex, written here](consensus-choice.md)
+- [Recovery from an old or empty disk](recovery.md)
+- [Deterministic simulation of consensus and recovery](simulation.md)
+- [Envelope dissemination, catch-up and transport](envelope-dissemination.md)
+- [A mempool for submitters that broadcast](mempool-core.md)
+- [Transport under packet loss](transport.md)
+
+## Keys and signing
+
+- [Key generation](key-generation.md)
+- [Nonce safety](nonce-safety.md)
+- [Signing arithmetic](signing-arithmetic.md)
+- [Signing sessions under faults](signing-sessions.md)
+- [Early signing jobs](early-signing-jobs.md)
+- [The SDK as coordinator](sdk-coordinator.md)
+- [Checkpoint signatures, and parsing them ourselves](checkpoint-signatures.md)
+
+## Payouts and clients
+
+- [Payout messages and payout files](payout-messages.md)
+- [Cancellation and ordered lookups](cancellation.md)
+- [Spending limits and emergencies](spending-limits.md)
+- [Hedging, batching and admission in the SDK](client-hedging.md)
+- [Speed and overload of the clients](client-speed.md)
+- [The gateway, verification and reconciliation](gateway-speed.md)
+
+## Storage and the public log
+
+- [Storage layout](storage-layout.md)
+- [Request ID index](id-index.md)
+- [What the log publishes](log-contents.md)
+- [Serving proofs from a billion entries](proof-serving.md)
+- [Keeping public readers away from signing](public-readers.md)
+- [Monitor and audit: proving forks without blaming the honest](monitor.md)
+- [Following a busy key](key-following.md)
+
+## Operating
+
+- [Set-up ceremony and the local network](setup-ceremony.md)
+- [Governance](governance.md)
+- [Saying whether the cluster can sign](signing-health.md)
+- [Upgrading from the first version](upgrade.md)
+
+## Tests and measurements
+
+- [Fault tests that can fail](fault-tests.md)
+- [History checker](history-checker.md)
+- [Roofline of the main job](roofline.md)
+- [The whole cluster on one machine](one-machine.md)
+- [Tuning and measuring on separate machines](separate-machines.md)
+- [Measuring CometBFT and Tessera](peers.md)
+- [Rehearsing an evening cutoff](rehearsal.md)
+
+## Reviews
+
+- [Final check of the claims](final-check.md)
+- [Review of consensus with a stable leader](review-consensus.md)
+- [Model review of the membership protocol](review-membership.md)
+- [Review of the payment path](review-payments.md)
+- [Model review of replication, storage and verification](review-replication.md)
+- [Model review of signing](review-signing.md)
