@@ -183,8 +183,12 @@ func (c *connection) buildFailure(callID uint64, err error) *wire.ClientResponse
 	case errors.Is(err, errUnknownKey), errors.Is(err, errInvalidInput), errors.Is(err, mempool.ErrNotAdmitted):
 		failure.Reason = wire.Failure_REASON_NOT_ADMITTED
 	}
-	c.server.failures.WithLabelValues(strings.ToLower(strings.TrimPrefix(failure.Reason.String(), "REASON_"))).Inc()
+	c.server.failures.WithLabelValues(formatReasonLabel(failure.Reason)).Inc()
 	return &wire.ClientResponse{Body: &wire.ClientResponse_Failure{Failure: failure}}
+}
+
+func formatReasonLabel(reason wire.Failure_Reason) string {
+	return strings.ToLower(strings.TrimPrefix(reason.String(), "REASON_"))
 }
 
 // releaseCall ends the call with the given ID, if it is open, without a response.

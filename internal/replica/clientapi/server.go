@@ -81,12 +81,17 @@ type connectionGroup struct {
 
 // NewServer returns a server without connections.
 func NewServer(config Config) *Server {
-	return &Server{
+	server := &Server{
 		config: config, callBudget: quota.NewBudget(maxOpenCallBytes), groups: make(map[string]*connectionGroup),
 		failures: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "custody_client_failures_total", Help: "Client calls that got no answer from finalized state.",
 		}, []string{"reason"}),
 	}
+	// Each series starts at 0, so that a rate includes its first failure.
+	for _, reason := range []wire.Failure_Reason{wire.Failure_REASON_BUSY, wire.Failure_REASON_UNAVAILABLE, wire.Failure_REASON_NOT_ADMITTED} {
+		server.failures.WithLabelValues(formatReasonLabel(reason))
+	}
+	return server
 }
 
 // ServeConnection serves conn until it ends, and closes it.
