@@ -5,7 +5,7 @@ import (
 
 	"filippo.io/edwards25519"
 
-	"github.com/purlane/custody/internal/crypto/freelist"
+	"github.com/purlane/custody/internal/crypto/curve/freelist"
 )
 
 const weightSize = 16

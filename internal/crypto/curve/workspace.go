@@ -6,7 +6,7 @@ import (
 	"filippo.io/edwards25519"
 	fp "github.com/cloudflare/circl/math/fp25519"
 
-	"github.com/purlane/custody/internal/crypto/freelist"
+	"github.com/purlane/custody/internal/crypto/curve/freelist"
 )
 
 //go:generate go run ./kernelgen

@@ -4,7 +4,7 @@ import (
 	"filippo.io/edwards25519"
 
 	"github.com/purlane/custody/internal/crypto/curve"
-	"github.com/purlane/custody/internal/crypto/freelist"
+	"github.com/purlane/custody/internal/crypto/curve/freelist"
 )
 
 // scratch holds the public temporaries of one batch. points and encodings have one

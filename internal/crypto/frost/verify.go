@@ -7,7 +7,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/purlane/custody/internal/crypto/curve"
-	"github.com/purlane/custody/internal/crypto/freelist"
+	"github.com/purlane/custody/internal/crypto/curve/freelist"
 )
 
 // keyCacheSize bounds a Verifier's cache to about 40 MiB.
