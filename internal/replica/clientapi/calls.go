@@ -133,7 +133,7 @@ func (c *connection) obtainDecision(ctx context.Context, envelope *protocol.Enve
 		// Either its block is being applied, or its outcome is no longer known.
 		timeout.Reset(applyTimeout)
 	default:
-		if known, err := c.submitEnvelope(ctx, envelope); len(decided) == 0 && (known != nil || err != nil) {
+		if known, err := c.submitEnvelope(envelope); len(decided) == 0 && (known != nil || err != nil) {
 			return known, err
 		}
 	}
@@ -146,7 +146,10 @@ func (c *connection) obtainDecision(ctx context.Context, envelope *protocol.Enve
 }
 
 // submitEnvelope returns a decision only for an envelope that needs no ordering.
-func (c *connection) submitEnvelope(ctx context.Context, envelope *protocol.Envelope) (*decision, error) {
+func (c *connection) submitEnvelope(envelope *protocol.Envelope) (*decision, error) {
+	// A released call submits too. A replica that was paused reads each Submit together
+	// with its Release, and would otherwise have to fetch all those envelopes.
+	ctx := c.conn.Context()
 	if c.group.submits.Acquire(ctx, 1) != nil {
 		return nil, context.Cause(ctx)
 	}
