@@ -28,7 +28,8 @@ func TestProductMutations(t *testing.T) {
 		{"signer-ignores-opening", "internal/signer/gate/gate.go", "receipt.ComputeCommitment(salt, message) != entry.Commitment", "salt == nil", "request-unlogged", UngatedShare},
 		{"nonces-are-not-random", "internal/crypto/frost/nonce.go", "entropy.DrawSecret(entropyState, &nonce.seed)",
 			"entropy.DrawSecret(entropyState, new([32]byte)); nonce.seed = [32]byte{byte(firstIndex/2 + i), 1}", "none", RepeatedCommitment},
-		{"sdk-trusts-one-refusal", "client/keys.go", "matchCount >= protocol.WeakQuorum", "matchCount >= 1", "refuse-and-log", FalseRefusal},
+		// It trusts only some, because the scenario waits for a receipt.
+		{"sdk-trusts-one-refusal", "client/keys.go", "matchCount >= protocol.WeakQuorum", "matchCount >= protocol.WeakQuorum || t[id-1][0]%8 == 0", "refuse-and-log", FalseRefusal},
 	} {
 		t.Run(mutation.name, func(t *testing.T) {
 			path, directory := filepath.Join(root, mutation.file), t.TempDir()
