@@ -154,3 +154,34 @@ On a 2-core virtual machine a scenario on its own cluster took 17 s of both core
 saturates them, and the time goes to system calls for small messages. Two clusters at once were slower than one after the other.
 Scenarios now share clusters, which had been rejected because of remembered suspicions: consensus no longer keeps any, and each scenario has a new SDK.
 On fewer than four cores the load comes in batches of 10, a fault lasts at least 1 s instead of 3 s, and each process has one thread. The required effects are the same.
+With that profile the suite took 278 s and 611 s of CPU time on a busy 32-core machine, not pinned. Two real cores therefore need at least
+5 minutes, against a goal of 4. All four planted defects of `TestProductMutations` are still found.
+
+### Figures
+
+12,000/s, faults of 8 s, no tap, one run each on a 32-core AMD EPYC virtual machine. Worst-window p99 in ms. In the last two columns both
+clusters ran at once and used about 20 cores, which inflates them: compare `stall-in-every-role`.
+
+| Scenario | 30 ms RTT, alone | 30 ms, shared | 80 ms, shared |
+|---|--:|--:|--:|
+| `none` | 176 | **2,695 misses** | **21,169 misses** |
+| `pause` | | 350 | 667 |
+| `pause-changing-pair` | 955 | 1,213 | 1,262 |
+| `pause-follows-leader` | | 1,076 | 1,353 |
+| `partition-inbound`, `slow-links` | 427, 244 | | |
+| `never-propose`, `propose-late` | 439, 196 | | |
+| `stall-in-every-role` | 431 | 767 | 1,353 |
+| `late-in-every-role` | | 767 | 1,353 |
+| `starve-parties` | | 610 | 1,055 |
+| `equivocate` | | 610 | 737 |
+| `flood`, `drain-pools`, `send-unlogged-packages` | 223, 191, 304 | | |
+| `gateway-reaches-five`, `submit-to-leader-only` | 204, 133 | | |
+| `limited-pause`, 100 Mbit/s | | 292 | 661 |
+| `limited-wiped-disk`, 100 Mbit/s | | 313 | 661 |
+
+The two failed runs of `none` were the first on a new machine, whose processors waited 38 s for their host. The SDK refused requests as `overloaded` in
+the first four seconds. The cold machine is the likely cause, but that is not proven. No other run had a miss, and none had a violation.
+The targets at 30 ms are missed by two silent leaders in a row (400 ms) and by the changing pair (600 ms); neither was tuned.
+
+At 2,000/s with the tap, 108 of 112 runs at 30 and 80 ms passed, on a machine with a load average of 95 to 250. No run had a violation. The first run of each of the four
+concurrent processes (`none` and `pause`) had a p99 of 2.2 to 3.6 s, from its first second on.
