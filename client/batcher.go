@@ -7,11 +7,19 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 )
 
-// gapPerEnvelope is how much each envelope in flight lengthens the minimum gap
-// between envelopes. An idle client therefore sends at once. A busy one with
-// latency L settles at a gap of sqrt(L × gapPerEnvelope): 4 ms at 50 ms and 8 ms
-// at 200 ms. Unlike a window, this never blocks on a stalled envelope.
-const gapPerEnvelope = 300 * time.Microsecond
+// The cluster's cost for an envelope and its block hardly depends on their size, so
+// a busy client spends most of the latency budget on the gap between envelopes.
+const (
+	// busyGap exceeds the leader's block interval, so a request waits only here.
+	busyGap = 14 * time.Millisecond
+	// Each chunk of an envelope adds gapPerChunk to the next gap, up to busyGap. A
+	// caller without concurrency therefore does not wait.
+	gapPerChunk = 4 * time.Millisecond
+	// The gap is at least gapPerEnvelope for each envelope in flight, up to maxGap, so a
+	// slow cluster gets larger batches: sqrt(L × gapPerEnvelope) at a latency of L.
+	gapPerEnvelope = 700 * time.Microsecond
+	maxGap         = 40 * time.Millisecond
+)
 
 var (
 	// targetEnvelopeLoad is small enough that the envelopes of a large batch
@@ -30,8 +38,10 @@ type batcher struct {
 	pending       []*chunk
 	pendingLoad   load
 	inFlightCount int
-	lastSentAt    time.Time
-	timer         *time.Timer
+	// The last envelope had lastChunkCount chunks.
+	lastSentAt     time.Time
+	lastChunkCount int
+	timer          *time.Timer
 }
 
 func newBatcher(submit func([]*chunk, load)) *batcher {
@@ -67,11 +77,16 @@ func (b *batcher) scheduleFlush() {
 	if len(b.pending) == 0 {
 		return
 	}
-	if remaining := time.Duration(b.inFlightCount)*gapPerEnvelope - time.Since(b.lastSentAt); remaining > 0 {
+	if remaining := b.computeGap() - time.Since(b.lastSentAt); remaining > 0 {
 		b.timer.Reset(remaining)
 		return
 	}
 	b.flushPending()
+}
+
+// computeGap returns the least time from the last envelope to the next one that is not full.
+func (b *batcher) computeGap() time.Duration {
+	return max(min(time.Duration(b.lastChunkCount)*gapPerChunk, busyGap), min(time.Duration(b.inFlightCount)*gapPerEnvelope, maxGap))
 }
 
 func (b *batcher) flushPending() {
@@ -81,7 +96,7 @@ func (b *batcher) flushPending() {
 
 func (b *batcher) startEnvelope(chunks []*chunk, total load) {
 	b.inFlightCount++
-	b.lastSentAt = time.Now()
+	b.lastSentAt, b.lastChunkCount = time.Now(), len(chunks)
 	go func() {
 		b.submit(chunks, total)
 		b.mutex.Lock()

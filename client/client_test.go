@@ -140,14 +140,16 @@ func TestConcurrentCallsGetTheirOwnResults(t *testing.T) {
 	c.requireNoLoad()
 }
 
-func TestBatcherMergesChunksWhileEnvelopesAreInFlight(t *testing.T) {
+func TestBatcherMergesChunksDuringTheGap(t *testing.T) {
 	envelopeSizes := make(chan int, 2)
 	b := newBatcher(func(chunks []*chunk, _ load) { envelopeSizes <- len(chunks) })
-	b.inFlightCount = 1 << 30
 	b.addChunk(&chunk{load: load{1, 1}}, false)
 	if size := <-envelopeSizes; size != 1 {
 		t.Fatalf("separate envelope has %d chunks, expected 1", size)
 	}
+	b.mutex.Lock()
+	b.lastSentAt = time.Now().Add(time.Hour)
+	b.mutex.Unlock()
 	for range targetEnvelopeLoad.requestCount + 1 {
 		b.addChunk(&chunk{load: load{1, 1}}, true)
 	}
