@@ -40,6 +40,8 @@ func newSocket(conn net.Conn) *socket {
 	s := &socket{Conn: conn, reader: conn}
 	if descriptor, ok := conn.(syscall.Conn); ok {
 		s.rawConn, _ = descriptor.SyscallConn() // It fails only on a nil connection.
+		s.Conn = newDirectConn(conn, s.rawConn)
+		s.reader = s.Conn
 	}
 	s.setOptions()
 	return s
