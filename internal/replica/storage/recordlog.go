@@ -23,6 +23,10 @@ const (
 	syncMarkerTag    = math.MaxUint32
 	markerPrefixSize = 4 + 8
 	syncMarkerSize   = markerPrefixSize + 8 + durable.ChecksumSize
+	// An append of at most maxPaddedAppendSize that extends the file adds paddingSize
+	// zero bytes. The next appends overwrite them, so their fsyncs write no metadata.
+	maxPaddedAppendSize = 4 << 10
+	paddingSize         = 64 << 10
 )
 
 // RecordLog is a checksummed append-only file of opaque records. It is safe for
@@ -42,6 +46,7 @@ type RecordLog struct {
 	file         *os.File
 	markerPrefix []byte
 	length       int64
+	paddedLength int64 // the end of the last padding
 	isDirty      bool
 	buffer       []byte
 	err          error
@@ -166,6 +171,12 @@ func (l *RecordLog) Append(records ...[]byte) error {
 		return err
 	}
 	l.isDirty = true
+	if end := l.length + int64(len(l.buffer)); end > l.paddedLength && len(l.buffer) <= maxPaddedAppendSize {
+		if _, err := l.file.WriteAt(make([]byte, paddingSize), end); err != nil {
+			return l.recordFailure(err)
+		}
+		l.paddedLength = end + paddingSize
+	}
 	return l.writeBuffer()
 }
 
@@ -235,7 +246,7 @@ func (l *RecordLog) replaceFile(records [][]byte) error {
 	if l.file != nil {
 		err = l.file.Close()
 	}
-	l.file, l.markerPrefix, l.length, l.isDirty = file, prefix, int64(len(data)), false
+	l.file, l.markerPrefix, l.length, l.paddedLength, l.isDirty = file, prefix, int64(len(data)), 0, false
 	return err
 }
 
@@ -247,7 +258,7 @@ func encodeRecordLog(markerPrefix []byte, records [][]byte) ([]byte, error) {
 	return appendSyncMarker(data, 0, markerPrefix, int64(len(data))), nil
 }
 
-// Size returns the length of the file in bytes.
+// Size returns the length of the file in bytes, without its padding.
 func (l *RecordLog) Size() int64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
