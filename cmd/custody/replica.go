@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"log/slog"
+	"runtime"
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/replica"
@@ -10,12 +11,16 @@ import (
 
 type replicaCommand struct {
 	Config string `required:"" type:"path" placeholder:"FILE" help:"The replica's configuration file, replica.toml."`
+	Cores  uint16 `placeholder:"N" help:"Use at most N cores at a time, on a machine that other replicas share (default: all)."`
 }
 
 func (c *replicaCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	configuration, err := config.LoadReplica(c.Config)
 	if err != nil {
 		return err
+	}
+	if c.Cores > 0 {
+		runtime.GOMAXPROCS(min(int(c.Cores), runtime.GOMAXPROCS(0)))
 	}
 	return replica.Run(ctx, configuration, logger.With("self", configuration.Party.String()))
 }

@@ -64,12 +64,12 @@ func getSignerName(index int) string {
 	return fmt.Sprintf("signer-%d", index+1)
 }
 
-// computeSignerCoreCount divides machineCoreCount among the signers of all parties,
+// computeCoreCount divides machineCoreCount among one role's processes in all parties,
 // with at least 2 for each. With a worker for every core, signers under load delay
 // the replicas, whose hedges then add signing work (journal/one-machine.md).
-func computeSignerCoreCount(machineCoreCount, signersPerParty int) int {
-	signerCount := protocol.AllParties.Count() * signersPerParty
-	return max((machineCoreCount+signerCount-1)/signerCount, 2)
+func computeCoreCount(machineCoreCount, processesPerParty int) int {
+	processCount := protocol.AllParties.Count() * processesPerParty
+	return max((machineCoreCount+processCount-1)/processCount, 2)
 }
 
 // planParty returns the party's plan for this start's ports, proxies and signers.
@@ -89,15 +89,16 @@ func (n *Network) planParty(id protocol.PartyID) (*PartyPlan, error) {
 	files.Replica.PartyAddresses = n.links.getPartyAddresses(id)
 	// Loopback has no uplink to protect. The bulk limit stays, since it also paces local audits.
 	files.Replica.ProofMbit = 1000
+	replicaCommand := n.buildCommand("replica", setup.GetConfigPath(directory, "replica"))
 	plan := &PartyPlan{
 		ID: id, Genesis: n.Genesis, Directory: directory,
-		Replica: files.Replica, ReplicaCommand: n.buildCommand("replica", setup.GetConfigPath(directory, "replica")),
+		Replica: files.Replica, ReplicaCommand: append(replicaCommand, "--cores", strconv.Itoa(computeCoreCount(runtime.GOMAXPROCS(0), 1))),
 	}
 	for index := range n.options.SignerCount {
 		file := *files.Signer
 		file.AdminListenAddress = n.ports.getPartyAddress(id, firstSignerAdminOffset+index)
 		command := n.buildCommand("signer", setup.GetConfigPath(directory, getSignerName(index)))
-		coreCount := computeSignerCoreCount(runtime.GOMAXPROCS(0), n.options.SignerCount)
+		coreCount := computeCoreCount(runtime.GOMAXPROCS(0), n.options.SignerCount)
 		plan.Signers = append(plan.Signers, SignerPlan{&file, append(command, "--cores", strconv.Itoa(coreCount))})
 	}
 	if n.options.EditParty != nil {
