@@ -131,11 +131,6 @@ func (p *pipe) readChunks(ctx context.Context) {
 }
 
 func (p *pipe) writeChunks(ctx context.Context) {
-	timer, err := newDelayTimer(ctx)
-	if err != nil {
-		_ = p.destination.Close()
-		return
-	}
 	for {
 		var next chunk
 		select {
@@ -143,7 +138,7 @@ func (p *pipe) writeChunks(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if timer.sleepUntil(next.dueTime) != nil || p.gate.waitUntilOpen(ctx) != nil {
+		if wait.SleepUntil(ctx, next.dueTime) != nil || p.gate.waitUntilOpen(ctx) != nil {
 			return
 		}
 		if len(next.data) == 0 {

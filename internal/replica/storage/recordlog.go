@@ -23,10 +23,6 @@ const (
 	syncMarkerTag    = math.MaxUint32
 	markerPrefixSize = 4 + 8
 	syncMarkerSize   = markerPrefixSize + 8 + durable.ChecksumSize
-	// An append of at most maxPaddedAppendSize that extends the file adds paddingSize
-	// zero bytes. The next appends overwrite them, so their fsyncs write no metadata.
-	maxPaddedAppendSize = 4 << 10
-	paddingSize         = 64 << 10
 )
 
 // RecordLog is a checksummed append-only file of opaque records. It is safe for
@@ -46,7 +42,6 @@ type RecordLog struct {
 	file         *os.File
 	markerPrefix []byte
 	length       int64
-	paddedLength int64 // the end of the last padding
 	isDirty      bool
 	buffer       []byte
 	err          error
@@ -171,12 +166,6 @@ func (l *RecordLog) Append(records ...[]byte) error {
 		return err
 	}
 	l.isDirty = true
-	if end := l.length + int64(len(l.buffer)); end > l.paddedLength && len(l.buffer) <= maxPaddedAppendSize {
-		if _, err := l.file.WriteAt(make([]byte, paddingSize), end); err != nil {
-			return l.recordFailure(err)
-		}
-		l.paddedLength = end + paddingSize
-	}
 	return l.writeBuffer()
 }
 
@@ -246,7 +235,7 @@ func (l *RecordLog) replaceFile(records [][]byte) error {
 	if l.file != nil {
 		err = l.file.Close()
 	}
-	l.file, l.markerPrefix, l.length, l.paddedLength, l.isDirty = file, prefix, int64(len(data)), 0, false
+	l.file, l.markerPrefix, l.length, l.isDirty = file, prefix, int64(len(data)), false
 	return err
 }
 
@@ -258,7 +247,7 @@ func encodeRecordLog(markerPrefix []byte, records [][]byte) ([]byte, error) {
 	return appendSyncMarker(data, 0, markerPrefix, int64(len(data))), nil
 }
 
-// Size returns the length of the file in bytes, without its padding.
+// Size returns the length of the file in bytes.
 func (l *RecordLog) Size() int64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

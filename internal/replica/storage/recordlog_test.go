@@ -36,7 +36,7 @@ func buildTestLog(t *testing.T) (data []byte, syncedLength int) {
 	assert.RequireNoError(t, log.Append(testRecords[3:]...))
 	data, err := os.ReadFile(path)
 	assert.RequireNoError(t, err)
-	return data[:log.Size()], syncedLength
+	return data, syncedLength
 }
 
 func TestRecordLogSeparatesTornTailFromCorruption(t *testing.T) {
