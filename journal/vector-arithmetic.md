@@ -86,3 +86,13 @@ measured; its 64-bit vector multiplication is slower.
 |---|---|---|---|
 | scalar | 2.4 | 1.3 | 43 |
 | vector | 2.3 | 1.6 | 96 |
+
+That control did eight more additions, which is far more than a cache miss. With one addition and 150,000 samples, at a load
+average of 170, the vector backend gave 3.6 and 3.1 with a control of 99. The scalar backend gave 2.7 and 0.9, but its
+control only 4.6, so that run barely resolves a leak of this size.
+
+## Review
+
+A model that had not written the code read it and the disassembly of the kernels, and found no wrong result, bias or leak.
+But three defects that it planted passed all tests: nonces of 240 bits, weights of 32 bits, and a share without stack
+erasure. The reference had taken its nonces from the code under test. Each defect now fails a test.

@@ -157,3 +157,19 @@ func TestBatchRejectsErrorsThatCancelUnderEqualWeights(t *testing.T) {
 		t.Error("two batches have the same first weight")
 	}
 }
+
+func TestWeightsHave127UniformBits(t *testing.T) {
+	const sampleCount = 4096 // The count of a uniform bit has a standard deviation of 32.
+	batch := NewBatch()
+	var setCounts [127]int
+	for range sampleCount {
+		weight := batch.DrawWeight()
+		value := decodeInteger([32]byte(weight.Bytes()))
+		for bit := range setCounts {
+			setCounts[bit] += int(value.Bit(bit))
+		}
+	}
+	if slices.Min(setCounts[:]) < sampleCount/2-256 || slices.Max(setCounts[:]) > sampleCount/2+256 {
+		t.Errorf("the bits of %d weights are set %d times, expected about half", sampleCount, setCounts)
+	}
+}

@@ -21,8 +21,7 @@ func reduceWide(wide *[64]byte) (scalar edwards25519.Scalar) {
 
 // SetTruncatedScalar clears the top four bits of data, and sets scalar to the result.
 // The group order exceeds 2²⁵² by less than 2¹²⁵, so uniform data gives a scalar
-// within statistical distance 2⁻¹²⁷ of uniform. It takes constant time: the library's
-// comparison with the group order always ends at the top byte.
+// within statistical distance 2⁻¹²⁷ of uniform. It takes constant time.
 func SetTruncatedScalar(scalar *edwards25519.Scalar, data *[ScalarSize]byte) {
 	data[ScalarSize-1] &= 0x0f
 	if _, err := scalar.SetCanonicalBytes(data[:]); err != nil {

@@ -12,33 +12,9 @@ import (
 	"unsafe"
 
 	"filippo.io/edwards25519"
+
+	"github.com/purlane/custody/internal/crypto/curve/stacktest"
 )
-
-// inspectedStack receives the stack below the frame of captureStack.
-var inspectedStack [2 * erasedStackSize]byte
-
-//go:noinline
-func zeroStackDeeply(depth int) byte {
-	var frame [erasedStackSize]byte
-	if frame[depth] = 0; depth > 0 {
-		frame[depth] = zeroStackDeeply(depth - 1)
-	}
-	return frame[depth/2]
-}
-
-// captureStack calls runOperation, and copies the stack that it used to inspectedStack.
-//
-//go:noinline
-//go:nocheckptr
-//go:norace
-func captureStack(runOperation func()) {
-	var marker byte
-	zeroStackDeeply(4)
-	runOperation()
-	for i := range inspectedStack {
-		inspectedStack[i] = *(*byte)(unsafe.Add(unsafe.Pointer(&marker), -i))
-	}
-}
 
 // Two runs that differ only in their secrets must leave the same bytes in the
 // workspace and on the stack. The control omits the erasure.
@@ -56,7 +32,7 @@ func TestComputeWitnessesLeavesNoSecret(t *testing.T) {
 		}
 		for isErased, runOperation := range map[bool]func(){
 			true:  func() { ComputeWitnesses(encodings, deriveSecrets) },
-			false: func() { w.computeWitnesses(encodings, deriveSecrets) },
+			false: func() { acquireWorkspace().computeWitnesses(encodings, deriveSecrets); releaseWorkspace(w) },
 		} {
 			// Preemption also writes to the stack, so one equal pair of stacks suffices.
 			var previousWorkspace, previousStack []byte
@@ -64,15 +40,15 @@ func TestComputeWitnessesLeavesNoSecret(t *testing.T) {
 			equalWorkspaceCount, equalStackCount := 0, 0
 			for range runCount {
 				seed[0]++
-				captureStack(runOperation)
+				stack := stacktest.CaptureStack(runOperation)
 				contents := unsafe.Slice((*byte)(unsafe.Pointer(w)), unsafe.Sizeof(*w))
 				if bytes.Equal(contents, previousWorkspace) {
 					equalWorkspaceCount++
 				}
-				if bytes.Equal(inspectedStack[:], previousStack) {
+				if bytes.Equal(stack, previousStack) {
 					equalStackCount++
 				}
-				previousWorkspace, previousStack = append(previousWorkspace[:0], contents...), append(previousStack[:0], inspectedStack[:]...)
+				previousWorkspace, previousStack = append(previousWorkspace[:0], contents...), append(previousStack[:0], stack...)
 			}
 			if (equalWorkspaceCount == runCount-1) != isErased || (equalStackCount > 0) != isErased {
 				t.Errorf("%d secrets, isErased %t: %d workspaces and %d stacks equal the previous one", count, isErased, equalWorkspaceCount, equalStackCount)
@@ -85,7 +61,7 @@ func TestComputeWitnessesLeavesNoSecret(t *testing.T) {
 // It returns the largest |t| of Welch's test over several percentile cutoffs, as in
 // "Dude, is my code constant time?" by Reparaz, Balasch and Verbauwhede.
 func measureLeakage(fixed *edwards25519.Scalar, runOperation func(secrets *[laneCount]edwards25519.Scalar)) (largestT float64) {
-	const sampleCount = 40_000
+	const sampleCount = 150_000
 	source := rand.NewChaCha8([32]byte{})
 	classes, inputs, durations := make([]uint64, sampleCount), make([][laneCount]edwards25519.Scalar, sampleCount), make([]float64, sampleCount)
 	var wide [64]byte
@@ -130,13 +106,12 @@ func TestComputeWitnessesTakesConstantTime(t *testing.T) {
 	computeWitnesses := func(secrets *[laneCount]edwards25519.Scalar) {
 		ComputeWitnesses(encodings[:], func(group []edwards25519.Scalar, _ int) { copy(group, secrets[:]) })
 	}
-	// The control does one more addition for each secret with a nonzero low byte.
-	leakLowBytes := func(secrets *[laneCount]edwards25519.Scalar) {
+	// The control does one more addition, about the time of a cache miss, if the first
+	// secret has a nonzero low byte.
+	leakLowByte := func(secrets *[laneCount]edwards25519.Scalar) {
 		computeWitnesses(secrets)
-		for _, secret := range secrets {
-			if sum := identityPoint; secret.Bytes()[0] != 0 {
-				sum.addPoint(&generatorPoint)
-			}
+		if sum := identityPoint; secrets[0].Bytes()[0] != 0 {
+			sum.addPoint(&generatorPoint)
 		}
 	}
 	hashed := HashToScalar(nil)
@@ -146,7 +121,7 @@ func TestComputeWitnessesTakesConstantTime(t *testing.T) {
 			t.Errorf("|t| exceeds %.1f", threshold)
 		}
 	}
-	statistic := measureLeakage(NewSmallScalar(0), leakLowBytes)
+	statistic := measureLeakage(NewSmallScalar(0), leakLowByte)
 	if t.Logf("control: |t| = %.1f", statistic); statistic <= threshold {
 		t.Error("the control's leak is not detected, so the machine is too noisy for this test")
 	}
