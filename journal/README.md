@@ -61,6 +61,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 ## Reviews
 
 - [Final check of the claims](final-check.md)
+- [A stable, pipelined leader](stable-leader.md)
 - [Review of consensus with a stable leader](review-consensus.md)
 - [Model review of the membership protocol](review-membership.md)
 - [Review of the payment path](review-payments.md)
