@@ -60,3 +60,29 @@ batch passes the signers, the aggregation and the SDK's verification one after t
 At 30 ms RTT and 25,000/s the stages at one coordinator took: order 100 ms (floor 90), cosign 19 ms (15), sign 80 ms (30). So signing
 arithmetic is the first bottleneck for latency as well as for CPU. The serial limit of a replica is its apply loop, 2.8 µs a
 request, or 350,000/s.
+
+## The six-delay path
+
+The SDK now coordinates, and a busy one sends 71 envelopes a second, each in its own block. The floors are estimates from the
+operation counts. The measurements are those of [batching.md](batching.md), for the scalar build at 12,000/s and 30 ms RTT.
+
+| µs a signature | Floor for each request | Floor for each block, over its 170 requests | Measured |
+|---|---|---|---|
+| replicas | 50 | 70: seven times 3 signatures, 13 checks, 4 fsyncs of 0.1 ms and 80 socket calls of 12 µs | 400 |
+| signers | 130 | 15: seven gates and one log key session | 323 |
+| SDK and load generator | 65 | 5 | 159 |
+| **all** | **245, 4 V** | **90, 1.5 V** | **881, 14.4 V** |
+
+The replicas take 221 µs when each party is pinned to one core, for as many blocks. So about 180 µs is the price of idle cores, presumably
+in wake-ups, spinning and cold caches. 120,000/s on 32 cores allows 267 µs a signature, which the signers alone exceed at saturation.
+
+| Stage, mean ms | Floor | Measured |
+|---|---|---|
+| wait for the envelope | 0 | 7, half of the gap |
+| a replica receives the envelope, until it has applied it | 45 | 54.1; 6.2 on loopback, with three vote fsyncs and 0.6 to apply |
+| from then to five cosignatures, with the block's fsync of 1.2 | 15 | 17.3 |
+| gate and shares | 0 | 1.1 |
+| the remainder: two hops, the slowest signer, the SDK's aggregation and checks | 30 | 37.5 |
+| **p50** | **90** | **117** |
+
+The ordering stage takes 2.9 ms more than its loopback time and its three delays, which suggests that the delay proxy adds 1 ms a hop.
