@@ -46,7 +46,10 @@ export async function parsePolicy(text) {
     "expected one log and one group, which is the quorum");
   const [, , threshold, ...members] = groups[0];
   check(/^[1-9]\d*$/.test(threshold), "expected a numeric threshold");
-  const witnesses = await Promise.all(findLines("witness").filter(([, name]) => members.includes(name)).map(([, , key]) => parseKey(key, 4)));
+  // A witness is a list of keys, oldest first. A retired key counts for tree sizes up to its lastSize.
+  const parseWitness = ([, name, key]) => Promise.all([...findLines("#custody-retired").filter((fields) => fields[1] === name), [null, name, key, 2n ** 64n]]
+    .map(async ([, , text, lastSize]) => ({ ...await parseKey(text, 4), lastSize: BigInt(lastSize) })));
+  const witnesses = await Promise.all(findLines("witness").filter(([, name]) => members.includes(name)).map(parseWitness));
   return { log: await parseKey(logs[0][1], 1), witnesses, threshold: Number(threshold), verifiedNotes: new Map() };
 }
 
@@ -61,9 +64,10 @@ export async function verifyCheckpoint(policy, note) {
   check(origin === policy.log.name, "checkpoint has another origin");
   let hasLogSignature = false;
   const cosigners = new Set();
+  const witnessKeys = policy.witnesses.flatMap((keys) => keys.find((key) => BigInt(size) <= key.lastSize) ?? []);
   for (const [, name, encoded] of signatureLines.matchAll(/— (\S+) (\S+)\n/g)) {
     const payload = decodeBase64(encoded);
-    const key = [policy.log, ...policy.witnesses].find((key) => key.name === name && key.id === encodeHex(payload.subarray(0, 4)));
+    const key = [policy.log, ...witnessKeys].find((key) => key.name === name && key.id === encodeHex(payload.subarray(0, 4)));
     if (key === policy.log) {
       check(await verifySignature(key.publicKey, encodeText(body), payload.subarray(4)), "signature of the log key is invalid");
       hasLogSignature = true;

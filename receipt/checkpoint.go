@@ -117,19 +117,23 @@ func (p *Policy) InspectCheckpoint(note []byte) (*SignedCheckpoint, error) {
 				signed.invalidSigner = "the log key"
 			}
 		} else if witness, known := p.witnessIndexes[line.key]; known {
-			signed.addCosignature(witness, &p.Witnesses[witness], line.payload)
+			signed.addCosignature(witness, &p.Witnesses[witness], line)
 		}
 	}
 	return signed, nil
 }
 
-func (s *SignedCheckpoint) addCosignature(index int, witness *Witness, payload []byte) {
+func (s *SignedCheckpoint) addCosignature(index int, witness *Witness, line signatureLine) {
+	key, payload := witness.GetKeyAt(s.Size), line.payload
+	if len(witness.retired) > 0 && key.computeID() != line.key.id {
+		return // The key is of another epoch.
+	}
 	if len(payload) != timestampSize+ed25519.SignatureSize {
 		s.invalidSigner = witness.Name
 		return
 	}
 	timestamp := binary.BigEndian.Uint64(payload)
-	if !s.VerifyCosignature(witness.Key.PublicKey, timestamp, payload[timestampSize:]) {
+	if !s.VerifyCosignature(key.PublicKey, timestamp, payload[timestampSize:]) {
 		s.invalidSigner = witness.Name
 	} else if !s.Cosigners.Contains(index) {
 		s.Cosigners = s.Cosigners.With(index)
@@ -146,7 +150,7 @@ func (p *Policy) CheckSignatures(checkpoint *SignedCheckpoint) error {
 	case !checkpoint.HasLogSignature:
 		return errors.New("checkpoint has no signature of the log key")
 	case !p.IsQuorum(checkpoint.Cosigners):
-		return fmt.Errorf("checkpoint has %d distinct cosigners %v, which is not the policy's quorum",
+		return fmt.Errorf("checkpoint has %d distinct cosigners %v, which is not the policy's quorum; after a change of membership, run `custody setup update`",
 			checkpoint.Cosigners.Count(), p.ListNames(checkpoint.Cosigners))
 	}
 	return nil

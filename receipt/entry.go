@@ -17,6 +17,10 @@ const (
 	// The proposal takes effect at this entry.
 	TypeApprovals    = 5
 	TypeCancellation = 6
+	// TypeEpoch is the last entry of an epoch, and holds the next membership.
+	// TypeEpochStart is the first entry of every epoch after the genesis.
+	TypeEpoch      = 7
+	TypeEpochStart = 8
 	// The types from TypeFirstCeremony to TypeLastCeremony record key ceremonies.
 	TypeFirstCeremony = 32
 	TypeLastCeremony  = 63

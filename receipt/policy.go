@@ -25,6 +25,8 @@ type Witness struct {
 	Key  VerifierKey
 	// URL is the base URL of the party's public log API, or empty.
 	URL string
+
+	retired []retiredKey // oldest first
 }
 
 // WitnessSet is a set of indexes into Policy.Witnesses.
@@ -48,6 +50,12 @@ type Policy struct {
 	// LogURL is a base URL of the public log API, or empty.
 	LogURL    string
 	Witnesses []Witness
+	// Epoch is the membership epoch of the witnesses' keys, and SwitchSize the tree
+	// size at which it began.
+	Epoch      uint32
+	SwitchSize uint64
+	// Text is the parsed text.
+	Text []byte
 
 	logReference   keyReference
 	witnessIndexes map[keyReference]int
@@ -113,7 +121,7 @@ func ParsePolicy(text []byte) (*Policy, error) {
 		return nil, fmt.Errorf("policy exceeds the limit of %d bytes", maxPolicySize)
 	}
 	parser := policyParser{
-		policy:  &Policy{witnessIndexes: map[keyReference]int{}},
+		policy:  &Policy{Text: bytes.Clone(text), witnessIndexes: map[keyReference]int{}},
 		rules:   map[string]*rule{},
 		members: map[string]bool{},
 	}
@@ -146,7 +154,7 @@ func (p *policyParser) parseLine(line string) error {
 		return errors.New("found a control character")
 	}
 	fields := strings.FieldsFunc(line, func(r rune) bool { return r == ' ' || r == '\t' })
-	if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
+	if len(fields) == 0 {
 		return nil
 	}
 	switch keyword, arguments := fields[0], fields[1:]; keyword {
@@ -158,7 +166,14 @@ func (p *policyParser) parseLine(line string) error {
 		return p.parseGroup(arguments)
 	case "quorum":
 		return p.parseQuorum(arguments)
+	case EpochKeyword:
+		return p.parseEpoch(arguments)
+	case RetiredKeyword:
+		return p.parseRetiredKey(arguments)
 	default:
+		if strings.HasPrefix(keyword, "#") {
+			return nil
+		}
 		return fmt.Errorf("unknown keyword %.32q, expected log, witness, group or quorum", keyword)
 	}
 }

@@ -30,33 +30,33 @@ func (p *Proposal) Approve(party protocol.PartyID, operatorKey ed25519.PrivateKe
 // CheckAndApprove approves the proposal as the party that owns operatorKey. It
 // refuses a creation time after now: such a proposal could lift a freeze that
 // has not happened yet.
-func (p *Proposal) CheckAndApprove(genesis *protocol.Genesis, operatorKey ed25519.PrivateKey, now time.Time) (Approval, error) {
+func (p *Proposal) CheckAndApprove(membership *protocol.Membership, operatorKey ed25519.PrivateKey, now time.Time) (Approval, error) {
 	nowMS := uint64(now.UnixMilli())
-	if err := errors.Join(p.CheckCluster(genesis), p.CheckExpiry(nowMS)); err != nil {
+	if err := errors.Join(p.CheckCluster(membership), p.CheckExpiry(nowMS)); err != nil {
 		return Approval{}, err
 	}
 	if p.CreatedMS > nowMS {
 		return Approval{}, fmt.Errorf("proposal has creation time %s, which is after the local time %s", formatTime(p.CreatedMS), formatTime(nowMS))
 	}
 	for _, party := range protocol.AllParties.Members() {
-		if genesis.Party(party).OperatorKey.Equal(operatorKey.Public()) {
+		if membership.Party(party).OperatorKey.Equal(operatorKey.Public()) {
 			return p.Approve(party, operatorKey), nil
 		}
 	}
-	return Approval{}, fmt.Errorf("private key is not the operator key of any party of %s", genesis.Origin)
+	return Approval{}, fmt.Errorf("private key is not the operator key of any party of %s", membership.Origin)
 }
 
 // Verify returns an error unless the approval is valid for the proposal with
-// the given digest in genesis's cluster.
-func (a *Approval) Verify(genesis *protocol.Genesis, proposalDigest protocol.Digest) error {
-	if !a.Party.IsValid() || !a.isSignedBy(genesis.Party(a.Party).OperatorKey, genesis, proposalDigest) {
-		return fmt.Errorf("approval of %s is not valid for proposal %s in cluster %s", a.Party, proposalDigest, genesis.Origin)
+// the given digest in membership's cluster.
+func (a *Approval) Verify(membership *protocol.Membership, proposalDigest protocol.Digest) error {
+	if !a.Party.IsValid() || !a.isSignedBy(membership.Party(a.Party).OperatorKey, membership, proposalDigest) {
+		return fmt.Errorf("approval of %s is not valid for proposal %s in cluster %s", a.Party, proposalDigest, membership.Origin)
 	}
 	return nil
 }
 
-func (a *Approval) isSignedBy(key ed25519.PublicKey, genesis *protocol.Genesis, proposalDigest protocol.Digest) bool {
-	return ed25519.Verify(key, protocol.BuildSigningInput(approvalContext, genesis.ClusterID(), proposalDigest[:]), a.Signature[:])
+func (a *Approval) isSignedBy(key ed25519.PublicKey, membership *protocol.Membership, proposalDigest protocol.Digest) bool {
+	return ed25519.Verify(key, protocol.BuildSigningInput(approvalContext, membership.ClusterID(), proposalDigest[:]), a.Signature[:])
 }
 
 // appendApprovals writes a count (1), then party (1) and signature (64) of each.
@@ -94,9 +94,9 @@ func (p *ApprovedProposal) CanWiden() bool { return len(p.approvals) >= protocol
 
 // VerifyApprovals checks that the approvals are valid, from distinct parties and
 // a quorum for the encoded proposal, or that they are a submitter's own revocation.
-func VerifyApprovals(genesis *protocol.Genesis, proposalBytes []byte, approvals []Approval) (*ApprovedProposal, error) {
+func VerifyApprovals(membership *protocol.Membership, proposalBytes []byte, approvals []Approval) (*ApprovedProposal, error) {
 	if len(approvals) == 1 && approvals[0].Party == submitterParty {
-		return verifySelfRevocation(genesis, proposalBytes, approvals[0])
+		return verifySelfRevocation(membership, proposalBytes, approvals[0])
 	}
 	// Parsing expands key ranges, so it is done only for authenticated input.
 	if len(approvals) < protocol.WeakQuorum {
@@ -108,7 +108,7 @@ func VerifyApprovals(genesis *protocol.Genesis, proposalBytes []byte, approvals 
 		if approvers.Contains(approvals[i].Party) {
 			return nil, fmt.Errorf("proposal has two approvals of %s", approvals[i].Party)
 		}
-		if err := approvals[i].Verify(genesis, digest); err != nil {
+		if err := approvals[i].Verify(membership, digest); err != nil {
 			return nil, err
 		}
 		approvers = approvers.With(approvals[i].Party)
@@ -117,7 +117,7 @@ func VerifyApprovals(genesis *protocol.Genesis, proposalBytes []byte, approvals 
 	if err != nil {
 		return nil, err
 	}
-	if err := proposal.CheckCluster(genesis); err != nil {
+	if err := proposal.CheckCluster(membership); err != nil {
 		return nil, err
 	}
 	if len(approvals) < proposal.GetQuorum() {
@@ -134,11 +134,11 @@ func MarshalBody(proposal *Proposal, approvals []Approval) []byte {
 
 // ParseBody decodes the output of MarshalBody and verifies its approvals. The
 // result aliases body.
-func ParseBody(genesis *protocol.Genesis, body []byte) (*ApprovedProposal, error) {
+func ParseBody(membership *protocol.Membership, body []byte) (*ApprovedProposal, error) {
 	input := cryptobyte.String(body)
 	approvals, err := parseApprovals(&input)
 	if err != nil {
 		return nil, err
 	}
-	return VerifyApprovals(genesis, input, approvals)
+	return VerifyApprovals(membership, input, approvals)
 }

@@ -33,7 +33,7 @@ func (c *Checker) GetGenesis() *protocol.Genesis {
 	if c.ledger == nil {
 		return nil
 	}
-	return c.ledger.genesis
+	return c.ledger.membership.GetEpoch(0)
 }
 
 // GetLedger returns the state after the entries so far, or nil before entry 0.
@@ -69,6 +69,10 @@ func (c *Checker) CheckEntry(entry []byte) error {
 		return nil
 	case receipt.TypeApprovals:
 		return c.checkApprovals(timestampMS, body)
+	case receipt.TypeEpoch:
+		return c.ledger.SwitchEpoch(entry)
+	case receipt.TypeEpochStart:
+		return nil
 	}
 	if entryType < receipt.TypeFirstCeremony {
 		return fmt.Errorf("entry has unknown type %d", entryType)
@@ -93,7 +97,7 @@ func (c *Checker) checkApprovals(timestampMS uint64, body cryptobyte.String) err
 	if !body.Empty() {
 		return errors.New("approvals entry has trailing bytes")
 	}
-	proposal, err := VerifyApprovals(c.ledger.genesis, c.fragments, approvals)
+	proposal, err := VerifyApprovals(c.ledger.membership, c.fragments, approvals)
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -13,11 +12,6 @@ const maxFragmentSize = math.MaxUint16 - receipt.EntryHeaderSize
 
 func newEntry(entryType byte, timestampMS uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{entryType}, timestampMS)
-}
-
-// MarshalGenesisEntry returns entry 0 of the cluster's log.
-func MarshalGenesisEntry(genesis *protocol.Genesis, timestampMS uint64) []byte {
-	return append(newEntry(receipt.TypeGenesis, timestampMS), genesis.MarshalIdentity()...)
 }
 
 // MarshalEntries returns the consecutive entries that publish the proposal.

@@ -65,12 +65,18 @@ type permissions struct {
 	submitters  map[string]*Submitter
 	// keyOwners maps every submitter key, replaced ones too, to its submitter.
 	keyOwners map[[ed25519.PublicKeySize]byte]string
+	// pending is the approved membership of the next epoch, or nil.
+	pending *protocol.Membership
+	// lastChangeMS is when pending was last set or cancelled.
+	lastChangeMS uint64
+	// dealtKeys holds the signer and encryption keys of every approved refresh.
+	dealtKeys []byte
 }
 
 // Ledger holds the keys, submitters and grants that result from the proposals
 // so far. It is not safe for use during a call that changes it.
 type Ledger struct {
-	genesis *protocol.Genesis
+	membership *protocol.Membership
 	permissions
 	applied map[protocol.Digest]bool
 }
@@ -78,7 +84,7 @@ type Ledger struct {
 // NewLedger returns the state of a cluster before its first proposal.
 func NewLedger(genesis *protocol.Genesis) *Ledger {
 	return &Ledger{
-		genesis: genesis,
+		membership: genesis,
 		permissions: permissions{
 			keyOrdinals: map[string]int{},
 			submitters:  map[string]*Submitter{},
@@ -198,7 +204,7 @@ func (l *Ledger) Apply(timestampMS uint64, proposal *ApprovedProposal) error {
 // PreviewProposal returns the number of approvals with which Apply would succeed
 // at timestampMS, or why it would fail with any. It changes nothing.
 func (l *Ledger) PreviewProposal(timestampMS uint64, proposal *Proposal) (quorum int, err error) {
-	if err := proposal.CheckCluster(l.genesis); err != nil {
+	if err := proposal.CheckCluster(l.membership); err != nil {
 		return 0, err
 	}
 	draft, err := l.runTransaction(timestampMS, proposal)
@@ -221,7 +227,7 @@ func (l *Ledger) runTransaction(timestampMS uint64, proposal *Proposal) (*transa
 	if err := proposal.CheckExpiry(timestampMS); err != nil {
 		return nil, err
 	}
-	draft := &transaction{permissions: l.clonePermissions(), original: &l.permissions, genesis: l.genesis, createdMS: proposal.CreatedMS, timestampMS: timestampMS}
+	draft := &transaction{permissions: l.clonePermissions(), original: &l.permissions, membership: l.membership, createdMS: proposal.CreatedMS, timestampMS: timestampMS}
 	for i := range proposal.Operations {
 		operation := &proposal.Operations[i]
 		if err := draft.applyOperation(operation); err != nil {
@@ -233,10 +239,13 @@ func (l *Ledger) runTransaction(timestampMS uint64, proposal *Proposal) (*transa
 
 func (p *permissions) clonePermissions() permissions {
 	return permissions{
-		keyIDs:      slices.Clip(p.keyIDs),
-		keys:        slices.Clone(p.keys),
-		keyOrdinals: maps.Clone(p.keyOrdinals),
-		submitters:  maps.Clone(p.submitters),
-		keyOwners:   maps.Clone(p.keyOwners),
+		keyIDs:       slices.Clip(p.keyIDs),
+		keys:         slices.Clone(p.keys),
+		keyOrdinals:  maps.Clone(p.keyOrdinals),
+		submitters:   maps.Clone(p.submitters),
+		keyOwners:    maps.Clone(p.keyOwners),
+		pending:      p.pending,
+		lastChangeMS: p.lastChangeMS,
+		dealtKeys:    slices.Clip(p.dealtKeys),
 	}
 }

@@ -29,6 +29,8 @@ const (
 	KindWithdrawKeys    Kind = 10
 	KindSetPrefix       Kind = 11
 	KindRevokeSelf      Kind = 12
+	KindChangeMembers   Kind = 13
+	KindCancelChange    Kind = 14
 )
 
 // kindSpec holds a kind's quorum and says which fields of Operation it uses.
@@ -56,6 +58,8 @@ var kindSpecs = map[Kind]kindSpec{
 	KindWithdrawKeys:    {name: "withdraw-keys", quorum: protocol.WeakQuorum, hasSubmitter: true, hasKeys: true},
 	KindSetPrefix:       {name: "set-prefix", quorum: protocol.WeakQuorum, hasSubmitter: true},
 	KindRevokeSelf:      {name: "revoke-self", quorum: protocol.WeakQuorum, hasSubmitter: true, hasPublicKey: true},
+	KindChangeMembers:   {name: "change-members", quorum: protocol.Quorum},
+	KindCancelChange:    {name: "cancel-change", quorum: protocol.WeakQuorum},
 }
 
 // String returns the kind's name on the command line.
@@ -72,6 +76,9 @@ type Operation struct {
 	// Limit belongs to KindSetLimits, and Prefix to KindSetPrefix.
 	Limit  Limit
 	Prefix string
+	// Epoch belongs to KindChangeMembers and KindCancelChange, and Parties to the former.
+	Epoch   uint32
+	Parties *protocol.Parties
 
 	keyIDs []string // KeyPatterns expanded; set by parseOperation
 }
@@ -138,6 +145,7 @@ func SetPrefix(submitterID, prefix string) Operation {
 // marshalFields writes kind (1), submitter_id (1 + n), public key (1 + n) and the key
 // patterns (3 + n, each 1 + n). Fields that the kind does not use are empty.
 // KindSetLimits appends its limit (19), and KindSetPrefix its prefix (1 + n).
+// KindCancelChange appends its epoch (4), and KindChangeMembers that and the parties.
 func (o *Operation) marshalFields(builder *cryptobyte.Builder) {
 	builder.AddUint8(uint8(o.Kind))
 	addShortBytes(builder, []byte(o.SubmitterID))
@@ -153,6 +161,12 @@ func (o *Operation) marshalFields(builder *cryptobyte.Builder) {
 	if o.Kind == KindSetPrefix {
 		addShortBytes(builder, []byte(o.Prefix))
 	}
+	if o.Kind.hasEpoch() {
+		builder.AddUint32(o.Epoch)
+	}
+	if o.Kind == KindChangeMembers {
+		builder.AddValue(o.Parties)
+	}
 }
 
 func addShortBytes(builder *cryptobyte.Builder, value []byte) {
@@ -164,7 +178,7 @@ func parseOperation(input *cryptobyte.String) (Operation, error) {
 	var submitterID, publicKey, patterns, prefix cryptobyte.String
 	if !input.ReadUint8((*uint8)(&operation.Kind)) || !input.ReadUint8LengthPrefixed(&submitterID) ||
 		!input.ReadUint8LengthPrefixed(&publicKey) || !input.ReadUint24LengthPrefixed(&patterns) ||
-		(operation.Kind == KindSetPrefix && !input.ReadUint8LengthPrefixed(&prefix)) {
+		(operation.Kind == KindSetPrefix && !input.ReadUint8LengthPrefixed(&prefix)) || (operation.Kind.hasEpoch() && !input.ReadUint32(&operation.Epoch)) {
 		return operation, errors.New("encoding is truncated")
 	}
 	if operation.Kind == KindSetLimits && !operation.Limit.readFields(input) {
@@ -179,6 +193,9 @@ func parseOperation(input *cryptobyte.String) (Operation, error) {
 		operation.KeyPatterns = append(operation.KeyPatterns, string(pattern))
 	}
 	err := operation.validateFields()
+	if err == nil && operation.Kind == KindChangeMembers {
+		operation.Parties, err = readValidParties(input)
+	}
 	if err == nil {
 		operation.keyIDs, err = expandKeyPatterns(operation.KeyPatterns)
 	}

@@ -49,13 +49,13 @@ type Proposal struct {
 }
 
 // NewProposal returns a unique proposal for the cluster, created now.
-func NewProposal(genesis *protocol.Genesis, expiry time.Time, operations ...Operation) (*Proposal, error) {
-	return NewProposalAt(genesis, time.Now(), expiry, operations...)
+func NewProposal(membership *protocol.Membership, expiry time.Time, operations ...Operation) (*Proposal, error) {
+	return NewProposalAt(membership, time.Now(), expiry, operations...)
 }
 
 // NewProposalAt is NewProposal with an explicit creation time.
-func NewProposalAt(genesis *protocol.Genesis, created, expiry time.Time, operations ...Operation) (*Proposal, error) {
-	clusterID := genesis.ClusterID()
+func NewProposalAt(membership *protocol.Membership, created, expiry time.Time, operations ...Operation) (*Proposal, error) {
+	clusterID := membership.ClusterID()
 	var nonce [nonceSize]byte
 	rand.Read(nonce[:])
 	var builder cryptobyte.Builder
@@ -132,10 +132,10 @@ func (p *Proposal) ListCreatedKeys() []string {
 	return keyIDs
 }
 
-// CheckCluster returns an error unless the proposal is for genesis's cluster.
-func (p *Proposal) CheckCluster(genesis *protocol.Genesis) error {
-	if clusterID := genesis.ClusterID(); p.ClusterID != clusterID {
-		return fmt.Errorf("proposal is for cluster %s, but %s is cluster %s", p.ClusterID, genesis.Origin, clusterID)
+// CheckCluster returns an error unless the proposal is for membership's cluster.
+func (p *Proposal) CheckCluster(membership *protocol.Membership) error {
+	if clusterID := membership.ClusterID(); p.ClusterID != clusterID {
+		return fmt.Errorf("proposal is for cluster %s, but %s is cluster %s", p.ClusterID, membership.Origin, clusterID)
 	}
 	return nil
 }

@@ -14,9 +14,9 @@ const submitterParty = 0
 
 // NewSelfRevocation returns the proposal by which the holder of key revokes its
 // submitter, and the only approval that it needs.
-func NewSelfRevocation(genesis *protocol.Genesis, now time.Time, submitterID string, key ed25519.PrivateKey) (*Proposal, []Approval, error) {
+func NewSelfRevocation(membership *protocol.Membership, now time.Time, submitterID string, key ed25519.PrivateKey) (*Proposal, []Approval, error) {
 	operation := Operation{Kind: KindRevokeSelf, SubmitterID: submitterID, PublicKey: key.Public().(ed25519.PublicKey)}
-	proposal, err := NewProposalAt(genesis, now, now.Add(MaxProposalLifetime), operation)
+	proposal, err := NewProposalAt(membership, now, now.Add(MaxProposalLifetime), operation)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -25,7 +25,7 @@ func NewSelfRevocation(genesis *protocol.Genesis, now time.Time, submitterID str
 
 // verifySelfRevocation checks that the public key in the proposal's only operation
 // signed it. Ledger.CheckSelfRevocation ties that key to the submitter.
-func verifySelfRevocation(genesis *protocol.Genesis, data []byte, approval Approval) (*ApprovedProposal, error) {
+func verifySelfRevocation(membership *protocol.Membership, data []byte, approval Approval) (*ApprovedProposal, error) {
 	// Anybody can send this input, so its size must rule out key ranges before it is parsed.
 	const sizeWithoutID = proposalHeaderSize + 1 + 1 + 1 + ed25519.PublicKeySize + 3
 	if len(data) < sizeWithoutID || Kind(data[proposalHeaderSize]) != KindRevokeSelf || len(data) != sizeWithoutID+int(data[proposalHeaderSize+1]) {
@@ -35,10 +35,10 @@ func verifySelfRevocation(genesis *protocol.Genesis, data []byte, approval Appro
 	if err != nil {
 		return nil, err
 	}
-	if err := proposal.CheckCluster(genesis); err != nil {
+	if err := proposal.CheckCluster(membership); err != nil {
 		return nil, err
 	}
-	if !approval.isSignedBy(proposal.Operations[0].PublicKey, genesis, proposal.Digest) {
+	if !approval.isSignedBy(proposal.Operations[0].PublicKey, membership, proposal.Digest) {
 		return nil, errors.New("revocation is not signed by the public key that it names")
 	}
 	return &ApprovedProposal{Proposal: proposal, approvals: []Approval{approval}}, nil

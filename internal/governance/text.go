@@ -70,18 +70,19 @@ func decodePEM(text []byte, blockType string) ([]byte, error) {
 }
 
 // Describe returns everything that an approval of the proposal covers, in
-// readable form. The caller must have checked that it is for genesis's cluster.
-func (p *Proposal) Describe(genesis *protocol.Genesis) string {
+// readable form. The caller must have checked that it is for membership's cluster.
+func (p *Proposal) Describe(membership *protocol.Membership) string {
 	quorum := fmt.Sprintf("%d of %d operators", p.GetQuorum(), protocol.PartyCount)
 	if p.GetQuorum() < protocol.Quorum && slices.ContainsFunc(p.Operations, func(o Operation) bool { return o.Kind == KindSetLimits || o.Kind == KindSetPrefix }) {
 		quorum += fmt.Sprintf(", or %d if it permits anything that is refused when it is applied", protocol.Quorum)
 	}
 	var text strings.Builder
 	fmt.Fprintf(&text, "Proposal  %s\nCluster   %s\nCreated   %s\nExpires   %s\nQuorum    %s\n",
-		p.Digest, genesis.Origin, formatTime(p.CreatedMS), formatTime(p.ExpiryMS), quorum)
+		p.Digest, membership.Origin, formatTime(p.CreatedMS), formatTime(p.ExpiryMS), quorum)
 	for i := range p.Operations {
 		fmt.Fprintf(&text, "\n%d. %s\n", i+1, p.Operations[i].Kind)
 		p.Operations[i].describeFields(&text)
+		p.Operations[i].describeMembership(&text, membership)
 	}
 	if keyCount := p.countUnlimitedKeys(); keyCount > 0 {
 		fmt.Fprintf(&text, "\n%d of the new keys will have no spending limits: they will sign any amount and any message.\n", keyCount)

@@ -1,7 +1,6 @@
 package governance
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"fmt"
@@ -15,7 +14,7 @@ import (
 type transaction struct {
 	permissions
 	original    *permissions // before the proposal
-	genesis     *protocol.Genesis
+	membership  *protocol.Membership
 	createdMS   uint64 // of the proposal
 	timestampMS uint64 // of the block
 	// widenedSubject names a limit or prefix that the proposal widens, if there is one.
@@ -32,6 +31,8 @@ func (t *transaction) applyOperation(operation *Operation) error {
 		return t.forEachKey(operation.keyIDs, t.unfreezeKey)
 	case KindAddSubmitter:
 		return t.addSubmitter(operation)
+	case KindChangeMembers, KindCancelChange:
+		return t.setPendingMembership(operation)
 	case KindSetLimits, KindRemoveLimits:
 		if operation.SubmitterID == "" {
 			return t.changeKeyLimits(operation)
@@ -148,7 +149,7 @@ func (t *transaction) registerPublicKey(submitter *Submitter, operation *Operati
 	if owner, isUsed := t.keyOwners[publicKey]; isUsed {
 		return fmt.Errorf("public key is or was the key of submitter %q", owner)
 	}
-	if bytes.Contains(t.genesis.MarshalIdentity(), publicKey[:]) {
+	if t.isPartyKey(cmp.Or(t.pending, t.membership), publicKey[:]) {
 		return fmt.Errorf("public key %x belongs to a custody party", publicKey)
 	}
 	t.keyOwners[publicKey] = operation.SubmitterID

@@ -58,18 +58,21 @@ func (i *Identity) Dial(ctx context.Context, endpoint Endpoint, lane Lane) (_ *C
 }
 
 func (i *Identity) dialStripe(ctx context.Context, endpoint Endpoint, offered ...Lane) (*stripe, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	handshakeCtx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	tcpConn, err := connectTCP(ctx, endpoint.Address)
+	tcpConn, err := connectTCP(handshakeCtx, endpoint.Address)
 	if err != nil {
 		return nil, err
 	}
 	s := &stripe{socket: newSocket(tcpConn)}
-	s.tlsConn = tls.Client(s.socket, i.newTLSConfig(offered, func(_ Lane, peerKey ed25519.PublicKey) bool {
-		return peerKey.Equal(endpoint.Key)
+	s.tlsConn = tls.Client(s.socket, i.newTLSConfig(offered, func(lane Lane, peerKey ed25519.PublicKey) bool {
+		return lane == LaneEpochs || peerKey.Equal(endpoint.Key)
 	}))
-	if err := s.tlsConn.HandshakeContext(ctx); err != nil {
+	if err := s.tlsConn.HandshakeContext(handshakeCtx); err != nil {
 		s.closeSocket()
+		if lane := offered[0]; i.onRefusal != nil && handshakeCtx.Err() == nil && lane != LaneEpochs && lane != laneStripe {
+			i.onRefusal(ctx, endpoint.Address)
+		}
 		return nil, err
 	}
 	return s, nil

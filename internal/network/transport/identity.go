@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -17,6 +18,9 @@ type Identity struct {
 	certificate tls.Certificate
 	// measureRoundTrip is replaced by tests, to use stripes on the loopback interface.
 	measureRoundTrip func(*socket) time.Duration
+	// BindToEpoch sets these.
+	serverName string
+	onRefusal  func(ctx context.Context, address string)
 }
 
 // NewIdentity returns the TLS identity of privateKey.
@@ -39,6 +43,8 @@ type Authorizer func(lane Lane, peerKey ed25519.PublicKey) bool
 // verifies that the peer holds the key that authorize is given.
 func (i *Identity) newTLSConfig(offered []Lane, authorize Authorizer) *tls.Config {
 	config := &tls.Config{
+		ServerName:                  i.serverName,
+		GetConfigForClient:          i.checkEpoch,
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{i.certificate},
 		ClientAuth:                  tls.RequireAnyClientCert,

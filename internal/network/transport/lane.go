@@ -28,6 +28,8 @@ const (
 	LaneClient Lane = "custody-client/2"
 	// LaneStatus carries heartbeats between replicas.
 	LaneStatus Lane = "custody-status/2"
+	// LaneEpochs serves epoch proofs. They authenticate themselves, so neither end pins a key.
+	LaneEpochs Lane = "custody-epochs/2"
 )
 
 // laneStripe is the ALPN protocol of a TCP connection that joins an existing Conn.
@@ -53,6 +55,7 @@ var lanes = map[Lane]laneProperties{
 	LaneStore:     {maxFrameSize: 32 << 20, maxStripeCount: 4},
 	LaneSigner:    {maxFrameSize: 8 << 20, maxStripeCount: 1},
 	LaneClient:    {maxFrameSize: 4 << 20, maxStripeCount: maxStripeCount},
+	LaneEpochs:    {maxFrameSize: 16 << 10, maxStripeCount: 1},
 	LaneStatus:    {maxFrameSize: 256, maxStripeCount: 1},
 }
 

@@ -24,13 +24,13 @@ const (
 // NoteVerifier turns the checkpoints of untrusted parties into signed notes that
 // hold only verified lines. It is safe for concurrent use.
 type NoteVerifier struct {
-	genesis *protocol.Genesis
-	policy  *receipt.Policy
+	membership *protocol.Membership
+	policy     *receipt.Policy
 }
 
 // NewNoteVerifier returns a NoteVerifier whose notes satisfy policy.
-func NewNoteVerifier(genesis *protocol.Genesis, policy *receipt.Policy) *NoteVerifier {
-	return &NoteVerifier{genesis: genesis, policy: policy}
+func NewNoteVerifier(membership *protocol.Membership, policy *receipt.Policy) *NoteVerifier {
+	return &NoteVerifier{membership: membership, policy: policy}
 }
 
 // VerifyCosignatures returns a copy of checkpoint with the cosignatures whose
@@ -43,7 +43,7 @@ func (v *NoteVerifier) VerifyCosignatures(checkpoint *wire.Checkpoint, now time.
 			verified.Cosignatures = append(verified.Cosignatures, cosignature)
 		}
 	}
-	if _, err := VerifyQuorum(v.genesis, verified); err != nil {
+	if _, err := VerifyQuorum(v.membership, verified); err != nil {
 		return nil, fmt.Errorf("with timestamps from %d to %d, %w", earliest, latest, err)
 	}
 	if !v.policy.IsQuorum(v.findWitnesses(verified.Cosignatures)) {
@@ -56,17 +56,17 @@ func (v *NoteVerifier) VerifyCosignatures(checkpoint *wire.Checkpoint, now time.
 // BuildNote returns the signed note of cosigned, a result of VerifyCosignatures,
 // if logSignature is valid.
 func (v *NoteVerifier) BuildNote(cosigned *wire.Checkpoint, logSignature []byte) ([]byte, error) {
-	head := receipt.Checkpoint{Origin: v.genesis.Origin, Size: cosigned.Size, Root: [32]byte(cosigned.Root)}
+	head := receipt.Checkpoint{Origin: v.membership.Origin, Size: cosigned.Size, Root: [32]byte(cosigned.Root)}
 	if !curve.VerifyWithTable(v.policy.Log.PublicKey, head.Body(), logSignature) {
 		return nil, fmt.Errorf("checkpoint of size %d has no valid signature of the log key", head.Size)
 	}
 	signed := &wire.Checkpoint{Size: head.Size, Root: cosigned.Root, Cosignatures: cosigned.Cosignatures, LogSignature: logSignature}
-	return slices.Clip(FormatNote(v.genesis, v.policy.Log.PublicKey, signed)), nil
+	return slices.Clip(FormatNote(v.membership, v.policy.Log.PublicKey, signed)), nil
 }
 
 func (v *NoteVerifier) findWitnesses(cosignatures []*wire.Cosignature) (witnesses receipt.WitnessSet) {
 	for _, cosignature := range cosignatures {
-		key := getCosignerKey(v.genesis, protocol.PartyID(cosignature.Party))
+		key := getCosignerKey(v.membership, protocol.PartyID(cosignature.Party))
 		for index, witness := range v.policy.Witnesses {
 			if witness.Key.Name == key.Name && witness.Key.PublicKey.Equal(key.PublicKey) {
 				witnesses = witnesses.With(index)

@@ -7,6 +7,8 @@ import (
 	"fmt"
 
 	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/purlane/custody/receipt"
 )
 
 const (
@@ -32,21 +34,38 @@ type Party struct {
 	PublicURL string `json:"public_url"`
 }
 
-// Genesis is the fixed membership of a cluster.
-type Genesis struct {
+// Parties holds party i at index i-1.
+type Parties [PartyCount]Party
+
+// Membership is the parties of one epoch, linked to all earlier epochs. It must not
+// be modified once it is shared.
+type Membership struct {
 	// Origin is the log's checkpoint origin and the name of the log key.
-	Origin string `json:"origin"`
-	// Parties holds party i at index i-1.
-	Parties [PartyCount]Party `json:"parties"`
+	Origin  string
+	Parties Parties
+
+	// The remaining fields are zero in the genesis.
+	Epoch    uint32
+	Previous *Membership
+	// Switch and Entry, the epoch entry, are zero while the membership is pending.
+	Switch Switch
+	Entry  []byte
+	// Proof places Entry under a checkpoint of the previous epoch, which has
+	// SwitchRoot. Both are zero in the replicated state.
+	Proof      receipt.Proof
+	SwitchRoot [32]byte
 }
 
+// Genesis is the membership of epoch 0.
+type Genesis = Membership
+
 // Party returns the party with the valid id.
-func (g *Genesis) Party(id PartyID) *Party { return &g.Parties[id-1] }
+func (m *Membership) Party(id PartyID) *Party { return &m.Parties[id-1] }
 
 // FindReplica returns the party whose ReplicaKey is key.
-func (g *Genesis) FindReplica(key ed25519.PublicKey) (PartyID, bool) {
+func (m *Membership) FindReplica(key ed25519.PublicKey) (PartyID, bool) {
 	for _, id := range AllParties.Members() {
-		if g.Party(id).ReplicaKey.Equal(key) {
+		if m.Party(id).ReplicaKey.Equal(key) {
 			return id, true
 		}
 	}
@@ -61,13 +80,21 @@ func (p *Party) listKeyFields() []*[]byte {
 	}
 }
 
+// ListKeys returns the party's five public keys.
+func (p *Party) ListKeys() (keys [][]byte) {
+	for _, key := range p.listKeyFields() {
+		keys = append(keys, *key)
+	}
+	return keys
+}
+
 // MarshalIdentity encodes the origin and all public keys. It omits addresses,
 // so that a party can move without changing the cluster ID. The origin must be
 // at most 255 bytes long.
-func (g *Genesis) MarshalIdentity() []byte {
-	identity := append([]byte{identityVersion, byte(len(g.Origin))}, g.Origin...)
-	for i := range g.Parties {
-		for _, key := range g.Parties[i].listKeyFields() {
+func (m *Membership) MarshalIdentity() []byte {
+	identity := append([]byte{identityVersion, byte(len(m.Origin))}, m.Origin...)
+	for i := range m.Parties {
+		for _, key := range m.Parties[i].listKeyFields() {
 			identity = append(identity, *key...)
 		}
 	}
@@ -100,9 +127,12 @@ func ParseIdentity(identity []byte) (*Genesis, error) {
 	return genesis, nil
 }
 
-// ClusterID returns the hash of the cluster's identity. Every signature in the
+// ClusterID returns the hash of the genesis's identity. Every signature in the
 // internal protocols covers it, so that none is valid in another cluster.
-func (g *Genesis) ClusterID() Digest { return sha256.Sum256(g.MarshalIdentity()) }
+func (m *Membership) ClusterID() Digest { return m.GetEpoch(0).ComputeKeysDigest() }
+
+// ComputeKeysDigest returns the hash of MarshalIdentity. It changes with each refresh.
+func (m *Membership) ComputeKeysDigest() Digest { return sha256.Sum256(m.MarshalIdentity()) }
 
 // BuildSigningInput returns the bytes that an Ed25519 key signs for payload:
 // the context string, a zero byte, the cluster ID and the payload. Each kind of

@@ -1,0 +1,57 @@
+package cosign
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"strings"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
+)
+
+// FormatPolicy returns the trust policy of membership's epoch. The log's URL is
+// that of party 1.
+func FormatPolicy(membership *protocol.Membership, logKey ed25519.PublicKey) []byte {
+	if membership.Epoch > 0 {
+		return RewritePolicy(FormatPolicy(membership.Previous, logKey), membership)
+	}
+	policy := appendLine(nil, "log", getLogKey(membership, logKey).String(), membership.Party(1).PublicURL)
+	group := fmt.Appendf(nil, "group custody %d", protocol.Quorum)
+	for _, party := range protocol.AllParties.Members() {
+		policy = appendLine(policy, "witness", party.String(), getCosignerKey(membership, party).String(), membership.Party(party).PublicURL)
+		group = fmt.Appendf(group, " %v", party)
+	}
+	return fmt.Appendf(policy, "%s\nquorum custody\n", group)
+}
+
+// appendLine omits an empty last field.
+func appendLine(text []byte, fields ...string) []byte {
+	return append(append(text, strings.TrimSpace(strings.Join(fields, " "))...), '\n')
+}
+
+// RewritePolicy returns the policy of next, given a valid policy of the epoch before
+// it. Witness names, groups, the quorum and comments stay as they are.
+func RewritePolicy(text []byte, next *protocol.Membership) (rewritten []byte) {
+	var retired []byte
+	for line := range strings.Lines(strings.TrimPrefix(string(text), "\ufeff")) {
+		switch fields := strings.Fields(line); {
+		case len(fields) == 0:
+		case fields[0] == receipt.EpochKeyword:
+			continue
+		case fields[0] == "log":
+			line = fmt.Sprintln("log", fields[1], next.Party(1).PublicURL)
+		case fields[0] == "witness":
+			for _, party := range protocol.AllParties.Members() {
+				key := getCosignerKey(next, party)
+				if !strings.HasPrefix(fields[2], key.Name+"+") {
+					continue
+				}
+				if line = fmt.Sprintln("witness", fields[1], key, next.Party(party).PublicURL); !strings.EqualFold(fields[2], key.String()) {
+					retired = fmt.Appendln(retired, receipt.RetiredKeyword, fields[1], fields[2], next.Switch.TreeSize)
+				}
+			}
+		}
+		rewritten = appendLine(rewritten, line)
+	}
+	return fmt.Appendln(append(rewritten, retired...), receipt.EpochKeyword, next.Epoch, next.Switch.TreeSize)
+}

@@ -1,0 +1,103 @@
+// Package epochs verifies, fetches and serves the proofs that lead from the
+// membership of one epoch to that of the next. See docs/design/membership.md.
+package epochs
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"fmt"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/tlog/cosign"
+	"github.com/purlane/custody/receipt"
+)
+
+// MaxProofSize bounds the JSON encoding of a Proof, in bytes.
+const MaxProofSize = 16 << 10
+
+// Proof shows that an epoch entry is the last leaf of a tree that the previous
+// epoch's members cosigned. Its checkpoint has no signature of the log key.
+type Proof struct {
+	Entry []byte        `json:"entry"`
+	Proof receipt.Proof `json:"proof"`
+}
+
+// ListProofs returns the proofs from epoch 1 to the proven membership latest.
+func ListProofs(latest *protocol.Membership) []Proof {
+	proofs := make([]Proof, latest.Epoch)
+	for m := latest; m.Epoch > 0; m = m.Previous {
+		proofs[m.Epoch-1] = Proof{m.Entry, m.Proof}
+	}
+	return proofs
+}
+
+// MarshalProof returns the JSON encoding of the proof of epoch, or nil if latest has none.
+func MarshalProof(latest *protocol.Membership, epoch uint64) []byte {
+	if epoch == 0 || epoch > uint64(latest.Epoch) {
+		return nil
+	}
+	proven := latest.GetEpoch(uint32(epoch))
+	data, _ := json.Marshal(Proof{proven.Entry, proven.Proof}) // Neither field can fail.
+	return data
+}
+
+// verifyUnder returns the successor of current, whose cosigners are those of policy.
+func (p *Proof) verifyUnder(policy *receipt.Policy, current *protocol.Membership) (*protocol.Membership, error) {
+	next, err := current.ParseEpochEntry(p.Entry)
+	if err != nil {
+		return nil, err
+	}
+	checkpoint, err := policy.InspectCheckpoint(p.Proof.Checkpoint)
+	switch {
+	case err != nil:
+	case checkpoint.Cosigners.Count() < protocol.Quorum || !policy.IsQuorum(checkpoint.Cosigners):
+		err = fmt.Errorf("cosigners %v are not a quorum of epoch %d", policy.ListNames(checkpoint.Cosigners), current.Epoch)
+	case checkpoint.Size != next.Switch.TreeSize || p.Proof.Index != checkpoint.Size-1:
+		err = fmt.Errorf("index is %d and size is %d, expected the last entry of %d", p.Proof.Index, checkpoint.Size, next.Switch.TreeSize)
+	default:
+		err = checkpoint.VerifyInclusion(p.Proof.Index, receipt.HashLeaf(p.Entry), p.Proof.Hashes)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("proof of epoch %d: %w", next.Epoch, err)
+	}
+	next.Proof, next.SwitchRoot = p.Proof, checkpoint.Root
+	return next, nil
+}
+
+// ExtendMembership verifies consecutive proofs, and returns the last membership.
+func ExtendMembership(current *protocol.Membership, proofs ...Proof) (*protocol.Membership, error) {
+	for _, proof := range proofs {
+		// A proof has no signature of the log key, so any key serves.
+		policy, err := receipt.ParsePolicy(cosign.FormatPolicy(current, make(ed25519.PublicKey, ed25519.PublicKeySize)))
+		if err != nil {
+			return nil, err
+		}
+		if current, err = proof.verifyUnder(policy, current); err != nil {
+			return nil, err
+		}
+		if size := len(MarshalProof(current, uint64(current.Epoch))); size > MaxProofSize {
+			return nil, fmt.Errorf("proof of epoch %d has %d bytes, the limit is %d", current.Epoch, size, MaxProofSize)
+		}
+	}
+	return current, nil
+}
+
+// ExtendPolicy verifies consecutive proofs, and returns the policy of the last epoch.
+func ExtendPolicy(policy *receipt.Policy, proofs ...Proof) (*receipt.Policy, error) {
+	for _, proof := range proofs {
+		current := &protocol.Membership{Origin: policy.Log.Name, Epoch: policy.Epoch, Switch: protocol.Switch{TreeSize: policy.SwitchSize}}
+		next, err := proof.verifyUnder(policy, current)
+		if err != nil {
+			return nil, err
+		}
+		if policy, err = receipt.ParsePolicy(cosign.RewritePolicy(policy.Text, next)); err != nil {
+			return nil, err
+		}
+	}
+	return policy, nil
+}
+
+// AlignPolicy extends policy to the epoch of latest, unless it has reached that epoch.
+func AlignPolicy(policy *receipt.Policy, latest *protocol.Membership) (*receipt.Policy, error) {
+	return ExtendPolicy(policy, ListProofs(latest)[min(policy.Epoch, latest.Epoch):]...)
+}
