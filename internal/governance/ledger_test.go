@@ -116,7 +116,7 @@ func marshalEntries(operations ...Operation) [][]byte {
 }
 
 func buildValidLog() [][]byte {
-	return slices.Concat([][]byte{MarshalGenesisEntry(cluster.Genesis, startTimeMS)}, marshalEntries(setUp...),
+	return slices.Concat([][]byte{cluster.Genesis.MarshalStartEntry(startTimeMS)}, marshalEntries(setUp...),
 		[][]byte{marshalActivation("a"), marshalRequest("s", "a")})
 }
 
@@ -148,7 +148,7 @@ func TestCheckerFindsUnauthorizedEntry(t *testing.T) {
 		"expired":                approveAt(startTime, RevokeSubmitter("s")).MarshalEntries(startTimeMS + 3_600_001),
 		"is not valid":           {valid[1], freeze[1]},
 		"expected its approvals": {freeze[0], marshalRequest("s", "a")},
-		"no other":               {MarshalGenesisEntry(otherCluster.Genesis, startTimeMS)},
+		"no other":               {otherCluster.Genesis.MarshalStartEntry(startTimeMS)},
 		"unknown type 31":        {newEntry(31, startTimeMS)},
 	} {
 		remaining, err := checkLog(slices.Concat(valid, suffix))

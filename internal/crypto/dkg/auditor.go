@@ -1,8 +1,10 @@
 package dkg
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/protocol"
@@ -10,14 +12,19 @@ import (
 
 // Auditor checks, from public entries alone, that every key comes from a
 // ceremony in which at least five parties signed a dealing and enough parties
-// signed an acknowledgement of that very public key.
+// signed an acknowledgement of that very public key. It also checks that all seven
+// members of each epoch with new keys acknowledged a resharing of every key.
 type Auditor struct {
-	genesis        *protocol.Genesis
+	membership     *protocol.Membership
 	lastCeremonyID uint64
 	open           map[uint64]*auditedCeremony
 	// generatedKeys holds, by key ID, the keys that VerifyActivation has not seen yet.
 	generatedKeys map[string][32]byte
 	logKey        *[32]byte
+	// recipients is the membership of the latest ceremony's recipients.
+	recipients *protocol.Membership
+	// holderDigests holds the keys digest of the latest recipients of each public key.
+	holderDigests map[[32]byte]protocol.Digest
 }
 
 type auditedCeremony struct {
@@ -28,13 +35,30 @@ type auditedCeremony struct {
 }
 
 // NewAuditor returns an Auditor that expects the log from its beginning.
-func NewAuditor(genesis *protocol.Genesis) *Auditor {
-	return &Auditor{genesis: genesis, open: make(map[uint64]*auditedCeremony), generatedKeys: make(map[string][32]byte)}
+func NewAuditor(membership *protocol.Membership) *Auditor {
+	return &Auditor{
+		membership: membership, recipients: membership, open: make(map[uint64]*auditedCeremony),
+		generatedKeys: make(map[string][32]byte), holderDigests: make(map[[32]byte]protocol.Digest),
+	}
+}
+
+// SwitchEpoch checks that next holds every key, and makes it the current membership.
+func (a *Auditor) SwitchEpoch(next *protocol.Membership) error {
+	if !next.HasSameKeys(a.membership) {
+		expected := next.ComputeKeysDigest()
+		for publicKey, digest := range a.holderDigests {
+			if digest != expected {
+				return fmt.Errorf("key %x was not reshared to the members of epoch %d", publicKey, next.Epoch)
+			}
+		}
+	}
+	a.membership, a.recipients = next, next
+	return nil
 }
 
 // Observe checks the next ceremony entry. It does not retain data.
 func (a *Auditor) Observe(data []byte) error {
-	entry, err := ParseEntry(a.genesis, data)
+	entry, err := ParseEntry(a.recipients, data)
 	if err != nil {
 		return err
 	}
@@ -71,6 +95,7 @@ func (a *Auditor) checkEntry(entry *Entry) error {
 		if entry.CeremonyID != a.lastCeremonyID+1 || len(a.open) == MaxOpenCeremonies {
 			return fmt.Errorf("last ceremony ID is %d, and %d ceremonies are open", a.lastCeremonyID, len(a.open))
 		}
+		a.recipients = entry.Ceremony.GetRecipients(a.membership)
 		a.lastCeremonyID, a.open[entry.CeremonyID] = entry.CeremonyID, &auditedCeremony{Ceremony: entry.Ceremony}
 		return nil
 	}
@@ -82,7 +107,7 @@ func (a *Auditor) checkEntry(entry *Entry) error {
 		return errors.New("ceremony is not open")
 	}
 	if entry.Message != nil {
-		if err := c.checkMessage(entry.Message); err != nil {
+		if err := c.checkMessage(a.membership, entry.Message); err != nil {
 			return err
 		}
 	}
@@ -106,6 +131,9 @@ func (a *Auditor) checkOutcome(c *auditedCeremony, outcome *Outcome, publicKeys 
 	if missing := outcome.Dealers &^ (c.dealt &^ c.excluded); missing != 0 {
 		return fmt.Errorf("dealings of %v are missing or excluded", missing)
 	}
+	if outcome.Dealers.Count() < c.getMinDealers() {
+		return fmt.Errorf("got %d dealers, expected at least %d", outcome.Dealers.Count(), c.getMinDealers())
+	}
 	if len(publicKeys) != c.GetKeyCount()*curve.CompressedSize {
 		return fmt.Errorf("got %d bytes of public keys for %d keys", len(publicKeys), c.GetKeyCount())
 	}
@@ -117,6 +145,16 @@ func (a *Auditor) checkOutcome(c *auditedCeremony, outcome *Outcome, publicKeys 
 		if signed := &c.acknowledgements[holder-1]; signed.Digest != result || signed.Round != outcome.Round || signed.Dealers != outcome.Dealers {
 			return fmt.Errorf("%v has not acknowledged these keys", holder)
 		}
+	}
+	holderDigest := c.GetRecipients(a.membership).ComputeKeysDigest()
+	for publicKey := range slices.Chunk(publicKeys, curve.CompressedSize) {
+		a.holderDigests[[32]byte(publicKey)] = holderDigest
+	}
+	if c.Resharing != nil {
+		if !bytes.Equal(publicKeys, c.Resharing.PublicKeys) {
+			return errors.New("resharing changes a public key")
+		}
+		return nil
 	}
 	if c.IsLogKey {
 		if a.logKey != nil {

@@ -19,8 +19,6 @@ const (
 	// MaxOpenCeremonies bounds the dealings that a signer holds in memory.
 	MaxOpenCeremonies = 4
 
-	// minDealers exceeds the number of compromised parties that any key tolerates.
-	minDealers = protocol.Quorum
 	// maxAccusers is the number of complaints that a dealer may answer. One more
 	// includes an honest accuser, and so proves that the dealer cheated.
 	maxAccusers = protocol.MaxFaulty
@@ -31,20 +29,25 @@ const (
 // Ceremony holds the parameters of one run of the protocol, from its start entry.
 type Ceremony struct {
 	ID uint64
-	// Epoch is 0 for key generation. Other values are reserved for share refresh.
+	// Epoch is 0 for key generation, and otherwise the epoch of the recipients.
 	Epoch    uint32
 	IsLogKey bool
-	// KeyIDs is empty for the log key.
+	// KeyIDs is empty for the log key and in a resharing.
 	KeyIDs []string
-	// Context is a hash of the cluster ID and the start entry. Every signature,
+	// Resharing is nil for key generation.
+	Resharing *Resharing `json:",omitempty"`
+	// Context is a hash of the dealers' keys and the start entry. Every signature,
 	// proof and ciphertext of the ceremony is bound to it.
 	Context protocol.Digest
 }
 
-// GetKeyCount returns the number of keys that the ceremony generates.
+// GetKeyCount returns the number of keys that the ceremony deals.
 func (c *Ceremony) GetKeyCount() int {
 	if c.IsLogKey {
 		return 1
+	}
+	if c.Resharing != nil {
+		return len(c.Resharing.PublicKeys) / curve.CompressedSize
 	}
 	return len(c.KeyIDs)
 }
@@ -59,7 +62,12 @@ func (c *Ceremony) GetThreshold() int {
 
 // getRequiredHolders returns the number of acknowledgements that activate the
 // keys: enough to leave a threshold of honest holders.
-func (c *Ceremony) getRequiredHolders() int { return c.GetThreshold() + protocol.MaxFaulty }
+func (c *Ceremony) getRequiredHolders() int {
+	if c.Resharing != nil {
+		return protocol.PartyCount
+	}
+	return c.GetThreshold() + protocol.MaxFaulty
+}
 
 // getSharesSize returns the size of one party's shares of all keys.
 func (c *Ceremony) getSharesSize() int { return c.GetKeyCount() * curve.ScalarSize }
@@ -67,12 +75,19 @@ func (c *Ceremony) getSharesSize() int { return c.GetKeyCount() * curve.ScalarSi
 // getKeyCommitmentsSize returns the size of one frost.GroupKey's Commitments.
 func (c *Ceremony) getKeyCommitmentsSize() int { return c.GetThreshold() * curve.CompressedSize }
 
+func (c *Ceremony) getSeedCiphertextSize() int {
+	if c.Resharing != nil {
+		return 0
+	}
+	return seedSize + hpkeOverhead
+}
+
 // getPayloadSize returns the only valid payload size for a message of the given
 // type. For a dealing, it fixes the number of commitments of every key.
 func (c *Ceremony) getPayloadSize(messageType EntryType) int {
 	switch messageType {
 	case TypeDealing:
-		return c.GetKeyCount()*c.getContributionSize() + protocol.PartyCount*(c.getSharesSize()+hpkeOverhead) + seedSize + hpkeOverhead
+		return c.GetKeyCount()*c.getContributionSize() + protocol.PartyCount*(c.getSharesSize()+hpkeOverhead) + c.getSeedCiphertextSize() + c.getCurrentCommitmentsSize()
 	case TypeAnswer:
 		return c.getSharesSize()
 	case TypeAcknowledgement:

@@ -9,6 +9,7 @@ import (
 
 	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/crypto/entropy"
+	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -27,8 +28,11 @@ type Dealing struct {
 	// Ciphertexts holds, at index recipient-1, that party's shares of all keys.
 	Ciphertexts [protocol.PartyCount][]byte
 	// SeedCiphertext holds the seed of the polynomials, encrypted to the dealer,
-	// so that any of its signers can answer a complaint.
+	// so that any of its signers can answer a complaint. It is empty in a resharing,
+	// of which a retired secret must decrypt nothing.
 	SeedCiphertext []byte
+	// CurrentCommitments holds, in a resharing, the commitments of the dealer's shares.
+	CurrentCommitments []byte
 }
 
 func (c *Ceremony) getContributionSize() int {
@@ -48,21 +52,24 @@ func (c *Ceremony) SplitDealing(payload []byte) (*Dealing, error) {
 	for i := range dealing.Ciphertexts {
 		dealing.Ciphertexts[i] = takeBytes(c.getSharesSize() + hpkeOverhead)
 	}
-	dealing.SeedCiphertext = payload
+	dealing.SeedCiphertext = takeBytes(c.getSeedCiphertextSize())
+	dealing.CurrentCommitments = payload
 	return dealing, nil
 }
 
-// createDealing returns the payload of a dealing of fresh random polynomials.
-func (c *Ceremony) createDealing(genesis *protocol.Genesis, dealer protocol.PartyID, longTermSecret []byte) ([]byte, error) {
+func drawSeed(longTermSecret []byte) []byte {
 	var entropyState [32]byte
 	entropy.InitializeState(&entropyState, longTermSecret)
 	seed := make([]byte, seedSize)
-	defer clear(seed)
 	entropy.DrawSecret(&entropyState, (*[seedSize]byte)(seed))
+	return seed
+}
 
+// createDealing returns the payload of a dealing to membership.
+func (c *Ceremony) createDealing(membership *protocol.Membership, dealer protocol.PartyID, seed []byte, current currentShares) ([]byte, error) {
 	// Each key has threshold coefficients, then the nonce of its proof.
 	threshold, stride := c.GetThreshold(), c.GetThreshold()+1
-	secrets := c.expandSeed(seed)
+	secrets := c.expandSeed(seed, current)
 	defer clear(secrets)
 	encodings := make([]byte, len(secrets)*curve.AffineSize)
 	curve.ComputeWitnesses(encodings, func(group []edwards25519.Scalar, firstIndex int) { copy(group, secrets[firstIndex:]) })
@@ -76,14 +83,17 @@ func (c *Ceremony) createDealing(genesis *protocol.Genesis, dealer protocol.Part
 	}
 	for _, recipient := range protocol.AllParties.Members() {
 		shares := c.computeShares(secrets, recipient)
-		ciphertext, err := c.EncryptShares(genesis, dealer, recipient, shares)
+		ciphertext, err := c.EncryptShares(membership, dealer, recipient, shares)
 		clear(shares)
 		if err != nil {
 			return nil, err
 		}
 		payload = append(payload, ciphertext...)
 	}
-	seedCiphertext, err := c.encryptForRecipient(genesis, seedDomain, dealer, dealer, seed)
+	if c.Resharing != nil {
+		return append(payload, current.commitments...), nil
+	}
+	seedCiphertext, err := c.encryptForRecipient(membership, seedDomain, dealer, dealer, seed)
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +101,7 @@ func (c *Ceremony) createDealing(genesis *protocol.Genesis, dealer protocol.Part
 }
 
 // expandSeed returns threshold+1 secret scalars for each key.
-func (c *Ceremony) expandSeed(seed []byte) []edwards25519.Scalar {
+func (c *Ceremony) expandSeed(seed []byte, current currentShares) []edwards25519.Scalar {
 	var input [len(coefficientDomain) + seedSize + 4]byte
 	defer clear(input[:])
 	copy(input[copy(input[:], coefficientDomain):], seed)
@@ -99,6 +109,11 @@ func (c *Ceremony) expandSeed(seed []byte) []edwards25519.Scalar {
 	for i := range secrets {
 		binary.BigEndian.PutUint32(input[len(input)-4:], uint32(i))
 		secrets[i] = curve.HashToScalar(input[:])
+	}
+	for keyIndex, share := range current.secrets {
+		if _, err := secrets[keyIndex*(c.GetThreshold()+1)].SetCanonicalBytes(share[:]); err != nil {
+			panic(fmt.Sprintf("dkg: verified share of key %d: %v", keyIndex, err))
+		}
 	}
 	return secrets
 }
@@ -176,23 +191,37 @@ func decodeShare(share *edwards25519.Scalar, shares []byte, keyIndex int) error 
 	return nil
 }
 
-// sumCommitments returns the witnesses of every key's commitments, summed over dealings.
-func (c *Ceremony) sumCommitments(dealings []*Dealing) ([]edwards25519.Point, error) {
-	threshold := c.GetThreshold()
-	sums := make([]edwards25519.Point, c.GetKeyCount()*threshold)
-	for i := range sums {
-		sums[i].Set(edwards25519.NewIdentityPoint())
+// listWeights returns the factor of each dealer's polynomial in the result.
+func (c *Ceremony) listWeights(dealers protocol.PartySet) (weights []*edwards25519.Scalar) {
+	for _, dealer := range dealers.Members() {
+		weight := curve.NewSmallScalar(1)
+		if c.Resharing != nil {
+			weight = frost.ComputeLagrangeCoefficient(dealers.Members(), dealer)
+		}
+		weights = append(weights, weight)
 	}
-	witnesses, elements := make([]edwards25519.Point, threshold), make([]edwards25519.Point, threshold)
-	for _, dealing := range dealings {
-		for keyIndex := range c.GetKeyCount() {
-			if _, err := c.decodeContribution(dealing, keyIndex, witnesses, elements); err != nil {
+	return weights
+}
+
+// sumCommitments returns the witnesses of every key's commitments, summed over the
+// dealings of dealers with their weights.
+func (c *Ceremony) sumCommitments(dealers protocol.PartySet, dealings []*Dealing) ([]edwards25519.Point, error) {
+	threshold, weights := c.GetThreshold(), c.listWeights(dealers)
+	sums := make([]edwards25519.Point, c.GetKeyCount()*threshold)
+	terms := make([]*edwards25519.Point, len(dealings))
+	for i := range terms {
+		terms[i] = new(edwards25519.Point)
+	}
+	for index := range sums {
+		sum, offset := sums[index].Set(edwards25519.NewIdentityPoint()), index/threshold*c.getContributionSize()+index%threshold*curve.AffineSize
+		for i, dealing := range dealings {
+			if err := curve.DecodeAffine(terms[i], (*curve.Affine)(dealing.Contributions[offset:])); err != nil {
 				return nil, err
 			}
-			for i := range witnesses {
-				sum := &sums[keyIndex*threshold+i]
-				sum.Add(sum, &witnesses[i])
-			}
+			sum.Add(sum, terms[i])
+		}
+		if c.Resharing != nil {
+			sum.VarTimeMultiScalarMult(weights, terms)
 		}
 	}
 	return sums, nil

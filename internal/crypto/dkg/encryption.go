@@ -21,16 +21,16 @@ const (
 )
 
 // EncryptShares returns the ciphertext of a dealing for recipient.
-func (c *Ceremony) EncryptShares(genesis *protocol.Genesis, dealer, recipient protocol.PartyID, shares []byte) ([]byte, error) {
-	return c.encryptForRecipient(genesis, sharesDomain, dealer, recipient, shares)
+func (c *Ceremony) EncryptShares(membership *protocol.Membership, dealer, recipient protocol.PartyID, shares []byte) ([]byte, error) {
+	return c.encryptForRecipient(membership, sharesDomain, dealer, recipient, shares)
 }
 
 // encryptForRecipient hashes the secret plaintext into the ephemeral key, so that
 // a predictable crypto/rand does not reveal it. Package crypto/hpke takes no
 // randomness from its caller, hence CIRCL's sender.
-func (c *Ceremony) encryptForRecipient(genesis *protocol.Genesis, domain string, dealer, recipient protocol.PartyID, plaintext []byte) ([]byte, error) {
+func (c *Ceremony) encryptForRecipient(membership *protocol.Membership, domain string, dealer, recipient protocol.PartyID, plaintext []byte) ([]byte, error) {
 	const kem = circlhpke.KEM_X25519_HKDF_SHA256
-	publicKey, err := kem.Scheme().UnmarshalBinaryPublicKey(genesis.Party(recipient).EncryptionKey)
+	publicKey, err := kem.Scheme().UnmarshalBinaryPublicKey(membership.Party(recipient).EncryptionKey)
 	if err != nil {
 		return nil, fmt.Errorf("encryption key of %v: %w", recipient, err)
 	}

@@ -90,7 +90,7 @@ type startFields struct {
 
 // fixedFields lists the structures that are encoded field by field, big-endian.
 type fixedFields interface {
-	Header | decisionHeader | startFields | Exclusion | Selection | Outcome | Abort
+	Header | decisionHeader | startFields | Exclusion | Selection | Outcome | Abort | ResharingHeader
 }
 
 func appendFields[T fixedFields](data []byte, fields T) []byte {
@@ -116,14 +116,20 @@ func encodeDecision[T fixedFields](entryType EntryType, timestampMS, ceremonyID 
 
 func encodeStart(timestampMS uint64, c *Ceremony) []byte {
 	entry := encodeDecision(TypeStart, timestampMS, c.ID, startFields{c.Epoch, uint8(c.GetThreshold())})
+	if c.Resharing != nil {
+		return c.Resharing.appendTo(entry)
+	}
 	for _, keyID := range c.KeyIDs {
 		entry = append(append(entry, byte(len(keyID))), keyID...)
 	}
 	return entry
 }
 
-func computeContext(genesis *protocol.Genesis, startEntry []byte) protocol.Digest {
-	return sha256.Sum256(protocol.BuildSigningInput(startContext, genesis.ClusterID(), startEntry))
+func computeContext(membership *protocol.Membership, startEntry []byte) protocol.Digest {
+	if membership.IsPending() {
+		membership = membership.Previous
+	}
+	return sha256.Sum256(protocol.BuildSigningInput(startContext, membership.ComputeKeysDigest(), startEntry))
 }
 
 // Entry is a parsed ceremony entry. Type selects which other fields are set.
@@ -141,14 +147,14 @@ type Entry struct {
 }
 
 // ParseEntry parses data, which the result aliases. If the entry logs a message,
-// ParseEntry verifies the sender's signature.
-func ParseEntry(genesis *protocol.Genesis, data []byte) (*Entry, error) {
+// ParseEntry verifies the sender's signature as ParseMessage does.
+func ParseEntry(membership *protocol.Membership, data []byte) (*Entry, error) {
 	if len(data) < entryHeaderSize {
 		return nil, fmt.Errorf("ceremony entry has %d bytes, expected at least %d", len(data), entryHeaderSize)
 	}
 	entry, input := &Entry{Type: EntryType(data[0])}, cryptobyte.String(data[entryHeaderSize:])
 	if entry.Type.isMessage() {
-		m, err := parseSignedHeader(genesis, input)
+		m, err := parseSignedHeader(membership, input)
 		if err != nil {
 			return nil, err
 		}
@@ -171,14 +177,14 @@ func ParseEntry(genesis *protocol.Genesis, data []byte) (*Entry, error) {
 		if err != nil {
 			return nil, fmt.Errorf("start of ceremony %d: %w", entry.CeremonyID, err)
 		}
-		ceremony.ID, ceremony.Context = entry.CeremonyID, computeContext(genesis, data)
+		ceremony.ID, ceremony.Context = entry.CeremonyID, computeContext(membership, data)
 		entry.Ceremony, isValid = ceremony, true
 	case TypeExclusion:
 		isValid = readFields(&input, &entry.Exclusion) && entry.Exclusion.Dealer.IsValid()
 	case TypeSelection:
-		isValid = readFields(&input, &entry.Selection) && entry.Selection.Dealers.Count() >= minDealers
+		isValid = readFields(&input, &entry.Selection) && entry.Selection.Dealers.Count() >= protocol.PayoutThreshold
 	case TypeActivation:
-		isValid = readFields(&input, &entry.Outcome) && entry.Outcome.Dealers.Count() >= minDealers && input.ReadBytes(&entry.PublicKeys, len(input))
+		isValid = readFields(&input, &entry.Outcome) && entry.Outcome.Dealers.Count() >= protocol.PayoutThreshold && input.ReadBytes(&entry.PublicKeys, len(input))
 	case TypeAbort:
 		isValid = readFields(&input, &entry.Abort)
 	}
@@ -194,6 +200,13 @@ func parseStart(input *cryptobyte.String) (*Ceremony, error) {
 		return nil, errors.New("entry is truncated")
 	}
 	c := &Ceremony{Epoch: fields.Epoch, IsLogKey: input.Empty()}
+	if c.Epoch > 0 {
+		var err error
+		c.IsLogKey = fields.Threshold == protocol.LogThreshold
+		if c.Resharing, err = parseResharing(input, c.IsLogKey); err != nil {
+			return nil, err
+		}
+	}
 	for !input.Empty() {
 		var keyID cryptobyte.String
 		if len(c.KeyIDs) == MaxCeremonyKeys || !input.ReadUint8LengthPrefixed(&keyID) {
@@ -201,8 +214,8 @@ func parseStart(input *cryptobyte.String) (*Ceremony, error) {
 		}
 		c.KeyIDs = append(c.KeyIDs, string(keyID))
 	}
-	if fields.Epoch != 0 || int(fields.Threshold) != c.GetThreshold() {
-		return nil, fmt.Errorf("epoch is %d and threshold is %d, expected 0 and %d", fields.Epoch, fields.Threshold, c.GetThreshold())
+	if int(fields.Threshold) != c.GetThreshold() {
+		return nil, fmt.Errorf("threshold is %d, expected %d", fields.Threshold, c.GetThreshold())
 	}
 	return c, nil
 }

@@ -47,24 +47,27 @@ type Message struct {
 	Payload []byte
 
 	signedHeader []byte
+	// signerKey is the key that the signature is valid under.
+	signerKey ed25519.PublicKey
 }
 
 // SignMessage returns the body of a message. It sets header.Version and, if
 // there is a payload, header.Digest.
-func SignMessage(genesis *protocol.Genesis, signerKey ed25519.PrivateKey, header Header, payload []byte) []byte {
+func SignMessage(membership *protocol.Membership, signerKey ed25519.PrivateKey, header Header, payload []byte) []byte {
 	header.Version = formatVersion
 	if len(payload) > 0 {
 		header.Digest = hashPayload(header.Type, payload)
 	}
 	encoded := appendFields(nil, header)
-	signature := ed25519.Sign(signerKey, protocol.BuildSigningInput(messageContext, genesis.ClusterID(), encoded))
+	signature := ed25519.Sign(signerKey, protocol.BuildSigningInput(messageContext, membership.ClusterID(), encoded))
 	return slices.Concat(encoded, signature, payload)
 }
 
 // ParseMessage checks the format, the signature and the digest of body, which
-// the result aliases. It does no curve arithmetic on the payload.
-func ParseMessage(genesis *protocol.Genesis, body []byte) (*Message, error) {
-	m, err := parseSignedHeader(genesis, body)
+// the result aliases. It does no curve arithmetic on the payload. If membership is
+// pending, the sender may also be of the epoch before it.
+func ParseMessage(membership *protocol.Membership, body []byte) (*Message, error) {
+	m, err := parseSignedHeader(membership, body)
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +82,7 @@ func ParseMessage(genesis *protocol.Genesis, body []byte) (*Message, error) {
 }
 
 // parseSignedHeader parses the first signedHeaderSize bytes of data.
-func parseSignedHeader(genesis *protocol.Genesis, data []byte) (*Message, error) {
+func parseSignedHeader(membership *protocol.Membership, data []byte) (*Message, error) {
 	if len(data) < signedHeaderSize {
 		return nil, fmt.Errorf("ceremony message has %d bytes, expected at least %d", len(data), signedHeaderSize)
 	}
@@ -90,11 +93,19 @@ func parseSignedHeader(genesis *protocol.Genesis, data []byte) (*Message, error)
 	if err := m.validateFields(); err != nil {
 		return nil, err
 	}
-	input := protocol.BuildSigningInput(messageContext, genesis.ClusterID(), data[:headerSize])
-	if !ed25519.Verify(genesis.Party(m.Sender).SignerKey, input, data[headerSize:signedHeaderSize]) {
+	input := protocol.BuildSigningInput(messageContext, membership.ClusterID(), data[:headerSize])
+	m.signerKey = membership.Party(m.Sender).SignerKey
+	if !ed25519.Verify(m.signerKey, input, data[headerSize:signedHeaderSize]) {
+		if membership.IsPending() {
+			return parseSignedHeader(membership.Previous, data)
+		}
 		return nil, fmt.Errorf("%v of %v has an invalid signature", m.Type, m.Sender)
 	}
 	return m, nil
+}
+
+func (m *Message) isSignedIn(membership *protocol.Membership) bool {
+	return m.signerKey.Equal(membership.Party(m.Sender).SignerKey)
 }
 
 func (h *Header) validateFields() error {
@@ -106,7 +117,7 @@ func (h *Header) validateFields() error {
 	}
 	isSubjectValid := h.Subject == 0
 	if h.Type == TypeComplaint || h.Type == TypeAnswer {
-		isSubjectValid = h.Subject.IsValid() && h.Subject != h.Sender
+		isSubjectValid = h.Subject.IsValid()
 	}
 	if !isSubjectValid {
 		return fmt.Errorf("%v of %v has invalid subject %d", h.Type, h.Sender, h.Subject)
@@ -173,8 +184,15 @@ func (c *Ceremony) decodeGroupKeys(publicKeys, commitments []byte) []frost.Group
 	return keys
 }
 
-// checkMessage checks that m belongs to c and, if it has a payload, its size.
-func (c *Ceremony) checkMessage(m *Message) error {
+// checkMessage checks that m belongs to c, its sender and, if it has a payload, its size.
+func (c *Ceremony) checkMessage(dealers *protocol.Membership, m *Message) error {
+	senders := dealers
+	if m.Type == TypeComplaint || m.Type == TypeAcknowledgement {
+		senders = c.GetRecipients(dealers)
+	}
+	if !m.isSignedIn(senders) || m.Subject == m.Sender && c.Resharing == nil {
+		return fmt.Errorf("%v of %v is signed in another epoch, or has its sender as subject", m.Type, m.Sender)
+	}
 	if m.Context != c.Context {
 		return fmt.Errorf("%v of %v has context %v, but ceremony %d has %v", m.Type, m.Sender, m.Context, c.ID, c.Context)
 	}

@@ -1,7 +1,6 @@
 package dkg
 
 import (
-	"bytes"
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/hpke"
@@ -24,7 +23,7 @@ type Share struct {
 	IsLogKey bool
 }
 
-// Participant is one signer's side of key generation. Its whole state follows
+// Participant is one signer's side of the ceremonies. Its whole state follows
 // from the party's keys and the log, so a party can run several and restart any.
 // Between calls it holds no share. It is not safe for concurrent use.
 //
@@ -32,13 +31,21 @@ type Share struct {
 // delay this party, but cannot make it accuse an honest dealer or reveal the
 // share of a party that did not sign a complaint.
 type Participant struct {
-	genesis       *protocol.Genesis
+	// FindSecret must be set before the Participant deals in a resharing.
+	FindSecret SecretFinder
+
+	membership    *protocol.Membership
 	self          protocol.PartyID
 	signerKey     ed25519.PrivateKey
 	decryptionKey hpke.PrivateKey
-	// keyErr is set if the private keys are not those of self. With a wrong
-	// decryption key the party would accuse every dealer, and so publish its shares.
-	keyErr error
+	// keysDigest identifies the only membership for which the Participant accepts shares.
+	// It is zero until a membership lists both its keys. With a wrong decryption key or
+	// context the party would accuse every dealer, and so publish its shares.
+	keysDigest protocol.Digest
+	// refreshKeyCount is the TotalKeyCount of the refresh to that membership, or 0.
+	refreshKeyCount int
+	// commitments holds those of each returned share, by public key.
+	commitments map[[32]byte][]byte
 
 	lastCeremonyID uint64
 	// open is in ascending order of ceremony ID.
@@ -51,6 +58,14 @@ type Participant struct {
 // openCeremony is what a Participant has observed of one ceremony.
 type openCeremony struct {
 	*Ceremony
+	recipients            *protocol.Membership
+	isDealer, isRecipient bool
+	// ownSeed is the seed of the resharing with ownDigest.
+	ownSeed   []byte
+	ownDigest protocol.Digest
+	// currentCommitments caches the decoded Dealing.CurrentCommitments.
+	currentCommitments []edwards25519.Point
+
 	dealings [protocol.PartyCount]*observedDealing
 	// selection is the latest one. isSelected is false once a complaint follows it.
 	selection         Selection
@@ -73,11 +88,17 @@ type observedDealing struct {
 }
 
 // NewParticipant returns a Participant that expects the log from its beginning.
-func NewParticipant(genesis *protocol.Genesis, self protocol.PartyID, signerKey ed25519.PrivateKey, encryptionKey *ecdh.PrivateKey) *Participant {
-	p := &Participant{genesis: genesis, self: self, signerKey: signerKey, lateAcknowledgements: make(map[uint64][]byte)}
-	p.decryptionKey, p.keyErr = hpke.NewDHKEMPrivateKey(encryptionKey)
-	if party := genesis.Party(self); !party.SignerKey.Equal(signerKey.Public()) || !bytes.Equal(party.EncryptionKey, encryptionKey.PublicKey().Bytes()) {
-		p.keyErr = fmt.Errorf("signer key or encryption key is not that of %v in the genesis", self)
+func NewParticipant(membership *protocol.Membership, self protocol.PartyID, signerKey ed25519.PrivateKey, encryptionKey *ecdh.PrivateKey) *Participant {
+	decryptionKey, err := hpke.NewDHKEMPrivateKey(encryptionKey)
+	if err != nil {
+		panic(err) // It fails only for an unsupported curve.
+	}
+	p := &Participant{
+		membership: membership, self: self, signerKey: signerKey, decryptionKey: decryptionKey,
+		commitments: make(map[[32]byte][]byte), lateAcknowledgements: make(map[uint64][]byte),
+	}
+	if genesis := membership.GetEpoch(0); p.isListedIn(genesis) {
+		p.keysDigest = genesis.ComputeKeysDigest()
 	}
 	return p
 }
@@ -90,10 +111,10 @@ func NewParticipant(genesis *protocol.Genesis, self protocol.PartyID, signerKey 
 // the caller goes on with the next entry: an error at an activation can mean that
 // a dealer cheated this party, and that the other six hold the keys.
 func (p *Participant) Observe(entry, attachment []byte) (shares []Share, err error) {
-	if p.keyErr != nil {
-		return nil, p.keyErr
+	if len(p.open) == 0 && !p.IsMemberOf(p.membership) && len(entry) > 0 && EntryType(entry[0]) != TypeStart {
+		return nil, nil
 	}
-	parsed, err := ParseEntry(p.genesis, entry)
+	parsed, err := ParseEntry(p.getSenders(entry), entry)
 	if err != nil {
 		return nil, err
 	}
@@ -118,10 +139,10 @@ func (p *Participant) Observe(entry, attachment []byte) (shares []Share, err err
 			c.selection, c.isSelected, c.ownAcknowledgement = parsed.Selection, true, nil
 		}
 	case TypeActivation:
-		p.open = slices.Delete(p.open, index, index+1)
+		p.closeCeremony(index)
 		shares, err = p.observeActivation(c, parsed, attachment)
 	case TypeAbort:
-		p.open = slices.Delete(p.open, index, index+1)
+		p.closeCeremony(index)
 	default:
 		err = p.observeMessage(c, parsed.Message, attachment)
 	}
@@ -131,15 +152,21 @@ func (p *Participant) Observe(entry, attachment []byte) (shares []Share, err err
 	return shares, nil
 }
 
+func (p *Participant) closeCeremony(index int) {
+	clear(p.open[index].ownSeed)
+	p.open = slices.Delete(p.open, index, index+1)
+}
+
 func (p *Participant) observeStart(ceremony *Ceremony) {
-	if ceremony.ID <= p.lastCeremonyID {
+	c := p.assignRoles(ceremony)
+	if c == nil || ceremony.ID <= p.lastCeremonyID {
 		return
 	}
 	if len(p.open) == MaxOpenCeremonies {
 		// The replica omitted the end of a ceremony.
-		p.open = slices.Delete(p.open, 0, 1)
+		p.closeCeremony(0)
 	}
-	p.lastCeremonyID, p.open = ceremony.ID, append(p.open, &openCeremony{Ceremony: ceremony})
+	p.lastCeremonyID, p.open = ceremony.ID, append(p.open, c)
 }
 
 func (p *Participant) observeMessage(c *openCeremony, m *Message, attachment []byte) error {
@@ -148,7 +175,7 @@ func (p *Participant) observeMessage(c *openCeremony, m *Message, attachment []b
 			return err
 		}
 	}
-	if err := c.checkMessage(m); err != nil {
+	if err := c.checkMessage(p.membership, m); err != nil {
 		return err
 	}
 	switch m.Type {
@@ -180,6 +207,9 @@ func (p *Participant) observeMessage(c *openCeremony, m *Message, attachment []b
 // parties did so before they acknowledged. It checks only that each summed share
 // matches the acknowledged commitments and public key.
 func (p *Participant) observeActivation(c *openCeremony, entry *Entry, commitments []byte) ([]Share, error) {
+	if !c.isRecipient || c.Resharing != nil && p.commitments[[32]byte(c.Resharing.PublicKeys)] != nil {
+		return nil, nil
+	}
 	outcome := &entry.Outcome
 	if sha256.Sum256(commitments) != outcome.CommitmentsDigest {
 		return nil, errors.New("attachment does not match its digest")
@@ -189,12 +219,13 @@ func (p *Participant) observeActivation(c *openCeremony, entry *Entry, commitmen
 	}
 	sums := make([]edwards25519.Scalar, c.GetKeyCount())
 	defer clear(sums)
-	for _, dealer := range outcome.Dealers.Members() {
-		if err := p.addShares(sums, c, dealer); err != nil {
+	weights := c.listWeights(outcome.Dealers)
+	for i, dealer := range outcome.Dealers.Members() {
+		if err := p.addShares(sums, c, dealer, weights[i]); err != nil {
 			return nil, fmt.Errorf("dealing of %v: %w", dealer, err)
 		}
 	}
-	keys := c.decodeGroupKeys(entry.PublicKeys, commitments)
+	keys := c.decodeGroupKeys(entry.PublicKeys, slices.Clone(commitments))
 	keyShares := make([]frost.KeyShare, len(keys))
 	defer clear(keyShares)
 	for i := range keys {
@@ -209,13 +240,13 @@ func (p *Participant) observeActivation(c *openCeremony, entry *Entry, commitmen
 	}
 	shares := make([]Share, len(keyShares))
 	for i := range shares {
-		shares[i] = Share{keyShares[i], c.IsLogKey}
+		shares[i], p.commitments[keys[i].PublicKey] = Share{keyShares[i], c.IsLogKey}, keys[i].Commitments
 	}
 	return shares, nil
 }
 
-// addShares adds this party's shares from one dealer to sums.
-func (p *Participant) addShares(sums []edwards25519.Scalar, c *openCeremony, dealer protocol.PartyID) error {
+// addShares adds this party's shares from one dealer, times weight, to sums.
+func (p *Participant) addShares(sums []edwards25519.Scalar, c *openCeremony, dealer protocol.PartyID, weight *edwards25519.Scalar) error {
 	if c.dealings[dealer-1] == nil {
 		return errors.New("entry was omitted")
 	}
@@ -230,7 +261,7 @@ func (p *Participant) addShares(sums []edwards25519.Scalar, c *openCeremony, dea
 		if err := decodeShare(&share, shares, i); err != nil {
 			return err
 		}
-		sums[i].Add(&sums[i], &share)
+		sums[i].MultiplyAdd(weight, &share, &sums[i])
 	}
 	return nil
 }
@@ -252,9 +283,6 @@ func (p *Participant) readShares(c *openCeremony, dealer, recipient protocol.Par
 // This method creates and verifies dealings, which takes time. Call it once all
 // available entries are observed, so that it skips the ceremonies that have ended.
 func (p *Participant) GetPendingMessages() ([][]byte, error) {
-	if p.keyErr != nil {
-		return nil, p.keyErr
-	}
 	var messages [][]byte
 	for _, c := range p.open {
 		owed, err := p.listOwedMessages(c)

@@ -47,8 +47,8 @@ type HolderUpdate struct {
 // does no curve arithmetic. Its read-only methods may run concurrently with each
 // other, but not with CreateKeys, Apply or Advance.
 type Registry struct {
-	genesis *protocol.Genesis
-	state   registryState
+	membership *protocol.Membership
+	state      registryState
 	// pendingKeyIDs indexes the key IDs of state.Open and state.Queue.
 	pendingKeyIDs map[string]bool
 }
@@ -63,6 +63,9 @@ type registryState struct {
 	Queue []string
 	// Incomplete holds the activated ceremonies that lack a holder, by ID.
 	Incomplete map[uint64]activatedCeremony
+	// Refresh is not nil from the approval of a refresh until the switch. All open
+	// ceremonies then belong to it.
+	Refresh *refresh `json:",omitempty"`
 }
 
 // activatedCeremony holds what a late acknowledgement must match.
@@ -74,9 +77,9 @@ type activatedCeremony struct {
 
 // NewRegistry returns the state before the first block. The first call to
 // Advance starts the log key's ceremony.
-func NewRegistry(genesis *protocol.Genesis) *Registry {
+func NewRegistry(membership *protocol.Membership) *Registry {
 	state := registryState{Version: formatVersion, Incomplete: make(map[uint64]activatedCeremony)}
-	return &Registry{genesis: genesis, state: state, pendingKeyIDs: make(map[string]bool)}
+	return &Registry{membership: membership, state: state, pendingKeyIDs: make(map[string]bool)}
 }
 
 // CreateKeys queues the generation of payout keys. The caller passes valid names
@@ -98,10 +101,10 @@ func (r *Registry) IsPending(keyID string) bool { return r.pendingKeyIDs[keyID] 
 // Admit returns an error if Apply would ignore m now. It changes nothing.
 func (r *Registry) Admit(m *Message) error {
 	if t := r.findOpenCeremony(m.CeremonyID); t != nil {
-		return t.admitMessage(m)
+		return t.admitMessage(r.membership, m)
 	}
 	a, found := r.state.Incomplete[m.CeremonyID]
-	if !found || m.Type != TypeAcknowledgement || a.Holders.Contains(m.Sender) {
+	if !found || m.Type != TypeAcknowledgement || a.Holders.Contains(m.Sender) || !m.isSignedIn(r.membership) {
 		return fmt.Errorf("%v of %v is for ceremony %d, which is not open", m.Type, m.Sender, m.CeremonyID)
 	}
 	if m.Context != a.Context || m.Round != a.Round || m.Dealers != a.Dealers || m.Digest != a.Result {
@@ -152,7 +155,10 @@ func (r *Registry) Advance(timestampMS uint64) (effects Effects) {
 func (r *Registry) ListCeremonies() (ceremonies []status.Ceremony) {
 	for _, t := range r.state.Open {
 		phase, waitingFor := t.getPhase()
-		ceremony := status.Ceremony{ID: t.ID, KeyCount: t.GetKeyCount(), Phase: phase}
+		ceremony := status.Ceremony{ID: t.ID, KeyCount: t.GetKeyCount(), Phase: phase, Epoch: t.Epoch}
+		for _, dealer := range t.Excluded.Members() {
+			ceremony.Excluded = append(ceremony.Excluded, dealer.String())
+		}
 		for _, party := range waitingFor.Members() {
 			ceremony.WaitingFor = append(ceremony.WaitingFor, party.String())
 		}
@@ -179,28 +185,35 @@ func (r *Registry) closeCeremony(t *tally) {
 
 func (r *Registry) startQueuedCeremonies(timestampMS uint64, effects *Effects) {
 	if r.state.LastCeremonyID == 0 {
-		r.startCeremony(timestampMS, nil, 0, effects)
+		r.startCeremony(timestampMS, Ceremony{IsLogKey: true}, 0, effects)
+	}
+	if pending := r.state.Refresh; pending != nil {
+		for ; len(pending.Queue) > 0 && len(r.state.Open) < MaxOpenCeremonies; pending.Queue = pending.Queue[1:] {
+			r.startCeremony(timestampMS, pending.Queue[0], 0, effects)
+		}
+		return
 	}
 	for len(r.state.Queue) > 0 && len(r.state.Open) < MaxOpenCeremonies {
 		keyCount := min(len(r.state.Queue), MaxCeremonyKeys)
-		r.startCeremony(timestampMS, slices.Clone(r.state.Queue[:keyCount]), 0, effects)
+		r.startCeremony(timestampMS, Ceremony{KeyIDs: slices.Clone(r.state.Queue[:keyCount])}, 0, effects)
 		if r.state.Queue = r.state.Queue[keyCount:]; len(r.state.Queue) == 0 {
 			r.state.Queue = nil
 		}
 	}
 }
 
-// startCeremony opens a ceremony for keyIDs, or for the log key if there are none.
-func (r *Registry) startCeremony(timestampMS uint64, keyIDs []string, restartCount uint32, effects *Effects) {
+// startCeremony opens a ceremony under a new ID and context.
+func (r *Registry) startCeremony(timestampMS uint64, ceremony Ceremony, restartCount uint32, effects *Effects) {
 	r.state.LastCeremonyID++
+	ceremony.ID = r.state.LastCeremonyID
 	t := &tally{
-		Ceremony:          Ceremony{ID: r.state.LastCeremonyID, IsLogKey: len(keyIDs) == 0, KeyIDs: keyIDs},
+		Ceremony:          ceremony,
 		RestartCount:      restartCount,
 		DealingDeadlineMS: computeDeadline(timestampMS, dealingTimeout, 0),
 	}
 	t.resetStallDeadline(timestampMS)
 	entry := encodeStart(timestampMS, &t.Ceremony)
-	t.Context = computeContext(r.genesis, entry)
+	t.Context = computeContext(r.membership, entry)
 	r.state.Open = append(r.state.Open, t)
 	effects.addEntry(entry)
 }
@@ -209,11 +222,15 @@ func (r *Registry) advanceCeremony(timestampMS uint64, t *tally, effects *Effect
 	t.excludeDealers(timestampMS, effects)
 	t.selectDealers(timestampMS, effects)
 	if t.isStalled(timestampMS) {
-		_, waitingFor := t.getPhase()
-		effects.addEntry(encodeDecision(TypeAbort, timestampMS, t.ID, Abort{waitingFor | t.Excluded}))
-		r.closeCeremony(t)
-		r.startCeremony(timestampMS, t.KeyIDs, t.RestartCount+1, effects)
+		r.abortCeremony(timestampMS, t, effects)
+		r.startCeremony(timestampMS, t.Ceremony, t.RestartCount+1, effects)
 	}
+}
+
+func (r *Registry) abortCeremony(timestampMS uint64, t *tally, effects *Effects) {
+	_, waitingFor := t.getPhase()
+	effects.addEntry(encodeDecision(TypeAbort, timestampMS, t.ID, Abort{waitingFor | t.Excluded}))
+	r.closeCeremony(t)
 }
 
 // activateKeys takes the keys from m, the last acknowledgement needed. At least
@@ -226,10 +243,11 @@ func (r *Registry) activateKeys(timestampMS uint64, t *tally, m *Message, holder
 		AttachmentOffset: signedHeaderSize + len(m.Payload) - len(commitments),
 		AttachmentLength: len(commitments),
 	})
-	effects.Activations = append(effects.Activations, Activation{
-		CeremonyID: t.ID, IsLogKey: t.IsLogKey, KeyIDs: t.KeyIDs, Holders: holders,
-		Keys: t.decodeGroupKeys(publicKeys, slices.Clone(commitments)),
-	})
+	if keys := t.decodeGroupKeys(publicKeys, slices.Clone(commitments)); t.Resharing != nil {
+		r.state.Refresh.Keys = append(r.state.Refresh.Keys, keys...)
+	} else {
+		effects.Activations = append(effects.Activations, Activation{CeremonyID: t.ID, IsLogKey: t.IsLogKey, KeyIDs: t.KeyIDs, Holders: holders, Keys: keys})
+	}
 	for _, keyID := range t.KeyIDs {
 		delete(r.pendingKeyIDs, keyID)
 	}

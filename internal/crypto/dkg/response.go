@@ -1,6 +1,8 @@
 package dkg
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
 
 	"github.com/purlane/custody/internal/crypto/frost"
@@ -17,7 +19,7 @@ const (
 
 func (p *Participant) signMessage(c *openCeremony, header Header, payload []byte) []byte {
 	header.Sender, header.CeremonyID, header.Context = p.self, c.ID, c.Context
-	return SignMessage(p.genesis, p.signerKey, header, payload)
+	return SignMessage(p.membership, p.signerKey, header, payload)
 }
 
 // listOwedMessages returns this party's dealing, answers, complaints and
@@ -30,6 +32,12 @@ func (p *Participant) listOwedMessages(c *openCeremony) ([][]byte, error) {
 	answers, err := p.listOwedAnswers(c)
 	if err != nil {
 		return nil, err
+	}
+	if !c.isRecipient {
+		if dealing != nil {
+			return [][]byte{dealing}, nil
+		}
+		return answers, nil
 	}
 	complaints := p.listOwedComplaints(c)
 	acknowledgement, err := p.getOwedAcknowledgement(c)
@@ -47,13 +55,22 @@ func (p *Participant) getOwedDealing(c *openCeremony) ([]byte, error) {
 		c.ownDealing = nil
 		return nil, nil
 	}
-	if c.isSelected {
+	if c.isSelected || !c.isDealer || !c.getEligibleDealers().Contains(p.self) {
 		return nil, nil
 	}
 	if c.ownDealing == nil {
-		payload, err := c.createDealing(p.genesis, p.self, p.signerKey)
+		current, err := p.findCurrentShares(c.Ceremony)
 		if err != nil {
 			return nil, err
+		}
+		seed := drawSeed(p.signerKey)
+		defer clear(seed)
+		payload, err := c.createDealing(c.recipients, p.self, seed, current)
+		if err != nil {
+			return nil, err
+		}
+		if c.Resharing != nil {
+			c.ownSeed, c.ownDigest = slices.Clone(seed), hashPayload(TypeDealing, payload)
 		}
 		c.ownDealing = p.signMessage(c, Header{Type: TypeDealing}, payload)
 	}
@@ -66,18 +83,25 @@ func (p *Participant) getOwedDealing(c *openCeremony) ([]byte, error) {
 // shares that were encrypted to it.
 func (p *Participant) listOwedAnswers(c *openCeremony) (answers [][]byte, err error) {
 	dealing := c.dealings[p.self-1]
-	if dealing == nil || dealing.isExcluded || dealing.accusers.Count() > maxAccusers {
+	// Only the process that created a resharing has its seed.
+	if dealing == nil || dealing.isExcluded || dealing.accusers.Count() > maxAccusers || c.Resharing != nil && dealing.digest != c.ownDigest {
 		return nil, nil
 	}
 	for _, accuser := range dealing.accusers.Members() {
 		if dealing.answers[accuser-1] != nil {
 			continue
 		}
-		seed, err := c.decryptAsRecipient(p.decryptionKey, seedDomain, p.self, p.self, dealing.SeedCiphertext)
+		current, err := p.findCurrentShares(c.Ceremony)
 		if err != nil {
 			return nil, err
 		}
-		secrets := c.expandSeed(seed)
+		seed := slices.Clone(c.ownSeed)
+		if c.Resharing == nil {
+			if seed, err = c.decryptAsRecipient(p.decryptionKey, seedDomain, p.self, p.self, dealing.SeedCiphertext); err != nil {
+				return nil, err
+			}
+		}
+		secrets := c.expandSeed(seed, current)
 		answers = append(answers, p.signMessage(c, Header{Type: TypeAnswer, Subject: accuser}, c.computeShares(secrets, accuser)))
 		clear(secrets)
 		clear(seed)
@@ -88,7 +112,11 @@ func (p *Participant) listOwedAnswers(c *openCeremony) (answers [][]byte, err er
 // listOwedComplaints accuses each dealer whose dealing or answer is invalid. A
 // complaint holds only the dealing's digest, whatever its cause.
 func (p *Participant) listOwedComplaints(c *openCeremony) (complaints [][]byte) {
-	for _, dealer := range protocol.AllParties.Without(p.self).Members() {
+	dealers := protocol.AllParties
+	if c.isDealer {
+		dealers = dealers.Without(p.self)
+	}
+	for _, dealer := range dealers.Members() {
 		dealing := c.dealings[dealer-1]
 		if dealing != nil && !dealing.isExcluded && !dealing.accusers.Contains(p.self) && !p.isDealerValid(c, dealer) {
 			complaints = append(complaints, p.signMessage(c, Header{Type: TypeComplaint, Subject: dealer, Digest: dealing.digest}, nil))
@@ -109,7 +137,7 @@ func (p *Participant) isDealerValid(c *openCeremony, dealer protocol.PartyID) bo
 		if *cached == verdictUnknown {
 			*cached = verdictInvalid
 			shares, err := p.readShares(c, dealer, recipient)
-			if err == nil && c.verifyDealing(dealing.Dealing, dealer, recipient, shares) == nil {
+			if err == nil && c.verifyDealing(dealing.Dealing, dealer, recipient, shares) == nil && c.verifyConstantTerms(dealing.Dealing, dealer) == nil {
 				*cached = verdictValid
 			}
 			clear(shares)
@@ -136,12 +164,16 @@ func (p *Participant) getOwedAcknowledgement(c *openCeremony) ([]byte, error) {
 		dealings = append(dealings, dealing.Dealing)
 	}
 	if c.ownAcknowledgement == nil {
-		witnesses, err := c.sumCommitments(dealings)
+		witnesses, err := c.sumCommitments(c.selection.Dealers, dealings)
 		if err != nil {
 			return nil, err
 		}
+		result := encodeResult(frost.NewGroupKeys(witnesses, c.GetThreshold()))
+		if publicKeys, _ := splitResult(result); c.Resharing != nil && !bytes.Equal(publicKeys, c.Resharing.PublicKeys) {
+			return nil, fmt.Errorf("the dealings of %v change a public key", c.selection.Dealers)
+		}
 		header := Header{Type: TypeAcknowledgement, Round: c.selection.Round, Dealers: c.selection.Dealers}
-		c.ownAcknowledgement = p.signMessage(c, header, encodeResult(frost.NewGroupKeys(witnesses, c.GetThreshold())))
+		c.ownAcknowledgement = p.signMessage(c, header, result)
 	}
 	return c.ownAcknowledgement, nil
 }

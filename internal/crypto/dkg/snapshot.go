@@ -18,8 +18,8 @@ func (r *Registry) Marshal() []byte {
 }
 
 // UnmarshalRegistry decodes the output of Marshal.
-func UnmarshalRegistry(genesis *protocol.Genesis, data []byte) (*Registry, error) {
-	r := &Registry{genesis: genesis, pendingKeyIDs: make(map[string]bool)}
+func UnmarshalRegistry(membership *protocol.Membership, data []byte) (*Registry, error) {
+	r := &Registry{membership: membership, pendingKeyIDs: make(map[string]bool)}
 	if err := json.Unmarshal(data, &r.state); err != nil {
 		return nil, fmt.Errorf("decode ceremony registry: %w", err)
 	}
@@ -31,7 +31,7 @@ func UnmarshalRegistry(genesis *protocol.Genesis, data []byte) (*Registry, error
 	}
 	keyIDs := slices.Clone(r.state.Queue)
 	for _, t := range r.state.Open {
-		if t.IsLogKey != (len(t.KeyIDs) == 0) || len(t.KeyIDs) > MaxCeremonyKeys {
+		if t.Resharing == nil && t.IsLogKey != (len(t.KeyIDs) == 0) || len(t.KeyIDs) > MaxCeremonyKeys {
 			return nil, fmt.Errorf("ceremony %d has %d key IDs, and IsLogKey is %t", t.ID, len(t.KeyIDs), t.IsLogKey)
 		}
 		keyIDs = append(keyIDs, t.KeyIDs...)

@@ -82,7 +82,7 @@ func (t *tally) getPhase() (phase string, waitingFor protocol.PartySet) {
 		return "answering", accused
 	}
 	if !t.IsSelected {
-		return "dealing", protocol.AllParties &^ t.Dealt
+		return "dealing", t.getEligibleDealers() &^ t.Dealt
 	}
 	var largestGroup protocol.PartySet
 	for _, party := range t.Acknowledged.Members() {
@@ -95,14 +95,14 @@ func (t *tally) getPhase() (phase string, waitingFor protocol.PartySet) {
 
 // admitMessage returns an error unless m is new and is expected now. The rules
 // bound a ceremony to 7 dealings, 21 complaints, 14 answers and 22 rounds.
-func (t *tally) admitMessage(m *Message) error {
-	if err := t.checkMessage(m); err != nil {
+func (t *tally) admitMessage(membership *protocol.Membership, m *Message) error {
+	if err := t.checkMessage(membership, m); err != nil {
 		return err
 	}
 	isExpected := false
 	switch m.Type {
 	case TypeDealing:
-		isExpected = !t.IsSelected && !t.Dealt.Contains(m.Sender)
+		isExpected = !t.IsSelected && (t.getEligibleDealers() &^ t.Dealt).Contains(m.Sender)
 	case TypeComplaint:
 		d := &t.Dealers[m.Subject-1]
 		isExpected = t.getCandidates().Contains(m.Subject) && m.Digest == d.Digest && !d.Accusers.Contains(m.Sender)
@@ -150,8 +150,8 @@ func (t *tally) excludeDealers(timestampMS uint64, effects *Effects) {
 
 // selectDealers starts a round, if no dealing or answer is worth waiting for.
 func (t *tally) selectDealers(timestampMS uint64, effects *Effects) {
-	isDealingOver := t.Dealt == protocol.AllParties || timestampMS >= t.DealingDeadlineMS
-	if t.IsSelected || !isDealingOver || t.getAccused() != 0 || t.getCandidates().Count() < minDealers {
+	isDealingOver := t.Dealt == t.getEligibleDealers() || timestampMS >= t.DealingDeadlineMS
+	if t.IsSelected || !isDealingOver || t.getAccused() != 0 || t.getCandidates().Count() < t.getMinDealers() {
 		return
 	}
 	t.Round, t.IsSelected = t.Round+1, true
@@ -164,5 +164,5 @@ func (t *tally) selectDealers(timestampMS uint64, effects *Effects) {
 }
 
 func (t *tally) isStalled(timestampMS uint64) bool {
-	return timestampMS >= t.StallDeadlineMS || protocol.PartyCount-t.Excluded.Count() < minDealers
+	return timestampMS >= t.StallDeadlineMS || (t.getEligibleDealers()&^t.Excluded).Count() < t.getMinDealers()
 }

@@ -201,7 +201,7 @@ func (s *Session) findCulprits(shares [][]byte) (culprits protocol.PartySet, err
 	batches := make([]*curve.Batch, len(s.members))
 	lagrange := make([]*edwards25519.Scalar, len(s.members))
 	for k, member := range s.members {
-		batches[k], lagrange[k] = curve.NewBatch(), computeLagrangeCoefficient(s.members, member)
+		batches[k], lagrange[k] = curve.NewBatch(), ComputeLagrangeCoefficient(s.members, member)
 	}
 	var share, scalar edwards25519.Scalar
 	var nonceCommitments [2]curve.Point

@@ -56,7 +56,7 @@ func prepareTranscripts(self protocol.PartyID, signers protocol.PartySet, transc
 	if !self.IsValid() || !signers.Contains(self) {
 		return nil, fmt.Errorf("%v is not among the signers (%v)", self, signers)
 	}
-	lagrange := computeLagrangeCoefficient(members, self)
+	lagrange := ComputeLagrangeCoefficient(members, self)
 	prepared := make([]PreparedShare, len(transcripts))
 	for i := range transcripts {
 		prepared[i].bindingFactor = transcripts[i].bindingFactor

@@ -18,8 +18,8 @@ var getSmallInverses = sync.OnceValue(func() (inverses [protocol.PartyCount]edwa
 	return inverses
 })
 
-// computeLagrangeCoefficient returns the product of x/(x − self) over the other members x.
-func computeLagrangeCoefficient(members []protocol.PartyID, self protocol.PartyID) *edwards25519.Scalar {
+// ComputeLagrangeCoefficient returns the product of x/(x − self) over the other members x.
+func ComputeLagrangeCoefficient(members []protocol.PartyID, self protocol.PartyID) *edwards25519.Scalar {
 	product, inverses := curve.NewSmallScalar(1), getSmallInverses()
 	for _, member := range members {
 		if member == self {

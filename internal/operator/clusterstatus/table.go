@@ -165,6 +165,12 @@ func (c *Cluster) DescribeCeremonies() []string {
 		for _, ceremony := range ceremonies[:min(len(ceremonies), maxCeremoniesPerParty)] {
 			line := fmt.Sprintf("ceremony %d (key count %d): %s, waiting for %s", ceremony.ID, ceremony.KeyCount,
 				escapeText(ceremony.Phase), cmp.Or(escapeText(strings.Join(ceremony.WaitingFor, ", ")), "no party"))
+			if ceremony.Epoch > 0 {
+				line = fmt.Sprintf("refresh for epoch %d, %s", ceremony.Epoch, line)
+			}
+			if len(ceremony.Excluded) > 0 {
+				line += "; excluded dealers: " + escapeText(strings.Join(ceremony.Excluded, ", "))
+			}
 			if reporters[line] == 0 {
 				lines = append(lines, line)
 			}

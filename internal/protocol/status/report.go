@@ -63,4 +63,7 @@ type Ceremony struct {
 	KeyCount   int      `json:"key_count"`
 	Phase      string   `json:"phase"`
 	WaitingFor []string `json:"waiting_for"` // party names
+	// Epoch is that of the recipients of a refresh, and Excluded names the dealers that are left out.
+	Epoch    uint32   `json:"epoch,omitempty"`
+	Excluded []string `json:"excluded,omitempty"`
 }

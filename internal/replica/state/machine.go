@@ -139,7 +139,7 @@ func (m *Machine) beginBlock(block *protocol.Block) error {
 	m.mutex.Unlock()
 	origin := location{height: block.Height}
 	if m.log.GetSize() == 0 {
-		genesisEntry := storage.Entry{Data: governance.MarshalGenesisEntry(m.genesis, m.timestampMS)}
+		genesisEntry := storage.Entry{Data: m.genesis.MarshalStartEntry(m.timestampMS)}
 		if err := m.appendEntries(origin, []storage.Entry{genesisEntry}); err != nil {
 			return err
 		}

@@ -44,7 +44,7 @@ func TestFirstBlockLogsGenesisOnce(t *testing.T) {
 	n.applyEnvelopes()
 	size := n.store.GetSize()
 	n.applyEnvelopes()
-	expected := governance.MarshalGenesisEntry(identities.Genesis, startTimeMS+1)
+	expected := identities.Genesis.MarshalStartEntry(startTimeMS + 1)
 	if entry := assert.RequireValue(n.store.ReadEntry(0)); !bytes.Equal(entry, expected) || n.store.GetSize() != size {
 		t.Fatalf("entry 0 is %x and an empty block changed the size from %d to %d", entry, size, n.store.GetSize())
 	}

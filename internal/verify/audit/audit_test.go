@@ -138,7 +138,7 @@ func TestGenesisAndLogKeyMustMatchPolicy(t *testing.T) {
 		"key of party-7": &otherCosigner, "genesis has origin": &otherOrigin, "no completed ceremony of the log key": cluster.Genesis,
 	} {
 		log := cluster.NewEmptyLog()
-		log.AddEntries(governance.MarshalGenesisEntry(genesis, 1))
+		log.AddEntries(genesis.MarshalStartEntry(1))
 		cluster.Serve(protocol.AllParties, log.Publish())
 		checkFailure(t, cluster, "", expected)
 	}

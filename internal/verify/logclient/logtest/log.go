@@ -54,7 +54,7 @@ func (c *Cluster) ListSetUpEntries() [][]byte {
 		submitterKey := protocoltest.GetPublicKey(protocoltest.DeriveKey(SubmitterID))
 		c.proposal = c.ApproveProposal(governance.CreateKeys(KeyIDs), governance.AddSubmitter(SubmitterID, submitterKey), governance.GrantKeys(SubmitterID, KeyIDs))
 	}
-	entries := [][]byte{governance.MarshalGenesisEntry(c.Genesis, TimestampMS)}
+	entries := [][]byte{c.Genesis.MarshalStartEntry(TimestampMS)}
 	for i, record := range c.ceremonies.Log {
 		if i == c.logKeyRecordCount {
 			entries = append(entries, c.proposal...)
