@@ -140,9 +140,9 @@ func (l *Ledger) SwitchEpoch(entry []byte) error {
 	return nil
 }
 
-// marshalMemberships writes the epoch entries and the pending parties, each after a
+// MarshalMemberships writes the epoch entries and the pending parties, each after a
 // count, then last_change_ms and the dealt keys.
-func (l *Ledger) marshalMemberships(builder *cryptobyte.Builder) {
+func (l *Ledger) MarshalMemberships(builder *cryptobyte.Builder) {
 	builder.AddUint32(l.membership.Epoch)
 	for epoch := range l.membership.Epoch {
 		builder.AddUint16LengthPrefixed(func(child *cryptobyte.Builder) { child.AddBytes(l.membership.GetEpoch(epoch + 1).Entry) })
@@ -157,7 +157,8 @@ func (l *Ledger) marshalMemberships(builder *cryptobyte.Builder) {
 	builder.AddUint24LengthPrefixed(func(child *cryptobyte.Builder) { child.AddBytes(l.dealtKeys) })
 }
 
-func (l *Ledger) readMemberships(input *cryptobyte.String) bool {
+// ReadMemberships reads the output of MarshalMemberships into a ledger of epoch 0.
+func (l *Ledger) ReadMemberships(input *cryptobyte.String) bool {
 	var dealtKeys cryptobyte.String
 	ok := ReadLists(input, l.readEpochEntry, l.readPendingParties) && input.ReadUint64(&l.lastChangeMS) && input.ReadUint24LengthPrefixed(&dealtKeys)
 	l.dealtKeys = bytes.Clone(dealtKeys)

@@ -33,7 +33,7 @@ func compareArrays[T ~[32]byte](a, b T) int { return bytes.Compare(a[:], b[:]) }
 
 // MarshalSnapshot writes the ledger's canonical encoding: a version, then the
 // keys, submitters, submitter keys, applied proposals, limits of keys and
-// restrictions of submitters, each after a count, and then the memberships.
+// restrictions of submitters, each after a count.
 func (l *Ledger) MarshalSnapshot(builder *cryptobyte.Builder) {
 	addName := func(name string) {
 		builder.AddUint8(uint8(len(name)))
@@ -79,7 +79,6 @@ func (l *Ledger) MarshalSnapshot(builder *cryptobyte.Builder) {
 		builder.AddUint64(submitter.prefixSinceMS)
 		submitter.limits.marshalLimits(builder)
 	}
-	l.marshalMemberships(builder)
 }
 
 func (s limitSet) marshalLimits(builder *cryptobyte.Builder) {
@@ -103,8 +102,7 @@ func ParseLedger(genesis *protocol.Genesis, input *cryptobyte.String) (*Ledger, 
 		return nil, fmt.Errorf("ledger snapshot has version %d, expected %d", version, snapshotVersion)
 	}
 	ledger := NewLedger(genesis)
-	if !ReadLists(input, ledger.readKey, ledger.readSubmitter, ledger.readKeyOwner, ledger.readAppliedDigest, ledger.readKeyLimits, ledger.readRestrictions) ||
-		!ledger.readMemberships(input) {
+	if !ReadLists(input, ledger.readKey, ledger.readSubmitter, ledger.readKeyOwner, ledger.readAppliedDigest, ledger.readKeyLimits, ledger.readRestrictions) {
 		return nil, errors.New("ledger snapshot is truncated or inconsistent")
 	}
 	return ledger, nil

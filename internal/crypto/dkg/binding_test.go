@@ -14,7 +14,7 @@ func TestProofsAndCiphertextsAreBound(t *testing.T) {
 	cluster := protocoltest.NewCluster("example.test/log")
 	c := &Ceremony{KeyIDs: []string{"a", "b"}}
 	otherCeremony := &Ceremony{KeyIDs: c.KeyIDs, Context: protocol.Digest{1}}
-	payload, err := c.createDealing(cluster.Genesis, 1, cluster.Secrets(1).SignerKey)
+	payload, err := c.createDealing(cluster.Genesis, 1, drawSeed(cluster.Secrets(1).SignerKey), currentShares{})
 	if err != nil {
 		t.Fatal(err)
 	}

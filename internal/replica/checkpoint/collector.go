@@ -92,6 +92,9 @@ func NewCollector(config Config) *Collector {
 // AddHead takes the tree head at the end of each finalized block, in order. The
 // block need not be durable: five peers' cosignatures are a quorum too.
 func (c *Collector) AddHead(size uint64, root [32]byte) {
+	if size <= c.config.Genesis.Switch.TreeSize {
+		return // Only the members of an earlier epoch cosign it.
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	added := &head{size: size, root: root, createdAt: time.Now()}

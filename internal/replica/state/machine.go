@@ -72,6 +72,7 @@ type Machine struct {
 // New restores the machine from snapshot, or starts it empty if snapshot is nil.
 // log must hold exactly the entries that it held when the snapshot was taken.
 func New(genesis *protocol.Genesis, log Log, snapshot []byte) (*Machine, error) {
+	genesis = genesis.GetEpoch(0)
 	m := &Machine{
 		genesis:   genesis,
 		clusterID: genesis.ClusterID(),
@@ -127,7 +128,7 @@ func (m *Machine) Apply(block *protocol.Block, envelopes []*Prepared) ([]*Outcom
 			return nil, err
 		}
 	}
-	return outcomes, nil
+	return outcomes, m.switchEpochIfDue(block)
 }
 
 func (m *Machine) beginBlock(block *protocol.Block) error {
@@ -138,9 +139,9 @@ func (m *Machine) beginBlock(block *protocol.Block) error {
 	effects := m.registry.Advance(m.timestampMS)
 	m.mutex.Unlock()
 	origin := location{height: block.Height}
-	if m.log.GetSize() == 0 {
-		genesisEntry := storage.Entry{Data: m.genesis.MarshalStartEntry(m.timestampMS)}
-		if err := m.appendEntries(origin, []storage.Entry{genesisEntry}); err != nil {
+	if membership := m.ledger.GetMembership(); m.log.GetSize() == membership.Switch.TreeSize {
+		startEntry := storage.Entry{Data: membership.MarshalStartEntry(m.timestampMS)}
+		if err := m.appendEntries(origin, []storage.Entry{startEntry}); err != nil {
 			return err
 		}
 	}
@@ -161,8 +162,8 @@ func (m *Machine) applyEnvelope(origin location, prepared *Prepared) (*Outcome, 
 	case envelope.Kind.HasSubmitter():
 		return m.applyRequests(origin, prepared)
 	case envelope.Kind == protocol.KindGovernance:
-		return m.applyProposal(origin, prepared)
+		return m.applyProposal(origin, m.renewPrepared(prepared))
 	default:
-		return &Outcome{Applied: true}, m.applyCeremonyMessage(origin, prepared)
+		return &Outcome{Applied: true}, m.applyCeremonyMessage(origin, m.renewPrepared(prepared))
 	}
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
@@ -35,6 +36,8 @@ type Prepared struct {
 	proposal        *governance.ApprovedProposal
 	ceremonyMessage *dkg.Message
 	bodyErr         error
+	// latestMembership is the pending or else the current membership at that check.
+	latestMembership *protocol.Membership
 }
 
 // requestBatch holds what Apply needs of each request, by position.
@@ -68,7 +71,9 @@ func (m *Machine) Prepare(envelope *protocol.Envelope) *Prepared {
 			}
 		}
 	case envelope.Kind == protocol.KindGovernance:
-		prepared.proposal, prepared.bodyErr = governance.ParseBody(m.genesis, envelope.Body)
+		current, pending := m.GetMemberships()
+		prepared.latestMembership = cmp.Or(pending, current)
+		prepared.proposal, prepared.bodyErr = governance.ParseBody(current, envelope.Body)
 		if proposal := prepared.proposal; prepared.bodyErr == nil {
 			if m.findDecision(proposal) == nil {
 				prepared.EffectKey = fmt.Sprint(proposal.Digest, proposal.CanWiden())
@@ -78,7 +83,9 @@ func (m *Machine) Prepare(envelope *protocol.Envelope) *Prepared {
 			}
 		}
 	default:
-		prepared.ceremonyMessage, prepared.bodyErr = dkg.ParseMessage(m.genesis, envelope.Body)
+		current, pending := m.GetMemberships()
+		prepared.latestMembership = cmp.Or(pending, current)
+		prepared.ceremonyMessage, prepared.bodyErr = dkg.ParseMessage(prepared.latestMembership, envelope.Body)
 		if message := prepared.ceremonyMessage; prepared.bodyErr == nil {
 			prepared.EffectKey = fmt.Sprint(message.CeremonyID, message.Type, message.Sender, message.Subject, message.Round)
 		}
@@ -148,6 +155,7 @@ func (m *Machine) isSignedBy(prepared *Prepared, submitter *governance.Submitter
 // Admit returns an error unless the envelope is authenticated and can still have
 // an outcome that is not known yet.
 func (m *Machine) Admit(prepared *Prepared) error {
+	prepared = m.renewPrepared(prepared)
 	envelope := prepared.Envelope
 	if prepared.bodyErr != nil {
 		return prepared.bodyErr

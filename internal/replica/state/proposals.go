@@ -114,6 +114,10 @@ func (m *Machine) decideProposal(origin location, proposal *governance.ApprovedP
 	if rejection := m.ledger.CheckKeyCapacity(len(createdKeys)); rejection != nil && !m.isVersion1 {
 		return newRejection(rejection), nil //nolint:nilerr // A rejection is a result, not a storage failure.
 	}
+	if proposal.ChangesMembers() && m.logKey == nil {
+		return newRejection(errors.New("the membership cannot change before the log key exists")), nil
+	}
+	pending := m.ledger.GetPendingMembership()
 	m.mutex.Lock()
 	rejection := m.ledger.Apply(m.timestampMS, proposal)
 	m.mutex.Unlock()
@@ -128,5 +132,10 @@ func (m *Machine) decideProposal(origin location, proposal *governance.ApprovedP
 		return decision{}, err
 	}
 	approvalsIndex := m.log.GetSize() - 1
+	if m.ledger.GetPendingMembership() != pending {
+		if err := m.restartRefresh(origin); err != nil {
+			return decision{}, err
+		}
+	}
 	return decision{index: approvalsIndex}, m.startKeyGeneration(origin, createdKeys)
 }

@@ -16,7 +16,9 @@ import (
 )
 
 const (
-	snapshotVersion = 2
+	snapshotVersion = 3
+	// snapshotVersion2 ends before the memberships.
+	snapshotVersion2 = 2
 	// Upper estimates of encoded sizes, to allocate a snapshot once.
 	estimatedKeySize      = 512
 	estimatedEnvelopeSize = 64
@@ -73,6 +75,7 @@ func (m *Machine) MarshalSnapshot() []byte {
 		builder.AddUint64(envelope.notAfterMS)
 		builder.AddBytes(envelope.digest[:])
 	}
+	m.ledger.MarshalMemberships(builder)
 	return builder.BytesOrPanic()
 }
 
@@ -103,7 +106,7 @@ func readGroupKey(input *cryptobyte.String, key *frost.GroupKey) bool {
 // restoreSnapshot fills a new machine and returns the snapshot's log size.
 func (m *Machine) restoreSnapshot(input cryptobyte.String) (logSize uint64, err error) {
 	var version uint8
-	if !input.ReadUint8(&version) || version != snapshotVersion {
+	if !input.ReadUint8(&version) || version != snapshotVersion && version != snapshotVersion2 {
 		return 0, fmt.Errorf("version is %d, expected %d", version, snapshotVersion)
 	}
 	var clusterID protocol.Digest
@@ -114,16 +117,15 @@ func (m *Machine) restoreSnapshot(input cryptobyte.String) (logSize uint64, err 
 	if clusterID != m.clusterID {
 		return 0, fmt.Errorf("cluster ID is %s, expected %s", clusterID, m.clusterID)
 	}
-	if m.registry, err = dkg.UnmarshalRegistry(m.genesis, registry); err != nil {
-		return 0, err
-	}
 	if m.ledger, err = governance.ParseLedger(m.genesis, &input); err != nil {
 		return 0, err
 	}
-	if !governance.ReadLists(&input, m.readLogKey, m.readKey, m.readHolders, m.readCeremonyIndex, m.readDecision, m.readAppliedEnvelope) || !input.Empty() {
+	if !governance.ReadLists(&input, m.readLogKey, m.readKey, m.readHolders, m.readCeremonyIndex, m.readDecision, m.readAppliedEnvelope) ||
+		version != snapshotVersion2 && !m.ledger.ReadMemberships(&input) || !input.Empty() {
 		return 0, errors.New("encoding is truncated or inconsistent")
 	}
-	return logSize, nil
+	m.registry, err = dkg.UnmarshalRegistry(m.ledger.GetMembership(), registry)
+	return logSize, err
 }
 
 func (m *Machine) readLogKey(input *cryptobyte.String) bool {

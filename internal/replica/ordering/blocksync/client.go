@@ -37,7 +37,9 @@ type Client struct {
 	Endpoints [protocol.PartyCount]transport.Endpoint
 	Chain     Chain
 	Verify    FinalizationVerifier
-	Logger    *slog.Logger
+	// LastSwitch is the end of the previous epoch. Its block needs no certificate.
+	LastSwitch protocol.Switch
+	Logger     *slog.Logger
 
 	mutex sync.Mutex // guards the fields below
 	// preferred is the peer that last delivered a full response, at preferredAt.
@@ -103,7 +105,7 @@ func (c *Client) fetchFrom(ctx context.Context, peer protocol.PartyID) error {
 			return nil
 		}
 		if current.nextHeight-uint64(len(current.unproven)) != height {
-			current = &segment{verify: c.Verify, nextHeight: height}
+			current = &segment{verify: c.Verify, lastSwitch: c.LastSwitch, nextHeight: height}
 		}
 		timeout := time.AfterFunc(requestTimeout, conn.Close)
 		conn.Send(&wire.SyncRequest{FromHeight: current.nextHeight})

@@ -22,13 +22,14 @@ type FinalizationVerifier func(block *protocol.Block, certificate []byte) error
 // block and, through the parent digests, every ancestor.
 type segment struct {
 	verify        FinalizationVerifier
+	lastSwitch    protocol.Switch
 	nextHeight    uint64
 	unproven      []protocol.FinalizedBlock
 	unprovenBytes int
 }
 
 // appendBlocks adds the blocks of a response and returns those that are now proven.
-// The last of them has a certificate.
+// The last of them has a certificate or is the block of lastSwitch.
 func (s *segment) appendBlocks(received []*wire.SyncedBlock) ([]protocol.FinalizedBlock, error) {
 	if len(received) > maxResponseBlocks {
 		return nil, fmt.Errorf("response has %d blocks, the limit is %d", len(received), maxResponseBlocks)
@@ -56,14 +57,21 @@ func (s *segment) appendBlocks(received []*wire.SyncedBlock) ([]protocol.Finaliz
 		if s.unprovenBytes += len(synced.Block); s.unprovenBytes > maxUnprovenBytes {
 			return nil, fmt.Errorf("more than %d bytes of blocks have no certificate", maxUnprovenBytes)
 		}
-		if i == lastCertified || len(synced.Certificate) > 0 && len(s.unproven) >= certificateInterval {
+		switch {
+		case block.Height == s.lastSwitch.Height:
+			if block.ComputeDigest() != s.lastSwitch.BlockDigest {
+				return nil, fmt.Errorf("block %d is not the last block of the previous epoch", block.Height)
+			}
+		case i == lastCertified || len(synced.Certificate) > 0 && len(s.unproven) >= certificateInterval:
 			if err := s.verify(block, synced.Certificate); err != nil {
 				return nil, fmt.Errorf("block %d: %w", block.Height, err)
 			}
 			s.unproven[len(s.unproven)-1].Certificate = synced.Certificate
-			proven = append(proven, s.unproven...)
-			s.unproven, s.unprovenBytes = nil, 0
+		default:
+			continue
 		}
+		proven = append(proven, s.unproven...)
+		s.unproven, s.unprovenBytes = nil, 0
 	}
 	return proven, nil
 }

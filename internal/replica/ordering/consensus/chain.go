@@ -170,7 +170,7 @@ func (c *Core) deliverFinalized() {
 		}
 		for i := len(branch) - 1; i >= 0 && !c.isHostBehind(); i-- {
 			finalized := protocol.FinalizedBlock{Block: branch[i].block}
-			if i == 0 {
+			if i == 0 && finalization.Subject != c.base {
 				finalized.Certificate = finalization.Marshal()
 			}
 			c.output.Finalized = append(c.output.Finalized, finalized)
@@ -195,7 +195,7 @@ func (c *Core) fetchFinalized(branch []*heldBlock) {
 		_, missing, _ := ch.collectBranch(ch.finalizations[min(len(ch.finalizations), maxAnswerBlocks)-1].Digest)
 		c.requestBackfill(&ch.deliveryFetch, BackfillRequest{Digest: missing, AboveView: ch.delivered.block.View})
 	}
-	ch.needsSync = gap > c.limits.blockWindow || isStalled
+	ch.needsSync = gap > c.limits.blockWindow || isStalled || ch.delivered.block.View < c.base.View
 }
 
 // skipDelivery continues delivery after a final block that the host already has.

@@ -59,7 +59,9 @@ type Core struct {
 	deadline instant
 	output   Output
 
-	// highest and finalization are nil, and their views zero, until there is such
+	// base is the last block of the previous epoch, or zero.
+	base Subject
+	// highest and finalization are nil, and their views that of base, until there is such
 	// a certificate. The term of certifiedView is the current term.
 	highest, finalization        *Certificate
 	certifiedView, finalizedView uint64
@@ -94,7 +96,7 @@ func New(config Config, stored Stored, now time.Time) (*Core, error) {
 	if config.Challenge == [32]byte{} {
 		return nil, errors.New("recovery challenge is zero, expected fresh random bytes")
 	}
-	clusterID := config.Genesis.ClusterID()
+	clusterID := config.Genesis.ComputeEpochID()
 	scheme := &ed25519Scheme{genesis: config.Genesis, clusterID: clusterID, self: config.Self, privateKey: config.PrivateKey}
 	return newCore(config, clusterID, scheme, productionLimits, stored, now)
 }
@@ -118,10 +120,12 @@ func newCore(config Config, clusterID protocol.Digest, scheme signatureScheme, l
 	if block := stored.Finalized.Block; block != nil && block.Version == protocol.BlockVersion1 && GetTerm(block.View) != 0 {
 		return nil, fmt.Errorf("last stored block has version 1 and view %d, expected a view below %d", block.View, MakeView(1, 0))
 	}
+	c.enterEpoch(config.Genesis.Switch)
+	stored.Records, c.voteLog.mustReplace = convertVoteLog(config.Genesis, c.self, stored.Records)
 	if err := c.replayVoteLog(stored); err != nil {
 		return nil, err
 	}
-	if stored.Finalized.Certificate != nil {
+	if stored.Finalized.Certificate != nil && stored.Finalized.Block.View > c.base.View {
 		finalization, err := parseFinalization(stored.Finalized.Block, stored.Finalized.Certificate)
 		if err != nil {
 			return nil, fmt.Errorf("last stored block: %w", err)
@@ -188,16 +192,19 @@ func (c *Core) SetConnected(now time.Time, peer protocol.PartyID, connected bool
 }
 
 // NotifySynced reports that the host has fetched and verified the chain up to
-// block, which must have a certificate. Delivery continues after it. The call
+// block, which must have a certificate if it is of this epoch.
+// Delivery continues after it. The call
 // is ignored unless block is ahead of what TakeOutput has returned.
 func (c *Core) NotifySynced(now time.Time, block protocol.FinalizedBlock) {
-	finalization, err := parseFinalization(block.Block, block.Certificate)
-	if err != nil {
-		panic(fmt.Errorf("consensus: NotifySynced: %w", err))
-	}
 	c.setTime(now)
-	c.addCertificate(finalization)
-	c.skipDelivery(block.Block, finalization.Digest)
+	if block.Block.View > c.base.View {
+		finalization, err := parseFinalization(block.Block, block.Certificate)
+		if err != nil {
+			panic(fmt.Errorf("consensus: NotifySynced: %w", err))
+		}
+		c.addCertificate(finalization)
+	}
+	c.skipDelivery(block.Block, block.Block.ComputeDigest())
 	c.Wake(now)
 }
 

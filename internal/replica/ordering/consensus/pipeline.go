@@ -32,7 +32,10 @@ func (c *Core) advancePipeline() {
 // certificate, and returns the last view and the digest that the next block must
 // extend. It returns false if those votes are for another branch.
 func (c *Core) findPipelineHead() (view uint64, digest protocol.Digest, ok bool) {
-	for view, digest = c.certifiedView, c.highest.Digest; ; view++ {
+	if digest = c.base.Digest; c.highest != nil {
+		digest = c.highest.Digest
+	}
+	for view = c.certifiedView; ; view++ {
 		vote := c.findOwnVote(Notarize, view+1)
 		if vote == nil {
 			return view, digest, true

@@ -80,7 +80,7 @@ func (c *Core) isCertifiedBlock(view uint64, digest protocol.Digest) bool {
 		return c.notarizations[index].Digest == digest
 	}
 	if c.finalization == nil {
-		return view == 0 && digest == protocol.Digest{}
+		return view == c.base.View && digest == c.base.Digest
 	}
 	return view == c.finalizedView && digest == c.finalization.Digest
 }

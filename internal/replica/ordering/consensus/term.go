@@ -64,7 +64,7 @@ func (c *Core) castDueVotes() {
 // them voted to finalize, whichever notarizations above it they see.
 func (c *Core) nullifyUntil(term uint64) {
 	for _, parent := range append([]*Certificate{c.finalization}, c.notarizations...) {
-		subject := Subject{Kind: Nullify, View: MakeView(term, 0)}
+		subject := Subject{Kind: Nullify, View: MakeView(term, 0), ParentView: c.base.View, Digest: c.base.Digest}
 		if parent != nil {
 			subject.ParentView, subject.Digest = parent.View, parent.Digest
 		}

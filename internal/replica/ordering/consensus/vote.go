@@ -103,13 +103,17 @@ func buildVoteInput(clusterID protocol.Digest, subject Subject) []byte {
 	return protocol.BuildSigningInput(voteContext, clusterID, subject.appendTo(make([]byte, 0, maxSubjectSize)))
 }
 
-// VerifyFinalization checks that certificate is a finalization of block.
+// VerifyFinalization checks that certificate is a finalization of block by the
+// members of its epoch, which is that of genesis or an earlier one.
 func VerifyFinalization(genesis *protocol.Genesis, block *protocol.Block, certificate []byte) error {
 	finalization, err := parseFinalization(block, certificate)
 	if err != nil {
 		return err
 	}
-	scheme := ed25519Scheme{genesis: genesis, clusterID: genesis.ClusterID()}
+	for genesis.Epoch > 0 && block.Height <= genesis.Switch.Height {
+		genesis = genesis.Previous
+	}
+	scheme := ed25519Scheme{genesis: genesis, clusterID: genesis.ComputeEpochID()}
 	for _, vote := range finalization.ListVotes() {
 		if !scheme.verifyVote(vote) {
 			return fmt.Errorf("finalization of view %s has an invalid signature of %s", FormatView(block.View), vote.Signer)

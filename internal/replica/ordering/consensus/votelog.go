@@ -41,7 +41,7 @@ type voteLog struct {
 // CreateFirstStartRecord returns the first record of a party that has never
 // voted. Only the set-up command writes it: a vote log without it is stale.
 func CreateFirstStartRecord(genesis *protocol.Genesis, self protocol.PartyID) []byte {
-	return encodeRecovery(genesis.ClusterID(), self, durableRecovery{})
+	return encodeRecovery(genesis.ComputeEpochID(), self, durableRecovery{})
 }
 
 // CreateForceRecord returns the record that lets a stale party resume voting
@@ -49,7 +49,7 @@ func CreateFirstStartRecord(genesis *protocol.Genesis, self protocol.PartyID) []
 // lost votes, and counts as faulty until it has rejoined. The operator's command
 // appends the record to the vote log while the replica is stopped.
 func CreateForceRecord(genesis *protocol.Genesis, self protocol.PartyID) []byte {
-	return startOwnedRecord(recordForce, genesis.ClusterID(), self)
+	return startOwnedRecord(recordForce, genesis.ComputeEpochID(), self)
 }
 
 func startOwnedRecord(recordType byte, clusterID protocol.Digest, self protocol.PartyID) []byte {

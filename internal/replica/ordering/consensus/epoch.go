@@ -1,0 +1,34 @@
+package consensus
+
+import (
+	"bytes"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// enterEpoch takes the last block of the previous epoch as finalized. No certificate
+// of an earlier epoch is used. In epoch 0, last is zero and nothing changes.
+func (c *Core) enterEpoch(last protocol.Switch) {
+	c.base = Subject{Kind: Finalize, View: last.View, Digest: last.BlockDigest}
+	c.certifiedView, c.finalizedView = last.View, last.View
+	c.chain.addFinalization(&Certificate{Subject: c.base}, c.limits.blockWindow)
+}
+
+// convertVoteLog returns the first records of the epoch of membership, and true, if
+// records are of an earlier epoch. They keep only the stale flag.
+func convertVoteLog(membership *protocol.Membership, self protocol.PartyID, records [][]byte) ([][]byte, bool) {
+	for earlier := membership.Previous; earlier != nil && len(records) > 0; earlier = earlier.Previous {
+		owner := startOwnedRecord(recordRecovery, earlier.ComputeEpochID(), self)[1:]
+		var state durableRecovery
+		isFound := false
+		for _, record := range records {
+			if len(record) > len(owner)+1 && bytes.HasPrefix(record[1:], owner) {
+				state.stale, isFound = record[len(owner)+1] != 0, true
+			}
+		}
+		if isFound {
+			return [][]byte{encodeRecovery(membership.ComputeEpochID(), self, state)}, true
+		}
+	}
+	return records, false
+}
