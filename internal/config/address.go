@@ -36,7 +36,7 @@ func (p PartyAddresses) resolveAddresses() (map[int]string, error) {
 // validateListenAddress checks that address is host:port; the host may be empty.
 func validateListenAddress(field, address string) error {
 	_, port, err := net.SplitHostPort(address)
-	if err != nil || !isPrintableToken(address) {
+	if err != nil || !protocol.IsPrintableToken(address) {
 		return fmt.Errorf("%s is %q, expected host:port", field, address)
 	}
 	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
@@ -76,13 +76,8 @@ func GetLocalAddress(listenAddress string) string {
 func validatePublicURL(publicURL string) error {
 	parsed, err := url.Parse(publicURL)
 	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Hostname() == "" || parsed.User != nil ||
-		strings.ContainsAny(publicURL, "?#") || strings.HasSuffix(publicURL, "/") || !isPrintableToken(publicURL) {
+		strings.ContainsAny(publicURL, "?#") || strings.HasSuffix(publicURL, "/") || !protocol.IsPrintableToken(publicURL) {
 		return fmt.Errorf("public_url is %q, expected an http or https URL without credentials, query or final slash", publicURL)
 	}
 	return nil
-}
-
-// isPrintableToken reports whether text is printable ASCII without spaces.
-func isPrintableToken(text string) bool {
-	return !strings.ContainsFunc(text, func(r rune) bool { return r <= ' ' || r > '~' })
 }

@@ -112,7 +112,7 @@ func LoadPrivateToken(path string) (string, error) {
 func LoadToken(path string) (string, error) {
 	return LoadFile(path, func(data []byte) (string, error) {
 		token := strings.TrimSpace(string(trimByteOrderMark(data)))
-		if len(token) < minTokenSize || !isPrintableToken(token) {
+		if len(token) < minTokenSize || !protocol.IsPrintableToken(token) {
 			return "", fmt.Errorf("token has %d bytes, expected at least %d printable ASCII characters without spaces", len(token), minTokenSize)
 		}
 		return token, nil

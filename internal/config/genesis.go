@@ -13,6 +13,7 @@ import (
 	"golang.org/x/crypto/curve25519"
 
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/tlog/epochs"
 )
 
 const maxOriginSize = 255
@@ -21,14 +22,15 @@ type genesisFile struct {
 	Version int              `json:"version"`
 	Origin  string           `json:"origin"`
 	Parties []protocol.Party `json:"parties"`
+	Epochs  []epochs.Proof   `json:"epochs,omitempty"`
 }
 
-// MarshalGenesis returns the text of a genesis file.
+// MarshalGenesis returns the text of a genesis file, with the proofs of all later epochs.
 func MarshalGenesis(genesis *protocol.Genesis) []byte {
-	return MarshalJSON(genesisFile{FormatVersion, genesis.Origin, genesis.Parties[:]})
+	return MarshalJSON(genesisFile{FormatVersion, genesis.Origin, genesis.GetEpoch(0).Parties[:], epochs.ListProofs(genesis)})
 }
 
-// ParseGenesis decodes and validates a genesis file.
+// ParseGenesis decodes and validates a genesis file. It returns the last epoch that the file proves.
 func ParseGenesis(data []byte) (*protocol.Genesis, error) {
 	file, err := ParseJSON[genesisFile](data)
 	if err != nil {
@@ -41,7 +43,7 @@ func ParseGenesis(data []byte) (*protocol.Genesis, error) {
 	if err := ValidateGenesis(genesis); err != nil {
 		return nil, err
 	}
-	return genesis, nil
+	return epochs.ExtendMembership(genesis, file.Epochs...)
 }
 
 // LoadGenesis reads the genesis file at path.
@@ -72,7 +74,7 @@ func ValidateGenesis(genesis *protocol.Genesis) error {
 
 // ValidateOrigin checks that origin can name a signed-note key.
 func ValidateOrigin(origin string) error {
-	if origin == "" || len(origin) > maxOriginSize || !isPrintableToken(origin) || strings.Contains(origin, "+") || strings.Contains(origin, "://") {
+	if origin == "" || len(origin) > maxOriginSize || !protocol.IsPrintableToken(origin) || strings.Contains(origin, "+") || strings.Contains(origin, "://") {
 		return fmt.Errorf("origin is %q, expected a URL without scheme: 1 to %d printable ASCII characters other than space and +", origin, maxOriginSize)
 	}
 	return nil
@@ -130,6 +132,7 @@ func AppendParty(dst []byte, party *protocol.Party) []byte {
 // ComputeFingerprint returns the SHA-256 hash of the whole genesis, addresses
 // included, as eight groups of eight hexadecimal digits.
 func ComputeFingerprint(genesis *protocol.Genesis) string {
+	genesis = genesis.GetEpoch(0)
 	var parties []byte
 	for i := range genesis.Parties {
 		parties = AppendParty(parties, &genesis.Parties[i])

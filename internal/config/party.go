@@ -19,6 +19,8 @@ type IdentityFields struct {
 	GenesisFingerprint string `toml:"genesis_fingerprint"`
 	SecretFile         string `toml:"secret_file"`
 	PassphraseFile     string `toml:"passphrase_file,omitempty"`
+	// Party is the seat of a secret that the genesis file need not list yet.
+	Party uint8 `toml:"party,omitempty"`
 }
 
 // ReplicaFile is a replica's configuration file.
@@ -119,7 +121,11 @@ func (f *ReplicaFile) resolve(base baseDirectory) (*Replica, error) {
 		}
 		replica.Endpoints[id-1] = transport.Endpoint{Address: cmp.Or(overrides[int(id)], address), Key: genesis.Party(id).ReplicaKey}
 	}
-	return replica, nil
+	latest, err := loadEpochs(replica.DataDirectory, genesis)
+	if err != nil {
+		return nil, err
+	}
+	return replica.WithMembership(latest), nil
 }
 
 // Validate checks the fields without reading the files that they name.
@@ -165,10 +171,13 @@ func (f *IdentityFields) loadIdentity(base baseDirectory, role Role) (*protocol.
 		return nil, 0, nil, prefixError("secret_file", err)
 	}
 	party, err := secrets.FindParty(genesis)
+	if err != nil && protocol.PartyID(f.Party).IsValid() {
+		return genesis, protocol.PartyID(f.Party), secrets, nil
+	}
 	return genesis, party, secrets, prefixError("secret_file", err)
 }
 
-// FindParty returns the party for which genesis lists all keys of s.
+// FindParty returns the party for which genesis, or an epoch before it, lists all keys of s.
 func (s *Secrets) FindParty(genesis *protocol.Genesis) (protocol.PartyID, error) {
 	publicKey := s.GetPublicKey()
 	for _, id := range protocol.AllParties.Members() {
@@ -179,6 +188,9 @@ func (s *Secrets) FindParty(genesis *protocol.Genesis) (protocol.PartyID, error)
 			s.Role == RoleOperator && party.OperatorKey.Equal(publicKey):
 			return id, nil
 		}
+	}
+	if genesis.Epoch > 0 {
+		return s.FindParty(genesis.Previous)
 	}
 	return 0, fmt.Errorf("no party of %s has the keys of this %s", genesis.Origin, s.Role)
 }

@@ -50,10 +50,9 @@ type Membership struct {
 	// Switch and Entry, the epoch entry, are zero while the membership is pending.
 	Switch Switch
 	Entry  []byte
-	// Proof places Entry under a checkpoint of the previous epoch, which has
-	// SwitchRoot. Both are zero in the replicated state.
-	Proof      receipt.Proof
-	SwitchRoot [32]byte
+	// Proof places Entry under a checkpoint of the previous epoch. It is zero
+	// in the replicated state.
+	Proof receipt.Proof
 }
 
 // Genesis is the membership of epoch 0.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"crypto/ed25519"
+	"slices"
 
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
@@ -15,10 +16,12 @@ import (
 func (r *replica) authorizePeer(lane transport.Lane, peerKey ed25519.PublicKey) bool {
 	genesis, self := r.configuration.Genesis, r.configuration.Party
 	switch lane {
-	case transport.LaneClient:
+	case transport.LaneClient, transport.LaneEpochs:
 		return true
 	case transport.LaneSigner:
-		return genesis.Party(self).SignerKey.Equal(peerKey)
+		_, pending := r.machine.GetMemberships()
+		return genesis.Party(self).SignerKey.Equal(peerKey) ||
+			pending != nil && !pending.HasSameKeys(genesis) && slices.ContainsFunc(pending.Parties[:], func(party protocol.Party) bool { return party.SignerKey.Equal(peerKey) })
 	default:
 		peer, found := genesis.FindReplica(peerKey)
 		return found && (peer != self || lane == transport.LaneSigning || lane == transport.LaneStore)
@@ -46,9 +49,16 @@ func (r *replica) dispatchConnection(conn *transport.Conn) {
 			r.relay.ServePeer(conn, peer)
 		}
 	case transport.LaneSigner:
-		if r.isCaughtUp() {
-			r.relay.ServeSigner(conn)
+		if !r.isCaughtUp() {
+			return
 		}
+		if r.configuration.Genesis.Party(r.configuration.Party).SignerKey.Equal(conn.PeerKey()) {
+			r.relay.ServeSigner(conn)
+		} else {
+			r.relay.ServePendingSigner(conn)
+		}
+	case transport.LaneEpochs:
+		epochs.ServeProofs(conn, r.configuration.Genesis)
 	case transport.LaneClient:
 		r.clients.ServeConnection(conn)
 	}

@@ -29,15 +29,18 @@ import (
 	"github.com/purlane/custody/internal/replica/state"
 	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/internal/replica/storesync"
+	"github.com/purlane/custody/internal/tlog/epochs"
 )
 
-// replica holds the components. No field changes after assembleComponents.
+// replica holds the components of one epoch. No field changes after assembleComponents.
 type replica struct {
 	configuration *config.Replica
 	logger        *slog.Logger
 	registry      *prometheus.Registry
 	metrics       *metrics
 	identity      *transport.Identity
+	follower      *epochs.Follower
+	peers         *storesync.Client
 
 	consensusMesh, controlMesh, envelopeMesh *transport.Mesh
 
@@ -56,22 +59,29 @@ type replica struct {
 	heartbeats  *heartbeat.Exchange
 }
 
-// assembleComponents restores the state from disk and creates the components.
-func (r *replica) assembleComponents() (err error) {
+// assembleComponents creates the components. It takes the state from previous, the
+// stopped replica of an earlier epoch, or from disk if that is nil.
+func (r *replica) assembleComponents(previous *replica) (err error) {
 	genesis, self := r.configuration.Genesis, r.configuration.Party
 	r.metrics = newMetrics(r)
 	r.consensusMesh = transport.NewMesh(transport.LaneConsensus, self)
 	r.controlMesh = transport.NewMesh(transport.LaneControl, self)
 	r.envelopeMesh = transport.NewMesh(transport.LaneEnvelopes, self)
 
-	r.outcomes = clientapi.NewOutcomes()
 	var last protocol.FinalizedBlock
-	if r.machine, last, err = chain.RestoreMachine(genesis, r.store, r.outcomes.RecordBlock); err != nil {
+	if previous == nil {
+		r.outcomes = clientapi.NewOutcomes()
+		r.machine, last, err = chain.RestoreMachine(genesis, r.store, r.outcomes.RecordBlock)
+	} else {
+		r.machine, r.outcomes = previous.machine, previous.outcomes
+		last, err = chain.ReplayBlocks(r.machine, r.store, previous.chain.GetLastBlock().Height, r.outcomes.RecordBlock)
+	}
+	if err != nil {
 		return err
 	}
 	r.logger.Info("restored the state", "height", last.Block.Height, "tree_size", r.store.GetSize())
 	r.chain = chain.New(chain.Config{
-		Store: r.store, Machine: r.machine, OnApplied: r.observeApplied,
+		Store: r.store, Machine: r.machine, Epoch: genesis.Epoch, OnApplied: r.observeApplied,
 		OnDurable:    func(block *protocol.Block) { r.ordering.MarkDurable(block) },
 		Cosign:       func(durableSize uint64) { r.collector.Cosign(durableSize) },
 		ApplySeconds: r.metrics.applySeconds, SyncSeconds: r.metrics.syncSeconds,
@@ -108,7 +118,7 @@ func (r *replica) runComponents(ctx context.Context) error {
 	}
 	genesis, endpoints := r.configuration.Genesis, r.configuration.Endpoints
 	syncClient := &blocksync.Client{
-		Self: r.configuration.Party, Identity: r.identity, Endpoints: endpoints, Chain: r.ordering, Logger: r.logger,
+		Self: r.configuration.Party, Identity: r.identity, Endpoints: endpoints, Chain: r.ordering, LastSwitch: genesis.Switch, Logger: r.logger,
 		Verify: func(block *protocol.Block, certificate []byte) error {
 			return consensus.VerifyFinalization(genesis, block, certificate)
 		},
@@ -118,6 +128,7 @@ func (r *replica) runComponents(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.ordering.Run(ctx) })
 	group.Go(func() error { return r.chain.Run(ctx) })
+	group.Go(func() error { return r.proveNextEpoch(ctx) })
 	group.Go(func() error { return publicServer.Serve(ctx, publicListener) })
 	group.Go(func() error { return admin.Serve(ctx, r.configuration.AdminListenAddress, r.registry, r.checkServing) })
 	group.Go(func() error {

@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"sync"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/purlane/custody/internal/config"
@@ -15,58 +17,112 @@ import (
 	"github.com/purlane/custody/internal/replica/ordering/consensus"
 	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/internal/replica/storesync"
+	"github.com/purlane/custody/internal/tlog/epochs"
 )
 
 // Run serves until ctx ends, and then returns nil, or until a write fails. A
 // replica that is far behind stops, installs its peers' snapshot and starts
 // again, so no component has to handle a jump of the state.
 func Run(ctx context.Context, configuration *config.Replica, logger *slog.Logger) error {
-	for {
-		r := &replica{configuration: configuration, logger: logger, registry: admin.NewRegistry()}
-		snapshot, err := r.runUntilSnapshot(ctx)
-		if err != nil || snapshot == nil {
-			return err
+	identity, err := transport.NewIdentity(configuration.ReplicaKey)
+	for err == nil && ctx.Err() == nil {
+		latest := configuration.Genesis
+		switch seated := findLastEpochWithSeat(configuration); seated {
+		case latest:
+			configuration, err = runWithStore(ctx, configuration, identity, logger)
+		case nil:
+			logger.Info("the replica key has no seat yet; standing by", "epoch", latest.Epoch)
+			if latest, err = waitForNextEpoch(ctx, configuration); err == nil {
+				configuration, err = saveEpochs(configuration, latest)
+			} else if ctx.Err() != nil {
+				err = nil
+			}
+		default:
+			logger.Warn("the replica key is retired; serving only the proofs of epochs", "last_epoch", seated.Epoch)
+			err = serveProofsOnly(ctx, configuration, identity, logger)
 		}
-		logger.Info("installing a snapshot that three parties offer", "byte_count", len(snapshot))
-		if err := storage.InstallSnapshot(GetStoreDirectory(configuration.DataDirectory), snapshot); err != nil {
-			return err
+	}
+	return err
+}
+
+// findLastEpochWithSeat returns nil if no epoch lists the replica key.
+func findLastEpochWithSeat(configuration *config.Replica) *protocol.Membership {
+	seated := configuration.Genesis
+	for seated != nil && !seated.Party(configuration.Party).ReplicaKey.Equal(configuration.ReplicaKey.Public()) {
+		seated = seated.Previous
+	}
+	return seated
+}
+
+// newReplica also returns a context that ends with the epoch.
+func newReplica(ctx context.Context, configuration *config.Replica, identity *transport.Identity, logger *slog.Logger) (*replica, context.Context) {
+	r := &replica{configuration: configuration, logger: logger, registry: admin.NewRegistry()}
+	r.follower, ctx = epochs.NewFollower(ctx, identity, configuration.Genesis)
+	r.identity = r.follower.Identity
+	r.peers = storesync.NewClient(ctx, storesync.ClientConfig{
+		Self: configuration.Party, Identity: r.identity, Endpoints: configuration.Endpoints, Logger: logger, Metrics: r.registry,
+		Verify: func(block *protocol.Block, certificate []byte) error {
+			return consensus.VerifyFinalization(configuration.Genesis, block, certificate)
+		},
+	})
+	return r, ctx
+}
+
+// runWithStore serves one epoch after another, until ctx ends, the replica loses its
+// seat or it installs a snapshot. It returns the configuration of the latest epoch.
+func runWithStore(ctx context.Context, configuration *config.Replica, identity *transport.Identity, logger *slog.Logger) (_ *config.Replica, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r, epochCtx := newReplica(ctx, configuration, identity, logger)
+	directory, peers, storeMetrics := GetStoreDirectory(configuration.DataDirectory), new(epochPeers), prometheus.NewRegistry()
+	peers.Store(r.peers)
+	store, err := storage.OpenWithPeers(ctx, directory, peers, logger, storeMetrics)
+	if err != nil {
+		return nil, err
+	}
+	var snapshot []byte
+	defer func() {
+		if err = cmp.Or(err, store.Close()); err == nil && snapshot != nil {
+			logger.Info("installing a snapshot that three parties offer", "byte_count", len(snapshot))
+			err = storage.InstallSnapshot(directory, snapshot)
 		}
+	}()
+	// Starting the store and restoring the state can wait for peers of the epoch.
+	detachStore := context.AfterFunc(epochCtx, cancel)
+	for previous := (*replica)(nil); ; {
+		r.store, r.storeServer = store, storesync.NewServer(store, configuration.Party)
+		r.registry.MustRegister(storeMetrics)
+		if previous == nil {
+			err = r.startStore(epochCtx)
+		}
+		if err == nil {
+			err = r.assembleComponents(previous)
+		}
+		if detachStore(); err == nil {
+			snapshot, err = r.runUntilSnapshot(epochCtx)
+		} else if ctx.Err() != nil {
+			err = nil
+		}
+		latest := r.follower.Stop()
+		if err == nil {
+			configuration, err = saveEpochs(configuration, latest)
+		}
+		if err != nil || snapshot != nil || ctx.Err() != nil || findLastEpochWithSeat(configuration) != latest {
+			return configuration, err
+		}
+		logger.Info("entering a new epoch", "epoch", latest.Epoch, "switch_height", latest.Switch.Height)
+		previous = r
+		r, epochCtx = newReplica(ctx, configuration, identity, logger)
+		peers.Store(r.peers)
 	}
 }
 
 // runUntilSnapshot returns no snapshot if ctx has ended.
 func (r *replica) runUntilSnapshot(ctx context.Context) (snapshot []byte, err error) {
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	if r.identity, err = transport.NewIdentity(r.configuration.ReplicaKey); err != nil {
-		return nil, err
-	}
-	peers := storesync.NewClient(ctx, storesync.ClientConfig{
-		Self: r.configuration.Party, Identity: r.identity, Endpoints: r.configuration.Endpoints, Logger: r.logger, Metrics: r.registry,
-		Verify: func(block *protocol.Block, certificate []byte) error {
-			return consensus.VerifyFinalization(r.configuration.Genesis, block, certificate)
-		},
-	})
-	if r.store, err = storage.OpenWithPeers(ctx, GetStoreDirectory(r.configuration.DataDirectory), peers, r.logger, r.registry); err != nil {
-		return nil, err
-	}
-	defer func() {
-		if closeErr := r.store.Close(); err == nil {
-			err = closeErr
-		}
-	}()
-	if err := r.startStore(ctx); ctx.Err() != nil {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	r.storeServer = storesync.NewServer(r.store, r.configuration.Party)
-	if err := r.assembleComponents(); err != nil {
-		return nil, err
-	}
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
-		snapshot = peers.WaitForSnapshot(ctx, r.store, func() bool { return !r.isCaughtUp() })
+		snapshot = r.peers.WaitForSnapshot(ctx, r.store, func() bool { return !r.isCaughtUp() })
 		cancel()
 	})
 	err = r.runComponents(ctx)

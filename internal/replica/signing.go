@@ -24,7 +24,8 @@ import (
 func (r *replica) assembleSigning() {
 	r.collector = checkpoint.NewCollector(checkpoint.Config{
 		Genesis: r.configuration.Genesis, Self: r.configuration.Party, CosignerKey: r.configuration.CosignerKey, Sender: r.controlMesh,
-		GetRoundTrip: func() time.Duration { return r.ordering.GetStatus().RoundTrip }, IsCaughtUp: r.isCaughtUp,
+		GetRoundTrip: func() time.Duration { return r.ordering.GetStatus().RoundTrip },
+		IsCaughtUp:   func() bool { return r.isCaughtUp() || r.hasEpochEnded() },
 	})
 	if size, root := r.store.GetTreeHead(); size > 0 {
 		r.collector.AddHead(size, root)

@@ -47,7 +47,7 @@ func (s publicSource) GetReport() status.Report {
 	r := s.replica
 	ordered, lastBlock := r.ordering.GetStatus(), r.chain.GetLastBlock()
 	report := status.Report{
-		Party: r.configuration.Party, Version: version.Get(), Ready: r.isServing(),
+		Party: r.configuration.Party, Version: version.Get(), Epoch: r.configuration.Genesis.Epoch, Ready: r.isServing(),
 		Recovery: ordered.Phase, Stale: ordered.Stale, View: ordered.View,
 		Term: ordered.Term, Leader: ordered.Leader, Successor: ordered.Successor,
 		Height: lastBlock.Height, BlockTimestampMS: lastBlock.TimestampMS, TreeSize: r.store.GetSize(),

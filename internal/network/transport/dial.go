@@ -29,6 +29,8 @@ const (
 type Endpoint struct {
 	Address string
 	Key     ed25519.PublicKey
+	// AcceptsAnyKey is for a dialer that sends no secret and verifies all that it receives.
+	AcceptsAnyKey bool
 }
 
 // Dial connects to endpoint on lane. The connection ends with ctx.
@@ -65,8 +67,8 @@ func (i *Identity) dialStripe(ctx context.Context, endpoint Endpoint, offered ..
 		return nil, err
 	}
 	s := &stripe{socket: newSocket(tcpConn)}
-	s.tlsConn = tls.Client(s.socket, i.newTLSConfig(offered, func(lane Lane, peerKey ed25519.PublicKey) bool {
-		return lane == LaneEpochs || peerKey.Equal(endpoint.Key)
+	s.tlsConn = tls.Client(s.socket, i.newTLSConfig(offered, func(_ Lane, peerKey ed25519.PublicKey) bool {
+		return endpoint.AcceptsAnyKey || peerKey.Equal(endpoint.Key)
 	}))
 	if err := s.tlsConn.HandshakeContext(handshakeCtx); err != nil {
 		s.closeSocket()

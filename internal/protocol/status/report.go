@@ -7,6 +7,8 @@ import "github.com/purlane/custody/internal/protocol"
 // Report is one replica's unsigned description of itself and its peers. It is
 // for operators: nothing may depend on its truth.
 type Report struct {
+	// Epoch is the membership epoch.
+	Epoch   uint32           `json:"epoch"`
 	Party   protocol.PartyID `json:"party"`
 	Version string           `json:"version"`
 	// CanSign is true if, as far as the replica knows, five ready parties with

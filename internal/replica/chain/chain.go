@@ -7,6 +7,7 @@ package chain
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -45,6 +46,8 @@ type AppliedBlock struct {
 type Config struct {
 	Store   *storage.Store
 	Machine *state.Machine
+	// Epoch is the replica's epoch. The chain stores no block after its last one.
+	Epoch uint32
 	// OnApplied is called after each block is applied. The block may not be durable yet.
 	OnApplied func(AppliedBlock)
 	// OnDurable is called when the blocks up to block are applied and durable.
@@ -71,6 +74,8 @@ type Chain struct {
 	lastBlock    atomic.Pointer[protocol.Block]
 	isCosigning  atomic.Bool
 	commitSignal chan struct{}
+	// appliedSignal follows each block that could have ended the epoch.
+	appliedSignal, epochEnded chan struct{}
 	// The channels are the inputs of storeBlocks, applyBlocks and commitBlocks.
 	finalized, stored chan completeBlock
 	applied           chan uncommittedBlock
@@ -79,18 +84,43 @@ type Chain struct {
 // New returns a chain that continues after lastBlock, as returned by RestoreMachine.
 func New(config Config, lastBlock *protocol.Block) *Chain {
 	c := &Chain{
-		config:       config,
-		commitSignal: make(chan struct{}, 1),
-		finalized:    make(chan completeBlock, MaxQueuedBlocks),
-		stored:       make(chan completeBlock),
-		applied:      make(chan uncommittedBlock, maxUncommittedBlocks),
+		config:        config,
+		appliedSignal: make(chan struct{}, 1),
+		epochEnded:    make(chan struct{}),
+		commitSignal:  make(chan struct{}, 1),
+		finalized:     make(chan completeBlock, MaxQueuedBlocks),
+		stored:        make(chan completeBlock),
+		applied:       make(chan uncommittedBlock, maxUncommittedBlocks),
 	}
 	c.lastBlock.Store(lastBlock)
 	if lastBlock.Height > 0 {
 		c.applied <- uncommittedBlock{c.getTreeHead(lastBlock), lastBlock}
 		wait.SendSignal(c.commitSignal)
 	}
+	c.checkEpochEnd()
 	return c
+}
+
+// EpochEnded returns a channel that is closed once the last block of the epoch is applied.
+func (c *Chain) EpochEnded() <-chan struct{} { return c.epochEnded }
+
+func (c *Chain) hasEpochEnded() bool {
+	select {
+	case <-c.epochEnded:
+		return true
+	default:
+		return false
+	}
+}
+
+func (c *Chain) checkEpochEnd() {
+	if applied, _ := c.config.Machine.GetMemberships(); applied.Epoch > c.config.Epoch {
+		close(c.epochEnded)
+	}
+}
+
+func (b *completeBlock) canEndEpoch() bool {
+	return slices.ContainsFunc(b.envelopes, func(prepared *state.Prepared) bool { return !prepared.Envelope.Kind.HasSubmitter() })
 }
 
 // Run processes the appended blocks until ctx ends or a write fails.
@@ -105,7 +135,9 @@ func (c *Chain) Run(ctx context.Context) error {
 // Append queues the next finalized block with its envelopes, in block order. A
 // governance envelope needs only the Envelope field.
 func (c *Chain) Append(block protocol.FinalizedBlock, envelopes []*state.Prepared) {
-	c.finalized <- completeBlock{block, envelopes}
+	if !c.hasEpochEnded() {
+		c.finalized <- completeBlock{block, envelopes}
+	}
 }
 
 // SetCosigning enables or disables cosigning, which is disabled at first.
@@ -125,7 +157,7 @@ func (c *Chain) getTreeHead(lastBlock *protocol.Block) TreeHead {
 }
 
 func (c *Chain) storeBlocks(ctx context.Context) error {
-	for {
+	for !c.hasEpochEnded() {
 		var next completeBlock
 		select {
 		case next = <-c.finalized:
@@ -147,7 +179,15 @@ func (c *Chain) storeBlocks(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
+		if next.canEndEpoch() {
+			select {
+			case <-c.appliedSignal:
+			case <-ctx.Done():
+				return nil
+			}
+		}
 	}
+	return nil
 }
 
 func (c *Chain) applyBlocks(ctx context.Context) error {
@@ -161,6 +201,10 @@ func (c *Chain) applyBlocks(ctx context.Context) error {
 		head, err := c.applyBlock(next.Block, next.envelopes)
 		if err != nil {
 			return fmt.Errorf("apply block %d: %w", next.Block.Height, err)
+		}
+		if next.canEndEpoch() {
+			c.checkEpochEnd()
+			wait.SendSignal(c.appliedSignal)
 		}
 		select {
 		case c.applied <- uncommittedBlock{head, next.Block}:
@@ -209,7 +253,7 @@ func (c *Chain) commitBlocks(ctx context.Context) error {
 		if last.Height == 0 {
 			continue
 		}
-		if c.isCosigning.Load() {
+		if c.isCosigning.Load() || c.hasEpochEnded() {
 			c.config.Cosign(last.Size)
 		}
 		c.config.OnDurable(last.block)

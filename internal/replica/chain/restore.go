@@ -15,25 +15,30 @@ import (
 // which it passes to onApplied. It returns the last block, which is the zero Block
 // if the store has none.
 func RestoreMachine(genesis *protocol.Genesis, store *storage.Store, onApplied func(AppliedBlock)) (*state.Machine, protocol.FinalizedBlock, error) {
-	last := protocol.FinalizedBlock{Block: new(protocol.Block)}
 	snapshotHeight, snapshot := store.GetSnapshot()
 	machine, err := state.New(genesis, store, snapshot)
 	if err != nil {
-		return nil, last, fmt.Errorf("load the snapshot of height %d: %w", snapshotHeight, err)
+		return nil, protocol.FinalizedBlock{}, fmt.Errorf("load the snapshot of height %d: %w", snapshotHeight, err)
 	}
+	last, err := ReplayBlocks(machine, store, snapshotHeight, onApplied)
+	return machine, last, err
+}
+
+// ReplayBlocks applies the stored blocks above appliedHeight, as RestoreMachine does.
+func ReplayBlocks(machine *state.Machine, store *storage.Store, appliedHeight uint64, onApplied func(AppliedBlock)) (protocol.FinalizedBlock, error) {
+	last := protocol.FinalizedBlock{Block: new(protocol.Block)}
 	// Blocks that survived a crash in the page cache must be durable before they are cosigned.
 	lastHeight, err := store.SyncBlocks()
 	if err != nil || lastHeight == 0 {
-		return machine, last, err
+		return last, err
 	}
-	for height := snapshotHeight + 1; height <= lastHeight; height++ {
+	for height := appliedHeight + 1; height <= lastHeight; height++ {
 		if err := replayBlock(machine, store, height, onApplied); err != nil {
-			return nil, last, fmt.Errorf("replay block %d: %w", height, err)
+			return last, fmt.Errorf("replay block %d: %w", height, err)
 		}
 		store.SaveSnapshotIfDue(height, machine.MarshalSnapshot)
 	}
-	last, err = store.ReadHeader(lastHeight)
-	return machine, last, err
+	return store.ReadHeader(lastHeight)
 }
 
 func replayBlock(machine *state.Machine, store *storage.Store, height uint64, onApplied func(AppliedBlock)) error {

@@ -23,6 +23,7 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
 	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/internal/tlog/epochs"
 )
 
 const (
@@ -160,6 +161,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	case err := <-result:
 		return fmt.Errorf("serve the log API on %s: %w", listener.Addr(), errors.Join(err, server.Close()))
 	case <-ctx.Done():
+	}
+	if epochs.HasEnded(ctx) {
+		return server.Close() // Signing waits for the next epoch's components.
 	}
 	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
 	defer cancel()

@@ -108,13 +108,18 @@ func (r *Relay) CountSigners() (count int) {
 }
 
 // ServeSigner serves either of a signer's two connections until it ends.
-func (r *Relay) ServeSigner(conn *transport.Conn) {
+func (r *Relay) ServeSigner(conn *transport.Conn) { r.serveSigner(conn, true) }
+
+// ServePendingSigner serves the ceremony connection of any party's signer of the next epoch.
+func (r *Relay) ServePendingSigner(conn *transport.Conn) { r.serveSigner(conn, false) }
+
+func (r *Relay) serveSigner(conn *transport.Conn, maySign bool) {
 	defer conn.Close()
 	var hello wire.SignerHello
 	err := conn.Receive(&hello)
 	switch {
 	case err != nil:
-	case hello.Purpose == wire.SignerHello_PURPOSE_SIGNING:
+	case hello.Purpose == wire.SignerHello_PURPOSE_SIGNING && maySign:
 		err = r.receiveEvents(conn)
 	case hello.Purpose == wire.SignerHello_PURPOSE_CEREMONY:
 		err = r.serveCeremonies(conn)

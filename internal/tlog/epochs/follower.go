@@ -41,7 +41,7 @@ func ServeProofs(conn *transport.Conn, latest *protocol.Membership) {
 func fetchFrom(ctx context.Context, identity *transport.Identity, address string, known *protocol.Membership) (*protocol.Membership, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*connectionLifetime)
 	defer cancel()
-	conn, err := identity.Dial(ctx, transport.Endpoint{Address: address}, transport.LaneEpochs)
+	conn, err := identity.Dial(ctx, transport.Endpoint{Address: address, AcceptsAnyKey: true}, transport.LaneEpochs)
 	if err != nil {
 		return known, err
 	}
@@ -125,6 +125,12 @@ type Follower struct {
 type switchError struct{ later *protocol.Membership }
 
 func (e *switchError) Error() string { return fmt.Sprintf("epoch %d has begun", e.later.Epoch) }
+
+// HasEnded reports whether ctx, which derives from a Follower's, ended with its epoch.
+func HasEnded(ctx context.Context) bool {
+	_, hasSwitched := errors.AsType[*switchError](context.Cause(ctx))
+	return hasSwitched
+}
 
 // NewFollower also returns a context that ends once a later epoch than current is
 // proven. The caller must call Stop.

@@ -60,7 +60,7 @@ func (p *Proof) verifyUnder(policy *receipt.Policy, current *protocol.Membership
 	if err != nil {
 		return nil, fmt.Errorf("proof of epoch %d: %w", next.Epoch, err)
 	}
-	next.Proof, next.SwitchRoot = p.Proof, checkpoint.Root
+	next.Proof = p.Proof
 	return next, nil
 }
 
