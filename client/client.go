@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,10 +22,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/purlane/custody/internal/config"
-	"github.com/purlane/custody/internal/coordinator"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/tlog/cosign"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -80,9 +79,7 @@ type Client struct {
 	exchanges      exchangeTable
 	connections    *connections
 	readiness      readinessTracker
-	coordinator    *coordinator.Coordinator
-	keys           *keyCache
-	heads          *headCache
+	epoch          atomic.Pointer[epoch]
 
 	// ctx ends at Close.
 	ctx     context.Context
@@ -119,7 +116,8 @@ func New(configuration Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	logger := cmp.Or(configuration.Logger, slog.New(slog.DiscardHandler))
+	configuration.Addresses = maps.Clone(configuration.Addresses)
+	configuration.Logger = cmp.Or(configuration.Logger, slog.New(slog.DiscardHandler))
 	c := &Client{
 		clusterID:      genesis.ClusterID(),
 		submitterID:    configuration.SubmitterID,
@@ -129,29 +127,18 @@ func New(configuration Config) (*Client, error) {
 		batchers:       make(map[protocol.EnvelopeKind]*batcher),
 		unorderedBytes: semaphore.NewWeighted(maxUnorderedBytes),
 		exchanges:      exchangeTable{added: make(chan struct{}, 1), byCallID: make(map[uint64]*exchange)},
-		heads:          newHeadCache(genesis.Origin, cosign.NewNoteVerifier(genesis, policy)),
-		coordinator: coordinator.New(coordinator.Config{
-			PoolDepth: configuration.BurstSize * protocol.PayoutThreshold / protocol.Quorum, Logger: logger, Metrics: configuration.Metrics,
-		}),
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.admission = &admission{metrics: c.metrics}
-	c.connections = newConnections(c.metrics, c.coordinator.SetUnresponsive)
-	c.keys = newKeyCache(c.connections.broadcastRequest)
+	c.connections = newConnections(c.metrics, func(parties protocol.PartySet) { c.epoch.Load().coordinator.SetUnresponsive(parties) })
+	if err := c.enterEpoch(&configuration, identity, genesis, policy); err != nil {
+		return nil, err
+	}
 	for _, kind := range []protocol.EnvelopeKind{protocol.KindRequests, protocol.KindCancellations, protocol.KindLookups} {
 		c.batchers[kind] = newBatcher(func(chunks []*chunk, total load) { c.submitChunks(kind, chunks, total) })
 	}
-	c.workers.Go(func() { c.coordinator.Run(c.ctx) })
+	c.workers.Go(func() { c.followEpochs(&configuration, identity) })
 	c.workers.Go(c.monitorParties)
-	for _, id := range protocol.AllParties.Members() {
-		endpoint := transport.Endpoint{Address: genesis.Party(id).Address, Key: genesis.Party(id).ReplicaKey}
-		if address, found := configuration.Addresses[int(id)]; found {
-			endpoint.Address = address
-		}
-		c.workers.Go(func() {
-			identity.Maintain(c.ctx, endpoint, transport.LaneClient, logger, func(conn *transport.Conn) { c.serveConnection(id, conn) })
-		})
-	}
 	return c, nil
 }
 

@@ -53,17 +53,17 @@ func (t *exchangeTable) listExchanges() []*exchange {
 }
 
 // serveConnection dispatches the responses of one party until conn ends.
-func (c *Client) serveConnection(id protocol.PartyID, conn *transport.Conn) {
+func (c *Client) serveConnection(current *epoch, id protocol.PartyID, conn *transport.Conn) {
 	c.connections.setConnection(time.Now(), id, conn)
-	c.coordinator.ServeConnection(id, conn, func(response *wire.ClientResponse) {
+	current.coordinator.ServeConnection(id, conn, func(response *wire.ClientResponse) {
 		switch body := response.Body.(type) {
 		case *wire.ClientResponse_Pong:
 			c.readiness.recordAnswer(id, body.Pong.GetReadiness(), time.Now())
 			c.connections.handlePong(time.Now(), id, body.Pong.GetCaughtUp())
 		case *wire.ClientResponse_Keys:
-			c.keys.addAnswers(id, body.Keys.GetKeys())
+			current.keys.addAnswers(id, body.Keys.GetKeys())
 		case *wire.ClientResponse_Outcome:
-			if e := c.exchanges.findExchange(body.Outcome.GetCallId()); e != nil {
+			if e := c.exchanges.findExchange(body.Outcome.GetCallId()); e != nil && e.epoch == current {
 				e.handleOutcome(id, body.Outcome)
 			}
 		case *wire.ClientResponse_Failure:

@@ -70,7 +70,7 @@ func (e *exchange) verifyEvidence(positions []uint32, result *wire.JobResult, ma
 		}
 	}
 	if root := [32]byte(checkpoint.Root); checkpoint.Size != e.head.Size || root != e.head.Root {
-		v.head = e.client.heads.getHead(checkpoint.Size, root)
+		v.head = e.epoch.heads.getHead(checkpoint.Size, root)
 	}
 	if err := v.head.addCosignatures(checkpoint); err != nil {
 		return nil, err

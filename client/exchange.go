@@ -12,6 +12,7 @@ import (
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/tlog/epochs"
 )
 
 // A party that answered with a failure gets the envelope again after a backoff.
@@ -32,10 +33,12 @@ var refusalCodes = map[wire.Refusal_Code]Code{
 	wire.Refusal_CODE_ALLOWANCES:          codeAllowances,
 }
 
-// An exchange gets one envelope ordered and each of its positions resolved. The
+// An exchange gets one envelope ordered and each of its positions resolved, within one epoch.
+// The
 // envelope is never replaced, so it has one outcome however often it is sent.
 type exchange struct {
 	client   *Client
+	epoch    *epoch
 	kind     protocol.EnvelopeKind
 	requests []Request
 	// keys holds the key of each position that is being signed.
@@ -70,13 +73,33 @@ type exchange struct {
 // each position. It calls onOrdered once the parties need not hold the envelope
 // in their queues any longer.
 func (c *Client) runExchange(ctx context.Context, kind protocol.EnvelopeKind, requests []Request, envelope []byte, deliver func(int, Result), onOrdered func()) {
-	e := &exchange{
-		client: c, kind: kind, requests: requests, deliver: deliver, ordered: make(chan struct{}),
-		keys:      make([]*signingKey, len(requests)),
-		backoff:   wait.Backoff{Min: minResendDelay, Max: maxResendDelay},
-		isRefused: make([]bool, len(requests)), isResolved: make([]bool, len(requests)), openCount: len(requests),
+	onOrdered = sync.OnceFunc(onOrdered)
+	isResolved := make([]bool, len(requests))
+	for openCount := len(requests); openCount > 0; {
+		e := &exchange{
+			client: c, epoch: c.epoch.Load(), kind: kind, requests: requests, deliver: deliver, ordered: make(chan struct{}),
+			keys:      make([]*signingKey, len(requests)),
+			backoff:   wait.Backoff{Min: minResendDelay, Max: maxResendDelay},
+			isRefused: make([]bool, len(requests)), isResolved: isResolved, openCount: openCount,
+		}
+		e.runCall(ctx, envelope, onOrdered)
+		if epochs.HasEnded(e.ctx) {
+			select {
+			case <-e.epoch.replaced:
+			case <-ctx.Done():
+			}
+		}
+		e.mutex.Lock()
+		openCount = e.openCount
+		e.mutex.Unlock()
 	}
+}
+
+// runCall leaves positions open only if the epoch ends.
+func (e *exchange) runCall(ctx context.Context, envelope []byte, onOrdered func()) {
+	c, kind := e.client, e.kind
 	e.ctx, e.abort = context.WithCancelCause(ctx)
+	defer context.AfterFunc(e.epoch.ctx, func() { e.abort(context.Cause(e.epoch.ctx)) })()
 	e.call = coordinator.Call{ID: c.lastCallID.Add(1), Ordered: e.ordered, Open: e.openCall}
 	e.frame = transport.Marshal(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{CallId: e.call.ID, Envelope: envelope}}})
 	c.exchanges.addExchange(e)
@@ -154,7 +177,7 @@ func (e *exchange) closeCall() {
 			conn.SendFrame(release)
 		}
 	}
-	if e.openCount == 0 {
+	if e.openCount == 0 || epochs.HasEnded(e.ctx) {
 		return
 	}
 	cause := context.Cause(e.ctx)
@@ -200,7 +223,7 @@ func (e *exchange) handleOutcome(id protocol.PartyID, outcome *wire.Outcome) {
 		e.resolvePosition(refusal.Position, Result{Err: &Error{Code: refusalCodes[refusal.Code], Detail: refusal.Detail}})
 	}
 	if e.openCount > 0 {
-		e.head = e.client.heads.getHead(outcome.TreeSize, [32]byte(outcome.TreeRoot))
+		e.head = e.epoch.heads.getHead(outcome.TreeSize, [32]byte(outcome.TreeRoot))
 		close(e.ordered)
 	}
 }

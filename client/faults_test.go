@@ -138,7 +138,7 @@ func TestTwoFaultyPartiesCostOnlyTime(t *testing.T) {
 				}
 			}
 			for _, id := range (protocol.AllParties &^ firstTwo).Members() {
-				if _, invalidCount := c.client.coordinator.GetPartyStatus(id); invalidCount != 0 {
+				if _, invalidCount := c.client.epoch.Load().coordinator.GetPartyStatus(id); invalidCount != 0 {
 					t.Errorf("honest %s is blamed for %d invalid results", id, invalidCount)
 				}
 			}

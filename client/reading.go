@@ -31,7 +31,7 @@ func (e *exchange) readBatch(positions []uint32, sources protocol.PartySet) {
 			return 0, nil
 		}
 	}
-	if e.client.coordinator.RunTask(e.ctx, task) != nil {
+	if e.epoch.coordinator.RunTask(e.ctx, task) != nil {
 		return
 	}
 	var logged, archived, cancelled []uint32

@@ -24,11 +24,11 @@ func splitEvenly(positions []uint32, maxSize int) iter.Seq[[]uint32] {
 
 // signTreeHead gets the log key's signature on the tree head of the outcome.
 func (e *exchange) signTreeHead() {
-	logKey, err := e.client.keys.waitForLogKey(e.ctx)
+	logKey, err := e.epoch.keys.waitForLogKey(e.ctx)
 	if err != nil {
 		return
 	}
-	signature, err := e.client.coordinator.SignTreeHead(e.ctx, &e.call, logKey, func() []byte { return e.head.Body() }, func() *wire.Checkpoint {
+	signature, err := e.epoch.coordinator.SignTreeHead(e.ctx, &e.call, logKey, func() []byte { return e.head.Body() }, func() *wire.Checkpoint {
 		if !e.isOrdered() {
 			return nil
 		}
@@ -44,11 +44,11 @@ func (e *exchange) waitForNote(head *treeHead) ([]byte, error) {
 	if head != e.head {
 		// The outcome's head got no quorum, so no early session covers this one.
 		e.workers.Go(func() {
-			logKey, err := e.client.keys.waitForLogKey(e.ctx)
+			logKey, err := e.epoch.keys.waitForLogKey(e.ctx)
 			if err != nil {
 				return
 			}
-			if signature, err := e.client.coordinator.SignCheckpoint(e.ctx, logKey, head.Body(), head.getCosigned()); err == nil {
+			if signature, err := e.epoch.coordinator.SignCheckpoint(e.ctx, logKey, head.Body(), head.getCosigned()); err == nil {
 				head.setLogSignature(signature)
 			}
 		})
@@ -69,7 +69,7 @@ func (e *exchange) signPositions(positions []uint32) {
 		for i, position := range positions {
 			keyIDs[i] = e.requests[position].KeyID
 		}
-		keys, changed := e.client.keys.findKeys(time.Now(), keyIDs)
+		keys, changed := e.epoch.keys.findKeys(time.Now(), keyIDs)
 		var missing []uint32
 		positionsByHolders := make(map[protocol.PartySet][]uint32)
 		for i, position := range positions {
@@ -112,13 +112,13 @@ func (e *exchange) signBatch(positions []uint32, holders protocol.PartySet) {
 		job.SigningPackage = session.GetPackage()
 		return job, func(results []*wire.JobResult) (culprits protocol.PartySet, err error) {
 			logged := session.SelectItems(func(i int) bool { return !e.isRefused[positions[i]] })
-			if signatures, culprits, err = e.client.coordinator.AggregateShares(logged, results); err == nil {
+			if signatures, culprits, err = e.epoch.coordinator.AggregateShares(logged, results); err == nil {
 				proven, culprits, err = e.selectEvidence(e.removeRefused(positions), signers, results)
 			}
 			return culprits, err
 		}
 	}
-	if e.client.coordinator.RunTask(e.ctx, task) == nil && proven != nil {
+	if e.epoch.coordinator.RunTask(e.ctx, task) == nil && proven != nil {
 		e.deliverReceipts(proven, signatures)
 	}
 }

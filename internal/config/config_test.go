@@ -200,7 +200,7 @@ func FuzzParseSecrets(f *testing.F) {
 
 func FuzzParseReplicaFile(f *testing.F) {
 	f.Add(MarshalTOML(&ReplicaFile{
-		IdentityFields: IdentityFields{FormatVersion, "genesis.json", "00", "replica.key", ""}, DataDirectory: "data",
+		IdentityFields: IdentityFields{FormatVersion, "genesis.json", "00", "replica.key", "", 0}, DataDirectory: "data",
 		ListenAddress: ":1", PublicListenAddress: "[::1]:2", PartyAddresses: PartyAddresses{"party-1": "host:3"},
 	}))
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -41,6 +41,14 @@ func (m *Membership) GetEpoch(epoch uint32) *Membership {
 	return m
 }
 
+// GetEpochOfEntry returns the membership, up to m, that logged the entry at index.
+func (m *Membership) GetEpochOfEntry(index uint64) *Membership {
+	for index < m.Switch.TreeSize {
+		m = m.Previous
+	}
+	return m
+}
+
 // ComputeEpochID returns the digest that votes sign. In epoch 0 it is the cluster ID.
 func (m *Membership) ComputeEpochID() Digest {
 	if m.Epoch == 0 {

@@ -9,6 +9,7 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/checkpoint"
 	"github.com/purlane/custody/internal/replica/ordering"
+	"github.com/purlane/custody/internal/tlog/epochs"
 )
 
 // authorizePeer implements transport.Authorizer. The client lane accepts any key,

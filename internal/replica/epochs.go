@@ -56,7 +56,7 @@ func (r *replica) proveNextEpoch(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("prove the entry of epoch %d: %w", next.Epoch, err)
 	}
-	proof := receipt.Proof{Index: size - 1, Hashes: tree.AppendProof(nil, size-1), Checkpoint: cosign.FormatNote(r.configuration.Genesis, nil, cosigned)}
+	proof := receipt.Proof{Index: size - 1, Hashes: tree.GetInclusionProof(0), Checkpoint: cosign.FormatNote(r.configuration.Genesis, nil, cosigned)}
 	proven, err := epochs.ExtendMembership(r.configuration.Genesis, epochs.Proof{Entry: next.Entry, Proof: proof})
 	if err == nil {
 		r.follower.EndEpoch(proven)

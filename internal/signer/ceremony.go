@@ -3,6 +3,7 @@ package signer
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/purlane/custody/internal/crypto/dkg"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/signer/gate"
 	"github.com/purlane/custody/internal/signer/share"
 	"github.com/purlane/custody/receipt"
@@ -24,19 +26,27 @@ const resendInterval = 2 * time.Second
 // connection at a time and resumes on the next.
 type ceremonyFollower struct {
 	participant *dkg.Participant
-	log         *gate.LogVerifier
-	shares      *share.Store
-	logger      *slog.Logger
-	metrics     *metrics
+	// membership is the latest proven one. log accepts only its cosigners.
+	membership *protocol.Membership
+	log        *gate.LogVerifier
+	shares     *share.Store
+	logger     *slog.Logger
+	metrics    *metrics
+	// firstIndex precedes every entry that deals to the signer.
+	firstIndex uint64
 	// nextIndex is one more than the index of the last entry that was observed.
 	nextIndex uint64
-	// caughtUp is closed when the follower first reaches the end of the feed.
+	// caughtUp is closed when, in this epoch, the follower first reaches the end of the
+	// feed with the shares of the epoch's members.
 	caughtUp    chan struct{}
 	hasCaughtUp bool
 }
 
 func (f *ceremonyFollower) followFeed(conn *transport.Conn) error {
 	conn.Send(&wire.SignerHello{Purpose: wire.SignerHello_PURPOSE_CEREMONY})
+	if !f.participant.HasAllKeys() && !f.participant.IsMemberOf(f.membership) {
+		f.rewindFeed()
+	}
 	feeds := receiveFeeds(conn)
 	requestFeed := func(wait bool) {
 		conn.Send(&wire.CeremonyUpdate{Body: &wire.CeremonyUpdate_Request{
@@ -65,12 +75,22 @@ func (f *ceremonyFollower) followFeed(conn *transport.Conn) error {
 		if !isCaughtUp {
 			continue
 		}
-		if !f.hasCaughtUp {
+		if !f.hasCaughtUp && f.participant.IsMemberOf(f.membership) {
+			if !f.participant.HasAllKeys() {
+				f.rewindFeed()
+				return errors.New("the feed lacks entries of the signer's refresh")
+			}
 			f.hasCaughtUp = true
 			close(f.caughtUp)
 		}
 		sendTimes = f.sendPendingMessages(conn, sendTimes)
 	}
+}
+
+// rewindFeed makes the follower read again what an earlier connection may have omitted.
+func (f *ceremonyFollower) rewindFeed() {
+	f.participant.ForgetCeremonies()
+	f.nextIndex = f.firstIndex
 }
 
 // receiveFeeds keeps reading conn, which is what detects a dead replica.
@@ -111,6 +131,7 @@ func (f *ceremonyFollower) observeFeed(feed *wire.CeremonyFeed) error {
 		if entryType, _, err := receipt.ParseEntryHeader(entry); err != nil || !dkg.IsCeremonyEntry(entryType) {
 			return fmt.Errorf("entry %d is not a ceremony entry", index)
 		}
+		f.participant.SetEpoch(f.membership.GetEpochOfEntry(index))
 		shares, err := f.participant.Observe(entry, feed.Entries.Attachments[i])
 		if err != nil {
 			// One failed ceremony must not keep the signer from its other keys.

@@ -29,6 +29,7 @@ import (
 	"github.com/purlane/custody/internal/signer/gate"
 	"github.com/purlane/custody/internal/signer/locked"
 	"github.com/purlane/custody/internal/signer/share"
+	"github.com/purlane/custody/internal/tlog/epochs"
 )
 
 // reclaimInterval is also the time that a pool gets to drain to a reduced depth.
@@ -47,28 +48,24 @@ type Config struct {
 
 // Signer is one signer of a party. A party may run several.
 type Signer struct {
-	signerKey ed25519.PrivateKey
-	identity  *transport.Identity
-	replica   transport.Endpoint
-	logger    *slog.Logger
-	metrics   *metrics
-	gate      *gate.Gate
-	shares    *share.Store
-	follower  *ceremonyFollower
-	isReady   atomic.Bool
+	signerKey      ed25519.PrivateKey
+	identity       *transport.Identity
+	party          protocol.PartyID
+	replicaAddress string
+	logger         *slog.Logger
+	metrics        *metrics
+	// gate is replaced between the connections of two epochs.
+	gate     *gate.Gate
+	shares   *share.Store
+	follower *ceremonyFollower
+	isReady  atomic.Bool
 }
 
-// New checks config against the genesis and disables core dumps for the process.
+// New disables core dumps for the process. A signer whose keys no epoch lists yet
+// waits for the refresh that deals to them.
 func New(config Config) (*Signer, error) {
 	if !config.Party.IsValid() {
 		return nil, fmt.Errorf("party is %d, expected 1 to %d", uint8(config.Party), protocol.PartyCount)
-	}
-	party := config.Genesis.Party(config.Party)
-	if !party.SignerKey.Equal(config.SignerKey.Public()) {
-		return nil, fmt.Errorf("the signer key is not that of %s in the genesis", config.Party)
-	}
-	if string(party.EncryptionKey) != string(config.EncryptionKey.PublicKey().Bytes()) {
-		return nil, fmt.Errorf("the encryption key is not that of %s in the genesis", config.Party)
 	}
 	if err := locked.DisableCoreDumps(); err != nil {
 		return nil, fmt.Errorf("disable core dumps: %w", err)
@@ -77,24 +74,24 @@ func New(config Config) (*Signer, error) {
 	if err != nil {
 		return nil, err
 	}
-	log, shares := gate.NewLogVerifier(config.Genesis), share.NewStore()
+	shares := share.NewStore()
 	s := &Signer{
-		signerKey: config.SignerKey,
-		identity:  identity,
-		replica:   transport.Endpoint{Address: config.ReplicaAddress, Key: party.ReplicaKey},
-		logger:    config.Logger,
-		metrics:   newMetrics(config.Metrics),
-		gate:      gate.New(config.Party, log, shares),
-		shares:    shares,
+		signerKey:      config.SignerKey,
+		identity:       identity,
+		party:          config.Party,
+		replicaAddress: config.ReplicaAddress,
+		logger:         config.Logger,
+		metrics:        newMetrics(config.Metrics),
+		shares:         shares,
 	}
 	s.follower = &ceremonyFollower{
 		participant: dkg.NewParticipant(config.Genesis, config.Party, config.SignerKey, config.EncryptionKey),
-		log:         log,
+		membership:  config.Genesis,
 		shares:      shares,
 		logger:      s.logger,
 		metrics:     s.metrics,
-		caughtUp:    make(chan struct{}),
 	}
+	s.follower.participant.FindSecret = shares.FindSecret
 	return s, nil
 }
 
@@ -103,17 +100,53 @@ func New(config Config) (*Signer, error) {
 func (s *Signer) IsReady() bool { return s.isReady.Load() }
 
 // Run serves until ctx ends, then erases all shares and nonces and returns nil.
-// It returns an error if memory cannot be locked. Call it once.
+// It returns an error if memory cannot be locked, or once its keys are retired.
+// Call it once.
 func (s *Signer) Run(ctx context.Context) error {
 	defer s.shares.Release()
+	for ctx.Err() == nil {
+		latest := s.follower.membership
+		first := s.findFirstEpoch(latest)
+		if first != nil && !first.HasSameKeys(latest) {
+			return fmt.Errorf("the signer's keys are retired in epoch %d; destroy its secret file and all backups of it", latest.Epoch)
+		}
+		if first == nil {
+			s.follower.firstIndex = latest.Switch.TreeSize
+		} else if first.Epoch > 0 {
+			s.follower.firstIndex = first.Previous.Switch.TreeSize
+		}
+		epochFollower, epochCtx := epochs.NewFollower(ctx, s.identity, latest)
+		// Before its first epoch, a signer may reach another party's replica.
+		replica := transport.Endpoint{Address: s.replicaAddress, Key: latest.Party(s.party).ReplicaKey, AcceptsAnyKey: first == nil}
+		err := s.serveEpoch(epochCtx, epochFollower.Identity, replica)
+		if s.follower.membership = epochFollower.Stop(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findFirstEpoch returns the first membership up to latest that lists the signer, or nil.
+func (s *Signer) findFirstEpoch(latest *protocol.Membership) (first *protocol.Membership) {
+	for m := latest; m != nil; m = m.Previous {
+		if m.Party(s.party).SignerKey.Equal(s.signerKey.Public()) {
+			first = m
+		}
+	}
+	return first
+}
+
+func (s *Signer) serveEpoch(ctx context.Context, identity *transport.Identity, replica transport.Endpoint) error {
+	s.follower.log, s.follower.caughtUp, s.follower.hasCaughtUp = gate.NewLogVerifier(s.follower.membership), make(chan struct{}), false
+	s.gate = gate.New(s.party, s.follower.log, s.shares)
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	maintainConnection := func(serve func(*transport.Conn) error) {
-		s.identity.Maintain(ctx, s.replica, transport.LaneSigner, s.logger, func(conn *transport.Conn) {
+		identity.Maintain(ctx, replica, transport.LaneSigner, s.logger, func(conn *transport.Conn) {
 			err := serve(conn)
 			if errors.Is(err, locked.ErrLockMemory) {
 				stop(err)
-			} else if ctx.Err() == nil {
+			} else if ctx.Err() == nil && !replica.AcceptsAnyKey {
 				s.logger.Info("connection to the replica ended", "error", err)
 			}
 		})

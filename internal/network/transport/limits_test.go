@@ -102,7 +102,7 @@ func TestDialerNamesBothVersions(t *testing.T) {
 	listener := assert.RequireValue(tls.Listen("tcp", "127.0.0.1:0", config))
 	defer listener.Close()
 	go func() { _, _ = io.Copy(io.Discard, assert.RequireValue(listener.Accept())) }()
-	_, err := dialAs(t, "client", Endpoint{listener.Addr().String(), key}, LaneClient)
+	_, err := dialAs(t, "client", Endpoint{Address: listener.Addr().String(), Key: key}, LaneClient)
 	if expected := "protocol custody-client/2 and the replica uses custody-client/1"; err == nil || !strings.Contains(err.Error(), expected) {
 		t.Errorf("got error %v, expected %q", err, expected)
 	}

@@ -3,7 +3,6 @@ package submit
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"sync"
@@ -14,6 +13,7 @@ import (
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/tlog/epochs"
 )
 
 const (
@@ -54,15 +54,21 @@ func SubmitAndGetIndex(ctx context.Context, genesis *protocol.Genesis, proposal 
 		return 0, err
 	}
 	// The approvals authenticate the proposal, so any TLS key will do.
-	_, tlsKey, err := ed25519.GenerateKey(nil)
-	if err != nil {
-		return 0, fmt.Errorf("generate TLS key: %w", err)
-	}
-	identity, err := transport.NewIdentity(tlsKey)
+	identity, err := epochs.NewAnonymousIdentity()
 	if err != nil {
 		return 0, err
 	}
 	source := &envelopeSource{body: governance.MarshalBody(proposal, approvals)}
+	for {
+		follower, epochCtx := epochs.NewFollower(ctx, identity, genesis)
+		index, err := submitInEpoch(epochCtx, follower.Identity, genesis, source)
+		if genesis = follower.Stop(); err == nil || !epochs.HasEnded(epochCtx) {
+			return index, err
+		}
+	}
+}
+
+func submitInEpoch(ctx context.Context, identity *transport.Identity, genesis *protocol.Membership, source *envelopeSource) (uint64, error) {
 	answers := make(chan answer)
 	var pollers sync.WaitGroup
 	defer pollers.Wait()

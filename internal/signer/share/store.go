@@ -67,6 +67,14 @@ func (s *Store) FindLogSecret() (publicKey [32]byte, secret *[32]byte) {
 	return s.logPublicKey, s.logSecret
 }
 
+// FindSecret implements dkg.SecretFinder.
+func (s *Store) FindSecret(publicKey [32]byte, isLogKey bool) *[32]byte {
+	if logKey, secret := s.FindLogSecret(); isLogKey && logKey == publicKey {
+		return secret
+	}
+	return s.FindPayoutSecret(publicKey)
+}
+
 // Release erases all shares, and invalidates the pointers to them.
 func (s *Store) Release() {
 	s.mutex.Lock()
