@@ -12,6 +12,7 @@ import (
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/operator/submit"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/tlog/epochs"
 )
 
 // maxProposalFileSize allows for base64 and line ends.
@@ -141,6 +142,9 @@ type submitCommand struct {
 func (c *submitCommand) Run(ctx context.Context) error {
 	genesis, proposal, err := c.loadProposal()
 	if err != nil {
+		return err
+	}
+	if genesis, err = epochs.FetchLatest(ctx, genesis); err != nil {
 		return err
 	}
 	approvals, _, err := loadApprovals(genesis, proposal, c.Approvals)

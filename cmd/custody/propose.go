@@ -32,6 +32,8 @@ type proposeCommand struct {
 	SetLimits       setLimitsCommand       `cmd:"" help:"Replace the spending limit of keys or of a submitter in one currency (3 approvals to narrow, 5 to widen)."`
 	RemoveLimits    removeLimitsCommand    `cmd:"" help:"Remove all spending limits of keys or of a submitter (5 approvals)."`
 	SetPrefix       setPrefixCommand       `cmd:"" help:"Confine a submitter to request IDs with a prefix (3 approvals to narrow, 5 to widen)."`
+	ChangeMembers   changeMembersCommand   `cmd:"" help:"Move parties, refresh all shares or replace a party (5 approvals)."`
+	CancelChange    cancelChangeCommand    `cmd:"" help:"Abandon a refresh that has not ended (3 approvals)."`
 }
 
 func (c *proposeCommand) writeProposal(ctx context.Context, operations ...governance.Operation) error {
@@ -39,6 +41,10 @@ func (c *proposeCommand) writeProposal(ctx context.Context, operations ...govern
 	if err != nil {
 		return err
 	}
+	return c.writeProposalFor(ctx, genesis, operations...)
+}
+
+func (c *proposeCommand) writeProposalFor(ctx context.Context, genesis *protocol.Membership, operations ...governance.Operation) error {
 	now := time.Now()
 	proposal, err := governance.NewProposalAt(genesis, now, now.Add(c.ExpiresIn), operations...)
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/operator/clusterstatus"
 	"github.com/purlane/custody/internal/operator/setup"
 	"github.com/purlane/custody/internal/protocol"
@@ -27,6 +28,8 @@ type setupCommand struct {
 	Submitter  setupSubmitterCommand  `cmd:"" help:"Generate a submitter's key."`
 	Gateway    setupGatewayCommand    `cmd:"" help:"Write a gateway's configuration and token."`
 	Restore    setupRestoreCommand    `cmd:"" help:"Write the configuration of a party that has run before, from its secrets."`
+	Join       setupJoinCommand       `cmd:"" help:"Write the configuration for new secrets, before a change of membership."`
+	Update     setupUpdateCommand     `cmd:"" help:"Add the proven changes of membership to a genesis file or a trust policy."`
 }
 
 type encryptionFlags struct {
@@ -65,6 +68,15 @@ func (f *confirmedGenesisFlags) loadGenesis() (*protocol.Genesis, error) {
 	return config.LoadConfirmedGenesis(f.Genesis, f.Fingerprint)
 }
 
+// loadLatest also follows the epochs.
+func (f *confirmedGenesisFlags) loadLatest(ctx context.Context) (*protocol.Membership, error) {
+	known, err := f.loadGenesis()
+	if err != nil {
+		return nil, err
+	}
+	return epochs.FetchLatest(ctx, known)
+}
+
 type setupSecretsCommand struct {
 	Directory string        `name:"dir" required:"" type:"path" placeholder:"DIR" help:"Directory for ROLE.key and ROLE.pub."`
 	Roles     []config.Role `enum:"replica,signer,operator" default:"replica,signer,operator" placeholder:"ROLE" help:"Roles of this machine (default: replica,signer,operator)."`
@@ -91,11 +103,12 @@ type setupDescriptorCommand struct {
 	Address        string `required:"" placeholder:"HOST:PORT" help:"Where other parties and gateways reach the replica."`
 	PublicURL      string `required:"" placeholder:"URL" help:"Where monitors reach the public log API."`
 	PassphraseFile string `type:"path" placeholder:"FILE" help:"Passphrase of an encrypted operator.key."`
+	KeepFrom       string `type:"path" placeholder:"DIR" help:"For a change of membership: take the roles that --dir lacks from this directory."`
 }
 
 func (c *setupDescriptorCommand) Run() error {
 	descriptor, err := setup.BuildDescriptor(c.Directory, setup.DescriptorOptions{
-		Origin: c.Origin, ID: protocol.PartyID(c.Party), Address: c.Address, PublicURL: c.PublicURL, PassphraseFile: c.PassphraseFile,
+		Origin: c.Origin, ID: protocol.PartyID(c.Party), Address: c.Address, PublicURL: c.PublicURL, PassphraseFile: c.PassphraseFile, KeepFrom: c.KeepFrom,
 	})
 	if err != nil {
 		return err
@@ -104,7 +117,7 @@ func (c *setupDescriptorCommand) Run() error {
 	if err := setup.CreatePublicFile(path, config.MarshalJSON(descriptor)); err != nil {
 		return err
 	}
-	fmt.Printf("Wrote %s. Send it to the other parties.\n", path)
+	fmt.Printf("Wrote %s. Send it to the other parties. Its fingerprint is %s.\n", path, governance.ComputePartyFingerprint(&descriptor.Party))
 	return nil
 }
 
@@ -114,13 +127,9 @@ type setupGenesisCommand struct {
 }
 
 func (c *setupGenesisCommand) Run() error {
-	var descriptors []*setup.Descriptor
-	for _, path := range c.Descriptors {
-		descriptor, err := config.LoadFile(path, setup.ParseDescriptor)
-		if err != nil {
-			return err
-		}
-		descriptors = append(descriptors, descriptor)
+	descriptors, err := loadDescriptors(c.Descriptors)
+	if err != nil {
+		return err
 	}
 	genesis, err := setup.BuildGenesis(descriptors)
 	if err != nil {
@@ -229,8 +238,8 @@ func (*setupRestoreCommand) Help() string {
 	return "Writes no first-start marker. The replica fetches the log from its peers before it votes, and the signer rebuilds its shares from that log."
 }
 
-func (c *setupRestoreCommand) Run() error {
-	genesis, err := c.loadGenesis()
+func (c *setupRestoreCommand) Run(ctx context.Context) error {
+	genesis, err := c.loadLatest(ctx)
 	if err != nil {
 		return err
 	}
@@ -249,7 +258,7 @@ type setupPolicyCommand struct {
 }
 
 func (c *setupPolicyCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	genesis, err := c.loadGenesis()
+	genesis, err := c.loadLatest(ctx)
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,6 @@ import (
 	"os"
 	"time"
 
-	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/operator/clusterstatus"
 )
 
@@ -20,7 +19,7 @@ func (*statusCommand) Help() string {
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
-	genesis, err := config.LoadGenesis(c.Genesis)
+	genesis, err := loadLatestMembership(ctx, c.Genesis)
 	if err != nil {
 		return err
 	}

@@ -55,6 +55,19 @@ func CreateFile(path string, data []byte, mode fs.FileMode) error {
 	return durable.CreateFile(path, data, mode)
 }
 
+// ReplacePublicFile sets the content of path atomically and durably.
+func ReplacePublicFile(path string, data []byte) error {
+	file, err := durable.NewPendingFile(path, PublicMode)
+	if err != nil {
+		return err
+	}
+	defer file.Discard()
+	if _, err := file.Write(data); err != nil {
+		return err
+	}
+	return file.Commit()
+}
+
 // MarshalJSON returns document as indented JSON with a final newline.
 func MarshalJSON[T any](document T) []byte {
 	data, err := json.MarshalIndent(document, "", "  ")

@@ -37,7 +37,7 @@ func startDistantServer(t testing.TB, roundTrip time.Duration, handle func(*Conn
 		return lane != LaneSigner && peerKey.Equal(clientKey)
 	}
 	go identity.Serve(t.Context(), listener, slog.New(slog.DiscardHandler), authorize, handle)
-	return Endpoint{listener.Addr().String(), serverKey}
+	return Endpoint{Address: listener.Addr().String(), Key: serverKey}
 }
 
 func echoFrames(conn *Conn) {
@@ -74,7 +74,7 @@ func TestFramesArriveInOrder(t *testing.T) {
 func TestUnauthorizedPeersAreRefused(t *testing.T) {
 	endpoint := startServer(t, echoFrames)
 	_, otherKey := newTestIdentity(t, "other")
-	if _, err := dialAs(t, "client", Endpoint{endpoint.Address, otherKey}, LaneControl); err == nil {
+	if _, err := dialAs(t, "client", Endpoint{Address: endpoint.Address, Key: otherKey}, LaneControl); err == nil {
 		t.Error("the client accepted a server with another key")
 	}
 	for label, lane := range map[string]Lane{"other": LaneControl, "client": LaneSigner} {

@@ -31,6 +31,8 @@ type PartyOptions struct {
 	ReplicaAdminAddress, SignerAdminAddress string // or "none"
 
 	hasDefaultAdminListeners bool
+	// joined is a pending membership that lists the secrets, or nil.
+	joined *protocol.Membership
 }
 
 // resolveAdminAddress returns "" for no listener.
@@ -112,15 +114,19 @@ func writePartyFiles(directory string, genesis *protocol.Genesis, options PartyO
 // BuildPartyFiles returns the configuration for the secrets in directory, after
 // checking that genesis lists them. It writes nothing.
 func BuildPartyFiles(directory string, genesis *protocol.Genesis, options PartyOptions) (*PartyFiles, error) {
-	id, err := findParty(directory, genesis, options)
+	listing := cmp.Or(options.joined, genesis)
+	id, err := findParty(directory, listing, options)
 	if err != nil {
 		return nil, err
 	}
-	party := genesis.Party(id)
+	party, seat := listing.Party(id), uint8(0)
+	if options.joined != nil {
+		seat = uint8(id)
+	}
 	buildIdentity := func(role config.Role) config.IdentityFields {
 		return config.IdentityFields{
 			Version: config.FormatVersion, GenesisFile: GenesisFileName, GenesisFingerprint: config.ComputeFingerprint(genesis),
-			SecretFile: GetSecretPath("", role), PassphraseFile: options.PassphraseFile,
+			SecretFile: GetSecretPath("", role), PassphraseFile: options.PassphraseFile, Party: seat,
 		}
 	}
 	files := &PartyFiles{ID: id}

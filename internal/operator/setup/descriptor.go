@@ -29,20 +29,28 @@ type DescriptorOptions struct {
 	Address, PublicURL string
 	// PassphraseFile decrypts operator.key; see config.ReadPassphrase.
 	PassphraseFile string
+	// KeepFrom, if set, is a directory with the files of the roles whose keys do not change.
+	KeepFrom string
 }
 
 // BuildDescriptor returns a signed descriptor from replica.pub, signer.pub and
 // operator.key in directory. It needs no other secret.
 func BuildDescriptor(directory string, options DescriptorOptions) (*Descriptor, error) {
-	replicaKeys, err := config.LoadFile(GetPublicKeyPath(directory, config.RoleReplica), config.ParseJSON[replicaPublicKeys])
+	findDirectory := func(role config.Role) string {
+		if options.KeepFrom != "" && checkAbsent(GetPublicKeyPath(directory, role), GetSecretPath(directory, role)) == nil {
+			return options.KeepFrom
+		}
+		return directory
+	}
+	replicaKeys, err := config.LoadFile(GetPublicKeyPath(findDirectory(config.RoleReplica), config.RoleReplica), config.ParseJSON[replicaPublicKeys])
 	if err != nil {
 		return nil, err
 	}
-	signerKeys, err := config.LoadFile(GetPublicKeyPath(directory, config.RoleSigner), config.ParseJSON[signerPublicKeys])
+	signerKeys, err := config.LoadFile(GetPublicKeyPath(findDirectory(config.RoleSigner), config.RoleSigner), config.ParseJSON[signerPublicKeys])
 	if err != nil {
 		return nil, err
 	}
-	operator, err := config.LoadSecrets(GetSecretPath(directory, config.RoleOperator), options.PassphraseFile, config.RoleOperator)
+	operator, err := config.LoadSecrets(GetSecretPath(findDirectory(config.RoleOperator), config.RoleOperator), options.PassphraseFile, config.RoleOperator)
 	if err != nil {
 		return nil, err
 	}
@@ -101,18 +109,14 @@ func (d *Descriptor) CheckIncluded(genesis *protocol.Genesis) error {
 // BuildGenesis combines one verified descriptor of each party, in any order.
 func BuildGenesis(descriptors []*Descriptor) (*protocol.Genesis, error) {
 	genesis := new(protocol.Genesis)
-	missing := protocol.AllParties
-	for _, descriptor := range descriptors {
-		if first := descriptors[0]; descriptor.Origin != first.Origin {
-			return nil, fmt.Errorf("%s has origin %q, but %s has %q", descriptor.ID, descriptor.Origin, first.ID, first.Origin)
-		}
-		if !missing.Contains(descriptor.ID) {
-			return nil, fmt.Errorf("two descriptors describe %s", descriptor.ID)
-		}
-		missing = missing.Without(descriptor.ID)
-		genesis.Origin, *genesis.Party(descriptor.ID) = descriptor.Origin, descriptor.Party
+	if len(descriptors) > 0 {
+		genesis.Origin = descriptors[0].Origin
 	}
-	if missing != 0 {
+	assigned, err := assignSeats(genesis, descriptors)
+	if err != nil {
+		return nil, err
+	}
+	if missing := protocol.AllParties &^ assigned; missing != 0 {
 		return nil, fmt.Errorf("no descriptor describes %s", missing)
 	}
 	if err := config.ValidateGenesis(genesis); err != nil {

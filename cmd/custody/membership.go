@@ -1,0 +1,128 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/operator/setup"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/tlog/epochs"
+	"github.com/purlane/custody/receipt"
+)
+
+// loadLatestMembership follows the epochs from the genesis file at path.
+func loadLatestMembership(ctx context.Context, path string) (*protocol.Membership, error) {
+	known, err := config.LoadGenesis(path)
+	if err != nil {
+		return nil, err
+	}
+	return epochs.FetchLatest(ctx, known)
+}
+
+func loadDescriptors(paths []string) (descriptors []*setup.Descriptor, err error) {
+	for _, path := range paths {
+		descriptor, err := config.LoadFile(path, setup.ParseDescriptor)
+		if err != nil {
+			return nil, err
+		}
+		descriptors = append(descriptors, descriptor)
+	}
+	return descriptors, nil
+}
+
+type changeMembersCommand struct {
+	Descriptors []string `arg:"" type:"path" help:"The new descriptor of each party that changes. A change of any key needs all seven."`
+}
+
+func (c *changeMembersCommand) Run(ctx context.Context, propose *proposeCommand) error {
+	current, err := loadLatestMembership(ctx, propose.Genesis)
+	if err != nil {
+		return err
+	}
+	descriptors, err := loadDescriptors(c.Descriptors)
+	if err != nil {
+		return err
+	}
+	next, err := setup.BuildSuccessor(current, descriptors)
+	if err != nil {
+		return err
+	}
+	return propose.writeProposalFor(ctx, current, governance.ChangeMembers(current, &next.Parties))
+}
+
+type cancelChangeCommand struct{}
+
+func (*cancelChangeCommand) Run(ctx context.Context, propose *proposeCommand) error {
+	current, err := loadLatestMembership(ctx, propose.Genesis)
+	if err != nil {
+		return err
+	}
+	return propose.writeProposalFor(ctx, current, governance.CancelChange(current))
+}
+
+type setupJoinCommand struct{ partyFlags }
+
+func (*setupJoinCommand) Help() string {
+	return "DIR holds the new secrets and descriptor.json. Back up the secrets first: once the new signer has acknowledged its shares, the old ones can be erased."
+}
+
+func (c *setupJoinCommand) Run(ctx context.Context) error {
+	latest, err := c.loadLatest(ctx)
+	if err != nil {
+		return err
+	}
+	descriptor, err := config.LoadFile(filepath.Join(c.Directory, setup.DescriptorFileName), setup.ParseDescriptor)
+	if err != nil {
+		return err
+	}
+	files, err := setup.JoinParty(c.Directory, latest, descriptor, c.getOptions())
+	if err == nil {
+		c.printStartCommands(files)
+	}
+	return err
+}
+
+type setupUpdateCommand struct {
+	Genesis string `type:"path" placeholder:"FILE" help:"A genesis file to update. Its fingerprint stays the same."`
+	Policy  string `type:"path" placeholder:"FILE" help:"A trust policy to update. It still verifies all earlier receipts."`
+}
+
+func (c *setupUpdateCommand) Run(ctx context.Context) (err error) {
+	if c.Genesis == "" && c.Policy == "" {
+		return errors.New("expected --genesis, --policy or both")
+	}
+	var latest *protocol.Membership
+	if c.Genesis != "" {
+		if latest, err = loadLatestMembership(ctx, c.Genesis); err != nil {
+			return err
+		}
+		if err := updateFile(c.Genesis, config.MarshalGenesis(latest), latest.Epoch); err != nil || c.Policy == "" {
+			return err
+		}
+	}
+	policy, err := config.LoadFile(c.Policy, receipt.ParsePolicy)
+	if err != nil {
+		return err
+	}
+	if latest != nil {
+		policy, err = epochs.AlignPolicy(policy, latest)
+	} else {
+		policy, err = epochs.FetchPolicy(ctx, policy, nil)
+	}
+	if err != nil {
+		return err
+	}
+	return updateFile(c.Policy, policy.Text, policy.Epoch)
+}
+
+func updateFile(path string, data []byte, epoch uint32) error {
+	err := config.ReplacePublicFile(path, data)
+	if err == nil {
+		fmt.Printf("%s is at epoch %d.\n", path, epoch)
+	}
+	return err
+}

@@ -1,0 +1,50 @@
+package setup
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// BuildSuccessor returns the pending membership in which the descriptors replace
+// their seats of current.
+func BuildSuccessor(current *protocol.Membership, descriptors []*Descriptor) (*protocol.Membership, error) {
+	next := current.NewSuccessor(&current.Parties)
+	if _, err := assignSeats(next, descriptors); err != nil {
+		return nil, err
+	}
+	return next, errors.Join(config.ValidateGenesis(next), governance.CheckSuccessor(next))
+}
+
+func assignSeats(membership *protocol.Membership, descriptors []*Descriptor) (assigned protocol.PartySet, err error) {
+	for _, descriptor := range descriptors {
+		if descriptor.Origin != membership.Origin {
+			return 0, fmt.Errorf("%s has origin %q, expected %q", descriptor.ID, descriptor.Origin, membership.Origin)
+		}
+		if assigned.Contains(descriptor.ID) {
+			return 0, fmt.Errorf("two descriptors describe %s", descriptor.ID)
+		}
+		assigned, *membership.Party(descriptor.ID) = assigned.With(descriptor.ID), descriptor.Party
+	}
+	return assigned, nil
+}
+
+// JoinParty configures the servers for the new secrets in directory, which descriptor
+// lists and no epoch up to latest does. A replica among them has therefore never voted.
+func JoinParty(directory string, latest *protocol.Membership, descriptor *Descriptor, options PartyOptions) (*PartyFiles, error) {
+	for m := latest; m != nil; m = m.Previous {
+		party := m.Party(descriptor.ID)
+		if party.SignerKey.Equal(descriptor.SignerKey) || slices.Contains(options.Roles, config.RoleReplica) && party.ReplicaKey.Equal(descriptor.ReplicaKey) {
+			return nil, fmt.Errorf("epoch %d already lists a key of roles %q; select only new secrets with --roles, or use `custody setup restore`", m.Epoch, options.Roles)
+		}
+	}
+	options.joined = latest.NewSuccessor(&latest.Parties)
+	if _, err := assignSeats(options.joined, []*Descriptor{descriptor}); err != nil {
+		return nil, err
+	}
+	return InitializeParty(directory, latest, options)
+}
