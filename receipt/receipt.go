@@ -41,7 +41,8 @@ type Receipt struct {
 // Verifier verifies receipts against a policy. It caches verified checkpoints
 // and is safe for concurrent use.
 type Verifier struct {
-	policy *Policy
+	policy       atomic.Pointer[Policy]
+	updatePolicy func(*Policy) *Policy
 	// checkpoints is keyed by the whole note, signatures included.
 	checkpoints *lru.Cache[string, *SignedCheckpoint]
 	// latest spares consecutive receipts the cache's lock and a copy of the note.
@@ -51,12 +52,19 @@ type Verifier struct {
 }
 
 // NewVerifier returns a Verifier for policy.
-func NewVerifier(policy *Policy) *Verifier {
+func NewVerifier(policy *Policy) *Verifier { return NewUpdatingVerifier(policy, nil) }
+
+// NewUpdatingVerifier returns a Verifier that follows changes of membership. Before it
+// rejects a checkpoint, it replaces its policy with the result of updatePolicy, which
+// may be called concurrently.
+func NewUpdatingVerifier(policy *Policy, updatePolicy func(current *Policy) *Policy) *Verifier {
 	checkpoints, err := lru.New[string, *SignedCheckpoint](checkpointCacheSize)
 	if err != nil {
 		panic(err) // lru.New fails only for a size below 1
 	}
-	return &Verifier{policy: policy, checkpoints: checkpoints}
+	v := &Verifier{updatePolicy: updatePolicy, checkpoints: checkpoints}
+	v.policy.Store(policy)
+	return v
 }
 
 // VerifyCheckpoint is Policy.VerifyCheckpoint with a cache.
@@ -68,7 +76,13 @@ func (v *Verifier) VerifyCheckpoint(note []byte) (*SignedCheckpoint, error) {
 	checkpoint, found := v.checkpoints.Get(key)
 	if !found {
 		verified, err, _ := v.verifications.Do(key, func() (any, error) {
-			verified, err := v.policy.VerifyCheckpoint(note)
+			policy := v.policy.Load()
+			verified, err := policy.VerifyCheckpoint(note)
+			if err != nil && v.updatePolicy != nil {
+				updated := v.updatePolicy(policy)
+				v.policy.CompareAndSwap(policy, updated)
+				verified, err = updated.VerifyCheckpoint(note)
+			}
 			if err == nil {
 				v.checkpoints.Add(key, verified)
 			}

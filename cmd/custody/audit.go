@@ -10,7 +10,6 @@ import (
 	"golang.org/x/term"
 
 	"github.com/purlane/custody/internal/verify/audit"
-	"github.com/purlane/custody/receipt"
 )
 
 type auditCommand struct {
@@ -20,7 +19,7 @@ type auditCommand struct {
 }
 
 func (c *auditCommand) Run(ctx context.Context) error {
-	policy, err := receipt.LoadPolicy(c.Policy)
+	policy, err := loadLatestPolicy(ctx, c.Policy)
 	if err != nil {
 		return err
 	}

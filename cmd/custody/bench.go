@@ -72,7 +72,7 @@ func (c *benchCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	options.Verifier = receipt.NewVerifier(policy)
+	options.Verifier = newFollowingVerifier(ctx, policy)
 	if options.KeyIDs, err = loadgen.ListKeyIDs(ctx, policy, c.Keys); err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ func (*cancelCommand) Help() string {
 }
 
 func (c *cancelCommand) Run(ctx context.Context) error {
-	verifier, err := c.Connection.loadVerifier()
+	verifier, err := c.Connection.loadVerifier(ctx)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -45,7 +46,7 @@ func (f *gatewayFlags) createClient() (*gatewayclient.Client, error) {
 }
 
 // loadVerifier returns nil without --policy.
-func (f *gatewayFlags) loadVerifier() (*receipt.Verifier, error) {
+func (f *gatewayFlags) loadVerifier(ctx context.Context) (*receipt.Verifier, error) {
 	if f.Policy == "" {
 		return nil, nil
 	}
@@ -53,5 +54,5 @@ func (f *gatewayFlags) loadVerifier() (*receipt.Verifier, error) {
 	if err != nil {
 		return nil, err
 	}
-	return receipt.NewVerifier(policy), nil
+	return newFollowingVerifier(ctx, policy), nil
 }

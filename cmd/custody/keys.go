@@ -12,7 +12,6 @@ import (
 	"github.com/purlane/custody/internal/verify/audit"
 	"github.com/purlane/custody/internal/verify/keyexport"
 	"github.com/purlane/custody/internal/verify/logclient"
-	"github.com/purlane/custody/receipt"
 )
 
 type keysCommand struct {
@@ -22,8 +21,8 @@ type keysCommand struct {
 	Export exportKeyCommand `cmd:"" help:"Print a public key with the proof that the log activated it."`
 }
 
-func createLogClient(policyPath string) (*logclient.Client, error) {
-	policy, err := receipt.LoadPolicy(policyPath)
+func createLogClient(ctx context.Context, policyPath string) (*logclient.Client, error) {
+	policy, err := loadLatestPolicy(ctx, policyPath)
 	if err != nil {
 		return nil, err
 	}
@@ -35,7 +34,7 @@ type listKeysCommand struct {
 }
 
 func (c *listKeysCommand) Run(ctx context.Context, parent *keysCommand) error {
-	log, err := createLogClient(parent.Policy)
+	log, err := createLogClient(ctx, parent.Policy)
 	if err != nil {
 		return err
 	}
@@ -82,7 +81,7 @@ func (c *exportKeyCommand) Run(ctx context.Context, parent *keysCommand) error {
 	if err := protocol.ValidateName("key_id", c.KeyID); err != nil {
 		return err
 	}
-	log, err := createLogClient(parent.Policy)
+	log, err := createLogClient(ctx, parent.Policy)
 	if err != nil {
 		return err
 	}

@@ -21,7 +21,7 @@ type publicLedger struct {
 }
 
 func fetchPublicLedger(ctx context.Context, policyPath string) (*publicLedger, error) {
-	log, err := createLogClient(policyPath)
+	log, err := createLogClient(ctx, policyPath)
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/purlane/custody/internal/operator/setup"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/tlog/epochs"
+	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -21,6 +22,27 @@ func loadLatestMembership(ctx context.Context, path string) (*protocol.Membershi
 		return nil, err
 	}
 	return epochs.FetchLatest(ctx, known)
+}
+
+// loadLatestPolicy follows the epochs from the policy at path. The caller's own
+// requests report the parties that do not answer.
+func loadLatestPolicy(ctx context.Context, path string) (*receipt.Policy, error) {
+	policy, err := receipt.LoadPolicy(path)
+	if err != nil {
+		return nil, err
+	}
+	if policy, err = logclient.FetchLatestPolicy(ctx, policy, logclient.Options{}); errors.Is(err, logclient.ErrConflictingEpochs) {
+		return nil, err
+	}
+	return policy, nil
+}
+
+// newFollowingVerifier asks the parties for later epochs before it rejects a checkpoint.
+func newFollowingVerifier(ctx context.Context, policy *receipt.Policy) *receipt.Verifier {
+	return receipt.NewUpdatingVerifier(policy, func(current *receipt.Policy) *receipt.Policy {
+		latest, _ := logclient.FetchLatestPolicy(ctx, current, logclient.Options{}) // The verifier then reports the checkpoint.
+		return latest
+	})
 }
 
 func loadDescriptors(paths []string) (descriptors []*setup.Descriptor, err error) {
@@ -111,7 +133,7 @@ func (c *setupUpdateCommand) Run(ctx context.Context) (err error) {
 	if latest != nil {
 		policy, err = epochs.AlignPolicy(policy, latest)
 	} else {
-		policy, err = epochs.FetchPolicy(ctx, policy, nil)
+		policy, err = logclient.FetchLatestPolicy(ctx, policy, logclient.Options{})
 	}
 	if err != nil {
 		return err

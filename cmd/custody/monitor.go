@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/platform/admin"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/internal/verify/monitor"
@@ -51,6 +53,36 @@ func (c *monitorCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	savedPath := filepath.Join(c.State, savedPolicyName)
+	if saved, err := receipt.LoadPolicy(savedPath); err == nil && saved.Epoch > policy.Epoch && saved.Log.PublicKey.Equal(policy.Log.PublicKey) {
+		policy = saved
+	}
+	for {
+		err := c.monitorEpoch(ctx, policy)
+		ended, hasEnded := errors.AsType[epochEndError](err)
+		if !hasEnded {
+			return err
+		}
+		policy = ended.next
+		if err := config.ReplacePublicFile(savedPath, policy.Text); err != nil {
+			return err
+		}
+	}
+}
+
+const (
+	// savedPolicyName is the file, in the state directory, with the latest proven policy.
+	savedPolicyName = "latest-policy.txt"
+	// epochCheckInterval separates the requests for the next epoch while there is no alert.
+	epochCheckInterval = 30 * time.Second
+)
+
+// epochEndError ends the monitoring of one epoch.
+type epochEndError struct{ next *receipt.Policy }
+
+func (e epochEndError) Error() string { return fmt.Sprintf("epoch %d has begun", e.next.Epoch) }
+
+func (c *monitorCommand) monitorEpoch(ctx context.Context, policy *receipt.Policy) error {
 	client, err := logclient.New(policy, logclient.Options{Timeout: c.Timeout})
 	if err != nil {
 		return err
@@ -70,6 +102,22 @@ func (c *monitorCommand) Run(ctx context.Context) error {
 	}
 	defer follower.Close()
 
+	var checkedAt time.Time
+	checkEpoch := func(report *monitor.Report) error {
+		if len(report.Alerts) == 0 && time.Since(checkedAt) < epochCheckInterval {
+			return nil
+		}
+		checkedAt = time.Now()
+		if next, err := client.FetchNextPolicy(ctx); next != nil {
+			return epochEndError{next}
+		} else if errors.Is(err, logclient.ErrConflictingEpochs) {
+			return err
+		}
+		return nil
+	}
+	if err := checkEpoch(new(monitor.Report)); err != nil {
+		return err
+	}
 	if c.Once {
 		report, err := follower.RunPass(ctx)
 		if err != nil {
@@ -85,6 +133,9 @@ func (c *monitorCommand) Run(ctx context.Context) error {
 	group.Go(func() error { return admin.ServeWithoutProfiles(ctx, c.MetricsListen, registry, isConsistent.Load) })
 	group.Go(func() error {
 		return follower.Run(ctx, c.Interval, func(report *monitor.Report) error {
+			if err := checkEpoch(report); err != nil {
+				return err
+			}
 			isConsistent.Store(len(report.Alerts) == 0)
 			return printer.PrintReport(report)
 		})

@@ -9,7 +9,6 @@ import (
 
 	"github.com/purlane/custody/internal/verify/audit"
 	"github.com/purlane/custody/internal/verify/reconcile"
-	"github.com/purlane/custody/receipt"
 )
 
 type reconcileCommand struct {
@@ -40,7 +39,7 @@ func (c *reconcileCommand) Run(ctx context.Context) error {
 			return fmt.Errorf("--day is %q, expected a date as YYYY-MM-DD", c.Day)
 		}
 	}
-	policy, err := receipt.LoadPolicy(c.Policy)
+	policy, err := loadLatestPolicy(ctx, c.Policy)
 	if err != nil {
 		return err
 	}

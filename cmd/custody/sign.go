@@ -50,7 +50,7 @@ func (c *signCommand) Run(ctx context.Context) error {
 	}
 	defer gateway.Close()
 	options := payout.Options{InputPath: c.File, OutputPath: c.Out, Signer: gateway, Progress: os.Stderr, ReadOptions: readOptions, RetryTimeout: c.RetryTimeout}
-	if options.Verifier, err = c.Connection.loadVerifier(); err != nil {
+	if options.Verifier, err = c.Connection.loadVerifier(ctx); err != nil {
 		return err
 	}
 	summary, err := payout.SignFile(ctx, options)

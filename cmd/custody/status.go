@@ -5,6 +5,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/operator/clusterstatus"
 )
 

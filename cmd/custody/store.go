@@ -50,7 +50,7 @@ type storeCheckCommand struct {
 }
 
 func (c *storeCheckCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	policy, err := receipt.LoadPolicy(c.Policy)
+	policy, err := loadLatestPolicy(ctx, c.Policy)
 	if err != nil {
 		return err
 	}

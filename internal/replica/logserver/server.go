@@ -121,6 +121,7 @@ func New(store *storage.Store, source Source, genesis *protocol.Genesis, bandwid
 		{path: "/proposals/", cost: keyListCost, handle: s.serveProposalList},
 		{path: "/status", cost: proofCost, isAlwaysServed: true, handle: s.serveStatus},
 		{path: "/history", cost: tileCost, isAlwaysServed: true, handle: s.serveHistory},
+		{path: "/epochs/", cost: proofCost, isAlwaysServed: true, handle: s.serveEpochProof},
 		{path: "/policy", cost: proofCost, isAlwaysServed: true, handle: s.servePolicy},
 		newPageRoute("/", "text/html", pageHTML),
 		newPageRoute("/status.css", "text/css", pageStyle),

@@ -78,13 +78,16 @@ func (m *Machine) findDecisionLocked(proposal *governance.ApprovedProposal) *Out
 	return nil
 }
 
-// ListProposalIndexes returns the ascending indexes below size of approvals entries.
+// ListProposalIndexes returns the ascending indexes below size of approvals and epoch entries.
 func (m *Machine) ListProposalIndexes(size uint64) (indexes []uint64) {
 	m.mutex.RLock()
 	for _, decision := range m.decisions {
 		if decision.index < size {
 			indexes = append(indexes, decision.index)
 		}
+	}
+	for epoch := m.ledger.GetMembership().GetEpochOfEntry(size); epoch.Epoch > 0; epoch = epoch.Previous {
+		indexes = append(indexes, epoch.Switch.TreeSize-1)
 	}
 	m.mutex.RUnlock()
 	slices.Sort(indexes)

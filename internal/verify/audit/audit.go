@@ -44,14 +44,19 @@ type Summary struct {
 	CancellationCount uint64 `json:"cancellation_count"`
 	KeyCount          int    `json:"key_count"`
 	ProposalCount     int    `json:"proposal_count"`
+	Epoch             uint32 `json:"epoch"`
 	// Warnings describes the parties that were unavailable or served bad data.
 	Warnings []string `json:"warnings"`
 }
 
 // String returns the summary as one sentence, without the warnings.
 func (s *Summary) String() string {
-	return fmt.Sprintf("%s is sound at size %d: %d requests, %d keys, %d approved proposals, %d cancellations",
+	text := fmt.Sprintf("%s is sound at size %d: %d requests, %d keys, %d approved proposals, %d cancellations",
 		s.Origin, s.Size, s.RequestCount, s.KeyCount, s.ProposalCount, s.CancellationCount)
+	if s.Epoch > 0 {
+		text += fmt.Sprintf(", %d changes of membership", s.Epoch)
+	}
+	return text
 }
 
 // NewClient returns a log client with the timeouts for a bulk download.

@@ -62,7 +62,9 @@ func (c *checker) checkEntry(index uint64, entry []byte) error {
 		return c.checkGenesis(c.governance.GetGenesis())
 	case entryType == receipt.TypeApprovals:
 		c.proposalCount++
-	case entryType == receipt.TypeProposal:
+	case entryType == receipt.TypeEpoch:
+		return c.checkEpoch(index, c.governance.GetLedger().GetMembership())
+	case entryType == receipt.TypeProposal, entryType == receipt.TypeEpochStart:
 	case dkg.IsCeremonyEntry(entryType):
 		return c.ceremonies.Observe(entry)
 	default:
@@ -80,9 +82,25 @@ func (c *checker) checkGenesis(genesis *protocol.Genesis) error {
 	if len(c.policy.Witnesses) != protocol.PartyCount {
 		return fmt.Errorf("genesis has %d parties, the policy has %d witnesses", protocol.PartyCount, len(c.policy.Witnesses))
 	}
+	return c.checkWitnesses(genesis)
+}
+
+// checkEpoch checks a membership whose approval the governance checker has checked.
+func (c *checker) checkEpoch(index uint64, next *protocol.Membership) error {
+	if next.Switch.TreeSize != index+1 {
+		return fmt.Errorf("epoch entry has tree size %d, expected %d", next.Switch.TreeSize, index+1)
+	}
+	if err := c.ceremonies.SwitchEpoch(next); err != nil || next.Epoch > c.policy.Epoch {
+		return err
+	}
+	return c.checkWitnesses(next)
+}
+
+func (c *checker) checkWitnesses(membership *protocol.Membership) error {
 	for _, witness := range c.policy.Witnesses {
-		if !slices.ContainsFunc(genesis.Parties[:], func(party protocol.Party) bool { return party.CosignerKey.Equal(witness.Key.PublicKey) }) {
-			return fmt.Errorf("the policy's key of %s is not a cosigner key in the genesis", witness.Name)
+		key := witness.GetKeyAt(membership.Switch.TreeSize + 1)
+		if !slices.ContainsFunc(membership.Parties[:], func(party protocol.Party) bool { return party.CosignerKey.Equal(key.PublicKey) }) {
+			return fmt.Errorf("the policy's key of %s is not a cosigner key of epoch %d", witness.Name, membership.Epoch)
 		}
 	}
 	return nil

@@ -70,7 +70,7 @@ func (s *scanner) scanLog(ctx context.Context, head receipt.Checkpoint, readBund
 	return &Summary{
 		Origin: head.Origin, Size: head.Size, Root: head.Root[:], ResumedSize: resumedSize, Warnings: []string{},
 		RequestCount: s.checker.requestCount, CancellationCount: s.checker.cancellationCount,
-		KeyCount: len(s.checker.keys), ProposalCount: s.checker.proposalCount,
+		KeyCount: len(s.checker.keys), Epoch: s.checker.governance.GetLedger().GetMembership().Epoch, ProposalCount: s.checker.proposalCount,
 	}, nil
 }
 

@@ -1,0 +1,107 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/dev/devnet"
+	"github.com/purlane/custody/internal/dev/loadgen"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/cluster"
+)
+
+var (
+	requestRate = flag.Float64("rate", 100, "requests per second during the changes")
+	keyCount    = flag.Int("keys", cluster.KeyCount, "number of payout keys")
+	maxWindow   = flag.Duration("max-window-p99", 0, "limit of the worst window's p99 latency, or 0 for none")
+)
+
+// startLoad returns a function that ends the load, and requires a verified receipt for every request.
+func (f *fixture) startLoad() (finishLoad func()) {
+	sdk := f.NewClient(f.t, func(c *client.Config) { c.BurstSize = int(*requestRate / 4) })
+	options := loadgen.Options{
+		Target: sdk, Rate: *requestRate, Duration: 30 * time.Minute, BatchSize: 1, MeanMessageSize: 300, RetryFraction: 0.02, VerifyFraction: min(1, 200 / *requestRate),
+		Verifier: receipt.NewUpdatingVerifier(sdk.GetPolicy(), func(*receipt.Policy) *receipt.Policy { return sdk.GetPolicy() }),
+	}
+	for index := range f.Manifest.KeyCount {
+		options.KeyIDs = append(options.KeyIDs, devnet.GetKeyID(index))
+	}
+	cluster.RequireNoError(f.t, loadgen.CheckTarget(f.t.Context(), sdk))
+	ctx, cancel := context.WithCancel(f.t.Context())
+	var report *loadgen.Report
+	finished := make(chan error, 1)
+	go func() {
+		var err error
+		report, err = loadgen.Run(ctx, options)
+		finished <- err
+	}()
+	return func() {
+		cancel()
+		cluster.RequireNoError(f.t, <-finished)
+		f.t.Logf("%d requests in %.0f s: p50 %v, worst window p99 %v, longest stall %v", report.RequestCount, report.Seconds, report.P50, report.WorstWindowP99, report.LongestStall)
+		if report.MissCount > 0 || report.VerifiedCount == 0 {
+			f.t.Errorf("%d misses and %d verified receipts; errors: %v %v %v", report.MissCount, report.VerifiedCount, report.Errors, report.ErrorDetails, report.WrongExamples)
+		}
+		if *maxWindow > 0 && time.Duration(report.WorstWindowP99) > *maxWindow {
+			f.t.Errorf("worst window p99 is %v, expected at most %s", report.WorstWindowP99, *maxWindow)
+		}
+	}
+}
+
+func (f *fixture) requireRetired(signer *devnet.Process) {
+	cluster.WaitUntil(f.t, "the exit of "+signer.Name, func() error {
+		if signer.IsRunning() || !strings.Contains(signer.ReadLogTail(), "keys are retired") {
+			return errors.New(signer.ReadLogTail())
+		}
+		return nil
+	})
+}
+
+func TestReplaceEveryPartyUnderLoad(t *testing.T) {
+	f := startFixture(t, *keyCount)
+	firstRequest := cluster.NewRequest(0)
+	firstReceipt := f.Sign(t, firstRequest)
+	monitor := []string{"monitor", "--policy", f.Manifest.PolicyFile, "--state", f.allocatePath("monitor"), "--once"}
+	finishLoad := f.startLoad()
+
+	previous := f.seats
+	f.changeMembers(f.prepareRefresh())
+	for _, s := range previous {
+		f.requireRetired(s.signer)
+	}
+	for _, id := range protocol.AllParties.Members() {
+		departed := f.seats[id-1]
+		f.changeMembers(f.prepareRefresh(id))
+		f.requireRetired(departed.signer)
+		cluster.RequireNoError(t, departed.replica.Stop())
+		f.runCommand(monitor...)
+	}
+	finishLoad()
+
+	wiped := f.seats[0]
+	f.runCommand("setup", "update", "--genesis", f.genesisFile)
+	cluster.RequireNoError(t, os.Rename(f.copyFile(f.genesisFile), filepath.Join(wiped.directory, "genesis.json")))
+	wiped.replica.Kill()
+	wiped.signer.Kill()
+	cluster.RequireNoError(t, errors.Join(os.RemoveAll(filepath.Join(wiped.directory, "data")), wiped.replica.Start(), wiped.signer.Start()))
+	f.waitForSeats(protocol.AllParties)
+	// With five parties, the log key needs the share of the rebuilt one.
+	f.seats[5].replica.Kill()
+	f.seats[6].replica.Kill()
+	f.SignWithEveryKey(t)
+	f.CheckReceipt(t, firstRequest, firstReceipt)
+	if repeated := f.Sign(t, firstRequest); repeated.Proof.Index != firstReceipt.Proof.Index {
+		t.Errorf("first request has index %d, expected %d", repeated.Proof.Index, firstReceipt.Proof.Index)
+	}
+	if summary := f.runCommand("audit", "--policy", f.policyFile); !strings.Contains(summary, "8 changes of membership") {
+		t.Errorf("audit printed %q, expected 8 changes of membership", summary)
+	}
+}
