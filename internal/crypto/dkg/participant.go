@@ -283,6 +283,9 @@ func (p *Participant) readShares(c *openCeremony, dealer, recipient protocol.Par
 // This method creates and verifies dealings, which takes time. Call it once all
 // available entries are observed, so that it skips the ceremonies that have ended.
 func (p *Participant) GetPendingMessages() ([][]byte, error) {
+	if p.membership.Party(p.self).SignerKey.Equal(p.signerKey.Public()) && !p.isListedIn(p.membership) {
+		return nil, fmt.Errorf("encryption key is not that of %v in epoch %d", p.self, p.membership.Epoch)
+	}
 	var messages [][]byte
 	for _, c := range p.open {
 		owed, err := p.listOwedMessages(c)

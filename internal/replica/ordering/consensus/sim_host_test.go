@@ -114,7 +114,7 @@ func (h *simHost) startCore() {
 	}
 	h.startMempool()
 	h.startSigner()
-	config := Config{Self: h.id, Payloads: simPayloads{h.pool, h}}
+	config := Config{Genesis: new(protocol.Genesis), Self: h.id, Payloads: simPayloads{h.pool, h}}
 	binary.BigEndian.PutUint64(config.Challenge[:], s.random.Uint64())
 	scheme := checksumScheme{self: h.id, onSign: func(subject Subject) { s.checker.observeSigning(h, subject) }}
 	s.checker.observeStart(h)
