@@ -154,6 +154,9 @@ type assessment struct {
 	// usable holds the parties that may get a session, and preferred those of them
 	// that get it first. Each has five members if five parties are available.
 	usable, preferred protocol.PartySet
+	// failing holds the parties from which no valid result is expected: those that are
+	// unavailable, excluded, or have a job that is twice as old as slack.
+	failing protocol.PartySet
 }
 
 // inspectParties judges each party against the fifth fastest. So at most two are
@@ -170,7 +173,11 @@ func (s *Scheduler) inspectParties(now time.Time) {
 		}
 	}
 	slack := minSlack + health.SelectQuorumLatency(lags)*3/2
+	failing := protocol.AllParties &^ usable
 	for _, id := range usable.Members() {
+		if oldestAges[id-1] > 2*slack {
+			failing = failing.With(id)
+		}
 		if oldestAges[id-1] > slack {
 			usable = usable.Without(id)
 			if !s.getParty(id).ejection.IsActive(now) {
@@ -179,7 +186,7 @@ func (s *Scheduler) inspectParties(now time.Time) {
 		}
 	}
 	preferred := s.removePenalized(now, usable, func(p *party) *health.Ejection { return &p.ejection })
-	s.inspectedAt, s.assessment = now, assessment{slack, usable, preferred}
+	s.inspectedAt, s.assessment = now, assessment{slack, usable, preferred, failing}
 }
 
 // findOldestAges returns the age of each party's oldest unanswered job. It forgets

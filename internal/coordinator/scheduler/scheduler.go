@@ -199,11 +199,11 @@ func (s *Scheduler) Schedule(now time.Time) Output {
 }
 
 // isBlocked reports whether each of the task's sessions, if any, waits for a
-// party that is unavailable or late.
+// party that is failing or late.
 func (s *Scheduler) isBlocked(now time.Time, task *Task) bool {
 	for _, session := range task.sessions {
 		isLate := session.pendingSigners&^s.assessment.usable != 0 && session.getAge(now) > s.assessment.slack
-		if !isLate && session.pendingSigners&^s.available == 0 {
+		if !isLate && session.pendingSigners&s.assessment.failing == 0 {
 			return false
 		}
 	}
