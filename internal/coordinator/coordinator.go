@@ -19,13 +19,17 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 )
 
-// minPoolDepth is the number of nonces that a party keeps for an idle coordinator.
-const minPoolDepth = 256
+const (
+	// minPoolDepth is the number of nonces that a party keeps for an idle coordinator.
+	minPoolDepth = 256
+	// demandPeriod exceeds the round trip of a refill.
+	demandPeriod = 250 * time.Millisecond
+)
 
 // Config holds the options of a Coordinator.
 type Config struct {
 	// PoolDepth is the least number of nonces that each party keeps ready. The
-	// pools grow with the work in flight.
+	// pools grow with the request rate.
 	PoolDepth int
 	Logger    *slog.Logger
 	// Metrics may be nil.
@@ -47,8 +51,10 @@ type Coordinator struct {
 	links                   [protocol.PartyCount]link
 	connected, unresponsive protocol.PartySet
 	runs                    map[*scheduler.Task]*run
-	// openNonceCount is the sum of NonceCount over runs.
-	openNonceCount, poolDepth int
+	poolDepth               int
+	// demand is the sum of NonceCount over the tasks added since demandStart.
+	demand      int
+	demandStart time.Time
 }
 
 // New returns a coordinator, which makes progress while Run runs.

@@ -82,13 +82,17 @@ func (c *Coordinator) requestPoolDepth(conn *transport.Conn) {
 	conn.Send(&wire.ClientRequest{Body: &wire.ClientRequest_PoolDepth{PoolDepth: uint32(c.poolDepth)}})
 }
 
-// growPools keeps the pools deeper than the work in flight, which exceeds what a
-// party spends in the round trip of a refill. It requires the mutex.
-func (c *Coordinator) growPools() {
-	if c.openNonceCount <= c.poolDepth || c.poolDepth == wire.MaxPoolDepth {
+// growPools keeps the pools deeper than the demand of one demandPeriod. The work in
+// flight would not do: it grows in a stall, and the new nonces then delay the backlog.
+// It requires the mutex.
+func (c *Coordinator) growPools(now time.Time, nonceCount int) {
+	if now.Sub(c.demandStart) > demandPeriod {
+		c.demand, c.demandStart = 0, now
+	}
+	if c.demand += nonceCount; c.demand <= c.poolDepth || c.poolDepth == wire.MaxPoolDepth {
 		return
 	}
-	c.poolDepth = min(2*c.openNonceCount, wire.MaxPoolDepth)
+	c.poolDepth = min(2*c.demand, wire.MaxPoolDepth)
 	for _, id := range c.connected.Members() {
 		c.requestPoolDepth(c.links[id-1].conn)
 	}

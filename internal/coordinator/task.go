@@ -68,10 +68,10 @@ func (c *Coordinator) RunTask(ctx context.Context, task *Task) error {
 		Task: task, sessions: make(map[uint64]*session), signal: make(chan struct{}, 1),
 		scheduled: scheduler.Task{Holders: task.Holders, Threshold: task.Threshold, NonceCount: task.NonceCount},
 	}
-	c.stepScheduler(func(time.Time) {
-		c.runs[&current.scheduled], c.openNonceCount = current, c.openNonceCount+task.NonceCount
+	c.stepScheduler(func(now time.Time) {
+		c.runs[&current.scheduled] = current
 		c.scheduler.AddTask(&current.scheduled)
-		c.growPools()
+		c.growPools(now, task.NonceCount)
 	})
 	defer c.removeRun(current)
 	if task.Call != nil {
@@ -109,7 +109,6 @@ func (c *Coordinator) removeRun(finished *run) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	delete(c.runs, &finished.scheduled)
-	c.openNonceCount -= finished.NonceCount
 	c.scheduler.RemoveTask(&finished.scheduled)
 }
 
