@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"testing"
+	"time"
 
 	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/network/wire"
@@ -19,5 +20,20 @@ func TestCommitmentsOfAPartyAreBounded(t *testing.T) {
 				t.Fatalf("%s: accepted %d commitments in %d pools", name, party.countCommitments(), len(party.queues))
 			}
 		}
+	}
+}
+
+func TestPoolDepthFollowsTheRateAndNotTheBacklog(t *testing.T) {
+	const rate, interval = 10000, 10 * time.Millisecond
+	c, now := New(Config{}), time.Unix(1000, 0)
+	for range 200 {
+		now = now.Add(interval)
+		c.growPools(now, int(rate*interval/time.Second))
+	}
+	if demand := int(rate * demandPeriod / time.Second); c.poolDepth < demand || c.poolDepth > 3*demand {
+		t.Errorf("poolDepth is %d, expected %d to %d", c.poolDepth, demand, 3*demand)
+	}
+	if c.growPools(now, wire.MaxPoolDepth); c.poolDepth != wire.MaxPoolDepth {
+		t.Errorf("poolDepth is %d after a burst, expected %d", c.poolDepth, wire.MaxPoolDepth)
 	}
 }

@@ -241,3 +241,19 @@ func TestHedgesStopWhenTheyEmptyThePools(t *testing.T) {
 	m.addTask(Task{Holders: protocol.AllParties, Threshold: 4, NonceCount: 10}, 0)
 	m.requireCompletion(4 * oneWayDelay)
 }
+
+func TestFailingPartiesAreReplacedWhileOrderingStalls(t *testing.T) {
+	for _, faulty := range []behavior{{delay: never}, {isInvalid: true}} {
+		m := newModel(t)
+		m.runLoad(300 * time.Millisecond)
+		m.requireCompletion(oneWayDelay)
+		m.behaviors[1], m.behaviors[2] = faulty, faulty
+		for range protocol.PartyCount {
+			m.addTask(Task{Holders: protocol.AllParties, Threshold: 4, NonceCount: 120}, orderingDelay)
+			m.addTask(Task{Holders: protocol.AllParties, Threshold: 4, NonceCount: 120}, time.Second)
+		}
+		m.advanceClock(time.Second)
+		m.maxLatency = 0
+		m.requireCompletion(oneWayDelay)
+	}
+}
