@@ -14,8 +14,8 @@ import (
 
 const (
 	// proposalMargin plus half a round trip delays a proposal to just inside the leader
-	// timeout, which is 1.5 round trips and 75 ms. Finalization itself takes the rest.
-	proposalMargin = 45 * time.Millisecond
+	// timeout, which is 1.5 round trips and 50 ms. Finalization itself takes the rest.
+	proposalMargin = 20 * time.Millisecond
 	// variantSlotCount is the number of slots for which an equivocator keeps its victims.
 	variantSlotCount = 64
 )

@@ -40,10 +40,10 @@ func TestSuspicionIsEchoedAtThreeAndActedOnAtFive(t *testing.T) {
 func TestFinalizedBlocksDoNotRestartTimeoutOfWaitingEnvelope(t *testing.T) {
 	f := newFixture(t)
 	f.waitingSince = f.now
-	for _, block := range f.makeChain(1, 8, nil) {
+	for _, block := range f.makeChain(1, 5, nil) {
 		f.expectTarget(0)
 		f.finalizeBlocks(block)
-		f.advanceClock(timeoutMargin / 8)
+		f.advanceClock(timeoutMargin / 5)
 	}
 	f.expectTarget(2)
 }

@@ -10,7 +10,7 @@ const (
 	// timeoutMargin, plus three one-way delays, is the leader timeout. It absorbs the
 	// block interval, scheduling and fsyncs. A faulty leader can add nearly this
 	// margin and one delay to every envelope without being replaced.
-	timeoutMargin = 75 * time.Millisecond
+	timeoutMargin = 50 * time.Millisecond
 	// maxMarginBackoff is the number of doublings of the margin after term changes
 	// whose leader was running. Two faulty leaders in a row then cost under 2 s at
 	// a round trip of 80 ms.
@@ -48,7 +48,8 @@ func (c *Core) detectPause() {
 
 func (c *Core) updateDueTime() {
 	t := &c.timing
-	t.dueAt = c.finalizedAt + heartbeatInterval
+	// Like an envelope, the heartbeat is due one delay after its proposal.
+	t.dueAt = c.finalizedAt + heartbeatInterval + t.roundTrip/2
 	if GetTerm(c.finalizedView) < c.getTerm() {
 		t.dueAt = min(t.dueAt, c.term.enteredAt)
 	}
