@@ -39,7 +39,7 @@ func (c *Core) addAcknowledgement(from protocol.PartyID, received Acknowledgemen
 	default:
 		target.size = min(target.size, size)
 		if target.acknowledged.Count() == protocol.WeakQuorum {
-			target.fetch.retryAt = 0
+			target.fetch.resetBackoff()
 		}
 		c.addPlaceholder(from, target)
 	}

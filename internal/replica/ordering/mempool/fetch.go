@@ -35,6 +35,15 @@ type fetchState struct {
 	priorTransferTime time.Duration
 }
 
+// resetBackoff is called when the envelope gets its first honest holder. A repeated
+// query may be waiting for a faulty one with a long timeout, so the next one does not
+// wait for it.
+func (f *fetchState) resetBackoff() {
+	if f.retryAt = 0; f.attemptCount > 1 {
+		f.isInFlight, f.attemptCount = false, 1
+	}
+}
+
 // lateCopies describes the direct copies that arrived after their digest was
 // known. A submitter sends in order, so while its older envelopes are still
 // arriving, the newer ones are on their way and a fetch would double the traffic.

@@ -154,3 +154,15 @@ func TestCatchUpFetchesOnlyFinalizedEnvelopesWithinTheLookahead(t *testing.T) {
 	c.advanceTime(grace)
 	requireEqual(t, "ready parties", c.listReady(live), protocol.AllParties)
 }
+
+func TestFirstHonestHolderEndsTheWaitForFaultyOnes(t *testing.T) {
+	for withheld := 3 * time.Second; withheld < 6*time.Second; withheld += 700 * time.Millisecond {
+		c := newCluster(t)
+		c.mute = protocol.NewPartySet(1, 2)
+		envelope := c.submitTo(c.createEnvelope("a", envelopeSize), 1, 2)
+		c.advanceTime(withheld)
+		c.submitTo(envelope, 3)
+		c.advanceTime(3 * grace)
+		requireEqual(t, "ready parties", c.listReady(envelope), protocol.AllParties)
+	}
+}
