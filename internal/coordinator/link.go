@@ -24,13 +24,29 @@ type link struct {
 
 // commitmentQueue holds the commitments to one pool's unused nonces.
 type commitmentQueue struct {
-	commitments []frost.Commitment
-	endSequence uint64
+	// batches are kept as received, because one growing slice would copy the whole pool.
+	batches         [][]frost.Commitment
+	commitmentCount int
+	endSequence     uint64
+}
+
+// takeCommitments removes the first count commitments, and returns them.
+func (q *commitmentQueue) takeCommitments(count int) []frost.Commitment {
+	taken := make([]frost.Commitment, 0, count)
+	q.commitmentCount -= count
+	for len(taken) < count {
+		size := min(count-len(taken), len(q.batches[0]))
+		taken, q.batches[0] = append(taken, q.batches[0][:size]...), q.batches[0][size:]
+		if len(q.batches[0]) == 0 {
+			q.batches[0], q.batches = nil, q.batches[1:]
+		}
+	}
+	return taken
 }
 
 func (l *link) countCommitments() (count int) {
 	for _, queue := range l.queues {
-		count += len(queue.commitments)
+		count += queue.commitmentCount
 	}
 	return count
 }
@@ -126,6 +142,10 @@ func (l *link) extendQueue(received *wire.NonceCommitments, commitments []frost.
 	if received.FirstSequence != queue.endSequence {
 		return fmt.Errorf("commitments of pool %d start at %d, expected %d", received.PoolId, received.FirstSequence, queue.endSequence)
 	}
-	queue.commitments, queue.endSequence = append(queue.commitments, commitments...), queue.endSequence+uint64(len(commitments))
+	if len(commitments) > 0 {
+		queue.batches = append(queue.batches, commitments)
+	}
+	queue.commitmentCount += len(commitments)
+	queue.endSequence += uint64(len(commitments))
 	return nil
 }

@@ -119,8 +119,7 @@ func (c *Coordinator) openSession(scheduled *scheduler.Session) *session {
 		member := &c.links[job.Party-1]
 		s.conns = append(s.conns, member.conn)
 		if count := s.run.NonceCount; count > 0 {
-			queue := member.queues[job.PoolID]
-			s.commitments, queue.commitments = append(s.commitments, queue.commitments[:count:count]), queue.commitments[count:]
+			s.commitments = append(s.commitments, member.queues[job.PoolID].takeCommitments(count))
 		}
 	}
 	s.run.sessions[s.ID], s.startedAt = s, time.Now()
