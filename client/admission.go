@@ -149,6 +149,10 @@ func (a *admission) releaseCapacity(now time.Time, done load, isAnswered bool) {
 // writes are refused: at other times throughput measures the demand.
 func (a *admission) measureCapacity(now time.Time, done load) {
 	a.periodAnswers += done.getCost()
+	if now.Sub(a.refusedAt) > windowDuration {
+		// Slow start: the answers of an unfinished period are a lower bound of its throughput.
+		a.capacity = max(a.capacity, a.periodAnswers/max(now.Sub(a.periodStart), measurementPeriod).Seconds())
+	}
 	elapsed := now.Sub(a.periodStart)
 	if elapsed < measurementPeriod {
 		return
