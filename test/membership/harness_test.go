@@ -76,8 +76,8 @@ func (f *fixture) runCommand(arguments ...string) string {
 	return cluster.NewCommand(f.t, arguments...).RequireSuccess(f.t)
 }
 
-func (f *fixture) configureServers(verb, directory, roles string, flags ...string) {
-	f.runCommand(append([]string{"setup", verb, "--dir", directory, "--roles", roles, "--genesis", f.genesisFile, "--fingerprint", config.ComputeFingerprint(f.Genesis)}, flags...)...)
+func (f *fixture) configureServers(verb, directory, roles string) {
+	f.runCommand("setup", verb, "--dir", directory, "--roles", roles, "--genesis", f.genesisFile, "--fingerprint", config.ComputeFingerprint(f.Genesis))
 }
 
 func (f *fixture) startServer(role, directory string) *devnet.Process {
