@@ -44,7 +44,7 @@ type fixture struct {
 
 func startFixture(t *testing.T, keyCount int) *fixture {
 	f := &fixture{t: t, directory: t.TempDir(), nextPort: cluster.ReservePorts(t)}
-	f.Cluster = cluster.Start(t, devnet.Options{KeyCount: keyCount})
+	f.Cluster = cluster.Start(t, devnet.Options{KeyCount: keyCount, RoundTrip: *roundTrip, Bandwidth: *bandwidth})
 	f.membership, f.genesisFile, f.policyFile = f.Genesis, f.copyFile(f.Manifest.GenesisFile), f.copyFile(f.Manifest.PolicyFile)
 	for _, id := range protocol.AllParties.Members() {
 		party := f.GetParty(id)
@@ -76,8 +76,8 @@ func (f *fixture) runCommand(arguments ...string) string {
 	return cluster.NewCommand(f.t, arguments...).RequireSuccess(f.t)
 }
 
-func (f *fixture) configureServers(verb, directory, roles string) {
-	f.runCommand("setup", verb, "--dir", directory, "--roles", roles, "--genesis", f.genesisFile, "--fingerprint", config.ComputeFingerprint(f.Genesis))
+func (f *fixture) configureServers(verb, directory, roles string, flags ...string) {
+	f.runCommand(append([]string{"setup", verb, "--dir", directory, "--roles", roles, "--genesis", f.genesisFile, "--fingerprint", config.ComputeFingerprint(f.Genesis)}, flags...)...)
 }
 
 func (f *fixture) startServer(role, directory string) *devnet.Process {
@@ -119,7 +119,11 @@ func (f *fixture) prepareRefresh(replaced ...protocol.PartyID) (next seats, oper
 		}
 		f.runCommand("setup", "secrets", "--dir", s.signerDirectory, "--roles", secretRoles)
 		operation = append(operation, f.writeDescriptor(s, s.signerDirectory))
-		f.configureServers("join", s.signerDirectory, serverRoles)
+		replicaAddress := s.address
+		if running, err := config.LoadReplica(filepath.Join(s.directory, "replica.toml")); err == nil {
+			replicaAddress = running.ListenAddress // It differs behind a delay proxy.
+		}
+		f.configureServers("join", s.signerDirectory, serverRoles, "--replica-address", replicaAddress)
 		if s.directory == s.signerDirectory {
 			s.replica = f.startServer("replica", s.directory)
 		}

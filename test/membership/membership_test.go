@@ -19,9 +19,13 @@ import (
 )
 
 var (
-	requestRate = flag.Float64("rate", 100, "requests per second during the changes")
-	keyCount    = flag.Int("keys", cluster.KeyCount, "number of payout keys")
-	maxWindow   = flag.Duration("max-window-p99", 0, "limit of the worst window's p99 latency, or 0 for none")
+	requestRate  = flag.Float64("rate", 100, "requests per second during the changes")
+	keyCount     = flag.Int("keys", cluster.KeyCount, "number of payout keys")
+	roundTrip    = flag.Duration("rtt", 0, "round trip of the links to the first parties")
+	bandwidth    = flag.Int("bandwidth", 0, "bandwidth of the first parties in Mbit/s, or 0 for no limit")
+	refreshCount = flag.Int("refreshes", 1, "number of refreshes in TestRefreshUnderLoad")
+	interval     = flag.Duration("interval", 0, "time of load before and after each of those refreshes")
+	maxWindow    = flag.Duration("max-window-p99", 0, "limit of the worst window's p99 latency, or 0 for none")
 )
 
 // startLoad returns a function that ends the load, and requires a verified receipt for every request.
@@ -47,6 +51,7 @@ func (f *fixture) startLoad() (finishLoad func()) {
 		cancel()
 		cluster.RequireNoError(f.t, <-finished)
 		f.t.Logf("%d requests in %.0f s: p50 %v, worst window p99 %v, longest stall %v", report.RequestCount, report.Seconds, report.P50, report.WorstWindowP99, report.LongestStall)
+		f.t.Logf("seconds: %v", report.Series)
 		if report.MissCount > 0 || report.VerifiedCount == 0 {
 			f.t.Errorf("%d misses and %d verified receipts; errors: %v %v %v", report.MissCount, report.VerifiedCount, report.Errors, report.ErrorDetails, report.WrongExamples)
 		}
@@ -65,6 +70,21 @@ func (f *fixture) requireRetired(signer *devnet.Process) {
 	})
 }
 
+func TestRefreshUnderLoad(t *testing.T) {
+	f := startFixture(t, *keyCount)
+	finishLoad := f.startLoad()
+	for range *refreshCount {
+		time.Sleep(*interval)
+		previous := f.seats
+		f.changeMembers(f.prepareRefresh())
+		for _, s := range previous {
+			f.requireRetired(s.signer)
+		}
+	}
+	time.Sleep(*interval)
+	finishLoad()
+}
+
 func TestReplaceEveryPartyUnderLoad(t *testing.T) {
 	f := startFixture(t, *keyCount)
 	firstRequest := cluster.NewRequest(0)
@@ -72,11 +92,6 @@ func TestReplaceEveryPartyUnderLoad(t *testing.T) {
 	monitor := []string{"monitor", "--policy", f.Manifest.PolicyFile, "--state", f.allocatePath("monitor"), "--once"}
 	finishLoad := f.startLoad()
 
-	previous := f.seats
-	f.changeMembers(f.prepareRefresh())
-	for _, s := range previous {
-		f.requireRetired(s.signer)
-	}
 	for _, id := range protocol.AllParties.Members() {
 		departed := f.seats[id-1]
 		f.changeMembers(f.prepareRefresh(id))
@@ -101,7 +116,7 @@ func TestReplaceEveryPartyUnderLoad(t *testing.T) {
 	if repeated := f.Sign(t, firstRequest); repeated.Proof.Index != firstReceipt.Proof.Index {
 		t.Errorf("first request has index %d, expected %d", repeated.Proof.Index, firstReceipt.Proof.Index)
 	}
-	if summary := f.runCommand("audit", "--policy", f.policyFile); !strings.Contains(summary, "8 changes of membership") {
-		t.Errorf("audit printed %q, expected 8 changes of membership", summary)
+	if summary := f.runCommand("audit", "--policy", f.policyFile); !strings.Contains(summary, "7 changes of membership") {
+		t.Errorf("audit printed %q, expected 7 changes of membership", summary)
 	}
 }

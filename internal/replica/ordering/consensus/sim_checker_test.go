@@ -235,7 +235,7 @@ func (c *checker) checkVote(h *simHost, subject Subject) {
 	if s.trace {
 		s.logf("%s votes %s", h.id, formatSubject(subject))
 	}
-	if !hasDurableCertificate(h.disk.records, subject, s.limits.pipelineDepth) {
+	if !hasDurableCertificate(h.disk.records, subject, s.limits.pipelineDepth, s.membership.Switch.View) {
 		panic(fmt.Sprintf("%s votes %s without a durable certificate that admits it", h.id, formatSubject(subject)))
 	}
 	for _, other := range c.listRecent(party.votes) {
@@ -269,7 +269,7 @@ func (c *checker) addVote(s *simulation, signer protocol.PartyID, subject Subjec
 	}
 }
 
-func hasDurableCertificate(records [][]byte, subject Subject, pipelineDepth uint64) bool {
+func hasDurableCertificate(records [][]byte, subject Subject, pipelineDepth, switchView uint64) bool {
 	minView := subject.View
 	switch subject.Kind {
 	case Notarize:
@@ -282,7 +282,7 @@ func hasDurableCertificate(records [][]byte, subject Subject, pipelineDepth uint
 			return true
 		}
 	}
-	return minView == 0
+	return minView <= switchView
 }
 
 // checkBlock asserts that an honest party votes only for well-formed blocks.

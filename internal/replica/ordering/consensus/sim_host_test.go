@@ -1,8 +1,10 @@
 package consensus
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -114,11 +116,11 @@ func (h *simHost) startCore() {
 	}
 	h.startMempool()
 	h.startSigner()
-	config := Config{Genesis: new(protocol.Genesis), Self: h.id, Payloads: simPayloads{h.pool, h}}
+	config := Config{Genesis: &s.membership, Self: h.id, Payloads: simPayloads{h.pool, h}}
 	binary.BigEndian.PutUint64(config.Challenge[:], s.random.Uint64())
 	scheme := checksumScheme{self: h.id, onSign: func(subject Subject) { s.checker.observeSigning(h, subject) }}
 	s.checker.observeStart(h)
-	core, err := newCore(config, protocol.Digest{}, scheme, s.limits, stored, h.getClock())
+	core, err := newCore(config, s.epochID, scheme, s.limits, stored, h.getClock())
 	if err != nil {
 		panic(fmt.Sprintf("%s cannot start: %v", h.id, err))
 	}
@@ -185,7 +187,9 @@ func (h *simHost) receiveMessage(from protocol.PartyID, data []byte) {
 	h.runAction(func() { h.core.Receive(h.getClock(), from, data) })
 }
 
-func (h *simHost) getApplicableHeight() int { return min(h.storableHeight, h.completeHeight) }
+func (h *simHost) getApplicableHeight() int {
+	return min(h.storableHeight, h.completeHeight, cmp.Or(h.sim.lastHeight, math.MaxInt))
+}
 
 func (h *simHost) takeOutput() {
 	if h.pool.TakePayloadChange() {
@@ -303,7 +307,7 @@ func (h *simHost) syncFromPeer() {
 		return
 	}
 	height := len(peer.disk.blocks)
-	for height > len(h.chain) && peer.disk.blocks[height-1].Certificate == nil {
+	for height > len(h.chain) && peer.disk.blocks[height-1].Certificate == nil && uint64(height) != s.membership.Switch.Height {
 		height--
 	}
 	if height <= len(h.chain) {

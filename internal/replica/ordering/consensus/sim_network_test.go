@@ -134,6 +134,11 @@ type simulation struct {
 	diskDelay    time.Duration
 	storeDelay   time.Duration
 
+	membership protocol.Membership
+	epochID    protocol.Digest
+	// lastHeight, unless it is 0, ends the epoch: no host stores a later block.
+	lastHeight int
+
 	checker   checker
 	adversary adversary
 	envelopes []*simEnvelope

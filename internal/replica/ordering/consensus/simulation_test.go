@@ -245,6 +245,10 @@ func (s *schedule) runSchedule() {
 		s.runFor(time.Second)
 		return
 	}
+	if s.lastHeight > 0 {
+		s.checkEpochEnds(honest)
+		return
+	}
 	envelope := s.submitPayouts(s.baseDelay)
 	hasProgressed := func() bool {
 		for _, h := range honest {
