@@ -1,11 +1,14 @@
 package replica
 
 import (
+	"context"
 	"crypto/ed25519"
 	"slices"
+	"time"
 
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/checkpoint"
 	"github.com/purlane/custody/internal/replica/ordering"
@@ -46,11 +49,11 @@ func (r *replica) dispatchConnection(conn *transport.Conn) {
 	case transport.LaneSync:
 		r.syncServer.Serve(conn, peer)
 	case transport.LaneSigning:
-		if r.isCaughtUp() {
+		if r.waitUntilCaughtUp(conn) {
 			r.relay.ServePeer(conn, peer)
 		}
 	case transport.LaneSigner:
-		if !r.isCaughtUp() {
+		if !r.waitUntilCaughtUp(conn) {
 			return
 		}
 		if r.configuration.Genesis.Party(r.configuration.Party).SignerKey.Equal(conn.PeerKey()) {
@@ -63,6 +66,19 @@ func (r *replica) dispatchConnection(conn *transport.Conn) {
 	case transport.LaneClient:
 		r.clients.ServeConnection(conn)
 	}
+}
+
+// waitUntilCaughtUp spares the peer a redial if the replica is about to catch up.
+func (r *replica) waitUntilCaughtUp(conn *transport.Conn) bool {
+	const timeout, pollInterval = time.Second, 5 * time.Millisecond
+	ctx, cancel := context.WithTimeout(conn.Context(), timeout)
+	defer cancel()
+	for !r.isCaughtUp() {
+		if wait.SleepFor(ctx, pollInterval) != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // controlHandler implements transport.MeshHandler for the control lane.

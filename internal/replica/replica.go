@@ -69,11 +69,12 @@ func (r *replica) assembleComponents(previous *replica) (err error) {
 	r.envelopeMesh = transport.NewMesh(transport.LaneEnvelopes, self)
 
 	var last protocol.FinalizedBlock
+	var previousHost *ordering.Host
 	if previous == nil {
 		r.outcomes = clientapi.NewOutcomes()
 		r.machine, last, err = chain.RestoreMachine(genesis, r.store, r.outcomes.RecordBlock)
 	} else {
-		r.machine, r.outcomes = previous.machine, previous.outcomes
+		r.machine, r.outcomes, previousHost = previous.machine, previous.outcomes, previous.ordering
 		last, err = chain.ReplayBlocks(r.machine, r.store, previous.chain.GetLastBlock().Height, r.outcomes.RecordBlock)
 	}
 	if err != nil {
@@ -87,7 +88,7 @@ func (r *replica) assembleComponents(previous *replica) (err error) {
 		ApplySeconds: r.metrics.applySeconds, SyncSeconds: r.metrics.syncSeconds,
 	}, last.Block)
 	r.ordering, err = ordering.Open(ordering.Config{
-		Replica: r.configuration, Store: r.store, Machine: r.machine, Chain: r.chain,
+		Replica: r.configuration, Store: r.store, Machine: r.machine, Chain: r.chain, Previous: previousHost,
 		Consensus: r.consensusMesh, Control: r.controlMesh, Envelopes: r.envelopeMesh, Logger: r.logger, Metrics: r.registry,
 	}, last)
 	if err != nil {

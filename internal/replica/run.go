@@ -82,6 +82,9 @@ func runWithStore(ctx context.Context, configuration *config.Replica, identity *
 	}
 	var snapshot []byte
 	defer func() {
+		if r.ordering != nil {
+			err = errors.Join(err, r.ordering.Close())
+		}
 		if err = cmp.Or(err, store.Close()); err == nil && snapshot != nil {
 			logger.Info("installing a snapshot that three parties offer", "byte_count", len(snapshot))
 			err = storage.InstallSnapshot(directory, snapshot)
@@ -128,7 +131,7 @@ func (r *replica) runUntilSnapshot(ctx context.Context) (snapshot []byte, err er
 	err = r.runComponents(ctx)
 	cancel()
 	watcher.Wait()
-	return snapshot, errors.Join(err, r.ordering.Close())
+	return snapshot, err
 }
 
 // startStore serves only the admin listener while the store fetches its entries.

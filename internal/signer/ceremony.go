@@ -40,6 +40,16 @@ type ceremonyFollower struct {
 	// feed with the shares of the epoch's members.
 	caughtUp    chan struct{}
 	hasCaughtUp bool
+	// hasReachedEnd is true once the follower has reached the end of any feed.
+	hasReachedEnd bool
+}
+
+// beginEpoch lets a signer that has followed the previous epoch serve at once.
+func (f *ceremonyFollower) beginEpoch() {
+	f.log, f.caughtUp = gate.NewLogVerifier(f.membership), make(chan struct{})
+	if f.hasCaughtUp = f.hasReachedEnd && f.participant.IsMemberOf(f.membership) && f.participant.HasAllKeys(); f.hasCaughtUp {
+		close(f.caughtUp)
+	}
 }
 
 func (f *ceremonyFollower) followFeed(conn *transport.Conn) error {
@@ -75,6 +85,7 @@ func (f *ceremonyFollower) followFeed(conn *transport.Conn) error {
 		if !isCaughtUp {
 			continue
 		}
+		f.hasReachedEnd = true
 		if !f.hasCaughtUp && f.participant.IsMemberOf(f.membership) {
 			if !f.participant.HasAllKeys() {
 				f.rewindFeed()

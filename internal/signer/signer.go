@@ -137,7 +137,7 @@ func (s *Signer) findFirstEpoch(latest *protocol.Membership) (first *protocol.Me
 }
 
 func (s *Signer) serveEpoch(ctx context.Context, identity *transport.Identity, replica transport.Endpoint) error {
-	s.follower.log, s.follower.caughtUp, s.follower.hasCaughtUp = gate.NewLogVerifier(s.follower.membership), make(chan struct{}), false
+	s.follower.beginEpoch()
 	s.gate = gate.New(s.party, s.follower.log, s.shares)
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)

@@ -51,7 +51,11 @@ func (f *fixture) startLoad() (finishLoad func()) {
 		cancel()
 		cluster.RequireNoError(f.t, <-finished)
 		f.t.Logf("%d requests in %.0f s: p50 %v, worst window p99 %v, longest stall %v", report.RequestCount, report.Seconds, report.P50, report.WorstWindowP99, report.LongestStall)
-		f.t.Logf("seconds: %v", report.Series)
+		for _, second := range report.Series {
+			if time.Duration(second.P99) > 400*time.Millisecond {
+				f.t.Logf("%+v", second)
+			}
+		}
 		if report.MissCount > 0 || report.VerifiedCount == 0 {
 			f.t.Errorf("%d misses and %d verified receipts; errors: %v %v %v", report.MissCount, report.VerifiedCount, report.Errors, report.ErrorDetails, report.WrongExamples)
 		}

@@ -4,9 +4,18 @@ import (
 	"crypto/sha256"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/protocol"
+)
+
+const (
+	// maxResharingKeys keeps the dealings of one ceremony from delaying payouts on a
+	// slow link. A refresh runs one ceremony at a time.
+	maxResharingKeys = 250
+	// switchDelay lets the new signers store the last shares while the old ones still sign.
+	switchDelay = 400 * time.Millisecond
 )
 
 // refresh is the Registry's state of the resharing of all keys.
@@ -15,6 +24,10 @@ type refresh struct {
 	Queue []Ceremony
 	// Keys holds the results, which are unused until the switch.
 	Keys []frost.GroupKey
+	// Absent holds the dealers that the last ceremony went without.
+	Absent protocol.PartySet
+	// SwitchTimeMS is switchDelay after the last activation.
+	SwitchTimeMS uint64
 }
 
 // StartRefresh reshares the log key and the payout keys, which are grouped by their
@@ -34,7 +47,7 @@ func (r *Registry) StartRefresh(timestampMS uint64, next *protocol.Membership, l
 	}
 	queueKeys([]frost.GroupKey{logKey}, protocol.AllParties, true)
 	for _, holders := range slices.Sorted(maps.Keys(payoutKeys)) {
-		for keys := range slices.Chunk(payoutKeys[holders], MaxCeremonyKeys) {
+		for keys := range slices.Chunk(payoutKeys[holders], maxResharingKeys) {
 			queueKeys(keys, holders, false)
 		}
 	}
@@ -58,8 +71,10 @@ func (r *Registry) abortAllCeremonies(timestampMS uint64, effects *Effects) {
 	}
 }
 
-// IsRefreshing reports whether a refresh lacks an acknowledgement.
-func (r *Registry) IsRefreshing() bool { return r.state.Refresh != nil && len(r.state.Open) > 0 }
+// IsRefreshing reports whether a refresh lacks an acknowledgement, or is within its switchDelay.
+func (r *Registry) IsRefreshing(timestampMS uint64) bool {
+	return r.state.Refresh != nil && (len(r.state.Open) > 0 || timestampMS < r.state.Refresh.SwitchTimeMS)
+}
 
 // SwitchEpoch makes next the current membership, and returns the refreshed keys, if
 // any. All seven parties hold them. IsRefreshing must be false.

@@ -188,8 +188,9 @@ func (r *Registry) startQueuedCeremonies(timestampMS uint64, effects *Effects) {
 		r.startCeremony(timestampMS, Ceremony{IsLogKey: true}, 0, effects)
 	}
 	if pending := r.state.Refresh; pending != nil {
-		for ; len(pending.Queue) > 0 && len(r.state.Open) < MaxOpenCeremonies; pending.Queue = pending.Queue[1:] {
+		if len(pending.Queue) > 0 && len(r.state.Open) == 0 {
 			r.startCeremony(timestampMS, pending.Queue[0], 0, effects)
+			pending.Queue, r.state.Open[0].Absent = pending.Queue[1:], pending.Absent
 		}
 		return
 	}
@@ -245,6 +246,7 @@ func (r *Registry) activateKeys(timestampMS uint64, t *tally, m *Message, holder
 	})
 	if keys := t.decodeGroupKeys(publicKeys, slices.Clone(commitments)); t.Resharing != nil {
 		r.state.Refresh.Keys = append(r.state.Refresh.Keys, keys...)
+		r.state.Refresh.Absent, r.state.Refresh.SwitchTimeMS = t.getEligibleDealers()&^t.Dealt, computeDeadline(timestampMS, switchDelay, 0)
 	} else {
 		effects.Activations = append(effects.Activations, Activation{CeremonyID: t.ID, IsLogKey: t.IsLogKey, KeyIDs: t.KeyIDs, Holders: holders, Keys: keys})
 	}

@@ -29,6 +29,8 @@ type tally struct {
 
 	DealingDeadlineMS, StallDeadlineMS uint64
 
+	// Absent holds dealers that the selection does not wait for.
+	Absent          protocol.PartySet `json:",omitempty"`
 	Dealt, Excluded protocol.PartySet
 	Dealers         [protocol.PartyCount]dealerTally
 
@@ -150,7 +152,7 @@ func (t *tally) excludeDealers(timestampMS uint64, effects *Effects) {
 
 // selectDealers starts a round, if no dealing or answer is worth waiting for.
 func (t *tally) selectDealers(timestampMS uint64, effects *Effects) {
-	isDealingOver := t.Dealt == t.getEligibleDealers() || timestampMS >= t.DealingDeadlineMS
+	isDealingOver := t.getEligibleDealers()&^(t.Dealt|t.Absent) == 0 || timestampMS >= t.DealingDeadlineMS
 	if t.IsSelected || !isDealingOver || t.getAccused() != 0 || t.getCandidates().Count() < t.getMinDealers() {
 		return
 	}

@@ -7,7 +7,6 @@ package chain
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -61,6 +60,8 @@ type Config struct {
 type completeBlock struct {
 	protocol.FinalizedBlock
 	envelopes []*state.Prepared
+	// canEndEpoch makes the next block wait until this one is applied.
+	canEndEpoch bool
 }
 
 type uncommittedBlock struct {
@@ -119,10 +120,6 @@ func (c *Chain) checkEpochEnd() {
 	}
 }
 
-func (b *completeBlock) canEndEpoch() bool {
-	return slices.ContainsFunc(b.envelopes, func(prepared *state.Prepared) bool { return !prepared.Envelope.Kind.HasSubmitter() })
-}
-
 // Run processes the appended blocks until ctx ends or a write fails.
 func (c *Chain) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
@@ -136,7 +133,7 @@ func (c *Chain) Run(ctx context.Context) error {
 // governance envelope needs only the Envelope field.
 func (c *Chain) Append(block protocol.FinalizedBlock, envelopes []*state.Prepared) {
 	if !c.hasEpochEnded() {
-		c.finalized <- completeBlock{block, envelopes}
+		c.finalized <- completeBlock{FinalizedBlock: block, envelopes: envelopes}
 	}
 }
 
@@ -164,10 +161,12 @@ func (c *Chain) storeBlocks(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
+		_, pending := c.config.Machine.GetMemberships()
+		next.canEndEpoch = pending != nil
 		encoded := make([][]byte, len(next.envelopes))
 		for position, prepared := range next.envelopes {
 			if encoded[position] = prepared.Envelope.Bytes; prepared.Envelope.Kind == protocol.KindGovernance {
-				next.envelopes[position] = c.config.Machine.Prepare(prepared.Envelope)
+				next.envelopes[position], next.canEndEpoch = c.config.Machine.Prepare(prepared.Envelope), true
 			}
 		}
 		if err := c.config.Store.AppendBlock(next.FinalizedBlock, encoded); err != nil {
@@ -179,7 +178,7 @@ func (c *Chain) storeBlocks(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
-		if next.canEndEpoch() {
+		if next.canEndEpoch {
 			select {
 			case <-c.appliedSignal:
 			case <-ctx.Done():
@@ -202,7 +201,7 @@ func (c *Chain) applyBlocks(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("apply block %d: %w", next.Block.Height, err)
 		}
-		if next.canEndEpoch() {
+		if next.canEndEpoch {
 			c.checkEpochEnd()
 			wait.SendSignal(c.appliedSignal)
 		}

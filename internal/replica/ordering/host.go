@@ -3,12 +3,15 @@
 package ordering
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -43,6 +46,8 @@ type Config struct {
 	Store   *storage.Store
 	Machine *state.Machine
 	Chain   Chain
+	// Previous is the stopped Host of an earlier epoch, or nil. Open takes over its files.
+	Previous *Host
 	// The meshes of the lanes with these names.
 	Consensus, Control, Envelopes Mesh
 	Logger                        *slog.Logger
@@ -96,14 +101,24 @@ func Open(configuration Config, last protocol.FinalizedBlock) (*Host, error) {
 
 	var stored consensus.Stored
 	var err error
+	previous := configuration.Previous
+	if h.config.Previous = nil; previous != nil {
+		if err := previous.voteLog.Close(); err != nil {
+			return nil, err
+		}
+	}
 	if h.voteLog, stored.Records, err = OpenVoteLog(replica.DataDirectory, configuration.Logger); err != nil {
 		return nil, err
 	}
-	h.spool, err = spool.Open(filepath.Join(replica.DataDirectory, "spool"), configuration.Logger, func(envelope *protocol.Envelope) {
-		if h.loop.pool.Restore(envelope) {
-			h.loop.keepPrepared(configuration.Machine.Prepare(envelope))
-		}
-	})
+	if previous != nil {
+		stored.Previous, err = previous.loop.core, h.inheritSpool(previous)
+	} else {
+		h.spool, err = spool.Open(filepath.Join(replica.DataDirectory, "spool"), configuration.Logger, func(envelope *protocol.Envelope) {
+			if h.loop.pool.Restore(envelope) {
+				h.loop.keepPrepared(configuration.Machine.Prepare(envelope))
+			}
+		})
+	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the envelope spool: %w", err), h.voteLog.Close())
 	}
@@ -116,6 +131,22 @@ func Open(configuration Config, last protocol.FinalizedBlock) (*Host, error) {
 		return nil, errors.Join(fmt.Errorf("restore consensus from %s: %w", replica.DataDirectory, err), h.Close())
 	}
 	return h, nil
+}
+
+// inheritSpool takes the envelopes from memory, since the spool's files also hold
+// all that were applied recently. It writes them again, as some may not be durable.
+func (h *Host) inheritSpool(previous *Host) error {
+	h.spool = previous.spool
+	var envelopes []*protocol.Envelope
+	for _, prepared := range slices.SortedFunc(maps.Values(previous.loop.prepared), func(a, b *state.Prepared) int {
+		return cmp.Compare(a.Envelope.NotAfterMS, b.Envelope.NotAfterMS)
+	}) {
+		if h.loop.pool.Restore(prepared.Envelope) {
+			h.loop.keepPrepared(prepared)
+			envelopes = append(envelopes, prepared.Envelope)
+		}
+	}
+	return h.spool.Write(envelopes, h.loop.durableTimeMS)
 }
 
 // Run serves until ctx ends or a write fails.

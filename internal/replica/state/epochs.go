@@ -50,7 +50,7 @@ func (m *Machine) restartRefresh(origin location) error {
 // switchEpochIfDue makes block the last of its epoch, if the pending membership holds every key.
 func (m *Machine) switchEpochIfDue(block *protocol.Block) error {
 	pending := m.ledger.GetPendingMembership()
-	if pending == nil || m.registry.IsRefreshing() {
+	if pending == nil || m.registry.IsRefreshing(m.timestampMS) {
 		return nil
 	}
 	last := protocol.Switch{Height: block.Height, View: block.View, BlockDigest: block.ComputeDigest(), TreeSize: m.log.GetSize() + 1}

@@ -71,6 +71,7 @@ func (n *node) proposeRefresh() signerSet {
 func (n *node) applyMessage(body []byte) { n.applyEnvelopes(n.wrapBody(protocol.KindCeremony, body)) }
 
 // runSigners lets signers act, with no timeout elapsing, until the log stops growing.
+// It then lets the switch delay elapse.
 func (n *node) runSigners(signers signerSet) {
 	for size := uint64(0); size != n.store.GetSize(); {
 		size = n.store.GetSize()
@@ -80,6 +81,8 @@ func (n *node) runSigners(signers signerSet) {
 			}
 		}
 	}
+	n.timestampMS += 1000
+	n.applyEnvelopes()
 }
 
 func (n *node) getEpoch() uint32 {

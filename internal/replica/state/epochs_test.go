@@ -26,7 +26,7 @@ func TestSharesOfDifferentEpochsDoNotCombine(t *testing.T) {
 		t.Fatal("the epoch changed with six acknowledgements")
 	}
 	n.checkShares(old)
-	n.runSigners(next)
+	n.runSigners(slices.Concat(old, next))
 	n.checkShares(next)
 	for _, key := range keys {
 		threshold := key.GetThreshold()
@@ -44,10 +44,12 @@ func TestCheatingDealersAreNamed(t *testing.T) {
 	next := n.proposeRefresh()
 	_, pending := n.GetMemberships()
 	old[1].FindSecret = func([32]byte, bool) *[32]byte { return &[32]byte{7} }
-	for _, body := range old[4].collectMessages(n) {
-		n.applyMessage(old[4].lowerThreshold(n, assert.RequireValue(dkg.ParseMessage(pending, body))))
+	for range 2 { // the log key, then the payout keys
+		for _, body := range old[4].collectMessages(n) {
+			n.applyMessage(old[4].lowerThreshold(n, assert.RequireValue(dkg.ParseMessage(pending, body))))
+		}
+		n.runSigners(slices.Concat(old[:4], old[5:], next))
 	}
-	n.runSigners(slices.Concat(old, next))
 	n.checkShares(next)
 	var named []protocol.PartyID
 	for _, entry := range n.listDecisions(dkg.TypeExclusion) {

@@ -132,6 +132,7 @@ func newCore(config Config, clusterID protocol.Digest, scheme signatureScheme, l
 		}
 		c.addCertificate(finalization)
 	}
+	c.inheritRecovery(stored.Previous)
 	c.applyRules()
 	return c, nil
 }

@@ -14,6 +14,19 @@ func (c *Core) enterEpoch(last protocol.Switch) {
 	c.chain.addFinalization(&Certificate{Subject: c.base}, c.limits.blockWindow)
 }
 
+// inheritRecovery skips recovery if previous has rejoined. No earlier incarnation can
+// then have voted in this epoch: previous has stored a block that was finalized after
+// its start, and no party stores a block above the switch in the earlier epoch.
+func (c *Core) inheritRecovery(previous *Core) {
+	if previous == nil || !previous.recovery.rejoined || c.recovery.stale {
+		return
+	}
+	c.recovery.rejoined, c.recovery.quorumAt, c.recovery.catchUpView = true, 0, c.base.View
+	c.timing.roundTrip = previous.timing.roundTrip
+	// The requests that have queued up during the switch delay the first blocks.
+	c.timing.marginBackoffUntil = 2*marginBackoffDecay + 2*heartbeatInterval
+}
+
 // convertVoteLog returns the first records of the epoch of membership, and true, if
 // records are of an earlier epoch. They keep only the stale flag.
 func convertVoteLog(membership *protocol.Membership, self protocol.PartyID, records [][]byte) ([][]byte, bool) {

@@ -54,6 +54,8 @@ type Stored struct {
 	Finalized protocol.FinalizedBlock
 	// VoteLogLost is true if the vote log was missing or corrupt.
 	VoteLogLost bool
+	// Previous is the stopped Core of an earlier epoch in the same process, or nil.
+	Previous *Core
 }
 
 // Outgoing is one message for the parties in To, which never includes the sender.
