@@ -60,6 +60,7 @@ func sendFreshRequests(ctx context.Context, b *testing.B, running *cluster.Clust
 		options.Processes = append(options.Processes, loadgen.Process{Role: process.Role, PID: process.GetPID()})
 	}
 	report := assert.RequireValue(loadgen.Run(ctx, options))
+	b.Logf("fresh: p50 %v, p99 %v, p99 of the answered %v", report.P50, report.P99, report.AnsweredP99)
 	if report.WrongCount+report.MissCount > 0 {
 		b.Errorf("%d wrong answers %v and %d misses %v", report.WrongCount, report.WrongExamples, report.MissCount, report.ErrorDetails)
 	}
@@ -118,7 +119,7 @@ func BenchmarkLoad(b *testing.B) {
 	running := startExtendedCluster(b, func(plan *devnet.PartyPlan) { insertForkingProxy(b, plan) })
 	sdk := connectClient(b, running)
 	go evictRepeatedly(b.Context())
-	time.Sleep(5 * time.Second)
+	time.Sleep(3 * time.Second)
 	var tasks sync.WaitGroup
 	for name, run := range map[string]func() *polling.Summary{
 		"old":     func() *polling.Summary { return sendOldRequests(b.Context(), sdk) },

@@ -21,6 +21,11 @@ func DropCache(file *os.File, offset int64) error {
 	})
 }
 
+// DisableReadahead makes each read of file fetch only its own pages.
+func DisableReadahead(file *os.File) error {
+	return controlFile(file, "fadvise", func(descriptor int) error { return unix.Fadvise(descriptor, 0, 0, unix.FADV_RANDOM) })
+}
+
 func controlFile(file *os.File, operation string, call func(descriptor int) error) error {
 	connection, err := file.SyscallConn()
 	if err != nil {

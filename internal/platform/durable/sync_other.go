@@ -9,3 +9,6 @@ func SyncData(file *os.File) error { return file.Sync() }
 
 // DropCache has an effect only on Linux.
 func DropCache(*os.File, int64) error { return nil }
+
+// DisableReadahead does nothing on this system.
+func DisableReadahead(*os.File) error { return nil }

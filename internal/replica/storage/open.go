@@ -54,6 +54,7 @@ func openWithLimits(ctx context.Context, directory string, peers Peers, logger *
 	}
 	s := &Store{directory: directory, logger: logger, lock: lock, peers: peers, failed: make(chan struct{}), pendingSnapshot: make(chan *snapshot, 1)}
 	s.damage.ranges, s.damage.signal = map[dataRange]bool{}, make(chan struct{}, 1)
+	s.probePermits = make(chan struct{}, maxRunningProbes)
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	if err := s.openFiles(sizes); err != nil {
 		s.cancel()

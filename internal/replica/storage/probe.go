@@ -4,10 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/purlane/custody/internal/replica/storage/idindex"
 	"github.com/purlane/custody/receipt"
 )
+
+// maxRunningProbes bounds the threads that wait for the disk.
+const maxRunningProbes = 16
 
 // Match says that the ID at Position of a probe is logged at Index.
 type Match struct {
@@ -16,8 +20,10 @@ type Match struct {
 	SaltedEntry
 }
 
-// Probe is the on-disk part of a lookup of request IDs. It is immutable.
+// Probe is the on-disk part of a lookup of request IDs.
 type Probe struct {
+	// The other fields are immutable once running has ended.
+	running      sync.WaitGroup
 	ids          [][]byte
 	fingerprints []uint64
 	// end is the log index below which the probe has searched.
@@ -27,28 +33,38 @@ type Probe struct {
 	pending []idindex.Candidate
 }
 
-// ProbeRequests does the disk reads of a lookup of ids, which it retains, so
-// that ResolveProbe normally needs only memory.
+// ProbeRequests starts the disk reads of a lookup of ids, which it retains, so
+// that they overlap consensus and ResolveProbe normally needs only memory.
 func (s *Store) ProbeRequests(ids [][]byte) *Probe {
-	probe := &Probe{ids: ids, fingerprints: make([]uint64, len(ids))}
-	for i, id := range ids {
+	probe := &Probe{ids: ids}
+	s.probePermits <- struct{}{}
+	probe.running.Go(func() {
+		s.runProbe(probe)
+		<-s.probePermits
+	})
+	return probe
+}
+
+func (s *Store) runProbe(probe *Probe) {
+	probe.fingerprints = make([]uint64, len(probe.ids))
+	for i, id := range probe.ids {
 		probe.fingerprints[i] = s.ids.ComputeFingerprint(id)
 	}
 	candidates, end, err := s.ids.SearchRuns(probe.fingerprints)
 	if s.checkIndexRead(err) == nil {
-		probe.matches, probe.pending, err = s.confirmCandidates(ids, candidates)
+		probe.matches, probe.pending, err = s.confirmCandidates(probe.ids, candidates)
 	}
 	// A failed probe covers nothing: ResolveProbe repeats it.
 	if err == nil {
 		probe.end = end
 	}
-	return probe
 }
 
 // ResolveProbe returns the probe's IDs that are logged now, however old the
 // probe is, in ascending order of Position. If that depends on damaged data, it
 // waits for the repair.
 func (s *Store) ResolveProbe(probe *Probe) ([]Match, error) {
+	probe.running.Wait()
 	for {
 		matches, err := s.resolveProbe(probe)
 		if !s.waitForRepair(err) {

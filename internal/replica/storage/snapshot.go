@@ -12,7 +12,7 @@ import (
 
 // The distance between snapshots bounds the replay at a restart.
 const (
-	snapshotEntryInterval = 1 << 18
+	snapshotEntryInterval = 1 << 16
 	snapshotBlockInterval = 1 << 12
 )
 

@@ -43,12 +43,13 @@ type Store struct {
 	// peers is nil for a store that is opened offline.
 	peers Peers
 
-	blocks      *blockStore
-	tree        *tree
-	attachments *durable.Table
-	ids         *idindex.Index
-	damage      damageSet
-	progress    progressFile
+	blocks       *blockStore
+	tree         *tree
+	attachments  *durable.Table
+	ids          *idindex.Index
+	probePermits chan struct{}
+	damage       damageSet
+	progress     progressFile
 	// archivedHeight is the value that was last read from its file.
 	archivedHeight atomic.Uint64
 

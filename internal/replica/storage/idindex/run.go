@@ -109,7 +109,7 @@ func openRun(directory string, info runInfo) (*run, error) {
 	}
 	// The filter, even if empty, ends the file, so this also detects truncation.
 	data := make([]byte, 8*info.FilterWords+durable.ChecksumSize)
-	if err := durable.ReadAt(file, data, getPageOffset(info.PageCount)); err != nil {
+	if err := errors.Join(durable.ReadAt(file, data, getPageOffset(info.PageCount)), durable.DisableReadahead(file)); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	if _, ok := durable.VerifyChecksum(data, info.getChecksumSeed(info.PageCount)); !ok {

@@ -62,7 +62,7 @@ func (x *Index) writeRun(info runInfo, source pairSource) (*run, error) {
 	w.filter, w.buffer = make(filter, w.FilterWords), make([]byte, pageSize, (min(w.HomePageCount, pagesPerBatch)+2)*pageSize)
 	copy(w.buffer, runFormat.EncodeHeader(int64(w.Number)))
 	if err = w.addPairs(source); err == nil {
-		err = errors.Join(w.finishFile(), durable.SyncDirectory(x.directory))
+		err = errors.Join(w.finishFile(), durable.DisableReadahead(w.file), durable.SyncDirectory(x.directory))
 	}
 	if err != nil {
 		return nil, errors.Join(err, removeRuns(&w.run))
