@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -31,6 +32,7 @@ var (
 	requestRate     = flag.Float64("rate", 12000, "requests per second")
 	loadDuration    = flag.Duration("duration", 30*time.Second, "length of the load")
 	roundTrip       = flag.Duration("rtt", 30*time.Millisecond, "round trip between parties")
+	cachedPercent   = flag.Int64("cached", 0, "percentage of the index that stays in the page cache")
 	bandwidth       = flag.Int("bandwidth", 0, "Mbit/s of each party, or 0 for no limit")
 )
 
@@ -98,19 +100,25 @@ func sendOldRequests(ctx context.Context, sdk *client.Client) *polling.Summary {
 	return polling.Run(ctx, senders, time.Second, *loadDuration)
 }
 
-// evictRepeatedly keeps the present runs and log segments out of the page cache until ctx ends.
-func evictRepeatedly(ctx context.Context) {
-	var paths []string
-	for _, pattern := range []string{"ids/*.run", "log/*/*.segment"} {
-		paths = append(paths, assert.RequireValue(filepath.Glob(filepath.Join(*directory, "party-1", "data", "store", pattern)))...)
-	}
-	for err := ctx.Err(); err == nil; err = wait.SleepFor(ctx, 2*time.Second) {
-		for _, path := range paths {
-			if file, err := os.Open(path); err == nil { // A merge may have removed it.
-				_, _ = durable.DropCache(file, 0), file.Close()
-			}
+// forEachFile visits the files of party 1, which the others share.
+func forEachFile(pattern string, visit func(file *os.File, cachedSize int64)) {
+	for _, path := range assert.RequireValue(filepath.Glob(filepath.Join(*directory, "party-1", "data", "store", pattern))) {
+		if file, err := os.Open(path); err == nil { // A merge may have removed it.
+			visit(file, assert.RequireValue(file.Stat()).Size()**cachedPercent/100)
+			_ = file.Close()
 		}
 	}
+}
+
+// limitPageCache evicts the log once, and keeps evicting the index beyond -cached until ctx ends.
+func limitPageCache(ctx context.Context) {
+	forEachFile("log/*/*.segment", func(file *os.File, _ int64) { _ = durable.DropCache(file, 0) })
+	forEachFile("ids/*.run", func(file *os.File, cachedSize int64) { _, _ = io.CopyN(io.Discard, file, cachedSize) })
+	go func() {
+		for err := ctx.Err(); err == nil; err = wait.SleepFor(ctx, 2*time.Second) {
+			forEachFile("ids/*.run", func(file *os.File, cachedSize int64) { _ = durable.DropCache(file, cachedSize) })
+		}
+	}()
 }
 
 // BenchmarkLoad signs with a cold index, while monitors fetch proofs and two
@@ -118,7 +126,7 @@ func evictRepeatedly(ctx context.Context) {
 func BenchmarkLoad(b *testing.B) {
 	running := startExtendedCluster(b, func(plan *devnet.PartyPlan) { insertForkingProxy(b, plan) })
 	sdk := connectClient(b, running)
-	go evictRepeatedly(b.Context())
+	limitPageCache(b.Context())
 	time.Sleep(3 * time.Second)
 	var tasks sync.WaitGroup
 	for name, run := range map[string]func() *polling.Summary{

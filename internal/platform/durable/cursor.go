@@ -16,9 +16,19 @@ const (
 func (t *Table) Read(number uint64) ([]byte, error) {
 	t.readPermits <- struct{}{}
 	defer func() { <-t.readPermits }()
-	cursor := t.NewCursor()
-	defer cursor.Close()
-	return cursor.Read(number)
+	file, err := t.openReader(number / SegmentRecordCount)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if err := DisableReadahead(file); err != nil {
+		return nil, err
+	}
+	return readRecord(file, number)
+}
+
+func (t *Table) openReader(segment uint64) (*os.File, error) {
+	return OpenFile(t.getSegmentPath(segment), os.O_RDONLY, t.format, int64(segment))
 }
 
 // Cursor reads many records of a table on one goroutine, in any order. It keeps
@@ -36,7 +46,7 @@ func (t *Table) NewCursor() *Cursor { return &Cursor{table: t} }
 func (c *Cursor) Read(number uint64) (record []byte, err error) {
 	if segment := number / SegmentRecordCount; c.file == nil || c.segment != segment {
 		c.Close()
-		if c.file, err = OpenFile(c.table.getSegmentPath(segment), os.O_RDONLY, c.table.format, int64(segment)); err != nil {
+		if c.file, err = c.table.openReader(segment); err != nil {
 			return nil, err
 		}
 		c.segment = segment
