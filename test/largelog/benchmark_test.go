@@ -158,7 +158,7 @@ func BenchmarkRejoin(b *testing.B) {
 	wipeParty(b, party)
 	var load sync.WaitGroup
 	defer load.Wait()
-	ctx, stopLoad := context.WithTimeout(b.Context(), 10*time.Minute)
+	ctx, stopLoad := context.WithTimeout(b.Context(), cluster.Timeout) // The load writes 2 GB a minute.
 	defer stopLoad()
 	load.Go(func() { sendFreshRequests(ctx, b, running, sdk, time.Hour) })
 	time.Sleep(2 * time.Second)
