@@ -40,14 +40,6 @@ func CreateDirectory(path string) error {
 	return SyncDirectory(filepath.Dir(path))
 }
 
-// RemoveFile durably removes path, if it exists.
-func RemoveFile(path string) error {
-	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return SyncDirectory(filepath.Dir(path))
-}
-
 // WriteDocument replaces path with a header, body and a checksum of both.
 func WriteDocument(path string, format Format, body []byte) error {
 	return ReplaceFile(path, AppendChecksum(append(format.EncodeHeader(0), body...), 0, 0))
