@@ -153,7 +153,7 @@ waits for the refusal that a relay sends after the outcome, when the signer alre
 On a 2-core virtual machine a scenario on its own cluster took 17 s of both cores, 5 s of it set-up. With a block for each request, 100/s alone
 saturates them, and the time goes to system calls for small messages. Two clusters at once were slower than one after the other.
 Scenarios now share clusters, which had been rejected because of remembered suspicions: consensus no longer keeps any, and each scenario has a new SDK.
-On fewer than four cores the load comes in batches of 10, a fault lasts at least 1 s instead of 3 s, and each process has one thread. The required effects are the same.
+A profile for fewer than four cores sent batches of 10, held a fault for at least 1 s instead of 3 s, and gave each process one thread. It was [removed as too weak](review-fault-tests.md).
 With that profile the suite took 278 s and 611 s of CPU time on a busy 32-core machine, not pinned. Two real cores therefore need at least
 5 minutes, against a goal of 4. All four planted defects of `TestProductMutations` are still found.
 

@@ -19,6 +19,8 @@ type signerLink struct {
 	cheater dkgtest.Cheater
 	// purpose is that of the signer's hello, or 0 before it.
 	purpose atomic.Int32
+	// forgedJob is the one forged job that awaits its result, or nil.
+	forgedJob atomic.Pointer[forgedJob]
 
 	ceremonyMutex sync.Mutex
 	ceremonies    map[uint64]*dkg.Ceremony
@@ -40,6 +42,8 @@ func (s *signerLink) rewriteInbound(frame []byte) []byte {
 		s.purpose.Store(int32(hello.Purpose))
 	} else if s.isCeremony() {
 		return rewriteMessage(s.rewriteUpdate)(frame)
+	} else if s.forgedJob.Load() != nil {
+		return rewriteMessage(s.observeResult)(frame)
 	}
 	return frame
 }
@@ -48,20 +52,16 @@ func (s *signerLink) rewriteOutbound(frame []byte) []byte {
 	if s.isCeremony() {
 		return rewriteMessage(s.observeFeed)(frame)
 	}
-	if !s.isEnabled(RequestUnlogged) {
+	if !s.isEnabled(RequestUnlogged) && s.forgedJob.Load() == nil {
 		return frame
 	}
-	return rewriteMessage(func(command *wire.SignerCommand) bool {
-		if job := command.GetJob(); len(job.GetMessages()) > 0 && s.recordAction(RequestUnlogged) {
-			job.Messages[0] = append(job.Messages[0], " and pay the attacker"...)
-			job.SigningPackage = forgePackage(len(job.SigningPackage))
-			s.countEvent(SentAlteredMessage)
-		}
-		return true
-	})(frame)
+	return rewriteMessage(s.forgeCommand)(frame)
 }
 
 func (s *signerLink) observeFeed(feed *wire.CeremonyFeed) bool {
+	if shortest := s.shortestFeed.Load(); len(feed.Indexes) > 0 && (shortest == nil || len(feed.Indexes) < len(shortest.Indexes)) {
+		s.shortestFeed.Store(feed)
+	}
 	for _, data := range feed.GetEntries().GetEntries() {
 		entry, err := dkg.ParseEntry(s.replica.Genesis, data)
 		switch {

@@ -9,6 +9,7 @@
 package byzantine
 
 import (
+	"crypto/ed25519"
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
@@ -26,6 +27,8 @@ type Config struct {
 	PeerKeyFiles     [protocol.PartyCount]string
 	SubmitterKeyFile string
 	SubmitterID      string
+	// FaultySubmitterKey lets the proxy forward the connections of a Submitter.
+	FaultySubmitterKey ed25519.PrivateKey
 	// PeerAddresses are the addresses of the real peers.
 	PeerAddresses [protocol.PartyCount]string
 	// ListenAddress and PublicListenAddress are where the world reaches the party.
@@ -52,7 +55,6 @@ const (
 	SentFutureTime       Event = "sent-future-time"
 	SentPastTime         Event = "sent-past-time"
 	SentForgedEvidence   Event = "sent-forged-evidence"
-	SentAlteredMessage   Event = "sent-altered-message"
 	SentForgedReport     Event = "sent-forged-report"
 	SentAlteredSync      Event = "sent-altered-sync"
 	SentAlteredEnvelope  Event = "sent-altered-envelope"
@@ -74,6 +76,11 @@ const (
 	// RefusedForgedJob and SignedForgedJob answer a job for something that is not in the log.
 	RefusedForgedJob Event = "refused-forged-job"
 	SignedForgedJob  Event = "signed-forged-job"
+	// RefusedAlteredMessage, RefusedCeremonyEntry and RefusedUnloggedIndex are refusals
+	// by the gate of a faulty party's own signer, which is unmodified.
+	RefusedAlteredMessage Event = "refused-altered-message"
+	RefusedCeremonyEntry  Event = "refused-ceremony-entry"
+	RefusedUnloggedIndex  Event = "refused-unlogged-index"
 	// AbortedEarlyJob is such a job that a signer held until its envelope had an outcome.
 	AbortedEarlyJob Event = "aborted-early-job"
 	// SignedFirstUse, RefusedReplay and SignedReplay answer jobs that name the same nonce.
@@ -135,7 +142,7 @@ const (
 	// ReplayCommitments asks for several shares on the same nonce.
 	ReplayCommitments Behavior = "replay-commitments"
 	// RequestUnlogged asks other parties to sign a forged checkpoint, and gives the
-	// party's own signer altered messages.
+	// party's own signer an altered message, a ceremony entry and an index beyond the checkpoint.
 	RequestUnlogged Behavior = "request-unlogged"
 	// SendUnloggedPackages sends early signing packages for requests that are never logged.
 	SendUnloggedPackages Behavior = "send-unlogged-packages"

@@ -17,6 +17,7 @@ import (
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/ordering/consensus"
 )
@@ -41,6 +42,10 @@ type Proxy struct {
 	oldCertificate atomic.Pointer[consensus.Certificate]
 	// cosignedSize is the last size for which the proxy cosigned a false root.
 	cosignedSize atomic.Uint64
+	// shortestFeed holds the fewest ceremony entries that the replica has proven to its signer.
+	shortestFeed atomic.Pointer[wire.CeremonyFeed]
+	// refusedForgeryCount selects the next element of forgeries.
+	refusedForgeryCount atomic.Int64
 	// offers maps the digest of each envelope that the proxy made to a function that sends it.
 	offers sync.Map
 	// voteEvents maps a consensus.Subject to the Event that an honest vote on it is.
@@ -77,7 +82,7 @@ func NewProxy(configuration Config, logger *slog.Logger) (*Proxy, error) {
 		p.cosigners = append(p.cosigners, accomplice)
 	}
 	slices.SortFunc(p.cosigners, func(a, b *config.Replica) int { return cmp.Compare(a.Party, b.Party) })
-	keys := []ed25519.PrivateKey{signer.SignerKey, submitterKey}
+	keys := []ed25519.PrivateKey{signer.SignerKey, submitterKey, configuration.FaultySubmitterKey}
 	for _, path := range configuration.PeerKeyFiles {
 		secrets, err := config.LoadSecrets(path, "", config.RoleReplica)
 		if err != nil {

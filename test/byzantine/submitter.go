@@ -31,6 +31,8 @@ type Submitter struct {
 	Genesis   *protocol.Genesis
 	ID, KeyID string
 	Key       ed25519.PrivateKey
+	// FaultyParties do not count towards RefilledNonce.
+	FaultyParties protocol.PartySet
 	// LoggedRequestID is in the log, so a request with this ID is never logged.
 	LoggedRequestID string
 	GetLeader       func() protocol.PartyID
@@ -97,7 +99,7 @@ func (s *Submitter) serveConnection(id protocol.PartyID, conn *transport.Conn) {
 			s.linkMutex.Lock()
 			l.poolID, l.endSequence = body.Commitments.PoolId, l.endSequence+uint64(len(body.Commitments.Commitments)/frost.CommitmentSize)
 			s.linkMutex.Unlock()
-			if body.Commitments.FirstSequence >= SubmitterPoolDepth {
+			if body.Commitments.FirstSequence >= SubmitterPoolDepth && !s.FaultyParties.Contains(id) {
 				s.addEvents(RefilledNonce, len(body.Commitments.Commitments)/frost.CommitmentSize)
 			}
 		case *wire.ClientResponse_ClosedPool:

@@ -184,6 +184,9 @@ func TestNetworkFaults(t *testing.T) {
 		h.receipts = append(h.receipts, original)
 		sdk.Close()
 		h.SetBlackholed(devnet.Clients, bystander, false)
+		if message := readMessageFromParty(t, h.Cluster, bystander, original.RequestID); !bytes.Equal(message, original.Message) {
+			t.Errorf("party %d serves the message %q, expected %q", bystander, message, original.Message)
+		}
 
 		// With two others unreachable, the receipt needs this party's share of the log key.
 		for _, party := range []protocol.PartyID{1, 2} {

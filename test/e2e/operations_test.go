@@ -16,7 +16,7 @@ import (
 )
 
 func TestEveryCommandHasHelp(t *testing.T) {
-	if output := cluster.NewCommand(t, "--version").RequireSuccess(t); !strings.HasPrefix(output, "custody ") || !strings.Contains(output, "\narithmetic: ") {
+	if output := cluster.NewCommand(t, "--version").RequireSuccess(t); !regexp.MustCompile(`^custody \S+\narithmetic: \S`).MatchString(output) {
 		t.Errorf("--version printed %q, expected the name, a version and the arithmetic", output)
 	}
 	help := cluster.NewCommand(t, "--help").RequireSuccess(t)

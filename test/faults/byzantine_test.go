@@ -3,8 +3,10 @@ package faults
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/purlane/custody/client"
@@ -26,7 +28,7 @@ var byzantineScenarios = []scenario{
 	newCollusion(byzantine.NeverPropose),
 	newCollusion(byzantine.ProposeLate),
 	newCollusion(byzantine.StarveParties),
-	newFollowerCollusion(byzantine.SuspectLeader),
+	{name: string(byzantine.SuspectLeader), faultyParties: firstLeaders, hasHonestLeader: true, inject: (*run).suspectLeader},
 	newCollusion(byzantine.SendBadShares),
 	newCollusion(byzantine.SendSmallOrderCommitments),
 	newCollusion(byzantine.WithholdShares),
@@ -39,7 +41,7 @@ var byzantineScenarios = []scenario{
 	newCollusion(byzantine.ForkCheckpoint),
 	newCollusion(byzantine.Flood),
 	newCombination("stall-in-every-role", stallEverywhere...),
-	newCombination("late-in-every-role", byzantine.SignLate, byzantine.SendToLeaderOnly, byzantine.ProposeLate),
+	addFaultySubmitter(newCombination("late-in-every-role", byzantine.SignLate, byzantine.SubmitToLeaderOnly, byzantine.ProposeLate)),
 	newCombination("forge-in-every-role", byzantine.SendBadShares, byzantine.ForgeReceipts, byzantine.Equivocate, byzantine.ForkCheckpoint),
 	{name: "alternate", faultyParties: firstLeaders, inject: (*run).alternateBehavior},
 	{name: "cheat-in-ceremony", faultyParties: firstLeaders, inject: (*run).cheatInCeremony},
@@ -65,16 +67,43 @@ func newCombination(name string, behaviors ...byzantine.Behavior) scenario {
 	return scenario{name: name, faultyParties: firstLeaders, inject: func(r *run) {
 		r.setBehaviors(behaviors...)
 		r.holdFault(0)
+		if r.profile.assertsLatency && slices.Contains(behaviors, byzantine.ProposeLate) && r.checkReplaced(firstLeaders) == nil {
+			r.t.Error("an honest party leads at the end of the fault, so the latency is not that of late proposals")
+		}
 		r.requireEffects(behaviors...)
 		r.setBehaviors()
 	}}
 }
 
+// suspectLeader requires that a term survives faultDuration of false suspicion. A busy
+// machine can end a term by a real timeout, so without assertsLatency it may be a later term.
+func (r *run) suspectLeader() {
+	r.setBehaviors(byzantine.SuspectLeader)
+	cluster.WaitUntil(r.t, "a term survives the suspicion", func() error {
+		earlierCount := r.countTermChanges(0)
+		r.holdFault(0)
+		if count := r.countTermChanges(0) - earlierCount; count != 0 {
+			return fmt.Errorf("the term changed %d times", count)
+		}
+		return nil
+	})
+	if count := r.countTermChanges(0); r.profile.assertsLatency && count != 0 {
+		r.t.Errorf("the term changed %d times, expected 0", count)
+	}
+	r.requireEffects(byzantine.SuspectLeader)
+	r.setBehaviors()
+}
+
 // alternateBehavior lets the faulty parties regain trust between their attacks.
 func (r *run) alternateBehavior() {
 	for range 3 {
+		r.electLeader()
+		earlierCount := r.sumEvents()[byzantine.Event(byzantine.NeverPropose)]
 		r.setBehaviors(stallEverywhere...)
 		r.holdFaultFor(0, r.profile.faultDuration/6)
+		cluster.WaitUntil(r.t, "a faulty leader suppresses a proposal and is replaced", func() error {
+			return errors.Join(r.checkEventAbove(byzantine.Event(byzantine.NeverPropose), earlierCount), r.checkReplaced(firstLeaders))
+		})
 		r.setBehaviors()
 		time.Sleep(r.profile.faultDuration / 2)
 	}
@@ -117,7 +146,25 @@ func (r *run) rollBackBesideEquivocator() {
 	successor := firstLeaders.Without(firstLeader)
 	r.setBehaviors(byzantine.Equivocate)
 	r.backUpParties(successor)
-	r.restoreOldBackups(func() protocol.PartySet { return successor })
-	r.requireEffects(byzantine.Equivocate)
+	r.restoreOldBackups(func() protocol.PartySet {
+		r.waitForEquivocation()
+		return successor
+	})
+	r.waitForEquivocation()
+	r.requireService(0)
 	r.setBehaviors()
+}
+
+// waitForEquivocation returns once firstLeader leads and has a new honest vote for a variant.
+func (r *run) waitForEquivocation() {
+	earlierCount := r.sumEvents()[byzantine.NotarizedVariant]
+	cluster.WaitUntil(r.t, "the leader equivocates", func() error {
+		if r.fetchLeader(0) != firstLeader {
+			r.setBehaviors()
+			r.electLeader()
+			earlierCount = r.sumEvents()[byzantine.NotarizedVariant]
+			r.setBehaviors(byzantine.Equivocate)
+		}
+		return r.checkEventAbove(byzantine.NotarizedVariant, earlierCount)
+	})
 }

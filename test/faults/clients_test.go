@@ -36,8 +36,13 @@ var clientScenarios = []scenario{
 
 func newSubmitterScenario(behavior byzantine.Behavior, accomplices protocol.PartySet) scenario {
 	collusion := newCollusion(behavior)
-	collusion.hasFaultySubmitter, collusion.faultyParties = true, accomplices
-	return collusion
+	collusion.faultyParties = accomplices
+	return addFaultySubmitter(collusion)
+}
+
+func addFaultySubmitter(base scenario) scenario {
+	base.hasFaultySubmitter = true
+	return base
 }
 
 // startSubmitter registers and connects a second submitter, without any behaviour yet.
@@ -49,7 +54,7 @@ func (r *run) startSubmitter() {
 	}
 	r.waitForService(logged)
 	r.submitter = byzantine.Submitter{
-		Genesis: r.Genesis, ID: faultySubmitterID, Key: key, KeyID: logged.KeyID, LoggedRequestID: logged.RequestID,
+		Genesis: r.Genesis, ID: faultySubmitterID, Key: key, KeyID: logged.KeyID, LoggedRequestID: logged.RequestID, FaultyParties: r.scenario.faultyParties,
 		GetLeader: func() protocol.PartyID { return r.fetchLeader(0) },
 		RecordRequest: func(request client.Request) {
 			r.checker.RecordCall(history.Call{Request: request, SentAt: time.Now(), CompletedAt: time.Now(), Result: client.Result{Err: &client.Error{Code: client.CodeUnavailable}}})
@@ -108,9 +113,7 @@ func (r *run) killGatewayDuringBroadcast() {
 			}
 		})
 		time.Sleep(r.profile.roundTrip + 100*time.Millisecond)
-		if len(reached) > protocol.WeakQuorum {
-			r.waitUntilLogged(batch[0])
-		}
+		r.waitUntilLogged(batch[0])
 		r.Gateway.Kill()
 		call.Wait()
 		for _, proxy := range proxies {

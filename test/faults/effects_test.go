@@ -24,6 +24,8 @@ const (
 const (
 	submitterRefusalSeries = `custody_signer_refusals_total{coordinator="submitter/` + faultySubmitterID + `"}`
 	sdkPrefix              = "sdk:"
+	// minLateProposalCount late proposals must get the Finalize votes of the honest parties.
+	minLateProposalCount = 10
 	// reelectionInterval is how long a faulty leader's behaviour has to show its effect.
 	reelectionInterval = 3 * time.Second
 )
@@ -88,20 +90,19 @@ func (r *run) checkEffect(behavior byzantine.Behavior) error {
 		return r.checkReplaced(faultyParties)
 	case byzantine.ProposeLate:
 		r.result.figures["finalize_votes_for_late_proposals"] = int64(r.sumEvents()[byzantine.FinalizedLate])
-		return r.checkEvents(byzantine.FinalizedLate)
+		return r.checkEventAbove(byzantine.FinalizedLate, minLateProposalCount*protocol.Quorum)
 	case byzantine.StarveParties:
 		return r.checkEvents(byzantine.FinalizedWithoutStarved)
 	case byzantine.SendToLeaderOnly:
-		if !r.scenario.hasHonestLeader {
-			return nil // Only an honest leader's metrics count.
-		}
 		return r.checkNamed(faultyParties, unadmittedSeries)
 	case byzantine.SendBadShares:
 		return errors.Join(r.checkNamed(faultyParties, getFaultSeries("invalid_share"), sdkPrefix+getFaultSeries("invalid_share")),
 			r.checkReported(faultyParties, "invalid_shares", func(peer status.Peer) bool { return peer.InvalidShares > 0 }))
 	case byzantine.SendSmallOrderCommitments:
-		return r.checkNamed(faultyParties, sdkPrefix+getFaultSeries("invalid_commitment"))
-	case byzantine.WithholdShares, byzantine.NeverAnswer:
+		return r.checkNamed(faultyParties, getFaultSeries("invalid_commitment"), sdkPrefix+getFaultSeries("invalid_commitment"))
+	case byzantine.WithholdShares:
+		return r.checkNamed(faultyParties, getFaultSeries("late"), sdkPrefix+getFaultSeries("late"))
+	case byzantine.NeverAnswer:
 		return r.checkNamed(faultyParties, sdkPrefix+getFaultSeries("late"))
 	case byzantine.SignLate:
 		return r.checkLateShares()
@@ -111,7 +112,8 @@ func (r *run) checkEffect(behavior byzantine.Behavior) error {
 		return errors.Join(checkEventCounts(r.submitter.GetEventCounts(), byzantine.SignedFirstUse, byzantine.RefusedReplay),
 			r.checkRaised(submitterRefusalSeries), r.checkNamed(faultyParties, refusalSeries))
 	case byzantine.RequestUnlogged:
-		return errors.Join(r.checkEvents(byzantine.RefusedForgedJob, byzantine.SentAlteredMessage), r.checkNamed(faultyParties, refusalSeries))
+		return errors.Join(r.checkEvents(byzantine.RefusedForgedJob, byzantine.RefusedAlteredMessage, byzantine.RefusedCeremonyEntry, byzantine.RefusedUnloggedIndex),
+			r.checkNamed(faultyParties, refusalSeries))
 	case byzantine.SendUnloggedPackages:
 		return r.checkEvents(byzantine.RefusedForgedJob, byzantine.AbortedEarlyJob, byzantine.RefilledNonce)
 	case byzantine.SubmitToLeaderOnly:

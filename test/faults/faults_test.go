@@ -35,17 +35,9 @@ const maxGroupSize = 14
 // clusterCoreCount is the number of cores that one cluster gets, if the machine has them.
 const clusterCoreCount = 4
 
-// selectTestProfile batches the load on a small machine, where a block for each request
-// takes all CPU time. A fault there may end sooner, but never before its required effects.
-func selectTestProfile() profile {
-	selected := profile{
-		rate: 100, batchSize: 1, keyCount: cluster.KeyCount, roundTrip: 20 * time.Millisecond,
-		margin: 500 * time.Millisecond, faultDuration: 3 * time.Second, bandwidth: 12, limitedMessageSize: 4000,
-	}
-	if runtime.GOMAXPROCS(0) < clusterCoreCount {
-		selected.batchSize, selected.margin, selected.faultDuration, selected.isSingleThreaded = 10, 200*time.Millisecond, time.Second, true
-	}
-	return selected
+var testProfile = profile{
+	rate: 100, keyCount: cluster.KeyCount, roundTrip: 20 * time.Millisecond,
+	margin: 500 * time.Millisecond, faultDuration: 3 * time.Second, bandwidth: 12, limitedMessageSize: 4000,
 }
 
 // groupScenarios returns lists of scenarios that have the same faulty parties.
@@ -73,7 +65,7 @@ func TestFaults(t *testing.T) {
 			for _, scenario := range group {
 				isPassed := groupTest.Run(scenario.name, func(t *testing.T) {
 					if r == nil { // A cluster starts only for a scenario that -run selects.
-						r = startRun(groupTest, scenario.faultyParties, selectTestProfile())
+						r = startRun(groupTest, scenario.faultyParties, testProfile)
 					}
 					r.runScenario(t, scenario, newResult())
 				})
@@ -124,7 +116,7 @@ func BenchmarkFaults(b *testing.B) {
 			result := newResult()
 			b.Cleanup(func() { printRow(b, scenario.name, result) })
 			r := startRun(b, scenario.faultyParties, profile{
-				rate: *benchmarkRate, batchSize: 1, keyCount: 2000, roundTrip: *benchmarkRoundTrip,
+				rate: *benchmarkRate, keyCount: 2000, roundTrip: *benchmarkRoundTrip,
 				margin: *benchmarkDuration / 4, faultDuration: *benchmarkDuration, assertsLatency: true,
 				bandwidth: *benchmarkBandwidth, limitedMessageSize: 300,
 			})

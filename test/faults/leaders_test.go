@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/purlane/custody/internal/dev/devnet"
@@ -94,13 +95,11 @@ func (r *run) pauseEachLeader() {
 
 // pauseInTurn pauses the leader and its successor, and then the pair from selectNext
 // every 0.3 to 1 s. Exactly five parties run,
-// so each pair is needed from the moment that it resumes.
+// so each pair is needed from the moment that it resumes. It continues until the pair
+// and the term have each changed in minChangeCount intervals.
 func (r *run) pauseInTurn(selectNext func(paused protocol.PartySet) protocol.PartySet) {
-	defer func() {
-		if r.countTermChanges(0) == 0 {
-			r.t.Error("pausing the leader ended no term")
-		}
-	}()
+	const minChangeCount = 3
+	var pairChangeCount, termChangeCount atomic.Int64
 	ctx, stop := context.WithCancel(r.t.Context())
 	var changer sync.WaitGroup
 	defer changer.Wait()
@@ -116,8 +115,16 @@ func (r *run) pauseInTurn(selectNext func(paused protocol.PartySet) protocol.Par
 	signalParties(paused, (*devnet.Party).Pause)
 	changer.Go(func() {
 		random := rand.New(rand.NewPCG(1, 2))
+		lastTerm := consensus.GetTerm(r.viewAtOnset)
 		for wait.SleepFor(ctx, time.Duration(300+random.IntN(700))*time.Millisecond) == nil {
+			if term := consensus.GetTerm(r.fetchView(paused)); term > lastTerm {
+				lastTerm = term
+				termChangeCount.Add(1)
+			}
 			next := selectNext(paused)
+			if next != paused {
+				pairChangeCount.Add(1)
+			}
 			signalParties(paused&^next, (*devnet.Party).Resume)
 			signalParties(next, (*devnet.Party).Pause)
 			paused = next
@@ -125,4 +132,11 @@ func (r *run) pauseInTurn(selectNext func(paused protocol.PartySet) protocol.Par
 		signalParties(paused, (*devnet.Party).Resume)
 	})
 	r.holdFaultFor(0, r.profile.faultDuration)
+	cluster.WaitUntil(r.t, "the paused pair and the term change repeatedly", func() error {
+		if pairCount, termCount := pairChangeCount.Load(), termChangeCount.Load(); min(pairCount, termCount) < minChangeCount {
+			return fmt.Errorf("the pair changed %d times and the term %d times, expected at least %d each", pairCount, termCount, minChangeCount)
+		}
+		return nil
+	})
+	r.requireService(0)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/purlane/custody/internal/dev/devnet"
 	"github.com/purlane/custody/internal/operator/clusterstatus"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/test/byzantine"
 	"github.com/purlane/custody/test/cluster"
 )
@@ -36,7 +37,7 @@ func (r *run) insertProxy(plan *devnet.PartyPlan, firstPort int) {
 		ReplicaConfig: filepath.Join(plan.Directory, "replica.toml"), SignerConfig: filepath.Join(plan.Directory, "signer.toml"),
 		SubmitterKeyFile: filepath.Join(root, "gateway", "submitter.key"), SubmitterID: devnet.SubmitterID,
 		ListenAddress: plan.Replica.ListenAddress, PublicListenAddress: plan.Replica.PublicListenAddress, ControlAddress: getAddress(9),
-		FaultyParties: r.scenario.faultyParties, RoundTrip: r.profile.roundTrip,
+		FaultyParties: r.scenario.faultyParties, RoundTrip: r.profile.roundTrip, FaultySubmitterKey: protocoltest.DeriveKey(faultySubmitterID),
 	}
 	plan.Replica.ListenAddress, plan.Replica.PublicListenAddress = getAddress(0), getAddress(8)
 	for _, peer := range protocol.AllParties.Members() {
@@ -118,6 +119,13 @@ func (r *run) sumProxyEvents() map[byzantine.Event]int {
 // checkEvents returns an error unless each of the expected events has occurred.
 func (r *run) checkEvents(expected ...byzantine.Event) error {
 	return checkEventCounts(r.sumEvents(), expected...)
+}
+
+func (r *run) checkEventAbove(event byzantine.Event, threshold int) error {
+	if count := r.sumEvents()[event]; count <= threshold {
+		return fmt.Errorf("the attackers counted %s %d times, expected more than %d", event, count, threshold)
+	}
+	return nil
 }
 
 func checkEventCounts(totals map[byzantine.Event]int, expected ...byzantine.Event) error {

@@ -20,16 +20,14 @@ import (
 
 // profile is the size of a run.
 type profile struct {
-	rate                float64
-	keyCount, batchSize int
-	roundTrip           time.Duration
+	rate      float64
+	keyCount  int
+	roundTrip time.Duration
 	// The load runs for margin before and after a fault, which lasts faultDuration.
 	margin, faultDuration time.Duration
 	// With scenario.limitsBandwidth, each party has bandwidth Mbit/s, of which a load
 	// with a mean of limitedMessageSize bytes takes about half.
 	bandwidth, limitedMessageSize int
-	// isSingleThreaded keeps the parties' idle threads from spinning on shared cores.
-	isSingleThreaded bool
 	// assertsLatency enables the checks that need an idle machine.
 	assertsLatency bool
 }
@@ -203,10 +201,6 @@ func (r *run) startCluster() {
 				r.insertProxy(plan, nextPort)
 				nextPort += 10
 			}
-			if r.profile.isSingleThreaded {
-				plan.ReplicaCommand = append([]string{"env", "GOMAXPROCS=1"}, plan.ReplicaCommand...)
-				plan.Signers[0].Command = append(plan.Signers[0].Command, "--cores", "1")
-			}
 			if !*usesTap {
 				return nil
 			}
@@ -226,7 +220,7 @@ func (r *run) getLoadOptions() loadgen.Options {
 		messageSize = r.profile.limitedMessageSize
 	}
 	return loadgen.Options{
-		Target: r.loadTarget, Rate: r.profile.rate, Duration: 10 * time.Minute, BatchSize: r.profile.batchSize, KeyIDs: keyIDs, MeanMessageSize: messageSize,
+		Target: r.loadTarget, Rate: r.profile.rate, Duration: 10 * time.Minute, BatchSize: 1, KeyIDs: keyIDs, MeanMessageSize: messageSize,
 		RetryFraction: 0.01, ConflictFraction: 0.001, Verifier: r.Verifier, VerifyFraction: 0.01, Seed: r.scenarioCount, OnResult: r.recordOutcome,
 	}
 }
