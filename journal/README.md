@@ -51,6 +51,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 ## Tests and measurements
 
 - [Fault tests that can fail](fault-tests.md)
+- [Tail latency with two faulty parties](tail-latency.md)
 - [History checker](history-checker.md)
 - [Roofline of the main job](roofline.md)
 - [The whole cluster on one machine](one-machine.md)
