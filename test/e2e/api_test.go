@@ -276,6 +276,8 @@ func checkPayoutCommands(t *testing.T, running *cluster.Cluster) {
 		filepath.Join(cluster.GetRepositoryRoot(t), "examples", "payouts.csv")).RequireSuccess(t)
 	verify := cluster.NewCommand(t, "verify", "--policy", manifest.PolicyFile, receiptsPath)
 	verify.RequireSuccess(t)
+	// A party may publish a checkpoint after the receipts under it have been returned.
+	running.CheckLogged(t, protocol.AllParties, []*receipt.Receipt{running.Sign(t, cluster.NewRequest(0))})
 	history := cluster.NewCommand(t, "monitor", "--policy", manifest.PolicyFile, "--state", filepath.Join(directory, "monitor"), "--key", "key-9", "--once").RequireSuccess(t)
 	if !strings.Contains(history, "sample-0010") {
 		t.Errorf("the monitor does not list request sample-0010 of key-9:\n%.2000s", history)
