@@ -9,30 +9,36 @@ import (
 
 const modulePrefix = "github.com/purlane/custody/"
 
-// listDependencies returns the sorted import paths of the package in directory
-// and of all its dependencies, without modulePrefix. It omits other modules'
-// packages, except for "testing".
-func listDependencies(t *testing.T, directory string) []string {
+// listDependencies maps each package of the binary to its direct and indirect
+// dependencies, without modulePrefix. It omits other modules' packages, except
+// for "testing".
+func listDependencies(t *testing.T) map[string][]string {
 	t.Helper()
-	output, err := exec.Command("go", "list", "-deps", modulePrefix+directory).Output()
+	output, err := exec.Command("go", "list", "-deps", "-f", `{{.ImportPath}} {{join .Deps " "}}`).Output()
 	if err != nil {
-		t.Fatalf("list the dependencies of %s: %v", directory, err)
+		t.Fatalf("list the dependencies: %v", err)
 	}
-	var dependencies []string
-	for path := range strings.FieldsSeq(string(output)) {
-		if name, isOwn := strings.CutPrefix(path, modulePrefix); isOwn || path == "testing" {
-			dependencies = append(dependencies, name)
+	isOmitted := func(path string) bool { return !strings.HasPrefix(path, modulePrefix) && path != "testing" }
+	dependencies := make(map[string][]string)
+	for line := range strings.Lines(string(output)) {
+		paths := strings.Fields(line)
+		if isOmitted(paths[0]) {
+			continue
 		}
+		paths = slices.DeleteFunc(paths, isOmitted)
+		for i, path := range paths {
+			paths[i] = strings.TrimPrefix(path, modulePrefix)
+		}
+		dependencies[paths[0]] = paths[1:]
 	}
-	if !slices.Contains(dependencies, directory) {
-		t.Fatalf("got dependencies %v, expected them to include %s", dependencies, directory)
+	if !slices.Contains(dependencies["cmd/custody"], "receipt") {
+		t.Fatalf("got dependencies %v, expected them to include receipt", dependencies["cmd/custody"])
 	}
-	slices.Sort(dependencies)
 	return dependencies
 }
 
 func TestBinaryLinksNoTestPackage(t *testing.T) {
-	for _, name := range listDependencies(t, "cmd/custody") {
+	for name := range listDependencies(t) {
 		if strings.HasPrefix(name, "test") || strings.HasSuffix(name, "test") || strings.HasSuffix(name, "/rfc9591") {
 			t.Errorf("the binary links %s", name)
 		}
@@ -63,8 +69,8 @@ func TestImportBoundaries(t *testing.T) {
 
 		"internal/replica/ordering/consensus": {"receipt", "internal/protocol", "internal/crypto/curve", "internal/network/health"},
 	}
-	for _, name := range listDependencies(t, "cmd/custody") {
-		for _, dependency := range listDependencies(t, name) {
+	for name, dependencies := range listDependencies(t) {
+		for _, dependency := range dependencies {
 			for root, allowed := range allowedByRoot {
 				if own := []string{root}; isUnder(name, own) && !isUnder(dependency, own) && !isUnder(dependency, allowed) {
 					t.Errorf("%s depends on %s, expected only packages under %s or %v", name, dependency, root, allowed)
