@@ -151,9 +151,9 @@ func BenchmarkLoad(b *testing.B) {
 
 // BenchmarkRejoin wipes a party under load, while two of its peers send false stored data.
 func BenchmarkRejoin(b *testing.B) {
-	var liars storeLiars
-	liars.isEnabled.Store(true)
-	running := startExtendedCluster(b, func(plan *devnet.PartyPlan) { liars.insertProxies(b, plan) })
+	var forger storeForger
+	forger.isEnabled.Store(true)
+	running := startExtendedCluster(b, func(plan *devnet.PartyPlan) { forger.insertProxies(b, plan) })
 	sdk, party := connectClient(b, running), running.GetParty(syncingParty)
 	wipeParty(b, party)
 	var load sync.WaitGroup

@@ -42,7 +42,7 @@ func newLimitedPayout(requestID string, minorUnits uint64) client.Request {
 type longHistory struct {
 	*cluster.Cluster
 	Workload
-	liars storeLiars
+	forger storeForger
 }
 
 // The steps share one cluster, and each depends on the earlier ones.
@@ -58,10 +58,10 @@ func TestLongHistory(t *testing.T) {
 	assert.RequireNoError(t, ExtendLog(t.Context(), options.Directory, Options{
 		Workload: history.Workload, RequestCount: 200_000, RequestsPerEnvelope: 250, EnvelopesPerBlock: 2, EmptyBlockCount: 150_000,
 	}))
-	options.EditParty = func(plan *devnet.PartyPlan) error { history.liars.insertProxies(t, plan); return nil }
+	options.EditParty = func(plan *devnet.PartyPlan) error { history.forger.insertProxies(t, plan); return nil }
 	history.Cluster = cluster.Start(t, options)
 	_ = t.Run("old requests", history.checkOldRequests) &&
-		t.Run("snapshot sync from two lying and two damaged peers", history.checkSnapshotSync) &&
+		t.Run("snapshot sync from two Byzantine and two damaged peers", history.checkSnapshotSync) &&
 		t.Run("scrubbing", history.checkScrubbing) &&
 		t.Run("archiving", history.checkArchiving)
 }
@@ -143,8 +143,8 @@ func (h *longHistory) checkSnapshotSync(t *testing.T) {
 	for _, id := range damagedParties.Members() {
 		h.flipBit(t, id, "chain/00000000.segment")
 	}
-	h.liars.isEnabled.Store(true)
-	defer h.liars.isEnabled.Store(false)
+	h.forger.isEnabled.Store(true)
+	defer h.forger.isEnabled.Store(false)
 	party := h.GetParty(syncingParty)
 	wipeParty(t, party)
 	h.KillParties(stoppedParties)
@@ -155,18 +155,18 @@ func (h *longHistory) checkSnapshotSync(t *testing.T) {
 	waitForLogLine(t, "installing a snapshot", party)
 	waitForLogLine(t, "peer sent invalid stored data", party)
 	waitForStorageStatus(t, party, status.Storage{})
-	if h.liars.falseOfferCount.Load() == 0 || h.liars.falseChunksCount.Load() == 0 {
-		t.Fatalf("the liars sent %d false offers and %d false ranges", h.liars.falseOfferCount.Load(), h.liars.falseChunksCount.Load())
+	if h.forger.falseOfferCount.Load() == 0 || h.forger.falseChunksCount.Load() == 0 {
+		t.Fatalf("the Byzantine parties sent %d false offers and %d false ranges", h.forger.falseOfferCount.Load(), h.forger.falseChunksCount.Load())
 	}
 	h.requireOpening(t, syncingParty, 99_999)
 
-	// Without the liars, no checkpoint has five cosignatures unless the party agrees.
-	h.KillParties(lyingParties)
+	// Without the Byzantine parties, no checkpoint has five cosignatures unless the party agrees.
+	h.KillParties(byzantineParties)
 	h.requireRetryAndConflict(t, 199_999)
 	h.requireRefusal(t, newLimitedPayout("second", 41), client.CodeLimitExceeded)
 	h.Sign(t, newLimitedPayout("third", 40))
-	h.StartParties(t, lyingParties)
-	h.WaitForParties(t, lyingParties)
+	h.StartParties(t, byzantineParties)
+	h.WaitForParties(t, byzantineParties)
 }
 
 func (h *longHistory) checkScrubbing(t *testing.T) {

@@ -29,11 +29,11 @@ const monitorCount = 500
 // insertForkingProxy makes a lying party serve a checkpoint with another root for
 // half the old requests, which both lying parties have cosigned.
 func insertForkingProxy(t testing.TB, plan *devnet.PartyPlan) {
-	if !lyingParties.Contains(plan.ID) {
+	if !byzantineParties.Contains(plan.ID) {
 		return
 	}
 	forked := &wire.Checkpoint{Size: *oldRequestCount/2 + 1, Root: make([]byte, 32), LogSignature: make([]byte, 64)}
-	for _, id := range lyingParties.Members() {
+	for _, id := range byzantineParties.Members() {
 		forked.Cosignatures = append(forked.Cosignatures, cosign.Sign(plan.Genesis, id, loadSecrets(plan, id).GetCosignerKey(), forked.Size, [32]byte{}, uint64(time.Now().Unix())))
 	}
 	note := cosign.FormatNote(plan.Genesis, plan.Genesis.Party(plan.ID).CosignerKey, forked)

@@ -23,12 +23,12 @@ import (
 
 const syncingParty protocol.PartyID = 7
 
-var lyingParties = protocol.NewPartySet(1, 2)
+var byzantineParties = protocol.NewPartySet(1, 2)
 
-// storeLiars alters what lyingParties send to syncingParty on the store lane.
+// storeForger alters what byzantineParties send to syncingParty on the store lane.
 // They offer the same false snapshots, and change one byte in each response that
 // has snapshot bytes, entries and salts, attachments or blocks.
-type storeLiars struct {
+type storeForger struct {
 	isEnabled                         atomic.Bool
 	falseOfferCount, falseChunksCount atomic.Int64
 }
@@ -39,7 +39,7 @@ func loadSecrets(plan *devnet.PartyPlan, id protocol.PartyID) *config.Secrets {
 }
 
 // insertProxies is a devnet.Options.EditParty.
-func (l *storeLiars) insertProxies(t testing.TB, plan *devnet.PartyPlan) {
+func (f *storeForger) insertProxies(t testing.TB, plan *devnet.PartyPlan) {
 	if plan.ID != syncingParty {
 		return
 	}
@@ -50,25 +50,25 @@ func (l *storeLiars) insertProxies(t testing.TB, plan *devnet.PartyPlan) {
 		plan.Replica.PartyAddresses = config.PartyAddresses{}
 	}
 	victim, acceptAll := loadIdentity(plan.ID), func(transport.Lane, ed25519.PublicKey) bool { return true }
-	for _, id := range lyingParties.Members() {
-		listener, liar := assert.RequireValue(net.Listen("tcp", "127.0.0.1:0")), plan.Genesis.Party(id)
-		endpoint := transport.Endpoint{Address: cmp.Or(plan.Replica.PartyAddresses[id.String()], liar.Address), Key: liar.ReplicaKey}
+	for _, id := range byzantineParties.Members() {
+		listener, party := assert.RequireValue(net.Listen("tcp", "127.0.0.1:0")), plan.Genesis.Party(id)
+		endpoint := transport.Endpoint{Address: cmp.Or(plan.Replica.PartyAddresses[id.String()], party.Address), Key: party.ReplicaKey}
 		plan.Replica.PartyAddresses[id.String()] = listener.Addr().String()
 		go loadIdentity(id).Serve(t.Context(), listener, slog.New(slog.DiscardHandler), acceptAll, func(inner *transport.Conn) {
 			if outer, err := victim.Dial(inner.Context(), endpoint, inner.Lane()); err == nil {
-				go l.forwardFrames(inner, outer, false)
-				l.forwardFrames(outer, inner, inner.Lane() == transport.LaneStore)
+				go f.forwardFrames(inner, outer, false)
+				f.forwardFrames(outer, inner, inner.Lane() == transport.LaneStore)
 			}
 		})
 	}
 }
 
-func (l *storeLiars) forwardFrames(source, destination *transport.Conn, hasStoreResponses bool) {
+func (f *storeForger) forwardFrames(source, destination *transport.Conn, hasStoreResponses bool) {
 	defer destination.Close()
 	for {
 		frame, err := source.ReceiveFrame()
-		if err == nil && hasStoreResponses && l.isEnabled.Load() {
-			frame = l.alterResponse(frame)
+		if err == nil && hasStoreResponses && f.isEnabled.Load() {
+			frame = f.alterResponse(frame)
 		}
 		if err != nil || destination.SendFrameWait(frame) != nil {
 			return
@@ -76,7 +76,7 @@ func (l *storeLiars) forwardFrames(source, destination *transport.Conn, hasStore
 	}
 }
 
-func (l *storeLiars) alterResponse(frame []byte) []byte {
+func (f *storeForger) alterResponse(frame []byte) []byte {
 	var response wire.StoreResponse
 	if err := transport.Unmarshal(frame, &response); err != nil {
 		panic(err)
@@ -84,15 +84,15 @@ func (l *storeLiars) alterResponse(frame []byte) []byte {
 	for _, offer := range response.Snapshots {
 		offer.Height += storage.RetainedBlockCount
 		offer.Digest[0] ^= 1
-		l.falseOfferCount.Add(1)
+		f.falseOfferCount.Add(1)
 	}
-	// Branches, which have this size, stay true so that the liars are still asked for chunks.
+	// Branches, which have this size, stay true so that the Byzantine parties are still asked for chunks.
 	const branchSize = 1024
 	if records := assert.RequireValue(storesync.DecodeRecords(response.Records, math.MaxUint64)); len(records) > 0 && len(records[0]) != branchSize {
 		last := records[len(records)-1]
 		last[max(len(last)-12, 0)] ^= 1 // In a chunk, this is a byte of the last salt.
 		if response.Records = storesync.EncodeRecords(records); len(records) > 1 {
-			l.falseChunksCount.Add(1)
+			f.falseChunksCount.Add(1)
 		}
 	}
 	return transport.Marshal(&response)
