@@ -37,6 +37,10 @@ type Options struct {
 	Logger          *slog.Logger
 }
 
+// emptyCertificateInterval is the distance between the empty blocks that have their
+// own finalization. The others are finalized by a descendant.
+const emptyCertificateInterval = 64
+
 // distinctLog skips the lookups of request IDs, which are distinct by construction.
 type distinctLog struct{ *storage.Store }
 
@@ -56,6 +60,7 @@ type extender struct {
 type pendingBlock struct {
 	block     protocol.Block
 	envelopes []*state.Prepared
+	isLast    bool
 	// prepared has the result of filling in the envelopes.
 	prepared chan error
 }
@@ -120,8 +125,9 @@ func sendBlock(ctx context.Context, destination chan<- *pendingBlock, next *pend
 func (e *extender) planBlocks(ctx context.Context, planned chan<- *pendingBlock) error {
 	defer close(planned)
 	requestsPerBlock := e.RequestsPerEnvelope * e.EnvelopesPerBlock
-	for i := range (e.RequestCount+requestsPerBlock-1)/requestsPerBlock + e.EmptyBlockCount {
-		next := &pendingBlock{block: protocol.Block{TimestampMS: uint64(time.Now().UnixMilli())}, prepared: make(chan error, 1)}
+	blockCount := (e.RequestCount+requestsPerBlock-1)/requestsPerBlock + e.EmptyBlockCount
+	for i := range blockCount {
+		next := &pendingBlock{block: protocol.Block{TimestampMS: uint64(time.Now().UnixMilli())}, isLast: i == blockCount-1, prepared: make(chan error, 1)}
 		go func() {
 			next.prepared <- e.prepareEnvelopes(next, e.FirstNumber+i*requestsPerBlock, e.FirstNumber+min((i+1)*requestsPerBlock, e.RequestCount))
 		}()
@@ -166,7 +172,7 @@ func (e *extender) storeBlocks(ctx context.Context, parent *protocol.Block, plan
 			encoded = append(encoded, prepared.Envelope.Bytes)
 		}
 		finalized := protocol.FinalizedBlock{Block: block}
-		if len(encoded) > 0 || len(planned) == 0 { // The last block is among these.
+		if len(encoded) > 0 || next.isLast || block.Height%emptyCertificateInterval == 0 {
 			finalized.Certificate = e.signFinalization(clusterID, block)
 		}
 		if err := errors.Join(e.store.AppendBlock(finalized, encoded), sendBlock(ctx, stored, next)); err != nil {
