@@ -60,6 +60,10 @@ func (c *Client) serveConnection(current *epoch, id protocol.PartyID, conn *tran
 		case *wire.ClientResponse_Pong:
 			c.readiness.recordAnswer(id, body.Pong.GetReadiness(), time.Now())
 			c.connections.handlePong(time.Now(), id, body.Pong.GetCaughtUp())
+		case *wire.ClientResponse_EpochProof:
+			if current.follower.ReceiveProof(body.EpochProof) != nil {
+				conn.Close()
+			}
 		case *wire.ClientResponse_Keys:
 			current.keys.addAnswers(id, body.Keys.GetKeys())
 		case *wire.ClientResponse_Outcome:

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/internal/replica/storesync"
@@ -16,6 +18,10 @@ import (
 	"github.com/purlane/custody/internal/tlog/multiproof"
 	"github.com/purlane/custody/receipt"
 )
+
+// announcementDelay lets the connections write the last cosignature and the proof. Whoever
+// misses them loses several round trips in asking for the proof.
+const announcementDelay = 10 * time.Millisecond
 
 // saveEpochs makes the proofs of latest durable, and returns the configuration for it.
 func saveEpochs(configuration *config.Replica, latest *protocol.Membership) (*config.Replica, error) {
@@ -59,6 +65,8 @@ func (r *replica) proveNextEpoch(ctx context.Context) error {
 	proof := receipt.Proof{Index: size - 1, Hashes: tree.GetInclusionProof(0), Checkpoint: cosign.FormatNote(r.configuration.Genesis, nil, cosigned)}
 	proven, err := epochs.ExtendMembership(r.configuration.Genesis, epochs.Proof{Entry: next.Entry, Proof: proof})
 	if err == nil {
+		r.clients.AnnounceEpoch(epochs.MarshalProof(proven, uint64(proven.Epoch)))
+		_ = wait.SleepFor(ctx, announcementDelay)
 		r.follower.EndEpoch(proven)
 	}
 	return err

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -39,6 +40,7 @@ type replica struct {
 	registry      *prometheus.Registry
 	metrics       *metrics
 	identity      *transport.Identity
+	socket        *os.File // runComponents opens it, unless an earlier epoch has.
 	follower      *epochs.Follower
 	peers         *storesync.Client
 
@@ -107,8 +109,23 @@ func (r *replica) observeApplied(applied chain.AppliedBlock) {
 	r.ordering.MarkApplied()
 }
 
+// openListener returns a duplicate of socket, so that connections queue up between two epochs.
+func (r *replica) openListener() (net.Listener, error) {
+	if r.socket == nil {
+		listener, err := net.Listen("tcp", r.configuration.ListenAddress)
+		if err != nil {
+			return nil, err
+		}
+		defer listener.Close()
+		if r.socket, err = listener.(*net.TCPListener).File(); err != nil {
+			return nil, err
+		}
+	}
+	return net.FileListener(r.socket)
+}
+
 func (r *replica) runComponents(ctx context.Context) error {
-	listener, err := net.Listen("tcp", r.configuration.ListenAddress)
+	listener, err := r.openListener()
 	if err != nil {
 		return err
 	}

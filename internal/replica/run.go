@@ -82,6 +82,9 @@ func runWithStore(ctx context.Context, configuration *config.Replica, identity *
 	}
 	var snapshot []byte
 	defer func() {
+		if r.socket != nil {
+			err = errors.Join(err, r.socket.Close())
+		}
 		if r.ordering != nil {
 			err = errors.Join(err, r.ordering.Close())
 		}
@@ -116,6 +119,7 @@ func runWithStore(ctx context.Context, configuration *config.Replica, identity *
 		logger.Info("entering a new epoch", "epoch", latest.Epoch, "switch_height", latest.Switch.Height)
 		previous = r
 		r, epochCtx = newReplica(ctx, configuration, identity, logger)
+		r.socket = previous.socket
 		peers.Store(r.peers)
 	}
 }

@@ -99,16 +99,16 @@ func New(config Config) (*Signer, error) {
 // offers nonce pools to its replica.
 func (s *Signer) IsReady() bool { return s.isReady.Load() }
 
-// Run serves until ctx ends, then erases all shares and nonces and returns nil.
-// It returns an error if memory cannot be locked, or once its keys are retired.
-// Call it once.
+// Run serves until ctx ends or its keys are retired, then erases all shares and nonces
+// and returns nil. It returns an error if memory cannot be locked. Call it once.
 func (s *Signer) Run(ctx context.Context) error {
 	defer s.shares.Release()
 	for ctx.Err() == nil {
 		latest := s.follower.membership
 		first := s.findFirstEpoch(latest)
 		if first != nil && !first.HasSameKeys(latest) {
-			return fmt.Errorf("the signer's keys are retired in epoch %d; destroy its secret file and all backups of it", latest.Epoch)
+			s.logger.Warn("the signer's keys are retired; destroy its secret file and all backups of it", "epoch", latest.Epoch)
+			return nil
 		}
 		if first == nil {
 			s.follower.firstIndex = latest.Switch.TreeSize

@@ -21,6 +21,7 @@ import (
 func TestChangesUnderFaults(t *testing.T) {
 	f := startFixture(t, 3)
 	receipts := f.SignWithEveryKey(t)
+	monitor, monitorState := f.startMonitor()
 	for _, runStep := range []func(){f.moveParty, f.cancelVetoedRefresh, f.replaceLostParties, f.rollBackAcrossSwitch, f.killAllDuringRefresh} {
 		runStep()
 		receipts = append(receipts, f.SignWithEveryKey(t)...)
@@ -29,6 +30,8 @@ func TestChangesUnderFaults(t *testing.T) {
 		f.Manifest.Parties[i].PublicURL = s.publicURL
 	}
 	f.CheckLogged(t, protocol.AllParties, receipts)
+	f.checkMonitorFollows(monitor, monitorState)
+	f.checkOfflineVerifiers(receipts)
 	f.runCommand("audit", "--policy", f.Manifest.PolicyFile)
 	f.runCommand("governance", "list", "--policy", f.Manifest.PolicyFile)
 }

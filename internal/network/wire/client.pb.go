@@ -314,6 +314,7 @@ type ClientResponse struct {
 	//	*ClientResponse_Commitments
 	//	*ClientResponse_ClosedPool
 	//	*ClientResponse_Result
+	//	*ClientResponse_EpochProof
 	Body          isClientResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -419,6 +420,15 @@ func (x *ClientResponse) GetResult() *JobResult {
 	return nil
 }
 
+func (x *ClientResponse) GetEpochProof() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*ClientResponse_EpochProof); ok {
+			return x.EpochProof
+		}
+	}
+	return nil
+}
+
 type isClientResponse_Body interface {
 	isClientResponse_Body()
 }
@@ -453,6 +463,11 @@ type ClientResponse_Result struct {
 	Result *JobResult `protobuf:"bytes,7,opt,name=result,proto3,oneof"`
 }
 
+type ClientResponse_EpochProof struct {
+	// The JSON proof of the next epoch, just before the connection ends with this one.
+	EpochProof []byte `protobuf:"bytes,8,opt,name=epoch_proof,json=epochProof,proto3,oneof"`
+}
+
 func (*ClientResponse_Pong) isClientResponse_Body() {}
 
 func (*ClientResponse_Outcome) isClientResponse_Body() {}
@@ -466,6 +481,8 @@ func (*ClientResponse_Commitments) isClientResponse_Body() {}
 func (*ClientResponse_ClosedPool) isClientResponse_Body() {}
 
 func (*ClientResponse_Result) isClientResponse_Body() {}
+
+func (*ClientResponse_EpochProof) isClientResponse_Body() {}
 
 type Pong struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -967,7 +984,7 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"pool_depth\x18\x05 \x01(\rH\x00R\tpoolDepth\x12#\n" +
 	"\x03job\x18\x06 \x01(\v2\x0f.custody.v1.JobH\x00R\x03jobB\x06\n" +
-	"\x04body\"\xe3\x02\n" +
+	"\x04body\"\x86\x03\n" +
 	"\x0eClientResponse\x12&\n" +
 	"\x04pong\x18\x01 \x01(\v2\x10.custody.v1.PongH\x00R\x04pong\x12/\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x13.custody.v1.OutcomeH\x00R\aoutcome\x12/\n" +
@@ -976,7 +993,9 @@ const file_client_proto_rawDesc = "" +
 	"\vcommitments\x18\x05 \x01(\v2\x1c.custody.v1.NonceCommitmentsH\x00R\vcommitments\x12!\n" +
 	"\vclosed_pool\x18\x06 \x01(\x04H\x00R\n" +
 	"closedPool\x12/\n" +
-	"\x06result\x18\a \x01(\v2\x15.custody.v1.JobResultH\x00R\x06resultB\x06\n" +
+	"\x06result\x18\a \x01(\v2\x15.custody.v1.JobResultH\x00R\x06result\x12!\n" +
+	"\vepoch_proof\x18\b \x01(\fH\x00R\n" +
+	"epochProofB\x06\n" +
 	"\x04body\"X\n" +
 	"\x04Pong\x12\x1b\n" +
 	"\tcaught_up\x18\x01 \x01(\bR\bcaughtUp\x123\n" +
@@ -1103,6 +1122,7 @@ func file_client_proto_init() {
 		(*ClientResponse_Commitments)(nil),
 		(*ClientResponse_ClosedPool)(nil),
 		(*ClientResponse_Result)(nil),
+		(*ClientResponse_EpochProof)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -121,6 +121,20 @@ func (s *Server) ServeConnection(conn *transport.Conn) {
 	c.runningCalls.Wait()
 }
 
+// AnnounceEpoch sends the proof of the next epoch to every submitter.
+func (s *Server) AnnounceEpoch(proof []byte) {
+	frame := transport.Marshal(&wire.ClientResponse{Body: &wire.ClientResponse_EpochProof{EpochProof: proof}})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for submitterID, group := range s.groups {
+		for _, conn := range group.conns {
+			if submitterID != "" {
+				conn.SendFrame(frame)
+			}
+		}
+	}
+}
+
 // findActiveSubmitter returns the unrevoked submitter that has clientKey, or "".
 func (s *Server) findActiveSubmitter(clientKey ed25519.PublicKey) string {
 	if id, found := s.config.Machine.FindSubmitter(clientKey); found && s.config.Machine.IsActiveSubmitter(clientKey) {

@@ -38,8 +38,13 @@ func Run(ctx context.Context, configPath string, maxCores int, logger *slog.Logg
 		return err
 	}
 	logger.Info("signer starting", "version", version.Get(), "replica_address", configuration.ReplicaAddress)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return server.Run(ctx) })
+	group.Go(func() error {
+		defer cancel()
+		return server.Run(ctx)
+	})
 	group.Go(func() error {
 		return admin.ServeWithoutProfiles(ctx, configuration.AdminListenAddress, registry, server.IsReady)
 	})

@@ -51,16 +51,23 @@ func fetchFrom(ctx context.Context, identity *transport.Identity, address string
 		if err != nil || len(answer) == 1 {
 			return known, err
 		}
-		var proof Proof
-		if err := json.Unmarshal(answer, &proof); err != nil {
-			return known, err
-		}
-		next, err := ExtendMembership(known, proof)
+		next, err := extendWithJSON(known, answer)
 		if err != nil {
 			return known, err
 		}
 		known = next
 	}
+}
+
+func extendWithJSON(known *protocol.Membership, data []byte) (*protocol.Membership, error) {
+	if len(data) > MaxProofSize {
+		return nil, fmt.Errorf("proof has %d bytes, the limit is %d", len(data), MaxProofSize)
+	}
+	var proof Proof
+	if err := json.Unmarshal(data, &proof); err != nil {
+		return nil, err
+	}
+	return ExtendMembership(known, proof)
 }
 
 // FetchLatest follows the epochs from known until five parties have no later one,
@@ -146,6 +153,15 @@ func (f *Follower) QueryAddress(ctx context.Context, address string) {
 	if latest, _ := fetchFrom(ctx, f.Identity, address, f.current); latest != f.current { // Its caller asks again.
 		f.EndEpoch(latest)
 	}
+}
+
+// ReceiveProof ends the epoch if data is a valid result of MarshalProof for the next one.
+func (f *Follower) ReceiveProof(data []byte) error {
+	next, err := extendWithJSON(f.current, data)
+	if err == nil {
+		f.EndEpoch(next)
+	}
+	return err
 }
 
 // EndEpoch ends the context, given the proven membership of a later epoch.
