@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/purlane/custody/client"
@@ -47,7 +47,9 @@ type benchCommand struct {
 }
 
 func (c *benchCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	defer runtime.KeepAlive(allocateBallast())
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(benchGCPercent)
+	}
 	if c.GatewayURL != "" {
 		c.Via = "gateway"
 	}

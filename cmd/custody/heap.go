@@ -5,6 +5,10 @@ import "os"
 // ballastSize adds at most this much to the resident memory.
 const ballastSize = 128 << 20
 
+// benchGCPercent trades the load generator's memory for CPU time, which it shares
+// with a local cluster. At high rates its stacks are far larger than a ballast.
+const benchGCPercent = 400
+
 // allocateBallast returns memory that is never touched or scanned, but that
 // delays garbage collection while the caller keeps it alive. With one goroutine
 // for each call, every collection scans thousands of stacks, however small the
