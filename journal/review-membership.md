@@ -2,7 +2,7 @@
 
 A model that wrote none of the code reviewed the first draft of `docs/design/membership.md`, before its implementation.
 This is not a human audit, nor a security proof. The schedules were constructed on paper, and none was run.
-The fixes are suggestions; this file does not say which were adopted.
+The fixes are suggestions; `membership-epochs.md` says which were adopted.
 
 ## Checked
 
