@@ -108,3 +108,11 @@ again, and nobody else has reviewed that change. No other seed failed.
 
 All 43 planted bugs are found: 31 by random schedules, and 12 by directed tests. At first, 6,000 schedules missed an abstention of W slots in place of 2W,
 because the checker looked only at the moment of rejoining. It now checks the bound itself, and a directed test shows that a lost vote can be exactly 2W above the reports.
+
+## A leader that was replaced in every term
+
+A second run of the million schedules, after the shorter margin and the epochs, failed for seeds 167692, 484512 and 603718: blocks were
+finalized, but a stale party never rejoined, because no term lasted beyond its first pipeline. I first blamed the shorter margin. The trace showed
+no timeout at all. With a small block window, the first finalization of a term also delivers the blocks that the term inherited, so the leader is
+behind its store for 5 ms and says that it does not vote. Its peers replaced it at once, which left blocks for the next term to inherit. Such a leader
+is now suspected only while a finalization is due. The three seeds are a test.

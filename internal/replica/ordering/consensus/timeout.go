@@ -90,7 +90,12 @@ func (c *Core) countTermChange() {
 
 func (c *Core) isLeaderSuspected() bool {
 	leader := GetLeader(c.certifiedView)
-	if leader == 0 || c.term.hasInvalidProposal || leader != c.self && !c.isVoting(leader) {
+	if leader == 0 || c.term.hasInvalidProposal || leader != c.self && !c.isReachable(leader) {
+		return true
+	}
+	// A leader stops voting for a moment if one finalization delivers more blocks than
+	// its store may lag. Replacing it then could repeat at the start of every term.
+	if leader != c.self && !c.isVoting(leader) && c.hasReached(c.timing.dueAt) {
 		return true
 	}
 	isLate := c.hasReached(max(c.timing.dueAt, c.term.enteredAt)+c.getLeaderTimeout()) ||
