@@ -84,7 +84,7 @@ func (r *replica) assembleComponents(previous *replica) (err error) {
 	}
 	r.logger.Info("restored the state", "height", last.Block.Height, "tree_size", r.store.GetSize())
 	r.chain = chain.New(chain.Config{
-		Store: r.store, Machine: r.machine, Epoch: genesis.Epoch, OnApplied: r.observeApplied,
+		Store: r.store, Machine: r.machine, Membership: genesis, OnApplied: r.observeApplied,
 		OnDurable:    func(block *protocol.Block) { r.ordering.MarkDurable(block) },
 		Cosign:       func(durableSize uint64) { r.collector.Cosign(durableSize) },
 		ApplySeconds: r.metrics.applySeconds, SyncSeconds: r.metrics.syncSeconds,

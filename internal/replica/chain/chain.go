@@ -45,8 +45,9 @@ type AppliedBlock struct {
 type Config struct {
 	Store   *storage.Store
 	Machine *state.Machine
-	// Epoch is the replica's epoch. The chain stores no block after its last one.
-	Epoch uint32
+	// Membership is the proven one of the replica's epoch. The chain stores no block
+	// after that epoch's last one.
+	Membership *protocol.Membership
 	// OnApplied is called after each block is applied. The block may not be durable yet.
 	OnApplied func(AppliedBlock)
 	// OnDurable is called when the blocks up to block are applied and durable.
@@ -98,7 +99,6 @@ func New(config Config, lastBlock *protocol.Block) *Chain {
 		c.applied <- uncommittedBlock{c.getTreeHead(lastBlock), lastBlock}
 		wait.SendSignal(c.commitSignal)
 	}
-	c.checkEpochEnd()
 	return c
 }
 
@@ -114,14 +114,26 @@ func (c *Chain) hasEpochEnded() bool {
 	}
 }
 
-func (c *Chain) checkEpochEnd() {
-	if applied, _ := c.config.Machine.GetMemberships(); applied.Epoch > c.config.Epoch {
+// checkEpochEnd closes epochEnded if the epoch's last block is applied. It first compares
+// the applied switch with the proven one, because retired keys can certify forged
+// blocks of their epoch, and the end of an epoch is cosigned even during catch-up.
+func (c *Chain) checkEpochEnd() error {
+	applied, _ := c.config.Machine.GetMemberships()
+	proven := c.config.Membership.GetEpoch(applied.Epoch)
+	if actual := applied.GetEpoch(proven.Epoch).Switch; actual != proven.Switch {
+		return fmt.Errorf("the store has a forged history: epoch %d begins after block %s, but its proof names block %s", proven.Epoch, actual.BlockDigest, proven.Switch.BlockDigest)
+	}
+	if applied.Epoch > proven.Epoch {
 		close(c.epochEnded)
 	}
+	return nil
 }
 
-// Run processes the appended blocks until ctx ends or a write fails.
+// Run processes the appended blocks until ctx ends, a write fails or a switch contradicts its proof.
 func (c *Chain) Run(ctx context.Context) error {
+	if err := c.checkEpochEnd(); err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return c.storeBlocks(ctx) })
 	group.Go(func() error { return c.applyBlocks(ctx) })
@@ -202,7 +214,9 @@ func (c *Chain) applyBlocks(ctx context.Context) error {
 			return fmt.Errorf("apply block %d: %w", next.Block.Height, err)
 		}
 		if next.canEndEpoch {
-			c.checkEpochEnd()
+			if err := c.checkEpochEnd(); err != nil {
+				return err
+			}
 			wait.SendSignal(c.appliedSignal)
 		}
 		select {

@@ -40,6 +40,10 @@ type fixture struct {
 }
 
 func startChain(t *testing.T, directory string) *fixture {
+	return startChainInEpoch(t, directory, identities.Genesis)
+}
+
+func startChainInEpoch(t *testing.T, directory string, membership *protocol.Membership) *fixture {
 	f := &fixture{
 		store:   assert.RequireValue(storage.Open(directory, slog.New(slog.DiscardHandler), nil)),
 		applied: make(chan chain.AppliedBlock, 64), cosigned: make(chan uint64, 64), durable: make(chan uint64, 64), result: make(chan error, 1),
@@ -50,7 +54,7 @@ func startChain(t *testing.T, directory string) *fixture {
 	}
 	discard := prometheus.ObserverFunc(func(float64) {})
 	f.machine, f.Chain = machine, chain.New(chain.Config{
-		Store: f.store, Machine: machine, ApplySeconds: discard, SyncSeconds: discard,
+		Store: f.store, Machine: machine, Membership: membership, ApplySeconds: discard, SyncSeconds: discard,
 		OnApplied: func(block chain.AppliedBlock) { f.applied <- block },
 		OnDurable: func(block *protocol.Block) { f.durable <- block.Height },
 		Cosign:    func(size uint64) { f.cosigned <- size },
@@ -65,13 +69,20 @@ func startChain(t *testing.T, directory string) *fixture {
 // appendBlock appends a block with one approved proposal, which yields one entry.
 func (f *fixture) appendBlock(height uint64) {
 	name := fmt.Sprint("submitter-", height)
-	operation := governance.AddSubmitter(name, protocoltest.GetPublicKey(protocoltest.DeriveKey(name)))
+	f.appendOperation(height, governance.AddSubmitter(name, protocoltest.GetPublicKey(protocoltest.DeriveKey(name))))
+}
+
+func (f *fixture) appendOperation(height uint64, operation governance.Operation) {
 	proposal := assert.RequireValue(governance.NewProposalAt(identities.Genesis, blockTime, blockTime.Add(time.Hour), operation))
 	var approvals []governance.Approval
 	for _, party := range protocol.AllParties.Members()[:protocol.Quorum] {
 		approvals = append(approvals, proposal.Approve(party, identities.Secrets(party).OperatorKey))
 	}
-	data := protocol.WrapBody(protocol.KindGovernance, blockTime.Add(time.Second), governance.MarshalBody(proposal, approvals))
+	f.appendBody(height, protocol.KindGovernance, governance.MarshalBody(proposal, approvals))
+}
+
+func (f *fixture) appendBody(height uint64, kind protocol.EnvelopeKind, body []byte) {
+	data := protocol.WrapBody(kind, blockTime.Add(time.Second), body)
 	envelope := assert.RequireValue(protocol.ParseEnvelope(data))
 	block := &protocol.Block{
 		Version: protocol.BlockVersion2, Height: height, TimestampMS: uint64(blockTime.UnixMilli()),

@@ -119,7 +119,7 @@ func (c *cluster) startParty(id protocol.PartyID) *Host {
 	c.checkNoError(err)
 	var host *Host
 	blocks := chain.New(chain.Config{
-		Store: store, Machine: machine, ApplySeconds: discard, SyncSeconds: discard, Cosign: func(uint64) {},
+		Store: store, Machine: machine, Membership: identities.Genesis, ApplySeconds: discard, SyncSeconds: discard, Cosign: func(uint64) {},
 		OnApplied: func(chain.AppliedBlock) { host.MarkApplied() }, OnDurable: func(block *protocol.Block) { host.MarkDurable(block) },
 	}, last.Block)
 	host = assert.RequireValue(Open(Config{
