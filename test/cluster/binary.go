@@ -12,10 +12,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/purlane/custody/test/assert"
 )
 
 // BinaryVariable names a prebuilt custody binary, such as one with the race
@@ -25,11 +29,23 @@ const BinaryVariable = "CUSTODY_TEST_BINARY"
 // binaryDirectory is set by Main.
 var binaryDirectory string
 
-// Main runs the tests, unless -short is set, and removes the built binary.
+// CoreCount is the number of cores that one cluster under load keeps busy.
+const CoreCount = 4
+
+// Main runs the tests, unless -short is set, and removes the built binary. Without
+// the cores for two clusters, it first waits for the other packages that call it.
 func Main(m *testing.M) {
 	if flag.Parse(); testing.Short() {
 		fmt.Println("skipped with -short: these tests start real processes")
 		return
+	}
+	if runtime.GOMAXPROCS(0) < 2*CoreCount {
+		// The packages are siblings, and each runs in its own directory.
+		parentDirectory := assert.RequireValue(os.Open(".."))
+		defer parentDirectory.Close()
+		if err := syscall.Flock(int(parentDirectory.Fd()), syscall.LOCK_EX); err != nil {
+			panic(err)
+		}
 	}
 	var err error
 	if binaryDirectory, err = os.MkdirTemp("", "custody-test-"); err != nil {
