@@ -35,10 +35,10 @@ On a real cluster with 30 ms RTT at 1,000 requests/s, pausing two parties gave n
 |---|---|
 | Timer alone: 1.5 × the third-slowest median + 50 ms | A stall without a faulty coordinator caused 288 resends. With two silent parties: 370 resends, onset p99 1,785 ms. |
 | **Timer, unless three parties are about as late** | 8 and 62 resends in two runs of the stall. With two silent parties: 68 to 196 resends. |
-| The same, but hedging to one party | 33 resends and 1,462 ms. Not chosen: here the next party in the rotation is rarely the second liar, but a liar can arrange that, and a second hedge delay passes 2 s. |
+| The same, but hedging to one party | 33 resends and 1,462 ms. Not chosen: here the next party in the rotation is rarely the second Byzantine party, but a Byzantine party can arrange that, and a second hedge delay passes 2 s. |
 | A token bucket for hedges | Not built. A stall would empty it just before the hedges that matter. A limit on concurrency came later: see [client-speed.md](client-speed.md). |
 
-Three late parties include an honest one, so two liars cannot suppress a hedge alone. They do lower the bar to one late honest
+Three late parties include an honest one, so two Byzantine parties cannot suppress a hedge alone. They do lower the bar to one late honest
 party; a backstop at 4 s bounds that. Pings every 100 ms find a paused party without waiting for the stall to end.
 
 ## Mistakes

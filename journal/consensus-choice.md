@@ -42,10 +42,10 @@ lets the threshold be tight without skipping everyone. The first version filled 
 probation. That was wrong: two honest leaders with long probations from a noisy period would have shielded a
 faulty one, which then cost a timeout in every rotation. The slots now go to recent and costly views.
 
-**Joining a nullification takes four votes, not three.** With three, two liars could turn one honest party's
+**Joining a nullification takes four votes, not three.** With three, two Byzantine parties could turn one honest party's
 false suspicion into a lost view for an honest leader.
 
-**A recovery query hurries only the leader.** If it also started the followers' timers, a liar could query only
+**A recovery query hurries only the leader.** If it also started the followers' timers, a Byzantine party could query only
 the followers and make them put an honest leader on probation.
 
 **Signatures are verified late.** TLS already says who sent a vote; its signature matters only once it goes into

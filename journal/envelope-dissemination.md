@@ -2,7 +2,7 @@
 
 ## Problem
 
-Consensus orders digests, so the envelopes must reach the voters by another path, and two liars must not be able to use that
+Consensus orders digests, so the envelopes must reach the voters by another path, and two Byzantine parties must not be able to use that
 path to stall honest leaders, fill disks or make honest replicas suspect each other.
 
 ## Who may vote for what
@@ -10,10 +10,10 @@ path to stall honest leaders, fill disks or make honest replicas suspect each ot
 | Option | Why not, or why |
 |---|---|
 | Vote for any well-formed envelope; let the state machine ignore junk | A lying leader then writes up to 28 MiB of junk to every disk in each of its views. |
-| Vote only for envelopes that the local state authenticates | Replicas are at different heights. An envelope of a submitter that is being added or revoked gets five acknowledgements with the liars' help, and then splits the honest voters in every view until it expires. |
-| **Accept what the local state authenticates, or what three parties acknowledged** | Chosen. An honest leader has five acknowledgements, three of them honest and sent to all, so every honest voter accepts sooner or later. Two liars alone never reach three. |
+| Vote only for envelopes that the local state authenticates | Replicas are at different heights. An envelope of a submitter that is being added or revoked gets five acknowledgements with the Byzantine parties' help, and then splits the honest voters in every view until it expires. |
+| **Accept what the local state authenticates, or what three parties acknowledged** | Chosen. An honest leader has five acknowledgements, three of them honest and sent to all, so every honest voter accepts sooner or later. Two Byzantine parties alone never reach three. |
 
-The first draft fetched an envelope only when a proposal needed it. On paper that let the liars make an envelope ready at one
+The first draft fetched an envelope only when a proposal needed it. On paper that let the Byzantine parties make an envelope ready at one
 honest replica and unknown to the leader (three honest holders, and their own two acknowledgements sent to that replica alone). That
 replica would time the honest leader out, or suspect it of censorship. Fetching at three acknowledgements, as in Bracha's reliable
 broadcast, makes readiness total. `TestWithheldEnvelopeIsReadyEverywhereOrNowhere` covers it.
@@ -43,5 +43,5 @@ until its own dial succeeded, so each pair now shares one connection, dialed by 
 
 ## not_found needs five answers
 
-The first plan was to require three matching answers. A receipt proves only that three honest parties applied the entry, so two liars
+The first plan was to require three matching answers. A receipt proves only that three honest parties applied the entry, so two Byzantine parties
 and one lagging honest party can all say `not_found` about an acknowledged request. Five answers include one of the three.

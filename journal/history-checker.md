@@ -13,11 +13,11 @@ around the lines that the mutations change.
 |---|---|---|
 | What to keep of a receipt | 24 bytes by log index, and two maps of 64-bit hashes: 87 bytes a request, measured | Whole receipts are about 2 KB each, 80 GB for 40 million. Not built. |
 | How to check one chain | Keep each root by size, and recompute all of them in one pass over each honest party's final log | Consistency proofs between all heads need a request for each head. Monitors still check one for each poll. |
-| Which tree heads count | Any with one valid honest cosignature, even in an invalid note | Only valid checkpoints would miss an honest party that cosigns a liar's fork. |
+| Which tree heads count | Any with one valid honest cosignature, even in an invalid note | Only valid checkpoints would miss an honest party that cosigns a Byzantine party's fork. |
 | Real-time order | In the same pass: the latest first send so far must not be after this entry's acknowledgement | A general linearizability search is not needed, since the log gives the order. |
 | Send time | The scheduled time, which is never after the real one | It can hide a reordering but cannot invent one. |
 | Note parser | Our own | `x/mod/sumdb/note` returns nothing after one invalid line, and we need the valid lines of invalid notes. |
-| Which signers get a tap | All seven | A liar's signer is unmodified, and it is the only one that gets altered messages. |
+| Which signers get a tap | All seven | A Byzantine party's signer is unmodified, and it is the only one that gets altered messages. |
 
 ## Defects planted in the product
 
@@ -44,7 +44,7 @@ All 42 scenarios of `TestFaults` passed, in one run, with no violation. So did 6
   for the log key during start-up, before the signer held its share.
 - `send-small-order-commitments` looked unable to fail, because a refill joins the end of a pool of 4,096 and the scenario
   uses few nonces. The coordinators' `invalid_commitment` counters rose on all five honest parties, so it does reach them.
-- The oversized frame of `flood` looked likely to end the liar's own connection. The lane's limit is 1 MiB, so it is sent.
+- The oversized frame of `flood` looked likely to end the Byzantine party's own connection. The lane's limit is 1 MiB, so it is sent.
 
 ## Measured cost
 

@@ -16,7 +16,7 @@ sync is the walk over a store in which everything is missing.
 | Question | Options | Choice |
 |---|---|---|
 | How to replace a record | Byte streams need identical bytes from a peer, which compressors do not promise. Rewriting a whole file costs 80 MB for one bit. | Tables with slots. They also replace truncation at recovery and the two offset files. |
-| How to commit to salts | A running hash in the state is checked only at the end, and names no liar. | Digests in the branches: 2.1 bytes an entry. |
+| How to commit to salts | A running hash in the state is checked only at the end, and names no Byzantine party. | Digests in the branches: 2.1 bytes an entry. |
 | When to compress blocks | Sealed segments need a second format and a background rewrite. | Each block as it is written. |
 | Public keys in entries | S2 over 16 entries cannot remove a key that occurs once in them. | A key number. |
 | How a replica takes a snapshot | Each component could learn to jump. | It stops, installs the file and starts again in the same process. |

@@ -7,17 +7,17 @@ is naming them, with proof that a third party can check, in a way that they cann
 
 ## A failed proof proves nothing
 
-The obvious monitor reports a fork when a consistency proof fails. But proofs are unsigned: a liar can serve an honest
+The obvious monitor reports a fork when a consistency proof fails. But proofs are unsigned: a Byzantine party can serve an honest
 party's true cosignature with a garbage proof. So evidence must contain a proof that *succeeds*: from a different root at
 the smaller size up to the larger checkpoint. That needs the larger tree's root at the smaller size m.
 
 | Source of that root | Cost | Defect |
 |---|---|---|
 | the consistency proof itself | none | RFC 6962 omits the old root when m is a power of two |
-| the partial tiles at size m | up to 4 requests | they need only exist for sizes that had a checkpoint, and the liar picks m |
+| the partial tiles at size m | up to 4 requests | they need only exist for sizes that had a checkpoint, and the Byzantine party picks m |
 | **the inclusion proof of leaf m in the tree of size m+1** | 1 request, only after a failure | none: its hashes are the perfect subtrees of the first m leaves |
 
-The same procedure works in both directions, so it also handles a fork that is larger than the log, if the liar serves
+The same procedure works in both directions, so it also handles a fork that is larger than the log, if the Byzantine party serves
 its proofs. If it does not, or if the fork extends the true log with a false future, nothing is provable yet. The
 monitor stores the checkpoint, at most four per party and without eviction, and compares it once the log is that large.
 
@@ -36,7 +36,7 @@ checkpoint down to two honest cosignatures.
 ## Lagging, frozen, idle
 
 Size cannot separate these: under load all seven differ, and when idle none grows. The monitor uses a checkpoint's
-third-newest cosignature time, which two liars can neither advance nor hold back. A test appends two fresh cosignatures
+third-newest cosignature time, which two Byzantine parties can neither advance nor hold back. A test appends two fresh cosignatures
 to an old checkpoint; using the newest timestamp would hide the stall. `frozen` needs three answers, since two stale
 servers alone show nothing about the log.
 

@@ -19,7 +19,7 @@ Each row is one run, on the build of the hour: the first five on 04bda6d and the
 | three audits at once, from the client's machine | 304 | 0 |
 | **a different pair paused every 0.3 to 1 s, three runs** | **infinite; 2.1 to 2.3 s for those answered** | **26,000 to 68,000** |
 
-The liars were not the leaders in that run, so their equivocation and late proposals never acted. Those are covered on one machine only.
+The Byzantine parties were not the leaders in that run, so their equivocation and late proposals never acted. Those are covered on one machine only.
 
 ## The changing pair on 100 Mbit/s
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Two quorums of five share three parties. Two liars and one party that forgot a vote are enough for a fork, and
+Two quorums of five share three parties. Two Byzantine parties and one party that forgot a vote are enough for a fork, and
 restoring a backup is ordinary operations. A replica cannot see a rollback on its own disk.
 
 ## Options
@@ -51,10 +51,10 @@ for resuming are counted in the same way.
 - **Pruning waits for the query** instead of catch-up waiting for it. Pruning is what destroys evidence, so the
   two can overlap. Abstention starts at the fifth report; only resuming waits for the sixth.
 - **The force record is consumed** when it is used or when the party rejoins, so a later backup does not carry it.
-- **"Stalled" means no finalization**, not no new view: a liar can keep views advancing with `nullify` votes.
+- **"Stalled" means no finalization**, not no new view: a Byzantine party can keep views advancing with `nullify` votes.
 - **A peer that withholds its report does not get the long stall timeout.** Simulation seed 486 (of an early
-  schedule generator) had one party dead and a liar that voted but never reported. The restarted party sat at four
-  reports while the liar, now needed for every quorum, could have slowed the cluster to one block per four
+  schedule generator) had one party dead and a Byzantine party that voted but never reported. The restarted party sat at four
+  reports while the Byzantine party, now needed for every quorum, could have slowed the cluster to one block per four
   timeouts. With four reports it now resumes after one.
 
 ## Numbers

@@ -13,7 +13,7 @@ index for lookups. Lookups became ordered envelopes to make `not_found` safe, an
 positions. Authorization always comes from a finalized outcome, so a lagging replica cannot serve a revoked submitter. Only the log
 key keeps an explicit form, because replicas need it to publish and because a block's tree head may never get five cosignatures.
 
-**Every party sends the outcome.** The alternative was to let each signer leave out the refused items and say so. Then a liar that
+**Every party sends the outcome.** The alternative was to let each signer leave out the refused items and say so. Then a Byzantine party that
 leaves out a logged item, or adds a valid proof for a refused position whose ID another submitter logged, looks like an honest
 party. With three matching outcomes the SDK knows the exact set one delay before the shares arrive, and a result of any other length
 is invalid. The outcome also starts the clock for lateness, so the core never sees a checkpoint. It costs seven small messages an envelope.

@@ -30,13 +30,13 @@ get wrong. The remaining risk is an operator who rebuilds a lost machine from sh
 machine nothing local shows that the party has run. The cluster does show it: the log key needs all seven
 parties, so once any party reports one, no party is new. `init` asks the public URLs and refuses in that
 case. This is a guard, not a proof: it passes if no party is reachable, or before the log key exists. A
-liar can make it refuse, but that party could block the first ceremony anyway.
+Byzantine party can make it refuse, but that party could block the first ceremony anyway.
 
 ## The log key in policy.txt
 
 A checkpoint with five cosignatures and a valid log signature looks like enough proof of a log key. It is
-not: cosignatures cover the checkpoint body, not the log key, so one liar can sign a real body with a key
-of its own. `setup policy` therefore needs three matching reports as well. Five would let two liars
+not: cosignatures cover the checkpoint body, not the log key, so one Byzantine party can sign a real body with a key
+of its own. `setup policy` therefore needs three matching reports as well. Five would let two Byzantine parties
 block it while two other parties are down. `TestTwoByzantinePartiesCannotChooseLogKey` has the case.
 
 ## When `custody dev` is ready

@@ -14,7 +14,7 @@ These were compared on paper; only the last was built.
 |---|---|
 | Start all sessions at once, as plain ROAST does | Only one group of four fits in seven parties, and each extra session costs a whole signature's CPU. |
 | A percentile of recent session latency | A party that answers just inside it raises it without bound. A burst after idle time exceeds it for every session at once. |
-| The third-slowest party's latency, scaled by batch size | Two liars cannot inflate it, but it lags behind a burst, and it needs a model of cost per item. |
+| The third-slowest party's latency, scaled by batch size | Two Byzantine parties cannot inflate it, but it lags behind a burst, and it needs a model of cost per item. |
 | Lag behind the other members of the same session | Chosen. |
 
 The clock starts when all but two members have answered. That moment is no later than an honest member's answer, and
@@ -55,8 +55,8 @@ in two runs. So depth is not the limit at that rate; CPU is. Those runs, too, we
 
 ## A coordinator that wastes signer time
 
-Fair queueing divides a signer's workers, but lets a liar use all idle ones. Where parties share cores, that delays everything.
-In `go test ./test/faults -run xxx -bench 'Faults/drain-pools$' -benchtime 1x` (12,000/s, 30 ms), one liar burns nonces with
+Fair queueing divides a signer's workers, but lets a Byzantine party use all idle ones. Where parties share cores, that delays everything.
+In `go test ./test/faults -run xxx -bench 'Faults/drain-pools$' -benchtime 1x` (12,000/s, 30 ms), one Byzantine party burns nonces with
 refused jobs and another has answered envelopes signed again. Single runs on the shared 32-core machine, load average about 30.
 Worker time is wall time, summed over the honest signers; each honest coordinator used 9 to 12 s.
 
@@ -67,7 +67,7 @@ Worker time is wall time, summed over the honest signers; each honest coordinato
 | those and repeated entries (chosen) | 247 ms | 798 ms | 7,829 | 1.6 million | 35 s / 64 s |
 | the same, at commit 3780406 | 270 ms | 410 ms | 5,403 | 1.5 million | not measured |
 
-Limiting refusals alone gave the freed CPU to the second liar. All waste needs fresh nonces, so one leaky bucket for each
+Limiting refusals alone gave the freed CPU to the second Byzantine party. All waste needs fresh nonces, so one leaky bucket for each
 coordinator pauses its refills. The worst window varies between runs; the first eight pools are not limited.
 
 A cap on one coordinator's share of the workers was rejected on paper: it also slows an honest coordinator that has most of
@@ -85,8 +85,8 @@ the load. An honest refusal or reconnection wastes at most one pool, and each ne
 
 ## Known weaknesses
 
-- A liar can still have every entry of the log signed once on each signer connection, and repeat as many.
-- A signer cannot tell a liar's repeats from a client's, so mass resubmission slows that coordinator while others are active.
+- A Byzantine party can still have every entry of the log signed once on each signer connection, and repeat as many.
+- A signer cannot tell a Byzantine party's repeats from a client's, so mass resubmission slows that coordinator while others are active.
 - Pausing refills does not limit jobs that name used nonces, the relay's reads for them, or the mapping of reopened pools.
 - A probe has one item. A party that is slow only on large batches passes it, and is held back only by the doubling.
 - One stalled signer of several puts its whole party on probation until the next probe.

@@ -3,7 +3,7 @@
 ## Problem
 
 The recovery rule existed only as an argument on paper, and a fork needs a coincidence that process-level
-fault tests almost never produce: two liars, a forgotten vote and two lagging parties, in one view.
+fault tests almost never produce: two Byzantine parties, a forgotten vote and two lagging parties, in one view.
 
 ## Design
 
@@ -49,7 +49,7 @@ GOMAXPROCS=12 nice go test ./internal/consensus -run 'TestSimulation$' -v -timeo
   `finalize` vote, the crash lost that vote from the log, and at the next start it was proof of a rollback. The
   contract between core and host had ordered only *messages* after the fsync. It now orders blocks too. The
   replica already did so.
-- **A liar that withholds its report could set the pace**; see [recovery](recovery.md).
+- **A Byzantine party that withholds its report could set the pace**; see [recovery](recovery.md).
 - **A query storm.** The first profile was dominated by parsing reports: two restarting parties triggered each
   other's queries every 10 ms. A query now triggers one only if its challenge is new.
 
