@@ -87,8 +87,10 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 		}
 	}
 	path := filepath.Join(binaryDirectory, "custody")
-	build := exec.Command("go", "build", "-o", path, "./cmd/custody")
+	// These are the settings of scripts/release, so the two share compiled packages.
+	build := exec.Command("go", "build", "-trimpath", "-o", path, "./cmd/custody")
 	build.Dir = root
+	build.Env = append(build.Environ(), "GOEXPERIMENT=simd", "CGO_ENABLED=0")
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build custody: %w\n%s", err, output)
 	}
