@@ -32,9 +32,6 @@ func listScenarios() []scenario {
 // maxGroupSize is the number of scenarios that share a cluster.
 const maxGroupSize = 14
 
-// clusterCoreCount is the number of cores that one cluster gets, if the machine has them.
-const clusterCoreCount = 4
-
 var testProfile = profile{
 	rate: 100, keyCount: cluster.KeyCount, roundTrip: 20 * time.Millisecond,
 	margin: 500 * time.Millisecond, faultDuration: 3 * time.Second, bandwidth: 12, limitedMessageSize: 4000,
@@ -55,7 +52,7 @@ func groupScenarios() (groups [][]scenario) {
 }
 
 func TestFaults(t *testing.T) {
-	slots := make(chan struct{}, max(runtime.GOMAXPROCS(0)/clusterCoreCount, 1))
+	slots := make(chan struct{}, max(runtime.GOMAXPROCS(0)/cluster.CoreCount, 1))
 	for index, group := range groupScenarios() {
 		t.Run(fmt.Sprint("cluster-", index+1), func(groupTest *testing.T) {
 			groupTest.Parallel()
