@@ -53,6 +53,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Fault tests that can fail](fault-tests.md)
 - [Tail latency with two faulty parties](tail-latency.md)
 - [History checker](history-checker.md)
+- [The tests on two cores](test-duration.md)
 - [Roofline of the main job](roofline.md)
 - [The whole cluster on one machine](one-machine.md)
 - [Tuning and measuring on separate machines](separate-machines.md)
