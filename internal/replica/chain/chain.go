@@ -129,7 +129,7 @@ func (c *Chain) checkEpochEnd() error {
 	return nil
 }
 
-// Run processes the appended blocks until ctx ends, a write fails or a switch contradicts its proof.
+// Run processes the appended blocks until ctx ends, a write fails or the history is forged.
 func (c *Chain) Run(ctx context.Context) error {
 	if err := c.checkEpochEnd(); err != nil {
 		return err
@@ -166,6 +166,7 @@ func (c *Chain) getTreeHead(lastBlock *protocol.Block) TreeHead {
 }
 
 func (c *Chain) storeBlocks(ctx context.Context) error {
+	parent := c.GetLastBlock()
 	for !c.hasEpochEnded() {
 		var next completeBlock
 		select {
@@ -173,6 +174,11 @@ func (c *Chain) storeBlocks(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
+		// A certificate does not imply this link if retired keys certified parent.
+		if parent.Height > 0 && next.Block.Parent != parent.ComputeDigest() {
+			return fmt.Errorf("the store has a forged history: block %d does not extend the stored block %d", next.Block.Height, parent.Height)
+		}
+		parent = next.Block
 		_, pending := c.config.Machine.GetMemberships()
 		next.canEndEpoch = pending != nil
 		encoded := make([][]byte, len(next.envelopes))

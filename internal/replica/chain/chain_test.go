@@ -37,6 +37,8 @@ type fixture struct {
 	durable  chan uint64
 	result   chan error
 	stop     func()
+	// lastDigest is the parent of the next appended block.
+	lastDigest protocol.Digest
 }
 
 func startChain(t *testing.T, directory string) *fixture {
@@ -85,9 +87,10 @@ func (f *fixture) appendBody(height uint64, kind protocol.EnvelopeKind, body []b
 	data := protocol.WrapBody(kind, blockTime.Add(time.Second), body)
 	envelope := assert.RequireValue(protocol.ParseEnvelope(data))
 	block := &protocol.Block{
-		Version: protocol.BlockVersion2, Height: height, TimestampMS: uint64(blockTime.UnixMilli()),
+		Version: protocol.BlockVersion2, Height: height, Parent: f.lastDigest, TimestampMS: uint64(blockTime.UnixMilli()),
 		Envelopes: []protocol.EnvelopeRef{{Digest: envelope.Digest, Origin: 1, Size: uint32(len(data))}},
 	}
+	f.lastDigest = block.ComputeDigest()
 	f.Append(protocol.FinalizedBlock{Block: block}, []*state.Prepared{f.machine.Prepare(envelope)})
 }
 

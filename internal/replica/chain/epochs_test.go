@@ -64,3 +64,19 @@ func TestSwitchThatContradictsItsProofIsNotCosigned(t *testing.T) {
 	requireFailure(f)
 	requireFailure(startChainInEpoch(t, directory, proven))
 }
+
+func TestBlockWithAnotherParentIsNotStored(t *testing.T) {
+	f := startChain(t, t.TempDir())
+	f.appendBlock(1)
+	<-f.applied
+	f.lastDigest[0] ^= 1
+	f.appendBlock(2)
+	select {
+	case applied := <-f.applied:
+		t.Fatalf("block %d was applied", applied.Block.Height)
+	case err := <-f.result:
+		if err == nil || !strings.Contains(err.Error(), "forged history") || f.store.GetHeight() != 1 {
+			t.Fatalf("Run returned %v at height %d, expected an error for the forged history at height 1", err, f.store.GetHeight())
+		}
+	}
+}

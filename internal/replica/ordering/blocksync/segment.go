@@ -52,6 +52,10 @@ func (s *segment) appendBlocks(received []*wire.SyncedBlock) ([]protocol.Finaliz
 		if len(s.unproven) > 0 && block.Parent != s.unproven[len(s.unproven)-1].Block.ComputeDigest() {
 			return nil, fmt.Errorf("block %d does not extend the block before it", block.Height)
 		}
+		// With a later view, a block that retired keys have certified would end the catch-up.
+		if block.Height < s.lastSwitch.Height && block.View >= s.lastSwitch.View {
+			return nil, fmt.Errorf("block %d has view %d, expected less than the switch block's %d", block.Height, block.View, s.lastSwitch.View)
+		}
 		s.nextHeight++
 		s.unproven = append(s.unproven, protocol.FinalizedBlock{Block: block})
 		if s.unprovenBytes += len(synced.Block); s.unprovenBytes > maxUnprovenBytes {
