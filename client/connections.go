@@ -15,8 +15,6 @@ import (
 const (
 	// pingSlack is added to twice the quorum's round trip before a ping is overdue.
 	pingSlack = 40 * time.Millisecond
-	// maxBacklogDelay is how long a party with an overdue ping still gets envelopes.
-	maxBacklogDelay = time.Second
 	// quorumGracePeriod is how long after the start, or after the loss of the
 	// fifth party, calls wait for a quorum. Later calls fail at once.
 	quorumGracePeriod = 2 * time.Second
@@ -42,9 +40,9 @@ type connections struct {
 
 	mutex   sync.Mutex // guards the fields below
 	parties [protocol.PartyCount]connection
-	// ready holds the parties that are connected and caught up. recipients omits
-	// those of them that are far behind, and responsive all with an overdue ping.
-	ready, recipients, responsive protocol.PartySet
+	// ready holds the parties that are connected and caught up. responsive omits
+	// those of them with an overdue ping.
+	ready, responsive protocol.PartySet
 	// quorumRestored is nil while five parties are ready, and is closed when they are again.
 	quorumRestored chan struct{}
 	quorumLostAt   time.Time
@@ -102,13 +100,9 @@ func (c *connections) classifyParties(now time.Time) {
 	}
 	limit := 2*health.SelectQuorumLatency(delays) + pingSlack
 	responsive := c.ready
-	c.recipients = c.ready
 	for _, id := range c.ready.Members() {
 		if delays[id-1] > limit {
 			responsive = responsive.Without(id)
-		}
-		if delays[id-1] > limit+maxBacklogDelay {
-			c.recipients = c.recipients.Without(id)
 		}
 	}
 	if responsive != c.responsive {
@@ -136,7 +130,7 @@ func (c *connections) getResponsive() protocol.PartySet {
 func (c *connections) listRecipients() (conns [protocol.PartyCount]*transport.Conn) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, id := range c.recipients.Members() {
+	for _, id := range c.ready.Members() {
 		conns[id-1] = c.parties[id-1].conn
 	}
 	return conns
