@@ -173,6 +173,10 @@ const (
 	AccuseFalsely Behavior = "accuse-falsely"
 	// ForkCheckpoint cosigns a false root, and publishes it with all faulty parties' cosignatures.
 	ForkCheckpoint Behavior = "fork-checkpoint"
+	// WithholdCosignatures sends no peer a cosignature.
+	WithholdCosignatures Behavior = "withhold-cosignatures"
+	// WithholdEpochProofs answers no request on the epochs lane.
+	WithholdEpochProofs Behavior = "withhold-epoch-proofs"
 	// ForgeRecoveryData sends old recovery reports and altered blocks and envelopes.
 	ForgeRecoveryData Behavior = "forge-recovery-data"
 	// Flood sends oversized, far-future and junk messages on every lane.

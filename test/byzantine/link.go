@@ -53,6 +53,10 @@ func (p *Proxy) getRewriters(l *link) (outbound, inbound rewriter) {
 		if !l.isDialedByReplica {
 			return rewriteMessage(p.rewriteSyncResponse), forwardUnchanged
 		}
+	case transport.LaneEpochs:
+		if !l.isDialedByReplica && p.recordAction(WithholdEpochProofs) {
+			return func([]byte) []byte { return nil }, forwardUnchanged
+		}
 	case transport.LaneSigning:
 		signingLink := &signingLink{Proxy: p, link: l}
 		if l.isDialedByReplica {

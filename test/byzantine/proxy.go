@@ -59,7 +59,7 @@ type Proxy struct {
 	rewrites map[protocol.Digest]*rewrittenProposal
 }
 
-// NewProxy loads the keys that configuration names.
+// NewProxy loads the keys that configuration names. The proxy serves only the replica's current epoch.
 func NewProxy(configuration Config, logger *slog.Logger) (*Proxy, error) {
 	replica, replicaErr := config.LoadReplica(configuration.ReplicaConfig)
 	signer, signerErr := config.LoadSigner(configuration.SignerConfig)
@@ -68,7 +68,7 @@ func NewProxy(configuration Config, logger *slog.Logger) (*Proxy, error) {
 		return nil, err
 	}
 	p := &Proxy{
-		config: configuration, replica: replica, signerKey: signer.SignerKey, clusterID: replica.Genesis.ClusterID(), logger: logger,
+		config: configuration, replica: replica, signerKey: signer.SignerKey, clusterID: replica.Genesis.ComputeEpochID(), logger: logger,
 		submitterKey: submitterKey,
 		identities:   make(map[string]*transport.Identity), links: make(map[*link]bool), rewrites: make(map[protocol.Digest]*rewrittenProposal),
 	}
@@ -95,7 +95,7 @@ func NewProxy(configuration Config, logger *slog.Logger) (*Proxy, error) {
 		if err != nil {
 			return nil, err
 		}
-		p.identities[string(key.Public().(ed25519.PublicKey))] = identity
+		p.identities[string(key.Public().(ed25519.PublicKey))] = identity.BindToEpoch(replica.Genesis.Epoch, nil)
 	}
 	return p, nil
 }

@@ -30,8 +30,8 @@ func cosignFalseRootAs(faulty *config.Replica, size uint64) *wire.Cosignature {
 }
 
 func (p *Proxy) rewriteControl(message *wire.Control) bool {
-	if p.isEnabled(StarveParties) {
-		message.Cosignatures = nil // Each checkpoint then needs the starved parties.
+	if p.isEnabled(StarveParties) || len(message.Cosignatures) > 0 && p.recordAction(WithholdCosignatures) {
+		message.Cosignatures = nil // Each checkpoint then needs all honest parties.
 	}
 	for _, sized := range message.Cosignatures {
 		if p.recordAction(ForkCheckpoint) {

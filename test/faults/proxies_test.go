@@ -2,7 +2,6 @@ package faults
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/purlane/custody/internal/dev/devnet"
 	"github.com/purlane/custody/internal/operator/clusterstatus"
-	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/test/byzantine"
 	"github.com/purlane/custody/test/cluster"
@@ -28,28 +26,10 @@ type proxyProcess struct {
 	controlURL string
 }
 
-// insertProxy moves the replica of plan behind a Byzantine proxy, which listens
-// on ten ports from firstPort. It does not start the proxy.
+// insertProxy configures a proxy process for plan, and does not start it.
 func (r *run) insertProxy(plan *devnet.PartyPlan, firstPort int) {
-	getAddress := func(offset int) string { return fmt.Sprintf("127.0.0.1:%d", firstPort+offset) }
-	root := filepath.Dir(plan.Directory)
-	configuration := byzantine.Config{
-		ReplicaConfig: filepath.Join(plan.Directory, "replica.toml"), SignerConfig: filepath.Join(plan.Directory, "signer.toml"),
-		SubmitterKeyFile: filepath.Join(root, "gateway", "submitter.key"), SubmitterID: devnet.SubmitterID,
-		ListenAddress: plan.Replica.ListenAddress, PublicListenAddress: plan.Replica.PublicListenAddress, ControlAddress: getAddress(9),
-		FaultyParties: r.scenario.faultyParties, RoundTrip: r.profile.roundTrip, FaultySubmitterKey: protocoltest.DeriveKey(faultySubmitterID),
-	}
-	plan.Replica.ListenAddress, plan.Replica.PublicListenAddress = getAddress(0), getAddress(8)
-	for _, peer := range protocol.AllParties.Members() {
-		configuration.PeerKeyFiles[peer-1] = filepath.Join(root, peer.String(), "replica.key")
-		if peer != plan.ID {
-			configuration.PeerAddresses[peer-1] = cmp.Or(plan.Replica.PartyAddresses[peer.String()], plan.Genesis.Party(peer).Address)
-			plan.Replica.PartyAddresses[peer.String()] = getAddress(int(peer))
-		}
-	}
-	for _, accomplice := range r.scenario.faultyParties.Without(plan.ID).Members() {
-		configuration.AccompliceConfigs = append(configuration.AccompliceConfigs, filepath.Join(root, accomplice.String(), "replica.toml"))
-	}
+	configuration := byzantine.InsertProxy(plan, firstPort, r.scenario.faultyParties, protocoltest.DeriveKey(faultySubmitterID))
+	configuration.RoundTrip = r.profile.roundTrip
 	data, err := json.Marshal(configuration)
 	cluster.RequireNoError(r.t, err)
 	path := filepath.Join(plan.Directory, "byzantine.json")

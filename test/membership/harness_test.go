@@ -43,8 +43,12 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T, keyCount int) *fixture {
+	return startFixtureWithOptions(t, devnet.Options{KeyCount: keyCount, RoundTrip: *roundTrip, Bandwidth: *bandwidth})
+}
+
+func startFixtureWithOptions(t *testing.T, options devnet.Options) *fixture {
 	f := &fixture{t: t, directory: t.TempDir(), nextPort: cluster.ReservePorts(t)}
-	f.Cluster = cluster.Start(t, devnet.Options{KeyCount: keyCount, RoundTrip: *roundTrip, Bandwidth: *bandwidth})
+	f.Cluster = cluster.Start(t, options)
 	f.membership, f.genesisFile, f.policyFile = f.Genesis, f.copyFile(f.Manifest.GenesisFile), f.copyFile(f.Manifest.PolicyFile)
 	for _, id := range protocol.AllParties.Members() {
 		party := f.GetParty(id)
