@@ -22,25 +22,36 @@ func (c *Core) inheritRecovery(previous *Core) {
 		return
 	}
 	c.recovery.rejoined, c.recovery.quorumAt, c.recovery.catchUpView = true, 0, c.base.View
+	c.recovery.forced = false // The record of the rejoin may not have been written.
 	c.timing.roundTrip = previous.timing.roundTrip
 	// The requests that have queued up during the switch delay the first blocks.
 	c.timing.marginBackoffUntil = 2*marginBackoffDecay + 2*heartbeatInterval
 }
 
 // convertVoteLog returns the first records of the epoch of membership, and true, if
-// records are of an earlier epoch. They keep only the stale flag.
+// records are of an earlier epoch. They keep only the stale and forced flags.
 func convertVoteLog(membership *protocol.Membership, self protocol.PartyID, records [][]byte) ([][]byte, bool) {
 	for earlier := membership.Previous; earlier != nil && len(records) > 0; earlier = earlier.Previous {
 		owner := startOwnedRecord(recordRecovery, earlier.ComputeEpochID(), self)[1:]
-		var state durableRecovery
-		isFound := false
+		earlierForce, currentForce := CreateForceRecord(earlier, self), CreateForceRecord(membership, self)
+		state := durableRecovery{stale: true}
+		var isFound, isForced bool
 		for _, record := range records {
-			if len(record) > len(owner)+1 && bytes.HasPrefix(record[1:], owner) {
-				state.stale, isFound = record[len(owner)+1] != 0, true
+			switch {
+			case len(record) > len(owner)+1 && bytes.HasPrefix(record[1:], owner):
+				state.stale, isFound, isForced = record[len(owner)+1] != 0, true, false
+			case bytes.Equal(record, earlierForce):
+				isFound, isForced = true, true
+			case bytes.Equal(record, currentForce):
+				isForced = true
 			}
 		}
 		if isFound {
-			return [][]byte{encodeRecovery(membership.ComputeEpochID(), self, state)}, true
+			converted := [][]byte{encodeRecovery(membership.ComputeEpochID(), self, state)}
+			if isForced {
+				converted = append(converted, currentForce)
+			}
+			return converted, true
 		}
 	}
 	return records, false
