@@ -50,8 +50,20 @@ In the saturated run another benchmark used all cores, and requests were also re
 
 The third pushes the proof to SDKs and keeps the listening socket open. A new party took 2 to 9 s after the switch to catch up, growing with the log.
 
+## Faults at the hand-over
+
+A replica writes the switch block before it cosigns, then the proof, and then the new vote log before its first vote. A party that got the proof from
+another may not have synced its last blocks, and fetches them again. `TestSwitchSimulation` cuts the power between any two of these writes.
+In 2,000 seeds it found no violation: 473 complete schedules had two Byzantine parties, and 106 ended early, beyond the fault bound. It finds each of
+three planted bugs within five seeds.
+
+Reading the order of writes found one defect: converting the vote log dropped a pending forced recovery, and a log with only that record prevented the start.
+
+A dealer that cheats only two recipients and does not answer them costs each ceremony the timeout for answers. On real processes, a refresh of two
+ceremonies then took about 22 s instead of 2 s, and no request was missed. The test now uses defects that all recipients detect, to stay short.
+
 ## Not covered
 
 No single simulation runs a whole change. One covers the refresh on the real state machine (150 schedules passed), and two cover consensus before and
-after the switch (1,000 seeds each, of which about a fifth are skipped). The hand-over between them, including the skipped recovery, runs only on real
-processes, where the faults are kills, a rollback and a wipe, but no lying replica and no loss of unsynced writes.
+after the switch (1,000 seeds each, of which about a fifth are skipped). A fourth covers the hand-over. It runs the real consensus core, but only
+models the replica's order of writes, and replaces no seat. No real process loses unsynced writes during a switch.

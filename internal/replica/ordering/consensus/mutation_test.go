@@ -75,6 +75,16 @@ func TestSimulationFindsPlantedBugs(t *testing.T) {
 	}
 }
 
+func TestSwitchSimulationFindsPlantedBugs(t *testing.T) {
+	for _, m := range []mutation{
+		{"RecoverySkippedWithoutRejoin", "epoch.go", " || !previous.recovery.rejoined", ""},
+		{"StaleFlagDropped", "epoch.go", "record[len(owner)+1] != 0", "false"},
+		{"VoteLogNotReplaced", "core.go", "stored.Records, c.voteLog.mustReplace =", "stored.Records, _ ="},
+	} {
+		t.Run(m.name, func(t *testing.T) { expectFailure(t, m, "TestSwitchSimulation") })
+	}
+}
+
 func TestDirectedTestsFindPlantedBugs(t *testing.T) {
 	for testName, m := range rareMutations {
 		t.Run(m.name, func(t *testing.T) { expectFailure(t, m, testName) })

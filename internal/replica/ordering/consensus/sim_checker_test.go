@@ -164,6 +164,9 @@ func (c *checker) observeBlock(block *protocol.Block) protocol.Digest {
 // observeVoteLog sees the records of a crashed host. A durable vote counts as cast
 // even if it was not sent, because it can leave the host inside a certificate.
 func (c *checker) observeVoteLog(h *simHost) {
+	if _, isEarlier := convertVoteLog(&h.sim.membership, h.id, h.disk.records); isEarlier {
+		return
+	}
 	// Compaction writes certificates first, but only the votes are in signing order.
 	var certified []Subject
 	for _, record := range h.disk.records {

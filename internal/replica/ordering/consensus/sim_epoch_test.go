@@ -9,6 +9,19 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 )
 
+// appendEarlierBlock records a finalized block of the previous epoch, and returns the switch at it.
+func (c *checker) appendEarlierBlock(block *protocol.Block) protocol.Switch {
+	digest := c.observeBlock(block)
+	c.chain = append(c.chain, digest)
+	for _, kind := range []VoteKind{Notarize, Finalize} {
+		c.checkCertifiable(Subject{Kind: kind, View: block.View, Digest: digest})
+	}
+	for _, ref := range block.Envelopes {
+		c.ordered[getEnvelopeIndex(ref.Digest)] = true
+	}
+	return protocol.Switch{Height: block.Height, View: block.View, BlockDigest: digest}
+}
+
 // writePreviousEpoch starts the schedule at a switch. Three honest parties have its block,
 // as the epoch proof shows. The others have any prefix of the chain, as a new member does.
 func (s *schedule) writePreviousEpoch() {
@@ -16,11 +29,7 @@ func (s *schedule) writePreviousEpoch() {
 	var last protocol.Switch
 	for view := MakeView(1+s.random.Uint64N(9), 1+s.random.Uint64N(9)); len(blocks) == 0 || s.drawBool(0.7); view++ {
 		block := &protocol.Block{Version: protocol.BlockVersion2, Height: last.Height + 1, View: view, ParentView: last.View, Parent: last.BlockDigest}
-		last = protocol.Switch{Height: block.Height, View: view, BlockDigest: s.checker.observeBlock(block)}
-		s.checker.chain = append(s.checker.chain, last.BlockDigest)
-		for _, kind := range []VoteKind{Notarize, Finalize} {
-			s.checker.checkCertifiable(Subject{Kind: kind, View: view, Digest: last.BlockDigest})
-		}
+		last = s.checker.appendEarlierBlock(block)
 		blocks = append(blocks, protocol.FinalizedBlock{Block: block})
 	}
 	previous := s.membership

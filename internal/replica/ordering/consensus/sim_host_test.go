@@ -103,14 +103,17 @@ func (h *simHost) pauseFor(duration time.Duration) {
 	})
 }
 
-func (h *simHost) startCore() {
+func (h *simHost) startCore() { h.startCoreAfter(nil) }
+
+// startCoreAfter takes the same process's Core of the earlier epoch, or nil.
+func (h *simHost) startCoreAfter(previous *Core) {
 	if h.core != nil {
 		return
 	}
 	s := h.sim
 	s.logf("host %d (%s) starts with %d records and %d blocks", h.index, h.id, len(h.disk.records), len(h.disk.blocks))
 	h.chain, h.storableHeight, h.wakeAt = slices.Clip(h.disk.blocks), len(h.disk.blocks), never
-	stored := Stored{Records: h.disk.records}
+	stored := Stored{Records: h.disk.records, Previous: previous}
 	if len(h.chain) > 0 {
 		stored.Finalized = h.chain[len(h.chain)-1]
 	}

@@ -240,6 +240,11 @@ func (s *schedule) runSchedule() {
 		s.injectFault()
 	}
 	s.runFor(s.drawDuration(faultGap))
+	s.checkProgress()
+}
+
+// checkProgress heals the network, and requires that the cluster orders and signs again.
+func (s *schedule) checkProgress() {
 	honest := s.removeFaults()
 	if (s.adversary.parties | s.checker.rolledBack).Count() > protocol.MaxFaulty {
 		s.runFor(time.Second)
