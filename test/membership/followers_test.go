@@ -35,14 +35,19 @@ func (f *fixture) checkMonitorFollows(monitor *devnet.Process, stateDirectory st
 	})
 }
 
-// checkOfflineVerifiers updates the first policy by itself, and uses it for receipts of all epochs.
-func (f *fixture) checkOfflineVerifiers(receipts []*receipt.Receipt) {
+func (f *fixture) writeReceipts(receipts []*receipt.Receipt) string {
 	var lines bytes.Buffer
 	for _, signed := range receipts {
 		cluster.RequireNoError(f.t, json.NewEncoder(&lines).Encode(signed))
 	}
-	policyFile, receiptsFile := f.copyFile(f.Manifest.PolicyFile), f.allocatePath("receipts.jsonl")
+	receiptsFile := f.allocatePath("receipts.jsonl")
 	cluster.RequireNoError(f.t, os.WriteFile(receiptsFile, lines.Bytes(), 0o600))
+	return receiptsFile
+}
+
+// checkOfflineVerifiers updates the first policy by itself, and uses it for receipts of all epochs.
+func (f *fixture) checkOfflineVerifiers(receipts []*receipt.Receipt) {
+	policyFile, receiptsFile := f.copyFile(f.Manifest.PolicyFile), f.writeReceipts(receipts)
 	if cluster.NewCommand(f.t, "verify", "--policy", policyFile, receiptsFile).Run(f.t).ExitCode == 0 {
 		f.t.Error("the policy of epoch 0 accepts checkpoints after four of its cosigners were replaced")
 	}
