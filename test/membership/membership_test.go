@@ -87,6 +87,9 @@ func TestRefreshUnderLoad(t *testing.T) {
 	}
 	time.Sleep(*interval)
 	finishLoad()
+
+	cluster.RequireNoError(t, f.Stop())
+	cluster.NewCommand(t, "dev", "--dir", filepath.Dir(f.Manifest.GenesisFile)).RequireFailure(t, "starts only epoch 0")
 }
 
 func TestReplaceEveryPartyUnderLoad(t *testing.T) {

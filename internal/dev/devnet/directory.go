@@ -124,6 +124,9 @@ func (d *directory) saveState() error { return statedir.WriteJSON(d.lock, stateF
 // prepareGenesis returns the genesis, after the offline ceremony if the directory is
 // new. The addresses follow the current base port; the cluster ID omits them.
 func (d *directory) prepareGenesis() (*protocol.Genesis, error) {
+	if err := d.checkFirstEpoch(); err != nil {
+		return nil, err
+	}
 	if err := errors.Join(d.saveState(), os.MkdirAll(d.getPath(logDirectory), 0o700)); err != nil {
 		return nil, err
 	}
@@ -152,6 +155,20 @@ func (d *directory) prepareGenesis() (*protocol.Genesis, error) {
 		subdirectories = append(subdirectories, id.String())
 	}
 	return genesis, d.replaceFiles(setup.GenesisFileName, config.MarshalGenesis(genesis), subdirectories...)
+}
+
+// checkFirstEpoch refuses a cluster whose membership has changed, since its current
+// secrets and addresses are not those in the directory.
+func (d *directory) checkFirstEpoch() error {
+	for _, id := range protocol.AllParties.Members() {
+		// A start rewrites a missing or invalid configuration.
+		replica, err := config.LoadReplica(setup.GetConfigPath(d.getPath(id.String()), "replica"))
+		if err == nil && replica.Genesis.Epoch > 0 {
+			return fmt.Errorf("the cluster in %s is in membership epoch %d, and `custody dev` starts only epoch 0; "+
+				"run `custody replica`, `custody signer` and `custody gateway` with their current configuration files, or choose another directory", d.path, replica.Genesis.Epoch)
+		}
+	}
+	return nil
 }
 
 func (d *directory) createSecrets() error {
