@@ -63,6 +63,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 ## Reviews
 
 - [Final check of the claims](final-check.md)
+- [Final check with membership epochs](final-check-epochs.md)
 - [A stable, pipelined leader](stable-leader.md)
 - [Review of consensus with a stable leader](review-consensus.md)
 - [Model review of the membership protocol](review-membership.md)
