@@ -6,6 +6,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 ## Ordering and replication
 
 - [Consensus: Simplex, written here](consensus-choice.md)
+- [A stable, pipelined leader](stable-leader.md)
 - [Recovery from an old or empty disk](recovery.md)
 - [Deterministic simulation of consensus and recovery](simulation.md)
 - [Envelope dissemination, catch-up and transport](envelope-dissemination.md)
@@ -17,6 +18,8 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Key generation](key-generation.md)
 - [Nonce safety](nonce-safety.md)
 - [Signing arithmetic](signing-arithmetic.md)
+- [Vector arithmetic](vector-arithmetic.md)
+- [Membership epochs and share refresh](membership-epochs.md)
 - [Signing sessions under faults](signing-sessions.md)
 - [Early signing jobs](early-signing-jobs.md)
 - [The SDK as coordinator](sdk-coordinator.md)
@@ -34,6 +37,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 ## Storage and the public log
 
 - [Storage layout](storage-layout.md)
+- [A log for years](long-log.md)
 - [Request ID index](id-index.md)
 - [What the log publishes](log-contents.md)
 - [Serving proofs from a billion entries](proof-serving.md)
@@ -57,6 +61,9 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Roofline of the main job](roofline.md)
 - [The whole cluster on one machine](one-machine.md)
 - [Tuning and measuring on separate machines](separate-machines.md)
+- [The cost of envelopes and blocks](batching.md)
+- [Capacity on one machine](capacity.md)
+- [The whole service on real networks](real-networks.md)
 - [Measuring CometBFT and Tessera](peers.md)
 - [Rehearsing an evening cutoff](rehearsal.md)
 
@@ -64,9 +71,10 @@ the time of that decision, and a later one may replace it. The [documentation](.
 
 - [Final check of the claims](final-check.md)
 - [Final check with membership epochs](final-check-epochs.md)
-- [A stable, pipelined leader](stable-leader.md)
 - [Review of consensus with a stable leader](review-consensus.md)
 - [Model review of the membership protocol](review-membership.md)
 - [Review of the payment path](review-payments.md)
 - [Model review of replication, storage and verification](review-replication.md)
 - [Model review of signing](review-signing.md)
+- [Model review of the vector arithmetic](review-arithmetic.md)
+- [Model review of the ported fault tests](review-fault-tests.md)

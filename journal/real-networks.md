@@ -29,6 +29,30 @@ run 70% of the payout batches were also hedged, which adds packages to the same 
 envelopes on the client lane should about halve the bytes of real payouts. It was not tried: it would let an observer of packet sizes learn how
 similar the payouts in an envelope are.
 
+That explanation was only half right. The SDK also stopped sending envelopes to a party whose ping was a second overdue. Such a party then had to
+fetch them from peers, at the pace of a catch-up, while the cluster waited for it. The rule is deleted: a connection that stays silent ends after 4 s
+anyway, and a party that is catching up gets no envelopes. Worst-window p99 in ms for three seeded schedules, alternating, with servers of 82c4d64:
+
+| | Seed 1 | Seed 2 | Seed 3 |
+|---|--:|--:|--:|
+| with the rule | 1,955 | 2,055 | 2,292 |
+| without it | 965 | 1,044 | 1,494 |
+
+None of these six runs had a miss. Of two earlier runs of that build with the rule, one had 1,684 ms and the other 7,358 misses.
+
+## Against the release
+
+Two parties were paused for 15 s of a 40 s run: the leader and its successor, or for the release parties 1 and 2. Three alternating runs each.
+
+| Build | Worst-window p99, ms | Misses of 480,000 |
+|---|---|---|
+| the release | infinite | 214,759; 292,576; 281,423 |
+| 82c4d64 | 1,602; 1,408; 1,131 | 0 |
+| 02e025f, ten minutes later, not alternating | 390; 422; 635 | 0 |
+
+Just after the second row, two of the five running parties were losing 22 and 27% of their CPU time to their hosts. The third row has both the
+deleted rule and, probably, quieter hosts, so the two gains are not separated.
+
 ## Overload
 
 The links carry about 23,000/s. Runs of 10 s from an idle client, on 0ab7ca3's predecessor:
@@ -39,6 +63,10 @@ The links carry about 23,000/s. Runs of 10 s from an idle client, on 0ab7ca3's p
 | 110,000/s | 14,300 | 1,249 |
 | a second submitter at 50/s beside that | all | 414 |
 | 2,000/s of 16 KB messages; a replica peaked at 302 MiB | 870 | 1,165 |
+
+On 82c4d64 the first two rows were 19,300/s and 17,600/s, both at 927 ms. After three parties had been paused for 71 s, the first full second had a p99 of
+200 ms. Through a gateway with TLS, 8,000 lookups a second alone had a p99 of 444 ms. Beside 12,000 payouts a second, the payouts had no miss and a p99 of
+1.4 s, and 4,600 lookups a second were answered. Both load generators shared one machine.
 
 ## Mistakes in the set-up
 
