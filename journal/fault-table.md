@@ -1,0 +1,91 @@
+# Latency of each fault scenario at 12,000 requests/s
+
+## Method
+
+Each row is one run of a scenario of `BenchmarkFaults` on a new cluster. No scenario was repeated, so the variance between runs is unknown.
+The seven parties, the proxies and the load generator shared one otherwise idle virtual machine with 32 AMD EPYC cores, on a host with other
+tenants. The round trip is simulated. Before the measurement, 24 GiB of memory was written and freed, and one run of `none` was discarded.
+
+```sh
+export GOEXPERIMENT=simd
+go build -o bin/ ./cmd/custody ./test/byzantine/byzantineproxy
+go test -c -o bin/faults.test ./test/faults
+CUSTODY_TEST_BINARY=$PWD/bin/custody CUSTODY_TEST_PROXY_BINARY=$PWD/bin/byzantineproxy \
+  bin/faults.test -test.run - -test.bench 'Faults/^(none|kill)$' -test.benchtime 1x \
+  -rate 12000 -rtt 80ms -fault-duration 7s -tap=false
+```
+
+The lasting p99 covers the fault without its first third. `-tap=false` disables the proxy that checks each signer's commitments and shares,
+so the violation counts exclude that check. `lost-quorum` and `kill-all` remove the quorum on purpose: their misses are expected, and the
+bound of 2 s does not apply to them.
+
+## 80 ms round trip, commit 82ee4da
+
+Of 56 scenarios, 55 passed and one failed.
+
+| Scenario | Result | Worst-window p99 (ms) | Lasting p99 (ms) | Longest stall (ms) | Requests | Misses | Violations |
+|---|---|--:|--:|--:|--:|--:|--:|
+| `alternate` | passed | 1034 | 1009 | 706 | 252239 | 0 | 0 |
+| `stall-in-every-role` | passed | 891 | 287 | 418 | 127639 | 0 | 0 |
+| `censor` | passed | 873 | 296 | 626 | 126914 | 0 | 0 |
+| `never-propose` | passed | 856 | 291 | 592 | 127107 | 0 | 0 |
+| `partition-inbound` | passed | 856 | 298 | 473 | 142303 | 0 | 0 |
+| `withhold-envelopes` | passed | 839 | 291 | 582 | 126754 | 0 | 0 |
+| `forged-submitter` | passed | 823 | 286 | 518 | 149764 | 0 | 0 |
+| `equivocate-and-rollback` | passed | 814 | 337 | 277 | 228983 | 0 | 0 |
+| `pause-follows-leader` | passed | 814 | 828 | 287 | 142537 | 0 | 0 |
+| `propose-junk` | passed | 806 | 294 | 572 | 127033 | 0 | 0 |
+| `slow-links` | passed | 798 | 288 | 391 | 127071 | 0 | 0 |
+| `pause-changing-pair` | passed | 737 | 777 | 326 | 134303 | 0 | 0 |
+| `brief-partition` | passed | 616 | 287 | 283 | 153373 | 0 | 0 |
+| `limited-pause` | passed | 598 | 290 | 287 | 223234 | 0 | 0 |
+| `partition-outbound` | passed | 581 | 297 | 355 | 141355 | 0 | 0 |
+| `send-small-order-commitments` | passed | 564 | 296 | 283 | 126934 | 0 | 0 |
+| `partition` | passed | 558 | 297 | 281 | 142457 | 0 | 0 |
+| `send-to-leader-only` | passed | 558 | 549 | 280 | 127041 | 0 | 0 |
+| `pause` | passed | 552 | 301 | 344 | 141766 | 0 | 0 |
+| `pause-separate` | passed | 552 | 290 | 325 | 139743 | 0 | 0 |
+| `never-answer` | passed | 542 | 292 | 272 | 127151 | 0 | 0 |
+| `gateway-reaches-five` | passed | 495 | 284 | 269 | 133645 | 0 | 0 |
+| `late-in-every-role` | **failed** | 485 | 313 | 270 | 126969 | 0 | 0 |
+| `propose-false-time` | passed | 457 | 298 | 297 | 126869 | 0 | 0 |
+| `cheat-in-ceremony` | passed | 453 | 327 | 292 | 174184 | 0 | 0 |
+| `gateway-killed` | passed | 453 | 461 | 280 | 157457 | 0 | 0 |
+| `unequal-distances` | passed | 444 | 265 | 274 | 166789 | 0 | 0 |
+| `forge-in-every-role` | passed | 431 | 295 | 284 | 137431 | 0 | 0 |
+| `wiped-disk` | passed | 422 | 297 | 272 | 179714 | 0 | 0 |
+| `withhold-shares` | passed | 422 | 305 | 280 | 127078 | 0 | 0 |
+| `rolling-restart` | passed | 418 | 408 | 274 | 292982 | 0 | 0 |
+| `limited-wiped-disk` | passed | 402 | 290 | 326 | 267189 | 0 | 0 |
+| `old-backup` | passed | 402 | 285 | 310 | 181900 | 0 | 0 |
+| `equivocate` | passed | 398 | 295 | 320 | 126803 | 0 | 0 |
+| `kill` | passed | 398 | 298 | 311 | 175153 | 0 | 0 |
+| `corrupt-disk` | passed | 394 | 293 | 296 | 181599 | 0 | 0 |
+| `submit-to-leader-only` | passed | 394 | 307 | 282 | 127052 | 0 | 0 |
+| `kill-separate` | passed | 386 | 285 | 326 | 173152 | 0 | 0 |
+| `failed-write` | passed | 367 | 301 | 276 | 172314 | 0 | 0 |
+| `propose-late` | passed | 346 | 347 | 283 | 126848 | 0 | 0 |
+| `starve-parties` | passed | 339 | 349 | 287 | 126684 | 0 | 0 |
+| `send-bad-shares` | passed | 329 | 303 | 278 | 127308 | 0 | 0 |
+| `drain-pools` | passed | 316 | 317 | 276 | 127753 | 0 | 0 |
+| `forge-recovery-data` | passed | 307 | 288 | 285 | 176757 | 0 | 0 |
+| `forge-receipts` | passed | 304 | 302 | 275 | 126776 | 0 | 0 |
+| `sign-late` | passed | 304 | 302 | 280 | 127206 | 0 | 0 |
+| `fork-checkpoint` | passed | 301 | 294 | 269 | 136112 | 0 | 0 |
+| `none` | passed | 298 | 292 | 351 | 126981 | 0 | 0 |
+| `flood` | passed | 295 | 289 | 273 | 127221 | 0 | 0 |
+| `request-unlogged` | passed | 295 | 292 | 275 | 127252 | 0 | 0 |
+| `suspect-leader` | passed | 295 | 292 | 318 | 126650 | 0 | 0 |
+| `refuse-and-log` | passed | 292 | 291 | 289 | 126560 | 0 | 0 |
+| `replay-commitments` | passed | 292 | 288 | 274 | 127293 | 0 | 0 |
+| `send-unlogged-packages` | passed | 292 | 292 | 262 | 126653 | 0 | 0 |
+| `kill-all` | passed | infinite | infinite | 3310 | 84768 | 38637 | 0 |
+| `lost-quorum` | passed | infinite | infinite | 8243 | 196104 | 97125 | 0 |
+
+`late-in-every-role` failed its check that a Byzantine party still leads when the fault ends. Its row therefore does not measure a leader that
+proposes late throughout. The cause of the two term changes was not investigated.
+
+```text
+byzantine_test.go:71: an honest party leads at the end of the fault, so the latency is not that of late proposals
+effects_test.go:235: events: map[finalized-late:90 ordered-envelope:67 propose-late:309 sign-late:2888 submit-to-leader-only:67] figures: map[delayed_responses:2888 finalize_votes_for_late_proposals:90 late_faults:0 term_changes:2]
+```
