@@ -1,7 +1,9 @@
 # The tests on two cores
 
-The goal is that `go test -timeout 30m ./...` passes on two cores in under 10 minutes. **The time is missed.** `test/faults` alone
-takes 704 s there. All figures are single runs under `taskset`, on a 32-core machine with a load average of 40 to 160, so they are noisy.
+The goal is that `go test -timeout 30m ./...` passes on two cores in under 10 minutes. **The time is missed.** A complete run
+passed in 26 min 26 s with 47 CPU-minutes, with every change below except the release's settings: 13 minutes for `test/faults`, 6 for
+`test/membership`, 3 for `test/e2e` and 4 for the rest. By itself, `test/faults` took 704 s.
+All figures are single runs under `taskset`, on a 32-core machine with a load average of 40 to 160, so they are noisy.
 
 ## Where the time goes
 
@@ -29,3 +31,4 @@ opposite: a slower test runs its load for longer, and a returning party then has
 - The consensus simulations (41 s of CPU), the storage tests (42 s) and the ceremony tests (15 s) spend their time in seeded faults
   and the checks after them. Only fewer seeds or less data would save much.
 - `test/largelog` needs its 200,000 requests and 150,000 blocks: an ID run holds 131,072 pairs, and archiving needs two times 65,536 blocks.
+- In `TestReplaceEveryPartyUnderLoad` (241 s), each new party replays all blocks of the load so far. A lower rate would be a weaker test.
