@@ -56,19 +56,19 @@ func (f *storeForger) insertProxies(t testing.TB, plan *devnet.PartyPlan) {
 		plan.Replica.PartyAddresses[id.String()] = listener.Addr().String()
 		go loadIdentity(id).Serve(t.Context(), listener, slog.New(slog.DiscardHandler), acceptAll, func(inner *transport.Conn) {
 			if outer, err := victim.Dial(inner.Context(), endpoint, inner.Lane()); err == nil {
-				go f.forwardFrames(inner, outer, false)
-				f.forwardFrames(outer, inner, inner.Lane() == transport.LaneStore)
+				go f.forwardFrames(id, inner, outer, false)
+				f.forwardFrames(id, outer, inner, inner.Lane() == transport.LaneStore)
 			}
 		})
 	}
 }
 
-func (f *storeForger) forwardFrames(source, destination *transport.Conn, hasStoreResponses bool) {
+func (f *storeForger) forwardFrames(id protocol.PartyID, source, destination *transport.Conn, hasStoreResponses bool) {
 	defer destination.Close()
 	for {
 		frame, err := source.ReceiveFrame()
 		if err == nil && hasStoreResponses && f.isEnabled.Load() {
-			frame = f.alterResponse(frame)
+			frame = f.alterResponse(id, frame)
 		}
 		if err != nil || destination.SendFrameWait(frame) != nil {
 			return
@@ -76,7 +76,7 @@ func (f *storeForger) forwardFrames(source, destination *transport.Conn, hasStor
 	}
 }
 
-func (f *storeForger) alterResponse(frame []byte) []byte {
+func (f *storeForger) alterResponse(id protocol.PartyID, frame []byte) []byte {
 	var response wire.StoreResponse
 	if err := transport.Unmarshal(frame, &response); err != nil {
 		panic(err)
@@ -88,7 +88,12 @@ func (f *storeForger) alterResponse(frame []byte) []byte {
 	}
 	// Branches, which have this size, stay true so that the Byzantine parties are still asked for chunks.
 	const branchSize = 1024
-	if records := assert.RequireValue(storesync.DecodeRecords(response.Records, math.MaxUint64)); len(records) > 0 && len(records[0]) != branchSize {
+	// A party that is caught is not asked again, so one of them saves its first lie for a range.
+	minRecordCount := 1
+	if id == byzantineParties.Members()[1] && f.falseChunksCount.Load() == 0 {
+		minRecordCount = 2
+	}
+	if records := assert.RequireValue(storesync.DecodeRecords(response.Records, math.MaxUint64)); len(records) >= minRecordCount && len(records[0]) != branchSize {
 		last := records[len(records)-1]
 		last[max(len(last)-12, 0)] ^= 1 // In a chunk, this is a byte of the last salt.
 		if response.Records = storesync.EncodeRecords(records); len(records) > 1 {
