@@ -89,3 +89,52 @@ proposes late throughout. The cause of the two term changes was not investigated
 byzantine_test.go:71: an honest party leads at the end of the fault, so the latency is not that of late proposals
 effects_test.go:235: events: map[finalized-late:90 ordered-envelope:67 propose-late:309 sign-late:2888 submit-to-leader-only:67] figures: map[delayed_responses:2888 finalize_votes_for_late_proposals:90 late_faults:0 term_changes:2]
 ```
+
+## 30 ms round trip, commit 8284978
+
+Only 30 of the 56 scenarios were measured: `none`, `kill`, and the 28 with the highest finite worst-window p99 at 80 ms. Of these, 29 passed
+and one failed.
+
+The host was contended during the first ten. The virtual CPUs waited for it for 411 s in total during `none`, `late-in-every-role`, `kill`,
+`alternate` and `stall-in-every-role`, and for 144 s during `censor`, `never-propose`, `partition-inbound`, `withhold-envelopes` and
+`forged-submitter`. Each later group of five waited for under 10 s. Those ten rows may therefore overstate the latency.
+
+| Scenario | Result | Worst-window p99 (ms) | Lasting p99 (ms) | Longest stall (ms) | Requests | Misses | Violations |
+|---|---|--:|--:|--:|--:|--:|--:|
+| `censor` | passed | 965 | 206 | 800 | 138306 | 0 | 0 |
+| `alternate` | passed | 909 | 744 | 337 | 250129 | 0 | 0 |
+| `stall-in-every-role` | passed | 681 | 178 | 673 | 143251 | 0 | 0 |
+| `unequal-distances` | passed | 431 | 267 | 212 | 154396 | 0 | 0 |
+| `never-propose` | passed | 360 | 172 | 286 | 126917 | 0 | 0 |
+| `partition-inbound` | passed | 357 | 161 | 273 | 135328 | 0 | 0 |
+| `forged-submitter` | passed | 350 | 149 | 297 | 148444 | 0 | 0 |
+| `withhold-envelopes` | passed | 350 | 138 | 289 | 126505 | 0 | 0 |
+| `propose-junk` | passed | 346 | 153 | 296 | 127310 | 0 | 0 |
+| `pause-follows-leader` | passed | 333 | 340 | 175 | 131574 | 0 | 0 |
+| `pause-changing-pair` | passed | 316 | 322 | 187 | 130631 | 0 | 0 |
+| `brief-partition` | passed | 298 | 137 | 169 | 147623 | 0 | 0 |
+| `equivocate-and-rollback` | passed | 278 | 180 | 190 | 183624 | 0 | 0 |
+| `partition-outbound` | passed | 267 | 179 | 303 | 127504 | 0 | 0 |
+| `send-to-leader-only` | passed | 267 | 246 | 191 | 127115 | 0 | 0 |
+| `never-answer` | passed | 249 | 135 | 188 | 127213 | 0 | 0 |
+| `send-small-order-commitments` | passed | 242 | 150 | 209 | 127292 | 0 | 0 |
+| `partition` | passed | 223 | 163 | 184 | 135212 | 0 | 0 |
+| `pause` | passed | 223 | 143 | 197 | 133062 | 0 | 0 |
+| `slow-links` | passed | 221 | 145 | 184 | 127053 | 0 | 0 |
+| `limited-pause` | passed | 219 | 145 | 208 | 209408 | 0 | 0 |
+| `late-in-every-role` | **failed** | 217 | 159 | 150 | 127247 | 0 | 0 |
+| `none` | passed | 215 | 158 | 216 | 126868 | 0 | 0 |
+| `pause-separate` | passed | 215 | 137 | 182 | 151154 | 0 | 0 |
+| `gateway-reaches-five` | passed | 204 | 138 | 189 | 129949 | 0 | 0 |
+| `cheat-in-ceremony` | passed | 198 | 138 | 192 | 156702 | 0 | 0 |
+| `kill` | passed | 185 | 152 | 196 | 166291 | 0 | 0 |
+| `forge-in-every-role` | passed | 178 | 179 | 168 | 134753 | 0 | 0 |
+| `gateway-killed` | passed | 166 | 164 | 195 | 120204 | 0 | 0 |
+| `propose-false-time` | passed | 162 | 134 | 175 | 126401 | 0 | 0 |
+
+`late-in-every-role` failed the same check as at 80 ms:
+
+```text
+byzantine_test.go:71: an honest party leads at the end of the fault, so the latency is not that of late proposals
+effects_test.go:235: events: map[finalized-late:800 ordered-envelope:66 propose-late:1120 sign-late:2946 submit-to-leader-only:66] figures: map[delayed_responses:2943 finalize_votes_for_late_proposals:800 late_faults:0 term_changes:2]
+```
