@@ -55,6 +55,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 ## Tests and measurements
 
 - [Fault tests that can fail](fault-tests.md)
+- [Latency of each fault scenario](fault-table.md)
 - [Tail latency with two faulty parties](tail-latency.md)
 - [History checker](history-checker.md)
 - [The tests on two cores](test-duration.md)

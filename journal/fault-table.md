@@ -138,3 +138,49 @@ The host was contended during the first ten. The virtual CPUs waited for it for 
 byzantine_test.go:71: an honest party leads at the end of the fault, so the latency is not that of late proposals
 effects_test.go:235: events: map[finalized-late:800 ordered-envelope:66 propose-late:1120 sign-late:2946 submit-to-leader-only:66] figures: map[delayed_responses:2943 finalize_votes_for_late_proposals:800 late_faults:0 term_changes:2]
 ```
+
+## 30 ms round trip on a shared machine, commit 31ea74c
+
+These runs cover the other scenarios. The first column ran two at a time while other work saturated the cores. Its worst rows, and the worst of the
+table above, then ran alone. No run had a violation. Each failure is a check that the fault had its intended effect: the term changed where the
+scenario expects it to last.
+
+| Scenario | Worst-window p99 when saturated (ms) | Alone (ms) |
+|---|--:|--:|
+| `alternate` |  | 564 |
+| `censor` |  | 336 |
+| `cheat-in-ceremony` | 326 |  |
+| `corrupt-disk` | 252 |  |
+| `drain-pools` | 531 | 221 |
+| `equivocate` | 295 |  |
+| `failed-write` | 329 |  |
+| `flood` | 1524 | 204 |
+| `forge-in-every-role` | 206 |  |
+| `forge-receipts` | 267 |  |
+| `forge-recovery-data` | 292 |  |
+| `fork-checkpoint` | 471 | 192 |
+| `gateway-killed` | 189 |  |
+| `gateway-reaches-five` | 259 |  |
+| `kill-all` | infinite, 47,272 misses |  |
+| `kill-separate` | 284 |  |
+| `late-in-every-role` |  | 208, **failed** |
+| `limited-wiped-disk` | 346 |  |
+| `lost-quorum` | infinite, 96,970 misses |  |
+| `never-answer` | 339 |  |
+| `old-backup` | 249 |  |
+| `propose-false-time` | 304 |  |
+| `propose-late` | 316, **failed** | 208 |
+| `refuse-and-log` | 292 |  |
+| `replay-commitments` | 462 | 162 |
+| `request-unlogged` | 1109 | 169 |
+| `rolling-restart` | 310 |  |
+| `send-bad-shares` | 1154 | 172 |
+| `send-unlogged-packages` | 242 |  |
+| `sign-late` | 1024 | 210 |
+| `stall-in-every-role` |  | 235 |
+| `starve-parties` | 313 |  |
+| `submit-to-leader-only` | 176 |  |
+| `suspect-leader` | 313, **failed** | 152 |
+| `unequal-distances` | 422 | 418 |
+| `wiped-disk` | 204 |  |
+| `withhold-shares` | 198 |  |

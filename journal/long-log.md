@@ -65,8 +65,9 @@ These runs had no miss. In every run, those below included, no answer was wrong 
 
 **The target of a p99 within 20% of an empty log's is missed.** Nine other runs on the large log refused 7% to 71% of the requests as overloaded,
 and two on the small log refused 7% and 9%. Seven of the nine lacked some of the changes below, and also evicted the log every 2 s. One had the settings
-of the table's last row, and refused 7%. The ninth had the whole index cached, during heavy other work,
-so the control that would separate the disk from the code is missing. In the cold runs most lookups waited for the device.
+of the table's last row, and refused 7%. The ninth had the whole index cached, during heavy other work.
+A later control on an idle machine separates the disk from the code. With the whole index cached, the p99 was 164 ms, with no miss and a restart
+of 2.1 s. With 40% cached, 107,835 requests were missed, and the p99 of the others was 3.2 s. In the cold runs most lookups waited for the device.
 It serves 73,000 random reads/s alone, but only about 17,000 beside the fsyncs of seven replicas. A disk for each party was not measured.
 
 What the failed runs led to. The noise hid the gain of each, except the last.

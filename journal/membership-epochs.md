@@ -62,8 +62,13 @@ Reading the order of writes found one defect: converting the vote log dropped a 
 A dealer that cheats only two recipients and does not answer them costs each ceremony the timeout for answers. On real processes, a refresh of two
 ceremonies then took about 22 s instead of 2 s, and no request was missed. The test now uses defects that all recipients detect, to stay short.
 
+Nine clusters of real processes, with 500 keys and 500 requests/s, were frozen during a refresh and then lost all unsynced writes at all seven
+parties. Four were 0 to 3 s into the refresh, three had three or four replicas entering the new epoch, and two had all seven. After a restart each
+reached the new epoch, signed 1,000 requests without a miss, and passed `audit`. In one, two replicas needed a second start because their admin ports
+were in use. A tenth cluster did not complete its set-up.
+
 ## Not covered
 
 No single simulation runs a whole change. One covers the refresh on the real state machine (150 schedules passed), and two cover consensus before and
 after the switch (1,000 seeds each, of which about a fifth are skipped). A fourth covers the hand-over. It runs the real consensus core, but only
-models the replica's order of writes, and replaces no seat. No real process loses unsynced writes during a switch.
+models the replica's order of writes, and replaces no seat. Power loss on real processes was tried for a refresh, not for a replacement.

@@ -55,3 +55,23 @@ A healthy replica grew from 250 to 400 MiB. The likely cause is the ID index's f
 The rehearsal ran beside the last measurements, so these came later and were checked by the fault scenarios only: the limit on wasted nonces, `signer --cores`,
 the two fixes for withheld envelopes, the clean-up of repeated code, and the fix above. The full table of faults ran before that last fix; after it, all
 44 scenarios ran again at 12,000/s and 30 ms RTT, two at a time with faults of 6 s, under the history checker: no violation, and a worst window of 847 ms.
+
+## A second rehearsal, on the reference network
+
+Commit efa2701, seven 4-core machines, two gateways with TLS, payout messages with spending limits, archiving every two minutes and 500 monitors.
+The leader and its successor were paused for 15 s or killed for 10 s about 24 times. There were also a wipe, three power losses and a share refresh.
+No party lied.
+
+Of 40,080,000 requests **788,014 were missed**, so the rehearsal failed. The p50 was 210 ms. The history checker found no violation in
+39,252,390 receipts, 8,989 fetched ones and 122,456 served checkpoints. The network limits were removed during its download.
+
+| Seconds | Misses | Cause |
+|---|--:|---|
+| 17 to 22 | 23,091 `overloaded` | the refresh; the p99 reached 6.5 s. After the fix, a separate refresh had no miss |
+| 1,364 to 1,374 | 128,969 `unavailable` | my mistake: two schedules overlapped, and three parties were down |
+| 2,517 to 2,583 | 635,954 `overloaded` | not established |
+
+The last interval began at second 2,457, while two parties were paused. The p99 was 2 to 4 s at first and 25 s a minute later, and terms changed
+without an injected fault. The gateways count exactly 23,091 refusals for overload, those of the refresh, and no call above 5.12 s. So the long queue
+and the refusals were probably in the load generator or on its connections, of which a gateway logged one reset. The gateways do count 14,004 calls
+above 2.56 s in the whole run. Hosts took 1 to 5% of each machine's CPU time on average; I have no figure for that interval.
