@@ -65,7 +65,7 @@ ceremonies then took about 22 s instead of 2 s, and no request was missed. The t
 Nine clusters of real processes, with 500 keys and 500 requests/s, were frozen during a refresh and then lost all unsynced writes at all seven
 parties. Four were 0 to 3 s into the refresh, three had three or four replicas entering the new epoch, and two had all seven. After a restart each
 reached the new epoch, signed 1,000 requests without a miss, and passed `audit`. In one, two replicas needed a second start because their admin ports
-were in use. A tenth cluster did not complete its set-up.
+were in use: I had chosen them in the ephemeral range. A tenth cluster did not complete its set-up for the same reason.
 
 ## Not covered
 
