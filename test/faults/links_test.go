@@ -11,10 +11,6 @@ import (
 )
 
 var linkScenarios = []scenario{
-	// It is first on its cluster, because its duration grows with the log.
-	{name: "limited-wiped-disk", limitsBandwidth: true, inject: func(r *run) {
-		r.returnThroughBottleneck(func(parties protocol.PartySet) { r.killAndRestart(parties, os.RemoveAll) })
-	}},
 	{name: "partition", inject: func(r *run) { r.partitionLeaders(true, true) }},
 	{name: "partition-outbound", inject: func(r *run) { r.partitionLeaders(true, false) }},
 	{name: "partition-inbound", inject: func(r *run) { r.partitionLeaders(false, true) }},
@@ -22,6 +18,9 @@ var linkScenarios = []scenario{
 	{name: "slow-links", inject: (*run).delayLeaders},
 	{name: "unequal-distances", inject: (*run).pauseAcrossSites},
 	{name: "limited-pause", limitsBandwidth: true, inject: func(r *run) { r.returnThroughBottleneck(r.pauseParties) }},
+	{name: "limited-wiped-disk", limitsBandwidth: true, inject: func(r *run) {
+		r.returnThroughBottleneck(func(parties protocol.PartySet) { r.killAndRestart(parties, os.RemoveAll) })
+	}},
 }
 
 // forEachLink visits the links from each member of parties to every other node.
