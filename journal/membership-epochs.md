@@ -60,7 +60,7 @@ three planted bugs within five seeds.
 Reading the order of writes found one defect: converting the vote log dropped a pending forced recovery, and a log with only that record prevented the start.
 
 A dealer that cheats only two recipients and does not answer them costs each ceremony the timeout for answers. On real processes, a refresh of two
-ceremonies then took about 22 s instead of 2 s, and no request was missed. The test now uses defects that all recipients detect, to stay short.
+ceremonies then took about 22 s instead of 2 s, and no request was missed. The test keeps these defects; a version without them was shorter but weaker.
 
 Nine clusters of real processes, with 500 keys and 500 requests/s, were frozen during a refresh and then lost all unsynced writes at all seven
 parties. Four were 0 to 3 s into the refresh, three had three or four replicas entering the new epoch, and two had all seven. After a restart each

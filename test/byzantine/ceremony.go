@@ -87,10 +87,6 @@ func (s *signerLink) rewriteUpdate(update *wire.CeremonyUpdate) bool {
 	s.ceremonyMutex.Unlock()
 	victims := protocol.NewPartySet((protocol.AllParties &^ s.config.FaultyParties).Members()[:2]...)
 	defect := dkgtest.Defect((message.CeremonyID + uint64(s.replica.Party)) % dkgtest.DefectCount)
-	if ceremony.Resharing != nil {
-		// The signer answers no complaint about an altered dealing, so two victims would cost a timeout.
-		defect = max(defect, dkgtest.InvalidProof)
-	}
 	body, err := s.cheater.CorruptDealing(ceremony, message, defect, victims)
 	update.Body = &wire.CeremonyUpdate_Message{Message: body}
 	return err == nil
