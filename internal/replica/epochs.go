@@ -34,12 +34,6 @@ func saveEpochs(configuration *config.Replica, latest *protocol.Membership) (*co
 	return configuration.WithMembership(latest), nil
 }
 
-// hasEpochEnded reports whether the replica has applied the last block of its epoch.
-func (r *replica) hasEpochEnded() bool {
-	applied, _ := r.machine.GetMemberships()
-	return applied.Epoch > r.configuration.Genesis.Epoch
-}
-
 // proveNextEpoch ends the epoch once five parties have cosigned its last tree head.
 func (r *replica) proveNextEpoch(ctx context.Context) error {
 	select {

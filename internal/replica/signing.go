@@ -25,7 +25,7 @@ func (r *replica) assembleSigning() {
 	r.collector = checkpoint.NewCollector(checkpoint.Config{
 		Genesis: r.configuration.Genesis, Self: r.configuration.Party, CosignerKey: r.configuration.CosignerKey, Sender: r.controlMesh,
 		GetRoundTrip: func() time.Duration { return r.ordering.GetStatus().RoundTrip },
-		IsCaughtUp:   func() bool { return r.isCaughtUp() || r.hasEpochEnded() },
+		IsCaughtUp:   func() bool { return r.isCaughtUp() || r.chain.HasEpochEnded() },
 	})
 	if size, root := r.store.GetTreeHead(); size > 0 {
 		r.collector.AddHead(size, root)

@@ -105,7 +105,8 @@ func New(config Config, lastBlock *protocol.Block) *Chain {
 // EpochEnded returns a channel that is closed once the last block of the epoch is applied.
 func (c *Chain) EpochEnded() <-chan struct{} { return c.epochEnded }
 
-func (c *Chain) hasEpochEnded() bool {
+// HasEpochEnded reports whether EpochEnded is closed.
+func (c *Chain) HasEpochEnded() bool {
 	select {
 	case <-c.epochEnded:
 		return true
@@ -144,7 +145,7 @@ func (c *Chain) Run(ctx context.Context) error {
 // Append queues the next finalized block with its envelopes, in block order. A
 // governance envelope needs only the Envelope field.
 func (c *Chain) Append(block protocol.FinalizedBlock, envelopes []*state.Prepared) {
-	if !c.hasEpochEnded() {
+	if !c.HasEpochEnded() {
 		c.finalized <- completeBlock{FinalizedBlock: block, envelopes: envelopes}
 	}
 }
@@ -167,7 +168,7 @@ func (c *Chain) getTreeHead(lastBlock *protocol.Block) TreeHead {
 
 func (c *Chain) storeBlocks(ctx context.Context) error {
 	parent := c.GetLastBlock()
-	for !c.hasEpochEnded() {
+	for !c.HasEpochEnded() {
 		var next completeBlock
 		select {
 		case next = <-c.finalized:
@@ -272,7 +273,7 @@ func (c *Chain) commitBlocks(ctx context.Context) error {
 		if last.Height == 0 {
 			continue
 		}
-		if c.isCosigning.Load() || c.hasEpochEnded() {
+		if c.isCosigning.Load() || c.HasEpochEnded() {
 			c.config.Cosign(last.Size)
 		}
 		c.config.OnDurable(last.block)
