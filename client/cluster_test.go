@@ -40,10 +40,10 @@ func startCluster(t testing.TB) *fakeCluster {
 	c := &fakeCluster{fakeLog: newFakeLog(), t: t}
 	var servers sync.WaitGroup
 	t.Cleanup(servers.Wait)
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		assert.RequireNoError(t, err)
-		party := c.identities.Genesis.Party(id)
+		party := c.identities.Genesis.GetParty(id)
 		party.Address, party.PublicURL = listener.Addr().String(), "http://"+listener.Addr().String()
 		identity, err := transport.NewIdentity(c.identities.Secrets(id).ReplicaKey)
 		assert.RequireNoError(t, err)
@@ -76,7 +76,7 @@ func (c *fakeCluster) getConfig() Config {
 func (c *fakeCluster) setBehavior(parties protocol.PartySet, behave behavior) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, id := range parties.Members() {
+	for _, id := range parties.ListMembers() {
 		c.behaviors[id-1] = behave
 	}
 }

@@ -100,7 +100,7 @@ func (c *connections) classifyParties(now time.Time) {
 	}
 	limit := 2*health.SelectQuorumLatency(delays) + pingSlack
 	responsive := c.ready
-	for _, id := range c.ready.Members() {
+	for _, id := range c.ready.ListMembers() {
 		if delays[id-1] > limit {
 			responsive = responsive.Without(id)
 		}
@@ -130,7 +130,7 @@ func (c *connections) getResponsive() protocol.PartySet {
 func (c *connections) listRecipients() (conns [protocol.PartyCount]*transport.Conn) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, id := range c.ready.Members() {
+	for _, id := range c.ready.ListMembers() {
 		conns[id-1] = c.parties[id-1].conn
 	}
 	return conns

@@ -63,7 +63,7 @@ func (c *Client) followEpochs(configuration *Config, identity *transport.Identit
 	for {
 		current := c.epoch.Load()
 		var dialers sync.WaitGroup
-		for _, id := range protocol.AllParties.Members() {
+		for _, id := range protocol.AllParties.ListMembers() {
 			endpoint := config.GetEndpoint(configured, current.membership, id, configuration.Addresses[int(id)])
 			dialers.Go(func() {
 				current.follower.Identity.Maintain(current.ctx, endpoint, transport.LaneClient, configuration.Logger,

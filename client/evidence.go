@@ -42,7 +42,7 @@ func (e *exchange) selectEvidence(positions []uint32, signers protocol.PartySet,
 		if proven, err = e.verifyEvidence(positions, result, e.matchPayout); err == nil {
 			break
 		}
-		culprits = culprits.With(signers.Members()[slices.Index(results, result)])
+		culprits = culprits.With(signers.ListMembers()[slices.Index(results, result)])
 	}
 	return proven, culprits, err
 }

@@ -83,7 +83,7 @@ func (l *fakeLog) applyRequest(kind protocol.EnvelopeKind, request *protocol.Req
 		return 0, wire.Refusal_CODE_NOT_FOUND
 	case found && l.requests[index].message == nil:
 		return 0, wire.Refusal_CODE_CANCELLED
-	case found && (l.requests[index].keyID != keyID || !bytes.Equal(l.requests[index].message, request.Message())):
+	case found && (l.requests[index].keyID != keyID || !bytes.Equal(l.requests[index].message, request.GetMessage())):
 		return 0, wire.Refusal_CODE_REQUEST_ID_CONFLICT
 	case found:
 		return index, 0
@@ -97,7 +97,7 @@ func (l *fakeLog) applyRequest(kind protocol.EnvelopeKind, request *protocol.Req
 		entry := receipt.CancellationEntry{KeyID: request.KeyID, RequestID: request.ID, SubmitterID: []byte("backend")}
 		logged.entry = entry.Append(nil)
 	} else {
-		logged.salt, logged.message = request.Opening[:protocol.SaltSize], request.Message()
+		logged.salt, logged.message = request.Opening[:protocol.SaltSize], request.GetMessage()
 		entry := receipt.RequestEntry{
 			PublicKey: testGroupKey.PublicKey, Commitment: receipt.ComputeCommitment(logged.salt, logged.message),
 			KeyID: request.KeyID, RequestID: request.ID, SubmitterID: []byte("backend"),
@@ -144,7 +144,7 @@ func (l *fakeLog) cosignTree() *wire.Checkpoint {
 	genesis, size := l.identities.Genesis, uint64(len(l.requests))
 	root, _ := l.ReadSubtreeHash(0, size)
 	checkpoint := &wire.Checkpoint{Size: size, Root: root[:]}
-	for _, id := range protocol.AllParties.Members()[:protocol.Quorum] {
+	for _, id := range protocol.AllParties.ListMembers()[:protocol.Quorum] {
 		checkpoint.Cosignatures = append(checkpoint.Cosignatures, cosign.Sign(genesis, id, l.identities.Secrets(id).CosignerKey, size, root, uint64(time.Now().Unix())))
 	}
 	return checkpoint

@@ -137,7 +137,7 @@ func TestTwoFaultyPartiesCostOnlyTime(t *testing.T) {
 					c.requireReceipt(requests[position], result)
 				}
 			}
-			for _, id := range (protocol.AllParties &^ firstTwo).Members() {
+			for _, id := range (protocol.AllParties &^ firstTwo).ListMembers() {
 				if _, invalidCount := c.client.epoch.Load().coordinator.GetPartyStatus(id); invalidCount != 0 {
 					t.Errorf("honest %s is blamed for %d invalid results", id, invalidCount)
 				}
@@ -229,7 +229,7 @@ func TestUnadmittedSubmitterGetsTheCause(t *testing.T) {
 
 func TestMissingQuorumNamesTheParties(t *testing.T) {
 	c := startCluster(t)
-	for _, id := range firstThree.Members() {
+	for _, id := range firstThree.ListMembers() {
 		c.stop[id-1]()
 	}
 	waitUntil(t, "the quorum is lost", func() bool { return c.client.connections.checkQuorum(time.Now()) != nil })

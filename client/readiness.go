@@ -63,7 +63,7 @@ func (t *readinessTracker) checkAnswers(submitterID string, now time.Time) error
 	var answered, revokedBy, unknownTo protocol.PartySet
 	var clockOffsets []time.Duration
 	var diagnoses []status.Diagnosis
-	for _, party := range protocol.AllParties.Members() {
+	for _, party := range protocol.AllParties.ListMembers() {
 		answer := answers[party-1]
 		if answer.Readiness == nil || now.Sub(answer.receivedAt) > readinessTimeout {
 			continue

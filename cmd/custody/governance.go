@@ -33,7 +33,7 @@ type proposalFlags struct {
 	Proposal string `arg:"" help:"Proposal file."`
 }
 
-func (f *proposalFlags) loadProposal() (*protocol.Genesis, *governance.Proposal, error) {
+func (f *proposalFlags) loadProposal() (*protocol.Membership, *governance.Proposal, error) {
 	genesis, err := config.LoadGenesis(f.Genesis)
 	if err != nil {
 		return nil, nil, err
@@ -64,7 +64,7 @@ func readLimitedFile(path string, maxSize int) ([]byte, error) {
 }
 
 // loadApprovals verifies the files, and keeps one approval of each party.
-func loadApprovals(genesis *protocol.Genesis, proposal *governance.Proposal, paths []string) (approvals []governance.Approval, approvers protocol.PartySet, err error) {
+func loadApprovals(genesis *protocol.Membership, proposal *governance.Proposal, paths []string) (approvals []governance.Approval, approvers protocol.PartySet, err error) {
 	for _, path := range paths {
 		approval, err := config.LoadFile(path, governance.ParseApprovalPEM)
 		if err != nil {

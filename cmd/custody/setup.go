@@ -65,7 +65,7 @@ type confirmedGenesisFlags struct {
 	Fingerprint string `required:"" placeholder:"HEX" help:"The genesis fingerprint that all seven parties confirmed."`
 }
 
-func (f *confirmedGenesisFlags) loadGenesis() (*protocol.Genesis, error) {
+func (f *confirmedGenesisFlags) loadGenesis() (*protocol.Membership, error) {
 	return config.LoadConfirmedGenesis(f.Genesis, f.Fingerprint)
 }
 
@@ -166,8 +166,8 @@ func (c *setupConfirmCommand) Run() error {
 		return err
 	}
 	fmt.Fprintf(os.Stderr, "origin   %s\n", genesis.Origin)
-	for _, id := range protocol.AllParties.Members() {
-		fmt.Fprintf(os.Stderr, "%s  %s  %s\n", id, genesis.Party(id).Address, genesis.Party(id).PublicURL)
+	for _, id := range protocol.AllParties.ListMembers() {
+		fmt.Fprintf(os.Stderr, "%s  %s  %s\n", id, genesis.GetParty(id).Address, genesis.GetParty(id).PublicURL)
 	}
 	fmt.Fprintf(os.Stderr, "The genesis file contains the descriptor of %s unchanged. Compare this fingerprint with all other parties:\n", descriptor.ID)
 	fmt.Println(config.ComputeFingerprint(genesis))

@@ -8,7 +8,7 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/purlane/custody/internal/gateway/payout"
+	"github.com/purlane/custody/internal/payoutfile"
 )
 
 type signCommand struct {
@@ -25,7 +25,7 @@ type signCommand struct {
 
 func (c *signCommand) Run(ctx context.Context) error {
 	defer runtime.KeepAlive(allocateBallast())
-	readOptions := payout.ReadOptions{DecimalSeparator: payout.DecimalSeparator(c.DecimalSeparator), ExpectedCount: c.ExpectCount, ExpectedTotals: c.ExpectTotal}
+	readOptions := payoutfile.ReadOptions{DecimalSeparator: payoutfile.DecimalSeparator(c.DecimalSeparator), ExpectedCount: c.ExpectCount, ExpectedTotals: c.ExpectTotal}
 	if c.DryRun && c.Connection.Policy != "" {
 		var err error
 		if readOptions.CheckPayout, err = fetchPayoutCheck(ctx, c.Connection.Policy, c.Submitter); err != nil {
@@ -35,7 +35,7 @@ func (c *signCommand) Run(ctx context.Context) error {
 		return errors.New("--submitter needs --dry-run and --policy")
 	}
 	if c.DryRun {
-		summary, err := payout.PrintMessages(ctx, c.File, readOptions, os.Stdout)
+		summary, err := payoutfile.PrintMessages(ctx, c.File, readOptions, os.Stdout)
 		if err == nil {
 			fmt.Fprint(os.Stderr, summary)
 		}
@@ -49,11 +49,11 @@ func (c *signCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer gateway.Close()
-	options := payout.Options{InputPath: c.File, OutputPath: c.Out, Signer: gateway, Progress: os.Stderr, ReadOptions: readOptions, RetryTimeout: c.RetryTimeout}
+	options := payoutfile.Options{InputPath: c.File, OutputPath: c.Out, Signer: gateway, Progress: os.Stderr, ReadOptions: readOptions, RetryTimeout: c.RetryTimeout}
 	if options.Verifier, err = c.Connection.loadVerifier(ctx); err != nil {
 		return err
 	}
-	summary, err := payout.SignFile(ctx, options)
+	summary, err := payoutfile.SignFile(ctx, options)
 	if err != nil {
 		return err
 	}

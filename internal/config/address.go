@@ -19,7 +19,7 @@ type PartyAddresses map[string]string
 // resolveAddresses returns the addresses by party number.
 func (p PartyAddresses) resolveAddresses() (map[int]string, error) {
 	addresses := make(map[int]string, len(p))
-	parties := protocol.AllParties.Members()
+	parties := protocol.AllParties.ListMembers()
 	for _, name := range slices.Sorted(maps.Keys(p)) {
 		index := slices.IndexFunc(parties, func(id protocol.PartyID) bool { return id.String() == name })
 		if index < 0 {

@@ -18,9 +18,9 @@ import (
 
 func newCluster(origin string) *protocoltest.Cluster {
 	cluster := protocoltest.NewCluster(origin)
-	for _, id := range protocol.AllParties.Members() {
-		cluster.Genesis.Party(id).Address = fmt.Sprintf("%s.example:7410", id)
-		cluster.Genesis.Party(id).PublicURL = fmt.Sprintf("https://%s.example/log", id)
+	for _, id := range protocol.AllParties.ListMembers() {
+		cluster.Genesis.GetParty(id).Address = fmt.Sprintf("%s.example:7410", id)
+		cluster.Genesis.GetParty(id).PublicURL = fmt.Sprintf("https://%s.example/log", id)
 	}
 	return cluster
 }
@@ -64,7 +64,7 @@ func TestLoadReplicaResolvesPartyPathsAndEndpoints(t *testing.T) {
 		t.Errorf("loaded %s with data directory %s", replica.Party, replica.DataDirectory)
 	}
 	for id, expected := range map[protocol.PartyID]string{1: "party-1.example:7410", 3: "127.0.0.1:9000", 5: "moved.example:1"} {
-		if endpoint := replica.Endpoints[id-1]; endpoint.Address != expected || !endpoint.Key.Equal(cluster.Genesis.Party(id).ReplicaKey) {
+		if endpoint := replica.Endpoints[id-1]; endpoint.Address != expected || !endpoint.Key.Equal(cluster.Genesis.GetParty(id).ReplicaKey) {
 			t.Errorf("endpoint of %s is %+v, expected address %s and its replica key", id, endpoint, expected)
 		}
 	}
@@ -93,15 +93,15 @@ func TestLoadReplicaNamesWrongField(t *testing.T) {
 
 func TestParseGenesisRejectsUnsafeMembership(t *testing.T) {
 	identityPoint := append([]byte{1}, make([]byte, 31)...)
-	for expected, edit := range map[string]func(*protocol.Genesis){
-		"cosigner_key of party-2 equals cosigner_key of party-1": func(g *protocol.Genesis) { g.Party(2).CosignerKey = g.Party(1).CosignerKey },
-		"operator_key of party-1 equals replica_key of party-1":  func(g *protocol.Genesis) { g.Party(1).OperatorKey = g.Party(1).ReplicaKey },
-		"address of party-7 equals address of party-6":           func(g *protocol.Genesis) { g.Party(7).Address = g.Party(6).Address },
-		"party-4: operator_key is the low-order point":           func(g *protocol.Genesis) { g.Party(4).OperatorKey = identityPoint },
-		"party-4: encryption_key":                                func(g *protocol.Genesis) { g.Party(4).EncryptionKey = make([]byte, 32) },
-		"party-5: signer_key":                                    func(g *protocol.Genesis) { g.Party(5).SignerKey = nil },
-		"party-6: public_url":                                    func(g *protocol.Genesis) { g.Party(6).PublicURL += "\nquorum none" },
-		"origin":                                                 func(g *protocol.Genesis) { g.Origin = "two words" },
+	for expected, edit := range map[string]func(*protocol.Membership){
+		"cosigner_key of party-2 equals cosigner_key of party-1": func(g *protocol.Membership) { g.GetParty(2).CosignerKey = g.GetParty(1).CosignerKey },
+		"operator_key of party-1 equals replica_key of party-1":  func(g *protocol.Membership) { g.GetParty(1).OperatorKey = g.GetParty(1).ReplicaKey },
+		"address of party-7 equals address of party-6":           func(g *protocol.Membership) { g.GetParty(7).Address = g.GetParty(6).Address },
+		"party-4: operator_key is the low-order point":           func(g *protocol.Membership) { g.GetParty(4).OperatorKey = identityPoint },
+		"party-4: encryption_key":                                func(g *protocol.Membership) { g.GetParty(4).EncryptionKey = make([]byte, 32) },
+		"party-5: signer_key":                                    func(g *protocol.Membership) { g.GetParty(5).SignerKey = nil },
+		"party-6: public_url":                                    func(g *protocol.Membership) { g.GetParty(6).PublicURL += "\nquorum none" },
+		"origin":                                                 func(g *protocol.Membership) { g.Origin = "two words" },
 	} {
 		genesis := newCluster("example/log").Genesis
 		edit(genesis)
@@ -114,17 +114,17 @@ func TestParseGenesisRejectsUnsafeMembership(t *testing.T) {
 
 func TestFingerprintCoversEveryField(t *testing.T) {
 	seen := map[string]bool{ComputeFingerprint(newCluster("example/log").Genesis): true}
-	checkChanged := func(name string, genesis *protocol.Genesis) {
+	checkChanged := func(name string, genesis *protocol.Membership) {
 		fingerprint := ComputeFingerprint(genesis)
 		if seen[fingerprint] {
 			t.Errorf("the fingerprint does not cover %s", name)
 		}
 		seen[fingerprint] = true
 	}
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		for _, field := range reflect.VisibleFields(reflect.TypeFor[protocol.Party]()) {
 			genesis := newCluster("example/log").Genesis
-			reflect.ValueOf(genesis.Party(id)).Elem().FieldByIndex(field.Index).SetZero()
+			reflect.ValueOf(genesis.GetParty(id)).Elem().FieldByIndex(field.Index).SetZero()
 			checkChanged(fmt.Sprint(id, field.Name), genesis)
 		}
 	}

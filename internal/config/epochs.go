@@ -42,8 +42,8 @@ func loadEpochs(directory string, known *protocol.Membership) (*protocol.Members
 // GetEndpoint returns the endpoint of a party of latest. override, unless it is empty,
 // replaces the party's address for as long as that is the one in configured.
 func GetEndpoint(configured, latest *protocol.Membership, id protocol.PartyID, override string) transport.Endpoint {
-	party := latest.Party(id)
-	if party.Address != configured.Party(id).Address {
+	party := latest.GetParty(id)
+	if party.Address != configured.GetParty(id).Address {
 		override = ""
 	}
 	return transport.Endpoint{Address: cmp.Or(override, party.Address), Key: party.ReplicaKey}
@@ -52,9 +52,9 @@ func GetEndpoint(configured, latest *protocol.Membership, id protocol.PartyID, o
 // WithMembership returns the configuration for a later epoch.
 func (r *Replica) WithMembership(latest *protocol.Membership) *Replica {
 	next := *r
-	next.Genesis = latest
-	for _, id := range protocol.AllParties.Members() {
-		next.Endpoints[id-1] = GetEndpoint(r.Genesis, latest, id, r.Endpoints[id-1].Address)
+	next.Membership = latest
+	for _, id := range protocol.AllParties.ListMembers() {
+		next.Endpoints[id-1] = GetEndpoint(r.Membership, latest, id, r.Endpoints[id-1].Address)
 	}
 	next.Endpoints[r.Party-1].Address = r.Endpoints[r.Party-1].Address
 	return &next

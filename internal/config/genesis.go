@@ -26,12 +26,12 @@ type genesisFile struct {
 }
 
 // MarshalGenesis returns the text of a genesis file, with the proofs of all later epochs.
-func MarshalGenesis(genesis *protocol.Genesis) []byte {
+func MarshalGenesis(genesis *protocol.Membership) []byte {
 	return MarshalJSON(genesisFile{FormatVersion, genesis.Origin, genesis.GetEpoch(0).Parties[:], epochs.ListProofs(genesis)})
 }
 
 // ParseGenesis decodes and validates a genesis file. It returns the last epoch that the file proves.
-func ParseGenesis(data []byte) (*protocol.Genesis, error) {
+func ParseGenesis(data []byte) (*protocol.Membership, error) {
 	file, err := ParseJSON[genesisFile](data)
 	if err != nil {
 		return nil, err
@@ -39,7 +39,7 @@ func ParseGenesis(data []byte) (*protocol.Genesis, error) {
 	if len(file.Parties) != protocol.PartyCount {
 		return nil, fmt.Errorf("parties has %d elements, expected %d", len(file.Parties), protocol.PartyCount)
 	}
-	genesis := &protocol.Genesis{Origin: file.Origin, Parties: [protocol.PartyCount]protocol.Party(file.Parties)}
+	genesis := &protocol.Membership{Origin: file.Origin, Parties: [protocol.PartyCount]protocol.Party(file.Parties)}
 	if err := ValidateGenesis(genesis); err != nil {
 		return nil, err
 	}
@@ -47,17 +47,17 @@ func ParseGenesis(data []byte) (*protocol.Genesis, error) {
 }
 
 // LoadGenesis reads the genesis file at path.
-func LoadGenesis(path string) (*protocol.Genesis, error) { return LoadFile(path, ParseGenesis) }
+func LoadGenesis(path string) (*protocol.Membership, error) { return LoadFile(path, ParseGenesis) }
 
 // ValidateGenesis checks the origin and every party, and that no key or address
 // occurs twice: a repeated key would let one party count twice in a quorum.
-func ValidateGenesis(genesis *protocol.Genesis) error {
+func ValidateGenesis(genesis *protocol.Membership) error {
 	if err := ValidateOrigin(genesis.Origin); err != nil {
 		return err
 	}
 	owners := make(map[string]string)
-	for _, id := range protocol.AllParties.Members() {
-		party := genesis.Party(id)
+	for _, id := range protocol.AllParties.ListMembers() {
+		party := genesis.GetParty(id)
 		if err := ValidateParty(party); err != nil {
 			return fmt.Errorf("%s: %w", id, err)
 		}
@@ -131,7 +131,7 @@ func AppendParty(dst []byte, party *protocol.Party) []byte {
 
 // ComputeFingerprint returns the SHA-256 hash of the whole genesis, addresses
 // included, as eight groups of eight hexadecimal digits.
-func ComputeFingerprint(genesis *protocol.Genesis) string {
+func ComputeFingerprint(genesis *protocol.Membership) string {
 	genesis = genesis.GetEpoch(0)
 	var parties []byte
 	for i := range genesis.Parties {
@@ -147,7 +147,7 @@ func ComputeFingerprint(genesis *protocol.Genesis) string {
 
 // LoadConfirmedGenesis reads the genesis file at path and checks that it has
 // the expected fingerprint, ignoring letter case, hyphens and spaces.
-func LoadConfirmedGenesis(path, expected string) (*protocol.Genesis, error) {
+func LoadConfirmedGenesis(path, expected string) (*protocol.Membership, error) {
 	genesis, err := LoadGenesis(path)
 	if err != nil {
 		return nil, err

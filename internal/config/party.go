@@ -53,7 +53,7 @@ type SignerFile struct {
 
 // Replica is a replica's validated configuration.
 type Replica struct {
-	Genesis                 *protocol.Genesis
+	Membership              *protocol.Membership
 	Party                   protocol.PartyID
 	ReplicaKey, CosignerKey ed25519.PrivateKey
 	DataDirectory           string
@@ -68,7 +68,7 @@ type Replica struct {
 
 // Signer is a signer's validated configuration.
 type Signer struct {
-	Genesis            *protocol.Genesis
+	Membership         *protocol.Membership
 	Party              protocol.PartyID
 	SignerKey          ed25519.PrivateKey
 	EncryptionKey      *ecdh.PrivateKey
@@ -109,17 +109,17 @@ func (f *ReplicaFile) resolve(base baseDirectory) (*Replica, error) {
 	}
 	defer secrets.Clear()
 	replica := &Replica{
-		Genesis: genesis, Party: party, ReplicaKey: secrets.GetPrivateKey(), CosignerKey: secrets.GetCosignerKey(),
+		Membership: genesis, Party: party, ReplicaKey: secrets.GetPrivateKey(), CosignerKey: secrets.GetCosignerKey(),
 		DataDirectory: base.resolvePath(f.DataDirectory), ListenAddress: f.ListenAddress,
 		PublicListenAddress: f.PublicListenAddress, AdminListenAddress: f.AdminListenAddress,
 		PublicBandwidth: PublicBandwidth{cmp.Or(f.BulkMbit, defaultPublicMbit), cmp.Or(f.ProofMbit, defaultPublicMbit)},
 	}
-	for _, id := range protocol.AllParties.Members() {
-		address := genesis.Party(id).Address
+	for _, id := range protocol.AllParties.ListMembers() {
+		address := genesis.GetParty(id).Address
 		if id == party {
 			address = GetLocalAddress(f.ListenAddress)
 		}
-		replica.Endpoints[id-1] = transport.Endpoint{Address: cmp.Or(overrides[int(id)], address), Key: genesis.Party(id).ReplicaKey}
+		replica.Endpoints[id-1] = transport.Endpoint{Address: cmp.Or(overrides[int(id)], address), Key: genesis.GetParty(id).ReplicaKey}
 	}
 	latest, err := loadEpochs(replica.DataDirectory, genesis)
 	if err != nil {
@@ -147,7 +147,7 @@ func (f *SignerFile) resolve(base baseDirectory) (*Signer, error) {
 	}
 	defer secrets.Clear()
 	return &Signer{
-		Genesis: genesis, Party: party, SignerKey: secrets.GetPrivateKey(), EncryptionKey: secrets.GetEncryptionKey(),
+		Membership: genesis, Party: party, SignerKey: secrets.GetPrivateKey(), EncryptionKey: secrets.GetEncryptionKey(),
 		ReplicaAddress: f.ReplicaAddress, AdminListenAddress: f.AdminListenAddress,
 	}, nil
 }
@@ -161,7 +161,7 @@ func (f *IdentityFields) validateFields() error {
 	)
 }
 
-func (f *IdentityFields) loadIdentity(base baseDirectory, role Role) (*protocol.Genesis, protocol.PartyID, *Secrets, error) {
+func (f *IdentityFields) loadIdentity(base baseDirectory, role Role) (*protocol.Membership, protocol.PartyID, *Secrets, error) {
 	genesis, err := LoadConfirmedGenesis(base.resolvePath(f.GenesisFile), f.GenesisFingerprint)
 	if err != nil {
 		return nil, 0, nil, prefixError("genesis_file", err)
@@ -178,10 +178,10 @@ func (f *IdentityFields) loadIdentity(base baseDirectory, role Role) (*protocol.
 }
 
 // FindParty returns the party for which genesis, or an epoch before it, lists all keys of s.
-func (s *Secrets) FindParty(genesis *protocol.Genesis) (protocol.PartyID, error) {
+func (s *Secrets) FindParty(genesis *protocol.Membership) (protocol.PartyID, error) {
 	publicKey := s.GetPublicKey()
-	for _, id := range protocol.AllParties.Members() {
-		party := genesis.Party(id)
+	for _, id := range protocol.AllParties.ListMembers() {
+		party := genesis.GetParty(id)
 		switch {
 		case s.Role == RoleReplica && party.ReplicaKey.Equal(publicKey) && party.CosignerKey.Equal(s.GetCosignerKey().Public()),
 			s.Role == RoleSigner && party.SignerKey.Equal(publicKey) && bytes.Equal(party.EncryptionKey, s.GetEncryptionKey().PublicKey().Bytes()),

@@ -109,7 +109,7 @@ func (c *Coordinator) growPools(now time.Time, nonceCount int) {
 		return
 	}
 	c.poolDepth = min(2*c.demand, wire.MaxPoolDepth)
-	for _, id := range c.connected.Members() {
+	for _, id := range c.connected.ListMembers() {
 		c.requestPoolDepth(c.links[id-1].conn)
 	}
 }

@@ -25,7 +25,7 @@ func newMetrics(registerer prometheus.Registerer, c *Coordinator) *metrics {
 	newHistogram := func(name, help string, start float64, count int) prometheus.Histogram {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: prefix + name, Help: help, Buckets: prometheus.ExponentialBuckets(start, 2, count)})
 	}
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		addGauge := func(name, help string, getValue func() float64) {
 			factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help, ConstLabels: prometheus.Labels{"party": id.String()}}, func() float64 {
 				c.mutex.Lock()

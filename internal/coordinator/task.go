@@ -173,7 +173,7 @@ func (c *Coordinator) finishSession(s *session) bool {
 		return true
 	}
 	c.stepScheduler(func(now time.Time) {
-		for _, id := range culprits.Members() {
+		for _, id := range culprits.ListMembers() {
 			if state, _ := c.scheduler.GetHealth(now, id); state != scheduler.Excluded {
 				c.logger.Warn("party sent invalid data", "party", id.String(), "fault", scheduler.FaultInvalidShare, "error", err)
 			}

@@ -38,8 +38,8 @@ func (p *Proposal) CheckAndApprove(membership *protocol.Membership, operatorKey 
 	if p.CreatedMS > nowMS {
 		return Approval{}, fmt.Errorf("proposal has creation time %s, which is after the local time %s", formatTime(p.CreatedMS), formatTime(nowMS))
 	}
-	for _, party := range protocol.AllParties.Members() {
-		if membership.Party(party).OperatorKey.Equal(operatorKey.Public()) {
+	for _, party := range protocol.AllParties.ListMembers() {
+		if membership.GetParty(party).OperatorKey.Equal(operatorKey.Public()) {
 			return p.Approve(party, operatorKey), nil
 		}
 	}
@@ -49,7 +49,7 @@ func (p *Proposal) CheckAndApprove(membership *protocol.Membership, operatorKey 
 // Verify returns an error unless the approval is valid for the proposal with
 // the given digest in membership's cluster.
 func (a *Approval) Verify(membership *protocol.Membership, proposalDigest protocol.Digest) error {
-	if !a.Party.IsValid() || !a.isSignedBy(membership.Party(a.Party).OperatorKey, membership, proposalDigest) {
+	if !a.Party.IsValid() || !a.isSignedBy(membership.GetParty(a.Party).OperatorKey, membership, proposalDigest) {
 		return fmt.Errorf("approval of %s is not valid for proposal %s in cluster %s", a.Party, proposalDigest, membership.Origin)
 	}
 	return nil

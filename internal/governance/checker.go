@@ -29,7 +29,7 @@ type Checker struct {
 
 // GetGenesis returns the identity in entry 0, or nil before that entry. The
 // caller must compare its origin and cosigner keys with the trust policy.
-func (c *Checker) GetGenesis() *protocol.Genesis {
+func (c *Checker) GetGenesis() *protocol.Membership {
 	if c.ledger == nil {
 		return nil
 	}

@@ -82,7 +82,7 @@ type Ledger struct {
 }
 
 // NewLedger returns the state of a cluster before its first proposal.
-func NewLedger(genesis *protocol.Genesis) *Ledger {
+func NewLedger(genesis *protocol.Membership) *Ledger {
 	return &Ledger{
 		membership: genesis,
 		permissions: permissions{

@@ -64,7 +64,7 @@ func TestRejectedProposalChangesNothing(t *testing.T) {
 		`"revoked" is revoked`:             RotateSubmitter("revoked", derivePublicKey("third")),
 		`"s" is revoked`:                   GrantKeys("s", []string{"a"}),
 		`was the key of submitter "revoke`: AddSubmitter("u", derivePublicKey("first")),
-		"belongs to a custody party":       AddSubmitter("u", cluster.Genesis.Party(2).ReplicaKey),
+		"belongs to a custody party":       AddSubmitter("u", cluster.Genesis.GetParty(2).ReplicaKey),
 	} {
 		assert.CheckErrorText(t, ledger.Apply(startTimeMS, approveAt(startTime, append(slices.Clone(valid), invalid)...)), expected)
 		if !bytes.Equal(marshalLedger(ledger), before) {

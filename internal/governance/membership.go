@@ -62,8 +62,8 @@ func CheckSuccessor(next *protocol.Membership) error {
 		return nil
 	}
 	var keptSigners, newReplicas protocol.PartySet
-	for _, id := range protocol.AllParties.Members() {
-		previous, party := next.Previous.Party(id), next.Party(id)
+	for _, id := range protocol.AllParties.ListMembers() {
+		previous, party := next.Previous.GetParty(id), next.GetParty(id)
 		if party.SignerKey.Equal(previous.SignerKey) || bytes.Equal(party.EncryptionKey, previous.EncryptionKey) {
 			keptSigners = keptSigners.With(id)
 		}
@@ -96,8 +96,8 @@ func (t *transaction) setPendingMembership(operation *Operation) error {
 	if err := CheckSuccessor(t.pending); err != nil || t.pending.HasSameKeys(t.membership) {
 		return err
 	}
-	for _, id := range protocol.AllParties.Members() {
-		party, previousKeys := t.pending.Party(id), t.membership.Party(id).ListKeys()
+	for _, id := range protocol.AllParties.ListMembers() {
+		party, previousKeys := t.pending.GetParty(id), t.membership.GetParty(id).ListKeys()
 		for role, key := range party.ListKeys() {
 			_, isSubmitterKey := t.keyOwners[[32]byte(key)]
 			if !bytes.Equal(key, previousKeys[role]) && (isSubmitterKey || t.isPartyKey(t.membership, key)) {
@@ -199,10 +199,10 @@ func (o *Operation) describeMembership(text *strings.Builder, known *protocol.Me
 		return
 	}
 	previous := known.GetEpoch(o.Epoch - 1)
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		party, changes := &o.Parties[id-1], "unknown, since the genesis file lacks the previous epoch; run `custody setup update`"
 		if previous.Epoch+1 == o.Epoch {
-			changes = describeChanges(previous.Party(id), party)
+			changes = describeChanges(previous.GetParty(id), party)
 		}
 		writeField(text, id.String(), party.Address+" "+party.PublicURL, "fingerprint "+ComputePartyFingerprint(party), "new: "+changes)
 	}

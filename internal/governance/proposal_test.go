@@ -31,7 +31,7 @@ func proposeAt(created time.Time, operations ...Operation) *Proposal {
 }
 
 func collectApprovals(proposal *Proposal, count int) (approvals []Approval) {
-	for _, party := range protocol.AllParties.Members()[:count] {
+	for _, party := range protocol.AllParties.ListMembers()[:count] {
 		approvals = append(approvals, proposal.Approve(party, cluster.Secrets(party).OperatorKey))
 	}
 	return approvals

@@ -96,7 +96,7 @@ func (s limitSet) marshalLimits(builder *cryptobyte.Builder) {
 
 // ParseLedger reads the output of MarshalSnapshot from input, which it does not
 // retain.
-func ParseLedger(genesis *protocol.Genesis, input *cryptobyte.String) (*Ledger, error) {
+func ParseLedger(genesis *protocol.Membership, input *cryptobyte.String) (*Ledger, error) {
 	var version uint8
 	if !input.ReadUint8(&version) || version != snapshotVersion {
 		return nil, fmt.Errorf("ledger snapshot has version %d, expected %d", version, snapshotVersion)

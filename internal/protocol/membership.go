@@ -55,16 +55,13 @@ type Membership struct {
 	Proof receipt.Proof
 }
 
-// Genesis is the membership of epoch 0.
-type Genesis = Membership
-
-// Party returns the party with the valid id.
-func (m *Membership) Party(id PartyID) *Party { return &m.Parties[id-1] }
+// GetParty returns the party with the valid id.
+func (m *Membership) GetParty(id PartyID) *Party { return &m.Parties[id-1] }
 
 // FindReplica returns the party whose ReplicaKey is key.
 func (m *Membership) FindReplica(key ed25519.PublicKey) (PartyID, bool) {
-	for _, id := range AllParties.Members() {
-		if m.Party(id).ReplicaKey.Equal(key) {
+	for _, id := range AllParties.ListMembers() {
+		if m.GetParty(id).ReplicaKey.Equal(key) {
 			return id, true
 		}
 	}
@@ -102,7 +99,7 @@ func (m *Membership) MarshalIdentity() []byte {
 
 // ParseIdentity decodes the output of MarshalIdentity into a Genesis without
 // addresses. The result aliases identity.
-func ParseIdentity(identity []byte) (*Genesis, error) {
+func ParseIdentity(identity []byte) (*Membership, error) {
 	input := cryptobyte.String(identity)
 	var version uint8
 	var origin cryptobyte.String
@@ -112,7 +109,7 @@ func ParseIdentity(identity []byte) (*Genesis, error) {
 	if version != identityVersion {
 		return nil, fmt.Errorf("cluster identity has version %d, expected %d", version, identityVersion)
 	}
-	genesis := &Genesis{Origin: string(origin)}
+	genesis := &Membership{Origin: string(origin)}
 	for i := range genesis.Parties {
 		for _, key := range genesis.Parties[i].listKeyFields() {
 			if !input.ReadBytes(key, publicKeySize) {

@@ -58,8 +58,8 @@ func (s PartySet) Contains(id PartyID) bool { return id.IsValid() && s&(1<<(id-1
 // Count returns the number of members.
 func (s PartySet) Count() int { return bits.OnesCount8(uint8(s & AllParties)) }
 
-// Members returns the members in ascending order.
-func (s PartySet) Members() []PartyID {
+// ListMembers returns the members in ascending order.
+func (s PartySet) ListMembers() []PartyID {
 	members := make([]PartyID, 0, PartyCount)
 	for id := PartyID(1); id <= PartyCount; id++ {
 		if s.Contains(id) {
@@ -72,7 +72,7 @@ func (s PartySet) Members() []PartyID {
 // String returns the members' names, separated by commas.
 func (s PartySet) String() string {
 	var names []string
-	for _, id := range s.Members() {
+	for _, id := range s.ListMembers() {
 		names = append(names, id.String())
 	}
 	return strings.Join(names, ", ")

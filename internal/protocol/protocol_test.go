@@ -32,7 +32,7 @@ func TestEnvelopeRoundTrip(t *testing.T) {
 		t.Fatal(err)
 	}
 	request := envelope.Requests[1]
-	if envelope.SubmitterID != "backend" || string(request.ID) != "second id" || string(request.KeyID) != "key-1" || string(request.Message()) != "message" {
+	if envelope.SubmitterID != "backend" || string(request.ID) != "second id" || string(request.KeyID) != "key-1" || string(request.GetMessage()) != "message" {
 		t.Errorf("parsed submitter %q and request %+v", envelope.SubmitterID, request)
 	}
 	if !bytes.HasPrefix(data[request.OpeningOffset:], request.Opening) {
@@ -121,7 +121,7 @@ func FuzzParseEnvelope(f *testing.F) {
 			return
 		}
 		for _, request := range envelope.Requests {
-			if len(request.Message()) == 0 || !bytes.HasPrefix(data[request.OpeningOffset:], request.Opening) {
+			if len(request.GetMessage()) == 0 || !bytes.HasPrefix(data[request.OpeningOffset:], request.Opening) {
 				t.Fatalf("request %+v is inconsistent with its envelope", request)
 			}
 		}

@@ -57,8 +57,8 @@ type Request struct {
 	OpeningOffset int
 }
 
-// Message returns the message to sign.
-func (r *Request) Message() []byte { return r.Opening[SaltSize:] }
+// GetMessage returns the message to sign.
+func (r *Request) GetMessage() []byte { return r.Opening[SaltSize:] }
 
 func (r *Request) validateFields(kind EnvelopeKind) error {
 	if kind == KindAllowances {

@@ -21,7 +21,7 @@ func GetStoreDirectory(dataDirectory string) string { return filepath.Join(dataD
 
 // InitializeDataDirectory marks an empty directory as that of a party that has
 // never voted. It must not be used to restore a party.
-func InitializeDataDirectory(directory string, genesis *protocol.Genesis, party protocol.PartyID) error {
+func InitializeDataDirectory(directory string, genesis *protocol.Membership, party protocol.PartyID) error {
 	if err := durable.CreateDirectory(directory); err != nil {
 		return err
 	}
@@ -45,7 +45,7 @@ func ForceRecovery(configuration *config.Replica) error {
 	}
 	log, _, err := ordering.OpenVoteLog(configuration.DataDirectory, slog.Default())
 	if err == nil {
-		err = appendAndClose(log, consensus.CreateForceRecord(configuration.Genesis, configuration.Party))
+		err = appendAndClose(log, consensus.CreateForceRecord(configuration.Membership, configuration.Party))
 	}
 	return errors.Join(err, store.Close())
 }

@@ -18,24 +18,24 @@ import (
 // authorizePeer implements transport.Authorizer. The client lane accepts any key,
 // because an operator needs none; each request is authorized by itself.
 func (r *replica) authorizePeer(lane transport.Lane, peerKey ed25519.PublicKey) bool {
-	genesis, self := r.configuration.Genesis, r.configuration.Party
+	membership, self := r.configuration.Membership, r.configuration.Party
 	switch lane {
 	case transport.LaneClient, transport.LaneEpochs:
 		return true
 	case transport.LaneSigner:
 		_, pending := r.machine.GetMemberships()
-		return genesis.Party(self).SignerKey.Equal(peerKey) ||
-			pending != nil && !pending.HasSameKeys(genesis) && slices.ContainsFunc(pending.Parties[:], func(party protocol.Party) bool { return party.SignerKey.Equal(peerKey) })
+		return membership.GetParty(self).SignerKey.Equal(peerKey) ||
+			pending != nil && !pending.HasSameKeys(membership) && slices.ContainsFunc(pending.Parties[:], func(party protocol.Party) bool { return party.SignerKey.Equal(peerKey) })
 	default:
-		peer, found := genesis.FindReplica(peerKey)
+		peer, found := membership.FindReplica(peerKey)
 		return found && (peer != self || lane == transport.LaneSigning || lane == transport.LaneStore)
 	}
 }
 
 // dispatchConnection passes an authorized connection to the component of its lane.
 func (r *replica) dispatchConnection(conn *transport.Conn) {
-	peer, _ := r.configuration.Genesis.FindReplica(conn.PeerKey())
-	switch conn.Lane() {
+	peer, _ := r.configuration.Membership.FindReplica(conn.GetPeerKey())
+	switch conn.GetLane() {
 	case transport.LaneConsensus:
 		r.consensusMesh.Serve(conn, peer, ordering.ConsensusHandler{Host: r.ordering})
 	case transport.LaneControl:
@@ -56,13 +56,13 @@ func (r *replica) dispatchConnection(conn *transport.Conn) {
 		if !r.waitUntilCaughtUp(conn) {
 			return
 		}
-		if r.configuration.Genesis.Party(r.configuration.Party).SignerKey.Equal(conn.PeerKey()) {
+		if r.configuration.Membership.GetParty(r.configuration.Party).SignerKey.Equal(conn.GetPeerKey()) {
 			r.relay.ServeSigner(conn)
 		} else {
 			r.relay.ServePendingSigner(conn)
 		}
 	case transport.LaneEpochs:
-		epochs.ServeProofs(conn, r.configuration.Genesis)
+		epochs.ServeProofs(conn, r.configuration.Membership)
 	case transport.LaneClient:
 		r.clients.ServeConnection(conn)
 	}

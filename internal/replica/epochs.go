@@ -25,7 +25,7 @@ const announcementDelay = 10 * time.Millisecond
 
 // saveEpochs makes the proofs of latest durable, and returns the configuration for it.
 func saveEpochs(configuration *config.Replica, latest *protocol.Membership) (*config.Replica, error) {
-	if latest == configuration.Genesis {
+	if latest == configuration.Membership {
 		return configuration, nil
 	}
 	if err := errors.Join(durable.CreateDirectory(configuration.DataDirectory), config.SaveEpochs(configuration.DataDirectory, latest)); err != nil {
@@ -37,7 +37,7 @@ func saveEpochs(configuration *config.Replica, latest *protocol.Membership) (*co
 // proveNextEpoch ends the epoch once five parties have cosigned its last tree head.
 func (r *replica) proveNextEpoch(ctx context.Context) error {
 	select {
-	case <-r.chain.EpochEnded():
+	case <-r.chain.GetEpochEnded():
 	case <-ctx.Done():
 		return nil
 	}
@@ -56,8 +56,8 @@ func (r *replica) proveNextEpoch(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("prove the entry of epoch %d: %w", next.Epoch, err)
 	}
-	proof := receipt.Proof{Index: size - 1, Hashes: tree.GetInclusionProof(0), Checkpoint: cosign.FormatNote(r.configuration.Genesis, nil, cosigned)}
-	proven, err := epochs.ExtendMembership(r.configuration.Genesis, epochs.Proof{Entry: next.Entry, Proof: proof})
+	proof := receipt.Proof{Index: size - 1, Hashes: tree.GetInclusionProof(0), Checkpoint: cosign.FormatNote(r.configuration.Membership, nil, cosigned)}
+	proven, err := epochs.ExtendMembership(r.configuration.Membership, epochs.Proof{Entry: next.Entry, Proof: proof})
 	if err == nil {
 		r.clients.AnnounceEpoch(epochs.MarshalProof(proven, uint64(proven.Epoch)))
 		_ = wait.SleepFor(ctx, announcementDelay)

@@ -26,7 +26,7 @@ func OpenStore(configuration *config.Replica, logger *slog.Logger) (*storage.Sto
 	if err != nil {
 		return nil, err
 	}
-	if _, _, err := chain.RestoreMachine(configuration.Genesis, store, func(chain.AppliedBlock) {}); err != nil {
+	if _, _, err := chain.RestoreMachine(configuration.Membership, store, func(chain.AppliedBlock) {}); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
 	return store, nil

@@ -64,7 +64,7 @@ type replica struct {
 // assembleComponents creates the components. It takes the state from previous, the
 // stopped replica of an earlier epoch, or from disk if that is nil.
 func (r *replica) assembleComponents(previous *replica) (err error) {
-	genesis, self := r.configuration.Genesis, r.configuration.Party
+	membership, self := r.configuration.Membership, r.configuration.Party
 	r.metrics = newMetrics(r)
 	r.consensusMesh = transport.NewMesh(transport.LaneConsensus, self)
 	r.controlMesh = transport.NewMesh(transport.LaneControl, self)
@@ -74,7 +74,7 @@ func (r *replica) assembleComponents(previous *replica) (err error) {
 	var previousHost *ordering.Host
 	if previous == nil {
 		r.outcomes = clientapi.NewOutcomes()
-		r.machine, last, err = chain.RestoreMachine(genesis, r.store, r.outcomes.RecordBlock)
+		r.machine, last, err = chain.RestoreMachine(membership, r.store, r.outcomes.RecordBlock)
 	} else {
 		r.machine, r.outcomes, previousHost = previous.machine, previous.outcomes, previous.ordering
 		last, err = chain.ReplayBlocks(r.machine, r.store, previous.chain.GetLastBlock().Height, r.outcomes.RecordBlock)
@@ -84,7 +84,7 @@ func (r *replica) assembleComponents(previous *replica) (err error) {
 	}
 	r.logger.Info("restored the state", "height", last.Block.Height, "tree_size", r.store.GetSize())
 	r.chain = chain.New(chain.Config{
-		Store: r.store, Machine: r.machine, Membership: genesis, OnApplied: r.observeApplied,
+		Store: r.store, Machine: r.machine, Membership: membership, OnApplied: r.observeApplied,
 		OnDurable:    func(block *protocol.Block) { r.ordering.MarkDurable(block) },
 		Cosign:       func(durableSize uint64) { r.collector.Cosign(durableSize) },
 		ApplySeconds: r.metrics.applySeconds, SyncSeconds: r.metrics.syncSeconds,
@@ -134,14 +134,14 @@ func (r *replica) runComponents(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	genesis, endpoints := r.configuration.Genesis, r.configuration.Endpoints
+	membership, endpoints := r.configuration.Membership, r.configuration.Endpoints
 	syncClient := &blocksync.Client{
-		Self: r.configuration.Party, Identity: r.identity, Endpoints: endpoints, Chain: r.ordering, LastSwitch: genesis.Switch, Logger: r.logger,
+		Self: r.configuration.Party, Identity: r.identity, Endpoints: endpoints, Chain: r.ordering, LastSwitch: membership.Switch, Logger: r.logger,
 		Verify: func(block *protocol.Block, certificate []byte) error {
-			return consensus.VerifyFinalization(genesis, block, certificate)
+			return consensus.VerifyFinalization(membership, block, certificate)
 		},
 	}
-	publicServer := logserver.New(r.store, publicSource{r.publisher, r}, genesis, r.configuration.PublicBandwidth, r.logger, r.registry)
+	publicServer := logserver.New(r.store, publicSource{r.publisher, r}, membership, r.configuration.PublicBandwidth, r.logger, r.registry)
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.ordering.Run(ctx) })
@@ -153,7 +153,7 @@ func (r *replica) runComponents(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-r.store.Failed():
+		case <-r.store.GetFailed():
 			return fmt.Errorf("storage failed: %w", r.store.Err())
 		}
 	})

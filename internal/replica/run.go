@@ -26,7 +26,7 @@ import (
 func Run(ctx context.Context, configuration *config.Replica, logger *slog.Logger) error {
 	identity, err := transport.NewIdentity(configuration.ReplicaKey)
 	for err == nil && ctx.Err() == nil {
-		latest := configuration.Genesis
+		latest := configuration.Membership
 		switch seated := findLastEpochWithSeat(configuration); seated {
 		case latest:
 			configuration, err = runWithStore(ctx, configuration, identity, logger)
@@ -47,8 +47,8 @@ func Run(ctx context.Context, configuration *config.Replica, logger *slog.Logger
 
 // findLastEpochWithSeat returns nil if no epoch lists the replica key.
 func findLastEpochWithSeat(configuration *config.Replica) *protocol.Membership {
-	seated := configuration.Genesis
-	for seated != nil && !seated.Party(configuration.Party).ReplicaKey.Equal(configuration.ReplicaKey.Public()) {
+	seated := configuration.Membership
+	for seated != nil && !seated.GetParty(configuration.Party).ReplicaKey.Equal(configuration.ReplicaKey.Public()) {
 		seated = seated.Previous
 	}
 	return seated
@@ -57,12 +57,12 @@ func findLastEpochWithSeat(configuration *config.Replica) *protocol.Membership {
 // newReplica also returns a context that ends with the epoch.
 func newReplica(ctx context.Context, configuration *config.Replica, identity *transport.Identity, logger *slog.Logger) (*replica, context.Context) {
 	r := &replica{configuration: configuration, logger: logger, registry: admin.NewRegistry()}
-	r.follower, ctx = epochs.NewFollower(ctx, identity, configuration.Genesis)
+	r.follower, ctx = epochs.NewFollower(ctx, identity, configuration.Membership)
 	r.identity = r.follower.Identity
 	r.peers = storesync.NewClient(ctx, storesync.ClientConfig{
 		Self: configuration.Party, Identity: r.identity, Endpoints: configuration.Endpoints, Logger: logger, Metrics: r.registry,
 		Verify: func(block *protocol.Block, certificate []byte) error {
-			return consensus.VerifyFinalization(configuration.Genesis, block, certificate)
+			return consensus.VerifyFinalization(configuration.Membership, block, certificate)
 		},
 	})
 	return r, ctx

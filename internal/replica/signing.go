@@ -23,7 +23,7 @@ import (
 // assembleSigning creates the components between an applied block and a receipt.
 func (r *replica) assembleSigning() {
 	r.collector = checkpoint.NewCollector(checkpoint.Config{
-		Genesis: r.configuration.Genesis, Self: r.configuration.Party, CosignerKey: r.configuration.CosignerKey, Sender: r.controlMesh,
+		Membership: r.configuration.Membership, Self: r.configuration.Party, CosignerKey: r.configuration.CosignerKey, Sender: r.controlMesh,
 		GetRoundTrip: func() time.Duration { return r.ordering.GetStatus().RoundTrip },
 		IsCaughtUp:   func() bool { return r.isCaughtUp() || r.chain.HasEpochEnded() },
 	})
@@ -50,7 +50,7 @@ func (r *replica) runSigning(ctx context.Context) {
 	running.Go(func() { r.collector.Run(ctx) })
 	running.Go(func() { r.coordinator.Run(ctx) })
 	running.Go(func() { r.publisher.Run(ctx) })
-	for _, party := range protocol.AllParties.Members() {
+	for _, party := range protocol.AllParties.ListMembers() {
 		running.Go(func() {
 			r.identity.Maintain(ctx, r.configuration.Endpoints[party-1], transport.LaneSigning, r.logger, func(conn *transport.Conn) {
 				r.coordinator.ServeConnection(party, conn, nil)
@@ -64,7 +64,7 @@ func (r *replica) signCheckpoint(ctx context.Context, cosigned *wire.Checkpoint)
 	if !found {
 		return nil, errors.New("the log key's ceremony has not finished")
 	}
-	head := receipt.Checkpoint{Origin: r.configuration.Genesis.Origin, Size: cosigned.Size, Root: [32]byte(cosigned.Root)}
+	head := receipt.Checkpoint{Origin: r.configuration.Membership.Origin, Size: cosigned.Size, Root: [32]byte(cosigned.Root)}
 	return r.coordinator.SignCheckpoint(ctx, logKey, head.Body(), cosigned)
 }
 
@@ -77,5 +77,5 @@ func (r *replica) getLogPublicKey() ed25519.PublicKey {
 }
 
 func (r *replica) formatNote(published *wire.Checkpoint) []byte {
-	return cosign.FormatNote(r.configuration.Genesis, r.getLogPublicKey(), published)
+	return cosign.FormatNote(r.configuration.Membership, r.getLogPublicKey(), published)
 }

@@ -47,7 +47,7 @@ func (s publicSource) GetReport() status.Report {
 	r := s.replica
 	ordered, lastBlock := r.ordering.GetStatus(), r.chain.GetLastBlock()
 	report := status.Report{
-		Party: r.configuration.Party, Version: version.Get(), Epoch: r.configuration.Genesis.Epoch, Ready: r.isServing(),
+		Party: r.configuration.Party, Version: version.Get(), Epoch: r.configuration.Membership.Epoch, Ready: r.isServing(),
 		Recovery: ordered.Phase, Stale: ordered.Stale, View: ordered.View,
 		Term: ordered.Term, Leader: ordered.Leader, Successor: ordered.Successor,
 		Height: lastBlock.Height, BlockTimestampMS: lastBlock.TimestampMS, TreeSize: r.store.GetSize(),
@@ -56,7 +56,7 @@ func (s publicSource) GetReport() status.Report {
 		Latency: r.metrics.recentLatency.ComputeLatency(time.Now()),
 	}
 	connected := r.consensusMesh.GetConnected().With(r.configuration.Party)
-	for _, party := range protocol.AllParties.Members() {
+	for _, party := range protocol.AllParties.ListMembers() {
 		peer := status.Peer{Party: party, Connected: connected.Contains(party), SkippedLeader: ordered.SkippedLeaders.Contains(party)}
 		peer.SlowSigner, peer.InvalidShares = r.coordinator.GetPartyStatus(party)
 		report.Peers = append(report.Peers, peer)

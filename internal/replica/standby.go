@@ -43,7 +43,7 @@ func waitForNextEpoch(ctx context.Context, configuration *config.Replica) (*prot
 	defer cancel()
 	forwarder.Go(func() { forwardConnections(ctx, listener, configuration) })
 	for {
-		if latest, err := epochs.FetchLatest(ctx, configuration.Genesis); err != nil || latest != configuration.Genesis {
+		if latest, err := epochs.FetchLatest(ctx, configuration.Membership); err != nil || latest != configuration.Membership {
 			return latest, err
 		}
 		_ = wait.SleepFor(ctx, epochPollInterval)
@@ -57,7 +57,7 @@ func forwardConnections(ctx context.Context, listener net.Listener, configuratio
 	connections.SetLimit(maxForwardedConnections)
 	defer func() { _ = connections.Wait() }()
 	var expiryCount atomic.Uint32
-	peers := protocol.AllParties.Without(configuration.Party).Members()
+	peers := protocol.AllParties.Without(configuration.Party).ListMembers()
 	for {
 		accepted, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -98,8 +98,8 @@ func serveProofsOnly(ctx context.Context, configuration *config.Replica, identit
 	if err != nil {
 		return err
 	}
-	identity.BindToEpoch(configuration.Genesis.Epoch, nil).Serve(ctx, listener, logger,
+	identity.BindToEpoch(configuration.Membership.Epoch, nil).Serve(ctx, listener, logger,
 		func(lane transport.Lane, _ ed25519.PublicKey) bool { return lane == transport.LaneEpochs },
-		func(conn *transport.Conn) { epochs.ServeProofs(conn, configuration.Genesis) })
+		func(conn *transport.Conn) { epochs.ServeProofs(conn, configuration.Membership) })
 	return nil
 }

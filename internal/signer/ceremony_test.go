@@ -14,7 +14,7 @@ import (
 
 func TestSignersGenerateKeysThroughRelays(t *testing.T) {
 	log := relaytest.NewLog(t, 2)
-	for _, party := range protocol.AllParties.Members() {
+	for _, party := range protocol.AllParties.ListMembers() {
 		_, endpoint := relaytest.StartRelay(t, log, party)
 		relaytest.StartSigner(t, log.Cluster, party, endpoint.Address)
 		if party == 1 {

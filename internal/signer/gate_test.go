@@ -231,7 +231,7 @@ func (r *replica) aggregateShares(t *testing.T, a *attempt, result *wire.SignerR
 		t.Fatalf("signer refused: %s", result.Refusal)
 	}
 	shares := [][]byte{result.Shares}
-	for k, party := range a.signers.Members()[1:] {
+	for k, party := range a.signers.ListMembers()[1:] {
 		var items []frosttest.SignItem
 		for _, item := range a.items {
 			items = append(items, frosttest.SignItem{Share: r.FindShare(party, item.Key.PublicKey), Message: item.Message})

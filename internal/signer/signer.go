@@ -37,7 +37,7 @@ const reclaimInterval = 2 * time.Second
 
 // Config holds a signer's identity and the address of its replica.
 type Config struct {
-	Genesis        *protocol.Genesis
+	Membership     *protocol.Membership
 	Party          protocol.PartyID
 	SignerKey      ed25519.PrivateKey
 	EncryptionKey  *ecdh.PrivateKey
@@ -85,8 +85,8 @@ func New(config Config) (*Signer, error) {
 		shares:         shares,
 	}
 	s.follower = &ceremonyFollower{
-		participant: dkg.NewParticipant(config.Genesis, config.Party, config.SignerKey, config.EncryptionKey),
-		membership:  config.Genesis,
+		participant: dkg.NewParticipant(config.Membership, config.Party, config.SignerKey, config.EncryptionKey),
+		membership:  config.Membership,
 		shares:      shares,
 		logger:      s.logger,
 		metrics:     s.metrics,
@@ -117,7 +117,7 @@ func (s *Signer) Run(ctx context.Context) error {
 		}
 		epochFollower, epochCtx := epochs.NewFollower(ctx, s.identity, latest)
 		// Before its first epoch, a signer may reach another party's replica.
-		replica := transport.Endpoint{Address: s.replicaAddress, Key: latest.Party(s.party).ReplicaKey, AcceptsAnyKey: first == nil}
+		replica := transport.Endpoint{Address: s.replicaAddress, Key: latest.GetParty(s.party).ReplicaKey, AcceptsAnyKey: first == nil}
 		err := s.serveEpoch(epochCtx, epochFollower.Identity, replica)
 		if s.follower.membership = epochFollower.Stop(); err != nil {
 			return err
@@ -129,7 +129,7 @@ func (s *Signer) Run(ctx context.Context) error {
 // findFirstEpoch returns the first membership up to latest that lists the signer, or nil.
 func (s *Signer) findFirstEpoch(latest *protocol.Membership) (first *protocol.Membership) {
 	for m := latest; m != nil; m = m.Previous {
-		if m.Party(s.party).SignerKey.Equal(s.signerKey.Public()) {
+		if m.GetParty(s.party).SignerKey.Equal(s.signerKey.Public()) {
 			first = m
 		}
 	}

@@ -29,7 +29,7 @@ type signerLink struct {
 func newSignerLink(p *Proxy, l *link) *signerLink {
 	return &signerLink{
 		Proxy: p, link: l, ceremonies: make(map[uint64]*dkg.Ceremony),
-		cheater: dkgtest.Cheater{Genesis: p.replica.Genesis, Party: p.replica.Party, SignerKey: p.signerKey},
+		cheater: dkgtest.Cheater{Genesis: p.replica.Membership, Party: p.replica.Party, SignerKey: p.signerKey},
 	}
 }
 
@@ -63,7 +63,7 @@ func (s *signerLink) observeFeed(feed *wire.CeremonyFeed) bool {
 		s.shortestFeed.Store(feed)
 	}
 	for _, data := range feed.GetEntries().GetEntries() {
-		entry, err := dkg.ParseEntry(s.replica.Genesis, data)
+		entry, err := dkg.ParseEntry(s.replica.Membership, data)
 		switch {
 		case err != nil:
 		case entry.Type == dkg.TypeStart:
@@ -78,14 +78,14 @@ func (s *signerLink) observeFeed(feed *wire.CeremonyFeed) bool {
 }
 
 func (s *signerLink) rewriteUpdate(update *wire.CeremonyUpdate) bool {
-	message, err := dkg.ParseMessage(s.replica.Genesis, update.GetMessage())
+	message, err := dkg.ParseMessage(s.replica.Membership, update.GetMessage())
 	if err != nil || message.Type != dkg.TypeDealing || !s.recordAction(CheatAsDealer) {
 		return true
 	}
 	s.ceremonyMutex.Lock()
 	ceremony := s.ceremonies[message.CeremonyID]
 	s.ceremonyMutex.Unlock()
-	victims := protocol.NewPartySet((protocol.AllParties &^ s.config.FaultyParties).Members()[:2]...)
+	victims := protocol.NewPartySet((protocol.AllParties &^ s.config.FaultyParties).ListMembers()[:2]...)
 	defect := dkgtest.Defect((message.CeremonyID + uint64(s.replica.Party)) % dkgtest.DefectCount)
 	body, err := s.cheater.CorruptDealing(ceremony, message, defect, victims)
 	update.Body = &wire.CeremonyUpdate_Message{Message: body}

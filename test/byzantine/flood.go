@@ -55,7 +55,7 @@ func (p *Proxy) floodPeers(ctx context.Context) {
 func (p *Proxy) buildFlood(round uint64) map[transport.Lane][][]byte {
 	frames := map[transport.Lane][][]byte{
 		// An envelope under the party's own key is well-formed and never admitted.
-		transport.LaneEnvelopes: {newRefusedEnvelope(p.replica.Genesis, p.config.SubmitterID, p.replica.ReplicaKey, 8)},
+		transport.LaneEnvelopes: {newRefusedEnvelope(p.replica.Membership, p.config.SubmitterID, p.replica.ReplicaKey, 8)},
 		transport.LaneConsensus: {newRandomBytes(consensus.MaxMessageSize + 1)},
 	}
 	for i := range uint64(25) {

@@ -41,7 +41,7 @@ func rewriteMessage[T any, P interface {
 
 // getRewriters returns the rewriters of the frames from and to the replica.
 func (p *Proxy) getRewriters(l *link) (outbound, inbound rewriter) {
-	switch l.inner.Lane() {
+	switch l.inner.GetLane() {
 	case transport.LaneConsensus:
 		consensusLink := &consensusLink{Proxy: p, link: l}
 		return consensusLink.rewriteOutbound, consensusLink.observeInbound
@@ -107,7 +107,7 @@ func (p *Proxy) listPeerLinks(lane transport.Lane) []*link {
 	defer p.linkMutex.Unlock()
 	var links []*link
 	for l := range p.links {
-		if l.peer != 0 && l.outer.Lane() == lane {
+		if l.peer != 0 && l.outer.GetLane() == lane {
 			links = append(links, l)
 		}
 	}

@@ -22,14 +22,14 @@ func InsertProxy(plan *devnet.PartyPlan, firstPort int, faultyParties protocol.P
 		FaultyParties: faultyParties, FaultySubmitterKey: faultySubmitterKey,
 	}
 	plan.Replica.ListenAddress, plan.Replica.PublicListenAddress = getAddress(0), getAddress(8)
-	for _, peer := range protocol.AllParties.Members() {
+	for _, peer := range protocol.AllParties.ListMembers() {
 		configuration.PeerKeyFiles[peer-1] = filepath.Join(root, peer.String(), "replica.key")
 		if peer != plan.ID {
-			configuration.PeerAddresses[peer-1] = cmp.Or(plan.Replica.PartyAddresses[peer.String()], plan.Genesis.Party(peer).Address)
+			configuration.PeerAddresses[peer-1] = cmp.Or(plan.Replica.PartyAddresses[peer.String()], plan.Genesis.GetParty(peer).Address)
 			plan.Replica.PartyAddresses[peer.String()] = getAddress(int(peer))
 		}
 	}
-	for _, accomplice := range faultyParties.Without(plan.ID).Members() {
+	for _, accomplice := range faultyParties.Without(plan.ID).ListMembers() {
 		configuration.AccompliceConfigs = append(configuration.AccompliceConfigs, filepath.Join(root, accomplice.String(), "replica.toml"))
 	}
 	return configuration

@@ -59,7 +59,7 @@ func (p *Proxy) alterBlock(block *protocol.Block) {
 		block.TimestampMS += uint64(offset.Milliseconds())
 		p.recordInvalidBlock(block, event)
 	case p.recordAction(WithholdEnvelopes):
-		p.addEnvelope(block, parseOwnEnvelope(newRefusedEnvelope(p.replica.Genesis, p.config.SubmitterID, p.submitterKey, 1)))
+		p.addEnvelope(block, parseOwnEnvelope(newRefusedEnvelope(p.replica.Membership, p.config.SubmitterID, p.submitterKey, 1)))
 		p.acknowledgeEnvelopes(block)
 		p.recordInvalidBlock(block, SentWithheldEnvelope)
 	case p.recordAction(ProposeJunk):
@@ -98,7 +98,7 @@ func (c *consensusLink) sendProposal(proposal *rewrittenProposal) []byte {
 
 // isStarving reports whether peer is one of the two honest parties that get only probes.
 func (p *Proxy) isStarving(peer protocol.PartyID) bool {
-	return p.isEnabled(StarveParties) && slices.Contains((protocol.AllParties &^ p.config.FaultyParties).Members()[:2], peer)
+	return p.isEnabled(StarveParties) && slices.Contains((protocol.AllParties &^ p.config.FaultyParties).ListMembers()[:2], peer)
 }
 
 // acknowledgeEnvelopes tells all peers that the party holds the envelopes of block.
@@ -132,7 +132,7 @@ func (p *Proxy) addEnvelope(block *protocol.Block, envelope *protocol.Envelope) 
 // chooseVariant returns block for the faulty parties and three honest parties, which
 // makes a quorum, and another block for the other two.
 func (p *Proxy) chooseVariant(block *protocol.Block, peer protocol.PartyID) *protocol.Block {
-	honest := (protocol.AllParties &^ p.config.FaultyParties).Members()
+	honest := (protocol.AllParties &^ p.config.FaultyParties).ListMembers()
 	if position := slices.Index(honest, peer); position < 0 || (uint64(position)+block.View/variantSlotCount)%uint64(len(honest)) >= 2 {
 		return block
 	}

@@ -68,7 +68,7 @@ func NewProxy(configuration Config, logger *slog.Logger) (*Proxy, error) {
 		return nil, err
 	}
 	p := &Proxy{
-		config: configuration, replica: replica, signerKey: signer.SignerKey, clusterID: replica.Genesis.ComputeEpochID(), logger: logger,
+		config: configuration, replica: replica, signerKey: signer.SignerKey, clusterID: replica.Membership.ComputeEpochID(), logger: logger,
 		submitterKey: submitterKey,
 		identities:   make(map[string]*transport.Identity), links: make(map[*link]bool), rewrites: make(map[protocol.Digest]*rewrittenProposal),
 	}
@@ -95,13 +95,13 @@ func NewProxy(configuration Config, logger *slog.Logger) (*Proxy, error) {
 		if err != nil {
 			return nil, err
 		}
-		p.identities[string(key.Public().(ed25519.PublicKey))] = identity.BindToEpoch(replica.Genesis.Epoch, nil)
+		p.identities[string(key.Public().(ed25519.PublicKey))] = identity.BindToEpoch(replica.Membership.Epoch, nil)
 	}
 	return p, nil
 }
 
 func (p *Proxy) getIdentity(party protocol.PartyID) *transport.Identity {
-	return p.identities[string(p.replica.Genesis.Party(party).ReplicaKey)]
+	return p.identities[string(p.replica.Membership.GetParty(party).ReplicaKey)]
 }
 
 func (p *Proxy) getInnerEndpoint() transport.Endpoint { return p.replica.Endpoints[p.replica.Party-1] }
@@ -120,19 +120,19 @@ func (p *Proxy) Run(ctx context.Context) error {
 	}
 	self := p.replica.Party
 	listen(p.config.ListenAddress, p.getIdentity(self), func(outer *transport.Conn) {
-		identity := p.identities[string(outer.PeerKey())]
+		identity := p.identities[string(outer.GetPeerKey())]
 		if identity == nil {
 			identity = p.getIdentity(self) // An operator's key carries no authority.
 		}
-		if inner, err := identity.Dial(ctx, p.getInnerEndpoint(), outer.Lane()); err == nil {
-			peer, _ := p.replica.Genesis.FindReplica(outer.PeerKey())
+		if inner, err := identity.Dial(ctx, p.getInnerEndpoint(), outer.GetLane()); err == nil {
+			peer, _ := p.replica.Membership.FindReplica(outer.GetPeerKey())
 			p.serveLink(&link{peer: peer, inner: inner, outer: outer})
 		}
 	})
-	for _, peer := range protocol.AllParties.Without(self).Members() {
+	for _, peer := range protocol.AllParties.Without(self).ListMembers() {
 		listen(p.replica.Endpoints[peer-1].Address, p.getIdentity(peer), func(inner *transport.Conn) {
-			endpoint := transport.Endpoint{Address: p.config.PeerAddresses[peer-1], Key: p.replica.Genesis.Party(peer).ReplicaKey}
-			if outer, err := p.getIdentity(self).Dial(ctx, endpoint, inner.Lane()); err == nil {
+			endpoint := transport.Endpoint{Address: p.config.PeerAddresses[peer-1], Key: p.replica.Membership.GetParty(peer).ReplicaKey}
+			if outer, err := p.getIdentity(self).Dial(ctx, endpoint, inner.GetLane()); err == nil {
 				p.serveLink(&link{peer: peer, inner: inner, outer: outer, isDialedByReplica: true})
 			}
 		})

@@ -26,7 +26,7 @@ func (p *Proxy) cosignFalseRoot(size uint64) *wire.Cosignature {
 }
 
 func cosignFalseRootAs(faulty *config.Replica, size uint64) *wire.Cosignature {
-	return cosign.Sign(faulty.Genesis, faulty.Party, faulty.CosignerKey, size, falseRoot, uint64(time.Now().Unix()))
+	return cosign.Sign(faulty.Membership, faulty.Party, faulty.CosignerKey, size, falseRoot, uint64(time.Now().Unix()))
 }
 
 func (p *Proxy) rewriteControl(message *wire.Control) bool {
@@ -59,7 +59,7 @@ func (p *Proxy) sendEnvelopesToLeader(ctx context.Context) {
 	for wait.SleepFor(ctx, attackInterval) == nil {
 		for _, l := range p.listPeerLinks(transport.LaneEnvelopes) {
 			if l.peer == consensus.GetLeader(p.lastVote.Load().View) && p.recordAction(SendToLeaderOnly) {
-				p.offerEnvelope(parseOwnEnvelope(newRefusedEnvelope(p.replica.Genesis, p.config.SubmitterID, p.submitterKey, 4)), protocol.NewPartySet(l.peer))
+				p.offerEnvelope(parseOwnEnvelope(newRefusedEnvelope(p.replica.Membership, p.config.SubmitterID, p.submitterKey, 4)), protocol.NewPartySet(l.peer))
 			}
 		}
 	}
@@ -128,6 +128,6 @@ func (p *Proxy) newPublicHandler() http.Handler {
 		for _, faulty := range p.cosigners {
 			forked.Cosignatures = append(forked.Cosignatures, cosignFalseRootAs(faulty, size))
 		}
-		_, _ = response.Write(cosign.FormatNote(p.replica.Genesis, p.replica.Genesis.Party(p.replica.Party).CosignerKey, forked))
+		_, _ = response.Write(cosign.FormatNote(p.replica.Membership, p.replica.Membership.GetParty(p.replica.Party).CosignerKey, forked))
 	})
 }

@@ -28,7 +28,7 @@ const (
 // key is registered as ID, and is granted KeyID.
 type Submitter struct {
 	Behaviors
-	Genesis   *protocol.Genesis
+	Genesis   *protocol.Membership
 	ID, KeyID string
 	Key       ed25519.PrivateKey
 	// FaultyParties do not count towards RefilledNonce.
@@ -60,8 +60,8 @@ func (s *Submitter) Run(ctx context.Context) error {
 	}
 	var dialers sync.WaitGroup
 	defer dialers.Wait()
-	for _, id := range protocol.AllParties.Members() {
-		endpoint := transport.Endpoint{Address: s.Genesis.Party(id).Address, Key: s.Genesis.Party(id).ReplicaKey}
+	for _, id := range protocol.AllParties.ListMembers() {
+		endpoint := transport.Endpoint{Address: s.Genesis.GetParty(id).Address, Key: s.Genesis.GetParty(id).ReplicaKey}
 		dialers.Go(func() {
 			identity.Maintain(ctx, endpoint, transport.LaneClient, slog.New(slog.DiscardHandler), func(conn *transport.Conn) { s.serveConnection(id, conn) })
 		})
@@ -118,7 +118,7 @@ func (s *Submitter) submitEnvelope(recipients protocol.PartySet, envelope []byte
 	request := transport.Marshal(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{CallId: s.lastCallID, Envelope: envelope}}})
 	s.linkMutex.Lock()
 	defer s.linkMutex.Unlock()
-	for _, id := range recipients.Members() {
+	for _, id := range recipients.ListMembers() {
 		if l := s.links[id]; l != nil {
 			l.conn.SendFrame(request)
 			sendJobs(l)
@@ -196,12 +196,12 @@ func (s *Submitter) drainPool(l *submitterLink) {
 	}
 }
 
-func signEnvelope(builder *protocol.EnvelopeBuilder, genesis *protocol.Genesis, key ed25519.PrivateKey) []byte {
+func signEnvelope(builder *protocol.EnvelopeBuilder, genesis *protocol.Membership, key ed25519.PrivateKey) []byte {
 	return builder.Sign(genesis.ClusterID(), time.Now().Add(protocol.DefaultEnvelopeLifetime), key)
 }
 
 // newRefusedEnvelope returns an envelope of large requests for an unknown key, which yield no entry.
-func newRefusedEnvelope(genesis *protocol.Genesis, submitterID string, key ed25519.PrivateKey, requestCount int) []byte {
+func newRefusedEnvelope(genesis *protocol.Membership, submitterID string, key ed25519.PrivateKey, requestCount int) []byte {
 	builder := protocol.NewEnvelopeBuilder(submitterID)
 	for range requestCount {
 		builder.AddRequest(rand.Text(), "no-such-key", [protocol.SaltSize]byte{}, make([]byte, protocol.MaxMessageSize))

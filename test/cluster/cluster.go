@@ -93,14 +93,14 @@ func Start(t testing.TB, options devnet.Options) *Cluster {
 // holds its shares.
 func (c *Cluster) WaitForParties(t testing.TB, parties protocol.PartySet) {
 	t.Helper()
-	for _, id := range parties.Members() {
+	for _, id := range parties.ListMembers() {
 		WaitUntil(t, id.String(), func() error { return c.CheckParty(t.Context(), id) })
 	}
 }
 
 // KillParties kills all processes of the parties.
 func (c *Cluster) KillParties(parties protocol.PartySet) {
-	for _, id := range parties.Members() {
+	for _, id := range parties.ListMembers() {
 		c.GetParty(id).Kill()
 	}
 }
@@ -108,7 +108,7 @@ func (c *Cluster) KillParties(parties protocol.PartySet) {
 // StartParties starts the parties' processes that are not running.
 func (c *Cluster) StartParties(t testing.TB, parties protocol.PartySet) {
 	t.Helper()
-	for _, id := range parties.Members() {
+	for _, id := range parties.ListMembers() {
 		RequireNoError(t, c.GetParty(id).Start())
 	}
 }

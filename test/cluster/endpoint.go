@@ -117,7 +117,7 @@ func (e *Endpoint) CheckLogged(t testing.TB, parties protocol.PartySet, receipts
 	for _, signed := range receipts {
 		minSize = max(minSize, signed.Proof.Index+1)
 	}
-	for _, id := range parties.Members() {
+	for _, id := range parties.ListMembers() {
 		checkpoint := e.GetCheckpoint(t, id, minSize)
 		for _, signed := range receipts {
 			body, err := clusterstatus.FetchBody(t.Context(),

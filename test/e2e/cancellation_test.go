@@ -91,8 +91,8 @@ func TestCancellationAndLookup(t *testing.T) {
 	// Every party reaches the client, but no five reach each other.
 	t.Run("NoNotFoundDuringPartition", func(t *testing.T) {
 		setPartitioned := func(isPartitioned bool) {
-			for _, first := range protocol.AllParties.Members()[:3] {
-				for _, second := range protocol.AllParties.Members()[3:] {
+			for _, first := range protocol.AllParties.ListMembers()[:3] {
+				for _, second := range protocol.AllParties.ListMembers()[3:] {
 					running.SetBlackholed(first, second, isPartitioned)
 				}
 			}
@@ -119,7 +119,7 @@ func TestCancellationAndLookup(t *testing.T) {
 		}
 		running.CheckLogged(t, protocol.AllParties, []*receipt.Receipt{original})
 		setLagging := func(isLagging bool) {
-			for _, id := range protocol.AllParties.Without(1).Members() {
+			for _, id := range protocol.AllParties.Without(1).ListMembers() {
 				running.SetBlackholed(1, id, isLagging)
 			}
 		}

@@ -62,7 +62,7 @@ func (h *history) requireUnavailable(t *testing.T) client.Request {
 func (h *history) requireNecessary(t *testing.T, id protocol.PartyID) {
 	t.Helper()
 	h.WaitForParties(t, protocol.AllParties)
-	others := protocol.NewPartySet(protocol.AllParties.Without(id).Members()[:2]...)
+	others := protocol.NewPartySet(protocol.AllParties.Without(id).ListMembers()[:2]...)
 	h.KillParties(others)
 	h.signAndRecord(t)
 	h.StartParties(t, others)
@@ -144,7 +144,7 @@ func TestPartyRecoversFromLostData(t *testing.T) {
 	})
 	t.Run("RestartedSigners", func(t *testing.T) {
 		// No share is left anywhere in memory, so each comes from the log.
-		for _, id := range protocol.AllParties.Members() {
+		for _, id := range protocol.AllParties.ListMembers() {
 			h.GetParty(id).Signers[0].Kill()
 		}
 		h.StartParties(t, protocol.AllParties)

@@ -47,7 +47,7 @@ func applyProposal(t *testing.T, running *cluster.Cluster, proposal approvedProp
 // submit package would refuse it before it reached one.
 func requireReplicasRefuse(t *testing.T, running *cluster.Cluster, proposal *governance.Proposal, approvals []governance.Approval) {
 	t.Helper()
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		cluster.WaitUntil(t, "a refusal by "+id.String(), func() error {
 			envelope := protocol.WrapBody(protocol.KindGovernance, time.Now().Add(protocol.DefaultEnvelopeLifetime), governance.MarshalBody(proposal, approvals))
 			answer, err := callReplica(t, running, id, protocoltest.DeriveKey("any TLS key"),

@@ -82,11 +82,11 @@ func TestHealthReports(t *testing.T) {
 
 	t.Run("three signers are paused or dead", func(t *testing.T) {
 		parties := protocol.NewPartySet(1, 2, 3)
-		for _, id := range parties.Members() {
+		for _, id := range parties.ListMembers() {
 			cluster.RequireNoError(t, running.GetParty(id).Signers[0].Pause())
 		}
 		waitForDiagnosis(t, running, false, "party-1 has no signer; party-2 has no signer; party-3 has no signer")
-		for _, id := range parties.Members() {
+		for _, id := range parties.ListMembers() {
 			running.GetParty(id).Signers[0].Kill()
 		}
 		if lookup := sendHTTP(t, http.MethodGet, running.GetParty(7).PublicURL+"/lookup/request/absent", "", ""); lookup.status != http.StatusServiceUnavailable {

@@ -19,7 +19,7 @@ func readMessageFromParty(t *testing.T, running *cluster.Cluster, id protocol.Pa
 	t.Helper()
 	gatewayConfig, err := config.LoadGateway(running.Manifest.Gateway.ConfigFile)
 	cluster.RequireNoError(t, err)
-	key, party := gateway.NewClientConfig(gatewayConfig).SubmitterKey, running.Genesis.Party(id)
+	key, party := gateway.NewClientConfig(gatewayConfig).SubmitterKey, running.Genesis.GetParty(id)
 	identity, err := transport.NewIdentity(key)
 	cluster.RequireNoError(t, err)
 	cluster.WaitUntil(t, "the message from "+id.String(), func() error {

@@ -71,7 +71,7 @@ func callReplica(t *testing.T, running *cluster.Cluster, id protocol.PartyID, ke
 	cluster.RequireNoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), cluster.Timeout)
 	defer cancel()
-	party := running.Genesis.Party(id)
+	party := running.Genesis.GetParty(id)
 	conn, err := identity.Dial(ctx, transport.Endpoint{Address: party.Address, Key: party.ReplicaKey}, transport.LaneClient)
 	if err != nil {
 		return nil, err

@@ -73,7 +73,7 @@ func (r *run) startSubmitter() {
 func (r *run) separateClientsFromLeaders() {
 	parties := r.fetchLeaderPair()
 	setBlackholed := func(isBlackholed bool) {
-		for _, id := range parties.Members() {
+		for _, id := range parties.ListMembers() {
 			r.SetBlackholed(devnet.Clients, id, isBlackholed)
 			r.SetBlackholed(id, devnet.Clients, isBlackholed)
 		}
@@ -94,7 +94,7 @@ func (r *run) separateClientsFromLeaders() {
 // the leader, only two other parties, or four parties. A retry must get its receipts.
 func (r *run) killGatewayDuringBroadcast() {
 	leader := r.fetchLeader(0)
-	others := protocol.AllParties.Without(leader).Members()
+	others := protocol.AllParties.Without(leader).ListMembers()
 	originalConfig, err := os.ReadFile(r.Manifest.Gateway.ConfigFile)
 	cluster.RequireNoError(r.t, err)
 	defer func() {
@@ -147,8 +147,8 @@ func (r *run) restartGatewayBehindProxies() (proxies [protocol.PartyCount]*delay
 	var file config.GatewayFile
 	cluster.RequireNoError(r.t, toml.Unmarshal(data, &file))
 	file.PartyAddresses = make(config.PartyAddresses)
-	for index, id := range protocol.AllParties.Members() {
-		proxies[index], err = delayproxy.Listen("127.0.0.1:0", r.Genesis.Party(id).Address, delayproxy.Bottlenecks{})
+	for index, id := range protocol.AllParties.ListMembers() {
+		proxies[index], err = delayproxy.Listen("127.0.0.1:0", r.Genesis.GetParty(id).Address, delayproxy.Bottlenecks{})
 		cluster.RequireNoError(r.t, err)
 		r.t.Cleanup(proxies[index].Close)
 		file.PartyAddresses[id.String()] = proxies[index].GetAddress()

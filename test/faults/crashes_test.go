@@ -37,7 +37,7 @@ var crashScenarios = []scenario{
 }
 
 func (r *run) forEachParty(parties protocol.PartySet, action func(*devnet.Party) error) {
-	for _, id := range parties.Members() {
+	for _, id := range parties.ListMembers() {
 		cluster.RequireNoError(r.t, action(r.GetParty(id)))
 	}
 }
@@ -127,7 +127,7 @@ func (r *run) restoreOldBackups(selectParties func() protocol.PartySet) {
 // that began after the call.
 func (r *run) waitForVotes(parties protocol.PartySet) {
 	view := r.fetchView(0) + protocol.PipelineDepth
-	for _, id := range parties.Members() {
+	for _, id := range parties.ListMembers() {
 		cluster.WaitUntil(r.t, id.String()+" votes", func() error {
 			if report := r.fetchReport(id); !report.Ready || report.View <= view {
 				return fmt.Errorf("it is in view %d, expected to be ready above view %d", report.View, view)

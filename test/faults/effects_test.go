@@ -137,7 +137,7 @@ func (r *run) checkEffect(behavior byzantine.Behavior) error {
 // asserted, most of them must have arrived inside the hedge delay.
 func (r *run) checkLateShares() error {
 	totals, lateCount, delayedCount := r.sumHonestMetrics(), 0, r.sumEvents()[byzantine.Event(byzantine.SignLate)]
-	for _, id := range r.scenario.faultyParties.Members() {
+	for _, id := range r.scenario.faultyParties.ListMembers() {
 		series := sdkPrefix + fmt.Sprintf(getFaultSeries("late"), id)
 		lateCount += int(totals[series] - r.metricsAtOnset[series])
 	}
@@ -151,7 +151,7 @@ func (r *run) checkLateShares() error {
 // checkNamed is checkRaised for the series of each format and each of the parties.
 func (r *run) checkNamed(parties protocol.PartySet, seriesFormats ...string) error {
 	var expected []string
-	for _, id := range parties.Members() {
+	for _, id := range parties.ListMembers() {
 		for _, format := range seriesFormats {
 			expected = append(expected, fmt.Sprintf(format, id))
 		}
@@ -174,7 +174,7 @@ func (r *run) checkRaised(expected ...string) error {
 // the status of some other, honest party.
 func (r *run) checkReported(parties protocol.PartySet, field string, isSet func(status.Peer) bool) error {
 	unreported := parties
-	for _, id := range (r.getHonestParties() &^ parties).Members() {
+	for _, id := range (r.getHonestParties() &^ parties).ListMembers() {
 		if unreported == 0 {
 			break
 		}
@@ -203,7 +203,7 @@ func (r *run) checkForkEvidence() error {
 		r.t.Errorf("the monitor has exit code 3 and the alerts %v, expected a fork", report.Alerts)
 	}
 	var names []string
-	for _, id := range r.scenario.faultyParties.Members() {
+	for _, id := range r.scenario.faultyParties.ListMembers() {
 		names = append(names, id.String())
 	}
 	for _, alert := range report.Alerts {
@@ -223,7 +223,7 @@ func (r *run) checkForkEvidence() error {
 // by another, or have voted for an invalid block or signed a forged job.
 func (r *run) checkBlame() {
 	totals := r.sumHonestMetrics()
-	for _, id := range r.getHonestParties().Members() {
+	for _, id := range r.getHonestParties().ListMembers() {
 		for _, fault := range []string{"invalid_share", "invalid_commitment"} {
 			if series := fmt.Sprintf(getFaultSeries(fault), id); totals[series]+totals[sdkPrefix+series] > 0 {
 				r.t.Errorf("%s is %g over the honest parties and %g in the SDK, expected 0", series, totals[series], totals[sdkPrefix+series])

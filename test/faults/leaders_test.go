@@ -33,7 +33,7 @@ func selectPair(leader, termDistance protocol.PartyID) protocol.PartySet {
 
 // fetchView returns the highest view that one of the running, honest parties reports.
 func (r *run) fetchView(absent protocol.PartySet) (view uint64) {
-	for _, id := range (r.getHonestParties() &^ absent).Members() {
+	for _, id := range (r.getHonestParties() &^ absent).ListMembers() {
 		if report, err := clusterstatus.FetchReport(r.t.Context(), r.GetParty(id).PublicURL, id); err == nil {
 			view = max(view, report.View)
 		}
@@ -83,7 +83,7 @@ func (r *run) electLeader() {
 func (r *run) pauseChangingPairs() {
 	random := rand.New(rand.NewPCG(1, 1))
 	r.pauseInTurn(func(paused protocol.PartySet) protocol.PartySet {
-		running := (protocol.AllParties &^ paused).Members()
+		running := (protocol.AllParties &^ paused).ListMembers()
 		order := random.Perm(len(running))
 		return protocol.NewPartySet(running[order[0]], running[order[1]])
 	})
@@ -105,7 +105,7 @@ func (r *run) pauseInTurn(selectNext func(paused protocol.PartySet) protocol.Par
 	defer changer.Wait()
 	defer stop()
 	signalParties := func(parties protocol.PartySet, signal func(*devnet.Party) error) {
-		for _, id := range parties.Members() {
+		for _, id := range parties.ListMembers() {
 			if err := signal(r.GetParty(id)); err != nil {
 				r.t.Error(err)
 			}

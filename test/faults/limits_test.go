@@ -75,7 +75,7 @@ func TestLimitsHoldUnderFaults(t *testing.T) {
 	r.KillParties(honest)
 	r.StartParties(t, honest)
 	r.sendPayouts(3)
-	wiped := r.GetParty(honest.Members()[0])
+	wiped := r.GetParty(honest.ListMembers()[0])
 	wiped.Kill()
 	r.sendPayouts(4)
 	cluster.RequireNoError(t, errors.Join(os.RemoveAll(wiped.DataDirectory), wiped.Start()))

@@ -25,8 +25,8 @@ var linkScenarios = []scenario{
 
 // forEachLink visits the links from each member of parties to every other node.
 func forEachLink(parties protocol.PartySet, visit func(member, other protocol.PartyID)) {
-	for _, member := range parties.Members() {
-		for _, other := range append((protocol.AllParties &^ parties).Members(), devnet.Clients) {
+	for _, member := range parties.ListMembers() {
+		for _, other := range append((protocol.AllParties &^ parties).ListMembers(), devnet.Clients) {
 			visit(member, other)
 		}
 	}
@@ -43,7 +43,7 @@ func (r *run) partitionLeaders(dropsOutbound, dropsInbound bool) {
 	parties := r.fetchLeaderPair()
 	r.setPartition(parties, dropsOutbound, dropsInbound)
 	index := r.holdFault(parties)
-	for _, id := range parties.Members() {
+	for _, id := range parties.ListMembers() {
 		if size := r.fetchReport(id).TreeSize; dropsInbound && size > index {
 			r.t.Errorf("%s has %d entries, expected it to lack entry %d, which was logged during the partition", id, size, index)
 		}
@@ -77,7 +77,7 @@ func (r *run) delayLeaders() {
 }
 
 func (r *run) waitForRoundTrip(parties protocol.PartySet, minimum time.Duration) {
-	for _, id := range parties.Members() {
+	for _, id := range parties.ListMembers() {
 		cluster.WaitUntil(r.t, id.String()+" measures the delay", func() error {
 			if seconds := r.readMetric(r.GetParty(id).Replica, "custody_consensus_round_trip_seconds"); seconds < minimum.Seconds() {
 				return fmt.Errorf("its round trip is %g s, expected at least %s", seconds, minimum)
@@ -98,7 +98,7 @@ func (r *run) pauseAcrossSites() {
 		sites[getLaterLeader(leader, protocol.PartyID(termDistance))] = site
 	}
 	var farthest protocol.PartySet
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		for other := range id {
 			r.SetRoundTrip(id, other, roundTripsMS[sites[id]][sites[other]]*time.Millisecond)
 			defer r.SetRoundTrip(id, other, r.profile.roundTrip)
@@ -117,7 +117,7 @@ func (r *run) pauseAcrossSites() {
 func (r *run) returnThroughBottleneck(causeOutage func(protocol.PartySet)) {
 	parties := r.fetchLeaderPair()
 	countThrottledBytes := func() int64 {
-		return r.CountThrottledBytes(parties.Members()[0]) + r.CountThrottledBytes(parties.Members()[1])
+		return r.CountThrottledBytes(parties.ListMembers()[0]) + r.CountThrottledBytes(parties.ListMembers()[1])
 	}
 	earlierCount := countThrottledBytes()
 	causeOutage(parties)

@@ -32,7 +32,7 @@ type followedLogs map[string]int64
 
 func (r *run) followLogs(parties protocol.PartySet) followedLogs {
 	logs := make(followedLogs)
-	for _, id := range parties.Members() {
+	for _, id := range parties.ListMembers() {
 		path := r.GetParty(id).Replica.LogFile
 		info, err := os.Stat(path)
 		cluster.RequireNoError(r.t, err)
@@ -115,7 +115,7 @@ func (r *run) sumHonestMetrics() metrics {
 	for series, value := range r.gatherSDKMetrics() {
 		totals[sdkPrefix+series] = value
 	}
-	for _, id := range r.getHonestParties().Members() {
+	for _, id := range r.getHonestParties().ListMembers() {
 		for _, process := range r.GetParty(id).ListProcesses() {
 			for series, value := range r.fetchMetrics(process) {
 				totals[series] += value

@@ -33,7 +33,7 @@ func (r *run) loseQuorum() {
 	leader := r.fetchLeader(0)
 	leaders, fifth := selectPair(leader, 1), protocol.NewPartySet(getLaterLeader(leader, 2))
 	processes := []*devnet.Process{r.Gateway}
-	for _, id := range (protocol.AllParties &^ (leaders | fifth)).Members() {
+	for _, id := range (protocol.AllParties &^ (leaders | fifth)).ListMembers() {
 		processes = append(processes, r.GetParty(id).ListProcesses()...)
 	}
 	residentBytes := make(map[*devnet.Process]float64)
@@ -111,7 +111,7 @@ func (r *run) overfillMempool(party protocol.PartyID) {
 	cluster.RequireNoError(r.t, err)
 	var conn *transport.Conn
 	cluster.WaitUntil(r.t, "a connection to "+party.String(), func() (err error) {
-		conn, err = identity.Dial(r.t.Context(), transport.Endpoint{Address: r.Genesis.Party(party).Address, Key: r.Genesis.Party(party).ReplicaKey}, transport.LaneClient)
+		conn, err = identity.Dial(r.t.Context(), transport.Endpoint{Address: r.Genesis.GetParty(party).Address, Key: r.Genesis.GetParty(party).ReplicaKey}, transport.LaneClient)
 		return err
 	})
 	defer conn.Close()

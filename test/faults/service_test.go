@@ -47,7 +47,7 @@ func (r *run) holdFaultFor(absent protocol.PartySet, duration time.Duration) uin
 func (r *run) waitForCatchUp(parties protocol.PartySet) {
 	index := r.requireService(0)
 	r.WaitForParties(r.t, parties)
-	for _, id := range parties.Members() {
+	for _, id := range parties.ListMembers() {
 		r.GetCheckpoint(r.t, id, index+1)
 	}
 }
@@ -102,7 +102,7 @@ func (r *run) checkReceipt(request client.Request, signed *receipt.Receipt, abse
 	r.CheckReceipt(r.t, request, signed)
 	checkpoint, err := r.Verifier.VerifyCheckpoint(signed.Proof.Checkpoint)
 	cluster.RequireNoError(r.t, err)
-	for _, id := range absent.Members() {
+	for _, id := range absent.ListMembers() {
 		if checkpoint.Cosigners.Contains(int(id) - 1) {
 			r.t.Errorf("%s cosigned entry %d, so the fault has not cut it off", id, signed.Proof.Index)
 		}

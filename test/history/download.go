@@ -30,7 +30,7 @@ type bundle struct {
 // checkFinalLogs compares each honest party's log with every observed tree head.
 // Equal roots mean equal entries, so only one party's entries are interpreted.
 func (c *Checker) checkFinalLogs(ctx context.Context) {
-	honest := c.config.Honest.Members()
+	honest := c.config.Honest.ListMembers()
 	forEachParty := func(action func(protocol.PartyID)) {
 		var parties sync.WaitGroup
 		for _, party := range honest {

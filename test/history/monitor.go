@@ -24,7 +24,7 @@ const (
 // RunMonitors follows every party's public URL until ctx ends.
 func (c *Checker) RunMonitors(ctx context.Context) {
 	var monitors sync.WaitGroup
-	for _, party := range protocol.AllParties.Members() {
+	for _, party := range protocol.AllParties.ListMembers() {
 		monitors.Go(func() {
 			var largest treeHead
 			for sleepFor(ctx, pollInterval) {

@@ -40,7 +40,7 @@ func (t *Tap) InsertProxies(plan *devnet.PartyPlan) error {
 	if err != nil {
 		return err
 	}
-	party, keys := plan.ID, plan.Genesis.Party(plan.ID)
+	party, keys := plan.ID, plan.Genesis.GetParty(plan.ID)
 	for _, signer := range plan.Signers {
 		signerIdentity, err := loadIdentity(plan.Directory, signer.File.SecretFile, config.RoleSigner)
 		if err != nil {

@@ -140,7 +140,7 @@ func wipeParty(t testing.TB, party *devnet.Party) {
 func (h *longHistory) checkSnapshotSync(t *testing.T) {
 	// Every honest party that is up has the same flipped bit, so the sync must meet it.
 	damagedParties, stoppedParties := protocol.NewPartySet(3, 4, 5), protocol.NewPartySet(6)
-	for _, id := range damagedParties.Members() {
+	for _, id := range damagedParties.ListMembers() {
 		h.flipBit(t, id, "chain/00000000.segment")
 	}
 	h.forger.isEnabled.Store(true)
@@ -184,7 +184,7 @@ func (h *longHistory) checkScrubbing(t *testing.T) {
 
 func (h *longHistory) checkArchiving(t *testing.T) {
 	tomorrow := time.Now().UTC().AddDate(0, 0, 1).Format(time.DateOnly)
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		archive := h.newStoreCommand(t, id, "archive", "--before", tomorrow, "--to", t.TempDir())
 		if id == 1 { // Its peers still hold the block.
 			h.flipBit(t, id, "chain/00000000.segment")

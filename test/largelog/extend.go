@@ -66,7 +66,7 @@ type pendingBlock struct {
 }
 
 func loadReplicas(directory string) (replicas []*config.Replica, err error) {
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		loaded, err := config.LoadReplica(setup.GetConfigPath(filepath.Join(directory, id.String()), "replica"))
 		if err != nil {
 			return nil, err
@@ -97,7 +97,7 @@ func ExtendLog(ctx context.Context, directory string, options Options) (err erro
 }
 
 func (e *extender) appendBlocks(ctx context.Context) error {
-	genesis := e.replicas[0].Genesis
+	genesis := e.replicas[0].Membership
 	restored, last, err := chain.RestoreMachine(genesis, e.store, func(chain.AppliedBlock) {})
 	if err != nil {
 		return err
@@ -139,7 +139,7 @@ func (e *extender) planBlocks(ctx context.Context, planned chan<- *pendingBlock)
 }
 
 func (e *extender) prepareEnvelopes(next *pendingBlock, begin, end uint64) error {
-	clusterID := e.replicas[0].Genesis.ClusterID()
+	clusterID := e.replicas[0].Membership.ClusterID()
 	for ; begin < end; begin += e.RequestsPerEnvelope {
 		builder := protocol.NewEnvelopeBuilder(e.gateway.SubmitterID)
 		for number := begin; number < min(begin+e.RequestsPerEnvelope, end); number++ {
@@ -160,7 +160,7 @@ func (e *extender) prepareEnvelopes(next *pendingBlock, begin, end uint64) error
 
 func (e *extender) storeBlocks(ctx context.Context, parent *protocol.Block, planned <-chan *pendingBlock, stored chan<- *pendingBlock) error {
 	defer close(stored)
-	clusterID := e.replicas[0].Genesis.ClusterID()
+	clusterID := e.replicas[0].Membership.ClusterID()
 	for next := range planned {
 		if err := <-next.prepared; err != nil {
 			return err

@@ -50,14 +50,14 @@ func (f *storeForger) insertProxies(t testing.TB, plan *devnet.PartyPlan) {
 		plan.Replica.PartyAddresses = config.PartyAddresses{}
 	}
 	victim, acceptAll := loadIdentity(plan.ID), func(transport.Lane, ed25519.PublicKey) bool { return true }
-	for _, id := range byzantineParties.Members() {
-		listener, party := assert.RequireValue(net.Listen("tcp", "127.0.0.1:0")), plan.Genesis.Party(id)
+	for _, id := range byzantineParties.ListMembers() {
+		listener, party := assert.RequireValue(net.Listen("tcp", "127.0.0.1:0")), plan.Genesis.GetParty(id)
 		endpoint := transport.Endpoint{Address: cmp.Or(plan.Replica.PartyAddresses[id.String()], party.Address), Key: party.ReplicaKey}
 		plan.Replica.PartyAddresses[id.String()] = listener.Addr().String()
 		go loadIdentity(id).Serve(t.Context(), listener, slog.New(slog.DiscardHandler), acceptAll, func(inner *transport.Conn) {
-			if outer, err := victim.Dial(inner.Context(), endpoint, inner.Lane()); err == nil {
+			if outer, err := victim.Dial(inner.Context(), endpoint, inner.GetLane()); err == nil {
 				go f.forwardFrames(id, inner, outer, false)
-				f.forwardFrames(id, outer, inner, inner.Lane() == transport.LaneStore)
+				f.forwardFrames(id, outer, inner, inner.GetLane() == transport.LaneStore)
 			}
 		})
 	}
@@ -90,7 +90,7 @@ func (f *storeForger) alterResponse(id protocol.PartyID, frame []byte) []byte {
 	const branchSize = 1024
 	// A party that is caught is not asked again, so one of them saves its first lie for a range.
 	minRecordCount := 1
-	if id == byzantineParties.Members()[1] && f.falseChunksCount.Load() == 0 {
+	if id == byzantineParties.ListMembers()[1] && f.falseChunksCount.Load() == 0 {
 		minRecordCount = 2
 	}
 	if records := assert.RequireValue(storesync.DecodeRecords(response.Records, math.MaxUint64)); len(records) >= minRecordCount && len(records[0]) != branchSize {

@@ -33,10 +33,10 @@ func insertForkingProxy(t testing.TB, plan *devnet.PartyPlan) {
 		return
 	}
 	forked := &wire.Checkpoint{Size: *oldRequestCount/2 + 1, Root: make([]byte, 32), LogSignature: make([]byte, 64)}
-	for _, id := range byzantineParties.Members() {
+	for _, id := range byzantineParties.ListMembers() {
 		forked.Cosignatures = append(forked.Cosignatures, cosign.Sign(plan.Genesis, id, loadSecrets(plan, id).GetCosignerKey(), forked.Size, [32]byte{}, uint64(time.Now().Unix())))
 	}
-	note := cosign.FormatNote(plan.Genesis, plan.Genesis.Party(plan.ID).CosignerKey, forked)
+	note := cosign.FormatNote(plan.Genesis, plan.Genesis.GetParty(plan.ID).CosignerKey, forked)
 	listener := assert.RequireValue(net.Listen("tcp", plan.Replica.PublicListenAddress))
 	plan.Replica.PublicListenAddress = fmt.Sprintf("127.0.0.1:%d", cluster.ReservePorts(t))
 	forward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: plan.Replica.PublicListenAddress})

@@ -50,9 +50,9 @@ func startFixtureWithOptions(t *testing.T, options devnet.Options) *fixture {
 	f := &fixture{t: t, directory: t.TempDir(), nextPort: cluster.ReservePorts(t)}
 	f.Cluster = cluster.Start(t, options)
 	f.membership, f.genesisFile, f.policyFile = f.Genesis, f.copyFile(f.Manifest.GenesisFile), f.copyFile(f.Manifest.PolicyFile)
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		party := f.GetParty(id)
-		f.seats[id-1] = seat{id, party.Directory, party.Directory, f.Genesis.Party(id).Address, party.PublicURL, party.Replica, party.Signers[0]}
+		f.seats[id-1] = seat{id, party.Directory, party.Directory, f.Genesis.GetParty(id).Address, party.PublicURL, party.Replica, party.Signers[0]}
 	}
 	return f
 }

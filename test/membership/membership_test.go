@@ -99,7 +99,7 @@ func TestReplaceEveryPartyUnderLoad(t *testing.T) {
 	monitor := []string{"monitor", "--policy", f.Manifest.PolicyFile, "--state", f.allocatePath("monitor"), "--once"}
 	finishLoad := f.startLoad()
 
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		departed := f.seats[id-1]
 		f.changeMembers(f.prepareRefresh(id))
 		f.requireRetired(departed.signer)

@@ -54,7 +54,7 @@ func signTreeHead(keys *protocoltest.Cluster, size uint64, root [32]byte) (note,
 	logKey := protocoltest.DeriveKey("log")
 	body := receipt.Checkpoint{Origin: keys.Genesis.Origin, Size: size, Root: root}.Body()
 	checkpoint := &wire.Checkpoint{Size: size, Root: root[:], LogSignature: ed25519.Sign(logKey, body)}
-	for _, party := range protocol.AllParties.Members()[:protocol.Quorum] {
+	for _, party := range protocol.AllParties.ListMembers()[:protocol.Quorum] {
 		cosignature := cosign.Sign(keys.Genesis, party, keys.Secrets(party).CosignerKey, size, root, uint64(time.Now().Unix()))
 		checkpoint.Cosignatures = append(checkpoint.Cosignatures, cosignature)
 	}

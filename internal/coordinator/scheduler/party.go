@@ -174,7 +174,7 @@ func (s *Scheduler) inspectParties(now time.Time) {
 	}
 	slack := minSlack + health.SelectQuorumLatency(lags)*3/2
 	failing := protocol.AllParties &^ usable
-	for _, id := range usable.Members() {
+	for _, id := range usable.ListMembers() {
 		if oldestAges[id-1] > 2*slack {
 			failing = failing.With(id)
 		}
@@ -215,7 +215,7 @@ func (s *Scheduler) findOldestAges(now time.Time) (ages [protocol.PartyCount]tim
 // than five remain.
 func (s *Scheduler) removePenalized(now time.Time, parties protocol.PartySet, getPenalty func(*party) *health.Ejection) protocol.PartySet {
 	for parties.Count() > protocol.Quorum {
-		worst := slices.MaxFunc(parties.Members(), func(a, b protocol.PartyID) int {
+		worst := slices.MaxFunc(parties.ListMembers(), func(a, b protocol.PartyID) int {
 			return getPenalty(s.getParty(a)).GetEnd().Compare(getPenalty(s.getParty(b)).GetEnd())
 		})
 		if !getPenalty(s.getParty(worst)).IsActive(now) {

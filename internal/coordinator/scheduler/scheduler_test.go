@@ -49,7 +49,7 @@ func newModel(t *testing.T) *model {
 		culprits: map[*Session]protocol.PartySet{}, usedJobs: map[Job]bool{}, sessionCounts: map[Cause]int{},
 	}
 	m.SetAvailable(protocol.AllParties)
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		m.AddNonces(id, 1, 1<<30)
 	}
 	return m
@@ -102,7 +102,7 @@ func (m *model) answerJob(job pendingJob) bool {
 	}
 	session, isComplete := m.HandleResult(m.now, job.party, job.session.ID, job.refuses)
 	if culprits := m.culprits[session]; isComplete && culprits != 0 {
-		for _, id := range culprits.Members() {
+		for _, id := range culprits.ListMembers() {
 			m.ReportFault(m.now, id, FaultInvalidShare)
 		}
 		m.RejectSession(m.now, session, culprits)
@@ -207,7 +207,7 @@ func TestPastFaultsDoNotKeepOutTheOnlyWorkingParties(t *testing.T) {
 
 func TestSmallTasksDoNotStarveALargeOne(t *testing.T) {
 	m := newModel(t)
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		m.CloseConnection(m.now, id)
 		m.AddNonces(id, 2, 64)
 	}
@@ -216,7 +216,7 @@ func TestSmallTasksDoNotStarveALargeOne(t *testing.T) {
 	if m.advanceClock(oneWayDelay); len(m.jobs) != 0 {
 		t.Fatalf("got %d jobs, expected the small task to wait", len(m.jobs))
 	}
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		m.AddNonces(id, 2, 64)
 	}
 	m.requireCompletion(oneWayDelay)
@@ -233,7 +233,7 @@ func TestClosedPoolRestartsItsSessions(t *testing.T) {
 
 func TestHedgesStopWhenTheyEmptyThePools(t *testing.T) {
 	m := newModel(t)
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		m.CloseConnection(m.now, id)
 		m.AddNonces(id, 2, 20)
 	}

@@ -94,7 +94,7 @@ func (s *Scheduler) selectSigners(candidates protocol.PartySet, count int, avoid
 	compareMembership := func(set protocol.PartySet, a, b protocol.PartyID) int {
 		return (set & protocol.NewPartySet(a)).Count() - (set & protocol.NewPartySet(b)).Count()
 	}
-	members := candidates.Members()
+	members := candidates.ListMembers()
 	var overdrawn protocol.PartySet
 	for _, id := range members {
 		if p := s.getParty(id); p.load > p.credit {
@@ -116,7 +116,7 @@ func (s *Scheduler) selectSigners(candidates protocol.PartySet, count int, avoid
 func (s *Scheduler) startSession(task *Task, signers protocol.PartySet, cause Cause) *Session {
 	s.lastSessionID++
 	session := &Session{ID: s.lastSessionID, Task: task, Cause: cause, Signers: signers, pendingSigners: signers}
-	for _, id := range signers.Members() {
+	for _, id := range signers.ListMembers() {
 		member, job := s.getParty(id), Job{Party: id}
 		if task.NonceCount > 0 {
 			pool := member.findDeepestPool(task.NonceCount)

@@ -141,7 +141,7 @@ func (a *Auditor) checkOutcome(c *auditedCeremony, outcome *Outcome, publicKeys 
 		return fmt.Errorf("got %d holders, expected at least %d", outcome.Holders.Count(), c.getRequiredHolders())
 	}
 	result := hashResult(publicKeys, outcome.CommitmentsDigest)
-	for _, holder := range outcome.Holders.Members() {
+	for _, holder := range outcome.Holders.ListMembers() {
 		if signed := &c.acknowledgements[holder-1]; signed.Digest != result || signed.Round != outcome.Round || signed.Dealers != outcome.Dealers {
 			return fmt.Errorf("%v has not acknowledged these keys", holder)
 		}

@@ -57,7 +57,7 @@ func checkSigning(t testing.TB, c *dkgtest.Cluster, activation dkg.Activation, s
 	for _, keyIndex := range []int{0, len(activation.Keys) - 1} {
 		key := &activation.Keys[keyIndex]
 		var shares frosttest.Shares
-		for _, party := range signers.Members() {
+		for _, party := range signers.ListMembers() {
 			held := c.Signers[party-1].Shares
 			index := slices.IndexFunc(held, func(s dkg.Share) bool { return s.PublicKey == key.PublicKey && s.IsLogKey == activation.IsLogKey })
 			if index < 0 {

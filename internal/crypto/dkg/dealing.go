@@ -81,7 +81,7 @@ func (c *Ceremony) createDealing(membership *protocol.Membership, dealer protoco
 		z := c.computeProofChallenge(dealer, keyIndex, keyEncodings[:curve.AffineSize], keyEncodings[threshold*curve.AffineSize:])
 		payload = append(payload, z.MultiplyAdd(&z, &keySecrets[0], &keySecrets[threshold]).Bytes()...)
 	}
-	for _, recipient := range protocol.AllParties.Members() {
+	for _, recipient := range protocol.AllParties.ListMembers() {
 		shares := c.computeShares(secrets, recipient)
 		ciphertext, err := c.EncryptShares(membership, dealer, recipient, shares)
 		clear(shares)
@@ -193,10 +193,10 @@ func decodeShare(share *edwards25519.Scalar, shares []byte, keyIndex int) error 
 
 // listWeights returns the factor of each dealer's polynomial in the result.
 func (c *Ceremony) listWeights(dealers protocol.PartySet) (weights []*edwards25519.Scalar) {
-	for _, dealer := range dealers.Members() {
+	for _, dealer := range dealers.ListMembers() {
 		weight := curve.NewSmallScalar(1)
 		if c.Resharing != nil {
-			weight = frost.ComputeLagrangeCoefficient(dealers.Members(), dealer)
+			weight = frost.ComputeLagrangeCoefficient(dealers.ListMembers(), dealer)
 		}
 		weights = append(weights, weight)
 	}

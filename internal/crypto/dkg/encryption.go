@@ -30,7 +30,7 @@ func (c *Ceremony) EncryptShares(membership *protocol.Membership, dealer, recipi
 // randomness from its caller, hence CIRCL's sender.
 func (c *Ceremony) encryptForRecipient(membership *protocol.Membership, domain string, dealer, recipient protocol.PartyID, plaintext []byte) ([]byte, error) {
 	const kem = circlhpke.KEM_X25519_HKDF_SHA256
-	publicKey, err := kem.Scheme().UnmarshalBinaryPublicKey(membership.Party(recipient).EncryptionKey)
+	publicKey, err := kem.Scheme().UnmarshalBinaryPublicKey(membership.GetParty(recipient).EncryptionKey)
 	if err != nil {
 		return nil, fmt.Errorf("encryption key of %v: %w", recipient, err)
 	}

@@ -33,7 +33,7 @@ func getOnlyMessage(t *testing.T, c *dkgtest.Cluster, party protocol.PartyID, ex
 // submitOnce submits what each of parties owes now.
 func submitOnce(c *dkgtest.Cluster, parties protocol.PartySet) {
 	var messages [][]byte
-	for _, party := range parties.Members() {
+	for _, party := range parties.ListMembers() {
 		messages = append(messages, c.CollectMessages(c.Signers[party-1])...)
 	}
 	for _, body := range messages {

@@ -94,7 +94,7 @@ func parseSignedHeader(membership *protocol.Membership, data []byte) (*Message, 
 		return nil, err
 	}
 	input := protocol.BuildSigningInput(messageContext, membership.ClusterID(), data[:headerSize])
-	m.signerKey = membership.Party(m.Sender).SignerKey
+	m.signerKey = membership.GetParty(m.Sender).SignerKey
 	if !ed25519.Verify(m.signerKey, input, data[headerSize:signedHeaderSize]) {
 		if membership.IsPending() {
 			return parseSignedHeader(membership.Previous, data)
@@ -105,7 +105,7 @@ func parseSignedHeader(membership *protocol.Membership, data []byte) (*Message, 
 }
 
 func (m *Message) isSignedIn(membership *protocol.Membership) bool {
-	return m.signerKey.Equal(membership.Party(m.Sender).SignerKey)
+	return m.signerKey.Equal(membership.GetParty(m.Sender).SignerKey)
 }
 
 func (h *Header) validateFields() error {

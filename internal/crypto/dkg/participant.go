@@ -220,7 +220,7 @@ func (p *Participant) observeActivation(c *openCeremony, entry *Entry, commitmen
 	sums := make([]edwards25519.Scalar, c.GetKeyCount())
 	defer clear(sums)
 	weights := c.listWeights(outcome.Dealers)
-	for i, dealer := range outcome.Dealers.Members() {
+	for i, dealer := range outcome.Dealers.ListMembers() {
 		if err := p.addShares(sums, c, dealer, weights[i]); err != nil {
 			return nil, fmt.Errorf("dealing of %v: %w", dealer, err)
 		}
@@ -283,7 +283,7 @@ func (p *Participant) readShares(c *openCeremony, dealer, recipient protocol.Par
 // This method creates and verifies dealings, which takes time. Call it once all
 // available entries are observed, so that it skips the ceremonies that have ended.
 func (p *Participant) GetPendingMessages() ([][]byte, error) {
-	if p.membership.Party(p.self).SignerKey.Equal(p.signerKey.Public()) && !p.isListedIn(p.membership) {
+	if p.membership.GetParty(p.self).SignerKey.Equal(p.signerKey.Public()) && !p.isListedIn(p.membership) {
 		return nil, fmt.Errorf("encryption key is not that of %v in epoch %d", p.self, p.membership.Epoch)
 	}
 	var messages [][]byte

@@ -32,7 +32,7 @@ func (p *Participant) HasAllKeys() bool {
 func (p *Participant) ForgetCeremonies() { p.open, p.lastCeremonyID = nil, 0 }
 
 func (p *Participant) isListedIn(membership *protocol.Membership) bool {
-	party := membership.Party(p.self)
+	party := membership.GetParty(p.self)
 	return party.SignerKey.Equal(p.signerKey.Public()) && bytes.Equal(party.EncryptionKey, p.decryptionKey.PublicKey().Bytes())
 }
 

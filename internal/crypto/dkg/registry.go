@@ -156,10 +156,10 @@ func (r *Registry) ListCeremonies() (ceremonies []status.Ceremony) {
 	for _, t := range r.state.Open {
 		phase, waitingFor := t.getPhase()
 		ceremony := status.Ceremony{ID: t.ID, KeyCount: t.GetKeyCount(), Phase: phase, Epoch: t.Epoch}
-		for _, dealer := range t.Excluded.Members() {
+		for _, dealer := range t.Excluded.ListMembers() {
 			ceremony.Excluded = append(ceremony.Excluded, dealer.String())
 		}
-		for _, party := range waitingFor.Members() {
+		for _, party := range waitingFor.ListMembers() {
 			ceremony.WaitingFor = append(ceremony.WaitingFor, party.String())
 		}
 		ceremonies = append(ceremonies, ceremony)

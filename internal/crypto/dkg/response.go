@@ -87,7 +87,7 @@ func (p *Participant) listOwedAnswers(c *openCeremony) (answers [][]byte, err er
 	if dealing == nil || dealing.isExcluded || dealing.accusers.Count() > maxAccusers || c.Resharing != nil && dealing.digest != c.ownDigest {
 		return nil, nil
 	}
-	for _, accuser := range dealing.accusers.Members() {
+	for _, accuser := range dealing.accusers.ListMembers() {
 		if dealing.answers[accuser-1] != nil {
 			continue
 		}
@@ -116,7 +116,7 @@ func (p *Participant) listOwedComplaints(c *openCeremony) (complaints [][]byte) 
 	if c.isDealer {
 		dealers = dealers.Without(p.self)
 	}
-	for _, dealer := range dealers.Members() {
+	for _, dealer := range dealers.ListMembers() {
 		dealing := c.dealings[dealer-1]
 		if dealing != nil && !dealing.isExcluded && !dealing.accusers.Contains(p.self) && !p.isDealerValid(c, dealer) {
 			complaints = append(complaints, p.signMessage(c, Header{Type: TypeComplaint, Subject: dealer, Digest: dealing.digest}, nil))
@@ -129,7 +129,7 @@ func (p *Participant) listOwedComplaints(c *openCeremony) (complaints [][]byte) 
 // every share that the dealer has revealed.
 func (p *Participant) isDealerValid(c *openCeremony, dealer protocol.PartyID) bool {
 	dealing := c.dealings[dealer-1]
-	for _, recipient := range protocol.AllParties.Members() {
+	for _, recipient := range protocol.AllParties.ListMembers() {
 		if recipient != p.self && dealing.answers[recipient-1] == nil {
 			continue
 		}
@@ -156,7 +156,7 @@ func (p *Participant) getOwedAcknowledgement(c *openCeremony) ([]byte, error) {
 		return nil, nil
 	}
 	var dealings []*Dealing
-	for _, dealer := range c.selection.Dealers.Members() {
+	for _, dealer := range c.selection.Dealers.ListMembers() {
 		dealing := c.dealings[dealer-1]
 		if dealing == nil || !dealing.hasAnswers(c.selection.Accusers[dealer-1]) || !p.isDealerValid(c, dealer) {
 			return nil, nil
@@ -179,5 +179,5 @@ func (p *Participant) getOwedAcknowledgement(c *openCeremony) ([]byte, error) {
 }
 
 func (d *observedDealing) hasAnswers(accusers protocol.PartySet) bool {
-	return !slices.ContainsFunc(accusers.Members(), func(accuser protocol.PartyID) bool { return d.answers[accuser-1] == nil })
+	return !slices.ContainsFunc(accusers.ListMembers(), func(accuser protocol.PartyID) bool { return d.answers[accuser-1] == nil })
 }

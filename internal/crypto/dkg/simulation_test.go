@@ -84,7 +84,7 @@ func newSimulation(t *testing.T, seed uint64) *simulation {
 	order := s.random.Perm(protocol.PartyCount)
 	s.withholder = protocol.PartyID(order[0] + 1)
 	s.faulty = protocol.NewPartySet(s.withholder, protocol.PartyID(order[1]+1))
-	for _, party := range allParties.Members() {
+	for _, party := range allParties.ListMembers() {
 		for i := range s.signers[party-1] {
 			s.signers[party-1][i] = s.NewSigner(party)
 		}
@@ -224,7 +224,7 @@ func (s *simulation) runUntilActivated() {
 		}
 		if len(s.Log) > logSize {
 			logSize = len(s.Log)
-			for _, party := range allParties.Members() {
+			for _, party := range allParties.ListMembers() {
 				s.runSigner(party, 0)
 			}
 			s.deliverMessages(100)
@@ -260,7 +260,7 @@ func (s *simulation) checkLog() {
 			if holders := entry.Outcome.Holders; entry.Outcome.Dealers.Count() < 5 || holders.Count() < 6 || s.findCeremony(entry.CeremonyID).IsLogKey && holders != allParties {
 				s.t.Fatalf("ceremony %d activates with dealers %q and holders %q", entry.CeremonyID, entry.Outcome.Dealers, holders)
 			}
-			for _, dealer := range entry.Outcome.Dealers.Members() {
+			for _, dealer := range entry.Outcome.Dealers.ListMembers() {
 				if id := (dealingID{entry.CeremonyID, dealer}); answered[id] != accusers[id] {
 					s.t.Fatalf("dealing %v counts with an unanswered complaint", id)
 				}
@@ -311,7 +311,7 @@ func (s *simulation) checkShares() {
 	if slices.Sort(activated); !slices.Equal(activated, slices.Sorted(slices.Values(s.keyIDs))) || len(keys) != len(s.keyIDs)+1 {
 		s.t.Fatalf("activated %v with %d keys, expected %v and the log key", activated, len(keys), s.keyIDs)
 	}
-	for _, party := range (allParties &^ s.faulty).Members() {
+	for _, party := range (allParties &^ s.faulty).ListMembers() {
 		oldCount := len(s.shares[party-1])
 		s.signers[party-1][0] = s.NewSigner(party)
 		s.runSigner(party, 0)

@@ -60,7 +60,7 @@ func (t *tally) getCandidates() protocol.PartySet { return t.Dealt &^ t.Excluded
 
 // getAccused returns the candidates that owe an answer.
 func (t *tally) getAccused() (accused protocol.PartySet) {
-	for _, dealer := range t.getCandidates().Members() {
+	for _, dealer := range t.getCandidates().ListMembers() {
 		if d := &t.Dealers[dealer-1]; d.Accusers != d.Answered {
 			accused = accused.With(dealer)
 		}
@@ -70,7 +70,7 @@ func (t *tally) getAccused() (accused protocol.PartySet) {
 
 // getMatchingParties returns the parties that acknowledged result in this round.
 func (t *tally) getMatchingParties(result protocol.Digest) (parties protocol.PartySet) {
-	for _, party := range t.Acknowledged.Members() {
+	for _, party := range t.Acknowledged.ListMembers() {
 		if t.Results[party-1] == result {
 			parties = parties.With(party)
 		}
@@ -87,7 +87,7 @@ func (t *tally) getPhase() (phase string, waitingFor protocol.PartySet) {
 		return "dealing", t.getEligibleDealers() &^ t.Dealt
 	}
 	var largestGroup protocol.PartySet
-	for _, party := range t.Acknowledged.Members() {
+	for _, party := range t.Acknowledged.ListMembers() {
 		if group := t.getMatchingParties(t.Results[party-1]); group.Count() > largestGroup.Count() {
 			largestGroup = group
 		}
@@ -142,7 +142,7 @@ func (t *tally) addMessage(timestampMS uint64, m *Message) {
 
 // excludeDealers excludes the dealers with too many accusers or an overdue answer.
 func (t *tally) excludeDealers(timestampMS uint64, effects *Effects) {
-	for _, dealer := range t.getAccused().Members() {
+	for _, dealer := range t.getAccused().ListMembers() {
 		if d := &t.Dealers[dealer-1]; d.Accusers.Count() > maxAccusers || timestampMS >= d.AnswerDeadlineMS {
 			t.Excluded = t.Excluded.With(dealer)
 			effects.addEntry(encodeDecision(TypeExclusion, timestampMS, t.ID, Exclusion{dealer, d.Accusers}))
@@ -159,7 +159,7 @@ func (t *tally) selectDealers(timestampMS uint64, effects *Effects) {
 	t.Round, t.IsSelected = t.Round+1, true
 	t.resetStallDeadline(timestampMS)
 	selection := Selection{Round: t.Round, Dealers: t.getCandidates()}
-	for _, dealer := range selection.Dealers.Members() {
+	for _, dealer := range selection.Dealers.ListMembers() {
 		selection.Accusers[dealer-1] = t.Dealers[dealer-1].Accusers
 	}
 	effects.addEntry(encodeDecision(TypeSelection, timestampMS, t.ID, selection))

@@ -69,7 +69,7 @@ type batchFixture struct {
 }
 
 func newBatchFixture(signers protocol.PartySet, itemCount, keyCount int) *batchFixture {
-	f := &batchFixture{signers: signers, members: signers.Members(), signItems: make([][]frosttest.SignItem, signers.Count())}
+	f := &batchFixture{signers: signers, members: signers.ListMembers(), signItems: make([][]frosttest.SignItem, signers.Count())}
 	keys, shares := make([]*frost.GroupKey, keyCount), make([]frosttest.Shares, keyCount)
 	for i := range keys {
 		keys[i], shares[i] = frosttest.Deal(fmt.Sprint(i), min(signers.Count(), protocol.LogThreshold))

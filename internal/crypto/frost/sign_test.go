@@ -313,7 +313,7 @@ func TestInconsistentGroupKeyBlamesNoSigner(t *testing.T) {
 func TestVerifyKeyShares(t *testing.T) {
 	key, shares := frosttest.Deal("key", protocol.PayoutThreshold)
 	other, _ := frosttest.Deal("other", protocol.PayoutThreshold)
-	for _, party := range protocol.AllParties.Members() {
+	for _, party := range protocol.AllParties.ListMembers() {
 		for i, share := range shares {
 			if err := frost.VerifyKeyShares(party, []frost.GroupKey{*key}, []frost.KeyShare{share}); (err == nil) != (i+1 == int(party)) {
 				t.Errorf("share %d as that of %v: got error %v", i+1, party, err)

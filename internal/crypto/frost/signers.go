@@ -39,5 +39,5 @@ func listSigners(signers protocol.PartySet) ([]protocol.PartyID, error) {
 	if signers&^protocol.AllParties != 0 || signers.Count() < protocol.PayoutThreshold {
 		return nil, fmt.Errorf("signer set is %#08b, expected at least %d of the %d parties", uint8(signers), protocol.PayoutThreshold, protocol.PartyCount)
 	}
-	return signers.Members(), nil
+	return signers.ListMembers(), nil
 }

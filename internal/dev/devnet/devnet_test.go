@@ -28,7 +28,7 @@ func TestReservedRangesAreDistinct(t *testing.T) {
 func TestPortLayoutHasNoOverlap(t *testing.T) {
 	ports := portRange(DefaultBasePort)
 	addresses := []string{ports.getAddress(gatewayOffset), ports.getAddress(gatewayAdminOffset), ports.getAddress(reservationOffset)}
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		addresses = append(addresses, ports.getAddress(proxiedOffset+int(id)))
 		for offset := range firstSignerAdminOffset + MaxSignerCount {
 			addresses = append(addresses, ports.getPartyAddress(id, offset))

@@ -66,7 +66,7 @@ func (d *directory) getOperatorKeyPath(id protocol.PartyID) string {
 // listOwnedPaths returns what the ceremony creates.
 func (d *directory) listOwnedPaths() []string {
 	paths := []string{d.getGenesisPath(), d.getPolicyPath(), d.getPath(gatewayDirectory)}
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		paths = append(paths, d.getPath(id.String()))
 	}
 	return paths
@@ -123,7 +123,7 @@ func (d *directory) saveState() error { return statedir.WriteJSON(d.lock, stateF
 
 // prepareGenesis returns the genesis, after the offline ceremony if the directory is
 // new. The addresses follow the current base port; the cluster ID omits them.
-func (d *directory) prepareGenesis() (*protocol.Genesis, error) {
+func (d *directory) prepareGenesis() (*protocol.Membership, error) {
 	if err := d.checkFirstEpoch(); err != nil {
 		return nil, err
 	}
@@ -140,7 +140,7 @@ func (d *directory) prepareGenesis() (*protocol.Genesis, error) {
 		return nil, err
 	}
 	if !d.state.HasSecrets {
-		for _, id := range protocol.AllParties.Members() {
+		for _, id := range protocol.AllParties.ListMembers() {
 			if _, err := setup.InitializeParty(d.getPath(id.String()), genesis, setup.PartyOptions{Roles: serverRoles}); err != nil {
 				return nil, err
 			}
@@ -151,7 +151,7 @@ func (d *directory) prepareGenesis() (*protocol.Genesis, error) {
 		}
 	}
 	subdirectories := []string{".", gatewayDirectory}
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		subdirectories = append(subdirectories, id.String())
 	}
 	return genesis, d.replaceFiles(setup.GenesisFileName, config.MarshalGenesis(genesis), subdirectories...)
@@ -160,12 +160,12 @@ func (d *directory) prepareGenesis() (*protocol.Genesis, error) {
 // checkFirstEpoch refuses a cluster whose membership has changed, since its current
 // secrets and addresses are not those in the directory.
 func (d *directory) checkFirstEpoch() error {
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		// A start rewrites a missing or invalid configuration.
 		replica, err := config.LoadReplica(setup.GetConfigPath(d.getPath(id.String()), "replica"))
-		if err == nil && replica.Genesis.Epoch > 0 {
+		if err == nil && replica.Membership.Epoch > 0 {
 			return fmt.Errorf("the cluster in %s is in membership epoch %d, and `custody dev` starts only epoch 0; "+
-				"run `custody replica`, `custody signer` and `custody gateway` with their current configuration files, or choose another directory", d.path, replica.Genesis.Epoch)
+				"run `custody replica`, `custody signer` and `custody gateway` with their current configuration files, or choose another directory", d.path, replica.Membership.Epoch)
 		}
 	}
 	return nil
@@ -177,7 +177,7 @@ func (d *directory) createSecrets() error {
 			return fmt.Errorf("remove the remains of an interrupted set-up: %w", err)
 		}
 	}
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		if err := setup.CreateSecrets(d.getPath(id.String()), setup.PartyRoles, ""); err != nil {
 			return err
 		}
@@ -188,10 +188,10 @@ func (d *directory) createSecrets() error {
 	return setup.CreateToken(d.getPath(gatewayDirectory))
 }
 
-func (d *directory) buildGenesis() (*protocol.Genesis, error) {
+func (d *directory) buildGenesis() (*protocol.Membership, error) {
 	ports := portRange(d.state.BasePort)
 	var descriptors []*setup.Descriptor
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		descriptor, err := setup.BuildDescriptor(d.getPath(id.String()), setup.DescriptorOptions{
 			Origin: d.state.Origin, ID: id,
 			Address: ports.getPartyAddress(id, replicaOffset), PublicURL: "http://" + ports.getPartyAddress(id, publicOffset),

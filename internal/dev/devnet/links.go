@@ -23,7 +23,7 @@ type links [protocol.PartyCount + 1][protocol.PartyCount + 1]*delayproxy.Proxy
 type networkInterfaces [protocol.PartyCount + 1]struct{ inbound, outbound delayproxy.Bottleneck }
 
 func (l *links) startProxies(ports portRange, options *Options, interfaces *networkInterfaces) error {
-	for _, to := range protocol.AllParties.Members() {
+	for _, to := range protocol.AllParties.ListMembers() {
 		for from := range protocol.PartyID(len(l)) {
 			address := "127.0.0.1:0"
 			if from == Clients {
@@ -88,7 +88,7 @@ func (n *Network) SetRoundTrip(first, second protocol.PartyID, roundTrip time.Du
 // SetBandwidth limits what each party sends, and what it receives, to
 // megabitsPerSecond; 0 removes the limits. It requires Options.LinkProxies.
 func (n *Network) SetBandwidth(megabitsPerSecond int) {
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		n.interfaces[id].inbound.SetBandwidth(megabitsPerSecond)
 		n.interfaces[id].outbound.SetBandwidth(megabitsPerSecond)
 	}

@@ -17,7 +17,7 @@ import (
 // Network is a running cluster with its gateway. It never restarts a process by
 // itself.
 type Network struct {
-	Genesis *protocol.Genesis
+	Genesis *protocol.Membership
 	// Policy is the content of policy.txt.
 	Policy  []byte
 	Gateway *Process
@@ -131,7 +131,7 @@ func (n *Network) startParties() error {
 			return err
 		}
 	}
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		plan, err := n.planParty(id)
 		if err != nil {
 			return err
@@ -200,7 +200,7 @@ func (n *Network) createKeys(ctx context.Context) error {
 // ApproveProposal returns the approvals of the given parties' operators.
 func (n *Network) ApproveProposal(proposal *governance.Proposal, parties protocol.PartySet) ([]governance.Approval, error) {
 	var approvals []governance.Approval
-	for _, id := range parties.Members() {
+	for _, id := range parties.ListMembers() {
 		operatorKey, err := config.LoadPrivateKey(n.directory.getOperatorKeyPath(id))
 		if err != nil {
 			return nil, err

@@ -58,7 +58,7 @@ type Options struct {
 // on its former value; to intercept what it dials, edit Replica.PartyAddresses.
 type PartyPlan struct {
 	ID      protocol.PartyID
-	Genesis *protocol.Genesis
+	Genesis *protocol.Membership
 	// Directory holds the party's secrets, and anchors relative paths.
 	Directory      string
 	Replica        *config.ReplicaFile

@@ -113,7 +113,7 @@ func (n *Network) planParty(id protocol.PartyID) (*PartyPlan, error) {
 func (n *Network) configureParty(plan *PartyPlan) (*Party, error) {
 	name := plan.ID.String()
 	party := &Party{
-		ID: plan.ID, Directory: plan.Directory, DataDirectory: plan.Replica.DataDirectory, PublicURL: n.Genesis.Party(plan.ID).PublicURL,
+		ID: plan.ID, Directory: plan.Directory, DataDirectory: plan.Replica.DataDirectory, PublicURL: n.Genesis.GetParty(plan.ID).PublicURL,
 		Replica: n.newProcess(name+"-replica", "replica", plan.ReplicaCommand, plan.Replica.AdminListenAddress),
 	}
 	if !filepath.IsAbs(party.DataDirectory) {

@@ -57,7 +57,7 @@ func (r portRange) getPartyAddress(id protocol.PartyID, offset int) string {
 // checkFree returns an error that names the first port in use.
 func (r portRange) checkFree(signerCount int, isProxied bool) error {
 	addresses := []string{r.getAddress(gatewayOffset), r.getAddress(gatewayAdminOffset)}
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		for offset := range firstSignerAdminOffset + signerCount {
 			addresses = append(addresses, r.getPartyAddress(id, offset))
 		}

@@ -110,8 +110,8 @@ func (i *Identity) newConn(ctx context.Context, first *stripe) *Conn {
 // SetLimits replaces the connection's limits. A handler calls it before its
 // first Receive, and may call it again later.
 func (c *Conn) SetLimits(limits Limits) {
-	limits.MaxFrameSize = cmp.Or(limits.MaxFrameSize, c.lane.MaxFrameSize())
-	limits.MaxQueuedBytes = cmp.Or(limits.MaxQueuedBytes, defaultQueuedFrameCount*c.lane.MaxFrameSize())
+	limits.MaxFrameSize = cmp.Or(limits.MaxFrameSize, c.lane.GetMaxFrameSize())
+	limits.MaxQueuedBytes = cmp.Or(limits.MaxQueuedBytes, defaultQueuedFrameCount*c.lane.GetMaxFrameSize())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.limits = limits
@@ -123,11 +123,11 @@ func (c *Conn) getLimits() Limits {
 	return c.limits
 }
 
-// Lane returns the negotiated lane.
-func (c *Conn) Lane() Lane { return c.lane }
+// GetLane returns the negotiated lane.
+func (c *Conn) GetLane() Lane { return c.lane }
 
-// PeerKey returns the key that the peer authenticated with.
-func (c *Conn) PeerKey() ed25519.PublicKey { return c.peerKey }
+// GetPeerKey returns the key that the peer authenticated with.
+func (c *Conn) GetPeerKey() ed25519.PublicKey { return c.peerKey }
 
 // Context returns a context that ends with the connection; its cause says why.
 func (c *Conn) Context() context.Context { return c.ctx }
@@ -173,8 +173,8 @@ func (c *Conn) Send(message proto.Message) { c.SendFrame(Marshal(message)) }
 // afterwards. A full queue or an oversized frame ends the connection, which the
 // receiving goroutine observes.
 func (c *Conn) SendFrame(frame []byte) {
-	if len(frame) > c.lane.MaxFrameSize() {
-		c.cancel(fmt.Errorf("outgoing frame has %d bytes, the limit of %s is %d", len(frame), c.lane, c.lane.MaxFrameSize()))
+	if len(frame) > c.lane.GetMaxFrameSize() {
+		c.cancel(fmt.Errorf("outgoing frame has %d bytes, the limit of %s is %d", len(frame), c.lane, c.lane.GetMaxFrameSize()))
 		return
 	}
 	c.mutex.Lock()
@@ -201,7 +201,7 @@ func (c *Conn) SendWait(message proto.Message) error { return c.SendFrameWait(Ma
 // SendFrameWait is SendFrame with backpressure: it first waits until at most
 // one maximum frame is queued, and frame fits. It returns an error if the connection has ended.
 func (c *Conn) SendFrameWait(frame []byte) error {
-	threshold := min(c.lane.MaxFrameSize(), max(c.getLimits().MaxQueuedBytes-queueCost(frame), 0))
+	threshold := min(c.lane.GetMaxFrameSize(), max(c.getLimits().MaxQueuedBytes-queueCost(frame), 0))
 	for c.QueuedBytes() > threshold && c.ctx.Err() == nil {
 		select {
 		case <-c.dequeued:

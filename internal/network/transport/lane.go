@@ -11,29 +11,29 @@ type Lane string
 // The lanes of a replica's listener.
 const (
 	// LaneConsensus carries consensus and recovery messages between replicas.
-	LaneConsensus Lane = "custody-consensus/2"
+	LaneConsensus Lane = "custody-consensus/3"
 	// LaneControl carries acknowledgements and cosignatures between replicas.
-	LaneControl Lane = "custody-control/2"
+	LaneControl Lane = "custody-control/3"
 	// LaneEnvelopes carries envelopes between replicas.
-	LaneEnvelopes Lane = "custody-envelopes/2"
+	LaneEnvelopes Lane = "custody-envelopes/3"
 	// LaneSync serves finalized blocks to a replica that is catching up.
-	LaneSync Lane = "custody-sync/2"
+	LaneSync Lane = "custody-sync/3"
 	// LaneStore serves snapshots and stored records to a replica that lacks them.
-	LaneStore Lane = "custody-store/2"
+	LaneStore Lane = "custody-store/3"
 	// LaneSigning connects a coordinator to a party's relay.
-	LaneSigning Lane = "custody-signing/2"
+	LaneSigning Lane = "custody-signing/3"
 	// LaneSigner connects a signer to its own party's replica.
-	LaneSigner Lane = "custody-signer/2"
+	LaneSigner Lane = "custody-signer/3"
 	// LaneClient connects the SDK or an operator to a replica.
-	LaneClient Lane = "custody-client/2"
+	LaneClient Lane = "custody-client/3"
 	// LaneStatus carries heartbeats between replicas.
-	LaneStatus Lane = "custody-status/2"
+	LaneStatus Lane = "custody-status/3"
 	// LaneEpochs serves epoch proofs. They authenticate themselves, so neither end pins a key.
-	LaneEpochs Lane = "custody-epochs/2"
+	LaneEpochs Lane = "custody-epochs/3"
 )
 
 // laneStripe is the ALPN protocol of a TCP connection that joins an existing Conn.
-const laneStripe Lane = "custody-stripe/2"
+const laneStripe Lane = "custody-stripe/3"
 
 // maxStripeCount bounds the TCP connections of one Conn.
 const maxStripeCount = 64
@@ -59,8 +59,8 @@ var lanes = map[Lane]laneProperties{
 	LaneStatus:    {maxFrameSize: 256, maxStripeCount: 1},
 }
 
-// MaxFrameSize returns the size in bytes of the lane's largest message.
-func (l Lane) MaxFrameSize() int { return lanes[l].maxFrameSize }
+// GetMaxFrameSize returns the size in bytes of the lane's largest message.
+func (l Lane) GetMaxFrameSize() int { return lanes[l].maxFrameSize }
 
 const (
 	minStripingRoundTrip = time.Millisecond

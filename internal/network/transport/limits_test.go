@@ -98,26 +98,12 @@ func TestPeerConnectsWhileHandshakeTableIsFull(t *testing.T) {
 
 func TestDialerNamesBothVersions(t *testing.T) {
 	identity, key := newTestIdentity(t, "server")
-	config := identity.newTLSConfig([]Lane{"custody-client/1"}, func(Lane, ed25519.PublicKey) bool { return true })
+	config := identity.newTLSConfig([]Lane{"custody-client/2"}, func(Lane, ed25519.PublicKey) bool { return true })
 	listener := assert.RequireValue(tls.Listen("tcp", "127.0.0.1:0", config))
 	defer listener.Close()
 	go func() { _, _ = io.Copy(io.Discard, assert.RequireValue(listener.Accept())) }()
 	_, err := dialAs(t, "client", Endpoint{Address: listener.Addr().String(), Key: key}, LaneClient)
-	if expected := "protocol custody-client/2 and the replica uses custody-client/1"; err == nil || !strings.Contains(err.Error(), expected) {
+	if expected := "protocol custody-client/3 and the replica uses custody-client/2"; err == nil || !strings.Contains(err.Error(), expected) {
 		t.Errorf("got error %v, expected %q", err, expected)
-	}
-}
-
-func TestVersion1ClientGetsFailureWithBothVersions(t *testing.T) {
-	identity, _ := newTestIdentity(t, "client")
-	s := assert.RequireValue(identity.dialStripe(t.Context(), startServer(t, echoFrames), "custody-client/1"))
-	defer s.closeSocket()
-	const keepalive, ping, call = "\xff\xff\xff\xff", "\x00\x00\x00\x02\x08\x01", "\x00\x00\x00\x04\x08\x02\x12\x00"
-	assert.RequireValue(io.WriteString(s.tlsConn, keepalive+ping+call))
-	_ = s.tlsConn.CloseWrite()
-	responses, _ := io.ReadAll(s.tlsConn)
-	expected := "protocol custody-client/1 and the replica uses custody-client/2"
-	if !strings.HasPrefix(string(responses), ping) || !strings.Contains(string(responses), expected) {
-		t.Errorf("got %q, expected the ping's answer and %q", responses, expected)
 	}
 }

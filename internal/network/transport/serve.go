@@ -118,9 +118,6 @@ func (s *server) completeHandshake(ctx context.Context, accepted *stripe) (token
 		s.versionWarnings.Do(func() {
 			s.logger.Warn("incompatible peer", "address", accepted.socket.RemoteAddr().String(), "error", mismatch)
 		})
-		if mismatch.Listener == LaneClient {
-			refuseVersion1Calls(accepted.tlsConn, mismatch)
-		}
 		return token, mismatch
 	}
 }

@@ -60,7 +60,7 @@ func TestFramesArriveInOrder(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	sizes := []int{0, 1, 70_000, LaneControl.MaxFrameSize(), 3}
+	sizes := []int{0, 1, 70_000, LaneControl.GetMaxFrameSize(), 3}
 	for _, size := range sizes {
 		conn.SendFrame(bytes.Repeat([]byte{byte(size)}, size))
 	}
@@ -95,7 +95,7 @@ func TestPeerThatDoesNotReadIsDisconnected(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	frame := make([]byte, LaneControl.MaxFrameSize())
+	frame := make([]byte, LaneControl.GetMaxFrameSize())
 	for range 4096 {
 		conn.SendFrame(frame)
 	}

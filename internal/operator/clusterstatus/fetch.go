@@ -45,12 +45,12 @@ func (p *PartyStatus) IsReady() bool {
 type Cluster [protocol.PartyCount]PartyStatus
 
 // FetchCluster asks all parties of genesis for their reports, concurrently.
-func FetchCluster(ctx context.Context, genesis *protocol.Genesis) *Cluster {
+func FetchCluster(ctx context.Context, genesis *protocol.Membership) *Cluster {
 	var cluster Cluster
 	var requests sync.WaitGroup
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		party := &cluster[id-1]
-		party.Party, party.URL = id, genesis.Party(id).PublicURL
+		party.Party, party.URL = id, genesis.GetParty(id).PublicURL
 		requests.Go(func() {
 			var err error
 			if party.Report, err = FetchReport(ctx, party.URL, id); err != nil {

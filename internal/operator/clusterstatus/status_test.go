@@ -14,8 +14,8 @@ import (
 )
 
 func TestTableSurvivesLyingParties(t *testing.T) {
-	genesis := new(protocol.Genesis)
-	for _, id := range protocol.AllParties.Members() {
+	genesis := new(protocol.Membership)
+	for _, id := range protocol.AllParties.ListMembers() {
 		report := status.Report{
 			Party: id, Ready: true, Recovery: "active", Height: 100, SignerCount: 1,
 			Problems:   status.Diagnosis{{Party: 5, Cause: status.CauseRecovering}, {Party: 6, Cause: status.CauseClockSkew, ClockOffsetMS: 8000}, {Party: 7, Cause: status.CauseUnreachable}},
@@ -34,13 +34,13 @@ func TestTableSurvivesLyingParties(t *testing.T) {
 		}
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if id == 7 {
-				http.Redirect(w, r, genesis.Party(2).PublicURL+"/status", http.StatusFound)
+				http.Redirect(w, r, genesis.GetParty(2).PublicURL+"/status", http.StatusFound)
 				return
 			}
 			_ = json.NewEncoder(w).Encode(report)
 		}))
 		defer server.Close()
-		genesis.Party(id).PublicURL = server.URL
+		genesis.GetParty(id).PublicURL = server.URL
 	}
 
 	text := FetchCluster(t.Context(), genesis).FormatText(time.Now())

@@ -120,7 +120,7 @@ func formatBlockAge(report *status.Report, now time.Time) string {
 
 func (c *Cluster) describeSuspicions() []string {
 	var lines []string
-	for _, suspect := range protocol.AllParties.Members() {
+	for _, suspect := range protocol.AllParties.ListMembers() {
 		for _, suspicion := range suspicions {
 			isAccusation := func(peer status.Peer) bool { return peer.Party == suspect && suspicion.isReported(peer) }
 			var reporters protocol.PartySet

@@ -59,7 +59,7 @@ type PartyFiles struct {
 // InitializeParty configures a party that has never run: it writes the configuration
 // and the first-start marker. The marker lets the replica vote with an
 // empty disk, which is safe only if it has never voted.
-func InitializeParty(directory string, genesis *protocol.Genesis, options PartyOptions) (*PartyFiles, error) {
+func InitializeParty(directory string, genesis *protocol.Membership, options PartyOptions) (*PartyFiles, error) {
 	files, err := writePartyFiles(directory, genesis, options)
 	if err != nil || files.Replica == nil {
 		return files, err
@@ -78,12 +78,12 @@ func InitializeParty(directory string, genesis *protocol.Genesis, options PartyO
 // A backup of the secrets does not record the admin listeners, and a party without
 // them raises no alerts. So they default to loopback, two and three ports above
 // the party's genesis address.
-func RestoreParty(directory string, genesis *protocol.Genesis, options PartyOptions) (*PartyFiles, error) {
+func RestoreParty(directory string, genesis *protocol.Membership, options PartyOptions) (*PartyFiles, error) {
 	options.hasDefaultAdminListeners = true
 	return writePartyFiles(directory, genesis, options)
 }
 
-func writePartyFiles(directory string, genesis *protocol.Genesis, options PartyOptions) (*PartyFiles, error) {
+func writePartyFiles(directory string, genesis *protocol.Membership, options PartyOptions) (*PartyFiles, error) {
 	files, err := BuildPartyFiles(directory, genesis, options)
 	if err != nil {
 		return nil, err
@@ -113,13 +113,13 @@ func writePartyFiles(directory string, genesis *protocol.Genesis, options PartyO
 
 // BuildPartyFiles returns the configuration for the secrets in directory, after
 // checking that genesis lists them. It writes nothing.
-func BuildPartyFiles(directory string, genesis *protocol.Genesis, options PartyOptions) (*PartyFiles, error) {
+func BuildPartyFiles(directory string, genesis *protocol.Membership, options PartyOptions) (*PartyFiles, error) {
 	listing := cmp.Or(options.joined, genesis)
 	id, err := findParty(directory, listing, options)
 	if err != nil {
 		return nil, err
 	}
-	party, seat := listing.Party(id), uint8(0)
+	party, seat := listing.GetParty(id), uint8(0)
 	if options.joined != nil {
 		seat = uint8(id)
 	}
@@ -157,7 +157,7 @@ func BuildPartyFiles(directory string, genesis *protocol.Genesis, options PartyO
 }
 
 // findParty returns the one party that the selected secrets belong to.
-func findParty(directory string, genesis *protocol.Genesis, options PartyOptions) (protocol.PartyID, error) {
+func findParty(directory string, genesis *protocol.Membership, options PartyOptions) (protocol.PartyID, error) {
 	var owners protocol.PartySet
 	for _, role := range options.Roles {
 		path := GetSecretPath(directory, role)
@@ -175,7 +175,7 @@ func findParty(directory string, genesis *protocol.Genesis, options PartyOptions
 	if owners.Count() != 1 {
 		return 0, fmt.Errorf("the secrets of roles %q in %s belong to %d parties (%s), expected 1", options.Roles, directory, owners.Count(), owners)
 	}
-	return owners.Members()[0], nil
+	return owners.ListMembers()[0], nil
 }
 
 // deriveListenAddress listens on every interface, unless address is on loopback.
@@ -216,7 +216,7 @@ func BuildGatewayFile(options GatewayOptions) *config.GatewayFile {
 
 // ConfigureGateway writes the genesis file, the policy, a random token and the
 // configuration file next to submitter.key in directory.
-func ConfigureGateway(directory string, genesis *protocol.Genesis, policy []byte, options GatewayOptions) error {
+func ConfigureGateway(directory string, genesis *protocol.Membership, policy []byte, options GatewayOptions) error {
 	file := BuildGatewayFile(options)
 	if err := file.Validate(); err != nil {
 		return err

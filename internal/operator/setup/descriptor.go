@@ -96,19 +96,19 @@ func (d *Descriptor) buildSigningInput() []byte {
 }
 
 // CheckIncluded returns an error unless genesis contains d unchanged.
-func (d *Descriptor) CheckIncluded(genesis *protocol.Genesis) error {
+func (d *Descriptor) CheckIncluded(genesis *protocol.Membership) error {
 	if genesis.Origin != d.Origin {
 		return fmt.Errorf("genesis has origin %q, but the descriptor of %s has %q", genesis.Origin, d.ID, d.Origin)
 	}
-	if !bytes.Equal(config.AppendParty(nil, genesis.Party(d.ID)), config.AppendParty(nil, &d.Party)) {
+	if !bytes.Equal(config.AppendParty(nil, genesis.GetParty(d.ID)), config.AppendParty(nil, &d.Party)) {
 		return fmt.Errorf("genesis has keys or addresses for %s that differ from its descriptor", d.ID)
 	}
 	return nil
 }
 
 // BuildGenesis combines one verified descriptor of each party, in any order.
-func BuildGenesis(descriptors []*Descriptor) (*protocol.Genesis, error) {
-	genesis := new(protocol.Genesis)
+func BuildGenesis(descriptors []*Descriptor) (*protocol.Membership, error) {
+	genesis := new(protocol.Membership)
 	if len(descriptors) > 0 {
 		genesis.Origin = descriptors[0].Origin
 	}

@@ -28,7 +28,7 @@ func assignSeats(membership *protocol.Membership, descriptors []*Descriptor) (as
 		if assigned.Contains(descriptor.ID) {
 			return 0, fmt.Errorf("two descriptors describe %s", descriptor.ID)
 		}
-		assigned, *membership.Party(descriptor.ID) = assigned.With(descriptor.ID), descriptor.Party
+		assigned, *membership.GetParty(descriptor.ID) = assigned.With(descriptor.ID), descriptor.Party
 	}
 	return assigned, nil
 }
@@ -37,7 +37,7 @@ func assignSeats(membership *protocol.Membership, descriptors []*Descriptor) (as
 // lists and no epoch up to latest does. A replica among them has therefore never voted.
 func JoinParty(directory string, latest *protocol.Membership, descriptor *Descriptor, options PartyOptions) (*PartyFiles, error) {
 	for m := latest; m != nil; m = m.Previous {
-		party := m.Party(descriptor.ID)
+		party := m.GetParty(descriptor.ID)
 		if party.SignerKey.Equal(descriptor.SignerKey) || slices.Contains(options.Roles, config.RoleReplica) && party.ReplicaKey.Equal(descriptor.ReplicaKey) {
 			return nil, fmt.Errorf("epoch %d already lists a key of roles %q; select only new secrets with --roles, or use `custody setup restore`", m.Epoch, options.Roles)
 		}

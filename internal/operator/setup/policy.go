@@ -47,7 +47,7 @@ func WaitUntil(ctx context.Context, logger *slog.Logger, goal string, check func
 
 // WaitForPolicy returns the text of policy.txt once the cluster has generated
 // its log key, which needs all seven parties.
-func WaitForPolicy(ctx context.Context, genesis *protocol.Genesis, logger *slog.Logger) (policy []byte, err error) {
+func WaitForPolicy(ctx context.Context, genesis *protocol.Membership, logger *slog.Logger) (policy []byte, err error) {
 	err = WaitUntil(ctx, logger, "the log key", func() (err error) {
 		policy, err = fetchPolicy(ctx, genesis)
 		return err
@@ -59,7 +59,7 @@ func WaitForPolicy(ctx context.Context, genesis *protocol.Genesis, logger *slog.
 // honest, and a published checkpoint verifies under the resulting policy. The
 // checkpoint alone is not enough: cosignatures do not cover the log key, so a
 // Byzantine party can add a signature by its own key to a real checkpoint.
-func fetchPolicy(ctx context.Context, genesis *protocol.Genesis) ([]byte, error) {
+func fetchPolicy(ctx context.Context, genesis *protocol.Membership) ([]byte, error) {
 	cluster := clusterstatus.FetchCluster(ctx, genesis)
 	reporters := make(map[string]protocol.PartySet)
 	for _, party := range cluster {
@@ -83,14 +83,14 @@ func fetchPolicy(ctx context.Context, genesis *protocol.Genesis) ([]byte, error)
 
 // verifyPublishedCheckpoint succeeds if one of parties serves a checkpoint that
 // satisfies the policy.
-func verifyPublishedCheckpoint(ctx context.Context, genesis *protocol.Genesis, policyText []byte, parties protocol.PartySet) error {
+func verifyPublishedCheckpoint(ctx context.Context, genesis *protocol.Membership, policyText []byte, parties protocol.PartySet) error {
 	policy, err := receipt.ParsePolicy(policyText)
 	if err != nil {
 		return err
 	}
 	var failures []error
-	for _, id := range parties.Members() {
-		note, err := clusterstatus.FetchBody(ctx, genesis.Party(id).PublicURL+"/checkpoint")
+	for _, id := range parties.ListMembers() {
+		note, err := clusterstatus.FetchBody(ctx, genesis.GetParty(id).PublicURL+"/checkpoint")
 		if err == nil {
 			if _, err = policy.VerifyCheckpoint(note); err == nil {
 				return nil
@@ -104,7 +104,7 @@ func verifyPublishedCheckpoint(ctx context.Context, genesis *protocol.Genesis, p
 // CheckClusterIsNew returns an error if a reachable party reports a log key.
 // Generating that key takes all seven parties, so none of them may claim a
 // first start afterwards.
-func CheckClusterIsNew(ctx context.Context, genesis *protocol.Genesis) error {
+func CheckClusterIsNew(ctx context.Context, genesis *protocol.Membership) error {
 	for _, party := range clusterstatus.FetchCluster(ctx, genesis) {
 		if party.Report != nil && len(party.Report.LogKey) > 0 {
 			return fmt.Errorf("%s at %s reports a log key, so every party has already started once; use `custody setup restore`", party.Party, party.URL)

@@ -19,14 +19,14 @@ import (
 
 // serveParties starts one public API for each party. Party i reports logKeys[i-1]
 // and signs with it a checkpoint that has cosignerCount real cosignatures.
-func serveParties(t *testing.T, logKeys [protocol.PartyCount]ed25519.PrivateKey, cosignerCount int) *protocol.Genesis {
+func serveParties(t *testing.T, logKeys [protocol.PartyCount]ed25519.PrivateKey, cosignerCount int) *protocol.Membership {
 	cluster := protocoltest.NewCluster("example/log")
 	head := receipt.Checkpoint{Origin: cluster.Genesis.Origin, Size: 9, Root: [32]byte{9}}
 	var cosignatures []*wire.Cosignature
-	for _, id := range protocol.AllParties.Members()[:cosignerCount] {
+	for _, id := range protocol.AllParties.ListMembers()[:cosignerCount] {
 		cosignatures = append(cosignatures, cosign.Sign(cluster.Genesis, id, cluster.Secrets(id).CosignerKey, head.Size, head.Root, 1))
 	}
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		mux, report := http.NewServeMux(), status.Report{Party: id}
 		if logKey := logKeys[id-1]; logKey != nil {
 			report.LogKey = protocoltest.GetPublicKey(logKey)
@@ -38,7 +38,7 @@ func serveParties(t *testing.T, logKeys [protocol.PartyCount]ed25519.PrivateKey,
 		mux.HandleFunc("/status", func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(report) })
 		server := httptest.NewServer(mux)
 		t.Cleanup(server.Close)
-		cluster.Genesis.Party(id).PublicURL = server.URL
+		cluster.Genesis.GetParty(id).PublicURL = server.URL
 	}
 	return cluster.Genesis
 }

@@ -28,8 +28,8 @@ func createParty(t testing.TB, origin string, id protocol.PartyID) (string, *Des
 	return directory, descriptor
 }
 
-func createParties(t *testing.T) (directories []string, descriptors []*Descriptor, genesis *protocol.Genesis) {
-	for _, id := range protocol.AllParties.Members() {
+func createParties(t *testing.T) (directories []string, descriptors []*Descriptor, genesis *protocol.Membership) {
+	for _, id := range protocol.AllParties.ListMembers() {
 		directory, descriptor := createParty(t, "example/log", id)
 		directories, descriptors = append(directories, directory), append(descriptors, descriptor)
 	}

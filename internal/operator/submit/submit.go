@@ -42,14 +42,14 @@ type answer struct {
 
 // Submit gets the proposal applied. It succeeds for a proposal that was applied
 // before, and retries until three parties give the same answer or ctx ends.
-func Submit(ctx context.Context, genesis *protocol.Genesis, proposal *governance.Proposal, approvals []governance.Approval) error {
+func Submit(ctx context.Context, genesis *protocol.Membership, proposal *governance.Proposal, approvals []governance.Approval) error {
 	_, err := SubmitAndGetIndex(ctx, genesis, proposal, approvals)
 	return err
 }
 
 // SubmitAndGetIndex is Submit, and also returns the index of the log entry at
 // which the proposal took effect.
-func SubmitAndGetIndex(ctx context.Context, genesis *protocol.Genesis, proposal *governance.Proposal, approvals []governance.Approval) (uint64, error) { //nolint:revive // It is named after Submit.
+func SubmitAndGetIndex(ctx context.Context, genesis *protocol.Membership, proposal *governance.Proposal, approvals []governance.Approval) (uint64, error) { //nolint:revive // It is named after Submit.
 	if _, err := governance.VerifyApprovals(genesis, proposal.Bytes, approvals); err != nil {
 		return 0, err
 	}
@@ -74,8 +74,8 @@ func submitInEpoch(ctx context.Context, identity *transport.Identity, genesis *p
 	defer pollers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, party := range protocol.AllParties.Members() {
-		endpoint := transport.Endpoint{Address: genesis.Party(party).Address, Key: genesis.Party(party).ReplicaKey}
+	for _, party := range protocol.AllParties.ListMembers() {
+		endpoint := transport.Endpoint{Address: genesis.GetParty(party).Address, Key: genesis.GetParty(party).ReplicaKey}
 		pollers.Go(func() {
 			for ctx.Err() == nil {
 				decision, err := requestDecision(ctx, identity, endpoint, source.getEnvelope())

@@ -35,14 +35,14 @@ func submitToMocks(ctx context.Context, t *testing.T, approvalCount int, answer 
 	var approvals []governance.Approval
 	var servers sync.WaitGroup
 	t.Cleanup(servers.Wait)
-	for _, party := range protocol.AllParties.Members() {
+	for _, party := range protocol.AllParties.ListMembers() {
 		approvals = append(approvals, proposal.Approve(party, cluster.Secrets(party).OperatorKey))
 		listener, listenErr := net.Listen("tcp", "127.0.0.1:0")
 		identity, identityErr := transport.NewIdentity(cluster.Secrets(party).ReplicaKey)
 		if err := errors.Join(listenErr, identityErr); err != nil {
 			t.Fatal(err)
 		}
-		cluster.Genesis.Party(party).Address = listener.Addr().String()
+		cluster.Genesis.GetParty(party).Address = listener.Addr().String()
 		var attempts atomic.Int32
 		handle := func(conn *transport.Conn) {
 			var request wire.ClientRequest

@@ -18,7 +18,7 @@ type Secrets struct {
 
 // Cluster is a genesis, without addresses, and its private keys.
 type Cluster struct {
-	Genesis *protocol.Genesis
+	Genesis *protocol.Membership
 	secrets [protocol.PartyCount]Secrets
 }
 
@@ -36,8 +36,8 @@ func GetPublicKey(key ed25519.PrivateKey) ed25519.PublicKey { return key.Public(
 
 // NewCluster returns a cluster whose keys depend only on origin.
 func NewCluster(origin string) *Cluster {
-	cluster := &Cluster{Genesis: &protocol.Genesis{Origin: origin}}
-	for _, id := range protocol.AllParties.Members() {
+	cluster := &Cluster{Genesis: &protocol.Membership{Origin: origin}}
+	for _, id := range protocol.AllParties.ListMembers() {
 		derive := func(role string) ed25519.PrivateKey { return DeriveKey(fmt.Sprint(origin, id, role)) }
 		encryptionKey, err := ecdh.X25519().NewPrivateKey(derive("encryption").Seed())
 		if err != nil {
@@ -45,7 +45,7 @@ func NewCluster(origin string) *Cluster {
 		}
 		secrets := Secrets{derive("replica"), derive("cosigner"), derive("signer"), derive("operator"), encryptionKey}
 		*cluster.Secrets(id) = secrets
-		*cluster.Genesis.Party(id) = protocol.Party{
+		*cluster.Genesis.GetParty(id) = protocol.Party{
 			ReplicaKey:    GetPublicKey(secrets.ReplicaKey),
 			CosignerKey:   GetPublicKey(secrets.CosignerKey),
 			SignerKey:     GetPublicKey(secrets.SignerKey),

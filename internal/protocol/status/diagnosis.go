@@ -163,7 +163,7 @@ func (o *Observations) Diagnose() Diagnosis {
 func (o *Observations) findLargestClique(candidates protocol.PartySet) (largest protocol.PartySet) {
 	for subset := candidates; subset != 0; subset = (subset - 1) & candidates {
 		lacksMember := func(party protocol.PartyID) bool { return subset&^o[party-1].ReachableParties != 0 }
-		if subset.Count() > largest.Count() && !slices.ContainsFunc(subset.Members(), lacksMember) {
+		if subset.Count() > largest.Count() && !slices.ContainsFunc(subset.ListMembers(), lacksMember) {
 			largest = subset
 		}
 	}
@@ -184,7 +184,7 @@ func GetMedian(durations []time.Duration) time.Duration {
 // most often. Two faulty parties are a minority of five or more diagnoses.
 func MergeDiagnoses(diagnoses []Diagnosis) Diagnosis {
 	merged := Diagnosis{}
-	for _, party := range protocol.AllParties.Members() {
+	for _, party := range protocol.AllParties.ListMembers() {
 		reportCounts := map[Cause]int{}
 		mostReported := Problem{Party: party, Cause: CauseUnreachable}
 		for _, diagnosis := range diagnoses {

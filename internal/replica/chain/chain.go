@@ -102,8 +102,8 @@ func New(config Config, lastBlock *protocol.Block) *Chain {
 	return c
 }
 
-// EpochEnded returns a channel that is closed once the last block of the epoch is applied.
-func (c *Chain) EpochEnded() <-chan struct{} { return c.epochEnded }
+// GetEpochEnded returns a channel that is closed once the last block of the epoch is applied.
+func (c *Chain) GetEpochEnded() <-chan struct{} { return c.epochEnded }
 
 // HasEpochEnded reports whether EpochEnded is closed.
 func (c *Chain) HasEpochEnded() bool {

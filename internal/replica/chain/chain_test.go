@@ -77,7 +77,7 @@ func (f *fixture) appendBlock(height uint64) {
 func (f *fixture) appendOperation(height uint64, operation governance.Operation) {
 	proposal := assert.RequireValue(governance.NewProposalAt(identities.Genesis, blockTime, blockTime.Add(time.Hour), operation))
 	var approvals []governance.Approval
-	for _, party := range protocol.AllParties.Members()[:protocol.Quorum] {
+	for _, party := range protocol.AllParties.ListMembers()[:protocol.Quorum] {
 		approvals = append(approvals, proposal.Approve(party, identities.Secrets(party).OperatorKey))
 	}
 	f.appendBody(height, protocol.KindGovernance, governance.MarshalBody(proposal, approvals))

@@ -13,7 +13,7 @@ import (
 // generateLogKey runs the first ceremony on an empty chain, and returns the last height.
 func (f *fixture) generateLogKey() uint64 {
 	var participants []*dkg.Participant
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		secrets := identities.Secrets(id)
 		participants = append(participants, dkg.NewParticipant(identities.Genesis, id, secrets.SignerKey, secrets.EncryptionKey))
 	}

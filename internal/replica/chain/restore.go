@@ -14,7 +14,7 @@ import (
 // RestoreMachine loads the last snapshot and replays the blocks above it, each of
 // which it passes to onApplied. It returns the last block, which is the zero Block
 // if the store has none.
-func RestoreMachine(genesis *protocol.Genesis, store *storage.Store, onApplied func(AppliedBlock)) (*state.Machine, protocol.FinalizedBlock, error) {
+func RestoreMachine(genesis *protocol.Membership, store *storage.Store, onApplied func(AppliedBlock)) (*state.Machine, protocol.FinalizedBlock, error) {
 	snapshotHeight, snapshot := store.GetSnapshot()
 	machine, err := state.New(genesis, store, snapshot)
 	if err != nil {

@@ -39,7 +39,7 @@ type Sender interface {
 
 // Config holds the dependencies of a Collector.
 type Config struct {
-	Genesis     *protocol.Genesis
+	Membership  *protocol.Membership
 	Self        protocol.PartyID
 	CosignerKey ed25519.PrivateKey
 	Sender      Sender
@@ -92,7 +92,7 @@ func NewCollector(config Config) *Collector {
 // AddHead takes the tree head at the end of each finalized block, in order. The
 // block need not be durable: five peers' cosignatures are a quorum too.
 func (c *Collector) AddHead(size uint64, root [32]byte) {
-	if size <= c.config.Genesis.Switch.TreeSize {
+	if size <= c.config.Membership.Switch.TreeSize {
 		return // Only the members of an earlier epoch cosign it.
 	}
 	c.mutex.Lock()
@@ -149,7 +149,7 @@ func (c *Collector) verifyIfUseful(target *head, cosignature *wire.Cosignature, 
 		return
 	}
 	*verifiedAt = now
-	if cosign.Verify(c.config.Genesis, target.size, target.root, cosignature) {
+	if cosign.Verify(c.config.Membership, target.size, target.root, cosignature) {
 		c.addValid(target, cosignature)
 	}
 }

@@ -42,7 +42,7 @@ func (s *recordingSender) takeTimestamps(t *testing.T) map[uint64]int64 {
 func newTestCollector() (*Collector, *recordingSender) {
 	sender := new(recordingSender)
 	return NewCollector(Config{
-		Genesis: cluster.Genesis, Self: 1, CosignerKey: cluster.Secrets(1).CosignerKey, Sender: sender,
+		Membership: cluster.Genesis, Self: 1, CosignerKey: cluster.Secrets(1).CosignerKey, Sender: sender,
 		GetRoundTrip: func() time.Duration { return roundTrip }, IsCaughtUp: func() bool { return true },
 	}), sender
 }

@@ -57,7 +57,7 @@ func (c *Collector) cosignHeads(minSize uint64) {
 			timestamp = uint64(target.supersededAt.Unix())
 		}
 		if timestamp > target.cosignatures[c.config.Self].GetTimestamp() {
-			own := cosign.Sign(c.config.Genesis, c.config.Self, c.config.CosignerKey, target.size, target.root, timestamp)
+			own := cosign.Sign(c.config.Membership, c.config.Self, c.config.CosignerKey, target.size, target.root, timestamp)
 			message.Cosignatures = append(message.Cosignatures, &wire.SizedCosignature{Size: target.size, Cosignature: own})
 			c.addValid(target, own)
 		}

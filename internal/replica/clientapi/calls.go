@@ -52,7 +52,7 @@ func (c *connection) openCall(submit *wire.Submit) error {
 	}
 	if envelope.Kind != protocol.KindGovernance {
 		// A revoked submitter passes, to get its refusals.
-		if id, found := c.server.config.Machine.FindSubmitter(c.conn.PeerKey()); !found || id != envelope.SubmitterID {
+		if id, found := c.server.config.Machine.FindSubmitter(c.conn.GetPeerKey()); !found || id != envelope.SubmitterID {
 			return errUnknownKey
 		}
 	}

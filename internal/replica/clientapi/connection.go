@@ -36,7 +36,7 @@ func (c *connection) receiveRequests() error {
 			return err
 		}
 		// The client reconnects, and so gets the rights and limits that now apply.
-		if c.server.findActiveSubmitter(c.conn.PeerKey()) != c.submitterID {
+		if c.server.findActiveSubmitter(c.conn.GetPeerKey()) != c.submitterID {
 			return errors.New("the connection's key has become, or has ceased to be, a submitter's")
 		}
 		c.server.limitQueuedBytes(c.group)
@@ -50,7 +50,7 @@ func (c *connection) handleRequest(request *wire.ClientRequest) error {
 	config := &c.server.config
 	switch body := request.Body.(type) {
 	case *wire.ClientRequest_Ping:
-		pong := &wire.Pong{CaughtUp: config.IsCaughtUp(), Readiness: config.BuildReadiness(c.conn.PeerKey())}
+		pong := &wire.Pong{CaughtUp: config.IsCaughtUp(), Readiness: config.BuildReadiness(c.conn.GetPeerKey())}
 		c.conn.Send(&wire.ClientResponse{Body: &wire.ClientResponse_Pong{Pong: pong}})
 	case *wire.ClientRequest_Submit:
 		c.releaseCall(body.Submit.CallId)

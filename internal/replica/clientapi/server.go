@@ -97,7 +97,7 @@ func NewServer(config Config) *Server {
 // ServeConnection serves conn until it ends, and closes it.
 func (s *Server) ServeConnection(conn *transport.Conn) {
 	defer conn.Close()
-	c := &connection{server: s, conn: conn, submitterID: s.findActiveSubmitter(conn.PeerKey()), calls: make(map[uint64]*call)}
+	c := &connection{server: s, conn: conn, submitterID: s.findActiveSubmitter(conn.GetPeerKey()), calls: make(map[uint64]*call)}
 	if c.group = s.joinGroup(c.submitterID, conn); c.group == nil {
 		s.config.Logger.Debug("submitter has too many connections", "submitter_id", c.submitterID, "limit", maxSubmitterConnections)
 		return

@@ -67,7 +67,7 @@ func startFixture(t *testing.T) *fixture {
 func (f *fixture) buildProposal(operation governance.Operation) *protocol.Envelope {
 	proposal := assert.RequireValue(governance.NewProposal(f.log.Genesis, time.Now().Add(time.Hour), operation))
 	var approvals []governance.Approval
-	for _, party := range protocol.AllParties.Members() {
+	for _, party := range protocol.AllParties.ListMembers() {
 		approvals = append(approvals, proposal.Approve(party, f.log.Secrets(party).OperatorKey))
 	}
 	data := protocol.WrapBody(protocol.KindGovernance, time.Now().Add(protocol.DefaultEnvelopeLifetime), governance.MarshalBody(proposal, approvals))

@@ -67,7 +67,7 @@ func New(self protocol.PartyID, getLocalState func() LocalState) *Exchange {
 func (e *Exchange) Run(ctx context.Context, identity *transport.Identity, endpoints [protocol.PartyCount]transport.Endpoint, logger *slog.Logger) {
 	var dialers sync.WaitGroup
 	defer dialers.Wait()
-	for _, peer := range protocol.AllParties.Without(e.self).Members() {
+	for _, peer := range protocol.AllParties.Without(e.self).ListMembers() {
 		dialers.Go(func() {
 			identity.Maintain(ctx, endpoints[peer-1], transport.LaneStatus, logger, func(conn *transport.Conn) {
 				e.mutex.Lock()
@@ -148,7 +148,7 @@ func (e *Exchange) findLiveStream(party protocol.PartyID, now time.Time) (newest
 // buildHeartbeat requires the mutex.
 func (e *Exchange) buildHeartbeat(now time.Time) *wire.Heartbeat {
 	reachable, duplicated := protocol.NewPartySet(e.self), protocol.NewPartySet()
-	for _, party := range protocol.AllParties.Members() {
+	for _, party := range protocol.AllParties.ListMembers() {
 		live, isDuplicated := e.findLiveStream(party, now)
 		if live != nil {
 			reachable = reachable.With(party)
@@ -169,7 +169,7 @@ func (e *Exchange) ObserveParties(now time.Time) *status.Observations {
 	defer e.mutex.Unlock()
 	var observations status.Observations
 	accuserCount := 0 // peers that receive from two processes of this party
-	for _, party := range protocol.AllParties.Members() {
+	for _, party := range protocol.AllParties.ListMembers() {
 		if live, isDuplicated := e.findLiveStream(party, now); live != nil {
 			observations[party-1] = convertHeartbeat(live.latest, live.lastReceivedAt, isDuplicated)
 			if protocol.PartySet(live.latest.DuplicatedParties).Contains(e.self) {

@@ -165,7 +165,7 @@ func newTestLog(t testing.TB, size int) *testLog {
 }
 
 func (l *testLog) serveStore(t testing.TB) {
-	l.server = New(l.store, l.source, &protocol.Genesis{}, config.PublicBandwidth{}, slog.New(slog.DiscardHandler), nil)
+	l.server = New(l.store, l.source, &protocol.Membership{}, config.PublicBandwidth{}, slog.New(slog.DiscardHandler), nil)
 	l.baseURL = startServer(t, l.server)
 }
 

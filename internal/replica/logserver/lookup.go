@@ -135,7 +135,7 @@ func (s *Server) serveKeyList(request *http.Request, _ string) (response, error)
 func (s *Server) serveStatus(*http.Request, string) (response, error) {
 	report := s.source.GetReport()
 	for i, peer := range report.Peers {
-		report.Peers[i].PublicURL = s.genesis.Party(peer.Party).PublicURL
+		report.Peers[i].PublicURL = s.genesis.GetParty(peer.Party).PublicURL
 	}
 	return newJSONResponse(report)
 }

@@ -64,7 +64,7 @@ type Source interface {
 type Server struct {
 	store     *storage.Store
 	source    Source
-	genesis   *protocol.Genesis
+	genesis   *protocol.Membership
 	logger    *slog.Logger
 	routes    []route
 	bundles   *bundleCache
@@ -91,7 +91,7 @@ type route struct {
 
 // New returns a server of the log in store. metrics may be nil, and a bandwidth
 // of 0 is unlimited.
-func New(store *storage.Store, source Source, genesis *protocol.Genesis, bandwidth config.PublicBandwidth, logger *slog.Logger, metrics prometheus.Registerer) *Server {
+func New(store *storage.Store, source Source, genesis *protocol.Membership, bandwidth config.PublicBandwidth, logger *slog.Logger, metrics prometheus.Registerer) *Server {
 	s := &Server{
 		store:          store,
 		source:         source,

@@ -125,7 +125,7 @@ func Open(configuration Config, last protocol.FinalizedBlock) (*Host, error) {
 	if stored.VoteLogLost = len(stored.Records) == 0; last.Block.Height > 0 {
 		stored.Finalized = last
 	}
-	coreConfig := consensus.Config{Genesis: replica.Genesis, Self: replica.Party, PrivateKey: replica.ReplicaKey, Payloads: h.loop.pool}
+	coreConfig := consensus.Config{Membership: replica.Membership, Self: replica.Party, PrivateKey: replica.ReplicaKey, Payloads: h.loop.pool}
 	rand.Read(coreConfig.Challenge[:])
 	if h.loop.core, err = consensus.New(coreConfig, stored, time.Now()); err != nil {
 		return nil, errors.Join(fmt.Errorf("restore consensus from %s: %w", replica.DataDirectory, err), h.Close())
@@ -185,5 +185,5 @@ func (h *Host) MarkDurable(block *protocol.Block) {
 }
 
 func (h *Host) listPeers() []protocol.PartyID {
-	return protocol.AllParties.Without(h.config.Replica.Party).Members()
+	return protocol.AllParties.Without(h.config.Replica.Party).ListMembers()
 }

@@ -53,7 +53,7 @@ type memoryMesh struct {
 }
 
 func (m memoryMesh) Send(peers protocol.PartySet, frame []byte) {
-	for _, peer := range peers.Members() {
+	for _, peer := range peers.ListMembers() {
 		m.SendWait(peer, frame)
 	}
 }
@@ -92,7 +92,7 @@ func startCluster(t *testing.T) *cluster {
 func wrapProposal(operation governance.Operation) *protocol.Envelope {
 	proposal := assert.RequireValue(governance.NewProposal(identities.Genesis, time.Now().Add(time.Hour), operation))
 	var approvals []governance.Approval
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		approvals = append(approvals, proposal.Approve(id, identities.Secrets(id).OperatorKey))
 	}
 	return assert.RequireValue(protocol.ParseEnvelope(protocol.WrapBody(protocol.KindGovernance, getNotAfter(), governance.MarshalBody(proposal, approvals))))
@@ -123,7 +123,7 @@ func (c *cluster) startParty(id protocol.PartyID) *Host {
 		OnApplied: func(chain.AppliedBlock) { host.MarkApplied() }, OnDurable: func(block *protocol.Block) { host.MarkDurable(block) },
 	}, last.Block)
 	host = assert.RequireValue(Open(Config{
-		Replica: &config.Replica{Genesis: identities.Genesis, Party: id, ReplicaKey: identities.Secrets(id).ReplicaKey, DataDirectory: p.directory},
+		Replica: &config.Replica{Membership: identities.Genesis, Party: id, ReplicaKey: identities.Secrets(id).ReplicaKey, DataDirectory: p.directory},
 		Store:   store, Machine: machine, Chain: blocks, Logger: logger,
 		Consensus: memoryMesh{c, func(receiver *Host, frame []byte) error { return ConsensusHandler{receiver}.HandleFrame(id, frame) }},
 		Envelopes: memoryMesh{c, func(receiver *Host, frame []byte) error { return EnvelopeHandler{receiver}.HandleFrame(id, frame) }},

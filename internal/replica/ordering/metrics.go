@@ -22,7 +22,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 			Name: "custody_mempool_unadmitted_envelopes_total", Help: "Envelopes from the party that were not requested or not admitted.",
 		}, []string{"party"}),
 	}
-	for _, party := range protocol.AllParties.Members() {
+	for _, party := range protocol.AllParties.ListMembers() {
 		m.unadmitted.WithLabelValues(party.String())
 	}
 	return m

@@ -40,9 +40,9 @@ func startFixture(t *testing.T) *fixture {
 	config.Store, config.Checkpoints = f, f
 	f.relay = relay.New(config)
 	f.endpoint = relaytest.ServeConnections(t, f.Secrets(1).ReplicaKey, func(conn *transport.Conn) {
-		if party, isPeer := f.Genesis.FindReplica(conn.PeerKey()); isPeer {
+		if party, isPeer := f.Genesis.FindReplica(conn.GetPeerKey()); isPeer {
 			f.relay.ServePeer(conn, party)
-		} else if conn.Lane() == transport.LaneSigner {
+		} else if conn.GetLane() == transport.LaneSigner {
 			f.relay.ServeSigner(conn)
 		} else {
 			f.serveSubmitter(conn)
@@ -53,7 +53,7 @@ func startFixture(t *testing.T) *fixture {
 }
 
 func (f *fixture) serveSubmitter(conn *transport.Conn) {
-	coordinator := f.relay.AddCoordinator(conn, fmt.Sprintf("%x", conn.PeerKey()))
+	coordinator := f.relay.AddCoordinator(conn, fmt.Sprintf("%x", conn.GetPeerKey()))
 	defer coordinator.Close()
 	for err := error(nil); err == nil; {
 		var request wire.ClientRequest
@@ -217,7 +217,7 @@ func (f *fixture) logRequests(call *testCall) (checkpoint *wire.Checkpoint) {
 			indexes = append(indexes, state.Refused)
 			continue
 		}
-		checkpoint = f.AppendRecords(relaytest.NewRequest(sha256.Sum256(request.KeyID), request.Message()))
+		checkpoint = f.AppendRecords(relaytest.NewRequest(sha256.Sum256(request.KeyID), request.GetMessage()))
 		indexes = append(indexes, checkpoint.Size-1)
 	}
 	call.SetOutcome(indexes, checkpoint.Size)

@@ -36,7 +36,7 @@ func (j *job) buildEarlyJob() *wire.SignerJob {
 		if !isGranted {
 			return nil
 		}
-		early.NonceOffsets[offset], early.Messages[offset] = uint32(offset), item.Message()
+		early.NonceOffsets[offset], early.Messages[offset] = uint32(offset), item.GetMessage()
 		early.PublicKeys = append(early.PublicKeys, key.GroupKey.PublicKey[:]...)
 	}
 	return early
@@ -102,7 +102,7 @@ func (j *job) readEntries(evidence *wire.JobEvidence) ([][]byte, error) {
 // readMessage returns nil for a cancellation and for an archived message.
 func (j *job) readMessage(position uint32) ([]byte, error) {
 	if envelope := j.call.envelope; envelope.Kind == protocol.KindRequests {
-		return envelope.Requests[position].Message(), nil
+		return envelope.Requests[position].GetMessage(), nil
 	}
 	records, err := j.config.Store.ReadRecords(j.call.indexes[position:][:1])
 	if errors.Is(err, storage.ErrMessageUnavailable) {

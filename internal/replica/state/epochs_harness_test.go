@@ -29,7 +29,7 @@ type epochSigner struct {
 type signerSet []*epochSigner
 
 func newSignerSet(source *protocoltest.Cluster) (signers signerSet) {
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		s := &epochSigner{secrets: source.Secrets(id), Cheater: dkgtest.Cheater{Genesis: identities.Genesis, Party: id, SignerKey: source.Secrets(id).SignerKey}}
 		s.restartProcess()
 		signers = append(signers, s)
@@ -113,7 +113,7 @@ func (s *epochSigner) lowerThreshold(n *node, m *dkg.Message) []byte {
 			copy(dealing.Contributions[keyIndex*len(dealing.Contributions)/ceremony.GetKeyCount()+degree*curve.AffineSize:], identity[:])
 		}
 	}
-	for _, recipient := range protocol.AllParties.Members() {
+	for _, recipient := range protocol.AllParties.ListMembers() {
 		copy(dealing.Ciphertexts[recipient-1], assert.RequireValue(ceremony.EncryptShares(pending, s.Party, recipient, shares)))
 	}
 	return s.SignAsOwn(m.Header, payload)

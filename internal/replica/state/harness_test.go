@@ -103,7 +103,7 @@ func (n *node) createProposal(operations ...governance.Operation) *governance.Pr
 
 func (n *node) wrapProposal(proposal *governance.Proposal, approvalCount int) []byte {
 	var approvals []governance.Approval
-	for _, party := range protocol.AllParties.Members()[:approvalCount] {
+	for _, party := range protocol.AllParties.ListMembers()[:approvalCount] {
 		approvals = append(approvals, proposal.Approve(party, identities.Secrets(party).OperatorKey))
 	}
 	return n.wrapBody(protocol.KindGovernance, governance.MarshalBody(proposal, approvals))
@@ -123,7 +123,7 @@ func (n *node) applyOperations(operations ...governance.Operation) {
 
 // runCeremonies runs real signers of parties until none has a message to send.
 func (n *node) runCeremonies(parties protocol.PartySet) {
-	for _, party := range protocol.AllParties.Members()[len(n.signers):] {
+	for _, party := range protocol.AllParties.ListMembers()[len(n.signers):] {
 		secrets := identities.Secrets(party)
 		n.signers = append(n.signers, dkg.NewParticipant(identities.Genesis, party, secrets.SignerKey, secrets.EncryptionKey))
 	}
@@ -131,7 +131,7 @@ func (n *node) runCeremonies(parties protocol.PartySet) {
 		records := assert.RequireValue(n.store.ReadRecords(n.ListCeremonyIndexes(n.signedSize, n.store.GetSize())))
 		n.signedSize = n.store.GetSize()
 		var envelopes [][]byte
-		for _, party := range protocol.AllParties.Members() {
+		for _, party := range protocol.AllParties.ListMembers() {
 			for _, record := range records {
 				assert.RequireValue(n.signers[party-1].Observe(record.Entry, record.Attachment))
 			}

@@ -66,7 +66,7 @@ func TestStoreCheckFindsExceededLimit(t *testing.T) {
 	prepared := n.prepareEnvelope(n.signRequests("backend", backendKey, newPayout("1", "a", "6.00 EUR"), newPayout("2", "a", "6.00 EUR")))
 	checkOutcome(t, n.applyPrepared(prepared)[0], base, "0 limit_exceeded")
 	refused := prepared.Envelope.Requests[1]
-	entry := receipt.RequestEntry{TimestampMS: n.timestampMS, Commitment: receipt.ComputeCommitment(refused.Opening[:protocol.SaltSize], refused.Message()),
+	entry := receipt.RequestEntry{TimestampMS: n.timestampMS, Commitment: receipt.ComputeCommitment(refused.Opening[:protocol.SaltSize], refused.GetMessage()),
 		KeyID: refused.KeyID, RequestID: refused.ID, SubmitterID: []byte("backend")}
 	assert.RequireNoError(t, n.store.AppendEntries(n.store.GetHeight(), 0,
 		[]storage.Entry{{Data: entry.Append(nil), RequestID: refused.ID, AttachmentOffset: refused.OpeningOffset, AttachmentLength: len(refused.Opening)}}))

@@ -44,7 +44,7 @@ type Outcome struct {
 // Machine is the replicated state. Apply and MarshalSnapshot run on one
 // goroutine, and every other method on any.
 type Machine struct {
-	genesis   *protocol.Genesis
+	genesis   *protocol.Membership
 	clusterID protocol.Digest
 	log       Log
 	sequencer *requestSequencer // belongs to the Apply goroutine
@@ -71,7 +71,7 @@ type Machine struct {
 
 // New restores the machine from snapshot, or starts it empty if snapshot is nil.
 // log must hold exactly the entries that it held when the snapshot was taken.
-func New(genesis *protocol.Genesis, log Log, snapshot []byte) (*Machine, error) {
+func New(genesis *protocol.Membership, log Log, snapshot []byte) (*Machine, error) {
 	genesis = genesis.GetEpoch(0)
 	m := &Machine{
 		genesis:   genesis,

@@ -107,7 +107,7 @@ func (m *Machine) prepareBatch(requests []protocol.Request) *requestBatch {
 			continue
 		}
 		batch.commitments[position] = sha256.Sum256(request.Opening)
-		amount, _, err := receipt.CheckMessage(request.Message(), request.ID, request.KeyID)
+		amount, _, err := receipt.CheckMessage(request.GetMessage(), request.ID, request.KeyID)
 		if err != nil {
 			err = invalidMessageError{err}
 		}

@@ -191,7 +191,7 @@ func (s *requestSequencer) checkLoggedRequest(kind protocol.EnvelopeKind, reques
 	case logged.isCancelled:
 		return nil
 	case !bytes.Equal(logged.keyID, keyID),
-		kind == protocol.KindRequests && receipt.ComputeCommitment(logged.salt, request.Message()) != logged.commitment:
+		kind == protocol.KindRequests && receipt.ComputeCommitment(logged.salt, request.GetMessage()) != logged.commitment:
 		return errRequestIDConflict
 	}
 	return nil

@@ -137,7 +137,7 @@ func TestEveryTruncationOfLastBlock(t *testing.T) {
 // requireStopped checks that every write fails with cause, and closes the store.
 func requireStopped(t *testing.T, store *Store, cause error) {
 	t.Helper()
-	<-store.Failed()
+	<-store.GetFailed()
 	size, height := store.GetSize(), store.GetHeight()
 	store.SaveSnapshot(height, []byte("after the failure"))
 	_, syncErr := store.SyncBlocks()
@@ -198,7 +198,7 @@ func TestFailedWriteStopsStore(t *testing.T) {
 			if chain.applyBlocks(store, 0, 60) == nil {
 				store.SaveSnapshot(60, encodeTestState(60))
 			}
-			<-store.Failed()
+			<-store.GetFailed()
 			var cause syscall.Errno
 			if !errors.As(store.Err(), &cause) || !strings.Contains(store.Err().Error(), obstacle) {
 				t.Fatalf("error is %q, expected it to name %s and the system error", store.Err(), obstacle)

@@ -77,9 +77,9 @@ type Store struct {
 	failure  error // set before failed is closed
 }
 
-// Failed returns a channel that is closed once the store has stopped: after a
+// GetFailed returns a channel that is closed once the store has stopped: after a
 // failed write or fsync. Every write fails from then on.
-func (s *Store) Failed() <-chan struct{} { return s.failed }
+func (s *Store) GetFailed() <-chan struct{} { return s.failed }
 
 // Err returns the cause of the stop, or nil while the store is running.
 func (s *Store) Err() error {

@@ -72,7 +72,7 @@ func NewClient(ctx context.Context, config ClientConfig) *Client {
 	c := &Client{ctx: ctx, config: config, receivedBytes: promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "custody_storage_fetched_bytes_total", Help: "Compressed bytes of snapshots and stored records received from peers.",
 	})}
-	for _, party := range protocol.AllParties.Without(config.Self).Members() {
+	for _, party := range protocol.AllParties.Without(config.Self).ListMembers() {
 		c.peers = append(c.peers, &remotePeer{party: party, timeout: minTimeout, bytesPerSecond: math.Inf(1)})
 	}
 	return c

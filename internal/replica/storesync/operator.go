@@ -51,7 +51,7 @@ func callOwnReplica(ctx context.Context, replica *config.Replica, request *wire.
 	if err != nil {
 		return nil, err
 	}
-	conn, err := identity.BindToEpoch(replica.Genesis.Epoch, nil).Dial(ctx, replica.Endpoints[replica.Party-1], transport.LaneStore)
+	conn, err := identity.BindToEpoch(replica.Membership.Epoch, nil).Dial(ctx, replica.Endpoints[replica.Party-1], transport.LaneStore)
 	if err != nil {
 		return nil, err
 	}

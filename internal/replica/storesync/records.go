@@ -21,7 +21,7 @@ var (
 		return encoder
 	})
 	getDecompressor = sync.OnceValue(func() *zstd.Decoder {
-		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(uint64(transport.LaneStore.MaxFrameSize())))
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(uint64(transport.LaneStore.GetMaxFrameSize())))
 		return decoder
 	})
 )

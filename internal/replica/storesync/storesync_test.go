@@ -24,7 +24,7 @@ func newTestClient(t *testing.T, handle func(protocol.PartyID, *transport.Conn))
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
 	assert.RequireNoError(t, err)
 	config := ClientConfig{Self: 7, Identity: assert.RequireValue(transport.NewIdentity(privateKey)), Logger: discardLogger}
-	for _, party := range protocol.AllParties.Members() {
+	for _, party := range protocol.AllParties.ListMembers() {
 		listener := assert.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
 		config.Endpoints[party-1] = transport.Endpoint{Address: listener.Addr().String(), Key: publicKey}
 		go config.Identity.Serve(t.Context(), listener, discardLogger, func(transport.Lane, ed25519.PublicKey) bool { return true }, func(conn *transport.Conn) { handle(party, conn) })

@@ -31,7 +31,7 @@ func Run(ctx context.Context, configPath string, maxCores int, logger *slog.Logg
 	defer runtime.KeepAlive(make([]byte, ballastSize))
 	registry := admin.NewRegistry()
 	server, err := signer.New(signer.Config{
-		Genesis: configuration.Genesis, Party: configuration.Party, SignerKey: configuration.SignerKey,
+		Membership: configuration.Membership, Party: configuration.Party, SignerKey: configuration.SignerKey,
 		EncryptionKey: configuration.EncryptionKey, ReplicaAddress: configuration.ReplicaAddress, Logger: logger, Metrics: registry,
 	})
 	if err != nil {

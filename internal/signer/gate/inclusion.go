@@ -21,7 +21,7 @@ const checkpointCacheSize = 251
 
 // LogVerifier verifies checkpoints and inclusion against the genesis alone.
 type LogVerifier struct {
-	genesis *protocol.Genesis
+	membership *protocol.Membership
 	// cache is direct-mapped by size. A slot stays locked during verification,
 	// so that concurrent jobs under one checkpoint verify it once.
 	cache [checkpointCacheSize]struct {
@@ -30,8 +30,10 @@ type LogVerifier struct {
 	}
 }
 
-// NewLogVerifier returns a verifier for the log of genesis.
-func NewLogVerifier(genesis *protocol.Genesis) *LogVerifier { return &LogVerifier{genesis: genesis} }
+// NewLogVerifier returns a verifier for the log of membership.
+func NewLogVerifier(membership *protocol.Membership) *LogVerifier {
+	return &LogVerifier{membership: membership}
+}
 
 // verifyCheckpoint returns the tree head if five distinct parties have cosigned
 // it under this origin, as shown by checkpoint or by an earlier one.
@@ -45,7 +47,7 @@ func (v *LogVerifier) verifyCheckpoint(checkpoint *wire.Checkpoint) (receipt.Che
 	if head := slot.verified; head != nil && head.Size == checkpoint.Size && bytes.Equal(head.Root[:], checkpoint.Root) {
 		return *head, nil
 	}
-	head, err := cosign.VerifyQuorum(v.genesis, checkpoint)
+	head, err := cosign.VerifyQuorum(v.membership, checkpoint)
 	if err != nil {
 		return receipt.Checkpoint{}, fmt.Errorf("verify checkpoint of size %d: %w", checkpoint.Size, err)
 	}

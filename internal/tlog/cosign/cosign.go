@@ -29,7 +29,7 @@ func Verify(membership *protocol.Membership, size uint64, root [32]byte, cosigna
 		return false
 	}
 	checkpoint := receipt.Checkpoint{Origin: membership.Origin, Size: size, Root: root}
-	return curve.VerifyWithTable(membership.Party(party).CosignerKey, checkpoint.BuildCosignatureInput(cosignature.Timestamp), cosignature.Signature)
+	return curve.VerifyWithTable(membership.GetParty(party).CosignerKey, checkpoint.BuildCosignatureInput(cosignature.Timestamp), cosignature.Signature)
 }
 
 func getParty(cosignature *wire.Cosignature) (party protocol.PartyID, valid bool) {
@@ -91,5 +91,5 @@ func getLogKey(membership *protocol.Membership, logKey ed25519.PublicKey) receip
 }
 
 func getCosignerKey(membership *protocol.Membership, party protocol.PartyID) receipt.VerifierKey {
-	return receipt.VerifierKey{Name: party.String(), Type: receipt.KeyTypeCosigner, PublicKey: membership.Party(party).CosignerKey}
+	return receipt.VerifierKey{Name: party.String(), Type: receipt.KeyTypeCosigner, PublicKey: membership.GetParty(party).CosignerKey}
 }

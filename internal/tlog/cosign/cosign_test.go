@@ -64,7 +64,7 @@ func TestVerifyQuorum(t *testing.T) {
 
 func TestFormattedNoteSatisfiesFormattedPolicy(t *testing.T) {
 	genesis, logKey := *cluster.Genesis, protocoltest.DeriveKey("log")
-	genesis.Party(1).PublicURL = "https://one.example/log"
+	genesis.GetParty(1).PublicURL = "https://one.example/log"
 	policy, err := receipt.ParsePolicy(FormatPolicy(&genesis, protocoltest.GetPublicKey(logKey)))
 	if err != nil {
 		t.Fatal(err)

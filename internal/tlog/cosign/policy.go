@@ -15,10 +15,10 @@ func FormatPolicy(membership *protocol.Membership, logKey ed25519.PublicKey) []b
 	if membership.Epoch > 0 {
 		return RewritePolicy(FormatPolicy(membership.Previous, logKey), membership)
 	}
-	policy := appendLine(nil, "log", getLogKey(membership, logKey).String(), membership.Party(1).PublicURL)
+	policy := appendLine(nil, "log", getLogKey(membership, logKey).String(), membership.GetParty(1).PublicURL)
 	group := fmt.Appendf(nil, "group custody %d", protocol.Quorum)
-	for _, party := range protocol.AllParties.Members() {
-		policy = appendLine(policy, "witness", party.String(), getCosignerKey(membership, party).String(), membership.Party(party).PublicURL)
+	for _, party := range protocol.AllParties.ListMembers() {
+		policy = appendLine(policy, "witness", party.String(), getCosignerKey(membership, party).String(), membership.GetParty(party).PublicURL)
 		group = fmt.Appendf(group, " %v", party)
 	}
 	return fmt.Appendf(policy, "%s\nquorum custody\n", group)
@@ -39,14 +39,14 @@ func RewritePolicy(text []byte, next *protocol.Membership) (rewritten []byte) {
 		case fields[0] == receipt.EpochKeyword:
 			continue
 		case fields[0] == "log":
-			line = fmt.Sprintln("log", fields[1], next.Party(1).PublicURL)
+			line = fmt.Sprintln("log", fields[1], next.GetParty(1).PublicURL)
 		case fields[0] == "witness":
-			for _, party := range protocol.AllParties.Members() {
+			for _, party := range protocol.AllParties.ListMembers() {
 				key := getCosignerKey(next, party)
 				if !strings.HasPrefix(fields[2], key.Name+"+") {
 					continue
 				}
-				if line = fmt.Sprintln("witness", fields[1], key, next.Party(party).PublicURL); !strings.EqualFold(fields[2], key.String()) {
+				if line = fmt.Sprintln("witness", fields[1], key, next.GetParty(party).PublicURL); !strings.EqualFold(fields[2], key.String()) {
 					retired = fmt.Appendln(retired, receipt.RetiredKeyword, fields[1], fields[2], next.Switch.TreeSize)
 				}
 			}

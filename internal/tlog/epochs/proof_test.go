@@ -22,7 +22,7 @@ func signNote(cosigners *protocoltest.Cluster, cosignerCount int, size uint64, r
 	membership := retired.Genesis.NewSuccessor(&cosigners.Genesis.Parties)
 	body := receipt.Checkpoint{Origin: membership.Origin, Size: size, Root: root}.Body()
 	checkpoint := &wire.Checkpoint{Size: size, Root: root[:], LogSignature: ed25519.Sign(logKey, body)}
-	for _, id := range protocol.AllParties.Members()[:cosignerCount] {
+	for _, id := range protocol.AllParties.ListMembers()[:cosignerCount] {
 		checkpoint.Cosignatures = append(checkpoint.Cosignatures, cosign.Sign(membership, id, cosigners.Secrets(id).CosignerKey, size, root, 1))
 	}
 	return cosign.FormatNote(membership, protocoltest.GetPublicKey(logKey), checkpoint)

@@ -53,7 +53,7 @@ func TestAuditsLargestCheckpointDespiteFaultyParties(t *testing.T) {
 	cluster.Serve(protocol.NewPartySet(5), cluster.NewLog().ExtendTo(30_000, "b").PublishAs(protocol.NewPartySet(4, 5), time.Now()))
 	cluster.Serve(protocol.NewPartySet(6), logtest.NewClosingHandler())
 	warnings := strings.Join(checkSound(t, cluster, "", view).Warnings, "\n")
-	for _, party := range protocol.AllParties.Members() {
+	for _, party := range protocol.AllParties.ListMembers() {
 		if strings.Contains(warnings, party.String()) != (party >= 4 && party <= 6) {
 			t.Errorf("got warnings %q, expected them to name parties 4 to 6", warnings)
 		}
@@ -132,9 +132,9 @@ func TestCountsCancellationsAcrossRuns(t *testing.T) {
 func TestGenesisAndLogKeyMustMatchPolicy(t *testing.T) {
 	cluster := logtest.NewCluster(t)
 	otherCosigner, otherOrigin := *cluster.Genesis, *cluster.Genesis
-	otherCosigner.Party(7).CosignerKey = otherCosigner.Party(7).OperatorKey
+	otherCosigner.GetParty(7).CosignerKey = otherCosigner.GetParty(7).OperatorKey
 	otherOrigin.Origin = "example.com/other"
-	for expected, genesis := range map[string]*protocol.Genesis{
+	for expected, genesis := range map[string]*protocol.Membership{
 		"key of party-7": &otherCosigner, "genesis has origin": &otherOrigin, "no completed ceremony of the log key": cluster.Genesis,
 	} {
 		log := cluster.NewEmptyLog()
@@ -144,7 +144,7 @@ func TestGenesisAndLogKeyMustMatchPolicy(t *testing.T) {
 	}
 
 	otherPolicy := *cluster.Policy
-	otherPolicy.Log.PublicKey = cluster.Genesis.Party(1).OperatorKey
+	otherPolicy.Log.PublicKey = cluster.Genesis.GetParty(1).OperatorKey
 	state := newChecker(&otherPolicy)
 	for index, entry := range cluster.ListSetUpEntries() {
 		if err := state.checkEntry(uint64(index), entry); err != nil {

@@ -75,7 +75,7 @@ func (c *checker) checkEntry(index uint64, entry []byte) error {
 
 // checkGenesis ties the operator and signer keys of entry 0, on which all later
 // checks rest, to the cluster that the policy describes.
-func (c *checker) checkGenesis(genesis *protocol.Genesis) error {
+func (c *checker) checkGenesis(genesis *protocol.Membership) error {
 	if genesis.Origin != c.policy.Log.Name {
 		return fmt.Errorf("genesis has origin %q, the policy has %q", genesis.Origin, c.policy.Log.Name)
 	}

@@ -176,7 +176,7 @@ func TestObeysRetryAfterAndFollowsNoRedirect(t *testing.T) {
 	view, client := cluster.NewLog().Publish(), cluster.NewClient(testOptions)
 	var requestCount atomic.Int32
 	cluster.Serve(protocol.AllParties, view)
-	cluster.Serve(protocol.NewPartySet(1), http.RedirectHandler(cluster.Genesis.Party(3).PublicURL+"/checkpoint", http.StatusFound))
+	cluster.Serve(protocol.NewPartySet(1), http.RedirectHandler(cluster.Genesis.GetParty(3).PublicURL+"/checkpoint", http.StatusFound))
 	cluster.Serve(protocol.NewPartySet(2), http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		requestCount.Add(1)
 		writer.Header().Set("Retry-After", "30")

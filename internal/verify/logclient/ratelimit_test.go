@@ -14,7 +14,7 @@ import (
 func TestObeysRetryAfterAboveRequestTimeout(t *testing.T) {
 	cluster := logtest.NewCluster(t)
 	view := cluster.NewLog().Publish()
-	for _, party := range protocol.AllParties.Members() {
+	for _, party := range protocol.AllParties.ListMembers() {
 		var wasRefused atomic.Bool
 		cluster.Serve(protocol.NewPartySet(party), http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if wasRefused.Swap(true) {

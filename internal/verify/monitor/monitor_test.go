@@ -73,7 +73,7 @@ func checkReport(t *testing.T, report *Report, accepted *logtest.View, expected 
 
 func checkStates(t *testing.T, report *Report, parties protocol.PartySet, expected PartyState) {
 	t.Helper()
-	for _, party := range parties.Members() {
+	for _, party := range parties.ListMembers() {
 		if actual := report.Parties[party-1]; actual.State != expected {
 			t.Errorf("got %+v, expected state %s", actual, expected)
 		}
@@ -186,7 +186,7 @@ func TestLargerCheckpointWithoutProofIsNotAccepted(t *testing.T) {
 func TestRecoversFromRateLimitAndErrorPagesOfAllParties(t *testing.T) {
 	cluster := logtest.NewCluster(t)
 	view := cluster.NewLog().Publish()
-	for _, party := range protocol.AllParties.Members() {
+	for _, party := range protocol.AllParties.ListMembers() {
 		var requestCount atomic.Int32
 		cluster.Serve(protocol.NewPartySet(party), http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			switch requestCount.Add(1) {

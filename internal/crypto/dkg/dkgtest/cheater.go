@@ -15,7 +15,7 @@ import (
 // Cheater rewrites and signs the ceremony messages of one party. It works on the
 // wire format, so a proxy between a signer and its replica can use it.
 type Cheater struct {
-	Genesis   *protocol.Genesis
+	Genesis   *protocol.Membership
 	Party     protocol.PartyID
 	SignerKey ed25519.PrivateKey
 }
@@ -45,11 +45,11 @@ func (c *Cheater) CorruptDealing(ceremony *dkg.Ceremony, m *dkg.Message, defect 
 	}
 	switch defect {
 	case UndecryptableShares:
-		for _, victim := range victims.Members() {
+		for _, victim := range victims.ListMembers() {
 			dealing.Ciphertexts[victim-1][0] ^= 1
 		}
 	case WrongShares:
-		for _, victim := range victims.Members() {
+		for _, victim := range victims.ListMembers() {
 			ciphertext, err := ceremony.EncryptShares(c.Genesis, c.Party, victim, make([]byte, ceremony.GetKeyCount()*curve.ScalarSize))
 			if err != nil {
 				return nil, err

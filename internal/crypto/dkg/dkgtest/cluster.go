@@ -35,7 +35,7 @@ type Cluster struct {
 // NewCluster returns a cluster whose log key ceremony has just started.
 func NewCluster(t testing.TB, identities *protocoltest.Cluster) *Cluster {
 	c := &Cluster{Cluster: identities, Registry: dkg.NewRegistry(identities.Genesis), t: t}
-	for _, party := range protocol.AllParties.Members() {
+	for _, party := range protocol.AllParties.ListMembers() {
 		c.Signers[party-1] = c.NewSigner(party)
 	}
 	c.AdvanceTime(1)
@@ -114,7 +114,7 @@ func (c *Cluster) RunParties(parties protocol.PartySet) {
 	c.t.Helper()
 	for size := -1; size != len(c.Log); {
 		size = len(c.Log)
-		for _, party := range parties.Members() {
+		for _, party := range parties.ListMembers() {
 			for _, body := range c.CollectMessages(c.Signers[party-1]) {
 				c.SubmitMessage(body)
 			}

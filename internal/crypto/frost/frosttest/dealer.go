@@ -50,7 +50,7 @@ func Sign(key *frost.GroupKey, shares Shares, message []byte) []byte {
 
 // SignWith runs both rounds of the signing protocol among signers.
 func SignWith(signers protocol.PartySet, key *frost.GroupKey, shares Shares, message []byte) (signature []byte, err error) {
-	members := signers.Members()
+	members := signers.ListMembers()
 	nonces := make([]frost.Nonce, len(members))
 	commitments := make([][]frost.Commitment, len(members))
 	for k := range members {

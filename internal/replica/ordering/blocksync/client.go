@@ -51,7 +51,7 @@ type Client struct {
 // delay the catch-up, except while one of them keeps delivering full responses.
 func (c *Client) Run(ctx context.Context) {
 	var fetchers sync.WaitGroup
-	for _, peer := range protocol.AllParties.Without(c.Self).Members() {
+	for _, peer := range protocol.AllParties.Without(c.Self).ListMembers() {
 		fetchers.Go(func() {
 			for c.waitUntilDue(ctx, peer) {
 				if err := c.fetchFrom(ctx, peer); err != nil && ctx.Err() == nil {

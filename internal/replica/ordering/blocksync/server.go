@@ -38,7 +38,7 @@ type Server struct {
 // NewServer returns a server of blocks.
 func NewServer(blocks Blocks) *Server {
 	server := &Server{blocks: blocks}
-	for _, peer := range protocol.AllParties.Members() {
+	for _, peer := range protocol.AllParties.ListMembers() {
 		server.limiters[peer] = rate.NewLimiter(maxRequestsPerSecond, requestBurst)
 	}
 	return server

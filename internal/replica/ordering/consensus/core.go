@@ -90,14 +90,14 @@ type Core struct {
 // TakeOutput afterwards, as after any other method.
 func New(config Config, stored Stored, now time.Time) (*Core, error) {
 	if !config.Self.IsValid() || len(config.PrivateKey) != ed25519.PrivateKeySize ||
-		!config.Genesis.Party(config.Self).ReplicaKey.Equal(config.PrivateKey.Public()) {
+		!config.Membership.GetParty(config.Self).ReplicaKey.Equal(config.PrivateKey.Public()) {
 		return nil, fmt.Errorf("private key is not the replica key of %s", config.Self)
 	}
 	if config.Challenge == [32]byte{} {
 		return nil, errors.New("recovery challenge is zero, expected fresh random bytes")
 	}
-	clusterID := config.Genesis.ComputeEpochID()
-	scheme := &ed25519Scheme{genesis: config.Genesis, clusterID: clusterID, self: config.Self, privateKey: config.PrivateKey}
+	clusterID := config.Membership.ComputeEpochID()
+	scheme := &ed25519Scheme{membership: config.Membership, clusterID: clusterID, self: config.Self, privateKey: config.PrivateKey}
 	return newCore(config, clusterID, scheme, productionLimits, stored, now)
 }
 
@@ -120,8 +120,8 @@ func newCore(config Config, clusterID protocol.Digest, scheme signatureScheme, l
 	if block := stored.Finalized.Block; block != nil && block.Version == protocol.BlockVersion1 && GetTerm(block.View) != 0 {
 		return nil, fmt.Errorf("last stored block has version 1 and view %d, expected a view below %d", block.View, MakeView(1, 0))
 	}
-	c.enterEpoch(config.Genesis.Switch)
-	stored.Records, c.voteLog.mustReplace = convertVoteLog(config.Genesis, c.self, stored.Records)
+	c.enterEpoch(config.Membership.Switch)
+	stored.Records, c.voteLog.mustReplace = convertVoteLog(config.Membership, c.self, stored.Records)
 	if err := c.replayVoteLog(stored); err != nil {
 		return nil, err
 	}

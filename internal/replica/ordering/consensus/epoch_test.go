@@ -22,7 +22,7 @@ func TestVoteLogOfEarlierEpochKeepsRecoveryFlags(t *testing.T) {
 		"ForcedAndResumed":   {[][]byte{stale, CreateForceRecord(earlier, 1), fresh}, false, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			config := Config{Genesis: current, Self: 1, Payloads: new(fixture)}
+			config := Config{Membership: current, Self: 1, Payloads: new(fixture)}
 			core, err := newCore(config, current.ComputeEpochID(), checksumScheme{}, productionLimits, Stored{Records: test.records}, simEpoch)
 			if err != nil {
 				t.Fatal(err)

@@ -66,7 +66,7 @@ func newFixture(t *testing.T) *fixture {
 
 func newTestConfig(payloads Payloads, challenge byte) Config {
 	return Config{
-		Genesis: testCluster.Genesis, Self: fixtureParty, PrivateKey: testCluster.Secrets(fixtureParty).ReplicaKey,
+		Membership: testCluster.Genesis, Self: fixtureParty, PrivateKey: testCluster.Secrets(fixtureParty).ReplicaKey,
 		Payloads: payloads, Challenge: [32]byte{challenge},
 	}
 }
@@ -85,7 +85,7 @@ func (f *fixture) startCore() {
 
 // receiveReports answers the latest query without any certificate or vote.
 func (f *fixture) receiveReports(challenge [32]byte, reporters protocol.PartySet) {
-	for _, id := range reporters.Members() {
+	for _, id := range reporters.ListMembers() {
 		f.receiveMessage(id, &Report{Query: Query{Challenge: challenge, Sequence: f.core.recovery.sequence}})
 	}
 }
@@ -109,7 +109,7 @@ func (f *fixture) restartCore() {
 func (f *fixture) advanceClock(duration time.Duration) {
 	for end := f.now.Add(duration); f.now.Before(end); {
 		f.now = f.now.Add(10 * time.Millisecond)
-		for _, id := range f.core.others.Members() {
+		for _, id := range f.core.others.ListMembers() {
 			f.receiveProbe(id)
 		}
 	}
@@ -234,7 +234,7 @@ func signTestVote(signer protocol.PartyID, subject Subject) *Vote {
 // makeCertificate returns the certificate of parties 1 to 5.
 func makeCertificate(subject Subject) *Certificate {
 	certificate := &Certificate{Subject: subject, Signers: protocol.NewPartySet(1, 2, 3, 4, 5)}
-	for i, signer := range certificate.Signers.Members() {
+	for i, signer := range certificate.Signers.ListMembers() {
 		certificate.Signatures[i] = signTestVote(signer, subject).Signature
 	}
 	return certificate

@@ -35,8 +35,8 @@ type Payloads interface {
 
 // Config identifies the party that a Core runs for.
 type Config struct {
-	Genesis *protocol.Genesis
-	Self    protocol.PartyID
+	Membership *protocol.Membership
+	Self       protocol.PartyID
 	// PrivateKey is the private half of the party's ReplicaKey.
 	PrivateKey ed25519.PrivateKey
 	Payloads   Payloads

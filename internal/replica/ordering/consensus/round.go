@@ -128,7 +128,7 @@ func (c *Core) countVote(vote *Vote) {
 		return
 	}
 	certificate := &Certificate{Subject: vote.Subject, Signers: signers}
-	for i, signer := range signers.Members() {
+	for i, signer := range signers.ListMembers() {
 		if !t.verified.Contains(signer) && !c.scheme.verifyVote(*t.votes[signer]) {
 			t.invalid = t.invalid.With(signer)
 			return

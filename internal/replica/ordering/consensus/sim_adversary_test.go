@@ -51,7 +51,7 @@ func (s *simulation) sendAsByzantine(h *simHost, message Outgoing) {
 	case messageType == typeProposal && a.equivocationRate > 0:
 		to &^= s.proposeVariant(h, to, *mustParse(data).(*Proposal).Block)
 	case messageType == typeReport && s.drawBool(a.lieRate):
-		data = s.falsifyReport(mustParse(data).(*Report), message.To.Members()[0]).Marshal()
+		data = s.falsifyReport(mustParse(data).(*Report), message.To.ListMembers()[0]).Marshal()
 	case messageType == typeProbe && s.drawBool(a.suspicionRate):
 		probe := mustParse(data).(*Probe)
 		probe.TargetTerm = GetTerm(probe.CertifiedView) + s.random.Uint64N(2*maxTermStep)
@@ -148,13 +148,13 @@ func (s *simulation) exploitVotes(subject Subject, signers protocol.PartySet) {
 		return
 	}
 	certificate := makeChecksumCertificate(subject, signers|a.parties)
-	event := simEvent{host: drawElement(s, s.hosts...), from: a.parties.Members()[0], data: certificate.Marshal()}
+	event := simEvent{host: drawElement(s, s.hosts...), from: a.parties.ListMembers()[0], data: certificate.Marshal()}
 	s.queue.pushEvent(s.now+drawElement(s, 0, 0, s.drawDuration(time.Second)), event)
 }
 
 func makeChecksumCertificate(subject Subject, signers protocol.PartySet) *Certificate {
 	certificate := &Certificate{Subject: subject, Signers: signers}
-	for i, signer := range signers.Members() {
+	for i, signer := range signers.ListMembers() {
 		certificate.Signatures[i] = signWithChecksum(signer, subject).Signature
 	}
 	return certificate

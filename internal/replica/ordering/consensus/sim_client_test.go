@@ -173,7 +173,7 @@ func (s *simulation) receiveShares(now time.Time, from protocol.PartyID, session
 		return
 	}
 	if culprits := session.Signers & s.adversary.parties; culprits != 0 && s.drawBool(s.adversary.forgeryRate) {
-		for _, id := range culprits.Members() {
+		for _, id := range culprits.ListMembers() {
 			c.scheduler.ReportFault(now, id, scheduler.FaultInvalidShare)
 		}
 		c.scheduler.RejectSession(now, session, culprits)

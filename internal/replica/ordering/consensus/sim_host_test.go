@@ -119,7 +119,7 @@ func (h *simHost) startCoreAfter(previous *Core) {
 	}
 	h.startMempool()
 	h.startSigner()
-	config := Config{Genesis: &s.membership, Self: h.id, Payloads: simPayloads{h.pool, h}}
+	config := Config{Membership: &s.membership, Self: h.id, Payloads: simPayloads{h.pool, h}}
 	binary.BigEndian.PutUint64(config.Challenge[:], s.random.Uint64())
 	scheme := checksumScheme{self: h.id, onSign: func(subject Subject) { s.checker.observeSigning(h, subject) }}
 	s.checker.observeStart(h)

@@ -160,7 +160,7 @@ func newSimulation(seed uint64) *simulation {
 		checker:    newChecker(),
 		client:     simClient{scheduler: scheduler.New(), envelopes: make(map[*scheduler.Task]int)},
 	}
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		s.addHost(id)
 	}
 	return s

@@ -80,13 +80,13 @@ func (s *simulation) writeVersion1Record(parties protocol.PartySet, message Mess
 // castVersion1Votes stores the votes of the honest voters. It returns their
 // certificate, if the Byzantine parties can complete one.
 func (s *simulation) castVersion1Votes(voters protocol.PartySet, subject Subject) *Certificate {
-	for _, id := range (voters &^ s.adversary.parties).Members() {
+	for _, id := range (voters &^ s.adversary.parties).ListMembers() {
 		s.writeVersion1Record(protocol.NewPartySet(id), signWithChecksum(id, subject))
 		if subject.Kind != Nullify {
 			s.checker.addVote(s, id, subject)
 		}
 	}
-	signers := (voters | s.adversary.parties).Members()
+	signers := (voters | s.adversary.parties).ListMembers()
 	if len(signers) < protocol.Quorum {
 		return nil
 	}

@@ -105,15 +105,15 @@ func buildVoteInput(clusterID protocol.Digest, subject Subject) []byte {
 
 // VerifyFinalization checks that certificate is a finalization of block by the
 // members of its epoch, which is that of genesis or an earlier one.
-func VerifyFinalization(genesis *protocol.Genesis, block *protocol.Block, certificate []byte) error {
+func VerifyFinalization(membership *protocol.Membership, block *protocol.Block, certificate []byte) error {
 	finalization, err := parseFinalization(block, certificate)
 	if err != nil {
 		return err
 	}
-	for genesis.Epoch > 0 && block.Height <= genesis.Switch.Height {
-		genesis = genesis.Previous
+	for membership.Epoch > 0 && block.Height <= membership.Switch.Height {
+		membership = membership.Previous
 	}
-	scheme := ed25519Scheme{genesis: genesis, clusterID: genesis.ComputeEpochID()}
+	scheme := ed25519Scheme{membership: membership, clusterID: membership.ComputeEpochID()}
 	for _, vote := range finalization.ListVotes() {
 		if !scheme.verifyVote(vote) {
 			return fmt.Errorf("finalization of view %s has an invalid signature of %s", FormatView(block.View), vote.Signer)
@@ -142,7 +142,7 @@ type signatureScheme interface {
 }
 
 type ed25519Scheme struct {
-	genesis    *protocol.Genesis
+	membership *protocol.Membership
 	clusterID  protocol.Digest
 	self       protocol.PartyID
 	privateKey ed25519.PrivateKey
@@ -153,5 +153,5 @@ func (s *ed25519Scheme) signVote(subject Subject) *Vote {
 }
 
 func (s *ed25519Scheme) verifyVote(vote Vote) bool {
-	return curve.VerifyWithTable(s.genesis.Party(vote.Signer).ReplicaKey, buildVoteInput(s.clusterID, vote.Subject), vote.Signature[:])
+	return curve.VerifyWithTable(s.membership.GetParty(vote.Signer).ReplicaKey, buildVoteInput(s.clusterID, vote.Subject), vote.Signature[:])
 }

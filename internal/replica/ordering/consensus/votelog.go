@@ -40,7 +40,7 @@ type voteLog struct {
 
 // CreateFirstStartRecord returns the first record of a party that has never
 // voted. Only the set-up command writes it: a vote log without it is stale.
-func CreateFirstStartRecord(genesis *protocol.Genesis, self protocol.PartyID) []byte {
+func CreateFirstStartRecord(genesis *protocol.Membership, self protocol.PartyID) []byte {
 	return encodeRecovery(genesis.ComputeEpochID(), self, durableRecovery{})
 }
 
@@ -48,7 +48,7 @@ func CreateFirstStartRecord(genesis *protocol.Genesis, self protocol.PartyID) []
 // once, if the cluster is stalled without it. The party may then contradict its
 // lost votes, and counts as faulty until it has rejoined. The operator's command
 // appends the record to the vote log while the replica is stopped.
-func CreateForceRecord(genesis *protocol.Genesis, self protocol.PartyID) []byte {
+func CreateForceRecord(genesis *protocol.Membership, self protocol.PartyID) []byte {
 	return startOwnedRecord(recordForce, genesis.ComputeEpochID(), self)
 }
 
@@ -113,7 +113,7 @@ func (c *Core) compactVoteLog() {
 	for _, vote := range c.ownVotes {
 		c.persistMessage(vote)
 	}
-	for _, id := range c.others.Members() {
+	for _, id := range c.others.ListMembers() {
 		for _, vote := range c.peers[id].listLatestVotes() {
 			c.persistMessage(vote)
 		}

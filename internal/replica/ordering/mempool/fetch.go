@@ -144,7 +144,7 @@ func (c *Core) getFetchTime(target *entry) instant {
 	if !target.hasHonestHolder() && !target.isProposed {
 		// Two parties at a time fetch from a sole holder. The first two make three
 		// holders, over which the other four then spread their queries.
-		holder := target.acknowledged.Members()
+		holder := target.acknowledged.ListMembers()
 		if len(holder) > 0 {
 			distance := int(c.self+protocol.PartyCount-holder[0]) % protocol.PartyCount
 			turn := (distance + int(target.digest[0])) % (protocol.PartyCount - 1) / 2

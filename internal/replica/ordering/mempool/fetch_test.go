@@ -34,7 +34,7 @@ func TestBroadcastEnvelopesCauseOnlyCoalescedAcknowledgements(t *testing.T) {
 func TestPartialBroadcastIsFetchedOnceAndSpreadOverHolders(t *testing.T) {
 	for holderCount := 1; holderCount < protocol.PartyCount; holderCount++ {
 		c := newCluster(t)
-		envelope := c.submitTo(c.createEnvelope("a", envelopeSize), protocol.AllParties.Members()[:holderCount]...)
+		envelope := c.submitTo(c.createEnvelope("a", envelopeSize), protocol.AllParties.ListMembers()[:holderCount]...)
 		c.advanceTime(5 * grace)
 		requireEqual(t, "ready parties", c.listReady(envelope), protocol.AllParties)
 		requireEqual(t, "query count", c.countQueries(), protocol.PartyCount-holderCount)
@@ -91,7 +91,7 @@ func TestFetchPassesOverTwoMuteHolders(t *testing.T) {
 func TestEnvelopeIsReadyEverywhereOrNowhere(t *testing.T) {
 	for admittingCount, expected := range map[int]protocol.PartySet{2: 0, 3: protocol.AllParties} {
 		c := newCluster(t)
-		for _, id := range protocol.AllParties.Members()[admittingCount:] {
+		for _, id := range protocol.AllParties.ListMembers()[admittingCount:] {
 			c.admissionErrs[id] = errors.New("unknown submitter")
 		}
 		envelope := c.submitTo(c.createEnvelope("a", 100), 1)

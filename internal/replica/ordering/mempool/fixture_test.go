@@ -46,10 +46,10 @@ type delivery struct {
 
 func newCluster(t *testing.T) *cluster {
 	c := &cluster{t: t, now: startTime, envelopes: make(map[protocol.Digest]*protocol.Envelope)}
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		c.cores[id] = New(Config{Self: id, LastBlock: new(protocol.Block), WasApplied: func(protocol.Digest) bool { return false }}, c.now)
 		c.cores[id].SetNetwork(Network{RoundTrip: roundTrip, Reachable: protocol.AllParties})
-		for _, peer := range protocol.AllParties.Without(id).Members() {
+		for _, peer := range protocol.AllParties.Without(id).ListMembers() {
 			c.cores[id].SetConnected(peer, true)
 		}
 	}
@@ -76,7 +76,7 @@ func (c *cluster) addEnvelope(to protocol.PartyID, envelope *protocol.Envelope, 
 func (c *cluster) submitTo(envelope *protocol.Envelope, parties ...protocol.PartyID) *protocol.Envelope {
 	c.t.Helper()
 	if len(parties) == 0 {
-		parties = protocol.AllParties.Members()
+		parties = protocol.AllParties.ListMembers()
 	}
 	for _, id := range parties {
 		if err := c.addEnvelope(id, envelope, Direct); err != nil {
@@ -94,7 +94,7 @@ func (c *cluster) sendLater(deliver func()) {
 func (c *cluster) advanceTime(duration time.Duration) {
 	for end := c.now.Add(duration); ; {
 		next := end
-		for _, id := range protocol.AllParties.Members() {
+		for _, id := range protocol.AllParties.ListMembers() {
 			if deadline := c.stepParty(id); !deadline.IsZero() && deadline.Before(next) {
 				next = deadline
 			}
@@ -122,7 +122,7 @@ func (c *cluster) stepParty(id protocol.PartyID) time.Time {
 	c.outputs[id] = output
 	for _, message := range output.Messages {
 		c.messageCount++
-		for _, to := range message.To.Members() {
+		for _, to := range message.To.ListMembers() {
 			c.sendLater(func() { c.deliverMessage(id, to, message) })
 		}
 	}
@@ -154,7 +154,7 @@ func (c *cluster) countQueries() (total int) {
 }
 
 func (c *cluster) listReady(envelope *protocol.Envelope) (ready protocol.PartySet) {
-	for _, id := range protocol.AllParties.Members() {
+	for _, id := range protocol.AllParties.ListMembers() {
 		if target := c.cores[id].entries[envelope.Digest]; target != nil && target.readyAt != never {
 			ready = ready.With(id)
 		}

@@ -84,7 +84,7 @@ func (c *Core) chooseSource(target *entry, candidates protocol.PartySet) (source
 		}
 	}
 	// Each party starts at another candidate, which spreads the queries for one envelope.
-	members := candidates.Members()
+	members := candidates.ListMembers()
 	for i := range members {
 		id := members[(i+int(c.self)+int(target.digest[1]))%len(members)]
 		if p := &c.peers[id]; p.hasWindow() && (source == 0 || p.openBytes < c.peers[source].openBytes) {

@@ -83,9 +83,9 @@ func (l *Log) NewRelayConfig() relay.Config {
 func StartRelay(t testing.TB, log *Log, party protocol.PartyID) (*relay.Relay, transport.Endpoint) {
 	started := relay.New(log.NewRelayConfig())
 	return started, ServeConnections(t, log.Secrets(party).ReplicaKey, func(conn *transport.Conn) {
-		if conn.Lane() == transport.LaneSigner {
+		if conn.GetLane() == transport.LaneSigner {
 			started.ServeSigner(conn)
-		} else if coordinator, ok := log.Genesis.FindReplica(conn.PeerKey()); ok {
+		} else if coordinator, ok := log.Genesis.FindReplica(conn.GetPeerKey()); ok {
 			started.ServePeer(conn, coordinator)
 		}
 	})
@@ -95,7 +95,7 @@ func StartRelay(t testing.TB, log *Log, party protocol.PartyID) (*relay.Relay, t
 func StartSigner(t testing.TB, cluster *protocoltest.Cluster, party protocol.PartyID, address string) (started *signer.Signer, stop func()) {
 	secrets := cluster.Secrets(party)
 	started, err := signer.New(signer.Config{
-		Genesis: cluster.Genesis, Party: party, SignerKey: secrets.SignerKey, EncryptionKey: secrets.EncryptionKey,
+		Membership: cluster.Genesis, Party: party, SignerKey: secrets.SignerKey, EncryptionKey: secrets.EncryptionKey,
 		ReplicaAddress: address, Logger: Logger, Metrics: prometheus.NewRegistry(),
 	})
 	if err != nil {

@@ -56,7 +56,7 @@ func (k thresholdKey) signMessage(message []byte) []byte {
 func NewCluster(t testing.TB) *Cluster {
 	c := &Cluster{Cluster: protocoltest.NewCluster("example.com/log"), t: t, keys: map[string]thresholdKey{}}
 	c.Serve(protocol.AllParties, NewStatusHandler(http.StatusServiceUnavailable))
-	for _, party := range protocol.AllParties.Members() {
+	for _, party := range protocol.AllParties.ListMembers() {
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			(*c.handlers[party-1].Load()).ServeHTTP(writer, request)
 		}))
@@ -64,7 +64,7 @@ func NewCluster(t testing.TB) *Cluster {
 			server.CloseClientConnections()
 			server.Close()
 		})
-		c.Genesis.Party(party).PublicURL = server.URL
+		c.Genesis.GetParty(party).PublicURL = server.URL
 	}
 	c.generateKeys()
 	c.PolicyText = cosign.FormatPolicy(c.Genesis, c.keys[""].group.PublicKey[:])
@@ -101,7 +101,7 @@ func (c *Cluster) generateKeys() {
 
 // Serve makes handler answer the requests to parties from now on.
 func (c *Cluster) Serve(parties protocol.PartySet, handler http.Handler) {
-	for _, party := range parties.Members() {
+	for _, party := range parties.ListMembers() {
 		c.handlers[party-1].Store(&handler)
 	}
 }
@@ -120,7 +120,7 @@ func (c *Cluster) NewClient(options logclient.Options) *logclient.Client {
 // a real cluster, it has the log key's signature only if they are a quorum.
 func (c *Cluster) SignCheckpoint(size uint64, root [32]byte, cosigners protocol.PartySet, at time.Time) []byte {
 	checkpoint := &wire.Checkpoint{Size: size, Root: root[:]}
-	for _, party := range cosigners.Members() {
+	for _, party := range cosigners.ListMembers() {
 		checkpoint.Cosignatures = append(checkpoint.Cosignatures, cosign.Sign(c.Genesis, party, c.Secrets(party).CosignerKey, size, root, uint64(at.Unix())))
 	}
 	if cosigners.Count() >= protocol.Quorum {

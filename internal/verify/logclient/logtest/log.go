@@ -75,7 +75,7 @@ func (c *Cluster) ApproveProposal(operations ...governance.Operation) [][]byte {
 		c.t.Fatal(err)
 	}
 	var approvals []governance.Approval
-	for _, party := range Quorum.Members() {
+	for _, party := range Quorum.ListMembers() {
 		approvals = append(approvals, proposal.Approve(party, c.Secrets(party).OperatorKey))
 	}
 	approved, err := governance.VerifyApprovals(c.Genesis, proposal.Bytes, approvals)

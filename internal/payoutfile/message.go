@@ -1,6 +1,6 @@
-// Package payout validates payout files, turns each row into one canonical
+// Package payoutfile validates payout files, turns each row into one canonical
 // message, and gets the messages signed.
-package payout
+package payoutfile
 
 import (
 	"errors"
