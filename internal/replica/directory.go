@@ -25,7 +25,7 @@ func InitializeDataDirectory(directory string, genesis *protocol.Membership, par
 	if err := durable.CreateDirectory(directory); err != nil {
 		return err
 	}
-	log, records, err := storage.OpenRecordLog(ordering.GetVoteLogPath(directory))
+	log, records, err := durable.OpenRecordLog(ordering.GetVoteLogPath(directory))
 	if err != nil {
 		return err
 	}
@@ -50,6 +50,6 @@ func ForceRecovery(configuration *config.Replica) error {
 	return errors.Join(err, store.Close())
 }
 
-func appendAndClose(log *storage.RecordLog, record []byte) error {
+func appendAndClose(log *durable.RecordLog, record []byte) error {
 	return errors.Join(log.Append(record), log.Sync(), log.Close())
 }

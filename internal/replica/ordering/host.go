@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/ordering/consensus"
 	"github.com/purlane/custody/internal/replica/ordering/mempool"
@@ -59,7 +60,7 @@ type Config struct {
 type Host struct {
 	config  Config
 	metrics metrics
-	voteLog *storage.RecordLog
+	voteLog *durable.RecordLog
 	spool   *spool.Spool
 
 	// events is unbuffered, so that each connection has at most one waiting event

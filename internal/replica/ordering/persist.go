@@ -10,10 +10,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/ordering/consensus"
 	"github.com/purlane/custody/internal/replica/state"
-	"github.com/purlane/custody/internal/replica/storage"
 )
 
 // maxPendingOutputs bounds the outputs that wait for the vote log's fsync.
@@ -43,13 +43,13 @@ func GetVoteLogPath(dataDirectory string) string { return filepath.Join(dataDire
 
 // OpenVoteLog replaces a corrupt vote log with an empty one, which recovery
 // treats as a wiped disk. The damaged file stays beside it for inspection.
-func OpenVoteLog(dataDirectory string, logger *slog.Logger) (*storage.RecordLog, [][]byte, error) {
+func OpenVoteLog(dataDirectory string, logger *slog.Logger) (*durable.RecordLog, [][]byte, error) {
 	path := GetVoteLogPath(dataDirectory)
-	log, records, err := storage.OpenRecordLog(path)
-	if errors.Is(err, storage.ErrCorrupt) {
+	log, records, err := durable.OpenRecordLog(path)
+	if errors.Is(err, durable.ErrCorrupt) {
 		logger.Error("the vote log is corrupt; recovering as from an empty disk", "error", err)
 		if err = os.Rename(path, path+".corrupt"); err == nil {
-			log, records, err = storage.OpenRecordLog(path)
+			log, records, err = durable.OpenRecordLog(path)
 		}
 	}
 	if err != nil {

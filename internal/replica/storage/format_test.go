@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
@@ -51,8 +50,6 @@ func TestStoredFormatsAreUnchanged(t *testing.T) {
 	record, headerSize := assert.RequireValue(store.blocks.table.Read(1)), 6+len(block.Block.Marshal())+len(block.Certificate)
 	files["chain/00000000.segment"] = slices.Concat(files["chain/00000000.segment"][:durable.HeaderSize+20], record[:headerSize],
 		assert.RequireValue(getDecompressor().DecodeAll(record[headerSize:], make([]byte, 0, 8))))
-	files["record log"], err = encodeRecordLog([]byte("\xff\xff\xff\xff12345678"), testRecords)
-	assert.RequireNoError(t, err)
 
 	digests := make(map[string]string)
 	for name, data := range files {
@@ -68,25 +65,9 @@ func TestStoredFormatsAreUnchanged(t *testing.T) {
 		"log/level-2/00000000.segment":        "f4a06e30e68396f0",
 		"log/level-3/00000000.segment":        "17eda340f3dbf849",
 		"progress":                            "89d0ce8ad51448a0",
-		"record log":                          "f984253609810154",
 		"snapshots/0000000000000001.snapshot": "37029f724ced571e",
 	}
 	if !reflect.DeepEqual(digests, expected) {
 		t.Errorf("digests are\n%#v\nexpected\n%#v", digests, expected)
 	}
-}
-
-func FuzzParseRecordLog(f *testing.F) {
-	data, err := encodeRecordLog([]byte("\xff\xff\xff\xff12345678"), testRecords)
-	assert.RequireNoError(f, err)
-	f.Add(data)
-	f.Fuzz(func(t *testing.T, data []byte) {
-		records, length, err := parseRecordLog("log", data)
-		if err != nil {
-			return
-		}
-		if again, _, err := parseRecordLog("log", data[:length]); err != nil || !slices.EqualFunc(records, again, bytes.Equal) {
-			t.Fatalf("the valid prefix has records %q and error %v, expected %q", again, err, records)
-		}
-	})
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/replica/storage"
 )
 
 const segmentSize = 16 << 20
@@ -28,7 +27,7 @@ type segment struct {
 // openSegment is a segment that takes writes, or the error of its creation.
 type openSegment struct {
 	segment
-	log *storage.RecordLog
+	log *durable.RecordLog
 	err error
 }
 
@@ -59,7 +58,7 @@ func Open(directory string, logger *slog.Logger, restore func(*protocol.Envelope
 			continue
 		}
 		stored := segment{path: filepath.Join(directory, file.Name())}
-		if err := stored.restoreEnvelopes(restore); errors.Is(err, storage.ErrCorrupt) {
+		if err := stored.restoreEnvelopes(restore); errors.Is(err, durable.ErrCorrupt) {
 			logger.Warn("discarding a corrupt spool segment; peers hold its envelopes", "error", err)
 		} else if err != nil {
 			return nil, err
@@ -75,7 +74,7 @@ func Open(directory string, logger *slog.Logger, restore func(*protocol.Envelope
 }
 
 func (s *segment) restoreEnvelopes(restore func(*protocol.Envelope)) error {
-	log, records, err := storage.OpenRecordLog(s.path)
+	log, records, err := durable.OpenRecordLog(s.path)
 	if err != nil {
 		return err
 	}
@@ -109,7 +108,7 @@ func (s *Spool) prepareSegment(durableTimeMS uint64) {
 			next.err = errors.Join(next.err, os.Remove(path))
 		}
 		if next.err == nil {
-			next.log, _, next.err = storage.OpenRecordLog(next.path)
+			next.log, _, next.err = durable.OpenRecordLog(next.path)
 		}
 		s.next <- next
 	}()

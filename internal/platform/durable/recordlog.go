@@ -1,4 +1,4 @@
-package storage
+package durable
 
 import (
 	"bytes"
@@ -12,17 +12,15 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-
-	"github.com/purlane/custody/internal/platform/durable"
 )
 
-var recordLogFormat = durable.Format{Magic: "CSTDRLOG", Version: 1}
+var recordLogFormat = Format{Magic: "CSTDRLOG", Version: 1}
 
 const (
 	// syncMarkerTag takes the position of a record's length in a sync marker.
 	syncMarkerTag    = math.MaxUint32
 	markerPrefixSize = 4 + 8
-	syncMarkerSize   = markerPrefixSize + 8 + durable.ChecksumSize
+	syncMarkerSize   = markerPrefixSize + 8 + ChecksumSize
 )
 
 // RecordLog is a checksummed append-only file of opaque records. It is safe for
@@ -54,7 +52,7 @@ func OpenRecordLog(path string) (*RecordLog, [][]byte, error) {
 	var records [][]byte
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if errors.Is(err, fs.ErrNotExist) {
-		if err = durable.CreateDirectory(filepath.Dir(path)); err == nil {
+		if err = CreateDirectory(filepath.Dir(path)); err == nil {
 			err = l.replaceFile(nil)
 		}
 	} else if err == nil {
@@ -70,7 +68,7 @@ func OpenRecordLog(path string) (*RecordLog, [][]byte, error) {
 }
 
 func (l *RecordLog) recoverRecords() ([][]byte, error) {
-	if err := errors.Join(durable.SyncData(l.file), durable.DropCache(l.file, 0)); err != nil {
+	if err := errors.Join(SyncData(l.file), DropCache(l.file, 0)); err != nil {
 		return nil, err
 	}
 	data, err := io.ReadAll(l.file)
@@ -81,9 +79,9 @@ func (l *RecordLog) recoverRecords() ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.markerPrefix = bytes.Clone(data[durable.HeaderSize:][:markerPrefixSize])
+	l.markerPrefix = bytes.Clone(data[HeaderSize:][:markerPrefixSize])
 	l.length, l.isDirty = int64(validLength), true
-	if err := errors.Join(l.file.Truncate(l.length), durable.SyncDirectory(filepath.Dir(l.path))); err != nil {
+	if err := errors.Join(l.file.Truncate(l.length), SyncDirectory(filepath.Dir(l.path))); err != nil {
 		return nil, err
 	}
 	return records, l.Sync()
@@ -94,9 +92,9 @@ func parseRecordLog(path string, data []byte) (records [][]byte, offset int, err
 	if err := recordLogFormat.CheckHeader(path, data, 0); err != nil {
 		return nil, 0, err
 	}
-	offset = durable.HeaderSize
+	offset = HeaderSize
 	if _, ok := parseSyncMarker(data, offset); !ok {
-		return nil, 0, durable.NewCorruptError("%s has no initial sync marker", path)
+		return nil, 0, NewCorruptError("%s has no initial sync marker", path)
 	}
 	markerPrefix := data[offset : offset+markerPrefixSize]
 	for len(data)-offset >= 4 {
@@ -104,11 +102,11 @@ func parseRecordLog(path string, data []byte) (records [][]byte, offset int, err
 			offset += syncMarkerSize
 			continue
 		}
-		size := 4 + int64(binary.BigEndian.Uint32(data[offset:])) + durable.ChecksumSize
+		size := 4 + int64(binary.BigEndian.Uint32(data[offset:])) + ChecksumSize
 		if size > int64(len(data)-offset) {
 			break
 		}
-		content, ok := durable.VerifyChecksum(data[offset:offset+int(size)], int64(offset))
+		content, ok := VerifyChecksum(data[offset:offset+int(size)], int64(offset))
 		if !ok {
 			break
 		}
@@ -122,7 +120,7 @@ func parseRecordLog(path string, data []byte) (records [][]byte, offset int, err
 		}
 		start += distance
 		if syncedLength, ok := parseSyncMarker(data, start); ok && syncedLength > uint64(offset) {
-			return nil, 0, durable.NewCorruptError("%s is damaged at offset %d, below its synced length %d", path, offset, syncedLength)
+			return nil, 0, NewCorruptError("%s is damaged at offset %d, below its synced length %d", path, offset, syncedLength)
 		}
 	}
 }
@@ -131,7 +129,7 @@ func parseSyncMarker(data []byte, offset int) (syncedLength uint64, ok bool) {
 	if len(data)-offset < syncMarkerSize || binary.BigEndian.Uint32(data[offset:]) != syncMarkerTag {
 		return 0, false
 	}
-	content, ok := durable.VerifyChecksum(data[offset:offset+syncMarkerSize], int64(offset))
+	content, ok := VerifyChecksum(data[offset:offset+syncMarkerSize], int64(offset))
 	return binary.BigEndian.Uint64(content[markerPrefixSize:]), ok
 }
 
@@ -139,7 +137,7 @@ func parseSyncMarker(data []byte, offset int) (syncedLength uint64, ok bool) {
 func appendSyncMarker(buffer []byte, base int64, prefix []byte, syncedLength int64) []byte {
 	start := len(buffer)
 	buffer = binary.BigEndian.AppendUint64(append(buffer, prefix...), uint64(syncedLength))
-	return durable.AppendChecksum(buffer, start, base+int64(start))
+	return AppendChecksum(buffer, start, base+int64(start))
 }
 
 func appendRecords(buffer []byte, base int64, records [][]byte) ([]byte, error) {
@@ -149,7 +147,7 @@ func appendRecords(buffer []byte, base int64, records [][]byte) ([]byte, error) 
 		}
 		start := len(buffer)
 		buffer = append(binary.BigEndian.AppendUint32(buffer, uint32(len(record))), record...)
-		buffer = durable.AppendChecksum(buffer, start, base+int64(start))
+		buffer = AppendChecksum(buffer, start, base+int64(start))
 	}
 	return buffer, nil
 }
@@ -194,7 +192,7 @@ func (l *RecordLog) Sync() error {
 	if err != nil || !isDirty {
 		return err
 	}
-	err = durable.SyncData(l.file)
+	err = SyncData(l.file)
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -225,7 +223,7 @@ func (l *RecordLog) replaceFile(records [][]byte) error {
 	if err != nil {
 		return err
 	}
-	if err := durable.ReplaceFile(l.path, data); err != nil {
+	if err := ReplaceFile(l.path, data); err != nil {
 		return err
 	}
 	file, err := os.OpenFile(l.path, os.O_RDWR, 0)
@@ -240,7 +238,7 @@ func (l *RecordLog) replaceFile(records [][]byte) error {
 }
 
 func encodeRecordLog(markerPrefix []byte, records [][]byte) ([]byte, error) {
-	data, err := appendRecords(appendSyncMarker(recordLogFormat.EncodeHeader(0), 0, markerPrefix, durable.HeaderSize), 0, records)
+	data, err := appendRecords(appendSyncMarker(recordLogFormat.EncodeHeader(0), 0, markerPrefix, HeaderSize), 0, records)
 	if err != nil {
 		return nil, err
 	}

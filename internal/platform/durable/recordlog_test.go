@@ -1,7 +1,8 @@
-package storage
+package durable
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -69,7 +70,8 @@ func TestRecordLogContinuesAfterTornTail(t *testing.T) {
 	assert.RequireNoError(t, openTestLog(t, path, testRecords).Close())
 
 	// Open returned the last record as durable, so damage to it is no longer a torn tail.
-	editFile(t, path, func(data []byte) []byte { return bytes.Replace(data, testRecords[4], []byte("fifty"), 1) })
+	damaged := bytes.Replace(assert.RequireValue(os.ReadFile(path)), testRecords[4], []byte("fifty"), 1)
+	assert.RequireNoError(t, os.WriteFile(path, damaged, FileMode))
 	if _, _, err := OpenRecordLog(path); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("OpenRecordLog returned %v, expected ErrCorrupt", err)
 	}
@@ -128,4 +130,27 @@ func TestRecordLogSyncsDuringAppends(t *testing.T) {
 	}
 	syncers.Wait()
 	openTestLog(t, path, expected)
+}
+
+// A change of the digest is a change of the stored format, which needs a new version.
+func TestRecordLogFormatIsUnchanged(t *testing.T) {
+	data := assert.RequireValue(encodeRecordLog([]byte("\xff\xff\xff\xff12345678"), testRecords))
+	if digest, expected := fmt.Sprintf("%.8x", sha256.Sum256(data)), "f984253609810154"; digest != expected {
+		t.Errorf("digest is %s, expected %s", digest, expected)
+	}
+}
+
+func FuzzParseRecordLog(f *testing.F) {
+	data, err := encodeRecordLog([]byte("\xff\xff\xff\xff12345678"), testRecords)
+	assert.RequireNoError(f, err)
+	f.Add(data)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		records, length, err := parseRecordLog("log", data)
+		if err != nil {
+			return
+		}
+		if again, _, err := parseRecordLog("log", data[:length]); err != nil || !slices.EqualFunc(records, again, bytes.Equal) {
+			t.Fatalf("the valid prefix has records %q and error %v, expected %q", again, err, records)
+		}
+	})
 }
