@@ -21,6 +21,9 @@ const (
 	// TypeEpochStart is the first entry of every epoch after the genesis.
 	TypeEpoch      = 7
 	TypeEpochStart = 8
+	// TypeRules holds the block version (1) whose rules apply to all later entries.
+	// A log has none before version 3.
+	TypeRules = 9
 	// The types from TypeFirstCeremony to TypeLastCeremony record key ceremonies.
 	TypeFirstCeremony = 32
 	TypeLastCeremony  = 63

@@ -73,6 +73,11 @@ func (c *Checker) CheckEntry(entry []byte) error {
 		return c.ledger.SwitchEpoch(entry)
 	case receipt.TypeEpochStart:
 		return nil
+	case receipt.TypeRules:
+		if len(body) != 1 {
+			return fmt.Errorf("rules entry has a body of %d bytes, expected 1", len(body))
+		}
+		return c.ledger.StartRules(body[0])
 	}
 	if entryType < receipt.TypeFirstCeremony {
 		return fmt.Errorf("entry has unknown type %d", entryType)

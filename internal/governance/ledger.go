@@ -79,6 +79,8 @@ type Ledger struct {
 	membership *protocol.Membership
 	permissions
 	applied map[protocol.Digest]bool
+	// rulesVersion is the block version of the last rules entry, or 0.
+	rulesVersion uint8
 }
 
 // NewLedger returns the state of a cluster before its first proposal.

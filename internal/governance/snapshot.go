@@ -202,3 +202,14 @@ func (w *spendingWindow) readBucket(input *cryptobyte.String) bool {
 	w.addAmount(bucket.lastMS, bucket.minorUnits)
 	return ok
 }
+
+// MarshalRules writes the state that exists only after a rules entry: its block version.
+func (l *Ledger) MarshalRules(builder *cryptobyte.Builder) {
+	builder.AddUint8(l.rulesVersion)
+}
+
+// ReadRules reads the output of MarshalRules.
+func (l *Ledger) ReadRules(input *cryptobyte.String) bool {
+	var blockVersion uint8
+	return input.ReadUint8(&blockVersion) && l.StartRules(blockVersion) == nil
+}

@@ -21,15 +21,18 @@ const (
 // run, has used a larger value.
 const PipelineDepth = 16
 
-// The versions of a block. The version selects the rules by which the state
-// machine applies the block.
+// The versions of a block. The state machine applies a block by the rules of the
+// highest version that the finalized chain has reached.
 const (
-	// BlockVersion1 blocks are still parsed and finalized, but no party proposes
-	// or notarizes one.
 	BlockVersion1 = 1
-	// BlockVersion2 is the current version. The first finalized block that has it
-	// is the switch block, and all later blocks have it too.
+	// BlockVersion2 binds a payout message to its request, and limits the key count.
 	BlockVersion2 = 2
+	// BlockVersion3 adds voids, replacements and stricter changes of membership. The
+	// first finalized block that has it logs an entry of receipt.TypeRules.
+	BlockVersion3 = 3
+	// CurrentBlockVersion is the only version that a party proposes or notarizes.
+	// Blocks of earlier versions are still parsed, finalized and applied.
+	CurrentBlockVersion = BlockVersion3
 )
 
 const (
@@ -85,8 +88,8 @@ func ParseBlock(data []byte) (*Block, error) {
 		!input.ReadUint64(&block.ParentView) || !input.CopyBytes(block.Parent[:]) || !input.ReadUint64(&block.TimestampMS) {
 		return nil, errors.New("block header is truncated")
 	}
-	if block.Version != BlockVersion1 && block.Version != BlockVersion2 {
-		return nil, fmt.Errorf("block has version %d, expected %d or %d", block.Version, BlockVersion1, BlockVersion2)
+	if block.Version < BlockVersion1 || block.Version > CurrentBlockVersion {
+		return nil, fmt.Errorf("block has version %d, expected %d to %d", block.Version, BlockVersion1, CurrentBlockVersion)
 	}
 	var bytesByOrigin [PartyCount + 1]uint64
 	for !input.Empty() {

@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
 	"log/slog"
@@ -31,10 +32,12 @@ type node struct {
 	t           testing.TB
 	store       *storage.Store
 	timestampMS uint64
-	saltCounter uint64
-	history     []recordedBlock
-	signers     []*dkg.Participant
-	signedSize  uint64 // the entries that signers have observed
+	// blockVersion is that of new blocks, or 0 for the current one.
+	blockVersion uint8
+	saltCounter  uint64
+	history      []recordedBlock
+	signers      []*dkg.Participant
+	signedSize   uint64 // the entries that signers have observed
 }
 
 type recordedBlock struct {
@@ -80,7 +83,7 @@ func (n *node) applyPrepared(prepared ...*state.Prepared) []*state.Outcome {
 }
 
 func (n *node) storeBlock(prepared []*state.Prepared) *protocol.Block {
-	block := &protocol.Block{Version: protocol.BlockVersion2, Height: n.store.GetHeight() + 1, TimestampMS: n.timestampMS}
+	block := &protocol.Block{Version: cmp.Or(n.blockVersion, protocol.CurrentBlockVersion), Height: n.store.GetHeight() + 1, TimestampMS: n.timestampMS}
 	var envelopes [][]byte
 	for _, p := range prepared {
 		block.Envelopes = append(block.Envelopes, protocol.EnvelopeRef{Digest: p.Envelope.Digest, Origin: 1, Size: uint32(len(p.Envelope.Bytes))})

@@ -48,9 +48,9 @@ type Machine struct {
 	clusterID protocol.Digest
 	log       Log
 	sequencer *requestSequencer // belongs to the Apply goroutine
-	// isVersion1 is set while Apply runs a block of version 1, which must yield the
-	// entries that it first yielded: without payout binding or governance.MaxKeys.
-	isVersion1 bool
+	// blockVersion selects the rules while Apply runs a block, which must yield the
+	// entries that it first yielded. It belongs to the Apply goroutine.
+	blockVersion uint8
 
 	// mutex guards the fields below. Only the Apply goroutine writes them, so it
 	// reads them without the lock. It never holds the lock during I/O. The ledger's
@@ -67,6 +67,7 @@ type Machine struct {
 	activationOrder []*activeKey
 	holders         map[uint64]protocol.PartySet // by ceremony
 	ceremonyIndexes []uint64                     // ascending
+	rulesIndexes    []uint64                     // ascending
 }
 
 // New restores the machine from snapshot, or starts it empty if snapshot is nil.
@@ -132,7 +133,8 @@ func (m *Machine) Apply(block *protocol.Block, envelopes []*Prepared) ([]*Outcom
 }
 
 func (m *Machine) beginBlock(block *protocol.Block) error {
-	m.isVersion1 = block.Version == protocol.BlockVersion1
+	// After a rules entry, no leader can select earlier rules.
+	m.blockVersion = max(block.Version, m.ledger.GetRulesVersion())
 	m.mutex.Lock()
 	m.timestampMS = max(m.timestampMS, block.TimestampMS)
 	m.applied.removeExpired(m.timestampMS)
@@ -145,7 +147,27 @@ func (m *Machine) beginBlock(block *protocol.Block) error {
 			return err
 		}
 	}
+	if err := m.startRulesIfDue(origin); err != nil {
+		return err
+	}
 	return m.applyEffects(origin, effects)
+}
+
+// startRulesIfDue logs a rules entry in the first block of a version from 3 on.
+// Blocks are private, so only this entry tells an auditor where new rules start.
+func (m *Machine) startRulesIfDue(origin location) error {
+	if m.blockVersion < protocol.BlockVersion3 || m.blockVersion == m.ledger.GetRulesVersion() {
+		return nil
+	}
+	index := m.log.GetSize()
+	entry := storage.Entry{Data: governance.MarshalRulesEntry(m.timestampMS, m.blockVersion)}
+	if err := m.appendEntries(origin, []storage.Entry{entry}); err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.rulesIndexes = append(m.rulesIndexes, index)
+	return m.ledger.StartRules(m.blockVersion)
 }
 
 func (m *Machine) applyEnvelope(origin location, prepared *Prepared) (*Outcome, error) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/storage"
 )
 
@@ -78,7 +79,7 @@ func (m *Machine) findDecisionLocked(proposal *governance.ApprovedProposal) *Out
 	return nil
 }
 
-// ListProposalIndexes returns the ascending indexes below size of approvals and epoch entries.
+// ListProposalIndexes returns the ascending indexes below size of approvals, epoch and rules entries.
 func (m *Machine) ListProposalIndexes(size uint64) (indexes []uint64) {
 	m.mutex.RLock()
 	for _, decision := range m.decisions {
@@ -88,6 +89,11 @@ func (m *Machine) ListProposalIndexes(size uint64) (indexes []uint64) {
 	}
 	for epoch := m.ledger.GetMembership().GetEpochOfEntry(size); epoch.Epoch > 0; epoch = epoch.Previous {
 		indexes = append(indexes, epoch.Switch.TreeSize-1)
+	}
+	for _, index := range m.rulesIndexes {
+		if index < size {
+			indexes = append(indexes, index)
+		}
 	}
 	m.mutex.RUnlock()
 	slices.Sort(indexes)
@@ -114,7 +120,7 @@ func (m *Machine) applyProposal(origin location, prepared *Prepared) (*Outcome, 
 
 func (m *Machine) decideProposal(origin location, proposal *governance.ApprovedProposal) (decision, error) {
 	createdKeys := proposal.ListCreatedKeys()
-	if rejection := m.ledger.CheckKeyCapacity(len(createdKeys)); rejection != nil && !m.isVersion1 {
+	if rejection := m.ledger.CheckKeyCapacity(len(createdKeys)); rejection != nil && m.blockVersion >= protocol.BlockVersion2 {
 		return newRejection(rejection), nil //nolint:nilerr // A rejection is a result, not a storage failure.
 	}
 	if proposal.ChangesMembers() && m.logKey == nil {

@@ -213,7 +213,7 @@ func (s *requestSequencer) addRequest(position int, request *protocol.Request) (
 		return loggedRequest{}, err
 	}
 	message := &s.batch.messages[position]
-	if message.err != nil && !s.machine.isVersion1 {
+	if message.err != nil && s.machine.blockVersion >= protocol.BlockVersion2 {
 		return loggedRequest{}, message.err
 	}
 	if err := s.machine.ledger.ChargeAmount(s.machine.timestampMS, s.submitter, ordinal, message.amount); err != nil {

@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	snapshotVersion = 3
-	// snapshotVersion2 ends before the memberships.
-	snapshotVersion2 = 2
+	// snapshotVersion3 is the format before the first rules entry. It ends after the
+	// memberships, so a replay yields the bytes that were first stored at that height.
+	snapshotVersion3 = 3
+	snapshotVersion4 = 4
 	// Upper estimates of encoded sizes, to allocate a snapshot once.
 	estimatedKeySize      = 512
 	estimatedEnvelopeSize = 64
@@ -30,7 +31,11 @@ func (m *Machine) MarshalSnapshot() []byte {
 	registry := m.registry.Marshal()
 	builder := cryptobyte.NewBuilder(make([]byte, 0,
 		len(registry)+estimatedKeySize*m.ledger.CountKeys()+estimatedEnvelopeSize*len(m.applied.byExpiry)))
-	builder.AddUint8(snapshotVersion)
+	var version uint8 = snapshotVersion4
+	if len(m.rulesIndexes) == 0 {
+		version = snapshotVersion3
+	}
+	builder.AddUint8(version)
 	builder.AddBytes(m.clusterID[:])
 	builder.AddUint64(m.log.GetSize())
 	builder.AddUint64(m.timestampMS)
@@ -56,10 +61,7 @@ func (m *Machine) MarshalSnapshot() []byte {
 		builder.AddUint64(ceremonyID)
 		builder.AddUint8(uint8(m.holders[ceremonyID]))
 	}
-	builder.AddUint32(uint32(len(m.ceremonyIndexes)))
-	for _, index := range m.ceremonyIndexes {
-		builder.AddUint64(index)
-	}
+	addIndexes(builder, m.ceremonyIndexes)
 	builder.AddUint32(uint32(len(m.decisions)))
 	for _, digest := range slices.SortedFunc(maps.Keys(m.decisions), func(a, b protocol.Digest) int { return bytes.Compare(a[:], b[:]) }) {
 		builder.AddBytes(digest[:])
@@ -76,7 +78,28 @@ func (m *Machine) MarshalSnapshot() []byte {
 		builder.AddBytes(envelope.digest[:])
 	}
 	m.ledger.MarshalMemberships(builder)
+	if version == snapshotVersion4 {
+		addIndexes(builder, m.rulesIndexes)
+		m.ledger.MarshalRules(builder)
+	}
 	return builder.BytesOrPanic()
+}
+
+func addIndexes(builder *cryptobyte.Builder, indexes []uint64) {
+	builder.AddUint32(uint32(len(indexes)))
+	for _, index := range indexes {
+		builder.AddUint64(index)
+	}
+}
+
+// newIndexReader returns a function that reads one index and appends it to indexes.
+func newIndexReader(indexes *[]uint64) func(*cryptobyte.String) bool {
+	return func(input *cryptobyte.String) bool {
+		var index uint64
+		ok := input.ReadUint64(&index)
+		*indexes = append(*indexes, index)
+		return ok
+	}
 }
 
 func addSized(builder *cryptobyte.Builder, data []byte) {
@@ -106,8 +129,8 @@ func readGroupKey(input *cryptobyte.String, key *frost.GroupKey) bool {
 // restoreSnapshot fills a new machine and returns the snapshot's log size.
 func (m *Machine) restoreSnapshot(input cryptobyte.String) (logSize uint64, err error) {
 	var version uint8
-	if !input.ReadUint8(&version) || version != snapshotVersion && version != snapshotVersion2 {
-		return 0, fmt.Errorf("version is %d, expected %d", version, snapshotVersion)
+	if !input.ReadUint8(&version) || version != snapshotVersion3 && version != snapshotVersion4 {
+		return 0, fmt.Errorf("version is %d, expected %d or %d", version, snapshotVersion3, snapshotVersion4)
 	}
 	var clusterID protocol.Digest
 	var registry []byte
@@ -120,8 +143,12 @@ func (m *Machine) restoreSnapshot(input cryptobyte.String) (logSize uint64, err 
 	if m.ledger, err = governance.ParseLedger(m.genesis, &input); err != nil {
 		return 0, err
 	}
-	if !governance.ReadLists(&input, m.readLogKey, m.readKey, m.readHolders, m.readCeremonyIndex, m.readDecision, m.readAppliedEnvelope) ||
-		version != snapshotVersion2 && !m.ledger.ReadMemberships(&input) || !input.Empty() {
+	ok := governance.ReadLists(&input, m.readLogKey, m.readKey, m.readHolders, newIndexReader(&m.ceremonyIndexes), m.readDecision, m.readAppliedEnvelope) &&
+		m.ledger.ReadMemberships(&input)
+	if ok && version == snapshotVersion4 {
+		ok = governance.ReadLists(&input, newIndexReader(&m.rulesIndexes)) && m.ledger.ReadRules(&input)
+	}
+	if !ok || !input.Empty() {
 		return 0, errors.New("encoding is truncated or inconsistent")
 	}
 	m.registry, err = dkg.UnmarshalRegistry(m.ledger.GetMembership(), registry)
@@ -150,13 +177,6 @@ func (m *Machine) readHolders(input *cryptobyte.String) bool {
 	var holders uint8
 	ok := input.ReadUint64(&ceremonyID) && input.ReadUint8(&holders)
 	m.holders[ceremonyID] = protocol.PartySet(holders)
-	return ok
-}
-
-func (m *Machine) readCeremonyIndex(input *cryptobyte.String) bool {
-	var index uint64
-	ok := input.ReadUint64(&index)
-	m.ceremonyIndexes = append(m.ceremonyIndexes, index)
 	return ok
 }
 

@@ -64,7 +64,7 @@ func (c *checker) checkEntry(index uint64, entry []byte) error {
 		c.proposalCount++
 	case entryType == receipt.TypeEpoch:
 		return c.checkEpoch(index, c.governance.GetLedger().GetMembership())
-	case entryType == receipt.TypeProposal, entryType == receipt.TypeEpochStart:
+	case entryType == receipt.TypeProposal, entryType == receipt.TypeEpochStart, entryType == receipt.TypeRules:
 	case dkg.IsCeremonyEntry(entryType):
 		return c.ceremonies.Observe(entry)
 	default:

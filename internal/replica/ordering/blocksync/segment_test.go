@@ -19,7 +19,7 @@ func newTestChain(length int, timestampMS uint64) testChain {
 	var chain testChain
 	var parent protocol.Digest
 	for height := uint64(1); height <= uint64(length); height++ {
-		block := &protocol.Block{Version: protocol.BlockVersion2, Height: height, View: height, ParentView: height - 1, Parent: parent, TimestampMS: timestampMS}
+		block := &protocol.Block{Version: protocol.CurrentBlockVersion, Height: height, View: height, ParentView: height - 1, Parent: parent, TimestampMS: timestampMS}
 		chain, parent = append(chain, block), block.ComputeDigest()
 	}
 	return chain

@@ -77,7 +77,7 @@ func (c *Core) proposeBlock(view uint64, parentDigest protocol.Digest) {
 	c.term.nextBlockAt = max(c.term.nextBlockAt+c.getBlockInterval(), c.now+c.getBlockInterval()/2)
 	timestampMS := max(c.getClockMS(), parent.block.TimestampMS)
 	block := &protocol.Block{
-		Version:     protocol.BlockVersion2,
+		Version:     protocol.CurrentBlockVersion,
 		Height:      parent.block.Height + 1,
 		View:        view,
 		ParentView:  parent.block.View,
@@ -151,7 +151,7 @@ func (c *Core) hasValidParent(block *protocol.Block, precedingDigest protocol.Di
 }
 
 func (c *Core) checkProposal(block, parent *protocol.Block, ancestors []*protocol.Block) protocol.Verdict {
-	if block.Version != protocol.BlockVersion2 || block.Height != parent.Height+1 || block.ParentView != parent.View ||
+	if block.Version != protocol.CurrentBlockVersion || block.Height != parent.Height+1 || block.ParentView != parent.View ||
 		!isValidTime(block.TimestampMS, parent.TimestampMS, c.getClockMS()) {
 		return protocol.BlockInvalid
 	}

@@ -103,7 +103,7 @@ func (s *simulation) alterBlock(block *protocol.Block) {
 			block.Envelopes = []protocol.EnvelopeRef{makeEnvelopeRef(s.random.IntN(len(s.envelopes)))}
 		}
 	case 8:
-		block.Version = protocol.BlockVersion1
+		block.Version = protocol.CurrentBlockVersion - 1
 	default:
 		block.TimestampMS++
 	}

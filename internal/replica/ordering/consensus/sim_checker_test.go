@@ -292,7 +292,7 @@ func hasDurableCertificate(records [][]byte, subject Subject, pipelineDepth, swi
 func (c *checker) checkBlock(h *simHost, subject Subject) {
 	block := c.blocks[subject.Digest]
 	parent := c.blocks[block.Parent]
-	if parent == nil || block.Version != protocol.BlockVersion2 ||
+	if parent == nil || block.Version != protocol.CurrentBlockVersion ||
 		block.Height != parent.Height+1 || block.ParentView != parent.View || block.TimestampMS < parent.TimestampMS {
 		panic(fmt.Sprintf("%s votes for %+v, which cannot follow %+v", h.id, block, parent))
 	}

@@ -59,8 +59,8 @@ func TestUpgradeKeepsFinalizationThatOnePartyHolds(t *testing.T) {
 	waitForPhase(t, s, PhaseRejoined, s.hosts...)
 	for _, h := range s.hosts {
 		last, first := h.chain[finalHeight-1].Block, h.chain[finalHeight].Block
-		if last.ComputeDigest().String() != finalDigest || first.Version != protocol.BlockVersion2 {
-			t.Errorf("%s has block %s and then version %d, expected %s and version 2", h.id, last.ComputeDigest(), first.Version, finalDigest)
+		if last.ComputeDigest().String() != finalDigest || first.Version != protocol.CurrentBlockVersion {
+			t.Errorf("%s has block %s and then version %d, expected %s and the current version", h.id, last.ComputeDigest(), first.Version, finalDigest)
 		}
 	}
 }

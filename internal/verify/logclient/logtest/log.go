@@ -153,7 +153,7 @@ func (l *Log) ExtendTo(size uint64, prefix string) *Log {
 func (l *Log) storeEntries() {
 	envelope := append(l.envelope, 0)
 	block := &protocol.Block{
-		Version: protocol.BlockVersion2,
+		Version: protocol.CurrentBlockVersion,
 		Height:  l.Store.GetHeight() + 1, Parent: l.parent, Envelopes: []protocol.EnvelopeRef{{Origin: 1, Size: uint32(len(envelope))}},
 	}
 	err := l.Store.AppendBlock(protocol.FinalizedBlock{Block: block}, [][]byte{envelope})

@@ -1,0 +1,28 @@
+package governance
+
+import (
+	"fmt"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
+)
+
+// MarshalRulesEntry returns the entry after which the rules of blockVersion apply.
+func MarshalRulesEntry(timestampMS uint64, blockVersion uint8) []byte {
+	return append(newEntry(receipt.TypeRules, timestampMS), blockVersion)
+}
+
+// GetRulesVersion returns the block version of the last rules entry, or 0 before the first.
+func (l *Ledger) GetRulesVersion() uint8 { return l.rulesVersion }
+
+// StartRules applies a rules entry with blockVersion.
+func (l *Ledger) StartRules(blockVersion uint8) error {
+	switch {
+	case blockVersion > protocol.CurrentBlockVersion:
+		return fmt.Errorf("the log starts the rules of block version %d, but this program knows only those up to %d; upgrade it", blockVersion, protocol.CurrentBlockVersion)
+	case blockVersion < protocol.BlockVersion3 || blockVersion <= l.rulesVersion:
+		return fmt.Errorf("rules entry has block version %d, expected one above %d", blockVersion, max(l.rulesVersion, protocol.BlockVersion2))
+	}
+	l.rulesVersion = blockVersion
+	return nil
+}
