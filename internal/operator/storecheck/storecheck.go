@@ -22,6 +22,9 @@ import (
 func CheckStore(ctx context.Context, store *storage.Store, policy *receipt.Policy, reference receipt.Checkpoint,
 	client *logclient.Client, progress io.Writer,
 ) (*audit.Summary, error) {
+	if err := store.CheckFiles(ctx); err != nil {
+		return nil, fmt.Errorf("%w; start the replica, which repairs its store, and check again once it has caught up", err)
+	}
 	head := receipt.Checkpoint{Origin: policy.Log.Name}
 	head.Size, head.Root = store.GetTreeHead()
 	summary, err := audit.CheckEntries(ctx, policy, head, func(_ context.Context, bundleIndex uint64) ([][]byte, error) {

@@ -12,6 +12,9 @@ import (
 // ErrCorrupt reports stored data that is missing, unreadable or fails its checksum.
 var ErrCorrupt = errors.New("stored data is corrupt")
 
+// ErrUnsupportedVersion reports an intact file of another version of its format.
+var ErrUnsupportedVersion = errors.New("unsupported format version")
+
 // Encoded sizes.
 const (
 	ChecksumSize = 4
@@ -66,7 +69,7 @@ func (f Format) CheckHeader(path string, data []byte, fileNumber int64) error {
 		return NewCorruptError("%s has no valid %s header", path, f.Magic)
 	}
 	if version := binary.BigEndian.Uint32(content[magicSize:]); version != f.Version {
-		return fmt.Errorf("%s has format version %d, but this program supports only version %d", path, version, f.Version)
+		return fmt.Errorf("%w: %s has format version %d, but this program supports only version %d", ErrUnsupportedVersion, path, version, f.Version)
 	}
 	return nil
 }

@@ -8,25 +8,34 @@ import (
 )
 
 // backfillBlocks fetches the blocks that a snapshot sync has skipped, newest first.
+// It continues below them while the stored blocks are of another history.
 func (s *Store) backfillBlocks() error {
 	for begin, end := s.getMissingBlocks(); begin < end; begin, end = s.getMissingBlocks() {
 		rangeBegin := end - min(end-begin, blocksPerRange)
-		if err := s.restoreBlocks(rangeBegin, end); err != nil {
+		parent, err := s.restoreBlocks(rangeBegin, end)
+		if err != nil {
 			return err
 		}
-		if err := s.checkWrite(s.progress.saveProgress(func(p *progress) { p.MissingEnd = rangeBegin })); err != nil {
+		if rangeBegin == begin && begin > 1 {
+			below, err := readBlockHeader(s.blocks.table, begin-1)
+			if err != nil || below.Block.ComputeDigest() != parent {
+				begin = 1
+			}
+		}
+		if err := s.checkWrite(s.progress.saveProgress(func(p *progress) { p.MissingBegin, p.MissingEnd = begin, rangeBegin })); err != nil {
 			return err
 		}
-		if rangeBegin == begin {
+		if begin, end := s.getMissingBlocks(); begin == end {
 			s.logger.Info("fetched all old blocks")
 		}
 	}
 	return nil
 }
 
-// restoreBlocks fetches those of the blocks [begin, end) that are not intact,
-// and makes them durable. begin is at least 1.
-func (s *Store) restoreBlocks(begin, end uint64) error {
+// restoreBlocks fetches those of the blocks [begin, end) that are not intact or not
+// in the chain, and makes them durable. begin is at least 1. It returns the
+// digest of the block below begin.
+func (s *Store) restoreBlocks(begin, end uint64) (parent protocol.Digest, err error) {
 	// Only an intact child authenticates a block, so the damaged blocks above are included.
 	expected, err := s.blocks.readDigest(end - 1)
 	for errors.Is(err, ErrCorrupt) && s.explainAbsence(end) == nil {
@@ -34,30 +43,43 @@ func (s *Store) restoreBlocks(begin, end uint64) error {
 		expected, err = s.blocks.readDigest(end - 1)
 	}
 	if err != nil {
-		return err
+		return parent, err
 	}
 	cursor := s.blocks.table.NewCursor()
 	defer cursor.Close()
-	// The blocks [gapBegin, end) are known not to be intact.
-	for gapBegin := end; end > begin && s.ctx.Err() == nil; {
-		if gapBegin < end {
-			var count uint64
-			if count, expected, err = s.fetchBlocks(RecordRange{TableBlocks, end - 1, end - gapBegin}, expected); err != nil {
-				return fmt.Errorf("fetch block %d: %w", end-1, err)
-			}
-			end -= count
+	for end > begin && s.ctx.Err() == nil {
+		header, err := readBlockHeader(cursor, end-1)
+		if err == nil && header.Block.ComputeDigest() == expected {
+			end, expected = end-1, header.Block.Parent
 			continue
 		}
-		for ; gapBegin > begin; gapBegin-- {
-			header, err := readBlockHeader(cursor, gapBegin-1)
-			if err == nil && gapBegin < end {
-				break
-			} else if err == nil {
-				end, expected = end-1, header.Block.Parent
+		// Intact blocks end a gap, unless the block above them is of another history.
+		gapBegin := begin
+		if err != nil {
+			gapBegin = findGapBegin(cursor, begin, end)
+		}
+		for end > gapBegin {
+			var count uint64
+			count, expected, err = s.fetchBlocks(RecordRange{TableBlocks, end - 1, end - gapBegin}, expected)
+			if err != nil {
+				return parent, fmt.Errorf("fetch block %d: %w", end-1, err)
 			}
+			end -= count
+		}
+		cursor.Close() // A repair may have replaced its file.
+	}
+	return expected, errors.Join(s.checkWrite(s.blocks.table.Sync()), s.ctx.Err())
+}
+
+// findGapBegin returns the lowest height from which all blocks below end are
+// unreadable, or begin if that is higher.
+func findGapBegin(reader recordReader, begin, end uint64) uint64 {
+	for ; end > begin; end-- {
+		if _, err := readBlockHeader(reader, end-1); err == nil {
+			break
 		}
 	}
-	return errors.Join(s.checkWrite(s.blocks.table.Sync()), s.ctx.Err())
+	return end
 }
 
 // fetchBlocks stores a prefix of requested, whose first block has the digest

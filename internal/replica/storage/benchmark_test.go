@@ -86,7 +86,7 @@ func measureIndex(b *testing.B, directory string, index *idindex.Index) {
 
 func BenchmarkSortedRuns(b *testing.B) {
 	directory := b.TempDir()
-	index, err := idindex.Open(directory, idindex.DefaultLimits, func(err error) { b.Error(err) })
+	index, err := idindex.Open(directory, idindex.DefaultLimits, idindex.TreeHead{}, func(err error) { b.Error(err) })
 	assert.RequireNoError(b, err)
 	measureIndex(b, directory, index)
 }

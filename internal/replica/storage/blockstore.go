@@ -130,7 +130,7 @@ func newChainTable(directory string) *durable.Table {
 }
 
 // openBlockStore finds the end of the chain: the last of the intact blocks that
-// directly follow snapshotBlock.
+// extend snapshotBlock. A block that does not is left over from a replaced history.
 func openBlockStore(directory string, cacheBytes int, snapshotBlock *protocol.Block) (*blockStore, error) {
 	s := &blockStore{table: newChainTable(directory)}
 	s.recent.byteLimit = cacheBytes
@@ -142,14 +142,21 @@ func openBlockStore(directory string, cacheBytes int, snapshotBlock *protocol.Bl
 	defer cursor.Close()
 	for height := snapshotBlock.Height; ; height++ {
 		switch header, err := readBlockHeader(cursor, height); {
-		case err == nil:
+		case err == nil && isSameOrChild(header.Block, s.last.Load().Block):
 			s.last.Store(&header)
-		case !errors.Is(err, ErrCorrupt):
+		case err != nil && !errors.Is(err, ErrCorrupt):
 			return nil, err
 		case height > snapshotBlock.Height:
 			return s, nil
 		}
 	}
+}
+
+func isSameOrChild(block, last *protocol.Block) bool {
+	if block.Height == last.Height {
+		return block.ComputeDigest() == last.ComputeDigest()
+	}
+	return last.Height == 0 || block.Parent == last.ComputeDigest()
 }
 
 func (s *blockStore) getHeight() uint64 { return s.last.Load().Block.Height }

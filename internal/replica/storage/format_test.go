@@ -59,7 +59,7 @@ func TestStoredFormatsAreUnchanged(t *testing.T) {
 		"attachments/00000000.segment":        "ce406243339f7c55",
 		"chain/00000000.segment":              "cea8be4a3455d7e6",
 		"ids/0000000000.run":                  "7e5b5b8d1a9e885b",
-		"ids/manifest":                        "3d2ff45080a52d22",
+		"ids/manifest":                        "ebd6e3f7a08b0f95",
 		"log/level-0/00000000.segment":        "63e42582320924a0",
 		"log/level-1/00000000.segment":        "d029cb93c4002869",
 		"log/level-2/00000000.segment":        "f4a06e30e68396f0",

@@ -84,7 +84,7 @@ func (s *Store) openFiles(sizes limits) (err error) {
 	if err := s.progress.loadProgress(s.directory, s.openedSnapshot.block.Height); err != nil {
 		return err
 	}
-	s.ids, err = idindex.Open(filepath.Join(s.directory, "ids"), sizes.ids, func(err error) {
+	s.ids, err = idindex.Open(filepath.Join(s.directory, "ids"), sizes.ids, s.getIndexTreeHead(), func(err error) {
 		if !errors.Is(s.checkIndexRead(err), ErrCorrupt) {
 			_ = s.stopWrites(err)
 		}
@@ -102,6 +102,7 @@ func (s *Store) Start() error {
 	if s.peers != nil {
 		s.background.Go(s.repairDamage)
 		s.background.Go(s.scrubRepeatedly)
+		s.background.Go(s.scrubSnapshotsRepeatedly)
 		s.background.Go(func() { _ = s.retryUntilDone("fetch old blocks", s.backfillBlocks) })
 	}
 	return nil

@@ -20,7 +20,7 @@ type progress struct {
 	// The blocks [MissingBegin, MissingEnd) were skipped by a snapshot sync.
 	MissingBegin, MissingEnd uint64
 	// ScrubbedRanges is the number of ranges of each kind that the running pass has verified.
-	ScrubbedRanges [rangeKindCount]uint64
+	ScrubbedRanges [scrubbedKindCount]uint64
 }
 
 func (p *progress) addMissingBlocks(begin, end uint64) {

@@ -20,7 +20,10 @@ const (
 	blockRange
 	// indexRange is the whole index, which tracks its damaged runs itself.
 	indexRange
-	rangeKindCount
+	// snapshotRange is all snapshots, which are scrubbed on their own schedule.
+	snapshotRange
+	// scrubbedKindCount is the number of kinds that one pass of the scrubber covers.
+	scrubbedKindCount = snapshotRange
 )
 
 const (
@@ -42,6 +45,8 @@ func (r dataRange) String() string {
 		return fmt.Sprintf("entries [%d, %d)", r.number*entriesPerRange, (r.number+1)*entriesPerRange)
 	case blockRange:
 		return fmt.Sprintf("blocks [%d, %d)", r.number*blocksPerRange, (r.number+1)*blocksPerRange)
+	case snapshotRange:
+		return "snapshots"
 	default:
 		return "request ID index"
 	}
@@ -141,9 +146,12 @@ func (s *Store) repairRange(target dataRange) error {
 		return scan.scanEntries(target.number*entriesPerRange, (target.number+1)*entriesPerRange)
 	case blockRange:
 		if begin, end := s.getRetainedBlocks(target); begin < end {
-			return s.restoreBlocks(begin, end)
+			_, err := s.restoreBlocks(begin, end)
+			return err
 		}
 		return nil
+	case snapshotRange:
+		return s.repairSnapshots()
 	default:
 		// Most cores are left to the live requests.
 		return s.ids.Repair(func(begin, end uint64, visit func([]idindex.Pair, uint64) error) error {

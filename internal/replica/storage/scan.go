@@ -6,14 +6,7 @@ import (
 	"fmt"
 
 	"github.com/klauspost/compress/s2"
-	"golang.org/x/sync/errgroup"
-
-	"github.com/purlane/custody/internal/replica/storage/idindex"
-	"github.com/purlane/custody/receipt"
 )
-
-// syncWorkerCount keeps all peers busy while some ranges are being verified.
-const syncWorkerCount = 10
 
 // logScan verifies a range of the log from the root downwards. Scrubbing, repair,
 // snapshot sync and building the index are all such scans.
@@ -157,62 +150,4 @@ func (s *logScan) scanAttachment(index uint64, digest []byte) error {
 	}
 	s.hasFetched = true
 	return s.store.checkWrite(s.store.attachments.Repair(index, records[0]))
-}
-
-// scanPairs is an idindex.Scanner that reads workerCount ranges at a time.
-func (s *Store) scanPairs(workerCount int, begin, end uint64, visit func(pairs []idindex.Pair, end uint64) error) error {
-	workers, ctx := errgroup.WithContext(s.ctx)
-	workers.SetLimit(workerCount)
-	// Each worker calls visit once the previous one has closed its channel.
-	lastVisited := make(chan struct{})
-	close(lastVisited)
-	for ; begin < end && ctx.Err() == nil; begin = (begin/entriesPerRange + 1) * entriesPerRange {
-		rangeBegin, rangeEnd := begin, min((begin/entriesPerRange+1)*entriesPerRange, end)
-		previousVisited, visited := lastVisited, make(chan struct{})
-		lastVisited = visited
-		workers.Go(func() error {
-			pairs := make([]idindex.Pair, 0, rangeEnd-rangeBegin)
-			scan := logScan{ctx: ctx, store: s, peers: s.peers, visitEntry: func(index uint64, entry []byte) {
-				if id := receipt.ParseRequestID(entry); id != nil && rangeBegin <= index && index < rangeEnd {
-					pairs = append(pairs, idindex.Pair{Fingerprint: s.ids.ComputeFingerprint(id), Index: index})
-				}
-			}}
-			if err := scan.scanEntries(rangeBegin, rangeEnd); err != nil {
-				return err
-			}
-			select {
-			case <-previousVisited:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-			err := visit(pairs, rangeEnd)
-			if err == nil {
-				close(visited)
-			}
-			return err
-		})
-	}
-	return errors.Join(workers.Wait(), s.ctx.Err())
-}
-
-// completeIndex indexes the entries that the index lacks, and so fetches them.
-// The end of the index is the point from which an interrupted sync resumes.
-func (s *Store) completeIndex() error {
-	size := s.GetSize()
-	if s.ids.GetEnd() >= size {
-		return nil
-	}
-	s.logger.Info("verifying and indexing the entries of the snapshot", "from_index", s.ids.GetEnd(), "tree_size", size)
-	err := s.retryUntilDone("complete the log", func() error {
-		// Fetching the small upper levels first saves each range two round trips.
-		scan := logScan{ctx: s.ctx, store: s, peers: s.peers}
-		if err := scan.scanLevels(2, s.ids.GetEnd(), size); err != nil {
-			return err
-		}
-		return s.scanPairs(syncWorkerCount, s.ids.GetEnd(), size, s.ids.Insert)
-	})
-	if err != nil {
-		return err
-	}
-	return s.ids.Freeze()
 }

@@ -1,11 +1,13 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/platform/wait"
 )
 
@@ -18,7 +20,33 @@ const (
 	scrubStepBytes = 128 << 10
 	// scrubPassInterval is the pause after a pass over all data.
 	scrubPassInterval = time.Hour
+	// snapshotScrubInterval is short, because a start depends on the snapshots and a pass can take days.
+	snapshotScrubInterval = 10 * time.Second
 )
+
+func (s *Store) scrubSnapshotsRepeatedly() {
+	for wait.SleepFor(s.ctx, snapshotScrubInterval) == nil {
+		_ = s.checkRead(dataRange{kind: snapshotRange}, s.scrubSnapshots())
+	}
+}
+
+// CheckFiles reports the damage that no read of a block, an entry or a request ID
+// reveals: files that Open had to discard, blocks that a damaged one separates
+// from the chain, and the remaining pages of the index.
+func (s *Store) CheckFiles(ctx context.Context) error {
+	if err := errors.Join(s.discardedSnapshots, s.ids.CheckOpenedFiles()); err != nil {
+		return err
+	}
+	cursor := s.blocks.table.NewCursor()
+	defer cursor.Close()
+	next := s.GetHeight() + 1
+	for height := next; height < next+blocksPerRange; height++ {
+		if _, err := cursor.Read(height); err == nil {
+			return durable.NewCorruptError("the chain ends before block %d, although block %d is stored", next, height)
+		}
+	}
+	return s.ids.Scrub(ctx, func(int) error { return nil })
+}
 
 // scrubRepeatedly verifies all stored data, again and again, until the store stops.
 func (s *Store) scrubRepeatedly() {
@@ -38,9 +66,9 @@ func (s *Store) scrubRepeatedly() {
 
 // scrubRanges completes the running pass. It schedules a repair for each damaged range.
 func (s *Store) scrubRanges(throttle func(byteCount int) error) error {
-	rangeCounts := [rangeKindCount]uint64{logRange: (s.GetSize() + entriesPerRange - 1) / entriesPerRange, blockRange: s.GetHeight()/blocksPerRange + 1, indexRange: 1}
+	rangeCounts := [scrubbedKindCount]uint64{logRange: (s.GetSize() + entriesPerRange - 1) / entriesPerRange, blockRange: s.GetHeight()/blocksPerRange + 1, indexRange: 1}
 	saves := rate.Sometimes{Interval: time.Minute}
-	for kind := range rangeKindCount {
+	for kind := range scrubbedKindCount {
 		for number := s.progress.current.Load().ScrubbedRanges[kind]; number < rangeCounts[kind]; number++ {
 			target := dataRange{kind, number}
 			if err := s.checkRead(target, s.scrubRange(target, throttle)); err != nil && !errors.Is(err, ErrCorrupt) {

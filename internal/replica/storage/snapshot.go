@@ -90,6 +90,7 @@ func (s *Store) SaveSnapshot(height uint64, state []byte) {
 				return fmt.Errorf("save snapshot: %w", err)
 			}
 		}
+		s.ids.RecordTreeHead(s.getIndexTreeHead())
 		if err := s.ids.Freeze(); err != nil {
 			return err
 		}

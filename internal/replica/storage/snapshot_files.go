@@ -59,19 +59,28 @@ func readSnapshots(directory string) (last *snapshot, intact []SnapshotInfo, oth
 	return last, intact, otherPaths, err
 }
 
+// loadSnapshots removes the other files, except in a store that is opened offline:
+// there they must fail each check until the replica has run.
 func (s *Store) loadSnapshots() (*snapshot, error) {
 	last, intact, otherPaths, err := readSnapshots(s.directory)
 	s.snapshots.Store(&intact)
+	s.lastSnapshot = last
 	for _, path := range otherPaths {
 		if filepath.Ext(path) == snapshotExtension {
 			s.logger.Warn("discarding the snapshot, which is corrupt", "path", path)
+			s.discardedSnapshots = errors.Join(s.discardedSnapshots, durable.NewCorruptError("%s fails its checksum", path))
 		}
-		err = errors.Join(err, os.Remove(path))
+		if s.peers != nil {
+			err = errors.Join(err, os.Remove(path))
+		}
 	}
 	return last, err
 }
 
 func (s *Store) addSnapshotFile(added *snapshot) error {
+	s.snapshotMutex.Lock()
+	defer s.snapshotMutex.Unlock()
+	s.lastSnapshot = added
 	encoded := added.marshalFields()
 	err := durable.WriteDocument(getSnapshotPath(s.directory, added.block.Height), snapshotFormat, encoded)
 	if err != nil {
@@ -93,9 +102,48 @@ func (s *Store) ReadSnapshot(height uint64) ([]byte, error) {
 	return durable.ReadDocument(getSnapshotPath(s.directory, height), snapshotFormat)
 }
 
-// InstallSnapshot adds another party's snapshot, which the caller has
-// authenticated, to the closed store in directory. The next Start fetches what
-// the store lacks of it. No stored data is discarded.
+// scrubSnapshots verifies the listed snapshots, and returns the first error.
+func (s *Store) scrubSnapshots() error {
+	s.snapshotMutex.Lock()
+	defer s.snapshotMutex.Unlock()
+	for _, info := range s.ListSnapshots() {
+		if _, err := s.ReadSnapshot(info.Height); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// repairSnapshots writes the newest snapshot again if it is damaged, and removes
+// the other damaged ones.
+func (s *Store) repairSnapshots() error {
+	s.snapshotMutex.Lock()
+	defer s.snapshotMutex.Unlock()
+	var retained []SnapshotInfo
+	for _, info := range s.ListSnapshots() {
+		path := getSnapshotPath(s.directory, info.Height)
+		_, err := s.ReadSnapshot(info.Height)
+		switch {
+		case !errors.Is(err, ErrCorrupt):
+			retained = append(retained, info)
+		case info.Height == s.lastSnapshot.block.Height:
+			retained = append(retained, info)
+			err = s.checkWrite(durable.WriteDocument(path, snapshotFormat, s.lastSnapshot.marshalFields()))
+		default:
+			err = s.checkWrite(os.RemoveAll(path))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	s.snapshots.Store(&retained)
+	return nil
+}
+
+// InstallSnapshot makes another party's snapshot, which the caller has
+// authenticated, the only one of the closed store in directory. The next Start
+// fetches what the store lacks of it. The stored history may be forged, so stored
+// entries, blocks and pairs of the index stay only where they match the snapshot.
 func InstallSnapshot(directory string, encoded []byte) error {
 	installed, err := parseSnapshot(encoded)
 	if err != nil {
@@ -106,7 +154,7 @@ func InstallSnapshot(directory string, encoded []byte) error {
 		return err
 	}
 	defer lock.Close()
-	previous, _, _, err := readSnapshots(directory)
+	previous, replaced, _, err := readSnapshots(directory)
 	if err != nil {
 		return err
 	}
@@ -114,8 +162,18 @@ func InstallSnapshot(directory string, encoded []byte) error {
 	if err := file.loadProgress(directory, previous.block.Height); err != nil {
 		return err
 	}
-	if err := file.saveProgress(func(p *progress) { p.addMissingBlocks(previous.block.Height+1, installed.block.Height+1) }); err != nil {
+	if err := file.saveProgress(func(p *progress) {
+		p.addMissingBlocks(min(previous.block.Height+1, installed.block.Height), installed.block.Height+1)
+	}); err != nil {
 		return err
 	}
-	return durable.WriteDocument(getSnapshotPath(directory, installed.block.Height), snapshotFormat, encoded)
+	if err := durable.WriteDocument(getSnapshotPath(directory, installed.block.Height), snapshotFormat, encoded); err != nil {
+		return err
+	}
+	for _, info := range replaced {
+		if info.Height != installed.block.Height {
+			err = errors.Join(err, os.Remove(getSnapshotPath(directory, info.Height)))
+		}
+	}
+	return errors.Join(err, durable.SyncDirectory(filepath.Join(directory, snapshotDirectory)))
 }

@@ -66,6 +66,12 @@ type Store struct {
 	pendingSnapshot chan *snapshot
 	// snapshots lists the snapshot files, oldest first.
 	snapshots atomic.Pointer[[]SnapshotInfo]
+	// snapshotMutex serializes changes of those files, and guards lastSnapshot,
+	// from which the newest is written again if it is damaged.
+	snapshotMutex sync.Mutex
+	lastSnapshot  *snapshot
+	// discardedSnapshots describes the damaged snapshots that Open found.
+	discardedSnapshots error
 
 	// ctx ends the background work, and the waits for a repair.
 	ctx        context.Context

@@ -54,7 +54,7 @@ type Candidate struct {
 }
 
 // Index is safe for concurrent use. It has the pairs of all log indexes below
-// its end, and a log index always yields the same pair.
+// its end, and no others.
 type Index struct {
 	directory string
 	limits    Limits
@@ -62,6 +62,8 @@ type Index struct {
 	// key is the secret of the fingerprints.
 	key           [16]byte
 	nextRunNumber atomic.Uint64
+	// discardedFiles describes the damaged and missing files that Open found.
+	discardedFiles error
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -78,22 +80,27 @@ type Index struct {
 	// runs has the runs of each partition from oldest to newest. It is replaced,
 	// never modified.
 	runs []*run
-	err  error
+	// treeHeads are prefixes of the log from which the pairs are, in ascending order.
+	treeHeads []TreeHead
+	err       error
 }
 
-// Open opens or creates the index in directory. It drops missing and damaged
-// files, which lowers the end. onFailure is called if a merge finds corruption,
-// which Repair removes, or if a background write fails, after which all do.
-func Open(directory string, limits Limits, onFailure func(error)) (*Index, error) {
+// Open opens or creates the index in directory. Its end is at most log.Size, and
+// lower if files are missing or damaged. onFailure is called if a merge finds
+// corruption, which Repair removes, or if a background write fails, after which all do.
+func Open(directory string, limits Limits, log TreeHead, onFailure func(error)) (*Index, error) {
 	x := &Index{directory: directory, limits: limits, onFailure: onFailure}
-	if err := x.loadManifest(); err != nil {
+	if err := x.loadManifest(log); err != nil {
 		return nil, errors.Join(err, closeRuns(x.runs))
 	}
-	x.changed, x.active = sync.NewCond(&x.mutex), newMemtable(limits.MemtablePairs, getEnd(x.runs))
+	x.changed = sync.NewCond(&x.mutex)
 	x.ctx, x.cancel = context.WithCancel(context.Background())
 	x.background.Go(x.flushMemtables)
 	return x, nil
 }
+
+// CheckOpenedFiles returns an ErrCorrupt for each damaged file that Open discarded, or nil.
+func (x *Index) CheckOpenedFiles() error { return x.discardedFiles }
 
 func getEnd(runs []*run) (end uint64) {
 	for _, listed := range runs {
@@ -116,8 +123,8 @@ func (x *Index) ComputeFingerprint(id []byte) uint64 {
 	return binary.BigEndian.Uint64(hash[:]) >> (64 - FingerprintBits)
 }
 
-// Insert adds the remaining pairs below end, in ascending order of Index, and
-// ignores those that it has. They are searchable at once. It never waits for a merge.
+// Insert adds the pairs from the index's end up to end, in ascending order of
+// Index. They are searchable at once. It never waits for a merge.
 func (x *Index) Insert(pairs []Pair, end uint64) error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
@@ -128,9 +135,10 @@ func (x *Index) Insert(pairs []Pair, end uint64) error {
 		if x.err != nil {
 			return x.err
 		}
-		if pair.Index >= x.active.end {
-			x.active.insertPair(pair)
+		if pair.Index < x.active.end {
+			return fmt.Errorf("pair has log index %d, but the request ID index ends at %d", pair.Index, x.active.end)
 		}
+		x.active.insertPair(pair)
 	}
 	x.active.end = max(x.active.end, end)
 	return x.err

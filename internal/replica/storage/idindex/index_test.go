@@ -15,10 +15,14 @@ import (
 
 var testLimits = Limits{MemtablePairs: 512, FilteredRunPairs: 2500}
 
+// testTreeHead covers all log indexes.
+var testTreeHead = TreeHead{Size: maxIndex + 1}
+
 func openTestIndex(t *testing.T, directory string) *Index {
-	index, err := Open(directory, testLimits, func(err error) { t.Error(err) })
+	index, err := Open(directory, testLimits, testTreeHead, func(err error) { t.Error(err) })
 	assert.RequireNoError(t, err)
 	t.Cleanup(func() { _ = index.Close() })
+	index.RecordTreeHead(testTreeHead)
 	return index
 }
 
@@ -194,7 +198,7 @@ func TestRepairRebuildsOnlyDamagedRun(t *testing.T) {
 
 func TestMergeDoesNotCopyDamage(t *testing.T) {
 	random, failures, log := rand.New(rand.NewPCG(7, 8)), make(chan error, 1), new(testLog)
-	index, err := Open(t.TempDir(), testLimits, func(err error) { failures <- err })
+	index, err := Open(t.TempDir(), testLimits, testTreeHead, func(err error) { failures <- err })
 	assert.RequireNoError(t, err)
 	defer index.Close()
 	log.insertRandomPairs(t, index, random, 100)
@@ -207,4 +211,32 @@ func TestMergeDoesNotCopyDamage(t *testing.T) {
 	}
 	log.insertRandomPairs(t, index, random, 10)
 	assert.RequireNoError(t, errors.Join(index.Repair(log.scanPairs), log.searchAllPairs(t, index)))
+}
+
+func TestOpenTruncatesToLastTreeHeadWithinLog(t *testing.T) {
+	directory, random, log := t.TempDir(), rand.New(rand.NewPCG(11, 12)), new(testLog)
+	index := assert.RequireValue(Open(directory, testLimits, TreeHead{}, func(err error) { t.Error(err) }))
+	for range 20 {
+		log.insertRandomPairs(t, index, random, 500)
+		index.RecordTreeHead(TreeHead{Size: index.GetEnd()})
+		flushIndex(t, index)
+		waitForMerges(index)
+	}
+	assert.RequireNoError(t, index.Close())
+
+	index = assert.RequireValue(Open(directory, testLimits, TreeHead{Size: 1700}, func(err error) { t.Error(err) }))
+	defer index.Close()
+	if end, head := index.GetEnd(), index.GetTreeHead(); end != 1500 || head.Size != 1500 {
+		t.Fatalf("the index ends at %d and has a tree head of size %d, expected 1500", end, head.Size)
+	}
+	// Neither a search nor a merge may yield the truncated pairs a second time.
+	for range 2 {
+		log.insertRandomPairs(t, index, random, 5000)
+		assert.RequireNoError(t, log.searchAllPairs(t, index))
+		flushIndex(t, index)
+		waitForMerges(index)
+	}
+	if err := index.Insert((*log)[:1], 1); err == nil {
+		t.Error("Insert accepted a pair below the end")
+	}
 }

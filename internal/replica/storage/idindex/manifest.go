@@ -4,7 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
-	"math"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,63 +12,185 @@ import (
 	"github.com/purlane/custody/internal/platform/durable"
 )
 
-// The manifest has the fingerprint key and the runInfo of every run.
-var manifestFormat = durable.Format{Magic: "CSTDIMAN", Version: 2}
+// A manifest is a manifestHeader, the tree heads and the runInfo of every run.
+// Version 2 has the fingerprint key in place of the first two.
+var (
+	manifestFormat         = durable.Format{Magic: "CSTDIMAN", Version: 3}
+	manifestFormatVersion2 = durable.Format{Magic: "CSTDIMAN", Version: 2}
+)
 
-const manifestName = "manifest"
+const (
+	manifestName = "manifest"
+	// maxTreeHeads covers the retained snapshots and those that are not written yet.
+	maxTreeHeads = 64
+)
 
-// loadManifest opens the intact runs that cover the longest prefix of the log,
-// and removes all other files.
-func (x *Index) loadManifest() error {
+// TreeHead identifies a prefix of a log by its RFC 6962 root hash.
+type TreeHead struct {
+	Size uint64
+	Root [32]byte
+}
+
+type manifestHeader struct {
+	Key           [16]byte
+	NextRunNumber uint64
+	TreeHeadCount uint16
+}
+
+type manifest struct {
+	manifestHeader
+	treeHeads []TreeHead
+	runs      []runInfo
+}
+
+// readManifest takes a manifest of version 2, which names no log, to belong to log.
+func readManifest(path string, log TreeHead) (*manifest, error) {
+	body, err := durable.ReadDocument(path, manifestFormat)
+	if errors.Is(err, durable.ErrUnsupportedVersion) {
+		return readManifestVersion2(path, log)
+	} else if err != nil {
+		return nil, err
+	}
+	loaded := new(manifest)
+	headerSize, err := binary.Decode(body, binary.BigEndian, &loaded.manifestHeader)
+	if err != nil {
+		return nil, err
+	}
+	loaded.treeHeads = make([]TreeHead, loaded.TreeHeadCount)
+	treeHeadsSize, err := binary.Decode(body[headerSize:], binary.BigEndian, loaded.treeHeads)
+	if err != nil {
+		return nil, err
+	}
+	return loaded, loaded.decodeRuns(body[headerSize+treeHeadsSize:])
+}
+
+func readManifestVersion2(path string, log TreeHead) (*manifest, error) {
+	body, err := durable.ReadDocument(path, manifestFormatVersion2)
+	if err != nil {
+		return nil, err
+	}
+	loaded := &manifest{treeHeads: []TreeHead{log}}
+	keySize := copy(loaded.Key[:], body)
+	err = loaded.decodeRuns(body[keySize:])
+	for _, info := range loaded.runs {
+		loaded.NextRunNumber = max(loaded.NextRunNumber, info.Number+1)
+	}
+	return loaded, err
+}
+
+func (m *manifest) decodeRuns(data []byte) error {
+	m.runs = make([]runInfo, len(data)/binary.Size(runInfo{}))
+	_, err := binary.Decode(data, binary.BigEndian, m.runs)
+	return err
+}
+
+// loadManifest opens the runs, and truncates the index to the last recorded tree
+// head that is not larger than log, or to the first missing run if that is lower.
+func (x *Index) loadManifest(log TreeHead) error {
 	if err := durable.CreateDirectory(x.directory); err != nil {
 		return err
 	}
-	body, err := durable.ReadDocument(filepath.Join(x.directory, manifestName), manifestFormat)
-	if err != nil && !errors.Is(err, durable.ErrCorrupt) {
+	loaded, err := readManifest(filepath.Join(x.directory, manifestName), log)
+	if errors.Is(err, durable.ErrCorrupt) {
+		if log.Size > 0 && !errors.Is(err, fs.ErrNotExist) {
+			x.discardedFiles = err
+		}
+		loaded = new(manifest)
+		rand.Read(loaded.Key[:])
+	} else if err != nil {
 		return err
 	}
-	rand.Read(x.key[:])
-	body = body[copy(x.key[:], body):]
-	infos := make([]runInfo, len(body)/binary.Size(runInfo{}))
-	if _, err := binary.Decode(body, binary.BigEndian, infos); err != nil {
-		return err
-	}
-	end := uint64(math.MaxUint64)
-	for _, info := range infos {
-		x.nextRunNumber.Store(max(x.nextRunNumber.Load(), info.Number+1))
-		if opened, err := openRun(x.directory, info); err == nil {
-			x.runs = append(x.runs, opened)
-		} else if errors.Is(err, durable.ErrCorrupt) {
+	x.key = loaded.Key
+	x.nextRunNumber.Store(loaded.NextRunNumber)
+	x.treeHeads = slices.DeleteFunc(loaded.treeHeads, func(head TreeHead) bool { return head.Size > log.Size })
+	end := x.GetTreeHead().Size
+	for _, info := range loaded.runs {
+		opened, err := openRun(x.directory, info)
+		if errors.Is(err, durable.ErrCorrupt) {
 			end = min(end, info.Begin)
-		} else {
+			x.discardedFiles = errors.Join(x.discardedFiles, err)
+			continue
+		} else if err != nil {
 			return err
 		}
+		x.runs = append(x.runs, opened)
 	}
-	for getEnd(x.runs) > end {
-		i := slices.IndexFunc(x.runs, func(r *run) bool { return r.End > end })
-		_ = x.runs[i].file.Close() // It was not written.
-		end = min(end, x.runs[i].Begin)
-		x.runs = slices.Delete(x.runs, i, i+1)
+	return x.truncateRuns(end)
+}
+
+// truncateRuns durably removes the pairs from the log index end onwards, and all
+// files that are then unused. It only lowers the End of a run that spans end, so
+// its cost does not depend on the size of the index. No other call may be running.
+func (x *Index) truncateRuns(end uint64) error {
+	var kept []*run
+	for _, listed := range x.runs {
+		if listed.Begin < end {
+			listed.End = min(listed.End, end)
+			kept = append(kept, listed)
+		} else {
+			_ = listed.file.Close() // It was not written.
+		}
 	}
-	if err := x.writeManifest(x.runs); err != nil {
+	x.mutex.Lock()
+	x.runs = kept
+	x.active = newMemtable(x.limits.MemtablePairs, getEnd(kept))
+	x.mutex.Unlock()
+	if err := x.writeManifest(kept); err != nil {
 		return err
 	}
 	files, err := os.ReadDir(x.directory)
 	for _, file := range files {
 		path := filepath.Join(x.directory, file.Name())
-		if file.Name() != manifestName && !slices.ContainsFunc(x.runs, func(r *run) bool { return r.file.Name() == path }) {
+		if file.Name() != manifestName && !slices.ContainsFunc(kept, func(r *run) bool { return r.file.Name() == path }) {
 			err = errors.Join(err, os.Remove(path))
 		}
 	}
 	return err
 }
 
-func (x *Index) writeManifest(runs []*run) (err error) {
-	body := slices.Clone(x.key[:])
-	for _, listed := range runs {
-		if body, err = binary.Append(body, binary.BigEndian, &listed.runInfo); err != nil {
-			return err
-		}
+// GetTreeHead returns the last recorded tree head, or the zero value. Directly
+// after Open, all pairs are from the log that it identifies. The caller compares
+// it with its own log, and calls Clear if they differ.
+func (x *Index) GetTreeHead() TreeHead {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	if len(x.treeHeads) == 0 {
+		return TreeHead{}
 	}
+	return x.treeHeads[len(x.treeHeads)-1]
+}
+
+// RecordTreeHead states that the pairs below head.Size, present and future, are
+// from the log that head identifies. That log must extend the one of GetTreeHead.
+// The statement is durable with the next flush. Open keeps only pairs that one covers.
+func (x *Index) RecordTreeHead(head TreeHead) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if !slices.Contains(x.treeHeads, head) {
+		x.treeHeads = append(x.treeHeads[max(len(x.treeHeads)+1-maxTreeHeads, 0):], head)
+	}
+}
+
+// Clear durably removes all pairs and tree heads. It must precede the first Insert.
+func (x *Index) Clear() error {
+	x.mutex.Lock()
+	x.treeHeads = nil
+	x.mutex.Unlock()
+	return x.truncateRuns(0)
+}
+
+func (x *Index) writeManifest(runs []*run) error {
+	x.mutex.RLock()
+	treeHeads := x.treeHeads
+	x.mutex.RUnlock()
+	infos := make([]runInfo, len(runs))
+	for i, listed := range runs {
+		infos[i] = listed.runInfo
+	}
+	header := manifestHeader{Key: x.key, NextRunNumber: x.nextRunNumber.Load(), TreeHeadCount: uint16(len(treeHeads))}
+	// Append fails only for a type of variable size.
+	body, _ := binary.Append(nil, binary.BigEndian, header)
+	body, _ = binary.Append(body, binary.BigEndian, treeHeads)
+	body, _ = binary.Append(body, binary.BigEndian, infos)
 	return durable.WriteDocument(filepath.Join(x.directory, manifestName), manifestFormat, body)
 }

@@ -38,7 +38,13 @@ func (r *runReader) readPage(ctx context.Context) (err error) {
 }
 
 func (r *runReader) advanceHead(ctx context.Context) error {
-	for len(r.pairs) == 0 {
+	for {
+		for len(r.pairs) > 0 {
+			r.head, r.pairs = decodePair(r.pairs), r.pairs[pairSize:]
+			if r.head.Index < r.source.End {
+				return nil
+			}
+		}
 		if r.nextPage == r.source.PageCount {
 			r.head.Fingerprint = exhausted
 			return nil
@@ -47,8 +53,6 @@ func (r *runReader) advanceHead(ctx context.Context) error {
 			return err
 		}
 	}
-	r.head, r.pairs = decodePair(r.pairs), r.pairs[pairSize:]
-	return nil
 }
 
 // mergeReader is the pairSource of one or more runs.

@@ -39,6 +39,7 @@ type runInfo struct {
 	HomePageCount uint64
 	FilterWords   uint64
 	// The run has the pairs of the log indexes [Begin, End) that are in Partition.
+	// After a truncation its file also has pairs from End onwards, which reads skip.
 	Begin, End uint64
 	Partition  partition
 }
@@ -161,7 +162,9 @@ func (r *run) appendCandidates(candidates []Candidate, fingerprints []uint64, fi
 			count := len(pairs) / pairSize
 			slot := sort.Search(count, func(slot int) bool { return decodePair(pairs[slot*pairSize:]).Fingerprint >= fingerprint })
 			for ; slot < count && decodePair(pairs[slot*pairSize:]).Fingerprint == fingerprint; slot++ {
-				candidates = append(candidates, Candidate{Position: firstPosition + i, Index: decodePair(pairs[slot*pairSize:]).Index})
+				if index := decodePair(pairs[slot*pairSize:]).Index; index < r.End {
+					candidates = append(candidates, Candidate{Position: firstPosition + i, Index: index})
+				}
 			}
 			if slot < pageCapacity {
 				break // Nothing with this fingerprint overflowed into the next page.

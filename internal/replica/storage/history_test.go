@@ -1,0 +1,186 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/purlane/custody/test/assert"
+)
+
+// applyWithSnapshots is applyBlocks with a durable snapshot at each multiple of 10.
+func (c *testChain) applyWithSnapshots(t *testing.T, store *Store, from, to uint64) {
+	for height := from + 1; height <= to; height++ {
+		assert.RequireNoError(t, c.applyBlocks(store, height-1, height))
+		if height%10 != 0 {
+			continue
+		}
+		store.SaveSnapshot(height, encodeTestState(height))
+		waitUntil(t, func() error {
+			if !slices.ContainsFunc(store.ListSnapshots(), func(info SnapshotInfo) bool { return info.Height == height }) {
+				return fmt.Errorf("snapshot %d is not written: %w", height, store.Err())
+			}
+			return nil
+		})
+	}
+}
+
+func (c *testChain) buildStoreWithSnapshots(t *testing.T) (directory string) {
+	directory = t.TempDir()
+	store := openTestStore(t, directory)
+	c.applyWithSnapshots(t, store, 0, c.getHeight())
+	assert.RequireNoError(t, store.Close())
+	return directory
+}
+
+// waitForBackfill returns once the store has fetched all old blocks, and so replaced those of another history.
+func waitForBackfill(t *testing.T, store *Store) {
+	waitUntil(t, func() error {
+		if count := store.GetStatus().MissingBlockCount; count > 0 {
+			return fmt.Errorf("%d blocks are missing", count)
+		}
+		return nil
+	})
+}
+
+func listFiles(t *testing.T, directory, suffix string) []string {
+	return slices.Sorted(maps.Keys(listFileSizes(t, directory, suffix)))
+}
+
+// damageRandomFiles prefers the newest file of each kind, on which a start depends most.
+func damageRandomFiles(t *testing.T, random *rand.Rand, directory string) {
+	for _, suffix := range []string{".snapshot", ".snapshot", ".run", ".run", ".segment", ""} {
+		names := listFiles(t, directory, suffix)
+		if len(names) == 0 || random.IntN(3) == 0 {
+			continue
+		}
+		path := filepath.Join(directory, names[max(random.IntN(len(names)), (len(names)-1)*random.IntN(2))])
+		size := assert.RequireValue(os.Stat(path)).Size()
+		switch choice := random.IntN(8); {
+		case choice == 0 || size == 0:
+			assert.RequireNoError(t, os.Remove(path))
+		case choice == 1:
+			assert.RequireNoError(t, os.Truncate(path, random.Int64N(size)))
+		default:
+			// A segment starts with its slots, most of which are unused.
+			flipBit(t, path, size-1-random.Int64N(min(size, 8<<10)))
+		}
+	}
+}
+
+// Each round damages several files of a stopped store, may install a snapshot, and
+// then replays. A third of the stores start with another history.
+func TestIndexIsCompleteAfterDamageAndSnapshots(t *testing.T) {
+	chain := newTestChain(20, 80)
+	source := openTestStore(t, chain.buildStoreWithSnapshots(t))
+	for seed := range uint64(18) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			random, directory := rand.New(rand.NewPCG(seed, 2)), t.TempDir()
+			installSnapshot := func() {
+				assert.RequireNoError(t, InstallSnapshot(directory, assert.RequireValue(source.ReadSnapshot(50+10*random.Uint64N(3)))))
+			}
+			if seed%3 == 0 {
+				directory = newTestChain(21, 10+random.IntN(90)).buildStoreWithSnapshots(t)
+				damageRandomFiles(t, random, directory)
+				installSnapshot()
+			}
+			for range 4 {
+				store := openTestStoreWithPeers(t, directory, newTestPeers(t, source))
+				snapshotHeight, _ := store.GetSnapshot()
+				assert.RequireNoError(t, chain.resumeStore(t, store, snapshotHeight))
+				waitForBackfill(t, store)
+				// compareStore fails the test on a wrong answer. Its lookups start the
+				// repairs, before the replay as well as after it.
+				waitUntil(t, func() error { return chain.compareStore(t, store, snapshotHeight) })
+				height := min(store.GetHeight()+random.Uint64N(30), chain.getHeight())
+				chain.applyWithSnapshots(t, store, snapshotHeight, height)
+				waitUntil(t, func() error { return chain.compareStore(t, store, height) })
+				assert.RequireNoError(t, store.Close())
+				if height < 50 && random.IntN(3) == 0 {
+					installSnapshot()
+				}
+				damageRandomFiles(t, random, directory)
+			}
+		})
+	}
+}
+
+// The index is ahead of the log after the fallback, and a lookup during the replay finds its damage.
+func TestDamagedSnapshotAndRunLoseNoRequestID(t *testing.T) {
+	chain := newTestChain(22, 30)
+	directory := chain.buildStoreWithSnapshots(t)
+	peers := newTestPeers(t, openTestStore(t, copyDirectory(t, directory)))
+	flipBit(t, getSnapshotPath(directory, 30), 40)
+	for _, name := range listFiles(t, directory, ".run") {
+		flipBit(t, filepath.Join(directory, name), 1030)
+	}
+	store := openTestStoreWithPeers(t, directory, peers)
+	assert.RequireNoError(t, chain.compareStore(t, store, 20))
+	assert.RequireNoError(t, chain.resumeStore(t, store, 30))
+	assert.RequireNoError(t, chain.compareStore(t, store, 30))
+}
+
+func TestSnapshotReplacesForgedHistory(t *testing.T) {
+	chain := newTestChain(16, 70)
+	source := openTestStore(t, chain.buildStore(t, 60))
+	for _, forgedHeight := range []int{30, 80} {
+		directory := newTestChain(17, forgedHeight).buildStoreWithSnapshots(t)
+		assert.RequireNoError(t, InstallSnapshot(directory, assert.RequireValue(source.ReadSnapshot(60))))
+		store := openTestStoreWithPeers(t, directory, newTestPeers(t, source))
+		if snapshots := store.ListSnapshots(); store.GetHeight() != 60 || len(snapshots) != 1 {
+			t.Fatalf("the store has height %d and snapshots %+v, expected only the installed one", store.GetHeight(), snapshots)
+		}
+		assert.RequireNoError(t, chain.resumeStore(t, store, 70))
+		waitForBackfill(t, store)
+		waitUntil(t, func() error { return chain.compareStore(t, store, 70) })
+	}
+}
+
+func TestDamagedSnapshotsOfRunningStoreAreRepaired(t *testing.T) {
+	t.Parallel() // It waits for snapshotScrubInterval.
+	directory := newTestChain(23, 30).buildStoreWithSnapshots(t)
+	store := openTestStoreWithPeers(t, directory, newTestPeers(t, nil))
+	snapshots := store.ListSnapshots()
+	flipBit(t, getSnapshotPath(directory, 20), 40)
+	flipBit(t, getSnapshotPath(directory, 30), 40)
+	if err := store.scrubSnapshots(); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("scrubbing returned %v, expected ErrCorrupt", err)
+	}
+	waitUntil(t, store.scrubSnapshots)
+	if _, intact, otherPaths, err := readSnapshots(directory); err != nil || len(otherPaths) > 0 || !slices.Equal(intact, []SnapshotInfo{snapshots[0], snapshots[2]}) {
+		t.Fatalf("the store has snapshots %+v, other files %q and error %v, expected snapshots 10 and 30", intact, otherPaths, err)
+	}
+}
+
+func TestCheckFilesReportsDamageThatOpenTolerates(t *testing.T) {
+	intact := newTestChain(24, 25).buildStoreWithSnapshots(t)
+	runName := listFiles(t, intact, ".run")[0]
+	for name, test := range map[string]struct {
+		path     string
+		offset   int64
+		expected string
+	}{
+		"old snapshot":              {getSnapshotPath("", 10), 40, "0010.snapshot"},
+		"newest snapshot":           {getSnapshotPath("", 20), 40, "0020.snapshot"},
+		"block above the snapshots": {getSegmentPath("", "chain", 0), 16 + 22*12 + 7, "the chain ends before block 22"},
+		"manifest":                  {"ids/manifest", 40, "manifest"},
+		"header of a run":           {runName, 9, runName},
+		"page of a run":             {runName, 1030, runName},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := copyDirectory(t, intact)
+			flipBit(t, filepath.Join(directory, test.path), test.offset)
+			store := assert.RequireValue(Open(directory, slog.New(slog.DiscardHandler), nil))
+			defer store.Close()
+			assert.CheckErrorText(t, store.CheckFiles(t.Context()), test.expected)
+		})
+	}
+	assert.RequireNoError(t, openTestStore(t, intact).CheckFiles(t.Context()))
+}
