@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/packetnet"
 )
 
 // BinaryVariable names a prebuilt custody binary, such as one with the race
@@ -35,11 +36,13 @@ const CoreCount = 4
 // Main runs the tests, unless -short is set, and removes the built binary. Without
 // the cores for two clusters, it first waits for the other packages that call it.
 func Main(m *testing.M) {
-	if flag.Parse(); testing.Short() {
+	flag.Parse()
+	if testing.Short() {
 		fmt.Println("skipped with -short: these tests start real processes")
 		return
 	}
-	if runtime.GOMAXPROCS(0) < 2*CoreCount {
+	// A process in a namespace runs under its parent's lock.
+	if runtime.GOMAXPROCS(0) < 2*CoreCount && !packetnet.IsInNamespace() {
 		// The packages are siblings, and each runs in its own directory.
 		parentDirectory := assert.RequireValue(os.Open(".."))
 		defer parentDirectory.Close()

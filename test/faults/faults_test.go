@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"log"
+	"os"
 	"runtime"
 	"slices"
 	"testing"
@@ -11,6 +13,8 @@ import (
 
 	"github.com/purlane/custody/internal/dev/loadgen"
 	"github.com/purlane/custody/test/cluster"
+	"github.com/purlane/custody/test/packetnet"
+	"github.com/purlane/custody/test/schedule"
 )
 
 var (
@@ -23,7 +27,14 @@ var (
 // promisedP99 holds in every 10-second window with five honest parties reachable.
 const promisedP99 = loadgen.Latency(2 * time.Second)
 
-func TestMain(m *testing.M) { cluster.Main(m) }
+func TestMain(m *testing.M) {
+	flag.Parse()
+	if !*usesPackets || packetnet.IsInNamespace() {
+		cluster.Main(m)
+	} else if err := runInNamespace(nil, os.Args[1:]...); err != nil {
+		log.Fatal(err)
+	}
+}
 
 func listScenarios() []scenario {
 	return slices.Concat(crashScenarios, linkScenarios, byzantineScenarios, clientScenarios)
@@ -51,31 +62,43 @@ func groupScenarios() (groups [][]scenario) {
 	return groups
 }
 
+// clusterSlots limits the clusters that run at once to the number of cores for them.
+var clusterSlots = make(chan struct{}, max(runtime.GOMAXPROCS(0)/cluster.CoreCount, 1))
+
+func acquireClusterSlot() (release func()) {
+	clusterSlots <- struct{}{}
+	return func() { <-clusterSlots }
+}
+
 func TestFaults(t *testing.T) {
-	slots := make(chan struct{}, max(runtime.GOMAXPROCS(0)/cluster.CoreCount, 1))
+	t.Parallel()
 	for index, group := range groupScenarios() {
-		t.Run(fmt.Sprint("cluster-", index+1), func(groupTest *testing.T) {
-			groupTest.Parallel()
-			slots <- struct{}{}
-			groupTest.Cleanup(func() { <-slots })
-			var r *run
-			for _, scenario := range group {
-				isPassed := groupTest.Run(scenario.name, func(t *testing.T) {
-					if r == nil { // A cluster starts only for a scenario that -run selects.
-						r = startRun(groupTest, scenario.faultyParties, testProfile)
-					}
-					r.runScenario(t, scenario, newResult())
-				})
-				if !isPassed && r != nil {
-					// The fault may be unrepaired, so the next scenario gets a new cluster.
-					r.abandonRun(groupTest)
-					r = nil
-				}
-			}
-			if r != nil {
-				r.finishRun(groupTest)
-			}
+		t.Run(fmt.Sprint("cluster-", index+1), func(t *testing.T) {
+			t.Parallel()
+			t.Cleanup(acquireClusterSlot())
+			runGroup(t, group, testProfile)
 		})
+	}
+}
+
+// runGroup runs scenarios that have the same faulty parties on one cluster.
+func runGroup(groupTest *testing.T, group []scenario, profile profile) {
+	var r *run
+	for _, scenario := range group {
+		isPassed := groupTest.Run(scenario.name, func(t *testing.T) {
+			if r == nil { // A cluster starts only for a scenario that -run selects.
+				r = startRun(groupTest, scenario.faultyParties, profile)
+			}
+			r.runScenario(t, scenario, newResult())
+		})
+		if !isPassed && r != nil {
+			// The fault may be unrepaired, so the next scenario gets a new cluster.
+			r.abandonRun(groupTest)
+			r = nil
+		}
+	}
+	if r != nil {
+		r.finishRun(groupTest)
 	}
 }
 
@@ -93,13 +116,14 @@ type row struct {
 	MissCount      int64            `json:"misses"`
 	ViolationCount int64            `json:"violations"`
 	Figures        map[string]int64 `json:"figures,omitempty"`
+	WorstReturn    schedule.Return  `json:"worst_return,omitzero"`
 }
 
 func printRow(b *testing.B, name string, result *result) {
 	load := result.load
 	data, err := json.Marshal(row{
 		name, *benchmarkRate, benchmarkRoundTrip.Milliseconds(), !b.Failed(), load.WorstWindowP99, result.lastingP99, load.LongestStall,
-		load.RequestCount, load.MissCount, result.violationCount, result.figures,
+		load.RequestCount, load.MissCount, result.violationCount, result.figures, schedule.FindWorstReturn(result.returns),
 	})
 	cluster.RequireNoError(b, err)
 	fmt.Printf("\n%s\n", data)
@@ -108,7 +132,11 @@ func printRow(b *testing.B, name string, result *result) {
 // BenchmarkFaults prints one line of JSON for each scenario, also for one that
 // fails. Run it with -benchtime 1x.
 func BenchmarkFaults(b *testing.B) {
-	for _, scenario := range listScenarios() {
+	scenarios := listScenarios()
+	if *usesPackets {
+		scenarios = append(scenarios, listPacketScenarios(schedule.Names...)...)
+	}
+	for _, scenario := range scenarios {
 		b.Run(scenario.name, func(b *testing.B) {
 			result := newResult()
 			b.Cleanup(func() { printRow(b, scenario.name, result) })
@@ -116,10 +144,11 @@ func BenchmarkFaults(b *testing.B) {
 				rate: *benchmarkRate, keyCount: 2000, roundTrip: *benchmarkRoundTrip,
 				margin: *benchmarkDuration / 4, faultDuration: *benchmarkDuration, assertsLatency: true,
 				bandwidth: *benchmarkBandwidth, limitedMessageSize: 300,
+				usesPackets: *usesPackets, sendsPayouts: *usesPackets, scheduleLength: *scheduleLength,
 			})
 			r.runScenario(b, scenario, result)
 			r.finishRun(b)
-			if load := result.load; !scenario.losesQuorum && (load.WorstWindowP99 >= promisedP99 || load.MissCount > 0) {
+			if load := result.load; !scenario.losesQuorum && !result.mayStall && (load.WorstWindowP99 >= promisedP99 || load.MissCount > 0) {
 				b.Errorf("the worst-window p99 is %s with %d misses, the promise is under %s with none; errors %v, series %v",
 					load.WorstWindowP99, load.MissCount, promisedP99, load.Errors, load.Series)
 			}

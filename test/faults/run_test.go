@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 	"github.com/purlane/custody/test/byzantine"
 	"github.com/purlane/custody/test/cluster"
 	"github.com/purlane/custody/test/history"
+	"github.com/purlane/custody/test/packetnet"
+	"github.com/purlane/custody/test/schedule"
 )
 
 // profile is the size of a run.
@@ -28,6 +31,9 @@ type profile struct {
 	// With scenario.limitsBandwidth, each party has bandwidth Mbit/s, of which a load
 	// with a mean of limitedMessageSize bytes takes about half.
 	bandwidth, limitedMessageSize int
+	// usesPackets replaces the link proxies with the emulated reference network, at roundTrip.
+	usesPackets, sendsPayouts bool
+	scheduleLength            time.Duration
 	// assertsLatency enables the checks that need an idle machine.
 	assertsLatency bool
 }
@@ -50,9 +56,14 @@ type scenario struct {
 type run struct {
 	*cluster.Cluster
 	recording
-	t        testing.TB
-	scenario scenario
-	profile  profile
+	linkController
+	// packets is nil unless profile.usesPackets.
+	packets *packetnet.Network
+	// returnRecorder is set while a schedule runs.
+	returnRecorder atomic.Pointer[schedule.Recorder]
+	t              testing.TB
+	scenario       scenario
+	profile        profile
 	// sdk records its calls; the load uses loadTarget, and records its outcomes.
 	sdk         *history.Client
 	loadTarget  loadgen.Target
@@ -89,6 +100,9 @@ type result struct {
 	violationCount int64
 	// figures holds what only some scenarios measure.
 	figures map[string]int64
+	returns []schedule.Return
+	// mayStall exempts a schedule from the promised latency, but not from the return bound.
+	mayStall bool
 }
 
 func newResult() *result {
@@ -124,6 +138,9 @@ func (r *run) abandonRun(t testing.TB) {
 	r.stopObservers()
 	r.Gateway.Kill()
 	r.Cluster.KillParties(protocol.AllParties)
+	if r.packets != nil {
+		r.packets.Close()
+	}
 	r.t = t
 }
 
@@ -153,7 +170,7 @@ func (r *run) runScenario(t testing.TB, scenario scenario, result *result) {
 	time.Sleep(profile.margin)
 	r.metricsAtOnset = r.sumHonestMetrics()
 	r.electLeader() // The start of the load can end a term on a busy machine.
-	if scenario.limitsBandwidth {
+	if scenario.limitsBandwidth && !profile.usesPackets {
 		r.SetBandwidth(profile.bandwidth)
 		defer r.SetBandwidth(0)
 	}
@@ -188,7 +205,7 @@ func (r *run) startCluster() {
 			proxy.process.Kill()
 		}
 	})
-	r.Cluster = cluster.Start(r.t, devnet.Options{
+	options := devnet.Options{
 		KeyCount: r.profile.keyCount, RoundTrip: r.profile.roundTrip, LinkProxies: true,
 		EditParty: func(plan *devnet.PartyPlan) error {
 			// The last party is never a faulty party, so the faulty parties' files exist by its turn.
@@ -207,7 +224,25 @@ func (r *run) startCluster() {
 			// A faulty party's signer is unmodified, so its gate and nonces are checked too.
 			return r.tap.InsertProxies(plan)
 		},
-	})
+	}
+	if r.profile.usesPackets {
+		r.startPacketNetwork()
+		options.RoundTrip, options.LinkProxies, options.GetLinkHost = 0, false, packetnet.GetLinkHost
+	}
+	r.Cluster = cluster.Start(r.t, options)
+	if r.packets == nil {
+		r.linkController = r.Network
+	}
+}
+
+func (r *run) startPacketNetwork() {
+	conditions := packetnet.Reference
+	conditions.RoundTrip = r.profile.roundTrip
+	var err error
+	r.packets, err = packetnet.Start(conditions)
+	cluster.RequireNoError(r.t, err)
+	r.t.Cleanup(r.packets.Close)
+	r.linkController = r.packets
 }
 
 func (r *run) getLoadOptions() loadgen.Options {
@@ -220,13 +255,17 @@ func (r *run) getLoadOptions() loadgen.Options {
 		messageSize = r.profile.limitedMessageSize
 	}
 	return loadgen.Options{
-		Target: r.loadTarget, Rate: r.profile.rate, Duration: 10 * time.Minute, BatchSize: 1, KeyIDs: keyIDs, MeanMessageSize: messageSize,
+		Target: r.loadTarget, Rate: r.profile.rate, Duration: time.Hour, BatchSize: 1, KeyIDs: keyIDs, MeanMessageSize: messageSize,
+		SendsPayouts:  r.profile.sendsPayouts,
 		RetryFraction: 0.01, ConflictFraction: 0.001, Verifier: r.Verifier, VerifyFraction: 0.01, Seed: r.scenarioCount, OnResult: r.recordOutcome,
 	}
 }
 
 func (r *run) recordOutcome(outcome loadgen.Outcome) {
 	r.checker.RecordOutcome(outcome)
+	if recorder := r.returnRecorder.Load(); recorder != nil {
+		recorder.RecordOutcome(outcome)
+	}
 	latency := loadgen.Latency(outcome.CompletedAt.Sub(outcome.ScheduledAt))
 	if outcome.IsMiss() {
 		latency = loadgen.Infinite

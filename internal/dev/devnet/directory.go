@@ -123,7 +123,7 @@ func (d *directory) saveState() error { return statedir.WriteJSON(d.lock, stateF
 
 // prepareGenesis returns the genesis, after the offline ceremony if the directory is
 // new. The addresses follow the current base port; the cluster ID omits them.
-func (d *directory) prepareGenesis() (*protocol.Membership, error) {
+func (d *directory) prepareGenesis(getLinkHost func(from, to protocol.PartyID) string) (*protocol.Membership, error) {
 	if err := d.checkFirstEpoch(); err != nil {
 		return nil, err
 	}
@@ -135,7 +135,7 @@ func (d *directory) prepareGenesis() (*protocol.Membership, error) {
 			return nil, err
 		}
 	}
-	genesis, err := d.buildGenesis()
+	genesis, err := d.buildGenesis(getLinkHost)
 	if err != nil {
 		return nil, err
 	}
@@ -188,13 +188,14 @@ func (d *directory) createSecrets() error {
 	return setup.CreateToken(d.getPath(gatewayDirectory))
 }
 
-func (d *directory) buildGenesis() (*protocol.Membership, error) {
+func (d *directory) buildGenesis(getLinkHost func(from, to protocol.PartyID) string) (*protocol.Membership, error) {
 	ports := portRange(d.state.BasePort)
 	var descriptors []*setup.Descriptor
 	for _, id := range protocol.AllParties.ListMembers() {
 		descriptor, err := setup.BuildDescriptor(d.getPath(id.String()), setup.DescriptorOptions{
 			Origin: d.state.Origin, ID: id,
-			Address: ports.getPartyAddress(id, replicaOffset), PublicURL: "http://" + ports.getPartyAddress(id, publicOffset),
+			Address:   ports.getLinkAddress(getLinkHost(Clients, id), id, replicaOffset),
+			PublicURL: "http://" + ports.getLinkAddress(getLinkHost(Readers, id), id, publicOffset),
 		})
 		if err != nil {
 			return nil, err

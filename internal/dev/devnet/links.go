@@ -8,8 +8,13 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 )
 
-// Clients is the node that stands for the gateway and every SDK.
-const Clients protocol.PartyID = 0
+// The nodes that are no parties.
+const (
+	// Clients stands for the gateway and every SDK.
+	Clients protocol.PartyID = 0
+	// Readers stands for the users of the public log API.
+	Readers protocol.PartyID = protocol.PartyCount + 1
+)
 
 // maxRoundTrip keeps the TCP and TLS handshakes inside the transport's timeout.
 const maxRoundTrip = 500 * time.Millisecond
@@ -45,11 +50,14 @@ func (l *links) startProxies(ports portRange, options *Options, interfaces *netw
 	return nil
 }
 
-func (l *links) getPartyAddresses(from protocol.PartyID) config.PartyAddresses {
+// getPartyAddresses returns the addresses that party from dials in place of those in the genesis.
+func (n *Network) getPartyAddresses(from protocol.PartyID) config.PartyAddresses {
 	addresses := make(config.PartyAddresses)
-	for to, proxy := range l[from] {
-		if proxy != nil {
-			addresses[protocol.PartyID(to).String()] = proxy.GetAddress()
+	for _, to := range protocol.AllParties.Without(from).ListMembers() {
+		if proxy := n.links[from][to]; proxy != nil {
+			addresses[to.String()] = proxy.GetAddress()
+		} else if host := n.options.GetLinkHost(from, to); host != localHost {
+			addresses[to.String()] = n.ports.getLinkAddress(host, to, replicaOffset)
 		}
 	}
 	return addresses

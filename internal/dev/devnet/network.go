@@ -93,7 +93,7 @@ func (n *Network) startCluster(ctx context.Context) (err error) {
 	if err := n.ports.checkFree(n.options.SignerCount, n.isProxied()); err != nil {
 		return err
 	}
-	if n.Genesis, err = n.directory.prepareGenesis(); err != nil {
+	if n.Genesis, err = n.directory.prepareGenesis(n.options.GetLinkHost); err != nil {
 		return err
 	}
 	if err := n.startParties(); err != nil {

@@ -46,6 +46,9 @@ type Options struct {
 	// LinkProxies gives every ordered pair of nodes its own proxy, for
 	// SetRoundTrip and SetBlackholed. The operating system chooses their ports.
 	LinkProxies bool
+	// GetLinkHost, if set, returns the host at which node from reaches the listeners that party
+	// to has on 127.0.0.1, for a network that is emulated below TCP. A node is a party, Clients or Readers.
+	GetLinkHost func(from, to protocol.PartyID) string
 	// Executable is the custody binary; the default is the running one.
 	Executable string
 	// EditParty, if set, may change each party's plan before anything starts.
@@ -80,6 +83,9 @@ func (o *Options) normalizeFields() (err error) {
 	o.SignerCount = cmp.Or(o.SignerCount, 1)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.LinkProxies = o.LinkProxies || o.Bandwidth > 0
+	if o.GetLinkHost == nil {
+		o.GetLinkHost = func(_, _ protocol.PartyID) string { return localHost }
+	}
 	switch {
 	case o.Directory == "":
 		return errors.New("directory is required")

@@ -81,12 +81,13 @@ func (n *Network) planParty(id protocol.PartyID) (*PartyPlan, error) {
 	}
 	files, err := setup.BuildPartyFiles(directory, n.Genesis, setup.PartyOptions{
 		Roles: serverRoles, ListenAddress: listenAddress, ReplicaAddress: listenAddress,
+		PublicListenAddress: n.ports.getPartyAddress(id, publicOffset),
 		ReplicaAdminAddress: n.ports.getPartyAddress(id, replicaAdminOffset),
 	})
 	if err != nil {
 		return nil, err
 	}
-	files.Replica.PartyAddresses = n.links.getPartyAddresses(id)
+	files.Replica.PartyAddresses = n.getPartyAddresses(id)
 	// Loopback has no uplink to protect. The bulk limit stays, since it also paces local audits.
 	files.Replica.ProofMbit = 1000
 	replicaCommand := n.buildCommand("replica", setup.GetConfigPath(directory, "replica"))

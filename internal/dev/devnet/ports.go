@@ -43,15 +43,21 @@ const (
 	lastReservablePort  = 16300
 )
 
+const localHost = "127.0.0.1"
+
 // portRange is a base port.
 type portRange int
 
 func (r portRange) getAddress(offset int) string {
-	return net.JoinHostPort("127.0.0.1", strconv.Itoa(int(r)+offset))
+	return net.JoinHostPort(localHost, strconv.Itoa(int(r)+offset))
 }
 
 func (r portRange) getPartyAddress(id protocol.PartyID, offset int) string {
-	return r.getAddress(portsPerParty*int(id) + offset)
+	return r.getLinkAddress(localHost, id, offset)
+}
+
+func (r portRange) getLinkAddress(host string, id protocol.PartyID, offset int) string {
+	return net.JoinHostPort(host, strconv.Itoa(int(r)+portsPerParty*int(id)+offset))
 }
 
 // checkFree returns an error that names the first port in use.

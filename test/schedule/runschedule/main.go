@@ -1,0 +1,128 @@
+// Command runschedule runs its part of a schedule on one machine of a test cluster.
+// With -party it pauses and resumes the given processes. With -config it sends payouts
+// through the SDK and prints the figures as JSON. All machines need the same
+// -schedule, -length, -seed and -start, and synchronized clocks.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"runtime/debug"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/dev/loadgen"
+	"github.com/purlane/custody/internal/gateway"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/schedule"
+)
+
+// margin is how long the load runs before and after the schedule.
+const margin = 4 * time.Second
+
+var (
+	name       = flag.String("schedule", "none", fmt.Sprint("none, or one of ", schedule.Names))
+	length     = flag.Duration("length", 3*time.Minute, "minimum length of the schedule")
+	seed       = flag.Uint64("seed", 1, "seed of the schedule and the load")
+	startTime  = flag.Int64("start", 0, "Unix time of the first step, at least 10 s from now")
+	party      = flag.Uint("party", 0, "number of this machine's party; the arguments are the IDs of its processes")
+	configPath = flag.String("config", "", "gateway configuration file for the load")
+	rate       = flag.Float64("rate", 12000, "requests per second")
+	size       = flag.Int("message-size", 0, "mean size of random messages to send in place of payouts")
+)
+
+func main() {
+	flag.Parse()
+	plan, err := schedule.Build(*name, *length, *seed)
+	if err != nil {
+		log.Fatal(err)
+	}
+	if *configPath != "" {
+		err = sendLoad(plan, time.Unix(*startTime, 0))
+	} else {
+		err = pauseProcesses(plan, time.Unix(*startTime, 0))
+	}
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func pauseProcesses(plan *schedule.Schedule, start time.Time) error {
+	var processIDs []int
+	for _, argument := range flag.Args() {
+		processID, err := strconv.Atoi(argument)
+		if err != nil || processID < 2 {
+			return fmt.Errorf("argument is %q, expected a process ID", argument)
+		}
+		processIDs = append(processIDs, processID)
+	}
+	signals := map[bool]syscall.Signal{true: syscall.SIGSTOP, false: syscall.SIGCONT}
+	plan.Run(context.Background(), start, func(changed protocol.PartyID, isPaused bool) {
+		if changed != protocol.PartyID(*party) {
+			return
+		}
+		for _, processID := range processIDs {
+			if err := syscall.Kill(processID, signals[isPaused]); err != nil {
+				log.Printf("signal process %d: %v", processID, err)
+			}
+		}
+	})
+	return nil
+}
+
+type result struct {
+	Schedule    string            `json:"schedule"`
+	Seed        uint64            `json:"seed"`
+	WorstReturn schedule.Return   `json:"worst_return"`
+	Returns     []schedule.Return `json:"returns"`
+	Load        *loadgen.Report   `json:"load"`
+}
+
+func sendLoad(plan *schedule.Schedule, start time.Time) error {
+	debug.SetGCPercent(400)
+	ctx := context.Background()
+	configuration, err := config.LoadGateway(*configPath)
+	if err != nil {
+		return err
+	}
+	policy, err := receipt.ParsePolicy(configuration.Policy)
+	if err != nil {
+		return err
+	}
+	sdk, err := client.New(gateway.NewClientConfig(configuration))
+	if err != nil {
+		return err
+	}
+	defer sdk.Close()
+	recorder := plan.NewRecorder(start)
+	options := loadgen.Options{
+		Target: sdk, Rate: *rate, Duration: plan.GetLength() + 2*margin, BatchSize: 1, MeanMessageSize: *size, SendsPayouts: *size == 0,
+		RetryFraction: 0.01, ConflictFraction: 0.001, Verifier: receipt.NewVerifier(policy), VerifyFraction: 0.01,
+		Seed: *seed, OnResult: recorder.RecordOutcome,
+	}
+	if options.KeyIDs, err = loadgen.ListKeyIDs(ctx, policy, 2000); err != nil {
+		return err
+	}
+	if err := loadgen.CheckTarget(ctx, sdk); err != nil {
+		return err
+	}
+	delay := time.Until(start.Add(-margin))
+	if delay < -margin {
+		return fmt.Errorf("the load is ready %s after the first step", -delay-margin)
+	}
+	time.Sleep(delay)
+	report, err := loadgen.Run(ctx, options)
+	if err != nil {
+		return err
+	}
+	returns := recorder.ListReturns()
+	return json.NewEncoder(os.Stdout).Encode(result{*name, *seed, schedule.FindWorstReturn(returns), returns, report})
+}
