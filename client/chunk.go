@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"slices"
 	"time"
@@ -175,7 +174,7 @@ func (c *Client) submitChunks(kind protocol.EnvelopeKind, chunks []*chunk, total
 	if c.unorderedBytes.Acquire(ctx, byteCount) != nil {
 		byteCount = 0 // The exchange ends at once, with the cause of ctx.
 	}
-	c.runExchange(ctx, kind, requests, c.buildEnvelope(kind, requests), func(position int, result Result) {
+	c.runExchange(ctx, kind, requests, c.buildEnvelope(kind, requests).Frame, func(position int, result Result) {
 		part := origins[position].part
 		part.results[origins[position].index] = result
 		if part.openCount--; part.openCount == 0 {
@@ -187,14 +186,16 @@ func (c *Client) submitChunks(kind protocol.EnvelopeKind, chunks []*chunk, total
 	c.metrics.envelopeSeconds.Observe(time.Since(startedAt).Seconds())
 }
 
-func (c *Client) buildEnvelope(kind protocol.EnvelopeKind, requests []Request) []byte {
-	salts := make([]byte, len(requests)*protocol.SaltSize)
-	_, _ = rand.Read(salts) // It never returns an error.
+func (c *Client) buildEnvelope(kind protocol.EnvelopeKind, requests []Request) *protocol.Envelope {
 	builder := protocol.NewEnvelopeBuilderOfKind(kind, c.submitterID)
 	for i, request := range requests {
-		if !builder.AddRequest(request.RequestID, request.KeyID, [protocol.SaltSize]byte(salts[i*protocol.SaltSize:]), request.Message) {
+		if !builder.AddRequest(request.RequestID, request.KeyID, request.Message) {
 			panic(fmt.Sprintf("client: request %d of %d exceeds an envelope limit", i, len(requests)))
 		}
 	}
-	return builder.Sign(c.clusterID, time.Now().Add(protocol.DefaultEnvelopeLifetime), c.submitterKey)
+	envelope, err := protocol.ParseEnvelope(builder.Sign(c.clusterID, time.Now().Add(protocol.DefaultEnvelopeLifetime), c.submitterKey))
+	if err != nil {
+		panic(fmt.Sprintf("client: the envelope of %d validated requests is invalid: %v", len(requests), err))
+	}
+	return envelope
 }

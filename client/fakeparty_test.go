@@ -79,7 +79,7 @@ func listKeys(keyIDs []string) *wire.KeyList {
 
 func (p *fakeParty) orderEnvelope(submit *wire.Submit) *wire.Outcome {
 	c := p.cluster
-	envelope := assert.RequireValue(protocol.ParseEnvelope(submit.Envelope))
+	envelope := assert.RequireValue(protocol.ParseFrame(submit.Envelope))
 	if !envelope.VerifySignature(c.identities.Genesis.ClusterID(), p.conn.GetPeerKey()) || !envelope.IsValidAt(uint64(time.Now().UnixMilli())) {
 		c.t.Errorf("envelope is expired or not signed by the TLS key")
 	}

@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -25,7 +24,10 @@ const (
 )
 
 const (
-	envelopeVersion   = 1
+	envelopeVersion = 1
+	// seededEnvelopeVersion is for KindRequests only.
+	seededEnvelopeVersion = 2
+
 	envelopeNonceSize = 16
 	envelopeContext   = "custody/envelope/v1"
 )
@@ -67,9 +69,13 @@ func (k EnvelopeKind) getMaxRequests() int {
 // request_id (1 + n), key_id (1 + n) and salt ‖ message (2 + n), and the
 // submitter's signature (64). A submitter's other kinds have a random nonce (16)
 // after submitter_id, so that no call gets the outcome of an earlier one. Their
-// requests have only the fields that Request describes.
+// requests have only the fields that Request describes. Version 2 has a seed (32)
+// after submitter_id, from which all its salts derive.
 type Envelope struct {
 	Bytes []byte
+	// Frame is what is sent and stored in place of Bytes. It depends on Bytes alone,
+	// and is never longer.
+	Frame []byte
 	// Digest covers all of Bytes, including the signature, so that a copy with
 	// an invalid signature cannot be mistaken for the original.
 	Digest     Digest
@@ -87,12 +93,14 @@ type Envelope struct {
 
 // ParseEnvelope checks the format and limits of data, which the caller must not
 // modify afterwards. It does not verify any signature.
-func ParseEnvelope(data []byte) (*Envelope, error) {
+func ParseEnvelope(data []byte) (*Envelope, error) { return parseEnvelope(data, len(data)) }
+
+func parseEnvelope(data []byte, expectedFrameSize int) (*Envelope, error) {
 	if len(data) <= EnvelopeHeaderSize || len(data) > MaxEnvelopeSize {
 		return nil, fmt.Errorf("envelope has %d bytes, expected %d to %d", len(data), EnvelopeHeaderSize+1, MaxEnvelopeSize)
 	}
-	if data[0] != envelopeVersion {
-		return nil, fmt.Errorf("envelope has version %d, expected %d", data[0], envelopeVersion)
+	if data[0] != envelopeVersion && (data[0] != seededEnvelopeVersion || EnvelopeKind(data[1]) != KindRequests) {
+		return nil, fmt.Errorf("envelope has version %d, expected %d, or %d for requests", data[0], envelopeVersion, seededEnvelopeVersion)
 	}
 	envelope := &Envelope{
 		Bytes:      data,
@@ -116,13 +124,18 @@ func ParseEnvelope(data []byte) (*Envelope, error) {
 	}
 	envelope.contentHash = sha256.Sum256(content)
 	envelope.Digest = sha256.Sum256(append(envelope.contentHash[:], envelope.signature...))
+	envelope.Frame = envelope.encodeFrame(expectedFrameSize)
 	return envelope, nil
 }
 
 func (e *Envelope) parseRequests(content []byte) error {
 	input := cryptobyte.String(content[EnvelopeHeaderSize:])
 	var submitterID cryptobyte.String
-	if !input.ReadUint8LengthPrefixed(&submitterID) || (e.Kind != KindRequests && !input.Skip(envelopeNonceSize)) || input.Empty() {
+	var seed []byte
+	if !input.ReadUint8LengthPrefixed(&submitterID) ||
+		(e.Kind != KindRequests && !input.Skip(envelopeNonceSize)) ||
+		(content[0] == seededEnvelopeVersion && !input.ReadBytes(&seed, saltSeedSize)) ||
+		input.Empty() {
 		return errors.New("envelope has no request")
 	}
 	e.SubmitterID = string(submitterID)
@@ -145,6 +158,9 @@ func (e *Envelope) parseRequests(content []byte) error {
 		}
 		e.Requests = append(e.Requests, request)
 	}
+	if seed != nil {
+		return checkSalts(seed, e.Requests)
+	}
 	return nil
 }
 
@@ -152,6 +168,14 @@ func (e *Envelope) parseRequests(content []byte) error {
 // the given cluster.
 func (e *Envelope) VerifySignature(clusterID Digest, submitterKey ed25519.PublicKey) bool {
 	return ed25519.Verify(submitterKey, BuildSigningInput(envelopeContext, clusterID, e.contentHash[:]), e.signature)
+}
+
+// GetRetainedSize returns the memory that Bytes and Frame take together.
+func (e *Envelope) GetRetainedSize() int {
+	if IsPackedFrame(e.Frame) {
+		return len(e.Bytes) + len(e.Frame)
+	}
+	return len(e.Bytes)
 }
 
 // IsValidAt reports whether a block with the given time may include the envelope.
@@ -162,64 +186,11 @@ func (e *Envelope) IsValidAt(blockTimeMS uint64) bool {
 // WrapBody returns the bytes of a KindGovernance or KindCeremony envelope.
 func WrapBody(kind EnvelopeKind, notAfter time.Time, body []byte) []byte {
 	data := make([]byte, EnvelopeHeaderSize, EnvelopeHeaderSize+len(body))
-	putEnvelopeHeader(data, kind, notAfter)
+	putEnvelopeHeader(data, envelopeVersion, kind, notAfter)
 	return append(data, body...)
 }
 
-func putEnvelopeHeader(data []byte, kind EnvelopeKind, notAfter time.Time) {
-	data[0], data[1] = envelopeVersion, byte(kind)
+func putEnvelopeHeader(data []byte, version uint8, kind EnvelopeKind, notAfter time.Time) {
+	data[0], data[1] = version, byte(kind)
 	binary.BigEndian.PutUint64(data[2:], uint64(notAfter.UnixMilli()))
 }
-
-// EnvelopeBuilder encodes one envelope of a submitter.
-type EnvelopeBuilder struct {
-	kind         EnvelopeKind
-	data         []byte
-	requestCount int
-}
-
-// NewEnvelopeBuilder starts a KindRequests envelope of the given submitter.
-func NewEnvelopeBuilder(submitterID string) *EnvelopeBuilder {
-	return NewEnvelopeBuilderOfKind(KindRequests, submitterID)
-}
-
-// NewEnvelopeBuilderOfKind starts an envelope of a kind that has a submitter.
-func NewEnvelopeBuilderOfKind(kind EnvelopeKind, submitterID string) *EnvelopeBuilder {
-	data := appendID(make([]byte, EnvelopeHeaderSize, 4096), submitterID)
-	if kind != KindRequests {
-		data = data[:len(data)+envelopeNonceSize]
-		_, _ = rand.Read(data[len(data)-envelopeNonceSize:]) // It never returns an error.
-	}
-	return &EnvelopeBuilder{kind: kind, data: data}
-}
-
-// AddRequest appends a request that the caller has validated, without the fields
-// that the envelope's kind lacks. It returns false,
-// and appends nothing, if the request would exceed an envelope limit.
-func (b *EnvelopeBuilder) AddRequest(requestID, keyID string, salt [SaltSize]byte, message []byte) bool {
-	size := 1 + len(requestID) + 1 + len(keyID) + 2 + SaltSize + len(message)
-	if b.requestCount == b.kind.getMaxRequests() || len(b.data)+size+ed25519.SignatureSize > MaxEnvelopeSize {
-		return false
-	}
-	if b.kind != KindAllowances {
-		b.data = appendID(b.data, requestID)
-	}
-	if b.kind != KindLookups {
-		b.data = appendID(b.data, keyID)
-	}
-	if b.kind == KindRequests {
-		b.data = binary.BigEndian.AppendUint16(b.data, uint16(SaltSize+len(message)))
-		b.data = append(append(b.data, salt[:]...), message...)
-	}
-	b.requestCount++
-	return true
-}
-
-// Sign returns the envelope's bytes. The builder must not be used afterwards.
-func (b *EnvelopeBuilder) Sign(clusterID Digest, notAfter time.Time, submitterKey ed25519.PrivateKey) []byte {
-	putEnvelopeHeader(b.data, b.kind, notAfter)
-	contentHash := sha256.Sum256(b.data)
-	return append(b.data, ed25519.Sign(submitterKey, BuildSigningInput(envelopeContext, clusterID, contentHash[:]))...)
-}
-
-func appendID(data []byte, id string) []byte { return append(append(data, byte(len(id))), id...) }

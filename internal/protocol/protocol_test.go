@@ -20,8 +20,8 @@ var (
 
 func buildEnvelope(requestID, keyID string, message []byte) []byte {
 	builder := protocol.NewEnvelopeBuilder("backend")
-	builder.AddRequest("first", "key-0", [protocol.SaltSize]byte{1}, []byte("pay"))
-	builder.AddRequest(requestID, keyID, [protocol.SaltSize]byte{2}, message)
+	builder.AddRequest("first", "key-0", []byte("pay"))
+	builder.AddRequest(requestID, keyID, message)
 	return builder.Sign(testClusterID, testNotAfter, submitterKey)
 }
 
@@ -81,7 +81,7 @@ func TestEnvelopeLimits(t *testing.T) {
 func TestBuilderStopsAtEnvelopeLimits(t *testing.T) {
 	for _, messageSize := range []int{1, protocol.MaxMessageSize} {
 		builder, requestCount := protocol.NewEnvelopeBuilder("backend"), 0
-		for builder.AddRequest("id", "key", [protocol.SaltSize]byte{}, make([]byte, messageSize)) {
+		for builder.AddRequest("id", "key", make([]byte, messageSize)) {
 			requestCount++
 		}
 		envelope, err := protocol.ParseEnvelope(builder.Sign(testClusterID, testNotAfter, submitterKey))

@@ -19,7 +19,7 @@ func (c *clientLink) rewriteRequest(request *wire.ClientRequest) bool {
 	if submit == nil || !c.recordAction(RefuseAndLog) {
 		return true
 	}
-	envelope, err := protocol.ParseEnvelope(submit.Envelope)
+	envelope, err := protocol.ParseFrame(submit.Envelope)
 	if err != nil {
 		return true
 	}

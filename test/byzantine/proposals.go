@@ -145,7 +145,7 @@ func (p *Proxy) chooseVariant(block *protocol.Block, peer protocol.PartyID) *pro
 // forgeEnvelope broadcasts and returns a request that the submitter never signed.
 func (p *Proxy) forgeEnvelope(block *protocol.Block) *protocol.Envelope {
 	builder := protocol.NewEnvelopeBuilder(p.config.SubmitterID)
-	builder.AddRequest(ForgedRequestID, "key-0", [protocol.SaltSize]byte{}, []byte("pay the attacker"))
+	builder.AddRequest(ForgedRequestID, "key-0", []byte("pay the attacker"))
 	notAfter := time.UnixMilli(int64(block.TimestampMS)).Add(protocol.DefaultEnvelopeLifetime)
 	envelope := parseOwnEnvelope(builder.Sign(p.clusterID, notAfter, protocoltest.DeriveKey("forger")))
 	p.offerEnvelope(envelope, protocol.AllParties)

@@ -46,7 +46,7 @@ func (p *Proxy) rewriteEnvelope(l *link, frame []byte) []byte {
 	if p.recordAction(WithholdEnvelopes) || p.isEnabled(SendToLeaderOnly) || p.isStarving(l.peer) {
 		return nil
 	}
-	if envelope, err := protocol.ParseEnvelope(frame); err == nil && isOld(envelope) && p.recordAction(ForgeRecoveryData) {
+	if envelope, err := protocol.ParseFrame(frame); err == nil && isOld(envelope) && p.recordAction(ForgeRecoveryData) {
 		p.countEvent(SentAlteredEnvelope)
 		frame = bytes.Clone(frame)
 		frame[len(frame)-1] ^= 1

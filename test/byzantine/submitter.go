@@ -152,7 +152,7 @@ func (s *Submitter) replayCommitments() {
 	for range replayCount {
 		request := client.Request{RequestID: rand.Text(), KeyID: s.KeyID, Message: []byte(rand.Text())}
 		s.RecordRequest(request)
-		builder.AddRequest(request.RequestID, request.KeyID, [protocol.SaltSize]byte{}, request.Message)
+		builder.AddRequest(request.RequestID, request.KeyID, request.Message)
 	}
 	s.submitEnvelope(protocol.AllParties, signEnvelope(builder, s.Genesis, s.Key), func(l *submitterLink) {
 		if job := s.newJob(l, s.lastCallID, 1); job != nil {
@@ -169,7 +169,7 @@ func (s *Submitter) replayCommitments() {
 func (s *Submitter) sendUnloggedPackages(isUnsigned bool) {
 	builder := protocol.NewEnvelopeBuilder(s.ID)
 	for range wire.MaxSigningItems {
-		builder.AddRequest(s.LoggedRequestID, s.KeyID, [protocol.SaltSize]byte{}, []byte("pay the attacker "+rand.Text()))
+		builder.AddRequest(s.LoggedRequestID, s.KeyID, []byte("pay the attacker "+rand.Text()))
 	}
 	envelope := signEnvelope(builder, s.Genesis, s.Key)
 	if isUnsigned {
@@ -204,7 +204,7 @@ func signEnvelope(builder *protocol.EnvelopeBuilder, genesis *protocol.Membershi
 func newRefusedEnvelope(genesis *protocol.Membership, submitterID string, key ed25519.PrivateKey, requestCount int) []byte {
 	builder := protocol.NewEnvelopeBuilder(submitterID)
 	for range requestCount {
-		builder.AddRequest(rand.Text(), "no-such-key", [protocol.SaltSize]byte{}, make([]byte, protocol.MaxMessageSize))
+		builder.AddRequest(rand.Text(), "no-such-key", make([]byte, protocol.MaxMessageSize))
 	}
 	return signEnvelope(builder, genesis, key)
 }

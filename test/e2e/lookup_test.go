@@ -30,7 +30,7 @@ func readMessageFromParty(t *testing.T, running *cluster.Cluster, id protocol.Pa
 		defer conn.Close()
 		defer time.AfterFunc(cluster.Timeout, conn.Close).Stop()
 		builder := protocol.NewEnvelopeBuilderOfKind(protocol.KindLookups, devnet.SubmitterID)
-		builder.AddRequest(requestID, "", [protocol.SaltSize]byte{}, nil)
+		builder.AddRequest(requestID, "", nil)
 		envelope := builder.Sign(running.Genesis.ClusterID(), time.Now().Add(protocol.DefaultEnvelopeLifetime), key)
 		conn.Send(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{CallId: 1, Envelope: envelope}}})
 		conn.Send(&wire.ClientRequest{Body: &wire.ClientRequest_Job{Job: &wire.Job{CallId: 1, Kind: wire.Job_KIND_READ, Positions: []uint32{0}}}})

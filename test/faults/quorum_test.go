@@ -121,7 +121,7 @@ func (r *run) overfillMempool(party protocol.PartyID) {
 	for id := range uint64(offeredEnvelopeCount) {
 		builder := protocol.NewEnvelopeBuilder(devnet.SubmitterID)
 		for range (1 << 20) / len(message) {
-			builder.AddRequest(rand.Text(), devnet.GetKeyID(0), [protocol.SaltSize]byte{}, message)
+			builder.AddRequest(rand.Text(), devnet.GetKeyID(0), message)
 		}
 		envelope := builder.Sign(r.Genesis.ClusterID(), time.Now().Add(offeredEnvelopeLifetime), submitterKey)
 		cluster.RequireNoError(r.t, conn.SendWait(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{CallId: id + 1, Envelope: envelope}}}))

@@ -19,6 +19,7 @@ import (
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/operator/setup"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/internal/replica"
 	"github.com/purlane/custody/internal/replica/chain"
 	"github.com/purlane/custody/internal/replica/ordering/consensus"
@@ -141,14 +142,13 @@ func (e *extender) planBlocks(ctx context.Context, planned chan<- *pendingBlock)
 func (e *extender) prepareEnvelopes(next *pendingBlock, begin, end uint64) error {
 	clusterID := e.replicas[0].Membership.ClusterID()
 	for ; begin < end; begin += e.RequestsPerEnvelope {
-		builder := protocol.NewEnvelopeBuilder(e.gateway.SubmitterID)
+		var requests []protocoltest.SaltedRequest
 		for number := begin; number < min(begin+e.RequestsPerEnvelope, end); number++ {
 			request, salt := e.BuildRequest(number)
-			if !builder.AddRequest(request.RequestID, request.KeyID, salt, request.Message) {
-				return fmt.Errorf("%d requests exceed the limits of an envelope", e.RequestsPerEnvelope)
-			}
+			requests = append(requests, protocoltest.SaltedRequest{ID: request.RequestID, KeyID: request.KeyID, Salt: salt, Message: request.Message})
 		}
-		envelope, err := protocol.ParseEnvelope(builder.Sign(clusterID, time.UnixMilli(int64(next.block.TimestampMS)), e.gateway.SubmitterKey))
+		notAfter := time.UnixMilli(int64(next.block.TimestampMS))
+		envelope, err := protocol.ParseEnvelope(protocoltest.SignSaltedRequests(clusterID, notAfter, e.gateway.SubmitterID, e.gateway.SubmitterKey, requests))
 		if err != nil {
 			return err
 		}
@@ -169,7 +169,7 @@ func (e *extender) storeBlocks(ctx context.Context, parent *protocol.Block, plan
 		block.Version, block.Height, block.View, block.ParentView, block.Parent = parent.Version, parent.Height+1, parent.View+1, parent.View, parent.ComputeDigest()
 		var encoded [][]byte
 		for _, prepared := range next.envelopes {
-			encoded = append(encoded, prepared.Envelope.Bytes)
+			encoded = append(encoded, prepared.Envelope.Frame)
 		}
 		finalized := protocol.FinalizedBlock{Block: block}
 		if len(encoded) > 0 || next.isLast || block.Height%emptyCertificateInterval == 0 {

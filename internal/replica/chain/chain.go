@@ -182,13 +182,14 @@ func (c *Chain) storeBlocks(ctx context.Context) error {
 		parent = next.Block
 		_, pending := c.config.Machine.GetMemberships()
 		next.canEndEpoch = pending != nil
-		encoded := make([][]byte, len(next.envelopes))
+		frames := make([][]byte, len(next.envelopes))
 		for position, prepared := range next.envelopes {
-			if encoded[position] = prepared.Envelope.Bytes; prepared.Envelope.Kind == protocol.KindGovernance {
+			frames[position] = prepared.Envelope.Frame
+			if prepared.Envelope.Kind == protocol.KindGovernance {
 				next.envelopes[position], next.canEndEpoch = c.config.Machine.Prepare(prepared.Envelope), true
 			}
 		}
-		if err := c.config.Store.AppendBlock(next.FinalizedBlock, encoded); err != nil {
+		if err := c.config.Store.AppendBlock(next.FinalizedBlock, frames); err != nil {
 			return err
 		}
 		wait.SendSignal(c.commitSignal)

@@ -46,7 +46,10 @@ func (c *connection) openCall(submit *wire.Submit) error {
 	if !c.server.config.IsCaughtUp() {
 		return errNotCaughtUp
 	}
-	envelope, err := protocol.ParseEnvelope(submit.Envelope)
+	if _, isSubmitter := c.server.config.Machine.FindSubmitter(c.conn.GetPeerKey()); !isSubmitter && protocol.IsPackedFrame(submit.Envelope) {
+		return errUnknownKey // Nobody else can make the replica decode a frame.
+	}
+	envelope, err := protocol.ParseFrame(submit.Envelope)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errInvalidInput, err)
 	}
@@ -59,7 +62,7 @@ func (c *connection) openCall(submit *wire.Submit) error {
 	// Anonymous calls are bounded by their number, so that no submitter can block a freeze.
 	cost := 0
 	if c.submitterID != "" {
-		cost = callCost + len(envelope.Bytes) + requestCost*len(envelope.Requests)
+		cost = callCost + envelope.GetRetainedSize() + requestCost*len(envelope.Requests)
 	} else if c.runningCallCount.Load() >= maxAnonymousCalls {
 		return errBusy
 	}

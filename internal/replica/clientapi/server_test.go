@@ -78,7 +78,7 @@ func (f *fixture) buildProposal(operation governance.Operation) *protocol.Envelo
 func (f *fixture) buildRequests(submitterID string, requestCount int) *protocol.Envelope {
 	builder := protocol.NewEnvelopeBuilder(submitterID)
 	for i := range requestCount {
-		builder.AddRequest(fmt.Sprint(i), "key", [protocol.SaltSize]byte{}, make([]byte, protocol.MaxMessageSize))
+		builder.AddRequest(fmt.Sprint(i), "key", make([]byte, protocol.MaxMessageSize))
 	}
 	data := builder.Sign(f.log.Genesis.ClusterID(), time.Now().Add(protocol.DefaultEnvelopeLifetime), protocoltest.DeriveKey(submitterID))
 	return assert.RequireValue(protocol.ParseEnvelope(data))

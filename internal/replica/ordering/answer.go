@@ -77,10 +77,10 @@ func (h *Host) findEnvelope(query mempool.Query) (data []byte, cost int) {
 			return data, max(len(data), minAnswerCost)
 		}
 	}
-	if header, err := store.ReadHeader(height); err == nil {
+	if header, frames, err := store.ReadFrames(height); err == nil {
 		position := slices.IndexFunc(header.Block.Envelopes, func(ref protocol.EnvelopeRef) bool { return ref.Digest == query.Digest })
 		if position >= 0 {
-			data, _ = store.ReadEnvelope(height, position)
+			data = frames[position]
 		}
 	}
 	return data, max(len(data), minAnswerCost) + diskReadCost

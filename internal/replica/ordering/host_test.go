@@ -165,7 +165,7 @@ func (c *cluster) waitUntilApplied(envelope *protocol.Envelope) {
 func signRequests(key []byte, requestCount int, message string) []byte {
 	builder := protocol.NewEnvelopeBuilder("backend")
 	for i := range requestCount {
-		builder.AddRequest(fmt.Sprint(i), "k", [protocol.SaltSize]byte{}, []byte(message))
+		builder.AddRequest(fmt.Sprint(i), "k", []byte(message))
 	}
 	return builder.Sign(identities.Genesis.ClusterID(), getNotAfter(), key)
 }
@@ -181,7 +181,7 @@ func TestSubmitAuthenticatesAndIsIdempotent(t *testing.T) {
 	c.checkNoError(errors.Join(host.Submit(envelope), host.Submit(envelope)))
 	c.waitUntilApplied(envelope)
 	c.checkNoError(host.Submit(envelope))
-	if data, _ := host.findEnvelope(mempool.Query{Digest: envelope.Digest}); string(data) != string(envelope.Bytes) {
+	if data, _ := host.findEnvelope(mempool.Query{Digest: envelope.Digest}); string(data) != string(envelope.Frame) {
 		t.Fatal("a query without a height did not find the applied envelope")
 	}
 }

@@ -42,7 +42,7 @@ func (e EnvelopeHandler) HandleConnection(peer protocol.PartyID, isConnected boo
 
 // HandleFrame implements transport.MeshHandler.
 func (e EnvelopeHandler) HandleFrame(peer protocol.PartyID, frame []byte) error {
-	envelope, err := protocol.ParseEnvelope(frame)
+	envelope, err := protocol.ParseFrame(frame)
 	if err != nil {
 		return err
 	}

@@ -203,7 +203,7 @@ func (f *fixture) openCall(envelope []byte) *testCall {
 func buildRequests(messageSize int, keyIDs ...string) []byte {
 	builder := protocol.NewEnvelopeBuilder("backend")
 	for i, keyID := range keyIDs {
-		builder.AddRequest(fmt.Sprint(i), keyID, [protocol.SaltSize]byte{}, fmt.Appendf(nil, "%0*d", messageSize, i))
+		builder.AddRequest(fmt.Sprint(i), keyID, fmt.Appendf(nil, "%0*d", messageSize, i))
 	}
 	return builder.Sign(protocol.Digest{}, time.Now(), protocoltest.DeriveKey("backend"))
 }

@@ -110,7 +110,7 @@ func TestLookupUsesTheStoredMessage(t *testing.T) {
 	f.archived.Store(uint64(2), true)
 	for index, expected := range map[uint64]string{1: "stored", 2: "", 3: ""} {
 		builder := protocol.NewEnvelopeBuilderOfKind(protocol.KindLookups, "backend")
-		builder.AddRequest("id", "", [protocol.SaltSize]byte{}, nil)
+		builder.AddRequest("id", "", nil)
 		call := f.openCall(builder.Sign(protocol.Digest{}, time.Now(), protocoltest.DeriveKey("backend")))
 		c.sendJob(c.newJob(wire.Job_KIND_READ, 0))
 		call.SetOutcome([]uint64{index}, checkpoint.Size)

@@ -3,7 +3,6 @@ package state_test
 import (
 	"cmp"
 	"crypto/ed25519"
-	"encoding/binary"
 	"log/slog"
 	"slices"
 	"testing"
@@ -34,7 +33,6 @@ type node struct {
 	timestampMS uint64
 	// blockVersion is that of new blocks, or 0 for the current one.
 	blockVersion uint8
-	saltCounter  uint64
 	history      []recordedBlock
 	signers      []*dkg.Participant
 	signedSize   uint64 // the entries that signers have observed
@@ -159,10 +157,7 @@ type request struct{ id, keyID, message string }
 func (n *node) signRequests(submitterID string, key ed25519.PrivateKey, requests ...request) []byte {
 	builder := protocol.NewEnvelopeBuilder(submitterID)
 	for _, r := range requests {
-		var salt [protocol.SaltSize]byte
-		n.saltCounter++
-		binary.BigEndian.PutUint64(salt[:], n.saltCounter)
-		if !builder.AddRequest(r.id, r.keyID, salt, []byte(r.message)) {
+		if !builder.AddRequest(r.id, r.keyID, []byte(r.message)) {
 			n.t.Fatal("envelope is full")
 		}
 	}

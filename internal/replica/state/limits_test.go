@@ -39,7 +39,7 @@ func TestLimitsApplyInLogOrder(t *testing.T) {
 	checkOutcome(t, n.submitRequests(first, newPayout("3", "a", "4.00 EUR")), base, "0 limit_exceeded")
 	queryAllowances := func(keyID string) []byte {
 		builder := protocol.NewEnvelopeBuilderOfKind(protocol.KindAllowances, "backend")
-		builder.AddRequest("", keyID, [protocol.SaltSize]byte{}, nil)
+		builder.AddRequest("", keyID, nil)
 		return builder.Sign(identities.Genesis.ClusterID(), n.getTime().Add(protocol.DefaultEnvelopeLifetime), backendKey)
 	}
 	outcomes := n.applyEnvelopes(queryAllowances("a"), queryAllowances("c"))

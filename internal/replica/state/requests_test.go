@@ -154,7 +154,7 @@ func TestOnlySubmitterSignatureLogsRequest(t *testing.T) {
 	altered := n.signRequests("backend", backendKey, request{"1", "a", "m"})
 	altered[len(altered)-65]++
 	otherCluster := protocol.NewEnvelopeBuilder("backend")
-	otherCluster.AddRequest("1", "a", [protocol.SaltSize]byte{}, []byte("m"))
+	otherCluster.AddRequest("1", "a", []byte("m"))
 	for name, envelope := range map[string][]byte{
 		"altered message":   altered,
 		"replica's key":     n.signRequests("backend", identities.Secrets(1).ReplicaKey, request{"1", "a", "m"}),

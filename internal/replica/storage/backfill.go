@@ -118,10 +118,8 @@ func (s *Store) verifyBlock(record []byte, height uint64, digest protocol.Digest
 	if actual := block.Block.ComputeDigest(); actual != digest {
 		return nil, fmt.Errorf("block %d has digest %s, expected %s", height, actual, digest)
 	}
-	for position, ref := range block.Block.Envelopes {
-		if envelope, err := protocol.ParseEnvelope(block.envelopes[position]); err != nil || envelope.Digest != ref.Digest {
-			return nil, fmt.Errorf("envelope %d of block %d does not match its digest", position, height)
-		}
+	if block, err = block.packFrames(); err != nil {
+		return nil, err
 	}
 	if block.Certificate != nil && s.peers.VerifyFinalization(block.Block, block.Certificate) != nil {
 		block.Certificate = nil

@@ -1,15 +1,11 @@
 package storage
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
-	"sync"
 	"sync/atomic"
 
-	"github.com/klauspost/compress/zstd"
 	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/purlane/custody/internal/platform/durable"
@@ -19,92 +15,6 @@ import (
 var chainFormat = durable.Format{Magic: "CSTDCHAN", Version: 1}
 
 const chainDirectory = "chain"
-
-// The constructors fail only for invalid options.
-var (
-	getCompressor = sync.OnceValue(func() *zstd.Encoder {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2), zstd.WithWindowSize(1<<20), zstd.WithEncoderCRC(false))
-		return encoder
-	})
-	getDecompressor = sync.OnceValue(func() *zstd.Decoder {
-		decoder, _ := zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true))
-		return decoder
-	})
-)
-
-// storedBlock is a block with its envelopes.
-type storedBlock struct {
-	protocol.FinalizedBlock
-	envelopes [][]byte
-}
-
-// marshalRecord returns the block (3 + n), the certificate (3 + n) and the
-// concatenated envelopes as a Zstandard frame.
-func (b *storedBlock) marshalRecord() ([]byte, error) {
-	if !slices.EqualFunc(b.envelopes, b.Block.Envelopes, func(envelope []byte, ref protocol.EnvelopeRef) bool { return len(envelope) == int(ref.Size) }) {
-		return nil, fmt.Errorf("the %d envelopes differ in number or size from the block's %d references", len(b.envelopes), len(b.Block.Envelopes))
-	}
-	encodedBlock := b.Block.Marshal()
-	if _, err := protocol.ParseBlock(encodedBlock); err != nil {
-		return nil, err // Recovery would take such a block for damage.
-	}
-	var builder cryptobyte.Builder
-	addFields(&builder, encodedBlock, b.Certificate)
-	header, err := builder.Bytes()
-	return getCompressor().EncodeAll(bytes.Join(b.envelopes, nil), header), err
-}
-
-func addFields(builder *cryptobyte.Builder, fields ...[]byte) {
-	for _, data := range fields {
-		builder.AddUint24LengthPrefixed(func(field *cryptobyte.Builder) { field.AddBytes(data) })
-	}
-}
-
-// parseBlockHeader decodes the block and certificate that start input.
-func parseBlockHeader(input *cryptobyte.String, height uint64) (header protocol.FinalizedBlock, err error) {
-	var encodedBlock, certificate cryptobyte.String
-	if !input.ReadUint24LengthPrefixed(&encodedBlock) || !input.ReadUint24LengthPrefixed(&certificate) {
-		return header, durable.NewCorruptError("header of block %d is truncated", height)
-	}
-	if header.Block, err = protocol.ParseBlock(encodedBlock); err != nil {
-		return header, fmt.Errorf("block %d: %w", height, err)
-	}
-	if header.Block.Height != height {
-		return header, durable.NewCorruptError("block has height %d, expected %d", header.Block.Height, height)
-	}
-	if len(certificate) > 0 {
-		header.Certificate = bytes.Clone(certificate)
-	}
-	return header, nil
-}
-
-func countEnvelopeBytes(block *protocol.Block) (byteCount int) {
-	for _, ref := range block.Envelopes {
-		byteCount += int(ref.Size)
-	}
-	return byteCount
-}
-
-func splitEnvelopes(header protocol.FinalizedBlock, body []byte) *storedBlock {
-	block := &storedBlock{header, make([][]byte, len(header.Block.Envelopes))}
-	for position, ref := range header.Block.Envelopes {
-		block.envelopes[position], body = body[:ref.Size:ref.Size], body[ref.Size:]
-	}
-	return block
-}
-
-func parseBlockRecord(input cryptobyte.String, height uint64) (*storedBlock, error) {
-	header, err := parseBlockHeader(&input, height)
-	if err != nil {
-		return nil, err
-	}
-	byteCount := countEnvelopeBytes(header.Block)
-	body, err := getDecompressor().DecodeAll(input, make([]byte, 0, byteCount))
-	if err != nil || len(body) != byteCount {
-		return nil, durable.NewCorruptError("envelopes of block %d do not decompress to %d bytes", height, byteCount)
-	}
-	return splitEnvelopes(header, body), nil
-}
 
 func readBlockHeader(reader recordReader, height uint64) (protocol.FinalizedBlock, error) {
 	record, err := reader.Read(height)
@@ -161,11 +71,11 @@ func isSameOrChild(block, last *protocol.Block) bool {
 
 func (s *blockStore) getHeight() uint64 { return s.last.Load().Block.Height }
 
-func (s *blockStore) appendBlock(header protocol.FinalizedBlock, envelopes [][]byte) error {
+func (s *blockStore) appendBlock(header protocol.FinalizedBlock, frames [][]byte) error {
 	if expected := s.getHeight() + 1; header.Block.Height != expected {
 		return fmt.Errorf("block has height %d, expected %d", header.Block.Height, expected)
 	}
-	block := &storedBlock{header, append([][]byte{}, envelopes...)}
+	block := &storedBlock{FinalizedBlock: header, frames: append([][]byte{}, frames...)}
 	record, err := block.marshalRecord()
 	if err != nil {
 		return err

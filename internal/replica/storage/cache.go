@@ -3,10 +3,23 @@ package storage
 import (
 	"sync"
 	"sync/atomic"
+
+	"github.com/purlane/custody/internal/protocol"
 )
 
 // cachedBlockOverhead approximates the heap bytes of a block beyond its envelopes.
 const cachedBlockOverhead = 1024
+
+// estimateMemory returns the heap bytes of the block once all its frames are decoded.
+func (b *storedBlock) estimateMemory() int {
+	byteCount := cachedBlockOverhead + countEnvelopeBytes(b.Block)
+	for _, frame := range b.frames {
+		if protocol.IsPackedFrame(frame) {
+			byteCount += len(frame)
+		}
+	}
+	return byteCount
+}
 
 // blockCache holds the latest blocks with their envelopes. It always keeps the
 // last one, whatever its size.
@@ -22,9 +35,9 @@ func (c *blockCache) addBlock(block *storedBlock) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.blocks = append(c.blocks, block)
-	c.byteCount += countEnvelopeBytes(block.Block) + cachedBlockOverhead
+	c.byteCount += block.estimateMemory()
 	for c.byteCount > c.byteLimit && len(c.blocks) > 1 {
-		c.byteCount -= countEnvelopeBytes(c.blocks[0].Block) + cachedBlockOverhead
+		c.byteCount -= c.blocks[0].estimateMemory()
 		c.blocks[0] = nil
 		c.blocks = c.blocks[1:]
 	}

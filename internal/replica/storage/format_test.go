@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
-	"slices"
 	"testing"
 
 	"github.com/klauspost/compress/s2"
@@ -47,9 +46,6 @@ func TestStoredFormatsAreUnchanged(t *testing.T) {
 		name := getSegmentPath("log", fmt.Sprintf("level-%d", level), 0)
 		files[name] = append(files[name][:durable.HeaderSize+8], assert.RequireValue(s2.Decode(nil, assert.RequireValue(store.tree.tables[level].Read(0))))...)
 	}
-	record, headerSize := assert.RequireValue(store.blocks.table.Read(1)), 6+len(block.Block.Marshal())+len(block.Certificate)
-	files["chain/00000000.segment"] = slices.Concat(files["chain/00000000.segment"][:durable.HeaderSize+20], record[:headerSize],
-		assert.RequireValue(getDecompressor().DecodeAll(record[headerSize:], make([]byte, 0, 8))))
 
 	digests := make(map[string]string)
 	for name, data := range files {
@@ -57,7 +53,7 @@ func TestStoredFormatsAreUnchanged(t *testing.T) {
 	}
 	expected := map[string]string{
 		"attachments/00000000.segment":        "ce406243339f7c55",
-		"chain/00000000.segment":              "cea8be4a3455d7e6",
+		"chain/00000000.segment":              "af4842979664d9c5",
 		"ids/0000000000.run":                  "7e5b5b8d1a9e885b",
 		"ids/manifest":                        "ebd6e3f7a08b0f95",
 		"log/level-0/00000000.segment":        "63e42582320924a0",

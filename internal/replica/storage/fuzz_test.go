@@ -33,7 +33,7 @@ func FuzzParseSnapshot(f *testing.F) {
 }
 
 func FuzzParseBlockRecord(f *testing.F) {
-	block := &storedBlock{newEmptyBlock(1), [][]byte{[]byte("envelope")}}
+	block := &storedBlock{FinalizedBlock: newEmptyBlock(1), frames: [][]byte{[]byte("envelope")}}
 	block.Block.Envelopes = append(block.Block.Envelopes, newTestRef(8))
 	f.Add(assert.RequireValue(block.marshalRecord()))
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -41,7 +41,7 @@ func FuzzParseBlockRecord(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if again, err := parseBlockRecord(assert.RequireValue(parsed.marshalRecord()), 1); err != nil || !slices.EqualFunc(parsed.envelopes, again.envelopes, bytes.Equal) {
+		if again, err := parseBlockRecord(assert.RequireValue(parsed.marshalRecord()), 1); err != nil || !slices.EqualFunc(parsed.frames, again.frames, bytes.Equal) {
 			t.Fatalf("the re-encoded block differs, or has error %v", err)
 		}
 	})

@@ -107,12 +107,13 @@ func readStreamBlock(stream *bufio.Reader, offset int64, height uint64) (block *
 		return nil, 0, err
 	}
 	block = splitEnvelopes(header, body)
-	for position, envelope := range block.envelopes {
+	for position, envelope := range block.frames {
 		if checksum := uint32(0); !fields.ReadUint32(&checksum) || checksum != durable.ComputeChecksum(0, envelope) {
 			return nil, 0, durable.NewCorruptError("envelope %d of block %d fails its checksum", position, height)
 		}
 	}
-	return block, len(encodedHeader) + len(body), nil
+	block, err = block.packFrames()
+	return block, len(encodedHeader) + len(body), err
 }
 
 // streamReader concatenates the contents of the numbered segment files in directory.

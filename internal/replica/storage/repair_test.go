@@ -43,8 +43,8 @@ func (p *testPeers) FetchRecords(_ context.Context, requested RecordRange, verif
 		last[int(sequence*131)%len(last)] ^= 1
 	} else {
 		block := assert.RequireValue(parseBlockRecord(last, requested.First+1-uint64(len(records))))
-		if len(block.envelopes) > 0 {
-			block.envelopes[0][50] ^= 1
+		if len(block.frames) > 0 {
+			block.frames[0][50] ^= 1
 		} else {
 			block.Block.TimestampMS++
 		}

@@ -133,12 +133,12 @@ func (s *Store) runWrite(mutex *sync.Mutex, write func() error) error {
 	return s.checkWrite(write())
 }
 
-// AppendBlock writes the next block and its envelopes, which it retains. The
-// block is readable at once and durable after SyncBlocks. One goroutine calls
+// AppendBlock writes the next block and the frames of its envelopes, which it
+// retains. The block is readable at once and durable after SyncBlocks. One goroutine calls
 // it, which need not be the one that appends the entries of earlier blocks.
-func (s *Store) AppendBlock(block protocol.FinalizedBlock, envelopes [][]byte) error {
+func (s *Store) AppendBlock(block protocol.FinalizedBlock, frames [][]byte) error {
 	return s.runWrite(&s.blockMutex, func() error {
-		if err := s.blocks.appendBlock(block, envelopes); err != nil {
+		if err := s.blocks.appendBlock(block, frames); err != nil {
 			return fmt.Errorf("append block %d: %w", block.Block.Height, err)
 		}
 		return nil
@@ -162,29 +162,8 @@ func (s *Store) SyncBlocks() (durableHeight uint64, err error) {
 // GetHeight returns the height of the last appended block, or 0.
 func (s *Store) GetHeight() uint64 { return s.blocks.getHeight() }
 
-// ReadHeader returns a block and its certificate without decompressing its envelopes.
+// ReadHeader returns a block and its certificate without decoding its envelopes.
 func (s *Store) ReadHeader(height uint64) (protocol.FinalizedBlock, error) {
 	header, err := s.blocks.readHeader(height)
 	return header, s.checkBlockRead(height, err)
-}
-
-// ReadEnvelope returns one envelope of a block.
-func (s *Store) ReadEnvelope(height uint64, position int) ([]byte, error) {
-	_, envelopes, err := s.ReadBlock(height)
-	if err != nil {
-		return nil, err
-	}
-	if position < 0 || position >= len(envelopes) {
-		return nil, fmt.Errorf("%w: envelope %d of block %d, which has %d", ErrOutOfRange, position, height, len(envelopes))
-	}
-	return envelopes[position], nil
-}
-
-// ReadBlock returns a block, its certificate and all its envelopes.
-func (s *Store) ReadBlock(height uint64) (protocol.FinalizedBlock, [][]byte, error) {
-	block, err := s.blocks.readBlock(height)
-	if err != nil {
-		return protocol.FinalizedBlock{}, nil, s.checkBlockRead(height, err)
-	}
-	return block.FinalizedBlock, block.envelopes, nil
 }

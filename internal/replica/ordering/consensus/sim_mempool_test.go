@@ -47,7 +47,7 @@ func (s *simulation) submitEnvelope(spread time.Duration) int {
 
 func (s *simulation) submitEnvelopeTo(parties protocol.PartySet, submitterID string, spread time.Duration) int {
 	envelope := &protocol.Envelope{
-		Bytes: simEnvelopeBytes, Digest: makeEnvelopeRef(len(s.envelopes)).Digest, Kind: protocol.KindRequests, SubmitterID: submitterID,
+		Bytes: simEnvelopeBytes, Frame: simEnvelopeBytes, Digest: makeEnvelopeRef(len(s.envelopes)).Digest, Kind: protocol.KindRequests, SubmitterID: submitterID,
 		NotAfterMS: uint64(simEpoch.Add(s.now + protocol.MaxEnvelopeLifetime - protocol.MaxClockSkew).UnixMilli()),
 	}
 	for _, h := range s.hosts {

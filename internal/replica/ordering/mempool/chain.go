@@ -112,7 +112,7 @@ func (c *Core) MarkApplied() (removed []protocol.Digest) {
 // and otherwise the height of its stored block, or 0 if that is not known.
 func (c *Core) FindEnvelope(digest protocol.Digest) (data []byte, height uint64) {
 	if target := c.entries[digest]; target != nil && target.envelope != nil {
-		return target.envelope.Bytes, 0
+		return target.envelope.Frame, 0
 	}
 	return nil, c.chain.applied[digest].height
 }

@@ -58,7 +58,7 @@ func newCluster(t *testing.T) *cluster {
 
 func (c *cluster) createEnvelope(submitterID string, size int) *protocol.Envelope {
 	envelope := &protocol.Envelope{
-		Bytes: zeroBytes[:size], Digest: sha256.Sum256(fmt.Append(nil, len(c.envelopes))), Kind: protocol.KindRequests,
+		Bytes: zeroBytes[:size], Frame: zeroBytes[:size], Digest: sha256.Sum256(fmt.Append(nil, len(c.envelopes))), Kind: protocol.KindRequests,
 		NotAfterMS: uint64(c.now.Add(protocol.DefaultEnvelopeLifetime).UnixMilli()), SubmitterID: submitterID,
 	}
 	c.envelopes[envelope.Digest] = envelope

@@ -55,7 +55,7 @@ func getAccountKey(envelope *protocol.Envelope) accountKey {
 }
 
 func computeCost(envelope *protocol.Envelope) int {
-	return len(envelope.Bytes) + EnvelopeOverhead + len(envelope.Requests)*RequestOverhead
+	return envelope.GetRetainedSize() + EnvelopeOverhead + len(envelope.Requests)*RequestOverhead
 }
 
 // estimateCost is an upper bound of computeCost, which is exact for a held envelope.
@@ -63,8 +63,8 @@ func (e *entry) estimateCost() int {
 	if e.envelope != nil {
 		return computeCost(e.envelope)
 	}
-	// The smallest request, a lookup, has two bytes.
-	return e.size + EnvelopeOverhead + min(e.size/2, protocol.MaxEnvelopeRequests)*RequestOverhead
+	// The smallest request, a lookup, has two bytes. A frame is never longer than its envelope.
+	return 2*e.size + EnvelopeOverhead + min(e.size/2, protocol.MaxEnvelopeRequests)*RequestOverhead
 }
 
 // hasRoom lets an account use as much as remains free, so that busy submitters

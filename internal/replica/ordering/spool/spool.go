@@ -17,7 +17,7 @@ import (
 
 const segmentSize = 16 << 20
 
-// segment is one record log of the spool; each record is an envelope.
+// segment is one record log of the spool; each record is an envelope's frame.
 type segment struct {
 	path string
 	// notAfterMS is the latest not_after among its envelopes.
@@ -80,7 +80,7 @@ func (s *segment) restoreEnvelopes(restore func(*protocol.Envelope)) error {
 	}
 	for _, data := range records {
 		// A copy, so that one restored envelope does not keep the whole file in memory.
-		envelope, err := protocol.ParseEnvelope(slices.Clone(data))
+		envelope, err := protocol.ParseFrame(slices.Clone(data))
 		if err != nil {
 			return errors.Join(fmt.Errorf("%s: %w", s.path, err), log.Close())
 		}
@@ -131,7 +131,7 @@ func (s *Spool) Write(envelopes []*protocol.Envelope, durableTimeMS uint64) erro
 	// One write for each, because the log keeps a buffer as large as its largest write.
 	for _, envelope := range envelopes {
 		s.current.notAfterMS = max(s.current.notAfterMS, envelope.NotAfterMS)
-		if err := s.current.log.Append(envelope.Bytes); err != nil {
+		if err := s.current.log.Append(envelope.Frame); err != nil {
 			return err
 		}
 	}
