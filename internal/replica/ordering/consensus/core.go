@@ -114,7 +114,7 @@ func newCore(config Config, clusterID protocol.Digest, scheme signatureScheme, l
 		rounds:         make(map[uint64]*round),
 		nullifyTallies: make(map[Subject]*tally),
 		chain:          newChain(stored.Finalized),
-		recovery:       recovery{challenge: config.Challenge, quorumAt: never},
+		recovery:       recovery{challenge: config.Challenge, quorumAt: never, catchUpView: unknownView},
 		changed:        true,
 	}
 	if block := stored.Finalized.Block; block != nil && block.Version == protocol.BlockVersion1 && GetTerm(block.View) != 0 {
@@ -242,6 +242,7 @@ func (c *Core) GetStatus() Status {
 		Phase:          c.getPhase(),
 		Stale:          c.recovery.stale,
 		CaughtUp:       c.isCaughtUp(),
+		Voting:         c.mayVote(),
 		Reachable:      reachable,
 		SkippedLeaders: skipped,
 		RoundTrip:      c.timing.roundTrip,

@@ -113,6 +113,9 @@ type Status struct {
 	Stale bool
 	// CaughtUp is true if the replica may cosign, coordinate and serve.
 	CaughtUp bool
+	// Voting is true if the party is caught up and recovery allows its votes. Only a
+	// stale party is caught up without voting for more than about a second.
+	Voting bool
 	// Reachable are the peers that are connected and have sent a recent message.
 	Reachable protocol.PartySet
 	// SkippedLeaders are the peers that a term change would pass over now, because

@@ -48,7 +48,7 @@ var mutations = []mutation{
 	{"OldVoteIsEvidence", "recovery.go", "subject.getFirstView() > c.recovery.evidenceFloor && ", ""},
 	{"ReleasedNullifyIsEvidence", "recovery.go", "subject.getFirstView() > c.recovery", "subject.View > c.recovery"},
 	{"EvidenceNotVerified", "recovery.go", " && c.verifyRelayedVote(from, *vote)", ""},
-	{"NeverResumes", "recovery.go", "r.resumed = true", ""},
+	{"NeverResumes", "recovery.go", "r.resumed, c.changed = true, true", ""},
 	{"EmptyBlocksSatisfyTimeout", "timeout.go", "t.dueAt = min(t.dueAt, readyAt.Sub(c.start))", "t.dueAt = min(t.dueAt, max(readyAt.Sub(c.start), c.finalizedAt+heartbeatInterval))"},
 }
 

@@ -18,11 +18,16 @@ const (
 type peer struct {
 	heardAt      instant
 	disconnected bool
-	// probe is the last one received, at probedAt.
-	probe    Probe
-	probedAt instant
-	// roundTrips holds the last samples, newest first.
+	// probe is the last one received.
+	probe Probe
+	// timestampUS is that of the last probe that did not wait through a pause of this
+	// party. It arrived at probedAt.
+	timestampUS uint64
+	probedAt    instant
+	// roundTrips holds the lowest sample of each of the last probe intervals that had
+	// one, newest first, so that a burst of delayed probes replaces only one.
 	roundTrips [4]time.Duration
+	sampledAt  instant
 
 	// latestVotes are kept for the peer's recovery. They may be unverified: only
 	// the peer itself can have sent an invalid one.
@@ -30,6 +35,9 @@ type peer struct {
 	report      reportState
 	// challenge is from the peer's last Query.
 	challenge [32]byte
+	// recoveringUntil is when the peer's next Query is overdue.
+	recoveringUntil         instant
+	emptyBlocksChargedUntil instant
 
 	answeredUntil  instant
 	penalizedUntil instant
@@ -98,8 +106,8 @@ func (c *Core) sendProbe(to protocol.PartySet) Probe {
 		Overdue:       c.isOverdue(),
 	}
 	for i := range probe.EchoesUS {
-		if p := &c.peers[i+1]; p.probe.TimestampUS != 0 {
-			probe.EchoesUS[i] = p.probe.TimestampUS + uint64((c.now - p.probedAt).Microseconds())
+		if p := &c.peers[i+1]; p.timestampUS != 0 {
+			probe.EchoesUS[i] = p.timestampUS + uint64((c.now - p.probedAt).Microseconds())
 		}
 	}
 	c.sendMessage(to, &probe)
@@ -110,14 +118,27 @@ func (c *Core) handleProbe(from protocol.PartyID, probe *Probe) {
 	p := &c.peers[from]
 	c.retransmitMissing(from, probe)
 	c.changed = c.changed || probe.Voting != p.probe.Voting || probe.TargetTerm != 0 || p.probe.TargetTerm != 0
-	p.probe, p.probedAt = *probe, c.now
+	p.probe = *probe
 
-	if echoUS, clockUS := probe.EchoesUS[c.self-1], c.getProbeClockUS(); echoUS != 0 && echoUS <= clockUS {
-		sampleUS := min(clockUS-echoUS, uint64(maxRoundTrip.Microseconds()))
-		copy(p.roundTrips[1:], p.roundTrips[:])
-		p.roundTrips[0] = time.Duration(sampleUS+1) * time.Microsecond
-		c.updateRoundTrip()
+	echoUS, clockUS := probe.EchoesUS[c.self-1], c.getProbeClockUS()
+	if echoUS != 0 && echoUS <= clockUS {
+		elapsedUS := clockUS - echoUS
+		if pauseEndedAt := c.timing.pauseEndedAt; pauseEndedAt != 0 && elapsedUS > uint64((c.now-pauseEndedAt).Microseconds()) {
+			// The probe may have waited in a socket. An echo of it would inflate the peer's sample too.
+			return
+		}
+		c.addRoundTrip(p, time.Duration(min(elapsedUS, uint64(maxRoundTrip.Microseconds()))+1)*time.Microsecond)
 	}
+	p.timestampUS, p.probedAt = probe.TimestampUS, c.now
+}
+
+func (c *Core) addRoundTrip(p *peer, sample time.Duration) {
+	if p.roundTrips[0] == 0 || c.now >= p.sampledAt+c.limits.probeInterval {
+		copy(p.roundTrips[1:], p.roundTrips[:])
+		p.roundTrips[0], p.sampledAt = sample, c.now
+	}
+	p.roundTrips[0] = min(p.roundTrips[0], sample)
+	c.updateRoundTrip()
 }
 
 // retransmitMissing sends what probe shows that peer may have lost or dropped.

@@ -67,7 +67,7 @@ func (c *Core) proposeBlock(view uint64, parentDigest protocol.Digest) {
 	if !ok {
 		return
 	}
-	isDue := GetSlot(view) == 1 || c.now < c.recovery.emptyBlocksUntil || c.payloads.HasWork(ancestors) ||
+	isDue := GetSlot(view) == 1 || c.payloads.HasWork(ancestors) || c.admitEmptyBlock() ||
 		c.hasReached(max(c.finalizedAt, c.term.nextBlockAt)+heartbeatInterval)
 	if !isDue {
 		return

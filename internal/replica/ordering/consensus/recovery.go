@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -8,8 +9,8 @@ import (
 )
 
 const (
-	// resumeReportCount reports allow a party to catch up and, if the cluster is
-	// stalled, to resume. With rejoinReportCount it can bound its earlier votes.
+	// resumeReportCount reports allow a party to catch up and to resume. They bound its
+	// earlier votes if one reporter is faulty, and rejoinReportCount reports if two are.
 	resumeReportCount = protocol.Quorum - 1
 	rejoinReportCount = protocol.Quorum
 	allReportCount    = protocol.PartyCount - 1
@@ -22,6 +23,13 @@ const (
 	// stallMargin, plus two round trips, is the time without progress after which
 	// a party resumes, resends its votes or asks its host for blocks.
 	stallMargin = 150 * time.Millisecond
+
+	// Each peer may have emptyBlockBurst empty blocks proposed for its recovery, which
+	// suffice for four restarts, and then one in each heartbeatInterval.
+	emptyBlockBurst = 16 * protocol.PipelineDepth
+
+	// unknownView is above every view.
+	unknownView = math.MaxUint64
 )
 
 // durableRecovery is the part of recovery that the vote log stores.
@@ -47,20 +55,18 @@ type recovery struct {
 	reportCount int
 	// quorumAt is when reportCount reached resumeReportCount, or never.
 	quorumAt instant
-	// catchUpView is the finalized view at quorumAt, or when delivery last waited for
-	// the host. Otherwise a party would count as caught up between two batches of blocks.
-	catchUpView uint64
-	// abstainThrough is set when reportCount reaches rejoinReportCount: see
+	// catchUpView must be stored before this party is caught up. After a start or a long
+	// pause it is unknownView until four peers have answered a query from catchUpSequence
+	// on. It follows the finalized view while this party is far behind, which would
+	// otherwise count as caught up between two batches of blocks.
+	catchUpView, catchUpSequence uint64
+	// abstainThrough is set by the fourth report and again by the fifth: see
 	// isAboveLostVotes.
 	abstainThrough uint64
 
 	// resumed is true if the party votes although it has not rejoined.
 	resumed  bool
 	rejoined bool
-
-	// emptyBlocksUntil is the time until which a leader proposes even without work,
-	// so that a recovering peer's abstention passes quickly.
-	emptyBlocksUntil instant
 }
 
 // reportState describes the reports of one incarnation of a peer. It was running
@@ -72,8 +78,18 @@ type reportState struct {
 }
 
 func (c *Core) isCaughtUp() bool {
-	return c.recovery.quorumAt != never && c.chain.stored.view >= c.recovery.catchUpView && !c.chain.needsSync && !c.isHostBehind()
+	return c.chain.stored.view >= c.recovery.catchUpView && !c.chain.needsSync && !c.isHostBehind()
 }
+
+// restartCatchUp is called after a pause in which the cluster may have finalized more
+// than the block window. The messages that are waiting cannot show how many.
+func (c *Core) restartCatchUp() {
+	r := &c.recovery
+	r.catchUpView, r.catchUpSequence, r.nextQueryAt = unknownView, r.sequence+1, c.now
+}
+
+// isQuerying reports whether this party still needs reports or empty blocks.
+func (r *recovery) isQuerying() bool { return !r.rejoined || r.catchUpView == unknownView }
 
 // mayVote reports whether recovery and catch-up allow votes. After a rollback of
 // the vote log alone, the block store can be ahead of every certificate.
@@ -120,12 +136,25 @@ func (c *Core) handleQuery(from protocol.PartyID, query *Query) {
 		c.expediteQuery()
 	}
 	c.sendMessage(to, &Report{Query: *query, Incarnation: c.recovery.challenge, Certificates: c.listHighestCertificates(), Votes: p.listLatestVotes()})
-	c.recovery.emptyBlocksUntil, c.changed = c.now+queryInterval+minQuerySpacing, true
+	p.recoveringUntil, c.changed = c.now+queryInterval+minQuerySpacing, true
+}
+
+// admitEmptyBlock reports whether a recovering peer's budget allows an empty block, which
+// shortens its abstention, and charges for it.
+func (c *Core) admitEmptyBlock() bool {
+	for id := range c.peers {
+		p := &c.peers[id]
+		if c.now < p.recoveringUntil && p.emptyBlocksChargedUntil < c.now+emptyBlockBurst*heartbeatInterval {
+			p.emptyBlocksChargedUntil = max(p.emptyBlocksChargedUntil, c.now) + heartbeatInterval
+			return true
+		}
+	}
+	return false
 }
 
 func (c *Core) handleReport(from protocol.PartyID, report *Report) {
 	r := &c.recovery
-	if r.rejoined || report.Challenge != r.challenge || report.Sequence > r.sequence {
+	if !r.isQuerying() || report.Challenge != r.challenge || report.Sequence > r.sequence {
 		return
 	}
 	for _, vote := range report.Votes {
@@ -145,7 +174,11 @@ func (c *Core) handleReport(from protocol.PartyID, report *Report) {
 		}
 	}
 	state.lastSequence = max(state.lastSequence, report.Sequence)
-	c.setReportCount(c.countConcurrentReports(report.Sequence))
+	count := c.countConcurrentReports(report.Sequence)
+	if count >= resumeReportCount && report.Sequence >= r.catchUpSequence && r.catchUpView == unknownView {
+		r.catchUpView, c.changed = c.finalizedView, true
+	}
+	c.setReportCount(count)
 }
 
 func (c *Core) countReporters() int {
@@ -174,13 +207,11 @@ func (c *Core) countConcurrentReports(sequence uint64) int {
 
 func (c *Core) setReportCount(count int) {
 	r := &c.recovery
-	if count <= r.reportCount {
+	if count <= r.reportCount || r.rejoined {
 		return
 	}
-	if count >= resumeReportCount && r.quorumAt == never {
-		r.quorumAt, r.catchUpView = c.now, c.finalizedView
-	}
-	if count >= rejoinReportCount && r.reportCount < rejoinReportCount {
+	if count >= resumeReportCount && r.reportCount < rejoinReportCount {
+		r.quorumAt = min(r.quorumAt, c.now)
 		// Votes in term 0 followed other rules, so no view of it is high enough.
 		r.abstainThrough = max(c.certifiedView+2*c.limits.pipelineDepth, MakeView(1, 0))
 	}
@@ -196,7 +227,8 @@ func (c *Core) isEvidenceOfLoss(subject Subject) bool {
 // adoptLostVote marks the disk as stale, and keeps vote so that even a forced
 // resumption does not contradict it.
 func (c *Core) adoptLostVote(vote Vote) {
-	if r := &c.recovery; !r.stale {
+	r := &c.recovery
+	if !r.stale {
 		r.stale, r.resumed, c.changed = true, false, true
 		c.persistRecovery()
 	}
@@ -206,11 +238,14 @@ func (c *Core) adoptLostVote(vote Vote) {
 
 func (c *Core) advanceRecovery() {
 	r := &c.recovery
-	if c.isHostBehind() && len(c.chain.finalizations) > 0 {
-		r.catchUpView = c.finalizedView
+	if c.chain.needsSync || c.isHostBehind() && len(c.chain.finalizations) > 0 {
+		r.catchUpView = max(r.catchUpView, c.finalizedView)
 	}
+	// If a party that has resumed has lost votes, it is one of the two faulty parties, so
+	// at most one of its reporters is faulty.
+	hasBound := r.reportCount >= rejoinReportCount || r.resumed
 	// The blocks must be stored too: they replace those that this party voted for and lost.
-	hasRejoined := !r.rejoined && r.reportCount >= rejoinReportCount && c.isAboveLostVotes(c.finalizedView) && c.isAboveLostVotes(c.chain.stored.view)
+	hasRejoined := !r.rejoined && hasBound && c.isAboveLostVotes(c.finalizedView) && c.isAboveLostVotes(c.chain.stored.view)
 	isQueryClosed := r.rejoined || hasRejoined || r.reportCount == allReportCount || c.hasReached(r.quorumAt+queryTimeout+c.timing.roundTrip)
 	if isQueryClosed && r.evidenceFloor < c.finalizedView {
 		// Pruning raises the floor, so it waits for the reports and their evidence.
@@ -221,11 +256,8 @@ func (c *Core) advanceRecovery() {
 		r.rejoined, r.stale, r.forced = true, false, false
 		c.persistRecovery()
 	}
-	if r.rejoined {
-		return
-	}
-	if isQueryClosed && (!r.stale || r.forced) && !r.resumed && c.isCaughtUp() && !c.mayVote() && c.isStalled() {
-		r.resumed = true
+	if isQueryClosed && (!r.stale || r.forced) && !r.resumed && !r.rejoined && c.isCaughtUp() && c.hasAbstentionTimedOut() {
+		r.resumed, c.changed = true, true
 		if r.forced {
 			c.discardLostVotes()
 		}
@@ -250,30 +282,26 @@ func (c *Core) discardLostVotes() {
 
 func (c *Core) getStallTimeout() time.Duration { return stallMargin + 2*c.timing.roundTrip }
 
-// isStalled reports whether the cluster finalizes nothing without this party.
-func (c *Core) isStalled() bool {
-	timeout := c.getStallTimeout()
-	// Five voting peers finalize at least the heartbeat. A peer that withholds its
-	// report must not also prolong the wait by claiming to vote.
-	if _, voting := c.classifyPeers(); voting.Count() >= protocol.Quorum && c.recovery.reportCount >= rejoinReportCount {
-		timeout += heartbeatInterval
-	}
-	return c.hasReached(max(c.finalizedAt, c.recovery.quorumAt) + timeout)
+// hasAbstentionTimedOut reports whether the cluster finalizes nothing without this party,
+// or has had the time in which an honest leader ends the abstention. The second limit does
+// not depend on any peer: a faulty one that each quorum needs sets the pace of the blocks.
+func (c *Core) hasAbstentionTimedOut() bool {
+	quorumAt := c.recovery.quorumAt
+	expectedEnd := quorumAt + 2*time.Duration(c.limits.pipelineDepth)*c.getBlockInterval()
+	return c.hasReached(min(max(c.finalizedAt, quorumAt), expectedEnd) + c.getStallTimeout())
 }
 
-// expediteQuery sends the next query soon, if it can raise reportCount.
+// expediteQuery sends the next query soon, if this party lacks reports.
 func (c *Core) expediteQuery() {
-	if r := &c.recovery; !r.rejoined && r.reportCount < allReportCount {
+	r := &c.recovery
+	if r.catchUpView == unknownView || !r.rejoined && r.reportCount < allReportCount {
 		r.nextQueryAt, c.changed = min(r.nextQueryAt, r.queriedAt+minQuerySpacing), true
 	}
 }
 
 func (c *Core) queryPeers() {
 	r := &c.recovery
-	if reachable, _ := c.classifyPeers(); r.resumed && reachable.Count() < rejoinReportCount {
-		return
-	}
-	if c.hasReached(r.nextQueryAt) {
+	if r.isQuerying() && c.hasReached(r.nextQueryAt) {
 		r.sequence++
 		r.queriedAt, r.nextQueryAt = c.now, c.scheduleAfter(queryInterval)
 		c.sendMessage(c.others, &Query{Challenge: r.challenge, Sequence: r.sequence})

@@ -136,6 +136,9 @@ func (c *checker) checkRecovery(h *simHost) {
 			}
 		}
 	}
+	if r.resumed && c.rolledBack.Contains(h.id) && (h.sim.adversary.parties|c.rolledBack).Count() > protocol.MaxFaulty {
+		panic(errBeyondFaultBound)
+	}
 	if r.rejoined && !party.hasRejoined {
 		party.hasRejoined = true
 		for _, subject := range party.votes[:party.earlierVoteCount] {

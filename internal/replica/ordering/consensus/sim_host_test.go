@@ -50,9 +50,10 @@ type simHost struct {
 	writing                          *Output
 	isStoring, isSyncing, isSpooling bool
 	wakeAt                           time.Duration
-	// backlog holds the events that arrive while isPaused.
-	backlog  []func()
-	isPaused bool
+	// backlog holds the events that arrive while isPaused. Each then takes backlogDelay.
+	backlog      []func()
+	backlogDelay time.Duration
+	isPaused     bool
 
 	censors, withholdsProposals, withholdsSignatures bool
 }
@@ -81,10 +82,14 @@ func (h *simHost) runAction(action func()) {
 	if h.isPaused {
 		h.backlog = append(h.backlog, action)
 	} else if h.core != nil {
-		h.pool.SetTime(h.getClock())
-		action()
-		h.takeOutput()
+		h.executeAction(action)
 	}
+}
+
+func (h *simHost) executeAction(action func()) {
+	h.pool.SetTime(h.getClock())
+	action()
+	h.takeOutput()
 }
 
 // pauseFor stops the process for duration, as SIGSTOP does: nothing is lost.
@@ -94,13 +99,24 @@ func (h *simHost) pauseFor(duration time.Duration) {
 	}
 	h.sim.logf("host %d (%s) pauses for %s", h.index, h.id, duration)
 	h.isPaused = true
-	h.sim.scheduleAction(duration, func() {
-		backlog := h.backlog
-		h.isPaused, h.backlog = false, nil
-		for _, action := range backlog {
-			h.runAction(action)
+	incarnation := h.incarnation
+	h.sim.scheduleAction(duration, func() { h.drainBacklog(incarnation) })
+}
+
+// drainBacklog ends the pause of incarnation once the backlog is empty.
+func (h *simHost) drainBacklog(incarnation uint64) {
+	for h.incarnation == incarnation && len(h.backlog) > 0 {
+		action := h.backlog[0]
+		h.backlog = h.backlog[1:]
+		h.executeAction(action)
+		if h.backlogDelay > 0 {
+			h.sim.scheduleAction(h.backlogDelay, func() { h.drainBacklog(incarnation) })
+			return
 		}
-	})
+	}
+	if h.incarnation == incarnation {
+		h.isPaused = false
+	}
 }
 
 func (h *simHost) startCore() { h.startCoreAfter(nil) }

@@ -257,9 +257,7 @@ func (s *schedule) checkProgress() {
 	envelope := s.submitPayouts(s.baseDelay)
 	hasProgressed := func() bool {
 		for _, h := range honest {
-			// A Byzantine party can withhold the fifth report, but only while it votes in h's stead.
-			isReplaced := s.adversary.parties != 0 && h.core.recovery.reportCount < rejoinReportCount
-			if s.envelopes[envelope].finalizedAt[h.index] == 0 || !h.core.GetStatus().CaughtUp || !h.core.mayVote() && !isReplaced {
+			if s.envelopes[envelope].finalizedAt[h.index] == 0 || h.core.getPhase() != PhaseRejoined || !h.core.mayVote() {
 				return false
 			}
 		}

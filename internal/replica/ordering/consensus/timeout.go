@@ -32,17 +32,27 @@ type timing struct {
 	// Earlier time counts against no peer.
 	observingSince   instant
 	hasStartedVoting bool
+	// pauseEndedAt is when the host last ran again after missing a deadline, or zero.
+	pauseEndedAt instant
 
 	termsSinceFinalization int
 	// marginBackoffUntil is a leaky bucket of term changes whose leader was running.
 	marginBackoffUntil instant
 }
 
-// detectPause restarts the timeout if the host was not running at the deadline.
-// It does so once for each due time, or a slow host would never time out.
+// detectPause notes that the host was not running at the deadline. It restarts the
+// timeout only once for each due time, or a slow host would never time out.
 func (c *Core) detectPause() {
-	if c.now > c.deadline+timeoutMargin && c.timing.observingSince < c.timing.dueAt {
-		c.timing.observingSince = c.now
+	t, lateness := &c.timing, c.now-c.deadline
+	if lateness <= timeoutMargin {
+		return
+	}
+	t.pauseEndedAt = c.now
+	if t.observingSince < t.dueAt {
+		t.observingSince = c.now
+	}
+	if lateness >= time.Duration(c.limits.blockWindow)*c.limits.blockInterval {
+		c.restartCatchUp()
 	}
 }
 

@@ -18,6 +18,7 @@ var (
 
 	errUnrequested = fmt.Errorf("%w: it was not requested", ErrNotAdmitted)
 	errExpired     = fmt.Errorf("%w: its not_after is before the last block's time", ErrNotAdmitted)
+	errShortLived  = fmt.Errorf("%w: its not_after is too close to have it ordered", ErrNotAdmitted)
 	errCopy        = fmt.Errorf("%w: it holds another envelope with the same content", ErrFull)
 )
 
@@ -80,12 +81,25 @@ func (c *Core) checkAcceptance(target *entry, envelope *protocol.Envelope, sourc
 		return errExpired
 	case verification.Err != nil && !target.hasHonestHolder():
 		return fmt.Errorf("%w: %w", ErrNotAdmitted, verification.Err)
+	case verification.EffectKey != "" && envelope.NotAfterMS < c.getMinEffectNotAfterMS(source) && !target.hasHonestHolder():
+		return errShortLived
 	case c.quotas.effects[effect{source, verification.EffectKey}] && !target.hasHonestHolder():
 		return errCopy
 	case !c.quotas.hasRoom(envelope, target):
 		return ErrFull
 	}
 	return nil
+}
+
+// getMinEffectNotAfterMS returns the lowest not_after of an envelope that may occupy an
+// effect key. One that expired unordered would only keep out the other copies. A direct
+// one needs longer, so that the peers still accept it when they fetch it from this party.
+func (c *Core) getMinEffectNotAfterMS(source protocol.PartyID) uint64 {
+	minLifetime := protocol.MaxClockSkew
+	if source == Direct {
+		minLifetime += protocol.MaxClockSkew / 2
+	}
+	return c.clockMS + uint64(minLifetime.Milliseconds())
 }
 
 // Restore adds an envelope of the spool before the first connection. It reports

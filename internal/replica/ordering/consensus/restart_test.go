@@ -1,0 +1,141 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// returnBound is the time in which a party that was away for a moment must count again.
+const returnBound = time.Second
+
+// getLaterHost returns the party that leads termDistance terms after h.
+func getLaterHost(h *simHost, termDistance int) *simHost {
+	return h.sim.hosts[(h.index+termDistance)%protocol.PartyCount]
+}
+
+// ignoreTermChanges makes the faulty hosts neither send nor receive a target term.
+// If withholdsReports is true, they also send no recovery report.
+func ignoreTermChanges(s *simulation, faulty []*simHost, withholdsReports bool) {
+	s.intercept = func(from, to *simHost, data []byte) bool {
+		isFromFaulty := slices.Contains(faulty, from)
+		switch {
+		case data[1] == typeReport && isFromFaulty:
+			return !withholdsReports
+		case data[1] == typeProbe && (isFromFaulty || slices.Contains(faulty, to)):
+			probe := mustParse(data).(*Probe)
+			probe.TargetTerm = 0
+			s.queue.pushEvent(s.drawArrival(from, to), simEvent{host: to, from: from.id, data: probe.Marshal()})
+			return false
+		}
+		return true
+	}
+}
+
+// The faulty leader finalizes empty blocks, and four honest voters cannot replace it.
+func TestRestartedPartyVotesAndRejoinsBesideTwoFaultyParties(t *testing.T) {
+	for name, test := range map[string]struct {
+		withholdsReports, hasCrashedParty bool
+		blockInterval                     time.Duration
+	}{
+		"two withhold their reports":         {true, false, 10 * time.Millisecond},
+		"one withholds and one has crashed":  {true, true, 100 * time.Millisecond},
+		"both report and make a slow leader": {false, false, 150 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startCluster(t, 30*time.Millisecond)
+			faulty := getLeaders(s)
+			restarted := getLaterHost(faulty[0], 4)
+			if test.hasCrashedParty {
+				faulty[1].simulateCrash()
+			}
+			ignoreTermChanges(s, faulty, test.withholdsReports)
+			faulty[0].censors, faulty[1].censors, faulty[0].core.limits.blockInterval = true, true, test.blockInterval
+			restartHosts(restarted)
+			if latency := slices.Max(measureLatencies(t, s, 2*time.Second)); latency > returnBound {
+				t.Errorf("the highest latency is %s, expected at most %s", latency, returnBound)
+			}
+			if status := restarted.core.GetStatus(); status.Phase != PhaseRejoined || !status.Voting {
+				t.Errorf("status is %+v, expected phase %s and votes", status, PhaseRejoined)
+			}
+		})
+	}
+}
+
+func TestRestartedPartyAbstainsUntilItRejoinsHealthyCluster(t *testing.T) {
+	for _, roundTrip := range []time.Duration{time.Millisecond, 30 * time.Millisecond, 80 * time.Millisecond} {
+		s := startCluster(t, roundTrip)
+		restarted := getLaterHost(getLeaders(s)[0], 3)
+		for restartIndex := range 3 {
+			restartHosts(restarted)
+			waitForPhase(t, s, PhaseRejoined, restarted)
+			if restarted.core.recovery.resumed {
+				t.Errorf("the party resumed in restart %d at a round trip of %s, expected it to abstain", restartIndex, roundTrip)
+			}
+		}
+	}
+}
+
+func TestQueriesDoNotKeepIdleLeaderProposing(t *testing.T) {
+	s := startCluster(t, 30*time.Millisecond)
+	hosts := getLeaders(s)
+	countBlocksDuringQueries := func(duration time.Duration) int {
+		height := len(hosts[0].chain)
+		for end := s.now + duration; s.now < end; s.runFor(200 * time.Millisecond) {
+			hosts[0].receiveMessage(hosts[1].id, (&Query{Challenge: [32]byte{byte(s.random.Uint32())}, Sequence: 1}).Marshal())
+		}
+		return len(hosts[0].chain) - height
+	}
+	if blockCount := countBlocksDuringQueries(5 * time.Second); blockCount > emptyBlockBurst+10 {
+		t.Errorf("the first 5 s made %d blocks, expected at most %d", blockCount, emptyBlockBurst+10)
+	}
+	if blockCount := countBlocksDuringQueries(20 * time.Second); blockCount > 40 {
+		t.Errorf("20 s more made %d blocks, expected at most 40", blockCount)
+	}
+}
+
+// The messages that waited during the pause are read slowly, as on a slow link.
+func TestPauseInflatesNoRoundTrip(t *testing.T) {
+	s := startCluster(t, 30*time.Millisecond)
+	leader := getLeaders(s)[0]
+	paused := []*simHost{getLaterHost(leader, 2), getLaterHost(leader, 3)}
+	for _, h := range paused {
+		h.backlogDelay = 200 * time.Microsecond
+		h.pauseFor(2 * time.Second)
+	}
+	measureLatencies(t, s, 1800*time.Millisecond)
+	// The remaining parties' fourth-fastest peer is now one of the paused pair.
+	getLaterHost(leader, 4).simulateCrash()
+	getLaterHost(leader, 5).simulateCrash()
+	for range 200 {
+		s.submitEnvelope(0)
+		s.runFor(10 * time.Millisecond)
+		for _, h := range s.hosts {
+			if h.core != nil && h.core.GetStatus().RoundTrip > 100*time.Millisecond {
+				t.Fatalf("%s has a round trip of %s, expected about 30 ms", h.id, h.core.GetStatus().RoundTrip)
+			}
+		}
+	}
+}
+
+func TestPartyIsNotCaughtUpAfterLongPauseUntilItHasStoredCurrentBlock(t *testing.T) {
+	s := startCluster(t, 30*time.Millisecond)
+	leader := getLeaders(s)[0]
+	paused := getLaterHost(leader, 2)
+	paused.backlogDelay = 50 * time.Microsecond
+	paused.pauseFor(4 * time.Second)
+	for end := s.now + 4*time.Second; s.now < end; s.runFor(10 * time.Millisecond) {
+		s.submitEnvelope(0)
+	}
+	heightAtWakeUp := len(leader.disk.blocks)
+	for end := s.now + 5*time.Second; s.now < end; s.runFor(time.Millisecond) {
+		if paused.core.GetStatus().CaughtUp && len(paused.disk.blocks) < heightAtWakeUp {
+			t.Fatalf("the party is caught up at height %d, expected at least %d", len(paused.disk.blocks), heightAtWakeUp)
+		}
+	}
+	if status := paused.core.GetStatus(); !status.CaughtUp || !status.Voting {
+		t.Errorf("status is %+v, expected caught up and voting", status)
+	}
+}
