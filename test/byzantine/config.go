@@ -56,6 +56,7 @@ const (
 	SentPastTime         Event = "sent-past-time"
 	SentForgedEvidence   Event = "sent-forged-evidence"
 	SentForgedReport     Event = "sent-forged-report"
+	WithheldReport       Event = "withheld-report"
 	SentAlteredSync      Event = "sent-altered-sync"
 	SentAlteredEnvelope  Event = "sent-altered-envelope"
 )
@@ -125,6 +126,9 @@ const (
 	StarveParties Behavior = "starve-parties"
 	// SuspectLeader asks each peer for a different later term.
 	SuspectLeader Behavior = "suspect-leader"
+	// ThrottleFinalizations sends no recovery report, asks for no later term, and
+	// releases one Finalize vote at a time.
+	ThrottleFinalizations Behavior = "throttle-finalizations"
 )
 
 // Behaviours of a signer.

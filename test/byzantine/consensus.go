@@ -33,6 +33,9 @@ func (c *consensusLink) rewriteOutbound(frame []byte) []byte {
 	if err != nil {
 		return frame
 	}
+	if c.isEnabled(ThrottleFinalizations) {
+		return c.throttleOutbound(message, frame)
+	}
 	if _, isProbe := message.(*consensus.Probe); !isProbe && c.isStarving(c.peer) {
 		return nil
 	}
@@ -91,6 +94,9 @@ func (c *consensusLink) forgeReport(report *consensus.Report) []byte {
 // observeInbound counts the watched votes, and supports the accomplice's proposals.
 func (c *consensusLink) observeInbound(frame []byte) []byte {
 	message, _ := consensus.ParseMessage(frame)
+	if probe, isProbe := message.(*consensus.Probe); isProbe && c.isEnabled(ThrottleFinalizations) {
+		return c.throttleInbound(probe)
+	}
 	if !c.config.FaultyParties.Contains(c.peer) {
 		if vote, isVote := message.(*consensus.Vote); isVote {
 			if event, isWatched := c.voteEvents.Load(vote.Subject); isWatched {

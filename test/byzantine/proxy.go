@@ -54,6 +54,8 @@ type Proxy struct {
 	linkMutex sync.Mutex // guards links
 	links     map[*link]bool
 
+	throttle voteThrottle
+
 	rewriteMutex sync.Mutex // guards rewrites
 	// rewrites maps the digest of each block that the replica proposed to what the peers get.
 	rewrites map[protocol.Digest]*rewrittenProposal
@@ -141,6 +143,7 @@ func (p *Proxy) Run(ctx context.Context) error {
 	group.Go(func() error { return serveHTTP(ctx, p.config.ControlAddress, p.newControlHandler()) })
 	group.Go(func() error { p.sendEnvelopesToLeader(ctx); return nil })
 	group.Go(func() error { p.floodPeers(ctx); return nil })
+	group.Go(func() error { p.sendThrottledVotes(ctx); return nil })
 	return group.Wait()
 }
 

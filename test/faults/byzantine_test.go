@@ -7,10 +7,15 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/operator/clusterstatus"
+	"github.com/purlane/custody/internal/operator/submit"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/ordering/consensus"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/byzantine"
 	"github.com/purlane/custody/test/cluster"
@@ -29,6 +34,8 @@ var byzantineScenarios = []scenario{
 	newCollusion(byzantine.ProposeLate),
 	newCollusion(byzantine.StarveParties),
 	{name: string(byzantine.SuspectLeader), faultyParties: firstLeaders, hasHonestLeader: true, inject: (*run).suspectLeader},
+	{name: "restart-beside-throttling", faultyParties: firstLeaders, hasHonestLeader: true, inject: (*run).restartBesideThrottlingVoters},
+	{name: "expiring-copies", faultyParties: firstLeaders, inject: (*run).submitExpiringCopies},
 	newCollusion(byzantine.SendBadShares),
 	newCollusion(byzantine.SendSmallOrderCommitments),
 	newCollusion(byzantine.WithholdShares),
@@ -92,6 +99,54 @@ func (r *run) suspectLeader() {
 	}
 	r.requireEffects(byzantine.SuspectLeader)
 	r.setBehaviors()
+}
+
+// restartBesideThrottlingVoters restarts an honest follower, so that each quorum needs a
+// faulty party until it votes again. It gets only four reports.
+func (r *run) restartBesideThrottlingVoters() {
+	const restarted protocol.PartyID = 5
+	r.setBehaviors(byzantine.ThrottleFinalizations)
+	r.holdFaultFor(0, r.profile.faultDuration/3)
+	r.KillParties(protocol.NewPartySet(restarted))
+	start := time.Now()
+	r.StartParties(r.t, protocol.NewPartySet(restarted))
+	cluster.WaitUntil(r.t, "the restarted party rejoins", func() error {
+		report, err := clusterstatus.FetchReport(r.t.Context(), r.GetParty(restarted).PublicURL, restarted)
+		if err == nil && report.Recovery != consensus.PhaseRejoined {
+			return fmt.Errorf("its phase is %s", report.Recovery)
+		}
+		return err
+	})
+	r.recordDuration("rejoin", time.Since(start))
+	r.holdFaultFor(0, r.profile.faultDuration/3)
+	cluster.RequireNoError(r.t, r.checkEvents(byzantine.Event(byzantine.ThrottleFinalizations), byzantine.WithheldReport))
+	r.setBehaviors()
+}
+
+// submitExpiringCopies has a client without a key send each party other copies of a
+// proposal, which expire before they can be ordered. No party may hold one, since it
+// would keep out the operator's copy.
+func (r *run) submitExpiringCopies() {
+	ctx, cancel := context.WithTimeout(r.t.Context(), cluster.Timeout)
+	defer cancel()
+	keyIDs := []string{"frozen-despite-copies"}
+	r.applyProposal(governance.CreateKeys(keyIDs))
+	proposal, err := governance.NewProposal(r.Genesis, time.Now().Add(time.Hour), governance.FreezeKeys(keyIDs))
+	cluster.RequireNoError(r.t, err)
+	approvals, err := r.ApproveProposal(proposal, r.getHonestParties())
+	cluster.RequireNoError(r.t, err)
+	for _, id := range r.getHonestParties().ListMembers() {
+		for _, lifetime := range []time.Duration{time.Second, protocol.MaxClockSkew + r.profile.roundTrip} {
+			failure, err := byzantine.SubmitProposalCopy(ctx, r.Genesis, id, governance.MarshalBody(proposal, approvals), lifetime)
+			cluster.RequireNoError(r.t, err)
+			if !strings.Contains(failure.GetDetail(), "not_after") {
+				r.t.Errorf("%s answered a copy with a lifetime of %s with the failure %v, expected a refusal of its not_after", id, lifetime, failure)
+			}
+		}
+	}
+	start := time.Now()
+	cluster.RequireNoError(r.t, submit.Submit(ctx, r.Genesis, proposal, approvals))
+	r.recordDuration("freeze", time.Since(start))
 }
 
 // alternateBehavior lets the faulty parties regain trust between their attacks.
