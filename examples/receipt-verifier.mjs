@@ -8,6 +8,9 @@ function check(condition, message) {
   if (!condition) throw new Error(message);
 }
 
+// QuorumError means that a checkpoint has the log key's signature, but too few cosigners that the policy knows.
+export class QuorumError extends Error {}
+
 const encodeText = (text) => new TextEncoder().encode(text);
 const decodeLatin1 = (bytes) => Array.from(bytes, (byte) => String.fromCharCode(byte)).join("");
 export const encodeHex = (bytes) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
@@ -63,11 +66,14 @@ export async function verifyCheckpoint(policy, note) {
   const [, body, origin, size, root, signatureLines] = match;
   check(origin === policy.log.name, "checkpoint has another origin");
   let hasLogSignature = false;
-  const cosigners = new Set();
+  const cosigners = new Set(), keyReferences = new Set();
   const witnessKeys = policy.witnesses.flatMap((keys) => keys.find((key) => BigInt(size) <= key.lastSize) ?? []);
   for (const [, name, encoded] of signatureLines.matchAll(/— (\S+) (\S+)\n/g)) {
     const payload = decodeBase64(encoded);
-    const key = [policy.log, ...witnessKeys].find((key) => key.name === name && key.id === encodeHex(payload.subarray(0, 4)));
+    const id = encodeHex(payload.subarray(0, 4));
+    check(!keyReferences.has(`${name} ${id}`), `checkpoint repeats a signature line of ${name}`);
+    keyReferences.add(`${name} ${id}`);
+    const key = [policy.log, ...witnessKeys].find((key) => key.name === name && key.id === id);
     if (key === policy.log) {
       check(await verifySignature(key.publicKey, encodeText(body), payload.subarray(4)), "signature of the log key is invalid");
       hasLogSignature = true;
@@ -79,7 +85,10 @@ export async function verifyCheckpoint(policy, note) {
     }
   }
   check(hasLogSignature, "checkpoint has no signature of the log key");
-  check(cosigners.size >= policy.threshold, `checkpoint has ${cosigners.size} cosigners, expected ${policy.threshold}`);
+  if (cosigners.size < policy.threshold) {
+    throw new QuorumError(`checkpoint has ${cosigners.size} cosigners, expected ${policy.threshold}; ` +
+      "the policy may be out of date after a change of membership: run `custody setup update --policy FILE`");
+  }
   const checkpoint = { size: BigInt(size), root: decodeBase64(root), cosignerCount: cosigners.size };
   if (policy.verifiedNotes.size >= maxVerifiedNotes) policy.verifiedNotes.clear();
   policy.verifiedNotes.set(note, checkpoint);
@@ -126,7 +135,7 @@ const buildLenientPattern = (text) => Array.from(text, (character) => {
 const payoutTypeSyntax = new RegExp(
   String.raw`${buildLenientPattern("type")}(?:[:=>]*["']["':=>]*|["':=>]*(?=[/#]|\\[^"]).*)${buildLenientPattern("custody/payout/")}`, "i");
 
-const optionalMembers = ["account", "executing_bank", "pay_by"];
+const optionalMembers = ["account", "executing_bank", "pay_by", "replaces"];
 const payoutMembers = [...optionalMembers, "amount", "beneficiary", "currency", "key_id", "reference", "request_id", "type"].sort();
 
 // The table is part of the message format, and does not follow changes of ISO 4217.
@@ -155,7 +164,9 @@ function parsePayout(message) {
     check(typeof value === "string" && (value !== "" || name === "reference"), `payout has no ${name}`);
     check(!/[\0-\x08\x0b-\x1f\x7f-\x9f\ufffd\p{Surrogate}]|^\p{White_Space}|\p{White_Space}$/u.test(value), `payout's ${name} is not canonical text`);
   }
-  check(payout.type === `custody/payout/v${optionalMembers.some((name) => name in payout) ? 2 : 1}`, "payout has a wrong type");
+  const version = "replaces" in payout ? 3 : optionalMembers.some((name) => name in payout) ? 2 : 1;
+  check(payout.type === `custody/payout/v${version}`, "payout has a wrong type");
+  check(version < 3 || (/^[ -~]{1,128}$/.test(payout.replaces) && payout.replaces !== payout.request_id), "payout replaces an invalid request ID or itself");
   check(/^[A-Z]{3}$/.test(payout.currency), "payout has an invalid currency");
   const [, integer, fraction = ""] = payout.amount.match(/^(0|[1-9]\d*)(?:\.(\d+))?$/) ?? [];
   check(integer && fraction.length === getDecimals(payout.currency) && /^0*[1-9]\d{0,17}$/.test(integer + fraction), "payout has an invalid amount");
@@ -164,22 +175,61 @@ function parsePayout(message) {
   return payout;
 }
 
-// Parses an object of strings, alone or inside a response of POST /v1/cancel. It refuses a
-// repeated name, which would show one value to this parser and another to the next.
+// Counts the strings and names of a value that consists of objects and strings.
+function countStrings(value) {
+  if (typeof value === "string") return 1;
+  check(value?.constructor === Object, "expected an object of strings");
+  return Object.values(value).reduce((count, member) => count + 1 + countStrings(member), 0);
+}
+
+// Parses an object, alone or inside a response of POST /v1/cancel. It refuses a repeated
+// name, which would show one value to this parser and another to the next.
 function parseFields(line) {
   const text = line.trim().match(/^\{\s*"(?:cancellation|receipt)"\s*:(.*)\}$/s)?.[1] ?? line.trim();
   const fields = JSON.parse(text);
-  const values = Object.values(fields ?? {});
-  check(values.every((value) => typeof value === "string") && text.match(/"(?:[^"\\]|\\.)*"/g)?.length === 2 * values.length,
-    "expected an object of strings without a repeated name");
+  check(text.match(/"(?:[^"\\]|\\.)*"/g)?.length === countStrings(fields), "expected an object without a repeated name");
   return fields;
 }
 
 // Verifies the JSON text of a receipt or a cancellation, or throws an Error. It returns
 // {kind, requestID, keyID, submitterID, loggedAt, index, checkpoint, payout}, where kind is
 // "receipt" or "cancellation", and payout is null unless a payout message was signed.
+// That shows that the line is authentic, and not that a bank may pay it.
 export async function verifyLine(policy, line) {
-  const fields = parseFields(line);
+  const { replaced, ...fields } = parseFields(line);
+  const verified = await verifyFields(policy, fields);
+  if (replaced !== undefined) {
+    const first = await verifyFields(policy, replaced);
+    check(first.kind === "receipt" && first.requestID === verified.payout?.replaces, "replaced is not the receipt that the message names in replaces");
+  }
+  return verified;
+}
+
+// Returns the payout of a result of verifyLine. It throws for any other line, and for a
+// replacement, since the payout that it replaces may be paid.
+export function getPayout({ kind, payout }) {
+  check(payout, `${kind} is not of a payout`);
+  check(!payout.replaces, "payout replaces another one that may be paid; only `custody bank accept` can decide it");
+  return payout;
+}
+
+// A BIC with the branch code XXX equals its first eight characters.
+const normalizeBank = (name) => name.toLowerCase().replace(/^([a-z\d]{4}[a-z]{2}[a-z\d]{2})xxx$/, "$1");
+
+export const isExpired = (payout, now = new Date()) => Boolean(payout.pay_by) && payout.pay_by < now.toISOString().slice(0, 10);
+
+// Is getPayout, and also throws unless the payout names bank and is not past its pay_by date. A bank
+// must still check the key, the voids and its earlier payments, as `custody bank accept` does.
+export function checkExecution(verified, bank, now = new Date()) {
+  const payout = getPayout(verified);
+  check(payout.executing_bank, "payout names no executing_bank, so another bank could pay it too");
+  check(normalizeBank(payout.executing_bank) === normalizeBank(bank), `executing_bank is ${JSON.stringify(payout.executing_bank)}, expected ${JSON.stringify(bank)}`);
+  check(!isExpired(payout, now), `pay_by date ${payout.pay_by} has passed`);
+  return payout;
+}
+
+async function verifyFields(policy, fields) {
+  check(Object.values(fields).every((value) => typeof value === "string"), "expected an object of strings");
   const names = Object.keys(fields).sort().join();
   const isCancellation = names === "entry,proof,request_id";
   check(isCancellation || names === "entry,key_id,message,proof,request_id,salt,signature", "expected the fields of a receipt or a cancellation");

@@ -11,14 +11,14 @@ import (
 // VerifyBatch returns what Verify returns for each receipt. It is faster for
 // receipts of neighbouring entries and of frequent keys.
 func (v *Verifier) VerifyBatch(receipts []*Receipt) []error {
-	errs := VerifySignatures(receipts)
+	errs := verifyOwnSignatures(receipts)
 	var previous verifiedPath
 	for i, r := range receipts {
 		checkpoint, err := v.VerifyCheckpoint(r.Proof.Checkpoint)
 		if err == nil {
 			err = previous.verifyInclusion(checkpoint.Checkpoint, HashLeaf(r.Entry), r.Proof)
 		}
-		errs[i] = cmp.Or(err, errs[i])
+		errs[i] = cmp.Or(err, errs[i], r.checkReplaced(v.Verify))
 	}
 	return errs
 }
@@ -26,6 +26,16 @@ func (v *Verifier) VerifyBatch(receipts []*Receipt) []error {
 // VerifySignatures is VerifyBatch without the proofs. It detects damage, but not
 // forgery, since only the proof authenticates the entry's public key.
 func VerifySignatures(receipts []*Receipt) []error {
+	errs := verifyOwnSignatures(receipts)
+	verifyReplaced := func(replaced *Receipt) error { return verifyOwnSignatures([]*Receipt{replaced})[0] }
+	for i, r := range receipts {
+		errs[i] = cmp.Or(errs[i], r.checkReplaced(verifyReplaced))
+	}
+	return errs
+}
+
+// verifyOwnSignatures ignores Receipt.Replaced.
+func verifyOwnSignatures(receipts []*Receipt) []error {
 	errs := make([]error, len(receipts))
 	batch := make([]curve.SignedMessage, len(receipts))
 	for i, r := range receipts {

@@ -86,7 +86,7 @@ func (c Cancellation) MarshalJSON() ([]byte, error) { return c.AppendJSON(nil), 
 
 // UnmarshalJSON implements json.Unmarshaler, as strictly as Receipt.UnmarshalJSON.
 func (c *Cancellation) UnmarshalJSON(data []byte) error {
-	values, err := splitFields(data, cancellationFieldNames[:])
+	values, err := splitFields(data, cancellationFieldNames[:], nil)
 	if err != nil {
 		return fmt.Errorf("cancellation JSON: %w", err)
 	}

@@ -81,7 +81,8 @@ type SignedCheckpoint struct {
 
 // VerifyCheckpoint returns the checkpoint in note if it has the policy's origin,
 // the log key's signature and a quorum of cosignatures. It ignores signatures
-// of unknown keys, and rejects a note with any invalid signature of a known key.
+// of unknown keys, and rejects a note with any invalid signature of a known key, or
+// with two signature lines of one key.
 func (p *Policy) VerifyCheckpoint(note []byte) (*SignedCheckpoint, error) {
 	checkpoint, err := p.InspectCheckpoint(note)
 	if err != nil {
@@ -150,7 +151,8 @@ func (p *Policy) CheckSignatures(checkpoint *SignedCheckpoint) error {
 	case !checkpoint.HasLogSignature:
 		return errors.New("checkpoint has no signature of the log key")
 	case !p.IsQuorum(checkpoint.Cosigners):
-		return fmt.Errorf("checkpoint has %d distinct cosigners %v, which is not the policy's quorum; after a change of membership, run `custody setup update`",
+		return fmt.Errorf("checkpoint has %d distinct cosigners %v, which is not the policy's quorum; "+
+			"the policy may be out of date after a change of membership: run `custody setup update --policy FILE`",
 			checkpoint.Cosigners.Count(), p.ListNames(checkpoint.Cosigners))
 	}
 	return nil

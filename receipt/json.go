@@ -12,6 +12,8 @@ import (
 
 var fieldNames = [...]string{"request_id", "key_id", "message", "salt", "signature", "entry", "proof"}
 
+const replacedFieldName = "replaced"
+
 // AppendJSON appends the receipt to dst as a JSON object on one line.
 func (r *Receipt) AppendJSON(dst []byte) []byte {
 	dst = appendEscaped(append(dst, `{"request_id":"`...), r.RequestID)
@@ -21,7 +23,11 @@ func (r *Receipt) AppendJSON(dst []byte) []byte {
 	dst = strictBase64.AppendEncode(append(dst, `","signature":"`...), r.Signature)
 	dst = strictBase64.AppendEncode(append(dst, `","entry":"`...), r.Entry)
 	dst = r.Proof.appendPath(append(dst, `","proof":"`...), `\n`)
-	return append(appendEscaped(dst, r.Proof.Checkpoint), `"}`...)
+	dst = append(appendEscaped(dst, r.Proof.Checkpoint), '"')
+	if r.Replaced != nil {
+		dst = r.Replaced.AppendJSON(append(dst, `,"`+replacedFieldName+`":`...))
+	}
+	return append(dst, '}')
 }
 
 // MarshalJSON implements json.Marshaler.
@@ -52,14 +58,33 @@ func appendEscaped[Text string | []byte](dst []byte, text Text) []byte {
 }
 
 // UnmarshalJSON implements json.Unmarshaler. It requires each of the seven
-// fields exactly once, in lower case, and no other field. Otherwise a file
-// could show one message to the verifier and another to a different parser.
+// fields exactly once, in lower case, and no other field than replaced. Otherwise
+// a file could show one message to the verifier and another to a different parser.
 // The result does not alias data.
 func (r *Receipt) UnmarshalJSON(data []byte) error {
-	values, err := splitFields(data, fieldNames[:])
+	var replaced *Receipt
+	values, err := splitFields(data, fieldNames[:], func(object []byte) ([]byte, error) {
+		values, rest, err := cutFields(object, fieldNames[:], nil)
+		if err != nil {
+			return nil, err
+		}
+		replaced = new(Receipt)
+		return rest, replaced.decodeFields(values)
+	})
 	if err != nil {
 		return fmt.Errorf("receipt JSON: %w", err)
 	}
+	if err := r.decodeFields(values); err != nil {
+		return err
+	}
+	r.Replaced = replaced
+	return nil
+}
+
+// fieldValues holds the unescaped string values of an object.
+type fieldValues [len(fieldNames)][]byte
+
+func (r *Receipt) decodeFields(values fieldValues) (err error) {
 	parsed := Receipt{RequestID: string(values[0]), KeyID: string(values[1])}
 	for i, field := range []*[]byte{&parsed.Message, &parsed.Salt, &parsed.Signature, &parsed.Entry} {
 		if *field, err = decodeBase64(nil, values[2+i]); err != nil {
@@ -74,44 +99,60 @@ func (r *Receipt) UnmarshalJSON(data []byte) error {
 	return nil
 }
 
-// splitFields returns the unescaped values in the order of names, which is
-// no longer than fieldNames.
-func splitFields(data []byte, names []string) (values [len(fieldNames)][]byte, err error) {
+// valueCutter consumes the JSON value at the start of data, and returns the rest.
+type valueCutter func(data []byte) (rest []byte, err error)
+
+// splitFields is cutFields for data that holds only the object.
+func splitFields(data []byte, names []string, cutReplaced valueCutter) (fieldValues, error) {
 	if !utf8.Valid(data) {
-		return values, errors.New("found invalid UTF-8")
+		return fieldValues{}, errors.New("found invalid UTF-8")
 	}
+	values, rest, err := cutFields(data, names, cutReplaced)
+	if err == nil && len(trimSpace(rest)) != 0 {
+		err = errors.New("expected the end of the input after the closing brace")
+	}
+	return values, err
+}
+
+// cutFields returns the values of the object at the start of data, in the order
+// of names. It permits the field replaced if cutReplaced is not nil.
+func cutFields(data []byte, names []string, cutReplaced valueCutter) (values fieldValues, rest []byte, err error) {
 	rest, found := cutDelimiter(data, '{')
 	if !found {
-		return values, errors.New("expected an object")
+		return values, nil, errors.New("expected an object")
 	}
 	for hasField := true; hasField; rest, hasField = cutDelimiter(rest, ',') {
 		var name []byte
 		if name, rest, err = cutString(rest); err != nil {
-			return values, fmt.Errorf("field name: %w", err)
-		}
-		position := slices.Index(names, string(name))
-		if position < 0 {
-			return values, fmt.Errorf("unknown field %.32q", name)
-		}
-		if values[position] != nil {
-			return values, fmt.Errorf("duplicate field %s", name)
+			return values, nil, fmt.Errorf("field name: %w", err)
 		}
 		if rest, found = cutDelimiter(rest, ':'); !found {
-			return values, fmt.Errorf("expected a colon after %q", name)
+			return values, nil, fmt.Errorf("expected a colon after %.32q", name)
 		}
-		if values[position], rest, err = cutString(rest); err != nil {
-			return values, fmt.Errorf("field %s: %w", name, err)
+		switch position := slices.Index(names, string(name)); {
+		case string(name) == replacedFieldName && cutReplaced != nil:
+			rest, err = cutReplaced(rest)
+			cutReplaced = nil
+		case position < 0:
+			return values, nil, fmt.Errorf("unknown field %.32q", name)
+		case values[position] != nil:
+			return values, nil, fmt.Errorf("duplicate field %s", name)
+		default:
+			values[position], rest, err = cutString(rest)
+		}
+		if err != nil {
+			return values, nil, fmt.Errorf("field %s: %w", name, err)
 		}
 	}
-	if rest, found = cutDelimiter(rest, '}'); !found || len(trimSpace(rest)) != 0 {
-		return values, errors.New("expected a closing brace and the end of the input")
+	if rest, found = cutDelimiter(rest, '}'); !found {
+		return values, nil, errors.New("expected a closing brace")
 	}
 	for position, name := range names {
 		if values[position] == nil {
-			return values, fmt.Errorf("missing field %s", name)
+			return values, nil, fmt.Errorf("missing field %s", name)
 		}
 	}
-	return values, nil
+	return values, rest, nil
 }
 
 func trimSpace(data []byte) []byte { return bytes.TrimLeft(data, " \t\r\n") }

@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -113,6 +114,9 @@ func parseNote(note []byte) (text []byte, signatures []signatureLine, err error)
 		var signature signatureLine
 		if signature, rest, err = cutSignatureLine(rest); err != nil {
 			return nil, nil, fmt.Errorf("signature line %d: %w", len(signatures)+1, err)
+		}
+		if slices.ContainsFunc(signatures, func(earlier signatureLine) bool { return earlier.key == signature.key }) {
+			return nil, nil, fmt.Errorf("signature line %d repeats the name and key ID of %.64q", len(signatures)+1, signature.key.name)
 		}
 		signatures = append(signatures, signature)
 	}

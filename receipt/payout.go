@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 )
 
 // Replicas run this file's checks on every request, so their verdict on a given
@@ -15,6 +14,9 @@ const (
 	payoutTypePrefix = "custody/payout/"
 	payoutTypeV1     = payoutTypePrefix + "v1"
 	payoutTypeV2     = payoutTypePrefix + "v2"
+	payoutTypeV3     = payoutTypePrefix + "v3"
+
+	maxRequestIDSize = 128
 )
 
 // ErrNotPayout means that a message is opaque: it does not claim to be a payout.
@@ -30,7 +32,8 @@ type Payout struct {
 	// Reference may be empty.
 	Reference string
 
-	// The remaining fields are optional. A message has version 2 if one is set.
+	// The remaining fields are optional. A message has version 3 if Replaces is
+	// set, and otherwise version 2 if another one is.
 
 	// Account is the beneficiary's account. An IBAN has upper case and no spaces.
 	Account string
@@ -38,6 +41,8 @@ type Payout struct {
 	ExecutingBank string
 	// PayBy is the last day, in UTC, on which the bank may pay, as YYYY-MM-DD.
 	PayBy string
+	// Replaces is the request ID of the first payout that this one reissues.
+	Replaces string
 }
 
 // The members of a message, in canonical order.
@@ -50,22 +55,25 @@ const (
 	memberKeyID
 	memberPayBy
 	memberReference
+	memberReplaces
 	memberRequestID
 	memberType
 	memberCount
 )
 
-var memberNames = [memberCount]string{"account", "amount", "beneficiary", "currency", "executing_bank", "key_id", "pay_by", "reference", "request_id", "type"}
+var memberNames = [memberCount]string{"account", "amount", "beneficiary", "currency", "executing_bank", "key_id", "pay_by", "reference", "replaces", "request_id", "type"}
 
 func isOptionalMember(member int) bool {
-	return member == memberAccount || member == memberExecutingBank || member == memberPayBy
+	return member == memberAccount || member == memberExecutingBank || member == memberPayBy || member == memberReplaces
 }
 
 // BuildMessage returns the payout as canonical JSON (RFC 8785), the message to sign.
 func (p *Payout) BuildMessage() ([]byte, error) {
 	values := [memberCount]string{p.Account, p.Amount.FormatDecimal(), p.Beneficiary, p.Amount.Currency.String(),
-		p.ExecutingBank, p.KeyID, p.PayBy, p.Reference, p.RequestID, payoutTypeV2}
-	if p.Account == "" && p.ExecutingBank == "" && p.PayBy == "" {
+		p.ExecutingBank, p.KeyID, p.PayBy, p.Reference, p.Replaces, p.RequestID, payoutTypeV2}
+	if p.Replaces != "" {
+		values[memberType] = payoutTypeV3
+	} else if p.Account == "" && p.ExecutingBank == "" && p.PayBy == "" {
 		values[memberType] = payoutTypeV1
 	}
 	message := append(make([]byte, 0, 256), '{')
@@ -82,36 +90,35 @@ func (p *Payout) BuildMessage() ([]byte, error) {
 	return message, nil
 }
 
-// CheckExecution returns an error unless the payout names bank, in either letter
-// case, and its PayBy date has not passed at now.
-func (p *Payout) CheckExecution(bank string, now time.Time) error {
-	switch {
-	case p.ExecutingBank == "":
-		return errors.New("payout names no executing_bank, so another bank could pay it too")
-	case !strings.EqualFold(p.ExecutingBank, bank):
-		return fmt.Errorf("executing_bank is %.64q, expected %q", p.ExecutingBank, bank)
-	case p.PayBy != "" && p.PayBy < now.UTC().Format(time.DateOnly):
-		return fmt.Errorf("pay_by date %s has passed", p.PayBy)
-	}
-	return nil
+// IsReplacement reports whether message, which CheckMessage accepts as a payout,
+// has the type custody/payout/v3.
+func IsReplacement(message []byte) bool {
+	return bytes.HasSuffix(message, []byte(`"type":"`+payoutTypeV3+`"}`))
 }
 
 var textUnescaper = strings.NewReplacer(`\"`, `"`, `\\`, `\`, `\n`, "\n", `\t`, "\t")
 
+func unescapeText(text []byte) string {
+	if bytes.IndexByte(text, '\\') < 0 {
+		return string(text)
+	}
+	return textUnescaper.Replace(string(text))
+}
+
 // ParsePayout accepts exactly the outputs of BuildMessage. It returns
-// ErrNotPayout for an opaque message. It verifies no signature: a bank calls
-// Verifier.VerifyPayout.
+// ErrNotPayout for an opaque message. It verifies no signature.
 func ParsePayout(message []byte) (Payout, error) {
 	var members payoutMembers
 	amount, err := members.classifyMessage(message)
 	if err != nil {
 		return Payout{}, err
 	}
-	getText := func(member int) string { return textUnescaper.Replace(string(members[member])) }
+	getText := func(member int) string { return unescapeText(members[member]) }
 	return Payout{
 		RequestID: getText(memberRequestID), KeyID: getText(memberKeyID), Amount: amount,
 		Beneficiary: getText(memberBeneficiary), Reference: getText(memberReference),
 		Account: getText(memberAccount), ExecutingBank: getText(memberExecutingBank), PayBy: getText(memberPayBy),
+		Replaces: getText(memberReplaces),
 	}, nil
 }
 
@@ -167,7 +174,10 @@ func (m *payoutMembers) parseMessage(message []byte) (Amount, error) {
 		if len(m[member]) == 0 && member != memberReference {
 			return Amount{}, fmt.Errorf("%s is empty", name)
 		}
-		if delimiter = ','; isOptionalMember(member) {
+		delimiter = ','
+		if member == memberReplaces { // It is the last optional member.
+			expectedType = payoutTypeV3
+		} else if isOptionalMember(member) {
 			expectedType = payoutTypeV2
 		}
 	}
@@ -178,6 +188,10 @@ func (m *payoutMembers) parseMessage(message []byte) (Amount, error) {
 		return Amount{}, fmt.Errorf("type is %.40q, expected %q for these members", string(m[memberType]), expectedType)
 	case m[memberPayBy] != nil && !isCalendarDate(m[memberPayBy]):
 		return Amount{}, fmt.Errorf("pay_by is %.40q, expected a date as YYYY-MM-DD", string(m[memberPayBy]))
+	case m[memberReplaces] != nil && !isRequestID(m[memberReplaces]):
+		return Amount{}, fmt.Errorf("replaces is %.140q, expected a request ID of at most %d printable ASCII characters", string(m[memberReplaces]), maxRequestIDSize)
+	case m[memberReplaces] != nil && bytes.Equal(m[memberReplaces], m[memberRequestID]):
+		return Amount{}, errors.New("replaces equals request_id, but a replacement needs a new request ID")
 	}
 	if err := checkAccount(m[memberAccount]); err != nil {
 		return Amount{}, err

@@ -61,6 +61,23 @@ func isWhiteSpace(character rune) bool {
 	return 0x2000 <= character && character <= 0x200a
 }
 
+// isRequestID requires escaped to be a result of cutCanonicalText.
+func isRequestID(escaped []byte) bool {
+	size := 0
+	for offset := 0; offset < len(escaped); offset++ {
+		character := rune(escaped[offset])
+		if character == '\\' {
+			character = decodeCanonicalEscape(escaped[offset:])
+			offset++
+		}
+		if character < ' ' || character > '~' {
+			return false
+		}
+		size++
+	}
+	return size <= maxRequestIDSize
+}
+
 func isCalendarDate(text []byte) bool {
 	if len(text) != len(time.DateOnly) || text[4] != '-' || text[7] != '-' {
 		return false

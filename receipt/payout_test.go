@@ -25,12 +25,18 @@ func TestCheckMessageClassifiesMessages(t *testing.T) {
 func TestBuildMessageChoosesVersion(t *testing.T) {
 	payout := receipt.Payout{RequestID: payoutcases.RequestID, KeyID: payoutcases.KeyID, Beneficiary: "José",
 		Amount: assert.RequireValue(receipt.ParseAmount("12.5", receipt.Currency{'E', 'U', 'R'}))}
-	for _, expected := range []string{payoutcases.Version1, payoutcases.Version2} {
+	for _, expected := range []string{payoutcases.Version1, payoutcases.Version2, payoutcases.Version3} {
 		if message, err := payout.BuildMessage(); string(message) != expected {
 			t.Errorf("message is %s and the error is %v, expected %s", message, err, expected)
 		}
 		if parsed, err := receipt.ParsePayout([]byte(expected)); parsed != payout {
 			t.Errorf("payout is %+v and the error is %v, expected %+v", parsed, err, payout)
+		}
+		if receipt.IsReplacement([]byte(expected)) != (payout.Replaces != "") {
+			t.Errorf("IsReplacement is wrong for %s", expected)
+		}
+		if expected == payoutcases.Version2 {
+			payout.Replaces = `p"0`
 		}
 		payout.Account, payout.ExecutingBank, payout.PayBy = "DE89370400440532013000", "BANKDEFF", "2028-02-29"
 	}
@@ -89,4 +95,17 @@ func TestCheckExecutionRequiresBankAndDate(t *testing.T) {
 	assert.CheckErrorText(t, payout.CheckExecution("BANKDEFF", expiry), "has passed")
 	assert.CheckErrorText(t, payout.CheckExecution("BANKGB2L", time.Time{}), "executing_bank is")
 	assert.CheckErrorText(t, new(receipt.Payout).CheckExecution("", time.Time{}), "names no executing_bank")
+	payout.Replaces = "first"
+	assert.CheckErrorText(t, payout.CheckExecution("BANKDEFF", time.Time{}), "custody bank accept")
+}
+
+func TestHeadOfficeBICEqualsItsFirstEightCharacters(t *testing.T) {
+	for names, expected := range map[[2]string]bool{
+		{"BANKDEFFXXX", "BANKDEFF"}: true, {"bankdeff", "BANKDEFFxxx"}: true,
+		{"BANKDEFF500", "BANKDEFF"}: false, {"BANKDEFFXXX", "BANKDEFF500"}: false, {"My bank XXX", "My bank "}: false, {"", ""}: false,
+	} {
+		if actual := (&receipt.Payout{ExecutingBank: names[0]}).NamesBank(names[1]); actual != expected {
+			t.Errorf("NamesBank is %t for %q, expected %t", actual, names, expected)
+		}
+	}
 }

@@ -36,6 +36,9 @@ type Receipt struct {
 	// Entry is the encoded RequestEntry.
 	Entry []byte
 	Proof Proof
+	// Replaced is optional, and only for a replacement. It is the receipt of the
+	// payout that the message names in replaces, and has no Replaced itself.
+	Replaced *Receipt
 }
 
 // Verifier verifies receipts against a policy. It caches verified checkpoints
@@ -113,16 +116,41 @@ func (v *Verifier) VerifyEntry(entry []byte, proof Proof) (*SignedCheckpoint, er
 // Verify returns nil only if every field of r is authentic: the checkpoint
 // satisfies the policy and includes the entry, the entry is a request with r's
 // IDs and commits to r's message, crypto/ed25519 accepts the signature under
-// the entry's public key, and CheckMessage accepts the message.
+// the entry's public key, and CheckMessage accepts the message. The same holds
+// for r.Replaced. An authentic receipt is not yet one to pay: see package bank.
 func (v *Verifier) Verify(r *Receipt) error {
 	if _, err := v.VerifyEntry(r.Entry, r.Proof); err != nil {
 		return err
 	}
 	publicKey, err := r.checkEntry()
-	if err == nil && !ed25519.Verify(publicKey[:], r.Message, r.Signature) {
+	if err != nil {
+		return err
+	}
+	if !ed25519.Verify(publicKey[:], r.Message, r.Signature) {
 		return errInvalidSignature
 	}
-	return err
+	return r.checkReplaced(v.Verify)
+}
+
+// checkReplaced returns nil if r.Replaced is absent, or is the receipt that r's
+// message names and verify accepts it.
+func (r *Receipt) checkReplaced(verify func(*Receipt) error) error {
+	if r.Replaced == nil {
+		return nil
+	}
+	payout, err := ParsePayout(r.Message)
+	switch {
+	case err != nil || payout.Replaces == "":
+		return errors.New("receipt has the field replaced, but its message replaces nothing")
+	case r.Replaced.RequestID != payout.Replaces:
+		return fmt.Errorf("field replaced has request_id %.128q, but the message replaces %q", r.Replaced.RequestID, payout.Replaces)
+	case r.Replaced.Replaced != nil:
+		return errors.New("field replaced has a field replaced")
+	}
+	if err := verify(r.Replaced); err != nil {
+		return fmt.Errorf("field replaced: %w", err)
+	}
+	return nil
 }
 
 var errInvalidSignature = errors.New("signature is not valid for the message under the entry's public key")
@@ -140,13 +168,18 @@ func (r *Receipt) checkEntry() (publicKey [32]byte, err error) {
 	return entry.PublicKey, err
 }
 
-// VerifyPayout is Verify, and returns the payout that r authorizes, or
-// ErrNotPayout. A bank must also pay each RequestID at most once.
+// VerifyPayout is Verify, and returns r's payout, or ErrNotPayout, or
+// ErrNeedsLedger for a replacement. It checks neither the bank, the key, the date,
+// the voids nor the earlier payments, so it is not sufficient for paying.
 func (v *Verifier) VerifyPayout(r *Receipt) (Payout, error) {
 	if err := v.Verify(r); err != nil {
 		return Payout{}, err
 	}
-	return ParsePayout(r.Message)
+	payout, err := ParsePayout(r.Message)
+	if payout.Replaces != "" {
+		return Payout{}, ErrNeedsLedger
+	}
+	return payout, err
 }
 
 // CheckRequest returns an error unless e records the request with the given

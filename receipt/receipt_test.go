@@ -77,9 +77,10 @@ func (f *fixture) listInvalidReceipts(t testing.TB) (receipts []invalidReceipt) 
 	}
 	addNote("valid checkpoint of another root", "inclusion proof", otherLines...)
 	addNote("four cosignatures", "4 distinct cosigners", lines[:9]...)
-	addNote("one cosigner five times", "1 distinct cosigners", slices.Concat(lines[:5]...), bytes.Repeat(lines[5], 5))
+	addNote("one cosigner five times", "repeats the name and key ID", slices.Concat(lines[:5]...), bytes.Repeat(lines[5], 5))
 	addNote("invalid cosignature beside a quorum", "invalid signature of party-7", slices.Concat(lines[:11]...), otherLines[11])
-	addNote("invalid repeat of a cosigner", "invalid signature of party-1", slices.Concat(lines...), otherLines[5])
+	addNote("invalid repeat of a cosigner", "repeats the name and key ID", slices.Concat(lines...), otherLines[5])
+	addNote("valid repeat of a cosigner", "repeats the name and key ID", slices.Concat(lines...), lines[5])
 	addNote("no log signature", "no signature of the log key", slices.Concat(lines[:4], lines[5:])...)
 	addNote("invalid log signature", "invalid signature of the log key", slices.Concat(lines[:4], otherLines[4:5], lines[5:])...)
 	addNote("origin", "origin", []byte("x"), slices.Concat(lines...))
@@ -163,18 +164,20 @@ func TestJavaScriptExampleAgreesWithVerifier(t *testing.T) {
 
 // plainReceipt is the JSON form as encoding/json maps it.
 type plainReceipt struct {
-	RequestID string        `json:"request_id"`
-	KeyID     string        `json:"key_id"`
-	Message   []byte        `json:"message"`
-	Salt      []byte        `json:"salt"`
-	Signature []byte        `json:"signature"`
-	Entry     []byte        `json:"entry"`
-	Proof     receipt.Proof `json:"proof"`
+	RequestID string           `json:"request_id"`
+	KeyID     string           `json:"key_id"`
+	Message   []byte           `json:"message"`
+	Salt      []byte           `json:"salt"`
+	Signature []byte           `json:"signature"`
+	Entry     []byte           `json:"entry"`
+	Proof     receipt.Proof    `json:"proof"`
+	Replaced  *receipt.Receipt `json:"replaced,omitempty"`
 }
 
 func TestJSONAgreesWithStandardLibrary(t *testing.T) {
 	original := newFixture(t).view.CreateReceipt(299)
 	original.KeyID = "\x00\x1f\n\t é"
+	original.Replaced = new(*original)
 	var plain plainReceipt
 	if err := json.Unmarshal(original.AppendJSON(nil), &plain); err != nil || !reflect.DeepEqual(receipt.Receipt(plain), *original) {
 		t.Fatalf("encoding/json decoded %+v with error %v, expected %+v", plain, err, original)

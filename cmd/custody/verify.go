@@ -15,7 +15,7 @@ import (
 
 type verifyCommand struct {
 	Policy   string  `required:"" placeholder:"FILE" help:"The cluster's trust policy, policy.txt."`
-	Payouts  bool    `help:"Also fail on a line that is no payout, and print each distinct payout once, as a line of JSON."`
+	Payouts  bool    `help:"Also fail on a line that is no payout or is a replacement, and print each distinct payout once, as a line of JSON. To pay, use custody bank accept."`
 	Bank     *string `placeholder:"NAME" help:"Like --payouts, and also fail on a payout that does not name this executing_bank or is past its pay_by date."`
 	Receipts string  `arg:"" help:"File with one JSON receipt or cancellation a line."`
 }

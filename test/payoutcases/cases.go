@@ -4,13 +4,16 @@ package payoutcases
 
 import "strings"
 
-// The IDs of the request that carries each message, and two canonical messages.
+// The IDs of the request that carries each message, and three canonical messages.
 const (
 	RequestID = `p"1`
 	KeyID     = "key-0"
 	Version1  = `{"amount":"12.50","beneficiary":"José","currency":"EUR","key_id":"key-0","reference":"","request_id":"p\"1","type":"custody/payout/v1"}`
 	Version2  = `{"account":"DE89370400440532013000","amount":"12.50","beneficiary":"José","currency":"EUR","executing_bank":"BANKDEFF",` +
 		`"key_id":"key-0","pay_by":"2028-02-29","reference":"","request_id":"p\"1","type":"custody/payout/v2"}`
+	// Version3 is not in ListCases, because its verdict depends on the block version.
+	Version3 = `{"account":"DE89370400440532013000","amount":"12.50","beneficiary":"José","currency":"EUR","executing_bank":"BANKDEFF",` +
+		`"key_id":"key-0","pay_by":"2028-02-29","reference":"","replaces":"p\"0","request_id":"p\"1","type":"custody/payout/v3"}`
 )
 
 // Verdict classifies a message.
@@ -32,6 +35,8 @@ type Case struct {
 func editV1(pairs ...string) string { return strings.NewReplacer(pairs...).Replace(Version1) }
 
 func editV2(pairs ...string) string { return strings.NewReplacer(pairs...).Replace(Version2) }
+
+func editV3(pairs ...string) string { return strings.NewReplacer(pairs...).Replace(Version3) }
 
 // ListCases returns the same cases on every call.
 func ListCases() (cases []Case) {
@@ -55,6 +60,7 @@ func ListCases() (cases []Case) {
 		editV1("José", ""), editV1("José", " A"), editV1("José", `A\n`), editV1("José", "A\u00a0"), editV1("é", `\u00e9`), editV1("é", "\xe9"),
 		editV1("é", "\ufffd"), editV1("é", "\u0085x"), editV1("é", `\r`), editV1("é", "\x7f"),
 		editV1("v1", "v2"), editV1("v1", "v3"), editV2("v2", "v1"), editV2("DE89", "DE88"), editV2("DE89", "de89 "), editV2("2028", "2027"), editV2("BANKDEFF", ""),
+		editV2("v2", "v3"), editV3("v3", "v2"), editV3(`p\"0`, ""), editV3(`p\"0`, `p\"1`), editV3(`p\"0`, "é"), editV3(`p\"0`, `a\tb`), editV3(`p\"0`, strings.Repeat("x", 129)),
 		" "+Version1, Version1+"\n", "\ufeff"+Version1, "["+Version1+"]", "{}"+Version1, editV1(`":"`, `": "`), editV1("/", `\/`), editV1(`"`, "'"),
 		editV1("type", "TYPE"), editV1("type", `\u0074yp\u0065`), editV1("custody", `\u0063ustody`), editV1("payout/", `payout\u002F`),
 		editV1(`"type":`, `type/* x */:`), editV1("type", `type\u0000x`), strings.Join(strings.Split(Version1, ""), "\x00")+"\x00")

@@ -51,9 +51,13 @@ type requestBatch struct {
 
 // checkedMessage is the result of binding a message to its request.
 type checkedMessage struct {
-	amount receipt.Amount // zero for an opaque message
-	err    error
+	amount        receipt.Amount // zero for an opaque message
+	err           error
+	isReplacement bool
 }
+
+// replacementBeforeVersion3 is the verdict of block versions 1 and 2 on a replacement.
+var replacementBeforeVersion3 = checkedMessage{err: invalidMessageError{errors.New("a payout with replaces needs block version 3")}}
 
 // invalidMessageError is the refusal of a payout that is not bound to its request.
 type invalidMessageError struct{ error }
@@ -107,11 +111,11 @@ func (m *Machine) prepareBatch(requests []protocol.Request) *requestBatch {
 			continue
 		}
 		batch.commitments[position] = sha256.Sum256(request.Opening)
-		amount, _, err := receipt.CheckMessage(request.GetMessage(), request.ID, request.KeyID)
+		amount, isPayout, err := receipt.CheckMessage(request.GetMessage(), request.ID, request.KeyID)
 		if err != nil {
 			err = invalidMessageError{err}
 		}
-		batch.messages[position] = checkedMessage{amount, err}
+		batch.messages[position] = checkedMessage{amount, err, isPayout && receipt.IsReplacement(request.GetMessage())}
 	}
 	batch.probe = m.log.ProbeRequests(ids)
 	return batch

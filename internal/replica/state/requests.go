@@ -213,6 +213,9 @@ func (s *requestSequencer) addRequest(position int, request *protocol.Request) (
 		return loggedRequest{}, err
 	}
 	message := &s.batch.messages[position]
+	if message.isReplacement && s.machine.blockVersion < protocol.BlockVersion3 {
+		message = &replacementBeforeVersion3
+	}
 	if message.err != nil && s.machine.blockVersion >= protocol.BlockVersion2 {
 		return loggedRequest{}, message.err
 	}

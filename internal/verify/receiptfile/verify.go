@@ -15,7 +15,7 @@ type Options struct {
 	// Failures receives one line for each invalid line of the file.
 	Failures io.Writer
 	// Payouts receives the message of each distinct valid payout, one a line. If it
-	// is set, a line that is no payout is invalid.
+	// is set, a line that is no payout, or is a replacement, is invalid.
 	Payouts io.Writer
 	// CheckPayout is a further condition for a payout in Payouts.
 	CheckPayout func(*receipt.Payout) error
@@ -36,7 +36,7 @@ func (c Counts) String() (text string) {
 		text += fmt.Sprintf("%[1]d of %[1]d cancellations are valid; a cancellation authorizes no payment\n", c.CancellationCount)
 	}
 	if c.PayoutCount > 0 {
-		text += fmt.Sprintf("Distinct payouts: %d\n", c.PayoutCount)
+		text += fmt.Sprintf("Distinct payouts: %d\nThis is not sufficient for paying: `custody bank accept` also checks the key, the voids and the earlier payments.\n", c.PayoutCount)
 	}
 	return text
 }
@@ -49,8 +49,13 @@ func (o *Options) checkLine(line *Line) error {
 		return errors.New("a cancellation is not a payout")
 	}
 	payout, err := receipt.ParsePayout(line.Receipt.Message)
-	if err != nil || o.CheckPayout == nil {
+	switch {
+	case err != nil:
 		return err
+	case payout.Replaces != "":
+		return receipt.ErrNeedsLedger
+	case o.CheckPayout == nil:
+		return nil
 	}
 	return o.CheckPayout(&payout)
 }
@@ -72,9 +77,12 @@ func VerifyFile(ctx context.Context, policy *receipt.Policy, path string, option
 			_, err = fmt.Fprintf(options.Failures, "%s: line %d: %v\n", path, line.Number, failure)
 		} else if line.Cancellation != nil {
 			counts.CancellationCount++
-		} else if counts.ReceiptCount++; options.Payouts != nil && printed.AddIndex(line.Receipt.Proof.Index) {
-			counts.PayoutCount++
-			_, err = options.Payouts.Write(append(line.Receipt.Message, '\n'))
+		} else {
+			counts.ReceiptCount++
+			if options.Payouts != nil && printed.AddIndex(line.Receipt.Proof.Index) {
+				counts.PayoutCount++
+				_, err = options.Payouts.Write(append(line.Receipt.Message, '\n'))
+			}
 		}
 		return err
 	})

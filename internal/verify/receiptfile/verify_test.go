@@ -1,12 +1,14 @@
 package receiptfile
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -49,42 +51,121 @@ func TestBothVerifiersJudgePayoutsAndCancellations(t *testing.T) {
 	cancellation.RequestID = "d"
 	addLine(payoutcases.Invalid, "%s", cancellation.AppendJSON(nil))
 
+	for name, runVerifier := range listVerifiers(t, cluster, content.String()) {
+		t.Run(name, func(t *testing.T) {
+			for _, flags := range [][]string{nil, {"--payouts"}} {
+				var expectedLines []int
+				for i, verdict := range verdicts {
+					if verdict == payoutcases.Invalid || verdict == payoutcases.Opaque && flags != nil {
+						expectedLines = append(expectedLines, i+1)
+					}
+				}
+				payouts, failures := runVerifier(t, flags...)
+				checkFailedLines(t, failures, expectedLines...)
+				if flags != nil && payouts != expectedPayouts.String() {
+					t.Errorf("payouts are\n%s\nexpected\n%s", payouts, &expectedPayouts)
+				}
+			}
+		})
+	}
+}
+
+// verifyFunc verifies a file that has an invalid line, with the flags of `custody verify`.
+type verifyFunc func(t *testing.T, flags ...string) (payouts, failures string)
+
+func listVerifiers(t *testing.T, cluster *logtest.Cluster, content string) map[string]verifyFunc {
 	policyPath, path := filepath.Join(t.TempDir(), "policy.txt"), filepath.Join(t.TempDir(), "receipts.jsonl")
 	assert.RequireNoError(t, os.WriteFile(policyPath, cluster.PolicyText, 0o600))
-	assert.RequireNoError(t, os.WriteFile(path, []byte(content.String()), 0o600))
-	for name, runVerifier := range map[string]func(*testing.T, Options) error{
-		"Go": func(t *testing.T, options Options) error {
+	assert.RequireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+	return map[string]verifyFunc{
+		"Go": func(t *testing.T, flags ...string) (string, string) {
+			var payouts, failures strings.Builder
+			options := Options{Failures: &failures}
+			if len(flags) > 0 {
+				options.Payouts = &payouts
+			}
+			if len(flags) > 1 {
+				options.CheckPayout = func(payout *receipt.Payout) error { return payout.CheckExecution(flags[1], time.Now()) }
+			}
 			_, err := VerifyFile(t.Context(), cluster.Policy, path, options)
-			return err
+			assert.CheckErrorText(t, err, "receipts are invalid")
+			return payouts.String(), failures.String()
 		},
-		"JavaScript": func(t *testing.T, options Options) error {
-			command := exec.Command("node", "../../../examples/verify-receipts.mjs", policyPath, path)
+		"JavaScript": func(t *testing.T, flags ...string) (string, string) {
+			command := exec.Command("node", append([]string{"../../../examples/verify-receipts.mjs", policyPath, path}, flags...)...)
 			if command.Err != nil {
 				t.Skip(command.Err)
 			}
-			if command.Stdout, command.Stderr = options.Payouts, options.Failures; options.Payouts != nil {
-				command.Args = append(command.Args, "--payouts")
-			}
-			return command.Run()
+			var payouts, failures strings.Builder
+			command.Stdout, command.Stderr = &payouts, &failures
+			assert.CheckErrorText(t, command.Run(), "exit status 1")
+			return payouts.String(), failures.String()
 		},
-	} {
+	}
+}
+
+func checkFailedLines(t *testing.T, failures string, expectedLines ...int) {
+	t.Helper()
+	var lines []int
+	for _, match := range regexp.MustCompile(`line (\d+): `).FindAllStringSubmatch(failures, -1) {
+		lines = append(lines, assert.RequireValue(strconv.Atoi(match[1])))
+	}
+	if !slices.Equal(lines, expectedLines) {
+		t.Errorf("lines %v failed, expected %v:\n%s", lines, expectedLines, failures)
+	}
+}
+
+func TestBothVerifiersCheckBankDateAndReplacements(t *testing.T) {
+	cluster := logtest.NewCluster(t)
+	log := cluster.NewLog()
+	firstIndex := log.GetSize()
+	payouts := []receipt.Payout{
+		{ExecutingBank: "BANKDEFF", PayBy: "2999-01-01"}, {ExecutingBank: "bankdeffXXX"},
+		{ExecutingBank: "BANKGB2L"}, {}, {ExecutingBank: "BANKDEFF", PayBy: "2020-01-01"}, {ExecutingBank: "BANKDEFF", Replaces: "0"},
+	}
+	for i, payout := range payouts {
+		payout.RequestID, payout.KeyID, payout.Beneficiary = strconv.Itoa(i), "key-0", "A"
+		payout.Amount = receipt.Amount{Currency: receipt.Currency{'E', 'U', 'R'}, MinorUnits: 1}
+		log.AddMessage(payout.KeyID, payout.RequestID, assert.RequireValue(payout.BuildMessage()))
+	}
+	view := log.Publish()
+	var content []byte
+	createReceipt := func(offset uint64) *receipt.Receipt { return view.CreateReceipt(firstIndex + offset) }
+	addLine := func(offset uint64, edit func(*receipt.Receipt)) {
+		signed := createReceipt(offset)
+		edit(signed)
+		content = append(signed.AppendJSON(content), '\n')
+	}
+	for offset := range uint64(len(payouts)) {
+		addLine(offset, func(*receipt.Receipt) {})
+	}
+	addLine(5, func(r *receipt.Receipt) { r.Replaced = createReceipt(0) })
+	// Lines 8 to 13 are not authentic.
+	addLine(5, func(r *receipt.Receipt) { r.Replaced = createReceipt(1) })
+	addLine(1, func(r *receipt.Receipt) { r.Replaced = createReceipt(0) })
+	addLine(5, func(r *receipt.Receipt) {
+		r.Replaced = createReceipt(0)
+		r.Replaced.Signature[0] ^= 1
+	})
+	addLine(5, func(r *receipt.Receipt) {
+		r.Replaced = createReceipt(0)
+		r.Replaced.Replaced = createReceipt(0)
+	})
+	noteLines := bytes.SplitAfter(view.Note, []byte("\n"))
+	addLine(0, func(r *receipt.Receipt) { r.Proof.Checkpoint = slices.Concat(view.Note, noteLines[5]) })
+	addLine(0, func(r *receipt.Receipt) { r.Proof.Checkpoint = slices.Concat(slices.Delete(noteLines, 5, 6)...) })
+
+	for name, runVerifier := range listVerifiers(t, cluster, string(content)) {
 		t.Run(name, func(t *testing.T) {
-			var failures, payouts strings.Builder
-			for _, options := range []Options{{Failures: &failures}, {Failures: &failures, Payouts: &payouts}} {
-				var expectedLines []string
-				for i, verdict := range verdicts {
-					if verdict == payoutcases.Invalid || verdict == payoutcases.Opaque && options.Payouts != nil {
-						expectedLines = append(expectedLines, fmt.Sprintf("line %d: ", i+1))
-					}
-				}
-				failures.Reset()
-				if err := runVerifier(t, options); err == nil || !slices.Equal(regexp.MustCompile(`line \d+: `).FindAllString(failures.String(), -1), expectedLines) {
-					t.Errorf("error is %v, expected failures of %q, got:\n%s", err, expectedLines, &failures)
-				}
+			_, failures := runVerifier(t)
+			checkFailedLines(t, failures, 8, 9, 10, 11, 12, 13)
+			if !strings.Contains(failures, "policy may be out of date") || !strings.Contains(failures, "custody setup update") {
+				t.Errorf("the failure of line 13 does not name the policy update:\n%s", failures)
 			}
-			if payouts.String() != expectedPayouts.String() {
-				t.Errorf("payouts are\n%s\nexpected\n%s", &payouts, &expectedPayouts)
-			}
+			_, failures = runVerifier(t, "--payouts")
+			checkFailedLines(t, failures, 6, 7, 8, 9, 10, 11, 12, 13)
+			_, failures = runVerifier(t, "--bank", "BANKDEFF")
+			checkFailedLines(t, failures, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13)
 		})
 	}
 }

@@ -1,0 +1,51 @@
+package receipt
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+	"time"
+)
+
+// ErrNeedsLedger rejects a replacement in a check that has no record of payments.
+var ErrNeedsLedger = errors.New("payout replaces another one that may be paid; only `custody bank accept` can decide it")
+
+// headOfficeSyntax matches a BIC with the branch code of the primary office (ISO 9362).
+var headOfficeSyntax = regexp.MustCompile(`^[A-Za-z0-9]{4}[A-Za-z]{2}[A-Za-z0-9]{2}[Xx]{3}$`)
+
+func trimHeadOffice(bank string) string {
+	if len(bank) == len("BANKDEFFXXX") && headOfficeSyntax.MatchString(bank) {
+		return bank[:len("BANKDEFF")]
+	}
+	return bank
+}
+
+// NamesBank reports whether ExecutingBank is bank, in either letter case. A BIC
+// with the branch code XXX equals its first eight characters.
+func (p *Payout) NamesBank(bank string) bool {
+	return p.ExecutingBank != "" && strings.EqualFold(trimHeadOffice(p.ExecutingBank), trimHeadOffice(bank))
+}
+
+// CheckDate returns an error if the PayBy date has passed at now.
+func (p *Payout) CheckDate(now time.Time) error {
+	if p.PayBy != "" && p.PayBy < now.UTC().Format(time.DateOnly) {
+		return fmt.Errorf("pay_by date %s has passed", p.PayBy)
+	}
+	return nil
+}
+
+// CheckExecution returns an error unless the payout names bank, is not past its
+// PayBy date at now, and replaces nothing. That is not sufficient for paying:
+// package bank also checks the key, the voids and the earlier payments.
+func (p *Payout) CheckExecution(bank string, now time.Time) error {
+	switch {
+	case p.Replaces != "":
+		return ErrNeedsLedger
+	case p.ExecutingBank == "":
+		return errors.New("payout names no executing_bank, so another bank could pay it too")
+	case !p.NamesBank(bank):
+		return fmt.Errorf("executing_bank is %.64q, expected %q", p.ExecutingBank, bank)
+	}
+	return p.CheckDate(now)
+}
