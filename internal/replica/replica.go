@@ -98,6 +98,8 @@ func (r *replica) assembleComponents(previous *replica) (err error) {
 	}
 	r.syncServer = blocksync.NewServer(r.store)
 	r.heartbeats = heartbeat.New(self, r.getLocalState)
+	size, root := r.store.GetTreeHead()
+	r.heartbeats.AddHead(last.Block.Height, size, root)
 	r.registry.MustRegister(r.heartbeats)
 	r.assembleSigning()
 	return nil
@@ -106,6 +108,7 @@ func (r *replica) assembleComponents(previous *replica) (err error) {
 func (r *replica) observeApplied(applied chain.AppliedBlock) {
 	r.outcomes.RecordBlock(applied)
 	r.collector.AddHead(applied.Head.Size, applied.Head.Root)
+	r.heartbeats.AddHead(applied.Head.Height, applied.Head.Size, applied.Head.Root)
 	r.ordering.MarkApplied()
 }
 
@@ -147,6 +150,7 @@ func (r *replica) runComponents(ctx context.Context) error {
 	group.Go(func() error { return r.ordering.Run(ctx) })
 	group.Go(func() error { return r.chain.Run(ctx) })
 	group.Go(func() error { return r.proveNextEpoch(ctx) })
+	group.Go(func() error { return r.heartbeats.WaitForDivergence(ctx) })
 	group.Go(func() error { return publicServer.Serve(ctx, publicListener) })
 	group.Go(func() error { return admin.Serve(ctx, r.configuration.AdminListenAddress, r.registry, r.checkServing) })
 	group.Go(func() error {
@@ -195,5 +199,5 @@ func (r *replica) checkServing() error {
 
 func (r *replica) getLocalState() heartbeat.LocalState {
 	ordered := r.ordering.GetStatus()
-	return heartbeat.LocalState{IsReady: ordered.CaughtUp && !ordered.Stale, SignerCount: r.relay.CountSigners(), Height: r.chain.GetLastBlock().Height}
+	return heartbeat.LocalState{IsReady: ordered.CaughtUp && !ordered.Stale, SignerCount: r.relay.CountSigners()}
 }

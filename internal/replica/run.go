@@ -14,6 +14,7 @@ import (
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/platform/admin"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/heartbeat"
 	"github.com/purlane/custody/internal/replica/ordering/consensus"
 	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/internal/replica/storesync"
@@ -24,6 +25,17 @@ import (
 // replica that is far behind stops, installs its peers' snapshot and starts
 // again, so no component has to handle a jump of the state.
 func Run(ctx context.Context, configuration *config.Replica, logger *slog.Logger) error {
+	if err := checkDivergenceMarker(configuration.DataDirectory); err != nil {
+		return err
+	}
+	err := runEpochs(ctx, configuration, logger)
+	if errors.Is(err, heartbeat.ErrDiverged) || errors.Is(err, protocol.ErrForgedHistory) {
+		return recordDivergence(configuration.DataDirectory, err)
+	}
+	return err
+}
+
+func runEpochs(ctx context.Context, configuration *config.Replica, logger *slog.Logger) error {
 	identity, err := transport.NewIdentity(configuration.ReplicaKey)
 	for err == nil && ctx.Err() == nil {
 		latest := configuration.Membership

@@ -36,8 +36,12 @@ type Heartbeat struct {
 	// which it receives the heartbeats of two processes.
 	ReachableParties  uint32 `protobuf:"varint,6,opt,name=reachable_parties,json=reachableParties,proto3" json:"reachable_parties,omitempty"`
 	DuplicatedParties uint32 `protobuf:"varint,7,opt,name=duplicated_parties,json=duplicatedParties,proto3" json:"duplicated_parties,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The height of the sender's last applied block.
+	Height uint64 `protobuf:"varint,8,opt,name=height,proto3" json:"height,omitempty"`
+	// The sender's tree at the height in the receiver's last heartbeat, if it knows that tree.
+	ComparedHead  *TreeHead `protobuf:"bytes,9,opt,name=compared_head,json=comparedHead,proto3" json:"compared_head,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -119,6 +123,81 @@ func (x *Heartbeat) GetDuplicatedParties() uint32 {
 	return 0
 }
 
+func (x *Heartbeat) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetComparedHead() *TreeHead {
+	if x != nil {
+		return x.ComparedHead
+	}
+	return nil
+}
+
+// TreeHead is the log at the end of the block at a height.
+type TreeHead struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Size          uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Root          []byte                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TreeHead) Reset() {
+	*x = TreeHead{}
+	mi := &file_status_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TreeHead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TreeHead) ProtoMessage() {}
+
+func (x *TreeHead) ProtoReflect() protoreflect.Message {
+	mi := &file_status_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TreeHead.ProtoReflect.Descriptor instead.
+func (*TreeHead) Descriptor() ([]byte, []int) {
+	return file_status_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TreeHead) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *TreeHead) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *TreeHead) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
 // Readiness is a replica's answer to a client's ping.
 type Readiness struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -134,7 +213,7 @@ type Readiness struct {
 
 func (x *Readiness) Reset() {
 	*x = Readiness{}
-	mi := &file_status_proto_msgTypes[1]
+	mi := &file_status_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -146,7 +225,7 @@ func (x *Readiness) String() string {
 func (*Readiness) ProtoMessage() {}
 
 func (x *Readiness) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[1]
+	mi := &file_status_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -159,7 +238,7 @@ func (x *Readiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness.ProtoReflect.Descriptor instead.
 func (*Readiness) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{1}
+	return file_status_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Readiness) GetClockMs() int64 {
@@ -201,7 +280,7 @@ type PartyProblem struct {
 
 func (x *PartyProblem) Reset() {
 	*x = PartyProblem{}
-	mi := &file_status_proto_msgTypes[2]
+	mi := &file_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +292,7 @@ func (x *PartyProblem) String() string {
 func (*PartyProblem) ProtoMessage() {}
 
 func (x *PartyProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[2]
+	mi := &file_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,7 +305,7 @@ func (x *PartyProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartyProblem.ProtoReflect.Descriptor instead.
 func (*PartyProblem) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{2}
+	return file_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PartyProblem) GetParty() uint32 {
@@ -255,7 +334,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\n" +
-	"custody.v1\"\xf6\x01\n" +
+	"custody.v1\"\xc9\x02\n" +
 	"\tHeartbeat\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\x06R\n" +
 	"instanceId\x12\x19\n" +
@@ -264,7 +343,13 @@ const file_status_proto_rawDesc = "" +
 	"\astalled\x18\x04 \x01(\bR\astalled\x12!\n" +
 	"\fsigner_count\x18\x05 \x01(\rR\vsignerCount\x12+\n" +
 	"\x11reachable_parties\x18\x06 \x01(\rR\x10reachableParties\x12-\n" +
-	"\x12duplicated_parties\x18\a \x01(\rR\x11duplicatedParties\"\xac\x01\n" +
+	"\x12duplicated_parties\x18\a \x01(\rR\x11duplicatedParties\x12\x16\n" +
+	"\x06height\x18\b \x01(\x04R\x06height\x129\n" +
+	"\rcompared_head\x18\t \x01(\v2\x14.custody.v1.TreeHeadR\fcomparedHead\"J\n" +
+	"\bTreeHead\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x12\n" +
+	"\x04root\x18\x03 \x01(\fR\x04root\"\xac\x01\n" +
 	"\tReadiness\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12!\n" +
 	"\fsubmitter_id\x18\x02 \x01(\tR\vsubmitterId\x12+\n" +
@@ -287,19 +372,21 @@ func file_status_proto_rawDescGZIP() []byte {
 	return file_status_proto_rawDescData
 }
 
-var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_status_proto_goTypes = []any{
 	(*Heartbeat)(nil),    // 0: custody.v1.Heartbeat
-	(*Readiness)(nil),    // 1: custody.v1.Readiness
-	(*PartyProblem)(nil), // 2: custody.v1.PartyProblem
+	(*TreeHead)(nil),     // 1: custody.v1.TreeHead
+	(*Readiness)(nil),    // 2: custody.v1.Readiness
+	(*PartyProblem)(nil), // 3: custody.v1.PartyProblem
 }
 var file_status_proto_depIdxs = []int32{
-	2, // 0: custody.v1.Readiness.problems:type_name -> custody.v1.PartyProblem
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1, // 0: custody.v1.Heartbeat.compared_head:type_name -> custody.v1.TreeHead
+	3, // 1: custody.v1.Readiness.problems:type_name -> custody.v1.PartyProblem
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -313,7 +400,7 @@ func file_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_status_proto_rawDesc), len(file_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

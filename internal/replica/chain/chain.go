@@ -122,7 +122,7 @@ func (c *Chain) checkEpochEnd() error {
 	applied, _ := c.config.Machine.GetMemberships()
 	proven := c.config.Membership.GetEpoch(applied.Epoch)
 	if actual := applied.GetEpoch(proven.Epoch).Switch; actual != proven.Switch {
-		return fmt.Errorf("the store has a forged history: epoch %d begins after block %s, but its proof names block %s", proven.Epoch, actual.BlockDigest, proven.Switch.BlockDigest)
+		return fmt.Errorf("%w: epoch %d begins after block %s, but its proof names block %s", protocol.ErrForgedHistory, proven.Epoch, actual.BlockDigest, proven.Switch.BlockDigest)
 	}
 	if applied.Epoch > proven.Epoch {
 		close(c.epochEnded)
@@ -177,7 +177,7 @@ func (c *Chain) storeBlocks(ctx context.Context) error {
 		}
 		// A certificate does not imply this link if retired keys certified parent.
 		if parent.Height > 0 && next.Block.Parent != parent.ComputeDigest() {
-			return fmt.Errorf("the store has a forged history: block %d does not extend the stored block %d", next.Block.Height, parent.Height)
+			return fmt.Errorf("%w: block %d does not extend the stored block %d", protocol.ErrForgedHistory, next.Block.Height, parent.Height)
 		}
 		parent = next.Block
 		_, pending := c.config.Machine.GetMemberships()

@@ -1,5 +1,5 @@
 // Package heartbeat exchanges each replica's health with its peers, so that each
-// can say whether the cluster can sign. No protocol decision depends on it.
+// can say whether the cluster can sign, and can detect that its own log has diverged.
 package heartbeat
 
 import (
@@ -33,7 +33,6 @@ type LocalState struct {
 	// IsReady is true if the replica has caught up and votes.
 	IsReady     bool
 	SignerCount int
-	Height      uint64
 }
 
 // Exchange sends and receives heartbeats. It is safe for concurrent use.
@@ -41,9 +40,12 @@ type Exchange struct {
 	self          protocol.PartyID
 	instanceID    uint64
 	getLocalState func() LocalState
+	// divergence holds the first error of heads.compareHead.
+	divergence chan error
 
 	mutex           sync.Mutex // guards the fields below and those of each stream
 	local           LocalState
+	heads           headHistory
 	heightChangedAt time.Time
 	outgoing        [protocol.PartyCount]*transport.Conn
 	incoming        [protocol.PartyCount][]*stream // oldest first
@@ -58,7 +60,7 @@ type stream struct {
 
 // New returns the exchange of party self. Only Run calls getLocalState.
 func New(self protocol.PartyID, getLocalState func() LocalState) *Exchange {
-	return &Exchange{self: self, instanceID: rand.Uint64(), getLocalState: getLocalState}
+	return &Exchange{self: self, instanceID: rand.Uint64(), getLocalState: getLocalState, divergence: make(chan error, 1)}
 }
 
 // Run sends heartbeats, and logs each change of the diagnosis, until ctx ends. It
@@ -92,15 +94,17 @@ func (e *Exchange) Run(ctx context.Context, identity *transport.Identity, endpoi
 func (e *Exchange) sendHeartbeats(local LocalState, now time.Time) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if local.Height != e.local.Height {
-		e.heightChangedAt = now
-	}
 	e.local = local
-	frame := transport.Marshal(e.buildHeartbeat(now))
-	for _, conn := range e.outgoing {
-		if conn != nil {
-			conn.SendFrame(frame)
+	heartbeat := e.buildHeartbeat(now)
+	for index, conn := range e.outgoing {
+		if conn == nil {
+			continue
 		}
+		heartbeat.ComparedHead = nil
+		if live, _ := e.findLiveStream(protocol.PartyID(index+1), now); live != nil {
+			heartbeat.ComparedHead = e.heads.describeHead(live.latest.Height)
+		}
+		conn.SendFrame(transport.Marshal(heartbeat))
 	}
 }
 
@@ -127,6 +131,12 @@ func (e *Exchange) recordHeartbeat(peer protocol.PartyID, source *stream, heartb
 		source.firstReceivedAt, e.incoming[peer-1] = now, append(streams, source)
 	}
 	source.latest, source.lastReceivedAt = heartbeat, now
+	if err := e.heads.compareHead(peer, heartbeat.ComparedHead); err != nil {
+		select {
+		case e.divergence <- err:
+		default:
+		}
+	}
 }
 
 // findLiveStream returns the newest stream of party that has not timed out, or
@@ -160,6 +170,7 @@ func (e *Exchange) buildHeartbeat(now time.Time) *wire.Heartbeat {
 	return &wire.Heartbeat{
 		InstanceId: e.instanceID, ClockMs: now.UnixMilli(), Ready: e.local.IsReady, Stalled: now.Sub(e.heightChangedAt) > stallTimeout,
 		SignerCount: uint32(e.local.SignerCount), ReachableParties: uint32(reachable), DuplicatedParties: uint32(duplicated),
+		Height: e.heads.lastHeight,
 	}
 }
 

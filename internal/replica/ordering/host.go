@@ -153,7 +153,11 @@ func (h *Host) inheritSpool(previous *Host) error {
 // Run serves until ctx ends or a write fails.
 func (h *Host) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { h.runLoop(ctx); return nil })
+	group.Go(func() (err error) {
+		defer recoverForgedHistory(&err)
+		h.runLoop(ctx)
+		return nil
+	})
 	group.Go(func() error { return h.writeVotes(ctx) })
 	group.Go(func() error { return h.writeSpool(ctx) })
 	for _, peer := range h.listPeers() {

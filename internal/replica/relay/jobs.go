@@ -163,6 +163,8 @@ func (j *job) obtainResult() (*wire.JobResult, error) {
 		if messages, err = j.collectEvidence(evidence); err != nil {
 			return nil, err
 		}
+	} else if err := checkOwnTree(j.ctx, j.config, evidence.Checkpoint); err != nil {
+		return nil, err
 	}
 	result := &wire.JobResult{
 		Checkpoint: evidence.Checkpoint, Indexes: evidence.Indexes, Entries: evidence.Entries, Salts: evidence.Salts, Proof: evidence.Proof,

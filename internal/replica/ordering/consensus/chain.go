@@ -110,8 +110,8 @@ func (ch *chain) collectBranch(digest protocol.Digest) (branch []*heldBlock, mis
 		}
 		if held.block.Height <= ch.delivered.block.Height || len(branch) > 0 && held.block.Height+1 != branch[len(branch)-1].block.Height ||
 			held.block.Height == ch.delivered.block.Height+1 && held.block.Parent != ch.delivered.digest {
-			panic(fmt.Sprintf("consensus: certified block %s at height %d does not extend final block %s at height %d",
-				digest, held.block.Height, ch.delivered.digest, ch.delivered.block.Height))
+			panic(fmt.Errorf("%w: certified block %s at height %d does not extend final block %s at height %d",
+				protocol.ErrForgedHistory, digest, held.block.Height, ch.delivered.digest, ch.delivered.block.Height))
 		}
 		branch, digest = append(branch, held), held.block.Parent
 	}
@@ -165,8 +165,8 @@ func (c *Core) deliverFinalized() {
 			return
 		}
 		if len(branch) == 0 {
-			panic(fmt.Sprintf("consensus: block %s of view %s is finalized in view %s",
-				finalization.Digest, FormatView(ch.delivered.block.View), FormatView(finalization.View)))
+			panic(fmt.Errorf("%w: block %s of view %s is finalized in view %s",
+				protocol.ErrForgedHistory, finalization.Digest, FormatView(ch.delivered.block.View), FormatView(finalization.View)))
 		}
 		for i := len(branch) - 1; i >= 0 && !c.isHostBehind(); i-- {
 			finalized := protocol.FinalizedBlock{Block: branch[i].block}

@@ -1,0 +1,6 @@
+package protocol
+
+import "errors"
+
+// ErrForgedHistory reports stored blocks that are not ancestors of the finalized ones.
+var ErrForgedHistory = errors.New("the store has a forged history")
