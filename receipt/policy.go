@@ -149,11 +149,17 @@ type policyParser struct {
 	members map[string]bool
 }
 
+// SplitPolicyLine returns the fields of one line of a policy, which may have its line
+// ending. Only spaces and tabs separate them.
+func SplitPolicyLine(line string) []string {
+	return strings.FieldsFunc(line, func(r rune) bool { return r == ' ' || r == '\t' || r == '\r' || r == '\n' })
+}
+
 func (p *policyParser) parseLine(line string) error {
 	if strings.ContainsFunc(line, func(r rune) bool { return r < ' ' && r != '\t' || r == 0x7f }) {
 		return errors.New("found a control character")
 	}
-	fields := strings.FieldsFunc(line, func(r rune) bool { return r == ' ' || r == '\t' })
+	fields := SplitPolicyLine(line)
 	if len(fields) == 0 {
 		return nil
 	}
@@ -178,8 +184,9 @@ func (p *policyParser) parseLine(line string) error {
 	}
 }
 
-// parseKeyAndURL parses "<vkey> [<url>]" and rejects a key that the policy
-// already has, under any name.
+// parseKeyAndURL parses "<vkey> [<url>]" and rejects a key that the policy already
+// has in the same role, under any name. The log key may also be a cosigner key,
+// because a checkpoint body is never the input of a cosignature.
 func (p *policyParser) parseKeyAndURL(arguments []string, keyType byte) (key VerifierKey, url string, err error) {
 	if len(arguments) < 1 || len(arguments) > 2 {
 		return key, "", fmt.Errorf("found %d fields, expected a key and an optional URL", len(arguments))
@@ -188,7 +195,7 @@ func (p *policyParser) parseKeyAndURL(arguments []string, keyType byte) (key Ver
 		return key, "", err
 	}
 	if slices.ContainsFunc(p.keys, func(known VerifierKey) bool {
-		return bytes.Equal(known.PublicKey, key.PublicKey) || known.Name == key.Name && known.computeID() == key.computeID()
+		return known.Type == key.Type && bytes.Equal(known.PublicKey, key.PublicKey)
 	}) {
 		return key, "", fmt.Errorf("key %q duplicates an earlier key", key.Name)
 	}
@@ -224,8 +231,18 @@ func (p *policyParser) parseWitness(arguments []string) error {
 		return err
 	}
 	p.policy.Witnesses = append(p.policy.Witnesses, Witness{Name: arguments[0], Key: key, URL: url})
-	p.policy.witnessIndexes[keyReference{key.Name, key.computeID()}] = index
-	return p.defineRule(arguments[0], &rule{witness: index})
+	return errors.Join(p.addKeyReference(key, index), p.defineRule(arguments[0], &rule{witness: index}))
+}
+
+// addKeyReference permits equal key IDs among the keys of one witness. Anybody can
+// generate such a pair, and the tree size selects the key.
+func (p *policyParser) addKeyReference(key VerifierKey, witnessIndex int) error {
+	reference := keyReference{key.Name, key.computeID()}
+	if known, found := p.policy.witnessIndexes[reference]; found && known != witnessIndex {
+		return fmt.Errorf("key %q duplicates the name and key ID of another witness", key.Name)
+	}
+	p.policy.witnessIndexes[reference] = witnessIndex
+	return nil
 }
 
 func (p *policyParser) parseGroup(arguments []string) error {

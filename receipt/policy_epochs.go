@@ -60,6 +60,5 @@ func (p *policyParser) parseRetiredKey(arguments []string) error {
 		return fmt.Errorf("tree size is %.24q, expected a number above that of the witness's previous key", arguments[2])
 	}
 	witness.retired = append(witness.retired, retiredKey{key, lastSize})
-	p.policy.witnessIndexes[keyReference{key.Name, key.computeID()}] = index
-	return nil
+	return p.addKeyReference(key, index)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/operator/setup"
 	"github.com/purlane/custody/internal/operator/submit"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/tlog/epochs"
@@ -23,7 +24,7 @@ type governanceCommand struct {
 	Inspect    inspectCommand        `cmd:"" help:"Print a proposal in readable form, and check approvals of it."`
 	Approve    approveCommand        `cmd:"" help:"Sign a proposal with an operator key. It needs no network."`
 	Submit     submitCommand         `cmd:"" help:"Send a proposal and its approvals to the cluster."`
-	List       listGovernanceCommand `cmd:"" help:"List submitters, grants, freezes and spending limits, verified from the public log."`
+	List       listGovernanceCommand `cmd:"" help:"List submitters, grants, freezes, spending limits and voids, verified from the public log."`
 	RevokeSelf revokeSelfCommand     `cmd:"" help:"Revoke a submitter at once and permanently, with its own key and no approvals."`
 }
 
@@ -118,6 +119,9 @@ func (c *approveCommand) Run() error {
 		return err
 	}
 	fmt.Print(proposal.Describe(genesis))
+	if err := setup.CheckProposedMemberships(genesis, proposal); err != nil {
+		return err
+	}
 	operatorKey, err := config.LoadPrivateKey(c.OperatorKey)
 	if err != nil {
 		return err

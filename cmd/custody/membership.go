@@ -109,8 +109,9 @@ func (c *setupJoinCommand) Run(ctx context.Context) error {
 }
 
 type setupUpdateCommand struct {
-	Genesis string `type:"path" placeholder:"FILE" help:"A genesis file to update. Its fingerprint stays the same."`
-	Policy  string `type:"path" placeholder:"FILE" help:"A trust policy to update. It still verifies all earlier receipts."`
+	Genesis string   `type:"path" placeholder:"FILE" help:"A genesis file to update. Its fingerprint stays the same."`
+	Policy  string   `type:"path" placeholder:"FILE" help:"A trust policy to update. It still verifies all earlier receipts."`
+	From    []string `placeholder:"URL" help:"The public URL of a current party, for a file whose own addresses are all out of date. It need not be trusted."`
 }
 
 func (c *setupUpdateCommand) Run(ctx context.Context) (err error) {
@@ -119,7 +120,7 @@ func (c *setupUpdateCommand) Run(ctx context.Context) (err error) {
 	}
 	var latest *protocol.Membership
 	if c.Genesis != "" {
-		if latest, err = loadLatestMembership(ctx, c.Genesis); err != nil {
+		if latest, err = c.fetchLatestMembership(ctx); err != nil {
 			return err
 		}
 		if err := updateFile(c.Genesis, config.MarshalGenesis(latest), latest.Epoch); err != nil || c.Policy == "" {
@@ -133,12 +134,25 @@ func (c *setupUpdateCommand) Run(ctx context.Context) (err error) {
 	if latest != nil {
 		policy, err = epochs.AlignPolicy(policy, latest)
 	} else {
-		policy, err = logclient.FetchLatestPolicy(ctx, policy, logclient.Options{})
+		policy, err = logclient.FetchLatestPolicy(ctx, policy, logclient.Options{EpochURLs: c.From})
 	}
 	if err != nil {
 		return err
 	}
 	return updateFile(c.Policy, policy.Text, policy.Epoch)
+}
+
+func (c *setupUpdateCommand) fetchLatestMembership(ctx context.Context) (*protocol.Membership, error) {
+	known, err := config.LoadGenesis(c.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	if len(c.From) > 0 {
+		if known, err = logclient.FetchLatestMembership(ctx, known, logclient.Options{EpochURLs: c.From}); err != nil {
+			return nil, err
+		}
+	}
+	return epochs.FetchLatest(ctx, known)
 }
 
 func updateFile(path string, data []byte, epoch uint32) error {

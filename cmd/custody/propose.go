@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -21,19 +22,21 @@ type proposeCommand struct {
 	ExpiresIn time.Duration `help:"How long the proposal can be approved and submitted; at most 720h." default:"72h"`
 	previewFlags
 
-	CreateKeys      createKeysCommand      `cmd:"" help:"Generate payout keys under new IDs (5 approvals)."`
-	AddSubmitter    addSubmitterCommand    `cmd:"" help:"Register a submitter (5 approvals)."`
-	RotateSubmitter rotateSubmitterCommand `cmd:"" help:"Replace a submitter's public key (5 approvals)."`
-	RevokeSubmitter revokeSubmitterCommand `cmd:"" help:"Revoke a submitter permanently (3 approvals)."`
-	GrantKeys       grantKeysCommand       `cmd:"" help:"Let a submitter sign with keys (5 approvals)."`
-	FreezeKeys      freezeKeysCommand      `cmd:"" help:"Refuse new requests for keys (3 approvals)."`
-	UnfreezeKeys    unfreezeKeysCommand    `cmd:"" help:"Accept new requests for frozen keys again (5 approvals)."`
-	WithdrawKeys    withdrawKeysCommand    `cmd:"" help:"End a submitter's grant of keys (3 approvals)."`
-	SetLimits       setLimitsCommand       `cmd:"" help:"Replace the spending limit of keys or of a submitter in one currency (3 approvals to narrow, 5 to widen)."`
-	RemoveLimits    removeLimitsCommand    `cmd:"" help:"Remove all spending limits of keys or of a submitter (5 approvals)."`
-	SetPrefix       setPrefixCommand       `cmd:"" help:"Confine a submitter to request IDs with a prefix (3 approvals to narrow, 5 to widen)."`
-	ChangeMembers   changeMembersCommand   `cmd:"" help:"Move parties, refresh all shares or replace a party (5 approvals)."`
-	CancelChange    cancelChangeCommand    `cmd:"" help:"Abandon a refresh that has not ended (3 approvals)."`
+	CreateKeys       createKeysCommand       `cmd:"" help:"Generate payout keys under new IDs (5 approvals)."`
+	AddSubmitter     addSubmitterCommand     `cmd:"" help:"Register a submitter (5 approvals)."`
+	RotateSubmitter  rotateSubmitterCommand  `cmd:"" help:"Replace a submitter's public key (5 approvals)."`
+	RevokeSubmitter  revokeSubmitterCommand  `cmd:"" help:"Revoke a submitter permanently (3 approvals)."`
+	VoidPayouts      voidPayoutsCommand      `cmd:"" help:"Revoke a submitter, and tell the banks not to pay what it logged since a time (3 approvals)."`
+	ReplaceSubmitter replaceSubmitterCommand `cmd:"" help:"Revoke a submitter, and add one with its grants, limits and prefix (5 approvals). Needs --policy."`
+	GrantKeys        grantKeysCommand        `cmd:"" help:"Let a submitter sign with keys (5 approvals)."`
+	FreezeKeys       freezeKeysCommand       `cmd:"" help:"Refuse new requests for keys (3 approvals)."`
+	UnfreezeKeys     unfreezeKeysCommand     `cmd:"" help:"Accept new requests for frozen keys again (5 approvals)."`
+	WithdrawKeys     withdrawKeysCommand     `cmd:"" help:"End a submitter's grant of keys (3 approvals)."`
+	SetLimits        setLimitsCommand        `cmd:"" help:"Replace the spending limit of keys or of a submitter in one currency (3 approvals to narrow, 5 to widen)."`
+	RemoveLimits     removeLimitsCommand     `cmd:"" help:"Remove all spending limits of keys or of a submitter (5 approvals)."`
+	SetPrefix        setPrefixCommand        `cmd:"" help:"Confine a submitter to request IDs with a prefix (3 approvals to narrow, 5 to widen)."`
+	ChangeMembers    changeMembersCommand    `cmd:"" help:"Move parties, refresh all shares or replace a party (5 approvals)."`
+	CancelChange     cancelChangeCommand     `cmd:"" help:"Abandon a refresh that has not ended (3 approvals)."`
 }
 
 func (c *proposeCommand) writeProposal(ctx context.Context, operations ...governance.Operation) error {
@@ -162,6 +165,42 @@ type revokeSubmitterCommand struct {
 
 func (c *revokeSubmitterCommand) Run(ctx context.Context, propose *proposeCommand) error {
 	return propose.writeProposal(ctx, governance.RevokeSubmitter(c.Submitter))
+}
+
+type voidPayoutsCommand struct {
+	Submitter string    `arg:"" help:"Submitter ID. It may be revoked already."`
+	Since     time.Time `required:"" help:"The earliest time at which the theft can have happened, in RFC 3339, such as 2027-01-08T09:00:00Z." placeholder:"TIME"`
+}
+
+func (c *voidPayoutsCommand) Run(ctx context.Context, propose *proposeCommand) error {
+	if c.Since.After(time.Now()) {
+		return fmt.Errorf("--since is %s, expected a time in the past", c.Since.Format(time.RFC3339))
+	}
+	return propose.writeProposal(ctx, governance.VoidPayouts(c.Submitter, c.Since))
+}
+
+type replaceSubmitterCommand struct {
+	Old string `arg:"" help:"The ID of the submitter to replace."`
+	submitterKeyArguments
+}
+
+func (c *replaceSubmitterCommand) Run(ctx context.Context, propose *proposeCommand) error {
+	if propose.Policy == "" {
+		return errors.New("replace-submitter needs --policy, to read the grants, limits and prefix from the log")
+	}
+	publicKey, err := config.LoadPublicKey(c.PublicKey)
+	if err != nil {
+		return err
+	}
+	ledger, err := fetchPublicLedger(ctx, propose.Policy)
+	if err != nil {
+		return err
+	}
+	operations, err := ledger.BuildReplacement(c.Old, c.Submitter, publicKey)
+	if err != nil {
+		return err
+	}
+	return propose.writeProposal(ctx, operations...)
 }
 
 type withdrawKeysCommand grantKeysCommand

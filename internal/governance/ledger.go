@@ -47,6 +47,7 @@ type Submitter struct {
 	prefix           string // of every new request ID
 	prefixSinceMS    uint64
 	limits           limitSet
+	void             *Void // or nil
 }
 
 // keyStatus is the state of one key. A key's ordinal is its position in the
@@ -229,7 +230,13 @@ func (l *Ledger) runTransaction(timestampMS uint64, proposal *Proposal) (*transa
 	if err := proposal.CheckExpiry(timestampMS); err != nil {
 		return nil, err
 	}
-	draft := &transaction{permissions: l.clonePermissions(), original: &l.permissions, membership: l.membership, createdMS: proposal.CreatedMS, timestampMS: timestampMS}
+	if err := l.CheckKinds(proposal); err != nil {
+		return nil, err
+	}
+	draft := &transaction{
+		permissions: l.clonePermissions(), original: &l.permissions, membership: l.membership,
+		rulesVersion: l.rulesVersion, createdMS: proposal.CreatedMS, timestampMS: timestampMS,
+	}
 	for i := range proposal.Operations {
 		operation := &proposal.Operations[i]
 		if err := draft.applyOperation(operation); err != nil {

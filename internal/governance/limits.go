@@ -140,3 +140,18 @@ func (s limitSet) listBounds() []protocol.Allowance {
 	}
 	return bounds
 }
+
+// HasLimitIn reports whether any key or submitter has a limit in currency.
+func (l *Ledger) HasLimitIn(currency receipt.Currency) bool {
+	for _, submitter := range l.submitters {
+		if submitter.limits.findLimit(currency) != nil {
+			return true
+		}
+	}
+	return slices.ContainsFunc(l.keys, func(key keyStatus) bool { return key.limits.findLimit(currency) != nil })
+}
+
+// ListKeyLimits returns the public part of the limits of the key with the given ordinal.
+func (l *Ledger) ListKeyLimits(ordinal int) []protocol.Allowance {
+	return l.keys[ordinal].limits.listBounds()
+}

@@ -18,6 +18,7 @@ type Listing struct {
 	FrozenKeys []string          `json:"frozen_keys"`
 	// KeyGroups partitions all keys by their limits.
 	KeyGroups []KeyGroup `json:"key_groups"`
+	Voids     Voids      `json:"voids"`
 }
 
 // ListedSubmitter is one submitter of a Listing.
@@ -36,9 +37,9 @@ type KeyGroup struct {
 	Limits []protocol.Allowance `json:"limits"`
 }
 
-// BuildListing returns the submitters, grants, freezes and limits.
+// BuildListing returns the submitters, grants, freezes, limits and voids.
 func (l *Ledger) BuildListing() Listing {
-	listing := Listing{Submitters: []ListedSubmitter{}, FrozenKeys: l.selectKeys(l.IsFrozen), KeyGroups: []KeyGroup{}}
+	listing := Listing{Submitters: []ListedSubmitter{}, FrozenKeys: l.selectKeys(l.IsFrozen), KeyGroups: []KeyGroup{}, Voids: l.ListVoids()}
 	for _, id := range slices.Sorted(maps.Keys(l.submitters)) {
 		submitter := l.submitters[id]
 		grantedKeys := l.selectKeys(func(ordinal int) bool { return !submitter.Revoked && submitter.grants.Bit(ordinal) == 1 })
@@ -94,6 +95,12 @@ func (l Listing) String() string {
 			writeField(&text, "each key", describeLimits(group.Limits)...)
 		}
 		writeField(&text, "keys", group.Keys...)
+		text.WriteString("\n")
+	}
+	for _, void := range l.Voids {
+		fmt.Fprintf(&text, "Void payouts of submitter %s\n", void.SubmitterID)
+		writeField(&text, "since", formatTime(void.SinceMS))
+		writeField(&text, "declared", formatTime(void.DeclaredMS))
 		text.WriteString("\n")
 	}
 	text.WriteString("Frozen\n")

@@ -29,8 +29,12 @@ const (
 	KindWithdrawKeys    Kind = 10
 	KindSetPrefix       Kind = 11
 	KindRevokeSelf      Kind = 12
-	KindChangeMembers   Kind = 13
+	// KindChangeMembersV2 is KindChangeMembers without MovedParties. It takes effect
+	// only before block version 3.
+	KindChangeMembersV2 Kind = 13
 	KindCancelChange    Kind = 14
+	KindChangeMembers   Kind = 15
+	KindVoidPayouts     Kind = 16
 )
 
 // kindSpec holds a kind's quorum and says which fields of Operation it uses.
@@ -40,6 +44,8 @@ type kindSpec struct {
 	hasSubmitter, hasPublicKey, hasKeys bool
 	// hasOwner means either a submitter or keys.
 	hasOwner bool
+	// firstRules is the block version that introduced the kind, or 0 if that is below 3.
+	firstRules uint8
 }
 
 // Adding authority takes a quorum. Removing it takes only enough operators to
@@ -58,7 +64,9 @@ var kindSpecs = map[Kind]kindSpec{
 	KindWithdrawKeys:    {name: "withdraw-keys", quorum: protocol.WeakQuorum, hasSubmitter: true, hasKeys: true},
 	KindSetPrefix:       {name: "set-prefix", quorum: protocol.WeakQuorum, hasSubmitter: true},
 	KindRevokeSelf:      {name: "revoke-self", quorum: protocol.WeakQuorum, hasSubmitter: true, hasPublicKey: true},
-	KindChangeMembers:   {name: "change-members", quorum: protocol.Quorum},
+	KindChangeMembersV2: {name: "change-members", quorum: protocol.Quorum},
+	KindChangeMembers:   {name: "change-members", quorum: protocol.Quorum, firstRules: protocol.BlockVersion3},
+	KindVoidPayouts:     {name: "void-payouts", quorum: protocol.WeakQuorum, hasSubmitter: true, firstRules: protocol.BlockVersion3},
 	KindCancelChange:    {name: "cancel-change", quorum: protocol.WeakQuorum},
 }
 
@@ -79,6 +87,11 @@ type Operation struct {
 	// Epoch belongs to KindChangeMembers and KindCancelChange, and Parties to the former.
 	Epoch   uint32
 	Parties *protocol.Parties
+	// MovedParties are the parties whose addresses KindChangeMembers changes. The log
+	// lacks the addresses of epoch 0, so for epoch 1 only the approvers can check it.
+	MovedParties protocol.PartySet
+	// SinceMS belongs to KindVoidPayouts.
+	SinceMS uint64
 
 	keyIDs []string // KeyPatterns expanded; set by parseOperation
 }
@@ -145,7 +158,8 @@ func SetPrefix(submitterID, prefix string) Operation {
 // marshalFields writes kind (1), submitter_id (1 + n), public key (1 + n) and the key
 // patterns (3 + n, each 1 + n). Fields that the kind does not use are empty.
 // KindSetLimits appends its limit (19), and KindSetPrefix its prefix (1 + n).
-// KindCancelChange appends its epoch (4), and KindChangeMembers that and the parties.
+// KindCancelChange appends its epoch (4), and KindChangeMembers that, the moved parties (1)
+// and the parties. KindVoidPayouts appends since_ms (8).
 func (o *Operation) marshalFields(builder *cryptobyte.Builder) {
 	builder.AddUint8(uint8(o.Kind))
 	addShortBytes(builder, []byte(o.SubmitterID))
@@ -165,7 +179,27 @@ func (o *Operation) marshalFields(builder *cryptobyte.Builder) {
 		builder.AddUint32(o.Epoch)
 	}
 	if o.Kind == KindChangeMembers {
+		builder.AddUint8(uint8(o.MovedParties))
+	}
+	if o.Kind.hasParties() {
 		builder.AddValue(o.Parties)
+	}
+	if o.Kind == KindVoidPayouts {
+		builder.AddUint64(o.SinceMS)
+	}
+}
+
+// readNumbers reads the integer fields that follow the key patterns.
+func (o *Operation) readNumbers(input *cryptobyte.String) bool {
+	switch o.Kind {
+	case KindChangeMembers:
+		return input.ReadUint32(&o.Epoch) && input.ReadUint8((*uint8)(&o.MovedParties))
+	case KindChangeMembersV2, KindCancelChange:
+		return input.ReadUint32(&o.Epoch)
+	case KindVoidPayouts:
+		return input.ReadUint64(&o.SinceMS)
+	default:
+		return true
 	}
 }
 
@@ -178,7 +212,7 @@ func parseOperation(input *cryptobyte.String) (Operation, error) {
 	var submitterID, publicKey, patterns, prefix cryptobyte.String
 	if !input.ReadUint8((*uint8)(&operation.Kind)) || !input.ReadUint8LengthPrefixed(&submitterID) ||
 		!input.ReadUint8LengthPrefixed(&publicKey) || !input.ReadUint24LengthPrefixed(&patterns) ||
-		(operation.Kind == KindSetPrefix && !input.ReadUint8LengthPrefixed(&prefix)) || (operation.Kind.hasEpoch() && !input.ReadUint32(&operation.Epoch)) {
+		(operation.Kind == KindSetPrefix && !input.ReadUint8LengthPrefixed(&prefix)) || !operation.readNumbers(input) {
 		return operation, errors.New("encoding is truncated")
 	}
 	if operation.Kind == KindSetLimits && !operation.Limit.readFields(input) {
@@ -193,7 +227,7 @@ func parseOperation(input *cryptobyte.String) (Operation, error) {
 		operation.KeyPatterns = append(operation.KeyPatterns, string(pattern))
 	}
 	err := operation.validateFields()
-	if err == nil && operation.Kind == KindChangeMembers {
+	if err == nil && operation.Kind.hasParties() {
 		operation.Parties, err = readValidParties(input)
 	}
 	if err == nil {
@@ -212,6 +246,10 @@ func (o *Operation) validateFields() error {
 		return fmt.Errorf("kind %d is unknown", o.Kind)
 	case spec.hasKeys && len(o.KeyPatterns) == 0:
 		return fmt.Errorf("%s names no key", o.Kind)
+	case o.SinceMS > maxTimestampMS:
+		return fmt.Errorf("%s starts before 1970 or after 9999", o.Kind)
+	case o.MovedParties&^protocol.AllParties != 0:
+		return fmt.Errorf("%s moves an unknown party", o.Kind)
 	case !spec.hasKeys && len(o.KeyPatterns) > 0, !spec.hasSubmitter && o.SubmitterID != "", !spec.hasPublicKey && len(o.PublicKey) > 0:
 		return fmt.Errorf("%s has a field that it does not use", o.Kind)
 	}

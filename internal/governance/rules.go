@@ -26,3 +26,14 @@ func (l *Ledger) StartRules(blockVersion uint8) error {
 	l.rulesVersion = blockVersion
 	return nil
 }
+
+// CheckKinds returns an error if proposal has a kind of operation that the current
+// rules lack. Under those rules, it is a proposal that cannot be parsed.
+func (l *Ledger) CheckKinds(proposal *Proposal) error {
+	for i := range proposal.Operations {
+		if spec := kindSpecs[proposal.Operations[i].Kind]; spec.firstRules > l.rulesVersion {
+			return fmt.Errorf("operation %d (%s) needs block version %d, which the cluster has not reached", i+1, spec.name, spec.firstRules)
+		}
+	}
+	return nil
+}

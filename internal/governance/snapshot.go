@@ -203,13 +203,74 @@ func (w *spendingWindow) readBucket(input *cryptobyte.String) bool {
 	return ok
 }
 
-// MarshalRules writes the state that exists only after a rules entry: its block version.
+// MarshalRules writes the state that exists only after a rules entry: its block
+// version, and the voids after a count.
 func (l *Ledger) MarshalRules(builder *cryptobyte.Builder) {
 	builder.AddUint8(l.rulesVersion)
+	voids := l.ListVoids()
+	builder.AddUint32(uint32(len(voids)))
+	for _, void := range voids {
+		addShortBytes(builder, []byte(void.SubmitterID))
+		builder.AddUint64(void.SinceMS)
+		builder.AddUint64(void.DeclaredMS)
+	}
 }
 
 // ReadRules reads the output of MarshalRules.
 func (l *Ledger) ReadRules(input *cryptobyte.String) bool {
 	var blockVersion uint8
-	return input.ReadUint8(&blockVersion) && l.StartRules(blockVersion) == nil
+	return input.ReadUint8(&blockVersion) && l.StartRules(blockVersion) == nil && ReadLists(input, l.readVoid)
+}
+
+func (l *Ledger) readVoid(input *cryptobyte.String) bool {
+	var id cryptobyte.String
+	if !input.ReadUint8LengthPrefixed(&id) || l.submitters[string(id)] == nil {
+		return false
+	}
+	void := &Void{SubmitterID: string(id)}
+	l.submitters[void.SubmitterID].void = void
+	return input.ReadUint64(&void.SinceMS) && input.ReadUint64(&void.DeclaredMS)
+}
+
+// MarshalMemberships writes the epoch entries and the pending parties, each after a
+// count, then last_change_ms and the dealt keys.
+func (l *Ledger) MarshalMemberships(builder *cryptobyte.Builder) {
+	builder.AddUint32(l.membership.Epoch)
+	for epoch := range l.membership.Epoch {
+		builder.AddUint16LengthPrefixed(func(child *cryptobyte.Builder) { child.AddBytes(l.membership.GetEpoch(epoch + 1).Entry) })
+	}
+	if l.pending == nil {
+		builder.AddUint32(0)
+	} else {
+		builder.AddUint32(1)
+		builder.AddValue(&l.pending.Parties)
+	}
+	builder.AddUint64(l.lastChangeMS)
+	builder.AddUint24LengthPrefixed(func(child *cryptobyte.Builder) { child.AddBytes(l.dealtKeys) })
+}
+
+// ReadMemberships reads the output of MarshalMemberships into a ledger of epoch 0.
+func (l *Ledger) ReadMemberships(input *cryptobyte.String) bool {
+	var dealtKeys cryptobyte.String
+	ok := ReadLists(input, l.readEpochEntry, l.readPendingParties) && input.ReadUint64(&l.lastChangeMS) && input.ReadUint24LengthPrefixed(&dealtKeys)
+	l.dealtKeys = bytes.Clone(dealtKeys)
+	return ok
+}
+
+func (l *Ledger) readEpochEntry(input *cryptobyte.String) bool {
+	var entry cryptobyte.String
+	if !input.ReadUint16LengthPrefixed(&entry) {
+		return false
+	}
+	var err error
+	l.membership, err = l.membership.ParseEpochEntry(entry)
+	return err == nil
+}
+
+func (l *Ledger) readPendingParties(input *cryptobyte.String) bool {
+	parties, err := protocol.ReadParties(input)
+	if err == nil {
+		l.pending = l.membership.NewSuccessor(parties)
+	}
+	return err == nil
 }

@@ -2,6 +2,7 @@ package governance
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/pem"
 	"fmt"
@@ -109,6 +110,9 @@ func (o *Operation) describeFields(text *strings.Builder) {
 		writeField(text, "new limit", "no spending limits: any amount and any message")
 	case KindSetPrefix:
 		writeField(text, "request IDs", describePrefix(o.Prefix))
+	case KindVoidPayouts:
+		writeField(text, "since", formatTime(o.SinceMS))
+		writeField(text, "effect", "the submitter is revoked, and banks pay nothing that it logged since then; this cannot be undone")
 	default:
 	}
 }
@@ -124,4 +128,46 @@ func (p *Proposal) countUnlimitedKeys() (keyCount int) {
 		}
 	}
 	return len(slices.DeleteFunc(p.ListCreatedKeys(), func(keyID string) bool { return isLimited[keyID] }))
+}
+
+// ComputePartyFingerprint returns a short hash of all keys and addresses of party,
+// which its operator can read out to the others.
+func ComputePartyFingerprint(party *protocol.Party) string {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%x %s %s", party.ListKeys(), party.Address, party.PublicURL))
+	return fmt.Sprintf("%x-%x-%x-%x", digest[:4], digest[4:8], digest[8:12], digest[12:16])
+}
+
+// describeMembership also names what changes, if known has the preceding epoch.
+func (o *Operation) describeMembership(text *strings.Builder, known *protocol.Membership) {
+	if o.Kind.hasEpoch() {
+		writeField(text, "epoch", fmt.Sprint(o.Epoch))
+	}
+	if !o.Kind.hasParties() {
+		return
+	}
+	previous := known.GetEpoch(o.Epoch - 1)
+	for _, id := range protocol.AllParties.ListMembers() {
+		party, changes := &o.Parties[id-1], "unknown, since the genesis file lacks the previous epoch; run `custody setup update`"
+		if previous.Epoch+1 == o.Epoch {
+			changes = describeChanges(previous.GetParty(id), party)
+		}
+		writeField(text, id.String(), party.Address+" "+party.PublicURL, "fingerprint "+ComputePartyFingerprint(party), "new: "+changes)
+	}
+}
+
+func describeChanges(previous, party *protocol.Party) string {
+	var changes []string
+	previousKeys, keys := previous.ListKeys(), party.ListKeys()
+	for role, name := range []string{"replica key", "cosigner key", "signer key", "encryption key", "operator key"} {
+		if !bytes.Equal(keys[role], previousKeys[role]) {
+			changes = append(changes, name)
+		}
+	}
+	if party.Address != previous.Address || party.PublicURL != previous.PublicURL {
+		changes = append(changes, "addresses")
+	}
+	if len(changes) == 0 {
+		return "nothing"
+	}
+	return strings.Join(changes, ", ")
 }

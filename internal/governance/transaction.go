@@ -13,10 +13,11 @@ import (
 // errors reach the operator and depend only on replicated state.
 type transaction struct {
 	permissions
-	original    *permissions // before the proposal
-	membership  *protocol.Membership
-	createdMS   uint64 // of the proposal
-	timestampMS uint64 // of the block
+	original     *permissions // before the proposal
+	membership   *protocol.Membership
+	rulesVersion uint8
+	createdMS    uint64 // of the proposal
+	timestampMS  uint64 // of the block
 	// widenedSubject names a limit or prefix that the proposal widens, if there is one.
 	widenedSubject string
 }
@@ -31,7 +32,7 @@ func (t *transaction) applyOperation(operation *Operation) error {
 		return t.forEachKey(operation.keyIDs, t.unfreezeKey)
 	case KindAddSubmitter:
 		return t.addSubmitter(operation)
-	case KindChangeMembers, KindCancelChange:
+	case KindChangeMembers, KindChangeMembersV2, KindCancelChange:
 		return t.setPendingMembership(operation)
 	case KindSetLimits, KindRemoveLimits:
 		if operation.SubmitterID == "" {
@@ -112,6 +113,8 @@ func (t *transaction) changeSubmitter(operation *Operation) error {
 		// Revoking twice succeeds, so that overlapping emergency proposals do.
 		submitter.Revoked = true
 		return nil
+	case operation.Kind == KindVoidPayouts:
+		return t.voidPayouts(submitter, operation)
 	case submitter.Revoked:
 		return fmt.Errorf("submitter %q is revoked", operation.SubmitterID)
 	case operation.Kind == KindRotateSubmitter:

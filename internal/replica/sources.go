@@ -9,6 +9,7 @@ import (
 	"github.com/purlane/custody/internal/replica/checkpoint"
 	"github.com/purlane/custody/internal/replica/logserver"
 	"github.com/purlane/custody/internal/replica/state"
+	"github.com/purlane/custody/internal/tlog/cosign"
 )
 
 // publicSource implements logserver.Source.
@@ -35,8 +36,9 @@ func (s publicSource) ListKeys(offset, limit int) []logserver.Key {
 	return keys
 }
 
-func (s publicSource) ListProposalIndexes(size uint64) []uint64 {
-	return s.replica.machine.ListProposalIndexes(size)
+func (s publicSource) SignProposalList(size uint64) cosign.ProposalList {
+	configuration := s.replica.configuration
+	return cosign.SignProposalList(configuration.CosignerKey, configuration.Membership.Origin, size, s.replica.machine.ListProposalIndexes(size))
 }
 
 func describeKey(key state.Key) logserver.Key {

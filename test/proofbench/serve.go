@@ -42,12 +42,12 @@ type fixedSource struct {
 	size uint64
 }
 
-func (fixedSource) IsReady() bool                        { return true }
-func (s fixedSource) GetPublished() ([]byte, uint64)     { return s.note, s.size }
-func (fixedSource) GetReport() status.Report             { return status.Report{} }
-func (fixedSource) FindKey(string) (logserver.Key, bool) { return logserver.Key{}, false }
-func (fixedSource) ListProposalIndexes(uint64) []uint64  { return nil }
-func (fixedSource) ListKeys(int, int) []logserver.Key    { return nil }
+func (fixedSource) IsReady() bool                               { return true }
+func (s fixedSource) GetPublished() ([]byte, uint64)            { return s.note, s.size }
+func (fixedSource) GetReport() status.Report                    { return status.Report{} }
+func (fixedSource) FindKey(string) (logserver.Key, bool)        { return logserver.Key{}, false }
+func (fixedSource) SignProposalList(uint64) cosign.ProposalList { return cosign.ProposalList{} }
+func (fixedSource) ListKeys(int, int) []logserver.Key           { return nil }
 
 // signTreeHead returns a checkpoint that is signed with test keys, and its policy.
 func signTreeHead(keys *protocoltest.Cluster, size uint64, root [32]byte) (note, policy []byte) {

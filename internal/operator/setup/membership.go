@@ -20,6 +20,16 @@ func BuildSuccessor(current *protocol.Membership, descriptors []*Descriptor) (*p
 	return next, errors.Join(config.ValidateGenesis(next), governance.CheckSuccessor(next))
 }
 
+// CheckProposedMemberships checks the changes of membership in proposal as BuildSuccessor
+// does. An approver must, because replicas cannot check addresses.
+func CheckProposedMemberships(known *protocol.Membership, proposal *governance.Proposal) error {
+	successors, err := proposal.ListSuccessors(known)
+	for _, next := range successors {
+		err = errors.Join(err, config.ValidateGenesis(next))
+	}
+	return err
+}
+
 func assignSeats(membership *protocol.Membership, descriptors []*Descriptor) (assigned protocol.PartySet, err error) {
 	for _, descriptor := range descriptors {
 		if descriptor.Origin != membership.Origin {

@@ -17,6 +17,7 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
 	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/internal/tlog/cosign"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 )
@@ -62,7 +63,7 @@ func (s *testSource) FindKey(id string) (Key, bool) {
 	return Key{}, false
 }
 
-func (*testSource) ListProposalIndexes(uint64) []uint64 { return nil }
+func (*testSource) SignProposalList(uint64) cosign.ProposalList { return cosign.ProposalList{} }
 
 func (s *testSource) ListKeys(offset, limit int) []Key {
 	return s.keys[min(offset, len(s.keys)):min(offset+limit, len(s.keys))]

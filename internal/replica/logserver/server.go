@@ -23,6 +23,7 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
 	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/internal/tlog/cosign"
 	"github.com/purlane/custody/internal/tlog/epochs"
 )
 
@@ -56,8 +57,8 @@ type Source interface {
 	FindKey(id string) (Key, bool)
 	// ListKeys returns keys in activation order.
 	ListKeys(offset, limit int) []Key
-	// ListProposalIndexes returns the ascending indexes below size of approvals entries.
-	ListProposalIndexes(size uint64) []uint64
+	// SignProposalList returns the list for a size that is at most the published one.
+	SignProposalList(size uint64) cosign.ProposalList
 }
 
 // Server is the http.Handler of the public log API.

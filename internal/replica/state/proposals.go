@@ -107,6 +107,10 @@ func (m *Machine) applyProposal(origin location, prepared *Prepared) (*Outcome, 
 	if outcome := m.FindOutcome(prepared); outcome != nil {
 		return outcome, nil
 	}
+	// The replicas that first applied such a block could not parse the proposal, and recorded nothing.
+	if rejection := m.ledger.CheckKinds(prepared.proposal.Proposal); rejection != nil {
+		return newRejection(rejection).buildOutcome(), nil //nolint:nilerr // A rejection is a result, not a storage failure.
+	}
 	result, err := m.decideProposal(origin, prepared.proposal)
 	if err != nil {
 		return nil, err

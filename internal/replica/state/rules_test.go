@@ -43,3 +43,38 @@ func TestRulesStartAtFirstBlockOfVersion3(t *testing.T) {
 	checkOutcome(t, n.submitRequests(request{"new", "a", formatPayout("new", "c", "1.00 EUR")}), 0, "invalid_request")
 	n.auditLog()
 }
+
+func TestVoidTakesEffectOnlyUnderVersion3(t *testing.T) {
+	n := newVersion2Node(t)
+	void, size := n.createProposal(governance.VoidPayouts("backend", n.getTime())), n.store.GetSize()
+	if outcome := n.applyEnvelopes(n.wrapProposal(void, protocol.WeakQuorum))[0]; len(outcome.Refusals) == 0 || n.store.GetSize() != size {
+		t.Fatalf("a void in a block of version 2 has outcome %v", outcome)
+	}
+	// That block recorded no decision, so the same proposal can still take effect.
+	n.blockVersion = protocol.BlockVersion3
+	if outcome := n.applyEnvelopes(n.wrapProposal(void, protocol.WeakQuorum))[0]; len(outcome.Refusals) > 0 {
+		t.Fatalf("a void in a block of version 3 has outcome %v", outcome)
+	}
+	n.restoreFromSnapshot()
+	checkOutcome(t, n.submitRequests(request{"new", "a", "message"}), 0, "forbidden")
+	n.auditLog()
+}
+
+func TestChangeThatChangesNothingStartsEpochOnlyBeforeVersion3(t *testing.T) {
+	n := newVersion2Node(t)
+	current, _ := n.GetMemberships()
+	operation := governance.ChangeMembers(current, &current.Parties)
+	operation.Kind = governance.KindChangeMembersV2
+	n.applyOperations(operation)
+
+	n.blockVersion = protocol.BlockVersion3
+	current, _ = n.GetMemberships()
+	for _, kind := range []governance.Kind{governance.KindChangeMembers, governance.KindChangeMembersV2} {
+		operation = governance.ChangeMembers(current, &current.Parties)
+		operation.Kind = kind
+		if outcome := n.applyEnvelopes(n.wrapProposal(n.createProposal(operation), protocol.Quorum))[0]; len(outcome.Refusals) == 0 || n.getEpoch() != 1 {
+			t.Errorf("kind %d has outcome %v and leads to epoch %d, expected a rejection in epoch 1", kind, outcome, n.getEpoch())
+		}
+	}
+	n.auditLog()
+}

@@ -24,9 +24,16 @@ func FormatPolicy(membership *protocol.Membership, logKey ed25519.PublicKey) []b
 	return fmt.Appendf(policy, "%s\nquorum custody\n", group)
 }
 
+// BuildCosignerPolicy returns the policy of membership's epoch with a placeholder for
+// the log key. Followers verify the proof of the next epoch under it, and governance
+// accepts a membership only if it succeeds.
+func BuildCosignerPolicy(membership *protocol.Membership) (*receipt.Policy, error) {
+	return receipt.ParsePolicy(FormatPolicy(membership, make(ed25519.PublicKey, ed25519.PublicKeySize)))
+}
+
 // appendLine omits an empty last field.
 func appendLine(text []byte, fields ...string) []byte {
-	return append(append(text, strings.TrimSpace(strings.Join(fields, " "))...), '\n')
+	return append(append(text, strings.Trim(strings.Join(fields, " "), " \t\r\n")...), '\n')
 }
 
 // RewritePolicy returns the policy of next, given a valid policy of the epoch before
@@ -34,7 +41,7 @@ func appendLine(text []byte, fields ...string) []byte {
 func RewritePolicy(text []byte, next *protocol.Membership) (rewritten []byte) {
 	var retired []byte
 	for line := range strings.Lines(strings.TrimPrefix(string(text), "\ufeff")) {
-		switch fields := strings.Fields(line); {
+		switch fields := receipt.SplitPolicyLine(line); {
 		case len(fields) == 0:
 		case fields[0] == receipt.EpochKeyword:
 			continue
@@ -46,7 +53,8 @@ func RewritePolicy(text []byte, next *protocol.Membership) (rewritten []byte) {
 				if !strings.HasPrefix(fields[2], key.Name+"+") {
 					continue
 				}
-				if line = fmt.Sprintln("witness", fields[1], key, next.GetParty(party).PublicURL); !strings.EqualFold(fields[2], key.String()) {
+				line = fmt.Sprintln("witness", fields[1], key, next.GetParty(party).PublicURL)
+				if getKeyMaterial(fields[2]) != getKeyMaterial(key.String()) {
 					retired = fmt.Appendln(retired, receipt.RetiredKeyword, fields[1], fields[2], next.Switch.TreeSize)
 				}
 			}
@@ -55,3 +63,7 @@ func RewritePolicy(text []byte, next *protocol.Membership) (rewritten []byte) {
 	}
 	return fmt.Appendln(append(rewritten, retired...), receipt.EpochKeyword, next.Epoch, next.Switch.TreeSize)
 }
+
+// getKeyMaterial returns the base64 of a valid verifier key. Unlike the hexadecimal
+// key ID before it, it is case-sensitive.
+func getKeyMaterial(verifierKey string) string { return strings.SplitN(verifierKey, "+", 3)[2] }

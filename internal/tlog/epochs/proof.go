@@ -3,7 +3,6 @@
 package epochs
 
 import (
-	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
 
@@ -67,8 +66,7 @@ func (p *Proof) verifyUnder(policy *receipt.Policy, current *protocol.Membership
 // ExtendMembership verifies consecutive proofs, and returns the last membership.
 func ExtendMembership(current *protocol.Membership, proofs ...Proof) (*protocol.Membership, error) {
 	for _, proof := range proofs {
-		// A proof has no signature of the log key, so any key serves.
-		policy, err := receipt.ParsePolicy(cosign.FormatPolicy(current, make(ed25519.PublicKey, ed25519.PublicKeySize)))
+		policy, err := cosign.BuildCosignerPolicy(current)
 		if err != nil {
 			return nil, err
 		}

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/platform/statedir"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
@@ -39,12 +40,13 @@ type Summary struct {
 	Size   uint64 `json:"size"`
 	Root   []byte `json:"root"`
 	// ResumedSize is the number of entries that earlier runs had checked.
-	ResumedSize       uint64 `json:"resumed_size"`
-	RequestCount      uint64 `json:"request_count"`
-	CancellationCount uint64 `json:"cancellation_count"`
-	KeyCount          int    `json:"key_count"`
-	ProposalCount     int    `json:"proposal_count"`
-	Epoch             uint32 `json:"epoch"`
+	ResumedSize       uint64           `json:"resumed_size"`
+	RequestCount      uint64           `json:"request_count"`
+	CancellationCount uint64           `json:"cancellation_count"`
+	KeyCount          int              `json:"key_count"`
+	ProposalCount     int              `json:"proposal_count"`
+	Epoch             uint32           `json:"epoch"`
+	Voids             governance.Voids `json:"voids"`
 	// Warnings describes the parties that were unavailable or served bad data.
 	Warnings []string `json:"warnings"`
 }
@@ -55,6 +57,9 @@ func (s *Summary) String() string {
 		s.Origin, s.Size, s.RequestCount, s.KeyCount, s.ProposalCount, s.CancellationCount)
 	if s.Epoch > 0 {
 		text += fmt.Sprintf(", %d changes of membership", s.Epoch)
+	}
+	for _, void := range s.Voids {
+		text += "; " + void.String()
 	}
 	return text
 }

@@ -71,6 +71,7 @@ func (s *scanner) scanLog(ctx context.Context, head receipt.Checkpoint, readBund
 		Origin: head.Origin, Size: head.Size, Root: head.Root[:], ResumedSize: resumedSize, Warnings: []string{},
 		RequestCount: s.checker.requestCount, CancellationCount: s.checker.cancellationCount,
 		KeyCount: len(s.checker.keys), Epoch: s.checker.governance.GetLedger().GetMembership().Epoch, ProposalCount: s.checker.proposalCount,
+		Voids: s.checker.governance.GetLedger().ListVoids(),
 	}, nil
 }
 

@@ -49,6 +49,10 @@ type Options struct {
 	// RateLimitTimeout bounds the time for which a request obeys one party's
 	// Retry-After, and defaults to Timeout. Other parties are asked meanwhile.
 	RateLimitTimeout time.Duration
+	// EpochURLs are further base URLs of the log API, which are asked only for the
+	// proofs of epochs. They serve a policy whose own URLs are out of date, and are
+	// not trusted.
+	EpochURLs []string
 }
 
 // Client is safe for concurrent use. Monitors that share one also share its
@@ -59,6 +63,7 @@ type Client struct {
 	timeout          time.Duration
 	rateLimitTimeout time.Duration
 	parties          []*party // those with a URL
+	epochSources     []*party // of Options.EpochURLs
 	checkpoints      *lru.Cache[string, *receipt.SignedCheckpoint]
 	longWalks        chan struct{} // a semaphore
 }
@@ -101,6 +106,9 @@ func New(policy *receipt.Policy, options Options) (*Client, error) {
 		if witness.URL != "" {
 			client.parties = append(client.parties, &party{witness: index, name: witness.Name, baseURL: strings.TrimRight(witness.URL, "/")})
 		}
+	}
+	for _, url := range options.EpochURLs {
+		client.epochSources = append(client.epochSources, &party{name: url, baseURL: strings.TrimRight(url, "/")})
 	}
 	if len(client.parties) == 0 {
 		return nil, errors.New("the policy has no witness line with a URL")

@@ -1,11 +1,14 @@
 package logclient
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/tlog/cosign"
 	"github.com/purlane/custody/internal/tlog/epochs"
 	"github.com/purlane/custody/receipt"
 )
@@ -14,52 +17,90 @@ import (
 // epoch. Its retired keys have then been misused.
 var ErrConflictingEpochs = errors.New("parties prove different memberships; get a current policy from a source that you trust")
 
+// nextEpoch is a verified proof, with the policy that it leads to.
+type nextEpoch struct {
+	proof  epochs.Proof
+	policy *receipt.Policy
+}
+
 // FetchNextPolicy asks every party for the proof of the next epoch, and returns the
 // policy of that epoch, or nil if there is none. It fails if no party answers.
-func (c *Client) FetchNextPolicy(ctx context.Context) (next *receipt.Policy, err error) {
-	answers := fetchFromAll(ctx, c, func(ctx context.Context, source *party) (*receipt.Policy, error) {
-		body, err := c.fetchPath(ctx, source, fmt.Sprintf("/epochs/%d", c.policy.Epoch+1), epochs.MaxProofSize)
-		if errors.Is(err, ErrNotFound) {
-			return nil, nil
-		} else if err != nil {
-			return nil, err
-		}
-		var proof epochs.Proof
-		if err := json.Unmarshal(body, &proof); err != nil {
-			return nil, markInvalid(err)
-		}
-		policy, err := epochs.ExtendPolicy(c.policy, proof)
-		return policy, markInvalid(err)
-	})
+func (c *Client) FetchNextPolicy(ctx context.Context) (*receipt.Policy, error) {
+	next, err := c.fetchNextEpoch(ctx)
+	return next.policy, err
+}
+
+// fetchNextEpoch returns the zero value if there is no next epoch.
+func (c *Client) fetchNextEpoch(ctx context.Context) (next nextEpoch, err error) {
+	answers := fetchFromAll(ctx, c, c.fetchNextEpochFrom)
+	for _, source := range c.epochSources {
+		value, err := c.fetchNextEpochFrom(ctx, source)
+		answers = append(answers, Answer[nextEpoch]{value, err})
+	}
 	var failures []error
 	for _, answer := range answers {
 		switch {
 		case answer.Err != nil:
 			failures = append(failures, answer.Err)
-		case answer.Value == nil:
-		case next != nil && string(next.Text) != string(answer.Value.Text):
-			return nil, fmt.Errorf("epoch %d: %w", next.Epoch, ErrConflictingEpochs)
+		case answer.Value.policy == nil:
+		case next.policy != nil && !bytes.Equal(next.proof.Entry, answer.Value.proof.Entry):
+			return nextEpoch{}, fmt.Errorf("epoch %d: %w", next.policy.Epoch, ErrConflictingEpochs)
 		default:
 			next = answer.Value
 		}
 	}
 	if len(failures) == len(answers) {
-		return nil, fmt.Errorf("no party of epoch %d answered:\n%w", c.policy.Epoch, errors.Join(failures...))
+		return next, fmt.Errorf("no party of epoch %d answered; if all have left, run `custody setup update --from URL` with the public URL of a current party:\n%w",
+			c.policy.Epoch, errors.Join(failures...))
 	}
 	return next, nil
 }
 
-// FetchLatestPolicy follows the epochs from policy. With an error it returns the last proven policy.
-func FetchLatestPolicy(ctx context.Context, policy *receipt.Policy, options Options) (*receipt.Policy, error) {
+func (c *Client) fetchNextEpochFrom(ctx context.Context, source *party) (next nextEpoch, err error) {
+	body, err := c.fetchPath(ctx, source, fmt.Sprintf("/epochs/%d", c.policy.Epoch+1), epochs.MaxProofSize)
+	if errors.Is(err, ErrNotFound) {
+		return next, nil
+	} else if err != nil {
+		return next, err
+	}
+	if err := json.Unmarshal(body, &next.proof); err != nil {
+		return next, markInvalid(err)
+	}
+	next.policy, err = epochs.ExtendPolicy(c.policy, next.proof)
+	return next, markInvalid(err)
+}
+
+// followEpochs returns the last proven policy and the proofs that lead to it, also with an error.
+func followEpochs(ctx context.Context, policy *receipt.Policy, options Options) (latest *receipt.Policy, proofs []epochs.Proof, err error) {
 	for {
 		client, err := New(policy, options)
 		if err != nil {
-			return policy, err
+			return policy, proofs, err
 		}
-		next, err := client.FetchNextPolicy(ctx)
-		if client.Close(); next == nil {
-			return policy, err
+		next, err := client.fetchNextEpoch(ctx)
+		client.Close()
+		if next.policy == nil {
+			return policy, proofs, err
 		}
-		policy = next
+		policy, proofs = next.policy, append(proofs, next.proof)
 	}
+}
+
+// FetchLatestPolicy follows the epochs from policy. With an error it returns the last proven policy.
+func FetchLatestPolicy(ctx context.Context, policy *receipt.Policy, options Options) (*receipt.Policy, error) {
+	latest, _, err := followEpochs(ctx, policy, options)
+	return latest, err
+}
+
+// FetchLatestMembership follows the epochs from known through the public URLs.
+func FetchLatestMembership(ctx context.Context, known *protocol.Membership, options Options) (*protocol.Membership, error) {
+	policy, err := cosign.BuildCosignerPolicy(known)
+	if err != nil {
+		return nil, err
+	}
+	_, proofs, err := followEpochs(ctx, policy, options)
+	if err != nil {
+		return nil, err
+	}
+	return epochs.ExtendMembership(known, proofs...)
 }

@@ -3,6 +3,7 @@
 package logtest
 
 import (
+	"context"
 	"crypto/ed25519"
 	"net/http"
 	"net/http/httptest"
@@ -43,6 +44,9 @@ type Cluster struct {
 	handlers [protocol.PartyCount]atomic.Pointer[http.Handler]
 }
 
+// partyKey is the context key of the party that received a request.
+type partyKey struct{}
+
 type thresholdKey struct {
 	group  *frost.GroupKey
 	shares frosttest.Shares
@@ -58,7 +62,7 @@ func NewCluster(t testing.TB) *Cluster {
 	c.Serve(protocol.AllParties, NewStatusHandler(http.StatusServiceUnavailable))
 	for _, party := range protocol.AllParties.ListMembers() {
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			(*c.handlers[party-1].Load()).ServeHTTP(writer, request)
+			(*c.handlers[party-1].Load()).ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), partyKey{}, party)))
 		}))
 		t.Cleanup(func() {
 			server.CloseClientConnections()

@@ -14,6 +14,7 @@ import (
 	"github.com/purlane/custody/internal/protocol/status"
 	"github.com/purlane/custody/internal/replica/logserver"
 	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/internal/tlog/cosign"
 	"github.com/purlane/custody/internal/tlog/multiproof"
 	"github.com/purlane/custody/receipt"
 )
@@ -54,7 +55,7 @@ func (c *Cluster) ListSetUpEntries() [][]byte {
 		submitterKey := protocoltest.GetPublicKey(protocoltest.DeriveKey(SubmitterID))
 		c.proposal = c.ApproveProposal(governance.CreateKeys(KeyIDs), governance.AddSubmitter(SubmitterID, submitterKey), governance.GrantKeys(SubmitterID, KeyIDs))
 	}
-	entries := [][]byte{c.Genesis.MarshalStartEntry(TimestampMS)}
+	entries := [][]byte{c.Genesis.MarshalStartEntry(TimestampMS), governance.MarshalRulesEntry(TimestampMS, protocol.CurrentBlockVersion)}
 	for i, record := range c.ceremonies.Log {
 		if i == c.logKeyRecordCount {
 			entries = append(entries, c.proposal...)
@@ -70,7 +71,7 @@ func (c *Cluster) ListSetUpEntries() [][]byte {
 
 // ApproveProposal returns the entries of a proposal that Quorum approved.
 func (c *Cluster) ApproveProposal(operations ...governance.Operation) [][]byte {
-	proposal, err := governance.NewProposalAt(c.Genesis, time.UnixMilli(0), time.UnixMilli(0).Add(time.Hour), operations...)
+	proposal, err := governance.NewProposalAt(c.Genesis, time.UnixMilli(TimestampMS), time.UnixMilli(0).Add(time.Hour), operations...)
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -170,11 +171,18 @@ func (l *Log) storeEntries() {
 type View struct {
 	// HidesProposals empties the list of proposals.
 	HidesProposals bool
-	http.Handler
 	receipt.Checkpoint
 	Note []byte
 	Keys map[string]logserver.Key
 	log  *Log
+	// servers holds the server of party i at index i-1.
+	servers [protocol.PartyCount]*logserver.Server
+}
+
+// ServeHTTP answers as the party of the Cluster that received request, or as party 1.
+func (v *View) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	party, _ := request.Context().Value(partyKey{}).(protocol.PartyID)
+	v.servers[max(party, 1)-1].ServeHTTP(writer, request)
 }
 
 // Publish returns the view of all entries so far, cosigned by Quorum now.
@@ -186,7 +194,9 @@ func (l *Log) PublishAs(cosigners protocol.PartySet, at time.Time) *View {
 	view := &View{Checkpoint: receipt.Checkpoint{Origin: l.cluster.Genesis.Origin}, Keys: maps.Clone(l.Keys), log: l}
 	view.Size, view.Root = l.Store.GetTreeHead()
 	view.Note = l.cluster.SignCheckpoint(view.Size, view.Root, cosigners, at)
-	view.Handler = logserver.New(l.Store, viewSource{view}, l.cluster.Genesis, config.PublicBandwidth{}, slog.New(slog.DiscardHandler), nil)
+	for _, party := range protocol.AllParties.ListMembers() {
+		view.servers[party-1] = logserver.New(l.Store, viewSource{view, party}, l.cluster.Genesis, config.PublicBandwidth{}, slog.New(slog.DiscardHandler), nil)
+	}
 	return view
 }
 
@@ -217,7 +227,10 @@ func (v *View) CreateReceipt(index uint64) *receipt.Receipt {
 }
 
 // viewSource implements logserver.Source.
-type viewSource struct{ view *View }
+type viewSource struct {
+	view  *View
+	party protocol.PartyID
+}
 
 func (viewSource) IsReady() bool                    { return true }
 func (viewSource) GetReport() status.Report         { return status.Report{CanSign: true} }
@@ -235,11 +248,13 @@ func (s viewSource) ListKeys(offset, limit int) (keys []logserver.Key) {
 	return keys
 }
 
-func (s viewSource) ListProposalIndexes(size uint64) (indexes []uint64) {
+func (s viewSource) SignProposalList(size uint64) cosign.ProposalList {
+	var indexes []uint64
 	for index := range size {
-		if entry, err := s.view.log.Store.ReadEntry(index); err == nil && entry[0] == receipt.TypeApprovals && !s.view.HidesProposals {
+		entry, err := s.view.log.Store.ReadEntry(index)
+		if err == nil && (entry[0] == receipt.TypeRules || entry[0] == receipt.TypeApprovals && !s.view.HidesProposals) {
 			indexes = append(indexes, index)
 		}
 	}
-	return indexes
+	return cosign.SignProposalList(s.view.log.cluster.Secrets(s.party).CosignerKey, s.view.Origin, size, indexes)
 }

@@ -1,0 +1,27 @@
+package governance
+
+import (
+	"crypto/ed25519"
+	"fmt"
+)
+
+// BuildReplacement returns the operations that revoke the submitter oldID, if it is
+// not revoked yet, and give its grants, limits and prefix to the new submitter newID.
+// The new submitter's daily totals start at zero.
+func (l *Ledger) BuildReplacement(oldID, newID string, key ed25519.PublicKey) ([]Operation, error) {
+	old := l.submitters[oldID]
+	if old == nil {
+		return nil, fmt.Errorf("submitter %q does not exist", oldID)
+	}
+	operations := []Operation{RevokeSubmitter(oldID), AddSubmitter(newID, key)}
+	if granted := l.selectKeys(func(ordinal int) bool { return old.grants.Bit(ordinal) == 1 }); len(granted) > 0 {
+		operations = append(operations, GrantKeys(newID, granted))
+	}
+	for _, limit := range old.limits {
+		operations = append(operations, SetLimits(newID, nil, limit.Limit))
+	}
+	if old.prefix != "" {
+		operations = append(operations, SetPrefix(newID, old.prefix))
+	}
+	return operations, nil
+}

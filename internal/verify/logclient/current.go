@@ -1,0 +1,113 @@
+package logclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/platform/wait"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
+)
+
+// ClockTolerance is how far the clocks of honest parties may trail the caller's.
+const ClockTolerance = protocol.MaxClockSkew
+
+// CurrentState is the governance state that the cluster has at some time.
+type CurrentState struct {
+	// Policy is that of the current epoch, proven from the caller's.
+	Policy *receipt.Policy
+	// Checkpoint has five recent cosignatures of that epoch.
+	Checkpoint *receipt.SignedCheckpoint
+	// Ledger and Voids result from all proposals under Checkpoint.
+	Ledger *governance.Ledger
+	Voids  governance.Voids
+}
+
+// FetchCurrentState returns a state that includes every proposal that was in a
+// published checkpoint before notBefore, by the clocks of the honest parties. No cache,
+// proxy or pair of parties can hide one; they can only cause an error.
+//
+// A cosignature says that its tree was the largest that its party had at that time,
+// and any two sets of five cosigners share an honest party. Three parties, of which
+// one is honest, sign the list of the proposals in that tree.
+//
+// It tries for three times options.Timeout. With an error, the state has only the
+// last proven Policy.
+func FetchCurrentState(ctx context.Context, policy *receipt.Policy, notBefore time.Time, options Options) (*CurrentState, error) {
+	state := &CurrentState{Policy: policy}
+	for start := time.Now(); ; {
+		var err error
+		if state.Policy, err = FetchLatestPolicy(ctx, state.Policy, options); err != nil {
+			return state, err
+		}
+		client, err := New(state.Policy, options)
+		if err != nil {
+			return state, err
+		}
+		current, err := client.fetchStateOfEpoch(ctx, notBefore)
+		client.Close()
+		if err == nil {
+			return current, nil
+		}
+		if time.Since(start) > roundCount*client.timeout || wait.SleepFor(ctx, client.timeout/20) != nil {
+			return state, err
+		}
+	}
+}
+
+// fetchStateOfEpoch fails if the epoch of the client's policy has ended.
+func (c *Client) fetchStateOfEpoch(ctx context.Context, notBefore time.Time) (*CurrentState, error) {
+	checkpoint, err := c.fetchRecentCheckpoint(ctx, notBefore)
+	if err != nil {
+		return nil, err
+	}
+	ledger, err := c.FetchLedger(ctx, checkpoint.Checkpoint)
+	if err != nil {
+		return nil, fmt.Errorf("read the proposals of the log: %w", err)
+	}
+	// The members of an epoch keep cosigning its last tree until they hold the next one's proof.
+	if epoch := ledger.GetMembership().Epoch; epoch != c.policy.Epoch {
+		return nil, fmt.Errorf("the log is in epoch %d, but the parties have proven only epoch %d", epoch, c.policy.Epoch)
+	}
+	return &CurrentState{Policy: c.policy, Checkpoint: checkpoint, Ledger: ledger, Voids: ledger.ListVoids()}, nil
+}
+
+// fetchRecentCheckpoint returns the largest checkpoint that a quorum of the policy's
+// epoch has cosigned at or after notBefore.
+func (c *Client) fetchRecentCheckpoint(ctx context.Context, notBefore time.Time) (largest *receipt.SignedCheckpoint, err error) {
+	var failures []error
+	for witness, answer := range c.FetchCheckpoints(ctx) {
+		if answer.Err == nil {
+			answer.Err = c.checkRecent(answer.Value, notBefore)
+		}
+		if answer.Err != nil {
+			failures = append(failures, fmt.Errorf("%s: %w", c.policy.Witnesses[witness].Name, answer.Err))
+		} else if largest == nil || answer.Value.Size > largest.Size {
+			largest = answer.Value
+		}
+	}
+	if largest == nil {
+		return nil, fmt.Errorf("no party has a checkpoint that a quorum cosigned after %s; check the local clock and the cluster's status:\n%w",
+			notBefore.UTC().Format(time.RFC3339), errors.Join(failures...))
+	}
+	return largest, nil
+}
+
+func (c *Client) checkRecent(checkpoint *receipt.SignedCheckpoint, notBefore time.Time) error {
+	if checkpoint.Size <= c.policy.SwitchSize {
+		return fmt.Errorf("checkpoint has size %d, but epoch %d began at size %d", checkpoint.Size, c.policy.Epoch, c.policy.SwitchSize)
+	}
+	var recent receipt.WitnessSet
+	for _, cosignature := range checkpoint.Cosignatures {
+		if !time.Unix(int64(cosignature.Timestamp), 0).Before(notBefore) {
+			recent = recent.With(cosignature.Witness)
+		}
+	}
+	if recent.Count() < protocol.Quorum || !c.policy.IsQuorum(recent) {
+		return fmt.Errorf("checkpoint has recent cosignatures only of %v", c.policy.ListNames(recent))
+	}
+	return nil
+}
