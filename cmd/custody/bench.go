@@ -10,6 +10,8 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/dev/devnet"
@@ -35,6 +37,9 @@ type benchCommand struct {
 	Keys        int           `help:"Use at most this many keys, with Zipf-distributed traffic; 1 gives one hot key." default:"2000"`
 	MessageSize int           `help:"Mean of the log-normal message sizes, in bytes." default:"300"`
 	Payouts     bool          `help:"Send payout messages of about 250 bytes instead of random bytes."`
+	UUIDs       bool          `name:"uuids" help:"Use random UUIDs as request IDs and, with --payouts, varied names, IBANs and references."`
+	Timeout     time.Duration `help:"End an attempt after this time, and repeat each call that has no definitive answer." placeholder:"DURATION"`
+	RetryDelay  time.Duration `help:"With --timeout, the time between two attempts." default:"1s"`
 	Retries     float64       `help:"Fraction of requests that repeat an acknowledged request." placeholder:"FRACTION"`
 	Lookups     bool          `help:"Fetch the receipts of the retries by ID instead of sending them again. Needs --batch 1."`
 	Conflicts   float64       `help:"Fraction of requests that reuse an acknowledged ID for another message." placeholder:"FRACTION"`
@@ -55,6 +60,7 @@ func (c *benchCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	options := loadgen.Options{
 		Rate: c.Rate, Duration: c.Duration, BatchSize: c.Batch, MeanMessageSize: c.MessageSize, SendsPayouts: c.Payouts,
+		UsesUUIDs: c.UUIDs, CallTimeout: c.Timeout, RetryDelay: c.RetryDelay,
 		RetryFraction: c.Retries, RetriesByLookup: c.Lookups, ConflictFraction: c.Conflicts, Seed: c.Seed, VerifyFraction: 1,
 	}
 	var manifest *devnet.Manifest
@@ -86,6 +92,8 @@ func (c *benchCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	} else {
 		clientConfig := gateway.NewClientConfig(configuration)
 		clientConfig.Logger, clientConfig.BurstSize = logger, max(c.Batch, int(c.Rate/4))
+		registry := prometheus.NewRegistry()
+		clientConfig.Metrics, options.SDKMetrics = registry, registry
 		target, err := client.New(clientConfig)
 		if err != nil {
 			return err

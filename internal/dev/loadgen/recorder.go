@@ -2,6 +2,7 @@ package loadgen
 
 import (
 	"fmt"
+	"regexp"
 	"sync"
 	"time"
 
@@ -12,7 +13,10 @@ const (
 	windowSeconds = 10
 	// maxExampleCount bounds the wrong answers that a report describes.
 	maxExampleCount = 10
+	maxDetailCount  = 30
 )
+
+var numberPattern = regexp.MustCompile(`[0-9][0-9.]*`)
 
 // recorder aggregates outcomes by the second of their scheduled send time, in
 // under 6 KB for each second of the run.
@@ -24,6 +28,10 @@ type recorder struct {
 	report  Report
 	// overloaded holds the latencies of refusals with CodeOverloaded.
 	overloaded histogram
+	lateness   histogram
+	// lastErrorKey is the key of lastError in ErrorDetails.
+	lastError    client.Error
+	lastErrorKey string
 	// waitingSince is the time since which an answer has been due and none has
 	// arrived. It is zero while nothing is due.
 	waitingSince     time.Time
@@ -31,13 +39,14 @@ type recorder struct {
 }
 
 func newRecorder(startedAt time.Time) *recorder {
-	return &recorder{startedAt: startedAt, report: Report{Errors: map[client.Code]int64{}, ErrorDetails: map[client.Code]string{}}}
+	return &recorder{startedAt: startedAt, report: Report{Errors: map[client.Code]int64{}, ErrorDetails: map[string]int64{}}}
 }
 
 func (r *recorder) recordSend(scheduledAt time.Time, count int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.outstandingCount += count
+	r.lateness.addAnswer(time.Since(scheduledAt))
 	if r.waitingSince.IsZero() {
 		r.waitingSince = scheduledAt
 	}
@@ -58,13 +67,15 @@ func (r *recorder) recordOutcome(outcome *Outcome) {
 	}
 	r.outstandingCount--
 	if outcome.Violation != nil {
-		if r.report.WrongCount++; r.report.WrongCount <= maxExampleCount {
+		r.report.WrongCount++
+		if r.report.WrongCount <= maxExampleCount {
 			r.report.WrongExamples = append(r.report.WrongExamples, fmt.Sprintf("%s: %v", outcome.Request.RequestID, outcome.Violation))
 		}
 	}
 	if err := outcome.Result.Err; err != nil {
-		if r.report.Errors[err.Code]++; r.report.Errors[err.Code] == 1 {
-			r.report.ErrorDetails[err.Code] = err.Detail
+		r.report.Errors[err.Code]++
+		if outcome.IsMiss() {
+			r.countDetail(err)
 		}
 		if err.Code == client.CodeOverloaded {
 			r.overloaded.addAnswer(outcome.CompletedAt.Sub(outcome.ScheduledAt))
@@ -84,6 +95,23 @@ func (r *recorder) recordOutcome(outcome *Outcome) {
 	} else if outcome.CompletedAt.After(r.waitingSince) {
 		r.waitingSince = outcome.CompletedAt
 	}
+}
+
+func (r *recorder) countDetail(err *client.Error) {
+	if err.Code != r.lastError.Code || err.Detail != r.lastError.Detail {
+		r.lastError, r.lastErrorKey = *err, numberPattern.ReplaceAllString(err.Error(), "N")
+	}
+	key := r.lastErrorKey
+	if r.report.ErrorDetails[key] == 0 && len(r.report.ErrorDetails) >= maxDetailCount {
+		key = "other details"
+	}
+	r.report.ErrorDetails[key]++
+}
+
+func (r *recorder) countReceipts() int64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.report.ReceiptCount
 }
 
 func (r *recorder) extendStall(now time.Time) {
@@ -119,6 +147,7 @@ func (r *recorder) buildReport(now time.Time, scheduleLength time.Duration) *Rep
 	total.missCount = 0
 	report.AnsweredP99 = total.computePercentile(99)
 	report.OverloadedP99 = r.overloaded.computePercentile(99)
+	report.LatenessP99 = r.lateness.computePercentile(99)
 	report.Seconds = max(now.Sub(r.startedAt), scheduleLength).Seconds()
 	report.Rate = float64(total.answerCount) / report.Seconds
 	return report

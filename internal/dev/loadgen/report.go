@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"text/tabwriter"
-	"time"
 
 	"github.com/purlane/custody/client"
 )
@@ -31,8 +30,8 @@ type Report struct {
 	WrongExamples []string `json:"wrong_examples,omitempty"`
 	// Errors includes the expected refusals of conflicts.
 	Errors map[client.Code]int64 `json:"errors"`
-	// ErrorDetails holds the detail of the first error with each code.
-	ErrorDetails map[client.Code]string `json:"error_details,omitempty"`
+	// ErrorDetails counts the misses by code and detail, with N in place of each number.
+	ErrorDetails map[string]int64 `json:"error_details,omitempty"`
 
 	P50 Latency `json:"p50_ms"`
 	P99 Latency `json:"p99_ms"`
@@ -46,12 +45,12 @@ type Report struct {
 	// LongestStall is the longest time in which an answer was due and none arrived.
 	LongestStall Latency `json:"longest_stall_ms"`
 
-	// VerifyMicroseconds is the time of one crypto/ed25519.Verify before the load.
-	VerifyMicroseconds float64 `json:"ed25519_verify_us"`
-	// CPUMicroseconds is the CPU time of all measured processes for each receipt,
-	// or 0 unless replicas and signers are among them.
-	CPUMicroseconds float64 `json:"cpu_per_signature_us,omitempty"`
-	Roles           []Usage `json:"roles,omitempty"`
+	// LatenessP99 is how long after their scheduled time the generator sent its calls.
+	LatenessP99 Latency `json:"lateness_p99_ms"`
+	// RepeatedCallCount is the number of attempts after a call's first.
+	RepeatedCallCount int64 `json:"repeated_call_count,omitempty"`
+
+	Costs
 
 	Series []Second `json:"series"`
 }
@@ -63,26 +62,6 @@ type Second struct {
 	MissCount   int64   `json:"miss_count"`
 	P50         Latency `json:"p50_ms"`
 	P99         Latency `json:"p99_ms"`
-}
-
-func (r *Report) setUsage(roles []Usage, verifyTime time.Duration) {
-	r.VerifyMicroseconds = float64(verifyTime) / float64(time.Microsecond)
-	r.Roles = roles
-	if r.ReceiptCount == 0 {
-		return
-	}
-	serverRoleCount, totalMicroseconds := 0, 0.0
-	for i := range roles {
-		usage := &roles[i]
-		usage.CPUMicroseconds = usage.CPUSeconds * 1e6 / float64(r.ReceiptCount)
-		if (usage.Role == RoleReplica || usage.Role == RoleSigner) && usage.ProcessCount > 0 {
-			serverRoleCount++
-		}
-		totalMicroseconds += usage.CPUMicroseconds
-	}
-	if serverRoleCount == 2 {
-		r.CPUMicroseconds = totalMicroseconds
-	}
 }
 
 // WriteText writes the report, without its series, as a table.
@@ -106,13 +85,24 @@ func (r *Report) WriteText(output io.Writer) error {
 	writeRow("receipts", "%d, of which %d verified independently", r.ReceiptCount, r.VerifiedCount)
 	writeRow("misses", "%d", r.MissCount)
 	for _, code := range slices.Sorted(maps.Keys(r.Errors)) {
-		writeRow("error "+string(code), "%d, first %.160q", r.Errors[code], r.ErrorDetails[code])
+		writeRow("error "+string(code), "%d", r.Errors[code])
+	}
+	for _, detail := range slices.Sorted(maps.Keys(r.ErrorDetails)) {
+		writeRow("", "%d × %.160q", r.ErrorDetails[detail], detail)
 	}
 	writeRow("wrong answers", "%d", r.WrongCount)
 	for _, example := range r.WrongExamples {
 		writeRow("", "%q", example)
 	}
+	if r.RepeatedCallCount > 0 {
+		writeRow("repeated calls", "%d", r.RepeatedCallCount)
+	}
+	writeRow("generator lateness", "p99 %s, steal time %.1f%%", r.LatenessP99, r.StealPercent)
+	writeRow("arithmetic", "%s", r.Backend)
 	writeRow("ed25519.Verify", "%.1f µs", r.VerifyMicroseconds)
+	if traffic := r.Traffic; traffic != nil {
+		writeRow("for each signature", "%.2f hedges, %.2f nonces, %.0f bytes sent, %.0f received", traffic.Hedges, traffic.Nonces, traffic.SentBytes, traffic.ReceivedBytes)
+	}
 	if r.CPUMicroseconds > 0 {
 		writeRow("CPU per signature", "%.0f µs in all processes below, %.1f × ed25519.Verify", r.CPUMicroseconds, r.CPUMicroseconds/r.VerifyMicroseconds)
 	} else {

@@ -7,9 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/platform/wait"
@@ -19,6 +22,14 @@ import (
 // maxOutstandingRequests bounds the generator's memory if the target neither
 // answers nor refuses. Requests beyond it are misses that were never sent.
 const maxOutstandingRequests = 500000
+
+// maxShardRate is the number of requests a second that one goroutine generates, at about a fifth of a core.
+const maxShardRate = 30000
+
+const (
+	maxCallsPerGoroutine = 16
+	minSteadyCallCount   = 100
+)
 
 // Target is a *client.Client or a *gatewayclient.Client.
 type Target interface {
@@ -40,6 +51,11 @@ type Options struct {
 	MeanMessageSize int
 	// SendsPayouts replaces the random messages with payouts in euros.
 	SendsPayouts bool
+	// UsesUUIDs makes request IDs random UUIDs, and gives payouts varied names, IBANs and a UUID in the reference.
+	UsesUUIDs bool
+	// CallTimeout, if set, ends an attempt. The call is then repeated RetryDelay after
+	// that or a retryable error, until the end of the schedule.
+	CallTimeout, RetryDelay time.Duration
 	// RetryFraction and ConflictFraction of the requests reuse an acknowledged ID.
 	RetryFraction, ConflictFraction float64
 	// RetriesByLookup makes each retry in a call of its own use GetReceipt.
@@ -52,6 +68,8 @@ type Options struct {
 	Seed uint64
 	// Processes are optional sources of CPU and memory figures.
 	Processes []Process
+	// SDKMetrics is the optional registry of the SDK that is the target.
+	SDKMetrics prometheus.Gatherer
 	// OnResult is optional. It is called once for each request, concurrently.
 	OnResult func(Outcome)
 }
@@ -90,11 +108,21 @@ func (o *Options) validateFields() error {
 }
 
 type run struct {
-	options          *Options
-	workload         *workload
-	checker          *checker
-	recorder         *recorder
-	outstandingCount atomic.Int64
+	options  *Options
+	checker  *checker
+	recorder *recorder
+	// endsAt is the end of the schedule.
+	endsAt time.Time
+	// idleCallers passes a call to a goroutine that has finished one, and has grown its stack.
+	idleCallers                                    chan plannedCall
+	callers                                        sync.WaitGroup
+	sentCount, outstandingCount, repeatedCallCount atomic.Int64
+}
+
+type plannedCall struct {
+	scheduledAt time.Time
+	requests    []plannedRequest
+	workload    *workload
 }
 
 // Run sends the load and waits for all answers. The end of ctx ends the sending
@@ -104,37 +132,86 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if err := options.validateFields(); err != nil {
 		return nil, err
 	}
-	verifyTime := measureVerifyTime()
-	usage := startUsageMonitor(options.Processes)
 	startedAt := time.Now()
-	r := &run{options: &options, workload: newWorkload(&options), checker: newChecker(options.Verifier), recorder: newRecorder(startedAt)}
-
-	var calls sync.WaitGroup
-	requestCount := max(int64(math.Round(options.Rate*options.Duration.Seconds())), 1)
-	getOffset := func(sentCount int64) time.Duration {
-		return time.Duration(float64(sentCount) / options.Rate * float64(time.Second))
+	r := &run{
+		options: &options, checker: newChecker(options.Verifier), recorder: newRecorder(startedAt),
+		endsAt: startedAt.Add(options.Duration), idleCallers: make(chan plannedCall),
 	}
-	var sentCount int64
-	for sentCount < requestCount && wait.SleepUntil(ctx, startedAt.Add(getOffset(sentCount))) == nil {
-		scheduledAt := startedAt.Add(getOffset(sentCount))
-		planned := make([]plannedRequest, min(int64(options.BatchSize), requestCount-sentCount))
-		for i := range planned {
-			planned[i] = r.workload.generateRequest()
+	costsCtx, stopCosts := context.WithCancel(context.Background())
+	defer stopCosts()
+	// A schedule of a few calls has no steady state, so its costs cover all of it.
+	isSteady := options.Rate*options.Duration.Seconds() >= minSteadyCallCount*float64(options.BatchSize)
+	costs := make(chan Costs, 1)
+	go func() {
+		if isSteady {
+			_ = wait.SleepFor(costsCtx, min(maxWarmUp, options.Duration/4))
 		}
-		sentCount += int64(len(planned))
-		r.recorder.recordSend(scheduledAt, len(planned))
-		calls.Go(func() { r.sendCall(context.WithoutCancel(ctx), scheduledAt, planned) })
-	}
-	calls.Wait()
+		costs <- measureCosts(costsCtx, &options, r.recorder.countReceipts)
+	}()
 
-	report := r.recorder.buildReport(time.Now(), getOffset(sentCount))
+	var generators sync.WaitGroup
+	shardCount := int(min(math.Ceil(options.Rate/maxShardRate), float64(runtime.GOMAXPROCS(0))))
+	for shardIndex := range shardCount {
+		generators.Go(func() { r.generateCalls(ctx, shardIndex, shardCount) })
+	}
+	generators.Wait()
+	if isSteady {
+		stopCosts()
+	}
+	close(r.idleCallers)
+	r.callers.Wait()
+	stopCosts()
+
+	report := r.recorder.buildReport(time.Now(), r.getOffset(r.sentCount.Load()))
 	report.OfferedRate, report.BatchSize, report.KeyCount = options.Rate, options.BatchSize, len(options.KeyIDs)
-	report.VerifiedCount = r.checker.verifiedCount.Load()
-	report.setUsage(usage.stopSampling(), verifyTime)
+	report.VerifiedCount, report.RepeatedCallCount = r.checker.verifiedCount.Load(), r.repeatedCallCount.Load()
+	report.Costs = <-costs
 	return report, nil
 }
 
-func (r *run) sendCall(ctx context.Context, scheduledAt time.Time, planned []plannedRequest) {
+// getOffset returns the time from the start to the request with the given index.
+func (r *run) getOffset(requestIndex int64) time.Duration {
+	return time.Duration(float64(requestIndex) / r.options.Rate * float64(time.Second))
+}
+
+// generateCalls starts every shardCount-th call of the schedule.
+func (r *run) generateCalls(ctx context.Context, shardIndex, shardCount int) {
+	workload, batchSize := newWorkload(r.options, shardIndex), int64(r.options.BatchSize)
+	callCtx := context.WithoutCancel(ctx)
+	requestCount := max(int64(math.Round(r.options.Rate*r.options.Duration.Seconds())), 1)
+	for firstIndex := int64(shardIndex) * batchSize; firstIndex < requestCount; firstIndex += int64(shardCount) * batchSize {
+		call := plannedCall{r.recorder.startedAt.Add(r.getOffset(firstIndex)), make([]plannedRequest, min(batchSize, requestCount-firstIndex)), workload}
+		for i := range call.requests {
+			call.requests[i] = workload.generateRequest()
+		}
+		if wait.SleepUntil(ctx, call.scheduledAt) != nil {
+			return
+		}
+		r.sentCount.Add(int64(len(call.requests)))
+		r.recorder.recordSend(call.scheduledAt, len(call.requests))
+		select {
+		case r.idleCallers <- call:
+		default:
+			r.callers.Go(func() { r.sendCalls(callCtx, call) })
+		}
+	}
+}
+
+// sendCalls sends first, and then those of idleCallers. It ends after maxCallsPerGoroutine
+// or the schedule, so that the goroutines of a stall do not stay.
+func (r *run) sendCalls(ctx context.Context, first plannedCall) {
+	r.sendCall(ctx, first)
+	for range maxCallsPerGoroutine - 1 {
+		call, isOpen := <-r.idleCallers
+		if !isOpen {
+			return
+		}
+		r.sendCall(ctx, call)
+	}
+}
+
+func (r *run) sendCall(ctx context.Context, call plannedCall) {
+	scheduledAt, planned := call.scheduledAt, call.requests
 	outstandingCount := r.outstandingCount.Add(int64(len(planned)))
 	defer r.outstandingCount.Add(-int64(len(planned)))
 	var results []client.Result
@@ -142,25 +219,42 @@ func (r *run) sendCall(ctx context.Context, scheduledAt time.Time, planned []pla
 	if outstandingCount > maxOutstandingRequests {
 		err = client.Errorf(client.CodeOverloaded, "the load generator has more than %d requests outstanding", maxOutstandingRequests)
 	} else {
-		results, err = r.callTarget(ctx, planned)
+		results, err = r.callWithRetries(ctx, planned)
 	}
 	completedAt := time.Now()
 	outcomes := make([]Outcome, len(planned))
 	for i := range planned {
 		outcome := &outcomes[i]
 		*outcome = Outcome{Request: planned[i].Request, Kind: planned[i].kind, ScheduledAt: scheduledAt, CompletedAt: completedAt}
-		if outcome.Result.Err = client.AsError(err); err == nil {
+		outcome.Result.Err = client.AsError(err)
+		if err == nil {
 			outcome.Result = results[i]
 		}
 		outcome.Violation = r.checker.checkResult(&planned[i], outcome.Result)
 		if outcome.Kind == KindFresh && !outcome.IsMiss() && r.options.RetryFraction+r.options.ConflictFraction > 0 {
-			r.workload.recordAcknowledged(outcome.Request, outcome.Result.Receipt.Proof.Index)
+			call.workload.recordAcknowledged(outcome.Request, outcome.Result.Receipt.Proof.Index)
 		}
 		if r.options.OnResult != nil {
 			r.options.OnResult(*outcome)
 		}
 	}
 	r.recorder.recordOutcomes(outcomes)
+}
+
+func (r *run) callWithRetries(ctx context.Context, planned []plannedRequest) ([]client.Result, error) {
+	if r.options.CallTimeout == 0 {
+		return r.callTarget(ctx, planned)
+	}
+	for {
+		attemptCtx, cancel := context.WithTimeout(ctx, r.options.CallTimeout)
+		results, err := r.callTarget(attemptCtx, planned)
+		cancel()
+		if err == nil || !client.AsError(err).IsRetryable() || time.Now().After(r.endsAt) {
+			return results, err
+		}
+		time.Sleep(r.options.RetryDelay)
+		r.repeatedCallCount.Add(1)
+	}
 }
 
 func (r *run) callTarget(ctx context.Context, planned []plannedRequest) ([]client.Result, error) {

@@ -1,7 +1,6 @@
 package loadgen
 
 import (
-	"crypto/ed25519"
 	"fmt"
 	"io"
 	"net/http"
@@ -152,24 +151,4 @@ func (m *usageMonitor) stopSampling() (roles []Usage) {
 		roles[i].PeakRSSBytes = max(roles[i].PeakRSSBytes, usage.PeakRSSBytes)
 	}
 	return roles
-}
-
-// measureVerifyTime returns the median time of crypto/ed25519.Verify on a
-// 300-byte message, the unit in which CPU figures compare across machines.
-func measureVerifyTime() time.Duration {
-	privateKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	publicKey := privateKey.Public().(ed25519.PublicKey)
-	message := make([]byte, 300)
-	times := make([]time.Duration, 501)
-	for i := range times {
-		message[0], message[1] = byte(i), byte(i>>8)
-		signature := ed25519.Sign(privateKey, message)
-		startedAt := time.Now()
-		if !ed25519.Verify(publicKey, message, signature) {
-			panic("loadgen: crypto/ed25519 rejected its own signature")
-		}
-		times[i] = time.Since(startedAt)
-	}
-	slices.Sort(times)
-	return times[len(times)/2]
 }

@@ -4,14 +4,12 @@ import (
 	"bytes"
 	cryptorand "crypto/rand"
 	"encoding/binary"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"strconv"
 	"sync"
 
 	"github.com/purlane/custody/client"
-	"github.com/purlane/custody/receipt"
 )
 
 const (
@@ -48,28 +46,33 @@ type plannedRequest struct {
 
 // workload generates requests on one goroutine.
 type workload struct {
-	options  *Options
-	source   *rand.ChaCha8
-	random   *rand.Rand
-	zipf     *rand.Zipf
-	runID    string
-	sequence int64
+	options *Options
+	source  *rand.ChaCha8
+	// freshSource does not depend on the seed.
+	freshSource *rand.ChaCha8
+	random      *rand.Rand
+	zipf        *rand.Zipf
+	runID       string
+	sequence    int64
 
 	mutex             sync.Mutex // guards the fields below
 	acknowledged      [historySize]plannedRequest
 	acknowledgedCount int
 }
 
-func newWorkload(options *Options) *workload {
-	var seed [32]byte
+func newWorkload(options *Options, shardIndex int) *workload {
+	var seed, freshSeed [32]byte
+	cryptorand.Read(freshSeed[:])
+	seed[8] = byte(shardIndex)
 	binary.BigEndian.PutUint64(seed[:], options.Seed)
 	source := rand.NewChaCha8(seed)
 	random := rand.New(source)
 	return &workload{
-		options: options,
-		source:  source,
-		random:  random,
-		zipf:    rand.NewZipf(random, zipfExponent, 1, uint64(len(options.KeyIDs)-1)),
+		options:     options,
+		source:      source,
+		freshSource: rand.NewChaCha8(freshSeed),
+		random:      random,
+		zipf:        rand.NewZipf(random, zipfExponent, 1, uint64(len(options.KeyIDs)-1)),
 		// The IDs do not depend on the seed, so that they are fresh in every run.
 		runID: cryptorand.Text()[:runIDSize] + "-",
 	}
@@ -99,6 +102,9 @@ func (w *workload) generateRequest() plannedRequest {
 func (w *workload) generateFreshRequest() client.Request {
 	w.sequence++
 	request := client.Request{RequestID: w.runID + strconv.FormatInt(w.sequence, 36), KeyID: w.options.KeyIDs[w.zipf.Uint64()]}
+	if w.options.UsesUUIDs {
+		request.RequestID = w.generateUUID()
+	}
 	if w.options.SendsPayouts {
 		request.Message = w.generatePayout(request)
 		return request
@@ -107,28 +113,6 @@ func (w *workload) generateFreshRequest() client.Request {
 	request.Message = make([]byte, min(max(int(math.Round(float64(w.options.MeanMessageSize)*factor)), 1), client.MaxMessageSize))
 	_, _ = w.source.Read(request.Message) // It never returns an error.
 	return request
-}
-
-// generatePayout returns a payout of up to 1,000 euros to one of a million
-// beneficiaries, with a random reference.
-func (w *workload) generatePayout(request client.Request) []byte {
-	merchant := w.random.Uint64N(1e6)
-	euro, err := receipt.ParseCurrency("EUR")
-	if err != nil {
-		panic(err)
-	}
-	payout := receipt.Payout{
-		RequestID: request.RequestID, KeyID: request.KeyID,
-		Amount:      receipt.Amount{Currency: euro, MinorUnits: 1 + w.random.Uint64N(100000)},
-		Beneficiary: fmt.Sprintf("Merchant %d Trading GmbH", merchant),
-		Account:     fmt.Sprintf("%020d", merchant*0x9e3779b97f4a7c15),
-		Reference:   fmt.Sprintf("Settlement of invoice %012d", w.random.Uint64N(1e12)),
-	}
-	message, err := payout.BuildMessage()
-	if err != nil {
-		panic(fmt.Sprintf("loadgen: generated an invalid payout: %v", err))
-	}
-	return message
 }
 
 func (w *workload) selectAcknowledged() (plannedRequest, bool) {

@@ -16,6 +16,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/dev/loadgen"
@@ -36,6 +38,7 @@ var (
 	party      = flag.Uint("party", 0, "number of this machine's party; the arguments are the IDs of its processes")
 	configPath = flag.String("config", "", "gateway configuration file for the load")
 	rate       = flag.Float64("rate", 12000, "requests per second")
+	usesUUIDs  = flag.Bool("uuids", false, "use random UUIDs, varied names and IBANs")
 	size       = flag.Int("message-size", 0, "mean size of random messages to send in place of payouts")
 )
 
@@ -97,7 +100,9 @@ func sendLoad(plan *schedule.Schedule, start time.Time) error {
 	if err != nil {
 		return err
 	}
-	sdk, err := client.New(gateway.NewClientConfig(configuration))
+	clientConfig, registry := gateway.NewClientConfig(configuration), prometheus.NewRegistry()
+	clientConfig.Metrics = registry
+	sdk, err := client.New(clientConfig)
 	if err != nil {
 		return err
 	}
@@ -106,7 +111,7 @@ func sendLoad(plan *schedule.Schedule, start time.Time) error {
 	options := loadgen.Options{
 		Target: sdk, Rate: *rate, Duration: plan.GetLength() + 2*margin, BatchSize: 1, MeanMessageSize: *size, SendsPayouts: *size == 0,
 		RetryFraction: 0.01, ConflictFraction: 0.001, Verifier: receipt.NewVerifier(policy), VerifyFraction: 0.01,
-		Seed: *seed, OnResult: recorder.RecordOutcome,
+		UsesUUIDs: *usesUUIDs, SDKMetrics: registry, Seed: *seed, OnResult: recorder.RecordOutcome,
 	}
 	if options.KeyIDs, err = loadgen.ListKeyIDs(ctx, policy, 2000); err != nil {
 		return err
