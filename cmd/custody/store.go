@@ -109,8 +109,9 @@ func (c *storeOpenCommand) Run(ctx context.Context, logger *slog.Logger) error {
 
 type storeArchiveCommand struct {
 	storeFlags
-	Before time.Time `required:"" format:"2006-01-02" placeholder:"YYYY-MM-DD" help:"Archive only messages from before this day (UTC)."`
-	To     string    `required:"" placeholder:"DIR" help:"The archive directory."`
+	Before      time.Time `required:"" format:"2006-01-02" placeholder:"YYYY-MM-DD" help:"Archive only messages from before this day (UTC)."`
+	To          string    `required:"" placeholder:"DIR" help:"The archive directory."`
+	SkipDamaged bool      `help:"Omit damaged blocks from the archive. Use it only if no party can supply them."`
 }
 
 func (c *storeArchiveCommand) Run(ctx context.Context) error {
@@ -118,12 +119,27 @@ func (c *storeArchiveCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	summary, err := storage.ArchiveBlocks(ctx, replica.GetStoreDirectory(configuration.DataDirectory), c.To, c.Before)
-	if err == nil || summary.SegmentCount > 0 {
-		fmt.Printf("segments moved to %s: %d\nlast archived block: %d\n", c.To, summary.SegmentCount, summary.Height)
+	options := storage.ArchiveOptions{Destination: c.To, Before: c.Before, SkipsDamaged: c.SkipDamaged}
+	summary, err := storage.ArchiveBlocks(ctx, replica.GetStoreDirectory(configuration.DataDirectory), options)
+	if err == nil || summary.SegmentCount > 0 || summary.SkippedBlockCount > 0 {
+		c.printSummary(summary)
 	}
-	if absent, ok := errors.AsType[*storage.AbsentBlockError](err); ok && storesync.RequestRepair(ctx, configuration, absent.Height) == nil {
-		return fmt.Errorf("%w; repeat this command, and if no peer holds the block, first copy its segment from another party's archive", err)
+	damaged, isDamaged := errors.AsType[*storage.DamagedBlockError](err)
+	if !isDamaged {
+		return err
 	}
-	return err
+	if storesync.RequestRepair(ctx, configuration, damaged.Height) != nil {
+		err = fmt.Errorf("%w; start the replica", err)
+	}
+	return fmt.Errorf("%w; repeat this command. If no peer holds the block, first copy its segment from another party's archive, or pass --skip-damaged", err)
+}
+
+func (c *storeArchiveCommand) printSummary(summary storage.ArchiveSummary) {
+	fmt.Printf("segments moved to %s: %d\nlast archived block: %d\n", c.To, summary.SegmentCount, summary.Height)
+	if summary.SkippedBlockCount > 0 {
+		fmt.Printf("blocks that this party did not hold, and that its archive lacks: %d\n", summary.SkippedBlockCount)
+	}
+	if summary.StopReason != "" {
+		fmt.Printf("nothing further was moved: %s\n", summary.StopReason)
+	}
 }

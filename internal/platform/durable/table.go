@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"sync"
 )
 
@@ -15,8 +17,9 @@ const (
 	// SegmentRecordCount is the number of records in one file of a table.
 	SegmentRecordCount = 1 << 16
 
-	slotSize   = 8 + 4
-	dataOffset = HeaderSize + SegmentRecordCount*slotSize
+	segmentExtension = ".segment"
+	slotSize         = 8 + 4
+	dataOffset       = HeaderSize + SegmentRecordCount*slotSize
 	// maxConcurrentReads bounds the descriptors that Table.Read has open.
 	maxConcurrentReads = 32
 )
@@ -53,7 +56,7 @@ func NewTable(directory string, format Format) *Table {
 }
 
 func (t *Table) getSegmentPath(segment uint64) string {
-	return filepath.Join(t.directory, fmt.Sprintf("%08d.segment", segment))
+	return filepath.Join(t.directory, fmt.Sprintf("%08d%s", segment, segmentExtension))
 }
 
 func getSlotOffset(number uint64) int64 {
@@ -201,7 +204,15 @@ func (t *Table) SyncExisting(first uint64) error {
 
 // RemoveBelow deletes the segments that have only record numbers below end.
 func (t *Table) RemoveBelow(end uint64) error {
-	for segment := range end / SegmentRecordCount {
+	files, err := os.ReadDir(t.directory)
+	if err != nil {
+		return err
+	}
+	for _, file := range files {
+		segment, err := strconv.ParseUint(strings.TrimSuffix(file.Name(), segmentExtension), 10, 64)
+		if err != nil || segment >= end/SegmentRecordCount {
+			continue
+		}
 		if err := os.Remove(t.getSegmentPath(segment)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,8 +12,22 @@ import (
 	"github.com/purlane/custody/test/assert"
 )
 
+const segmentEnd = durable.SegmentRecordCount
+
+// requireArchiveSummary takes expected.StopReason as a substring.
+func requireArchiveSummary(t *testing.T, directory string, options ArchiveOptions, expected ArchiveSummary) {
+	t.Helper()
+	summary, err := ArchiveBlocks(t.Context(), directory, options)
+	if strings.Contains(summary.StopReason, expected.StopReason) {
+		summary.StopReason = expected.StopReason
+	}
+	if err != nil || summary != expected {
+		t.Fatalf("options %+v gave summary %+v and error %v, expected %+v", options, summary, err, expected)
+	}
+}
+
 func TestArchiveKeepsEverythingButMessages(t *testing.T) {
-	const segmentEnd = durable.SegmentRecordCount
+	t.Parallel()
 	directory, archiveDirectory := t.TempDir(), filepath.Join(t.TempDir(), "archive")
 	store, envelope := openTestStore(t, directory), []byte("0123456789abcdefmessage")
 	first, request := newEmptyBlock(1), newRequestEntry("old")
@@ -28,24 +43,22 @@ func TestArchiveKeepsEverythingButMessages(t *testing.T) {
 	assert.RequireNoError(t, store.Close())
 	store = openTestStore(t, directory)
 
-	if _, err := ArchiveBlocks(t.Context(), directory, filepath.Join(directory, "chain"), time.Now()); err == nil {
+	if _, err := ArchiveBlocks(t.Context(), directory, ArchiveOptions{Destination: filepath.Join(directory, "chain"), Before: time.Now()}); err == nil {
 		t.Fatal("a segment was archived onto itself")
 	}
 	flipBit(t, getSegmentPath(directory, "chain", 0), 900_000)
-	_, err := ArchiveBlocks(t.Context(), directory, archiveDirectory, time.Now())
-	assert.CheckErrorText(t, err, "until the replica has fetched or repaired it")
+	_, err := ArchiveBlocks(t.Context(), directory, ArchiveOptions{Destination: archiveDirectory, Before: time.Now()})
+	assert.CheckErrorText(t, err, "until the replica has repaired it")
 	flipBit(t, getSegmentPath(directory, "chain", 0), 900_000)
 	for _, test := range []struct {
 		before   time.Time
 		expected ArchiveSummary
 	}{
-		{time.UnixMilli(segmentEnd - 1), ArchiveSummary{}},
-		{time.UnixMilli(segmentEnd), ArchiveSummary{segmentEnd - 1, 1}},
-		{time.Now(), ArchiveSummary{segmentEnd - 1, 0}}, // The second segment is one block too recent.
+		{time.UnixMilli(segmentEnd - 1), ArchiveSummary{StopReason: "ends with block 65535, which is from 1970-01-01T00:01:05Z"}},
+		{time.UnixMilli(segmentEnd), ArchiveSummary{segmentEnd - 1, 1, 0, "peers may still need"}},
+		{time.Now(), ArchiveSummary{segmentEnd - 1, 0, 0, "now at block 196606, is at block 196607"}}, // The second segment is one block too recent.
 	} {
-		if summary, err := ArchiveBlocks(t.Context(), directory, archiveDirectory, test.before); err != nil || summary != test.expected {
-			t.Fatalf("before %v: summary is %+v with error %v, expected %+v", test.before, summary, err, test.expected)
-		}
+		requireArchiveSummary(t, directory, ArchiveOptions{Destination: archiveDirectory, Before: test.before}, test.expected)
 	}
 
 	if _, err := store.ReadRecords([]uint64{0}); !errors.Is(err, ErrMessageUnavailable) {
@@ -63,4 +76,38 @@ func TestArchiveKeepsEverythingButMessages(t *testing.T) {
 	if attachment := assert.RequireValue(store.ReadRecords([]uint64{0}))[0].Attachment; string(attachment) != string(envelope) {
 		t.Errorf("the restored segment yields %q, expected %q", attachment, envelope)
 	}
+}
+
+// The store has taken a snapshot, and has fetched the blocks from the middle of its second segment onwards.
+func TestArchivePassesOverBlocksThatAreNotHeld(t *testing.T) {
+	t.Parallel()
+	const firstHeight, snapshotHeight = 2*segmentEnd - 100, 3*segmentEnd + RetainedBlockCount
+	directory := t.TempDir()
+	assert.RequireNoError(t, openTestStore(t, directory).Close())
+	assert.RequireNoError(t, InstallSnapshot(directory, (&snapshot{block: newEmptyBlock(snapshotHeight).Block}).marshalFields()))
+	table := newChainTable(directory)
+	for height := uint64(firstHeight); height < 3*segmentEnd; height++ {
+		block := &storedBlock{FinalizedBlock: newEmptyBlock(height)}
+		block.Block.TimestampMS = height
+		assert.RequireNoError(t, table.Put(height, assert.RequireValue(block.marshalRecord())))
+	}
+	assert.RequireNoError(t, table.Close())
+	store := openTestStore(t, directory)
+	assert.RequireNoError(t, store.progress.saveProgress(func(p *progress) { p.MissingEnd = firstHeight }))
+	damageBlock(t, directory, 2*segmentEnd+7)
+
+	options := ArchiveOptions{Destination: t.TempDir(), Before: time.UnixMilli(firstHeight)}
+	requireArchiveSummary(t, directory, options, ArchiveSummary{StopReason: "block 65535 is not stored, and the next one that is, block 130972, is from"})
+	options.Before = time.UnixMilli(2 * segmentEnd)
+	requireArchiveSummary(t, directory, options, ArchiveSummary{2*segmentEnd - 1, 1, firstHeight - 1, "ends with block 196607"})
+	if status := store.GetStatus(); status.MissingBlockCount != 0 {
+		t.Errorf("status is %+v, expected no missing blocks", status)
+	}
+	assert.RequireValue(readBlockHeader(durable.NewTable(options.Destination, chainFormat), firstHeight))
+
+	options.Before = time.Now()
+	_, err := ArchiveBlocks(t.Context(), directory, options)
+	assert.CheckErrorText(t, err, "block 131079 cannot be archived")
+	options.SkipsDamaged = true
+	requireArchiveSummary(t, directory, options, ArchiveSummary{3*segmentEnd - 1, 1, 1, "peers may still need"})
 }

@@ -14,7 +14,7 @@ func (s *Store) backfillBlocks() error {
 		rangeBegin := end - min(end-begin, blocksPerRange)
 		parent, err := s.restoreBlocks(rangeBegin, end)
 		if err != nil {
-			return err
+			return fmt.Errorf("%w; if the other parties have archived the block, `custody store archive` passes over it", err)
 		}
 		if rangeBegin == begin && begin > 1 {
 			below, err := readBlockHeader(s.blocks.table, begin-1)
@@ -30,6 +30,32 @@ func (s *Store) backfillBlocks() error {
 		}
 	}
 	return nil
+}
+
+// repairBlocks fetches the damaged blocks of [begin, end). It attempts each gap,
+// whether or not the ones above it could be fetched.
+func (s *Store) repairBlocks(begin, end uint64) (failures error) {
+	cursor := s.blocks.table.NewCursor()
+	defer cursor.Close()
+	missing := s.progress.current.Load()
+	for end > begin && s.ctx.Err() == nil {
+		if missing.isMissing(end - 1) {
+			end = missing.MissingBegin // The backfill fetches these.
+			continue
+		}
+		gapBegin := findGapBegin(cursor, begin, end)
+		if end > missing.MissingEnd && missing.MissingBegin < missing.MissingEnd {
+			gapBegin = max(gapBegin, missing.MissingEnd)
+		}
+		if gapBegin == end {
+			end--
+			continue
+		}
+		_, err := s.restoreBlocks(gapBegin, end)
+		failures = errors.Join(failures, err)
+		end = gapBegin
+	}
+	return errors.Join(failures, s.ctx.Err())
 }
 
 // restoreBlocks fetches those of the blocks [begin, end) that are not intact or not

@@ -259,6 +259,13 @@ func flipBit(t testing.TB, path string, offset int64) {
 	})
 }
 
+// damageBlock flips a bit of the offset in the block's slot.
+func damageBlock(t testing.TB, directory string, height uint64) {
+	const slotSize = 12
+	path := getSegmentPath(directory, chainDirectory, int(height/durable.SegmentRecordCount))
+	flipBit(t, path, durable.HeaderSize+int64(height%durable.SegmentRecordCount)*slotSize+7)
+}
+
 func getSegmentPath(directory, table string, number int) string {
 	return filepath.Join(directory, table, fmt.Sprintf("%08d.segment", number))
 }

@@ -53,7 +53,7 @@ func openWithLimits(ctx context.Context, directory string, peers Peers, logger *
 		return nil, fmt.Errorf("open store: %w", err)
 	}
 	s := &Store{directory: directory, logger: logger, lock: lock, peers: peers, failed: make(chan struct{}), pendingSnapshot: make(chan *snapshot, 1)}
-	s.damage.ranges, s.damage.signal = map[dataRange]bool{}, make(chan struct{}, 1)
+	s.damage = newDamageSet()
 	s.probePermits = make(chan struct{}, maxRunningProbes)
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	if err := s.openFiles(sizes); err != nil {

@@ -30,27 +30,42 @@ func (p *progress) addMissingBlocks(begin, end uint64) {
 	p.MissingBegin, p.MissingEnd = begin, end
 }
 
+func (p *progress) isMissing(height uint64) bool {
+	return p.MissingBegin <= height && height < p.MissingEnd
+}
+
 type progressFile struct {
 	path    string
 	current atomic.Pointer[progress]
 	mutex   sync.Mutex // serializes saveProgress
 }
 
+func getProgressPath(directory string) string { return filepath.Join(directory, "progress") }
+
+func readProgress(directory string) (*progress, error) {
+	body, err := durable.ReadDocument(getProgressPath(directory), progressFormat)
+	if err != nil {
+		return nil, err
+	}
+	loaded := new(progress)
+	_, err = binary.Decode(body, binary.BigEndian, loaded)
+	return loaded, err
+}
+
 // loadProgress takes all blocks up to snapshotHeight as missing if the file is lost.
 func (f *progressFile) loadProgress(directory string, snapshotHeight uint64) error {
-	f.path = filepath.Join(directory, "progress")
-	loaded := new(progress)
-	f.current.Store(loaded)
-	body, err := durable.ReadDocument(f.path, progressFormat)
+	f.path = getProgressPath(directory)
+	loaded, err := readProgress(directory)
 	if errors.Is(err, ErrCorrupt) {
+		f.current.Store(new(progress))
 		return f.saveProgress(func(p *progress) { p.addMissingBlocks(1, snapshotHeight+1) })
 	} else if err != nil {
 		return err
 	}
-	_, err = binary.Decode(body, binary.BigEndian, loaded)
 	// A crash can interrupt InstallSnapshot before it has written the snapshot.
 	loaded.MissingEnd = min(loaded.MissingEnd, snapshotHeight+1)
-	return err
+	f.current.Store(loaded)
+	return nil
 }
 
 func (f *progressFile) saveProgress(change func(*progress)) error {
@@ -79,7 +94,7 @@ func (s *Store) GetStatus() status.Storage {
 	_ = unix.Statfs(s.directory, &fileSystem) // A failure reads as a full disk.
 	begin, end := s.getMissingBlocks()
 	return status.Storage{
-		MissingBlockCount: end - begin, ArchivedHeight: s.getArchivedHeight(), DamagedRangeCount: len(s.damage.listRanges()),
+		MissingBlockCount: end - begin, ArchivedHeight: s.getArchivedHeight(), DamagedRangeCount: s.damage.countRanges(),
 		FreeBytes: fileSystem.Bavail * uint64(fileSystem.Bsize), CapacityBytes: fileSystem.Blocks * uint64(fileSystem.Bsize),
 	}
 }

@@ -3,10 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"runtime"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/purlane/custody/internal/platform/wait"
@@ -29,6 +26,8 @@ const (
 const (
 	entriesPerRange = 1 << 16
 	blocksPerRange  = 1 << 10
+	// maxRunningRepairs lets a range be repaired while others take long or wait for peers.
+	maxRunningRepairs = 4
 	// repairPollInterval is the delay before a read that needs a repair is repeated.
 	repairPollInterval = 10 * time.Millisecond
 )
@@ -52,35 +51,10 @@ func (r dataRange) String() string {
 	}
 }
 
-// damageSet holds the ranges in which a read has failed since their last repair.
-type damageSet struct {
-	signal chan struct{}
-	mutex  sync.Mutex
-	ranges map[dataRange]bool
-}
-
-// setDamaged reports whether it changed the range's state.
-func (d *damageSet) setDamaged(target dataRange, isDamaged bool) bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	wasDamaged := d.ranges[target]
-	if d.ranges[target] = true; !isDamaged {
-		delete(d.ranges, target)
-	}
-	return wasDamaged != isDamaged
-}
-
-func (d *damageSet) listRanges() []dataRange {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return slices.Collect(maps.Keys(d.ranges))
-}
-
 // checkRead schedules the repair of target if err reports corruption, and returns err.
 func (s *Store) checkRead(target dataRange, err error) error {
-	if errors.Is(err, ErrCorrupt) && s.damage.setDamaged(target, true) {
+	if errors.Is(err, ErrCorrupt) && s.damage.addRange(target) {
 		s.logger.Error("found damaged data", "range", target.String(), "cause", err)
-		wait.SendSignal(s.damage.signal)
 	}
 	return err
 }
@@ -105,7 +79,7 @@ func (s *Store) explainAbsence(height uint64) error {
 	if height <= s.getArchivedHeight() {
 		return fmt.Errorf("%w: block %d is archived", ErrMessageUnavailable, height)
 	}
-	if current := s.progress.current.Load(); current.MissingBegin <= height && height < current.MissingEnd {
+	if s.progress.current.Load().isMissing(height) {
 		return fmt.Errorf("%w: block %d is not fetched yet", ErrMessageUnavailable, height)
 	}
 	return nil
@@ -116,27 +90,36 @@ func (s *Store) waitForRepair(err error) bool {
 	return errors.Is(err, ErrCorrupt) && s.peers != nil && wait.SleepFor(s.ctx, repairPollInterval) == nil
 }
 
-// repairDamage repairs the damaged ranges until the store stops.
+// repairDamage repairs the damaged ranges until the store stops. Each has its own
+// backoff, so one that no peer can supply does not delay the others.
 func (s *Store) repairDamage() {
-	for {
+	for s.ctx.Err() == nil {
+		var retry <-chan time.Time
+		target, dueTime, found := s.damage.selectRange()
+		if found && !dueTime.After(time.Now()) {
+			s.damage.startRepair(target)
+			s.background.Go(func() { s.attemptRepair(target) })
+			continue
+		} else if found {
+			retry = time.After(time.Until(dueTime))
+		}
 		select {
 		case <-s.ctx.Done():
-			return
 		case <-s.damage.signal:
+		case <-retry:
 		}
-		_ = s.retryUntilDone("repair all damaged data", func() (lastErr error) {
-			for _, target := range s.damage.listRanges() {
-				if err := s.repairRange(target); err != nil {
-					lastErr = fmt.Errorf("%s: %w", target, err)
-					continue
-				}
-				s.metrics.repairs.Inc()
-				s.damage.setDamaged(target, false)
-				s.logger.Info("repaired damaged data", "range", target.String())
-			}
-			return lastErr
-		})
 	}
+}
+
+func (s *Store) attemptRepair(target dataRange) {
+	err := s.repairRange(target)
+	if err == nil {
+		s.metrics.repairs.Inc()
+		s.logger.Info("repaired damaged data", "range", target.String())
+	} else if s.ctx.Err() == nil {
+		s.logger.Warn("cannot repair damaged data yet", "range", target.String(), "error", err)
+	}
+	s.damage.finishRepair(target, err)
 }
 
 func (s *Store) repairRange(target dataRange) error {
@@ -145,11 +128,7 @@ func (s *Store) repairRange(target dataRange) error {
 		scan := logScan{ctx: s.ctx, store: s, peers: s.peers}
 		return scan.scanEntries(target.number*entriesPerRange, (target.number+1)*entriesPerRange)
 	case blockRange:
-		if begin, end := s.getRetainedBlocks(target); begin < end {
-			_, err := s.restoreBlocks(begin, end)
-			return err
-		}
-		return nil
+		return s.repairBlocks(s.getRetainedBlocks(target))
 	case snapshotRange:
 		return s.repairSnapshots()
 	default:

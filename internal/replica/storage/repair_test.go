@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -70,6 +71,16 @@ func waitUntil(t *testing.T, check func() error) {
 	}
 }
 
+func waitForRepairs(t *testing.T, store *Store) {
+	t.Helper()
+	waitUntil(t, func() error {
+		if count := store.damage.countRanges(); count > 0 {
+			return fmt.Errorf("%d ranges are damaged", count)
+		}
+		return nil
+	})
+}
+
 func TestDamageInEachFileIsRepaired(t *testing.T) {
 	chain := newTestChain(7, 30)
 	intact := chain.buildStore(t, chain.getHeight())
@@ -119,12 +130,7 @@ func TestScrubFindsDamageInRunningStore(t *testing.T) {
 		}
 	}
 	peers.responseBudget.Store(1 << 40)
-	waitUntil(t, func() error {
-		if ranges := store.damage.listRanges(); len(ranges) > 0 {
-			return errors.New(ranges[0].String())
-		}
-		return nil
-	})
+	waitForRepairs(t, store)
 	store.SaveSnapshot(100, encodeTestState(100))
 	assert.RequireNoError(t, store.Close())
 	assert.RequireNoError(t, chain.compareStore(t, openTestStore(t, directory), 100))
@@ -194,4 +200,42 @@ func TestInstalledSnapshotIsCompletedFromPeers(t *testing.T) {
 		peers.withholdsBlocks.Store(false)
 		waitUntil(t, func() error { return chain.compareStore(t, store, 120) })
 	}
+}
+
+// stallingPeers refuses the block at refusedHeight, and never answers for the one at stalledHeight.
+type stallingPeers struct {
+	*testPeers
+	refusedHeight, stalledHeight uint64
+	stalled                      chan struct{}
+}
+
+func (p *stallingPeers) FetchRecords(ctx context.Context, requested RecordRange, verify func([][]byte) error) ([][]byte, error) {
+	if requested.Table == TableBlocks && requested.First == p.refusedHeight {
+		return nil, errors.New("no party has the data")
+	}
+	if requested.Table == TableBlocks && requested.First == p.stalledHeight {
+		close(p.stalled)
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return p.testPeers.FetchRecords(ctx, requested, verify)
+}
+
+func TestUnavailableBlockDelaysNoOtherRepair(t *testing.T) {
+	chain := newTestChain(18, 30)
+	directory := chain.buildStore(t, 30)
+	peers := &stallingPeers{newTestPeers(t, openTestStore(t, copyDirectory(t, directory))), 25, 5, make(chan struct{})}
+	for _, height := range []uint64{5, 15, 25} {
+		damageBlock(t, directory, height)
+	}
+	store := openTestStoreWithPeers(t, directory, peers)
+	<-peers.stalled // The scrubber has started the repair, which proceeds downwards.
+	if _, _, err := store.ReadBlock(15); err != nil {
+		t.Errorf("block 15, below the refused one, has error %v", err)
+	}
+	assert.RequireNoError(t, os.RemoveAll(filepath.Join(directory, "log")))
+	waitUntil(t, func() error {
+		_, err := store.ReadEntry(500)
+		return err
+	})
 }

@@ -13,7 +13,7 @@ import (
 // The distance between snapshots bounds the replay at a restart.
 const (
 	snapshotEntryInterval = 1 << 16
-	snapshotBlockInterval = 1 << 12
+	SnapshotBlockInterval = 1 << 12
 )
 
 // snapshot is the result of the chain up to block. Its encoding is the same at
@@ -73,7 +73,7 @@ func (s *Store) GetSnapshot() (height uint64, state []byte) {
 // SaveSnapshotIfDue calls SaveSnapshot at heights that are the same for all
 // parties. The writer calls it after every block.
 func (s *Store) SaveSnapshotIfDue(height uint64, marshalState func() []byte) {
-	if height%snapshotBlockInterval == 0 || s.GetSize()/snapshotEntryInterval != s.snapshotSize/snapshotEntryInterval {
+	if height%SnapshotBlockInterval == 0 || s.GetSize()/snapshotEntryInterval != s.snapshotSize/snapshotEntryInterval {
 		s.SaveSnapshot(height, marshalState())
 	}
 }

@@ -48,7 +48,7 @@ type Store struct {
 	attachments  *durable.Table
 	ids          *idindex.Index
 	probePermits chan struct{}
-	damage       damageSet
+	damage       *damageSet
 	progress     progressFile
 	// archivedHeight is the value that was last read from its file.
 	archivedHeight atomic.Uint64

@@ -1,0 +1,81 @@
+package storage
+
+import (
+	"sync"
+	"time"
+
+	"github.com/purlane/custody/internal/platform/wait"
+)
+
+// damageSet holds the ranges in which a read has failed since their last repair,
+// and schedules the repairs.
+type damageSet struct {
+	// signal follows each change that can alter the result of selectRange.
+	signal chan struct{}
+
+	mutex        sync.Mutex
+	ranges       map[dataRange]*repairState
+	runningCount int
+}
+
+type repairState struct {
+	isRunning bool
+	// dueTime is zero before the first attempt.
+	dueTime time.Time
+	backoff wait.Backoff
+}
+
+func newDamageSet() *damageSet {
+	return &damageSet{signal: make(chan struct{}, 1), ranges: map[dataRange]*repairState{}}
+}
+
+// addRange reports whether target is new to the set.
+func (d *damageSet) addRange(target dataRange) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.ranges[target] != nil {
+		return false
+	}
+	d.ranges[target] = &repairState{backoff: newRetryBackoff()}
+	wait.SendSignal(d.signal)
+	return true
+}
+
+func (d *damageSet) countRanges() int {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return len(d.ranges)
+}
+
+// selectRange returns the idle range that is due first, unless maxRunningRepairs are running.
+func (d *damageSet) selectRange() (selected dataRange, dueTime time.Time, found bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for target, state := range d.ranges {
+		if !state.isRunning && (!found || state.dueTime.Before(dueTime)) {
+			selected, dueTime, found = target, state.dueTime, true
+		}
+	}
+	return selected, dueTime, found && d.runningCount < maxRunningRepairs
+}
+
+func (d *damageSet) startRepair(target dataRange) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.ranges[target].isRunning = true
+	d.runningCount++
+}
+
+// finishRepair removes target if err is nil, and otherwise schedules its next attempt.
+func (d *damageSet) finishRepair(target dataRange, err error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if state := d.ranges[target]; err != nil {
+		state.isRunning = false
+		state.dueTime = time.Now().Add(state.backoff.NextDelay())
+	} else {
+		delete(d.ranges, target)
+	}
+	d.runningCount--
+	wait.SendSignal(d.signal)
+}
