@@ -3,31 +3,48 @@ package largelog
 import (
 	"errors"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 
+	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/replica"
+	"github.com/purlane/custody/internal/replica/storage"
 )
 
-// CloneStore gives all parties of the stopped cluster in directory the store of
-// party 1, and lets them vote with empty vote logs. The parties share the full segments and
-// the runs as hard links, so damage to one of those affects them all.
-func CloneStore(directory string) error {
-	replicas, err := loadReplicas(directory)
-	if err != nil {
-		return err
+// findLongestStore returns the directory of the store with the most blocks.
+func findLongestStore(replicas []*config.Replica) (longest string, err error) {
+	var longestHeight uint64
+	for _, party := range replicas {
+		directory := replica.GetStoreDirectory(party.DataDirectory)
+		store, err := storage.Open(directory, slog.New(slog.DiscardHandler), nil)
+		if err != nil {
+			return "", err
+		}
+		if longest == "" || store.GetHeight() > longestHeight {
+			longest, longestHeight = directory, store.GetHeight()
+		}
+		if err := store.Close(); err != nil {
+			return "", err
+		}
 	}
-	source := replica.GetStoreDirectory(replicas[0].DataDirectory)
-	for i, party := range replicas {
+	return longest, nil
+}
+
+// cloneStore gives all replicas, which are stopped, the store in the directory
+// source, and lets them vote with empty vote logs. The parties share the full segments and
+// the runs as hard links, so damage to one of those affects them all.
+func cloneStore(replicas []*config.Replica, source string) error {
+	for _, party := range replicas {
 		files, err := os.ReadDir(party.DataDirectory)
 		for _, file := range files {
 			if path := filepath.Join(party.DataDirectory, file.Name()); path != source {
 				err = errors.Join(err, os.RemoveAll(path))
 			}
 		}
-		if i > 0 {
-			err = errors.Join(err, cloneDirectory(source, replica.GetStoreDirectory(party.DataDirectory)))
+		if destination := replica.GetStoreDirectory(party.DataDirectory); destination != source {
+			err = errors.Join(err, cloneDirectory(source, destination))
 		}
 		if err := errors.Join(err, replica.ForceRecovery(party)); err != nil {
 			return err

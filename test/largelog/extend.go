@@ -20,7 +20,6 @@ import (
 	"github.com/purlane/custody/internal/operator/setup"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
-	"github.com/purlane/custody/internal/replica"
 	"github.com/purlane/custody/internal/replica/chain"
 	"github.com/purlane/custody/internal/replica/ordering/consensus"
 	"github.com/purlane/custody/internal/replica/state"
@@ -77,8 +76,8 @@ func loadReplicas(directory string) (replicas []*config.Replica, err error) {
 	return replicas, nil
 }
 
-// ExtendLog appends to the store of party 1 of the stopped cluster in directory,
-// and then calls CloneStore.
+// ExtendLog appends to the longest store of the stopped cluster in directory,
+// and then gives it to all parties.
 func ExtendLog(ctx context.Context, directory string, options Options) (err error) {
 	e := &extender{Options: options}
 	e.Logger = cmp.Or(e.Logger, slog.New(slog.DiscardHandler))
@@ -88,13 +87,17 @@ func ExtendLog(ctx context.Context, directory string, options Options) (err erro
 	if e.gateway, err = config.LoadGateway(setup.GetConfigPath(filepath.Join(directory, "gateway"), "gateway")); err != nil {
 		return err
 	}
-	if e.store, err = storage.Open(replica.GetStoreDirectory(e.replicas[0].DataDirectory), e.Logger, nil); err != nil {
+	source, err := findLongestStore(e.replicas)
+	if err != nil {
+		return err
+	}
+	if e.store, err = storage.Open(source, e.Logger, nil); err != nil {
 		return err
 	}
 	if err := errors.Join(e.appendBlocks(ctx), e.store.Close()); err != nil {
 		return err
 	}
-	return CloneStore(directory)
+	return cloneStore(e.replicas, source)
 }
 
 func (e *extender) appendBlocks(ctx context.Context) error {
