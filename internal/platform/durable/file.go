@@ -16,15 +16,6 @@ const (
 	directoryMode = 0o700
 )
 
-// SyncDirectory makes the creation, renaming and removal of path's files durable.
-func SyncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
 // CreateDirectory durably creates path and any missing parents.
 func CreateDirectory(path string) error {
 	path = filepath.Clean(path)

@@ -7,8 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// SyncData makes the content and length of file durable with one fdatasync.
-func SyncData(file *os.File) error {
+func syncDeviceData(file *os.File) error {
 	return controlFile(file, "fdatasync", unix.Fdatasync)
 }
 

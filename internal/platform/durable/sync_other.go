@@ -4,8 +4,7 @@ package durable
 
 import "os"
 
-// SyncData makes the content and length of file durable.
-func SyncData(file *os.File) error { return file.Sync() }
+func syncDeviceData(file *os.File) error { return file.Sync() }
 
 // DropCache has an effect only on Linux.
 func DropCache(*os.File, int64) error { return nil }

@@ -1,0 +1,38 @@
+package durable
+
+import (
+	"errors"
+	"os"
+	"sync/atomic"
+)
+
+// SyncInterceptor takes the place of the fsync of a file or directory if it
+// returns isHandled.
+type SyncInterceptor func(file *os.File) (isHandled bool, err error)
+
+var syncInterceptor atomic.Pointer[SyncInterceptor]
+
+// InterceptSyncs passes every later sync of this process to intercept. Only
+// package durabletest calls it.
+func InterceptSyncs(intercept SyncInterceptor) { syncInterceptor.Store(&intercept) }
+
+func syncFile(file *os.File, syncDevice func(*os.File) error) error {
+	if intercept := syncInterceptor.Load(); intercept != nil {
+		if isHandled, err := (*intercept)(file); isHandled {
+			return err
+		}
+	}
+	return syncDevice(file)
+}
+
+// SyncData makes the content and length of file durable, on Linux with one fdatasync.
+func SyncData(file *os.File) error { return syncFile(file, syncDeviceData) }
+
+// SyncDirectory makes the creation, renaming and removal of path's files durable.
+func SyncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(syncFile(directory, (*os.File).Sync), directory.Close())
+}
