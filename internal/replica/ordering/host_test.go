@@ -19,6 +19,7 @@ import (
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/platform/durable/durabletest"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/internal/replica/chain"
@@ -37,6 +38,8 @@ var (
 type cluster struct {
 	t       *testing.T
 	parties [protocol.PartyCount + 1]party
+	// observer, unless nil, sees what the parties release.
+	observer *outputObserver
 }
 
 type party struct {
@@ -49,6 +52,8 @@ type party struct {
 // memoryMesh implements Mesh for one sender and lane.
 type memoryMesh struct {
 	cluster *cluster
+	sender  protocol.PartyID
+	lane    transport.Lane
 	deliver func(receiver *Host, frame []byte) error
 }
 
@@ -59,6 +64,7 @@ func (m memoryMesh) Send(peers protocol.PartySet, frame []byte) {
 }
 
 func (m memoryMesh) SendWait(peer protocol.PartyID, frame []byte) bool {
+	m.cluster.observer.observeFrame(m.sender, m.lane, frame)
 	select {
 	case m.cluster.parties[peer].inbox <- func(receiver *Host) { m.cluster.checkNoError(m.deliver(receiver, frame)) }:
 		return true
@@ -69,16 +75,22 @@ func (m memoryMesh) SendWait(peer protocol.PartyID, frame []byte) bool {
 
 func (c *cluster) checkNoError(err error) {
 	c.t.Helper()
-	if err != nil {
+	if err != nil && !errors.Is(err, durabletest.ErrPowerLost) {
 		c.t.Error(err)
 	}
 }
 
 // startCluster runs parties 1 to 5, so that each is needed, and adds the submitter "backend".
-func startCluster(t *testing.T) *cluster {
-	c := &cluster{t: t}
+func startCluster(t *testing.T) *cluster { return startObservedCluster(t, nil) }
+
+// startObservedCluster runs the parties on the disks of observer, unless that is nil.
+func startObservedCluster(t *testing.T, observer *outputObserver) *cluster {
+	c := &cluster{t: t, observer: observer}
 	for id := protocol.PartyID(1); id <= protocol.Quorum; id++ {
 		c.parties[id].directory, c.parties[id].inbox = t.TempDir(), make(chan func(*Host), 1<<14)
+		if observer != nil {
+			c.parties[id].directory = observer.disks[id].Directory
+		}
 		log, _, err := OpenVoteLog(c.parties[id].directory, nil)
 		c.checkNoError(errors.Join(err, log.Append(consensus.CreateFirstStartRecord(identities.Genesis, id)), log.Sync(), log.Close()))
 	}
@@ -119,15 +131,16 @@ func (c *cluster) startParty(id protocol.PartyID) *Host {
 	c.checkNoError(err)
 	var host *Host
 	blocks := chain.New(chain.Config{
-		Store: store, Machine: machine, Membership: identities.Genesis, ApplySeconds: discard, SyncSeconds: discard, Cosign: func(uint64) {},
+		Store: store, Machine: machine, Membership: identities.Genesis, ApplySeconds: discard, SyncSeconds: discard,
+		Cosign:    func(size uint64) { c.observer.observeCosignature(id, store, size) },
 		OnApplied: func(chain.AppliedBlock) { host.MarkApplied() }, OnDurable: func(block *protocol.Block) { host.MarkDurable(block) },
 	}, last.Block)
 	host = assert.RequireValue(Open(Config{
 		Replica: &config.Replica{Membership: identities.Genesis, Party: id, ReplicaKey: identities.Secrets(id).ReplicaKey, DataDirectory: p.directory},
 		Store:   store, Machine: machine, Chain: blocks, Logger: logger,
-		Consensus: memoryMesh{c, func(receiver *Host, frame []byte) error { return ConsensusHandler{receiver}.HandleFrame(id, frame) }},
-		Envelopes: memoryMesh{c, func(receiver *Host, frame []byte) error { return EnvelopeHandler{receiver}.HandleFrame(id, frame) }},
-		Control: memoryMesh{c, func(receiver *Host, frame []byte) error {
+		Consensus: memoryMesh{c, id, transport.LaneConsensus, func(receiver *Host, frame []byte) error { return ConsensusHandler{receiver}.HandleFrame(id, frame) }},
+		Envelopes: memoryMesh{c, id, transport.LaneEnvelopes, func(receiver *Host, frame []byte) error { return EnvelopeHandler{receiver}.HandleFrame(id, frame) }},
+		Control: memoryMesh{c, id, transport.LaneControl, func(receiver *Host, frame []byte) error {
 			var control wire.Control
 			return errors.Join(transport.Unmarshal(frame, &control), receiver.HandleControl(id, &control))
 		}},
@@ -184,21 +197,6 @@ func TestSubmitAuthenticatesAndIsIdempotent(t *testing.T) {
 	if data, _ := host.findEnvelope(mempool.Query{Digest: envelope.Digest}); string(data) != string(envelope.Frame) {
 		t.Fatal("a query without a height did not find the applied envelope")
 	}
-}
-
-func TestAcknowledgedEnvelopeSurvivesARestartOfAllParties(t *testing.T) {
-	c := startCluster(t)
-	for id := 2; id <= protocol.Quorum; id++ {
-		c.parties[id].stop()
-	}
-	host, envelope := c.parties[1].host.Load(), assert.RequireValue(protocol.ParseEnvelope(signRequests(submitterKey, 1, "m")))
-	c.checkNoError(host.Submit(envelope))
-	for isBusy := true; isBusy; {
-		c.checkNoError(host.callLoop(func() error { isBusy = host.loop.isSpoolBusy; return nil }))
-	}
-	c.parties[1].stop()
-	c.startParties()
-	c.waitUntilApplied(envelope)
 }
 
 func TestQuotaCoversTheMemoryOfAPreparedEnvelope(t *testing.T) {

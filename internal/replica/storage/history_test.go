@@ -11,6 +11,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/purlane/custody/internal/platform/durable/durabletest"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -22,13 +23,15 @@ func (c *testChain) applyWithSnapshots(t *testing.T, store *Store, from, to uint
 			continue
 		}
 		store.SaveSnapshot(height, encodeTestState(height))
-		waitUntil(t, func() error {
-			if !slices.ContainsFunc(store.ListSnapshots(), func(info SnapshotInfo) bool { return info.Height == height }) {
-				return fmt.Errorf("snapshot %d is not written: %w", height, store.Err())
-			}
-			return nil
-		})
+		waitUntil(t, func() error { return checkSnapshotIsListed(store, height) })
 	}
+}
+
+func checkSnapshotIsListed(store *Store, height uint64) error {
+	if !slices.ContainsFunc(store.ListSnapshots(), func(info SnapshotInfo) bool { return info.Height == height }) {
+		return fmt.Errorf("snapshot %d is not written: %w", height, store.Err())
+	}
+	return nil
 }
 
 func (c *testChain) buildStoreWithSnapshots(t *testing.T) (directory string) {
@@ -74,24 +77,26 @@ func damageRandomFiles(t *testing.T, random *rand.Rand, directory string) {
 	}
 }
 
-// Each round damages several files of a stopped store, may install a snapshot, and
-// then replays. A third of the stores start with another history.
-func TestIndexIsCompleteAfterDamageAndSnapshots(t *testing.T) {
+// Each round cuts the power, may install a snapshot, damages several files and then
+// replays. A third of the stores start with another history.
+func TestIndexIsCompleteAfterDamageCrashesAndSnapshots(t *testing.T) {
 	chain := newTestChain(20, 80)
 	source := openTestStore(t, chain.buildStoreWithSnapshots(t))
 	for seed := range uint64(18) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			random, directory := rand.New(rand.NewPCG(seed, 2)), t.TempDir()
+			random, disk := rand.New(rand.NewPCG(seed, 2)), durabletest.NewDisk(t, seed)
+			directory := disk.Directory
 			installSnapshot := func() {
 				assert.RequireNoError(t, InstallSnapshot(directory, assert.RequireValue(source.ReadSnapshot(50+10*random.Uint64N(3)))))
 			}
 			if seed%3 == 0 {
-				directory = newTestChain(21, 10+random.IntN(90)).buildStoreWithSnapshots(t)
+				assert.RequireNoError(t, os.CopyFS(directory, os.DirFS(newTestChain(21, 10+random.IntN(90)).buildStoreWithSnapshots(t))))
 				damageRandomFiles(t, random, directory)
 				installSnapshot()
 			}
 			for range 4 {
+				disk.SyncAll()
 				store := openTestStoreWithPeers(t, directory, newTestPeers(t, source))
 				snapshotHeight, _ := store.GetSnapshot()
 				assert.RequireNoError(t, chain.resumeStore(t, store, snapshotHeight))
@@ -99,11 +104,12 @@ func TestIndexIsCompleteAfterDamageAndSnapshots(t *testing.T) {
 				// compareStore fails the test on a wrong answer. Its lookups start the
 				// repairs, before the replay as well as after it.
 				waitUntil(t, func() error { return chain.compareStore(t, store, snapshotHeight) })
-				height := min(store.GetHeight()+random.Uint64N(30), chain.getHeight())
+				height := min(store.GetHeight()+random.Uint64N(15), chain.getHeight())
 				chain.applyWithSnapshots(t, store, snapshotHeight, height)
 				waitUntil(t, func() error { return chain.compareStore(t, store, height) })
-				assert.RequireNoError(t, store.Close())
-				if height < 50 && random.IntN(3) == 0 {
+				chain.writeUntilPowerLoss(t, random, store, disk)
+				disk.Restart(durabletest.LoseRandomWrites)
+				if store.GetHeight() < 50 && random.IntN(3) == 0 {
 					installSnapshot()
 				}
 				damageRandomFiles(t, random, directory)

@@ -4,85 +4,78 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/internal/platform/durable/durabletest"
 	"github.com/purlane/custody/test/assert"
 )
 
-// syncedFiles holds the content of each segment at its last fsync.
-type syncedFiles map[string][]byte
-
-func (f syncedFiles) recordSync(t *testing.T, directory string, tables ...string) {
-	for name := range listFileSizes(t, directory, ".segment") {
-		if slices.ContainsFunc(tables, func(table string) bool { return strings.HasPrefix(name, table) }) {
-			f[name] = assert.RequireValue(os.ReadFile(filepath.Join(directory, name)))
+// writeUntilPowerLoss applies blocks with random syncs and snapshots. It returns
+// the heights of the last block and the last snapshot that were reported as durable.
+func (c *testChain) writeUntilPowerLoss(t *testing.T, random *rand.Rand, store *Store, disk *durabletest.Disk) (durableHeight, snapshotHeight uint64) {
+	durableHeight = store.GetHeight()
+	disk.CutPowerAfter(random.IntN(40))
+	var err error
+	for height := durableHeight + 1; height <= c.getHeight() && err == nil; height++ {
+		if err = c.applyBlocks(store, height-1, height); err != nil {
+			break
 		}
-	}
-}
-
-// damageUnsyncedData does to each segment what a power loss may do: any written
-// sector, and the size, can keep its last synced value.
-func (f syncedFiles) damageUnsyncedData(t *testing.T, random *rand.Rand, directory string) {
-	const sectorSize = 512
-	for _, name := range slices.Sorted(maps.Keys(listFileSizes(t, directory, ".segment"))) {
-		if f[name] == nil && random.IntN(4) == 0 {
-			assert.RequireNoError(t, os.Remove(filepath.Join(directory, name)))
-			continue
-		}
-		editFile(t, filepath.Join(directory, name), func(data []byte) []byte {
-			synced, lossPercent := append(bytes.Clone(f[name]), make([]byte, len(data)-len(f[name]))...), random.IntN(30)
-			for offset := 0; offset < len(data); offset += sectorSize {
-				if random.IntN(100) < lossPercent {
-					copy(data[offset:min(offset+sectorSize, len(data))], synced[offset:])
+		switch random.IntN(8) {
+		case 0:
+			store.SaveSnapshot(height, encodeTestState(height))
+			waitUntil(t, func() error {
+				if store.Err() != nil {
+					return nil
 				}
-			}
-			return data[:len(data)-random.IntN(2)*random.IntN(len(data)-len(f[name])+1)]
-		})
+				return checkSnapshotIsListed(store, height)
+			})
+		case 1:
+			var syncedHeight uint64
+			syncedHeight, err = store.SyncBlocks()
+			durableHeight = max(durableHeight, syncedHeight)
+		}
 	}
+	disk.CutPower()
+	if err := errors.Join(err, store.Close()); err != nil && !errors.Is(err, durabletest.ErrPowerLost) {
+		t.Fatal(err)
+	}
+	for _, info := range store.ListSnapshots() {
+		snapshotHeight = info.Height
+	}
+	return durableHeight, snapshotHeight
 }
 
+// The store has no peers, so it cannot repair what it fails to sync.
 func TestRepeatedPowerLoss(t *testing.T) {
-	for seed := range byte(4) {
-		chain, directory, random, synced := newTestChain(seed, 120), t.TempDir(), rand.New(rand.NewPCG(uint64(seed), 1)), syncedFiles{}
-		var snapshotHeight, durableHeight uint64
-		for {
-			store := openTestStore(t, directory)
-			if height, _ := store.GetSnapshot(); height != snapshotHeight || store.GetHeight() < durableHeight {
-				t.Fatalf("seed %d: recovered snapshot %d and height %d, expected %d and at least %d", seed, height, store.GetHeight(), snapshotHeight, durableHeight)
-			}
-			height := store.GetHeight()
-			durableHeight = height
-			synced.recordSync(t, directory, "chain")
-			assert.RequireNoError(t, chain.resumeStore(t, store, height))
-			assert.RequireNoError(t, chain.compareStore(t, store, height))
-			if height == chain.getHeight() {
-				break
-			}
-			for end := min(height+1+random.Uint64N(30), chain.getHeight()); height < end; height++ {
-				assert.RequireNoError(t, chain.applyBlocks(store, height, height+1))
-				switch random.IntN(12) {
-				case 0:
-					store.SaveSnapshot(height+1, encodeTestState(height+1))
-					snapshotHeight, durableHeight = height+1, height+1
-					synced.recordSync(t, directory, "chain", "log", "attachments")
-				case 1:
-					durableHeight = assert.RequireValue(store.SyncBlocks())
-					synced.recordSync(t, directory, "chain")
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			chain, disk, random := newTestChain(byte(seed), 80), durabletest.NewDisk(t, seed), rand.New(rand.NewPCG(seed, 1))
+			for durableHeight, snapshotHeight := uint64(0), uint64(0); ; {
+				store := openTestStore(t, disk.Directory)
+				if height, _ := store.GetSnapshot(); height < snapshotHeight || store.GetHeight() < durableHeight {
+					t.Fatalf("recovered snapshot %d and height %d, expected at least %d and %d", height, store.GetHeight(), snapshotHeight, durableHeight)
 				}
+				height := store.GetHeight()
+				assert.RequireNoError(t, chain.resumeStore(t, store, height))
+				assert.RequireNoError(t, chain.compareStore(t, store, height))
+				if height == chain.getHeight() {
+					return
+				}
+				durableHeight, snapshotHeight = chain.writeUntilPowerLoss(t, random, store, disk)
+				disk.Restart([]durabletest.Loss{durabletest.LoseAllWrites, durabletest.LoseRandomWrites}[random.IntN(2)])
 			}
-			assert.RequireNoError(t, store.Close())
-			synced.damageUnsyncedData(t, random, directory)
-		}
+		})
 	}
 }
 
@@ -190,21 +183,21 @@ func TestNewerFormatIsRefusedAndKept(t *testing.T) {
 
 func TestFailedWriteStopsStore(t *testing.T) {
 	chain := newTestChain(10, 60)
-	for _, obstacle := range []string{"chain/00000000.segment", "log/level-0/00000000.segment", "attachments/00000000.segment", "ids/0000000000.run", "snapshots/0000000000000060.snapshot.tmp"} {
-		t.Run(obstacle, func(t *testing.T) {
+	for _, blockingPath := range []string{"chain/00000000.segment", "log/level-0/00000000.segment", "attachments/00000000.segment", "ids/0000000000.run", "snapshots/0000000000000060.snapshot.tmp"} {
+		t.Run(blockingPath, func(t *testing.T) {
 			directory := t.TempDir()
 			store := openTestStore(t, directory)
-			assert.RequireNoError(t, os.MkdirAll(filepath.Join(directory, obstacle), 0o700))
+			assert.RequireNoError(t, os.MkdirAll(filepath.Join(directory, blockingPath), 0o700))
 			if chain.applyBlocks(store, 0, 60) == nil {
 				store.SaveSnapshot(60, encodeTestState(60))
 			}
 			<-store.GetFailed()
 			var cause syscall.Errno
-			if !errors.As(store.Err(), &cause) || !strings.Contains(store.Err().Error(), obstacle) {
-				t.Fatalf("error is %q, expected it to name %s and the system error", store.Err(), obstacle)
+			if !errors.As(store.Err(), &cause) || !strings.Contains(store.Err().Error(), blockingPath) {
+				t.Fatalf("error is %q, expected it to name %s and the system error", store.Err(), blockingPath)
 			}
 			// Writes must not resume when the cause is gone.
-			assert.RequireNoError(t, os.Remove(filepath.Join(directory, obstacle)))
+			assert.RequireNoError(t, os.Remove(filepath.Join(directory, blockingPath)))
 			requireStopped(t, store, cause)
 			store = openTestStore(t, directory)
 			assert.RequireNoError(t, chain.resumeStore(t, store, 60))

@@ -109,6 +109,15 @@ func (d *Disk) IsPowerLost() bool {
 	return d.isPowerLost
 }
 
+// SyncAll makes everything durable, such as files that the test itself has written
+// or damaged, and restores the power. The code under test must have stopped.
+func (d *Disk) SyncAll() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.closeInodes()
+	d.checkError(d.loadInodes())
+}
+
 // ReadSynced returns the content that the file at path has after any power loss,
 // unless later writes overwrite it. It is nil if the file could be lost.
 func (d *Disk) ReadSynced(path string) []byte {
