@@ -49,3 +49,17 @@ func (p *Payout) CheckExecution(bank string, now time.Time) error {
 	}
 	return p.CheckDate(now)
 }
+
+// CheckReplaces returns an error unless p names first, and first has p's key and
+// replaces nothing itself.
+func (p *Payout) CheckReplaces(first *Payout) error {
+	switch {
+	case p.Replaces != first.RequestID:
+		return fmt.Errorf("replaces is %q, but the first payout has request_id %q", p.Replaces, first.RequestID)
+	case first.Replaces != "":
+		return fmt.Errorf("payout %q is itself a replacement; replaces must name the first payout, %q", first.RequestID, first.Replaces)
+	case first.KeyID != p.KeyID:
+		return fmt.Errorf("key_id is %q, but the first payout has %q", p.KeyID, first.KeyID)
+	}
+	return nil
+}

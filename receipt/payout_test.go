@@ -109,3 +109,15 @@ func TestHeadOfficeBICEqualsItsFirstEightCharacters(t *testing.T) {
 		}
 	}
 }
+
+func TestDescribeDifferenceNamesMembers(t *testing.T) {
+	for logged, expected := range map[string]string{
+		payoutcases.Version2: "",
+		strings.NewReplacer("12.50", "99.00", `"pay_by":"2028-02-29",`, "").Replace(payoutcases.Version2): `the logged amount is "99.00", expected "12.50"; pay_by is "", expected "2028-02-29"`,
+		"opaque\n": `the logged message is "opaque\n", expected "{`,
+	} {
+		if actual := receipt.DescribeDifference([]byte(payoutcases.Version2), []byte(logged)); !strings.HasPrefix(actual, expected) || (actual == "") != (expected == "") {
+			t.Errorf("difference is %q, expected %q", actual, expected)
+		}
+	}
+}

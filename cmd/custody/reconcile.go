@@ -1,30 +1,34 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
 	"runtime"
 	"time"
 
+	"github.com/purlane/custody/internal/payoutfile"
 	"github.com/purlane/custody/internal/verify/audit"
 	"github.com/purlane/custody/internal/verify/reconcile"
 )
 
 type reconcileCommand struct {
-	Policy    string   `required:"" placeholder:"FILE" help:"The cluster's trust policy, policy.txt."`
-	Day       string   `xor:"from,to" placeholder:"YYYY-MM-DD" help:"Compare the entries of this day."`
-	TimeZone  string   `default:"UTC" help:"Time zone of --day, such as Europe/Berlin."`
-	From      uint64   `xor:"from" placeholder:"INDEX" help:"First index to compare. Default: 0."`
-	To        *uint64  `xor:"to" placeholder:"INDEX" help:"First index after the range. Default: the end of the log."`
-	Key       []string `placeholder:"KEY_ID" help:"Compare only these keys."`
-	Submitter string   `placeholder:"ID" help:"Compare only this submitter's requests."`
-	Format    string   `enum:"table,csv,json" default:"table" help:"Output format: table, csv or json."`
-	Receipts  []string `arg:"" help:"Files or pipes with one JSON receipt a line."`
+	Policy         string          `required:"" placeholder:"FILE" help:"The cluster's trust policy, policy.txt."`
+	Day            string          `xor:"from,to" placeholder:"YYYY-MM-DD" help:"Compare the entries of this day."`
+	TimeZone       string          `default:"UTC" help:"Time zone of --day, such as Europe/Berlin."`
+	From           uint64          `xor:"from" placeholder:"INDEX" help:"First index to compare. Default: 0."`
+	To             *uint64         `xor:"to" placeholder:"INDEX" help:"First index after the range. Default: the end of the log."`
+	Key            []string        `placeholder:"KEY_ID" help:"Compare only these keys."`
+	Submitter      string          `placeholder:"ID" help:"Compare only this submitter's requests."`
+	Format         string          `enum:"table,csv,json" default:"table" help:"Output format: table, csv or json."`
+	Expected       []string        `sep:"none" placeholder:"FILE" help:"A payout file of the intended payouts. A logged payout that no such file has, or that is void, is a difference. Repeatable."`
+	ExpectedFormat payoutFileFlags `embed:""`
+	Receipts       []string        `arg:"" help:"Files or pipes with one JSON receipt a line."`
 }
 
 func (*reconcileCommand) Help() string {
-	return "Exit code 0: the receipts match the log. Exit code 2: they differ. Exit code 1: the comparison did not finish."
+	return "Exit code 0: the files match the log. Exit code 2: they differ. Exit code 1: the comparison did not finish."
 }
 
 func (c *reconcileCommand) Run(ctx context.Context) error {
@@ -39,6 +43,14 @@ func (c *reconcileCommand) Run(ctx context.Context) error {
 			return fmt.Errorf("--day is %q, expected a date as YYYY-MM-DD", c.Day)
 		}
 	}
+	expected, err := openExpectedFiles(ctx, c.Expected, c.ExpectedFormat.buildOptions())
+	if err != nil {
+		return err
+	}
+	defer expected.closeFiles()
+	if len(expected) > 0 {
+		options.FindExpected = expected.findMessage
+	}
 	policy, err := loadLatestPolicy(ctx, c.Policy)
 	if err != nil {
 		return err
@@ -50,7 +62,44 @@ func (c *reconcileCommand) Run(ctx context.Context) error {
 	defer client.Close()
 	summary, err := reconcile.Run(ctx, client, options, reconcile.NewReport(c.Format, os.Stdout))
 	if err == nil && summary.CountDifferences() > 0 {
-		return negativeResult(fmt.Sprintf("the receipts do not match the log; differences: %d", summary.CountDifferences()))
+		return negativeResult(fmt.Sprintf("the files do not match the log; differences: %d", summary.CountDifferences()))
 	}
 	return err
+}
+
+// expectedFiles holds the payouts that the platform intended.
+type expectedFiles []*payoutfile.File
+
+func openExpectedFiles(ctx context.Context, paths []string, options payoutfile.ReadOptions) (files expectedFiles, err error) {
+	for _, path := range paths {
+		file, err := payoutfile.OpenFile(ctx, path, options)
+		if err != nil {
+			files.closeFiles()
+			return nil, err
+		}
+		files = append(files, file)
+	}
+	return files, nil
+}
+
+func (f expectedFiles) closeFiles() {
+	for _, file := range f {
+		file.Close()
+	}
+}
+
+func (f expectedFiles) findMessage(requestID string) (message []byte, err error) {
+	for _, file := range f {
+		request, err := file.FindRequest(requestID)
+		switch {
+		case err != nil:
+			return nil, err
+		case request == nil:
+		case message != nil && !bytes.Equal(message, request.Message):
+			return nil, fmt.Errorf("two files of --expected have different payouts with request_id %q", requestID)
+		default:
+			message = request.Message
+		}
+	}
+	return message, nil
 }

@@ -11,21 +11,32 @@ import (
 	"github.com/purlane/custody/internal/payoutfile"
 )
 
+// payoutFileFlags are the options of the commands that read a payout file.
+type payoutFileFlags struct {
+	DecimalSeparator string   `help:"Read every amount with a decimal point or comma. Without it, an amount such as 1,234 is refused." enum:",point,comma" default:"" placeholder:"point|comma"`
+	IgnoreColumn     []string `help:"State that this column has no bearing on the payment. Repeatable." sep:"none" placeholder:"NAME"`
+}
+
+func (f *payoutFileFlags) buildOptions() payoutfile.ReadOptions {
+	return payoutfile.ReadOptions{DecimalSeparator: payoutfile.DecimalSeparator(f.DecimalSeparator), IgnoredColumns: f.IgnoreColumn}
+}
+
 type signCommand struct {
-	Connection       gatewayFlags  `embed:""`
-	Out              string        `help:"File for the receipts, one a line. Rows whose receipt it already holds are not sent again." placeholder:"RECEIPTS"`
-	ExpectCount      *int          `help:"Sign nothing unless the file has this many distinct payouts." placeholder:"N"`
-	ExpectTotal      []string      `help:"Sign nothing unless the payouts add up to this. Repeat it for each currency." sep:"none" placeholder:"EUR=1250.00"`
-	DecimalSeparator string        `help:"Read every amount with a decimal point or comma. Without it, an amount such as 1,234 is refused." enum:",point,comma" default:"" placeholder:"point|comma"`
-	RetryTimeout     time.Duration `help:"How long to retry while the service is overloaded or unavailable." default:"30s"`
-	DryRun           bool          `help:"Validate the file and print its messages, without signing. With --policy, also check its keys and limits against the public log."`
-	Submitter        string        `help:"With --dry-run and --policy, also check this submitter's grants, prefix and limits." placeholder:"SUBMITTER"`
-	File             string        `arg:"" help:"CSV or JSON Lines with the fields request_id, key_id, amount, currency, beneficiary and reference, and optionally account, executing_bank and pay_by."`
+	Connection   gatewayFlags    `embed:""`
+	Out          string          `help:"File for the receipts, one a line. Rows whose receipt it already holds are not sent again." placeholder:"RECEIPTS"`
+	ExpectCount  *int            `help:"Sign nothing unless the file has this many distinct payouts." placeholder:"N"`
+	ExpectTotal  []string        `help:"Sign nothing unless the payouts add up to this. Repeat it for each currency." sep:"none" placeholder:"EUR=1250.00"`
+	Format       payoutFileFlags `embed:""`
+	RetryTimeout time.Duration   `help:"How long to retry while the service is overloaded or unavailable." default:"30s"`
+	DryRun       bool            `help:"Validate the file and print its messages, without signing. With --policy, also check its keys and limits against the public log."`
+	Submitter    string          `help:"With --dry-run and --policy, also check this submitter's grants, prefix and limits." placeholder:"SUBMITTER"`
+	File         string          `arg:"" help:"CSV or JSON Lines with the fields request_id, key_id, amount, currency, beneficiary and reference, and optionally account, executing_bank, pay_by and replaces."`
 }
 
 func (c *signCommand) Run(ctx context.Context) error {
 	defer runtime.KeepAlive(allocateBallast())
-	readOptions := payoutfile.ReadOptions{DecimalSeparator: payoutfile.DecimalSeparator(c.DecimalSeparator), ExpectedCount: c.ExpectCount, ExpectedTotals: c.ExpectTotal}
+	readOptions := c.Format.buildOptions()
+	readOptions.ExpectedCount, readOptions.ExpectedTotals = c.ExpectCount, c.ExpectTotal
 	if c.DryRun && c.Connection.Policy != "" {
 		var err error
 		if readOptions.CheckPayout, err = fetchPayoutCheck(ctx, c.Connection.Policy, c.Submitter); err != nil {

@@ -26,6 +26,10 @@ const (
 var (
 	pointSyntax = compileAmountSyntax(`\.`, `,`)
 	commaSyntax = compileAmountSyntax(`,`, `\.`)
+	// affixSyntax matches a prefix, a point or comma that touches the number, the
+	// number, and a suffix.
+	affixSyntax      = regexp.MustCompile(`^(?:([\pL\p{Sc}]+)(?:\pZ*([.,])|\.?\pZ*))?(\+?[.,]?\d(?:.*\d)?)\pZ*(?:([\pL\p{Sc}]+)\.?)?$`)
+	amountUnitSyntax = regexp.MustCompile(`[\p{Sc}%‰]+`)
 )
 
 // compileAmountSyntax matches an integer and a fraction, each optional. One kind of
@@ -93,24 +97,43 @@ func (p *amountParser) parseAmount(text string, code receipt.Currency) (receipt.
 	return receipt.ParseAmount(amount.String(), code)
 }
 
-// trimCurrency removes code, or one of its symbols, from either end of text.
-func trimCurrency(text, code string) (string, error) {
-	number := strings.TrimFunc(text, func(r rune) bool { return unicode.In(r, unicode.L, unicode.Sc, unicode.Z) })
-	if number == text || !strings.ContainsAny(number, digits) {
-		return text, nil
+// isMinorUnitCode is true for the codes of market data, such as GBp and ZAc.
+func isMinorUnitCode(code string) bool {
+	return len(code) == 3 && unicode.IsUpper(rune(code[0])) && unicode.IsUpper(rune(code[1])) && unicode.IsLower(rune(code[2]))
+}
+
+// isCurrencyMark reports whether mark is empty, or is code or one of its symbols.
+func isCurrencyMark(mark, code string) bool {
+	if mark == "" || strings.EqualFold(mark, code) && !isMinorUnitCode(mark) {
+		return true
 	}
 	symbol, _ := currency.GetSymbol(code, currency.NewLocale("en"))
 	narrowSymbol := symbol
 	if unit, err := textcurrency.ParseISO(code); err == nil {
 		narrowSymbol = fmt.Sprint(textcurrency.NarrowSymbol(unit))
 	}
-	prefix, suffix, _ := strings.Cut(text, number)
-	for _, affix := range []string{strings.TrimSpace(prefix), strings.TrimSpace(suffix)} {
-		// A single letter may be a multiplier, as in 5K.
-		isSymbol := affix == symbol || affix == narrowSymbol && (len(affix) > 1 || affix == "$")
-		if affix != "" && !strings.EqualFold(affix, code) && !isSymbol {
-			return "", fmt.Errorf("%.40q contains %.16q, which is not the code or the symbol of the row's currency, %s", text, affix, code)
+	// A single letter may be a multiplier, as in 5K.
+	return mark == symbol || mark == narrowSymbol && (len(mark) > 1 || mark == "$")
+}
+
+// trimCurrency removes code, or one of its symbols, from either end of text. Each
+// may have an abbreviation's point, as in "Rs. 500" and "500 kr.".
+func trimCurrency(text, code string) (string, error) {
+	match := affixSyntax.FindStringSubmatch(text)
+	if match == nil {
+		return text, nil
+	}
+	prefix, separator, number, suffix := match[1], match[2], match[3], match[4]
+	for _, mark := range []string{prefix, suffix} {
+		if !isCurrencyMark(mark, code) {
+			return "", fmt.Errorf("%.40q contains %.16q, which is not the code or the symbol of the row's currency, %s", text, mark, code)
 		}
+	}
+	if prefix != "" && strings.ContainsAny(number[:1], ".,") {
+		return text, nil // It has two separators, and is no number.
+	}
+	if separator != "" && strings.Trim(number, digits) == "" {
+		return "", fmt.Errorf("%.40q is ambiguous: %q may belong to the symbol or start a fraction; write %.20s or 0.%.20[3]s", text, separator, number)
 	}
 	return number, nil
 }

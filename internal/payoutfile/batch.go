@@ -30,6 +30,9 @@ type batchRow struct {
 	refusal         *client.Error
 	// mayBeLogged means that some call for the row had an unknown outcome.
 	mayBeLogged bool
+	// isChecked means that checkRow has finished. replaced is its result.
+	isChecked bool
+	replaced  *receipt.Receipt
 }
 
 func (r *batchRow) isAnswered() bool { return r.receipt != nil || r.refusal != nil }
@@ -78,12 +81,15 @@ func (r *signingRun) signBatch(ctx, callCtx context.Context, b *batch) error {
 		return err
 	}
 	return retryCall(ctx, r.options.RetryTimeout, func() error {
+		if err := r.checkRows(ctx, b.rows); err != nil {
+			return err
+		}
 		return r.sendRows(ctx, callCtx, slices.DeleteFunc(slices.Clone(b.rows), (*batchRow).isAnswered))
 	})
 }
 
 // restoreReceipts takes the intact receipts of the old output file. A row whose
-// receipt is damaged is sent again.
+// receipt is damaged, or lacks the receipt that it replaces, is sent again.
 func (r *signingRun) restoreReceipts(b *batch) error {
 	rows := slices.DeleteFunc(slices.Clone(b.rows), func(row *batchRow) bool { return row.oldLine.length == 0 })
 	receipts := make([]*receipt.Receipt, len(rows))
@@ -102,7 +108,7 @@ func (r *signingRun) restoreReceipts(b *batch) error {
 		verifyReceipts = r.options.Verifier.VerifyBatch
 	}
 	for i, err := range verifyReceipts(receipts) {
-		if err == nil {
+		if err == nil && (receipts[i].Replaced != nil || !receipt.IsReplacement(receipts[i].Message)) {
 			rows[i].receipt, rows[i].isAlreadySigned = receipts[i], true
 		}
 	}
@@ -146,6 +152,7 @@ func (r *signingRun) recordResults(rows []*batchRow, results []client.Result) (e
 		switch result := results[i]; {
 		case result.Err == nil:
 			row.mayBeLogged = true
+			result.Receipt.Replaced = row.replaced
 			signedRows, receipts = append(signedRows, row), append(receipts, result.Receipt)
 		case result.Err.IsRetryable():
 			err, row.mayBeLogged = result.Err, row.mayBeLogged || isOutcomeUnknown(result.Err)

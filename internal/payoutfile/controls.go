@@ -19,6 +19,8 @@ type ReadOptions struct {
 	ExpectedCount *int
 	// ExpectedTotals is empty, or has an element such as EUR=1250.00 for every currency.
 	ExpectedTotals []string
+	// IgnoredColumns names the columns that have no bearing on the payment.
+	IgnoredColumns []string
 	// CheckPayout is optional. It gets each distinct payout, whose row its error invalidates.
 	CheckPayout func(*receipt.Payout) error
 }

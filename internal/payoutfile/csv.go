@@ -32,6 +32,8 @@ type csvReader struct {
 	namedCount, columnCount int
 	// cellCount is the number of cells of the first row, which every row must have.
 	cellCount int
+	// template holds what the header says about every row.
+	template row
 }
 
 func isBlank(cell string) bool { return strings.TrimSpace(cell) == "" }
@@ -54,8 +56,8 @@ func isFieldName(cell string) bool {
 
 // newCSVReader skips to the header: the first line in which some separator yields
 // at least half of the required field names.
-func newCSVReader(text *bufio.Reader) (*csvReader, error) {
-	r := &csvReader{text: text}
+func newCSVReader(text *bufio.Reader, ignoredNames []string) (*csvReader, error) {
+	r := &csvReader{layout: layout{ignoredNames: ignoredNames}, text: text}
 	var titleLines []string
 	for len(titleLines) < maxHeaderLine {
 		line, err := r.readNextLine()
@@ -73,7 +75,38 @@ func newCSVReader(text *bufio.Reader) (*csvReader, error) {
 		}
 		titleLines = append(titleLines, line)
 	}
-	return nil, fmt.Errorf("%s; %s", describeContent(strings.Join(titleLines, "")), acceptedFormats)
+	return nil, fmt.Errorf("%s; %s", describeMissingHeader(titleLines), acceptedFormats)
+}
+
+// describeMissingHeader takes the first lines of a file without a header, and
+// names the columns that the most similar line lacks.
+func describeMissingHeader(lines []string) string {
+	switch start := strings.TrimSpace(strings.Join(lines, "")); {
+	case start == "":
+		return fmt.Sprintf("file is empty, or starts with %d empty lines", maxHeaderLine)
+	case strings.Contains(start, "\r") && !strings.Contains(start, "\n"):
+		return "lines end with CR alone, but must end with LF or CRLF"
+	}
+	description := fmt.Sprintf("none of the first %d lines is a header with the columns", maxHeaderLine)
+	missing := fieldNames[:requiredFieldCount]
+	for i, line := range lines {
+		for _, separator := range fieldSeparators {
+			if names := listMissingFields(splitLine(line, separator)); len(names) < len(missing) {
+				description, missing = fmt.Sprintf("line %d: header lacks the columns", i+1), names
+			}
+		}
+	}
+	return description + " " + strings.Join(missing, ", ")
+}
+
+func listMissingFields(header []string) []string {
+	missing := slices.Clone(fieldNames[:requiredFieldCount])
+	for _, name := range header {
+		if f, isField := findField(name); isField {
+			missing = slices.DeleteFunc(missing, func(missingName string) bool { return missingName == fieldNames[f] })
+		}
+	}
+	return missing
 }
 
 func (r *csvReader) readNextLine() (string, error) {
@@ -89,6 +122,9 @@ func checkTitleLines(lines []string, separator rune) error {
 		if countValues(strings.Split(line, string(separator))) >= requiredFieldCount-1 && strings.ContainsAny(line, digits) {
 			return fmt.Errorf("line %d may be a payout, but is above the header on line %d; move or delete it", i+1, len(lines)+1)
 		}
+		if unit := scaleTitleSyntax.FindString(splitWords(line)); unit != "" {
+			return fmt.Errorf("line %d says %q, but an amount must be in whole units of its currency", i+1, unit)
+		}
 	}
 	return nil
 }
@@ -96,20 +132,23 @@ func checkTitleLines(lines []string, separator rune) error {
 func (r *csvReader) mapColumns(header []string) error {
 	r.columnCount = len(header)
 	for i, name := range header {
-		f, isField := findField(name)
+		if !isBlank(name) {
+			r.namedCount = i + 1
+		}
+	}
+	for i, name := range header[:r.namedCount] {
+		f, isField := r.findField(name)
 		switch {
-		case isBlank(name):
-			continue
 		case isField && r.columns[f] != 0:
 			return fmt.Errorf("line %d: header has %s in columns %d and %d", r.line, fieldNames[f], r.columns[f], i+1)
 		case isField:
-			r.columns[f], r.requiresIBAN = i+1, r.requiresIBAN || isIBANName(name)
+			r.columns[f] = i + 1
+			r.template.applyName(f, name)
 		default:
-			if err := r.ignoreColumn(name); err != nil {
+			if _, err := r.addUnsignedColumn(name, i+1); err != nil {
 				return fmt.Errorf("line %d: %w", r.line, err)
 			}
 		}
-		r.namedCount = i + 1
 	}
 	var missing []string
 	for f, column := range r.columns[:requiredFieldCount] {
@@ -129,7 +168,8 @@ func (r *csvReader) readRow() (row, error) {
 		if err != nil {
 			return row{}, err
 		}
-		result := row{line: r.line}
+		result := r.template
+		result.line = r.line
 		cells, err := splitRecord(line, r.separator, r.readNextLine)
 		switch {
 		case errors.Is(err, errQuote):
@@ -147,7 +187,10 @@ func (r *csvReader) readRow() (row, error) {
 				result.values[f] = cells[column-1]
 			}
 		}
-		return result, result.checkIgnoredValues(cells)
+		for _, column := range r.unsignedColumns {
+			result.addUnsigned(column, cells[column.position-1])
+		}
+		return result, nil
 	}
 }
 
@@ -161,11 +204,11 @@ func (r *csvReader) checkCells(cells []string) (column int, err error) {
 	}
 	// Even an empty extra field may come from a separator inside a value.
 	if len(cells) < r.namedCount || len(cells) > r.columnCount || countValues(cells[r.namedCount:]) > 0 {
-		advice := fmt.Sprintf("a value that contains %q needs quotes, and a column needs a name", r.separator)
+		hint := fmt.Sprintf("a value that contains %q needs quotes, and a column needs a name", r.separator)
 		if len(cells) < r.namedCount {
-			advice = "the row is truncated, or lacks the separator before an empty value"
+			hint = "the row is truncated, or lacks the separator before an empty value"
 		}
-		return min(len(cells), r.namedCount) + 1, fmt.Errorf("row has %d fields, but the header has %d; %s", len(cells), r.namedCount, advice)
+		return min(len(cells), r.namedCount) + 1, fmt.Errorf("row has %d fields, but the header has %d; %s", len(cells), r.namedCount, hint)
 	}
 	if r.cellCount == 0 {
 		r.cellCount = len(cells)

@@ -28,7 +28,7 @@ func TestDamagedFileIsRefusedWithItsCause(t *testing.T) {
 		"CR alone":                {strings.ReplaceAll(header+validRow, "\n", "\r")},
 		"wrong check digits":      {addColumns("Account No.") + "a,k,1,EUR,A,,GB82 WEST 1234 5698 7654 33\n"},
 		"is not an IBAN": {
-			addColumns("IBAN") + "a,k,1,EUR,A,,GB82WEST\n",
+			addColumns("IBAN") + "a,k,1,EUR,A,,GB82WEST\n", addColumns("IBAN") + "a,k,1,EUR,A,,RF18539007547034\n",
 			`{"request_id":"a","key_id":"k","amount":"1","currency":"EUR","beneficiary":"A","reference":"","iban":"12"}`,
 		},
 		"would not be signed": {
@@ -86,7 +86,6 @@ func TestControlTotalsMustMatch(t *testing.T) {
 func TestIgnoredValueThatIsNoMissingAccountIsAccepted(t *testing.T) {
 	for _, text := range []string{
 		addColumns("trace") + "a,k,1,EUR,A,,cf766ede-4ad3-4fb5-a554-83e395679759\n",
-		addColumns("account,debtor") + "a,k,1,EUR,A,,42,GB82WEST12345698765432\n",
 		addColumns("note") + "a,k,1,EUR,GB82WEST12345698765432,,x\n",
 	} {
 		_, _, err := readMessages(t, text)

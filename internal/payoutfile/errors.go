@@ -41,7 +41,8 @@ type RowErrors struct {
 }
 
 func (e *RowErrors) addError(err *RowError) {
-	if e.Count++; e.Count <= maxListedErrors {
+	e.Count++
+	if e.Count <= maxListedErrors {
 		e.Errors = append(e.Errors, err)
 	}
 }

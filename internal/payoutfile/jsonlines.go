@@ -12,8 +12,9 @@ import (
 // jsonReader reads one JSON object from each line.
 type jsonReader struct {
 	layout
-	text *bufio.Reader
-	line int
+	text          *bufio.Reader
+	line          int
+	columnsByName map[string]*unsignedColumn
 }
 
 func (r *jsonReader) readRow() (row, error) {
@@ -39,8 +40,6 @@ func (r *jsonReader) parseObject(line []byte) (row, error) {
 		return row{}, &RowError{Line: r.line, Cause: errors.New("expected one JSON object a line")}
 	}
 	result := row{line: r.line}
-	r.requiresIBAN = false
-	var ignoredValues []string
 	var isPresent [fieldCount]bool
 	decoder := json.NewDecoder(bytes.NewReader(line))
 	if _, err := decoder.Token(); err != nil {
@@ -52,27 +51,45 @@ func (r *jsonReader) parseObject(line []byte) (row, error) {
 			return row{}, err
 		}
 		name, _ := token.(string)
-		f, isField := findField(name)
+		f, isField := r.findField(name)
 		switch {
 		case !isField:
-			if err := r.ignoreColumn(name); err != nil {
+			if err := r.readUnsigned(decoder, name, &result); err != nil {
 				return row{}, fmt.Errorf("line %d: %w", r.line, err)
 			}
-			var value json.RawMessage
-			if err := decoder.Decode(&value); err != nil {
-				return row{}, err
-			}
-			ignoredValues = append(ignoredValues, string(bytes.Trim(value, `"`)))
 		case isPresent[f]:
 			return row{}, r.newFieldError(r.line, f, errors.New("field occurs twice"))
 		case decoder.Decode(&result.values[f]) != nil:
 			return row{}, r.newFieldError(r.line, f, errors.New("value is not a JSON string; enclose it in quotes"))
 		default:
-			isPresent[f], r.requiresIBAN = true, r.requiresIBAN || f == fieldAccount && isIBANName(name)
+			isPresent[f] = true
+			result.applyName(f, name)
 		}
 	}
 	if f := slices.Index(isPresent[:requiredFieldCount], false); f >= 0 {
 		return row{}, r.newFieldError(r.line, field(f), errors.New("field is missing"))
 	}
-	return result, result.checkIgnoredValues(ignoredValues)
+	return result, nil
+}
+
+// readUnsigned adds the value of the member name to result: a string's content, or
+// any other value as JSON text.
+func (r *jsonReader) readUnsigned(decoder *json.Decoder, name string, result *row) (err error) {
+	column := r.columnsByName[name]
+	if column == nil {
+		if column, err = r.addUnsignedColumn(name, 0); err != nil {
+			return err
+		}
+		r.columnsByName[name] = column
+	}
+	var value json.RawMessage
+	if err := decoder.Decode(&value); err != nil {
+		return err
+	}
+	var text string
+	if json.Unmarshal(value, &text) != nil {
+		text = string(value)
+	}
+	result.addUnsigned(column, text)
+	return nil
 }

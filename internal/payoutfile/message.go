@@ -3,10 +3,10 @@
 package payoutfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 	"unicode"
 
 	"github.com/bojanz/currency"
@@ -28,13 +28,14 @@ const (
 	fieldAccount
 	fieldExecutingBank
 	fieldPayBy
+	fieldReplaces
 	fieldCount
 
 	// requiredFieldCount counts the leading fields, which every file must have.
 	requiredFieldCount = int(fieldAccount)
 )
 
-var fieldNames = [fieldCount]string{"request_id", "key_id", "amount", "currency", "beneficiary", "reference", "account", "executing_bank", "pay_by"}
+var fieldNames = [fieldCount]string{"request_id", "key_id", "amount", "currency", "beneficiary", "reference", "account", "executing_bank", "pay_by", "replaces"}
 
 // fieldsByName is keyed by the result of foldName.
 var fieldsByName = func() map[string]field {
@@ -66,13 +67,23 @@ func findField(name string) (field, bool) {
 }
 
 // parsePayout returns the row's payout, or an error for each invalid field.
-func parsePayout(values [fieldCount]string, amounts *amountParser) (parsed receipt.Payout, errs [fieldCount]error) {
+func parsePayout(next *row, amounts *amountParser) (parsed receipt.Payout, errs [fieldCount]error) {
+	var values [fieldCount]string
 	for f := range fieldCount {
-		values[f], errs[f] = parseField(f, values[f])
+		values[f], errs[f] = parseField(f, next.values[f])
+	}
+	if account := values[fieldAccount]; next.requiresIBAN && errs[fieldAccount] == nil && account != "" && !isIBAN(account) {
+		errs[fieldAccount] = fmt.Errorf("%.64q is not an IBAN; name the column account if it holds other account numbers", account)
+	}
+	if errs[fieldReplaces] == nil && values[fieldReplaces] != "" && values[fieldReplaces] == values[fieldRequestID] {
+		errs[fieldReplaces] = errors.New("value equals request_id, but a replacement needs a new request ID")
 	}
 	parsed = receipt.Payout{
 		RequestID: values[fieldRequestID], KeyID: values[fieldKeyID], Beneficiary: values[fieldBeneficiary], Reference: values[fieldReference],
-		Account: values[fieldAccount], ExecutingBank: values[fieldExecutingBank], PayBy: values[fieldPayBy],
+		Account: values[fieldAccount], ExecutingBank: values[fieldExecutingBank], PayBy: values[fieldPayBy], Replaces: values[fieldReplaces],
+	}
+	if errs[fieldAmount] == nil && errs[fieldCurrency] == nil && !isCurrencyMark(next.amountUnit, values[fieldCurrency]) {
+		errs[fieldAmount] = fmt.Errorf("the column's name has the unit %q, which is not the symbol of the row's currency, %s", next.amountUnit, values[fieldCurrency])
 	}
 	if errs[fieldAmount] == nil && errs[fieldCurrency] == nil {
 		parsed.Amount, errs[fieldAmount] = amounts.parseAmount(values[fieldAmount], receipt.Currency([]byte(values[fieldCurrency])))
@@ -91,31 +102,26 @@ func parseField(f field, text string) (string, error) {
 	case value == "":
 		return "", nil
 	}
-	if err := checkSpreadsheetDamage(f, value); err != nil {
+	if err := cmp.Or(checkSpreadsheetDamage(f, value), checkNullMarker(f, value)); err != nil {
 		return "", err
 	}
 	switch f {
-	case fieldRequestID:
+	case fieldRequestID, fieldReplaces:
 		return value, protocol.ValidateRequestID(value)
 	case fieldKeyID:
 		return value, protocol.ValidateName("key_id", value)
 	case fieldCurrency:
+		if isMinorUnitCode(value) {
+			return "", fmt.Errorf("%q means a minor unit, as GBp means pence; state the amount in whole units, with the code in upper case", value)
+		}
 		if code := strings.ToUpper(value); currency.IsValid(code) {
 			return code, nil
 		}
 		return "", fmt.Errorf("%.40q is not a current ISO 4217 code, such as EUR", value)
 	case fieldAccount:
-		compact := strings.TrimPrefix(strings.TrimPrefix(strings.ToUpper(strings.Join(strings.Fields(value), "")), "IBAN"), ":")
-		if iban, isIBAN := receipt.NormalizeIBAN(compact); isIBAN {
-			value = iban
-		}
-		return value, receipt.CheckAccount(value)
+		return parseAccount(value)
 	case fieldPayBy:
-		date, err := time.Parse("2006-1-2", strings.ReplaceAll(value, "/", "-"))
-		if err != nil {
-			return "", fmt.Errorf("%.40q is not a date of the form YYYY-MM-DD; another order of day and month is ambiguous", value)
-		}
-		return date.Format(time.DateOnly), nil
+		return parseDate(value)
 	default:
 		return value, nil
 	}

@@ -47,6 +47,8 @@ type IncompleteError struct {
 	Outcome
 	// Refusals lists the rows whose last answer was a refusal.
 	Refusals RowErrors
+	// ConflictCount counts those with the code request_id_conflict.
+	ConflictCount int
 	// Cause says why the run stopped early, if it did.
 	Cause error
 }
@@ -56,7 +58,11 @@ func (e *IncompleteError) Error() string {
 	if e.UnknownCount+e.UnsentCount > 0 {
 		text += "\nunknown rows may be signed: run the same command again to complete the file"
 	}
-	text += "\ngive a row a new request_id only after `custody cancel` has returned a cancellation of the old one"
+	if e.ConflictCount > 0 {
+		text += "\nthe ID of a row with request_id_conflict is logged with another payout, so that row is not signed; " +
+			"`custody cancel --expected FILE REQUEST_ID` shows the difference; if you did not issue the logged payout, the submitter's key or token is stolen"
+	}
+	text += "\ngive a row a new request_id only after `custody cancel --expected FILE REQUEST_ID` has returned a cancellation, or has shown a payout that you did not issue"
 	return errors.Join(errors.New(text), e.Refusals.getError(), e.Cause).Error()
 }
 

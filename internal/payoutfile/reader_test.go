@@ -18,10 +18,10 @@ import (
 
 const header = "request_id,key_id,amount,currency,beneficiary,reference\n"
 
-func readMessages(t *testing.T, text string) (messages []string, summary *Summary, err error) {
+func readMessages(t *testing.T, text string, ignoredColumns ...string) (messages []string, summary *Summary, err error) {
 	rows := assert.RequireValue(newSpool(t.TempDir()))
 	defer rows.file.Close()
-	if summary, err = validateRows(t.Context(), strings.NewReader(text), ReadOptions{}, rows); err != nil {
+	if summary, err = validateRows(t.Context(), strings.NewReader(text), ReadOptions{IgnoredColumns: ignoredColumns}, rows); err != nil {
 		return nil, nil, err
 	}
 	for row, err := range rows.readRows() {
@@ -117,8 +117,8 @@ func TestInvalidFileIsRefusedWithPositionAndCause(t *testing.T) {
 	const valid = "p-1,key-0,1.00,EUR,A,r\n"
 	const object = `{"request_id":"p-1","key_id":"k","currency":"EUR","beneficiary":"A","reference":""`
 	for expected, text := range map[string]string{
-		"no CSV header":  "a,b",
-		"no payout rows": header,
+		"none of the first 50 lines is a header":                            "a,b",
+		"no payout rows":                                                    header,
 		"line 1: header has no column named key_id":                         "request_id,amount,currency,beneficiary,reference\n",
 		"amount in columns 1 and 4":                                         "Amount," + header,
 		"line 1 may be a payout":                                            valid + header + valid,
@@ -161,7 +161,8 @@ func TestSummaryCountsRepeatedPayoutOnce(t *testing.T) {
 		text.WriteString(string(id) + ",k,999999999999999999,JPY,A,\n")
 	}
 	messages, summary, err := readMessages(t, text.String())
-	const expected = "Currency Payouts Sum EUR 2 0.30 JPY 10 9999999999999999990 Rows that repeat an earlier row, and are counted once: 1"
+	const expected = "Currency Payouts Sum EUR 2 0.30 JPY 10 9999999999999999990 Rows that repeat an earlier row, and are counted once: 1 " +
+		"Payouts without an account, which `custody bank accept` rejects: 12 Payouts without an executing_bank, which only their key's sole bank may pay: 12"
 	if err != nil || len(messages) != 13 || strings.Join(strings.Fields(summary.String()), " ") != expected {
 		t.Fatalf("%d messages, error %v, summary:\n%s", len(messages), err, summary)
 	}
@@ -170,9 +171,9 @@ func TestSummaryCountsRepeatedPayoutOnce(t *testing.T) {
 func TestSpoolDistinguishesIDsWithEqualHash(t *testing.T) {
 	rows := assert.RequireValue(newSpool(t.TempDir()))
 	defer rows.file.Close()
-	assert.RequireValue(rows.addRow(1, client.Request{RequestID: "a"}))
+	assert.RequireValue(rows.addRow(spooledRow{line: 1, Request: client.Request{RequestID: "a"}}))
 	rows.offsets[maphash.String(rows.seed, "b")] = 0
-	if earlier := assert.RequireValue(rows.addRow(2, client.Request{RequestID: "b"})); earlier != nil || assert.RequireValue(rows.findRow("b")).line != 2 {
+	if earlier := assert.RequireValue(rows.addRow(spooledRow{line: 2, Request: client.Request{RequestID: "b"}})); earlier != nil || assert.RequireValue(rows.findRow("b")).line != 2 {
 		t.Fatalf("ID b was confused with %+v", earlier)
 	}
 }

@@ -77,7 +77,8 @@ func SignFile(ctx context.Context, options Options) (*Summary, error) {
 	}
 
 	run := &signingRun{options: &options, output: output, rowCount: summary.RowCount, progress: rate.Sometimes{Interval: progressInterval}}
-	if err = run.signRows(ctx, rows); err == nil && run.result.SignedCount > 0 {
+	err = run.signRows(ctx, rows)
+	if err == nil && run.result.SignedCount > 0 {
 		err = output.pending.Commit()
 	}
 	switch {
@@ -164,6 +165,9 @@ func (r *signingRun) writeBatch(b *batch) error {
 		r.result.countRow(row)
 		if row.refusal != nil {
 			r.result.Refusals.addError(&RowError{Line: row.line, Cause: fmt.Errorf("request_id %q with key_id %q: %w", row.RequestID, row.KeyID, row.refusal)})
+			if row.refusal.Code == client.CodeRequestIDConflict {
+				r.result.ConflictCount++
+			}
 		}
 	}
 	r.progress.Do(func() {

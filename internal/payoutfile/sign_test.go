@@ -31,6 +31,8 @@ type mockSigner struct {
 	mutex     sync.Mutex
 	callCount int
 	attempts  map[string]int
+	// logged holds the requests that GetReceipt finds. If it is nil, that finds every ID.
+	logged map[string]client.Request
 }
 
 func (s *mockSigner) SignBatch(_ context.Context, requests []client.Request) ([]client.Result, error) {
@@ -60,7 +62,14 @@ func (s *mockSigner) SignBatch(_ context.Context, requests []client.Request) ([]
 }
 
 func (s *mockSigner) GetReceipt(_ context.Context, requestID string) (*receipt.Receipt, error) {
-	return s.createReceipt(client.Request{RequestID: requestID}), nil
+	if s.logged == nil {
+		return s.createReceipt(client.Request{RequestID: requestID}), nil
+	}
+	request, isLogged := s.logged[requestID]
+	if !isLogged {
+		return nil, &client.Error{Code: client.CodeNotFound}
+	}
+	return s.createReceipt(request), nil
 }
 
 var mockKey = protocoltest.DeriveKey("payout")

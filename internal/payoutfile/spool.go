@@ -14,15 +14,17 @@ import (
 	"github.com/purlane/custody/client"
 )
 
-// spoolHeaderSize covers line (8) and the lengths of request ID (1), key ID (1)
-// and message (2), which follow it.
-const spoolHeaderSize = 12
+// spoolHeaderSize covers line (8), the lengths of request ID (1), key ID (1) and
+// message (2), which follow the header, and unsignedHash (8).
+const spoolHeaderSize = 20
 
 // spooledRow is a validated row.
 type spooledRow struct {
 	client.Request
 	line   int
 	offset int64 // in the spool; it identifies the row
+	// unsignedHash covers the cells that are neither signed nor ignored.
+	unsignedHash uint64
 }
 
 func (r *spooledRow) hasContent(keyID string, message []byte) bool {
@@ -56,7 +58,7 @@ func newSpool(directory string) (*spool, error) {
 
 // addRow appends a row, and returns the first earlier row with its request ID,
 // or nil.
-func (s *spool) addRow(line int, request client.Request) (*spooledRow, error) {
+func (s *spool) addRow(request spooledRow) (*spooledRow, error) {
 	earlier, hash, err := s.findSlot(request.RequestID)
 	if err != nil {
 		return nil, err
@@ -64,9 +66,10 @@ func (s *spool) addRow(line int, request client.Request) (*spooledRow, error) {
 	if earlier == nil {
 		s.offsets[hash] = s.size
 	}
-	record := binary.BigEndian.AppendUint64(s.writer.AvailableBuffer(), uint64(line))
+	record := binary.BigEndian.AppendUint64(s.writer.AvailableBuffer(), uint64(request.line))
 	record = append(record, byte(len(request.RequestID)), byte(len(request.KeyID)))
 	record = binary.BigEndian.AppendUint16(record, uint16(len(request.Message)))
+	record = binary.BigEndian.AppendUint64(record, request.unsignedHash)
 	record = append(append(append(record, request.RequestID...), request.KeyID...), request.Message...)
 	s.size += int64(len(record))
 	_, err = s.writer.Write(record)
@@ -125,5 +128,5 @@ func readSpooledRow(reader io.Reader, offset int64) (row spooledRow, size int64,
 		return row, 0, fmt.Errorf("read temporary file: %w", err)
 	}
 	request := client.Request{RequestID: string(body[:keyStart]), KeyID: string(body[keyStart:messageStart]), Message: body[messageStart:]}
-	return spooledRow{request, int(binary.BigEndian.Uint64(header[:])), offset}, int64(spoolHeaderSize + len(body)), nil
+	return spooledRow{request, int(binary.BigEndian.Uint64(header[:])), offset, binary.BigEndian.Uint64(header[12:])}, int64(spoolHeaderSize + len(body)), nil
 }

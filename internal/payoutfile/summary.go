@@ -10,6 +10,8 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
+const maxListedColumns = 20
+
 // Summary describes a valid payout file.
 type Summary struct {
 	RowCount int
@@ -18,8 +20,11 @@ type Summary struct {
 	RepeatedRowCount int
 	// Totals is sorted by currency.
 	Totals []Total
-	// IgnoredColumns names columns that are not part of the messages.
-	IgnoredColumns []string
+	// UnsignedColumns names the columns that are not part of the messages.
+	UnsignedColumns []string
+	// WithoutAccountCount and WithoutBankCount count the distinct payouts that have
+	// no account and no executing_bank.
+	WithoutAccountCount, WithoutBankCount int
 	// Outcome is set by SignFile.
 	Outcome Outcome
 }
@@ -35,7 +40,14 @@ func (s *Summary) findTotal(currency receipt.Currency) (index int, found bool) {
 	return slices.BinarySearchFunc(s.Totals, currency, func(total Total, currency receipt.Currency) int { return bytes.Compare(total.Currency[:], currency[:]) })
 }
 
-func (s *Summary) addAmount(amount receipt.Amount) {
+func (s *Summary) addPayout(payout *receipt.Payout) {
+	if payout.Account == "" {
+		s.WithoutAccountCount++
+	}
+	if payout.ExecutingBank == "" {
+		s.WithoutBankCount++
+	}
+	amount := payout.Amount
 	index, found := s.findTotal(amount.Currency)
 	if !found {
 		s.Totals = slices.Insert(s.Totals, index, Total{Currency: amount.Currency, MinorUnits: new(big.Int)})
@@ -55,8 +67,14 @@ func (s *Summary) String() string {
 	if s.RepeatedRowCount > 0 {
 		fmt.Fprintf(&text, "Rows that repeat an earlier row, and are counted once: %d\n", s.RepeatedRowCount)
 	}
-	if len(s.IgnoredColumns) > 0 {
-		fmt.Fprintf(&text, "Columns that are not signed: %.64q\n", s.IgnoredColumns)
+	if len(s.UnsignedColumns) > 0 {
+		fmt.Fprintf(&text, "Columns that are not signed: %.64q\n", s.UnsignedColumns[:min(len(s.UnsignedColumns), maxListedColumns)])
+	}
+	if s.WithoutAccountCount > 0 {
+		fmt.Fprintf(&text, "Payouts without an account, which `custody bank accept` rejects: %d\n", s.WithoutAccountCount)
+	}
+	if s.WithoutBankCount > 0 {
+		fmt.Fprintf(&text, "Payouts without an executing_bank, which only their key's sole bank may pay: %d\n", s.WithoutBankCount)
 	}
 	return text.String()
 }

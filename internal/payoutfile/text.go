@@ -3,6 +3,7 @@ package payoutfile
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -66,7 +67,7 @@ var (
 // checkSpreadsheetDamage refuses a value that a spreadsheet has replaced or
 // wrapped. It repairs none: a changed request ID would be paid a second time.
 func checkSpreadsheetDamage(f field, value string) error {
-	isIdentifier := f == fieldRequestID || f == fieldAccount
+	isIdentifier := f == fieldRequestID || f == fieldReplaces || f == fieldAccount
 	switch first := value[0]; {
 	case (first == '#' || strings.HasPrefix(value, "Err:")) && errorValueSyntax.MatchString(value):
 		return fmt.Errorf("%.40q is a spreadsheet error value; correct the cell and export the file again", value)
@@ -77,4 +78,25 @@ func checkSpreadsheetDamage(f field, value string) error {
 		return fmt.Errorf("%.40q is an identifier that a spreadsheet has rounded or reformatted as a number; use the original file, or import the column as text", value)
 	}
 	return nil
+}
+
+// nullMarkers are what databases, data frames and languages print for a missing
+// value, in lower case.
+var nullMarkers = []string{"null", `\n`, "nan", "nat", "na", "n/a", "none", "nil", "undefined"}
+
+// checkNullMarker refuses a value that consists of such markers, as NULL does, or
+// "None None" from two missing parts of a name.
+func checkNullMarker(f field, value string) error {
+	isName := f == fieldBeneficiary && slices.Contains([]string{"Na", "Nan", "Nat", "Nil"}, value)
+	isTyped := f == fieldReference && (value == "none" || strings.EqualFold(value, "n/a"))
+	if isName || isTyped {
+		return nil
+	}
+	for word := range strings.FieldsSeq(value) {
+		word = strings.Trim(word, "<>()[],")
+		if !slices.ContainsFunc(nullMarkers, func(marker string) bool { return len(marker) == len(word) && strings.EqualFold(marker, word) }) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%.40q is a program's marker of a missing value; fill in the value, or leave an optional one empty", value)
 }

@@ -1,7 +1,8 @@
-// Package reconcile compares files of receipts with a range of the public log.
+// Package reconcile compares files of receipts and the intended payouts with a range of the public log.
 package reconcile
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -26,6 +27,9 @@ type Options struct {
 	SubmitterID string
 	// ReceiptPaths are files or pipes, each of which is read once.
 	ReceiptPaths []string
+	// FindExpected is optional. It returns the message that was intended for the
+	// request ID, or nil.
+	FindExpected func(requestID string) ([]byte, error)
 }
 
 // checkNames refuses a key or submitter that the log does not have. It would select
@@ -62,12 +66,13 @@ type runningTotal struct {
 // comparison keeps one bit for each receipt in the range, and a total for each
 // key and currency.
 type comparison struct {
-	keyIDs      map[string]bool
-	submitterID string
-	report      Report
-	summary     Summary
-	hasReceipt  receiptfile.IndexSet
-	totals      map[totalKey]*runningTotal
+	keyIDs       map[string]bool
+	submitterID  string
+	findExpected func(requestID string) ([]byte, error)
+	report       Report
+	summary      Summary
+	hasReceipt   receiptfile.IndexSet
+	totals       map[totalKey]*runningTotal
 	// checksum adds the hashes of the receipts' entries and subtracts those of the
 	// log's entries at the same indexes.
 	checksum uint64
@@ -85,7 +90,8 @@ func Run(ctx context.Context, client *logclient.Client, options Options, report 
 		return nil, err
 	}
 	c := &comparison{
-		keyIDs: map[string]bool{}, submitterID: options.SubmitterID, report: report, summary: Summary{Range: log.Range, Totals: []Total{}},
+		keyIDs: map[string]bool{}, submitterID: options.SubmitterID, findExpected: options.FindExpected, report: report,
+		summary:    Summary{Range: log.Range, HasExpected: options.FindExpected != nil, Totals: []Total{}},
 		hasReceipt: receiptfile.IndexSet{}, totals: map[totalKey]*runningTotal{}, seed: maphash.MakeSeed(),
 	}
 	for _, keyID := range options.KeyIDs {
@@ -167,8 +173,38 @@ func (c *comparison) addReceipt(r *receipt.Receipt) error {
 		}
 		total.count++
 		total.minorUnits.Add(&total.minorUnits, new(big.Int).SetUint64(amount.MinorUnits))
+		return c.compareMessage(r, &entry)
 	}
 	return nil
+}
+
+// compareMessage reports a receipt whose message is not the intended one. addEntry
+// reports an ID that was not intended at all.
+func (c *comparison) compareMessage(r *receipt.Receipt, entry *receipt.RequestEntry) error {
+	if c.findExpected == nil {
+		return nil
+	}
+	expected, err := c.findExpected(r.RequestID)
+	if err != nil || expected == nil || bytes.Equal(expected, r.Message) {
+		return err
+	}
+	c.summary.DifferentCount++
+	difference := describeEntry(kindDifferent, r.Proof.Index, entry)
+	difference.Detail = receipt.DescribeDifference(expected, r.Message)
+	return c.report.writeDifference(difference)
+}
+
+// checkIntended reports an entry whose ID was not intended.
+func (c *comparison) checkIntended(index uint64, entry *receipt.RequestEntry) error {
+	if c.findExpected == nil {
+		return nil
+	}
+	expected, err := c.findExpected(string(entry.RequestID))
+	if err != nil || expected != nil {
+		return err
+	}
+	c.summary.UnexpectedCount++
+	return c.report.writeDifference(describeEntry(kindUnexpected, index, entry))
 }
 
 func (c *comparison) addEntry(index uint64, data []byte) error {
@@ -187,7 +223,11 @@ func (c *comparison) addEntry(index uint64, data []byte) error {
 	if err != nil || !c.isSelected(entry.KeyID, entry.SubmitterID) {
 		return err
 	}
-	if c.summary.RequestCount++; c.hasReceipt.Contains(index) {
+	c.summary.RequestCount++
+	if err := c.checkIntended(index, &entry); err != nil {
+		return err
+	}
+	if c.hasReceipt.Contains(index) {
 		c.checksum -= maphash.Bytes(c.seed, data)
 		return nil
 	}

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -131,5 +132,32 @@ func TestDayWithoutMidnightHas23Hours(t *testing.T) {
 		if output := assert.RequireValue(f.runComparison(Options{Selection: Selection{Day: day}}, "json", "")); !strings.Contains(output, `"request_count":23,`) {
 			t.Errorf("%s: expected 23 hourly requests in %s", zone, output)
 		}
+	}
+}
+
+func TestReceiptDoesNotMakePayoutExpected(t *testing.T) {
+	f := newFixture(t)
+	messages := map[string][]byte{}
+	for i := range uint64(3) {
+		signed := f.view.CreateReceipt(f.firstIndex + i)
+		messages[signed.RequestID] = signed.Message
+	}
+	messages["=2"] = bytes.Replace(messages["=2"], []byte("1.50"), []byte("1.20"), 1)
+	options := Options{
+		Selection:    Selection{From: f.firstIndex, To: new(f.firstIndex + 5)},
+		FindExpected: func(requestID string) ([]byte, error) { return messages[requestID], nil },
+	}
+	var report struct {
+		Differences []Difference
+		Summary     Summary
+	}
+	assert.RequireNoError(t, json.Unmarshal([]byte(assert.RequireValue(f.runComparison(options, "json", f.formatReceipts(0, 4)))), &report))
+	var actual []string
+	for _, difference := range report.Differences {
+		actual = append(actual, strings.TrimSpace(difference.Kind+" "+difference.RequestID+" "+difference.Detail))
+	}
+	expected := []string{`different_payout =2 the logged amount is "1.50", expected "1.20"`, "unexpected_payout =3", "unexpected_payout =4", "entry_without_receipt =4"}
+	if !reflect.DeepEqual(actual, expected) || report.Summary.CountDifferences() != 4 {
+		t.Errorf("differences are %q and the summary is %+v, expected %q", actual, report.Summary, expected)
 	}
 }

@@ -16,13 +16,15 @@ const (
 	kindMissing = "entry_without_receipt"
 	kindOutside = "receipt_outside_range"
 	kindInvalid = "invalid_receipt"
+	// The remaining kinds need the intended payouts.
+	kindUnexpected = "unexpected_payout"
+	kindDifferent  = "different_payout"
 
 	// maxTableDifferences bounds the differences of each kind that a table lists.
 	maxTableDifferences = 20
 )
 
-// Difference is a logged request without a receipt, or a receipt that is outside
-// the range or invalid.
+// Difference is one finding, of one of the kinds above.
 type Difference struct {
 	Kind        string `json:"kind"`
 	Index       uint64 `json:"index,omitzero"` // Entry 0 is the genesis.
@@ -53,13 +55,19 @@ type Summary struct {
 	OutsideCount      uint64 `json:"receipts_outside_range"`
 	InvalidCount      uint64 `json:"invalid_receipts"`
 	RepeatedCount     uint64 `json:"repeated_receipts"`
+	// HasExpected is true if the log was compared with the intended payouts.
+	HasExpected     bool   `json:"has_expected"`
+	UnexpectedCount uint64 `json:"unexpected_payouts"`
+	DifferentCount  uint64 `json:"different_payouts"`
 	// ExcludedCount counts the receipts of keys and submitters that were not selected.
 	ExcludedCount uint64  `json:"excluded_receipts"`
 	Totals        []Total `json:"totals"`
 }
 
 // CountDifferences returns 0 if the receipts match the log.
-func (s *Summary) CountDifferences() uint64 { return s.MissingCount + s.OutsideCount + s.InvalidCount }
+func (s *Summary) CountDifferences() uint64 {
+	return s.MissingCount + s.OutsideCount + s.InvalidCount + s.UnexpectedCount + s.DifferentCount
+}
 
 // Report writes each difference as it is found, and then the summary.
 type Report interface {
@@ -149,7 +157,8 @@ func (r *tableReport) writeDifference(d *Difference) (err error) {
 	case d.Kind == kindInvalid:
 		_, err = fmt.Fprintf(r.output, "%s: %s\n", label, d.Detail)
 	default:
-		_, err = fmt.Fprintf(r.output, "%s: index %d, %s, key %s, submitter %s, request_id %q\n", label, d.Index, d.Time, d.KeyID, d.SubmitterID, d.RequestID)
+		_, err = fmt.Fprintf(r.output, "%s: index %d, %s, key %s, submitter %s, request_id %q%s\n",
+			label, d.Index, d.Time, d.KeyID, d.SubmitterID, d.RequestID, strings.TrimSuffix(": "+d.Detail, ": "))
 	}
 	return err
 }
@@ -164,6 +173,11 @@ func (r *tableReport) writeSummary(s *Summary) error {
 	fmt.Fprintf(&text, "Logged requests\t%d\nLogged cancellations\t%d\nEntries without a receipt\t%d\n", s.RequestCount, s.CancellationCount, s.MissingCount)
 	fmt.Fprintf(&text, "Receipts outside the range\t%d\nInvalid receipts\t%d\n", s.OutsideCount, s.InvalidCount)
 	fmt.Fprintf(&text, "Repeated receipts, counted once\t%d\nReceipts of other keys or submitters\t%d\n", s.RepeatedCount, s.ExcludedCount)
+	if s.HasExpected {
+		fmt.Fprintf(&text, "Unexpected payouts\t%d\nPayouts with another message\t%d\n", s.UnexpectedCount, s.DifferentCount)
+	} else {
+		text.WriteString("\nA receipt exists for every logged payout, a thief's too. Pass --expected to compare the log with the payouts that you intended.\n")
+	}
 	if !s.IsFinal {
 		text.WriteString("\nThe range ends at the end of the log, so later entries can still belong to it.\n")
 	}

@@ -1,0 +1,54 @@
+package payoutfile
+
+import (
+	"context"
+
+	"github.com/purlane/custody/client"
+)
+
+// File is a validated payout file whose rows can be found by request ID. It is not
+// safe for concurrent use.
+type File struct {
+	Summary *Summary
+	rows    *spool
+}
+
+// OpenFile validates the payout file at path. Unlike PrintMessages, it accepts a
+// row that is past its pay_by date.
+func OpenFile(ctx context.Context, path string, options ReadOptions) (*File, error) {
+	rows, err := newSpool("")
+	if err != nil {
+		return nil, err
+	}
+	file := &File{rows: rows}
+	if file.Summary, err = validateFile(ctx, path, options, rows); err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
+}
+
+// Close releases the temporary file that holds the rows.
+func (f *File) Close() { _ = f.rows.file.Close() }
+
+// FindRequest returns the request with the ID, or nil.
+func (f *File) FindRequest(requestID string) (*client.Request, error) {
+	row, err := f.rows.findRow(requestID)
+	if err != nil || row == nil {
+		return nil, err
+	}
+	return &row.Request, nil
+}
+
+// VisitRequests calls visit with each row in input order, repeated rows included.
+func (f *File) VisitRequests(visit func(client.Request) error) error {
+	for row, err := range f.rows.readRows() {
+		if err == nil {
+			err = visit(row.Request)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

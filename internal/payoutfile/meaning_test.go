@@ -1,0 +1,127 @@
+package payoutfile
+
+import (
+	"strings"
+	"testing"
+)
+
+const (
+	britishIBAN = "GB82WEST12345698765432"
+	germanIBAN  = "DE89370400440532013000"
+)
+
+// formatFile returns a file with further columns, and one row for each element of values.
+func formatFile(names string, values ...string) string {
+	text := addColumns(names)
+	for i, value := range values {
+		text += string(rune('a'+i)) + ",k,1,EUR,A,," + value + "\n"
+	}
+	return text
+}
+
+func formatAmount(amount, code string) string { return header + "a,k," + amount + "," + code + ",A,\n" }
+
+func formatHeaderUnit(unit, code string) string {
+	return strings.Replace(formatAmount("7", code), "amount", "Amount ("+unit+")", 1)
+}
+
+func TestRowWithAnotherMeaningIsRefused(t *testing.T) {
+	for expected, texts := range map[string][]string{
+		"may belong to the symbol": {formatAmount("Rs.40", "PKR"), formatAmount("kr.9", "DKK"), formatAmount("EUR.50", "EUR"), formatAmount("₹ .50", "INR"), formatAmount(`"€,50"`, "EUR")},
+		"not a positive":           {formatAmount("Rs. .50", "PKR"), formatAmount("Rs..50", "PKR")},
+		"means a minor unit":       {formatAmount("7", "GBp"), formatAmount("7", "ZAc"), formatAmount("7", "USd")},
+		"not the code or":          {formatAmount("7 GBp", "GBP")},
+		"name has the unit": {
+			formatHeaderUnit("£", "EUR"), formatHeaderUnit("¢", "USD"), formatHeaderUnit("%", "EUR"),
+			`{"request_id":"a","key_id":"k","amount €":"1","currency":"USD","beneficiary":"A","reference":""}`,
+		},
+		"whole units of its currency": {"All amounts in euro cents\n" + header + validRow, formatFile("Unit", "Pence")},
+		"is not the row's account": {
+			formatFile("account,debtor", "42,"+britishIBAN), formatFile("account,Empfänger", germanIBAN+","+britishIBAN),
+			formatFile("account,note", germanIBAN+",new account GB82 WEST 1234 5698 7654 32 from May"),
+		},
+		"means nothing without it": {formatFile("account,Routing Number", "1234,021000021"), formatFile("BLZ,Account No", "37040044,532013000"), formatFile("account,swift_code", "1234,BANKUS33")},
+		"marker of a missing value": {
+			header + "null,k,1,EUR,A,\n", header + "a,k,1,EUR,None None,\n", header + `a,k,1,EUR,A,\N` + "\n", header + "a,k,1,EUR,nan,\n",
+			formatFile("account", "<NA>"), formatFile("executing_bank", "undefined"), formatFile("pay_by", "NaT"), formatFile("replaces", "(null)"),
+		},
+		"differ in a column that is not signed": {addColumns("Order") + "a,k,1,EUR,A,,7\na,k,1,EUR,A,,8\n", "," + header + "0,a,k,1,EUR,A,\n1,a,k,1,EUR,A,\n"},
+		"not to be paid": {
+			formatFile("State", "Void"), formatFile("Payment status", "Rejected by treasury"), formatFile("Note", "DO NOT PAY - disputed"), formatFile("Direction", "IN"),
+			formatFile("Approved?", "no"), formatFile("on_hold", "TRUE"), formatFile("cancelled_at", "2027-01-02"), formatFile("Type", "Direct debit"),
+			`{"request_id":"a","key_id":"k","amount":"1","currency":"EUR","beneficiary":"A","reference":"","isCancelled":true}`,
+		},
+		"may not be a payout":                            {formatFile("Dr/Cr", "C", "D"), formatFile("Status", "godkänd", "makulerad")},
+		"but an IBAN of DE has 22":                       {formatFile("account", "DE8937040044532013000"), formatFile("account", "DE89 3704 0044"), formatFile("account", germanIBAN+" (main)")},
+		"wrong check digits":                             {formatFile("account", "DE88_3704/0044–0532–0130–00")},
+		"damaged IBAN":                                   {formatFile("account", "DE8O370400440532013000"), formatFile("account", "DE89 **** **** **** **30 00"), formatFile("account", "DЕ89370400440532013000")},
+		"text before an IBAN":                            {formatFile("account", "Konto: "+germanIBAN)},
+		"needs a new request ID":                         {formatFile("replaces", "a")},
+		"line 2: header lacks the columns request_id, k": {"Export\nid;Amount;Currency;Payee\n1;2;EUR;A\n"},
+		"is ISO 20022 XML":                               {`<?xml version="1.0"?>` + "\n" + `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.001.001.09">`},
+		"is a SWIFT MT":                                  {"{1:F01BANKDEFFAXXX0000000000}{2:I101}"},
+		"on several lines":                               {"{\n  \"payouts\": []\n}"},
+		"order of day and month":                         {formatFile("pay_by", "03/04/2040")},
+		"no day of the calendar":                         {formatFile("pay_by", "2041-02-29"), formatFile("pay_by", "31.04.2040")},
+		"year of two digits":                             {formatFile("pay_by", "15-Jan-40")},
+		"serial date":                                    {formatFile("pay_by", "51150")},
+		"has a time of day":                              {formatFile("pay_by", "2040-01-15T09:30:00Z")},
+		"time zone other than UTC":                       {formatFile("pay_by", "2040-01-15T00:00:00+09:00")},
+		"not a date in a known format":                   {formatFile("pay_by", "next week")},
+	} {
+		for _, text := range texts {
+			if _, _, err := readMessages(t, text); err == nil || !strings.Contains(err.Error(), expected) {
+				t.Errorf("%q: error is %v, expected %q", text, err, expected)
+			}
+		}
+	}
+}
+
+func TestRowWithOneMeaningIsAccepted(t *testing.T) {
+	for expected, texts := range map[string][]string{
+		`"amount":"7.00"`: {
+			formatAmount("Rs. 7", "PKR"), formatAmount("Rs.7.00", "LKR"), formatAmount("7 kr.", "DKK"), formatAmount("7", "gbp"), formatAmount("7", "Gbp"),
+			formatHeaderUnit("€", "EUR"), formatHeaderUnit("$", "CAD"),
+		},
+		`"account":"` + germanIBAN: {
+			formatFile("account", "de89‑3704‑0044‑0532‑0130‑00"), formatFile("account", "IBAN: ＤＥ89 3704 0044 0532 0130 00"),
+			formatFile("account,BIC,copy", germanIBAN+",COBADEFF,DE89 3704 0044 0532 0130 00"),
+		},
+		`"account":"20-00-00 1234"`:    {formatFile("account,Sort code", "20-00-00 1234,200000")},
+		`"account":"de1234567890@a.de`: {formatFile("account", "de1234567890@a.de")},
+		`"account":"MC00123456"`:       {formatFile("account", "MC00123456")},
+		`"pay_by":"2040-01-15"`: {
+			formatFile("pay_by", "2040-01-15 00:00:00"), formatFile("pay_by", "2040-01-15T00:00:00.000Z"), formatFile("pay_by", "1/15/2040 12:00:00 AM"),
+			formatFile("pay_by", "15.01.2040"), formatFile("pay_by", "15 Jan 2040"), formatFile("pay_by", "20400115"),
+		},
+		`"replaces":"first","request_id":"a","type":"custody/payout/v3"`: {formatFile("Replaces", "first")},
+		"payout/v1": {
+			header + "a,k,1,EUR,Anna Null,N/A\n", header + "a,k,1,EUR,Nan,\n", formatFile("Creditor Reference", "RF18539007547034"),
+			formatFile("Invoice,Cost centre,State,Note", "7,Sales,TX,refund of a cancelled order", "8,IT,CA,"),
+			formatFile("Status,Approved,Cancelled", "Approved,yes,", "READY,x,FALSE"), formatFile("Dr/Cr", "C", "c"),
+			addColumns("Order") + "a,k,1,EUR,A,,7\na,k,1,EUR,A,, 7\n",
+		},
+	} {
+		for _, text := range texts {
+			if messages, _, err := readMessages(t, text); err != nil || !strings.Contains(messages[0], expected) {
+				t.Errorf("%q: messages are %q and the error is %v, expected %s", text, messages, err, expected)
+			}
+		}
+	}
+}
+
+func TestIgnoredColumnIsNeitherCheckedNorSigned(t *testing.T) {
+	text := addColumns("Account,IBAN,Our IBAN,Order status,Row") +
+		"a,k,1,EUR,A,,42," + germanIBAN + "," + britishIBAN + ",cancelled,1\n" +
+		"a,k,1,EUR,A,,42," + germanIBAN + "," + britishIBAN + ",cancelled,2\n"
+	names := []string{"account", "our_iban", "Order status", "ROW"}
+	messages, summary, err := readMessages(t, text, names...)
+	if err != nil || !strings.Contains(messages[0], germanIBAN) || summary.RepeatedRowCount != 1 || len(summary.UnsignedColumns) != len(names) {
+		t.Fatalf("messages are %q, the summary is %+v and the error is %v", messages, summary, err)
+	}
+	for i, name := range names {
+		if _, _, err := readMessages(t, text, append(names[:i:i], names[i+1:]...)...); err == nil {
+			t.Errorf("the file is accepted although %q is not ignored", name)
+		}
+	}
+}

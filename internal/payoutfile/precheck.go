@@ -1,0 +1,87 @@
+package payoutfile
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/receipt"
+)
+
+// maxBatchLookups bounds the concurrent lookups of one batch.
+const maxBatchLookups = 32
+
+// checkRows refuses the rows that no bank could pay, before they use up their IDs.
+// It skips the rows that an earlier call has checked.
+func (r *signingRun) checkRows(ctx context.Context, rows []*batchRow) error {
+	lookups, ctx := errgroup.WithContext(ctx)
+	lookups.SetLimit(maxBatchLookups)
+	now := time.Now()
+	for _, row := range rows {
+		if row.isChecked || row.isAnswered() || !bytes.Contains(row.Message, []byte(`"pay_by":`)) && !receipt.IsReplacement(row.Message) {
+			continue
+		}
+		payout, err := receipt.ParsePayout(row.Message)
+		if err != nil {
+			return errors.Join(err, lookups.Wait())
+		}
+		if dateErr := payout.CheckDate(now); dateErr != nil || payout.Replaces != "" {
+			lookups.Go(func() error { return r.checkRow(ctx, row, &payout, dateErr) })
+		}
+	}
+	return lookups.Wait()
+}
+
+// checkRow sets row.refusal or row.isChecked, unless it returns an error.
+func (r *signingRun) checkRow(ctx context.Context, row *batchRow, payout *receipt.Payout, dateErr error) error {
+	if dateErr != nil {
+		// A logged row is sent as any other, which compares its message.
+		_, err := r.options.Signer.GetReceipt(ctx, row.RequestID)
+		switch problem := client.AsError(err); {
+		case err == nil, problem.Code == codeArchived:
+		case problem.Code == client.CodeNotFound:
+			row.refusal = client.Errorf(client.CodeInvalidRequest, "%w, so no bank may pay the row, and it was not sent", dateErr)
+			return nil
+		case problem.Code == client.CodeCancelled, problem.Code == client.CodeForbidden:
+			row.refusal = problem
+			return nil
+		default:
+			return err
+		}
+	}
+	if payout.Replaces != "" {
+		first, err := r.options.Signer.GetReceipt(ctx, payout.Replaces)
+		if problem := client.AsError(err); err != nil && (problem.IsRetryable() || problem.Code == client.CodeUnauthenticated) {
+			return err
+		}
+		if err == nil {
+			err = checkFirstPayout(first, payout)
+		}
+		if err != nil {
+			row.refusal = client.Errorf(client.CodeInvalidRequest, "replaces is %q, and the row was not sent: %v", payout.Replaces, err)
+			return nil
+		}
+		row.replaced = first
+	}
+	row.isChecked = true
+	return nil
+}
+
+// checkFirstPayout returns an error if every bank would reject replacement.
+func checkFirstPayout(signed *receipt.Receipt, replacement *receipt.Payout) error {
+	first, err := receipt.ParsePayout(signed.Message)
+	if err != nil {
+		return err
+	}
+	if first.ExecutingBank != "" && replacement.ExecutingBank != "" && !first.NamesBank(replacement.ExecutingBank) {
+		return fmt.Errorf("the first payout has executing_bank %.64q, and only that bank knows whether it is paid", first.ExecutingBank)
+	}
+	return replacement.CheckReplaces(&first)
+}
+
+const codeArchived client.Code = "archived"

@@ -1,0 +1,69 @@
+package payoutfile
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"testing"
+
+	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
+)
+
+// newSignerWithLog returns a signer whose log has the rows of the payout file text.
+func newSignerWithLog(t *testing.T, text string) *mockSigner {
+	messages, _, err := readMessages(t, text)
+	assert.RequireNoError(t, err)
+	signer := &mockSigner{logged: map[string]client.Request{}}
+	for _, message := range messages {
+		payout := assert.RequireValue(receipt.ParsePayout([]byte(message)))
+		signer.logged[payout.RequestID] = client.Request{RequestID: payout.RequestID, KeyID: payout.KeyID, Message: []byte(message)}
+	}
+	return signer
+}
+
+func TestExpiredRowGetsReceiptOnlyIfLogged(t *testing.T) {
+	f, signer := newFixture(t, 0), newSignerWithLog(t, formatFile("pay_by", "2020-01-01"))
+	f.writeFile(f.InputPath, formatFile("pay_by", "2020-01-01", "2020-01-01", "2999-01-01"))
+	assert.CheckErrorText(t, f.signFile(signer), `line 3: request_id "b" with key_id "k": invalid_request: pay_by date 2020-01-01 has passed`)
+	f.checkReceiptIDs("a c")
+	if signer.attempts["b"] != 0 {
+		t.Error("the expired row was sent, and has used up its ID")
+	}
+	_, err := PrintMessages(t.Context(), f.InputPath, ReadOptions{}, io.Discard)
+	assert.CheckErrorText(t, err, "line 3: pay_by date 2020-01-01 has passed")
+}
+
+func TestReplacementCarriesFirstReceiptOrIsNotSent(t *testing.T) {
+	const columns = "executing_bank,replaces"
+	f := newFixture(t, 0)
+	signer := newSignerWithLog(t, addColumns(columns)+"first,k,1,EUR,A,,B1,\nsecond,k,1,EUR,A,,B1,first\nother-key,k2,1,EUR,A,,B1,\n")
+	f.writeFile(f.InputPath, formatFile(columns, "B1,first", "B1,second", "B1,other-key", "B2,first", "B1,absent"))
+	err := f.signFile(signer)
+	for _, expected := range []string{"is itself a replacement", `the first payout has "k2"`, `executing_bank "B1"`, "not_found"} {
+		assert.CheckErrorText(t, err, expected)
+	}
+	f.checkReceiptIDs("a")
+	if len(signer.attempts) != 1 {
+		t.Errorf("attempts are %v, expected only one for the row a", signer.attempts)
+	}
+
+	// A rerun restores the field in a receipt that lacks it.
+	line := assert.RequireValue(os.ReadFile(f.OutputPath))
+	var signed receipt.Receipt
+	assert.RequireNoError(t, signed.UnmarshalJSON(line))
+	if signed.Replaced == nil || signed.Replaced.RequestID != "first" {
+		t.Fatalf("replaced is %+v, expected the receipt of the first payout", signed.Replaced)
+	}
+	signed.Replaced, signer.logged["a"] = nil, client.Request{RequestID: "a"}
+	f.writeFile(f.OutputPath, string(signed.AppendJSON(nil)))
+	assert.CheckErrorText(t, f.signFile(signer), "1 signed")
+	if !bytes.Equal(assert.RequireValue(os.ReadFile(f.OutputPath)), line) {
+		t.Error("the rerun did not add the field replaced")
+	}
+}
+
+func TestConflictNamesTheComparison(t *testing.T) {
+	assert.CheckErrorText(t, newFixture(t, 1).signFile(failRequests(client.CodeRequestIDConflict, "0")), "`custody cancel --expected FILE REQUEST_ID` shows the difference")
+}

@@ -1,0 +1,163 @@
+package payoutfile
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// A column that is no field is not signed, so the bank never sees it. The rules of
+// this file refuse a row if such a column evidently bears on its payment.
+
+// maxUnsignedColumns bounds the memory for the member names of JSON Lines.
+const maxUnsignedColumns = 1000
+
+// columnRole is what the name of an unsigned column says about its values.
+type columnRole int
+
+const (
+	roleOther columnRole = iota
+	// roleIgnored is for the columns of ReadOptions.IgnoredColumns.
+	roleIgnored
+	roleBankCode
+	// roleStatus is a state or a direction, in which all rows must agree.
+	roleStatus
+	// roleApproval is a flag that must be set, and roleStop one that must not be.
+	roleApproval
+	roleStop
+)
+
+const (
+	// stopWords say that a row is not to be paid, or is money in the other direction.
+	stopWords = `cancell?ed|cancel|void(ed)?|rejected|declined|denied|refused|failed|reversed|reversal|returned|revoked|deleted|blocked|` +
+		`suspended|stopped|frozen|(on )?hold|held|draft|duplicate|expired|skip(ped)?|excluded?|(already )?paid|` +
+		`(not |un)(approved|authori[sz]ed)|(pending|awaiting|needs) (approval|review)|(do not|don t) (pay|send|process)|` +
+		`incoming|inbound|inflow|pay ?in|money in|receivable|direct debit|credit (note|memo)|chargeback|` +
+		`storniert|storno|abgelehnt|gesperrt|annul[ée]e?|rejet[ée]e?|(cancel|anul|rechaz)ad[oa]|annullat[oa]|geannuleerd`
+	// scaleWords say that an amount is not in whole units of its currency.
+	scaleWords = `cents|pence|pennies|paise|minor units?|thousands|millions`
+)
+
+// The patterns below match the results of splitWords.
+var (
+	accountNameSyntax = regexp.MustCompile(`iban\b|\biban|(account|acct|a c) ?(number|num|no|nr|#)( |$)|` +
+		`(recipient|creditor|destination|counterparty|receiver) ?account`)
+	restrictionNameSyntax = regexp.MustCompile(`(executing|paying) ?bank|^pay ?by|^replac(es|ed|ement) ?(for|of|request|payout|id)`)
+
+	roleSyntaxes = map[columnRole]*regexp.Regexp{
+		roleBankCode: regexp.MustCompile(`sort ?code|routing|\b(aba|abi|bic|blz|bsb|cab|ifsc|rtn|swift|transit|clearing)(code)?\b|bankleitzahl|` +
+			`(bank|branch|institution) ?(code|id|key|number|no|nr)\b|\bbank( name)?$|code (banque|guichet)`),
+		roleStatus: regexp.MustCompile(`^((payment|payout|approval|row|transaction) ?)?(status|statut|estado|stato|direction)$|^(payment|payout|approval) ?state$|` +
+			`^(d ?c|c ?d|dr ?cr|cr ?dr|debit ?credit|credit ?debit|soll ?haben|in ?out|cdt ?dbt)( ?(ind|indicator|flag))?$`),
+		roleApproval: regexp.MustCompile(`^(is ?|ok to ?)?(approved|authori[sz]ed|released|pay|payable|include)$`),
+		roleStop:     regexp.MustCompile(`^(is ?)?(` + stopWords + `)( ?(at|on|date|flag))?$`),
+	}
+
+	stopValueSyntax   = regexp.MustCompile(`^(` + stopWords + `)$|\b(do not|don t) pay\b`)
+	stopWordSyntax    = regexp.MustCompile(`\b(` + stopWords + `)\b|^in$`)
+	scaleValueSyntax  = regexp.MustCompile(`^(in )?(` + scaleWords + `)$`)
+	scaleTitleSyntax  = regexp.MustCompile(`\bin (\w+ )?(` + scaleWords + `)\b`)
+	falseValueSyntax  = regexp.MustCompile(`^(|no?|false|f|0( 0+)?|nein|non|falsch|faux|null|none|nan|nat|n a)$`)
+	statusValueSyntax = regexp.MustCompile(`^(|ok|approved|authori[sz]ed|confirmed|released|ready|new|open|due|overdue|unpaid|payable|pending|queued|scheduled|active)$`)
+)
+
+// splitWords returns the words of text in lower case, separated by one space.
+func splitWords(text string) string {
+	return strings.Join(strings.FieldsFunc(strings.ToLower(text), func(r rune) bool {
+		return !unicode.IsLetter(r) && !unicode.IsDigit(r) && r != '#'
+	}), " ")
+}
+
+// unsignedColumn is a CSV column or a JSON member that is no field.
+type unsignedColumn struct {
+	name string
+	role columnRole
+	// position is the 1-based column, or 0 in JSON Lines.
+	position int
+	// firstStatus is the value of a column of roleStatus on firstLine.
+	firstStatus string
+	firstLine   int
+}
+
+type unsignedCell struct {
+	column *unsignedColumn
+	value  string
+}
+
+func (c *unsignedColumn) formatHint() string {
+	return fmt.Sprintf("if the column has no bearing on the payment, pass --ignore-column %.64q", c.name)
+}
+
+// isIgnored compares names without letter case and word separators. It keeps
+// symbols, which tell "Amount (€)" from "Amount".
+func (l *layout) isIgnored(name string) bool {
+	simplify := strings.NewReplacer(" ", "", "_", "", "-", "").Replace
+	return slices.ContainsFunc(l.ignoredNames, func(ignored string) bool { return strings.EqualFold(simplify(ignored), simplify(name)) })
+}
+
+// findField is false for an ignored column, even if it has a field's name.
+func (l *layout) findField(name string) (field, bool) {
+	f, isField := findField(name)
+	return f, isField && (len(l.ignoredNames) == 0 || !l.isIgnored(name))
+}
+
+// addUnsignedColumn refuses a column whose name suggests an optional field.
+func (l *layout) addUnsignedColumn(name string, position int) (*unsignedColumn, error) {
+	column, words := &unsignedColumn{name: name, position: position}, splitWords(name)
+	switch {
+	case len(l.unsignedColumns) == maxUnsignedColumns:
+		return nil, fmt.Errorf("file has more than %d columns that are not signed", maxUnsignedColumns)
+	case l.isIgnored(name):
+		column.role = roleIgnored
+	case accountNameSyntax.MatchString(words):
+		return nil, fmt.Errorf("column %.64q would not be signed; name it account if it is the beneficiary's account; %s", name, column.formatHint())
+	case restrictionNameSyntax.MatchString(words):
+		return nil, fmt.Errorf("column %.64q would not be signed; name it executing_bank, pay_by or replaces if it restricts the payment; %s", name, column.formatHint())
+	default:
+		for _, role := range []columnRole{roleBankCode, roleStatus, roleApproval, roleStop} {
+			if roleSyntaxes[role].MatchString(words) {
+				column.role = role
+			}
+		}
+	}
+	l.unsignedColumns = append(l.unsignedColumns, column)
+	return column, nil
+}
+
+// checkValue returns an error if value bears on the payment of next, whose
+// canonical account is account.
+func (c *unsignedColumn) checkValue(value string, next *row, account string) error {
+	for _, iban := range findIBANs(value) {
+		if iban != account && (account != "" || !slices.Contains(next.values[:], value)) {
+			return fmt.Errorf("the IBAN %s would not be signed, and is not the row's account; name this column account if it holds the beneficiary's", iban)
+		}
+	}
+	words := splitWords(value)
+	isFalse := c.role != roleOther && falseValueSyntax.MatchString(words)
+	switch {
+	case c.role == roleBankCode && !isFalse && account != "" && !isIBAN(account) && !strings.Contains(foldName(account), foldName(value)):
+		return fmt.Errorf("the bank code %.40q would not be signed, and the account %.40q means nothing without it; write both in the account column, or use the IBAN", value, account)
+	case stopValueSyntax.MatchString(words), c.role == roleStatus && stopWordSyntax.MatchString(words),
+		c.role == roleApproval && isFalse, c.role == roleStop && !isFalse:
+		return fmt.Errorf("%.40q in the column %.64q marks the row as not to be paid, or as incoming money; delete the row", value, c.name)
+	case scaleValueSyntax.MatchString(words):
+		return fmt.Errorf("%.40q in the column %.64q is a unit, but an amount must be in whole units of its currency", value, c.name)
+	case c.role == roleStatus:
+		return c.checkStatus(value, next.line)
+	}
+	return nil
+}
+
+// checkStatus needs no vocabulary: of two rows that differ in their state or
+// direction, one may not be a payout.
+func (c *unsignedColumn) checkStatus(value string, line int) error {
+	if c.firstLine == 0 {
+		c.firstStatus, c.firstLine = value, line
+	}
+	if strings.EqualFold(value, c.firstStatus) || statusValueSyntax.MatchString(splitWords(value)) && statusValueSyntax.MatchString(splitWords(c.firstStatus)) {
+		return nil
+	}
+	return fmt.Errorf("the column %.64q has %.40q here and %.40q on line %d, so one of the rows may not be a payout; delete those that are not", c.name, value, c.firstStatus, c.firstLine)
+}
