@@ -11,7 +11,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/payoutfile"
 	"github.com/purlane/custody/internal/platform/admin"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/internal/verify/monitor"
@@ -19,19 +21,21 @@ import (
 )
 
 type monitorCommand struct {
-	Policy        string        `required:"" placeholder:"FILE" help:"The cluster's trust policy, policy.txt."`
-	State         string        `required:"" placeholder:"DIR" help:"Directory for the accepted checkpoint and for evidence files."`
-	Once          bool          `help:"Make one pass and exit: 0 if all is consistent, 3 with signed proof of misbehaviour, 1 otherwise."`
-	Keys          []string      `name:"key" placeholder:"KEY_ID" help:"Also list the new entries of these keys. Repeat the flag, or separate IDs with commas."`
-	Receipts      string        `placeholder:"FILE" help:"With --key: report payouts that have no receipt in FILE."`
-	ExpectedIDs   string        `name:"expected-ids" placeholder:"FILE" help:"With --key: report payouts whose request ID is not a line of FILE."`
-	Grace         time.Duration `default:"30s" help:"How long a logged payout may be missing from those files."`
-	MaxLag        time.Duration `default:"10s" help:"Raise key_lagging if the reading of a key is further behind the log."`
-	Interval      time.Duration `default:"1s" help:"Time between passes."`
-	Timeout       time.Duration `default:"5s" help:"Timeout of one request to one party."`
-	MaxAge        time.Duration `default:"2m" help:"Report the log as frozen if its newest checkpoint is older."`
-	JSON          bool          `help:"Print one JSON object for each pass and each listed entry."`
-	MetricsListen string        `placeholder:"HOST:PORT" help:"Serve Prometheus metrics at /metrics on this address."`
+	Policy         string          `required:"" placeholder:"FILE" help:"The cluster's trust policy, policy.txt."`
+	State          string          `required:"" placeholder:"DIR" help:"Directory for the accepted checkpoint and for evidence files."`
+	Once           bool            `help:"Make one pass and exit: 0 if all is consistent, 3 with signed proof of misbehaviour, 1 otherwise."`
+	Keys           []string        `name:"key" placeholder:"KEY_ID" help:"Also list the new entries of these keys. Repeat the flag, or separate IDs with commas."`
+	Receipts       string          `placeholder:"FILE" help:"With --key: report payouts that have no receipt in FILE."`
+	ExpectedIDs    string          `name:"expected-ids" placeholder:"FILE" help:"With --key: report payouts whose request ID is not a line of FILE."`
+	Expected       string          `placeholder:"FILE" help:"With --key and --receipts: report payouts that the payout file FILE lacks, or has with another message."`
+	ExpectedFormat payoutFileFlags `embed:""`
+	Grace          time.Duration   `default:"30s" help:"How long a logged payout may be missing from those files."`
+	MaxLag         time.Duration   `default:"10s" help:"Raise key_lagging if the reading of a key is further behind the log."`
+	Interval       time.Duration   `default:"1s" help:"Time between passes."`
+	Timeout        time.Duration   `default:"5s" help:"Timeout of one request to one party."`
+	MaxAge         time.Duration   `default:"2m" help:"Report the log as frozen if its newest checkpoint is older."`
+	JSON           bool            `help:"Print one JSON object for each pass and each listed entry."`
+	MetricsListen  string          `placeholder:"HOST:PORT" help:"Serve Prometheus metrics at /metrics on this address."`
 }
 
 func (c *monitorCommand) Validate() error {
@@ -42,6 +46,8 @@ func (c *monitorCommand) Validate() error {
 		return errors.New("--grace must not be negative")
 	case len(c.Keys) == 0 && (c.Receipts != "" || c.ExpectedIDs != ""):
 		return errors.New("--receipts and --expected-ids require --key")
+	case c.Expected != "" && c.Receipts == "":
+		return errors.New("--expected requires --receipts, because only a receipt shows the logged message")
 	case c.Once && c.MetricsListen != "":
 		return errors.New("--metrics-listen cannot be used with --once")
 	}
@@ -92,7 +98,7 @@ func (c *monitorCommand) monitorEpoch(ctx context.Context, policy *receipt.Polic
 	configuration := monitor.Config{Client: client, StateDirectory: c.State, MaxAge: c.MaxAge, Metrics: registry}
 	if len(c.Keys) > 0 {
 		configuration.Keys = &monitor.KeyConfig{
-			IDs: c.Keys, ReceiptsFile: c.Receipts, ExpectedIDsFile: c.ExpectedIDs,
+			IDs: c.Keys, ReceiptsFile: c.Receipts, ExpectedIDsFile: c.ExpectedIDs, ExpectedFile: c.Expected, ReadExpected: c.readExpected,
 			GracePeriod: c.Grace, MaxLag: c.MaxLag, EmitEntries: printer.PrintEntries,
 		}
 	}
@@ -141,6 +147,18 @@ func (c *monitorCommand) monitorEpoch(ctx context.Context, policy *receipt.Polic
 		})
 	})
 	return group.Wait()
+}
+
+func (c *monitorCommand) readExpected(ctx context.Context, visit func(requestID string, message []byte)) error {
+	file, err := payoutfile.OpenFile(ctx, c.Expected, c.ExpectedFormat.buildOptions())
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return file.VisitRequests(func(request client.Request) error {
+		visit(request.RequestID, request.Message)
+		return nil
+	})
 }
 
 // alertError ends a single pass that raised an alert.

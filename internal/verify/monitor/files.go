@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -22,21 +23,36 @@ const tailSize = 64 << 10
 // merchantFiles holds the payouts that a merchant knows. Its memory is
 // proportional to the merchant's own files.
 type merchantFiles struct {
-	verifier              *receipt.Verifier
-	receiptsFile, idsFile watchedFile
+	verifier                            *receipt.Verifier
+	receiptsFile, idsFile, expectedFile watchedFile
 	// verifiedSize is the end of a line of the receipts file, up to which the file
 	// is valid. verifiedTail precedes it, and shows whether the file only grew.
 	verifiedSize int64
 	verifiedTail []byte
 
-	expectedIDs map[string]bool
-	// outcomes is true for an ID with a receipt, and false for one with a cancellation.
-	outcomes map[string]bool
+	// expectedIDs and expectedMessages are nil unless their file is configured and read.
+	expectedIDs      map[string]bool
+	expectedMessages map[string]messageHash
+	// outcomes has the hash of a receipt's message, or the zero value for a cancellation.
+	outcomes map[string]messageHash
 }
 
+type messageHash [sha256.Size]byte
+
+// hasPayout lets a receipt stand for the merchant's intent only if nothing else
+// does, since the gateway also returns the receipt of a thief's payout.
 func (m *merchantFiles) hasPayout(requestID string) bool {
-	isSigned, hasOutcome := m.outcomes[requestID]
-	return isSigned || !hasOutcome && m.expectedIDs[requestID]
+	signed, hasOutcome := m.outcomes[requestID]
+	if hasOutcome && signed == (messageHash{}) {
+		return false
+	}
+	if expected, isListed := m.expectedMessages[requestID]; isListed {
+		return signed == expected
+	}
+	if m.expectedIDs != nil || m.expectedMessages != nil {
+		return m.expectedIDs[requestID]
+	}
+	return hasOutcome
 }
 
 // reloadFiles reads the files that changed, and compares the pending and unknown
@@ -45,6 +61,7 @@ func (f *keyFollower) reloadFiles(ctx context.Context) {
 	startedAt := time.Now()
 	err := errors.Join(
 		f.files.idsFile.readIfChanged(f.config.ExpectedIDsFile, f.readExpectedIDs),
+		f.files.expectedFile.readIfChanged(f.config.ExpectedFile, func(*os.File, os.FileInfo) error { return f.readExpectedMessages(ctx) }),
 		f.files.receiptsFile.readIfChanged(f.config.ReceiptsFile, func(file *os.File, info os.FileInfo) error { return f.readReceipts(ctx, file, info) }),
 	)
 	if ctx.Err() != nil {
@@ -54,7 +71,9 @@ func (f *keyFollower) reloadFiles(ctx context.Context) {
 	defer f.mutex.Unlock()
 	f.filesErr, f.filesReadAt, f.hasReadFiles = err, startedAt, f.hasReadFiles || err == nil
 	f.resolvePending(0)
-	f.clearUnknowns()
+	if err == nil { // A missing list of the intended payouts would let a receipt clear the alert.
+		f.clearUnknowns()
+	}
 }
 
 func (f *keyFollower) readExpectedIDs(file *os.File, _ os.FileInfo) error {
@@ -71,6 +90,17 @@ func (f *keyFollower) readExpectedIDs(file *os.File, _ os.FileInfo) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.files.expectedIDs = requestIDs
+	return nil
+}
+
+func (f *keyFollower) readExpectedMessages(ctx context.Context) error {
+	hashes := map[string]messageHash{}
+	if err := f.config.ReadExpected(ctx, func(requestID string, message []byte) { hashes[requestID] = sha256.Sum256(message) }); err != nil {
+		return err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.files.expectedMessages = hashes
 	return nil
 }
 
@@ -96,7 +126,7 @@ func (f *keyFollower) readReceipts(ctx context.Context, file *os.File, info os.F
 	if err != nil {
 		return err
 	}
-	outcomes, fragmentSize := map[string]bool{}, len(tail)-1-bytes.LastIndexByte(tail, '\n')
+	outcomes, fragmentSize := map[string]messageHash{}, len(tail)-1-bytes.LastIndexByte(tail, '\n')
 	var firstFailure, lastLineFailure error
 	err = receiptfile.VerifyLines(ctx, f.files.verifier, input, func(line *receiptfile.Line) error {
 		firstFailure, lastLineFailure = cmp.Or(firstFailure, lastLineFailure), nil
@@ -125,11 +155,11 @@ func (f *keyFollower) readReceipts(ctx context.Context, file *os.File, info os.F
 	return cmp.Or(err, tailErr)
 }
 
-func (f *keyFollower) recordOutcome(line *receiptfile.Line, outcomes map[string]bool) {
+func (f *keyFollower) recordOutcome(line *receiptfile.Line, outcomes map[string]messageHash) {
 	if line.Cancellation != nil {
-		outcomes[line.Cancellation.RequestID] = false
+		outcomes[line.Cancellation.RequestID] = messageHash{}
 	} else if key := f.keysByID[line.Receipt.KeyID]; key != nil {
-		outcomes[line.Receipt.RequestID] = true
+		outcomes[line.Receipt.RequestID] = sha256.Sum256(line.Receipt.Message)
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		key.addReceipt(line.Receipt.Proof.Index, line.Receipt.RequestID)
@@ -157,7 +187,8 @@ func (w *watchedFile) readIfChanged(path string, read func(*os.File, os.FileInfo
 		return err
 	}
 	if w.info == nil || !os.SameFile(info, w.info) || info.Size() != w.info.Size() || !info.ModTime().Equal(w.info.ModTime()) {
-		if w.info, w.err = info, read(file, info); w.err != nil {
+		w.info, w.err = info, read(file, info)
+		if w.err != nil {
 			w.err = fmt.Errorf("%s: %w", path, w.err)
 		}
 	}

@@ -28,10 +28,13 @@ const (
 // KeyConfig selects the merchant's view of some keys.
 type KeyConfig struct {
 	IDs []string
-	// ReceiptsFile and ExpectedIDsFile list the payouts that the merchant knows:
-	// as receipts, and as one request ID a line. Each is read again when it
-	// changes. If both are empty, no payout is reported as unknown.
-	ReceiptsFile, ExpectedIDsFile string
+	// The files list the payouts that the merchant knows: as receipts, as one request
+	// ID a line, and as a payout file. Each is read again when it changes. If all are
+	// empty, no payout is reported as unknown. If one of the last two is set, a
+	// receipt alone makes no payout known. ExpectedFile requires ReceiptsFile.
+	ReceiptsFile, ExpectedIDsFile, ExpectedFile string
+	// ReadExpected calls visit with each payout of ExpectedFile.
+	ReadExpected func(ctx context.Context, visit func(requestID string, message []byte)) error
 	// GracePeriod is how long after an entry's time the files may fail to list it.
 	GracePeriod time.Duration
 	// MaxLag is how far the reading of a key may be behind the log; 10 s by default.

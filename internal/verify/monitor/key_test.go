@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"os"
@@ -126,7 +127,7 @@ func TestReportsUnknownPayoutsUntilFilesListThem(t *testing.T) {
 	f.key.ReceiptsFile, f.key.ExpectedIDsFile = filepath.Join(t.TempDir(), "receipts"), filepath.Join(t.TempDir(), "ids")
 	receipts := string(view.CreateReceipt(f.indexes[0]).AppendJSON(nil)) + "\n"
 	writeFile(t, f.key.ReceiptsFile, receipts)
-	writeFile(t, f.key.ExpectedIDsFile, "\ufeffthird\r\n\r\n")
+	writeFile(t, f.key.ExpectedIDsFile, "\ufeffthird\r\n\r\nfirst\n")
 	m := newTestMonitor(t, f.Cluster, Config{Keys: f.key})
 	checkReport(t, runPass(t, m), view, AlertUnknownPayout)
 	f.checkListed(t, "third", "second!", "first")
@@ -136,7 +137,10 @@ func TestReportsUnknownPayoutsUntilFilesListThem(t *testing.T) {
 	second := string(view.CreateReceipt(f.indexes[1]).AppendJSON(nil))
 	writeFile(t, f.key.ReceiptsFile, receipts+second[:100])
 	checkReport(t, runPass(t, m), view, AlertUnknownPayout)
+	// Fetching the receipt of a payout that was not intended does not clear the alert.
 	writeFile(t, f.key.ReceiptsFile, receipts+second)
+	checkReport(t, runPass(t, m), view, AlertUnknownPayout)
+	writeFile(t, f.key.ExpectedIDsFile, "first\nsecond\nthird\n")
 	checkReport(t, runPass(t, m), view)
 
 	writeFile(t, f.key.ReceiptsFile, receipts+strings.Replace(second, "second", "forged", 1))
@@ -145,6 +149,31 @@ func TestReportsUnknownPayoutsUntilFilesListThem(t *testing.T) {
 	if !strings.Contains(report.Alerts[0].Detail, "line 2") {
 		t.Fatalf("got %q, expected it to name line 2", report.Alerts[0].Detail)
 	}
+}
+
+func TestReceiptMustHaveTheExpectedMessage(t *testing.T) {
+	f := newKeyFixture(t)
+	view := f.log.Publish()
+	f.Serve(protocol.AllParties, view)
+	f.key.ReceiptsFile, f.key.ExpectedFile = filepath.Join(t.TempDir(), "receipts"), filepath.Join(t.TempDir(), "payouts")
+	f.key.ReadExpected = func(_ context.Context, visit func(string, []byte)) error {
+		text, err := os.ReadFile(f.key.ExpectedFile)
+		for message := range strings.SplitSeq(string(text), ",") {
+			visit(strings.Fields(message)[1], []byte(message))
+		}
+		return err
+	}
+	var receipts []byte
+	for _, index := range f.indexes {
+		receipts = append(view.CreateReceipt(index).AppendJSON(receipts), '\n')
+	}
+	writeFile(t, f.key.ReceiptsFile, string(receipts))
+	writeFile(t, f.key.ExpectedFile, "pay first,refund second")
+	m := newTestMonitor(t, f.Cluster, Config{Keys: f.key})
+	checkReport(t, runPass(t, m), view, AlertUnknownPayout)
+	f.checkListed(t, "third!", "second!", "first")
+	writeFile(t, f.key.ExpectedFile, "pay first,pay second,pay third")
+	checkReport(t, runPass(t, m), view)
 }
 
 func TestDetectsEntryThatChainSkips(t *testing.T) {

@@ -89,7 +89,7 @@ func (f *keyFollower) addUnknownAlerts(report *Report) {
 	}
 	for _, key := range f.keys {
 		if key.UnknownCount > 0 {
-			report.addAlert(AlertUnknownPayout, "key %q has %d unknown payouts, including %q", key.ID, key.UnknownCount, examples[key.ID])
+			report.addAlert(AlertUnknownPayout, "key %q has %d unknown payouts, including %q; compare them with what was intended, since a receipt does not show that", key.ID, key.UnknownCount, examples[key.ID])
 		}
 	}
 }
