@@ -175,21 +175,16 @@ function parsePayout(message) {
   return payout;
 }
 
-// Counts the strings and names of a value that consists of objects and strings.
-function countStrings(value) {
-  if (typeof value === "string") return 1;
-  check(value?.constructor === Object, "expected an object of strings");
-  return Object.values(value).reduce((count, member) => count + 1 + countStrings(member), 0);
+// Is JSON.parse, but refuses a repeated name, which would show one value to this parser and another to the next.
+export function parseStrictJSON(text) {
+  const countStrings = (json) => json.match(/"(?:[^"\\]|\\.)*"/g)?.length;
+  const value = JSON.parse(text);
+  check(countStrings(text) === countStrings(JSON.stringify(value)), "JSON has a repeated name");
+  return value;
 }
 
-// Parses an object, alone or inside a response of POST /v1/cancel. It refuses a repeated
-// name, which would show one value to this parser and another to the next.
-function parseFields(line) {
-  const text = line.trim().match(/^\{\s*"(?:cancellation|receipt)"\s*:(.*)\}$/s)?.[1] ?? line.trim();
-  const fields = JSON.parse(text);
-  check(text.match(/"(?:[^"\\]|\\.)*"/g)?.length === countStrings(fields), "expected an object without a repeated name");
-  return fields;
-}
+// Parses an object, alone or inside a response of POST /v1/cancel.
+const parseFields = (line) => parseStrictJSON(line.trim().match(/^\{\s*"(?:cancellation|receipt)"\s*:(.*)\}$/s)?.[1] ?? line.trim());
 
 // Verifies the JSON text of a receipt or a cancellation, or throws an Error. It returns
 // {kind, requestID, keyID, submitterID, loggedAt, index, checkpoint, payout}, where kind is

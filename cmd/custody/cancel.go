@@ -1,24 +1,72 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
+
+	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/payoutfile"
+	"github.com/purlane/custody/receipt"
 )
 
 type cancelCommand struct {
-	Connection gatewayFlags `embed:""`
-	Key        string       `required:"" placeholder:"KEY_ID" help:"The key of the request."`
-	RequestID  string       `arg:"" help:"The request ID to cancel."`
+	Connection     gatewayFlags    `embed:""`
+	Expected       string          `placeholder:"FILE" help:"A payout file that has the payout with this ID, as you issued it. The command compares a logged payout with it."`
+	ExpectedFormat payoutFileFlags `embed:""`
+	Key            string          `placeholder:"KEY_ID" help:"The key of the request. It is required without --expected."`
+	RequestID      string          `arg:"" help:"The request ID to cancel."`
 }
 
 func (*cancelCommand) Help() string {
 	return "Prints the proof as one line of JSON, which `custody verify` checks. " +
 		"Exit code 0: the ID is cancelled, and the payout may be issued under a new ID. " +
-		"Exit code 2: the payout is signed, and the line is its receipt. Exit code 1: nothing is decided."
+		"Exit code 2: the ID is signed, and the line is its receipt. " +
+		"Exit code 3: the ID is logged with another payout than the expected one. Exit code 1: nothing is decided."
+}
+
+// conflictError means that the ID is logged with another message than the expected one.
+type conflictError struct{ requestID, difference string }
+
+func (e conflictError) Error() string {
+	return fmt.Sprintf("request_id %q is logged with another payout, so yours is not signed and never will be under this ID: %s\n"+
+		"if you did not issue the logged payout, the submitter's key or token is stolen: have its payouts voided, and give yours a fresh ID", e.requestID, e.difference)
+}
+
+func (conflictError) ExitCode() int { return 3 }
+
+// buildRequest returns a request without a message if there is no --expected.
+func (c *cancelCommand) buildRequest(ctx context.Context) (client.Request, error) {
+	if c.Expected == "" && c.Key == "" {
+		return client.Request{}, errors.New("--expected or --key is required")
+	}
+	if c.Expected == "" {
+		return client.Request{RequestID: c.RequestID, KeyID: c.Key}, nil
+	}
+	file, err := payoutfile.OpenFile(ctx, c.Expected, c.ExpectedFormat.buildOptions())
+	if err != nil {
+		return client.Request{}, err
+	}
+	defer file.Close()
+	request, err := file.FindRequest(c.RequestID)
+	switch {
+	case err != nil:
+		return client.Request{}, err
+	case request == nil:
+		return client.Request{}, fmt.Errorf("%s has no payout with request_id %q", c.Expected, c.RequestID)
+	case c.Key != "" && c.Key != request.KeyID:
+		return client.Request{}, fmt.Errorf("--key is %q, but the payout in %s has key_id %q", c.Key, c.Expected, request.KeyID)
+	}
+	return *request, nil
 }
 
 func (c *cancelCommand) Run(ctx context.Context) error {
+	request, err := c.buildRequest(ctx)
+	if err != nil {
+		return err
+	}
 	verifier, err := c.Connection.loadVerifier(ctx)
 	if err != nil {
 		return err
@@ -28,7 +76,7 @@ func (c *cancelCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer gateway.Close()
-	result, err := gateway.Cancel(ctx, c.RequestID, c.Key)
+	result, err := gateway.Cancel(ctx, request.RequestID, request.KeyID)
 	switch {
 	case err != nil || verifier == nil:
 	case result.Receipt != nil:
@@ -40,14 +88,29 @@ func (c *cancelCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("request_id %q is not known to be cancelled, so do not issue the payout under a new ID: %w", c.RequestID, err)
 	}
 	if result.Receipt != nil {
-		if _, err := fmt.Printf("%s\n", result.Receipt.AppendJSON(nil)); err != nil {
-			return err
-		}
-		return negativeResult(fmt.Sprintf("request_id %q is signed and cannot be cancelled; do not issue the payout again", c.RequestID))
+		return reportSigned(request, result.Receipt)
 	}
 	if _, err := fmt.Printf("%s\n", result.Cancellation.AppendJSON(nil)); err != nil {
 		return err
 	}
 	fmt.Fprintf(os.Stderr, "request_id %q is cancelled by log entry %d, and will never be signed\n", c.RequestID, result.Cancellation.Proof.Index)
 	return nil
+}
+
+// reportSigned prints signed unless it is evidently not the receipt of request.
+func reportSigned(request client.Request, signed *receipt.Receipt) error {
+	switch {
+	case request.Message != nil && !bytes.Equal(signed.Message, request.Message):
+		return conflictError{request.RequestID, receipt.DescribeDifference(request.Message, signed.Message)}
+	case signed.KeyID != request.KeyID:
+		return conflictError{request.RequestID, fmt.Sprintf("the logged key_id is %q, expected %q", signed.KeyID, request.KeyID)}
+	}
+	if _, err := fmt.Printf("%s\n", signed.AppendJSON(nil)); err != nil {
+		return err
+	}
+	if request.Message == nil {
+		return negativeResult(fmt.Sprintf("request_id %q is signed and cannot be cancelled, but its message was not compared with yours, and may be a thief's: %.2000q\n"+
+			"repeat the command with --expected before you pass on the receipt or issue the payout again", request.RequestID, signed.Message))
+	}
+	return negativeResult(fmt.Sprintf("request_id %q is signed with the expected message, and cannot be cancelled; do not issue the payout again", request.RequestID))
 }

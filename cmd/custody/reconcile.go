@@ -8,9 +8,12 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/payoutfile"
 	"github.com/purlane/custody/internal/verify/audit"
+	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/internal/verify/reconcile"
+	"github.com/purlane/custody/receipt"
 )
 
 type reconcileCommand struct {
@@ -48,12 +51,15 @@ func (c *reconcileCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer expected.closeFiles()
-	if len(expected) > 0 {
-		options.FindExpected = expected.findMessage
-	}
 	policy, err := loadLatestPolicy(ctx, c.Policy)
 	if err != nil {
 		return err
+	}
+	if len(expected) > 0 {
+		options.FindExpected = expected.findMessage
+		if options.Voids, err = fetchVoids(ctx, policy); err != nil {
+			return err
+		}
 	}
 	client, err := audit.NewClient(policy)
 	if err != nil {
@@ -65,6 +71,14 @@ func (c *reconcileCommand) Run(ctx context.Context) error {
 		return negativeResult(fmt.Sprintf("the files do not match the log; differences: %d", summary.CountDifferences()))
 	}
 	return err
+}
+
+func fetchVoids(ctx context.Context, policy *receipt.Policy) (governance.Voids, error) {
+	state, err := logclient.FetchCurrentState(ctx, policy, time.Now().Add(-logclient.ClockTolerance), logclient.Options{})
+	if err != nil {
+		return nil, fmt.Errorf("fetch the voids: %w", err)
+	}
+	return state.Voids, nil
 }
 
 // expectedFiles holds the payouts that the platform intended.

@@ -31,7 +31,10 @@ build_request() {
 
 call_gateway /v1/sign --data "$(build_request example/payout-1 key-0 12.50)"
 
-call_gateway /v1/receipts/example%2Fpayout-1
+# A lookup returns whatever is logged under the ID, so compare its message with yours.
+result=$(call_gateway /v1/receipts/example%2Fpayout-1)
+printf '%s' "$result" | jq --compact-output --argjson request "$(build_request example/payout-1 key-0 12.50)" '
+	if .message == $request.message then . else error("another payout is logged: \(.message | @base64d)") end'
 
 # A batch has status 200 even if some requests fail, so check each result.
 results=$(call_gateway /v1/sign-batch --data "{\"requests\": [

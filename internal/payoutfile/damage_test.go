@@ -20,6 +20,7 @@ func TestDamagedFileIsRefusedWithItsCause(t *testing.T) {
 		"spreadsheet has rounded": {header + "4.1E+12,k,1,EUR,A,\n", header + "a,k,1,EUR,\"4,915E+11\",\n", header + "a,k,1,EUR,A,1e+15\n", header + "20270101.0,k,1,EUR,A,\n"},
 		"spreadsheet error value": {header + "a,k,1,EUR,#N/A,\n", header + "#BEZUG!,k,1,EUR,A,\n", header + "a,k,1,EUR,A,#DIV/0!\n", header + "a,k,####,EUR,A,\n"},
 		"text marker":             {header + "'a,k,1,EUR,A,\n", header + "a,k,1,EUR,'0042,\n", header + "a,k,1,EUR,=\"0042\",\n"},
+		"scientific notation":     {header + "a,k,1.54E+04,EUR,A,\n"},
 		"value is empty":          {header + "a,k,1,EUR,\u200d \u3164,\n"},
 		"U+202E":                  {header + "a,k,1,EUR,\u202e123,\n"},
 		"is a totals row":         {header + validRow + "Grand total,,1.00,EUR,,\n", header + validRow + ",,1.00,,,\n", header + validRow + "Total: 1.00\n"},

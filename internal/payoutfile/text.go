@@ -73,6 +73,8 @@ func checkSpreadsheetDamage(f field, value string) error {
 		return fmt.Errorf("%.40q is a spreadsheet error value; correct the cell and export the file again", value)
 	case first == '\'' && isIdentifier, (first == '\'' || first == '=') && textGuardSyntax.MatchString(value):
 		return fmt.Errorf(`%.80q has a spreadsheet's text marker, ' or ="…"; export the value without it`, value)
+	case f == fieldAmount && scientificSyntax.MatchString(value):
+		return fmt.Errorf("%.40q is in scientific notation, to which a spreadsheet rounds; export the amount with all its digits", value)
 	case f == fieldAmount || first < '0' || first > '9':
 	case scientificSyntax.MatchString(value), isIdentifier && floatSyntax.MatchString(value):
 		return fmt.Errorf("%.40q is an identifier that a spreadsheet has rounded or reformatted as a number; use the original file, or import the column as text", value)

@@ -48,7 +48,8 @@ func testPayoutCommands(t *testing.T, manifest *devnet.Manifest) {
 	}
 
 	const values = ",key-2,10.5,EUR,Example Ltd,,GB82 WEST 1234 5698 7654 32,BANKGB2L,2999-12-31\n"
-	writeFile("payouts.csv", "request_id,key_id,amount,currency,beneficiary,reference,IBAN,executing_bank,pay_by\nf-1"+values+"f-2"+values+"f-3"+values+"f-1"+values)
+	const header = "request_id,key_id,amount,currency,beneficiary,reference,IBAN,executing_bank,pay_by\n"
+	writeFile("payouts.csv", header+"f-1"+values+"f-2"+values+"f-3"+values+"f-1"+values)
 	writeFile("cancellation.json", runCommand(0, "is cancelled", "cancel --key key-2 f-3"))
 	runCommand(0, "1 of 1 cancellations", "verify cancellation.json")
 	runCommand(1, "not a payout", "verify --payouts cancellation.json")
@@ -56,7 +57,14 @@ func testPayoutCommands(t *testing.T, manifest *devnet.Manifest) {
 	runCommand(1, "add up to 31.50", "sign --out receipts.jsonl --expect-total EUR=42.00 payouts.csv")
 	runCommand(1, "3 signed, 0 already signed, 1 refused, 0 unknown, 0 unsent", "sign --out receipts.jsonl --expect-count 3 --expect-total EUR=31.50 payouts.csv")
 	runCommand(1, "0 signed, 3 already signed, 1 refused", "sign --out receipts.jsonl payouts.csv")
-	runCommand(2, `"signature"`, "cancel --key key-2 f-1")
+	runCommand(2, "was not compared with yours", "cancel --key key-2 f-1")
+	runCommand(2, `"signature"`, "cancel --expected payouts.csv f-1")
+	runCommand(0, "is cancelled", "cancel --expected payouts.csv f-3")
+	writeFile("intended.csv", header+"f-1"+strings.Replace(values, "10.5", "7", 1))
+	if output := runCommand(3, `amount is "10.50", expected "7.00"`, "cancel --expected intended.csv f-1"); output != "" {
+		t.Fatalf("output is %q, expected no receipt of another payout", output)
+	}
+	runCommand(1, "shows the difference", "sign --out intended.jsonl intended.csv")
 	cluster.WaitUntil(t, "a published checkpoint covers the receipts", func() error {
 		result := cluster.NewCommand(t, "reconcile", "--policy", manifest.PolicyFile, "--key", "key-2", "--format", "csv", filepath.Join(directory, "receipts.jsonl")).Run(t)
 		if result.ExitCode != 0 || !strings.Contains(result.Stdout, "total,key-2,EUR,2,21.00") {
@@ -65,6 +73,9 @@ func testPayoutCommands(t *testing.T, manifest *devnet.Manifest) {
 		return nil
 	})
 	runCommand(2, `request_id "f-2"`, "reconcile --key key-2 cancellation.json")
+	runCommand(0, "Unexpected payouts", "reconcile --key key-2 --expected payouts.csv receipts.jsonl")
+	runCommand(2, `request_id "f-1": the logged amount is "10.50"`, "reconcile --key key-2 --expected intended.csv receipts.jsonl")
+	runCommand(2, "unexpected payout: ", "reconcile --key key-2 --expected intended.csv receipts.jsonl")
 
 	if output := runCommand(0, `"account":"GB82WEST12345698765432"`, "verify --bank BANKGB2L receipts.jsonl"); strings.Count(output, "\n") != 2 {
 		t.Fatalf("output is %q, expected 2 distinct payouts", output)

@@ -4,17 +4,24 @@ import (
 	"context"
 	"encoding/base64"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/chromedp/chromedp"
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/test/cluster"
 )
 
@@ -128,6 +135,7 @@ func (l *testLog) testStatusPage(t *testing.T) {
 		tab.waitForValue(t, `(() => { try { document.createElement("p").innerHTML = "text"; } catch (error) { return error.message; } })()`, "TrustedHTML")
 	})
 	t.Run("Receipts", func(t *testing.T) { l.testPastedReceipts(t, tab) })
+	t.Run("TabFromBeforeReplacement", func(t *testing.T) { l.testOutdatedPolicy(t, tab) })
 	t.Run("Phone", func(t *testing.T) {
 		cluster.RequireNoError(t, chromedp.Do(tab.ctx, chromedp.EmulateViewport(375, 600), chromedp.Navigate(l.partyURL+"/?phone")))
 		tab.waitUntilOnScreen(t, "#parties li:nth-child(7)")
@@ -163,6 +171,12 @@ func (l *testLog) testStatusPage(t *testing.T) {
 		cluster.RequireNoError(t, chromedp.Do(tab.ctx, chromedp.Click(chromedp.CSS("#parties li:nth-child(2) a"))))
 		tab.waitForText(t, "#party", "party-2")
 		tab.waitForText(t, "#parties", `^party-1\s+Unreachable`)
+
+		// To party-2, the end of all others is the same as being cut off from them.
+		l.KillParties(protocol.NewPartySet(3, 4, 5, 6))
+		tab.waitForText(t, "#health", "(?s)^This party reaches no other party.*does not know whether the cluster can sign")
+		tab.waitForValue(t, `document.querySelectorAll("#parties .unknown").length`, "^6$")
+		tab.saveScreenshot(t, "cut-off")
 	})
 }
 
@@ -181,8 +195,42 @@ func (l *testLog) testPastedReceipts(t *testing.T, tab browser) {
 	tab.submitLookup(t, "request", text[:128], "not a complete receipt")
 	tab.submitLookup(t, "receipt", string(cancelled.Cancellation.AppendJSON(nil)), "^The cancellation is valid")
 	tab.submitLookup(t, "receipt", string(l.Sign(t, cluster.NewRequest(0)).AppendJSON(nil)), "not a payout")
+	batch := `{"results": [{"receipt": ` + text + `}, {"error": {"code": "forbidden", "detail": "key is frozen"}}]}`
+	tab.submitLookup(t, "request", batch, "(?s)^This is an error message, not a receipt.*key is frozen.*The receipt is valid")
+	tab.saveScreenshot(t, "batch")
+	tab.submitLookup(t, "receipt", strings.Replace(batch, `"salt"`, `"message":"","salt"`, 1), "^The receipt is not valid")
 	signed.Signature[0] ^= 1
 	tab.submitLookup(t, "receipt", text+"\n"+string(signed.AppendJSON(nil)), "(?s)^The receipt is not valid.*The receipt is valid")
 	tab.waitForValue(t, `location.hash + performance.getEntriesByType("resource").map(entry => entry.name.slice(location.origin.length)).join("")`,
 		"^(/status|/history|/checkpoint)+$")
+}
+
+// testOutdatedPolicy opens the page while its server has a policy with three other cosigner keys.
+func (l *testLog) testOutdatedPolicy(t *testing.T, tab browser) {
+	outdated := string(l.policy.Text)
+	for _, witness := range l.policy.Witnesses[:3] {
+		key := witness.Key
+		key.PublicKey = protocoltest.GetPublicKey(protocoltest.DeriveKey(witness.Name))
+		outdated = strings.Replace(outdated, witness.Key.String(), key.String(), 1)
+	}
+	target, err := url.Parse(l.partyURL)
+	cluster.RequireNoError(t, err)
+	var isReplaced atomic.Bool
+	party := httputil.NewSingleHostReverseProxy(target)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/policy" || isReplaced.Load() {
+			party.ServeHTTP(w, r)
+			return
+		}
+		w.Header().Set("Cache-Control", "max-age=3600")
+		fmt.Fprint(w, outdated)
+	}))
+	defer proxy.Close()
+	cluster.RequireNoError(t, chromedp.Do(tab.ctx, chromedp.Navigate(proxy.URL)))
+	tab.waitForText(t, "#health", "can sign")
+	text := string(l.Sign(t, cluster.NewRequest(0)).AppendJSON(nil))
+	tab.submitLookup(t, "receipt", text, "(?s)^The receipt was not checked.*policy is out of date")
+	isReplaced.Store(true)
+	tab.submitLookup(t, "receipt", text, "^The receipt is valid")
+	cluster.RequireNoError(t, chromedp.Do(tab.ctx, chromedp.Navigate(l.partyURL)))
 }

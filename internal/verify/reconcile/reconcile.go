@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/internal/verify/receiptfile"
 	"github.com/purlane/custody/receipt"
@@ -30,6 +31,8 @@ type Options struct {
 	// FindExpected is optional. It returns the message that was intended for the
 	// request ID, or nil.
 	FindExpected func(requestID string) ([]byte, error)
+	// Voids makes each entry that it covers a difference.
+	Voids governance.Voids
 }
 
 // checkNames refuses a key or submitter that the log does not have. It would select
@@ -69,6 +72,7 @@ type comparison struct {
 	keyIDs       map[string]bool
 	submitterID  string
 	findExpected func(requestID string) ([]byte, error)
+	voids        governance.Voids
 	report       Report
 	summary      Summary
 	hasReceipt   receiptfile.IndexSet
@@ -90,7 +94,7 @@ func Run(ctx context.Context, client *logclient.Client, options Options, report 
 		return nil, err
 	}
 	c := &comparison{
-		keyIDs: map[string]bool{}, submitterID: options.SubmitterID, findExpected: options.FindExpected, report: report,
+		keyIDs: map[string]bool{}, submitterID: options.SubmitterID, findExpected: options.FindExpected, voids: options.Voids, report: report,
 		summary:    Summary{Range: log.Range, HasExpected: options.FindExpected != nil, Totals: []Total{}},
 		hasReceipt: receiptfile.IndexSet{}, totals: map[totalKey]*runningTotal{}, seed: maphash.MakeSeed(),
 	}
@@ -226,6 +230,14 @@ func (c *comparison) addEntry(index uint64, data []byte) error {
 	c.summary.RequestCount++
 	if err := c.checkIntended(index, &entry); err != nil {
 		return err
+	}
+	if void := c.voids.FindVoid(&entry); void != nil {
+		c.summary.VoidCount++
+		difference := describeEntry(kindVoid, index, &entry)
+		difference.Detail = void.String()
+		if err := c.report.writeDifference(difference); err != nil {
+			return err
+		}
 	}
 	if c.hasReceipt.Contains(index) {
 		c.checksum -= maphash.Bytes(c.seed, data)

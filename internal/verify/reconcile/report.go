@@ -19,6 +19,7 @@ const (
 	// The remaining kinds need the intended payouts.
 	kindUnexpected = "unexpected_payout"
 	kindDifferent  = "different_payout"
+	kindVoid       = "void_payout"
 
 	// maxTableDifferences bounds the differences of each kind that a table lists.
 	maxTableDifferences = 20
@@ -59,6 +60,7 @@ type Summary struct {
 	HasExpected     bool   `json:"has_expected"`
 	UnexpectedCount uint64 `json:"unexpected_payouts"`
 	DifferentCount  uint64 `json:"different_payouts"`
+	VoidCount       uint64 `json:"void_payouts"`
 	// ExcludedCount counts the receipts of keys and submitters that were not selected.
 	ExcludedCount uint64  `json:"excluded_receipts"`
 	Totals        []Total `json:"totals"`
@@ -66,7 +68,7 @@ type Summary struct {
 
 // CountDifferences returns 0 if the receipts match the log.
 func (s *Summary) CountDifferences() uint64 {
-	return s.MissingCount + s.OutsideCount + s.InvalidCount + s.UnexpectedCount + s.DifferentCount
+	return s.MissingCount + s.OutsideCount + s.InvalidCount + s.UnexpectedCount + s.DifferentCount + s.VoidCount
 }
 
 // Report writes each difference as it is found, and then the summary.
@@ -174,7 +176,7 @@ func (r *tableReport) writeSummary(s *Summary) error {
 	fmt.Fprintf(&text, "Receipts outside the range\t%d\nInvalid receipts\t%d\n", s.OutsideCount, s.InvalidCount)
 	fmt.Fprintf(&text, "Repeated receipts, counted once\t%d\nReceipts of other keys or submitters\t%d\n", s.RepeatedCount, s.ExcludedCount)
 	if s.HasExpected {
-		fmt.Fprintf(&text, "Unexpected payouts\t%d\nPayouts with another message\t%d\n", s.UnexpectedCount, s.DifferentCount)
+		fmt.Fprintf(&text, "Unexpected payouts\t%d\nPayouts with another message\t%d\nVoid payouts\t%d\n", s.UnexpectedCount, s.DifferentCount, s.VoidCount)
 	} else {
 		text.WriteString("\nA receipt exists for every logged payout, a thief's too. Pass --expected to compare the log with the payouts that you intended.\n")
 	}

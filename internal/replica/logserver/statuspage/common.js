@@ -30,7 +30,7 @@ export const createVerdict = (className, title, explanation) =>
 // fetchPath takes a relative path, so that the page also works under a proxy's prefix.
 // The error of a response has its HTTP status.
 export async function fetchPath(path, timeoutMS = 5000) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(timeoutMS) });
+  const response = await fetch(path, { cache: "no-cache", signal: AbortSignal.timeout(timeoutMS) });
   if (!response.ok) throw Object.assign(new Error(`GET ${path}: status ${response.status}`), { status: response.status });
   return response;
 }

@@ -3,7 +3,7 @@ import { renderReceipts } from "./receipts.js";
 import { decodeBase64, encodeHex, readUint64 } from "./verifier.js";
 
 const maxIDLength = 128;
-const entryTypeNames = { 1: "signing request", 2: "key activation", 3: "genesis", 4: "proposal", 5: "approvals", 6: "cancellation" };
+const entryTypeNames = { 1: "signing request", 2: "key activation", 3: "genesis", 4: "proposal", 5: "approvals", 6: "cancellation", 7: "end of an epoch", 8: "start of an epoch", 9: "new rules" };
 
 function createLookupLink(kind, value) {
   const link = createElement("a", "", value);
@@ -125,7 +125,7 @@ getElement("lookup").addEventListener("submit", (event) => {
   event.preventDefault();
   const [kind, value] = [getElement("lookup-kind").value, getElement("lookup-value").value.trim()];
   // A receipt is private, so it must stay here even if another kind is selected.
-  if (kind === "receipt" || value.length > maxIDLength || /"(request_id|message|salt)"\s*:/.test(value)) {
+  if (kind === "receipt" || value.length > maxIDLength || /"(request_id|message|salt|results|code)"\s*:/.test(value)) {
     history.replaceState(null, "", location.pathname);
     showResult(renderReceipts(value));
     return;

@@ -1,24 +1,30 @@
 // Verifies pasted receipts. Nothing of them reaches a request or the URL.
 
 import { createElement, createFieldList, createVerdict, fetchText } from "./common.js";
-import { parsePolicy, verifyLine } from "./verifier.js";
+import { QuorumError, isExpired, parsePolicy, parseStrictJSON, verifyLine } from "./verifier.js";
 
 const maxReceiptCount = 100;
 
-// The policy is fetched with the page, so that verifying needs no request.
-let policyText = fetchText("policy").catch(() => null);
+const fetchPolicy = () => fetchText("policy").catch(() => null);
+
+// The policy is fetched with the page, so that verifying needs no request until the membership changes.
+let policyText = fetchPolicy();
 
 function renderVerified({ kind, requestID, keyID, submitterID, loggedAt, index, checkpoint, payout }) {
   const evidence = `It is entry ${index} of a checkpoint that ${checkpoint.cosignerCount} parties signed.`;
-  let verdict = createVerdict("success", "The receipt is valid", `${evidence} The payout was logged and signed; only the bank can say whether it was paid.`);
+  let verdict = createVerdict("success", "The receipt is valid", `${evidence} The payout was logged and signed; only the bank can say whether it may be paid, or was.`);
   if (kind === "cancellation") {
     verdict = createVerdict("success", "The cancellation is valid", `${evidence} This request ID never was and never will be signed.`);
   } else if (!payout) {
     verdict = createVerdict("warning", "The receipt is valid, but it is not a payout", `${evidence} The signed message is not a payout instruction.`);
+  } else if (isExpired(payout)) {
+    verdict = createVerdict("warning", "The receipt is valid, but its pay-by date has passed", `${evidence} No bank may pay it any more; only the bank can say whether it was paid.`);
+  } else if (payout.replaces) {
+    verdict = createVerdict("warning", "The receipt is valid, and replaces an earlier payout", `${evidence} The bank pays only one of them.`);
   }
   return [verdict, createFieldList({
     Amount: payout && `${payout.currency} ${payout.amount}`, Beneficiary: payout?.beneficiary, Account: payout?.account,
-    "Executing bank": payout?.executing_bank, "Pay by": payout?.pay_by, Reference: payout?.reference,
+    "Executing bank": payout?.executing_bank, "Pay by": payout?.pay_by, Reference: payout?.reference, Replaces: payout?.replaces,
     "Request ID": requestID, "Key ID": keyID, Submitter: submitterID, Logged: loggedAt.toISOString(),
   })];
 }
@@ -27,6 +33,10 @@ const renderUnchecked = (reason) => [createVerdict("unknown", "The receipt was n
 
 function renderFailure(error) {
   if (error.name === "NotSupportedError") return renderUnchecked("This browser cannot verify Ed25519 signatures. Use a newer one.");
+  if (error instanceof QuorumError) {
+    return renderUnchecked("This party's trust policy does not confirm it. Either the membership has changed and the policy is out of date, or signatures are missing. " +
+      "Try another party's page. Until then, neither pay nor reissue the payout.");
+  }
   if (error instanceof SyntaxError) return renderUnchecked("The text is not a complete receipt. Copy all of it, from the first { to the last }.");
   return [
     createVerdict("error", "The receipt is not valid", "It was altered, is incomplete or belongs to another log. Do not pay it. That says nothing about the original payout, so do not reissue it."),
@@ -34,17 +44,50 @@ function renderFailure(error) {
   ];
 }
 
-// renderReceipts takes one JSON object, or several that each start a line.
+// renderGatewayError shows an error of the gateway, which nobody has signed.
+const renderGatewayError = ({ code, detail }) => [
+  createVerdict("unknown", "This is an error message, not a receipt", "It cannot be verified, and does not prove that the payout failed. Do not reissue the payout."),
+  createFieldList({ Code: String(code), Detail: String(detail ?? "") }),
+];
+
+// splitResults returns the elements of a batch response or of an array, and any other text as it is.
+function splitResults(text) {
+  try {
+    const value = parseStrictJSON(text);
+    const results = Object.keys(value).join() === "results" ? value.results : value;
+    return Array.isArray(results) && results.length > 0 ? results.map((result) => JSON.stringify(result)) : [text];
+  } catch {
+    return [text]; // renderResult reports the cause.
+  }
+}
+
+async function renderResult(policy, text) {
+  const value = JSON.parse(text);
+  const problem = value?.error ?? value;
+  return problem?.code ? renderGatewayError(problem) : renderVerified(await verifyLine(policy, text));
+}
+
+async function checkResults(texts) {
+  const policy = await parsePolicy(await policyText);
+  return Promise.allSettled(texts.map((text) => renderResult(policy, text)));
+}
+
+// renderReceipts takes one JSON value, or several objects that each start a line.
 export async function renderReceipts(text) {
   if (!isSecureContext) return renderUnchecked("A browser verifies signatures only on an https page. Open this page over https.");
-  if (!await policyText) policyText = fetchText("policy").catch(() => null);
+  if (!await policyText) policyText = fetchPolicy();
   if (!await policyText) return renderUnchecked("This party did not send its trust policy. Open another party's page.");
-  const receipts = text.split(/(?<=\})\s*\n(?=\{)/);
-  if (receipts.length > maxReceiptCount) return renderUnchecked(`This page checks at most ${maxReceiptCount} receipts at a time.`);
-  const policy = await parsePolicy(await policyText);
-  const results = await Promise.all(receipts.map((receipt) => verifyLine(policy, receipt).then(renderVerified, renderFailure)));
+  const texts = text.split(/(?<=\})\s*\n(?=\{)/).flatMap(splitResults);
+  if (texts.length > maxReceiptCount) return renderUnchecked(`This page checks at most ${maxReceiptCount} receipts at a time, and the text has ${texts.length}.`);
+  let outcomes = await checkResults(texts);
+  if (outcomes.some(({ reason }) => reason instanceof QuorumError)) {
+    policyText = await fetchPolicy() ?? policyText;
+    outcomes = await checkResults(texts);
+  }
+  const results = outcomes.map(({ value, reason }) => value ?? renderFailure(reason));
   // Failures come first, so that valid receipts cannot push one off the screen.
   const isValid = ([verdict]) => verdict.classList.contains("success");
   return [...results.sort((a, b) => isValid(a) - isValid(b)).flat(), createElement("p", "note",
-    "Checked in this browser; nothing was sent. The page and the policy come from one party, so before paying, run custody verify with your own policy.")];
+    "Checked in this browser; nothing of it was sent. This is not sufficient for paying: the page and the policy come from one party, " +
+    "and only custody bank accept checks the bank, the key, the voids and the earlier payments.")];
 }

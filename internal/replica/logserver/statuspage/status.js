@@ -32,9 +32,13 @@ function createPartyCard(peer, className, state, details, roles = []) {
     createElement("small", "roles", roles.filter(Boolean).join(" · ")));
 }
 
+// A party that misses a whole quorum cannot tell their outage from its own.
+const isCutOff = (report) => report.problems.filter(({ cause }) => cause === "unreachable").length >= quorum;
+
 function showParties(report) {
   setChildren("parties", ...report.peers.map((peer) => {
     const problem = report.problems.find(({ party }) => party === peer.party);
+    if (isCutOff(report) && problem?.cause === "unreachable") return createPartyCard(peer, "unknown", "Not reached", ["Replica unknown", "Signers unknown"]);
     const details = problem?.cause === "unreachable" ? ["Replica silent", "Signers unknown"]
       : [peer.ready ? "Replica up" : "Replica not voting", formatCount(peer.signer_count, "signer")];
     const roles = [peer.party === report.leader && "Leader", peer.party === report.party && "This page"];
@@ -43,6 +47,11 @@ function showParties(report) {
 }
 
 function createHeadline(report) {
+  if (isCutOff(report)) {
+    const reachedCount = report.peers.length - 1 - report.problems.filter(({ cause }) => cause === "unreachable").length;
+    return createVerdict("unknown", reachedCount === 0 ? "This party reaches no other party" : `This party reaches only ${reachedCount} of the other parties`,
+      "It may be cut off from them, so it does not know whether the cluster can sign. Open another party's page, and do not reissue payouts.");
+  }
   const readyCount = report.peers.length - report.problems.length;
   const explanation = `${readyCount} of ${report.peers.length} parties are ready; signing needs ${quorum}.`;
   if (!report.can_sign) return createVerdict("error", "The cluster cannot sign", `${explanation} Payouts are delayed; do not reissue them.`);
