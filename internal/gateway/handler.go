@@ -112,6 +112,8 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (h *Handler) serveRoute(matched *route, w http.ResponseWriter, r *http.Request) error {
 	if !h.isAuthenticated(r) {
+		// The memory budget does not cover such a caller, so it gets no further streams.
+		w.Header().Set("Connection", "close")
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(anonymousTimeout))
 		if matched != &openAPIRoute {
 			w.Header().Set("WWW-Authenticate", "Bearer")

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// memoryLimit bounds the bodies and results of all calls in progress.
-	memoryLimit = 256 << 20
+	// memoryLimit bounds the bodies and results of all calls in progress. It holds
+	// single calls at 12,000/s through a stall of 5 s.
+	memoryLimit = 384 << 20
 	// callSize and resultSize estimate the memory of a call and of each of its
 	// results, apart from the messages.
 	callSize   = 4 << 10

@@ -23,8 +23,10 @@ import (
 
 const (
 	// maxConnections allows single calls over HTTP/1.1 at 12,000/s through a stall of 3 s.
-	maxConnections       = 50000
-	maxConcurrentStreams = 1024
+	maxConnections = 50000
+	// maxConcurrentStreams leaves the limit on calls to the memory budget. An HTTP/2
+	// client that runs out of streams opens a connection for each waiting call.
+	maxConcurrentStreams = memoryLimit / (callSize + resultSize)
 	maxFrameSize         = 16 << 10
 	maxHeaderSize        = 16 << 10
 

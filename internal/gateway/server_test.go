@@ -5,12 +5,16 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -80,4 +84,71 @@ type observedListener struct {
 func (l *observedListener) Close() error {
 	l.closed <- struct{}{}
 	return l.Listener.Close()
+}
+
+// startTLSServer returns a server of handler that counts its connections.
+func startTLSServer(t *testing.T, handler http.Handler) (url string, httpClient *http.Client, connectionCount *atomic.Int64) {
+	configuration, roots := writeCertificate(t)
+	certificates := &certificateStore{configuration: configuration}
+	assert.RequireNoError(t, certificates.loadCertificate())
+	listener := &countingListener{Listener: assert.RequireValue(openListener("127.0.0.1:0", true))}
+	go func() { _ = serveAPI(t.Context(), listener, certificates.buildTLSConfig(), handler, discardLogger) }()
+	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true}
+	t.Cleanup(transport.CloseIdleConnections)
+	return "https://" + listener.Addr().String(), &http.Client{Transport: transport}, &listener.acceptCount
+}
+
+type countingListener struct {
+	net.Listener
+	acceptCount atomic.Int64
+}
+
+func (l *countingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	l.acceptCount.Add(1)
+	return conn, err
+}
+
+func fetchStatus(t *testing.T, httpClient *http.Client, url, token string) int {
+	request := assert.RequireValue(http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil))
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := httpClient.Do(request)
+	if err != nil {
+		t.Error(err)
+		return 0
+	}
+	defer response.Body.Close()
+	_, _ = io.Copy(io.Discard, response.Body)
+	return response.StatusCode
+}
+
+func TestStalledCallsShareOneConnection(t *testing.T) {
+	const callCount = 3000
+	var isStalled atomic.Bool
+	var arrivals, calls sync.WaitGroup
+	url, httpClient, connectionCount := startTLSServer(t, NewHandler(echoSigner{onCall: func() {
+		if isStalled.Load() {
+			arrivals.Done()
+			arrivals.Wait()
+		}
+	}}, testToken, nil))
+	fetchStatus(t, httpClient, url+"/v1/receipts/a", testToken)
+	arrivals.Add(callCount)
+	isStalled.Store(true)
+	for range callCount {
+		calls.Go(func() { fetchStatus(t, httpClient, url+"/v1/receipts/a", testToken) })
+	}
+	calls.Wait()
+	if count := connectionCount.Load(); count != 1 {
+		t.Errorf("%d waiting calls used %d connections, expected 1", callCount, count)
+	}
+}
+
+func TestCallerWithoutTokenLosesItsConnection(t *testing.T) {
+	url, httpClient, connectionCount := startTLSServer(t, NewHandler(echoSigner{}, testToken, nil))
+	for deadline := time.Now().Add(time.Minute); connectionCount.Load() < 2; {
+		if status := fetchStatus(t, httpClient, url+"/v1/receipts/a", "wrong"); status != http.StatusUnauthorized || time.Now().After(deadline) {
+			t.Fatalf("got status %d on connection %d, expected 401 and a new connection", status, connectionCount.Load())
+		}
+	}
 }

@@ -173,7 +173,7 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body []by
 	}
 	defer c.callCount.Add(-1)
 	if c.callCount.Add(1) > int64(c.callLimit) {
-		return client.Errorf(client.CodeOverloaded, "this client has %d calls in progress, one for each connection; this call sent nothing", c.callLimit)
+		return client.Errorf(client.CodeOverloaded, "this client has %d calls in progress; this call sent nothing", c.callLimit)
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
