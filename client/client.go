@@ -10,35 +10,22 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/purlane/custody/internal/config"
-	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/sdk"
 	"github.com/purlane/custody/receipt"
 )
 
 // CallTimeout is the time after which a call without a verified answer ends
 // with CodeUnavailable.
 const CallTimeout = 9 * time.Second
-
-// maxUnorderedBytes bounds the envelopes that are sent and not yet ordered, below a
-// replica's quota for one submitter.
-const maxUnorderedBytes = 16 << 20
-
-var (
-	errClosed  = errors.New("client is closed")
-	errTimeout = fmt.Errorf("no verified answer within %s", CallTimeout)
-)
 
 // Config identifies a cluster and a submitter.
 type Config struct {
@@ -66,30 +53,15 @@ func LoadSubmitterKey(path string) (ed25519.PrivateKey, error) { return config.L
 // Client submits requests to one cluster. It is safe for concurrent use, and a
 // process should share one Client so that its calls share envelopes.
 type Client struct {
-	clusterID    protocol.Digest
-	submitterID  string
-	submitterKey ed25519.PrivateKey
-	callTimeout  time.Duration
-
-	metrics        *metrics
-	admission      *admission
-	batchers       map[protocol.EnvelopeKind]*batcher
-	unorderedBytes *semaphore.Weighted
-	lastCallID     atomic.Uint64
-	exchanges      exchangeTable
-	connections    *connections
-	readiness      readinessTracker
-	epoch          atomic.Pointer[epoch]
-
-	// ctx ends at Close.
-	ctx     context.Context
-	cancel  context.CancelCauseFunc
-	workers sync.WaitGroup
+	engine  *sdk.Engine
+	metrics *metrics
 }
 
 // New validates configuration and starts connecting to the parties. It does not
 // wait for the connections; the first calls do.
-func New(configuration Config) (*Client, error) {
+func New(configuration Config) (*Client, error) { return newClient(configuration, CallTimeout) }
+
+func newClient(configuration Config, callTimeout time.Duration) (*Client, error) {
 	genesis, err := config.ParseGenesis(configuration.Genesis)
 	if err != nil {
 		return nil, fmt.Errorf("parse genesis: %w", err)
@@ -112,41 +84,38 @@ func New(configuration Config) (*Client, error) {
 			return nil, fmt.Errorf("address override is for party %d, expected 1 to %d", number, protocol.PartyCount)
 		}
 	}
-	identity, err := transport.NewIdentity(configuration.SubmitterKey)
+	engine, err := sdk.New(sdk.Config{
+		Genesis:      genesis,
+		Policy:       policy,
+		SubmitterID:  configuration.SubmitterID,
+		SubmitterKey: configuration.SubmitterKey,
+		Addresses:    maps.Clone(configuration.Addresses),
+		BurstSize:    configuration.BurstSize,
+		CallTimeout:  callTimeout,
+		Logger:       cmp.Or(configuration.Logger, slog.New(slog.DiscardHandler)),
+		Metrics:      configuration.Metrics,
+	})
 	if err != nil {
 		return nil, err
 	}
-	configuration.Addresses = maps.Clone(configuration.Addresses)
-	configuration.Logger = cmp.Or(configuration.Logger, slog.New(slog.DiscardHandler))
-	c := &Client{
-		clusterID:      genesis.ClusterID(),
-		submitterID:    configuration.SubmitterID,
-		submitterKey:   configuration.SubmitterKey,
-		callTimeout:    CallTimeout,
-		metrics:        newMetrics(configuration.Metrics),
-		batchers:       make(map[protocol.EnvelopeKind]*batcher),
-		unorderedBytes: semaphore.NewWeighted(maxUnorderedBytes),
-		exchanges:      exchangeTable{added: make(chan struct{}, 1), byCallID: make(map[uint64]*exchange)},
-	}
-	c.ctx, c.cancel = context.WithCancelCause(context.Background())
-	c.admission = &admission{metrics: c.metrics}
-	c.connections = newConnections(c.metrics, func(parties protocol.PartySet) { c.epoch.Load().coordinator.SetUnresponsive(parties) })
-	if err := c.enterEpoch(&configuration, identity, genesis, policy); err != nil {
-		return nil, err
-	}
-	for _, kind := range []protocol.EnvelopeKind{protocol.KindRequests, protocol.KindCancellations, protocol.KindLookups} {
-		c.batchers[kind] = newBatcher(func(chunks []*chunk, total load) { c.submitChunks(kind, chunks, total) })
-	}
-	c.workers.Go(func() { c.followEpochs(&configuration, identity) })
-	c.workers.Go(c.monitorParties)
-	return c, nil
+	return &Client{engine: engine, metrics: newMetrics(configuration.Metrics)}, nil
 }
 
 // Close ends the connections. Calls in progress end with CodeUnavailable.
-func (c *Client) Close() {
-	c.cancel(errClosed)
-	c.workers.Wait()
-}
+func (c *Client) Close() { c.engine.Close() }
+
+// GetPolicy returns the configured trust policy, extended to the latest proven
+// membership. It verifies every receipt that the Client has returned.
+func (c *Client) GetPolicy() *receipt.Policy { return c.engine.GetPolicy() }
+
+// CheckReady returns nil if a request would be signed now. Otherwise its error
+// names the cause: the parties that are unreachable or unhealthy, a submitter
+// that is revoked or unknown, or a wrong local clock. It sends nothing, and
+// reflects a change within three seconds.
+func (c *Client) CheckReady() error { return c.engine.CheckReady() }
+
+// IsReady reports whether CheckReady returns nil.
+func (c *Client) IsReady() bool { return c.CheckReady() == nil }
 
 // Sign logs request and returns its verified receipt. Repeating a request
 // returns a receipt for the same log entry. The error is an *Error.
@@ -170,34 +139,36 @@ func (c *Client) SignBatch(ctx context.Context, requests []Request) ([]Result, e
 	if len(requests) > MaxBatchSize {
 		return nil, Errorf(CodeTooLarge, "requests has %d elements, expected 1 to %d", len(requests), MaxBatchSize)
 	}
-	deadline := time.Now().Add(c.callTimeout)
 	results := make([]Result, len(requests))
-	positions := make([]int, 0, len(requests))
-	var total load
+	valid := make([]sdk.Request, 0, len(requests))
 	for position := range requests {
-		if results[position].Err = requests[position].validateFields(); results[position].Err == nil {
-			positions = append(positions, position)
-			total = total.addLoad(load{1, requests[position].getEncodedSize()})
+		results[position].Err = requests[position].validateFields()
+		if results[position].Err == nil {
+			valid = append(valid, sdk.Request(requests[position]))
 		}
 	}
-	if len(positions) > 0 {
-		if err := c.admitCall(ctx, total, priorityWrite); err != nil {
-			c.metrics.countResults(err.Code, len(requests))
-			return nil, err
+	if len(valid) > 0 {
+		answers, err := c.engine.RunCall(ctx, protocol.KindRequests, valid)
+		if err != nil {
+			unsent := convertUnsentError(err)
+			c.metrics.countErrors(unsent.Code, len(requests))
+			return nil, unsent
 		}
-		c.signPositions(ctx, deadline, requests, positions, results)
+		for position := range results {
+			if results[position].Err == nil {
+				results[position], answers = convertResult(answers[0]), answers[1:]
+			}
+		}
 	}
-	c.metrics.observeResults(results)
+	c.metrics.countResults(results)
 	return results, nil
 }
 
-// admitCall reserves callLoad, which the caller must release unless admitCall fails.
-func (c *Client) admitCall(ctx context.Context, callLoad load, rank priority) *Error {
-	if c.ctx.Err() != nil {
-		return Errorf(CodeUnavailable, "%w; this call sent nothing", errClosed)
+// runRequest makes a call of one valid request.
+func (c *Client) runRequest(ctx context.Context, kind protocol.EnvelopeKind, request Request) Result {
+	answers, err := c.engine.RunCall(ctx, kind, []sdk.Request{sdk.Request(request)})
+	if err != nil {
+		return Result{Err: convertUnsentError(err)}
 	}
-	if err := c.connections.waitForQuorum(ctx); err != nil {
-		return Errorf(CodeUnavailable, "%w; this call sent nothing", err)
-	}
-	return c.admission.acquireCapacity(ctx, callLoad, rank)
+	return convertResult(answers[0])
 }

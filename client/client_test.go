@@ -12,6 +12,7 @@ import (
 
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/sdk"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -66,13 +67,12 @@ func TestBatchErrorsConcernOneRequest(t *testing.T) {
 }
 
 func TestBatchSizeLimits(t *testing.T) {
-	c := startCluster(t)
+	c := startClusterWithTimeout(t, time.Minute) // One process does the arithmetic of all parties.
 	_, err := c.client.SignBatch(t.Context(), nil)
 	requireCode(t, AsError(err), CodeInvalidRequest)
 	_, err = c.client.SignBatch(t.Context(), make([]Request, MaxBatchSize+1))
 	requireCode(t, AsError(err), CodeTooLarge)
 
-	c.client.callTimeout = time.Minute // One process does the arithmetic of all parties.
 	requests := make([]Request, MaxBatchSize)
 	for i := range requests {
 		requests[i] = newRequest(fmt.Sprint(i))
@@ -92,16 +92,16 @@ func TestBatchSizeLimits(t *testing.T) {
 	c.requireNoLoad()
 }
 
+// requireNoLoad waits for a sample of the gauges that is later than the call.
 func (c *fakeCluster) requireNoLoad() {
+	time.Sleep(60 * time.Millisecond)
 	waitUntil(c.t, "no load is in flight", func() bool {
-		c.client.admission.mutex.Lock()
-		defer c.client.admission.mutex.Unlock()
-		return c.client.admission.inFlight == load{}
+		return c.readMetric("custody_client_in_flight_requests") == 0 && c.readMetric("custody_client_waiting_requests") == 0
 	})
 }
 
 func TestRepeatedIDIsOrderedAcrossEnvelopes(t *testing.T) {
-	c := startCluster(t)
+	c := startClusterWithTimeout(t, time.Minute)
 	const refusedCount = 300 // More than two envelopes of the largest messages.
 	requests := make([]Request, 2*refusedCount)
 	for i := range requests {
@@ -140,24 +140,6 @@ func TestConcurrentCallsGetTheirOwnResults(t *testing.T) {
 	c.requireNoLoad()
 }
 
-func TestBatcherMergesChunksDuringTheGap(t *testing.T) {
-	envelopeSizes := make(chan int, 2)
-	b := newBatcher(func(chunks []*chunk, _ load) { envelopeSizes <- len(chunks) })
-	b.addChunk(&chunk{load: load{1, 1}}, false)
-	if size := <-envelopeSizes; size != 1 {
-		t.Fatalf("separate envelope has %d chunks, expected 1", size)
-	}
-	b.mutex.Lock()
-	b.lastSentAt = time.Now().Add(time.Hour)
-	b.mutex.Unlock()
-	for range targetEnvelopeLoad.requestCount + 1 {
-		b.addChunk(&chunk{load: load{1, 1}}, true)
-	}
-	if size := <-envelopeSizes; size != targetEnvelopeLoad.requestCount {
-		t.Fatalf("merged envelope has %d chunks, expected %d", size, targetEnvelopeLoad.requestCount)
-	}
-}
-
 func TestCancelledCallIsUnavailableAndReleasesItsMessage(t *testing.T) {
 	c := startCluster(t)
 	ctx, cancel := context.WithCancel(t.Context())
@@ -181,17 +163,85 @@ func TestCancelledCallIsUnavailableAndReleasesItsMessage(t *testing.T) {
 	c.requireReceipt(newRequest("a"), c.fetchReceipt("a"))
 }
 
-func TestOverloadedCallSendsNothing(t *testing.T) {
-	c := startCluster(t)
-	c.client.admission.mutex.Lock()
-	c.client.admission.inFlight = load{0, maxInFlightBytes}
-	c.client.admission.mutex.Unlock()
-	requireCode(t, c.signRequest(newRequest("refused")).Err, CodeOverloaded)
-	c.client.admission.releaseCapacity(time.Now(), load{0, maxInFlightBytes}, false)
-	requireCode(t, c.fetchReceipt("refused").Err, CodeNotFound)
-	if count := c.countEnvelopes(); count != 1 {
-		t.Fatalf("got %d envelopes, expected only the lookup", count)
+// holdOutcomes stalls the cluster until the result is called.
+func (c *fakeCluster) holdOutcomes() (resume func()) {
+	resumed := make(chan struct{})
+	c.setBehavior(protocol.AllParties, func(response *wire.ClientResponse) bool {
+		if response.GetOutcome() != nil {
+			<-resumed
+		}
+		return true
+	})
+	return sync.OnceFunc(func() { close(resumed) })
+}
+
+func TestCallThatLeavesTheQueueSendsNothing(t *testing.T) {
+	c := startClusterWithTimeout(t, time.Minute)
+	resume := c.holdOutcomes()
+	defer resume()
+	// Refused requests fill the window, and need no arithmetic.
+	requests := make([]Request, MaxBatchSize)
+	for i := range requests {
+		requests[i] = Request{fmt.Sprint(i), "absent", []byte("payout")}
 	}
+	var calls sync.WaitGroup
+	calls.Go(func() { assert.RequireValue(c.client.SignBatch(t.Context(), requests)) })
+	waitUntil(t, "the window is full", func() bool { return c.readMetric("custody_client_in_flight_requests") == MaxBatchSize })
+
+	ctx, cancel := context.WithCancel(t.Context())
+	var abandoned, delayed Result
+	calls.Go(func() {
+		_, err := c.client.Sign(ctx, newRequest("abandoned"))
+		abandoned.Err = AsError(err)
+	})
+	calls.Go(func() { delayed = c.signRequest(newRequest("delayed")) })
+	waitUntil(t, "both calls wait", func() bool { return c.readMetric("custody_client_waiting_requests") == 2 })
+	cancel()
+	waitUntil(t, "one call has left", func() bool { return c.readMetric("custody_client_waiting_requests") == 1 })
+	resume()
+	calls.Wait()
+	requireCode(t, abandoned.Err, CodeUnavailable)
+	if !strings.Contains(abandoned.Err.Detail, "sent nothing") {
+		t.Errorf("detail %q does not say that the call sent nothing", abandoned.Err.Detail)
+	}
+	c.requireReceipt(newRequest("delayed"), delayed)
+	requireCode(t, c.fetchReceipt("abandoned").Err, CodeNotFound)
+	c.requireNoLoad()
+}
+
+func TestCallerThatLeftGetsNoFurtherSession(t *testing.T) {
+	c := startCluster(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	c.setBehavior(protocol.AllParties, rewriteProofs(func(result *wire.JobResult) {
+		result.Refusal = "the task needs another session"
+		cancel()
+	}))
+	_, err := c.client.Sign(ctx, newRequest("a"))
+	requireCode(t, AsError(err), CodeUnavailable)
+	leftAt := time.Now()
+	c.requireNoLoad()
+	if elapsed := time.Since(leftAt); elapsed > CallTimeout/2 {
+		t.Errorf("the task ended %s after its caller left, expected well before the call's timeout", elapsed)
+	}
+}
+
+func TestEachCallEndsAtItsOwnTimeout(t *testing.T) {
+	const callTimeout = 3 * time.Second
+	c := startClusterWithTimeout(t, callTimeout)
+	c.setBehavior(protocol.AllParties, func(response *wire.ClientResponse) bool { return response.GetOutcome() == nil })
+	var calls sync.WaitGroup
+	for i := range 20 {
+		calls.Go(func() {
+			startedAt := time.Now()
+			err := c.signRequest(newRequest(fmt.Sprint(i))).Err
+			if elapsed := time.Since(startedAt); err == nil || !strings.Contains(err.Detail, "no verified answer within 3s") || elapsed < callTimeout {
+				t.Errorf("got error %v after %s, expected a timeout after %s", err, elapsed, callTimeout)
+			}
+		})
+		time.Sleep(time.Millisecond)
+	}
+	calls.Wait()
+	c.requireNoLoad()
 }
 
 func TestCloseEndsCallsInProgress(t *testing.T) {
@@ -203,8 +253,8 @@ func TestCloseEndsCallsInProgress(t *testing.T) {
 		return true
 	})
 	for _, requestID := range []string{"during", "after"} {
-		if err := c.signRequest(newRequest(requestID)).Err; err == nil || !errors.Is(err, errClosed) {
-			t.Fatalf("call %q: got error %v, expected %v", requestID, err, errClosed)
+		if err := c.signRequest(newRequest(requestID)).Err; err == nil || !errors.Is(err, sdk.ErrClosed) {
+			t.Fatalf("call %q: got error %v, expected %v", requestID, err, sdk.ErrClosed)
 		}
 	}
 }

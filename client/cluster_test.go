@@ -6,9 +6,12 @@ import (
 	"crypto/ed25519"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/network/transport"
@@ -23,6 +26,7 @@ type fakeCluster struct {
 	*fakeLog
 	t       testing.TB
 	client  *Client
+	metrics *prometheus.Registry
 	auditor *receipt.Verifier
 	stop    [protocol.PartyCount]context.CancelFunc
 
@@ -33,11 +37,13 @@ type fakeCluster struct {
 }
 
 // startCluster returns once its client is connected to all parties.
-func startCluster(t testing.TB) *fakeCluster {
+func startCluster(t testing.TB) *fakeCluster { return startClusterWithTimeout(t, CallTimeout) }
+
+func startClusterWithTimeout(t testing.TB, callTimeout time.Duration) *fakeCluster {
 	if test, ok := t.(*testing.T); ok {
 		test.Parallel()
 	}
-	c := &fakeCluster{fakeLog: newFakeLog(), t: t}
+	c := &fakeCluster{fakeLog: newFakeLog(), t: t, metrics: prometheus.NewRegistry()}
 	var servers sync.WaitGroup
 	t.Cleanup(servers.Wait)
 	for _, id := range protocol.AllParties.ListMembers() {
@@ -58,11 +64,13 @@ func startCluster(t testing.TB) *fakeCluster {
 		})
 	}
 	c.auditor = receipt.NewVerifier(assert.RequireValue(receipt.ParsePolicy(c.formatPolicy())))
+	configuration := c.getConfig()
+	configuration.Metrics = c.metrics
 	var err error
-	c.client, err = New(c.getConfig())
+	c.client, err = newClient(configuration, callTimeout)
 	assert.RequireNoError(t, err)
 	t.Cleanup(c.client.Close)
-	waitUntil(t, "all parties are ready", func() bool { return c.client.connections.getResponsive() == protocol.AllParties })
+	waitUntil(t, "all parties are ready", func() bool { return c.readMetric("custody_client_ready_parties") == protocol.PartyCount })
 	return c
 }
 
@@ -79,6 +87,24 @@ func (c *fakeCluster) setBehavior(parties protocol.PartySet, behave behavior) {
 	for _, id := range parties.ListMembers() {
 		c.behaviors[id-1] = behave
 	}
+}
+
+// readMetric returns the sum of the client's series of name that have all of labelValues.
+func (c *fakeCluster) readMetric(name string, labelValues ...string) (sum float64) {
+	for _, family := range assert.RequireValue(c.metrics.Gather()) {
+		for _, metric := range family.Metric {
+			matchCount := 0
+			for _, label := range metric.Label {
+				if slices.Contains(labelValues, label.GetValue()) {
+					matchCount++
+				}
+			}
+			if family.GetName() == name && matchCount == len(labelValues) {
+				sum += metric.GetGauge().GetValue() + metric.GetCounter().GetValue()
+			}
+		}
+	}
+	return sum
 }
 
 func (c *fakeCluster) countEnvelopes() int {

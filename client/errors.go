@@ -26,6 +26,9 @@ const (
 	CodeRequestIDConflict Code = "request_id_conflict"
 	// CodeCancelled means that the request ID is cancelled and will never be signed.
 	CodeCancelled Code = "cancelled"
+	// CodeArchived means that the request ID is proven to be logged, so it must not be
+	// reissued, but that no party supplied its message. Sign gets its receipt.
+	CodeArchived Code = "archived"
 	// CodeLimitExceeded means that a spending limit, which Detail names, refuses the request.
 	CodeLimitExceeded Code = "limit_exceeded"
 	// CodeTooLarge means that a message or a batch exceeds its limit. Nothing was sent.
@@ -41,10 +44,15 @@ const (
 	CodeUnavailable Code = "unavailable"
 )
 
-// Error is the type of every error that Sign, SignBatch, GetReceipt and Cancel return.
+// Error is the type of every error that a call of a Client returns.
 type Error struct {
 	Code   Code   `json:"code"`
 	Detail string `json:"detail"`
+	// CancelRequest sets LoggedKeyID and LoggedMessage with CodeRequestIDConflict, to what
+	// the log proves for the request ID. Both are empty if that key is not granted to the
+	// submitter, and the message is if no party supplied it.
+	LoggedKeyID   string `json:"logged_key_id,omitempty"`
+	LoggedMessage []byte `json:"logged_message,omitempty"`
 	// Cause is the underlying error, such as context.Canceled, or nil.
 	Cause error `json:"-"`
 }

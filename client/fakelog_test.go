@@ -77,6 +77,8 @@ func (l *fakeLog) ReadSubtreeHash(begin, end uint64) ([32]byte, error) {
 func (l *fakeLog) applyRequest(kind protocol.EnvelopeKind, request *protocol.Request) (uint64, wire.Refusal_Code) {
 	index, found := l.indexes[string(request.ID)]
 	switch keyID := string(request.KeyID); {
+	case found && kind == protocol.KindCancellations && l.requests[index].keyID != keyID:
+		return 0, wire.Refusal_CODE_REQUEST_ID_CONFLICT
 	case found && kind != protocol.KindRequests:
 		return index, 0
 	case kind == protocol.KindLookups:

@@ -70,7 +70,7 @@ func (p *fakeParty) addNonces(count int) {
 func listKeys(keyIDs []string) *wire.KeyList {
 	list := new(wire.KeyList)
 	for _, keyID := range keyIDs {
-		if key := map[string]*frost.GroupKey{testKeyID: testGroupKey, frozenKeyID: testGroupKey, logKeyID: testLogKey}[keyID]; key != nil {
+		if key := map[string]*frost.GroupKey{testKeyID: testGroupKey, frozenKeyID: testGroupKey, "": testLogKey}[keyID]; key != nil {
 			list.Keys = append(list.Keys, &wire.Key{KeyId: keyID, PublicKey: key.PublicKey[:], Commitments: key.Commitments, Holders: uint32(protocol.AllParties)})
 		}
 	}
@@ -108,6 +108,9 @@ func (p *fakeParty) collectEvidence(job *wire.Job) *wire.JobResult {
 }
 
 func (p *fakeParty) runJob(job *wire.Job) *wire.JobResult {
+	if job.Kind == wire.Job_KIND_PAYOUTS && len(job.SigningPackage) == 0 {
+		return &wire.JobResult{Refusal: "no signing package"}
+	}
 	result := p.collectEvidence(job)
 	if result.Refusal != "" || job.Kind == wire.Job_KIND_READ {
 		return result
@@ -118,6 +121,9 @@ func (p *fakeParty) runJob(job *wire.Job) *wire.JobResult {
 		prepared := assert.RequireValue(frost.PrepareShareFromSums(p.id, signers, job.SigningPackage, &testLogKey.PublicKey, head.Body()))
 		result.Shares = assert.RequireValue(prepared.AppendShare(nil, &testLogShares[p.id-1].Secret, &nonces[0]))
 		return result
+	}
+	if len(job.Messages) > 0 {
+		result.Messages = job.Messages
 	}
 	var items []frosttest.SignItem
 	var loggedNonces []frost.Nonce

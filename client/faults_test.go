@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math"
 	"strings"
@@ -84,16 +85,19 @@ func TestFalseResultsAreRejected(t *testing.T) {
 	for name, modify := range falsifications {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
 			var resultCount atomic.Int32
 			c.setBehavior(protocol.AllParties, rewriteProofs(func(result *wire.JobResult) {
 				if name == "share" { // Equal changes of all four shares could cancel.
 					clear(result.Shares)
 				}
-				if modify(result); resultCount.Add(1) > 5*protocol.PayoutThreshold {
-					c.client.cancel(errClosed)
+				modify(result)
+				if resultCount.Add(1) > 5*protocol.PayoutThreshold {
+					cancel()
 				}
 			}))
-			for _, result := range assert.RequireValue(c.client.SignBatch(t.Context(), newTriple(0))) {
+			for _, result := range assert.RequireValue(c.client.SignBatch(ctx, newTriple(0))) {
 				requireCode(t, result.Err, CodeUnavailable)
 			}
 		})
@@ -138,8 +142,8 @@ func TestTwoFaultyPartiesCostOnlyTime(t *testing.T) {
 				}
 			}
 			for _, id := range (protocol.AllParties &^ firstTwo).ListMembers() {
-				if _, invalidCount := c.client.epoch.Load().coordinator.GetPartyStatus(id); invalidCount != 0 {
-					t.Errorf("honest %s is blamed for %d invalid results", id, invalidCount)
+				if invalidCount := c.readMetric("custody_coordinator_faults_total", id.String(), "invalid_share"); invalidCount != 0 {
+					t.Errorf("honest %s is blamed for %v invalid results", id, invalidCount)
 				}
 			}
 		})
@@ -189,11 +193,12 @@ func TestLookupReadsTheMessageFromAnyPartyThatHasIt(t *testing.T) {
 		})
 	}
 	c.setBehavior(protocol.AllParties, replaceMessages(nil))
-	if err := c.fetchReceipt("a").Err; err == nil || err.Detail != errArchived.Detail {
-		t.Fatalf("got error %v, expected %v", err, errArchived)
-	}
+	requireCode(t, c.fetchReceipt("a").Err, CodeArchived)
+	_, err := c.client.Cancel(t.Context(), "a", testKeyID)
+	requireCode(t, AsError(err), CodeArchived)
+	c.requireReceipt(newRequest("a"), Result{Receipt: assert.RequireValue(c.client.CancelRequest(t.Context(), newRequest("a"))).Receipt})
 	c.setBehavior(firstTwo, replaceMessages([]byte("not the logged message")))
-	c.setBehavior(protocol.NewPartySet(5, 6, 7), nil)
+	c.setBehavior(protocol.NewPartySet(7), nil)
 	results := make([]Result, 50)
 	var calls sync.WaitGroup
 	for i := range results {
@@ -203,6 +208,50 @@ func TestLookupReadsTheMessageFromAnyPartyThatHasIt(t *testing.T) {
 	for _, result := range results {
 		c.requireReceipt(newRequest("a"), result)
 	}
+}
+
+func TestArchivedMessageFailsNoOtherLookup(t *testing.T) {
+	c := startCluster(t)
+	archived, kept := Request{"archived", testKeyID, []byte("old payout")}, newRequest("kept")
+	assert.RequireValue(c.client.SignBatch(t.Context(), []Request{archived, kept}))
+	c.setBehavior(protocol.AllParties, rewriteProofs(func(result *wire.JobResult) {
+		for i, message := range result.Messages {
+			if bytes.Equal(message, archived.Message) {
+				result.Messages[i] = nil
+			}
+		}
+	}))
+	// These parties answer pings, so only a timeout ends the search for the message.
+	c.setBehavior(firstTwo, func(response *wire.ClientResponse) bool { return response.GetResult() == nil })
+	results := make([]Result, 40)
+	var calls sync.WaitGroup
+	for i := range results {
+		calls.Go(func() { results[i] = c.fetchReceipt([]string{"archived", "kept"}[i%2]) })
+	}
+	calls.Wait()
+	for i := 0; i < len(results); i += 2 {
+		requireCode(t, results[i].Err, CodeArchived)
+		c.requireReceipt(kept, results[i+1])
+	}
+}
+
+func TestCancellationOfAnotherMessageIsAConflictAndSignsNothing(t *testing.T) {
+	c := startCluster(t)
+	logged := Request{"a", testKeyID, []byte("pay another account")}
+	c.requireReceipt(logged, c.signRequest(logged))
+	for _, expected := range []Request{newRequest("a"), {"a", frozenKeyID, logged.Message}, {"a", frozenKeyID, nil}} {
+		result, err := c.client.CancelRequest(t.Context(), expected)
+		conflict := AsError(err)
+		requireCode(t, conflict, CodeRequestIDConflict)
+		if result != (CancelResult{}) || conflict.LoggedKeyID != logged.KeyID || !bytes.Equal(conflict.LoggedMessage, logged.Message) {
+			t.Errorf("got result %+v and error %+v, expected only the logged key and message", result, *conflict)
+		}
+	}
+	if count := c.readMetric("custody_coordinator_payouts_total", "first"); count != 1 {
+		t.Errorf("%v payouts got a session, expected only the logged request", count)
+	}
+	c.requireReceipt(logged, Result{Receipt: assert.RequireValue(c.client.CancelRequest(t.Context(), logged)).Receipt})
+	assert.RequireNoError(t, c.auditor.VerifyCancellation(assert.RequireValue(c.client.CancelRequest(t.Context(), newRequest("b"))).Cancellation))
 }
 
 func TestEnvelopeIsResentToABusyCluster(t *testing.T) {
@@ -228,11 +277,11 @@ func TestUnadmittedSubmitterGetsTheCause(t *testing.T) {
 }
 
 func TestMissingQuorumNamesTheParties(t *testing.T) {
-	c := startCluster(t)
+	c := startClusterWithTimeout(t, 2500*time.Millisecond)
 	for _, id := range firstThree.ListMembers() {
 		c.stop[id-1]()
 	}
-	waitUntil(t, "the quorum is lost", func() bool { return c.client.connections.checkQuorum(time.Now()) != nil })
+	waitUntil(t, "the quorum is lost", func() bool { return c.readMetric("custody_client_ready_parties") == 4 })
 	err := c.signRequest(newRequest("a")).Err
 	requireCode(t, err, CodeUnavailable)
 	if !strings.Contains(err.Detail, "4 of 7 parties") || !strings.Contains(err.Detail, firstThree.String()) || c.countEnvelopes() != 0 {

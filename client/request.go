@@ -38,12 +38,19 @@ func (r Result) Unpack() (*receipt.Receipt, error) {
 	return r.Receipt, nil
 }
 
-func (r *Request) validateFields() *Error {
+func (r *Request) validateIDs() *Error {
 	if err := protocol.ValidateRequestID(r.RequestID); err != nil {
 		return Errorf(CodeInvalidRequest, "%w", err)
 	}
 	if err := protocol.ValidateName("key_id", r.KeyID); err != nil {
 		return Errorf(CodeInvalidRequest, "%w", err)
+	}
+	return nil
+}
+
+func (r *Request) validateFields() *Error {
+	if err := r.validateIDs(); err != nil {
+		return err
 	}
 	if len(r.Message) == 0 {
 		return Errorf(CodeInvalidRequest, "message has 0 bytes, expected 1 to %d", MaxMessageSize)
@@ -52,10 +59,4 @@ func (r *Request) validateFields() *Error {
 		return Errorf(CodeTooLarge, "message has %d bytes, expected 1 to %d", len(r.Message), MaxMessageSize)
 	}
 	return nil
-}
-
-// getEncodedSize returns the number of bytes that the request adds to an envelope.
-func (r *Request) getEncodedSize() int {
-	const lengthPrefixSize = 4
-	return lengthPrefixSize + len(r.RequestID) + len(r.KeyID) + protocol.SaltSize + len(r.Message)
 }

@@ -64,7 +64,8 @@ func TestImportBoundaries(t *testing.T) {
 		"internal/signer":      append([]string{"internal/config"}, common...),
 		"internal/coordinator": common,
 		"internal/verify":      append([]string{"internal/governance"}, common...),
-		"client":               append([]string{"internal/config", "internal/coordinator"}, common...),
+		"internal/sdk":         append([]string{"internal/config", "internal/coordinator"}, common...),
+		"client":               append([]string{"internal/config", "internal/coordinator", "internal/sdk"}, common...),
 		"internal/replica":     append([]string{"examples", "internal/config", "internal/coordinator", "internal/governance"}, common...),
 
 		"internal/replica/ordering/consensus": {"receipt", "internal/protocol", "internal/crypto/curve", "internal/network/health"},

@@ -12,37 +12,46 @@ import (
 // SignCheckpoint returns the log key's signature on body, the text of the
 // checkpoint cosigned, which has five cosignatures. It retries until ctx ends.
 func (c *Coordinator) SignCheckpoint(ctx context.Context, logKey *frost.GroupKey, body []byte, cosigned *wire.Checkpoint) ([]byte, error) {
-	return c.SignTreeHead(ctx, nil, logKey, func() []byte { return body }, func() *wire.Checkpoint { return cosigned })
-}
-
-// SignTreeHead returns the log key's signature on the tree head of the call's
-// outcome. It calls getBody only after call.Ordered is closed. getCosigned returns
-// that tree head with five cosignatures, or nil while they are unknown.
-func (c *Coordinator) SignTreeHead(ctx context.Context, call *Call, logKey *frost.GroupKey, getBody func() []byte, getCosigned func() *wire.Checkpoint) (signature []byte, err error) {
-	task := &Task{Call: call, Holders: protocol.AllParties, Threshold: protocol.LogThreshold, NonceCount: 1}
-	task.BeginSession = func(signers protocol.PartySet, commitments [][]frost.Commitment) (*wire.Job, FinishSession) {
-		job := &wire.Job{Kind: wire.Job_KIND_CHECKPOINT, Checkpoint: getCosigned(), SigningPackage: frost.SumCommitments(commitments)}
-		return job, func(results []*wire.JobResult) (protocol.PartySet, error) {
-			session, err := frost.NewSession(signers, []frost.Item{{Key: logKey, Message: getBody()}}, commitments)
-			if err != nil {
-				return 0, err
+	task := c.StartLogTask(nil)
+	defer task.Close()
+	for {
+		kind, session, err := task.WaitForEvent(ctx)
+		switch {
+		case err != nil:
+			return nil, err
+		case kind == EventStarted:
+			session.SendJobs(session.BuildLogJob(cosigned))
+		case kind == EventComplete:
+			if signature := session.FinishLogSession(logKey, body); signature != nil {
+				return signature, nil
 			}
-			signatures, culprits, err := c.AggregateShares(session, results)
-			if err == nil {
-				signature = signatures[:ed25519.SignatureSize]
-			}
-			return culprits, err
 		}
 	}
-	err = c.RunTask(ctx, task)
-	return signature, err
 }
 
-// AggregateShares calls session.Aggregate with the shares of results.
-func (c *Coordinator) AggregateShares(session *frost.Session, results []*wire.JobResult) (signatures []byte, culprits protocol.PartySet, err error) {
-	shares := make([][]byte, len(results))
-	for i, result := range results {
-		shares[i] = result.Shares
+// StartLogTask starts a task for one signature of the log key.
+func (c *Coordinator) StartLogTask(due <-chan struct{}) *Task {
+	return c.StartTask(TaskOptions{Holders: protocol.AllParties, Threshold: protocol.LogThreshold, NonceCount: 1, Due: due})
+}
+
+// BuildLogJob returns the job of a log task's session. cosigned is nil while the
+// checkpoint with five cosignatures is unknown.
+func (s *Session) BuildLogJob(cosigned *wire.Checkpoint) *wire.Job {
+	return &wire.Job{Kind: wire.Job_KIND_CHECKPOINT, Checkpoint: cosigned, SigningPackage: frost.SumCommitments(s.commitments)}
+}
+
+// FinishLogSession reports the verdict on a log task's complete session. It returns
+// the verified signature on body, or nil if the task needs another session.
+func (s *Session) FinishLogSession(logKey *frost.GroupKey, body []byte) []byte {
+	var signatures []byte
+	var culprits protocol.PartySet
+	var err error
+	if s.signing, err = frost.NewSession(s.Signers, []frost.Item{{Key: logKey, Message: body}}, s.commitments); err == nil {
+		signatures, culprits, err = s.AggregateShares(nil)
 	}
-	return session.Aggregate(c.verifier, shares)
+	s.ReportVerdict(culprits, err)
+	if err != nil {
+		return nil
+	}
+	return signatures[:ed25519.SignatureSize]
 }

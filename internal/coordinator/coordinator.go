@@ -1,6 +1,7 @@
 // Package coordinator runs FROST sessions with the parties' signers, for the SDK
-// and for a replica that publishes checkpoints. It adds connections, nonce
-// commitments and goroutines to package scheduler, which makes every decision.
+// and for a replica that publishes checkpoints. It adds nonce commitments, jobs and
+// a clock to package scheduler, which makes every decision. Its owner receives on
+// the connections and waits for the events of each task; it calls nothing back.
 package coordinator
 
 import (
@@ -22,6 +23,10 @@ import (
 const (
 	// minPoolDepth is the number of nonces that a party keeps for an idle coordinator.
 	minPoolDepth = 256
+	// poolDepthStep bounds a party's pool depth above the commitments that it has sent
+	// on its connection. A returning party so fills a deep pool in steps of one round
+	// trip, and its first results do not wait behind megabytes of commitments.
+	poolDepthStep = 1024
 	// demandPeriod exceeds the round trip of a refill.
 	demandPeriod = 250 * time.Millisecond
 )
@@ -46,11 +51,11 @@ type Coordinator struct {
 	// backlog of signing packages would delay results and make parties look late.
 	arithmeticSlots chan struct{}
 
-	mutex                   sync.Mutex // guards the fields below and those of every run
+	mutex                   sync.Mutex // guards the fields below and those of every task
 	scheduler               *scheduler.Scheduler
 	links                   [protocol.PartyCount]link
 	connected, unresponsive protocol.PartySet
-	runs                    map[*scheduler.Task]*run
+	tasks                   map[*scheduler.Task]*Task
 	poolDepth               int
 	// demand is the sum of NonceCount over the tasks added since demandStart.
 	demand      int
@@ -63,7 +68,7 @@ func New(config Config) *Coordinator {
 		logger: config.Logger, verifier: frost.NewVerifier(), scheduler: scheduler.New(),
 		wake:            make(chan struct{}, 1),
 		arithmeticSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
-		runs:            make(map[*scheduler.Task]*run),
+		tasks:           make(map[*scheduler.Task]*Task),
 		poolDepth:       min(max(config.PoolDepth, minPoolDepth), wire.MaxPoolDepth),
 	}
 	c.metrics = newMetrics(config.Metrics, c)
@@ -72,8 +77,6 @@ func New(config Config) *Coordinator {
 
 // Run starts sessions until ctx ends.
 func (c *Coordinator) Run(ctx context.Context) {
-	var senders sync.WaitGroup
-	defer senders.Wait()
 	timer := time.NewTimer(0)
 	for {
 		select {
@@ -83,10 +86,10 @@ func (c *Coordinator) Run(ctx context.Context) {
 		case <-c.wake:
 		}
 		c.mutex.Lock()
-		output := c.scheduler.Schedule(time.Now())
+		now := time.Now()
+		output := c.scheduler.Schedule(now)
 		for _, scheduled := range output.Sessions {
-			started := c.openSession(scheduled)
-			senders.Go(func() { c.sendSession(started) })
+			c.openSession(now, scheduled)
 		}
 		c.mutex.Unlock()
 		for _, fault := range output.Faults {
@@ -106,12 +109,16 @@ func (c *Coordinator) stepScheduler(step func(now time.Time)) {
 	wait.SendSignal(c.wake)
 }
 
-// SetUnresponsive names the parties that must get no session although they may be
-// connected.
-func (c *Coordinator) SetUnresponsive(parties protocol.PartySet) {
+// SetPartyHealth names the parties that must get no session although they may be
+// connected, and those that get one only if the others do not suffice.
+func (c *Coordinator) SetPartyHealth(unresponsive, slow protocol.PartySet) {
 	c.stepScheduler(func(time.Time) {
-		c.unresponsive = parties
+		c.unresponsive = unresponsive
 		c.scheduler.SetAvailable(c.connected &^ c.unresponsive)
+		c.scheduler.SetSlow(slow)
+		for _, id := range c.connected.ListMembers() {
+			c.updatePoolDepth(id)
+		}
 	})
 }
 

@@ -17,9 +17,11 @@ const maxPartyCommitments = 4 * wire.MaxPoolDepth
 
 // link is the connection to one party.
 type link struct {
-	conn               *transport.Conn
-	queues             map[uint64]*commitmentQueue // by pool ID
-	invalidResultCount uint64
+	conn   *transport.Conn
+	queues map[uint64]*commitmentQueue // by pool ID
+	// poolDepth was requested on conn, and receivedCount commitments have arrived on it.
+	poolDepth, receivedCount int
+	invalidResultCount       uint64
 }
 
 // commitmentQueue holds the commitments to one pool's unused nonces.
@@ -51,51 +53,67 @@ func (l *link) countCommitments() (count int) {
 	return count
 }
 
-// ServeConnection uses conn for the party's jobs until it ends. It passes the
-// responses that do not concern signing to handleOther, which may be nil. A party
-// has one connection at a time.
-func (c *Coordinator) ServeConnection(id protocol.PartyID, conn *transport.Conn, handleOther func(*wire.ClientResponse)) {
-	current := &c.links[id-1]
+// AddConnection uses conn for the party's jobs. A party has one connection at a time.
+func (c *Coordinator) AddConnection(id protocol.PartyID, conn *transport.Conn) {
 	c.stepScheduler(func(time.Time) {
-		current.conn, current.queues, c.connected = conn, make(map[uint64]*commitmentQueue), c.connected.With(id)
+		c.links[id-1] = link{conn: conn, queues: make(map[uint64]*commitmentQueue), invalidResultCount: c.links[id-1].invalidResultCount}
+		c.connected = c.connected.With(id)
 		c.scheduler.SetAvailable(c.connected &^ c.unresponsive)
-		c.requestPoolDepth(conn)
+		c.updatePoolDepth(id)
 	})
-	defer c.stepScheduler(func(now time.Time) {
-		current.queues, c.connected = nil, c.connected.Without(id)
+}
+
+// RemoveConnection fails the sessions that wait for the party.
+func (c *Coordinator) RemoveConnection(id protocol.PartyID) {
+	c.stepScheduler(func(now time.Time) {
+		c.links[id-1].queues, c.connected = nil, c.connected.Without(id)
 		c.scheduler.SetAvailable(c.connected &^ c.unresponsive)
 		c.scheduler.CloseConnection(now, id)
 	})
+}
+
+// HandleResponse ignores a response that does not concern signing. After an error
+// the caller must end the party's connection.
+func (c *Coordinator) HandleResponse(id protocol.PartyID, response *wire.ClientResponse) error {
+	switch body := response.Body.(type) {
+	case *wire.ClientResponse_Result:
+		c.handleResult(id, body.Result)
+	case *wire.ClientResponse_Commitments:
+		if err := c.addCommitments(id, body.Commitments); err != nil {
+			c.logger.Warn("party sent invalid data", "party", id.String(), "fault", scheduler.FaultInvalidCommitment, "error", err)
+			c.stepScheduler(func(now time.Time) { c.scheduler.ReportFault(now, id, scheduler.FaultInvalidCommitment) })
+			return err
+		}
+	case *wire.ClientResponse_ClosedPool:
+		c.stepScheduler(func(now time.Time) {
+			delete(c.links[id-1].queues, body.ClosedPool)
+			c.scheduler.ClosePool(now, id, body.ClosedPool)
+		})
+	}
+	return nil
+}
+
+// ServeConnection receives on a connection that carries nothing but signing, until it ends.
+func (c *Coordinator) ServeConnection(id protocol.PartyID, conn *transport.Conn) {
+	c.AddConnection(id, conn)
+	defer c.RemoveConnection(id)
 	for {
 		response := new(wire.ClientResponse)
-		if conn.Receive(response) != nil {
+		if conn.Receive(response) != nil || c.HandleResponse(id, response) != nil {
 			return
-		}
-		switch body := response.Body.(type) {
-		case *wire.ClientResponse_Result:
-			c.handleResult(id, body.Result)
-		case *wire.ClientResponse_Commitments:
-			if err := c.addCommitments(id, body.Commitments); err != nil {
-				c.logger.Warn("party sent invalid data", "party", id.String(), "fault", scheduler.FaultInvalidCommitment, "error", err)
-				c.stepScheduler(func(now time.Time) { c.scheduler.ReportFault(now, id, scheduler.FaultInvalidCommitment) })
-				return
-			}
-		case *wire.ClientResponse_ClosedPool:
-			c.stepScheduler(func(now time.Time) {
-				delete(current.queues, body.ClosedPool)
-				c.scheduler.ClosePool(now, id, body.ClosedPool)
-			})
-		default:
-			if handleOther != nil {
-				handleOther(response)
-			}
 		}
 	}
 }
 
-// requestPoolDepth requires the mutex.
-func (c *Coordinator) requestPoolDepth(conn *transport.Conn) {
-	conn.Send(&wire.ClientRequest{Body: &wire.ClientRequest_PoolDepth{PoolDepth: uint32(c.poolDepth)}})
+// updatePoolDepth raises a connected party's pool depth towards poolDepth. An
+// unresponsive party gets only the first step. It requires the mutex.
+func (c *Coordinator) updatePoolDepth(id protocol.PartyID) {
+	party := &c.links[id-1]
+	depth := min(c.poolDepth, party.receivedCount+poolDepthStep)
+	if party.poolDepth == 0 || depth > party.poolDepth && !c.unresponsive.Contains(id) {
+		party.poolDepth = depth
+		party.conn.Send(&wire.ClientRequest{Body: &wire.ClientRequest_PoolDepth{PoolDepth: uint32(depth)}})
+	}
 }
 
 // growPools keeps the pools deeper than the demand of one demandPeriod. The work in
@@ -105,12 +123,13 @@ func (c *Coordinator) growPools(now time.Time, nonceCount int) {
 	if now.Sub(c.demandStart) > demandPeriod {
 		c.demand, c.demandStart = 0, now
 	}
-	if c.demand += nonceCount; c.demand <= c.poolDepth || c.poolDepth == wire.MaxPoolDepth {
+	c.demand += nonceCount
+	if c.demand <= c.poolDepth || c.poolDepth == wire.MaxPoolDepth {
 		return
 	}
 	c.poolDepth = min(2*c.demand, wire.MaxPoolDepth)
 	for _, id := range c.connected.ListMembers() {
-		c.requestPoolDepth(c.links[id-1].conn)
+		c.updatePoolDepth(id)
 	}
 }
 
@@ -125,6 +144,7 @@ func (c *Coordinator) addCommitments(id protocol.PartyID, received *wire.NonceCo
 	c.stepScheduler(func(time.Time) {
 		if err = c.links[id-1].extendQueue(received, commitments); err == nil {
 			c.scheduler.AddNonces(id, received.PoolId, len(commitments))
+			c.updatePoolDepth(id)
 		}
 	})
 	return err
@@ -145,6 +165,7 @@ func (l *link) extendQueue(received *wire.NonceCommitments, commitments []frost.
 	if len(commitments) > 0 {
 		queue.batches = append(queue.batches, commitments)
 	}
+	l.receivedCount += len(commitments)
 	queue.commitmentCount += len(commitments)
 	queue.endSequence += uint64(len(commitments))
 	return nil

@@ -6,14 +6,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/purlane/custody/internal/coordinator/scheduler"
 	"github.com/purlane/custody/internal/protocol"
 )
 
 type metrics struct {
-	signatures              prometheus.Counter
-	sessions, faults        *prometheus.CounterVec
-	batchItems, signSeconds prometheus.Histogram
-	sessionSeconds          prometheus.Histogram
+	signatures                prometheus.Counter
+	sessions, payouts, faults *prometheus.CounterVec
+	batchItems, signSeconds   prometheus.Histogram
+	sessionSeconds            prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer, c *Coordinator) *metrics {
@@ -46,30 +47,33 @@ func newMetrics(registerer prometheus.Registerer, c *Coordinator) *metrics {
 		})
 	}
 	return &metrics{
-		signatures:     newCounters("signatures_total", "Payouts in batches that were signed.").WithLabelValues(),
+		signatures:     newCounters("signatures_total", "Payouts in tasks that were signed.").WithLabelValues(),
 		sessions:       newCounters("sessions_total", "Sessions started, by key (payout, log, none) and cause (first, hedge, retry).", "key", "cause"),
+		payouts:        newCounters("payouts_total", "Payouts in started sessions, by cause (first, hedge, retry). Each spends four nonces.", "cause"),
 		faults:         newCounters("faults_total", "Faults that this coordinator observed.", "party", "fault"),
-		batchItems:     newHistogram("batch_items", "Payouts in a batch.", 1, 8),
-		signSeconds:    newHistogram("sign_seconds", "Time from a batch being in the log to its verified signatures.", 0.001, 14),
+		batchItems:     newHistogram("batch_items", "Payouts in a task.", 1, 8),
+		signSeconds:    newHistogram("sign_seconds", "Time from a task's payouts being in the log to its verified signatures.", 0.001, 14),
 		sessionSeconds: newHistogram("session_seconds", "Time from starting a session to its verified result.", 0.001, 14),
 	}
 }
 
-func (m *metrics) countSession(s *session) {
+func (m *metrics) countSession(s *scheduler.Session) {
 	key := "none"
-	switch s.run.Threshold {
+	switch s.Task.Threshold {
 	case protocol.PayoutThreshold:
 		key = "payout"
+		m.payouts.WithLabelValues(string(s.Cause)).Add(float64(s.Task.NonceCount))
 	case protocol.LogThreshold:
 		key = "log"
 	}
 	m.sessions.WithLabelValues(key, string(s.Cause)).Inc()
 }
 
-func (m *metrics) observeTask(task *Task, latency time.Duration) {
-	if task.Threshold == protocol.PayoutThreshold {
+func (m *metrics) observeSuccess(s *Session) {
+	m.sessionSeconds.Observe(time.Since(s.startedAt).Seconds())
+	if task := &s.task.scheduled; task.Threshold == protocol.PayoutThreshold {
 		m.signatures.Add(float64(task.NonceCount))
 		m.batchItems.Observe(float64(task.NonceCount))
-		m.signSeconds.Observe(latency.Seconds())
+		m.signSeconds.Observe(time.Since(s.task.dueAt).Seconds())
 	}
 }

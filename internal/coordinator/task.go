@@ -2,191 +2,146 @@ package coordinator
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/purlane/custody/internal/coordinator/scheduler"
-	"github.com/purlane/custody/internal/crypto/frost"
-	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 )
 
-// Call is a submitted envelope whose jobs may precede its outcome.
-type Call struct {
-	ID uint64
-	// Ordered is closed once the outcome is known.
-	Ordered <-chan struct{}
-	// Open submits the envelope on conn, unless it already has.
-	Open func(id protocol.PartyID, conn *transport.Conn)
-}
-
-// Task is work for any Threshold of Holders.
-type Task struct {
-	// Call is nil for work that the parties can do at once.
-	Call       *Call
-	Holders    protocol.PartySet
-	Threshold  int
+// TaskOptions describes work for any Threshold of Holders.
+type TaskOptions struct {
+	Holders   protocol.PartySet
+	Threshold int
+	// NonceCount is the number of nonces that each signer of a session spends.
 	NonceCount int
-	// IsNeeded, if set, is called after Call.Ordered is closed. False ends the task.
-	IsNeeded func() bool
-	// BeginSession returns the part of the job that all signers share. Calls may be
-	// concurrent. commitments has NonceCount commitments of each signer.
-	BeginSession func(signers protocol.PartySet, commitments [][]frost.Commitment) (*wire.Job, FinishSession)
+	// Due is closed once the parties can answer. It is nil if they can at once.
+	Due <-chan struct{}
 }
 
-// FinishSession checks the result of each signer, and keeps what the task needs.
-// It runs on the goroutine of RunTask, after Call.Ordered is closed. A nil error
-// ends the task, even if there are culprits.
-type FinishSession func(results []*wire.JobResult) (culprits protocol.PartySet, err error)
+// Task is work that needs one successful session. One goroutine calls its methods,
+// and those of its sessions.
+type Task struct {
+	coordinator *Coordinator
+	scheduled   scheduler.Task
+	// due is nil once the task is due.
+	due   <-chan struct{}
+	dueAt time.Time
+	// signal announces an addition to started or complete.
+	signal chan struct{}
 
-// run is one running call of RunTask.
-type run struct {
-	*Task
-	scheduled scheduler.Task
-	sessions  map[uint64]*session
-	// complete holds the sessions that have all results; signal announces them.
-	complete []*session
-	signal   chan struct{}
+	// Coordinator.mutex guards the fields below.
+	sessions map[uint64]*Session
+	// started holds the sessions whose jobs are unsent, and complete those that have
+	// all results and are not yet verified.
+	started, complete []*Session
 }
 
-type session struct {
-	*scheduler.Session
-	run         *run
-	startedAt   time.Time
-	conns       []*transport.Conn
-	commitments [][]frost.Commitment
-	results     []*wire.JobResult
-	// finish delivers the second result of BeginSession.
-	finish chan FinishSession
-}
+// EventKind says what the owner of a task must do next.
+type EventKind int
 
-// RunTask starts sessions until one succeeds or ctx ends.
-func (c *Coordinator) RunTask(ctx context.Context, task *Task) error {
-	current := &run{
-		Task: task, sessions: make(map[uint64]*session), signal: make(chan struct{}, 1),
-		scheduled: scheduler.Task{Holders: task.Holders, Threshold: task.Threshold, NonceCount: task.NonceCount},
+// The kinds of event.
+const (
+	// EventDue reports once that TaskOptions.Due is closed.
+	EventDue EventKind = iota
+	// EventStarted requires a call of Session.SendJobs.
+	EventStarted
+	// EventComplete requires a call of Session.ReportVerdict. It never precedes EventDue.
+	EventComplete
+)
+
+// StartTask schedules sessions until the caller closes the result.
+func (c *Coordinator) StartTask(options TaskOptions) *Task {
+	task := &Task{
+		coordinator: c,
+		scheduled:   scheduler.Task{Holders: options.Holders, Threshold: options.Threshold, NonceCount: options.NonceCount},
+		due:         options.Due,
+		signal:      make(chan struct{}, 1),
+		sessions:    make(map[uint64]*Session),
 	}
 	c.stepScheduler(func(now time.Time) {
-		c.runs[&current.scheduled] = current
-		c.scheduler.AddTask(&current.scheduled)
-		c.growPools(now, task.NonceCount)
+		c.tasks[&task.scheduled] = task
+		c.scheduler.AddTask(&task.scheduled)
+		c.growPools(now, options.NonceCount)
 	})
-	defer c.removeRun(current)
-	if task.Call != nil {
+	if task.due == nil {
+		task.markDue()
+	}
+	return task
+}
+
+func (t *Task) markDue() {
+	t.coordinator.mutex.Lock()
+	defer t.coordinator.mutex.Unlock()
+	t.due, t.dueAt = nil, time.Now()
+	t.coordinator.scheduler.MarkDue(t.dueAt, &t.scheduled)
+}
+
+// WaitForEvent returns the next event and, except for EventDue, its session.
+func (t *Task) WaitForEvent(ctx context.Context) (EventKind, *Session, error) {
+	for ctx.Err() == nil {
+		if kind, session := t.takeSession(); session != nil {
+			return kind, session, nil
+		}
 		select {
-		case <-task.Call.Ordered:
+		case <-t.due:
+			t.markDue()
+			return EventDue, nil, nil
+		case <-t.signal:
 		case <-ctx.Done():
-			return context.Cause(ctx)
 		}
 	}
-	if task.IsNeeded != nil && !task.IsNeeded() {
-		return nil
+	return 0, nil, context.Cause(ctx)
+}
+
+// takeSession prefers a complete session, which can make the started ones needless.
+func (t *Task) takeSession() (kind EventKind, session *Session) {
+	t.coordinator.mutex.Lock()
+	defer t.coordinator.mutex.Unlock()
+	if len(t.complete) > 0 && t.due == nil {
+		session, t.complete = t.complete[0], t.complete[1:]
+		return EventComplete, session
 	}
+	if len(t.started) > 0 {
+		session, t.started = t.started[0], t.started[1:]
+	}
+	return EventStarted, session
+}
+
+// Close ends the task.
+func (t *Task) Close() {
+	c := t.coordinator
 	c.mutex.Lock()
-	dueAt := time.Now()
-	c.scheduler.MarkDue(dueAt, &current.scheduled)
+	delete(c.tasks, &t.scheduled)
+	c.scheduler.RemoveTask(&t.scheduled)
+	unsent := t.started
 	c.mutex.Unlock()
-	for {
-		select {
-		case <-current.signal:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-		c.mutex.Lock()
-		complete := current.complete
-		current.complete = nil
-		c.mutex.Unlock()
-		if slices.ContainsFunc(complete, c.finishSession) {
-			c.metrics.observeTask(task, time.Since(dueAt))
-			return nil
-		}
+	// A party refuses a job without a signing package, and replaces its nonces.
+	for _, session := range unsent {
+		session.SendJobs(&wire.Job{Kind: wire.Job_KIND_PAYOUTS, Positions: make([]uint32, t.scheduled.NonceCount)})
 	}
 }
 
-func (c *Coordinator) removeRun(finished *run) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	delete(c.runs, &finished.scheduled)
-	c.scheduler.RemoveTask(&finished.scheduled)
-}
-
-// openSession takes the commitments of a scheduled session. It requires the mutex.
-func (c *Coordinator) openSession(scheduled *scheduler.Session) *session {
-	s := &session{Session: scheduled, run: c.runs[scheduled.Task], results: make([]*wire.JobResult, len(scheduled.Jobs)), finish: make(chan FinishSession, 1)}
-	for _, job := range s.Jobs {
+// openSession takes the commitments of a scheduled session, and passes it to its
+// task. It requires the mutex.
+func (c *Coordinator) openSession(now time.Time, scheduled *scheduler.Session) {
+	task := c.tasks[scheduled.Task]
+	session := &Session{
+		Signers:   scheduled.Signers,
+		Results:   make([]*wire.JobResult, len(scheduled.Jobs)),
+		task:      task,
+		scheduled: scheduled,
+		startedAt: now,
+	}
+	for _, job := range scheduled.Jobs {
 		member := &c.links[job.Party-1]
-		s.conns = append(s.conns, member.conn)
-		if count := s.run.NonceCount; count > 0 {
-			s.commitments = append(s.commitments, member.queues[job.PoolID].takeCommitments(count))
+		session.Conns[job.Party-1] = member.conn
+		if count := scheduled.Task.NonceCount; count > 0 {
+			session.commitments = append(session.commitments, member.queues[job.PoolID].takeCommitments(count))
 		}
 	}
-	s.run.sessions[s.ID], s.startedAt = s, time.Now()
-	return s
-}
-
-func (c *Coordinator) sendSession(s *session) {
-	c.metrics.countSession(s)
-	c.arithmeticSlots <- struct{}{}
-	job, finish := s.run.BeginSession(s.Signers, s.commitments)
-	<-c.arithmeticSlots
-	s.finish <- finish
-	job.SessionId, job.Signers = s.ID, uint32(s.Signers)
-	for i, member := range s.Jobs {
-		if call := s.run.Call; call != nil {
-			job.CallId = call.ID
-			call.Open(member.Party, s.conns[i])
-		}
-		job.PoolId, job.FirstSequence = member.PoolID, member.FirstSequence
-		s.conns[i].Send(&wire.ClientRequest{Body: &wire.ClientRequest_Job{Job: job}})
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.scheduler.MarkSent(time.Now(), s.Session)
-}
-
-func (c *Coordinator) handleResult(id protocol.PartyID, result *wire.JobResult) {
-	if result.Refusal != "" {
-		c.logger.Debug("party refused a job", "party", id.String(), "session", result.SessionId, "refusal", result.Refusal[:min(len(result.Refusal), 200)])
-		defer wait.SendSignal(c.wake)
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	scheduled, isComplete := c.scheduler.HandleResult(time.Now(), id, result.SessionId, result.Refusal != "")
-	if scheduled == nil {
-		return
-	}
-	s := c.runs[scheduled.Task].sessions[scheduled.ID]
-	s.results[slices.IndexFunc(s.Jobs, func(job scheduler.Job) bool { return job.Party == id })] = result
-	if isComplete {
-		s.run.complete = append(s.run.complete, s)
-		wait.SendSignal(s.run.signal)
-	}
-}
-
-// finishSession reports whether a session that has all results succeeded.
-func (c *Coordinator) finishSession(s *session) bool {
-	culprits, err := (<-s.finish)(s.results)
-	if culprits == 0 && err == nil {
-		c.metrics.sessionSeconds.Observe(time.Since(s.startedAt).Seconds())
-		return true
-	}
-	c.stepScheduler(func(now time.Time) {
-		for _, id := range culprits.ListMembers() {
-			if state, _ := c.scheduler.GetHealth(now, id); state != scheduler.Excluded {
-				c.logger.Warn("party sent invalid data", "party", id.String(), "fault", scheduler.FaultInvalidShare, "error", err)
-			}
-			c.links[id-1].invalidResultCount++
-			c.scheduler.ReportFault(now, id, scheduler.FaultInvalidShare)
-		}
-		if culprits == 0 {
-			c.logger.Error("session failed without a culprit", "signers", s.Signers.String(), "error", err)
-			culprits = s.Signers
-		}
-		if err != nil {
-			c.scheduler.RejectSession(now, s.Session, culprits)
-		}
-	})
-	return err == nil
+	task.sessions[scheduled.ID] = session
+	task.started = append(task.started, session)
+	wait.SendSignal(task.signal)
 }

@@ -53,7 +53,7 @@ func (r *replica) runSigning(ctx context.Context) {
 	for _, party := range protocol.AllParties.ListMembers() {
 		running.Go(func() {
 			r.identity.Maintain(ctx, r.configuration.Endpoints[party-1], transport.LaneSigning, r.logger, func(conn *transport.Conn) {
-				r.coordinator.ServeConnection(party, conn, nil)
+				r.coordinator.ServeConnection(party, conn)
 			})
 		})
 	}

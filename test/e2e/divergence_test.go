@@ -77,7 +77,7 @@ func connectAsPeer(t *testing.T, configuration *config.Replica) *coordinator.Coo
 	go sessions.Run(t.Context())
 	for _, id := range protocol.AllParties.Without(7).ListMembers() {
 		go identity.Maintain(t.Context(), configuration.Endpoints[id-1], transport.LaneSigning, logger, func(conn *transport.Conn) {
-			sessions.ServeConnection(id, conn, nil)
+			sessions.ServeConnection(id, conn)
 		})
 	}
 	return sessions

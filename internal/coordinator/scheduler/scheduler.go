@@ -102,7 +102,7 @@ type Scheduler struct {
 	hedgeBudget int
 	faults      []Fault
 
-	available protocol.PartySet
+	available, slow protocol.PartySet
 	// inspectedAt is when assessment was made.
 	inspectedAt time.Time
 	assessment  assessment

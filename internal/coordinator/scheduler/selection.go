@@ -95,17 +95,17 @@ func (s *Scheduler) selectSigners(candidates protocol.PartySet, count int, avoid
 		return (set & protocol.NewPartySet(a)).Count() - (set & protocol.NewPartySet(b)).Count()
 	}
 	members := candidates.ListMembers()
-	var overdrawn protocol.PartySet
+	var overLimit protocol.PartySet
 	for _, id := range members {
 		if p := s.getParty(id); p.load > p.credit {
-			overdrawn = overdrawn.With(id)
+			overLimit = overLimit.With(id)
 		}
 	}
 	slices.SortStableFunc(members, func(a, b protocol.PartyID) int {
 		return cmp.Or(
 			compareMembership(avoided, a, b),
 			compareMembership(s.assessment.preferred, b, a),
-			compareMembership(overdrawn, a, b),
+			compareMembership(overLimit, a, b),
 			cmp.Compare(s.getParty(a).load, s.getParty(b).load),
 			cmp.Compare(s.getParty(a).lastSessionID, s.getParty(b).lastSessionID),
 		)

@@ -7,6 +7,8 @@ const (
 	MaxSigningItems = 256
 	// MaxReadItems is the largest number of positions in a Job of KIND_READ.
 	MaxReadItems = 128
+	// MaxJobMessages is the largest number of messages in a Job, whose frame must hold them.
+	MaxJobMessages = 64
 	// MaxQueriedKeys is the largest number of key IDs in a KeyQuery.
 	MaxQueriedKeys = 2048
 	// MaxPoolDepth bounds the depth that a connection may request, and the unused

@@ -150,8 +150,11 @@ type Job struct {
 	Signers uint32 `protobuf:"varint,8,opt,name=signers,proto3" json:"signers,omitempty"`
 	// D, E and R for each position. KIND_CHECKPOINT has only D and E.
 	SigningPackage []byte `protobuf:"bytes,9,opt,name=signing_package,json=signingPackage,proto3" json:"signing_package,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For KIND_PAYOUTS of a lookup or cancellation: the message of each of up to 64
+	// positions. The gate checks it against the entry, so this party need not have it.
+	Messages      [][]byte `protobuf:"bytes,10,rep,name=messages,proto3" json:"messages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -243,6 +246,13 @@ func (x *Job) GetSigners() uint32 {
 func (x *Job) GetSigningPackage() []byte {
 	if x != nil {
 		return x.SigningPackage
+	}
+	return nil
+}
+
+func (x *Job) GetMessages() [][]byte {
+	if x != nil {
+		return x.Messages
 	}
 	return nil
 }
@@ -1381,7 +1391,7 @@ var File_signing_proto protoreflect.FileDescriptor
 const file_signing_proto_rawDesc = "" +
 	"\n" +
 	"\rsigning.proto\x12\n" +
-	"custody.v1\x1a\x10checkpoint.proto\"\x94\x03\n" +
+	"custody.v1\x1a\x10checkpoint.proto\"\xb0\x03\n" +
 	"\x03Job\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12(\n" +
@@ -1394,7 +1404,9 @@ const file_signing_proto_rawDesc = "" +
 	"\apool_id\x18\x06 \x01(\x04R\x06poolId\x12%\n" +
 	"\x0efirst_sequence\x18\a \x01(\x04R\rfirstSequence\x12\x18\n" +
 	"\asigners\x18\b \x01(\rR\asigners\x12'\n" +
-	"\x0fsigning_package\x18\t \x01(\fR\x0esigningPackage\"R\n" +
+	"\x0fsigning_package\x18\t \x01(\fR\x0esigningPackage\x12\x1a\n" +
+	"\bmessages\x18\n" +
+	" \x03(\fR\bmessages\"R\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_PAYOUTS\x10\x01\x12\x13\n" +

@@ -47,8 +47,8 @@ func (j *job) buildLateJob(evidence *wire.JobEvidence, messages [][]byte) (*wire
 	late := &wire.SignerJob{NonceOffsets: evidence.NonceOffsets, Messages: messages}
 	for i, offset := range evidence.NonceOffsets {
 		entry, err := receipt.ParseRequestEntry(evidence.Entries[i])
-		if err != nil || len(messages[i]) == 0 {
-			return nil, fmt.Errorf("entry %d is not a request, or its message is archived", evidence.Indexes[i])
+		if err != nil {
+			return nil, fmt.Errorf("entry %d is not a request", evidence.Indexes[i])
 		}
 		late.PublicKeys = append(late.PublicKeys, entry.PublicKey[:]...)
 		late.SigningPackage = append(late.SigningPackage, j.request.SigningPackage[offset*frost.PackageItemSize:][:frost.PackageItemSize]...)
@@ -92,19 +92,32 @@ func (j *job) readEntries(evidence *wire.JobEvidence) ([][]byte, error) {
 	}
 	messages := make([][]byte, len(entries))
 	for i, offset := range evidence.NonceOffsets {
-		if messages[i], err = j.readMessage(positions[offset]); err != nil {
+		if messages[i], err = j.obtainMessage(int(offset)); err != nil {
 			return nil, fmt.Errorf("read the message of entry %d: %w", evidence.Indexes[i], err)
 		}
 	}
 	return messages, nil
 }
 
-// readMessage returns nil for a cancellation and for an archived message.
-func (j *job) readMessage(position uint32) ([]byte, error) {
-	if envelope := j.call.envelope; envelope.Kind == protocol.KindRequests {
-		return envelope.Requests[position].GetMessage(), nil
+// getMessage returns the message that the coordinator sent for the job's position at
+// offset, or nil.
+func (j *job) getMessage(offset int) []byte {
+	if len(j.request.Messages) > 0 {
+		return j.request.Messages[offset]
 	}
-	records, err := j.config.Store.ReadRecords(j.call.indexes[position:][:1])
+	if envelope := j.call.envelope; envelope.Kind == protocol.KindRequests {
+		return envelope.Requests[j.request.Positions[offset]].GetMessage()
+	}
+	return nil
+}
+
+// obtainMessage reads the message from the store unless the coordinator sent it. It
+// returns nil for a cancellation and for an archived message.
+func (j *job) obtainMessage(offset int) ([]byte, error) {
+	if message := j.getMessage(offset); message != nil {
+		return message, nil
+	}
+	records, err := j.config.Store.ReadRecords(j.call.indexes[j.request.Positions[offset]:][:1])
 	if errors.Is(err, storage.ErrMessageUnavailable) {
 		return nil, nil
 	}

@@ -123,6 +123,9 @@ func (j *job) checkRequest() error {
 	case j.call == nil && (request.Kind != wire.Job_KIND_CHECKPOINT || request.Checkpoint == nil):
 		return errNoCall
 	}
+	if err := j.checkMessages(); err != nil {
+		return err
+	}
 	for i, position := range request.Positions {
 		if count := len(j.call.envelope.Requests); int(position) >= count || i > 0 && position <= request.Positions[i-1] {
 			return fmt.Errorf("position %d is not ascending or not below %d", position, count)
@@ -131,11 +134,29 @@ func (j *job) checkRequest() error {
 	return nil
 }
 
+// checkMessages requires a message for each position of a job that signs without
+// an envelope that has them.
+func (j *job) checkMessages() error {
+	expectedCount := 0
+	if j.request.Kind == wire.Job_KIND_PAYOUTS && j.call.envelope.Kind != protocol.KindRequests {
+		expectedCount = len(j.request.Positions)
+	}
+	if count := len(j.request.Messages); count != expectedCount || count > wire.MaxJobMessages {
+		return fmt.Errorf("job has %d messages, expected %d and at most %d", count, expectedCount, wire.MaxJobMessages)
+	}
+	for _, message := range j.request.Messages {
+		if len(message) == 0 || len(message) > protocol.MaxMessageSize {
+			return fmt.Errorf("message has %d bytes, expected 1 to %d", len(message), protocol.MaxMessageSize)
+		}
+	}
+	return nil
+}
+
 // computeCost leaves out the messages that the job will read from the store.
 func (j *job) computeCost() int {
 	cost := jobCost
-	for _, position := range j.request.Positions {
-		cost += computeItemCost(j.call.envelope.Requests[position].Opening)
+	for offset := range j.request.Positions {
+		cost += computeItemCost(j.getMessage(offset))
 	}
 	return cost
 }

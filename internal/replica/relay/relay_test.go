@@ -102,7 +102,7 @@ func TestSignerGetsNoPackageForAnUngrantedKey(t *testing.T) {
 	c.finishJob(checkpoint, 1)
 }
 
-func TestLookupUsesTheStoredMessage(t *testing.T) {
+func TestLookupReadsTheStoredMessageAndSignsTheSentOne(t *testing.T) {
 	f := startFixture(t)
 	c := f.connectSubmitter("a")
 	request := relaytest.NewRequest([32]byte{7}, []byte("stored"))
@@ -119,11 +119,16 @@ func TestLookupUsesTheStoredMessage(t *testing.T) {
 			t.Fatalf("got result %v, expected entry %d with message %q", result, index, expected)
 		}
 
-		c.sendJob(c.newJob(wire.Job_KIND_PAYOUTS, 0))
+		job := c.newJob(wire.Job_KIND_PAYOUTS, 0)
+		c.sendJob(job)
+		f.receiveCommand()
+		c.checkRefused("job has 0 messages, expected 1")
+		job.Messages = [][]byte{[]byte("sent")}
+		c.sendJob(job)
 		switch command := f.receiveCommand(); {
-		case expected == "" && command.GetDiscard().GetCount() == 1:
-			c.checkRefused("is not a request, or its message is archived")
-		case expected != "" && string(slices.Concat(command.GetJob().GetMessages()...)) == expected && command.GetJob().PublicKeys[0] == 7:
+		case index == 3 && command.GetDiscard().GetCount() == 1:
+			c.checkRefused("is not a request")
+		case index != 3 && string(slices.Concat(command.GetJob().GetMessages()...)) == "sent" && command.GetJob().PublicKeys[0] == 7:
 			c.finishJob(checkpoint, 0)
 		default:
 			t.Fatalf("got command %v for entry %d", command, index)

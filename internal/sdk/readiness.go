@@ -1,4 +1,4 @@
-package client
+package sdk
 
 import (
 	"errors"
@@ -19,19 +19,13 @@ const (
 	maxClockOffset = protocol.DefaultEnvelopeLifetime - 2*time.Second
 )
 
-// CheckReady returns nil if a request would be signed now. Otherwise its error
-// names the cause: the parties that are unreachable or unhealthy, a submitter
-// that is revoked or unknown, or a wrong local clock. It sends nothing, and
-// reflects a change within three seconds.
-func (c *Client) CheckReady() error {
-	if c.ctx.Err() != nil {
-		return errClosed
+// CheckReady returns nil if a request would be signed now, and otherwise the cause.
+func (e *Engine) CheckReady() error {
+	if e.ctx.Err() != nil {
+		return ErrClosed
 	}
-	return c.readiness.checkAnswers(c.submitterID, time.Now())
+	return e.readiness.checkAnswers(e.config.SubmitterID, time.Now())
 }
-
-// IsReady reports whether CheckReady returns nil.
-func (c *Client) IsReady() bool { return c.CheckReady() == nil }
 
 // readinessTracker holds each party's latest answer to a ping. The zero value is usable.
 type readinessTracker struct {

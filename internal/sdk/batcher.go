@@ -1,4 +1,4 @@
-package client
+package sdk
 
 import (
 	"sync"
@@ -12,39 +12,40 @@ import (
 const (
 	// busyGap exceeds the leader's block interval, so a request waits only here.
 	busyGap = 14 * time.Millisecond
-	// Each chunk of an envelope adds gapPerChunk to the next gap, up to busyGap. A
+	// Each call in an envelope adds gapPerCall to the next gap, up to busyGap. A
 	// caller without concurrency therefore does not wait.
-	gapPerChunk = 4 * time.Millisecond
+	gapPerCall = 4 * time.Millisecond
 	// The gap is at least gapPerEnvelope for each envelope in flight, up to maxGap, so a
-	// slow cluster gets larger batches: sqrt(L × gapPerEnvelope) at a latency of L.
+	// slow cluster gets larger envelopes: sqrt(L × gapPerEnvelope) at a latency of L.
 	gapPerEnvelope = 700 * time.Microsecond
 	maxGap         = 40 * time.Millisecond
 )
 
 var (
-	// targetEnvelopeLoad is small enough that the envelopes of a large batch
+	// targetEnvelopeLoad is small enough that the envelopes of a large call
 	// overlap in the cluster's pipeline.
 	targetEnvelopeLoad = load{512, 512 << 10}
 	// maxEnvelopeLoad leaves room for the header, submitter ID and signature.
 	maxEnvelopeLoad = load{protocol.MaxEnvelopeRequests, protocol.MaxEnvelopeSize - 256}
 )
 
-// batcher merges the chunks of concurrent calls into envelopes.
+// batcher merges the items of concurrent calls into envelopes.
 type batcher struct {
 	// submit runs in a new goroutine for each envelope.
-	submit func([]*chunk, load)
+	submit func([]item)
 
-	mutex         sync.Mutex // guards the fields below
-	pending       []*chunk
-	pendingLoad   load
-	inFlightCount int
-	// The last envelope had lastChunkCount chunks.
-	lastSentAt     time.Time
-	lastChunkCount int
-	timer          *time.Timer
+	mutex            sync.Mutex // guards the fields below
+	pending          []item
+	pendingCallCount int
+	pendingLoad      load
+	inFlightCount    int
+	// The last envelope had items of lastCallCount calls.
+	lastSentAt    time.Time
+	lastCallCount int
+	timer         *time.Timer
 }
 
-func newBatcher(submit func([]*chunk, load)) *batcher {
+func newBatcher(submit func([]item)) *batcher {
 	b := &batcher{submit: submit}
 	b.timer = time.AfterFunc(time.Hour, func() {
 		b.mutex.Lock()
@@ -55,24 +56,26 @@ func newBatcher(submit func([]*chunk, load)) *batcher {
 	return b
 }
 
-// addChunk sends part in its own envelope, or with other chunks if isMergeable.
-func (b *batcher) addChunk(part *chunk, isMergeable bool) {
+// addItems sends items, which have the load total, in one envelope. If isMergeable,
+// other calls may share it.
+func (b *batcher) addItems(items []item, total load, isMergeable bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if !isMergeable {
-		b.startEnvelope([]*chunk{part}, part.load)
+		b.startEnvelope(items, 1)
 		return
 	}
-	if len(b.pending) > 0 && b.pendingLoad.addLoad(part.load).exceedsLimit(targetEnvelopeLoad) {
+	if len(b.pending) > 0 && b.pendingLoad.addLoad(total).exceedsLimit(targetEnvelopeLoad) {
 		b.flushPending()
 	}
-	b.pending, b.pendingLoad = append(b.pending, part), b.pendingLoad.addLoad(part.load)
-	if len(b.pending) == 1 {
+	b.pending, b.pendingLoad = append(b.pending, items...), b.pendingLoad.addLoad(total)
+	b.pendingCallCount++
+	if b.pendingCallCount == 1 {
 		b.scheduleFlush()
 	}
 }
 
-// scheduleFlush sends the pending chunks now or arms the timer. The caller holds mutex.
+// scheduleFlush sends the pending items now or arms the timer. The caller holds mutex.
 func (b *batcher) scheduleFlush() {
 	if len(b.pending) == 0 {
 		return
@@ -86,19 +89,20 @@ func (b *batcher) scheduleFlush() {
 
 // computeGap returns the least time from the last envelope to the next one that is not full.
 func (b *batcher) computeGap() time.Duration {
-	return max(min(time.Duration(b.lastChunkCount)*gapPerChunk, busyGap), min(time.Duration(b.inFlightCount)*gapPerEnvelope, maxGap))
+	return max(min(time.Duration(b.lastCallCount)*gapPerCall, busyGap), min(time.Duration(b.inFlightCount)*gapPerEnvelope, maxGap))
 }
 
 func (b *batcher) flushPending() {
-	b.startEnvelope(b.pending, b.pendingLoad)
-	b.pending, b.pendingLoad = nil, load{}
+	b.startEnvelope(b.pending, b.pendingCallCount)
+	// The next envelope is likely to be as large as this one.
+	b.pending, b.pendingLoad, b.pendingCallCount = make([]item, 0, len(b.pending)), load{}, 0
 }
 
-func (b *batcher) startEnvelope(chunks []*chunk, total load) {
+func (b *batcher) startEnvelope(items []item, callCount int) {
 	b.inFlightCount++
-	b.lastSentAt, b.lastChunkCount = time.Now(), len(chunks)
+	b.lastSentAt, b.lastCallCount = time.Now(), callCount
 	go func() {
-		b.submit(chunks, total)
+		b.submit(items)
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
 		b.inFlightCount--

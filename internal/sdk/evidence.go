@@ -1,4 +1,4 @@
-package client
+package sdk
 
 import (
 	"bytes"
@@ -35,11 +35,11 @@ func (v *evidence) getProof(i int) receipt.Proof {
 
 // selectEvidence returns the valid result with the smallest checkpoint, which is
 // normally the outcome's. culprits sent the invalid ones that it met before.
-func (e *exchange) selectEvidence(positions []uint32, signers protocol.PartySet, results []*wire.JobResult) (proven *evidence, culprits protocol.PartySet, err error) {
+func (s *submission) selectEvidence(positions []uint32, signers protocol.PartySet, results []*wire.JobResult) (proven *evidence, culprits protocol.PartySet, err error) {
 	for _, result := range slices.SortedFunc(slices.Values(results), func(a, b *wire.JobResult) int {
 		return cmp.Compare(a.Checkpoint.GetSize(), b.Checkpoint.GetSize())
 	}) {
-		if proven, err = e.verifyEvidence(positions, result, e.matchPayout); err == nil {
+		if proven, err = s.verifyEvidence(positions, result, s.matchPayout); err == nil {
 			break
 		}
 		culprits = culprits.With(signers.ListMembers()[slices.Index(results, result)])
@@ -48,29 +48,29 @@ func (e *exchange) selectEvidence(positions []uint32, signers protocol.PartySet,
 }
 
 // matchPayout checks that entry i logs the request that was signed.
-func (e *exchange) matchPayout(v *evidence, i int) bool {
-	request := &e.requests[v.positions[i]]
+func (s *submission) matchPayout(v *evidence, i int) bool {
+	request := &s.items[v.positions[i]].Request
 	entry, err := receipt.ParseRequestEntry(v.Entries[i])
 	return err == nil && string(entry.RequestID) == request.RequestID && string(entry.KeyID) == request.KeyID &&
-		entry.PublicKey == e.keys[v.positions[i]].PublicKey && entry.Commitment == receipt.ComputeCommitment(v.getSalt(i), request.Message)
+		entry.PublicKey == s.keys[v.positions[i]].PublicKey && entry.Commitment == receipt.ComputeCommitment(v.getSalt(i), request.Message)
 }
 
-func (e *exchange) verifyEvidence(positions []uint32, result *wire.JobResult, matchEntry func(*evidence, int) bool) (*evidence, error) {
+func (s *submission) verifyEvidence(positions []uint32, result *wire.JobResult, matchEntry func(*evidence, int) bool) (*evidence, error) {
 	count, checkpoint := len(positions), result.Checkpoint
 	if len(result.Indexes) != count || len(result.Entries) != count || len(result.Salts) != count*protocol.SaltSize {
 		return nil, fmt.Errorf("result has %d indexes, %d entries and %d salt bytes for %d positions", len(result.Indexes), len(result.Entries), len(result.Salts), count)
 	}
-	if len(checkpoint.GetRoot()) != 32 || checkpoint.Size < e.head.Size {
-		return nil, fmt.Errorf("checkpoint has size %d and a root of %d bytes, expected at least %d and 32", checkpoint.GetSize(), len(checkpoint.GetRoot()), e.head.Size)
+	if len(checkpoint.GetRoot()) != 32 || checkpoint.Size < s.head.Size {
+		return nil, fmt.Errorf("checkpoint has size %d and a root of %d bytes, expected at least %d and 32", checkpoint.GetSize(), len(checkpoint.GetRoot()), s.head.Size)
 	}
-	v := &evidence{JobResult: result, positions: positions, head: e.head}
+	v := &evidence{JobResult: result, positions: positions, head: s.head}
 	for i, position := range positions {
 		if !matchEntry(v, i) {
 			return nil, fmt.Errorf("entry of position %d does not match the request", position)
 		}
 	}
-	if root := [32]byte(checkpoint.Root); checkpoint.Size != e.head.Size || root != e.head.Root {
-		v.head = e.epoch.heads.getHead(checkpoint.Size, root)
+	if root := [32]byte(checkpoint.Root); checkpoint.Size != s.head.Size || root != s.head.Root {
+		v.head = s.epoch.heads.getHead(checkpoint.Size, root)
 	}
 	if err := v.head.addCosignatures(checkpoint); err != nil {
 		return nil, err

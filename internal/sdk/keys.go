@@ -1,4 +1,4 @@
-package client
+package sdk
 
 import (
 	"context"
@@ -51,7 +51,7 @@ type keyQuery struct {
 // keyCache holds the keys that three parties have confirmed. A receipt is also
 // checked against the public key in its own log entry.
 type keyCache struct {
-	broadcast func(*wire.ClientRequest)
+	connections *connections
 
 	mutex   sync.Mutex // guards the fields below
 	keys    map[string]*signingKey
@@ -62,8 +62,8 @@ type keyCache struct {
 	changed chan struct{}
 }
 
-func newKeyCache(broadcast func(*wire.ClientRequest)) *keyCache {
-	return &keyCache{broadcast: broadcast, keys: map[string]*signingKey{}, queries: map[string]*keyQuery{}, changed: make(chan struct{})}
+func newKeyCache(connections *connections) *keyCache {
+	return &keyCache{connections: connections, keys: map[string]*signingKey{}, queries: map[string]*keyQuery{}, changed: make(chan struct{})}
 }
 
 // findKeys returns each key, or nil after asking the parties for it, and a channel
@@ -73,7 +73,7 @@ func (c *keyCache) findKeys(now time.Time, keyIDs []string) ([]*signingKey, <-ch
 	var missing []string
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if now.Sub(c.prunedAt) > CallTimeout {
+	if now.Sub(c.prunedAt) > protocol.DefaultEnvelopeLifetime {
 		maps.DeleteFunc(c.queries, func(_ string, query *keyQuery) bool { return query.sentAt.Before(c.prunedAt) })
 		c.prunedAt = now
 	}
@@ -89,7 +89,7 @@ func (c *keyCache) findKeys(now time.Time, keyIDs []string) ([]*signingKey, <-ch
 		}
 	}
 	if len(missing) > 0 {
-		c.broadcast(&wire.ClientRequest{Body: &wire.ClientRequest_KeyQuery{KeyQuery: &wire.KeyQuery{KeyIds: missing}}})
+		c.connections.broadcastRequest(&wire.ClientRequest{Body: &wire.ClientRequest_KeyQuery{KeyQuery: &wire.KeyQuery{KeyIds: missing}}})
 	}
 	return keys, c.changed
 }

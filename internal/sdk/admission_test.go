@@ -1,0 +1,224 @@
+package sdk
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+type modelCall struct {
+	*waiter
+	rank priority
+}
+
+// queueModel is a cluster of fixed capacity behind an admission, on a simulated clock.
+type queueModel struct {
+	admission *admission
+	now       time.Time
+	// baseLatency is the latency of a call that meets no queue.
+	baseLatency time.Duration
+	// timeout is the time after which a caller stops waiting for admission.
+	timeout          time.Duration
+	waiting, running []modelCall
+	latencies        [priorityCount][]time.Duration
+	// refusalCounts includes timeouts.
+	refusalCounts [priorityCount]int
+}
+
+// callLoad is ten payouts.
+var callLoad = load{10, 3400}
+
+func newQueueModel() *queueModel {
+	m := &queueModel{admission: newAdmission(newMetrics(nil)), now: time.Unix(1000, 0), baseLatency: 130 * time.Millisecond, timeout: 7 * time.Second}
+	m.admission.setQuorum(m.now, true)
+	return m
+}
+
+// runLoad takes rates and capacity in thousands of requests a second.
+func (m *queueModel) runLoad(duration time.Duration, writeRate, readRate, capacity int) {
+	const step = 10 * time.Millisecond
+	for range duration / step {
+		for rank, callCount := range [priorityCount]int{writeRate, readRate} {
+			for range callCount {
+				if admitted, queued := m.admission.enqueueCall(m.now, callLoad, priority(rank)); queued != nil {
+					m.waiting = append(m.waiting, modelCall{queued, priority(rank)})
+				} else {
+					m.running = append(m.running, modelCall{&waiter{arrivedAt: m.now, ticket: admitted}, priority(rank)})
+				}
+			}
+		}
+		for served := 0; served < capacity && len(m.running) > 0 && m.now.Sub(m.running[0].ticket.admittedAt) >= m.baseLatency; served++ {
+			call := m.running[0]
+			m.running, m.latencies[call.rank] = m.running[1:], append(m.latencies[call.rank], m.now.Sub(call.arrivedAt))
+			m.admission.releaseLoad(m.now, callLoad, &call.ticket)
+		}
+		m.admission.reviewWaiters(m.now)
+		m.waiting = slices.DeleteFunc(m.waiting, m.advanceWaiter)
+		m.now = m.now.Add(step)
+	}
+}
+
+// advanceWaiter reports whether call has left the queue.
+func (m *queueModel) advanceWaiter(call modelCall) bool {
+	switch {
+	case call.isAdmitted:
+		m.running = append(m.running, call)
+		return true
+	case call.element != nil && m.now.Sub(call.arrivedAt) < m.timeout:
+		return false
+	}
+	m.admission.withdrawCall(m.now, call.waiter)
+	m.refusalCounts[call.rank]++
+	return true
+}
+
+func (m *queueModel) clearResults() {
+	m.latencies, m.refusalCounts = [priorityCount][]time.Duration{}, [priorityCount]int{}
+}
+
+func (m *queueModel) getWriteP99() time.Duration {
+	sorted := slices.Sorted(slices.Values(m.latencies[priorityWrite]))
+	return sorted[len(sorted)*99/100]
+}
+
+func TestOverloadKeepsGoodputAndBoundsLatencyFromItsOnset(t *testing.T) {
+	for _, capacity := range []int{10, 16, 100} {
+		for _, factor := range []int{2, 5} {
+			m := newQueueModel()
+			m.runLoad(10*time.Second, factor*capacity, 0, capacity)
+			m.runLoad(3*time.Second, 0, 0, capacity)
+			if goodput, p99 := len(m.latencies[priorityWrite]), m.getWriteP99(); goodput < 900*capacity || p99 > time.Second {
+				t.Errorf("%d times %d,000/s gave %d/s with a p99 of %v, expected 90%% of the capacity within 1s", factor, capacity, goodput, p99)
+			}
+		}
+	}
+}
+
+func TestBacklogOfAStallIsNotRefused(t *testing.T) {
+	m := newQueueModel()
+	for range 3 {
+		m.runLoad(2*time.Second, 12, 0, 24)
+		m.runLoad(time.Second, 12, 0, 0)
+	}
+	m.runLoad(2*time.Second, 12, 0, 24)
+	if count, p99 := m.refusalCounts[priorityWrite], m.getWriteP99(); count != 0 || p99 >= 2*time.Second {
+		t.Errorf("got %d refusals and a p99 of %v, expected none and under 2s", count, p99)
+	}
+}
+
+func TestLongStallDelaysCallsOnlyByItsDuration(t *testing.T) {
+	for _, hasQuorum := range []bool{true, false} {
+		for _, capacity := range []int{16, 24, 45} {
+			m := newQueueModel()
+			m.runLoad(2*time.Second, 12, 0, capacity)
+			m.admission.setQuorum(m.now, hasQuorum)
+			m.runLoad(4*time.Second, 12, 0, 0)
+			m.admission.setQuorum(m.now, true)
+			m.runLoad(15*time.Second, 12, 0, capacity)
+			if count, longest := m.refusalCounts[priorityWrite], slices.Max(m.latencies[priorityWrite]); count != 0 || longest > 4300*time.Millisecond || len(m.waiting) > 0 {
+				t.Errorf("at %d,000/s got %d refusals, a latency of %v and %d waiters, expected none, at most 4.3s and none", capacity, count, longest, len(m.waiting))
+			}
+		}
+	}
+}
+
+func TestOutageLeavesNoBacklogOfCallersThatLeft(t *testing.T) {
+	m := newQueueModel()
+	m.timeout = 2 * time.Second
+	m.runLoad(10*time.Second, 12, 0, 0)
+	m.runLoad(3*time.Second, 12, 0, 24)
+	m.clearResults()
+	m.runLoad(5*time.Second, 12, 0, 24)
+	if count, p99 := m.refusalCounts[priorityWrite], m.getWriteP99(); count != 0 || p99 > time.Second {
+		t.Errorf("got %d refusals and a p99 of %v, expected none and at most 1s", count, p99)
+	}
+}
+
+func TestOverloadAfterAStallIsStillBounded(t *testing.T) {
+	m := newQueueModel()
+	m.runLoad(3*time.Second, 32, 0, 0)
+	m.runLoad(2*time.Second, 32, 0, 16)
+	m.clearResults()
+	m.runLoad(5*time.Second, 32, 0, 16)
+	if goodput, p99 := len(m.latencies[priorityWrite]), m.getWriteP99(); goodput < 450*16 || p99 >= 2*time.Second {
+		t.Errorf("got %d/s with a p99 of %v, expected 90%% of the capacity within 2s", 2*goodput, p99)
+	}
+}
+
+func TestWaitersAreBounded(t *testing.T) {
+	m := newQueueModel()
+	m.runLoad(3*time.Second, 100, 0, 0)
+	if waiting := m.admission.queues[priorityWrite].load; waiting.exceedsLimit(maxWaitingLoad) || m.refusalCounts[priorityWrite] == 0 {
+		t.Errorf("%+v waits after %d refusals, expected at most %+v", waiting, m.refusalCounts[priorityWrite], maxWaitingLoad)
+	}
+}
+
+var baseLatencies = []time.Duration{100 * time.Millisecond, 400 * time.Millisecond, 700 * time.Millisecond, time.Second, 1600 * time.Millisecond, 2 * time.Second}
+
+func TestLoadBelowCapacityIsServedAtAnyBaseLatency(t *testing.T) {
+	for _, latency := range baseLatencies {
+		for _, initialLatency := range []time.Duration{latency, baseLatencies[0]} {
+			m := newQueueModel()
+			m.baseLatency = initialLatency
+			m.runLoad(3*time.Second, 12, 0, 100)
+			m.baseLatency = latency
+			m.runLoad(15*time.Second, 12, 0, 100)
+			m.clearResults()
+			m.runLoad(10*time.Second, 12, 0, 100)
+			if count, p99 := m.refusalCounts[priorityWrite], m.getWriteP99(); count != 0 || p99 > latency+100*time.Millisecond {
+				t.Errorf("a base latency of %v after %v gave %d refusals and a p99 of %v, expected none and no wait", latency, initialLatency, count, p99)
+			}
+		}
+	}
+}
+
+func TestOverloadKeepsGoodputAndLatencyAtAnyBaseLatency(t *testing.T) {
+	for _, latency := range baseLatencies {
+		m := newQueueModel()
+		m.baseLatency = latency
+		m.runLoad(20*time.Second, 16, 0, 8)
+		m.clearResults()
+		m.runLoad(60*time.Second, 16, 0, 8)
+		if goodput, p99 := len(m.latencies[priorityWrite])/6, m.getWriteP99(); goodput < 7200 || p99 > max(time.Second, 4*latency) {
+			t.Errorf("a base latency of %v gave %d/s with a p99 of %v, expected 7,200/s within 1s or four times that", latency, goodput, p99)
+		}
+	}
+}
+
+func TestLoadBelowCapacityIsNotRefusedAtItsStart(t *testing.T) {
+	for _, rate := range []int{24, 48, 64, 80, 120} {
+		m := newQueueModel()
+		m.runLoad(200*time.Millisecond, rate, 0, 0) // The first answers wait for keys and nonces.
+		m.runLoad(3*time.Second, rate, 0, rate*5/4)
+		if count, p99 := m.refusalCounts[priorityWrite], m.getWriteP99(); count != 0 || p99 > minWindowDuration {
+			t.Errorf("%d,000/s gave %d refusals and a p99 of %v, expected none and at most %v", rate, count, p99, minWindowDuration)
+		}
+	}
+}
+
+func TestCallsOfAFileAreAdmittedTogether(t *testing.T) {
+	m := newQueueModel()
+	for i := range 15 {
+		if _, queued := m.admission.enqueueCall(m.now, load{1000, 300_000}, priorityWrite); queued != nil {
+			t.Fatalf("call %d has to wait with %+v in flight", i, m.admission.inFlight)
+		}
+	}
+}
+
+func TestReadsDoNotDisplaceWrites(t *testing.T) {
+	m := newQueueModel()
+	m.runLoad(10*time.Second, 12, 30, 16)
+	if m.refusalCounts[priorityWrite] != 0 || m.getWriteP99() > minWindowDuration || len(m.latencies[priorityRead]) < 3000 {
+		t.Errorf("got %d refused writes, a p99 of %v and %d reads a second, expected the reads to get only the spare 4,000",
+			m.refusalCounts[priorityWrite], m.getWriteP99(), len(m.latencies[priorityRead]))
+	}
+}
+
+func TestIdleClientAdmitsTheLargestBatchAfterOverload(t *testing.T) {
+	m := newQueueModel()
+	m.runLoad(10*time.Second, 5, 0, 1)
+	m.runLoad(2*time.Second, 0, 0, 1)
+	if _, queued := m.admission.enqueueCall(m.now, load{15000, 64 << 20}, priorityWrite); queued != nil {
+		t.Errorf("the batch has to wait with %+v in flight", m.admission.inFlight)
+	}
+}

@@ -1,0 +1,193 @@
+package sdk
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/purlane/custody/internal/coordinator"
+	"github.com/purlane/custody/internal/network/health"
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+const (
+	// pingSlack is added to twice the quorum's round trip before a ping is overdue.
+	pingSlack = 40 * time.Millisecond
+	// maxUnreadBytes bounds the envelopes that a silent party is sent. When it returns,
+	// it fetches the others from six peers, and new envelopes do not wait behind them.
+	maxUnreadBytes = 256 << 10
+)
+
+var pingFrame = transport.Marshal(&wire.ClientRequest{Body: &wire.ClientRequest_Ping{Ping: true}})
+
+// connection is the link to one party.
+type connection struct {
+	// conn is nil while there is no connection.
+	conn *transport.Conn
+	// pingSentAt is zero unless a ping is unanswered.
+	pingSentAt      time.Time
+	latestRoundTrip time.Duration
+}
+
+// traffic is updated for each frame, and so needs no mutex.
+type traffic struct {
+	// respondedAt is the time of the party's latest response, after connections.createdAt.
+	respondedAt atomic.Int64
+	// unreadBytes is the size of the envelopes sent after the party's latest ping.
+	unreadBytes atomic.Int64
+}
+
+// connections detects paused and partitioned parties by their pings, long before
+// their connections time out. It reports them to coordinator and admission.
+type connections struct {
+	coordinator *coordinator.Coordinator
+	admission   *admission
+	metrics     *metrics
+	createdAt   time.Time
+	traffic     [protocol.PartyCount]traffic
+
+	mutex   sync.Mutex // guards the fields below
+	parties [protocol.PartyCount]connection
+	// ready holds the parties that are connected and caught up.
+	ready protocol.PartySet
+	// reported is the latest classification.
+	reported partyClasses
+}
+
+type partyClasses struct {
+	ready protocol.PartySet
+	// slow holds the ready parties whose pings take much longer than the quorum's.
+	// silent holds those of them that send nothing else either. A ping waits behind
+	// envelopes, so a party on a full link is slow, but not silent.
+	slow, silent protocol.PartySet
+}
+
+func newConnections(coordinator *coordinator.Coordinator, admission *admission, metrics *metrics) *connections {
+	coordinator.SetPartyHealth(protocol.AllParties, 0)
+	return &connections{coordinator: coordinator, admission: admission, metrics: metrics, createdAt: time.Now()}
+}
+
+// setConnection records a new connection, or its end if conn is nil.
+func (c *connections) setConnection(now time.Time, id protocol.PartyID, conn *transport.Conn) {
+	c.mutex.Lock()
+	c.parties[id-1], c.ready = connection{conn: conn}, c.ready.Without(id)
+	c.mutex.Unlock()
+	c.sendPings(now)
+}
+
+// sendPings pings each party that has answered its last ping.
+func (c *connections) sendPings(now time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for i := range c.parties {
+		if party := &c.parties[i]; party.conn != nil && party.pingSentAt.IsZero() {
+			party.pingSentAt = now
+			party.conn.SendFrame(pingFrame)
+			c.traffic[i].unreadBytes.Store(0)
+		}
+	}
+	c.reportClasses(now)
+}
+
+func (c *connections) recordResponse(now time.Time, id protocol.PartyID) {
+	c.traffic[id-1].respondedAt.Store(int64(now.Sub(c.createdAt)))
+}
+
+func (c *connections) handlePong(now time.Time, id protocol.PartyID, isCaughtUp bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	party := &c.parties[id-1]
+	if party.pingSentAt.IsZero() {
+		return
+	}
+	party.latestRoundTrip, party.pingSentAt = now.Sub(party.pingSentAt), time.Time{}
+	c.ready = c.ready.Without(id)
+	if isCaughtUp {
+		c.ready = c.ready.With(id)
+	}
+	c.reportClasses(now)
+}
+
+// classifyParties judges each party against the fifth fastest, so that at most two
+// ready parties are slow. It requires the mutex.
+func (c *connections) classifyParties(now time.Time) partyClasses {
+	var delays, silences [protocol.PartyCount]time.Duration
+	for i, party := range c.parties {
+		switch {
+		case !c.ready.Contains(protocol.PartyID(i + 1)):
+			delays[i] = health.InfiniteLatency
+		case party.pingSentAt.IsZero():
+			delays[i] = party.latestRoundTrip
+		default:
+			pingAge := now.Sub(party.pingSentAt)
+			delays[i] = max(party.latestRoundTrip, pingAge)
+			silences[i] = min(pingAge, now.Sub(c.createdAt)-time.Duration(c.traffic[i].respondedAt.Load()))
+		}
+	}
+	limit := 2*health.SelectQuorumLatency(delays) + pingSlack
+	classes := partyClasses{ready: c.ready}
+	for _, id := range c.ready.ListMembers() {
+		if delays[id-1] > limit {
+			classes.slow = classes.slow.With(id)
+		}
+		if silences[id-1] > limit {
+			classes.silent = classes.silent.With(id)
+		}
+	}
+	return classes
+}
+
+// reportClasses requires the mutex.
+func (c *connections) reportClasses(now time.Time) {
+	classes := c.classifyParties(now)
+	if classes == c.reported {
+		return
+	}
+	c.reported = classes
+	c.coordinator.SetPartyHealth(protocol.AllParties&^classes.ready|classes.silent, classes.slow)
+	c.admission.setQuorum(now, classes.ready.Count() >= protocol.Quorum)
+	c.metrics.readyParties.Set(float64(classes.ready.Count()))
+}
+
+// getResponsive returns the parties that are ready and not silent.
+func (c *connections) getResponsive() protocol.PartySet {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.reported.ready &^ c.reported.silent
+}
+
+// listEnvelopeRecipients returns the connection of each party that gets new
+// envelopes, and nil for the others.
+func (c *connections) listEnvelopeRecipients() (conns [protocol.PartyCount]*transport.Conn) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, id := range c.ready.ListMembers() {
+		if !c.reported.silent.Contains(id) || c.traffic[id-1].unreadBytes.Load() < maxUnreadBytes {
+			conns[id-1] = c.parties[id-1].conn
+		}
+	}
+	return conns
+}
+
+func (c *connections) broadcastRequest(request *wire.ClientRequest) {
+	frame := transport.Marshal(request)
+	for _, conn := range c.listEnvelopeRecipients() {
+		if conn != nil {
+			conn.SendFrame(frame)
+		}
+	}
+}
+
+// checkQuorum fails unless five parties are ready.
+func (c *connections) checkQuorum() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.ready.Count() >= protocol.Quorum {
+		return nil
+	}
+	return fmt.Errorf("%d of %d parties are reachable and ready, expected at least %d (missing: %s)",
+		c.ready.Count(), protocol.PartyCount, protocol.Quorum, protocol.AllParties&^c.ready)
+}

@@ -1,0 +1,105 @@
+// Package sdk is the engine behind package client. It owns the connections to the
+// parties, and verifies everything that they send.
+//
+// Requests are grouped in these ways, each under one name:
+//
+//   - A call is the requests that one caller waits for.
+//   - An envelope is the requests, of one or many calls, that the parties order
+//     together. Its submission is its state in one epoch.
+//   - A task is the requests of an envelope that are signed or read together.
+//   - A session is one attempt at a task, and a job is one party's part of it.
+package sdk
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
+)
+
+// maxUnorderedBytes bounds the envelopes that are sent and not yet ordered, below a
+// replica's quota for one submitter.
+const maxUnorderedBytes = 16 << 20
+
+// ErrClosed is the cause of a call that ended because the Engine was closed.
+var ErrClosed = errors.New("client is closed")
+
+// Config holds validated settings. Only Addresses, BurstSize and Metrics are optional.
+type Config struct {
+	Genesis      *protocol.Membership
+	Policy       *receipt.Policy
+	SubmitterID  string
+	SubmitterKey ed25519.PrivateKey
+	// Addresses overrides the genesis address of a party, numbered from 1.
+	Addresses map[int]string
+	// BurstSize is the number of requests for which the signers keep nonces ready.
+	BurstSize int
+	// CallTimeout bounds the duration of a call.
+	CallTimeout time.Duration
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
+}
+
+// Engine is safe for concurrent use.
+type Engine struct {
+	config    Config
+	clusterID protocol.Digest
+	identity  *transport.Identity
+	metrics   *metrics
+
+	admission      *admission
+	batchers       map[protocol.EnvelopeKind]*batcher
+	unorderedBytes *semaphore.Weighted
+	submissions    submissionTable
+	readiness      readinessTracker
+	epoch          atomic.Pointer[epoch]
+
+	// ctx ends at Close.
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	workers sync.WaitGroup
+}
+
+// New starts connecting to the parties, and does not wait for the connections.
+func New(config Config) (*Engine, error) {
+	identity, err := transport.NewIdentity(config.SubmitterKey)
+	if err != nil {
+		return nil, err
+	}
+	e := &Engine{
+		config:         config,
+		clusterID:      config.Genesis.ClusterID(),
+		identity:       identity,
+		metrics:        newMetrics(config.Metrics),
+		batchers:       make(map[protocol.EnvelopeKind]*batcher),
+		unorderedBytes: semaphore.NewWeighted(maxUnorderedBytes),
+		submissions:    submissionTable{activity: make(chan struct{}, 1), byID: make(map[uint64]*submission)},
+	}
+	e.ctx, e.cancel = context.WithCancelCause(context.Background())
+	e.admission = newAdmission(e.metrics)
+	if err := e.enterEpoch(config.Genesis, config.Policy); err != nil {
+		return nil, err
+	}
+	for _, kind := range []protocol.EnvelopeKind{protocol.KindRequests, protocol.KindCancellations, protocol.KindLookups, protocol.KindAllowances} {
+		e.batchers[kind] = newBatcher(func(items []item) { e.runEnvelope(kind, items) })
+	}
+	e.workers.Go(e.followEpochs)
+	e.workers.Go(e.monitorParties)
+	return e, nil
+}
+
+// Close ends the connections and the calls in progress.
+func (e *Engine) Close() {
+	e.cancel(ErrClosed)
+	e.workers.Wait()
+}

@@ -1,0 +1,170 @@
+package sdk
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/tlog/epochs"
+)
+
+// An envelope is the requests that the parties order together. It is never replaced,
+// so it has one outcome however often it is sent.
+type envelope struct {
+	engine *Engine
+	kind   protocol.EnvelopeKind
+	// items is indexed by position.
+	items   []item
+	encoded *protocol.Envelope
+	// releaseBytes returns the envelope's part of Engine.unorderedBytes, once.
+	releaseBytes func()
+	// ctx ends when every position has a result, or with the cause of those that have none.
+	ctx   context.Context
+	abort context.CancelCauseFunc
+
+	mutex      sync.Mutex // guards the fields below
+	isResolved []bool
+	openCount  int
+}
+
+// runEnvelope sends those of items that a caller still waits for, and returns once
+// each has its result and has released its load.
+func (e *Engine) runEnvelope(kind protocol.EnvelopeKind, items []item) {
+	startedAt := time.Now()
+	byteCount := int64(measureItems(items).byteCount)
+	if e.unorderedBytes.Acquire(e.ctx, byteCount) != nil {
+		byteCount = 0 // The Engine is closed, so the envelope ends at once.
+	}
+	releaseBytes := sync.OnceFunc(func() { e.unorderedBytes.Release(byteCount) })
+	defer releaseBytes()
+	if items = e.removeAbandoned(items); len(items) == 0 {
+		return
+	}
+	sent := &envelope{
+		engine: e, kind: kind, items: items, releaseBytes: releaseBytes,
+		encoded:    e.encodeEnvelope(kind, items),
+		isResolved: make([]bool, len(items)),
+		openCount:  len(items),
+	}
+	// The timeout only frees the envelope. Each call has its own, which ends earlier.
+	ctx, cancel := context.WithTimeout(e.ctx, e.config.CallTimeout+signingAllowance)
+	defer cancel()
+	sent.ctx, sent.abort = context.WithCancelCause(ctx)
+	sent.submitInEachEpoch()
+	unknown := Result{Err: context.Cause(sent.ctx)}
+	sent.resolvePositions(sent.listPositions(), false, func(int) Result { return unknown })
+	e.metrics.envelopeRequests.Observe(float64(len(items)))
+	e.metrics.envelopeSeconds.Observe(time.Since(startedAt).Seconds())
+}
+
+func measureItems(items []item) (total load) {
+	for i := range items {
+		total = total.addLoad(items[i].load)
+	}
+	return total
+}
+
+// removeAbandoned releases the load of the items that no caller waits for.
+func (e *Engine) removeAbandoned(items []item) []item {
+	var removed load
+	items = slices.DeleteFunc(items, func(candidate item) bool {
+		isAbandoned := candidate.call.isAbandoned()
+		if isAbandoned {
+			removed = removed.addLoad(candidate.load)
+		}
+		return isAbandoned
+	})
+	if removed.requestCount > 0 {
+		e.admission.releaseLoad(time.Now(), removed, nil)
+	}
+	return items
+}
+
+func (e *Engine) encodeEnvelope(kind protocol.EnvelopeKind, items []item) *protocol.Envelope {
+	builder := protocol.NewEnvelopeBuilderOfKind(kind, e.config.SubmitterID)
+	for i := range items {
+		if request := &items[i].Request; !builder.AddRequest(request.RequestID, request.KeyID, request.Message) {
+			panic(fmt.Sprintf("sdk: request %d of %d exceeds an envelope limit", i, len(items)))
+		}
+	}
+	encoded, err := protocol.ParseEnvelope(builder.Sign(e.clusterID, time.Now().Add(protocol.DefaultEnvelopeLifetime), e.config.SubmitterKey))
+	if err != nil {
+		panic(fmt.Sprintf("sdk: the envelope of %d validated requests is invalid: %v", len(items), err))
+	}
+	return encoded
+}
+
+// submitInEachEpoch returns once ctx has ended.
+func (v *envelope) submitInEachEpoch() {
+	for v.ctx.Err() == nil {
+		current := v.engine.epoch.Load()
+		runSubmission(v, current)
+		if !epochs.HasEnded(current.ctx) && v.ctx.Err() == nil {
+			v.abort(context.Cause(current.ctx))
+		}
+		select {
+		case <-current.replaced:
+		case <-v.ctx.Done():
+		}
+	}
+}
+
+func (v *envelope) listPositions() []uint32 {
+	positions := make([]uint32, len(v.items))
+	for i := range positions {
+		positions[i] = uint32(i)
+	}
+	return positions
+}
+
+// resolvePositions delivers getResult(i) to positions[i], unless that has a result.
+// isAnswered means that the results come from the cluster, and so measure its capacity.
+func (v *envelope) resolvePositions(positions []uint32, isAnswered bool, getResult func(i int) Result) {
+	var resolved load
+	var answered *ticket
+	v.mutex.Lock()
+	for i, position := range positions {
+		if v.isResolved[position] {
+			continue
+		}
+		v.isResolved[position] = true
+		v.openCount--
+		v.items[position].deliverResult(getResult(i))
+		resolved = resolved.addLoad(v.items[position].load)
+		if isAnswered {
+			answered = &v.items[position].call.ticket
+		}
+	}
+	isFinished := v.openCount == 0
+	v.mutex.Unlock()
+	if resolved.requestCount > 0 {
+		v.engine.admission.releaseLoad(time.Now(), resolved, answered)
+	}
+	if isFinished {
+		v.abort(nil)
+	}
+}
+
+// hasOpenPosition reports whether one of positions has no result.
+func (v *envelope) hasOpenPosition(positions []uint32) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return slices.ContainsFunc(positions, func(position uint32) bool { return !v.isResolved[position] })
+}
+
+// dropAbandoned resolves the positions that no caller waits for, so that their tasks
+// end. It is for an ordered envelope: until then the parties hold its load.
+func (v *envelope) dropAbandoned() {
+	var abandoned []uint32
+	for position := range v.items {
+		if v.items[position].call.isAbandoned() {
+			abandoned = append(abandoned, uint32(position))
+		}
+	}
+	v.resolvePositions(abandoned, false, func(i int) Result {
+		return Result{Err: context.Cause(v.items[abandoned[i]].call.ctx)}
+	})
+}

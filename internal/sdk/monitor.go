@@ -1,0 +1,147 @@
+package sdk
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/platform/wait"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// The time between pings while calls are in progress, and while none is.
+const (
+	busyPingInterval = 25 * time.Millisecond
+	idlePingInterval = 500 * time.Millisecond
+)
+
+// submissionTable holds the submissions in flight.
+type submissionTable struct {
+	lastID atomic.Uint64
+	// activity ends an idle interval of monitorParties.
+	activity chan struct{}
+	// hasAbandonedCall is set when a caller leaves, and cleared by monitorParties.
+	hasAbandonedCall atomic.Bool
+	lastFailure      atomic.Pointer[failureRecord]
+
+	mutex sync.Mutex // guards byID
+	byID  map[uint64]*submission
+}
+
+// failureRecord is a party's failure, which the error of a later timeout cites.
+type failureRecord struct {
+	description string
+	receivedAt  time.Time
+}
+
+func (t *submissionTable) signalActivity() { wait.SendSignal(t.activity) }
+
+func (t *submissionTable) addSubmission(s *submission) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.byID[s.id] = s
+	t.signalActivity()
+}
+
+func (t *submissionTable) removeSubmission(s *submission) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.byID, s.id)
+}
+
+// findSubmission returns nil unless the submission belongs to current.
+func (t *submissionTable) findSubmission(id uint64, current *epoch) *submission {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if s := t.byID[id]; s != nil && s.epoch == current {
+		return s
+	}
+	return nil
+}
+
+// listSubmissions returns the oldest first.
+func (t *submissionTable) listSubmissions() []*submission {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	submissions := make([]*submission, 0, len(t.byID))
+	for _, id := range slices.Sorted(maps.Keys(t.byID)) {
+		submissions = append(submissions, t.byID[id])
+	}
+	return submissions
+}
+
+// serveConnection dispatches the responses of one party until conn ends.
+func (e *Engine) serveConnection(current *epoch, id protocol.PartyID, conn *transport.Conn) {
+	current.coordinator.AddConnection(id, conn)
+	defer current.coordinator.RemoveConnection(id)
+	current.connections.setConnection(time.Now(), id, conn)
+	defer func() { current.connections.setConnection(time.Now(), id, nil) }()
+	for {
+		frame, err := conn.ReceiveFrame()
+		if err != nil {
+			return
+		}
+		e.metrics.receivedBytes.Add(float64(len(frame)))
+		response := new(wire.ClientResponse)
+		if transport.Unmarshal(frame, response) != nil || e.handleResponse(current, id, response) != nil {
+			return
+		}
+	}
+}
+
+// handleResponse fails if the party is faulty.
+func (e *Engine) handleResponse(current *epoch, id protocol.PartyID, response *wire.ClientResponse) error {
+	now := time.Now()
+	current.connections.recordResponse(now, id)
+	switch body := response.Body.(type) {
+	case *wire.ClientResponse_Pong:
+		e.readiness.recordAnswer(id, body.Pong.GetReadiness(), now)
+		current.connections.handlePong(now, id, body.Pong.GetCaughtUp())
+	case *wire.ClientResponse_EpochProof:
+		return current.follower.ReceiveProof(body.EpochProof)
+	case *wire.ClientResponse_Keys:
+		current.keys.addAnswers(id, body.Keys.GetKeys())
+	case *wire.ClientResponse_Outcome:
+		if s := e.submissions.findSubmission(body.Outcome.GetCallId(), current); s != nil {
+			s.handleOutcome(id, body.Outcome)
+		}
+	case *wire.ClientResponse_Failure:
+		if s := e.submissions.findSubmission(body.Failure.GetCallId(), current); s != nil {
+			s.handleFailure(now, id, body.Failure)
+		}
+	default:
+		return current.coordinator.HandleResponse(id, response)
+	}
+	return nil
+}
+
+// monitorParties pings the parties, gives the unordered envelopes to those that lack
+// them, and ends the work of callers that have left, until the Engine is closed.
+func (e *Engine) monitorParties() {
+	for wait.SleepFor(e.ctx, busyPingInterval) == nil {
+		now, current := time.Now(), e.epoch.Load()
+		current.connections.sendPings(now)
+		isIdle := e.admission.reviewWaiters(now)
+		recipients := current.connections.listEnvelopeRecipients()
+		hasAbandonedCall := e.submissions.hasAbandonedCall.Swap(false)
+		for _, s := range e.submissions.listSubmissions() {
+			if s.epoch == current {
+				s.broadcastEnvelope(now, recipients)
+			}
+			if hasAbandonedCall && s.isOrdered() {
+				s.dropAbandoned()
+			}
+		}
+		if isIdle && current.connections.checkQuorum() == nil {
+			select {
+			case <-e.submissions.activity:
+			case <-time.After(idlePingInterval):
+			case <-e.ctx.Done():
+			}
+		}
+	}
+}

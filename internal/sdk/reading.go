@@ -1,0 +1,171 @@
+package sdk
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/purlane/custody/internal/coordinator"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
+)
+
+// messageSearchTimeout bounds the wait for a message that the first party lacked.
+const messageSearchTimeout = time.Second
+
+// loggedRequest is the verified entry that owns the request ID of a position.
+type loggedRequest struct {
+	position uint32
+	index    uint64
+	entry    receipt.RequestEntry
+	// isExpected means that the entry has the key and message that the caller expects.
+	isExpected bool
+	// message is empty while neither the caller nor a party has supplied it.
+	message []byte
+}
+
+// readPositions resolves the positions of a lookup or cancellation that have an entry.
+func (s *submission) readPositions(positions []uint32) {
+	for part := range splitEvenly(positions, wire.MaxReadItems) {
+		s.workers.Go(func() { s.resolveOwners(part) })
+	}
+}
+
+// resolveOwners reads the entries of positions from one party. The requests whose
+// messages it lacks delay no other.
+func (s *submission) resolveOwners(positions []uint32) {
+	proven, source := s.runReadingTask(s.ctx, positions, protocol.AllParties)
+	if proven == nil {
+		return
+	}
+	var complete, incomplete []loggedRequest
+	var cancelled []uint32
+	var cancellations []*receipt.Cancellation
+	for i, position := range positions {
+		request := &s.items[position].Request
+		entry, err := receipt.ParseRequestEntry(proven.Entries[i])
+		if err != nil {
+			cancelled = append(cancelled, position)
+			cancellations = append(cancellations, &receipt.Cancellation{RequestID: request.RequestID, Entry: proven.Entries[i], Proof: proven.getProof(i)})
+			continue
+		}
+		logged := loggedRequest{position: position, index: proven.Indexes[i], entry: entry, message: proven.Messages[i]}
+		hasMessage := len(request.Message) > 0 && entry.Commitment == receipt.ComputeCommitment(proven.getSalt(i), request.Message)
+		logged.isExpected = (hasMessage || len(request.Message) == 0) && (request.KeyID == "" || request.KeyID == string(entry.KeyID))
+		if hasMessage {
+			logged.message = request.Message
+		}
+		if len(logged.message) > 0 {
+			complete = append(complete, logged)
+		} else {
+			incomplete = append(incomplete, logged)
+		}
+	}
+	s.workers.Go(func() { s.resolveLogged(complete) })
+	if len(incomplete) > 0 {
+		s.workers.Go(func() {
+			s.searchMessages(incomplete, s.epoch.connections.getResponsive()&^source)
+			s.resolveLogged(incomplete)
+		})
+	}
+	if len(cancelled) == 0 {
+		return
+	}
+	if note := s.waitForNote(proven.head); note != nil {
+		s.resolvePositions(cancelled, true, func(i int) Result {
+			cancellations[i].Proof.Checkpoint = note
+			return Result{Err: &CancelledError{cancellations[i]}}
+		})
+	}
+}
+
+// searchMessages asks all of sources at once for the messages of requests, until it
+// has them all or messageSearchTimeout has passed.
+func (s *submission) searchMessages(requests []loggedRequest, sources protocol.PartySet) {
+	ctx, cancel := context.WithTimeout(s.ctx, messageSearchTimeout)
+	defer cancel()
+	positions := make([]uint32, len(requests))
+	for i := range requests {
+		positions[i] = requests[i].position
+	}
+	var mutex sync.Mutex // guards requests
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	for _, source := range sources.ListMembers() {
+		readers.Go(func() {
+			proven, _ := s.runReadingTask(ctx, positions, protocol.NewPartySet(source))
+			if proven == nil {
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			for i, message := range proven.Messages {
+				if len(message) > 0 {
+					requests[i].message = message
+				}
+			}
+			if !slices.ContainsFunc(requests, func(logged loggedRequest) bool { return len(logged.message) == 0 }) {
+				cancel()
+			}
+		})
+	}
+}
+
+// resolveLogged signs those of requests that are as expected and have their messages.
+func (s *submission) resolveLogged(requests []loggedRequest) {
+	var signed, failed []uint32
+	var causes []error
+	for _, logged := range requests {
+		switch {
+		case !logged.isExpected:
+			conflict := &ConflictError{Index: logged.index, SubmitterID: string(logged.entry.SubmitterID), KeyID: string(logged.entry.KeyID), Message: logged.message}
+			failed, causes = append(failed, logged.position), append(causes, conflict)
+		case len(logged.message) == 0:
+			failed, causes = append(failed, logged.position), append(causes, ErrArchived)
+		default:
+			request := &s.items[logged.position].Request
+			request.KeyID, request.Message = string(logged.entry.KeyID), logged.message
+			signed = append(signed, logged.position)
+		}
+	}
+	if s.ctx.Err() != nil {
+		return // A search that the epoch's end cut short proves nothing.
+	}
+	s.resolvePositions(failed, true, func(i int) Result { return Result{Err: causes[i]} })
+	s.signPositions(signed)
+}
+
+// runReadingTask returns the verified entries of positions and the one of sources
+// that sent them, or nil if ctx ends.
+func (s *submission) runReadingTask(ctx context.Context, positions []uint32, sources protocol.PartySet) (*evidence, protocol.PartySet) {
+	task := s.epoch.coordinator.StartTask(coordinator.TaskOptions{Holders: sources, Threshold: 1})
+	defer task.Close()
+	for {
+		kind, session, err := task.WaitForEvent(ctx)
+		switch {
+		case err != nil:
+			return nil, 0
+		case kind == coordinator.EventStarted:
+			s.sendJobs(session, &wire.Job{Kind: wire.Job_KIND_READ, Positions: positions})
+		case kind == coordinator.EventComplete:
+			proven, err := s.verifyEvidence(positions, session.Results[0], s.matchOwner)
+			if err == nil {
+				session.ReportVerdict(0, nil)
+				return proven, session.Signers
+			}
+			session.ReportVerdict(session.Signers, err)
+		}
+	}
+}
+
+// matchOwner checks that entry i owns the request ID, and that its message, unless
+// it is absent, opens the entry's commitment.
+func (s *submission) matchOwner(v *evidence, i int) bool {
+	if len(v.Messages) != len(v.Entries) || string(receipt.ParseRequestID(v.Entries[i])) != s.items[v.positions[i]].RequestID {
+		return false
+	}
+	entry, err := receipt.ParseRequestEntry(v.Entries[i])
+	return err != nil || len(v.Messages[i]) == 0 || entry.Commitment == receipt.ComputeCommitment(v.getSalt(i), v.Messages[i])
+}

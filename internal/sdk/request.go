@@ -1,0 +1,67 @@
+package sdk
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
+)
+
+// Request has valid fields, of those that its envelope's kind needs. The KeyID and
+// Message of a lookup or cancellation, where set, are what the caller expects in the log.
+type Request struct {
+	RequestID string
+	KeyID     string
+	Message   []byte
+}
+
+// getLoad returns the work that the request adds to an envelope.
+func (r *Request) getLoad() load {
+	const lengthPrefixSize = 4
+	return load{1, lengthPrefixSize + len(r.RequestID) + len(r.KeyID) + protocol.SaltSize + len(r.Message)}
+}
+
+// Result has exactly one field. An error that is not of this file leaves the outcome
+// of the request unknown.
+type Result struct {
+	Receipt *receipt.Receipt
+	Err     error
+}
+
+var (
+	// ErrOverloaded means that admission refused the call.
+	ErrOverloaded = errors.New("more requests arrive than the cluster signs")
+	// ErrArchived means that the request is proven to be logged, but cannot be signed.
+	ErrArchived = errors.New("request_id is logged, but no party supplied its message; send the request again to get its receipt")
+)
+
+// RefusalError is a refusal that three parties gave.
+type RefusalError struct {
+	Code   wire.Refusal_Code
+	Detail string
+}
+
+func (e *RefusalError) Error() string { return e.Detail }
+
+// CancelledError has the verified cancellation that owns the request ID.
+type CancelledError struct{ Cancellation *receipt.Cancellation }
+
+func (e *CancelledError) Error() string {
+	return fmt.Sprintf("request_id is cancelled by log entry %d", e.Cancellation.Proof.Index)
+}
+
+// ConflictError describes a verified entry that has the request ID, but not the
+// expected key or message.
+type ConflictError struct {
+	Index       uint64
+	SubmitterID string
+	KeyID       string
+	// Message is empty if no party supplied it.
+	Message []byte
+}
+
+func (e *ConflictError) Error() string {
+	return fmt.Sprintf("request_id is logged with another key_id or message, by submitter %q with key %q in log entry %d", e.SubmitterID, e.KeyID, e.Index)
+}

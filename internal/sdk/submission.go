@@ -1,0 +1,196 @@
+package sdk
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/purlane/custody/internal/coordinator"
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/platform/wait"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// A party that answered with a failure gets the envelope again after a backoff.
+const (
+	minResendDelay = 50 * time.Millisecond
+	maxResendDelay = time.Second
+)
+
+// A submission gets an envelope ordered and its positions resolved, within one epoch.
+type submission struct {
+	*envelope
+	epoch *epoch
+	id    uint64
+	frame []byte
+	// keys holds the key of each position that is being signed.
+	keys []*signingKey
+	// ctx ends with the envelope or the epoch, and stops the workers.
+	ctx     context.Context
+	workers sync.WaitGroup
+
+	// ordered is closed once the next two fields are set, unless every position is
+	// refused.
+	ordered   chan struct{}
+	isRefused []bool
+	head      *treeHead
+
+	mutex sync.Mutex // guards the fields below
+	// conns holds the connection on which each party has the envelope, or nil.
+	conns       [protocol.PartyCount]*transport.Conn
+	outcomes    answerTally
+	notAdmitted protocol.PartySet
+	resendAt    time.Time
+	backoff     wait.Backoff
+}
+
+// runSubmission returns once sent or current has ended.
+func runSubmission(sent *envelope, current *epoch) {
+	s := &submission{
+		envelope: sent, epoch: current, id: sent.engine.submissions.lastID.Add(1),
+		keys:      make([]*signingKey, len(sent.items)),
+		ordered:   make(chan struct{}),
+		isRefused: make([]bool, len(sent.items)),
+		backoff:   wait.Backoff{Min: minResendDelay, Max: maxResendDelay},
+	}
+	var cancel context.CancelFunc
+	s.ctx, cancel = context.WithCancel(sent.ctx)
+	defer cancel()
+	defer context.AfterFunc(current.ctx, cancel)()
+	s.frame = transport.Marshal(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{CallId: s.id, Envelope: sent.encoded.Frame}}})
+	s.engine.submissions.addSubmission(s)
+	defer s.engine.submissions.removeSubmission(s)
+
+	s.broadcastEnvelope(time.Now(), current.connections.listEnvelopeRecipients())
+	s.workers.Go(s.signTreeHead)
+	if s.kind == protocol.KindRequests {
+		s.workers.Go(func() { s.signPositions(s.listPositions()) })
+	}
+	select {
+	case <-s.ordered:
+		s.releaseBytes()
+		s.dropAbandoned()
+		if s.kind != protocol.KindRequests {
+			s.readPositions(s.removeRefused(s.listPositions()))
+		}
+	case <-s.ctx.Done():
+	}
+	<-s.ctx.Done()
+	s.workers.Wait()
+	s.releaseEnvelope()
+}
+
+// removeRefused returns those of positions that have an entry. It requires the outcome.
+func (s *submission) removeRefused(positions []uint32) []uint32 {
+	logged := make([]uint32, 0, len(positions))
+	for _, position := range positions {
+		if !s.isRefused[position] {
+			logged = append(logged, position)
+		}
+	}
+	return logged
+}
+
+func (s *submission) isOrdered() bool {
+	select {
+	case <-s.ordered:
+		return true
+	default:
+		return false
+	}
+}
+
+// broadcastEnvelope sends the envelope on conns, until it is ordered.
+func (s *submission) broadcastEnvelope(now time.Time, conns [protocol.PartyCount]*transport.Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !now.Before(s.resendAt) && !s.isOrdered() {
+		s.sendEnvelope(conns)
+	}
+}
+
+// sendEnvelope sends the envelope on each of conns that is not nil and lacks it. It
+// requires the mutex.
+func (s *submission) sendEnvelope(conns [protocol.PartyCount]*transport.Conn) {
+	for i, conn := range conns {
+		if conn != nil && s.conns[i] != conn && s.ctx.Err() == nil && conn.Context().Err() == nil {
+			s.conns[i] = conn
+			conn.SendFrame(s.frame)
+			s.epoch.connections.traffic[i].unreadBytes.Add(int64(len(s.frame)))
+			s.engine.metrics.sentBytes.Add(float64(len(s.frame)))
+		}
+	}
+}
+
+// sendJobs sends job to the signers of session, each of which gets the envelope first.
+func (s *submission) sendJobs(session *coordinator.Session, job *wire.Job) {
+	s.mutex.Lock()
+	s.sendEnvelope(session.Conns)
+	s.mutex.Unlock()
+	job.CallId = s.id
+	s.engine.metrics.sentBytes.Add(float64(session.SendJobs(job)))
+}
+
+// releaseEnvelope lets the parties forget the submission.
+func (s *submission) releaseEnvelope() {
+	release := transport.Marshal(&wire.ClientRequest{Body: &wire.ClientRequest_Release{Release: s.id}})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, conn := range s.conns {
+		if conn != nil {
+			conn.SendFrame(release)
+		}
+	}
+}
+
+// handleOutcome accepts an outcome that three parties have given. They match in
+// every byte, so a faulty party cannot select the detail that the caller sees.
+func (s *submission) handleOutcome(id protocol.PartyID, outcome *wire.Outcome) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isOrdered() || !s.isWellFormed(outcome) || !s.outcomes.addAnswer(id, outcome) {
+		return
+	}
+	refused := make([]uint32, len(outcome.Refusals))
+	for i, refusal := range outcome.Refusals {
+		refused[i], s.isRefused[refusal.Position] = refusal.Position, true
+	}
+	s.resolvePositions(refused, true, func(i int) Result {
+		return Result{Err: &RefusalError{outcome.Refusals[i].Code, outcome.Refusals[i].Detail}}
+	})
+	if len(refused) < len(s.items) {
+		s.head = s.epoch.heads.getHead(outcome.TreeSize, [32]byte(outcome.TreeRoot))
+		close(s.ordered)
+	}
+}
+
+func (s *submission) isWellFormed(outcome *wire.Outcome) bool {
+	nextPosition := int64(0)
+	for _, refusal := range outcome.Refusals {
+		position := int64(refusal.GetPosition())
+		if position < nextPosition || position >= int64(len(s.items)) {
+			return false
+		}
+		nextPosition = position + 1
+	}
+	return len(outcome.Refusals) == len(s.items) || len(outcome.TreeRoot) == 32
+}
+
+func (s *submission) handleFailure(now time.Time, id protocol.PartyID, failure *wire.Failure) {
+	description := fmt.Sprintf("%s answered %s %.200q", id, failure.Reason, failure.Detail)
+	s.engine.submissions.lastFailure.Store(&failureRecord{description, now})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.conns[id-1] = nil
+	if !now.Before(s.resendAt) {
+		s.resendAt = now.Add(s.backoff.NextDelay())
+	}
+	if failure.Reason == wire.Failure_REASON_NOT_ADMITTED {
+		s.notAdmitted = s.notAdmitted.With(id)
+	}
+	if count := s.notAdmitted.Count(); count >= protocol.Quorum {
+		s.abort(fmt.Errorf("%d parties did not admit the request; check the submitter's ID and key, and the clock (last failure: %s)", count, description))
+	}
+}
