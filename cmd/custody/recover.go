@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/purlane/custody/internal/config"
-	"github.com/purlane/custody/internal/replica"
+	"github.com/purlane/custody/internal/operator/datadir"
 )
 
 type recoverCommand struct {
@@ -28,7 +28,7 @@ func (c *recoverCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	if err := replica.ForceRecovery(configuration); err != nil {
+	if err := datadir.ForceRecovery(configuration); err != nil {
 		return err
 	}
 	fmt.Printf("At its next start, the replica of %s may vote without having rejoined.\n", configuration.Party)

@@ -6,7 +6,7 @@ import (
 	"runtime"
 
 	"github.com/purlane/custody/internal/config"
-	"github.com/purlane/custody/internal/replica"
+	"github.com/purlane/custody/internal/replica/node"
 )
 
 type replicaCommand struct {
@@ -22,5 +22,5 @@ func (c *replicaCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if c.Cores > 0 {
 		runtime.GOMAXPROCS(min(int(c.Cores), runtime.GOMAXPROCS(0)))
 	}
-	return replica.Run(ctx, configuration, logger.With("self", configuration.Party.String()))
+	return node.Run(ctx, configuration, logger.With("self", configuration.Party.String()))
 }

@@ -11,8 +11,8 @@ import (
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/operator/datadir"
 	"github.com/purlane/custody/internal/operator/storecheck"
-	"github.com/purlane/custody/internal/replica"
 	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/internal/replica/storesync"
 	"github.com/purlane/custody/internal/verify/audit"
@@ -36,7 +36,7 @@ func (f *storeFlags) useStore(logger *slog.Logger, use func(*storage.Store) erro
 	if err != nil {
 		return err
 	}
-	store, err := replica.OpenStore(configuration, logger)
+	store, err := datadir.OpenStore(configuration, logger)
 	if err != nil {
 		return err
 	}
@@ -96,7 +96,7 @@ func (c *storeOpenCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if c.Index != nil {
 		query.Index = *c.Index
 	}
-	index, record, err := replica.ReadOpening(ctx, configuration, logger, query)
+	index, record, err := datadir.ReadOpening(ctx, configuration, logger, query)
 	if err != nil {
 		return err
 	}
@@ -120,7 +120,7 @@ func (c *storeArchiveCommand) Run(ctx context.Context) error {
 		return err
 	}
 	options := storage.ArchiveOptions{Destination: c.To, Before: c.Before, SkipsDamaged: c.SkipDamaged}
-	summary, err := storage.ArchiveBlocks(ctx, replica.GetStoreDirectory(configuration.DataDirectory), options)
+	summary, err := storage.ArchiveBlocks(ctx, storage.GetDirectory(configuration.DataDirectory), options)
 	if err == nil || summary.SegmentCount > 0 || summary.SkippedBlockCount > 0 {
 		c.printSummary(summary)
 	}

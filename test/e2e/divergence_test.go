@@ -17,7 +17,6 @@ import (
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/replica"
 	"github.com/purlane/custody/internal/replica/chain"
 	"github.com/purlane/custody/internal/replica/state"
 	"github.com/purlane/custody/internal/replica/storage"
@@ -36,7 +35,7 @@ func loadReplicaConfig(running *cluster.Cluster, id protocol.PartyID) *config.Re
 func editStore(t *testing.T, running *cluster.Cluster, id protocol.PartyID, edit func(*storage.Store, *state.Machine, protocol.FinalizedBlock)) {
 	cluster.RequireNoError(t, running.GetParty(id).Replica.Stop())
 	configuration := loadReplicaConfig(running, id)
-	store := assert.RequireValue(storage.Open(replica.GetStoreDirectory(configuration.DataDirectory), slog.New(slog.DiscardHandler), nil))
+	store := assert.RequireValue(storage.Open(storage.GetDirectory(configuration.DataDirectory), slog.New(slog.DiscardHandler), nil))
 	machine, last, err := chain.RestoreMachine(configuration.Membership, store, func(chain.AppliedBlock) {})
 	cluster.RequireNoError(t, err)
 	edit(store, machine, last)

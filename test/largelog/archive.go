@@ -10,7 +10,6 @@ import (
 
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/replica"
 	"github.com/purlane/custody/internal/replica/storage"
 )
 
@@ -34,7 +33,7 @@ func ArchiveMessages(ctx context.Context, directory string, parties protocol.Par
 	for _, id := range parties.ListMembers() {
 		archivers.Go(func() error {
 			archive := storage.ArchiveOptions{Destination: filepath.Join(directory, "archive-"+id.String()), Before: time.Now().Add(time.Hour)}
-			summary, err := storage.ArchiveBlocks(ctx, replica.GetStoreDirectory(replicas[id-1].DataDirectory), archive)
+			summary, err := storage.ArchiveBlocks(ctx, storage.GetDirectory(replicas[id-1].DataDirectory), archive)
 			if err == nil && summary.Height == 0 {
 				return fmt.Errorf("%s archived nothing: %s", id, summary.StopReason)
 			}

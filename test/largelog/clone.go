@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/operator/datadir"
 	"github.com/purlane/custody/internal/platform/durable"
-	"github.com/purlane/custody/internal/replica"
 	"github.com/purlane/custody/internal/replica/storage"
 )
 
@@ -17,7 +17,7 @@ import (
 func findLongestStore(replicas []*config.Replica) (longest string, err error) {
 	var longestHeight uint64
 	for _, party := range replicas {
-		directory := replica.GetStoreDirectory(party.DataDirectory)
+		directory := storage.GetDirectory(party.DataDirectory)
 		store, err := storage.Open(directory, slog.New(slog.DiscardHandler), nil)
 		if err != nil {
 			return "", err
@@ -43,10 +43,10 @@ func cloneStore(replicas []*config.Replica, source string) error {
 				err = errors.Join(err, os.RemoveAll(path))
 			}
 		}
-		if destination := replica.GetStoreDirectory(party.DataDirectory); destination != source {
+		if destination := storage.GetDirectory(party.DataDirectory); destination != source {
 			err = errors.Join(err, cloneDirectory(source, destination))
 		}
-		if err := errors.Join(err, replica.ForceRecovery(party)); err != nil {
+		if err := errors.Join(err, datadir.ForceRecovery(party)); err != nil {
 			return err
 		}
 	}

@@ -22,7 +22,7 @@ import (
 	"github.com/purlane/custody/internal/operator/submit"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
-	"github.com/purlane/custody/internal/replica"
+	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 	"github.com/purlane/custody/test/cluster"
@@ -103,7 +103,7 @@ func (h *longHistory) checkOldRequests(t *testing.T) {
 
 // flipBit damages the middle of one party's file.
 func (h *longHistory) flipBit(t *testing.T, id protocol.PartyID, pattern string) {
-	path := assert.RequireValue(filepath.Glob(filepath.Join(replica.GetStoreDirectory(h.GetParty(id).DataDirectory), pattern)))[0]
+	path := assert.RequireValue(filepath.Glob(filepath.Join(storage.GetDirectory(h.GetParty(id).DataDirectory), pattern)))[0]
 	assert.RequireNoError(t, CopyFile(path, path))
 	data := assert.RequireValue(os.ReadFile(path))
 	data[len(data)/2] ^= 1

@@ -11,8 +11,8 @@ import (
 	"strconv"
 
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/operator/datadir"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/replica"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -65,7 +65,7 @@ func InitializeParty(directory string, genesis *protocol.Membership, options Par
 		return files, err
 	}
 	dataDirectory := cmp.Or(options.DataDirectory, filepath.Join(directory, DataDirectoryName))
-	if err := replica.InitializeDataDirectory(dataDirectory, genesis, files.ID); err != nil {
+	if err := datadir.InitializeDataDirectory(dataDirectory, genesis, files.ID); err != nil {
 		return nil, fmt.Errorf("write the first-start marker in %s: %w", dataDirectory, err)
 	}
 	return files, nil

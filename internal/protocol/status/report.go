@@ -4,6 +4,20 @@ package status
 
 import "github.com/purlane/custody/internal/protocol"
 
+// Phase is what a replica's process is doing.
+type Phase string
+
+const (
+	// PhaseRestoring is from a start or a snapshot until the store is complete and replayed.
+	PhaseRestoring Phase = "restoring"
+	// PhaseMember is the only phase in which a replica takes part in consensus.
+	PhaseMember Phase = "member"
+	// PhaseStandby is that of a replica whose key no epoch lists yet.
+	PhaseStandby Phase = "standby"
+	// PhaseRetired is that of a replica whose key only earlier epochs list.
+	PhaseRetired Phase = "retired"
+)
+
 // Report is one replica's unsigned description of itself and its peers. It is
 // for operators: nothing may depend on its truth.
 type Report struct {
@@ -11,6 +25,7 @@ type Report struct {
 	Epoch   uint32           `json:"epoch"`
 	Party   protocol.PartyID `json:"party"`
 	Version string           `json:"version"`
+	Phase   Phase            `json:"phase"`
 	// CanSign is true if, as far as the replica knows, five ready parties with
 	// signers reach each other. Problems names the others, and Summary is its text.
 	CanSign  bool      `json:"can_sign"`
@@ -18,6 +33,8 @@ type Report struct {
 	Summary  string    `json:"summary"`
 	// Ready is true if the replica has caught up and serves requests.
 	Ready bool `json:"ready"`
+	// Voting is true if the replica has caught up and recovery allows its votes.
+	Voting bool `json:"voting"`
 	// Recovery is the consensus recovery phase.
 	Recovery string `json:"recovery"`
 	// Stale is true from detecting an old or empty disk until rejoining.

@@ -125,7 +125,8 @@ func TestIdleCheckpointIsRefreshedWithoutANewLogSignature(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		collector, _ := newTestCollector()
 		signCount := 0
-		publisher := NewPublisher(collector, func(_ context.Context, _ *wire.Checkpoint) ([]byte, error) {
+		var output Published
+		publisher := NewPublisher(collector, &output, func(_ context.Context, _ *wire.Checkpoint) ([]byte, error) {
 			signCount++
 			return []byte("signature"), nil
 		}, func(published *wire.Checkpoint) []byte {
@@ -138,7 +139,7 @@ func TestIdleCheckpointIsRefreshedWithoutANewLogSignature(t *testing.T) {
 		for range 3 {
 			receiveFrom(collector, 5, 2, 3, 4, 5)
 			synctest.Wait()
-			if note, size := publisher.GetPublished(); size != 5 || string(note) != "signature"+time.Now().String() || signCount != 1 {
+			if note, size := output.GetNote(); size != 5 || string(note) != "signature"+time.Now().String() || signCount != 1 {
 				t.Fatalf("published size %d cosigned at %s after %d log signatures, at %s", size, note, signCount, time.Now())
 			}
 			time.Sleep(time.Second)
@@ -230,7 +231,8 @@ func TestPublisherKeepsItsDeadlineWithFewSessions(t *testing.T) {
 		const blockInterval, blockCount = 5 * time.Millisecond, 200
 		collector, _ := newTestCollector()
 		sessionCount := 0
-		publisher := NewPublisher(collector, func(ctx context.Context, _ *wire.Checkpoint) ([]byte, error) {
+		var output Published
+		publisher := NewPublisher(collector, &output, func(ctx context.Context, _ *wire.Checkpoint) ([]byte, error) {
 			sessionCount++
 			return nil, wait.SleepFor(ctx, roundTrip)
 		}, func(*wire.Checkpoint) []byte { return nil })
@@ -241,7 +243,7 @@ func TestPublisherKeepsItsDeadlineWithFewSessions(t *testing.T) {
 			time.Sleep(blockInterval)
 			synctest.Wait()
 			// The cosignatures take half of a round trip after finality.
-			if _, published := publisher.GetPublished(); time.Duration(size-published)*blockInterval > 100*time.Millisecond+roundTrip*3/2 {
+			if _, published := output.GetNote(); time.Duration(size-published)*blockInterval > 100*time.Millisecond+roundTrip*3/2 {
 				t.Fatalf("size %d is published when size %d is cosigned", published, size)
 			}
 		}

@@ -22,28 +22,38 @@ type LogSigner func(ctx context.Context, cosigned *wire.Checkpoint) ([]byte, err
 // NoteFormatter returns the signed note of a checkpoint with a log signature.
 type NoteFormatter func(published *wire.Checkpoint) []byte
 
-// Publisher keeps the latest checkpoint that has both a quorum of cosignatures
-// and the log key's signature. It is safe for concurrent use.
-type Publisher struct {
-	collector *Collector
-	sign      LogSigner
-	format    NoteFormatter
-
+// Published holds the latest checkpoint that has both a quorum of cosignatures and
+// the log key's signature. The zero value has none. It is safe for concurrent use.
+type Published struct {
 	mutex sync.Mutex // guards the fields below
 	note  []byte
 	size  uint64
 }
 
-// NewPublisher returns a publisher of collector's checkpoints.
-func NewPublisher(collector *Collector, sign LogSigner, format NoteFormatter) *Publisher {
-	return &Publisher{collector: collector, sign: sign, format: format}
-}
-
-// GetPublished returns the published checkpoint's note and size, or nil and 0.
-func (p *Publisher) GetPublished() (note []byte, size uint64) {
+// GetNote returns the published checkpoint's note and size, or nil and 0.
+func (p *Published) GetNote() (note []byte, size uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.note, p.size
+}
+
+func (p *Published) setNote(note []byte, size uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.note, p.size = note, size
+}
+
+// Publisher obtains the log key's signature on the cosigned checkpoints of one epoch.
+type Publisher struct {
+	collector *Collector
+	output    *Published
+	sign      LogSigner
+	format    NoteFormatter
+}
+
+// NewPublisher returns a publisher of collector's checkpoints to output.
+func NewPublisher(collector *Collector, output *Published, sign LogSigner, format NoteFormatter) *Publisher {
+	return &Publisher{collector: collector, output: output, sign: sign, format: format}
 }
 
 // Run publishes checkpoints until ctx ends.
@@ -73,8 +83,6 @@ func (p *Publisher) Run(ctx context.Context) {
 		}
 		published = cosigned
 		note := p.format(&wire.Checkpoint{Size: cosigned.Size, Root: cosigned.Root, Cosignatures: cosigned.Cosignatures, LogSignature: logSignature})
-		p.mutex.Lock()
-		p.note, p.size = note, cosigned.Size
-		p.mutex.Unlock()
+		p.output.setNote(note, cosigned.Size)
 	}
 }

@@ -43,6 +43,12 @@ func (h *headHistory) findHead(height uint64) *comparedHead {
 	return nil
 }
 
+func (h *headHistory) clearConflicts() {
+	for index := range h.heads {
+		h.heads[index].conflicts = nil
+	}
+}
+
 // describeHead returns nil if the head at height is not retained.
 func (h *headHistory) describeHead(height uint64) *wire.TreeHead {
 	head := h.findHead(height)

@@ -47,8 +47,10 @@ type Exchange struct {
 	local           LocalState
 	heads           headHistory
 	heightChangedAt time.Time
-	outgoing        [protocol.PartyCount]*transport.Conn
-	incoming        [protocol.PartyCount][]*stream // oldest first
+	// switchDeadline is the time until which local may be that of the previous epoch.
+	switchDeadline time.Time
+	outgoing       [protocol.PartyCount]*transport.Conn
+	incoming       [protocol.PartyCount][]*stream // oldest first
 }
 
 // stream is an incoming connection that has delivered a heartbeat.
@@ -63,10 +65,11 @@ func New(self protocol.PartyID, getLocalState func() LocalState) *Exchange {
 	return &Exchange{self: self, instanceID: rand.Uint64(), getLocalState: getLocalState, divergence: make(chan error, 1)}
 }
 
-// Run sends heartbeats, and logs each change of the diagnosis, until ctx ends. It
-// dials every peer, so that they also receive from a second process of this
+// Run sends the heartbeats of one epoch, and logs each change of the diagnosis, until
+// ctx ends. It dials every peer, so that they also receive from a second process of this
 // party that listens on another address.
 func (e *Exchange) Run(ctx context.Context, identity *transport.Identity, endpoints [protocol.PartyCount]transport.Endpoint, logger *slog.Logger) {
+	e.beginEpoch(time.Now())
 	var dialers sync.WaitGroup
 	defer dialers.Wait()
 	for _, peer := range protocol.AllParties.Without(e.self).ListMembers() {
@@ -74,6 +77,7 @@ func (e *Exchange) Run(ctx context.Context, identity *transport.Identity, endpoi
 			identity.Maintain(ctx, endpoints[peer-1], transport.LaneStatus, logger, func(conn *transport.Conn) {
 				e.mutex.Lock()
 				e.outgoing[peer-1] = conn
+				conn.Send(e.buildHeartbeat(time.Now()))
 				e.mutex.Unlock()
 				_, _ = conn.ReceiveFrame() // The peer sends no frame, so this waits for the connection to end.
 			})
@@ -82,7 +86,11 @@ func (e *Exchange) Run(ctx context.Context, identity *transport.Identity, endpoi
 	var logged status.Diagnosis
 	// The ticks of all parties are aligned, so that an idle replica wakes once for all heartbeats.
 	for wait.SleepUntil(ctx, time.Now().Truncate(sendInterval).Add(sendInterval)) == nil {
-		e.sendHeartbeats(e.getLocalState(), time.Now())
+		local := e.getLocalState()
+		if ctx.Err() != nil {
+			return // The state may be that of components that are stopping.
+		}
+		e.sendHeartbeats(local, time.Now())
 		diagnosis := e.Diagnose()
 		if !slices.EqualFunc(diagnosis, logged, func(a, b status.Problem) bool { return a.Party == b.Party && a.Cause == b.Cause }) {
 			logger.Info("cluster health changed", "can_sign", diagnosis.CanSign(), "diagnosis", diagnosis.String())
@@ -91,10 +99,25 @@ func (e *Exchange) Run(ctx context.Context, identity *transport.Identity, endpoi
 	}
 }
 
+// beginEpoch forgets the trees that the parties of an earlier epoch have reported,
+// since the faulty parties of two epochs could be three together.
+func (e *Exchange) beginEpoch(now time.Time) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.heads.clearConflicts()
+	e.switchDeadline = now.Add(stallTimeout)
+}
+
 func (e *Exchange) sendHeartbeats(local LocalState, now time.Time) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.local = local
+	// Requests wait during an epoch switch, so it is no outage unless it lasts.
+	if local.IsReady && local.SignerCount > 0 {
+		e.switchDeadline = time.Time{}
+	}
+	if isSwitching := now.Before(e.switchDeadline) && e.local.IsReady && e.local.SignerCount > 0; !isSwitching {
+		e.local = local
+	}
 	heartbeat := e.buildHeartbeat(now)
 	for index, conn := range e.outgoing {
 		if conn == nil {
@@ -108,15 +131,13 @@ func (e *Exchange) sendHeartbeats(local LocalState, now time.Time) {
 	}
 }
 
-// ServeConnection receives the heartbeats of peer until conn ends.
+// ServeConnection receives the heartbeats of peer until conn ends. The last one counts
+// until receiveTimeout, since an epoch switch also ends every connection.
 func (e *Exchange) ServeConnection(conn *transport.Conn, peer protocol.PartyID) {
 	source := &stream{conn: conn}
 	for heartbeat := new(wire.Heartbeat); conn.Receive(heartbeat) == nil; heartbeat = new(wire.Heartbeat) {
 		e.recordHeartbeat(peer, source, heartbeat, time.Now())
 	}
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.incoming[peer-1] = slices.DeleteFunc(e.incoming[peer-1], func(other *stream) bool { return other == source })
 }
 
 func (e *Exchange) recordHeartbeat(peer protocol.PartyID, source *stream, heartbeat *wire.Heartbeat, now time.Time) {

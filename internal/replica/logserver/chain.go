@@ -14,11 +14,11 @@ import (
 
 // walkChain visits the entry at index and its predecessors by previous_index,
 // until visit returns false or an entry is not a request.
-func (s *Server) walkChain(ctx context.Context, index uint64, budget *admission, visit func(index uint64, entry []byte) bool) error {
+func (v *view) walkChain(ctx context.Context, index uint64, budget *admission, visit func(index uint64, entry []byte) bool) error {
 	var cost time.Duration
 	defer func() { budget.chargeCost(cost) }()
 	for ctx.Err() == nil {
-		entry, err := s.store.ReadEntry(index)
+		entry, err := v.store.ReadEntry(index)
 		if err != nil || !visit(index, entry) || entry[0] != receipt.TypeRequest {
 			return err
 		}
@@ -33,12 +33,12 @@ func (s *Server) walkChain(ctx context.Context, index uint64, budget *admission,
 }
 
 // findHead follows the key's chain to its last entry below size.
-func (s *Server) findHead(ctx context.Context, key Key, size uint64) (uint64, error) {
+func (v *view) findHead(ctx context.Context, key Key, size uint64) (uint64, error) {
 	head, hopCount := key.HeadIndex, 0
 	if head < size {
 		return head, nil
 	}
-	err := s.walkChain(ctx, head, s.proofAdmission, func(index uint64, _ []byte) bool {
+	err := v.walkChain(ctx, head, v.proofAdmission, func(index uint64, _ []byte) bool {
 		head = index
 		hopCount++
 		return head >= size && hopCount < maxChainHops
@@ -54,7 +54,7 @@ type indexList struct {
 }
 
 // serveKeyHeads answers /heads/<size>?keys=a,b. An inactive key has head 0.
-func (s *Server) serveKeyHeads(request *http.Request, argument string) (response, error) {
+func (v *view) serveKeyHeads(request *http.Request, argument string) (response, error) {
 	size, err := parseNumber("size", argument)
 	if err != nil {
 		return response{}, err
@@ -63,7 +63,7 @@ func (s *Server) serveKeyHeads(request *http.Request, argument string) (response
 	if len(keyIDs) > protocol.MaxHeadsPerRequest {
 		return response{}, newStatusError(http.StatusBadRequest, "keys has %d IDs, expected at most %d", len(keyIDs), protocol.MaxHeadsPerRequest)
 	}
-	if _, publishedSize := s.source.GetPublished(); size > publishedSize {
+	if _, publishedSize := v.source.GetPublished(); size > publishedSize {
 		return response{}, newStatusError(http.StatusNotFound, "size %d is beyond this party's published size %d", size, publishedSize)
 	}
 	heads := make([]uint64, len(keyIDs))
@@ -71,8 +71,8 @@ func (s *Server) serveKeyHeads(request *http.Request, argument string) (response
 		if err := protocol.ValidateName("key_id", keyID); err != nil {
 			return response{}, newStatusError(http.StatusBadRequest, "%v", err)
 		}
-		if key, found := s.source.FindKey(keyID); found && key.ActivationIndex < size {
-			if heads[i], err = s.findHead(request.Context(), key, size); err != nil {
+		if key, found := v.source.FindKey(keyID); found && key.ActivationIndex < size {
+			if heads[i], err = v.findHead(request.Context(), key, size); err != nil {
 				return response{}, err
 			}
 		}
@@ -82,7 +82,7 @@ func (s *Server) serveKeyHeads(request *http.Request, argument string) (response
 
 // serveChainPage answers /chain/<index>/<after>/<size> with the
 // length-prefixed entries, newest first, and their multiproof.
-func (s *Server) serveChainPage(request *http.Request, argument string) (response, error) {
+func (v *view) serveChainPage(request *http.Request, argument string) (response, error) {
 	firstText, rest, _ := strings.Cut(argument, "/")
 	firstIndex, err := parseNumber("index", firstText)
 	if err != nil {
@@ -95,12 +95,12 @@ func (s *Server) serveChainPage(request *http.Request, argument string) (respons
 	if afterIndex >= firstIndex || firstIndex >= size {
 		return response{}, newStatusError(http.StatusBadRequest, "index is %d, expected more than after %d and less than size %d", firstIndex, afterIndex, size)
 	}
-	if err := s.checkSizeReached(size); err != nil {
+	if err := v.checkSizeReached(size); err != nil {
 		return response{}, err
 	}
 	var indexes []uint64
 	var entries []byte
-	if err := s.walkChain(request.Context(), firstIndex, s.bulkAdmission, func(index uint64, entry []byte) bool {
+	if err := v.walkChain(request.Context(), firstIndex, v.bulkAdmission, func(index uint64, entry []byte) bool {
 		if index <= afterIndex {
 			return false
 		}
@@ -110,24 +110,24 @@ func (s *Server) serveChainPage(request *http.Request, argument string) (respons
 		return response{}, err
 	}
 	slices.Reverse(indexes)
-	proof, err := multiproof.Build(s.store, indexes, size)
+	proof, err := multiproof.Build(v.store, indexes, size)
 	body := slices.Concat(entries, proof)
-	s.bulkAdmission.chargeCost(time.Duration(len(body)) * costPerByte)
+	v.bulkAdmission.chargeCost(time.Duration(len(body)) * costPerByte)
 	return response{body: body, contentType: contentTypeBinary, isImmutable: true}, err
 }
 
 // serveChainStarts answers /chain-starts/<index>/<after> with the first indexes
 // of the pages after the one at index, so that a reader can fetch them in parallel.
-func (s *Server) serveChainStarts(request *http.Request, argument string) (response, error) {
+func (v *view) serveChainStarts(request *http.Request, argument string) (response, error) {
 	firstIndex, afterIndex, err := parseNumberPair("index", "after", argument)
 	if err != nil {
 		return response{}, err
 	}
-	if err := s.checkEntryExists(firstIndex); err != nil {
+	if err := v.checkEntryExists(firstIndex); err != nil {
 		return response{}, err
 	}
 	starts, position := []uint64{}, 0
-	if err := s.walkChain(request.Context(), firstIndex, s.bulkAdmission, func(index uint64, _ []byte) bool {
+	if err := v.walkChain(request.Context(), firstIndex, v.bulkAdmission, func(index uint64, _ []byte) bool {
 		if index > afterIndex && position > 0 && position%protocol.ChainPageSize == 0 {
 			starts = append(starts, index)
 		}

@@ -8,14 +8,14 @@ import (
 )
 
 // serveEpochProof answers /epochs/<epoch>.
-func (s *Server) serveEpochProof(_ *http.Request, argument string) (response, error) {
+func (v *view) serveEpochProof(_ *http.Request, argument string) (response, error) {
 	epoch, err := parseNumber("epoch", argument)
 	if err != nil {
 		return response{}, err
 	}
-	proof := epochs.MarshalProof(s.genesis, epoch)
+	proof := epochs.MarshalProof(v.membership, epoch)
 	if proof == nil {
-		return response{}, newStatusError(http.StatusNotFound, "epoch %d has no proof; the current epoch is %d", epoch, s.genesis.Epoch)
+		return response{}, newStatusError(http.StatusNotFound, "epoch %d has no proof; the current epoch is %d", epoch, v.membership.Epoch)
 	}
 	return newJSONResponse(json.RawMessage(proof))
 }

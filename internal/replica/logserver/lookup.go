@@ -40,21 +40,21 @@ type keyList struct {
 }
 
 // proveEntry returns the entry at index with its proof under note, a checkpoint of the given size.
-func (s *Server) proveEntry(index uint64, note []byte, size uint64) (provenEntry, error) {
-	entry, err := s.store.ReadEntry(index)
+func (v *view) proveEntry(index uint64, note []byte, size uint64) (provenEntry, error) {
+	entry, err := v.store.ReadEntry(index)
 	if err != nil {
 		return provenEntry{}, err
 	}
-	hashes, err := s.readHashes(listInclusionNodes(index, size))
+	hashes, err := v.readHashes(listInclusionNodes(index, size))
 	return provenEntry{Entry: entry, Proof: receipt.Proof{Index: index, Hashes: hashes, Checkpoint: note}}, err
 }
 
-func (s *Server) serveRequestLookup(_ *http.Request, id string) (response, error) {
+func (v *view) serveRequestLookup(_ *http.Request, id string) (response, error) {
 	if err := protocol.ValidateRequestID(id); err != nil {
 		return response{}, newStatusError(http.StatusBadRequest, "%v", err)
 	}
-	note, size := s.source.GetPublished()
-	index, found, err := s.store.FindRequest([]byte(id))
+	note, size := v.source.GetPublished()
+	index, found, err := v.store.FindRequest([]byte(id))
 	if err != nil {
 		return response{}, err
 	}
@@ -63,39 +63,39 @@ func (s *Server) serveRequestLookup(_ *http.Request, id string) (response, error
 	case found:
 		return response{}, newStatusError(http.StatusServiceUnavailable,
 			"request_id %q is logged, but no published checkpoint covers it yet; it can be signed, so do not reissue the payout", id)
-	case !s.source.GetReport().CanSign:
+	case !v.source.GetReport().CanSign:
 		return response{}, newStatusError(http.StatusServiceUnavailable,
 			"the outcome of request_id %q is unknown, because this party sees no signing quorum; %s", id, reissueRule)
 	default:
 		return response{}, newStatusError(http.StatusNotFound,
 			"this party has no entry for request_id %q at size %d; that is no proof of absence, and the request may still be logged; %s", id, size, reissueRule)
 	}
-	proven, err := s.proveEntry(index, note, size)
+	proven, err := v.proveEntry(index, note, size)
 	if err != nil {
 		return response{}, err
 	}
 	return newJSONResponse(proven)
 }
 
-func (s *Server) serveKeyLookup(request *http.Request, id string) (response, error) {
+func (v *view) serveKeyLookup(request *http.Request, id string) (response, error) {
 	if err := protocol.ValidateName("key_id", id); err != nil {
 		return response{}, newStatusError(http.StatusBadRequest, "%v", err)
 	}
 	// The key is read second, so that its head is no older than the checkpoint.
-	note, size := s.source.GetPublished()
-	key, found := s.source.FindKey(id)
+	note, size := v.source.GetPublished()
+	key, found := v.source.FindKey(id)
 	if !found || key.ActivationIndex >= size {
 		return response{}, newStatusError(http.StatusNotFound, "key_id %q is not in the published log of size %d", id, size)
 	}
-	headIndex, err := s.findHead(request.Context(), key, size)
+	headIndex, err := v.findHead(request.Context(), key, size)
 	if err != nil {
 		return response{}, err
 	}
 	result := keyLookup{Frozen: key.Frozen}
-	if result.Activation, err = s.proveEntry(key.ActivationIndex, note, size); err != nil {
+	if result.Activation, err = v.proveEntry(key.ActivationIndex, note, size); err != nil {
 		return response{}, err
 	}
-	if result.Head, err = s.proveEntry(headIndex, note, size); err != nil {
+	if result.Head, err = v.proveEntry(headIndex, note, size); err != nil {
 		return response{}, err
 	}
 	return newJSONResponse(result)
@@ -113,7 +113,7 @@ func parseQueryNumber(query url.Values, name string, fallback, maximum uint64) (
 	return int(value), err
 }
 
-func (s *Server) serveKeyList(request *http.Request, _ string) (response, error) {
+func (v *view) serveKeyList(request *http.Request, _ string) (response, error) {
 	query := request.URL.Query()
 	offset, err := parseQueryNumber(query, "offset", 0, math.MaxInt32-maxKeysPerPage)
 	if err != nil {
@@ -123,7 +123,7 @@ func (s *Server) serveKeyList(request *http.Request, _ string) (response, error)
 	if err != nil {
 		return response{}, err
 	}
-	keys := s.source.ListKeys(offset, limit)
+	keys := v.source.ListKeys(offset, limit)
 	result := keyList{Keys: make([]listedKey, len(keys))}
 	for i := range keys {
 		key := &keys[i]
@@ -132,10 +132,10 @@ func (s *Server) serveKeyList(request *http.Request, _ string) (response, error)
 	return newJSONResponse(result)
 }
 
-func (s *Server) serveStatus(*http.Request, string) (response, error) {
-	report := s.source.GetReport()
+func (v *view) serveStatus(*http.Request, string) (response, error) {
+	report := v.source.GetReport()
 	for i, peer := range report.Peers {
-		report.Peers[i].PublicURL = s.genesis.GetParty(peer.Party).PublicURL
+		report.Peers[i].PublicURL = v.membership.GetParty(peer.Party).PublicURL
 	}
 	return newJSONResponse(report)
 }

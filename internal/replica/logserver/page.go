@@ -34,16 +34,16 @@ const pageSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'se
 
 func newPageRoute(path, contentType string, body []byte) route {
 	file := response{body: body, contentType: contentType + "; charset=utf-8", securityPolicy: pageSecurityPolicy}
-	return route{path: path, cost: baseCost, isAlwaysServed: true, handle: func(*http.Request, string) (response, error) { return file, nil }}
+	return route{path: path, cost: baseCost, isAlwaysServed: true, handle: func(*view, *http.Request, string) (response, error) { return file, nil }}
 }
 
 // servePolicy serves the policy with which the page verifies receipts.
-func (s *Server) servePolicy(*http.Request, string) (response, error) {
-	logKey := s.source.GetReport().LogKey
+func (v *view) servePolicy(*http.Request, string) (response, error) {
+	logKey := v.source.GetReport().LogKey
 	if len(logKey) == 0 {
 		return response{}, errNotReady
 	}
-	return response{body: cosign.FormatPolicy(s.genesis, logKey), contentType: contentTypeText}, nil
+	return response{body: cosign.FormatPolicy(v.membership, logKey), contentType: contentTypeText}, nil
 }
 
 const (
@@ -88,7 +88,8 @@ func (s *Server) recordHistory(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		if note, size := s.source.GetPublished(); note != nil && s.source.IsReady() {
+		source := s.view.Load().source
+		if note, size := source.GetPublished(); note != nil && source.IsReady() {
 			s.history.addSample(sizeSample{TimeMS: time.Now().UnixMilli(), Size: size})
 		}
 	}
@@ -99,6 +100,6 @@ type historyReport struct {
 	Samples []sizeSample `json:"samples"`
 }
 
-func (s *Server) serveHistory(*http.Request, string) (response, error) {
-	return newJSONResponse(historyReport{Samples: s.history.listSamples(), TimeMS: time.Now().UnixMilli()})
+func (v *view) serveHistory(*http.Request, string) (response, error) {
+	return newJSONResponse(historyReport{Samples: v.history.listSamples(), TimeMS: time.Now().UnixMilli()})
 }

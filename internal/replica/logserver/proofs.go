@@ -54,10 +54,10 @@ func listConsistencyNodes(oldSize, newSize uint64) []leafRange {
 	return nodes
 }
 
-func (s *Server) readHashes(nodes []leafRange) (hashes [][32]byte, err error) {
+func (v *view) readHashes(nodes []leafRange) (hashes [][32]byte, err error) {
 	hashes = make([][32]byte, len(nodes))
 	for i, node := range nodes {
-		if hashes[i], err = s.store.ReadSubtreeHash(node.begin, node.end); err != nil {
+		if hashes[i], err = v.store.ReadSubtreeHash(node.begin, node.end); err != nil {
 			return nil, err
 		}
 	}
@@ -72,7 +72,7 @@ func parseNumberPair(firstName, secondName, argument string) (first, second uint
 	return first, second, err
 }
 
-func (s *Server) serveInclusionProof(_ *http.Request, argument string) (response, error) {
+func (v *view) serveInclusionProof(_ *http.Request, argument string) (response, error) {
 	index, size, err := parseNumberPair("index", "size", argument)
 	if err != nil {
 		return response{}, err
@@ -80,10 +80,10 @@ func (s *Server) serveInclusionProof(_ *http.Request, argument string) (response
 	if index >= size {
 		return response{}, newStatusError(http.StatusBadRequest, "index is %d, expected less than size %d", index, size)
 	}
-	return s.buildProofResponse(size, listInclusionNodes(index, size))
+	return v.buildProofResponse(size, listInclusionNodes(index, size))
 }
 
-func (s *Server) serveConsistencyProof(_ *http.Request, argument string) (response, error) {
+func (v *view) serveConsistencyProof(_ *http.Request, argument string) (response, error) {
 	oldSize, newSize, err := parseNumberPair("old_size", "new_size", argument)
 	if err != nil {
 		return response{}, err
@@ -91,21 +91,21 @@ func (s *Server) serveConsistencyProof(_ *http.Request, argument string) (respon
 	if oldSize > newSize {
 		return response{}, newStatusError(http.StatusBadRequest, "old_size is %d, expected at most new_size %d", oldSize, newSize)
 	}
-	return s.buildProofResponse(newSize, listConsistencyNodes(oldSize, newSize))
+	return v.buildProofResponse(newSize, listConsistencyNodes(oldSize, newSize))
 }
 
-func (s *Server) checkSizeReached(size uint64) error {
-	if localSize := s.store.GetSize(); size > localSize {
+func (v *view) checkSizeReached(size uint64) error {
+	if localSize := v.store.GetSize(); size > localSize {
 		return newStatusError(http.StatusNotFound, "size %d is beyond this party's tree of size %d", size, localSize)
 	}
 	return nil
 }
 
-func (s *Server) buildProofResponse(size uint64, nodes []leafRange) (response, error) {
-	if err := s.checkSizeReached(size); err != nil {
+func (v *view) buildProofResponse(size uint64, nodes []leafRange) (response, error) {
+	if err := v.checkSizeReached(size); err != nil {
 		return response{}, err
 	}
-	hashes, err := s.readHashes(nodes)
+	hashes, err := v.readHashes(nodes)
 	if err != nil {
 		return response{}, err
 	}

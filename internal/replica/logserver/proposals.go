@@ -3,13 +3,13 @@ package logserver
 import "net/http"
 
 // serveProposalList answers /proposals/<size>.
-func (s *Server) serveProposalList(_ *http.Request, argument string) (response, error) {
+func (v *view) serveProposalList(_ *http.Request, argument string) (response, error) {
 	size, err := parseNumber("size", argument)
 	if err != nil {
 		return response{}, err
 	}
-	if _, publishedSize := s.source.GetPublished(); size > publishedSize {
+	if _, publishedSize := v.source.GetPublished(); size > publishedSize {
 		return response{}, newStatusError(http.StatusNotFound, "size is %d, but the published log has %d entries", size, publishedSize)
 	}
-	return newJSONResponse(s.source.SignProposalList(size))
+	return newJSONResponse(v.source.SignProposalList(size))
 }

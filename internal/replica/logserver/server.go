@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,7 +25,6 @@ import (
 	"github.com/purlane/custody/internal/protocol/status"
 	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/internal/tlog/cosign"
-	"github.com/purlane/custody/internal/tlog/epochs"
 )
 
 const (
@@ -63,17 +63,22 @@ type Source interface {
 
 // Server is the http.Handler of the public log API.
 type Server struct {
-	store     *storage.Store
-	source    Source
-	genesis   *protocol.Membership
+	view      atomic.Pointer[view]
 	logger    *slog.Logger
-	routes    []route
 	bundles   *bundleCache
 	history   sizeHistory
 	responses *prometheus.CounterVec
 
 	// Bulk readers have their own budgets, so that audits cannot starve monitors.
 	proofAdmission, bulkAdmission *admission
+}
+
+// view is what one request reads from. The budgets and caches of Server outlive it.
+type view struct {
+	*Server
+	store      *storage.Store
+	source     Source
+	membership *protocol.Membership
 }
 
 // route serves the path, or all paths below it if it is a directory other
@@ -87,17 +92,41 @@ type route struct {
 	// isBulk routes serve ranges of the log.
 	isBulk bool
 	// handle receives the percent-decoded rest of the path.
-	handle func(request *http.Request, argument string) (response, error)
+	handle func(v *view, request *http.Request, argument string) (response, error)
+}
+
+var routes = []route{
+	{path: "/checkpoint", cost: baseCost, handle: (*view).serveCheckpoint},
+	{path: "/proof/inclusion/", cost: proofCost, handle: (*view).serveInclusionProof},
+	{path: "/proof/consistency/", cost: proofCost, handle: (*view).serveConsistencyProof},
+	{path: "/tile/entries/", cost: proofCost, isBulk: true, handle: (*view).serveEntryBundle},
+	{path: "/tile/", cost: tileCost, isBulk: true, handle: (*view).serveHashTile},
+	{path: "/chain/", cost: proofCost, isBulk: true, handle: (*view).serveChainPage},
+	{path: "/chain-starts/", cost: proofCost, isBulk: true, handle: (*view).serveChainStarts},
+	{path: "/heads/", cost: tileCost, handle: (*view).serveKeyHeads},
+	{path: "/entry/", cost: baseCost, handle: (*view).serveEntry},
+	{path: "/lookup/request/", cost: tileCost, handle: (*view).serveRequestLookup},
+	{path: "/lookup/key/", cost: tileCost, handle: (*view).serveKeyLookup},
+	{path: "/keys", cost: keyListCost, handle: (*view).serveKeyList},
+	{path: "/proposals/", cost: keyListCost, handle: (*view).serveProposalList},
+	{path: "/status", cost: proofCost, isAlwaysServed: true, handle: (*view).serveStatus},
+	{path: "/history", cost: tileCost, isAlwaysServed: true, handle: (*view).serveHistory},
+	{path: "/epochs/", cost: proofCost, isAlwaysServed: true, handle: (*view).serveEpochProof},
+	{path: "/policy", cost: proofCost, isAlwaysServed: true, handle: (*view).servePolicy},
+	newPageRoute("/", "text/html", pageHTML),
+	newPageRoute("/status.css", "text/css", pageStyle),
+	newPageRoute("/status.js", "text/javascript", statusScript),
+	newPageRoute("/lookup.js", "text/javascript", lookupScript),
+	newPageRoute("/receipts.js", "text/javascript", receiptsScript),
+	newPageRoute("/common.js", "text/javascript", commonScript),
+	newPageRoute("/verifier.js", "text/javascript", examples.VerifierModule),
 }
 
 // New returns a server of the log in store. metrics may be nil, and a bandwidth
 // of 0 is unlimited.
-func New(store *storage.Store, source Source, genesis *protocol.Membership, bandwidth config.PublicBandwidth, logger *slog.Logger, metrics prometheus.Registerer) *Server {
+func New(store *storage.Store, source Source, membership *protocol.Membership, bandwidth config.PublicBandwidth, logger *slog.Logger, metrics prometheus.Registerer) *Server {
 	s := &Server{
-		store:          store,
-		source:         source,
-		genesis:        genesis,
-		logger:         logger.With("origin", genesis.Origin),
+		logger:         logger.With("origin", membership.Origin),
 		proofAdmission: newAdmission(proofCPUShare, bandwidth.ProofMbit),
 		bulkAdmission:  newAdmission(bulkCPUShare, bandwidth.BulkMbit),
 		bundles:        newBundleCache(),
@@ -106,33 +135,14 @@ func New(store *storage.Store, source Source, genesis *protocol.Membership, band
 			Help: "Responses of the public log API, by route and HTTP status.",
 		}, []string{"route", "status"}),
 	}
-	s.routes = []route{
-		{path: "/checkpoint", cost: baseCost, handle: s.serveCheckpoint},
-		{path: "/proof/inclusion/", cost: proofCost, handle: s.serveInclusionProof},
-		{path: "/proof/consistency/", cost: proofCost, handle: s.serveConsistencyProof},
-		{path: "/tile/entries/", cost: proofCost, isBulk: true, handle: s.serveEntryBundle},
-		{path: "/tile/", cost: tileCost, isBulk: true, handle: s.serveHashTile},
-		{path: "/chain/", cost: proofCost, isBulk: true, handle: s.serveChainPage},
-		{path: "/chain-starts/", cost: proofCost, isBulk: true, handle: s.serveChainStarts},
-		{path: "/heads/", cost: tileCost, handle: s.serveKeyHeads},
-		{path: "/entry/", cost: baseCost, handle: s.serveEntry},
-		{path: "/lookup/request/", cost: tileCost, handle: s.serveRequestLookup},
-		{path: "/lookup/key/", cost: tileCost, handle: s.serveKeyLookup},
-		{path: "/keys", cost: keyListCost, handle: s.serveKeyList},
-		{path: "/proposals/", cost: keyListCost, handle: s.serveProposalList},
-		{path: "/status", cost: proofCost, isAlwaysServed: true, handle: s.serveStatus},
-		{path: "/history", cost: tileCost, isAlwaysServed: true, handle: s.serveHistory},
-		{path: "/epochs/", cost: proofCost, isAlwaysServed: true, handle: s.serveEpochProof},
-		{path: "/policy", cost: proofCost, isAlwaysServed: true, handle: s.servePolicy},
-		newPageRoute("/", "text/html", pageHTML),
-		newPageRoute("/status.css", "text/css", pageStyle),
-		newPageRoute("/status.js", "text/javascript", statusScript),
-		newPageRoute("/lookup.js", "text/javascript", lookupScript),
-		newPageRoute("/receipts.js", "text/javascript", receiptsScript),
-		newPageRoute("/common.js", "text/javascript", commonScript),
-		newPageRoute("/verifier.js", "text/javascript", examples.VerifierModule),
-	}
+	s.SetSource(store, source, membership)
 	return s
+}
+
+// SetSource applies to the requests that follow. store may be nil while source has no
+// published checkpoint. Every store must hold the same log.
+func (s *Server) SetSource(store *storage.Store, source Source, membership *protocol.Membership) {
+	s.view.Store(&view{s, store, source, membership})
 }
 
 // Serve answers requests on listener, which it closes. It returns nil once ctx ends.
@@ -164,9 +174,6 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		return fmt.Errorf("serve the log API on %s: %w", listener.Addr(), errors.Join(err, server.Close()))
 	case <-ctx.Done():
 	}
-	if epochs.HasEnded(ctx) {
-		return server.Close() // Signing waits for the next epoch's components.
-	}
 	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
 	defer cancel()
 	if err := server.Shutdown(shutdownContext); err != nil {
@@ -180,8 +187,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 
 // findRoute matches the path as it is. Unlike http.ServeMux it does not clean
 // it, since "..", "/" and "a//b" are valid request IDs.
-func (s *Server) findRoute(path string) (found route, argument string) {
-	for _, candidate := range s.routes {
+func findRoute(path string) (found route, argument string) {
+	for _, candidate := range routes {
 		takesArgument := candidate.path != "/" && strings.HasSuffix(candidate.path, "/")
 		if rest, ok := strings.CutPrefix(path, candidate.path); ok && (rest == "" || takesArgument) {
 			return candidate, rest
@@ -190,14 +197,14 @@ func (s *Server) findRoute(path string) (found route, argument string) {
 	return route{path: "unknown", cost: baseCost, isAlwaysServed: true, handle: serveUnknownPath}, ""
 }
 
-func serveUnknownPath(*http.Request, string) (response, error) {
+func serveUnknownPath(*view, *http.Request, string) (response, error) {
 	return response{}, newStatusError(http.StatusNotFound, "unknown path")
 }
 
 // ServeHTTP computes a response while holding a worker slot, and writes it after
 // releasing the slot, so that a slow reader holds only the response's memory.
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	matched, argument := s.findRoute(request.URL.Path)
+	matched, argument := findRoute(request.URL.Path)
 	budget := s.proofAdmission
 	if matched.isBulk {
 		budget = s.bulkAdmission
@@ -230,12 +237,13 @@ func (s *Server) computeResponse(request *http.Request, matched route, argument 
 	if request.Method != http.MethodGet && request.Method != http.MethodHead {
 		return response{}, newStatusError(http.StatusMethodNotAllowed, "only GET and HEAD are supported")
 	}
+	v := s.view.Load()
 	if !matched.isAlwaysServed {
-		if note, _ := s.source.GetPublished(); note == nil || !s.source.IsReady() || s.store.Err() != nil {
+		if note, _ := v.source.GetPublished(); note == nil || !v.source.IsReady() || v.store.Err() != nil {
 			return response{}, errNotReady
 		}
 	}
-	return matched.handle(request, argument)
+	return matched.handle(v, request, argument)
 }
 
 func (s *Server) describeError(err error) (int, response) {

@@ -55,8 +55,8 @@ func parseTileAddress(path string) (tileAddress, error) {
 
 // checkTileExists succeeds for every prefix of a tile that the local tree has,
 // and so for the partial tiles of every size up to its own.
-func (s *Server) checkTileExists(level uint64, address tileAddress) error {
-	size := s.store.GetSize()
+func (v *view) checkTileExists(level uint64, address tileAddress) error {
+	size := v.store.GetSize()
 	hashCount := size >> (tileHeight * level)
 	if address.number > hashCount/storage.TileWidth || address.number*storage.TileWidth+address.width > hashCount {
 		return newStatusError(http.StatusNotFound, "the tile is beyond this party's tree of size %d", size)
@@ -64,12 +64,12 @@ func (s *Server) checkTileExists(level uint64, address tileAddress) error {
 	return nil
 }
 
-func (s *Server) serveCheckpoint(*http.Request, string) (response, error) {
-	note, _ := s.source.GetPublished()
+func (v *view) serveCheckpoint(*http.Request, string) (response, error) {
+	note, _ := v.source.GetPublished()
 	return response{body: note, contentType: contentTypeText}, nil
 }
 
-func (s *Server) serveHashTile(_ *http.Request, argument string) (response, error) {
+func (v *view) serveHashTile(_ *http.Request, argument string) (response, error) {
 	levelText, path, _ := strings.Cut(argument, "/")
 	level, err := parseNumber("tile level", levelText)
 	if err != nil {
@@ -82,13 +82,13 @@ func (s *Server) serveHashTile(_ *http.Request, argument string) (response, erro
 	if err != nil {
 		return response{}, err
 	}
-	if err := s.checkTileExists(level, address); err != nil {
+	if err := v.checkTileExists(level, address); err != nil {
 		return response{}, err
 	}
 	body := make([]byte, 0, address.width*32)
 	for i := range address.width {
 		index := address.number*storage.TileWidth + i
-		hash, err := s.store.ReadSubtreeHash(index<<(tileHeight*level), (index+1)<<(tileHeight*level))
+		hash, err := v.store.ReadSubtreeHash(index<<(tileHeight*level), (index+1)<<(tileHeight*level))
 		if err != nil {
 			return response{}, err
 		}
@@ -97,31 +97,31 @@ func (s *Server) serveHashTile(_ *http.Request, argument string) (response, erro
 	return response{body: body, contentType: contentTypeBinary, isImmutable: true}, nil
 }
 
-func (s *Server) serveEntryBundle(request *http.Request, argument string) (response, error) {
+func (v *view) serveEntryBundle(request *http.Request, argument string) (response, error) {
 	address, err := parseTileAddress(argument)
 	if err != nil {
 		return response{}, err
 	}
-	if err := s.checkTileExists(0, address); err != nil {
+	if err := v.checkTileExists(0, address); err != nil {
 		return response{}, err
 	}
 	result := response{contentType: contentTypeBinary, isImmutable: true, isNegotiated: true, isGzipped: isGzipAccepted(request.Header)}
 	if result.isGzipped {
-		if result.body, _ = s.bundles.compressed.Get(address); result.body != nil {
+		if result.body, _ = v.bundles.compressed.Get(address); result.body != nil {
 			return result, nil
 		}
 	}
 	result.body = make([]byte, 0, 128*address.width)
 	for i := range address.width {
-		entry, err := s.store.ReadEntry(address.number*storage.TileWidth + i)
+		entry, err := v.store.ReadEntry(address.number*storage.TileWidth + i)
 		if err != nil {
 			return response{}, err
 		}
 		result.body = appendEntry(result.body, entry)
 	}
-	s.bulkAdmission.chargeCost(time.Duration(len(result.body)) * costPerByte)
+	v.bulkAdmission.chargeCost(time.Duration(len(result.body)) * costPerByte)
 	if result.isGzipped {
-		result.body, err = s.bundles.compressBundle(address, result.body)
+		result.body, err = v.bundles.compressBundle(address, result.body)
 	}
 	return result, err
 }
@@ -173,21 +173,21 @@ func (c *bundleCache) compressBundle(address tileAddress, plain []byte) ([]byte,
 	return buffer.Bytes(), nil
 }
 
-func (s *Server) checkEntryExists(index uint64) error {
-	if size := s.store.GetSize(); index >= size {
+func (v *view) checkEntryExists(index uint64) error {
+	if size := v.store.GetSize(); index >= size {
 		return newStatusError(http.StatusNotFound, "entry %d is beyond this party's tree of size %d", index, size)
 	}
 	return nil
 }
 
-func (s *Server) serveEntry(_ *http.Request, argument string) (response, error) {
+func (v *view) serveEntry(_ *http.Request, argument string) (response, error) {
 	index, err := parseNumber("index", argument)
 	if err != nil {
 		return response{}, err
 	}
-	if err := s.checkEntryExists(index); err != nil {
+	if err := v.checkEntryExists(index); err != nil {
 		return response{}, err
 	}
-	entry, err := s.store.ReadEntry(index)
+	entry, err := v.store.ReadEntry(index)
 	return response{body: entry, contentType: contentTypeBinary, isImmutable: true}, err
 }

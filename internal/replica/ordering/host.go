@@ -3,15 +3,10 @@
 package ordering
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
-	"path/filepath"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -47,8 +42,8 @@ type Config struct {
 	Store   *storage.Store
 	Machine *state.Machine
 	Chain   Chain
-	// Previous is the stopped Host of an earlier epoch, or nil. Open takes over its files.
-	Previous *Host
+	// Files must not be in use by a running Host.
+	Files *Files
 	// The meshes of the lanes with these names.
 	Consensus, Control, Envelopes Mesh
 	Logger                        *slog.Logger
@@ -80,9 +75,9 @@ type Host struct {
 	loop loopState
 }
 
-// Open restores the cores from the data directory, to continue after last, the
-// last applied block. The caller must call Close.
-func Open(configuration Config, last protocol.FinalizedBlock) (*Host, error) {
+// New restores the cores from the data directory, to continue after last, the
+// last applied block.
+func New(configuration Config, last protocol.FinalizedBlock) (*Host, error) {
 	replica, now := configuration.Replica, time.Now()
 	h := &Host{
 		config: configuration, metrics: newMetrics(configuration.Metrics),
@@ -100,54 +95,26 @@ func Open(configuration Config, last protocol.FinalizedBlock) (*Host, error) {
 		h.queries[peer] = make(chan mempool.Query, mempool.MaxOpenQueries)
 	}
 
-	var stored consensus.Stored
-	var err error
-	previous := configuration.Previous
-	if h.config.Previous = nil; previous != nil {
-		if err := previous.voteLog.Close(); err != nil {
-			return nil, err
-		}
-	}
-	if h.voteLog, stored.Records, err = OpenVoteLog(replica.DataDirectory, configuration.Logger); err != nil {
+	files := configuration.Files
+	records, err := files.readVoteLog()
+	if err != nil {
 		return nil, err
 	}
-	if previous != nil {
-		stored.Previous, err = previous.loop.core, h.inheritSpool(previous)
-	} else {
-		h.spool, err = spool.Open(filepath.Join(replica.DataDirectory, "spool"), configuration.Logger, func(envelope *protocol.Envelope) {
-			if h.loop.pool.Restore(envelope) {
-				h.loop.keepPrepared(configuration.Machine.Prepare(envelope))
-			}
-		})
+	if err := files.restoreEnvelopes(&h.loop, configuration.Machine); err != nil {
+		return nil, err
 	}
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open the envelope spool: %w", err), h.voteLog.Close())
-	}
-	if stored.VoteLogLost = len(stored.Records) == 0; last.Block.Height > 0 {
+	h.voteLog, h.spool = files.voteLog, files.spool
+	stored := consensus.Stored{Records: records, VoteLogLost: len(records) == 0, Previous: files.lastCore}
+	if last.Block.Height > 0 {
 		stored.Finalized = last
 	}
 	coreConfig := consensus.Config{Membership: replica.Membership, Self: replica.Party, PrivateKey: replica.ReplicaKey, Payloads: h.loop.pool}
 	rand.Read(coreConfig.Challenge[:])
 	if h.loop.core, err = consensus.New(coreConfig, stored, time.Now()); err != nil {
-		return nil, errors.Join(fmt.Errorf("restore consensus from %s: %w", replica.DataDirectory, err), h.Close())
+		return nil, fmt.Errorf("restore consensus from %s: %w", replica.DataDirectory, err)
 	}
+	files.lastCore, files.unapplied = h.loop.core, h.loop.prepared
 	return h, nil
-}
-
-// inheritSpool takes the envelopes from memory, since the spool's files also hold
-// all that were applied recently. It writes them again, as some may not be durable.
-func (h *Host) inheritSpool(previous *Host) error {
-	h.spool = previous.spool
-	var envelopes []*protocol.Envelope
-	for _, prepared := range slices.SortedFunc(maps.Values(previous.loop.prepared), func(a, b *state.Prepared) int {
-		return cmp.Compare(a.Envelope.NotAfterMS, b.Envelope.NotAfterMS)
-	}) {
-		if h.loop.pool.Restore(prepared.Envelope) {
-			h.loop.keepPrepared(prepared)
-			envelopes = append(envelopes, prepared.Envelope)
-		}
-	}
-	return h.spool.Write(envelopes, h.loop.durableTimeMS)
 }
 
 // Run serves until ctx ends or a write fails.
@@ -165,9 +132,6 @@ func (h *Host) Run(ctx context.Context) error {
 	}
 	return group.Wait()
 }
-
-// Close releases the files. Run must not be running.
-func (h *Host) Close() error { return errors.Join(h.voteLog.Close(), h.spool.Close()) }
 
 // GetStatus returns the state of consensus after the last event.
 func (h *Host) GetStatus() *consensus.Status { return h.status.Load() }

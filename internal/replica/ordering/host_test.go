@@ -135,9 +135,10 @@ func (c *cluster) startParty(id protocol.PartyID) *Host {
 		Cosign:    func(size uint64) { c.observer.observeCosignature(id, store, size) },
 		OnApplied: func(chain.AppliedBlock) { host.MarkApplied() }, OnDurable: func(block *protocol.Block) { host.MarkDurable(block) },
 	}, last.Block)
-	host = assert.RequireValue(Open(Config{
+	files := NewFiles(p.directory, logger)
+	host = assert.RequireValue(New(Config{
 		Replica: &config.Replica{Membership: identities.Genesis, Party: id, ReplicaKey: identities.Secrets(id).ReplicaKey, DataDirectory: p.directory},
-		Store:   store, Machine: machine, Chain: blocks, Logger: logger,
+		Store:   store, Machine: machine, Files: files, Chain: blocks, Logger: logger,
 		Consensus: memoryMesh{c, id, transport.LaneConsensus, func(receiver *Host, frame []byte) error { return ConsensusHandler{receiver}.HandleFrame(id, frame) }},
 		Envelopes: memoryMesh{c, id, transport.LaneEnvelopes, func(receiver *Host, frame []byte) error { return EnvelopeHandler{receiver}.HandleFrame(id, frame) }},
 		Control: memoryMesh{c, id, transport.LaneControl, func(receiver *Host, frame []byte) error {
@@ -160,7 +161,7 @@ func (c *cluster) startParty(id protocol.PartyID) *Host {
 			}
 		}
 	})
-	p.stop = sync.OnceFunc(func() { cancel(); c.checkNoError(errors.Join(group.Wait(), host.Close(), store.Close())) })
+	p.stop = sync.OnceFunc(func() { cancel(); c.checkNoError(errors.Join(group.Wait(), files.Close(), store.Close())) })
 	c.t.Cleanup(p.stop)
 	return host
 }

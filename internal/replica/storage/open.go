@@ -23,6 +23,9 @@ type limits struct {
 
 var defaultLimits = limits{blockCacheBytes: 16 << 20, cacheSlots: 8192, ids: idindex.DefaultLimits}
 
+// GetDirectory returns the directory of the store in a replica's data directory.
+func GetDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, "store") }
+
 // Open opens the store in directory for offline use: it is OpenWithPeers and
 // Start for a store that can neither fetch nor repair anything.
 func Open(directory string, logger *slog.Logger, metrics prometheus.Registerer) (*Store, error) {

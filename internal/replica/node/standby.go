@@ -1,11 +1,9 @@
-package replica
+package node
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"io"
-	"log/slog"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -15,9 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/purlane/custody/internal/config"
-	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/status"
 	"github.com/purlane/custody/internal/tlog/epochs"
 )
 
@@ -29,12 +27,15 @@ const (
 	maxForwardingDoublings = 4
 )
 
-// waitForNextEpoch returns the epoch after the configured one, for a replica that has
-// no seat yet. Meanwhile it forwards its signers' connections to current replicas.
-func waitForNextEpoch(ctx context.Context, configuration *config.Replica) (*protocol.Membership, error) {
-	listener, err := net.Listen("tcp", configuration.ListenAddress)
+// standBy waits for the next epoch, for a replica that has no seat yet. Meanwhile
+// it forwards its signers' connections to current replicas.
+func (n *node) standBy(ctx context.Context) (transition, error) {
+	configuration := n.configuration
+	n.logger.Info("the replica key has no seat yet; standing by", "epoch", configuration.Membership.Epoch)
+	n.enterPhase(n.newPhase(status.PhaseStandby))
+	listener, err := n.socket.openListener()
 	if err != nil {
-		return nil, err
+		return transition{}, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var forwarder sync.WaitGroup
@@ -42,12 +43,14 @@ func waitForNextEpoch(ctx context.Context, configuration *config.Replica) (*prot
 	defer listener.Close()
 	defer cancel()
 	forwarder.Go(func() { forwardConnections(ctx, listener, configuration) })
-	for {
-		if latest, err := epochs.FetchLatest(ctx, configuration.Membership); err != nil || latest != configuration.Membership {
-			return latest, err
+	for ctx.Err() == nil {
+		latest, err := epochs.FetchLatest(ctx, configuration.Membership)
+		if ctx.Err() == nil && (err != nil || latest != configuration.Membership) {
+			return transition{latest: latest}, err
 		}
 		_ = wait.SleepFor(ctx, epochPollInterval)
 	}
+	return transition{latest: configuration.Membership}, nil
 }
 
 // forwardConnections chooses another replica for each connection and limits its
@@ -69,7 +72,8 @@ func forwardConnections(ctx context.Context, listener net.Listener, configuratio
 		if !connections.TryGo(func() error {
 			ctx, cancel := context.WithTimeout(ctx, minForwardingLifetime<<min(expiryCount.Load(), maxForwardingDoublings))
 			defer cancel()
-			if forwardConnection(ctx, accepted, configuration.Endpoints[peers[rand.IntN(len(peers))]-1].Address); ctx.Err() != nil {
+			forwardConnection(ctx, accepted, configuration.Endpoints[peers[rand.IntN(len(peers))]-1].Address)
+			if ctx.Err() != nil {
 				expiryCount.Add(1)
 			}
 			return nil
@@ -90,16 +94,4 @@ func forwardConnection(ctx context.Context, accepted net.Conn, address string) {
 	go func() { _, _ = io.Copy(dialed, accepted); cancel() }()
 	go func() { _, _ = io.Copy(accepted, dialed); cancel() }()
 	<-ctx.Done()
-}
-
-// serveProofsOnly is all that a retired replica does. It may hold the only proof of its successor.
-func serveProofsOnly(ctx context.Context, configuration *config.Replica, identity *transport.Identity, logger *slog.Logger) error {
-	listener, err := net.Listen("tcp", configuration.ListenAddress)
-	if err != nil {
-		return err
-	}
-	identity.BindToEpoch(configuration.Membership.Epoch, nil).Serve(ctx, listener, logger,
-		func(lane transport.Lane, _ ed25519.PublicKey) bool { return lane == transport.LaneEpochs },
-		func(conn *transport.Conn) { epochs.ServeProofs(conn, configuration.Membership) })
-	return nil
 }

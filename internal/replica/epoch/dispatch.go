@@ -1,4 +1,4 @@
-package replica
+package epoch
 
 import (
 	"context"
@@ -17,13 +17,13 @@ import (
 
 // authorizePeer implements transport.Authorizer. The client lane accepts any key,
 // because an operator needs none; each request is authorized by itself.
-func (r *replica) authorizePeer(lane transport.Lane, peerKey ed25519.PublicKey) bool {
-	membership, self := r.configuration.Membership, r.configuration.Party
+func (e *Epoch) authorizePeer(lane transport.Lane, peerKey ed25519.PublicKey) bool {
+	membership, self := e.membership, e.self
 	switch lane {
 	case transport.LaneClient, transport.LaneEpochs:
 		return true
 	case transport.LaneSigner:
-		_, pending := r.machine.GetMemberships()
+		_, pending := e.config.Machine.GetMemberships()
 		return membership.GetParty(self).SignerKey.Equal(peerKey) ||
 			pending != nil && !pending.HasSameKeys(membership) && slices.ContainsFunc(pending.Parties[:], func(party protocol.Party) bool { return party.SignerKey.Equal(peerKey) })
 	default:
@@ -33,47 +33,47 @@ func (r *replica) authorizePeer(lane transport.Lane, peerKey ed25519.PublicKey) 
 }
 
 // dispatchConnection passes an authorized connection to the component of its lane.
-func (r *replica) dispatchConnection(conn *transport.Conn) {
-	peer, _ := r.configuration.Membership.FindReplica(conn.GetPeerKey())
+func (e *Epoch) dispatchConnection(conn *transport.Conn) {
+	peer, _ := e.membership.FindReplica(conn.GetPeerKey())
 	switch conn.GetLane() {
 	case transport.LaneConsensus:
-		r.consensusMesh.Serve(conn, peer, ordering.ConsensusHandler{Host: r.ordering})
+		e.consensusMesh.Serve(conn, peer, ordering.ConsensusHandler{Host: e.ordering})
 	case transport.LaneControl:
-		r.controlMesh.Serve(conn, peer, controlHandler{r.ordering, r.collector})
+		e.controlMesh.Serve(conn, peer, controlHandler{e.ordering, e.collector})
 	case transport.LaneEnvelopes:
-		r.envelopeMesh.Serve(conn, peer, ordering.EnvelopeHandler{Host: r.ordering})
+		e.envelopeMesh.Serve(conn, peer, ordering.EnvelopeHandler{Host: e.ordering})
 	case transport.LaneStatus:
-		r.heartbeats.ServeConnection(conn, peer)
+		e.config.Heartbeats.ServeConnection(conn, peer)
 	case transport.LaneStore:
-		r.storeServer.Serve(conn, peer)
+		e.storeServer.Serve(conn, peer)
 	case transport.LaneSync:
-		r.syncServer.Serve(conn, peer)
+		e.syncServer.Serve(conn, peer)
 	case transport.LaneSigning:
-		if r.waitUntilCaughtUp(conn) {
-			r.relay.ServePeer(conn, peer)
+		if e.waitUntilCaughtUp(conn) {
+			e.relay.ServePeer(conn, peer)
 		}
 	case transport.LaneSigner:
-		if !r.waitUntilCaughtUp(conn) {
+		if !e.waitUntilCaughtUp(conn) {
 			return
 		}
-		if r.configuration.Membership.GetParty(r.configuration.Party).SignerKey.Equal(conn.GetPeerKey()) {
-			r.relay.ServeSigner(conn)
+		if e.membership.GetParty(e.self).SignerKey.Equal(conn.GetPeerKey()) {
+			e.relay.ServeSigner(conn)
 		} else {
-			r.relay.ServePendingSigner(conn)
+			e.relay.ServePendingSigner(conn)
 		}
 	case transport.LaneEpochs:
-		epochs.ServeProofs(conn, r.configuration.Membership)
+		epochs.ServeProofs(conn, e.membership)
 	case transport.LaneClient:
-		r.clients.ServeConnection(conn)
+		e.clients.ServeConnection(conn)
 	}
 }
 
 // waitUntilCaughtUp spares the peer a redial if the replica is about to catch up.
-func (r *replica) waitUntilCaughtUp(conn *transport.Conn) bool {
+func (e *Epoch) waitUntilCaughtUp(conn *transport.Conn) bool {
 	const timeout, pollInterval = time.Second, 5 * time.Millisecond
 	ctx, cancel := context.WithTimeout(conn.Context(), timeout)
 	defer cancel()
-	for !r.isCaughtUp() {
+	for !e.IsCaughtUp() {
 		if wait.SleepFor(ctx, pollInterval) != nil {
 			return false
 		}

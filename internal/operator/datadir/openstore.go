@@ -1,4 +1,4 @@
-package replica
+package datadir
 
 import (
 	"context"
@@ -18,7 +18,7 @@ import (
 // OpenStore opens the store of a stopped replica for inspection. As a start of
 // the replica would, it repairs a torn tail and derives the entries of all blocks.
 func OpenStore(configuration *config.Replica, logger *slog.Logger) (*storage.Store, error) {
-	directory := GetStoreDirectory(configuration.DataDirectory)
+	directory := storage.GetDirectory(configuration.DataDirectory)
 	if _, err := os.Stat(directory); err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}

@@ -1,10 +1,10 @@
-package replica
+// Package datadir prepares and inspects a replica's data directory from outside the replica.
+package datadir
 
 import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -15,9 +15,6 @@ import (
 	"github.com/purlane/custody/internal/replica/ordering/consensus"
 	"github.com/purlane/custody/internal/replica/storage"
 )
-
-// GetStoreDirectory returns the directory of the blocks and their derived data.
-func GetStoreDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, "store") }
 
 // InitializeDataDirectory marks an empty directory as that of a party that has
 // never voted. It must not be used to restore a party.
@@ -39,7 +36,7 @@ func InitializeDataDirectory(directory string, genesis *protocol.Membership, par
 // it has not rejoined. It counts among the faulty parties until it has.
 func ForceRecovery(configuration *config.Replica) error {
 	// The store's lock excludes a running replica.
-	store, err := storage.Open(GetStoreDirectory(configuration.DataDirectory), slog.Default(), prometheus.NewRegistry())
+	store, err := storage.Open(storage.GetDirectory(configuration.DataDirectory), slog.Default(), prometheus.NewRegistry())
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,158 @@
+// Package epoch joins consensus, the mempool, the chain, cosigning and signing
+// for one membership. An Epoch runs once, and owns no file and no listener.
+package epoch
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/coordinator"
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/chain"
+	"github.com/purlane/custody/internal/replica/checkpoint"
+	"github.com/purlane/custody/internal/replica/clientapi"
+	"github.com/purlane/custody/internal/replica/heartbeat"
+	"github.com/purlane/custody/internal/replica/ordering"
+	"github.com/purlane/custody/internal/replica/ordering/blocksync"
+	"github.com/purlane/custody/internal/replica/ordering/consensus"
+	"github.com/purlane/custody/internal/replica/relay"
+	"github.com/purlane/custody/internal/replica/state"
+	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/internal/replica/storesync"
+	"github.com/purlane/custody/internal/tlog/epochs"
+)
+
+// Config holds what an Epoch takes from the node.
+type Config struct {
+	// Replica has the epoch's membership, of which it is a member.
+	Replica *config.Replica
+	// Follower has the identity that is bound to the epoch. The Epoch gives it the proof of the next one.
+	Follower *epochs.Follower
+	// LastBlock is the last block of Store, which Machine has applied.
+	LastBlock protocol.FinalizedBlock
+
+	// These outlive the epoch.
+	Store      *storage.Store
+	Machine    *state.Machine
+	Outcomes   *clientapi.Outcomes
+	Files      *ordering.Files
+	Published  *checkpoint.Published
+	Heartbeats *heartbeat.Exchange
+	Stages     *StageMetrics
+
+	Logger *slog.Logger
+	// Metrics takes the metrics that end with the epoch.
+	Metrics prometheus.Registerer
+}
+
+// Epoch holds the components of one epoch. No field changes after New.
+type Epoch struct {
+	config     Config
+	self       protocol.PartyID
+	membership *protocol.Membership
+	identity   *transport.Identity
+
+	consensusMesh, controlMesh, envelopeMesh *transport.Mesh
+
+	ordering    *ordering.Host
+	chain       *chain.Chain
+	storeServer *storesync.Server
+	syncServer  *blocksync.Server
+	collector   *checkpoint.Collector
+	publisher   *checkpoint.Publisher
+	relay       *relay.Relay
+	coordinator *coordinator.Coordinator
+	clients     *clientapi.Server
+}
+
+// New creates the components, and starts none of them.
+func New(configuration Config) (*Epoch, error) {
+	self, store := configuration.Replica.Party, configuration.Store
+	e := &Epoch{
+		config: configuration, self: self, membership: configuration.Replica.Membership, identity: configuration.Follower.Identity,
+		consensusMesh: transport.NewMesh(transport.LaneConsensus, self),
+		controlMesh:   transport.NewMesh(transport.LaneControl, self),
+		envelopeMesh:  transport.NewMesh(transport.LaneEnvelopes, self),
+		storeServer:   storesync.NewServer(store, self),
+		syncServer:    blocksync.NewServer(store),
+	}
+	// The chain reports to ordering and the collector, which it calls only while it runs.
+	e.chain = chain.New(chain.Config{
+		Store: store, Machine: configuration.Machine, Membership: e.membership, OnApplied: e.observeApplied,
+		OnDurable:    func(block *protocol.Block) { e.ordering.MarkDurable(block) },
+		Cosign:       func(durableSize uint64) { e.collector.Cosign(durableSize) },
+		ApplySeconds: configuration.Stages.applySeconds, SyncSeconds: configuration.Stages.syncSeconds,
+	}, configuration.LastBlock.Block)
+	var err error
+	e.ordering, err = ordering.New(ordering.Config{
+		Replica: configuration.Replica, Store: store, Machine: configuration.Machine, Chain: e.chain, Files: configuration.Files,
+		Consensus: e.consensusMesh, Control: e.controlMesh, Envelopes: e.envelopeMesh, Logger: configuration.Logger, Metrics: configuration.Metrics,
+	}, configuration.LastBlock)
+	if err != nil {
+		return nil, err
+	}
+	e.assembleSigning()
+	size, root := store.GetTreeHead()
+	e.collector.AddHead(size, root)
+	configuration.Heartbeats.AddHead(configuration.LastBlock.Block.Height, size, root)
+	e.registerGauges()
+	return e, nil
+}
+
+func (e *Epoch) observeApplied(applied chain.AppliedBlock) {
+	e.config.Outcomes.RecordBlock(applied)
+	e.collector.AddHead(applied.Head.Size, applied.Head.Root)
+	e.config.Heartbeats.AddHead(applied.Head.Height, applied.Head.Size, applied.Head.Root)
+	e.ordering.MarkApplied()
+}
+
+// Run serves listener, which it closes, until ctx ends or a write fails. ctx must
+// end with that of Config.Follower.
+func (e *Epoch) Run(ctx context.Context, listener net.Listener) error {
+	endpoints, logger, store := e.config.Replica.Endpoints, e.config.Logger, e.config.Store
+	syncClient := &blocksync.Client{
+		Self: e.self, Identity: e.identity, Endpoints: endpoints, Chain: e.ordering, LastSwitch: e.membership.Switch, Logger: logger,
+		Verify: func(block *protocol.Block, certificate []byte) error {
+			return consensus.VerifyFinalization(e.membership, block, certificate)
+		},
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return e.ordering.Run(ctx) })
+	group.Go(func() error { return e.chain.Run(ctx) })
+	group.Go(func() error { return e.proveNextEpoch(ctx) })
+	group.Go(func() error {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-store.GetFailed():
+			return fmt.Errorf("storage failed: %w", store.Err())
+		}
+	})
+	for _, run := range []func(){
+		func() { e.identity.Serve(ctx, listener, logger, e.authorizePeer, e.dispatchConnection) },
+		func() {
+			e.consensusMesh.Dial(ctx, e.identity, endpoints, logger, ordering.ConsensusHandler{Host: e.ordering})
+		},
+		func() {
+			e.controlMesh.Dial(ctx, e.identity, endpoints, logger, controlHandler{e.ordering, e.collector})
+		},
+		func() {
+			e.envelopeMesh.Dial(ctx, e.identity, endpoints, logger, ordering.EnvelopeHandler{Host: e.ordering})
+		},
+		func() { syncClient.Run(ctx) },
+		func() { e.runSigning(ctx) },
+	} {
+		group.Go(func() error {
+			run()
+			return nil
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,80 @@
+package epoch
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/purlane/custody/internal/coordinator"
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/checkpoint"
+	"github.com/purlane/custody/internal/replica/clientapi"
+	"github.com/purlane/custody/internal/replica/relay"
+	"github.com/purlane/custody/internal/tlog/cosign"
+	"github.com/purlane/custody/receipt"
+)
+
+// assembleSigning creates the components between an applied block and a receipt.
+func (e *Epoch) assembleSigning() {
+	e.collector = checkpoint.NewCollector(checkpoint.Config{
+		Membership: e.membership, Self: e.self, CosignerKey: e.config.Replica.CosignerKey, Sender: e.controlMesh,
+		GetRoundTrip: func() time.Duration { return e.ordering.GetStatus().RoundTrip },
+		IsCaughtUp:   func() bool { return e.IsCaughtUp() || e.chain.HasEpochEnded() },
+	})
+	e.relay = relay.New(relay.Config{
+		Store: e.config.Store, State: e.config.Machine, Checkpoints: e.collector, Submit: e.ordering.Submit,
+		CosignSeconds: e.config.Stages.cosignSeconds, SignSeconds: e.config.Stages.signSeconds, Logger: e.config.Logger, Metrics: e.config.Metrics,
+	})
+	e.clients = clientapi.NewServer(clientapi.Config{
+		Machine: e.config.Machine, Outcomes: e.config.Outcomes, Relay: e.relay, Submit: e.ordering.Submit, ReadEntry: e.config.Store.ReadEntry, IsCaughtUp: e.IsCaughtUp,
+		BuildReadiness: func(key ed25519.PublicKey) *wire.Readiness {
+			return e.config.Heartbeats.BuildReadiness(e.config.Machine, key)
+		},
+		OrderSeconds: prometheus.ObserverFunc(e.config.Stages.observeOrdering), Logger: e.config.Logger, Metrics: e.config.Metrics,
+	})
+	e.coordinator = coordinator.New(coordinator.Config{Logger: e.config.Logger, Metrics: e.config.Metrics})
+	e.publisher = checkpoint.NewPublisher(e.collector, e.config.Published, e.signCheckpoint, e.formatNote)
+}
+
+// runSigning refreshes cosignatures and publishes checkpoints until ctx ends.
+func (e *Epoch) runSigning(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { e.collector.Run(ctx) })
+	running.Go(func() { e.coordinator.Run(ctx) })
+	running.Go(func() { e.publisher.Run(ctx) })
+	for _, party := range protocol.AllParties.ListMembers() {
+		running.Go(func() {
+			e.identity.Maintain(ctx, e.config.Replica.Endpoints[party-1], transport.LaneSigning, e.config.Logger, func(conn *transport.Conn) {
+				e.coordinator.ServeConnection(party, conn)
+			})
+		})
+	}
+}
+
+func (e *Epoch) signCheckpoint(ctx context.Context, cosigned *wire.Checkpoint) ([]byte, error) {
+	logKey, found := e.config.Machine.GetLogKey()
+	if !found {
+		return nil, errors.New("the log key's ceremony has not finished")
+	}
+	head := receipt.Checkpoint{Origin: e.membership.Origin, Size: cosigned.Size, Root: [32]byte(cosigned.Root)}
+	return e.coordinator.SignCheckpoint(ctx, logKey, head.Body(), cosigned)
+}
+
+// getLogPublicKey returns nil until the log key's ceremony has finished.
+func (e *Epoch) getLogPublicKey() ed25519.PublicKey {
+	if logKey, found := e.config.Machine.GetLogKey(); found {
+		return logKey.PublicKey[:]
+	}
+	return nil
+}
+
+func (e *Epoch) formatNote(published *wire.Checkpoint) []byte {
+	return cosign.FormatNote(e.membership, e.getLogPublicKey(), published)
+}

@@ -1,0 +1,38 @@
+package epoch
+
+import (
+	"time"
+
+	"github.com/purlane/custody/internal/protocol/status"
+	"github.com/purlane/custody/internal/replica/heartbeat"
+)
+
+// IsCaughtUp reports whether the replica may cosign, coordinate and take envelopes.
+func (e *Epoch) IsCaughtUp() bool { return e.ordering.GetStatus().CaughtUp }
+
+// GetAppliedHeight returns the height of the last block that the machine has applied.
+func (e *Epoch) GetAppliedHeight() uint64 { return e.chain.GetLastBlock().Height }
+
+// GetLocalState returns the health that the heartbeats announce.
+func (e *Epoch) GetLocalState() heartbeat.LocalState {
+	ordered := e.ordering.GetStatus()
+	return heartbeat.LocalState{IsReady: ordered.Voting && !ordered.Stale, SignerCount: e.relay.CountSigners()}
+}
+
+// AddStatus sets the fields of report, and of its peers, that come from the epoch's components.
+func (e *Epoch) AddStatus(report *status.Report) {
+	ordered, lastBlock := e.ordering.GetStatus(), e.chain.GetLastBlock()
+	report.Recovery, report.Stale, report.Voting = ordered.Phase, ordered.Stale, ordered.Voting
+	report.View, report.Term = ordered.View, ordered.Term
+	report.Leader, report.Successor = ordered.Leader, ordered.Successor
+	report.Height, report.BlockTimestampMS = lastBlock.Height, lastBlock.TimestampMS
+	report.KeyCount, report.SignerCount = e.config.Machine.CountKeys(), e.relay.CountSigners()
+	report.LogKey, report.Ceremonies = e.getLogPublicKey(), e.config.Machine.ListCeremonies()
+	report.Latency = e.config.Stages.recentLatency.ComputeLatency(time.Now())
+	connected := e.consensusMesh.GetConnected().With(e.self)
+	for i := range report.Peers {
+		peer := &report.Peers[i]
+		peer.Connected, peer.SkippedLeader = connected.Contains(peer.Party), ordered.SkippedLeaders.Contains(peer.Party)
+		peer.SlowSigner, peer.InvalidShares = e.coordinator.GetPartyStatus(peer.Party)
+	}
+}

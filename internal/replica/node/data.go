@@ -1,0 +1,134 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/status"
+	"github.com/purlane/custody/internal/replica/chain"
+	"github.com/purlane/custody/internal/replica/checkpoint"
+	"github.com/purlane/custody/internal/replica/clientapi"
+	"github.com/purlane/custody/internal/replica/ordering"
+	"github.com/purlane/custody/internal/replica/state"
+	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/internal/replica/storesync"
+)
+
+// localData is the open data directory and what is derived from it. It passes from
+// one epoch to the next, and is opened again after a snapshot is installed.
+type localData struct {
+	store *storage.Store
+	// cancelStore ends the store's background work and its waits for peers.
+	cancelStore context.CancelFunc
+	metrics     *metricsScope
+	files       *ordering.Files
+	outcomes    *clientapi.Outcomes
+	published   checkpoint.Published
+	// machine is nil until it is restored. It has applied the blocks up to appliedHeight.
+	machine       *state.Machine
+	appliedHeight uint64
+	// lastBlock is the last stored block at the start of the current epoch.
+	lastBlock protocol.FinalizedBlock
+}
+
+func (n *node) openData() error {
+	ctx, cancel := context.WithCancel(context.Background())
+	directory := n.configuration.DataDirectory
+	metrics := newMetricsScope(n.registry)
+	store, err := storage.OpenWithPeers(ctx, storage.GetDirectory(directory), &n.peers, n.logger, metrics)
+	if err != nil {
+		cancel()
+		return err
+	}
+	n.data = &localData{store: store, cancelStore: cancel, metrics: metrics, files: ordering.NewFiles(directory, n.logger), outcomes: clientapi.NewOutcomes()}
+	return nil
+}
+
+func (n *node) closeData() error {
+	data := n.data
+	if data == nil {
+		return nil
+	}
+	n.data = nil
+	n.enterPhase(n.newPhase(status.PhaseRestoring))
+	data.metrics.unregisterAll()
+	data.cancelStore()
+	return errors.Join(data.files.Close(), data.store.Close())
+}
+
+func (n *node) installSnapshot(snapshot []byte) error {
+	if err := n.closeData(); err != nil {
+		return err
+	}
+	n.logger.Info("installing a snapshot that three parties offer", "byte_count", len(snapshot))
+	return storage.InstallSnapshot(storage.GetDirectory(n.configuration.DataDirectory), snapshot)
+}
+
+// runStoreStep runs a step that can wait for peers. Only the end of the store
+// interrupts such a wait, so if ctx ends first, it closes the data and returns false.
+func (n *node) runStoreStep(ctx context.Context, step func() error) (isDone bool, err error) {
+	keepStore := context.AfterFunc(ctx, n.data.cancelStore)
+	err = step()
+	if !keepStore() {
+		return false, n.closeData()
+	}
+	return err == nil, err
+}
+
+// restoreData returns true once n.data is open and its machine has applied every
+// stored block. It returns false if ctx ends first.
+func (n *node) restoreData(ctx context.Context, identity *transport.Identity) (isRestored bool, err error) {
+	if data := n.data; data != nil {
+		return n.runStoreStep(ctx, func() (err error) {
+			data.lastBlock, err = chain.ReplayBlocks(data.machine, data.store, data.appliedHeight, data.outcomes.RecordBlock)
+			return err
+		})
+	}
+	// After a snapshot this fetches the whole log, so the peers must see it as recovering.
+	serveCtx, stopServing := context.WithCancel(ctx)
+	var server errgroup.Group
+	membership := n.configuration.Membership
+	server.Go(func() error { return n.serveWithoutEpoch(serveCtx, identity, membership) })
+	isRestored, err = n.loadData(ctx)
+	stopServing()
+	if err = errors.Join(err, server.Wait()); err != nil {
+		return false, err
+	}
+	return isRestored, nil
+}
+
+func (n *node) loadData(ctx context.Context) (isRestored bool, err error) {
+	if err := n.openData(); err != nil {
+		return false, err
+	}
+	n.enterPhase(n.newPhase(status.PhaseRestoring))
+	data := n.data
+	return n.runStoreStep(ctx, func() (err error) {
+		if err := data.store.Start(); err != nil {
+			return err
+		}
+		data.machine, data.lastBlock, err = chain.RestoreMachine(n.configuration.Membership, data.store, data.outcomes.RecordBlock)
+		if err == nil {
+			n.logger.Info("restored the state", "height", data.lastBlock.Block.Height, "tree_size", data.store.GetSize())
+		}
+		return err
+	})
+}
+
+// epochPeers implements storage.Peers with the client of the current epoch.
+type epochPeers struct {
+	atomic.Pointer[storesync.Client]
+}
+
+func (p *epochPeers) FetchRecords(ctx context.Context, requested storage.RecordRange, verify func([][]byte) error) ([][]byte, error) {
+	return p.Load().FetchRecords(ctx, requested, verify)
+}
+
+func (p *epochPeers) VerifyFinalization(block *protocol.Block, certificate []byte) error {
+	return p.Load().VerifyFinalization(block, certificate)
+}

@@ -1,0 +1,99 @@
+package node
+
+import (
+	"context"
+	"crypto/ed25519"
+	"sync"
+
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/status"
+	"github.com/purlane/custody/internal/replica/epoch"
+	"github.com/purlane/custody/internal/replica/ordering/consensus"
+	"github.com/purlane/custody/internal/replica/storesync"
+	"github.com/purlane/custody/internal/tlog/epochs"
+)
+
+// runEpoch serves as a member until a later epoch is proven, the peers offer a
+// snapshot that is far ahead, or ctx ends.
+func (n *node) runEpoch(ctx context.Context) (transition, error) {
+	configuration := n.configuration
+	metrics := newMetricsScope(n.registry)
+	defer metrics.unregisterAll()
+	follower, epochCtx := epochs.NewFollower(ctx, n.identity, configuration.Membership)
+	peers := storesync.NewClient(epochCtx, storesync.ClientConfig{
+		Self: configuration.Party, Identity: follower.Identity, Endpoints: configuration.Endpoints, Logger: n.logger, Metrics: metrics,
+		Verify: func(block *protocol.Block, certificate []byte) error {
+			return consensus.VerifyFinalization(configuration.Membership, block, certificate)
+		},
+	})
+	n.peers.Store(peers)
+	var background sync.WaitGroup
+	defer background.Wait()
+	defer follower.Stop()
+	background.Go(func() { n.heartbeats.Run(epochCtx, follower.Identity, configuration.Endpoints, n.logger) })
+
+	isRestored, err := n.restoreData(epochCtx, follower.Identity)
+	if !isRestored {
+		return transition{latest: follower.Stop()}, err
+	}
+	data := n.data
+	current, err := epoch.New(epoch.Config{
+		Replica: configuration, Follower: follower, LastBlock: data.lastBlock,
+		Store: data.store, Machine: data.machine, Outcomes: data.outcomes, Files: data.files, Published: &data.published,
+		Heartbeats: n.heartbeats, Stages: n.stages, Logger: n.logger, Metrics: metrics,
+	})
+	if err != nil {
+		return transition{}, err
+	}
+	member := n.newPhase(status.PhaseMember)
+	member.epoch = current
+	n.enterPhase(member)
+
+	snapshots := make(chan []byte, 1)
+	go func() {
+		snapshots <- peers.WaitForSnapshot(epochCtx, data.store, func() bool { return !current.IsCaughtUp() })
+		follower.Stop()
+	}()
+	listener, err := n.socket.openListener()
+	if err == nil {
+		err = current.Run(epochCtx, listener)
+	}
+	data.appliedHeight = current.GetAppliedHeight()
+	latest := follower.Stop()
+	return transition{latest, <-snapshots}, err
+}
+
+// serveWithoutEpoch answers requests for epoch proofs and receives heartbeats, until
+// ctx ends. It refuses all other lanes.
+func (n *node) serveWithoutEpoch(ctx context.Context, identity *transport.Identity, membership *protocol.Membership) error {
+	listener, err := n.socket.openListener()
+	if err != nil {
+		return err
+	}
+	_, isMember := membership.FindReplica(n.configuration.ReplicaKey.Public().(ed25519.PublicKey))
+	authorizePeer := func(lane transport.Lane, peerKey ed25519.PublicKey) bool {
+		_, isPeer := membership.FindReplica(peerKey)
+		return lane == transport.LaneEpochs || lane == transport.LaneStatus && isMember && isPeer
+	}
+	identity.Serve(ctx, listener, n.logger, authorizePeer, func(conn *transport.Conn) {
+		if conn.GetLane() == transport.LaneEpochs {
+			epochs.ServeProofs(conn, membership)
+			return
+		}
+		peer, _ := membership.FindReplica(conn.GetPeerKey())
+		n.heartbeats.ServeConnection(conn, peer)
+	})
+	return nil
+}
+
+// serveRetired is all that a retired replica does. It may hold the only proof of its successor.
+func (n *node) serveRetired(ctx context.Context, lastMemberEpoch *protocol.Membership) error {
+	n.logger.Warn("the replica key is retired; serving only the proofs of epochs", "last_epoch", lastMemberEpoch.Epoch)
+	if err := n.closeData(); err != nil {
+		return err
+	}
+	n.enterPhase(n.newPhase(status.PhaseRetired))
+	membership := n.configuration.Membership
+	return n.serveWithoutEpoch(ctx, n.identity.BindToEpoch(membership.Epoch, nil), membership)
+}

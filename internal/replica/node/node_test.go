@@ -1,0 +1,152 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptrace"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/operator/clusterstatus"
+	"github.com/purlane/custody/internal/operator/datadir"
+	"github.com/purlane/custody/internal/operator/submit"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/protocoltest"
+	"github.com/purlane/custody/internal/protocol/status"
+	"github.com/purlane/custody/internal/signer"
+	"github.com/purlane/custody/internal/tlog/epochs"
+	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/cluster"
+)
+
+// testCluster is seven nodes and their signers, all in this process.
+type testCluster struct {
+	*protocoltest.Cluster
+	t        *testing.T
+	basePort int
+}
+
+// Each party has three consecutive ports.
+const (
+	listenOffset = iota
+	publicOffset
+	adminOffset
+	portsPerParty
+)
+
+func (c *testCluster) getAddress(id protocol.PartyID, offset int) string {
+	return fmt.Sprint("127.0.0.1:", c.basePort+portsPerParty*int(id)+offset)
+}
+
+func startCluster(t *testing.T) *testCluster {
+	c := &testCluster{protocoltest.NewCluster("example.test/node"), t, cluster.ReservePorts(t)}
+	for _, id := range protocol.AllParties.ListMembers() {
+		party := c.Genesis.GetParty(id)
+		party.Address, party.PublicURL = c.getAddress(id, listenOffset), "http://"+c.getAddress(id, publicOffset)
+	}
+	logger := slog.New(slog.DiscardHandler)
+	var nodes errgroup.Group
+	for _, id := range protocol.AllParties.ListMembers() {
+		configuration := c.buildConfiguration(id)
+		assert.RequireNoError(t, datadir.InitializeDataDirectory(configuration.DataDirectory, c.Genesis, id))
+		nodes.Go(func() error { return Run(t.Context(), configuration, logger) })
+		partySigner := assert.RequireValue(signer.New(signer.Config{
+			Membership: c.Genesis, Party: id, SignerKey: c.Secrets(id).SignerKey, EncryptionKey: c.Secrets(id).EncryptionKey,
+			ReplicaAddress: configuration.ListenAddress, Logger: logger,
+		}))
+		nodes.Go(func() error { return partySigner.Run(t.Context()) })
+	}
+	t.Cleanup(func() { assert.RequireNoError(t, nodes.Wait()) })
+	return c
+}
+
+func (c *testCluster) buildConfiguration(id protocol.PartyID) *config.Replica {
+	configuration := &config.Replica{
+		Membership: c.Genesis, Party: id, ReplicaKey: c.Secrets(id).ReplicaKey, CosignerKey: c.Secrets(id).CosignerKey, DataDirectory: c.t.TempDir(),
+		ListenAddress: c.getAddress(id, listenOffset), PublicListenAddress: c.getAddress(id, publicOffset), AdminListenAddress: c.getAddress(id, adminOffset),
+	}
+	for _, peer := range protocol.AllParties.ListMembers() {
+		configuration.Endpoints[peer-1] = config.GetEndpoint(c.Genesis, c.Genesis, peer, "")
+	}
+	return configuration
+}
+
+// waitForEpoch waits until every node votes in membership's epoch, and has applied a block of it.
+func (c *testCluster) waitForEpoch(membership *protocol.Membership) {
+	cluster.WaitUntil(c.t, fmt.Sprint("epoch ", membership.Epoch), func() error {
+		for _, party := range clusterstatus.FetchCluster(c.t.Context(), c.Genesis) {
+			report := party.Report
+			if report == nil || report.Epoch != membership.Epoch || report.Phase != status.PhaseMember || !report.Voting || !report.Ready || report.SignerCount == 0 || report.Height <= membership.Switch.Height {
+				return fmt.Errorf("%s reports %+v", party.Party, report)
+			}
+		}
+		return nil
+	})
+}
+
+// movePublicURL changes only the public URL of party 1, and returns the next membership.
+func (c *testCluster) movePublicURL(current *protocol.Membership) (next *protocol.Membership) {
+	parties := current.Parties
+	parties[0].PublicURL = fmt.Sprintf("https://epoch-%d.example.test", current.Epoch+1)
+	proposal := assert.RequireValue(governance.NewProposal(current, time.Now().Add(time.Hour), governance.ChangeMembers(current, &parties)))
+	var approvals []governance.Approval
+	for _, id := range protocol.AllParties.ListMembers() {
+		approvals = append(approvals, proposal.Approve(id, c.Secrets(id).OperatorKey))
+	}
+	ctx, cancel := context.WithTimeout(c.t.Context(), cluster.Timeout)
+	defer cancel()
+	assert.RequireNoError(c.t, submit.Submit(ctx, current, proposal, approvals))
+	cluster.WaitUntil(c.t, "the proof of the next epoch", func() (err error) {
+		next, err = epochs.FetchLatest(ctx, current)
+		if next == current {
+			return fmt.Errorf("the epoch is still %d", current.Epoch)
+		}
+		return err
+	})
+	return next
+}
+
+// fetchText also reports whether the request has used a connection that was open before.
+func fetchText(t *testing.T, client *http.Client, url string) (text string, isReused bool) {
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { isReused = info.Reused }})
+	response := assert.RequireValue(client.Do(assert.RequireValue(http.NewRequestWithContext(ctx, http.MethodGet, url, nil))))
+	defer response.Body.Close()
+	return string(assert.RequireValue(io.ReadAll(response.Body))), isReused
+}
+
+func TestListenersAndCountersOutliveEpochs(t *testing.T) {
+	c := startCluster(t)
+	c.waitForEpoch(c.Genesis)
+	client := &http.Client{Transport: new(http.Transport)}
+	defer client.CloseIdleConnections()
+	publicURL, metricsURL := "http://"+c.getAddress(2, publicOffset), "http://"+c.getAddress(2, adminOffset)+"/metrics"
+	fetchText(t, client, publicURL+"/absent")
+	fetchText(t, client, metricsURL)
+
+	for membership := c.Genesis; membership.Epoch < 2; {
+		membership = c.movePublicURL(membership)
+		c.waitForEpoch(membership)
+		proof, isPublicReused := fetchText(t, client, fmt.Sprint(publicURL, "/epochs/", membership.Epoch))
+		var served epochs.Proof
+		assert.RequireNoError(t, json.Unmarshal([]byte(proof), &served))
+		assert.RequireValue(epochs.ExtendMembership(membership.Previous, served))
+		metrics, isAdminReused := fetchText(t, client, metricsURL)
+		if !isPublicReused || !isAdminReused {
+			t.Errorf("connections reused in epoch %d: public %t, admin %t; expected both", membership.Epoch, isPublicReused, isAdminReused)
+		}
+		for _, line := range []string{fmt.Sprint("custody_epoch ", membership.Epoch), "custody_voting 1", `custody_log_responses_total{route="unknown",status="404"} 1`} {
+			if !strings.Contains(metrics, "\n"+line+"\n") {
+				t.Errorf("the metrics of epoch %d lack the line %q", membership.Epoch, line)
+			}
+		}
+	}
+}

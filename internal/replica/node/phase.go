@@ -1,0 +1,117 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/platform/version"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/status"
+	"github.com/purlane/custody/internal/replica/checkpoint"
+	"github.com/purlane/custody/internal/replica/epoch"
+	"github.com/purlane/custody/internal/replica/heartbeat"
+	"github.com/purlane/custody/internal/replica/logserver"
+	"github.com/purlane/custody/internal/replica/state"
+	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/internal/tlog/cosign"
+)
+
+// phase is what the node does at one time, and the parts that exist then. It is
+// immutable once entered, and implements logserver.Source.
+type phase struct {
+	name          status.Phase
+	configuration *config.Replica
+	heartbeats    *heartbeat.Exchange
+	// store and published are nil while the data directory is closed.
+	store     *storage.Store
+	published *checkpoint.Published
+	// machine and epoch are set in status.PhaseMember.
+	machine *state.Machine
+	epoch   *epoch.Epoch
+}
+
+func (n *node) newPhase(name status.Phase) *phase {
+	p := &phase{name: name, configuration: n.configuration, heartbeats: n.heartbeats}
+	if n.data != nil {
+		p.store, p.published, p.machine = n.data.store, &n.data.published, n.data.machine
+	}
+	return p
+}
+
+func (n *node) enterPhase(next *phase) {
+	n.phase.Store(next)
+	n.publicServer.SetSource(next.store, next, next.configuration.Membership)
+}
+
+// checkServing returns nil if the replica is caught up and has published a checkpoint.
+func (p *phase) checkServing() error {
+	note, _ := p.GetPublished()
+	switch {
+	case p.name != status.PhaseMember:
+		return fmt.Errorf("the replica is in the phase %q", p.name)
+	case !p.IsReady():
+		return errors.New("the replica has not caught up")
+	case note == nil:
+		return errors.New("the replica has published no checkpoint")
+	}
+	return nil
+}
+
+func (p *phase) getLocalState() heartbeat.LocalState {
+	if p.epoch == nil {
+		return heartbeat.LocalState{}
+	}
+	return p.epoch.GetLocalState()
+}
+
+func (p *phase) IsReady() bool { return p.epoch != nil && p.epoch.IsCaughtUp() }
+
+func (p *phase) GetPublished() (note []byte, size uint64) {
+	if p.epoch == nil {
+		return nil, 0
+	}
+	return p.published.GetNote()
+}
+
+func (p *phase) FindKey(id string) (logserver.Key, bool) {
+	key, found := p.machine.FindKey([]byte(id))
+	if !found {
+		return logserver.Key{}, false
+	}
+	return describeKey(key), true
+}
+
+func (p *phase) ListKeys(offset, limit int) []logserver.Key {
+	var keys []logserver.Key
+	for _, key := range p.machine.ListKeys(offset, limit) {
+		keys = append(keys, describeKey(key))
+	}
+	return keys
+}
+
+func (p *phase) SignProposalList(size uint64) cosign.ProposalList {
+	return cosign.SignProposalList(p.configuration.CosignerKey, p.configuration.Membership.Origin, size, p.machine.ListProposalIndexes(size))
+}
+
+func describeKey(key state.Key) logserver.Key {
+	return logserver.Key{ID: key.ID, PublicKey: key.GroupKey.PublicKey, ActivationIndex: key.ActivationIndex, HeadIndex: key.HeadIndex, Frozen: key.Frozen}
+}
+
+func (p *phase) GetReport() status.Report {
+	report := status.Report{
+		Party: p.configuration.Party, Version: version.Get(), Epoch: p.configuration.Membership.Epoch,
+		Phase: p.name, Ready: p.checkServing() == nil,
+	}
+	for _, party := range protocol.AllParties.ListMembers() {
+		report.Peers = append(report.Peers, status.Peer{Party: party})
+	}
+	if p.store != nil {
+		report.Height, report.TreeSize, report.Storage = p.store.GetHeight(), p.store.GetSize(), p.store.GetStatus()
+	}
+	if p.epoch != nil {
+		p.epoch.AddStatus(&report)
+	}
+	p.heartbeats.AddDiagnosis(&report)
+	return report
+}

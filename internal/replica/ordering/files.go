@@ -1,0 +1,93 @@
+package ordering
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/ordering/consensus"
+	"github.com/purlane/custody/internal/replica/ordering/spool"
+	"github.com/purlane/custody/internal/replica/state"
+)
+
+// Files is the vote log and the spool of a data directory, which the Hosts of
+// consecutive epochs use one after another. The first Host opens them.
+type Files struct {
+	directory string
+	logger    *slog.Logger
+	voteLog   *durable.RecordLog
+	spool     *spool.Spool
+	// lastCore and unapplied are those of the last Host, and nil before the first.
+	lastCore  *consensus.Core
+	unapplied map[protocol.Digest]*state.Prepared
+}
+
+// NewFiles opens nothing yet. The caller must call Close.
+func NewFiles(dataDirectory string, logger *slog.Logger) *Files {
+	return &Files{directory: dataDirectory, logger: logger}
+}
+
+// Close releases the files. No Host may be running.
+func (f *Files) Close() error {
+	err := f.closeVoteLog()
+	if f.spool != nil {
+		err = errors.Join(err, f.spool.Close())
+	}
+	return err
+}
+
+func (f *Files) closeVoteLog() error {
+	voteLog := f.voteLog
+	if voteLog == nil {
+		return nil
+	}
+	f.voteLog = nil
+	return voteLog.Close()
+}
+
+// readVoteLog returns the records that a restart would find.
+func (f *Files) readVoteLog() (records [][]byte, err error) {
+	if err := f.closeVoteLog(); err != nil {
+		return nil, err
+	}
+	f.voteLog, records, err = OpenVoteLog(f.directory, f.logger)
+	return records, err
+}
+
+// restoreEnvelopes gives the spooled envelopes to loop.
+func (f *Files) restoreEnvelopes(loop *loopState, machine *state.Machine) (err error) {
+	if f.spool != nil {
+		return f.inheritEnvelopes(loop)
+	}
+	f.spool, err = spool.Open(filepath.Join(f.directory, "spool"), f.logger, func(envelope *protocol.Envelope) {
+		if loop.pool.Restore(envelope) {
+			loop.keepPrepared(machine.Prepare(envelope))
+		}
+	})
+	if err != nil {
+		return fmt.Errorf("open the envelope spool: %w", err)
+	}
+	return nil
+}
+
+// inheritEnvelopes takes the envelopes from memory, since the spool's files also hold
+// all that were applied recently. It writes them again, as some may not be durable.
+func (f *Files) inheritEnvelopes(loop *loopState) error {
+	byExpiry := slices.SortedFunc(maps.Values(f.unapplied), func(a, b *state.Prepared) int {
+		return cmp.Compare(a.Envelope.NotAfterMS, b.Envelope.NotAfterMS)
+	})
+	var envelopes []*protocol.Envelope
+	for _, prepared := range byExpiry {
+		if loop.pool.Restore(prepared.Envelope) {
+			loop.keepPrepared(prepared)
+			envelopes = append(envelopes, prepared.Envelope)
+		}
+	}
+	return f.spool.Write(envelopes, loop.durableTimeMS)
+}
