@@ -1,7 +1,8 @@
-// Package chain is the one-way pipeline from a finalized block to its
-// cosignature: store, apply and fsync, cosign. A crash between the stages loses
-// only blocks that this party has not cosigned; its vote log and spool, or its
-// peers, still have them.
+// Package chain is the one-way pipeline from a finalized block to its cosignature.
+// One stage stores and sequences a block, and the next hashes its entries, while a
+// third makes it durable and then cosigns. A crash between the stages loses only
+// blocks that this party has not cosigned; its vote log and spool, or its peers,
+// still have them.
 package chain
 
 import (
@@ -22,6 +23,8 @@ import (
 const (
 	// MaxQueuedBlocks is the number of unapplied blocks that Append takes without blocking.
 	MaxQueuedBlocks = 4096
+	// maxUnhashedBlocks bounds the sequenced blocks whose entries wait in memory.
+	maxUnhashedBlocks = 16
 	// maxUncommittedBlocks bounds the applied blocks that wait for an fsync.
 	maxUncommittedBlocks = 256
 )
@@ -48,7 +51,8 @@ type Config struct {
 	// Membership is the proven one of the replica's epoch. The chain stores no block
 	// after that epoch's last one.
 	Membership *protocol.Membership
-	// OnApplied is called after each block is applied. The block may not be durable yet.
+	// OnApplied is called after each block is applied. The block may not be durable
+	// yet, and Machine and Store may already include later ones.
 	OnApplied func(AppliedBlock)
 	// OnDurable is called when the blocks up to block are applied and durable.
 	OnDurable func(block *protocol.Block)
@@ -61,13 +65,18 @@ type Config struct {
 type completeBlock struct {
 	protocol.FinalizedBlock
 	envelopes []*state.Prepared
-	// canEndEpoch makes the next block wait until this one is applied.
-	canEndEpoch bool
+}
+
+// sequencedBlock has no root in its Head yet.
+type sequencedBlock struct {
+	AppliedBlock
+	endsEpoch bool
+	startedAt time.Time
 }
 
 type uncommittedBlock struct {
-	TreeHead
-	block *protocol.Block
+	block    *protocol.Block
+	treeSize uint64
 }
 
 // Chain is safe for concurrent use.
@@ -76,27 +85,26 @@ type Chain struct {
 	lastBlock    atomic.Pointer[protocol.Block]
 	isCosigning  atomic.Bool
 	commitSignal chan struct{}
-	// appliedSignal follows each block that could have ended the epoch.
-	appliedSignal, epochEnded chan struct{}
-	// The channels are the inputs of storeBlocks, applyBlocks and commitBlocks.
-	finalized, stored chan completeBlock
-	applied           chan uncommittedBlock
+	epochEnded   chan struct{}
+	// The channels are the inputs of sequenceBlocks, hashBlocks and commitBlocks.
+	finalized chan completeBlock
+	sequenced chan sequencedBlock
+	applied   chan uncommittedBlock
 }
 
 // New returns a chain that continues after lastBlock, as returned by RestoreMachine.
 func New(config Config, lastBlock *protocol.Block) *Chain {
 	c := &Chain{
-		config:        config,
-		appliedSignal: make(chan struct{}, 1),
-		epochEnded:    make(chan struct{}),
-		commitSignal:  make(chan struct{}, 1),
-		finalized:     make(chan completeBlock, MaxQueuedBlocks),
-		stored:        make(chan completeBlock),
-		applied:       make(chan uncommittedBlock, maxUncommittedBlocks),
+		config:       config,
+		epochEnded:   make(chan struct{}),
+		commitSignal: make(chan struct{}, 1),
+		finalized:    make(chan completeBlock, MaxQueuedBlocks),
+		sequenced:    make(chan sequencedBlock, maxUnhashedBlocks),
+		applied:      make(chan uncommittedBlock, maxUncommittedBlocks),
 	}
 	c.lastBlock.Store(lastBlock)
 	if lastBlock.Height > 0 {
-		c.applied <- uncommittedBlock{c.getTreeHead(lastBlock), lastBlock}
+		c.applied <- uncommittedBlock{lastBlock, config.Store.GetSize()}
 		wait.SendSignal(c.commitSignal)
 	}
 	return c
@@ -115,29 +123,35 @@ func (c *Chain) HasEpochEnded() bool {
 	}
 }
 
-// checkEpochEnd closes epochEnded if the epoch's last block is applied. It first compares
+// checkEpochEnd reports whether the epoch's last block is sequenced. It first compares
 // the applied switch with the proven one, because retired keys can certify forged
 // blocks of their epoch, and the end of an epoch is cosigned even during catch-up.
-func (c *Chain) checkEpochEnd() error {
+func (c *Chain) checkEpochEnd() (hasEnded bool, err error) {
 	applied, _ := c.config.Machine.GetMemberships()
 	proven := c.config.Membership.GetEpoch(applied.Epoch)
 	if actual := applied.GetEpoch(proven.Epoch).Switch; actual != proven.Switch {
-		return fmt.Errorf("%w: epoch %d begins after block %s, but its proof names block %s", protocol.ErrForgedHistory, proven.Epoch, actual.BlockDigest, proven.Switch.BlockDigest)
+		return false, fmt.Errorf("%w: epoch %d begins after block %s, but its proof names block %s", protocol.ErrForgedHistory, proven.Epoch, actual.BlockDigest, proven.Switch.BlockDigest)
 	}
-	if applied.Epoch > proven.Epoch {
-		close(c.epochEnded)
-	}
-	return nil
+	return applied.Epoch > proven.Epoch, nil
 }
 
 // Run processes the appended blocks until ctx ends, a write fails or the history is forged.
 func (c *Chain) Run(ctx context.Context) error {
-	if err := c.checkEpochEnd(); err != nil {
+	hasEnded, err := c.checkEpochEnd()
+	if err != nil {
 		return err
 	}
+	if hasEnded {
+		close(c.epochEnded)
+		return c.commitBlocks(ctx)
+	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return c.storeBlocks(ctx) })
-	group.Go(func() error { return c.applyBlocks(ctx) })
+	hashingEnded := make(chan struct{})
+	group.Go(func() error { return c.sequenceBlocks(ctx, hashingEnded) })
+	group.Go(func() error {
+		defer close(hashingEnded)
+		return c.hashBlocks(ctx)
+	})
 	group.Go(func() error { return c.commitBlocks(ctx) })
 	return group.Wait()
 }
@@ -161,14 +175,11 @@ func (c *Chain) SetCosigning(isEnabled bool) {
 // GetLastBlock returns the last applied block, or the zero Block.
 func (c *Chain) GetLastBlock() *protocol.Block { return c.lastBlock.Load() }
 
-func (c *Chain) getTreeHead(lastBlock *protocol.Block) TreeHead {
-	size, root := c.config.Store.GetTreeHead()
-	return TreeHead{lastBlock.Height, size, root}
-}
-
-func (c *Chain) storeBlocks(ctx context.Context) error {
+// sequenceBlocks is the serial stage. It returns after the epoch's last block.
+func (c *Chain) sequenceBlocks(ctx context.Context, hashingEnded <-chan struct{}) error {
+	defer close(c.sequenced)
 	parent := c.GetLastBlock()
-	for !c.HasEpochEnded() {
+	for {
 		var next completeBlock
 		select {
 		case next = <-c.finalized:
@@ -180,78 +191,69 @@ func (c *Chain) storeBlocks(ctx context.Context) error {
 			return fmt.Errorf("%w: block %d does not extend the stored block %d", protocol.ErrForgedHistory, next.Block.Height, parent.Height)
 		}
 		parent = next.Block
-		_, pending := c.config.Machine.GetMemberships()
-		next.canEndEpoch = pending != nil
-		frames := make([][]byte, len(next.envelopes))
-		for position, prepared := range next.envelopes {
-			frames[position] = prepared.Envelope.Frame
-			if prepared.Envelope.Kind == protocol.KindGovernance {
-				next.envelopes[position], next.canEndEpoch = c.config.Machine.Prepare(prepared.Envelope), true
-			}
-		}
-		if err := c.config.Store.AppendBlock(next.FinalizedBlock, frames); err != nil {
+		sequenced, err := c.sequenceBlock(next)
+		if err != nil {
 			return err
 		}
-		wait.SendSignal(c.commitSignal)
 		select {
-		case c.stored <- next:
-		case <-ctx.Done():
+		case c.sequenced <- sequenced:
+		case <-hashingEnded:
 			return nil
 		}
-		if next.canEndEpoch {
-			select {
-			case <-c.appliedSignal:
-			case <-ctx.Done():
-				return nil
-			}
+		c.config.Store.SaveSnapshotIfDue(next.Block.Height, c.config.Machine.MarshalSnapshot)
+		if sequenced.endsEpoch {
+			return nil
+		}
+	}
+}
+
+func (c *Chain) sequenceBlock(next completeBlock) (sequencedBlock, error) {
+	startedAt := time.Now()
+	frames := make([][]byte, len(next.envelopes))
+	for position, prepared := range next.envelopes {
+		frames[position] = prepared.Envelope.Frame
+		if prepared.Envelope.Kind == protocol.KindGovernance {
+			next.envelopes[position] = c.config.Machine.Prepare(prepared.Envelope)
+		}
+	}
+	if err := c.config.Store.AppendBlock(next.FinalizedBlock, frames); err != nil {
+		return sequencedBlock{}, err
+	}
+	wait.SendSignal(c.commitSignal)
+	outcomes, err := c.config.Machine.Apply(next.Block, next.envelopes)
+	if err != nil {
+		return sequencedBlock{}, fmt.Errorf("apply block %d: %w", next.Block.Height, err)
+	}
+	endsEpoch, err := c.checkEpochEnd()
+	head := TreeHead{Height: next.Block.Height, Size: c.config.Store.GetSize()}
+	return sequencedBlock{AppliedBlock{next.Block, next.envelopes, outcomes, head}, endsEpoch, startedAt}, err
+}
+
+// hashBlocks completes every sequenced block, even after ctx has ended, because the
+// next epoch's chain continues from the machine's state.
+func (c *Chain) hashBlocks(ctx context.Context) (err error) {
+	for next := range c.sequenced {
+		if next.Head.Root, err = c.config.Store.ReadSubtreeHash(0, next.Head.Size); err != nil {
+			return fmt.Errorf("hash the entries of block %d: %w", next.Block.Height, err)
+		}
+		c.lastBlock.Store(next.Block)
+		c.config.OnApplied(next.AppliedBlock)
+		c.config.ApplySeconds.Observe(time.Since(next.startedAt).Seconds())
+		if next.endsEpoch {
+			close(c.epochEnded)
+		}
+		select {
+		case c.applied <- uncommittedBlock{next.Block, next.Head.Size}:
+		case <-ctx.Done():
 		}
 	}
 	return nil
 }
 
-func (c *Chain) applyBlocks(ctx context.Context) error {
-	for {
-		var next completeBlock
-		select {
-		case next = <-c.stored:
-		case <-ctx.Done():
-			return nil
-		}
-		head, err := c.applyBlock(next.Block, next.envelopes)
-		if err != nil {
-			return fmt.Errorf("apply block %d: %w", next.Block.Height, err)
-		}
-		if next.canEndEpoch {
-			if err := c.checkEpochEnd(); err != nil {
-				return err
-			}
-			wait.SendSignal(c.appliedSignal)
-		}
-		select {
-		case c.applied <- uncommittedBlock{head, next.Block}:
-		case <-ctx.Done():
-			return nil
-		}
-		c.config.Store.SaveSnapshotIfDue(next.Block.Height, c.config.Machine.MarshalSnapshot)
-	}
-}
-
-func (c *Chain) applyBlock(block *protocol.Block, envelopes []*state.Prepared) (TreeHead, error) {
-	defer prometheus.NewTimer(c.config.ApplySeconds).ObserveDuration()
-	outcomes, err := c.config.Machine.Apply(block, envelopes)
-	if err != nil {
-		return TreeHead{}, err
-	}
-	head := c.getTreeHead(block)
-	c.lastBlock.Store(block)
-	c.config.OnApplied(AppliedBlock{block, envelopes, outcomes, head})
-	return head, nil
-}
-
 // commitBlocks makes the stored blocks durable, with one fsync for all that are
 // waiting and while they are being applied, and then cosigns.
 func (c *Chain) commitBlocks(ctx context.Context) error {
-	var last uncommittedBlock
+	last := uncommittedBlock{block: new(protocol.Block)}
 	for {
 		select {
 		case <-ctx.Done():
@@ -264,18 +266,18 @@ func (c *Chain) commitBlocks(ctx context.Context) error {
 			return err
 		}
 		c.config.SyncSeconds.Observe(time.Since(start).Seconds())
-		for last.Height < durableHeight {
+		for last.block.Height < durableHeight {
 			select {
 			case <-ctx.Done():
 				return nil
 			case last = <-c.applied:
 			}
 		}
-		if last.Height == 0 {
+		if last.block.Height == 0 {
 			continue
 		}
 		if c.isCosigning.Load() || c.HasEpochEnded() {
-			c.config.Cosign(last.Size)
+			c.config.Cosign(last.treeSize)
 		}
 		c.config.OnDurable(last.block)
 	}

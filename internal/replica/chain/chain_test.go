@@ -48,7 +48,7 @@ func startChain(t *testing.T, directory string) *fixture {
 func startChainInEpoch(t *testing.T, directory string, membership *protocol.Membership) *fixture {
 	f := &fixture{
 		store:   assert.RequireValue(storage.Open(directory, slog.New(slog.DiscardHandler), nil)),
-		applied: make(chan chain.AppliedBlock, 64), cosigned: make(chan uint64, 64), durable: make(chan uint64, 64), result: make(chan error, 1),
+		applied: make(chan chain.AppliedBlock, 64), cosigned: make(chan uint64, 64), durable: make(chan uint64, 128), result: make(chan error, 1),
 	}
 	machine, last, err := chain.RestoreMachine(identities.Genesis, f.store, func(block chain.AppliedBlock) { f.applied <- block })
 	if err != nil {
@@ -167,5 +167,29 @@ func TestFailedWriteStopsTheChainBeforeApply(t *testing.T) {
 	}
 	if len(f.applied)+len(f.cosigned) > 0 {
 		t.Fatal("a block that was not stored was applied or cosigned")
+	}
+}
+
+// The next epoch's chain continues from the machine, so a block that the machine has
+// sequenced must be reported even if the chain stops first.
+func TestSequencingRunsAheadAndEverySequencedBlockIsReported(t *testing.T) {
+	f := startChain(t, t.TempDir())
+	lastHeight := uint64(cap(f.applied) + 10)
+	for height := range lastHeight {
+		f.appendBlock(height + 1)
+	}
+	for f.store.GetHeight() < lastHeight { // OnApplied is blocked meanwhile.
+		time.Sleep(time.Millisecond)
+	}
+	var stopping sync.WaitGroup
+	stopping.Go(f.stop)
+	for height := range lastHeight {
+		if applied := <-f.applied; applied.Head.Height != height+1 || applied.Outcomes[0].Indexes[0] != applied.Head.Size-1 {
+			t.Fatalf("block %d has head %+v and outcome %+v", height+1, applied.Head, applied.Outcomes[0])
+		}
+	}
+	stopping.Wait()
+	if height := f.GetLastBlock().Height; height != lastHeight {
+		t.Fatalf("the last block is %d, expected %d", height, lastHeight)
 	}
 }

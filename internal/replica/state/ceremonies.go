@@ -50,7 +50,8 @@ func (m *Machine) applyEffects(origin location, effects dkg.Effects) error {
 	for _, record := range effects.Records {
 		entry := storage.Entry{Data: record.Entry}
 		if record.AttachmentLength > 0 {
-			entry.AttachmentOffset, entry.AttachmentLength = protocol.EnvelopeHeaderSize+record.AttachmentOffset, record.AttachmentLength
+			entry.AttachmentOffset = protocol.EnvelopeHeaderSize + record.AttachmentOffset
+			entry.Attachment = origin.envelope[entry.AttachmentOffset:][:record.AttachmentLength]
 		}
 		entries = append(entries, entry)
 	}

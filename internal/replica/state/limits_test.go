@@ -69,7 +69,7 @@ func TestStoreCheckFindsExceededLimit(t *testing.T) {
 	entry := receipt.RequestEntry{TimestampMS: n.timestampMS, Commitment: receipt.ComputeCommitment(refused.Opening[:protocol.SaltSize], refused.GetMessage()),
 		KeyID: refused.KeyID, RequestID: refused.ID, SubmitterID: []byte("backend")}
 	assert.RequireNoError(t, n.store.AppendEntries(n.store.GetHeight(), 0,
-		[]storage.Entry{{Data: entry.Append(nil), RequestID: refused.ID, AttachmentOffset: refused.OpeningOffset, AttachmentLength: len(refused.Opening)}}))
+		[]storage.Entry{{Data: entry.Append(nil), RequestID: refused.ID, AttachmentOffset: refused.OpeningOffset, Attachment: refused.Opening}}))
 	_, err := storecheck.CheckLimits(t.Context(), n.store)
 	assert.CheckErrorText(t, err, "6.00 EUR exceeds the remaining 4.00 of the max-daily-total of 10.00")
 }

@@ -19,7 +19,7 @@ import (
 // Log is the part of *storage.Store that the machine uses.
 type Log interface {
 	GetSize() uint64
-	// AppendEntries must not retain entries or their Data.
+	// AppendEntries must not retain entries or their bytes.
 	AppendEntries(height uint64, envelopePosition int, entries []storage.Entry) error
 	ProbeRequests(ids [][]byte) *storage.Probe
 	ResolveProbe(probe *storage.Probe) ([]storage.Match, error)
@@ -103,6 +103,7 @@ func New(genesis *protocol.Membership, log Log, snapshot []byte) (*Machine, erro
 type location struct {
 	height   uint64
 	position int
+	envelope []byte
 }
 
 func (m *Machine) appendEntries(origin location, entries []storage.Entry) error {
@@ -125,7 +126,7 @@ func (m *Machine) Apply(block *protocol.Block, envelopes []*Prepared) ([]*Outcom
 	outcomes := make([]*Outcome, len(envelopes))
 	for position, prepared := range envelopes {
 		var err error
-		if outcomes[position], err = m.applyEnvelope(location{block.Height, position}, prepared); err != nil {
+		if outcomes[position], err = m.applyEnvelope(location{block.Height, position, prepared.Envelope.Bytes}, prepared); err != nil {
 			return nil, err
 		}
 	}

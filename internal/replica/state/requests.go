@@ -239,7 +239,7 @@ func (s *requestSequencer) addRequest(position int, request *protocol.Request) (
 		Data:             s.buffer[start:len(s.buffer):len(s.buffer)],
 		RequestID:        request.ID,
 		AttachmentOffset: request.OpeningOffset,
-		AttachmentLength: len(request.Opening),
+		Attachment:       request.Opening,
 	})
 	s.entryKeys = append(s.entryKeys, key)
 	return loggedRequest{index: key.headIndex, keyID: request.KeyID, salt: request.Opening[:protocol.SaltSize], commitment: entry.Commitment}, nil

@@ -31,9 +31,9 @@ func TestArchiveKeepsEverythingButMessages(t *testing.T) {
 	directory, archiveDirectory := t.TempDir(), filepath.Join(t.TempDir(), "archive")
 	store, envelope := openTestStore(t, directory), []byte("0123456789abcdefmessage")
 	first, request := newEmptyBlock(1), newRequestEntry("old")
-	first.Block.Envelopes, request.AttachmentLength = append(first.Block.Envelopes, newTestRef(len(envelope))), len(envelope)
+	first.Block.Envelopes, request.Attachment = append(first.Block.Envelopes, newTestRef(len(envelope))), envelope
 	assert.RequireNoError(t, store.AppendBlock(first, [][]byte{envelope}))
-	assert.RequireNoError(t, store.AppendEntries(1, 0, []Entry{request, {Data: []byte{32}, AttachmentOffset: 16, AttachmentLength: 4}}))
+	assert.RequireNoError(t, store.AppendEntries(1, 0, []Entry{request, {Data: []byte{32}, AttachmentOffset: 16, Attachment: envelope[16:20]}}))
 	for height := uint64(2); height < 2*segmentEnd+RetainedBlockCount-1; height++ {
 		block := newEmptyBlock(height)
 		block.Block.TimestampMS = height

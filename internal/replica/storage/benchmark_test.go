@@ -116,7 +116,7 @@ func BenchmarkRequestPath(b *testing.B) {
 			_, _ = source.Read(key.Commitment[:])
 			envelope = append(binary.BigEndian.AppendUint16(envelope, 32), key.Commitment[:]...)
 			key.TimestampMS, key.RequestID = 18e11+height*5, ids[i]
-			entries[i] = Entry{Data: key.Append(entries[i].Data[:0]), RequestID: ids[i], AttachmentOffset: len(envelope) - 32, AttachmentLength: 32}
+			entries[i] = Entry{Data: key.Append(entries[i].Data[:0]), RequestID: ids[i], AttachmentOffset: len(envelope) - 32, Attachment: envelope[len(envelope)-32:]}
 			key.PreviousIndex = indexes[i]
 		}
 		probe := store.ProbeRequests(ids)

@@ -25,10 +25,13 @@ func TestBothBlockRecordVersionsYieldFramesAndEnvelopes(t *testing.T) {
 	}
 	directory := t.TempDir()
 	store := openTestStore(t, directory)
+	var parent protocol.Digest
 	var record cryptobyte.Builder
 	for height := uint64(1); height <= 2; height++ {
 		block := newEmptyBlock(height)
 		block.Block.Envelopes = []protocol.EnvelopeRef{{Digest: envelope.Digest, Origin: 1, Size: uint32(len(data))}}
+		block.Block.Parent = parent
+		parent = block.Block.ComputeDigest()
 		assert.RequireNoError(t, store.AppendBlock(block, [][]byte{envelope.Frame}))
 		if height == 1 {
 			addFields(&record, block.Block.Marshal(), block.Certificate)

@@ -18,9 +18,10 @@ type Entry struct {
 	Data []byte
 	// RequestID is the request ID inside Data for a request or cancellation, and empty otherwise.
 	RequestID []byte
-	// The attachment is a private range of the entry's envelope. Length 0 means
-	// none. That of a request is its salt and message.
-	AttachmentOffset, AttachmentLength int
+	// Attachment is the private range of the entry's envelope that starts at
+	// AttachmentOffset, or is empty. That of a request is its salt and message.
+	Attachment       []byte
+	AttachmentOffset int
 }
 
 // Record is a stored entry and its attachment, if it has one.
@@ -29,8 +30,9 @@ type Record struct {
 }
 
 // AppendEntries appends entries that result from one envelope of a stored
-// block. They are readable at once. It copies what it keeps, and uses height and
-// envelopePosition only if an entry has an attachment.
+// block. It copies what it keeps, and uses height and envelopePosition only if an
+// entry has an attachment. The entries are readable at once, but it leaves hashing
+// and writing them to the first read that needs them.
 func (s *Store) AppendEntries(height uint64, envelopePosition int, entries []Entry) error {
 	return s.runWrite(&s.writeMutex, func() error {
 		if err := s.appendEntries(height, envelopePosition, entries); err != nil {
@@ -44,49 +46,36 @@ func (s *Store) appendEntries(height uint64, envelopePosition int, entries []Ent
 	if len(entries) == 0 {
 		return nil
 	}
-	byteCount, hasAttachment := 0, false
+	byteCount := 0
 	for i := range entries {
 		byteCount += len(entries[i].Data) + receipt.SaltSize
-		hasAttachment = hasAttachment || entries[i].AttachmentLength != 0
 	}
-	var envelope []byte
-	if hasAttachment {
-		var err error
-		if envelope, err = s.ReadEnvelope(height, envelopePosition); err != nil {
-			return err
-		}
-	}
-
 	copies, firstIndex := make([]byte, 0, byteCount), s.GetSize()
 	copyBytes := func(data []byte) []byte {
 		copies = append(copies, data...)
 		return slices.Clip(copies[len(copies)-len(data):])
 	}
-	s.leaves, s.pairs = s.leaves[:0], s.pairs[:0]
+	leaves := make([]leaf, len(entries))
+	s.pairs = s.pairs[:0]
 	for i := range entries {
-		entry := &entries[i]
+		entry, value, index := &entries[i], &leaves[i], firstIndex+uint64(i)
 		if len(entry.Data) == 0 || len(entry.Data) > MaxEntrySize {
 			return fmt.Errorf("entry %d has %d bytes, expected 1 to %d", i, len(entry.Data), MaxEntrySize)
 		}
 		if id := receipt.ParseRequestID(entry.Data); !bytes.Equal(id, entry.RequestID) {
 			return fmt.Errorf("entry %d contains request ID %q, but RequestID is %q", i, id, entry.RequestID)
 		}
-		offset, length, index := entry.AttachmentOffset, entry.AttachmentLength, firstIndex+uint64(i)
-		if length != 0 && (offset < 0 || length < 0 || length > len(envelope)-offset) {
-			return fmt.Errorf("entry %d has an attachment of %d bytes at offset %d, outside its envelope of %d bytes", i, length, offset, len(envelope))
-		}
-		value := leaf{data: copyBytes(entry.Data)}
-		if length > 0 && value.isRequest() {
-			value.secret = copyBytes(envelope[offset:][:min(length, receipt.SaltSize)])
-			value.opening = locator{height, uint32(envelopePosition), uint32(offset), uint32(length)}
+		value.data = copyBytes(entry.Data)
+		if length := len(entry.Attachment); length > 0 && value.isRequest() {
+			value.secret = copyBytes(entry.Attachment[:min(length, receipt.SaltSize)])
+			value.opening = locator{height, uint32(envelopePosition), uint32(entry.AttachmentOffset), uint32(length)}
 		} else if length > 0 {
-			digest := sha256.Sum256(envelope[offset:][:length])
+			digest := sha256.Sum256(entry.Attachment)
 			value.secret = digest[:]
-			if err := s.attachments.Put(index, envelope[offset:][:length]); err != nil {
+			if err := s.attachments.Put(index, entry.Attachment); err != nil {
 				return err
 			}
 		}
-		s.leaves = append(s.leaves, value)
 		if len(entry.RequestID) > 0 {
 			s.pairs = append(s.pairs, idindex.Pair{Fingerprint: s.ids.ComputeFingerprint(entry.RequestID), Index: index})
 		}
@@ -95,21 +84,36 @@ func (s *Store) appendEntries(height uint64, envelopePosition int, entries []Ent
 	if err := s.ids.Insert(s.pairs, firstIndex+uint64(len(entries))); err != nil {
 		return err
 	}
-	defer clear(s.leaves)
-	return s.tree.appendLeaves(s.leaves)
+	s.tree.queueLeaves(leaves)
+	return nil
 }
 
 // GetSize returns the number of entries.
-func (s *Store) GetSize() uint64 { return s.tree.head.Load().size }
+func (s *Store) GetSize() uint64 { return s.tree.queuedSize.Load() }
 
-// GetTreeHead returns the number of entries and their RFC 6962 root hash.
+// extendTree returns a head that covers the first size entries, or all if there are
+// fewer. If it fails, the store stops, and the head is an older one.
+func (s *Store) extendTree(size uint64) (*treeHead, error) {
+	if head := s.tree.head.Load(); head.size >= min(size, s.GetSize()) {
+		return head, nil
+	}
+	err := s.runWrite(&s.treeMutex, s.tree.hashQueuedLeaves)
+	return s.tree.head.Load(), err
+}
+
+// GetTreeHead returns the number of entries and their RFC 6962 root hash. A store
+// that has stopped may return those of a prefix.
 func (s *Store) GetTreeHead() (size uint64, root [32]byte) {
-	head := s.tree.head.Load()
+	head, _ := s.extendTree(s.GetSize()) // GetFailed reports the error.
 	return head.size, head.root
 }
 
 func (s *Store) readLeaf(index uint64) (*leaf, error) {
-	found, err := s.tree.head.Load().readLeaf(index)
+	head, err := s.extendTree(index + 1)
+	if err != nil {
+		return nil, err
+	}
+	found, err := head.readLeaf(index)
 	return found, s.checkLogRead(index, err)
 }
 
@@ -149,7 +153,7 @@ func (s *Store) ReadSaltedEntries(indexes []uint64) ([]SaltedEntry, error) {
 
 // ReadRecords returns the entries at indexes with their attachments. For a
 // request it can return ErrMessageUnavailable. Ascending indexes are fastest,
-// because an old message costs the decompression of its block.
+// because an old message costs the decoding of its envelope.
 func (s *Store) ReadRecords(indexes []uint64) ([]Record, error) {
 	records := make([]Record, len(indexes))
 	for i, index := range indexes {
@@ -201,6 +205,10 @@ func verifyAttachment(index uint64, attachment, digest []byte) error {
 // ReadSubtreeHash returns the RFC 6962 hash of the entries [begin, end), which
 // must be a node of the tree of some size up to GetSize.
 func (s *Store) ReadSubtreeHash(begin, end uint64) ([32]byte, error) {
-	hash, err := s.tree.head.Load().readSubtreeHash(begin, end)
+	head, err := s.extendTree(end)
+	if err != nil {
+		return [32]byte{}, err
+	}
+	hash, err := head.readSubtreeHash(begin, end)
 	return hash, s.checkLogRead(end-1, err)
 }

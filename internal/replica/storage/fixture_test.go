@@ -102,7 +102,7 @@ func newTestChain(seed byte, blockCount int) *testChain {
 				record := Record{Entry: entries[i].Data}
 				if offset := random.IntN(len(envelope)); random.IntN(8) != 0 {
 					record.Attachment = envelope[offset:min(offset+1+random.IntN(90), len(envelope))]
-					entries[i].AttachmentOffset, entries[i].AttachmentLength = offset, len(record.Attachment)
+					entries[i].AttachmentOffset, entries[i].Attachment = offset, record.Attachment
 				}
 				chain.records, chain.ids = append(chain.records, record), append(chain.ids, entries[i].RequestID)
 				chain.reference.AppendData(record.Entry)
@@ -132,6 +132,11 @@ func (c *testChain) applyBlocks(store *Store, from, to uint64) error {
 		}
 		for position, entries := range next.entries {
 			if err := store.AppendEntries(height, position, entries); err != nil {
+				return err
+			}
+		}
+		if next.size > 0 { // Reading the root writes the tree, as in package chain.
+			if _, err := store.ReadSubtreeHash(0, next.size); err != nil {
 				return err
 			}
 		}

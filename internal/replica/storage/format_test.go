@@ -28,9 +28,9 @@ func TestStoredFormatsAreUnchanged(t *testing.T) {
 	entries := make([]Entry, TileWidth*TileWidth+TileWidth+fanOut+1)
 	for i := range entries {
 		entries[i] = newRequestEntry(fmt.Sprint(i))
-		entries[i].AttachmentOffset, entries[i].AttachmentLength = i%4, i%3
+		entries[i].AttachmentOffset, entries[i].Attachment = i%4, []byte("envelope")[i%4:][:i%3]
 	}
-	entries[4] = Entry{Data: (&receipt.ActivationEntry{KeyID: []byte("key")}).Append(nil), AttachmentLength: 5}
+	entries[4] = Entry{Data: (&receipt.ActivationEntry{KeyID: []byte("key")}).Append(nil), Attachment: []byte("envel")}
 	assert.RequireNoError(t, store.AppendEntries(1, 0, entries))
 	store.SaveSnapshot(1, []byte("state"))
 	assert.RequireNoError(t, store.Close())

@@ -134,6 +134,8 @@ func (s *Store) Close() error {
 	s.cancel()
 	close(s.pendingSnapshot)
 	s.background.Wait()
+	s.treeMutex.Lock()
+	defer s.treeMutex.Unlock()
 	err := s.ids.Close()
 	for _, table := range append(s.listLogTables(), s.blocks.table) {
 		err = errors.Join(err, table.Close())

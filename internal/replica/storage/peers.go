@@ -42,7 +42,7 @@ type Peers interface {
 // ExportRecords returns a prefix of requested for a peer. It ends with the record
 // that reaches byteLimit, or before one that is missing or damaged.
 func (s *Store) ExportRecords(requested RecordRange, byteLimit int) (records [][]byte) {
-	head := s.tree.head.Load()
+	head, _ := s.extendTree(s.GetSize()) // A stopped store exports what it has hashed.
 	var read func(offset uint64) ([]byte, error)
 	switch first, level := requested.First, int(requested.Table); {
 	case requested.Table == TableBlocks && first <= s.GetHeight():

@@ -41,8 +41,10 @@ func (s *logScan) scanEntries(begin, end uint64) error {
 }
 
 // scanLevels verifies the full records above the entries [begin, end), down to lowestLevel.
-func (s *logScan) scanLevels(lowestLevel int, begin, end uint64) error {
-	s.head = s.store.tree.head.Load()
+func (s *logScan) scanLevels(lowestLevel int, begin, end uint64) (err error) {
+	if s.head, err = s.store.extendTree(end); err != nil {
+		return err
+	}
 	for level := levelCount - 1; level >= lowestLevel; level-- {
 		if err := s.scanLevel(level, countRecords(begin, level), min(countRecords(end-1, level)+1, countRecords(s.head.size, level))); err != nil {
 			return err

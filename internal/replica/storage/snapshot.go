@@ -90,6 +90,9 @@ func (s *Store) SaveSnapshot(height uint64, state []byte) {
 				return fmt.Errorf("save snapshot: %w", err)
 			}
 		}
+		if _, err := s.extendTree(s.GetSize()); err != nil {
+			return err
+		}
 		s.ids.RecordTreeHead(s.getIndexTreeHead())
 		if err := s.ids.Freeze(); err != nil {
 			return err

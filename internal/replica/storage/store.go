@@ -53,11 +53,11 @@ type Store struct {
 	// archivedHeight is the value that was last read from its file.
 	archivedHeight atomic.Uint64
 
-	// blockMutex and writeMutex exclude Close during a write of blocks and of
-	// derived data, which may run concurrently. writeMutex guards the scratch slices.
+	// The mutexes exclude Close during a write of blocks, of entries and of the tree,
+	// which may run concurrently. writeMutex guards pairs, and precedes treeMutex.
 	blockMutex sync.Mutex
 	writeMutex sync.Mutex
-	leaves     []leaf
+	treeMutex  sync.Mutex
 	pairs      []idindex.Pair
 	isClosed   atomic.Bool
 

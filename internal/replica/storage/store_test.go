@@ -114,10 +114,7 @@ func TestInvalidWritesStopStore(t *testing.T) {
 		"empty entry":      func(s *Store) error { return s.AppendEntries(1, 0, []Entry{{}}) },
 		"oversized entry":  func(s *Store) error { return s.AppendEntries(1, 0, []Entry{{Data: make([]byte, MaxEntrySize+1)}}) },
 		"unindexed ID":     func(s *Store) error { return s.AppendEntries(1, 0, []Entry{{Data: newRequestEntry("a").Data}}) },
-		"attachment range": func(s *Store) error {
-			return s.AppendEntries(1, 0, []Entry{{Data: []byte{3}, AttachmentOffset: 2, AttachmentLength: 3}})
-		},
-		"snapshot height": func(s *Store) error { s.SaveSnapshot(2, nil); return s.Err() },
+		"snapshot height":  func(s *Store) error { s.SaveSnapshot(2, nil); return s.Err() },
 	} {
 		store := openTestStore(t, t.TempDir())
 		assert.RequireNoError(t, store.AppendBlock(newBlock(1, 4), envelopes))

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 
 	"github.com/klauspost/compress/s2"
@@ -31,7 +32,14 @@ type tree struct {
 	recentChunks, oldChunks slotCache[chunk]
 	branches                [levelCount]slotCache[branch]
 
-	// The writer owns the remaining fields. keyNumbers maps each element of
+	// queuedSize is the size of the head once the queued leaves are hashed.
+	queuedSize atomic.Uint64
+	queueMutex sync.Mutex // guards queue
+	// queue holds the leaves after the head. The caller of AppendEntries bounds it
+	// by reading the root after each few blocks, and a snapshot empties it.
+	queue [][]leaf
+
+	// Store.treeMutex guards the remaining fields. keyNumbers maps each element of
 	// treeHead.publicKeys to its position plus 1.
 	keyNumbers map[[32]byte]uint64
 	// unwritten has the records of each level that the running append has completed.
@@ -39,8 +47,8 @@ type tree struct {
 	buffer    []byte
 }
 
-// treeHead is a version of the tree. Its full records are in the tables, and the
-// writer only adds to its incomplete ones, so readers take no lock.
+// treeHead is a version of the tree. Its full records are in the tables, and a
+// later version only adds to its incomplete ones, so readers take no lock.
 type treeHead struct {
 	*tree
 	size uint64
@@ -70,6 +78,7 @@ func countEdgeChildren(size uint64, level int) uint64 { return countRecords(size
 func openTree(directory string, cacheSlots int, edge *treeEdge) (*tree, error) {
 	t := &tree{recentChunks: make(slotCache[chunk], cacheSlots), oldChunks: make(slotCache[chunk], cacheSlots/oldChunkDivisor+1), keyNumbers: map[[32]byte]uint64{}}
 	head := &treeHead{tree: t, size: edge.size}
+	t.queuedSize.Store(edge.size)
 	for _, publicKey := range edge.publicKeys {
 		head.addPublicKey(publicKey)
 	}
@@ -94,7 +103,7 @@ func (h *treeHead) addPublicKey(publicKey [32]byte) {
 	h.keyNumbers[publicKey] = uint64(len(h.publicKeys))
 }
 
-// captureEdge encodes the current head. Only the writer may call it.
+// captureEdge encodes the current head. Only the writer may call it, with no leaf queued.
 func (t *tree) captureEdge() treeEdge {
 	head := t.head.Load()
 	edge := treeEdge{size: head.size, publicKeys: head.publicKeys}
@@ -105,28 +114,50 @@ func (t *tree) captureEdge() treeEdge {
 	return edge
 }
 
-// appendLeaves extends the tree. It retains the leaves' data.
-func (t *tree) appendLeaves(leaves []leaf) error {
+// queueLeaves appends leaves, which it retains, without hashing them.
+func (t *tree) queueLeaves(leaves []leaf) {
+	t.queueMutex.Lock()
+	defer t.queueMutex.Unlock()
+	t.queue = append(t.queue, leaves)
+	t.queuedSize.Add(uint64(len(leaves)))
+}
+
+// hashQueuedLeaves extends the head by all queued leaves, with one write for each level.
+func (t *tree) hashQueuedLeaves() error {
+	t.queueMutex.Lock()
+	queue := t.queue
+	t.queue = nil
+	t.queueMutex.Unlock()
+	if len(queue) == 0 {
+		return nil
+	}
 	head := *t.head.Load()
 	oldSize := head.size
-	for _, value := range leaves {
-		if value.data[0] == receipt.TypeActivation {
-			if activation, err := receipt.ParseActivationEntry(value.data); err == nil {
-				head.addPublicKey(activation.PublicKey)
-			}
+	for _, leaves := range queue {
+		for i := range leaves {
+			head.addLeaf(&leaves[i])
 		}
-		if head.edgeChunk.setLeaf(head.size%fanOut, value) {
-			head.completeChunk()
-		}
-		head.size++
 	}
 	for level, records := range t.unwritten {
 		if err := t.tables[level].Put(countRecords(oldSize, level), records...); err != nil {
-			return err
+			return fmt.Errorf("write level %d of the log: %w", level, err)
 		}
+		clear(records)
 		t.unwritten[level] = records[:0]
 	}
 	return head.publishHead()
+}
+
+func (h *treeHead) addLeaf(value *leaf) {
+	if value.data[0] == receipt.TypeActivation {
+		if activation, err := receipt.ParseActivationEntry(value.data); err == nil {
+			h.addPublicKey(activation.PublicKey)
+		}
+	}
+	if h.edgeChunk.setLeaf(h.size%fanOut, *value) {
+		h.completeChunk()
+	}
+	h.size++
 }
 
 // completeChunk encodes the chunk that the leaf at index size has filled, and

@@ -29,6 +29,9 @@ func (h *treeHead) readSubtreeHash(begin, end uint64) ([32]byte, error) {
 	if bits.TrailingZeros64(begin) < bits.Len64(end-begin-1) {
 		return [32]byte{}, fmt.Errorf("%w: leaves [%d, %d) are not a node of any tree", ErrOutOfRange, begin, end)
 	}
+	if end-begin == h.size {
+		return h.root, nil
+	}
 	return h.hashRange(begin, end)
 }
 

@@ -126,7 +126,7 @@ func (l *Log) AddMessage(keyID, requestID string, message []byte, edits ...func(
 		edit(&entry)
 	}
 	l.pending = append(l.pending, storage.Entry{
-		Data: entry.Append(nil), RequestID: entry.RequestID, AttachmentOffset: offset, AttachmentLength: len(l.envelope) - offset,
+		Data: entry.Append(nil), RequestID: entry.RequestID, AttachmentOffset: offset, Attachment: l.envelope[offset:],
 	})
 	key.HeadIndex = index
 	l.Keys[keyID] = key

@@ -1,0 +1,89 @@
+package state_test
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/chain"
+	"github.com/purlane/custody/internal/replica/state"
+	"github.com/purlane/custody/test/assert"
+)
+
+// BenchmarkChain measures all that a replica does from a received frame to a durable,
+// applied block. Run it with -benchtime 1000000x, and with -cpu for the number of cores.
+func BenchmarkChain(b *testing.B) {
+	for _, requestsPerBlock := range []int{175, protocol.MaxEnvelopeRequests} {
+		b.Run(fmt.Sprint(requestsPerBlock), func(b *testing.B) {
+			n := newNode(b)
+			keyIDs := make([]string, *benchmarkKeyCount)
+			for i := range keyIDs {
+				keyIDs[i] = fmt.Sprint("key-", i)
+			}
+			n.applyOperations(governance.CreateKeys(keyIDs), backendAdded, governance.GrantKeys("backend", keyIDs))
+			n.runCeremonies(protocol.AllParties)
+			frames := make([][]byte, b.N/requestsPerBlock+1)
+			for number := range frames {
+				requests := make([]request, requestsPerBlock)
+				for i := range requests {
+					requests[i] = newPayout(fmt.Sprintf("payout-%08d-%04d", number, i), keyIDs[(number+i)*7919%len(keyIDs)], "1250.00 EUR")
+				}
+				frames[number] = assert.RequireValue(protocol.ParseEnvelope(n.signRequests("backend", backendKey, requests...))).Frame
+			}
+			expectedSize := n.store.GetSize() + uint64(len(frames)*requestsPerBlock)
+			b.ResetTimer()
+			runChain(n, frames)
+			b.StopTimer()
+			if size := n.store.GetSize(); size != expectedSize {
+				b.Fatalf("log has %d entries, expected %d", size, expectedSize)
+			}
+			b.ReportMetric(float64(len(frames)*requestsPerBlock)/b.Elapsed().Seconds(), "requests/s")
+		})
+	}
+}
+
+// runChain applies one block for each frame, and returns when the last is durable.
+func runChain(n *node, frames [][]byte) {
+	parent := assert.RequireValue(n.store.ReadHeader(n.store.GetHeight())).Block
+	lastHeight := parent.Height + uint64(len(frames))
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	// The permits bound the blocks that are prepared and not applied.
+	permits := make(chan struct{}, 8*runtime.GOMAXPROCS(0))
+	discard := prometheus.ObserverFunc(func(float64) {})
+	pipeline := chain.New(chain.Config{
+		Store: n.store, Machine: n.Machine, Membership: identities.Genesis, ApplySeconds: discard, SyncSeconds: discard,
+		OnApplied: func(chain.AppliedBlock) { <-permits },
+		OnDurable: func(block *protocol.Block) {
+			if block.Height == lastHeight {
+				cancel()
+			}
+		},
+	}, parent)
+	results := make(chan chan *state.Prepared, cap(permits))
+	go func() {
+		defer close(results)
+		for _, frame := range frames {
+			permits <- struct{}{}
+			result := make(chan *state.Prepared, 1)
+			results <- result
+			go func() { result <- n.Prepare(assert.RequireValue(protocol.ParseFrame(frame))) }()
+		}
+	}()
+	go func() {
+		for result := range results {
+			prepared := <-result
+			parent = &protocol.Block{
+				Version: parent.Version, Height: parent.Height + 1, Parent: parent.ComputeDigest(), TimestampMS: n.timestampMS,
+				Envelopes: []protocol.EnvelopeRef{{Digest: prepared.Envelope.Digest, Origin: 1, Size: uint32(len(prepared.Envelope.Bytes))}},
+			}
+			pipeline.Append(protocol.FinalizedBlock{Block: parent}, []*state.Prepared{prepared})
+		}
+	}()
+	assert.RequireNoError(n.t, pipeline.Run(ctx))
+}
