@@ -18,7 +18,7 @@ const (
 	fieldKeyID
 	fieldMessage
 
-	// cancelFieldCount counts the leading fields, which a cancellation has.
+	// cancelFieldCount counts the leading fields, which a cancellation requires.
 	cancelFieldCount = fieldMessage
 )
 
@@ -53,10 +53,10 @@ func releaseDecoder(decoder *jsontext.Decoder) {
 }
 
 // decodeRequest reads the body of POST /v1/sign or POST /v1/cancel.
-func decodeRequest(body io.Reader, fieldCount int) (client.Request, error) {
+func decodeRequest(body io.Reader, requiredCount int) (client.Request, error) {
 	decoder := acquireDecoder(body)
 	defer releaseDecoder(decoder)
-	request, problem, err := readRequest(decoder, fieldCount)
+	request, problem, err := readRequest(decoder, requiredCount)
 	if err != nil {
 		return request, err
 	}
@@ -122,7 +122,7 @@ func readRequests(decoder *jsontext.Decoder) (requests []client.Request, results
 
 // readRequest consumes one value. problem concerns only that value, and err the
 // whole body. It ignores unknown fields, and leaves the limits to the SDK.
-func readRequest(decoder *jsontext.Decoder, fieldCount int) (request client.Request, problem *client.Error, err error) {
+func readRequest(decoder *jsontext.Decoder, requiredCount int) (request client.Request, problem *client.Error, err error) {
 	reject := func(format string, operands ...any) {
 		if problem == nil {
 			problem = client.Errorf(client.CodeInvalidRequest, format, operands...)
@@ -142,7 +142,6 @@ func readRequest(decoder *jsontext.Decoder, fieldCount int) (request client.Requ
 			return request, nil, err
 		}
 		field, isKnown := findField(name)
-		isKnown = isKnown && field < fieldCount
 		if !isKnown || decoder.PeekKind() != '"' {
 			if isKnown {
 				reject("%s must be a string", fieldNames[field])
@@ -178,10 +177,14 @@ func readRequest(decoder *jsontext.Decoder, fieldCount int) (request client.Requ
 			}
 		}
 	}
-	for field, name := range fieldNames[:fieldCount] {
+	for field, name := range fieldNames[:requiredCount] {
 		if !isPresent[field] {
 			reject("%s is missing", name)
 		}
+	}
+	// The SDK would take an empty message for an absent one, and compare nothing.
+	if requiredCount <= fieldMessage && isPresent[fieldMessage] && len(request.Message) == 0 {
+		reject("message is empty, expected 1 to %d bytes or no such field", client.MaxMessageSize)
 	}
 	_, err = decoder.ReadToken()
 	return request, problem, err

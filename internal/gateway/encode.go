@@ -26,6 +26,7 @@ var statusByCode = map[client.Code]int{
 	client.CodeNotFound:          http.StatusNotFound,
 	codeMethodNotAllowed:         http.StatusMethodNotAllowed,
 	client.CodeRequestIDConflict: http.StatusConflict,
+	client.CodeArchived:          http.StatusConflict,
 	client.CodeUnknownRoute:      http.StatusNotFound,
 	client.CodeRequestTimeout:    http.StatusRequestTimeout,
 	client.CodeCancelled:         http.StatusGone,

@@ -32,7 +32,7 @@ type Signer interface {
 	Sign(ctx context.Context, request client.Request) (*receipt.Receipt, error)
 	SignBatch(ctx context.Context, requests []client.Request) ([]client.Result, error)
 	GetReceipt(ctx context.Context, requestID string) (*receipt.Receipt, error)
-	Cancel(ctx context.Context, requestID, keyID string) (client.CancelResult, error)
+	CancelRequest(ctx context.Context, request client.Request) (client.CancelResult, error)
 	GetAllowances(ctx context.Context, keyID string) (client.Allowances, error)
 }
 
@@ -192,7 +192,7 @@ func (h *Handler) serveCancel(c *call) error {
 	if err := c.admitCall(1, err); err != nil {
 		return err
 	}
-	result, err := h.signer.Cancel(c.request.Context(), request.RequestID, request.KeyID)
+	result, err := h.signer.CancelRequest(c.request.Context(), request)
 	if err != nil {
 		return err
 	}

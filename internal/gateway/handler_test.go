@@ -69,8 +69,12 @@ func (s echoSigner) GetAllowances(ctx context.Context, keyID string) (client.All
 	return client.Allowances{Key: []client.Allowance{{Currency: "EUR", MaxDailyTotal: "2.00", Remaining: "1.00"}}, Submitter: []client.Allowance{}}, err
 }
 
-func (s echoSigner) Cancel(ctx context.Context, requestID, _ string) (client.CancelResult, error) {
+func (s echoSigner) CancelRequest(ctx context.Context, request client.Request) (client.CancelResult, error) {
+	requestID := request.RequestID
 	signed, err := s.GetReceipt(ctx, requestID)
+	if requestID == "signed" && len(request.Message) > 0 && !bytes.Equal(request.Message, signed.Message) {
+		return client.CancelResult{}, &client.Error{Code: client.CodeRequestIDConflict, LoggedKeyID: signed.KeyID, LoggedMessage: signed.Message}
+	}
 	if err != nil || requestID == "signed" {
 		return client.CancelResult{Receipt: signed}, err
 	}
@@ -172,6 +176,8 @@ func TestServerGivesExactlyTheDocumentedResponses(t *testing.T) {
 			}
 		}
 	}
+	s.sendRequest(http.MethodGet, receiptsPrefix+"archived", bearer, nil).requireProblem(t, 409, client.CodeArchived, "newline")
+	s.postBody("/v1/cancel", `{"request_id":"archived","key_id":"k"}`).requireProblem(t, 409, client.CodeArchived, "newline")
 	for _, authorization := range []string{bearer, ""} {
 		s.sendRequest(http.MethodPost, "/v1/sign", authorization, strings.NewReader(validRequest))
 		s.sendRequest(http.MethodPost, "/v1/sign-batch", authorization, strings.NewReader("{}"))
@@ -191,6 +197,23 @@ func TestServerGivesExactlyTheDocumentedResponses(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestCancellationComparesTheMessage(t *testing.T) {
+	s := startServer(t, echoSigner{})
+	caller := gatewayclient.New(s.URL, testToken)
+	defer caller.Close()
+	request := client.Request{RequestID: "signed", KeyID: "key-0", Message: []byte("pay")}
+	if result, err := caller.CancelRequest(t.Context(), request); result.Receipt == nil {
+		t.Errorf("the logged message got error %v, expected its receipt", err)
+	}
+	request.Message = []byte("pay more")
+	_, err := caller.CancelRequest(t.Context(), request)
+	if problem := client.AsError(err); problem == nil || problem.Code != client.CodeRequestIDConflict || string(problem.LoggedMessage) != "pay" {
+		t.Errorf("another message got error %+v, expected a conflict with the logged message", problem)
+	}
+	s.postBody("/v1/cancel", `{"request_id":"signed","key_id":"k","message":"eA=="}`).requireProblem(t, 409, client.CodeRequestIDConflict, "")
+	s.postBody("/v1/cancel", `{"request_id":"signed","key_id":"k","message":""}`).requireProblem(t, 400, client.CodeInvalidRequest, "message is empty")
 }
 
 func TestAuthenticationAndRouting(t *testing.T) {

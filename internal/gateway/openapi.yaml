@@ -75,7 +75,9 @@ paths:
     post:
       operationId: cancel
       summary: Make sure that a request ID is never signed, or get its receipt
-      description: Repeating the call returns a proof of the same log entry.
+      description: >-
+        Repeating the call returns a proof of the same log entry. Always send the message.
+        Without it, the receipt can be that of another message under the same ID.
       requestBody:
         required: true
         content:
@@ -86,6 +88,7 @@ paths:
               properties:
                 request_id: {$ref: "#/components/schemas/RequestID"}
                 key_id: {$ref: "#/components/schemas/KeyID"}
+                message: {type: string, format: byte}
       responses:
         "200":
           description: The cancellation or, if the request was logged first, its receipt.
@@ -124,6 +127,7 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
         "410": {$ref: "#/components/responses/Cancelled"}
         "429": {$ref: "#/components/responses/Overloaded"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -269,6 +273,7 @@ components:
             - not_found
             - method_not_allowed
             - request_id_conflict
+            - archived
             - cancelled
             - limit_exceeded
             - unknown_route
@@ -277,6 +282,8 @@ components:
             - overloaded
             - unavailable
         detail: {type: string}
+        logged_key_id: {type: string, description: The key that is logged under the ID of a conflicting cancellation.}
+        logged_message: {type: string, format: byte, description: The message that is logged under the ID of a conflicting cancellation.}
     Problem:
       description: An RFC 9457 problem document.
       allOf:
@@ -325,7 +332,9 @@ components:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
     Conflict:
-      description: "`request_id_conflict`: the ID is logged with another key or message."
+      description: >-
+        `request_id_conflict`: the ID is logged with another key or message. `archived`: the ID
+        is logged, but no party supplied its message; sending the request again gets its receipt.
       content:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"net"
@@ -113,9 +114,19 @@ func (c *Client) GetReceipt(ctx context.Context, requestID string) (*receipt.Rec
 	return c.requestReceipt(ctx, http.MethodGet, "/v1/receipts/"+strings.ReplaceAll(url.PathEscape(requestID), ".", "%2E"), nil)
 }
 
-// Cancel calls POST /v1/cancel.
+// Cancel is CancelRequest without a message.
 func (c *Client) Cancel(ctx context.Context, requestID, keyID string) (client.CancelResult, error) {
-	body, err := json.Marshal(map[string]string{"request_id": requestID, "key_id": keyID}, allowInvalidUTF8)
+	return c.CancelRequest(ctx, client.Request{RequestID: requestID, KeyID: keyID})
+}
+
+// CancelRequest calls POST /v1/cancel, with the request's message unless that is empty.
+func (c *Client) CancelRequest(ctx context.Context, request client.Request) (client.CancelResult, error) {
+	requestID := request.RequestID
+	fields := map[string]string{"request_id": requestID, "key_id": request.KeyID}
+	if len(request.Message) > 0 {
+		fields["message"] = base64.StdEncoding.EncodeToString(request.Message)
+	}
+	body, err := json.Marshal(fields, allowInvalidUTF8)
 	if err != nil {
 		return client.CancelResult{}, client.Errorf(client.CodeInvalidRequest, "encode request: %w", err)
 	}
@@ -127,6 +138,9 @@ func (c *Client) Cancel(ctx context.Context, requestID, keyID string) (client.Ca
 	isCancelled := result.Receipt == nil && result.Cancellation != nil && result.Cancellation.RequestID == requestID
 	if !isSigned && !isCancelled {
 		return client.CancelResult{}, client.Errorf(client.CodeUnavailable, "the gateway's response must have either a cancellation or a receipt of request_id %q", requestID)
+	}
+	if isSigned && len(request.Message) > 0 && !bytes.Equal(result.Receipt.Message, request.Message) {
+		return client.CancelResult{}, client.Errorf(client.CodeUnavailable, "the gateway's receipt of request_id %q has another message", requestID)
 	}
 	return result, nil
 }
