@@ -13,6 +13,7 @@ import (
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/payoutfile"
 	"github.com/purlane/custody/internal/platform/admin"
 	"github.com/purlane/custody/internal/verify/logclient"
@@ -94,7 +95,7 @@ func (c *monitorCommand) monitorEpoch(ctx context.Context, policy *receipt.Polic
 		return err
 	}
 	defer client.Close()
-	printer, registry := &monitor.Printer{Output: os.Stdout, UseJSON: c.JSON}, admin.NewRegistry()
+	printer, registry := &monitor.Printer{Output: os.Stdout, UseJSON: c.JSON}, admin.NewRegistry(curve.GetBackendName())
 	configuration := monitor.Config{Client: client, StateDirectory: c.State, MaxAge: c.MaxAge, Metrics: registry}
 	if len(c.Keys) > 0 {
 		configuration.Keys = &monitor.KeyConfig{

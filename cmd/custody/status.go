@@ -20,11 +20,11 @@ func (*statusCommand) Help() string {
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
-	genesis, err := loadLatestMembership(ctx, c.Genesis)
+	membership, err := loadLatestMembership(ctx, c.Genesis)
 	if err != nil {
 		return err
 	}
-	cluster := clusterstatus.FetchCluster(ctx, genesis)
+	cluster := clusterstatus.FetchCluster(ctx, membership)
 	output := []byte(cluster.FormatText(time.Now()))
 	if c.JSON {
 		output = config.MarshalJSON(cluster)

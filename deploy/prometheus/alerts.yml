@@ -63,6 +63,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} started from an old or empty disk and has not rejoined."
           runbook: a-lost-disk
+      - alert: CustodyReplicaNotVoting
+        expr: custody_voting == 0 and custody_caught_up == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has caught up but does not vote, so it counts as a failed party."
+          runbook: reading-custody-status
       - alert: CustodyNoSigner
         expr: custody_relay_signers == 0
         for: 1m

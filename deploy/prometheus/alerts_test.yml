@@ -85,6 +85,17 @@ tests:
             exp_annotations: {summary: "a started from an old or empty disk and has not rejoined.", runbook: a-lost-disk}
   - interval: 1m
     input_series:
+      - {series: 'custody_voting{instance="a"}', values: 0x50}
+      - {series: 'custody_caught_up{instance="a"}', values: 0x20 1x30}
+    alert_rule_test:
+      - {alertname: CustodyReplicaNotVoting, eval_time: 20m}
+      - alertname: CustodyReplicaNotVoting
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: "a has caught up but does not vote, so it counts as a failed party.", runbook: reading-custody-status}
+  - interval: 1m
+    input_series:
       - {series: 'custody_relay_signers{instance="a"}', values: 1x20 0x30}
     alert_rule_test:
       - {alertname: CustodyNoSigner, eval_time: 20m}

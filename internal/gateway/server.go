@@ -16,6 +16,7 @@ import (
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/platform/admin"
 	"github.com/purlane/custody/internal/platform/descriptors"
 	"github.com/purlane/custody/internal/platform/process"
@@ -53,7 +54,7 @@ func Run(ctx context.Context, configuration *config.Gateway, logger *slog.Logger
 	}
 	defer listener.Close()
 
-	registry := admin.NewRegistry()
+	registry := admin.NewRegistry(curve.GetBackendName())
 	clientConfig := NewClientConfig(configuration)
 	clientConfig.BurstSize = client.MaxBatchSize
 	clientConfig.Logger, clientConfig.Metrics = logger, registry

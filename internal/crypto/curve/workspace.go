@@ -97,6 +97,14 @@ func countParallelLanes() int {
 	return 1
 }
 
+// GetBackendName returns "vector" or "scalar".
+func GetBackendName() string {
+	if isVectorEnabled {
+		return "vector"
+	}
+	return "scalar"
+}
+
 // DescribeBackend names the arithmetic that this binary uses on this processor.
 func DescribeBackend() string {
 	if isVectorEnabled {

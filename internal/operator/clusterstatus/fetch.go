@@ -44,13 +44,13 @@ func (p *PartyStatus) IsReady() bool {
 // Cluster holds the answer of party i at index i-1.
 type Cluster [protocol.PartyCount]PartyStatus
 
-// FetchCluster asks all parties of genesis for their reports, concurrently.
-func FetchCluster(ctx context.Context, genesis *protocol.Membership) *Cluster {
+// FetchCluster asks all parties of membership for their reports, concurrently.
+func FetchCluster(ctx context.Context, membership *protocol.Membership) *Cluster {
 	var cluster Cluster
 	var requests sync.WaitGroup
 	for _, id := range protocol.AllParties.ListMembers() {
 		party := &cluster[id-1]
-		party.Party, party.URL = id, genesis.GetParty(id).PublicURL
+		party.Party, party.URL = id, membership.GetParty(id).PublicURL
 		requests.Go(func() {
 			var err error
 			if party.Report, err = FetchReport(ctx, party.URL, id); err != nil {

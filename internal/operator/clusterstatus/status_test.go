@@ -14,10 +14,10 @@ import (
 )
 
 func TestTableSurvivesLyingParties(t *testing.T) {
-	genesis := new(protocol.Membership)
+	membership := new(protocol.Membership)
 	for _, id := range protocol.AllParties.ListMembers() {
 		report := status.Report{
-			Party: id, Ready: true, Recovery: "active", Height: 100, SignerCount: 1,
+			Party: id, Epoch: 3, Ready: true, Voting: id != 3, Recovery: "active", Height: 100, SignerCount: 1,
 			Problems:   status.Diagnosis{{Party: 5, Cause: status.CauseRecovering}, {Party: 6, Cause: status.CauseClockSkew, ClockOffsetMS: 8000}, {Party: 7, Cause: status.CauseUnreachable}},
 			Peers:      []status.Peer{{Party: 7}},
 			Ceremonies: []status.Ceremony{{ID: 4, KeyCount: 10, Phase: "dealing", WaitingFor: []string{"party-7"}}},
@@ -27,6 +27,8 @@ func TestTableSurvivesLyingParties(t *testing.T) {
 			report.Height, report.Recovery = 1<<60, "\x1b[2J\nparty-2\tready"
 			report.Problems = status.Diagnosis{{Party: 2, Cause: "\x1b[2J"}, {Party: 200}}
 			report.Peers = append(report.Peers, status.Peer{Party: 2, Connected: true, InvalidShares: 1}, status.Peer{Party: 200})
+		case 4:
+			report.Phase, report.TreeSize, report.Storage.IndexedEntryCount = status.PhaseRestoring, 900, 256
 		case 5:
 			report.Height, report.Stale, report.Ready = 60, true, false
 		case 6:
@@ -34,18 +36,21 @@ func TestTableSurvivesLyingParties(t *testing.T) {
 		}
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if id == 7 {
-				http.Redirect(w, r, genesis.GetParty(2).PublicURL+"/status", http.StatusFound)
+				http.Redirect(w, r, membership.GetParty(2).PublicURL+"/status", http.StatusFound)
 				return
 			}
 			_ = json.NewEncoder(w).Encode(report)
 		}))
 		defer server.Close()
-		genesis.GetParty(id).PublicURL = server.URL
+		membership.GetParty(id).PublicURL = server.URL
 	}
 
-	text := FetchCluster(t.Context(), genesis).FormatText(time.Now())
+	text := FetchCluster(t.Context(), membership).FormatText(time.Now())
 	for _, expected := range []string{
-		`(?m)^party-2 +ready +active +100 +0 `,
+		`(?m)^party-2 +ready +active +100 +0 .* 3$`,
+		`(?m)^party-3 +not voting `,
+		`(?m)^party-4 +restoring `,
+		`party-4 is restoring its store; it has verified 256 of 900 entries`,
 		`(?m)^party-5 +stale +active +60 +40 `,
 		`party-6: .* describes party-2, expected party-6`,
 		`party-7: .* status 302`,

@@ -35,20 +35,20 @@ var suspicions = []struct {
 func (c *Cluster) FormatText(now time.Time) string {
 	var text bytes.Buffer
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "PARTY\tSTATE\tRECOVERY\tHEIGHT\tLAG\tBLOCK AGE\tENTRIES\tKEYS\tSIGNERS\tVERSION")
+	fmt.Fprintln(table, "PARTY\tSTATE\tRECOVERY\tHEIGHT\tLAG\tBLOCK AGE\tENTRIES\tKEYS\tSIGNERS\tVERSION\tEPOCH")
 	clusterHeight, diagnosis := c.getHeight(), c.Diagnose()
 	var failures []string
 	for _, party := range c {
 		report := party.Report
 		if report == nil {
-			fmt.Fprintf(table, "%s\tunreachable%s\n", party.Party, strings.Repeat("\t-", 8))
+			fmt.Fprintf(table, "%s\tunreachable%s\n", party.Party, strings.Repeat("\t-", 9))
 			failures = append(failures, fmt.Sprintf("%s: %s", party.Party, escapeText(party.Error)))
 			continue
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%s\t%d\t%d\t%d\t%s\n", party.Party,
-			describeState(report, diagnosis.FindProblem(party.Party).Cause), escapeText(report.Recovery),
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%s\t%d\t%d\t%d\t%s\t%d\n", party.Party,
+			describeState(report, diagnosis.FindProblem(party.Party).Cause), cmp.Or(escapeText(report.Recovery), "-"),
 			report.Height, clusterHeight-min(report.Height, clusterHeight), formatBlockAge(report, now),
-			report.TreeSize, report.KeyCount, report.SignerCount, escapeText(report.Version))
+			report.TreeSize, report.KeyCount, report.SignerCount, escapeText(report.Version), report.Epoch)
 	}
 	table.Flush()
 	writeSection := func(title string, lines []string) {
@@ -95,10 +95,16 @@ func describeState(report *status.Report, cause status.Cause) string {
 		return "runs twice"
 	case cause == status.CauseClockSkew:
 		return "clock skew"
+	case report.Phase == status.PhaseRestoring, report.Phase == status.PhaseStandby, report.Phase == status.PhaseRetired:
+		return string(report.Phase)
+	case report.CutOff:
+		return "cut off"
 	case report.Stale:
 		return "stale"
 	case !report.Ready:
 		return "not ready"
+	case !report.Voting:
+		return "not voting"
 	case report.SignerCount == 0:
 		return "no signer"
 	case cause == status.CauseUnreachable, cause == status.CausePartitioned:
@@ -141,6 +147,9 @@ func (c *Cluster) describeStores() (lines []string) {
 	for _, party := range c {
 		if party.Report == nil {
 			continue
+		}
+		if party.Report.Phase == status.PhaseRestoring {
+			lines = append(lines, party.Report.DescribePhase())
 		}
 		if count := party.Report.Storage.MissingBlockCount; count > 0 {
 			lines = append(lines, fmt.Sprintf("%s: old messages are incomplete; blocks to fetch: %d", party.Party, count))

@@ -24,15 +24,16 @@ const (
 )
 
 // NewRegistry returns a registry with the Go runtime, process and build metrics.
-func NewRegistry() *prometheus.Registry {
+// arithmetic is the name of the backend of the curve arithmetic.
+func NewRegistry(arithmetic string) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name:        "custody_build_info",
-			Help:        "Always 1; the label is the version of the binary.",
-			ConstLabels: prometheus.Labels{"version": version.Get()},
+			Help:        "Always 1; the labels are the version of the binary and its curve arithmetic on this processor.",
+			ConstLabels: prometheus.Labels{"version": version.Get(), "arithmetic": arithmetic},
 		}, func() float64 { return 1 }),
 	)
 	return registry

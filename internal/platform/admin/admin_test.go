@@ -18,7 +18,7 @@ func getResponse(handler http.Handler, path string) *httptest.ResponseRecorder {
 
 func TestReadinessFollowsCallback(t *testing.T) {
 	var isReady bool
-	mux := newMux(NewRegistry(), func() error {
+	mux := newMux(NewRegistry("scalar"), func() error {
 		if !isReady {
 			return errors.New("party-3 has no signer")
 		}
@@ -51,7 +51,7 @@ func TestServeNamesBusyAddress(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	err = Serve(t.Context(), listener.Addr().String(), NewRegistry(), func() error { return nil })
+	err = Serve(t.Context(), listener.Addr().String(), NewRegistry("scalar"), func() error { return nil })
 	if err == nil || !strings.Contains(err.Error(), "admin_listen_address") {
 		t.Fatalf("error is %v, expected one that names admin_listen_address", err)
 	}
@@ -61,7 +61,7 @@ func TestServeReturnsNilWhenContextEnds(t *testing.T) {
 	for _, address := range []string{"", "127.0.0.1:0"} {
 		ctx, cancel := context.WithCancel(t.Context())
 		cancel()
-		if err := Serve(ctx, address, NewRegistry(), func() error { return nil }); err != nil {
+		if err := Serve(ctx, address, NewRegistry("scalar"), func() error { return nil }); err != nil {
 			t.Errorf("address %q: %v", address, err)
 		}
 	}

@@ -96,6 +96,32 @@ func (d Diagnosis) String() string {
 	return strings.Join(clauses, "; ")
 }
 
+// IsCutOff reports whether the unreachable parties are a quorum, which may be signing
+// without the observer.
+func (d Diagnosis) IsCutOff() bool { return d.getUnreachable().Count() >= protocol.Quorum }
+
+func (d Diagnosis) getUnreachable() (unreachable protocol.PartySet) {
+	for _, problem := range d {
+		if problem.Cause == CauseUnreachable {
+			unreachable = unreachable.With(problem.Party)
+		}
+	}
+	return unreachable
+}
+
+// DescribeAs returns String for the diagnosis that observer has made. If that party
+// is cut off, it states only what the party can know.
+func (d Diagnosis) DescribeAs(observer protocol.PartyID) string {
+	if !d.IsCutOff() {
+		return d.String()
+	}
+	reached := "no other party"
+	if peers := protocol.AllParties.Without(observer) &^ d.getUnreachable(); peers != 0 {
+		reached = "only " + peers.String()
+	}
+	return fmt.Sprintf("%s reaches %s, so it does not know whether the others can sign", observer, reached)
+}
+
 // Observation is what one replica knows about a party. The zero value describes
 // an unreachable party.
 type Observation struct {

@@ -2,7 +2,11 @@
 // diagnoses whether the cluster can sign.
 package status
 
-import "github.com/purlane/custody/internal/protocol"
+import (
+	"fmt"
+
+	"github.com/purlane/custody/internal/protocol"
+)
 
 // Phase is what a replica's process is doing.
 type Phase string
@@ -31,6 +35,9 @@ type Report struct {
 	CanSign  bool      `json:"can_sign"`
 	Problems Diagnosis `json:"problems"`
 	Summary  string    `json:"summary"`
+	// CutOff is true if the parties that the replica does not reach are a quorum. CanSign
+	// is then false, and says nothing about them.
+	CutOff bool `json:"cut_off"`
 	// Ready is true if the replica has caught up and serves requests.
 	Ready bool `json:"ready"`
 	// Voting is true if the replica has caught up and recovery allows its votes.
@@ -56,6 +63,26 @@ type Report struct {
 	Peers      []Peer     `json:"peers"`
 	Ceremonies []Ceremony `json:"ceremonies,omitempty"`
 	Storage    Storage    `json:"storage"`
+}
+
+// DescribePhase returns a sentence, with the progress of the store while that is incomplete.
+// It contains no text from the report.
+func (r *Report) DescribePhase() string {
+	var description string
+	switch r.Phase {
+	case PhaseRestoring:
+		description = "is restoring its store"
+	case PhaseStandby:
+		description = "stands by for an epoch that lists its key"
+	case PhaseRetired:
+		description = "has a retired key here"
+	default:
+		description = "is a member"
+	}
+	if indexedCount := r.Storage.IndexedEntryCount; indexedCount < r.TreeSize {
+		description += fmt.Sprintf("; it has verified %d of %d entries", indexedCount, r.TreeSize)
+	}
+	return r.Party.String() + " " + description
 }
 
 // Peer is a replica's opinion of one party.

@@ -1,6 +1,6 @@
 package status
 
-// Storage describes a replica's store. None of it affects signing.
+// Storage describes a replica's store.
 type Storage struct {
 	// MissingBlockCount is the number of old blocks whose messages the party has
 	// yet to fetch after a snapshot sync.
@@ -9,6 +9,9 @@ type Storage struct {
 	ArchivedHeight uint64 `json:"archived_height"`
 	// DamagedRangeCount is the number of damaged ranges that are not repaired yet.
 	DamagedRangeCount int `json:"damaged_range_count"`
+	// IndexedEntryCount is the number of entries that the store has verified and
+	// indexed. After a snapshot it rises to the tree size, during PhaseRestoring.
+	IndexedEntryCount uint64 `json:"indexed_entry_count"`
 	// The sizes of the file system are only in the party's own metrics.
 	FreeBytes     uint64 `json:"-"`
 	CapacityBytes uint64 `json:"-"`

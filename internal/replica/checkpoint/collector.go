@@ -22,7 +22,9 @@ const (
 	// maxAge and maxClockLead bound a cosignature's time around the local clock.
 	// A verifier may reject a whole note for one time in the future, so the lead
 	// is only the distance between two clocks that are both 5 s from a block's.
-	maxAge       = 5 * time.Minute
+	// A bank needs five recent cosignatures, so the age adds only the rounding of
+	// the timestamp and the transfer.
+	maxAge       = maxClockLead + 2*refreshInterval
 	maxClockLead = 10 * time.Second
 	// idleAge is the age from which the latest checkpoint takes further cosignatures,
 	// and the least time between two of one party. Under load checkpoints are replaced

@@ -148,10 +148,12 @@ func TestIdleCheckpointIsRefreshedWithoutANewLogSignature(t *testing.T) {
 }
 
 // A verifier may reject a cosignature from the future, and with it the whole note.
-func TestFutureCosignatureIsNotPublished(t *testing.T) {
+// A bank rejects one that is old.
+func TestFutureAndBackdatedCosignaturesAreNotPublished(t *testing.T) {
 	collector, _ := newTestCollector()
 	cosignHead(collector, 5)
 	collector.Receive(7, signHead(7, 5, getRoot(5), time.Now().Add(4*time.Minute)))
+	collector.Receive(6, signHead(6, 5, getRoot(5), time.Now().Add(-time.Minute)))
 	receiveFrom(collector, 5, 2, 3, 4)
 	expectCosignedSize(t, collector, 0)
 	receiveFrom(collector, 5, 5)
@@ -212,17 +214,17 @@ func TestPeerCausesOneVerificationForEachHead(t *testing.T) {
 		cosignHead(collector, 5)
 		// Every cosignature is valid and newer, so the stored one is the last that was verified.
 		checkOnlyFirstIsVerified := func(first time.Time) {
-			for age := range 10 {
+			for age := range 3 {
 				collector.Receive(7, signHead(7, 5, getRoot(5), first.Add(time.Duration(age)*time.Second)))
 			}
 			if timestamp := collector.heads[0].cosignatures[7].Timestamp; timestamp != uint64(first.Unix()) {
 				t.Errorf("the stored timestamp is %d, expected %d", timestamp, first.Unix())
 			}
 		}
-		checkOnlyFirstIsVerified(time.Now().Add(-2 * time.Minute))
+		checkOnlyFirstIsVerified(time.Now().Add(-10 * time.Second))
 		receiveFrom(collector, 5, 2, 3, 4)
 		time.Sleep(idleAge)
-		checkOnlyFirstIsVerified(time.Now().Add(-time.Minute))
+		checkOnlyFirstIsVerified(time.Now().Add(-5 * time.Second))
 	})
 }
 

@@ -93,7 +93,7 @@ func (e *Exchange) Run(ctx context.Context, identity *transport.Identity, endpoi
 		e.sendHeartbeats(local, time.Now())
 		diagnosis := e.Diagnose()
 		if !slices.EqualFunc(diagnosis, logged, func(a, b status.Problem) bool { return a.Party == b.Party && a.Cause == b.Cause }) {
-			logger.Info("cluster health changed", "can_sign", diagnosis.CanSign(), "diagnosis", diagnosis.String())
+			logger.Info("cluster health changed", "can_sign", diagnosis.CanSign(), "diagnosis", diagnosis.DescribeAs(e.self))
 			logged = diagnosis
 		}
 	}

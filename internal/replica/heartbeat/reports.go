@@ -31,7 +31,8 @@ func (e *Exchange) BuildReadiness(submitters Submitters, clientKey ed25519.Publi
 func (e *Exchange) AddDiagnosis(report *status.Report) {
 	observations := e.ObserveParties(time.Now())
 	report.Problems = observations.Diagnose()
-	report.CanSign, report.Summary = report.Problems.CanSign(), report.Problems.String()
+	report.CanSign, report.CutOff = report.Problems.CanSign(), report.Problems.IsCutOff()
+	report.Summary = report.Problems.DescribeAs(e.self)
 	for i := range report.Peers {
 		peer := &report.Peers[i]
 		observation := observations[peer.Party-1]

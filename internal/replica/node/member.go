@@ -20,6 +20,7 @@ func (n *node) runEpoch(ctx context.Context) (transition, error) {
 	configuration := n.configuration
 	metrics := newMetricsScope(n.registry)
 	defer metrics.unregisterAll()
+	metrics.MustRegister(n.heartbeats)
 	follower, epochCtx := epochs.NewFollower(ctx, n.identity, configuration.Membership)
 	peers := storesync.NewClient(epochCtx, storesync.ClientConfig{
 		Self: configuration.Party, Identity: follower.Identity, Endpoints: configuration.Endpoints, Logger: n.logger, Metrics: metrics,

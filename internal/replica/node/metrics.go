@@ -9,7 +9,6 @@ import (
 
 // registerMetrics adds the metrics that exist in every phase.
 func (n *node) registerMetrics() {
-	n.registry.MustRegister(n.heartbeats)
 	promauto.With(n.registry).NewGaugeFunc(prometheus.GaugeOpts{Name: "custody_epoch", Help: "The latest proven membership epoch."},
 		func() float64 { return float64(n.phase.Load().configuration.Membership.Epoch) })
 }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/platform/admin"
 	"github.com/purlane/custody/internal/platform/durable"
@@ -74,7 +75,7 @@ func Run(ctx context.Context, configuration *config.Replica, logger *slog.Logger
 		return fmt.Errorf("public_listen_address: %w", err)
 	}
 
-	n := &node{logger: logger, identity: identity, socket: socket, registry: admin.NewRegistry(), configuration: configuration}
+	n := &node{logger: logger, identity: identity, socket: socket, registry: admin.NewRegistry(curve.GetBackendName()), configuration: configuration}
 	n.stages = epoch.NewStageMetrics(n.registry)
 	n.heartbeats = heartbeat.New(configuration.Party, func() heartbeat.LocalState { return n.phase.Load().getLocalState() })
 	first := n.newPhase(status.PhaseRestoring)

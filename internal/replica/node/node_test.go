@@ -3,11 +3,13 @@ package node
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptrace"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -19,9 +21,11 @@ import (
 	"github.com/purlane/custody/internal/operator/clusterstatus"
 	"github.com/purlane/custody/internal/operator/datadir"
 	"github.com/purlane/custody/internal/operator/submit"
+	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/internal/protocol/status"
+	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/internal/signer"
 	"github.com/purlane/custody/internal/tlog/epochs"
 	"github.com/purlane/custody/test/assert"
@@ -47,12 +51,17 @@ func (c *testCluster) getAddress(id protocol.PartyID, offset int) string {
 	return fmt.Sprint("127.0.0.1:", c.basePort+portsPerParty*int(id)+offset)
 }
 
-func startCluster(t *testing.T) *testCluster {
+func newCluster(t *testing.T) *testCluster {
 	c := &testCluster{protocoltest.NewCluster("example.test/node"), t, cluster.ReservePorts(t)}
 	for _, id := range protocol.AllParties.ListMembers() {
 		party := c.Genesis.GetParty(id)
 		party.Address, party.PublicURL = c.getAddress(id, listenOffset), "http://"+c.getAddress(id, publicOffset)
 	}
+	return c
+}
+
+func startCluster(t *testing.T) *testCluster {
+	c := newCluster(t)
 	logger := slog.New(slog.DiscardHandler)
 	var nodes errgroup.Group
 	for _, id := range protocol.AllParties.ListMembers() {
@@ -115,6 +124,31 @@ func (c *testCluster) movePublicURL(current *protocol.Membership) (next *protoco
 	return next
 }
 
+// watchDiagnosis waits until all parties are healthy. From then until stop is called, it
+// requires that `custody status` would say that the cluster can sign.
+func (c *testCluster) watchDiagnosis() (stop func()) {
+	diagnose := func() status.Diagnosis { return clusterstatus.FetchCluster(c.t.Context(), c.Genesis).Diagnose() }
+	cluster.WaitUntil(c.t, "seven healthy parties", func() error {
+		if diagnosis := diagnose(); len(diagnosis) > 0 {
+			return errors.New(diagnosis.String())
+		}
+		return nil
+	})
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var watcher errgroup.Group
+	watcher.Go(func() (err error) {
+		for err == nil && wait.SleepFor(ctx, 10*time.Millisecond) == nil {
+			err = diagnose().CheckQuorum()
+		}
+		return err
+	})
+	return func() {
+		_ = wait.SleepFor(ctx, time.Second) // Two more heartbeats follow the last switch.
+		cancel()
+		assert.RequireNoError(c.t, watcher.Wait())
+	}
+}
+
 // fetchText also reports whether the request has used a connection that was open before.
 func fetchText(t *testing.T, client *http.Client, url string) (text string, isReused bool) {
 	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { isReused = info.Reused }})
@@ -123,7 +157,7 @@ func fetchText(t *testing.T, client *http.Client, url string) (text string, isRe
 	return string(assert.RequireValue(io.ReadAll(response.Body))), isReused
 }
 
-func TestListenersAndCountersOutliveEpochs(t *testing.T) {
+func TestEpochSwitchKeepsListenersCountersAndHealth(t *testing.T) {
 	c := startCluster(t)
 	c.waitForEpoch(c.Genesis)
 	client := &http.Client{Transport: new(http.Transport)}
@@ -132,6 +166,8 @@ func TestListenersAndCountersOutliveEpochs(t *testing.T) {
 	fetchText(t, client, publicURL+"/absent")
 	fetchText(t, client, metricsURL)
 
+	stopWatching := c.watchDiagnosis()
+	defer stopWatching()
 	for membership := c.Genesis; membership.Epoch < 2; {
 		membership = c.movePublicURL(membership)
 		c.waitForEpoch(membership)
@@ -148,5 +184,49 @@ func TestListenersAndCountersOutliveEpochs(t *testing.T) {
 				t.Errorf("the metrics of epoch %d lack the line %q", membership.Epoch, line)
 			}
 		}
+	}
+}
+
+// startAlone runs only the node of configuration, and waits until its summary is expected.
+func (c *testCluster) startAlone(configuration *config.Replica, expected string) (report *status.Report) {
+	var running errgroup.Group
+	running.Go(func() error { return Run(c.t.Context(), configuration, slog.New(slog.DiscardHandler)) })
+	c.t.Cleanup(func() { assert.RequireNoError(c.t, running.Wait()) })
+	cluster.WaitUntil(c.t, expected, func() (err error) {
+		report, err = clusterstatus.FetchReport(c.t.Context(), "http://"+configuration.PublicListenAddress, configuration.Party)
+		if err == nil && report.Summary != expected {
+			return fmt.Errorf("the summary is %q", report.Summary)
+		}
+		return err
+	})
+	return report
+}
+
+func TestCutOffPartySpeaksOnlyForItself(t *testing.T) {
+	c := newCluster(t)
+	report := c.startAlone(c.buildConfiguration(3), "party-3 reaches no other party, so it does not know whether the others can sign")
+	if !report.CutOff || report.CanSign || report.Ready || report.Voting {
+		t.Errorf("the report is %+v, expected only CutOff", report)
+	}
+}
+
+func TestStatusShowsProgressOfSnapshot(t *testing.T) {
+	c := newCluster(t)
+	source := assert.RequireValue(storage.Open(t.TempDir(), slog.New(slog.DiscardHandler), nil))
+	defer source.Close()
+	assert.RequireNoError(t, source.AppendEntries(0, 0, slices.Repeat([]storage.Entry{{Data: []byte{0xff}}}, 1000)))
+	source.SaveSnapshot(0, nil)
+	var snapshot []byte
+	cluster.WaitUntil(t, "the snapshot", func() (err error) {
+		snapshot, err = source.ReadSnapshot(0)
+		return err
+	})
+	configuration := c.buildConfiguration(3)
+	directory := storage.GetDirectory(configuration.DataDirectory)
+	assert.RequireNoError(t, assert.RequireValue(storage.Open(directory, slog.New(slog.DiscardHandler), nil)).Close())
+	assert.RequireNoError(t, storage.InstallSnapshot(directory, snapshot))
+	// No peer runs, so the node cannot fetch the entries.
+	if report := c.startAlone(configuration, "party-3 is restoring its store; it has verified 0 of 1000 entries"); report.Ready {
+		t.Errorf("the report is %+v, expected it not to be ready", report)
 	}
 }

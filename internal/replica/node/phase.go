@@ -49,7 +49,7 @@ func (p *phase) checkServing() error {
 	note, _ := p.GetPublished()
 	switch {
 	case p.name != status.PhaseMember:
-		return fmt.Errorf("the replica is in the phase %q", p.name)
+		return fmt.Errorf("the replica's phase is %s", p.name)
 	case !p.IsReady():
 		return errors.New("the replica has not caught up")
 	case note == nil:
@@ -113,5 +113,8 @@ func (p *phase) GetReport() status.Report {
 		p.epoch.AddStatus(&report)
 	}
 	p.heartbeats.AddDiagnosis(&report)
+	if p.name != status.PhaseMember {
+		report.Summary = report.DescribePhase()
+	}
 	return report
 }

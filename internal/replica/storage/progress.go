@@ -95,6 +95,7 @@ func (s *Store) GetStatus() status.Storage {
 	begin, end := s.getMissingBlocks()
 	return status.Storage{
 		MissingBlockCount: end - begin, ArchivedHeight: s.getArchivedHeight(), DamagedRangeCount: s.damage.countRanges(),
-		FreeBytes: fileSystem.Bavail * uint64(fileSystem.Bsize), CapacityBytes: fileSystem.Blocks * uint64(fileSystem.Bsize),
+		IndexedEntryCount: s.ids.GetEnd(),
+		FreeBytes:         fileSystem.Bavail * uint64(fileSystem.Bsize), CapacityBytes: fileSystem.Blocks * uint64(fileSystem.Bsize),
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/platform/admin"
 	"github.com/purlane/custody/internal/platform/version"
 	"github.com/purlane/custody/internal/signer"
@@ -29,7 +30,7 @@ func Run(ctx context.Context, configPath string, maxCores int, logger *slog.Logg
 	}
 	logger = logger.With("self", configuration.Party.String())
 	defer runtime.KeepAlive(make([]byte, ballastSize))
-	registry := admin.NewRegistry()
+	registry := admin.NewRegistry(curve.GetBackendName())
 	server, err := signer.New(signer.Config{
 		Membership: configuration.Membership, Party: configuration.Party, SignerKey: configuration.SignerKey,
 		EncryptionKey: configuration.EncryptionKey, ReplicaAddress: configuration.ReplicaAddress, Logger: logger, Metrics: registry,
