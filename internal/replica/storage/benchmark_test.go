@@ -78,7 +78,7 @@ func measureIndex(b *testing.B, directory string, index *idindex.Index) {
 	assert.RequireNoError(b, index.WaitDurable(index.GetEnd()))
 	endTime, _ := getUsage(b)
 	b.ReportMetric(float64(endTime-tailStartTime)/float64(max(b.N-tailStart, 1)), "last-5%-cpu-ns/op")
-	b.ReportMetric(float64(index.CountRuns()), "runs")
+	b.ReportMetric(float64(index.GetStatistics().RunCount), "runs")
 	b.ReportMetric(longestInsert.Seconds()*1000, "max-insert-ms")
 	assert.RequireNoError(b, index.Close())
 	reportMetrics()
@@ -86,7 +86,7 @@ func measureIndex(b *testing.B, directory string, index *idindex.Index) {
 
 func BenchmarkSortedRuns(b *testing.B) {
 	directory := b.TempDir()
-	index, err := idindex.Open(directory, idindex.DefaultLimits, idindex.TreeHead{}, func(err error) { b.Error(err) })
+	index, err := idindex.Open(directory, idindex.GetDefaultLimits(), idindex.TreeHead{}, func(err error) { b.Error(err) })
 	assert.RequireNoError(b, err)
 	measureIndex(b, directory, index)
 }

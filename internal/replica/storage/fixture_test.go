@@ -28,7 +28,7 @@ import (
 var testLimits = limits{
 	blockCacheBytes: 16 << 10,
 	cacheSlots:      2,
-	ids:             idindex.Limits{MemtablePairs: 256, FilteredRunPairs: 600},
+	ids:             idindex.Limits{MemtablePairs: 256, UnpartitionedRunPairs: 600, FilterBytes: 1 << 20},
 }
 
 func openTestStore(t testing.TB, directory string) *Store {

@@ -58,7 +58,7 @@ func listFiles(t *testing.T, directory, suffix string) []string {
 
 // damageRandomFiles prefers the newest file of each kind, on which a start depends most.
 func damageRandomFiles(t *testing.T, random *rand.Rand, directory string) {
-	for _, suffix := range []string{".snapshot", ".snapshot", ".run", ".run", ".segment", ""} {
+	for _, suffix := range []string{".snapshot", ".snapshot", ".run", ".run", ".filter", ".segment", ""} {
 		names := listFiles(t, directory, suffix)
 		if len(names) == 0 || random.IntN(3) == 0 {
 			continue

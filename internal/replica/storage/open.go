@@ -21,7 +21,9 @@ type limits struct {
 	ids        idindex.Limits
 }
 
-var defaultLimits = limits{blockCacheBytes: 16 << 20, cacheSlots: 8192, ids: idindex.DefaultLimits}
+func getDefaultLimits() limits {
+	return limits{blockCacheBytes: 16 << 20, cacheSlots: 8192, ids: idindex.GetDefaultLimits()}
+}
 
 // GetDirectory returns the directory of the store in a replica's data directory.
 func GetDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, "store") }
@@ -44,7 +46,7 @@ func Open(directory string, logger *slog.Logger, metrics prometheus.Registerer) 
 // snapshot, all of which are then durable. The caller calls Start and replays
 // those blocks. The background work stops when ctx ends. metrics may be nil.
 func OpenWithPeers(ctx context.Context, directory string, peers Peers, logger *slog.Logger, metrics prometheus.Registerer) (*Store, error) {
-	return openWithLimits(ctx, directory, peers, logger, metrics, defaultLimits)
+	return openWithLimits(ctx, directory, peers, logger, metrics, getDefaultLimits())
 }
 
 func openWithLimits(ctx context.Context, directory string, peers Peers, logger *slog.Logger, metrics prometheus.Registerer, sizes limits) (*Store, error) {

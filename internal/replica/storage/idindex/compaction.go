@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/internal/platform/wait"
 )
 
 // flushMemtables writes frozen memtables to runs, in order, until the index stops.
@@ -42,6 +43,11 @@ func (x *Index) checkWrite(err error) {
 // frozen memtable: first in the manifest and then for searches. A crash leaves
 // at worst files that the manifest does not list.
 func (x *Index) installRuns(created, sources []*run) error {
+	for _, next := range created {
+		if err := x.prepareFilter(next); err != nil {
+			return errors.Join(err, removeRuns(created...))
+		}
+	}
 	x.manifestMutex.Lock()
 	start := len(x.runs)
 	if len(sources) > 0 && sources[0].Partition == created[0].Partition {
@@ -62,6 +68,7 @@ func (x *Index) installRuns(created, sources []*run) error {
 	x.manifestMutex.Unlock()
 	// The next merge starts only once the space of this one's sources is free.
 	defer x.startMerges()
+	wait.SendSignal(x.filterSignal)
 	return removeRuns(sources...)
 }
 
@@ -103,9 +110,9 @@ func (x *Index) releaseRuns(sources []*run) {
 // selectMerge returns a partition's oldest run that is due, with the idle runs
 // that directly follow it.
 //
-// A run with a filter costs a search almost nothing, so it is due only when the
-// newer runs have three times its size. Any other run costs a read, and is due
-// when they have a quarter of its size. The caller holds mutex.
+// A small run costs a search only its filter's false positives, and is due when the
+// newer runs have its size. A run of a partition costs a read once the filters exceed
+// the memory, so it is due when they have a quarter of its size. The caller holds mutex.
 func (x *Index) selectMerge(within partition) (sources []*run) {
 	runs := slices.DeleteFunc(slices.Clone(x.runs), func(r *run) bool { return r.Partition != within })
 	end, newerCount := len(runs), uint64(0)
@@ -114,7 +121,7 @@ func (x *Index) selectMerge(within partition) (sources []*run) {
 			end, newerCount = i, 0
 			continue
 		}
-		isDue := newerCount >= 3*candidate.PairCount || within != allFingerprints && 4*newerCount >= candidate.PairCount
+		isDue := newerCount >= candidate.PairCount || within != allFingerprints && 4*newerCount >= candidate.PairCount
 		newerCount += candidate.PairCount
 		// Runs are split in order, so that those of each partition stay contiguous.
 		if isDue && end-i > 1 && (i == 0 || !x.needsSplit(within, newerCount)) {
@@ -125,11 +132,11 @@ func (x *Index) selectMerge(within partition) (sources []*run) {
 }
 
 func (x *Index) needsSplit(within partition, pairCount uint64) bool {
-	return within == allFingerprints && pairCount > x.limits.FilteredRunPairs
+	return within == allFingerprints && pairCount > x.limits.UnpartitionedRunPairs
 }
 
-// mergeRuns writes the pairs of sources to one run or, if they are too many for
-// a filter, to one for each partition, and installs the result in place of replaced.
+// mergeRuns writes the pairs of sources to one run or, if they exceed
+// UnpartitionedRunPairs, to one for each partition, and installs the result in place of replaced.
 func (x *Index) mergeRuns(sources, replaced []*run) error {
 	reader, err := newMergeReader(x.ctx, sources)
 	if err != nil {

@@ -11,11 +11,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
 // FingerprintBits is the width of a fingerprint.
@@ -25,22 +24,25 @@ const (
 	maxIndex = 1<<48 - 1
 	// maxFrozenMemtables bounds memory if the disk cannot keep up with flushes.
 	maxFrozenMemtables = 8
-	// A search of runs without filters is split among goroutines, so that the
-	// device serves its reads in parallel.
-	fingerprintsPerWorker = 8
-	maxSearchWorkers      = 16
 )
 
 // Limits bound the memory of an index.
 type Limits struct {
 	// MemtablePairs is the number of pairs after which a memtable is flushed.
 	MemtablePairs int
-	// FilteredRunPairs is the size of the largest run that has a filter in memory.
-	FilteredRunPairs uint64
+	// UnpartitionedRunPairs is the size of the largest run of all fingerprints.
+	UnpartitionedRunPairs uint64
+	// FilterBytes is the memory for filters. A merge exceeds it by up to a sixteenth for a moment.
+	FilterBytes uint64
 }
 
-// DefaultLimits give memtables of 4 MiB and filters of at most 18 MiB each.
-var DefaultLimits = Limits{MemtablePairs: 1 << 17, FilteredRunPairs: 12 << 20}
+// GetDefaultLimits gives memtables of 4 MiB, and the filters up to half of the
+// memory of the process's cgroup or machine.
+func GetDefaultLimits() Limits {
+	// An error leaves 0, with which searches use no filter.
+	memoryBytes, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+	return Limits{MemtablePairs: 1 << 17, UnpartitionedRunPairs: 12 << 20, FilterBytes: memoryBytes / 2}
+}
 
 // Pair maps a fingerprint to a log index. Both are below 2^48.
 type Pair struct {
@@ -62,12 +64,15 @@ type Index struct {
 	// key is the secret of the fingerprints.
 	key           [16]byte
 	nextRunNumber atomic.Uint64
+	pageReadCount atomic.Uint64
 	// discardedFiles describes the damaged and missing files that Open found.
 	discardedFiles error
 
 	ctx        context.Context
 	cancel     context.CancelFunc
 	background sync.WaitGroup
+	// filterSignal wakes maintainFilters.
+	filterSignal chan struct{}
 	// manifestMutex serializes changes of runs. It is acquired before mutex, and
 	// unlike mutex it is held during I/O.
 	manifestMutex sync.Mutex
@@ -86,16 +91,18 @@ type Index struct {
 }
 
 // Open opens or creates the index in directory. Its end is at most log.Size, and
-// lower if files are missing or damaged. onFailure is called if a merge finds
-// corruption, which Repair removes, or if a background write fails, after which all do.
+// lower if files are missing or damaged. It loads the filters in the background.
+// onFailure is called if background work finds corruption, which Repair removes, or
+// if a background write fails, after which all do.
 func Open(directory string, limits Limits, log TreeHead, onFailure func(error)) (*Index, error) {
-	x := &Index{directory: directory, limits: limits, onFailure: onFailure}
+	x := &Index{directory: directory, limits: limits, onFailure: onFailure, filterSignal: make(chan struct{}, 1)}
 	if err := x.loadManifest(log); err != nil {
 		return nil, errors.Join(err, closeRuns(x.runs))
 	}
 	x.changed = sync.NewCond(&x.mutex)
 	x.ctx, x.cancel = context.WithCancel(context.Background())
 	x.background.Go(x.flushMemtables)
+	x.background.Go(x.maintainFilters)
 	return x, nil
 }
 
@@ -174,81 +181,6 @@ func (x *Index) WaitDurable(end uint64) error {
 	return x.err
 }
 
-// SearchRuns searches the pairs that are on disk, and returns their end.
-func (x *Index) SearchRuns(fingerprints []uint64) ([]Candidate, uint64, error) {
-	return x.searchPairs(fingerprints, 0, false)
-}
-
-// SearchSince searches at least the pairs from the log index begin onwards. It
-// reads files only if a memtable was flushed since SearchRuns returned begin.
-func (x *Index) SearchSince(fingerprints []uint64, begin uint64) ([]Candidate, error) {
-	candidates, _, err := x.searchPairs(fingerprints, begin, true)
-	return candidates, err
-}
-
-func (x *Index) searchPairs(fingerprints []uint64, begin uint64, includesMemtables bool) ([]Candidate, uint64, error) {
-	for x.ctx.Err() == nil {
-		var candidates []Candidate
-		x.mutex.RLock()
-		runs := x.runs
-		if includesMemtables {
-			candidates = x.active.appendCandidates(candidates, fingerprints)
-			for _, table := range x.frozen {
-				candidates = table.appendCandidates(candidates, fingerprints)
-			}
-		}
-		x.mutex.RUnlock()
-		var searched []*run
-		for _, listed := range runs {
-			if listed.End > begin {
-				searched = append(searched, listed)
-			}
-		}
-		stored, err := searchInParallel(searched, fingerprints)
-		// os.ErrClosed means that a merge replaced one of the runs meanwhile.
-		if !errors.Is(err, os.ErrClosed) {
-			return append(candidates, stored...), getEnd(runs), err
-		}
-	}
-	return nil, 0, fmt.Errorf("search %s: %w", x.directory, os.ErrClosed)
-}
-
-func isPartitioned(r *run) bool { return r.Partition != allFingerprints }
-
-func searchInParallel(runs []*run, fingerprints []uint64) ([]Candidate, error) {
-	if len(runs) == 0 {
-		return nil, nil
-	}
-	workerCount := min(len(fingerprints)/fingerprintsPerWorker, maxSearchWorkers)
-	if workerCount < 2 || !slices.ContainsFunc(runs, isPartitioned) {
-		return searchRuns(runs, fingerprints, 0)
-	}
-	results := make([][]Candidate, workerCount)
-	var workers errgroup.Group
-	for i := range results {
-		start, end := i*len(fingerprints)/workerCount, (i+1)*len(fingerprints)/workerCount
-		workers.Go(func() (err error) {
-			results[i], err = searchRuns(runs, fingerprints[start:end], start)
-			return err
-		})
-	}
-	err := workers.Wait()
-	return slices.Concat(results...), err
-}
-
-func searchRuns(runs []*run, fingerprints []uint64, firstPosition int) (candidates []Candidate, err error) {
-	page := make([]byte, pageSize)
-	for _, source := range runs {
-		if candidates, err = source.appendCandidates(candidates, fingerprints, firstPosition, page); err != nil {
-			return nil, source.checkRead(err)
-		}
-	}
-	return candidates, nil
-}
-
-// CountRuns returns the number of run files in use.
-func (x *Index) CountRuns() int { return len(x.listRuns()) }
-
 func (x *Index) listRuns() []*run {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
@@ -277,7 +209,7 @@ func (x *Index) Close() error {
 
 func closeRuns(runs []*run) (err error) {
 	for _, listed := range runs {
-		err = errors.Join(err, listed.file.Close())
+		err = errors.Join(err, listed.Close())
 	}
 	return err
 }

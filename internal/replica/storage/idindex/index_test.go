@@ -13,7 +13,7 @@ import (
 	"github.com/purlane/custody/test/assert"
 )
 
-var testLimits = Limits{MemtablePairs: 512, FilteredRunPairs: 2500}
+var testLimits = Limits{MemtablePairs: 512, UnpartitionedRunPairs: 2500, FilterBytes: 1 << 20}
 
 // testTreeHead covers all log indexes.
 var testTreeHead = TreeHead{Size: maxIndex + 1}
@@ -130,28 +130,28 @@ func buildTestIndex(t *testing.T, directory string) (*Index, *testLog) {
 	return index, log
 }
 
-func TestMergesBoundRunsFiltersAndFileSizes(t *testing.T) {
+func TestMergesBoundRunsAndFileSizes(t *testing.T) {
 	directory, random := t.TempDir(), rand.New(rand.NewPCG(3, 4))
 	index, log := openTestIndex(t, directory), new(testLog)
 	for range 80 {
 		log.insertRandomPairs(t, index, random, 1+random.IntN(1500))
 		flushIndex(t, index)
 		waitForMerges(index)
-		var filteredCount, partitionRunCount uint64
+		var unpartitionedCount, partitionRunCount uint64
 		for _, source := range index.runs {
-			if len(source.filter) > 0 {
-				filteredCount += source.PairCount
+			if !isPartitioned(source) {
+				unpartitionedCount += source.PairCount
 			} else if partitionRunCount++; source.PairCount > uint64(len(*log))/12 {
 				t.Fatalf("a run has %d of %d pairs, expected about a sixteenth at most", source.PairCount, len(*log))
 			}
 		}
-		if filteredCount > 4*testLimits.FilteredRunPairs || partitionRunCount > 3*partitionCount {
-			t.Fatalf("%d pairs have filters and %d runs have none", filteredCount, partitionRunCount)
+		if unpartitionedCount > 4*testLimits.UnpartitionedRunPairs || partitionRunCount > 3*partitionCount {
+			t.Fatalf("%d pairs are not partitioned, and the partitions have %d runs", unpartitionedCount, partitionRunCount)
 		}
 	}
 	assert.RequireNoError(t, errors.Join(log.searchAllPairs(t, index), index.Close()))
-	if files, err := os.ReadDir(directory); err != nil || len(files) != len(index.runs)+1 {
-		t.Fatalf("directory has %d files and error %v, expected the manifest and %d runs", len(files), err, len(index.runs))
+	if files, err := os.ReadDir(directory); err != nil || len(files) != 2*len(index.runs)+1 {
+		t.Fatalf("directory has %d files and error %v, expected the manifest and %d runs with their filters", len(files), err, len(index.runs))
 	}
 }
 

@@ -128,7 +128,7 @@ func (x *Index) truncateRuns(end uint64) error {
 			listed.End = min(listed.End, end)
 			kept = append(kept, listed)
 		} else {
-			_ = listed.file.Close() // It was not written.
+			_ = listed.Close() // It was not written.
 		}
 	}
 	x.mutex.Lock()
@@ -141,8 +141,8 @@ func (x *Index) truncateRuns(end uint64) error {
 	files, err := os.ReadDir(x.directory)
 	for _, file := range files {
 		path := filepath.Join(x.directory, file.Name())
-		if file.Name() != manifestName && !slices.ContainsFunc(kept, func(r *run) bool { return r.file.Name() == path }) {
-			err = errors.Join(err, os.Remove(path))
+		if file.Name() != manifestName && !slices.ContainsFunc(kept, func(r *run) bool { return r.file.Name() == path || r.getFilterPath() == path }) {
+			err = errors.Join(err, os.RemoveAll(path))
 		}
 	}
 	return err

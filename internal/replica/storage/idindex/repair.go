@@ -3,26 +3,46 @@ package idindex
 import (
 	"context"
 	"errors"
-	"os"
+	"io/fs"
 	"slices"
+
+	"github.com/purlane/custody/internal/platform/durable"
 )
 
 // sortBufferFactor times Limits.MemtablePairs is the number of pairs that a
 // repair sorts in memory.
 const sortBufferFactor = 32
 
-// Scrub verifies every page, and returns the first corruption. It calls
-// throttle with the size of each page.
+// Scrub verifies every page and filter, and returns the first corruption. It calls
+// throttle with the size of each page and shard.
 func (x *Index) Scrub(ctx context.Context, throttle func(byteCount int) error) error {
 	for _, listed := range x.listRuns() {
-		for reader := newRunReader(listed); reader.nextPage < listed.PageCount; {
-			err := errors.Join(throttle(pageSize), reader.readPage(ctx))
-			if errors.Is(err, os.ErrClosed) {
-				break // A merge has read and replaced the run.
-			} else if err != nil {
-				return err
-			}
+		err := x.scrubRun(ctx, listed, throttle)
+		if listed.isClosed.Load() {
+			continue // A merge has read and replaced the run.
 		}
+		if errors.Is(err, durable.ErrCorrupt) && !listed.isDamaged.Load() {
+			x.discardFilter(listed)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (x *Index) scrubRun(ctx context.Context, source *run, throttle func(byteCount int) error) error {
+	for reader := newRunReader(source); reader.nextPage < source.PageCount; {
+		if err := errors.Join(throttle(pageSize), reader.readPage(ctx)); err != nil {
+			return err
+		}
+		if err := source.checkFilterContains(reader.pairs); err != nil {
+			return err
+		}
+	}
+	// A missing file is built when the filter is next loaded.
+	if err := x.verifyFilterFile(ctx, source, throttle); !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	return nil
 }
@@ -78,7 +98,8 @@ func (x *Index) rebuildRun(damaged *run, scan Scanner) (err error) {
 		info := damaged.runInfo
 		info.PairCount = uint64(len(buffer))
 		created, err := x.writeRun(info, sortPairs(buffer))
-		if x.checkWrite(err); err == nil {
+		x.checkWrite(err)
+		if err == nil {
 			sorted, buffer = append(sorted, created), buffer[:0]
 		}
 		return err

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"sort"
+	"sync"
 	"sync/atomic"
 
 	"github.com/purlane/custody/internal/platform/durable"
@@ -14,8 +14,8 @@ import (
 
 var runFormat = durable.Format{Magic: "CSTDIRUN", Version: 2}
 
-// A run file is a header padded to one page, the pages of pairs, and an optional
-// filter with its checksum. A page is up to 84 pairs of fingerprint (6) and
+// A run file is a header padded to one page, the pages of pairs, and a trailer
+// of at least 4 bytes, which is not used. A page is up to 84 pairs of fingerprint (6) and
 // index (6), zero padding, the pair count (1) and a checksum.
 //
 // Pairs are sorted by fingerprint. Each is in its home page, which follows from
@@ -28,7 +28,8 @@ const (
 	pairsPerHome    = 72
 	pageCountOffset = pageSize - durable.ChecksumSize - 1
 
-	filterBitsPerPair = 12
+	runExtension    = ".run"
+	filterExtension = ".filter"
 )
 
 // runInfo is a run's record in the manifest.
@@ -37,7 +38,8 @@ type runInfo struct {
 	PairCount     uint64
 	PageCount     uint64
 	HomePageCount uint64
-	FilterWords   uint64
+	// The trailer had a Bloom filter of this many words in earlier releases.
+	_ uint64
 	// The run has the pairs of the log indexes [Begin, End) that are in Partition.
 	// After a truncation its file also has pairs from End onwards, which reads skip.
 	Begin, End uint64
@@ -45,7 +47,7 @@ type runInfo struct {
 }
 
 // partition is a range of fingerprints: all of them, or from 1 to partitionCount
-// one of that many equal parts. Only a run of all fingerprints has a filter.
+// one of that many equal parts.
 type partition uint8
 
 const (
@@ -58,15 +60,22 @@ func (p partition) containsFingerprint(fingerprint uint64) bool {
 	return p == allFingerprints || fingerprint>>(FingerprintBits-partitionBits) == uint64(p-1)
 }
 
-func (r *runInfo) getHomePage(fingerprint uint64) uint64 {
+func isPartitioned(r *run) bool { return r.Partition != allFingerprints }
+
+// scaleWithinPartition maps a fingerprint of the run's partition to [0, count), preserving order.
+func (r *runInfo) scaleWithinPartition(fingerprint, count uint64) uint64 {
 	if r.Partition != allFingerprints {
 		fingerprint <<= partitionBits
 	}
-	return scaleFingerprint(fingerprint, r.HomePageCount)
+	return scaleFingerprint(fingerprint, count)
+}
+
+func (r *runInfo) getHomePage(fingerprint uint64) uint64 {
+	return r.scaleWithinPartition(fingerprint, r.HomePageCount)
 }
 
 func (r *runInfo) getPath(directory string) string {
-	return filepath.Join(directory, fmt.Sprintf("%010d.run", r.Number))
+	return filepath.Join(directory, fmt.Sprintf("%010d%s", r.Number, runExtension))
 }
 
 // getChecksumSeed binds a page to its run and its position.
@@ -79,11 +88,15 @@ func getPageOffset(pageNumber uint64) int64 { return int64(pageNumber+1) * pageS
 // run is an immutable sorted file of pairs.
 type run struct {
 	runInfo
-	file   *os.File
-	filter filter
+	file *os.File
 	// isMerging is guarded by Index.mutex.
-	isMerging bool
-	isDamaged atomic.Bool
+	isMerging           bool
+	isDamaged, isClosed atomic.Bool
+
+	// filterMutex keeps the memory of filter mapped while a search uses it.
+	filterMutex sync.RWMutex
+	// filter is nil unless it is in memory.
+	filter *filter
 }
 
 // checkRead marks the run as damaged if err reports corruption, and returns err.
@@ -94,33 +107,24 @@ func (r *run) checkRead(err error) error {
 	return err
 }
 
-// filter is a Bloom filter that keeps each fingerprint's bits in one word.
-type filter []uint64
-
-func (f filter) locateBits(fingerprint uint64) (word *uint64, mask uint64) {
-	mixed := fingerprint * 0x9e3779b97f4a7c15
-	mask = 1<<(mixed>>58) | 1<<(mixed>>52&63) | 1<<(mixed>>46&63) | 1<<(mixed>>40&63) | 1<<(mixed>>34&63)
-	return &f[scaleFingerprint(fingerprint, uint64(len(f)))], mask
-}
-
 func openRun(directory string, info runInfo) (*run, error) {
 	file, err := durable.OpenFile(info.getPath(directory), os.O_RDONLY, runFormat, int64(info.Number))
 	if err != nil {
 		return nil, err
 	}
-	// The filter, even if empty, ends the file, so this also detects truncation.
-	data := make([]byte, 8*info.FilterWords+durable.ChecksumSize)
-	if err := errors.Join(durable.ReadAt(file, data, getPageOffset(info.PageCount)), durable.DisableReadahead(file)); err != nil {
+	// Reading the trailer detects truncation.
+	err = durable.ReadAt(file, make([]byte, durable.ChecksumSize), getPageOffset(info.PageCount))
+	if err := errors.Join(err, durable.DisableReadahead(file)); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	if _, ok := durable.VerifyChecksum(data, info.getChecksumSeed(info.PageCount)); !ok {
-		return nil, errors.Join(durable.NewCorruptError("filter of %s fails its checksum", file.Name()), file.Close())
-	}
-	opened := &run{runInfo: info, file: file, filter: make(filter, info.FilterWords)}
-	for i := range opened.filter {
-		opened.filter[i] = binary.BigEndian.Uint64(data[8*i:])
-	}
-	return opened, nil
+	return &run{runInfo: info, file: file}, nil
+}
+
+// Close releases the file and the filter. A search that still has the run gets os.ErrClosed.
+func (r *run) Close() error {
+	r.isClosed.Store(true)
+	r.setFilter(nil)
+	return r.file.Close()
 }
 
 // verifyPage returns the pairs of a page that was read from the run.
@@ -138,38 +142,4 @@ func decodePair(data []byte) Pair {
 func encodePair(data []byte, pair Pair) {
 	binary.BigEndian.PutUint64(data, pair.Fingerprint<<16|pair.Index>>32)
 	binary.BigEndian.PutUint32(data[8:], uint32(pair.Index))
-}
-
-// appendCandidates searches the run. fingerprints[0] has position firstPosition.
-func (r *run) appendCandidates(candidates []Candidate, fingerprints []uint64, firstPosition int, page []byte) ([]Candidate, error) {
-	for i, fingerprint := range fingerprints {
-		if !r.Partition.containsFingerprint(fingerprint) {
-			continue
-		}
-		if len(r.filter) > 0 {
-			if word, mask := r.filter.locateBits(fingerprint); *word&mask != mask {
-				continue
-			}
-		}
-		for pageNumber := r.getHomePage(fingerprint); pageNumber < r.PageCount; pageNumber++ {
-			if err := durable.ReadAt(r.file, page, getPageOffset(pageNumber)); err != nil {
-				return nil, err
-			}
-			pairs, err := r.verifyPage(page, pageNumber)
-			if err != nil {
-				return nil, err
-			}
-			count := len(pairs) / pairSize
-			slot := sort.Search(count, func(slot int) bool { return decodePair(pairs[slot*pairSize:]).Fingerprint >= fingerprint })
-			for ; slot < count && decodePair(pairs[slot*pairSize:]).Fingerprint == fingerprint; slot++ {
-				if index := decodePair(pairs[slot*pairSize:]).Index; index < r.End {
-					candidates = append(candidates, Candidate{Position: firstPosition + i, Index: index})
-				}
-			}
-			if slot < pageCapacity {
-				break // Nothing with this fingerprint overflowed into the next page.
-			}
-		}
-	}
-	return candidates, nil
 }

@@ -2,7 +2,6 @@ package idindex
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"os"
 	"slices"
@@ -56,10 +55,7 @@ func (x *Index) writeRun(info runInfo, source pairSource) (*run, error) {
 	if w.file, err = os.OpenFile(w.getPath(x.directory), os.O_RDWR|os.O_CREATE|os.O_EXCL, durable.FileMode); err != nil {
 		return nil, err
 	}
-	if info.Partition == allFingerprints {
-		w.FilterWords = info.PairCount*filterBitsPerPair/64 + 1
-	}
-	w.filter, w.buffer = make(filter, w.FilterWords), make([]byte, pageSize, (min(w.HomePageCount, pagesPerBatch)+2)*pageSize)
+	w.buffer = make([]byte, pageSize, (min(w.HomePageCount, pagesPerBatch)+2)*pageSize)
 	copy(w.buffer, runFormat.EncodeHeader(int64(w.Number)))
 	if err = w.addPairs(source); err == nil {
 		err = errors.Join(w.finishFile(), durable.DisableReadahead(w.file), durable.SyncDirectory(x.directory))
@@ -67,12 +63,12 @@ func (x *Index) writeRun(info runInfo, source pairSource) (*run, error) {
 	if err != nil {
 		return nil, errors.Join(err, removeRuns(&w.run))
 	}
-	return &run{runInfo: w.runInfo, file: w.file, filter: w.filter}, nil
+	return &run{runInfo: w.runInfo, file: w.file}, nil
 }
 
 func removeRuns(runs ...*run) (err error) {
 	for _, removed := range runs {
-		err = errors.Join(err, removed.file.Close(), os.RemoveAll(removed.file.Name()))
+		err = errors.Join(err, removed.Close(), os.RemoveAll(removed.file.Name()), os.RemoveAll(removed.getFilterPath()))
 	}
 	return err
 }
@@ -98,10 +94,6 @@ func (w *runWriter) addPair(pair Pair) error {
 	w.PairCount++
 	encodePair(w.page[w.slotCount*pairSize:], pair)
 	w.slotCount++
-	if len(w.filter) > 0 {
-		word, mask := w.filter.locateBits(pair.Fingerprint)
-		*word |= mask
-	}
 	return nil
 }
 
@@ -127,12 +119,7 @@ func (w *runWriter) finishFile() error {
 	if err := w.finishPage(); err != nil {
 		return err
 	}
-	start := len(w.buffer)
-	buffer, err := binary.Append(w.buffer, binary.BigEndian, []uint64(w.filter))
-	if err != nil {
-		return err
-	}
-	if _, err := w.file.Write(durable.AppendChecksum(buffer, start, w.getChecksumSeed(w.PageCount))); err != nil {
+	if _, err := w.file.Write(durable.AppendChecksum(w.buffer, len(w.buffer), w.getChecksumSeed(w.PageCount))); err != nil {
 		return err
 	}
 	return durable.SyncData(w.file)

@@ -1,0 +1,164 @@
+package idindex
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+
+	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/internal/platform/wait"
+)
+
+// A search reads a page of each run that has no filter in memory. So the absence
+// of a filter costs time, but never changes a result.
+
+// setFilter replaces the run's filter with loaded, which may be nil.
+func (r *run) setFilter(loaded *filter) {
+	r.filterMutex.Lock()
+	defer r.filterMutex.Unlock()
+	r.filter.releaseMemory()
+	r.filter = loaded
+	if r.isClosed.Load() {
+		r.filter.releaseMemory()
+		r.filter = nil
+	}
+}
+
+// getFilterSize returns the bytes of the run's filter in memory, or 0.
+func (r *run) getFilterSize() uint64 {
+	r.filterMutex.RLock()
+	defer r.filterMutex.RUnlock()
+	if r.filter == nil {
+		return 0
+	}
+	return uint64(len(r.filter.memory))
+}
+
+// canContain reports false only for a fingerprint that the run lacks. The caller holds filterMutex.
+func (r *run) canContain(fingerprint uint64) bool {
+	if !r.Partition.containsFingerprint(fingerprint) {
+		return false
+	}
+	return r.filter == nil || r.filter.shards[r.getShard(fingerprint)].Contains(fingerprint)
+}
+
+// checkFilterContains fails if the filter in memory rejects one of the encoded pairs of the run.
+func (r *run) checkFilterContains(pairs []byte) error {
+	r.filterMutex.RLock()
+	defer r.filterMutex.RUnlock()
+	for encoded := range slices.Chunk(pairs, pairSize) {
+		if pair := decodePair(encoded); pair.Index < r.End && !r.canContain(pair.Fingerprint) {
+			return durable.NewCorruptError("the filter of %s in memory rejects the pair of entry %d", r.file.Name(), pair.Index)
+		}
+	}
+	return nil
+}
+
+// discardFilter makes maintainFilters build the damaged filter of source again.
+func (x *Index) discardFilter(source *run) {
+	x.checkWrite(os.RemoveAll(source.getFilterPath()))
+	source.setFilter(nil)
+	wait.SendSignal(x.filterSignal)
+}
+
+// prepareFilter gives a new run its filter before any search uses the run. It
+// leaves a run that is large for the memory limit to maintainFilters.
+func (x *Index) prepareFilter(created *run) error {
+	if created.estimateFilterSize() > x.limits.FilterBytes/partitionCount {
+		return nil
+	}
+	return x.buildFilter(created)
+}
+
+func (x *Index) buildFilter(source *run) error {
+	if err := x.writeFilter(source); err != nil {
+		return err
+	}
+	loaded, err := x.readFilter(source)
+	source.setFilter(loaded)
+	return err
+}
+
+// maintainFilters keeps in memory the filters that fit Limits.FilterBytes, until the index stops.
+func (x *Index) maintainFilters() {
+	for x.ctx.Err() == nil {
+		unfiltered := x.balanceFilters()
+		if unfiltered == nil {
+			select {
+			case <-x.ctx.Done():
+			case <-x.filterSignal:
+			}
+			continue
+		}
+		err := x.loadFilter(unfiltered)
+		switch {
+		case err == nil || x.ctx.Err() != nil:
+		case unfiltered.isClosed.Load():
+			// A merge has replaced the run.
+		case unfiltered.isDamaged.Load():
+			x.onFailure(err)
+		default:
+			x.checkWrite(err)
+			return
+		}
+	}
+}
+
+// balanceFilters releases the filters beyond the memory limit, and returns the
+// next run that should get one, or nil. The smallest runs come first, because
+// each run of a partition saves the same number of reads.
+func (x *Index) balanceFilters() (unfiltered *run) {
+	var totalSize uint64
+	for _, listed := range slices.SortedStableFunc(slices.Values(x.listRuns()), func(a, b *run) int { return cmp.Compare(a.PairCount, b.PairCount) }) {
+		// The estimate does not depend on which filters are loaded, so the choice is stable.
+		totalSize += listed.estimateFilterSize()
+		if totalSize > x.limits.FilterBytes {
+			listed.setFilter(nil)
+		} else if unfiltered == nil && listed.getFilterSize() == 0 && !listed.isDamaged.Load() && !listed.isClosed.Load() {
+			unfiltered = listed
+		}
+	}
+	return unfiltered
+}
+
+// loadFilter first builds the file if it is damaged, or missing as in an index of an earlier release.
+func (x *Index) loadFilter(source *run) error {
+	loaded, err := x.readFilter(source)
+	if !errors.Is(err, durable.ErrCorrupt) {
+		source.setFilter(loaded)
+		return err
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		x.onFailure(err)
+	}
+	err = x.buildFilter(source)
+	if source.isClosed.Load() && x.ctx.Err() == nil {
+		x.checkWrite(os.RemoveAll(source.getFilterPath()))
+	}
+	return err
+}
+
+// Statistics describe an index.
+type Statistics struct {
+	RunCount, UnfilteredRunCount int
+	// FilterBytes is the memory of the filters.
+	FilterBytes uint64
+	// PageReadCount is the number of pages that searches have read since Open.
+	PageReadCount uint64
+}
+
+// GetStatistics returns the current values.
+func (x *Index) GetStatistics() Statistics {
+	statistics := Statistics{PageReadCount: x.pageReadCount.Load()}
+	for _, listed := range x.listRuns() {
+		size := listed.getFilterSize()
+		statistics.RunCount++
+		statistics.FilterBytes += size
+		if size == 0 {
+			statistics.UnfilteredRunCount++
+		}
+	}
+	return statistics
+}

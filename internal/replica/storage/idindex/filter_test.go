@@ -1,0 +1,132 @@
+package idindex
+
+import (
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/test/assert"
+)
+
+// waitForFilters returns once every filter that fits the limit is in memory.
+func waitForFilters(t *testing.T, index *Index) Statistics {
+	for deadline := time.Now().Add(time.Minute); index.balanceFilters() != nil; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the filters are not loaded: %+v", index.GetStatistics())
+		}
+	}
+	return index.GetStatistics()
+}
+
+// measureFreshSearch returns the pages read for each fingerprint that the index lacks.
+func measureFreshSearch(t *testing.T, index *Index) float64 {
+	random, fingerprints := rand.New(rand.NewPCG(13, 14)), make([]uint64, 20_000)
+	for i := range fingerprints {
+		fingerprints[i] = random.Uint64() >> (64 - FingerprintBits)
+	}
+	before := index.GetStatistics().PageReadCount
+	if candidates, err := index.SearchSince(fingerprints, 0); err != nil || len(candidates) > 0 {
+		t.Fatalf("fresh fingerprints have candidates %v and error %v", candidates, err)
+	}
+	return float64(index.GetStatistics().PageReadCount-before) / float64(len(fingerprints))
+}
+
+func TestFiltersSaveReadsWithinMemoryLimit(t *testing.T) {
+	directory := t.TempDir()
+	index, log := buildTestIndex(t, directory)
+	assert.RequireNoError(t, index.Close())
+	for _, test := range []struct {
+		filterBytes        uint64
+		minReads, maxReads float64
+	}{{1 << 20, 0, 0.05}, {20_000, 0.2, 2}, {0, 2, 10}} {
+		limits := testLimits
+		limits.FilterBytes = test.filterBytes
+		index := assert.RequireValue(Open(directory, limits, testTreeHead, func(err error) { t.Error(err) }))
+		statistics := waitForFilters(t, index)
+		if reads := measureFreshSearch(t, index); reads < test.minReads || reads > test.maxReads {
+			t.Errorf("with %+v a fresh fingerprint costs %.3f reads: %+v", test, reads, statistics)
+		}
+		assert.RequireNoError(t, errors.Join(log.searchAllPairs(t, index), index.Close()))
+	}
+}
+
+func TestFilterOfSeveralShardsHasEveryPair(t *testing.T) {
+	limits := Limits{MemtablePairs: 2*pairsPerShard + 1000, UnpartitionedRunPairs: 1 << 20, FilterBytes: 1 << 30}
+	index := assert.RequireValue(Open(t.TempDir(), limits, TreeHead{}, func(err error) { t.Error(err) }))
+	defer index.Close()
+	new(testLog).insertRandomPairs(t, index, rand.New(rand.NewPCG(15, 16)), limits.MemtablePairs)
+	flushIndex(t, index)
+	// The scrubber looks each pair up in the filter.
+	assert.RequireNoError(t, index.Scrub(t.Context(), func(int) error { return nil }))
+	only := index.listRuns()[0]
+	if size := only.getFilterSize(); only.countShards() != 3 || size == 0 || size > only.estimateFilterSize() {
+		t.Errorf("the filter has %d shards and %d bytes, expected 3 and at most %d", only.countShards(), size, only.estimateFilterSize())
+	}
+	if reads := measureFreshSearch(t, index); reads > 0.006 {
+		t.Errorf("a fresh fingerprint costs %.4f reads, expected about 1/256", reads)
+	}
+}
+
+func TestMissingDamagedAndForeignFiltersAreBuiltAgain(t *testing.T) {
+	directory, otherDirectory := t.TempDir(), t.TempDir()
+	index, log := buildTestIndex(t, directory)
+	assert.RequireNoError(t, index.Close())
+	runs := index.runs
+	expected := assert.RequireValue(os.ReadFile(runs[1].getFilterPath()))
+
+	// An index with another key writes an empty filter for a run with the same number and counts.
+	foreign := assert.RequireValue(openRun(directory, runs[2].runInfo))
+	defer foreign.Close()
+	foreign.End = 0
+	assert.RequireNoError(t, openTestIndex(t, otherDirectory).writeFilter(foreign))
+	assert.RequireNoError(t, os.Remove(runs[0].getFilterPath()))
+	assert.RequireNoError(t, os.WriteFile(runs[1].getFilterPath(), slices.Concat(expected[:40], make([]byte, len(expected)-40)), 0o600))
+
+	failures := make(chan error, len(runs))
+	index = assert.RequireValue(Open(directory, testLimits, testTreeHead, func(err error) { failures <- err }))
+	defer index.Close()
+	assert.RequireNoError(t, log.searchAllPairs(t, index))
+	if statistics := waitForFilters(t, index); statistics.UnfilteredRunCount != 0 || len(failures) != 2 {
+		t.Fatalf("the index has %+v and reported %d failures, expected all filters and 2", statistics, len(failures))
+	}
+	assert.RequireNoError(t, log.searchAllPairs(t, index))
+	if actual := assert.RequireValue(os.ReadFile(runs[1].getFilterPath())); !slices.Equal(actual, expected) {
+		t.Error("the damaged filter was not built again")
+	}
+}
+
+func TestScrubFindsDamagedFilterInMemoryAndOnDisk(t *testing.T) {
+	index, log := buildTestIndex(t, t.TempDir())
+	damaged := index.listRuns()[0]
+	for _, damage := range []func(){
+		func() { clear(damaged.filter.shards[0].Fingerprints) },
+		func() { assert.RequireNoError(t, os.Truncate(damaged.getFilterPath(), 50)) },
+	} {
+		damage()
+		if err := index.Scrub(t.Context(), func(int) error { return nil }); !errors.Is(err, durable.ErrCorrupt) {
+			t.Fatalf("Scrub returned %v, expected ErrCorrupt", err)
+		}
+		assert.RequireNoError(t, log.searchAllPairs(t, index))
+		waitForFilters(t, index)
+		assert.RequireNoError(t, index.Scrub(t.Context(), func(int) error { return nil }))
+	}
+}
+
+// Commit 6d969cb wrote the files, whose runs end with Bloom filters.
+func TestReleasedIndexOpensAndGainsFilters(t *testing.T) {
+	directory, log := t.TempDir(), make(testLog, 3300)
+	assert.RequireNoError(t, os.CopyFS(directory, os.DirFS(filepath.Join("testdata", "version2"))))
+	for i := range log {
+		log[i] = Pair{Fingerprint: uint64(i+1) * 0x9e3779b97f4a7c15 >> (64 - FingerprintBits), Index: uint64(i)}
+	}
+	index := openTestIndex(t, directory)
+	if statistics := waitForFilters(t, index); index.GetEnd() != uint64(len(log)) || statistics.UnfilteredRunCount != 0 {
+		t.Fatalf("the index ends at %d and has %+v, expected %d pairs and all filters", index.GetEnd(), statistics, len(log))
+	}
+	assert.RequireNoError(t, log.searchAllPairs(t, index))
+}

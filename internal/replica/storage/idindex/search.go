@@ -1,0 +1,134 @@
+package idindex
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sort"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/purlane/custody/internal/platform/durable"
+)
+
+// The reads of a search are split among goroutines, so that the device serves them in parallel.
+const (
+	lookupsPerWorker = 4
+	maxSearchWorkers = 16
+)
+
+// SearchRuns searches the pairs that are on disk, and returns their end.
+func (x *Index) SearchRuns(fingerprints []uint64) ([]Candidate, uint64, error) {
+	return x.searchPairs(fingerprints, 0, false)
+}
+
+// SearchSince searches at least the pairs from the log index begin onwards. It
+// reads files only if a memtable was flushed since SearchRuns returned begin.
+func (x *Index) SearchSince(fingerprints []uint64, begin uint64) ([]Candidate, error) {
+	candidates, _, err := x.searchPairs(fingerprints, begin, true)
+	return candidates, err
+}
+
+func (x *Index) searchPairs(fingerprints []uint64, begin uint64, includesMemtables bool) ([]Candidate, uint64, error) {
+	for x.ctx.Err() == nil {
+		var candidates []Candidate
+		x.mutex.RLock()
+		runs := x.runs
+		if includesMemtables {
+			candidates = x.active.appendCandidates(candidates, fingerprints)
+			for _, table := range x.frozen {
+				candidates = table.appendCandidates(candidates, fingerprints)
+			}
+		}
+		x.mutex.RUnlock()
+		var searched []*run
+		for _, listed := range runs {
+			if listed.End > begin {
+				searched = append(searched, listed)
+			}
+		}
+		stored, err := x.readCandidates(listLookups(searched, fingerprints))
+		// os.ErrClosed means that a merge replaced one of the runs meanwhile.
+		if !errors.Is(err, os.ErrClosed) {
+			return append(candidates, stored...), getEnd(runs), err
+		}
+	}
+	return nil, 0, fmt.Errorf("search %s: %w", x.directory, os.ErrClosed)
+}
+
+// lookup is the search for one fingerprint in the pages of one run.
+type lookup struct {
+	source      *run
+	fingerprint uint64
+	position    int
+}
+
+// listLookups returns the lookups that the filters do not rule out.
+func listLookups(runs []*run, fingerprints []uint64) (lookups []lookup) {
+	for _, source := range runs {
+		source.filterMutex.RLock()
+		for position, fingerprint := range fingerprints {
+			if source.canContain(fingerprint) {
+				lookups = append(lookups, lookup{source, fingerprint, position})
+			}
+		}
+		source.filterMutex.RUnlock()
+	}
+	return lookups
+}
+
+func (x *Index) readCandidates(lookups []lookup) ([]Candidate, error) {
+	workerCount := min(len(lookups)/lookupsPerWorker, maxSearchWorkers)
+	if workerCount < 2 {
+		return x.runLookups(lookups)
+	}
+	results := make([][]Candidate, workerCount)
+	var workers errgroup.Group
+	for i := range results {
+		workers.Go(func() (err error) {
+			results[i], err = x.runLookups(lookups[i*len(lookups)/workerCount : (i+1)*len(lookups)/workerCount])
+			return err
+		})
+	}
+	err := workers.Wait()
+	return slices.Concat(results...), err
+}
+
+func (x *Index) runLookups(lookups []lookup) (candidates []Candidate, err error) {
+	if len(lookups) == 0 {
+		return nil, nil
+	}
+	page := make([]byte, pageSize)
+	for _, next := range lookups {
+		if candidates, err = x.appendCandidates(candidates, next, page); err != nil {
+			return nil, next.source.checkRead(err)
+		}
+	}
+	return candidates, nil
+}
+
+func (x *Index) appendCandidates(candidates []Candidate, next lookup, page []byte) ([]Candidate, error) {
+	source := next.source
+	for pageNumber := source.getHomePage(next.fingerprint); pageNumber < source.PageCount; pageNumber++ {
+		x.pageReadCount.Add(1)
+		if err := durable.ReadAt(source.file, page, getPageOffset(pageNumber)); err != nil {
+			return nil, err
+		}
+		pairs, err := source.verifyPage(page, pageNumber)
+		if err != nil {
+			return nil, err
+		}
+		count := len(pairs) / pairSize
+		slot := sort.Search(count, func(slot int) bool { return decodePair(pairs[slot*pairSize:]).Fingerprint >= next.fingerprint })
+		for ; slot < count && decodePair(pairs[slot*pairSize:]).Fingerprint == next.fingerprint; slot++ {
+			if index := decodePair(pairs[slot*pairSize:]).Index; index < source.End {
+				candidates = append(candidates, Candidate{Position: next.position, Index: index})
+			}
+		}
+		if slot < pageCapacity {
+			break // Nothing with this fingerprint overflowed into the next page.
+		}
+	}
+	return candidates, nil
+}
