@@ -90,7 +90,8 @@ type Acknowledgements struct {
 	Digests []byte   `protobuf:"bytes,1,opt,name=digests,proto3" json:"digests,omitempty"`
 	Sizes   []uint32 `protobuf:"varint,2,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
 	// Whether the sender got the envelope from a peer.
-	Fetched       []bool `protobuf:"varint,3,rep,packed,name=fetched,proto3" json:"fetched,omitempty"`
+	Fetched       []bool   `protobuf:"varint,3,rep,packed,name=fetched,proto3" json:"fetched,omitempty"`
+	NotAfterMs    []uint64 `protobuf:"varint,4,rep,packed,name=not_after_ms,json=notAfterMs,proto3" json:"not_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +143,13 @@ func (x *Acknowledgements) GetSizes() []uint32 {
 func (x *Acknowledgements) GetFetched() []bool {
 	if x != nil {
 		return x.Fetched
+	}
+	return nil
+}
+
+func (x *Acknowledgements) GetNotAfterMs() []uint64 {
+	if x != nil {
+		return x.NotAfterMs
 	}
 	return nil
 }
@@ -407,11 +415,13 @@ const file_mesh_proto_rawDesc = "" +
 	"\aControl\x12H\n" +
 	"\x10acknowledgements\x18\x01 \x01(\v2\x1c.custody.v1.AcknowledgementsR\x10acknowledgements\x125\n" +
 	"\aqueries\x18\x02 \x01(\v2\x1b.custody.v1.EnvelopeQueriesR\aqueries\x12@\n" +
-	"\fcosignatures\x18\x03 \x03(\v2\x1c.custody.v1.SizedCosignatureR\fcosignatures\"\\\n" +
+	"\fcosignatures\x18\x03 \x03(\v2\x1c.custody.v1.SizedCosignatureR\fcosignatures\"~\n" +
 	"\x10Acknowledgements\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x14\n" +
 	"\x05sizes\x18\x02 \x03(\rR\x05sizes\x12\x18\n" +
-	"\afetched\x18\x03 \x03(\bR\afetched\"E\n" +
+	"\afetched\x18\x03 \x03(\bR\afetched\x12 \n" +
+	"\fnot_after_ms\x18\x04 \x03(\x04R\n" +
+	"notAfterMs\"E\n" +
 	"\x0fEnvelopeQueries\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x18\n" +
 	"\aheights\x18\x02 \x03(\x04R\aheights\"a\n" +

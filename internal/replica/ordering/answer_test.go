@@ -33,7 +33,7 @@ func TestAnswerRateFollowsSpareCapacity(t *testing.T) {
 
 func FuzzDecodeControl(f *testing.F) {
 	f.Add(transport.Marshal(&wire.Control{
-		Acknowledgements: &wire.Acknowledgements{Digests: make([]byte, digestSize), Sizes: []uint32{1}, Fetched: []bool{true}},
+		Acknowledgements: &wire.Acknowledgements{Digests: make([]byte, digestSize), Sizes: []uint32{1}, Fetched: []bool{true}, NotAfterMs: []uint64{1}},
 		Queries:          &wire.EnvelopeQueries{Digests: make([]byte, digestSize), Heights: []uint64{1}},
 	}))
 	f.Add(transport.Marshal(&wire.Control{Acknowledgements: &wire.Acknowledgements{Digests: make([]byte, digestSize), Sizes: []uint32{1}}}))

@@ -89,13 +89,14 @@ func decodeControl(control *wire.Control) (message mempool.Message, err error) {
 	if err := errors.Join(
 		checkDigestCount(acknowledged.GetDigests(), len(acknowledged.GetSizes())),
 		checkDigestCount(acknowledged.GetDigests(), len(acknowledged.GetFetched())),
+		checkDigestCount(acknowledged.GetDigests(), len(acknowledged.GetNotAfterMs())),
 		checkDigestCount(queried.GetDigests(), len(queried.GetHeights())),
 	); err != nil {
 		return message, err
 	}
 	for i, size := range acknowledged.GetSizes() {
 		digest := protocol.Digest(acknowledged.Digests[i*digestSize:])
-		message.Acknowledgements = append(message.Acknowledgements, mempool.Acknowledgement{Digest: digest, Size: size, IsFetched: acknowledged.Fetched[i]})
+		message.Acknowledgements = append(message.Acknowledgements, mempool.Acknowledgement{Digest: digest, Size: size, NotAfterMS: acknowledged.NotAfterMs[i], IsFetched: acknowledged.Fetched[i]})
 	}
 	for i, height := range queried.GetHeights() {
 		message.Queries = append(message.Queries, mempool.Query{Digest: protocol.Digest(queried.Digests[i*digestSize:]), Height: height})
@@ -115,6 +116,7 @@ func (h *Host) sendControl(message mempool.Message) {
 		list := new(wire.Acknowledgements)
 		for _, item := range chunk {
 			list.Digests, list.Sizes, list.Fetched = append(list.Digests, item.Digest[:]...), append(list.Sizes, item.Size), append(list.Fetched, item.IsFetched)
+			list.NotAfterMs = append(list.NotAfterMs, item.NotAfterMS)
 		}
 		h.config.Control.Send(message.To, transport.Marshal(&wire.Control{Acknowledgements: list}))
 	}

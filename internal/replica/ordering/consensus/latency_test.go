@@ -276,3 +276,21 @@ func TestTwoByzantinePartiesCannotInflateRoundTrip(t *testing.T) {
 		t.Errorf("round trip is %s, expected about 30 ms", roundTrip)
 	}
 }
+
+func TestSubmitterThatOmitsTheLeaderReplacesNoLeader(t *testing.T) {
+	t.Parallel()
+	for _, roundTrip := range []time.Duration{30 * time.Millisecond, 80 * time.Millisecond} {
+		for _, byteCount := range []int{1 << 10, protocol.MaxEnvelopeSize} {
+			s := startCluster(t, roundTrip)
+			term, envelopeBytes := s.checker.counts.terms, make([]byte, byteCount)
+			for range 5 {
+				index := s.submitEnvelopeTo(protocol.AllParties.Without(getLeaders(s)[0].id), "faulty", 0)
+				s.envelopes[index].Bytes = envelopeBytes
+				measureLatencies(t, s, 500*time.Millisecond)
+			}
+			if step := s.checker.counts.terms - term; step > 0 {
+				t.Errorf("envelopes of %d bytes raised the term by %d at a round trip of %s, expected 0", byteCount, step, roundTrip)
+			}
+		}
+	}
+}

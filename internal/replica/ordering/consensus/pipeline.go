@@ -72,9 +72,6 @@ func (c *Core) proposeBlock(view uint64, parentDigest protocol.Digest) {
 	if !isDue {
 		return
 	}
-	// A late block shortens the next interval, so that envelopes which arrive at
-	// the block rate, with jitter, do not wait.
-	c.term.nextBlockAt = max(c.term.nextBlockAt+c.getBlockInterval(), c.now+c.getBlockInterval()/2)
 	timestampMS := max(c.getClockMS(), parent.block.TimestampMS)
 	block := &protocol.Block{
 		Version:     protocol.CurrentBlockVersion,
@@ -84,6 +81,11 @@ func (c *Core) proposeBlock(view uint64, parentDigest protocol.Digest) {
 		Parent:      parent.digest,
 		TimestampMS: timestampMS,
 		Envelopes:   c.payloads.BuildPayload(ancestors, timestampMS),
+	}
+	// The blocks of a backlog follow each other at once. A late block shortens the next
+	// interval, so that envelopes which arrive at the block rate, with jitter, do not wait.
+	if len(block.Envelopes) == 0 || !c.payloads.HasWork(append(ancestors, block)) {
+		c.term.nextBlockAt = max(c.term.nextBlockAt+c.getBlockInterval(), c.now+c.getBlockInterval()/2)
 	}
 	c.castVote(Subject{Kind: Notarize, View: view, Digest: c.chain.addBlock(block, block.ComputeDigest()).digest})
 	c.changed = true

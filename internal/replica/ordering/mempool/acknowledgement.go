@@ -12,7 +12,7 @@ const (
 )
 
 func (e *entry) buildAcknowledgement() Acknowledgement {
-	return Acknowledgement{Digest: e.digest, Size: uint32(e.size), IsFetched: e.source != Direct}
+	return Acknowledgement{Digest: e.digest, Size: uint32(e.size), NotAfterMS: e.envelope.NotAfterMS, IsFetched: e.source != Direct}
 }
 
 // ReceiveAcknowledgements handles acknowledgements from an authenticated peer.
@@ -42,6 +42,7 @@ func (c *Core) addAcknowledgement(from protocol.PartyID, received Acknowledgemen
 			target.fetch.resetBackoff()
 		}
 		c.addPlaceholder(from, target)
+		c.addClaim(from, target, claim{size, received.NotAfterMS})
 	}
 	return target
 }

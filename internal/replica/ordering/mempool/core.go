@@ -46,6 +46,8 @@ type Config struct {
 type Acknowledgement struct {
 	Digest protocol.Digest
 	Size   uint32
+	// NotAfterMS lets a leader propose the envelope before it holds it.
+	NotAfterMS uint64
 	// IsFetched is true if the sender got the envelope from a peer.
 	IsFetched bool
 }
@@ -91,6 +93,10 @@ type entry struct {
 	size int
 	// acknowledged includes this party once the envelope is in the spool.
 	acknowledged protocol.PartySet
+	// claims holds what each peer has acknowledged while the envelope was missing.
+	// provenClaim is zero until three of them are equal.
+	claims      [protocol.PartyCount]claim
+	provenClaim claim
 	// height is that of the finalized block that has the envelope, or 0.
 	height uint64
 	fetch  fetchState
@@ -103,7 +109,7 @@ type entry struct {
 	// readyAt is the time of the fifth acknowledgement, or never.
 	readyAt instant
 
-	isVerifying, isProposed, isRemoved bool
+	isVerifying, isProposed, isMissingReady, isRemoved bool
 	// wasFetchedByPeer is true if an acknowledgement had IsFetched.
 	wasFetchedByPeer bool
 }
@@ -142,8 +148,10 @@ type Core struct {
 	// accepted and ready are in the order of acceptedAt and of readyAt. Like
 	// unspooled, they may still list entries that are no longer pending.
 	accepted, ready, unspooled []*entry
-	unsent                     []Acknowledgement
-	acknowledgedAt             instant
+	// missingReady has the envelopes that had five acknowledgements before they arrived.
+	missingReady   []candidate
+	unsent         []Acknowledgement
+	acknowledgedAt instant
 	// checkedProposals are the latest blocks that are known to repeat no envelope.
 	checkedProposals []*protocol.Block
 

@@ -17,7 +17,57 @@ const (
 	// overdueGracePeriods is the age from which an envelope without five
 	// acknowledgements makes all those of its submitter wait for theirs.
 	overdueGracePeriods = 4
+	// A backlog is split into backlogBlockCount blocks, which fit in the pipeline together,
+	// but into none below minBacklogBlockBytes. That size takes 42 ms at 100 Mbit/s even if
+	// it does not compress, so a party that must fetch the backlog applies it piece by piece.
+	backlogBlockCount    = protocol.PipelineDepth * 3 / 4
+	minBacklogBlockBytes = 512 << 10
 )
+
+// claim is what an acknowledgement states about an envelope.
+type claim struct {
+	size       int
+	notAfterMS uint64
+}
+
+// candidate is an envelope that the leader can propose. It need not be held.
+type candidate struct {
+	*entry
+	claim claim
+}
+
+func newCandidate(held *entry) candidate {
+	return candidate{held, claim{held.size, held.envelope.NotAfterMS}}
+}
+
+// addClaim records an acknowledgement of a missing envelope. At the fifth, the envelope is
+// available to the voters, and a claim that three parties share is true. So a submitter
+// that omits the leader, or a packet that is lost on the way to it, delays no proposal.
+func (c *Core) addClaim(from protocol.PartyID, target *entry, received claim) {
+	target.claims[from-1] = received
+	matchCount := 0
+	for _, other := range target.claims {
+		if other == received {
+			matchCount++
+		}
+	}
+	if matchCount >= protocol.WeakQuorum && received.notAfterMS != 0 {
+		target.provenClaim = received
+	}
+	if target.provenClaim.notAfterMS == 0 || target.acknowledged.Count() < protocol.Quorum || target.isMissingReady {
+		return
+	}
+	for len(c.missingReady) > 0 && !c.missingReady[0].isMissingAt(c.clockMS) {
+		c.missingReady = c.missingReady[1:]
+	}
+	c.missingReady = append(c.missingReady, candidate{target, target.provenClaim})
+	target.isMissingReady, c.hasPayloadChange = true, true
+}
+
+// isMissingAt reports whether the envelope is neither held, finalized nor expired at timeMS.
+func (m candidate) isMissingAt(timeMS uint64) bool {
+	return m.envelope == nil && m.isPending() && timeMS <= m.claim.notAfterMS
+}
 
 func collectDigests(blocks []*protocol.Block) map[protocol.Digest]bool {
 	digests := make(map[protocol.Digest]bool)
@@ -35,19 +85,22 @@ func (c *Core) isValidOnAllClocks(envelope *protocol.Envelope) bool {
 	return envelope.IsValidAt(c.clockMS-skewMS) && envelope.IsValidAt(c.clockMS+skewMS)
 }
 
-// listProposable returns the envelopes that a child of ancestors may have at
-// timestampMS: first the ready ones, then the direct ones within their budget.
-func (c *Core) listProposable(ancestors []*protocol.Block, timestampMS uint64) []*entry {
+// listProposable returns the envelopes that a child of ancestors may have at timestampMS:
+// first the ready ones, then the direct ones within their budget. byteLimit is the
+// size for that block.
+func (c *Core) listProposable(ancestors []*protocol.Block, timestampMS uint64) (proposable []candidate, byteLimit int) {
 	included := collectDigests(ancestors)
-	var proposable, direct []*entry
+	var direct []candidate
 	var overdue []*account
-	readyBytes, unacknowledgedBytes := 0, 0
+	readyBytes, unacknowledgedBytes, hasBacklog := 0, 0, false
 	for _, target := range c.accepted {
 		switch {
 		case !target.isPending():
 		case target.readyAt != never:
-			if readyBytes += target.size; !included[target.digest] && target.envelope.IsValidAt(timestampMS) {
-				proposable = append(proposable, target)
+			readyBytes += target.size
+			if !included[target.digest] && target.envelope.IsValidAt(timestampMS) {
+				proposable = append(proposable, newCandidate(target))
+				hasBacklog = hasBacklog || c.now > target.acceptedAt+2*c.getGracePeriod()
 			}
 		case included[target.digest]:
 			unacknowledgedBytes += target.size
@@ -56,45 +109,55 @@ func (c *Core) listProposable(ancestors []*protocol.Block, timestampMS uint64) [
 			overdue = append(overdue, target.account)
 		case target.source == Direct && target.envelope.Kind.HasSubmitter() && c.now >= target.account.lateAt+distrustGracePeriods*c.getGracePeriod() &&
 			c.isValidOnAllClocks(target.envelope) && target.envelope.IsValidAt(timestampMS):
-			direct = append(direct, target)
+			direct = append(direct, newCandidate(target))
 		}
+	}
+	for _, missing := range c.missingReady {
+		if missing.isMissingAt(timestampMS) && !included[missing.digest] && (&protocol.Envelope{NotAfterMS: missing.claim.notAfterMS}).IsValidAt(timestampMS) {
+			proposable = append(proposable, missing)
+		}
+	}
+	byteLimit = maxBlockBytes
+	if hasBacklog {
+		byteLimit = min(max(readyBytes/backlogBlockCount, minBacklogBlockBytes, proposable[0].claim.size), maxBlockBytes)
 	}
 	// An envelope is ready for about twice as long as it is unacknowledged, so
 	// this budget follows any rate that five parties have been shown to receive.
 	budget := minUnacknowledgedBytes + min(readyBytes, maxBlockBytes) - unacknowledgedBytes
-	return append(proposable, selectFairly(direct, budget)...)
+	return append(proposable, selectFairly(direct, budget)...), byteLimit
 }
 
 // selectFairly returns as many candidates as fit in byteLimit and in one block.
 // Each account gets an equal share of the bytes, and keeps its own order.
-func selectFairly(candidates []*entry, byteLimit int) []*entry {
+func selectFairly(candidates []candidate, byteLimit int) []candidate {
 	type rankedEntry struct {
-		*entry
+		candidate
 		// rank is the account's bytes up to and including this entry.
 		rank int
 	}
 	ranked := make([]rankedEntry, len(candidates))
 	bytesByAccount := make(map[*account]int)
 	for i, target := range candidates {
-		bytesByAccount[target.account] += max(target.size, maxBlockBytes/protocol.MaxBlockEnvelopes)
+		bytesByAccount[target.account] += max(target.claim.size, maxBlockBytes/protocol.MaxBlockEnvelopes)
 		ranked[i] = rankedEntry{target, bytesByAccount[target.account]}
 	}
 	// The oldest candidate keeps its position, so that small ones cannot starve a large one.
 	slices.SortStableFunc(ranked[min(1, len(ranked)):], func(a, b rankedEntry) int { return cmp.Compare(a.rank, b.rank) })
 	selected, isFull := candidates[:0], make(map[*account]bool)
 	for _, next := range ranked {
-		if isFull[next.account] || next.size > byteLimit || len(selected) == protocol.MaxBlockEnvelopes {
+		if isFull[next.account] || next.claim.size > byteLimit || len(selected) == protocol.MaxBlockEnvelopes {
 			isFull[next.account] = true
 			continue
 		}
-		selected, byteLimit = append(selected, next.entry), byteLimit-next.size
+		selected, byteLimit = append(selected, next.candidate), byteLimit-next.claim.size
 	}
 	return selected
 }
 
 // HasWork implements consensus.Payloads.
 func (c *Core) HasWork(ancestors []*protocol.Block) bool {
-	return len(c.listProposable(ancestors, c.clockMS)) > 0
+	proposable, _ := c.listProposable(ancestors, c.clockMS)
+	return len(proposable) > 0
 }
 
 // BuildPayload implements consensus.Payloads. It does not wait for the spool, whose
@@ -102,8 +165,8 @@ func (c *Core) HasWork(ancestors []*protocol.Block) bool {
 // and the two honest ones among them keep the envelopes available.
 func (c *Core) BuildPayload(ancestors []*protocol.Block, timestampMS uint64) []protocol.EnvelopeRef {
 	var refs []protocol.EnvelopeRef
-	for _, target := range selectFairly(c.listProposable(ancestors, timestampMS), maxBlockBytes) {
-		refs = append(refs, protocol.EnvelopeRef{Digest: target.digest, Origin: c.self, Size: uint32(target.size)})
+	for _, target := range selectFairly(c.listProposable(ancestors, timestampMS)) {
+		refs = append(refs, protocol.EnvelopeRef{Digest: target.digest, Origin: c.self, Size: uint32(target.claim.size)})
 	}
 	return refs
 }

@@ -133,3 +133,41 @@ func TestOnlyReadyUnexpiredEnvelopesCountAgainstTheLeader(t *testing.T) {
 	c.finalizeBlock(c.createBlock(2))
 	requireEqual(t, "bytes held", c.cores[2].GetHeldBytes(), 0)
 }
+
+func TestLeaderProposesReadyEnvelopeThatItDoesNotHold(t *testing.T) {
+	c := newCluster(t)
+	c.mute = protocol.AllParties
+	envelope := c.submitTo(c.createEnvelope("a", envelopeSize), 2, 3)
+	// Two faulty parties agree on a false size and a false not_after.
+	for _, id := range []protocol.PartyID{6, 7} {
+		c.cores[1].ReceiveAcknowledgements(id, []Acknowledgement{{Digest: envelope.Digest, Size: 1, NotAfterMS: envelope.NotAfterMS + 1}})
+	}
+	c.advanceTime(grace)
+	requireEqual(t, "HasWork with four acknowledgements", c.cores[1].HasWork(nil), false)
+	c.submitTo(envelope, 4)
+	c.advanceTime(grace)
+	block := c.proposeBlock()
+	requireEqual(t, "inclusion", hasEnvelope(block, envelope), true)
+	requireEqual(t, "verdict", c.cores[2].CheckPayload(nil, block, 1), protocol.BlockValid)
+	requireEqual(t, "HasWork after the proposal", c.cores[1].HasWork([]*protocol.Block{block}), false)
+	c.advanceTime(protocol.DefaultEnvelopeLifetime)
+	requireEqual(t, "HasWork after the expiry", c.cores[1].HasWork(nil), false)
+}
+
+func TestBacklogIsSplitIntoSmallBlocksThatFitInThePipeline(t *testing.T) {
+	for backlogBytes, maxExpectedBytes := range map[int]int{4 << 20: minBacklogBlockBytes, 24 << 20: 2 << 20} {
+		c := newCluster(t)
+		for range backlogBytes / envelopeSize {
+			c.submitTo(c.createEnvelope("a", envelopeSize))
+		}
+		c.advanceTime(time.Second)
+		var pipeline []*protocol.Block
+		for c.cores[1].HasWork(pipeline) {
+			block := c.proposeBlock(pipeline...)
+			pipeline = append(pipeline, block)
+			if blockBytes := len(block.Envelopes) * envelopeSize; blockBytes > maxExpectedBytes || len(pipeline) > protocol.PipelineDepth {
+				t.Fatalf("block %d of a backlog of %d bytes has %d bytes, expected at most %d blocks of %d", len(pipeline), backlogBytes, blockBytes, protocol.PipelineDepth, maxExpectedBytes)
+			}
+		}
+	}
+}
