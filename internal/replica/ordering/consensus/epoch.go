@@ -24,8 +24,6 @@ func (c *Core) inheritRecovery(previous *Core) {
 	c.recovery.rejoined, c.recovery.quorumAt, c.recovery.catchUpView = true, 0, c.base.View
 	c.recovery.forced = false // The record of the rejoin may not have been written.
 	c.timing.roundTrip = previous.timing.roundTrip
-	// The requests that have queued up during the switch delay the first blocks.
-	c.timing.marginBackoffUntil = 2*marginBackoffDecay + 2*heartbeatInterval
 }
 
 // convertVoteLog returns the first records of the epoch of membership, and true, if

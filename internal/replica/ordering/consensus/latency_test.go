@@ -254,7 +254,7 @@ func TestTimeoutsBackOffUntilSlowBlocksFit(t *testing.T) {
 		t.Errorf("timeout is %s, expected it to back off", timeout)
 	}
 	s.intercept = nil
-	s.runFor((maxMarginBackoff + 1) * marginBackoffDecay)
+	s.runFor(marginBackoffWindow)
 	if timeout := s.hosts[0].core.GetStatus().LeaderTimeout; timeout > timeoutMargin+50*time.Millisecond {
 		t.Errorf("timeout is %s after the delay ended, expected no back-off", timeout)
 	}

@@ -11,12 +11,11 @@ const (
 	// block interval, scheduling and fsyncs. A faulty leader can add nearly this
 	// margin and one delay to every envelope without being replaced.
 	timeoutMargin = 50 * time.Millisecond
-	// maxMarginBackoff is the number of doublings of the margin after term changes
-	// whose leader was running. Two faulty leaders in a row then cost under 2 s at
-	// a round trip of 80 ms.
+	// maxMarginBackoff bounds the doublings of the margin. Two faulty leaders in a
+	// row then cost under 2 s at a round trip of 80 ms.
 	maxMarginBackoff = 3
-	// marginBackoffDecay is the time in which one doubling is undone.
-	marginBackoffDecay = 20 * time.Second
+	// marginBackoffWindow is how long a replaced leader counts towards the doublings.
+	marginBackoffWindow = time.Minute
 	// maxStallBackoff is the number of doublings of the whole timeout while terms
 	// finalize nothing.
 	maxStallBackoff = 5
@@ -36,8 +35,9 @@ type timing struct {
 	pauseEndedAt instant
 
 	termsSinceFinalization int
-	// marginBackoffUntil is a leaky bucket of term changes whose leader was running.
-	marginBackoffUntil instant
+	// countedUntil holds, at index i-1, the end of the window that began when party i
+	// was last replaced for a timeout although it was running.
+	countedUntil [protocol.PartyCount]instant
 }
 
 // detectPause notes that the host was not running at the deadline. It restarts the
@@ -74,8 +74,14 @@ func (c *Core) updateDueTime() {
 
 func (c *Core) computeTimeout(marginBackoffLimit int) time.Duration {
 	t := &c.timing
-	marginBackoff := min(int(max(t.marginBackoffUntil-c.now-1, 0)/marginBackoffDecay), marginBackoffLimit)
-	// Faulty leaders explain the first two terms without a finalization.
+	replacedCount := 0
+	for _, until := range t.countedUntil {
+		if c.now < until {
+			replacedCount++
+		}
+	}
+	// Faulty leaders explain two replaced parties, and two terms without a finalization.
+	marginBackoff := min(max(replacedCount-protocol.MaxFaulty, 0), marginBackoffLimit)
 	stallBackoff := min(max(t.termsSinceFinalization-protocol.MaxFaulty, 0), maxStallBackoff)
 	threeDelays := t.roundTrip * 3 / 2
 	return max(threeDelays+timeoutMargin<<marginBackoff, (threeDelays+timeoutMargin)<<stallBackoff)
@@ -92,8 +98,9 @@ func (c *Core) getSilenceTimeout() time.Duration { return c.computeTimeout(1) }
 // out on a leader that is running, its timeout may be too short for the present load.
 func (c *Core) countTermChange() {
 	t := &c.timing
-	if leader := GetLeader(c.certifiedView); t.termsSinceFinalization == 0 && c.term.hasTimedOut && c.isAvailable(leader) {
-		t.marginBackoffUntil = min(max(t.marginBackoffUntil, c.now), c.now+maxMarginBackoff*marginBackoffDecay) + marginBackoffDecay
+	leader := GetLeader(c.certifiedView)
+	if t.termsSinceFinalization == 0 && c.term.hasTimedOut && c.isAvailable(leader) {
+		t.countedUntil[leader-1] = c.now + marginBackoffWindow
 	}
 	t.termsSinceFinalization++
 }
