@@ -138,15 +138,23 @@ func (c *Core) listAncestors(digest protocol.Digest) (*heldBlock, []*protocol.Bl
 		c.requestBackfill(&c.chain.pipelineFetch, BackfillRequest{Digest: missing, AboveView: c.chain.delivered.block.View})
 		return nil, nil, false
 	}
+	parent := c.chain.delivered
+	if len(branch) > 0 {
+		parent = branch[0]
+	}
+	return parent, c.listBlocks(branch), true
+}
+
+// listBlocks returns the blocks that TakeOutput has not returned, up to the end of branch.
+func (c *Core) listBlocks(branch []*heldBlock) []*protocol.Block {
 	ancestors := make([]*protocol.Block, 0, len(c.output.Finalized)+len(branch))
 	for _, finalized := range c.output.Finalized {
 		ancestors = append(ancestors, finalized.Block)
 	}
-	parent := c.chain.delivered
-	for _, parent = range slices.Backward(branch) {
-		ancestors = append(ancestors, parent.block)
+	for _, held := range slices.Backward(branch) {
+		ancestors = append(ancestors, held.block)
 	}
-	return parent, ancestors, true
+	return ancestors
 }
 
 func (c *Core) isHostBehind() bool {

@@ -77,6 +77,8 @@ type Core struct {
 	// sentProbe is the last one that was broadcast, at sentProbeAt.
 	sentProbe   Probe
 	sentProbeAt instant
+	// broadcastAt is the time of the last message to all peers.
+	broadcastAt instant
 
 	term     termState
 	chain    chain
@@ -246,7 +248,7 @@ func (c *Core) GetStatus() Status {
 		Reachable:      reachable,
 		SkippedLeaders: skipped,
 		RoundTrip:      c.timing.roundTrip,
-		LeaderTimeout:  c.getLeaderTimeout(),
+		LeaderTimeout:  c.getStepTimeout(stepFinalization),
 	}
 }
 
@@ -292,6 +294,9 @@ func (c *Core) scheduleAfter(delay time.Duration) instant {
 func (c *Core) sendMessage(to protocol.PartySet, message Message) int {
 	if to == 0 {
 		return 0
+	}
+	if to == c.others {
+		c.broadcastAt = c.now
 	}
 	data := message.Marshal()
 	c.output.Messages = append(c.output.Messages, Outgoing{To: to, Data: data})

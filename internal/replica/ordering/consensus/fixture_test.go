@@ -34,7 +34,7 @@ type fixture struct {
 	scheme  *countingScheme
 	now     time.Time
 	verdict protocol.Verdict
-	// waitingSince is when an envelope became ready, or zero.
+	// waitingSince is when an envelope became ready, or zero. Any block with an envelope has it.
 	waitingSince time.Time
 	// targets holds the term that each peer asks for.
 	targets [protocol.PartyCount + 1]uint64
@@ -51,8 +51,9 @@ func (*fixture) BuildPayload([]*protocol.Block, uint64) []protocol.EnvelopeRef {
 func (f *fixture) CheckPayload([]*protocol.Block, *protocol.Block, protocol.PartyID) protocol.Verdict {
 	return f.verdict
 }
-func (f *fixture) GetWaitingSince() (time.Time, bool) {
-	return f.waitingSince, !f.waitingSince.IsZero()
+func (f *fixture) GetWaitingSince(excluded []*protocol.Block) (time.Time, bool) {
+	isIncluded := slices.ContainsFunc(excluded, func(block *protocol.Block) bool { return len(block.Envelopes) > 0 })
+	return f.waitingSince, !f.waitingSince.IsZero() && !isIncluded
 }
 
 // newFixture returns a party that votes in term 1.

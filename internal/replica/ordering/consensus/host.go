@@ -28,9 +28,9 @@ type Payloads interface {
 	// and each is checked again, with the same pointer, after every Wake.
 	CheckPayload(ancestors []*protocol.Block, block *protocol.Block, leader protocol.PartyID) protocol.Verdict
 	// GetWaitingSince returns the time at which the oldest envelope that is neither
-	// finalized nor expired had five acknowledgements, or false if there is none.
-	// It starts the leader timeout, and is called after most events.
-	GetWaitingSince() (time.Time, bool)
+	// finalized, expired nor in one of the excluded blocks had five acknowledgements, or
+	// false if there is none. It starts the leader timeout, and is called after most events.
+	GetWaitingSince(excluded []*protocol.Block) (time.Time, bool)
 }
 
 // Config identifies the party that a Core runs for.

@@ -158,8 +158,8 @@ func checkLatencies(t *testing.T, s *simulation, roundTrip, onsetTimeouts, lasti
 	lasting := getP99(measureLatencies(t, s, 2*time.Second))
 	t.Logf("p99 is %s at the onset and %s afterwards, in term %d", onset, lasting, s.checker.counts.terms)
 
-	// A starved party adds one delay to the six. A timeout is followed by two.
-	healthy, timeoutCost := roundTrip*7/2+25*time.Millisecond, roundTrip*5/2+timeoutMargin
+	// A starved party adds one delay to the six. The timeout of the first step is followed by two.
+	healthy, timeoutCost := roundTrip*7/2+25*time.Millisecond, roundTrip*3/2+timeoutMargin
 	if onsetLimit, lastingLimit := healthy+onsetTimeouts*timeoutCost, healthy+lastingTimeouts*timeoutCost; onset > onsetLimit || lasting > lastingLimit {
 		t.Errorf("expected at most %s at the onset and %s afterwards", onsetLimit, lastingLimit)
 	}
@@ -200,9 +200,15 @@ func TestLatencyWithChangingPausedPair(t *testing.T) {
 
 func TestLatencyAndLeaderAreStableWithoutFaults(t *testing.T) {
 	conditions := map[string]func(*simulation){
-		"1% loss":         func(s *simulation) { s.network.retransmitRate = 0.01 },
-		"20 ms fsync":     func(s *simulation) { s.minDiskDelay, s.diskDelay = 20*time.Millisecond, 10*time.Millisecond },
-		"150 ms fsync":    func(s *simulation) { s.minDiskDelay, s.diskDelay = 100*time.Millisecond, 100*time.Millisecond },
+		"1% loss":      func(s *simulation) { s.network.retransmitRate = 0.01 },
+		"20 ms fsync":  func(s *simulation) { s.minDiskDelay, s.diskDelay = 20*time.Millisecond, 10*time.Millisecond },
+		"150 ms fsync": func(s *simulation) { s.minDiskDelay, s.diskDelay = 100*time.Millisecond, 100*time.Millisecond },
+		"two parties down and a leader that stops for 40 of every 100 ms": func(s *simulation) {
+			leader := getLeaders(s)[0]
+			getLaterHost(leader, 3).simulateCrash()
+			getLaterHost(leader, 5).simulateCrash()
+			stopPeriodically(leader)
+		},
 		"two far parties": func(s *simulation) { setExtraDelays(s, 20, 20, 0, 0, 0, 0, 0) },
 		"2 to 80 ms":      func(s *simulation) { setExtraDelays(s, 20, 19, 0, 10, 5, 0, 15) },
 		"CPU overload on loopback": func(s *simulation) {
@@ -237,6 +243,11 @@ func setExtraDelays(s *simulation, milliseconds ...time.Duration) {
 	for i, delay := range milliseconds {
 		s.network.extraDelays[i] = delay * time.Millisecond
 	}
+}
+
+func stopPeriodically(h *simHost) {
+	h.pauseFor(40 * time.Millisecond)
+	h.sim.scheduleAction(100*time.Millisecond, func() { stopPeriodically(h) })
 }
 
 // descheduleRepeatedly pauses h for half of the time, for up to limit at once.
@@ -291,6 +302,41 @@ func TestSubmitterThatOmitsTheLeaderReplacesNoLeader(t *testing.T) {
 			if step := s.checker.counts.terms - term; step > 0 {
 				t.Errorf("envelopes of %d bytes raised the term by %d at a round trip of %s, expected 0", byteCount, step, roundTrip)
 			}
+		}
+	}
+}
+
+// The honest leaders are paused in turn until the faulty pair leads again.
+func TestFaultyLeadersGainNoMarginByLeadingAgain(t *testing.T) {
+	t.Parallel()
+	s := startCluster(t, 30*time.Millisecond)
+	for round := range 4 {
+		for leader := getLeaders(s)[0]; leader != s.hosts[0]; leader = getLeaders(s)[0] {
+			leader.pauseFor(300 * time.Millisecond)
+			measureLatencies(t, s, 400*time.Millisecond)
+		}
+		s.hosts[0].withholdsProposals, s.hosts[1].withholdsProposals = true, true
+		if latency := slices.Max(measureLatencies(t, s, 500*time.Millisecond)); latency > 320*time.Millisecond {
+			t.Errorf("the highest latency in round %d is %s, expected at most 320 ms", round, latency)
+		}
+		s.hosts[0].withholdsProposals, s.hosts[1].withholdsProposals = false, false
+	}
+}
+
+func TestTermStaysWhileNoQuorumExists(t *testing.T) {
+	t.Parallel()
+	s := startCluster(t, 30*time.Millisecond)
+	term, leader := s.checker.counts.terms, getLeaders(s)[0]
+	for termDistance := range protocol.WeakQuorum {
+		getLaterHost(leader, 2+termDistance).pauseFor(5 * time.Second)
+	}
+	measureLatencies(t, s, 5500*time.Millisecond)
+	if step := s.checker.counts.terms - term; step > maxTermStep {
+		t.Errorf("the term rose by %d, expected at most one change of %d", step, maxTermStep)
+	}
+	for _, h := range s.hosts {
+		if margin := h.core.getMargin(); margin != timeoutMargin {
+			t.Errorf("%s has the margin %s after the stall, expected %s", h.id, margin, timeoutMargin)
 		}
 	}
 }

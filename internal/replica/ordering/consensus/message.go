@@ -64,7 +64,7 @@ type Probe struct {
 	EchoesUS [protocol.PartyCount]uint64
 	// Voting is false while the sender recovers or catches up.
 	Voting bool
-	// Overdue is true if the sender has waited half a timeout for a finalization.
+	// Overdue is true if the sender has waited too long for a finalization.
 	Overdue bool
 }
 

@@ -26,7 +26,7 @@ type peer struct {
 	probedAt    instant
 	// roundTrips holds the lowest sample of each of the last probe intervals that had
 	// one, newest first, so that a burst of delayed probes replaces only one.
-	roundTrips [4]time.Duration
+	roundTrips [5]time.Duration
 	sampledAt  instant
 
 	// latestVotes are kept for the peer's recovery. They may be unverified: only
@@ -74,24 +74,21 @@ func (c *Core) verifyRelayedVote(from protocol.PartyID, vote Vote) bool {
 }
 
 // probePeers broadcasts a Probe when this party starts or stops voting, or changes
-// its target term, and periodically while a finalization is overdue. At other
+// its target term, and periodically while a finalization is due. At other
 // times a Probe only accompanies other messages, so that it wakes no idle peer.
 func (c *Core) probePeers() {
-	interval, isOverdue := c.limits.probeInterval, c.isOverdue()
-	// These probes show which parties are running before the leader times out.
-	if _, voting := c.classifyPeers(); isOverdue && c.mayVote() && voting.Count() >= protocol.Quorum-1 {
-		interval = min(interval, c.getSilenceTimeout()/4)
+	isOverdue := c.isOverdue()
+	sendAt := never
+	if isOverdue || len(c.output.Messages) > 0 {
+		sendAt = c.sentProbeAt + c.limits.probeInterval
 	}
-	hasChanged := c.mayVote() != c.sentProbe.Voting || c.term.target != c.sentProbe.TargetTerm
-	if hasChanged || (isOverdue || len(c.output.Messages) > 0) && c.now >= c.sentProbeAt+interval {
-		c.sentProbe, c.sentProbeAt = c.sendProbe(c.others), c.now
+	if _, voting := c.classifyPeers(); c.mayVote() && voting.Count() >= protocol.Quorum-1 {
+		sendAt = min(sendAt, max(c.timing.dueAt, c.broadcastAt)+keepaliveInterval)
 	}
-	if isOverdue {
-		c.scheduleAfter(c.sentProbeAt + interval - c.now)
+	if c.mayVote() != c.sentProbe.Voting || c.term.target != c.sentProbe.TargetTerm || isOverdue && !c.sentProbe.Overdue || c.hasReached(sendAt) {
+		c.sentProbe, c.sentProbeAt, c.changed = c.sendProbe(c.others), c.now, true
 	}
 }
-
-func (c *Core) isOverdue() bool { return c.hasReached(c.timing.dueAt + c.getSilenceTimeout()/2) }
 
 // getProbeClockUS is monotonic within one run, and comparable between runs.
 func (c *Core) getProbeClockUS() uint64 { return uint64(c.start.UnixMicro() + c.now.Microseconds()) }
@@ -154,15 +151,13 @@ func (c *Core) retransmitMissing(peer protocol.PartyID, probe *Probe) {
 	}
 }
 
-// getRoundTrip returns the lowest recent sample, which ignores pauses, or zero.
+// getRoundTrip returns the median of the recent samples, or zero. It follows a lasting
+// queue or a slow disk, and ignores a lost packet.
 func (p *peer) getRoundTrip() time.Duration {
-	roundTrip := p.roundTrips[0]
-	for _, sample := range p.roundTrips[1:] {
-		if sample != 0 {
-			roundTrip = min(roundTrip, sample)
-		}
-	}
-	return roundTrip
+	samples := p.roundTrips
+	slices.Sort(samples[:])
+	emptyCount, _ := slices.BinarySearch(samples[:], 1)
+	return samples[(emptyCount+len(samples)-1)/2]
 }
 
 // updateRoundTrip selects the fourth-fastest peer, which completes a quorum.

@@ -28,13 +28,19 @@ func (c *Core) advancePipeline() {
 	}
 }
 
+// getCertifiedDigest returns the block of the highest certificate.
+func (c *Core) getCertifiedDigest() protocol.Digest {
+	if c.highest == nil {
+		return c.base.Digest
+	}
+	return c.highest.Digest
+}
+
 // findPipelineHead follows this party's Notarize votes from its highest
 // certificate, and returns the last view and the digest that the next block must
 // extend. It returns false if those votes are for another branch.
 func (c *Core) findPipelineHead() (view uint64, digest protocol.Digest, ok bool) {
-	if digest = c.base.Digest; c.highest != nil {
-		digest = c.highest.Digest
-	}
+	digest = c.getCertifiedDigest()
 	for view = c.certifiedView; ; view++ {
 		vote := c.findOwnVote(Notarize, view+1)
 		if vote == nil {

@@ -21,8 +21,8 @@ type termState struct {
 	nextBlockAt instant
 	// hasInvalidProposal is true while an invalid proposal blocks the pipeline.
 	hasInvalidProposal bool
-	// hasTimedOut is true once the leader timeout has expired in this term.
-	hasTimedOut bool
+	// timedOutUntil is the time until which this party's last timeout explains a term change.
+	timedOutUntil instant
 	// target is the later term that this party asks for, or zero. It is not a
 	// vote: it is unsigned, and withdrawn as soon as its cause ends.
 	target uint64

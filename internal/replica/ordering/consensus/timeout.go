@@ -7,10 +7,13 @@ import (
 )
 
 const (
-	// timeoutMargin, plus three one-way delays, is the leader timeout. It absorbs the
-	// block interval, scheduling and fsyncs. A faulty leader can add nearly this
-	// margin and one delay to every envelope without being replaced.
+	// timeoutMargin, plus one delay for each step of a finalization, is the leader timeout.
+	// It absorbs the block interval, scheduling and fsyncs. A faulty leader can add nearly
+	// this margin and one delay to every envelope without being replaced.
 	timeoutMargin = 50 * time.Millisecond
+	// keepaliveInterval is the longest that a party sends nothing while a finalization is
+	// due. So its peers know whether it could succeed the leader when that times out.
+	keepaliveInterval = timeoutMargin / 3
 	// maxMarginBackoff bounds the doublings of the margin. Two faulty leaders in a
 	// row then cost under 2 s at a round trip of 80 ms.
 	maxMarginBackoff = 3
@@ -19,6 +22,13 @@ const (
 	// maxStallBackoff is the number of doublings of the whole timeout while terms
 	// finalize nothing.
 	maxStallBackoff = 5
+)
+
+// The steps from a ready envelope to its finalization, as numbers of one-way delays.
+const (
+	stepVote = iota + 1
+	stepNotarization
+	stepFinalization
 )
 
 // timing is the state behind the leader timeout. It affects latency, never safety.
@@ -40,6 +50,8 @@ type timing struct {
 	countedUntil [protocol.PartyCount]instant
 }
 
+func (t *timing) getDelay() time.Duration { return t.roundTrip / 2 }
+
 // detectPause notes that the host was not running at the deadline. It restarts the
 // timeout only once for each due time, or a slow host would never time out.
 func (c *Core) detectPause() {
@@ -59,11 +71,11 @@ func (c *Core) detectPause() {
 func (c *Core) updateDueTime() {
 	t := &c.timing
 	// Like an envelope, the heartbeat is due one delay after its proposal.
-	t.dueAt = c.finalizedAt + heartbeatInterval + t.roundTrip/2
+	t.dueAt = c.finalizedAt + heartbeatInterval + t.getDelay()
 	if GetTerm(c.finalizedView) < c.getTerm() {
 		t.dueAt = min(t.dueAt, c.term.enteredAt)
 	}
-	if readyAt, ok := c.payloads.GetWaitingSince(); ok {
+	if readyAt, ok := c.payloads.GetWaitingSince(nil); ok {
 		t.dueAt = min(t.dueAt, readyAt.Sub(c.start))
 	}
 	if !t.hasStartedVoting && c.mayVote() {
@@ -72,7 +84,10 @@ func (c *Core) updateDueTime() {
 	t.dueAt = max(t.dueAt, t.observingSince)
 }
 
-func (c *Core) computeTimeout(marginBackoffLimit int) time.Duration {
+// getMargin returns timeoutMargin with its back-off, which rests only on evidence that the
+// faulty parties cannot make: a third leader that timed out, or a third term in a row that
+// finalized nothing.
+func (c *Core) getMargin() time.Duration {
 	t := &c.timing
 	replacedCount := 0
 	for _, until := range t.countedUntil {
@@ -80,26 +95,23 @@ func (c *Core) computeTimeout(marginBackoffLimit int) time.Duration {
 			replacedCount++
 		}
 	}
-	// Faulty leaders explain two replaced parties, and two terms without a finalization.
-	marginBackoff := min(max(replacedCount-protocol.MaxFaulty, 0), marginBackoffLimit)
+	marginBackoff := min(max(replacedCount-protocol.MaxFaulty, 0), maxMarginBackoff)
 	stallBackoff := min(max(t.termsSinceFinalization-protocol.MaxFaulty, 0), maxStallBackoff)
-	threeDelays := t.roundTrip * 3 / 2
-	return max(threeDelays+timeoutMargin<<marginBackoff, (threeDelays+timeoutMargin)<<stallBackoff)
+	delays := stepFinalization * t.getDelay()
+	return max(timeoutMargin<<marginBackoff, (delays+timeoutMargin)<<stallBackoff-delays)
 }
 
-// getLeaderTimeout returns the time that a due finalization may take.
-func (c *Core) getLeaderTimeout() time.Duration { return c.computeTimeout(maxMarginBackoff) }
-
-// getSilenceTimeout returns the timeout for a leader that sends nothing at all.
-// It backs off less, because load delays a finalization more than a probe.
-func (c *Core) getSilenceTimeout() time.Duration { return c.computeTimeout(1) }
+// getStepTimeout returns the time from a due finalization by which step must be complete.
+func (c *Core) getStepTimeout(step time.Duration) time.Duration {
+	return step*c.timing.getDelay() + c.getMargin()
+}
 
 // countTermChange is called just before this party leaves its term. If it has timed
 // out on a leader that is running, its timeout may be too short for the present load.
 func (c *Core) countTermChange() {
-	t := &c.timing
-	leader := GetLeader(c.certifiedView)
-	if t.termsSinceFinalization == 0 && c.term.hasTimedOut && c.isAvailable(leader) {
+	t, leader := &c.timing, GetLeader(c.certifiedView)
+	isRunning := leader == c.self || c.isVoting(leader) && c.now < c.peers[leader].heardAt+c.getStepTimeout(stepFinalization)
+	if isRunning && c.now < c.term.timedOutUntil {
 		t.countedUntil[leader-1] = c.now + marginBackoffWindow
 	}
 	t.termsSinceFinalization++
@@ -115,22 +127,40 @@ func (c *Core) isLeaderSuspected() bool {
 	if leader != c.self && !c.isVoting(leader) && c.hasReached(c.timing.dueAt) {
 		return true
 	}
-	isLate := c.hasReached(max(c.timing.dueAt, c.term.enteredAt)+c.getLeaderTimeout()) ||
-		leader != c.self && c.hasReached(c.getSilenceStart(leader)+c.getSilenceTimeout())
-	c.term.hasTimedOut = c.term.hasTimedOut || isLate
-	return isLate
+	if !c.hasTimedOut() {
+		return false
+	}
+	c.term.timedOutUntil = c.now + c.getStepTimeout(stepFinalization)
+	return true
 }
 
-// getSilenceStart returns the time since which peer has sent nothing although a
-// finalization is due.
-func (c *Core) getSilenceStart(peer protocol.PartyID) instant {
-	return max(c.timing.dueAt, c.peers[peer].heardAt)
+// hasTimedOut reports whether a step is late. All steps have the same margin, so a leader
+// that stalls the first one is replaced two delays earlier at no higher risk of an error.
+func (c *Core) hasTimedOut() bool {
+	start := max(c.timing.dueAt, c.term.enteredAt)
+	if !c.hasReached(start + c.getStepTimeout(stepVote)) {
+		return false
+	}
+	// isLate examines the oldest envelope that is not in the chain up to digest.
+	isLate := func(step time.Duration, digest protocol.Digest) bool {
+		branch, _, _ := c.chain.collectBranch(digest)
+		readyAt, ok := c.payloads.GetWaitingSince(c.listBlocks(branch))
+		return ok && c.hasReached(max(readyAt.Sub(c.start), start)+c.getStepTimeout(step))
+	}
+	_, votedDigest, isOnBranch := c.findPipelineHead()
+	return isOnBranch && isLate(stepVote, votedDigest) || isLate(stepNotarization, c.getCertifiedDigest()) ||
+		c.hasReached(start+c.getStepTimeout(stepFinalization))
 }
 
-// isSilent reports whether peer has missed the probes that a running party sends
-// while a finalization is overdue.
+// isOverdue reports whether a finalization takes longer than it does without a lost message.
+func (c *Core) isOverdue() bool {
+	return c.hasReached(c.timing.dueAt + stepFinalization*c.timing.getDelay() + timeoutMargin/4)
+}
+
+// isSilent reports whether peer has missed the messages that a running party sends
+// while a finalization is due.
 func (c *Core) isSilent(peer protocol.PartyID) bool {
-	return c.now >= c.getSilenceStart(peer)+c.getSilenceTimeout()*3/4
+	return c.now >= max(c.timing.dueAt+c.timing.getDelay(), c.peers[peer].heardAt)+c.getMargin()*3/4
 }
 
 // isAvailable reports whether party could lead now. It has no memory of faults.

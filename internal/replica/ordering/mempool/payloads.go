@@ -209,10 +209,15 @@ func (c *Core) addProposal(ancestors []*protocol.Block, block *protocol.Block, l
 }
 
 // GetWaitingSince implements consensus.Payloads.
-func (c *Core) GetWaitingSince() (time.Time, bool) {
-	for ; len(c.ready) > 0; c.ready = c.ready[1:] {
-		if oldest := c.ready[0]; oldest.isPending() && c.isValidOnAllClocks(oldest.envelope) {
-			return c.start.Add(oldest.readyAt), true
+func (c *Core) GetWaitingSince(excluded []*protocol.Block) (time.Time, bool) {
+	isWaiting := func(target *entry) bool { return target.isPending() && c.isValidOnAllClocks(target.envelope) }
+	for len(c.ready) > 0 && !isWaiting(c.ready[0]) {
+		c.ready = c.ready[1:]
+	}
+	included := collectDigests(excluded)
+	for _, target := range c.ready {
+		if isWaiting(target) && !included[target.digest] {
+			return c.start.Add(target.readyAt), true
 		}
 	}
 	return time.Time{}, false

@@ -117,11 +117,13 @@ func TestInvalidPayloads(t *testing.T) {
 
 func TestOnlyReadyUnexpiredEnvelopesCountAgainstTheLeader(t *testing.T) {
 	c := newCluster(t)
-	isWaiting := func() bool { _, found := c.cores[2].GetWaitingSince(); return found }
+	isWaiting := func() bool { _, found := c.cores[2].GetWaitingSince(nil); return found }
 	first := c.submitTo(c.createEnvelope("a", 100))
 	requireEqual(t, "waiting without acknowledgements", isWaiting(), false)
 	c.advanceTime(grace)
-	since, _ := c.cores[2].GetWaitingSince()
+	_, isFound := c.cores[2].GetWaitingSince([]*protocol.Block{c.createBlock(1, first)})
+	requireEqual(t, "waiting outside its block", isFound, false)
+	since, _ := c.cores[2].GetWaitingSince(nil)
 	requireEqual(t, "ready time", since.Sub(startTime), roundTrip/2)
 	c.finalizeBlock(c.createBlock(1, first))
 	requireEqual(t, "waiting after finalization", isWaiting(), false)
