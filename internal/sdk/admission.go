@@ -2,8 +2,9 @@ package sdk
 
 import (
 	"container/list"
-	"sync"
 	"time"
+
+	"github.com/purlane/custody/internal/protocol"
 )
 
 const (
@@ -48,22 +49,26 @@ const (
 	priorityCount
 )
 
-// A waiter is a call that has sent nothing yet.
-type waiter struct {
-	load      load
-	rank      priority
-	arrivedAt time.Time
-	// element is nil once the waiter has left its queue. admission.mutex guards it.
-	element *list.Element
-	// decided is closed once the fields below are set.
-	decided    chan struct{}
-	isAdmitted bool
-	ticket     ticket
+func (c *call) getPriority() priority {
+	if c.kind == protocol.KindLookups || c.kind == protocol.KindAllowances {
+		return priorityRead
+	}
+	return priorityWrite
 }
+
+// A verdict ends a call's wait for admission.
+type verdict int
+
+const (
+	verdictAdmitted verdict = iota + 1
+	verdictOverloaded
+	// verdictExpired means that the call has waited for admission.maxWait.
+	verdictExpired
+)
 
 // waitQueue holds the waiters of one priority.
 type waitQueue struct {
-	waiters list.List // oldest first
+	waiters list.List // of *call, oldest first
 	load    load
 	// excess is the cost by which arrivals exceeded answers outside of stalls. The
 	// rest of the queue is the backlog of a stall.
@@ -81,37 +86,31 @@ type waitQueue struct {
 // the oldest goes first. Under overload the queue grows although the cluster answers.
 // Then the newest goes first, so that admitted calls have hardly waited, and if the
 // growth persists, the others are refused.
+//
+// It reads no clock, and is not safe for concurrent use.
 type admission struct {
-	metrics *metrics
-
-	mutex     sync.Mutex // guards the fields below
+	maxWait time.Duration
+	// hasQuorum is whether five parties are ready. No call is admitted without them.
 	hasQuorum bool
-	window    window
-	inFlight  load
+
+	window   window
+	inFlight load
 	// answeredAt is the time of the latest answer, or when the Engine became busy.
 	answeredAt time.Time
 	queues     [priorityCount]waitQueue
-}
-
-func newAdmission(metrics *metrics) *admission { return &admission{metrics: metrics} }
-
-// setQuorum records whether five parties are ready. No call is admitted without them.
-func (a *admission) setQuorum(now time.Time, hasQuorum bool) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.hasQuorum = hasQuorum
-	a.decideWaiters(now)
+	// decided holds the calls whose verdicts decideCalls has not yet returned.
+	decided []*call
 }
 
 // hasRoom ignores the size of the call, so that a large one is never refused for its
 // own size. Without overload, the large calls of a file may together fill as much as
 // a single call could.
-func (a *admission) hasRoom(now time.Time, callLoad load, rank priority) bool {
+func (a *admission) hasRoom(now time.Time, candidate *call) bool {
 	limit := a.getWindowSize(now)
-	if callLoad.requestCount >= targetEnvelopeLoad.requestCount && !a.window.remembersOverload(now) {
+	if candidate.load.requestCount >= targetEnvelopeLoad.requestCount && !a.window.remembersOverload(now) {
 		limit = max(limit, maxCallCost)
 	}
-	return a.hasQuorum && a.inFlight.getCost()*float64(1+rank) < limit && a.inFlight.byteCount < maxInFlightBytes
+	return a.hasQuorum && a.inFlight.getCost()*float64(1+candidate.getPriority()) < limit && a.inFlight.byteCount < maxInFlightBytes
 }
 
 func (a *admission) getWindowSize(now time.Time) float64 {
@@ -122,53 +121,55 @@ func (a *admission) isStalled(now time.Time) bool {
 	return !a.hasQuorum || a.inFlight.requestCount > 0 && now.Sub(a.answeredAt) > a.window.getDuration()/2
 }
 
-func (a *admission) reserveLoad(now time.Time, callLoad load, rank priority) ticket {
+func (a *admission) admitCall(now time.Time, admitted *call) {
 	if a.inFlight.requestCount == 0 {
 		a.answeredAt = now
 		a.window.startPeriod(now)
 	}
-	issued := a.window.issueTicket(now, rank, a.inFlight.getCost())
-	a.inFlight = a.inFlight.addLoad(callLoad)
-	return issued
+	admitted.ticket = a.window.issueTicket(now, admitted.getPriority(), a.inFlight.getCost())
+	a.inFlight = a.inFlight.addLoad(admitted.load)
+	a.recordVerdict(admitted, verdictAdmitted)
 }
 
-// enqueueCall admits the call at once, or returns its waiter. The caller must release
-// the load of an admitted call.
-func (a *admission) enqueueCall(now time.Time, callLoad load, rank priority) (ticket, *waiter) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	queue := &a.queues[rank]
-	if queue.waiters.Len() == 0 && a.hasRoom(now, callLoad, rank) {
-		return a.reserveLoad(now, callLoad, rank), nil
+func (a *admission) recordVerdict(decided *call, given verdict) {
+	a.withdrawCall(decided)
+	decided.verdict = given
+	a.decided = append(a.decided, decided)
+}
+
+// enqueueCall gives arrived its verdict at this or a later call of decideCalls. The
+// load of an admitted call must be released.
+func (a *admission) enqueueCall(now time.Time, arrived *call) {
+	queue := &a.queues[arrived.getPriority()]
+	if queue.waiters.Len() == 0 && a.hasRoom(now, arrived) {
+		a.admitCall(now, arrived)
+		return
 	}
-	queued := &waiter{load: callLoad, rank: rank, arrivedAt: now, decided: make(chan struct{})}
-	queued.element = queue.waiters.PushBack(queued)
-	queue.load = queue.load.addLoad(callLoad)
+	arrived.element = queue.waiters.PushBack(arrived)
+	queue.load = queue.load.addLoad(arrived.load)
 	if !a.isStalled(now) {
-		queue.excess += callLoad.getCost()
+		queue.excess += arrived.load.getCost()
 	}
-	a.decideWaiters(now)
-	return ticket{}, queued
 }
 
-// withdrawCall removes a waiter whose caller has left, and releases its load if it
-// was admitted meanwhile.
-func (a *admission) withdrawCall(now time.Time, queued *waiter) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if queued.element != nil {
-		a.queues[queued.rank].removeWaiter(queued)
-	} else if queued.isAdmitted {
-		a.inFlight = a.inFlight.subtractLoad(queued.load)
-		a.decideWaiters(now)
+// withdrawCall removes a call from its queue, if it waits.
+func (a *admission) withdrawCall(removed *call) {
+	if removed.element == nil {
+		return
+	}
+	queue := &a.queues[removed.getPriority()]
+	queue.waiters.Remove(removed.element)
+	removed.element = nil
+	queue.load = queue.load.subtractLoad(removed.load)
+	queue.excess = min(queue.excess, queue.load.getCost())
+	if queue.waiters.Len() == 0 {
+		queue.growingSince = time.Time{}
 	}
 }
 
 // releaseLoad ends admitted work. answered is the ticket of one of its calls, or nil
 // if the cluster did not answer it.
 func (a *admission) releaseLoad(now time.Time, done load, answered *ticket) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
 	a.inFlight = a.inFlight.subtractLoad(done)
 	if answered != nil {
 		queue := &a.queues[answered.rank]
@@ -176,61 +177,67 @@ func (a *admission) releaseLoad(now time.Time, done load, answered *ticket) {
 		a.answeredAt = now
 		a.window.recordAnswer(now, done.getCost(), *answered)
 	}
-	a.decideWaiters(now)
 }
 
-// reviewWaiters must be called periodically, until it reports that no call is in progress.
-func (a *admission) reviewWaiters(now time.Time) (isIdle bool) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.decideWaiters(now)
-	waitingCount := a.queues[priorityWrite].load.requestCount + a.queues[priorityRead].load.requestCount
-	a.metrics.inFlightRequests.Set(float64(a.inFlight.requestCount))
-	a.metrics.waitingRequests.Set(float64(waitingCount))
-	a.metrics.requestLimit.Set(a.getWindowSize(now))
-	return a.inFlight.requestCount+waitingCount == 0
-}
-
-func (a *admission) decideWaiters(now time.Time) {
+// decideCalls returns the calls that have a new verdict. It must be called after the
+// other methods, and periodically while calls wait.
+func (a *admission) decideCalls(now time.Time) (decided []*call) {
 	for rank := range priorityCount {
-		if queue := &a.queues[rank]; queue.waiters.Len() > 0 {
-			a.admitWaiters(now, queue)
-			a.refuseWaiters(now, queue)
+		queue := &a.queues[rank]
+		a.admitWaiters(now, queue)
+		a.refuseWaiters(now, queue)
+	}
+	decided, a.decided = a.decided, nil
+	return decided
+}
+
+// countWaiting returns the number of requests in the queues.
+func (a *admission) countWaiting() int {
+	return a.queues[priorityWrite].load.requestCount + a.queues[priorityRead].load.requestCount
+}
+
+func (a *admission) listWaiting() (calls []*call) {
+	for rank := range priorityCount {
+		for element := a.queues[rank].waiters.Front(); element != nil; element = element.Next() {
+			calls = append(calls, element.Value.(*call))
 		}
 	}
+	return calls
 }
 
 func (a *admission) admitWaiters(now time.Time, queue *waitQueue) {
 	for queue.waiters.Len() > 0 {
-		next := queue.waiters.Front().Value.(*waiter)
+		next := queue.getOldest()
 		if !queue.growingSince.IsZero() {
-			next = queue.waiters.Back().Value.(*waiter)
+			next = queue.waiters.Back().Value.(*call)
 		}
-		if !a.hasRoom(now, next.load, next.rank) {
+		if !a.hasRoom(now, next) {
 			return
 		}
-		next.isAdmitted, next.ticket = true, a.reserveLoad(now, next.load, next.rank)
-		queue.removeWaiter(next)
+		a.admitCall(now, next)
 	}
 }
 
-// refuseWaiters enforces maxWaitingLoad. Under overload it also refuses the waiters
-// that are older than a sixth of the window's duration.
+// refuseWaiters enforces maxWait and maxWaitingLoad. Under overload it also refuses
+// the calls that have waited for a sixth of the window's duration.
 func (a *admission) refuseWaiters(now time.Time, queue *waitQueue) {
 	isOverloaded := a.detectOverload(now, queue)
-	for queue.waiters.Len() > 1 || isOverloaded && queue.waiters.Len() > 0 {
-		oldest := queue.waiters.Front().Value.(*waiter)
-		isExpired := isOverloaded && now.Sub(oldest.arrivedAt) > a.window.getDuration()/6
-		if !isExpired && !queue.load.exceedsLimit(maxWaitingLoad) {
-			return
-		}
-		if isExpired {
+	for queue.waiters.Len() > 0 {
+		oldest := queue.getOldest()
+		switch age := now.Sub(oldest.arrivedAt); {
+		case isOverloaded && age > a.window.getDuration()/6:
 			queue.overloadedAt = now
-			if oldest.rank == priorityWrite {
+			if oldest.getPriority() == priorityWrite {
 				a.window.recordOverload(now)
 			}
+			a.recordVerdict(oldest, verdictOverloaded)
+		case age > a.maxWait:
+			a.recordVerdict(oldest, verdictExpired)
+		case queue.waiters.Len() > 1 && queue.load.exceedsLimit(maxWaitingLoad):
+			a.recordVerdict(oldest, verdictOverloaded)
+		default:
+			return
 		}
-		queue.removeWaiter(oldest)
 	}
 }
 
@@ -247,20 +254,9 @@ func (a *admission) detectOverload(now time.Time, queue *waitQueue) bool {
 	} else if queue.growingSince.IsZero() {
 		queue.growingSince = now
 	}
-	oldest := queue.waiters.Front().Value.(*waiter)
 	return now.Sub(queue.overloadedAt) < duration ||
 		!queue.growingSince.IsZero() && now.Sub(queue.growingSince) > 2*duration ||
-		queue.excess-oldest.load.getCost() > 4*size
+		queue.excess-queue.getOldest().load.getCost() > 4*size
 }
 
-// removeWaiter decides removed by its isAdmitted.
-func (q *waitQueue) removeWaiter(removed *waiter) {
-	q.waiters.Remove(removed.element)
-	removed.element = nil
-	q.load = q.load.subtractLoad(removed.load)
-	q.excess = min(q.excess, q.load.getCost())
-	if q.waiters.Len() == 0 {
-		q.growingSince = time.Time{}
-	}
-	close(removed.decided)
-}
+func (q *waitQueue) getOldest() *call { return q.waiters.Front().Value.(*call) }

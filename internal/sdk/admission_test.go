@@ -4,24 +4,18 @@ import (
 	"slices"
 	"testing"
 	"time"
-)
 
-type modelCall struct {
-	*waiter
-	rank priority
-}
+	"github.com/purlane/custody/internal/protocol"
+)
 
 // queueModel is a cluster of fixed capacity behind an admission, on a simulated clock.
 type queueModel struct {
-	admission *admission
+	admission admission
 	now       time.Time
 	// baseLatency is the latency of a call that meets no queue.
-	baseLatency time.Duration
-	// timeout is the time after which a caller stops waiting for admission.
-	timeout          time.Duration
-	waiting, running []modelCall
-	latencies        [priorityCount][]time.Duration
-	// refusalCounts includes timeouts.
+	baseLatency   time.Duration
+	running       []*call
+	latencies     [priorityCount][]time.Duration
 	refusalCounts [priorityCount]int
 }
 
@@ -29,47 +23,40 @@ type queueModel struct {
 var callLoad = load{10, 3400}
 
 func newQueueModel() *queueModel {
-	m := &queueModel{admission: newAdmission(newMetrics(nil)), now: time.Unix(1000, 0), baseLatency: 130 * time.Millisecond, timeout: 7 * time.Second}
-	m.admission.setQuorum(m.now, true)
-	return m
+	return &queueModel{admission: admission{hasQuorum: true, maxWait: 7 * time.Second}, now: time.Unix(1000, 0), baseLatency: 130 * time.Millisecond}
 }
 
 // runLoad takes rates and capacity in thousands of requests a second.
 func (m *queueModel) runLoad(duration time.Duration, writeRate, readRate, capacity int) {
 	const step = 10 * time.Millisecond
 	for range duration / step {
-		for rank, callCount := range [priorityCount]int{writeRate, readRate} {
-			for range callCount {
-				if admitted, queued := m.admission.enqueueCall(m.now, callLoad, priority(rank)); queued != nil {
-					m.waiting = append(m.waiting, modelCall{queued, priority(rank)})
-				} else {
-					m.running = append(m.running, modelCall{&waiter{arrivedAt: m.now, ticket: admitted}, priority(rank)})
-				}
-			}
+		for range writeRate {
+			m.admission.enqueueCall(m.now, &call{kind: protocol.KindRequests, load: callLoad, arrivedAt: m.now})
+		}
+		for range readRate {
+			m.admission.enqueueCall(m.now, &call{kind: protocol.KindLookups, load: callLoad, arrivedAt: m.now})
 		}
 		for served := 0; served < capacity && len(m.running) > 0 && m.now.Sub(m.running[0].ticket.admittedAt) >= m.baseLatency; served++ {
-			call := m.running[0]
-			m.running, m.latencies[call.rank] = m.running[1:], append(m.latencies[call.rank], m.now.Sub(call.arrivedAt))
-			m.admission.releaseLoad(m.now, callLoad, &call.ticket)
+			answered, rank := m.running[0], m.running[0].getPriority()
+			m.running, m.latencies[rank] = m.running[1:], append(m.latencies[rank], m.now.Sub(answered.arrivedAt))
+			m.admission.releaseLoad(m.now, callLoad, &answered.ticket)
 		}
-		m.admission.reviewWaiters(m.now)
-		m.waiting = slices.DeleteFunc(m.waiting, m.advanceWaiter)
+		for _, decided := range m.admission.decideCalls(m.now) {
+			if decided.verdict == verdictAdmitted {
+				m.running = append(m.running, decided)
+			} else {
+				m.refusalCounts[decided.getPriority()]++
+			}
+		}
 		m.now = m.now.Add(step)
 	}
 }
 
-// advanceWaiter reports whether call has left the queue.
-func (m *queueModel) advanceWaiter(call modelCall) bool {
-	switch {
-	case call.isAdmitted:
-		m.running = append(m.running, call)
-		return true
-	case call.element != nil && m.now.Sub(call.arrivedAt) < m.timeout:
-		return false
-	}
-	m.admission.withdrawCall(m.now, call.waiter)
-	m.refusalCounts[call.rank]++
-	return true
+// isAdmittedAtOnce makes a call of callLoad.
+func (m *queueModel) isAdmittedAtOnce(callLoad load) bool {
+	arrived := &call{kind: protocol.KindRequests, load: callLoad, arrivedAt: m.now}
+	m.admission.enqueueCall(m.now, arrived)
+	return arrived.verdict == verdictAdmitted
 }
 
 func (m *queueModel) clearResults() {
@@ -111,12 +98,12 @@ func TestLongStallDelaysCallsOnlyByItsDuration(t *testing.T) {
 		for _, capacity := range []int{16, 24, 45} {
 			m := newQueueModel()
 			m.runLoad(2*time.Second, 12, 0, capacity)
-			m.admission.setQuorum(m.now, hasQuorum)
+			m.admission.hasQuorum = hasQuorum
 			m.runLoad(4*time.Second, 12, 0, 0)
-			m.admission.setQuorum(m.now, true)
+			m.admission.hasQuorum = true
 			m.runLoad(15*time.Second, 12, 0, capacity)
-			if count, longest := m.refusalCounts[priorityWrite], slices.Max(m.latencies[priorityWrite]); count != 0 || longest > 4300*time.Millisecond || len(m.waiting) > 0 {
-				t.Errorf("at %d,000/s got %d refusals, a latency of %v and %d waiters, expected none, at most 4.3s and none", capacity, count, longest, len(m.waiting))
+			if count, longest := m.refusalCounts[priorityWrite], slices.Max(m.latencies[priorityWrite]); count != 0 || longest > 4300*time.Millisecond || m.admission.countWaiting() > 0 {
+				t.Errorf("at %d,000/s got %d refusals, a latency of %v and %d waiters, expected none, at most 4.3s and none", capacity, count, longest, m.admission.countWaiting())
 			}
 		}
 	}
@@ -124,7 +111,7 @@ func TestLongStallDelaysCallsOnlyByItsDuration(t *testing.T) {
 
 func TestOutageLeavesNoBacklogOfCallersThatLeft(t *testing.T) {
 	m := newQueueModel()
-	m.timeout = 2 * time.Second
+	m.admission.maxWait = 2 * time.Second
 	m.runLoad(10*time.Second, 12, 0, 0)
 	m.runLoad(3*time.Second, 12, 0, 24)
 	m.clearResults()
@@ -199,7 +186,7 @@ func TestLoadBelowCapacityIsNotRefusedAtItsStart(t *testing.T) {
 func TestCallsOfAFileAreAdmittedTogether(t *testing.T) {
 	m := newQueueModel()
 	for i := range 15 {
-		if _, queued := m.admission.enqueueCall(m.now, load{1000, 300_000}, priorityWrite); queued != nil {
+		if !m.isAdmittedAtOnce(load{1000, 300_000}) {
 			t.Fatalf("call %d has to wait with %+v in flight", i, m.admission.inFlight)
 		}
 	}
@@ -218,7 +205,7 @@ func TestIdleClientAdmitsTheLargestBatchAfterOverload(t *testing.T) {
 	m := newQueueModel()
 	m.runLoad(10*time.Second, 5, 0, 1)
 	m.runLoad(2*time.Second, 0, 0, 1)
-	if _, queued := m.admission.enqueueCall(m.now, load{15000, 64 << 20}, priorityWrite); queued != nil {
+	if !m.isAdmittedAtOnce(load{15000, 64 << 20}) {
 		t.Errorf("the batch has to wait with %+v in flight", m.admission.inFlight)
 	}
 }

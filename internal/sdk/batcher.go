@@ -1,7 +1,6 @@
 package sdk
 
 import (
-	"sync"
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
@@ -29,62 +28,44 @@ var (
 	maxEnvelopeLoad = load{protocol.MaxEnvelopeRequests, protocol.MaxEnvelopeSize - 256}
 )
 
-// batcher merges the items of concurrent calls into envelopes.
+// batcher merges the calls of one kind into envelopes. It reads no clock.
 type batcher struct {
-	// submit runs in a new goroutine for each envelope.
-	submit func([]item)
-
-	mutex            sync.Mutex // guards the fields below
+	// pending holds the items of pendingCallCount calls.
 	pending          []item
-	pendingCallCount int
 	pendingLoad      load
-	inFlightCount    int
-	// The last envelope had items of lastCallCount calls.
+	pendingCallCount int
+	// complete holds the envelopes that need not wait for the gap.
+	complete      [][]item
+	inFlightCount int
+	// The last envelope had the items of lastCallCount calls.
 	lastSentAt    time.Time
 	lastCallCount int
-	timer         *time.Timer
 }
 
-func newBatcher(submit func([]item)) *batcher {
-	b := &batcher{submit: submit}
-	b.timer = time.AfterFunc(time.Hour, func() {
-		b.mutex.Lock()
-		defer b.mutex.Unlock()
-		b.scheduleFlush()
-	})
-	b.timer.Stop()
-	return b
-}
-
-// addItems sends items, which have the load total, in one envelope. If isMergeable,
-// other calls may share it.
-func (b *batcher) addItems(items []item, total load, isMergeable bool) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if !isMergeable {
-		b.startEnvelope(items, 1)
+// addCall lets a call that fits one envelope share it with other calls.
+func (b *batcher) addCall(now time.Time, added *call) {
+	if len(added.envelopes) > 1 || added.kind == protocol.KindAllowances {
+		for _, items := range added.envelopes {
+			b.completeEnvelope(now, items, 1)
+		}
 		return
 	}
-	if len(b.pending) > 0 && b.pendingLoad.addLoad(total).exceedsLimit(targetEnvelopeLoad) {
-		b.flushPending()
+	if len(b.pending) > 0 && b.pendingLoad.addLoad(added.load).exceedsLimit(targetEnvelopeLoad) {
+		b.completePending(now)
 	}
-	b.pending, b.pendingLoad = append(b.pending, items...), b.pendingLoad.addLoad(total)
+	b.pending, b.pendingLoad = append(b.pending, added.envelopes[0]...), b.pendingLoad.addLoad(added.load)
 	b.pendingCallCount++
-	if b.pendingCallCount == 1 {
-		b.scheduleFlush()
-	}
 }
 
-// scheduleFlush sends the pending items now or arms the timer. The caller holds mutex.
-func (b *batcher) scheduleFlush() {
-	if len(b.pending) == 0 {
-		return
+// takeEnvelopes returns those to send now. remainingGap is positive if items still wait.
+func (b *batcher) takeEnvelopes(now time.Time) (envelopes [][]item, remainingGap time.Duration) {
+	if len(b.pending) > 0 {
+		if remainingGap = b.computeGap() - now.Sub(b.lastSentAt); remainingGap <= 0 {
+			b.completePending(now)
+		}
 	}
-	if remaining := b.computeGap() - time.Since(b.lastSentAt); remaining > 0 {
-		b.timer.Reset(remaining)
-		return
-	}
-	b.flushPending()
+	envelopes, b.complete = b.complete, nil
+	return envelopes, remainingGap
 }
 
 // computeGap returns the least time from the last envelope to the next one that is not full.
@@ -92,20 +73,14 @@ func (b *batcher) computeGap() time.Duration {
 	return max(min(time.Duration(b.lastCallCount)*gapPerCall, busyGap), min(time.Duration(b.inFlightCount)*gapPerEnvelope, maxGap))
 }
 
-func (b *batcher) flushPending() {
-	b.startEnvelope(b.pending, b.pendingCallCount)
-	// The next envelope is likely to be as large as this one.
-	b.pending, b.pendingLoad, b.pendingCallCount = make([]item, 0, len(b.pending)), load{}, 0
+func (b *batcher) completePending(now time.Time) {
+	b.completeEnvelope(now, b.pending, b.pendingCallCount)
+	// The next envelope is likely to be about as large as this one.
+	b.pending, b.pendingLoad, b.pendingCallCount = make([]item, 0, len(b.pending)*5/4), load{}, 0
 }
 
-func (b *batcher) startEnvelope(items []item, callCount int) {
+func (b *batcher) completeEnvelope(now time.Time, items []item, callCount int) {
+	b.complete = append(b.complete, items)
 	b.inFlightCount++
-	b.lastSentAt, b.lastCallCount = time.Now(), callCount
-	go func() {
-		b.submit(items)
-		b.mutex.Lock()
-		defer b.mutex.Unlock()
-		b.inFlightCount--
-		b.scheduleFlush()
-	}()
+	b.lastSentAt, b.lastCallCount = now, callCount
 }

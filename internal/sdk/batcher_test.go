@@ -25,19 +25,23 @@ func TestEnvelopeGapFollowsConcurrencyAndBacklog(t *testing.T) {
 }
 
 func TestBatcherMergesCallsDuringTheGap(t *testing.T) {
-	envelopeSizes := make(chan int, 2)
-	b := newBatcher(func(items []item) { envelopeSizes <- len(items) })
-	b.addItems(make([]item, 1), load{1, 1}, false)
-	if size := <-envelopeSizes; size != 1 {
-		t.Fatalf("separate envelope has %d items, expected 1", size)
+	var b batcher
+	now := time.Unix(1000, 0)
+	addCalls := func(callCount int) {
+		for range callCount {
+			b.addCall(now, &call{load: load{1, 1}, envelopes: [][]item{make([]item, 1)}})
+		}
 	}
-	b.mutex.Lock()
-	b.lastSentAt = time.Now().Add(time.Hour)
-	b.mutex.Unlock()
-	for range targetEnvelopeLoad.requestCount + 1 {
-		b.addItems(make([]item, 1), load{1, 1}, true)
+	requireEnvelope := func(expectedSize int, expectedGap time.Duration) {
+		t.Helper()
+		if envelopes, gap := b.takeEnvelopes(now); len(envelopes) != 1 || len(envelopes[0]) != expectedSize || max(gap, 0) != expectedGap {
+			t.Fatalf("got %d envelopes and a gap of %s, expected one of %d items and %s", len(envelopes), gap, expectedSize, expectedGap)
+		}
 	}
-	if size := <-envelopeSizes; size != targetEnvelopeLoad.requestCount {
-		t.Fatalf("merged envelope has %d items, expected %d", size, targetEnvelopeLoad.requestCount)
-	}
+	addCalls(1)
+	requireEnvelope(1, 0)
+	addCalls(targetEnvelopeLoad.requestCount + 2)
+	requireEnvelope(targetEnvelopeLoad.requestCount, busyGap)
+	now = now.Add(busyGap)
+	requireEnvelope(2, 0)
 }

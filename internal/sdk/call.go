@@ -1,7 +1,9 @@
 package sdk
 
 import (
+	"container/list"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -17,13 +19,27 @@ const signingAllowance = 2 * time.Second
 // A call is the requests that one caller waits for.
 type call struct {
 	// ctx is the caller's.
-	ctx    context.Context
-	ticket ticket
-	// done receives a value when openCount falls to 0.
+	ctx       context.Context
+	kind      protocol.EnvelopeKind
+	arrivedAt time.Time
+	load      load
+	// envelopes divides the items. The items of a call that has one may share it with
+	// those of other calls.
+	envelopes [][]item
+	// done is closed when the call is refused, or when openCount falls to 0.
 	done chan struct{}
 
+	// The dispatcher owns the next three fields. element is nil unless the call waits
+	// for admission, and ticket does not change after it.
+	element *list.Element
+	verdict verdict
+	ticket  ticket
+
 	mutex sync.Mutex // guards the fields below
-	// results is nil once the caller has returned.
+	// isSent is set before the first envelope is encoded.
+	isSent  bool
+	refusal error
+	// results is nil once the call is refused or its caller has left.
 	results   []Result
 	openCount int
 }
@@ -33,10 +49,121 @@ type call struct {
 type item struct {
 	Request
 	call *call
-	// position is the index of the request in its call.
+	// position is the index of the request's result.
 	position int
 	// load is what admission reserved. A lookup gets its key and message later.
 	load load
+}
+
+// RunCall gets requests ordered in envelopes of kind, and returns their results in
+// the same order. Requests with the same ID take effect in that order. An error means
+// that the call sent nothing. RunCall does not retain requests.
+func (e *Engine) RunCall(ctx context.Context, kind protocol.EnvelopeKind, requests []Request) ([]Result, error) {
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	arrivedAt := time.Now()
+	timeout := time.NewTimer(e.config.CallTimeout)
+	defer timeout.Stop()
+	results, positions := make([]Result, len(requests)), make([]int, len(requests))
+	for i := range positions {
+		positions[i] = i
+	}
+	groupByRequestID(requests, positions)
+	for isFirst := true; len(positions) > 0; isFirst = false {
+		var envelopes [][]int
+		envelopes, positions = splitPositions(requests, positions, targetEnvelopeLoad)
+		c := &call{ctx: ctx, kind: kind, arrivedAt: arrivedAt, done: make(chan struct{}), results: results}
+		c.copyRequests(requests, envelopes)
+		isSent, err := e.waitForCall(c, timeout.C)
+		if !isSent && isFirst {
+			return nil, err
+		}
+		if err == nil && len(positions) > 0 {
+			// A deferred request could overtake one whose outcome is unknown.
+			err = findUnknownOutcome(results)
+		}
+		if err != nil {
+			fillResults(results, err)
+			break
+		}
+	}
+	return results, nil
+}
+
+// copyRequests makes items of the requests at the positions of each of envelopes.
+func (c *call) copyRequests(requests []Request, envelopes [][]int) {
+	c.envelopes = make([][]item, len(envelopes))
+	for k, positions := range envelopes {
+		messageSize := 0
+		for _, position := range positions {
+			messageSize += len(requests[position].Message)
+		}
+		items, messages := make([]item, len(positions)), make([]byte, 0, messageSize)
+		for i, position := range positions {
+			offset := len(messages)
+			messages = append(messages, requests[position].Message...)
+			items[i] = item{requests[position], c, position, requests[position].getLoad()}
+			items[i].Message = slices.Clip(messages[offset:])
+			c.load = c.load.addLoad(items[i].load)
+		}
+		c.envelopes[k] = items
+	}
+	c.openCount = c.load.requestCount
+}
+
+// waitForCall returns a nil error if each item of c has its result. Afterwards no item
+// writes to the results.
+func (e *Engine) waitForCall(c *call, timeout <-chan time.Time) (isSent bool, err error) {
+	e.dispatcher.addCall(c)
+	// A dispatcher that has ended does not see c.
+	if err = context.Cause(e.ctx); err == nil {
+		select {
+		case <-c.done:
+		case <-c.ctx.Done():
+			err = context.Cause(c.ctx)
+		case <-timeout:
+			err = e.describeTimeout()
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.refusal != nil || c.openCount == 0 {
+		return c.isSent, c.refusal
+	}
+	c.results = nil
+	if c.isSent {
+		e.submissions.hasAbandonedCall.Store(true)
+	} else {
+		e.dispatcher.withdrawn.pushCall(c)
+	}
+	return c.isSent, err
+}
+
+// refuseCall ends a call that has sent nothing.
+func (c *call) refuseCall(cause error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.results != nil {
+		c.results, c.refusal = nil, cause
+		close(c.done)
+	}
+}
+
+// markSent reports whether the caller still waits, and so whether an item may be sent.
+func (c *call) markSent() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isAwaited := c.results != nil && c.ctx.Err() == nil
+	c.isSent = c.isSent || isAwaited
+	return isAwaited
+}
+
+// hasLeft reports whether the caller has returned without all results.
+func (c *call) hasLeft() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.results == nil
 }
 
 func (i *item) deliverResult(result Result) {
@@ -49,142 +176,23 @@ func (i *item) deliverResult(result Result) {
 	c.results[i.position] = result
 	c.openCount--
 	if c.openCount == 0 {
-		c.done <- struct{}{}
+		close(c.done)
 	}
 }
 
-// isAbandoned reports whether nobody waits for the call's results.
-func (c *call) isAbandoned() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.results == nil || c.ctx.Err() != nil
-}
-
-// RunCall gets requests ordered in envelopes of kind, and returns their results in
-// the same order. Requests with the same ID take effect in that order. An error means
-// that the call sent nothing. RunCall does not retain requests.
-func (e *Engine) RunCall(ctx context.Context, kind protocol.EnvelopeKind, requests []Request) ([]Result, error) {
-	timeout := time.NewTimer(e.config.CallTimeout)
-	defer timeout.Stop()
-	positions := make([]int, len(requests))
-	for i := range positions {
-		positions[i] = i
-	}
-	admitted, err := e.admitCall(ctx, kind, measureLoad(requests, positions))
-	if err != nil {
-		return nil, err
-	}
-	results := make([]Result, len(requests))
-	c := &call{ctx: ctx, ticket: admitted, done: make(chan struct{}, 1), results: results}
-	groupByRequestID(requests, positions)
-	for len(positions) > 0 && err == nil {
-		var envelopes [][]int
-		envelopes, positions = splitPositions(requests, positions, targetEnvelopeLoad)
-		e.sendItems(c, kind, requests, envelopes, len(envelopes) == 1 && len(positions) == 0 && kind != protocol.KindAllowances)
-		select {
-		case <-c.done:
-			if len(positions) > 0 {
-				// A deferred request could overtake one whose outcome is unknown.
-				err = findUnknownOutcome(results)
-			}
-		case <-ctx.Done():
-			err = context.Cause(ctx)
-		case <-timeout.C:
-			err = e.describeTimeout()
-		}
-	}
-	if err != nil {
-		e.abandonCall(c, err)
-		e.admission.releaseLoad(time.Now(), measureLoad(requests, positions), nil)
-	}
-	return results, nil
-}
-
-func measureLoad(requests []Request, positions []int) (total load) {
-	for _, position := range positions {
-		total = total.addLoad(requests[position].getLoad())
-	}
-	return total
-}
-
-// admitCall reserves callLoad, which the items of the call must release.
-func (e *Engine) admitCall(ctx context.Context, kind protocol.EnvelopeKind, callLoad load) (ticket, error) {
-	if ctx.Err() != nil {
-		return ticket{}, context.Cause(ctx)
-	}
-	if e.ctx.Err() != nil {
-		return ticket{}, context.Cause(e.ctx)
-	}
-	rank := priorityWrite
-	if kind == protocol.KindLookups || kind == protocol.KindAllowances {
-		rank = priorityRead
-	}
-	admitted, queued := e.admission.enqueueCall(time.Now(), callLoad, rank)
-	if queued == nil {
-		return admitted, nil
-	}
-	e.submissions.signalActivity()
-	maxWait := e.config.CallTimeout - signingAllowance
-	timeout := time.NewTimer(maxWait)
-	defer timeout.Stop()
-	var err error
-	select {
-	case <-queued.decided:
-		if !queued.isAdmitted {
-			return ticket{}, ErrOverloaded
-		}
-		return queued.ticket, nil
-	case <-ctx.Done():
-		err = context.Cause(ctx)
-	case <-e.ctx.Done():
-		err = context.Cause(e.ctx)
-	case <-timeout.C:
-		if err = e.epoch.Load().connections.checkQuorum(); err == nil {
-			err = fmt.Errorf("the cluster did not finish earlier requests within %s", maxWait)
-		}
-	}
-	e.admission.withdrawCall(time.Now(), queued)
-	return ticket{}, err
-}
-
-// sendItems passes the requests at the positions of each of envelopes to the batcher.
-func (e *Engine) sendItems(c *call, kind protocol.EnvelopeKind, requests []Request, envelopes [][]int, isMergeable bool) {
-	c.mutex.Lock()
-	for _, positions := range envelopes {
-		c.openCount += len(positions)
-	}
-	c.mutex.Unlock()
-	for _, positions := range envelopes {
-		total := measureLoad(requests, positions)
-		items, messages := make([]item, len(positions)), make([]byte, 0, total.byteCount)
-		for i, position := range positions {
-			offset := len(messages)
-			messages = append(messages, requests[position].Message...)
-			items[i] = item{requests[position], c, position, requests[position].getLoad()}
-			items[i].Message = slices.Clip(messages[offset:])
-		}
-		e.batchers[kind].addItems(items, total, isMergeable)
-	}
-}
-
-// abandonCall gives cause to the requests of c that have no result, and takes its
-// results away from its items.
-func (e *Engine) abandonCall(c *call, cause error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for i, result := range c.results {
+// fillResults gives the requests that have no result an unknown outcome.
+func fillResults(results []Result, cause error) {
+	for i, result := range results {
 		if result.Receipt == nil && result.Err == nil {
-			c.results[i].Err = cause
+			results[i].Err = cause
 		}
 	}
-	c.results = nil
-	e.submissions.hasAbandonedCall.Store(true)
 }
 
 // findUnknownOutcome returns the first error that leaves an outcome unknown, if any.
 func findUnknownOutcome(results []Result) error {
 	for _, result := range results {
-		if _, isRefusal := result.Err.(*RefusalError); result.Err != nil && !isRefusal { //nolint:errorlint // A refusal is never wrapped.
+		if _, isRefusal := errors.AsType[*RefusalError](result.Err); result.Err != nil && !isRefusal {
 			return result.Err
 		}
 	}

@@ -41,10 +41,10 @@ type traffic struct {
 }
 
 // connections detects paused and partitioned parties by their pings, long before
-// their connections time out. It reports them to coordinator and admission.
+// their connections time out. It reports them to coordinator and dispatcher.
 type connections struct {
 	coordinator *coordinator.Coordinator
-	admission   *admission
+	dispatcher  *dispatcher
 	metrics     *metrics
 	createdAt   time.Time
 	traffic     [protocol.PartyCount]traffic
@@ -65,9 +65,9 @@ type partyClasses struct {
 	slow, silent protocol.PartySet
 }
 
-func newConnections(coordinator *coordinator.Coordinator, admission *admission, metrics *metrics) *connections {
+func newConnections(coordinator *coordinator.Coordinator, dispatcher *dispatcher, metrics *metrics) *connections {
 	coordinator.SetPartyHealth(protocol.AllParties, 0)
-	return &connections{coordinator: coordinator, admission: admission, metrics: metrics, createdAt: time.Now()}
+	return &connections{coordinator: coordinator, dispatcher: dispatcher, metrics: metrics, createdAt: time.Now()}
 }
 
 // setConnection records a new connection, or its end if conn is nil.
@@ -148,7 +148,7 @@ func (c *connections) reportClasses(now time.Time) {
 	}
 	c.reported = classes
 	c.coordinator.SetPartyHealth(protocol.AllParties&^classes.ready|classes.silent, classes.slow)
-	c.admission.setQuorum(now, classes.ready.Count() >= protocol.Quorum)
+	c.dispatcher.setQuorum(classes.ready.Count() >= protocol.Quorum)
 	c.metrics.readyParties.Set(float64(classes.ready.Count()))
 }
 

@@ -57,8 +57,7 @@ type Engine struct {
 	identity  *transport.Identity
 	metrics   *metrics
 
-	admission      *admission
-	batchers       map[protocol.EnvelopeKind]*batcher
+	dispatcher     *dispatcher
 	unorderedBytes *semaphore.Weighted
 	submissions    submissionTable
 	readiness      readinessTracker
@@ -81,18 +80,15 @@ func New(config Config) (*Engine, error) {
 		clusterID:      config.Genesis.ClusterID(),
 		identity:       identity,
 		metrics:        newMetrics(config.Metrics),
-		batchers:       make(map[protocol.EnvelopeKind]*batcher),
 		unorderedBytes: semaphore.NewWeighted(maxUnorderedBytes),
 		submissions:    submissionTable{activity: make(chan struct{}, 1), byID: make(map[uint64]*submission)},
 	}
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
-	e.admission = newAdmission(e.metrics)
+	e.dispatcher = newDispatcher(e)
 	if err := e.enterEpoch(config.Genesis, config.Policy); err != nil {
 		return nil, err
 	}
-	for _, kind := range []protocol.EnvelopeKind{protocol.KindRequests, protocol.KindCancellations, protocol.KindLookups, protocol.KindAllowances} {
-		e.batchers[kind] = newBatcher(func(items []item) { e.runEnvelope(kind, items) })
-	}
+	e.workers.Go(e.dispatcher.dispatchCalls)
 	e.workers.Go(e.followEpochs)
 	e.workers.Go(e.monitorParties)
 	return e, nil

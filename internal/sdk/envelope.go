@@ -34,6 +34,7 @@ type envelope struct {
 // each has its result and has released its load.
 func (e *Engine) runEnvelope(kind protocol.EnvelopeKind, items []item) {
 	startedAt := time.Now()
+	defer e.dispatcher.releaseLoad(release{endedKind: kind})
 	byteCount := int64(measureItems(items).byteCount)
 	if e.unorderedBytes.Acquire(e.ctx, byteCount) != nil {
 		byteCount = 0 // The Engine is closed, so the envelope ends at once.
@@ -71,14 +72,14 @@ func measureItems(items []item) (total load) {
 func (e *Engine) removeAbandoned(items []item) []item {
 	var removed load
 	items = slices.DeleteFunc(items, func(candidate item) bool {
-		isAbandoned := candidate.call.isAbandoned()
+		isAbandoned := !candidate.call.markSent()
 		if isAbandoned {
 			removed = removed.addLoad(candidate.load)
 		}
 		return isAbandoned
 	})
 	if removed.requestCount > 0 {
-		e.admission.releaseLoad(time.Now(), removed, nil)
+		e.dispatcher.releaseLoad(release{load: removed})
 	}
 	return items
 }
@@ -141,7 +142,7 @@ func (v *envelope) resolvePositions(positions []uint32, isAnswered bool, getResu
 	isFinished := v.openCount == 0
 	v.mutex.Unlock()
 	if resolved.requestCount > 0 {
-		v.engine.admission.releaseLoad(time.Now(), resolved, answered)
+		v.engine.dispatcher.releaseLoad(release{load: resolved, answered: answered})
 	}
 	if isFinished {
 		v.abort(nil)
@@ -160,11 +161,9 @@ func (v *envelope) hasOpenPosition(positions []uint32) bool {
 func (v *envelope) dropAbandoned() {
 	var abandoned []uint32
 	for position := range v.items {
-		if v.items[position].call.isAbandoned() {
+		if v.items[position].call.hasLeft() {
 			abandoned = append(abandoned, uint32(position))
 		}
 	}
-	v.resolvePositions(abandoned, false, func(i int) Result {
-		return Result{Err: context.Cause(v.items[abandoned[i]].call.ctx)}
-	})
+	v.resolvePositions(abandoned, false, func(int) Result { return Result{} })
 }

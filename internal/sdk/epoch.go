@@ -47,7 +47,7 @@ func (e *Engine) enterEpoch(membership *protocol.Membership, policy *receipt.Pol
 	next.coordinator = coordinator.New(coordinator.Config{
 		PoolDepth: e.config.BurstSize * protocol.PayoutThreshold / protocol.Quorum, Logger: e.config.Logger, Metrics: next.registry,
 	})
-	next.connections = newConnections(next.coordinator, e.admission, e.metrics)
+	next.connections = newConnections(next.coordinator, e.dispatcher, e.metrics)
 	next.keys = newKeyCache(next.connections)
 	next.follower, next.ctx = epochs.NewFollower(e.ctx, e.identity, membership)
 	if previous := e.epoch.Swap(next); previous != nil {

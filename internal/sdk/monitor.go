@@ -38,13 +38,11 @@ type failureRecord struct {
 	receivedAt  time.Time
 }
 
-func (t *submissionTable) signalActivity() { wait.SendSignal(t.activity) }
-
 func (t *submissionTable) addSubmission(s *submission) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.byID[s.id] = s
-	t.signalActivity()
+	wait.SendSignal(t.activity)
 }
 
 func (t *submissionTable) removeSubmission(s *submission) {
@@ -125,10 +123,10 @@ func (e *Engine) monitorParties() {
 	for wait.SleepFor(e.ctx, busyPingInterval) == nil {
 		now, current := time.Now(), e.epoch.Load()
 		current.connections.sendPings(now)
-		isIdle := e.admission.reviewWaiters(now)
 		recipients := current.connections.listEnvelopeRecipients()
 		hasAbandonedCall := e.submissions.hasAbandonedCall.Swap(false)
-		for _, s := range e.submissions.listSubmissions() {
+		open := e.submissions.listSubmissions()
+		for _, s := range open {
 			if s.epoch == current {
 				s.broadcastEnvelope(now, recipients)
 			}
@@ -136,7 +134,7 @@ func (e *Engine) monitorParties() {
 				s.dropAbandoned()
 			}
 		}
-		if isIdle && current.connections.checkQuorum() == nil {
+		if len(open) == 0 && current.connections.checkQuorum() == nil {
 			select {
 			case <-e.submissions.activity:
 			case <-time.After(idlePingInterval):

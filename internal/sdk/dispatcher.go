@@ -1,0 +1,209 @@
+package sdk
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/purlane/custody/internal/platform/wait"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+const (
+	// inboxSignalCount is the number of new requests that wake a busy dispatcher early.
+	inboxSignalCount = 256
+	// releaseQueueSize exceeds the tasks that finish while the dispatcher takes one step.
+	// A full queue blocks them.
+	releaseQueueSize = 1024
+)
+
+// callStack passes calls to the dispatcher without a lock. Its size is bounded by the
+// callers, each of which waits for its call.
+type callStack struct{ top atomic.Pointer[callNode] }
+
+type callNode struct {
+	call *call
+	next *callNode
+}
+
+func (s *callStack) pushCall(pushed *call) {
+	node := &callNode{call: pushed, next: s.top.Load()}
+	for !s.top.CompareAndSwap(node.next, node) {
+		node.next = s.top.Load()
+	}
+}
+
+// takeCalls empties the stack, and returns the oldest call first.
+func (s *callStack) takeCalls() (calls []*call) {
+	for node := s.top.Swap(nil); node != nil; node = node.next {
+		calls = append(calls, node.call)
+	}
+	slices.Reverse(calls)
+	return calls
+}
+
+// A release ends admitted work.
+type release struct {
+	load load
+	// answered is the ticket of one of the work's calls, or nil if the cluster did not answer.
+	answered *ticket
+	// endedKind is set if an envelope of that kind has ended.
+	endedKind protocol.EnvelopeKind
+}
+
+// dispatcher is the one goroutine that admits calls and merges them into envelopes.
+// Callers share no mutex with it: tens of thousands of them would form a convoy, and
+// the answers that make room for them would wait behind it.
+type dispatcher struct {
+	engine *Engine
+	wake   chan struct{}
+	// arrived holds new calls, with arrivedCount requests, and withdrawn those whose
+	// callers left before they were sent.
+	arrived, withdrawn callStack
+	arrivedCount       atomic.Int64
+	// isListening is false while a timer will wake the dispatcher in time for a new call.
+	isListening atomic.Bool
+	hasQuorum   atomic.Bool
+	releases    chan release
+
+	// The goroutine owns the fields below.
+	admission admission
+	batchers  map[protocol.EnvelopeKind]*batcher
+}
+
+func newDispatcher(engine *Engine) *dispatcher {
+	d := &dispatcher{
+		engine:   engine,
+		wake:     make(chan struct{}, 1),
+		releases: make(chan release, releaseQueueSize),
+		batchers: make(map[protocol.EnvelopeKind]*batcher),
+	}
+	d.admission.maxWait = engine.config.CallTimeout - signingAllowance
+	for _, kind := range []protocol.EnvelopeKind{protocol.KindRequests, protocol.KindCancellations, protocol.KindLookups, protocol.KindAllowances} {
+		d.batchers[kind] = new(batcher)
+	}
+	return d
+}
+
+func (d *dispatcher) addCall(added *call) {
+	d.arrived.pushCall(added)
+	count := int64(added.load.requestCount)
+	total := d.arrivedCount.Add(count)
+	if total >= inboxSignalCount && total-count < inboxSignalCount || d.isListening.Load() && d.isListening.Swap(false) {
+		wait.SendSignal(d.wake)
+	}
+}
+
+// setQuorum records whether five parties are ready.
+func (d *dispatcher) setQuorum(hasQuorum bool) {
+	d.hasQuorum.Store(hasQuorum)
+	wait.SendSignal(d.wake)
+}
+
+func (d *dispatcher) releaseLoad(released release) {
+	select {
+	case d.releases <- released:
+	case <-d.engine.ctx.Done():
+	}
+}
+
+// dispatchCalls returns once the Engine is closed, and has then ended the unsent calls.
+func (d *dispatcher) dispatchCalls() {
+	timer := time.NewTimer(0)
+	for {
+		select {
+		case <-d.wake:
+		case <-timer.C:
+		case released := <-d.releases:
+			d.applyRelease(time.Now(), released)
+		case <-d.engine.ctx.Done():
+			d.refuseUnsent(context.Cause(d.engine.ctx))
+			return
+		}
+		now := time.Now()
+		for range len(d.releases) {
+			d.applyRelease(now, <-d.releases)
+		}
+		d.admitCalls(now)
+		if delay, isBusy := d.startEnvelopes(now); isBusy {
+			timer.Reset(delay)
+		}
+	}
+}
+
+func (d *dispatcher) applyRelease(now time.Time, released release) {
+	d.admission.releaseLoad(now, released.load, released.answered)
+	if released.endedKind != 0 {
+		d.batchers[released.endedKind].inFlightCount--
+	}
+}
+
+// admitCalls passes the admitted calls to the batchers, and ends the refused ones.
+func (d *dispatcher) admitCalls(now time.Time) {
+	d.admission.hasQuorum = d.hasQuorum.Load()
+	withdrawn := d.withdrawn.takeCalls()
+	d.arrivedCount.Store(0)
+	for _, arrived := range d.arrived.takeCalls() {
+		d.admission.enqueueCall(now, arrived)
+	}
+	for _, left := range withdrawn {
+		d.admission.withdrawCall(left)
+	}
+	var timeoutErr error
+	for _, decided := range d.admission.decideCalls(now) {
+		switch decided.verdict {
+		case verdictAdmitted:
+			d.batchers[decided.kind].addCall(now, decided)
+		case verdictOverloaded:
+			decided.refuseCall(ErrOverloaded)
+		case verdictExpired:
+			if timeoutErr == nil {
+				timeoutErr = d.describeExpiry()
+			}
+			decided.refuseCall(timeoutErr)
+		}
+	}
+	metrics := d.engine.metrics
+	metrics.inFlightRequests.Set(float64(d.admission.inFlight.requestCount))
+	metrics.waitingRequests.Set(float64(d.admission.countWaiting()))
+	metrics.requestLimit.Set(d.admission.getWindowSize(now))
+}
+
+func (d *dispatcher) describeExpiry() error {
+	if err := d.engine.epoch.Load().connections.checkQuorum(); err != nil {
+		return err
+	}
+	return fmt.Errorf("the cluster did not finish earlier requests within %s", d.admission.maxWait)
+}
+
+// startEnvelopes returns the time to the next step, if there is unsent work.
+func (d *dispatcher) startEnvelopes(now time.Time) (delay time.Duration, isBusy bool) {
+	delay, isBusy = busyPingInterval, d.admission.countWaiting() > 0
+	for kind, merged := range d.batchers {
+		envelopes, remainingGap := merged.takeEnvelopes(now)
+		for _, items := range envelopes {
+			go d.engine.runEnvelope(kind, items)
+		}
+		if remainingGap > 0 {
+			delay, isBusy = min(delay, remainingGap), true
+		}
+	}
+	d.isListening.Store(!isBusy)
+	if !isBusy && d.arrived.top.Load() != nil {
+		wait.SendSignal(d.wake)
+	}
+	return delay, isBusy
+}
+
+func (d *dispatcher) refuseUnsent(cause error) {
+	for _, unsent := range append(d.arrived.takeCalls(), d.admission.listWaiting()...) {
+		unsent.refuseCall(cause)
+	}
+	for _, merged := range d.batchers {
+		for i := range merged.pending {
+			merged.pending[i].call.refuseCall(cause)
+		}
+	}
+}
