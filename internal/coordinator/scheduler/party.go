@@ -162,9 +162,9 @@ type assessment struct {
 	// usable holds the parties that may get a session, and preferred those of them
 	// that get it first. Each has five members if five parties are available.
 	usable, preferred protocol.PartySet
-	// failing holds the parties from which no valid result is expected: those that are
-	// unavailable, excluded, or have a job that is twice as old as slack.
-	failing protocol.PartySet
+	// absent holds the parties that are unavailable or excluded. failing adds those
+	// that have a job that is twice as old as slack.
+	absent, failing protocol.PartySet
 }
 
 // inspectParties judges each party against the fifth fastest. So at most two are
@@ -181,7 +181,8 @@ func (s *Scheduler) inspectParties(now time.Time) {
 		}
 	}
 	slack := minSlack + health.SelectQuorumLatency(lags)*3/2
-	failing := protocol.AllParties &^ usable
+	absent := protocol.AllParties &^ usable
+	failing := absent
 	for _, id := range usable.ListMembers() {
 		if oldestAges[id-1] > 2*slack {
 			failing = failing.With(id)
@@ -198,7 +199,7 @@ func (s *Scheduler) inspectParties(now time.Time) {
 		preferred &^= s.slow
 	}
 	preferred = s.removePenalized(now, preferred, func(p *party) *health.Ejection { return &p.ejection })
-	s.inspectedAt, s.assessment = now, assessment{slack, usable, preferred, failing}
+	s.inspectedAt, s.assessment = now, assessment{slack, usable, preferred, absent, failing}
 }
 
 // findOldestAges returns the age of each party's oldest unanswered job. It forgets

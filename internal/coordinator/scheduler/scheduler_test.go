@@ -257,3 +257,38 @@ func TestFailingPartiesAreReplacedWhileOrderingStalls(t *testing.T) {
 		m.requireCompletion(oneWayDelay)
 	}
 }
+
+func TestBusyPartiesAreHedgedWithinTheBudget(t *testing.T) {
+	m, random := newModel(t), rand.New(rand.NewPCG(1, 0))
+	// On a saturated machine, each party in turn takes a few times as long as the others.
+	for range 60 {
+		for id := range m.behaviors {
+			m.behaviors[id].delay = time.Duration(40+random.IntN(20)) * time.Millisecond
+		}
+		m.behaviors[1+random.IntN(protocol.PartyCount)].delay *= 4
+		m.runLoad(200 * time.Millisecond)
+	}
+	const firstNonceCount = 60 * 20 * (4*120 + 5)
+	nonceCount := 0
+	for _, count := range m.nonceCounts {
+		nonceCount += count
+	}
+	if limit := firstNonceCount + firstNonceCount/hedgeShare*5/4 + 4*maxHedgeBudget; nonceCount > limit || m.sessionCounts[CauseHedge] == 0 {
+		t.Errorf("sessions %v spent %d nonces, expected some hedges and at most %d", m.sessionCounts, nonceCount, limit)
+	}
+}
+
+func TestEmptyBudgetDelaysAHedgeOnlyUntilItIsOverdue(t *testing.T) {
+	for _, delay := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, never} {
+		m := newModel(t)
+		m.runLoad(300 * time.Millisecond)
+		m.behaviors[1].delay, m.behaviors[2].delay = delay, delay
+		for range 200 {
+			m.hedgeBudget = 0
+			m.runLoad(10 * time.Millisecond)
+		}
+		const slack = minSlack + 3*oneWayDelay
+		m.requireCompletion(overdueSlackFactor*slack + inspectionInterval + 2*oneWayDelay)
+		t.Logf("a delay of %v cost %v", delay, m.maxLatency)
+	}
+}

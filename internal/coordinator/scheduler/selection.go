@@ -12,9 +12,15 @@ const (
 	// sessionOverhead is the fixed cost of a session, in nonces.
 	sessionOverhead = 8
 	// The first session of a task adds 1/hedgeShare of its cost to the hedge budget.
-	// The budget pays for the sessions that guard against a second faulty party.
+	// The budget pays for hedges, since a party on a saturated machine is often late,
+	// and hedges would take the capacity that it lacks.
 	hedgeShare     = 8
-	maxHedgeBudget = 4096
+	maxHedgeBudget = 8192
+	// The sessions that guard against a second faulty party leave hedgeReserve to first hedges.
+	hedgeReserve = maxHedgeBudget / 2
+	// overdueSlackFactor times the slack is the age at which a session is replaced
+	// without the budget. It bounds the delay from a party that trickles results.
+	overdueSlackFactor = 3
 )
 
 func (t *Task) getCost() int { return t.NonceCount + sessionOverhead }
@@ -32,6 +38,12 @@ func (s *Scheduler) startSessions(now time.Time, task *Task, depleted *protocol.
 		s.hedgeBudget = min(s.hedgeBudget+task.getCost()/hedgeShare, maxHedgeBudget)
 	} else if len(task.sessions) > 0 {
 		cause = CauseHedge
+		if !s.needsReplacement(now, task) {
+			if s.hedgeBudget < task.getCost() {
+				return nil
+			}
+			s.hedgeBudget -= task.getCost()
+		}
 	}
 	// common holds the parties that are in all new sessions.
 	common := s.selectSigners(candidates, task.Threshold, 0)
@@ -40,8 +52,9 @@ func (s *Scheduler) startSessions(now time.Time, task *Task, depleted *protocol.
 	if cause == CauseFirst || task.dueAt.IsZero() || (s.assessment.usable&^task.failedParties).Count() <= protocol.Quorum {
 		return started
 	}
-	for s.hedgeBudget >= task.getCost() {
-		if candidates &= s.listCandidates(now, task, new(protocol.PartySet)); candidates.Count() < task.Threshold {
+	for s.hedgeBudget >= hedgeReserve+task.getCost() {
+		candidates &= s.listCandidates(now, task, new(protocol.PartySet))
+		if candidates.Count() < task.Threshold {
 			break
 		}
 		signers := s.selectSigners(candidates, task.Threshold, common)
@@ -52,6 +65,17 @@ func (s *Scheduler) startSessions(now time.Time, task *Task, depleted *protocol.
 		started, common = append(started, s.startSession(task, signers, cause)), common&signers
 	}
 	return started
+}
+
+// needsReplacement reports whether each session of task is overdue, or waits for a party that
+// is silent, disconnected or excluded.
+func (s *Scheduler) needsReplacement(now time.Time, task *Task) bool {
+	for _, session := range task.sessions {
+		if session.pendingSigners&s.assessment.absent == 0 && session.getAge(now) <= overdueSlackFactor*s.assessment.slack {
+			return false
+		}
+	}
+	return true
 }
 
 // listCandidates returns the parties that can take a session of task. A task without
