@@ -91,3 +91,14 @@ func (f *previewFlags) previewProposal(ctx context.Context, proposal *governance
 	}
 	return fmt.Sprintf("Checked against the log at %d entries: the proposal would take effect with %d approvals.", ledger.checkpoint.Size, quorum), nil
 }
+
+// bindCurrencyCheck returns a function that reports whether the log has a limit in a currency.
+func (f *previewFlags) bindCurrencyCheck(ctx context.Context) func(receipt.Currency) (bool, error) {
+	return func(currency receipt.Currency) (bool, error) {
+		if f.Policy == "" {
+			return false, nil
+		}
+		ledger, err := fetchPublicLedger(ctx, f.Policy)
+		return err == nil && ledger.HasLimitIn(currency), err
+	}
+}

@@ -19,10 +19,19 @@ type limitFlags struct {
 	MaxDailyTotal *string `help:"Largest total in any 24 hours. Without it, the total has no bound." placeholder:"AMOUNT"`
 }
 
-func (f *limitFlags) parseLimit() (limit governance.Limit, err error) {
+// parseLimit accepts a code that is not current only if isInUse does, so that a limit
+// in a withdrawn currency can still be narrowed.
+func (f *limitFlags) parseLimit(isInUse func(receipt.Currency) (bool, error)) (limit governance.Limit, err error) {
 	code := strings.ToUpper(f.Currency)
-	if limit.Currency, err = receipt.ParseCurrency(code); err != nil || !currency.IsValid(code) {
-		return limit, fmt.Errorf("--currency is %q, expected a current ISO 4217 code, such as EUR", f.Currency)
+	limit.Currency, err = receipt.ParseCurrency(code)
+	isAccepted := err == nil && currency.IsValid(code)
+	if err == nil && !isAccepted {
+		if isAccepted, err = isInUse(limit.Currency); err != nil {
+			return limit, err
+		}
+	}
+	if !isAccepted {
+		return limit, fmt.Errorf("--currency is %q, expected a current ISO 4217 code, such as EUR, or with --policy one that already has a limit", f.Currency)
 	}
 	parseBound := func(flag string, decimal *string) uint64 {
 		if decimal == nil {
@@ -57,7 +66,7 @@ type setLimitsCommand struct {
 }
 
 func (c *setLimitsCommand) Run(ctx context.Context, propose *proposeCommand) error {
-	limit, err := c.parseLimit()
+	limit, err := c.parseLimit(propose.bindCurrencyCheck(ctx))
 	if err != nil {
 		return err
 	}

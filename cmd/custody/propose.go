@@ -100,7 +100,7 @@ type createKeysCommand struct {
 func (c *createKeysCommand) Run(ctx context.Context, propose *proposeCommand) error {
 	builders := []func(keyIDs []string) governance.Operation{governance.CreateKeys}
 	if c.limitFlags != (limitFlags{}) {
-		limit, err := c.parseLimit()
+		limit, err := c.parseLimit(propose.bindCurrencyCheck(ctx))
 		if err != nil {
 			return err
 		}

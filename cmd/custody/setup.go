@@ -31,6 +31,7 @@ type setupCommand struct {
 	Restore    setupRestoreCommand    `cmd:"" help:"Write the configuration of a party that has run before, from its secrets."`
 	Join       setupJoinCommand       `cmd:"" help:"Write the configuration for new secrets, before a change of membership."`
 	Update     setupUpdateCommand     `cmd:"" help:"Add the proven changes of membership to a genesis file or a trust policy."`
+	Check      setupCheckCommand      `cmd:"" help:"Ask the cluster whether a secret is current, pending or retired."`
 }
 
 type encryptionFlags struct {
@@ -98,20 +99,32 @@ func (c *setupSubmitterCommand) Run() error {
 }
 
 type setupDescriptorCommand struct {
-	Directory      string `name:"dir" required:"" type:"path" placeholder:"DIR" help:"Directory with replica.pub, signer.pub and operator.key. It receives descriptor.json."`
-	Origin         string `required:"" placeholder:"NAME" help:"The log's name that the parties agreed on, such as payouts.example/custody."`
-	Party          uint8  `required:"" placeholder:"N" help:"This party's number, 1 to 7."`
-	Address        string `required:"" placeholder:"HOST:PORT" help:"Where other parties and gateways reach the replica."`
-	PublicURL      string `required:"" placeholder:"URL" help:"Where monitors reach the public log API."`
+	Directory      string `name:"dir" required:"" type:"path" placeholder:"DIR" help:"Directory with replica.pub, signer.pub and operator.key, or with those that change. It receives descriptor.json."`
+	Origin         string `placeholder:"NAME" help:"The log's name that the parties agreed on, such as payouts.example/custody."`
+	Party          uint8  `placeholder:"N" help:"This party's number, 1 to 7."`
+	Address        string `placeholder:"HOST:PORT" help:"Where other parties and gateways reach the replica."`
+	PublicURL      string `placeholder:"URL" help:"Where monitors reach the public log API."`
 	PassphraseFile string `type:"path" placeholder:"FILE" help:"Passphrase of an encrypted operator.key."`
-	KeepFrom       string `type:"path" placeholder:"DIR" help:"For a change of membership: take the roles that --dir lacks from this directory."`
+	Genesis        string `type:"path" placeholder:"FILE" help:"For a change of membership: take the values and server keys that do not change from this updated genesis file."`
+	KeepFrom       string `type:"path" placeholder:"DIR" help:"For a change of membership: take the files that --dir lacks, such as operator.key, from this directory."`
 }
 
-func (c *setupDescriptorCommand) Run() error {
-	descriptor, err := setup.BuildDescriptor(c.Directory, setup.DescriptorOptions{
+func (c *setupDescriptorCommand) Run() (err error) {
+	options := setup.DescriptorOptions{
 		Origin: c.Origin, ID: protocol.PartyID(c.Party), Address: c.Address, PublicURL: c.PublicURL, PassphraseFile: c.PassphraseFile, KeepFrom: c.KeepFrom,
-	})
+	}
+	if c.Genesis != "" {
+		if options.Current, err = config.LoadGenesis(c.Genesis); err != nil {
+			return err
+		}
+	} else if c.Origin == "" || c.Party == 0 || c.Address == "" || c.PublicURL == "" {
+		return errors.New("expected --origin, --party, --address and --public-url, or --genesis")
+	}
+	descriptor, err := setup.BuildDescriptor(c.Directory, options)
 	if err != nil {
+		return err
+	}
+	if err := setup.CreateDirectory(c.Directory); err != nil {
 		return err
 	}
 	path := filepath.Join(c.Directory, setup.DescriptorFileName)
@@ -183,8 +196,8 @@ type partyFlags struct {
 	Listen         string        `placeholder:"HOST:PORT" help:"The replica's mutual TLS listener (default: the port of its genesis address)."`
 	PublicListen   string        `placeholder:"HOST:PORT" help:"The replica's plain HTTP listener for the public log (default: the port of its public URL)."`
 	ReplicaAddress string        `placeholder:"HOST:PORT" help:"Where the signer reaches the replica (default: its genesis address)."`
-	ReplicaAdmin   string        `placeholder:"HOST:PORT" help:"The replica's listener for metrics and health checks, or none (default: none for init; for restore, loopback at its genesis port + 2)."`
-	SignerAdmin    string        `placeholder:"HOST:PORT" help:"The signer's listener for metrics and health checks, or none (default: none for init; for restore, loopback at its genesis port + 3)."`
+	ReplicaAdmin   string        `placeholder:"HOST:PORT" help:"The replica's listener for metrics and health checks, or none (default: none for init; otherwise loopback at its port + 2)."`
+	SignerAdmin    string        `placeholder:"HOST:PORT" help:"The signer's listener for metrics and health checks, or none (default: none for init and for a second signer; otherwise loopback at the replica's port + 3)."`
 }
 
 func (f *partyFlags) getOptions() setup.PartyOptions {

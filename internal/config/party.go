@@ -177,20 +177,35 @@ func (f *IdentityFields) loadIdentity(base baseDirectory, role Role) (*protocol.
 	return genesis, party, secrets, prefixError("secret_file", err)
 }
 
-// FindParty returns the party for which genesis, or an epoch before it, lists all keys of s.
-func (s *Secrets) FindParty(genesis *protocol.Membership) (protocol.PartyID, error) {
+// FindParty returns the party for which latest, or an epoch before it, lists all keys of s.
+func (s *Secrets) FindParty(latest *protocol.Membership) (protocol.PartyID, error) {
+	for membership := latest; membership != nil; membership = membership.Previous {
+		if id, found := s.findListing(membership); found {
+			return id, nil
+		}
+	}
+	return 0, fmt.Errorf("no party of %s has the keys of this %s", latest.Origin, s.Role)
+}
+
+// FindCurrentParty is like FindParty, but fails for keys that latest has retired.
+func (s *Secrets) FindCurrentParty(latest *protocol.Membership) (protocol.PartyID, error) {
+	id, err := s.FindParty(latest)
+	if _, isCurrent := s.findListing(latest); err == nil && !isCurrent {
+		return 0, fmt.Errorf("this %s secret of %s is retired; expected the one of epoch %d", s.Role, id, latest.Epoch)
+	}
+	return id, err
+}
+
+func (s *Secrets) findListing(membership *protocol.Membership) (protocol.PartyID, bool) {
 	publicKey := s.GetPublicKey()
 	for _, id := range protocol.AllParties.ListMembers() {
-		party := genesis.GetParty(id)
+		party := membership.GetParty(id)
 		switch {
 		case s.Role == RoleReplica && party.ReplicaKey.Equal(publicKey) && party.CosignerKey.Equal(s.GetCosignerKey().Public()),
 			s.Role == RoleSigner && party.SignerKey.Equal(publicKey) && bytes.Equal(party.EncryptionKey, s.GetEncryptionKey().PublicKey().Bytes()),
 			s.Role == RoleOperator && party.OperatorKey.Equal(publicKey):
-			return id, nil
+			return id, true
 		}
 	}
-	if genesis.Epoch > 0 {
-		return s.FindParty(genesis.Previous)
-	}
-	return 0, fmt.Errorf("no party of %s has the keys of this %s", genesis.Origin, s.Role)
+	return 0, false
 }

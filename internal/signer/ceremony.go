@@ -47,7 +47,8 @@ type ceremonyFollower struct {
 // beginEpoch lets a signer that has followed the previous epoch serve at once.
 func (f *ceremonyFollower) beginEpoch() {
 	f.log, f.caughtUp = gate.NewLogVerifier(f.membership), make(chan struct{})
-	if f.hasCaughtUp = f.hasReachedEnd && f.participant.IsMemberOf(f.membership) && f.participant.HasAllKeys(); f.hasCaughtUp {
+	f.hasCaughtUp = f.hasReachedEnd && f.participant.IsMemberOf(f.membership) && f.participant.HasAllKeys()
+	if f.hasCaughtUp {
 		close(f.caughtUp)
 	}
 }
@@ -77,6 +78,9 @@ func (f *ceremonyFollower) followFeed(conn *transport.Conn) error {
 			if err := f.observeFeed(feed); err != nil {
 				f.logger.Warn("rejected the replica's ceremony feed", "from_index", f.nextIndex, "error", err)
 				return err
+			}
+			if f.participant.IsAbandoned() {
+				return fmt.Errorf("%w: their refresh was abandoned", errRetired)
 			}
 			isCaughtUp = feed.CaughtUp
 			requestFeed(isCaughtUp)

@@ -35,6 +35,8 @@ import (
 // reclaimInterval is also the time that a pool gets to drain to a reduced depth.
 const reclaimInterval = 2 * time.Second
 
+var errRetired = errors.New("the signer's keys are retired")
+
 // Config holds a signer's identity and the address of its replica.
 type Config struct {
 	Membership     *protocol.Membership
@@ -99,16 +101,30 @@ func New(config Config) (*Signer, error) {
 // offers nonce pools to its replica.
 func (s *Signer) IsReady() bool { return s.isReady.Load() }
 
-// Run serves until ctx ends or its keys are retired, then erases all shares and nonces
-// and returns nil. It returns an error if memory cannot be locked. Call it once.
+// Run serves until ctx ends, and then returns nil. It returns an error once the signer
+// has no part in the cluster, or if memory cannot be locked. It then erases all shares
+// and nonces. Call it once.
 func (s *Signer) Run(ctx context.Context) error {
 	defer s.shares.Release()
+	err := s.serveEpochs(ctx)
+	if errors.Is(err, errRetired) {
+		return fmt.Errorf("%w; confirm that with `custody setup check`, and destroy the secret file and all backups of it", err)
+	}
+	return err
+}
+
+func (s *Signer) serveEpochs(ctx context.Context) error {
+	configured := s.follower.membership
 	for ctx.Err() == nil {
 		latest := s.follower.membership
 		first := s.findFirstEpoch(latest)
 		if first != nil && !first.HasSameKeys(latest) {
-			s.logger.Warn("the signer's keys are retired; destroy its secret file and all backups of it", "epoch", latest.Epoch)
-			return nil
+			return fmt.Errorf("%w: epoch %d has others", errRetired, latest.Epoch)
+		}
+		// A signer that was not running when its refresh was abandoned has missed that entry.
+		if first == nil && latest != configured {
+			return fmt.Errorf("epoch %d began without the signer's keys; run `custody setup check` on its secret file, "+
+				"and if a later refresh is to use them, `custody setup update` on its genesis file", latest.Epoch)
 		}
 		if first == nil {
 			s.follower.firstIndex = latest.Switch.TreeSize
@@ -119,7 +135,8 @@ func (s *Signer) Run(ctx context.Context) error {
 		// Before its first epoch, a signer may reach another party's replica.
 		replica := transport.Endpoint{Address: s.replicaAddress, Key: latest.GetParty(s.party).ReplicaKey, AcceptsAnyKey: first == nil}
 		err := s.serveEpoch(epochCtx, epochFollower.Identity, replica)
-		if s.follower.membership = epochFollower.Stop(); err != nil {
+		s.follower.membership = epochFollower.Stop()
+		if err != nil {
 			return err
 		}
 	}
@@ -144,7 +161,7 @@ func (s *Signer) serveEpoch(ctx context.Context, identity *transport.Identity, r
 	maintainConnection := func(serve func(*transport.Conn) error) {
 		identity.Maintain(ctx, replica, transport.LaneSigner, s.logger, func(conn *transport.Conn) {
 			err := serve(conn)
-			if errors.Is(err, locked.ErrLockMemory) {
+			if isFatal(err) {
 				stop(err)
 			} else if ctx.Err() == nil && !replica.AcceptsAnyKey {
 				s.logger.Info("connection to the replica ended", "error", err)
@@ -161,10 +178,14 @@ func (s *Signer) serveEpoch(ctx context.Context, identity *transport.Identity, r
 	case <-ctx.Done():
 	}
 	ceremonies.Wait()
-	if err := context.Cause(ctx); errors.Is(err, locked.ErrLockMemory) {
+	if err := context.Cause(ctx); isFatal(err) {
 		return err
 	}
 	return nil
+}
+
+func isFatal(err error) bool {
+	return errors.Is(err, locked.ErrLockMemory) || errors.Is(err, errRetired)
 }
 
 // serveJobs runs one worker for each core until conn ends. All nonces are created

@@ -12,17 +12,34 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/purlane/custody/test/cluster"
 )
 
+// listShellBlocks returns the content of each sh block of a page.
+func listShellBlocks(page string) (blocks []string) {
+	for _, block := range regexp.MustCompile("(?ms)^```sh\n(.*?)^```$").FindAllStringSubmatch(page, -1) {
+		blocks = append(blocks, block[1])
+	}
+	return blocks
+}
+
 // TestOperatorGuide runs the sh blocks of docs/operations.md in one shell.
 func TestOperatorGuide(t *testing.T) {
-	requirePrograms(t, "bash", "curl")
-	var script strings.Builder
-	for _, block := range regexp.MustCompile("(?ms)^```sh\n(.*?)^```$").FindAllStringSubmatch(readRepositoryFile(t, "docs/operations.md"), -1) {
-		script.WriteString(block[1])
+	directory, output := runScript(t, strings.Join(listShellBlocks(readRepositoryFile(t, "docs/operations.md")), ""), 2*cluster.Timeout)
+	for _, expected := range []string{`merchant-3 +active`, `(?s)frozen.*refused, as expected`, `party-3 +ready +rejoined`, `is sound.* 2 requests, 3 keys, 3 approved proposals`} {
+		if !regexp.MustCompile(expected).Match(output) {
+			t.Errorf("the output does not match %q:\n%s", expected, output)
+		}
 	}
+	checkSecretsStayed(t, directory, output)
+}
+
+// runScript runs script in a new directory, and requires that it succeeds and leaves no process.
+func runScript(t *testing.T, script string, timeout time.Duration) (directory string, output []byte) {
+	requirePrograms(t, "bash", "curl")
+	script = "sleep() { command sleep 0.1; }\n" + script // The pages poll once a second.
 	directory, binaryDirectory := t.TempDir(), t.TempDir()
 	cluster.RequireNoError(t, os.Symlink(cluster.GetBinary(t), filepath.Join(binaryDirectory, "custody")))
 	// A file, unlike a pipe, does not make Run wait for servers left behind.
@@ -30,27 +47,21 @@ func TestOperatorGuide(t *testing.T) {
 	cluster.RequireNoError(t, err)
 	defer outputFile.Close()
 
-	ctx, cancel := context.WithTimeout(t.Context(), 2*cluster.Timeout)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
-	shell := exec.CommandContext(ctx, "bash", "-euo", "pipefail", "-c", script.String())
+	shell := exec.CommandContext(ctx, "bash", "-euo", "pipefail", "-c", script)
 	shell.Dir, shell.Stdout, shell.Stderr = directory, outputFile, outputFile
 	shell.Env = append(shell.Environ(), fmt.Sprintf("BASE_PORT=%d", cluster.ReservePorts(t)), "PATH="+binaryDirectory+":"+os.Getenv("PATH"))
 	shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cluster.RequireNoError(t, shell.Start())
 	shellErr := shell.Wait()
 	hadSurvivors := syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) == nil
-	output, err := os.ReadFile(outputFile.Name())
+	output, err = os.ReadFile(outputFile.Name())
 	cluster.RequireNoError(t, err)
 	if shellErr != nil || hadSurvivors {
-		t.Fatalf("the guide ended with error %v and left processes: %t\n%s", shellErr, hadSurvivors, output)
+		t.Fatalf("the script ended with error %v and left processes: %t\n%s", shellErr, hadSurvivors, output[max(0, len(output)-6000):])
 	}
-
-	for _, expected := range []string{`merchant-3 +active`, `(?s)frozen.*refused, as expected`, `party-3 +ready +rejoined`, `is sound.* 2 requests, 3 keys, 3 approved proposals`} {
-		if !regexp.MustCompile(expected).Match(output) {
-			t.Errorf("the output does not match %q:\n%s", expected, output)
-		}
-	}
-	checkSecretsStayed(t, directory, output)
+	return directory, output
 }
 
 // checkSecretsStayed requires that each private key occurs only in its own file

@@ -75,9 +75,12 @@ func (f *fixture) cancelVetoedRefresh() {
 	})
 	propose := []string{"governance", "propose", "--genesis", f.genesisFile, "--policy", f.policyFile, "--out", f.allocatePath("proposal")}
 	cluster.NewCommand(f.t, append(propose, operation...)...).RequireFailure(f.t, "abandoned refresh")
-	for _, s := range next {
-		s.signer.Kill()
+	for _, s := range slices.Concat(next[:3], next[4:]) {
+		f.requireRetired(s.signer)
 	}
+	// This signer has missed the cancellation, and exits when the next epoch begins.
+	f.abandonedSigner = next[3].signer
+	cluster.RequireNoError(f.t, f.abandonedSigner.Start())
 }
 
 func (f *fixture) replaceLostParties() {
@@ -89,6 +92,7 @@ func (f *fixture) replaceLostParties() {
 	f.changeMembers(f.prepareRefresh(6, 7))
 	cluster.RequireNoError(f.t, errors.Join(lost[0].replica.Start(), lost[0].signer.Start()))
 	f.requireRetired(lost[0].signer)
+	f.requireExit(f.abandonedSigner, "began without the signer's keys")
 	if log := lost[0].replica.ReadLogTail(); !strings.Contains(log, "the replica key is retired") {
 		f.t.Errorf("the replaced replica did not retire:\n%s", log)
 	}

@@ -1,5 +1,5 @@
-// Package membership changes the membership of a cluster of real processes, with
-// the commands of docs/runbook.md.
+// Package membership changes the membership of a cluster of real processes, under
+// load and under faults.
 package membership
 
 import (
@@ -40,6 +40,7 @@ type fixture struct {
 	membership              *protocol.Membership
 	seats                   seats
 	nextPort, pathCount     int
+	abandonedSigner         *devnet.Process
 }
 
 func startFixture(t *testing.T, keyCount int) *fixture {

@@ -65,9 +65,11 @@ func (f *fixture) startLoad() (finishLoad func()) {
 	}
 }
 
-func (f *fixture) requireRetired(signer *devnet.Process) {
+func (f *fixture) requireRetired(signer *devnet.Process) { f.requireExit(signer, "keys are retired") }
+
+func (f *fixture) requireExit(signer *devnet.Process, expectedCause string) {
 	cluster.WaitUntil(f.t, "the exit of "+signer.Name, func() error {
-		if signer.IsRunning() || !strings.Contains(signer.ReadLogTail(), "keys are retired") {
+		if signer.IsRunning() || !strings.Contains(signer.ReadLogTail(), expectedCause) {
 			return errors.New(signer.ReadLogTail())
 		}
 		return nil

@@ -99,6 +99,9 @@ func (a *Auditor) checkEntry(entry *Entry) error {
 		a.lastCeremonyID, a.open[entry.CeremonyID] = entry.CeremonyID, &auditedCeremony{Ceremony: entry.Ceremony}
 		return nil
 	}
+	if entry.Type == TypeAbandonment {
+		return nil // It changes no key, and SwitchEpoch checks who holds them.
+	}
 	c := a.open[entry.CeremonyID]
 	if c == nil {
 		if entry.Type == TypeAcknowledgement && entry.CeremonyID <= a.lastCeremonyID {

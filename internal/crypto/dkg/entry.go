@@ -27,6 +27,7 @@ const (
 	TypeSelection
 	TypeActivation
 	TypeAbort
+	TypeAbandonment
 )
 
 const (
@@ -34,11 +35,11 @@ const (
 	entryHeaderSize = receipt.EntryHeaderSize
 )
 
-var typeNames = [...]string{"start", "dealing", "complaint", "answer", "acknowledgement", "exclusion", "selection", "activation", "abort"}
+var typeNames = [...]string{"start", "dealing", "complaint", "answer", "acknowledgement", "exclusion", "selection", "activation", "abort", "abandonment"}
 
 // String returns the type's name, such as "dealing".
 func (t EntryType) String() string {
-	if t < TypeStart || t > TypeAbort {
+	if t < TypeStart || t > TypeAbandonment {
 		return fmt.Sprintf("type %d", uint8(t))
 	}
 	return typeNames[t-TypeStart]
@@ -78,6 +79,10 @@ type Outcome struct {
 // Abort ends a ceremony that stalled. A new one for the same key IDs follows.
 type Abort struct{ WaitingFor protocol.PartySet }
 
+// Abandonment says that a refresh was cancelled or replaced. Its recipients' signer
+// keys can never be those of an epoch.
+type Abandonment struct{ RecipientsDigest protocol.Digest }
+
 type decisionHeader struct {
 	Version    uint8
 	CeremonyID uint64
@@ -90,7 +95,7 @@ type startFields struct {
 
 // fixedFields lists the structures that are encoded field by field, big-endian.
 type fixedFields interface {
-	Header | decisionHeader | startFields | Exclusion | Selection | Outcome | Abort | ResharingHeader
+	Header | decisionHeader | startFields | Exclusion | Selection | Outcome | Abort | Abandonment | ResharingHeader
 }
 
 func appendFields[T fixedFields](data []byte, fields T) []byte {
@@ -137,13 +142,14 @@ type Entry struct {
 	Type       EntryType
 	CeremonyID uint64
 
-	Ceremony   *Ceremony // TypeStart
-	Message    *Message  // the four message types; without its payload
-	Exclusion  Exclusion
-	Selection  Selection
-	Outcome    Outcome // TypeActivation
-	PublicKeys []byte  // TypeActivation
-	Abort      Abort
+	Ceremony    *Ceremony // TypeStart
+	Message     *Message  // the four message types; without its payload
+	Exclusion   Exclusion
+	Selection   Selection
+	Outcome     Outcome // TypeActivation
+	PublicKeys  []byte  // TypeActivation
+	Abort       Abort
+	Abandonment Abandonment
 }
 
 // ParseEntry parses data, which the result aliases. If the entry logs a message,
@@ -187,6 +193,8 @@ func ParseEntry(membership *protocol.Membership, data []byte) (*Entry, error) {
 		isValid = readFields(&input, &entry.Outcome) && entry.Outcome.Dealers.Count() >= protocol.PayoutThreshold && input.ReadBytes(&entry.PublicKeys, len(input))
 	case TypeAbort:
 		isValid = readFields(&input, &entry.Abort)
+	case TypeAbandonment:
+		isValid = readFields(&input, &entry.Abandonment)
 	}
 	if !isValid || !input.Empty() {
 		return nil, fmt.Errorf("%v entry of ceremony %d is malformed or of an unknown type", entry.Type, entry.CeremonyID)

@@ -44,6 +44,7 @@ type Participant struct {
 	keysDigest protocol.Digest
 	// refreshKeyCount is the TotalKeyCount of the refresh to that membership, or 0.
 	refreshKeyCount int
+	isAbandoned     bool
 	// commitments holds those of each returned share, by public key.
 	commitments map[[32]byte][]byte
 
@@ -111,7 +112,7 @@ func NewParticipant(membership *protocol.Membership, self protocol.PartyID, sign
 // the caller goes on with the next entry: an error at an activation can mean that
 // a dealer cheated this party, and that the other six hold the keys.
 func (p *Participant) Observe(entry, attachment []byte) (shares []Share, err error) {
-	if len(p.open) == 0 && !p.IsMemberOf(p.membership) && len(entry) > 0 && EntryType(entry[0]) != TypeStart {
+	if len(p.open) == 0 && !p.IsMemberOf(p.membership) && len(entry) > 0 && EntryType(entry[0]) != TypeStart && EntryType(entry[0]) != TypeAbandonment {
 		return nil, nil
 	}
 	parsed, err := ParseEntry(p.getSenders(entry), entry)
@@ -120,6 +121,10 @@ func (p *Participant) Observe(entry, attachment []byte) (shares []Share, err err
 	}
 	if parsed.Type == TypeStart {
 		p.observeStart(parsed.Ceremony)
+		return nil, nil
+	}
+	if parsed.Type == TypeAbandonment {
+		p.isAbandoned = p.isAbandoned || parsed.Abandonment.RecipientsDigest == p.keysDigest
 		return nil, nil
 	}
 	index := slices.IndexFunc(p.open, func(c *openCeremony) bool { return c.ID == parsed.CeremonyID })

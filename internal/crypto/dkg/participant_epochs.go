@@ -23,6 +23,9 @@ func (p *Participant) IsMemberOf(membership *protocol.Membership) bool {
 	return membership.ComputeKeysDigest() == p.keysDigest
 }
 
+// IsAbandoned reports whether the refresh that deals to this Participant was cancelled or replaced.
+func (p *Participant) IsAbandoned() bool { return p.isAbandoned }
+
 // HasAllKeys is false until the Participant has every key of the refresh that it joins by.
 func (p *Participant) HasAllKeys() bool {
 	return p.keysDigest != protocol.Digest{} && len(p.commitments) >= p.refreshKeyCount

@@ -64,6 +64,13 @@ func (r *Registry) CancelRefresh(timestampMS uint64) (effects Effects) {
 	return effects
 }
 
+// RecordAbandonment tells the signers of recipients that their refresh has been
+// cancelled or replaced. The entry belongs to no ceremony.
+func RecordAbandonment(timestampMS uint64, recipients *protocol.Membership) (effects Effects) {
+	effects.addEntry(encodeDecision(TypeAbandonment, timestampMS, 0, Abandonment{recipients.ComputeKeysDigest()}))
+	return effects
+}
+
 func (r *Registry) abortAllCeremonies(timestampMS uint64, effects *Effects) {
 	for _, t := range slices.Backward(slices.Clone(r.state.Open)) {
 		r.abortCeremony(timestampMS, t, effects)

@@ -156,7 +156,7 @@ func BuildPartyFiles(directory string, genesis *protocol.Membership, options Par
 	return files, nil
 }
 
-// findParty returns the one party that the selected secrets belong to.
+// findParty returns the one party that has the selected secrets in the last epoch of genesis.
 func findParty(directory string, genesis *protocol.Membership, options PartyOptions) (protocol.PartyID, error) {
 	var owners protocol.PartySet
 	for _, role := range options.Roles {
@@ -165,7 +165,7 @@ func findParty(directory string, genesis *protocol.Membership, options PartyOpti
 		if err != nil {
 			return 0, err
 		}
-		id, err := secrets.FindParty(genesis)
+		id, err := secrets.FindCurrentParty(genesis)
 		secrets.Clear()
 		if err != nil {
 			return 0, fmt.Errorf("%s: %w", path, err)

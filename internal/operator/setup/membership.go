@@ -38,6 +38,12 @@ func assignSeats(membership *protocol.Membership, descriptors []*Descriptor) (as
 		if assigned.Contains(descriptor.ID) {
 			return 0, fmt.Errorf("two descriptors describe %s", descriptor.ID)
 		}
+		if descriptor.Epoch != 0 && descriptor.Epoch != membership.Epoch {
+			return 0, fmt.Errorf("the descriptor of %s is for epoch %d, expected %d; create it again from an updated genesis file", descriptor.ID, descriptor.Epoch, membership.Epoch)
+		}
+		if err := descriptor.checkPossession(membership.GetParty(descriptor.ID)); err != nil {
+			return 0, err
+		}
 		assigned, *membership.GetParty(descriptor.ID) = assigned.With(descriptor.ID), descriptor.Party
 	}
 	return assigned, nil
@@ -52,6 +58,8 @@ func JoinParty(directory string, latest *protocol.Membership, descriptor *Descri
 			return nil, fmt.Errorf("epoch %d already lists a key of roles %q; select only new secrets with --roles, or use `custody setup restore`", m.Epoch, options.Roles)
 		}
 	}
+	// A second signer runs beside one that has the party's default admin listener.
+	options.hasDefaultAdminListeners = slices.Contains(options.Roles, config.RoleReplica)
 	options.joined = latest.NewSuccessor(&latest.Parties)
 	if _, err := assignSeats(options.joined, []*Descriptor{descriptor}); err != nil {
 		return nil, err

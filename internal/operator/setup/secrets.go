@@ -6,7 +6,6 @@ package setup
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -40,20 +39,6 @@ func GetPublicKeyPath(directory string, role config.Role) string {
 	return filepath.Join(directory, string(role)+".pub")
 }
 
-// replicaPublicKeys is the content of replica.pub.
-type replicaPublicKeys struct {
-	Version     int               `json:"version"`
-	ReplicaKey  ed25519.PublicKey `json:"replica_key"`
-	CosignerKey ed25519.PublicKey `json:"cosigner_key"`
-}
-
-// signerPublicKeys is the content of signer.pub.
-type signerPublicKeys struct {
-	Version       int               `json:"version"`
-	SignerKey     ed25519.PublicKey `json:"signer_key"`
-	EncryptionKey []byte            `json:"encryption_key"`
-}
-
 // CreateSecrets generates a secret file and a public key file in directory for
 // each of roles. Unless passphrase is empty, it encrypts the secret files. If
 // one of the files exists, it writes none.
@@ -63,7 +48,7 @@ func CreateSecrets(directory string, roles []config.Role, passphrase string) err
 			return err
 		}
 	}
-	if err := os.MkdirAll(directory, directoryMode); err != nil {
+	if err := CreateDirectory(directory); err != nil {
 		return err
 	}
 	for _, role := range roles {
@@ -80,20 +65,7 @@ func createRoleSecrets(directory string, role config.Role, passphrase string) er
 	if err := secrets.Create(GetSecretPath(directory, role), passphrase); err != nil {
 		return err
 	}
-	return config.CreateFile(GetPublicKeyPath(directory, role), marshalPublicKeys(secrets), config.PublicMode)
-}
-
-func marshalPublicKeys(secrets *config.Secrets) []byte {
-	switch secrets.Role {
-	case config.RoleReplica:
-		cosignerKey := secrets.GetCosignerKey().Public().(ed25519.PublicKey)
-		return config.MarshalJSON(replicaPublicKeys{config.FormatVersion, secrets.GetPublicKey(), cosignerKey})
-	case config.RoleSigner:
-		encryptionKey := secrets.GetEncryptionKey().PublicKey().Bytes()
-		return config.MarshalJSON(signerPublicKeys{config.FormatVersion, secrets.GetPublicKey(), encryptionKey})
-	default:
-		return config.MarshalPublicKey(secrets.GetPublicKey())
-	}
+	return config.CreateFile(GetPublicKeyPath(directory, role), config.MarshalJSON(buildPublicKeys(secrets)), config.PublicMode)
 }
 
 // checkAbsent returns an error that matches fs.ErrExist if one of paths exists.
@@ -115,3 +87,6 @@ func CreatePublicFile(path string, data []byte) error {
 	}
 	return config.CreateFile(path, data, config.PublicMode)
 }
+
+// CreateDirectory creates a directory that only its owner can read, unless it exists.
+func CreateDirectory(path string) error { return os.MkdirAll(path, directoryMode) }

@@ -158,3 +158,46 @@ func TestOnlyRestoreDefaultsToAdminListener(t *testing.T) {
 		t.Errorf("the default of a first start is %q, expected no listener", actual)
 	}
 }
+
+// prepareRefresh returns a directory with a new signer secret for each party, and the descriptors.
+func prepareRefresh(t *testing.T, directories []string, current *protocol.Membership) (nextDirectories []string, descriptors []*Descriptor) {
+	for _, directory := range directories {
+		next := t.TempDir()
+		assert.RequireNoError(t, CreateSecrets(next, []config.Role{config.RoleSigner}, ""))
+		descriptor := assert.RequireValue(BuildDescriptor(next, DescriptorOptions{KeepFrom: directory, Current: current}))
+		nextDirectories, descriptors = append(nextDirectories, next), append(descriptors, descriptor)
+	}
+	return nextDirectories, descriptors
+}
+
+func TestNewKeysNeedProofOfPossession(t *testing.T) {
+	directories, first, genesis := createParties(t)
+	_, descriptors := prepareRefresh(t, directories, genesis)
+	assert.RequireValue(BuildSuccessor(genesis, descriptors))
+	_, other := createParty(t, genesis.Origin, 7)
+	for expected, edit := range map[string]func(*Descriptor){
+		"new replica keys": func(d *Descriptor) { d.CosignerKey, d.ReplicaProof = other.CosignerKey, first[6].ReplicaProof },
+		"new signer keys":  func(d *Descriptor) { d.EncryptionKey = other.EncryptionKey },
+	} {
+		changed, changedFirst := *descriptors[6], *first[6]
+		edit(&changed)
+		edit(&changedFirst)
+		_, err := BuildSuccessor(genesis, append(descriptors[:6:6], &changed))
+		assert.CheckErrorText(t, err, expected)
+		_, err = BuildGenesis(append(first[:6:6], &changedFirst))
+		assert.CheckErrorText(t, err, expected)
+	}
+}
+
+func TestOutdatedFilesAreRefused(t *testing.T) {
+	directories, first, genesis := createParties(t)
+	_, err := BuildSuccessor(genesis, first)
+	assert.CheckErrorText(t, err, "leaves all keys and addresses")
+
+	_, descriptors := prepareRefresh(t, directories, genesis)
+	refreshed := assert.RequireValue(BuildSuccessor(genesis, descriptors))
+	_, err = BuildSuccessor(refreshed, descriptors)
+	assert.CheckErrorText(t, err, "is for epoch 1, expected 2")
+	_, err = RestoreParty(directories[0], refreshed, PartyOptions{Roles: serverRoles})
+	assert.CheckErrorText(t, err, "signer secret of party-1 is retired")
+}

@@ -28,10 +28,15 @@ func (m *Machine) renewPrepared(prepared *Prepared) *Prepared {
 	return prepared
 }
 
-// restartRefresh follows a change of the pending membership.
-func (m *Machine) restartRefresh(origin location) error {
-	var effects dkg.Effects
+// restartRefresh follows a change of the pending membership from abandoned, which may be nil.
+func (m *Machine) restartRefresh(origin location, abandoned *protocol.Membership) error {
 	current, pending := m.GetMemberships()
+	if m.blockVersion >= protocol.BlockVersion3 && abandoned != nil && !abandoned.HasSameKeys(current) {
+		if err := m.applyEffects(origin, dkg.RecordAbandonment(m.timestampMS, abandoned)); err != nil {
+			return err
+		}
+	}
+	var effects dkg.Effects
 	m.mutex.Lock()
 	if pending == nil || pending.HasSameKeys(current) {
 		effects = m.registry.CancelRefresh(m.timestampMS)

@@ -146,7 +146,7 @@ func (m *Machine) decideProposal(origin location, proposal *governance.ApprovedP
 	}
 	approvalsIndex := m.log.GetSize() - 1
 	if m.ledger.GetPendingMembership() != pending {
-		if err := m.restartRefresh(origin); err != nil {
+		if err := m.restartRefresh(origin, pending); err != nil {
 			return decision{}, err
 		}
 	}

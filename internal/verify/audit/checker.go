@@ -38,6 +38,18 @@ func newChecker(policy *receipt.Policy) *checker {
 
 // checkEntry checks the next entry. After an error the checker must not be used.
 func (c *checker) checkEntry(index uint64, entry []byte) error {
+	if err := c.applyEntry(index, entry); err != nil || entry[0] != receipt.TypeEpoch {
+		return err
+	}
+	if size := c.governance.GetLedger().GetMembership().Switch.TreeSize; size != index+1 {
+		return fmt.Errorf("epoch entry has tree size %d, expected %d", size, index+1)
+	}
+	return nil
+}
+
+// applyEntry uses index only for the chains of keys, so it can also replay an entry
+// that an earlier run has checked, and whose index is not stored.
+func (c *checker) applyEntry(index uint64, entry []byte) error {
 	entryType, timestampMS, err := receipt.ParseEntryHeader(entry)
 	if err != nil {
 		return err
@@ -63,7 +75,7 @@ func (c *checker) checkEntry(index uint64, entry []byte) error {
 	case entryType == receipt.TypeApprovals:
 		c.proposalCount++
 	case entryType == receipt.TypeEpoch:
-		return c.checkEpoch(index, c.governance.GetLedger().GetMembership())
+		return c.checkEpoch(c.governance.GetLedger().GetMembership())
 	case entryType == receipt.TypeProposal, entryType == receipt.TypeEpochStart, entryType == receipt.TypeRules:
 	case dkg.IsCeremonyEntry(entryType):
 		return c.ceremonies.Observe(entry)
@@ -86,10 +98,7 @@ func (c *checker) checkGenesis(genesis *protocol.Membership) error {
 }
 
 // checkEpoch checks a membership whose approval the governance checker has checked.
-func (c *checker) checkEpoch(index uint64, next *protocol.Membership) error {
-	if next.Switch.TreeSize != index+1 {
-		return fmt.Errorf("epoch entry has tree size %d, expected %d", next.Switch.TreeSize, index+1)
-	}
+func (c *checker) checkEpoch(next *protocol.Membership) error {
 	if err := c.ceremonies.SwitchEpoch(next); err != nil || next.Epoch > c.policy.Epoch {
 		return err
 	}

@@ -86,7 +86,7 @@ func (s *scanner) replayControlEntries(input *bufio.Reader) error {
 			return err
 		}
 		// The index only initializes a key's head, which the caller overwrites.
-		if err := s.checker.checkEntry(0, entry); err != nil {
+		if err := s.checker.applyEntry(0, entry); err != nil {
 			return err
 		}
 	}
