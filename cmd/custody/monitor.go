@@ -25,7 +25,7 @@ type monitorCommand struct {
 	Policy         string          `required:"" placeholder:"FILE" help:"The cluster's trust policy, policy.txt."`
 	State          string          `required:"" placeholder:"DIR" help:"Directory for the accepted checkpoint and for evidence files."`
 	Once           bool            `help:"Make one pass and exit: 0 if all is consistent, 3 with signed proof of misbehaviour, 1 otherwise."`
-	Keys           []string        `name:"key" placeholder:"KEY_ID" help:"Also list the new entries of these keys. Repeat the flag, or separate IDs with commas."`
+	Keys           []string        `name:"key" placeholder:"KEY_ID" help:"Also list the new entries of these keys, and the changes of their permissions. Repeat the flag, or separate IDs with commas."`
 	Receipts       string          `placeholder:"FILE" help:"With --key: report payouts that have no receipt in FILE."`
 	ExpectedIDs    string          `name:"expected-ids" placeholder:"FILE" help:"With --key: report payouts whose request ID is not a line of FILE."`
 	Expected       string          `placeholder:"FILE" help:"With --key and --receipts: report payouts that the payout file FILE lacks, or has with another message."`
@@ -64,10 +64,14 @@ func (c *monitorCommand) Run(ctx context.Context) error {
 	if saved, err := receipt.LoadPolicy(savedPath); err == nil && saved.Epoch > policy.Epoch && saved.Log.PublicKey.Equal(policy.Log.PublicKey) {
 		policy = saved
 	}
+	printer := &monitor.Printer{Output: os.Stdout, UseJSON: c.JSON}
 	for {
-		err := c.monitorEpoch(ctx, policy)
+		err := c.monitorEpoch(ctx, policy, printer)
 		ended, hasEnded := errors.AsType[epochEndError](err)
 		if !hasEnded {
+			return err
+		}
+		if err := printer.PrintMembershipChange(monitor.DescribeMembershipChange(policy, ended.next)); err != nil {
 			return err
 		}
 		policy = ended.next
@@ -89,18 +93,18 @@ type epochEndError struct{ next *receipt.Policy }
 
 func (e epochEndError) Error() string { return fmt.Sprintf("epoch %d has begun", e.next.Epoch) }
 
-func (c *monitorCommand) monitorEpoch(ctx context.Context, policy *receipt.Policy) error {
+func (c *monitorCommand) monitorEpoch(ctx context.Context, policy *receipt.Policy, printer *monitor.Printer) error {
 	client, err := logclient.New(policy, logclient.Options{Timeout: c.Timeout})
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	printer, registry := &monitor.Printer{Output: os.Stdout, UseJSON: c.JSON}, admin.NewRegistry(curve.GetBackendName())
+	registry := admin.NewRegistry(curve.GetBackendName())
 	configuration := monitor.Config{Client: client, StateDirectory: c.State, MaxAge: c.MaxAge, Metrics: registry}
 	if len(c.Keys) > 0 {
 		configuration.Keys = &monitor.KeyConfig{
 			IDs: c.Keys, ReceiptsFile: c.Receipts, ExpectedIDsFile: c.ExpectedIDs, ExpectedFile: c.Expected, ReadExpected: c.readExpected,
-			GracePeriod: c.Grace, MaxLag: c.MaxLag, EmitEntries: printer.PrintEntries,
+			GracePeriod: c.Grace, MaxLag: c.MaxLag, EmitEntries: printer.PrintEntries, EmitChanges: printer.PrintChanges,
 		}
 	}
 	follower, err := monitor.New(configuration)

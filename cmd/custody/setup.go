@@ -145,6 +145,9 @@ func (c *setupGenesisCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	if err := setup.CheckPossession(new(protocol.Parties), descriptors); err != nil {
+		return err
+	}
 	genesis, err := setup.BuildGenesis(descriptors)
 	if err != nil {
 		return err

@@ -155,6 +155,9 @@ func SetPrefix(submitterID, prefix string) Operation {
 	return Operation{Kind: KindSetPrefix, SubmitterID: submitterID, Prefix: prefix}
 }
 
+// ListKeyIDs returns the keys that a parsed operation names. The caller must not modify them.
+func (o *Operation) ListKeyIDs() []string { return o.keyIDs }
+
 // marshalFields writes kind (1), submitter_id (1 + n), public key (1 + n) and the key
 // patterns (3 + n, each 1 + n). Fields that the kind does not use are empty.
 // KindSetLimits appends its limit (19), and KindSetPrefix its prefix (1 + n).

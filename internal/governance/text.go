@@ -104,16 +104,32 @@ func (o *Operation) describeFields(text *strings.Builder) {
 	}
 	switch o.Kind {
 	case KindSetLimits:
-		writeField(text, "new limit", describeLimits(limitSet{{Limit: o.Limit}}.listBounds())...)
+		writeField(text, "new limit", o.DescribeValue())
 		writeField(text, "refused", "currencies without a limit, and messages that are not payouts")
 	case KindRemoveLimits:
-		writeField(text, "new limit", "no spending limits: any amount and any message")
+		writeField(text, "new limit", o.DescribeValue())
 	case KindSetPrefix:
 		writeField(text, "request IDs", describePrefix(o.Prefix))
 	case KindVoidPayouts:
 		writeField(text, "since", formatTime(o.SinceMS))
 		writeField(text, "effect", "the submitter is revoked, and banks pay nothing that it logged since then; this cannot be undone")
 	default:
+	}
+}
+
+// DescribeValue returns the limit, prefix or time that the operation sets, or "".
+func (o *Operation) DescribeValue() string {
+	switch o.Kind {
+	case KindSetLimits:
+		return describeLimits(limitSet{{Limit: o.Limit}}.listBounds())[0]
+	case KindRemoveLimits:
+		return "no spending limits: any amount and any message"
+	case KindSetPrefix:
+		return "request IDs: " + describePrefix(o.Prefix)
+	case KindVoidPayouts:
+		return "since " + formatTime(o.SinceMS)
+	default:
+		return ""
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"github.com/purlane/custody/internal/dev/devnet"
@@ -33,6 +34,13 @@ func (f *fixture) checkMonitorFollows(monitor *devnet.Process, stateDirectory st
 		}
 		return err
 	})
+	output, err := os.ReadFile(monitor.LogFile)
+	cluster.RequireNoError(f.t, err)
+	for _, expected := range []string{`epoch 1 began .*new URL of party-2\n`, `epoch 2 began .*new cosigning key of party-6, party-7`} {
+		if !regexp.MustCompile(expected).Match(output) {
+			f.t.Errorf("the monitor's output does not match %q:\n%s", expected, output)
+		}
+	}
 }
 
 func (f *fixture) writeReceipts(receipts []*receipt.Receipt) string {

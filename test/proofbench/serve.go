@@ -46,6 +46,7 @@ func (fixedSource) IsReady() bool                               { return true }
 func (s fixedSource) GetPublished() ([]byte, uint64)            { return s.note, s.size }
 func (fixedSource) GetReport() status.Report                    { return status.Report{} }
 func (fixedSource) FindKey(string) (logserver.Key, bool)        { return logserver.Key{}, false }
+func (fixedSource) ListKeyLimits(string) []protocol.Allowance   { return nil }
 func (fixedSource) SignProposalList(uint64) cosign.ProposalList { return cosign.ProposalList{} }
 func (fixedSource) ListKeys(int, int) []logserver.Key           { return nil }
 

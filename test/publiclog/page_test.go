@@ -16,12 +16,16 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/operator/submit"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
+	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/cluster"
 )
 
@@ -116,6 +120,10 @@ func (l *testLog) testStatusPage(t *testing.T) {
 		// The first link leads to the key's previous entry.
 		cluster.RequireNoError(t, chromedp.Do(tab.ctx, chromedp.Click(chromedp.CSS("#lookup-result a"))))
 		tab.waitForText(t, "#lookup-result", fmt.Sprintf(`(?s)^Entry %d\b.*invoice 1/a`, first))
+		tab.submitLookup(t, "key", "key-2", `(?s)Spending limits.*signs any amount`)
+		l.limitKey(t, "key-2")
+		tab.submitLookup(t, "key", "key-3", "key-3 as active")
+		tab.submitLookup(t, "key", "key-2", `(?s)Spending limits.*EUR\s+at most 25.00 in one payout, any amount in any 24 hours`)
 		tab.submitLookup(t, "index", "0", "genesis")
 		tab.submitLookup(t, "index", "-1", "is a whole number")
 		tab.submitLookup(t, "index", strconv.Itoa(1<<30), "no such entry")
@@ -233,4 +241,16 @@ func (l *testLog) testOutdatedPolicy(t *testing.T, tab browser) {
 	isReplaced.Store(true)
 	tab.submitLookup(t, "receipt", text, "^The receipt is valid")
 	cluster.RequireNoError(t, chromedp.Do(tab.ctx, chromedp.Navigate(l.partyURL)))
+}
+
+// limitKey sets a limit of EUR 25 for one payout, and waits until party 1 has applied it.
+func (l *testLog) limitKey(t *testing.T, keyID string) {
+	limit := governance.Limit{Currency: receipt.Currency{'E', 'U', 'R'}, MaxAmount: 2500, MaxDailyTotal: governance.Unlimited}
+	proposal, err := governance.NewProposal(l.Genesis, time.Now().Add(time.Hour), governance.SetLimits("", []string{keyID}, limit))
+	cluster.RequireNoError(t, err)
+	approvals, err := l.ApproveProposal(proposal, protocol.AllParties)
+	cluster.RequireNoError(t, err)
+	index, err := submit.SubmitAndGetIndex(t.Context(), l.Genesis, proposal, approvals)
+	cluster.RequireNoError(t, err)
+	l.GetCheckpoint(t, 1, index+1)
 }

@@ -17,7 +17,7 @@ func BuildSuccessor(current *protocol.Membership, descriptors []*Descriptor) (*p
 	if _, err := assignSeats(next, descriptors); err != nil {
 		return nil, err
 	}
-	return next, errors.Join(config.ValidateGenesis(next), governance.CheckSuccessor(next))
+	return next, errors.Join(CheckPossession(&current.Parties, descriptors), config.ValidateGenesis(next), governance.CheckSuccessor(next))
 }
 
 // CheckProposedMemberships checks the changes of membership in proposal as BuildSuccessor
@@ -26,6 +26,15 @@ func CheckProposedMemberships(known *protocol.Membership, proposal *governance.P
 	successors, err := proposal.ListSuccessors(known)
 	for _, next := range successors {
 		err = errors.Join(err, config.ValidateGenesis(next))
+	}
+	return err
+}
+
+// CheckPossession requires that the descriptors prove possession of the server keys that
+// their parties do not have in previous.
+func CheckPossession(previous *protocol.Parties, descriptors []*Descriptor) (err error) {
+	for _, descriptor := range descriptors {
+		err = errors.Join(err, descriptor.checkPossession(&previous[descriptor.ID-1]))
 	}
 	return err
 }
@@ -40,9 +49,6 @@ func assignSeats(membership *protocol.Membership, descriptors []*Descriptor) (as
 		}
 		if descriptor.Epoch != 0 && descriptor.Epoch != membership.Epoch {
 			return 0, fmt.Errorf("the descriptor of %s is for epoch %d, expected %d; create it again from an updated genesis file", descriptor.ID, descriptor.Epoch, membership.Epoch)
-		}
-		if err := descriptor.checkPossession(membership.GetParty(descriptor.ID)); err != nil {
-			return 0, err
 		}
 		assigned, *membership.GetParty(descriptor.ID) = assigned.With(descriptor.ID), descriptor.Party
 	}

@@ -184,8 +184,7 @@ func TestNewKeysNeedProofOfPossession(t *testing.T) {
 		edit(&changedFirst)
 		_, err := BuildSuccessor(genesis, append(descriptors[:6:6], &changed))
 		assert.CheckErrorText(t, err, expected)
-		_, err = BuildGenesis(append(first[:6:6], &changedFirst))
-		assert.CheckErrorText(t, err, expected)
+		assert.CheckErrorText(t, CheckPossession(new(protocol.Parties), []*Descriptor{&changedFirst}), expected)
 	}
 }
 

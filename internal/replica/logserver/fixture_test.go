@@ -63,6 +63,8 @@ func (s *testSource) FindKey(id string) (Key, bool) {
 	return Key{}, false
 }
 
+func (*testSource) ListKeyLimits(string) []protocol.Allowance { return nil }
+
 func (*testSource) SignProposalList(uint64) cosign.ProposalList { return cosign.ProposalList{} }
 
 func (s *testSource) ListKeys(offset, limit int) []Key {

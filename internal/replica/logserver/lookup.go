@@ -23,9 +23,10 @@ type provenEntry struct {
 }
 
 type keyLookup struct {
-	Activation provenEntry `json:"activation"`
-	Head       provenEntry `json:"head"`
-	Frozen     bool        `json:"frozen"`
+	Activation provenEntry          `json:"activation"`
+	Head       provenEntry          `json:"head"`
+	Frozen     bool                 `json:"frozen"`
+	Limits     []protocol.Allowance `json:"limits"`
 }
 
 type listedKey struct {
@@ -91,7 +92,7 @@ func (v *view) serveKeyLookup(request *http.Request, id string) (response, error
 	if err != nil {
 		return response{}, err
 	}
-	result := keyLookup{Frozen: key.Frozen}
+	result := keyLookup{Frozen: key.Frozen, Limits: v.source.ListKeyLimits(id)}
 	if result.Activation, err = v.proveEntry(key.ActivationIndex, note, size); err != nil {
 		return response{}, err
 	}

@@ -57,6 +57,8 @@ type Source interface {
 	FindKey(id string) (Key, bool)
 	// ListKeys returns keys in activation order.
 	ListKeys(offset, limit int) []Key
+	// ListKeyLimits returns the bounds of a key's spending limits, without what remains of them.
+	ListKeyLimits(id string) []protocol.Allowance
 	// SignProposalList returns the list for a size that is at most the published one.
 	SignProposalList(size uint64) cosign.ProposalList
 }

@@ -90,6 +90,8 @@ func (p *phase) ListKeys(offset, limit int) []logserver.Key {
 	return keys
 }
 
+func (p *phase) ListKeyLimits(id string) []protocol.Allowance { return p.machine.ListKeyLimits(id) }
+
 func (p *phase) SignProposalList(size uint64) cosign.ProposalList {
 	return cosign.SignProposalList(p.configuration.CosignerKey, p.configuration.Membership.Origin, size, p.machine.ListProposalIndexes(size))
 }

@@ -43,6 +43,17 @@ func (m *Machine) FindKey(id []byte) (Key, bool) {
 	return m.describeKey(m.keys[ordinal]), true
 }
 
+// ListKeyLimits returns the public part of an active key's spending limits.
+func (m *Machine) ListKeyLimits(id string) []protocol.Allowance {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	ordinal, found := m.ledger.FindActiveKey([]byte(id))
+	if !found {
+		return nil
+	}
+	return m.ledger.ListKeyLimits(ordinal)
+}
+
 // ListKeys returns at most limit active keys from offset, in activation order.
 func (m *Machine) ListKeys(offset, limit int) []Key {
 	m.mutex.RLock()

@@ -2,36 +2,24 @@ package logclient
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/purlane/custody/internal/governance"
-	"github.com/purlane/custody/internal/platform/wait"
-	"github.com/purlane/custody/internal/tlog/cosign"
 	"github.com/purlane/custody/receipt"
 )
 
-const (
-	maxProposalListSize = 8 << 20
-	publicationDelay    = 100 * time.Millisecond
-	// proposalBatchSize is the number of proposals that are fetched concurrently.
-	proposalBatchSize = 16
-)
+// proposalBatchSize is the number of proposals that are fetched concurrently.
+const proposalBatchSize = 16
 
 // FetchLedger returns the submitters, grants, freezes, limits and voids under checkpoint,
 // without downloading the log. It verifies the inclusion and the approvals of every
 // proposal. That none is missing is what at least three parties have signed, of
 // which one is honest. All keys of the ledger are pending, and it knows no spending.
 func (c *Client) FetchLedger(ctx context.Context, checkpoint receipt.Checkpoint) (*governance.Ledger, error) {
-	answers := fetchFromAll(ctx, c, func(ctx context.Context, source *party) ([]uint64, error) {
-		return c.fetchProposalList(ctx, source, checkpoint.Size)
-	})
-	indexes, err := selectList(c.policy, "proposal", answers, func(a, b uint64) bool { return a == b })
+	indexes, err := c.fetchAgreedProposalList(ctx, checkpoint.Size, requireSignature)
 	if err != nil {
 		return nil, err
 	}
@@ -59,35 +47,6 @@ func (c *Client) FetchLedger(ctx context.Context, checkpoint receipt.Checkpoint)
 		}
 	}
 	return checker.GetLedger(), nil
-}
-
-// fetchProposalList waits for source to publish size, which under load is a moment
-// after the first party has.
-func (c *Client) fetchProposalList(ctx context.Context, source *party, size uint64) ([]uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
-	defer cancel()
-	for {
-		body, err := c.fetchPath(ctx, source, fmt.Sprintf("/proposals/%d", size), maxProposalListSize)
-		if err == nil {
-			return c.verifyProposalList(source, size, body)
-		}
-		if !errors.Is(err, ErrNotFound) || wait.SleepFor(ctx, publicationDelay) != nil {
-			return nil, err
-		}
-	}
-}
-
-// verifyProposalList expects the source's latest key, whatever the epoch of size.
-func (c *Client) verifyProposalList(source *party, size uint64, body []byte) ([]uint64, error) {
-	var list cosign.ProposalList
-	if err := json.Unmarshal(body, &list); err != nil {
-		return nil, markInvalid(err)
-	}
-	witness, origin := &c.policy.Witnesses[source.witness], c.policy.Log.Name
-	if !list.IsSignedBy(witness.Key.PublicKey, origin, size) {
-		return nil, fmt.Errorf("%w: the proposal list of size %d lacks the party's signature", ErrInvalid, size)
-	}
-	return list.Indexes, nil
 }
 
 // fetchWithFragments returns the entry at index, after the proposal fragments that precede it.

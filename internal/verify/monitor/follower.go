@@ -42,19 +42,25 @@ type KeyConfig struct {
 	// EmitEntries receives each entry once it is expected or its grace period has
 	// ended. A crash can repeat entries. An error stops the monitor.
 	EmitEntries func([]*KeyEntry) error
+	// EmitChanges, if set, receives the changes of each proposal that concerns the keys,
+	// in the same way. The proposals are read once in each period of MaxLag.
+	EmitChanges func([]Change) error
 }
+
+func (c *KeyConfig) getMaxLag() time.Duration { return cmp.Or(c.MaxLag, defaultMaxKeyLag) }
 
 func (c *KeyConfig) hasFiles() bool { return c.ReceiptsFile != "" || c.ExpectedIDsFile != "" }
 
 // keyFollower reads the keys' chains and the merchant's files in background
 // tasks, so that neither can delay the polling of checkpoints.
 type keyFollower struct {
-	client                    *logclient.Client
-	config                    *KeyConfig
-	keys                      []*keyState // in the order of config.IDs
-	keysByID                  map[string]*keyState
-	historySlots, recentSlots chan struct{}
-	reloadTask, pollTask      task
+	client                            *logclient.Client
+	config                            *KeyConfig
+	keys                              []*keyState // in the order of config.IDs
+	keysByID                          map[string]*keyState
+	historySlots, recentSlots         chan struct{}
+	reloadTask, pollTask, changesTask task
+	changesStartedAt                  time.Time
 	// files belongs to reloadTask, except for the sets of IDs, which mutex guards.
 	files   merchantFiles
 	savedAt time.Time
@@ -65,8 +71,8 @@ type keyFollower struct {
 	filesReadAt  time.Time
 	hasReadFiles bool
 	// omitters reported a head below the agreed one since the last report.
-	omitters          receipt.WitnessSet
-	filesErr, emitErr error
+	omitters                      receipt.WitnessSet
+	filesErr, changesErr, emitErr error
 }
 
 func newKeyFollower(client *logclient.Client, config *KeyConfig, state savedKeys) (*keyFollower, error) {
@@ -89,6 +95,7 @@ func newKeyFollower(client *logclient.Client, config *KeyConfig, state savedKeys
 // startTasks begins to read the files, and the keys up to checkpoint.
 func (f *keyFollower) startTasks(ctx context.Context, checkpoint receipt.Checkpoint) {
 	acceptedAt := time.Now()
+	f.startChangesTask(ctx, checkpoint)
 	f.reloadTask.startUnlessRunning(func() { f.reloadFiles(ctx) })
 	reload := f.reloadTask
 	f.pollTask.startUnlessRunning(func() {
@@ -112,7 +119,7 @@ func (f *keyFollower) canMatchEntries() bool {
 
 // waitForTasks returns when all tasks are idle or ctx ends.
 func (f *keyFollower) waitForTasks(ctx context.Context) {
-	if f.reloadTask.waitUntilIdle(ctx) && f.pollTask.waitUntilIdle(ctx) {
+	if f.changesTask.waitUntilIdle(ctx) && f.reloadTask.waitUntilIdle(ctx) && f.pollTask.waitUntilIdle(ctx) {
 		for _, key := range f.keys {
 			key.walkTask.waitUntilIdle(ctx)
 		}
@@ -220,8 +227,11 @@ func (f *keyFollower) addFindings(report *Report, now time.Time) error {
 	if f.filesErr != nil {
 		report.addAlert(AlertUnverified, "read the expected payouts: %v", f.filesErr)
 	}
+	if f.changesErr != nil {
+		report.addAlert(AlertUnverified, "read the changes of permissions: %v", f.changesErr)
+	}
 	var laggingIDs []string
-	maxLag, alertCounts := cmp.Or(f.config.MaxLag, defaultMaxKeyLag), map[AlertKind]int{}
+	maxLag, alertCounts := f.config.getMaxLag(), map[AlertKind]int{}
 	for _, key := range f.keys {
 		report.Keys = append(report.Keys, key.KeyReport)
 		if key.CompleteSize < report.Size && now.Sub(key.completeAt) > maxLag {

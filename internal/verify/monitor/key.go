@@ -34,11 +34,14 @@ type KeyReport struct {
 	UnknownCount int    `json:"unknown_count"`
 	// PendingCount counts the unexpected entries that are within the grace period.
 	PendingCount int `json:"pending_count"`
+	// ChangeCount counts the changes of permissions that have concerned the key.
+	ChangeCount uint64 `json:"change_count"`
 }
 
 // keyState is the position in one key's chain. Its exported fields are saved.
 type keyState struct {
 	KeyReport
+	keyPermissions
 	// HeadIndex is the key's last entry below CompleteSize, or 0.
 	HeadIndex uint64     `json:"head_index"`
 	Walk      *chainWalk `json:"walk,omitempty"`

@@ -8,10 +8,10 @@ import (
 )
 
 type metrics struct {
-	passes                   prometheus.Counter
-	size, cosignedAt         prometheus.Gauge
-	alerts, states, sizes    *prometheus.GaugeVec
-	culprits, unknownPayouts *prometheus.GaugeVec
+	passes                               prometheus.Counter
+	size, cosignedAt, epoch              prometheus.Gauge
+	alerts, states, sizes                *prometheus.GaugeVec
+	culprits, unknownPayouts, keyChanges *prometheus.GaugeVec
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -23,6 +23,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		passes:         factory.NewCounter(prometheus.CounterOpts(describe("passes_total", "Completed passes."))),
 		size:           factory.NewGauge(describe("tree_size", "Size of the accepted checkpoint.")),
 		cosignedAt:     factory.NewGauge(describe("cosigned_timestamp_seconds", "When an honest party last confirmed the log.")),
+		epoch:          factory.NewGauge(describe("epoch", "Epoch of the membership.")),
+		keyChanges:     factory.NewGaugeVec(describe("key_changes", "Changes of permissions that have concerned the key."), []string{"key_id"}),
 		alerts:         factory.NewGaugeVec(describe("alert", "1 if the last pass raised an alert of this kind."), []string{"kind"}),
 		states:         factory.NewGaugeVec(describe("party_state", "1 if the party was in this state in the last pass."), []string{"party", "state"}),
 		sizes:          factory.NewGaugeVec(describe("party_tree_size", "Size that the party served in the last pass, or 0."), []string{"party"}),
@@ -32,6 +34,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 }
 
 func (m *metrics) recordReport(report *Report) {
+	m.epoch.Set(float64(report.Epoch))
 	m.size.Set(float64(report.Size))
 	if !report.CosignedAt.IsZero() {
 		m.cosignedAt.Set(float64(report.CosignedAt.Unix()))
@@ -49,6 +52,7 @@ func (m *metrics) recordReport(report *Report) {
 	}
 	for _, key := range report.Keys {
 		m.unknownPayouts.WithLabelValues(key.ID).Set(float64(key.UnknownCount))
+		m.keyChanges.WithLabelValues(key.ID).Set(float64(key.ChangeCount))
 	}
 	m.passes.Inc()
 }

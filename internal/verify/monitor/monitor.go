@@ -139,6 +139,7 @@ func (m *Monitor) runPass(ctx context.Context, waitForKeys func()) (*Report, err
 		return nil, err
 	}
 	report := current.buildReport(time.Now())
+	report.Epoch = m.policy.Epoch
 	if m.follower != nil && m.accepted != nil {
 		m.follower.startTasks(ctx, m.accepted.Checkpoint)
 		waitForKeys()

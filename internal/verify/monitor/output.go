@@ -57,6 +57,37 @@ func (p *Printer) PrintEntries(entries []*KeyEntry) error {
 	return p.writeOutput(text.Bytes())
 }
 
+// PrintChanges writes changes that concern the followed keys. It may be called during PrintReport.
+func (p *Printer) PrintChanges(changes []Change) error {
+	var text bytes.Buffer
+	for i := range changes {
+		if !p.UseJSON {
+			fmt.Fprintln(&text, &changes[i])
+		} else if err := json.NewEncoder(&text).Encode(struct {
+			Type string `json:"type"`
+			*Change
+		}{"change", &changes[i]}); err != nil {
+			return err
+		}
+	}
+	return p.writeOutput(text.Bytes())
+}
+
+// PrintMembershipChange writes the start of an epoch.
+func (p *Printer) PrintMembershipChange(change *MembershipChange) error {
+	if !p.UseJSON {
+		return p.writeOutput(fmt.Appendln(nil, change))
+	}
+	line, err := json.Marshal(struct {
+		Type string `json:"type"`
+		*MembershipChange
+	}{"membership", change})
+	if err != nil {
+		return err
+	}
+	return p.writeOutput(append(line, '\n'))
+}
+
 // PrintReport writes report. The text form omits a report that differs from the
 // previous one only in time.
 func (p *Printer) PrintReport(report *Report) error {

@@ -74,6 +74,7 @@ type PartyReport struct {
 type Report struct {
 	Time   time.Time `json:"time"`
 	Origin string    `json:"origin"`
+	Epoch  uint32    `json:"epoch"`
 	// Size and Root are the accepted tree head. Root is nil until there is one.
 	Size uint64 `json:"size"`
 	Root []byte `json:"root"`

@@ -47,6 +47,17 @@ function renderProvenEntry(label, { entry, proof }) {
   return [...renderEntry(`${label} ${index}`, decodeBase64(entry)), details];
 }
 
+function renderLimits(limits) {
+  const describeBound = (bound) => (bound ? `at most ${bound}` : "any amount");
+  const fields = limits.map((limit) => [limit.currency, `${describeBound(limit.max_amount)} in one payout, ${describeBound(limit.max_daily_total)} in any 24 hours`]);
+  const note = limits.length > 0 ? "The key signs only payouts in these currencies." : "The key has none, so it signs any amount and any message.";
+  return [
+    createElement("h3", "", "Spending limits"),
+    createFieldList(Object.fromEntries(fields)),
+    createElement("p", "", `${note} A submitter can have limits of its own.`),
+  ];
+}
+
 // getLookupPath also encodes the slash before the IDs "." and "..", which a
 // browser would otherwise resolve as path segments.
 const getLookupPath = (kind, id) => `lookup/${kind}${/^\.\.?$/.test(id) ? "%2F" : "/"}${encodeURIComponent(id)}`;
@@ -82,10 +93,11 @@ const lookupByKind = new Map(Object.entries({
     rule: "A key ID has at most 64 unaccented letters, digits, dots, hyphens and underscores, such as key-7.",
     notFound: ["This party knows no such key", "Check the spelling and the letter case. A new key appears only after it has been generated."],
     async renderResult(id) {
-      const { activation, head, frozen } = await fetchJSON(getLookupPath("key", id));
+      const { activation, head, frozen, limits } = await fetchJSON(getLookupPath("key", id));
       return [
         createVerdict(frozen ? "warning" : "success", `This party reports ${id} as ${frozen ? "frozen" : "active"}`,
           "This answer is not verified, and does not prove that the key has no later request."),
+        ...renderLimits(limits),
         ...(head.entry === activation.entry ? [] : renderProvenEntry("Latest request: entry", head)),
         ...renderProvenEntry("Activation: entry", activation),
       ];

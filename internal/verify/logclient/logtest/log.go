@@ -248,6 +248,8 @@ func (s viewSource) ListKeys(offset, limit int) (keys []logserver.Key) {
 	return keys
 }
 
+func (viewSource) ListKeyLimits(string) []protocol.Allowance { return nil }
+
 func (s viewSource) SignProposalList(size uint64) cosign.ProposalList {
 	var indexes []uint64
 	for index := range size {
