@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 )
@@ -98,9 +100,10 @@ type Scheduler struct {
 	// sessions holds, by ID, those with pending signers.
 	sessions      map[uint64]*Session
 	lastSessionID uint64
-	// hedgeBudget is in nonces.
-	hedgeBudget int
-	faults      []Fault
+	// hedgeLimiter and guardBudget are in nonces.
+	hedgeLimiter *rate.Limiter
+	guardBudget  int
+	faults       []Fault
 
 	available, slow protocol.PartySet
 	// inspectedAt is when assessment was made.
@@ -110,7 +113,7 @@ type Scheduler struct {
 
 // New returns a scheduler to which no party is available.
 func New() *Scheduler {
-	return &Scheduler{sessions: make(map[uint64]*Session), hedgeBudget: maxHedgeBudget}
+	return &Scheduler{sessions: make(map[uint64]*Session), hedgeLimiter: rate.NewLimiter(hedgeRate, hedgeBurst), guardBudget: maxGuardBudget}
 }
 
 // AddTask queues task. Its first session starts as soon as there are nonces.

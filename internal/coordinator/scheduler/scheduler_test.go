@@ -37,6 +37,8 @@ type model struct {
 	jobs      []pendingJob
 	culprits  map[*Session]protocol.PartySet
 	usedJobs  map[Job]bool
+	// taskSize is the NonceCount of the payout tasks of runLoad.
+	taskSize int
 	// maxLatency is measured from the due time.
 	maxLatency    time.Duration
 	sessionCounts map[Cause]int
@@ -45,7 +47,7 @@ type model struct {
 
 func newModel(t *testing.T) *model {
 	m := &model{
-		Scheduler: New(), t: t, now: time.Unix(1000, 0), dueTimes: map[*Task]time.Time{},
+		Scheduler: New(), t: t, taskSize: 120, now: time.Unix(1000, 0), dueTimes: map[*Task]time.Time{},
 		culprits: map[*Session]protocol.PartySet{}, usedJobs: map[Job]bool{}, sessionCounts: map[Cause]int{},
 	}
 	m.SetAvailable(protocol.AllParties)
@@ -63,7 +65,7 @@ func (m *model) addTask(task Task, delay time.Duration) {
 // runLoad adds a payout task and a log key task every 10 ms.
 func (m *model) runLoad(duration time.Duration) {
 	for range duration / (10 * time.Millisecond) {
-		m.addTask(Task{Holders: protocol.AllParties, Threshold: 4, NonceCount: 120}, orderingDelay)
+		m.addTask(Task{Holders: protocol.AllParties, Threshold: 4, NonceCount: m.taskSize}, orderingDelay)
 		m.addTask(Task{Holders: protocol.AllParties, Threshold: 5, NonceCount: 1}, orderingDelay)
 		m.advanceClock(10 * time.Millisecond)
 	}
@@ -260,6 +262,7 @@ func TestFailingPartiesAreReplacedWhileOrderingStalls(t *testing.T) {
 
 func TestBusyPartiesAreHedgedWithinTheBudget(t *testing.T) {
 	m, random := newModel(t), rand.New(rand.NewPCG(1, 0))
+	m.taskSize = 1000
 	// On a saturated machine, each party in turn takes a few times as long as the others.
 	for range 60 {
 		for id := range m.behaviors {
@@ -268,12 +271,12 @@ func TestBusyPartiesAreHedgedWithinTheBudget(t *testing.T) {
 		m.behaviors[1+random.IntN(protocol.PartyCount)].delay *= 4
 		m.runLoad(200 * time.Millisecond)
 	}
-	const firstNonceCount = 60 * 20 * (4*120 + 5)
+	const firstNonceCount = 60 * 20 * (4*1000 + 5)
 	nonceCount := 0
 	for _, count := range m.nonceCounts {
 		nonceCount += count
 	}
-	if limit := firstNonceCount + firstNonceCount/hedgeShare*5/4 + 4*maxHedgeBudget; nonceCount > limit || m.sessionCounts[CauseHedge] == 0 {
+	if limit := firstNonceCount * 5 / 4; nonceCount > limit || m.sessionCounts[CauseHedge] == 0 {
 		t.Errorf("sessions %v spent %d nonces, expected some hedges and at most %d", m.sessionCounts, nonceCount, limit)
 	}
 }
@@ -284,11 +287,11 @@ func TestEmptyBudgetDelaysAHedgeOnlyUntilItIsOverdue(t *testing.T) {
 		m.runLoad(300 * time.Millisecond)
 		m.behaviors[1].delay, m.behaviors[2].delay = delay, delay
 		for range 200 {
-			m.hedgeBudget = 0
+			m.guardBudget = 0
+			m.hedgeLimiter.SetBurstAt(m.now, 0)
 			m.runLoad(10 * time.Millisecond)
 		}
 		const slack = minSlack + 3*oneWayDelay
 		m.requireCompletion(overdueSlackFactor*slack + inspectionInterval + 2*oneWayDelay)
-		t.Logf("a delay of %v cost %v", delay, m.maxLatency)
 	}
 }

@@ -11,15 +11,17 @@ import (
 const (
 	// sessionOverhead is the fixed cost of a session, in nonces.
 	sessionOverhead = 8
-	// The first session of a task adds 1/hedgeShare of its cost to the hedge budget.
-	// The budget pays for hedges, since a party on a saturated machine is often late,
-	// and hedges would take the capacity that it lacks.
-	hedgeShare     = 8
-	maxHedgeBudget = 8192
-	// The sessions that guard against a second faulty party leave hedgeReserve to first hedges.
-	hedgeReserve = maxHedgeBudget / 2
+	// Hedges may take hedgeRate nonces a second. On a saturated machine some party is
+	// always late, and more would take the capacity that it lacks. The rate is fixed so
+	// that it never delays a hedge at the load for which latency is promised.
+	hedgeRate  = 12000
+	hedgeBurst = 8192
+	// The first session of a task adds 1/guardShare of its cost to the guard budget,
+	// which pays for the sessions that guard against a second faulty party.
+	guardShare     = 8
+	maxGuardBudget = 4096
 	// overdueSlackFactor times the slack is the age at which a session is replaced
-	// without the budget. It bounds the delay from a party that trickles results.
+	// beyond hedgeRate. It bounds the delay from a party that trickles results.
 	overdueSlackFactor = 3
 )
 
@@ -35,14 +37,11 @@ func (s *Scheduler) startSessions(now time.Time, task *Task, depleted *protocol.
 	cause := CauseRetry
 	if !task.isStarted {
 		cause, task.isStarted = CauseFirst, true
-		s.hedgeBudget = min(s.hedgeBudget+task.getCost()/hedgeShare, maxHedgeBudget)
+		s.guardBudget = min(s.guardBudget+task.getCost()/guardShare, maxGuardBudget)
 	} else if len(task.sessions) > 0 {
 		cause = CauseHedge
-		if !s.needsReplacement(now, task) {
-			if s.hedgeBudget < task.getCost() {
-				return nil
-			}
-			s.hedgeBudget -= task.getCost()
+		if !s.needsReplacement(now, task) && !s.hedgeLimiter.AllowN(now, task.getCost()) {
+			return nil
 		}
 	}
 	// common holds the parties that are in all new sessions.
@@ -52,7 +51,7 @@ func (s *Scheduler) startSessions(now time.Time, task *Task, depleted *protocol.
 	if cause == CauseFirst || task.dueAt.IsZero() || (s.assessment.usable&^task.failedParties).Count() <= protocol.Quorum {
 		return started
 	}
-	for s.hedgeBudget >= hedgeReserve+task.getCost() {
+	for s.guardBudget >= task.getCost() {
 		candidates &= s.listCandidates(now, task, new(protocol.PartySet))
 		if candidates.Count() < task.Threshold {
 			break
@@ -61,7 +60,7 @@ func (s *Scheduler) startSessions(now time.Time, task *Task, depleted *protocol.
 		if signers&common == common {
 			break
 		}
-		s.hedgeBudget -= task.getCost()
+		s.guardBudget -= task.getCost()
 		started, common = append(started, s.startSession(task, signers, cause)), common&signers
 	}
 	return started
