@@ -173,6 +173,7 @@ func (c *Checker) Finish(ctx context.Context) *Report {
 	c.Close()
 	defer c.httpClient.CloseIdleConnections()
 	c.checkFinalLogs(ctx)
+	c.checkCosignatureTimes()
 	return c.GetReport()
 }
 

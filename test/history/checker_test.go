@@ -40,6 +40,14 @@ func (h *testHistory) appendUnacknowledged(edit func(entry []byte)) {
 	h.recordFailure(newRequest("c"), client.CodeUnavailable, 30)
 }
 
+// cosignSmallerTreeLater shows the checker a cosignature of party on a prefix of the log, with timestamp 1.
+func (h *testHistory) cosignSmallerTreeLater(party int) {
+	body := newTestLog("a").formatBody()
+	name, id, _ := describeKey(party)
+	payload := slices.Concat(id, []byte{7: 1}, ed25519.Sign(signingKeys[party], []byte("cosignature/v1\ntime 1\n"+body)))
+	h.observeNote([]byte(body+"\n— "+name+" "+encodeBase64(payload)+"\n"), "the test")
+}
+
 // signWithFixedNonce returns a valid signature whose nonce point is the base point.
 func signWithFixedNonce(message []byte) []byte {
 	expanded := sha512.Sum512(payoutKey.Seed())
@@ -138,6 +146,8 @@ var logCases = []testCase{
 		h.setBody("/2/proof/consistency/3/4", []byte(`{"hashes": []}`))
 		h.pollParty(h.t.Context(), 2, treeHead{3, [32]byte(h.log.tree.HashAt(3))})
 	}},
+	{"faulty party dates a smaller tree later", "", func(h *testHistory) { h.cosignSmallerTreeLater(7) }},
+	{"honest party dates a smaller tree later", MisdatedCosignature, func(h *testHistory) { h.cosignSmallerTreeLater(2) }},
 	{"checkpoint shrinks", RegressedLog, func(h *testHistory) { h.pollParty(h.t.Context(), 2, treeHead{size: 5}) }},
 	{"unknown outcome is logged", "", func(h *testHistory) { h.appendUnacknowledged(func([]byte) {}) }},
 	{"time decreases", InvalidEntry, func(h *testHistory) { h.appendUnacknowledged(func(entry []byte) { entry[8]-- }) }},

@@ -56,6 +56,8 @@ type checkpointVerifier struct {
 	// notes and signatures cache results by the SHA-256 hash of the input.
 	notes      *lru.Cache[[32]byte, checkpoint]
 	signatures *lru.Cache[[32]byte, bool]
+
+	cosignedSizes cosignedSizes
 }
 
 func parsePolicy(policy []byte) (v *checkpointVerifier, err error) {
@@ -113,8 +115,12 @@ func (v *checkpointVerifier) verifySignature(key noteKey, message string, signat
 	return isValid
 }
 
-func (v *checkpointVerifier) verifyCosignature(party protocol.PartyID, body string, timestamp uint64, signature []byte) bool {
-	return v.verifySignature(v.parties[party-1], fmt.Sprintf("cosignature/v1\ntime %d\n%s", timestamp, body), signature)
+func (v *checkpointVerifier) verifyCosignature(party protocol.PartyID, body string, size, timestamp uint64, signature []byte) bool {
+	isValid := v.verifySignature(v.parties[party-1], fmt.Sprintf("cosignature/v1\ntime %d\n%s", timestamp, body), signature)
+	if isValid {
+		v.cosignedSizes.addCosignature(party, timestamp, size)
+	}
+	return isValid
 }
 
 func (v *checkpointVerifier) verifyNote(note []byte) (result checkpoint) {
@@ -145,7 +151,7 @@ func (v *checkpointVerifier) verifyNote(note []byte) (result checkpoint) {
 			isValid = isValid && v.verifySignature(v.log, body, payload[4:])
 			hasLogSignature = hasLogSignature || isValid
 		} else if party := protocol.PartyID(slices.IndexFunc(v.parties, isLineOf) + 1); party != 0 {
-			if isValid = isValid && len(payload) > 12 && v.verifyCosignature(party, body, binary.BigEndian.Uint64(payload[4:]), payload[12:]); isValid {
+			if isValid = isValid && len(payload) > 12 && v.verifyCosignature(party, body, result.size, binary.BigEndian.Uint64(payload[4:]), payload[12:]); isValid {
 				result.cosigners = result.cosigners.With(party)
 			}
 		}

@@ -207,7 +207,7 @@ func (c *Checker) verifyWireCheckpoint(cosigned *wire.Checkpoint) (treeHead, err
 	body := c.verifier.formatBody(head)
 	var cosigners protocol.PartySet
 	for _, line := range cosigned.Cosignatures {
-		if party := protocol.PartyID(line.Party); line.Party >= 1 && line.Party <= partyCount && c.verifier.verifyCosignature(party, body, line.Timestamp, line.Signature) {
+		if party := protocol.PartyID(line.Party); line.Party >= 1 && line.Party <= partyCount && c.verifier.verifyCosignature(party, body, head.size, line.Timestamp, line.Signature) {
 			cosigners = cosigners.With(party)
 		}
 	}

@@ -7,11 +7,12 @@
 package wire
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -153,6 +154,59 @@ func (x *Cosignature) GetSignature() []byte {
 	return nil
 }
 
+// LogSignature is the log key's signature on the checkpoint body of the tree of a size.
+type LogSignature struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Size          uint64                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogSignature) Reset() {
+	*x = LogSignature{}
+	mi := &file_checkpoint_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogSignature) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogSignature) ProtoMessage() {}
+
+func (x *LogSignature) ProtoReflect() protoreflect.Message {
+	mi := &file_checkpoint_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogSignature.ProtoReflect.Descriptor instead.
+func (*LogSignature) Descriptor() ([]byte, []int) {
+	return file_checkpoint_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LogSignature) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *LogSignature) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 var File_checkpoint_proto protoreflect.FileDescriptor
 
 const file_checkpoint_proto_rawDesc = "" +
@@ -168,7 +222,10 @@ const file_checkpoint_proto_rawDesc = "" +
 	"\vCosignature\x12\x14\n" +
 	"\x05party\x18\x01 \x01(\rR\x05party\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignatureB2Z0github.com/purlane/custody/internal/network/wireb\x06proto3"
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"@\n" +
+	"\fLogSignature\x12\x12\n" +
+	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignatureB2Z0github.com/purlane/custody/internal/network/wireb\x06proto3"
 
 var (
 	file_checkpoint_proto_rawDescOnce sync.Once
@@ -182,10 +239,11 @@ func file_checkpoint_proto_rawDescGZIP() []byte {
 	return file_checkpoint_proto_rawDescData
 }
 
-var file_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_checkpoint_proto_goTypes = []any{
-	(*Checkpoint)(nil),  // 0: custody.v1.Checkpoint
-	(*Cosignature)(nil), // 1: custody.v1.Cosignature
+	(*Checkpoint)(nil),   // 0: custody.v1.Checkpoint
+	(*Cosignature)(nil),  // 1: custody.v1.Cosignature
+	(*LogSignature)(nil), // 2: custody.v1.LogSignature
 }
 var file_checkpoint_proto_depIdxs = []int32{
 	1, // 0: custody.v1.Checkpoint.cosignatures:type_name -> custody.v1.Cosignature
@@ -207,7 +265,7 @@ func file_checkpoint_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_checkpoint_proto_rawDesc), len(file_checkpoint_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

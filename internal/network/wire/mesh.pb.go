@@ -7,11 +7,12 @@
 package wire
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -28,6 +29,7 @@ type Control struct {
 	Acknowledgements *Acknowledgements      `protobuf:"bytes,1,opt,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
 	Queries          *EnvelopeQueries       `protobuf:"bytes,2,opt,name=queries,proto3" json:"queries,omitempty"`
 	Cosignatures     []*SizedCosignature    `protobuf:"bytes,3,rep,name=cosignatures,proto3" json:"cosignatures,omitempty"`
+	LogSignature     *LogSignature          `protobuf:"bytes,15,opt,name=log_signature,json=logSignature,proto3" json:"log_signature,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -79,6 +81,13 @@ func (x *Control) GetQueries() *EnvelopeQueries {
 func (x *Control) GetCosignatures() []*SizedCosignature {
 	if x != nil {
 		return x.Cosignatures
+	}
+	return nil
+}
+
+func (x *Control) GetLogSignature() *LogSignature {
+	if x != nil {
+		return x.LogSignature
 	}
 	return nil
 }
@@ -411,11 +420,12 @@ const file_mesh_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"mesh.proto\x12\n" +
-	"custody.v1\x1a\x10checkpoint.proto\"\xcc\x01\n" +
+	"custody.v1\x1a\x10checkpoint.proto\"\x8b\x02\n" +
 	"\aControl\x12H\n" +
 	"\x10acknowledgements\x18\x01 \x01(\v2\x1c.custody.v1.AcknowledgementsR\x10acknowledgements\x125\n" +
 	"\aqueries\x18\x02 \x01(\v2\x1b.custody.v1.EnvelopeQueriesR\aqueries\x12@\n" +
-	"\fcosignatures\x18\x03 \x03(\v2\x1c.custody.v1.SizedCosignatureR\fcosignatures\"~\n" +
+	"\fcosignatures\x18\x03 \x03(\v2\x1c.custody.v1.SizedCosignatureR\fcosignatures\x12=\n" +
+	"\rlog_signature\x18\x0f \x01(\v2\x18.custody.v1.LogSignatureR\flogSignature\"~\n" +
 	"\x10Acknowledgements\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x14\n" +
 	"\x05sizes\x18\x02 \x03(\rR\x05sizes\x12\x18\n" +
@@ -458,19 +468,21 @@ var file_mesh_proto_goTypes = []any{
 	(*SyncRequest)(nil),      // 4: custody.v1.SyncRequest
 	(*SyncResponse)(nil),     // 5: custody.v1.SyncResponse
 	(*SyncedBlock)(nil),      // 6: custody.v1.SyncedBlock
-	(*Cosignature)(nil),      // 7: custody.v1.Cosignature
+	(*LogSignature)(nil),     // 7: custody.v1.LogSignature
+	(*Cosignature)(nil),      // 8: custody.v1.Cosignature
 }
 var file_mesh_proto_depIdxs = []int32{
 	1, // 0: custody.v1.Control.acknowledgements:type_name -> custody.v1.Acknowledgements
 	2, // 1: custody.v1.Control.queries:type_name -> custody.v1.EnvelopeQueries
 	3, // 2: custody.v1.Control.cosignatures:type_name -> custody.v1.SizedCosignature
-	7, // 3: custody.v1.SizedCosignature.cosignature:type_name -> custody.v1.Cosignature
-	6, // 4: custody.v1.SyncResponse.blocks:type_name -> custody.v1.SyncedBlock
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 3: custody.v1.Control.log_signature:type_name -> custody.v1.LogSignature
+	8, // 4: custody.v1.SizedCosignature.cosignature:type_name -> custody.v1.Cosignature
+	6, // 5: custody.v1.SyncResponse.blocks:type_name -> custody.v1.SyncedBlock
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_mesh_proto_init() }

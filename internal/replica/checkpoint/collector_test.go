@@ -1,7 +1,6 @@
 package checkpoint
 
 import (
-	"context"
 	"maps"
 	"slices"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/purlane/custody/internal/network/wire"
-	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/internal/tlog/cosign"
@@ -121,32 +119,6 @@ func TestResendCoversEveryHeadWithoutQuorum(t *testing.T) {
 	}
 }
 
-func TestIdleCheckpointIsRefreshedWithoutANewLogSignature(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		collector, _ := newTestCollector()
-		signCount := 0
-		var output Published
-		publisher := NewPublisher(collector, &output, func(_ context.Context, _ *wire.Checkpoint) ([]byte, error) {
-			signCount++
-			return []byte("signature"), nil
-		}, func(published *wire.Checkpoint) []byte {
-			oldest := min(published.Cosignatures[0].Timestamp, published.Cosignatures[4].Timestamp)
-			return []byte(string(published.LogSignature) + time.Unix(int64(oldest), 0).String())
-		})
-		go publisher.Run(t.Context())
-		go collector.Run(t.Context())
-		cosignHead(collector, 5)
-		for range 3 {
-			receiveFrom(collector, 5, 2, 3, 4, 5)
-			synctest.Wait()
-			if note, size := output.GetNote(); size != 5 || string(note) != "signature"+time.Now().String() || signCount != 1 {
-				t.Fatalf("published size %d cosigned at %s after %d log signatures, at %s", size, note, signCount, time.Now())
-			}
-			time.Sleep(time.Second)
-		}
-	})
-}
-
 // A verifier may reject a cosignature from the future, and with it the whole note.
 // A bank rejects one that is old.
 func TestFutureAndBackdatedCosignaturesAreNotPublished(t *testing.T) {
@@ -225,33 +197,6 @@ func TestPeerCausesOneVerificationForEachHead(t *testing.T) {
 		receiveFrom(collector, 5, 2, 3, 4)
 		time.Sleep(idleAge)
 		checkOnlyFirstIsVerified(time.Now().Add(-5 * time.Second))
-	})
-}
-
-func TestPublisherKeepsItsDeadlineWithFewSessions(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const blockInterval, blockCount = 5 * time.Millisecond, 200
-		collector, _ := newTestCollector()
-		sessionCount := 0
-		var output Published
-		publisher := NewPublisher(collector, &output, func(ctx context.Context, _ *wire.Checkpoint) ([]byte, error) {
-			sessionCount++
-			return nil, wait.SleepFor(ctx, roundTrip)
-		}, func(*wire.Checkpoint) []byte { return nil })
-		go publisher.Run(t.Context())
-		for size := uint64(1); size <= blockCount; size++ {
-			cosignHead(collector, size)
-			receiveFrom(collector, size, 2, 3, 4, 5)
-			time.Sleep(blockInterval)
-			synctest.Wait()
-			// The cosignatures take half of a round trip after finality.
-			if _, published := output.GetNote(); time.Duration(size-published)*blockInterval > 100*time.Millisecond+roundTrip*3/2 {
-				t.Fatalf("size %d is published when size %d is cosigned", published, size)
-			}
-		}
-		if sessionCount > 12 {
-			t.Errorf("the publisher ran %d sessions in one second, expected at most 12", sessionCount)
-		}
 	})
 }
 

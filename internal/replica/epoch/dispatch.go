@@ -39,7 +39,7 @@ func (e *Epoch) dispatchConnection(conn *transport.Conn) {
 	case transport.LaneConsensus:
 		e.consensusMesh.Serve(conn, peer, ordering.ConsensusHandler{Host: e.ordering})
 	case transport.LaneControl:
-		e.controlMesh.Serve(conn, peer, controlHandler{e.ordering, e.collector})
+		e.controlMesh.Serve(conn, peer, controlHandler{e.ordering, e.collector, e.publisher})
 	case transport.LaneEnvelopes:
 		e.envelopeMesh.Serve(conn, peer, ordering.EnvelopeHandler{Host: e.ordering})
 	case transport.LaneStatus:
@@ -85,6 +85,7 @@ func (e *Epoch) waitUntilCaughtUp(conn *transport.Conn) bool {
 type controlHandler struct {
 	ordering  *ordering.Host
 	collector *checkpoint.Collector
+	publisher *checkpoint.Publisher
 }
 
 func (h controlHandler) HandleConnection(peer protocol.PartyID, connected bool) {
@@ -101,6 +102,9 @@ func (h controlHandler) HandleFrame(peer protocol.PartyID, frame []byte) error {
 	}
 	for _, sized := range message.Cosignatures {
 		h.collector.Receive(peer, sized)
+	}
+	if message.LogSignature != nil {
+		h.publisher.Receive(peer, message.LogSignature)
 	}
 	return h.ordering.HandleControl(peer, &message)
 }

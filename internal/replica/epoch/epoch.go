@@ -141,7 +141,7 @@ func (e *Epoch) Run(ctx context.Context, listener net.Listener) error {
 			e.consensusMesh.Dial(ctx, e.identity, endpoints, logger, ordering.ConsensusHandler{Host: e.ordering})
 		},
 		func() {
-			e.controlMesh.Dial(ctx, e.identity, endpoints, logger, controlHandler{e.ordering, e.collector})
+			e.controlMesh.Dial(ctx, e.identity, endpoints, logger, controlHandler{e.ordering, e.collector, e.publisher})
 		},
 		func() {
 			e.envelopeMesh.Dial(ctx, e.identity, endpoints, logger, ordering.EnvelopeHandler{Host: e.ordering})

@@ -16,7 +16,6 @@ import (
 	"github.com/purlane/custody/internal/replica/checkpoint"
 	"github.com/purlane/custody/internal/replica/clientapi"
 	"github.com/purlane/custody/internal/replica/relay"
-	"github.com/purlane/custody/internal/tlog/cosign"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -39,7 +38,7 @@ func (e *Epoch) assembleSigning() {
 		OrderSeconds: prometheus.ObserverFunc(e.config.Stages.observeOrdering), Logger: e.config.Logger, Metrics: e.config.Metrics,
 	})
 	e.coordinator = coordinator.New(coordinator.Config{Logger: e.config.Logger, Metrics: e.config.Metrics})
-	e.publisher = checkpoint.NewPublisher(e.collector, e.config.Published, e.signCheckpoint, e.formatNote)
+	e.publisher = checkpoint.NewPublisher(e.collector, e.config.Published, logKey{e})
 }
 
 // runSigning refreshes cosignatures and publishes checkpoints until ctx ends.
@@ -58,23 +57,25 @@ func (e *Epoch) runSigning(ctx context.Context) {
 	}
 }
 
-func (e *Epoch) signCheckpoint(ctx context.Context, cosigned *wire.Checkpoint) ([]byte, error) {
-	logKey, found := e.config.Machine.GetLogKey()
+// logKey implements checkpoint.LogKey.
+type logKey struct{ epoch *Epoch }
+
+func (k logKey) GetPublicKey() ed25519.PublicKey { return k.epoch.getLogPublicKey() }
+
+func (k logKey) SignCheckpoint(ctx context.Context, cosigned *wire.Checkpoint) ([]byte, error) {
+	e := k.epoch
+	groupKey, found := e.config.Machine.GetLogKey()
 	if !found {
 		return nil, errors.New("the log key's ceremony has not finished")
 	}
 	head := receipt.Checkpoint{Origin: e.membership.Origin, Size: cosigned.Size, Root: [32]byte(cosigned.Root)}
-	return e.coordinator.SignCheckpoint(ctx, logKey, head.Body(), cosigned)
+	return e.coordinator.SignCheckpoint(ctx, groupKey, head.Body(), cosigned)
 }
 
 // getLogPublicKey returns nil until the log key's ceremony has finished.
 func (e *Epoch) getLogPublicKey() ed25519.PublicKey {
-	if logKey, found := e.config.Machine.GetLogKey(); found {
-		return logKey.PublicKey[:]
+	if groupKey, found := e.config.Machine.GetLogKey(); found {
+		return groupKey.PublicKey[:]
 	}
 	return nil
-}
-
-func (e *Epoch) formatNote(published *wire.Checkpoint) []byte {
-	return cosign.FormatNote(e.membership, e.getLogPublicKey(), published)
 }

@@ -1,0 +1,148 @@
+package checkpoint
+
+import (
+	"context"
+	"crypto/ed25519"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/platform/wait"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/protocoltest"
+	"github.com/purlane/custody/internal/tlog/cosign"
+	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
+)
+
+var logPrivateKey = protocoltest.DeriveKey("log")
+
+// testLogKey takes one round trip for a session.
+type testLogKey struct{ sessionCount atomic.Int32 }
+
+func (*testLogKey) GetPublicKey() ed25519.PublicKey { return protocoltest.GetPublicKey(logPrivateKey) }
+
+func (k *testLogKey) SignCheckpoint(ctx context.Context, cosigned *wire.Checkpoint) ([]byte, error) {
+	k.sessionCount.Add(1)
+	return signTree(cosigned.Size), wait.SleepFor(ctx, roundTrip)
+}
+
+func signTree(size uint64) []byte {
+	return ed25519.Sign(logPrivateKey, receipt.Checkpoint{Origin: cluster.Genesis.Origin, Size: size, Root: getRoot(size)}.Body())
+}
+
+type senderFunc func(frame []byte)
+
+func (f senderFunc) Send(_ protocol.PartySet, frame []byte) { f(frame) }
+
+// startPublishers runs one publisher for each of parties, which get each other's log
+// signatures after half of a round trip.
+func startPublishers(t *testing.T, parties protocol.PartySet, key LogKey) (publishers []*Publisher) {
+	for _, party := range parties.ListMembers() {
+		collector, _ := newTestCollector()
+		collector.config.Self, collector.config.CosignerKey = party, cluster.Secrets(party).CosignerKey
+		collector.config.Sender = senderFunc(func(frame []byte) {
+			var message wire.Control
+			assert.RequireNoError(t, transport.Unmarshal(frame, &message))
+			if message.LogSignature == nil {
+				return
+			}
+			for _, publisher := range publishers {
+				time.AfterFunc(roundTrip/2, func() { publisher.Receive(party, message.LogSignature) })
+			}
+		})
+		publishers = append(publishers, NewPublisher(collector, new(Published), key))
+	}
+	for _, publisher := range publishers {
+		go publisher.Run(t.Context())
+	}
+	return publishers
+}
+
+func addCosignedHead(publisher *Publisher, size uint64) {
+	publisher.collector.AddHead(size, getRoot(size))
+	receiveFrom(publisher.collector, size, 1, 2, 3, 4, 5)
+}
+
+func verifyNote(t *testing.T, publisher *Publisher) *receipt.SignedCheckpoint {
+	policy := assert.RequireValue(receipt.ParsePolicy(cosign.FormatPolicy(cluster.Genesis, publisher.logKey.GetPublicKey())))
+	note, _ := publisher.output.GetNote()
+	return assert.RequireValue(policy.VerifyCheckpoint(note))
+}
+
+func TestPublishersShareSessionsAndEachSufficesAlone(t *testing.T) {
+	const blockInterval, blockCount = 25 * time.Millisecond, 84
+	for parties, maxGap := range map[protocol.PartySet]time.Duration{
+		protocol.AllParties:                 slotDuration,
+		protocol.NewPartySet(1, 2, 3, 4, 5): 3 * slotDuration,
+		protocol.NewPartySet(4):             protocol.PartyCount * slotDuration,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			key := new(testLogKey)
+			publishers := startPublishers(t, parties, key)
+			for size := uint64(1); size <= blockCount; size++ {
+				for _, publisher := range publishers {
+					addCosignedHead(publisher, size)
+				}
+				time.Sleep(blockInterval)
+				synctest.Wait()
+				for _, publisher := range publishers {
+					if _, published := publisher.output.GetNote(); time.Duration(size-published)*blockInterval > maxGap+roundTrip*3/2 {
+						t.Fatalf("with %s, size %d is published when size %d is cosigned", parties, published, size)
+					}
+				}
+			}
+			// Each party runs one session at its start, and one in each of three cycles.
+			if actual, limit := int(key.sessionCount.Load()), 4*parties.Count(); actual > limit {
+				t.Errorf("%s ran %d sessions, expected at most %d", parties, actual, limit)
+			}
+			verifyNote(t, publishers[0])
+		})
+	}
+}
+
+func TestOnlyValidSignatureOnOwnCheckpointIsAdopted(t *testing.T) {
+	collector, _ := newTestCollector()
+	publisher := NewPublisher(collector, new(Published), new(testLogKey))
+	addCosignedHead(publisher, 5)
+	addCosignedHead(publisher, 7)
+	collector.AddHead(9, getRoot(9))
+	for step, test := range []struct {
+		peer                           protocol.PartyID
+		size, signedSize, expectedSize uint64
+	}{
+		{2, 5, 7, 0}, // invalid
+		{2, 5, 5, 0}, // a second attempt for one head
+		{3, 6, 6, 0}, // not a head
+		{3, 9, 9, 0}, // no quorum
+		{3, 7, 7, 7},
+		{4, 5, 5, 7}, // smaller
+	} {
+		publisher.Receive(test.peer, &wire.LogSignature{Size: test.size, Signature: signTree(test.signedSize)})
+		if _, size := publisher.output.GetNote(); size != test.expectedSize {
+			t.Fatalf("step %d: the published size is %d, expected %d", step, size, test.expectedSize)
+		}
+	}
+	verifyNote(t, publisher)
+}
+
+func TestIdleCheckpointIsRefreshedWithoutANewLogSignature(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		key := new(testLogKey)
+		publisher := startPublishers(t, protocol.NewPartySet(1), key)[0]
+		for range 3 {
+			addCosignedHead(publisher, 5)
+			time.Sleep(roundTrip)
+			synctest.Wait()
+			for _, cosignature := range verifyNote(t, publisher).Cosignatures {
+				if cosignature.Timestamp != uint64(time.Now().Unix()) || key.sessionCount.Load() != 1 {
+					t.Fatalf("a cosignature has time %d after %d sessions, expected %d and 1", cosignature.Timestamp, key.sessionCount.Load(), time.Now().Unix())
+				}
+			}
+			time.Sleep(time.Second)
+		}
+	})
+}
