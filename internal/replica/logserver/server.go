@@ -50,6 +50,7 @@ type Key struct {
 
 // Source is the replica's state. Its methods must be safe for concurrent use.
 type Source interface {
+	// IsReady reports whether the replica is caught up.
 	IsReady() bool
 	// GetPublished returns the latest published checkpoint, or nil.
 	GetPublished() (note []byte, size uint64)
@@ -89,8 +90,11 @@ type route struct {
 	path string
 	// cost is the estimated CPU time of a request, HTTP included.
 	cost time.Duration
-	// isAlwaysServed routes answer while the replica is not ready.
+	// isAlwaysServed routes answer without a published checkpoint.
 	isAlwaysServed bool
+	// needsCurrentState routes answer only while the replica is caught up. The others serve
+	// what a reader verifies against a checkpoint, whose cosignatures show its age.
+	needsCurrentState bool
 	// isBulk routes serve ranges of the log.
 	isBulk bool
 	// handle receives the percent-decoded rest of the path.
@@ -107,9 +111,9 @@ var routes = []route{
 	{path: "/chain-starts/", cost: proofCost, isBulk: true, handle: (*view).serveChainStarts},
 	{path: "/heads/", cost: tileCost, handle: (*view).serveKeyHeads},
 	{path: "/entry/", cost: baseCost, handle: (*view).serveEntry},
-	{path: "/lookup/request/", cost: tileCost, handle: (*view).serveRequestLookup},
-	{path: "/lookup/key/", cost: tileCost, handle: (*view).serveKeyLookup},
-	{path: "/keys", cost: keyListCost, handle: (*view).serveKeyList},
+	{path: "/lookup/request/", cost: tileCost, needsCurrentState: true, handle: (*view).serveRequestLookup},
+	{path: "/lookup/key/", cost: tileCost, needsCurrentState: true, handle: (*view).serveKeyLookup},
+	{path: "/keys", cost: keyListCost, needsCurrentState: true, handle: (*view).serveKeyList},
 	{path: "/proposals/", cost: keyListCost, handle: (*view).serveProposalList},
 	{path: "/status", cost: proofCost, isAlwaysServed: true, handle: (*view).serveStatus},
 	{path: "/history", cost: tileCost, isAlwaysServed: true, handle: (*view).serveHistory},
@@ -241,7 +245,7 @@ func (s *Server) computeResponse(request *http.Request, matched route, argument 
 	}
 	v := s.view.Load()
 	if !matched.isAlwaysServed {
-		if note, _ := v.source.GetPublished(); note == nil || !v.source.IsReady() || v.store.Err() != nil {
+		if note, _ := v.source.GetPublished(); note == nil || matched.needsCurrentState && !v.source.IsReady() || v.store.Err() != nil {
 			return response{}, errNotReady
 		}
 	}

@@ -143,7 +143,7 @@ func TestErrorsAreNotCacheable(t *testing.T) {
 	}
 }
 
-func TestOnlyStatusIsServedUntilReady(t *testing.T) {
+func TestPartyThatIsBehindServesOnlyVerifiableData(t *testing.T) {
 	log := newTestLog(t, 20)
 	note := log.publishSize(10)
 	if result := log.fetchPath(t, "/checkpoint", http.StatusOK, "no-store"); !bytes.Equal(result.body, note) || result.header.Get("Content-Type") != "text/plain; charset=utf-8" {
@@ -153,11 +153,19 @@ func TestOnlyStatusIsServedUntilReady(t *testing.T) {
 		t.Errorf("entry 19 is %x, expected %x", entry, log.entries[19])
 	}
 	log.fetchPath(t, "/proof/consistency/10/20", http.StatusOK, immutable)
+	verifiablePaths := strings.Fields("/checkpoint /tile/0/000.p/1 /tile/entries/000.p/1 /proof/inclusion/0/1 /entry/0")
+	statePaths := strings.Fields("/keys /lookup/key/key-0 /lookup/request/a")
 	for isReady, note := range map[bool][]byte{true: nil, false: note} {
 		log.source.setState(isReady, note, 10)
-		for path := range strings.FieldsSeq("/checkpoint /tile/0/000.p/1 /tile/entries/000.p/1 /proof/inclusion/0/1 /entry/0 /keys /lookup/key/key-0 /lookup/request/a") {
-			if log.fetchPath(t, path, http.StatusServiceUnavailable, "no-store").header.Get("Retry-After") == "" {
-				t.Errorf("503 for %s has no Retry-After", path)
+		for _, path := range slices.Concat(verifiablePaths, statePaths) {
+			result, expected := sendRequest(t, log.client, http.MethodGet, log.baseURL+path, ""), http.StatusServiceUnavailable
+			if note != nil && slices.Contains(verifiablePaths, path) {
+				expected = http.StatusOK
+			} else if result.header.Get("Retry-After") == "" || result.header.Get("Cache-Control") != "no-store" {
+				t.Errorf("%s has the headers %v, expected Retry-After and no-store", path, result.header)
+			}
+			if result.code != expected {
+				t.Errorf("%s has status %d with IsReady %t, expected %d", path, result.code, isReady, expected)
 			}
 		}
 		if report := decodeJSON[status.Report](t, log.fetchPath(t, "/status", http.StatusOK, "no-store")); report.Party != 4 || report.Ready != isReady {

@@ -15,13 +15,15 @@ const maxProofResponseSize = 16 << 10
 // by witness. A checkpoint satisfies the policy only if Err is nil. If both
 // Value and Err are set, Value reports the signatures that are valid.
 func (c *Client) FetchCheckpoints(ctx context.Context) []Answer[*receipt.SignedCheckpoint] {
-	return fetchFromAll(ctx, c, func(ctx context.Context, source *party) (*receipt.SignedCheckpoint, error) {
-		note, err := c.fetchPath(ctx, source, "/checkpoint", receipt.MaxNoteSize)
-		if err != nil {
-			return nil, err
-		}
-		return c.openCheckpoint(note)
-	})
+	return fetchFromAll(ctx, c, c.fetchCheckpoint)
+}
+
+func (c *Client) fetchCheckpoint(ctx context.Context, source *party) (*receipt.SignedCheckpoint, error) {
+	note, err := c.fetchPath(ctx, source, "/checkpoint", receipt.MaxNoteSize)
+	if err != nil {
+		return nil, err
+	}
+	return c.openCheckpoint(note)
 }
 
 // VerifyCheckpoint is Policy.VerifyCheckpoint with the client's cache.

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -84,6 +85,8 @@ func New(policy *receipt.Policy, options Options) (*Client, error) {
 		transport := http.DefaultTransport.(*http.Transport).Clone()
 		transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, maxIdleConnections
 		transport.MaxResponseHeaderBytes = 64 << 10
+		// Resuming saves the certificate chain and its verification on each further connection.
+		transport.TLSClientConfig = &tls.Config{ClientSessionCache: tls.NewLRUClientSessionCache(0)}
 		options.Transport = transport
 	}
 	checkpoints, err := lru.New[string, *receipt.SignedCheckpoint](checkpointCacheSize)

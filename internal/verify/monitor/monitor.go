@@ -36,9 +36,11 @@ type Config struct {
 	Metrics prometheus.Registerer
 }
 
-// Monitor is not safe for concurrent use. No goroutine outlives Run or RunPass.
+// Monitor is not safe for concurrent use. Only a request for a checkpoint can outlive
+// RunPass, until its timeout or the end of the context.
 type Monitor struct {
 	client    *logclient.Client
+	poller    *logclient.Poller
 	policy    *receipt.Policy
 	maxAge    time.Duration
 	directory *statedir.Directory // nil without a state directory
@@ -69,7 +71,7 @@ type Fork struct {
 
 // New returns a monitor that resumes from the state directory, if there is one.
 func New(config Config) (*Monitor, error) {
-	m := &Monitor{client: config.Client, policy: config.Client.GetPolicy(), maxAge: cmp.Or(config.MaxAge, DefaultMaxAge)}
+	m := &Monitor{client: config.Client, poller: config.Client.NewPoller(), policy: config.Client.GetPolicy(), maxAge: cmp.Or(config.MaxAge, DefaultMaxAge)}
 	var err error
 	if config.InitialCheckpoint != nil {
 		if m.accepted, err = m.client.VerifyCheckpoint(config.InitialCheckpoint); err != nil {
