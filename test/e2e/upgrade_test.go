@@ -5,64 +5,196 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"flag"
+	"fmt"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/dev/devnet"
+	"github.com/purlane/custody/internal/operator/clusterstatus"
+	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/verify/audit"
 	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
 	"github.com/purlane/custody/test/cluster"
 )
 
-// TestUpgradeFromRelease starts this build on the directory of a cluster of the
-// release that was killed under load. testdata/create-release-fixture.sh created it.
-func TestUpgradeFromRelease(t *testing.T) {
-	directory := extractArchive(t, "testdata/release.tar.zst")
-	runCustody := func(arguments ...string) {
-		t.Helper()
-		command := cluster.NewCommand(t, append(arguments, "--policy", "policy.txt")...)
-		command.Directory = directory
-		command.RequireSuccess(t)
-	}
-	runCustody("verify", "--payouts", "receipts.jsonl")
-	lines, err := os.ReadFile(filepath.Join(directory, "receipts.jsonl"))
-	cluster.RequireNoError(t, err)
+var secondFixture = flag.String("fixture-6d969cb", "testdata/6d969cb.tar.zst", "a result of testdata/create-6d969cb.sh")
 
+// upgradedCluster runs this build on the directory that an earlier version left.
+type upgradedCluster struct {
+	*cluster.Endpoint
+	t         *testing.T
+	directory string
+	// firstPolicy is the file with which the monitor and the audit ran before.
+	firstPolicy string
+	// servers holds the replica and then the signer of each party.
+	servers map[protocol.PartyID][]*devnet.Process
+}
+
+// TestUpgradeFrom0bf4ecd starts this build on a cluster of the first version that was
+// killed under load. testdata/create-0bf4ecd.sh created it.
+func TestUpgradeFrom0bf4ecd(t *testing.T) {
+	directory := extractArchive(t, "testdata/0bf4ecd.tar.zst")
 	running := cluster.Start(t, devnet.Options{Directory: directory, KeyCount: 2})
-	running.WaitForParties(t, protocol.AllParties)
-	sdk := running.NewClient(t, nil)
-	receipts := running.SignWithEveryKey(t)
-	for line := range bytes.Lines(lines) {
-		original := new(receipt.Receipt)
-		cluster.RequireNoError(t, json.Unmarshal(line, original))
-		receipts = append(receipts, original)
-
-		again, refusal := signRequest(t, sdk, getRequest(original))
-		requireSameEntry(t, running.Endpoint, original, again, refusal)
-		again, refusal = fetchReceipt(t, sdk, original.RequestID)
-		requireSameEntry(t, running.Endpoint, original, again, refusal)
+	c := &upgradedCluster{running.Endpoint, t, directory, "policy.txt", map[protocol.PartyID][]*devnet.Process{}}
+	for _, id := range protocol.AllParties.ListMembers() {
+		c.servers[id] = []*devnet.Process{running.GetParty(id).Replica, running.GetParty(id).Signers[0]}
 	}
-	// A row that this build encoded differently would get request_id_conflict.
-	runCustody("sign", "--gateway", running.Manifest.Gateway.URL, "--token-file", "gateway/token", "--out", "again.jsonl", "payouts.csv")
-	runCustody("monitor", "--state", "monitor", "--once", "--key", "key-0")
-	runCustody("audit", "--state", "audit")
+	c.checkUpgrade()
+}
 
-	wiped := protocol.NewPartySet(7)
-	running.KillParties(wiped)
-	cluster.RequireNoError(t, os.RemoveAll(filepath.Join(directory, "party-7", "data")))
-	running.StartParties(t, wiped)
-	running.WaitForParties(t, wiped)
-	running.CheckLogged(t, protocol.AllParties, receipts)
+// TestUpgradeFrom6d969cb does the same for the second version, after limits, three changes of
+// membership and a snapshot. It uses the configuration files unchanged.
+func TestUpgradeFrom6d969cb(t *testing.T) {
+	const basePort = 11300 // The log holds the addresses.
+	waitForPorts(t, basePort)
+	c := &upgradedCluster{t: t, directory: extractArchive(t, *secondFixture), firstPolicy: "first-policy.txt", servers: map[protocol.PartyID][]*devnet.Process{}}
+	manifest := &devnet.Manifest{
+		PolicyFile: filepath.Join(c.directory, "policy.txt"), GenesisFile: filepath.Join(c.directory, "genesis.json"),
+		KeyCount: 1, // key-1 signs only payouts.
+		Gateway:  devnet.GatewayManifest{URL: fmt.Sprint("http://127.0.0.1:", basePort), TokenFile: filepath.Join(c.directory, "gateway", "token")},
+	}
+	for i, party := range assert.RequireValue(config.LoadGenesis(manifest.GenesisFile)).Parties {
+		replicaDirectory, signerDirectory := fmt.Sprint("party-", i+1), fmt.Sprint("signer-", i+1)
+		if i == 6 {
+			replicaDirectory, signerDirectory = "successor", "successor"
+		}
+		c.servers[protocol.PartyID(i+1)] = []*devnet.Process{c.startServer("replica", replicaDirectory), c.startServer("signer", signerDirectory)}
+		manifest.Parties = append(manifest.Parties, devnet.PartyManifest{PublicURL: party.PublicURL})
+	}
+	c.startServer("gateway", "gateway")
+	c.Endpoint = cluster.NewEndpoint(t, manifest)
+	c.waitForParties()
+
+	// Before the snapshot, key-1 has signed EUR 60 of its daily total of 100. That counts for a day.
+	c.Sign(t, newEuroPayout("key-1", 4000))
+	expectedRemainder := uint64(0)
+	if time.Since(c.readFirstEntryTime()) > 23*time.Hour {
+		expectedRemainder = 6000
+	}
+	requireSignRefusal(t, c.Client, newEuroPayout("key-1", expectedRemainder+1), client.CodeLimitExceeded)
+	requireSignRefusal(t, c.Client, client.Request{RequestID: "cancelled", KeyID: "key-0", Message: []byte("message")}, client.CodeCancelled)
+	c.runCustody("verify", "--policy", "policy.txt", "cancellation.json")
+	for file, expected := range map[string]string{"signer-1/signer.key": "current\n", "party-1/signer.key": "retired\n"} {
+		if state := c.runCustody("setup", "check", "--policy", c.firstPolicy, file); state != expected {
+			t.Errorf("the state of %s is %q, expected %q", file, state, expected)
+		}
+	}
+	c.checkUpgrade()
+}
+
+// waitForPorts reserves the range from basePort as devnet.ReservePorts does, once no other test has it.
+func waitForPorts(t *testing.T, basePort int) {
+	for {
+		reservation, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", basePort+devnet.PortCount-1))
+		if err == nil {
+			t.Cleanup(func() { reservation.Close() })
+			return
+		}
+		cluster.RequireNoError(t, wait.SleepFor(t.Context(), time.Second))
+	}
+}
+
+func (c *upgradedCluster) startServer(role, subdirectory string) *devnet.Process {
+	path := filepath.Join(c.directory, subdirectory, role)
+	process := &devnet.Process{Name: subdirectory + " " + role, LogFile: path + ".log", Command: []string{cluster.GetBinary(c.t), role, "--config", path + ".toml"}}
+	cluster.RequireNoError(c.t, process.Start())
+	c.t.Cleanup(func() {
+		if c.t.Failed() {
+			c.t.Logf("end of the log of %s:\n%s", process.Name, process.ReadLogTail())
+		}
+		cluster.RequireNoError(c.t, process.Stop())
+	})
+	return process
+}
+
+func (c *upgradedCluster) runCustody(arguments ...string) string {
+	c.t.Helper()
+	command := cluster.NewCommand(c.t, arguments...)
+	command.Directory = c.directory
+	return command.RequireSuccess(c.t)
+}
+
+// waitForParties returns when every party has rejoined, has a signer and holds all old messages.
+func (c *upgradedCluster) waitForParties() {
+	membership := assert.RequireValue(config.LoadGenesis(c.Manifest.GenesisFile))
+	cluster.WaitUntil(c.t, "seven complete parties", func() error {
+		for _, party := range clusterstatus.FetchCluster(c.t.Context(), membership) {
+			if r := party.Report; r == nil || !r.Ready || r.Recovery != "rejoined" || r.SignerCount == 0 || r.Storage.MissingBlockCount > 0 {
+				return fmt.Errorf("%s reports %+v", party.Party, r)
+			}
+		}
+		return nil
+	})
+}
+
+func (c *upgradedCluster) killParties(parties ...protocol.PartyID) {
+	for _, id := range parties {
+		for _, server := range c.servers[id] {
+			server.Kill()
+		}
+	}
+}
+
+func (c *upgradedCluster) readReceipts() (receipts []*receipt.Receipt) {
+	for line := range bytes.Lines(assert.RequireValue(os.ReadFile(filepath.Join(c.directory, "receipts.jsonl")))) {
+		signed := new(receipt.Receipt)
+		cluster.RequireNoError(c.t, json.Unmarshal(line, signed))
+		receipts = append(receipts, signed)
+	}
+	return receipts
+}
+
+func (c *upgradedCluster) readFirstEntryTime() time.Time {
+	return time.UnixMilli(int64(assert.RequireValue(receipt.ParseRequestEntry(c.readReceipts()[0].Entry)).TimestampMS))
+}
+
+// checkUpgrade requires that the old receipts and the old states of a monitor and an audit still
+// work, and that a wiped party rebuilds the whole history.
+func (c *upgradedCluster) checkUpgrade() {
+	t := c.t
+	c.runCustody("verify", "--policy", "policy.txt", "--payouts", "receipts.jsonl")
+	c.waitForParties()
+	receipts := c.readReceipts()
+	for _, original := range receipts {
+		again, refusal := signRequest(t, c.Client, getRequest(original))
+		requireSameEntry(t, c.Endpoint, original, again, refusal)
+		again, refusal = fetchReceipt(t, c.Client, original.RequestID)
+		requireSameEntry(t, c.Endpoint, original, again, refusal)
+	}
+	receipts = append(receipts, c.SignWithEveryKey(t)...)
+	// A row that this build encoded differently would get request_id_conflict.
+	c.runCustody("sign", "--gateway", c.Manifest.Gateway.URL, "--token-file", "gateway/token", "--out", "again.jsonl", "payouts.csv")
+	c.runCustody("monitor", "--policy", c.firstPolicy, "--state", "monitor", "--once", "--key", "key-1")
+	var summary audit.Summary
+	cluster.RequireNoError(t, json.Unmarshal([]byte(c.runCustody("audit", "--policy", c.firstPolicy, "--state", "audit", "--json")), &summary))
+	if summary.ResumedSize == 0 {
+		t.Error("the audit did not resume from its stored state")
+	}
+
+	c.killParties(6)
+	cluster.RequireNoError(t, os.RemoveAll(filepath.Join(c.directory, "party-6", "data")))
+	cluster.RequireNoError(t, errors.Join(c.servers[6][0].Start(), c.servers[6][1].Start()))
+	c.waitForParties()
+	c.CheckLogged(t, protocol.AllParties, receipts)
 
 	// With two other parties down, a receipt needs the wiped one.
-	running.KillParties(protocol.NewPartySet(1, 2))
-	running.SignWithEveryKey(t)
-	running.KillParties(wiped)
-	runCustody("store", "check", "--config", "party-7/replica.toml")
+	c.killParties(4, 5)
+	c.SignWithEveryKey(t)
+	c.killParties(6)
+	for _, id := range []protocol.PartyID{5, 6} {
+		c.runCustody("store", "check", "--policy", "policy.txt", "--config", id.String()+"/replica.toml")
+	}
 }
 
 // extractArchive extracts the regular files of a .tar.zst file to a temporary

@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
-# Usage: create-release-fixture.sh CUSTODY_BINARY BASE_PORT >release.tar.zst
+# Usage: create-0bf4ecd.sh CUSTODY_BINARY BASE_PORT >0bf4ecd.tar.zst
 #
 # Archives a dev cluster that was killed under load, with its receipts and the state
-# of a monitor and an audit. Its secrets protect nothing. release.tar.zst was
-# created with the binary of commit 0bf4ecd.
+# of a monitor and an audit. Its secrets protect nothing. CUSTODY_BINARY is
+# that of commit 0bf4ecd.
 set -euo pipefail
 custody=$(realpath "$1") base_port=$2 directory=$(mktemp -d)
 trap 'rm -rf "$directory"' EXIT
