@@ -85,6 +85,18 @@ func TestSwitchSimulationFindsPlantedBugs(t *testing.T) {
 	}
 }
 
+func TestLivenessFindsPlantedBugs(t *testing.T) {
+	for _, m := range []mutation{
+		{"AbstentionEndsOnlyInStall", "recovery.go", "min(max(c.finalizedAt, quorumAt), expectedEnd)", "max(c.finalizedAt, quorumAt, expectedEnd)"},
+		{"RejoinNeedsFifthReport", "recovery.go", "rejoinReportCount || r.resumed", "rejoinReportCount"},
+		{"SuspicionIsNotEchoed", "term.go", "target = c.findSupportedTerm(protocol.WeakQuorum, 0)", ""},
+		{"CensorshipIsNotTimed", "timeout.go", "t.dueAt = min(t.dueAt, readyAt.Sub(c.start))", "_ = readyAt"},
+		{"NothingIsRetransmitted", "peer.go", "c.retransmitMissing(from, probe)", ""},
+	} {
+		t.Run(m.name, func(t *testing.T) { expectFailure(t, m, "TestLiveness") })
+	}
+}
+
 func TestDirectedTestsFindPlantedBugs(t *testing.T) {
 	for testName, m := range rareMutations {
 		t.Run(m.name, func(t *testing.T) { expectFailure(t, m, testName) })
@@ -106,7 +118,7 @@ func expectFailure(t *testing.T, m mutation, testName string) {
 	}
 	overlay := writeOverlay(t, m.file, strings.Replace(string(source), m.original, m.replacement, 1))
 	output, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", "^"+testName+"$", ".",
-		"-schedules", *mutationScheduleCount).CombinedOutput()
+		"-schedules", *mutationScheduleCount, "-liveness-schedules", *mutationScheduleCount).CombinedOutput()
 	failure := regexp.MustCompile(`--- FAIL: .*\n\s*(.*)`).FindSubmatch(output)
 	if failure == nil {
 		t.Fatalf("%s did not fail:\n%s", testName, output)

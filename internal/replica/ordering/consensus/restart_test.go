@@ -27,7 +27,7 @@ func ignoreTermChanges(s *simulation, faulty []*simHost, withholdsReports bool) 
 		case data[1] == typeProbe && (isFromFaulty || slices.Contains(faulty, to)):
 			probe := mustParse(data).(*Probe)
 			probe.TargetTerm = 0
-			s.queue.pushEvent(s.drawArrival(from, to), simEvent{host: to, from: from.id, data: probe.Marshal()})
+			s.deliverLate(from, to, probe.Marshal(), 0)
 			return false
 		}
 		return true

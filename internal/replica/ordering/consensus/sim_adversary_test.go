@@ -38,7 +38,8 @@ func (s *simulation) drawParties() protocol.PartySet {
 
 // drawOmission reports whether h withholds an acknowledgement, query or envelope.
 func (s *simulation) drawOmission(h *simHost) bool {
-	return s.adversary.parties.Contains(h.id) && s.drawBool(s.adversary.dropRate)
+	return s.adversary.parties.Contains(h.id) && s.drawBool(s.adversary.dropRate) ||
+		s.obstruction.parties.Contains(h.id) && s.drawBool(s.obstruction.omissionRate)
 }
 
 func (s *simulation) sendAsByzantine(h *simHost, message Outgoing) {

@@ -20,6 +20,8 @@ type simCounts struct {
 	schedules, beyondBound, blocks, terms, starts, rollbacks, staleStarts, rejoins, resumedVotes, doubleVotes, syncs uint64
 	// releasedVotes counts Finalize votes that an own Nullify vote had covered.
 	releasedVotes, upgrades uint64
+	// The highest latencies of the liveness mode, during and after the quorum's recovery.
+	maxRecoveryLatency, maxLatency time.Duration
 }
 
 func (c *simCounts) addCounts(other simCounts) {
@@ -36,6 +38,8 @@ func (c *simCounts) addCounts(other simCounts) {
 	c.resumedVotes += other.resumedVotes
 	c.doubleVotes += other.doubleVotes
 	c.syncs += other.syncs
+	c.maxRecoveryLatency = max(c.maxRecoveryLatency, other.maxRecoveryLatency)
+	c.maxLatency = max(c.maxLatency, other.maxLatency)
 }
 
 // partyHistory spans all incarnations and disks of one honest party.

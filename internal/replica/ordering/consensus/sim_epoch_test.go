@@ -76,7 +76,8 @@ func TestEpochSimulation(t *testing.T) {
 				}()
 				if s := newSchedule(*firstSeed + offset); s.checker.counts.upgrades == 0 {
 					prepareSchedule(s)
-					s.runSchedule()
+					s.runFaults()
+					s.checkProgress()
 				}
 			})
 		}

@@ -133,7 +133,7 @@ func (h *simHost) takeMempoolOutput() {
 	h.markComplete(output.Blocks)
 	for _, message := range output.Messages {
 		for _, peer := range s.hosts {
-			if message.To.Contains(peer.id) && !s.drawOmission(h) {
+			if message.To.Contains(peer.id) && !s.obstruction.isWithheld(h, peer) && !s.drawOmission(h) {
 				h.sendReliably(peer, func() { peer.receiveMempoolMessage(h, message) })
 			}
 		}

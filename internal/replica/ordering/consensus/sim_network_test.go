@@ -139,10 +139,11 @@ type simulation struct {
 	// lastHeight, unless it is 0, ends the epoch: no host stores a later block.
 	lastHeight int
 
-	checker   checker
-	adversary adversary
-	envelopes []*simEnvelope
-	client    simClient
+	checker     checker
+	adversary   adversary
+	obstruction obstruction
+	envelopes   []*simEnvelope
+	client      simClient
 	// intercept, if set, returns false to drop a message.
 	intercept func(from, to *simHost, data []byte) bool
 	// onVote, if set, is called after a host has stored or sent a vote for the first time.

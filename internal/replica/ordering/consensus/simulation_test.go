@@ -192,13 +192,17 @@ func (s *schedule) injectFault() {
 	}
 }
 
-// removeFaults ends the faults of the network, and leaves as few as five honest parties
-// running. It returns those.
-func (s *schedule) removeFaults() []*simHost {
+// healNetwork ends the faults of the network and the disks.
+func (s *schedule) healNetwork() {
 	s.logf("healed")
 	s.healed, s.onVote = true, nil
 	s.network = networkConditions{delay: s.baseDelay, jitter: s.baseDelay / 2}
 	s.diskDelay, s.storeDelay = time.Millisecond, 5*time.Millisecond
+}
+
+// removeFaults heals the network, and leaves as few as five honest parties running. It returns those.
+func (s *schedule) removeFaults() []*simHost {
+	s.healNetwork()
 	if s.drawBool(0.2) {
 		for _, h := range s.hosts {
 			h.simulateCrash()
@@ -225,7 +229,7 @@ func (s *schedule) removeFaults() []*simHost {
 	return honest
 }
 
-func (s *schedule) runSchedule() {
+func (s *schedule) runFaults() {
 	s.runFor(s.drawDuration(time.Second))
 	faultGap := s.drawMilliseconds(60, 300, 600)
 	for range 2 + s.random.IntN(9) {
@@ -240,7 +244,6 @@ func (s *schedule) runSchedule() {
 		s.injectFault()
 	}
 	s.runFor(s.drawDuration(faultGap))
-	s.checkProgress()
 }
 
 // checkProgress heals the network, and requires that the cluster orders and signs again.
@@ -264,17 +267,17 @@ func (s *schedule) checkProgress() {
 		return s.envelopes[envelope].signedAt != 0
 	}
 	if !s.runUntil(progressTimeout, hasProgressed) {
-		report := "no progress after healing"
-		for _, h := range honest {
-			report += fmt.Sprintf("\n%s at height %d: %+v", h.id, len(h.chain), h.core.GetStatus())
-		}
-		panic(report)
+		panic("no progress after healing" + describeHosts(honest))
 	}
 }
 
-// runSchedule returns an error if the schedule violates a property.
-func runSchedule(seed uint64) (counts simCounts, err error) {
+func runSchedule(seed uint64) (simCounts, error) {
 	s := newSchedule(seed)
+	return s.runChecked(seed, s.checkProgress)
+}
+
+// runChecked runs the faults and then checkEnd. It returns an error if a property is violated.
+func (s *schedule) runChecked(seed uint64, checkEnd func()) (counts simCounts, err error) {
 	defer func() {
 		counts = s.checker.counts
 		counts.schedules = 1
@@ -287,23 +290,29 @@ func runSchedule(seed uint64) (counts simCounts, err error) {
 			err = fmt.Errorf("seed %d at %s: %v", seed, s.now, violation)
 		}
 	}()
-	s.runSchedule()
+	s.runFaults()
+	checkEnd()
 	return counts, nil
 }
 
-func TestSimulation(t *testing.T) {
+func TestSimulation(t *testing.T) { runSchedules(t, *scheduleCount, runSchedule) }
+
+// runSchedules runs scheduleCount seeds on all cores, or stops after maxFailureCount failures.
+func runSchedules(t *testing.T, scheduleCount uint64, runSeed func(seed uint64) (simCounts, error)) {
+	const maxFailureCount = 20
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	var (
-		startedCount atomic.Uint64
-		workers      sync.WaitGroup
-		mutex        sync.Mutex
-		total        simCounts
+		startedCount, failureCount atomic.Uint64
+		workers                    sync.WaitGroup
+		mutex                      sync.Mutex
+		total                      simCounts
 	)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for index := startedCount.Add(1) - 1; index < *scheduleCount && !t.Failed(); index = startedCount.Add(1) - 1 {
-				counts, err := runSchedule(*firstSeed + index)
+			for index := startedCount.Add(1) - 1; index < scheduleCount && failureCount.Load() < maxFailureCount; index = startedCount.Add(1) - 1 {
+				counts, err := runSeed(*firstSeed + index)
 				if err != nil {
+					failureCount.Add(1)
 					t.Error(err)
 				}
 				mutex.Lock()

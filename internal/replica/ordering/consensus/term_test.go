@@ -265,3 +265,14 @@ func TestBranchBeyondBlockWindowIsBackfilledIfSyncStalls(t *testing.T) {
 		t.Errorf("%d blocks were delivered, expected %d", len(f.finalized), len(blocks))
 	}
 }
+
+func TestTermsThatEndedWithoutTimeoutRaiseNoMargin(t *testing.T) {
+	f := newFixture(t)
+	for term := uint64(2); term < 7; term++ {
+		f.receiveMessage(1, makeCertificate(makeNullifySubject(nil, term)))
+	}
+	f.restartCore()
+	if margin := f.core.getMargin(); margin != timeoutMargin {
+		t.Errorf("the margin is %s, expected %s", margin, timeoutMargin)
+	}
+}

@@ -44,7 +44,7 @@ type timing struct {
 	// pauseEndedAt is when the host last ran again after missing a deadline, or zero.
 	pauseEndedAt instant
 
-	termsSinceFinalization int
+	timeoutsSinceFinalization int
 	// countedUntil holds, at index i-1, the end of the window that began when party i
 	// was last replaced for a timeout although it was running.
 	countedUntil [protocol.PartyCount]instant
@@ -85,8 +85,8 @@ func (c *Core) updateDueTime() {
 }
 
 // getMargin returns timeoutMargin with its back-off, which rests only on evidence that the
-// faulty parties cannot make: a third leader that timed out, or a third term in a row that
-// finalized nothing.
+// faulty parties cannot make: a third running leader that timed out, or a third timeout
+// without a finalization.
 func (c *Core) getMargin() time.Duration {
 	t := &c.timing
 	replacedCount := 0
@@ -96,7 +96,7 @@ func (c *Core) getMargin() time.Duration {
 		}
 	}
 	marginBackoff := min(max(replacedCount-protocol.MaxFaulty, 0), maxMarginBackoff)
-	stallBackoff := min(max(t.termsSinceFinalization-protocol.MaxFaulty, 0), maxStallBackoff)
+	stallBackoff := min(max(t.timeoutsSinceFinalization-protocol.MaxFaulty, 0), maxStallBackoff)
 	delays := stepFinalization * t.getDelay()
 	return max(timeoutMargin<<marginBackoff, (delays+timeoutMargin)<<stallBackoff-delays)
 }
@@ -106,15 +106,17 @@ func (c *Core) getStepTimeout(step time.Duration) time.Duration {
 	return step*c.timing.getDelay() + c.getMargin()
 }
 
-// countTermChange is called just before this party leaves its term. If it has timed
-// out on a leader that is running, its timeout may be too short for the present load.
+// countTermChange is called just before this party leaves its term. Only a term in which
+// it has just timed out suggests that its timeout is too short for the present load.
 func (c *Core) countTermChange() {
+	if c.now >= c.term.timedOutUntil {
+		return
+	}
 	t, leader := &c.timing, GetLeader(c.certifiedView)
-	isRunning := leader == c.self || c.isVoting(leader) && c.now < c.peers[leader].heardAt+c.getStepTimeout(stepFinalization)
-	if isRunning && c.now < c.term.timedOutUntil {
+	if leader == c.self || c.isVoting(leader) && c.now < c.peers[leader].heardAt+c.getStepTimeout(stepFinalization) {
 		t.countedUntil[leader-1] = c.now + marginBackoffWindow
 	}
-	t.termsSinceFinalization++
+	t.timeoutsSinceFinalization++
 }
 
 func (c *Core) isLeaderSuspected() bool {
