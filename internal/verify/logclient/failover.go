@@ -26,6 +26,9 @@ type Sources struct {
 	Preferred receipt.WitnessSet
 	// PreferredOnly excludes all other parties, and retries.
 	PreferredOnly bool
+	// HedgeDelay is the time after which the next party is asked too. It defaults to a
+	// tenth of the client's timeout.
+	HedgeDelay time.Duration
 }
 
 type outcome[Value any] struct {
@@ -63,7 +66,7 @@ func fetchFromAny[Value any](ctx context.Context, c *Client, sources Sources, fe
 	failures := make([]error, len(c.policy.Witnesses))
 	candidates := c.orderParties(sources)
 	for round := 1; ; round++ {
-		value, found := fetchWithHedging(ctx, candidates, c.timeout/10, failures, fetch)
+		value, found := fetchWithHedging(ctx, candidates, cmp.Or(sources.HedgeDelay, c.timeout/10), failures, fetch)
 		if found {
 			return value, nil
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/purlane/custody/internal/protocol/status"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -22,6 +23,8 @@ type polledParty struct {
 	isOpen bool
 	// responseTime is that of its last valid answer, or the client's timeout without one.
 	responseTime time.Duration
+	// hasTimedOut is true if its last request has, so no poll waits for the next one.
+	hasTimedOut bool
 }
 
 type pollResult struct {
@@ -50,13 +53,16 @@ func (p *Poller) PollCheckpoints(ctx context.Context) []Answer[*receipt.SignedCh
 	for witness := range answers {
 		answers[witness].Err = errNoURL
 	}
-	// dueTimes has the open requests of this poll.
+	// dueTimes has the open requests that the poll waits for even after a quorum.
 	dueTimes := make(map[*party]time.Time)
 	for source, polled := range p.parties {
 		answers[source.witness].Err = errStraggler
-		if !polled.isOpen {
+		if polled.isOpen {
+			continue
+		}
+		p.openRequest(ctx, source)
+		if !polled.hasTimedOut {
 			dueTimes[source] = time.Now().Add(2 * polled.responseTime)
-			p.openRequest(ctx, source)
 		}
 	}
 	var answered receipt.WitnessSet
@@ -84,7 +90,7 @@ func (p *Poller) PollCheckpoints(ctx context.Context) []Answer[*receipt.SignedCh
 	return answers
 }
 
-// computeDeadline gives each open request of this poll a twentieth of the timeout after it is
+// computeDeadline gives each request in dueTimes a twentieth of the timeout after it is
 // due, which covers one retransmission. The wait after the quorum is at most a fifth.
 func (p *Poller) computeDeadline(quorumAt time.Time, dueTimes map[*party]time.Time) time.Time {
 	var delay time.Duration
@@ -105,8 +111,17 @@ func (p *Poller) openRequest(ctx context.Context, source *party) {
 
 func (p *Poller) closeRequest(result pollResult) {
 	polled := p.parties[result.source]
-	polled.isOpen = false
+	polled.isOpen, polled.hasTimedOut = false, result.responseTime >= p.client.timeout
 	if result.answer.Err == nil {
 		polled.responseTime = result.responseTime
 	}
+}
+
+// GetHedgeDelay returns a Sources.HedgeDelay for responses about as small as a checkpoint.
+func (p *Poller) GetHedgeDelay() time.Duration {
+	var responseTimes []time.Duration
+	for _, polled := range p.parties {
+		responseTimes = append(responseTimes, polled.responseTime)
+	}
+	return min(2*status.GetMedian(responseTimes)+p.client.timeout/100, p.client.timeout/10)
 }

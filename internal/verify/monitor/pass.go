@@ -58,7 +58,7 @@ func orderBySize(a, b *receipt.SignedCheckpoint) (smaller, larger *receipt.Signe
 func (p *pass) compareWithAccepted(other *receipt.SignedCheckpoint) comparison {
 	smaller, larger := orderBySize(other, p.accepted)
 	// Only a party that serves a checkpoint without a quorum can know its tree.
-	sources := logclient.Sources{PreferredOnly: p.policy.CheckSignatures(larger) != nil}
+	sources := logclient.Sources{PreferredOnly: p.policy.CheckSignatures(larger) != nil, HedgeDelay: p.poller.GetHedgeDelay()}
 	for witness, answer := range p.answers {
 		isAtLeastAsLarge := answer.Err == nil && answer.Value.Size >= larger.Size && !sources.PreferredOnly
 		if isAtLeastAsLarge || answer.Value != nil && answer.Value.Checkpoint == larger.Checkpoint {
