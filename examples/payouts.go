@@ -3,7 +3,8 @@ package examples
 
 import _ "embed"
 
-// PayoutsCSV is a sample payout file for the keys key-0 to key-9.
+// PayoutsCSV is a sample payout file for the keys key-0 to key-9 and the bank BANKDEFF.
+// Its accounts are invented.
 //
 //go:embed payouts.csv
 var PayoutsCSV []byte

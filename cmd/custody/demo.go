@@ -25,7 +25,7 @@ type demoCommand struct{}
 
 func (*demoCommand) Help() string {
 	return "Starts seven parties and a gateway on free ports of 127.0.0.1, in a temporary directory. " +
-		"It then runs `custody sign` on a sample payout file, `custody verify` and `custody audit`, and removes everything."
+		"It then runs `custody sign` on a sample payout file, `custody verify`, `custody audit` and `custody bank accept`, and removes everything."
 }
 
 func (*demoCommand) Run(ctx context.Context, logger *slog.Logger) (err error) {
@@ -58,16 +58,21 @@ func (*demoCommand) Run(ctx context.Context, logger *slog.Logger) (err error) {
 	if err := os.WriteFile(filepath.Join(directory, "payouts.csv"), examples.PayoutsCSV, 0o600); err != nil {
 		return err
 	}
+	if err := os.WriteFile(filepath.Join(directory, "bank-keys.txt"), fmt.Appendf(nil, "key-{0..%d}\n", demoKeyCount-1), 0o600); err != nil {
+		return err
+	}
 	for _, arguments := range [][]string{
 		{"sign", "--gateway", network.GetManifest().Gateway.URL, "--token-file", "gateway/token", "--out", "receipts.jsonl", "payouts.csv"},
 		{"verify", "--policy", "policy.txt", "receipts.jsonl"},
 		{"audit", "--policy", "policy.txt"},
+		{"bank", "init", "--state", "ledger", "--policy", "policy.txt", "--bank", "BANKDEFF", "--keys", "bank-keys.txt", "--no-earlier-payments"},
+		{"bank", "accept", "--state", "ledger", "--last-batch", "0", "receipts.jsonl"},
 	} {
 		if err := runDemoStep(ctx, directory, arguments); err != nil {
 			return err
 		}
 	}
-	fmt.Println("\nEvery payout has a verified receipt, and the log is sound. For a cluster that stays up, run: custody dev --dir DIR")
+	fmt.Println("\nEvery payout has a verified receipt, the log is sound, and the bank has accepted each payout once. For a cluster that stays up, run: custody dev --dir DIR")
 	return nil
 }
 

@@ -32,6 +32,7 @@ type commandLine struct {
 	Verify    verifyCommand    `cmd:"" group:"payouts" help:"Verify a file of receipts, offline."`
 	Sign      signCommand      `cmd:"" group:"payouts" help:"Sign a payout file and write its receipts."`
 	Cancel    cancelCommand    `cmd:"" group:"payouts" help:"Make sure that a request ID is never signed, or get its receipt."`
+	Bank      bankCommand      `cmd:"" group:"payouts" help:"Decide which receipts a bank pays, and pay each payout once."`
 	Reconcile reconcileCommand `cmd:"" group:"payouts" help:"Compare receipts with a day or a range of the log, and total them."`
 
 	// Commands of the group "log".

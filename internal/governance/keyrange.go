@@ -46,8 +46,8 @@ func compressKeyIDs(keyIDs []string) []string {
 	return patterns
 }
 
-// expandKeyPatterns returns the validated key IDs that the patterns name.
-func expandKeyPatterns(patterns []string) ([]string, error) {
+// ExpandKeyPatterns returns the validated key IDs that the patterns name.
+func ExpandKeyPatterns(patterns []string) ([]string, error) {
 	var keyIDs []string
 	for _, pattern := range patterns {
 		expansion := []string{pattern}

@@ -234,7 +234,7 @@ func parseOperation(input *cryptobyte.String) (Operation, error) {
 		operation.Parties, err = readValidParties(input)
 	}
 	if err == nil {
-		operation.keyIDs, err = expandKeyPatterns(operation.KeyPatterns)
+		operation.keyIDs, err = ExpandKeyPatterns(operation.KeyPatterns)
 	}
 	return operation, err
 }

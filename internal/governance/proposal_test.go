@@ -138,7 +138,7 @@ func TestKeyRangesPreserveIDsAndOrder(t *testing.T) {
 				keyIDs = append(keyIDs, fmt.Sprintf("%s%0*d", prefix, width, first+i))
 			}
 		}
-		if expanded, err := expandKeyPatterns(compressKeyIDs(keyIDs)); err != nil || !slices.Equal(expanded, keyIDs) {
+		if expanded, err := ExpandKeyPatterns(compressKeyIDs(keyIDs)); err != nil || !slices.Equal(expanded, keyIDs) {
 			t.Fatalf("%q expands to %q, error %v", compressKeyIDs(keyIDs), expanded, err)
 		}
 	})

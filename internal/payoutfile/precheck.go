@@ -43,7 +43,7 @@ func (r *signingRun) checkRow(ctx context.Context, row *batchRow, payout *receip
 		// A logged row is sent as any other, which compares its message.
 		_, err := r.options.Signer.GetReceipt(ctx, row.RequestID)
 		switch problem := client.AsError(err); {
-		case err == nil, problem.Code == codeArchived:
+		case err == nil, problem.Code == client.CodeArchived:
 		case problem.Code == client.CodeNotFound:
 			row.refusal = client.Errorf(client.CodeInvalidRequest, "%w, so no bank may pay the row, and it was not sent", dateErr)
 			return nil
@@ -83,5 +83,3 @@ func checkFirstPayout(signed *receipt.Receipt, replacement *receipt.Payout) erro
 	}
 	return replacement.CheckReplaces(&first)
 }
-
-const codeArchived client.Code = "archived"

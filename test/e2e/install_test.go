@@ -52,8 +52,8 @@ func TestInstalledBinariesRunDemo(t *testing.T) {
 	for _, binary := range []string{filepath.Join(installed, "custody"), releasedBinary} {
 		directory := t.TempDir()
 		output := cluster.Command{Arguments: []string{binary, "demo"}, Directory: directory, Environment: []string{"TMPDIR=" + directory}}.RequireSuccess(t)
-		if !strings.Contains(output, "receipts are valid") || !strings.Contains(output, "is sound") {
-			t.Errorf("%s demo does not report its verification and audit:\n%s", binary, output)
+		if !strings.Contains(output, "receipts are valid") || !strings.Contains(output, "is sound") || !strings.Contains(output, "12 accepted, 0 accepted earlier, 0 rejected") {
+			t.Errorf("%s demo does not report its verification, audit and batch:\n%s", binary, output)
 		}
 		if remaining, err := os.ReadDir(directory); err != nil || len(remaining) > 0 {
 			t.Errorf("%s demo left %v, %v", binary, remaining, err)

@@ -54,10 +54,11 @@ type Line struct {
 	text         []byte
 }
 
-type batch struct {
-	lines     []Line
-	byteCount int
-	done      chan struct{}
+type batch[Inspection any] struct {
+	lines       []Line
+	inspections []Inspection
+	byteCount   int
+	done        chan struct{}
 }
 
 // resultSyntax matches a response of POST /v1/cancel.
@@ -80,13 +81,14 @@ func (l *Line) parseText() error {
 	return err
 }
 
-func (b *batch) verifyLines(verifier *receipt.Verifier) {
+func (b *batch[Inspection]) verifyLines(verifier *receipt.Verifier, inspect func(*Line) Inspection) {
 	defer close(b.done)
 	var lines []*Line
 	var receipts []*receipt.Receipt
 	for i := range b.lines {
 		line := &b.lines[i]
-		if line.Err = line.parseText(); line.Cancellation != nil {
+		line.Err = line.parseText()
+		if line.Cancellation != nil {
 			line.Err = verifier.VerifyCancellation(line.Cancellation)
 		} else if line.Err == nil {
 			lines, receipts = append(lines, line), append(receipts, &line.Receipt)
@@ -95,40 +97,53 @@ func (b *batch) verifyLines(verifier *receipt.Verifier) {
 	for i, err := range verifier.VerifyBatch(receipts) {
 		lines[i].Err = err
 	}
+	b.inspections = make([]Inspection, len(b.lines))
+	for i := range b.lines {
+		b.inspections[i] = inspect(&b.lines[i])
+	}
 }
 
 // VerifyLines verifies the receipts of input on all cores, in bounded memory,
 // and calls visit for each in input order. It returns only errors of reading and
 // of visit.
 func VerifyLines(ctx context.Context, verifier *receipt.Verifier, input io.Reader, visit func(*Line) error) error {
+	return InspectLines(ctx, verifier, input, func(*Line) struct{} { return struct{}{} }, func(line *Line, _ *struct{}) error { return visit(line) })
+}
+
+// InspectLines is VerifyLines, and also calls inspect for each line, on all cores.
+func InspectLines[Inspection any](ctx context.Context, verifier *receipt.Verifier, input io.Reader,
+	inspect func(*Line) Inspection, visit func(*Line, *Inspection) error,
+) error {
 	// lineOverhead bounds the number of short lines in a batch.
 	const lineOverhead = 512
-	var running []*batch
+	var running []*batch[Inspection]
 	var visitErr error
 	finishOldest := func() {
 		<-running[0].done
 		for i := 0; i < len(running[0].lines) && visitErr == nil; i++ {
-			visitErr = visit(&running[0].lines[i])
+			visitErr = visit(&running[0].lines[i], &running[0].inspections[i])
 		}
 		running[0], running = nil, running[1:]
 	}
-	current := &batch{}
+	current := new(batch[Inspection])
 	startCurrent := func() {
 		if len(running) == 2*runtime.GOMAXPROCS(0) {
 			finishOldest()
 		}
 		current.done = make(chan struct{})
-		go current.verifyLines(verifier)
-		running, current = append(running, current), &batch{}
+		go current.verifyLines(verifier, inspect)
+		running, current = append(running, current), new(batch[Inspection])
 	}
 	err := ScanLines(input, func(lineNumber int, text []byte) error {
 		current.lines = append(current.lines, Line{Number: lineNumber, text: bytes.Clone(text)})
-		if current.byteCount += len(text) + lineOverhead; current.byteCount >= batchSize {
+		current.byteCount += len(text) + lineOverhead
+		if current.byteCount >= batchSize {
 			startCurrent()
 		}
 		return cmp.Or(visitErr, ctx.Err())
 	})
-	for startCurrent(); len(running) > 0; {
+	startCurrent()
+	for len(running) > 0 {
 		finishOldest()
 	}
 	return cmp.Or(err, visitErr)

@@ -32,13 +32,10 @@ function createPartyCard(peer, className, state, details, roles = []) {
     createElement("small", "roles", roles.filter(Boolean).join(" · ")));
 }
 
-// A party that misses a whole quorum cannot tell their outage from its own.
-const isCutOff = (report) => report.problems.filter(({ cause }) => cause === "unreachable").length >= quorum;
-
 function showParties(report) {
   setChildren("parties", ...report.peers.map((peer) => {
     const problem = report.problems.find(({ party }) => party === peer.party);
-    if (isCutOff(report) && problem?.cause === "unreachable") return createPartyCard(peer, "unknown", "Not reached", ["Replica unknown", "Signers unknown"]);
+    if (report.cut_off && problem?.cause === "unreachable") return createPartyCard(peer, "unknown", "Not reached", ["Replica unknown", "Signers unknown"]);
     const details = problem?.cause === "unreachable" ? ["Replica silent", "Signers unknown"]
       : [peer.ready ? "Replica up" : "Replica not voting", formatCount(peer.signer_count, "signer")];
     const roles = [peer.party === report.leader && "Leader", peer.party === report.party && "This page"];
@@ -47,7 +44,8 @@ function showParties(report) {
 }
 
 function createHeadline(report) {
-  if (isCutOff(report)) {
+  if (report.phase !== "member") return createVerdict("unknown", "This party takes no part in signing now", `${report.summary}. Open another party's page for the state of the cluster.`);
+  if (report.cut_off) {
     const reachedCount = report.peers.length - 1 - report.problems.filter(({ cause }) => cause === "unreachable").length;
     return createVerdict("unknown", reachedCount === 0 ? "This party reaches no other party" : `This party reaches only ${reachedCount} of the other parties`,
       "It may be cut off from them, so it does not know whether the cluster can sign. Open another party's page, and do not reissue payouts.");

@@ -1,0 +1,216 @@
+package bank
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/protocol/protocoltest"
+	"github.com/purlane/custody/internal/verify/logclient"
+	"github.com/purlane/custody/internal/verify/logclient/logtest"
+	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
+)
+
+const (
+	ownBank, otherBank = "BANKDEFF", "BANKGB2L"
+	ownKeys            = "key-{0..2}\n"
+)
+
+var (
+	startTime = time.Date(2040, time.March, 1, 0, 0, 0, 0, time.UTC)
+	payoutKey = protocoltest.DeriveKey("payout")
+)
+
+// service stands for the cluster. It has a clock that each payout advances, and gives
+// each entry a checkpoint of its own.
+type service struct {
+	*logtest.Cluster
+	now   time.Time
+	voids governance.Voids
+}
+
+func newService(t testing.TB) *service {
+	return &service{Cluster: logtest.NewCluster(t), now: startTime}
+}
+
+func (s *service) signMessage(submitterID, requestID, keyID string, message []byte) *receipt.Receipt {
+	s.now = s.now.Add(time.Second)
+	salt := make([]byte, receipt.SaltSize)
+	entry := (&receipt.RequestEntry{
+		TimestampMS: uint64(s.now.UnixMilli()), PublicKey: [32]byte(protocoltest.GetPublicKey(payoutKey)), Commitment: receipt.ComputeCommitment(salt, message),
+		KeyID: []byte(keyID), RequestID: []byte(requestID), SubmitterID: []byte(submitterID),
+	}).Append(nil)
+	return &receipt.Receipt{
+		RequestID: requestID, KeyID: keyID, Message: message, Salt: salt, Signature: ed25519.Sign(payoutKey, message), Entry: entry,
+		Proof: receipt.Proof{Checkpoint: s.SignCheckpoint(1, receipt.HashLeaf(entry), logtest.Quorum, s.now)},
+	}
+}
+
+type payoutEdit = func(*receipt.Payout)
+
+// signAs logs a payout that ownBank pays, unless edits change that.
+func (s *service) signAs(submitterID, requestID string, edits ...payoutEdit) *receipt.Receipt {
+	payout := receipt.Payout{RequestID: requestID, KeyID: "key-0", Beneficiary: "A", Account: "DE89370400440532013000", ExecutingBank: ownBank,
+		Amount: receipt.Amount{Currency: receipt.Currency{'E', 'U', 'R'}, MinorUnits: 100}}
+	for _, edit := range edits {
+		edit(&payout)
+	}
+	return s.signMessage(submitterID, requestID, payout.KeyID, assert.RequireValue(payout.BuildMessage()))
+}
+
+func (s *service) signPayout(requestID string, edits ...payoutEdit) *receipt.Receipt {
+	return s.signAs("backend", requestID, edits...)
+}
+
+func (s *service) signReplacement(requestID string, first *receipt.Receipt, edits ...payoutEdit) *receipt.Receipt {
+	signed := s.signPayout(requestID, append(edits, func(p *receipt.Payout) { p.Replaces = first.RequestID })...)
+	signed.Replaced = new(*first)
+	signed.Replaced.Replaced = nil
+	return signed
+}
+
+func setBank(name string) payoutEdit { return func(p *receipt.Payout) { p.ExecutingBank = name } }
+
+func setKey(keyID string) payoutEdit { return func(p *receipt.Payout) { p.KeyID = keyID } }
+
+func setPayBy(date string) payoutEdit { return func(p *receipt.Payout) { p.PayBy = date } }
+
+func removeAccount(p *receipt.Payout) { p.Account = "" }
+
+func (s *service) voidPayouts(submitterID string, since time.Time) {
+	s.voids = mergeVoids(s.voids, governance.Voids{{SubmitterID: submitterID, SinceMS: uint64(since.UnixMilli())}})
+}
+
+func (s *service) fetchState(_ context.Context, policy *receipt.Policy, _ time.Time, _ logclient.Options) (*logclient.CurrentState, error) {
+	checkpoint := &receipt.SignedCheckpoint{Cosignatures: []receipt.Cosignature{{Timestamp: uint64(s.now.Unix())}}}
+	return &logclient.CurrentState{Policy: policy, Checkpoint: checkpoint, Voids: s.voids}, nil
+}
+
+// testBank opens its ledger for each operation, as the commands do.
+type testBank struct {
+	*service
+	t         testing.TB
+	directory string
+}
+
+func parseKeys(text string) *KeyList {
+	return assert.RequireValue(ParseKeyList(strings.NewReader(text)))
+}
+
+func (s *service) createBank(t testing.TB, name, keys string, paidIDs ...string) *testBank {
+	b := &testBank{s, t, filepath.Join(t.TempDir(), "ledger")}
+	assert.RequireNoError(t, b.createLedger(name, keys, paidIDs...))
+	return b
+}
+
+func (b *testBank) createLedger(name, keys string, paidIDs ...string) error {
+	config := Config{Bank: name, Policy: b.Policy, Keys: parseKeys(keys), HasNoEarlierPayments: len(paidIDs) == 0}
+	if len(paidIDs) > 0 {
+		config.Paid = strings.NewReader(strings.Join(paidIDs, "\r\n"))
+	}
+	_, err := Create(b.directory, config)
+	return err
+}
+
+func (b *testBank) useLedger(use func(*Ledger) error) error {
+	ledger, err := Open(b.directory)
+	if err != nil {
+		return err
+	}
+	defer ledger.Close()
+	ledger.getTime, ledger.fetchState, ledger.index.chunkSize = func() time.Time { return b.now }, b.fetchState, 500
+	return use(ledger)
+}
+
+func formatReceipts(receipts ...*receipt.Receipt) (text []byte) {
+	for _, signed := range receipts {
+		text = append(signed.AppendJSON(text), '\n')
+	}
+	return text
+}
+
+func (b *testBank) acceptFile(lastBatch int, text []byte) (decisions []Decision, result *Result, err error) {
+	err = b.useLedger(func(ledger *Ledger) (err error) {
+		result, err = ledger.Accept(context.Background(), bytes.NewReader(text), AcceptOptions{
+			LastBatch: lastBatch, ReportDecision: func(decision Decision) { decisions = append(decisions, decision) },
+		})
+		return err
+	})
+	return decisions, result, err
+}
+
+// The expected outcomes of checkOutcomes. Any other is a part of a rejection's reason.
+const (
+	accepted = "<accepted>"
+	earlier  = "<accepted earlier>"
+)
+
+func (b *testBank) checkOutcomes(receipts []*receipt.Receipt, expected ...string) {
+	b.t.Helper()
+	decisions, _, err := b.acceptFile(0, formatReceipts(receipts...))
+	if err != nil || len(decisions) != len(expected) {
+		b.t.Fatalf("decisions are %+v and the error is %v, expected %q", decisions, err, expected)
+	}
+	for i, decision := range decisions {
+		outcome := map[Verdict]string{Accepted: accepted, AcceptedEarlier: earlier}[decision.Verdict]
+		if decision.Reason != nil {
+			outcome += decision.Reason.Error()
+		}
+		if !strings.Contains(outcome, expected[i]) {
+			b.t.Errorf("line %d, %q: outcome is %q, expected %q", i+1, receipts[i].RequestID, outcome, expected[i])
+		}
+	}
+}
+
+func (b *testBank) checkOutcome(signed *receipt.Receipt, expected string) {
+	b.t.Helper()
+	b.checkOutcomes([]*receipt.Receipt{signed}, expected)
+}
+
+func (b *testBank) recordReturn(requestID string) (newCount int, err error) {
+	err = b.useLedger(func(ledger *Ledger) (err error) {
+		newCount, err = ledger.RecordReturns(requestID)
+		return err
+	})
+	return newCount, err
+}
+
+func (b *testBank) setKeys(text string) error {
+	return b.useLedger(func(ledger *Ledger) error { return ledger.SetKeys(parseKeys(text)) })
+}
+
+// listPayouts reads every batch file that a payment system would see.
+func (b *testBank) listPayouts() (payouts []receipt.Payout) {
+	paths := assert.RequireValue(filepath.Glob(filepath.Join(b.directory, "batches", "*.jsonl")))
+	slices.SortFunc(paths, func(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) })
+	for _, path := range paths {
+		for line := range bytes.Lines(assert.RequireValue(os.ReadFile(path))) {
+			payouts = append(payouts, assert.RequireValue(receipt.ParsePayout(bytes.TrimSuffix(line, []byte("\n")))))
+		}
+	}
+	return payouts
+}
+
+func (b *testBank) listPaidIDs() string {
+	var ids []string
+	for _, payout := range b.listPayouts() {
+		ids = append(ids, payout.RequestID)
+	}
+	return strings.Join(ids, " ")
+}
+
+func (b *testBank) checkPaidIDs(expected string) {
+	b.t.Helper()
+	if ids := b.listPaidIDs(); ids != expected {
+		b.t.Fatalf("the batches have %q, expected %q", ids, expected)
+	}
+}

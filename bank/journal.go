@@ -1,0 +1,117 @@
+package bank
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/platform/durable"
+)
+
+const journalName = "journal"
+
+// The journal is JSON Lines between a file header and a checksum. Each commit
+// replaces the whole file, so it has no torn tail that a truncation could pass for.
+var journalFormat = durable.Format{Magic: "CSTDBANK", Version: 1}
+
+// record is one line of the journal. Each field that is set is a change.
+type record struct {
+	Time time.Time `json:"time"`
+	Bank string    `json:"bank,omitzero"`
+	// Policy, Keys and Voids replace the previous value.
+	Policy string           `json:"policy,omitzero"`
+	Keys   string           `json:"keys,omitzero"`
+	Voids  governance.Voids `json:"voids,omitzero"`
+	Batch  *batchInfo       `json:"batch,omitzero"`
+	// Returned is the request ID of a returned payout.
+	Returned string `json:"returned,omitzero"`
+	// WithoutQuorum is the error that AcceptOptions.AllowWithoutQuorum overrode.
+	WithoutQuorum string `json:"without_quorum,omitzero"`
+}
+
+// journal is the result of all records.
+type journal struct {
+	text                           []byte
+	bankName, policyText, keysText string
+	voids                          governance.Voids
+	// batches is indexed by number. Batch 0 is the import of earlier payments.
+	batches []batchInfo
+	// digests[n] covers the batches up to n.
+	digests    []digest
+	returnedAt map[string]time.Time
+}
+
+func (j *journal) getLastBatch() int { return len(j.batches) - 1 }
+
+func (j *journal) applyRecord(next *record) {
+	j.bankName = cmp.Or(next.Bank, j.bankName)
+	j.policyText = cmp.Or(next.Policy, j.policyText)
+	j.keysText = cmp.Or(next.Keys, j.keysText)
+	if next.Voids != nil {
+		j.voids = next.Voids
+	}
+	if next.Returned != "" {
+		j.returnedAt[next.Returned] = next.Time
+	}
+	if next.Batch != nil {
+		var previous digest
+		if len(j.digests) > 0 {
+			previous = j.digests[len(j.digests)-1]
+		}
+		j.batches = append(j.batches, *next.Batch)
+		j.digests = append(j.digests, sha256.Sum256(append(previous[:], next.Batch.SHA256...)))
+	}
+}
+
+func (l *Ledger) readJournal() (err error) {
+	l.text, err = durable.ReadDocument(filepath.Join(l.directory, journalName), journalFormat)
+	if errors.Is(err, durable.ErrCorrupt) {
+		return newDamagedError("%w", err)
+	} else if err != nil {
+		return err
+	}
+	for line := range bytes.Lines(l.text) {
+		var next record
+		if err := json.Unmarshal(line, &next, json.RejectUnknownMembers(true)); err != nil {
+			return newDamagedError("journal: %w", err)
+		}
+		l.applyRecord(&next)
+	}
+	if len(l.batches) == 0 {
+		return newDamagedError("journal has no import of earlier payments")
+	}
+	return nil
+}
+
+// commitRecords makes all records durable, or none.
+func (l *Ledger) commitRecords(records ...record) error {
+	if l.err != nil || len(records) == 0 {
+		return l.err
+	}
+	text := slices.Clip(l.text)
+	for i := range records {
+		records[i].Time = l.getTime().UTC()
+		line, err := json.Marshal(&records[i])
+		if err != nil {
+			return fmt.Errorf("encode a journal record: %w", err)
+		}
+		text = append(append(text, line...), '\n')
+	}
+	if err := durable.WriteDocument(filepath.Join(l.directory, journalName), journalFormat, text); err != nil {
+		l.err = fmt.Errorf("write the journal: %w", err)
+		return l.err
+	}
+	l.text = text
+	for i := range records {
+		l.applyRecord(&records[i])
+	}
+	return nil
+}

@@ -1,0 +1,103 @@
+package bank
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/verify/receiptfile"
+)
+
+// maxListedKeys bounds the memory of a key list. A key counts once for each of its lines.
+const maxListedKeys = 1_000_000
+
+// KeyList holds the keys whose payouts a bank pays.
+type KeyList struct {
+	// text is the list without comments. It is never empty.
+	text string
+	// solePeriods has an element for every key, which may be nil.
+	solePeriods map[string][]period
+}
+
+// period includes from and excludes until, which is zero for no end.
+type period struct{ from, until time.Time }
+
+func (p period) containsTime(at time.Time) bool {
+	return !at.Before(p.from) && (p.until.IsZero() || at.Before(p.until))
+}
+
+// ParseKeyList reads lines of the form
+//
+//	KEYS [sole FROM [UNTIL]]
+//
+// KEYS is a key ID or a range such as key-{0..99}. With sole, no other bank pays for
+// these keys from the RFC 3339 time FROM up to, but not including, UNTIL. A key may
+// have several lines, and # starts a comment.
+func ParseKeyList(input io.Reader) (*KeyList, error) {
+	list := &KeyList{solePeriods: map[string][]period{}}
+	var text strings.Builder
+	listedCount := 0
+	err := receiptfile.ScanLines(input, func(lineNumber int, line []byte) error {
+		content, _, _ := strings.Cut(string(line), "#")
+		words := strings.Fields(content)
+		if len(words) == 0 {
+			return nil
+		}
+		keyIDs, periods, err := parseKeyLine(words)
+		if err != nil {
+			return fmt.Errorf("line %d: %w", lineNumber, err)
+		}
+		listedCount += len(keyIDs)
+		if listedCount > maxListedKeys {
+			return fmt.Errorf("line %d: the list names more than %d keys", lineNumber, maxListedKeys)
+		}
+		for _, keyID := range keyIDs {
+			list.solePeriods[keyID] = append(list.solePeriods[keyID], periods...)
+		}
+		text.WriteString(strings.Join(words, " ") + "\n")
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if list.text = text.String(); list.text == "" {
+		return nil, errors.New("the key list has no key")
+	}
+	return list, nil
+}
+
+// parseKeyLine returns at most one period.
+func parseKeyLine(words []string) (keyIDs []string, periods []period, err error) {
+	if keyIDs, err = governance.ExpandKeyPatterns(words[:1]); err != nil || len(words) == 1 {
+		return keyIDs, nil, err
+	}
+	if len(words) < 3 || len(words) > 4 || !strings.EqualFold(words[1], "sole") {
+		return nil, nil, fmt.Errorf("%.200q does not have the form KEYS [sole FROM [UNTIL]], with one key ID or range", strings.Join(words, " "))
+	}
+	var times [2]time.Time
+	for i, word := range words[2:] {
+		if times[i], err = time.Parse(time.RFC3339, strings.ToUpper(word)); err != nil {
+			return nil, nil, fmt.Errorf("%.40q is not an RFC 3339 time with a zone, such as 2027-01-08T00:00:00Z", word)
+		}
+	}
+	if len(words) == 4 && !times[1].After(times[0]) {
+		return nil, nil, fmt.Errorf("UNTIL is %s, expected a time after FROM, %s", words[3], words[2])
+	}
+	return keyIDs, []period{{times[0], times[1]}}, nil
+}
+
+// CountKeys returns the number of distinct keys.
+func (l *KeyList) CountKeys() int { return len(l.solePeriods) }
+
+func (l *KeyList) hasKey(keyID string) bool {
+	_, isListed := l.solePeriods[keyID]
+	return isListed
+}
+
+func (l *KeyList) isSoleAt(keyID string, loggedAt time.Time) bool {
+	return slices.ContainsFunc(l.solePeriods[keyID], func(sole period) bool { return sole.containsTime(loggedAt) })
+}

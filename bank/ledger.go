@@ -1,0 +1,203 @@
+// Package bank decides which receipts a bank pays, and pays each payout once.
+//
+// A Ledger is a directory. Accept writes the payouts to pay to numbered batch files
+// that never change, and the bank's payment system takes those in order:
+//
+//	ledger, err := bank.Open("ledger")
+//	...
+//	defer ledger.Close()
+//	result, err := ledger.Accept(ctx, receipts, bank.AcceptOptions{LastBatch: lastTaken})
+//	...
+//	for _, batch := range result.Batches {
+//		// Book batch.Path and store batch.Number, in one transaction.
+//	}
+package bank
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/internal/verify/logclient"
+	"github.com/purlane/custody/receipt"
+)
+
+// ErrDamaged means that the ledger is damaged or rolled back. Paying from it could
+// pay a payout twice.
+var ErrDamaged = errors.New("the ledger is damaged or rolled back; restore a backup that has every batch that the payment system has taken")
+
+func newDamagedError(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %w", fmt.Errorf(format, arguments...), ErrDamaged)
+}
+
+// Ledger is the record of one bank's payments. It locks its directory until Close,
+// and is not safe for concurrent use.
+type Ledger struct {
+	directory string
+	lock      io.Closer
+	journal
+	index index
+	// err is the first failed write of the journal. It leaves the state on disk
+	// unknown, so every later call fails.
+	err error
+
+	// getTime and fetchState are the ledger's only inputs besides its files.
+	getTime    func() time.Time
+	fetchState fetchStateFunc
+}
+
+// Open opens the ledger in directory, and completes an interrupted commit. It never
+// creates a ledger.
+func Open(directory string) (*Ledger, error) {
+	if !hasLedger(directory) {
+		return nil, fmt.Errorf("%s has no ledger; check the path, or create one with `custody bank init`", directory)
+	}
+	l, err := lockLedger(directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.loadFiles(); err != nil {
+		return nil, errors.Join(err, l.Close())
+	}
+	return l, nil
+}
+
+// hasLedger is also true for a ledger that has lost its journal.
+func hasLedger(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, journalName))
+	batches, _ := os.ReadDir(filepath.Join(directory, batchDirectoryName))
+	return !errors.Is(err, fs.ErrNotExist) || len(batches) > 0
+}
+
+func lockLedger(directory string) (*Ledger, error) {
+	lock, err := durable.LockDirectory(directory)
+	if err != nil {
+		return nil, err
+	}
+	return &Ledger{
+		directory: directory, lock: lock, journal: journal{returnedAt: map[string]time.Time{}},
+		index:   index{directory: filepath.Join(directory, indexDirectoryName), chunkSize: defaultChunkSize},
+		getTime: time.Now, fetchState: logclient.FetchCurrentState,
+	}, nil
+}
+
+func (l *Ledger) loadFiles() error {
+	// A killed process may have renamed the journal without making that durable.
+	if err := durable.SyncDirectory(l.directory); err != nil {
+		return err
+	}
+	if err := l.readJournal(); err != nil {
+		return err
+	}
+	if err := l.publishBatch(); err != nil {
+		return err
+	}
+	if err := l.checkBatchFiles(); err != nil {
+		return err
+	}
+	return l.index.openRuns(l.digests)
+}
+
+// Close releases the ledger. Everything that a call has reported is already durable.
+func (l *Ledger) Close() error {
+	l.index.closeRuns()
+	return l.lock.Close()
+}
+
+// Config describes a new ledger.
+type Config struct {
+	// Bank is the name that payouts for this bank have in executing_bank.
+	Bank string
+	// Policy is the trust policy of the current epoch or of an earlier one.
+	Policy *receipt.Policy
+	Keys   *KeyList
+	// Paid has the request IDs that the bank has already paid, one a line. It must be
+	// nil exactly if HasNoEarlierPayments is true.
+	Paid                 io.Reader
+	HasNoEarlierPayments bool
+}
+
+// Create creates a ledger in directory, and returns the number of imported IDs. It
+// refuses an existing ledger. A crash leaves no ledger or a complete one.
+func Create(directory string, config Config) (importedCount int, err error) {
+	switch {
+	case config.Policy == nil || config.Keys == nil:
+		return 0, errors.New("a ledger needs a policy and a key list")
+	case (config.Paid == nil) != config.HasNoEarlierPayments:
+		return 0, errors.New("a ledger needs either the request IDs that the bank has already paid, or the statement that there are none")
+	}
+	probe := receipt.Payout{RequestID: "r", KeyID: "k", Beneficiary: "b", Amount: receipt.Amount{Currency: receipt.Currency{'E', 'U', 'R'}, MinorUnits: 1}, ExecutingBank: config.Bank}
+	if _, err := probe.BuildMessage(); err != nil || config.Bank == "" {
+		return 0, fmt.Errorf("bank name is %q, expected a valid value of executing_bank", config.Bank)
+	}
+	if err := durable.CreateDirectory(directory); err != nil {
+		return 0, err
+	}
+	l, err := lockLedger(directory)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, l.Close()) }()
+	if hasLedger(directory) {
+		return 0, fmt.Errorf("%s already has a ledger", directory)
+	}
+	// Whoever created directory may not have made its name durable.
+	if err := errors.Join(durable.CreateDirectory(filepath.Join(directory, batchDirectoryName)), durable.SyncDirectory(filepath.Join(directory, ".."))); err != nil {
+		return 0, err
+	}
+	imported, err := l.writeImport(config.Paid)
+	if err != nil {
+		return 0, err
+	}
+	if err := l.commitRecords(record{Bank: config.Bank, Policy: string(config.Policy.Text), Keys: config.Keys.text, Batch: imported}); err != nil {
+		return 0, err
+	}
+	if err = l.index.openRuns(l.digests); err == nil {
+		err = l.updateIndex()
+	}
+	if err != nil {
+		return imported.Count, fmt.Errorf("the ledger is created, but its index is not; the next command builds it: %w", err)
+	}
+	return imported.Count, nil
+}
+
+// SetKeys replaces the key list.
+func (l *Ledger) SetKeys(keys *KeyList) error {
+	if keys.text == l.keysText {
+		return l.err
+	}
+	return l.commitRecords(record{Keys: keys.text})
+}
+
+// RecordReturns records that accepted payouts came back or were not executed. Each
+// return permits one replacement that is logged after this call. It records all or
+// none, and returns how many were not recorded before.
+func (l *Ledger) RecordReturns(requestIDs ...string) (newCount int, err error) {
+	if err := l.updateIndex(); err != nil {
+		return 0, err
+	}
+	var records []record
+	isListed := map[string]bool{}
+	for _, requestID := range requestIDs {
+		_, isAccepted, err := l.index.findLocation(computeKey(keyPayment, requestID))
+		if err != nil {
+			return 0, l.index.discardIfCorrupt(err)
+		}
+		if !isAccepted {
+			return 0, fmt.Errorf("this ledger has not accepted request_id %.128q, so no return is recorded", requestID)
+		}
+		if _, isReturned := l.returnedAt[requestID]; !isReturned && !isListed[requestID] {
+			records, isListed[requestID] = append(records, record{Returned: requestID}), true
+		}
+	}
+	return len(records), l.commitRecords(records...)
+}
+
+// digest identifies the content of a batch file, or of all up to one.
+type digest [sha256.Size]byte

@@ -1,0 +1,103 @@
+package bank
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/bojanz/currency"
+
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/receipt"
+)
+
+// loggedPayout is the content of an authentic receipt.
+type loggedPayout struct {
+	receipt.Payout
+	entry receipt.RequestEntry
+}
+
+func parseLoggedPayout(signed *receipt.Receipt) (*loggedPayout, error) {
+	payout, err := receipt.ParsePayout(signed.Message)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := receipt.ParseRequestEntry(signed.Entry)
+	return &loggedPayout{payout, entry}, err
+}
+
+func (p *loggedPayout) getLogTime() time.Time {
+	return time.UnixMilli(int64(p.entry.TimestampMS)).UTC()
+}
+
+// rules decides everything about a payout that does not depend on earlier payments.
+type rules struct {
+	bankName string
+	keys     *KeyList
+	voids    governance.Voids
+}
+
+// checkOwnership holds at no more than one bank, as long as no two banks' sole periods
+// of a key overlap. It depends on the log time, so it does not change when a key moves.
+func (r *rules) checkOwnership(payout *loggedPayout) error {
+	switch {
+	case !r.keys.hasKey(payout.KeyID):
+		return fmt.Errorf("key_id %q is not in this bank's key list", payout.KeyID)
+	case payout.ExecutingBank != "" && !payout.NamesBank(r.bankName):
+		return fmt.Errorf("executing_bank is %.64q, expected %q", payout.ExecutingBank, r.bankName)
+	case payout.ExecutingBank == "" && !r.keys.isSoleAt(payout.KeyID, payout.getLogTime()):
+		return fmt.Errorf("payout names no executing_bank, and the key list does not mark this bank as the sole one of key %q at %s", payout.KeyID, payout.getLogTime().Format(time.RFC3339))
+	}
+	return nil
+}
+
+func isBidiControl(character rune) bool {
+	return character > unicode.MaxASCII && unicode.Is(unicode.Bidi_Control, character)
+}
+
+// checkPayout returns the reason to reject payout, whose authentic receipt is signed.
+func (r *rules) checkPayout(payout *loggedPayout, signed *receipt.Receipt, now time.Time) error {
+	if err := r.checkOwnership(payout); err != nil {
+		return err
+	}
+	if void := r.voids.FindVoid(&payout.entry); void != nil {
+		return fmt.Errorf("payout is void: %s", void)
+	}
+	if err := payout.CheckDate(now); err != nil {
+		return err
+	}
+	switch {
+	case payout.Account == "":
+		return errors.New("payout has no account")
+	case !currency.IsValid(payout.Amount.Currency.String()):
+		return fmt.Errorf("currency %s is not a current ISO 4217 code", payout.Amount.Currency)
+	case strings.ContainsFunc(string(signed.Message), isBidiControl):
+		return errors.New("payout has a bidirectional control character, which can display its text in another order")
+	case payout.Replaces == "":
+		return nil
+	case signed.Replaced == nil:
+		return fmt.Errorf("payout replaces %q, but its line lacks the field replaced with that payout's receipt", payout.Replaces)
+	}
+	if err := r.checkFirstPayout(payout, signed.Replaced); err != nil {
+		return fmt.Errorf("payout cannot replace %q: %w", payout.Replaces, err)
+	}
+	return nil
+}
+
+// checkFirstPayout makes sure that no other bank pays a member of the family. The first
+// payout's date, account and void do not matter, since it is only evidence.
+func (r *rules) checkFirstPayout(replacement *loggedPayout, signed *receipt.Receipt) error {
+	first, err := parseLoggedPayout(signed)
+	if err != nil {
+		return err
+	}
+	if err := replacement.CheckReplaces(&first.Payout); err != nil {
+		return err
+	}
+	if err := r.checkOwnership(first); err != nil {
+		return fmt.Errorf("the first payout is not this bank's: %w", err)
+	}
+	return nil
+}
