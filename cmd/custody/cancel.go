@@ -30,6 +30,17 @@ func (*cancelCommand) Help() string {
 // conflictError means that the ID is logged with another message than the expected one.
 type conflictError struct{ requestID, difference string }
 
+// newConflictError takes an empty loggedMessage if that is archived or of a key that is not granted.
+func newConflictError(request client.Request, loggedKeyID string, loggedMessage []byte) conflictError {
+	switch {
+	case len(request.Message) > 0 && len(loggedMessage) > 0 && !bytes.Equal(request.Message, loggedMessage):
+		return conflictError{request.RequestID, receipt.DescribeDifference(request.Message, loggedMessage)}
+	case loggedKeyID != "" && loggedKeyID != request.KeyID:
+		return conflictError{request.RequestID, fmt.Sprintf("the logged key_id is %.64q, expected %q", loggedKeyID, request.KeyID)}
+	}
+	return conflictError{request.RequestID, "no party supplied the logged message; an operator can show it with `custody store open`"}
+}
+
 func (e conflictError) Error() string {
 	return fmt.Sprintf("request_id %q is logged with another payout, so yours is not signed and never will be under this ID: %s\n"+
 		"if you did not issue the logged payout, the submitter's key or token is stolen: have its payouts voided, and give yours a fresh ID", e.requestID, e.difference)
@@ -76,7 +87,10 @@ func (c *cancelCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer gateway.Close()
-	result, err := gateway.Cancel(ctx, request.RequestID, request.KeyID)
+	result, err := gateway.CancelRequest(ctx, request)
+	if problem := client.AsError(err); err != nil && problem.Code == client.CodeRequestIDConflict {
+		return newConflictError(request, problem.LoggedKeyID, problem.LoggedMessage)
+	}
 	switch {
 	case err != nil || verifier == nil:
 	case result.Receipt != nil:
@@ -99,11 +113,8 @@ func (c *cancelCommand) Run(ctx context.Context) error {
 
 // reportSigned prints signed unless it is evidently not the receipt of request.
 func reportSigned(request client.Request, signed *receipt.Receipt) error {
-	switch {
-	case request.Message != nil && !bytes.Equal(signed.Message, request.Message):
-		return conflictError{request.RequestID, receipt.DescribeDifference(request.Message, signed.Message)}
-	case signed.KeyID != request.KeyID:
-		return conflictError{request.RequestID, fmt.Sprintf("the logged key_id is %q, expected %q", signed.KeyID, request.KeyID)}
+	if signed.KeyID != request.KeyID || request.Message != nil && !bytes.Equal(signed.Message, request.Message) {
+		return newConflictError(request, signed.KeyID, signed.Message)
 	}
 	if _, err := fmt.Printf("%s\n", signed.AppendJSON(nil)); err != nil {
 		return err

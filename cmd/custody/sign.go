@@ -8,7 +8,10 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/purlane/custody/internal/gateway/gatewayclient"
+	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/payoutfile"
+	"github.com/purlane/custody/receipt"
 )
 
 // payoutFileFlags are the options of the commands that read a payout file.
@@ -64,10 +67,25 @@ func (c *signCommand) Run(ctx context.Context) error {
 	if options.Verifier, err = c.Connection.loadVerifier(ctx); err != nil {
 		return err
 	}
+	options.FetchVoids = func(ctx context.Context) (governance.Voids, error) {
+		policy, err := c.loadPolicy(ctx, gateway)
+		if err != nil {
+			return nil, err
+		}
+		return fetchVoids(ctx, policy)
+	}
 	summary, err := payoutfile.SignFile(ctx, options)
 	if err != nil {
 		return err
 	}
 	fmt.Printf("Wrote %d receipts to %s: %s\n%s", summary.RowCount, c.Out, summary.Outcome, summary)
 	return nil
+}
+
+// loadPolicy returns the policy of --policy or, without that option, the gateway's.
+func (c *signCommand) loadPolicy(ctx context.Context, gateway *gatewayclient.Client) (*receipt.Policy, error) {
+	if c.Connection.Policy != "" {
+		return receipt.LoadPolicy(c.Connection.Policy)
+	}
+	return gateway.FetchPolicy(ctx)
 }

@@ -41,6 +41,7 @@ results=$(call_gateway /v1/sign-batch --data "{\"requests\": [
 	$(build_request example/payout-2 key-0 7.00), $(build_request example/payout-3 key-1 9.00)]}")
 printf '%s' "$results" | jq --compact-output '.results[] | .receipt // error(.error.detail)'
 
-# Only a cancellation makes it safe to issue a payout under a new ID.
-result=$(call_gateway /v1/cancel --data '{"request_id": "example/payout-4", "key_id": "key-0"}')
+# Only a cancellation makes it safe to issue a payout of unknown outcome under a new ID. With
+# the message in the call, another payout under this ID gives status 409, and not its receipt.
+result=$(call_gateway /v1/cancel --data "$(build_request example/payout-4 key-0 3.00)")
 printf '%s' "$result" | jq --compact-output '.cancellation // error("the payout is signed")'

@@ -34,6 +34,7 @@ type Signer interface {
 	GetReceipt(ctx context.Context, requestID string) (*receipt.Receipt, error)
 	CancelRequest(ctx context.Context, request client.Request) (client.CancelResult, error)
 	GetAllowances(ctx context.Context, keyID string) (client.Allowances, error)
+	GetPolicy() *receipt.Policy
 }
 
 // Handler implements the gateway API.
@@ -56,6 +57,7 @@ var (
 	cancelRoute     = route{"cancel", http.MethodPost, (*Handler).serveCancel}
 	receiptRoute    = route{"get_receipt", http.MethodGet, (*Handler).serveReceipt}
 	allowancesRoute = route{"get_allowances", http.MethodGet, (*Handler).serveAllowances}
+	policyRoute     = route{"get_policy", http.MethodGet, (*Handler).servePolicy}
 	openAPIRoute    = route{name: "openapi", method: http.MethodGet}
 	unknownRoute    = route{name: "unknown"}
 )
@@ -74,6 +76,8 @@ func findRoute(path string) *route {
 		return &receiptRoute
 	case strings.HasPrefix(path, allowancesPrefix):
 		return &allowancesRoute
+	case path == "/v1/policy":
+		return &policyRoute
 	case path == "/openapi.yaml":
 		return &openAPIRoute
 	}
@@ -151,6 +155,12 @@ func (h *Handler) isAuthenticated(r *http.Request) bool {
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	tokenHash := sha256.Sum256([]byte(strings.TrimSpace(token)))
 	return strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare(tokenHash[:], h.tokenHash.Load()[:]) == 1
+}
+
+func (h *Handler) servePolicy(c *call) error {
+	c.writer.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	_, _ = c.writer.Write(h.signer.GetPolicy().Text)
+	return nil
 }
 
 func (h *Handler) serveSign(c *call) error {

@@ -64,6 +64,10 @@ func (s echoSigner) GetReceipt(ctx context.Context, requestID string) (*receipt.
 	return s.Sign(ctx, client.Request{RequestID: requestID, KeyID: "key-0", Message: []byte("pay")})
 }
 
+func (echoSigner) GetPolicy() *receipt.Policy {
+	return &receipt.Policy{Text: []byte("quorum custody\n")}
+}
+
 func (s echoSigner) GetAllowances(ctx context.Context, keyID string) (client.Allowances, error) {
 	_, err := s.GetReceipt(ctx, keyID)
 	return client.Allowances{Key: []client.Allowance{{Currency: "EUR", MaxDailyTotal: "2.00", Remaining: "1.00"}}, Submitter: []client.Allowance{}}, err
@@ -185,6 +189,7 @@ func TestServerGivesExactlyTheDocumentedResponses(t *testing.T) {
 		s.sendRequest(http.MethodPost, "/v1/cancel", authorization, strings.NewReader(`{"request_id":"signed","key_id":"k"}`))
 		s.sendRequest(http.MethodGet, receiptsPrefix+"a", authorization, nil)
 		s.sendRequest(http.MethodGet, allowancesPrefix+"a", authorization, nil)
+		s.sendRequest(http.MethodGet, "/v1/policy", authorization, nil)
 		s.sendRequest(http.MethodGet, "/openapi.yaml", authorization, nil)
 	}
 	s.postBody("/v1/sign-batch", wrapBatch(strings.Repeat("{},", client.MaxBatchSize)+"{}")).requireProblem(t, 413, client.CodeTooLarge, "15000")

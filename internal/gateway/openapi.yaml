@@ -131,6 +131,18 @@ paths:
         "410": {$ref: "#/components/responses/Cancelled"}
         "429": {$ref: "#/components/responses/Overloaded"}
         "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/policy:
+    get:
+      operationId: getPolicy
+      summary: Get the gateway's current trust policy, which names the parties' public logs
+      responses:
+        "200":
+          description: The text of policy.txt. It is only as trustworthy as the gateway.
+          content:
+            text/plain:
+              schema: {type: string}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+
   /v1/allowances/{key_id}:
     get:
       operationId: getAllowances

@@ -2,11 +2,14 @@ package payoutfile
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 )
@@ -66,4 +69,19 @@ func TestReplacementCarriesFirstReceiptOrIsNotSent(t *testing.T) {
 
 func TestConflictNamesTheComparison(t *testing.T) {
 	assert.CheckErrorText(t, newFixture(t, 1).signFile(failRequests(client.CodeRequestIDConflict, "0")), "`custody cancel --expected FILE REQUEST_ID` shows the difference")
+}
+
+func TestVoidRowIsReportedAndKeepsItsReceipt(t *testing.T) {
+	f := newFixture(t, 2)
+	f.FetchVoids = func(context.Context) (governance.Voids, error) { return governance.Voids{{SubmitterID: "s"}}, nil }
+	// The second run finds the receipts in its output file.
+	for range 2 {
+		assert.CheckErrorText(t, f.signFile(new(mockSigner)), `line 3: request_id "1" is void`)
+		f.checkReceiptIDs("0 1")
+	}
+	var progress strings.Builder
+	f.Progress, f.FetchVoids = &progress, func(context.Context) (governance.Voids, error) { return nil, io.EOF }
+	if err := f.signFile(new(mockSigner)); err != nil || strings.Count(progress.String(), "unknown whether they are void") != 1 {
+		t.Errorf("error is %v and the output is %q, expected one warning", err, &progress)
+	}
 }

@@ -3,6 +3,7 @@ package payoutfile
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -45,6 +47,8 @@ type Options struct {
 	ReadOptions
 	// RetryTimeout bounds how long one batch is retried.
 	RetryTimeout time.Duration
+	// FetchVoids is called at most once, if a receipt's entry is older than the run.
+	FetchVoids func(context.Context) (governance.Voids, error)
 }
 
 // SignFile validates the whole input file, gets each row signed, and writes the
@@ -77,6 +81,7 @@ func SignFile(ctx context.Context, options Options) (*Summary, error) {
 	}
 
 	run := &signingRun{options: &options, output: output, rowCount: summary.RowCount, progress: rate.Sometimes{Interval: progressInterval}}
+	run.voids = newVoidCheck(ctx, &options)
 	err = run.signRows(ctx, rows)
 	if err == nil && run.result.SignedCount > 0 {
 		err = output.pending.Commit()
@@ -85,7 +90,9 @@ func SignFile(ctx context.Context, options Options) (*Summary, error) {
 	case err != nil:
 		return nil, fmt.Errorf("receipts were not saved, although rows may be signed; signing the file again recovers them: %w", err)
 	case run.result.countReceipts() < summary.RowCount:
-		return nil, &run.result
+		return nil, errors.Join(&run.result, run.voids.getError())
+	case run.voids.getError() != nil:
+		return nil, run.voids.getError()
 	}
 	summary.Outcome = run.result.Outcome
 	return summary, nil
@@ -97,6 +104,7 @@ type signingRun struct {
 	output   *receiptFile
 	rowCount int
 	progress rate.Sometimes
+	voids    *voidCheck
 	result   IncompleteError
 }
 
@@ -163,6 +171,7 @@ func (r *signingRun) writeBatch(b *batch) error {
 	}
 	for _, row := range b.rows {
 		r.result.countRow(row)
+		r.voids.checkRow(row)
 		if row.refusal != nil {
 			r.result.Refusals.addError(&RowError{Line: row.line, Cause: fmt.Errorf("request_id %q with key_id %q: %w", row.RequestID, row.KeyID, row.refusal)})
 			if row.refusal.Code == client.CodeRequestIDConflict {

@@ -99,6 +99,7 @@ func TestReplaceEveryPartyUnderLoad(t *testing.T) {
 	firstRequest := cluster.NewRequest(0)
 	firstReceipt := f.Sign(t, firstRequest)
 	monitor := []string{"monitor", "--policy", f.Manifest.PolicyFile, "--state", f.allocatePath("monitor"), "--once"}
+	activeBank, idleBank := f.createBank("ACTIVE", "key-0"), f.createBank("IDLE", "key-0")
 	finishLoad := f.startLoad()
 
 	for _, id := range protocol.AllParties.ListMembers() {
@@ -107,8 +108,12 @@ func TestReplaceEveryPartyUnderLoad(t *testing.T) {
 		f.requireRetired(departed.signer)
 		cluster.RequireNoError(t, departed.replica.Stop())
 		f.runCommand(monitor...)
+		activeBank.acceptFile(f.signRows(f.Endpoint, formatRow(id.String(), "", "ACTIVE", ""), 0, "1 signed"), 0, "1 accepted,")
 	}
 	finishLoad()
+	receiptsFile := f.signRows(f.Endpoint, formatRow("idle", "", "IDLE", ""), 0, "1 signed")
+	idleBank.acceptFile(receiptsFile, 1, "pass a current one with --from")
+	idleBank.acceptFile(receiptsFile, 0, "1 accepted,", "--from", f.seats[0].publicURL)
 
 	wiped := f.seats[0]
 	f.runCommand("setup", "update", "--genesis", f.genesisFile)

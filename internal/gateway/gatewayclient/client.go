@@ -114,6 +114,20 @@ func (c *Client) GetReceipt(ctx context.Context, requestID string) (*receipt.Rec
 	return c.requestReceipt(ctx, http.MethodGet, "/v1/receipts/"+strings.ReplaceAll(url.PathEscape(requestID), ".", "%2E"), nil)
 }
 
+// FetchPolicy calls GET /v1/policy.
+func (c *Client) FetchPolicy(ctx context.Context) (policy *receipt.Policy, err error) {
+	if err := c.sendRequest(ctx, http.MethodGet, "/v1/policy", nil, func(input io.Reader) error {
+		text, err := io.ReadAll(input)
+		if err == nil {
+			policy, err = receipt.ParsePolicy(text)
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	return policy, nil
+}
+
 // Cancel is CancelRequest without a message.
 func (c *Client) Cancel(ctx context.Context, requestID, keyID string) (client.CancelResult, error) {
 	return c.CancelRequest(ctx, client.Request{RequestID: requestID, KeyID: keyID})
