@@ -14,7 +14,7 @@ import (
 	"github.com/purlane/custody/internal/operator/datadir"
 	"github.com/purlane/custody/internal/operator/storecheck"
 	"github.com/purlane/custody/internal/replica/storage"
-	"github.com/purlane/custody/internal/replica/storesync"
+	"github.com/purlane/custody/internal/replica/transfer"
 	"github.com/purlane/custody/internal/verify/audit"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
@@ -128,7 +128,7 @@ func (c *storeArchiveCommand) Run(ctx context.Context) error {
 	if !isDamaged {
 		return err
 	}
-	if storesync.RequestRepair(ctx, configuration, damaged.Height) != nil {
+	if transfer.RequestRepair(ctx, configuration, damaged.Height) != nil {
 		err = fmt.Errorf("%w; start the replica", err)
 	}
 	return fmt.Errorf("%w; repeat this command. If no peer holds the block, first copy its segment from another party's archive, or pass --skip-damaged", err)

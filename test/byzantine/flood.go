@@ -85,7 +85,7 @@ func (p *Proxy) sendOversizedFrame(ctx context.Context, peer protocol.PartyID) {
 	}
 	dialer := tls.Dialer{Config: &tls.Config{
 		Certificates:       []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: p.replica.ReplicaKey}},
-		NextProtos:         []string{string(transport.LaneSync)},
+		NextProtos:         []string{string(transport.LaneStore)},
 		InsecureSkipVerify: true,
 	}}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)

@@ -49,9 +49,9 @@ func (p *Proxy) getRewriters(l *link) (outbound, inbound rewriter) {
 		return rewriteMessage(p.rewriteControl), rewriteMessage(func(message *wire.Control) bool { return p.answerQueries(l.peer, message) })
 	case transport.LaneEnvelopes:
 		return func(frame []byte) []byte { return p.rewriteEnvelope(l, frame) }, forwardUnchanged
-	case transport.LaneSync:
+	case transport.LaneStore:
 		if !l.isDialedByReplica {
-			return rewriteMessage(p.rewriteSyncResponse), forwardUnchanged
+			return rewriteMessage(p.rewriteStoreResponse), forwardUnchanged
 		}
 	case transport.LaneEpochs:
 		if !l.isDialedByReplica && p.recordAction(WithholdEpochProofs) {

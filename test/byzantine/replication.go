@@ -96,9 +96,14 @@ func isOld(envelope *protocol.Envelope) bool {
 	return time.Until(time.UnixMilli(int64(envelope.NotAfterMS))) < protocol.DefaultEnvelopeLifetime-time.Second
 }
 
-func (p *Proxy) rewriteSyncResponse(response *wire.SyncResponse) bool {
-	if len(response.Blocks) > 0 && p.recordAction(ForgeRecoveryData) {
-		synced := response.Blocks[len(response.Blocks)/2]
+func (p *Proxy) rewriteStoreResponse(response *wire.StoreResponse) bool {
+	if len(response.Frames) > 0 && p.recordAction(ForgeRecoveryData) {
+		frame := response.Frames[len(response.Frames)/2]
+		frame[len(frame)/2] ^= 1
+		p.countEvent(SentAlteredEnvelope)
+	}
+	if len(response.Headers) > 0 && p.recordAction(ForgeRecoveryData) {
+		synced := response.Headers[len(response.Headers)/2]
 		block, err := protocol.ParseBlock(synced.Block)
 		if err != nil {
 			return false

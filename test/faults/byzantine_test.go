@@ -190,7 +190,7 @@ func (r *run) forgeRecoveryData() {
 		r.killAndRestart(wiped, os.RemoveAll)
 		return errors.Join(
 			r.checkEvents(byzantine.SentForgedReport, byzantine.SentAlteredSync, byzantine.SentAlteredEnvelope),
-			checkLogLine(logs, regexp.MustCompile(`peer sent invalid blocks.*"peer":1,`)))
+			checkLogLine(logs, regexp.MustCompile(`peer sent invalid stored data.*"peer":1,`)))
 	})
 	r.setBehaviors()
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/purlane/custody/internal/operator/setup"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/storage"
-	"github.com/purlane/custody/internal/replica/storesync"
+	"github.com/purlane/custody/internal/replica/transfer"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -93,10 +93,10 @@ func (f *storeForger) alterResponse(id protocol.PartyID, frame []byte) []byte {
 	if id == byzantineParties.ListMembers()[1] && f.falseChunksCount.Load() == 0 {
 		minRecordCount = 2
 	}
-	if records := assert.RequireValue(storesync.DecodeRecords(response.Records, math.MaxUint64)); len(records) >= minRecordCount && len(records[0]) != branchSize {
+	if records := assert.RequireValue(transfer.DecodeRecords(response.Records, math.MaxUint64)); len(records) >= minRecordCount && len(records[0]) != branchSize {
 		last := records[len(records)-1]
 		last[max(len(last)-12, 0)] ^= 1 // In a chunk, this is a byte of the last salt.
-		if response.Records = storesync.EncodeRecords(records); len(records) > 1 {
+		if response.Records = transfer.EncodeRecords(records); len(records) > 1 {
 			f.falseChunksCount.Add(1)
 		}
 	}

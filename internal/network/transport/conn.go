@@ -34,6 +34,8 @@ const (
 	idleTimeout = 4 * time.Second
 	// defaultQueuedFrameCount is the default send queue, in frames of the lane's largest size.
 	defaultQueuedFrameCount = 12
+	// backpressureBytes keeps the writer supplied while a waiting sender prepares its next frame.
+	backpressureBytes = 1 << 20
 )
 
 // ErrQueueFull is the cause of a connection that was closed because its peer
@@ -137,8 +139,11 @@ func (c *Conn) Close() { c.cancel(net.ErrClosed) }
 
 // IsSilent reports whether the peer's keepalive is overdue by half an interval or
 // more. That shows a paused peer well before idleTimeout ends the connection.
-func (c *Conn) IsSilent() bool {
-	return time.Since(processStart)-time.Duration(c.lastReadAt.Load()) > keepaliveInterval*3/2
+func (c *Conn) IsSilent() bool { return c.GetSilence() > keepaliveInterval*3/2 }
+
+// GetSilence returns the time since the receiving goroutine last read a byte.
+func (c *Conn) GetSilence() time.Duration {
+	return time.Since(processStart) - time.Duration(c.lastReadAt.Load())
 }
 
 func (c *Conn) recordRead() {
@@ -199,9 +204,9 @@ func queueCost(frame []byte) int { return len(frame) + 24 }
 func (c *Conn) SendWait(message proto.Message) error { return c.SendFrameWait(Marshal(message)) }
 
 // SendFrameWait is SendFrame with backpressure: it first waits until at most
-// one maximum frame is queued, and frame fits. It returns an error if the connection has ended.
+// backpressureBytes are queued, and frame fits. It returns an error if the connection has ended.
 func (c *Conn) SendFrameWait(frame []byte) error {
-	threshold := min(c.lane.GetMaxFrameSize(), max(c.getLimits().MaxQueuedBytes-queueCost(frame), 0))
+	threshold := min(backpressureBytes, max(c.getLimits().MaxQueuedBytes-queueCost(frame), 0))
 	for c.QueuedBytes() > threshold && c.ctx.Err() == nil {
 		select {
 		case <-c.dequeued:

@@ -16,9 +16,7 @@ const (
 	LaneControl Lane = "custody-control/3"
 	// LaneEnvelopes carries envelopes between replicas.
 	LaneEnvelopes Lane = "custody-envelopes/3"
-	// LaneSync serves finalized blocks to a replica that is catching up.
-	LaneSync Lane = "custody-sync/3"
-	// LaneStore serves snapshots and stored records to a replica that lacks them.
+	// LaneStore serves finalized blocks, snapshots and stored records to a replica that lacks them.
 	LaneStore Lane = "custody-store/3"
 	// LaneSigning connects a coordinator to a party's relay.
 	LaneSigning Lane = "custody-signing/3"
@@ -49,10 +47,9 @@ type laneProperties struct {
 var lanes = map[Lane]laneProperties{
 	LaneConsensus: {maxFrameSize: 1 << 20, maxStripeCount: 4, isRedundant: true},
 	LaneControl:   {maxFrameSize: 256 << 10, maxStripeCount: 4, isRedundant: true},
-	LaneEnvelopes: {maxFrameSize: 3 << 20, maxStripeCount: maxStripeCount / 2},
-	LaneSync:      {maxFrameSize: 8 << 20, maxStripeCount: maxStripeCount / 2},
+	LaneEnvelopes: {maxFrameSize: 3 << 20, maxStripeCount: 8},
 	LaneSigning:   {maxFrameSize: 256 << 10, maxStripeCount: 2},
-	LaneStore:     {maxFrameSize: 32 << 20, maxStripeCount: 4},
+	LaneStore:     {maxFrameSize: 32 << 20, maxStripeCount: 16},
 	LaneSigner:    {maxFrameSize: 8 << 20, maxStripeCount: 1},
 	LaneClient:    {maxFrameSize: 4 << 20, maxStripeCount: maxStripeCount},
 	LaneEpochs:    {maxFrameSize: 16 << 10, maxStripeCount: 1},

@@ -7,12 +7,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -30,8 +29,10 @@ type Control struct {
 	Queries          *EnvelopeQueries       `protobuf:"bytes,2,opt,name=queries,proto3" json:"queries,omitempty"`
 	Cosignatures     []*SizedCosignature    `protobuf:"bytes,3,rep,name=cosignatures,proto3" json:"cosignatures,omitempty"`
 	LogSignature     *LogSignature          `protobuf:"bytes,15,opt,name=log_signature,json=logSignature,proto3" json:"log_signature,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Concatenated digests of queried envelopes that the sender does not have.
+	AbsentDigests []byte `protobuf:"bytes,4,opt,name=absent_digests,json=absentDigests,proto3" json:"absent_digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Control) Reset() {
@@ -88,6 +89,13 @@ func (x *Control) GetCosignatures() []*SizedCosignature {
 func (x *Control) GetLogSignature() *LogSignature {
 	if x != nil {
 		return x.LogSignature
+	}
+	return nil
+}
+
+func (x *Control) GetAbsentDigests() []byte {
+	if x != nil {
+		return x.AbsentDigests
 	}
 	return nil
 }
@@ -271,161 +279,19 @@ func (x *SizedCosignature) GetCosignature() *Cosignature {
 	return nil
 }
 
-// SyncRequest asks, on the sync lane, for finalized blocks from a height on.
-type SyncRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FromHeight    uint64                 `protobuf:"varint,1,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SyncRequest) Reset() {
-	*x = SyncRequest{}
-	mi := &file_mesh_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SyncRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SyncRequest) ProtoMessage() {}
-
-func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mesh_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
-func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_mesh_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *SyncRequest) GetFromHeight() uint64 {
-	if x != nil {
-		return x.FromHeight
-	}
-	return 0
-}
-
-// SyncResponse holds consecutive blocks from the requested height, without envelopes.
-type SyncResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Blocks        []*SyncedBlock         `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SyncResponse) Reset() {
-	*x = SyncResponse{}
-	mi := &file_mesh_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SyncResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SyncResponse) ProtoMessage() {}
-
-func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mesh_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
-func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_mesh_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *SyncResponse) GetBlocks() []*SyncedBlock {
-	if x != nil {
-		return x.Blocks
-	}
-	return nil
-}
-
-type SyncedBlock struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Block []byte                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
-	// The block's finalization; empty if the sender has none.
-	Certificate   []byte `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SyncedBlock) Reset() {
-	*x = SyncedBlock{}
-	mi := &file_mesh_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SyncedBlock) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SyncedBlock) ProtoMessage() {}
-
-func (x *SyncedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_mesh_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SyncedBlock.ProtoReflect.Descriptor instead.
-func (*SyncedBlock) Descriptor() ([]byte, []int) {
-	return file_mesh_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *SyncedBlock) GetBlock() []byte {
-	if x != nil {
-		return x.Block
-	}
-	return nil
-}
-
-func (x *SyncedBlock) GetCertificate() []byte {
-	if x != nil {
-		return x.Certificate
-	}
-	return nil
-}
-
 var File_mesh_proto protoreflect.FileDescriptor
 
 const file_mesh_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"mesh.proto\x12\n" +
-	"custody.v1\x1a\x10checkpoint.proto\"\x8b\x02\n" +
+	"custody.v1\x1a\x10checkpoint.proto\"\xb2\x02\n" +
 	"\aControl\x12H\n" +
 	"\x10acknowledgements\x18\x01 \x01(\v2\x1c.custody.v1.AcknowledgementsR\x10acknowledgements\x125\n" +
 	"\aqueries\x18\x02 \x01(\v2\x1b.custody.v1.EnvelopeQueriesR\aqueries\x12@\n" +
 	"\fcosignatures\x18\x03 \x03(\v2\x1c.custody.v1.SizedCosignatureR\fcosignatures\x12=\n" +
-	"\rlog_signature\x18\x0f \x01(\v2\x18.custody.v1.LogSignatureR\flogSignature\"~\n" +
+	"\rlog_signature\x18\x0f \x01(\v2\x18.custody.v1.LogSignatureR\flogSignature\x12%\n" +
+	"\x0eabsent_digests\x18\x04 \x01(\fR\rabsentDigests\"~\n" +
 	"\x10Acknowledgements\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x14\n" +
 	"\x05sizes\x18\x02 \x03(\rR\x05sizes\x12\x18\n" +
@@ -437,15 +303,7 @@ const file_mesh_proto_rawDesc = "" +
 	"\aheights\x18\x02 \x03(\x04R\aheights\"a\n" +
 	"\x10SizedCosignature\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x129\n" +
-	"\vcosignature\x18\x02 \x01(\v2\x17.custody.v1.CosignatureR\vcosignature\".\n" +
-	"\vSyncRequest\x12\x1f\n" +
-	"\vfrom_height\x18\x01 \x01(\x04R\n" +
-	"fromHeight\"?\n" +
-	"\fSyncResponse\x12/\n" +
-	"\x06blocks\x18\x01 \x03(\v2\x17.custody.v1.SyncedBlockR\x06blocks\"E\n" +
-	"\vSyncedBlock\x12\x14\n" +
-	"\x05block\x18\x01 \x01(\fR\x05block\x12 \n" +
-	"\vcertificate\x18\x02 \x01(\fR\vcertificateB2Z0github.com/purlane/custody/internal/network/wireb\x06proto3"
+	"\vcosignature\x18\x02 \x01(\v2\x17.custody.v1.CosignatureR\vcosignatureB2Z0github.com/purlane/custody/internal/network/wireb\x06proto3"
 
 var (
 	file_mesh_proto_rawDescOnce sync.Once
@@ -459,30 +317,26 @@ func file_mesh_proto_rawDescGZIP() []byte {
 	return file_mesh_proto_rawDescData
 }
 
-var file_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_mesh_proto_goTypes = []any{
 	(*Control)(nil),          // 0: custody.v1.Control
 	(*Acknowledgements)(nil), // 1: custody.v1.Acknowledgements
 	(*EnvelopeQueries)(nil),  // 2: custody.v1.EnvelopeQueries
 	(*SizedCosignature)(nil), // 3: custody.v1.SizedCosignature
-	(*SyncRequest)(nil),      // 4: custody.v1.SyncRequest
-	(*SyncResponse)(nil),     // 5: custody.v1.SyncResponse
-	(*SyncedBlock)(nil),      // 6: custody.v1.SyncedBlock
-	(*LogSignature)(nil),     // 7: custody.v1.LogSignature
-	(*Cosignature)(nil),      // 8: custody.v1.Cosignature
+	(*LogSignature)(nil),     // 4: custody.v1.LogSignature
+	(*Cosignature)(nil),      // 5: custody.v1.Cosignature
 }
 var file_mesh_proto_depIdxs = []int32{
 	1, // 0: custody.v1.Control.acknowledgements:type_name -> custody.v1.Acknowledgements
 	2, // 1: custody.v1.Control.queries:type_name -> custody.v1.EnvelopeQueries
 	3, // 2: custody.v1.Control.cosignatures:type_name -> custody.v1.SizedCosignature
-	7, // 3: custody.v1.Control.log_signature:type_name -> custody.v1.LogSignature
-	8, // 4: custody.v1.SizedCosignature.cosignature:type_name -> custody.v1.Cosignature
-	6, // 5: custody.v1.SyncResponse.blocks:type_name -> custody.v1.SyncedBlock
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 3: custody.v1.Control.log_signature:type_name -> custody.v1.LogSignature
+	5, // 4: custody.v1.SizedCosignature.cosignature:type_name -> custody.v1.Cosignature
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_mesh_proto_init() }
@@ -497,7 +351,7 @@ func file_mesh_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mesh_proto_rawDesc), len(file_mesh_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,8 +21,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// StoreRequest is sent on the store lane. The server answers it with one
-// StoreResponse, and the client then sends that response's token as a frame.
+// StoreRequest is sent on the store lane. The server answers each request with
+// one StoreResponse, in order. An empty response says that it lacks the data.
 type StoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Body:
@@ -31,6 +31,8 @@ type StoreRequest struct {
 	//	*StoreRequest_SnapshotPiece
 	//	*StoreRequest_Records
 	//	*StoreRequest_Opening
+	//	*StoreRequest_Headers
+	//	*StoreRequest_Envelopes
 	Body          isStoreRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -109,6 +111,24 @@ func (x *StoreRequest) GetOpening() *OpeningQuery {
 	return nil
 }
 
+func (x *StoreRequest) GetHeaders() *HeaderRange {
+	if x != nil {
+		if x, ok := x.Body.(*StoreRequest_Headers); ok {
+			return x.Headers
+		}
+	}
+	return nil
+}
+
+func (x *StoreRequest) GetEnvelopes() *EnvelopeRange {
+	if x != nil {
+		if x, ok := x.Body.(*StoreRequest_Envelopes); ok {
+			return x.Envelopes
+		}
+	}
+	return nil
+}
+
 type isStoreRequest_Body interface {
 	isStoreRequest_Body()
 }
@@ -130,6 +150,14 @@ type StoreRequest_Opening struct {
 	Opening *OpeningQuery `protobuf:"bytes,4,opt,name=opening,proto3,oneof"`
 }
 
+type StoreRequest_Headers struct {
+	Headers *HeaderRange `protobuf:"bytes,5,opt,name=headers,proto3,oneof"`
+}
+
+type StoreRequest_Envelopes struct {
+	Envelopes *EnvelopeRange `protobuf:"bytes,6,opt,name=envelopes,proto3,oneof"`
+}
+
 func (*StoreRequest_ListSnapshots) isStoreRequest_Body() {}
 
 func (*StoreRequest_SnapshotPiece) isStoreRequest_Body() {}
@@ -137,6 +165,118 @@ func (*StoreRequest_SnapshotPiece) isStoreRequest_Body() {}
 func (*StoreRequest_Records) isStoreRequest_Body() {}
 
 func (*StoreRequest_Opening) isStoreRequest_Body() {}
+
+func (*StoreRequest_Headers) isStoreRequest_Body() {}
+
+func (*StoreRequest_Envelopes) isStoreRequest_Body() {}
+
+// HeaderRange asks for consecutive finalized blocks, without their envelopes.
+type HeaderRange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without last_height, the response starts at first_height and ends with a certificate.
+	FirstHeight uint64 `protobuf:"varint,1,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
+	// With it, the response ends at last_height and starts at or above first_height.
+	LastHeight    uint64 `protobuf:"varint,2,opt,name=last_height,json=lastHeight,proto3" json:"last_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeaderRange) Reset() {
+	*x = HeaderRange{}
+	mi := &file_store_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeaderRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeaderRange) ProtoMessage() {}
+
+func (x *HeaderRange) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeaderRange.ProtoReflect.Descriptor instead.
+func (*HeaderRange) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HeaderRange) GetFirstHeight() uint64 {
+	if x != nil {
+		return x.FirstHeight
+	}
+	return 0
+}
+
+func (x *HeaderRange) GetLastHeight() uint64 {
+	if x != nil {
+		return x.LastHeight
+	}
+	return 0
+}
+
+// EnvelopeRange asks for envelopes of stored blocks. Each field has one element for each.
+type EnvelopeRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Heights       []uint64               `protobuf:"varint,1,rep,packed,name=heights,proto3" json:"heights,omitempty"`
+	Positions     []uint32               `protobuf:"varint,2,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EnvelopeRange) Reset() {
+	*x = EnvelopeRange{}
+	mi := &file_store_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EnvelopeRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EnvelopeRange) ProtoMessage() {}
+
+func (x *EnvelopeRange) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EnvelopeRange.ProtoReflect.Descriptor instead.
+func (*EnvelopeRange) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *EnvelopeRange) GetHeights() []uint64 {
+	if x != nil {
+		return x.Heights
+	}
+	return nil
+}
+
+func (x *EnvelopeRange) GetPositions() []uint32 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
 
 // SnapshotPiece asks for the bytes of a snapshot from an offset onwards.
 type SnapshotPiece struct {
@@ -149,7 +289,7 @@ type SnapshotPiece struct {
 
 func (x *SnapshotPiece) Reset() {
 	*x = SnapshotPiece{}
-	mi := &file_store_proto_msgTypes[1]
+	mi := &file_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -161,7 +301,7 @@ func (x *SnapshotPiece) String() string {
 func (*SnapshotPiece) ProtoMessage() {}
 
 func (x *SnapshotPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[1]
+	mi := &file_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -174,7 +314,7 @@ func (x *SnapshotPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPiece.ProtoReflect.Descriptor instead.
 func (*SnapshotPiece) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{1}
+	return file_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SnapshotPiece) GetHeight() uint64 {
@@ -203,7 +343,7 @@ type RecordRange struct {
 
 func (x *RecordRange) Reset() {
 	*x = RecordRange{}
-	mi := &file_store_proto_msgTypes[2]
+	mi := &file_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -215,7 +355,7 @@ func (x *RecordRange) String() string {
 func (*RecordRange) ProtoMessage() {}
 
 func (x *RecordRange) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[2]
+	mi := &file_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -228,7 +368,7 @@ func (x *RecordRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRange.ProtoReflect.Descriptor instead.
 func (*RecordRange) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{2}
+	return file_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RecordRange) GetTable() uint32 {
@@ -264,7 +404,7 @@ type OpeningQuery struct {
 
 func (x *OpeningQuery) Reset() {
 	*x = OpeningQuery{}
-	mi := &file_store_proto_msgTypes[3]
+	mi := &file_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +416,7 @@ func (x *OpeningQuery) String() string {
 func (*OpeningQuery) ProtoMessage() {}
 
 func (x *OpeningQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[3]
+	mi := &file_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +429,7 @@ func (x *OpeningQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpeningQuery.ProtoReflect.Descriptor instead.
 func (*OpeningQuery) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{3}
+	return file_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OpeningQuery) GetIndex() uint64 {
@@ -309,22 +449,24 @@ func (x *OpeningQuery) GetRequestId() string {
 type StoreResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Snapshots []*SnapshotOffer       `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
-	// A Zstandard frame with each record as length (4) and bytes. The server
-	// chooses how much to send, and sends nothing if it lacks the data.
+	// Records of the log, or a piece of a snapshot: a Zstandard frame with each
+	// record as length (4) and bytes. The server chooses how much to send.
 	Records []byte `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
 	// The index of an opening's entry, or why there is no opening.
 	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	Error string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
-	// Random bytes. They come last, so only a client that has received the whole
-	// response can return them.
-	Token         []byte `protobuf:"bytes,15,opt,name=token,proto3" json:"token,omitempty"`
+	// In ascending order.
+	Headers []*Header `protobuf:"bytes,5,rep,name=headers,proto3" json:"headers,omitempty"`
+	// A prefix of the requested envelopes or block records. They are not compressed
+	// together, because the size would tell one submitter about another's messages.
+	Frames        [][]byte `protobuf:"bytes,6,rep,name=frames,proto3" json:"frames,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreResponse) Reset() {
 	*x = StoreResponse{}
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +478,7 @@ func (x *StoreResponse) String() string {
 func (*StoreResponse) ProtoMessage() {}
 
 func (x *StoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +491,7 @@ func (x *StoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreResponse.ProtoReflect.Descriptor instead.
 func (*StoreResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{4}
+	return file_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoreResponse) GetSnapshots() []*SnapshotOffer {
@@ -380,9 +522,69 @@ func (x *StoreResponse) GetError() string {
 	return ""
 }
 
-func (x *StoreResponse) GetToken() []byte {
+func (x *StoreResponse) GetHeaders() []*Header {
 	if x != nil {
-		return x.Token
+		return x.Headers
+	}
+	return nil
+}
+
+func (x *StoreResponse) GetFrames() [][]byte {
+	if x != nil {
+		return x.Frames
+	}
+	return nil
+}
+
+type Header struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Block []byte                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
+	// The block's finalization, or empty.
+	Certificate   []byte `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Header) Reset() {
+	*x = Header{}
+	mi := &file_store_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Header) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Header) ProtoMessage() {}
+
+func (x *Header) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Header.ProtoReflect.Descriptor instead.
+func (*Header) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Header) GetBlock() []byte {
+	if x != nil {
+		return x.Block
+	}
+	return nil
+}
+
+func (x *Header) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
 	}
 	return nil
 }
@@ -400,7 +602,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +614,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +627,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{5}
+	return file_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotOffer) GetHeight() uint64 {
@@ -461,13 +663,22 @@ var File_store_proto protoreflect.FileDescriptor
 const file_store_proto_rawDesc = "" +
 	"\n" +
 	"\vstore.proto\x12\n" +
-	"custody.v1\"\xee\x01\n" +
+	"custody.v1\"\xde\x02\n" +
 	"\fStoreRequest\x12'\n" +
 	"\x0elist_snapshots\x18\x01 \x01(\bH\x00R\rlistSnapshots\x12B\n" +
 	"\x0esnapshot_piece\x18\x02 \x01(\v2\x19.custody.v1.SnapshotPieceH\x00R\rsnapshotPiece\x123\n" +
 	"\arecords\x18\x03 \x01(\v2\x17.custody.v1.RecordRangeH\x00R\arecords\x124\n" +
-	"\aopening\x18\x04 \x01(\v2\x18.custody.v1.OpeningQueryH\x00R\aopeningB\x06\n" +
-	"\x04body\"?\n" +
+	"\aopening\x18\x04 \x01(\v2\x18.custody.v1.OpeningQueryH\x00R\aopening\x123\n" +
+	"\aheaders\x18\x05 \x01(\v2\x17.custody.v1.HeaderRangeH\x00R\aheaders\x129\n" +
+	"\tenvelopes\x18\x06 \x01(\v2\x19.custody.v1.EnvelopeRangeH\x00R\tenvelopesB\x06\n" +
+	"\x04body\"Q\n" +
+	"\vHeaderRange\x12!\n" +
+	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x1f\n" +
+	"\vlast_height\x18\x02 \x01(\x04R\n" +
+	"lastHeight\"G\n" +
+	"\rEnvelopeRange\x12\x18\n" +
+	"\aheights\x18\x01 \x03(\x04R\aheights\x12\x1c\n" +
+	"\tpositions\x18\x02 \x03(\rR\tpositions\"?\n" +
 	"\rSnapshotPiece\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"O\n" +
@@ -478,13 +689,17 @@ const file_store_proto_rawDesc = "" +
 	"\fOpeningQuery\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\"\xa4\x01\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"\xd4\x01\n" +
 	"\rStoreResponse\x127\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x19.custody.v1.SnapshotOfferR\tsnapshots\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\x12\x14\n" +
-	"\x05token\x18\x0f \x01(\fR\x05token\"{\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\x12,\n" +
+	"\aheaders\x18\x05 \x03(\v2\x12.custody.v1.HeaderR\aheaders\x12\x16\n" +
+	"\x06frames\x18\x06 \x03(\fR\x06frames\"@\n" +
+	"\x06Header\x12\x14\n" +
+	"\x05block\x18\x01 \x01(\fR\x05block\x12 \n" +
+	"\vcertificate\x18\x02 \x01(\fR\vcertificate\"{\n" +
 	"\rSnapshotOffer\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1b\n" +
 	"\ttree_size\x18\x02 \x01(\x04R\btreeSize\x12\x1d\n" +
@@ -504,25 +719,31 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_store_proto_goTypes = []any{
 	(*StoreRequest)(nil),  // 0: custody.v1.StoreRequest
-	(*SnapshotPiece)(nil), // 1: custody.v1.SnapshotPiece
-	(*RecordRange)(nil),   // 2: custody.v1.RecordRange
-	(*OpeningQuery)(nil),  // 3: custody.v1.OpeningQuery
-	(*StoreResponse)(nil), // 4: custody.v1.StoreResponse
-	(*SnapshotOffer)(nil), // 5: custody.v1.SnapshotOffer
+	(*HeaderRange)(nil),   // 1: custody.v1.HeaderRange
+	(*EnvelopeRange)(nil), // 2: custody.v1.EnvelopeRange
+	(*SnapshotPiece)(nil), // 3: custody.v1.SnapshotPiece
+	(*RecordRange)(nil),   // 4: custody.v1.RecordRange
+	(*OpeningQuery)(nil),  // 5: custody.v1.OpeningQuery
+	(*StoreResponse)(nil), // 6: custody.v1.StoreResponse
+	(*Header)(nil),        // 7: custody.v1.Header
+	(*SnapshotOffer)(nil), // 8: custody.v1.SnapshotOffer
 }
 var file_store_proto_depIdxs = []int32{
-	1, // 0: custody.v1.StoreRequest.snapshot_piece:type_name -> custody.v1.SnapshotPiece
-	2, // 1: custody.v1.StoreRequest.records:type_name -> custody.v1.RecordRange
-	3, // 2: custody.v1.StoreRequest.opening:type_name -> custody.v1.OpeningQuery
-	5, // 3: custody.v1.StoreResponse.snapshots:type_name -> custody.v1.SnapshotOffer
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 0: custody.v1.StoreRequest.snapshot_piece:type_name -> custody.v1.SnapshotPiece
+	4, // 1: custody.v1.StoreRequest.records:type_name -> custody.v1.RecordRange
+	5, // 2: custody.v1.StoreRequest.opening:type_name -> custody.v1.OpeningQuery
+	1, // 3: custody.v1.StoreRequest.headers:type_name -> custody.v1.HeaderRange
+	2, // 4: custody.v1.StoreRequest.envelopes:type_name -> custody.v1.EnvelopeRange
+	8, // 5: custody.v1.StoreResponse.snapshots:type_name -> custody.v1.SnapshotOffer
+	7, // 6: custody.v1.StoreResponse.headers:type_name -> custody.v1.Header
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -535,6 +756,8 @@ func file_store_proto_init() {
 		(*StoreRequest_SnapshotPiece)(nil),
 		(*StoreRequest_Records)(nil),
 		(*StoreRequest_Opening)(nil),
+		(*StoreRequest_Headers)(nil),
+		(*StoreRequest_Envelopes)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -542,7 +765,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

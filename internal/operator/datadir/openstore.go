@@ -12,7 +12,7 @@ import (
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/replica/chain"
 	"github.com/purlane/custody/internal/replica/storage"
-	"github.com/purlane/custody/internal/replica/storesync"
+	"github.com/purlane/custody/internal/replica/transfer"
 )
 
 // OpenStore opens the store of a stopped replica for inspection. As a start of
@@ -37,10 +37,10 @@ func OpenStore(configuration *config.Replica, logger *slog.Logger) (*storage.Sto
 func ReadOpening(ctx context.Context, configuration *config.Replica, logger *slog.Logger, query *wire.OpeningQuery) (index uint64, record storage.Record, err error) {
 	store, err := OpenStore(configuration, logger)
 	if err == nil {
-		index, record, err = storesync.ReadOpening(store, query)
+		index, record, err = transfer.ReadOpening(store, query)
 		return index, record, errors.Join(err, store.Close())
 	} else if !errors.Is(err, syscall.EWOULDBLOCK) {
 		return 0, record, err
 	}
-	return storesync.FetchOpening(ctx, configuration, query)
+	return transfer.FetchOpening(ctx, configuration, query)
 }

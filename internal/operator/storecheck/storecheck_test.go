@@ -7,7 +7,7 @@ import (
 
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/replica/storesync"
+	"github.com/purlane/custody/internal/replica/transfer"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
 	"github.com/purlane/custody/receipt"
@@ -51,7 +51,7 @@ func TestOpenEntry(t *testing.T) {
 	log := logtest.NewCluster(t).NewLog().ExtendTo(100, "a")
 	log.Publish()
 	openQuery := func(query *wire.OpeningQuery) (*Opening, error) {
-		index, record, err := storesync.ReadOpening(log.Store, query)
+		index, record, err := transfer.ReadOpening(log.Store, query)
 		if err != nil {
 			return nil, err
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/checkpoint"
 	"github.com/purlane/custody/internal/replica/ordering"
+	"github.com/purlane/custody/internal/replica/transfer"
 	"github.com/purlane/custody/internal/tlog/epochs"
 )
 
@@ -45,9 +46,11 @@ func (e *Epoch) dispatchConnection(conn *transport.Conn) {
 	case transport.LaneStatus:
 		e.config.Heartbeats.ServeConnection(conn, peer)
 	case transport.LaneStore:
-		e.storeServer.Serve(conn, peer)
-	case transport.LaneSync:
-		e.syncServer.Serve(conn, peer)
+		if peer == e.self {
+			transfer.ServeOperator(conn, e.config.Store)
+		} else {
+			e.config.Transfer.Serve(conn, e.config.Store)
+		}
 	case transport.LaneSigning:
 		if e.waitUntilCaughtUp(conn) {
 			e.relay.ServePeer(conn, peer)

@@ -20,12 +20,10 @@ import (
 	"github.com/purlane/custody/internal/replica/clientapi"
 	"github.com/purlane/custody/internal/replica/heartbeat"
 	"github.com/purlane/custody/internal/replica/ordering"
-	"github.com/purlane/custody/internal/replica/ordering/blocksync"
-	"github.com/purlane/custody/internal/replica/ordering/consensus"
 	"github.com/purlane/custody/internal/replica/relay"
 	"github.com/purlane/custody/internal/replica/state"
 	"github.com/purlane/custody/internal/replica/storage"
-	"github.com/purlane/custody/internal/replica/storesync"
+	"github.com/purlane/custody/internal/replica/transfer"
 	"github.com/purlane/custody/internal/tlog/epochs"
 )
 
@@ -44,6 +42,7 @@ type Config struct {
 	Outcomes   *clientapi.Outcomes
 	Files      *ordering.Files
 	Published  *checkpoint.Published
+	Transfer   *transfer.Service
 	Heartbeats *heartbeat.Exchange
 	Stages     *StageMetrics
 
@@ -63,8 +62,6 @@ type Epoch struct {
 
 	ordering    *ordering.Host
 	chain       *chain.Chain
-	storeServer *storesync.Server
-	syncServer  *blocksync.Server
 	collector   *checkpoint.Collector
 	publisher   *checkpoint.Publisher
 	relay       *relay.Relay
@@ -80,8 +77,6 @@ func New(configuration Config) (*Epoch, error) {
 		consensusMesh: transport.NewMesh(transport.LaneConsensus, self),
 		controlMesh:   transport.NewMesh(transport.LaneControl, self),
 		envelopeMesh:  transport.NewMesh(transport.LaneEnvelopes, self),
-		storeServer:   storesync.NewServer(store, self),
-		syncServer:    blocksync.NewServer(store),
 	}
 	// The chain reports to ordering and the collector, which it calls only while it runs.
 	e.chain = chain.New(chain.Config{
@@ -92,7 +87,7 @@ func New(configuration Config) (*Epoch, error) {
 	}, configuration.LastBlock.Block)
 	var err error
 	e.ordering, err = ordering.New(ordering.Config{
-		Replica: configuration.Replica, Store: store, Machine: configuration.Machine, Chain: e.chain, Files: configuration.Files,
+		Replica: configuration.Replica, Store: store, Machine: configuration.Machine, Chain: e.chain, Files: configuration.Files, Transfer: configuration.Transfer,
 		Consensus: e.consensusMesh, Control: e.controlMesh, Envelopes: e.envelopeMesh, Logger: configuration.Logger, Metrics: configuration.Metrics,
 	}, configuration.LastBlock)
 	if err != nil {
@@ -117,12 +112,6 @@ func (e *Epoch) observeApplied(applied chain.AppliedBlock) {
 // end with that of Config.Follower.
 func (e *Epoch) Run(ctx context.Context, listener net.Listener) error {
 	endpoints, logger, store := e.config.Replica.Endpoints, e.config.Logger, e.config.Store
-	syncClient := &blocksync.Client{
-		Self: e.self, Identity: e.identity, Endpoints: endpoints, Chain: e.ordering, LastSwitch: e.membership.Switch, Logger: logger,
-		Verify: func(block *protocol.Block, certificate []byte) error {
-			return consensus.VerifyFinalization(e.membership, block, certificate)
-		},
-	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return e.ordering.Run(ctx) })
 	group.Go(func() error { return e.chain.Run(ctx) })
@@ -146,7 +135,6 @@ func (e *Epoch) Run(ctx context.Context, listener net.Listener) error {
 		func() {
 			e.envelopeMesh.Dial(ctx, e.identity, endpoints, logger, ordering.EnvelopeHandler{Host: e.ordering})
 		},
-		func() { syncClient.Run(ctx) },
 		func() { e.runSigning(ctx) },
 	} {
 		group.Go(func() error {

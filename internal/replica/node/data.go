@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,7 +15,6 @@ import (
 	"github.com/purlane/custody/internal/replica/ordering"
 	"github.com/purlane/custody/internal/replica/state"
 	"github.com/purlane/custody/internal/replica/storage"
-	"github.com/purlane/custody/internal/replica/storesync"
 )
 
 // localData is the open data directory and what is derived from it. It passes from
@@ -40,7 +38,7 @@ func (n *node) openData() error {
 	ctx, cancel := context.WithCancel(context.Background())
 	directory := n.configuration.DataDirectory
 	metrics := newMetricsScope(n.registry)
-	store, err := storage.OpenWithPeers(ctx, storage.GetDirectory(directory), &n.peers, n.logger, metrics)
+	store, err := storage.OpenWithPeers(ctx, storage.GetDirectory(directory), n.transfer, n.logger, metrics)
 	if err != nil {
 		cancel()
 		return err
@@ -118,17 +116,4 @@ func (n *node) loadData(ctx context.Context) (isRestored bool, err error) {
 		}
 		return err
 	})
-}
-
-// epochPeers implements storage.Peers with the client of the current epoch.
-type epochPeers struct {
-	atomic.Pointer[storesync.Client]
-}
-
-func (p *epochPeers) FetchRecords(ctx context.Context, requested storage.RecordRange, verify func([][]byte) error) ([][]byte, error) {
-	return p.Load().FetchRecords(ctx, requested, verify)
-}
-
-func (p *epochPeers) VerifyFinalization(block *protocol.Block, certificate []byte) error {
-	return p.Load().VerifyFinalization(block, certificate)
 }

@@ -9,8 +9,7 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
 	"github.com/purlane/custody/internal/replica/epoch"
-	"github.com/purlane/custody/internal/replica/ordering/consensus"
-	"github.com/purlane/custody/internal/replica/storesync"
+	"github.com/purlane/custody/internal/replica/transfer"
 	"github.com/purlane/custody/internal/tlog/epochs"
 )
 
@@ -22,17 +21,13 @@ func (n *node) runEpoch(ctx context.Context) (transition, error) {
 	defer metrics.unregisterAll()
 	metrics.MustRegister(n.heartbeats)
 	follower, epochCtx := epochs.NewFollower(ctx, n.identity, configuration.Membership)
-	peers := storesync.NewClient(epochCtx, storesync.ClientConfig{
-		Self: configuration.Party, Identity: follower.Identity, Endpoints: configuration.Endpoints, Logger: n.logger, Metrics: metrics,
-		Verify: func(block *protocol.Block, certificate []byte) error {
-			return consensus.VerifyFinalization(configuration.Membership, block, certificate)
-		},
-	})
-	n.peers.Store(peers)
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer follower.Stop()
 	background.Go(func() { n.heartbeats.Run(epochCtx, follower.Identity, configuration.Endpoints, n.logger) })
+	background.Go(func() {
+		n.transfer.Connect(epochCtx, transfer.Peers{Self: configuration.Party, Identity: follower.Identity, Membership: configuration.Membership, Endpoints: configuration.Endpoints})
+	})
 
 	isRestored, err := n.restoreData(epochCtx, follower.Identity)
 	if !isRestored {
@@ -42,7 +37,7 @@ func (n *node) runEpoch(ctx context.Context) (transition, error) {
 	current, err := epoch.New(epoch.Config{
 		Replica: configuration, Follower: follower, LastBlock: data.lastBlock,
 		Store: data.store, Machine: data.machine, Outcomes: data.outcomes, Files: data.files, Published: &data.published,
-		Heartbeats: n.heartbeats, Stages: n.stages, Logger: n.logger, Metrics: metrics,
+		Transfer: n.transfer, Heartbeats: n.heartbeats, Stages: n.stages, Logger: n.logger, Metrics: metrics,
 	})
 	if err != nil {
 		return transition{}, err
@@ -53,7 +48,7 @@ func (n *node) runEpoch(ctx context.Context) (transition, error) {
 
 	snapshots := make(chan []byte, 1)
 	go func() {
-		snapshots <- peers.WaitForSnapshot(epochCtx, data.store, func() bool { return !current.IsCaughtUp() })
+		snapshots <- n.transfer.WaitForSnapshot(epochCtx, data.store, func() bool { return !current.IsCaughtUp() })
 		follower.Stop()
 	}()
 	listener, err := n.socket.openListener()

@@ -24,6 +24,7 @@ import (
 	"github.com/purlane/custody/internal/replica/epoch"
 	"github.com/purlane/custody/internal/replica/heartbeat"
 	"github.com/purlane/custody/internal/replica/logserver"
+	"github.com/purlane/custody/internal/replica/transfer"
 )
 
 type node struct {
@@ -34,7 +35,7 @@ type node struct {
 	stages       *epoch.StageMetrics
 	heartbeats   *heartbeat.Exchange
 	publicServer *logserver.Server
-	peers        epochPeers
+	transfer     *transfer.Service
 	// phase is what the listeners and the heartbeats report. Only runPhases replaces it.
 	phase atomic.Pointer[phase]
 
@@ -77,6 +78,7 @@ func Run(ctx context.Context, configuration *config.Replica, logger *slog.Logger
 
 	n := &node{logger: logger, identity: identity, socket: socket, registry: admin.NewRegistry(curve.GetBackendName()), configuration: configuration}
 	n.stages = epoch.NewStageMetrics(n.registry)
+	n.transfer = transfer.New(logger, n.registry)
 	n.heartbeats = heartbeat.New(configuration.Party, func() heartbeat.LocalState { return n.phase.Load().getLocalState() })
 	first := n.newPhase(status.PhaseRestoring)
 	n.phase.Store(first)

@@ -15,12 +15,14 @@ import (
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/ordering/consensus"
 	"github.com/purlane/custody/internal/replica/ordering/mempool"
 	"github.com/purlane/custody/internal/replica/ordering/spool"
 	"github.com/purlane/custody/internal/replica/state"
 	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/internal/replica/transfer"
 )
 
 // Mesh is one lane's connections to the peers.
@@ -44,6 +46,8 @@ type Config struct {
 	Chain   Chain
 	// Files must not be in use by a running Host.
 	Files *Files
+	// Transfer fetches what this party has missed, and has the budget of its answers.
+	Transfer *transfer.Service
 	// The meshes of the lanes with these names.
 	Consensus, Control, Envelopes Mesh
 	Logger                        *slog.Logger
@@ -67,10 +71,17 @@ type Host struct {
 	spoolBatches chan spoolBatch
 	queries      [protocol.PartyCount + 1]chan mempool.Query
 
-	// The loop publishes these.
-	status      atomic.Pointer[consensus.Status]
-	syncDemand  atomic.Pointer[syncDemand]
-	isCongested atomic.Bool
+	// headerRequests and ranges are the inputs of fetchHeaders and fetchRanges. They never block the loop.
+	headerRequests chan uint64
+	ranges         chan []protocol.EnvelopeLocation
+
+	// The chain records its progress here without waiting for the loop, which takes it after durableSignal.
+	appliedCount  atomic.Int64
+	durableBlock  atomic.Pointer[protocol.Block]
+	durableSignal chan struct{}
+
+	// The loop publishes status.
+	status atomic.Pointer[consensus.Status]
 
 	loop loopState
 }
@@ -83,14 +94,16 @@ func New(configuration Config, last protocol.FinalizedBlock) (*Host, error) {
 		config: configuration, metrics: newMetrics(configuration.Metrics),
 		events: make(chan func(time.Time)), stopped: make(chan struct{}),
 		outputs: make(chan pendingOutput, maxPendingOutputs), spoolBatches: make(chan spoolBatch, 1),
+		headerRequests: make(chan uint64, 1), ranges: make(chan []protocol.EnvelopeLocation, maxOpenRanges),
+		durableSignal: make(chan struct{}, 1),
 		loop: loopState{
+			rangeWindow:   initialOpenRanges,
 			pool:          mempool.New(mempool.Config{Self: replica.Party, LastBlock: last.Block, WasApplied: configuration.Machine.WasApplied}, now),
 			prepared:      make(map[protocol.Digest]*state.Prepared),
 			durableTimeMS: last.Block.TimestampMS,
 		},
 	}
 	h.status.Store(new(consensus.Status))
-	h.syncDemand.Store(&syncDemand{changed: make(chan struct{})})
 	for _, peer := range h.listPeers() {
 		h.queries[peer] = make(chan mempool.Query, mempool.MaxOpenQueries)
 	}
@@ -127,6 +140,10 @@ func (h *Host) Run(ctx context.Context) error {
 	})
 	group.Go(func() error { return h.writeVotes(ctx) })
 	group.Go(func() error { return h.writeSpool(ctx) })
+	group.Go(func() error { h.fetchHeaders(ctx); return nil })
+	for range maxOpenRanges {
+		group.Go(func() error { h.fetchRanges(ctx); return nil })
+	}
 	for _, peer := range h.listPeers() {
 		group.Go(func() error { h.answerQueries(ctx, peer); return nil })
 	}
@@ -136,21 +153,14 @@ func (h *Host) Run(ctx context.Context) error {
 // GetStatus returns the state of consensus after the last event.
 func (h *Host) GetStatus() *consensus.Status { return h.status.Load() }
 
-// MarkApplied reports that the oldest unapplied block of Chain.Append is applied.
-func (h *Host) MarkApplied() {
-	h.postEvent(func(time.Time) {
-		for _, digest := range h.loop.pool.MarkApplied() {
-			delete(h.loop.prepared, digest)
-		}
-	})
-}
+// MarkApplied reports that the oldest unapplied block of Chain.Append is applied. It
+// does not block, and takes effect with the next MarkDurable.
+func (h *Host) MarkApplied() { h.appliedCount.Add(1) }
 
-// MarkDurable reports that the applied blocks up to block are durable.
+// MarkDurable reports that the applied blocks up to block are durable. It does not block.
 func (h *Host) MarkDurable(block *protocol.Block) {
-	h.postEvent(func(now time.Time) {
-		h.loop.durableTimeMS = block.TimestampMS
-		h.loop.core.NotifyStored(now, block.Height)
-	})
+	h.durableBlock.Store(block)
+	wait.SendSignal(h.durableSignal)
 }
 
 func (h *Host) listPeers() []protocol.PartyID {

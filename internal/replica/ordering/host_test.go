@@ -26,6 +26,7 @@ import (
 	"github.com/purlane/custody/internal/replica/ordering/consensus"
 	"github.com/purlane/custody/internal/replica/ordering/mempool"
 	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/internal/replica/transfer"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -138,7 +139,7 @@ func (c *cluster) startParty(id protocol.PartyID) *Host {
 	files := NewFiles(p.directory, logger)
 	host = assert.RequireValue(New(Config{
 		Replica: &config.Replica{Membership: identities.Genesis, Party: id, ReplicaKey: identities.Secrets(id).ReplicaKey, DataDirectory: p.directory},
-		Store:   store, Machine: machine, Files: files, Chain: blocks, Logger: logger,
+		Store:   store, Machine: machine, Files: files, Chain: blocks, Transfer: transfer.New(logger, nil), Logger: logger,
 		Consensus: memoryMesh{c, id, transport.LaneConsensus, func(receiver *Host, frame []byte) error { return ConsensusHandler{receiver}.HandleFrame(id, frame) }},
 		Envelopes: memoryMesh{c, id, transport.LaneEnvelopes, func(receiver *Host, frame []byte) error { return EnvelopeHandler{receiver}.HandleFrame(id, frame) }},
 		Control: memoryMesh{c, id, transport.LaneControl, func(receiver *Host, frame []byte) error {

@@ -66,7 +66,7 @@ func (h *Host) SetLaneConnected(peer protocol.PartyID, isConnected bool) {
 	})
 }
 
-// HandleControl takes the acknowledgements and queries of a control message.
+// HandleControl takes the acknowledgements, queries and negative answers of a control message.
 func (h *Host) HandleControl(peer protocol.PartyID, control *wire.Control) error {
 	message, err := decodeControl(control)
 	if err != nil {
@@ -78,8 +78,11 @@ func (h *Host) HandleControl(peer protocol.PartyID, control *wire.Control) error
 		default:
 		}
 	}
-	if len(message.Acknowledgements) > 0 {
-		h.postEvent(func(time.Time) { h.loop.pool.ReceiveAcknowledgements(peer, message.Acknowledgements) })
+	if len(message.Acknowledgements)+len(message.Absent) > 0 {
+		h.postEvent(func(time.Time) {
+			h.loop.pool.ReceiveAcknowledgements(peer, message.Acknowledgements)
+			h.loop.pool.ReceiveAbsent(peer, message.Absent)
+		})
 	}
 	return nil
 }
@@ -91,6 +94,7 @@ func decodeControl(control *wire.Control) (message mempool.Message, err error) {
 		checkDigestCount(acknowledged.GetDigests(), len(acknowledged.GetFetched())),
 		checkDigestCount(acknowledged.GetDigests(), len(acknowledged.GetNotAfterMs())),
 		checkDigestCount(queried.GetDigests(), len(queried.GetHeights())),
+		checkDigestCount(control.GetAbsentDigests(), len(control.GetAbsentDigests())/digestSize),
 	); err != nil {
 		return message, err
 	}
@@ -100,6 +104,9 @@ func decodeControl(control *wire.Control) (message mempool.Message, err error) {
 	}
 	for i, height := range queried.GetHeights() {
 		message.Queries = append(message.Queries, mempool.Query{Digest: protocol.Digest(queried.Digests[i*digestSize:]), Height: height})
+	}
+	for digest := range slices.Chunk(control.GetAbsentDigests(), digestSize) {
+		message.Absent = append(message.Absent, protocol.Digest(digest))
 	}
 	return message, nil
 }
@@ -112,6 +119,9 @@ func checkDigestCount(digests []byte, count int) error {
 }
 
 func (h *Host) sendControl(message mempool.Message) {
+	for _, digest := range message.Absent {
+		h.config.Control.Send(message.To, transport.Marshal(&wire.Control{AbsentDigests: digest[:]}))
+	}
 	for chunk := range slices.Chunk(message.Acknowledgements, maxDigestsPerMessage) {
 		list := new(wire.Acknowledgements)
 		for _, item := range chunk {

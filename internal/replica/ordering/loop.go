@@ -23,10 +23,14 @@ type loopState struct {
 	// prepared has the envelopes that pool holds.
 	prepared map[protocol.Digest]*state.Prepared
 	// deliveredHeight is above the height of pool's chain if pool's queue was
-	// full when core delivered. Block sync then closes the gap.
+	// full when core delivered. Fetched headers then close the gap.
 	deliveredHeight uint64
 	durableTimeMS   uint64
 	isSpoolBusy     bool
+	load            loadMonitor
+	// hasHeaderBacklog asks for more headers although core, which waits for the store, does not.
+	isFetchingHeaders, hasHeaderBacklog bool
+	openRangeCount, rangeWindow         int
 	// laneCounts is the number of connected lanes, of control and envelopes, by peer.
 	laneCounts [protocol.PartyCount + 1]int
 }
@@ -64,8 +68,10 @@ func (h *Host) runLoop(ctx context.Context) {
 			now, deadline = h.handleEvents(h.loop.core.Wake), time.Time{}
 		case event := <-h.events:
 			now = h.handleEvents(event)
+		case <-h.durableSignal:
+			now = h.handleEvents(h.takeChainProgress)
 		}
-		if next := h.dispatchOutputs(ctx); !next.Equal(deadline) {
+		if next := h.dispatchOutputs(ctx, now); !next.Equal(deadline) {
 			deadline = next
 			timer.Reset(next.Sub(now))
 		}
@@ -78,7 +84,8 @@ func (h *Host) handleEvents(event func(time.Time)) (now time.Time) {
 		now = time.Now()
 		h.loop.pool.SetTime(now)
 		event(now)
-		if event = nil; eventCount < maxEventsPerStep {
+		event = nil
+		if eventCount < maxEventsPerStep {
 			select {
 			case event = <-h.events:
 			default:
@@ -91,16 +98,29 @@ func (h *Host) handleEvents(event func(time.Time)) (now time.Time) {
 	return now
 }
 
+// takeChainProgress passes what MarkApplied and MarkDurable have recorded to the cores.
+func (h *Host) takeChainProgress(now time.Time) {
+	// The block is read first, so that appliedCount includes it.
+	block := h.durableBlock.Load()
+	for range h.appliedCount.Swap(0) {
+		for _, digest := range h.loop.pool.MarkApplied() {
+			delete(h.loop.prepared, digest)
+		}
+	}
+	h.loop.durableTimeMS = block.TimestampMS
+	h.loop.core.NotifyStored(now, block.Height)
+}
+
 // dispatchOutputs hands on the work of both cores and returns their earlier deadline.
-func (h *Host) dispatchOutputs(ctx context.Context) time.Time {
+func (h *Host) dispatchOutputs(ctx context.Context, now time.Time) time.Time {
 	l := &h.loop
 	output := pendingOutput{Output: l.core.TakeOutput()}
 	if len(output.Finalized) > 0 {
 		l.deliveredHeight = output.Finalized[len(output.Finalized)-1].Block.Height
 		l.pool.AddFinalized(output.Finalized)
 	}
-	h.publishStatus()
-	h.publishSyncDemand(output.NeedsSync)
+	h.publishStatus(now)
+	h.dispatchCatchUp(output.NeedsSync)
 
 	poolOutput := l.pool.TakeOutput()
 	for _, finalized := range poolOutput.Blocks {
@@ -132,10 +152,12 @@ func (h *Host) dispatchOutputs(ctx context.Context) time.Time {
 	return output.Deadline
 }
 
-func (h *Host) publishStatus() {
+func (h *Host) publishStatus(now time.Time) {
 	previous, current := h.GetStatus(), h.loop.core.GetStatus()
-	h.loop.pool.SetNetwork(mempool.Network{RoundTrip: current.RoundTrip, Reachable: current.Reachable, IsBehind: !current.CaughtUp})
-	h.isCongested.Store(h.loop.pool.IsCongested())
+	h.loop.pool.SetNetwork(mempool.Network{
+		RoundTrip: current.RoundTrip, Reachable: current.Reachable, IsBehind: !current.CaughtUp, IsLeader: current.Leader == h.config.Replica.Party,
+	})
+	h.config.Transfer.Budget.SetLoad(h.loop.load.classifyLoad(now, &current))
 	if current == *previous {
 		return
 	}

@@ -129,6 +129,7 @@ func (h *simHost) takeMempoolOutput() {
 	if !h.isSpooling {
 		h.startSpooling(h.pool.TakeUnspooled())
 	}
+	h.startRanges()
 	output := h.pool.TakeOutput()
 	h.markComplete(output.Blocks)
 	for _, message := range output.Messages {

@@ -83,7 +83,7 @@ func (c *Core) flushAcknowledgements() {
 // SetConnected reports that the link to peer came up, which repeats this party's
 // acknowledgements, or went down, which cancels the queries to peer.
 func (c *Core) SetConnected(peer protocol.PartyID, isConnected bool) {
-	c.cancelQueries(peer, never)
+	c.cancelQueries(peer)
 	if c.connected = c.connected.Without(peer); !isConnected {
 		return
 	}

@@ -20,7 +20,12 @@ type chain struct {
 	envelopeCount int
 	// deliveredCount is the number of queued blocks that an Output has had.
 	deliveredCount int
-	appliedTimeMS  uint64
+	// endOffset is the offset of the next block.
+	endOffset int
+	// rangeHeight and rangePosition are the first envelope that TakeRange has not visited.
+	rangeHeight   uint64
+	rangePosition int
+	appliedTimeMS uint64
 	// applied keeps each applied envelope at least until block time passes its not_after.
 	applied      map[protocol.Digest]appliedEnvelope
 	appliedOrder []protocol.Digest
@@ -29,11 +34,13 @@ type chain struct {
 type queuedBlock struct {
 	protocol.FinalizedBlock
 	entries []*entry
+	// offset is the total size of all earlier blocks, with at least minQueryCost
+	// for each block and each envelope.
+	offset int
 }
 
 type appliedEnvelope struct {
 	height, notAfterMS uint64
-	createdAt          instant
 }
 
 func (c *Core) isApplied(digest protocol.Digest) bool {
@@ -51,12 +58,15 @@ func (c *Core) AddFinalized(blocks []protocol.FinalizedBlock) {
 		}
 		ch.height++
 		entries := make([]*entry, len(finalized.Block.Envelopes))
+		size := 0
 		for position, ref := range finalized.Block.Envelopes {
+			size += max(int(ref.Size), minQueryCost)
 			target := c.getEntry(ref.Digest, int(ref.Size))
 			target.height, target.size, target.fetch.retryAt = ch.height, int(ref.Size), 0
 			entries[position] = target
 		}
-		ch.queue = append(ch.queue, queuedBlock{finalized, entries})
+		ch.queue = append(ch.queue, queuedBlock{finalized, entries, ch.endOffset})
+		ch.endOffset += max(size, minQueryCost)
 		ch.envelopeCount += len(entries)
 	}
 }
@@ -92,7 +102,7 @@ func (c *Core) MarkApplied() (removed []protocol.Digest) {
 		ch.appliedOrder = ch.appliedOrder[1:]
 	}
 	for _, target := range entries {
-		ch.applied[target.digest] = appliedEnvelope{block.Height, target.envelope.NotAfterMS, target.createdAt}
+		ch.applied[target.digest] = appliedEnvelope{block.Height, target.envelope.NotAfterMS}
 		ch.appliedOrder, removed = append(ch.appliedOrder, target.digest), append(removed, target.digest)
 		c.removeEntry(target)
 	}

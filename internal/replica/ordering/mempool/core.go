@@ -23,14 +23,9 @@ type instant = time.Duration
 // never is later than every real instant, and far from overflow.
 const never instant = math.MaxInt64 / 2
 
-const (
-	// graceMargin, plus one round trip, is the grace period, from which every
-	// delay and timeout of this package is derived. It absorbs scheduling and fsyncs.
-	graceMargin = 20 * time.Millisecond
-	// baseRoundTripDrift is the elapsed time per unit by which the base round
-	// trip may rise, so that it follows a changed route but not a queue.
-	baseRoundTripDrift = 1000
-)
+// graceMargin, plus one round trip, is the grace period, from which every
+// delay and timeout of this package is derived. It absorbs scheduling and fsyncs.
+const graceMargin = 20 * time.Millisecond
 
 // Config identifies the party that a Core runs for.
 type Config struct {
@@ -63,6 +58,8 @@ type Message struct {
 	To               protocol.PartySet
 	Acknowledgements []Acknowledgement
 	Queries          []Query
+	// Absent are queried envelopes that the sender lacks. Only the host sends them.
+	Absent []protocol.Digest
 }
 
 // Output is the work that the host must carry out.
@@ -81,6 +78,8 @@ type Network struct {
 	Reachable protocol.PartySet
 	// IsBehind restricts fetching to the envelopes of finalized blocks.
 	IsBehind bool
+	// IsLeader makes this party fetch without waiting for a direct copy.
+	IsLeader bool
 }
 
 // entry is the knowledge of one digest that is not yet applied. Without envelope
@@ -139,10 +138,9 @@ type Core struct {
 	// hasPayloadChange is true if an answer of consensus.Payloads may have changed.
 	hasPayloadChange bool
 
-	network       Network
-	baseRoundTrip time.Duration
-	connected     protocol.PartySet
-	peers         [protocol.PartyCount + 1]peer
+	network   Network
+	connected protocol.PartySet
+	peers     [protocol.PartyCount + 1]peer
 
 	entries map[protocol.Digest]*entry
 	// accepted and ready are in the order of acceptedAt and of readyAt. Like
@@ -152,28 +150,27 @@ type Core struct {
 	missingReady   []candidate
 	unsent         []Acknowledgement
 	acknowledgedAt instant
+	lateCopy       lateCopy
 	// checkedProposals are the latest blocks that are known to repeat no envelope.
 	checkedProposals []*protocol.Block
 
-	quotas     quotas
-	lateCopies lateCopies
-	chain      chain
+	quotas quotas
+	chain  chain
 }
 
 // New returns an empty Core without connections.
 func New(config Config, now time.Time) *Core {
 	c := &Core{
-		self: config.Self, wasApplied: config.WasApplied, start: now, acknowledgedAt: -never,
-		entries:    make(map[protocol.Digest]*entry),
-		quotas:     quotas{accounts: make(map[accountKey]*account), effects: make(map[effect]bool)},
-		lateCopies: lateCopies{knownAt: never},
+		self: config.Self, wasApplied: config.WasApplied, start: now, acknowledgedAt: -never, lateCopy: lateCopy{arrivedAt: -never},
+		entries: make(map[protocol.Digest]*entry),
+		quotas:  quotas{accounts: make(map[accountKey]*account), effects: make(map[effect]bool)},
 		chain: chain{
 			height: config.LastBlock.Height, appliedTimeMS: config.LastBlock.TimestampMS,
 			applied: make(map[protocol.Digest]appliedEnvelope),
 		},
 	}
 	for id := range c.peers {
-		c.peers[id] = peer{window: minWindowBytes, failedAt: -never}
+		c.peers[id] = peer{failedAt: -never}
 	}
 	c.SetTime(now)
 	return c
@@ -183,20 +180,10 @@ func New(config Config, now time.Time) *Core {
 func (c *Core) SetTime(now time.Time) {
 	elapsed := max(now.Sub(c.start)-c.now, 0)
 	c.clockMS, c.now = uint64(now.UnixMilli()), c.now+elapsed
-	c.baseRoundTrip = min(c.baseRoundTrip+elapsed/baseRoundTripDrift, c.network.RoundTrip)
 }
 
 // SetNetwork replaces the knowledge of the other parties.
-func (c *Core) SetNetwork(network Network) {
-	if c.network.RoundTrip == 0 {
-		c.baseRoundTrip = network.RoundTrip
-	}
-	c.network = network
-}
-
-// IsCongested reports whether the round trip is well above its recent minimum,
-// which means that this party's link has no spare capacity.
-func (c *Core) IsCongested() bool { return c.network.RoundTrip > c.baseRoundTrip+graceMargin/2 }
+func (c *Core) SetNetwork(network Network) { c.network = network }
 
 // TakePayloadChange reports whether the host must wake the consensus core.
 func (c *Core) TakePayloadChange() bool {
@@ -237,7 +224,6 @@ func (c *Core) getEntry(digest protocol.Digest, size int) *entry {
 	target := c.entries[digest]
 	if target == nil {
 		target = &entry{digest: digest, createdAt: c.now, size: size, readyAt: never}
-		target.fetch.priorTransferTime = c.lateCopies.transferTime
 		c.entries[digest] = target
 	}
 	return target

@@ -12,13 +12,6 @@ const (
 	// transferTimePerByte is that of 50 Mbit/s, which is about what a party's
 	// link has left for envelopes if it has the minimum bandwidth.
 	transferTimePerByte = 160 * time.Nanosecond
-	// A late stream of direct copies postpones a fetch until it has been silent
-	// for streamSilenceGracePeriods, but by at most maxStreamGracePeriods plus
-	// the transfer time of the missing envelopes that it has delivered.
-	streamSilenceGracePeriods = 2
-	maxStreamGracePeriods     = 8
-	// lookaheadBytes is the prefix of the unapplied blocks whose envelopes are fetched.
-	lookaheadBytes = 64 << 20
 	// placeholderLifetime is the longest that an acknowledged envelope can remain valid.
 	placeholderLifetime = protocol.MaxEnvelopeLifetime + protocol.MaxClockSkew
 )
@@ -29,10 +22,9 @@ type fetchState struct {
 	attemptCount int
 	// asked are the peers that were ever queried, and tried those of the current round.
 	asked, tried protocol.PartySet
-	// retryAt is when an envelope that was fetched and not accepted is fetched again.
+	// retryAt is the earliest time of the next query, after a failed round or while
+	// the host fetches the envelope in a range.
 	retryAt instant
-	// priorTransferTime is lateCopies.transferTime at the entry's creation.
-	priorTransferTime time.Duration
 }
 
 // resetBackoff is called when the envelope gets its first honest holder. A repeated
@@ -44,30 +36,17 @@ func (f *fetchState) resetBackoff() {
 	}
 }
 
-// lateCopies describes the direct copies that arrived after their digest was
-// known. A submitter sends in order, so while its older envelopes are still
-// arriving, the newer ones are on their way and a fetch would double the traffic.
-type lateCopies struct {
-	// knownAt and arrivedAt belong to the last such copy.
-	knownAt, arrivedAt instant
-	// transferTime is the sum over those that were still missing.
-	transferTime time.Duration
-}
-
 func getTransferTime(size int) time.Duration { return time.Duration(size) * transferTimePerByte }
+
+// lateCopy is the last direct copy that arrived after its digest was known, at knownAt.
+type lateCopy struct{ knownAt, arrivedAt instant }
 
 // recordDirectCopy notes the arrival of envelope, whose entry is target or nil.
 func (c *Core) recordDirectCopy(envelope *protocol.Envelope, target *entry) {
-	late := &c.lateCopies
-	if target == nil {
-		if applied, found := c.chain.applied[envelope.Digest]; found {
-			late.knownAt, late.arrivedAt = applied.createdAt, c.now
-		}
-		return
-	}
-	late.knownAt, late.arrivedAt = target.createdAt, c.now
-	if target.envelope == nil && !target.isVerifying && target.hasHonestHolder() {
-		late.transferTime += getTransferTime(len(envelope.Bytes))
+	if target != nil {
+		c.lateCopy = lateCopy{target.createdAt, c.now}
+	} else if _, isApplied := c.chain.applied[envelope.Digest]; isApplied {
+		c.lateCopy = lateCopy{0, c.now}
 	}
 }
 
@@ -88,18 +67,17 @@ func (c *Core) fetchMissing() {
 	}
 }
 
+// fetchFinalized fetches by digest for the first incomplete block and the few after it.
+// Their envelopes may be only in two spools, from which no range can be served.
 func (c *Core) fetchFinalized() {
-	if c.chain.deliveredCount == len(c.chain.queue) {
-		return
-	}
-	costBytes := 0
-	for _, queued := range c.chain.queue {
-		if costBytes >= lookaheadBytes {
+	ch := &c.chain
+	for index := ch.deliveredCount; index < len(ch.queue) && c.isInLookahead(index); index++ {
+		if ch.queue[index].offset >= ch.queue[ch.deliveredCount].offset+headBytes {
 			return
 		}
-		for _, target := range queued.entries {
-			if costBytes += target.estimateCost(); c.isFetchDue(target) {
-				c.sendQuery(target, c.connected)
+		for _, target := range ch.queue[index].entries {
+			if c.isFetchDue(target) {
+				c.sendQuery(target)
 			}
 		}
 	}
@@ -121,7 +99,7 @@ func (c *Core) fetchAcknowledged(holder protocol.PartyID) {
 			target.acknowledged = 0
 			c.removeIfUnused(target)
 		case c.isFetchDue(target):
-			c.sendQuery(target, c.connected&target.acknowledged)
+			c.sendQuery(target)
 		}
 	}
 	// The remaining placeholders of the visited prefix move to its end.
@@ -134,34 +112,38 @@ func (c *Core) isFetchDue(target *entry) bool {
 	if target.envelope != nil || target.isVerifying || target.fetch.isInFlight {
 		return false
 	}
-	return c.network.IsBehind || c.hasReached(max(c.getFetchTime(target), target.fetch.retryAt))
+	return c.hasReached(max(c.getFetchTime(target), target.fetch.retryAt))
 }
 
 // getFetchTime returns the time until which a direct copy is still expected.
 func (c *Core) getFetchTime(target *entry) instant {
+	if c.network.IsBehind || c.network.IsLeader && target.hasHonestHolder() {
+		return 0
+	}
 	grace, transferTime := c.getGracePeriod(), getTransferTime(target.size)
-	fetchAt := target.createdAt + grace/4 + transferTime
-	if !target.hasHonestHolder() && !target.isProposed {
+	delay := grace/4 + transferTime
+	// A submitter sends in order, so while older copies arrive late, this one is behind them.
+	if late := c.lateCopy; late.knownAt <= target.createdAt && late.arrivedAt+grace >= target.createdAt {
+		delay = max(delay, grace)
+	}
+	if target.isFinalized() || target.isProposed {
+		// The chain waits for it, so no submitter may postpone it any further.
+		return target.createdAt + min(delay, grace)
+	}
+	if holders := target.acknowledged.ListMembers(); len(holders) > 0 && !target.hasHonestHolder() {
 		// Two parties at a time fetch from a sole holder. The first two make three
 		// holders, over which the other four then spread their queries.
-		holder := target.acknowledged.ListMembers()
-		if len(holder) > 0 {
-			distance := int(c.self+protocol.PartyCount-holder[0]) % protocol.PartyCount
-			turn := (distance + int(target.digest[0])) % (protocol.PartyCount - 1) / 2
-			fetchAt += grace/4 + time.Duration(turn)*2*(grace+transferTime)
-		}
+		distance := int(c.self+protocol.PartyCount-holders[0]) % protocol.PartyCount
+		turn := (distance + int(target.digest[0])) % (protocol.PartyCount - 1) / 2
+		delay += grace/4 + time.Duration(turn)*2*(grace+transferTime)
 	}
-	if late := c.lateCopies; target.createdAt >= late.knownAt {
-		limit := target.createdAt + maxStreamGracePeriods*grace + late.transferTime - target.fetch.priorTransferTime
-		fetchAt = max(fetchAt, min(late.arrivedAt+streamSilenceGracePeriods*grace+transferTime, limit))
-	}
-	return fetchAt
+	return target.createdAt + delay
 }
 
 // postponeFetch backs off after the envelope from source was not accepted because
 // of cause. The local state may only lag behind that of source.
 func (c *Core) postponeFetch(target *entry, source protocol.PartyID, cause error) {
-	target.fetch.retryAt = c.now + c.getQueryTimeout()<<min(target.fetch.attemptCount-1, maxBackoffShift)
+	target.fetch.retryAt = c.now + c.getQueryTimeout()<<min(max(target.fetch.attemptCount-1, 0), maxBackoffShift)
 	if errors.Is(cause, ErrNotAdmitted) {
 		c.peers[source].failedAt = c.now
 	}

@@ -44,24 +44,98 @@ func TestPartialBroadcastIsFetchedOnceAndSpreadOverHolders(t *testing.T) {
 	}
 }
 
-func TestLateDirectCopiesCauseNoQueries(t *testing.T) {
+func TestDirectCopiesWithinAGracePeriodCauseNoQueries(t *testing.T) {
 	c := newCluster(t)
-	// The stream to party 7 falls behind by 1 ms with each envelope, up to 300 ms.
+	// The stream to party 7 falls behind by 1 ms with each envelope, up to 40 ms.
 	var backlog []*protocol.Envelope
-	for tick := range 600 {
+	for tick := range 300 {
 		envelope := c.submitTo(c.createEnvelope("a", envelopeSize), 1, 2, 3, 4, 5, 6)
 		c.advanceTime(envelopeInterval)
 		c.finalizeBlock(c.createBlock(uint64(tick+1), envelope))
-		if backlog = append(backlog, envelope); tick >= 300 || tick%10 != 9 {
+		backlog = append(backlog, envelope)
+		if tick >= 40 || tick%10 != 9 {
 			c.submitTo(backlog[0], 7)
 			backlog = backlog[1:]
 		}
 	}
 	requireEqual(t, "query count", c.countQueries(), 0)
 	// The submitter dies with the backlog unsent.
-	c.advanceTime(5 * grace)
-	requireEqual(t, "applied height", c.appliedHeights[7], 600)
+	c.advanceTime(2 * grace)
+	requireEqual(t, "applied height", c.appliedHeights[7], 300)
 	requireEqual(t, "query count", c.countQueries(), len(backlog))
+}
+
+func TestSlowSubmitterCannotPostponeAFinalizedEnvelope(t *testing.T) {
+	c := newCluster(t)
+	var envelopes []*protocol.Envelope
+	for range 8 {
+		envelopes = append(envelopes, c.submitTo(c.createEnvelope("slow", protocol.MaxEnvelopeSize), 1, 2, 3, 4, 5, 6))
+	}
+	c.advanceTime(roundTrip)
+	for i, envelope := range envelopes {
+		c.finalizeBlock(c.createBlock(uint64(i+1), envelope))
+	}
+	c.submitTo(envelopes[0], 7)
+	// Each block is larger than headBytes, and so takes a round trip of its own.
+	c.advanceTime(grace + 7*roundTrip)
+	requireEqual(t, "applied height", c.appliedHeights[7], 8)
+}
+
+func TestLeaderFetchesAtThreeAcknowledgementsWithoutDelay(t *testing.T) {
+	c := newCluster(t)
+	c.cores[7].SetNetwork(Network{RoundTrip: roundTrip, Reachable: protocol.AllParties, IsLeader: true})
+	envelope := c.submitTo(c.createEnvelope("a", protocol.MaxEnvelopeSize), 1, 2, 3)
+	c.advanceTime(roundTrip * 3 / 2)
+	requireEqual(t, "whether the leader holds the envelope", c.cores[7].entries[envelope.Digest].envelope != nil, true)
+}
+
+func TestNegativeAnswersLeadToTheOnlyHolderWithoutATimeout(t *testing.T) {
+	c := newCluster(t)
+	c.withoutStore = protocol.AllParties
+	c.cores[7].SetNetwork(Network{RoundTrip: roundTrip, Reachable: protocol.AllParties, IsBehind: true})
+	for height := range uint64(20) {
+		envelope := c.createEnvelope("a", 100)
+		c.cores[1].Restore(envelope)
+		c.cores[7].AddFinalized([]protocol.FinalizedBlock{{Block: c.createBlock(height+1, envelope)}})
+	}
+	c.advanceTime(6 * roundTrip)
+	requireEqual(t, "applied height", c.appliedHeights[7], 20)
+
+	// An envelope that nobody has is asked for less and less often.
+	c.queryCounts = [protocol.PartyCount + 1]int{}
+	c.cores[7].AddFinalized([]protocol.FinalizedBlock{{Block: c.createBlock(21, c.createEnvelope("a", 100))}})
+	c.advanceTime(10 * time.Second)
+	if count := c.countQueries(); count < 12 || count > 30 {
+		t.Fatalf("an absent envelope caused %d queries in 10 s, expected 12 to 30", count)
+	}
+}
+
+func TestOpenQueryFollowsACorrectedRoundTrip(t *testing.T) {
+	c := newCluster(t)
+	c.mute = protocol.NewPartySet(1, 2)
+	core := c.cores[7]
+	core.SetNetwork(Network{RoundTrip: 2 * time.Second, Reachable: c.mute, IsBehind: true})
+	core.AddFinalized([]protocol.FinalizedBlock{{Block: c.createBlock(1, c.createEnvelope("a", 100))}})
+	c.advanceTime(roundTrip)
+	core.SetNetwork(Network{RoundTrip: roundTrip, Reachable: protocol.AllParties, IsBehind: true})
+	c.advanceTime(5 * grace)
+	requireEqual(t, "applied height", c.appliedHeights[7], 1)
+}
+
+func TestPeersThatTimedOutAreStillAsked(t *testing.T) {
+	c := newCluster(t)
+	core := c.cores[7]
+	core.SetNetwork(Network{RoundTrip: roundTrip, Reachable: protocol.AllParties, IsBehind: true})
+	for id := 1; id <= 5; id++ {
+		core.peers[id].failedAt, core.peers[id].isSilent = 0, true
+	}
+	var envelopes []*protocol.Envelope
+	for range 60 {
+		envelopes = append(envelopes, c.createEnvelope("a", envelopeSize))
+	}
+	core.AddFinalized([]protocol.FinalizedBlock{{Block: c.createBlock(1, envelopes...)}})
+	c.advanceTime(2 * roundTrip)
+	requireEqual(t, "applied height", c.appliedHeights[7], 1)
 }
 
 func TestLateCopiesOfNewerEnvelopesDoNotPostponeAFetch(t *testing.T) {
@@ -134,7 +208,7 @@ func TestReconnectionRepeatsAcknowledgementsOfRestoredEnvelopes(t *testing.T) {
 	requireEqual(t, "ready parties", c.listReady(envelope), protocol.AllParties)
 }
 
-func TestCatchUpFetchesOnlyFinalizedEnvelopesWithinTheLookahead(t *testing.T) {
+func TestCatchUpFetchesOnlyFinalizedEnvelopesAtTheHead(t *testing.T) {
 	c := newCluster(t)
 	core := c.cores[7]
 	core.SetNetwork(Network{RoundTrip: roundTrip, Reachable: protocol.AllParties, IsBehind: true})
@@ -144,8 +218,9 @@ func TestCatchUpFetchesOnlyFinalizedEnvelopesWithinTheLookahead(t *testing.T) {
 		core.AddFinalized([]protocol.FinalizedBlock{{Block: c.createBlock(height+1, c.createEnvelope("a", envelopeSize))}})
 	}
 	for range 500 {
-		if c.advanceTime(10 * time.Millisecond); core.quotas.usedBytes > lookaheadBytes+2*envelopeSize {
-			t.Fatalf("%d bytes are held, the lookahead is %d", core.quotas.usedBytes, lookaheadBytes)
+		c.advanceTime(30 * time.Millisecond)
+		if core.GetHeldBytes() > headBytes+envelopeSize {
+			t.Fatalf("%d bytes are held, expected at most the %d of the head", core.GetHeldBytes(), headBytes)
 		}
 	}
 	requireEqual(t, "applied height", c.appliedHeights[7], MaxQueuedBlocks)

@@ -33,6 +33,8 @@ type cluster struct {
 	mute          protocol.PartySet
 	admissionErrs [protocol.PartyCount + 1]error
 	effectKey     string
+	// withoutStore parties have only the blocks that they have applied. The others have all.
+	withoutStore protocol.PartySet
 	// queryCounts is by asked party, and appliedHeights by applying party.
 	queryCounts    [protocol.PartyCount + 1]int
 	appliedHeights [protocol.PartyCount + 1]uint64
@@ -140,8 +142,13 @@ func (c *cluster) deliverMessage(from, to protocol.PartyID, message Message) {
 	c.cores[to].ReceiveAcknowledgements(from, message.Acknowledgements)
 	for _, query := range message.Queries {
 		c.queryCounts[to]++
-		if data, height := c.cores[to].FindEnvelope(query.Digest); !c.mute.Contains(to) && (data != nil || height+query.Height > 0) {
+		data, height := c.cores[to].FindEnvelope(query.Digest)
+		switch {
+		case c.mute.Contains(to):
+		case data != nil || height > 0 || query.Height > 0 && !c.withoutStore.Contains(to):
 			c.sendLater(func() { _ = c.addEnvelope(from, c.envelopes[query.Digest], to) })
+		default:
+			c.sendLater(func() { c.cores[from].ReceiveAbsent(to, []protocol.Digest{query.Digest}) })
 		}
 	}
 }

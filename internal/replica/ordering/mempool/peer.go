@@ -8,23 +8,21 @@ import (
 )
 
 const (
-	// The window of unanswered queries to a peer grows while answers come within
-	// graceMargin of the base round trip, and shrinks otherwise. So fetching uses
-	// spare capacity and builds no queue in front of votes, at either end.
-	minWindowBytes = 128 << 10
-	maxWindowBytes = 4 << 20
-	// minQueryCost is charged to the window for a smaller envelope.
+	// windowBytes bounds the decoded size of the envelopes that one peer has been asked
+	// for. A peer whose last query timed out gets one query at a time.
+	windowBytes = 512 << 10
+	// minQueryCost is charged for a smaller envelope.
 	minQueryCost = 2 << 10
 	// MaxOpenQueries is the most queries that an honest party has open with one peer.
-	MaxOpenQueries = maxWindowBytes / minQueryCost
+	MaxOpenQueries = windowBytes / minQueryCost
 
 	// A query times out after queryTimeoutGracePeriods plus timeoutPerByte for
-	// itself and those before it. The timeout doubles with every third attempt.
-	queryTimeoutGracePeriods = 3
+	// the answers that share the link with its own. The timeout doubles with every third attempt.
+	queryTimeoutGracePeriods = 2
 	timeoutPerByte           = time.Microsecond
 	maxBackoffShift          = 5
-	// avoidanceTimeouts is how long a peer that failed a query is chosen last.
-	avoidanceTimeouts = 64
+	// demotionTimeouts is how long a peer that failed a query ranks below the others.
+	demotionTimeouts = 96
 )
 
 // peer is the state of fetching from one peer.
@@ -34,23 +32,45 @@ type peer struct {
 	queries      []openQuery
 	unsent       []Query
 	// openBytes is the total cost of queries.
-	openBytes, window int
-	failedAt          instant
+	openBytes int
+	failedAt  instant
+	// isSilent is true from a timeout until the next answer.
+	isSilent bool
 }
 
 type openQuery struct {
-	target           *entry
-	cost             int
-	sentAt, deadline instant
+	target *entry
+	cost   int
+	sentAt instant
+	// queuedBytes is the size of the answers that can arrive up to this query's.
+	queuedBytes  int
+	backoffShift int
 }
 
-func (p *peer) hasWindow() bool { return p.openBytes < p.window }
+func (p *peer) hasWindow() bool {
+	return len(p.queries) == 0 || !p.isSilent && p.openBytes < windowBytes
+}
 
 func (c *Core) getQueryTimeout() time.Duration { return queryTimeoutGracePeriods * c.getGracePeriod() }
 
-// sendQuery asks one of candidates for target, unless the best ones are all busy.
-func (c *Core) sendQuery(target *entry, candidates protocol.PartySet) {
-	fetch := &target.fetch
+// getQueryDeadline uses the current round trip, so that a query does not keep the
+// timeout of an estimate that has since been corrected.
+func (c *Core) getQueryDeadline(query openQuery) instant {
+	return query.sentAt + (c.getQueryTimeout()+time.Duration(query.queuedBytes)*timeoutPerByte)<<query.backoffShift
+}
+
+// listCandidates returns the peers that may be asked for target. Any peer may have
+// the envelope of a finalized block.
+func (c *Core) listCandidates(target *entry) protocol.PartySet {
+	if target.isFinalized() {
+		return c.connected
+	}
+	return c.connected & target.acknowledged
+}
+
+// sendQuery asks one peer for target, unless all that are left in this round are busy.
+func (c *Core) sendQuery(target *entry) {
+	fetch, candidates := &target.fetch, c.listCandidates(target)
 	if candidates&^fetch.tried == 0 {
 		fetch.tried = 0
 	}
@@ -60,79 +80,97 @@ func (c *Core) sendQuery(target *entry, candidates protocol.PartySet) {
 	}
 	p, cost := &c.peers[source], max(target.size, minQueryCost)
 	p.openBytes += cost
-	timeout := (c.getQueryTimeout() + time.Duration(p.openBytes)*timeoutPerByte) << min(fetch.attemptCount/protocol.WeakQuorum, maxBackoffShift)
-	p.queries = append(p.queries, openQuery{target, cost, c.now, c.now + timeout})
+	// The peers share this party's link, so each can send as much as source meanwhile.
+	queuedBytes := 0
+	for id := range c.peers {
+		queuedBytes += min(c.peers[id].openBytes, p.openBytes)
+	}
+	query := openQuery{target, cost, c.now, queuedBytes, min(fetch.attemptCount/protocol.WeakQuorum, maxBackoffShift)}
+	p.queries = append(p.queries, query)
 	p.unsent = append(p.unsent, Query{target.digest, target.height})
-	c.deadline = min(c.deadline, c.now+timeout)
+	c.deadline = min(c.deadline, c.getQueryDeadline(query))
 	fetch.isInFlight, fetch.asked, fetch.tried = true, fetch.asked.With(source), fetch.tried.With(source)
 	fetch.attemptCount++
 }
 
-// chooseSource prefers candidates that are reachable, then those without a recent
-// failure, then known holders, then the least busy. It returns 0 if none of the
-// preferred ones has room in its window.
+// chooseSource returns the best of the candidates that have room in their window, or
+// 0. A low rank excludes no peer: it is asked whenever the better ones are busy.
 func (c *Core) chooseSource(target *entry, candidates protocol.PartySet) (source protocol.PartyID) {
-	var reliable protocol.PartySet
+	var available, reliable protocol.PartySet
 	for id := protocol.PartyID(1); id.IsValid(); id++ {
-		if c.now >= c.peers[id].failedAt+avoidanceTimeouts*c.getQueryTimeout() {
+		if candidates.Contains(id) && c.peers[id].hasWindow() {
+			available = available.With(id)
+		}
+		if c.now >= c.peers[id].failedAt+demotionTimeouts*c.getQueryTimeout() {
 			reliable = reliable.With(id)
 		}
 	}
+	if available == 0 {
+		return 0
+	}
 	for _, preferred := range [...]protocol.PartySet{c.network.Reachable, reliable, target.acknowledged} {
-		if candidates&preferred != 0 {
-			candidates &= preferred
+		if available&preferred != 0 {
+			available &= preferred
 		}
 	}
 	// Each party starts at another candidate, which spreads the queries for one envelope.
-	members := candidates.ListMembers()
+	members := available.ListMembers()
 	for i := range members {
 		id := members[(i+int(c.self)+int(target.digest[1]))%len(members)]
-		if p := &c.peers[id]; p.hasWindow() && (source == 0 || p.openBytes < c.peers[source].openBytes) {
+		if source == 0 || c.peers[id].openBytes < c.peers[source].openBytes {
 			source = id
 		}
 	}
 	return source
 }
 
-// completeQuery closes the query to source for digest, if there is one.
-func (c *Core) completeQuery(source protocol.PartyID, digest protocol.Digest) {
+// completeQuery closes the query to source for digest, and returns its entry or nil.
+func (c *Core) completeQuery(source protocol.PartyID, digest protocol.Digest) *entry {
 	p := &c.peers[source]
 	index := slices.IndexFunc(p.queries, func(query openQuery) bool { return query.target.digest == digest })
 	if index < 0 {
-		return
+		return nil
 	}
 	query := p.queries[index]
-	if c.now-query.sentAt > c.baseRoundTrip+graceMargin+getTransferTime(query.cost) {
-		p.window = max(p.window-query.cost/2, minWindowBytes)
-	} else if 2*p.openBytes >= p.window {
-		p.window = min(p.window+query.cost/2, maxWindowBytes)
-	}
 	p.queries = slices.Delete(p.queries, index, index+1)
 	p.openBytes -= query.cost
+	p.isSilent = false
 	query.target.fetch.isInFlight = false
+	return query.target
 }
 
+// ReceiveAbsent handles a peer's answer that it lacks the envelopes with these
+// digests. The next peer is asked at once, and the next round starts after a backoff.
+func (c *Core) ReceiveAbsent(from protocol.PartyID, digests []protocol.Digest) {
+	for _, digest := range digests {
+		target := c.completeQuery(from, digest)
+		if target == nil {
+			continue
+		}
+		if target.acknowledged.Contains(from) {
+			c.peers[from].failedAt = c.now
+		}
+		if c.listCandidates(target)&^target.fetch.tried == 0 {
+			c.postponeFetch(target, from, nil)
+		}
+	}
+}
+
+// expireQueries cancels all queries to source once one has timed out, because a peer
+// answers in order.
 func (c *Core) expireQueries(source protocol.PartyID) {
 	p := &c.peers[source]
-	if c.cancelQueries(source, c.now) {
-		p.failedAt, p.window = c.now, minWindowBytes
-	}
-	for _, query := range p.queries {
-		c.deadline = min(c.deadline, query.deadline)
+	if slices.ContainsFunc(p.queries, func(query openQuery) bool { return c.hasReached(c.getQueryDeadline(query)) }) {
+		c.cancelQueries(source)
+		p.failedAt, p.isSilent = c.now, true
 	}
 }
 
-// cancelQueries closes the queries to source whose deadline is at most maxDeadline,
-// and reports whether there were any. A late answer is still accepted.
-func (c *Core) cancelQueries(source protocol.PartyID, maxDeadline instant) bool {
+// cancelQueries closes the queries to source. A late answer is still accepted.
+func (c *Core) cancelQueries(source protocol.PartyID) {
 	p := &c.peers[source]
-	previousCount := len(p.queries)
-	p.queries = slices.DeleteFunc(p.queries, func(query openQuery) bool {
-		if query.deadline <= maxDeadline {
-			p.openBytes -= query.cost
-			query.target.fetch.isInFlight = false
-		}
-		return query.deadline <= maxDeadline
-	})
-	return len(p.queries) < previousCount
+	for _, query := range p.queries {
+		query.target.fetch.isInFlight = false
+	}
+	p.queries, p.openBytes = nil, 0
 }

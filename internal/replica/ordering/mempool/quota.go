@@ -58,15 +58,6 @@ func computeCost(envelope *protocol.Envelope) int {
 	return envelope.GetRetainedSize() + EnvelopeOverhead + len(envelope.Requests)*RequestOverhead
 }
 
-// estimateCost is an upper bound of computeCost, which is exact for a held envelope.
-func (e *entry) estimateCost() int {
-	if e.envelope != nil {
-		return computeCost(e.envelope)
-	}
-	// The smallest request, a lookup, has two bytes. A frame is never longer than its envelope.
-	return 2*e.size + EnvelopeOverhead + min(e.size/2, protocol.MaxEnvelopeRequests)*RequestOverhead
-}
-
 // hasRoom lets an account use as much as remains free, so that busy submitters
 // converge on equal shares and always leave room for a quiet one. An envelope
 // that peers have accepted gets more room, since their pools never fill at quite

@@ -1,4 +1,4 @@
-package storesync
+package transfer
 
 import (
 	"context"
@@ -52,19 +52,19 @@ func (t *offerTally) recordOffers(party protocol.PartyID, received []*wire.Snaps
 
 // WaitForSnapshot returns a snapshot that three parties offer and that is far
 // ahead of store, or nil once ctx has ended. It asks only while isBehind.
-func (c *Client) WaitForSnapshot(ctx context.Context, store *storage.Store, isBehind func() bool) []byte {
+func (s *Service) WaitForSnapshot(ctx context.Context, store *storage.Store, isBehind func() bool) []byte {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var tally offerTally
-	fetched := make(chan []byte, len(c.peers))
+	fetched := make(chan []byte, protocol.PartyCount)
 	// Each peer has its own loop, so that none can delay the download from another.
-	for _, peer := range c.peers {
+	for _, peer := range protocol.AllParties.ListMembers() {
 		go func() {
 			for err := ctx.Err(); err == nil; err = wait.SleepFor(ctx, offerPollInterval) {
 				if !isBehind() {
 					continue
 				}
-				if snapshot := c.pollSnapshots(ctx, store, peer, &tally); snapshot != nil {
+				if snapshot := s.pollSnapshots(ctx, store, peer, &tally); snapshot != nil {
 					fetched <- snapshot
 					return
 				}
@@ -79,26 +79,26 @@ func (c *Client) WaitForSnapshot(ctx context.Context, store *storage.Store, isBe
 	}
 }
 
-func (c *Client) pollSnapshots(ctx context.Context, store *storage.Store, peer *remotePeer, tally *offerTally) []byte {
-	response, err := c.exchangeMessages(ctx, peer, &wire.StoreRequest{Body: &wire.StoreRequest_ListSnapshots{ListSnapshots: true}})
+func (s *Service) pollSnapshots(ctx context.Context, store *storage.Store, peer protocol.PartyID, tally *offerTally) []byte {
+	response, err := s.fetchFromPeer(ctx, peer, &wire.StoreRequest{Body: &wire.StoreRequest_ListSnapshots{ListSnapshots: true}})
 	if err != nil {
 		return nil
 	}
-	agreed := tally.recordOffers(peer.party, response.Snapshots)
+	agreed := tally.recordOffers(peer, response.Snapshots)
 	if height := store.GetHeight(); agreed.Height <= height || agreed.Height < height+storage.RetainedBlockCount && agreed.TreeSize < store.GetSize()+minSnapshotEntryDistance {
 		return nil
 	}
-	snapshot, err := c.fetchSnapshot(ctx, peer, agreed)
+	snapshot, err := s.fetchSnapshot(ctx, peer, agreed)
 	if err != nil && ctx.Err() == nil {
-		c.config.Logger.Warn("cannot fetch the agreed snapshot", "peer", peer.party, "height", agreed.Height, "error", err)
+		s.logger.Warn("cannot fetch the agreed snapshot", "peer", peer, "height", agreed.Height, "error", err)
 	}
 	return snapshot
 }
 
-func (c *Client) fetchSnapshot(ctx context.Context, peer *remotePeer, agreed storage.SnapshotInfo) (snapshot []byte, err error) {
+func (s *Service) fetchSnapshot(ctx context.Context, peer protocol.PartyID, agreed storage.SnapshotInfo) (snapshot []byte, err error) {
 	for uint64(len(snapshot)) < agreed.ByteCount {
 		piece := &wire.SnapshotPiece{Height: agreed.Height, Offset: uint64(len(snapshot))}
-		response, err := c.exchangeMessages(ctx, peer, &wire.StoreRequest{Body: &wire.StoreRequest_SnapshotPiece{SnapshotPiece: piece}})
+		response, err := s.fetchFromPeer(ctx, peer, &wire.StoreRequest{Body: &wire.StoreRequest_SnapshotPiece{SnapshotPiece: piece}})
 		if err != nil {
 			return nil, err
 		}

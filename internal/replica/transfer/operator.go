@@ -1,4 +1,4 @@
-package storesync
+package transfer
 
 import (
 	"context"
@@ -32,12 +32,13 @@ func ReadOpening(store *storage.Store, query *wire.OpeningQuery) (index uint64, 
 	return index, records[0], nil
 }
 
-func (s *Server) serveOperator(conn *transport.Conn) {
+// ServeOperator answers the requests of a client that has the replica's own key.
+func ServeOperator(conn *transport.Conn, store *storage.Store) {
 	for request := new(wire.StoreRequest); conn.Receive(request) == nil; {
 		if block := request.GetRecords(); block != nil {
-			_, _, _ = s.store.ReadBlock(block.First) // A failure starts the repair.
+			_, _, _ = store.ReadBlock(block.First) // A failure starts the repair.
 			conn.Send(new(wire.StoreResponse))
-		} else if index, record, err := ReadOpening(s.store, request.GetOpening()); err != nil {
+		} else if index, record, err := ReadOpening(store, request.GetOpening()); err != nil {
 			conn.Send(&wire.StoreResponse{Error: err.Error()})
 		} else {
 			conn.Send(&wire.StoreResponse{Index: index, Records: EncodeRecords([][]byte{record.Entry, record.Attachment})})

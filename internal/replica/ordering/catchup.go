@@ -1,0 +1,124 @@
+package ordering
+
+import (
+	"context"
+	"time"
+
+	"github.com/purlane/custody/internal/platform/wait"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/state"
+)
+
+const (
+	// The window is the number of ranges that are fetched or prepared at once. With payouts,
+	// maxOpenRanges are about twice what 100 Mbit/s carry in a round trip of 30 ms.
+	minOpenRanges     = 1
+	initialOpenRanges = 4
+	maxOpenRanges     = 12
+	// The window shrinks while a range takes two round trips and maxRangeQueueing, or
+	// longer. On a slow link the ranges would otherwise queue in front of live traffic.
+	maxRangeQueueing = 150 * time.Millisecond
+	// rangeTimeout frees the place of a range for which only silent peers remain.
+	rangeTimeout = 5 * time.Second
+	// headerRetryDelay is the pause after no peer had the next header.
+	headerRetryDelay = 50 * time.Millisecond
+	// A response with minBacklogHeaders is probably not the last of a catch-up.
+	minBacklogHeaders = 256
+)
+
+// dispatchCatchUp starts the fetches of headers and ranges that are due.
+func (h *Host) dispatchCatchUp(isCoreBlocked bool) {
+	l := &h.loop
+	chainHeight, hasRoom := l.pool.GetChainStatus()
+	if hasRoom && !l.isFetchingHeaders && (isCoreBlocked || l.hasHeaderBacklog || l.deliveredHeight > chainHeight) {
+		l.isFetchingHeaders = true
+		h.headerRequests <- chainHeight + 1
+	}
+	for l.openRangeCount < l.rangeWindow {
+		locations := l.pool.TakeRange()
+		if len(locations) == 0 {
+			return
+		}
+		l.openRangeCount++
+		h.ranges <- locations
+	}
+}
+
+func (h *Host) fetchHeaders(ctx context.Context) {
+	reader := h.config.Transfer.NewHeaderReader(h.config.Replica.Membership)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case height := <-h.headerRequests:
+			blocks, err := reader.FetchHeaders(ctx, height)
+			if err != nil {
+				blocks = nil
+				_ = wait.SleepFor(ctx, headerRetryDelay)
+			}
+			h.postEvent(func(now time.Time) { h.loop.addHeaders(now, blocks) })
+		}
+	}
+}
+
+// addHeaders takes consecutive proven blocks, of which the chain may have some.
+func (l *loopState) addHeaders(now time.Time, blocks []protocol.FinalizedBlock) {
+	l.isFetchingHeaders, l.hasHeaderBacklog = false, len(blocks) >= minBacklogHeaders
+	if len(blocks) == 0 {
+		return
+	}
+	l.pool.AddFinalized(blocks)
+	last := blocks[len(blocks)-1]
+	if chainHeight, _ := l.pool.GetChainStatus(); last.Block.Height <= chainHeight {
+		l.core.NotifySynced(now, last)
+	}
+}
+
+func (h *Host) fetchRanges(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case locations := <-h.ranges:
+			h.fetchRange(ctx, locations)
+		}
+	}
+}
+
+func (l *loopState) closeRange(latency time.Duration) {
+	l.openRangeCount--
+	if latency < 2*l.load.baseRoundTrip+maxRangeQueueing {
+		l.rangeWindow = min(l.rangeWindow+1, maxOpenRanges)
+	} else {
+		l.rangeWindow = max(l.rangeWindow-1, minOpenRanges)
+	}
+}
+
+// fetchRange fetches and prepares the envelopes at locations, and gives them to the mempool.
+func (h *Host) fetchRange(ctx context.Context, locations []protocol.EnvelopeLocation) {
+	ctx, cancel := context.WithTimeout(ctx, rangeTimeout)
+	defer cancel()
+	var envelopes []*protocol.Envelope
+	start := time.Now()
+	for len(envelopes) < len(locations) {
+		prefix, err := h.config.Transfer.FetchEnvelopes(ctx, locations[len(envelopes):])
+		if err != nil {
+			break
+		}
+		envelopes = append(envelopes, prefix...)
+	}
+	latency := time.Since(start)
+	fetched := make([]*state.Prepared, len(envelopes))
+	for i, envelope := range envelopes {
+		fetched[i] = h.config.Machine.Prepare(envelope)
+	}
+	h.postEvent(func(time.Time) {
+		h.loop.closeRange(latency)
+		for _, prepared := range fetched {
+			if h.loop.pool.AddFetched(prepared.Envelope) {
+				h.loop.keepPrepared(prepared)
+			}
+		}
+		h.loop.pool.ReturnRange(locations[len(fetched):])
+	})
+}

@@ -1,0 +1,40 @@
+package ordering
+
+import (
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/ordering/consensus"
+	"github.com/purlane/custody/internal/replica/transfer"
+)
+
+const (
+	// congestionDelay is the excess of the round trip over its base that shows a queue.
+	congestionDelay = 10 * time.Millisecond
+	// baseRoundTripDrift is the elapsed time per unit by which the base round
+	// trip may rise, so that it follows a changed route but not a queue.
+	baseRoundTripDrift = 1000
+)
+
+// loadMonitor tells the transfer budget how much capacity the live traffic leaves.
+type loadMonitor struct {
+	baseRoundTrip time.Duration
+	updatedAt     time.Time
+}
+
+func (m *loadMonitor) classifyLoad(now time.Time, status *consensus.Status) transfer.Load {
+	if m.baseRoundTrip == 0 {
+		m.baseRoundTrip = status.RoundTrip
+	}
+	m.baseRoundTrip = min(m.baseRoundTrip+now.Sub(m.updatedAt)/baseRoundTripDrift, status.RoundTrip)
+	m.updatedAt = now
+	switch {
+	// Two faulty parties cannot lift the budget by themselves.
+	case status.SkippedLeaders.Count() > protocol.MaxFaulty:
+		return transfer.LoadNoQuorum
+	case status.RoundTrip > m.baseRoundTrip+congestionDelay:
+		return transfer.LoadCongested
+	default:
+		return transfer.LoadNormal
+	}
+}

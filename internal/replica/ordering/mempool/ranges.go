@@ -1,0 +1,81 @@
+package mempool
+
+import "github.com/purlane/custody/internal/protocol"
+
+// All sizes are those of decoded envelopes.
+const (
+	// headBytes of incomplete blocks are fetched by digest. With more, the party is
+	// catching up, and the host fetches them in ranges from its peers' stores.
+	headBytes = 512 << 10
+	// rangeBytes is the size at which a range ends, also in the middle of a block.
+	rangeBytes = 256 << 10
+	// lookaheadBytes is the prefix of the unapplied blocks whose envelopes are fetched.
+	lookaheadBytes = 16 << 20
+	// rangeGracePeriods is how long an envelope in a range is not fetched by digest.
+	rangeGracePeriods = 30
+)
+
+// isInLookahead reports whether the envelopes of the queued block at index may be
+// fetched. The first always may, so that a full mempool cannot stop the log.
+func (c *Core) isInLookahead(index int) bool {
+	queue := c.chain.queue
+	return index == 0 || queue[index].offset < queue[0].offset+lookaheadBytes && c.quotas.usedBytes < maxPoolBytes
+}
+
+// TakeRange returns the next missing envelopes of finalized blocks, or none if fetching
+// by digest suffices for now. The host passes those that it gets to AddFetched, and the
+// others to ReturnRange. A host that never calls it only catches up more slowly.
+func (c *Core) TakeRange() (locations []protocol.EnvelopeLocation) {
+	ch := &c.chain
+	if ch.deliveredCount == len(ch.queue) {
+		return nil
+	}
+	incomplete := ch.queue[ch.deliveredCount]
+	// The ranges of a catch-up continue to its end.
+	isContinued := ch.rangeHeight > incomplete.Block.Height && c.network.IsBehind
+	// A party that is not behind may be about to get a large new block from its submitter.
+	isBacklog := ch.endOffset-incomplete.offset > headBytes && (c.network.IsBehind || len(ch.queue)-ch.deliveredCount > protocol.PipelineDepth)
+	if !isContinued && !isBacklog {
+		return nil
+	}
+	if ch.rangeHeight < incomplete.Block.Height {
+		ch.rangeHeight, ch.rangePosition = incomplete.Block.Height, 0
+	}
+	size := 0
+	for index := int(ch.rangeHeight - ch.queue[0].Block.Height); index < len(ch.queue) && c.isInLookahead(index); index++ {
+		for queued := ch.queue[index]; ch.rangePosition < len(queued.entries); ch.rangePosition++ {
+			if size >= rangeBytes {
+				return locations
+			}
+			target := queued.entries[ch.rangePosition]
+			if target.envelope != nil || target.isVerifying || target.fetch.isInFlight {
+				continue
+			}
+			target.fetch.retryAt = c.now + rangeGracePeriods*c.getGracePeriod()
+			size += max(target.size, minQueryCost)
+			locations = append(locations, protocol.EnvelopeLocation{Height: ch.rangeHeight, Position: ch.rangePosition, EnvelopeRef: queued.Block.Envelopes[ch.rangePosition]})
+		}
+		ch.rangeHeight, ch.rangePosition = ch.rangeHeight+1, 0
+	}
+	return locations
+}
+
+// AddFetched holds an envelope of a range until MarkApplied returns its digest. It
+// returns false if the envelope has arrived in another way.
+func (c *Core) AddFetched(envelope *protocol.Envelope) bool {
+	target := c.entries[envelope.Digest]
+	if target == nil || !target.isFinalized() || target.envelope != nil || target.isVerifying {
+		return false
+	}
+	c.holdEnvelope(target, envelope, c.self, "")
+	return true
+}
+
+// ReturnRange leaves envelopes that no store has supplied to fetching by digest.
+func (c *Core) ReturnRange(locations []protocol.EnvelopeLocation) {
+	for _, location := range locations {
+		if target := c.entries[location.Digest]; target != nil {
+			target.fetch.retryAt = 0
+		}
+	}
+}

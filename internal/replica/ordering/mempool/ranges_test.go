@@ -1,0 +1,74 @@
+package mempool
+
+import (
+	"testing"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// addBacklog makes party 7 lack blockCount finalized blocks of envelopeCount envelopes.
+func (c *cluster) addBacklog(blockCount, envelopeCount int) *Core {
+	core := c.cores[7]
+	core.SetNetwork(Network{RoundTrip: roundTrip, Reachable: protocol.AllParties, IsBehind: true})
+	for height := range uint64(blockCount) {
+		var envelopes []*protocol.Envelope
+		for range envelopeCount {
+			envelopes = append(envelopes, c.createEnvelope("a", envelopeSize))
+		}
+		core.AddFinalized([]protocol.FinalizedBlock{{Block: c.createBlock(height+1, envelopes...)}})
+	}
+	return core
+}
+
+func TestRangesSplitLargeBlocksAndStayWithinTheLookahead(t *testing.T) {
+	const blockCount, envelopeCount = 20, 100
+	c := newCluster(t)
+	core := c.addBacklog(blockCount, envelopeCount)
+	fetchedCount := 0
+	for round := 0; c.appliedHeights[7] < blockCount && round < blockCount; round++ {
+		for locations := core.TakeRange(); len(locations) > 0; locations = core.TakeRange() {
+			if size := len(locations) * envelopeSize; size >= rangeBytes+envelopeSize {
+				t.Fatalf("a range has %d bytes, expected about %d", size, rangeBytes)
+			}
+			for _, location := range locations {
+				requireEqual(t, "height", location.Height, uint64(fetchedCount/envelopeCount+1))
+				requireEqual(t, "position", location.Position, fetchedCount%envelopeCount)
+				requireEqual(t, "first AddFetched", core.AddFetched(c.envelopes[location.Digest]), true)
+				requireEqual(t, "second AddFetched", core.AddFetched(c.envelopes[location.Digest]), false)
+				fetchedCount++
+			}
+		}
+		if held := core.GetHeldBytes(); held > lookaheadBytes+envelopeCount*envelopeSize {
+			t.Fatalf("%d bytes are held, expected at most one block beyond %d", held, lookaheadBytes)
+		}
+		for _, finalized := range core.TakeOutput().Blocks {
+			core.MarkApplied()
+			c.appliedHeights[7] = finalized.Block.Height
+		}
+	}
+	requireEqual(t, "applied height", c.appliedHeights[7], blockCount)
+	requireEqual(t, "fetched count", fetchedCount, blockCount*envelopeCount)
+}
+
+// The envelopes of a finalized block may be in no peer's store.
+func TestRangeThatNobodyServesIsFetchedByDigest(t *testing.T) {
+	for _, isReturned := range []bool{true, false} {
+		c := newCluster(t)
+		core := c.addBacklog(1, 30)
+		for locations := core.TakeRange(); len(locations) > 0; locations = core.TakeRange() {
+			if isReturned {
+				core.ReturnRange(locations)
+			}
+		}
+		if !isReturned {
+			c.advanceTime(rangeGracePeriods*grace - 1)
+			requireEqual(t, "query count while the ranges are open", c.countQueries(), 0)
+		}
+		c.advanceTime(grace)
+		requireEqual(t, "applied height", c.appliedHeights[7], 1)
+	}
+}
+
+func TestShortLagNeedsNoRange(t *testing.T) {
+	requireEqual(t, "range length", len(newCluster(t).addBacklog(10, 1).TakeRange()), 0)
+}

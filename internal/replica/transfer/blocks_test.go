@@ -1,0 +1,157 @@
+package transfer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/assert"
+)
+
+// readChain fetches all of expected, and returns the number of calls of FetchHeaders.
+func readChain(t *testing.T, client *Service, membership *protocol.Membership, expected *testChain) (callCount int) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	reader := client.NewHeaderReader(membership)
+	for height := uint64(1); height <= uint64(len(expected.blocks)); callCount++ {
+		blocks, err := reader.FetchHeaders(ctx, height)
+		assert.RequireNoError(t, err)
+		var locations []protocol.EnvelopeLocation
+		for _, finalized := range blocks {
+			genuine := expected.blocks[height-1]
+			if finalized.Block.ComputeDigest() != genuine.Block.ComputeDigest() {
+				t.Fatalf("block %d is %+v, expected %+v", height, finalized.Block, genuine.Block)
+			}
+			if finalized.Certificate != nil && (height <= membership.Switch.Height || !bytes.Equal(finalized.Certificate, genuine.Certificate)) {
+				t.Fatalf("block %d has a certificate that is false or of an ended epoch", height)
+			}
+			for position, ref := range finalized.Block.Envelopes {
+				locations = append(locations, protocol.EnvelopeLocation{Height: height, Position: position, EnvelopeRef: ref})
+			}
+			height++
+		}
+		for len(locations) > 0 {
+			envelopes, err := client.FetchEnvelopes(ctx, locations[:min(len(locations), 100)])
+			assert.RequireNoError(t, err)
+			for i, envelope := range envelopes {
+				if location := locations[i]; !bytes.Equal(envelope.Frame, expected.frames[location.Height-1][location.Position]) {
+					t.Fatalf("envelope %d of block %d differs", location.Position, location.Height)
+				}
+			}
+			locations = locations[len(envelopes):]
+		}
+	}
+	return callCount
+}
+
+func TestTwoFaultyServersGetFewRequests(t *testing.T) {
+	chain := new(testChain).appendBlocks(identities.Genesis, "genuine", 2500, 2, 50)
+	for name, alter := range map[string]func(*wire.StoreResponse) bool{
+		"silent": func(*wire.StoreResponse) bool { return false },
+		"slow":   func(*wire.StoreResponse) bool { time.Sleep(time.Second); return true },
+		"empty":  func(response *wire.StoreResponse) bool { response.Reset(); return true },
+		"short": func(response *wire.StoreResponse) bool {
+			response.Frames, response.Headers = response.Frames[:min(len(response.Frames), 1)], response.Headers[:min(len(response.Headers), 100)]
+			return true
+		},
+		"false content": func(response *wire.StoreResponse) bool {
+			for _, frame := range response.Frames {
+				frame[len(frame)-1] ^= 1
+			}
+			for _, header := range response.Headers[:min(len(response.Headers), 1)] {
+				header.Block[len(header.Block)-10] ^= 1
+			}
+			return true
+		},
+		"false certificates": func(response *wire.StoreResponse) bool {
+			for _, header := range response.Headers[:max(len(response.Headers)-1, 0)] {
+				header.Certificate = []byte("false")
+			}
+			response.Frames = append(response.Frames, nil)
+			return true
+		},
+		"no last certificate": func(response *wire.StoreResponse) bool {
+			response.Headers, response.Frames = response.Headers[:max(len(response.Headers)-1, 0)], nil
+			return true
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var faultyCount, honestCount atomic.Int64
+			client := startClient(t, identities.Genesis, func(party protocol.PartyID, conn *transport.Conn) {
+				serveAltered(conn, chain, func(response *wire.StoreResponse) bool {
+					if party > protocol.MaxFaulty {
+						honestCount.Add(1)
+						return true
+					}
+					faultyCount.Add(1)
+					return alter(response)
+				})
+			})
+			readChain(t, client, identities.Genesis, chain)
+			if faulty, honest := faultyCount.Load(), honestCount.Load(); faulty == 0 || 2*faulty > honest {
+				t.Fatalf("the two faulty servers got %d requests and the four honest ones %d, expected some, but a smaller share", faulty, honest)
+			}
+		})
+	}
+}
+
+func TestOneServerWithTheDataSuffices(t *testing.T) {
+	chain := new(testChain).appendBlocks(identities.Genesis, "genuine", 10, 1, 1)
+	client := startClient(t, identities.Genesis, func(party protocol.PartyID, conn *transport.Conn) {
+		switch {
+		case party <= protocol.MaxFaulty:
+			serveAltered(conn, chain, func(*wire.StoreResponse) bool { return false })
+		case party < 6:
+			serveStore(conn, new(testChain))
+		default:
+			serveStore(conn, chain)
+		}
+	})
+	readChain(t, client, identities.Genesis, chain)
+}
+
+func TestResponseContinuesToTheNextCertificate(t *testing.T) {
+	chain := new(testChain).appendBlocks(identities.Genesis, "genuine", 3*headersPerResponse, 0, 3*headersPerResponse)
+	client := startClient(t, identities.Genesis, func(_ protocol.PartyID, conn *transport.Conn) { serveStore(conn, chain) })
+	if callCount := readChain(t, client, identities.Genesis, chain); callCount != 1 {
+		t.Fatalf("the blocks of one certificate took %d calls, expected 1", callCount)
+	}
+}
+
+func TestRetiredKeysProveNothing(t *testing.T) {
+	chain, membership := new(testChain), identities.Genesis
+	for _, blockCount := range []int{2*headersPerResponse + 5, 1} {
+		last := chain.appendBlocks(membership, "genuine", blockCount, 1, 500).blocks[len(chain.blocks)-1].Block
+		membership = membership.NewSuccessor(&membership.Parties)
+		membership.Switch = protocol.Switch{Height: last.Height, View: last.View, BlockDigest: last.ComputeDigest()}
+	}
+	chain.appendBlocks(membership, "genuine", 10, 1, 1)
+	forged := new(testChain).appendBlocks(identities.Genesis, "forged", len(chain.blocks), 1, 500)
+	var isHonestServerAbsent atomic.Bool
+	client := startClient(t, membership, func(party protocol.PartyID, conn *transport.Conn) {
+		if party < 6 {
+			serveStore(conn, forged)
+			return
+		}
+		serveAltered(conn, chain, func(response *wire.StoreResponse) bool {
+			if isHonestServerAbsent.Load() {
+				response.Reset()
+			}
+			return true
+		})
+	})
+	readChain(t, client, membership, chain)
+	isHonestServerAbsent.Store(true)
+	for _, height := range []uint64{1, membership.Switch.Height, membership.Switch.Height + 1} {
+		if blocks, err := client.NewHeaderReader(membership).FetchHeaders(t.Context(), height); !errors.Is(err, ErrUnavailable) {
+			t.Fatalf("at height %d, %d forged blocks were accepted with error %v, expected %v", height, len(blocks), err, ErrUnavailable)
+		}
+	}
+}

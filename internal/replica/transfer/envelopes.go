@@ -1,0 +1,55 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// FetchEnvelopes returns the envelopes at a non-empty prefix of locations, which
+// must come from proven blocks. Each envelope matches its digest.
+func (s *Service) FetchEnvelopes(ctx context.Context, locations []protocol.EnvelopeLocation) (envelopes []*protocol.Envelope, err error) {
+	requested := new(wire.EnvelopeRange)
+	for _, location := range locations {
+		requested.Heights = append(requested.Heights, location.Height)
+		requested.Positions = append(requested.Positions, uint32(location.Position))
+	}
+	request := &wire.StoreRequest{Body: &wire.StoreRequest_Envelopes{Envelopes: requested}}
+	err = s.fetchVerified(ctx, request, 1, func(response *wire.StoreResponse) (completeness, error) {
+		parsed, err := parseEnvelopes(response.Frames, locations)
+		if err != nil || len(parsed) == 0 {
+			return absent, err
+		}
+		envelopes = parsed
+		if len(parsed) < len(locations) {
+			return partial, nil
+		}
+		return complete, nil
+	})
+	return envelopes, err
+}
+
+func parseEnvelopes(frames [][]byte, locations []protocol.EnvelopeLocation) ([]*protocol.Envelope, error) {
+	if len(frames) > len(locations) {
+		return nil, fmt.Errorf("the response has %d envelopes, expected at most %d", len(frames), len(locations))
+	}
+	envelopes := make([]*protocol.Envelope, len(frames))
+	for i, frame := range frames {
+		location := locations[i]
+		// The size is checked first, so that a peer cannot make this party decode more than was ordered.
+		if size, err := protocol.GetDecodedSize(frame); err != nil || size != int(location.Size) {
+			return nil, fmt.Errorf("envelope %d of block %d has %d bytes, expected %d", location.Position, location.Height, size, location.Size)
+		}
+		envelope, err := protocol.ParseFrame(frame)
+		if err != nil {
+			return nil, fmt.Errorf("envelope %d of block %d: %w", location.Position, location.Height, err)
+		}
+		if envelope.Digest != location.Digest {
+			return nil, fmt.Errorf("envelope %d of block %d has digest %s, expected %s", location.Position, location.Height, envelope.Digest, location.Digest)
+		}
+		envelopes[i] = envelope
+	}
+	return envelopes, nil
+}

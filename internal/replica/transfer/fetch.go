@@ -1,0 +1,168 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+const (
+	// A request is hedged when its peers have sent no byte for hedgeMargin plus twice
+	// the latency of the next peer, or for maxSilence.
+	hedgeMargin = 30 * time.Millisecond
+	maxSilence  = time.Second
+	// A peer that trickles bytes is not silent. Its request is hedged at maxAgeFactor
+	// times the usual latency, which congestion of the own link raises too.
+	maxAgeFactor = 3
+)
+
+// ErrUnavailable reports that no connected peer has supplied the requested data.
+var ErrUnavailable = errors.New("no reachable party has the data")
+
+// completeness is the judgement of a valid response.
+type completeness int
+
+const (
+	// absent says that the peer lacks the data, so that the next peer is asked.
+	absent completeness = iota
+	// partial ends the fetch, but lowers the rank of the peer.
+	partial
+	complete
+)
+
+// fetch is one request, which goes to further peers until one has answered it.
+type fetch struct {
+	service *Service
+	frame   []byte
+	replies chan reply
+	// asked are the peers of the current round, and waiting those with an open request.
+	asked, waiting protocol.PartySet
+	lastSentAt     time.Time
+	sentAt         [protocol.PartyCount + 1]time.Time
+}
+
+// fetchVerified sends request to the peerCount best peers, and returns once verify
+// has accepted a response. It hedges by age, and never gives up on an open request.
+// It returns ErrUnavailable when all connected peers have answered without success.
+func (s *Service) fetchVerified(ctx context.Context, request *wire.StoreRequest, peerCount int, verify func(*wire.StoreResponse) (completeness, error)) error {
+	f := fetch{service: s, frame: transport.Marshal(request), replies: make(chan reply, protocol.PartyCount)}
+	timer := time.NewTimer(maxSilence)
+	defer timer.Stop()
+	for {
+		delay, connected := f.sendDueRequests(peerCount)
+		if f.asked != 0 && f.waiting == 0 {
+			return ErrUnavailable
+		}
+		timer.Reset(delay)
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-connected:
+		case <-timer.C:
+		case received := <-f.replies:
+			f.waiting = f.waiting.Without(received.party)
+			if received.response != nil && s.acceptResponse(received, verify) {
+				s.recordLatency(received.receivedAt.Sub(f.sentAt[received.party]))
+				return nil
+			}
+		}
+	}
+}
+
+func (s *Service) recordLatency(latency time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.usualLatency += (latency - s.usualLatency) / 4
+}
+
+func (s *Service) acceptResponse(received reply, verify func(*wire.StoreResponse) (completeness, error)) bool {
+	result, err := verify(received.response)
+	if err != nil {
+		s.logger.Warn("peer sent invalid stored data", "peer", received.party, "error", err)
+	}
+	if err != nil || result != complete {
+		s.demotePeer(received.party, err != nil)
+	}
+	return err == nil && result != absent
+}
+
+// sendDueRequests returns the time until it must be called again, and a channel
+// that is closed when another peer can be asked.
+func (f *fetch) sendDueRequests(peerCount int) (time.Duration, <-chan struct{}) {
+	s := f.service
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	// The peers that lacked the data may have it by now, while the others stay silent.
+	if f.waiting != 0 && now.Sub(f.lastSentAt) >= maxSilence && s.selectPeer(now, f.asked) == 0 {
+		f.asked, f.lastSentAt = f.waiting, now
+		peerCount = f.waiting.Count() + 1
+	}
+	for {
+		party := s.selectPeer(now, f.asked)
+		if party == 0 {
+			return maxSilence, s.connected
+		}
+		next := &s.peers[party]
+		if f.waiting.Count() >= peerCount {
+			remaining := f.getHedgeDelay(now, next)
+			if remaining > 0 {
+				// Responses to other requests change the estimates.
+				return min(remaining, hedgeMargin), s.connected
+			}
+			s.metrics.hedges.Inc()
+		}
+		next.sendRequest(now, f.frame, f.replies)
+		f.asked, f.waiting = f.asked.With(party), f.waiting.With(party)
+		f.lastSentAt, f.sentAt[party] = now, now
+	}
+}
+
+// getHedgeDelay returns the time until next is asked too, unless more bytes arrive.
+func (f *fetch) getHedgeDelay(now time.Time, next *peer) time.Duration {
+	age := now.Sub(f.lastSentAt)
+	silence := age
+	for _, party := range f.waiting.ListMembers() {
+		if conn := f.service.peers[party].conn; conn != nil {
+			silence = min(silence, conn.GetSilence())
+		}
+	}
+	maxAge := maxAgeFactor * time.Duration(f.waiting.Count()) * max(f.service.usualLatency, defaultLatency)
+	return min(min(hedgeMargin+2*next.estimateLatency(now), maxSilence)-silence, maxAge-age)
+}
+
+// selectPeer returns the usable peer with the lowest cost that is not in asked, or 0.
+func (s *Service) selectPeer(now time.Time, asked protocol.PartySet) (best protocol.PartyID) {
+	for _, party := range (protocol.AllParties &^ asked).ListMembers() {
+		candidate := &s.peers[party]
+		if candidate.isUsable() && (best == 0 || candidate.estimateCost(now) < s.peers[best].estimateCost(now)) {
+			best = party
+		}
+	}
+	return best
+}
+
+// fetchFromPeer returns the unverified response of party.
+func (s *Service) fetchFromPeer(ctx context.Context, party protocol.PartyID, request *wire.StoreRequest) (*wire.StoreResponse, error) {
+	replies := make(chan reply, 1)
+	s.mutex.Lock()
+	if p := &s.peers[party]; p.isUsable() {
+		p.sendRequest(time.Now(), transport.Marshal(request), replies)
+	} else {
+		replies <- reply{}
+	}
+	s.mutex.Unlock()
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case received := <-replies:
+		if received.response == nil {
+			return nil, ErrUnavailable
+		}
+		return received.response, nil
+	}
+}

@@ -1,0 +1,135 @@
+package transfer
+
+import (
+	"math"
+	"time"
+
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+const (
+	// maxOpenRequests bounds the requests that one peer has not answered. It is reached
+	// only by a peer whose requests other peers have answered meanwhile.
+	maxOpenRequests = 64
+	// defaultLatency is assumed of a peer that has not answered recently.
+	defaultLatency = 100 * time.Millisecond
+	// latencyHalfLife is the time in which an estimate moves halfway back to
+	// defaultLatency, so that a peer which was slow once is asked again.
+	latencyHalfLife = 2 * time.Second
+	// maxLatency caps an estimate. A peer that sends invalid data gets it at once.
+	maxLatency = time.Hour
+)
+
+// peer is the client's state of one other party. Service.mutex guards it.
+type peer struct {
+	// conn is nil while there is no connection.
+	conn *transport.Conn
+	// open holds the unanswered requests, oldest first, which is the order of the responses.
+	open []openRequest
+	// latency is the estimated time of a response, as of measuredAt.
+	latency    time.Duration
+	measuredAt time.Time
+}
+
+type openRequest struct {
+	sentAt time.Time
+	// replies has room for the reply.
+	replies chan<- reply
+}
+
+// reply is a response, or has none if the connection has ended.
+type reply struct {
+	party      protocol.PartyID
+	response   *wire.StoreResponse
+	receivedAt time.Time
+}
+
+func (p *peer) isUsable() bool { return p.conn != nil && len(p.open) < maxOpenRequests }
+
+// estimateLatency is at least the age of the oldest open request. So a peer that is
+// silent or trickles bytes sinks in the ranking, without any timeout.
+func (p *peer) estimateLatency(now time.Time) time.Duration {
+	weight := math.Exp2(-float64(now.Sub(p.measuredAt)) / float64(latencyHalfLife))
+	latency := defaultLatency + time.Duration(weight*float64(p.latency-defaultLatency))
+	if len(p.open) > 0 {
+		latency = max(latency, now.Sub(p.open[0].sentAt))
+	}
+	return latency
+}
+
+// estimateCost ranks the peer for one more request.
+func (p *peer) estimateCost(now time.Time) time.Duration {
+	return time.Duration(len(p.open)+1) * p.estimateLatency(now)
+}
+
+func (p *peer) setLatency(now time.Time, latency time.Duration) {
+	p.latency = min(latency, maxLatency)
+	p.measuredAt = now
+}
+
+// sendRequest requires a usable peer.
+func (p *peer) sendRequest(now time.Time, frame []byte, replies chan<- reply) {
+	p.open = append(p.open, openRequest{now, replies})
+	p.conn.SendFrame(frame)
+}
+
+// receiveResponses makes conn the connection to party, until it ends.
+func (s *Service) receiveResponses(party protocol.PartyID, conn *transport.Conn) {
+	p := &s.peers[party]
+	s.mutex.Lock()
+	p.conn = conn
+	close(s.connected)
+	s.connected = make(chan struct{})
+	s.mutex.Unlock()
+
+	for {
+		frame, err := conn.ReceiveFrame()
+		if err != nil {
+			break
+		}
+		s.metrics.receivedBytes.Add(float64(len(frame)))
+		response := new(wire.StoreResponse)
+		if transport.Unmarshal(frame, response) != nil || !s.deliverResponse(party, response) {
+			break
+		}
+	}
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	p.setLatency(now, p.estimateLatency(now))
+	for _, request := range p.open {
+		request.replies <- reply{party: party}
+	}
+	p.conn, p.open = nil, nil
+}
+
+// deliverResponse returns false if party has no open request.
+func (s *Service) deliverResponse(party protocol.PartyID, response *wire.StoreResponse) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	p, now := &s.peers[party], time.Now()
+	if len(p.open) == 0 {
+		return false
+	}
+	request := p.open[0]
+	p.open = p.open[1:]
+	p.setLatency(now, (p.estimateLatency(now)+now.Sub(request.sentAt))/2)
+	request.replies <- reply{party, response, now}
+	return true
+}
+
+// demotePeer ranks party lower after a response that had less than it should, because
+// an empty response is the fastest. After invalid data it ranks party last.
+func (s *Service) demotePeer(party protocol.PartyID, isInvalid bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	p, now := &s.peers[party], time.Now()
+	if isInvalid {
+		p.setLatency(now, maxLatency)
+	} else {
+		p.setLatency(now, 4*max(p.estimateLatency(now), defaultLatency/2))
+	}
+}

@@ -1,0 +1,91 @@
+package transfer
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/replica/storage"
+)
+
+// recordTimeout ends a fetch of records for which only silent peers remain. The
+// largest record needs a third of it at the lowest rate of a server.
+const recordTimeout = 20 * time.Second
+
+// FetchRecords implements storage.Peers.
+func (s *Service) FetchRecords(ctx context.Context, requested storage.RecordRange, verify func(records [][]byte) error) (verified [][]byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+	defer cancel()
+	request := &wire.StoreRequest{Body: &wire.StoreRequest_Records{Records: &wire.RecordRange{Table: uint32(requested.Table), First: requested.First, Count: requested.Count}}}
+	err = s.fetchVerified(ctx, request, 1, func(response *wire.StoreResponse) (completeness, error) {
+		records, err := getRecords(response, requested)
+		if err != nil || len(records) == 0 {
+			return absent, err
+		}
+		if err := verify(records); err != nil {
+			return absent, err
+		}
+		verified = records
+		if uint64(len(records)) < requested.Count && countBytes(records) < minResponseBytes {
+			return partial, nil
+		}
+		return complete, nil
+	})
+	return verified, err
+}
+
+func getRecords(response *wire.StoreResponse, requested storage.RecordRange) ([][]byte, error) {
+	if requested.Table != storage.TableBlocks {
+		return DecodeRecords(response.Records, requested.Count)
+	}
+	if uint64(len(response.Frames)) > requested.Count {
+		return nil, fmt.Errorf("the response has %d blocks, expected at most %d", len(response.Frames), requested.Count)
+	}
+	return response.Frames, nil
+}
+
+// The constructors fail only for invalid options.
+var (
+	getCompressor = sync.OnceValue(func() *zstd.Encoder {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+		return encoder
+	})
+	getDecompressor = sync.OnceValue(func() *zstd.Decoder {
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(uint64(transport.LaneStore.GetMaxFrameSize())))
+		return decoder
+	})
+)
+
+// EncodeRecords returns the value of StoreResponse.records.
+func EncodeRecords(records [][]byte) []byte {
+	byteCount := 4*len(records) + countBytes(records)
+	plain := make([]byte, 0, byteCount)
+	for _, record := range records {
+		plain = append(binary.BigEndian.AppendUint32(plain, uint32(len(record))), record...)
+	}
+	return getCompressor().EncodeAll(plain, make([]byte, 0, byteCount))
+}
+
+// DecodeRecords reverses EncodeRecords, for at most maxCount records.
+func DecodeRecords(encoded []byte, maxCount uint64) (records [][]byte, err error) {
+	var input cryptobyte.String
+	if input, err = getDecompressor().DecodeAll(encoded, nil); err != nil {
+		return nil, fmt.Errorf("decompress records: %w", err)
+	}
+	for !input.Empty() {
+		var length uint32
+		var record []byte
+		if uint64(len(records)) == maxCount || !input.ReadUint32(&length) || !input.ReadBytes(&record, int(length)) {
+			return nil, fmt.Errorf("record %d is truncated or exceeds the %d requested", len(records), maxCount)
+		}
+		records = append(records, record)
+	}
+	return records, nil
+}

@@ -1,0 +1,93 @@
+// Package transfer moves stored data between parties: the headers and envelopes of
+// finalized blocks for a replica that is behind, snapshots, and the records that a
+// store lacks or finds damaged. All of them share one request scheduler, one server
+// and one budget. No peer is trusted. See docs/design/transfer.md.
+package transfer
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/ordering/consensus"
+)
+
+// Peers describes the parties of one epoch.
+type Peers struct {
+	// Self is 0 for a pending member, which asks all seven parties.
+	Self       protocol.PartyID
+	Identity   *transport.Identity
+	Membership *protocol.Membership
+	Endpoints  [protocol.PartyCount]transport.Endpoint
+}
+
+// Service is the client and the server of the store lane. It lives as long as the
+// process, is safe for concurrent use, and implements storage.Peers.
+type Service struct {
+	// Budget limits what each requester is sent.
+	Budget *Budget
+
+	logger     *slog.Logger
+	metrics    metrics
+	membership atomic.Pointer[protocol.Membership]
+	// requesters maps each authenticated key to the *requester that serves it.
+	requesters sync.Map
+
+	mutex sync.Mutex // guards the fields below
+	peers [protocol.PartyCount + 1]peer
+	// usualLatency is the moving average of the responses that ended a fetch.
+	usualLatency time.Duration
+	// connected is closed and replaced whenever a connection begins.
+	connected chan struct{}
+}
+
+type metrics struct {
+	receivedBytes, sentBytes, hedges prometheus.Counter
+}
+
+// New returns a service without connections. Its requests wait for Connect.
+func New(logger *slog.Logger, registerer prometheus.Registerer) *Service {
+	factory := promauto.With(registerer)
+	return &Service{Budget: newBudget(), logger: logger, connected: make(chan struct{}), metrics: metrics{
+		receivedBytes: factory.NewCounter(prometheus.CounterOpts{
+			Name: "custody_storage_fetched_bytes_total", Help: "Bytes of finalized blocks, snapshots and stored records received from peers.",
+		}),
+		sentBytes: factory.NewCounter(prometheus.CounterOpts{
+			Name: "custody_storage_served_bytes_total", Help: "Bytes of finalized blocks, snapshots and stored records sent to peers.",
+		}),
+		hedges: factory.NewCounter(prometheus.CounterOpts{
+			Name: "custody_storage_hedged_requests_total", Help: "Requests for stored data that were repeated to another peer because the first was slow.",
+		}),
+	}}
+}
+
+// Connect keeps a connection to each peer until ctx ends, so that a replica that
+// falls behind loses no round trips to handshakes. Calls must not overlap. A request
+// that is open when one epoch ends continues with the peers of the next.
+func (s *Service) Connect(ctx context.Context, peers Peers) {
+	s.membership.Store(peers.Membership)
+	var dialers sync.WaitGroup
+	for _, party := range protocol.AllParties.ListMembers() {
+		if party == peers.Self {
+			continue
+		}
+		dialers.Go(func() {
+			peers.Identity.Maintain(ctx, peers.Endpoints[party-1], transport.LaneStore, s.logger, func(conn *transport.Conn) {
+				s.receiveResponses(party, conn)
+			})
+		})
+	}
+	dialers.Wait()
+}
+
+// VerifyFinalization implements storage.Peers. A fetch must have succeeded before.
+func (s *Service) VerifyFinalization(block *protocol.Block, certificate []byte) error {
+	return consensus.VerifyFinalization(s.membership.Load(), block, certificate)
+}
