@@ -189,8 +189,8 @@ func TestLatencyWithChangingPausedPair(t *testing.T) {
 				// Two pairs in turn can each cost a term, and the client a hedge.
 				checkLatencies(t, s, roundTrip, 3, 3)
 				for _, h := range s.hosts {
-					if status := h.core.GetStatus(); status.LeaderTimeout > status.RoundTrip*3/2+2*timeoutMargin {
-						t.Errorf("%s has the timeout %s at a round trip of %s, expected at most one doubling", h.id, status.LeaderTimeout, status.RoundTrip)
+					if status := h.core.GetStatus(); status.LeaderTimeout > status.RoundTrip*3/2+timeoutMargin {
+						t.Errorf("%s has the timeout %s at a round trip of %s, expected no back-off", h.id, status.LeaderTimeout, status.RoundTrip)
 					}
 				}
 			})

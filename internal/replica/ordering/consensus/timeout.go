@@ -85,17 +85,18 @@ func (c *Core) updateDueTime() {
 }
 
 // getMargin returns timeoutMargin with its back-off, which rests only on evidence that the
-// faulty parties cannot make: a third running leader that timed out, or a third timeout
-// without a finalization.
+// faulty parties cannot make: three other leaders that timed out while running, or a third
+// timeout without a finalization.
 func (c *Core) getMargin() time.Duration {
 	t := &c.timing
 	replacedCount := 0
-	for _, until := range t.countedUntil {
-		if c.now < until {
+	for i, until := range t.countedUntil {
+		if c.now < until && protocol.PartyID(i+1) != GetLeader(c.certifiedView) {
 			replacedCount++
 		}
 	}
-	marginBackoff := min(max(replacedCount-protocol.MaxFaulty, 0), maxMarginBackoff)
+	// The evidence takes three term changes to gather, so each further one counts twice.
+	marginBackoff := min(2*max(replacedCount-protocol.MaxFaulty, 0), maxMarginBackoff)
 	stallBackoff := min(max(t.timeoutsSinceFinalization-protocol.MaxFaulty, 0), maxStallBackoff)
 	delays := stepFinalization * t.getDelay()
 	return max(timeoutMargin<<marginBackoff, (delays+timeoutMargin)<<stallBackoff-delays)
