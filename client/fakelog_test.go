@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/crypto/frost/frosttest"
+	"github.com/purlane/custody/internal/network/entrycodec"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
@@ -42,6 +43,7 @@ type fakeLog struct {
 
 // appliedEnvelope has the index of each position that is not refused.
 type appliedEnvelope struct {
+	envelope   *protocol.Envelope
 	indexes    map[uint32]uint64
 	refusals   []*wire.Refusal
 	checkpoint *wire.Checkpoint
@@ -116,7 +118,7 @@ func (l *fakeLog) applyEnvelope(envelope *protocol.Envelope) *appliedEnvelope {
 	if applied := l.applied[envelope.Digest]; applied != nil {
 		return applied
 	}
-	applied := &appliedEnvelope{indexes: map[uint32]uint64{}}
+	applied := &appliedEnvelope{envelope: envelope, indexes: map[uint32]uint64{}}
 	for position := range envelope.Requests {
 		if index, code := l.applyRequest(envelope.Kind, &envelope.Requests[position]); code == 0 {
 			applied.indexes[uint32(position)] = index
@@ -131,14 +133,19 @@ func (l *fakeLog) applyEnvelope(envelope *protocol.Envelope) *appliedEnvelope {
 // proveEntries returns a result without shares, and with the messages.
 func (l *fakeLog) proveEntries(applied *appliedEnvelope, positions []uint32, checkpoint *wire.Checkpoint) *wire.JobResult {
 	result := &wire.JobResult{Checkpoint: checkpoint}
+	var list entrycodec.EntryList
+	var logged []uint32
 	for _, position := range positions {
 		if index, found := applied.indexes[position]; found {
-			logged := l.requests[index]
-			result.Indexes, result.Entries = append(result.Indexes, index), append(result.Entries, logged.entry)
-			result.Salts, result.Messages = append(result.Salts, logged.salt...), append(result.Messages, logged.message)
+			request := l.requests[index]
+			list.Indexes, list.Entries, list.Salts = append(list.Indexes, index), append(list.Entries, request.entry), append(list.Salts, request.salt...)
+			logged, result.Messages = append(logged, position), append(result.Messages, request.message)
 		}
 	}
-	result.Proof, _ = multiproof.Build(l, slices.Compact(slices.Sorted(slices.Values(result.Indexes))), checkpoint.Size)
+	if len(logged) > 0 {
+		result.Entries = entrycodec.EncodeEntries(list, applied.envelope, logged)
+	}
+	result.Proof, _ = multiproof.Build(l, slices.Compact(slices.Sorted(slices.Values(list.Indexes))), checkpoint.Size)
 	return result
 }
 

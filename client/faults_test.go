@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -26,7 +27,7 @@ var (
 // rewriteProofs returns a behavior that modifies each result with entries.
 func rewriteProofs(modify func(*wire.JobResult)) behavior {
 	return func(response *wire.ClientResponse) bool {
-		if len(response.GetResult().GetEntries()) > 0 {
+		if response.GetResult().GetEntries() != nil {
 			modify(response.GetResult())
 		}
 		return true
@@ -54,26 +55,38 @@ func failWith(reason wire.Failure_Reason) behavior {
 	})
 }
 
-// falsifications apply to the result for the requests a, b and a.
+// falsifications apply to the result for the requests a, a and b. The repeated one has
+// another salt, so only its entry is sent whole.
 var falsifications = map[string]func(*wire.JobResult){
 	"share":                 func(r *wire.JobResult) { r.Shares[0] ^= 1 },
 	"short shares":          func(r *wire.JobResult) { r.Shares = r.Shares[1:] },
-	"salt":                  func(r *wire.JobResult) { r.Salts[0] ^= 1 },
-	"short salts":           func(r *wire.JobResult) { r.Salts = r.Salts[1:] },
-	"missing entry":         func(r *wire.JobResult) { r.Entries = r.Entries[1:] },
-	"missing index":         func(r *wire.JobResult) { r.Indexes = r.Indexes[1:] },
-	"entry type":            func(r *wire.JobResult) { r.Entries[1][0]++ },
-	"two entries at index":  func(r *wire.JobResult) { r.Entries[2][1] ^= 1 },
-	"index":                 func(r *wire.JobResult) { r.Indexes[1] = 0 },
-	"index beyond the tree": func(r *wire.JobResult) { r.Indexes[1] = 1 << 63 },
+	"salt":                  func(r *wire.JobResult) { r.Entries.Salts[0] ^= 1 },
+	"short salts":           func(r *wire.JobResult) { r.Entries.Salts = r.Entries.Salts[1:] },
+	"no entries":            func(r *wire.JobResult) { r.Entries = nil },
+	"missing entry":         func(r *wire.JobResult) { r.Entries.Entries = nil },
+	"missing index":         func(r *wire.JobResult) { r.Entries.IndexDeltas = r.Entries.IndexDeltas[1:] },
+	"missing timestamp":     func(r *wire.JobResult) { r.Entries.TimestampDeltas = r.Entries.TimestampDeltas[1:] },
+	"entry type":            func(r *wire.JobResult) { r.Entries.Entries[0][0]++ },
+	"two entries at index":  func(r *wire.JobResult) { r.Entries.Entries[0][1] ^= 1 },
+	"entry timestamp":       func(r *wire.JobResult) { r.Entries.TimestampDeltas[1]++ },
+	"previous index":        func(r *wire.JobResult) { r.Entries.PreviousDistances[2]++ },
+	"index":                 func(r *wire.JobResult) { r.Entries.IndexDeltas[0]-- },
+	"index beyond the tree": func(r *wire.JobResult) { r.Entries.IndexDeltas[2] = math.MaxInt64 },
 	"proof":                 func(r *wire.JobResult) { r.Proof[0] ^= 1 },
 	"no checkpoint":         func(r *wire.JobResult) { r.Checkpoint = nil },
 	"root":                  func(r *wire.JobResult) { r.Checkpoint.Root[0] ^= 1 },
 	"four cosignatures":     func(r *wire.JobResult) { r.Checkpoint.Cosignatures = r.Checkpoint.Cosignatures[1:] },
 	"repeated cosignature":  func(r *wire.JobResult) { r.Checkpoint.Cosignatures[1] = r.Checkpoint.Cosignatures[0] },
 	"timestamp":             func(r *wire.JobResult) { r.Checkpoint.Cosignatures[0].Timestamp = math.MaxInt64 },
-	"entry of another ID": func(r *wire.JobResult) {
-		r.Entries[2], r.Indexes[2], r.Salts = r.Entries[1], r.Indexes[1], append(r.Salts[:32], r.Salts[16:32]...)
+	"entry of another ID": func(r *wire.JobResult) { // b gets the proven entry of a.
+		entries := r.Entries
+		entries.IndexDeltas[2], entries.PreviousDistances[2], entries.TimestampDeltas = 0, 0, entries.TimestampDeltas[:1]
+		entries.Entries, entries.Salts = slices.Repeat(entries.Entries, 2), slices.Repeat(entries.Salts, 2)
+	},
+	"retry rebuilt with its own salt": func(r *wire.JobResult) {
+		entries := r.Entries
+		entries.PreviousDistances[1], entries.Entries, entries.Salts = entries.PreviousDistances[0], nil, nil
+		entries.TimestampDeltas = append(entries.TimestampDeltas, 0)
 	},
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/purlane/custody/internal/network/entrycodec"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/tlog/multiproof"
@@ -15,16 +16,14 @@ import (
 // evidence is a job result whose entries, one for each of positions, match the
 // requests and are included under a cosigned head.
 type evidence struct {
-	*wire.JobResult
+	entrycodec.EntryList
+	// messages is that of a KIND_READ result.
+	messages  [][]byte
 	positions []uint32
 	head      *treeHead
 	// leafIndexes holds the distinct Indexes, ascending.
 	leafIndexes []uint64
 	tree        *multiproof.Tree
-}
-
-func (v *evidence) getSalt(i int) []byte {
-	return slices.Clip(v.Salts[i*protocol.SaltSize:][:protocol.SaltSize])
 }
 
 // getProof returns a proof without its checkpoint.
@@ -52,18 +51,26 @@ func (s *submission) matchPayout(v *evidence, i int) bool {
 	request := &s.items[v.positions[i]].Request
 	entry, err := receipt.ParseRequestEntry(v.Entries[i])
 	return err == nil && string(entry.RequestID) == request.RequestID && string(entry.KeyID) == request.KeyID &&
-		entry.PublicKey == s.keys[v.positions[i]].PublicKey && entry.Commitment == receipt.ComputeCommitment(v.getSalt(i), request.Message)
+		entry.PublicKey == s.keys[v.positions[i]].PublicKey && entry.Commitment == receipt.ComputeCommitment(v.GetSalt(i), request.Message)
 }
 
 func (s *submission) verifyEvidence(positions []uint32, result *wire.JobResult, matchEntry func(*evidence, int) bool) (*evidence, error) {
-	count, checkpoint := len(positions), result.Checkpoint
-	if len(result.Indexes) != count || len(result.Entries) != count || len(result.Salts) != count*protocol.SaltSize {
-		return nil, fmt.Errorf("result has %d indexes, %d entries and %d salt bytes for %d positions", len(result.Indexes), len(result.Entries), len(result.Salts), count)
+	var publicKeys [][32]byte
+	if s.kind == protocol.KindRequests {
+		publicKeys = make([][32]byte, len(positions))
+		for i, position := range positions {
+			publicKeys[i] = s.keys[position].PublicKey
+		}
 	}
+	list, err := entrycodec.DecodeEntries(result.Entries, s.encoded, positions, publicKeys)
+	if err != nil {
+		return nil, err
+	}
+	checkpoint := result.Checkpoint
 	if len(checkpoint.GetRoot()) != 32 || checkpoint.Size < s.head.Size {
 		return nil, fmt.Errorf("checkpoint has size %d and a root of %d bytes, expected at least %d and 32", checkpoint.GetSize(), len(checkpoint.GetRoot()), s.head.Size)
 	}
-	v := &evidence{JobResult: result, positions: positions, head: s.head}
+	v := &evidence{EntryList: list, messages: result.Messages, positions: positions, head: s.head}
 	for i, position := range positions {
 		if !matchEntry(v, i) {
 			return nil, fmt.Errorf("entry of position %d does not match the request", position)
@@ -75,10 +82,10 @@ func (s *submission) verifyEvidence(positions []uint32, result *wire.JobResult, 
 	if err := v.head.addCosignatures(checkpoint); err != nil {
 		return nil, err
 	}
-	return v, v.verifyInclusion()
+	return v, v.verifyInclusion(result.Proof)
 }
 
-func (v *evidence) verifyInclusion() (err error) {
+func (v *evidence) verifyInclusion(proof []byte) (err error) {
 	order := make([]int, len(v.Indexes))
 	for i := range order {
 		order[i] = i
@@ -93,6 +100,6 @@ func (v *evidence) verifyInclusion() (err error) {
 			return fmt.Errorf("index %d has two different entries", v.Indexes[i])
 		}
 	}
-	v.tree, err = multiproof.Verify(v.leafIndexes, leafHashes, v.head.Size, v.Proof, v.head.Root)
+	v.tree, err = multiproof.Verify(v.leafIndexes, leafHashes, v.head.Size, proof, v.head.Root)
 	return err
 }

@@ -51,8 +51,8 @@ func (s *submission) resolveOwners(positions []uint32) {
 			cancellations = append(cancellations, &receipt.Cancellation{RequestID: request.RequestID, Entry: proven.Entries[i], Proof: proven.getProof(i)})
 			continue
 		}
-		logged := loggedRequest{position: position, index: proven.Indexes[i], entry: entry, message: proven.Messages[i]}
-		hasMessage := len(request.Message) > 0 && entry.Commitment == receipt.ComputeCommitment(proven.getSalt(i), request.Message)
+		logged := loggedRequest{position: position, index: proven.Indexes[i], entry: entry, message: proven.messages[i]}
+		hasMessage := len(request.Message) > 0 && entry.Commitment == receipt.ComputeCommitment(proven.GetSalt(i), request.Message)
 		logged.isExpected = (hasMessage || len(request.Message) == 0) && (request.KeyID == "" || request.KeyID == string(entry.KeyID))
 		if hasMessage {
 			logged.message = request.Message
@@ -101,7 +101,7 @@ func (s *submission) searchMessages(requests []loggedRequest, sources protocol.P
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			for i, message := range proven.Messages {
+			for i, message := range proven.messages {
 				if len(message) > 0 {
 					requests[i].message = message
 				}
@@ -163,9 +163,9 @@ func (s *submission) runReadingTask(ctx context.Context, positions []uint32, sou
 // matchOwner checks that entry i owns the request ID, and that its message, unless
 // it is absent, opens the entry's commitment.
 func (s *submission) matchOwner(v *evidence, i int) bool {
-	if len(v.Messages) != len(v.Entries) || string(receipt.ParseRequestID(v.Entries[i])) != s.items[v.positions[i]].RequestID {
+	if len(v.messages) != len(v.Entries) || string(receipt.ParseRequestID(v.Entries[i])) != s.items[v.positions[i]].RequestID {
 		return false
 	}
 	entry, err := receipt.ParseRequestEntry(v.Entries[i])
-	return err != nil || len(v.Messages[i]) == 0 || entry.Commitment == receipt.ComputeCommitment(v.getSalt(i), v.Messages[i])
+	return err != nil || len(v.messages[i]) == 0 || entry.Commitment == receipt.ComputeCommitment(v.GetSalt(i), v.messages[i])
 }

@@ -178,7 +178,7 @@ func (s *submission) deliverReceipts(proven *evidence, signatures []byte) {
 		request := &s.items[position].Request
 		receipts[i] = receipt.Receipt{
 			RequestID: request.RequestID, KeyID: request.KeyID, Message: request.Message,
-			Salt:      proven.getSalt(i),
+			Salt:      proven.GetSalt(i),
 			Signature: slices.Clip(signatures[i*frost.SignatureSize:][:ed25519.SignatureSize]),
 			Entry:     proven.Entries[i],
 			Proof:     proven.getProof(i),

@@ -1,6 +1,8 @@
 package byzantine
 
 import (
+	"slices"
+
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 )
@@ -42,12 +44,9 @@ func (c *clientLink) rewriteResponse(response *wire.ClientResponse) bool {
 		}
 		return !c.isEnabled(RefuseAndLog)
 	}
-	if result := response.GetResult(); len(result.GetEntries()) > 0 && c.recordAction(ForgeReceipts) {
-		fields := [][]byte{result.Entries[0][20:], result.Salts, result.Checkpoint.Root, result.Checkpoint.Cosignatures[0].Signature, result.Proof}
-		if field := fields[result.Indexes[0]%uint64(len(fields))]; len(field) > 0 {
-			field[0] ^= 1
-			c.countEvent(SentForgedEvidence)
-		}
+	if result := response.GetResult(); result.GetEntries() != nil && c.recordAction(ForgeReceipts) {
+		forgeEvidence(result)
+		c.countEvent(SentForgedEvidence)
 	}
 	for _, key := range response.GetKeys().GetKeys() {
 		if c.recordAction(ForgeReceipts) {
@@ -55,4 +54,25 @@ func (c *clientLink) rewriteResponse(response *wire.ClientResponse) bool {
 		}
 	}
 	return c.rewriteSignerResponse(c.link, response)
+}
+
+// forgeEvidence falsifies one field of a result that has entries. The first index selects it.
+func forgeEvidence(result *wire.JobResult) {
+	entries := result.Entries
+	switch choice := entries.IndexDeltas[0] % 5; {
+	case choice == 0 && len(entries.TimestampDeltas) > 0:
+		entries.TimestampDeltas[0]++
+		entries.PreviousDistances[slices.IndexFunc(entries.PreviousDistances, func(distance uint64) bool { return distance > 0 })]++
+	case choice <= 1 && len(entries.Entries) > 0:
+		entries.Entries[0][20] ^= 1
+		entries.Salts[0] ^= 1
+	case choice <= 1:
+		entries.IndexDeltas[0]--
+	case choice == 2:
+		result.Checkpoint.Root[0] ^= 1
+	case choice == 3 || len(result.Proof) == 0:
+		result.Checkpoint.Cosignatures[0].Signature[0] ^= 1
+	default:
+		result.Proof[0] ^= 1
+	}
 }

@@ -31,7 +31,7 @@ func TestFrameWithTooManyFieldsIsRefused(t *testing.T) {
 	if err := receiveEcho(t, encodeRefusals(100_000), new(wire.ClientResponse)); err == nil {
 		t.Error("a frame of 100,000 nested messages was decoded")
 	}
-	if err := receiveEcho(t, Marshal(&wire.JobResult{Indexes: make([]uint64, 200_000)}), new(wire.JobResult)); err == nil {
+	if err := receiveEcho(t, Marshal(&wire.JobResult{Entries: &wire.ResultEntries{PreviousDistances: make([]uint64, 200_000)}}), new(wire.JobResult)); err == nil {
 		t.Error("a frame of 200,000 packed integers was decoded")
 	}
 	response := &wire.ClientResponse_Outcome{Outcome: &wire.Outcome{ProposalEntry: encodeRefusals(100_000)}}

@@ -813,10 +813,12 @@ func (x *Refusal) GetDetail() string {
 // the keys that are unknown or not granted to the submitter. The empty ID names the
 // log key.
 type KeyQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	KeyIds        []string               `protobuf:"bytes,1,rep,name=key_ids,json=keyIds,proto3" json:"key_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	KeyIds []string               `protobuf:"bytes,1,rep,name=key_ids,json=keyIds,proto3" json:"key_ids,omitempty"`
+	// Whether the answer has granted_key_ids.
+	ListsGrantedKeys bool `protobuf:"varint,2,opt,name=lists_granted_keys,json=listsGrantedKeys,proto3" json:"lists_granted_keys,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *KeyQuery) Reset() {
@@ -856,9 +858,18 @@ func (x *KeyQuery) GetKeyIds() []string {
 	return nil
 }
 
+func (x *KeyQuery) GetListsGrantedKeys() bool {
+	if x != nil {
+		return x.ListsGrantedKeys
+	}
+	return false
+}
+
 type KeyList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          []*Key                 `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  []*Key                 `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The submitter's keys among the first 2,048 that were activated: a hint of what to ask for.
+	GrantedKeyIds []string `protobuf:"bytes,2,rep,name=granted_key_ids,json=grantedKeyIds,proto3" json:"granted_key_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -896,6 +907,13 @@ func (*KeyList) Descriptor() ([]byte, []int) {
 func (x *KeyList) GetKeys() []*Key {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *KeyList) GetGrantedKeyIds() []string {
+	if x != nil {
+		return x.GrantedKeyIds
 	}
 	return nil
 }
@@ -1033,11 +1051,13 @@ const file_client_proto_rawDesc = "" +
 	"\x0eCODE_CANCELLED\x10\x06\x12\x18\n" +
 	"\x14CODE_INVALID_REQUEST\x10\a\x12\x17\n" +
 	"\x13CODE_LIMIT_EXCEEDED\x10\b\x12\x13\n" +
-	"\x0fCODE_ALLOWANCES\x10\t\"#\n" +
+	"\x0fCODE_ALLOWANCES\x10\t\"Q\n" +
 	"\bKeyQuery\x12\x17\n" +
-	"\akey_ids\x18\x01 \x03(\tR\x06keyIds\".\n" +
+	"\akey_ids\x18\x01 \x03(\tR\x06keyIds\x12,\n" +
+	"\x12lists_granted_keys\x18\x02 \x01(\bR\x10listsGrantedKeys\"V\n" +
 	"\aKeyList\x12#\n" +
-	"\x04keys\x18\x01 \x03(\v2\x0f.custody.v1.KeyR\x04keys\"w\n" +
+	"\x04keys\x18\x01 \x03(\v2\x0f.custody.v1.KeyR\x04keys\x12&\n" +
+	"\x0fgranted_key_ids\x18\x02 \x03(\tR\rgrantedKeyIds\"w\n" +
 	"\x03Key\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x1d\n" +
 	"\n" +

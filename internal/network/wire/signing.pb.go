@@ -126,7 +126,7 @@ func (x SignerHello_Purpose) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SignerHello_Purpose.Descriptor instead.
 func (SignerHello_Purpose) EnumDescriptor() ([]byte, []int) {
-	return file_signing_proto_rawDescGZIP(), []int{3, 0}
+	return file_signing_proto_rawDescGZIP(), []int{4, 0}
 }
 
 // Job is one party's part of a session. It takes its nonces on arrival, whatever
@@ -267,12 +267,8 @@ type JobResult struct {
 	Shares []byte `protobuf:"bytes,3,opt,name=shares,proto3" json:"shares,omitempty"`
 	// The checkpoint that opened the gate, with five cosignatures. It is the
 	// outcome's tree head, or a later one if that gets no quorum at this party.
-	Checkpoint *Checkpoint `protobuf:"bytes,4,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	// Two positions may have the same index.
-	Indexes []uint64 `protobuf:"varint,5,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
-	Entries [][]byte `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
-	// Concatenated 16-byte logged salts; zero for a cancellation.
-	Salts []byte `protobuf:"bytes,7,opt,name=salts,proto3" json:"salts,omitempty"`
+	Checkpoint *Checkpoint    `protobuf:"bytes,4,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Entries    *ResultEntries `protobuf:"bytes,5,opt,name=entries,proto3" json:"entries,omitempty"`
 	// Concatenated hashes of the multiproof for the sorted, distinct indexes.
 	Proof []byte `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`
 	// For KIND_READ. It is empty for a cancellation and for an archived message.
@@ -339,23 +335,9 @@ func (x *JobResult) GetCheckpoint() *Checkpoint {
 	return nil
 }
 
-func (x *JobResult) GetIndexes() []uint64 {
-	if x != nil {
-		return x.Indexes
-	}
-	return nil
-}
-
-func (x *JobResult) GetEntries() [][]byte {
+func (x *JobResult) GetEntries() *ResultEntries {
 	if x != nil {
 		return x.Entries
-	}
-	return nil
-}
-
-func (x *JobResult) GetSalts() []byte {
-	if x != nil {
-		return x.Salts
 	}
 	return nil
 }
@@ -374,6 +356,90 @@ func (x *JobResult) GetMessages() [][]byte {
 	return nil
 }
 
+// ResultEntries has the index, entry and logged salt of each position of a result.
+type ResultEntries struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each position, its index minus the preceding position's, or minus 0. Two
+	// positions may have the same index.
+	IndexDeltas []int64 `protobuf:"zigzag64,1,rep,packed,name=index_deltas,json=indexDeltas,proto3" json:"index_deltas,omitempty"`
+	// For each position, its index minus the entry's previous_index. The submitter
+	// rebuilds the entry from its envelope. 0 means that the entry is in entries.
+	PreviousDistances []uint64 `protobuf:"varint,2,rep,packed,name=previous_distances,json=previousDistances,proto3" json:"previous_distances,omitempty"`
+	// For each entry to rebuild, its timestamp minus the preceding one's, or minus 0.
+	TimestampDeltas []int64 `protobuf:"zigzag64,3,rep,packed,name=timestamp_deltas,json=timestampDeltas,proto3" json:"timestamp_deltas,omitempty"`
+	// The entries that this envelope did not log, and their concatenated 16-byte salts,
+	// which are zero for a cancellation.
+	Entries       [][]byte `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	Salts         []byte   `protobuf:"bytes,5,opt,name=salts,proto3" json:"salts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResultEntries) Reset() {
+	*x = ResultEntries{}
+	mi := &file_signing_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResultEntries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResultEntries) ProtoMessage() {}
+
+func (x *ResultEntries) ProtoReflect() protoreflect.Message {
+	mi := &file_signing_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResultEntries.ProtoReflect.Descriptor instead.
+func (*ResultEntries) Descriptor() ([]byte, []int) {
+	return file_signing_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ResultEntries) GetIndexDeltas() []int64 {
+	if x != nil {
+		return x.IndexDeltas
+	}
+	return nil
+}
+
+func (x *ResultEntries) GetPreviousDistances() []uint64 {
+	if x != nil {
+		return x.PreviousDistances
+	}
+	return nil
+}
+
+func (x *ResultEntries) GetTimestampDeltas() []int64 {
+	if x != nil {
+		return x.TimestampDeltas
+	}
+	return nil
+}
+
+func (x *ResultEntries) GetEntries() [][]byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *ResultEntries) GetSalts() []byte {
+	if x != nil {
+		return x.Salts
+	}
+	return nil
+}
+
 // NonceCommitments extends a pool by up to 256 nonces, without a gap. The first
 // one, with sequence number 0, announces the pool, whose ID is not 0.
 type NonceCommitments struct {
@@ -387,7 +453,7 @@ type NonceCommitments struct {
 
 func (x *NonceCommitments) Reset() {
 	*x = NonceCommitments{}
-	mi := &file_signing_proto_msgTypes[2]
+	mi := &file_signing_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +465,7 @@ func (x *NonceCommitments) String() string {
 func (*NonceCommitments) ProtoMessage() {}
 
 func (x *NonceCommitments) ProtoReflect() protoreflect.Message {
-	mi := &file_signing_proto_msgTypes[2]
+	mi := &file_signing_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +478,7 @@ func (x *NonceCommitments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NonceCommitments.ProtoReflect.Descriptor instead.
 func (*NonceCommitments) Descriptor() ([]byte, []int) {
-	return file_signing_proto_rawDescGZIP(), []int{2}
+	return file_signing_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NonceCommitments) GetPoolId() uint64 {
@@ -446,7 +512,7 @@ type SignerHello struct {
 
 func (x *SignerHello) Reset() {
 	*x = SignerHello{}
-	mi := &file_signing_proto_msgTypes[3]
+	mi := &file_signing_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +524,7 @@ func (x *SignerHello) String() string {
 func (*SignerHello) ProtoMessage() {}
 
 func (x *SignerHello) ProtoReflect() protoreflect.Message {
-	mi := &file_signing_proto_msgTypes[3]
+	mi := &file_signing_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +537,7 @@ func (x *SignerHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignerHello.ProtoReflect.Descriptor instead.
 func (*SignerHello) Descriptor() ([]byte, []int) {
-	return file_signing_proto_rawDescGZIP(), []int{3}
+	return file_signing_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SignerHello) GetPurpose() SignerHello_Purpose {
@@ -499,7 +565,7 @@ type SignerCommand struct {
 
 func (x *SignerCommand) Reset() {
 	*x = SignerCommand{}
-	mi := &file_signing_proto_msgTypes[4]
+	mi := &file_signing_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +577,7 @@ func (x *SignerCommand) String() string {
 func (*SignerCommand) ProtoMessage() {}
 
 func (x *SignerCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_signing_proto_msgTypes[4]
+	mi := &file_signing_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +590,7 @@ func (x *SignerCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignerCommand.ProtoReflect.Descriptor instead.
 func (*SignerCommand) Descriptor() ([]byte, []int) {
-	return file_signing_proto_rawDescGZIP(), []int{4}
+	return file_signing_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SignerCommand) GetBody() isSignerCommand_Body {
@@ -645,7 +711,7 @@ type PoolSettings struct {
 
 func (x *PoolSettings) Reset() {
 	*x = PoolSettings{}
-	mi := &file_signing_proto_msgTypes[5]
+	mi := &file_signing_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +723,7 @@ func (x *PoolSettings) String() string {
 func (*PoolSettings) ProtoMessage() {}
 
 func (x *PoolSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_signing_proto_msgTypes[5]
+	mi := &file_signing_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +736,7 @@ func (x *PoolSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolSettings.ProtoReflect.Descriptor instead.
 func (*PoolSettings) Descriptor() ([]byte, []int) {
-	return file_signing_proto_rawDescGZIP(), []int{5}
+	return file_signing_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PoolSettings) GetPoolId() uint64 {
@@ -705,7 +771,7 @@ type NonceRange struct {
 
 func (x *NonceRange) Reset() {
 	*x = NonceRange{}
-	mi := &file_signing_proto_msgTypes[6]
+	mi := &file_signing_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +783,7 @@ func (x *NonceRange) String() string {
 func (*NonceRange) ProtoMessage() {}
 
 func (x *NonceRange) ProtoReflect() protoreflect.Message {
-	mi := &file_signing_proto_msgTypes[6]
+	mi := &file_signing_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +796,7 @@ func (x *NonceRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NonceRange.ProtoReflect.Descriptor instead.
 func (*NonceRange) Descriptor() ([]byte, []int) {
-	return file_signing_proto_rawDescGZIP(), []int{6}
+	return file_signing_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NonceRange) GetPoolId() uint64 {
@@ -774,7 +840,7 @@ type SignerJob struct {
 
 func (x *SignerJob) Reset() {
 	*x = SignerJob{}
-	mi := &file_signing_proto_msgTypes[7]
+	mi := &file_signing_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +852,7 @@ func (x *SignerJob) String() string {
 func (*SignerJob) ProtoMessage() {}
 
 func (x *SignerJob) ProtoReflect() protoreflect.Message {
-	mi := &file_signing_proto_msgTypes[7]
+	mi := &file_signing_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +865,7 @@ func (x *SignerJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignerJob.ProtoReflect.Descriptor instead.
 func (*SignerJob) Descriptor() ([]byte, []int) {
-	return file_signing_proto_rawDescGZIP(), []int{7}
+	return file_signing_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SignerJob) GetId() uint64 {
@@ -878,7 +944,7 @@ type JobEvidence struct {
 
 func (x *JobEvidence) Reset() {
 	*x = JobEvidence{}
-	mi := &file_signing_proto_msgTypes[8]
+	mi := &file_signing_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +956,7 @@ func (x *JobEvidence) String() string {
 func (*JobEvidence) ProtoMessage() {}
 
 func (x *JobEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_signing_proto_msgTypes[8]
+	mi := &file_signing_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +969,7 @@ func (x *JobEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobEvidence.ProtoReflect.Descriptor instead.
 func (*JobEvidence) Descriptor() ([]byte, []int) {
-	return file_signing_proto_rawDescGZIP(), []int{8}
+	return file_signing_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *JobEvidence) GetJobId() uint64 {
@@ -970,7 +1036,7 @@ type SignerEvent struct {
 
 func (x *SignerEvent) Reset() {
 	*x = SignerEvent{}
-	mi := &file_signing_proto_msgTypes[9]
+	mi := &file_signing_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1048,7 @@ func (x *SignerEvent) String() string {
 func (*SignerEvent) ProtoMessage() {}
 
 func (x *SignerEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_signing_proto_msgTypes[9]
+	mi := &file_signing_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1061,7 @@ func (x *SignerEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignerEvent.ProtoReflect.Descriptor instead.
 func (*SignerEvent) Descriptor() ([]byte, []int) {
-	return file_signing_proto_rawDescGZIP(), []int{9}
+	return file_signing_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SignerEvent) GetBody() isSignerEvent_Body {
@@ -1067,7 +1133,7 @@ type SignerResult struct {
 
 func (x *SignerResult) Reset() {
 	*x = SignerResult{}
-	mi := &file_signing_proto_msgTypes[10]
+	mi := &file_signing_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1145,7 @@ func (x *SignerResult) String() string {
 func (*SignerResult) ProtoMessage() {}
 
 func (x *SignerResult) ProtoReflect() protoreflect.Message {
-	mi := &file_signing_proto_msgTypes[10]
+	mi := &file_signing_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1158,7 @@ func (x *SignerResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignerResult.ProtoReflect.Descriptor instead.
 func (*SignerResult) Descriptor() ([]byte, []int) {
-	return file_signing_proto_rawDescGZIP(), []int{10}
+	return file_signing_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SignerResult) GetJobId() uint64 {
@@ -1129,7 +1195,7 @@ type ProvenEntries struct {
 
 func (x *ProvenEntries) Reset() {
 	*x = ProvenEntries{}
-	mi := &file_signing_proto_msgTypes[11]
+	mi := &file_signing_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1207,7 @@ func (x *ProvenEntries) String() string {
 func (*ProvenEntries) ProtoMessage() {}
 
 func (x *ProvenEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_signing_proto_msgTypes[11]
+	mi := &file_signing_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1220,7 @@ func (x *ProvenEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvenEntries.ProtoReflect.Descriptor instead.
 func (*ProvenEntries) Descriptor() ([]byte, []int) {
-	return file_signing_proto_rawDescGZIP(), []int{11}
+	return file_signing_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ProvenEntries) GetEntries() [][]byte {
@@ -1192,7 +1258,7 @@ type CeremonyUpdate struct {
 
 func (x *CeremonyUpdate) Reset() {
 	*x = CeremonyUpdate{}
-	mi := &file_signing_proto_msgTypes[12]
+	mi := &file_signing_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1270,7 @@ func (x *CeremonyUpdate) String() string {
 func (*CeremonyUpdate) ProtoMessage() {}
 
 func (x *CeremonyUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_signing_proto_msgTypes[12]
+	mi := &file_signing_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1283,7 @@ func (x *CeremonyUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CeremonyUpdate.ProtoReflect.Descriptor instead.
 func (*CeremonyUpdate) Descriptor() ([]byte, []int) {
-	return file_signing_proto_rawDescGZIP(), []int{12}
+	return file_signing_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CeremonyUpdate) GetBody() isCeremonyUpdate_Body {
@@ -1274,7 +1340,7 @@ type CeremonyFeedRequest struct {
 
 func (x *CeremonyFeedRequest) Reset() {
 	*x = CeremonyFeedRequest{}
-	mi := &file_signing_proto_msgTypes[13]
+	mi := &file_signing_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1352,7 @@ func (x *CeremonyFeedRequest) String() string {
 func (*CeremonyFeedRequest) ProtoMessage() {}
 
 func (x *CeremonyFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_signing_proto_msgTypes[13]
+	mi := &file_signing_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1365,7 @@ func (x *CeremonyFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CeremonyFeedRequest.ProtoReflect.Descriptor instead.
 func (*CeremonyFeedRequest) Descriptor() ([]byte, []int) {
-	return file_signing_proto_rawDescGZIP(), []int{13}
+	return file_signing_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CeremonyFeedRequest) GetFromIndex() uint64 {
@@ -1330,7 +1396,7 @@ type CeremonyFeed struct {
 
 func (x *CeremonyFeed) Reset() {
 	*x = CeremonyFeed{}
-	mi := &file_signing_proto_msgTypes[14]
+	mi := &file_signing_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1408,7 @@ func (x *CeremonyFeed) String() string {
 func (*CeremonyFeed) ProtoMessage() {}
 
 func (x *CeremonyFeed) ProtoReflect() protoreflect.Message {
-	mi := &file_signing_proto_msgTypes[14]
+	mi := &file_signing_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1421,7 @@ func (x *CeremonyFeed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CeremonyFeed.ProtoReflect.Descriptor instead.
 func (*CeremonyFeed) Descriptor() ([]byte, []int) {
-	return file_signing_proto_rawDescGZIP(), []int{14}
+	return file_signing_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CeremonyFeed) GetCheckpoint() *Checkpoint {
@@ -1411,7 +1477,7 @@ const file_signing_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_PAYOUTS\x10\x01\x12\x13\n" +
 	"\x0fKIND_CHECKPOINT\x10\x02\x12\r\n" +
-	"\tKIND_READ\x10\x03\"\x90\x02\n" +
+	"\tKIND_READ\x10\x03\"\xfb\x01\n" +
 	"\tJobResult\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x18\n" +
@@ -1419,12 +1485,16 @@ const file_signing_proto_rawDesc = "" +
 	"\x06shares\x18\x03 \x01(\fR\x06shares\x126\n" +
 	"\n" +
 	"checkpoint\x18\x04 \x01(\v2\x16.custody.v1.CheckpointR\n" +
-	"checkpoint\x12\x18\n" +
-	"\aindexes\x18\x05 \x03(\x04R\aindexes\x12\x18\n" +
-	"\aentries\x18\x06 \x03(\fR\aentries\x12\x14\n" +
-	"\x05salts\x18\a \x01(\fR\x05salts\x12\x14\n" +
+	"checkpoint\x123\n" +
+	"\aentries\x18\x05 \x01(\v2\x19.custody.v1.ResultEntriesR\aentries\x12\x14\n" +
 	"\x05proof\x18\b \x01(\fR\x05proof\x12\x1a\n" +
-	"\bmessages\x18\t \x03(\fR\bmessages\"t\n" +
+	"\bmessages\x18\t \x03(\fR\bmessages\"\xbc\x01\n" +
+	"\rResultEntries\x12!\n" +
+	"\findex_deltas\x18\x01 \x03(\x12R\vindexDeltas\x12-\n" +
+	"\x12previous_distances\x18\x02 \x03(\x04R\x11previousDistances\x12)\n" +
+	"\x10timestamp_deltas\x18\x03 \x03(\x12R\x0ftimestampDeltas\x12\x18\n" +
+	"\aentries\x18\x04 \x03(\fR\aentries\x12\x14\n" +
+	"\x05salts\x18\x05 \x01(\fR\x05salts\"t\n" +
 	"\x10NonceCommitments\x12\x17\n" +
 	"\apool_id\x18\x01 \x01(\x04R\x06poolId\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12 \n" +
@@ -1515,49 +1585,51 @@ func file_signing_proto_rawDescGZIP() []byte {
 }
 
 var file_signing_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_signing_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_signing_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_signing_proto_goTypes = []any{
 	(Job_Kind)(0),               // 0: custody.v1.Job.Kind
 	(SignerHello_Purpose)(0),    // 1: custody.v1.SignerHello.Purpose
 	(*Job)(nil),                 // 2: custody.v1.Job
 	(*JobResult)(nil),           // 3: custody.v1.JobResult
-	(*NonceCommitments)(nil),    // 4: custody.v1.NonceCommitments
-	(*SignerHello)(nil),         // 5: custody.v1.SignerHello
-	(*SignerCommand)(nil),       // 6: custody.v1.SignerCommand
-	(*PoolSettings)(nil),        // 7: custody.v1.PoolSettings
-	(*NonceRange)(nil),          // 8: custody.v1.NonceRange
-	(*SignerJob)(nil),           // 9: custody.v1.SignerJob
-	(*JobEvidence)(nil),         // 10: custody.v1.JobEvidence
-	(*SignerEvent)(nil),         // 11: custody.v1.SignerEvent
-	(*SignerResult)(nil),        // 12: custody.v1.SignerResult
-	(*ProvenEntries)(nil),       // 13: custody.v1.ProvenEntries
-	(*CeremonyUpdate)(nil),      // 14: custody.v1.CeremonyUpdate
-	(*CeremonyFeedRequest)(nil), // 15: custody.v1.CeremonyFeedRequest
-	(*CeremonyFeed)(nil),        // 16: custody.v1.CeremonyFeed
-	(*Checkpoint)(nil),          // 17: custody.v1.Checkpoint
+	(*ResultEntries)(nil),       // 4: custody.v1.ResultEntries
+	(*NonceCommitments)(nil),    // 5: custody.v1.NonceCommitments
+	(*SignerHello)(nil),         // 6: custody.v1.SignerHello
+	(*SignerCommand)(nil),       // 7: custody.v1.SignerCommand
+	(*PoolSettings)(nil),        // 8: custody.v1.PoolSettings
+	(*NonceRange)(nil),          // 9: custody.v1.NonceRange
+	(*SignerJob)(nil),           // 10: custody.v1.SignerJob
+	(*JobEvidence)(nil),         // 11: custody.v1.JobEvidence
+	(*SignerEvent)(nil),         // 12: custody.v1.SignerEvent
+	(*SignerResult)(nil),        // 13: custody.v1.SignerResult
+	(*ProvenEntries)(nil),       // 14: custody.v1.ProvenEntries
+	(*CeremonyUpdate)(nil),      // 15: custody.v1.CeremonyUpdate
+	(*CeremonyFeedRequest)(nil), // 16: custody.v1.CeremonyFeedRequest
+	(*CeremonyFeed)(nil),        // 17: custody.v1.CeremonyFeed
+	(*Checkpoint)(nil),          // 18: custody.v1.Checkpoint
 }
 var file_signing_proto_depIdxs = []int32{
 	0,  // 0: custody.v1.Job.kind:type_name -> custody.v1.Job.Kind
-	17, // 1: custody.v1.Job.checkpoint:type_name -> custody.v1.Checkpoint
-	17, // 2: custody.v1.JobResult.checkpoint:type_name -> custody.v1.Checkpoint
-	1,  // 3: custody.v1.SignerHello.purpose:type_name -> custody.v1.SignerHello.Purpose
-	7,  // 4: custody.v1.SignerCommand.set_pool:type_name -> custody.v1.PoolSettings
-	9,  // 5: custody.v1.SignerCommand.job:type_name -> custody.v1.SignerJob
-	10, // 6: custody.v1.SignerCommand.evidence:type_name -> custody.v1.JobEvidence
-	8,  // 7: custody.v1.SignerCommand.discard:type_name -> custody.v1.NonceRange
-	0,  // 8: custody.v1.SignerJob.kind:type_name -> custody.v1.Job.Kind
-	8,  // 9: custody.v1.SignerJob.nonces:type_name -> custody.v1.NonceRange
-	17, // 10: custody.v1.JobEvidence.checkpoint:type_name -> custody.v1.Checkpoint
-	4,  // 11: custody.v1.SignerEvent.commitments:type_name -> custody.v1.NonceCommitments
-	12, // 12: custody.v1.SignerEvent.result:type_name -> custody.v1.SignerResult
-	15, // 13: custody.v1.CeremonyUpdate.request:type_name -> custody.v1.CeremonyFeedRequest
-	17, // 14: custody.v1.CeremonyFeed.checkpoint:type_name -> custody.v1.Checkpoint
-	13, // 15: custody.v1.CeremonyFeed.entries:type_name -> custody.v1.ProvenEntries
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	18, // 1: custody.v1.Job.checkpoint:type_name -> custody.v1.Checkpoint
+	18, // 2: custody.v1.JobResult.checkpoint:type_name -> custody.v1.Checkpoint
+	4,  // 3: custody.v1.JobResult.entries:type_name -> custody.v1.ResultEntries
+	1,  // 4: custody.v1.SignerHello.purpose:type_name -> custody.v1.SignerHello.Purpose
+	8,  // 5: custody.v1.SignerCommand.set_pool:type_name -> custody.v1.PoolSettings
+	10, // 6: custody.v1.SignerCommand.job:type_name -> custody.v1.SignerJob
+	11, // 7: custody.v1.SignerCommand.evidence:type_name -> custody.v1.JobEvidence
+	9,  // 8: custody.v1.SignerCommand.discard:type_name -> custody.v1.NonceRange
+	0,  // 9: custody.v1.SignerJob.kind:type_name -> custody.v1.Job.Kind
+	9,  // 10: custody.v1.SignerJob.nonces:type_name -> custody.v1.NonceRange
+	18, // 11: custody.v1.JobEvidence.checkpoint:type_name -> custody.v1.Checkpoint
+	5,  // 12: custody.v1.SignerEvent.commitments:type_name -> custody.v1.NonceCommitments
+	13, // 13: custody.v1.SignerEvent.result:type_name -> custody.v1.SignerResult
+	16, // 14: custody.v1.CeremonyUpdate.request:type_name -> custody.v1.CeremonyFeedRequest
+	18, // 15: custody.v1.CeremonyFeed.checkpoint:type_name -> custody.v1.Checkpoint
+	14, // 16: custody.v1.CeremonyFeed.entries:type_name -> custody.v1.ProvenEntries
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_signing_proto_init() }
@@ -1566,7 +1638,7 @@ func file_signing_proto_init() {
 		return
 	}
 	file_checkpoint_proto_init()
-	file_signing_proto_msgTypes[4].OneofWrappers = []any{
+	file_signing_proto_msgTypes[5].OneofWrappers = []any{
 		(*SignerCommand_SetPool)(nil),
 		(*SignerCommand_ClosePool)(nil),
 		(*SignerCommand_Job)(nil),
@@ -1574,12 +1646,12 @@ func file_signing_proto_init() {
 		(*SignerCommand_AbortJob)(nil),
 		(*SignerCommand_Discard)(nil),
 	}
-	file_signing_proto_msgTypes[9].OneofWrappers = []any{
+	file_signing_proto_msgTypes[10].OneofWrappers = []any{
 		(*SignerEvent_Commitments)(nil),
 		(*SignerEvent_Result)(nil),
 		(*SignerEvent_EvictedPool)(nil),
 	}
-	file_signing_proto_msgTypes[12].OneofWrappers = []any{
+	file_signing_proto_msgTypes[13].OneofWrappers = []any{
 		(*CeremonyUpdate_Request)(nil),
 		(*CeremonyUpdate_Message)(nil),
 	}
@@ -1589,7 +1661,7 @@ func file_signing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_signing_proto_rawDesc), len(file_signing_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -169,7 +169,7 @@ func TestCallReportsItsOutcomeAndAuthorizesJobsUntilReleased(t *testing.T) {
 		if response := caller.receiveResponse(); !proto.Equal(response.GetOutcome(), expected) {
 			t.Fatalf("got %v, expected %v", response, expected)
 		}
-		if response := caller.receiveResponse(); !slices.Equal(response.GetResult().GetIndexes(), []uint64{1}) {
+		if response := caller.receiveResponse(); !slices.Equal(response.GetResult().GetEntries().GetIndexDeltas(), []int64{1}) {
 			t.Fatalf("got %v, expected entry 1", response)
 		}
 	}

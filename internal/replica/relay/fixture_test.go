@@ -172,7 +172,7 @@ func (c *coordinator) sendJob(job *wire.Job) {
 
 func (c *coordinator) checkRefused(expected string) {
 	c.fixture.t.Helper()
-	if result := c.receiveResponse().GetResult(); result.GetSessionId() != 9 || !strings.Contains(result.Refusal, expected) || len(result.Entries) > 0 {
+	if result := c.receiveResponse().GetResult(); result.GetSessionId() != 9 || !strings.Contains(result.Refusal, expected) || result.Entries != nil {
 		c.fixture.t.Errorf("got result %v, expected only the refusal %q", result, expected)
 	}
 }

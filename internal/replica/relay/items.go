@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/network/entrycodec"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/state"
@@ -97,6 +98,19 @@ func (j *job) readEntries(evidence *wire.JobEvidence) ([][]byte, error) {
 		}
 	}
 	return messages, nil
+}
+
+// encodeEntries returns the entries of evidence for the coordinator, or nil if it has none.
+func (j *job) encodeEntries(evidence *wire.JobEvidence) *wire.ResultEntries {
+	if len(evidence.Entries) == 0 {
+		return nil
+	}
+	positions := make([]uint32, len(evidence.NonceOffsets))
+	for i, offset := range evidence.NonceOffsets {
+		positions[i] = j.request.Positions[offset]
+	}
+	list := entrycodec.EntryList{Indexes: evidence.Indexes, Entries: evidence.Entries, Salts: evidence.Salts}
+	return entrycodec.EncodeEntries(list, j.call.envelope, positions)
 }
 
 // getMessage returns the message that the coordinator sent for the job's position at

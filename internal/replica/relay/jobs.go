@@ -187,16 +187,15 @@ func (j *job) obtainResult() (*wire.JobResult, error) {
 	} else if err := checkOwnTree(j.ctx, j.config, evidence.Checkpoint); err != nil {
 		return nil, err
 	}
-	result := &wire.JobResult{
-		Checkpoint: evidence.Checkpoint, Indexes: evidence.Indexes, Entries: evidence.Entries, Salts: evidence.Salts, Proof: evidence.Proof,
-	}
+	result := &wire.JobResult{Checkpoint: evidence.Checkpoint, Proof: evidence.Proof}
 	if j.request.Kind == wire.Job_KIND_READ {
-		result.Messages = messages
+		result.Entries, result.Messages = j.encodeEntries(evidence), messages
 		return result, nil
 	}
 	defer prometheus.NewTimer(j.config.SignSeconds).ObserveDuration()
 	evidence.JobId = j.id
 	j.signer.conn.Send(&wire.SignerCommand{Body: &wire.SignerCommand_Evidence{Evidence: evidence}})
+	result.Entries = j.encodeEntries(evidence)
 	<-j.answered
 	result.Shares = j.shares
 	return result, j.refusal

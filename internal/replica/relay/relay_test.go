@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/network/entrycodec"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
@@ -37,7 +38,11 @@ func (c *coordinator) finishJob(checkpoint *wire.Checkpoint, expectedOffsets ...
 	}
 	f.sendResult(&wire.SignerResult{JobId: evidence.JobId, Shares: []byte("shares")})
 	expected := &wire.JobResult{
-		SessionId: 9, Shares: []byte("shares"), Checkpoint: checkpoint, Indexes: evidence.Indexes, Entries: evidence.Entries, Salts: evidence.Salts, Proof: evidence.Proof,
+		SessionId: 9, Shares: []byte("shares"), Checkpoint: checkpoint, Proof: evidence.Proof,
+	}
+	if len(expectedOffsets) > 0 { // The fixture logs other salts, so the entries are sent whole.
+		list := entrycodec.EntryList{Indexes: evidence.Indexes, Entries: evidence.Entries, Salts: evidence.Salts}
+		expected.Entries = entrycodec.EncodeEntries(list, &protocol.Envelope{Kind: protocol.KindLookups}, expectedOffsets)
 	}
 	if result := c.receiveResponse().GetResult(); !proto.Equal(result, expected) {
 		f.t.Errorf("got result %v, expected %v", result, expected)
@@ -115,7 +120,7 @@ func TestLookupReadsTheStoredMessageAndSignsTheSentOne(t *testing.T) {
 		c.sendJob(c.newJob(wire.Job_KIND_READ, 0))
 		call.SetOutcome([]uint64{index}, checkpoint.Size)
 		f.cosigned <- checkpoint
-		if result := c.receiveResponse().GetResult(); len(result.GetMessages()) != 1 || string(result.Messages[0]) != expected || result.Indexes[0] != index {
+		if result := c.receiveResponse().GetResult(); len(result.GetMessages()) != 1 || string(result.Messages[0]) != expected || result.Entries.IndexDeltas[0] != int64(index) {
 			t.Fatalf("got result %v, expected entry %d with message %q", result, index, expected)
 		}
 
