@@ -38,8 +38,8 @@ type Config struct {
 	// Addresses overrides the genesis address of a party, numbered from 1.
 	Addresses map[int]string
 	// BurstSize is the number of requests for which the signers keep nonces ready
-	// from the start. Without it the reserve follows the load, and the first large
-	// batch waits for its nonces.
+	// from the start. If it is positive, the Client also fetches its keys at the start.
+	// Without it both follow the load, and the first large batch waits for them.
 	BurstSize int
 	// Logger and Metrics are optional.
 	Logger  *slog.Logger

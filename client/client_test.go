@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -242,6 +243,31 @@ func TestEachCallEndsAtItsOwnTimeout(t *testing.T) {
 	}
 	calls.Wait()
 	c.requireNoLoad()
+}
+
+func TestBurstSizeFetchesTheKeysThatHonestPartiesList(t *testing.T) {
+	c := startCluster(t)
+	var answerCount atomic.Int32
+	c.setBehavior(protocol.AllParties, func(response *wire.ClientResponse) bool {
+		for _, key := range response.GetKeys().GetKeys() {
+			if key.KeyId == frozenKeyID {
+				t.Errorf("the client asked for a key that only two parties list")
+			} else if key.KeyId == testKeyID {
+				answerCount.Add(1)
+			}
+		}
+		return true
+	})
+	c.setBehavior(firstTwo, func(response *wire.ClientResponse) bool {
+		if list := response.GetKeys(); len(list.GetGrantedKeyIds()) > 0 {
+			list.GrantedKeyIds = []string{frozenKeyID, frozenKeyID}
+		}
+		return true
+	})
+	configuration := c.getConfig()
+	configuration.BurstSize = 100
+	defer assert.RequireValue(New(configuration)).Close()
+	waitUntil(t, "three parties have sent the key", func() bool { return answerCount.Load() >= protocol.WeakQuorum })
 }
 
 func TestCloseEndsCallsInProgress(t *testing.T) {

@@ -39,7 +39,7 @@ func (p *fakeParty) serveRequests() {
 		case *wire.ClientRequest_PoolDepth:
 			p.addNonces(wire.MaxSigningItems)
 		case *wire.ClientRequest_KeyQuery:
-			p.sendResponse(&wire.ClientResponse{Body: &wire.ClientResponse_Keys{Keys: listKeys(body.KeyQuery.KeyIds)}})
+			p.sendResponse(&wire.ClientResponse{Body: &wire.ClientResponse_Keys{Keys: listKeys(body.KeyQuery)}})
 		case *wire.ClientRequest_Submit:
 			p.sendResponse(&wire.ClientResponse{Body: &wire.ClientResponse_Outcome{Outcome: p.orderEnvelope(body.Submit)}})
 		case *wire.ClientRequest_Job:
@@ -67,9 +67,12 @@ func (p *fakeParty) addNonces(count int) {
 	p.sendResponse(&wire.ClientResponse{Body: &wire.ClientResponse_Commitments{Commitments: added}})
 }
 
-func listKeys(keyIDs []string) *wire.KeyList {
+func listKeys(query *wire.KeyQuery) *wire.KeyList {
 	list := new(wire.KeyList)
-	for _, keyID := range keyIDs {
+	if query.ListsGrantedKeys {
+		list.GrantedKeyIds = []string{testKeyID}
+	}
+	for _, keyID := range query.KeyIds {
 		if key := map[string]*frost.GroupKey{testKeyID: testGroupKey, frozenKeyID: testGroupKey, "": testLogKey}[keyID]; key != nil {
 			list.Keys = append(list.Keys, &wire.Key{KeyId: keyID, PublicKey: key.PublicKey[:], Commitments: key.Commitments, Holders: uint32(protocol.AllParties)})
 		}

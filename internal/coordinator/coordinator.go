@@ -130,3 +130,6 @@ func (c *Coordinator) GetPartyStatus(id protocol.PartyID) (slow bool, invalidSha
 	state, _ := c.scheduler.GetHealth(time.Now(), id)
 	return state != scheduler.Healthy, c.links[id-1].invalidResultCount
 }
+
+// PrepareKey checks key ahead of its first signature.
+func (c *Coordinator) PrepareKey(key *frost.GroupKey) { c.verifier.PrepareKey(key) }

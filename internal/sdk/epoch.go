@@ -63,16 +63,17 @@ func (e *Engine) enterEpoch(membership *protocol.Membership, policy *receipt.Pol
 func (e *Engine) followEpochs() {
 	for {
 		current := e.epoch.Load()
-		var dialers sync.WaitGroup
+		var workers sync.WaitGroup
 		for _, id := range protocol.AllParties.ListMembers() {
 			endpoint := config.GetEndpoint(e.config.Genesis, current.membership, id, e.config.Addresses[int(id)])
-			dialers.Go(func() {
+			workers.Go(func() {
 				current.follower.Identity.Maintain(current.ctx, endpoint, transport.LaneClient, e.config.Logger,
 					func(conn *transport.Conn) { e.serveConnection(current, id, conn) })
 			})
 		}
+		workers.Go(func() { current.prepareVerification(e.config.BurstSize > 0) })
 		current.coordinator.Run(current.ctx)
-		dialers.Wait()
+		workers.Wait()
 		latest := current.follower.Stop()
 		if e.ctx.Err() != nil {
 			return

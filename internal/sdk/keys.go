@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -56,6 +57,10 @@ type keyCache struct {
 	mutex   sync.Mutex // guards the fields below
 	keys    map[string]*signingKey
 	queries map[string]*keyQuery
+	// hintedIDs maps a key ID to the parties whose first list of granted keys has it.
+	// hintedBy holds the parties that have sent a list.
+	hintedIDs map[string]protocol.PartySet
+	hintedBy  protocol.PartySet
 	// prunedAt is when the queries for keys that do not exist were last removed.
 	prunedAt time.Time
 	// changed is closed and replaced when keys grows.
@@ -63,7 +68,7 @@ type keyCache struct {
 }
 
 func newKeyCache(connections *connections) *keyCache {
-	return &keyCache{connections: connections, keys: map[string]*signingKey{}, queries: map[string]*keyQuery{}, changed: make(chan struct{})}
+	return &keyCache{connections: connections, keys: map[string]*signingKey{}, queries: map[string]*keyQuery{}, hintedIDs: map[string]protocol.PartySet{}, changed: make(chan struct{})}
 }
 
 // findKeys returns each key, or nil after asking the parties for it, and a channel
@@ -94,14 +99,22 @@ func (c *keyCache) findKeys(now time.Time, keyIDs []string) ([]*signingKey, <-ch
 	return keys, c.changed
 }
 
-func (c *keyCache) addAnswers(id protocol.PartyID, keys []*wire.Key) {
+func (c *keyCache) addAnswers(id protocol.PartyID, list *wire.KeyList) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	knownCount := len(c.keys)
-	for _, key := range keys {
+	for _, key := range list.GetKeys() {
 		if query := c.queries[key.GetKeyId()]; query != nil && len(key.GetPublicKey()) == 32 && query.answers.addAnswer(id, key) {
 			c.keys[key.KeyId] = &signingKey{frost.GroupKey{PublicKey: [32]byte(key.PublicKey), Commitments: key.Commitments}, protocol.PartySet(key.Holders)}
 			delete(c.queries, key.KeyId)
+		}
+	}
+	if hints := list.GetGrantedKeyIds(); len(hints) > 0 && len(hints) <= wire.MaxQueriedKeys && !c.hintedBy.Contains(id) {
+		c.hintedBy = c.hintedBy.With(id)
+		for _, keyID := range hints {
+			if protocol.ValidateName("key_id", keyID) == nil {
+				c.hintedIDs[keyID] = c.hintedIDs[keyID].With(id)
+			}
 		}
 	}
 	if len(c.keys) > knownCount {
@@ -120,14 +133,19 @@ func waitForKeys(ctx context.Context, changed <-chan struct{}) error {
 	return ctx.Err()
 }
 
-func (c *keyCache) waitForLogKey(ctx context.Context) (*frost.GroupKey, error) {
+// waitForKeyList returns each key, or nil for those that are unknown when ctx ends.
+func (c *keyCache) waitForKeyList(ctx context.Context, keyIDs []string) []*signingKey {
 	for {
-		keys, changed := c.findKeys(time.Now(), []string{logKeyID})
-		if keys[0] != nil {
-			return &keys[0].GroupKey, nil
-		}
-		if err := waitForKeys(ctx, changed); err != nil {
-			return nil, err
+		keys, changed := c.findKeys(time.Now(), keyIDs)
+		if !slices.Contains(keys, nil) || waitForKeys(ctx, changed) != nil {
+			return keys
 		}
 	}
+}
+
+func (c *keyCache) waitForLogKey(ctx context.Context) (*frost.GroupKey, error) {
+	if key := c.waitForKeyList(ctx, []string{logKeyID})[0]; key != nil {
+		return &key.GroupKey, nil
+	}
+	return nil, ctx.Err()
 }

@@ -102,7 +102,7 @@ func (e *Engine) handleResponse(current *epoch, id protocol.PartyID, response *w
 	case *wire.ClientResponse_EpochProof:
 		return current.follower.ReceiveProof(body.EpochProof)
 	case *wire.ClientResponse_Keys:
-		current.keys.addAnswers(id, body.Keys.GetKeys())
+		current.keys.addAnswers(id, body.Keys)
 	case *wire.ClientResponse_Outcome:
 		if s := e.submissions.findSubmission(body.Outcome.GetCallId(), current); s != nil {
 			s.handleOutcome(id, body.Outcome)

@@ -13,9 +13,6 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
-// maxTaskItems divides an envelope into tasks, which run on different cores.
-const maxTaskItems = 128
-
 // splitEvenly divides positions into the fewest parts of at most maxSize.
 func splitEvenly(positions []uint32, maxSize int) iter.Seq[[]uint32] {
 	partCount := max(1, (len(positions)+maxSize-1)/maxSize)
@@ -80,7 +77,7 @@ func (s *submission) waitForNote(head *treeHead) []byte {
 // signPositions starts to sign each position as soon as its key is known. The
 // outcome may still be open; an unknown key ends as a refusal.
 func (s *submission) signPositions(positions []uint32) {
-	maxItems := maxTaskItems
+	maxItems := wire.MaxSigningItems
 	if s.kind != protocol.KindRequests {
 		maxItems = wire.MaxJobMessages
 	}

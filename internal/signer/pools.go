@@ -13,9 +13,10 @@ const (
 	// nonceCapacity takes 4.5 MiB of locked memory, which leaves room for the
 	// shares of 100,000 keys under the default RLIMIT_MEMLOCK.
 	nonceCapacity = 9 * wire.MaxPoolDepth
-	// refillSize is small, so that a refill holds a worker briefly and a new pool
-	// is usable at once.
-	refillSize = 64
+	// A refill adds what a pool lacks, within these bounds. So it replaces the nonces of
+	// one job in one message, and holds a worker for at most about 2 ms.
+	minRefillSize = 64
+	maxRefillSize = wire.MaxSigningItems
 
 	maxPools           = 4096
 	maxAccountNameSize = 128
@@ -120,7 +121,7 @@ func (s *scheduler) selectRefill(owner *account) (selected *pool, nonceCount int
 	if selected == nil || totalSize >= totalDepth+s.limits.maxDepth {
 		return nil, 0
 	}
-	return selected, min(refillSize, selected.grantedDepth, s.limits.maxDepth-selectedSize)
+	return selected, min(max(selected.grantedDepth-selectedSize, minRefillSize), maxRefillSize, selected.grantedDepth, s.limits.maxDepth-selectedSize)
 }
 
 // evictPools closes the pools that have stayed well above their depth since the
@@ -132,7 +133,7 @@ func (s *scheduler) evictPools() {
 	}
 	for _, target := range s.pools {
 		size := target.nonces.CountUnused()
-		hasExcess := totalSize > s.limits.budget && size > target.grantedDepth+target.grantedDepth/4+refillSize
+		hasExcess := totalSize > s.limits.budget && size > target.grantedDepth+target.grantedDepth/4+minRefillSize
 		if hasExcess && target.hadExcess {
 			totalSize -= size
 			s.closePool(target.id)

@@ -31,21 +31,16 @@ func newKeyCache[Value any](size int) *lru.Cache[[CompressedSize]byte, Value] {
 
 // VerifyWithTable returns what ed25519.Verify returns, for every input: it too
 // compares R with the encoding of s·G − c·A. It is several times as fast, but
-// builds a table at the first use of publicKey. Pass only keys of the genesis,
+// builds a table at the first use of publicKey. Pass only keys of a membership,
 // never a key that a peer chooses.
 func VerifyWithTable(publicKey ed25519.PublicKey, message, signature []byte) bool {
 	var response edwards25519.Scalar
 	if len(publicKey) != ed25519.PublicKeySize || !decodeResponse(&response, signature) {
 		return false
 	}
-	negatedTable, found := keyTables.Get([CompressedSize]byte(publicKey))
-	if !found {
-		negatedKey := decodeNegatedKey(publicKey)
-		if negatedKey == nil {
-			return false
-		}
-		negatedTable = newFixedBaseTable(negatedKey, wideWindowBits)
-		keyTables.Add([CompressedSize]byte(publicKey), negatedTable)
+	negatedTable := obtainKeyTable(publicKey)
+	if negatedTable == nil {
+		return false
 	}
 	w := acquireWorkspace()
 	defer releaseWorkspace(w)
@@ -56,6 +51,27 @@ func VerifyWithTable(publicKey ed25519.PublicKey, message, signature []byte) boo
 	w.points[0] = w.sumEntries(entryCount)
 	w.encodePoints(w.points[:1], func(int) *Affine { return &w.expectedR })
 	return w.expectedR.Compress() == [CompressedSize]byte(signature)
+}
+
+// PrepareTable builds the tables that VerifyWithTable needs for publicKey, which has 32 bytes.
+func PrepareTable(publicKey ed25519.PublicKey) {
+	getWideGeneratorTable()
+	obtainKeyTable(publicKey)
+}
+
+// obtainKeyTable returns the table of −A, or nil if publicKey encodes no point A.
+func obtainKeyTable(publicKey ed25519.PublicKey) *fixedBaseTable {
+	negatedTable, found := keyTables.Get([CompressedSize]byte(publicKey))
+	if found {
+		return negatedTable
+	}
+	negatedKey := decodeNegatedKey(publicKey)
+	if negatedKey == nil {
+		return nil
+	}
+	negatedTable = newFixedBaseTable(negatedKey, wideWindowBits)
+	keyTables.Add([CompressedSize]byte(publicKey), negatedTable)
+	return negatedTable
 }
 
 // decodeNegatedKey returns −A, or nil if publicKey encodes no point A.

@@ -28,6 +28,11 @@ func NewVerifier() *Verifier {
 	return &Verifier{publicKeys}
 }
 
+// PrepareKey does the subgroup check of key ahead of its first signature.
+func (v *Verifier) PrepareKey(key *GroupKey) {
+	_, _ = v.decodePublicKey(&key.PublicKey) // Aggregate reports an invalid key.
+}
+
 func (v *Verifier) decodePublicKey(encoding *[32]byte) (*curve.Point, error) {
 	if publicKey, found := v.publicKeys.Peek(*encoding); found {
 		return publicKey, nil

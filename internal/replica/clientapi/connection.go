@@ -60,7 +60,7 @@ func (c *connection) handleRequest(request *wire.ClientRequest) error {
 	case *wire.ClientRequest_Release:
 		c.releaseCall(body.Release)
 	case *wire.ClientRequest_KeyQuery:
-		return c.sendKeys(body.KeyQuery.KeyIds)
+		return c.sendKeys(body.KeyQuery)
 	case *wire.ClientRequest_PoolDepth:
 		if c.coordinator != nil {
 			return c.coordinator.SetPoolDepth(body.PoolDepth)
@@ -77,7 +77,8 @@ func (c *connection) handleRequest(request *wire.ClientRequest) error {
 	return nil
 }
 
-func (c *connection) sendKeys(keyIDs []string) error {
+func (c *connection) sendKeys(query *wire.KeyQuery) error {
+	keyIDs := query.KeyIds
 	if len(keyIDs) > wire.MaxQueriedKeys {
 		return fmt.Errorf("query has %d key IDs, the limit is %d", len(keyIDs), wire.MaxQueriedKeys)
 	}
@@ -92,6 +93,13 @@ func (c *connection) sendKeys(keyIDs []string) error {
 			}
 		} else if key, found := machine.FindGrantedKey(c.submitterID, []byte(id)); found {
 			addKey(id, key.GroupKey, key.Holders)
+		}
+	}
+	if query.ListsGrantedKeys && c.submitterID != "" {
+		for _, key := range machine.ListKeys(0, wire.MaxQueriedKeys) {
+			if _, isGranted := machine.FindGrantedKey(c.submitterID, []byte(key.ID)); isGranted {
+				list.GrantedKeyIds = append(list.GrantedKeyIds, key.ID)
+			}
 		}
 	}
 	c.conn.Send(&wire.ClientResponse{Body: &wire.ClientResponse_Keys{Keys: list}})
