@@ -50,8 +50,11 @@ the time of that decision, and a later one may replace it. The [documentation](.
 
 - [Set-up ceremony and the local network](setup-ceremony.md)
 - [Governance](governance.md)
+- [Starting new rules in an existing log](block-version-3.md)
+- [Procedures that cannot destroy a key](secret-procedures.md)
+- [Telling banks about a void](voids.md)
 - [Saying whether the cluster can sign](signing-health.md)
-- [Upgrading from the first version](upgrade.md)
+- [Upgrading from earlier versions](upgrade.md)
 
 ## Tests and measurements
 

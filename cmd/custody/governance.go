@@ -36,7 +36,7 @@ type proposalFlags struct {
 }
 
 func (f *proposalFlags) loadProposal() (*protocol.Membership, *governance.Proposal, error) {
-	genesis, err := config.LoadGenesis(f.Genesis)
+	membership, err := config.LoadGenesis(f.Genesis)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -48,7 +48,7 @@ func (f *proposalFlags) loadProposal() (*protocol.Membership, *governance.Propos
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", f.Proposal, err)
 	}
-	return genesis, proposal, proposal.CheckCluster(genesis)
+	return membership, proposal, proposal.CheckCluster(membership)
 }
 
 // readLimitedFile is for files that can be larger than config.ReadFile allows.
@@ -66,13 +66,13 @@ func readLimitedFile(path string, maxSize int) ([]byte, error) {
 }
 
 // loadApprovals verifies the files, and keeps one approval of each party.
-func loadApprovals(genesis *protocol.Membership, proposal *governance.Proposal, paths []string) (approvals []governance.Approval, approvers protocol.PartySet, err error) {
+func loadApprovals(membership *protocol.Membership, proposal *governance.Proposal, paths []string) (approvals []governance.Approval, approvers protocol.PartySet, err error) {
 	for _, path := range paths {
 		approval, err := config.LoadFile(path, governance.ParseApprovalPEM)
 		if err != nil {
 			return nil, 0, err
 		}
-		if err := approval.Verify(genesis, proposal.Digest); err != nil {
+		if err := approval.Verify(membership, proposal.Digest); err != nil {
 			return nil, 0, fmt.Errorf("%s: %w", path, err)
 		}
 		if !approvers.Contains(approval.Party) {
@@ -89,15 +89,15 @@ type inspectCommand struct {
 }
 
 func (c *inspectCommand) Run(ctx context.Context) error {
-	genesis, proposal, err := c.loadProposal()
+	membership, proposal, err := c.loadProposal()
 	if err != nil {
 		return err
 	}
-	_, approvers, err := loadApprovals(genesis, proposal, c.Approvals)
+	_, approvers, err := loadApprovals(membership, proposal, c.Approvals)
 	if err != nil {
 		return err
 	}
-	fmt.Print(proposal.Describe(genesis))
+	fmt.Print(proposal.Describe(membership))
 	if len(c.Approvals) > 0 {
 		fmt.Printf("\nValid approvals: %d of the %d required (%s)\n", approvers.Count(), proposal.GetQuorum(), approvers)
 	}
@@ -115,19 +115,19 @@ type approveCommand struct {
 }
 
 func (c *approveCommand) Run() error {
-	genesis, proposal, err := c.loadProposal()
+	membership, proposal, err := c.loadProposal()
 	if err != nil {
 		return err
 	}
-	fmt.Print(proposal.Describe(genesis))
-	if err := setup.CheckProposedMemberships(genesis, proposal); err != nil {
+	fmt.Print(proposal.Describe(membership))
+	if err := setup.CheckProposedMemberships(membership, proposal); err != nil {
 		return err
 	}
 	operatorKey, err := config.LoadPrivateKey(c.OperatorKey)
 	if err != nil {
 		return err
 	}
-	approval, err := proposal.CheckAndApprove(genesis, operatorKey, time.Now())
+	approval, err := proposal.CheckAndApprove(membership, operatorKey, time.Now())
 	if err != nil {
 		return err
 	}
@@ -145,20 +145,20 @@ type submitCommand struct {
 }
 
 func (c *submitCommand) Run(ctx context.Context) error {
-	genesis, proposal, err := c.loadProposal()
+	membership, proposal, err := c.loadProposal()
 	if err != nil {
 		return err
 	}
-	if genesis, err = epochs.FetchLatest(ctx, genesis); err != nil {
+	if membership, err = epochs.FetchLatest(ctx, membership); err != nil {
 		return err
 	}
-	approvals, _, err := loadApprovals(genesis, proposal, c.Approvals)
+	approvals, _, err := loadApprovals(membership, proposal, c.Approvals)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, c.Timeout, errors.New("timed out"))
 	defer cancel()
-	index, err := submit.SubmitAndGetIndex(ctx, genesis, proposal, approvals)
+	index, err := submit.SubmitAndGetIndex(ctx, membership, proposal, approvals)
 	if err != nil {
 		return err
 	}
@@ -166,7 +166,7 @@ func (c *submitCommand) Run(ctx context.Context) error {
 	if keyCount := len(proposal.ListCreatedKeys()); keyCount > 0 {
 		fmt.Printf("Its %d keys appear in \"custody keys list\" once they are generated\n", keyCount)
 	}
-	return waitForMove(ctx, genesis, proposal)
+	return waitForMove(ctx, membership, proposal)
 }
 
 // waitForMove waits for the proof of a move's epoch, so that the operator's next
@@ -193,7 +193,7 @@ type revokeSelfCommand struct {
 }
 
 func (c *revokeSelfCommand) Run(ctx context.Context) error {
-	genesis, err := config.LoadGenesis(c.Genesis)
+	membership, err := config.LoadGenesis(c.Genesis)
 	if err != nil {
 		return err
 	}
@@ -201,13 +201,13 @@ func (c *revokeSelfCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	proposal, approvals, err := governance.NewSelfRevocation(genesis, time.Now(), c.Submitter, key)
+	proposal, approvals, err := governance.NewSelfRevocation(membership, time.Now(), c.Submitter, key)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, c.Timeout, errors.New("timed out"))
 	defer cancel()
-	index, err := submit.SubmitAndGetIndex(ctx, genesis, proposal, approvals)
+	index, err := submit.SubmitAndGetIndex(ctx, membership, proposal, approvals)
 	if err == nil {
 		fmt.Printf("Submitter %s is revoked from log entry %d\n", c.Submitter, index)
 	}

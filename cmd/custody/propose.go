@@ -40,16 +40,16 @@ type proposeCommand struct {
 }
 
 func (c *proposeCommand) writeProposal(ctx context.Context, operations ...governance.Operation) error {
-	genesis, err := config.LoadGenesis(c.Genesis)
+	membership, err := config.LoadGenesis(c.Genesis)
 	if err != nil {
 		return err
 	}
-	return c.writeProposalFor(ctx, genesis, operations...)
+	return c.writeProposalFor(ctx, membership, operations...)
 }
 
-func (c *proposeCommand) writeProposalFor(ctx context.Context, genesis *protocol.Membership, operations ...governance.Operation) error {
+func (c *proposeCommand) writeProposalFor(ctx context.Context, membership *protocol.Membership, operations ...governance.Operation) error {
 	now := time.Now()
-	proposal, err := governance.NewProposalAt(genesis, now, now.Add(c.ExpiresIn), operations...)
+	proposal, err := governance.NewProposalAt(membership, now, now.Add(c.ExpiresIn), operations...)
 	if err != nil {
 		return err
 	}
@@ -60,7 +60,7 @@ func (c *proposeCommand) writeProposalFor(ctx context.Context, genesis *protocol
 	if err := config.CreateFile(c.Out, proposal.MarshalPEM(), config.PublicMode); err != nil {
 		return err
 	}
-	fmt.Printf("%s\n%s\nWrote the proposal to %s\n", proposal.Describe(genesis), preview, c.Out)
+	fmt.Printf("%s\n%s\nWrote the proposal to %s\n", proposal.Describe(membership), preview, c.Out)
 	return nil
 }
 

@@ -63,7 +63,8 @@ func (c *Checker) CheckEntry(entry []byte) error {
 	case receipt.TypeGenesis:
 		return c.checkGenesis(body)
 	case receipt.TypeProposal:
-		if c.fragments = append(c.fragments, body...); len(body) == 0 || len(c.fragments) > MaxProposalSize {
+		c.fragments = append(c.fragments, body...)
+		if len(body) == 0 || len(c.fragments) > MaxProposalSize {
 			return fmt.Errorf("proposal fragment is empty or extends the proposal beyond %d bytes", MaxProposalSize)
 		}
 		return nil

@@ -61,7 +61,8 @@ func ExpandKeyPatterns(patterns []string) ([]string, error) {
 		if err := protocol.ValidateName("key_id", expansion[len(expansion)-1]); err != nil {
 			return nil, fmt.Errorf("%q: %w", pattern, err)
 		}
-		if keyIDs = append(keyIDs, expansion...); len(keyIDs) > MaxOperationKeys {
+		keyIDs = append(keyIDs, expansion...)
+		if len(keyIDs) > MaxOperationKeys {
 			return nil, fmt.Errorf("operation names more than %d keys", MaxOperationKeys)
 		}
 	}

@@ -152,7 +152,8 @@ func TestCheckerFindsUnauthorizedEntry(t *testing.T) {
 		"unknown type 31":        {newEntry(31, startTimeMS)},
 	} {
 		remaining, err := checkLog(slices.Concat(valid, suffix))
-		if assert.CheckErrorText(t, err, expected); remaining != 0 {
+		assert.CheckErrorText(t, err, expected)
+		if remaining != 0 {
 			t.Errorf("%s: error came %d entries early", expected, remaining)
 		}
 	}

@@ -39,7 +39,8 @@ func TestWindowDoesNotOverflow(t *testing.T) {
 	var window spendingWindow
 	for number := range uint64(5000) {
 		nowMS := number * bucketMS / 40
-		if window.addAmount(nowMS, Unlimited-1); window.getTotal(nowMS) < Unlimited-1 {
+		window.addAmount(nowMS, Unlimited-1)
+		if window.getTotal(nowMS) < Unlimited-1 {
 			t.Fatalf("total is %d after %d payouts", window.total, number+1)
 		}
 	}

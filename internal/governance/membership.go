@@ -93,7 +93,8 @@ func (l *Ledger) SwitchEpoch(entry []byte) error {
 	if err != nil {
 		return err
 	}
-	if _, timestampMS, _ := receipt.ParseEntryHeader(entry); l.pending == nil || !bytes.Equal(entry, l.pending.MarshalEpochEntry(timestampMS, next.Switch)) {
+	_, timestampMS, _ := receipt.ParseEntryHeader(entry)
+	if l.pending == nil || !bytes.Equal(entry, l.pending.MarshalEpochEntry(timestampMS, next.Switch)) {
 		return fmt.Errorf("the membership of epoch %d is not the one that the operators approved", next.Epoch)
 	}
 	l.membership, l.pending = next, nil

@@ -15,7 +15,8 @@ type PayoutCheck func(*receipt.Payout) error
 func (l *Ledger) NewPayoutCheck(submitterID string) (PayoutCheck, error) {
 	submitter := &Submitter{grants: big.NewInt(-1)} // Every bit is set.
 	if submitterID != "" {
-		if submitter = l.submitters[submitterID]; submitter == nil {
+		submitter = l.submitters[submitterID]
+		if submitter == nil {
 			return nil, fmt.Errorf("submitter %q does not exist", submitterID)
 		}
 	}

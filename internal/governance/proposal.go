@@ -104,7 +104,8 @@ func ParseProposal(data []byte) (*Proposal, error) {
 			return nil, fmt.Errorf("operation %d: %w", len(proposal.Operations)+1, err)
 		}
 		proposal.Operations = append(proposal.Operations, operation)
-		if keyCount += len(operation.keyIDs); keyCount > MaxProposalKeys || len(proposal.Operations) > MaxOperations {
+		keyCount += len(operation.keyIDs)
+		if keyCount > MaxProposalKeys || len(proposal.Operations) > MaxOperations {
 			return nil, fmt.Errorf("proposal has more than %d operations or names more than %d keys", MaxOperations, MaxProposalKeys)
 		}
 	}

@@ -36,7 +36,10 @@ func (t *transaction) changeLimits(owner string, limits *limitSet, original limi
 	*limits = slices.Clone(*limits)
 	if current := limits.findLimit(limit.Currency); current != nil {
 		current.Limit, current.sinceMS = limit, t.timestampMS
-	} else if *limits = append(*limits, activeLimit{limit, t.timestampMS, new(spendingWindow)}); len(*limits) > MaxCurrencies {
+	} else {
+		*limits = append(*limits, activeLimit{limit, t.timestampMS, new(spendingWindow)})
+	}
+	if len(*limits) > MaxCurrencies {
 		return fmt.Errorf("%s would have limits in more than %d currencies", owner, MaxCurrencies)
 	}
 	previous := original.findLimit(limit.Currency)

@@ -103,7 +103,8 @@ func ParseBlock(data []byte) (*Block, error) {
 		if !ref.Origin.IsValid() || ref.Size > MaxEnvelopeSize {
 			return nil, fmt.Errorf("envelope reference %d has invalid origin %d or size %d", len(block.Envelopes), ref.Origin, ref.Size)
 		}
-		if bytesByOrigin[ref.Origin] += uint64(ref.Size); bytesByOrigin[ref.Origin] > MaxBlockBytesPerOrigin {
+		bytesByOrigin[ref.Origin] += uint64(ref.Size)
+		if bytesByOrigin[ref.Origin] > MaxBlockBytesPerOrigin {
 			return nil, fmt.Errorf("block has more than %d envelope bytes from %s", MaxBlockBytesPerOrigin, ref.Origin)
 		}
 		block.Envelopes = append(block.Envelopes, ref)

@@ -48,7 +48,8 @@ func (f *fixture) waitForLeader(previous protocol.PartyID) (leader protocol.Part
 		if err != nil {
 			return err
 		}
-		if leader = report.Leader; leader == previous {
+		leader = report.Leader
+		if leader == previous {
 			return fmt.Errorf("leader is still %s", leader)
 		}
 		return nil

@@ -163,7 +163,8 @@ func (f *fixture) changeMembers(next seats, operation []string) {
 func (f *fixture) waitForNextEpoch(next seats) {
 	previous := f.membership
 	cluster.WaitUntil(f.t, "the next epoch", func() (err error) {
-		if f.membership, err = epochs.FetchLatest(f.t.Context(), previous); f.membership == previous {
+		f.membership, err = epochs.FetchLatest(f.t.Context(), previous)
+		if f.membership == previous {
 			return fmt.Errorf("epoch is %d; ceremonies: %q", previous.Epoch, clusterstatus.FetchCluster(f.t.Context(), previous).DescribeCeremonies())
 		}
 		return err

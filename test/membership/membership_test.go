@@ -115,6 +115,15 @@ func TestReplaceEveryPartyUnderLoad(t *testing.T) {
 	idleBank.acceptFile(receiptsFile, 1, "pass a current one with --from")
 	idleBank.acceptFile(receiptsFile, 0, "1 accepted,", "--from", f.seats[0].publicURL)
 
+	// No address in the files of epoch 0 is in use any more.
+	policyFile, genesisFile := f.copyFile(f.Manifest.PolicyFile), f.copyFile(f.Manifest.GenesisFile)
+	cluster.NewCommand(t, "setup", "update", "--policy", policyFile).RequireFailure(t, "--from URL")
+	for _, flag := range []string{"--policy=" + policyFile, "--genesis=" + genesisFile} {
+		if output := f.runCommand("setup", "update", flag, "--from", f.seats[3].publicURL); !strings.Contains(output, "is at epoch 7") {
+			t.Errorf("setup update %s printed %q, expected epoch 7", flag, output)
+		}
+	}
+
 	wiped := f.seats[0]
 	f.runCommand("setup", "update", "--genesis", f.genesisFile)
 	cluster.RequireNoError(t, os.Rename(f.copyFile(f.genesisFile), filepath.Join(wiped.directory, "genesis.json")))

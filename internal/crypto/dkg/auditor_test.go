@@ -49,14 +49,16 @@ func TestAuditorRejectsUnsupportedKeys(t *testing.T) {
 	} {
 		log := slices.Clone(c.Log)
 		log[activationIndex].Entry = slices.Clone(log[activationIndex].Entry)
-		if changeEntry(log[activationIndex].Entry); auditLog(log, nil) == nil {
+		changeEntry(log[activationIndex].Entry)
+		if auditLog(log, nil) == nil {
 			t.Errorf("activation with %s is accepted", name)
 		}
 	}
 	if auditLog(c.Log, append(c.Activations, c.Activations[1])) == nil {
 		t.Error("a second activation of one key ID is accepted")
 	}
-	if slices.Reverse(c.Activations[1].Keys); auditLog(c.Log, c.Activations) == nil {
+	slices.Reverse(c.Activations[1].Keys)
+	if auditLog(c.Log, c.Activations) == nil {
 		t.Error("an activation with the public key of another key ID is accepted")
 	}
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/purlane/custody/test/assert"
 )
 
-// buildEventfulCluster returns a cluster whose log has an entry of every type, and an open ceremony.
-func buildEventfulCluster(t testing.TB) *dkgtest.Cluster {
+// buildClusterWithFaults returns a cluster whose log has an entry of every type, and an open ceremony.
+func buildClusterWithFaults(t testing.TB) *dkgtest.Cluster {
 	c := dkgtest.NewCluster(t, identities)
 	c.AdvanceTime(stallTimeoutMS)
 	submitOnce(c, allParties)
@@ -29,7 +29,7 @@ func buildEventfulCluster(t testing.TB) *dkgtest.Cluster {
 }
 
 func FuzzParseMessage(f *testing.F) {
-	c := buildEventfulCluster(f)
+	c := buildClusterWithFaults(f)
 	for _, record := range c.Log {
 		f.Add(slices.Concat(record.Entry[9:], record.Attachment))
 	}
@@ -67,7 +67,7 @@ func FuzzSignedDealing(f *testing.F) {
 }
 
 func FuzzObserveEntry(f *testing.F) {
-	c := buildEventfulCluster(f)
+	c := buildClusterWithFaults(f)
 	for i, record := range c.Log {
 		f.Add(uint8(i), record.Entry, record.Attachment)
 	}
@@ -92,7 +92,7 @@ func FuzzObserveEntry(f *testing.F) {
 }
 
 func FuzzUnmarshalRegistry(f *testing.F) {
-	c := buildEventfulCluster(f)
+	c := buildClusterWithFaults(f)
 	f.Add(c.Registry.Marshal())
 	f.Add(dkg.NewRegistry(c.Genesis).Marshal())
 	f.Add([]byte(`{"Version":1,"Open":[null],"Incomplete":{}}`))

@@ -50,7 +50,8 @@ func (p *Participant) assignRoles(ceremony *Ceremony) *openCeremony {
 			p.keysDigest, p.refreshKeyCount = c.recipients.ComputeKeysDigest(), int(resharing.TotalKeyCount)
 		}
 	}
-	if c.isDealer, c.isRecipient = p.IsMemberOf(p.membership), p.IsMemberOf(c.recipients); !c.isDealer && !c.isRecipient {
+	c.isDealer, c.isRecipient = p.IsMemberOf(p.membership), p.IsMemberOf(c.recipients)
+	if !c.isDealer && !c.isRecipient {
 		return nil
 	}
 	return c

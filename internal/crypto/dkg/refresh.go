@@ -86,7 +86,8 @@ func (r *Registry) IsRefreshing(timestampMS uint64) bool {
 // SwitchEpoch makes next the current membership, and returns the refreshed keys, if
 // any. All seven parties hold them. IsRefreshing must be false.
 func (r *Registry) SwitchEpoch(next *protocol.Membership) (keys []frost.GroupKey) {
-	if r.membership = next; r.state.Refresh != nil {
+	r.membership = next
+	if r.state.Refresh != nil {
 		keys, r.state.Refresh = r.state.Refresh.Keys, nil
 		clear(r.state.Incomplete)
 	}

@@ -197,7 +197,8 @@ func (r *Registry) startQueuedCeremonies(timestampMS uint64, effects *Effects) {
 	for len(r.state.Queue) > 0 && len(r.state.Open) < MaxOpenCeremonies {
 		keyCount := min(len(r.state.Queue), MaxCeremonyKeys)
 		r.startCeremony(timestampMS, Ceremony{KeyIDs: slices.Clone(r.state.Queue[:keyCount])}, 0, effects)
-		if r.state.Queue = r.state.Queue[keyCount:]; len(r.state.Queue) == 0 {
+		r.state.Queue = r.state.Queue[keyCount:]
+		if len(r.state.Queue) == 0 {
 			r.state.Queue = nil
 		}
 	}

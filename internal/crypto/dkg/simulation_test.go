@@ -64,9 +64,9 @@ type simulation struct {
 	t      *testing.T
 	random *rand.Rand
 
-	faulty     protocol.PartySet
-	withholder protocol.PartyID
-	isCalm     bool
+	faulty      protocol.PartySet
+	withholder  protocol.PartyID
+	isFaultFree bool
 
 	signers  [protocol.PartyCount][3]*dkgtest.Signer
 	keyIDs   []string
@@ -77,7 +77,7 @@ type simulation struct {
 	shares [protocol.PartyCount][]dkg.Share
 }
 
-const misledSignerIndex = 2
+const faultySignerIndex = 2
 
 func newSimulation(t *testing.T, seed uint64) *simulation {
 	s := &simulation{Cluster: dkgtest.NewCluster(t, identities), t: t, random: rand.New(rand.NewPCG(seed, 0))}
@@ -147,9 +147,9 @@ func (s *simulation) deliverMessages(percent int) {
 
 func (s *simulation) runSigner(party protocol.PartyID, signerIndex int) {
 	signer := s.signers[party-1][signerIndex]
-	for ; signer.NextIndex < len(s.Log) && (s.isCalm || s.drawPercent(99)); signer.NextIndex++ {
+	for ; signer.NextIndex < len(s.Log) && (s.isFaultFree || s.drawPercent(99)); signer.NextIndex++ {
 		index := signer.NextIndex
-		if signerIndex == misledSignerIndex && s.drawPercent(20) {
+		if signerIndex == faultySignerIndex && s.drawPercent(20) {
 			index = s.random.IntN(len(s.Log))
 		}
 		record := s.Log[index]
@@ -190,7 +190,7 @@ func (s *simulation) findCeremony(id uint64) *dkg.Ceremony {
 // corruptMessage returns what a faulty party sends instead of body, or nil for silence.
 func (s *simulation) corruptMessage(m *dkg.Message, body []byte) []byte {
 	cheater, ceremony := s.NewCheater(m.Sender), s.findCeremony(m.CeremonyID)
-	if m.Type == dkg.TypeAcknowledgement && s.isCalm {
+	if m.Type == dkg.TypeAcknowledgement && s.isFaultFree {
 		if m.Sender == s.withholder && !ceremony.IsLogKey {
 			return nil
 		}
@@ -217,7 +217,7 @@ func (s *simulation) corruptMessage(m *dkg.Message, body []byte) []byte {
 
 // runUntilActivated checks progress once messages arrive on time.
 func (s *simulation) runUntilActivated() {
-	s.isCalm = true
+	s.isFaultFree = true
 	for round, logSize := 0, 0; ; round++ {
 		if round == maxCalmRounds {
 			s.t.Fatalf("no progress: %v", s.Registry.ListCeremonies())
@@ -252,7 +252,8 @@ func (s *simulation) checkLog() {
 			accusers[id] = accusers[id].With(entry.Message.Sender)
 		case dkg.TypeAnswer:
 			id := dealingID{entry.CeremonyID, entry.Message.Sender}
-			if answered[id] = answered[id].With(entry.Message.Subject); answered[id]&^accusers[id] != 0 || answered[id].Count() > protocol.MaxFaulty {
+			answered[id] = answered[id].With(entry.Message.Subject)
+			if answered[id]&^accusers[id] != 0 || answered[id].Count() > protocol.MaxFaulty {
 				s.t.Fatalf("dealing %v: shares of %q are revealed; accusers are %q", id, answered[id], accusers[id])
 			}
 		case dkg.TypeActivation:
@@ -308,7 +309,8 @@ func (s *simulation) checkShares() {
 			keys[key.PublicKey] = key
 		}
 	}
-	if slices.Sort(activated); !slices.Equal(activated, slices.Sorted(slices.Values(s.keyIDs))) || len(keys) != len(s.keyIDs)+1 {
+	slices.Sort(activated)
+	if !slices.Equal(activated, slices.Sorted(slices.Values(s.keyIDs))) || len(keys) != len(s.keyIDs)+1 {
 		s.t.Fatalf("activated %v with %d keys, expected %v and the log key", activated, len(keys), s.keyIDs)
 	}
 	for _, party := range (allParties &^ s.faulty).ListMembers() {

@@ -127,7 +127,8 @@ func (s *scanner) scanEntries(ctx context.Context, size uint64, readBundle Bundl
 // fillBundle is safe for concurrent use.
 func (s *scanner) fillBundle(ctx context.Context, target *bundle, readBundle BundleReader) {
 	defer close(target.done)
-	if target.err = ctx.Err(); target.err != nil {
+	target.err = ctx.Err()
+	if target.err != nil {
 		return
 	}
 	target.entries, target.err = readBundle(ctx, target.index)

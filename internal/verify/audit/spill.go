@@ -29,7 +29,8 @@ type spillFile struct {
 }
 
 func (f *spillFile) appendData(data []byte) error {
-	if f.buffer = append(f.buffer, data...); len(f.buffer) < spillBufferSize {
+	f.buffer = append(f.buffer, data...)
+	if len(f.buffer) < spillBufferSize {
 		return nil
 	}
 	return f.flushBuffer(false)

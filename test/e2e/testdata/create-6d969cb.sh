@@ -95,4 +95,4 @@ prepare_signers() { # PREFIX N...
   jq '.gateway.pid, (.parties[].processes[] | select(.role == "replica").pid)' dev.json | xargs kill -KILL $(jobs -pr)
   wait
 } >&2
-tar --create --exclude logs --exclude dev.json --exclude 'retired-?' --exclude ./party-7 --exclude 'archive-?' --owner 0 --group 0 . | zstd -19 --long
+tar --create --hard-dereference --exclude logs --exclude dev.json --exclude 'retired-?' --exclude ./party-7 --exclude 'archive-?' --owner 0 --group 0 . | zstd -19 --long
