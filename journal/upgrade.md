@@ -1,4 +1,4 @@
-# Upgrading from the first version
+# Upgrading from earlier versions
 
 Blocks, vote logs, the store and every lane changed after commit `0bf4ecd`. Each conversion had a unit test, but nothing had started
 whole parties on files that the first version left.
@@ -42,3 +42,22 @@ version's run was at 2,000 requests/s.
 | replica from other parties and gateways | 645 | 498 |
 | replica to its signers; back | 380; 98 | 394; 96 |
 | gateway to all parties; back | not measured | 3,174; 1,244 |
+
+## From the second version
+
+`custody dev` cannot resume a cluster past epoch 0, and epoch entries hold addresses. So this fixture runs on fixed ports, with its own configuration files. It
+needed a snapshot, since that is where a replay and a restore can differ. Waiting for 4,096 live blocks would have stored as many certificates, so the script first
+appends empty blocks with the old version's `extendlog`. The result takes 780 KB.
+
+An archive needs 150,000 blocks, and that directory took 8 MB, so it is not stored. We ran the same test on it once, with the first segment archived at four parties, and it
+passed. A first attempt failed in `store check`: `tar` had stored the cloned segments as hard links, which the test's extractor skipped.
+
+We also killed each earlier version at 4,000 requests/s and started the new build on its directory. These are single runs on a busy 32-core machine, over loopback.
+
+| Version | Entries at the kill | Signing again after | A wiped party had all blocks after |
+|---|---|---|---|
+| `6d969cb` | 98,642 | 3 s | 3 s |
+| `0bf4ecd` | 231,455 | 6 s | 4 s |
+
+The new audit worked against both running old clusters, and the new `monitor --key` against the second. After the upgrade, both old audits stopped at the rules entry, as
+expected. The old monitors, verifiers, `sign` and `status` kept working.
