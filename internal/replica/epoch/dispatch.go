@@ -27,15 +27,18 @@ func (e *Epoch) authorizePeer(lane transport.Lane, peerKey ed25519.PublicKey) bo
 		_, pending := e.config.Machine.GetMemberships()
 		return membership.GetParty(self).SignerKey.Equal(peerKey) ||
 			pending != nil && !pending.HasSameKeys(membership) && slices.ContainsFunc(pending.Parties[:], func(party protocol.Party) bool { return party.SignerKey.Equal(peerKey) })
+	case transport.LaneStore:
+		_, found := membership.FindReplica(peerKey)
+		return found || e.isPendingReplica(peerKey)
 	default:
 		peer, found := membership.FindReplica(peerKey)
-		return found && (peer != self || lane == transport.LaneSigning || lane == transport.LaneStore)
+		return found && (peer != self || lane == transport.LaneSigning)
 	}
 }
 
 // dispatchConnection passes an authorized connection to the component of its lane.
 func (e *Epoch) dispatchConnection(conn *transport.Conn) {
-	peer, _ := e.membership.FindReplica(conn.GetPeerKey())
+	peer, isMember := e.membership.FindReplica(conn.GetPeerKey())
 	switch conn.GetLane() {
 	case transport.LaneConsensus:
 		e.consensusMesh.Serve(conn, peer, ordering.ConsensusHandler{Host: e.ordering})
@@ -46,9 +49,12 @@ func (e *Epoch) dispatchConnection(conn *transport.Conn) {
 	case transport.LaneStatus:
 		e.config.Heartbeats.ServeConnection(conn, peer)
 	case transport.LaneStore:
-		if peer == e.self {
+		switch {
+		case !isMember:
+			e.servePendingReplica(conn)
+		case peer == e.self:
 			transfer.ServeOperator(conn, e.config.Store)
-		} else {
+		default:
 			e.config.Transfer.Serve(conn, e.config.Store)
 		}
 	case transport.LaneSigning:

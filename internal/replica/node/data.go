@@ -87,27 +87,13 @@ func (n *node) restoreData(ctx context.Context, identity *transport.Identity) (i
 			return err
 		})
 	}
-	// After a snapshot this fetches the whole log, so the peers must see it as recovering.
-	serveCtx, stopServing := context.WithCancel(ctx)
-	var server errgroup.Group
-	membership := n.configuration.Membership
-	server.Go(func() error { return n.serveWithoutEpoch(serveCtx, identity, membership) })
-	isRestored, err = n.loadData(ctx)
-	stopServing()
-	if err = errors.Join(err, server.Wait()); err != nil {
-		return false, err
-	}
-	return isRestored, nil
-}
-
-func (n *node) loadData(ctx context.Context) (isRestored bool, err error) {
 	if err := n.openData(); err != nil {
 		return false, err
 	}
 	n.enterPhase(n.newPhase(status.PhaseRestoring))
 	data := n.data
 	return n.runStoreStep(ctx, func() (err error) {
-		if err := data.store.Start(); err != nil {
+		if err := n.startStore(ctx, identity); err != nil {
 			return err
 		}
 		data.machine, data.lastBlock, err = chain.RestoreMachine(n.configuration.Membership, data.store, data.outcomes.RecordBlock)
@@ -116,4 +102,19 @@ func (n *node) loadData(ctx context.Context) (isRestored bool, err error) {
 		}
 		return err
 	})
+}
+
+// startStore leaves the peers' connections queued if the store is complete. Fetching or
+// indexing its entries can take hours, so it then receives heartbeats and refuses the rest.
+func (n *node) startStore(ctx context.Context, identity *transport.Identity) error {
+	store := n.data.store
+	if store.GetStatus().IndexedEntryCount >= store.GetSize() {
+		return store.Start()
+	}
+	ctx, stopServing := context.WithCancel(ctx)
+	var server errgroup.Group
+	server.Go(func() error { return n.serveWithoutEpoch(ctx, identity, n.configuration.Membership) })
+	err := store.Start()
+	stopServing()
+	return errors.Join(err, server.Wait())
 }

@@ -3,95 +3,86 @@ package node
 import (
 	"context"
 	"errors"
-	"io"
-	"math/rand/v2"
-	"net"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/platform/wait"
-	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
+	"github.com/purlane/custody/internal/replica/transfer"
 	"github.com/purlane/custody/internal/tlog/epochs"
 )
 
-const (
-	epochPollInterval       = 250 * time.Millisecond
-	maxForwardedConnections = 64
-	// A forwarded connection's lifetime doubles each time that it elapses.
-	minForwardingLifetime  = 8 * time.Second
-	maxForwardingDoublings = 4
-)
+const epochPollInterval = 250 * time.Millisecond
 
-// standBy waits for the next epoch, for a replica that has no seat yet. Meanwhile
-// it forwards its signers' connections to current replicas.
+// standBy waits for the next epoch, for a replica whose key no epoch lists yet. Meanwhile it
+// fetches the log, and only then connects its signers to current replicas. A refresh needs
+// every new signer's acknowledgement, so the switch waits until this replica has the log.
 func (n *node) standBy(ctx context.Context) (transition, error) {
 	configuration := n.configuration
-	n.logger.Info("the replica key has no seat yet; standing by", "epoch", configuration.Membership.Epoch)
-	n.enterPhase(n.newPhase(status.PhaseStandby))
+	membership := configuration.Membership
+	n.logger.Info("the replica key has no seat yet; standing by", "epoch", membership.Epoch)
 	listener, err := n.socket.openListener()
 	if err != nil {
 		return transition{}, err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	var forwarder sync.WaitGroup
-	defer forwarder.Wait()
-	defer listener.Close()
-	defer cancel()
-	forwarder.Go(func() { forwardConnections(ctx, listener, configuration) })
-	for ctx.Err() == nil {
-		latest, err := epochs.FetchLatest(ctx, configuration.Membership)
-		if ctx.Err() == nil && (err != nil || latest != configuration.Membership) {
-			return transition{latest: latest}, err
-		}
-		_ = wait.SleepFor(ctx, epochPollInterval)
+	follower, ctx := epochs.NewFollower(ctx, n.identity, membership)
+	// The current holder of the replica's seat is a source too.
+	peers := transfer.Peers{Identity: follower.Identity, Membership: membership, Endpoints: configuration.Endpoints}
+	peers.Endpoints[configuration.Party-1] = config.GetEndpoint(membership, membership, configuration.Party, "")
+	signers := &forwarder{configuration: configuration}
+
+	var background sync.WaitGroup
+	background.Go(func() { n.transfer.Connect(ctx, peers) })
+	background.Go(func() { signers.serveConnections(ctx, listener) })
+	background.Go(func() { pollEpochs(ctx, follower, configuration) })
+	for err == nil && ctx.Err() == nil {
+		err = n.fetchLog(ctx, signers)
 	}
-	return transition{latest: configuration.Membership}, nil
+	latest := follower.Stop()
+	background.Wait()
+	return transition{latest: latest}, errors.Join(err, n.closeData())
 }
 
-// forwardConnections chooses another replica for each connection and limits its
-// lifetime, so a faulty replica only delays the signer. TLS stays end to end.
-func forwardConnections(ctx context.Context, listener net.Listener, configuration *config.Replica) {
-	var connections errgroup.Group
-	connections.SetLimit(maxForwardedConnections)
-	defer func() { _ = connections.Wait() }()
-	var expiryCount atomic.Uint32
-	peers := protocol.AllParties.Without(configuration.Party).ListMembers()
-	for {
-		accepted, err := listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
-			return
-		} else if err != nil {
-			_ = wait.SleepFor(ctx, epochPollInterval)
-			continue
-		}
-		if !connections.TryGo(func() error {
-			ctx, cancel := context.WithTimeout(ctx, minForwardingLifetime<<min(expiryCount.Load(), maxForwardingDoublings))
-			defer cancel()
-			forwardConnection(ctx, accepted, configuration.Endpoints[peers[rand.IntN(len(peers))]-1].Address)
-			if ctx.Err() != nil {
-				expiryCount.Add(1)
-			}
-			return nil
-		}) {
-			_ = accepted.Close()
+// pollEpochs ends the follower's context once a later epoch is proven.
+func pollEpochs(ctx context.Context, follower *epochs.Follower, configuration *config.Replica) {
+	for err := ctx.Err(); err == nil; err = wait.SleepFor(ctx, epochPollInterval) {
+		if latest, err := epochs.FetchLatest(ctx, configuration.Membership); err == nil && latest != configuration.Membership {
+			follower.EndEpoch(latest)
 		}
 	}
 }
 
-func forwardConnection(ctx context.Context, accepted net.Conn, address string) {
-	defer accepted.Close()
-	dialed, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	if err != nil {
-		return
+// fetchLog completes the store up to its snapshot, and returns once it has installed a
+// later one or ctx has ended. It enables signers when no later one is far ahead.
+func (n *node) fetchLog(ctx context.Context, signers *forwarder) error {
+	if err := n.openData(); err != nil {
+		return err
 	}
-	defer dialed.Close()
+	n.enterPhase(n.newPhase(status.PhaseStandby))
+	store := n.data.store
+	if isComplete, err := n.runStoreStep(ctx, store.Start); !isComplete {
+		return err
+	}
 	ctx, cancel := context.WithCancel(ctx)
-	go func() { _, _ = io.Copy(dialed, accepted); cancel() }()
-	go func() { _, _ = io.Copy(accepted, dialed); cancel() }()
-	<-ctx.Done()
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		if n.transfer.WaitUntilNear(ctx, store) && !signers.isEnabled.Swap(true) {
+			n.logger.Info("the replica has the log; its signers may join the refresh", "height", store.GetHeight(), "tree_size", store.GetSize())
+		}
+	})
+	watcher.Go(func() {
+		select {
+		case <-store.GetFailed():
+			cancel()
+		case <-ctx.Done():
+		}
+	})
+	snapshot := n.transfer.WaitForSnapshot(ctx, store, func() bool { return true })
+	cancel()
+	watcher.Wait()
+	if snapshot == nil {
+		return store.Err()
+	}
+	return n.installSnapshot(snapshot)
 }

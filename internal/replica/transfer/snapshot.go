@@ -50,6 +50,12 @@ func (t *offerTally) recordOffers(party protocol.PartyID, received []*wire.Snaps
 	return agreed
 }
 
+// isFarAhead reports whether installing a snapshot is quicker than replaying the blocks up to it.
+func isFarAhead(height, treeSize uint64, store *storage.Store) bool {
+	ownHeight := store.GetHeight()
+	return height > ownHeight && (height >= ownHeight+storage.RetainedBlockCount || treeSize >= store.GetSize()+minSnapshotEntryDistance)
+}
+
 // WaitForSnapshot returns a snapshot that three parties offer and that is far
 // ahead of store, or nil once ctx has ended. It asks only while isBehind.
 func (s *Service) WaitForSnapshot(ctx context.Context, store *storage.Store, isBehind func() bool) []byte {
@@ -85,7 +91,7 @@ func (s *Service) pollSnapshots(ctx context.Context, store *storage.Store, peer 
 		return nil
 	}
 	agreed := tally.recordOffers(peer, response.Snapshots)
-	if height := store.GetHeight(); agreed.Height <= height || agreed.Height < height+storage.RetainedBlockCount && agreed.TreeSize < store.GetSize()+minSnapshotEntryDistance {
+	if !isFarAhead(agreed.Height, agreed.TreeSize, store) {
 		return nil
 	}
 	snapshot, err := s.fetchSnapshot(ctx, peer, agreed)

@@ -1,0 +1,33 @@
+package epoch
+
+import (
+	"crypto/ed25519"
+	"time"
+
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/platform/wait"
+)
+
+// isPendingReplica reports whether an approved change of membership lists replicaKey.
+func (e *Epoch) isPendingReplica(replicaKey ed25519.PublicKey) bool {
+	_, pending := e.config.Machine.GetMemberships()
+	if pending == nil {
+		return false
+	}
+	_, found := pending.FindReplica(replicaKey)
+	return found
+}
+
+// servePendingReplica serves the store to a replica that is about to join. The store has
+// private messages, so the connection ends if the change is cancelled or replaced.
+func (e *Epoch) servePendingReplica(conn *transport.Conn) {
+	go func() {
+		defer conn.Close()
+		for e.isPendingReplica(conn.GetPeerKey()) {
+			if wait.SleepFor(conn.Context(), time.Second) != nil {
+				return
+			}
+		}
+	}()
+	e.config.Transfer.Serve(conn, e.config.Store)
+}
