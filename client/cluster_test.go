@@ -59,7 +59,7 @@ func startClusterWithTimeout(t testing.TB, callTimeout time.Duration) *fakeClust
 			identity.Serve(ctx, listener, slog.New(slog.DiscardHandler),
 				func(transport.Lane, ed25519.PublicKey) bool { return true },
 				func(conn *transport.Conn) {
-					(&fakeParty{cluster: c, id: id, conn: conn, calls: map[uint64]*appliedEnvelope{}}).serveRequests()
+					(&fakeParty{cluster: c, id: id, conn: conn, submissions: map[uint64]*appliedEnvelope{}}).serveRequests()
 				})
 		})
 	}

@@ -19,10 +19,10 @@ type behavior func(*wire.ClientResponse) bool
 
 // fakeParty is the replica and signer behind one connection.
 type fakeParty struct {
-	cluster *fakeCluster
-	id      protocol.PartyID
-	conn    *transport.Conn
-	calls   map[uint64]*appliedEnvelope
+	cluster     *fakeCluster
+	id          protocol.PartyID
+	conn        *transport.Conn
+	submissions map[uint64]*appliedEnvelope
 	// nonces is indexed by sequence number.
 	nonces []frost.Nonce
 }
@@ -89,13 +89,13 @@ func (p *fakeParty) orderEnvelope(submit *wire.Submit) *wire.Outcome {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	applied := c.applyEnvelope(envelope)
-	p.calls[submit.CallId] = applied
-	return &wire.Outcome{CallId: submit.CallId, Refusals: applied.refusals, TreeSize: applied.checkpoint.Size, TreeRoot: applied.checkpoint.Root}
+	p.submissions[submit.SubmissionId] = applied
+	return &wire.Outcome{SubmissionId: submit.SubmissionId, Refusals: applied.refusals, TreeSize: applied.checkpoint.Size, TreeRoot: applied.checkpoint.Root}
 }
 
 // collectEvidence returns the job's result without shares.
 func (p *fakeParty) collectEvidence(job *wire.Job) *wire.JobResult {
-	c, applied := p.cluster, p.calls[job.CallId]
+	c, applied := p.cluster, p.submissions[job.SubmissionId]
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
@@ -132,7 +132,7 @@ func (p *fakeParty) runJob(job *wire.Job) *wire.JobResult {
 	var loggedNonces []frost.Nonce
 	var signingPackage []byte
 	for i, position := range job.Positions {
-		if _, isLogged := p.calls[job.CallId].indexes[position]; isLogged {
+		if _, isLogged := p.submissions[job.SubmissionId].indexes[position]; isLogged {
 			items, loggedNonces = append(items, frosttest.SignItem{Share: &testShares[p.id-1], Message: result.Messages[len(items)]}), append(loggedNonces, nonces[i])
 			signingPackage = append(signingPackage, job.SigningPackage[i*frost.PackageItemSize:][:frost.PackageItemSize]...)
 		}

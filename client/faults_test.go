@@ -51,7 +51,7 @@ func refuseWith(detail string) behavior {
 
 func failWith(reason wire.Failure_Reason) behavior {
 	return rewriteOutcomes(func(response *wire.ClientResponse, outcome *wire.Outcome) {
-		response.Body = &wire.ClientResponse_Failure{Failure: &wire.Failure{Reason: reason, CallId: outcome.CallId}}
+		response.Body = &wire.ClientResponse_Failure{Failure: &wire.Failure{Reason: reason, SubmissionId: outcome.SubmissionId}}
 	})
 }
 

@@ -104,11 +104,11 @@ func (e *Engine) handleResponse(current *epoch, id protocol.PartyID, response *w
 	case *wire.ClientResponse_Keys:
 		current.keys.addAnswers(id, body.Keys)
 	case *wire.ClientResponse_Outcome:
-		if s := e.submissions.findSubmission(body.Outcome.GetCallId(), current); s != nil {
+		if s := e.submissions.findSubmission(body.Outcome.GetSubmissionId(), current); s != nil {
 			s.handleOutcome(id, body.Outcome)
 		}
 	case *wire.ClientResponse_Failure:
-		if s := e.submissions.findSubmission(body.Failure.GetCallId(), current); s != nil {
+		if s := e.submissions.findSubmission(body.Failure.GetSubmissionId(), current); s != nil {
 			s.handleFailure(now, id, body.Failure)
 		}
 	default:

@@ -59,7 +59,7 @@ func runSubmission(sent *envelope, current *epoch) {
 	s.ctx, cancel = context.WithCancel(sent.ctx)
 	defer cancel()
 	defer context.AfterFunc(current.ctx, cancel)()
-	s.frame = transport.Marshal(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{CallId: s.id, Envelope: sent.encoded.Frame}}})
+	s.frame = transport.Marshal(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{SubmissionId: s.id, Envelope: sent.encoded.Frame}}})
 	s.engine.submissions.addSubmission(s)
 	defer s.engine.submissions.removeSubmission(s)
 
@@ -129,7 +129,7 @@ func (s *submission) sendJobs(session *coordinator.Session, job *wire.Job) {
 	s.mutex.Lock()
 	s.sendEnvelope(session.Conns)
 	s.mutex.Unlock()
-	job.CallId = s.id
+	job.SubmissionId = s.id
 	s.engine.metrics.sentBytes.Add(float64(session.SendJobs(job)))
 }
 

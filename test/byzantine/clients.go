@@ -25,7 +25,7 @@ func (c *clientLink) rewriteRequest(request *wire.ClientRequest) bool {
 	if err != nil {
 		return true
 	}
-	outcome := &wire.Outcome{CallId: submit.CallId}
+	outcome := &wire.Outcome{SubmissionId: submit.SubmissionId}
 	for position := range uint32(len(envelope.Requests)) {
 		refusal := &wire.Refusal{Position: position, Code: wire.Refusal_CODE_FORBIDDEN, Detail: "the key is frozen"}
 		if envelope.Kind == protocol.KindLookups {

@@ -25,7 +25,7 @@ func SubmitProposalCopy(ctx context.Context, membership *protocol.Membership, id
 	}
 	defer conn.Close()
 	envelope := protocol.WrapBody(protocol.KindGovernance, time.Now().Add(lifetime), body)
-	conn.Send(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{CallId: 1, Envelope: envelope}}})
+	conn.Send(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{SubmissionId: 1, Envelope: envelope}}})
 	var response wire.ClientResponse
 	err = conn.Receive(&response)
 	return response.GetFailure(), err

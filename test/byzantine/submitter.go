@@ -115,7 +115,7 @@ func (s *Submitter) serveConnection(id protocol.PartyID, conn *transport.Conn) {
 // submitEnvelope opens a call at each recipient, and calls sendJobs for its link.
 func (s *Submitter) submitEnvelope(recipients protocol.PartySet, envelope []byte, sendJobs func(*submitterLink)) {
 	s.lastCallID++
-	request := transport.Marshal(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{CallId: s.lastCallID, Envelope: envelope}}})
+	request := transport.Marshal(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{SubmissionId: s.lastCallID, Envelope: envelope}}})
 	s.linkMutex.Lock()
 	defer s.linkMutex.Unlock()
 	for _, id := range recipients.ListMembers() {
@@ -136,7 +136,7 @@ func (s *Submitter) newJob(l *submitterLink, callID uint64, positionCount int) *
 		signers = protocol.NewPartySet(1, 2, 3, 4)
 	}
 	job := &wire.Job{
-		SessionId: callID, CallId: callID, Kind: wire.Job_KIND_PAYOUTS, PoolId: l.poolID, FirstSequence: l.nextSequence,
+		SessionId: callID, SubmissionId: callID, Kind: wire.Job_KIND_PAYOUTS, PoolId: l.poolID, FirstSequence: l.nextSequence,
 		Signers: uint32(signers), SigningPackage: forgePackage(positionCount * frost.PackageItemSize),
 	}
 	for position := range uint32(positionCount) {

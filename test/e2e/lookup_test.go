@@ -32,8 +32,8 @@ func readMessageFromParty(t *testing.T, running *cluster.Cluster, id protocol.Pa
 		builder := protocol.NewEnvelopeBuilderOfKind(protocol.KindLookups, devnet.SubmitterID)
 		builder.AddRequest(requestID, "", nil)
 		envelope := builder.Sign(running.Genesis.ClusterID(), time.Now().Add(protocol.DefaultEnvelopeLifetime), key)
-		conn.Send(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{CallId: 1, Envelope: envelope}}})
-		conn.Send(&wire.ClientRequest{Body: &wire.ClientRequest_Job{Job: &wire.Job{CallId: 1, Kind: wire.Job_KIND_READ, Positions: []uint32{0}}}})
+		conn.Send(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{SubmissionId: 1, Envelope: envelope}}})
+		conn.Send(&wire.ClientRequest{Body: &wire.ClientRequest_Job{Job: &wire.Job{SubmissionId: 1, Kind: wire.Job_KIND_READ, Positions: []uint32{0}}}})
 		response := new(wire.ClientResponse)
 		for response.GetResult() == nil {
 			if err := conn.Receive(response); err != nil {

@@ -124,7 +124,7 @@ func (r *run) overfillMempool(party protocol.PartyID) {
 			builder.AddRequest(rand.Text(), devnet.GetKeyID(0), message)
 		}
 		envelope := builder.Sign(r.Genesis.ClusterID(), time.Now().Add(offeredEnvelopeLifetime), submitterKey)
-		cluster.RequireNoError(r.t, conn.SendWait(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{CallId: id + 1, Envelope: envelope}}}))
+		cluster.RequireNoError(r.t, conn.SendWait(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{SubmissionId: id + 1, Envelope: envelope}}}))
 	}
 	// The accepted envelopes wait for the quorum; a third of all cannot be among them.
 	for range offeredEnvelopeCount / 3 {

@@ -272,7 +272,7 @@ type ClientRequest_Submit struct {
 }
 
 type ClientRequest_Release struct {
-	// The ID of a call that the replica may forget. Its open jobs are still
+	// The ID of a submission that the replica may forget. Its open jobs are still
 	// answered, possibly with a refusal.
 	Release uint64 `protobuf:"varint,3,opt,name=release,proto3,oneof"`
 }
@@ -538,14 +538,14 @@ func (x *Pong) GetReadiness() *Readiness {
 	return nil
 }
 
-// Submit opens a call: it asks the replica to get an envelope ordered. The
-// replica answers with one Outcome, or with a Failure, which ends the call. An
+// Submit opens a submission: it asks the replica to get an envelope ordered. The
+// replica answers with one Outcome, or with a Failure, which ends the submission. An
 // envelope is applied once, however often it is submitted. A Submit with the ID
-// of an open call releases that call first. The connection's TLS key must be the
+// of an open submission releases that submission first. The connection's TLS key must be the
 // submitter's, except for a governance envelope.
 type Submit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	CallId        uint64                 `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	SubmissionId  uint64                 `protobuf:"varint,1,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
 	Envelope      []byte                 `protobuf:"bytes,2,opt,name=envelope,proto3" json:"envelope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -581,9 +581,9 @@ func (*Submit) Descriptor() ([]byte, []int) {
 	return file_client_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Submit) GetCallId() uint64 {
+func (x *Submit) GetSubmissionId() uint64 {
 	if x != nil {
-		return x.CallId
+		return x.SubmissionId
 	}
 	return 0
 }
@@ -598,8 +598,8 @@ func (x *Submit) GetEnvelope() []byte {
 // Outcome is the result of an envelope in finalized state. All honest replicas
 // send the same one.
 type Outcome struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	CallId uint64                 `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	SubmissionId uint64                 `protobuf:"varint,1,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
 	// In ascending order of position. Every other position has an entry.
 	Refusals []*Refusal `protobuf:"bytes,2,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	// The tree head that ends the block which applied the envelope. Both are
@@ -643,9 +643,9 @@ func (*Outcome) Descriptor() ([]byte, []int) {
 	return file_client_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Outcome) GetCallId() uint64 {
+func (x *Outcome) GetSubmissionId() uint64 {
 	if x != nil {
-		return x.CallId
+		return x.SubmissionId
 	}
 	return 0
 }
@@ -691,7 +691,7 @@ type Failure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reason        Failure_Reason         `protobuf:"varint,1,opt,name=reason,proto3,enum=custody.v1.Failure_Reason" json:"reason,omitempty"`
 	Detail        string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
-	CallId        uint64                 `protobuf:"varint,3,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	SubmissionId  uint64                 `protobuf:"varint,3,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -740,9 +740,9 @@ func (x *Failure) GetDetail() string {
 	return ""
 }
 
-func (x *Failure) GetCallId() uint64 {
+func (x *Failure) GetSubmissionId() uint64 {
 	if x != nil {
-		return x.CallId
+		return x.SubmissionId
 	}
 	return 0
 }
@@ -1017,21 +1017,21 @@ const file_client_proto_rawDesc = "" +
 	"\x04body\"X\n" +
 	"\x04Pong\x12\x1b\n" +
 	"\tcaught_up\x18\x01 \x01(\bR\bcaughtUp\x123\n" +
-	"\treadiness\x18\x02 \x01(\v2\x15.custody.v1.ReadinessR\treadiness\"=\n" +
-	"\x06Submit\x12\x17\n" +
-	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12\x1a\n" +
-	"\benvelope\x18\x02 \x01(\fR\benvelope\"\xdb\x01\n" +
-	"\aOutcome\x12\x17\n" +
-	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12/\n" +
+	"\treadiness\x18\x02 \x01(\v2\x15.custody.v1.ReadinessR\treadiness\"I\n" +
+	"\x06Submit\x12#\n" +
+	"\rsubmission_id\x18\x01 \x01(\x04R\fsubmissionId\x12\x1a\n" +
+	"\benvelope\x18\x02 \x01(\fR\benvelope\"\xe7\x01\n" +
+	"\aOutcome\x12#\n" +
+	"\rsubmission_id\x18\x01 \x01(\x04R\fsubmissionId\x12/\n" +
 	"\brefusals\x18\x02 \x03(\v2\x13.custody.v1.RefusalR\brefusals\x12\x1b\n" +
 	"\ttree_size\x18\x03 \x01(\x04R\btreeSize\x12\x1b\n" +
 	"\ttree_root\x18\x04 \x01(\fR\btreeRoot\x12%\n" +
 	"\x0eproposal_entry\x18\x05 \x01(\fR\rproposalEntry\x12%\n" +
-	"\x0eproposal_index\x18\x06 \x01(\x04R\rproposalIndex\"\xd2\x01\n" +
+	"\x0eproposal_index\x18\x06 \x01(\x04R\rproposalIndex\"\xde\x01\n" +
 	"\aFailure\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.custody.v1.Failure.ReasonR\x06reason\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x17\n" +
-	"\acall_id\x18\x03 \x01(\x04R\x06callId\"b\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\x12#\n" +
+	"\rsubmission_id\x18\x03 \x01(\x04R\fsubmissionId\"b\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vREASON_BUSY\x10\x01\x12\x16\n" +

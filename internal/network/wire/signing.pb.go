@@ -29,7 +29,7 @@ const (
 	// commits to. For a requests envelope the job may precede the outcome.
 	Job_KIND_PAYOUTS Job_Kind = 1
 	// One share of the log key, on checkpoint or, if that is absent, on the tree
-	// head of the call's outcome, which the job may precede.
+	// head of the submission's outcome, which the job may precede.
 	Job_KIND_CHECKPOINT Job_Kind = 2
 	// The entries and messages of the positions, without nonces or shares.
 	Job_KIND_READ Job_Kind = 3
@@ -137,9 +137,9 @@ type Job struct {
 	// The coordinator's identifier, which the result repeats.
 	SessionId uint64   `protobuf:"varint,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	Kind      Job_Kind `protobuf:"varint,2,opt,name=kind,proto3,enum=custody.v1.Job_Kind" json:"kind,omitempty"`
-	// An open call of this connection.
-	CallId uint64 `protobuf:"varint,3,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
-	// 1 to 256 ascending positions in the call's envelope; at most 128 for KIND_READ.
+	// An open submission of this connection.
+	SubmissionId uint64 `protobuf:"varint,3,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
+	// 1 to 256 ascending positions in the submission's envelope; at most 128 for KIND_READ.
 	Positions []uint32 `protobuf:"varint,4,rep,packed,name=positions,proto3" json:"positions,omitempty"`
 	// A checkpoint with five cosignatures.
 	Checkpoint *Checkpoint `protobuf:"bytes,5,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
@@ -201,9 +201,9 @@ func (x *Job) GetKind() Job_Kind {
 	return Job_KIND_UNSPECIFIED
 }
 
-func (x *Job) GetCallId() uint64 {
+func (x *Job) GetSubmissionId() uint64 {
 	if x != nil {
-		return x.CallId
+		return x.SubmissionId
 	}
 	return 0
 }
@@ -1457,12 +1457,12 @@ var File_signing_proto protoreflect.FileDescriptor
 const file_signing_proto_rawDesc = "" +
 	"\n" +
 	"\rsigning.proto\x12\n" +
-	"custody.v1\x1a\x10checkpoint.proto\"\xb0\x03\n" +
+	"custody.v1\x1a\x10checkpoint.proto\"\xbc\x03\n" +
 	"\x03Job\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12(\n" +
-	"\x04kind\x18\x02 \x01(\x0e2\x14.custody.v1.Job.KindR\x04kind\x12\x17\n" +
-	"\acall_id\x18\x03 \x01(\x04R\x06callId\x12\x1c\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x14.custody.v1.Job.KindR\x04kind\x12#\n" +
+	"\rsubmission_id\x18\x03 \x01(\x04R\fsubmissionId\x12\x1c\n" +
 	"\tpositions\x18\x04 \x03(\rR\tpositions\x126\n" +
 	"\n" +
 	"checkpoint\x18\x05 \x01(\v2\x16.custody.v1.CheckpointR\n" +

@@ -128,7 +128,7 @@ func requestDecision(ctx context.Context, identity *transport.Identity, endpoint
 		return decision{}, err
 	}
 	defer conn.Close()
-	conn.Send(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{CallId: 1, Envelope: envelope}}})
+	conn.Send(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{SubmissionId: 1, Envelope: envelope}}})
 	var response wire.ClientResponse
 	if err := conn.Receive(&response); err != nil {
 		return decision{}, err

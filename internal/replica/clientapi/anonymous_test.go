@@ -7,8 +7,8 @@ func TestLargeAnonymousFramesDisplaceOnlyEachOther(t *testing.T) {
 	// Each connection sends two invalid envelopes, and must count once.
 	dialAndSubmit := func(label string, envelopeSize int) client {
 		c := f.dialAs(label)
-		for callID := range uint64(2) {
-			c.sendSubmit(callID, make([]byte, envelopeSize))
+		for submissionID := range uint64(2) {
+			c.sendSubmit(submissionID, make([]byte, envelopeSize))
 			if response := c.receiveResponse(); response.GetFailure() == nil {
 				t.Fatalf("%s sent %d invalid bytes and got %v, expected a failure", label, envelopeSize, response)
 			}

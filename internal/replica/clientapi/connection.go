@@ -13,19 +13,19 @@ import (
 	"github.com/purlane/custody/internal/replica/relay"
 )
 
-// connection is one client connection and its open calls.
+// connection is one client connection and its open submissions.
 type connection struct {
 	server *Server
 	conn   *transport.Conn
 	group  *connectionGroup
 	// submitterID is empty, and coordinator nil, for an anonymous connection.
-	submitterID      string
-	coordinator      *relay.Coordinator
-	runningCalls     sync.WaitGroup
-	runningCallCount atomic.Int32
+	submitterID            string
+	coordinator            *relay.Coordinator
+	runningSubmissions     sync.WaitGroup
+	runningSubmissionCount atomic.Int32
 
-	mutex sync.Mutex // guards calls
-	calls map[uint64]*call
+	mutex       sync.Mutex // guards submissions
+	submissions map[uint64]*submission
 }
 
 // receiveRequests returns when the connection ends or the client is faulty.
@@ -53,12 +53,12 @@ func (c *connection) handleRequest(request *wire.ClientRequest) error {
 		pong := &wire.Pong{CaughtUp: config.IsCaughtUp(), Readiness: config.BuildReadiness(c.conn.GetPeerKey())}
 		c.conn.Send(&wire.ClientResponse{Body: &wire.ClientResponse_Pong{Pong: pong}})
 	case *wire.ClientRequest_Submit:
-		c.releaseCall(body.Submit.CallId)
-		if err := c.openCall(body.Submit); err != nil {
-			c.conn.Send(c.buildFailure(body.Submit.CallId, err))
+		c.releaseSubmission(body.Submit.SubmissionId)
+		if err := c.openSubmission(body.Submit); err != nil {
+			c.conn.Send(c.buildFailure(body.Submit.SubmissionId, err))
 		}
 	case *wire.ClientRequest_Release:
-		c.releaseCall(body.Release)
+		c.releaseSubmission(body.Release)
 	case *wire.ClientRequest_KeyQuery:
 		return c.sendKeys(body.KeyQuery)
 	case *wire.ClientRequest_PoolDepth:
@@ -67,7 +67,7 @@ func (c *connection) handleRequest(request *wire.ClientRequest) error {
 		}
 	case *wire.ClientRequest_Job:
 		if c.coordinator != nil {
-			return c.coordinator.StartJob(body.Job, c.findSigningCall(body.Job.CallId))
+			return c.coordinator.StartJob(body.Job, c.findSigningSubmission(body.Job.SubmissionId))
 		}
 		refusal := &wire.JobResult{SessionId: body.Job.SessionId, Refusal: errUnknownKey.Error()}
 		c.conn.Send(&wire.ClientResponse{Body: &wire.ClientResponse_Result{Result: refusal}})

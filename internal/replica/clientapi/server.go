@@ -23,8 +23,8 @@ import (
 
 const (
 	maxRequestSize = protocol.MaxEnvelopeSize + 1<<10
-	// maxOpenCallBytes is shared by all submitters.
-	maxOpenCallBytes = 128 << 20
+	// maxOpenSubmissionBytes is shared by all submitters.
+	maxOpenSubmissionBytes = 128 << 20
 	// These apply to each submitter, over all its connections.
 	maxSubmitterConnections = 32
 	maxSubmitterQueuedBytes = 48 << 20
@@ -33,11 +33,11 @@ const (
 	// A connection whose key is not an unrevoked submitter's can only submit
 	// governance proposals or be refused. Few are kept, and not for long.
 	maxAnonymousConnections = 64
-	maxAnonymousCalls       = 2
+	maxAnonymousSubmissions = 2
 	maxAnonymousQueuedBytes = 512 << 10
-	anonymousLifetime       = 2 * callTimeout
+	anonymousLifetime       = 2 * submissionTimeout
 	// Only maxLargeFrameSenders of them may have sent a frame above maxSmallFrameSize,
-	// so frames and open calls hold tens of MiB in all, not hundreds.
+	// so frames and open submissions hold tens of MiB in all, not hundreds.
 	maxSmallFrameSize    = 128 << 10
 	maxLargeFrameSenders = 4
 )
@@ -61,9 +61,9 @@ type Config struct {
 
 // Server is safe for concurrent use.
 type Server struct {
-	config     Config
-	callBudget *quota.Budget
-	failures   *prometheus.CounterVec
+	config           Config
+	submissionBudget *quota.Budget
+	failures         *prometheus.CounterVec
 
 	mutex sync.Mutex // guards groups, the conns of each, and largeFrameSenders
 	// groups is indexed by submitter ID, which is empty for anonymous connections.
@@ -82,9 +82,9 @@ type connectionGroup struct {
 // NewServer returns a server without connections.
 func NewServer(config Config) *Server {
 	server := &Server{
-		config: config, callBudget: quota.NewBudget(maxOpenCallBytes), groups: make(map[string]*connectionGroup),
+		config: config, submissionBudget: quota.NewBudget(maxOpenSubmissionBytes), groups: make(map[string]*connectionGroup),
 		failures: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
-			Name: "custody_client_failures_total", Help: "Client calls that got no answer from finalized state.",
+			Name: "custody_client_failures_total", Help: "Client submissions that got no answer from finalized state.",
 		}, []string{"reason"}),
 	}
 	// Each series starts at 0, so that a rate includes its first failure.
@@ -97,7 +97,7 @@ func NewServer(config Config) *Server {
 // ServeConnection serves conn until it ends, and closes it.
 func (s *Server) ServeConnection(conn *transport.Conn) {
 	defer conn.Close()
-	c := &connection{server: s, conn: conn, submitterID: s.findActiveSubmitter(conn.GetPeerKey()), calls: make(map[uint64]*call)}
+	c := &connection{server: s, conn: conn, submitterID: s.findActiveSubmitter(conn.GetPeerKey()), submissions: make(map[uint64]*submission)}
 	if c.group = s.joinGroup(c.submitterID, conn); c.group == nil {
 		s.config.Logger.Debug("submitter has too many connections", "submitter_id", c.submitterID, "limit", maxSubmitterConnections)
 		return
@@ -118,7 +118,7 @@ func (s *Server) ServeConnection(conn *transport.Conn) {
 	err := c.receiveRequests()
 	s.config.Logger.Debug("client connection ended", "submitter_id", c.submitterID, "error", err)
 	conn.Close()
-	c.runningCalls.Wait()
+	c.runningSubmissions.Wait()
 }
 
 // AnnounceEpoch sends the proof of the next epoch to every submitter.

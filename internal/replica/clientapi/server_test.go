@@ -125,18 +125,18 @@ func (c client) exchangePing() *wire.Pong {
 	return c.receiveResponse().GetPong()
 }
 
-func (c client) sendSubmit(callID uint64, envelope []byte) {
-	_ = c.SendWait(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{CallId: callID, Envelope: envelope}}})
+func (c client) sendSubmit(submissionID uint64, envelope []byte) {
+	_ = c.SendWait(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{SubmissionId: submissionID, Envelope: envelope}}})
 }
 
-func (c client) sendRead(callID uint64) {
-	c.Send(&wire.ClientRequest{Body: &wire.ClientRequest_Job{Job: &wire.Job{Kind: wire.Job_KIND_READ, CallId: callID, Positions: []uint32{0}}}})
+func (c client) sendRead(submissionID uint64) {
+	c.Send(&wire.ClientRequest{Body: &wire.ClientRequest_Job{Job: &wire.Job{Kind: wire.Job_KIND_READ, SubmissionId: submissionID, Positions: []uint32{0}}}})
 }
 
-func (c client) checkFailure(callID uint64, expected wire.Failure_Reason) {
+func (c client) checkFailure(submissionID uint64, expected wire.Failure_Reason) {
 	c.t.Helper()
-	if response := c.receiveResponse(); response.GetFailure().GetReason() != expected || response.GetFailure().CallId != callID {
-		c.t.Errorf("got %v, expected call %d to fail with %v", response, callID, expected)
+	if response := c.receiveResponse(); response.GetFailure().GetReason() != expected || response.GetFailure().SubmissionId != submissionID {
+		c.t.Errorf("got %v, expected submission %d to fail with %v", response, submissionID, expected)
 	}
 }
 
@@ -147,7 +147,7 @@ func (c client) checkJobRefused(expected string) {
 	}
 }
 
-func TestCallReportsItsOutcomeAndAuthorizesJobsUntilReleased(t *testing.T) {
+func TestSubmissionReportsItsOutcomeAndAuthorizesJobsUntilReleased(t *testing.T) {
 	f := startFixture(t)
 	c, envelope := f.dialAs("backend"), f.buildRequests("backend", 1)
 	c.sendSubmit(7, envelope.Bytes)
@@ -161,11 +161,11 @@ func TestCallReportsItsOutcomeAndAuthorizesJobsUntilReleased(t *testing.T) {
 	}
 	late := f.dialAs("backend")
 	late.sendRead(7)
-	late.checkJobRefused("call is not open")
+	late.checkJobRefused("submission is not open")
 	late.sendSubmit(7, envelope.Bytes)
 	late.sendRead(7)
 	for _, caller := range []client{c, late} {
-		expected := &wire.Outcome{CallId: 7, TreeSize: checkpoint.Size, TreeRoot: checkpoint.Root}
+		expected := &wire.Outcome{SubmissionId: 7, TreeSize: checkpoint.Size, TreeRoot: checkpoint.Root}
 		if response := caller.receiveResponse(); !proto.Equal(response.GetOutcome(), expected) {
 			t.Fatalf("got %v, expected %v", response, expected)
 		}
@@ -175,7 +175,7 @@ func TestCallReportsItsOutcomeAndAuthorizesJobsUntilReleased(t *testing.T) {
 	}
 	c.Send(&wire.ClientRequest{Body: &wire.ClientRequest_Release{Release: 7}})
 	c.sendRead(7)
-	c.checkJobRefused("call is not open")
+	c.checkJobRefused("submission is not open")
 }
 
 func TestReleaseRefusesOpenJobsAndRemovesTheWaiter(t *testing.T) {
@@ -240,7 +240,7 @@ func TestRevokedSubmitterGetsOnlyRefusals(t *testing.T) {
 		t.Error("the revoked submitter has kept its connection")
 	}
 	c = f.dialAs("backend")
-	for range maxAnonymousCalls + 1 {
+	for range maxAnonymousSubmissions + 1 {
 		c.sendSubmit(1, f.buildRequests("backend", 1).Bytes)
 		if outcome := c.receiveResponse().GetOutcome(); len(outcome.GetRefusals()) != 1 || outcome.Refusals[0].Code != wire.Refusal_CODE_FORBIDDEN {
 			t.Errorf("got outcome %v, expected a refusal", outcome)
@@ -250,25 +250,25 @@ func TestRevokedSubmitterGetsOnlyRefusals(t *testing.T) {
 	}
 }
 
-func TestOpenCallsAreBoundedBySubmitter(t *testing.T) {
+func TestOpenSubmissionsAreBoundedBySubmitter(t *testing.T) {
 	f := startFixture(t)
-	// fillBudget opens calls until one fails, and returns the number before it.
-	fillBudget := func(label string, envelope *protocol.Envelope) (callCount int) {
-		for c := f.dialAs(label); ; callCount++ {
-			c.sendSubmit(uint64(callCount), envelope.Bytes)
+	// fillBudget opens submissions until one fails, and returns the number before it.
+	fillBudget := func(label string, envelope *protocol.Envelope) (submissionCount int) {
+		for c := f.dialAs(label); ; submissionCount++ {
+			c.sendSubmit(uint64(submissionCount), envelope.Bytes)
 			c.Send(pingRequest)
 			if c.receiveResponse().GetFailure().GetReason() == wire.Failure_REASON_BUSY {
-				return callCount
+				return submissionCount
 			}
 		}
 	}
 	large := f.buildRequests("backend", 127)
 	first, second, other := fillBudget("backend", large), fillBudget("backend", large), fillBudget("other", f.buildRequests("other", 127))
-	if (first+other)*len(large.Bytes) > maxOpenCallBytes || first < other || second != 0 || other == 0 {
-		t.Errorf("opened %d calls, %d on a second connection and %d of another submitter", first, second, other)
+	if (first+other)*len(large.Bytes) > maxOpenSubmissionBytes || first < other || second != 0 || other == 0 {
+		t.Errorf("opened %d submissions, %d on a second connection and %d of another submitter", first, second, other)
 	}
-	if count := fillBudget("anonymous", f.buildProposal(governance.RevokeSubmitter("backend"))); count != maxAnonymousCalls {
-		t.Errorf("an operator opened %d calls, expected %d", count, maxAnonymousCalls)
+	if count := fillBudget("anonymous", f.buildProposal(governance.RevokeSubmitter("backend"))); count != maxAnonymousSubmissions {
+		t.Errorf("an operator opened %d submissions, expected %d", count, maxAnonymousSubmissions)
 	}
 }
 

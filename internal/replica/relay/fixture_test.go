@@ -24,12 +24,12 @@ import (
 // fixture is a relay of party 1 whose signer and coordinators the test plays.
 type fixture struct {
 	*relaytest.Log
-	t        *testing.T
-	relay    *relay.Relay
-	endpoint transport.Endpoint
-	signer   *transport.Conn
-	calls    sync.Map // *relay.Call by ID
-	archived sync.Map // indexes whose message is unavailable
+	t           *testing.T
+	relay       *relay.Relay
+	endpoint    transport.Endpoint
+	signer      *transport.Conn
+	submissions sync.Map // *relay.Submission by ID
+	archived    sync.Map // indexes whose message is unavailable
 	// cosigned provides the result of each WaitForHead.
 	cosigned chan *wire.Checkpoint
 }
@@ -62,8 +62,8 @@ func (f *fixture) serveSubmitter(conn *transport.Conn) {
 		}
 		if job := request.GetJob(); job == nil {
 			err = coordinator.SetPoolDepth(request.GetPoolDepth())
-		} else if call, isOpen := f.calls.Load(job.CallId); isOpen {
-			err = coordinator.StartJob(job, call.(*relay.Call))
+		} else if submission, isOpen := f.submissions.Load(job.SubmissionId); isOpen {
+			err = coordinator.StartJob(job, submission.(*relay.Submission))
 		} else {
 			err = coordinator.StartJob(job, nil)
 		}
@@ -151,9 +151,9 @@ func (c *coordinator) receiveResponse() *wire.ClientResponse {
 	return response
 }
 
-// newJob returns a job for call 1 whose package has the right size.
+// newJob returns a job for submission 1 whose package has the right size.
 func (c *coordinator) newJob(kind wire.Job_Kind, positions ...uint32) *wire.Job {
-	job := &wire.Job{SessionId: 9, Kind: kind, CallId: 1, Positions: positions, PoolId: c.poolID, FirstSequence: 5}
+	job := &wire.Job{SessionId: 9, Kind: kind, SubmissionId: 1, Positions: positions, PoolId: c.poolID, FirstSequence: 5}
 	switch kind {
 	case wire.Job_KIND_CHECKPOINT:
 		job.SigningPackage = make([]byte, frost.CommitmentSumsSize)
@@ -184,19 +184,19 @@ func (c *coordinator) checkDisconnected() {
 	}
 }
 
-// testCall is call 1.
-type testCall struct {
-	*relay.Call
+// testSubmission is submission 1.
+type testSubmission struct {
+	*relay.Submission
 	envelope *protocol.Envelope
 	cancel   context.CancelCauseFunc
 }
 
-func (f *fixture) openCall(envelope []byte) *testCall {
+func (f *fixture) openSubmission(envelope []byte) *testSubmission {
 	ctx, cancel := context.WithCancelCause(f.t.Context())
 	parsed := assert.RequireValue(protocol.ParseEnvelope(envelope))
-	call := &testCall{relay.NewCall(ctx, parsed), parsed, cancel}
-	f.calls.Store(uint64(1), call.Call)
-	return call
+	submission := &testSubmission{relay.NewSubmission(ctx, parsed), parsed, cancel}
+	f.submissions.Store(uint64(1), submission.Submission)
+	return submission
 }
 
 // buildRequests returns an envelope with a message of messageSize bytes for each key.
@@ -209,10 +209,10 @@ func buildRequests(messageSize int, keyIDs ...string) []byte {
 }
 
 // logRequests logs the requests whose key is not "forbidden" or "frozen", with other
-// salts than the envelope's, and sets the call's outcome.
-func (f *fixture) logRequests(call *testCall) (checkpoint *wire.Checkpoint) {
+// salts than the envelope's, and sets the submission's outcome.
+func (f *fixture) logRequests(submission *testSubmission) (checkpoint *wire.Checkpoint) {
 	var indexes []uint64
-	for _, request := range call.envelope.Requests {
+	for _, request := range submission.envelope.Requests {
 		if keyID := string(request.KeyID); keyID == "forbidden" || keyID == "frozen" {
 			indexes = append(indexes, state.Refused)
 			continue
@@ -220,6 +220,6 @@ func (f *fixture) logRequests(call *testCall) (checkpoint *wire.Checkpoint) {
 		checkpoint = f.AppendRecords(relaytest.NewRequest(sha256.Sum256(request.KeyID), request.GetMessage()))
 		indexes = append(indexes, checkpoint.Size-1)
 	}
-	call.SetOutcome(indexes, checkpoint.Size)
+	submission.SetOutcome(indexes, checkpoint.Size)
 	return checkpoint
 }

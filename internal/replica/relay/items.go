@@ -23,7 +23,7 @@ func (j *job) buildEarlyJob() *wire.SignerJob {
 	if request.Kind == wire.Job_KIND_CHECKPOINT {
 		return &wire.SignerJob{SigningPackage: request.SigningPackage}
 	}
-	envelope, itemCount := j.call.envelope, len(request.Positions)
+	envelope, itemCount := j.submission.envelope, len(request.Positions)
 	if request.Kind != wire.Job_KIND_PAYOUTS || envelope.Kind != protocol.KindRequests {
 		return nil
 	}
@@ -63,7 +63,7 @@ func (j *job) readEntries(evidence *wire.JobEvidence) ([][]byte, error) {
 	positions := j.request.Positions
 	evidence.NonceOffsets, evidence.Indexes = make([]uint32, 0, len(positions)), make([]uint64, 0, len(positions))
 	for offset, position := range positions {
-		if index := j.call.indexes[position]; index != state.Refused {
+		if index := j.submission.indexes[position]; index != state.Refused {
 			evidence.NonceOffsets, evidence.Indexes = append(evidence.NonceOffsets, uint32(offset)), append(evidence.Indexes, index)
 		}
 	}
@@ -85,7 +85,7 @@ func (j *job) readEntries(evidence *wire.JobEvidence) ([][]byte, error) {
 		evidence.Entries[i] = salted.Entry
 		copy(evidence.Salts[i*protocol.SaltSize:], salted.Salt)
 	}
-	if evidence.Proof, err = buildProof(j.config.Store, evidence.Indexes, j.call.treeSize); err != nil {
+	if evidence.Proof, err = buildProof(j.config.Store, evidence.Indexes, j.submission.treeSize); err != nil {
 		return nil, err
 	}
 	if j.id != 0 {
@@ -110,7 +110,7 @@ func (j *job) encodeEntries(evidence *wire.JobEvidence) *wire.ResultEntries {
 		positions[i] = j.request.Positions[offset]
 	}
 	list := entrycodec.EntryList{Indexes: evidence.Indexes, Entries: evidence.Entries, Salts: evidence.Salts}
-	return entrycodec.EncodeEntries(list, j.call.envelope, positions)
+	return entrycodec.EncodeEntries(list, j.submission.envelope, positions)
 }
 
 // getMessage returns the message that the coordinator sent for the job's position at
@@ -119,7 +119,7 @@ func (j *job) getMessage(offset int) []byte {
 	if len(j.request.Messages) > 0 {
 		return j.request.Messages[offset]
 	}
-	if envelope := j.call.envelope; envelope.Kind == protocol.KindRequests {
+	if envelope := j.submission.envelope; envelope.Kind == protocol.KindRequests {
 		return envelope.Requests[j.request.Positions[offset]].GetMessage()
 	}
 	return nil
@@ -131,7 +131,7 @@ func (j *job) obtainMessage(offset int) ([]byte, error) {
 	if message := j.getMessage(offset); message != nil {
 		return message, nil
 	}
-	records, err := j.config.Store.ReadRecords(j.call.indexes[j.request.Positions[offset]:][:1])
+	records, err := j.config.Store.ReadRecords(j.submission.indexes[j.request.Positions[offset]:][:1])
 	if errors.Is(err, storage.ErrMessageUnavailable) {
 		return nil, nil
 	}

@@ -25,10 +25,10 @@ const (
 )
 
 var (
-	errPoolClosed = errors.New("the pool is closed")
-	errNoCall     = errors.New("the call is not open")
-	errOverBudget = errors.New("the submitter has too many open jobs")
-	errAllRefused = errors.New("the outcome refuses every position")
+	errPoolClosed   = errors.New("the pool is closed")
+	errNoSubmission = errors.New("the submission is not open")
+	errOverBudget   = errors.New("the submitter has too many open jobs")
+	errAllRefused   = errors.New("the outcome refuses every position")
 )
 
 // job is served by one goroutine, from its arrival until both the coordinator and
@@ -37,10 +37,10 @@ type job struct {
 	config      *Config
 	coordinator *Coordinator
 	request     *wire.Job
-	call        *Call // nil for a job that brings its checkpoint
+	submission  *Submission // nil for a job that brings its checkpoint
 	nonces      *wire.NonceRange
 	signer      *signerLink // nil for KIND_READ, and if the pool is closed
-	// ctx ends with the call or the connection, or when the signer answers.
+	// ctx ends with the submission or the connection, or when the signer answers.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
@@ -55,9 +55,9 @@ type job struct {
 	refusal  error
 }
 
-// StartJob answers request in the background. call is the open call that it names,
+// StartJob answers request in the background. submission is the open submission that it names,
 // or nil. An error means that the coordinator is faulty.
-func (c *Coordinator) StartJob(request *wire.Job, call *Call) (err error) {
+func (c *Coordinator) StartJob(request *wire.Job, submission *Submission) (err error) {
 	if len(request.Positions) > wire.MaxSigningItems {
 		return fmt.Errorf("job has %d positions, the limit is %d", len(request.Positions), wire.MaxSigningItems)
 	}
@@ -66,8 +66,8 @@ func (c *Coordinator) StartJob(request *wire.Job, call *Call) (err error) {
 		nonces: &wire.NonceRange{PoolId: request.PoolId, FirstSequence: request.FirstSequence, Count: uint32(request.CountNonces())},
 	}
 	parent := c.conn.Context()
-	if call != nil && request.Checkpoint == nil {
-		j.call, parent = call, call.ctx
+	if submission != nil && request.Checkpoint == nil {
+		j.submission, parent = submission, submission.ctx
 	}
 	if j.signer, err = c.chargeNonces(j.nonces); err != nil {
 		return err
@@ -120,14 +120,14 @@ func (j *job) checkRequest() error {
 		return fmt.Errorf("checkpoint has more than %d cosignatures or %d bytes", protocol.PartyCount, checkpointLimit)
 	case j.signer == nil && request.Kind != wire.Job_KIND_READ:
 		return errPoolClosed
-	case j.call == nil && (request.Kind != wire.Job_KIND_CHECKPOINT || request.Checkpoint == nil):
-		return errNoCall
+	case j.submission == nil && (request.Kind != wire.Job_KIND_CHECKPOINT || request.Checkpoint == nil):
+		return errNoSubmission
 	}
 	if err := j.checkMessages(); err != nil {
 		return err
 	}
 	for i, position := range request.Positions {
-		if count := len(j.call.envelope.Requests); int(position) >= count || i > 0 && position <= request.Positions[i-1] {
+		if count := len(j.submission.envelope.Requests); int(position) >= count || i > 0 && position <= request.Positions[i-1] {
 			return fmt.Errorf("position %d is not ascending or not below %d", position, count)
 		}
 	}
@@ -138,7 +138,7 @@ func (j *job) checkRequest() error {
 // an envelope that has them.
 func (j *job) checkMessages() error {
 	expectedCount := 0
-	if j.request.Kind == wire.Job_KIND_PAYOUTS && j.call.envelope.Kind != protocol.KindRequests {
+	if j.request.Kind == wire.Job_KIND_PAYOUTS && j.submission.envelope.Kind != protocol.KindRequests {
 		expectedCount = len(j.request.Positions)
 	}
 	if count := len(j.request.Messages); count != expectedCount || count > wire.MaxJobMessages {
@@ -179,7 +179,7 @@ func (j *job) obtainResult() (*wire.JobResult, error) {
 	}
 	evidence := &wire.JobEvidence{Checkpoint: j.request.Checkpoint}
 	var messages [][]byte
-	if j.call != nil {
+	if j.submission != nil {
 		var err error
 		if messages, err = j.collectEvidence(evidence); err != nil {
 			return nil, err
@@ -201,11 +201,11 @@ func (j *job) obtainResult() (*wire.JobResult, error) {
 	return result, j.refusal
 }
 
-// collectEvidence waits for the call's outcome and then for its checkpoint. In
+// collectEvidence waits for the submission's outcome and then for its checkpoint. In
 // between, it sends a job to the signer that could not be sent early.
 func (j *job) collectEvidence(evidence *wire.JobEvidence) (messages [][]byte, err error) {
 	select {
-	case <-j.call.decided:
+	case <-j.submission.decided:
 	case <-j.ctx.Done():
 		return nil, context.Cause(j.ctx)
 	}
@@ -222,13 +222,13 @@ func (j *job) collectEvidence(evidence *wire.JobEvidence) (messages [][]byte, er
 		j.sendToSigner(late)
 	}
 	timer := prometheus.NewTimer(j.config.CosignSeconds)
-	if evidence.Checkpoint, err = j.config.Checkpoints.WaitForHead(j.ctx, j.call.treeSize); err != nil {
+	if evidence.Checkpoint, err = j.config.Checkpoints.WaitForHead(j.ctx, j.submission.treeSize); err != nil {
 		return nil, err
 	}
 	timer.ObserveDuration()
-	if size := evidence.Checkpoint.Size; size != j.call.treeSize {
+	if size := evidence.Checkpoint.Size; size != j.submission.treeSize {
 		if j.request.Kind == wire.Job_KIND_CHECKPOINT {
-			return nil, fmt.Errorf("the tree head of size %d has no quorum of cosignatures", j.call.treeSize)
+			return nil, fmt.Errorf("the tree head of size %d has no quorum of cosignatures", j.submission.treeSize)
 		}
 		evidence.Proof, err = buildProof(j.config.Store, evidence.Indexes, size)
 	}

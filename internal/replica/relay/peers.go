@@ -49,7 +49,7 @@ func (c *Coordinator) receivePeerRequests(limiter *rate.Limiter) (err error) {
 				err = c.SetPoolDepth(min(body.PoolDepth, maxPeerPoolDepth))
 			}
 		case *wire.ClientRequest_Job:
-			// Without a call, only a job that brings its checkpoint is served.
+			// Without a submission, only a job that brings its checkpoint is served.
 			if err = limiter.WaitN(c.conn.Context(), 1+body.Job.CountNonces()*poolJobEquivalent/maxPeerPoolDepth); err == nil {
 				err = c.StartJob(body.Job, nil)
 			}

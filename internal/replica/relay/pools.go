@@ -71,7 +71,7 @@ func (r *Relay) AddCoordinator(conn *transport.Conn, accountName string) *Coordi
 }
 
 // Close ends the connection, has its nonces erased, and waits for its jobs, whose
-// calls must end with the connection.
+// submissions must end with the connection.
 func (c *Coordinator) Close() {
 	c.conn.Close()
 	c.relay.mutex.Lock()

@@ -52,41 +52,41 @@ func (c *coordinator) finishJob(checkpoint *wire.Checkpoint, expectedOffsets ...
 
 func TestEarlyJobsReachTheSignerBeforeTheOutcome(t *testing.T) {
 	f := startFixture(t)
-	c, call := f.connectSubmitter("a"), f.openCall(buildRequests(1, "a", "frozen", "b", "c"))
+	c, submission := f.connectSubmitter("a"), f.openSubmission(buildRequests(1, "a", "frozen", "b", "c"))
 	c.sendJob(c.newJob(wire.Job_KIND_PAYOUTS, 1, 3))
 	job, publicKey := f.receiveCommand().GetJob(), sha256.Sum256([]byte("c"))
 	if string(slices.Concat(job.GetMessages()...)) != "13" || !bytes.HasSuffix(job.PublicKeys, publicKey[:]) || job.Nonces.Count != 2 {
 		t.Fatalf("got job %v, expected the keys and messages of positions 1 and 3", job)
 	}
 	f.archived.Store(uint64(3), true)
-	checkpoint := f.logRequests(call)
+	checkpoint := f.logRequests(submission)
 	if salts := c.finishJob(checkpoint, 1).Salts; !bytes.Equal(salts, relaytest.NewRequest(publicKey, []byte("3")).Attachment[:protocol.SaltSize]) {
 		t.Errorf("got salts %x, expected the logged one", salts)
 	}
 
-	call = f.openCall(buildRequests(1, "a"))
+	submission = f.openSubmission(buildRequests(1, "a"))
 	c.sendJob(c.newJob(wire.Job_KIND_CHECKPOINT))
 	if job := f.receiveCommand().GetJob(); job.GetKind() != wire.Job_KIND_CHECKPOINT || job.Nonces.Count != 1 {
 		t.Fatalf("got job %v, expected one for a checkpoint", job)
 	}
-	c.finishJob(f.logRequests(call))
+	c.finishJob(f.logRequests(submission))
 }
 
 func TestProofFollowsALaterCheckpoint(t *testing.T) {
 	f := startFixture(t)
-	c, call := f.connectSubmitter("a"), f.openCall(buildRequests(1, "a"))
+	c, submission := f.connectSubmitter("a"), f.openSubmission(buildRequests(1, "a"))
 	c.sendJob(c.newJob(wire.Job_KIND_PAYOUTS, 0))
 	f.receiveCommand()
-	f.logRequests(call)
+	f.logRequests(submission)
 	c.finishJob(f.AppendRecords(storage.Record{Entry: []byte{3}}), 0)
 }
 
 func TestEarlyLogKeyJobSignsNoLaterCheckpoint(t *testing.T) {
 	f := startFixture(t)
-	c, call := f.connectSubmitter("a"), f.openCall(buildRequests(1, "a"))
+	c, submission := f.connectSubmitter("a"), f.openSubmission(buildRequests(1, "a"))
 	c.sendJob(c.newJob(wire.Job_KIND_CHECKPOINT))
 	jobID := f.receiveCommand().GetJob().GetId()
-	f.logRequests(call)
+	f.logRequests(submission)
 	f.cosigned <- f.AppendRecords(storage.Record{Entry: []byte{3}})
 	c.checkRefused("has no quorum")
 	if command := f.receiveCommand(); command.GetAbortJob() != jobID {
@@ -96,10 +96,10 @@ func TestEarlyLogKeyJobSignsNoLaterCheckpoint(t *testing.T) {
 
 func TestSignerGetsNoPackageForAnUngrantedKey(t *testing.T) {
 	f := startFixture(t)
-	c, call := f.connectSubmitter("a"), f.openCall(buildRequests(1, "forbidden", "a"))
+	c, submission := f.connectSubmitter("a"), f.openSubmission(buildRequests(1, "forbidden", "a"))
 	sent := c.newJob(wire.Job_KIND_PAYOUTS, 0, 1)
 	c.sendJob(sent)
-	checkpoint := f.logRequests(call)
+	checkpoint := f.logRequests(submission)
 	job := f.receiveCommand().GetJob()
 	if !slices.Equal(job.GetNonceOffsets(), []uint32{1}) || job.Nonces.Count != 2 || !bytes.Equal(job.SigningPackage, sent.SigningPackage[frost.PackageItemSize:]) {
 		t.Fatalf("got job %v, expected both nonces and only the second item", job)
@@ -116,9 +116,9 @@ func TestLookupReadsTheStoredMessageAndSignsTheSentOne(t *testing.T) {
 	for index, expected := range map[uint64]string{1: "stored", 2: "", 3: ""} {
 		builder := protocol.NewEnvelopeBuilderOfKind(protocol.KindLookups, "backend")
 		builder.AddRequest("id", "", nil)
-		call := f.openCall(builder.Sign(protocol.Digest{}, time.Now(), protocoltest.DeriveKey("backend")))
+		submission := f.openSubmission(builder.Sign(protocol.Digest{}, time.Now(), protocoltest.DeriveKey("backend")))
 		c.sendJob(c.newJob(wire.Job_KIND_READ, 0))
-		call.SetOutcome([]uint64{index}, checkpoint.Size)
+		submission.SetOutcome([]uint64{index}, checkpoint.Size)
 		f.cosigned <- checkpoint
 		if result := c.receiveResponse().GetResult(); len(result.GetMessages()) != 1 || string(result.Messages[0]) != expected || result.Entries.IndexDeltas[0] != int64(index) {
 			t.Fatalf("got result %v, expected entry %d with message %q", result, index, expected)
@@ -144,12 +144,12 @@ func TestLookupReadsTheStoredMessageAndSignsTheSentOne(t *testing.T) {
 func TestRefusedJobHasItsNoncesDiscarded(t *testing.T) {
 	f := startFixture(t)
 	c := f.connectSubmitter("a")
-	f.logRequests(f.openCall(buildRequests(1, "a", "forbidden", "b")))
+	f.logRequests(f.openSubmission(buildRequests(1, "a", "forbidden", "b")))
 	for expected, alter := range map[string]func(*wire.Job){
 		"position 0 is not ascending": func(job *wire.Job) { job.Positions = []uint32{2, 0} },
 		"not below 3":                 func(job *wire.Job) { job.Positions[1] = 3 },
 		"signing package has 383":     func(job *wire.Job) { job.SigningPackage = job.SigningPackage[1:] },
-		"call is not open":            func(job *wire.Job) { job.CallId = 2 },
+		"submission is not open":      func(job *wire.Job) { job.SubmissionId = 2 },
 		"checkpoint has more than":    func(job *wire.Job) { job.Checkpoint = &wire.Checkpoint{Size: 1} },
 		"expected 0 to 0":             func(job *wire.Job) { job.Kind = wire.Job_KIND_CHECKPOINT },
 		"refuses every position": func(job *wire.Job) {
@@ -169,7 +169,7 @@ func TestRefusedJobHasItsNoncesDiscarded(t *testing.T) {
 
 func TestOpenJobIsRefusedWithoutAnOutcome(t *testing.T) {
 	f := startFixture(t)
-	c, call := f.connectSubmitter("a"), f.openCall(buildRequests(1, "a"))
+	c, submission := f.connectSubmitter("a"), f.openSubmission(buildRequests(1, "a"))
 	c.sendJob(c.newJob(wire.Job_KIND_PAYOUTS, 0))
 	f.sendResult(&wire.SignerResult{JobId: f.receiveCommand().GetJob().GetId(), Refusal: "invalid package"})
 	c.checkRefused("invalid package")
@@ -177,7 +177,7 @@ func TestOpenJobIsRefusedWithoutAnOutcome(t *testing.T) {
 
 	c.sendJob(c.newJob(wire.Job_KIND_PAYOUTS, 0))
 	jobID := f.receiveCommand().GetJob().GetId()
-	call.cancel(errors.New("never logged"))
+	submission.cancel(errors.New("never logged"))
 	c.checkRefused("never logged")
 	if command := f.receiveCommand(); command.GetAbortJob() != jobID {
 		t.Errorf("got command %v, expected job %d to be aborted", command, jobID)
@@ -186,7 +186,7 @@ func TestOpenJobIsRefusedWithoutAnOutcome(t *testing.T) {
 
 func TestPoolBelongsToOneConnectionPair(t *testing.T) {
 	f := startFixture(t)
-	f.openCall(buildRequests(1, "a"))
+	f.openSubmission(buildRequests(1, "a"))
 	first, second := f.connectSubmitter("a"), f.connectSubmitter("a")
 	second.sendJob(first.newJob(wire.Job_KIND_PAYOUTS, 0))
 	second.checkRefused("pool is closed")
@@ -212,12 +212,12 @@ func TestPoolBelongsToOneConnectionPair(t *testing.T) {
 
 func TestPeerSignsOnlyItsOwnCheckpoints(t *testing.T) {
 	f := startFixture(t)
-	checkpoint := f.logRequests(f.openCall(buildRequests(1, "a")))
+	checkpoint := f.logRequests(f.openSubmission(buildRequests(1, "a")))
 	replaced, peer := f.connectPeer(2), f.connectPeer(2)
 	replaced.checkDisconnected()
 	for _, job := range []*wire.Job{peer.newJob(wire.Job_KIND_READ, 0), peer.newJob(wire.Job_KIND_PAYOUTS, 0), peer.newJob(wire.Job_KIND_CHECKPOINT)} {
 		peer.sendJob(job)
-		peer.checkRefused("call is not open")
+		peer.checkRefused("submission is not open")
 	}
 	job := peer.newJob(wire.Job_KIND_CHECKPOINT)
 	job.Checkpoint = checkpoint
@@ -259,7 +259,7 @@ func TestFaultyJobEndsTheConnection(t *testing.T) {
 	c = f.connectSubmitter("a")
 	for range 4 {
 		c.sendJob(c.newJob(wire.Job_KIND_PAYOUTS, listPositions(wire.MaxSigningItems)...))
-		c.checkRefused("call is not open")
+		c.checkRefused("submission is not open")
 	}
 	c.sendJob(c.newJob(wire.Job_KIND_CHECKPOINT)) // No announced nonce is left.
 	c.checkDisconnected()
@@ -283,7 +283,7 @@ func (c *coordinator) countAdmittedItems(itemCount int) (admittedCount int) {
 func TestOpenJobsAreBoundedBySubmitter(t *testing.T) {
 	f := startFixture(t)
 	const itemCount, stalledCount = 64, 3 * 2 * 12_000 // Three sessions each, for 2 s at 12,000/s.
-	f.openCall(buildRequests(256, slices.Repeat([]string{"a"}, itemCount)...))
+	f.openSubmission(buildRequests(256, slices.Repeat([]string{"a"}, itemCount)...))
 	count := f.connectSubmitter("a").countAdmittedItems(itemCount)
 	secondConnectionCount, otherSubmitterCount := f.connectSubmitter("a").countAdmittedItems(itemCount), f.connectSubmitter("b").countAdmittedItems(itemCount)
 	if count < stalledCount || secondConnectionCount != 0 || otherSubmitterCount < 12_000 || count+otherSubmitterCount > 6*wire.MaxPoolDepth {
@@ -291,7 +291,7 @@ func TestOpenJobsAreBoundedBySubmitter(t *testing.T) {
 	}
 
 	f = startFixture(t)
-	f.openCall(buildRequests(protocol.MaxMessageSize, slices.Repeat([]string{"a"}, itemCount)...))
+	f.openSubmission(buildRequests(protocol.MaxMessageSize, slices.Repeat([]string{"a"}, itemCount)...))
 	if size := f.connectSubmitter("a").countAdmittedItems(itemCount) * protocol.MaxMessageSize; size > wire.MaxOpenJobBytes/2 {
 		t.Errorf("admitted %d bytes of messages, expected at most %d", size, wire.MaxOpenJobBytes/2)
 	}

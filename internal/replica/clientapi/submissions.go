@@ -14,35 +14,35 @@ import (
 )
 
 const (
-	// callTimeout bounds a call's wait for its outcome, and its lifetime after that.
-	callTimeout = 10 * time.Second
+	// submissionTimeout bounds a submission's wait for its outcome, and its lifetime after that.
+	submissionTimeout = 10 * time.Second
 	// applyTimeout bounds the time from applying an envelope to the end of its block.
 	applyTimeout = time.Second
-	// callCost and requestCost are charged for a call in addition to its envelope, in bytes.
-	callCost    = 8 << 10
-	requestCost = 128
+	// submissionCost and requestCost are charged for a submission in addition to its envelope, in bytes.
+	submissionCost = 8 << 10
+	requestCost    = 128
 )
 
 var (
-	errBusy          = errors.New("too many calls are open")
+	errBusy          = errors.New("too many submissions are open")
 	errNotCaughtUp   = errors.New("the replica is recovering")
 	errUnknownKey    = errors.New("the connection's key is not that of the submitter")
-	errInvalidInput  = errors.New("invalid call")
-	errTimeout       = errors.New("the call has timed out")
+	errInvalidInput  = errors.New("invalid submission")
+	errTimeout       = errors.New("the submission has timed out")
 	errNothingToSign = errors.New("the outcome refuses every position")
-	errReleased      = errors.New("the call is released")
+	errReleased      = errors.New("the submission is released")
 )
 
-// call is served by one goroutine, from its Submit until it fails, is released or times out.
-type call struct {
+// submission is served by one goroutine, from its Submit until it fails, is released or times out.
+type submission struct {
 	id       uint64
 	envelope *protocol.Envelope
 	cancel   context.CancelCauseFunc
 	// signing is nil unless the envelope is an unrevoked submitter's.
-	signing *relay.Call
+	signing *relay.Submission
 }
 
-func (c *connection) openCall(submit *wire.Submit) error {
+func (c *connection) openSubmission(submit *wire.Submit) error {
 	if !c.server.config.IsCaughtUp() {
 		return errNotCaughtUp
 	}
@@ -59,34 +59,34 @@ func (c *connection) openCall(submit *wire.Submit) error {
 			return errUnknownKey
 		}
 	}
-	// Anonymous calls are bounded by their number, so that no submitter can block a freeze.
+	// Anonymous submissions are bounded by their number, so that no submitter can block a freeze.
 	cost := 0
 	if c.submitterID != "" {
-		cost = callCost + envelope.GetRetainedSize() + requestCost*len(envelope.Requests)
-	} else if c.runningCallCount.Load() >= maxAnonymousCalls {
+		cost = submissionCost + envelope.GetRetainedSize() + requestCost*len(envelope.Requests)
+	} else if c.runningSubmissionCount.Load() >= maxAnonymousSubmissions {
 		return errBusy
 	}
-	if !c.server.callBudget.ReserveBytes(c.submitterID, cost) {
+	if !c.server.submissionBudget.ReserveBytes(c.submitterID, cost) {
 		return errBusy
 	}
 
 	ctx, cancel := context.WithCancelCause(c.conn.Context())
-	opened := &call{id: submit.CallId, envelope: envelope, cancel: cancel}
+	opened := &submission{id: submit.SubmissionId, envelope: envelope, cancel: cancel}
 	if c.submitterID != "" && envelope.Kind.HasSubmitter() {
-		opened.signing = relay.NewCall(ctx, envelope)
+		opened.signing = relay.NewSubmission(ctx, envelope)
 	}
 	c.mutex.Lock()
-	c.calls[opened.id] = opened
+	c.submissions[opened.id] = opened
 	c.mutex.Unlock()
-	c.runningCallCount.Add(1)
-	c.runningCalls.Go(func() {
-		lastResponse := c.runCall(ctx, opened)
-		c.server.callBudget.ReleaseBytes(c.submitterID, cost)
-		c.runningCallCount.Add(-1)
+	c.runningSubmissionCount.Add(1)
+	c.runningSubmissions.Go(func() {
+		lastResponse := c.runSubmission(ctx, opened)
+		c.server.submissionBudget.ReleaseBytes(c.submitterID, cost)
+		c.runningSubmissionCount.Add(-1)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		if c.calls[opened.id] == opened {
-			delete(c.calls, opened.id)
+		if c.submissions[opened.id] == opened {
+			delete(c.submissions, opened.id)
 			if lastResponse != nil {
 				c.conn.Send(lastResponse)
 			}
@@ -95,10 +95,10 @@ func (c *connection) openCall(submit *wire.Submit) error {
 	return nil
 }
 
-// runCall returns when the call has ended, with its response if that is not sent yet.
-func (c *connection) runCall(ctx context.Context, running *call) *wire.ClientResponse {
+// runSubmission returns when the submission has ended, with its response if that is not sent yet.
+func (c *connection) runSubmission(ctx context.Context, running *submission) *wire.ClientResponse {
 	start := time.Now()
-	timeout := time.AfterFunc(callTimeout, func() { running.cancel(errTimeout) })
+	timeout := time.AfterFunc(submissionTimeout, func() { running.cancel(errTimeout) })
 	defer timeout.Stop()
 	decided, err := c.obtainDecision(ctx, running.envelope, timeout)
 	var outcome *wire.Outcome
@@ -120,7 +120,7 @@ func (c *connection) runCall(ctx context.Context, running *call) *wire.ClientRes
 	}
 	c.conn.Send(response)
 	running.signing.SetOutcome(decided.outcome.Indexes, outcome.TreeSize)
-	timeout.Reset(callTimeout)
+	timeout.Reset(submissionTimeout)
 	<-ctx.Done()
 	return nil
 }
@@ -150,7 +150,7 @@ func (c *connection) obtainDecision(ctx context.Context, envelope *protocol.Enve
 
 // submitEnvelope returns a decision only for an envelope that needs no ordering.
 func (c *connection) submitEnvelope(envelope *protocol.Envelope) (*decision, error) {
-	// A released call submits too. A replica that was paused reads each Submit together
+	// A released submission submits too. A replica that was paused reads each Submit together
 	// with its Release, and would otherwise have to fetch all those envelopes.
 	ctx := c.conn.Context()
 	if c.group.submits.Acquire(ctx, 1) != nil {
@@ -167,9 +167,9 @@ func (c *connection) submitEnvelope(envelope *protocol.Envelope) (*decision, err
 	return nil, err
 }
 
-func (c *connection) buildOutcome(running *call, decided *decision) (outcome *wire.Outcome, err error) {
+func (c *connection) buildOutcome(running *submission, decided *decision) (outcome *wire.Outcome, err error) {
 	indexes, refusals := decided.outcome.Indexes, decided.outcome.Refusals
-	outcome = &wire.Outcome{CallId: running.id, Refusals: refusals}
+	outcome = &wire.Outcome{SubmissionId: running.id, Refusals: refusals}
 	switch {
 	case len(refusals) >= len(indexes):
 	case running.envelope.Kind == protocol.KindGovernance:
@@ -181,8 +181,8 @@ func (c *connection) buildOutcome(running *call, decided *decision) (outcome *wi
 	return outcome, err
 }
 
-func (c *connection) buildFailure(callID uint64, err error) *wire.ClientResponse {
-	failure := &wire.Failure{CallId: callID, Reason: wire.Failure_REASON_UNAVAILABLE, Detail: strings.ToValidUTF8(err.Error(), "?")}
+func (c *connection) buildFailure(submissionID uint64, err error) *wire.ClientResponse {
+	failure := &wire.Failure{SubmissionId: submissionID, Reason: wire.Failure_REASON_UNAVAILABLE, Detail: strings.ToValidUTF8(err.Error(), "?")}
 	switch {
 	case errors.Is(err, errBusy), errors.Is(err, mempool.ErrFull):
 		failure.Reason = wire.Failure_REASON_BUSY
@@ -197,20 +197,20 @@ func formatReasonLabel(reason wire.Failure_Reason) string {
 	return strings.ToLower(strings.TrimPrefix(reason.String(), "REASON_"))
 }
 
-// releaseCall ends the call with the given ID, if it is open, without a response.
-func (c *connection) releaseCall(id uint64) {
+// releaseSubmission ends the submission with the given ID, if it is open, without a response.
+func (c *connection) releaseSubmission(id uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if released := c.calls[id]; released != nil {
-		delete(c.calls, id)
+	if released := c.submissions[id]; released != nil {
+		delete(c.submissions, id)
 		released.cancel(errReleased)
 	}
 }
 
-func (c *connection) findSigningCall(id uint64) *relay.Call {
+func (c *connection) findSigningSubmission(id uint64) *relay.Submission {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if open := c.calls[id]; open != nil {
+	if open := c.submissions[id]; open != nil {
 		return open.signing
 	}
 	return nil
