@@ -155,7 +155,8 @@ func (h *Host) dispatchOutputs(ctx context.Context, now time.Time) time.Time {
 func (h *Host) publishStatus(now time.Time) {
 	previous, current := h.GetStatus(), h.loop.core.GetStatus()
 	h.loop.pool.SetNetwork(mempool.Network{
-		RoundTrip: current.RoundTrip, Reachable: current.Reachable, IsBehind: !current.CaughtUp, IsLeader: current.Leader == h.config.Replica.Party,
+		RoundTrip: current.RoundTrip, Reachable: current.Reachable &^ current.SkippedLeaders,
+		IsBehind: !current.CaughtUp, IsLeader: current.Leader == h.config.Replica.Party,
 	})
 	h.config.Transfer.Budget.SetLoad(h.loop.load.classifyLoad(now, &current))
 	if current == *previous {

@@ -87,6 +87,8 @@ func TestTwoFaultyServersGetFewRequests(t *testing.T) {
 			client := startClient(t, identities.Genesis, func(party protocol.PartyID, conn *transport.Conn) {
 				serveAltered(conn, chain, func(response *wire.StoreResponse) bool {
 					if party > protocol.MaxFaulty {
+						// A faulty server that answers at once is the fastest.
+						time.Sleep(5 * time.Millisecond)
 						honestCount.Add(1)
 						return true
 					}

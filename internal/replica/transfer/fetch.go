@@ -50,6 +50,7 @@ type fetch struct {
 // It returns ErrUnavailable when all connected peers have answered without success.
 func (s *Service) fetchVerified(ctx context.Context, request *wire.StoreRequest, peerCount int, verify func(*wire.StoreResponse) (completeness, error)) error {
 	f := fetch{service: s, frame: transport.Marshal(request), replies: make(chan reply, protocol.PartyCount)}
+	s.probeIdlePeers()
 	timer := time.NewTimer(maxSilence)
 	defer timer.Stop()
 	for {

@@ -35,7 +35,7 @@ type peer struct {
 
 type openRequest struct {
 	sentAt time.Time
-	// replies has room for the reply.
+	// replies has room for the reply. It is nil for a probe.
 	replies chan<- reply
 }
 
@@ -46,13 +46,23 @@ type reply struct {
 	receivedAt time.Time
 }
 
+func (r openRequest) sendReply(received reply) {
+	if r.replies != nil {
+		r.replies <- received
+	}
+}
+
 func (p *peer) isUsable() bool { return p.conn != nil && len(p.open) < maxOpenRequests }
+
+// getWeight returns how much latency still counts, from 1 to 0.
+func (p *peer) getWeight(now time.Time) float64 {
+	return math.Exp2(-float64(now.Sub(p.measuredAt)) / float64(latencyHalfLife))
+}
 
 // estimateLatency is at least the age of the oldest open request. So a peer that is
 // silent or trickles bytes sinks in the ranking, without any timeout.
 func (p *peer) estimateLatency(now time.Time) time.Duration {
-	weight := math.Exp2(-float64(now.Sub(p.measuredAt)) / float64(latencyHalfLife))
-	latency := defaultLatency + time.Duration(weight*float64(p.latency-defaultLatency))
+	latency := defaultLatency + time.Duration(p.getWeight(now)*float64(p.latency-defaultLatency))
 	if len(p.open) > 0 {
 		latency = max(latency, now.Sub(p.open[0].sentAt))
 	}
@@ -73,6 +83,19 @@ func (p *peer) setLatency(now time.Time, latency time.Duration) {
 func (p *peer) sendRequest(now time.Time, frame []byte, replies chan<- reply) {
 	p.open = append(p.open, openRequest{now, replies})
 	p.conn.SendFrame(frame)
+}
+
+// probeIdlePeers sends an empty request to each peer that has not been measured recently.
+// One round trip into a catch-up, the peers that have just stopped therefore rank last.
+func (s *Service) probeIdlePeers() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	for i := range s.peers {
+		if p := &s.peers[i]; p.isUsable() && len(p.open) == 0 && now.Sub(p.measuredAt) > latencyHalfLife {
+			p.sendRequest(now, nil, nil)
+		}
+	}
 }
 
 // receiveResponses makes conn the connection to party, until it ends.
@@ -101,7 +124,7 @@ func (s *Service) receiveResponses(party protocol.PartyID, conn *transport.Conn)
 	now := time.Now()
 	p.setLatency(now, p.estimateLatency(now))
 	for _, request := range p.open {
-		request.replies <- reply{party: party}
+		request.sendReply(reply{party: party})
 	}
 	p.conn, p.open = nil, nil
 }
@@ -116,8 +139,10 @@ func (s *Service) deliverResponse(party protocol.PartyID, response *wire.StoreRe
 	}
 	request := p.open[0]
 	p.open = p.open[1:]
-	p.setLatency(now, (p.estimateLatency(now)+now.Sub(request.sentAt))/2)
-	request.replies <- reply{party, response, now}
+	// The earlier estimate counts for half, and for less once it is old.
+	sample := now.Sub(request.sentAt)
+	p.setLatency(now, sample+time.Duration(p.getWeight(now)/2*float64(p.latency-sample)))
+	request.sendReply(reply{party, response, now})
 	return true
 }
 

@@ -74,7 +74,7 @@ type Output struct {
 // Network is the consensus core's knowledge of the other parties.
 type Network struct {
 	RoundTrip time.Duration
-	// Reachable are the peers that have sent a recent message.
+	// Reachable are the peers that are asked first, because they are known to run.
 	Reachable protocol.PartySet
 	// IsBehind restricts fetching to the envelopes of finalized blocks.
 	IsBehind bool

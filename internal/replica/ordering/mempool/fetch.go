@@ -56,7 +56,9 @@ func (c *Core) fetchMissing() {
 		c.expireQueries(id)
 	}
 	c.fetchFinalized()
-	for id := protocol.PartyID(1); id.IsValid() && !c.network.IsBehind; id++ {
+	// The pending envelopes follow the last range of a catch-up, because the next block needs them.
+	isFetchingPending := !c.network.IsBehind || c.chain.rangeHeight > c.chain.height
+	for id := protocol.PartyID(1); id.IsValid() && isFetchingPending; id++ {
 		c.fetchAcknowledged(id)
 	}
 	for id := protocol.PartyID(1); id.IsValid(); id++ {

@@ -48,7 +48,7 @@ func (c *Core) TakeRange() (locations []protocol.EnvelopeLocation) {
 				return locations
 			}
 			target := queued.entries[ch.rangePosition]
-			if target.envelope != nil || target.isVerifying || target.fetch.isInFlight {
+			if target.envelope != nil || target.isVerifying {
 				continue
 			}
 			target.fetch.retryAt = c.now + rangeGracePeriods*c.getGracePeriod()
