@@ -130,11 +130,17 @@ var leaderFaults = []leaderFault{
 	{"censors", 2, 0, func(_ *simulation, hosts []*simHost, _ time.Duration) {
 		hosts[0].censors, hosts[1].censors = true, true
 	}},
+	{"proposes to three parties", 2, 0, func(s *simulation, hosts []*simHost, _ time.Duration) {
+		excluded := []*simHost{hosts[0], hosts[1], getLaterHost(hosts[1], 1), getLaterHost(hosts[1], 2)}
+		s.intercept = func(from, to *simHost, data []byte) bool {
+			return !slices.Contains(hosts, from) || data[1] == typeProbe || data[1] == typeProposal && !slices.Contains(excluded, to)
+		}
+	}},
 	{"just inside the timeout", 1, 1, func(s *simulation, hosts []*simHost, roundTrip time.Duration) {
-		delayProposals(s, hosts, roundTrip/2+timeoutMargin-25*time.Millisecond)
+		delayProposals(s, hosts, roundTrip/2+getBaseMargin(roundTrip)-25*time.Millisecond)
 	}},
 	{"just outside the timeout", 2, 0, func(s *simulation, hosts []*simHost, roundTrip time.Duration) {
-		delayProposals(s, hosts, roundTrip/2+timeoutMargin+10*time.Millisecond)
+		delayProposals(s, hosts, roundTrip/2+getBaseMargin(roundTrip)+10*time.Millisecond)
 	}},
 	{"a second submitter sends only to the leader", 1, 0, func(s *simulation, _ []*simHost, _ time.Duration) { submitOnlyToLeader(s) }},
 	{"starves two parties", 1, 1, func(s *simulation, hosts []*simHost, _ time.Duration) {
@@ -147,6 +153,8 @@ var leaderFaults = []leaderFault{
 	}},
 }
 
+func getBaseMargin(roundTrip time.Duration) time.Duration { return max(timeoutMargin, roundTrip) }
+
 func submitOnlyToLeader(s *simulation) {
 	s.submitEnvelopeTo(protocol.NewPartySet(getLeaders(s)[0].id), "faulty", 0)
 	s.scheduleAction(50*time.Millisecond, func() { submitOnlyToLeader(s) })
@@ -158,8 +166,8 @@ func checkLatencies(t *testing.T, s *simulation, roundTrip, onsetTimeouts, lasti
 	lasting := getP99(measureLatencies(t, s, 2*time.Second))
 	t.Logf("p99 is %s at the onset and %s afterwards, in term %d", onset, lasting, s.checker.counts.terms)
 
-	// A starved party adds one delay to the six. The timeout of the first step is followed by two.
-	healthy, timeoutCost := roundTrip*7/2+25*time.Millisecond, roundTrip*3/2+timeoutMargin
+	// A starved party adds one delay to the six. The timeout of the second step is followed by two.
+	healthy, timeoutCost := roundTrip*7/2+25*time.Millisecond, 2*roundTrip+getBaseMargin(roundTrip)
 	if onsetLimit, lastingLimit := healthy+onsetTimeouts*timeoutCost, healthy+lastingTimeouts*timeoutCost; onset > onsetLimit || lasting > lastingLimit {
 		t.Errorf("expected at most %s at the onset and %s afterwards", onsetLimit, lastingLimit)
 	}
@@ -189,7 +197,7 @@ func TestLatencyWithChangingPausedPair(t *testing.T) {
 				// Two pairs in turn can each cost a term, and the client a hedge.
 				checkLatencies(t, s, roundTrip, 3, 3)
 				for _, h := range s.hosts {
-					if status := h.core.GetStatus(); status.LeaderTimeout > status.RoundTrip*3/2+timeoutMargin {
+					if status := h.core.GetStatus(); status.LeaderTimeout > status.RoundTrip*3/2+getBaseMargin(status.RoundTrip) {
 						t.Errorf("%s has the timeout %s at a round trip of %s, expected no back-off", h.id, status.LeaderTimeout, status.RoundTrip)
 					}
 				}
@@ -288,21 +296,41 @@ func TestTwoByzantinePartiesCannotInflateRoundTrip(t *testing.T) {
 	}
 }
 
-func TestSubmitterThatOmitsTheLeaderReplacesNoLeader(t *testing.T) {
-	t.Parallel()
-	for _, roundTrip := range []time.Duration{30 * time.Millisecond, 80 * time.Millisecond} {
-		for _, byteCount := range []int{1 << 10, protocol.MaxEnvelopeSize} {
-			s := startCluster(t, roundTrip)
-			term, envelopeBytes := s.checker.counts.terms, make([]byte, byteCount)
-			for range 5 {
-				index := s.submitEnvelopeTo(protocol.AllParties.Without(getLeaders(s)[0].id), "faulty", 0)
-				s.envelopes[index].Bytes = envelopeBytes
-				measureLatencies(t, s, 500*time.Millisecond)
+func TestSubmitterAloneReplacesNoLeader(t *testing.T) {
+	for name, test := range map[string]struct {
+		recipientCount, byteCount int
+		omitsLeader               bool
+	}{
+		"small, all but the leader":   {6, 1 << 10, true},
+		"large, all but the leader":   {6, protocol.MaxEnvelopeSize, true},
+		"large, four but the leader":  {4, protocol.MaxEnvelopeSize, true},
+		"small, only the leader":      {1, 1 << 10, false},
+		"large, only the leader":      {1, protocol.MaxEnvelopeSize, false},
+		"small, the leader and three": {4, 1 << 10, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			envelopeBytes := make([]byte, test.byteCount)
+			for _, roundTrip := range []time.Duration{30 * time.Millisecond, 80 * time.Millisecond} {
+				s := startCluster(t, roundTrip)
+				term, first := s.checker.counts.terms, getLeaders(s)[0]
+				if test.omitsLeader {
+					first = getLaterHost(first, 1)
+				}
+				var recipients protocol.PartySet
+				for termDistance := range test.recipientCount {
+					recipients = recipients.With(getLaterHost(first, termDistance).id)
+				}
+				for range 3 {
+					index := s.submitEnvelopeTo(recipients, "faulty", 0)
+					s.envelopes[index].Bytes = envelopeBytes
+					measureLatencies(t, s, 700*time.Millisecond)
+				}
+				if step := s.checker.counts.terms - term; step > 0 {
+					t.Errorf("the term rose by %d at a round trip of %s, expected 0", step, roundTrip)
+				}
 			}
-			if step := s.checker.counts.terms - term; step > 0 {
-				t.Errorf("envelopes of %d bytes raised the term by %d at a round trip of %s, expected 0", byteCount, step, roundTrip)
-			}
-		}
+		})
 	}
 }
 

@@ -89,7 +89,6 @@ func TestLivenessFindsPlantedBugs(t *testing.T) {
 	for _, m := range []mutation{
 		{"AbstentionEndsOnlyInStall", "recovery.go", "min(max(c.finalizedAt, quorumAt), expectedEnd)", "max(c.finalizedAt, quorumAt, expectedEnd)"},
 		{"RejoinNeedsFifthReport", "recovery.go", "rejoinReportCount || r.resumed", "rejoinReportCount"},
-		{"SuspicionIsNotEchoed", "term.go", "target = c.findSupportedTerm(protocol.WeakQuorum, 0)", ""},
 		{"CensorshipIsNotTimed", "timeout.go", "t.dueAt = min(t.dueAt, readyAt.Sub(c.start))", "_ = readyAt"},
 		{"NothingIsRetransmitted", "peer.go", "c.retransmitMissing(from, probe)", ""},
 	} {

@@ -234,7 +234,7 @@ func (h *simHost) takeConsensusOutput() {
 	h.pool.AddFinalized(output.Finalized)
 	if len(output.Messages) > 0 {
 		status := h.core.GetStatus()
-		h.pool.SetNetwork(mempool.Network{RoundTrip: status.RoundTrip, Reachable: status.Reachable, IsBehind: !status.CaughtUp})
+		h.pool.SetNetwork(mempool.Network{RoundTrip: status.RoundTrip, Reachable: status.Reachable, IsBehind: !status.CaughtUp, IsLeader: status.Leader == h.id})
 	}
 	if len(output.Records) == 0 {
 		h.storableHeight = len(h.chain)

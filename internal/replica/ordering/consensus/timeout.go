@@ -99,7 +99,8 @@ func (c *Core) getMargin() time.Duration {
 	marginBackoff := min(2*max(replacedCount-protocol.MaxFaulty, 0), maxMarginBackoff)
 	stallBackoff := min(max(t.timeoutsSinceFinalization-protocol.MaxFaulty, 0), maxStallBackoff)
 	delays := stepFinalization * t.getDelay()
-	return max(timeoutMargin<<marginBackoff, (delays+timeoutMargin)<<stallBackoff-delays)
+	// On a slow network the margin must still cover a retransmission, or the fetch of an envelope.
+	return max(t.roundTrip, timeoutMargin<<marginBackoff, (delays+timeoutMargin)<<stallBackoff-delays)
 }
 
 // getStepTimeout returns the time from a due finalization by which step must be complete.

@@ -6,9 +6,6 @@ const (
 	// maxPlaceholdersPerPeer bounds one peer's acknowledgements of envelopes that
 	// have not arrived. Beyond it the oldest is forgotten.
 	maxPlaceholdersPerPeer = 1 << 15
-	// distrustGracePeriods is how long a submitter's envelopes wait for
-	// acknowledgements after one of them reached five parties only by fetching.
-	distrustGracePeriods = 64
 )
 
 func (e *entry) buildAcknowledgement() Acknowledgement {
@@ -68,7 +65,7 @@ func (c *Core) updateReadiness(target *entry) {
 	c.ready = append(c.ready, target)
 	// Lateness alone can be this party's own, and a faulty peer can always claim a fetch.
 	if (target.wasFetchedByPeer || target.source != Direct) && c.now > target.createdAt+c.getGracePeriod() {
-		target.account.lateAt = c.now
+		c.distrustAccount(target.account)
 	}
 }
 

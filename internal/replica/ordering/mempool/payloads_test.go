@@ -71,6 +71,11 @@ func TestSubmitterThatSendsOnlyToTheLeaderIsDistrustedEverywhere(t *testing.T) {
 	c.advanceTime(distrustGracePeriods * grace)
 	later := c.submitTo(c.createEnvelope("a", 100))
 	requireEqual(t, "inclusion after the distrust", hasEnvelope(c.proposeBlock(), later), true)
+
+	c.submitTo(c.createEnvelope("a", 100), 1)
+	c.advanceTime(2 * distrustGracePeriods * grace)
+	afterRepetition := c.submitTo(c.createEnvelope("a", 100))
+	requireEqual(t, "inclusion after a repetition", hasEnvelope(c.proposeBlock(), afterRepetition), false)
 }
 
 func TestBusySubmitterDoesNotDelayAQuietOne(t *testing.T) {
