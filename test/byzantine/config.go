@@ -72,6 +72,8 @@ const (
 	FinalizedLate Event = "finalized-late"
 	// NotarizedCensored is a vote for a block whose envelopes were removed.
 	NotarizedCensored Event = "notarized-censored"
+	// NotarizedWithoutQuorum is a vote for a block that only three honest parties were sent.
+	NotarizedWithoutQuorum Event = "notarized-without-quorum"
 	// FinalizedWithoutStarved is a Finalize vote for a block that two honest parties were not sent.
 	FinalizedWithoutStarved Event = "finalized-without-starved"
 	// RefusedForgedJob and SignedForgedJob answer a job for something that is not in the log.
@@ -122,6 +124,9 @@ const (
 	NeverPropose     Behavior = "never-propose"
 	// ProposeLate proposes just inside the leader timeout.
 	ProposeLate Behavior = "propose-late"
+	// ProposeToThree proposes to three honest parties and casts no other vote. Too few
+	// parties miss the proposal to end the term early, and too few vote to notarize it.
+	ProposeToThree Behavior = "propose-to-three"
 	// StarveParties sends two honest parties nothing but probes, and nobody a cosignature.
 	StarveParties Behavior = "starve-parties"
 	// SuspectLeader asks each peer for a different later term.

@@ -10,6 +10,7 @@ import (
 type consensusLink struct {
 	*Proxy
 	*link
+	lateProposals lateProposals
 }
 
 func (p *Proxy) signVote(kind consensus.VoteKind, view uint64, digest protocol.Digest) *consensus.Vote {
@@ -36,7 +37,7 @@ func (c *consensusLink) rewriteOutbound(frame []byte) []byte {
 	if c.isEnabled(ThrottleFinalizations) {
 		return c.throttleOutbound(message, frame)
 	}
-	if _, isProbe := message.(*consensus.Probe); !isProbe && c.isStarving(c.peer) {
+	if _, isProbe := message.(*consensus.Probe); !isProbe && c.isEnabled(StarveParties) && c.isExcluded(c.peer) {
 		return nil
 	}
 	switch message := message.(type) {
@@ -49,6 +50,9 @@ func (c *consensusLink) rewriteOutbound(frame []byte) []byte {
 		return c.sendProposal(c.findRewrite(message.Block, frame))
 	case *consensus.Vote:
 		c.lastVote.Store(message)
+		if message.Kind != consensus.Nullify && c.isEnabled(ProposeToThree) {
+			return nil
+		}
 		if message.Kind != consensus.Nullify && c.config.FaultyParties.Contains(consensus.GetLeader(message.View)) && c.isEnabled(Equivocate) {
 			return nil // sendAllVotes has sent the votes for this peer's variant.
 		}
@@ -108,6 +112,8 @@ func (c *consensusLink) observeInbound(frame []byte) []byte {
 	proposal, isProposal := message.(*consensus.Proposal)
 	switch {
 	case !isProposal:
+	case c.isEnabled(ProposeToThree):
+		return nil // With its own vote the replica would form certificates and pass them on.
 	case c.recordAction(Equivocate):
 		for _, l := range c.listPeerLinks(transport.LaneConsensus) {
 			c.sendAllVotes(l, c.chooseVariant(proposal.Block, l.peer))

@@ -12,13 +12,8 @@ import (
 	"github.com/purlane/custody/internal/replica/ordering/consensus"
 )
 
-const (
-	// proposalMargin plus half a round trip delays a proposal to just inside the leader
-	// timeout, which is 1.5 round trips and 50 ms. Finalization itself takes the rest.
-	proposalMargin = 20 * time.Millisecond
-	// variantSlotCount is the number of slots for which an equivocator keeps its victims.
-	variantSlotCount = 64
-)
+// variantSlotCount is the number of slots for which an equivocator keeps its victims.
+const variantSlotCount = 64
 
 // rewrittenProposal is what all peers get in place of one proposal of the replica.
 type rewrittenProposal struct {
@@ -83,22 +78,27 @@ func (c *consensusLink) sendProposal(proposal *rewrittenProposal) []byte {
 		return nil
 	case c.recordAction(ProposeLate):
 		c.watchVotes(consensus.Finalize, proposal.block, FinalizedLate)
-		time.AfterFunc(c.config.RoundTrip/2+proposalMargin, func() { c.outer.SendFrame(proposal.frame) })
+		c.sendProposalLate(proposal)
 		return nil
 	case c.recordAction(Equivocate):
 		variant := c.chooseVariant(proposal.block, c.peer)
 		c.outer.SendFrame(c.signProposal(variant))
 		c.sendAllVotes(c.link, variant)
 		return nil
+	case c.recordAction(ProposeToThree):
+		c.watchVotes(consensus.Notarize, proposal.block, NotarizedWithoutQuorum)
+		if c.isExcluded(c.peer) {
+			return nil
+		}
 	case c.recordAction(StarveParties):
 		c.watchVotes(consensus.Finalize, proposal.block, FinalizedWithoutStarved)
 	}
 	return proposal.frame
 }
 
-// isStarving reports whether peer is one of the two honest parties that get only probes.
-func (p *Proxy) isStarving(peer protocol.PartyID) bool {
-	return p.isEnabled(StarveParties) && slices.Contains((protocol.AllParties &^ p.config.FaultyParties).ListMembers()[:2], peer)
+// isExcluded reports whether peer is one of the two honest parties that a faulty leader leaves out.
+func (p *Proxy) isExcluded(peer protocol.PartyID) bool {
+	return slices.Contains((protocol.AllParties &^ p.config.FaultyParties).ListMembers()[:2], peer)
 }
 
 // acknowledgeEnvelopes tells all peers that the party holds the envelopes of block.

@@ -43,7 +43,7 @@ func (p *Proxy) rewriteControl(message *wire.Control) bool {
 }
 
 func (p *Proxy) rewriteEnvelope(l *link, frame []byte) []byte {
-	if p.recordAction(WithholdEnvelopes) || p.isEnabled(SendToLeaderOnly) || p.isStarving(l.peer) {
+	if p.recordAction(WithholdEnvelopes) || p.isEnabled(SendToLeaderOnly) || p.isEnabled(StarveParties) && p.isExcluded(l.peer) {
 		return nil
 	}
 	if envelope, err := protocol.ParseFrame(frame); err == nil && isOld(envelope) && p.recordAction(ForgeRecoveryData) {

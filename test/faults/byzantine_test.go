@@ -32,6 +32,7 @@ var byzantineScenarios = []scenario{
 	newCollusion(byzantine.ProposeFalseTime),
 	newCollusion(byzantine.NeverPropose),
 	newCollusion(byzantine.ProposeLate),
+	newCollusion(byzantine.ProposeToThree),
 	newCollusion(byzantine.StarveParties),
 	{name: string(byzantine.SuspectLeader), faultyParties: firstLeaders, hasHonestLeader: true, inject: (*run).suspectLeader},
 	{name: "restart-beside-throttling", faultyParties: firstLeaders, hasHonestLeader: true, inject: (*run).restartBesideThrottlingVoters},
@@ -48,7 +49,7 @@ var byzantineScenarios = []scenario{
 	newCollusion(byzantine.ForkCheckpoint),
 	newCollusion(byzantine.Flood),
 	newCombination("stall-in-every-role", stallEverywhere...),
-	addFaultySubmitter(newCombination("late-in-every-role", byzantine.SignLate, byzantine.SubmitToLeaderOnly, byzantine.ProposeLate)),
+	{name: "late-in-every-role", faultyParties: firstLeaders, hasFaultySubmitter: true, inject: (*run).delayInEveryRole},
 	newCombination("forge-in-every-role", byzantine.SendBadShares, byzantine.ForgeReceipts, byzantine.Equivocate, byzantine.ForkCheckpoint),
 	{name: "alternate", faultyParties: firstLeaders, inject: (*run).alternateBehavior},
 	{name: "cheat-in-ceremony", faultyParties: firstLeaders, inject: (*run).cheatInCeremony},
@@ -80,6 +81,17 @@ func newCombination(name string, behaviors ...byzantine.Behavior) scenario {
 		r.requireEffects(behaviors...)
 		r.setBehaviors()
 	}}
+}
+
+// delayInEveryRole starts with the faulty submitter alone. The leader proposes its first
+// envelope without acknowledgements, and a late leader could not also wait for that fetch.
+func (r *run) delayInEveryRole() {
+	r.setBehaviors(byzantine.SubmitToLeaderOnly)
+	cluster.WaitUntil(r.t, "the faulty submitter's envelopes are ordered", func() error { return r.checkEventAbove(byzantine.OrderedEnvelope, 1) })
+	r.electLeader()
+	earlierCount := r.sumEvents()[byzantine.OrderedEnvelope]
+	newCombination("", byzantine.SignLate, byzantine.SubmitToLeaderOnly, byzantine.ProposeLate).inject(r)
+	cluster.RequireNoError(r.t, r.checkEventAbove(byzantine.OrderedEnvelope, earlierCount))
 }
 
 // suspectLeader requires that a term survives faultDuration of false suspicion. A busy

@@ -33,7 +33,7 @@ const (
 // leaderBehaviors act only while a faulty party leads.
 var leaderBehaviors = []byzantine.Behavior{
 	byzantine.Equivocate, byzantine.Censor, byzantine.WithholdEnvelopes, byzantine.ProposeJunk,
-	byzantine.ProposeFalseTime, byzantine.NeverPropose, byzantine.ProposeLate, byzantine.StarveParties,
+	byzantine.ProposeFalseTime, byzantine.NeverPropose, byzantine.ProposeLate, byzantine.ProposeToThree, byzantine.StarveParties,
 }
 
 var partyNamePattern = regexp.MustCompile(`party-\d`)
@@ -91,6 +91,8 @@ func (r *run) checkEffect(behavior byzantine.Behavior) error {
 	case byzantine.ProposeLate:
 		r.result.figures["finalize_votes_for_late_proposals"] = int64(r.sumEvents()[byzantine.FinalizedLate])
 		return r.checkEventAbove(byzantine.FinalizedLate, minLateProposalCount*protocol.Quorum)
+	case byzantine.ProposeToThree:
+		return errors.Join(r.checkEvents(byzantine.NotarizedWithoutQuorum), r.checkReplaced(faultyParties))
 	case byzantine.StarveParties:
 		return r.checkEvents(byzantine.FinalizedWithoutStarved)
 	case byzantine.SendToLeaderOnly:

@@ -1,0 +1,54 @@
+package byzantine
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// The leader's margin is minLeaderMargin or one round trip. A late leader leaves
+// proposalSlack of it for the block interval, fsyncs and scheduling.
+const (
+	minLeaderMargin = 50 * time.Millisecond
+	proposalSlack   = 30 * time.Millisecond
+)
+
+// lateProposals holds the proposals that ProposeLate has not yet sent on one link.
+type lateProposals struct {
+	mutex     sync.Mutex // guards the fields below
+	frames    [][]byte
+	sentCount int
+}
+
+// getProposalDelay returns a delay that is just inside the timeouts of block's envelopes.
+// That of a broadcast envelope starts one delay after it reaches the leader. The faulty
+// submitter's envelopes have used up that time, and some of the margin, in being fetched.
+func (p *Proxy) getProposalDelay(block *protocol.Block) time.Duration {
+	isFetched := func(ref protocol.EnvelopeRef) bool {
+		_, ok := p.faultySubmitterDigests.Load(ref.Digest)
+		return ok
+	}
+	if slices.ContainsFunc(block.Envelopes, isFetched) {
+		return 0
+	}
+	return p.config.RoundTrip/2 + max(minLeaderMargin, p.config.RoundTrip) - proposalSlack
+}
+
+// sendProposalLate sends proposal after its delay, and no later than any of its descendants.
+func (c *consensusLink) sendProposalLate(proposal *rewrittenProposal) {
+	late := &c.lateProposals
+	late.mutex.Lock()
+	defer late.mutex.Unlock()
+	late.frames = append(late.frames, proposal.frame)
+	endCount := late.sentCount + len(late.frames)
+	time.AfterFunc(c.getProposalDelay(proposal.block), func() {
+		late.mutex.Lock()
+		defer late.mutex.Unlock()
+		for ; late.sentCount < endCount; late.sentCount++ {
+			c.outer.SendFrame(late.frames[0])
+			late.frames = late.frames[1:]
+		}
+	})
+}
