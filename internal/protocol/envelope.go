@@ -93,9 +93,10 @@ type Envelope struct {
 
 // ParseEnvelope checks the format and limits of data, which the caller must not
 // modify afterwards. It does not verify any signature.
-func ParseEnvelope(data []byte) (*Envelope, error) { return parseEnvelope(data, len(data)) }
+func ParseEnvelope(data []byte) (*Envelope, error) { return parseEnvelope(data, nil) }
 
-func parseEnvelope(data []byte, expectedFrameSize int) (*Envelope, error) {
+// parseEnvelope keeps receivedFrame, which may be nil, as the Frame if it is canonical.
+func parseEnvelope(data, receivedFrame []byte) (*Envelope, error) {
 	if len(data) <= EnvelopeHeaderSize || len(data) > MaxEnvelopeSize {
 		return nil, fmt.Errorf("envelope has %d bytes, expected %d to %d", len(data), EnvelopeHeaderSize+1, MaxEnvelopeSize)
 	}
@@ -115,6 +116,9 @@ func parseEnvelope(data []byte, expectedFrameSize int) (*Envelope, error) {
 			return nil, errors.New("envelope is too short for a signature")
 		}
 		content, envelope.signature = data[:len(data)-ed25519.SignatureSize], data[len(data)-ed25519.SignatureSize:]
+		if IsPackedFrame(receivedFrame) {
+			envelope.Requests = make([]Request, 0, getRequestCount(receivedFrame))
+		}
 		if err := envelope.parseRequests(content); err != nil {
 			return nil, err
 		}
@@ -124,7 +128,7 @@ func parseEnvelope(data []byte, expectedFrameSize int) (*Envelope, error) {
 	}
 	envelope.contentHash = sha256.Sum256(content)
 	envelope.Digest = sha256.Sum256(append(envelope.contentHash[:], envelope.signature...))
-	envelope.Frame = envelope.encodeFrame(expectedFrameSize)
+	envelope.Frame = envelope.encodeFrame(receivedFrame)
 	return envelope, nil
 }
 

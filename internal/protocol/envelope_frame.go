@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/purlane/custody/internal/protocol/textcode"
 )
@@ -33,6 +34,8 @@ var errMalformedFrame = errors.New("envelope frame is malformed")
 // IsPackedFrame reports whether frame differs from the bytes of its envelope.
 func IsPackedFrame(frame []byte) bool { return len(frame) > 0 && frame[0] == packedFrameVersion }
 
+func getRequestCount(packedFrame []byte) int { return int(binary.BigEndian.Uint16(packedFrame[5:])) }
+
 // ParseFrame returns the envelope of a frame, which the caller must not modify
 // afterwards. An envelope has only one valid packed frame, so a sender cannot pad it.
 // ParseFrame also accepts the bytes of any envelope, and packs them.
@@ -41,7 +44,7 @@ func ParseFrame(frame []byte) (*Envelope, error) {
 	if err != nil {
 		return nil, err
 	}
-	envelope, err := parseEnvelope(data, len(frame))
+	envelope, err := parseEnvelope(data, frame)
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +77,7 @@ func DecodeFrame(frame []byte) ([]byte, error) {
 	if err != nil || !IsPackedFrame(frame) {
 		return frame, err
 	}
-	requestCount := int(binary.BigEndian.Uint16(frame[5:]))
+	requestCount := getRequestCount(frame)
 	reader := textcode.NewReader(frame[packedFrameHeaderSize:])
 	header := reader.ReadBytes(uint(frame[packedFrameHeaderSize-1]))
 	signature := reader.ReadBytes(ed25519.SignatureSize)
@@ -112,14 +115,32 @@ func DecodeFrame(frame []byte) ([]byte, error) {
 	return append(data, signature...), nil
 }
 
-// encodeFrame returns the frame of a parsed envelope, whose size is about expectedSize.
-func (e *Envelope) encodeFrame(expectedSize int) []byte {
+// frameBuffers holds the scratch space of encodeFrame.
+var frameBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// encodeFrame returns the frame of a parsed envelope. It allocates none if that
+// equals receivedFrame.
+func (e *Envelope) encodeFrame(receivedFrame []byte) []byte {
 	if e.Kind != KindRequests {
 		return e.Bytes
 	}
+	buffer := frameBuffers.Get().(*[]byte)
+	defer frameBuffers.Put(buffer)
+	*buffer = e.appendPackedFrame((*buffer)[:0])
+	switch {
+	case len(*buffer) >= len(e.Bytes):
+		return e.Bytes
+	case bytes.Equal(*buffer, receivedFrame):
+		return receivedFrame
+	default:
+		return bytes.Clone(*buffer)
+	}
+}
+
+func (e *Envelope) appendPackedFrame(frame []byte) []byte {
 	first := &e.Requests[0]
 	header := e.Bytes[:first.OpeningOffset-2-len(first.KeyID)-1-len(first.ID)-1]
-	frame := append(make([]byte, 0, expectedSize), packedFrameVersion)
+	frame = append(frame, packedFrameVersion)
 	frame = binary.BigEndian.AppendUint32(frame, uint32(len(e.Bytes)))
 	frame = binary.BigEndian.AppendUint16(frame, uint16(len(e.Requests)))
 	writer := textcode.NewWriter(append(frame, byte(len(header))))
@@ -136,14 +157,7 @@ func (e *Envelope) encodeFrame(expectedSize int) []byte {
 		packMessage(writer, request)
 		previous = request
 	}
-	frame = writer.Flush()
-	if len(frame) >= len(e.Bytes) {
-		return e.Bytes
-	}
-	if len(frame) < cap(frame) {
-		return bytes.Clone(frame) // Quotas count the length.
-	}
-	return frame
+	return writer.Flush()
 }
 
 // packID writes the length of the prefix that id shares with previous, and the rest

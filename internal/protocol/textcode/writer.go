@@ -53,24 +53,61 @@ func (w *Writer) Flush() []byte {
 // WriteText appends any bytes in a form that Reader.AppendText can delimit.
 func (w *Writer) WriteText(text []byte) {
 	current := afterBoundary
-	for len(text) > 0 {
-		character := text[0]
-		if hexValues[character] < 16 && (current == afterBoundary || current == afterDigit || isDigit(character)) {
-			if length := w.writeRun(current, text); length > 0 {
-				text, current = text[length:], afterDigit
-				continue
-			}
+	for {
+		text, current = w.writeLiterals(text, current)
+		if len(text) == 0 {
+			w.writeSymbol(current, symbolEnd[0])
+			return
 		}
-		literal := codes[current&7][character]
-		if literal.length == 0 || character < ' ' {
+		literal := codes[current&7][text[0]]
+		if literal.length == 0 || text[0] < ' ' {
 			w.writeSymbol(current, symbolEscape[0])
-			literal = code{uint16(character), 8, afterEscape}
+			literal = code{uint16(text[0]), 8, afterEscape}
+		} else if length := w.writeRun(current, text); length > 0 {
+			text, current = text[length:], afterDigit
+			continue
 		}
 		w.WriteBits(uint64(literal.bits), uint(literal.length))
 		text, current = text[1:], literal.next
 	}
-	w.writeSymbol(current, symbolEnd[0])
 }
+
+// writeLiterals writes the leading characters that have a code and cannot start a run.
+// It is the inner loop, and keeps the pending bits in registers.
+func (w *Writer) writeLiterals(text []byte, current context) (rest []byte, next context) {
+	pending, pendingCount, offset := w.pending, w.pendingCount, 0
+	for ; offset < len(text); offset++ {
+		literal := plainCodes[current&7][text[offset]]
+		if literal.length == 0 {
+			break
+		}
+		pending |= uint64(literal.bits) << (pendingCount & 63)
+		pendingCount += uint(literal.length)
+		if pendingCount >= 32 {
+			w.data = binary.LittleEndian.AppendUint32(w.data, uint32(pending))
+			pending >>= 32
+			pendingCount -= 32
+		}
+		current = literal.next
+	}
+	w.pending, w.pendingCount = pending, pendingCount
+	return text[offset:], current
+}
+
+// plainCodes is codes without the bytes that may start a run or a pattern: a digit,
+// and a hexadecimal letter that follows no letter.
+var plainCodes = func() *[8][256]code {
+	plain := *codes
+	for current := range contextCount {
+		clear(plain[current][:' '])
+		for _, digit := range []byte(hexDigits) {
+			if isDigit(digit) || current == afterBoundary || current == afterDigit {
+				plain[current][digit] = code{}
+			}
+		}
+	}
+	return &plain
+}()
 
 func (w *Writer) writeSymbol(current context, symbol byte) {
 	found := codes[current&7][symbol]
@@ -101,11 +138,19 @@ func (w *Writer) writeRun(current context, text []byte) int {
 }
 
 func (w *Writer) writePattern(text []byte, pattern string) {
+	value, bitCount := uint64(0), uint(0)
 	for i := range len(pattern) {
-		if pattern[i] == 'x' {
-			w.WriteBits(uint64(hexValues[text[i]]), 4)
+		if pattern[i] != 'x' {
+			continue
+		}
+		value |= uint64(hexValues[text[i]]) << (bitCount & 63)
+		bitCount += 4
+		if bitCount == 32 {
+			w.WriteBits(value, bitCount)
+			value, bitCount = 0, 0
 		}
 	}
+	w.WriteBits(value, bitCount)
 }
 
 func (w *Writer) writeDigits(digits []byte) {
