@@ -106,6 +106,12 @@ func runCommand(arguments []string) int {
 	}
 	slog.SetDefault(logger)
 
+	if command.Command() == "replica" {
+		if err := process.RaiseTimerSlack(); err != nil {
+			logger.Warn("continuing with the default timer slack, which costs CPU time", "error", err)
+		}
+	}
+
 	// The first signal starts a graceful shutdown; a second one kills the process.
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	defer stop()

@@ -1,4 +1,4 @@
-// Package process handles the signals of a server process.
+// Package process handles the signals and scheduling settings of a server process.
 package process
 
 import (
