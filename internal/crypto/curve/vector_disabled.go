@@ -7,6 +7,7 @@ import "filippo.io/edwards25519"
 const (
 	isVectorEnabled = false
 	elementPadding  = 0
+	scalarReason    = "the vector backend needs an amd64 build by Go 1.26 with GOEXPERIMENT=simd"
 )
 
 type backend struct{ scalarBackend }

@@ -9,6 +9,8 @@ import (
 
 var isVectorEnabled = archsimd.X86.AVX512()
 
+const scalarReason = "AVX-512 is not available"
+
 // limbVectors is Σ limbs[i]·2^(51·i) in each lane. Limbs are signed.
 type limbVectors [5]archsimd.Int64x8
 

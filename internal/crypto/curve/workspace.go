@@ -110,5 +110,5 @@ func DescribeBackend() string {
 	if isVectorEnabled {
 		return "arithmetic: vector (AVX-512)"
 	}
-	return "arithmetic: scalar"
+	return "arithmetic: scalar (" + scalarReason + ")"
 }
