@@ -136,6 +136,8 @@ func (c *Chain) checkEpochEnd() (hasEnded bool, err error) {
 }
 
 // Run processes the appended blocks until ctx ends, a write fails or the history is forged.
+// If ctx ends while a block waits for a repair, it returns storage.ErrRepairInterrupted,
+// and the caller must open the store and restore the machine again.
 func (c *Chain) Run(ctx context.Context) error {
 	hasEnded, err := c.checkEpochEnd()
 	if err != nil {
@@ -146,6 +148,8 @@ func (c *Chain) Run(ctx context.Context) error {
 		return c.commitBlocks(ctx)
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	unbind := c.config.Store.BindRepairWaits(ctx)
+	defer unbind()
 	hashingEnded := make(chan struct{})
 	group.Go(func() error { return c.sequenceBlocks(ctx, hashingEnded) })
 	group.Go(func() error {

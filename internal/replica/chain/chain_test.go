@@ -36,6 +36,7 @@ type fixture struct {
 	cosigned chan uint64
 	durable  chan uint64
 	result   chan error
+	cancel   context.CancelFunc
 	stop     func()
 	// lastDigest is the parent of the next appended block.
 	lastDigest protocol.Digest
@@ -46,8 +47,12 @@ func startChain(t *testing.T, directory string) *fixture {
 }
 
 func startChainInEpoch(t *testing.T, directory string, membership *protocol.Membership) *fixture {
+	return startChainOnStore(t, assert.RequireValue(storage.Open(directory, slog.New(slog.DiscardHandler), nil)), membership)
+}
+
+func startChainOnStore(t *testing.T, store *storage.Store, membership *protocol.Membership) *fixture {
 	f := &fixture{
-		store:   assert.RequireValue(storage.Open(directory, slog.New(slog.DiscardHandler), nil)),
+		store:   store,
 		applied: make(chan chain.AppliedBlock, 64), cosigned: make(chan uint64, 64), durable: make(chan uint64, 128), result: make(chan error, 1),
 	}
 	machine, last, err := chain.RestoreMachine(identities.Genesis, f.store, func(block chain.AppliedBlock) { f.applied <- block })
@@ -62,6 +67,7 @@ func startChainInEpoch(t *testing.T, directory string, membership *protocol.Memb
 		Cosign:    func(size uint64) { f.cosigned <- size },
 	}, last.Block)
 	ctx, cancel := context.WithCancel(t.Context())
+	f.cancel = cancel
 	go func() { f.result <- f.Run(ctx); close(f.result) }()
 	f.stop = sync.OnceFunc(func() { cancel(); _ = errors.Join(<-f.result, f.store.Close()) })
 	t.Cleanup(f.stop)

@@ -3,12 +3,14 @@ package node
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"sync"
 
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
 	"github.com/purlane/custody/internal/replica/epoch"
+	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/internal/replica/transfer"
 	"github.com/purlane/custody/internal/tlog/epochs"
 )
@@ -57,7 +59,12 @@ func (n *node) runEpoch(ctx context.Context) (transition, error) {
 	}
 	data.appliedHeight = current.GetAppliedHeight()
 	latest := follower.Stop()
-	return transition{latest, <-snapshots}, err
+	snapshot := <-snapshots
+	if errors.Is(err, storage.ErrRepairInterrupted) {
+		// The block is partly applied, so the next epoch starts from the disk.
+		err = n.closeData()
+	}
+	return transition{latest, snapshot}, err
 }
 
 // serveWithoutEpoch answers requests for epoch proofs and receives heartbeats, until

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -15,9 +16,6 @@ const syncWorkerCount = 10
 
 // scanPairs is an idindex.Scanner that reads workerCount ranges at a time.
 func (s *Store) scanPairs(workerCount int, begin, end uint64, visit func(pairs []idindex.Pair, end uint64) error) error {
-	if size := s.GetSize(); end > size {
-		return fmt.Errorf("%w: entries [%d, %d) of a tree of size %d", ErrOutOfRange, begin, end, size)
-	}
 	workers, ctx := errgroup.WithContext(s.ctx)
 	workers.SetLimit(workerCount)
 	// Each worker calls visit once the previous one has closed its channel.
@@ -28,13 +26,8 @@ func (s *Store) scanPairs(workerCount int, begin, end uint64, visit func(pairs [
 		previousVisited, visited := lastVisited, make(chan struct{})
 		lastVisited = visited
 		workers.Go(func() error {
-			pairs := make([]idindex.Pair, 0, rangeEnd-rangeBegin)
-			scan := logScan{ctx: ctx, store: s, peers: s.peers, visitEntry: func(index uint64, entry []byte) {
-				if id := receipt.ParseRequestID(entry); id != nil && rangeBegin <= index && index < rangeEnd {
-					pairs = append(pairs, idindex.Pair{Fingerprint: s.ids.ComputeFingerprint(id), Index: index})
-				}
-			}}
-			if err := scan.scanEntries(rangeBegin, rangeEnd); err != nil {
+			pairs, err := s.readPairs(ctx, rangeBegin, rangeEnd)
+			if err != nil {
 				return err
 			}
 			select {
@@ -42,7 +35,7 @@ func (s *Store) scanPairs(workerCount int, begin, end uint64, visit func(pairs [
 			case <-ctx.Done():
 				return ctx.Err()
 			}
-			err := visit(pairs, rangeEnd)
+			err = visit(pairs, rangeEnd)
 			if err == nil {
 				close(visited)
 			}
@@ -50,6 +43,27 @@ func (s *Store) scanPairs(workerCount int, begin, end uint64, visit func(pairs [
 		})
 	}
 	return errors.Join(workers.Wait(), s.ctx.Err())
+}
+
+// readPairs returns the pairs of all entries [begin, end), or fails.
+func (s *Store) readPairs(ctx context.Context, begin, end uint64) ([]idindex.Pair, error) {
+	pairs, entryCount := make([]idindex.Pair, 0, end-begin), uint64(0)
+	scan := logScan{ctx: ctx, store: s, peers: s.peers, visitEntry: func(index uint64, entry []byte) {
+		if index < begin || index >= end {
+			return
+		}
+		entryCount++
+		if id := receipt.ParseRequestID(entry); id != nil {
+			pairs = append(pairs, idindex.Pair{Fingerprint: s.ids.ComputeFingerprint(id), Index: index})
+		}
+	}}
+	if err := scan.scanEntries(begin, end); err != nil {
+		return nil, err
+	}
+	if entryCount != end-begin {
+		return nil, fmt.Errorf("%w: the log has %d of the entries [%d, %d)", ErrOutOfRange, entryCount, begin, end)
+	}
+	return pairs, nil
 }
 
 func (s *Store) getIndexTreeHead() idindex.TreeHead {

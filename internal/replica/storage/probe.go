@@ -67,8 +67,11 @@ func (s *Store) ResolveProbe(probe *Probe) ([]Match, error) {
 	probe.running.Wait()
 	for {
 		matches, err := s.resolveProbe(probe)
-		if !s.waitForRepair(err) {
-			return matches, err
+		if err == nil {
+			return matches, nil
+		}
+		if err := s.waitForRepair(err); err != nil {
+			return nil, err
 		}
 	}
 }

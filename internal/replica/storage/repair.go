@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"runtime"
@@ -85,9 +86,25 @@ func (s *Store) explainAbsence(height uint64) error {
 	return nil
 }
 
-// waitForRepair reports whether a read that returned err should be repeated.
-func (s *Store) waitForRepair(err error) bool {
-	return errors.Is(err, ErrCorrupt) && s.peers != nil && wait.SleepFor(s.ctx, repairPollInterval) == nil
+// BindRepairWaits makes every lookup that waits for a repair fail with
+// ErrRepairInterrupted once ctx has ended, until the caller calls unbind.
+func (s *Store) BindRepairWaits(ctx context.Context) (unbind func()) {
+	s.repairWaitCtx.Store(&ctx)
+	return func() { s.repairWaitCtx.Store(nil) }
+}
+
+// waitForRepair returns nil if a read that failed with cause should be repeated.
+func (s *Store) waitForRepair(cause error) error {
+	if !errors.Is(cause, ErrCorrupt) || s.peers == nil {
+		return cause
+	}
+	if ctx := s.repairWaitCtx.Load(); ctx != nil && (*ctx).Err() != nil {
+		return fmt.Errorf("%w: %w", ErrRepairInterrupted, cause)
+	}
+	if wait.SleepFor(s.ctx, repairPollInterval) != nil {
+		return cause
+	}
+	return nil
 }
 
 // repairDamage repairs the damaged ranges until the store stops. Each has its own

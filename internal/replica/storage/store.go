@@ -27,6 +27,9 @@ var (
 	// ErrMessageUnavailable reports a block, or a message in it, that this party
 	// has archived or has not fetched yet.
 	ErrMessageUnavailable = errors.New("this party does not hold the message")
+	// ErrRepairInterrupted reports a lookup that BindRepairWaits has ended. The
+	// store is intact, but the block that needed the lookup is only partly applied.
+	ErrRepairInterrupted = errors.New("stopped waiting for a repair")
 	// ErrOutOfRange reports a read of something that the store does not have yet.
 	ErrOutOfRange = errors.New("out of range")
 )
@@ -77,6 +80,8 @@ type Store struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	background sync.WaitGroup
+	// repairWaitCtx, unless nil, also ends the waits for a repair.
+	repairWaitCtx atomic.Pointer[context.Context]
 
 	stopOnce sync.Once
 	failed   chan struct{}
