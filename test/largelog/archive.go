@@ -2,7 +2,9 @@ package largelog
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -41,4 +43,11 @@ func ArchiveMessages(ctx context.Context, directory string, parties protocol.Par
 		})
 	}
 	return archivers.Wait()
+}
+
+// discardMessages archives all blocks that the store in directory permits, and deletes the archive.
+func discardMessages(ctx context.Context, directory string) error {
+	archive := storage.ArchiveOptions{Destination: directory + "-discarded", Before: time.Now().Add(time.Hour)}
+	_, err := storage.ArchiveBlocks(ctx, directory, archive)
+	return errors.Join(err, os.RemoveAll(archive.Destination))
 }

@@ -4,35 +4,37 @@ import (
 	"context"
 	"flag"
 	"fmt"
-	"io"
-	"math/rand/v2"
-	"os"
-	"path/filepath"
+	"net"
+	"net/http"
 	"regexp"
 	"strconv"
 	"sync"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/dev/devnet"
 	"github.com/purlane/custody/internal/dev/loadgen"
 	"github.com/purlane/custody/internal/operator/clusterstatus"
-	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/platform/wait"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 	"github.com/purlane/custody/test/cluster"
 	"github.com/purlane/custody/test/polling"
 )
 
 var (
-	directory       = flag.String("dir", "", "directory that extendlog has extended")
-	oldRequestCount = flag.Uint64("requests", 1, "the value that extendlog was given")
-	hasPayouts      = flag.Bool("payouts", false, "the value that extendlog was given")
+	directory       = flag.String("dir", "", "directory that logtool extend has extended")
+	oldRequestCount = flag.Uint64("requests", 1, "the value that logtool extend was given")
+	hasPayouts      = flag.Bool("payouts", false, "the value that logtool extend was given")
 	requestRate     = flag.Float64("rate", 12000, "requests per second")
 	loadDuration    = flag.Duration("duration", 30*time.Second, "length of the load")
 	roundTrip       = flag.Duration("rtt", 30*time.Millisecond, "round trip between parties")
-	cachedPercent   = flag.Int64("cached", 0, "percentage of the index that stays in the page cache")
+	isCold          = flag.Bool("cold", true, "keep the index and the old entries out of the page cache")
 	bandwidth       = flag.Int("bandwidth", 0, "Mbit/s of each party, or 0 for no limit")
 )
 
@@ -77,48 +79,36 @@ func sendFreshRequests(ctx context.Context, b *testing.B, running *cluster.Clust
 	}
 }
 
-// sendOldRequests sends 1% of the rate as retries, and 1% as conflicts, of random old requests.
-func sendOldRequests(ctx context.Context, sdk *client.Client) *polling.Summary {
-	workload := Workload{KeyCount: devnet.DefaultKeyCount, HasPayouts: *hasPayouts}
-	first, _ := workload.BuildRequest(0)
-	firstIndex := assert.RequireValue(sdk.Sign(ctx, first)).Proof.Index
-	senders := make([]polling.PollFunc, int(*requestRate/50))
-	for i := range senders {
-		senders[i] = func(ctx context.Context) []string {
-			number, isConflict := rand.Uint64N(*oldRequestCount), i%2 == 1
-			request, _ := workload.BuildRequest(number)
-			if isConflict {
-				request.Message = []byte("another message")
-			}
-			signed, err := sdk.Sign(ctx, request)
-			if isConflict && err != nil && client.AsError(err).Code == client.CodeRequestIDConflict || !isConflict && err == nil && signed.Proof.Index == firstIndex+number {
-				return nil
-			}
-			return []string{fmt.Sprintf("conflict: %t, error: %v", isConflict, err)}
-		}
+// insertForkingProxy is a devnet.Options.EditParty.
+func insertForkingProxy(b *testing.B, plan *devnet.PartyPlan) {
+	if !byzantineParties.Contains(plan.ID) {
+		return
 	}
-	return polling.Run(ctx, senders, time.Second, *loadDuration)
+	listener := assert.RequireValue(net.Listen("tcp", plan.Replica.PublicListenAddress))
+	plan.Replica.PublicListenAddress = fmt.Sprintf("127.0.0.1:%d", cluster.ReservePorts(b))
+	proxy := assert.RequireValue(NewForkingProxy(*directory, plan.Genesis, plan.ID, *oldRequestCount/2+1, plan.Replica.PublicListenAddress))
+	server := &http.Server{Handler: proxy}
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = server.Serve(listener) })
+	b.Cleanup(func() {
+		_ = server.Close()
+		serving.Wait()
+	})
 }
 
-// forEachFile visits the files of party 1, which the others share.
-func forEachFile(pattern string, visit func(file *os.File, cachedSize int64)) {
-	for _, path := range assert.RequireValue(filepath.Glob(filepath.Join(*directory, "party-1", "data", "store", pattern))) {
-		if file, err := os.Open(path); err == nil { // A merge may have removed it.
-			visit(file, assert.RequireValue(file.Stat()).Size()**cachedPercent/100)
-			_ = file.Close()
-		}
-	}
+func readMetric(b *testing.B, party *devnet.Party, name string) float64 {
+	metrics := assert.RequireValue(clusterstatus.FetchBody(b.Context(), party.Replica.AdminURL+"/metrics"))
+	sample := regexp.MustCompile(`\ncustody_storage_` + name + ` (\S+)`).FindSubmatch(metrics)
+	return assert.RequireValue(strconv.ParseFloat(string(sample[1]), 64))
 }
 
-// limitPageCache evicts the log once, and keeps evicting the index beyond -cached until ctx ends.
-func limitPageCache(ctx context.Context) {
-	forEachFile("log/*/*.segment", func(file *os.File, _ int64) { _ = durable.DropCache(file, 0) })
-	forEachFile("ids/*.run", func(file *os.File, cachedSize int64) { _, _ = io.CopyN(io.Discard, file, cachedSize) })
-	go func() {
-		for err := ctx.Err(); err == nil; err = wait.SleepFor(ctx, 2*time.Second) {
-			forEachFile("ids/*.run", func(file *os.File, cachedSize int64) { _ = durable.DropCache(file, cachedSize) })
+func waitForFilters(b *testing.B, party *devnet.Party) {
+	cluster.WaitUntil(b, "the filters", func() error {
+		if count := readMetric(b, party, "id_index_unfiltered_runs"); count > 0 {
+			return fmt.Errorf("%.0f runs have none", count)
 		}
-	}()
+		return nil
+	})
 }
 
 // BenchmarkLoad signs with a cold index, while monitors fetch proofs and two
@@ -126,27 +116,47 @@ func limitPageCache(ctx context.Context) {
 func BenchmarkLoad(b *testing.B) {
 	running := startExtendedCluster(b, func(plan *devnet.PartyPlan) { insertForkingProxy(b, plan) })
 	sdk := connectClient(b, running)
-	limitPageCache(b.Context())
+	ctx, stopEvicting := context.WithCancel(b.Context())
+	var evictors errgroup.Group
+	for _, id := range protocol.AllParties.ListMembers() {
+		waitForFilters(b, running.GetParty(id))
+		if *isCold {
+			evictors.Go(func() error { return EvictStore(ctx, storage.GetDirectory(running.GetParty(id).DataDirectory)) })
+		}
+	}
 	time.Sleep(3 * time.Second)
+	party, workload := running.GetParty(syncingParty), Workload{KeyCount: devnet.DefaultKeyCount, HasPayouts: *hasPayouts}
+	readCount, size := readMetric(b, party, "id_index_page_reads_total"), readMetric(b, party, "entries")
 	var tasks sync.WaitGroup
-	for name, run := range map[string]func() *polling.Summary{
-		"old":     func() *polling.Summary { return sendOldRequests(b.Context(), sdk) },
-		"monitor": func() *polling.Summary { return runMonitors(b.Context(), running.Policy, *loadDuration) },
+	for name, run := range map[string]func() (*polling.Summary, error){
+		"old": func() (*polling.Summary, error) {
+			return workload.SendOldRequests(b.Context(), sdk, *oldRequestCount, int(*requestRate/50), *loadDuration)
+		},
+		"monitor": func() (*polling.Summary, error) {
+			return RunMonitors(b.Context(), assert.RequireValue(receipt.ParsePolicy(running.Policy)), *loadDuration)
+		},
 	} {
 		tasks.Go(func() {
-			summary := run()
-			if b.Logf("%s: %s", name, summary); summary.CheckSuccess() != nil {
+			summary := assert.RequireValue(run())
+			b.Logf("%s: %s", name, summary)
+			if summary.CheckSuccess() != nil {
 				b.Fail()
 			}
 		})
 	}
 	sendFreshRequests(b.Context(), b, running, sdk, *loadDuration)
 	tasks.Wait()
+	// Each old request also reads a page, which adds 0.02.
+	b.ReportMetric((readMetric(b, party, "id_index_page_reads_total")-readCount)/(readMetric(b, party, "entries")-size), "index-reads/fresh-request")
 
 	start := time.Now()
 	assert.RequireNoError(b, running.GetParty(syncingParty).Replica.Restart())
 	cluster.WaitUntil(b, "the restart", func() error { return running.CheckParty(b.Context(), syncingParty) })
 	b.ReportMetric(time.Since(start).Seconds(), "restart-s")
+	waitForFilters(b, party)
+	b.ReportMetric(time.Since(start).Seconds(), "filters-s")
+	stopEvicting()
+	assert.RequireNoError(b, evictors.Wait())
 }
 
 // BenchmarkRejoin wipes a party under load, while two of its peers send false stored data.
@@ -169,10 +179,8 @@ func BenchmarkRejoin(b *testing.B) {
 		assert.RequireNoError(b, wait.SleepFor(ctx, 50*time.Millisecond))
 	}
 	b.ReportMetric(time.Since(start).Seconds(), "rejoin-s")
-	metrics := assert.RequireValue(clusterstatus.FetchBody(ctx, party.Replica.AdminURL+"/metrics"))
 	for _, name := range []string{"fetched_bytes_total", "entries"} {
-		sample := regexp.MustCompile(`\ncustody_storage_` + name + ` (\S+)`).FindSubmatch(metrics)
-		b.ReportMetric(assert.RequireValue(strconv.ParseFloat(string(sample[1]), 64)), name)
+		b.ReportMetric(readMetric(b, party, name), name)
 	}
 	// The load continues while the party fetches old messages.
 	time.Sleep(*loadDuration)

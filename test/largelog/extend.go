@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/operator/setup"
+	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/internal/replica/chain"
@@ -34,12 +36,22 @@ type Options struct {
 	RequestsPerEnvelope, EnvelopesPerBlock uint64
 	// EmptyBlockCount blocks without envelopes follow the requests.
 	EmptyBlockCount uint64
-	Logger          *slog.Logger
+	// DiscardsMessages archives the blocks as it goes and deletes the archive, which halves the store.
+	DiscardsMessages bool
+	// Party, unless 0, is the only party whose data directory is used and changed.
+	// Equal stores get equal histories, so each machine can extend its own.
+	Party  protocol.PartyID
+	Logger *slog.Logger
 }
 
-// emptyCertificateInterval is the distance between the empty blocks that have their
-// own finalization. The others are finalized by a descendant.
-const emptyCertificateInterval = 64
+const (
+	// certificateInterval is the distance between the empty or discarded blocks that
+	// have their own finalization. The others are finalized by a descendant.
+	certificateInterval = 64
+	// requestsPerMillisecond advances the time of the blocks more slowly than they are built.
+	requestsPerMillisecond = 4096
+	discardInterval        = 10 * time.Second
+)
 
 // distinctLog skips the lookups of request IDs, which are distinct by construction.
 type distinctLog struct{ *storage.Store }
@@ -87,20 +99,32 @@ func ExtendLog(ctx context.Context, directory string, options Options) (err erro
 	if e.gateway, err = config.LoadGateway(setup.GetConfigPath(filepath.Join(directory, "gateway"), "gateway")); err != nil {
 		return err
 	}
-	source, err := findLongestStore(e.replicas)
+	changed := e.replicas
+	if e.Party != 0 {
+		changed = e.replicas[e.Party-1 : e.Party]
+	}
+	source, err := findLongestStore(changed)
 	if err != nil {
 		return err
 	}
 	if e.store, err = storage.Open(source, e.Logger, nil); err != nil {
 		return err
 	}
-	if err := errors.Join(e.appendBlocks(ctx), e.store.Close()); err != nil {
+	if e.DiscardsMessages {
+		e.EmptyBlockCount += archivableBlockCount
+	}
+	if err := errors.Join(e.appendBlocks(ctx, source), e.store.Close()); err != nil {
 		return err
 	}
-	return cloneStore(e.replicas, source)
+	if e.DiscardsMessages {
+		if err := discardMessages(ctx, source); err != nil {
+			return err
+		}
+	}
+	return cloneStore(changed, source)
 }
 
-func (e *extender) appendBlocks(ctx context.Context) error {
+func (e *extender) appendBlocks(ctx context.Context, storeDirectory string) error {
 	genesis := e.replicas[0].Membership
 	restored, last, err := chain.RestoreMachine(genesis, e.store, func(chain.AppliedBlock) {})
 	if err != nil {
@@ -111,10 +135,25 @@ func (e *extender) appendBlocks(ctx context.Context) error {
 	}
 	stages, ctx := errgroup.WithContext(ctx)
 	planned, stored := make(chan *pendingBlock, 2*runtime.GOMAXPROCS(0)), make(chan *pendingBlock, 4)
-	stages.Go(func() error { return e.planBlocks(ctx, planned) })
+	stages.Go(func() error { return e.planBlocks(ctx, last.Block.TimestampMS, planned) })
 	stages.Go(func() error { return e.storeBlocks(ctx, last.Block, planned, stored) })
-	stages.Go(func() error { return e.applyBlocks(stored) })
-	return stages.Wait()
+	discarding, stopDiscarding := context.WithCancel(ctx)
+	stages.Go(func() error {
+		defer stopDiscarding()
+		return e.applyBlocks(stored)
+	})
+	stages.Go(func() (err error) {
+		for e.DiscardsMessages && err == nil && wait.SleepFor(discarding, discardInterval) == nil {
+			err = discardMessages(ctx, storeDirectory)
+		}
+		return err
+	})
+	if err := stages.Wait(); err != nil {
+		return err
+	}
+	size, root := e.store.GetTreeHead()
+	e.Logger.Info("extended the log", "height", e.store.GetHeight(), "tree_size", size, "root", fmt.Sprintf("%x", root))
+	return nil
 }
 
 func sendBlock(ctx context.Context, destination chan<- *pendingBlock, next *pendingBlock) error {
@@ -126,12 +165,13 @@ func sendBlock(ctx context.Context, destination chan<- *pendingBlock, next *pend
 	}
 }
 
-func (e *extender) planBlocks(ctx context.Context, planned chan<- *pendingBlock) error {
+func (e *extender) planBlocks(ctx context.Context, parentTimeMS uint64, planned chan<- *pendingBlock) error {
 	defer close(planned)
 	requestsPerBlock := e.RequestsPerEnvelope * e.EnvelopesPerBlock
 	blockCount := (e.RequestCount+requestsPerBlock-1)/requestsPerBlock + e.EmptyBlockCount
 	for i := range blockCount {
-		next := &pendingBlock{block: protocol.Block{TimestampMS: uint64(time.Now().UnixMilli())}, isLast: i == blockCount-1, prepared: make(chan error, 1)}
+		timestampMS := parentTimeMS + min(i*requestsPerBlock, e.RequestCount)/requestsPerMillisecond
+		next := &pendingBlock{block: protocol.Block{TimestampMS: timestampMS}, isLast: i == blockCount-1, prepared: make(chan error, 1)}
 		go func() {
 			next.prepared <- e.prepareEnvelopes(next, e.FirstNumber+i*requestsPerBlock, e.FirstNumber+min((i+1)*requestsPerBlock, e.RequestCount))
 		}()
@@ -175,7 +215,7 @@ func (e *extender) storeBlocks(ctx context.Context, parent *protocol.Block, plan
 			encoded = append(encoded, prepared.Envelope.Frame)
 		}
 		finalized := protocol.FinalizedBlock{Block: block}
-		if len(encoded) > 0 || next.isLast || block.Height%emptyCertificateInterval == 0 {
+		if len(encoded) > 0 && !e.DiscardsMessages || next.isLast || block.Height%certificateInterval == 0 {
 			finalized.Certificate = e.signFinalization(clusterID, block)
 		}
 		if err := errors.Join(e.store.AppendBlock(finalized, encoded), sendBlock(ctx, stored, next)); err != nil {
@@ -196,6 +236,16 @@ func (e *extender) signFinalization(clusterID protocol.Digest, block *protocol.B
 }
 
 func (e *extender) applyBlocks(stored <-chan *pendingBlock) error {
+	// The tree is hashed by its first reader, which need not delay the next block.
+	appended := make(chan struct{}, 1)
+	var hasher sync.WaitGroup
+	hasher.Go(func() {
+		for range appended {
+			e.store.GetTreeHead()
+		}
+	})
+	defer hasher.Wait()
+	defer close(appended)
 	reports := rate.Sometimes{Interval: 30 * time.Second}
 	for next := range stored {
 		outcomes, err := e.machine.Apply(&next.block, next.envelopes)
@@ -207,6 +257,7 @@ func (e *extender) applyBlocks(stored <-chan *pendingBlock) error {
 				return fmt.Errorf("block %d has an envelope that was not logged: %v", next.block.Height, outcome.Refusals)
 			}
 		}
+		wait.SendSignal(appended)
 		e.store.SaveSnapshotIfDue(next.block.Height, e.machine.MarshalSnapshot)
 		reports.Do(func() {
 			e.Logger.Info("extending the log", "height", next.block.Height, "tree_size", e.store.GetSize())

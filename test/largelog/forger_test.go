@@ -23,8 +23,6 @@ import (
 
 const syncingParty protocol.PartyID = 7
 
-var byzantineParties = protocol.NewPartySet(1, 2)
-
 // storeForger alters what byzantineParties send to syncingParty on the store lane.
 // They offer the same false snapshots, and change one byte in each response that
 // has snapshot bytes, entries and salts, attachments or blocks.

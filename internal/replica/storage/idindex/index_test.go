@@ -240,3 +240,16 @@ func TestOpenTruncatesToLastTreeHeadWithinLog(t *testing.T) {
 		t.Error("Insert accepted a pair below the end")
 	}
 }
+
+func TestScrubWritesDamagedManifestAgain(t *testing.T) {
+	directory, log := t.TempDir(), new(testLog)
+	index := openTestIndex(t, directory)
+	log.insertRandomPairs(t, index, rand.New(rand.NewPCG(17, 18)), 100)
+	flushIndex(t, index)
+	assert.RequireNoError(t, os.Truncate(filepath.Join(directory, manifestName), 50))
+	if err := index.Scrub(t.Context(), func(int) error { return nil }); !errors.Is(err, durable.ErrCorrupt) {
+		t.Fatalf("Scrub returned %v, expected ErrCorrupt", err)
+	}
+	assert.RequireNoError(t, index.Close())
+	assert.RequireNoError(t, log.searchAllPairs(t, openTestIndex(t, directory)))
+}

@@ -179,6 +179,18 @@ func (x *Index) Clear() error {
 	return x.truncateRuns(0)
 }
 
+// scrubManifest writes a damaged manifest again, because a start without it indexes
+// the whole log. It still returns the corruption.
+func (x *Index) scrubManifest() error {
+	x.manifestMutex.Lock()
+	defer x.manifestMutex.Unlock()
+	_, err := durable.ReadDocument(filepath.Join(x.directory, manifestName), manifestFormat)
+	if errors.Is(err, durable.ErrCorrupt) {
+		x.checkWrite(x.writeManifest(x.runs))
+	}
+	return err
+}
+
 func (x *Index) writeManifest(runs []*run) error {
 	x.mutex.RLock()
 	treeHeads := x.treeHeads

@@ -13,9 +13,12 @@ import (
 // repair sorts in memory.
 const sortBufferFactor = 32
 
-// Scrub verifies every page and filter, and returns the first corruption. It calls
+// Scrub verifies the manifest and every page and filter, and returns the first corruption. It calls
 // throttle with the size of each page and shard.
 func (x *Index) Scrub(ctx context.Context, throttle func(byteCount int) error) error {
+	if err := x.scrubManifest(); err != nil {
+		return err
+	}
 	for _, listed := range x.listRuns() {
 		err := x.scrubRun(ctx, listed, throttle)
 		if listed.isClosed.Load() {
