@@ -39,6 +39,8 @@ the time of that decision, and a later one may replace it. The [documentation](.
 
 - [Storage layout](storage-layout.md)
 - [A log for years](long-log.md)
+- [Keeping the request ID index complete](index-completeness.md)
+- [A test disk that loses unsynced writes](power-loss-tests.md)
 - [Request ID index](id-index.md)
 - [What the log publishes](log-contents.md)
 - [Serving proofs from a billion entries](proof-serving.md)

@@ -121,6 +121,13 @@ groups:
         annotations:
           summary: "Less than a tenth of the disk of {{ $labels.instance }} is free."
           runbook: a-filling-disk
+      - alert: CustodyIndexFiltersExceedMemory
+        expr: custody_storage_id_index_unfiltered_runs > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The filters of the request ID index exceed half the memory of {{ $labels.instance }}, so requests wait for its disk."
+          runbook: sizing
       - alert: CustodyStoreDamaged
         expr: custody_storage_damaged_ranges > 0 or increase(custody_storage_repairs_total[1d]) > 0
         labels: {severity: warning}

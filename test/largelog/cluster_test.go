@@ -63,7 +63,8 @@ func TestLongHistory(t *testing.T) {
 	_ = t.Run("old requests", history.checkOldRequests) &&
 		t.Run("snapshot sync from two Byzantine and two damaged peers", history.checkSnapshotSync) &&
 		t.Run("scrubbing", history.checkScrubbing) &&
-		t.Run("archiving", history.checkArchiving)
+		t.Run("archiving", history.checkArchiving) &&
+		t.Run("archiving after a rebuild", history.checkArchivingAfterRebuild)
 }
 
 func (h *longHistory) newStoreCommand(t *testing.T, id protocol.PartyID, arguments ...string) cluster.Command {
@@ -125,10 +126,14 @@ func waitForLogLine(t testing.TB, pattern string, parties ...*devnet.Party) {
 func waitForStorageStatus(t testing.TB, party *devnet.Party, expected status.Storage) {
 	cluster.WaitUntil(t, "the storage status of "+party.ID.String(), func() error {
 		report, err := clusterstatus.FetchReport(t.Context(), party.PublicURL, party.ID)
-		if err == nil && report.Storage != expected {
-			err = fmt.Errorf("it is %+v, expected %+v", report.Storage, expected)
+		if err != nil {
+			return err
 		}
-		return err
+		expected.IndexedEntryCount = report.TreeSize
+		if report.Storage != expected {
+			return fmt.Errorf("it is %+v, expected %+v", report.Storage, expected)
+		}
+		return nil
 	})
 }
 
@@ -182,10 +187,14 @@ func (h *longHistory) checkScrubbing(t *testing.T) {
 	h.WaitForParties(t, protocol.AllParties)
 }
 
-func (h *longHistory) checkArchiving(t *testing.T) {
+func (h *longHistory) newArchiveCommand(t *testing.T, id protocol.PartyID) cluster.Command {
 	tomorrow := time.Now().UTC().AddDate(0, 0, 1).Format(time.DateOnly)
+	return h.newStoreCommand(t, id, "archive", "--before", tomorrow, "--to", t.TempDir())
+}
+
+func (h *longHistory) checkArchiving(t *testing.T) {
 	for _, id := range protocol.AllParties.ListMembers() {
-		archive := h.newStoreCommand(t, id, "archive", "--before", tomorrow, "--to", t.TempDir())
+		archive := h.newArchiveCommand(t, id)
 		if id == 1 { // Its peers still hold the block.
 			h.flipBit(t, id, "chain/00000000.segment")
 			archive.RequireFailure(t, "repeat this command")
@@ -209,4 +218,19 @@ func (h *longHistory) checkArchiving(t *testing.T) {
 	// The signer recovers its shares from dealings whose blocks are archived.
 	assert.RequireNoError(t, party.Start())
 	h.WaitForParties(t, protocol.AllParties)
+}
+
+// No peer can supply the first segment.
+func (h *longHistory) checkArchivingAfterRebuild(t *testing.T) {
+	party := h.GetParty(syncingParty)
+	wipeParty(t, party)
+	assert.RequireNoError(t, party.Start())
+	waitForLogLine(t, "cannot fetch old blocks yet.*fetch block 65535.*store archive", party)
+	output := h.newArchiveCommand(t, party.ID).RequireSuccess(t)
+	for _, expected := range []string{"last archived block: 65535", "that its archive lacks: 65535", "nothing further was moved: peers may still need"} {
+		if !strings.Contains(output, expected) {
+			t.Errorf("the output is %q, expected it to contain %q", output, expected)
+		}
+	}
+	waitForStorageStatus(t, party, status.Storage{ArchivedHeight: 65535})
 }

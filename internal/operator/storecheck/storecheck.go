@@ -118,7 +118,7 @@ func checkRequestID(store *storage.Store, index uint64, entry []byte) error {
 	}
 	indexed, found, err := store.FindRequest(requestID)
 	if err == nil && (!found || indexed != index) {
-		err = fmt.Errorf("the request ID index does not map %q to entry %d", requestID, index)
+		err = fmt.Errorf("the request ID index does not map %q to entry %d; delete store/ids, which the next start builds again", requestID, index)
 	}
 	return err
 }
