@@ -28,6 +28,7 @@ func (s *Service) FetchEnvelopes(ctx context.Context, locations []protocol.Envel
 		}
 		return complete, nil
 	})
+	s.recordEnvelopes(envelopes)
 	return envelopes, err
 }
 

@@ -40,6 +40,6 @@ func (s *Service) WaitUntilNear(ctx context.Context, store *storage.Store) bool 
 func (s *Service) isPeerNear(ctx context.Context, store *storage.Store, peer protocol.PartyID) bool {
 	response, err := s.fetchFromPeer(ctx, peer, &wire.StoreRequest{Body: &wire.StoreRequest_ListSnapshots{ListSnapshots: true}})
 	return err == nil && !slices.ContainsFunc(response.Snapshots, func(offer *wire.SnapshotOffer) bool {
-		return isFarAhead(offer.Height, offer.TreeSize, store)
+		return s.isFarAhead(offer.Height, offer.TreeSize, store)
 	})
 }

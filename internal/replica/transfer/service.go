@@ -44,6 +44,10 @@ type Service struct {
 	peers [protocol.PartyCount + 1]peer
 	// usualLatency is the moving average of the responses that ended a fetch.
 	usualLatency time.Duration
+	// fetchedFrameBytes and fetchedRequestCount are decaying sums over the recent ranges.
+	fetchedFrameBytes, fetchedRequestCount float64
+	// isPending is true while this party is not a member yet.
+	isPending bool
 	// connected is closed and replaced whenever a connection begins.
 	connected chan struct{}
 }
@@ -73,6 +77,9 @@ func New(logger *slog.Logger, registerer prometheus.Registerer) *Service {
 // that is open when one epoch ends continues with the peers of the next.
 func (s *Service) Connect(ctx context.Context, peers Peers) {
 	s.membership.Store(peers.Membership)
+	s.mutex.Lock()
+	s.isPending = peers.Self == 0
+	s.mutex.Unlock()
 	var dialers sync.WaitGroup
 	for _, party := range protocol.AllParties.ListMembers() {
 		if party == peers.Self {

@@ -16,10 +16,12 @@ import (
 )
 
 const (
-	// A party takes a snapshot that is this many entries ahead of its store, or
-	// storage.RetainedBlockCount blocks. A smaller distance is quicker to replay.
+	// A snapshot that is fewer entries ahead than this saves less time than its restart takes.
 	minSnapshotEntryDistance = 1 << 20
-	offerPollInterval        = time.Second
+	// maxReplayBytes is the size of a request in its envelope's frame up to which replaying
+	// blocks is as fast. A snapshot needs the entries, which take about half of that.
+	maxReplayBytes    = 160
+	offerPollInterval = time.Second
 )
 
 // offerTally holds the snapshots that each party last offered.
@@ -50,10 +52,32 @@ func (t *offerTally) recordOffers(party protocol.PartyID, received []*wire.Snaps
 	return agreed
 }
 
-// isFarAhead reports whether installing a snapshot is quicker than replaying the blocks up to it.
-func isFarAhead(height, treeSize uint64, store *storage.Store) bool {
+// isFarAhead reports whether installing a snapshot is quicker than replaying the blocks
+// up to it, or whether the peers may have archived those.
+func (s *Service) isFarAhead(height, treeSize uint64, store *storage.Store) bool {
 	ownHeight := store.GetHeight()
-	return height > ownHeight && (height >= ownHeight+storage.RetainedBlockCount || treeSize >= store.GetSize()+minSnapshotEntryDistance)
+	if height >= ownHeight+storage.RetainedBlockCount {
+		return true
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// A pending member cannot replay blocks.
+	isReplaySlower := s.isPending || s.fetchedFrameBytes > maxReplayBytes*s.fetchedRequestCount
+	return isReplaySlower && height > ownHeight && treeSize >= store.GetSize()+minSnapshotEntryDistance
+}
+
+// recordEnvelopes keeps a moving average of the size of the requests that are replayed.
+func (s *Service) recordEnvelopes(envelopes []*protocol.Envelope) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.fetchedFrameBytes -= s.fetchedFrameBytes / 64
+	s.fetchedRequestCount -= s.fetchedRequestCount / 64
+	for _, envelope := range envelopes {
+		if envelope.Kind == protocol.KindRequests {
+			s.fetchedFrameBytes += float64(len(envelope.Frame))
+			s.fetchedRequestCount += float64(len(envelope.Requests))
+		}
+	}
 }
 
 // WaitForSnapshot returns a snapshot that three parties offer and that is far
@@ -91,7 +115,7 @@ func (s *Service) pollSnapshots(ctx context.Context, store *storage.Store, peer 
 		return nil
 	}
 	agreed := tally.recordOffers(peer, response.Snapshots)
-	if !isFarAhead(agreed.Height, agreed.TreeSize, store) {
+	if !s.isFarAhead(agreed.Height, agreed.TreeSize, store) {
 		return nil
 	}
 	snapshot, err := s.fetchSnapshot(ctx, peer, agreed)

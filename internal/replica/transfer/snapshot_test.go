@@ -57,3 +57,24 @@ func TestSnapshotMustMatchAgreedDigest(t *testing.T) {
 	_, err = client.fetchSnapshot(t.Context(), 2, agreed)
 	assert.CheckErrorText(t, err, "the snapshot has digest")
 }
+
+func TestSnapshotIsTakenOnlyIfItIsFaster(t *testing.T) {
+	store := newTestStore(t, 0)
+	for _, c := range []struct {
+		requestBytes     int
+		height, treeSize uint64
+		expected         bool
+	}{
+		{0, 9000, 2 * minSnapshotEntryDistance, false},
+		{80, 9000, 2 * minSnapshotEntryDistance, false},
+		{300, 9000, 2 * minSnapshotEntryDistance, true},
+		{300, 9000, minSnapshotEntryDistance / 2, false},
+		{80, storage.RetainedBlockCount, 100, true},
+	} {
+		service := New(discardLogger, nil)
+		service.recordEnvelopes([]*protocol.Envelope{{Kind: protocol.KindRequests, Frame: make([]byte, 10*c.requestBytes), Requests: make([]protocol.Request, 10)}})
+		if actual := service.isFarAhead(c.height, c.treeSize, store); actual != c.expected {
+			t.Errorf("isFarAhead is %t for %+v", actual, c)
+		}
+	}
+}
