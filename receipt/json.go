@@ -33,10 +33,26 @@ func (r *Receipt) AppendJSON(dst []byte) []byte {
 // MarshalJSON implements json.Marshaler.
 func (r Receipt) MarshalJSON() ([]byte, error) { return r.AppendJSON(nil), nil }
 
+// skipPlainWords advances offset over the 8-byte words of text that have no control
+// character, quote or backslash. Most of a receipt is base64, which has none.
+func skipPlainWords[Text string | []byte](text Text, offset int) int {
+	const ones, highBits = 0x0101010101010101, 0x8080808080808080
+	for ; offset+8 <= len(text); offset += 8 {
+		next := text[offset : offset+8]
+		word := uint64(next[0]) | uint64(next[1])<<8 | uint64(next[2])<<16 | uint64(next[3])<<24 |
+			uint64(next[4])<<32 | uint64(next[5])<<40 | uint64(next[6])<<48 | uint64(next[7])<<56
+		// A subtraction sets the high bit of an ASCII byte only if some byte is below its operand.
+		if ((word-ones*' ')|((word^(ones*'"'))-ones)|((word^(ones*'\\'))-ones))&^word&highBits != 0 {
+			break
+		}
+	}
+	return offset
+}
+
 // appendEscaped appends the UTF-8 text as the content of a JSON string.
 func appendEscaped[Text string | []byte](dst []byte, text Text) []byte {
 	start := 0
-	for i := range len(text) {
+	for i := skipPlainWords(text, 0); i < len(text); i++ {
 		character := text[i]
 		if character >= ' ' && character != '"' && character != '\\' {
 			continue
@@ -53,6 +69,7 @@ func appendEscaped[Text string | []byte](dst []byte, text Text) []byte {
 		default:
 			dst = append(dst, '\\', character)
 		}
+		i = skipPlainWords(text, start) - 1
 	}
 	return append(dst, text[start:]...)
 }
@@ -169,17 +186,19 @@ func cutString(data []byte) (value, rest []byte, err error) {
 		return nil, nil, errors.New("expected a string")
 	}
 	hasNewline, hasOtherEscape := false, false
-	for i := 1; i < len(data); i++ {
+	for i := skipPlainWords(data, 1); i < len(data); i++ {
 		switch character := data[i]; {
 		case character > '"' && character != '\\':
 		case character < ' ':
 			return nil, nil, errors.New("string contains a control character")
 		case character == '\\':
-			if i++; i < len(data) && data[i] == 'n' {
+			i++
+			if i < len(data) && data[i] == 'n' {
 				hasNewline = true
 			} else {
 				hasOtherEscape = true
 			}
+			i = skipPlainWords(data, i+1) - 1
 		case character == '"' && hasOtherEscape:
 			var text string
 			err := json.Unmarshal(data[:i+1], &text)

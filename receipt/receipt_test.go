@@ -3,6 +3,7 @@ package receipt_test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -255,5 +256,24 @@ func BenchmarkReceipt(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestEveryCharacterIsEscapedAtEveryOffset(t *testing.T) {
+	original := newFixture(t).view.CreateReceipt(299)
+	for character := range rune(0x100) {
+		for offset := range 17 {
+			original.KeyID = strings.Repeat("a", offset) + string(character) + strings.Repeat("é", 8) + string(character)
+			var plain plainReceipt
+			var decoded receipt.Receipt
+			text := original.AppendJSON(nil)
+			if err := errors.Join(json.Unmarshal(text, &plain), decoded.UnmarshalJSON(text)); err != nil || plain.KeyID != original.KeyID || decoded.KeyID != original.KeyID {
+				t.Fatalf("key_id %q is decoded as %q and %q, with error %v", original.KeyID, plain.KeyID, decoded.KeyID, err)
+			}
+			unescaped := bytes.Replace(text, []byte(`"key_id":"`), []byte(`"key_id":"`+strings.Repeat("a", offset)+string(character)+"zzzzzzzz"), 1)
+			if isValid := json.Valid(unescaped); isValid != (decoded.UnmarshalJSON(unescaped) == nil) {
+				t.Fatalf("the parsers disagree on the unescaped character %q at offset %d", character, offset)
+			}
+		}
 	}
 }

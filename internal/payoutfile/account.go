@@ -56,7 +56,6 @@ const (
 var (
 	// damagedIBANSyntax admits the look-alikes of 0 and 1 in one check digit.
 	damagedIBANSyntax = regexp.MustCompile(`^\pL{2}(\p{Nd}[\p{Nd}OIL*•#?]|[OIL]\p{Nd}|[*•#?]{2})`)
-	ibanSyntax        = regexp.MustCompile(`^[A-Z]{2}\d{2}[A-Z\d]+$`)
 )
 
 // splitAccount returns the groups of letters, digits and mask characters of text,
@@ -74,9 +73,11 @@ func splitAccount(text string) []string {
 
 func hasDigit(text string) bool { return strings.ContainsFunc(text, unicode.IsDigit) }
 
-// checkIBAN requires compact to consist of joined groups of splitAccount.
+// checkIBAN requires compact to have at least four bytes.
 func checkIBAN(compact string) error {
-	if !ibanSyntax.MatchString(compact) {
+	isLetter := func(r rune) bool { return 'A' <= r && r <= 'Z' }
+	isOther := func(r rune) bool { return !isLetter(r) && (r < '0' || r > '9') }
+	if strings.ContainsFunc(compact, isOther) || strings.ContainsFunc(compact[2:4], isLetter) {
 		return fmt.Errorf("%+.64q is a damaged IBAN: expected two letters A-Z, two check digits, and then only such letters and digits", compact)
 	}
 	switch expected := ibanLengths[compact[:2]]; {

@@ -182,6 +182,9 @@ func (r *csvReader) readRow() (row, error) {
 		if column, err := r.checkCells(cells); err != nil {
 			return row{}, &RowError{Line: result.line, Column: column, Cause: err}
 		}
+		for _, cell := range cells {
+			result.size += len(cell) + 1
+		}
 		for f, column := range r.columns {
 			if column > 0 {
 				result.values[f] = cells[column-1]

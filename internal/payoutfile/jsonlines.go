@@ -39,7 +39,7 @@ func (r *jsonReader) parseObject(line []byte) (row, error) {
 	if line[0] != '{' {
 		return row{}, &RowError{Line: r.line, Cause: errors.New("expected one JSON object a line")}
 	}
-	result := row{line: r.line}
+	result := row{line: r.line, size: len(line)}
 	var isPresent [fieldCount]bool
 	decoder := json.NewDecoder(bytes.NewReader(line))
 	if _, err := decoder.Token(); err != nil {

@@ -1,8 +1,11 @@
 package payoutfile
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/purlane/custody/test/assert"
 )
 
 const (
@@ -123,5 +126,19 @@ func TestIgnoredColumnIsNeitherCheckedNorSigned(t *testing.T) {
 		if _, _, err := readMessages(t, text, append(names[:i:i], names[i+1:]...)...); err == nil {
 			t.Errorf("the file is accepted although %q is not ignored", name)
 		}
+	}
+}
+
+func BenchmarkValidateRows(b *testing.B) {
+	const rowCount = 15_000
+	var text strings.Builder
+	text.WriteString(addColumns("account,executing_bank,pay_by,Invoice"))
+	for i := range rowCount {
+		fmt.Fprintf(&text, "%036d,key-%d,%d.50,EUR,Merchant %[2]d GmbH,Settlement %[1]d,%[4]s,BANKDEFF,2040-01-15,INV-%[1]d\n", i, i%2000, i%5000, germanIBAN)
+	}
+	for b.Loop() {
+		rows := assert.RequireValue(newSpool(b.TempDir()))
+		assert.RequireValue(validateRows(b.Context(), strings.NewReader(text.String()), ReadOptions{}, rows))
+		assert.RequireNoError(b, rows.file.Close())
 	}
 }

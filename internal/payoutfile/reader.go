@@ -52,7 +52,9 @@ func checkFormat(start []byte) error {
 
 // row is one record of a file, not yet validated.
 type row struct {
-	line   int
+	line int
+	// size is the length of the record in bytes.
+	size   int
 	values [fieldCount]string
 	// unsigned omits the ignored columns.
 	unsigned []unsignedCell
@@ -64,7 +66,7 @@ type row struct {
 
 func (r *row) addUnsigned(column *unsignedColumn, value string) {
 	if column.role != roleIgnored {
-		r.unsigned = append(r.unsigned, unsignedCell{column, value})
+		r.unsigned = append(r.unsigned, unsignedCell{column: column, value: strings.TrimSpace(value)})
 	}
 }
 

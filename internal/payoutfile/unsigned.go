@@ -55,7 +55,7 @@ var (
 		roleStop:     regexp.MustCompile(`^(is ?)?(` + stopWords + `)( ?(at|on|date|flag))?$`),
 	}
 
-	stopValueSyntax   = regexp.MustCompile(`^(` + stopWords + `)$|\b(do not|don t) pay\b`)
+	stopValueSyntax   = regexp.MustCompile(`^(` + stopWords + `)$`)
 	stopWordSyntax    = regexp.MustCompile(`\b(` + stopWords + `)\b|^in$`)
 	scaleValueSyntax  = regexp.MustCompile(`^(in )?(` + scaleWords + `)$`)
 	scaleTitleSyntax  = regexp.MustCompile(`\bin (\w+ )?(` + scaleWords + `)\b`)
@@ -84,6 +84,8 @@ type unsignedColumn struct {
 type unsignedCell struct {
 	column *unsignedColumn
 	value  string
+	// err is the result of checkValue.
+	err error
 }
 
 func (c *unsignedColumn) formatHint() string {
@@ -139,13 +141,11 @@ func (c *unsignedColumn) checkValue(value string, next *row, account string) err
 	switch {
 	case c.role == roleBankCode && !isFalse && account != "" && !isIBAN(account) && !strings.Contains(foldName(account), foldName(value)):
 		return fmt.Errorf("the bank code %.40q would not be signed, and the account %.40q means nothing without it; write both in the account column, or use the IBAN", value, account)
-	case stopValueSyntax.MatchString(words), c.role == roleStatus && stopWordSyntax.MatchString(words),
+	case stopValueSyntax.MatchString(words), strings.Contains(words, "do not pay"), strings.Contains(words, "don t pay"), c.role == roleStatus && stopWordSyntax.MatchString(words),
 		c.role == roleApproval && isFalse, c.role == roleStop && !isFalse:
 		return fmt.Errorf("%.40q in the column %.64q marks the row as not to be paid, or as incoming money; delete the row", value, c.name)
 	case scaleValueSyntax.MatchString(words):
 		return fmt.Errorf("%.40q in the column %.64q is a unit, but an amount must be in whole units of its currency", value, c.name)
-	case c.role == roleStatus:
-		return c.checkStatus(value, next.line)
 	}
 	return nil
 }

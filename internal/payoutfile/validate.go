@@ -2,16 +2,16 @@ package payoutfile
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"io"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/platform/parallel"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -51,16 +51,18 @@ func validateRows(ctx context.Context, input io.Reader, options ReadOptions, row
 	}
 	v := validator{layout: reader.getLayout(), rows: rows, checkPayout: options.CheckPayout}
 	v.amounts = amountParser{separator: options.DecimalSeparator, isPointDefault: v.layout.isStandard}
+	tasks, newAmounts := parallel.NewOrdered(v.addRows), v.amounts
 	for err == nil {
-		var next row
-		next, err = reader.readRow()
-		if problem, isRowError := errors.AsType[*RowError](err); isRowError {
-			v.problems.addError(problem)
-			err = ctx.Err()
-		} else if err == nil {
-			err = errors.Join(v.validateRow(&next), ctx.Err())
-		}
+		var chunk []checkedRow
+		chunk, err = readChunk(reader)
+		err = cmp.Or(tasks.StartTask(func() []checkedRow {
+			for i := range chunk {
+				chunk[i].checkFields(newAmounts, rows.seed)
+			}
+			return chunk
+		}), ctx.Err(), err)
 	}
+	err = cmp.Or(tasks.Wait(), err)
 	switch {
 	case !errors.Is(err, io.EOF):
 		return nil, errors.Join(v.problems.getError(), err)
@@ -75,72 +77,70 @@ func validateRows(ctx context.Context, input io.Reader, options ReadOptions, row
 	return &v.summary, options.checkControlTotals(&v.summary)
 }
 
-// validateRow returns an error only if validation cannot continue.
-func (v *validator) validateRow(next *row) error {
+func (v *validator) addRows(chunk []checkedRow) error {
+	for i := range chunk {
+		if err := v.addRow(&chunk[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addRow makes the checks that depend on earlier rows. It returns an error only if
+// validation cannot continue.
+func (v *validator) addRow(next *checkedRow) error {
 	v.summary.RowCount++
 	if v.summary.RowCount > MaxRows {
 		return fmt.Errorf("file has more than %d rows; split it", MaxRows)
 	}
-	parsed, errs := parsePayout(next, &v.amounts)
-	if errs != ([fieldCount]error{}) {
-		for f, err := range errs {
+	if next.readErr != nil {
+		v.problems.addError(next.readErr)
+		return nil
+	}
+	if (next.amounts.usedPointDefault || next.amounts.hasDecimalComma) && next.amounts != v.amounts {
+		next.checkFields(v.amounts, v.rows.seed)
+		v.amounts = next.amounts
+	}
+	if next.fieldErrs != ([fieldCount]error{}) {
+		for f, err := range next.fieldErrs {
 			if err != nil {
 				v.problems.addError(v.layout.newFieldError(next.line, field(f), err))
 			}
 		}
 		return nil
 	}
-	unsignedHash := v.checkUnsigned(next, parsed.Account)
-	message, err := parsed.BuildMessage()
-	if err != nil {
-		return &RowError{Line: next.line, Cause: err}
+	if next.messageErr != nil {
+		return &RowError{Line: next.line, Cause: next.messageErr}
 	}
-	request := client.Request{RequestID: parsed.RequestID, KeyID: parsed.KeyID, Message: message}
-	if len(request.Message) > client.MaxMessageSize {
-		longest := fieldReference
-		for f := range fieldCount {
-			if len(next.values[f]) > len(next.values[longest]) {
-				longest = f
-			}
+	for _, cell := range next.unsigned {
+		if cell.err == nil && cell.column.role == roleStatus {
+			cell.err = cell.column.checkStatus(cell.value, next.line)
 		}
-		v.problems.addError(v.layout.newFieldError(next.line, longest, fmt.Errorf("message would have %d bytes, the limit is %d", len(request.Message), client.MaxMessageSize)))
-		return nil
+		if cell.err != nil {
+			v.problems.addError(&RowError{Line: next.line, Column: cell.column.position, Cause: fmt.Errorf("%w; %s", cell.err, cell.column.formatHint())})
+		}
 	}
-	earlier, err := v.rows.addRow(spooledRow{Request: request, line: next.line, unsignedHash: unsignedHash})
+	request := client.Request{RequestID: next.payout.RequestID, KeyID: next.payout.KeyID, Message: next.message}
+	earlier, err := v.rows.addRow(spooledRow{Request: request, line: next.line, unsignedHash: next.unsignedHash})
 	switch {
 	case err != nil:
 		return err
 	case earlier == nil:
-		v.summary.addPayout(&parsed)
+		v.summary.addPayout(&next.payout)
 		if v.checkPayout != nil {
-			if err := v.checkPayout(new(parsed)); err != nil {
+			if err := v.checkPayout(new(next.payout)); err != nil {
 				v.problems.addError(&RowError{Line: next.line, Cause: err})
 			}
 		}
 	case !earlier.hasContent(request.KeyID, request.Message):
 		v.problems.addError(v.layout.newFieldError(next.line, fieldRequestID, fmt.Errorf("%q is also on line %d, with different content", request.RequestID, earlier.line)))
-	case earlier.unsignedHash != unsignedHash:
+	case earlier.unsignedHash != next.unsignedHash:
 		v.problems.addError(v.layout.newFieldError(next.line, fieldRequestID, fmt.Errorf("%q is also on line %d, and the rows differ in a column that is not signed, so only one of them would be paid; "+
 			"give each payout its own ID or, if the column has no bearing on the payment, pass --ignore-column", request.RequestID, earlier.line)))
 	default:
 		v.summary.RepeatedRowCount++
 	}
 	return nil
-}
-
-// checkUnsigned records the problems of the row's unsigned cells, and returns a
-// hash of the cells that does not depend on their order.
-func (v *validator) checkUnsigned(next *row, account string) (hash uint64) {
-	for _, cell := range next.unsigned {
-		value := strings.TrimSpace(cell.value)
-		if err := cell.column.checkValue(value, next, account); err != nil {
-			v.problems.addError(&RowError{Line: next.line, Column: cell.column.position, Cause: fmt.Errorf("%w; %s", err, cell.column.formatHint())})
-		}
-		if value != "" {
-			hash += maphash.Comparable(v.rows.seed, unsignedCell{cell.column, value})
-		}
-	}
-	return hash
 }
 
 // PrintMessages validates the payout file at path, then writes the message of

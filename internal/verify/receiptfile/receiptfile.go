@@ -10,11 +10,11 @@ import (
 	"fmt"
 	"io"
 	"regexp"
-	"runtime"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"github.com/purlane/custody/internal/platform/parallel"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -58,7 +58,6 @@ type batch[Inspection any] struct {
 	lines       []Line
 	inspections []Inspection
 	byteCount   int
-	done        chan struct{}
 }
 
 // resultSyntax matches a response of POST /v1/cancel.
@@ -82,7 +81,6 @@ func (l *Line) parseText() error {
 }
 
 func (b *batch[Inspection]) verifyLines(verifier *receipt.Verifier, inspect func(*Line) Inspection) {
-	defer close(b.done)
 	var lines []*Line
 	var receipts []*receipt.Receipt
 	for i := range b.lines {
@@ -116,35 +114,30 @@ func InspectLines[Inspection any](ctx context.Context, verifier *receipt.Verifie
 ) error {
 	// lineOverhead bounds the number of short lines in a batch.
 	const lineOverhead = 512
-	var running []*batch[Inspection]
-	var visitErr error
-	finishOldest := func() {
-		<-running[0].done
-		for i := 0; i < len(running[0].lines) && visitErr == nil; i++ {
-			visitErr = visit(&running[0].lines[i], &running[0].inspections[i])
+	tasks := parallel.NewOrdered(func(verified *batch[Inspection]) error {
+		for i := range verified.lines {
+			if err := visit(&verified.lines[i], &verified.inspections[i]); err != nil {
+				return err
+			}
 		}
-		running[0], running = nil, running[1:]
-	}
+		return nil
+	})
 	current := new(batch[Inspection])
-	startCurrent := func() {
-		if len(running) == 2*runtime.GOMAXPROCS(0) {
-			finishOldest()
-		}
-		current.done = make(chan struct{})
-		go current.verifyLines(verifier, inspect)
-		running, current = append(running, current), new(batch[Inspection])
+	startCurrent := func() error {
+		started := current
+		current = new(batch[Inspection])
+		return tasks.StartTask(func() *batch[Inspection] {
+			started.verifyLines(verifier, inspect)
+			return started
+		})
 	}
 	err := ScanLines(input, func(lineNumber int, text []byte) error {
 		current.lines = append(current.lines, Line{Number: lineNumber, text: bytes.Clone(text)})
 		current.byteCount += len(text) + lineOverhead
-		if current.byteCount >= batchSize {
-			startCurrent()
+		if current.byteCount < batchSize {
+			return nil
 		}
-		return cmp.Or(visitErr, ctx.Err())
+		return cmp.Or(startCurrent(), ctx.Err())
 	})
-	startCurrent()
-	for len(running) > 0 {
-		finishOldest()
-	}
-	return cmp.Or(err, visitErr)
+	return cmp.Or(err, startCurrent(), tasks.Wait())
 }
