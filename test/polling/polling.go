@@ -65,7 +65,8 @@ func Run(ctx context.Context, clients []PollFunc, interval, duration time.Durati
 			summary.Failures[kind] += count
 		}
 	}
-	if summary.PollCount = len(latencies); summary.PollCount > 0 {
+	summary.PollCount = len(latencies)
+	if summary.PollCount > 0 {
 		slices.Sort(latencies)
 		getPercentile := func(percent int) float64 { return latencies[(len(latencies)*percent+99)/100-1].Seconds() * 1000 }
 		summary.P50MS, summary.P99MS, summary.MaxMS = getPercentile(50), getPercentile(99), getPercentile(100)
@@ -98,7 +99,8 @@ func runClient(ctx context.Context, poll PollFunc, due, end time.Time, interval 
 		for _, kind := range failureKinds {
 			result.failures[kind]++
 		}
-		if due = due.Add(interval); interval == 0 {
+		due = due.Add(interval)
+		if interval == 0 {
 			due = time.Now()
 		}
 	}

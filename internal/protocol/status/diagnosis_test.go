@@ -26,7 +26,8 @@ func TestDiagnoseNamesPartyAndCause(t *testing.T) {
 		var expected Diagnosis
 		for party := protocol.PartyID(1); party <= 3; party++ {
 			injectFault(&observations[party-1])
-			if expected = append(expected, Problem{Party: party, Cause: cause}); cause == CauseClockSkew {
+			expected = append(expected, Problem{Party: party, Cause: cause})
+			if cause == CauseClockSkew {
 				expected[party-1].ClockOffsetMS = 8000
 			}
 			// A party that stalls for lack of a quorum is not a cause.

@@ -11,7 +11,8 @@ func TestLatencyCoversOnlyRecentSamples(t *testing.T) {
 	for range 2 * maxLatencySampleCount {
 		window.AddSample(now, 1000)
 	}
-	if now = now.Add(maxLatencySampleAge + 1); window.ComputeLatency(now) != nil {
+	now = now.Add(maxLatencySampleAge + 1)
+	if window.ComputeLatency(now) != nil {
 		t.Error("expired samples have a latency")
 	}
 	for seconds := range 200 {

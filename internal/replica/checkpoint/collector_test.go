@@ -146,7 +146,8 @@ func TestSupersededHeadIsCosignedWithTheTimeAtWhichItWasLargest(t *testing.T) {
 			collector.AddHead(size, getRoot(size))
 			time.Sleep(2 * time.Second)
 		}
-		if synctest.Wait(); len(sender.frames) != 0 {
+		synctest.Wait()
+		if len(sender.frames) != 0 {
 			t.Fatal("a head was cosigned before it was durable")
 		}
 		collector.Cosign(7)

@@ -70,7 +70,9 @@ func addCosignedHead(publisher *Publisher, size uint64) {
 func verifyNote(t *testing.T, publisher *Publisher) *receipt.SignedCheckpoint {
 	policy := assert.RequireValue(receipt.ParsePolicy(cosign.FormatPolicy(cluster.Genesis, publisher.logKey.GetPublicKey())))
 	note, _ := publisher.output.GetNote()
-	return assert.RequireValue(policy.VerifyCheckpoint(note))
+	verified, err := policy.VerifyCheckpoint(note)
+	assert.RequireNoError(t, err)
+	return verified
 }
 
 func TestPublishersShareSessionsAndEachSufficesAlone(t *testing.T) {

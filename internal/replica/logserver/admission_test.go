@@ -27,7 +27,8 @@ func TestResponsesArePacedAndRefusedAfterOneQueuedSecond(t *testing.T) {
 		for range bytesPerSecond/writeSize + 1 {
 			writers.Go(func() { _ = budget.writeBody(t.Context(), io.Discard, body[:writeSize]) })
 		}
-		if synctest.Wait(); budget.acquireWorker(t.Context(), 0) {
+		synctest.Wait()
+		if budget.acquireWorker(t.Context(), 0) {
 			t.Error("a request was admitted behind more than a second of queued responses")
 		}
 	})

@@ -66,7 +66,10 @@ type Source interface {
 
 // Server is the http.Handler of the public log API.
 type Server struct {
-	view      atomic.Pointer[view]
+	view atomic.Pointer[view]
+	// storeMutex is held for reading while a response is computed.
+	storeMutex sync.RWMutex
+
 	logger    *slog.Logger
 	bundles   *bundleCache
 	history   sizeHistory
@@ -146,8 +149,13 @@ func New(store *storage.Store, source Source, membership *protocol.Membership, b
 }
 
 // SetSource applies to the requests that follow. store may be nil while source has no
-// published checkpoint. Every store must hold the same log.
+// published checkpoint. Every store must hold the same log. If the store changes, SetSource
+// waits for the requests that read the previous one, so that the caller can close it.
 func (s *Server) SetSource(store *storage.Store, source Source, membership *protocol.Membership) {
+	if previous := s.view.Load(); previous != nil && previous.store != store {
+		s.storeMutex.Lock()
+		defer s.storeMutex.Unlock()
+	}
 	s.view.Store(&view{s, store, source, membership})
 }
 
@@ -243,6 +251,8 @@ func (s *Server) computeResponse(request *http.Request, matched route, argument 
 	if request.Method != http.MethodGet && request.Method != http.MethodHead {
 		return response{}, newStatusError(http.StatusMethodNotAllowed, "only GET and HEAD are supported")
 	}
+	s.storeMutex.RLock()
+	defer s.storeMutex.RUnlock()
 	v := s.view.Load()
 	if !matched.isAlwaysServed {
 		if note, _ := v.source.GetPublished(); note == nil || matched.needsCurrentState && !v.source.IsReady() || v.store.Err() != nil {
@@ -255,7 +265,8 @@ func (s *Server) computeResponse(request *http.Request, matched route, argument 
 func (s *Server) describeError(err error) (int, response) {
 	var described *statusError
 	if !errors.As(err, &described) {
-		if described = errNotReady; !errors.Is(err, storage.ErrOutOfRange) {
+		described = errNotReady
+		if !errors.Is(err, storage.ErrOutOfRange) {
 			s.logger.Error("cannot serve a log request", "cause", err)
 			described = &statusError{code: http.StatusInternalServerError, message: "cannot read the log; try another party"}
 		}

@@ -14,13 +14,17 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/transparency-dev/merkle/proof"
 	"github.com/transparency-dev/merkle/rfc6962"
 	"github.com/transparency-dev/merkle/testonly"
 	"golang.org/x/time/rate"
 
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
@@ -306,4 +310,42 @@ func FuzzParseTileAddress(f *testing.F) {
 			t.Fatalf("%q parses as %+v, whose path is %q", path, address, canonical)
 		}
 	})
+}
+
+// blockingSource holds each key lookup until released is closed.
+type blockingSource struct {
+	*testSource
+	entered, released chan struct{}
+}
+
+func (s blockingSource) FindKey(id string) (Key, bool) {
+	close(s.entered)
+	<-s.released
+	return s.testSource.FindKey(id)
+}
+
+func TestOnlyAChangeOfStoreWaitsForRequests(t *testing.T) {
+	log := newTestLog(t, 10)
+	source := blockingSource{log.source, make(chan struct{}), make(chan struct{})}
+	log.server.SetSource(log.store, source, new(protocol.Membership))
+	var running sync.WaitGroup
+	running.Go(func() {
+		if result := sendRequest(t, log.client, http.MethodGet, log.baseURL+"/lookup/key/key-0", ""); result.code != http.StatusOK {
+			t.Errorf("the lookup has status %d, expected 200", result.code)
+		}
+	})
+	<-source.entered
+	log.server.SetSource(log.store, log.source, &protocol.Membership{Epoch: 1})
+	var isReplaced atomic.Bool
+	running.Go(func() {
+		log.server.SetSource(nil, new(testSource), new(protocol.Membership))
+		isReplaced.Store(true)
+	})
+	time.Sleep(50 * time.Millisecond)
+	if isReplaced.Load() {
+		t.Error("the store was replaced while a request was reading it")
+	}
+	close(source.released)
+	running.Wait()
+	log.fetchPath(t, "/entry/0", http.StatusServiceUnavailable, "no-store")
 }

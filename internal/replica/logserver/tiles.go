@@ -46,7 +46,8 @@ func parseTileAddress(path string) (tileAddress, error) {
 		}
 	}
 	if match[2] != "" {
-		if address.width, _ = strconv.ParseUint(match[2], 10, 64); address.width >= storage.TileWidth {
+		address.width, _ = strconv.ParseUint(match[2], 10, 64)
+		if address.width >= storage.TileWidth {
 			return address, newStatusError(http.StatusBadRequest, "partial tile width is %d, expected 1 to %d", address.width, storage.TileWidth-1)
 		}
 	}
@@ -107,7 +108,8 @@ func (v *view) serveEntryBundle(request *http.Request, argument string) (respons
 	}
 	result := response{contentType: contentTypeBinary, isImmutable: true, isNegotiated: true, isGzipped: isGzipAccepted(request.Header)}
 	if result.isGzipped {
-		if result.body, _ = v.bundles.compressed.Get(address); result.body != nil {
+		result.body, _ = v.bundles.compressed.Get(address)
+		if result.body != nil {
 			return result, nil
 		}
 	}

@@ -53,9 +53,9 @@ func (n *node) closeData() error {
 		return nil
 	}
 	n.data = nil
+	data.cancelStore() // A public request may be waiting for a repair.
 	n.enterPhase(n.newPhase(status.PhaseRestoring))
 	data.metrics.unregisterAll()
-	data.cancelStore()
 	return errors.Join(data.files.Close(), data.store.Close())
 }
 

@@ -152,7 +152,8 @@ func (c *testCluster) watchDiagnosis() (stop func()) {
 // fetchText also reports whether the request has used a connection that was open before.
 func fetchText(t *testing.T, client *http.Client, url string) (text string, isReused bool) {
 	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { isReused = info.Reused }})
-	response := assert.RequireValue(client.Do(assert.RequireValue(http.NewRequestWithContext(ctx, http.MethodGet, url, nil))))
+	response, err := client.Do(assert.RequireValue(http.NewRequestWithContext(ctx, http.MethodGet, url, nil)))
+	assert.RequireNoError(t, err)
 	defer response.Body.Close()
 	return string(assert.RequireValue(io.ReadAll(response.Body))), isReused
 }
