@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"os"
 	"time"
 
@@ -166,23 +165,13 @@ func (c *submitCommand) Run(ctx context.Context) error {
 	if keyCount := len(proposal.ListCreatedKeys()); keyCount > 0 {
 		fmt.Printf("Its %d keys appear in \"custody keys list\" once they are generated\n", keyCount)
 	}
-	return waitForMove(ctx, membership, proposal)
-}
-
-// waitForMove waits for the proof of a move's epoch, so that the operator's next
-// command finds the new addresses. It does not wait for a refresh.
-func waitForMove(ctx context.Context, known *protocol.Membership, proposal *governance.Proposal) error {
-	successors, err := proposal.ListSuccessors(known)
-	if err != nil || len(successors) == 0 || !successors[0].HasSameKeys(successors[0].Previous) {
-		return err
-	}
-	return setup.WaitUntil(ctx, slog.Default(), "the proof of the move", func() error {
-		latest, err := epochs.FetchLatest(ctx, known)
-		if err == nil && latest.Epoch < successors[0].Epoch {
-			return fmt.Errorf("the parties prove only epoch %d", latest.Epoch)
+	if submit.HasVoid(proposal) {
+		if err := submit.WaitUntilBinding(ctx, membership, index); err != nil {
+			return err
 		}
-		return err
-	})
+		fmt.Println("Every \"custody bank accept\" that starts from now on rejects the void payouts")
+	}
+	return submit.WaitForMove(ctx, membership, proposal)
 }
 
 type revokeSelfCommand struct {

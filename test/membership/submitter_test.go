@@ -6,11 +6,13 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/dev/devnet"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/cluster"
 )
@@ -60,4 +62,14 @@ func TestStolenSubmitterKey(t *testing.T) {
 	submit := f.approveOperation("revoke-submitter", "replacement")
 	f.runCommand(submit[:len(submit)-(protocol.Quorum-protocol.WeakQuorum)]...)
 	f.requireForbidden(replacement, cluster.NewRequest(0))
+
+	// Once submit has ended, a cached checkpoint from before a void must be too old for a bank.
+	submit = f.approveOperation("void-payouts", "replacement", "--since", "2020-01-01T00:00:00Z")
+	cached := f.GetCheckpoint(t, 1, 0)
+	f.runCommand(submit[:len(submit)-(protocol.Quorum-protocol.WeakQuorum)]...)
+	for _, cosignature := range cached.Cosignatures {
+		if age := time.Since(time.Unix(int64(cosignature.Timestamp), 0)); age <= logclient.ClockTolerance {
+			t.Errorf("a cosignature from before the void is %s old, expected more than %s", age, logclient.ClockTolerance)
+		}
+	}
 }

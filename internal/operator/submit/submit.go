@@ -42,15 +42,15 @@ type answer struct {
 
 // Submit gets the proposal applied. It succeeds for a proposal that was applied
 // before, and retries until three parties give the same answer or ctx ends.
-func Submit(ctx context.Context, genesis *protocol.Membership, proposal *governance.Proposal, approvals []governance.Approval) error {
-	_, err := SubmitAndGetIndex(ctx, genesis, proposal, approvals)
+func Submit(ctx context.Context, membership *protocol.Membership, proposal *governance.Proposal, approvals []governance.Approval) error {
+	_, err := SubmitAndGetIndex(ctx, membership, proposal, approvals)
 	return err
 }
 
 // SubmitAndGetIndex is Submit, and also returns the index of the log entry at
 // which the proposal took effect.
-func SubmitAndGetIndex(ctx context.Context, genesis *protocol.Membership, proposal *governance.Proposal, approvals []governance.Approval) (uint64, error) { //nolint:revive // It is named after Submit.
-	if _, err := governance.VerifyApprovals(genesis, proposal.Bytes, approvals); err != nil {
+func SubmitAndGetIndex(ctx context.Context, membership *protocol.Membership, proposal *governance.Proposal, approvals []governance.Approval) (uint64, error) { //nolint:revive // It is named after Submit.
+	if _, err := governance.VerifyApprovals(membership, proposal.Bytes, approvals); err != nil {
 		return 0, err
 	}
 	// The approvals authenticate the proposal, so any TLS key will do.
@@ -60,22 +60,22 @@ func SubmitAndGetIndex(ctx context.Context, genesis *protocol.Membership, propos
 	}
 	source := &envelopeSource{body: governance.MarshalBody(proposal, approvals)}
 	for {
-		follower, epochCtx := epochs.NewFollower(ctx, identity, genesis)
-		index, err := submitInEpoch(epochCtx, follower.Identity, genesis, source)
-		if genesis = follower.Stop(); err == nil || !epochs.HasEnded(epochCtx) {
+		follower, epochCtx := epochs.NewFollower(ctx, identity, membership)
+		index, err := submitInEpoch(epochCtx, follower.Identity, membership, source)
+		if membership = follower.Stop(); err == nil || !epochs.HasEnded(epochCtx) {
 			return index, err
 		}
 	}
 }
 
-func submitInEpoch(ctx context.Context, identity *transport.Identity, genesis *protocol.Membership, source *envelopeSource) (uint64, error) {
+func submitInEpoch(ctx context.Context, identity *transport.Identity, membership *protocol.Membership, source *envelopeSource) (uint64, error) {
 	answers := make(chan answer)
 	var pollers sync.WaitGroup
 	defer pollers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for _, party := range protocol.AllParties.ListMembers() {
-		endpoint := transport.Endpoint{Address: genesis.GetParty(party).Address, Key: genesis.GetParty(party).ReplicaKey}
+		endpoint := transport.Endpoint{Address: membership.GetParty(party).Address, Key: membership.GetParty(party).ReplicaKey}
 		pollers.Go(func() {
 			for ctx.Err() == nil {
 				decision, err := requestDecision(ctx, identity, endpoint, source.getEnvelope())
