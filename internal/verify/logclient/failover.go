@@ -27,7 +27,7 @@ type Sources struct {
 	// PreferredOnly excludes all other parties, and retries.
 	PreferredOnly bool
 	// HedgeDelay is the time after which the next party is asked too. It defaults to a
-	// tenth of the client's timeout.
+	// tenth of the client's timeout. Only a party that exceeds the default is demoted.
 	HedgeDelay time.Duration
 }
 
@@ -66,7 +66,7 @@ func fetchFromAny[Value any](ctx context.Context, c *Client, sources Sources, fe
 	failures := make([]error, len(c.policy.Witnesses))
 	candidates := c.orderParties(sources)
 	for round := 1; ; round++ {
-		value, found := fetchWithHedging(ctx, candidates, cmp.Or(sources.HedgeDelay, c.timeout/10), failures, fetch)
+		value, found := fetchWithHedging(ctx, candidates, cmp.Or(sources.HedgeDelay, c.timeout/10), sources.HedgeDelay == 0, failures, fetch)
 		if found {
 			return value, nil
 		}
@@ -79,7 +79,7 @@ func fetchFromAny[Value any](ctx context.Context, c *Client, sources Sources, fe
 
 // fetchWithHedging asks the next candidate whenever one fails or hedgeDelay
 // passes. It records errors in failures, by witness.
-func fetchWithHedging[Value any](ctx context.Context, candidates []*party, hedgeDelay time.Duration, failures []error,
+func fetchWithHedging[Value any](ctx context.Context, candidates []*party, hedgeDelay time.Duration, demotesSlowParty bool, failures []error,
 	fetch func(context.Context, *party) (Value, error),
 ) (value Value, found bool) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -99,7 +99,9 @@ func fetchWithHedging[Value any](ctx context.Context, candidates []*party, hedge
 		}
 		select {
 		case <-hedgeTimer.C:
-			candidates[startedCount-1].recordFailure()
+			if demotesSlowParty {
+				candidates[startedCount-1].recordFailure()
+			}
 		case result := <-outcomes:
 			if result.err == nil {
 				return result.value, true

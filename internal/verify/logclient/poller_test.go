@@ -9,6 +9,7 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
+	"github.com/purlane/custody/test/assert"
 )
 
 func TestPausedPartyHasOneOpenRequestAndReturns(t *testing.T) {
@@ -53,5 +54,29 @@ func TestPausedPartyHasOneOpenRequestAndReturns(t *testing.T) {
 			t.Fatal("the resumed parties never answer")
 		}
 		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// A demoted party would rank behind those that have not answered at all.
+func TestEarlyHedgeKeepsPartyPreferred(t *testing.T) {
+	cluster := logtest.NewCluster(t)
+	log := cluster.NewLog()
+	older := log.ExtendTo(100, "a").Publish()
+	newer := log.ExtendTo(200, "a").Publish()
+	var requestCount atomic.Int32
+	cluster.Serve(protocol.AllParties, newer)
+	cluster.Serve(protocol.NewPartySet(1), http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if requestCount.Add(1) == 1 {
+			<-request.Context().Done()
+		}
+		newer.ServeHTTP(writer, request)
+	}))
+	client := cluster.NewClient(logclient.Options{})
+	for _, hedgeDelay := range []time.Duration{200 * time.Millisecond, time.Minute} {
+		_, err := client.FetchPrefix(t.Context(), older.Checkpoint, newer.Checkpoint, logclient.Sources{Preferred: 1, HedgeDelay: hedgeDelay})
+		assert.RequireNoError(t, err)
+	}
+	if actual := requestCount.Load(); actual != 2 {
+		t.Errorf("the preferred party got %d requests, expected 2", actual)
 	}
 }
