@@ -160,6 +160,7 @@ func (r *run) runScenario(t testing.TB, scenario scenario, result *result) {
 		r.startSubmitter()
 	}
 
+	defer r.startReaders()()
 	ctx, stopLoad := context.WithCancel(t.Context())
 	var report *loadgen.Report
 	var loadErr error
