@@ -12,6 +12,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Deterministic simulation of consensus and recovery](simulation.md)
 - [Envelope dissemination, catch-up and transport](envelope-dissemination.md)
 - [A mempool for submitters that broadcast](mempool-core.md)
+- [A replica's two lifetimes, and the joiner](node-and-epoch.md)
 - [Transport under packet loss](transport.md)
 
 ## Keys and signing
