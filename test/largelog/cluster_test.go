@@ -215,6 +215,8 @@ func (h *longHistory) checkArchiving(t *testing.T) {
 	if result := h.newStoreCommand(t, party.ID, "check", "--policy", h.Manifest.PolicyFile).Run(t); result.ExitCode != 0 || !strings.Contains(result.Stdout+result.Stderr, "65535 blocks and their messages") {
 		t.Fatalf("store check has result %+v, expected success with a warning", result)
 	}
+	h.flipBit(t, party.ID, "snapshots/*.snapshot")
+	h.newStoreCommand(t, party.ID, "check", "--policy", h.Manifest.PolicyFile).RequireFailure(t, "snapshot fails its checksum")
 	// The signer recovers its shares from dealings whose blocks are archived.
 	assert.RequireNoError(t, party.Start())
 	h.WaitForParties(t, protocol.AllParties)

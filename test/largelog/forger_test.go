@@ -94,7 +94,8 @@ func (f *storeForger) alterResponse(id protocol.PartyID, frame []byte) []byte {
 	if records := assert.RequireValue(transfer.DecodeRecords(response.Records, math.MaxUint64)); len(records) >= minRecordCount && len(records[0]) != branchSize {
 		last := records[len(records)-1]
 		last[max(len(last)-12, 0)] ^= 1 // In a chunk, this is a byte of the last salt.
-		if response.Records = transfer.EncodeRecords(records); len(records) > 1 {
+		response.Records = transfer.EncodeRecords(records)
+		if len(records) > 1 {
 			f.falseChunksCount.Add(1)
 		}
 	}

@@ -38,7 +38,8 @@ func TestConcurrentWritesInAnyOrder(t *testing.T) {
 		})
 	}
 	writers.Wait()
-	if assert.RequireNoError(t, errors.Join(table.Sync(), table.Sync())); len(table.writers) != 1 {
+	assert.RequireNoError(t, errors.Join(table.Sync(), table.Sync()))
+	if len(table.writers) != 1 {
 		t.Errorf("%d idle segments are open, expected 1", len(table.writers))
 	}
 }

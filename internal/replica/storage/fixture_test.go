@@ -93,7 +93,8 @@ func newTestChain(seed byte, blockCount int) *testChain {
 			envelope := protocol.WrapBody(protocol.KindCeremony, time.UnixMilli(0), generateBytes(100+random.IntN(3000)))
 			entries := make([]Entry, random.IntN(80))
 			for i := range entries {
-				if entries[i] = newRequestEntry(fmt.Sprintf("id-%d-%d", seed, len(chain.records))); random.IntN(10) == 0 {
+				entries[i] = newRequestEntry(fmt.Sprintf("id-%d-%d", seed, len(chain.records)))
+				if random.IntN(10) == 0 {
 					entries[i] = Entry{Data: append([]byte{32}, generateBytes(random.IntN(600))...)}
 				}
 				if len(chain.records) == 100 { // All later requests are stored without their public key.
@@ -187,7 +188,8 @@ func (c *testChain) compareStore(t testing.TB, store *Store, height uint64) erro
 	var indexes []uint64
 	var expectedMatches []Match
 	for index := range size {
-		if indexes = append(indexes, index); c.ids[index] != nil {
+		indexes = append(indexes, index)
+		if c.ids[index] != nil {
 			expectedMatches = append(expectedMatches, Match{Position: int(index), Index: index})
 		}
 	}

@@ -34,10 +34,12 @@ func (c *testChain) writeUntilPowerLoss(t *testing.T, random *rand.Rand, store *
 		case 0:
 			store.SaveSnapshot(height, encodeTestState(height))
 			waitUntil(t, func() error {
-				if store.Err() != nil {
+				select {
+				case <-store.GetFailed():
 					return nil
+				default:
+					return checkSnapshotIsListed(store, height)
 				}
-				return checkSnapshotIsListed(store, height)
 			})
 		case 1:
 			var syncedHeight uint64

@@ -51,7 +51,8 @@ func (p *testPeers) FetchRecords(_ context.Context, requested RecordRange, verif
 		}
 		last = assert.RequireValue(block.marshalRecord())
 	}
-	if forged[len(forged)-1] = last; verify(forged) == nil {
+	forged[len(forged)-1] = last
+	if verify(forged) == nil {
 		p.t.Errorf("the store accepted a false response to %+v", requested)
 	}
 	if requested.Table == TableChunks {

@@ -58,7 +58,8 @@ func parseSnapshot(input cryptobyte.String) (s *snapshot, err error) {
 	if !ok || s.edge.size > maxTreeSize {
 		return nil, durable.NewCorruptError("snapshot is malformed")
 	}
-	if s.state = input; len(encodedBlock) > 0 {
+	s.state = input
+	if len(encodedBlock) > 0 {
 		s.block, err = protocol.ParseBlock(encodedBlock)
 	}
 	return s, err

@@ -87,7 +87,8 @@ func (s *Store) addSnapshotFile(added *snapshot) error {
 		return err
 	}
 	retained := slices.DeleteFunc(slices.Clone(s.ListSnapshots()), func(info SnapshotInfo) bool { return info.Height == added.block.Height })
-	for retained = append(retained, added.describeEncoding(encoded)); len(retained) > RetainedSnapshotCount; retained = retained[1:] {
+	retained = append(retained, added.describeEncoding(encoded))
+	for ; len(retained) > RetainedSnapshotCount; retained = retained[1:] {
 		err = errors.Join(err, os.RemoveAll(getSnapshotPath(s.directory, retained[0].Height)))
 	}
 	s.snapshots.Store(&retained)

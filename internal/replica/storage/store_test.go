@@ -62,7 +62,8 @@ func TestEveryNodeMatchesReference(t *testing.T) {
 		assert.RequireNoError(t, store.Close())
 		store = openTestStore(t, directory)
 		expectedRoot, err := reference.GetRootHash(nil)
-		if assert.RequireNoError(t, err); size == 0 {
+		assert.RequireNoError(t, err)
+		if size == 0 {
 			expectedRoot = rfc6962.DefaultHasher.EmptyRoot()
 		}
 		if actualSize, root := store.GetTreeHead(); actualSize != size || !bytes.Equal(root[:], expectedRoot) {

@@ -79,7 +79,11 @@ func (m *image) isLost() bool {
 // readCurrentEntries returns the synced entries of a directory that is no longer at path.
 func (m *image) readCurrentEntries(directory *inode, path string) (map[string]*inode, error) {
 	path = filepath.Join(m.disk.Directory, path)
-	if current, err := m.disk.openInode(path); err != nil || current != directory {
+	current, err := m.disk.openInode(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if current != directory {
 		return directory.syncedEntries, nil
 	}
 	return m.disk.readEntries(path)

@@ -33,7 +33,8 @@ func (x *Index) flushMemtables() {
 // checkWrite stops the index unless err is nil.
 func (x *Index) checkWrite(err error) {
 	if err != nil {
-		if err = fmt.Errorf("write request ID index: %w", err); x.stopWrites(err) {
+		err = fmt.Errorf("write request ID index: %w", err)
+		if x.stopWrites(err) {
 			x.onFailure(err)
 		}
 	}

@@ -73,7 +73,8 @@ func TestSearchMatchesMap(t *testing.T) {
 				var fingerprints []uint64
 				var expected []Candidate
 				for position := range 400 {
-					if fingerprints = append(fingerprints, generateFingerprint(random)); position%2 == 0 {
+					fingerprints = append(fingerprints, generateFingerprint(random))
+					if position%2 == 0 {
 						fingerprints[position] = inserted[random.IntN(len(inserted))]
 					}
 					for _, value := range slices.Sorted(slices.Values(model[fingerprints[position]])) {

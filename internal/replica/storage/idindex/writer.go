@@ -40,7 +40,8 @@ func sortPairs(pairs []Pair) *sortedPairs {
 }
 
 func (s *sortedPairs) takePair(within partition) (pair Pair, found bool, err error) {
-	if found = len(*s) > 0 && within.containsFingerprint((*s)[0].Fingerprint); found {
+	found = len(*s) > 0 && within.containsFingerprint((*s)[0].Fingerprint)
+	if found {
 		pair, *s = (*s)[0], (*s)[1:]
 	}
 	return pair, found, nil
