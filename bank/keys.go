@@ -64,7 +64,8 @@ func ParseKeyList(input io.Reader) (*KeyList, error) {
 	if err != nil {
 		return nil, err
 	}
-	if list.text = text.String(); list.text == "" {
+	list.text = text.String()
+	if list.text == "" {
 		return nil, errors.New("the key list has no key")
 	}
 	return list, nil

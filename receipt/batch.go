@@ -65,7 +65,8 @@ func (p *verifiedPath) verifyInclusion(checkpoint Checkpoint, leafHash [32]byte,
 	if level := bits.Len64(proof.Index^p.proof.Index) - 1; checkpoint == p.checkpoint && proof.Index < checkpoint.Size &&
 		0 <= level && level < innerLength-1 && len(proof.Hashes) == len(p.proof.Hashes) &&
 		proof.Hashes[level] == p.nodes[level] && slices.Equal(proof.Hashes[level+1:], p.proof.Hashes[level+1:]) {
-		if p.hashNodes(leafHash, proof, level); p.nodes[level] == p.proof.Hashes[level] {
+		p.hashNodes(leafHash, proof, level)
+		if p.nodes[level] == p.proof.Hashes[level] {
 			p.proof = proof
 			return nil
 		}

@@ -22,11 +22,13 @@ func cutCanonicalText(input []byte) (text, rest []byte, err error) {
 		character, size = rune(next), 1
 		switch {
 		case next == '\\':
-			if character, size = decodeCanonicalEscape(input[offset:]), 2; character == 0 {
+			character, size = decodeCanonicalEscape(input[offset:]), 2
+			if character == 0 {
 				return nil, nil, errors.New(`has an escape other than \", \\, \n and \t`)
 			}
 		case next < ' ' || next > '~':
-			if character, size = utf8.DecodeRune(input[offset:]); character == utf8.RuneError {
+			character, size = utf8.DecodeRune(input[offset:])
+			if character == utf8.RuneError {
 				return nil, nil, errors.New("has invalid UTF-8 or U+FFFD")
 			} else if character < 0xa0 {
 				return nil, nil, fmt.Errorf("has the control character %U", character)

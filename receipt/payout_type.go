@@ -49,7 +49,8 @@ func cutLenient(input []byte, expected string) (rest []byte, found bool) {
 	readVisible := func() int {
 		for len(input) > 0 {
 			character := int(input[0])
-			if input = input[1:]; isVisible(character) {
+			input = input[1:]
+			if isVisible(character) {
 				return foldCase(character)
 			}
 		}
@@ -58,7 +59,8 @@ func cutLenient(input []byte, expected string) (rest []byte, found bool) {
 	for i := range len(expected) {
 		character := readVisible()
 		if character == '\\' {
-			if character = readVisible(); character == 'u' || character == 'x' {
+			character = readVisible()
+			if character == 'u' || character == 'x' {
 				digitCount := 4
 				if character == 'x' {
 					digitCount = 2

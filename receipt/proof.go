@@ -46,7 +46,8 @@ func ParseProof(text []byte) (Proof, error) {
 	}
 	var hashes [maxProofHashes][32]byte
 	for count := 0; ; count++ {
-		if line, rest, _ = cutLine(rest); len(rest) == 0 {
+		line, rest, _ = cutLine(rest)
+		if len(rest) == 0 {
 			return Proof{}, errors.New("proof has no checkpoint")
 		}
 		if len(line) == 0 {

@@ -24,7 +24,8 @@ func (r *jsonReader) readRow() (row, error) {
 		if err != nil {
 			return row{}, err
 		}
-		if line = bytes.TrimSpace(line); len(line) > 0 {
+		line = bytes.TrimSpace(line)
+		if len(line) > 0 {
 			return r.parseObject(line)
 		}
 	}

@@ -31,7 +31,8 @@ func splitRecord(line string, separator rune, readNextLine func() (string, error
 			text, after, hasQuote := strings.Cut(rest, `"`)
 			cell.WriteString(text)
 			if hasQuote {
-				if rest, isOpen = strings.CutPrefix(after, `"`); isOpen {
+				rest, isOpen = strings.CutPrefix(after, `"`)
+				if isOpen {
 					cell.WriteByte('"')
 				}
 			} else if rest, err = readNextLine(); errors.Is(err, io.EOF) {
@@ -42,7 +43,8 @@ func splitRecord(line string, separator rune, readNextLine func() (string, error
 				return nil, fmt.Errorf("row is longer than %d bytes, or has an unclosed quote", maxRowSize)
 			}
 		}
-		if line, hasCell = strings.CutPrefix(strings.TrimLeftFunc(rest, isPadding), string(separator)); !hasCell && line != "" {
+		line, hasCell = strings.CutPrefix(strings.TrimLeftFunc(rest, isPadding), string(separator))
+		if !hasCell && line != "" {
 			return cells, errQuote
 		}
 		cells = append(cells, cell.String())

@@ -38,7 +38,8 @@ type mockSigner struct {
 func (s *mockSigner) SignBatch(_ context.Context, requests []client.Request) ([]client.Result, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.callCount++; s.failCall != nil && s.failCall(s.callCount) != "" {
+	s.callCount++
+	if s.failCall != nil && s.failCall(s.callCount) != "" {
 		return nil, &client.Error{Code: s.failCall(s.callCount)}
 	}
 	if s.maxRows > 0 && len(requests) > s.maxRows {

@@ -37,7 +37,8 @@ func testPayoutCommands(t *testing.T, manifest *devnet.Manifest) {
 	runCommand := func(expectedCode int, expectedText, line string) string {
 		t.Helper()
 		command := cluster.NewCommand(t, append(strings.Fields(line), "--policy", manifest.PolicyFile)...)
-		if command.Directory = directory; strings.HasPrefix(line, "sign") || strings.HasPrefix(line, "cancel") {
+		command.Directory = directory
+		if strings.HasPrefix(line, "sign") || strings.HasPrefix(line, "cancel") {
 			command.Arguments = append(command.Arguments, "--gateway", proxy.URL+"/", "--token-file", manifest.Gateway.TokenFile)
 		}
 		result := command.Run(t)

@@ -82,7 +82,8 @@ func startDaemon(t *testing.T, network, address string, arguments ...string) {
 	command.Stdout, command.Stderr = &output, &output
 	cluster.RequireNoError(t, command.Start())
 	t.Cleanup(func() {
-		if _ = command.Wait(); t.Failed() {
+		_ = command.Wait()
+		if t.Failed() {
 			t.Logf("output of %s:\n%s", arguments[0], &output)
 		}
 	})

@@ -109,7 +109,8 @@ func (c *Client) fetchKeyList(ctx context.Context, source *party, size uint64) (
 		if end := slices.IndexFunc(page.Keys, func(key ListedKey) bool { return key.ActivationIndex >= size }); end >= 0 {
 			return append(keys, page.Keys[:end]...), nil
 		}
-		if keys = append(keys, page.Keys...); len(page.Keys) != keysPerPage {
+		keys = append(keys, page.Keys...)
+		if len(page.Keys) != keysPerPage {
 			return keys, nil
 		}
 	}

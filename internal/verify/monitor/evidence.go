@@ -109,8 +109,8 @@ func (v *Verdict) Describe(policy *receipt.Policy) string {
 	if v.Equivocators != 0 {
 		text += fmt.Sprintf("; %v cosigned both", policy.ListNames(v.Equivocators))
 	}
-	if dissenters := v.Culprits &^ v.Equivocators; dissenters != 0 {
-		text += fmt.Sprintf("; %v cosigned a history that contradicts the quorum's", policy.ListNames(dissenters))
+	if conflictingParties := v.Culprits &^ v.Equivocators; conflictingParties != 0 {
+		text += fmt.Sprintf("; %v cosigned a history that contradicts the quorum's", policy.ListNames(conflictingParties))
 	}
 	if v.Smaller.HasLogSignature && v.Larger.HasLogSignature {
 		text += "; the log key signed both"

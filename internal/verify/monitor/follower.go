@@ -167,7 +167,8 @@ func findAgreedHead(answers []logclient.Answer[[]uint64], position int) (headInd
 			continue
 		}
 		reported := answer.Value[position]
-		if reporters[reported] = reporters[reported].With(witness); reporters[reported].Count() >= protocol.WeakQuorum {
+		reporters[reported] = reporters[reported].With(witness)
+		if reporters[reported].Count() >= protocol.WeakQuorum {
 			headIndex, found = max(headIndex, reported), true
 		}
 	}
@@ -244,7 +245,8 @@ func (f *keyFollower) addFindings(report *Report, now time.Time) error {
 		if errors.Is(key.err, errBrokenChain) {
 			kind = AlertOmittedEntry
 		}
-		if alertCounts[kind]++; alertCounts[kind] <= maxListedIDs {
+		alertCounts[kind]++
+		if alertCounts[kind] <= maxListedIDs {
 			report.addAlert(kind, "list the entries of key %q: %v", key.ID, key.err)
 		}
 	}

@@ -52,7 +52,8 @@ func loadKeys(directory *statedir.Directory, config *KeyConfig) (savedKeys, erro
 func (f *keyFollower) saveKeys(directory *statedir.Directory) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.savedAt = time.Now(); directory == nil || f.emitErr != nil {
+	f.savedAt = time.Now()
+	if directory == nil || f.emitErr != nil {
 		return f.emitErr
 	}
 	return statedir.WriteJSON(directory, keysFileName, &f.state)

@@ -54,7 +54,8 @@ func (f *keyFollower) resolvePending(first int) {
 			continue
 		}
 		key.PendingCount--
-		if entry.IsUnknown = !isExpected; entry.IsUnknown {
+		entry.IsUnknown = !isExpected
+		if entry.IsUnknown {
 			key.UnknownCount++
 			if len(f.state.Unknown) < maxTrackedUnknowns {
 				f.state.Unknown = append(f.state.Unknown, unknownPayout{entry.KeyID, entry.RequestID})

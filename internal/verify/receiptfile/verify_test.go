@@ -36,7 +36,8 @@ func TestBothVerifiersJudgePayoutsAndCancellations(t *testing.T) {
 		verdicts = append(verdicts, verdict)
 	}
 	for i, test := range cases {
-		if addLine(test.Verdict, "%s", view.CreateReceipt(firstIndex+uint64(i)).AppendJSON(nil)); test.Verdict == payoutcases.Payout {
+		addLine(test.Verdict, "%s", view.CreateReceipt(firstIndex+uint64(i)).AppendJSON(nil))
+		if test.Verdict == payoutcases.Payout {
 			expectedPayouts.WriteString(test.Message + "\n")
 		}
 	}
