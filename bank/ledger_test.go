@@ -179,12 +179,13 @@ func (s *scenario) runSteps(b *testBank, first int) (int, error) {
 	return len(s.steps), nil
 }
 
-// A kill is a crash that loses nothing. It is followed by a power loss during the recovery.
+// Seeds 0 and 1 lose all unsynced writes, and the others random ones. With an odd seed the
+// first crash is a kill, and the power is lost during the run after it.
 func TestCrashAtEverySyncLosesAndRepeatsNothing(t *testing.T) {
 	s := newService(t)
 	commands := newScenario(s)
 	for syncCount, isComplete := 0, false; !isComplete; syncCount++ {
-		for seed := range uint64(5) {
+		for seed := range uint64(4) {
 			t.Run(fmt.Sprint(syncCount, "/", seed), func(t *testing.T) {
 				disk := durabletest.NewDisk(t, seed)
 				b := &testBank{s, t, filepath.Join(disk.Directory, "ledger")}
@@ -195,19 +196,22 @@ func TestCrashAtEverySyncLosesAndRepeatsNothing(t *testing.T) {
 					t.Fatal(err)
 				}
 				visibleIDs := b.listPaidIDs()
-				if seed == 4 {
-					disk.SyncAll()
-					disk.CutPowerAfter(syncCount % 7)
+				if seed%2 == 1 {
+					disk.RestorePower()
+					disk.CutPowerAfter(2 + int(seed/2)*syncCount%7)
 					doneCount, _ = commands.runSteps(b, doneCount)
 					visibleIDs = b.listPaidIDs()
 				}
-				disk.Restart(min(durabletest.Loss(seed), durabletest.LoseRandomWrites))
+				disk.Restart([]durabletest.Loss{durabletest.LoseAllWrites, durabletest.LoseRandomWrites}[seed/2])
+				if ids := b.listPaidIDs(); !strings.HasPrefix(ids, commands.paidIDs[doneCount]) {
+					t.Fatalf("the batches have %q after %d steps", ids, doneCount)
+				}
 				if doneCount > 0 {
 					assert.RequireNoError(t, b.useLedger(func(*Ledger) error { return nil }))
 				}
 				// The payment system may have taken any batch that it could see.
-				if ids := b.listPaidIDs(); !strings.HasPrefix(ids, visibleIDs) || !strings.HasPrefix(ids, commands.paidIDs[doneCount]) {
-					t.Fatalf("the batches have %q after %d steps, and had %q before the power loss", ids, doneCount, visibleIDs)
+				if ids := b.listPaidIDs(); !strings.HasPrefix(ids, visibleIDs) {
+					t.Fatalf("the batches have %q after the recovery, and had %q before the power loss", ids, visibleIDs)
 				}
 				assert.RequireValue(commands.runSteps(b, doneCount))
 				assert.RequireValue(commands.runSteps(b, 1))

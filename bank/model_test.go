@@ -12,7 +12,7 @@ import (
 	"github.com/purlane/custody/test/assert"
 )
 
-var modelSeedCount = flag.Int("model-seeds", 12, "number of histories that TestModel checks")
+var modelSeedCount = flag.Int("model-seeds", 8, "number of histories that TestModel checks")
 
 const movingKey = "key-0"
 

@@ -30,6 +30,8 @@ the time of that decision, and a later one may replace it. The [documentation](.
 ## Payouts and clients
 
 - [Payout messages and payout files](payout-messages.md)
+- [What a payout file says, but does not sign](payout-file-rules.md)
+- [Paying once: the bank's ledger](paying-once.md)
 - [Cancellation and ordered lookups](cancellation.md)
 - [Spending limits and emergencies](spending-limits.md)
 - [Hedging, batching and admission in the SDK](client-hedging.md)

@@ -18,8 +18,8 @@ const (
 // checkedRow is a row with the results of the checks that need no other row.
 type checkedRow struct {
 	row
-	// readErr means that the row has no values.
-	readErr *RowError
+	// problem, if it is not nil, is why the row has no values.
+	problem *RowError
 	// amounts is the parser's state after this row.
 	amounts   amountParser
 	payout    receipt.Payout
@@ -40,7 +40,7 @@ func readChunk(reader rowReader) ([]checkedRow, error) {
 		if err != nil && !isRowError {
 			return chunk, err
 		}
-		chunk = append(chunk, checkedRow{row: next, readErr: problem})
+		chunk = append(chunk, checkedRow{row: next, problem: problem})
 		size += next.size
 	}
 	return chunk, nil
@@ -48,7 +48,7 @@ func readChunk(reader rowReader) ([]checkedRow, error) {
 
 // checkFields changes nothing but r, so calls for different rows may be concurrent.
 func (r *checkedRow) checkFields(amounts amountParser, seed maphash.Seed) {
-	if r.readErr != nil {
+	if r.problem != nil {
 		return
 	}
 	r.amounts, r.unsignedHash = amounts, 0

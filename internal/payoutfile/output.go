@@ -166,7 +166,7 @@ func (f *receiptFile) checkLog(ctx context.Context, options *Options) error {
 	switch problem := client.AsError(err); {
 	case err == nil && getOrigin(current) == getOrigin(f.firstOld):
 		return nil
-	case err != nil && problem.Code == client.CodeForbidden:
+	case err != nil && (problem.Code == client.CodeForbidden || problem.Code == client.CodeArchived):
 		if options.Verifier != nil {
 			return nil // The policy identifies the log.
 		}

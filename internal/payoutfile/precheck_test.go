@@ -85,3 +85,10 @@ func TestVoidRowIsReportedAndKeepsItsReceipt(t *testing.T) {
 		t.Errorf("error is %v and the output is %q, expected one warning", err, &progress)
 	}
 }
+
+func TestArchivedRowsNeedOnlyThePolicy(t *testing.T) {
+	f, archived := newFixture(t, 0), &mockSigner{lookupCode: client.CodeArchived}
+	f.writeFile(f.InputPath, formatFile("pay_by", "2020-01-01"))
+	assert.RequireNoError(t, f.signFile(archived))
+	assert.CheckErrorText(t, f.signFile(archived), "set --policy to verify its receipts")
+}

@@ -72,9 +72,10 @@ func (r *row) addUnsigned(column *unsignedColumn, value string) {
 
 // applyName records what the name of f's column says about its value.
 func (r *row) applyName(f field, name string) {
-	if f == fieldAccount {
+	switch f {
+	case fieldAccount:
 		r.requiresIBAN = strings.Contains(foldName(name), "iban")
-	} else if f == fieldAmount {
+	case fieldAmount:
 		r.amountUnit = amountUnitSyntax.FindString(name)
 	}
 }

@@ -35,11 +35,15 @@ func splitRecord(line string, separator rune, readNextLine func() (string, error
 				if isOpen {
 					cell.WriteByte('"')
 				}
-			} else if rest, err = readNextLine(); errors.Is(err, io.EOF) {
+				continue
+			}
+			if rest, err = readNextLine(); errors.Is(err, io.EOF) {
 				return cells, errQuote
 			} else if err != nil {
 				return nil, err
-			} else if size += len(rest); size > maxRowSize {
+			}
+			size += len(rest)
+			if size > maxRowSize {
 				return nil, fmt.Errorf("row is longer than %d bytes, or has an unclosed quote", maxRowSize)
 			}
 		}

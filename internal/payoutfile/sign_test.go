@@ -24,7 +24,8 @@ import (
 // failRequest returns a code.
 type mockSigner struct {
 	origin      string
-	maxRows     int // 0 means no limit
+	lookupCode  client.Code // the error of every GetReceipt, or empty
+	maxRows     int         // 0 means no limit
 	failCall    func(callNumber int) client.Code
 	failRequest func(request *client.Request, attempt int) client.Code
 
@@ -63,6 +64,9 @@ func (s *mockSigner) SignBatch(_ context.Context, requests []client.Request) ([]
 }
 
 func (s *mockSigner) GetReceipt(_ context.Context, requestID string) (*receipt.Receipt, error) {
+	if s.lookupCode != "" {
+		return nil, &client.Error{Code: s.lookupCode}
+	}
 	if s.logged == nil {
 		return s.createReceipt(client.Request{RequestID: requestID}), nil
 	}

@@ -86,17 +86,21 @@ func (v *validator) addRows(chunk []checkedRow) error {
 	return nil
 }
 
-// addRow makes the checks that depend on earlier rows. It returns an error only if
-// validation cannot continue.
+// addRow returns an error only if validation cannot continue.
 func (v *validator) addRow(next *checkedRow) error {
 	v.summary.RowCount++
 	if v.summary.RowCount > MaxRows {
 		return fmt.Errorf("file has more than %d rows; split it", MaxRows)
 	}
-	if next.readErr != nil {
-		v.problems.addError(next.readErr)
-		return nil
+	if next.problem == nil {
+		return v.addValues(next)
 	}
+	v.problems.addError(next.problem)
+	return nil
+}
+
+// addValues makes the checks that depend on earlier rows.
+func (v *validator) addValues(next *checkedRow) error {
 	if (next.amounts.usedPointDefault || next.amounts.hasDecimalComma) && next.amounts != v.amounts {
 		next.checkFields(v.amounts, v.rows.seed)
 		v.amounts = next.amounts

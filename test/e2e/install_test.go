@@ -52,7 +52,7 @@ func TestInstalledBinariesRunDemo(t *testing.T) {
 	for _, binary := range []string{filepath.Join(installed, "custody"), releasedBinary} {
 		directory := t.TempDir()
 		output := cluster.Command{Arguments: []string{binary, "demo"}, Directory: directory, Environment: []string{"TMPDIR=" + directory}}.RequireSuccess(t)
-		if !strings.Contains(output, "receipts are valid") || !strings.Contains(output, "is sound") || !strings.Contains(output, "12 accepted, 0 accepted earlier, 0 rejected") {
+		if !strings.Contains(output, "receipts are valid") || !strings.Contains(output, "is sound") || !strings.Contains(output, "ledger/batches/1.jsonl") {
 			t.Errorf("%s demo does not report its verification, audit and batch:\n%s", binary, output)
 		}
 		if remaining, err := os.ReadDir(directory); err != nil || len(remaining) > 0 {

@@ -223,9 +223,13 @@ func (l *testLog) testOutdatedPolicy(t *testing.T, tab browser) {
 	}
 	target, err := url.Parse(l.partyURL)
 	cluster.RequireNoError(t, err)
-	var isReplaced atomic.Bool
+	var isReplaced, isRetired atomic.Bool
 	party := httputil.NewSingleHostReverseProxy(target)
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/status" && isRetired.Load() {
+			fmt.Fprint(w, `{"party":1,"phase":"retired","summary":"party-1 is retired","key_count":0,"peers":[],"problems":[]}`)
+			return
+		}
 		if r.URL.Path != "/policy" || isReplaced.Load() {
 			party.ServeHTTP(w, r)
 			return
@@ -240,6 +244,8 @@ func (l *testLog) testOutdatedPolicy(t *testing.T, tab browser) {
 	tab.submitLookup(t, "receipt", text, "(?s)^The receipt was not checked.*policy is out of date")
 	isReplaced.Store(true)
 	tab.submitLookup(t, "receipt", text, "^The receipt is valid")
+	isRetired.Store(true)
+	tab.waitForText(t, "#health", "(?s)^This party takes no part.*party-1 is retired")
 	cluster.RequireNoError(t, chromedp.Do(tab.ctx, chromedp.Navigate(l.partyURL)))
 }
 

@@ -102,6 +102,14 @@ func (d *Disk) CutPowerAfter(syncCount int) {
 	d.remainingSyncs = syncCount
 }
 
+// RestorePower lets syncs succeed again, and neither loses nor syncs anything. So a
+// cut followed by RestorePower is a killed process.
+func (d *Disk) RestorePower() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isPowerLost, d.remainingSyncs = false, math.MaxInt
+}
+
 // IsPowerLost reports whether the power has been cut since the last Restart.
 func (d *Disk) IsPowerLost() bool {
 	d.mutex.Lock()
