@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -44,6 +45,9 @@ type Table struct {
 	// because a repeated fsync can succeed with the data lost.
 	err error
 }
+
+// writeBuffers holds the scratch space of writeRecords.
+var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 type segmentWriter struct {
 	file    *os.File
@@ -98,7 +102,10 @@ func (t *Table) writeRecords(first uint64, records [][]byte) error {
 	for _, record := range records {
 		byteCount += len(record) + ChecksumSize
 	}
-	end, data, slots := max(info.Size(), dataOffset), make([]byte, 0, byteCount), make([]byte, 0, len(records)*slotSize)
+	buffer := writeBuffers.Get().(*[]byte)
+	defer writeBuffers.Put(buffer)
+	*buffer = slices.Grow((*buffer)[:0], byteCount)
+	end, data, slots := max(info.Size(), dataOffset), *buffer, make([]byte, 0, len(records)*slotSize)
 	for i, record := range records {
 		start := len(data)
 		data = AppendChecksum(append(data, record...), start, int64(first)+int64(i))

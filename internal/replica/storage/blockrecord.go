@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -77,9 +78,11 @@ func (b *storedBlock) checkFrameSizes() error {
 	return nil
 }
 
-// marshalRecord returns the block (3 + n), the certificate (3 + n),
+func (b *storedBlock) marshalRecord() ([]byte, error) { return b.appendRecord(nil) }
+
+// appendRecord appends the block (3 + n), the certificate (3 + n),
 // blockRecordVersion (1) and each frame (3 + n).
-func (b *storedBlock) marshalRecord() ([]byte, error) {
+func (b *storedBlock) appendRecord(buffer []byte) ([]byte, error) {
 	if err := b.checkFrameSizes(); err != nil {
 		return nil, err
 	}
@@ -91,7 +94,7 @@ func (b *storedBlock) marshalRecord() ([]byte, error) {
 	for _, frame := range b.frames {
 		size += 3 + len(frame)
 	}
-	builder := cryptobyte.NewBuilder(make([]byte, 0, size))
+	builder := cryptobyte.NewBuilder(slices.Grow(buffer, size))
 	addFields(builder, encodedBlock, b.Certificate)
 	builder.AddUint8(blockRecordVersion)
 	addFields(builder, b.frames...)

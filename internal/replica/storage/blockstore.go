@@ -33,6 +33,8 @@ type blockStore struct {
 	recent blockCache
 	// lastRead serves consecutive reads from one older block.
 	lastRead atomic.Pointer[storedBlock]
+	// buffer is the scratch space of appendBlock. It keeps no unusually large record.
+	buffer []byte
 }
 
 func newChainTable(directory string) *durable.Table {
@@ -76,9 +78,12 @@ func (s *blockStore) appendBlock(header protocol.FinalizedBlock, frames [][]byte
 		return fmt.Errorf("block has height %d, expected %d", header.Block.Height, expected)
 	}
 	block := &storedBlock{FinalizedBlock: header, frames: append([][]byte{}, frames...)}
-	record, err := block.marshalRecord()
+	record, err := block.appendRecord(s.buffer[:0])
 	if err != nil {
 		return err
+	}
+	if len(record) <= protocol.MaxEnvelopeSize {
+		s.buffer = record
 	}
 	if err := s.table.Put(header.Block.Height, record); err != nil {
 		return err

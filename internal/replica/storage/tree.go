@@ -20,6 +20,8 @@ const (
 	maxCachedChunkSize = 8 << 10
 	// oldChunkDivisor divides limits.cacheSlots for the chunks that were read from disk.
 	oldChunkDivisor = 16
+	// compressedBufferSize holds the records of about 4,000 requests.
+	compressedBufferSize = 512 << 10
 )
 
 // tree is the log: its entries, their private data and the RFC 6962 hashes. Its
@@ -45,6 +47,8 @@ type tree struct {
 	// unwritten has the records of each level that the running append has completed.
 	unwritten [levelCount][][]byte
 	buffer    []byte
+	// compressed is the scratch space of the records in unwritten.
+	compressed []byte
 }
 
 // treeHead is a version of the tree. Its full records are in the tables, and a
@@ -145,7 +149,20 @@ func (t *tree) hashQueuedLeaves() error {
 		clear(records)
 		t.unwritten[level] = records[:0]
 	}
+	t.compressed = t.compressed[:0]
 	return head.publishHead()
+}
+
+// compressRecord returns a slice that is valid until the running append has written it.
+func (t *tree) compressRecord(record []byte) []byte {
+	maxSize := s2.MaxEncodedLen(len(record))
+	if cap(t.compressed)-len(t.compressed) < maxSize {
+		t.compressed = make([]byte, 0, max(maxSize, compressedBufferSize))
+	}
+	start := len(t.compressed)
+	encoded := s2.Encode(t.compressed[start:start+maxSize], record)
+	t.compressed = t.compressed[:start+len(encoded)]
+	return encoded
 }
 
 func (h *treeHead) addLeaf(value *leaf) {
@@ -170,7 +187,7 @@ func (h *treeHead) completeChunk() {
 	hash := h.edgeChunk.nodes[1]
 	h.edgeChunk = new(chunk)
 	for level := 1; ; level++ {
-		h.unwritten[level-1] = append(h.unwritten[level-1], s2.Encode(nil, h.buffer))
+		h.unwritten[level-1] = append(h.unwritten[level-1], h.compressRecord(h.buffer))
 		parent := h.edgeBranches[level]
 		if !parent.setChild(countEdgeChildren(h.size, level), hash, sha256.Sum256(h.buffer)) {
 			return
