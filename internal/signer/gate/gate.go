@@ -1,7 +1,7 @@
 // Package gate decides what a signer signs, and is the only code in a signer that
 // computes a share. Every message that it signs comes from the log: the opening
 // of a request entry's commitment, or the body of a cosigned checkpoint. It
-// trusts only the genesis.
+// trusts only the membership that the signer has proven from the genesis.
 package gate
 
 import (

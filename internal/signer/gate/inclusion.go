@@ -19,7 +19,7 @@ import (
 // over all slots.
 const checkpointCacheSize = 251
 
-// LogVerifier verifies checkpoints and inclusion against the genesis alone.
+// LogVerifier verifies checkpoints and inclusion against one proven membership.
 type LogVerifier struct {
 	membership *protocol.Membership
 	// cache is direct-mapped by size. A slot stays locked during verification,
