@@ -66,7 +66,9 @@ type dispatcher struct {
 	// isListening is false while a timer will wake the dispatcher in time for a new call.
 	isListening atomic.Bool
 	hasQuorum   atomic.Bool
-	releases    chan release
+	// isBacklogged is whether calls wait for admission although the cluster answers.
+	isBacklogged atomic.Bool
+	releases     chan release
 
 	// The goroutine owns the fields below.
 	admission admission
@@ -165,6 +167,7 @@ func (d *dispatcher) admitCalls(now time.Time) {
 			decided.refuseCall(timeoutErr)
 		}
 	}
+	d.isBacklogged.Store(d.admission.countWaiting() > 0 && !d.admission.isStalled(now))
 	metrics := d.engine.metrics
 	metrics.inFlightRequests.Set(float64(d.admission.inFlight.requestCount))
 	metrics.waitingRequests.Set(float64(d.admission.countWaiting()))

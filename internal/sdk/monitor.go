@@ -123,6 +123,7 @@ func (e *Engine) monitorParties() {
 	for wait.SleepFor(e.ctx, busyPingInterval) == nil {
 		now, current := time.Now(), e.epoch.Load()
 		current.connections.sendPings(now)
+		current.coordinator.SetBacklogged(e.dispatcher.isBacklogged.Load())
 		recipients := current.connections.listEnvelopeRecipients()
 		hasAbandonedCall := e.submissions.hasAbandonedCall.Swap(false)
 		open := e.submissions.listSubmissions()

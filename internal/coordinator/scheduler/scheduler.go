@@ -103,6 +103,7 @@ type Scheduler struct {
 	// hedgeLimiter and guardBudget are in nonces.
 	hedgeLimiter *rate.Limiter
 	guardBudget  int
+	isBacklogged bool
 	faults       []Fault
 
 	available, slow protocol.PartySet

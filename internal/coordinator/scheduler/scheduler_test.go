@@ -281,6 +281,18 @@ func TestBusyPartiesAreHedgedWithinTheBudget(t *testing.T) {
 	}
 }
 
+func TestBacklogStopsTheHedgesOfPartiesThatAreOnlyLate(t *testing.T) {
+	m := newModel(t)
+	m.runLoad(300 * time.Millisecond)
+	m.SetBacklogged(true)
+	m.behaviors[1].delay = 4 * oneWayDelay
+	m.runLoad(time.Second)
+	m.requireCompletion(5 * oneWayDelay)
+	if len(m.sessionCounts) != 1 {
+		t.Errorf("got sessions %v, expected only first ones", m.sessionCounts)
+	}
+}
+
 func TestEmptyBudgetDelaysAHedgeOnlyUntilItIsOverdue(t *testing.T) {
 	for _, delay := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, never} {
 		m := newModel(t)

@@ -27,6 +27,10 @@ const (
 
 func (t *Task) getCost() int { return t.NonceCount + sessionOverhead }
 
+// SetBacklogged says whether work waits for the parties' capacity. A hedge then only
+// delays that work, so just the sessions that need replacement get one.
+func (s *Scheduler) SetBacklogged(isBacklogged bool) { s.isBacklogged = isBacklogged }
+
 // startSessions starts one session for task, if enough parties can take it. After
 // one fault it starts enough for one of them to avoid any second faulty party.
 func (s *Scheduler) startSessions(now time.Time, task *Task, depleted *protocol.PartySet) (started []*Session) {
@@ -40,7 +44,7 @@ func (s *Scheduler) startSessions(now time.Time, task *Task, depleted *protocol.
 		s.guardBudget = min(s.guardBudget+task.getCost()/guardShare, maxGuardBudget)
 	} else if len(task.sessions) > 0 {
 		cause = CauseHedge
-		if !s.needsReplacement(now, task) && !s.hedgeLimiter.AllowN(now, task.getCost()) {
+		if !s.needsReplacement(now, task) && (s.isBacklogged || !s.hedgeLimiter.AllowN(now, task.getCost())) {
 			return nil
 		}
 	}
@@ -48,7 +52,7 @@ func (s *Scheduler) startSessions(now time.Time, task *Task, depleted *protocol.
 	common := s.selectSigners(candidates, task.Threshold, 0)
 	started = append(started, s.startSession(task, common, cause))
 	// A task that is not due has time for a second hedge.
-	if cause == CauseFirst || task.dueAt.IsZero() || (s.assessment.usable&^task.failedParties).Count() <= protocol.Quorum {
+	if cause == CauseFirst || task.dueAt.IsZero() || s.isBacklogged || (s.assessment.usable&^task.failedParties).Count() <= protocol.Quorum {
 		return started
 	}
 	for s.guardBudget >= task.getCost() {
