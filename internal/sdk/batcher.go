@@ -10,7 +10,7 @@ import (
 // a busy client spends most of the latency budget on the gap between envelopes.
 const (
 	// busyGap exceeds the leader's block interval, so a request waits only here.
-	busyGap = 14 * time.Millisecond
+	busyGap = 20 * time.Millisecond
 	// Each call in an envelope adds gapPerCall to the next gap, up to busyGap. A
 	// caller without concurrency therefore does not wait.
 	gapPerCall = 4 * time.Millisecond
