@@ -13,6 +13,8 @@ const (
 	maxInFlightBytes = 128 << 20
 	// maxCallCost is the cost of the largest call of typical payouts.
 	maxCallCost = 15000
+	// stallCreditFactor allows for a capacity that is known only as the recent demand.
+	stallCreditFactor = 1.5
 )
 
 // maxWaitingLoad bounds the waiters of one priority. It holds ten seconds of payouts
@@ -70,8 +72,8 @@ const (
 type waitQueue struct {
 	waiters list.List // of *call, oldest first
 	load    load
-	// excess is the cost by which arrivals exceeded answers outside of stalls. The
-	// rest of the queue is the backlog of a stall.
+	// excess is the cost by which arrivals exceeded answers. A stall counts as answering at
+	// stallCreditFactor times the capacity, so the rest of the queue is its backlog.
 	excess float64
 	// growingSince is zero unless excess is above a quarter of the window.
 	growingSince time.Time
@@ -83,7 +85,7 @@ type waitQueue struct {
 //
 // A queue forms for two reasons. In a stall the cluster answers nothing, and will
 // drain the backlog afterwards: its calls wait for as long as their callers do, and
-// the oldest goes first. Under overload the queue grows although the cluster answers.
+// the oldest goes first. Under overload calls arrive faster than the cluster can answer.
 // Then the newest goes first, so that admitted calls have hardly waited, and if the
 // growth persists, the others are refused.
 //
@@ -97,7 +99,9 @@ type admission struct {
 	inFlight load
 	// answeredAt is the time of the latest answer, or when the Engine became busy.
 	answeredAt time.Time
-	queues     [priorityCount]waitQueue
+	// decidedAt is the time of the latest call of decideCalls.
+	decidedAt time.Time
+	queues    [priorityCount]waitQueue
 	// decided holds the calls whose verdicts decideCalls has not yet returned.
 	decided []*call
 }
@@ -147,9 +151,7 @@ func (a *admission) enqueueCall(now time.Time, arrived *call) {
 	}
 	arrived.element = queue.waiters.PushBack(arrived)
 	queue.load = queue.load.addLoad(arrived.load)
-	if !a.isStalled(now) {
-		queue.excess += arrived.load.getCost()
-	}
+	queue.excess += arrived.load.getCost()
 }
 
 // withdrawCall removes a call from its queue, if it waits.
@@ -184,10 +186,13 @@ func (a *admission) releaseLoad(now time.Time, done load, answered *ticket) {
 func (a *admission) decideCalls(now time.Time) (decided []*call) {
 	for rank := range priorityCount {
 		queue := &a.queues[rank]
+		if a.isStalled(now) {
+			queue.excess = max(queue.excess-stallCreditFactor*a.window.getCapacity(now)*now.Sub(a.decidedAt).Seconds(), 0)
+		}
 		a.admitWaiters(now, queue)
 		a.refuseWaiters(now, queue)
 	}
-	decided, a.decided = a.decided, nil
+	decided, a.decided, a.decidedAt = a.decided, nil, now
 	return decided
 }
 
@@ -244,13 +249,15 @@ func (a *admission) refuseWaiters(now time.Time, queue *waitQueue) {
 // detectOverload reports whether the queue has grown for two window durations, or by
 // four windows besides its oldest call, or was overloaded within the last duration.
 func (a *admission) detectOverload(now time.Time, queue *waitQueue) bool {
-	if a.isStalled(now) || queue.waiters.Len() == 0 {
-		queue.growingSince = time.Time{}
+	if queue.waiters.Len() == 0 {
 		return false
 	}
 	size, duration := a.window.getFullSize(now), a.window.getDuration()
 	if queue.excess <= size/4 {
 		queue.growingSince = time.Time{}
+		if a.isStalled(now) {
+			return false
+		}
 	} else if queue.growingSince.IsZero() {
 		queue.growingSince = now
 	}

@@ -132,8 +132,29 @@ func TestOverloadAfterAStallIsStillBounded(t *testing.T) {
 	}
 }
 
+func TestStallUnderOverloadCollectsNoBacklog(t *testing.T) {
+	m := newQueueModel()
+	m.runLoad(3*time.Second, 80, 0, 16)
+	m.runLoad(2*time.Second, 80, 0, 0)
+	if count := m.admission.countWaiting(); count > 20_000 {
+		t.Errorf("%d requests wait, expected at most 20,000 of a load that the cluster cannot drain", count)
+	}
+}
+
+func TestBurstDoesNotLeaveTheWindowTooLarge(t *testing.T) {
+	m := newQueueModel()
+	m.runLoad(2*time.Second, 60, 0, 80)
+	m.runLoad(5*time.Second, 14, 0, 12)
+	m.clearResults()
+	m.runLoad(10*time.Second, 14, 0, 12)
+	if p99 := m.getWriteP99(); p99 >= 2*time.Second {
+		t.Errorf("got a p99 of %v, expected under 2s", p99)
+	}
+}
+
 func TestWaitersAreBounded(t *testing.T) {
 	m := newQueueModel()
+	m.runLoad(time.Second, 100, 0, 200)
 	m.runLoad(3*time.Second, 100, 0, 0)
 	if waiting := m.admission.queues[priorityWrite].load; waiting.exceedsLimit(maxWaitingLoad) || m.refusalCounts[priorityWrite] == 0 {
 		t.Errorf("%+v waits after %d refusals, expected at most %+v", waiting, m.refusalCounts[priorityWrite], maxWaitingLoad)

@@ -54,11 +54,15 @@ func (w *window) remembersOverload(now time.Time) bool {
 
 func (w *window) isOverloaded(now time.Time) bool { return now.Sub(w.overloadedAt) < w.getDuration() }
 
-func (w *window) getFullSize(now time.Time) float64 {
+func (w *window) getCapacity(now time.Time) float64 {
 	if !w.remembersOverload(now) {
 		w.capacity = max(w.capacity, nominalCapacity)
 	}
-	return w.capacity * w.getDuration().Seconds()
+	return w.capacity
+}
+
+func (w *window) getFullSize(now time.Time) float64 {
+	return w.getCapacity(now) * w.getDuration().Seconds()
 }
 
 // getSize returns the window in cost. While calls wait, each one is sent behind a full
@@ -78,8 +82,8 @@ func (w *window) issueTicket(now time.Time, rank priority, inFlightCost float64)
 func (w *window) startPeriod(now time.Time) { w.periodStart, w.periodAnswers = now, 0 }
 
 func (w *window) recordAnswer(now time.Time, cost float64, answered ticket) {
-	w.measureCapacity(now, cost)
 	latency, duration := now.Sub(answered.admittedAt), w.getDuration()
+	w.measureCapacity(now, cost, latency > duration)
 	isProbe := answered.isProbe && !answered.admittedAt.Before(w.baseExpiresAt)
 	switch {
 	case isProbe && latency <= duration, latency <= minWindowDuration/2:
@@ -94,8 +98,8 @@ func (w *window) recordAnswer(now time.Time, cost float64, answered ticket) {
 }
 
 // measureCapacity raises the capacity to any throughput, but lowers it only under
-// overload: at other times throughput measures the demand.
-func (w *window) measureCapacity(now time.Time, cost float64) {
+// overload or if the answer isQueued: at other times throughput measures the demand.
+func (w *window) measureCapacity(now time.Time, cost float64, isQueued bool) {
 	w.periodAnswers += cost
 	period, elapsed := w.getDuration()/2, now.Sub(w.periodStart)
 	if !w.isOverloaded(now) {
@@ -106,7 +110,7 @@ func (w *window) measureCapacity(now time.Time, cost float64) {
 		return
 	}
 	throughput := w.periodAnswers / elapsed.Seconds()
-	if throughput > w.capacity || w.overloadedAt.After(w.periodStart) {
+	if throughput > w.capacity || isQueued || w.overloadedAt.After(w.periodStart) {
 		w.capacity = max((w.capacity+throughput)/2, minCapacity)
 	}
 	w.startPeriod(now)
