@@ -20,9 +20,9 @@ type Config struct {
 	// ReplicaConfig and SignerConfig are the party's configuration files. The
 	// replica must dial each peer at an address where the proxy can listen.
 	ReplicaConfig, SignerConfig string
-	// AccompliceConfigs are the replica configuration files of the other faulty parties,
+	// ColludingConfigs are the replica configuration files of the other faulty parties,
 	// whose cosigner keys the proxy shares.
-	AccompliceConfigs []string
+	ColludingConfigs []string
 	// PeerKeyFiles holds each party's replica key, at index party-1.
 	PeerKeyFiles     [protocol.PartyCount]string
 	SubmitterKeyFile string
@@ -36,7 +36,7 @@ type Config struct {
 	// ControlAddress serves PUT /behaviors, whose body is a JSON list of behaviours,
 	// and GET /events.
 	ControlAddress string
-	// FaultyParties holds this party and its accomplice.
+	// FaultyParties holds this party and the colluding one.
 	FaultyParties protocol.PartySet
 	// RoundTrip is the delay between parties, from which the proxy derives the
 	// timeouts that it stays inside.

@@ -95,7 +95,7 @@ func (c *consensusLink) forgeReport(report *consensus.Report) []byte {
 	return report.Marshal()
 }
 
-// observeInbound counts the watched votes, and supports the accomplice's proposals.
+// observeInbound counts the watched votes, and supports the colluding party's proposals.
 func (c *consensusLink) observeInbound(frame []byte) []byte {
 	message, _ := consensus.ParseMessage(frame)
 	if probe, isProbe := message.(*consensus.Probe); isProbe && c.isEnabled(ThrottleFinalizations) {

@@ -95,7 +95,8 @@ func pumpFrames(from, to *transport.Conn, rewrite rewriter) {
 		if err != nil {
 			return
 		}
-		if frame = rewrite(frame); frame != nil && to.SendFrameWait(frame) != nil {
+		frame = rewrite(frame)
+		if frame != nil && to.SendFrameWait(frame) != nil {
 			return
 		}
 	}

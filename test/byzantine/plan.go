@@ -29,8 +29,8 @@ func InsertProxy(plan *devnet.PartyPlan, firstPort int, faultyParties protocol.P
 			plan.Replica.PartyAddresses[peer.String()] = getAddress(int(peer))
 		}
 	}
-	for _, accomplice := range faultyParties.Without(plan.ID).ListMembers() {
-		configuration.AccompliceConfigs = append(configuration.AccompliceConfigs, filepath.Join(root, accomplice.String(), "replica.toml"))
+	for _, colludingParty := range faultyParties.Without(plan.ID).ListMembers() {
+		configuration.ColludingConfigs = append(configuration.ColludingConfigs, filepath.Join(root, colludingParty.String(), "replica.toml"))
 	}
 	return configuration
 }

@@ -31,7 +31,8 @@ func (p *Proxy) findRewrite(block *protocol.Block, frame []byte) *rewrittenPropo
 		if parent := p.rewrites[block.Parent]; parent != nil {
 			block.Parent = parent.block.ComputeDigest()
 		}
-		if p.alterBlock(block); block.ComputeDigest() != digest {
+		p.alterBlock(block)
+		if block.ComputeDigest() != digest {
 			frame = p.signProposal(block)
 		}
 		p.rewrites[digest] = &rewrittenProposal{block, frame}

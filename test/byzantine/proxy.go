@@ -78,12 +78,12 @@ func NewProxy(configuration Config, logger *slog.Logger) (*Proxy, error) {
 	}
 	p.lastVote.Store(new(consensus.Vote))
 	p.cosigners = []*config.Replica{replica}
-	for _, path := range configuration.AccompliceConfigs {
-		accomplice, err := config.LoadReplica(path)
+	for _, path := range configuration.ColludingConfigs {
+		colludingParty, err := config.LoadReplica(path)
 		if err != nil {
 			return nil, err
 		}
-		p.cosigners = append(p.cosigners, accomplice)
+		p.cosigners = append(p.cosigners, colludingParty)
 	}
 	slices.SortFunc(p.cosigners, func(a, b *config.Replica) int { return cmp.Compare(a.Party, b.Party) })
 	keys := []ed25519.PrivateKey{signer.SignerKey, submitterKey, configuration.FaultySubmitterKey}

@@ -196,15 +196,15 @@ func (s *Submitter) drainPool(l *submitterLink) {
 	}
 }
 
-func signEnvelope(builder *protocol.EnvelopeBuilder, genesis *protocol.Membership, key ed25519.PrivateKey) []byte {
-	return builder.Sign(genesis.ClusterID(), time.Now().Add(protocol.DefaultEnvelopeLifetime), key)
+func signEnvelope(builder *protocol.EnvelopeBuilder, membership *protocol.Membership, key ed25519.PrivateKey) []byte {
+	return builder.Sign(membership.ClusterID(), time.Now().Add(protocol.DefaultEnvelopeLifetime), key)
 }
 
 // newRefusedEnvelope returns an envelope of large requests for an unknown key, which yield no entry.
-func newRefusedEnvelope(genesis *protocol.Membership, submitterID string, key ed25519.PrivateKey, requestCount int) []byte {
+func newRefusedEnvelope(membership *protocol.Membership, submitterID string, key ed25519.PrivateKey, requestCount int) []byte {
 	builder := protocol.NewEnvelopeBuilder(submitterID)
 	for range requestCount {
 		builder.AddRequest(rand.Text(), "no-such-key", make([]byte, protocol.MaxMessageSize))
 	}
-	return signEnvelope(builder, genesis, key)
+	return signEnvelope(builder, membership, key)
 }

@@ -122,7 +122,8 @@ func (r *run) checkEffect(behavior byzantine.Behavior) error {
 		return r.checkEvents(byzantine.OrderedEnvelope)
 	case byzantine.DrainPools:
 		poolCount := r.sumEvents()[byzantine.RefilledNonce] / byzantine.SubmitterPoolDepth
-		if r.result.figures["drained_pools"] = int64(poolCount); poolCount < protocol.PartyCount {
+		r.result.figures["drained_pools"] = int64(poolCount)
+		if poolCount < protocol.PartyCount {
 			return fmt.Errorf("the signers have replaced %d pools, expected at least %d", poolCount, protocol.PartyCount)
 		}
 		return r.checkNamed(faultyParties, `custody_relay_jobs_total{coordinator="%s",outcome="refused"}`)
@@ -214,7 +215,8 @@ func (r *run) checkForkEvidence() error {
 		}
 		verdict := cluster.NewCommand(r.t, "evidence", "--policy", r.Manifest.PolicyFile, alert.EvidenceFile).RequireSuccess(r.t)
 		proven := partyNamePattern.FindAllString(verdict, -1)
-		if slices.Sort(proven); !slices.Equal(alert.Parties, names) || !slices.Equal(proven, names) {
+		slices.Sort(proven)
+		if !slices.Equal(alert.Parties, names) || !slices.Equal(proven, names) {
 			r.t.Errorf("the alert names %v and the verdict is %q, expected exactly %v", alert.Parties, verdict, names)
 		}
 	}

@@ -10,11 +10,11 @@ const (
 	// maxAnswerBlocks bounds the blocks in one backfill answer.
 	maxAnswerBlocks = 32
 
-	// Each answer to a peer draws on a budget of time that refills in real time:
-	// at most 200 answers, or 4 MB, a second, after a burst of answerBurst.
-	answerCost        = 5 * time.Millisecond
-	answerCostPerByte = 250 * time.Nanosecond
-	answerBurst       = 250 * time.Millisecond
+	// Each peer may have answerRate bytes a second answered, after a burst of answerBurst.
+	// An answer costs minAnswerCost besides its bytes, which allows 200 a second.
+	answerRate    = 4_000_000
+	answerBurst   = answerRate / 4
+	minAnswerCost = answerRate / 200
 
 	fetchRetryGrace = 40 * time.Millisecond
 	minFetchSpacing = 2 * time.Millisecond
@@ -49,19 +49,13 @@ func (c *Core) requestBackfill(state *fetchState, request BackfillRequest) {
 
 // admitAnswer reports whether peer's budget allows an answer, and charges for it.
 func (c *Core) admitAnswer(id protocol.PartyID) bool {
-	p := &c.peers[id]
-	if p.answeredUntil > c.now+answerBurst {
-		return false
-	}
-	p.answeredUntil = max(p.answeredUntil, c.now) + answerCost
-	return true
+	return c.peers[id].answerBudget.AllowN(c.getMonotonicTime(), minAnswerCost)
 }
 
 // sendAnswer charges peer's budget for message and reports whether any is left.
 func (c *Core) sendAnswer(id protocol.PartyID, message Message) bool {
-	p := &c.peers[id]
-	p.answeredUntil += time.Duration(c.sendMessage(protocol.NewPartySet(id), message)) * answerCostPerByte
-	return p.answeredUntil <= c.now+answerBurst
+	now, byteCount := c.getMonotonicTime(), c.sendMessage(protocol.NewPartySet(id), message)
+	return c.peers[id].answerBudget.ReserveN(now, byteCount).DelayFrom(now) == 0
 }
 
 func (c *Core) handleBackfillRequest(from protocol.PartyID, request *BackfillRequest) {

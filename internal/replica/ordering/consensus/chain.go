@@ -36,6 +36,8 @@ type chain struct {
 	// archivedView is the view of the last stored block that has a certificate.
 	// Peers can fetch every block up to it from the host's store.
 	archivedView uint64
+	// prunedHeight is the stored height when blocks were last removed.
+	prunedHeight uint64
 
 	deliveryFetch, pipelineFetch fetchState
 	// blockedSince is when delivery stopped at a missing block, or never.
@@ -93,6 +95,11 @@ func (ch *chain) markStored(height, blockWindow uint64) {
 			ch.archivedView = ch.stored.view
 		}
 	}
+	// Pruning visits the whole window, so it waits until a sixteenth of that can go.
+	if ch.stored.height < ch.prunedHeight+blockWindow/16 {
+		return
+	}
+	ch.prunedHeight = ch.stored.height
 	maps.DeleteFunc(ch.blocks, func(_ protocol.Digest, held *heldBlock) bool {
 		isRecent := held.final && held.block.Height+blockWindow > ch.delivered.block.Height
 		return held.block.View <= ch.archivedView && !isRecent

@@ -119,6 +119,9 @@ func newCore(config Config, clusterID protocol.Digest, scheme signatureScheme, l
 		recovery:       recovery{challenge: config.Challenge, quorumAt: never, catchUpView: unknownView},
 		changed:        true,
 	}
+	for _, id := range c.others.ListMembers() {
+		c.peers[id] = newPeer()
+	}
 	if block := stored.Finalized.Block; block != nil && block.Version == protocol.BlockVersion1 && GetTerm(block.View) != 0 {
 		return nil, fmt.Errorf("last stored block has version 1 and view %d, expected a view below %d", block.View, MakeView(1, 0))
 	}
@@ -257,6 +260,9 @@ func (c *Core) setTime(now time.Time) {
 	c.changed = c.changed || c.now >= c.deadline
 	c.detectPause()
 }
+
+// getMonotonicTime returns c.now as a time.Time, which unlike c.clock never decreases.
+func (c *Core) getMonotonicTime() time.Time { return c.start.Add(c.now) }
 
 // applyRules evaluates all rules until none changes the state. Each rule that waits
 // for a time renews its part of the deadline through hasReached.

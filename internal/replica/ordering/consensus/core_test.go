@@ -120,7 +120,7 @@ func TestAnswersAreBoundedAndRateLimitedPerPeer(t *testing.T) {
 		}
 		return len(listSent[*BackfillBlock](f))
 	}
-	if count, limit := countAnswers(6, 1000), int(answerBurst/answerCost)*maxAnswerBlocks; count == 0 || count > limit {
+	if count, limit := countAnswers(6, 1000), answerBurst/minAnswerCost*maxAnswerBlocks; count == 0 || count > limit {
 		t.Errorf("a flood of requests got %d blocks, expected 1 to %d", count, limit)
 	}
 	if count := countAnswers(5, 1); count != maxAnswerBlocks {

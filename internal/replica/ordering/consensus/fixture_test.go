@@ -98,7 +98,8 @@ func (f *fixture) restartCore() {
 	core := f.core
 	for range 200 {
 		f.receiveReports(core.recovery.challenge, core.others)
-		if f.advanceClock(10 * time.Millisecond); core.getPhase() == PhaseResumed {
+		f.advanceClock(10 * time.Millisecond)
+		if core.getPhase() == PhaseResumed {
 			f.sent = nil
 			return
 		}

@@ -68,6 +68,7 @@ func delayProposals(s *simulation, hosts []*simHost, delay time.Duration) {
 }
 
 func TestIdlePayoutTakesSixMessageDelays(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 80*time.Millisecond)
 	s.runUntil(2*time.Second, func() bool { return s.hosts[0].core.now-s.hosts[0].core.finalizedAt > 100*time.Millisecond })
 	if latency := measureLatencies(t, s, time.Millisecond)[0]; latency < 240*time.Millisecond || latency > 255*time.Millisecond {
@@ -76,6 +77,7 @@ func TestIdlePayoutTakesSixMessageDelays(t *testing.T) {
 }
 
 func TestIdleClusterMakesOneBlockASecond(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 30*time.Millisecond)
 	height, view := len(s.hosts[0].chain), s.hosts[0].core.certifiedView
 	messageCount := 0
@@ -174,9 +176,11 @@ func checkLatencies(t *testing.T, s *simulation, roundTrip, onsetTimeouts, lasti
 }
 
 func TestLatencyWithTwoFaultyLeaders(t *testing.T) {
+	t.Parallel()
 	for _, roundTrip := range []time.Duration{30 * time.Millisecond, 80 * time.Millisecond} {
 		for _, fault := range leaderFaults {
 			t.Run(fmt.Sprint(roundTrip, "/", fault.name), func(t *testing.T) {
+				t.Parallel()
 				s := startCluster(t, roundTrip)
 				measureLatencies(t, s, time.Second)
 				hosts := getLeaders(s)
@@ -189,6 +193,7 @@ func TestLatencyWithTwoFaultyLeaders(t *testing.T) {
 }
 
 func TestLatencyWithChangingPausedPair(t *testing.T) {
+	t.Parallel()
 	for _, roundTrip := range []time.Duration{30 * time.Millisecond, 80 * time.Millisecond} {
 		for name, selectPair := range map[string]func(*simulation) []*simHost{"random": drawPair, "follows the leader": getLeaders} {
 			t.Run(fmt.Sprint(roundTrip, "/", name), func(t *testing.T) {
@@ -207,6 +212,7 @@ func TestLatencyWithChangingPausedPair(t *testing.T) {
 }
 
 func TestLatencyAndLeaderAreStableWithoutFaults(t *testing.T) {
+	t.Parallel()
 	conditions := map[string]func(*simulation){
 		"1% loss":      func(s *simulation) { s.network.retransmitRate = 0.01 },
 		"20 ms fsync":  func(s *simulation) { s.minDiskDelay, s.diskDelay = 20*time.Millisecond, 10*time.Millisecond },
@@ -233,6 +239,7 @@ func TestLatencyAndLeaderAreStableWithoutFaults(t *testing.T) {
 	}
 	for name, setConditions := range conditions {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			s := startCluster(t, 30*time.Millisecond)
 			setConditions(s)
 			measureLatencies(t, s, 5*time.Second)
@@ -266,6 +273,7 @@ func descheduleRepeatedly(h *simHost, limit time.Duration) {
 }
 
 func TestTimeoutsBackOffUntilSlowBlocksFit(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 30*time.Millisecond)
 	delayProposals(s, s.hosts, 700*time.Millisecond)
 	measureLatencies(t, s, 10*time.Second)
@@ -280,6 +288,7 @@ func TestTimeoutsBackOffUntilSlowBlocksFit(t *testing.T) {
 }
 
 func TestTwoByzantinePartiesCannotInflateRoundTrip(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 30*time.Millisecond)
 	s.intercept = func(from, to *simHost, data []byte) bool {
 		if data[1] != typeProbe || from.id < 6 {
@@ -297,6 +306,7 @@ func TestTwoByzantinePartiesCannotInflateRoundTrip(t *testing.T) {
 }
 
 func TestSubmitterAloneReplacesNoLeader(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		recipientCount, byteCount int
 		omitsLeader               bool

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -36,12 +38,19 @@ type peer struct {
 	// challenge is from the peer's last Query.
 	challenge [32]byte
 	// recoveringUntil is when the peer's next Query is overdue.
-	recoveringUntil         instant
-	emptyBlocksChargedUntil instant
+	recoveringUntil instant
 
-	answeredUntil  instant
+	answerBudget, emptyBlockBudget *rate.Limiter
+
 	penalizedUntil instant
 	nextResendAt   instant
+}
+
+func newPeer() peer {
+	return peer{
+		answerBudget:     rate.NewLimiter(answerRate, answerBurst),
+		emptyBlockBudget: rate.NewLimiter(rate.Every(heartbeatInterval), emptyBlockBurst),
+	}
 }
 
 func (p *peer) recordVote(vote *Vote) {
@@ -142,11 +151,11 @@ func (c *Core) addRoundTrip(p *peer, sample time.Duration) {
 func (c *Core) retransmitMissing(peer protocol.PartyID, probe *Probe) {
 	p, to := &c.peers[peer], protocol.NewPartySet(peer)
 	isBehind := probe.CertifiedView < c.certifiedView || probe.FinalizedView < c.finalizedView
-	isStuck := probe.FinalizedView == p.probe.FinalizedView
+	isStalled := probe.FinalizedView == p.probe.FinalizedView
 	if isBehind && probe.Overdue && c.admitAnswer(peer) {
 		c.sendHighestCertificates(to)
 	}
-	if isStuck && probe.Overdue && p.probe.Overdue {
+	if isStalled && probe.Overdue && p.probe.Overdue {
 		c.resendVotes(peer)
 	}
 }

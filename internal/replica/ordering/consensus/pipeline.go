@@ -127,7 +127,8 @@ func (c *Core) notarizeProposals(view uint64, parentDigest protocol.Digest) {
 			c.term.hasInvalidProposal = true
 			return
 		}
-		if isParentVoted = isParentVoted && verdict == protocol.BlockValid && c.admitNotarize(); isParentVoted {
+		isParentVoted = isParentVoted && verdict == protocol.BlockValid && c.admitNotarize()
+		if isParentVoted {
 			c.castVote(Subject{Kind: Notarize, View: view, Digest: r.proposal.digest})
 		}
 		parentDigest = r.proposal.digest

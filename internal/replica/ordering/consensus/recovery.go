@@ -144,8 +144,7 @@ func (c *Core) handleQuery(from protocol.PartyID, query *Query) {
 func (c *Core) admitEmptyBlock() bool {
 	for id := range c.peers {
 		p := &c.peers[id]
-		if c.now < p.recoveringUntil && p.emptyBlocksChargedUntil < c.now+emptyBlockBurst*heartbeatInterval {
-			p.emptyBlocksChargedUntil = max(p.emptyBlocksChargedUntil, c.now) + heartbeatInterval
+		if c.now < p.recoveringUntil && p.emptyBlockBudget.AllowN(c.getMonotonicTime(), 1) {
 			return true
 		}
 	}

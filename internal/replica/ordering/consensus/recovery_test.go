@@ -33,6 +33,7 @@ func expectStall(t *testing.T, s *simulation) {
 }
 
 func TestServiceResumesAfterRestart(t *testing.T) {
+	t.Parallel()
 	cases := []struct {
 		name                      string
 		deadCount, restartedCount int
@@ -64,6 +65,7 @@ func TestServiceResumesAfterRestart(t *testing.T) {
 }
 
 func TestWipedPartyRejoinsWithoutDelayingTraffic(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 30*time.Millisecond)
 	measureLatencies(t, s, 20*time.Second)
 	wiped := s.hosts[3]
@@ -80,6 +82,7 @@ func TestWipedPartyRejoinsWithoutDelayingTraffic(t *testing.T) {
 }
 
 func TestStalePartyWaitsForAnotherParty(t *testing.T) {
+	t.Parallel()
 	disks := map[string]func(*simHost) simDisk{
 		"empty disk":                   func(*simHost) simDisk { return simDisk{} },
 		"backup before the first vote": func(h *simHost) simDisk { return h.backups[0] },
@@ -111,6 +114,7 @@ func TestStalePartyWaitsForAnotherParty(t *testing.T) {
 }
 
 func TestForceRecordAllowsOneResumption(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 30*time.Millisecond)
 	stale := s.hosts[4]
 	s.hosts[5].simulateCrash()
@@ -132,6 +136,7 @@ func TestForceRecordAllowsOneResumption(t *testing.T) {
 }
 
 func TestLateFirstStartIsNotStale(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(1)
 	for _, h := range s.hosts[:5] {
 		h.startCore()
@@ -146,6 +151,7 @@ func TestLateFirstStartIsNotStale(t *testing.T) {
 // while it is empty. At most two parties are faulty at any time. If these reports
 // added up, the victim would rejoin below its lost votes.
 func TestReportsFromDifferentTimesDoNotAddUp(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 30*time.Millisecond)
 	measureLatencies(t, s, time.Second)
 	victim := s.hosts[6]
@@ -177,6 +183,7 @@ func TestReportsFromDifferentTimesDoNotAddUp(t *testing.T) {
 
 // Two peers lag and two hide their certificates, so all four reports are low.
 func TestFourReportsDoNotBoundEarlierVotes(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t)
 	blocks := f.makeChain(1, 3*protocol.PipelineDepth, nil)
 	parent, lost := blocks[len(blocks)-2], blocks[len(blocks)-1]
@@ -191,6 +198,7 @@ func TestFourReportsDoNotBoundEarlierVotes(t *testing.T) {
 }
 
 func TestRejoinNeedsTwoPipelinesAboveReports(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t)
 	f.wipeCore(protocol.NewPartySet(1, 2, 3, 4))
 	blocks := f.makeChain(1, 2*protocol.PipelineDepth+2, nil)
@@ -212,6 +220,7 @@ func TestRejoinNeedsTwoPipelinesAboveReports(t *testing.T) {
 
 // The party may have been the only one to enter the later term before its wipe.
 func TestRejoinInLaterTermNeedsWholePipeline(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t)
 	f.wipeCore(f.core.others)
 	for _, block := range f.makeChain(4, protocol.PipelineDepth+1, nil) {
@@ -222,6 +231,7 @@ func TestRejoinInLaterTermNeedsWholePipeline(t *testing.T) {
 }
 
 func TestReportsForEarlierStartAreIgnored(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t)
 	earlierChallenge := f.core.recovery.challenge
 	f.startCore()
@@ -234,6 +244,7 @@ func TestReportsForEarlierStartAreIgnored(t *testing.T) {
 
 // No block store holds the notarized block, so only the vote logs can supply it.
 func TestNotarizedBlockSurvivesTotalPowerLoss(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 30*time.Millisecond)
 	s.intercept = func(_, _ *simHost, data []byte) bool {
 		vote, ok := mustParse(data).(*Vote)
@@ -251,6 +262,7 @@ func TestNotarizedBlockSurvivesTotalPowerLoss(t *testing.T) {
 }
 
 func TestHostFarBehindDoesNotVote(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 30*time.Millisecond)
 	slow := s.hosts[3]
 	s.limits.blockWindow, slow.core.limits.blockWindow, slow.isStoring = 16, 16, true
@@ -271,8 +283,10 @@ func TestHostFarBehindDoesNotVote(t *testing.T) {
 }
 
 func TestMemoryAndVoteLogStayBounded(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(1)
 	s.limits.compactionBytes, s.limits.blockWindow = 10_000, 16
+	s.checker.historyLimit = 4 * protocol.PipelineDepth
 	for _, h := range s.hosts {
 		h.startCore()
 	}
@@ -285,6 +299,7 @@ func TestMemoryAndVoteLogStayBounded(t *testing.T) {
 }
 
 func TestForcedPartyNullifiesWithoutLostNotarization(t *testing.T) {
+	t.Parallel()
 	for _, hasLostVote := range []bool{false, true} {
 		f := newFixture(t)
 		block := f.makeChain(1, 1, nil)[0]
@@ -307,6 +322,7 @@ func TestForcedPartyNullifiesWithoutLostNotarization(t *testing.T) {
 // Only the victim and the Byzantine leader see notarizations, so the victim votes
 // two pipelines above every honest report. The checker examines its abstention.
 func TestLostVotesReachTwoPipelinesAboveReports(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 30*time.Millisecond)
 	leaders := getLeaders(s)
 	victim := s.hosts[(leaders[1].index+1)%protocol.PartyCount]

@@ -36,6 +36,7 @@ func ignoreTermChanges(s *simulation, faulty []*simHost, withholdsReports bool) 
 
 // The faulty leader finalizes empty blocks, and four honest voters cannot replace it.
 func TestRestartedPartyVotesAndRejoinsBesideTwoFaultyParties(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		withholdsReports, hasCrashedParty bool
 		blockInterval                     time.Duration
@@ -65,6 +66,7 @@ func TestRestartedPartyVotesAndRejoinsBesideTwoFaultyParties(t *testing.T) {
 }
 
 func TestRestartedPartyAbstainsUntilItRejoinsHealthyCluster(t *testing.T) {
+	t.Parallel()
 	for _, roundTrip := range []time.Duration{time.Millisecond, 30 * time.Millisecond, 80 * time.Millisecond} {
 		s := startCluster(t, roundTrip)
 		restarted := getLaterHost(getLeaders(s)[0], 3)
@@ -79,6 +81,7 @@ func TestRestartedPartyAbstainsUntilItRejoinsHealthyCluster(t *testing.T) {
 }
 
 func TestQueriesDoNotKeepIdleLeaderProposing(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 30*time.Millisecond)
 	hosts := getLeaders(s)
 	countBlocksDuringQueries := func(duration time.Duration) int {
@@ -98,6 +101,7 @@ func TestQueriesDoNotKeepIdleLeaderProposing(t *testing.T) {
 
 // The messages that waited during the pause are read slowly, as on a slow link.
 func TestPauseInflatesNoRoundTrip(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 30*time.Millisecond)
 	leader := getLeaders(s)[0]
 	paused := []*simHost{getLaterHost(leader, 2), getLaterHost(leader, 3)}
@@ -121,6 +125,7 @@ func TestPauseInflatesNoRoundTrip(t *testing.T) {
 }
 
 func TestPartyIsNotCaughtUpAfterLongPauseUntilItHasStoredCurrentBlock(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 30*time.Millisecond)
 	leader := getLeaders(s)[0]
 	paused := getLaterHost(leader, 2)

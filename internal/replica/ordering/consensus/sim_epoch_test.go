@@ -61,6 +61,7 @@ func (s *schedule) checkEpochEnds(hosts []*simHost) {
 }
 
 func TestEpochSimulation(t *testing.T) {
+	t.Parallel()
 	for name, prepareSchedule := range map[string]func(*schedule){
 		"End":   func(s *schedule) { s.lastHeight = 1 + s.random.IntN(30) },
 		"Start": (*schedule).writePreviousEpoch,

@@ -145,7 +145,8 @@ func (h *simHost) takeMempoolOutput() {
 }
 
 func (h *simHost) startSpooling(envelopes []*protocol.Envelope) {
-	if h.isSpooling = len(envelopes) > 0; h.isSpooling {
+	h.isSpooling = len(envelopes) > 0
+	if h.isSpooling {
 		h.scheduleAction(h.sim.drawDiskDelay(), func() {
 			h.isSpooling, h.disk.spool = false, append(h.disk.spool, envelopes...)
 			h.pool.MarkSpooled(envelopes)

@@ -58,7 +58,10 @@ type eventQueue struct {
 	free   []int
 }
 
-const eventIndexBits = 24
+const (
+	eventIndexBits = 24
+	maxQueuedEvents = 100_000
+)
 
 func (q *eventQueue) pushEvent(at time.Duration, event simEvent) {
 	index := len(q.events)
@@ -67,6 +70,9 @@ func (q *eventQueue) pushEvent(at time.Duration, event simEvent) {
 		q.events[index] = event
 	} else {
 		q.events = append(q.events, event)
+	}
+	if index >= maxQueuedEvents {
+		panic(fmt.Sprintf("%d events are queued, expected fewer: the parties amplify each other's messages", index))
 	}
 	key := uint64((at+time.Microsecond-1)/time.Microsecond)<<eventIndexBits | uint64(index)
 	position := len(q.keys)
@@ -217,7 +223,8 @@ func (s *simulation) drawArrival(from, to *simHost) time.Duration {
 		return arrival
 	}
 	if s.drawBool(n.retransmitRate) {
-		if arrival += 3 * delay; s.drawBool(0.1) {
+		arrival += 3 * delay
+		if s.drawBool(0.1) {
 			arrival += 200 * time.Millisecond
 		}
 	}

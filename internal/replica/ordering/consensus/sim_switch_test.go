@@ -41,7 +41,8 @@ type switchSchedule struct {
 
 func newSwitchSchedule(seed uint64, eventCounts map[string]int) *switchSchedule {
 	s := &switchSchedule{epochs: [2]*schedule{newSchedule(seed), newSchedule(seed)}, eventCounts: eventCounts}
-	if s.simulation = s.epochs[0].simulation; s.checker.counts.upgrades > 0 {
+	s.simulation = s.epochs[0].simulation
+	if s.checker.counts.upgrades > 0 {
 		return newSwitchSchedule(seed+1<<32, eventCounts)
 	}
 	s.epochID, s.lastHeight = s.membership.ComputeEpochID(), 5+s.random.IntN(30)
@@ -124,7 +125,8 @@ func (s *switchSchedule) switchEpoch(p *switchProcess, lossRate float64) {
 		s.eventCounts["power loss before the proof is saved"]++
 		return
 	}
-	if s.moveProcess(p, 1); s.drawBool(lossRate) {
+	s.moveProcess(p, 1)
+	if s.drawBool(lossRate) {
 		s.eventCounts["power loss after the proof is saved"]++
 		return
 	}
@@ -164,7 +166,8 @@ func (s *switchSchedule) isProofAvailable(isAdversaryCosigning bool) bool {
 // runStep advances both epochs. The rates are probabilities for each process.
 func (s *switchSchedule) runStep(switchRate, faultRate, lossRate float64) {
 	for _, epoch := range s.epochs {
-		if epoch.runFor(switchStepInterval); s.drawBool(faultRate / 2) {
+		epoch.runFor(switchStepInterval)
+		if s.drawBool(faultRate / 2) {
 			epoch.changeNetwork()
 		} else if s.drawBool(0.02) {
 			epoch.network = networkConditions{delay: epoch.baseDelay, jitter: epoch.baseDelay / 2}
@@ -186,7 +189,8 @@ func (s *switchSchedule) runStep(switchRate, faultRate, lossRate float64) {
 		case p.epoch == 0 && hasProof && s.drawBool(switchRate):
 			s.switchEpoch(p, lossRate)
 		case s.drawBool(faultRate):
-			if s.simulatePowerLoss(p); s.drawBool(0.5) {
+			s.simulatePowerLoss(p)
+			if s.drawBool(0.5) {
 				s.restoreDisk(p)
 			}
 		case s.drawBool(faultRate):

@@ -300,7 +300,6 @@ func TestSimulation(t *testing.T) { runSchedules(t, *scheduleCount, runSchedule)
 // runSchedules runs scheduleCount seeds on all cores, or stops after maxFailureCount failures.
 func runSchedules(t *testing.T, scheduleCount uint64, runSeed func(seed uint64) (simCounts, error)) {
 	const maxFailureCount = 20
-	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	var (
 		startedCount, failureCount atomic.Uint64
 		workers                    sync.WaitGroup
@@ -328,6 +327,7 @@ func runSchedules(t *testing.T, scheduleCount uint64, runSeed func(seed uint64) 
 // In these schedules the first finalization of each term fills the block window, and
 // a stale party can rejoin only if the leader keeps its term.
 func TestBrieflyLaggingLeaderKeepsItsTerm(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{167692, 484512, 603718} {
 		if _, err := runSchedule(seed); err != nil {
 			t.Error(err)
@@ -336,6 +336,7 @@ func TestBrieflyLaggingLeaderKeepsItsTerm(t *testing.T) {
 }
 
 func TestSimulationIsDeterministic(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		first, _ := runSchedule(seed)
 		if second, _ := runSchedule(seed); first != second {

@@ -104,7 +104,7 @@ func buildVoteInput(clusterID protocol.Digest, subject Subject) []byte {
 }
 
 // VerifyFinalization checks that certificate is a finalization of block by the
-// members of its epoch, which is that of genesis or an earlier one.
+// members of its epoch, which is that of membership or an earlier one.
 func VerifyFinalization(membership *protocol.Membership, block *protocol.Block, certificate []byte) error {
 	finalization, err := parseFinalization(block, certificate)
 	if err != nil {

@@ -40,16 +40,16 @@ type voteLog struct {
 
 // CreateFirstStartRecord returns the first record of a party that has never
 // voted. Only the set-up command writes it: a vote log without it is stale.
-func CreateFirstStartRecord(genesis *protocol.Membership, self protocol.PartyID) []byte {
-	return encodeRecovery(genesis.ComputeEpochID(), self, durableRecovery{})
+func CreateFirstStartRecord(membership *protocol.Membership, self protocol.PartyID) []byte {
+	return encodeRecovery(membership.ComputeEpochID(), self, durableRecovery{})
 }
 
 // CreateForceRecord returns the record that lets a stale party resume voting
 // once, if the cluster is stalled without it. The party may then contradict its
 // lost votes, and counts as faulty until it has rejoined. The operator's command
 // appends the record to the vote log while the replica is stopped.
-func CreateForceRecord(genesis *protocol.Membership, self protocol.PartyID) []byte {
-	return startOwnedRecord(recordForce, genesis.ComputeEpochID(), self)
+func CreateForceRecord(membership *protocol.Membership, self protocol.PartyID) []byte {
+	return startOwnedRecord(recordForce, membership.ComputeEpochID(), self)
 }
 
 func startOwnedRecord(recordType byte, clusterID protocol.Digest, self protocol.PartyID) []byte {

@@ -65,7 +65,7 @@ func (c *Core) updateReadiness(target *entry) {
 	c.ready = append(c.ready, target)
 	// Lateness alone can be this party's own, and a faulty peer can always claim a fetch.
 	if (target.wasFetchedByPeer || target.source != Direct) && c.now > target.createdAt+c.getGracePeriod() {
-		c.distrustAccount(target.account)
+		c.penalizeAccount(target.account)
 	}
 }
 

@@ -17,12 +17,12 @@ const (
 	// overdueGracePeriods is the age from which an envelope without five
 	// acknowledgements makes all those of its submitter wait for theirs.
 	overdueGracePeriods = 4
-	// distrustGracePeriods is how long a submitter's envelopes wait for acknowledgements
+	// penaltyGracePeriods is how long a submitter's envelopes wait for acknowledgements
 	// after one of them reached five parties only by fetching. Proposing such an envelope
-	// early can cost the leader its term, so a repetition within repeatedDistrust of the
+	// early can cost the leader its term, so a repetition within repeatedPenalty of the
 	// end lasts that long. The submitter then ends too few terms to raise the leader's margin.
-	distrustGracePeriods = 64
-	repeatedDistrust     = time.Minute
+	penaltyGracePeriods = 64
+	repeatedPenalty     = time.Minute
 	// A backlog is split into backlogBlockCount blocks, which fit in the pipeline together,
 	// but into none below minBacklogBlockBytes. That size takes 42 ms at 100 Mbit/s even if
 	// it does not compress, so a party that must fetch the backlog applies it piece by piece.
@@ -75,12 +75,12 @@ func (m candidate) isMissingAt(timeMS uint64) bool {
 	return m.envelope == nil && m.isPending() && timeMS <= m.claim.notAfterMS
 }
 
-func (c *Core) distrustAccount(owner *account) {
-	duration := distrustGracePeriods * c.getGracePeriod()
-	if c.now >= owner.distrustedUntil && c.now < owner.distrustedUntil+repeatedDistrust {
-		duration = repeatedDistrust
+func (c *Core) penalizeAccount(owner *account) {
+	duration := penaltyGracePeriods * c.getGracePeriod()
+	if c.now >= owner.penalizedUntil && c.now < owner.penalizedUntil+repeatedPenalty {
+		duration = repeatedPenalty
 	}
-	owner.distrustedUntil = max(owner.distrustedUntil, c.now+duration)
+	owner.penalizedUntil = max(owner.penalizedUntil, c.now+duration)
 }
 
 func collectDigests(blocks []*protocol.Block) map[protocol.Digest]bool {
@@ -121,7 +121,7 @@ func (c *Core) listProposable(ancestors []*protocol.Block, timestampMS uint64) (
 		case slices.Contains(overdue, target.account):
 		case c.now > target.acceptedAt+overdueGracePeriods*c.getGracePeriod():
 			overdue = append(overdue, target.account)
-		case target.source == Direct && target.envelope.Kind.HasSubmitter() && c.now >= target.account.distrustedUntil &&
+		case target.source == Direct && target.envelope.Kind.HasSubmitter() && c.now >= target.account.penalizedUntil &&
 			c.isValidOnAllClocks(target.envelope) && target.envelope.IsValidAt(timestampMS):
 			direct = append(direct, newCandidate(target))
 		}

@@ -50,7 +50,7 @@ func TestOnlyFreshDirectEnvelopesOfSubmittersSkipAcknowledgements(t *testing.T) 
 	requireEqual(t, "envelope count", len(c.proposeBlock().Envelopes), 2)
 }
 
-func TestSubmitterThatSendsOnlyToTheLeaderIsDistrustedEverywhere(t *testing.T) {
+func TestSubmitterThatSendsOnlyToTheLeaderIsPenalizedEverywhere(t *testing.T) {
 	c := newCluster(t)
 	c.submitTo(c.createEnvelope("a", 100), 1)
 	block := c.proposeBlock()
@@ -68,12 +68,12 @@ func TestSubmitterThatSendsOnlyToTheLeaderIsDistrustedEverywhere(t *testing.T) {
 	}
 	other := c.submitTo(c.createEnvelope("b", 100))
 	requireEqual(t, "another submitter's inclusion", hasEnvelope(c.proposeBlock(), other), true)
-	c.advanceTime(distrustGracePeriods * grace)
+	c.advanceTime(penaltyGracePeriods * grace)
 	later := c.submitTo(c.createEnvelope("a", 100))
-	requireEqual(t, "inclusion after the distrust", hasEnvelope(c.proposeBlock(), later), true)
+	requireEqual(t, "inclusion after the penalty", hasEnvelope(c.proposeBlock(), later), true)
 
 	c.submitTo(c.createEnvelope("a", 100), 1)
-	c.advanceTime(2 * distrustGracePeriods * grace)
+	c.advanceTime(2 * penaltyGracePeriods * grace)
 	afterRepetition := c.submitTo(c.createEnvelope("a", 100))
 	requireEqual(t, "inclusion after a repetition", hasEnvelope(c.proposeBlock(), afterRepetition), false)
 }
