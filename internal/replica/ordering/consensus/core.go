@@ -7,6 +7,8 @@ import (
 	"math"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -75,8 +77,9 @@ type Core struct {
 	// Others remain while the recovery query is open.
 	ownVotes []*Vote
 	// sentProbe is the last one that was broadcast, at sentProbeAt.
-	sentProbe   Probe
-	sentProbeAt instant
+	sentProbe         Probe
+	sentProbeAt       instant
+	changeProbeBudget *rate.Limiter
 	// broadcastAt is the time of the last message to all peers.
 	broadcastAt instant
 
@@ -118,6 +121,8 @@ func newCore(config Config, clusterID protocol.Digest, scheme signatureScheme, l
 		chain:          newChain(stored.Finalized),
 		recovery:       recovery{challenge: config.Challenge, quorumAt: never, catchUpView: unknownView},
 		changed:        true,
+
+		changeProbeBudget: rate.NewLimiter(rate.Every(changeProbeInterval), changeProbeBurst),
 	}
 	for _, id := range c.others.ListMembers() {
 		c.peers[id] = newPeer()

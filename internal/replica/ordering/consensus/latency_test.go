@@ -169,7 +169,7 @@ func checkLatencies(t *testing.T, s *simulation, roundTrip, onsetTimeouts, lasti
 	t.Logf("p99 is %s at the onset and %s afterwards, in term %d", onset, lasting, s.checker.counts.terms)
 
 	// A starved party adds one delay to the six. The timeout of the second step is followed by two.
-	healthy, timeoutCost := roundTrip*7/2+25*time.Millisecond, 2*roundTrip+getBaseMargin(roundTrip)
+	healthy, timeoutCost := roundTrip*7/2+25*time.Millisecond, 2*roundTrip+getBaseMargin(roundTrip)+productionLimits.blockInterval
 	if onsetLimit, lastingLimit := healthy+onsetTimeouts*timeoutCost, healthy+lastingTimeouts*timeoutCost; onset > onsetLimit || lasting > lastingLimit {
 		t.Errorf("expected at most %s at the onset and %s afterwards", onsetLimit, lastingLimit)
 	}
@@ -299,9 +299,14 @@ func TestTwoByzantinePartiesCannotInflateRoundTrip(t *testing.T) {
 		s.queue.pushEvent(s.now, simEvent{host: to, from: from.id, data: probe.Marshal()})
 		return false
 	}
-	s.runFor(2 * time.Second)
-	if roundTrip := s.hosts[0].core.GetStatus().RoundTrip; roundTrip < 30*time.Millisecond || roundTrip > 33*time.Millisecond {
-		t.Errorf("round trip is %s, expected about 30 ms", roundTrip)
+	// An honest peer that is silent for a moment must not give its rank to a faulty one.
+	s.scheduleAction(1500*time.Millisecond, func() { s.hosts[3].pauseFor(250 * time.Millisecond) })
+	for range 200 {
+		s.submitEnvelope(0)
+		s.runFor(10 * time.Millisecond)
+		if roundTrip := s.hosts[0].core.GetStatus().RoundTrip; roundTrip < 30*time.Millisecond || roundTrip > 33*time.Millisecond {
+			t.Fatalf("round trip is %s, expected about 30 ms", roundTrip)
+		}
 	}
 }
 

@@ -11,6 +11,14 @@ import (
 
 const (
 	maxRoundTrip = 2 * time.Second
+	// A change is reported at once, but after changeProbeBurst changes only once in each
+	// changeProbeInterval. A probe can change what its six recipients report, so they could multiply.
+	changeProbeBurst    = 8
+	changeProbeInterval = 5 * time.Millisecond
+	// maxSampledSilence is how long a peer may send nothing, while a finalization is due,
+	// before the round trip leaves it out. It must not depend on the round trip, and it
+	// exceeds a TCP retransmission timeout, since a faulty peer may take the other's rank.
+	maxSampledSilence = 400 * time.Millisecond
 	// forgeryPenalty is how long a peer's relayed signatures are ignored after an
 	// invalid one. An honest peer relays none.
 	forgeryPenalty = time.Second
@@ -94,7 +102,13 @@ func (c *Core) probePeers() {
 	if _, voting := c.classifyPeers(); c.mayVote() && voting.Count() >= protocol.Quorum-1 {
 		sendAt = min(sendAt, max(c.timing.dueAt, c.broadcastAt)+keepaliveInterval)
 	}
-	if c.mayVote() != c.sentProbe.Voting || c.term.target != c.sentProbe.TargetTerm || isOverdue && !c.sentProbe.Overdue || c.hasReached(sendAt) {
+	if c.mayVote() != c.sentProbe.Voting || c.term.target != c.sentProbe.TargetTerm || isOverdue && !c.sentProbe.Overdue {
+		sendAt = min(sendAt, c.sentProbeAt+changeProbeInterval)
+		if c.changeProbeBudget.AllowN(c.getMonotonicTime(), 1) {
+			sendAt = c.now
+		}
+	}
+	if c.hasReached(sendAt) {
 		c.sentProbe, c.sentProbeAt, c.changed = c.sendProbe(c.others), c.now, true
 	}
 }
@@ -175,7 +189,8 @@ func (p *peer) getRoundTrip() time.Duration {
 func (c *Core) updateRoundTrip() {
 	roundTrips := make([]time.Duration, 0, protocol.PartyCount)
 	for id := protocol.PartyID(1); id <= protocol.PartyCount; id++ {
-		if roundTrip := c.peers[id].getRoundTrip(); roundTrip != 0 && c.isReachable(id) && !c.isSilent(id) {
+		p := &c.peers[id]
+		if roundTrip := p.getRoundTrip(); roundTrip != 0 && c.now < max(c.timing.dueAt, p.heardAt)+maxSampledSilence && c.isReachable(id) {
 			roundTrips = append(roundTrips, roundTrip)
 		}
 	}

@@ -59,7 +59,7 @@ type eventQueue struct {
 }
 
 const (
-	eventIndexBits = 24
+	eventIndexBits  = 24
 	maxQueuedEvents = 100_000
 )
 

@@ -276,3 +276,19 @@ func TestTermsThatEndedWithoutTimeoutRaiseNoMargin(t *testing.T) {
 		t.Errorf("the margin is %s, expected %s", margin, timeoutMargin)
 	}
 }
+
+// Two faulty peers withdraw and repeat a target that one honest peer shares.
+func TestAlternatingTargetsAreNotAmplified(t *testing.T) {
+	f := newFixture(t)
+	f.setTargets(2, 4)
+	f.sent = nil
+	for range 100 {
+		f.setTargets(2, 2, 3)
+		f.setTargets(0, 2, 3)
+	}
+	if count := len(listSent[*Probe](f)); count > changeProbeBurst {
+		t.Errorf("%d probes were sent at one instant, expected at most %d", count, changeProbeBurst)
+	}
+	f.advanceClock(changeProbeInterval)
+	f.expectTarget(0)
+}

@@ -46,7 +46,7 @@ type timing struct {
 
 	timeoutsSinceFinalization int
 	// countedUntil holds, at index i-1, the end of the window that began when party i
-	// was last replaced for a timeout although it was running.
+	// was last replaced as the leader although it was running.
 	countedUntil [protocol.PartyCount]instant
 }
 
@@ -85,7 +85,7 @@ func (c *Core) updateDueTime() {
 }
 
 // getMargin returns timeoutMargin with its back-off, which rests only on evidence that the
-// faulty parties cannot make: three other leaders that timed out while running, or a third
+// faulty parties cannot make: three other leaders that were replaced while running, or a third
 // timeout without a finalization.
 func (c *Core) getMargin() time.Duration {
 	t := &c.timing
@@ -108,17 +108,21 @@ func (c *Core) getStepTimeout(step time.Duration) time.Duration {
 	return step*c.timing.getDelay() + c.getMargin()
 }
 
-// countTermChange is called just before this party leaves its term. Only a term in which
-// it has just timed out suggests that its timeout is too short for the present load.
+// countTermChange is called just before this party leaves its term. A timeout suggests
+// that the margin is too short for the present load, unless the leader had stopped.
 func (c *Core) countTermChange() {
-	if c.now >= c.term.timedOutUntil {
-		return
-	}
 	t, leader := &c.timing, GetLeader(c.certifiedView)
-	if leader == c.self || c.isVoting(leader) && c.now < c.peers[leader].heardAt+c.getStepTimeout(stepFinalization) {
+	hasTimedOut := c.now < c.term.timedOutUntil
+	if hasTimedOut {
+		t.timeoutsSinceFinalization++
+	}
+	// If this party has not timed out in a term of that length, another honest one has.
+	// The messages that waited through this party's pause do not show who was running.
+	p, mayHaveTimedOut := &c.peers[leader], c.now >= c.term.enteredAt+c.getStepTimeout(stepVote)
+	isRunning := c.isVoting(leader) && c.now < p.heardAt+c.getStepTimeout(stepFinalization) && p.probedAt > t.pauseEndedAt
+	if isRunning && mayHaveTimedOut || leader == c.self && hasTimedOut {
 		t.countedUntil[leader-1] = c.now + marginBackoffWindow
 	}
-	t.timeoutsSinceFinalization++
 }
 
 func (c *Core) isLeaderSuspected() bool {
