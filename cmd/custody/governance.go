@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"time"
 
@@ -170,8 +171,21 @@ func (c *submitCommand) Run(ctx context.Context) error {
 			return err
 		}
 		fmt.Println("Every \"custody bank accept\" that starts from now on rejects the void payouts")
+	} else {
+		waitForPublication(ctx, membership, index)
 	}
 	return submit.WaitForMove(ctx, membership, proposal)
+}
+
+// waitForPublication lets the operator's next command see the entry at index. It only
+// warns, because a machine that submits need not reach the public logs.
+func waitForPublication(ctx context.Context, membership *protocol.Membership, index uint64) {
+	const timeout = 10 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if err := submit.WaitForPublication(ctx, membership, index); err != nil {
+		slog.Warn("the public log may not show the proposal yet", "error", err)
+	}
 }
 
 type revokeSelfCommand struct {
@@ -199,6 +213,7 @@ func (c *revokeSelfCommand) Run(ctx context.Context) error {
 	index, err := submit.SubmitAndGetIndex(ctx, membership, proposal, approvals)
 	if err == nil {
 		fmt.Printf("Submitter %s is revoked from log entry %d\n", c.Submitter, index)
+		waitForPublication(ctx, membership, index)
 	}
 	return err
 }

@@ -39,7 +39,7 @@ func TestOperatorGuide(t *testing.T) {
 // runScript runs script in a new directory, and requires that it succeeds and leaves no process.
 func runScript(t *testing.T, script string, timeout time.Duration) (directory string, output []byte) {
 	requirePrograms(t, "bash", "curl")
-	script = "sleep() { command sleep 0.1; }\n" + script // The pages poll once a second.
+	script = "sleep() { command sleep 0.2; }\n" + script // The pages poll once a second.
 	directory, binaryDirectory := t.TempDir(), t.TempDir()
 	cluster.RequireNoError(t, os.Symlink(cluster.GetBinary(t), filepath.Join(binaryDirectory, "custody")))
 	// A file, unlike a pipe, does not make Run wait for servers left behind.

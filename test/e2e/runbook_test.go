@@ -11,7 +11,11 @@ import (
 
 // checkPartiesFunction requires the state in which the operator's guide leaves every party.
 const checkPartiesFunction = `
+wait_for_all_parties() {
+  until [ $(custody status --genesis shared/genesis.json | grep -cE '^party-. +ready +rejoined') = 7 ]; do sleep 1; done
+}
 check_parties() { # REQUEST_ID
+  wait_for_all_parties
   for N in 1 2 3 4 5 6 7; do
     [ ! -e party-$N/next -a ! -e party-$N-backup/next -a ! -e operator-$N/next -a ! -e party-$N/operator.key ]
     for ROLE in replica signer; do cmp party-$N/$ROLE.key party-$N-backup/$ROLE.key; done
@@ -21,7 +25,6 @@ check_parties() { # REQUEST_ID
       until curl --fail --silent http://127.0.0.1:$((PORT[N] + OFFSET))/readyz; do sleep 1; done
     done
     curl --fail --silent http://127.0.0.1:$((PORT[N] + 3))/metrics | grep '^custody_signer_keys 3'
-    wait_for_party $N
   done
   sign_payout $1 merchant-1
   custody verify --policy shared/policy.txt backend/$1.jsonl
@@ -43,7 +46,7 @@ func buildRebootFunction(t *testing.T) string {
 		}
 		function += fmt.Sprintf("if [ -e %s ]; then %s 2>>%s.log & echo $! >%[3]s.pid; fi\n", condition, start[1], start[2])
 	}
-	return function + "done\nfor N in 1 2 3 4 5 6 7; do wait_for_party $N; done\n}\n"
+	return function + "done\nwait_for_all_parties\n}\n"
 }
 
 // TestRunbookProcedures runs the sh blocks of docs/runbook.md after those of the operator's guide.

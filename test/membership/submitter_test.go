@@ -23,6 +23,7 @@ func (f *fixture) addSubmitter(submitterID string) *cluster.Endpoint {
 	f.nextPort++
 	f.runCommand("setup", "submitter", "--dir", directory)
 	f.runCommand(f.approveOperation("add-submitter", submitterID, filepath.Join(directory, "submitter.pub"))...)
+	// This proposal's preview fails unless the public log already shows the submitter.
 	f.runCommand(f.approveOperation("grant-keys", submitterID, devnet.GetKeyID(0))...)
 	f.runCommand("setup", "gateway", "--dir", directory, "--genesis", f.genesisFile, "--fingerprint", config.ComputeFingerprint(f.Genesis),
 		"--policy", f.policyFile, "--submitter-id", submitterID, "--listen", address)

@@ -22,13 +22,17 @@ func HasVoid(proposal *governance.Proposal) bool {
 // must learn of the entry at index. A reader accepts a checkpoint that is up to
 // logclient.ClockTolerance old, so that much time must pass after five parties have cosigned it.
 func WaitUntilBinding(ctx context.Context, known *protocol.Membership, index uint64) error {
-	err := pollLatestMembership(ctx, known, fmt.Sprintf("a checkpoint that covers entry %d", index), func(latest *protocol.Membership) (bool, error) {
-		return isCosigned(ctx, latest, index)
-	})
-	if err != nil {
+	if err := WaitForPublication(ctx, known, index); err != nil {
 		return err
 	}
 	return wait.SleepFor(ctx, logclient.ClockTolerance)
+}
+
+// WaitForPublication returns once a party's public log has a checkpoint that covers index.
+func WaitForPublication(ctx context.Context, known *protocol.Membership, index uint64) error {
+	return pollLatestMembership(ctx, known, fmt.Sprintf("a published checkpoint that covers entry %d", index), func(latest *protocol.Membership) (bool, error) {
+		return isCosigned(ctx, latest, index)
+	})
 }
 
 func isCosigned(ctx context.Context, membership *protocol.Membership, index uint64) (bool, error) {
