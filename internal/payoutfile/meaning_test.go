@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -141,4 +142,26 @@ func BenchmarkValidateRows(b *testing.B) {
 		assert.RequireValue(validateRows(b.Context(), strings.NewReader(text.String()), ReadOptions{}, rows))
 		assert.RequireNoError(b, rows.file.Close())
 	}
+}
+
+// A parsed account or date is canonical, and replicas accept the account.
+func FuzzParseField(f *testing.F) {
+	for _, text := range []string{germanIBAN, "IBAN gb82 west-1234 5698 7654 32", "20-00-00 1234", "15 Jan 2040 00:00", "Rs.7.00"} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		_, _ = new(amountParser).parseAmount(text, receipt.Currency{'P', 'K', 'R'})
+		for _, iban := range findIBANs(text) {
+			assert.RequireNoError(t, receipt.CheckAccount(iban))
+		}
+		for _, parsed := range []field{fieldAccount, fieldPayBy} {
+			value, err := parseField(parsed, text)
+			if err != nil {
+				continue
+			}
+			if again, err := parseField(parsed, value); err != nil || again != value || receipt.CheckAccount(value) != nil {
+				t.Fatalf("%s %q is parsed as %q, and then as %q with error %v", fieldNames[parsed], text, value, again, err)
+			}
+		}
+	})
 }
