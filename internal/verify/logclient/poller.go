@@ -55,9 +55,12 @@ func (p *Poller) PollCheckpoints(ctx context.Context) []Answer[*receipt.SignedCh
 	}
 	// dueTimes has the open requests that the poll waits for even after a quorum.
 	dueTimes := make(map[*party]time.Time)
+	// inherited has the parties whose open request is that of an earlier poll.
+	var inherited receipt.WitnessSet
 	for source, polled := range p.parties {
 		answers[source.witness].Err = errStraggler
 		if polled.isOpen {
+			inherited = inherited.With(source.witness)
 			continue
 		}
 		p.openRequest(ctx, source)
@@ -68,7 +71,7 @@ func (p *Poller) PollCheckpoints(ctx context.Context) []Answer[*receipt.SignedCh
 	var answered receipt.WitnessSet
 	var quorumAt time.Time
 	var stragglerTimeout <-chan time.Time
-	for range p.parties {
+	for openCount := len(p.parties); openCount > 0; openCount-- {
 		select {
 		case <-stragglerTimeout:
 			return answers
@@ -78,6 +81,11 @@ func (p *Poller) PollCheckpoints(ctx context.Context) []Answer[*receipt.SignedCh
 			answers[result.source.witness] = result.answer
 			if result.answer.Err == nil {
 				answered = answered.With(result.source.witness)
+			} else if inherited.Contains(result.source.witness) && result.answer.Value == nil {
+				// The party may have resumed just as that request timed out.
+				inherited &^= receipt.WitnessSet(0).With(result.source.witness)
+				p.openRequest(ctx, result.source)
+				openCount++
 			}
 		}
 		if quorumAt.IsZero() && p.client.policy.IsQuorum(answered) {

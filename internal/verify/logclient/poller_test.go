@@ -2,6 +2,7 @@ package logclient_test
 
 import (
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -78,5 +79,32 @@ func TestEarlyHedgeKeepsPartyPreferred(t *testing.T) {
 	}
 	if actual := requestCount.Load(); actual != 2 {
 		t.Errorf("the preferred party got %d requests, expected 2", actual)
+	}
+}
+
+func TestFailedRequestOfEarlierPollIsRepeated(t *testing.T) {
+	cluster := logtest.NewCluster(t)
+	view := cluster.NewLog().Publish()
+	cluster.Serve(protocol.AllParties, view)
+	poller := cluster.NewClient(logclient.Options{Timeout: 20 * time.Second}).NewPoller()
+	poller.PollCheckpoints(t.Context())
+	secondPollStarted := make(chan struct{})
+	cluster.Serve(firstTwo, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		<-secondPollStarted
+		writer.WriteHeader(http.StatusGatewayTimeout)
+	}))
+	poller.PollCheckpoints(t.Context())
+
+	// The first two parties are back, and the quorum needs them.
+	cluster.Serve(firstTwo, view)
+	var once sync.Once
+	cluster.Serve(protocol.NewPartySet(3, 4), http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		once.Do(func() { close(secondPollStarted) })
+		writer.WriteHeader(http.StatusBadGateway)
+	}))
+	for witness, answer := range poller.PollCheckpoints(t.Context())[:2] {
+		if answer.Err != nil {
+			t.Errorf("witness %d has the error %v, expected its checkpoint", witness, answer.Err)
+		}
 	}
 }
