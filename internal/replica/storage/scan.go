@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-
-	"github.com/klauspost/compress/s2"
 )
 
 // logScan verifies a range of the log from the root downwards. Scrubbing, repair,
@@ -91,9 +89,10 @@ func (s *logScan) fetchRecords(level int, number, end uint64) error {
 		if err != nil {
 			return fmt.Errorf("fetch record %d of log level %d: %w", number, level, err)
 		}
+		var compressor recordCompressor
 		compressed := make([][]byte, len(records))
 		for i, record := range records {
-			compressed[i] = s2.Encode(nil, record)
+			compressed[i] = compressor.appendCompressed(nil, record)
 		}
 		s.hasFetched = true
 		if err := s.store.checkWrite(s.head.tables[level].Repair(number, compressed...)); err != nil {

@@ -7,8 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/klauspost/compress/s2"
-
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/receipt"
 )
@@ -20,8 +18,8 @@ const (
 	maxCachedChunkSize = 8 << 10
 	// oldChunkDivisor divides limits.cacheSlots for the chunks that were read from disk.
 	oldChunkDivisor = 16
-	// compressedBufferSize holds the records of about 4,000 requests.
-	compressedBufferSize = 512 << 10
+	// maxRetainedBufferSize holds the records of about 10,000 requests.
+	maxRetainedBufferSize = 1 << 20
 )
 
 // tree is the log: its entries, their private data and the RFC 6962 hashes. Its
@@ -49,6 +47,7 @@ type tree struct {
 	buffer    []byte
 	// compressed is the scratch space of the records in unwritten.
 	compressed []byte
+	compressor recordCompressor
 }
 
 // treeHead is a version of the tree. Its full records are in the tables, and a
@@ -150,19 +149,17 @@ func (t *tree) hashQueuedLeaves() error {
 		t.unwritten[level] = records[:0]
 	}
 	t.compressed = t.compressed[:0]
+	if cap(t.compressed) > maxRetainedBufferSize {
+		t.compressed = nil
+	}
 	return head.publishHead()
 }
 
 // compressRecord returns a slice that is valid until the running append has written it.
 func (t *tree) compressRecord(record []byte) []byte {
-	maxSize := s2.MaxEncodedLen(len(record))
-	if cap(t.compressed)-len(t.compressed) < maxSize {
-		t.compressed = make([]byte, 0, max(maxSize, compressedBufferSize))
-	}
 	start := len(t.compressed)
-	encoded := s2.Encode(t.compressed[start:start+maxSize], record)
-	t.compressed = t.compressed[:start+len(encoded)]
-	return encoded
+	t.compressed = t.compressor.appendCompressed(t.compressed, record)
+	return t.compressed[start:]
 }
 
 func (h *treeHead) addLeaf(value *leaf) {

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"math/bits"
 
-	"github.com/klauspost/compress/s2"
-
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/receipt"
 )
@@ -116,10 +114,7 @@ func (h *treeHead) readRecord(reader recordReader, level int, number uint64) ([]
 	if err != nil {
 		return nil, err
 	}
-	var data []byte
-	if size, err := s2.DecodedLen(compressed); err == nil && size <= maxChunkSize {
-		data, _ = s2.Decode(nil, compressed) // verifyRecord reports a failure.
-	}
+	data := decompressRecord(compressed) // verifyRecord reports a failure.
 	return data, h.verifyRecord(level, number, data)
 }
 
