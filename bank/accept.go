@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -180,26 +181,46 @@ func (a *acceptance) inspectLine(line *receiptfile.Line) inspection {
 }
 
 // checkFamily returns the reason to reject payout, if the earlier batches have another
-// member of its family. Only the latest one matters: each earlier one was returned.
+// member of its family.
 func (a *acceptance) checkFamily(payout *loggedPayout) (reason, err error) {
-	memberID := cmp.Or(payout.Replaces, payout.RequestID)
-	at, isPaid, err := a.ledger.index.findLocation(computeKey(keyReplacement, memberID))
-	if err == nil && isPaid {
-		memberID, err = a.ledger.readRequestID(at)
-	} else if err == nil && payout.Replaces != "" {
-		at, isPaid, err = a.ledger.index.findLocation(computeKey(keyPayment, memberID))
-	}
-	if err != nil || !isPaid {
+	memberIDs, batch, err := a.ledger.findPaidMembers(payout)
+	if err != nil {
 		return nil, err
 	}
-	returnedAt, isReturned := a.ledger.returnedAt[memberID]
-	if !isReturned {
-		return newFamilyError(memberID, at.getBatch()), nil
+	for _, memberID := range memberIDs {
+		returnedAt, isReturned := a.ledger.returnedAt[memberID]
+		if !isReturned {
+			return newFamilyError(memberID, batch), nil
+		}
+		if !payout.getLogTime().After(returnedAt) {
+			reason = fmt.Errorf("no payout of this family is paid: %q was returned at %s, and only a replacement that is logged after that is paid", memberID, returnedAt.Format(time.RFC3339Nano))
+		}
 	}
-	if !payout.getLogTime().After(returnedAt) {
-		return fmt.Errorf("payout %q of the same family was accepted, and returned at %s; only a replacement that is logged after that is paid", memberID, returnedAt.Format(time.RFC3339Nano)), nil
+	return reason, nil
+}
+
+// findPaidMembers returns the members of payout's family in the latest batch that has any.
+// Each member of an earlier batch was returned. Only the import can have several.
+func (l *Ledger) findPaidMembers(payout *loggedPayout) (memberIDs []string, batch int, err error) {
+	firstID := cmp.Or(payout.Replaces, payout.RequestID)
+	at, isPaid, err := l.index.findLocation(computeKey(keyReplacement, firstID))
+	if err != nil {
+		return nil, 0, err
 	}
-	return nil, nil
+	if isPaid {
+		memberID, err := l.readRequestID(at)
+		return []string{memberID}, at.getBatch(), err
+	}
+	if payout.Replaces != "" {
+		at, isPaid, err = l.index.findLocation(computeKey(keyPayment, firstID))
+	}
+	if at.getBatch() == 0 {
+		memberIDs = slices.Clip(l.importedReplacements[firstID])
+	}
+	if isPaid {
+		memberIDs = append(memberIDs, firstID)
+	}
+	return memberIDs, at.getBatch(), err
 }
 
 func newFamilyError(memberID string, batch int) error {

@@ -17,7 +17,6 @@ import (
 
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/verify/receiptfile"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -28,7 +27,7 @@ const (
 	batchDirectoryName = "batches"
 	batchExtension     = ".jsonl"
 	pendingName        = ".pending"
-	importName         = "paid.txt"
+	importName         = "imported-ids"
 
 	fileBufferSize = 1 << 20
 	// maxLineSize exceeds the size of a message and its line feed.
@@ -101,47 +100,6 @@ func (w *batchWriter) syncFile() error {
 func (w *batchWriter) removeFile() {
 	_ = w.file.Close()
 	_ = os.Remove(w.file.Name()) // Open removes a file that remains.
-}
-
-// writeImport stores the request IDs of paid, which may be nil, as batch 0.
-func (l *Ledger) writeImport(paid io.Reader) (*batchInfo, error) {
-	w, err := newBatchWriter(l.getBatchPath(0), 0)
-	if err != nil {
-		return nil, err
-	}
-	if paid != nil {
-		err = copyRequestIDs(w, paid)
-	}
-	if err == nil {
-		err = w.syncFile()
-	}
-	if err != nil {
-		w.removeFile()
-		return nil, fmt.Errorf("import the paid request IDs: %w", err)
-	}
-	return &w.batchInfo, nil
-}
-
-// copyRequestIDs refuses a file in which every line, but for a header, is quoted or
-// has several fields. Its lines are valid IDs, but not the paid ones.
-func copyRequestIDs(w *batchWriter, paid io.Reader) error {
-	hasPlainLine := false
-	err := receiptfile.ScanLines(paid, func(lineNumber int, line []byte) error {
-		if err := protocol.ValidateRequestID(line); err != nil {
-			return fmt.Errorf("line %d: %w", lineNumber, err)
-		}
-		hasPlainLine = hasPlainLine && w.Count > 1 || !bytes.ContainsAny(line, `,;|"'`)
-		return w.writeLine(line)
-	})
-	switch {
-	case err != nil:
-		return err
-	case w.Count == 0:
-		return errors.New("the file is empty; if the bank has paid nothing, state that with --no-earlier-payments")
-	case !hasPlainLine:
-		return errors.New("every line has quotes or a field separator, as in CSV or JSON; expected only one request ID a line")
-	}
-	return nil
 }
 
 // publishBatch gives the last committed batch its name, unless it has it, and removes

@@ -31,6 +31,8 @@ type record struct {
 	Keys   string           `json:"keys,omitzero"`
 	Voids  governance.Voids `json:"voids,omitzero"`
 	Batch  *batchInfo       `json:"batch,omitzero"`
+	// Replacements accompanies batch 0. It maps a first payout's ID to those of its imported replacements.
+	Replacements map[string][]string `json:"replacements,omitempty"`
 	// Returned is the request ID of a returned payout.
 	Returned string `json:"returned,omitzero"`
 	// WithoutQuorum is the error that AcceptOptions.AllowWithoutQuorum overrode.
@@ -47,6 +49,8 @@ type journal struct {
 	// digests[n] covers the batches up to n.
 	digests    []digest
 	returnedAt map[string]time.Time
+	// importedReplacements is record.Replacements. Their order of payment is unknown.
+	importedReplacements map[string][]string
 }
 
 func (j *journal) getLastBatch() int { return len(j.batches) - 1 }
@@ -57,6 +61,9 @@ func (j *journal) applyRecord(next *record) {
 	j.keysText = cmp.Or(next.Keys, j.keysText)
 	if next.Voids != nil {
 		j.voids = next.Voids
+	}
+	if next.Replacements != nil {
+		j.importedReplacements = next.Replacements
 	}
 	if next.Returned != "" {
 		j.returnedAt[next.Returned] = next.Time

@@ -15,6 +15,9 @@ import (
 // maxListedKeys bounds the memory of a key list. A key counts once for each of its lines.
 const maxListedKeys = 1_000_000
 
+// maxKeyPeriods bounds the time to compare the periods of one key.
+const maxKeyPeriods = 100
+
 // KeyList holds the keys whose payouts a bank pays.
 type KeyList struct {
 	// text is the list without comments. It is never empty.
@@ -28,6 +31,10 @@ type period struct{ from, until time.Time }
 
 func (p period) containsTime(at time.Time) bool {
 	return !at.Before(p.from) && (p.until.IsZero() || at.Before(p.until))
+}
+
+func (p period) endsWithin(other period) bool {
+	return p.until.After(other.from) && other.containsTime(p.until)
 }
 
 // ParseKeyList reads lines of the form
@@ -56,7 +63,9 @@ func ParseKeyList(input io.Reader) (*KeyList, error) {
 			return fmt.Errorf("line %d: the list names more than %d keys", lineNumber, maxListedKeys)
 		}
 		for _, keyID := range keyIDs {
-			list.solePeriods[keyID] = append(list.solePeriods[keyID], periods...)
+			if err := list.addKey(keyID, periods); err != nil {
+				return fmt.Errorf("line %d: %w", lineNumber, err)
+			}
 		}
 		text.WriteString(strings.Join(words, " ") + "\n")
 		return nil
@@ -69,6 +78,22 @@ func ParseKeyList(input io.Reader) (*KeyList, error) {
 		return nil, errors.New("the key list has no key")
 	}
 	return list, nil
+}
+
+// addKey refuses a period that continues across the end of another. The bank would
+// remain the sole one of a key that has moved, and both banks would pay.
+func (l *KeyList) addKey(keyID string, periods []period) error {
+	known := l.solePeriods[keyID]
+	if len(known)+len(periods) > maxKeyPeriods {
+		return fmt.Errorf("key %q has more than %d sole periods", keyID, maxKeyPeriods)
+	}
+	for _, added := range periods {
+		if slices.ContainsFunc(known, func(other period) bool { return added.endsWithin(other) || other.endsWithin(added) }) {
+			return fmt.Errorf("key %q has a sole period that continues past the UNTIL of another; remove the key from one of the two lines", keyID)
+		}
+	}
+	l.solePeriods[keyID] = append(known, periods...)
+	return nil
 }
 
 // parseKeyLine returns at most one period.

@@ -72,7 +72,8 @@ func Open(directory string) (*Ledger, error) {
 func hasLedger(directory string) bool {
 	_, err := os.Stat(filepath.Join(directory, journalName))
 	batches, _ := os.ReadDir(filepath.Join(directory, batchDirectoryName))
-	return !errors.Is(err, fs.ErrNotExist) || len(batches) > 0
+	runs, _ := os.ReadDir(filepath.Join(directory, indexDirectoryName))
+	return !errors.Is(err, fs.ErrNotExist) || len(batches) > 0 || len(runs) > 0
 }
 
 func lockLedger(directory string) (*Ledger, error) {
@@ -117,10 +118,13 @@ type Config struct {
 	// Policy is the trust policy of the current epoch or of an earlier one.
 	Policy *receipt.Policy
 	Keys   *KeyList
-	// Paid has the request IDs that the bank has already paid, one a line. It must be
+	// Paid has one line for each payout that the bank has already paid: its request ID or
+	// its message. A replacement needs its message, which names its family. Paid must be
 	// nil exactly if HasNoEarlierPayments is true.
 	Paid                 io.Reader
 	HasNoEarlierPayments bool
+	// HasVerbatimIDs states that no line of Paid has quotes or further fields around its ID.
+	HasVerbatimIDs bool
 }
 
 // Create creates a ledger in directory, and returns the number of imported IDs. It
@@ -145,26 +149,27 @@ func Create(directory string, config Config) (importedCount int, err error) {
 	}
 	defer func() { err = errors.Join(err, l.Close()) }()
 	if hasLedger(directory) {
-		return 0, fmt.Errorf("%s already has a ledger", directory)
+		return 0, fmt.Errorf("%s already has a ledger, or other files under %s or %s", directory, batchDirectoryName, indexDirectoryName)
 	}
 	// Whoever created directory may not have made its name durable.
 	if err := errors.Join(durable.CreateDirectory(filepath.Join(directory, batchDirectoryName)), durable.SyncDirectory(filepath.Join(directory, ".."))); err != nil {
 		return 0, err
 	}
-	imported, err := l.writeImport(config.Paid)
+	first, err := l.writeImport(&config)
 	if err != nil {
 		return 0, err
 	}
-	if err := l.commitRecords(record{Bank: config.Bank, Policy: string(config.Policy.Text), Keys: config.Keys.text, Batch: imported}); err != nil {
+	first.Bank, first.Policy, first.Keys = config.Bank, string(config.Policy.Text), config.Keys.text
+	if err := l.commitRecords(first); err != nil {
 		return 0, err
 	}
 	if err = l.index.openRuns(l.digests); err == nil {
 		err = l.updateIndex()
 	}
 	if err != nil {
-		return imported.Count, fmt.Errorf("the ledger is created, but its index is not; the next command builds it: %w", err)
+		return first.Batch.Count, fmt.Errorf("the ledger is created, but its index is not; the next command builds it: %w", err)
 	}
-	return imported.Count, nil
+	return first.Batch.Count, nil
 }
 
 // SetKeys replaces the key list.

@@ -32,8 +32,8 @@ func TestOnlyCreateMakesLedger(t *testing.T) {
 	assert.CheckErrorText(t, b.createLedger(" "+ownBank, ownKeys), "bank name")
 	assert.CheckErrorText(t, b.createLedger(ownBank, ownKeys, ""), "the file is empty")
 	assert.CheckErrorText(t, b.createLedger(ownBank, ownKeys, "a", "b\t12.50"), "line 2")
-	assert.CheckErrorText(t, b.createLedger(ownBank, ownKeys, "request_id", `"a"`, `"b"`), "as in CSV")
-	assert.CheckErrorText(t, b.createLedger(ownBank, ownKeys, "a,12.50"), "as in CSV")
+	assert.CheckErrorText(t, b.createLedger(ownBank, ownKeys, "request_id", `"a"`, `"b"`), "has quotes")
+	assert.CheckErrorText(t, b.createLedger(ownBank, ownKeys, `{"request_id":"a"}`), "line 1")
 	assert.RequireNoError(t, b.createLedger(ownBank, ownKeys, "a,1", "b", "c;2"))
 	assert.CheckErrorText(t, b.createLedger(ownBank, ownKeys), "already has a ledger")
 

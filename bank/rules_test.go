@@ -170,8 +170,10 @@ func TestInvalidKeyListIsRefused(t *testing.T) {
 		"key-0,key-1":           "line 1",
 		"key-0 sole":            "does not have the form",
 		"key-0 sole 2027-01-01": "not an RFC 3339 time",
-		"key-0 sole 2027-01-01T01:00:00+01:00 2027-01-01T00:00:00Z": "expected a time after FROM",
-		strings.Repeat("k{0..99999}\n", 11):                         "more than 1000000 keys",
+		"key-0 sole 2027-01-01T01:00:00+01:00 2027-01-01T00:00:00Z":                                  "expected a time after FROM",
+		"key-{0..9} sole 2026-01-01T00:00:00Z\nkey-5 sole 2026-01-01T00:00:00Z 2027-01-01T00:00:00Z": `line 2: key "key-5" has a sole period that continues`,
+		"key-5 sole 2026-01-01T00:00:00Z 2027-01-01T00:00:00Z\nkey-5 sole 2026-01-01T00:00:00Z":      "continues past the UNTIL",
+		strings.Repeat("k{0..99999}\n", 11):                                                          "more than 1000000 keys",
 	} {
 		_, err := ParseKeyList(strings.NewReader(text))
 		assert.CheckErrorText(t, err, expected)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
 )
@@ -59,11 +60,17 @@ func mergeVoids(known, fetched governance.Voids) governance.Voids {
 	return merged
 }
 
-// checkClock fails if all cosigners are ahead of now. A slow clock would accept an old
-// checkpoint and an expired payout, and would date a return too early.
+// checkClock fails if three cosigners, and so an honest one, are ahead of now. A slow clock
+// would accept an old checkpoint and an expired payout, and would date a return too early.
 func checkClock(checkpoint *receipt.SignedCheckpoint, now time.Time) error {
-	latest := now.Add(logclient.ClockTolerance).Unix()
-	if slices.ContainsFunc(checkpoint.Cosignatures, func(cosignature receipt.Cosignature) bool { return int64(cosignature.Timestamp) <= latest }) {
+	latest := uint64(now.Add(logclient.ClockTolerance).Unix())
+	var ahead receipt.WitnessSet
+	for _, cosignature := range checkpoint.Cosignatures {
+		if cosignature.Timestamp > latest {
+			ahead = ahead.With(cosignature.Witness)
+		}
+	}
+	if ahead.Count() < protocol.WeakQuorum {
 		return nil
 	}
 	return fmt.Errorf("the local clock shows %s, which is more than %s behind those of the parties", now.UTC().Format(time.RFC3339), logclient.ClockTolerance)

@@ -11,6 +11,7 @@ import (
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
+	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -49,4 +50,20 @@ func TestRunNeedsProvenVoids(t *testing.T) {
 		t.Fatalf("result is %+v and the error is %v, expected a recorded override that keeps the known void", result, err)
 	}
 	b.checkPaidIDs("valid")
+}
+
+func TestTwoPartiesNeitherHideNorFakeSlowClock(t *testing.T) {
+	for aheadCount, isSlow := range map[int]bool{2: false, 3: true} {
+		checkpoint := new(receipt.SignedCheckpoint)
+		for witness := range protocol.Quorum {
+			cosignature := receipt.Cosignature{Witness: witness, Timestamp: uint64(startTime.Unix())}
+			if witness < aheadCount {
+				cosignature.Timestamp += 3600
+			}
+			checkpoint.Cosignatures = append(checkpoint.Cosignatures, cosignature)
+		}
+		if err := checkClock(checkpoint, startTime); (err != nil) != isSlow {
+			t.Errorf("error is %v with %d of 5 cosigners an hour ahead", err, aheadCount)
+		}
+	}
 }

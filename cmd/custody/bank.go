@@ -45,12 +45,13 @@ type bankInitCommand struct {
 	Policy            string       `required:"" placeholder:"FILE" help:"The cluster's trust policy, policy.txt. The ledger follows later changes of membership."`
 	Bank              string       `required:"" placeholder:"NAME" help:"The name that payouts for this bank have in executing_bank."`
 	KeyList           keyListFlags `embed:""`
-	Paid              string       `required:"" xor:"history" placeholder:"FILE" help:"The request IDs that the bank has already paid, one a line."`
+	Paid              string       `required:"" xor:"history" placeholder:"FILE" help:"The request IDs that the bank has already paid, one a line. A line may also be a payout message, and must be for a replacement."`
+	VerbatimIDs       bool         `name:"verbatim-ids" help:"State that each line of --paid is exactly one ID, even if it looks quoted or like a row of a table."`
 	NoEarlierPayments bool         `required:"" xor:"history" help:"State that the bank has paid no payout of this log."`
 }
 
 func (c *bankInitCommand) Run() (err error) {
-	config := bank.Config{Bank: c.Bank, HasNoEarlierPayments: c.NoEarlierPayments}
+	config := bank.Config{Bank: c.Bank, HasNoEarlierPayments: c.NoEarlierPayments, HasVerbatimIDs: c.VerbatimIDs}
 	if config.Policy, err = receipt.LoadPolicy(c.Policy); err != nil {
 		return err
 	}

@@ -1,0 +1,81 @@
+package bank
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
+)
+
+// Every line of these files is a valid request ID, but not that of a paid payout.
+func TestImportRefusesFormattedIDs(t *testing.T) {
+	s := newService(t)
+	for expected, texts := range map[string][]string{
+		"has quotes": {
+			"[\n  \"a\",\n  \"b\"\n]", "Paid\nrequest_id\n\"a\"\n\"b\"", "a\n\"b,1\"\nc\nd", "a\n'0012\nc", "a\n=\"0012\"\nc", "a\n'b'\nc",
+		},
+		"ends with a field separator": {"a\nb;\nc", "a,\nb\nc"},
+		"scientific notation":         {"99999999999\n1.23457E+11"},
+		"as in a table": {
+			"a,12.50", "Report\nid,amount\na,5\nTotal 1", " id | amount\n----+---\n a | 5\n b | 5\n(2 rows)", "a   5\nb   5", "a 5.00\nb 7.50", "a;1\nb;2\nend",
+		},
+	} {
+		for _, text := range texts {
+			b := &testBank{s, t, filepath.Join(t.TempDir(), "ledger")}
+			assert.CheckErrorText(t, b.createLedger(ownBank, ownKeys, text), expected)
+		}
+	}
+}
+
+func TestImportKeepsUnusualIDs(t *testing.T) {
+	s := newService(t)
+	for hasVerbatimIDs, requestIDs := range map[bool][]string{false: {"INV 2040 1", "a,1", "O'Neil", `5" disk`, "#7", "{x}"}, true: {`"a"`, "b,1", "c,2"}} {
+		b := &testBank{s, t, filepath.Join(t.TempDir(), "ledger")}
+		paid := strings.NewReader(strings.Join(requestIDs, "\n"))
+		assert.RequireValue(Create(b.directory, Config{Bank: ownBank, Policy: b.Policy, Keys: parseKeys(ownKeys), Paid: paid, HasVerbatimIDs: hasVerbatimIDs}))
+		for _, requestID := range requestIDs {
+			b.checkOutcome(b.signPayout(requestID), earlier)
+		}
+	}
+}
+
+// A bank has lost its ledger, imports the lines that it booked, and repeats its returns.
+func TestImportedFamilyIsPaidOnce(t *testing.T) {
+	s := newService(t)
+	first, unpaid := s.signPayout("first"), s.signPayout("unpaid")
+	booked := []*receipt.Receipt{s.signReplacement("third", first), first, s.signReplacement("second", first), s.signReplacement("instead", unpaid)}
+	var lines []string
+	for _, signed := range booked {
+		lines = append(lines, string(signed.Message))
+	}
+	b := s.createBank(t, ownBank, ownKeys, lines...)
+	b.checkOutcomes(append(booked, unpaid), earlier, earlier, earlier, earlier, `payout "instead"`)
+	assert.RequireValue(b.recordReturn("first"))
+	assert.RequireValue(b.recordReturn("second"))
+	early := b.signReplacement("early", first)
+	b.checkOutcome(early, `payout "third" of the same family was paid before this ledger began`)
+	assert.RequireValue(b.recordReturn("third"))
+	b.checkOutcomes([]*receipt.Receipt{early, b.signReplacement("fourth", first)}, "logged after that", accepted)
+	b.checkOutcome(b.signReplacement("fifth", first), `payout "fourth"`)
+	b.checkPaidIDs("fourth")
+}
+
+func TestCreateKeepsOtherFilesOfItsDirectory(t *testing.T) {
+	s := newService(t)
+	for name, isRefused := range map[string]bool{"paid.txt": false, filepath.Join(indexDirectoryName, "paid.txt"): true} {
+		directory := t.TempDir()
+		path := filepath.Join(directory, name)
+		assert.RequireNoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		assert.RequireNoError(t, os.WriteFile(path, []byte("a\r\n"), 0o600))
+		paid := assert.RequireValue(os.Open(path))
+		_, err := Create(directory, Config{Bank: ownBank, Policy: s.Policy, Keys: parseKeys(ownKeys), Paid: paid})
+		assert.RequireNoError(t, paid.Close())
+		content, readErr := os.ReadFile(path)
+		if (err != nil) != isRefused || string(content) != "a\r\n" {
+			t.Errorf("%s: Create returned %v, and the file then has %q and the read error %v", name, err, content, readErr)
+		}
+	}
+}
