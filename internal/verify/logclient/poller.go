@@ -21,7 +21,8 @@ type Poller struct {
 type polledParty struct {
 	// isOpen is true until the party's request has been taken from Poller.results.
 	isOpen bool
-	// responseTime is that of its last valid answer, or the client's timeout without one.
+	// responseTime is that of its last valid answer, or the client's timeout without one. It
+	// rises only by a quarter with each answer, because a pause makes a single one very late.
 	responseTime time.Duration
 	// hasTimedOut is true if its last request has, so no poll waits for the next one.
 	hasTimedOut bool
@@ -121,7 +122,7 @@ func (p *Poller) closeRequest(result pollResult) {
 	polled := p.parties[result.source]
 	polled.isOpen, polled.hasTimedOut = false, result.responseTime >= p.client.timeout
 	if result.answer.Err == nil {
-		polled.responseTime = result.responseTime
+		polled.responseTime = min(result.responseTime, polled.responseTime*5/4)
 	}
 }
 
