@@ -50,12 +50,17 @@ const (
 	ibanGroupLength = 4
 	// minDamagedIBANLength leaves out short account numbers that start with two letters.
 	minDamagedIBANLength = 12
-	maskCharacters       = "*•#?"
+	// minAccountNumberLength is the least length of a national account number that follows
+	// its bank code without a separator.
+	minAccountNumberLength = 7
+	maskCharacters         = "*•#?"
 )
 
 var (
 	// damagedIBANSyntax admits the look-alikes of 0 and 1 in one check digit.
 	damagedIBANSyntax = regexp.MustCompile(`^\pL{2}(\p{Nd}[\p{Nd}OIL*•#?]|[OIL]\p{Nd}|[*•#?]{2})`)
+	// maskedAccountSyntax matches an account that shows only its last digits.
+	maskedAccountSyntax = regexp.MustCompile(`([*•]{2}|[Xx]{4}|\.{3}|…)[ -]?\d{2,6}$`)
 )
 
 // splitAccount returns the groups of letters, digits and mask characters of text,
@@ -122,6 +127,9 @@ func parseAccount(value string) (string, error) {
 	if start := slices.IndexFunc(groups, hasDigit); start > 0 && isMeantAsIBAN(groups[start:]) {
 		return "", fmt.Errorf("%.80q has text before an IBAN; keep only the IBAN", value)
 	}
+	if maskedAccountSyntax.MatchString(value) {
+		return "", fmt.Errorf("%.80q is masked; export the whole account number", value)
+	}
 	// Replicas check the digits of any account that has the form of an IBAN.
 	if normalized, hasForm := receipt.NormalizeIBAN(strings.TrimPrefix(strings.TrimPrefix(strings.ToUpper(strings.Join(strings.Fields(value), "")), "IBAN"), ":")); hasForm {
 		value = normalized
@@ -129,14 +137,35 @@ func parseAccount(value string) (string, error) {
 	return value, receipt.CheckAccount(value)
 }
 
-// findIBANs returns the valid IBANs of text: all of it with any separators, or a
-// part of it in the electronic or the printed form.
+// hasBankCode reports whether account has code as whole groups, or starts with code and
+// continues with a whole account number. Any other occurrence of its digits is chance.
+func hasBankCode(account, code string) bool {
+	var compact strings.Builder
+	isBoundary := map[int]bool{0: true}
+	for _, group := range splitAccount(account) {
+		compact.WriteString(group)
+		isBoundary[compact.Len()] = true
+	}
+	code = strings.Join(splitAccount(code), "")
+	numberLength := compact.Len() - len(code)
+	for start := range isBoundary {
+		isSeparate := isBoundary[start+len(code)] || start == 0 && numberLength >= minAccountNumberLength
+		if numberLength > 0 && isSeparate && strings.HasPrefix(compact.String()[start:], code) {
+			return true
+		}
+	}
+	return false
+}
+
+// findIBANs returns the IBANs of text: all of it with any separators and check digits,
+// or a valid part of it in the electronic or the printed form.
 func findIBANs(text string) (ibans []string) {
 	if len(text) < minIBANLength {
 		return nil
 	}
 	groups := splitAccount(text)
-	if whole := strings.Join(groups, ""); isIBAN(whole) {
+	whole := strings.Join(groups, "")
+	if damagedIBANSyntax.MatchString(whole) && ibanLengths[whole[:2]] == len(whole) {
 		return []string{whole}
 	}
 	for start, candidate := range groups {

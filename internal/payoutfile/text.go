@@ -84,17 +84,17 @@ func checkSpreadsheetDamage(f field, value string) error {
 
 // nullMarkers are what databases, data frames and languages print for a missing
 // value, in lower case.
-var nullMarkers = []string{"null", `\n`, "nan", "nat", "na", "n/a", "none", "nil", "undefined"}
+var nullMarkers = []string{"null", `\n`, "nan", "nat", "na", "n/a", "none", "nil", "undefined", "-", "--", "–", "—", ".", "?"}
 
 // checkNullMarker refuses a value that consists of such markers, as NULL does, or
 // "None None" from two missing parts of a name.
 func checkNullMarker(f field, value string) error {
 	isName := f == fieldBeneficiary && slices.Contains([]string{"Na", "Nan", "Nat", "Nil"}, value)
-	isTyped := f == fieldReference && (value == "none" || strings.EqualFold(value, "n/a"))
+	isTyped := f == fieldReference && (value == "none" || !strings.ContainsFunc(value, unicode.IsLetter) || strings.EqualFold(value, "n/a"))
 	if isName || isTyped {
 		return nil
 	}
-	for word := range strings.FieldsSeq(value) {
+	for word := range strings.FieldsSeq(strings.ReplaceAll(value, "[object Object]", "undefined")) {
 		word = strings.Trim(word, "<>()[],")
 		if !slices.ContainsFunc(nullMarkers, func(marker string) bool { return len(marker) == len(word) && strings.EqualFold(marker, word) }) {
 			return nil

@@ -24,6 +24,8 @@ const (
 	roleBankCode
 	// roleStatus is a state or a direction, in which all rows must agree.
 	roleStatus
+	// roleOtherStatus is the state of something else, or a region, in which rows may differ.
+	roleOtherStatus
 	// roleApproval is a flag that must be set, and roleStop one that must not be.
 	roleApproval
 	roleStop
@@ -43,19 +45,22 @@ const (
 // The patterns below match the results of splitWords.
 var (
 	accountNameSyntax = regexp.MustCompile(`iban\b|\biban|(account|acct|a c) ?(number|num|no|nr|#)( |$)|` +
-		`(recipient|creditor|destination|counterparty|receiver) ?account`)
-	restrictionNameSyntax = regexp.MustCompile(`(executing|paying) ?bank|^pay ?by|^replac(es|ed|ement) ?(for|of|request|payout|id)`)
+		`(recipient|creditor|destination|counterparty|receiver|beneficiary|payee|supplier|vendor|target|\bto) ?(account|acct?\b)`)
+	restrictionNameSyntax = regexp.MustCompile(`(executing|paying) ?bank|^pay ?by|^replac(es|ed|ement) ?(for|of|request|payout|id)|` +
+		`^(re ?issue (of|for)|supersedes)|^(original|first|previous|old) ?(request|payout) ?id`)
 
 	roleSyntaxes = map[columnRole]*regexp.Regexp{
 		roleBankCode: regexp.MustCompile(`sort ?code|routing|\b(aba|abi|bic|blz|bsb|cab|ifsc|rtn|swift|transit|clearing)(code)?\b|bankleitzahl|` +
-			`(bank|branch|institution) ?(code|id|key|number|no|nr)\b|\bbank( name)?$|code (banque|guichet)`),
+			`(bank|branch|institution) ?(code|id|key|number|no|nr)\b|\bbank( name)?$|^branch$|code (banque|guichet)`),
 		roleStatus: regexp.MustCompile(`^((payment|payout|approval|row|transaction) ?)?(status|statut|estado|stato|direction)$|^(payment|payout|approval) ?state$|` +
 			`^(d ?c|c ?d|dr ?cr|cr ?dr|debit ?credit|credit ?debit|soll ?haben|in ?out|cdt ?dbt)( ?(ind|indicator|flag))?$`),
-		roleApproval: regexp.MustCompile(`^(is ?|ok to ?)?(approved|authori[sz]ed|released|pay|payable|include)$`),
-		roleStop:     regexp.MustCompile(`^(is ?)?(` + stopWords + `)( ?(at|on|date|flag))?$`),
+		roleOtherStatus: regexp.MustCompile(`(status|\bstate)$`),
+		roleApproval:    regexp.MustCompile(`^(is ?|ok to ?)?(approved|authori[sz]ed|released|pay|payable|include|active|enabled)$`),
+		roleStop:        regexp.MustCompile(`^(is ?)?(test|` + stopWords + `)( ?(at|on|date|flag))?$`),
 	}
 
 	stopValueSyntax   = regexp.MustCompile(`^(` + stopWords + `)$`)
+	stopPrefixSyntax  = regexp.MustCompile(`^(` + stopWords + `) `)
 	stopWordSyntax    = regexp.MustCompile(`\b(` + stopWords + `)\b|^in$`)
 	scaleValueSyntax  = regexp.MustCompile(`^(in )?(` + scaleWords + `)$`)
 	scaleTitleSyntax  = regexp.MustCompile(`\bin (\w+ )?(` + scaleWords + `)\b`)
@@ -118,7 +123,7 @@ func (l *layout) addUnsignedColumn(name string, position int) (*unsignedColumn, 
 	case restrictionNameSyntax.MatchString(words):
 		return nil, fmt.Errorf("column %.64q would not be signed; name it executing_bank, pay_by or replaces if it restricts the payment; %s", name, column.formatHint())
 	default:
-		for _, role := range []columnRole{roleBankCode, roleStatus, roleApproval, roleStop} {
+		for _, role := range []columnRole{roleBankCode, roleOtherStatus, roleStatus, roleApproval, roleStop} {
 			if roleSyntaxes[role].MatchString(words) {
 				column.role = role
 			}
@@ -139,10 +144,10 @@ func (c *unsignedColumn) checkValue(value string, next *row, account string) err
 	words := splitWords(value)
 	isFalse := c.role != roleOther && falseValueSyntax.MatchString(words)
 	switch {
-	case c.role == roleBankCode && !isFalse && account != "" && !isIBAN(account) && !strings.Contains(foldName(account), foldName(value)):
+	case c.role == roleBankCode && !isFalse && account != "" && !isIBAN(account) && !hasBankCode(account, value):
 		return fmt.Errorf("the bank code %.40q would not be signed, and the account %.40q means nothing without it; write both in the account column, or use the IBAN", value, account)
 	case stopValueSyntax.MatchString(words), strings.Contains(words, "do not pay"), strings.Contains(words, "don t pay"), c.role == roleStatus && stopWordSyntax.MatchString(words),
-		c.role == roleApproval && isFalse, c.role == roleStop && !isFalse:
+		c.role == roleOtherStatus && stopPrefixSyntax.MatchString(words), c.role == roleApproval && isFalse, c.role == roleStop && !isFalse:
 		return fmt.Errorf("%.40q in the column %.64q marks the row as not to be paid, or as incoming money; delete the row", value, c.name)
 	case scaleValueSyntax.MatchString(words):
 		return fmt.Errorf("%.40q in the column %.64q is a unit, but an amount must be in whole units of its currency", value, c.name)
