@@ -157,7 +157,7 @@ func (c *Core) Receive(now time.Time, from protocol.PartyID, data []byte) {
 	c.setTime(now)
 	// The end of a silence can change the term that this party asks for.
 	c.changed = c.changed || c.isSilent(from)
-	c.peers[from].heardAt = c.now
+	c.peers[from].recordMessage(c.now)
 	switch message := message.(type) {
 	case *Vote:
 		c.handleVote(from, message)

@@ -15,10 +15,11 @@ const (
 	// changeProbeInterval. A probe can change what its six recipients report, so they could multiply.
 	changeProbeBurst    = 8
 	changeProbeInterval = 5 * time.Millisecond
-	// maxSampledSilence is how long a peer may send nothing, while a finalization is due,
-	// before the round trip leaves it out. It must not depend on the round trip, and it
-	// exceeds a TCP retransmission timeout, since a faulty peer may take the other's rank.
-	maxSampledSilence = 400 * time.Millisecond
+	// minAbsence is the silence from which a peer counts as absent. It exceeds TCP's lowest
+	// retransmission timeout. The round trip leaves such a peer out, so this must not depend on that.
+	minAbsence = 300 * time.Millisecond
+	// maxReturnTime bounds the time for which a past absence explains a timeout.
+	maxReturnTime = time.Second
 	// forgeryPenalty is how long a peer's relayed signatures are ignored after an
 	// invalid one. An honest peer relays none.
 	forgeryPenalty = time.Second
@@ -26,8 +27,10 @@ const (
 
 // peer is what this party knows about another one.
 type peer struct {
-	heardAt      instant
-	disconnected bool
+	heardAt instant
+	// returningUntil is the time by which the peer has worked off its last absence.
+	returningUntil instant
+	disconnected   bool
 	// probe is the last one received.
 	probe Probe
 	// timestampUS is that of the last probe that did not wait through a pause of this
@@ -59,6 +62,13 @@ func newPeer() peer {
 		answerBudget:     rate.NewLimiter(answerRate, answerBurst),
 		emptyBlockBudget: rate.NewLimiter(rate.Every(heartbeatInterval), emptyBlockBurst),
 	}
+}
+
+func (p *peer) recordMessage(now instant) {
+	if absence := now - p.heardAt; absence >= minAbsence {
+		p.returningUntil = now + min(absence, maxReturnTime)
+	}
+	p.heardAt = now
 }
 
 func (p *peer) recordVote(vote *Vote) {
@@ -190,7 +200,7 @@ func (c *Core) updateRoundTrip() {
 	roundTrips := make([]time.Duration, 0, protocol.PartyCount)
 	for id := protocol.PartyID(1); id <= protocol.PartyCount; id++ {
 		p := &c.peers[id]
-		if roundTrip := p.getRoundTrip(); roundTrip != 0 && c.now < max(c.timing.dueAt, p.heardAt)+maxSampledSilence && c.isReachable(id) {
+		if roundTrip := p.getRoundTrip(); roundTrip != 0 && c.now < max(c.timing.dueAt, p.heardAt)+minAbsence && c.isReachable(id) {
 			roundTrips = append(roundTrips, roundTrip)
 		}
 	}

@@ -108,19 +108,22 @@ func (c *Core) getStepTimeout(step time.Duration) time.Duration {
 	return step*c.timing.getDelay() + c.getMargin()
 }
 
-// countTermChange is called just before this party leaves its term. A timeout suggests
-// that the margin is too short for the present load, unless the leader had stopped.
+// countTermChange is called just before this party leaves its term. A timeout suggests that
+// the margin is too short for the present load, unless the leader or the quorum was absent.
 func (c *Core) countTermChange() {
 	t, leader := &c.timing, GetLeader(c.certifiedView)
-	hasTimedOut := c.now < c.term.timedOutUntil
-	if hasTimedOut {
+	if c.now < c.term.timedOutUntil {
 		t.timeoutsSinceFinalization++
 	}
+	absentCount := 0
+	for _, id := range c.others.ListMembers() {
+		if c.isSilent(id) || c.now < c.peers[id].returningUntil {
+			absentCount++
+		}
+	}
+	isRunning := leader == c.self || c.isVoting(leader) && c.now < c.peers[leader].heardAt+c.getStepTimeout(stepFinalization)
 	// If this party has not timed out in a term of that length, another honest one has.
-	// The messages that waited through this party's pause do not show who was running.
-	p, mayHaveTimedOut := &c.peers[leader], c.now >= c.term.enteredAt+c.getStepTimeout(stepVote)
-	isRunning := c.isVoting(leader) && c.now < p.heardAt+c.getStepTimeout(stepFinalization) && p.probedAt > t.pauseEndedAt
-	if isRunning && mayHaveTimedOut || leader == c.self && hasTimedOut {
+	if isRunning && absentCount <= protocol.MaxFaulty && c.now >= c.term.enteredAt+c.getStepTimeout(stepVote) {
 		t.countedUntil[leader-1] = c.now + marginBackoffWindow
 	}
 }
