@@ -8,6 +8,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Consensus: Simplex, written here](consensus-choice.md)
 - [A stable, pipelined leader](stable-leader.md)
 - [Recovery from an old or empty disk](recovery.md)
+- [A restart beside a faulty voter, and the liveness mode](restart-and-liveness.md)
 - [Stopping a diverged replica](divergence.md)
 - [Deterministic simulation of consensus and recovery](simulation.md)
 - [Envelope dissemination, catch-up and transport](envelope-dissemination.md)

@@ -1,0 +1,43 @@
+# A restart beside a faulty voter, and the liveness mode
+
+## Problem
+
+A restarted party voted again only after five reports and a finalization above its bound, or when nothing was finalized for 210 ms. With one party
+down, one faulty party could withhold its report and release one `finalize` every 100 ms. The restarted party then never voted, and four honest voters
+could not replace a leader. A review found this on real processes. The simulation could not: its Byzantine parties ran the honest core, which echoes a
+suspicion, and its progress check exempted a party without a fifth report.
+
+## When to resume
+
+| Option | Verdict |
+|---|---|
+| Also resume when a ready envelope stays unfinalized | The review's fix. Signing continues, but the party stays `resumed` for ever, keeps querying, and an operator's wait for `rejoined` never ends. A faulty pair that is just fast enough still keeps it out. |
+| Always resume at once, since faulty parties can force that anyway | The simplest. But each undetected rollback would then vote twice, also where nobody attacks. |
+| **Resume when an honest leader would have ended the abstention** | Chosen. The deadline depends on no peer. It replaced the rule that counted voting peers. In a healthy cluster the party still rejoins first, at round trips of 1, 30 and 80 ms. |
+
+**Four reports suffice after resuming.** Five reports bound the lost votes with two faulty reporters. But a party that has resumed with lost votes is itself one
+of the two faulty parties, so only one reporter can be faulty, and four reports give the same bound. A stale party never resumes, and still needs five. I first
+thought of putting the party's challenge into a block, which needs no reports at all, but that changes the block format.
+
+Empty blocks for a recovering peer now have a budget of 256 and then one a second. Before, a query every 200 ms made 100 blocks a second.
+
+## Waking from a pause
+
+In the simulation, a pair that read 2 s of old probes measured a round trip of 1.7 s. A probe whose echo predates the end of a local pause now gives no sample,
+and is not echoed either, because the peer's sample would hold the same wait. After a pause of 2.56 s or more the party repeats the recovery query. Before, it was "caught up" at
+height 32 while the cluster was at 426. A threshold of one timeout was rejected on paper: a party that is not caught up refuses the envelopes in its sockets, and must then fetch them.
+
+## Copies of a proposal
+
+A replica holds one copy of a proposal from clients. A copy that expired a moment later kept out the operator's. Refusing a lifetime under 5 s is not enough if peers
+apply the same limit: a copy with 5.001 s is accepted by its recipient, refused by all who fetch it, and then blocks for 5 s. The test sweeps the lifetime and shows this. A direct copy now needs 7.5 s, and a fetched one 5 s.
+
+## The liveness mode
+
+After the random faults, five honest parties are fixed and the other two obstruct them. It finds four planted bugs, among them the original one (first at seed 616, so
+the default 100 schedules would miss it; a directed test covers it). It did not find a party that never echoes a suspicion in 1,000 schedules, because all five time out by themselves.
+
+| Defect that it found | Effect | Fix |
+|---|---|---|
+| Every term without a finalization doubled the timeout, also those that ended without a timeout or were replayed from the vote log. | After a restart of all five, two faulty leaders held signing for 10 s. | Only a party's own timeouts count. |
+| A peer that was silent for a moment was left out of the round trip, so a faulty peer's false sample became the fourth fastest. The longer timeout ended the silence, and so on. | Each swing changed the target term, and each change was a broadcast. The probes multiplied without bound in about 1 of 20,000 schedules. Two faulty parties could also raise the round trip to 2 s. | A peer is left out after a fixed 300 ms, and probes that report a change have a budget. A schedule now fails at 100,000 queued events. |
