@@ -79,11 +79,15 @@ const (
 	// RefusedForgedJob and SignedForgedJob answer a job for something that is not in the log.
 	RefusedForgedJob Event = "refused-forged-job"
 	SignedForgedJob  Event = "signed-forged-job"
-	// RefusedAlteredMessage, RefusedCeremonyEntry and RefusedUnloggedIndex are refusals
-	// by the gate of a faulty party's own signer, which is unmodified.
-	RefusedAlteredMessage Event = "refused-altered-message"
-	RefusedCeremonyEntry  Event = "refused-ceremony-entry"
-	RefusedUnloggedIndex  Event = "refused-unlogged-index"
+	// RefusedForeignCheckpoint is a relay's refusal of a checkpoint that is not of its own tree.
+	RefusedForeignCheckpoint Event = "refused-foreign-checkpoint"
+	// RefusedAlteredRoot and the next four are refusals by the gate of a faulty party's
+	// own signer, which is unmodified.
+	RefusedAlteredRoot      Event = "refused-altered-root"
+	RefusedRepeatedCosigner Event = "refused-repeated-cosigner"
+	RefusedAlteredMessage   Event = "refused-altered-message"
+	RefusedCeremonyEntry    Event = "refused-ceremony-entry"
+	RefusedUnloggedIndex    Event = "refused-unlogged-index"
 	// AbortedEarlyJob is such a job that a signer held until its envelope had an outcome.
 	AbortedEarlyJob Event = "aborted-early-job"
 	// SignedFirstUse, RefusedReplay and SignedReplay answer jobs that name the same nonce.

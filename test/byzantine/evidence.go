@@ -18,6 +18,8 @@ var forgeries = []forgery{
 	{RefusedAlteredMessage, "commitment does not match"},
 	{RefusedCeremonyEntry, "not a request"},
 	{RefusedUnloggedIndex, "is outside the tree"},
+	{RefusedAlteredRoot, "has an invalid cosignature"},
+	{RefusedRepeatedCosigner, "has two cosignatures"},
 }
 
 type forgedJob struct {
@@ -52,6 +54,8 @@ func (s *signerLink) forgeJob(job *wire.SignerJob) {
 
 func (s *signerLink) forgeEvidence(evidence *wire.JobEvidence, event Event) {
 	switch event {
+	case RefusedAlteredRoot, RefusedRepeatedCosigner:
+		s.forgeCheckpoint(evidence.Checkpoint, event == RefusedRepeatedCosigner)
 	case RefusedUnloggedIndex:
 		evidence.Indexes[len(evidence.Indexes)-1] = evidence.Checkpoint.Size
 	case RefusedCeremonyEntry:
@@ -62,6 +66,18 @@ func (s *signerLink) forgeEvidence(evidence *wire.JobEvidence, event Event) {
 		for offset := range uint32(len(evidence.Indexes)) {
 			evidence.NonceOffsets = append(evidence.NonceOffsets, offset)
 		}
+	}
+}
+
+// forgeCheckpoint replaces the root. With isCosigned, the faulty parties also replace
+// every cosignature with a valid one of their own.
+func (p *Proxy) forgeCheckpoint(checkpoint *wire.Checkpoint, isCosigned bool) {
+	checkpoint.Root = falseRoot[:]
+	if !isCosigned {
+		return
+	}
+	for index := range checkpoint.Cosignatures {
+		checkpoint.Cosignatures[index] = cosignFalseRootAs(p.cosigners[index%len(p.cosigners)], checkpoint.Size)
 	}
 }
 

@@ -56,12 +56,7 @@ func (s *signingLink) rewriteRequest(request *wire.ClientRequest) bool {
 		job.SigningPackage = forgePackage(len(job.SigningPackage))
 	case s.recordAction(RequestUnlogged):
 		s.ledger.addForgedSession(job.SessionId)
-		job.Checkpoint.Root = falseRoot[:]
-		if job.SessionId%2 == 0 {
-			for index := range job.Checkpoint.Cosignatures {
-				job.Checkpoint.Cosignatures[index] = cosignFalseRootAs(s.cosigners[index%len(s.cosigners)], job.Checkpoint.Size)
-			}
-		}
+		s.forgeCheckpoint(job.Checkpoint, job.SessionId%2 == 0)
 	}
 	return true
 }
@@ -107,6 +102,8 @@ func (l *jobLedger) classifyResult(behaviors *Behaviors, result *wire.JobResult)
 		behaviors.countEvent(SignedForgedJob)
 	case isForged && strings.Contains(result.Refusal, "the outcome refuses"):
 		behaviors.countEvent(AbortedEarlyJob)
+	case isForged && strings.Contains(result.Refusal, "has another root"):
+		behaviors.countEvent(RefusedForeignCheckpoint)
 	case isForged:
 		behaviors.countEvent(RefusedForgedJob)
 	case !isReplayed:

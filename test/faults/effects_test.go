@@ -17,8 +17,9 @@ import (
 
 // Series of the product, as formats that take a party.
 const (
-	refusalSeries    = `custody_signer_refusals_total{coordinator="%s"}`
-	unadmittedSeries = `custody_mempool_unadmitted_envelopes_total{party="%s"}`
+	refusalSeries      = `custody_signer_refusals_total{coordinator="%s"}`
+	relayRefusalSeries = `custody_relay_jobs_total{coordinator="%s",outcome="refused"}`
+	unadmittedSeries   = `custody_mempool_unadmitted_envelopes_total{party="%s"}`
 )
 
 const (
@@ -114,8 +115,10 @@ func (r *run) checkEffect(behavior byzantine.Behavior) error {
 		return errors.Join(checkEventCounts(r.submitter.GetEventCounts(), byzantine.SignedFirstUse, byzantine.RefusedReplay),
 			r.checkRaised(submitterRefusalSeries), r.checkNamed(faultyParties, refusalSeries))
 	case byzantine.RequestUnlogged:
-		return errors.Join(r.checkEvents(byzantine.RefusedForgedJob, byzantine.RefusedAlteredMessage, byzantine.RefusedCeremonyEntry, byzantine.RefusedUnloggedIndex),
-			r.checkNamed(faultyParties, refusalSeries))
+		return errors.Join(
+			r.checkEvents(byzantine.RefusedForeignCheckpoint), r.checkNamed(faultyParties, relayRefusalSeries),
+			r.checkEvents(byzantine.RefusedAlteredRoot, byzantine.RefusedRepeatedCosigner),
+			r.checkEvents(byzantine.RefusedAlteredMessage, byzantine.RefusedCeremonyEntry, byzantine.RefusedUnloggedIndex))
 	case byzantine.SendUnloggedPackages:
 		return r.checkEvents(byzantine.RefusedForgedJob, byzantine.AbortedEarlyJob, byzantine.RefilledNonce)
 	case byzantine.SubmitToLeaderOnly:
@@ -126,7 +129,7 @@ func (r *run) checkEffect(behavior byzantine.Behavior) error {
 		if poolCount < protocol.PartyCount {
 			return fmt.Errorf("the signers have replaced %d pools, expected at least %d", poolCount, protocol.PartyCount)
 		}
-		return r.checkNamed(faultyParties, `custody_relay_jobs_total{coordinator="%s",outcome="refused"}`)
+		return r.checkNamed(faultyParties, relayRefusalSeries)
 	case byzantine.ForkCheckpoint:
 		return r.checkForkEvidence()
 	case byzantine.Flood:
