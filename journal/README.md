@@ -49,6 +49,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [What the log publishes](log-contents.md)
 - [Serving proofs from a billion entries](proof-serving.md)
 - [Keeping public readers away from signing](public-readers.md)
+- [Monitors while parties pause, and one publisher at a time](monitors-and-publishers.md)
 - [Monitor and audit: proving forks without blaming the honest](monitor.md)
 - [Following a busy key](key-following.md)
 
