@@ -31,7 +31,7 @@ That decides the p99 of a run shorter than 100 passes if a pair is paused at its
 | `none -monitors 500 -audits 3` | 182, 175, 187 ms | 210, 206, 210 ms | 324, 311, 321 ms |
 | `return-15s -monitors 500` | | 1,787, 1,805, 1,916 ms, which is the return's stall | 458, 463, 424 ms |
 
-No monitor got an error status. This settles what [the earlier entry](public-readers.md) left open: within their budgets, readers add at most about 15 ms to the worst window.
+No monitor got an error status. This settles what [the earlier entry](public-readers.md) left open: within their budgets, readers add less than 20 ms to the worst window.
 The last scenario had one or two alerts in 13,600 passes. One cause is that a request to the returning pair timed out just as the pair resumed, and such a request is now repeated.
 I did not confirm that it was the only one.
 
