@@ -3,12 +3,13 @@ package e2e
 import (
 	"archive/tar"
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
 	"io"
-	"net"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -19,9 +20,13 @@ import (
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/dev/devnet"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/operator/clusterstatus"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/chain"
+	"github.com/purlane/custody/internal/replica/state"
+	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/internal/verify/audit"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
@@ -45,8 +50,10 @@ type upgradedCluster struct {
 // killed under load. testdata/create-0bf4ecd.sh created it.
 func TestUpgradeFrom0bf4ecd(t *testing.T) {
 	directory := extractArchive(t, "testdata/0bf4ecd.tar.zst")
+	c := &upgradedCluster{t: t, directory: directory, firstPolicy: "policy.txt", servers: map[protocol.PartyID][]*devnet.Process{}}
+	c.verifyOldReceipts()
 	running := cluster.Start(t, devnet.Options{Directory: directory, KeyCount: 2})
-	c := &upgradedCluster{running.Endpoint, t, directory, "policy.txt", map[protocol.PartyID][]*devnet.Process{}}
+	c.Endpoint = running.Endpoint
 	for _, id := range protocol.AllParties.ListMembers() {
 		c.servers[id] = []*devnet.Process{running.GetParty(id).Replica, running.GetParty(id).Signers[0]}
 	}
@@ -58,11 +65,15 @@ func TestUpgradeFrom0bf4ecd(t *testing.T) {
 func TestUpgradeFrom6d969cb(t *testing.T) {
 	const basePort = 11300 // The log holds the addresses.
 	waitForPorts(t, basePort)
+	checkRestoredSpending(t, extractArchive(t, *secondFixture))
 	c := &upgradedCluster{t: t, directory: extractArchive(t, *secondFixture), firstPolicy: "first-policy.txt", servers: map[protocol.PartyID][]*devnet.Process{}}
+	c.verifyOldReceipts()
 	manifest := &devnet.Manifest{
 		PolicyFile: filepath.Join(c.directory, "policy.txt"), GenesisFile: filepath.Join(c.directory, "genesis.json"),
 		KeyCount: 1, // key-1 signs only payouts.
-		Gateway:  devnet.GatewayManifest{URL: fmt.Sprint("http://127.0.0.1:", basePort), TokenFile: filepath.Join(c.directory, "gateway", "token")},
+		Gateway: devnet.GatewayManifest{
+			URL: fmt.Sprint("http://127.0.0.1:", basePort), TokenFile: filepath.Join(c.directory, "gateway", "token"), ConfigFile: filepath.Join(c.directory, "gateway", "gateway.toml"),
+		},
 	}
 	for i, party := range assert.RequireValue(config.LoadGenesis(manifest.GenesisFile)).Parties {
 		replicaDirectory, signerDirectory := fmt.Sprint("party-", i+1), fmt.Sprint("signer-", i+1)
@@ -76,13 +87,9 @@ func TestUpgradeFrom6d969cb(t *testing.T) {
 	c.Endpoint = cluster.NewEndpoint(t, manifest)
 	c.waitForParties()
 
-	// Before the snapshot, key-1 has signed EUR 60 of its daily total of 100. That counts for a day.
+	// The limit still applies, whether or not the fixture's own spending has left its window.
 	c.Sign(t, newEuroPayout("key-1", 4000))
-	expectedRemainder := uint64(0)
-	if time.Since(c.readFirstEntryTime()) > 23*time.Hour {
-		expectedRemainder = 6000
-	}
-	requireSignRefusal(t, c.Client, newEuroPayout("key-1", expectedRemainder+1), client.CodeLimitExceeded)
+	requireSignRefusal(t, c.Client, newEuroPayout("key-1", 6001), client.CodeLimitExceeded)
 	requireSignRefusal(t, c.Client, client.Request{RequestID: "cancelled", KeyID: "key-0", Message: []byte("message")}, client.CodeCancelled)
 	c.runCustody("verify", "--policy", "policy.txt", "cancellation.json")
 	for file, expected := range map[string]string{"signer-1/signer.key": "current\n", "party-1/signer.key": "retired\n"} {
@@ -93,15 +100,44 @@ func TestUpgradeFrom6d969cb(t *testing.T) {
 	c.checkUpgrade()
 }
 
-// waitForPorts reserves the range from basePort as devnet.ReservePorts does, once no other test has it.
+// checkRestoredSpending requires that key-1 has signed EUR 60 of its daily total of 100, as it did
+// before the snapshot. It applies a block at the fixture's own time, so today's date does not matter.
+func checkRestoredSpending(t *testing.T, directory string) {
+	replica := assert.RequireValue(config.LoadReplica(filepath.Join(directory, "party-1", "replica.toml")))
+	gateway := assert.RequireValue(config.LoadGateway(filepath.Join(directory, "gateway", "gateway.toml")))
+	store := assert.RequireValue(storage.Open(storage.GetDirectory(replica.DataDirectory), slog.New(slog.DiscardHandler), nil))
+	defer store.Close()
+	if height, _ := store.GetSnapshot(); height == 0 {
+		t.Fatal("the store did not open the fixture's snapshot")
+	}
+	machine, last, err := chain.RestoreMachine(replica.Membership, store, func(chain.AppliedBlock) {})
+	cluster.RequireNoError(t, err)
+
+	builder := protocol.NewEnvelopeBuilder(gateway.SubmitterID)
+	for _, request := range []client.Request{newEuroPayout("key-1", 4001), newEuroPayout("key-1", 4000)} {
+		builder.AddRequest(request.RequestID, request.KeyID, request.Message)
+	}
+	block := &protocol.Block{Version: protocol.BlockVersion3, Height: last.Block.Height + 1, TimestampMS: last.Block.TimestampMS}
+	envelope := assert.RequireValue(protocol.ParseEnvelope(builder.Sign(replica.Membership.ClusterID(), time.UnixMilli(int64(block.TimestampMS)), gateway.SubmitterKey)))
+	outcome := assert.RequireValue(machine.Apply(block, []*state.Prepared{machine.Prepare(envelope)}))[0]
+	if len(outcome.Refusals) != 1 || outcome.Refusals[0].Code != wire.Refusal_CODE_LIMIT_EXCEEDED || outcome.Indexes[0] != state.Refused {
+		t.Fatalf("outcome is %+v, expected the limit to refuse EUR 40.01 and to permit EUR 40.00", outcome)
+	}
+}
+
+// waitForPorts reserves the range from basePort, once no other test or program uses it.
 func waitForPorts(t *testing.T, basePort int) {
+	ctx, cancel := context.WithTimeout(t.Context(), 10*cluster.Timeout)
+	defer cancel()
 	for {
-		reservation, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", basePort+devnet.PortCount-1))
+		reservation, err := devnet.ReserveRange(basePort)
 		if err == nil {
 			t.Cleanup(func() { reservation.Close() })
 			return
 		}
-		cluster.RequireNoError(t, wait.SleepFor(t.Context(), time.Second))
+		if wait.SleepFor(ctx, time.Second) != nil {
+			t.Fatalf("the fixture runs only on the ports from %d: %v", basePort, err)
+		}
 	}
 }
 
@@ -155,27 +191,29 @@ func (c *upgradedCluster) readReceipts() (receipts []*receipt.Receipt) {
 	return receipts
 }
 
-func (c *upgradedCluster) readFirstEntryTime() time.Time {
-	return time.UnixMilli(int64(assert.RequireValue(receipt.ParseRequestEntry(c.readReceipts()[0].Entry)).TimestampMS))
+// verifyOldReceipts must precede the start of the cluster, which may rewrite policy.txt.
+func (c *upgradedCluster) verifyOldReceipts() {
+	c.runCustody("verify", "--policy", "policy.txt", "--payouts", "receipts.jsonl")
 }
 
 // checkUpgrade requires that the old receipts and the old states of a monitor and an audit still
 // work, and that a wiped party rebuilds the whole history.
 func (c *upgradedCluster) checkUpgrade() {
 	t := c.t
-	c.runCustody("verify", "--policy", "policy.txt", "--payouts", "receipts.jsonl")
 	c.waitForParties()
 	receipts := c.readReceipts()
-	for _, original := range receipts {
-		again, refusal := signRequest(t, c.Client, getRequest(original))
-		requireSameEntry(t, c.Endpoint, original, again, refusal)
-		again, refusal = fetchReceipt(t, c.Client, original.RequestID)
-		requireSameEntry(t, c.Endpoint, original, again, refusal)
+	for _, service := range []signer{c.NewClient(t, nil), c.Client} {
+		for _, original := range receipts {
+			again, refusal := signRequest(t, service, getRequest(original))
+			requireSameEntry(t, c.Endpoint, original, again, refusal)
+			again, refusal = fetchReceipt(t, service, original.RequestID)
+			requireSameEntry(t, c.Endpoint, original, again, refusal)
+		}
 	}
 	receipts = append(receipts, c.SignWithEveryKey(t)...)
 	// A row that this build encoded differently would get request_id_conflict.
 	c.runCustody("sign", "--gateway", c.Manifest.Gateway.URL, "--token-file", "gateway/token", "--out", "again.jsonl", "payouts.csv")
-	c.runCustody("monitor", "--policy", c.firstPolicy, "--state", "monitor", "--once", "--key", "key-1")
+	c.runCustody("monitor", "--policy", c.firstPolicy, "--state", "monitor", "--once", "--key", "key-0", "--key", "key-1")
 	var summary audit.Summary
 	cluster.RequireNoError(t, json.Unmarshal([]byte(c.runCustody("audit", "--policy", c.firstPolicy, "--state", "audit", "--json")), &summary))
 	if summary.ResumedSize == 0 {

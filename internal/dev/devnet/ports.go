@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -86,14 +87,24 @@ func (r portRange) checkFree(signerCount int, isProxied bool) error {
 // is a listener on the range's last port.
 func ReservePorts() (basePort int, reservation io.Closer, err error) {
 	for _, index := range rand.Perm((lastReservablePort - firstReservablePort) / PortCount) {
-		ports := portRange(firstReservablePort + index*PortCount)
-		if reservation, err = net.Listen("tcp", ports.getAddress(reservationOffset)); err != nil {
-			continue
+		basePort = firstReservablePort + index*PortCount
+		reservation, err = ReserveRange(basePort)
+		if err == nil {
+			return basePort, reservation, nil
 		}
-		if err = ports.checkFree(MaxSignerCount, true); err == nil {
-			return int(ports), reservation, nil
-		}
-		reservation.Close()
 	}
 	return 0, nil, fmt.Errorf("no range of %d ports is free between %d and %d: %w", PortCount, firstReservablePort, lastReservablePort, err)
+}
+
+// ReserveRange is ReservePorts for the range from basePort.
+func ReserveRange(basePort int) (io.Closer, error) {
+	ports := portRange(basePort)
+	reservation, err := net.Listen("tcp", ports.getAddress(reservationOffset))
+	if err != nil {
+		return nil, err
+	}
+	if err := ports.checkFree(MaxSignerCount, true); err != nil {
+		return nil, errors.Join(err, reservation.Close())
+	}
+	return reservation, nil
 }
