@@ -14,7 +14,7 @@ import (
 )
 
 // waitForFilters returns once every filter that fits the limit is in memory.
-func waitForFilters(t *testing.T, index *Index) Statistics {
+func waitForFilters(t testing.TB, index *Index) Statistics {
 	for deadline := time.Now().Add(time.Minute); index.balanceFilters() != nil; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("the filters are not loaded: %+v", index.GetStatistics())
@@ -37,6 +37,7 @@ func measureFreshSearch(t *testing.T, index *Index) float64 {
 }
 
 func TestFiltersSaveReadsWithinMemoryLimit(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	index, log := buildTestIndex(t, directory)
 	assert.RequireNoError(t, index.Close())
@@ -56,6 +57,7 @@ func TestFiltersSaveReadsWithinMemoryLimit(t *testing.T) {
 }
 
 func TestFilterOfSeveralShardsHasEveryPair(t *testing.T) {
+	t.Parallel()
 	limits := Limits{MemtablePairs: 2*pairsPerShard + 1000, UnpartitionedRunPairs: 1 << 20, FilterBytes: 1 << 30}
 	index := assert.RequireValue(Open(t.TempDir(), limits, TreeHead{}, func(err error) { t.Error(err) }))
 	defer index.Close()
@@ -73,6 +75,7 @@ func TestFilterOfSeveralShardsHasEveryPair(t *testing.T) {
 }
 
 func TestMissingDamagedAndForeignFiltersAreBuiltAgain(t *testing.T) {
+	t.Parallel()
 	directory, otherDirectory := t.TempDir(), t.TempDir()
 	index, log := buildTestIndex(t, directory)
 	assert.RequireNoError(t, index.Close())
@@ -101,6 +104,7 @@ func TestMissingDamagedAndForeignFiltersAreBuiltAgain(t *testing.T) {
 }
 
 func TestScrubFindsDamagedFilterInMemoryAndOnDisk(t *testing.T) {
+	t.Parallel()
 	index, log := buildTestIndex(t, t.TempDir())
 	damaged := index.listRuns()[0]
 	for _, damage := range []func(){
@@ -119,6 +123,7 @@ func TestScrubFindsDamagedFilterInMemoryAndOnDisk(t *testing.T) {
 
 // Commit 6d969cb wrote the files, whose runs end with Bloom filters.
 func TestReleasedIndexOpensAndGainsFilters(t *testing.T) {
+	t.Parallel()
 	directory, log := t.TempDir(), make(testLog, 3300)
 	assert.RequireNoError(t, os.CopyFS(directory, os.DirFS(filepath.Join("testdata", "version2"))))
 	for i := range log {

@@ -45,6 +45,7 @@ func waitForMerges(index *Index) {
 }
 
 func TestSearchMatchesMap(t *testing.T) {
+	t.Parallel()
 	const maxFingerprint = 1<<FingerprintBits - 1
 	for name, generateFingerprint := range map[string]func(*rand.Rand) uint64{
 		"uniform": func(random *rand.Rand) uint64 { return random.Uint64() & maxFingerprint },
@@ -132,6 +133,7 @@ func buildTestIndex(t *testing.T, directory string) (*Index, *testLog) {
 }
 
 func TestMergesBoundRunsAndFileSizes(t *testing.T) {
+	t.Parallel()
 	directory, random := t.TempDir(), rand.New(rand.NewPCG(3, 4))
 	index, log := openTestIndex(t, directory), new(testLog)
 	for range 80 {
@@ -157,6 +159,7 @@ func TestMergesBoundRunsAndFileSizes(t *testing.T) {
 }
 
 func TestOpenRemovesUnfinishedRun(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	assert.RequireNoError(t, os.WriteFile(filepath.Join(directory, "0000000000.run"), []byte("torn"), 0o600))
 	index := openTestIndex(t, directory)
@@ -165,6 +168,7 @@ func TestOpenRemovesUnfinishedRun(t *testing.T) {
 }
 
 func TestOpenKeepsPrefixBeforeMissingRun(t *testing.T) {
+	t.Parallel()
 	original := t.TempDir()
 	index, log := buildTestIndex(t, original)
 	assert.RequireNoError(t, index.Close())
@@ -181,6 +185,7 @@ func TestOpenKeepsPrefixBeforeMissingRun(t *testing.T) {
 }
 
 func TestRepairRebuildsOnlyDamagedRun(t *testing.T) {
+	t.Parallel()
 	index, log := buildTestIndex(t, t.TempDir())
 	runs := index.listRuns()
 	for _, damaged := range []*run{runs[2], runs[len(runs)-1]} {
@@ -198,6 +203,7 @@ func TestRepairRebuildsOnlyDamagedRun(t *testing.T) {
 }
 
 func TestMergeDoesNotCopyDamage(t *testing.T) {
+	t.Parallel()
 	random, failures, log := rand.New(rand.NewPCG(7, 8)), make(chan error, 1), new(testLog)
 	index, err := Open(t.TempDir(), testLimits, testTreeHead, func(err error) { failures <- err })
 	assert.RequireNoError(t, err)
@@ -215,6 +221,7 @@ func TestMergeDoesNotCopyDamage(t *testing.T) {
 }
 
 func TestOpenTruncatesToLastTreeHeadWithinLog(t *testing.T) {
+	t.Parallel()
 	directory, random, log := t.TempDir(), rand.New(rand.NewPCG(11, 12)), new(testLog)
 	index := assert.RequireValue(Open(directory, testLimits, TreeHead{}, func(err error) { t.Error(err) }))
 	for range 20 {
@@ -243,6 +250,7 @@ func TestOpenTruncatesToLastTreeHeadWithinLog(t *testing.T) {
 }
 
 func TestScrubWritesDamagedManifestAgain(t *testing.T) {
+	t.Parallel()
 	directory, log := t.TempDir(), new(testLog)
 	index := openTestIndex(t, directory)
 	log.insertRandomPairs(t, index, rand.New(rand.NewPCG(17, 18)), 100)
