@@ -17,13 +17,13 @@ const evictionInterval = time.Second
 // EvictStore keeps the runs of the index and the full segments of the log out of
 // the page cache until ctx ends, as if the store were far larger than the memory.
 func EvictStore(ctx context.Context, storeDirectory string) error {
+	if _, err := os.Stat(filepath.Join(storeDirectory, "ids")); err != nil {
+		return err
+	}
 	for ctx.Err() == nil {
 		// Glob fails only for a malformed pattern.
 		paths, _ := filepath.Glob(filepath.Join(storeDirectory, "ids", "*.run"))
 		levels, _ := filepath.Glob(filepath.Join(storeDirectory, "log", "level-*"))
-		if len(paths) == 0 {
-			return &fs.PathError{Op: "evict", Path: filepath.Join(storeDirectory, "ids"), Err: fs.ErrNotExist}
-		}
 		for _, level := range levels {
 			segments, _ := filepath.Glob(filepath.Join(level, "*.segment"))
 			paths = append(paths, segments[:max(len(segments), 1)-1]...)
