@@ -3,6 +3,7 @@ package chain
 import (
 	"fmt"
 	"runtime"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -10,6 +11,10 @@ import (
 	"github.com/purlane/custody/internal/replica/state"
 	"github.com/purlane/custody/internal/replica/storage"
 )
+
+// maxLoadingBlocks is the number of blocks that a replay prepares ahead, so that the
+// disk reads of their request IDs overlap.
+const maxLoadingBlocks = 8
 
 // RestoreMachine loads the last snapshot and replays the blocks above it, each of
 // which it passes to onApplied. It returns the last block, which is the zero Block
@@ -32,19 +37,36 @@ func ReplayBlocks(machine *state.Machine, store *storage.Store, appliedHeight ui
 	if err != nil || lastHeight == 0 {
 		return last, err
 	}
+	var loaders sync.WaitGroup
+	defer loaders.Wait()
+	var loading []chan loadedBlock
 	for height := appliedHeight + 1; height <= lastHeight; height++ {
-		if err := replayBlock(machine, store, height, onApplied); err != nil {
+		for next := height + uint64(len(loading)); next <= lastHeight && len(loading) < maxLoadingBlocks; next++ {
+			result := make(chan loadedBlock, 1)
+			loading = append(loading, result)
+			loaders.Go(func() { result <- loadBlock(machine, store, next) })
+		}
+		if err := replayBlock(machine, store, <-loading[0], onApplied); err != nil {
 			return last, fmt.Errorf("replay block %d: %w", height, err)
 		}
+		loading = loading[1:]
 		store.SaveSnapshotIfDue(height, machine.MarshalSnapshot)
 	}
 	return store.ReadHeader(lastHeight)
 }
 
-func replayBlock(machine *state.Machine, store *storage.Store, height uint64, onApplied func(AppliedBlock)) error {
+// loadedBlock is a stored block with its envelopes, or an error. As in Chain.Append, a
+// governance envelope has only the Envelope field.
+type loadedBlock struct {
+	block     *protocol.Block
+	envelopes []*state.Prepared
+	err       error
+}
+
+func loadBlock(machine *state.Machine, store *storage.Store, height uint64) loadedBlock {
 	finalized, encoded, err := store.ReadBlock(height)
 	if err != nil {
-		return err
+		return loadedBlock{err: err}
 	}
 	envelopes := make([]*state.Prepared, len(encoded))
 	var group errgroup.Group
@@ -52,20 +74,36 @@ func replayBlock(machine *state.Machine, store *storage.Store, height uint64, on
 	for position, data := range encoded {
 		group.Go(func() error {
 			envelope, err := protocol.ParseEnvelope(data)
-			if err == nil {
+			if err != nil {
+				return err
+			}
+			if envelope.Kind == protocol.KindGovernance {
+				envelopes[position] = &state.Prepared{Envelope: envelope}
+			} else {
 				envelopes[position] = machine.Prepare(envelope)
 			}
-			return err
+			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
+	err = group.Wait()
+	return loadedBlock{finalized.Block, envelopes, err}
+}
+
+func replayBlock(machine *state.Machine, store *storage.Store, loaded loadedBlock, onApplied func(AppliedBlock)) error {
+	if loaded.err != nil {
+		return loaded.err
 	}
-	outcomes, err := machine.Apply(finalized.Block, envelopes)
+	envelopes := loaded.envelopes
+	for position, prepared := range envelopes {
+		if prepared.Envelope.Kind == protocol.KindGovernance {
+			envelopes[position] = machine.Prepare(prepared.Envelope)
+		}
+	}
+	outcomes, err := machine.Apply(loaded.block, envelopes)
 	if err != nil {
 		return err
 	}
 	size, root := store.GetTreeHead()
-	onApplied(AppliedBlock{finalized.Block, envelopes, outcomes, TreeHead{height, size, root}})
+	onApplied(AppliedBlock{loaded.block, envelopes, outcomes, TreeHead{loaded.block.Height, size, root}})
 	return nil
 }

@@ -6,12 +6,19 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/purlane/custody/internal/replica/storage/idindex"
 	"github.com/purlane/custody/receipt"
 )
 
-// maxRunningProbes bounds the threads that wait for the disk.
-const maxRunningProbes = 16
+const (
+	// maxRunningProbes bounds the probes that wait for the disk.
+	maxRunningProbes = 16
+	// maxConfirmWorkers is the number of entries that one probe reads at a time. An
+	// old entry takes up to six dependent reads.
+	maxConfirmWorkers = 16
+)
 
 // Match says that the ID at Position of a probe is logged at Index.
 type Match struct {
@@ -93,24 +100,45 @@ func (s *Store) resolveProbe(probe *Probe) ([]Match, error) {
 }
 
 // confirmCandidates compares each candidate's full ID with that in its entry.
-// This makes lookups exact despite fingerprint collisions, and despite pairs
-// that the index stored after the last snapshot and kept through a crash.
+// This makes lookups exact despite fingerprint collisions.
 func (s *Store) confirmCandidates(ids [][]byte, candidates []idindex.Candidate) (matches []Match, pending []idindex.Candidate, err error) {
 	size := s.GetSize()
+	var readable []idindex.Candidate
 	for _, candidate := range candidates {
-		if candidate.Index >= size {
+		if candidate.Index < size {
+			readable = append(readable, candidate)
+		} else {
 			pending = append(pending, candidate)
-			continue
 		}
+	}
+	// Each worker reads neighbouring entries, which share their chunks and branches.
+	slices.SortFunc(readable, func(a, b idindex.Candidate) int { return cmp.Compare(a.Index, b.Index) })
+	workerCount := min(len(readable), maxConfirmWorkers)
+	results := make([][]Match, workerCount)
+	var workers errgroup.Group
+	for i := range results {
+		workers.Go(func() (err error) {
+			results[i], err = s.readMatches(ids, readable[i*len(readable)/workerCount:(i+1)*len(readable)/workerCount])
+			return err
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		return nil, nil, err
+	}
+	return slices.Concat(results...), pending, nil
+}
+
+func (s *Store) readMatches(ids [][]byte, candidates []idindex.Candidate) (matches []Match, err error) {
+	for _, candidate := range candidates {
 		found, err := s.readLeaf(candidate.Index)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		if id := receipt.ParseRequestID(found.data); id != nil && bytes.Equal(id, ids[candidate.Position]) {
 			matches = append(matches, Match{candidate.Position, candidate.Index, found.getSaltedEntry()})
 		}
 	}
-	return matches, pending, nil
+	return matches, nil
 }
 
 // FindRequest returns the index of the first entry with the given request ID.
