@@ -30,6 +30,8 @@ func buildUnrepairableStore(t *testing.T, blockCount uint64) (directory string) 
 		f.appendBlock(height + 1)
 	}
 	f.waitUntilDurable(t, blockCount)
+	f.cancel()
+	assert.RequireNoError(t, <-f.result)
 	f.store.SaveSnapshot(blockCount, f.machine.MarshalSnapshot())
 	f.stop()
 	runPath := filepath.Join(directory, "ids", "0000000000.run")
