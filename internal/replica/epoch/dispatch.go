@@ -55,7 +55,7 @@ func (e *Epoch) dispatchConnection(conn *transport.Conn) {
 		case peer == e.self:
 			transfer.ServeOperator(conn, e.config.Store)
 		default:
-			e.config.Transfer.Serve(conn, e.config.Store)
+			e.config.Transfer.Serve(conn, peer, e.config.Store)
 		}
 	case transport.LaneSigning:
 		if e.waitUntilCaughtUp(conn) {

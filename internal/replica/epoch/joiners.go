@@ -29,5 +29,5 @@ func (e *Epoch) servePendingReplica(conn *transport.Conn) {
 			}
 		}
 	}()
-	e.config.Transfer.Serve(conn, e.config.Store)
+	e.config.Transfer.Serve(conn, 0, e.config.Store)
 }

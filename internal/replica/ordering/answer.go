@@ -11,13 +11,13 @@ import (
 // answerQueries sends peer the envelopes that it asks for, from the mempool or
 // else from the block store, or says that they are in neither.
 func (h *Host) answerQueries(ctx context.Context, peer protocol.PartyID) {
-	budget, key := h.config.Transfer.Budget, h.config.Replica.Membership.GetParty(peer).ReplicaKey
-	for budget.WaitForTurn(ctx, key) == nil {
+	budget := h.config.Transfer.Budget
+	for budget.WaitForTurn(ctx, peer) == nil {
 		select {
 		case <-ctx.Done():
 		case query := <-h.queries[peer]:
 			frame, readBytes := h.findEnvelope(query)
-			budget.ChargeAnswer(key, len(frame), readBytes)
+			budget.ChargeAnswer(peer, len(frame), readBytes)
 			if frame == nil {
 				h.sendControl(mempool.Message{To: protocol.NewPartySet(peer), Absent: []protocol.Digest{query.Digest}})
 			} else {

@@ -3,7 +3,6 @@ package ordering
 import (
 	"time"
 
-	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/ordering/consensus"
 	"github.com/purlane/custody/internal/replica/transfer"
 )
@@ -28,13 +27,5 @@ func (m *loadMonitor) classifyLoad(now time.Time, status *consensus.Status) tran
 	}
 	m.baseRoundTrip = min(m.baseRoundTrip+now.Sub(m.updatedAt)/baseRoundTripDrift, status.RoundTrip)
 	m.updatedAt = now
-	switch {
-	// Two faulty parties cannot lift the budget by themselves.
-	case status.SkippedLeaders.Count() > protocol.MaxFaulty:
-		return transfer.LoadNoQuorum
-	case status.RoundTrip > m.baseRoundTrip+congestionDelay:
-		return transfer.LoadCongested
-	default:
-		return transfer.LoadNormal
-	}
+	return transfer.Load{IsCongested: status.RoundTrip > m.baseRoundTrip+congestionDelay, Unavailable: status.SkippedLeaders}
 }

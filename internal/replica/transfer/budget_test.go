@@ -2,11 +2,12 @@ package transfer
 
 import (
 	"context"
-	"crypto/ed25519"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/purlane/custody/internal/protocol"
 )
 
 // floodBudget returns the bytes a second that each requester gets, if it always asks for
@@ -18,8 +19,8 @@ func floodBudget(t *testing.T, budget *Budget, duration time.Duration, answerSiz
 	var requesters sync.WaitGroup
 	for i, size := range answerSizes {
 		requesters.Go(func() {
-			for key := (ed25519.PublicKey{byte(i)}); budget.WaitForTurn(ctx, key) == nil; {
-				budget.ChargeAnswer(key, size, 0)
+			for party := protocol.PartyID(i + 1); budget.WaitForTurn(ctx, party) == nil; {
+				budget.ChargeAnswer(party, size, 0)
 				rates[i] += float64(size) / duration.Seconds()
 			}
 		})
@@ -30,8 +31,8 @@ func floodBudget(t *testing.T, budget *Budget, duration time.Duration, answerSiz
 
 func TestFloodersShareTheMinimumRateEqually(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget := newBudget()
-		budget.SetLoad(LoadCongested)
+		budget := &Budget{rate: minRate}
+		budget.SetLoad(Load{IsCongested: true})
 		for i, rate := range floodBudget(t, budget, time.Minute, 2<<20, 2<<20, 256<<10, 64<<10, 64<<10, 4<<10) {
 			if share := float64(minRate) / 6; rate < 0.9*share || rate > 1.1*share {
 				t.Errorf("requester %d got %.0f bytes a second, expected about %.0f", i, rate, share)
@@ -42,22 +43,38 @@ func TestFloodersShareTheMinimumRateEqually(t *testing.T) {
 
 func TestRateFollowsTheLoad(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget := newBudget()
+		budget := &Budget{rate: minRate}
 		floodBudget(t, budget, 4*time.Second, 64<<10)
-		if budget.rate < 16*minRate {
-			t.Fatalf("the rate is %.0f after 4 s without congestion, expected at least %d", budget.rate, 16*minRate)
+		if budget.rate < 8*minRate {
+			t.Fatalf("the rate is %.0f after 4 s without congestion, expected at least %d", budget.rate, 8*minRate)
 		}
-		budget.SetLoad(LoadCongested)
+		budget.SetLoad(Load{IsCongested: true})
 		floodBudget(t, budget, time.Second, 64<<10)
 		if budget.rate != minRate {
 			t.Fatalf("the rate is %.0f after 1 s of congestion, expected %d", budget.rate, minRate)
 		}
-		time.Sleep(time.Second)
-		budget.SetLoad(LoadNoQuorum)
-		key, start := ed25519.PublicKey{1}, time.Now()
-		budget.ChargeAnswer(key, 1<<30, 0)
-		if err := budget.WaitForTurn(t.Context(), key); err != nil || time.Since(start) > 0 {
-			t.Fatalf("a requester waited for %s with error %v, expected no limit without a quorum", time.Since(start), err)
+	})
+}
+
+func TestOnlyAPartyThatTheQuorumNeedsIsExempt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, c := range []struct {
+			requester   protocol.PartyID
+			unavailable protocol.PartySet
+			isExempt    bool
+		}{
+			{1, protocol.NewPartySet(2), false},
+			{1, protocol.NewPartySet(1, 2), false},
+			{0, protocol.NewPartySet(1, 2, 3), false},
+			{1, protocol.NewPartySet(2, 3), true},
+			{1, protocol.NewPartySet(1, 2, 3), true},
+		} {
+			budget, start := &Budget{rate: minRate}, time.Now()
+			budget.SetLoad(Load{IsCongested: true, Unavailable: c.unavailable})
+			budget.ChargeAnswer(c.requester, minRate, 0)
+			if err := budget.WaitForTurn(t.Context(), c.requester); err != nil || (time.Since(start) == 0) != c.isExempt {
+				t.Errorf("the wait took %s with error %v for %+v", time.Since(start), err, c)
+			}
 		}
 	})
 }

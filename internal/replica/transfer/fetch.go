@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// A request is hedged when its peers have sent no byte for hedgeMargin plus twice
-	// the latency of the next peer, or for maxSilence.
-	hedgeMargin = 30 * time.Millisecond
+	// A peer with an open request is silent once it has sent no byte for hedgeMargin plus 1.5
+	// times the latency of the fastest peer, or for maxSilence. Its requests are then hedged.
+	hedgeMargin = 20 * time.Millisecond
 	maxSilence  = time.Second
 	// A peer that trickles bytes is not silent. Its request is hedged at maxAgeFactor
 	// times the usual latency, which congestion of the own link raises too.
@@ -125,23 +125,46 @@ func (f *fetch) sendDueRequests(peerCount int) (time.Duration, <-chan struct{}) 
 
 // getHedgeDelay returns the time until next is asked too, unless more bytes arrive.
 func (f *fetch) getHedgeDelay(now time.Time, next *peer) time.Duration {
-	age := now.Sub(f.lastSentAt)
-	silence := age
+	s := f.service
+	age, silenceTimeout := now.Sub(f.lastSentAt), s.getSilenceTimeout(now)
+	silence := maxSilence
 	for _, party := range f.waiting.ListMembers() {
-		if conn := f.service.peers[party].conn; conn != nil {
-			silence = min(silence, conn.GetSilence())
+		silence = min(silence, s.peers[party].getSilence(now))
+	}
+	if next.getSilence(now) >= silenceTimeout {
+		return maxSilence - age
+	}
+	maxAge := maxAgeFactor * time.Duration(f.waiting.Count()) * max(s.usualLatency, defaultLatency)
+	return min(silenceTimeout-silence, maxAge-age)
+}
+
+// getSilenceTimeout follows the fastest peer, and so any congestion of the own link.
+func (s *Service) getSilenceTimeout(now time.Time) time.Duration {
+	timeout := maxSilence
+	for i := range s.peers {
+		if p := &s.peers[i]; p.conn != nil {
+			timeout = min(timeout, hedgeMargin+p.estimateLatency(now)*3/2)
 		}
 	}
-	maxAge := maxAgeFactor * time.Duration(f.waiting.Count()) * max(f.service.usualLatency, defaultLatency)
-	return min(min(hedgeMargin+2*next.estimateLatency(now), maxSilence)-silence, maxAge-age)
+	return timeout
 }
 
 // selectPeer returns the usable peer with the lowest cost that is not in asked, or 0.
+// The silent ones come last.
 func (s *Service) selectPeer(now time.Time, asked protocol.PartySet) (best protocol.PartyID) {
+	silenceTimeout := s.getSilenceTimeout(now)
+	var bestCost time.Duration
 	for _, party := range (protocol.AllParties &^ asked).ListMembers() {
 		candidate := &s.peers[party]
-		if candidate.isUsable() && (best == 0 || candidate.estimateCost(now) < s.peers[best].estimateCost(now)) {
-			best = party
+		if !candidate.isUsable() {
+			continue
+		}
+		cost := time.Duration(len(candidate.open)+1) * candidate.estimateLatency(now)
+		if candidate.getSilence(now) >= silenceTimeout {
+			cost += maxOpenRequests * maxSilence
+		}
+		if best == 0 || cost < bestCost {
+			best, bestCost = party, cost
 		}
 	}
 	return best

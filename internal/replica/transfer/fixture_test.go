@@ -44,7 +44,7 @@ func startClient(t *testing.T, membership *protocol.Membership, handle func(prot
 	return client
 }
 
-func serveStore(conn *transport.Conn, store Store) { New(discardLogger, nil).Serve(conn, store) }
+func serveStore(conn *transport.Conn, store Store) { New(discardLogger, nil).Serve(conn, 7, store) }
 
 // serveAltered answers from store, and lets alter change each response. It sends none if alter returns false.
 func serveAltered(conn *transport.Conn, store Store, alter func(*wire.StoreResponse) bool) {

@@ -18,6 +18,10 @@ const (
 	// latencyHalfLife is the time in which an estimate moves halfway back to
 	// defaultLatency, so that a peer which was slow once is asked again.
 	latencyHalfLife = 2 * time.Second
+	// probeInterval is the age from which an estimate says nothing about whether the peer runs.
+	probeInterval = 250 * time.Millisecond
+	// maxSample bounds the effect of a response that has waited through a pause of either party.
+	maxSample = maxSilence / 2
 	// maxLatency caps an estimate. A peer that sends invalid data gets it at once.
 	maxLatency = time.Hour
 )
@@ -69,9 +73,12 @@ func (p *peer) estimateLatency(now time.Time) time.Duration {
 	return latency
 }
 
-// estimateCost ranks the peer for one more request.
-func (p *peer) estimateCost(now time.Time) time.Duration {
-	return time.Duration(len(p.open)+1) * p.estimateLatency(now)
+// getSilence returns the time for which the peer has owed a response and sent no byte.
+func (p *peer) getSilence(now time.Time) time.Duration {
+	if len(p.open) == 0 {
+		return 0
+	}
+	return min(now.Sub(p.open[0].sentAt), p.conn.GetSilence())
 }
 
 func (p *peer) setLatency(now time.Time, latency time.Duration) {
@@ -87,12 +94,13 @@ func (p *peer) sendRequest(now time.Time, frame []byte, replies chan<- reply) {
 
 // probeIdlePeers sends an empty request to each peer that has not been measured recently.
 // One round trip into a catch-up, the peers that have just stopped therefore rank last.
+// A peer with a high estimate gets none, because an empty response would clear its record.
 func (s *Service) probeIdlePeers() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
 	for i := range s.peers {
-		if p := &s.peers[i]; p.isUsable() && len(p.open) == 0 && now.Sub(p.measuredAt) > latencyHalfLife {
+		if p := &s.peers[i]; p.isUsable() && len(p.open) == 0 && now.Sub(p.measuredAt) > probeInterval && p.estimateLatency(now) < maxSilence {
 			p.sendRequest(now, nil, nil)
 		}
 	}
@@ -140,7 +148,7 @@ func (s *Service) deliverResponse(party protocol.PartyID, response *wire.StoreRe
 	request := p.open[0]
 	p.open = p.open[1:]
 	// The earlier estimate counts for half, and for less once it is old.
-	sample := now.Sub(request.sentAt)
+	sample := min(now.Sub(request.sentAt), maxSample)
 	p.setLatency(now, sample+time.Duration(p.getWeight(now)/2*float64(p.latency-sample)))
 	request.sendReply(reply{party, response, now})
 	return true

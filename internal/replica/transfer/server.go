@@ -53,8 +53,8 @@ type session struct {
 }
 
 // Serve answers the requests on conn from store, until conn ends. The caller has
-// authorized the key of conn, which may be that of a pending member.
-func (s *Service) Serve(conn *transport.Conn, store Store) {
+// authorized the key of conn, which is that of party, or of a pending member if party is 0.
+func (s *Service) Serve(conn *transport.Conn, party protocol.PartyID, store Store) {
 	stored, _ := s.requesters.LoadOrStore(string(conn.GetPeerKey()), new(requester))
 	owner := stored.(*requester)
 	if previous := owner.conn.Swap(conn); previous != nil {
@@ -66,12 +66,12 @@ func (s *Service) Serve(conn *transport.Conn, store Store) {
 	current := &session{store: store}
 	for {
 		var request wire.StoreRequest
-		if s.Budget.WaitForTurn(conn.Context(), conn.GetPeerKey()) != nil || conn.Receive(&request) != nil {
+		if s.Budget.WaitForTurn(conn.Context(), party) != nil || conn.Receive(&request) != nil {
 			return
 		}
 		current.readBytes = 0
 		frame := transport.Marshal(current.buildResponse(&request, s.Budget.getResponseBytes()))
-		s.Budget.ChargeAnswer(conn.GetPeerKey(), len(frame), current.readBytes)
+		s.Budget.ChargeAnswer(party, len(frame), current.readBytes)
 		s.metrics.sentBytes.Add(float64(len(frame)))
 		if conn.SendFrameWait(frame) != nil {
 			return

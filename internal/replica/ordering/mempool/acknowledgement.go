@@ -14,6 +14,9 @@ func (e *entry) buildAcknowledgement() Acknowledgement {
 
 // ReceiveAcknowledgements handles acknowledgements from an authenticated peer.
 func (c *Core) ReceiveAcknowledgements(from protocol.PartyID, acknowledgements []Acknowledgement) {
+	if len(acknowledgements) > 0 {
+		c.peers[from].isSilent = false
+	}
 	for _, received := range acknowledgements {
 		if c.entries[received.Digest] != nil || !c.isApplied(received.Digest) {
 			c.addAcknowledgement(from, received)

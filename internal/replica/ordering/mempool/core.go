@@ -170,7 +170,7 @@ func New(config Config, now time.Time) *Core {
 		},
 	}
 	for id := range c.peers {
-		c.peers[id] = peer{failedAt: -never}
+		c.peers[id] = peer{failedAt: -never, answeredAt: -never}
 	}
 	c.SetTime(now)
 	return c

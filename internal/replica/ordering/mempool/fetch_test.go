@@ -122,6 +122,14 @@ func TestOpenQueryFollowsACorrectedRoundTrip(t *testing.T) {
 	requireEqual(t, "applied height", c.appliedHeights[7], 1)
 }
 
+func TestPeersThatHaveJustStoppedCostOneShortTimeout(t *testing.T) {
+	c := newCluster(t)
+	c.mute = protocol.NewPartySet(3, 4)
+	c.addBacklog(12, 1)
+	c.advanceTime(3 * roundTrip)
+	requireEqual(t, "applied height", c.appliedHeights[7], 12)
+}
+
 func TestPeersThatTimedOutAreStillAsked(t *testing.T) {
 	c := newCluster(t)
 	core := c.cores[7]

@@ -32,9 +32,9 @@ type peer struct {
 	queries      []openQuery
 	unsent       []Query
 	// openBytes is the total cost of queries.
-	openBytes int
-	failedAt  instant
-	// isSilent is true from a timeout until the next answer.
+	openBytes            int
+	failedAt, answeredAt instant
+	// isSilent is true from a timeout until the peer's next answer or acknowledgement.
 	isSilent bool
 }
 
@@ -45,6 +45,8 @@ type openQuery struct {
 	// queuedBytes is the size of the answers that can arrive up to this query's.
 	queuedBytes  int
 	backoffShift int
+	// overtakenDeadline is never until another peer has answered a query that is no older.
+	overtakenDeadline instant
 }
 
 func (p *peer) hasWindow() bool {
@@ -56,7 +58,8 @@ func (c *Core) getQueryTimeout() time.Duration { return queryTimeoutGracePeriods
 // getQueryDeadline uses the current round trip, so that a query does not keep the
 // timeout of an estimate that has since been corrected.
 func (c *Core) getQueryDeadline(query openQuery) instant {
-	return query.sentAt + (c.getQueryTimeout()+time.Duration(query.queuedBytes)*timeoutPerByte)<<query.backoffShift
+	timeout := (c.getQueryTimeout() + time.Duration(query.queuedBytes)*timeoutPerByte) << query.backoffShift
+	return min(query.sentAt+timeout, query.overtakenDeadline)
 }
 
 // listCandidates returns the peers that may be asked for target. Any peer may have
@@ -85,7 +88,7 @@ func (c *Core) sendQuery(target *entry) {
 	for id := range c.peers {
 		queuedBytes += min(c.peers[id].openBytes, p.openBytes)
 	}
-	query := openQuery{target, cost, c.now, queuedBytes, min(fetch.attemptCount/protocol.WeakQuorum, maxBackoffShift)}
+	query := openQuery{target, cost, c.now, queuedBytes, min(fetch.attemptCount/protocol.WeakQuorum, maxBackoffShift), never}
 	p.queries = append(p.queries, query)
 	p.unsent = append(p.unsent, Query{target.digest, target.height})
 	c.deadline = min(c.deadline, c.getQueryDeadline(query))
@@ -96,19 +99,27 @@ func (c *Core) sendQuery(target *entry) {
 // chooseSource returns the best of the candidates that have room in their window, or
 // 0. A low rank excludes no peer: it is asked whenever the better ones are busy.
 func (c *Core) chooseSource(target *entry, candidates protocol.PartySet) (source protocol.PartyID) {
-	var available, reliable protocol.PartySet
+	var available, running, answering, reliable protocol.PartySet
 	for id := protocol.PartyID(1); id.IsValid(); id++ {
-		if candidates.Contains(id) && c.peers[id].hasWindow() {
+		p := &c.peers[id]
+		if candidates.Contains(id) && p.hasWindow() {
 			available = available.With(id)
 		}
-		if c.now >= c.peers[id].failedAt+demotionTimeouts*c.getQueryTimeout() {
+		if c.network.Reachable.Contains(id) && !p.isSilent {
+			running = running.With(id)
+		}
+		// After one failure, the query must not go to a second peer that has just stopped.
+		if target.fetch.attemptCount > 0 && c.now < p.answeredAt+c.getQueryTimeout() {
+			answering = answering.With(id)
+		}
+		if c.now >= p.failedAt+demotionTimeouts*c.getQueryTimeout() {
 			reliable = reliable.With(id)
 		}
 	}
 	if available == 0 {
 		return 0
 	}
-	for _, preferred := range [...]protocol.PartySet{c.network.Reachable, reliable, target.acknowledged} {
+	for _, preferred := range [...]protocol.PartySet{answering, running, reliable, target.acknowledged} {
 		if available&preferred != 0 {
 			available &= preferred
 		}
@@ -134,9 +145,26 @@ func (c *Core) completeQuery(source protocol.PartyID, digest protocol.Digest) *e
 	query := p.queries[index]
 	p.queries = slices.Delete(p.queries, index, index+1)
 	p.openBytes -= query.cost
-	p.isSilent = false
+	p.isSilent, p.answeredAt = false, c.now
+	c.markOvertaken(query)
 	query.target.fetch.isInFlight = false
 	return query.target
+}
+
+// markOvertaken shortens the timeout of each peer that has answered nothing in the time
+// that answered took. That time shows what the link can do, which the usual timeout must guess.
+func (c *Core) markOvertaken(answered openQuery) {
+	for id := range c.peers {
+		p := &c.peers[id]
+		if len(p.queries) == 0 {
+			continue
+		}
+		oldest := &p.queries[0]
+		if oldest.sentAt <= answered.sentAt && p.answeredAt < oldest.sentAt && oldest.backoffShift == 0 {
+			timeout := max(2*(c.now-answered.sentAt), c.getGracePeriod()) + time.Duration(max(oldest.cost-answered.cost, 0))*timeoutPerByte
+			oldest.overtakenDeadline = min(oldest.overtakenDeadline, oldest.sentAt+timeout)
+		}
+	}
 }
 
 // ReceiveAbsent handles a peer's answer that it lacks the envelopes with these

@@ -7,6 +7,8 @@ const (
 	// headBytes of incomplete blocks are fetched by digest. With more, the party is
 	// catching up, and the host fetches them in ranges from its peers' stores.
 	headBytes = 512 << 10
+	// A party that is not behind must also lack more than maxLiveBlocks blocks.
+	maxLiveBlocks = 8
 	// rangeBytes is the size at which a range ends, also in the middle of a block.
 	rangeBytes = 256 << 10
 	// lookaheadBytes is the prefix of the unapplied blocks whose envelopes are fetched.
@@ -34,7 +36,7 @@ func (c *Core) TakeRange() (locations []protocol.EnvelopeLocation) {
 	// The ranges of a catch-up continue to its end.
 	isContinued := ch.rangeHeight > incomplete.Block.Height && c.network.IsBehind
 	// A party that is not behind may be about to get a large new block from its submitter.
-	isBacklog := ch.endOffset-incomplete.offset > headBytes && (c.network.IsBehind || len(ch.queue)-ch.deliveredCount > protocol.PipelineDepth)
+	isBacklog := ch.endOffset-incomplete.offset > headBytes && (c.network.IsBehind || len(ch.queue)-ch.deliveredCount > maxLiveBlocks)
 	if !isContinued && !isBacklog {
 		return nil
 	}
