@@ -122,6 +122,10 @@ func (s *Service) pollSnapshots(ctx context.Context, store *storage.Store, peer 
 	if err != nil && ctx.Err() == nil {
 		s.logger.Warn("cannot fetch the agreed snapshot", "peer", peer, "height", agreed.Height, "error", err)
 	}
+	// peer can delay the download until the store has replayed the blocks, and many more.
+	if !s.isFarAhead(agreed.Height, agreed.TreeSize, store) {
+		return nil
+	}
 	return snapshot
 }
 

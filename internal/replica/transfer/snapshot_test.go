@@ -2,6 +2,8 @@ package transfer
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"sync/atomic"
 	"testing"
 
 	"github.com/purlane/custody/internal/network/transport"
@@ -76,5 +78,33 @@ func TestSnapshotIsTakenOnlyIfItIsFaster(t *testing.T) {
 		if actual := service.isFarAhead(c.height, c.treeSize, store); actual != c.expected {
 			t.Errorf("isFarAhead is %t for %+v", actual, c)
 		}
+	}
+}
+
+// A faulty server can delay its last piece until the store has replayed the blocks.
+func TestDelayedSnapshotIsDiscardedAfterCatchUp(t *testing.T) {
+	store, snapshot := newTestStore(t, 0), []byte("snapshot")
+	digest := sha256.Sum256(snapshot)
+	offer := &wire.SnapshotOffer{Height: 1, TreeSize: 2 * minSnapshotEntryDistance, ByteCount: uint64(len(snapshot)), Digest: digest[:]}
+	var tally offerTally
+	tally.recordOffers(2, []*wire.SnapshotOffer{offer})
+	tally.recordOffers(3, []*wire.SnapshotOffer{offer})
+	var replaysBlocks atomic.Bool
+	client := startClient(t, identities.Genesis, func(_ protocol.PartyID, conn *transport.Conn) {
+		for request := new(wire.StoreRequest); conn.Receive(request) == nil; {
+			if request.GetSnapshotPiece() != nil && replaysBlocks.Load() {
+				block := &protocol.Block{Version: protocol.CurrentBlockVersion, Height: 1}
+				assert.RequireNoError(t, store.AppendBlock(protocol.FinalizedBlock{Block: block}, nil))
+			}
+			conn.Send(&wire.StoreResponse{Snapshots: []*wire.SnapshotOffer{offer}, Records: EncodeRecords([][]byte{snapshot})})
+		}
+	})
+	client.recordEnvelopes([]*protocol.Envelope{{Kind: protocol.KindRequests, Frame: make([]byte, 2*maxReplayBytes), Requests: make([]protocol.Request, 1)}})
+	if fetched := client.pollSnapshots(t.Context(), store, 1, &tally); !bytes.Equal(fetched, snapshot) {
+		t.Fatalf("the snapshot is %q while the store is behind, expected %q", fetched, snapshot)
+	}
+	replaysBlocks.Store(true)
+	if fetched := client.pollSnapshots(t.Context(), store, 1, &tally); fetched != nil {
+		t.Fatalf("the snapshot of height %d is returned at store height %d, expected none", offer.Height, store.GetHeight())
 	}
 }
