@@ -157,3 +157,23 @@ func TestRetiredKeysProveNothing(t *testing.T) {
 		}
 	}
 }
+
+// After a pause the honest peers have closed their connections. Faulty ones need not have.
+func TestFetchWaitsForPeersThatReconnect(t *testing.T) {
+	chain := new(testChain).appendBlocks(identities.Genesis, "genuine", 1, 1, 1)
+	locations := []protocol.EnvelopeLocation{{Height: 1, EnvelopeRef: chain.blocks[0].Block.Envelopes[0]}}
+	var hasDisconnected [protocol.PartyCount + 1]atomic.Bool
+	client := startClient(t, identities.Genesis, func(party protocol.PartyID, conn *transport.Conn) {
+		switch {
+		case party <= protocol.MaxFaulty:
+			serveStore(conn, new(testChain))
+		case hasDisconnected[party].Swap(true):
+			serveStore(conn, chain)
+		default:
+			_, _ = conn.ReceiveFrame()
+		}
+	})
+	if _, err := client.FetchEnvelopes(t.Context(), locations); err != nil {
+		t.Fatalf("the fetch returned %v, expected the envelope of a peer that has reconnected", err)
+	}
+}

@@ -41,13 +41,16 @@ type fetch struct {
 	replies chan reply
 	// asked are the peers of the current round, and waiting those with an open request.
 	asked, waiting protocol.PartySet
-	lastSentAt     time.Time
-	sentAt         [protocol.PartyCount + 1]time.Time
+	// answered are the peers that have responded without success.
+	answered   protocol.PartySet
+	lastSentAt time.Time
+	sentAt     [protocol.PartyCount + 1]time.Time
 }
 
 // fetchVerified sends request to the peerCount best peers, and returns once verify
 // has accepted a response. It hedges by age, and never gives up on an open request.
-// It returns ErrUnavailable when all connected peers have answered without success.
+// It returns ErrUnavailable when all connected peers have answered without success, and they
+// are at least four. Fewer are no working cluster, and may be only the faulty ones.
 func (s *Service) fetchVerified(ctx context.Context, request *wire.StoreRequest, peerCount int, verify func(*wire.StoreResponse) (completeness, error)) error {
 	f := fetch{service: s, frame: transport.Marshal(request), replies: make(chan reply, protocol.PartyCount)}
 	s.probeIdlePeers()
@@ -55,7 +58,7 @@ func (s *Service) fetchVerified(ctx context.Context, request *wire.StoreRequest,
 	defer timer.Stop()
 	for {
 		delay, connected := f.sendDueRequests(peerCount)
-		if f.asked != 0 && f.waiting == 0 {
+		if f.waiting == 0 && f.answered.Count() >= protocol.Quorum-1 {
 			return ErrUnavailable
 		}
 		timer.Reset(delay)
@@ -66,10 +69,15 @@ func (s *Service) fetchVerified(ctx context.Context, request *wire.StoreRequest,
 		case <-timer.C:
 		case received := <-f.replies:
 			f.waiting = f.waiting.Without(received.party)
-			if received.response != nil && s.acceptResponse(received, verify) {
+			if received.response == nil {
+				f.asked = f.asked.Without(received.party) // It is asked again once it has reconnected.
+				continue
+			}
+			if s.acceptResponse(received, verify) {
 				s.recordLatency(received.receivedAt.Sub(f.sentAt[received.party]))
 				return nil
 			}
+			f.answered = f.answered.With(received.party)
 		}
 	}
 }
@@ -98,8 +106,8 @@ func (f *fetch) sendDueRequests(peerCount int) (time.Duration, <-chan struct{}) 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
-	// The peers that lacked the data may have it by now, while the others stay silent.
-	if f.waiting != 0 && now.Sub(f.lastSentAt) >= maxSilence && s.selectPeer(now, f.asked) == 0 {
+	// The peers that lacked the data may have it by now, while the others stay silent or away.
+	if f.asked != 0 && now.Sub(f.lastSentAt) >= maxSilence && s.selectPeer(now, f.asked) == 0 {
 		f.asked, f.lastSentAt = f.waiting, now
 		peerCount = f.waiting.Count() + 1
 	}

@@ -88,6 +88,7 @@ func (c *Core) SetConnected(peer protocol.PartyID, isConnected bool) {
 		return
 	}
 	c.connected = c.connected.With(peer)
+	c.restartFetches(peer)
 	message := Message{To: protocol.NewPartySet(peer)}
 	for _, target := range c.accepted {
 		if target.isPending() && target.acknowledged.Contains(c.self) && target.envelope.NotAfterMS >= c.clockMS {

@@ -36,6 +36,23 @@ func (f *fetchState) resetBackoff() {
 	}
 }
 
+// restartFetches ends the backoff of the envelopes that peer, which has just connected,
+// may hold. Faulty peers can have raised it to its limit meanwhile.
+func (c *Core) restartFetches(peer protocol.PartyID) {
+	restart := func(targets []*entry) {
+		for _, target := range targets {
+			if target.fetch.attemptCount > 0 {
+				target.fetch.resetBackoff()
+				target.fetch.tried = 0
+			}
+		}
+	}
+	restart(c.peers[peer].placeholders)
+	for _, queued := range c.listHeadBlocks() {
+		restart(queued.entries)
+	}
+}
+
 func getTransferTime(size int) time.Duration { return time.Duration(size) * transferTimePerByte }
 
 // lateCopy is the last direct copy that arrived after its digest was known, at knownAt.
@@ -72,17 +89,23 @@ func (c *Core) fetchMissing() {
 // fetchFinalized fetches by digest for the first incomplete block and the few after it.
 // Their envelopes may be only in two spools, from which no range can be served.
 func (c *Core) fetchFinalized() {
-	ch := &c.chain
-	for index := ch.deliveredCount; index < len(ch.queue) && c.isInLookahead(index); index++ {
-		if ch.queue[index].offset >= ch.queue[ch.deliveredCount].offset+headBytes {
-			return
-		}
-		for _, target := range ch.queue[index].entries {
+	for _, queued := range c.listHeadBlocks() {
+		for _, target := range queued.entries {
 			if c.isFetchDue(target) {
 				c.sendQuery(target)
 			}
 		}
 	}
+}
+
+// listHeadBlocks returns the first incomplete block and those that start within headBytes of it.
+func (c *Core) listHeadBlocks() []queuedBlock {
+	queue, begin := c.chain.queue, c.chain.deliveredCount
+	end := begin
+	for end < len(queue) && c.isInLookahead(end) && queue[end].offset < queue[begin].offset+headBytes {
+		end++
+	}
+	return queue[begin:end]
 }
 
 // fetchAcknowledged fetches what holder has acknowledged, each from any of its

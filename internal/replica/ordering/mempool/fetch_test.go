@@ -249,3 +249,44 @@ func TestFirstHonestHolderEndsTheWaitForFaultyOnes(t *testing.T) {
 		requireEqual(t, "ready parties", c.listReady(envelope), protocol.AllParties)
 	}
 }
+
+func TestHolderIsAskedAsSoonAsItReconnects(t *testing.T) {
+	for name, isFinalized := range map[string]bool{"finalized": true, "acknowledged": false} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.withoutStore = protocol.AllParties
+			core, envelope := c.cores[7], c.createEnvelope("a", 100)
+			c.cores[3].Restore(envelope)
+			for _, id := range []protocol.PartyID{3, 4, 5, 6} {
+				core.SetConnected(id, false)
+			}
+			if isFinalized {
+				core.AddFinalized([]protocol.FinalizedBlock{{Block: c.createBlock(1, envelope)}})
+			} else {
+				for _, id := range []protocol.PartyID{1, 2, 3} {
+					core.ReceiveAcknowledgements(id, []Acknowledgement{{Digest: envelope.Digest, Size: 100}})
+				}
+			}
+			// Parties 1 and 2 answer that they lack the envelope, which raises the backoff to its limit.
+			c.advanceTime(2 * time.Second)
+			core.SetConnected(3, true)
+			c.advanceTime(4 * roundTrip)
+			frame, height := core.FindEnvelope(envelope.Digest)
+			requireEqual(t, "whether the envelope has arrived", frame != nil || height > 0, true)
+		})
+	}
+}
+
+// A negative answer is small, and a faulty peer can send it at once.
+func TestNegativeAnswerShortensNoTimeout(t *testing.T) {
+	c := newCluster(t)
+	core := c.cores[7]
+	core.SetNetwork(Network{RoundTrip: roundTrip, Reachable: protocol.AllParties, IsBehind: true})
+	first, second := c.createEnvelope("a", 100<<10), c.createEnvelope("a", 100<<10)
+	core.AddFinalized([]protocol.FinalizedBlock{{Block: c.createBlock(1, first, second)}})
+	messages := core.TakeOutput().Messages
+	faulty, honest := messages[0].To.ListMembers()[0], &core.peers[messages[1].To.ListMembers()[0]]
+	deadline := core.getQueryDeadline(honest.queries[0])
+	core.ReceiveAbsent(faulty, []protocol.Digest{messages[0].Queries[0].Digest})
+	requireEqual(t, "deadline of the other query", core.getQueryDeadline(honest.queries[0]), deadline)
+}

@@ -135,20 +135,27 @@ func (c *Core) chooseSource(target *entry, candidates protocol.PartySet) (source
 	return source
 }
 
-// completeQuery closes the query to source for digest, and returns its entry or nil.
-func (c *Core) completeQuery(source protocol.PartyID, digest protocol.Digest) *entry {
+// closeQuery removes and returns the query to source for digest, if there is one.
+func (c *Core) closeQuery(source protocol.PartyID, digest protocol.Digest) (openQuery, bool) {
 	p := &c.peers[source]
 	index := slices.IndexFunc(p.queries, func(query openQuery) bool { return query.target.digest == digest })
 	if index < 0 {
-		return nil
+		return openQuery{}, false
 	}
 	query := p.queries[index]
 	p.queries = slices.Delete(p.queries, index, index+1)
 	p.openBytes -= query.cost
 	p.isSilent, p.answeredAt = false, c.now
-	c.markOvertaken(query)
 	query.target.fetch.isInFlight = false
-	return query.target
+	return query, true
+}
+
+// completeQuery handles the arrival of the envelope with digest from source.
+func (c *Core) completeQuery(source protocol.PartyID, digest protocol.Digest) {
+	query, found := c.closeQuery(source, digest)
+	if found {
+		c.markOvertaken(query)
+	}
 }
 
 // markOvertaken shortens the timeout of each peer that has answered nothing in the time
@@ -171,10 +178,11 @@ func (c *Core) markOvertaken(answered openQuery) {
 // digests. The next peer is asked at once, and the next round starts after a backoff.
 func (c *Core) ReceiveAbsent(from protocol.PartyID, digests []protocol.Digest) {
 	for _, digest := range digests {
-		target := c.completeQuery(from, digest)
-		if target == nil {
+		query, found := c.closeQuery(from, digest)
+		if !found {
 			continue
 		}
+		target := query.target
 		if target.acknowledged.Contains(from) {
 			c.peers[from].failedAt = c.now
 		}
