@@ -17,8 +17,8 @@ const (
 	maxRate = 1 << 30
 	// budgetBurst is the part of its share that a requester may use in advance.
 	budgetBurst = 100 * time.Millisecond
-	// An answer costs its size in bytes, but at least minCost, and at least one for
-	// each readsPerSentByte bytes that were read for it.
+	// An answer costs at least the time in which minRate sends minCost bytes, and one byte for
+	// each readsPerSentByte that were read for it. No congestion would limit that work.
 	minCost          = 1 << 10
 	readsPerSentByte = 16
 )
@@ -75,13 +75,14 @@ func (b *Budget) ChargeAnswer(requester protocol.PartyID, sentBytes, readBytes i
 			requesterCount++
 		}
 	}
-	cost := float64(max(sentBytes, readBytes/readsPerSentByte, minCost))
-	share := b.rate / float64(requesterCount)
-	debt := max(b.fullAt[requester].Sub(now), 0) + time.Duration(cost/share*float64(time.Second))
+	cost := float64(sentBytes)
+	sendSeconds := cost * float64(requesterCount) / b.rate
+	workSeconds := float64(max(readBytes/readsPerSentByte, minCost)) / minRate
+	debt := max(b.fullAt[requester].Sub(now), 0) + time.Duration(max(sendSeconds, workSeconds)*float64(time.Second))
 	b.fullAt[requester] = now.Add(debt)
 	if b.load.IsCongested {
 		b.rate = max(b.rate-8*cost, minRate)
-	} else if debt > budgetBurst {
+	} else if debt > budgetBurst && sendSeconds >= workSeconds {
 		b.rate = min(b.rate+cost, maxRate)
 	}
 }

@@ -78,3 +78,18 @@ func TestOnlyAPartyThatTheQuorumNeedsIsExempt(t *testing.T) {
 		}
 	})
 }
+
+// Such answers cause no congestion, so nothing else would limit the reads from the store.
+func TestSmallAnswersDoNotRaiseTheRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, readBytes := range []int{0, protocol.MaxBlockBytesPerOrigin} {
+			budget := &Budget{rate: minRate}
+			for end := time.Now().Add(5 * time.Second); time.Now().Before(end) && budget.WaitForTurn(t.Context(), 1) == nil; {
+				budget.ChargeAnswer(1, 40, readBytes)
+			}
+			if budget.rate != minRate {
+				t.Errorf("the rate is %.0f after answers of 40 bytes for which %d were read, expected %d", budget.rate, readBytes, minRate)
+			}
+		}
+	})
+}
