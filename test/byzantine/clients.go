@@ -1,8 +1,6 @@
 package byzantine
 
 import (
-	"slices"
-
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 )
@@ -66,18 +64,20 @@ func (c *clientLink) rewriteResponse(response *wire.ClientResponse) bool {
 // forgeEvidence falsifies one field of a result that has entries. The first index selects it.
 func forgeEvidence(result *wire.JobResult) {
 	entries := result.Entries
-	switch choice := entries.IndexDeltas[0] % 5; {
-	case choice == 0 && len(entries.TimestampDeltas) > 0:
-		entries.TimestampDeltas[0]++
-		entries.PreviousDistances[slices.IndexFunc(entries.PreviousDistances, func(distance uint64) bool { return distance > 0 })]++
-	case choice <= 1 && len(entries.Entries) > 0:
+	switch choice := entries.IndexDeltas[0] % 6; {
+	case choice == 0 && len(entries.Entries) > 0:
 		entries.Entries[0][20] ^= 1
+	case choice == 1 && len(entries.Entries) > 0:
 		entries.Salts[0] ^= 1
-	case choice <= 1:
-		entries.IndexDeltas[0]--
+	case choice == 0:
+		entries.TimestampDeltas[0]++
+	case choice == 1:
+		entries.PreviousDistances[0]++
 	case choice == 2:
+		entries.IndexDeltas[0]--
+	case choice == 3:
 		result.Checkpoint.Root[0] ^= 1
-	case choice == 3 || len(result.Proof) == 0:
+	case choice == 4 || len(result.Proof) == 0:
 		result.Checkpoint.Cosignatures[0].Signature[0] ^= 1
 	default:
 		result.Proof[0] ^= 1

@@ -99,5 +99,8 @@ func (f *storeForger) alterResponse(id protocol.PartyID, frame []byte) []byte {
 			f.falseChunksCount.Add(1)
 		}
 	}
+	for _, frame := range response.Frames {
+		frame[len(frame)-1] ^= 1 // This is a byte of an envelope, or the version of an empty block's record.
+	}
 	return transport.Marshal(&response)
 }

@@ -158,8 +158,13 @@ func (h *simHost) receiveMempoolMessage(from *simHost, message mempool.Message) 
 	h.pool.ReceiveAcknowledgements(from.id, message.Acknowledgements)
 	for _, query := range message.Queries {
 		data, height := h.pool.FindEnvelope(query.Digest)
-		isStored := height != 0 || query.Height != 0 && query.Height <= uint64(len(h.disk.blocks))
-		if (data != nil || isStored) && !h.sim.drawOmission(h) {
+		isHeld := data != nil || height != 0 || query.Height != 0 && query.Height <= uint64(len(h.disk.blocks))
+		isOmitted := h.sim.drawOmission(h)
+		switch {
+		case isOmitted && h.sim.drawBool(0.5):
+		case isOmitted || !isHeld:
+			h.sendReliably(from, func() { from.pool.ReceiveAbsent(h.id, []protocol.Digest{query.Digest}) })
+		default:
 			h.sendReliably(from, func() { from.offerEnvelope(h.sim.envelopes[getEnvelopeIndex(query.Digest)].Envelope, h.id) })
 		}
 	}
