@@ -16,16 +16,16 @@ func (c *clientLink) rewriteRequest(request *wire.ClientRequest) bool {
 	if (submit != nil || request.GetJob() != nil || request.GetKeyQuery() != nil) && c.recordAction(NeverAnswer) {
 		return false
 	}
-	isFaultySubmitter := c.outer.GetPeerKey().Equal(c.config.FaultySubmitterKey.Public())
-	if submit == nil || !isFaultySubmitter && !c.isEnabled(RefuseAndLog) {
+	isTracked := c.isEnabled(ProposeLate) && !c.outer.GetPeerKey().Equal(c.config.FaultySubmitterKey.Public())
+	if submit == nil || !isTracked && !c.isEnabled(RefuseAndLog) {
 		return true
 	}
 	envelope, err := protocol.ParseFrame(submit.Envelope)
 	if err != nil {
 		return true
 	}
-	if isFaultySubmitter {
-		c.faultySubmitterDigests.Store(envelope.Digest, true)
+	if isTracked {
+		c.broadcastDigests.Store(envelope.Digest, true)
 	}
 	if !c.recordAction(RefuseAndLog) {
 		return true

@@ -163,6 +163,8 @@ const (
 	DrainPools Behavior = "drain-pools"
 	// SubmitToLeaderOnly makes a Submitter send its envelopes only to the leader.
 	SubmitToLeaderOnly Behavior = "submit-to-leader-only"
+	// SubmitToFollowerOnly makes a Submitter send its envelopes only to the leader's predecessor.
+	SubmitToFollowerOnly Behavior = "submit-to-follower-only"
 )
 
 // Behaviours of a party towards clients and their envelopes.

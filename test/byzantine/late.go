@@ -23,12 +23,12 @@ type lateProposals struct {
 }
 
 // getProposalDelay returns a delay that is just inside the timeouts of block's envelopes.
-// That of a broadcast envelope starts one delay after it reaches the leader. The faulty
-// submitter's envelopes have used up that time, and some of the margin, in being fetched.
+// That of a broadcast envelope starts one delay after it reaches the leader. Any other
+// envelope has used up that time, and some of the margin, in being fetched.
 func (p *Proxy) getProposalDelay(block *protocol.Block) time.Duration {
 	isFetched := func(ref protocol.EnvelopeRef) bool {
-		_, ok := p.faultySubmitterDigests.Load(ref.Digest)
-		return ok
+		_, isBroadcast := p.broadcastDigests.Load(ref.Digest)
+		return !isBroadcast
 	}
 	if slices.ContainsFunc(block.Envelopes, isFetched) {
 		return 0

@@ -48,8 +48,8 @@ type Proxy struct {
 	refusedForgeryCount atomic.Int64
 	// offers maps the digest of each envelope that the proxy made to a function that sends it.
 	offers sync.Map
-	// faultySubmitterDigests has the digest of each envelope of a Submitter as a key.
-	faultySubmitterDigests sync.Map
+	// broadcastDigests has a key for each envelope that an honest client sent during ProposeLate.
+	broadcastDigests sync.Map
 	// voteEvents maps a consensus.Subject to the Event that an honest vote on it is.
 	voteEvents sync.Map
 

@@ -72,6 +72,10 @@ func (s *Submitter) Run(ctx context.Context) error {
 			envelope := newRefusedEnvelope(s.Genesis, s.ID, s.Key, 1+round%2*(bulkRequestCount-1))
 			s.submitEnvelope(protocol.NewPartySet(s.GetLeader()), envelope, func(*submitterLink) {})
 		}
+		if s.recordAction(SubmitToFollowerOnly) {
+			predecessor := (s.GetLeader()+protocol.PartyCount-2)%protocol.PartyCount + 1
+			s.submitEnvelope(protocol.NewPartySet(predecessor), newRefusedEnvelope(s.Genesis, s.ID, s.Key, 1), func(*submitterLink) {})
+		}
 		if s.recordAction(ReplayCommitments) {
 			s.replayCommitments()
 		}

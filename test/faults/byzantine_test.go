@@ -83,15 +83,14 @@ func newCombination(name string, behaviors ...byzantine.Behavior) scenario {
 	}}
 }
 
-// delayInEveryRole starts with the faulty submitter alone. The leader proposes its first
-// envelope without acknowledgements, and a late leader could not also wait for that fetch.
+// delayInEveryRole first makes the faulty submitter known as such. The leader would propose
+// its first envelope without acknowledgements, and a late leader cannot also wait for that fetch.
 func (r *run) delayInEveryRole() {
-	r.setBehaviors(byzantine.SubmitToLeaderOnly)
+	r.setBehaviors(byzantine.SubmitToFollowerOnly)
 	cluster.WaitUntil(r.t, "the faulty submitter's envelopes are ordered", func() error { return r.checkEventAbove(byzantine.OrderedEnvelope, 1) })
-	r.electLeader()
-	earlierCount := r.sumEvents()[byzantine.OrderedEnvelope]
+	earlierCount := r.sumEvents()[byzantine.Event(byzantine.SubmitToFollowerOnly)]
 	newCombination("", byzantine.SignLate, byzantine.SubmitToLeaderOnly, byzantine.ProposeLate).inject(r)
-	cluster.RequireNoError(r.t, r.checkEventAbove(byzantine.OrderedEnvelope, earlierCount))
+	cluster.RequireNoError(r.t, r.checkEventAbove(byzantine.OrderedEnvelope, earlierCount+1))
 }
 
 // suspectLeader requires that a term survives faultDuration of false suspicion. A busy
