@@ -63,6 +63,8 @@ const (
 
 // Responses of honest parties.
 const (
+	// ReceivedStoreBytes counts the bytes of the responses to a flood of requests.
+	ReceivedStoreBytes Event = "received-store-bytes"
 	// NotarizedVariant is a vote for the second block of an equivocation.
 	NotarizedVariant Event = "notarized-variant"
 	// NotarizedInvalid is a vote for a block with junk, a withheld envelope or a false time.
@@ -194,6 +196,8 @@ const (
 	WithholdEpochProofs Behavior = "withhold-epoch-proofs"
 	// ForgeRecoveryData sends old recovery reports and altered blocks and envelopes.
 	ForgeRecoveryData Behavior = "forge-recovery-data"
+	// ObstructTransfers answers requests for blocks late, and floods the peers with requests of its own.
+	ObstructTransfers Behavior = "obstruct-transfers"
 	// Flood sends oversized, far-future and junk messages on every lane.
 	Flood Behavior = "flood"
 )

@@ -53,6 +53,7 @@ func (p *Proxy) getRewriters(l *link) (outbound, inbound rewriter) {
 		if !l.isDialedByReplica {
 			return rewriteMessage(p.rewriteStoreResponse), forwardUnchanged
 		}
+		return forwardUnchanged, p.dropFloodResponse
 	case transport.LaneEpochs:
 		if !l.isDialedByReplica && p.recordAction(WithholdEpochProofs) {
 			return func([]byte) []byte { return nil }, forwardUnchanged

@@ -145,6 +145,7 @@ func (p *Proxy) Run(ctx context.Context) error {
 	group.Go(func() error { return serveHTTP(ctx, p.config.ControlAddress, p.newControlHandler()) })
 	group.Go(func() error { p.sendEnvelopesToLeader(ctx); return nil })
 	group.Go(func() error { p.floodPeers(ctx); return nil })
+	group.Go(func() error { p.floodStores(ctx); return nil })
 	group.Go(func() error { p.sendThrottledVotes(ctx); return nil })
 	return group.Wait()
 }

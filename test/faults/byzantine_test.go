@@ -48,6 +48,7 @@ var byzantineScenarios = []scenario{
 	newCollusion(byzantine.NeverAnswer),
 	newCollusion(byzantine.ForkCheckpoint),
 	newCollusion(byzantine.Flood),
+	{name: string(byzantine.ObstructTransfers), faultyParties: firstLeaders, inject: (*run).returnBesideObstructedTransfers},
 	newCombination("stall-in-every-role", stallEverywhere...),
 	{name: "late-in-every-role", faultyParties: firstLeaders, hasFaultySubmitter: true, inject: (*run).delayInEveryRole},
 	newCombination("forge-in-every-role", byzantine.SendBadShares, byzantine.ForgeReceipts, byzantine.Equivocate, byzantine.ForkCheckpoint),
@@ -91,6 +92,23 @@ func (r *run) delayInEveryRole() {
 	earlierCount := r.sumEvents()[byzantine.Event(byzantine.SubmitToFollowerOnly)]
 	newCombination("", byzantine.SignLate, byzantine.SubmitToLeaderOnly, byzantine.ProposeLate).inject(r)
 	cluster.RequireNoError(r.t, r.checkEventAbove(byzantine.OrderedEnvelope, earlierCount+1))
+}
+
+// returnBesideObstructedTransfers lets an honest party catch up while two of its six
+// servers delay their responses, and flood the other four with requests.
+func (r *run) returnBesideObstructedTransfers() {
+	returning := protocol.NewPartySet(protocol.PartyCount)
+	r.setBehaviors(byzantine.ObstructTransfers)
+	// The ranking can pass over the faulty parties in one catch-up.
+	cluster.WaitUntil(r.t, "a faulty party is asked for blocks", func() error {
+		r.pauseParties(returning)
+		start := time.Now()
+		r.WaitForParties(r.t, returning)
+		r.recordDuration("catch_up", time.Since(start))
+		r.waitForCatchUp(returning)
+		return r.checkEvents(byzantine.Event(byzantine.ObstructTransfers), byzantine.ReceivedStoreBytes)
+	})
+	r.setBehaviors()
 }
 
 // suspectLeader requires that a term survives faultDuration of false suspicion. A busy
