@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime"
 	"slices"
 	"syscall"
 
@@ -78,6 +79,9 @@ func (r negativeResult) Error() string { return string(r) }
 
 func (negativeResult) ExitCode() int { return 2 }
 
+// init keeps main on the main thread until runCommand has raised the timer slack.
+func init() { runtime.LockOSThread() }
+
 func main() { os.Exit(runCommand(os.Args[1:])) }
 
 func runCommand(arguments []string) int {
@@ -111,6 +115,7 @@ func runCommand(arguments []string) int {
 			logger.Warn("continuing with the default timer slack, which costs CPU time", "error", err)
 		}
 	}
+	runtime.UnlockOSThread()
 
 	// The first signal starts a graceful shutdown; a second one kills the process.
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)

@@ -3,7 +3,6 @@ package process
 import (
 	"fmt"
 	"os"
-	"runtime"
 	"syscall"
 	"time"
 
@@ -20,10 +19,12 @@ const timerSlack = time.Millisecond
 //
 // Without a privilege a thread can set only its own slack, and the monitor thread runs
 // no Go code. It inherits the slack, so this executes the program again. Call it
-// before the process reads any input.
+// before the process reads any input, on a goroutine that is locked to the main thread:
+// only that thread has the parent-death signal, which an exec from another would clear.
 func RaiseTimerSlack() error {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
+	if threadID := unix.Gettid(); threadID != os.Getpid() {
+		return fmt.Errorf("called on thread %d, expected the main thread %d", threadID, os.Getpid())
+	}
 	previous, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
 	if err != nil {
 		return fmt.Errorf("read the timer slack: %w", err)
