@@ -255,11 +255,9 @@ func waitForFreePorts(t *testing.T, basePort int) {
 	cluster.WaitUntil(t, "free ports", func() error {
 		// The last port is the reservation of this test.
 		for port := basePort; port < basePort+devnet.PortCount-1; port++ {
-			listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
-			if err != nil {
+			if err := devnet.CheckPortFree(port); err != nil {
 				return err
 			}
-			listener.Close()
 		}
 		return nil
 	})

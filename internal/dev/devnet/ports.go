@@ -6,7 +6,9 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"strconv"
+	"syscall"
 
 	"github.com/purlane/custody/internal/protocol"
 )
@@ -63,21 +65,38 @@ func (r portRange) getLinkAddress(host string, id protocol.PartyID, offset int) 
 
 // checkFree returns an error that names the first port in use.
 func (r portRange) checkFree(signerCount int, isProxied bool) error {
-	addresses := []string{r.getAddress(gatewayOffset), r.getAddress(gatewayAdminOffset)}
+	offsets := []int{gatewayOffset, gatewayAdminOffset}
 	for _, id := range protocol.AllParties.ListMembers() {
 		for offset := range firstSignerAdminOffset + signerCount {
-			addresses = append(addresses, r.getPartyAddress(id, offset))
+			offsets = append(offsets, portsPerParty*int(id)+offset)
 		}
 		if isProxied {
-			addresses = append(addresses, r.getAddress(proxiedOffset+int(id)))
+			offsets = append(offsets, proxiedOffset+int(id))
 		}
 	}
-	for _, address := range addresses {
-		listener, err := net.Listen("tcp", address)
-		if err != nil {
+	for _, offset := range offsets {
+		if err := CheckPortFree(int(r) + offset); err != nil {
 			return fmt.Errorf("ports %d to %d are not free; stop the process that uses them or choose another --base-port: %w", r, r+PortCount-1, err)
 		}
-		listener.Close()
+	}
+	return nil
+}
+
+// CheckPortFree returns an error if a socket listens on port of 127.0.0.1. It binds without
+// listening: a concurrent fork holds a copy of the socket until its exec, and a copy that
+// listened would make the port's next user fail.
+func CheckPortFree(port int) error {
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return fmt.Errorf("create a socket: %w", err)
+	}
+	defer syscall.Close(socket)
+	syscall.CloseOnExec(socket)
+	if err := syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1); err != nil {
+		return fmt.Errorf("set SO_REUSEADDR: %w", err)
+	}
+	if err := syscall.Bind(socket, &syscall.SockaddrInet4{Addr: netip.MustParseAddr(localHost).As4(), Port: port}); err != nil {
+		return fmt.Errorf("%s:%d: bind: %w", localHost, port, err)
 	}
 	return nil
 }
