@@ -24,8 +24,8 @@ const (
 	prefixSize = 4
 	// keepaliveMarker shows that the sender is alive.
 	keepaliveMarker = math.MaxUint32
-	// invitationMarker, from the listener, allows the dialer to add stripes.
-	invitationMarker = math.MaxUint32 - 1
+	// stripingMarker, from the listener, allows the dialer to add stripes.
+	stripingMarker = math.MaxUint32 - 1
 )
 
 const (
@@ -154,8 +154,8 @@ func (c *Conn) recordRead() {
 // processStart is the origin of monotonic times that are stored atomically.
 var processStart = time.Now()
 
-// QueuedBytes returns the size of the frames that are not yet written.
-func (c *Conn) QueuedBytes() int {
+// GetQueuedBytes returns the size of the frames that are not yet written.
+func (c *Conn) GetQueuedBytes() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.queuedBytes
@@ -187,18 +187,18 @@ func (c *Conn) SendFrame(frame []byte) {
 	if c.ctx.Err() != nil {
 		return
 	}
-	if c.queuedBytes+queueCost(frame) > c.limits.MaxQueuedBytes {
+	if c.queuedBytes+getQueueCost(frame) > c.limits.MaxQueuedBytes {
 		c.queue = nil
 		c.cancel(ErrQueueFull)
 		return
 	}
 	c.queue = append(c.queue, frame)
-	c.queuedBytes += queueCost(frame)
+	c.queuedBytes += getQueueCost(frame)
 	wait.SendSignal(c.enqueued)
 }
 
-// queueCost includes the slice header, so that empty frames are bounded too.
-func queueCost(frame []byte) int { return len(frame) + 24 }
+// getQueueCost includes the slice header, so that empty frames are bounded too.
+func getQueueCost(frame []byte) int { return len(frame) + 24 }
 
 // SendWait encodes message and passes it to SendFrameWait.
 func (c *Conn) SendWait(message proto.Message) error { return c.SendFrameWait(Marshal(message)) }
@@ -206,8 +206,8 @@ func (c *Conn) SendWait(message proto.Message) error { return c.SendFrameWait(Ma
 // SendFrameWait is SendFrame with backpressure: it first waits until at most
 // backpressureBytes are queued, and frame fits. It returns an error if the connection has ended.
 func (c *Conn) SendFrameWait(frame []byte) error {
-	threshold := min(backpressureBytes, max(c.getLimits().MaxQueuedBytes-queueCost(frame), 0))
-	for c.QueuedBytes() > threshold && c.ctx.Err() == nil {
+	threshold := min(backpressureBytes, max(c.getLimits().MaxQueuedBytes-getQueueCost(frame), 0))
+	for c.GetQueuedBytes() > threshold && c.ctx.Err() == nil {
 		select {
 		case <-c.dequeued:
 		case <-c.ctx.Done():
@@ -221,7 +221,7 @@ func (c *Conn) SendFrameWait(frame []byte) error {
 func (c *Conn) sendMarker(marker uint32) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.marker != invitationMarker {
+	if c.marker != stripingMarker {
 		c.marker = marker
 	}
 	wait.SendSignal(c.enqueued)
@@ -244,7 +244,7 @@ func (c *Conn) monitorLiveness() {
 func (c *Conn) ReceiveFrame() ([]byte, error) {
 	if !c.hasReceived {
 		c.hasReceived = true
-		c.inviteStripes()
+		c.allowStripes()
 	}
 	c.isReceiving.Store(true)
 	defer c.isReceiving.Store(false)
@@ -264,8 +264,8 @@ func (c *Conn) readFrame() ([]byte, error) {
 		}
 		switch length := binary.BigEndian.Uint32(prefix[:]); length {
 		case keepaliveMarker:
-		case invitationMarker:
-			c.acceptInvitation()
+		case stripingMarker:
+			c.startStripes()
 		default:
 			limits := c.getLimits()
 			if int64(length) > int64(limits.MaxFrameSize) {

@@ -12,7 +12,8 @@ import (
 // onRefusal, if it is not nil, before it returns the error of a listener that answered.
 func (i *Identity) BindToEpoch(epoch uint32, onRefusal func(ctx context.Context, address string)) *Identity {
 	bound := *i
-	if bound.serverName, bound.onRefusal = "", onRefusal; epoch > 0 {
+	bound.serverName, bound.onRefusal = "", onRefusal
+	if epoch > 0 {
 		bound.serverName = fmt.Sprintf("epoch-%d", epoch)
 	}
 	return &bound

@@ -92,15 +92,15 @@ func (s *stripe) readHeader() error {
 	return nil
 }
 
-// inviteStripes runs at the first Receive, when the handler has set its limits.
-func (c *Conn) inviteStripes() {
+// allowStripes runs at the first Receive, when the handler has set its limits.
+func (c *Conn) allowStripes() {
 	if c.dialStripes == nil && !c.getLimits().IsSingleSocket && c.lane.getStripeCount(c.roundTrip) > 1 {
 		c.reader.isStriped.Store(true)
-		c.sendMarker(invitationMarker)
+		c.sendMarker(stripingMarker)
 	}
 }
 
-func (c *Conn) acceptInvitation() {
+func (c *Conn) startStripes() {
 	if c.dialStripes != nil && !c.reader.isStriped.Swap(true) {
 		go c.dialStripes()
 	}

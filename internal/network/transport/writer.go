@@ -61,7 +61,8 @@ func (w *chunkWriter) writeFrames() error {
 			hasUnacknowledged = true
 			pollBackoff.Reset()
 		}
-		if pollTimer = nil; w.unsentBytes > 0 {
+		pollTimer = nil
+		if w.unsentBytes > 0 {
 			pollTimer = time.After(pollBackoff.NextDelay())
 		}
 		if hasUnacknowledged && probeTimer == nil && len(stripes) > 1 {
@@ -73,7 +74,7 @@ func (w *chunkWriter) writeFrames() error {
 // fillWindows writes until the queue is empty or all congestion windows are full.
 // A stripe gets only what it can send at once, so no chunk waits behind a stripe
 // that a loss has slowed. Using the stripes in a fixed order keeps the traffic on
-// as few as it needs. That holds from the invitation on, or the first stripe would
+// as few as it needs. That holds from the striping marker on, or the first stripe would
 // collect a backlog while the others join. Without striping, writes block instead.
 func (w *chunkWriter) fillWindows(stripes []*stripe) error {
 	buffer := chunkBuffers.Get().(*chunkBuffer)
@@ -85,7 +86,8 @@ func (w *chunkWriter) fillWindows(stripes []*stripe) error {
 		if w.conn.reader.isStriped.Load() {
 			if capacity := target.getCapacity(flightLimit); capacity < size {
 				index++
-				if size = capacity; size < minPayloadSize {
+				size = capacity
+				if size < minPayloadSize {
 					continue
 				}
 			}
@@ -180,7 +182,8 @@ func (w *chunkWriter) releaseQueuedBytes() {
 // if a later packet arrives; otherwise it waits for a timeout of at least 200 ms.
 func (w *chunkWriter) sendProbes() (hasUnacknowledged bool) {
 	for _, s := range w.conn.getStripes() {
-		if s.idleTickCount++; s.payloadEnd > 0 && s.idleTickCount >= probeTickCount {
+		s.idleTickCount++
+		if s.payloadEnd > 0 && s.idleTickCount >= probeTickCount {
 			if state := s.socket.getSendState(); state.acknowledgedBytes >= s.payloadEnd {
 				s.payloadEnd = 0
 			} else if state.unsentBytes == 0 {

@@ -193,7 +193,7 @@ func (s *Server) limitQueuedBytes(group *connectionGroup) {
 	var slowest *transport.Conn
 	var totalBytes, slowestBytes int
 	for _, conn := range group.conns {
-		if byteCount := conn.QueuedBytes(); conn.Context().Err() == nil {
+		if byteCount := conn.GetQueuedBytes(); conn.Context().Err() == nil {
 			totalBytes += byteCount
 			if byteCount > slowestBytes {
 				slowest, slowestBytes = conn, byteCount

@@ -307,7 +307,7 @@ func TestUnreadResponsesAreBounded(t *testing.T) {
 				for range 16 {
 					c.Send(pingRequest)
 				}
-				if byteCount := served[i].QueuedBytes(); served[i].Context().Err() == nil {
+				if byteCount := served[i].GetQueuedBytes(); served[i].Context().Err() == nil {
 					queuedBytes += byteCount
 				}
 			}

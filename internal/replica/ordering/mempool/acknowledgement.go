@@ -49,11 +49,13 @@ func (c *Core) addAcknowledgement(from protocol.PartyID, received Acknowledgemen
 
 func (c *Core) addPlaceholder(holder protocol.PartyID, target *entry) {
 	p := &c.peers[holder]
-	if p.placeholders = append(p.placeholders, target); len(p.placeholders) <= maxPlaceholdersPerPeer {
+	p.placeholders = append(p.placeholders, target)
+	if len(p.placeholders) <= maxPlaceholdersPerPeer {
 		return
 	}
 	oldest := p.placeholders[0]
-	if p.placeholders = p.placeholders[1:]; oldest.envelope == nil {
+	p.placeholders = p.placeholders[1:]
+	if oldest.envelope == nil {
 		oldest.acknowledged = oldest.acknowledged.Without(holder)
 		c.removeIfUnused(oldest)
 	}
@@ -84,7 +86,8 @@ func (c *Core) flushAcknowledgements() {
 // acknowledgements, or went down, which cancels the queries to peer.
 func (c *Core) SetConnected(peer protocol.PartyID, isConnected bool) {
 	c.cancelQueries(peer)
-	if c.connected = c.connected.Without(peer); !isConnected {
+	c.connected = c.connected.Without(peer)
+	if !isConnected {
 		return
 	}
 	c.connected = c.connected.With(peer)

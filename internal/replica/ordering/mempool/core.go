@@ -199,7 +199,8 @@ func (c *Core) TakeOutput() Output {
 	c.flushAcknowledgements()
 	c.fetchMissing()
 	output := c.output
-	if c.output = (Output{}); c.deadline != never {
+	c.output = Output{}
+	if c.deadline != never {
 		output.Deadline = c.start.Add(c.deadline)
 	}
 	return output
@@ -231,7 +232,8 @@ func (c *Core) getEntry(digest protocol.Digest, size int) *entry {
 
 func (c *Core) removeEntry(target *entry) {
 	delete(c.entries, target.digest)
-	if target.isRemoved = true; target.envelope != nil {
+	target.isRemoved = true
+	if target.envelope != nil {
 		c.quotas.releaseEntry(target)
 		// Lists that are pruned later must not keep the bytes alive.
 		target.envelope = nil

@@ -31,7 +31,8 @@ type fetchState struct {
 // query may be waiting for a faulty one with a long timeout, so the next one does not
 // wait for it.
 func (f *fetchState) resetBackoff() {
-	if f.retryAt = 0; f.attemptCount > 1 {
+	f.retryAt = 0
+	if f.attemptCount > 1 {
 		f.isInFlight, f.attemptCount = false, 1
 	}
 }

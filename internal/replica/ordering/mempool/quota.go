@@ -68,7 +68,8 @@ func (q *quotas) hasRoom(envelope *protocol.Envelope, target *entry) bool {
 	if existing := q.accounts[getAccountKey(envelope)]; existing != nil {
 		owner = *existing
 	}
-	if neededBytes += owner.usedBytes; neededBytes > maxPoolBytes {
+	neededBytes += owner.usedBytes
+	if neededBytes > maxPoolBytes {
 		return false
 	}
 	if target != nil && target.hasHonestHolder() {
