@@ -252,12 +252,13 @@ func (l *RecordLog) Size() int64 {
 	return l.length
 }
 
-// Close releases the file without syncing it.
+// Close releases the file without syncing it. It also releases its cached pages,
+// because OpenRecordLog reads from the device.
 func (l *RecordLog) Close() error {
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	_ = l.recordFailure(os.ErrClosed)
-	return l.file.Close()
+	return errors.Join(DropCache(l.file, 0), l.file.Close())
 }

@@ -65,11 +65,12 @@ func Open(directory string, logger *slog.Logger, restore func(*protocol.Envelope
 		}
 		s.sealed, s.nextNumber = append(s.sealed, stored), max(s.nextNumber, number+1)
 	}
-	s.prepareSegment(0)
-	if s.current = <-s.next; s.current.err != nil {
+	s.prepareSegment(nil, 0)
+	s.current = <-s.next
+	if s.current.err != nil {
 		return nil, s.current.err
 	}
-	s.prepareSegment(0)
+	s.prepareSegment(nil, 0)
 	return s, nil
 }
 
@@ -90,9 +91,9 @@ func (s *segment) restoreEnvelopes(restore func(*protocol.Envelope)) error {
 	return log.Close()
 }
 
-// prepareSegment starts to delete the segments that expired before
-// durableTimeMS, and to create the next one.
-func (s *Spool) prepareSegment(durableTimeMS uint64) {
+// prepareSegment starts to close full unless it is nil, to delete the segments that
+// expired before durableTimeMS, and to create the next one.
+func (s *Spool) prepareSegment(full *durable.RecordLog, durableTimeMS uint64) {
 	var expiredPaths []string
 	s.sealed = slices.DeleteFunc(s.sealed, func(old segment) bool {
 		if old.notAfterMS < durableTimeMS || old.notAfterMS == 0 {
@@ -104,6 +105,9 @@ func (s *Spool) prepareSegment(durableTimeMS uint64) {
 	next := openSegment{segment: segment{path: filepath.Join(s.directory, fmt.Sprintf("%012d", s.nextNumber))}}
 	s.nextNumber++
 	go func() {
+		if full != nil {
+			next.err = full.Close()
+		}
 		for _, path := range expiredPaths {
 			next.err = errors.Join(next.err, os.Remove(path))
 		}
@@ -118,13 +122,7 @@ func (s *Spool) prepareSegment(durableTimeMS uint64) {
 // last durable block: no later block has an envelope that expired before it.
 func (s *Spool) Write(envelopes []*protocol.Envelope, durableTimeMS uint64) error {
 	if s.current.log.Size() >= segmentSize {
-		full, next := s.current, <-s.next
-		s.sealed = append(s.sealed, full.segment)
-		if s.prepareSegment(durableTimeMS); next.err != nil {
-			return next.err
-		}
-		s.current = next
-		if err := full.log.Close(); err != nil {
+		if err := s.startNextSegment(durableTimeMS); err != nil {
 			return err
 		}
 	}
@@ -136,6 +134,19 @@ func (s *Spool) Write(envelopes []*protocol.Envelope, durableTimeMS uint64) erro
 		}
 	}
 	return s.current.log.Sync()
+}
+
+func (s *Spool) startNextSegment(durableTimeMS uint64) error {
+	next := <-s.next
+	if next.err != nil {
+		s.next <- next // Close receives it.
+		return next.err
+	}
+	full := s.current
+	s.current = next
+	s.sealed = append(s.sealed, full.segment)
+	s.prepareSegment(full.log, durableTimeMS)
+	return nil
 }
 
 // Close releases the files.
