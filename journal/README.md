@@ -14,6 +14,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Envelope dissemination, catch-up and transport](envelope-dissemination.md)
 - [A mempool for submitters that broadcast](mempool-core.md)
 - [A replica's two lifetimes, and the joiner](node-and-epoch.md)
+- [The envelope's frame](envelope-frames.md)
 - [Transport under packet loss](transport.md)
 
 ## Keys and signing
@@ -74,6 +75,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [The whole cluster on one machine](one-machine.md)
 - [Tuning and measuring on separate machines](separate-machines.md)
 - [The cost of envelopes and blocks](batching.md)
+- [The applying stage, and the cost of a block](block-cost.md)
 - [Capacity on one machine](capacity.md)
 - [The whole service on real networks](real-networks.md)
 - [Measuring CometBFT and Tessera](peers.md)

@@ -25,6 +25,10 @@ const (
 	packedFrameVersion    = 0x81
 	packedFrameHeaderSize = 1 + 4 + 2 + 1
 
+	// maxFrameExpansion keeps a short frame from claiming a large buffer. The densest
+	// request, which repeats both IDs, unpacks from 49 bits to under 540 bytes.
+	maxFrameExpansion = 90
+
 	sharedPrefixBits = 7
 	messageSizeBits  = 15
 )
@@ -64,8 +68,9 @@ func GetDecodedSize(frame []byte) (int, error) {
 		}
 		size = uint64(binary.BigEndian.Uint32(frame[1:]))
 	}
-	if size < uint64(len(frame)) || size > MaxEnvelopeSize {
-		return 0, fmt.Errorf("envelope has %d bytes, expected at least its frame's %d and at most %d", size, len(frame), MaxEnvelopeSize)
+	maxSize := min(uint64(len(frame))*maxFrameExpansion, MaxEnvelopeSize)
+	if size < uint64(len(frame)) || size > maxSize {
+		return 0, fmt.Errorf("envelope has %d bytes, expected at least its frame's %d and at most %d", size, len(frame), maxSize)
 	}
 	return int(size), nil
 }

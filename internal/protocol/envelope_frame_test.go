@@ -74,7 +74,7 @@ func generateIBAN(random *rand.Rand) string {
 	}, format[2:])
 	var digits strings.Builder
 	for _, character := range account + format[:2] + "00" {
-		digits.WriteString(fmt.Sprint(assert.RequireValue(strconv.ParseUint(string(character), 36, 8))))
+		fmt.Fprint(&digits, assert.RequireValue(strconv.ParseUint(string(character), 36, 8)))
 	}
 	number, _ := new(big.Int).SetString(digits.String(), 10)
 	return fmt.Sprintf("%s%02d%s", format[:2], 98-number.Mod(number, big.NewInt(97)).Int64(), account)
@@ -226,6 +226,22 @@ func TestFrameCannotBePaddedOrInflated(t *testing.T) {
 		if parsed, err := protocol.ParseFrame(frame); err == nil && parsed.Digest == envelope.Digest {
 			t.Errorf("the envelope has a second frame, which differs in bit %d", bit)
 		}
+	}
+}
+
+func TestShortFrameCannotClaimALargeBuffer(t *testing.T) {
+	frame := signRequests(generateRequests(generateBenchPayout, 3)...).Frame
+	binary.BigEndian.PutUint32(frame[1:], protocol.MaxEnvelopeSize)
+	if size, err := protocol.GetDecodedSize(frame); err == nil {
+		t.Errorf("a frame of %d bytes may claim %d", len(frame), size)
+	}
+
+	densest := testRequest{ID: strings.Repeat("i", protocol.MaxRequestIDSize-1), KeyID: strings.Repeat("k", protocol.MaxNameSize)}
+	densest.Message = fmt.Appendf(nil, `{"amount":"","beneficiary":"","currency":"","key_id":%q,"reference":"","request_id":%q,"type":"custody/payout/v1"}`, densest.KeyID, densest.ID)
+	envelope := signRequests(slices.Repeat([]testRequest{densest}, protocol.MaxEnvelopeRequests)...)
+	requireRoundTrip(t, envelope)
+	if expansion := len(envelope.Bytes) / len(envelope.Frame); expansion < 80 {
+		t.Errorf("the densest envelope expands %d times, expected about 83", expansion)
 	}
 }
 

@@ -113,7 +113,7 @@ func New(config Config, lastBlock *protocol.Block) *Chain {
 // GetEpochEnded returns a channel that is closed once the last block of the epoch is applied.
 func (c *Chain) GetEpochEnded() <-chan struct{} { return c.epochEnded }
 
-// HasEpochEnded reports whether EpochEnded is closed.
+// HasEpochEnded reports whether the channel of GetEpochEnded is closed.
 func (c *Chain) HasEpochEnded() bool {
 	select {
 	case <-c.epochEnded:

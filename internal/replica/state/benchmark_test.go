@@ -29,14 +29,20 @@ func (l *discardingLog) AppendEntries(_ uint64, _ int, entries []storage.Entry) 
 
 func (l *discardingLog) ResolveProbe(*storage.Probe) ([]storage.Match, error) { return nil, nil }
 
-func BenchmarkMachine(b *testing.B) {
-	n := newNode(b)
-	keyIDs := make([]string, *benchmarkKeyCount)
+// newBenchmarkNode has the keys that the flag asks for, all granted to "backend".
+func newBenchmarkNode(b *testing.B) (n *node, keyIDs []string) {
+	n = newNode(b)
+	keyIDs = make([]string, *benchmarkKeyCount)
 	for i := range keyIDs {
 		keyIDs[i] = fmt.Sprint("key-", i)
 	}
 	n.applyOperations(governance.CreateKeys(keyIDs), backendAdded, governance.GrantKeys("backend", keyIDs))
 	n.runCeremonies(protocol.AllParties)
+	return n, keyIDs
+}
+
+func BenchmarkMachine(b *testing.B) {
+	n, keyIDs := newBenchmarkNode(b)
 	reportPerRequest := func(b *testing.B) {
 		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*protocol.MaxEnvelopeRequests), "ns/request")
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/chain"
 	"github.com/purlane/custody/internal/replica/state"
@@ -20,13 +19,7 @@ import (
 func BenchmarkChain(b *testing.B) {
 	for _, requestsPerBlock := range []int{175, protocol.MaxEnvelopeRequests} {
 		b.Run(fmt.Sprint(requestsPerBlock), func(b *testing.B) {
-			n := newNode(b)
-			keyIDs := make([]string, *benchmarkKeyCount)
-			for i := range keyIDs {
-				keyIDs[i] = fmt.Sprint("key-", i)
-			}
-			n.applyOperations(governance.CreateKeys(keyIDs), backendAdded, governance.GrantKeys("backend", keyIDs))
-			n.runCeremonies(protocol.AllParties)
+			n, keyIDs := newBenchmarkNode(b)
 			frames := make([][]byte, b.N/requestsPerBlock+1)
 			for number := range frames {
 				requests := make([]request, requestsPerBlock)

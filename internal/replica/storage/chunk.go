@@ -126,9 +126,10 @@ func appendLeaves(buffer []byte, leaves []leaf, keyNumbers map[[32]byte]uint64) 
 		value := &leaves[i]
 		prefix, suffix, keyNumber := value.data, []byte(nil), uint64(0)
 		if value.isRequest() && len(value.data) >= publicKeyEnd {
-			if keyNumber = keyNumbers[[32]byte(value.data[publicKeyOffset:])]; keyNumber > 0 {
-				prefix, suffix = value.data[:publicKeyOffset], value.data[publicKeyEnd:]
-			}
+			keyNumber = keyNumbers[[32]byte(value.data[publicKeyOffset:])]
+		}
+		if keyNumber > 0 {
+			prefix, suffix = value.data[:publicKeyOffset], value.data[publicKeyEnd:]
 		}
 		buffer = appendVarints(buffer, keyNumber, uint64(len(prefix)+len(suffix)), uint64(len(value.secret)))
 		buffer = append(append(append(buffer, prefix...), suffix...), value.secret...)
