@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/coordinator/scheduler"
-	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
@@ -135,14 +134,10 @@ func (c *Coordinator) growPools(now time.Time, nonceCount int) {
 }
 
 func (c *Coordinator) addCommitments(id protocol.PartyID, received *wire.NonceCommitments) error {
-	if size := len(received.Commitments); received.PoolId == 0 || size > wire.MaxSigningItems*frost.CommitmentSize/2 {
+	if size := len(received.Commitments); received.PoolId == 0 || size > wire.MaxSigningItems*frost.CommitmentSize {
 		return fmt.Errorf("pool %d has %d bytes of commitments, expected a nonzero ID and at most %d commitments", received.PoolId, size, wire.MaxSigningItems)
 	}
-	expanded, err := curve.ExpandEncodings(received.Commitments)
-	if err != nil {
-		return err
-	}
-	commitments, err := frost.ParseCommitments(expanded)
+	commitments, err := frost.ParseCommitments(received.Commitments)
 	if err != nil {
 		return err
 	}

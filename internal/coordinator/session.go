@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/coordinator/scheduler"
-	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
@@ -45,7 +44,6 @@ func (s *Session) BuildPackage(items []frost.Item) (signingPackage []byte, err e
 func (s *Session) SendJobs(job *wire.Job) (byteCount int) {
 	c := s.task.coordinator
 	c.metrics.countSession(s.scheduled)
-	job.SigningPackage = curve.CompressEncodings(job.SigningPackage)
 	job.SessionId, job.Signers = s.scheduled.ID, uint32(s.Signers)
 	for _, member := range s.scheduled.Jobs {
 		job.PoolId, job.FirstSequence = member.PoolID, member.FirstSequence

@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/platform/quota"
@@ -61,9 +60,6 @@ type job struct {
 func (c *Coordinator) StartJob(request *wire.Job, submission *Submission) (err error) {
 	if len(request.Positions) > wire.MaxSigningItems {
 		return fmt.Errorf("job has %d positions, the limit is %d", len(request.Positions), wire.MaxSigningItems)
-	}
-	if len(request.SigningPackage) > wire.MaxSigningItems*frost.PackageItemSize/2 {
-		return fmt.Errorf("signing package has %d bytes, which is more than any job needs", len(request.SigningPackage))
 	}
 	j := &job{
 		config: &c.relay.config, coordinator: c, request: request, answered: make(chan struct{}),
@@ -118,8 +114,8 @@ func (j *job) checkRequest() error {
 	switch {
 	case len(request.Positions) < minPositions || len(request.Positions) > maxPositions:
 		return fmt.Errorf("job has %d positions, expected %d to %d", len(request.Positions), minPositions, maxPositions)
-	case len(request.SigningPackage) != packageSize/2:
-		return fmt.Errorf("signing package has %d bytes, expected %d", len(request.SigningPackage), packageSize/2)
+	case len(request.SigningPackage) != packageSize:
+		return fmt.Errorf("signing package has %d bytes, expected %d", len(request.SigningPackage), packageSize)
 	case len(request.Checkpoint.GetCosignatures()) > protocol.PartyCount || proto.Size(request.Checkpoint) > checkpointLimit:
 		return fmt.Errorf("checkpoint has more than %d cosignatures or %d bytes", protocol.PartyCount, checkpointLimit)
 	case j.signer == nil && request.Kind != wire.Job_KIND_READ:
@@ -178,16 +174,13 @@ func (j *job) reserveBytes(byteCount int) error {
 
 // obtainResult does everything that it can before the fifth cosignature exists.
 func (j *job) obtainResult() (*wire.JobResult, error) {
-	var err error
-	if j.request.SigningPackage, err = curve.ExpandEncodings(j.request.SigningPackage); err != nil {
-		return nil, err
-	}
 	if early := j.buildEarlyJob(); early != nil {
 		j.sendToSigner(early)
 	}
 	evidence := &wire.JobEvidence{Checkpoint: j.request.Checkpoint}
 	var messages [][]byte
 	if j.submission != nil {
+		var err error
 		if messages, err = j.collectEvidence(evidence); err != nil {
 			return nil, err
 		}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
@@ -44,7 +43,6 @@ func (r *Relay) handleEvent(signer *signerLink, event *wire.SignerEvent) {
 	case *wire.SignerEvent_Commitments:
 		if extended := r.pools[body.Commitments.PoolId]; extended != nil && extended.signer == signer {
 			extended.unusedCount += len(body.Commitments.Commitments) / frost.CommitmentSize
-			body.Commitments.Commitments = curve.CompressEncodings(body.Commitments.Commitments)
 			extended.coordinator.conn.Send(&wire.ClientResponse{Body: &wire.ClientResponse_Commitments{Commitments: body.Commitments}})
 		}
 	case *wire.SignerEvent_Result:
