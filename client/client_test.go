@@ -270,6 +270,15 @@ func TestBurstSizeFetchesTheKeysThatHonestPartiesList(t *testing.T) {
 	waitUntil(t, "three parties have sent the key", func() bool { return answerCount.Load() >= protocol.WeakQuorum })
 }
 
+func TestNewConnectionFillsItsPoolInSteps(t *testing.T) {
+	c := startCluster(t)
+	configuration := c.getConfig()
+	configuration.BurstSize = 2500
+	defer assert.RequireValue(New(configuration)).Close()
+	// The fake party reports a depth that is far above what it has sent.
+	waitUntil(t, "a pool has its full depth", func() bool { return c.maxPoolDepth.Load() == 2500*protocol.PayoutThreshold/protocol.Quorum })
+}
+
 func TestCloseEndsCallsInProgress(t *testing.T) {
 	c := startCluster(t)
 	c.setBehavior(protocol.AllParties, func(response *wire.ClientResponse) bool {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,6 +30,9 @@ type fakeCluster struct {
 	metrics *prometheus.Registry
 	auditor *receipt.Verifier
 	stop    [protocol.PartyCount]context.CancelFunc
+
+	// maxPoolDepth is the largest depth that a party was asked for.
+	maxPoolDepth atomic.Uint32
 
 	mutex     sync.Mutex // guards fakeLog and the fields below
 	behaviors [protocol.PartyCount]behavior

@@ -37,7 +37,7 @@ func (p *fakeParty) serveRequests() {
 		case *wire.ClientRequest_Ping:
 			p.sendResponse(&wire.ClientResponse{Body: &wire.ClientResponse_Pong{Pong: &wire.Pong{CaughtUp: true}}})
 		case *wire.ClientRequest_PoolDepth:
-			p.addNonces(wire.MaxSigningItems)
+			p.setPoolDepth(body.PoolDepth)
 		case *wire.ClientRequest_KeyQuery:
 			p.sendResponse(&wire.ClientResponse{Body: &wire.ClientResponse_Keys{Keys: listKeys(body.KeyQuery)}})
 		case *wire.ClientRequest_Submit:
@@ -58,6 +58,17 @@ func (p *fakeParty) sendResponse(response *wire.ClientResponse) {
 	if response = proto.CloneOf(response); behave == nil || behave(response) {
 		p.conn.Send(response)
 	}
+}
+
+// setPoolDepth adds the nonces of one job, whatever depth is.
+func (p *fakeParty) setPoolDepth(depth uint32) {
+	if limit := len(p.nonces) + 1024; int(depth) > limit {
+		p.cluster.t.Errorf("%s is asked for a depth of %d, expected at most %d", p.id, depth, limit)
+	}
+	if depth > p.cluster.maxPoolDepth.Load() {
+		p.cluster.maxPoolDepth.Store(depth)
+	}
+	p.addNonces(wire.MaxSigningItems)
 }
 
 func (p *fakeParty) addNonces(count int) {

@@ -1,0 +1,50 @@
+package sdk
+
+import (
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// newOverdueConnections has seven ready parties at a round trip of 30 ms, of which overdue
+// have left a ping unanswered for a second.
+func newOverdueConnections(now time.Time, overdue protocol.PartySet) *connections {
+	c := &connections{createdAt: now.Add(-time.Minute), ready: protocol.AllParties}
+	for _, id := range protocol.AllParties.ListMembers() {
+		c.parties[id-1] = connection{conn: new(transport.Conn), latestRoundTrip: 30 * time.Millisecond}
+		if overdue.Contains(id) {
+			c.parties[id-1].pingSentAt = now.Add(-time.Second)
+		}
+	}
+	return c
+}
+
+func TestOnlyASilentPartyStopsGettingEnvelopes(t *testing.T) {
+	const paused, onFullLink protocol.PartyID = 1, 2
+	now := time.Unix(1000, 0)
+	c := newOverdueConnections(now, protocol.NewPartySet(paused, onFullLink))
+	c.recordResponse(now.Add(-20*time.Millisecond), onFullLink)
+	c.reported = c.classifyParties(now)
+	if expected := (partyClasses{protocol.AllParties, protocol.NewPartySet(paused, onFullLink), protocol.NewPartySet(paused)}); c.reported != expected {
+		t.Fatalf("got %+v, expected %+v", c.reported, expected)
+	}
+	for _, unreadBytes := range []int64{maxUnreadBytes - 1, maxUnreadBytes} {
+		for i := range c.traffic {
+			c.traffic[i].unreadBytes.Store(unreadBytes)
+		}
+		for i, conn := range c.listEnvelopeRecipients() {
+			if isSkipped := protocol.PartyID(i+1) == paused && unreadBytes == maxUnreadBytes; (conn == nil) != isSkipped {
+				t.Errorf("party %d with %d unread bytes has the connection %p", i+1, unreadBytes, conn)
+			}
+		}
+	}
+}
+
+func TestPartiesThatTheQuorumNeedsAreNeverSilent(t *testing.T) {
+	now := time.Unix(1000, 0)
+	if classes := newOverdueConnections(now, protocol.NewPartySet(1, 2, 3)).classifyParties(now); classes.slow != 0 || classes.silent != 0 {
+		t.Errorf("got %+v, expected no slow or silent party", classes)
+	}
+}
