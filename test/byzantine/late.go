@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/ordering/consensus"
 )
 
 // The leader's margin is minLeaderMargin or one round trip. A late leader leaves
@@ -37,15 +38,20 @@ func (p *Proxy) getProposalDelay(block *protocol.Block) time.Duration {
 }
 
 // sendProposalLate sends proposal after its delay, and no later than any of its descendants.
+// The votes count as FinalizedLate only if it has waited for a whole delay.
 func (c *consensusLink) sendProposalLate(proposal *rewrittenProposal) {
 	late := &c.lateProposals
 	late.mutex.Lock()
 	defer late.mutex.Unlock()
 	late.frames = append(late.frames, proposal.frame)
 	endCount := late.sentCount + len(late.frames)
-	time.AfterFunc(c.getProposalDelay(proposal.block), func() {
+	delay := c.getProposalDelay(proposal.block)
+	time.AfterFunc(delay, func() {
 		late.mutex.Lock()
 		defer late.mutex.Unlock()
+		if delay > 0 && late.sentCount < endCount {
+			c.watchVotes(consensus.Finalize, proposal.block, FinalizedLate)
+		}
 		for ; late.sentCount < endCount; late.sentCount++ {
 			c.outer.SendFrame(late.frames[0])
 			late.frames = late.frames[1:]

@@ -78,7 +78,6 @@ func (c *consensusLink) sendProposal(proposal *rewrittenProposal) []byte {
 	case c.recordAction(NeverPropose):
 		return nil
 	case c.recordAction(ProposeLate):
-		c.watchVotes(consensus.Finalize, proposal.block, FinalizedLate)
 		c.sendProposalLate(proposal)
 		return nil
 	case c.recordAction(Equivocate):

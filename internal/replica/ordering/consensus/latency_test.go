@@ -287,8 +287,8 @@ func TestTimeoutsBackOffUntilSlowBlocksFit(t *testing.T) {
 	}
 }
 
-func TestTwoByzantinePartiesCannotInflateRoundTrip(t *testing.T) {
-	t.Parallel()
+// startClusterWithFalseEchoes lets parties 6 and 7 add a second to every sample of the round trip.
+func startClusterWithFalseEchoes(t *testing.T) *simulation {
 	s := startCluster(t, 30*time.Millisecond)
 	s.intercept = func(from, to *simHost, data []byte) bool {
 		if data[1] != typeProbe || from.id < 6 {
@@ -299,14 +299,35 @@ func TestTwoByzantinePartiesCannotInflateRoundTrip(t *testing.T) {
 		s.queue.pushEvent(s.now, simEvent{host: to, from: from.id, data: probe.Marshal()})
 		return false
 	}
+	return s
+}
+
+func requireTrueRoundTrip(t *testing.T, s *simulation) {
+	t.Helper()
+	if roundTrip := s.hosts[0].core.GetStatus().RoundTrip; roundTrip < 30*time.Millisecond || roundTrip > 33*time.Millisecond {
+		t.Fatalf("round trip is %s, expected about 30 ms", roundTrip)
+	}
+}
+
+func TestTwoByzantinePartiesCannotInflateIdleRoundTrip(t *testing.T) {
+	t.Parallel()
+	s := startClusterWithFalseEchoes(t)
+	// The second check follows enough heartbeat blocks to replace every sample.
+	for _, duration := range []time.Duration{2 * time.Second, 10 * time.Second} {
+		s.runFor(duration)
+		requireTrueRoundTrip(t, s)
+	}
+}
+
+func TestTwoByzantinePartiesCannotInflateRoundTrip(t *testing.T) {
+	t.Parallel()
+	s := startClusterWithFalseEchoes(t)
 	// An honest peer that is silent for a moment must not give its rank to a faulty one.
 	s.scheduleAction(1500*time.Millisecond, func() { s.hosts[3].pauseFor(250 * time.Millisecond) })
 	for range 200 {
 		s.submitEnvelope(0)
 		s.runFor(10 * time.Millisecond)
-		if roundTrip := s.hosts[0].core.GetStatus().RoundTrip; roundTrip < 30*time.Millisecond || roundTrip > 33*time.Millisecond {
-			t.Fatalf("round trip is %s, expected about 30 ms", roundTrip)
-		}
+		requireTrueRoundTrip(t, s)
 	}
 }
 
