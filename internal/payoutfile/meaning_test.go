@@ -45,7 +45,7 @@ func TestRowWithAnotherMeaningIsRefused(t *testing.T) {
 			formatFile("account,note", germanIBAN+",new account GB82 WEST 1234 5698 7654 32 from May"),
 			formatFile("account,Counterparty", germanIBAN+",GB83WEST12345698765432"),
 		},
-		"name it account if it is":                   {formatFile("Account,To Account", "1,2"), formatFile("Account,Payee Acc.", "1,2"), formatFile("Account,supplier_acct", "1,2")},
+		"name it account if it is":                   {formatFile("Account,To Account", "1,2"), formatFile("Account,Payee Acc.", "1,2"), formatFile("Account,beneficiary_acct", "1,2")},
 		"name it executing_bank, pay_by or replaces": {formatFile("Reissue of", "first"), formatFile("original_request_id", "first"), formatFile("Supersedes", "first")},
 		"is masked": {formatFile("account", "****6789"), formatFile("account", "xxxx 6789"), formatFile("account", "NL13...6789"), formatFile("account", "••••6789")},
 		"means nothing without it": {
@@ -113,7 +113,7 @@ func TestRowWithOneMeaningIsAccepted(t *testing.T) {
 		"payout/v1": {
 			header + "a,k,1,EUR,Anna Null,N/A\n", header + "a,k,1,EUR,Nan,\n", formatFile("Creditor Reference", "RF18539007547034"),
 			formatFile("Invoice,Cost centre,State,Note", "7,Sales,TX,refund of a cancelled order", "8,IT,IN,"),
-			header + "a,k,1,EUR,A,-\n", formatFile("Account manager,Cost account,Active", "B,4711,yes"),
+			header + "a,k,1,EUR,A,-\n", formatFile("Account manager,Vendor account,Payee account type,Active", "B,4711,savings,yes"),
 			formatFile("Status,Approved,Cancelled", "Approved,yes,", "READY,x,FALSE"), formatFile("Dr/Cr", "C", "c"),
 			addColumns("Order") + "a,k,1,EUR,A,,7\na,k,1,EUR,A,, 7\n",
 		},

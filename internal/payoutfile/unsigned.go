@@ -45,7 +45,7 @@ const (
 // The patterns below match the results of splitWords.
 var (
 	accountNameSyntax = regexp.MustCompile(`iban\b|\biban|(account|acct|a c) ?(number|num|no|nr|#)( |$)|` +
-		`(recipient|creditor|destination|counterparty|receiver|beneficiary|payee|supplier|vendor|target|\bto) ?(account|acct?\b)`)
+		`(recipient|creditor|destination|counterparty|receiver) ?account|(beneficiary|payee|recipient|\bto) ?(account|acct?)$`)
 	restrictionNameSyntax = regexp.MustCompile(`(executing|paying) ?bank|^pay ?by|^replac(es|ed|ement) ?(for|of|request|payout|id)|` +
 		`^(re ?issue (of|for)|supersedes)|^(original|first|previous|old) ?(request|payout) ?id`)
 
