@@ -52,6 +52,8 @@ func runScript(t *testing.T, script string, timeout time.Duration) (directory st
 	shell := exec.CommandContext(ctx, "bash", "-euo", "pipefail", "-c", script)
 	shell.Dir, shell.Stdout, shell.Stderr = directory, outputFile, outputFile
 	shell.Env = append(shell.Environ(), fmt.Sprintf("BASE_PORT=%d", cluster.ReservePorts(t)), "PATH="+binaryDirectory+":"+os.Getenv("PATH"))
+	// A script starts over a thousand mostly idle processes, whose further threads would only spin.
+	shell.Env = append(shell.Env, "GOMAXPROCS=2")
 	shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cluster.RequireNoError(t, shell.Start())
 	shellErr := shell.Wait()

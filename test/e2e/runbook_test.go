@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -69,6 +70,10 @@ func TestRunbookProcedures(t *testing.T) {
 			separator := ""
 			if round == 0 && title == "Refreshing the shares" {
 				separator = "reboot_parties\n"
+			}
+			if title == "A move" {
+				// The next secret of an unfinished rotation may be in use, so a move must keep it.
+				blocks = slices.Concat([]string{"custody setup secrets --dir operator-2/next --roles operator\n"}, blocks, []string{"rm operator-2/next/operator.{key,pub}\nrmdir operator-2/next\n"})
 			}
 			procedureCount++
 			script += fmt.Sprintf("echo \"procedure %d at $SECONDS s: %s\"\n%s", procedureCount, title, strings.Join(blocks, separator))
