@@ -32,7 +32,7 @@ A first rule for `To Account` also refused `Vendor account`, which is an ordinar
 - **A stolen key.** `cancel --expected` and `POST /v1/cancel` report a conflict, `reconcile --expected` reports different, unexpected and void payouts, and
   `replace-submitter` carries over grants, limits and prefix. Both verifiers reject a replacement with `--payouts` and `--bank`.
 - **`custody setup check`** says `retired` only for a key that no later proposal can list, and only once five members of the next epoch have cosigned.
-- The fifteen known kinds of wrong payout file give their expected results. The status page's fixes were read, and not tried again in a browser.
+- The fifteen known kinds of wrong payout file give their expected results. The status page's fixes were read, and their browser tests pass.
 
 ## Replicas check no proof of possession
 
