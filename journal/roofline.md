@@ -86,3 +86,65 @@ in wake-ups, spinning and cold caches. 120,000/s on 32 cores allows 267 µs a si
 | **p50** | **90** | **117** |
 
 The ordering stage takes 2.9 ms more than its loopback time and its three delays, which suggests that the delay proxy adds 1 ms a hop.
+
+## With packed frames and a pipelined chain
+
+A busy SDK now sends 50 envelopes a second, each in its own block, and envelopes of 512 requests at higher rates. The times are for the
+vector build on 16 cores of a shared host, where V was 66 to 76 µs, and cycles assume its nominal 2.6 GHz. Floors are estimates.
+
+### Cycles
+
+| µs a signature: replicas + signers + SDK and generator | Measured | Thousands of cycles |
+|---|---|--:|
+| 12,000/s at 30 ms RTT, three runs | 226 + 94 + 78 = 397 (395 to 412) | 1,030 |
+| commit 6d969cb, alternating with those | 348 + 116 + 87 = 551 (509 to 565) | 1,430 |
+| 55,000/s on loopback, p99 386 ms, one run | 115 + 82 + 65 = 262 | 680 |
+
+A line through the replicas' two figures gives 84 µs for each request and 1.7 cores regardless of the rate, or 34 ms a block.
+
+| For each request | Floor, µs | Measured, µs | What is above the floor |
+|---|--:|--:|---|
+| 7 replicas: 17 blocks of SHA-256, decoding, the payout check, sequencing, the index, S2, and TLS for 700 bytes | 7 × 5 | 84 | the costs of each further envelope; packing again to check the frame; copies, fresh pages and garbage collection |
+| 4 signers: 8 nonce points, the batch check of R, the gate | 60 | 82 | TLS, protobuf, allocation |
+| SDK: R, aggregation, verification | 30 | 65 | the load generator, about 15; a goroutine for each call |
+| **all** | **125** | **231** | |
+
+| For each block and replica | Count | Floor, ms |
+|---|--:|--:|
+| signatures; signature checks | 3; 12 | 0.4 |
+| fsyncs, 0.1 ms of CPU time each | 4 | 0.4 |
+| writes to sockets and files; reads | 44; 60 | 0.6 |
+| context switches, if each of about 30 messages and 4 fsyncs costs one of 10 µs | 76 | 0.35 |
+| **all**; 4.9 ms measured | | **1.75** |
+
+So the floor at 12,000/s is about 125 + 7 × 1,750 / 240 = 175 µs, and the measurement is 2.3 times that. The largest gap is the cost of
+a block: a replica's work comes in some 76 pieces, each on a core that has just woken up with cold caches. At 262 µs, 32 cores allow 122,000/s.
+A party needs 115 / 7 + 82 / 4 = 37 µs when it signs everything, so 8 cores allow 215,000/s for such a party, and 280,000/s if all seven share the signing.
+
+### Bytes a payout
+
+These include TCP/IP, on emulated links with an MTU of 1,500, at 12,000/s and with the bench's payouts.
+
+| Link or disk | Floor | Measured | Limit |
+|---|--:|--:|--:|
+| into a party: the frame, and 4/7 of a package of 192 | 170 | 233, and 292 for the busiest | 43,000/s at 100 Mbit/s |
+| out of a party: 4/7 of commitments and a share, 160 | 90 | 170, and 221 for the busiest | 56,000/s at 100 Mbit/s |
+| out of the gateway: 7 frames and 4 packages | 1,180 | 1,325 | 94,000/s at 1 Gbit/s |
+| into the gateway | 640 | 870 | 143,000/s at 1 Gbit/s |
+| a returning party's backlog | 59 | | T/15 at 100 Mbit/s, and T/10 with 82 bytes |
+| disk, kept | 120: the frame, commitment, salt and index | 154, and 183 with a UUID | |
+| disk, written: also the spool, the votes and partial pages | 180 | about 360 | 40 MB/s a party at 110,000/s |
+
+The difference on a party's link is mostly votes and cosignatures, which are sent twice, so it shrinks as the rate grows.
+
+### Fsyncs and serial time
+
+A replica makes 200 fsyncs a second at 12,000/s, and at most four are ever needed for any number of waiting blocks. Three of its four are on
+the critical path, between six message delays: the two votes and the block. The spool's overlaps the proposal.
+
+| Serial stage of a replica | µs a payout | Ceiling a second |
+|---|--:|--:|
+| storing and sequencing; hashing and writing (`BenchmarkChain`, 8 cores) | 1.2 each at most | 750,000 to 880,000 |
+| the reader of one SDK's connection, which also parses its frames | 1.5 to 2.2, and about 0.7 for jobs | 350,000 to 450,000 for each SDK |
+
+Neither limits a party of 8 cores, whose cycles run out first.
