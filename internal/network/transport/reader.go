@@ -19,6 +19,8 @@ type chunkReader struct {
 	early        []*stripe
 	current      *stripe
 	nextSequence uint32
+	// claimedSequence is the lowest sequence number that no stripe is known to deliver.
+	claimedSequence atomic.Uint32
 	// err is the first error, after which current may belong to another goroutine.
 	err error
 }
@@ -39,6 +41,7 @@ func (r *chunkReader) Read(buffer []byte) (size int, _ error) {
 func (r *chunkReader) advanceChunk() error {
 	if !r.isStriped.Load() {
 		r.nextSequence++
+		r.claimedSequence.Store(r.nextSequence)
 		return r.current.readHeader()
 	}
 	go r.awaitChunk(r.current)
@@ -59,10 +62,16 @@ func (r *chunkReader) advanceChunk() error {
 		if candidate.sequence == r.nextSequence {
 			r.current = candidate
 			r.nextSequence++
+			r.claimedSequence.CompareAndSwap(candidate.sequence, r.nextSequence)
 			return nil
 		}
 		go r.awaitChunk(candidate) // Another stripe has delivered this chunk.
 	}
+}
+
+// claimChunk returns false for the second copy of a chunk, which thus wakes no other goroutine.
+func (r *chunkReader) claimChunk(sequence uint32) bool {
+	return r.claimedSequence.CompareAndSwap(sequence, sequence+1) || int32(sequence-r.claimedSequence.Load()) >= 0
 }
 
 // awaitChunk passes s to arrivals when it has a chunk with payload.
@@ -72,7 +81,7 @@ func (r *chunkReader) awaitChunk(s *stripe) {
 			r.conn.cancel(err)
 			return
 		}
-		if s.unreadBytes > 0 {
+		if s.unreadBytes > 0 && r.claimChunk(s.sequence) {
 			r.arrivals <- s // The channel has room for every stripe.
 			return
 		}
