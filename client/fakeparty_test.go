@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/crypto/frost/frosttest"
 	"github.com/purlane/custody/internal/network/transport"
@@ -138,6 +139,9 @@ func (p *fakeParty) runJob(job *wire.Job) *wire.JobResult {
 	}
 	if len(job.Messages) > 0 {
 		result.Messages = job.Messages
+	}
+	if len(job.SigningPackage) < len(job.Positions)*frost.PackageItemSize {
+		job.SigningPackage = curve.ExpandEncodings(job.SigningPackage)
 	}
 	var items []frosttest.SignItem
 	var loggedNonces []frost.Nonce

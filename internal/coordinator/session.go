@@ -5,12 +5,18 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/coordinator/scheduler"
+	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 )
+
+// compressionQueueSize is the backlog of a connection above which its signing packages
+// are compressed. That halves them and costs the party three square roots an item, so it
+// pays only while the link is the bottleneck. journal/compact-results.md has the figures.
+const compressionQueueSize = 96 << 10
 
 // Session is one attempt at a task, with one job for each signer.
 type Session struct {
@@ -45,10 +51,16 @@ func (s *Session) SendJobs(job *wire.Job) (byteCount int) {
 	c := s.task.coordinator
 	c.metrics.countSession(s.scheduled)
 	job.SessionId, job.Signers = s.scheduled.ID, uint32(s.Signers)
+	signingPackage := job.SigningPackage
 	for _, member := range s.scheduled.Jobs {
+		conn := s.Conns[member.Party-1]
+		job.SigningPackage = signingPackage
+		if job.Kind == wire.Job_KIND_PAYOUTS && conn.GetQueuedBytes() > compressionQueueSize {
+			job.SigningPackage = curve.CompressEncodings(signingPackage)
+		}
 		job.PoolId, job.FirstSequence = member.PoolID, member.FirstSequence
 		frame := transport.Marshal(&wire.ClientRequest{Body: &wire.ClientRequest_Job{Job: job}})
-		s.Conns[member.Party-1].SendFrame(frame)
+		conn.SendFrame(frame)
 		byteCount += len(frame)
 	}
 	c.mutex.Lock()

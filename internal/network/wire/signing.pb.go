@@ -148,7 +148,8 @@ type Job struct {
 	FirstSequence uint64 `protobuf:"varint,7,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
 	// The session's participants: bit i-1 is set for party i.
 	Signers uint32 `protobuf:"varint,8,opt,name=signers,proto3" json:"signers,omitempty"`
-	// D, E and R for each position. KIND_CHECKPOINT has only D and E.
+	// D, E and R for each position. KIND_CHECKPOINT has only D and E. The points of
+	// KIND_PAYOUTS are either all affine or all compressed, as their size shows.
 	SigningPackage []byte `protobuf:"bytes,9,opt,name=signing_package,json=signingPackage,proto3" json:"signing_package,omitempty"`
 	// For KIND_PAYOUTS of a lookup or cancellation: the message of each of up to 64
 	// positions. The gate checks it against the entry, so this party need not have it.

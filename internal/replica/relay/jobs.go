@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/platform/quota"
@@ -114,7 +115,7 @@ func (j *job) checkRequest() error {
 	switch {
 	case len(request.Positions) < minPositions || len(request.Positions) > maxPositions:
 		return fmt.Errorf("job has %d positions, expected %d to %d", len(request.Positions), minPositions, maxPositions)
-	case len(request.SigningPackage) != packageSize:
+	case len(request.SigningPackage) != packageSize && !j.hasCompressedPackage():
 		return fmt.Errorf("signing package has %d bytes, expected %d", len(request.SigningPackage), packageSize)
 	case len(request.Checkpoint.GetCosignatures()) > protocol.PartyCount || proto.Size(request.Checkpoint) > checkpointLimit:
 		return fmt.Errorf("checkpoint has more than %d cosignatures or %d bytes", protocol.PartyCount, checkpointLimit)
@@ -132,6 +133,11 @@ func (j *job) checkRequest() error {
 		}
 	}
 	return nil
+}
+
+func (j *job) hasCompressedPackage() bool {
+	const itemSize = frost.PackageItemSize / curve.AffineSize * curve.CompressedSize
+	return j.request.Kind == wire.Job_KIND_PAYOUTS && len(j.request.SigningPackage) == len(j.request.Positions)*itemSize
 }
 
 // checkMessages requires a message for each position of a job that signs without
@@ -174,6 +180,9 @@ func (j *job) reserveBytes(byteCount int) error {
 
 // obtainResult does everything that it can before the fifth cosignature exists.
 func (j *job) obtainResult() (*wire.JobResult, error) {
+	if j.hasCompressedPackage() {
+		j.request.SigningPackage = curve.ExpandEncodings(j.request.SigningPackage)
+	}
 	if early := j.buildEarlyJob(); early != nil {
 		j.sendToSigner(early)
 	}

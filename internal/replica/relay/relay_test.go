@@ -10,7 +10,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/crypto/frost/frosttest"
 	"github.com/purlane/custody/internal/network/entrycodec"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
@@ -70,6 +72,17 @@ func TestEarlyJobsReachTheSignerBeforeTheOutcome(t *testing.T) {
 		t.Fatalf("got job %v, expected one for a checkpoint", job)
 	}
 	c.finishJob(f.logRequests(submission))
+}
+
+func TestSignerGetsTheAffinePointsOfACompressedPackage(t *testing.T) {
+	f := startFixture(t)
+	c, _ := f.connectSubmitter("a"), f.openSubmission(buildRequests(1, "a", "b"))
+	job, affine := c.newJob(wire.Job_KIND_PAYOUTS, 0, 1), frosttest.GenerateNonces(new([32]byte), make([]frost.Nonce, 3))
+	job.SigningPackage = curve.CompressEncodings(affine)
+	c.sendJob(job)
+	if received := f.receiveCommand().GetJob().GetSigningPackage(); !bytes.Equal(received, affine) {
+		t.Errorf("the signer got the package %x, expected %x", received, affine)
+	}
 }
 
 func TestProofFollowsALaterCheckpoint(t *testing.T) {
