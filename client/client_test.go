@@ -250,9 +250,10 @@ func TestBurstSizeFetchesTheKeysThatHonestPartiesList(t *testing.T) {
 	var answerCount atomic.Int32
 	c.setBehavior(protocol.AllParties, func(response *wire.ClientResponse) bool {
 		for _, key := range response.GetKeys().GetKeys() {
-			if key.KeyId == frozenKeyID {
+			switch key.KeyId {
+			case frozenKeyID:
 				t.Errorf("the client asked for a key that only two parties list")
-			} else if key.KeyId == testKeyID {
+			case testKeyID:
 				answerCount.Add(1)
 			}
 		}

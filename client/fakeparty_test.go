@@ -56,7 +56,8 @@ func (p *fakeParty) sendResponse(response *wire.ClientResponse) {
 	p.cluster.mutex.Lock()
 	behave := p.cluster.behaviors[p.id-1]
 	p.cluster.mutex.Unlock()
-	if response = proto.CloneOf(response); behave == nil || behave(response) {
+	response = proto.CloneOf(response)
+	if behave == nil || behave(response) {
 		p.conn.Send(response)
 	}
 }

@@ -33,7 +33,8 @@ func TestPoolDepthFollowsTheRateAndNotTheBacklog(t *testing.T) {
 	if demand := int(rate * demandPeriod / time.Second); c.poolDepth < demand || c.poolDepth > 3*demand {
 		t.Errorf("poolDepth is %d, expected %d to %d", c.poolDepth, demand, 3*demand)
 	}
-	if c.growPools(now, wire.MaxPoolDepth); c.poolDepth != wire.MaxPoolDepth {
+	c.growPools(now, wire.MaxPoolDepth)
+	if c.poolDepth != wire.MaxPoolDepth {
 		t.Errorf("poolDepth is %d after a burst, expected %d", c.poolDepth, wire.MaxPoolDepth)
 	}
 }

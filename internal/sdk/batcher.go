@@ -60,7 +60,8 @@ func (b *batcher) addCall(now time.Time, added *call) {
 // takeEnvelopes returns those to send now. remainingGap is positive if items still wait.
 func (b *batcher) takeEnvelopes(now time.Time) (envelopes [][]item, remainingGap time.Duration) {
 	if len(b.pending) > 0 {
-		if remainingGap = b.computeGap() - now.Sub(b.lastSentAt); remainingGap <= 0 {
+		remainingGap = b.computeGap() - now.Sub(b.lastSentAt)
+		if remainingGap <= 0 {
 			b.completePending(now)
 		}
 	}

@@ -41,7 +41,8 @@ func (e *Engine) runEnvelope(kind protocol.EnvelopeKind, items []item) {
 	}
 	releaseBytes := sync.OnceFunc(func() { e.unorderedBytes.Release(byteCount) })
 	defer releaseBytes()
-	if items = e.removeAbandoned(items); len(items) == 0 {
+	items = e.removeAbandoned(items)
+	if len(items) == 0 {
 		return
 	}
 	sent := &envelope{

@@ -83,7 +83,8 @@ func (c *keyCache) findKeys(now time.Time, keyIDs []string) ([]*signingKey, <-ch
 		c.prunedAt = now
 	}
 	for i, keyID := range keyIDs {
-		if keys[i] = c.keys[keyID]; keys[i] != nil {
+		keys[i] = c.keys[keyID]
+		if keys[i] != nil {
 			continue
 		}
 		if c.queries[keyID] == nil {

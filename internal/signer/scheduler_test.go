@@ -114,7 +114,8 @@ func TestJobWithoutEvidenceExpires(t *testing.T) {
 	f.runCommand(newCheckpointJob(0, 1), 100)
 	f.runTasks()
 	f.runCommand(newCheckpointJob(1, 1), 100)
-	if f.reclaimMemory(time.Now()); len(f.results) != 0 {
+	f.reclaimMemory(time.Now())
+	if len(f.results) != 0 {
 		t.Fatalf("got results %v before the timeout", f.results)
 	}
 	f.reclaimMemory(time.Now().Add(2 * jobTimeout))
@@ -175,7 +176,8 @@ func TestPoolMemoryIsSharedByAccount(t *testing.T) {
 		t.Errorf("each of eight gateways is granted %d nonces, expected %d", depth, expected)
 	}
 
-	if f.reclaimMemory(time.Now()); len(f.evicted) != 0 {
+	f.reclaimMemory(time.Now())
+	if len(f.evicted) != 0 {
 		t.Fatalf("pools %v are evicted before they had time to drain", f.evicted)
 	}
 	f.reclaimMemory(time.Now())

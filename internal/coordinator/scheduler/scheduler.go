@@ -164,7 +164,8 @@ func (s *Scheduler) HandleResult(now time.Time, id protocol.PartyID, sessionID u
 
 func (s *Scheduler) settleJob(session *Session, id protocol.PartyID) {
 	s.getParty(id).load -= session.Task.getCost()
-	if session.pendingSigners = session.pendingSigners.Without(id); session.pendingSigners == 0 {
+	session.pendingSigners = session.pendingSigners.Without(id)
+	if session.pendingSigners == 0 {
 		delete(s.sessions, session.ID)
 	}
 }

@@ -163,7 +163,8 @@ func TestHedgeAvoidsEveryPossibleSecondFault(t *testing.T) {
 		m.HandleResult(m.now, 1, m.Schedule(m.now).Sessions[0].ID, true)
 		sessions, common := m.Schedule(m.now).Sessions, protocol.AllParties
 		for _, session := range sessions {
-			if common &= session.Signers; session.Signers.Contains(1) {
+			common &= session.Signers
+			if session.Signers.Contains(1) {
 				t.Errorf("a new session has the party that refused")
 			}
 		}
@@ -215,7 +216,8 @@ func TestSmallTasksDoNotStarveALargeOne(t *testing.T) {
 	}
 	m.addTask(Task{Holders: protocol.AllParties, Threshold: 4, NonceCount: 100}, orderingDelay)
 	m.addTask(Task{Holders: protocol.AllParties, Threshold: 4, NonceCount: 20}, orderingDelay)
-	if m.advanceClock(oneWayDelay); len(m.jobs) != 0 {
+	m.advanceClock(oneWayDelay)
+	if len(m.jobs) != 0 {
 		t.Fatalf("got %d jobs, expected the small task to wait", len(m.jobs))
 	}
 	for _, id := range protocol.AllParties.ListMembers() {

@@ -53,7 +53,8 @@ func TestFieldAcceptsUnreducedAndAliasedOperands(t *testing.T) {
 	for _, x := range elements {
 		for _, y := range elements {
 			checkResult := func(name string, actual fp.Elt, expected *big.Int) {
-				if fp.Modp(&actual); actual != encodeInteger(new(big.Int).Mod(expected, fieldModulus)) {
+				fp.Modp(&actual)
+				if actual != encodeInteger(new(big.Int).Mod(expected, fieldModulus)) {
 					t.Fatalf("%s of %v and %v is %v, expected %#x modulo p", name, x, y, actual, expected)
 				}
 			}

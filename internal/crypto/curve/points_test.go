@@ -61,7 +61,8 @@ func TestMultiplicationsMatchLibrary(t *testing.T) {
 		for start := 0; start < len(scalars); start += size {
 			count := min(size, len(scalars)-start)
 			witnesses := make([]byte, count*AffineSize)
-			if ComputeWitnesses(witnesses, copySecrets(secrets[start:])); !bytes.HasPrefix(expectedWitnesses[start*AffineSize:], witnesses) {
+			ComputeWitnesses(witnesses, copySecrets(secrets[start:]))
+			if !bytes.HasPrefix(expectedWitnesses[start*AffineSize:], witnesses) {
 				t.Fatalf("the %d witnesses from index %d differ from the library's", count, start)
 			}
 
@@ -101,7 +102,8 @@ func TestPointOperationsMatchLibrary(t *testing.T) {
 		EncodePoints(encodings, points)
 		var data []byte
 		for i, encoding := range encodings {
-			if data = append(data, encoding[:]...); encoding != encodeWithLibrary(lefts[i]) {
+			data = append(data, encoding[:]...)
+			if encoding != encodeWithLibrary(lefts[i]) {
 				t.Fatalf("encoding %d of %d differs from the library's", i, size)
 			}
 		}

@@ -117,12 +117,14 @@ func TestComputeWitnessesTakesConstantTime(t *testing.T) {
 	hashed := HashToScalar(nil)
 	for name, fixed := range map[string]*edwards25519.Scalar{"zero": NewSmallScalar(0), "hashed": &hashed} {
 		statistic := measureLeakage(fixed, computeWitnesses)
-		if t.Logf("%s, %s secret: |t| = %.1f", DescribeBackend(), name, statistic); statistic > threshold {
+		t.Logf("%s, %s secret: |t| = %.1f", DescribeBackend(), name, statistic)
+		if statistic > threshold {
 			t.Errorf("|t| exceeds %.1f", threshold)
 		}
 	}
 	statistic := measureLeakage(NewSmallScalar(0), leakLowByte)
-	if t.Logf("control: |t| = %.1f", statistic); statistic <= threshold {
+	t.Logf("control: |t| = %.1f", statistic)
+	if statistic <= threshold {
 		t.Error("the control's leak is not detected, so the machine is too noisy for this test")
 	}
 }

@@ -27,7 +27,8 @@ var getScannedTable = sync.OnceValue(func() *scannedTable {
 		for j, entry := range source.getRow(uint(rowIndex)) {
 			for i := range 12 {
 				column, word := &table[rowIndex][i/6], binary.LittleEndian.Uint64(entry[i/4][i%4*8:])
-				if column[j][i%6] = word; j > 0 {
+				column[j][i%6] = word
+				if j > 0 {
 					column[j-1][i%6] ^= word
 				}
 			}

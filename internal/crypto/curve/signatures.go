@@ -72,7 +72,8 @@ func (w *workspace) runChecks(checks []signatureCheck, hasTables bool) {
 		return AppendChallengeInput(buffer, checks[i].Signature[:CompressedSize], checks[i].PublicKey[:], checks[i].Message)
 	})
 	for i := range sums {
-		if sums[i] = identityPoint; !hasTables {
+		sums[i] = identityPoint
+		if !hasTables {
 			sums[i] = *checks[i].key.negatedKey
 		}
 	}

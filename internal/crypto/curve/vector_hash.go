@@ -42,7 +42,8 @@ func (w *workspace) hashToScalars(scalars []edwards25519.Scalar, appendInput App
 				w.hashLanes.resetLane(lane)
 				startedCount++
 			}
-			if blocks[lane] = (*fp.Elt)(idleBlock[:]); len(unread[lane]) > 0 {
+			blocks[lane] = (*fp.Elt)(idleBlock[:])
+			if len(unread[lane]) > 0 {
 				blocks[lane] = (*fp.Elt)(unread[lane][:sha512.BlockSize])
 			}
 		}

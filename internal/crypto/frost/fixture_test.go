@@ -40,7 +40,8 @@ func listTorsionPoints() []*edwards25519.Point {
 	generator := assert.RequireValue(new(edwards25519.Point).SetBytes(encoding))
 	points := []*edwards25519.Point{edwards25519.NewIdentityPoint()}
 	for next := generator; !curve.IsIdentity(next); next = new(edwards25519.Point).Add(next, generator) {
-		if points = append(points, next); len(points) > 8 {
+		points = append(points, next)
+		if len(points) > 8 {
 			panic("generator does not have small order")
 		}
 	}

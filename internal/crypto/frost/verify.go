@@ -58,7 +58,8 @@ var idleKeyTerms freelist.List[keyTerms]
 func (v *Verifier) verifyResponses(s *Session, responses []edwards25519.Scalar) (bool, error) {
 	terms := idleKeyTerms.Get()
 	defer idleKeyTerms.Put(terms)
-	if clear(terms.scalars); terms.scalars == nil {
+	clear(terms.scalars)
+	if terms.scalars == nil {
 		terms.scalars = make(map[*curve.Point]edwards25519.Scalar)
 	}
 	equations := curve.NewBatch()

@@ -93,7 +93,8 @@ func (o *Outcomes) addWaiter(digest protocol.Digest) (decided <-chan *decision, 
 	return waiter, func() {
 		o.mutex.Lock()
 		defer o.mutex.Unlock()
-		if delete(o.waiters[digest], waiter); len(o.waiters[digest]) == 0 {
+		delete(o.waiters[digest], waiter)
+		if len(o.waiters[digest]) == 0 {
 			delete(o.waiters, digest)
 		}
 	}

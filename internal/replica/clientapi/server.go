@@ -98,7 +98,8 @@ func NewServer(config Config) *Server {
 func (s *Server) ServeConnection(conn *transport.Conn) {
 	defer conn.Close()
 	c := &connection{server: s, conn: conn, submitterID: s.findActiveSubmitter(conn.GetPeerKey()), submissions: make(map[uint64]*submission)}
-	if c.group = s.joinGroup(c.submitterID, conn); c.group == nil {
+	c.group = s.joinGroup(c.submitterID, conn)
+	if c.group == nil {
 		s.config.Logger.Debug("submitter has too many connections", "submitter_id", c.submitterID, "limit", maxSubmitterConnections)
 		return
 	}

@@ -277,7 +277,8 @@ func TestConnectionsAreBounded(t *testing.T) {
 	for label, limit := range map[string]int{"anonymous": maxAnonymousConnections, "backend": maxSubmitterConnections} {
 		var clients []client
 		for range limit {
-			if clients = append(clients, f.dialAs(label)); clients[len(clients)-1].exchangePing() == nil {
+			clients = append(clients, f.dialAs(label))
+			if clients[len(clients)-1].exchangePing() == nil {
 				t.Fatalf("%s: connection %d is not served", label, len(clients))
 			}
 		}
@@ -311,7 +312,8 @@ func TestUnreadResponsesAreBounded(t *testing.T) {
 					queuedBytes += byteCount
 				}
 			}
-			if time.Sleep(time.Millisecond); queuedBytes > 2*limit {
+			time.Sleep(time.Millisecond)
+			if queuedBytes > 2*limit {
 				t.Fatalf("submitter %q has %d queued bytes, the limit is %d", submitterID, queuedBytes, limit)
 			}
 		}
@@ -328,7 +330,8 @@ func TestOutcomesAreBoundedBySizeAndExpiry(t *testing.T) {
 	if len(outcomes.decisions) != maxOutcomeBytes>>20-1 || outcomes.decisions[protocol.Digest{99}] == nil {
 		t.Errorf("%d outcomes of 1 MiB are retained, expected the newest within %d bytes", len(outcomes.decisions), maxOutcomeBytes)
 	}
-	if outcomes.RecordBlock(chain.AppliedBlock{Block: &protocol.Block{TimestampMS: notAfterMS + 1}}); len(outcomes.decisions) != 0 || outcomes.byteCount != 0 {
+	outcomes.RecordBlock(chain.AppliedBlock{Block: &protocol.Block{TimestampMS: notAfterMS + 1}})
+	if len(outcomes.decisions) != 0 || outcomes.byteCount != 0 {
 		t.Errorf("%d expired outcomes of %d bytes are retained", len(outcomes.decisions), outcomes.byteCount)
 	}
 }

@@ -77,7 +77,8 @@ func (c *Coordinator) StartJob(request *wire.Job, submission *Submission) (err e
 		j.sendRefusal(refusal)
 		return nil
 	}
-	if j.budget = c.relay.readBudget; j.signer != nil {
+	j.budget = c.relay.readBudget
+	if j.signer != nil {
 		j.budget = j.signer.budget
 	}
 	if refusal := j.reserveBytes(j.computeCost()); refusal != nil {

@@ -53,10 +53,12 @@ func TestEveryPathErasesItsNonces(t *testing.T) {
 	} {
 		store := newTestStore(t)
 		pool := store.NewPool()
-		if addNonces(t, pool, 4); countNonzeroSlots(store) != 4 {
+		addNonces(t, pool, 4)
+		if countNonzeroSlots(store) != 4 {
 			t.Fatal("the nonces are not in the store's locked memory")
 		}
-		if consume(pool); countNonzeroSlots(store) != 0 || store.CountAvailable() != testCapacity {
+		consume(pool)
+		if countNonzeroSlots(store) != 0 || store.CountAvailable() != testCapacity {
 			t.Errorf("%s: %d nonces are left, and %d of %d slots are available", name, countNonzeroSlots(store), store.CountAvailable(), testCapacity)
 		}
 	}
@@ -110,7 +112,8 @@ func TestConcurrentOverlappingJobsNeverShareANonce(t *testing.T) {
 			}
 		})
 	}
-	if workers.Wait(); len(isUsed) < roundCount/2 {
+	workers.Wait()
+	if len(isUsed) < roundCount/2 {
 		t.Errorf("only %d nonces were used", len(isUsed))
 	}
 }

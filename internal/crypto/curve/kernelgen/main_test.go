@@ -29,7 +29,8 @@ func TestRangeAnalysisRejectsLargerOperands(t *testing.T) {
 func TestRangeAnalysisRejectsSubnormalValues(t *testing.T) {
 	p := newProgram()
 	tiny := p.scaleEstimate(p.estimateInteger(p.emitConstant(1)), 1, 512)
-	if p.accumulateEstimate(tiny, tiny, estimate{}); len(p.violations) != 1 {
+	p.accumulateEstimate(tiny, tiny, estimate{})
+	if len(p.violations) != 1 {
 		t.Errorf("got violations %v, expected one for 2^-1024", p.violations)
 	}
 }

@@ -9,7 +9,8 @@ var inspectedStack [16 << 10]byte
 //go:noinline
 func zeroStackDeeply(depth int) byte {
 	var frame [len(inspectedStack) / 2]byte
-	if frame[depth] = 0; depth > 0 {
+	frame[depth] = 0
+	if depth > 0 {
 		frame[depth] = zeroStackDeeply(depth - 1)
 	}
 	return frame[depth/2]
