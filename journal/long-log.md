@@ -106,9 +106,28 @@ Linear in the measurements above.
 
 Memory does not grow with the log: a replica peaked at 415 MiB. A restart's replay makes up to five reads an entry in place of one.
 
+## Later measurements
+
+The index has since gained [filters](id-filters.md), which replace the model's index reads and memory. `extendlog` became `logtool extend`.
+
+**Disk.** With envelopes stored as frames, 360,000 payouts of `custody bench --payouts --uuids` on a real cluster took 78 bytes of chain, 115 of log and 15 of
+index, 208 in all. That misses the target of 200, because S2 does not compress the hexadecimal digits of a random ID. The 10^7 generated payouts with
+sequential IDs took 83, 80 and 15 bytes, 178 in all.
+
+**Snapshot sync** through the transfer service, in `BenchmarkRejoin` as above, fetched 77 bytes an entry, against the first layout's 321.
+
+| Workers | Time to rejoin | Fetching 10^7 entries | p99 of the load |
+|---|---|---|---|
+| 10, at a load average of 90 | 15.2 s | 11.4 s | 240 ms |
+| 10, at a load average of 60 | 10.8 s | 8.2 s | 176 ms |
+| 24, at a load average of 60 | 11.1 s | 8.0 s | 173 ms |
+
+I had guessed that round trips were the limit, but more workers gained nothing. The servers' budget starts low and takes 2 to 3 s to grow. After that the rate was
+1.8 million entries/s, which is 6.4 times the estimate for a replay; over the whole of this short sync it was 3.1 to 4.6 times.
+
 ## Weaknesses
 
 - A block that every other party has archived cannot be repaired or fetched. The cluster test found this by archiving the damaged party last.
-  The operator must copy the segment from an archive.
+  The operator must copy the segment from an archive, or archive with `--skip-damaged`.
 - Rebuilding a damaged run of the largest size reads the whole log, and a lookup in the damaged page stalls that replica until then.
 - If the file `archived` is lost, the replica fetches the archived blocks again.
