@@ -52,7 +52,19 @@ No request was missed, no answer was wrong, and every pass blamed exactly the tw
 A first run restarted in 4.2 s. A trace showed that the replay took 10 ms a block even after the filters were loaded: it read each block's false
 positives and old entries one after another. The replay now prepares eight blocks ahead, and a probe reads 16 entries at a time. The noise is as large as that gain.
 
-MERGES
+## During merges
+
+All parties merge at the same tree size, so here seven merges share the one disk. Each run below includes a split into partitions and the merges that follow it.
+
+| Log and merge | p99 | Worst window | Without a merge, just afterwards |
+|---|---|---|---|
+| 6.7 × 10^7, all 16 partitions, 0.95 GB a party | 219 ms | 262 ms | 144 and 398 ms |
+| the same again | 202 ms | 219 ms | 137 and 141 ms |
+| 7 × 10^8, the largest merge of one partition, 0.62 GB a party, and smaller ones | 2,096 ms | 2,557 ms | not run |
+
+**The target of 20% is missed during merges**, by a p99 about 50% higher. In the last run other work raised the load average from 40 to 220, and I could not tell its
+effect from the merge's; no request was refused, but the p99 exceeded the promised 2 s, and the restart took 5.9 s. Merges are not paced. A disk for each party
+was not measured here.
 
 ## Model for 15 × 10^9 entries
 
