@@ -69,7 +69,7 @@ was not measured here.
 ## Model for 15 × 10^9 entries
 
 A partition has one more run for each factor of five, so a lookup passes at most 8 small and 6 large filters: 0.055 false positives, and about 0.03 on
-average. The filters take 17.4 GB. The runbook's [sizing](../docs/runbook.md#sizing) follows from these.
+average. The filters take 17.4 GB. [Sizing](../docs/reference/sizing.md) follows from these.
 
 A restart would miss the target of 5 s at that size. The filters load for 18 s at 1 GB/s, and meanwhile a replay of up to 65,536 entries makes up to five reads each.
 
