@@ -111,7 +111,8 @@ Memory does not grow with the log: a replica peaked at 415 MiB. A restart's repl
 The index has since gained [filters](id-filters.md), which replace the model's index reads and memory. `extendlog` became `logtool extend`.
 
 **Disk.** With envelopes stored as frames, 360,000 payouts of `custody bench --payouts --uuids` on a real cluster took 78 bytes of chain, 115 of log and 15 of
-index, 208 in all. That misses the target of 200, because S2 does not compress the hexadecimal digits of a random ID. The 10^7 generated payouts with
+index, 208 in all. That missed the target of 200, because S2 does not compress the hexadecimal digits of a random ID;
+[storing a UUID as bytes](envelope-frames.md#disk) has since lowered it to 183. The 10^7 generated payouts with
 sequential IDs took 83, 80 and 15 bytes, 178 in all.
 
 **Snapshot sync** through the transfer service, in `BenchmarkRejoin` as above, fetched 77 bytes an entry, against the first layout's 321.
