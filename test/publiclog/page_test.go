@@ -196,7 +196,8 @@ func (l *testLog) testPastedReceipts(t *testing.T, tab browser) {
 	l.GetCheckpoint(t, 1, cancelled.Cancellation.Proof.Index+1)
 	tab.submitLookup(t, "request", "cancelled", `(?s)as cancelled.*cancellation \(6\).*key-1`)
 
-	tab.waitForValue(t, "performance.clearResourceTimings()", "undefined")
+	// The browser can record an earlier lookup late, if the page did not read its body.
+	tab.waitForValue(t, "(performance.clearResourceTimings(), window.pasteStartTime = performance.now())", `^\d`)
 	text := string(signed.AppendJSON(nil))
 	tab.submitLookup(t, "request", text, `(?s)^The receipt is valid\n.*EUR 12\.50.*<b>Café</b>`)
 	tab.saveScreenshot(t, "receipt")
@@ -209,7 +210,8 @@ func (l *testLog) testPastedReceipts(t *testing.T, tab browser) {
 	tab.submitLookup(t, "receipt", strings.Replace(batch, `"salt"`, `"message":"","salt"`, 1), "^The receipt is not valid")
 	signed.Signature[0] ^= 1
 	tab.submitLookup(t, "receipt", text+"\n"+string(signed.AppendJSON(nil)), "(?s)^The receipt is not valid.*The receipt is valid")
-	tab.waitForValue(t, `location.hash + performance.getEntriesByType("resource").map(entry => entry.name.slice(location.origin.length)).join("")`,
+	tab.waitForValue(t, `location.hash + performance.getEntriesByType("resource")
+		.filter(entry => entry.startTime >= pasteStartTime).map(entry => entry.name.slice(location.origin.length)).join("")`,
 		"^(/status|/history|/checkpoint)+$")
 }
 
