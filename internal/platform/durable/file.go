@@ -95,5 +95,12 @@ func LockDirectory(path string) (io.Closer, error) {
 	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return nil, errors.Join(fmt.Errorf("lock %s, which another process may be using: %w", path, err), directory.Close())
 	}
-	return directory, nil
+	return directoryLock{directory}, nil
+}
+
+type directoryLock struct{ directory *os.File }
+
+// Close unlocks first, because a concurrent fork holds a copy of the descriptor until its exec.
+func (l directoryLock) Close() error {
+	return errors.Join(syscall.Flock(int(l.directory.Fd()), syscall.LOCK_UN), l.directory.Close())
 }
