@@ -12,7 +12,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"sync"
 	"syscall"
@@ -30,9 +29,6 @@ const BinaryVariable = "CUSTODY_TEST_BINARY"
 // binaryDirectory is set by Main.
 var binaryDirectory string
 
-// CoreCount is the number of cores that one cluster under load keeps busy.
-const CoreCount = 4
-
 // Main runs the tests, unless -short is set, and removes the built binary. Without
 // the cores for two clusters, it first waits for the other packages that call it.
 func Main(m *testing.M) {
@@ -42,7 +38,7 @@ func Main(m *testing.M) {
 		return
 	}
 	// A process in a namespace runs under its parent's lock.
-	if runtime.GOMAXPROCS(0) < 2*CoreCount && !packetnet.IsInNamespace() {
+	if machineCoreCount < 2*loadedCoreCount && !packetnet.IsInNamespace() {
 		// The packages are siblings, and each runs in its own directory.
 		parentDirectory := assert.RequireValue(os.Open(".."))
 		defer parentDirectory.Close()

@@ -3,7 +3,11 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
+	"io"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -43,10 +47,13 @@ func newLogger(t testing.TB) *slog.Logger { return slog.New(slog.NewTextHandler(
 
 // ReservePorts returns the first of devnet.PortCount ports that no other test,
 // in any process, gets until this one ends.
-func ReservePorts(t testing.TB) int {
+func ReservePorts(t testing.TB) (basePort int) {
 	t.Helper()
-	basePort, reservation, err := devnet.ReservePorts()
-	RequireNoError(t, err)
+	var reservation io.Closer
+	WaitUntil(t, "a free port range", func() (err error) {
+		basePort, reservation, err = devnet.ReservePorts()
+		return err
+	})
 	t.Cleanup(func() { reservation.Close() })
 	return basePort
 }
@@ -60,7 +67,8 @@ type Cluster struct {
 
 // Start starts a network. By default it has KeyCount keys, a temporary directory
 // and reserved ports. When the test ends, every running process must shut down
-// cleanly; if the test failed, the ends of their logs are printed.
+// cleanly; if the test failed, the ends of their logs are printed, and
+// `go test -artifacts` keeps the whole logs.
 func Start(t testing.TB, options devnet.Options) *Cluster {
 	t.Helper()
 	if options.Directory == "" {
@@ -84,6 +92,8 @@ func Start(t testing.TB, options devnet.Options) *Cluster {
 			for _, process := range network.ListProcesses() {
 				t.Logf("end of the log of %s:\n%s", process.Name, process.ReadLogTail())
 			}
+			logDirectory := filepath.Dir(network.Gateway.LogFile)
+			RequireNoError(t, os.CopyFS(filepath.Join(t.ArtifactDir(), rand.Text()), os.DirFS(logDirectory)))
 		}
 	})
 	return &Cluster{network, NewEndpoint(t, network.GetManifest())}

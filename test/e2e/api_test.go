@@ -26,6 +26,7 @@ import (
 
 // TestHealthyCluster holds every check that needs no fault, on one cluster.
 func TestHealthyCluster(t *testing.T) {
+	cluster.RunInParallel(t)
 	running := cluster.Start(t, devnet.Options{})
 	for _, test := range []struct {
 		name  string

@@ -48,6 +48,7 @@ func addSubmitter(t *testing.T, running *cluster.Cluster, submitterID string, ke
 }
 
 func TestCancellationAndLookup(t *testing.T) {
+	cluster.RunInParallel(t)
 	running := cluster.Start(t, devnet.Options{KeyCount: 2, LinkProxies: true})
 	checker, err := historycheck.New(historycheck.Config{Policy: running.Policy, Honest: protocol.AllParties})
 	cluster.RequireNoError(t, err)

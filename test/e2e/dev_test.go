@@ -73,6 +73,7 @@ func requireFirstAttemptSigns(t *testing.T, endpoint *cluster.Endpoint) {
 }
 
 func TestDevLifecycle(t *testing.T) {
+	cluster.RunInParallel(t)
 	directory, basePort := filepath.Join(t.TempDir(), "new directory"), cluster.ReservePorts(t)
 	dev := startDev(t, directory, basePort, "--keys", "3")
 	endpoint := waitForManifest(t, dev, directory, 0)
@@ -222,6 +223,7 @@ func checkServerLogs(t *testing.T, manifest *devnet.Manifest) {
 
 // TestDevResumesInterruptedSetUp kills dev as each stage of one set-up appears.
 func TestDevResumesInterruptedSetUp(t *testing.T) {
+	cluster.RunInParallel(t)
 	directory, basePort := t.TempDir(), cluster.ReservePorts(t)
 	for _, stage := range []struct{ file, content string }{
 		{"party-2/replica.key", ""},
@@ -264,6 +266,7 @@ func waitForFreePorts(t *testing.T, basePort int) {
 }
 
 func TestDevRefusesBadStart(t *testing.T) {
+	cluster.RunInParallel(t)
 	basePort := cluster.ReservePorts(t)
 	newDevCommand := func(directory string, flags ...string) cluster.Command {
 		return cluster.NewCommand(t, append([]string{"dev", "--dir", directory, "--base-port", strconv.Itoa(basePort)}, flags...)...)

@@ -83,6 +83,7 @@ func connectAsPeer(t *testing.T, configuration *config.Replica) *coordinator.Coo
 }
 
 func TestOneHistory(t *testing.T) {
+	cluster.RunInParallel(t)
 	running := cluster.Start(t, devnet.Options{KeyCount: 1})
 	running.SignWithEveryKey(t)
 

@@ -70,6 +70,7 @@ func (h *history) requireNecessary(t *testing.T, id protocol.PartyID) {
 }
 
 func TestSigningSurvivesEveryPairOfKilledParties(t *testing.T) {
+	cluster.RunInParallel(t)
 	h := startHistory(t, devnet.Options{})
 	for first := range protocol.PartyID(protocol.PartyCount) {
 		for second := range first {
@@ -85,6 +86,7 @@ func TestSigningSurvivesEveryPairOfKilledParties(t *testing.T) {
 }
 
 func TestNothingIsSignedWithThreePartiesKilled(t *testing.T) {
+	cluster.RunInParallel(t)
 	h := startHistory(t, devnet.Options{})
 	h.KillParties(protocol.NewPartySet(2, 5, 7))
 	request := h.requireUnavailable(t)
@@ -106,6 +108,7 @@ func TestNothingIsSignedWithThreePartiesKilled(t *testing.T) {
 }
 
 func TestReceiptsSurviveKillingAllParties(t *testing.T) {
+	cluster.RunInParallel(t)
 	h := startHistory(t, devnet.Options{})
 	for range 2 {
 		h.KillParties(protocol.AllParties)
@@ -124,6 +127,7 @@ func TestReceiptsSurviveKillingAllParties(t *testing.T) {
 }
 
 func TestPartyRecoversFromLostData(t *testing.T) {
+	cluster.RunInParallel(t)
 	h := startHistory(t, devnet.Options{})
 	t.Run("DeletedDataDirectory", func(t *testing.T) {
 		party := h.GetParty(3)
@@ -154,6 +158,7 @@ func TestPartyRecoversFromLostData(t *testing.T) {
 }
 
 func TestStalePartyVotesOnlyAfterForcedRecovery(t *testing.T) {
+	cluster.RunInParallel(t)
 	h := startHistory(t, devnet.Options{})
 	wiped := h.GetParty(4)
 	h.KillParties(protocol.NewPartySet(1, 2, wiped.ID))
@@ -172,6 +177,7 @@ func TestStalePartyVotesOnlyAfterForcedRecovery(t *testing.T) {
 }
 
 func TestNetworkFaults(t *testing.T) {
+	cluster.RunInParallel(t)
 	h := startHistory(t, devnet.Options{LinkProxies: true})
 	t.Run("LookupWithPartyThatTheSubmitterDidNotReach", func(t *testing.T) {
 		const bystander = 7
@@ -213,6 +219,7 @@ func TestNetworkFaults(t *testing.T) {
 }
 
 func TestEditedPartyRunsBehindProxy(t *testing.T) {
+	cluster.RunInParallel(t)
 	var proxy *delayproxy.Proxy
 	movedAddress := fmt.Sprintf("127.0.0.1:%d", cluster.ReservePorts(t))
 	h := startHistory(t, devnet.Options{EditParty: func(plan *devnet.PartyPlan) (err error) {

@@ -153,6 +153,7 @@ func checkFreeze(t *testing.T, calls []loadCall, frozen frozenInterval) {
 // TestFreezeHoldsUnderLoadAndFaults freezes the busiest key while two parties are
 // down, and then rolls one back to before the freeze and makes its vote necessary.
 func TestFreezeHoldsUnderLoadAndFaults(t *testing.T) {
+	cluster.RunInParallelUnderLoad(t)
 	var tap historycheck.Tap
 	t.Cleanup(tap.Close)
 	running := cluster.Start(t, devnet.Options{EditParty: tap.InsertProxies})

@@ -67,6 +67,7 @@ func requireReplicasRefuse(t *testing.T, running *cluster.Cluster, proposal *gov
 }
 
 func TestGovernance(t *testing.T) {
+	cluster.RunInParallel(t)
 	running := cluster.Start(t, devnet.Options{KeyCount: 3})
 	merchantKey := protocoltest.DeriveKey("merchant")
 	newMerchantClient := func(key ed25519.PrivateKey) *client.Client {

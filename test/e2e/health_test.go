@@ -55,6 +55,7 @@ func startDuplicateReplica(t *testing.T, running *cluster.Cluster, id protocol.P
 }
 
 func TestHealthReports(t *testing.T) {
+	cluster.RunInParallel(t)
 	running := cluster.Start(t, devnet.Options{KeyCount: 1})
 	waitForDiagnosis(t, running, true, "7 of 7")
 

@@ -28,6 +28,7 @@ func runProgram(t *testing.T, directory string, arguments ...string) string {
 
 // TestInstalledBinariesRunDemo builds the committed tree, not the working tree.
 func TestInstalledBinariesRunDemo(t *testing.T) {
+	cluster.RunInParallel(t)
 	requirePrograms(t, "git", "bash", "tar", "sha256sum")
 	root := cluster.GetRepositoryRoot(t)
 	if _, err := os.Stat(filepath.Join(root, ".git")); err != nil {

@@ -33,6 +33,7 @@ func checkSubstrings(t *testing.T, text string, expected ...string) {
 }
 
 func TestLimitsAndEmergencyCommands(t *testing.T) {
+	cluster.RunInParallel(t)
 	directory := t.TempDir()
 	running := cluster.Start(t, devnet.Options{KeyCount: 4, Directory: directory})
 	genesisFlag, policyFlag := "--genesis="+filepath.Join(directory, "genesis.json"), "--policy="+running.Manifest.PolicyFile

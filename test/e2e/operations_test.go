@@ -16,6 +16,7 @@ import (
 )
 
 func TestEveryCommandHasHelp(t *testing.T) {
+	cluster.RunInParallel(t)
 	if output := cluster.NewCommand(t, "--version").RequireSuccess(t); !regexp.MustCompile(`^custody \S+\narithmetic: \S`).MatchString(output) {
 		t.Errorf("--version printed %q, expected the name, a version and the arithmetic", output)
 	}
@@ -113,6 +114,7 @@ func TestAlertsNameRunbookSections(t *testing.T) {
 }
 
 func TestAlertsFireAtOneMinuteScrapeInterval(t *testing.T) {
+	cluster.RunInParallel(t)
 	requirePrograms(t, "promtool")
 	runProgram(t, cluster.GetRepositoryRoot(t), "promtool", "check", "rules", "deploy/prometheus/alerts.yml")
 	runProgram(t, cluster.GetRepositoryRoot(t), "promtool", "test", "rules", "deploy/prometheus/alerts_test.yml")

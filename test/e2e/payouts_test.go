@@ -20,6 +20,7 @@ import (
 // The commands of docs/reference/governance.md and docs/reference/payout-files.md, through a TLS
 // proxy with a private certificate.
 func TestPayoutFileResumesAfterUnfreeze(t *testing.T) {
+	cluster.RunInParallel(t)
 	manifest, directory := cluster.Start(t, devnet.Options{}).Manifest, t.TempDir()
 	newCommand := func(arguments ...string) cluster.Command {
 		command := cluster.NewCommand(t, arguments...)

@@ -54,6 +54,7 @@ func buildRebootFunction(t *testing.T) string {
 // It runs the procedures twice, so that each follows all the others. In the first round, all
 // parties reboot after each step of a refresh and after each procedure.
 func TestRunbookProcedures(t *testing.T) {
+	cluster.RunInParallel(t)
 	guide := listShellBlocks(readRepositoryFile(t, "docs/operations.md"))
 	script := strings.Join(guide[:len(guide)-1], "") + checkPartiesFunction + buildRebootFunction(t)
 	_, changes, _ := strings.Cut(readRepositoryFile(t, "docs/runbook.md"), "\n## Changing secrets and members\n")

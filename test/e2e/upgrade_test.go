@@ -49,6 +49,7 @@ type upgradedCluster struct {
 // TestUpgradeFrom0bf4ecd starts this build on a cluster of the first version that was
 // killed under load. testdata/create-0bf4ecd.sh created it.
 func TestUpgradeFrom0bf4ecd(t *testing.T) {
+	cluster.RunInParallel(t)
 	directory := extractArchive(t, "testdata/0bf4ecd.tar.zst")
 	c := &upgradedCluster{t: t, directory: directory, firstPolicy: "policy.txt", servers: map[protocol.PartyID][]*devnet.Process{}}
 	c.verifyOldReceipts()
@@ -63,6 +64,7 @@ func TestUpgradeFrom0bf4ecd(t *testing.T) {
 // TestUpgradeFrom6d969cb does the same for the second version, after limits, three changes of
 // membership and a snapshot. It uses the configuration files unchanged.
 func TestUpgradeFrom6d969cb(t *testing.T) {
+	cluster.RunInParallel(t)
 	const basePort = 11300 // The log holds the addresses.
 	waitForPorts(t, basePort)
 	checkRestoredSpending(t, extractArchive(t, *secondFixture))

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log"
 	"os"
-	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -62,20 +61,11 @@ func groupScenarios() (groups [][]scenario) {
 	return groups
 }
 
-// clusterSlots limits the clusters that run at once to the number of cores for them.
-var clusterSlots = make(chan struct{}, max(runtime.GOMAXPROCS(0)/cluster.CoreCount, 1))
-
-func acquireClusterSlot() (release func()) {
-	clusterSlots <- struct{}{}
-	return func() { <-clusterSlots }
-}
-
 func TestFaults(t *testing.T) {
 	t.Parallel()
 	for index, group := range groupScenarios() {
 		t.Run(fmt.Sprint("cluster-", index+1), func(t *testing.T) {
-			t.Parallel()
-			t.Cleanup(acquireClusterSlot())
+			cluster.RunInParallelUnderLoad(t)
 			runGroup(t, group, testProfile)
 		})
 	}

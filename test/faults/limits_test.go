@@ -52,6 +52,7 @@ func (r *run) sendPayouts(phase uint64) {
 // Each phase can spend about 225.00, so key-0 is exhausted in the third and the
 // submitter in the last.
 func TestLimitsHoldUnderFaults(t *testing.T) {
+	cluster.RunInParallelUnderLoad(t)
 	r := &run{t: t, scenario: scenario{faultyParties: firstLeaders}, profile: profile{keyCount: 2}, proxies: make(map[protocol.PartyID]*proxyProcess)}
 	r.startCluster()
 	euro := receipt.Currency([]byte("EUR"))

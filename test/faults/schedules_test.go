@@ -94,8 +94,7 @@ func TestFaultsOnPacketNetwork(t *testing.T) {
 		if err := packetnet.CheckSupport(); err != nil {
 			t.Skip(err)
 		}
-		t.Parallel()
-		defer acquireClusterSlot()()
+		cluster.RunInParallelUnderLoad(t)
 		environment := []string{cluster.BinaryVariable + "=" + cluster.GetBinary(t)}
 		cluster.RequireNoError(t, runInNamespace(environment, "-test.run=^"+t.Name()+"$", fmt.Sprint("-test.v=", testing.Verbose())))
 		return

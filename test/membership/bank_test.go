@@ -113,6 +113,7 @@ func (f *fixture) signAsThief(payouts ...receipt.Payout) (receipts []*receipt.Re
 }
 
 func TestBanksPayEachPayoutOnceAfterTheft(t *testing.T) {
+	cluster.RunInParallel(t)
 	const firstBank, secondBank = "BANKDEFF", "BANKGB2L"
 	f := startFixture(t, 1)
 	banks := []*paymentSystem{f.createBank(firstBank, "key-0 sole 2020-01-01T00:00:00Z"), f.createBank(secondBank, "key-0")}

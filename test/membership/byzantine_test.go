@@ -91,6 +91,7 @@ func (f *fixture) fetchExcludedDealers() (dealers protocol.PartySet) {
 
 // Neither faulty party sends a valid cosignature, so the epoch proof needs all five honest ones.
 func TestRefreshWithByzantinePair(t *testing.T) {
+	cluster.RunInParallelUnderLoad(t)
 	var (
 		configurations [protocol.MaxFaulty]byzantine.Config
 		proxies        [protocol.MaxFaulty]*byzantine.Proxy

@@ -19,6 +19,7 @@ import (
 
 // The steps share one cluster, and each starts from the membership that the last one left.
 func TestChangesUnderFaults(t *testing.T) {
+	cluster.RunInParallel(t)
 	f := startFixture(t, 3)
 	receipts := f.SignWithEveryKey(t)
 	monitor, monitorState := f.startMonitor()

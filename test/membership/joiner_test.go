@@ -44,6 +44,7 @@ func (f *fixture) waitForReport(s seat, goal string, isReached func(*status.Repo
 }
 
 func TestSwitchWaitsUntilJoinerHasLog(t *testing.T) {
+	cluster.RunInParallel(t)
 	// The log has enough blocks for a new replica to take a snapshot.
 	options := devnet.Options{KeyCount: 1, Directory: t.TempDir(), BasePort: cluster.ReservePorts(t)}
 	short := cluster.Start(t, options)
@@ -96,6 +97,7 @@ func TestSwitchWaitsUntilJoinerHasLog(t *testing.T) {
 }
 
 func TestStoreIsServedOnlyWhileKeyIsPending(t *testing.T) {
+	cluster.RunInParallel(t)
 	f := startFixture(t, 1)
 	next, operation := f.prepareRefresh(7)
 	next[6].replica.Kill() // The test takes its key, and the refresh stays pending.

@@ -77,6 +77,7 @@ func (f *fixture) requireExit(signer *devnet.Process, expectedCause string) {
 }
 
 func TestRefreshUnderLoad(t *testing.T) {
+	cluster.RunInParallelUnderLoad(t)
 	f := startFixture(t, *keyCount)
 	finishLoad := f.startLoad()
 	for range *refreshCount {
@@ -95,6 +96,7 @@ func TestRefreshUnderLoad(t *testing.T) {
 }
 
 func TestReplaceEveryPartyUnderLoad(t *testing.T) {
+	cluster.RunInParallelUnderLoad(t)
 	f := startFixture(t, *keyCount)
 	firstRequest := cluster.NewRequest(0)
 	firstReceipt := f.Sign(t, firstRequest)

@@ -41,6 +41,7 @@ func (f *fixture) requireForbidden(endpoint *cluster.Endpoint, request client.Re
 }
 
 func TestStolenSubmitterKey(t *testing.T) {
+	cluster.RunInParallel(t)
 	f := startFixture(t, 1)
 	unauthorized, refused := cluster.NewRequest(0), cluster.NewRequest(0)
 	receipts := []*receipt.Receipt{f.Sign(t, cluster.NewRequest(0))}
