@@ -18,8 +18,6 @@ const (
 	// The window shrinks while a range takes two round trips and maxRangeQueueing, or
 	// longer. On a slow link the ranges would otherwise queue in front of live traffic.
 	maxRangeQueueing = 150 * time.Millisecond
-	// rangeTimeout frees the place of a range for which only silent peers remain.
-	rangeTimeout = 5 * time.Second
 	// headerRetryDelay is the pause after no peer had the next header.
 	headerRetryDelay = 50 * time.Millisecond
 	// A response with minBacklogHeaders is probably not the last of a catch-up.
@@ -96,8 +94,6 @@ func (l *loopState) closeRange(latency time.Duration) {
 
 // fetchRange fetches and prepares the envelopes at locations, and gives them to the mempool.
 func (h *Host) fetchRange(ctx context.Context, locations []protocol.EnvelopeLocation) {
-	ctx, cancel := context.WithTimeout(ctx, rangeTimeout)
-	defer cancel()
 	var envelopes []*protocol.Envelope
 	start := time.Now()
 	for len(envelopes) < len(locations) {

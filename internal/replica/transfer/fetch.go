@@ -18,6 +18,9 @@ const (
 	// A peer that trickles bytes is not silent. Its request is hedged at maxAgeFactor
 	// times the usual latency, which congestion of the own link raises too.
 	maxAgeFactor = 3
+	// fetchTimeout ends a fetch for which only silent peers remain. The largest
+	// record needs a third of it at the lowest rate of a server.
+	fetchTimeout = 20 * time.Second
 )
 
 // ErrUnavailable reports that no connected peer has supplied the requested data.
@@ -48,10 +51,12 @@ type fetch struct {
 }
 
 // fetchVerified sends request to the peerCount best peers, and returns once verify
-// has accepted a response. It hedges by age, and never gives up on an open request.
+// has accepted a response. It hedges a slow request, and keeps that open too.
 // It returns ErrUnavailable when all connected peers have answered without success, and they
 // are at least four. Fewer are no working cluster, and may be only the faulty ones.
 func (s *Service) fetchVerified(ctx context.Context, request *wire.StoreRequest, peerCount int, verify func(*wire.StoreResponse) (completeness, error)) error {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
 	f := fetch{service: s, frame: transport.Marshal(request), replies: make(chan reply, protocol.PartyCount)}
 	s.probeIdlePeers()
 	timer := time.NewTimer(maxSilence)

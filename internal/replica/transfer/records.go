@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"sync"
-	"time"
 
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/crypto/cryptobyte"
@@ -15,14 +14,8 @@ import (
 	"github.com/purlane/custody/internal/replica/storage"
 )
 
-// recordTimeout ends a fetch of records for which only silent peers remain. The
-// largest record needs a third of it at the lowest rate of a server.
-const recordTimeout = 20 * time.Second
-
 // FetchRecords implements storage.Peers.
 func (s *Service) FetchRecords(ctx context.Context, requested storage.RecordRange, verify func(records [][]byte) error) (verified [][]byte, err error) {
-	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
-	defer cancel()
 	request := &wire.StoreRequest{Body: &wire.StoreRequest_Records{Records: &wire.RecordRange{Table: uint32(requested.Table), First: requested.First, Count: requested.Count}}}
 	err = s.fetchVerified(ctx, request, 1, func(response *wire.StoreResponse) (completeness, error) {
 		records, err := getRecords(response, requested)
