@@ -16,7 +16,6 @@ const (
 	answerBurst   = answerRate / 4
 	minAnswerCost = answerRate / 200
 
-	fetchRetryGrace = 40 * time.Millisecond
 	minFetchSpacing = 2 * time.Millisecond
 )
 
@@ -35,7 +34,7 @@ func (c *Core) requestBackfill(state *fetchState, request BackfillRequest) {
 	if state == &c.chain.pipelineFetch && request == c.chain.deliveryFetch.request {
 		return
 	}
-	retryDelay := c.timing.roundTrip + fetchRetryGrace
+	retryDelay := c.timing.roundTrip + timeoutMargin
 	delay := retryDelay
 	if request != state.sent {
 		delay = c.timing.roundTrip/2 + minFetchSpacing

@@ -122,7 +122,7 @@ func newCore(config Config, clusterID protocol.Digest, scheme signatureScheme, l
 		recovery:       recovery{challenge: config.Challenge, quorumAt: never, catchUpView: unknownView},
 		changed:        true,
 
-		changeProbeBudget: rate.NewLimiter(rate.Every(changeProbeInterval), changeProbeBurst),
+		changeProbeBudget: rate.NewLimiter(rate.Every(keepaliveInterval), changeProbeBurst),
 	}
 	for _, id := range c.others.ListMembers() {
 		c.peers[id] = newPeer()

@@ -404,3 +404,20 @@ func TestTermStaysWhileNoQuorumExists(t *testing.T) {
 		}
 	}
 }
+
+// Each pair resumes as soon as it is replaced, and then reads of its own replacement.
+func TestBrieflyPausedLeadersDoNotCountTowardsMargin(t *testing.T) {
+	t.Parallel()
+	s := startCluster(t, 30*time.Millisecond)
+	for range 4 {
+		for _, h := range getLeaders(s) {
+			h.pauseFor(200 * time.Millisecond)
+		}
+		measureLatencies(t, s, 500*time.Millisecond)
+	}
+	for _, h := range s.hosts {
+		if countedUntil := h.core.timing.countedUntil; slices.Max(countedUntil[:]) != 0 {
+			t.Errorf("%s counts replaced leaders until %v, expected none", h.id, countedUntil)
+		}
+	}
+}

@@ -12,9 +12,8 @@ import (
 const (
 	maxRoundTrip = 2 * time.Second
 	// A change is reported at once, but after changeProbeBurst changes only once in each
-	// changeProbeInterval. A probe can change what its six recipients report, so they could multiply.
-	changeProbeBurst    = 8
-	changeProbeInterval = 5 * time.Millisecond
+	// keepaliveInterval. A probe can change what its six recipients report, so they could multiply.
+	changeProbeBurst = 16
 	// minAbsence is the silence from which a peer counts as absent. It exceeds TCP's lowest
 	// retransmission timeout. The round trip leaves such a peer out, so this must not depend on that.
 	minAbsence = 300 * time.Millisecond
@@ -113,7 +112,7 @@ func (c *Core) probePeers() {
 		sendAt = min(sendAt, max(c.timing.dueAt, c.broadcastAt)+keepaliveInterval)
 	}
 	if c.mayVote() != c.sentProbe.Voting || c.term.target != c.sentProbe.TargetTerm || isOverdue && !c.sentProbe.Overdue {
-		sendAt = min(sendAt, c.sentProbeAt+changeProbeInterval)
+		sendAt = min(sendAt, c.sentProbeAt+keepaliveInterval)
 		if c.changeProbeBudget.AllowN(c.getMonotonicTime(), 1) {
 			sendAt = c.now
 		}

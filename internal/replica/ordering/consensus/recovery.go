@@ -17,9 +17,6 @@ const (
 
 	queryInterval   = 250 * time.Millisecond
 	minQuerySpacing = 25 * time.Millisecond
-	// queryTimeout, plus one round trip, is how long a party with four reports
-	// waits for the others before it may resume.
-	queryTimeout = 300 * time.Millisecond
 	// stallMargin, plus two round trips, is the time without progress after which
 	// a party resumes, resends its votes or asks its host for blocks.
 	stallMargin = 150 * time.Millisecond
@@ -245,7 +242,8 @@ func (c *Core) advanceRecovery() {
 	hasBound := r.reportCount >= rejoinReportCount || r.resumed
 	// The blocks must be stored too: they replace those that this party voted for and lost.
 	hasRejoined := !r.rejoined && hasBound && c.isAboveLostVotes(c.finalizedView) && c.isAboveLostVotes(c.chain.stored.view)
-	isQueryClosed := r.rejoined || hasRejoined || r.reportCount == allReportCount || c.hasReached(r.quorumAt+queryTimeout+c.timing.roundTrip)
+	// A party with four reports waits for the other two until they count as absent.
+	isQueryClosed := r.rejoined || hasRejoined || r.reportCount == allReportCount || c.hasReached(r.quorumAt+minAbsence+c.timing.roundTrip)
 	if isQueryClosed && r.evidenceFloor < c.finalizedView {
 		// Pruning raises the floor, so it waits for the reports and their evidence.
 		r.evidenceFloor = c.finalizedView

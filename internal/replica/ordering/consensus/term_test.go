@@ -289,6 +289,23 @@ func TestAlternatingTargetsAreNotAmplified(t *testing.T) {
 	if count := len(listSent[*Probe](f)); count > changeProbeBurst {
 		t.Errorf("%d probes were sent at one instant, expected at most %d", count, changeProbeBurst)
 	}
-	f.advanceClock(changeProbeInterval)
+	f.advanceClock(keepaliveInterval)
 	f.expectTarget(0)
+}
+
+func TestPartyWithHighMarginDoesNotCountStoppedLeader(t *testing.T) {
+	t.Parallel()
+	s := startCluster(t, 30*time.Millisecond)
+	leader := getLeaders(s)[0]
+	observer := getLaterHost(leader, 3).core
+	for i := range observer.timing.countedUntil {
+		observer.timing.countedUntil[i] = never
+	}
+	observer.timing.countedUntil[leader.index] = 0
+	measureLatencies(t, s, 100*time.Millisecond)
+	leader.pauseFor(time.Second)
+	measureLatencies(t, s, 500*time.Millisecond)
+	if until := observer.timing.countedUntil[leader.index]; until != 0 || getLeaders(s)[0] == leader {
+		t.Errorf("%s leads and %s is counted until %s, expected a new leader and no count", getLeaders(s)[0].id, leader.id, until)
+	}
 }

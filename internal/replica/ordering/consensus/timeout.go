@@ -112,7 +112,8 @@ func (c *Core) getStepTimeout(step time.Duration) time.Duration {
 // the margin is too short for the present load, unless the leader or the quorum was absent.
 func (c *Core) countTermChange() {
 	t, leader := &c.timing, GetLeader(c.certifiedView)
-	if c.now < c.term.timedOutUntil {
+	hasTimedOut := c.now < c.term.timedOutUntil
+	if hasTimedOut {
 		t.timeoutsSinceFinalization++
 	}
 	absentCount := 0
@@ -121,7 +122,9 @@ func (c *Core) countTermChange() {
 			absentCount++
 		}
 	}
-	isRunning := leader == c.self || c.isVoting(leader) && c.now < c.peers[leader].heardAt+c.getStepTimeout(stepFinalization)
+	// The limit on the leader's silence has no back-off. Otherwise a party with a high
+	// margin would count leaders that had stopped, and keep its margin high.
+	isRunning := leader == c.self && hasTimedOut || c.isVoting(leader) && c.now < c.peers[leader].heardAt+t.roundTrip+timeoutMargin
 	// If this party has not timed out in a term of that length, another honest one has.
 	if isRunning && absentCount <= protocol.MaxFaulty && c.now >= c.term.enteredAt+c.getStepTimeout(stepVote) {
 		t.countedUntil[leader-1] = c.now + marginBackoffWindow
