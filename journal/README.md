@@ -7,6 +7,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 
 - [Consensus: Simplex, written here](consensus-choice.md)
 - [A stable, pipelined leader](stable-leader.md)
+- [The leader's timer](leader-timer.md)
 - [Recovery from an old or empty disk](recovery.md)
 - [A restart beside a faulty voter, and the liveness mode](restart-and-liveness.md)
 - [Stopping a diverged replica](divergence.md)

@@ -14,9 +14,9 @@ on one otherwise idle machine with 32 cores and scalar arithmetic. Each real fig
 | Change | Simulated, 30 / 80 ms | Real |
 |---|---|---|
 | the release | not simulated | 654 ms |
-| The leader proposes ready envelopes by digest, and a backlog in small blocks (`7f19b75`). | 869 / 1,293 ms | @DIGEST@ |
-| The margin rises only after three different leaders were replaced. | 369 / 793 ms | @NOSTEP@ |
-| The vote, the notarization and the finalization each have their own deadline. | 306 / 631 ms | @HEAD@ |
+| The leader proposes ready envelopes by digest, and a backlog in small blocks (`7f19b75`). | 869 / 1,293 ms | 531, 531 ms |
+| The margin rises only after three different leaders were replaced. | 369 / 793 ms | 575, 547 ms; see "A feedback loop" |
+| The vote, the notarization and the finalization each have their own deadline. | 306 / 631 ms | 298, 298, 281 ms |
 
 The steps help against a leader that proposes nothing, censors or withholds an envelope. The best attack is now to propose to exactly three honest parties: two suspicions are too few to
 be echoed, so the term ends at the second step. The new scenario `propose-to-three` does that. It took 326 ms at 30 ms, 339 ms with packet loss, and 767 ms at 80 ms.
@@ -36,11 +36,19 @@ A margin that rises later settles later. The table gives the rise of the term fr
 | also terms without a finalization count; the round trip is a median | 2 to 6 | 0 to 7 | 2 to 8 |
 | 200 and then 400 ms | 0 to 3 | 0 to 3 | 0 to 5 |
 | a party also counts a change for which only others timed out | 0 to 2 | 0 to 2 | 0 to 1 |
-| not while more than two peers are silent or have just returned (the present rule) | 0 to 4 | 1 to 5 | 0 |
+| not while more than two peers are silent or have just returned | 0 to 4 | 1 to 5 | 0 |
+| without the feedback loop below (the present rule) | 0 to 4 | 0 to 3 | 0 to 1 |
 
 The test that allows a rise of three passed on the release only by its seed, and still depends on it.
 
-The last rule came from seven machines on which a random pair was paused every 0.3 to 1 s. Each change of pair stalled a running leader, so the margin stayed at 200 to 400 ms. @ABSENT@
+The rule on absent peers came from seven machines on which a random pair was paused every 0.3 to 1 s. Each change of pair stalled a running leader, so the margin stayed at 200 to 400 ms. With emulated packets the rule gave a worst
+window of 839 ms against 882 ms without it, and on a busy machine 946 against 823 ms (one run each), so its gain is within the noise. It doubles the term changes of that schedule, and keeps the margin at 50 ms.
+
+**A feedback loop.** Without the steps, the real runs were far slower than the simulation predicted. A trace showed margins of 200 ms with no honest leader at fault. `alternate` pauses
+the honest leaders to bring the faulty ones back. Each of those counted its own replacement when it woke, which raised its margin, and with the longer timeout it took the next paused leader for a running one.
+The runs with steps had escaped only because their pauses were shorter. A party now counts itself only after its own timeout, and the limit on the leader's silence has no back-off.
+
+Real overload still counts, for a minute. Creating 2,000 keys on a saturated machine replaced three leaders, and the faulty ones then had 200 and 400 ms.
 
 A leader's own replacement does not count towards its margin. So two faulty leaders need two false timeouts of honest ones, not one, before they get more than 50 ms.
 
