@@ -28,6 +28,8 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Signing sessions under faults](signing-sessions.md)
 - [Early signing jobs](early-signing-jobs.md)
 - [The SDK as coordinator](sdk-coordinator.md)
+- [Limiting hedges](hedge-rate.md)
+- [Bytes of the signing protocol](compact-results.md)
 - [Checkpoint signatures, and parsing them ourselves](checkpoint-signatures.md)
 
 ## Payouts and clients
@@ -38,6 +40,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Cancellation and ordered lookups](cancellation.md)
 - [Spending limits and emergencies](spending-limits.md)
 - [Hedging, batching and admission in the SDK](client-hedging.md)
+- [The SDK's engine, and admission in a stall](sdk-engine.md)
 - [Speed and overload of the clients](client-speed.md)
 - [The gateway, verification and reconciliation](gateway-speed.md)
 
