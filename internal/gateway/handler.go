@@ -109,7 +109,13 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	code := "ok"
 	if problem := client.AsError(h.serveRoute(matched, w, r)); problem != nil {
 		code = string(problem.Code)
-		writeProblem(w, problem)
+		if r.Context().Err() == nil || r.ProtoMajor < 2 {
+			writeProblem(w, problem)
+		} else {
+			// The caller has reset the stream, so nobody would read the problem.
+			code = "abandoned"
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
 	}
 	h.callSeconds.WithLabelValues(matched.name, code).Observe(time.Since(startedAt).Seconds())
 }
@@ -168,12 +174,7 @@ func (h *Handler) serveSign(c *call) error {
 	if err := c.admitCall(1, err); err != nil {
 		return err
 	}
-	signed, err := h.signer.Sign(c.request.Context(), request)
-	if err != nil {
-		return err
-	}
-	writeReceipt(c.writer, signed)
-	return nil
+	return c.answerInTurn(func(ctx context.Context) (*receipt.Receipt, error) { return h.signer.Sign(ctx, request) })
 }
 
 func (h *Handler) serveSignBatch(c *call) error {
@@ -211,12 +212,8 @@ func (h *Handler) serveCancel(c *call) error {
 }
 
 func (h *Handler) serveReceipt(c *call) error {
-	signed, err := h.signer.GetReceipt(c.request.Context(), strings.TrimPrefix(c.request.URL.Path, receiptsPrefix))
-	if err != nil {
-		return err
-	}
-	writeReceipt(c.writer, signed)
-	return nil
+	requestID := strings.TrimPrefix(c.request.URL.Path, receiptsPrefix)
+	return c.answerInTurn(func(ctx context.Context) (*receipt.Receipt, error) { return h.signer.GetReceipt(ctx, requestID) })
 }
 
 func (h *Handler) serveAllowances(c *call) error {

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/net/http2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/purlane/custody/client"
@@ -127,7 +128,7 @@ func serveAPI(ctx context.Context, listener net.Listener, tlsConfig *tls.Config,
 	failed := make(chan error, 1)
 	go func() {
 		if tlsConfig != nil {
-			failed <- server.ServeTLS(listener, "", "")
+			failed <- serveTLS(server, listener)
 		} else {
 			failed <- server.Serve(listener)
 		}
@@ -143,4 +144,14 @@ func serveAPI(ctx context.Context, listener net.Listener, tlsConfig *tls.Config,
 		logger.Warn("closing connections that are still active", "timeout", shutdownTimeout)
 	}
 	return nil
+}
+
+func serveTLS(server *http.Server, listener net.Listener) error {
+	// For each frame, the default scheduler visits every open stream. This one visits those with output.
+	//nolint:staticcheck // The pinned toolchain has no other way to select it.
+	options := &http2.Server{NewWriteScheduler: http2.NewRandomWriteScheduler}
+	if err := http2.ConfigureServer(server, options); err != nil {
+		return err
+	}
+	return server.ServeTLS(backlogListener{listener}, "", "")
 }
