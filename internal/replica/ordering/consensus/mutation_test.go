@@ -62,6 +62,7 @@ var rareMutations = map[string]mutation{
 	"TestNullifyIsCastForEveryNotarization":           {"NullifiesOnlyFromHighestBlock", "term.go", "c.notarizations...)", "c.notarizations[max(len(c.notarizations)-1, 0):]...)"},
 	"TestFinalizationIsPushedToPartiesThatDidNotVote": {"NoPush", "round.go", "c.pushFinalization(certificate)", ""},
 	"TestLostVotesReachTwoPipelinesAboveReports":      {"AbstentionOnePipelineShort", "recovery.go", "max(c.certifiedView+2*c.limits.pipelineDepth, Make", "max(c.certifiedView+c.limits.pipelineDepth, Make"},
+	"TestBrieflyLaggingLeaderKeepsItsTerm":            {"LaggingLeaderIsReplacedAtOnce", "timeout.go", " && c.hasReached(c.timing.dueAt)", ""},
 	"TestVoterLimitsBlockRate":                        {"NoVoterPacing", "pipeline.go", " && c.admitNotarize()", ""},
 	"TestReportsFromDifferentTimesDoNotAddUp":         {"ReportsAddUpOverTime", "recovery.go", "c.countConcurrentReports(report.Sequence)", "c.countReporters()"},
 	"TestFourReportsDoNotBoundEarlierVotes":           {"RejoinWithFourReports", "recovery.go", "rejoinReportCount = protocol.Quorum\n", "rejoinReportCount = protocol.Quorum - 1\n"},

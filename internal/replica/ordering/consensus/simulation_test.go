@@ -324,17 +324,6 @@ func runSchedules(t *testing.T, scheduleCount uint64, runSeed func(seed uint64) 
 	t.Logf("%+v", total)
 }
 
-// In these schedules the first finalization of each term fills the block window, and
-// a stale party can rejoin only if the leader keeps its term.
-func TestBrieflyLaggingLeaderKeepsItsTerm(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []uint64{167692, 484512, 603718} {
-		if _, err := runSchedule(seed); err != nil {
-			t.Error(err)
-		}
-	}
-}
-
 func TestSimulationIsDeterministic(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(20) {

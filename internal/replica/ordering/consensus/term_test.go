@@ -21,6 +21,25 @@ func TestSuspectingPartyKeepsVoting(t *testing.T) {
 	f.expectTarget(0)
 }
 
+// The first finalization of a term can fill the block window, so that the leader stops
+// voting until its store has caught up. A stale party rejoins only if the term continues.
+func TestBrieflyLaggingLeaderKeepsItsTerm(t *testing.T) {
+	f := newFixture(t)
+	block := f.makeChain(1, 1, nil)[0]
+	f.receiveProposal(block)
+	f.receiveMessage(2, makeCertificate(makeSubject(Finalize, block)))
+	notVoting := &Probe{CertifiedView: block.View, FinalizedView: block.View, TimestampUS: 1}
+	f.receiveMessage(GetLeader(block.View), notVoting)
+	f.expectTarget(0)
+
+	// It is replaced without a timeout once a finalization is due.
+	f.waitingSince = f.now
+	f.receiveProbe(GetLeader(block.View))
+	f.expectTarget(0)
+	f.receiveMessage(GetLeader(block.View), notVoting)
+	f.expectTarget(2)
+}
+
 func TestSuspicionIsEchoedAtThreeAndActedOnAtFive(t *testing.T) {
 	f := newFixture(t)
 	f.setTargets(3, 2, 3)
