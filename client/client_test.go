@@ -176,18 +176,48 @@ func (c *fakeCluster) holdOutcomes() (resume func()) {
 	return sync.OnceFunc(func() { close(resumed) })
 }
 
-func TestCallThatLeavesTheQueueSendsNothing(t *testing.T) {
-	c := startClusterWithTimeout(t, time.Minute)
-	resume := c.holdOutcomes()
-	defer resume()
-	// Refused requests fill the window, and need no arithmetic.
+// fillWindow adds to calls a batch of refused requests, which need no arithmetic, and returns it.
+func (c *fakeCluster) fillWindow(calls *sync.WaitGroup) []Request {
 	requests := make([]Request, MaxBatchSize)
 	for i := range requests {
 		requests[i] = Request{fmt.Sprint(i), "absent", []byte("payout")}
 	}
+	calls.Go(func() { assert.RequireValue(c.client.SignBatch(c.t.Context(), requests)) })
+	waitUntil(c.t, "the window is full", func() bool { return c.readMetric("custody_client_in_flight_requests") == MaxBatchSize })
+	return requests
+}
+
+func TestOverloadedCallSendsNothing(t *testing.T) {
+	c := startClusterWithTimeout(t, time.Minute)
+	resume := c.holdOutcomes()
+	defer resume()
+	var calls, waitingCalls sync.WaitGroup
+	requests := c.fillWindow(&calls)
+	refused := make(chan Result, 1)
+	calls.Go(func() { refused <- c.signRequest(newRequest("refused")) })
+	waitUntil(t, "the call waits", func() bool { return c.readMetric("custody_client_waiting_requests") == 1 })
+
+	// These batches exceed the bound of the queue, which then refuses its oldest call.
+	ctx, cancel := context.WithCancel(t.Context())
+	for range 9 {
+		waitingCalls.Go(func() { _, _ = c.client.SignBatch(ctx, requests) })
+	}
+	result := <-refused
+	cancel()
+	waitingCalls.Wait()
+	resume()
+	calls.Wait()
+	requireCode(t, result.Err, CodeOverloaded)
+	c.requireNoLoad()
+	requireCode(t, c.fetchReceipt("refused").Err, CodeNotFound)
+}
+
+func TestCallThatLeavesTheQueueSendsNothing(t *testing.T) {
+	c := startClusterWithTimeout(t, time.Minute)
+	resume := c.holdOutcomes()
+	defer resume()
 	var calls sync.WaitGroup
-	calls.Go(func() { assert.RequireValue(c.client.SignBatch(t.Context(), requests)) })
-	waitUntil(t, "the window is full", func() bool { return c.readMetric("custody_client_in_flight_requests") == MaxBatchSize })
+	c.fillWindow(&calls)
 
 	ctx, cancel := context.WithCancel(t.Context())
 	var abandoned, delayed Result

@@ -29,6 +29,8 @@ can rule out a guess at a payout that is alone in its envelope. The page now say
 | `TestLongHistory` | Block records had moved to a field that the faulty servers did not alter. | They alter it. |
 | `forge-receipts` | A false salt came only with a false entry, and a false time only with a false previous index. | Each forgery changes one field. |
 | `late-in-every-role` | The repaired leader sends some blocks at once, and their votes alone could satisfy the check of effect. | Only a proposal that has waited for its whole delay counts. |
+| `TestOverloadedCallSendsNothing` | It was deleted, and no test of the client returned `overloaded`. | It fills the queue beyond its bound. |
+| The SDK's goodput under overload | Three seconds of draining counted towards the goodput of ten. | They count only towards the latency. |
 | False echoes of the round trip | The idle cluster had been replaced by a loaded one. | Both are tested. |
 
 The simulation also had no negative answers. Honest hosts now send them, and faulty ones send false ones.
@@ -42,10 +44,11 @@ The simulation also had no negative answers. Honest hosts now send them, and fau
 - **Schedules beyond the fault bound.** The simulation has one more exit for them. It takes 29 of 2,000 schedules, against 28 at `6d969cb`.
 - **Planted bugs.** The 50 earlier ones are still found, with at most 1,500 schedules each.
 - **`late-in-every-role`** first makes its submitter known as faulty, since the leader would otherwise be replaced, and the latency would not be that of a late leader. The delay is as long as before at 30 ms, and longer at 80 ms.
+  Its count of ordered envelopes may be reached later, while the behaviour continues, as with every other effect.
 - **`request-unlogged`** requires the relay's refusal, and still gives both forged checkpoints to an unmodified gate.
 - **Stored formats.** The changed digests follow a new version of the block record and of the manifest, and a trailer of a run that is no longer read. The fixtures of both releases cover the old bytes.
 
-Two limits were loosened together with the product. A late direct copy postpones a fetch for one grace period only. A party's published checkpoint may be 300 ms old
+Three limits were loosened together with the product. The SDK's backlog after an outage may take 3 s to drain, since calls now wait through a stall. A late direct copy postpones a fetch for one grace period only. A party's published checkpoint may be 300 ms old
 with two parties down, where it was 100 ms, because the parties take turns.
 
 ## Checked without a finding

@@ -73,8 +73,9 @@ func TestOverloadKeepsGoodputAndBoundsLatencyFromItsOnset(t *testing.T) {
 		for _, factor := range []int{2, 5} {
 			m := newQueueModel()
 			m.runLoad(10*time.Second, factor*capacity, 0, capacity)
-			m.runLoad(3*time.Second, 0, 0, capacity)
-			if goodput, p99 := len(m.latencies[priorityWrite]), m.getWriteP99(); goodput < 900*capacity || p99 > time.Second {
+			goodput := len(m.latencies[priorityWrite])
+			m.runLoad(3*time.Second, 0, 0, capacity) // The calls that still wait count towards the p99.
+			if p99 := m.getWriteP99(); goodput < 900*capacity || p99 > time.Second {
 				t.Errorf("%d times %d,000/s gave %d/s with a p99 of %v, expected 90%% of the capacity within 1s", factor, capacity, goodput, p99)
 			}
 		}
