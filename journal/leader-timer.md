@@ -48,6 +48,9 @@ window of 839 ms against 882 ms without it, and on a busy machine 946 against 82
 the honest leaders to bring the faulty ones back. Each of those counted its own replacement when it woke, which raised its margin, and with the longer timeout it took the next paused leader for a running one.
 The runs with steps had escaped only because their pauses were shorter. A party now counts itself only after its own timeout, and the limit on the leader's silence has no back-off.
 
+After that fix only a machine with a load average near 200 was available, of which 16 cores had priority. There `alternate` took 371, 386, 398 and 1,618 ms, and 379 ms without the steps.
+The longest stall, which noise affects less, was 187 to 198 ms in the first three, and 286 ms without the steps. The run with 1,618 ms was not traced.
+
 Real overload still counts, for a minute. Creating 2,000 keys on a saturated machine replaced three leaders, and the faulty ones then had 200 and 400 ms.
 
 A leader's own replacement does not count towards its margin. So two faulty leaders need two false timeouts of honest ones, not one, before they get more than 50 ms.

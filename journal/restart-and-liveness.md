@@ -37,6 +37,8 @@ apply the same limit: a copy with 5.001 s is accepted by its recipient, refused 
 After the random faults, five honest parties are fixed and the other two obstruct them. It finds four planted bugs, among them the original one (first at seed 616, so
 the default 100 schedules would miss it; a directed test covers it). It did not find a party that never echoes a suspicion in 1,000 schedules, because all five time out by themselves.
 
+45,000 liveness schedules and 20,000 of the older kind passed after the two fixes below, and before a later change to the counting of replaced leaders.
+
 | Defect that it found | Effect | Fix |
 |---|---|---|
 | Every term without a finalization doubled the timeout, also those that ended without a timeout or were replayed from the vote log. | After a restart of all five, two faulty leaders held signing for 10 s. | Only a party's own timeouts count. |
