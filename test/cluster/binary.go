@@ -14,12 +14,8 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
-
-	"github.com/purlane/custody/test/assert"
-	"github.com/purlane/custody/test/packetnet"
 )
 
 // BinaryVariable names a prebuilt custody binary, such as one with the race
@@ -29,22 +25,17 @@ const BinaryVariable = "CUSTODY_TEST_BINARY"
 // binaryDirectory is set by Main.
 var binaryDirectory string
 
-// Main runs the tests, unless -short is set, and removes the built binary. Without
-// the cores for two clusters, it first waits for the other packages that call it.
+// Main runs the tests, unless -short is set, and removes the built binary.
 func Main(m *testing.M) {
+	// A test that waits for a slot counts as running, so only the slots may limit the tests.
+	// A -parallel on the command line overrides this.
+	if err := flag.Set("test.parallel", "100"); err != nil {
+		panic(err)
+	}
 	flag.Parse()
 	if testing.Short() {
 		fmt.Println("skipped with -short: these tests start real processes")
 		return
-	}
-	// A process in a namespace runs under its parent's lock.
-	if machineCoreCount < 2*loadedCoreCount && !packetnet.IsInNamespace() {
-		// The packages are siblings, and each runs in its own directory.
-		parentDirectory := assert.RequireValue(os.Open(".."))
-		defer parentDirectory.Close()
-		if err := syscall.Flock(int(parentDirectory.Fd()), syscall.LOCK_EX); err != nil {
-			panic(err)
-		}
 	}
 	var err error
 	if binaryDirectory, err = os.MkdirTemp("", "custody-test-"); err != nil {

@@ -1,34 +1,45 @@
 package cluster
 
 import (
+	"os"
 	"runtime"
+	"syscall"
 	"testing"
 
-	"golang.org/x/sync/semaphore"
+	"github.com/purlane/custody/test/assert"
 )
 
 const (
 	// loadedCoreCount is the number of cores that one cluster under load keeps busy.
 	loadedCoreCount = 4
-	// maxParallelCount bounds the tests of one package, since all packages share the reservable ports.
-	maxParallelCount = 8
+	// maxSlotCount bounds the tests of each kind in a package, since all packages share the reservable ports.
+	maxSlotCount = 8
 )
 
+// A test holds one element of a channel while it runs.
 var (
-	machineCoreCount = int64(runtime.GOMAXPROCS(0))
-	freeCores        = semaphore.NewWeighted(machineCoreCount)
+	idleSlots   = make(chan struct{}, min(runtime.GOMAXPROCS(0), maxSlotCount))
+	loadedSlots = make(chan struct{}, min(max(runtime.GOMAXPROCS(0)/loadedCoreCount, 1), maxSlotCount))
 )
 
-// RunInParallel is t.Parallel for a test whose cluster is mostly idle. It waits for a free core.
-func RunInParallel(t *testing.T) { runOnCores(t, 1) }
+// RunInParallel is t.Parallel for a test whose cluster is mostly idle. A package runs
+// one such test for each core.
+func RunInParallel(t *testing.T) { runInSlot(t, idleSlots) }
 
-// RunInParallelUnderLoad is t.Parallel for a test whose cluster is under continuous load. With
-// fewer than eight cores, no other such test of the package runs meanwhile.
-func RunInParallelUnderLoad(t *testing.T) { runOnCores(t, loadedCoreCount) }
+// RunInParallelUnderLoad is t.Parallel for a test whose cluster is under continuous load.
+// Without the cores for two such clusters, it also waits for those of other packages.
+func RunInParallelUnderLoad(t *testing.T) {
+	runInSlot(t, loadedSlots)
+	if cap(loadedSlots) == 1 {
+		// The packages are siblings, and each runs in its own directory.
+		parentDirectory := assert.RequireValue(os.Open(".."))
+		t.Cleanup(func() { parentDirectory.Close() })
+		RequireNoError(t, syscall.Flock(int(parentDirectory.Fd()), syscall.LOCK_EX))
+	}
+}
 
-func runOnCores(t *testing.T, coreCount int64) {
+func runInSlot(t *testing.T, slots chan struct{}) {
 	t.Parallel()
-	coreCount = min(max(coreCount, machineCoreCount/maxParallelCount), machineCoreCount)
-	RequireNoError(t, freeCores.Acquire(t.Context(), coreCount))
-	t.Cleanup(func() { freeCores.Release(coreCount) })
+	slots <- struct{}{}
+	t.Cleanup(func() { <-slots })
 }
