@@ -89,9 +89,7 @@ func newCombination(name string, behaviors ...byzantine.Behavior) scenario {
 func (r *run) delayInEveryRole() {
 	r.setBehaviors(byzantine.SubmitToFollowerOnly)
 	cluster.WaitUntil(r.t, "the faulty submitter's envelopes are ordered", func() error { return r.checkEventAbove(byzantine.OrderedEnvelope, 1) })
-	earlierCount := r.sumEvents()[byzantine.Event(byzantine.SubmitToFollowerOnly)]
 	newCombination("", byzantine.SignLate, byzantine.SubmitToLeaderOnly, byzantine.ProposeLate).inject(r)
-	cluster.RequireNoError(r.t, r.checkEventAbove(byzantine.OrderedEnvelope, earlierCount+1))
 }
 
 // returnBesideObstructedTransfers lets an honest party catch up while two of its six

@@ -122,7 +122,8 @@ func (r *run) checkEffect(behavior byzantine.Behavior) error {
 	case byzantine.SendUnloggedPackages:
 		return r.checkEvents(byzantine.RefusedForgedJob, byzantine.AbortedEarlyJob, byzantine.RefilledNonce)
 	case byzantine.SubmitToLeaderOnly:
-		return r.checkEvents(byzantine.OrderedEnvelope)
+		// After a flood, the fetches from a faulty leader queue behind its false acknowledgements until those expire.
+		return r.checkEventAbove(byzantine.OrderedEnvelope, r.sumEvents()[byzantine.Event(byzantine.SubmitToFollowerOnly)]+1)
 	case byzantine.DrainPools:
 		poolCount := r.sumEvents()[byzantine.RefilledNonce] / byzantine.SubmitterPoolDepth
 		r.result.figures["drained_pools"] = int64(poolCount)
