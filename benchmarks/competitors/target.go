@@ -112,7 +112,8 @@ func (t *target) readReplies(ctx context.Context, host address, decoder *gob.Dec
 		message := &reply{}
 		err := decoder.Decode(message)
 		t.mutex.Lock()
-		if connection.isClosed = err != nil; err == nil {
+		connection.isClosed = err != nil
+		if err == nil {
 			connection.height, t.maxHeight = message.Height, max(t.maxHeight, message.Height)
 			if err := t.handleReply(message); err != nil && t.violation == nil {
 				t.violation = fmt.Errorf("wrong reply from %s: %w", host, err)

@@ -35,7 +35,8 @@ func (c *devCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		if flag.value == nil {
 			continue
 		}
-		if *flag.option = *flag.value; *flag.value < 1 {
+		*flag.option = *flag.value
+		if *flag.value < 1 {
 			return fmt.Errorf("--%s is %d, expected at least 1", flag.name, *flag.value)
 		}
 	}

@@ -134,7 +134,8 @@ func (c *monitorCommand) monitorEpoch(ctx context.Context, policy *receipt.Polic
 		if err != nil {
 			return err
 		}
-		if err = printer.PrintReport(report); len(report.Alerts) > 0 {
+		err = printer.PrintReport(report)
+		if len(report.Alerts) > 0 {
 			return errors.Join(alertError{report}, err)
 		}
 		return err

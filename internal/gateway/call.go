@@ -43,7 +43,8 @@ func (c *call) openCall() error {
 // Read reads the body within maxBodySize and the memory budget.
 func (c *call) Read(buffer []byte) (int, error) {
 	count, err := c.request.Body.Read(buffer)
-	if c.readBytes += int64(count); c.readBytes > maxBodySize {
+	c.readBytes += int64(count)
+	if c.readBytes > maxBodySize {
 		return 0, errBodyTooLarge
 	}
 	if err := c.reserveBytes(int64(count)); err != nil {

@@ -97,7 +97,8 @@ func (c *connection) endCall() {
 	t := c.table
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if c.callCount--; c.callCount == 0 && t.connections[c.conn] != nil {
+	c.callCount--
+	if c.callCount == 0 && t.connections[c.conn] != nil {
 		c.element = t.unused.PushBack(c)
 	}
 }

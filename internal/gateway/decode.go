@@ -112,7 +112,8 @@ func readRequests(decoder *jsontext.Decoder) (requests []client.Request, results
 		if len(results) == client.MaxBatchSize {
 			return nil, nil, client.Errorf(client.CodeTooLarge, "requests has more than %d elements", client.MaxBatchSize)
 		}
-		if results = append(results, client.Result{Err: problem}); problem == nil {
+		results = append(results, client.Result{Err: problem})
+		if problem == nil {
 			requests = append(requests, request)
 		}
 	}

@@ -87,7 +87,8 @@ func TestEarlierProposalCannotUndoLaterChange(t *testing.T) {
 	if !ledger.IsFrozen(0) {
 		t.Fatal("earlier proposal lifted the freeze")
 	}
-	if applyAt(t, ledger, startTime.Add(3*time.Second), UnfreezeKeys([]string{"a"})); ledger.IsFrozen(0) {
+	applyAt(t, ledger, startTime.Add(3*time.Second), UnfreezeKeys([]string{"a"}))
+	if ledger.IsFrozen(0) {
 		t.Fatal("later proposal did not lift the freeze")
 	}
 }

@@ -202,11 +202,16 @@ func checkLargestCalls(t *testing.T, running *cluster.Cluster) {
 		for i, result := range results {
 			if result.Err == nil {
 				running.CheckReceipt(t, pending[i], result.Receipt)
-			} else if unanswered, err = append(unanswered, pending[i]), result.Err; !result.Err.IsRetryable() {
-				t.Fatal(err)
+				continue
 			}
+			if !result.Err.IsRetryable() {
+				t.Fatal(result.Err)
+			}
+			unanswered = append(unanswered, pending[i])
+			err = result.Err
 		}
-		if pending = unanswered; err != nil {
+		pending = unanswered
+		if err != nil {
 			return fmt.Errorf("%d requests have no receipt: %w", len(pending), err)
 		}
 		return nil

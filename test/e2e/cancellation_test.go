@@ -63,7 +63,8 @@ func TestCancellationAndLookup(t *testing.T) {
 		var cancellation receipt.Cancellation
 		cluster.RequireNoError(t, json.Unmarshal(encoded, &cancellation))
 		cluster.RequireNoError(t, running.Verifier.VerifyCancellation(&cancellation))
-		if cancellation.RequestID = "other"; running.Verifier.VerifyCancellation(&cancellation) == nil {
+		cancellation.RequestID = "other"
+		if running.Verifier.VerifyCancellation(&cancellation) == nil {
 			t.Error("the cancellation verifies for another request ID")
 		}
 		cancelRequest(t, checker, sdk, request)

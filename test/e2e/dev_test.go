@@ -205,7 +205,8 @@ func checkServerLogs(t *testing.T, manifest *devnet.Manifest) {
 	paths := []string{manifest.Gateway.LogFile}
 	for _, party := range manifest.Parties {
 		for _, process := range party.Processes {
-			if paths = append(paths, process.LogFile); strings.HasPrefix(process.LogFile, party.DataDirectory) {
+			paths = append(paths, process.LogFile)
+			if strings.HasPrefix(process.LogFile, party.DataDirectory) {
 				t.Errorf("%s is inside data_dir", process.LogFile)
 			}
 		}

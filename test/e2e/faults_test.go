@@ -180,8 +180,8 @@ func TestNetworkFaults(t *testing.T) {
 	cluster.RunInParallel(t)
 	h := startHistory(t, devnet.Options{LinkProxies: true})
 	t.Run("LookupWithPartyThatTheSubmitterDidNotReach", func(t *testing.T) {
-		const bystander = 7
-		h.SetBlackholed(devnet.Clients, bystander, true)
+		const unreachedParty = 7
+		h.SetBlackholed(devnet.Clients, unreachedParty, true)
 		sdk := h.NewClient(t, nil)
 		original, refusal := signRequest(t, sdk, cluster.NewRequest(0))
 		if refusal != nil {
@@ -189,9 +189,9 @@ func TestNetworkFaults(t *testing.T) {
 		}
 		h.receipts = append(h.receipts, original)
 		sdk.Close()
-		h.SetBlackholed(devnet.Clients, bystander, false)
-		if message := readMessageFromParty(t, h.Cluster, bystander, original.RequestID); !bytes.Equal(message, original.Message) {
-			t.Errorf("party %d serves the message %q, expected %q", bystander, message, original.Message)
+		h.SetBlackholed(devnet.Clients, unreachedParty, false)
+		if message := readMessageFromParty(t, h.Cluster, unreachedParty, original.RequestID); !bytes.Equal(message, original.Message) {
+			t.Errorf("party %d serves the message %q, expected %q", unreachedParty, message, original.Message)
 		}
 
 		// With two others unreachable, the receipt needs this party's share of the log key.

@@ -70,7 +70,7 @@ type ceremonyRecord struct {
 func (r *run) checkCeremonies() {
 	faultyParties := r.scenario.faultyParties
 	records := make(map[uint64]*ceremonyRecord)
-	var caught, vindicated protocol.PartySet
+	var caught, cleared protocol.PartySet
 	for _, data := range r.downloadLog() {
 		if !dkg.IsCeremonyEntry(data[0]) {
 			continue
@@ -97,10 +97,10 @@ func (r *run) checkCeremonies() {
 					entry.CeremonyID, entry.Outcome.Dealers, record.excluded, missed)
 			}
 			caught |= faultyParties & (record.excluded | record.answered)
-			vindicated |= entry.Outcome.Dealers & record.answered &^ faultyParties
+			cleared |= entry.Outcome.Dealers & record.answered &^ faultyParties
 		}
 	}
-	if caught == 0 || vindicated == 0 {
-		r.t.Errorf("the log shows the cheating dealers %s and the falsely accused dealers %s, expected some of both", caught, vindicated)
+	if caught == 0 || cleared == 0 {
+		r.t.Errorf("the log shows the cheating dealers %s and the falsely accused dealers %s, expected some of both", caught, cleared)
 	}
 }

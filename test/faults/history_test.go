@@ -45,14 +45,16 @@ func (r *run) startRecording() {
 // KillParties extends that of the cluster: it begins an interval without quorum.
 func (r *run) KillParties(parties protocol.PartySet) {
 	r.Cluster.KillParties(parties)
-	if r.killed |= parties; r.killed.Count() > 2 && r.noQuorumSince.IsZero() {
+	r.killed |= parties
+	if r.killed.Count() > 2 && r.noQuorumSince.IsZero() {
 		r.noQuorumSince = time.Now()
 	}
 }
 
 // StartParties extends that of the cluster: it ends an interval without quorum.
 func (r *run) StartParties(t testing.TB, parties protocol.PartySet) {
-	if r.killed &^= parties; r.killed.Count() <= 2 && !r.noQuorumSince.IsZero() {
+	r.killed &^= parties
+	if r.killed.Count() <= 2 && !r.noQuorumSince.IsZero() {
 		r.checker.DeclareNoQuorum(r.noQuorumSince, time.Now())
 		r.noQuorumSince = time.Time{}
 	}

@@ -71,7 +71,8 @@ func (r *run) loseQuorum() {
 	})
 	r.waitForService(request)
 	delay := time.Since(caughtUpAfter)
-	if r.recordDuration("resumption", delay); r.profile.assertsLatency && delay >= promisedResumption {
+	r.recordDuration("resumption", delay)
+	if r.profile.assertsLatency && delay >= promisedResumption {
 		r.t.Errorf("the first receipt came %s after the fifth party had caught up, the promise is under %s", delay, promisedResumption)
 	}
 	r.holdFaultFor(leaders, r.profile.margin)

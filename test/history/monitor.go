@@ -58,7 +58,8 @@ func (c *Checker) pollParty(ctx context.Context, party protocol.PartyID, previou
 	if err = json.Unmarshal(body, &response); err == nil {
 		err = proof.VerifyConsistency(rfc6962.DefaultHasher, previous.size, current.size, response.Hashes, previous.root[:], current.root[:])
 	}
-	if c.addCount(ConsistencyProofs, 1); err != nil {
+	c.addCount(ConsistencyProofs, 1)
+	if err != nil {
 		c.addViolation(InvalidResponse, "%s of %s: %v", path, party, err)
 	}
 	return current
@@ -72,7 +73,8 @@ func (c *Checker) fetchCheckpoint(ctx context.Context, party protocol.PartyID) (
 	served := c.observeNote(note, "served by "+party.String())
 	c.addCount(ServedCheckpoints, 1)
 	if served.err != nil {
-		if c.addCount(InvalidCheckpoints, 1); c.config.Honest.Contains(party) {
+		c.addCount(InvalidCheckpoints, 1)
+		if c.config.Honest.Contains(party) {
 			c.addViolation(InvalidResponse, "/checkpoint of %s: %v", party, served.err)
 		}
 	}

@@ -106,7 +106,8 @@ func (c *Checker) GetReport() *Report {
 func (c *Checker) addViolation(check Check, format string, operands ...any) {
 	c.reportMutex.Lock()
 	defer c.reportMutex.Unlock()
-	if c.report.ViolationCounts[check]++; c.report.ViolationCounts[check] <= maxExampleCount {
+	c.report.ViolationCounts[check]++
+	if c.report.ViolationCounts[check] <= maxExampleCount {
 		c.report.Examples = append(c.report.Examples, Violation{check, fmt.Sprintf(format, operands...)})
 	}
 }

@@ -153,7 +153,8 @@ func forwardFrames(from, to *transport.Conn, observe func(frame []byte)) {
 		if err != nil {
 			return
 		}
-		if observe(frame); to.SendFrameWait(frame) != nil {
+		observe(frame)
+		if to.SendFrameWait(frame) != nil {
 			return
 		}
 	}

@@ -53,7 +53,8 @@ func extendTree(store *storage.Store, size uint64) error {
 		if err := store.AppendEntries(0, 0, batch); err != nil {
 			return err
 		}
-		if index += uint64(len(batch)); index%entriesPerSnapshot == 0 || index == size {
+		index += uint64(len(batch))
+		if index%entriesPerSnapshot == 0 || index == size {
 			store.SaveSnapshot(0, nil)
 			fmt.Printf("%d entries after %v\n", index, time.Since(start).Round(time.Second))
 		}

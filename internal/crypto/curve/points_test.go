@@ -40,7 +40,8 @@ func requireEqualPoints(t *testing.T, operation string, actual []Point, getExpec
 	t.Helper()
 	var converted edwards25519.Point
 	for i := range actual {
-		if actual[i].storePoint(&converted); converted.Equal(getExpected(i)) != 1 {
+		actual[i].storePoint(&converted)
+		if converted.Equal(getExpected(i)) != 1 {
 			t.Fatalf("%s: result %d of %d differs from the library's", operation, i, len(actual))
 		}
 	}

@@ -12,7 +12,8 @@ func TestSecretsAreDistinctIfRandomSourceRepeats(t *testing.T) {
 		InitializeState(&state, []byte("long-term secret"))
 		for secretIndex := range 10 {
 			cryptotest.SetGlobalRandom(t, 1)
-			if DrawSecret(&state, &secret); seen[secret] || secret == state {
+			DrawSecret(&state, &secret)
+			if seen[secret] || secret == state {
 				t.Fatalf("secret %d of state %d is repeated", secretIndex, stateIndex)
 			}
 			seen[secret] = true
@@ -23,7 +24,8 @@ func TestSecretsAreDistinctIfRandomSourceRepeats(t *testing.T) {
 func TestCopiedStateGivesDistinctSecrets(t *testing.T) {
 	var first, second [32]byte
 	DrawSecret(&[32]byte{1}, &first)
-	if DrawSecret(&[32]byte{1}, &second); first == second {
+	DrawSecret(&[32]byte{1}, &second)
+	if first == second {
 		t.Error("the secret does not depend on crypto/rand")
 	}
 }

@@ -66,7 +66,8 @@ func (h *histogram) computePercentile(percent int64) Latency {
 	}
 	// The last bucket has no upper bound.
 	for bucket, count := range h.counts[:bucketCount-1] {
-		if rank -= int64(count); rank <= 0 {
+		rank -= int64(count)
+		if rank <= 0 {
 			return Latency(math.Ceil(float64(firstBucketBound) * math.Pow(bucketGrowth, float64(bucket))))
 		}
 	}

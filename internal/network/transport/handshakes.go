@@ -60,7 +60,8 @@ func (t *handshakeTable) removeConnection(conn net.Conn) {
 
 func (t *handshakeTable) removeIndex(index int) {
 	source := t.pending[index].source
-	if t.counts[source]--; t.counts[source] == 0 {
+	t.counts[source]--
+	if t.counts[source] == 0 {
 		delete(t.counts, source)
 	}
 	t.pending = slices.Delete(t.pending, index, index+1)

@@ -62,7 +62,8 @@ func SubmitAndGetIndex(ctx context.Context, membership *protocol.Membership, pro
 	for {
 		follower, epochCtx := epochs.NewFollower(ctx, identity, membership)
 		index, err := submitInEpoch(epochCtx, follower.Identity, membership, source)
-		if membership = follower.Stop(); err == nil || !epochs.HasEnded(epochCtx) {
+		membership = follower.Stop()
+		if err == nil || !epochs.HasEnded(epochCtx) {
 			return index, err
 		}
 	}

@@ -37,7 +37,8 @@ func (b *Budget) ReleaseBytes(account string, byteCount int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.freeBytes += byteCount
-	if b.usedBytes[account] -= byteCount; b.usedBytes[account] == 0 {
+	b.usedBytes[account] -= byteCount
+	if b.usedBytes[account] == 0 {
 		delete(b.usedBytes, account)
 	}
 }

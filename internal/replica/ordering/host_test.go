@@ -117,7 +117,8 @@ func (c *cluster) startParties() {
 	for id := protocol.PartyID(1); id <= protocol.Quorum; id++ {
 		host := c.startParty(id)
 		for _, peer := range host.listPeers() {
-			if (ConsensusHandler{host}).HandleConnection(peer, peer <= protocol.Quorum); peer <= protocol.Quorum {
+			(ConsensusHandler{host}).HandleConnection(peer, peer <= protocol.Quorum)
+			if peer <= protocol.Quorum {
 				host.SetLaneConnected(peer, true)
 				EnvelopeHandler{host}.HandleConnection(peer, true)
 			}
@@ -170,7 +171,8 @@ func (c *cluster) startParty(id protocol.PartyID) *Host {
 func (c *cluster) waitUntilApplied(envelope *protocol.Envelope) {
 	for id := protocol.PartyID(1); id <= protocol.Quorum; id++ {
 		for !c.parties[id].host.Load().config.Machine.WasApplied(envelope.Digest) {
-			if time.Sleep(5 * time.Millisecond); uint64(time.Now().UnixMilli()) > envelope.NotAfterMS {
+			time.Sleep(5 * time.Millisecond)
+			if uint64(time.Now().UnixMilli()) > envelope.NotAfterMS {
 				c.t.Fatalf("envelope expired before %s applied it", id)
 			}
 		}
@@ -220,7 +222,8 @@ func TestQuotaCoversTheMemoryOfAPreparedEnvelope(t *testing.T) {
 			c.checkNoError(c.parties[1].host.Load().Submit(assert.RequireValue(protocol.ParseEnvelope([]byte(string(data))))))
 			chargedBytes += len(data) + mempool.EnvelopeOverhead + requestCount*mempool.RequestOverhead
 		}
-		if heapBytes += readHeap(); heapBytes > chargedBytes {
+		heapBytes += readHeap()
+		if heapBytes > chargedBytes {
 			t.Errorf("envelopes of %d requests use %d bytes and are charged %d", requestCount, heapBytes, chargedBytes)
 		}
 	}
@@ -232,7 +235,8 @@ func TestQuotaCoversTheMemoryOfAPreparedEnvelope(t *testing.T) {
 	proposal := wrapProposal(governance.GrantKeys("backend", keyIDs))
 	heapBytes := -readHeap()
 	c.checkNoError(c.parties[1].host.Load().Submit(proposal))
-	if heapBytes += readHeap(); heapBytes > 8*governance.MaxOperationKeys {
+	heapBytes += readHeap()
+	if heapBytes > 8*governance.MaxOperationKeys {
 		t.Errorf("a proposal of %d bytes uses %d", len(proposal.Bytes), heapBytes)
 	}
 }

@@ -22,7 +22,8 @@ func TestSharesOfDifferentEpochsDoNotCombine(t *testing.T) {
 	n, old := newReadyNode(t), newSignerSet(identities)
 	keys, proposalIndex := n.listGroupKeys(), n.store.GetSize()
 	next := n.proposeRefresh()
-	if n.runSigners(slices.Concat(old, next[:6])); n.getEpoch() != 0 {
+	n.runSigners(slices.Concat(old, next[:6]))
+	if n.getEpoch() != 0 {
 		t.Fatal("the epoch changed with six acknowledgements")
 	}
 	n.checkShares(old)
@@ -55,7 +56,8 @@ func TestCheatingDealersAreNamed(t *testing.T) {
 	for _, entry := range n.listDecisions(dkg.TypeExclusion) {
 		named = append(named, entry.Exclusion.Dealer)
 	}
-	if slices.Sort(named); !slices.Equal(named, []protocol.PartyID{2, 2, 5, 5}) {
+	slices.Sort(named)
+	if !slices.Equal(named, []protocol.PartyID{2, 2, 5, 5}) {
 		t.Errorf("exclusions name %v, expected party-2 and party-5 in both ceremonies", named)
 	}
 }
@@ -133,7 +135,8 @@ func (n *node) simulateRefresh(random *rand.Rand, old signerSet) signerSet {
 				} else if m.Type == dkg.TypeComplaint && !slices.Contains(faultyDealers, int(m.Subject-1)) || m.Type == dkg.TypeAnswer && !slices.Contains(faultyRecipients, int(m.Subject-1)) {
 					n.t.Fatalf("%s sends a %s with the honest subject %s", m.Sender, m.Type, m.Subject)
 				}
-				if sent = append(sent, body); random.IntN(5) > 0 {
+				sent = append(sent, body)
+				if random.IntN(5) > 0 {
 					n.applyMessage(body)
 				}
 			}
@@ -144,7 +147,8 @@ func (n *node) simulateRefresh(random *rand.Rand, old signerSet) signerSet {
 		running = append(running, old[index])
 	}
 	for deadlineMS := n.timestampMS + 1_000_000; n.getEpoch() == epoch; n.timestampMS += 5_000 {
-		if n.applyEnvelopes(); n.timestampMS > deadlineMS {
+		n.applyEnvelopes()
+		if n.timestampMS > deadlineMS {
 			n.t.Fatalf("the refresh does not end: %+v", n.ListCeremonies())
 		}
 		n.runSigners(running)

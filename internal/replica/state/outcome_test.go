@@ -64,7 +64,8 @@ func TestRevokedSubmitterIsRefusedWithoutOrdering(t *testing.T) {
 	}
 
 	n.timestampMS = logged.Envelope.NotAfterMS
-	if n.applyEnvelopes(); n.FindOutcome(logged) != nil {
+	n.applyEnvelopes()
+	if n.FindOutcome(logged) != nil {
 		t.Error("an applied envelope is reported as refused once it has expired")
 	}
 }

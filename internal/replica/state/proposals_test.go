@@ -23,7 +23,8 @@ func TestUnauthenticatedBodyIsNotAdmittedAndHasNoEffect(t *testing.T) {
 		if n.Admit(n.prepareEnvelope(envelope)) == nil {
 			t.Errorf("%s: envelope was admitted", name)
 		}
-		if n.applyEnvelopes(envelope); n.store.GetSize() != size {
+		n.applyEnvelopes(envelope)
+		if n.store.GetSize() != size {
 			t.Fatalf("%s: envelope was logged", name)
 		}
 	}

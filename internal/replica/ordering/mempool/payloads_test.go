@@ -32,7 +32,8 @@ func TestCapFollowsTheRateThatFivePartiesReceive(t *testing.T) {
 		if tick > 20 && !hasEnvelope(pipeline[len(pipeline)-1], envelope) {
 			t.Fatalf("envelope %d waited for acknowledgements", tick)
 		}
-		if c.advanceTime(envelopeInterval); len(pipeline) > 5 {
+		c.advanceTime(envelopeInterval)
+		if len(pipeline) > 5 {
 			c.finalizeBlock(pipeline[0])
 			pipeline = pipeline[1:]
 		}
