@@ -149,8 +149,7 @@ func serveAPI(ctx context.Context, listener net.Listener, tlsConfig *tls.Config,
 func serveTLS(server *http.Server, listener net.Listener) error {
 	// For each frame, the default scheduler visits every open stream. This one visits those with output.
 	//nolint:staticcheck // The pinned toolchain has no other way to select it.
-	options := &http2.Server{NewWriteScheduler: http2.NewRandomWriteScheduler}
-	if err := http2.ConfigureServer(server, options); err != nil {
+	if err := http2.ConfigureServer(server, &http2.Server{NewWriteScheduler: http2.NewRandomWriteScheduler}); err != nil {
 		return err
 	}
 	return server.ServeTLS(backlogListener{listener}, "", "")

@@ -13,6 +13,7 @@ import (
 )
 
 func TestLookupNeedsOnePartyWithTheMessage(t *testing.T) {
+	cluster.RunInParallel(t)
 	const holder protocol.PartyID = 7
 	options := devnet.Options{KeyCount: 1, Directory: t.TempDir(), BasePort: cluster.ReservePorts(t)}
 	running := cluster.Start(t, options)
@@ -21,7 +22,7 @@ func TestLookupNeedsOnePartyWithTheMessage(t *testing.T) {
 	if refusal != nil {
 		t.Fatal(refusal)
 	}
-	running.Stop()
+	cluster.RequireNoError(t, running.Stop())
 	cluster.RequireNoError(t, largelog.ArchiveMessages(t.Context(), options.Directory, protocol.AllParties.Without(holder)))
 	running = cluster.Start(t, options)
 	running.WaitForParties(t, protocol.AllParties)
