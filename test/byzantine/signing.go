@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/purlane/custody/internal/crypto/curve"
@@ -43,7 +44,8 @@ func (p *Proxy) rewriteSignerResponse(l *link, response *wire.ClientResponse) bo
 type signingLink struct {
 	*Proxy
 	*link
-	ledger jobLedger
+	ledger     jobLedger
+	isDraining atomic.Bool
 }
 
 func (s *signingLink) rewriteRequest(request *wire.ClientRequest) bool {
@@ -57,6 +59,9 @@ func (s *signingLink) rewriteRequest(request *wire.ClientRequest) bool {
 	case s.recordAction(RequestUnlogged):
 		s.ledger.addForgedSession(job.SessionId)
 		s.forgeCheckpoint(job.Checkpoint, job.SessionId%2 == 0)
+	case s.isEnabled(DrainPools) && !s.isDraining.Load():
+		// The pool's next announcement can be many seconds away, while a new connection gets one at once.
+		s.outer.Close()
 	}
 	return true
 }
@@ -67,6 +72,7 @@ func (s *signingLink) observeResponse(response *wire.ClientResponse) bool {
 	}
 	// The replica's own jobs then overdraw the pool, so it also reconnects without pause.
 	if announced := response.GetCommitments(); announced != nil && s.recordAction(DrainPools) {
+		s.isDraining.Store(true)
 		for offset := range uint64(len(announced.Commitments) / frost.CommitmentSize) {
 			s.outer.Send(newJobRequest(&wire.Job{Kind: wire.Job_KIND_CHECKPOINT, PoolId: announced.PoolId, FirstSequence: announced.FirstSequence + offset}))
 		}
