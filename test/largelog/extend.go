@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -259,10 +260,29 @@ func (e *extender) applyBlocks(stored <-chan *pendingBlock) error {
 		}
 		wait.SendSignal(appended)
 		e.store.SaveSnapshotIfDue(next.block.Height, e.machine.MarshalSnapshot)
+		if next.block.Height%storage.SnapshotBlockInterval == 0 {
+			if err := e.waitForSnapshot(next.block.Height); err != nil {
+				return err
+			}
+		}
 		reports.Do(func() {
 			e.Logger.Info("extending the log", "height", next.block.Height, "tree_size", e.store.GetSize())
 		})
 	}
 	_, err := e.store.SyncBlocks()
 	return err
+}
+
+// waitForSnapshot keeps the next snapshot from replacing that of height before it is written.
+// The oldest retained snapshot, which limits archiving, would then depend on the disk's speed.
+func (e *extender) waitForSnapshot(height uint64) error {
+	isAtHeight := func(info storage.SnapshotInfo) bool { return info.Height == height }
+	for !slices.ContainsFunc(e.store.ListSnapshots(), isAtHeight) {
+		select {
+		case <-e.store.GetFailed():
+			return e.store.Err()
+		case <-time.After(time.Millisecond):
+		}
+	}
+	return nil
 }
