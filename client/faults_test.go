@@ -301,3 +301,53 @@ func TestMissingQuorumNamesTheParties(t *testing.T) {
 		t.Fatalf("got detail %q and %d envelopes, expected the missing parties and none", err.Detail, c.countEnvelopes())
 	}
 }
+
+// A salt without a message opens nothing, so the SDK cannot verify it.
+func TestFalseSaltWithoutAMessageIsNoConflict(t *testing.T) {
+	for name, archivers := range map[string]protocol.PartySet{"stored": 0, "archived": protocol.AllParties} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t)
+			logged := newRequest("a")
+			c.requireReceipt(logged, c.signRequest(logged))
+			c.setBehavior(archivers, rewriteProofs(func(result *wire.JobResult) { clear(result.Messages) }))
+			var falseCount atomic.Int32
+			c.setBehavior(firstTwo, rewriteProofs(func(result *wire.JobResult) {
+				if len(result.Messages) > 0 {
+					clear(result.Messages)
+					clear(result.Entries.Salts)
+					falseCount.Add(1)
+				}
+			}))
+			for falseCount.Load() < 6 {
+				result, err := c.client.CancelRequest(t.Context(), logged)
+				c.requireReceipt(logged, Result{result.Receipt, AsError(err)})
+			}
+			_, err := c.client.CancelRequest(t.Context(), Request{"a", testKeyID, []byte("pay another account")})
+			requireCode(t, AsError(err), CodeRequestIDConflict)
+		})
+	}
+}
+
+func TestTwoPartiesCannotDeclareAMessageArchived(t *testing.T) {
+	c := startCluster(t)
+	logged := newRequest("a")
+	c.requireReceipt(logged, c.signRequest(logged))
+	// The honest parties answer only after the timeout of the search for a message.
+	resumed := make(chan struct{})
+	startDelay := sync.OnceFunc(func() { time.AfterFunc(1500*time.Millisecond, func() { close(resumed) }) })
+	c.setBehavior(protocol.AllParties, rewriteProofs(func(*wire.JobResult) {
+		startDelay()
+		<-resumed
+	}))
+	c.setBehavior(firstTwo, rewriteProofs(func(result *wire.JobResult) { clear(result.Messages) }))
+	results := make([]Result, 14)
+	var calls sync.WaitGroup
+	for i := range results {
+		calls.Go(func() { results[i] = c.fetchReceipt("a") })
+		time.Sleep(10 * time.Millisecond)
+	}
+	calls.Wait()
+	for _, result := range results {
+		c.requireReceipt(logged, result)
+	}
+}

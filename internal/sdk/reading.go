@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync"
@@ -12,7 +13,7 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
-// messageSearchTimeout bounds the wait for a message that the first party lacked.
+// messageSearchTimeout bounds the wait for a message from the last two parties, if five lack it.
 const messageSearchTimeout = time.Second
 
 // loggedRequest is the verified entry that owns the request ID of a position.
@@ -20,10 +21,24 @@ type loggedRequest struct {
 	position uint32
 	index    uint64
 	entry    receipt.RequestEntry
-	// isExpected means that the entry has the key and message that the caller expects.
-	isExpected bool
-	// message is empty while neither the caller nor a party has supplied it.
+	// message opens the entry's commitment, or is empty.
 	message []byte
+}
+
+// recordMessage takes the message of entry i of proven, or else expectedMessage if that
+// opens the commitment. A salt that opens nothing is unverified, and disproves no message.
+func (l *loggedRequest) recordMessage(proven *evidence, i int, expectedMessage []byte) {
+	switch {
+	case len(proven.messages[i]) > 0:
+		l.message = proven.messages[i]
+	case len(expectedMessage) > 0 && l.entry.Commitment == receipt.ComputeCommitment(proven.GetSalt(i), expectedMessage):
+		l.message = expectedMessage
+	}
+}
+
+// conflictsWith reports whether the entry lacks the key or message that request expects.
+func (l *loggedRequest) conflictsWith(request *Request) bool {
+	return request.KeyID != "" && request.KeyID != string(l.entry.KeyID) || len(request.Message) > 0 && !bytes.Equal(request.Message, l.message)
 }
 
 // readPositions resolves the positions of a lookup or cancellation that have an entry.
@@ -51,12 +66,8 @@ func (s *submission) resolveOwners(positions []uint32) {
 			cancellations = append(cancellations, &receipt.Cancellation{RequestID: request.RequestID, Entry: proven.Entries[i], Proof: proven.getProof(i)})
 			continue
 		}
-		logged := loggedRequest{position: position, index: proven.Indexes[i], entry: entry, message: proven.messages[i]}
-		hasMessage := len(request.Message) > 0 && entry.Commitment == receipt.ComputeCommitment(proven.GetSalt(i), request.Message)
-		logged.isExpected = (hasMessage || len(request.Message) == 0) && (request.KeyID == "" || request.KeyID == string(entry.KeyID))
-		if hasMessage {
-			logged.message = request.Message
-		}
+		logged := loggedRequest{position: position, index: proven.Indexes[i], entry: entry}
+		logged.recordMessage(proven, i, request.Message)
 		if len(logged.message) > 0 {
 			complete = append(complete, logged)
 		} else {
@@ -66,7 +77,7 @@ func (s *submission) resolveOwners(positions []uint32) {
 	s.workers.Go(func() { s.resolveLogged(complete) })
 	if len(incomplete) > 0 {
 		s.workers.Go(func() {
-			s.searchMessages(incomplete, s.epoch.connections.getResponsive()&^source)
+			s.searchMessages(incomplete, source)
 			s.resolveLogged(incomplete)
 		})
 	}
@@ -81,35 +92,46 @@ func (s *submission) resolveOwners(positions []uint32) {
 	}
 }
 
-// searchMessages asks all of sources at once for the messages of requests, until it
-// has them all or messageSearchTimeout has passed.
-func (s *submission) searchMessages(requests []loggedRequest, sources protocol.PartySet) {
-	ctx, cancel := context.WithTimeout(s.ctx, messageSearchTimeout)
+// searchMessages asks all parties outside answered for the messages of requests. It
+// returns without one only if the submission ends, or after five parties have answered:
+// three honest ones then lack it, and have sent the true salt.
+func (s *submission) searchMessages(requests []loggedRequest, answered protocol.PartySet) {
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
 	positions := make([]uint32, len(requests))
 	for i := range requests {
 		positions[i] = requests[i].position
 	}
-	var mutex sync.Mutex // guards requests
-	var readers sync.WaitGroup
-	defer readers.Wait()
-	for _, source := range sources.ListMembers() {
+	type answer struct {
+		proven *evidence
+		source protocol.PartySet
+	}
+	answers := make(chan answer, protocol.PartyCount)
+	for _, id := range (protocol.AllParties &^ answered).ListMembers() {
 		readers.Go(func() {
-			proven, _ := s.runReadingTask(ctx, positions, protocol.NewPartySet(source))
-			if proven == nil {
-				return
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			for i, message := range proven.messages {
-				if len(message) > 0 {
-					requests[i].message = message
-				}
-			}
-			if !slices.ContainsFunc(requests, func(logged loggedRequest) bool { return len(logged.message) == 0 }) {
-				cancel()
+			if proven, source := s.runReadingTask(ctx, positions, protocol.NewPartySet(id)); proven != nil {
+				answers <- answer{proven, source}
 			}
 		})
+	}
+	awaited, timeout := s.epoch.connections.getResponsive(), time.After(messageSearchTimeout)
+	for answered.Count() < protocol.Quorum || awaited&^answered != 0 {
+		select {
+		case received := <-answers:
+			answered |= received.source
+			for i, position := range positions {
+				requests[i].recordMessage(received.proven, i, s.items[position].Message)
+			}
+			if !slices.ContainsFunc(requests, func(logged loggedRequest) bool { return len(logged.message) == 0 }) {
+				return
+			}
+		case <-timeout:
+			awaited = 0
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 
@@ -118,14 +140,14 @@ func (s *submission) resolveLogged(requests []loggedRequest) {
 	var signed, failed []uint32
 	var causes []error
 	for _, logged := range requests {
+		request := &s.items[logged.position].Request
 		switch {
-		case !logged.isExpected:
+		case logged.conflictsWith(request):
 			conflict := &ConflictError{Index: logged.index, SubmitterID: string(logged.entry.SubmitterID), KeyID: string(logged.entry.KeyID), Message: logged.message}
 			failed, causes = append(failed, logged.position), append(causes, conflict)
 		case len(logged.message) == 0:
 			failed, causes = append(failed, logged.position), append(causes, ErrArchived)
 		default:
-			request := &s.items[logged.position].Request
 			request.KeyID, request.Message = string(logged.entry.KeyID), logged.message
 			signed = append(signed, logged.position)
 		}
