@@ -302,25 +302,59 @@ func TestMissingQuorumNamesTheParties(t *testing.T) {
 	}
 }
 
+// callWhileLiarsAnswerFirst lets the first two parties apply falsify to their read
+// results, and holds the others' until delay after the first of those. It repeats
+// makeCall until then, so a liar is the first source of at least one call.
+func (c *fakeCluster) callWhileLiarsAnswerFirst(delay time.Duration, falsify, modifyHonest func(*wire.JobResult), makeCall func() Result) (results []Result) {
+	falsified, resumed := make(chan struct{}), make(chan struct{})
+	startDelay := sync.OnceFunc(func() {
+		close(falsified)
+		time.AfterFunc(delay, func() { close(resumed) })
+	})
+	c.setBehavior(protocol.AllParties, rewriteProofs(func(result *wire.JobResult) {
+		<-resumed
+		modifyHonest(result)
+	}))
+	c.setBehavior(firstTwo, rewriteProofs(func(result *wire.JobResult) {
+		if len(result.Messages) > 0 {
+			falsify(result)
+			startDelay()
+		}
+	}))
+	finished := make(chan Result)
+	for callCount := 1; ; callCount++ {
+		go func() { finished <- makeCall() }()
+		select {
+		case <-time.After(10 * time.Millisecond):
+		case <-falsified:
+			for range callCount {
+				results = append(results, <-finished)
+			}
+			return results
+		}
+	}
+}
+
+func omitMessages(result *wire.JobResult) { clear(result.Messages) }
+
+func keepResult(*wire.JobResult) {}
+
 // A salt without a message opens nothing, so the SDK cannot verify it.
 func TestFalseSaltWithoutAMessageIsNoConflict(t *testing.T) {
-	for name, archivers := range map[string]protocol.PartySet{"stored": 0, "archived": protocol.AllParties} {
+	falsifySalts := func(result *wire.JobResult) {
+		omitMessages(result)
+		clear(result.Entries.Salts)
+	}
+	for name, modifyHonest := range map[string]func(*wire.JobResult){"stored": keepResult, "archived": omitMessages} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
 			logged := newRequest("a")
 			c.requireReceipt(logged, c.signRequest(logged))
-			c.setBehavior(archivers, rewriteProofs(func(result *wire.JobResult) { clear(result.Messages) }))
-			var falseCount atomic.Int32
-			c.setBehavior(firstTwo, rewriteProofs(func(result *wire.JobResult) {
-				if len(result.Messages) > 0 {
-					clear(result.Messages)
-					clear(result.Entries.Salts)
-					falseCount.Add(1)
-				}
-			}))
-			for falseCount.Load() < 6 {
-				result, err := c.client.CancelRequest(t.Context(), logged)
-				c.requireReceipt(logged, Result{result.Receipt, AsError(err)})
+			for _, result := range c.callWhileLiarsAnswerFirst(100*time.Millisecond, falsifySalts, modifyHonest, func() Result {
+				outcome, err := c.client.CancelRequest(t.Context(), logged)
+				return Result{outcome.Receipt, AsError(err)}
+			}) {
+				c.requireReceipt(logged, result)
 			}
 			_, err := c.client.CancelRequest(t.Context(), Request{"a", testKeyID, []byte("pay another account")})
 			requireCode(t, AsError(err), CodeRequestIDConflict)
@@ -329,25 +363,11 @@ func TestFalseSaltWithoutAMessageIsNoConflict(t *testing.T) {
 }
 
 func TestTwoPartiesCannotDeclareAMessageArchived(t *testing.T) {
+	const delay = 1500 * time.Millisecond // It exceeds the timeout of the search for a message.
 	c := startCluster(t)
 	logged := newRequest("a")
 	c.requireReceipt(logged, c.signRequest(logged))
-	// The honest parties answer only after the timeout of the search for a message.
-	resumed := make(chan struct{})
-	startDelay := sync.OnceFunc(func() { time.AfterFunc(1500*time.Millisecond, func() { close(resumed) }) })
-	c.setBehavior(protocol.AllParties, rewriteProofs(func(*wire.JobResult) {
-		startDelay()
-		<-resumed
-	}))
-	c.setBehavior(firstTwo, rewriteProofs(func(result *wire.JobResult) { clear(result.Messages) }))
-	results := make([]Result, 14)
-	var calls sync.WaitGroup
-	for i := range results {
-		calls.Go(func() { results[i] = c.fetchReceipt("a") })
-		time.Sleep(10 * time.Millisecond)
-	}
-	calls.Wait()
-	for _, result := range results {
+	for _, result := range c.callWhileLiarsAnswerFirst(delay, omitMessages, keepResult, func() Result { return c.fetchReceipt("a") }) {
 		c.requireReceipt(logged, result)
 	}
 }

@@ -79,6 +79,8 @@ type waitQueue struct {
 	growingSince time.Time
 	// overloadedAt is the time of the latest refusal for overload.
 	overloadedAt time.Time
+	// hasExpiredCall is set from the expiry of a call until the queue is empty.
+	hasExpiredCall bool
 }
 
 // admission bounds the work in flight to a window, and queues the other calls.
@@ -87,7 +89,8 @@ type waitQueue struct {
 // drain the backlog afterwards: its calls wait for as long as their callers do, and
 // the oldest goes first. Under overload calls arrive faster than the cluster can answer.
 // Then the newest goes first, so that admitted calls have hardly waited, and if the
-// growth persists, the others are refused.
+// growth persists, the others are refused. The newest also goes first after a stall in
+// which calls have expired: draining that backlog in order would make all new calls late.
 //
 // It reads no clock, and is not safe for concurrent use.
 type admission struct {
@@ -165,7 +168,7 @@ func (a *admission) withdrawCall(removed *call) {
 	queue.load = queue.load.subtractLoad(removed.load)
 	queue.excess = min(queue.excess, queue.load.getCost())
 	if queue.waiters.Len() == 0 {
-		queue.growingSince = time.Time{}
+		queue.growingSince, queue.hasExpiredCall = time.Time{}, false
 	}
 }
 
@@ -213,7 +216,7 @@ func (a *admission) listWaiting() (calls []*call) {
 func (a *admission) admitWaiters(now time.Time, queue *waitQueue) {
 	for queue.waiters.Len() > 0 {
 		next := queue.getOldest()
-		if !queue.growingSince.IsZero() {
+		if !queue.growingSince.IsZero() || queue.hasExpiredCall {
 			next = queue.waiters.Back().Value.(*call)
 		}
 		if !a.hasRoom(now, next) {
@@ -237,6 +240,7 @@ func (a *admission) refuseWaiters(now time.Time, queue *waitQueue) {
 			}
 			a.recordVerdict(oldest, verdictOverloaded)
 		case age > a.maxWait:
+			queue.hasExpiredCall = true
 			a.recordVerdict(oldest, verdictExpired)
 		case queue.waiters.Len() > 1 && queue.load.exceedsLimit(maxWaitingLoad):
 			a.recordVerdict(oldest, verdictOverloaded)

@@ -13,8 +13,10 @@ type queueModel struct {
 	admission admission
 	now       time.Time
 	// baseLatency is the latency of a call that meets no queue.
-	baseLatency   time.Duration
-	running       []*call
+	baseLatency time.Duration
+	running     []*call
+	// The results leave out the calls that arrived before countedFrom.
+	countedFrom   time.Time
 	latencies     [priorityCount][]time.Duration
 	refusalCounts [priorityCount]int
 }
@@ -38,13 +40,16 @@ func (m *queueModel) runLoad(duration time.Duration, writeRate, readRate, capaci
 		}
 		for served := 0; served < capacity && len(m.running) > 0 && m.now.Sub(m.running[0].ticket.admittedAt) >= m.baseLatency; served++ {
 			answered, rank := m.running[0], m.running[0].getPriority()
-			m.running, m.latencies[rank] = m.running[1:], append(m.latencies[rank], m.now.Sub(answered.arrivedAt))
+			m.running = m.running[1:]
+			if !answered.arrivedAt.Before(m.countedFrom) {
+				m.latencies[rank] = append(m.latencies[rank], m.now.Sub(answered.arrivedAt))
+			}
 			m.admission.releaseLoad(m.now, callLoad, &answered.ticket)
 		}
 		for _, decided := range m.admission.decideCalls(m.now) {
 			if decided.verdict == verdictAdmitted {
 				m.running = append(m.running, decided)
-			} else {
+			} else if !decided.arrivedAt.Before(m.countedFrom) {
 				m.refusalCounts[decided.getPriority()]++
 			}
 		}
@@ -110,6 +115,20 @@ func TestLongStallDelaysCallsOnlyByItsDuration(t *testing.T) {
 	}
 }
 
+// The backlog of an outage takes 20 s to drain at this capacity.
+func TestBacklogOfAnOutageDelaysNoLaterCall(t *testing.T) {
+	m := newQueueModel()
+	m.runLoad(8*time.Second, 12, 0, 0)
+	m.runLoad(time.Second, 12, 0, 16)
+	m.countedFrom = m.now
+	m.clearResults()
+	m.runLoad(5*time.Second, 12, 0, 16)
+	m.runLoad(10*time.Second, 0, 0, 16) // The calls that still wait count towards the p99.
+	if count, p99 := m.refusalCounts[priorityWrite], m.getWriteP99(); count != 0 || p99 > time.Second {
+		t.Errorf("got %d refusals and a p99 of %v, expected none and at most 1s", count, p99)
+	}
+}
+
 func TestOutageLeavesNoBacklogOfCallersThatLeft(t *testing.T) {
 	m := newQueueModel()
 	m.admission.maxWait = 2 * time.Second
@@ -128,8 +147,8 @@ func TestOverloadAfterAStallIsStillBounded(t *testing.T) {
 	m.runLoad(2*time.Second, 32, 0, 16)
 	m.clearResults()
 	m.runLoad(5*time.Second, 32, 0, 16)
-	if goodput, p99 := len(m.latencies[priorityWrite]), m.getWriteP99(); goodput < 450*16 || p99 >= 2*time.Second {
-		t.Errorf("got %d/s with a p99 of %v, expected 90%% of the capacity within 2s", 2*goodput, p99)
+	if goodput, p99 := len(m.latencies[priorityWrite]), m.getWriteP99(); goodput < 450*16 || p99 > time.Second {
+		t.Errorf("got %d/s with a p99 of %v, expected 90%% of the capacity within 1s", 2*goodput, p99)
 	}
 }
 
@@ -148,8 +167,8 @@ func TestBurstDoesNotLeaveTheWindowTooLarge(t *testing.T) {
 	m.runLoad(5*time.Second, 14, 0, 12)
 	m.clearResults()
 	m.runLoad(10*time.Second, 14, 0, 12)
-	if p99 := m.getWriteP99(); p99 >= 2*time.Second {
-		t.Errorf("got a p99 of %v, expected under 2s", p99)
+	if p99 := m.getWriteP99(); p99 > time.Second {
+		t.Errorf("got a p99 of %v, expected at most 1s", p99)
 	}
 }
 
@@ -188,8 +207,8 @@ func TestOverloadKeepsGoodputAndLatencyAtAnyBaseLatency(t *testing.T) {
 		m.runLoad(20*time.Second, 16, 0, 8)
 		m.clearResults()
 		m.runLoad(60*time.Second, 16, 0, 8)
-		if goodput, p99 := len(m.latencies[priorityWrite])/6, m.getWriteP99(); goodput < 7200 || p99 > max(time.Second, 4*latency) {
-			t.Errorf("a base latency of %v gave %d/s with a p99 of %v, expected 7,200/s within 1s or four times that", latency, goodput, p99)
+		if goodput, p99 := len(m.latencies[priorityWrite])/6, m.getWriteP99(); goodput < 7200 || p99 > max(time.Second, 3*latency) {
+			t.Errorf("a base latency of %v gave %d/s with a p99 of %v, expected 7,200/s within 1s or three times that", latency, goodput, p99)
 		}
 	}
 }
