@@ -91,7 +91,7 @@ func (s *Service) WaitForSnapshot(ctx context.Context, store *storage.Store, isB
 	for _, peer := range protocol.AllParties.ListMembers() {
 		go func() {
 			for err := ctx.Err(); err == nil; err = wait.SleepFor(ctx, offerPollInterval) {
-				if !isBehind() {
+				if s.waitForConnection(ctx, peer) != nil || !isBehind() {
 					continue
 				}
 				if snapshot := s.pollSnapshots(ctx, store, peer, &tally); snapshot != nil {
@@ -106,6 +106,24 @@ func (s *Service) WaitForSnapshot(ctx context.Context, store *storage.Store, isB
 		return snapshot
 	case <-ctx.Done():
 		return nil
+	}
+}
+
+// waitForConnection lets the first poll follow the handshake at once. One that failed for
+// lack of a connection would leave a new replica replaying blocks until the next.
+func (s *Service) waitForConnection(ctx context.Context, peer protocol.PartyID) error {
+	for {
+		s.mutex.Lock()
+		conn, connected := s.peers[peer].conn, s.connected
+		s.mutex.Unlock()
+		if conn != nil {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-connected:
+		}
 	}
 }
 

@@ -2,9 +2,11 @@ package transfer
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
@@ -107,4 +109,13 @@ func TestDelayedSnapshotIsDiscardedAfterCatchUp(t *testing.T) {
 	if fetched := client.pollSnapshots(t.Context(), store, 1, &tally); fetched != nil {
 		t.Fatalf("the snapshot of height %d is returned at store height %d, expected none", offer.Height, store.GetHeight())
 	}
+}
+
+func TestOffersAreNotPolledWithoutConnection(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	New(discardLogger, nil).WaitForSnapshot(ctx, nil, func() bool {
+		t.Error("a poll began before any connection, so the next is a whole offerPollInterval later")
+		return false
+	})
 }
