@@ -25,15 +25,16 @@ func (f *payoutFileFlags) buildOptions() payoutfile.ReadOptions {
 }
 
 type signCommand struct {
-	Connection   gatewayFlags    `embed:""`
-	Out          string          `help:"File for the receipts, one a line. Rows whose receipt it already holds are not sent again." placeholder:"RECEIPTS"`
-	ExpectCount  *int            `help:"Sign nothing unless the file has this many distinct payouts." placeholder:"N"`
-	ExpectTotal  []string        `help:"Sign nothing unless the payouts add up to this. Repeat it for each currency." sep:"none" placeholder:"EUR=1250.00"`
-	Format       payoutFileFlags `embed:""`
-	RetryTimeout time.Duration   `help:"How long to retry while the service is overloaded or unavailable." default:"30s"`
-	DryRun       bool            `help:"Validate the file and print its messages, without signing. With --policy, also check its keys and limits against the public log."`
-	Submitter    string          `help:"With --dry-run and --policy, also check this submitter's grants, prefix and limits." placeholder:"SUBMITTER"`
-	File         string          `arg:"" help:"CSV or JSON Lines with the fields request_id, key_id, amount, currency, beneficiary and reference, and optionally account, executing_bank, pay_by and replaces."`
+	Connection    gatewayFlags    `embed:""`
+	Out           string          `help:"File for the receipts, one a line. Rows whose receipt it already holds are not sent again." placeholder:"RECEIPTS"`
+	ExpectCount   *int            `help:"Sign nothing unless the file has this many distinct payouts." placeholder:"N"`
+	ExpectTotal   []string        `help:"Sign nothing unless the payouts add up to this. Repeat it for each currency." sep:"none" placeholder:"EUR=1250.00"`
+	Format        payoutFileFlags `embed:""`
+	RetryTimeout  time.Duration   `help:"How long to retry while the service is overloaded or unavailable." default:"30s"`
+	SkipVoidCheck bool            `help:"Do not ask the public log whether rows that were logged earlier are void. Exit code 0 then does not mean that a bank will pay them."`
+	DryRun        bool            `help:"Validate the file and print its messages, without signing. With --policy, also check its keys and limits against the public log."`
+	Submitter     string          `help:"With --dry-run and --policy, also check this submitter's grants, prefix and limits." placeholder:"SUBMITTER"`
+	File          string          `arg:"" help:"CSV or JSON Lines with the fields request_id, key_id, amount, currency, beneficiary and reference, and optionally account, executing_bank, pay_by and replaces."`
 }
 
 func (c *signCommand) Run(ctx context.Context) error {
@@ -67,12 +68,14 @@ func (c *signCommand) Run(ctx context.Context) error {
 	if options.Verifier, err = c.Connection.loadVerifier(ctx); err != nil {
 		return err
 	}
-	options.FetchVoids = func(ctx context.Context) (governance.Voids, error) {
-		policy, err := c.loadPolicy(ctx, gateway)
-		if err != nil {
-			return nil, err
+	if !c.SkipVoidCheck {
+		options.FetchVoids = func(ctx context.Context) (governance.Voids, error) {
+			policy, err := c.loadPolicy(ctx, gateway)
+			if err != nil {
+				return nil, err
+			}
+			return fetchVoids(ctx, policy)
 		}
-		return fetchVoids(ctx, policy)
 	}
 	summary, err := payoutfile.SignFile(ctx, options)
 	if err != nil {

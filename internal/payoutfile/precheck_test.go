@@ -5,11 +5,13 @@ import (
 	"context"
 	"io"
 	"os"
-	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 )
@@ -79,10 +81,29 @@ func TestVoidRowIsReportedAndKeepsItsReceipt(t *testing.T) {
 		assert.CheckErrorText(t, f.signFile(new(mockSigner)), `line 3: request_id "1" is void`)
 		f.checkReceiptIDs("0 1")
 	}
-	var progress strings.Builder
-	f.Progress, f.FetchVoids = &progress, func(context.Context) (governance.Voids, error) { return nil, io.EOF }
-	if err := f.signFile(new(mockSigner)); err != nil || strings.Count(progress.String(), "unknown whether they are void") != 1 {
-		t.Errorf("error is %v and the output is %q, expected one warning", err, &progress)
+}
+
+func TestUnknownVoidsFailTheRunAndKeepItsReceipts(t *testing.T) {
+	f := newFixture(t, 2)
+	f.FetchVoids = func(context.Context) (governance.Voids, error) { return nil, io.EOF }
+	for range 2 {
+		assert.CheckErrorText(t, f.signFile(new(mockSigner)), "unknown whether they are void")
+		f.checkReceiptIDs("0 1")
+	}
+	f.FetchVoids = nil
+	assert.RequireNoError(t, f.signFile(new(mockSigner)))
+}
+
+func TestEntryWithinTheClockSkewNeedsNoVoids(t *testing.T) {
+	for age, expectsFetch := range map[time.Duration]bool{0: false, protocol.MaxClockSkew - time.Millisecond: false, protocol.MaxClockSkew + time.Millisecond: true} {
+		synctest.Test(t, func(t *testing.T) {
+			check := newVoidCheck(t.Context(), &Options{FetchVoids: func(context.Context) (governance.Voids, error) { return nil, io.EOF }})
+			entry := receipt.RequestEntry{TimestampMS: uint64(time.Now().Add(-age).UnixMilli()), KeyID: []byte("k"), RequestID: []byte("r"), SubmitterID: []byte("s")}
+			check.checkRow(&batchRow{receipt: &receipt.Receipt{Entry: entry.Append(nil)}})
+			if err := check.getError(); (err != nil) != expectsFetch {
+				t.Errorf("an entry of age %s gave the error %v, expected a fetch of the voids: %t", age, err, expectsFetch)
+			}
+		})
 	}
 }
 

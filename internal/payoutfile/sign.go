@@ -47,7 +47,8 @@ type Options struct {
 	ReadOptions
 	// RetryTimeout bounds how long one batch is retried.
 	RetryTimeout time.Duration
-	// FetchVoids is called at most once, if a receipt's entry is older than the run.
+	// FetchVoids is called at most once, if a receipt's entry is older than the run. Its
+	// error fails the run, after the receipts are saved. Without it, no void is reported.
 	FetchVoids func(context.Context) (governance.Voids, error)
 }
 
