@@ -99,6 +99,15 @@ func (p *Process) IsRunning() bool {
 	}
 }
 
+// GetExitCode returns the exit code of the latest run, or -1 if a signal ended it. The
+// process must have been started, and must not be running.
+func (p *Process) GetExitCode() int {
+	if exit, ok := errors.AsType[*exec.ExitError](p.latest.Load().exitErr); ok {
+		return exit.ExitCode()
+	}
+	return 0
+}
+
 // Kill sends SIGKILL, if the process is running, and waits for its exit.
 func (p *Process) Kill() {
 	if run := p.latest.Load(); run != nil {

@@ -56,11 +56,23 @@ type transition struct {
 	snapshot []byte
 }
 
+// FailStopExitCode is the exit code of a replica that must not be restarted automatically.
+const FailStopExitCode = 3
+
+// failStopError is a failure after which the data directory cannot be trusted. After a
+// failed fsync the page cache can hold data that the disk lacks, and a restart without
+// a reboot would take that for durable.
+type failStopError struct{ error }
+
+func (e failStopError) Unwrap() error { return e.error }
+
+func (failStopError) ExitCode() int { return FailStopExitCode }
+
 // Run serves until ctx ends, and then returns nil, or until a write fails or the log
-// has diverged.
+// has diverged. Such an error has an ExitCode method that returns FailStopExitCode.
 func Run(ctx context.Context, configuration *config.Replica, logger *slog.Logger) error {
 	if err := checkDivergenceMarker(configuration.DataDirectory); err != nil {
-		return err
+		return failStopError{err}
 	}
 	identity, err := transport.NewIdentity(configuration.ReplicaKey)
 	if err != nil {
@@ -91,13 +103,17 @@ func Run(ctx context.Context, configuration *config.Replica, logger *slog.Logger
 		return admin.Serve(ctx, configuration.AdminListenAddress, n.registry, func() error { return n.phase.Load().checkServing() })
 	})
 	group.Go(func() error { return n.heartbeats.WaitForDivergence(ctx) })
+	var dataErr error
 	group.Go(func() error {
-		err := n.runPhases(ctx)
-		return errors.Join(err, n.closeData())
+		dataErr = errors.Join(n.runPhases(ctx), n.closeData())
+		return dataErr
 	})
 	err = group.Wait()
-	if errors.Is(err, heartbeat.ErrDiverged) || errors.Is(err, protocol.ErrForgedHistory) {
-		return recordDivergence(configuration.DataDirectory, err)
+	switch {
+	case errors.Is(err, heartbeat.ErrDiverged) || errors.Is(err, protocol.ErrForgedHistory):
+		return failStopError{recordDivergence(configuration.DataDirectory, err)}
+	case dataErr != nil:
+		return failStopError{dataErr}
 	}
 	return err
 }
