@@ -6,18 +6,15 @@ import (
 	"sync"
 	"time"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
 )
 
-const (
-	// readinessTimeout is the age at which a party's answer to a ping is ignored.
-	readinessTimeout = 2 * time.Second
-	// maxClockOffset is the largest error of the local clock at which an envelope
-	// is neither too far in the future nor expires before it is ordered.
-	maxClockOffset = protocol.DefaultEnvelopeLifetime - 2*time.Second
-)
+// maxClockOffset is the largest error of the local clock at which an envelope
+// is neither too far in the future nor expires before it is ordered.
+const maxClockOffset = protocol.DefaultEnvelopeLifetime - 2*time.Second
 
 // CheckReady returns nil if a request would be signed now, and otherwise the cause.
 func (e *Engine) CheckReady() error {
@@ -59,7 +56,7 @@ func (t *readinessTracker) checkAnswers(submitterID string, now time.Time) error
 	var diagnoses []status.Diagnosis
 	for _, party := range protocol.AllParties.ListMembers() {
 		answer := answers[party-1]
-		if answer.Readiness == nil || now.Sub(answer.receivedAt) > readinessTimeout {
+		if answer.Readiness == nil || now.Sub(answer.receivedAt) > health.ResponseTimeout {
 			continue
 		}
 		answered = answered.With(party)

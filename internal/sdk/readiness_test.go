@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 )
@@ -34,8 +35,8 @@ func TestReadinessNeedsThreeOfFiveReportsOfCause(t *testing.T) {
 				t.Errorf("%d parties report %q: error is %v", reporterCount, expected, err)
 			}
 		}
-		if err := tracker.checkAnswers("backend", now.Add(readinessTimeout+1)); !strings.Contains(fmt.Sprint(err), "0 of 7 parties answer") {
-			t.Errorf("error after readinessTimeout is %v, expected no answering party", err)
+		if err := tracker.checkAnswers("backend", now.Add(health.ResponseTimeout+1)); !strings.Contains(fmt.Sprint(err), "0 of 7 parties answer") {
+			t.Errorf("error after health.ResponseTimeout is %v, expected no answering party", err)
 		}
 	}
 }

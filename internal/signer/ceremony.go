@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/crypto/dkg"
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
@@ -16,10 +17,6 @@ import (
 	"github.com/purlane/custody/internal/signer/share"
 	"github.com/purlane/custody/receipt"
 )
-
-// resendInterval is how long a ceremony message may stay unlogged before it is
-// submitted again.
-const resendInterval = 2 * time.Second
 
 // ceremonyFollower gives the log's ceremony entries to the participant, stores
 // the shares that result, and submits the participant's messages. It serves one
@@ -65,7 +62,7 @@ func (f *ceremonyFollower) followFeed(conn *transport.Conn) error {
 		}})
 	}
 	requestFeed(false)
-	resend := time.NewTicker(resendInterval / 4)
+	resend := time.NewTicker(health.ResponseTimeout / 4)
 	defer resend.Stop()
 	isCaughtUp := false
 	var sendTimes map[[32]byte]time.Time
@@ -177,7 +174,7 @@ func (f *ceremonyFollower) sendPendingMessages(conn *transport.Conn, sendTimes m
 	for _, message := range messages {
 		digest := sha256.Sum256(message)
 		sendTime := sendTimes[digest]
-		if time.Since(sendTime) >= resendInterval {
+		if time.Since(sendTime) >= health.ResponseTimeout {
 			if conn.SendWait(&wire.CeremonyUpdate{Body: &wire.CeremonyUpdate_Message{Message: message}}) != nil {
 				break
 			}

@@ -1,5 +1,5 @@
-// Package health estimates the latency of parties and penalizes faulty ones. It
-// reads no clock, so that cores without I/O can use it.
+// Package health has the durations, estimators and penalties by which all components
+// judge other parties. It reads no clock, so that cores without I/O can use it.
 package health
 
 import (

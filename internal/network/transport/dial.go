@@ -13,13 +13,13 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/platform/wait"
 )
 
 const (
-	handshakeTimeout = 2 * time.Second
-	minRedialDelay   = 20 * time.Millisecond
-	maxRedialDelay   = 250 * time.Millisecond
+	minRedialDelay = 20 * time.Millisecond
+	maxRedialDelay = 250 * time.Millisecond
 	// maxConcurrentJoins bounds the handshakes of one connection's stripes.
 	maxConcurrentJoins = 16
 	maxJoinAttempts    = 5
@@ -60,7 +60,7 @@ func (i *Identity) Dial(ctx context.Context, endpoint Endpoint, lane Lane) (_ *C
 }
 
 func (i *Identity) dialStripe(ctx context.Context, endpoint Endpoint, offered ...Lane) (*stripe, error) {
-	handshakeCtx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	handshakeCtx, cancel := context.WithTimeout(ctx, health.ResponseTimeout)
 	defer cancel()
 	tcpConn, err := connectTCP(handshakeCtx, endpoint.Address)
 	if err != nil {

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/purlane/custody/internal/network/health"
 )
 
 // server is the state of one call of Serve.
@@ -101,7 +103,7 @@ func (s *server) serveSocket(ctx context.Context, tcpConn net.Conn) error {
 
 // completeHandshake returns the token of the Conn that accepted starts or joins.
 func (s *server) completeHandshake(ctx context.Context, accepted *stripe) (token joinToken, err error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, health.ResponseTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, accepted.closeSocket)()
 	if err := accepted.tlsConn.Handshake(); err != nil {

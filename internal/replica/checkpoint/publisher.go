@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/tlog/cosign"
@@ -15,12 +16,9 @@ import (
 	"github.com/purlane/custody/internal/platform/wait"
 )
 
-const (
-	// slotDuration is the time between the log key sessions of consecutive parties. Each
-	// party has one slot of every seven, so it publishes even if no peer shares a signature.
-	slotDuration = 100 * time.Millisecond
-	signTimeout  = 2 * time.Second
-)
+// slotDuration is the time between the log key sessions of consecutive parties. Each
+// party has one slot of every seven, so it publishes even if no peer shares a signature.
+const slotDuration = 100 * time.Millisecond
 
 // LogKey is the threshold key that signs published checkpoints.
 type LogKey interface {
@@ -112,7 +110,7 @@ func (p *Publisher) signLatest(ctx context.Context) error {
 	if cosigned.Size <= p.getSignedSize() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, signTimeout)
+	ctx, cancel := context.WithTimeout(ctx, health.ResponseTimeout)
 	defer cancel()
 	signature, err := p.logKey.SignCheckpoint(ctx, cosigned)
 	if err != nil {

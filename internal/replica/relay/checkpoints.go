@@ -5,14 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/network/wire"
 )
-
-// ownTreeTimeout bounds the time for which a job with a checkpoint beyond this
-// party's tree holds its nonce and its part of the budget.
-const ownTreeTimeout = 2 * time.Second
 
 // checkOwnTree returns nil once this party's tree has the size and root of a
 // checkpoint that a coordinator has brought. The gate checks only the
@@ -21,7 +17,8 @@ func checkOwnTree(ctx context.Context, config *Config, checkpoint *wire.Checkpoi
 	if checkpoint.Size == 0 {
 		return errors.New("checkpoint has size 0")
 	}
-	ctx, cancel := context.WithTimeout(ctx, ownTreeTimeout)
+	// The job holds its nonce and its part of the budget while it waits.
+	ctx, cancel := context.WithTimeout(ctx, health.ResponseTimeout)
 	defer cancel()
 	if _, err := config.Checkpoints.WaitForCheckpoint(ctx, checkpoint.Size); err != nil {
 		return fmt.Errorf("checkpoint of size %d is beyond this party's log: %w", checkpoint.Size, err)

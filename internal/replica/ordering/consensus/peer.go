@@ -6,11 +6,11 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/protocol"
 )
 
 const (
-	maxRoundTrip = 2 * time.Second
 	// A change is reported at once, but after changeProbeBurst changes only once in each
 	// keepaliveInterval. A probe can change what its six recipients report, so they could multiply.
 	changeProbeBurst = 16
@@ -156,7 +156,7 @@ func (c *Core) handleProbe(from protocol.PartyID, probe *Probe) {
 			// The probe may have waited in a socket. An echo of it would inflate the peer's sample too.
 			return
 		}
-		c.addRoundTrip(p, time.Duration(min(elapsedUS, uint64(maxRoundTrip.Microseconds()))+1)*time.Microsecond)
+		c.addRoundTrip(p, time.Duration(min(elapsedUS, uint64(health.ResponseTimeout.Microseconds()))+1)*time.Microsecond)
 	}
 	p.timestampUS, p.probedAt = probe.TimestampUS, c.now
 }
