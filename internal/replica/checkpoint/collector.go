@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/tlog/cosign"
@@ -30,8 +31,6 @@ const (
 	// and the least time between two of one party. Under load checkpoints are replaced
 	// sooner, which saves verifying them.
 	idleAge = refreshInterval / 2
-	// minGrace is added to the round trip in WaitForHead.
-	minGrace = 10 * time.Millisecond
 )
 
 // Sender is the control lane's connections to the peers.
@@ -222,7 +221,7 @@ func (c *Collector) WaitForHead(ctx context.Context, size uint64) (*wire.Checkpo
 		checkpoint, quorumAt, changed := c.findCheckpoint(size)
 		var graceEnd <-chan time.Time
 		if checkpoint != nil {
-			remaining := time.Until(quorumAt.Add(minGrace + c.config.GetRoundTrip()))
+			remaining := time.Until(quorumAt.Add(health.SchedulingMargin + c.config.GetRoundTrip()))
 			if checkpoint.Size == size || remaining <= 0 {
 				return checkpoint, nil
 			}

@@ -3,18 +3,14 @@ package epoch
 import (
 	"context"
 	"fmt"
-	"time"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/tlog/cosign"
 	"github.com/purlane/custody/internal/tlog/epochs"
 	"github.com/purlane/custody/internal/tlog/multiproof"
 	"github.com/purlane/custody/receipt"
 )
-
-// announcementDelay lets the connections write the last cosignature and the proof. Whoever
-// misses them loses several round trips in asking for the proof.
-const announcementDelay = 10 * time.Millisecond
 
 // proveNextEpoch ends the epoch once five parties have cosigned its last tree head.
 func (e *Epoch) proveNextEpoch(ctx context.Context) error {
@@ -42,7 +38,9 @@ func (e *Epoch) proveNextEpoch(ctx context.Context) error {
 	proven, err := epochs.ExtendMembership(e.membership, epochs.Proof{Entry: next.Entry, Proof: proof})
 	if err == nil {
 		e.clients.AnnounceEpoch(epochs.MarshalProof(proven, uint64(proven.Epoch)))
-		_ = wait.SleepFor(ctx, announcementDelay)
+		// The connections write the last cosignature and the proof meanwhile. Whoever
+		// misses them loses several round trips in asking for the proof.
+		_ = wait.SleepFor(ctx, health.SchedulingMargin)
 		e.config.Follower.EndEpoch(proven)
 	}
 	return err

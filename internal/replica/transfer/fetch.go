@@ -5,16 +5,16 @@ import (
 	"errors"
 	"time"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 )
 
 const (
-	// A peer with an open request is silent once it has sent no byte for hedgeMargin plus 1.5
+	// A peer with an open request is silent once it has sent no byte for health.SchedulingMargin plus 1.5
 	// times the latency of the fastest peer, or for maxSilence. Its requests are then hedged.
-	hedgeMargin = 20 * time.Millisecond
-	maxSilence  = time.Second
+	maxSilence = time.Second
 	// A peer that trickles bytes is not silent. Its request is hedged at maxAgeFactor
 	// times the usual latency, which congestion of the own link raises too.
 	maxAgeFactor = 3
@@ -126,7 +126,7 @@ func (f *fetch) sendDueRequests(peerCount int) (time.Duration, <-chan struct{}) 
 			remaining := f.getHedgeDelay(now, next)
 			if remaining > 0 {
 				// Responses to other requests change the estimates.
-				return min(remaining, hedgeMargin), s.connected
+				return min(remaining, health.SchedulingMargin), s.connected
 			}
 			s.metrics.hedges.Inc()
 		}
@@ -156,7 +156,7 @@ func (s *Service) getSilenceTimeout(now time.Time) time.Duration {
 	timeout := maxSilence
 	for i := range s.peers {
 		if p := &s.peers[i]; p.conn != nil {
-			timeout = min(timeout, hedgeMargin+p.estimateLatency(now)*3/2)
+			timeout = min(timeout, health.SchedulingMargin+p.estimateLatency(now)*3/2)
 		}
 	}
 	return timeout

@@ -14,6 +14,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -22,10 +23,6 @@ type instant = time.Duration
 
 // never is later than every real instant, and far from overflow.
 const never instant = math.MaxInt64 / 2
-
-// graceMargin, plus one round trip, is the grace period, from which every
-// delay and timeout of this package is derived. It absorbs scheduling and fsyncs.
-const graceMargin = 20 * time.Millisecond
 
 // Config identifies the party that a Core runs for.
 type Config struct {
@@ -209,7 +206,7 @@ func (c *Core) TakeOutput() Output {
 // GetHeldBytes returns the encoded size of the envelopes that are held.
 func (c *Core) GetHeldBytes() int { return c.quotas.encodedBytes }
 
-func (c *Core) getGracePeriod() time.Duration { return c.network.RoundTrip + graceMargin }
+func (c *Core) getGracePeriod() time.Duration { return c.network.RoundTrip + health.SchedulingMargin }
 
 // hasReached reports whether the time is at least at, and otherwise includes at
 // in the deadline of the Output that is being built.

@@ -6,13 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/ordering/consensus"
 )
 
 const (
 	roundTrip = 30 * time.Millisecond
-	grace     = roundTrip + graceMargin
+	grace     = roundTrip + health.SchedulingMargin
 )
 
 var (
