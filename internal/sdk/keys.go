@@ -11,17 +11,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/purlane/custody/internal/crypto/frost"
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 )
 
-const (
-	// logKeyID names the log key in a query.
-	logKeyID = ""
-	// keyQueryInterval separates the queries for a key that is not confirmed.
-	keyQueryInterval = 200 * time.Millisecond
-)
+// logKeyID names the log key in a query.
+const logKeyID = ""
 
 // answerTally holds a digest of each party's latest answer to one question.
 type answerTally [protocol.PartyCount][sha256.Size]byte
@@ -90,7 +87,7 @@ func (c *keyCache) findKeys(now time.Time, keyIDs []string) ([]*signingKey, <-ch
 		if c.queries[keyID] == nil {
 			c.queries[keyID] = new(keyQuery)
 		}
-		if query := c.queries[keyID]; now.Sub(query.sentAt) >= keyQueryInterval {
+		if query := c.queries[keyID]; now.Sub(query.sentAt) >= health.RetryInterval {
 			query.sentAt, missing = now, append(missing, keyID)
 		}
 	}
@@ -128,7 +125,7 @@ func (c *keyCache) addAnswers(id protocol.PartyID, list *wire.KeyList) {
 func waitForKeys(ctx context.Context, changed <-chan struct{}) error {
 	select {
 	case <-changed:
-	case <-time.After(keyQueryInterval):
+	case <-time.After(health.RetryInterval):
 	case <-ctx.Done():
 	}
 	return ctx.Err()

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/purlane/custody/internal/crypto/curve"
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
@@ -35,7 +36,7 @@ func (p *epoch) prepareVerification(fetchesKeys bool) {
 // fetchGrantedKeyIDs returns nil if ctx ends before five parties have sent their lists.
 func (p *epoch) fetchGrantedKeyIDs(ctx context.Context) []string {
 	query := &wire.ClientRequest{Body: &wire.ClientRequest_KeyQuery{KeyQuery: &wire.KeyQuery{ListsGrantedKeys: true}}}
-	queries := rate.Sometimes{Interval: keyQueryInterval}
+	queries := rate.Sometimes{Interval: health.RetryInterval}
 	for wait.SleepFor(ctx, busyPingInterval) == nil {
 		if keyIDs, isComplete := p.keys.listHintedIDs(); isComplete {
 			return keyIDs

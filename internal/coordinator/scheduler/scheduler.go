@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 )
@@ -19,7 +20,6 @@ const (
 	// inspectionInterval is the resolution at which late jobs are noticed.
 	inspectionInterval = 4 * time.Millisecond
 	// A task that too many parties have refused asks them again after a backoff.
-	minRetryDelay = 25 * time.Millisecond
 	maxRetryDelay = 500 * time.Millisecond
 )
 
@@ -119,7 +119,7 @@ func New() *Scheduler {
 
 // AddTask queues task. Its first session starts as soon as there are nonces.
 func (s *Scheduler) AddTask(task *Task) {
-	task.backoff = wait.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
+	task.backoff = wait.Backoff{Min: health.MinRetryDelay, Max: maxRetryDelay}
 	s.tasks = append(s.tasks, task)
 }
 

@@ -9,3 +9,10 @@ const ResponseTimeout = 2 * time.Second
 // SchedulingMargin is added to an expected latency, for the scheduling delays and
 // fsyncs of working parties.
 const SchedulingMargin = 20 * time.Millisecond
+
+// RetryInterval separates the repetitions of a dial, query or probe that has had no
+// result. An attempt that has a reason to come sooner still waits for MinRetryDelay.
+const (
+	MinRetryDelay = 25 * time.Millisecond
+	RetryInterval = 250 * time.Millisecond
+)

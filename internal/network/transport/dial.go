@@ -18,8 +18,6 @@ import (
 )
 
 const (
-	minRedialDelay = 20 * time.Millisecond
-	maxRedialDelay = 250 * time.Millisecond
 	// maxConcurrentJoins bounds the handshakes of one connection's stripes.
 	maxConcurrentJoins = 16
 	maxJoinAttempts    = 5
@@ -80,7 +78,7 @@ func (i *Identity) dialStripe(ctx context.Context, endpoint Endpoint, offered ..
 	return s, nil
 }
 
-// connectTCP starts another attempt every maxRedialDelay and returns the first
+// connectTCP starts another attempt every health.RetryInterval and returns the first
 // result, because the kernel repeats a lost SYN only after a second.
 func connectTCP(ctx context.Context, address string) (net.Conn, error) {
 	type result struct {
@@ -106,7 +104,7 @@ func connectTCP(ctx context.Context, address string) (net.Conn, error) {
 			return first.conn, first.err
 		case <-ctx.Done():
 			return nil, ctx.Err()
-		case <-time.After(maxRedialDelay):
+		case <-time.After(health.RetryInterval):
 		}
 	}
 }
@@ -117,7 +115,7 @@ func (i *Identity) joinStripes(conn *Conn, endpoint Endpoint, token joinToken) {
 	joins.SetLimit(maxConcurrentJoins)
 	for range conn.lane.getStripeCount(conn.roundTrip) - 1 {
 		joins.Go(func() (err error) {
-			backoff := wait.Backoff{Min: maxRedialDelay, Max: idleTimeout}
+			backoff := wait.Backoff{Min: health.RetryInterval, Max: idleTimeout}
 			for range maxJoinAttempts {
 				if err = i.joinStripe(conn, endpoint, token); err == nil || backoff.Sleep(conn.ctx) != nil {
 					break
@@ -150,7 +148,7 @@ func (i *Identity) joinStripe(conn *Conn, endpoint Endpoint, token joinToken) er
 // each new connection, closes the connection when handle returns, and redials.
 // handle must keep receiving, since that is what detects a dead peer.
 func (i *Identity) Maintain(ctx context.Context, endpoint Endpoint, lane Lane, logger *slog.Logger, handle func(*Conn)) {
-	backoff := wait.Backoff{Min: minRedialDelay, Max: maxRedialDelay}
+	backoff := wait.Backoff{Min: health.MinRetryDelay, Max: health.RetryInterval}
 	versionWarnings := rate.Sometimes{Interval: versionWarningInterval}
 	for ctx.Err() == nil {
 		startTime := time.Now()

@@ -56,7 +56,7 @@ func (i *Identity) Serve(ctx context.Context, listener net.Listener, logger *slo
 		}
 		if err != nil {
 			logger.Warn("accept failed", "error", err)
-			time.Sleep(maxRedialDelay)
+			time.Sleep(health.RetryInterval)
 			continue
 		}
 		s.handshakes.addConnection(tcpConn)

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 )
@@ -42,7 +43,7 @@ func (f *forwarder) serveConnections(ctx context.Context, listener net.Listener)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil {
-			_ = wait.SleepFor(ctx, epochPollInterval)
+			_ = wait.SleepFor(ctx, health.RetryInterval)
 			continue
 		}
 		isForwarded := f.isEnabled.Load() && connections.TryGo(func() error {

@@ -4,16 +4,14 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"time"
 
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol/status"
 	"github.com/purlane/custody/internal/replica/transfer"
 	"github.com/purlane/custody/internal/tlog/epochs"
 )
-
-const epochPollInterval = 250 * time.Millisecond
 
 // standBy waits for the next epoch, for a replica whose key no epoch lists yet. Meanwhile it
 // fetches the log, and only then connects its signers to current replicas. A refresh needs
@@ -46,7 +44,7 @@ func (n *node) standBy(ctx context.Context) (transition, error) {
 
 // pollEpochs ends the follower's context once a later epoch is proven.
 func pollEpochs(ctx context.Context, follower *epochs.Follower, configuration *config.Replica) {
-	for err := ctx.Err(); err == nil; err = wait.SleepFor(ctx, epochPollInterval) {
+	for err := ctx.Err(); err == nil; err = wait.SleepFor(ctx, health.RetryInterval) {
 		if latest, err := epochs.FetchLatest(ctx, configuration.Membership); err == nil && latest != configuration.Membership {
 			follower.EndEpoch(latest)
 		}

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/replica/storage/idindex"
 )
@@ -29,8 +30,6 @@ const (
 	blocksPerRange  = 1 << 10
 	// maxRunningRepairs lets a range be repaired while others take long or wait for peers.
 	maxRunningRepairs = 4
-	// repairPollInterval is the delay before a read that needs a repair is repeated.
-	repairPollInterval = 10 * time.Millisecond
 )
 
 // dataRange is the unit of scrubbing and repair.
@@ -101,7 +100,7 @@ func (s *Store) waitForRepair(cause error) error {
 	if ctx := s.repairWaitCtx.Load(); ctx != nil && (*ctx).Err() != nil {
 		return fmt.Errorf("%w: %w", ErrRepairInterrupted, cause)
 	}
-	if wait.SleepFor(s.ctx, repairPollInterval) != nil {
+	if wait.SleepFor(s.ctx, health.MinRetryDelay) != nil {
 		return cause
 	}
 	return nil

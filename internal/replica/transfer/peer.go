@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
@@ -18,8 +19,6 @@ const (
 	// latencyHalfLife is the time in which an estimate moves halfway back to
 	// defaultLatency, so that a peer which was slow once is asked again.
 	latencyHalfLife = 2 * time.Second
-	// probeInterval is the age from which an estimate says nothing about whether the peer runs.
-	probeInterval = 250 * time.Millisecond
 	// maxSample bounds the effect of a response that has waited through a pause of either party.
 	maxSample = maxSilence / 2
 	// maxLatency caps an estimate. A peer that sends invalid data gets it at once.
@@ -100,7 +99,7 @@ func (s *Service) probeIdlePeers() {
 	defer s.mutex.Unlock()
 	now := time.Now()
 	for i := range s.peers {
-		if p := &s.peers[i]; p.isUsable() && len(p.open) == 0 && now.Sub(p.measuredAt) > probeInterval && p.estimateLatency(now) < maxSilence {
+		if p := &s.peers[i]; p.isUsable() && len(p.open) == 0 && now.Sub(p.measuredAt) > health.RetryInterval && p.estimateLatency(now) < maxSilence {
 			p.sendRequest(now, nil, nil)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -15,8 +16,6 @@ const (
 	rejoinReportCount = protocol.Quorum
 	allReportCount    = protocol.PartyCount - 1
 
-	queryInterval   = 250 * time.Millisecond
-	minQuerySpacing = 25 * time.Millisecond
 	// stallMargin, plus two round trips, is the time without progress after which
 	// a party resumes, resends its votes or asks its host for blocks.
 	stallMargin = 150 * time.Millisecond
@@ -133,7 +132,7 @@ func (c *Core) handleQuery(from protocol.PartyID, query *Query) {
 		c.expediteQuery()
 	}
 	c.sendMessage(to, &Report{Query: *query, Incarnation: c.recovery.challenge, Certificates: c.listHighestCertificates(), Votes: p.listLatestVotes()})
-	p.recoveringUntil, c.changed = c.now+queryInterval+minQuerySpacing, true
+	p.recoveringUntil, c.changed = c.now+health.RetryInterval+health.MinRetryDelay, true
 }
 
 // admitEmptyBlock reports whether a recovering peer's budget allows an empty block, which
@@ -292,7 +291,7 @@ func (c *Core) hasAbstentionTimedOut() bool {
 func (c *Core) expediteQuery() {
 	r := &c.recovery
 	if r.catchUpView == unknownView || !r.rejoined && r.reportCount < allReportCount {
-		r.nextQueryAt, c.changed = min(r.nextQueryAt, r.queriedAt+minQuerySpacing), true
+		r.nextQueryAt, c.changed = min(r.nextQueryAt, r.queriedAt+health.MinRetryDelay), true
 	}
 }
 
@@ -300,7 +299,7 @@ func (c *Core) queryPeers() {
 	r := &c.recovery
 	if r.isQuerying() && c.hasReached(r.nextQueryAt) {
 		r.sequence++
-		r.queriedAt, r.nextQueryAt = c.now, c.scheduleAfter(queryInterval)
+		r.queriedAt, r.nextQueryAt = c.now, c.scheduleAfter(health.RetryInterval)
 		c.sendMessage(c.others, &Query{Challenge: r.challenge, Sequence: r.sequence})
 	}
 }
