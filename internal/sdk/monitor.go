@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/platform/wait"
@@ -14,10 +15,7 @@ import (
 )
 
 // The time between pings while calls are in progress, and while none is.
-const (
-	busyPingInterval = 25 * time.Millisecond
-	idlePingInterval = 500 * time.Millisecond
-)
+const busyPingInterval = 25 * time.Millisecond
 
 // submissionTable holds the submissions in flight.
 type submissionTable struct {
@@ -138,7 +136,7 @@ func (e *Engine) monitorParties() {
 		if len(open) == 0 && current.connections.checkQuorum() == nil {
 			select {
 			case <-e.submissions.activity:
-			case <-time.After(idlePingInterval):
+			case <-time.After(health.ReportInterval):
 			case <-e.ctx.Done():
 			}
 		}

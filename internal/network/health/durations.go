@@ -16,3 +16,9 @@ const (
 	MinRetryDelay = 25 * time.Millisecond
 	RetryInterval = 250 * time.Millisecond
 )
+
+// ReportInterval separates the health reports of a party, to its peers and to an idle SDK.
+const ReportInterval = 500 * time.Millisecond
+
+// FaultWindow is the longest time for which one fault counts against a party or a submitter.
+const FaultWindow = time.Minute

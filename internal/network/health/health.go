@@ -35,8 +35,6 @@ func SelectQuorumLatency(latencies [protocol.PartyCount]time.Duration) time.Dura
 	return latencies[protocol.Quorum-1]
 }
 
-const maxEjection = time.Minute
-
 // Ejection is the period for which a party is avoided after a fault.
 type Ejection struct {
 	end      time.Time
@@ -51,7 +49,7 @@ func (e *Ejection) Eject(now time.Time, minDuration time.Duration) {
 	case e.IsActive(now) && e.duration >= minDuration:
 		return
 	case now.Before(e.end.Add(4 * e.duration)):
-		e.duration = max(min(2*e.duration, maxEjection), minDuration)
+		e.duration = max(min(2*e.duration, FaultWindow), minDuration)
 	default:
 		e.duration = minDuration
 	}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/platform/wait"
@@ -18,9 +19,8 @@ import (
 )
 
 const (
-	sendInterval = 500 * time.Millisecond
 	// receiveTimeout is the age of its last heartbeat at which a party is unreachable.
-	receiveTimeout = 3 * sendInterval
+	receiveTimeout = 3 * health.ReportInterval
 	// stallTimeout is the time without a new block after which a replica is
 	// stalled. An idle cluster finalizes a block every second.
 	stallTimeout = 3 * time.Second
@@ -85,7 +85,7 @@ func (e *Exchange) Run(ctx context.Context, identity *transport.Identity, endpoi
 	}
 	var logged status.Diagnosis
 	// The ticks of all parties are aligned, so that an idle replica wakes once for all heartbeats.
-	for wait.SleepUntil(ctx, time.Now().Truncate(sendInterval).Add(sendInterval)) == nil {
+	for wait.SleepUntil(ctx, time.Now().Truncate(health.ReportInterval).Add(health.ReportInterval)) == nil {
 		local := e.getLocalState()
 		if ctx.Err() != nil {
 			return // The state may be that of components that are stopping.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/network/wire"
 )
 
@@ -14,7 +15,7 @@ func TestObservesRestartDuplicateClockAndTimeout(t *testing.T) {
 		instanceID   uint64
 		isDuplicated bool
 	}{{0, false}, {1, false}, {0, true}, {1, true}, {1, true}, {1, true}, {1, false}} {
-		now = now.Add(sendInterval)
+		now = now.Add(health.ReportInterval)
 		exchange.recordHeartbeat(2, &streams[test.instanceID], &wire.Heartbeat{InstanceId: test.instanceID, ClockMs: now.UnixMilli() + 8000}, now)
 		if actual := exchange.ObserveParties(now)[1]; !actual.IsReachable || actual.IsDuplicated != test.isDuplicated || actual.ClockOffset != 8*time.Second {
 			t.Fatalf("step %d: observation is %+v, expected IsDuplicated %t and ClockOffset 8s", step, actual, test.isDuplicated)

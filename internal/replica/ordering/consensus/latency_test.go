@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -281,7 +282,7 @@ func TestTimeoutsBackOffUntilSlowBlocksFit(t *testing.T) {
 		t.Errorf("timeout is %s, expected it to back off", timeout)
 	}
 	s.intercept = nil
-	s.runFor(marginBackoffWindow)
+	s.runFor(health.FaultWindow)
 	if timeout := s.hosts[0].core.GetStatus().LeaderTimeout; timeout > timeoutMargin+50*time.Millisecond {
 		t.Errorf("timeout is %s after the delay ended, expected no back-off", timeout)
 	}

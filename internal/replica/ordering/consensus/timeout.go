@@ -3,6 +3,7 @@ package consensus
 import (
 	"time"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -17,8 +18,6 @@ const (
 	// maxMarginBackoff bounds the doublings of the margin. Two faulty leaders in a
 	// row then cost under 2 s at a round trip of 80 ms.
 	maxMarginBackoff = 3
-	// marginBackoffWindow is how long a replaced leader counts towards the doublings.
-	marginBackoffWindow = time.Minute
 	// maxStallBackoff is the number of doublings of the whole timeout while terms
 	// finalize nothing.
 	maxStallBackoff = 5
@@ -127,7 +126,7 @@ func (c *Core) countTermChange() {
 	isRunning := leader == c.self && hasTimedOut || c.isVoting(leader) && c.now < c.peers[leader].heardAt+t.roundTrip+timeoutMargin
 	// If this party has not timed out in a term of that length, another honest one has.
 	if isRunning && absentCount <= protocol.MaxFaulty && c.now >= c.term.enteredAt+c.getStepTimeout(stepVote) {
-		t.countedUntil[leader-1] = c.now + marginBackoffWindow
+		t.countedUntil[leader-1] = c.now + health.FaultWindow
 	}
 }
 

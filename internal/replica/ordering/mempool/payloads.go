@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -19,10 +20,9 @@ const (
 	overdueGracePeriods = 4
 	// penaltyGracePeriods is how long a submitter's envelopes wait for acknowledgements
 	// after one of them reached five parties only by fetching. Proposing such an envelope
-	// early can cost the leader its term, so a repetition within repeatedPenalty of the
+	// early can cost the leader its term, so a repetition within health.FaultWindow of the
 	// end lasts that long. The submitter then ends too few terms to raise the leader's margin.
 	penaltyGracePeriods = 64
-	repeatedPenalty     = time.Minute
 	// A backlog is split into backlogBlockCount blocks, which fit in the pipeline together,
 	// but into none below minBacklogBlockBytes. That size takes 42 ms at 100 Mbit/s even if
 	// it does not compress, so a party that must fetch the backlog applies it piece by piece.
@@ -77,8 +77,8 @@ func (m candidate) isMissingAt(timeMS uint64) bool {
 
 func (c *Core) penalizeAccount(owner *account) {
 	duration := penaltyGracePeriods * c.getGracePeriod()
-	if c.now >= owner.penalizedUntil && c.now < owner.penalizedUntil+repeatedPenalty {
-		duration = repeatedPenalty
+	if c.now >= owner.penalizedUntil && c.now < owner.penalizedUntil+health.FaultWindow {
+		duration = health.FaultWindow
 	}
 	owner.penalizedUntil = max(owner.penalizedUntil, c.now+duration)
 }
