@@ -14,7 +14,7 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 )
 
-// The time between pings while calls are in progress, and while none is.
+// busyPingInterval separates the pings while calls are in progress.
 const busyPingInterval = 25 * time.Millisecond
 
 // submissionTable holds the submissions in flight.

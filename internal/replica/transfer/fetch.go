@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// A peer with an open request is silent once it has sent no byte for health.SchedulingMargin plus 1.5
-	// times the latency of the fastest peer, or for maxSilence. Its requests are then hedged.
+	// A peer with an open request is silent once it has sent no byte for getSilenceTimeout,
+	// which is at most maxSilence. Its requests are then hedged.
 	maxSilence = time.Second
 	// A peer that trickles bytes is not silent. Its request is hedged at maxAgeFactor
 	// times the usual latency, which congestion of the own link raises too.

@@ -206,6 +206,7 @@ func (c *Core) TakeOutput() Output {
 // GetHeldBytes returns the encoded size of the envelopes that are held.
 func (c *Core) GetHeldBytes() int { return c.quotas.encodedBytes }
 
+// getGracePeriod returns the unit of the delays and timeouts of this package.
 func (c *Core) getGracePeriod() time.Duration { return c.network.RoundTrip + health.SchedulingMargin }
 
 // hasReached reports whether the time is at least at, and otherwise includes at
