@@ -18,6 +18,11 @@ func (c *Client) FetchCheckpoints(ctx context.Context) []Answer[*receipt.SignedC
 	return fetchFromAll(ctx, c, c.fetchCheckpoint)
 }
 
+// NewPoller returns a poller whose answers are those of FetchCheckpoints.
+func (c *Client) NewPoller() *Poller[*receipt.SignedCheckpoint] {
+	return newPoller(c, c.fetchCheckpoint)
+}
+
 func (c *Client) fetchCheckpoint(ctx context.Context, source *party) (*receipt.SignedCheckpoint, error) {
 	note, err := c.fetchPath(ctx, source, "/checkpoint", receipt.MaxNoteSize)
 	if err != nil {

@@ -2,55 +2,86 @@ package logclient
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/protocol/status"
 	"github.com/purlane/custody/receipt"
 )
 
-// Poller asks all parties for their checkpoints again and again. Unlike
-// FetchCheckpoints it remembers how fast each one answers, so a party that has
-// stopped delays a poll only briefly. It is not safe for concurrent use.
-type Poller struct {
+// Answer is one party's response to a request that was sent to all parties.
+type Answer[Value any] struct {
+	Value Value
+	Err   error
+}
+
+var (
+	errNoURL     = errors.New("the policy has no URL for this party")
+	errStraggler = errors.New("timed out after a quorum of parties had answered")
+)
+
+// fetchFromAll is a single poll. It demotes the parties that it has stopped waiting for.
+func fetchFromAll[Value any](ctx context.Context, c *Client, fetch func(context.Context, *party) (Value, error)) []Answer[Value] {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := newPoller(c, fetch).PollParties(ctx)
+	for _, source := range c.parties {
+		if errors.Is(answers[source.witness].Err, errStraggler) {
+			source.recordFailure()
+		}
+	}
+	return answers
+}
+
+// Poller sends one request to all parties in each poll. It remembers how fast each one
+// answers, so a party that has stopped delays a later poll only briefly. It is not safe
+// for concurrent use.
+type Poller[Value any] struct {
 	client *Client
+	fetch  func(context.Context, *party) (Value, error)
 	// results has room for the one open request of each party.
-	results chan pollResult
+	results chan pollResult[Value]
 	parties map[*party]*polledParty
 }
 
 type polledParty struct {
 	// isOpen is true until the party's request has been taken from Poller.results.
 	isOpen bool
-	// responseTime is that of its last valid answer, or the client's timeout without one. It
+	// responseTime is that of its last valid answer, or infinite without one. It
 	// rises only by a quarter with each answer, because a pause makes a single one very late.
 	responseTime time.Duration
 	// hasTimedOut is true if its last request has, so no poll waits for the next one.
 	hasTimedOut bool
 }
 
-type pollResult struct {
+type pollResult[Value any] struct {
 	source       *party
-	answer       Answer[*receipt.SignedCheckpoint]
+	answer       Answer[Value]
 	responseTime time.Duration
 }
 
-// NewPoller returns a poller that has not heard from any party.
-func (c *Client) NewPoller() *Poller {
-	p := &Poller{client: c, results: make(chan pollResult, len(c.parties)), parties: make(map[*party]*polledParty)}
+// hasFailed is false for an invalid response, which the caller may need as evidence.
+func (r pollResult[Value]) hasFailed() bool {
+	return r.answer.Err != nil && !errors.Is(r.answer.Err, ErrInvalid)
+}
+
+func newPoller[Value any](c *Client, fetch func(context.Context, *party) (Value, error)) *Poller[Value] {
+	p := &Poller[Value]{client: c, fetch: fetch, results: make(chan pollResult[Value], len(c.parties)), parties: make(map[*party]*polledParty)}
 	for _, source := range c.parties {
-		p.parties[source] = &polledParty{responseTime: c.timeout}
+		p.parties[source] = &polledParty{responseTime: health.InfiniteLatency}
 	}
 	return p
 }
 
-// PollCheckpoints returns what FetchCheckpoints does. A request that it does not wait for
+// PollParties returns one answer for each witness. A request that it does not wait for
 // stays open until its timeout or the end of ctx. That keeps its connection, and a party
 // that has stopped finds one request when it resumes, not one for each poll.
-func (p *Poller) PollCheckpoints(ctx context.Context) []Answer[*receipt.SignedCheckpoint] {
+func (p *Poller[Value]) PollParties(ctx context.Context) []Answer[Value] {
 	for len(p.results) > 0 {
 		p.closeRequest(<-p.results) // It has missed its poll, and may be old by now.
 	}
-	answers := make([]Answer[*receipt.SignedCheckpoint], len(p.client.policy.Witnesses))
+	answers := make([]Answer[Value], len(p.client.policy.Witnesses))
 	for witness := range answers {
 		answers[witness].Err = errNoURL
 	}
@@ -82,7 +113,7 @@ func (p *Poller) PollCheckpoints(ctx context.Context) []Answer[*receipt.SignedCh
 			answers[result.source.witness] = result.answer
 			if result.answer.Err == nil {
 				answered = answered.With(result.source.witness)
-			} else if inherited.Contains(result.source.witness) && result.answer.Value == nil {
+			} else if inherited.Contains(result.source.witness) && result.hasFailed() {
 				// The party may have resumed just as that request timed out.
 				inherited &^= receipt.WitnessSet(0).With(result.source.witness)
 				p.openRequest(ctx, result.source)
@@ -101,7 +132,7 @@ func (p *Poller) PollCheckpoints(ctx context.Context) []Answer[*receipt.SignedCh
 
 // computeDeadline gives each request in dueTimes a twentieth of the timeout after it is
 // due, which covers one retransmission. The wait after the quorum is at most a fifth.
-func (p *Poller) computeDeadline(quorumAt time.Time, dueTimes map[*party]time.Time) time.Time {
+func (p *Poller[Value]) computeDeadline(quorumAt time.Time, dueTimes map[*party]time.Time) time.Time {
 	var delay time.Duration
 	for _, dueTime := range dueTimes {
 		delay = max(delay, max(dueTime.Sub(quorumAt), 0)+p.client.timeout/20)
@@ -109,16 +140,16 @@ func (p *Poller) computeDeadline(quorumAt time.Time, dueTimes map[*party]time.Ti
 	return quorumAt.Add(min(delay, p.client.timeout/5))
 }
 
-func (p *Poller) openRequest(ctx context.Context, source *party) {
+func (p *Poller[Value]) openRequest(ctx context.Context, source *party) {
 	p.parties[source].isOpen = true
 	go func() {
 		start := time.Now()
-		checkpoint, err := p.client.fetchCheckpoint(ctx, source)
-		p.results <- pollResult{source, Answer[*receipt.SignedCheckpoint]{checkpoint, err}, time.Since(start)}
+		value, err := p.fetch(ctx, source)
+		p.results <- pollResult[Value]{source, Answer[Value]{value, err}, time.Since(start)}
 	}()
 }
 
-func (p *Poller) closeRequest(result pollResult) {
+func (p *Poller[Value]) closeRequest(result pollResult[Value]) {
 	polled := p.parties[result.source]
 	polled.isOpen, polled.hasTimedOut = false, result.responseTime >= p.client.timeout
 	if result.answer.Err == nil {
@@ -127,7 +158,7 @@ func (p *Poller) closeRequest(result pollResult) {
 }
 
 // GetHedgeDelay returns a Sources.HedgeDelay for responses about as small as a checkpoint.
-func (p *Poller) GetHedgeDelay() time.Duration {
+func (p *Poller[Value]) GetHedgeDelay() time.Duration {
 	var responseTimes []time.Duration
 	for _, polled := range p.parties {
 		responseTimes = append(responseTimes, polled.responseTime)

@@ -19,7 +19,7 @@ func TestPausedPartyHasOneOpenRequestAndReturns(t *testing.T) {
 	cluster.Serve(protocol.AllParties, view)
 	poller := cluster.NewClient(logclient.Options{Timeout: 20 * time.Second}).NewPoller()
 	pollParties := func() (answered protocol.PartySet) {
-		for witness, answer := range poller.PollCheckpoints(t.Context()) {
+		for witness, answer := range poller.PollParties(t.Context()) {
 			if answer.Err == nil {
 				answered = answered.With(protocol.PartyID(witness + 1))
 			}
@@ -87,13 +87,13 @@ func TestFailedRequestOfEarlierPollIsRepeated(t *testing.T) {
 	view := cluster.NewLog().Publish()
 	cluster.Serve(protocol.AllParties, view)
 	poller := cluster.NewClient(logclient.Options{Timeout: 20 * time.Second}).NewPoller()
-	poller.PollCheckpoints(t.Context())
+	poller.PollParties(t.Context())
 	secondPollStarted := make(chan struct{})
 	cluster.Serve(firstTwo, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		<-secondPollStarted
 		writer.WriteHeader(http.StatusGatewayTimeout)
 	}))
-	poller.PollCheckpoints(t.Context())
+	poller.PollParties(t.Context())
 
 	// The first two parties are back, and the quorum needs them.
 	cluster.Serve(firstTwo, view)
@@ -102,7 +102,7 @@ func TestFailedRequestOfEarlierPollIsRepeated(t *testing.T) {
 		once.Do(func() { close(secondPollStarted) })
 		writer.WriteHeader(http.StatusBadGateway)
 	}))
-	for witness, answer := range poller.PollCheckpoints(t.Context())[:2] {
+	for witness, answer := range poller.PollParties(t.Context())[:2] {
 		if answer.Err != nil {
 			t.Errorf("witness %d has the error %v, expected its checkpoint", witness, answer.Err)
 		}

@@ -40,7 +40,7 @@ type Config struct {
 // RunPass, until its timeout or the end of the context.
 type Monitor struct {
 	client    *logclient.Client
-	poller    *logclient.Poller
+	poller    *logclient.Poller[*receipt.SignedCheckpoint]
 	policy    *receipt.Policy
 	maxAge    time.Duration
 	directory *statedir.Directory // nil without a state directory

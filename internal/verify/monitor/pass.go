@@ -42,7 +42,7 @@ type comparison struct {
 
 func newPass(ctx context.Context, m *Monitor) *pass {
 	return &pass{
-		Monitor: m, ctx: ctx, answers: m.poller.PollCheckpoints(ctx), previous: m.accepted,
+		Monitor: m, ctx: ctx, answers: m.poller.PollParties(ctx), previous: m.accepted,
 		comparisons: map[receipt.Checkpoint]*comparison{},
 	}
 }
