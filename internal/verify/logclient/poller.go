@@ -51,8 +51,6 @@ type polledParty struct {
 	// responseTime is that of its last valid answer, or infinite without one. It
 	// rises only by a quarter with each answer, because a pause makes a single one very late.
 	responseTime time.Duration
-	// hasTimedOut is true if its last request has, so no poll waits for the next one.
-	hasTimedOut bool
 }
 
 type pollResult[Value any] struct {
@@ -79,7 +77,13 @@ func newPoller[Value any](c *Client, fetch func(context.Context, *party) (Value,
 // that has stopped finds one request when it resumes, not one for each poll.
 func (p *Poller[Value]) PollParties(ctx context.Context) []Answer[Value] {
 	for len(p.results) > 0 {
-		p.closeRequest(<-p.results) // It has missed its poll, and may be old by now.
+		// A result that has missed its poll may be old by now. Repeating a failed
+		// request here keeps this poll from waiting for a party that is still away.
+		missed := <-p.results
+		p.closeRequest(missed)
+		if missed.hasFailed() {
+			p.openRequest(ctx, missed.source)
+		}
 	}
 	answers := make([]Answer[Value], len(p.client.policy.Witnesses))
 	for witness := range answers {
@@ -96,9 +100,7 @@ func (p *Poller[Value]) PollParties(ctx context.Context) []Answer[Value] {
 			continue
 		}
 		p.openRequest(ctx, source)
-		if !polled.hasTimedOut {
-			dueTimes[source] = time.Now().Add(2 * polled.responseTime)
-		}
+		dueTimes[source] = time.Now().Add(2 * polled.responseTime)
 	}
 	var answered receipt.WitnessSet
 	var quorumAt time.Time
@@ -151,7 +153,7 @@ func (p *Poller[Value]) openRequest(ctx context.Context, source *party) {
 
 func (p *Poller[Value]) closeRequest(result pollResult[Value]) {
 	polled := p.parties[result.source]
-	polled.isOpen, polled.hasTimedOut = false, result.responseTime >= p.client.timeout
+	polled.isOpen = false
 	if result.answer.Err == nil {
 		polled.responseTime = min(result.responseTime, polled.responseTime*5/4)
 	}

@@ -1,10 +1,13 @@
 package logclient_test
 
 import (
+	"bytes"
+	"io"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
@@ -107,4 +110,48 @@ func TestFailedRequestOfEarlierPollIsRepeated(t *testing.T) {
 			t.Errorf("witness %d has the error %v, expected its checkpoint", witness, answer.Err)
 		}
 	}
+}
+
+// checkpointTransport answers each request with note, except those to pausedURL.
+type checkpointTransport struct {
+	note      []byte
+	pausedURL string
+}
+
+func (c *checkpointTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.String() == c.pausedURL {
+		<-request.Context().Done()
+		return nil, request.Context().Err()
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(c.note))}, nil
+}
+
+func TestPausedPartyDelaysOnlyOnePoll(t *testing.T) {
+	const timeout = 5 * time.Second
+	cluster := logtest.NewCluster(t)
+	transport := &checkpointTransport{note: cluster.NewLog().Publish().Note}
+	client := cluster.NewClient(logclient.Options{Timeout: timeout, Transport: transport})
+	synctest.Test(t, func(t *testing.T) {
+		poller := client.NewPoller()
+		requirePollTime := func(expected time.Duration) {
+			t.Helper()
+			start := time.Now()
+			poller.PollParties(t.Context())
+			if actual := time.Since(start); actual != expected {
+				t.Fatalf("the poll took %s, expected %s", actual, expected)
+			}
+		}
+		requirePollTime(0)
+		transport.pausedURL = cluster.Policy.Witnesses[0].URL + "/checkpoint"
+		requirePollTime(timeout / 20)
+		for range 20 {
+			time.Sleep(timeout / 4)
+			synctest.Wait()
+			requirePollTime(0)
+		}
+
+		// Without a response time, the party could also be a distant one.
+		poller = client.NewPoller()
+		requirePollTime(timeout / 5)
+	})
 }
