@@ -210,11 +210,6 @@ type publicKeyFile struct {
 	PublicKey ed25519.PublicKey `json:"public_key"`
 }
 
-// MarshalPublicKey returns the text of a public key file.
-func MarshalPublicKey(key ed25519.PublicKey) []byte {
-	return MarshalJSON(publicKeyFile{FormatVersion, key})
-}
-
 // LoadPublicKey reads a public key file.
 func LoadPublicKey(path string) (ed25519.PublicKey, error) { return LoadFile(path, parsePublicKey) }
 

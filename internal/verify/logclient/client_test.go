@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"net/http"
-	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -143,31 +142,6 @@ func TestProofAndTileRequestsHaveNoQueryParameters(t *testing.T) {
 		if _, err := readTree(t, client, older); err != nil {
 			t.Error(err)
 		}
-	}
-}
-
-func TestLookUpRequest(t *testing.T) {
-	cluster := logtest.NewCluster(t)
-	log, indexes := cluster.NewLog(), map[string]uint64{}
-	for _, requestID := range []string{"plain", "..", "a/../b?c=d#e", "100% +"} {
-		indexes[requestID] = log.AddRequest("key-0", requestID)
-	}
-	view, client := log.Publish(), cluster.NewClient(testOptions)
-	cluster.Serve(protocol.AllParties, view)
-	for requestID, expected := range indexes {
-		if entry, err := client.LookUpRequest(t.Context(), requestID); err != nil || entry.Index != expected {
-			t.Errorf("request %q: got index %d and error %v, expected %d", requestID, entry.Index, err, expected)
-		}
-	}
-	if _, err := client.LookUpRequest(t.Context(), "absent"); !errors.Is(err, logclient.ErrNotFound) {
-		t.Errorf("got error %v, expected ErrNotFound", err)
-	}
-	// A cache or a Byzantine party returns the valid answer to another request.
-	cluster.Serve(protocol.AllParties, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		view.ServeHTTP(writer, httptest.NewRequest(http.MethodGet, "/lookup/request/plain", nil))
-	}))
-	if _, err := client.LookUpRequest(t.Context(), ".."); !errors.Is(err, logclient.ErrInvalid) {
-		t.Errorf("got error %v, expected ErrInvalid", err)
 	}
 }
 

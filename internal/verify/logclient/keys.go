@@ -6,15 +6,18 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
+	"strings"
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 )
 
 const (
-	keysPerPage    = 1000
-	maxKeyPageSize = 512 * keysPerPage
+	maxLookupResponseSize = 1 << 20
+	keysPerPage           = 1000
+	maxKeyPageSize        = 512 * keysPerPage
 	// maxKeyPageCount covers the largest cluster, of a million keys.
 	maxKeyPageCount = 1001
 )
@@ -30,18 +33,37 @@ type KeyProof struct {
 // FetchKeyProof returns the verified activation of keyID. The log has no proofs
 // of absence, so an error does not show that the key does not exist.
 func (c *Client) FetchKeyProof(ctx context.Context, keyID string) (KeyProof, error) {
+	// Dots are escaped because "." and ".." are valid IDs.
+	path := "/lookup/key/" + strings.ReplaceAll(url.PathEscape(keyID), ".", "%2E")
 	return fetchFromAny(ctx, c, Sources{}, func(ctx context.Context, source *party) (KeyProof, error) {
-		response, err := fetchLookup[struct{ Activation entryResponse }](ctx, c, source, "key", keyID)
+		body, err := c.fetchPath(ctx, source, path, maxLookupResponseSize)
 		if err != nil {
 			return KeyProof{}, err
 		}
-		entry, err := c.verifyEntryResponse(&response.Activation)
-		if err != nil {
-			return KeyProof{}, err
-		}
-		publicKey, err := parseActivatedKey(entry.Data, keyID)
-		return KeyProof{keyID, publicKey, entry.Data, response.Activation.Proof}, markInvalid(err)
+		return c.verifyKeyLookup(body, keyID)
 	})
+}
+
+func (c *Client) verifyKeyLookup(body []byte, keyID string) (KeyProof, error) {
+	var response struct {
+		Activation struct {
+			Entry []byte
+			Proof receipt.Proof
+		}
+	}
+	if err := json.Unmarshal(body, &response); err != nil {
+		return KeyProof{}, markInvalid(err)
+	}
+	entry, proof := response.Activation.Entry, response.Activation.Proof
+	checkpoint, err := c.VerifyCheckpoint(proof.Checkpoint)
+	if err != nil {
+		return KeyProof{}, err
+	}
+	if err := checkpoint.VerifyInclusion(proof.Index, receipt.HashLeaf(entry), proof.Hashes); err != nil {
+		return KeyProof{}, markInvalid(err)
+	}
+	publicKey, err := parseActivatedKey(entry, keyID)
+	return KeyProof{keyID, publicKey, entry, proof}, markInvalid(err)
 }
 
 func parseActivatedKey(entry []byte, keyID string) ([32]byte, error) {

@@ -3,6 +3,7 @@ package logclient
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/bits"
 	"strconv"
 	"sync"
@@ -12,6 +13,9 @@ import (
 
 	"github.com/purlane/custody/receipt"
 )
+
+// maxEntrySize follows from the 16-bit length prefix in an entry bundle.
+const maxEntrySize = math.MaxUint16
 
 // TileWidth is the number of hashes in a full tile and of entries in a full
 // bundle, as in c2sp.org/tlog-tiles.

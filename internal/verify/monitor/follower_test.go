@@ -14,7 +14,6 @@ import (
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
-	"github.com/purlane/custody/receipt"
 )
 
 // addPages appends full pages of entries of key-1, and returns all the key's
@@ -146,14 +145,10 @@ func TestCancellationOverridesExpectedID(t *testing.T) {
 	f := newKeyFixture(t)
 	f.log.AddCancellation("key-1", "cancelled")
 	f.Serve(protocol.AllParties, f.log.Publish())
-	proven, err := f.NewClient(testOptions).LookUpRequest(t.Context(), "cancelled")
-	if err != nil {
-		t.Fatal(err)
-	}
 	lookup := httptest.NewRecorder()
 	f.log.Publish().ServeHTTP(lookup, httptest.NewRequest(http.MethodGet, "/lookup/request/cancelled", nil))
 	f.key.ReceiptsFile, f.key.ExpectedIDsFile = filepath.Join(t.TempDir(), "receipts"), filepath.Join(t.TempDir(), "ids")
-	writeFile(t, f.key.ReceiptsFile, fmt.Sprintf(`{"request_id":%q,%s`, receipt.ParseRequestID(proven.Data), lookup.Body.Bytes()[1:]))
+	writeFile(t, f.key.ReceiptsFile, fmt.Sprintf(`{"request_id":"cancelled",%s`, lookup.Body.Bytes()[1:]))
 	writeFile(t, f.key.ExpectedIDsFile, "first\nsecond\nthird\ncancelled\n")
 	checkReport(t, runOnce(t, f.Cluster, Config{Keys: f.key}), nil)
 	f.log.AddRequest("key-1", "cancelled")

@@ -231,10 +231,10 @@ func createEvidence(t testing.TB, cluster *logtest.Cluster) (*Evidence, *logtest
 	if err == nil {
 		_, err = m.RunPass(t.Context())
 	}
-	if err != nil || len(m.ListForks()) != 1 {
+	if err != nil || len(m.forks) != 1 {
 		t.Fatalf("got error %v, expected one fork", err)
 	}
-	return m.ListForks()[0].Evidence, prefixView
+	return m.forks[0].Evidence, prefixView
 }
 
 func TestAlteredEvidenceIsRejected(t *testing.T) {

@@ -111,9 +111,6 @@ func (m *Monitor) Close() error {
 	return m.directory.Close()
 }
 
-// ListForks returns the evidence that the monitor holds.
-func (m *Monitor) ListForks() []Fork { return m.forks }
-
 // pendingPollInterval is how often RunPass reads the merchant's files while an
 // entry is in its grace period.
 const pendingPollInterval = 250 * time.Millisecond
