@@ -33,7 +33,6 @@ const (
 	readTimeout       = 5 * time.Second
 	writeTimeout      = 30 * time.Second
 	idleTimeout       = 60 * time.Second
-	shutdownTimeout   = time.Second
 	retryAfterSeconds = "1"
 )
 
@@ -181,20 +180,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		ConnState:                    limitConnections,
 		ErrorLog:                     slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
 	}
-	result := make(chan error, 1)
-	go func() { result <- server.Serve(listener) }()
-	select {
-	case err := <-result:
-		return fmt.Errorf("serve the log API on %s: %w", listener.Addr(), errors.Join(err, server.Close()))
-	case <-ctx.Done():
-	}
-	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
-	defer cancel()
-	if err := server.Shutdown(shutdownContext); err != nil {
-		_ = server.Close() // Slow readers must not delay the exit.
-	}
-	if err := <-result; !errors.Is(err, http.ErrServerClosed) {
-		return fmt.Errorf("stop the log API on %s: %w", listener.Addr(), err)
+	// Readers repeat an interrupted request with another party, so the exit waits for none.
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serve the log API on %s: %w", listener.Addr(), err)
 	}
 	return nil
 }
