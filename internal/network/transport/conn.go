@@ -29,9 +29,6 @@ const (
 )
 
 const (
-	keepaliveInterval = time.Second
-	// idleTimeout ends a connection whose peer sends nothing.
-	idleTimeout = 4 * time.Second
 	// defaultQueuedFrameCount is the default send queue, in frames of the lane's largest size.
 	defaultQueuedFrameCount = 12
 	// backpressureBytes keeps the writer supplied while a waiting sender prepares its next frame.
@@ -41,8 +38,6 @@ const (
 // ErrQueueFull is the cause of a connection that was closed because its peer
 // did not read fast enough.
 var ErrQueueFull = errors.New("send queue is full")
-
-var errIdle = fmt.Errorf("peer sent nothing for %s", idleTimeout)
 
 // Limits bound the resources of one connection. A zero field selects the lane's default.
 type Limits struct {
@@ -137,23 +132,6 @@ func (c *Conn) Context() context.Context { return c.ctx }
 // Close ends the connection and discards queued frames.
 func (c *Conn) Close() { c.cancel(net.ErrClosed) }
 
-// IsSilent reports whether the peer's keepalive is overdue by half an interval or
-// more. That shows a paused peer well before idleTimeout ends the connection.
-func (c *Conn) IsSilent() bool { return c.GetSilence() > keepaliveInterval*3/2 }
-
-// GetSilence returns the time since the receiving goroutine last read a byte.
-func (c *Conn) GetSilence() time.Duration {
-	return time.Since(processStart) - time.Duration(c.lastReadAt.Load())
-}
-
-func (c *Conn) recordRead() {
-	c.idleTickCount.Store(0)
-	c.lastReadAt.Store(int64(time.Since(processStart)))
-}
-
-// processStart is the origin of monotonic times that are stored atomically.
-var processStart = time.Now()
-
 // GetQueuedBytes returns the size of the frames that are not yet written.
 func (c *Conn) GetQueuedBytes() int {
 	c.mutex.Lock()
@@ -225,18 +203,6 @@ func (c *Conn) sendMarker(marker uint32) {
 		c.marker = marker
 	}
 	wait.SendSignal(c.enqueued)
-}
-
-// monitorLiveness sends keepalives and enforces idleTimeout. It counts intervals,
-// so a suspension of this process is not attributed to the peer. The intervals of
-// all connections are aligned, so an idle process wakes once for all of them.
-func (c *Conn) monitorLiveness() {
-	for wait.SleepUntil(c.ctx, time.Now().Truncate(keepaliveInterval).Add(keepaliveInterval)) == nil {
-		c.sendMarker(keepaliveMarker)
-		if c.isReceiving.Load() && c.idleTickCount.Add(1) > int64(idleTimeout/keepaliveInterval) {
-			c.cancel(errIdle)
-		}
-	}
 }
 
 // ReceiveFrame returns the next frame, which the caller owns. Any error ends

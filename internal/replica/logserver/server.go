@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,7 +17,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/purlane/custody/examples"
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/platform/descriptors"
 	"github.com/purlane/custody/internal/protocol"
@@ -86,50 +84,6 @@ type view struct {
 	membership *protocol.Membership
 }
 
-// route serves the path, or all paths below it if it is a directory other
-// than the root.
-type route struct {
-	path string
-	// cost is the estimated CPU time of a request, HTTP included.
-	cost time.Duration
-	// isAlwaysServed routes answer without a published checkpoint.
-	isAlwaysServed bool
-	// needsCurrentState routes answer only while the replica is caught up. The others serve
-	// what a reader verifies against a checkpoint, whose cosignatures show its age.
-	needsCurrentState bool
-	// isBulk routes serve ranges of the log.
-	isBulk bool
-	// handle receives the percent-decoded rest of the path.
-	handle func(v *view, request *http.Request, argument string) (response, error)
-}
-
-var routes = []route{
-	{path: "/checkpoint", cost: baseCost, handle: (*view).serveCheckpoint},
-	{path: "/proof/inclusion/", cost: proofCost, handle: (*view).serveInclusionProof},
-	{path: "/proof/consistency/", cost: proofCost, handle: (*view).serveConsistencyProof},
-	{path: "/tile/entries/", cost: proofCost, isBulk: true, handle: (*view).serveEntryBundle},
-	{path: "/tile/", cost: tileCost, isBulk: true, handle: (*view).serveHashTile},
-	{path: "/chain/", cost: proofCost, isBulk: true, handle: (*view).serveChainPage},
-	{path: "/chain-starts/", cost: proofCost, isBulk: true, handle: (*view).serveChainStarts},
-	{path: "/heads/", cost: tileCost, handle: (*view).serveKeyHeads},
-	{path: "/entry/", cost: baseCost, handle: (*view).serveEntry},
-	{path: "/lookup/request/", cost: tileCost, needsCurrentState: true, handle: (*view).serveRequestLookup},
-	{path: "/lookup/key/", cost: tileCost, needsCurrentState: true, handle: (*view).serveKeyLookup},
-	{path: "/keys", cost: keyListCost, needsCurrentState: true, handle: (*view).serveKeyList},
-	{path: "/proposals/", cost: keyListCost, handle: (*view).serveProposalList},
-	{path: "/status", cost: proofCost, isAlwaysServed: true, handle: (*view).serveStatus},
-	{path: "/history", cost: tileCost, isAlwaysServed: true, handle: (*view).serveHistory},
-	{path: "/epochs/", cost: proofCost, isAlwaysServed: true, handle: (*view).serveEpochProof},
-	{path: "/policy", cost: proofCost, isAlwaysServed: true, handle: (*view).servePolicy},
-	newPageRoute("/", "text/html", pageHTML),
-	newPageRoute("/status.css", "text/css", pageStyle),
-	newPageRoute("/status.js", "text/javascript", statusScript),
-	newPageRoute("/lookup.js", "text/javascript", lookupScript),
-	newPageRoute("/receipts.js", "text/javascript", receiptsScript),
-	newPageRoute("/common.js", "text/javascript", commonScript),
-	newPageRoute("/verifier.js", "text/javascript", examples.VerifierModule),
-}
-
 // New returns a server of the log in store. metrics may be nil, and a bandwidth
 // of 0 is unlimited.
 func New(store *storage.Store, source Source, membership *protocol.Membership, bandwidth config.PublicBandwidth, logger *slog.Logger, metrics prometheus.Registerer) *Server {
@@ -186,22 +140,6 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		return fmt.Errorf("serve the log API on %s: %w", listener.Addr(), err)
 	}
 	return nil
-}
-
-// findRoute matches the path as it is. Unlike http.ServeMux it does not clean
-// it, since "..", "/" and "a//b" are valid request IDs.
-func findRoute(path string) (found route, argument string) {
-	for _, candidate := range routes {
-		takesArgument := candidate.path != "/" && strings.HasSuffix(candidate.path, "/")
-		if rest, ok := strings.CutPrefix(path, candidate.path); ok && (rest == "" || takesArgument) {
-			return candidate, rest
-		}
-	}
-	return route{path: "unknown", cost: baseCost, isAlwaysServed: true, handle: serveUnknownPath}, ""
-}
-
-func serveUnknownPath(*view, *http.Request, string) (response, error) {
-	return response{}, newStatusError(http.StatusNotFound, "unknown path")
 }
 
 // ServeHTTP computes a response while holding a worker slot, and writes it after

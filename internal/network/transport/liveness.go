@@ -1,0 +1,45 @@
+package transport
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/purlane/custody/internal/platform/wait"
+)
+
+const (
+	keepaliveInterval = time.Second
+	// idleTimeout ends a connection whose peer sends nothing.
+	idleTimeout = 4 * time.Second
+)
+
+var errIdle = fmt.Errorf("peer sent nothing for %s", idleTimeout)
+
+// IsSilent reports whether the peer's keepalive is overdue by half an interval or
+// more. That shows a paused peer well before idleTimeout ends the connection.
+func (c *Conn) IsSilent() bool { return c.GetSilence() > keepaliveInterval*3/2 }
+
+// GetSilence returns the time since the receiving goroutine last read a byte.
+func (c *Conn) GetSilence() time.Duration {
+	return time.Since(processStart) - time.Duration(c.lastReadAt.Load())
+}
+
+func (c *Conn) recordRead() {
+	c.idleTickCount.Store(0)
+	c.lastReadAt.Store(int64(time.Since(processStart)))
+}
+
+// processStart is the origin of monotonic times that are stored atomically.
+var processStart = time.Now()
+
+// monitorLiveness sends keepalives and enforces idleTimeout. It counts intervals,
+// so a suspension of this process is not attributed to the peer. The intervals of
+// all connections are aligned, so an idle process wakes once for all of them.
+func (c *Conn) monitorLiveness() {
+	for wait.SleepUntil(c.ctx, time.Now().Truncate(keepaliveInterval).Add(keepaliveInterval)) == nil {
+		c.sendMarker(keepaliveMarker)
+		if c.isReceiving.Load() && c.idleTickCount.Add(1) > int64(idleTimeout/keepaliveInterval) {
+			c.cancel(errIdle)
+		}
+	}
+}
