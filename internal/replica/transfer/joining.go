@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/purlane/custody/internal/network/wire"
-	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/storage"
 )
@@ -17,16 +16,13 @@ func (s *Service) WaitUntilNear(ctx context.Context, store *storage.Store) bool 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	confirmations := make(chan struct{}, protocol.PartyCount)
-	for _, peer := range protocol.AllParties.ListMembers() {
-		go func() {
-			for err := ctx.Err(); err == nil; err = wait.SleepFor(ctx, offerPollInterval) {
-				if s.isPeerNear(ctx, store, peer) {
-					confirmations <- struct{}{}
-					return
-				}
-			}
-		}()
-	}
+	s.pollEachPeer(ctx, func(peer protocol.PartyID) bool {
+		isNear := s.isPeerNear(ctx, store, peer)
+		if isNear {
+			confirmations <- struct{}{}
+		}
+		return isNear
+	})
 	for range protocol.Quorum {
 		select {
 		case <-confirmations:

@@ -108,6 +108,16 @@ func (s *session) buildResponse(request *wire.StoreRequest, byteLimit int) *wire
 	return response
 }
 
+// readHeader returns nil if the block is missing or damaged. The certificate is not attached.
+func (s *session) readHeader(height uint64) (header *wire.Header, certificate []byte) {
+	finalized, err := s.store.ReadHeader(height)
+	if err != nil {
+		return nil, nil
+	}
+	s.readBytes += pageSize
+	return &wire.Header{Block: finalized.Block.Marshal()}, finalized.Certificate
+}
+
 // readCertifiedHeaders returns the blocks from firstHeight up to one with a certificate.
 func (s *session) readCertifiedHeaders(firstHeight uint64) []*wire.Header {
 	var headers []*wire.Header
@@ -115,20 +125,18 @@ func (s *session) readCertifiedHeaders(firstHeight uint64) []*wire.Header {
 	// certifiedCount is the number of headers that lastCertificate proves.
 	certifiedCount, attachedCount, byteCount := 0, 0, 0
 	for height := firstHeight; byteCount < maxUncertifiedBytes; height++ {
-		finalized, err := s.store.ReadHeader(height)
-		if err != nil {
+		header, certificate := s.readHeader(height)
+		if header == nil {
 			break
 		}
-		s.readBytes += pageSize
-		header := &wire.Header{Block: finalized.Block.Marshal()}
 		headers = append(headers, header)
 		byteCount += len(header.Block)
-		if finalized.Certificate == nil {
+		if certificate == nil {
 			continue
 		}
-		certifiedCount, lastCertificate = len(headers), finalized.Certificate
+		certifiedCount, lastCertificate = len(headers), certificate
 		if len(headers) >= attachedCount+certificateInterval {
-			header.Certificate, attachedCount = finalized.Certificate, len(headers)
+			header.Certificate, attachedCount = certificate, len(headers)
 		}
 		if len(headers) >= headersPerResponse || byteCount >= minResponseBytes {
 			break
@@ -145,12 +153,10 @@ func (s *session) readAncestors(firstHeight, lastHeight uint64) []*wire.Header {
 	var headers []*wire.Header
 	byteCount := 0
 	for height := lastHeight; height >= firstHeight && len(headers) < headersPerResponse && byteCount < minResponseBytes; height-- {
-		finalized, err := s.store.ReadHeader(height)
-		if err != nil {
+		header, _ := s.readHeader(height)
+		if header == nil {
 			break
 		}
-		s.readBytes += pageSize
-		header := &wire.Header{Block: finalized.Block.Marshal()}
 		headers = append(headers, header)
 		byteCount += len(header.Block)
 	}

@@ -87,20 +87,16 @@ func (s *Service) WaitForSnapshot(ctx context.Context, store *storage.Store, isB
 	defer cancel()
 	var tally offerTally
 	fetched := make(chan []byte, protocol.PartyCount)
-	// Each peer has its own loop, so that none can delay the download from another.
-	for _, peer := range protocol.AllParties.ListMembers() {
-		go func() {
-			for err := ctx.Err(); err == nil; err = wait.SleepFor(ctx, offerPollInterval) {
-				if s.waitForConnection(ctx, peer) != nil || !isBehind() {
-					continue
-				}
-				if snapshot := s.pollSnapshots(ctx, store, peer, &tally); snapshot != nil {
-					fetched <- snapshot
-					return
-				}
-			}
-		}()
-	}
+	s.pollEachPeer(ctx, func(peer protocol.PartyID) bool {
+		if !isBehind() {
+			return false
+		}
+		snapshot := s.pollSnapshots(ctx, store, peer, &tally)
+		if snapshot != nil {
+			fetched <- snapshot
+		}
+		return snapshot != nil
+	})
 	select {
 	case snapshot := <-fetched:
 		return snapshot
@@ -117,13 +113,25 @@ func (s *Service) waitForConnection(ctx context.Context, peer protocol.PartyID) 
 		conn, connected := s.peers[peer].conn, s.connected
 		s.mutex.Unlock()
 		if conn != nil {
-			return nil
+			return ctx.Err()
 		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-connected:
 		}
+	}
+}
+
+// pollEachPeer repeats poll for each peer until it returns true or ctx ends. Each peer
+// has its own goroutine, so that none can delay another.
+func (s *Service) pollEachPeer(ctx context.Context, poll func(protocol.PartyID) (isDone bool)) {
+	for _, peer := range protocol.AllParties.ListMembers() {
+		go func() {
+			for s.waitForConnection(ctx, peer) == nil && !poll(peer) {
+				_ = wait.SleepFor(ctx, offerPollInterval)
+			}
+		}()
 	}
 }
 
