@@ -42,24 +42,31 @@ type submission struct {
 	conns       [protocol.PartyCount]*transport.Conn
 	outcomes    answerTally
 	notAdmitted protocol.PartySet
-	resendAt    time.Time
-	backoff     wait.Backoff
+	// Each party has its own backoff, so that a faulty one cannot delay the others.
+	resendAt [protocol.PartyCount]time.Time
+	backoffs [protocol.PartyCount]wait.Backoff
+}
+
+func newSubmission(ctx context.Context, sent *envelope, current *epoch) *submission {
+	s := &submission{
+		envelope: sent, epoch: current, id: sent.engine.submissions.lastID.Add(1), ctx: ctx,
+		keys:      make([]*signingKey, len(sent.items)),
+		ordered:   make(chan struct{}),
+		isRefused: make([]bool, len(sent.items)),
+	}
+	for i := range s.backoffs {
+		s.backoffs[i] = wait.Backoff{Min: minResendDelay, Max: maxResendDelay}
+	}
+	s.frame = transport.Marshal(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{SubmissionId: s.id, Envelope: sent.encoded.Frame}}})
+	return s
 }
 
 // runSubmission returns once sent or current has ended.
 func runSubmission(sent *envelope, current *epoch) {
-	s := &submission{
-		envelope: sent, epoch: current, id: sent.engine.submissions.lastID.Add(1),
-		keys:      make([]*signingKey, len(sent.items)),
-		ordered:   make(chan struct{}),
-		isRefused: make([]bool, len(sent.items)),
-		backoff:   wait.Backoff{Min: minResendDelay, Max: maxResendDelay},
-	}
-	var cancel context.CancelFunc
-	s.ctx, cancel = context.WithCancel(sent.ctx)
+	ctx, cancel := context.WithCancel(sent.ctx)
 	defer cancel()
 	defer context.AfterFunc(current.ctx, cancel)()
-	s.frame = transport.Marshal(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{SubmissionId: s.id, Envelope: sent.encoded.Frame}}})
+	s := newSubmission(ctx, sent, current)
 	s.engine.submissions.addSubmission(s)
 	defer s.engine.submissions.removeSubmission(s)
 
@@ -106,9 +113,15 @@ func (s *submission) isOrdered() bool {
 func (s *submission) broadcastEnvelope(now time.Time, conns [protocol.PartyCount]*transport.Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !now.Before(s.resendAt) && !s.isOrdered() {
-		s.sendEnvelope(conns)
+	if s.isOrdered() {
+		return
 	}
+	for i, resendAt := range s.resendAt {
+		if now.Before(resendAt) {
+			conns[i] = nil
+		}
+	}
+	s.sendEnvelope(conns)
 }
 
 // sendEnvelope sends the envelope on each of conns that is not nil and lacks it. It
@@ -184,8 +197,8 @@ func (s *submission) handleFailure(now time.Time, id protocol.PartyID, failure *
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.conns[id-1] = nil
-	if !now.Before(s.resendAt) {
-		s.resendAt = now.Add(s.backoff.NextDelay())
+	if !now.Before(s.resendAt[id-1]) {
+		s.resendAt[id-1] = now.Add(s.backoffs[id-1].NextDelay())
 	}
 	if failure.Reason == wire.Failure_REASON_NOT_ADMITTED {
 		s.notAdmitted = s.notAdmitted.With(id)
