@@ -1,6 +1,15 @@
 package clientapi
 
-import "testing"
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/protocoltest"
+	"github.com/purlane/custody/test/assert"
+)
 
 func TestLargeAnonymousFramesDisplaceOnlyEachOther(t *testing.T) {
 	f := startFixture(t)
@@ -26,6 +35,33 @@ func TestLargeAnonymousFramesDisplaceOnlyEachOther(t *testing.T) {
 	for index, c := range retained {
 		if c.exchangePing() == nil {
 			t.Errorf("connection %d was closed, expected only the oldest sender of large frames to be", index)
+		}
+	}
+}
+
+func TestRevokedSubmittersFrameCountsWithItsDecodedSize(t *testing.T) {
+	f := startFixture(t)
+	f.applyEnvelope(f.buildProposal(governance.RevokeSubmitter("backend")))
+	builder := protocol.NewEnvelopeBuilder("backend")
+	for range protocol.MaxEnvelopeRequests {
+		builder.AddRequest(strings.Repeat("i", protocol.MaxRequestIDSize), strings.Repeat("k", protocol.MaxNameSize), []byte("m"))
+	}
+	data := builder.Sign(f.log.Genesis.ClusterID(), time.Now().Add(protocol.DefaultEnvelopeLifetime), protocoltest.DeriveKey("backend"))
+	frame := assert.RequireValue(protocol.ParseEnvelope(data)).Frame
+	if len(frame) > maxSmallFrameSize/2 || len(data) <= maxSmallFrameSize {
+		t.Fatalf("the frame has %d bytes and the envelope %d, expected only the envelope to be large", len(frame), len(data))
+	}
+	clients := make([]client, maxLargeFrameSenders+1)
+	for i := range clients {
+		clients[i] = f.dialAs("backend")
+		clients[i].sendSubmit(1, frame)
+		if count := len(clients[i].receiveResponse().GetOutcome().GetRefusals()); count != protocol.MaxEnvelopeRequests {
+			t.Fatalf("connection %d got %d refusals, expected %d", i, count, protocol.MaxEnvelopeRequests)
+		}
+	}
+	for i, c := range clients {
+		if isClosed := c.exchangePing() == nil; isClosed != (i == 0) {
+			t.Errorf("connection %d is closed: %t, expected only the oldest to be", i, isClosed)
 		}
 	}
 }

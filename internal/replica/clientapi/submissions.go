@@ -42,16 +42,29 @@ type submission struct {
 	signing *relay.Submission
 }
 
+// parseFrame applies the connection's limits before it allocates the envelope.
+func (c *connection) parseFrame(frame []byte) (*protocol.Envelope, error) {
+	if c.submitterID == "" && protocol.IsPackedFrame(frame) {
+		if _, isRevoked := c.server.config.Machine.FindSubmitter(c.conn.GetPeerKey()); !isRevoked {
+			return nil, errUnknownKey // Only a submitter can make the replica decode a frame.
+		}
+		decodedSize, _ := protocol.GetDecodedSize(frame) // ParseFrame reports the error.
+		c.server.limitLargeFrameSenders(c.conn, decodedSize)
+	}
+	envelope, err := protocol.ParseFrame(frame)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errInvalidInput, err)
+	}
+	return envelope, nil
+}
+
 func (c *connection) openSubmission(submit *wire.Submit) error {
 	if !c.server.config.IsCaughtUp() {
 		return errNotCaughtUp
 	}
-	if _, isSubmitter := c.server.config.Machine.FindSubmitter(c.conn.GetPeerKey()); !isSubmitter && protocol.IsPackedFrame(submit.Envelope) {
-		return errUnknownKey // Nobody else can make the replica decode a frame.
-	}
-	envelope, err := protocol.ParseFrame(submit.Envelope)
+	envelope, err := c.parseFrame(submit.Envelope)
 	if err != nil {
-		return fmt.Errorf("%w: %w", errInvalidInput, err)
+		return err
 	}
 	if envelope.Kind != protocol.KindGovernance {
 		// A revoked submitter passes, to get its refusals.
