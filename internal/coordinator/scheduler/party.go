@@ -12,8 +12,6 @@ import (
 const (
 	// minSlack covers scheduling noise.
 	minSlack = 15 * time.Millisecond
-	// jobTimeout is the age at which an unanswered job is forgotten.
-	jobTimeout = 10 * time.Second
 	// A party is avoided for at least minEjection after a fault that can be an
 	// accident, and for at least minExclusion after invalid data.
 	minEjection  = 500 * time.Millisecond
@@ -207,7 +205,7 @@ func (s *Scheduler) inspectParties(now time.Time) {
 func (s *Scheduler) findOldestAges(now time.Time) (ages [protocol.PartyCount]time.Duration) {
 	for _, session := range s.sessions {
 		age := session.getAge(now)
-		isExpired := age > jobTimeout || session.Task.isRemoved && session.Task.dueAt.IsZero()
+		isExpired := age > health.JobTimeout || session.Task.isRemoved && session.Task.dueAt.IsZero()
 		if isExpired {
 			s.RejectSession(now, session, session.pendingSigners)
 		}

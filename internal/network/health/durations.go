@@ -6,6 +6,10 @@ import "time"
 // signing session. It is the latency that the service promises.
 const ResponseTimeout = 2 * time.Second
 
+// JobTimeout is how long a replica waits for the outcome of a submission, and then
+// keeps its signing jobs. A coordinator forgets an unanswered job at the same age.
+const JobTimeout = 10 * time.Second
+
 // SchedulingMargin is added to an expected latency, for the scheduling delays and
 // fsyncs of working parties.
 const SchedulingMargin = 20 * time.Millisecond

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/network/wire"
 )
 
@@ -26,7 +27,7 @@ func TestReleasedSubmissionStillSubmitsItsEnvelope(t *testing.T) {
 			if envelope != nil {
 				submittedCount++
 			}
-		case <-time.After(submissionTimeout):
+		case <-time.After(health.JobTimeout):
 			t.Fatalf("%d envelopes were submitted, expected %d", submittedCount, submissionCount)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/platform/quota"
@@ -35,7 +36,7 @@ const (
 	maxAnonymousConnections = 64
 	maxAnonymousSubmissions = 2
 	maxAnonymousQueuedBytes = 512 << 10
-	anonymousLifetime       = 2 * submissionTimeout
+	anonymousLifetime       = 2 * health.JobTimeout
 	// Only maxLargeFrameSenders of them may have sent a frame above maxSmallFrameSize,
 	// so frames and open submissions hold tens of MiB in all, not hundreds.
 	maxSmallFrameSize    = 128 << 10

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/ordering/mempool"
@@ -14,8 +15,6 @@ import (
 )
 
 const (
-	// submissionTimeout bounds a submission's wait for its outcome, and its lifetime after that.
-	submissionTimeout = 10 * time.Second
 	// applyTimeout bounds the time from applying an envelope to the end of its block.
 	applyTimeout = time.Second
 	// submissionCost and requestCost are charged for a submission in addition to its envelope, in bytes.
@@ -111,7 +110,7 @@ func (c *connection) openSubmission(submit *wire.Submit) error {
 // runSubmission returns when the submission has ended, with its response if that is not sent yet.
 func (c *connection) runSubmission(ctx context.Context, running *submission) *wire.ClientResponse {
 	start := time.Now()
-	timeout := time.AfterFunc(submissionTimeout, func() { running.cancel(errTimeout) })
+	timeout := time.AfterFunc(health.JobTimeout, func() { running.cancel(errTimeout) })
 	defer timeout.Stop()
 	decided, err := c.obtainDecision(ctx, running.envelope, timeout)
 	var outcome *wire.Outcome
@@ -133,7 +132,7 @@ func (c *connection) runSubmission(ctx context.Context, running *submission) *wi
 	}
 	c.conn.Send(response)
 	running.signing.SetOutcome(decided.outcome.Indexes, outcome.TreeSize)
-	timeout.Reset(submissionTimeout)
+	timeout.Reset(health.JobTimeout)
 	<-ctx.Done()
 	return nil
 }
