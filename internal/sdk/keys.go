@@ -44,6 +44,34 @@ type signingKey struct {
 type keyQuery struct {
 	sentAt  time.Time
 	answers answerTally
+	// latest holds the latest query to each party.
+	latest [protocol.PartyCount]sentQuery
+}
+
+// queryLink counts the queries on one connection. The party answers each, in order.
+type queryLink struct {
+	conn                   *transport.Conn
+	sentCount, answerCount int
+}
+
+type sentQuery struct {
+	conn     *transport.Conn
+	sequence int
+}
+
+// reserveQuery makes latest the link's next query, unless it is still unanswered. Repeating
+// it would add megabytes of duplicate answers to the congestion that delays the first.
+func (l *queryLink) reserveQuery(latest *sentQuery) bool {
+	if latest.conn == l.conn && latest.sequence >= l.answerCount {
+		return false
+	}
+	*latest = sentQuery{l.conn, l.sentCount}
+	return true
+}
+
+func (l *queryLink) sendQuery(query *wire.KeyQuery) {
+	l.sentCount++
+	l.conn.Send(&wire.ClientRequest{Body: &wire.ClientRequest_KeyQuery{KeyQuery: query}})
 }
 
 // keyCache holds the keys that three parties have confirmed. A receipt is also
@@ -54,6 +82,9 @@ type keyCache struct {
 	mutex   sync.Mutex // guards the fields below
 	keys    map[string]*signingKey
 	queries map[string]*keyQuery
+	links   [protocol.PartyCount]queryLink
+	// listQueries holds the latest query for each party's list of granted keys.
+	listQueries [protocol.PartyCount]sentQuery
 	// hintedIDs maps a key ID to the parties whose first list of granted keys has it.
 	// hintedBy holds the parties that have sent a list.
 	hintedIDs map[string]protocol.PartySet
@@ -92,14 +123,44 @@ func (c *keyCache) findKeys(now time.Time, keyIDs []string) ([]*signingKey, <-ch
 		}
 	}
 	if len(missing) > 0 {
-		c.connections.broadcastRequest(&wire.ClientRequest{Body: &wire.ClientRequest_KeyQuery{KeyQuery: &wire.KeyQuery{KeyIds: missing}}})
+		c.queryKeys(missing)
 	}
 	return keys, c.changed
+}
+
+// updateLinks returns the indexes of the links that take queries. It requires the mutex.
+func (c *keyCache) updateLinks() (indexes []int) {
+	for i, conn := range c.connections.listEnvelopeRecipients() {
+		if conn == nil {
+			continue
+		}
+		if c.links[i].conn != conn {
+			c.links[i] = queryLink{conn: conn}
+		}
+		indexes = append(indexes, i)
+	}
+	return indexes
+}
+
+// queryKeys requires the mutex.
+func (c *keyCache) queryKeys(keyIDs []string) {
+	for _, i := range c.updateLinks() {
+		query := new(wire.KeyQuery)
+		for _, keyID := range keyIDs {
+			if c.links[i].reserveQuery(&c.queries[keyID].latest[i]) {
+				query.KeyIds = append(query.KeyIds, keyID)
+			}
+		}
+		if len(query.KeyIds) > 0 {
+			c.links[i].sendQuery(query)
+		}
+	}
 }
 
 func (c *keyCache) addAnswers(id protocol.PartyID, list *wire.KeyList) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.links[id-1].answerCount++
 	knownCount := len(c.keys)
 	for _, key := range list.GetKeys() {
 		if query := c.queries[key.GetKeyId()]; query != nil && len(key.GetPublicKey()) == 32 && query.answers.addAnswer(id, key) {

@@ -35,17 +35,26 @@ func (p *epoch) prepareVerification(fetchesKeys bool) {
 
 // fetchGrantedKeyIDs returns nil if ctx ends before five parties have sent their lists.
 func (p *epoch) fetchGrantedKeyIDs(ctx context.Context) []string {
-	query := &wire.ClientRequest{Body: &wire.ClientRequest_KeyQuery{KeyQuery: &wire.KeyQuery{ListsGrantedKeys: true}}}
 	queries := rate.Sometimes{Interval: health.RetryInterval}
 	for wait.SleepFor(ctx, busyPingInterval) == nil {
 		if keyIDs, isComplete := p.keys.listHintedIDs(); isComplete {
 			return keyIDs
 		}
 		if p.connections.checkQuorum() == nil {
-			queries.Do(func() { p.connections.broadcastRequest(query) })
+			queries.Do(p.keys.queryGrantedIDs)
 		}
 	}
 	return nil
+}
+
+func (c *keyCache) queryGrantedIDs() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, i := range c.updateLinks() {
+		if c.links[i].reserveQuery(&c.listQueries[i]) {
+			c.links[i].sendQuery(&wire.KeyQuery{ListsGrantedKeys: true})
+		}
+	}
 }
 
 // listHintedIDs returns the key IDs that three parties, and so an honest one, have
