@@ -134,7 +134,7 @@ func (c *Coordinator) GetPartyStatus(id protocol.PartyID) (slow bool, invalidSha
 // PrepareKey checks key ahead of its first signature.
 func (c *Coordinator) PrepareKey(key *frost.GroupKey) { c.verifier.PrepareKey(key) }
 
-// SetBacklogged says whether the owner holds back work for lack of capacity.
-func (c *Coordinator) SetBacklogged(isBacklogged bool) {
-	c.stepScheduler(func(time.Time) { c.scheduler.SetBacklogged(isBacklogged) })
+// SetLoad limits the hedges.
+func (c *Coordinator) SetLoad(load scheduler.Load) {
+	c.stepScheduler(func(time.Time) { c.scheduler.SetLoad(load) })
 }

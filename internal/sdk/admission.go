@@ -252,6 +252,7 @@ func (a *admission) refuseWaiters(now time.Time, queue *waitQueue) {
 
 // detectOverload reports whether the queue has grown for two window durations, or by
 // four windows besides its oldest call, or was overloaded within the last duration.
+// The contention factor shrinks the window, but not the burst that may wait for it.
 func (a *admission) detectOverload(now time.Time, queue *waitQueue) bool {
 	if queue.waiters.Len() == 0 {
 		return false
@@ -267,7 +268,7 @@ func (a *admission) detectOverload(now time.Time, queue *waitQueue) bool {
 	}
 	return now.Sub(queue.overloadedAt) < duration ||
 		!queue.growingSince.IsZero() && now.Sub(queue.growingSince) > 2*duration ||
-		queue.excess-queue.getOldest().load.getCost() > 4*size
+		queue.excess-queue.getOldest().load.getCost() > 4*size*a.window.others.getFactor()
 }
 
 func (q *waitQueue) getOldest() *call { return q.waiters.Front().Value.(*call) }

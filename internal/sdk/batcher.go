@@ -58,9 +58,9 @@ func (b *batcher) addCall(now time.Time, added *call) {
 }
 
 // takeEnvelopes returns those to send now. remainingGap is positive if items still wait.
-func (b *batcher) takeEnvelopes(now time.Time) (envelopes [][]item, remainingGap time.Duration) {
+func (b *batcher) takeEnvelopes(now time.Time, others contention) (envelopes [][]item, remainingGap time.Duration) {
 	if len(b.pending) > 0 {
-		remainingGap = b.computeGap() - now.Sub(b.lastSentAt)
+		remainingGap = b.computeGap(others) - now.Sub(b.lastSentAt)
 		if remainingGap <= 0 {
 			b.completePending(now)
 		}
@@ -70,8 +70,10 @@ func (b *batcher) takeEnvelopes(now time.Time) (envelopes [][]item, remainingGap
 }
 
 // computeGap returns the least time from the last envelope to the next one that is not full.
-func (b *batcher) computeGap() time.Duration {
-	return max(min(time.Duration(b.lastCallCount)*gapPerCall, busyGap), min(time.Duration(b.inFlightCount)*gapPerEnvelope, maxGap))
+func (b *batcher) computeGap(others contention) time.Duration {
+	concurrencyGap := min(time.Duration(b.lastCallCount)*gapPerCall, busyGap)
+	backlogGap := min(time.Duration(b.inFlightCount)*gapPerEnvelope, maxGap)
+	return others.scaleInterval(max(concurrencyGap, backlogGap))
 }
 
 func (b *batcher) completePending(now time.Time) {

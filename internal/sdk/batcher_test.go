@@ -7,19 +7,21 @@ import (
 
 func TestEnvelopeGapFollowsConcurrencyAndBacklog(t *testing.T) {
 	for _, test := range []struct {
-		lastCallCount, inFlightCount int
-		expected                     time.Duration
+		lastCallCount, inFlightCount, otherClientCount int
+		expected                                       time.Duration
 	}{
-		{0, 0, 0},
-		{1, 1, gapPerCall},
-		{170, 0, busyGap},
-		{170, 9, busyGap},
-		{170, 30, 30 * gapPerEnvelope},
-		{170, 1000, maxGap},
+		{0, 0, 0, 0},
+		{1, 1, 0, gapPerCall},
+		{170, 0, 0, busyGap},
+		{170, 9, 0, busyGap},
+		{170, 30, 0, 30 * gapPerEnvelope},
+		{170, 1000, 0, maxGap},
+		{170, 9, 3, 2 * busyGap},
+		{170, 9, 1000, maxContentionFactor * busyGap},
 	} {
 		b := batcher{lastCallCount: test.lastCallCount, inFlightCount: test.inFlightCount}
-		if gap := b.computeGap(); gap != test.expected {
-			t.Errorf("gap is %s after %d calls with %d envelopes in flight, expected %s", gap, test.lastCallCount, test.inFlightCount, test.expected)
+		if gap := b.computeGap(contention{clientCount: test.otherClientCount}); gap != test.expected {
+			t.Errorf("gap is %s for %+v, expected %s", gap, test, test.expected)
 		}
 	}
 }
@@ -34,7 +36,7 @@ func TestBatcherMergesCallsDuringTheGap(t *testing.T) {
 	}
 	requireEnvelope := func(expectedSize int, expectedGap time.Duration) {
 		t.Helper()
-		if envelopes, gap := b.takeEnvelopes(now); len(envelopes) != 1 || len(envelopes[0]) != expectedSize || max(gap, 0) != expectedGap {
+		if envelopes, gap := b.takeEnvelopes(now, contention{}); len(envelopes) != 1 || len(envelopes[0]) != expectedSize || max(gap, 0) != expectedGap {
 			t.Fatalf("got %d envelopes and a gap of %s, expected one of %d items and %s", len(envelopes), gap, expectedSize, expectedGap)
 		}
 	}

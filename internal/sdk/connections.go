@@ -1,7 +1,9 @@
 package sdk
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +32,8 @@ type connection struct {
 	// pingSentAt is zero unless a ping is unanswered.
 	pingSentAt      time.Time
 	latestRoundTrip time.Duration
+	// others has the counts of the latest pong, and the lowest round trip on conn.
+	others contention
 }
 
 // traffic is updated for each frame, and so needs no mutex.
@@ -96,7 +100,7 @@ func (c *connections) recordResponse(now time.Time, id protocol.PartyID) {
 	c.traffic[id-1].respondedAt.Store(int64(now.Sub(c.createdAt)))
 }
 
-func (c *connections) handlePong(now time.Time, id protocol.PartyID, isCaughtUp bool) {
+func (c *connections) handlePong(now time.Time, id protocol.PartyID, pong *wire.Pong) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	party := &c.parties[id-1]
@@ -105,10 +109,39 @@ func (c *connections) handlePong(now time.Time, id protocol.PartyID, isCaughtUp 
 	}
 	party.latestRoundTrip, party.pingSentAt = now.Sub(party.pingSentAt), time.Time{}
 	c.ready = c.ready.Without(id)
-	if isCaughtUp {
+	if pong.GetCaughtUp() {
 		c.ready = c.ready.With(id)
 	}
+	reported := pong.GetOtherLoad()
+	party.others = contention{
+		clientCount: int(reported.GetClientCount()),
+		load:        load{int(reported.GetRequestCount()), int(reported.GetByteCount())},
+		roundTrip:   min(cmp.Or(party.others.roundTrip, party.latestRoundTrip), party.latestRoundTrip),
+	}
+	if c.ready.Count() >= protocol.Quorum {
+		c.dispatcher.others.Store(c.computeMedianContention())
+	}
 	c.reportClasses(now)
+}
+
+// computeMedianContention requires the mutex and five ready parties, so that two faulty
+// ones cannot move a value beyond those of the honest ones.
+func (c *connections) computeMedianContention() *contention {
+	var clientCounts, requestCounts, byteCounts []int
+	var roundTrips []time.Duration
+	for _, id := range c.ready.ListMembers() {
+		reported := c.parties[id-1].others
+		clientCounts = append(clientCounts, reported.clientCount)
+		requestCounts = append(requestCounts, reported.requestCount)
+		byteCounts = append(byteCounts, reported.byteCount)
+		roundTrips = append(roundTrips, reported.roundTrip)
+	}
+	return &contention{selectMedian(clientCounts), load{selectMedian(requestCounts), selectMedian(byteCounts)}, selectMedian(roundTrips)}
+}
+
+func selectMedian[Value cmp.Ordered](values []Value) Value {
+	slices.Sort(values)
+	return values[len(values)/2]
 }
 
 // classifyParties judges each party against the fifth fastest, so that at most two
@@ -170,15 +203,6 @@ func (c *connections) listEnvelopeRecipients() (conns [protocol.PartyCount]*tran
 		}
 	}
 	return conns
-}
-
-func (c *connections) broadcastRequest(request *wire.ClientRequest) {
-	frame := transport.Marshal(request)
-	for _, conn := range c.listEnvelopeRecipients() {
-		if conn != nil {
-			conn.SendFrame(frame)
-		}
-	}
 }
 
 // checkQuorum fails unless five parties are ready.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/purlane/custody/internal/coordinator/scheduler"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 )
@@ -67,8 +68,11 @@ type dispatcher struct {
 	isListening atomic.Bool
 	hasQuorum   atomic.Bool
 	// isBacklogged is whether calls wait for admission although the cluster answers.
-	isBacklogged atomic.Bool
-	releases     chan release
+	isBacklogged         atomic.Bool
+	inFlightRequestCount atomic.Int64
+	// others is never nil.
+	others   atomic.Pointer[contention]
+	releases chan release
 
 	// The goroutine owns the fields below.
 	admission admission
@@ -82,6 +86,7 @@ func newDispatcher(engine *Engine) *dispatcher {
 		releases: make(chan release, releaseQueueSize),
 		batchers: make(map[protocol.EnvelopeKind]*batcher),
 	}
+	d.others.Store(new(contention))
 	d.admission.maxWait = engine.config.CallTimeout - signingAllowance
 	for _, kind := range []protocol.EnvelopeKind{protocol.KindRequests, protocol.KindCancellations, protocol.KindLookups, protocol.KindAllowances} {
 		d.batchers[kind] = new(batcher)
@@ -102,6 +107,13 @@ func (d *dispatcher) addCall(added *call) {
 func (d *dispatcher) setQuorum(hasQuorum bool) {
 	d.hasQuorum.Store(hasQuorum)
 	wait.SendSignal(d.wake)
+}
+
+func (d *dispatcher) getSigningLoad() scheduler.Load {
+	return scheduler.Load{
+		IsBacklogged: d.isBacklogged.Load(),
+		OthersRatio:  float64(d.others.Load().requestCount) / float64(max(d.inFlightRequestCount.Load(), 1)),
+	}
 }
 
 func (d *dispatcher) releaseLoad(released release) {
@@ -145,6 +157,7 @@ func (d *dispatcher) applyRelease(now time.Time, released release) {
 // admitCalls passes the admitted calls to the batchers, and ends the refused ones.
 func (d *dispatcher) admitCalls(now time.Time) {
 	d.admission.hasQuorum = d.hasQuorum.Load()
+	d.admission.window.recordContention(now, *d.others.Load())
 	withdrawn := d.withdrawn.takeCalls()
 	d.arrivedCount.Store(0)
 	for _, arrived := range d.arrived.takeCalls() {
@@ -168,6 +181,7 @@ func (d *dispatcher) admitCalls(now time.Time) {
 		}
 	}
 	d.isBacklogged.Store(d.admission.countWaiting() > 0 && !d.admission.isStalled(now))
+	d.inFlightRequestCount.Store(int64(d.admission.inFlight.requestCount))
 	metrics := d.engine.metrics
 	metrics.inFlightRequests.Set(float64(d.admission.inFlight.requestCount))
 	metrics.waitingRequests.Set(float64(d.admission.countWaiting()))
@@ -185,7 +199,7 @@ func (d *dispatcher) describeExpiry() error {
 func (d *dispatcher) startEnvelopes(now time.Time) (delay time.Duration, isBusy bool) {
 	delay, isBusy = busyPingInterval, d.admission.countWaiting() > 0
 	for kind, merged := range d.batchers {
-		envelopes, remainingGap := merged.takeEnvelopes(now)
+		envelopes, remainingGap := merged.takeEnvelopes(now, *d.others.Load())
 		for _, items := range envelopes {
 			go d.engine.runEnvelope(kind, items)
 		}

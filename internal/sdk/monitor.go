@@ -96,7 +96,7 @@ func (e *Engine) handleResponse(current *epoch, id protocol.PartyID, response *w
 	switch body := response.Body.(type) {
 	case *wire.ClientResponse_Pong:
 		e.readiness.recordAnswer(id, body.Pong.GetReadiness(), now)
-		current.connections.handlePong(now, id, body.Pong.GetCaughtUp())
+		current.connections.handlePong(now, id, body.Pong)
 	case *wire.ClientResponse_EpochProof:
 		return current.follower.ReceiveProof(body.EpochProof)
 	case *wire.ClientResponse_Keys:
@@ -118,10 +118,10 @@ func (e *Engine) handleResponse(current *epoch, id protocol.PartyID, response *w
 // monitorParties pings the parties, gives the unordered envelopes to those that lack
 // them, and ends the work of callers that have left, until the Engine is closed.
 func (e *Engine) monitorParties() {
-	for wait.SleepFor(e.ctx, busyPingInterval) == nil {
+	for wait.SleepFor(e.ctx, e.dispatcher.others.Load().scaleInterval(busyPingInterval)) == nil {
 		now, current := time.Now(), e.epoch.Load()
 		current.connections.sendPings(now)
-		current.coordinator.SetBacklogged(e.dispatcher.isBacklogged.Load())
+		current.coordinator.SetLoad(e.dispatcher.getSigningLoad())
 		recipients := current.connections.listEnvelopeRecipients()
 		hasAbandonedCall := e.submissions.hasAbandonedCall.Swap(false)
 		open := e.submissions.listSubmissions()

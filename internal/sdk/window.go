@@ -8,7 +8,7 @@ const (
 	minWindowDuration = 600 * time.Millisecond
 	maxWindowDuration = 4 * time.Second
 	// nominalCapacity, in cost a second, is assumed unless more is measured or the
-	// cluster was overloaded within the last overloadMemory.
+	// cluster was overloaded within the last overloadMemory. The contention factor divides it.
 	nominalCapacity = 12000
 	minCapacity     = 400
 	overloadMemory  = 10 * time.Second
@@ -16,6 +16,10 @@ const (
 	// and expires after baseLifetimeFactor window durations.
 	probeDivisor       = 4
 	baseLifetimeFactor = 6
+	// sharedRoundTripCount round trips stand for the base latency where no probe can measure it.
+	sharedRoundTripCount = 3
+	// maxFairGain bounds the latency that another client adds by keeping submissions open.
+	maxFairGain = 2
 )
 
 // A ticket records the admission of a call.
@@ -40,13 +44,33 @@ type window struct {
 
 	baseLatency   time.Duration
 	baseExpiresAt time.Time
+	others        contention
+}
+
+// recordContention prevents probes on a shared cluster. Each client would take the queues
+// of the others for base latency, and the windows would raise one another to maxWindowDuration.
+func (w *window) recordContention(now time.Time, others contention) {
+	w.others = others
+	// Such a high base latency takes two probes. A lower one may be that of a client's first call.
+	isConfirmedSlow := w.baseLatency > minWindowDuration && now.Before(w.baseExpiresAt)
+	if others.isShared() && !isConfirmedSlow {
+		w.setBaseLatency(now, sharedRoundTripCount*others.roundTrip)
+	}
+}
+
+func (w *window) setBaseLatency(now time.Time, latency time.Duration) {
+	w.baseLatency = latency
+	w.baseExpiresAt = now.Add(baseLifetimeFactor * w.getDuration())
 }
 
 func (w *window) getDuration() time.Duration {
 	return min(max(2*w.baseLatency, minWindowDuration), maxWindowDuration)
 }
 
-func (w *window) recordOverload(now time.Time) { w.overloadedAt = now }
+func (w *window) recordOverload(now time.Time) {
+	w.capacity = w.getCapacity(now)
+	w.overloadedAt = now
+}
 
 func (w *window) remembersOverload(now time.Time) bool {
 	return now.Sub(w.overloadedAt) < overloadMemory
@@ -55,14 +79,17 @@ func (w *window) remembersOverload(now time.Time) bool {
 func (w *window) isOverloaded(now time.Time) bool { return now.Sub(w.overloadedAt) < w.getDuration() }
 
 func (w *window) getCapacity(now time.Time) float64 {
-	if !w.remembersOverload(now) {
-		w.capacity = max(w.capacity, nominalCapacity)
+	if w.remembersOverload(now) {
+		return w.capacity
 	}
-	return w.capacity
+	return max(w.capacity, nominalCapacity/w.others.getFactor())
 }
 
+// getFullSize allows about as much in flight as the other clients have. A client's throughput
+// is proportional to its window, so its own measurements would preserve any unequal share.
 func (w *window) getFullSize(now time.Time) float64 {
-	return w.getCapacity(now) * w.getDuration().Seconds()
+	measuredSize := w.getCapacity(now) * w.getDuration().Seconds()
+	return min(max(measuredSize, w.others.getFairCost()), maxFairGain*measuredSize)
 }
 
 // getSize returns the window in cost. While calls wait, each one is sent behind a full
@@ -83,12 +110,11 @@ func (w *window) startPeriod(now time.Time) { w.periodStart, w.periodAnswers = n
 
 func (w *window) recordAnswer(now time.Time, cost float64, answered ticket) {
 	latency, duration := now.Sub(answered.admittedAt), w.getDuration()
-	w.measureCapacity(now, cost, latency > duration)
+	w.measureCapacity(now, cost, latency)
 	isProbe := answered.isProbe && !answered.admittedAt.Before(w.baseExpiresAt)
 	switch {
 	case isProbe && latency <= duration, latency <= minWindowDuration/2:
-		w.baseLatency = latency
-		w.baseExpiresAt = now.Add(baseLifetimeFactor * w.getDuration())
+		w.setBaseLatency(now, latency)
 	case isProbe:
 		// The probe may have met a stall, so a later one must confirm it.
 		w.baseLatency, w.baseExpiresAt = latency, now
@@ -98,20 +124,22 @@ func (w *window) recordAnswer(now time.Time, cost float64, answered ticket) {
 }
 
 // measureCapacity raises the capacity to any throughput, but lowers it only under
-// overload or if the answer isQueued: at other times throughput measures the demand.
-func (w *window) measureCapacity(now time.Time, cost float64, isQueued bool) {
+// overload or if the answer has met a queue: at other times throughput measures the demand.
+func (w *window) measureCapacity(now time.Time, cost float64, latency time.Duration) {
 	w.periodAnswers += cost
 	period, elapsed := w.getDuration()/2, now.Sub(w.periodStart)
-	if !w.isOverloaded(now) {
+	// A shared queue answers each client in bursts, so only a whole duration shows its share.
+	isContended := w.others.isShared() && latency > period
+	if !w.isOverloaded(now) && !isContended {
 		// Slow start: the answers of an unfinished period are a lower bound of its throughput.
 		w.capacity = max(w.capacity, w.periodAnswers/max(elapsed, period).Seconds())
 	}
-	if elapsed < period {
+	if elapsed < period || isContended && elapsed < w.getDuration() {
 		return
 	}
-	throughput := w.periodAnswers / elapsed.Seconds()
-	if throughput > w.capacity || isQueued || w.overloadedAt.After(w.periodStart) {
-		w.capacity = max((w.capacity+throughput)/2, minCapacity)
+	capacity, throughput := w.getCapacity(now), w.periodAnswers/elapsed.Seconds()
+	if throughput > capacity || isContended || latency > w.getDuration() || w.overloadedAt.After(w.periodStart) {
+		w.capacity = max((capacity+throughput)/2, minCapacity)
 	}
 	w.startPeriod(now)
 }

@@ -103,7 +103,7 @@ type Scheduler struct {
 	// hedgeLimiter and guardBudget are in nonces.
 	hedgeLimiter *rate.Limiter
 	guardBudget  int
-	isBacklogged bool
+	load         Load
 	faults       []Fault
 
 	available, slow protocol.PartySet

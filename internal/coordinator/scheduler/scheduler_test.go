@@ -262,9 +262,15 @@ func TestFailingPartiesAreReplacedWhileOrderingStalls(t *testing.T) {
 	}
 }
 
-func TestBusyPartiesAreHedgedWithinTheBudget(t *testing.T) {
+func TestBusyPartiesAreHedgedWithinTheBudget(t *testing.T) { checkHedgeBudget(t, 1) }
+
+func TestCoordinatorsShareTheHedgeBudget(t *testing.T) { checkHedgeBudget(t, 10) }
+
+// checkHedgeBudget runs one of coordinatorCount coordinators that sign 100,000 requests a second in all.
+func checkHedgeBudget(t *testing.T, coordinatorCount int) {
 	m, random := newModel(t), rand.New(rand.NewPCG(1, 0))
-	m.taskSize = 1000
+	m.taskSize = 1000 / coordinatorCount
+	m.SetLoad(Load{OthersRatio: float64(coordinatorCount - 1)})
 	// On a saturated machine, each party in turn takes a few times as long as the others.
 	for range 60 {
 		for id := range m.behaviors {
@@ -273,7 +279,7 @@ func TestBusyPartiesAreHedgedWithinTheBudget(t *testing.T) {
 		m.behaviors[1+random.IntN(protocol.PartyCount)].delay *= 4
 		m.runLoad(200 * time.Millisecond)
 	}
-	const firstNonceCount = 60 * 20 * (4*1000 + 5)
+	firstNonceCount := 60 * 20 * (4*m.taskSize + 5)
 	nonceCount := 0
 	for _, count := range m.nonceCounts {
 		nonceCount += count
@@ -286,7 +292,7 @@ func TestBusyPartiesAreHedgedWithinTheBudget(t *testing.T) {
 func TestBacklogStopsTheHedgesOfPartiesThatAreOnlyLate(t *testing.T) {
 	m := newModel(t)
 	m.runLoad(300 * time.Millisecond)
-	m.SetBacklogged(true)
+	m.SetLoad(Load{IsBacklogged: true})
 	m.behaviors[1].delay = 4 * oneWayDelay
 	m.runLoad(time.Second)
 	m.requireCompletion(5 * oneWayDelay)

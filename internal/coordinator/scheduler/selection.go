@@ -27,9 +27,24 @@ const (
 
 func (t *Task) getCost() int { return t.NonceCount + sessionOverhead }
 
-// SetBacklogged says whether work waits for the parties' capacity. A hedge then only
-// delays that work, so just the sessions that need replacement get one.
-func (s *Scheduler) SetBacklogged(isBacklogged bool) { s.isBacklogged = isBacklogged }
+// Load decides how many hedges the parties can afford.
+type Load struct {
+	// IsBacklogged means that work waits for the parties' capacity. A hedge then only
+	// delays that work, so just the sessions that need replacement get one.
+	IsBacklogged bool
+	// OthersRatio is the work of all other coordinators divided by this one's. They
+	// share hedgeRate in that proportion.
+	OthersRatio float64
+}
+
+// SetLoad replaces the zero Load of a new scheduler.
+func (s *Scheduler) SetLoad(load Load) { s.load = load }
+
+// chargeHedge reports whether hedgeRate allows a hedge of task.
+func (s *Scheduler) chargeHedge(now time.Time, task *Task) bool {
+	cost := min(float64(task.getCost())*(1+s.load.OthersRatio), hedgeBurst)
+	return !s.load.IsBacklogged && s.hedgeLimiter.AllowN(now, int(cost))
+}
 
 // startSessions starts one session for task, if enough parties can take it. After
 // one fault it starts enough for one of them to avoid any second faulty party.
@@ -44,7 +59,7 @@ func (s *Scheduler) startSessions(now time.Time, task *Task, depleted *protocol.
 		s.guardBudget = min(s.guardBudget+task.getCost()/guardShare, maxGuardBudget)
 	} else if len(task.sessions) > 0 {
 		cause = CauseHedge
-		if !s.needsReplacement(now, task) && (s.isBacklogged || !s.hedgeLimiter.AllowN(now, task.getCost())) {
+		if !s.needsReplacement(now, task) && !s.chargeHedge(now, task) {
 			return nil
 		}
 	}
@@ -52,7 +67,7 @@ func (s *Scheduler) startSessions(now time.Time, task *Task, depleted *protocol.
 	common := s.selectSigners(candidates, task.Threshold, 0)
 	started = append(started, s.startSession(task, common, cause))
 	// A task that is not due has time for a second hedge.
-	if cause == CauseFirst || task.dueAt.IsZero() || s.isBacklogged || (s.assessment.usable&^task.failedParties).Count() <= protocol.Quorum {
+	if cause == CauseFirst || task.dueAt.IsZero() || s.load.IsBacklogged || (s.assessment.usable&^task.failedParties).Count() <= protocol.Quorum {
 		return started
 	}
 	for s.guardBudget >= task.getCost() {

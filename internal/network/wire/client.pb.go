@@ -73,7 +73,7 @@ func (x Failure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Reason.Descriptor instead.
 func (Failure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{5, 0}
+	return file_client_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type Refusal_Code int32
@@ -146,7 +146,7 @@ func (x Refusal_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Code.Descriptor instead.
 func (Refusal_Code) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{6, 0}
+	return file_client_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // ClientRequest is sent to a replica by the SDK or an operator on the client
@@ -489,7 +489,9 @@ type Pong struct {
 	// Whether the replica has caught up, and so takes envelopes and jobs.
 	CaughtUp bool `protobuf:"varint,1,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	// Absent on the signing lane.
-	Readiness     *Readiness `protobuf:"bytes,2,opt,name=readiness,proto3" json:"readiness,omitempty"`
+	Readiness *Readiness `protobuf:"bytes,2,opt,name=readiness,proto3" json:"readiness,omitempty"`
+	// That of all other connections. Only a submitter gets it.
+	OtherLoad     *ClientLoad `protobuf:"bytes,3,opt,name=other_load,json=otherLoad,proto3" json:"other_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -538,6 +540,76 @@ func (x *Pong) GetReadiness() *Readiness {
 	return nil
 }
 
+func (x *Pong) GetOtherLoad() *ClientLoad {
+	if x != nil {
+		return x.OtherLoad
+	}
+	return nil
+}
+
+// ClientLoad describes the submitters' open submissions.
+type ClientLoad struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The connections that have any.
+	ClientCount  uint32 `protobuf:"varint,1,opt,name=client_count,json=clientCount,proto3" json:"client_count,omitempty"`
+	RequestCount uint32 `protobuf:"varint,2,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	// The size of the decoded envelopes.
+	ByteCount     uint32 `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClientLoad) Reset() {
+	*x = ClientLoad{}
+	mi := &file_client_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClientLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClientLoad) ProtoMessage() {}
+
+func (x *ClientLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClientLoad.ProtoReflect.Descriptor instead.
+func (*ClientLoad) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ClientLoad) GetClientCount() uint32 {
+	if x != nil {
+		return x.ClientCount
+	}
+	return 0
+}
+
+func (x *ClientLoad) GetRequestCount() uint32 {
+	if x != nil {
+		return x.RequestCount
+	}
+	return 0
+}
+
+func (x *ClientLoad) GetByteCount() uint32 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
 // Submit opens a submission: it asks the replica to get an envelope ordered. The
 // replica answers with one Outcome, or with a Failure, which ends the submission. An
 // envelope is applied once, however often it is submitted. A Submit with the ID
@@ -553,7 +625,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_client_proto_msgTypes[3]
+	mi := &file_client_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +637,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[3]
+	mi := &file_client_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +650,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{3}
+	return file_client_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Submit) GetSubmissionId() uint64 {
@@ -615,7 +687,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_client_proto_msgTypes[4]
+	mi := &file_client_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +699,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[4]
+	mi := &file_client_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +712,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{4}
+	return file_client_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Outcome) GetSubmissionId() uint64 {
@@ -698,7 +770,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_client_proto_msgTypes[5]
+	mi := &file_client_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +782,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[5]
+	mi := &file_client_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +795,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{5}
+	return file_client_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Failure) GetReason() Failure_Reason {
@@ -760,7 +832,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +844,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +857,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{6}
+	return file_client_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Refusal) GetPosition() uint32 {
@@ -823,7 +895,7 @@ type KeyQuery struct {
 
 func (x *KeyQuery) Reset() {
 	*x = KeyQuery{}
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +907,7 @@ func (x *KeyQuery) String() string {
 func (*KeyQuery) ProtoMessage() {}
 
 func (x *KeyQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +920,7 @@ func (x *KeyQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyQuery.ProtoReflect.Descriptor instead.
 func (*KeyQuery) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{7}
+	return file_client_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *KeyQuery) GetKeyIds() []string {
@@ -876,7 +948,7 @@ type KeyList struct {
 
 func (x *KeyList) Reset() {
 	*x = KeyList{}
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +960,7 @@ func (x *KeyList) String() string {
 func (*KeyList) ProtoMessage() {}
 
 func (x *KeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +973,7 @@ func (x *KeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyList.ProtoReflect.Descriptor instead.
 func (*KeyList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{8}
+	return file_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KeyList) GetKeys() []*Key {
@@ -932,7 +1004,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1016,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1029,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{9}
+	return file_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Key) GetKeyId() string {
@@ -1014,10 +1086,18 @@ const file_client_proto_rawDesc = "" +
 	"\x06result\x18\a \x01(\v2\x15.custody.v1.JobResultH\x00R\x06result\x12!\n" +
 	"\vepoch_proof\x18\b \x01(\fH\x00R\n" +
 	"epochProofB\x06\n" +
-	"\x04body\"X\n" +
+	"\x04body\"\x8f\x01\n" +
 	"\x04Pong\x12\x1b\n" +
 	"\tcaught_up\x18\x01 \x01(\bR\bcaughtUp\x123\n" +
-	"\treadiness\x18\x02 \x01(\v2\x15.custody.v1.ReadinessR\treadiness\"I\n" +
+	"\treadiness\x18\x02 \x01(\v2\x15.custody.v1.ReadinessR\treadiness\x125\n" +
+	"\n" +
+	"other_load\x18\x03 \x01(\v2\x16.custody.v1.ClientLoadR\totherLoad\"s\n" +
+	"\n" +
+	"ClientLoad\x12!\n" +
+	"\fclient_count\x18\x01 \x01(\rR\vclientCount\x12#\n" +
+	"\rrequest_count\x18\x02 \x01(\rR\frequestCount\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x03 \x01(\rR\tbyteCount\"I\n" +
 	"\x06Submit\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\x04R\fsubmissionId\x12\x1a\n" +
 	"\benvelope\x18\x02 \x01(\fR\benvelope\"\xe7\x01\n" +
@@ -1078,45 +1158,47 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_client_proto_goTypes = []any{
 	(Failure_Reason)(0),      // 0: custody.v1.Failure.Reason
 	(Refusal_Code)(0),        // 1: custody.v1.Refusal.Code
 	(*ClientRequest)(nil),    // 2: custody.v1.ClientRequest
 	(*ClientResponse)(nil),   // 3: custody.v1.ClientResponse
 	(*Pong)(nil),             // 4: custody.v1.Pong
-	(*Submit)(nil),           // 5: custody.v1.Submit
-	(*Outcome)(nil),          // 6: custody.v1.Outcome
-	(*Failure)(nil),          // 7: custody.v1.Failure
-	(*Refusal)(nil),          // 8: custody.v1.Refusal
-	(*KeyQuery)(nil),         // 9: custody.v1.KeyQuery
-	(*KeyList)(nil),          // 10: custody.v1.KeyList
-	(*Key)(nil),              // 11: custody.v1.Key
-	(*Job)(nil),              // 12: custody.v1.Job
-	(*NonceCommitments)(nil), // 13: custody.v1.NonceCommitments
-	(*JobResult)(nil),        // 14: custody.v1.JobResult
-	(*Readiness)(nil),        // 15: custody.v1.Readiness
+	(*ClientLoad)(nil),       // 5: custody.v1.ClientLoad
+	(*Submit)(nil),           // 6: custody.v1.Submit
+	(*Outcome)(nil),          // 7: custody.v1.Outcome
+	(*Failure)(nil),          // 8: custody.v1.Failure
+	(*Refusal)(nil),          // 9: custody.v1.Refusal
+	(*KeyQuery)(nil),         // 10: custody.v1.KeyQuery
+	(*KeyList)(nil),          // 11: custody.v1.KeyList
+	(*Key)(nil),              // 12: custody.v1.Key
+	(*Job)(nil),              // 13: custody.v1.Job
+	(*NonceCommitments)(nil), // 14: custody.v1.NonceCommitments
+	(*JobResult)(nil),        // 15: custody.v1.JobResult
+	(*Readiness)(nil),        // 16: custody.v1.Readiness
 }
 var file_client_proto_depIdxs = []int32{
-	5,  // 0: custody.v1.ClientRequest.submit:type_name -> custody.v1.Submit
-	9,  // 1: custody.v1.ClientRequest.key_query:type_name -> custody.v1.KeyQuery
-	12, // 2: custody.v1.ClientRequest.job:type_name -> custody.v1.Job
+	6,  // 0: custody.v1.ClientRequest.submit:type_name -> custody.v1.Submit
+	10, // 1: custody.v1.ClientRequest.key_query:type_name -> custody.v1.KeyQuery
+	13, // 2: custody.v1.ClientRequest.job:type_name -> custody.v1.Job
 	4,  // 3: custody.v1.ClientResponse.pong:type_name -> custody.v1.Pong
-	6,  // 4: custody.v1.ClientResponse.outcome:type_name -> custody.v1.Outcome
-	7,  // 5: custody.v1.ClientResponse.failure:type_name -> custody.v1.Failure
-	10, // 6: custody.v1.ClientResponse.keys:type_name -> custody.v1.KeyList
-	13, // 7: custody.v1.ClientResponse.commitments:type_name -> custody.v1.NonceCommitments
-	14, // 8: custody.v1.ClientResponse.result:type_name -> custody.v1.JobResult
-	15, // 9: custody.v1.Pong.readiness:type_name -> custody.v1.Readiness
-	8,  // 10: custody.v1.Outcome.refusals:type_name -> custody.v1.Refusal
-	0,  // 11: custody.v1.Failure.reason:type_name -> custody.v1.Failure.Reason
-	1,  // 12: custody.v1.Refusal.code:type_name -> custody.v1.Refusal.Code
-	11, // 13: custody.v1.KeyList.keys:type_name -> custody.v1.Key
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	7,  // 4: custody.v1.ClientResponse.outcome:type_name -> custody.v1.Outcome
+	8,  // 5: custody.v1.ClientResponse.failure:type_name -> custody.v1.Failure
+	11, // 6: custody.v1.ClientResponse.keys:type_name -> custody.v1.KeyList
+	14, // 7: custody.v1.ClientResponse.commitments:type_name -> custody.v1.NonceCommitments
+	15, // 8: custody.v1.ClientResponse.result:type_name -> custody.v1.JobResult
+	16, // 9: custody.v1.Pong.readiness:type_name -> custody.v1.Readiness
+	5,  // 10: custody.v1.Pong.other_load:type_name -> custody.v1.ClientLoad
+	9,  // 11: custody.v1.Outcome.refusals:type_name -> custody.v1.Refusal
+	0,  // 12: custody.v1.Failure.reason:type_name -> custody.v1.Failure.Reason
+	1,  // 13: custody.v1.Refusal.code:type_name -> custody.v1.Refusal.Code
+	12, // 14: custody.v1.KeyList.keys:type_name -> custody.v1.Key
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -1150,7 +1232,7 @@ func file_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -51,6 +51,9 @@ func (c *connection) handleRequest(request *wire.ClientRequest) error {
 	switch body := request.Body.(type) {
 	case *wire.ClientRequest_Ping:
 		pong := &wire.Pong{CaughtUp: config.IsCaughtUp(), Readiness: config.BuildReadiness(c.conn.GetPeerKey())}
+		if c.submitterID != "" {
+			pong.OtherLoad = c.server.load.sumOthers(c)
+		}
 		c.conn.Send(&wire.ClientResponse{Body: &wire.ClientResponse_Pong{Pong: pong}})
 	case *wire.ClientRequest_Submit:
 		c.releaseSubmission(body.Submit.SubmissionId)

@@ -64,6 +64,7 @@ type Config struct {
 type Server struct {
 	config           Config
 	submissionBudget *quota.Budget
+	load             loadTable
 	failures         *prometheus.CounterVec
 
 	mutex sync.Mutex // guards groups, the conns of each, and largeFrameSenders
@@ -84,6 +85,7 @@ type connectionGroup struct {
 func NewServer(config Config) *Server {
 	server := &Server{
 		config: config, submissionBudget: quota.NewBudget(maxOpenSubmissionBytes), groups: make(map[string]*connectionGroup),
+		load: loadTable{loads: make(map[*connection]openLoad)},
 		failures: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "custody_client_failures_total", Help: "Client submissions that got no answer from finalized state.",
 		}, []string{"reason"}),

@@ -109,6 +109,10 @@ func (c *connection) openSubmission(submit *wire.Submit) error {
 
 // runSubmission returns when the submission has ended, with its response if that is not sent yet.
 func (c *connection) runSubmission(ctx context.Context, running *submission) *wire.ClientResponse {
+	if running.signing != nil {
+		c.server.load.addEnvelope(c, running.envelope, 1)
+		defer c.server.load.addEnvelope(c, running.envelope, -1)
+	}
 	start := time.Now()
 	timeout := time.AfterFunc(health.JobTimeout, func() { running.cancel(errTimeout) })
 	defer timeout.Stop()

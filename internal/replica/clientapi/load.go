@@ -1,0 +1,47 @@
+package clientapi
+
+import (
+	"sync"
+
+	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// openLoad is the size of some open submissions.
+type openLoad struct{ requestCount, byteCount int }
+
+// loadTable holds the load of each connection, so that clients can share the cluster.
+// It is safe for concurrent use.
+type loadTable struct {
+	mutex sync.Mutex // guards loads
+	// loads has no zero value.
+	loads map[*connection]openLoad
+}
+
+// addEnvelope takes a sign of 1 when a submission opens, and of -1 when it ends.
+func (t *loadTable) addEnvelope(owner *connection, envelope *protocol.Envelope, sign int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	load := t.loads[owner]
+	load.requestCount += sign * len(envelope.Requests)
+	load.byteCount += sign * len(envelope.Bytes)
+	t.loads[owner] = load
+	if load == (openLoad{}) {
+		delete(t.loads, owner)
+	}
+}
+
+// sumOthers returns the load of all connections but excluded.
+func (t *loadTable) sumOthers(excluded *connection) *wire.ClientLoad {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	sum := new(wire.ClientLoad)
+	for owner, load := range t.loads {
+		if owner != excluded {
+			sum.ClientCount++
+			sum.RequestCount += uint32(load.requestCount)
+			sum.ByteCount += uint32(load.byteCount)
+		}
+	}
+	return sum
+}
