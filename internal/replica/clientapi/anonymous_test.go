@@ -65,3 +65,15 @@ func TestRevokedSubmittersFrameCountsWithItsDecodedSize(t *testing.T) {
 		}
 	}
 }
+
+func TestUnknownKeyGetsNoFrameDecoded(t *testing.T) {
+	f := startFixture(t)
+	truncated := f.buildRequests("backend", 8).Frame[:100]
+	for label, expected := range map[string]error{"anonymous": errUnknownKey, "backend": errInvalidInput} {
+		c := f.dialAs(label)
+		c.sendSubmit(1, truncated)
+		if failure := c.receiveResponse().GetFailure(); !strings.HasPrefix(failure.GetDetail(), expected.Error()) {
+			t.Errorf("%s got the failure %v, expected %q", label, failure, expected)
+		}
+	}
+}
