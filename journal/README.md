@@ -101,5 +101,6 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Model review of replication, storage and verification](review-replication.md)
 - [Model review of the rebuilt catch-up](review-catch-up.md)
 - [Model review of signing](review-signing.md)
+- [Model review of the rebuilt signing path](review-compact-signing.md)
 - [Model review of the vector arithmetic](review-arithmetic.md)
 - [Model review of the ported fault tests](review-fault-tests.md)
