@@ -17,6 +17,7 @@ import (
 func TestMain(m *testing.M) { cluster.Main(m) }
 
 func TestClients(t *testing.T) {
+	cluster.RunInParallel(t)
 	directory := t.TempDir()
 	c := cluster.Start(t, devnet.Options{Directory: directory})
 	runExample := func(t *testing.T, expectedCount int, arguments ...string) {

@@ -12,15 +12,21 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/purlane/custody/test/suite"
 )
 
 // BinaryVariable names a prebuilt custody binary, such as one with the race
 // detector, to use instead of building one.
 const BinaryVariable = "CUSTODY_TEST_BINARY"
+
+// omitDebugInfoFlag halves the time of a link. Stack traces and profiles need no DWARF.
+const omitDebugInfoFlag = "-ldflags=-w"
 
 // binaryDirectory is set by Main.
 var binaryDirectory string
@@ -77,10 +83,13 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 		}
 	}
 	path := filepath.Join(binaryDirectory, "custody")
-	// These are the settings of scripts/release, so the two share compiled packages.
-	build := exec.Command("go", "build", "-trimpath", "-o", path, "./cmd/custody")
+	build := exec.Command("go", "build", omitDebugInfoFlag, "-o", path, "./cmd/custody")
 	build.Dir = root
-	build.Env = append(build.Environ(), "GOEXPERIMENT=simd", "CGO_ENABLED=0")
+	// The settings of scripts/release compile every package again, which takes two cores a minute.
+	if suite.IsFull() {
+		build.Args = slices.Insert(build.Args, 2, "-trimpath")
+		build.Env = append(build.Environ(), "GOEXPERIMENT=simd", "CGO_ENABLED=0")
+	}
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build custody: %w\n%s", err, output)
 	}

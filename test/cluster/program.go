@@ -19,7 +19,7 @@ func GetProgram(t testing.TB, packagePath string) string {
 	defer programMutex.Unlock()
 	if programPaths[packagePath] == "" {
 		path := filepath.Join(binaryDirectory, filepath.Base(packagePath))
-		Command{Arguments: []string{"go", "build", "-o", path, packagePath}, Directory: GetRepositoryRoot(t)}.RequireSuccess(t)
+		Command{Arguments: []string{"go", "build", omitDebugInfoFlag, "-o", path, packagePath}, Directory: GetRepositoryRoot(t)}.RequireSuccess(t)
 		programPaths[packagePath] = path
 	}
 	return programPaths[packagePath]

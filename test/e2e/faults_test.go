@@ -16,6 +16,7 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/cluster"
+	"github.com/purlane/custody/test/suite"
 )
 
 // history is a cluster and every receipt that it returned.
@@ -70,6 +71,7 @@ func (h *history) requireNecessary(t *testing.T, id protocol.PartyID) {
 }
 
 func TestSigningSurvivesEveryPairOfKilledParties(t *testing.T) {
+	suite.RequireFull(t)
 	cluster.RunInParallel(t)
 	h := startHistory(t, devnet.Options{})
 	for first := range protocol.PartyID(protocol.PartyCount) {

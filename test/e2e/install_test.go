@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/purlane/custody/test/cluster"
+	"github.com/purlane/custody/test/suite"
 )
 
 // requirePrograms skips the test if one of the programs is not installed.
@@ -28,6 +29,7 @@ func runProgram(t *testing.T, directory string, arguments ...string) string {
 
 // TestInstalledBinariesRunDemo builds the committed tree, not the working tree.
 func TestInstalledBinariesRunDemo(t *testing.T) {
+	suite.RequireFull(t)
 	cluster.RunInParallel(t)
 	requirePrograms(t, "git", "bash", "tar", "sha256sum")
 	root := cluster.GetRepositoryRoot(t)
@@ -50,14 +52,22 @@ func TestInstalledBinariesRunDemo(t *testing.T) {
 		t.Errorf("--version printed %q, expected %s", version, revision)
 	}
 
-	for _, binary := range []string{filepath.Join(installed, "custody"), releasedBinary} {
-		directory := t.TempDir()
-		output := cluster.Command{Arguments: []string{binary, "demo"}, Directory: directory, Environment: []string{"TMPDIR=" + directory}}.RequireSuccess(t)
-		if !strings.Contains(output, "receipts are valid") || !strings.Contains(output, "is sound") || !strings.Contains(output, "ledger/batches/1.jsonl") {
-			t.Errorf("%s demo does not report its verification, audit and batch:\n%s", binary, output)
-		}
-		if remaining, err := os.ReadDir(directory); err != nil || len(remaining) > 0 {
-			t.Errorf("%s demo left %v, %v", binary, remaining, err)
-		}
+	checkDemo(t, filepath.Join(installed, "custody"))
+	checkDemo(t, releasedBinary)
+}
+
+func TestDemo(t *testing.T) {
+	cluster.RunInParallel(t)
+	checkDemo(t, cluster.GetBinary(t))
+}
+
+func checkDemo(t *testing.T, binary string) {
+	directory := t.TempDir()
+	output := cluster.Command{Arguments: []string{binary, "demo"}, Directory: directory, Environment: []string{"TMPDIR=" + directory}}.RequireSuccess(t)
+	if !strings.Contains(output, "receipts are valid") || !strings.Contains(output, "is sound") || !strings.Contains(output, "ledger/batches/1.jsonl") {
+		t.Errorf("%s demo does not report its verification, audit and batch:\n%s", binary, output)
+	}
+	if remaining, err := os.ReadDir(directory); err != nil || len(remaining) > 0 {
+		t.Errorf("%s demo left %v, %v", binary, remaining, err)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/purlane/custody/test/cluster"
+	"github.com/purlane/custody/test/suite"
 )
 
 // checkPartiesFunction requires the state in which the operator's guide leaves every party.
@@ -54,6 +55,7 @@ func buildRebootFunction(t *testing.T) string {
 // It runs the procedures twice, so that each follows all the others. In the first round, all
 // parties reboot after each step of a refresh and after each procedure.
 func TestRunbookProcedures(t *testing.T) {
+	suite.RequireFull(t)
 	cluster.RunInParallel(t)
 	guide := listShellBlocks(readRepositoryFile(t, "docs/operations.md"))
 	script := strings.Join(guide[:len(guide)-1], "") + checkPartiesFunction + buildRebootFunction(t)

@@ -14,6 +14,7 @@ import (
 	"github.com/purlane/custody/test/cluster"
 	"github.com/purlane/custody/test/packetnet"
 	"github.com/purlane/custody/test/schedule"
+	"github.com/purlane/custody/test/suite"
 )
 
 var (
@@ -47,9 +48,24 @@ var testProfile = profile{
 	margin: 500 * time.Millisecond, faultDuration: 3 * time.Second, bandwidth: 12, limitedMessageSize: 4000,
 }
 
+// defaultScenarioNames are the scenarios that run outside the full suite.
+var defaultScenarioNames = []string{"kill", "old-backup", "partition", "stall-in-every-role", "forge-in-every-role", "forged-submitter"}
+
+func selectScenarios(t *testing.T) []scenario {
+	scenarios := listScenarios()
+	if suite.IsFull() {
+		return scenarios
+	}
+	scenarios = slices.DeleteFunc(scenarios, func(s scenario) bool { return !slices.Contains(defaultScenarioNames, s.name) })
+	if len(scenarios) != len(defaultScenarioNames) {
+		t.Fatalf("only %d of the scenarios %q exist", len(scenarios), defaultScenarioNames)
+	}
+	return scenarios
+}
+
 // groupScenarios returns lists of scenarios that have the same faulty parties.
-func groupScenarios() (groups [][]scenario) {
-	for _, next := range listScenarios() {
+func groupScenarios(scenarios []scenario) (groups [][]scenario) {
+	for _, next := range scenarios {
 		index := slices.IndexFunc(groups, func(group []scenario) bool {
 			return group[0].faultyParties == next.faultyParties && len(group) < maxGroupSize
 		})
@@ -63,7 +79,7 @@ func groupScenarios() (groups [][]scenario) {
 
 func TestFaults(t *testing.T) {
 	t.Parallel()
-	for index, group := range groupScenarios() {
+	for index, group := range groupScenarios(selectScenarios(t)) {
 		t.Run(fmt.Sprint("cluster-", index+1), func(t *testing.T) {
 			cluster.RunInParallelUnderLoad(t)
 			runGroup(t, group, testProfile)

@@ -13,6 +13,7 @@ import (
 	"github.com/purlane/custody/test/cluster"
 	"github.com/purlane/custody/test/packetnet"
 	"github.com/purlane/custody/test/schedule"
+	"github.com/purlane/custody/test/suite"
 )
 
 var (
@@ -90,6 +91,7 @@ func runInNamespace(environment []string, arguments ...string) error {
 
 // TestFaultsOnPacketNetwork runs short schedules with packet loss, CUBIC and bounded queues.
 func TestFaultsOnPacketNetwork(t *testing.T) {
+	suite.RequireFull(t)
 	if !packetnet.IsInNamespace() {
 		if err := packetnet.CheckSupport(); err != nil {
 			t.Skip(err)

@@ -26,6 +26,7 @@ import (
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 	"github.com/purlane/custody/test/cluster"
+	"github.com/purlane/custody/test/suite"
 )
 
 func TestMain(m *testing.M) { cluster.Main(m) }
@@ -47,6 +48,8 @@ type longHistory struct {
 
 // The steps share one cluster, and each depends on the earlier ones.
 func TestLongHistory(t *testing.T) {
+	suite.RequireFull(t)
+	cluster.RunInParallel(t)
 	options := devnet.Options{Directory: t.TempDir(), BasePort: cluster.ReservePorts(t)}
 	history := &longHistory{Workload: Workload{KeyCount: limitedKeyIndex, HasPayouts: true}}
 	initial := cluster.Start(t, options)

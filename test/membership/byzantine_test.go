@@ -18,6 +18,7 @@ import (
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/byzantine"
 	"github.com/purlane/custody/test/cluster"
+	"github.com/purlane/custody/test/suite"
 )
 
 var faultyParties = protocol.NewPartySet(1, 2)
@@ -91,6 +92,7 @@ func (f *fixture) fetchExcludedDealers() (dealers protocol.PartySet) {
 
 // Neither faulty party sends a valid cosignature, so the epoch proof needs all five honest ones.
 func TestRefreshWithByzantinePair(t *testing.T) {
+	suite.RequireFull(t)
 	cluster.RunInParallelUnderLoad(t)
 	var (
 		configurations [protocol.MaxFaulty]byzantine.Config

@@ -15,10 +15,12 @@ import (
 	"github.com/purlane/custody/internal/operator/clusterstatus"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/cluster"
+	"github.com/purlane/custody/test/suite"
 )
 
 // The steps share one cluster, and each starts from the membership that the last one left.
 func TestChangesUnderFaults(t *testing.T) {
+	suite.RequireFull(t)
 	cluster.RunInParallel(t)
 	f := startFixture(t, 3)
 	receipts := f.SignWithEveryKey(t)

@@ -16,6 +16,7 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/cluster"
+	"github.com/purlane/custody/test/suite"
 )
 
 var (
@@ -96,6 +97,7 @@ func TestRefreshUnderLoad(t *testing.T) {
 }
 
 func TestReplaceEveryPartyUnderLoad(t *testing.T) {
+	suite.RequireFull(t)
 	cluster.RunInParallelUnderLoad(t)
 	f := startFixture(t, *keyCount)
 	firstRequest := cluster.NewRequest(0)

@@ -30,6 +30,7 @@ type testLog struct {
 }
 
 func TestPublicLog(t *testing.T) {
+	cluster.RunInParallel(t)
 	log := &testLog{Cluster: cluster.Start(t, devnet.Options{})}
 	var err error
 	log.policy, err = receipt.ParsePolicy(log.Policy)

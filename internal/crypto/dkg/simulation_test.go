@@ -14,6 +14,7 @@ import (
 	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/suite"
 )
 
 const (
@@ -39,7 +40,7 @@ func readSetting(t *testing.T, name string, defaultValue uint64) uint64 {
 // key material is fresh in each run.
 func TestSimulation(t *testing.T) {
 	firstSeed := readSetting(t, "CUSTODY_DKG_SIMULATION_SEED", 1)
-	for offset := range readSetting(t, "CUSTODY_DKG_SIMULATION_COUNT", 24) {
+	for offset := range readSetting(t, "CUSTODY_DKG_SIMULATION_COUNT", suite.SelectCount(6, 24)) {
 		t.Run(fmt.Sprint("seed=", firstSeed+offset), func(t *testing.T) {
 			t.Parallel()
 			s := newSimulation(t, firstSeed+offset)

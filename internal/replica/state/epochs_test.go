@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"bytes"
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -14,9 +15,10 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/suite"
 )
 
-var refreshScheduleCount = flag.Uint64("refresh-schedules", 12, "number of simulated schedules, each with two refreshes")
+var refreshScheduleCount = flag.Uint64("refresh-schedules", 0, "number of simulated schedules, each with two refreshes, or 0 for that of the suite")
 
 func TestSharesOfDifferentEpochsDoNotCombine(t *testing.T) {
 	n, old := newReadyNode(t), newSignerSet(identities)
@@ -157,7 +159,7 @@ func (n *node) simulateRefresh(random *rand.Rand, old signerSet) signerSet {
 }
 
 func TestRefreshSimulation(t *testing.T) {
-	for seed := range *refreshScheduleCount {
+	for seed := range cmp.Or(*refreshScheduleCount, suite.SelectCount(3, 12)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			n, signers, random := newReadyNode(t), newSignerSet(identities), rand.New(rand.NewPCG(seed, 0))

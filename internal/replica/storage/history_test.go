@@ -13,6 +13,7 @@ import (
 
 	"github.com/purlane/custody/internal/platform/durable/durabletest"
 	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/suite"
 )
 
 // applyWithSnapshots is applyBlocks with a durable snapshot at each multiple of 10.
@@ -82,7 +83,7 @@ func damageRandomFiles(t *testing.T, random *rand.Rand, directory string) {
 func TestIndexIsCompleteAfterDamageCrashesAndSnapshots(t *testing.T) {
 	chain := newTestChain(20, 80)
 	source := openTestStore(t, chain.buildStoreWithSnapshots(t))
-	for seed := range uint64(18) {
+	for seed := range suite.SelectCount(3, 18) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			random, disk := rand.New(rand.NewPCG(seed, 2)), durabletest.NewDisk(t, seed)

@@ -18,6 +18,7 @@ import (
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/platform/durable/durabletest"
 	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/suite"
 )
 
 // writeUntilPowerLoss applies blocks with random syncs and snapshots. It returns
@@ -59,7 +60,7 @@ func (c *testChain) writeUntilPowerLoss(t *testing.T, random *rand.Rand, store *
 
 // The store has no peers, so it cannot repair what it fails to sync.
 func TestRepeatedPowerLoss(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range suite.SelectCount(2, 6) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			chain, disk, random := newTestChain(byte(seed), 80), durabletest.NewDisk(t, seed), rand.New(rand.NewPCG(seed, 1))

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"slices"
@@ -9,9 +10,10 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/suite"
 )
 
-var livenessScheduleCount = flag.Uint64("liveness-schedules", 100, "number of schedules that end with a fixed quorum")
+var livenessScheduleCount = flag.Uint64("liveness-schedules", 0, "number of schedules that end with a fixed quorum, or 0 for that of the suite")
 
 const (
 	// recoveryBound applies to an envelope that is submitted while the quorum recovers
@@ -124,4 +126,6 @@ func runLivenessSchedule(seed uint64) (simCounts, error) {
 	return s.runChecked(seed, s.checkLiveness)
 }
 
-func TestLiveness(t *testing.T) { runSchedules(t, *livenessScheduleCount, runLivenessSchedule) }
+func TestLiveness(t *testing.T) {
+	runSchedules(t, cmp.Or(*livenessScheduleCount, suite.SelectCount(20, 100)), runLivenessSchedule)
+}

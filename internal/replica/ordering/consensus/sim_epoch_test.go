@@ -66,7 +66,7 @@ func TestEpochSimulation(t *testing.T) {
 		"End":   func(s *schedule) { s.lastHeight = 1 + s.random.IntN(30) },
 		"Start": (*schedule).writePreviousEpoch,
 	} {
-		for offset := range *scheduleCount / 5 {
+		for offset := range getScheduleCount() / 5 {
 			t.Run(fmt.Sprint(name, *firstSeed+offset), func(t *testing.T) {
 				t.Parallel()
 				defer func() {

@@ -237,7 +237,7 @@ func (s *switchSchedule) runSwitch() (err error) {
 func TestSwitchSimulation(t *testing.T) {
 	t.Parallel()
 	eventCounts := make(map[string]int)
-	for seed := *firstSeed; seed < *firstSeed+*scheduleCount/5; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+getScheduleCount()/5; seed++ {
 		if err := newSwitchSchedule(seed, eventCounts).runSwitch(); err != nil {
 			t.Fatalf("seed %d %v", seed, err)
 		}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -12,10 +13,11 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/suite"
 )
 
 var (
-	scheduleCount = flag.Uint64("schedules", 500, "number of simulated schedules")
+	scheduleCount = flag.Uint64("schedules", 0, "number of simulated schedules, or 0 for that of the suite")
 	firstSeed     = flag.Uint64("seed", 1, "seed of the first schedule")
 	traceSchedule = flag.Bool("trace-schedule", false, "print the events of each schedule")
 )
@@ -295,7 +297,9 @@ func (s *schedule) runChecked(seed uint64, checkEnd func()) (counts simCounts, e
 	return counts, nil
 }
 
-func TestSimulation(t *testing.T) { runSchedules(t, *scheduleCount, runSchedule) }
+func getScheduleCount() uint64 { return cmp.Or(*scheduleCount, suite.SelectCount(100, 500)) }
+
+func TestSimulation(t *testing.T) { runSchedules(t, getScheduleCount(), runSchedule) }
 
 // runSchedules runs scheduleCount seeds on all cores, or stops after maxFailureCount failures.
 func runSchedules(t *testing.T, scheduleCount uint64, runSeed func(seed uint64) (simCounts, error)) {
