@@ -13,8 +13,9 @@ const (
 	rangeBytes = 256 << 10
 	// lookaheadBytes is the prefix of the unapplied blocks whose envelopes are fetched.
 	lookaheadBytes = 16 << 20
-	// rangeGracePeriods is how long an envelope in a range is not fetched by digest.
-	rangeGracePeriods = 30
+	// An envelope in a range is not fetched by digest for rangeGracePeriods and its transfer
+	// time. That exceeds the latency at which the host's window of ranges settles.
+	rangeGracePeriods = 6
 )
 
 // isInLookahead reports whether the envelopes of the queued block at index may be
@@ -53,8 +54,8 @@ func (c *Core) TakeRange() (locations []protocol.EnvelopeLocation) {
 			if target.envelope != nil || target.isVerifying {
 				continue
 			}
-			target.fetch.retryAt = c.now + rangeGracePeriods*c.getGracePeriod()
 			size += max(target.size, minQueryCost)
+			target.fetch.retryAt = c.now + rangeGracePeriods*c.getGracePeriod() + getTransferTime(size)
 			locations = append(locations, protocol.EnvelopeLocation{Height: ch.rangeHeight, Position: ch.rangePosition, EnvelopeRef: queued.Block.Envelopes[ch.rangePosition]})
 		}
 		ch.rangeHeight, ch.rangePosition = ch.rangeHeight+1, 0

@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"testing"
+	"time"
 
 	"github.com/purlane/custody/internal/protocol"
 )
@@ -63,10 +64,22 @@ func TestRangeThatNobodyServesIsFetchedByDigest(t *testing.T) {
 		if !isReturned {
 			c.advanceTime(rangeGracePeriods*grace - 1)
 			requireEqual(t, "query count while the ranges are open", c.countQueries(), 0)
+			c.advanceTime(getTransferTime(rangeBytes))
 		}
 		c.advanceTime(grace)
 		requireEqual(t, "applied height", c.appliedHeights[7], 1)
 	}
+}
+
+// Parties 1 and 2 are silent, so the ranges stay open, and only parties 3 and 4 hold the envelopes.
+func TestOpenRangeDoesNotDelayEnvelopesInTwoSpoolsBeyondReturnBound(t *testing.T) {
+	c := newCluster(t)
+	c.mute, c.withoutStore = protocol.NewPartySet(1, 2), protocol.NewPartySet(5, 6)
+	core := c.addBacklog(3, 10)
+	for len(core.TakeRange()) > 0 {
+	}
+	c.advanceTime(time.Second)
+	requireEqual(t, "applied height", c.appliedHeights[7], 3)
 }
 
 func TestShortLagNeedsNoRange(t *testing.T) {
