@@ -132,6 +132,8 @@ func (r *run) suspectLeader() {
 // faulty party until it votes again. It gets only four reports.
 func (r *run) restartBesideThrottlingVoters() {
 	const restarted protocol.PartyID = 5
+	// A longer wait would end by itself, at the first chance gap between two finalizations.
+	const maxRejoinDuration = 15 * time.Second
 	r.setBehaviors(byzantine.ThrottleFinalizations)
 	r.holdFaultFor(0, r.profile.faultDuration/3)
 	r.KillParties(protocol.NewPartySet(restarted))
@@ -144,7 +146,11 @@ func (r *run) restartBesideThrottlingVoters() {
 		}
 		return err
 	})
-	r.recordDuration("rejoin", time.Since(start))
+	rejoinDuration := time.Since(start)
+	r.recordDuration("rejoin", rejoinDuration)
+	if rejoinDuration > maxRejoinDuration {
+		r.t.Errorf("%s rejoined after %s, expected at most %s", restarted, rejoinDuration, maxRejoinDuration)
+	}
 	r.holdFaultFor(0, r.profile.faultDuration/3)
 	cluster.RequireNoError(r.t, r.checkEvents(byzantine.Event(byzantine.ThrottleFinalizations), byzantine.WithheldReport))
 	r.setBehaviors()
