@@ -102,6 +102,12 @@ func decodeControl(control *wire.Control) (message mempool.Message, err error) {
 		digest := protocol.Digest(acknowledged.Digests[i*digestSize:])
 		message.Acknowledgements = append(message.Acknowledgements, mempool.Acknowledgement{Digest: digest, Size: size, NotAfterMS: acknowledged.NotAfterMs[i], IsFetched: acknowledged.Fetched[i]})
 	}
+	for _, index := range acknowledged.GetLateIndexes() {
+		if uint64(index) >= uint64(len(message.Acknowledgements)) {
+			return mempool.Message{}, fmt.Errorf("control message has %d in late_indexes, expected less than %d", index, len(message.Acknowledgements))
+		}
+		message.Acknowledgements[index].IsLate = true
+	}
 	for i, height := range queried.GetHeights() {
 		message.Queries = append(message.Queries, mempool.Query{Digest: protocol.Digest(queried.Digests[i*digestSize:]), Height: height})
 	}
@@ -124,9 +130,12 @@ func (h *Host) sendControl(message mempool.Message) {
 	}
 	for chunk := range slices.Chunk(message.Acknowledgements, maxDigestsPerMessage) {
 		list := new(wire.Acknowledgements)
-		for _, item := range chunk {
+		for i, item := range chunk {
 			list.Digests, list.Sizes, list.Fetched = append(list.Digests, item.Digest[:]...), append(list.Sizes, item.Size), append(list.Fetched, item.IsFetched)
 			list.NotAfterMs = append(list.NotAfterMs, item.NotAfterMS)
+			if item.IsLate {
+				list.LateIndexes = append(list.LateIndexes, uint32(i))
+			}
 		}
 		h.config.Control.Send(message.To, transport.Marshal(&wire.Control{Acknowledgements: list}))
 	}

@@ -35,7 +35,8 @@ type fixture struct {
 	now     time.Time
 	verdict protocol.Verdict
 	// waitingSince is when an envelope became ready, or zero. Any block with an envelope has it.
-	waitingSince time.Time
+	waitingSince     time.Time
+	isQuorumFetching bool
 	// targets holds the term that each peer asks for.
 	targets [protocol.PartyCount + 1]uint64
 
@@ -46,6 +47,8 @@ type fixture struct {
 	finalized  []protocol.FinalizedBlock
 }
 
+func (f *fixture) IsQuorumFetching(uint64, time.Time) bool                     { return f.isQuorumFetching }
+func (*fixture) RecordSuspicion()                                              {}
 func (*fixture) HasWork([]*protocol.Block) bool                                { return true }
 func (*fixture) BuildPayload([]*protocol.Block, uint64) []protocol.EnvelopeRef { return nil }
 func (f *fixture) CheckPayload([]*protocol.Block, *protocol.Block, protocol.PartyID) protocol.Verdict {

@@ -332,54 +332,12 @@ func TestTwoByzantinePartiesCannotInflateRoundTrip(t *testing.T) {
 	}
 }
 
-func TestSubmitterAloneReplacesNoLeader(t *testing.T) {
-	t.Parallel()
-	for name, test := range map[string]struct {
-		recipientCount, byteCount int
-		omitsLeader               bool
-	}{
-		"small, all but the leader":   {6, 1 << 10, true},
-		"large, all but the leader":   {6, protocol.MaxEnvelopeSize, true},
-		"large, four but the leader":  {4, protocol.MaxEnvelopeSize, true},
-		"small, only the leader":      {1, 1 << 10, false},
-		"large, only the leader":      {1, protocol.MaxEnvelopeSize, false},
-		"small, the leader and three": {4, 1 << 10, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			envelopeBytes := make([]byte, test.byteCount)
-			for _, roundTrip := range []time.Duration{30 * time.Millisecond, 80 * time.Millisecond} {
-				s := startCluster(t, roundTrip)
-				term, first := s.checker.counts.terms, getLeaders(s)[0]
-				if test.omitsLeader {
-					first = getLaterHost(first, 1)
-				}
-				var recipients protocol.PartySet
-				for termDistance := range test.recipientCount {
-					recipients = recipients.With(getLaterHost(first, termDistance).id)
-				}
-				for range 3 {
-					index := s.submitEnvelopeTo(recipients, "faulty", 0)
-					s.envelopes[index].Bytes = envelopeBytes
-					measureLatencies(t, s, 700*time.Millisecond)
-				}
-				if step := s.checker.counts.terms - term; step > 0 {
-					t.Errorf("the term rose by %d at a round trip of %s, expected 0", step, roundTrip)
-				}
-			}
-		})
-	}
-}
-
 // The honest leaders are paused in turn until the faulty pair leads again.
 func TestFaultyLeadersGainNoMarginByLeadingAgain(t *testing.T) {
 	t.Parallel()
 	s := startCluster(t, 30*time.Millisecond)
 	for round := range 4 {
-		for leader := getLeaders(s)[0]; leader != s.hosts[0]; leader = getLeaders(s)[0] {
-			leader.pauseFor(300 * time.Millisecond)
-			measureLatencies(t, s, 400*time.Millisecond)
-		}
+		makeLeader(t, s, s.hosts[0])
 		s.hosts[0].withholdsProposals, s.hosts[1].withholdsProposals = true, true
 		if latency := slices.Max(measureLatencies(t, s, 500*time.Millisecond)); latency > 320*time.Millisecond {
 			t.Errorf("the highest latency in round %d is %s, expected at most 320 ms", round, latency)

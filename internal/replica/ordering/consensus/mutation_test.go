@@ -55,19 +55,25 @@ var mutations = []mutation{
 // rareMutations need states that random schedules reach too seldom. The key is
 // the directed test that finds each.
 var rareMutations = map[string]mutation{
-	"TestRejoinNeedsTwoPipelinesAboveReports":         {"AbstentionOneSlotShort", "recovery.go", "view > c.recovery.abstainThrough", "view >= c.recovery.abstainThrough"},
-	"TestRejoinInLaterTermNeedsWholePipeline":         {"RejoinInFirstPipeline", "recovery.go", "GetSlot(view) > c.limits", "GetSlot(view) >= c.limits"},
-	"TestSuspicionIsEchoedAtThreeAndActedOnAtFive":    {"NoEcho", "term.go", "target = c.findSupportedTerm(protocol.WeakQuorum, 0)", ""},
-	"TestSuspectingPartyKeepsVoting":                  {"SuspicionNullifies", "term.go", "c.findSupportedTerm(protocol.Quorum, c.term.target)", "c.term.target"},
-	"TestNullifyIsCastForEveryNotarization":           {"NullifiesOnlyFromHighestBlock", "term.go", "c.notarizations...)", "c.notarizations[max(len(c.notarizations)-1, 0):]...)"},
-	"TestFinalizationIsPushedToPartiesThatDidNotVote": {"NoPush", "round.go", "c.pushFinalization(certificate)", ""},
-	"TestLostVotesReachTwoPipelinesAboveReports":      {"AbstentionOnePipelineShort", "recovery.go", "max(c.certifiedView+2*c.limits.pipelineDepth, Make", "max(c.certifiedView+c.limits.pipelineDepth, Make"},
-	"TestBrieflyLaggingLeaderKeepsItsTerm":            {"LaggingLeaderIsReplacedAtOnce", "timeout.go", " && c.hasReached(c.timing.dueAt)", ""},
-	"TestVoterLimitsBlockRate":                        {"NoVoterPacing", "pipeline.go", " && c.admitNotarize()", ""},
-	"TestReportsFromDifferentTimesDoNotAddUp":         {"ReportsAddUpOverTime", "recovery.go", "c.countConcurrentReports(report.Sequence)", "c.countReporters()"},
-	"TestFourReportsDoNotBoundEarlierVotes":           {"RejoinWithFourReports", "recovery.go", "rejoinReportCount = protocol.Quorum\n", "rejoinReportCount = protocol.Quorum - 1\n"},
-	"TestReportsForEarlierStartAreIgnored":            {"ChallengeNotChecked", "recovery.go", "report.Challenge != r.challenge || ", ""},
-	"TestVotedBlockIsKeptUntilStoredWithCertificate":  {"UncertifiedBlockCountsAsArchived", "chain.go", "if ch.stored.certified {", "if true {"},
+	"TestRejoinNeedsTwoPipelinesAboveReports":          {"AbstentionOneSlotShort", "recovery.go", "view > c.recovery.abstainThrough", "view >= c.recovery.abstainThrough"},
+	"TestRejoinInLaterTermNeedsWholePipeline":          {"RejoinInFirstPipeline", "recovery.go", "GetSlot(view) > c.limits", "GetSlot(view) >= c.limits"},
+	"TestSuspicionIsEchoedAtThreeAndActedOnAtFive":     {"NoEcho", "term.go", "target = c.findSupportedTerm(protocol.WeakQuorum, 0)", ""},
+	"TestSuspectingPartyKeepsVoting":                   {"SuspicionNullifies", "term.go", "c.findSupportedTerm(protocol.Quorum, c.term.target)", "c.term.target"},
+	"TestNullifyIsCastForEveryNotarization":            {"NullifiesOnlyFromHighestBlock", "term.go", "c.notarizations...)", "c.notarizations[max(len(c.notarizations)-1, 0):]...)"},
+	"TestFinalizationIsPushedToPartiesThatDidNotVote":  {"NoPush", "round.go", "c.pushFinalization(certificate)", ""},
+	"TestLostVotesReachTwoPipelinesAboveReports":       {"AbstentionOnePipelineShort", "recovery.go", "max(c.certifiedView+2*c.limits.pipelineDepth, Make", "max(c.certifiedView+c.limits.pipelineDepth, Make"},
+	"TestBrieflyLaggingLeaderKeepsItsTerm":             {"LaggingLeaderIsReplacedAtOnce", "timeout.go", " && c.hasReached(c.timing.dueAt)", ""},
+	"TestReadyEnvelopesWithDifferentHoldersEndNoTerm":  {"NoExtension", "timeout.go", "\tc.extendTimeout()\n", ""},
+	"TestExtensionEndsAtHighestMargin":                 {"UnlimitedExtension", "timeout.go", "min(c.timing.extendedUntil, limit)", "min(c.timing.extendedUntil, limit+time.Hour)"},
+	"TestSilentLeaderGetsNoExtension":                  {"SilentLeaderGetsExtension", "timeout.go", "c.isAvailable(leader) && ", ""},
+	"TestEarlyProposalsEndAtMostTwoTerms":              {"SuspicionIsNotRecorded", "term.go", "c.payloads.RecordSuspicion()", ""},
+	"TestVoterLimitsBlockRate":                         {"NoVoterPacing", "pipeline.go", " && c.admitNotarize()", ""},
+	"TestReportsFromDifferentTimesDoNotAddUp":          {"ReportsAddUpOverTime", "recovery.go", "c.countConcurrentReports(report.Sequence)", "c.countReporters()"},
+	"TestFourReportsDoNotBoundEarlierVotes":            {"RejoinWithFourReports", "recovery.go", "rejoinReportCount = protocol.Quorum\n", "rejoinReportCount = protocol.Quorum - 1\n"},
+	"TestThreeLowReportsDoNotLetRolledBackPartyResume": {"ResumeWithThreeReports", "recovery.go", "resumeReportCount = protocol.Quorum - 1", "resumeReportCount = protocol.Quorum - 2"},
+	"TestUndetectedRollbacksRejoinWithFourReports":     {"FourthReportSetsNoBound", "recovery.go", "count >= resumeReportCount && r.reportCount < rejoinReportCount {\n\t\tr.quorumAt = min(r.quorumAt, c.now)", "count >= resumeReportCount {\nr.quorumAt = min(r.quorumAt, c.now)\n}\nif count >= rejoinReportCount && r.reportCount < rejoinReportCount {"},
+	"TestReportsForEarlierStartAreIgnored":             {"ChallengeNotChecked", "recovery.go", "report.Challenge != r.challenge || ", ""},
+	"TestVotedBlockIsKeptUntilStoredWithCertificate":   {"UncertifiedBlockCountsAsArchived", "chain.go", "if ch.stored.certified {", "if true {"},
 }
 
 func TestSimulationFindsPlantedBugs(t *testing.T) {

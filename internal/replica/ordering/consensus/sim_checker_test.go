@@ -50,6 +50,8 @@ type partyHistory struct {
 	earlierVoteCount int
 	// isStale, hasBound and hasRejoined describe the current incarnation.
 	isStale, hasBound, hasRejoined bool
+	// hasSeenThreeFaulty is true if three parties were faulty at once during the current incarnation.
+	hasSeenThreeFaulty bool
 	// faultyVotes were signed after resuming from a rolled-back disk. The party
 	// counted as faulty then, so they may contradict others.
 	faultyVotes []Subject
@@ -95,6 +97,7 @@ func (c *checker) observeStart(h *simHost) {
 	c.counts.starts++
 	party := &c.parties[h.id]
 	party.earlierVoteCount, party.isStale, party.hasBound, party.hasRejoined = len(party.votes), false, false, false
+	party.hasSeenThreeFaulty = false
 }
 
 func (c *checker) observeRollback(id protocol.PartyID) {
@@ -131,7 +134,9 @@ func (c *checker) checkRecovery(h *simHost) {
 	if h.sim.adversary.parties.Contains(h.id) {
 		return
 	}
-	if r.reportCount >= rejoinReportCount && !party.hasBound {
+	isBeyondBound := (h.sim.adversary.parties | c.rolledBack).Count() > protocol.MaxFaulty
+	party.hasSeenThreeFaulty = party.hasSeenThreeFaulty || isBeyondBound
+	if (r.reportCount >= rejoinReportCount || r.resumed && !party.hasSeenThreeFaulty) && !party.hasBound {
 		party.hasBound = true
 		for _, subject := range party.votes[:party.earlierVoteCount] {
 			isInFirstPipeline := subject.Kind == Notarize && GetSlot(subject.View) <= h.sim.limits.pipelineDepth
@@ -140,7 +145,7 @@ func (c *checker) checkRecovery(h *simHost) {
 			}
 		}
 	}
-	if r.resumed && c.rolledBack.Contains(h.id) && (h.sim.adversary.parties|c.rolledBack).Count() > protocol.MaxFaulty {
+	if r.resumed && c.rolledBack.Contains(h.id) && isBeyondBound {
 		panic(errBeyondFaultBound)
 	}
 	if r.rejoined && !party.hasRejoined {

@@ -165,7 +165,9 @@ func (h *simHost) receiveMempoolMessage(from *simHost, message mempool.Message) 
 		case isOmitted || !isHeld:
 			h.sendReliably(from, func() { from.pool.ReceiveAbsent(h.id, []protocol.Digest{query.Digest}) })
 		default:
-			h.sendReliably(from, func() { from.offerEnvelope(h.sim.envelopes[getEnvelopeIndex(query.Digest)].Envelope, h.id) })
+			envelope := h.sim.envelopes[getEnvelopeIndex(query.Digest)].Envelope
+			transferTime := time.Duration(len(envelope.Bytes)) * h.sim.network.fetchTimePerByte
+			h.sendReliably(from, func() { from.scheduleAction(transferTime, func() { from.offerEnvelope(envelope, h.id) }) })
 		}
 	}
 }

@@ -122,6 +122,8 @@ type networkConditions struct {
 	// of messages that arrive 1.5 round trips late, or one in ten 200 ms late.
 	isOrdered      bool
 	retransmitRate float64
+	// fetchTimePerByte delays the answer to a query for an envelope.
+	fetchTimePerByte time.Duration
 }
 
 // simulation runs production Cores in virtual time. All of its behaviour

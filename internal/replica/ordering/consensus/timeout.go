@@ -42,6 +42,8 @@ type timing struct {
 	hasStartedVoting bool
 	// pauseEndedAt is when the host last ran again after missing a deadline, or zero.
 	pauseEndedAt instant
+	// extendedUntil is one leader timeout after a late step was last seen to wait for fetches.
+	extendedUntil instant
 
 	timeoutsSinceFinalization int
 	// countedUntil holds, at index i-1, the end of the window that began when party i
@@ -143,14 +145,35 @@ func (c *Core) isLeaderSuspected() bool {
 	if !c.hasTimedOut() {
 		return false
 	}
+	c.extendTimeout()
+	if c.isAvailable(leader) && c.isTimeoutExtended() {
+		return false
+	}
 	c.term.timedOutUntil = c.now + c.getStepTimeout(stepFinalization)
 	return true
+}
+
+// getTimeoutStart returns the time from which the steps are timed.
+func (c *Core) getTimeoutStart() instant { return max(c.timing.dueAt, c.term.enteredAt) }
+
+// extendTimeout restarts the timeout while voters fetch envelopes that the leader had to
+// propose. A submitter causes that by omitting other voters for each envelope.
+func (c *Core) extendTimeout() {
+	if c.payloads.IsQuorumFetching(MakeView(c.getTerm(), 1), c.start.Add(c.getTimeoutStart())) {
+		c.timing.extendedUntil = c.now + c.getStepTimeout(stepFinalization)
+	}
+}
+
+// isTimeoutExtended limits the extension to what the highest margin allows for the first step.
+func (c *Core) isTimeoutExtended() bool {
+	limit := c.getTimeoutStart() + stepVote*c.timing.getDelay() + timeoutMargin<<maxMarginBackoff
+	return !c.hasReached(min(c.timing.extendedUntil, limit))
 }
 
 // hasTimedOut reports whether a step is late. All steps have the same margin, so a leader
 // that stalls the first one is replaced two delays earlier at no higher risk of an error.
 func (c *Core) hasTimedOut() bool {
-	start := max(c.timing.dueAt, c.term.enteredAt)
+	start := c.getTimeoutStart()
 	if !c.hasReached(start + c.getStepTimeout(stepVote)) {
 		return false
 	}

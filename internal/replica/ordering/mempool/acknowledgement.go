@@ -8,8 +8,18 @@ const (
 	maxPlaceholdersPerPeer = 1 << 15
 )
 
-func (e *entry) buildAcknowledgement() Acknowledgement {
-	return Acknowledgement{Digest: e.digest, Size: uint32(e.size), NotAfterMS: e.envelope.NotAfterMS, IsFetched: e.source != Direct}
+func (e *entry) buildAcknowledgement(self protocol.PartyID) Acknowledgement {
+	return Acknowledgement{
+		Digest: e.digest, Size: uint32(e.size), NotAfterMS: e.envelope.NotAfterMS,
+		IsFetched: e.source != Direct, IsLate: e.lateHolders.Contains(self),
+	}
+}
+
+func (e *entry) addHolder(holder protocol.PartyID, now instant) {
+	e.acknowledged = e.acknowledged.With(holder)
+	if e.acknowledged.Count() >= protocol.Quorum {
+		e.quorumAt = min(e.quorumAt, now)
+	}
 }
 
 // ReceiveAcknowledgements handles acknowledgements from an authenticated peer.
@@ -30,8 +40,12 @@ func (c *Core) addAcknowledgement(from protocol.PartyID, received Acknowledgemen
 	if target.acknowledged.Contains(from) {
 		return target
 	}
-	target.acknowledged = target.acknowledged.With(from)
+	target.addHolder(from, c.now)
 	target.wasFetchedByPeer = target.wasFetchedByPeer || received.IsFetched
+	if received.IsLate {
+		target.lateHolders = target.lateHolders.With(from)
+		c.recordLateness(target)
+	}
 	switch {
 	case target.isFinalized():
 	case target.envelope != nil:
@@ -68,10 +82,7 @@ func (c *Core) updateReadiness(target *entry) {
 	}
 	target.readyAt, c.hasPayloadChange = c.now, true
 	c.ready = append(c.ready, target)
-	// Lateness alone can be this party's own, and a faulty peer can always claim a fetch.
-	if (target.wasFetchedByPeer || target.source != Direct) && c.now > target.createdAt+c.getGracePeriod() {
-		c.penalizeAccount(target.account)
-	}
+	c.penalizeFetch(target)
 }
 
 // flushAcknowledgements sends at most four messages in a grace period.
@@ -95,7 +106,7 @@ func (c *Core) SetConnected(peer protocol.PartyID, isConnected bool) {
 	message := Message{To: protocol.NewPartySet(peer)}
 	for _, target := range c.accepted {
 		if target.isPending() && target.acknowledged.Contains(c.self) && target.envelope.NotAfterMS >= c.clockMS {
-			message.Acknowledgements = append(message.Acknowledgements, target.buildAcknowledgement())
+			message.Acknowledgements = append(message.Acknowledgements, target.buildAcknowledgement(c.self))
 		}
 	}
 	if len(message.Acknowledgements) > 0 {

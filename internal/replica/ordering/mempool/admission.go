@@ -117,6 +117,10 @@ func (c *Core) Restore(envelope *protocol.Envelope) bool {
 func (c *Core) holdEnvelope(target *entry, envelope *protocol.Envelope, source protocol.PartyID, effectKey string) {
 	target.envelope, target.size, target.source, target.acceptedAt = envelope, len(envelope.Bytes), source, c.now
 	c.quotas.chargeEntry(target, effectKey)
+	if c.now > target.createdAt+c.getGracePeriod()/2 {
+		target.lateHolders = target.lateHolders.With(c.self)
+	}
+	c.recordLateness(target)
 	if target.isPending() {
 		c.accepted, c.hasPayloadChange = append(c.accepted, target), true
 		c.updateReadiness(target)
@@ -140,8 +144,8 @@ func (c *Core) TakeUnspooled() []*protocol.Envelope {
 func (c *Core) MarkSpooled(envelopes []*protocol.Envelope) {
 	for _, envelope := range envelopes {
 		if target := c.entries[envelope.Digest]; target != nil && target.envelope != nil && target.isPending() {
-			target.acknowledged = target.acknowledged.With(c.self)
-			c.unsent = append(c.unsent, target.buildAcknowledgement())
+			target.addHolder(c.self, c.now)
+			c.unsent = append(c.unsent, target.buildAcknowledgement(c.self))
 			c.hasPayloadChange = c.hasPayloadChange || target.isProposed
 			c.updateReadiness(target)
 		}

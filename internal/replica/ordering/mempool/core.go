@@ -42,6 +42,9 @@ type Acknowledgement struct {
 	NotAfterMS uint64
 	// IsFetched is true if the sender got the envelope from a peer.
 	IsFetched bool
+	// IsLate is true if the sender got the envelope, from any source, more than half a grace
+	// period after its digest.
+	IsLate bool
 }
 
 // Query asks for one envelope. Height is that of its finalized block, or 0.
@@ -102,12 +105,15 @@ type entry struct {
 	source     protocol.PartyID
 	effectKey  string
 	acceptedAt instant
-	// readyAt is the time of the fifth acknowledgement, or never.
-	readyAt instant
+	// quorumAt is the time of the fifth acknowledgement, and readyAt the time from which
+	// the envelope is held too. Each is never until then.
+	quorumAt, readyAt instant
 
 	isVerifying, isProposed, isMissingReady, isRemoved bool
 	// wasFetchedByPeer is true if an acknowledgement had IsFetched.
 	wasFetchedByPeer bool
+	// lateHolders are the parties whose acknowledgement has IsLate.
+	lateHolders protocol.PartySet
 }
 
 func (e *entry) isFinalized() bool { return e.height != 0 }
@@ -148,6 +154,8 @@ type Core struct {
 	unsent         []Acknowledgement
 	acknowledgedAt instant
 	lateCopy       lateCopy
+	// suspectedAt is the time of the last RecordSuspicion.
+	suspectedAt instant
 	// checkedProposals are the latest blocks that are known to repeat no envelope.
 	checkedProposals []*protocol.Block
 
@@ -158,7 +166,8 @@ type Core struct {
 // New returns an empty Core without connections.
 func New(config Config, now time.Time) *Core {
 	c := &Core{
-		self: config.Self, wasApplied: config.WasApplied, start: now, acknowledgedAt: -never, lateCopy: lateCopy{arrivedAt: -never},
+		self: config.Self, wasApplied: config.WasApplied, start: now,
+		acknowledgedAt: -never, suspectedAt: -never, lateCopy: lateCopy{arrivedAt: -never},
 		entries: make(map[protocol.Digest]*entry),
 		quotas:  quotas{accounts: make(map[accountKey]*account), effects: make(map[effect]bool)},
 		chain: chain{
@@ -222,7 +231,7 @@ func (c *Core) hasReached(at instant) bool {
 func (c *Core) getEntry(digest protocol.Digest, size int) *entry {
 	target := c.entries[digest]
 	if target == nil {
-		target = &entry{digest: digest, createdAt: c.now, size: size, readyAt: never}
+		target = &entry{digest: digest, createdAt: c.now, size: size, quorumAt: never, readyAt: never}
 		c.entries[digest] = target
 	}
 	return target

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -18,11 +17,6 @@ const (
 	// overdueGracePeriods is the age from which an envelope without five
 	// acknowledgements makes all those of its submitter wait for theirs.
 	overdueGracePeriods = 4
-	// penaltyGracePeriods is how long a submitter's envelopes wait for acknowledgements
-	// after one of them reached five parties only by fetching. Proposing such an envelope
-	// early can cost the leader its term, so a repetition within health.FaultWindow of the
-	// end lasts that long. The submitter then ends too few terms to raise the leader's margin.
-	penaltyGracePeriods = 64
 	// A backlog is split into backlogBlockCount blocks, which fit in the pipeline together,
 	// but into none below minBacklogBlockBytes. That size takes 42 ms at 100 Mbit/s even if
 	// it does not compress, so a party that must fetch the backlog applies it piece by piece.
@@ -75,14 +69,6 @@ func (m candidate) isMissingAt(timeMS uint64) bool {
 	return m.envelope == nil && m.isPending() && timeMS <= m.claim.notAfterMS
 }
 
-func (c *Core) penalizeAccount(owner *account) {
-	duration := penaltyGracePeriods * c.getGracePeriod()
-	if c.now >= owner.penalizedUntil && c.now < owner.penalizedUntil+health.FaultWindow {
-		duration = health.FaultWindow
-	}
-	owner.penalizedUntil = max(owner.penalizedUntil, c.now+duration)
-}
-
 func collectDigests(blocks []*protocol.Block) map[protocol.Digest]bool {
 	digests := make(map[protocol.Digest]bool)
 	for _, block := range blocks {
@@ -121,7 +107,7 @@ func (c *Core) listProposable(ancestors []*protocol.Block, timestampMS uint64) (
 		case slices.Contains(overdue, target.account):
 		case c.now > target.acceptedAt+overdueGracePeriods*c.getGracePeriod():
 			overdue = append(overdue, target.account)
-		case target.source == Direct && target.envelope.Kind.HasSubmitter() && c.now >= target.account.penalizedUntil &&
+		case target.source == Direct && target.envelope.Kind.HasSubmitter() && !target.account.isPenalizedAt(c.now) &&
 			c.isValidOnAllClocks(target.envelope) && target.envelope.IsValidAt(timestampMS):
 			direct = append(direct, newCandidate(target))
 		}
@@ -235,4 +221,23 @@ func (c *Core) GetWaitingSince(excluded []*protocol.Block) (time.Time, bool) {
 		}
 	}
 	return time.Time{}, false
+}
+
+// IsQuorumFetching implements consensus.Payloads. It ignores the envelopes whose other
+// acknowledgements may be in transit, and those too recent to precede one that was ready at dueAt.
+func (c *Core) IsQuorumFetching(firstView uint64, dueAt time.Time) bool {
+	grace := c.getGracePeriod()
+	maxQuorumAt := min(c.now-grace/2, dueAt.Sub(c.start)+grace)
+	holders := protocol.AllParties
+	for _, block := range c.checkedProposals {
+		if block.View < firstView {
+			continue
+		}
+		for _, ref := range block.Envelopes {
+			if target := c.entries[ref.Digest]; target != nil && target.isPending() && target.quorumAt <= maxQuorumAt {
+				holders &= target.acknowledged
+			}
+		}
+	}
+	return holders.Count() < protocol.Quorum
 }

@@ -179,3 +179,32 @@ func TestBacklogIsSplitIntoSmallBlocksThatFitInThePipeline(t *testing.T) {
 		}
 	}
 }
+
+// Party 7 checks a block of party 1 with two envelopes, which it holds itself.
+func TestQuorumIsFetchingOnlyEnvelopesThatTheLeaderHadToPropose(t *testing.T) {
+	for name, test := range map[string]struct {
+		secondHolders  []protocol.PartyID
+		dueOffset, age time.Duration
+		expected       bool
+	}{
+		"different holders":           {[]protocol.PartyID{2, 3, 5}, 0, grace, true},
+		"five common holders":         {[]protocol.PartyID{2, 3, 4}, 0, grace, false},
+		"four acknowledgements":       {[]protocol.PartyID{2, 5}, 0, grace, false},
+		"acknowledgements in transit": {[]protocol.PartyID{2, 3, 5}, 0, grace / 4, false},
+		"an older envelope is due":    {[]protocol.PartyID{2, 3, 5}, -2 * grace, grace, false},
+	} {
+		c := newCluster(t)
+		voter, first, second := c.cores[7], c.submitTo(c.createEnvelope("a", 100), 7), c.submitTo(c.createEnvelope("a", 100), 7)
+		voter.MarkSpooled(voter.TakeUnspooled())
+		block := c.createBlock(1, first, second)
+		voter.CheckPayload(nil, block, 1)
+		for envelope, holders := range map[*protocol.Envelope][]protocol.PartyID{first: {2, 3, 4}, second: test.secondHolders} {
+			for _, holder := range holders {
+				voter.ReceiveAcknowledgements(holder, []Acknowledgement{{Digest: envelope.Digest}})
+			}
+		}
+		voter.SetTime(c.now.Add(test.age))
+		requireEqual(t, name+": IsQuorumFetching", voter.IsQuorumFetching(block.View, c.now.Add(test.dueOffset)), test.expected)
+		requireEqual(t, name+": IsQuorumFetching for later views", voter.IsQuorumFetching(block.View+1, c.now), false)
+	}
+}

@@ -1,0 +1,167 @@
+package consensus
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/ordering/mempool"
+)
+
+// linkTimePerByte is that of 100 Mbit/s.
+const linkTimePerByte = 80 * time.Nanosecond
+
+var omissionPatternCount = flag.Uint64("omission-patterns", 8, "number of patterns in TestRepeatedOmissionsEndAtMostTwoTerms")
+
+var largestEnvelopeBytes = make([]byte, protocol.MaxEnvelopeSize)
+
+// selectParties returns the parties that lead termDistances after the present leader.
+func selectParties(s *simulation, termDistances ...int) (parties protocol.PartySet) {
+	for _, termDistance := range termDistances {
+		parties = parties.With(getLaterHost(getLeaders(s)[0], termDistance).id)
+	}
+	return parties
+}
+
+// submitFaultyEnvelope sends an envelope to all but the omitted parties. Those get it after
+// copyDelay, unless that is 0.
+func submitFaultyEnvelope(s *simulation, byteCount int, omitted protocol.PartySet, copyDelay time.Duration) {
+	envelope := s.envelopes[s.submitEnvelopeTo(protocol.AllParties&^omitted, "faulty", 0)].Envelope
+	envelope.Bytes = largestEnvelopeBytes[:byteCount]
+	for _, h := range s.hosts {
+		if copyDelay > 0 && omitted.Contains(h.id) {
+			h.scheduleAction(h.getClientDelay()+copyDelay, func() { h.offerEnvelope(envelope, mempool.Direct) })
+		}
+	}
+}
+
+// countEndedTerms calls attack roundCount times beside an honest submitter, and returns the
+// number of rounds in which the term changed.
+func countEndedTerms(t *testing.T, s *simulation, roundCount int, interval time.Duration, attack func()) (endedCount int) {
+	t.Helper()
+	s.network.fetchTimePerByte = linkTimePerByte
+	for range roundCount {
+		term := s.checker.counts.terms
+		attack()
+		measureLatencies(t, s, 300*time.Millisecond)
+		s.runFor(interval)
+		if s.checker.counts.terms > term {
+			endedCount++
+		}
+	}
+	return endedCount
+}
+
+func TestSubmitterAloneReplacesNoLeader(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		recipientCount, byteCount int
+		omitsLeader               bool
+	}{
+		"small, all but the leader":   {6, 1 << 10, true},
+		"large, all but the leader":   {6, protocol.MaxEnvelopeSize, true},
+		"large, four but the leader":  {4, protocol.MaxEnvelopeSize, true},
+		"small, only the leader":      {1, 1 << 10, false},
+		"large, only the leader":      {1, protocol.MaxEnvelopeSize, false},
+		"small, the leader and three": {4, 1 << 10, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			envelopeBytes := make([]byte, test.byteCount)
+			for _, roundTrip := range []time.Duration{30 * time.Millisecond, 80 * time.Millisecond} {
+				s := startCluster(t, roundTrip)
+				term, first := s.checker.counts.terms, getLeaders(s)[0]
+				if test.omitsLeader {
+					first = getLaterHost(first, 1)
+				}
+				var recipients protocol.PartySet
+				for termDistance := range test.recipientCount {
+					recipients = recipients.With(getLaterHost(first, termDistance).id)
+				}
+				for range 3 {
+					index := s.submitEnvelopeTo(recipients, "faulty", 0)
+					s.envelopes[index].Bytes = envelopeBytes
+					measureLatencies(t, s, 700*time.Millisecond)
+				}
+				if step := s.checker.counts.terms - term; step > 0 {
+					t.Errorf("the term rose by %d at a round trip of %s, expected 0", step, roundTrip)
+				}
+			}
+		})
+	}
+}
+
+// Each envelope has five holders, so the leader must propose it, but no five parties hold all.
+func TestReadyEnvelopesWithDifferentHoldersEndNoTerm(t *testing.T) {
+	t.Parallel()
+	for _, roundTrip := range []time.Duration{30 * time.Millisecond, 80 * time.Millisecond} {
+		for _, byteCount := range []int{100 << 10, 512 << 10, protocol.MaxEnvelopeSize} {
+			for _, omissions := range [][][]int{{{1, 2}, {3, 4}}, {{1}, {5, 6}}, {{2}, {4}, {6}}, {{0, 1}, {2, 3}}} {
+				t.Run(fmt.Sprint(roundTrip, byteCount, omissions), func(t *testing.T) {
+					s := startCluster(t, roundTrip)
+					endedCount := countEndedTerms(t, s, 3, 200*time.Millisecond, func() {
+						for _, termDistances := range omissions {
+							submitFaultyEnvelope(s, byteCount, selectParties(s, termDistances...), 0)
+						}
+					})
+					if endedCount > 0 {
+						t.Errorf("%d of 3 rounds ended a term, expected 0", endedCount)
+					}
+				})
+			}
+		}
+	}
+}
+
+// The submitter waits for the end of each penalty for a fetch, or avoids that penalty with
+// copies that arrive just before the fetched ones.
+func TestEarlyProposalsEndAtMostTwoTerms(t *testing.T) {
+	t.Parallel()
+	const byteCount = 512 << 10
+	for _, copyDelay := range []time.Duration{0, 90 * time.Millisecond, 120 * time.Millisecond} {
+		for _, termDistances := range [][]int{{1, 2, 3, 4, 5, 6}, {4, 5, 6}} {
+			t.Run(fmt.Sprint(copyDelay, termDistances), func(t *testing.T) {
+				s := startCluster(t, 30*time.Millisecond)
+				endedCount := countEndedTerms(t, s, 6, 70*time.Second, func() {
+					// A ready envelope raises the leader's budget for those without acknowledgements.
+					submitFaultyEnvelope(s, byteCount, 0, 0)
+					s.runFor(25 * time.Millisecond)
+					submitFaultyEnvelope(s, byteCount, selectParties(s, termDistances...), copyDelay)
+				})
+				if endedCount > 2 {
+					t.Errorf("%d of 6 rounds ended a term, expected at most 2", endedCount)
+				}
+			})
+		}
+	}
+}
+
+// submitRandomOmissions sends up to four envelopes, which together fit in one block.
+func submitRandomOmissions(s *simulation, seed uint64) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	for range 1 + random.IntN(4) {
+		byteCount := 1 << (13 + random.IntN(8))
+		omittedCount := []int{0, 1, 2, 2, 3, 4, 6}[random.IntN(7)]
+		omitted := selectParties(s, random.Perm(protocol.PartyCount)[:omittedCount]...)
+		copyDelay := time.Duration(random.Int64N(2) * random.Int64N(int64(8*s.network.delay+timeoutMargin)))
+		submissionDelay := time.Duration(random.Int64N(int64(3 * s.network.delay)))
+		s.scheduleAction(submissionDelay, func() { submitFaultyEnvelope(s, byteCount, omitted, copyDelay) })
+	}
+}
+
+// The submitter repeats one random pattern, each time after its penalty for a fetch has ended.
+func TestRepeatedOmissionsEndAtMostTwoTerms(t *testing.T) {
+	t.Parallel()
+	for seed := range *omissionPatternCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := startCluster(t, []time.Duration{30 * time.Millisecond, 80 * time.Millisecond}[seed%2])
+			if endedCount := countEndedTerms(t, s, 6, 70*time.Second, func() { submitRandomOmissions(s, seed) }); endedCount > 2 {
+				t.Errorf("%d of 6 rounds ended a term, expected at most 2", endedCount)
+			}
+		})
+	}
+}

@@ -1,0 +1,55 @@
+package mempool
+
+import (
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/network/health"
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// listEarlyProposers returns the parties that would propose a new envelope of the submitter at once.
+func (c *cluster) listEarlyProposers(submitterID string) (proposers protocol.PartySet) {
+	envelope := c.submitTo(c.createEnvelope(submitterID, 100))
+	for _, id := range protocol.AllParties.ListMembers() {
+		if hasEnvelope(&protocol.Block{Envelopes: c.cores[id].BuildPayload(nil, uint64(c.now.UnixMilli()))}, envelope) {
+			proposers = proposers.With(id)
+		}
+	}
+	return proposers
+}
+
+// suspectAfterSubmission sends an envelope to recipients, and lets all suspect the leader after delay.
+func (c *cluster) suspectAfterSubmission(delay time.Duration, recipients ...protocol.PartyID) {
+	c.submitTo(c.createEnvelope("a", 100), recipients...)
+	c.advanceTime(delay)
+	for _, core := range c.cores[1:] {
+		core.RecordSuspicion()
+	}
+	c.advanceTime(2 * health.FaultWindow)
+}
+
+func TestSecondSuspicionBesideLateEnvelopeIsPenalizedForAnHour(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"before the acknowledgements": grace / 2, "after them": 3 * grace} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.suspectAfterSubmission(delay, 1, 2, 3, 4)
+			requireEqual(t, "proposers after the first penalty", c.listEarlyProposers("a"), protocol.AllParties)
+			c.suspectAfterSubmission(delay, 1, 2, 3, 4)
+			c.advanceTime(repeatedTermPenalty - 3*health.FaultWindow)
+			requireEqual(t, "proposers during the second", c.listEarlyProposers("a"), 0)
+			requireEqual(t, "proposers for another submitter", c.listEarlyProposers("b"), protocol.AllParties)
+			c.advanceTime(2 * health.FaultWindow)
+			requireEqual(t, "proposers after the second", c.listEarlyProposers("a"), protocol.AllParties)
+		})
+	}
+}
+
+func TestUnrelatedSuspicionIsNotPenalized(t *testing.T) {
+	c := newCluster(t)
+	for range 2 {
+		c.suspectAfterSubmission(grace, 1, 2, 3, 4, 5)
+		c.suspectAfterSubmission(time.Second, 1, 2, 3, 4)
+	}
+	requireEqual(t, "proposers", c.listEarlyProposers("a"), protocol.AllParties)
+}
