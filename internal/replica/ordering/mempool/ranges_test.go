@@ -76,8 +76,11 @@ func TestOpenRangeDoesNotDelayEnvelopesInTwoSpoolsBeyondReturnBound(t *testing.T
 	c := newCluster(t)
 	c.mute, c.withoutStore = protocol.NewPartySet(1, 2), protocol.NewPartySet(5, 6)
 	core := c.addBacklog(3, 10)
-	for len(core.TakeRange()) > 0 {
+	openCount := 0
+	for locations := core.TakeRange(); len(locations) > 0; locations = core.TakeRange() {
+		openCount += len(locations)
 	}
+	requireEqual(t, "envelopes in open ranges", openCount, 30)
 	c.advanceTime(time.Second)
 	requireEqual(t, "applied height", c.appliedHeights[7], 3)
 }
