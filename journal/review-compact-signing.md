@@ -6,18 +6,19 @@ Scope: the changes since 6d969cb in `client`, `sdk`, `coordinator`, `signer`, `r
 The question was whether two lying parties, a lying client, a reconnection or an epoch switch can cause a reused nonce, a share outside the gate,
 a wrong receipt or refusal, a leak between submitters, a panic or unbounded memory. The SDK's admission window was read only through its tests.
 
-Result: no reused nonce, ungated share, wrong receipt or refusal, leak or panic was found. Four other defects were, and eight checks that their packages' tests did not cover.
+Result: no reused nonce, ungated share, wrong receipt or refusal, leak or panic was found. Five other defects were, and eight checks that their packages' tests did not cover.
 
 ## Fixed
 
 | Who | Finding | Fix | Test |
 |---|---|---|---|
 | a failing disk | The systemd unit restarted a replica 2 s after a failed fsync. The page cache can then hold data that the disk lacks. | The replica exits with 3 after any failure of its phases or data, and after a divergence. The unit does not restart it then. | `TestFailedFsyncPreventsAnAutomaticRestart`, `TestOneHistory`, the scenario `failed-write` |
+| every refresh | A retired signer exited with 1, so its unit restarted it every 2 s, and it loaded the retired secret each time. In 6d969cb it exited with 0. | It exits with 3, and both signer units leave it stopped. | each signer's exit in `test/membership` |
 | whoever blocks the public log | `custody sign` warned and exited with 0 when it could not fetch the voids. | It exits with 1 and keeps the receipts. `--skip-void-check` is the explicit exception. | `TestUnknownVoidsFailTheRunAndKeepItsReceipts` |
 | a revoked submitter | Only four anonymous connections may send a large frame, but a small packed frame decodes to a large envelope. All 64 could hold such envelopes, until they were refused. | A packed frame counts with its decoded size. | `TestRevokedSubmittersFrameCountsWithItsDecodedSize` |
 | one party | All parties shared one backoff for resending an envelope. One that kept sending failures withheld the broadcast from a party that had just connected. Jobs still brought the envelope to their signers, so this cost only time. 6d969cb has it too. | Each party has its own backoff. | `TestFailureDelaysTheEnvelopeOnlyToItsSender` |
 
-The unit's setting is compared as text with the real exit code. No test runs systemd.
+Each unit's setting is compared as text with the real exit code. No test runs systemd.
 
 ## Guesses that were wrong
 

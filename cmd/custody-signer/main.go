@@ -41,6 +41,6 @@ func main() {
 	process.IgnoreHangup(ctx, logger)
 	if err := daemon.Run(ctx, *configPath, *maxCores, logger); err != nil {
 		logger.Error("stopped", "error", err)
-		os.Exit(1)
+		os.Exit(process.GetExitCode(err))
 	}
 }

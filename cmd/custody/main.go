@@ -3,7 +3,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -65,12 +64,6 @@ var commandGroups = kong.Groups{
 
 // serverCommands log JSON. All other commands log text.
 var serverCommands = []string{"replica", "signer", "gateway"}
-
-// exitCoder is an error that sets the exit code of the process.
-type exitCoder interface {
-	error
-	ExitCode() int
-}
 
 // negativeResult is a definitive answer that a script must not take for success.
 type negativeResult string
@@ -134,8 +127,5 @@ func runCommand(arguments []string) int {
 	} else {
 		fmt.Fprintf(os.Stderr, "custody: %v\n", err)
 	}
-	if coder, ok := errors.AsType[exitCoder](err); ok {
-		return coder.ExitCode()
-	}
-	return 1
+	return process.GetExitCode(err)
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/purlane/custody/internal/crypto/dkg"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/platform/process"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/signer/gate"
@@ -35,7 +36,8 @@ import (
 // reclaimInterval is also the time that a pool gets to drain to a reduced depth.
 const reclaimInterval = 2 * time.Second
 
-var errRetired = errors.New("the signer's keys are retired")
+// errRetired prevents a restart, which would only load the retired secret again.
+var errRetired = process.PreventRestart(errors.New("the signer's keys are retired"))
 
 // Config holds a signer's identity and the address of its replica.
 type Config struct {
@@ -123,8 +125,8 @@ func (s *Signer) serveEpochs(ctx context.Context) error {
 		}
 		// A signer that was not running when its refresh was abandoned has missed that entry.
 		if first == nil && latest != configured {
-			return fmt.Errorf("epoch %d began without the signer's keys; run `custody setup check` on its secret file, "+
-				"and if a later refresh is to use them, `custody setup update` on its genesis file", latest.Epoch)
+			return process.PreventRestart(fmt.Errorf("epoch %d began without the signer's keys; run `custody setup check` on its secret file, "+
+				"and if a later refresh is to use them, `custody setup update` on its genesis file", latest.Epoch))
 		}
 		if first == nil {
 			s.follower.firstIndex = latest.Switch.TreeSize

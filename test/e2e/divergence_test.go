@@ -57,12 +57,8 @@ func requireDurableStop(t *testing.T, running *cluster.Cluster, id protocol.Part
 	if restart.ExitCode == 0 || !strings.Contains(restart.Stderr, "records an earlier stop") {
 		t.Fatalf("the restart has exit code %d and output %q, expected a refusal", restart.ExitCode, restart.Stderr)
 	}
-	unit := readRepositoryFile(t, "deploy/systemd/custody-replica.service")
-	for _, code := range []int{process.GetExitCode(), restart.ExitCode} {
-		if !strings.Contains(unit, fmt.Sprintf("\nRestartPreventExitStatus=%d\n", code)) {
-			t.Fatalf("the replica exited with %d, after which its systemd unit restarts it", code)
-		}
-	}
+	cluster.RequireNoRestart(t, "custody-replica", process.GetExitCode())
+	cluster.RequireNoRestart(t, "custody-replica", restart.ExitCode)
 	for _, output := range []string{process.ReadLogTail(), restart.Stderr} {
 		if !strings.Contains(output, cause) || !strings.Contains(output, "A diverged replica") {
 			t.Fatalf("output is %q, expected %q and the runbook's section", output, cause)

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/purlane/custody/internal/dev/devnet"
-	"github.com/purlane/custody/internal/replica/node"
+	"github.com/purlane/custody/internal/platform/process"
 	"github.com/purlane/custody/test/cluster"
 )
 
@@ -32,8 +32,8 @@ func (r *run) failWrites() {
 		if tail := party.Replica.ReadLogTail(); !strings.Contains(tail, "file too large") {
 			r.t.Errorf("the log of %s does not name the cause:\n%s", party.ID, tail)
 		}
-		if code := party.Replica.GetExitCode(); code != node.FailStopExitCode {
-			r.t.Errorf("%s exited with %d, expected %d", party.ID, code, node.FailStopExitCode)
+		if code := party.Replica.GetExitCode(); code != process.NoRestartExitCode {
+			r.t.Errorf("%s exited with %d, expected %d", party.ID, code, process.NoRestartExitCode)
 		}
 		return nil
 	})

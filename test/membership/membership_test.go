@@ -75,6 +75,9 @@ func (f *fixture) requireExit(signer *devnet.Process, expectedCause string) {
 		}
 		return nil
 	})
+	for _, unitName := range []string{"custody-signer", "custody-signer-next"} {
+		cluster.RequireNoRestart(f.t, unitName, signer.GetExitCode())
+	}
 }
 
 func TestRefreshUnderLoad(t *testing.T) {

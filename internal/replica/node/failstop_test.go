@@ -11,18 +11,14 @@ import (
 
 	"github.com/purlane/custody/internal/operator/datadir"
 	"github.com/purlane/custody/internal/platform/durable/durabletest"
+	"github.com/purlane/custody/internal/platform/process"
 	"github.com/purlane/custody/test/assert"
 )
 
 // isRestartedBySystemd reports whether the shipped unit restarts a replica that ends with err.
 func isRestartedBySystemd(err error) bool {
-	exitCode := 1
-	var coder interface{ ExitCode() int }
-	if errors.As(err, &coder) {
-		exitCode = coder.ExitCode()
-	}
 	unit := assert.RequireValue(os.ReadFile("../../../deploy/systemd/custody-replica.service"))
-	return !strings.Contains(string(unit), fmt.Sprintf("\nRestartPreventExitStatus=%d\n", exitCode))
+	return !strings.Contains(string(unit), fmt.Sprintf("\nRestartPreventExitStatus=%d\n", process.GetExitCode(err)))
 }
 
 func TestFailedFsyncPreventsAnAutomaticRestart(t *testing.T) {

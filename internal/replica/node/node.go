@@ -19,6 +19,7 @@ import (
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/platform/admin"
 	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/internal/platform/process"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
 	"github.com/purlane/custody/internal/replica/epoch"
@@ -56,23 +57,12 @@ type transition struct {
 	snapshot []byte
 }
 
-// FailStopExitCode is the exit code of a replica that must not be restarted automatically.
-const FailStopExitCode = 3
-
-// failStopError is a failure after which the data directory cannot be trusted. After a
-// failed fsync the page cache can hold data that the disk lacks, and a restart without
-// a reboot would take that for durable.
-type failStopError struct{ error }
-
-func (e failStopError) Unwrap() error { return e.error }
-
-func (failStopError) ExitCode() int { return FailStopExitCode }
-
 // Run serves until ctx ends, and then returns nil, or until a write fails or the log
-// has diverged. Such an error has an ExitCode method that returns FailStopExitCode.
+// has diverged. Such an error prevents a restart: after a failed fsync the page cache
+// can hold data that the disk lacks, which a new process would take for durable.
 func Run(ctx context.Context, configuration *config.Replica, logger *slog.Logger) error {
 	if err := checkDivergenceMarker(configuration.DataDirectory); err != nil {
-		return failStopError{err}
+		return process.PreventRestart(err)
 	}
 	identity, err := transport.NewIdentity(configuration.ReplicaKey)
 	if err != nil {
@@ -111,9 +101,9 @@ func Run(ctx context.Context, configuration *config.Replica, logger *slog.Logger
 	err = group.Wait()
 	switch {
 	case errors.Is(err, heartbeat.ErrDiverged) || errors.Is(err, protocol.ErrForgedHistory):
-		return failStopError{recordDivergence(configuration.DataDirectory, err)}
+		return process.PreventRestart(recordDivergence(configuration.DataDirectory, err))
 	case dataErr != nil:
-		return failStopError{dataErr}
+		return process.PreventRestart(dataErr)
 	}
 	return err
 }
