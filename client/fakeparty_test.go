@@ -1,6 +1,7 @@
 package client
 
 import (
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -73,10 +74,31 @@ func (p *fakeParty) setPoolDepth(depth uint32) {
 	p.addNonces(wire.MaxSigningItems)
 }
 
+// nonceSequences holds the nonces of each party. Every connection gets a copy of the
+// same ones, since generating them would take half of the tests' CPU time.
+var nonceSequences [protocol.PartyCount]nonceSequence
+
+type nonceSequence struct {
+	mutex       sync.Mutex
+	nonces      []frost.Nonce
+	commitments []byte
+}
+
+func (s *nonceSequence) getRange(begin, end int) (nonces []frost.Nonce, commitments []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if missingCount := end - len(s.nonces); missingCount > 0 {
+		added := make([]frost.Nonce, missingCount)
+		s.commitments = append(s.commitments, frosttest.GenerateNonces(new([32]byte), added)...)
+		s.nonces = append(s.nonces, added...)
+	}
+	return s.nonces[begin:end], s.commitments[begin*frost.CommitmentSize : end*frost.CommitmentSize]
+}
+
 func (p *fakeParty) addNonces(count int) {
 	added := &wire.NonceCommitments{PoolId: 1, FirstSequence: uint64(len(p.nonces))}
-	p.nonces = append(p.nonces, make([]frost.Nonce, count)...)
-	added.Commitments = frosttest.GenerateNonces(new([32]byte), p.nonces[added.FirstSequence:])
+	nonces, commitments := nonceSequences[p.id-1].getRange(len(p.nonces), len(p.nonces)+count)
+	p.nonces, added.Commitments = append(p.nonces, nonces...), commitments
 	p.sendResponse(&wire.ClientResponse{Body: &wire.ClientResponse_Commitments{Commitments: added}})
 }
 

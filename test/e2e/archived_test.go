@@ -10,9 +10,11 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/cluster"
 	"github.com/purlane/custody/test/largelog"
+	"github.com/purlane/custody/test/suite"
 )
 
 func TestLookupNeedsOnePartyWithTheMessage(t *testing.T) {
+	suite.RequireFull(t)
 	cluster.RunInParallel(t)
 	const holder protocol.PartyID = 7
 	options := devnet.Options{KeyCount: 1, Directory: t.TempDir(), BasePort: cluster.ReservePorts(t)}

@@ -19,6 +19,7 @@ import (
 	"github.com/purlane/custody/internal/operator/clusterstatus"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/cluster"
+	"github.com/purlane/custody/test/suite"
 )
 
 // startDev starts `custody dev` and returns without waiting for it.
@@ -224,6 +225,7 @@ func checkServerLogs(t *testing.T, manifest *devnet.Manifest) {
 
 // TestDevResumesInterruptedSetUp kills dev as each stage of one set-up appears.
 func TestDevResumesInterruptedSetUp(t *testing.T) {
+	suite.RequireFull(t)
 	cluster.RunInParallel(t)
 	directory, basePort := t.TempDir(), cluster.ReservePorts(t)
 	for _, stage := range []struct{ file, content string }{

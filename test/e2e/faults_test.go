@@ -129,6 +129,7 @@ func TestReceiptsSurviveKillingAllParties(t *testing.T) {
 }
 
 func TestPartyRecoversFromLostData(t *testing.T) {
+	suite.RequireFull(t)
 	cluster.RunInParallel(t)
 	h := startHistory(t, devnet.Options{})
 	t.Run("DeletedDataDirectory", func(t *testing.T) {

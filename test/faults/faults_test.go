@@ -48,8 +48,9 @@ var testProfile = profile{
 	margin: 500 * time.Millisecond, faultDuration: 3 * time.Second, bandwidth: 12, limitedMessageSize: 4000,
 }
 
-// defaultScenarioNames are the scenarios that run outside the full suite.
-var defaultScenarioNames = []string{"kill", "old-backup", "partition", "stall-in-every-role", "forge-in-every-role", "forged-submitter"}
+// defaultScenarioNames are the scenarios that run outside the full suite. There, crashes
+// under load are left to TestLimitsHoldUnderFaults and e2e.TestFreezeHoldsUnderLoadAndFaults.
+var defaultScenarioNames = []string{"stall-in-every-role", "forge-in-every-role", "forged-submitter"}
 
 func selectScenarios(t *testing.T) []scenario {
 	scenarios := listScenarios()

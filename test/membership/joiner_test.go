@@ -20,6 +20,7 @@ import (
 	"github.com/purlane/custody/test/assert"
 	"github.com/purlane/custody/test/cluster"
 	"github.com/purlane/custody/test/largelog"
+	"github.com/purlane/custody/test/suite"
 )
 
 // restartReplica starts the replica of s again, with the given addresses of its peers.
@@ -44,6 +45,7 @@ func (f *fixture) waitForReport(s seat, goal string, isReached func(*status.Repo
 }
 
 func TestSwitchWaitsUntilJoinerHasLog(t *testing.T) {
+	suite.RequireFull(t)
 	cluster.RunInParallel(t)
 	// The log has enough blocks for a new replica to take a snapshot.
 	options := devnet.Options{KeyCount: 1, Directory: t.TempDir(), BasePort: cluster.ReservePorts(t)}

@@ -27,6 +27,7 @@ import (
 	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/cluster"
+	"github.com/purlane/custody/test/suite"
 )
 
 // browser is one tab of a headless Chromium.
@@ -89,6 +90,7 @@ func (b browser) submitLookup(t *testing.T, kind, value, pattern string) {
 }
 
 func (l *testLog) testStatusPage(t *testing.T) {
+	suite.RequireFull(t)
 	tab := startBrowser(t)
 	cluster.RequireNoError(t, chromedp.Do(tab.ctx, chromedp.EmulateViewport(1200, 900), chromedp.Navigate(l.partyURL)))
 	signRequest := func(t *testing.T, id string) uint64 {

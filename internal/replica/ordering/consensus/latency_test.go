@@ -8,6 +8,7 @@ import (
 
 	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/suite"
 )
 
 // The tests in this file measure virtual time, so their results are exact and
@@ -178,7 +179,7 @@ func checkLatencies(t *testing.T, s *simulation, roundTrip, onsetTimeouts, lasti
 
 func TestLatencyWithTwoFaultyLeaders(t *testing.T) {
 	t.Parallel()
-	for _, roundTrip := range []time.Duration{30 * time.Millisecond, 80 * time.Millisecond} {
+	for _, roundTrip := range listRoundTrips() {
 		for _, fault := range leaderFaults {
 			t.Run(fmt.Sprint(roundTrip, "/", fault.name), func(t *testing.T) {
 				t.Parallel()
@@ -195,7 +196,7 @@ func TestLatencyWithTwoFaultyLeaders(t *testing.T) {
 
 func TestLatencyWithChangingPausedPair(t *testing.T) {
 	t.Parallel()
-	for _, roundTrip := range []time.Duration{30 * time.Millisecond, 80 * time.Millisecond} {
+	for _, roundTrip := range listRoundTrips() {
 		for name, selectPair := range map[string]func(*simulation) []*simHost{"random": drawPair, "follows the leader": getLeaders} {
 			t.Run(fmt.Sprint(roundTrip, "/", name), func(t *testing.T) {
 				s := startCluster(t, roundTrip)
@@ -379,4 +380,8 @@ func TestBrieflyPausedLeadersDoNotCountTowardsMargin(t *testing.T) {
 			t.Errorf("%s counts replaced leaders until %v, expected none", h.id, countedUntil)
 		}
 	}
+}
+
+func listRoundTrips() []time.Duration {
+	return []time.Duration{80 * time.Millisecond, 30 * time.Millisecond}[:suite.SelectCount(1, 2)]
 }
