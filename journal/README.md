@@ -18,6 +18,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [The envelope's frame](envelope-frames.md)
 - [Transport under packet loss](transport.md)
 - [Catching up at the speed of the link](transfer.md)
+- [Returning parties on separate machines](reference-runs.md)
 
 ## Keys and signing
 
