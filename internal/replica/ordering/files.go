@@ -65,7 +65,7 @@ func (f *Files) restoreEnvelopes(loop *loopState, machine *state.Machine) (err e
 	if f.spool != nil {
 		return f.inheritEnvelopes(loop)
 	}
-	f.spool, err = spool.Open(filepath.Join(f.directory, "spool"), f.logger, func(envelope *protocol.Envelope) {
+	f.spool, err = spool.Open(filepath.Join(f.directory, "spool"), f.logger, loop.pool.CanRestore, func(envelope *protocol.Envelope) {
 		if loop.pool.Restore(envelope) {
 			loop.keepPrepared(machine.Prepare(envelope))
 		}

@@ -102,10 +102,15 @@ func (c *Core) getMinEffectNotAfterMS(source protocol.PartyID) uint64 {
 	return c.clockMS + uint64(minLifetime.Milliseconds())
 }
 
+// CanRestore reports whether a later block can include an envelope that is not held yet.
+func (c *Core) CanRestore(digest protocol.Digest, notAfterMS uint64) bool {
+	return notAfterMS >= c.chain.appliedTimeMS && c.entries[digest] == nil && !c.isApplied(digest)
+}
+
 // Restore adds an envelope of the spool before the first connection. It reports
-// false if no later block can include the envelope, or if it is held already.
+// false, and adds nothing, if CanRestore does.
 func (c *Core) Restore(envelope *protocol.Envelope) bool {
-	if envelope.NotAfterMS < c.chain.appliedTimeMS || c.entries[envelope.Digest] != nil || c.isApplied(envelope.Digest) {
+	if !c.CanRestore(envelope.Digest, envelope.NotAfterMS) {
 		return false
 	}
 	target := c.getEntry(envelope.Digest, len(envelope.Bytes))

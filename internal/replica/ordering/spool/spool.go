@@ -17,7 +17,7 @@ import (
 
 const segmentSize = 16 << 20
 
-// segment is one record log of the spool; each record is an envelope's frame.
+// segment is one record log of the spool.
 type segment struct {
 	path string
 	// notAfterMS is the latest not_after among its envelopes.
@@ -40,10 +40,15 @@ type Spool struct {
 	// next delivers the segment after current. It is created ahead, because that
 	// takes several fsyncs, and all replicas fill a segment at the same moment.
 	next chan openSegment
+	// recordBuffer is the scratch space of Write.
+	recordBuffer []byte
 }
 
-// Open calls restore for each stored envelope and starts a new segment.
-func Open(directory string, logger *slog.Logger, restore func(*protocol.Envelope)) (*Spool, error) {
+// Filter reports whether the envelope with this digest and not_after is still needed.
+type Filter func(digest protocol.Digest, notAfterMS uint64) bool
+
+// Open calls restore for each stored envelope that isNeeded accepts, and starts a new segment.
+func Open(directory string, logger *slog.Logger, isNeeded Filter, restore func(*protocol.Envelope)) (*Spool, error) {
 	if err := durable.CreateDirectory(directory); err != nil {
 		return nil, err
 	}
@@ -58,7 +63,7 @@ func Open(directory string, logger *slog.Logger, restore func(*protocol.Envelope
 			continue
 		}
 		stored := segment{path: filepath.Join(directory, file.Name())}
-		if err := stored.restoreEnvelopes(restore); errors.Is(err, durable.ErrCorrupt) {
+		if err := stored.restoreEnvelopes(isNeeded, restore); errors.Is(err, durable.ErrCorrupt) {
 			logger.Warn("discarding a corrupt spool segment; peers hold its envelopes", "error", err)
 		} else if err != nil {
 			return nil, err
@@ -74,21 +79,31 @@ func Open(directory string, logger *slog.Logger, restore func(*protocol.Envelope
 	return s, nil
 }
 
-func (s *segment) restoreEnvelopes(restore func(*protocol.Envelope)) error {
+func (s *segment) restoreEnvelopes(isNeeded Filter, restore func(*protocol.Envelope)) error {
 	log, records, err := durable.OpenRecordLog(s.path)
 	if err != nil {
 		return err
 	}
+	if err := log.Close(); err != nil {
+		return err
+	}
 	for _, data := range records {
-		// A copy, so that one restored envelope does not keep the whole file in memory.
-		envelope, err := protocol.ParseFrame(slices.Clone(data))
+		stored, err := parseRecord(data)
 		if err != nil {
-			return errors.Join(fmt.Errorf("%s: %w", s.path, err), log.Close())
+			return fmt.Errorf("%s: %w", s.path, err)
 		}
-		s.notAfterMS = max(s.notAfterMS, envelope.NotAfterMS)
+		s.notAfterMS = max(s.notAfterMS, stored.notAfterMS)
+		if !isNeeded(stored.digest, stored.notAfterMS) {
+			continue
+		}
+		// A copy, so that one restored envelope does not keep the whole file in memory.
+		envelope, err := protocol.ParseFrame(slices.Clone(stored.frame))
+		if err != nil {
+			return fmt.Errorf("%s: %w", s.path, err)
+		}
 		restore(envelope)
 	}
-	return log.Close()
+	return nil
 }
 
 // prepareSegment starts to close full unless it is nil, to delete the segments that
@@ -129,7 +144,8 @@ func (s *Spool) Write(envelopes []*protocol.Envelope, durableTimeMS uint64) erro
 	// One write for each, because the log keeps a buffer as large as its largest write.
 	for _, envelope := range envelopes {
 		s.current.notAfterMS = max(s.current.notAfterMS, envelope.NotAfterMS)
-		if err := s.current.log.Append(envelope.Frame); err != nil {
+		s.recordBuffer = appendRecord(s.recordBuffer[:0], envelope)
+		if err := s.current.log.Append(s.recordBuffer); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -8,13 +9,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/assert"
 )
 
+func acceptAll(protocol.Digest, uint64) bool { return true }
+
 // openSpool returns the not_after of each restored envelope.
 func openSpool(directory string) (s *Spool, restored []uint64) {
-	s = assert.RequireValue(Open(directory, slog.New(slog.DiscardHandler), func(envelope *protocol.Envelope) {
+	s = assert.RequireValue(Open(directory, slog.New(slog.DiscardHandler), acceptAll, func(envelope *protocol.Envelope) {
 		restored = append(restored, envelope.NotAfterMS)
 	}))
 	return s, restored
@@ -58,4 +62,43 @@ func TestCorruptSegmentIsDiscarded(t *testing.T) {
 		t.Fatal(err)
 	}
 	requireRestored(t, directory, 9)
+}
+
+func buildEnvelope(notAfterMS int64) *protocol.Envelope {
+	return assert.RequireValue(protocol.ParseEnvelope(protocol.WrapBody(protocol.KindCeremony, time.UnixMilli(notAfterMS), []byte("body"))))
+}
+
+func TestOnlyNeededEnvelopesAreDecoded(t *testing.T) {
+	directory := t.TempDir()
+	applied, needed := buildEnvelope(2), buildEnvelope(1)
+	applied.Frame = []byte("decoding this frame fails")
+	s, _ := openSpool(directory)
+	if err := errors.Join(s.Write([]*protocol.Envelope{applied, needed}, 0), s.Close()); err != nil {
+		t.Fatal(err)
+	}
+	isNeeded := func(digest protocol.Digest, notAfterMS uint64) bool {
+		return digest == needed.Digest && notAfterMS == needed.NotAfterMS
+	}
+	var restored []protocol.Digest
+	s, err := Open(directory, slog.New(slog.DiscardHandler), isNeeded, func(envelope *protocol.Envelope) {
+		restored = append(restored, envelope.Digest)
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := s.Close(); err != nil || !slices.Equal(restored, []protocol.Digest{needed.Digest}) {
+		t.Fatalf("restored %v with error %v, expected only %v", restored, err, needed.Digest)
+	}
+}
+
+func TestVersion1RecordsAreRestored(t *testing.T) {
+	directory := t.TempDir()
+	log, _, err := durable.OpenRecordLog(filepath.Join(directory, "000000000000"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(log.Append(buildEnvelope(7).Bytes), log.Sync(), log.Close()); err != nil {
+		t.Fatal(err)
+	}
+	requireRestored(t, directory, 7)
 }
