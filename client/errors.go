@@ -50,7 +50,8 @@ type Error struct {
 	Detail string `json:"detail"`
 	// CancelRequest sets LoggedKeyID and LoggedMessage with CodeRequestIDConflict, to what
 	// the log proves for the request ID. Both are empty if that key is not granted to the
-	// submitter, and the message is if no party supplied it.
+	// submitter, or if the call ended before an entry of another key was read. The message
+	// is also empty if no party supplied it.
 	LoggedKeyID   string `json:"logged_key_id,omitempty"`
 	LoggedMessage []byte `json:"logged_message,omitempty"`
 	// Cause is the underlying error, such as context.Canceled, or nil.
