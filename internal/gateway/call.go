@@ -24,6 +24,7 @@ type call struct {
 	reservation
 	request   *http.Request
 	readBytes int64
+	readErr   error
 	// connection is set while the call keeps it from being closed.
 	connection *connection
 }
@@ -41,7 +42,15 @@ func (c *call) openCall() error {
 }
 
 // Read reads the body within maxBodySize and the memory budget.
-func (c *call) Read(buffer []byte) (int, error) {
+// An error is permanent: the decoder reads again after one, and would miss the bytes that it dropped.
+func (c *call) Read(buffer []byte) (count int, err error) {
+	if c.readErr == nil {
+		count, c.readErr = c.readWithinLimits(buffer)
+	}
+	return count, c.readErr
+}
+
+func (c *call) readWithinLimits(buffer []byte) (int, error) {
 	count, err := c.request.Body.Read(buffer)
 	c.readBytes += int64(count)
 	if c.readBytes > maxBodySize {

@@ -94,3 +94,10 @@ func TestUnreadResponseYieldsItsMemory(t *testing.T) {
 		}
 	})
 }
+
+func TestBodyBeyondTheMemoryLimitIsRetryable(t *testing.T) {
+	s := startServer(t, echoSigner{})
+	s.handler.memory.limit = callSize + 1
+	s.postBody("/v1/sign", validRequest).requireProblem(t, http.StatusTooManyRequests, client.CodeOverloaded, "memory")
+	s.postBody("/v1/sign-batch", wrapBatch(validRequest)).requireProblem(t, http.StatusTooManyRequests, client.CodeOverloaded, "memory")
+}
