@@ -39,7 +39,8 @@ type benchCommand struct {
 	Payouts     bool          `help:"Send payout messages of about 250 bytes instead of random bytes."`
 	UUIDs       bool          `name:"uuids" help:"Use random UUIDs as request IDs and, with --payouts, varied names, IBANs and references."`
 	Timeout     time.Duration `help:"End an attempt after this time, and repeat each call that has no definitive answer." placeholder:"DURATION"`
-	RetryDelay  time.Duration `help:"With --timeout, the time between two attempts." default:"1s"`
+	RetryDelay  time.Duration `help:"With --timeout, the time between two attempts, unless Retry-After is longer." default:"1s"`
+	Backoff     bool          `help:"Instead of --retry-delay, wait a random time from 8s to 12s, or to the age of the call if that is longer."`
 	Retries     float64       `help:"Fraction of requests that repeat an acknowledged request." placeholder:"FRACTION"`
 	Lookups     bool          `help:"Fetch the receipts of the retries by ID instead of sending them again. Needs --batch 1."`
 	Conflicts   float64       `help:"Fraction of requests that reuse an acknowledged ID for another message." placeholder:"FRACTION"`
@@ -60,7 +61,7 @@ func (c *benchCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	options := loadgen.Options{
 		Rate: c.Rate, Duration: c.Duration, BatchSize: c.Batch, MeanMessageSize: c.MessageSize, SendsPayouts: c.Payouts,
-		UsesUUIDs: c.UUIDs, CallTimeout: c.Timeout, RetryDelay: c.RetryDelay,
+		UsesUUIDs: c.UUIDs, CallTimeout: c.Timeout, RetryDelay: c.RetryDelay, BacksOff: c.Backoff,
 		RetryFraction: c.Retries, RetriesByLookup: c.Lookups, ConflictFraction: c.Conflicts, Seed: c.Seed, VerifyFraction: 1,
 	}
 	var manifest *devnet.Manifest

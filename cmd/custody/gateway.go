@@ -3,9 +3,7 @@ package main
 import (
 	"context"
 	"log/slog"
-	"os"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/gateway"
@@ -19,9 +17,6 @@ func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	configuration, err := config.LoadGateway(c.Config)
 	if err != nil {
 		return err
-	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gatewayGCPercent)
 	}
 	defer runtime.KeepAlive(allocateBallast())
 	return gateway.Run(ctx, configuration, logger)

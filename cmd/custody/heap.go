@@ -5,9 +5,6 @@ import "os"
 // ballastSize adds at most this much to the resident memory.
 const ballastSize = 128 << 20
 
-// gatewayGCPercent makes collections rarer during a backlog, when each scans tens of thousands of stacks.
-const gatewayGCPercent = 250
-
 // benchGCPercent trades the load generator's memory for CPU time, which it shares
 // with a local cluster. At high rates its stacks are far larger than a ballast.
 const benchGCPercent = 400

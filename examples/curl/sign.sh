@@ -11,12 +11,13 @@ gateway_url=${gateway_url%/}
 token=$(cat "${2:?usage: sign.sh GATEWAY_URL TOKEN_FILE}")
 
 # The token goes through standard input, where other users cannot list it.
-# --retry repeats a 408, a 429 or a 503 with the same request ID, which is safe.
+# --retry repeats a timeout, a 408, a 429 or a 503 with the same request ID, which is safe,
+# and obeys Retry-After. A busy backend needs the backoff in docs/reference/gateway.md.
 call_gateway() {
 	path=$1
 	shift
 	printf 'Authorization: Bearer %s\n' "$token" |
-		curl --silent --show-error --fail --retry 5 --header @- \
+		curl --silent --show-error --fail --max-time 12 --retry 5 --header @- \
 			--header 'Content-Type: application/json' "$@" "$gateway_url$path"
 }
 

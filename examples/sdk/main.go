@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"log"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
@@ -73,17 +74,21 @@ func openClient(directory string) (*client.Client, error) {
 }
 
 // signWithRetries repeats the same request, never a new ID: after an error with
-// CodeUnavailable the first one may already be logged.
+// CodeUnavailable the first one may already be logged. The delay is random and grows with
+// the age of the call, so that the retries of many callers do not overload the cluster.
 func signWithRetries(ctx context.Context, signer *client.Client, request client.Request) (*receipt.Receipt, error) {
+	const minDelay, maxFirstDelay = 8 * time.Second, 12 * time.Second
+	startedAt := time.Now()
 	for {
 		signed, err := signer.Sign(ctx, request)
 		if err == nil || !client.AsError(err).IsRetryable() {
 			return signed, err
 		}
+		maxDelay := max(maxFirstDelay, time.Since(startedAt))
 		select {
 		case <-ctx.Done():
 			return nil, err
-		case <-time.After(time.Second):
+		case <-time.After(minDelay + rand.N(maxDelay-minDelay)):
 		}
 	}
 }

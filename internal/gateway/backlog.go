@@ -1,23 +1,30 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"net"
+	"net/http"
+	"runtime"
 	"sync/atomic"
 	"time"
 
 	"github.com/purlane/custody/client"
-	"github.com/purlane/custody/internal/platform/wait"
-	"github.com/purlane/custody/receipt"
 )
 
 const (
-	// maxBacklogAge is how long a socket may have unread input before its calls are deferred.
-	maxBacklogAge = 50 * time.Millisecond
-	// maxDeferral leaves a deferred call the time to be signed within the promised latency.
-	maxDeferral = 400 * time.Millisecond
-	// refusalDelay exceeds the shortest timeouts of callers.
-	refusalDelay = 2500 * time.Millisecond
+	// maxInputAge leaves a call that has waited so long the time to be signed within 2 s.
+	maxInputAge = time.Second
+	// maxBacklogSize holds more calls than one connection can serve within maxInputAge. It is
+	// also the connection's flow-control window, so that calls wait here and not in their sender.
+	maxBacklogSize = 8 << 20
+	maxChunkSize   = 32 << 10
+	// maxAbandonedCount is the number of consecutive calls that callers can abandon without causing refusals.
+	maxAbandonedCount = 32
+	// abandonmentExpiry ends those refusals once callers no longer time out.
+	abandonmentExpiry = time.Second
+	// callsPerYield is the number of calls that are read in one round of the Go scheduler.
+	callsPerYield = 2
 )
 
 var errBacklog = client.Errorf(client.CodeOverloaded, "calls arrive faster than the gateway can serve them; this call sent nothing")
@@ -30,99 +37,138 @@ func (l backlogListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &backlogConn{Conn: conn}, nil
+	return newBacklogConn(conn), nil
 }
 
-// backlogConn gives the reading of an HTTP/2 connection priority over its calls.
-// Otherwise a gateway without spare CPU reads only as fast as it signs. Its calls then
-// queue in the socket until their callers time out, and it signs for nobody. Once read,
-// a call ends as soon as its caller leaves, and the SDK can serve the newest first.
+// backlogConn measures how long the calls of an HTTP/2 connection wait in front of the handler,
+// where the SDK's admission does not see them. A gateway without spare CPU decodes calls only as
+// fast as it signs. Unless it refuses the stale ones, it soon signs only for callers that have left.
+//
+// It buffers nothing before the first startCall, so not for HTTP/1.1 or a caller without the token.
 type backlogConn struct {
 	net.Conn
-	// backlog is nil unless the latest read filled its buffer.
-	backlog atomic.Pointer[backlog]
-	// readAt is the time of the latest such read.
-	readAt atomic.Pointer[time.Time]
-	// abandonedAt is the latest time at which a caller left without its answer, or nil.
+	// ctx ends with Close.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	isBuffered atomic.Bool
+	// newCallCount is the number of calls for which Read has not yet yielded.
+	newCallCount atomic.Int64
+	// abandonedCount is the number of calls abandoned since the latest success, less the refusals for them.
+	abandonedCount atomic.Int64
+	// abandonedAt is the time of the latest of them.
 	abandonedAt atomic.Pointer[time.Time]
+	// isOverloaded is set when input has waited for more than maxInputAge. It stays set until
+	// the backlog is empty, because older calls can also be waiting in the sender.
+	isOverloaded atomic.Bool
+
+	// Only Read uses the fields below.
+	backlog chan chunk
+	current chunk
 }
 
-// A backlog is a series of reads that all filled their buffers.
-type backlog struct {
-	startedAt time.Time
-	ended     chan struct{}
+// A chunk is the result of one read from the socket.
+type chunk struct {
+	data      []byte
+	err       error
+	arrivedAt time.Time
+}
+
+func newBacklogConn(conn net.Conn) *backlogConn {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &backlogConn{Conn: conn, ctx: ctx, cancel: cancel}
+}
+
+// findBacklog returns nil unless the request came over HTTP/2 from a backlogListener.
+func findBacklog(request *http.Request) *backlogConn {
+	current, isTracked := request.Context().Value(connectionKey{}).(*connection)
+	if !isTracked || request.ProtoMajor != 2 {
+		return nil
+	}
+	return current.input
+}
+
+// startCall must be called for each authenticated HTTP/2 request. It returns errBacklog or nil.
+func (c *backlogConn) startCall() error {
+	c.isBuffered.Store(true)
+	c.newCallCount.Add(1)
+	if c.isOverloaded.Load() {
+		return errBacklog
+	}
+	if c.abandonedCount.Load() > maxAbandonedCount && time.Since(*c.abandonedAt.Load()) < abandonmentExpiry {
+		c.abandonedCount.Add(-1)
+		return errBacklog
+	}
+	return nil
+}
+
+// recordOutcome detects an outage in which callers time out. Their retries would soon arrive faster
+// than they can be refused, and then no Retry-After would reach a caller in time. So from then on
+// each abandoned call causes one refusal, until a call succeeds.
+func (c *backlogConn) recordOutcome(code string) {
+	switch code {
+	case codeOK:
+		c.abandonedCount.Store(0)
+	case codeAbandoned:
+		c.abandonedAt.Store(new(time.Now()))
+		c.abandonedCount.Add(1)
+	}
 }
 
 func (c *backlogConn) Read(buffer []byte) (int, error) {
-	count, err := c.Conn.Read(buffer)
-	current, isFull := c.backlog.Load(), count == len(buffer)
-	if isFull {
-		c.readAt.Store(new(time.Now()))
+	if !c.isBuffered.Load() {
+		return c.Conn.Read(buffer)
 	}
-	if isFull && current == nil {
-		c.backlog.Store(&backlog{time.Now(), make(chan struct{})})
-	} else if !isFull && current != nil {
-		c.backlog.Store(nil)
-		close(current.ended)
+	if c.backlog == nil {
+		c.backlog = make(chan chunk, maxBacklogSize/maxChunkSize)
+		go c.readAhead(c.backlog)
 	}
-	return count, err
-}
-
-// delayRefusal slows callers that time out and retry. An early refusal would bring
-// them back sooner than their timeout does, and each attempt costs a third of a signature.
-func (c *backlogConn) delayRefusal(ctx context.Context) {
-	if abandonedAt := c.abandonedAt.Load(); abandonedAt != nil && time.Since(*abandonedAt) < refusalDelay {
-		_ = wait.SleepFor(ctx, refusalDelay)
-	}
-}
-
-// signFunc gets the receipt of one request.
-type signFunc func(context.Context) (*receipt.Receipt, error)
-
-// answerInTurn writes the receipt from sign, which it calls once the connection has no backlog.
-func (c *call) answerInTurn(sign signFunc) error {
-	var signed *receipt.Receipt
-	var err error
-	if c.request.ProtoMajor < 2 || c.connection == nil || c.connection.input == nil {
-		signed, err = sign(c.request.Context())
-	} else {
-		signed, err = c.connection.input.signInTurn(c.request.Context(), sign)
-	}
-	if err == nil {
-		writeReceipt(c.writer, signed)
-	}
-	return err
-}
-
-func (c *backlogConn) signInTurn(ctx context.Context, sign signFunc) (*receipt.Receipt, error) {
-	signed, err := c.signAfterBacklog(ctx, sign)
-	if err != nil && client.AsError(err).Code == client.CodeOverloaded {
-		c.delayRefusal(ctx)
-	}
-	if ctx.Err() != nil {
-		c.abandonedAt.Store(new(time.Now()))
-	}
-	return signed, err
-}
-
-// signAfterBacklog counts the wait against the call's timeout.
-func (c *backlogConn) signAfterBacklog(ctx context.Context, sign signFunc) (*receipt.Receipt, error) {
-	current := c.backlog.Load()
-	if current == nil || time.Since(current.startedAt) <= maxBacklogAge {
-		return sign(ctx)
-	}
-	deadline := time.Now().Add(client.CallTimeout)
-	select {
-	case <-current.ended:
-	case <-ctx.Done():
-		return nil, errBacklog
-	case <-time.After(maxDeferral):
-		// The input can also end exactly with a buffer.
-		if time.Since(*c.readAt.Load()) < maxDeferral/2 {
-			return nil, errBacklog
+	c.yieldToResponses()
+	for len(c.current.data) == 0 {
+		if c.current.err != nil {
+			return 0, c.current.err
+		}
+		if len(c.backlog) == 0 {
+			c.isOverloaded.Store(false)
+		}
+		select {
+		case c.current = <-c.backlog:
+		case <-c.ctx.Done():
+			return 0, net.ErrClosed
 		}
 	}
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	return sign(ctx)
+	if time.Since(c.current.arrivedAt) > maxInputAge {
+		c.isOverloaded.Store(true)
+	}
+	count := copy(buffer, c.current.data)
+	c.current.data = c.current.data[count:]
+	return count, nil
+}
+
+// yieldToResponses keeps the queue in the backlog. The HTTP/2 server starts a goroutine for
+// each 4 KiB that it writes, so without spare CPU it would read far faster than it writes.
+func (c *backlogConn) yieldToResponses() {
+	for c.newCallCount.Load() >= callsPerYield {
+		c.newCallCount.Add(-callsPerYield)
+		runtime.Gosched()
+	}
+}
+
+func (c *backlogConn) readAhead(backlog chan<- chunk) {
+	buffer := make([]byte, maxChunkSize)
+	for {
+		count, err := c.Conn.Read(buffer)
+		select {
+		case backlog <- chunk{bytes.Clone(buffer[:count]), err, time.Now()}:
+		case <-c.ctx.Done():
+			return
+		}
+		if err != nil {
+			return
+		}
+	}
+}
+
+func (c *backlogConn) Close() error {
+	c.cancel()
+	return c.Conn.Close()
 }

@@ -34,6 +34,11 @@ func (c *call) openCall() error {
 	if c.request.ContentLength > maxBodySize {
 		return c.discardBody(errBodyTooLarge)
 	}
+	if input := findBacklog(c.request); input != nil {
+		if err := input.startCall(); err != nil {
+			return c.discardBody(err)
+		}
+	}
 	if err := c.reserveBytes(callSize); err != nil {
 		return c.discardBody(err)
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"encoding/json"
+	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"sync"
@@ -13,7 +14,8 @@ import (
 const (
 	codeMethodNotAllowed client.Code = "method_not_allowed"
 
-	retryAfterSeconds = "1"
+	minBacklogRetrySeconds = 8
+	maxBacklogRetrySeconds = 12
 	// flushSize is the size from which a batch's response is written.
 	flushSize = 64 << 10
 )
@@ -45,13 +47,22 @@ type problemDocument struct {
 	*client.Error
 }
 
+// selectRetrySeconds spreads the retries of a backlog. A refusal costs half of a signed
+// call, so callers that all returned after a second would leave no CPU for signing.
+func selectRetrySeconds(problem *client.Error) int {
+	if problem == errBacklog {
+		return minBacklogRetrySeconds + rand.IntN(maxBacklogRetrySeconds-minBacklogRetrySeconds+1)
+	}
+	return 1
+}
+
 // The functions below ignore write errors, which mean that the caller is gone.
 
 func writeProblem(w http.ResponseWriter, problem *client.Error) {
 	status := statusByCode[problem.Code]
 	w.Header().Set("Content-Type", "application/problem+json")
 	if problem.IsRetryable() {
-		w.Header().Set("Retry-After", retryAfterSeconds)
+		w.Header().Set("Retry-After", strconv.Itoa(selectRetrySeconds(problem)))
 	}
 	w.WriteHeader(status)
 	_ = json.NewEncoder(w).Encode(problemDocument{http.StatusText(status), status, problem})

@@ -22,6 +22,10 @@ const (
 	allowancesPrefix = "/v1/allowances/"
 	// anonymousTimeout bounds the exchange with a caller that has no token.
 	anonymousTimeout = 2 * time.Second
+
+	// These are the outcomes of a call besides the error codes.
+	codeOK        = "ok"
+	codeAbandoned = "abandoned"
 )
 
 //go:embed openapi.yaml
@@ -106,16 +110,19 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	matched := findRoute(r.URL.Path)
-	code := "ok"
+	code := codeOK
 	if problem := client.AsError(h.serveRoute(matched, w, r)); problem != nil {
 		code = string(problem.Code)
 		if r.Context().Err() == nil || r.ProtoMajor < 2 {
 			writeProblem(w, problem)
 		} else {
 			// The caller has reset the stream, so nobody would read the problem.
-			code = "abandoned"
+			code = codeAbandoned
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
+	}
+	if input := findBacklog(r); input != nil {
+		input.recordOutcome(code)
 	}
 	h.callSeconds.WithLabelValues(matched.name, code).Observe(time.Since(startedAt).Seconds())
 }
@@ -174,7 +181,12 @@ func (h *Handler) serveSign(c *call) error {
 	if err := c.admitCall(1, err); err != nil {
 		return err
 	}
-	return c.answerInTurn(func(ctx context.Context) (*receipt.Receipt, error) { return h.signer.Sign(ctx, request) })
+	signed, err := h.signer.Sign(c.request.Context(), request)
+	if err != nil {
+		return err
+	}
+	writeReceipt(c.writer, signed)
+	return nil
 }
 
 func (h *Handler) serveSignBatch(c *call) error {
@@ -213,7 +225,12 @@ func (h *Handler) serveCancel(c *call) error {
 
 func (h *Handler) serveReceipt(c *call) error {
 	requestID := strings.TrimPrefix(c.request.URL.Path, receiptsPrefix)
-	return c.answerInTurn(func(ctx context.Context) (*receipt.Receipt, error) { return h.signer.GetReceipt(ctx, requestID) })
+	signed, err := h.signer.GetReceipt(c.request.Context(), requestID)
+	if err != nil {
+		return err
+	}
+	writeReceipt(c.writer, signed)
+	return nil
 }
 
 func (h *Handler) serveAllowances(c *call) error {

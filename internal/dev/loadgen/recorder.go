@@ -25,7 +25,9 @@ type recorder struct {
 
 	mutex   sync.Mutex // guards the fields below
 	seconds []*histogram
-	report  Report
+	// lastOutcomes holds, for each of seconds, the time from startedAt to its last outcome.
+	lastOutcomes []time.Duration
+	report       Report
 	// overloaded holds the latencies of refusals with CodeOverloaded.
 	overloaded histogram
 	lateness   histogram
@@ -64,7 +66,9 @@ func (r *recorder) recordOutcome(outcome *Outcome) {
 	second := int(outcome.ScheduledAt.Sub(r.startedAt) / time.Second)
 	for len(r.seconds) <= second {
 		r.seconds = append(r.seconds, &histogram{})
+		r.lastOutcomes = append(r.lastOutcomes, 0)
 	}
+	r.lastOutcomes[second] = max(r.lastOutcomes[second], outcome.CompletedAt.Sub(r.startedAt))
 	r.outstandingCount--
 	if outcome.Violation != nil {
 		r.report.WrongCount++
@@ -130,6 +134,7 @@ func (r *recorder) buildReport(now time.Time, scheduleLength time.Duration) *Rep
 		report.Series = append(report.Series, Second{
 			Second: start, AnswerCount: second.answerCount, MissCount: second.missCount,
 			P50: second.computePercentile(50), P99: second.computePercentile(99),
+			LastOutcomeSeconds: r.lastOutcomes[start].Seconds(),
 		})
 	}
 	// A run shorter than a window is one window.
@@ -148,6 +153,7 @@ func (r *recorder) buildReport(now time.Time, scheduleLength time.Duration) *Rep
 	report.AnsweredP99 = total.computePercentile(99)
 	report.OverloadedP99 = r.overloaded.computePercentile(99)
 	report.LatenessP99 = r.lateness.computePercentile(99)
+	report.StartTime = float64(r.startedAt.UnixMilli()) / 1000
 	report.Seconds = max(now.Sub(r.startedAt), scheduleLength).Seconds()
 	report.Rate = float64(total.answerCount) / report.Seconds
 	return report

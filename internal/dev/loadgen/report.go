@@ -16,6 +16,8 @@ type Report struct {
 	OfferedRate float64 `json:"offered_rate"`
 	BatchSize   int     `json:"batch_size"`
 	KeyCount    int     `json:"key_count"`
+	// StartTime is the start of the schedule, in Unix seconds.
+	StartTime float64 `json:"start_time"`
 	// Seconds lasts until the end of the schedule or the last answer, whichever is later.
 	Seconds float64 `json:"seconds"`
 	// Rate is the number of correct answers divided by Seconds.
@@ -62,6 +64,8 @@ type Second struct {
 	MissCount   int64   `json:"miss_count"`
 	P50         Latency `json:"p50_ms"`
 	P99         Latency `json:"p99_ms"`
+	// LastOutcomeSeconds is the time from the start of the schedule to the last outcome of these requests.
+	LastOutcomeSeconds float64 `json:"last_outcome_seconds"`
 }
 
 // WriteText writes the report, without its series, as a table.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/gateway/gatewayclient"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/receipt"
 )
@@ -29,6 +31,12 @@ const maxShardRate = 30000
 const (
 	maxCallsPerGoroutine = 16
 	minSteadyCallCount   = 100
+)
+
+// The backoff that docs/reference/gateway.md gives.
+const (
+	minBackoff = 8 * time.Second
+	maxBackoff = 12 * time.Second
 )
 
 // Target is a *client.Client or a *gatewayclient.Client.
@@ -54,8 +62,10 @@ type Options struct {
 	// UsesUUIDs makes request IDs random UUIDs, and gives payouts varied names, IBANs and a UUID in the reference.
 	UsesUUIDs bool
 	// CallTimeout, if set, ends an attempt. The call is then repeated RetryDelay after
-	// that or a retryable error, until the end of the schedule.
+	// that or a retryable error, but not before its Retry-After, until the end of the schedule.
 	CallTimeout, RetryDelay time.Duration
+	// BacksOff replaces RetryDelay by a random time from minBackoff to maxBackoff, or to the call's age if that is longer.
+	BacksOff bool
 	// RetryFraction and ConflictFraction of the requests reuse an acknowledged ID.
 	RetryFraction, ConflictFraction float64
 	// RetriesByLookup makes each retry in a call of its own use GetReceipt.
@@ -211,16 +221,26 @@ func (r *run) sendCalls(ctx context.Context, first plannedCall) {
 }
 
 func (r *run) sendCall(ctx context.Context, call plannedCall) {
-	scheduledAt, planned := call.scheduledAt, call.requests
-	outstandingCount := r.outstandingCount.Add(int64(len(planned)))
-	defer r.outstandingCount.Add(-int64(len(planned)))
-	var results []client.Result
-	var err error
-	if outstandingCount > maxOutstandingRequests {
-		err = client.Errorf(client.CodeOverloaded, "the load generator has more than %d requests outstanding", maxOutstandingRequests)
-	} else {
-		results, err = r.callWithRetries(ctx, planned)
+	if r.outstandingCount.Add(int64(len(call.requests))) > maxOutstandingRequests {
+		r.finishCall(call, nil, client.Errorf(client.CodeOverloaded, "the load generator has more than %d requests outstanding", maxOutstandingRequests))
+		return
 	}
+	r.runAttempt(ctx, call)
+}
+
+func (r *run) runAttempt(ctx context.Context, call plannedCall) {
+	results, err := r.attemptCall(ctx, call.requests)
+	if r.options.CallTimeout > 0 && err != nil && client.AsError(err).IsRetryable() && !time.Now().After(r.endsAt) {
+		r.repeatCall(ctx, call, r.options.selectRetryDelay(err, time.Since(call.scheduledAt)))
+		return
+	}
+	r.finishCall(call, results, err)
+}
+
+// finishCall checks and records the results, or err if that is not nil.
+func (r *run) finishCall(call plannedCall, results []client.Result, err error) {
+	scheduledAt, planned := call.scheduledAt, call.requests
+	defer r.outstandingCount.Add(-int64(len(planned)))
 	completedAt := time.Now()
 	outcomes := make([]Outcome, len(planned))
 	for i := range planned {
@@ -241,20 +261,33 @@ func (r *run) sendCall(ctx context.Context, call plannedCall) {
 	r.recorder.recordOutcomes(outcomes)
 }
 
-func (r *run) callWithRetries(ctx context.Context, planned []plannedRequest) ([]client.Result, error) {
+// attemptCall applies CallTimeout.
+func (r *run) attemptCall(ctx context.Context, planned []plannedRequest) ([]client.Result, error) {
 	if r.options.CallTimeout == 0 {
 		return r.callTarget(ctx, planned)
 	}
-	for {
-		attemptCtx, cancel := context.WithTimeout(ctx, r.options.CallTimeout)
-		results, err := r.callTarget(attemptCtx, planned)
-		cancel()
-		if err == nil || !client.AsError(err).IsRetryable() || time.Now().After(r.endsAt) {
-			return results, err
-		}
-		time.Sleep(r.options.RetryDelay)
-		r.repeatedCallCount.Add(1)
+	ctx, cancel := context.WithTimeout(ctx, r.options.CallTimeout)
+	defer cancel()
+	return r.callTarget(ctx, planned)
+}
+
+func (o *Options) selectRetryDelay(cause error, callAge time.Duration) time.Duration {
+	delay := o.RetryDelay
+	if o.BacksOff {
+		delay = minBackoff + rand.N(max(maxBackoff, callAge)-minBackoff)
 	}
+	return max(delay, gatewayclient.GetRetryAfter(cause))
+}
+
+// repeatCall holds no goroutine during the delay. After an outage, the stacks of
+// 100,000 waiting calls would make each garbage collection delay the schedule.
+func (r *run) repeatCall(ctx context.Context, call plannedCall, delay time.Duration) {
+	r.callers.Add(1)
+	time.AfterFunc(delay, func() {
+		defer r.callers.Done()
+		r.repeatedCallCount.Add(1)
+		r.runAttempt(ctx, call)
+	})
 }
 
 func (r *run) callTarget(ctx context.Context, planned []plannedRequest) ([]client.Result, error) {

@@ -7,11 +7,13 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -238,5 +240,22 @@ func readProblem(response *http.Response) *client.Error {
 		}
 		return client.Errorf(client.CodeUnavailable, "%s answered with status %d and no problem document", response.Request.URL.Host, response.StatusCode)
 	}
+	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16); err == nil {
+		return client.Errorf(problem.Code, "%w", retryAfterError{problem.Detail, time.Duration(seconds) * time.Second})
+	}
 	return problem
+}
+
+// retryAfterError is the cause of a problem whose response has the header Retry-After.
+type retryAfterError struct {
+	detail string
+	delay  time.Duration
+}
+
+func (e retryAfterError) Error() string { return e.detail }
+
+// GetRetryAfter returns the Retry-After of the response that caused err, or 0.
+func GetRetryAfter(err error) time.Duration {
+	cause, _ := errors.AsType[retryAfterError](err)
+	return cause.delay
 }
