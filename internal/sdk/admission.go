@@ -190,7 +190,7 @@ func (a *admission) decideCalls(now time.Time) (decided []*call) {
 	for rank := range priorityCount {
 		queue := &a.queues[rank]
 		if a.isStalled(now) {
-			queue.excess = max(queue.excess-stallCreditFactor*a.window.getCapacity(now)*now.Sub(a.decidedAt).Seconds(), 0)
+			queue.excess = max(queue.excess-stallCreditFactor*a.window.getDrainRate(now)*now.Sub(a.decidedAt).Seconds(), 0)
 		}
 		a.admitWaiters(now, queue)
 		a.refuseWaiters(now, queue)

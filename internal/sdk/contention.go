@@ -37,6 +37,13 @@ func (c contention) scaleInterval(interval time.Duration) time.Duration {
 // isShared reports whether a call can wait behind the requests of other clients.
 func (c contention) isShared() bool { return c.requestCount >= minSharedRequestCount }
 
+// estimateShare returns the fraction of the cluster's load that is this client's, or an
+// equal share if that is more.
+func (c contention) estimateShare(inFlight load) float64 {
+	measured := float64(inFlight.requestCount) / float64(max(inFlight.requestCount+c.requestCount, 1))
+	return max(measured, 1/(c.getFactor()*c.getFactor()))
+}
+
 // getFairCost returns a cost that is somewhat below the other clients' mean cost in flight.
 func (c contention) getFairCost() float64 {
 	return fairShareFraction * c.getCost() / float64(max(c.clientCount, 1))

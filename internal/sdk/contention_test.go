@@ -79,7 +79,7 @@ func (m *sharedModel) stepClient(client *modelClient) {
 			others.load = others.addLoad(other.admission.inFlight)
 		}
 	}
-	client.admission.window.recordContention(m.now, others)
+	client.admission.window.recordContention(m.now, others, client.admission.inFlight)
 	for client.credit += client.rate; client.credit >= sharedCallRate; client.credit -= sharedCallRate {
 		client.admission.enqueueCall(m.now, &call{kind: protocol.KindRequests, load: sharedCallLoad, arrivedAt: m.now})
 	}
@@ -126,6 +126,37 @@ func TestOverloadBySeveralClientsKeepsGoodputAndBoundsLatencyFromItsOnset(t *tes
 				t.Errorf("%d clients at %d times the capacity got %d/s with a p99 of %v, expected 90%% of %d/s within 1.5s", clientCount, factor, goodput, results.p99, capacity)
 			}
 		}
+	}
+}
+
+// If each client expected most of nominalCapacity after the stall, calls would wait until they expire.
+func TestOverloadOfAnIntermittentClusterIsNotTakenForAStall(t *testing.T) {
+	m := newSharedModel(4)
+	m.setTotalRate(20_000)
+	for round := range 20 {
+		if round == 5 {
+			m.takeResults()
+		}
+		m.runLoad(300*time.Millisecond, 25_000)
+		m.runLoad(700*time.Millisecond, 0)
+	}
+	if p99 := m.takeResults().p99; p99 > maxWindowDuration {
+		t.Errorf("got a p99 of %v, expected at most %v", p99, maxWindowDuration)
+	}
+}
+
+func TestQuietClientsCauseNoRefusalInRepeatedStalls(t *testing.T) {
+	m := newSharedModel(10)
+	m.setTotalRate(1000)
+	m.clients[0].rate = 11_100
+	m.runLoad(2*time.Second, 25_000)
+	for range 2 {
+		m.runLoad(2500*time.Millisecond, 0)
+		m.runLoad(200*time.Millisecond, 25_000)
+	}
+	m.runLoad(10*time.Second, 25_000)
+	if count := m.takeResults().refusalCount; count != 0 {
+		t.Errorf("got %d refusals, expected none", count)
 	}
 }
 

@@ -157,7 +157,7 @@ func (d *dispatcher) applyRelease(now time.Time, released release) {
 // admitCalls passes the admitted calls to the batchers, and ends the refused ones.
 func (d *dispatcher) admitCalls(now time.Time) {
 	d.admission.hasQuorum = d.hasQuorum.Load()
-	d.admission.window.recordContention(now, *d.others.Load())
+	d.admission.window.recordContention(now, *d.others.Load(), d.admission.inFlight)
 	withdrawn := d.withdrawn.takeCalls()
 	d.arrivedCount.Store(0)
 	for _, arrived := range d.arrived.takeCalls() {

@@ -1,6 +1,9 @@
 package sdk
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// The window holds twice the base latency of work at the cluster's capacity, within
@@ -8,7 +11,7 @@ const (
 	minWindowDuration = 600 * time.Millisecond
 	maxWindowDuration = 4 * time.Second
 	// nominalCapacity, in cost a second, is assumed unless more is measured or the
-	// cluster was overloaded within the last overloadMemory. The contention factor divides it.
+	// cluster was overloaded within the last overloadMemory. The clients share it.
 	nominalCapacity = 12000
 	minCapacity     = 400
 	overloadMemory  = 10 * time.Second
@@ -45,12 +48,15 @@ type window struct {
 	baseLatency   time.Duration
 	baseExpiresAt time.Time
 	others        contention
+	// othersShare is the fraction of nominalCapacity that other clients use.
+	othersShare float64
 }
 
 // recordContention prevents probes on a shared cluster. Each client would take the queues
 // of the others for base latency, and the windows would raise one another to maxWindowDuration.
-func (w *window) recordContention(now time.Time, others contention) {
+func (w *window) recordContention(now time.Time, others contention, inFlight load) {
 	w.others = others
+	w.othersShare = 1 - others.estimateShare(inFlight)
 	// Such a high base latency takes two probes. A lower one may be that of a client's first call.
 	isConfirmedSlow := w.baseLatency > minWindowDuration && now.Before(w.baseExpiresAt)
 	if others.isShared() && !isConfirmedSlow {
@@ -78,11 +84,19 @@ func (w *window) remembersOverload(now time.Time) bool {
 
 func (w *window) isOverloaded(now time.Time) bool { return now.Sub(w.overloadedAt) < w.getDuration() }
 
+// getCapacity assumes the square root of this client's share, which leaves room for a burst.
 func (w *window) getCapacity(now time.Time) float64 {
+	return w.assumeCapacity(now, math.Sqrt(1-w.othersShare))
+}
+
+// getDrainRate returns the capacity while all clients drain their backlogs.
+func (w *window) getDrainRate(now time.Time) float64 { return w.assumeCapacity(now, 1-w.othersShare) }
+
+func (w *window) assumeCapacity(now time.Time, nominalFraction float64) float64 {
 	if w.remembersOverload(now) {
 		return w.capacity
 	}
-	return max(w.capacity, nominalCapacity/w.others.getFactor())
+	return max(w.capacity, nominalFraction*nominalCapacity)
 }
 
 // getFullSize allows about as much in flight as the other clients have. A client's throughput
@@ -137,9 +151,9 @@ func (w *window) measureCapacity(now time.Time, cost float64, latency time.Durat
 	if elapsed < period || isContended && elapsed < w.getDuration() {
 		return
 	}
-	capacity, throughput := w.getCapacity(now), w.periodAnswers/elapsed.Seconds()
-	if throughput > capacity || isContended || latency > w.getDuration() || w.overloadedAt.After(w.periodStart) {
-		w.capacity = max((capacity+throughput)/2, minCapacity)
+	throughput := w.periodAnswers / elapsed.Seconds()
+	if throughput > w.capacity || isContended || latency > w.getDuration() || w.overloadedAt.After(w.periodStart) {
+		w.capacity = max((w.capacity+throughput)/2, minCapacity)
 	}
 	w.startPeriod(now)
 }
