@@ -43,6 +43,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Spending limits and emergencies](spending-limits.md)
 - [Hedging, batching and admission in the SDK](client-hedging.md)
 - [The SDK's engine, and admission in a stall](sdk-engine.md)
+- [Several clients on one cluster](several-clients.md)
 - [Speed and overload of the clients](client-speed.md)
 - [The gateway, verification and reconciliation](gateway-speed.md)
 - [Callers that time out and retry](gateway-retries.md)
