@@ -307,12 +307,22 @@ func TestMissingQuorumNamesTheParties(t *testing.T) {
 // makeCall until then, so a liar is the first source of at least one call.
 func (c *fakeCluster) callWhileLiarsAnswerFirst(delay time.Duration, falsify, modifyHonest func(*wire.JobResult), makeCall func() Result) (results []Result) {
 	falsified, resumed := make(chan struct{}), make(chan struct{})
+	// A party that holds a result answers nothing else. Five silent parties can keep the SDK
+	// from asking a liar at all, so they wait for the first lie only for a limited time.
+	waiting, stopWaiting := context.WithTimeout(c.t.Context(), CallTimeout/3)
+	defer stopWaiting()
 	startDelay := sync.OnceFunc(func() {
 		close(falsified)
+		stopWaiting()
 		time.AfterFunc(delay, func() { close(resumed) })
 	})
 	c.setBehavior(protocol.AllParties, rewriteProofs(func(result *wire.JobResult) {
-		<-resumed
+		<-waiting.Done()
+		select {
+		case <-falsified:
+			<-resumed
+		default:
+		}
 		modifyHonest(result)
 	}))
 	c.setBehavior(firstTwo, rewriteProofs(func(result *wire.JobResult) {
