@@ -1,45 +1,65 @@
 package cluster
 
 import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
 	"os"
 	"runtime"
 	"syscall"
 	"testing"
-
-	"github.com/purlane/custody/test/assert"
+	"time"
 )
 
+// The packages of one `go test` command share a slot for each core. An overloaded
+// machine would run each load for longer, and make calls time out.
 const (
-	// loadedCoreCount is the number of cores that one cluster under load keeps busy.
-	loadedCoreCount = 4
-	// minIdleSlotCount keeps two cores busy, since a test without load waits for over half of its time.
-	minIdleSlotCount = 3
-	// maxSlotCount bounds the tests of each kind in a package, since all packages share the reservable ports.
-	maxSlotCount = 8
-)
-
-// A test holds one element of a channel while it runs.
-var (
-	idleSlots   = make(chan struct{}, min(max(runtime.GOMAXPROCS(0), minIdleSlotCount), maxSlotCount))
-	loadedSlots = make(chan struct{}, min(max(runtime.GOMAXPROCS(0)/loadedCoreCount, 1), maxSlotCount))
+	// loadedSlotCount is the number of cores that one cluster under load keeps busy.
+	loadedSlotCount = 4
+	// minSlotCount keeps two cores busy, since a test without load waits for half of its time.
+	minSlotCount = 3
+	// maxSlotCount leaves each test two of the reservable port ranges.
+	maxSlotCount     = 28
+	slotPollInterval = 100 * time.Millisecond
 )
 
 // RunInParallel is t.Parallel for a test whose cluster is mostly idle.
-func RunInParallel(t *testing.T) { runInSlot(t, idleSlots, syscall.LOCK_SH) }
+func RunInParallel(t *testing.T) { runInSlots(t, 1) }
 
 // RunInParallelUnderLoad is t.Parallel for a test whose cluster is under continuous load.
-// Without the cores for two such clusters, it runs beside no other cluster of any package:
-// a slower test would run its load for longer, and so cost more CPU time.
-func RunInParallelUnderLoad(t *testing.T) { runInSlot(t, loadedSlots, syscall.LOCK_EX) }
+func RunInParallelUnderLoad(t *testing.T) { runInSlots(t, loadedSlotCount) }
 
-func runInSlot(t *testing.T, slots chan struct{}, lockMode int) {
+func runInSlots(t *testing.T, neededCount int) {
 	t.Parallel()
-	slots <- struct{}{}
-	t.Cleanup(func() { <-slots })
-	if cap(loadedSlots) == 1 {
-		// The packages are siblings, and each runs in its own directory.
-		parentDirectory := assert.RequireValue(os.Open(".."))
-		t.Cleanup(func() { parentDirectory.Close() })
-		RequireNoError(t, syscall.Flock(int(parentDirectory.Fd()), lockMode))
+	slotCount := min(max(runtime.GOMAXPROCS(0), minSlotCount), maxSlotCount)
+	for !acquireSlots(t, min(neededCount, slotCount), slotCount) {
+		// The jitter separates two tests that each found a part of the free slots.
+		time.Sleep(slotPollInterval + rand.N(slotPollInterval))
 	}
+}
+
+// acquireSlots holds neededCount slots until the test ends, or none. A slot is an
+// abstract socket name, which the kernel frees also if the process is killed.
+func acquireSlots(t *testing.T, neededCount, slotCount int) (isAcquired bool) {
+	var slots []net.Listener
+	releaseSlots := func() {
+		for _, slot := range slots {
+			slot.Close()
+		}
+	}
+	for index := range slotCount {
+		slot, err := net.Listen("unix", fmt.Sprintf("@custody-test-%d-slot-%d", os.Getppid(), index))
+		if errors.Is(err, syscall.EADDRINUSE) {
+			continue
+		}
+		RequireNoError(t, err)
+		slots = append(slots, slot)
+		if len(slots) == neededCount {
+			t.Cleanup(releaseSlots)
+			return true
+		}
+	}
+	releaseSlots()
+	return false
 }
