@@ -127,14 +127,7 @@ func (c *backlogConn) Read(buffer []byte) (int, error) {
 		if c.current.err != nil {
 			return 0, c.current.err
 		}
-		if len(c.backlog) == 0 {
-			c.isOverloaded.Store(false)
-		}
-		select {
-		case c.current = <-c.backlog:
-		case <-c.ctx.Done():
-			return 0, net.ErrClosed
-		}
+		c.current = c.receiveChunk()
 	}
 	if time.Since(c.current.arrivedAt) > maxInputAge {
 		c.isOverloaded.Store(true)
@@ -142,6 +135,20 @@ func (c *backlogConn) Read(buffer []byte) (int, error) {
 	count := copy(buffer, c.current.data)
 	c.current.data = c.current.data[count:]
 	return count, nil
+}
+
+func (c *backlogConn) receiveChunk() chunk {
+	wasEmpty := len(c.backlog) == 0
+	select {
+	case received := <-c.backlog:
+		// This follows the wait, because the handlers of the last stale calls may start during it.
+		if wasEmpty {
+			c.isOverloaded.Store(false)
+		}
+		return received
+	case <-c.ctx.Done():
+		return chunk{err: net.ErrClosed}
+	}
 }
 
 // yieldToResponses keeps the queue in the backlog. The HTTP/2 server starts a goroutine for

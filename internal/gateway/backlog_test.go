@@ -64,7 +64,12 @@ func TestStaleBacklogIsRefusedUntilItIsEmpty(t *testing.T) {
 				t.Errorf("call %d has error %v, expected errBacklog", callIndex, err)
 			}
 		}
-		time.AfterFunc(time.Millisecond, func() { sendByte(peer) })
+		time.AfterFunc(time.Millisecond, func() {
+			if err := conn.startCall(); !errors.Is(err, errBacklog) {
+				t.Errorf("a stale call whose handler starts late has error %v, expected errBacklog", err)
+			}
+			sendByte(peer)
+		})
 		assert.RequireNoError(t, readCall(conn))
 	})
 }
