@@ -6,11 +6,11 @@ Commit `6d969cb` had many separately tuned controllers, and some of its worst fa
 the same queueing delay with different thresholds. The aim was to end with clearly fewer of each kind. **That aim is met for durations, barely for
 congestion controllers, and missed for the other three kinds.**
 
-| Kind | `6d969cb` | `16f60f1` | Now, `2d2c802` |
+| Kind | `6d969cb` | `16f60f1` | Now, `a8fad8c` |
 |---|--:|--:|--:|
-| named durations | 117 | 120 | 101 |
+| named durations | 117 | 120 | 100 |
 | peer penalties | 8 | 8 | 8 |
-| latency estimators | 6 | 8 | 8 |
+| latency estimators | 6 | 8 | 9 |
 | congestion controllers above TCP | 5 | 4 | 4 |
 | catch-up paths | 5 | 5 | 5 |
 
@@ -40,7 +40,7 @@ list of `6d969cb` included the log client of monitors, so all columns do.
 | client API and relay | 3 | 4 | 2 |
 | consensus | 14 | 12 | 8 |
 | coordinator | 8 | 8 | 6 |
-| gateway | 7 | 10 | 10 |
+| gateway | 7 | 10 | 9 |
 | heartbeat | 3 | 3 | 2 |
 | lifecycle | 5 | 5 | 3 |
 | logserver | 13 | 13 | 12 |
@@ -49,7 +49,7 @@ list of `6d969cb` included the log client of monitors, so all columns do.
 | SDK | 19 | 18 | 15 |
 | signer | 4 | 4 | 3 |
 | storage | 2 | 3 | 2 |
-| **all** | **117** | **120** | **101** |
+| **all** | **117** | **120** | **100** |
 
 Seven constants in `network/health/durations.go` replace 26. A constant was merged only if it had the same meaning, not only a similar value.
 
@@ -93,10 +93,11 @@ already open. The submitter's second penalty came at the same time, so the count
 | its recent minimum | `mempool/core.go` | `ordering/load.go` |
 | the response time of a store's server | `storesync/pacer.go`, at the server | `transfer/peer.go`, at the client |
 | the kernel's round trip of a connection | `transport/conn.go` | unchanged |
+| the lowest ping, for an SDK that shares the cluster | | `sdk/connections.go` |
 | the latency of an idle cluster | | `sdk/window.go` |
 | a party's response time to a monitor | | `logclient/poller.go` |
 
-The transfer service also keeps one average over all its servers, which neither count lists by itself. With it there are 9.
+The transfer service also keeps one average over all its servers, which no count lists by itself. With it there are 10.
 
 ## Congestion controllers
 
@@ -109,7 +110,7 @@ The transfer service also keeps one average over all its servers, which neither 
 | the size of a store's responses | `storesync/pacer.go` | removed; it follows that rate |
 | the window of ranges in a catch-up | | `ordering/catchup.go` |
 
-Three new rules also react to load, with fixed thresholds, and are not counted. The gateway [defers calls](gateway-retries.md) while a socket has a backlog,
+Three new rules also react to load, with fixed thresholds, and are not counted. The gateway [refuses calls](gateway-retries.md) that have waited in a socket,
 the coordinator compresses its packages while a link has one, and it limits the rate of its hedges. With them the count would be 7.
 
 ## Catch-up paths
@@ -159,7 +160,7 @@ only tests called were deleted.
 `BenchmarkFaults/return-15s -packets -tap=false` ran before and after, alternately, on a host with a load average of 90 to 255. At 6,000/s both builds were
 overloaded and failed, with stalls of 3.9 s before and 9.1 s after. At 1,500/s with 30 monitors the stalls were 4.4, 3.0 and 1.9 s before, and 4.9, 3.1 and 2.3 s after.
 The bound is 3.5 s, so each build failed once. The host's load fell during these runs, and the later build ran first in each pair. They show only that
-the history had no violation, and cannot tell the builds apart.
+the history had no violation, and cannot tell the builds apart. On separate machines, `312e730`, which has all these changes, stalled for 1.7 s after a pause of 15 s.
 
 ## What could still go
 
