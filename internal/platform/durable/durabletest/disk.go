@@ -20,6 +20,7 @@ import (
 	"testing"
 
 	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/test/suite"
 )
 
 // ErrPowerLost is the result of every sync between CutPower and Restart.
@@ -29,6 +30,15 @@ var ErrPowerLost = errors.New("the disk has lost power")
 var disks sync.Map
 
 func init() { durable.InterceptSyncs(interceptSync) }
+
+// SkipDeviceSyncs makes the syncs outside any Disk do nothing, except in the full suite.
+// They are a third of the CPU time of tests that create thousands of files.
+func SkipDeviceSyncs() {
+	durable.InterceptSyncs(func(file *os.File) (bool, error) {
+		isHandled, err := interceptSync(file)
+		return isHandled || !suite.IsFull(), err
+	})
+}
 
 func interceptSync(file *os.File) (isHandled bool, err error) {
 	for path := filepath.Clean(file.Name()); path != filepath.Dir(path); path = filepath.Dir(path) {
