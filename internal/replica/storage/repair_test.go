@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/suite"
 )
 
 // testPeers serves the records of source. Before each true response it offers a
@@ -87,18 +89,23 @@ func TestDamageInEachFileIsRepaired(t *testing.T) {
 	intact := chain.buildStore(t, chain.getHeight())
 	sizes := listFileSizes(t, intact, "")
 	source := openTestStore(t, copyDirectory(t, intact))
-	for name, size := range sizes {
-		for damage, apply := range map[string]func(path string){
+	for fileIndex, name := range slices.Sorted(maps.Keys(sizes)) {
+		size := sizes[name]
+		damages := map[string]func(path string){
 			"header bit": func(path string) { flipBit(t, path, 9) },
 			"slot bit":   func(path string) { flipBit(t, path, 35) },
 			"last bit":   func(path string) { flipBit(t, path, size-1) },
 			"truncation": func(path string) { assert.RequireNoError(t, os.Truncate(path, max(size-2000, 1))) },
 			"removal":    func(path string) { assert.RequireNoError(t, os.Remove(path)) },
-		} {
+		}
+		for damageIndex, damage := range slices.Sorted(maps.Keys(damages)) {
+			if damageIndex != fileIndex%len(damages) && !suite.IsFull() {
+				continue
+			}
 			t.Run(name+"/"+damage, func(t *testing.T) {
 				t.Parallel()
 				directory := copyDirectory(t, intact)
-				apply(filepath.Join(directory, name))
+				damages[damage](filepath.Join(directory, name))
 				store := openTestStoreWithPeers(t, directory, newTestPeers(t, source))
 				assert.RequireNoError(t, chain.resumeStore(t, store, chain.getHeight()))
 				// compareStore fails the test if a read returns damaged data.
