@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -9,12 +10,13 @@ import (
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/ordering/mempool"
+	"github.com/purlane/custody/test/suite"
 )
 
 // linkTimePerByte is that of 100 Mbit/s.
 const linkTimePerByte = 80 * time.Nanosecond
 
-var omissionPatternCount = flag.Uint64("omission-patterns", 8, "number of patterns in TestRepeatedOmissionsEndAtMostTwoTerms")
+var omissionPatternCount = flag.Uint64("omission-patterns", 0, "number of patterns in TestRepeatedOmissionsEndAtMostTwoTerms, or 0 for the default")
 
 var largestEnvelopeBytes = make([]byte, protocol.MaxEnvelopeSize)
 
@@ -155,7 +157,7 @@ func submitRandomOmissions(s *simulation, seed uint64) {
 // The submitter repeats one random pattern, each time after its penalty for a fetch has ended.
 func TestRepeatedOmissionsEndAtMostTwoTerms(t *testing.T) {
 	t.Parallel()
-	for seed := range *omissionPatternCount {
+	for seed := range cmp.Or(*omissionPatternCount, suite.SelectCount(2, 40)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := startCluster(t, []time.Duration{30 * time.Millisecond, 80 * time.Millisecond}[seed%2])

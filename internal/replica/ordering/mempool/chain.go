@@ -25,7 +25,9 @@ type chain struct {
 	// rangeHeight and rangePosition are the first envelope that TakeRange has not visited.
 	rangeHeight   uint64
 	rangePosition int
-	appliedTimeMS uint64
+	// lastRangeDeadline ends the wait for every open range.
+	lastRangeDeadline instant
+	appliedTimeMS     uint64
 	// applied keeps each applied envelope at least until block time passes its not_after.
 	applied      map[protocol.Digest]appliedEnvelope
 	appliedOrder []protocol.Digest

@@ -22,9 +22,10 @@ type fetchState struct {
 	attemptCount int
 	// asked are the peers that were ever queried, and tried those of the current round.
 	asked, tried protocol.PartySet
-	// retryAt is the earliest time of the next query, after a failed round or while
-	// the host fetches the envelope in a range.
+	// retryAt is the earliest time of the next query after a failed round.
 	retryAt instant
+	// rangeDeadline is the end of the wait for the range that has the envelope, or zero.
+	rangeDeadline instant
 }
 
 // resetBackoff is called when the envelope gets its first honest holder. A repeated
@@ -138,7 +139,8 @@ func (c *Core) isFetchDue(target *entry) bool {
 	if target.envelope != nil || target.isVerifying || target.fetch.isInFlight {
 		return false
 	}
-	return c.hasReached(max(c.getFetchTime(target), target.fetch.retryAt))
+	rangeDeadline := min(target.fetch.rangeDeadline, c.chain.lastRangeDeadline)
+	return c.hasReached(max(c.getFetchTime(target), target.fetch.retryAt, rangeDeadline))
 }
 
 // getFetchTime returns the time until which a direct copy is still expected.

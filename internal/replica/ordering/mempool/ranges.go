@@ -13,9 +13,11 @@ const (
 	rangeBytes = 256 << 10
 	// lookaheadBytes is the prefix of the unapplied blocks whose envelopes are fetched.
 	lookaheadBytes = 16 << 20
-	// An envelope in a range is not fetched by digest for rangeGracePeriods and its transfer
-	// time. That exceeds the latency at which the host's window of ranges settles.
-	rangeGracePeriods = 6
+	// An envelope in a range is not fetched by digest for rangeGracePeriods, or until no
+	// range has been taken for lastRangeGracePeriods and its transfer time. The host takes
+	// one for each that it completes, so a second copy then competes with few others.
+	rangeGracePeriods     = 30
+	lastRangeGracePeriods = 6
 )
 
 // isInLookahead reports whether the envelopes of the queued block at index may be
@@ -55,7 +57,8 @@ func (c *Core) TakeRange() (locations []protocol.EnvelopeLocation) {
 				continue
 			}
 			size += max(target.size, minQueryCost)
-			target.fetch.retryAt = c.now + rangeGracePeriods*c.getGracePeriod() + getTransferTime(size)
+			target.fetch.rangeDeadline = c.now + rangeGracePeriods*c.getGracePeriod()
+			ch.lastRangeDeadline = c.now + lastRangeGracePeriods*c.getGracePeriod() + getTransferTime(size)
 			locations = append(locations, protocol.EnvelopeLocation{Height: ch.rangeHeight, Position: ch.rangePosition, EnvelopeRef: queued.Block.Envelopes[ch.rangePosition]})
 		}
 		ch.rangeHeight, ch.rangePosition = ch.rangeHeight+1, 0
@@ -78,7 +81,7 @@ func (c *Core) AddFetched(envelope *protocol.Envelope) bool {
 func (c *Core) ReturnRange(locations []protocol.EnvelopeLocation) {
 	for _, location := range locations {
 		if target := c.entries[location.Digest]; target != nil {
-			target.fetch.retryAt = 0
+			target.fetch.retryAt, target.fetch.rangeDeadline = 0, 0
 		}
 	}
 }

@@ -62,7 +62,7 @@ func TestRangeThatNobodyServesIsFetchedByDigest(t *testing.T) {
 			}
 		}
 		if !isReturned {
-			c.advanceTime(rangeGracePeriods*grace - 1)
+			c.advanceTime(lastRangeGracePeriods*grace - 1)
 			requireEqual(t, "query count while the ranges are open", c.countQueries(), 0)
 			c.advanceTime(getTransferTime(rangeBytes))
 		}
@@ -83,6 +83,22 @@ func TestOpenRangeDoesNotDelayEnvelopesInTwoSpoolsBeyondReturnBound(t *testing.T
 	requireEqual(t, "envelopes in open ranges", openCount, 30)
 	c.advanceTime(time.Second)
 	requireEqual(t, "applied height", c.appliedHeights[7], 3)
+}
+
+func TestOpenRangeIsAwaitedLongerWhileOthersAreTaken(t *testing.T) {
+	c := newCluster(t)
+	core := c.addBacklog(30, 10)
+	// These ranges cover the blocks at the head.
+	for range 4 {
+		core.TakeRange()
+	}
+	for range rangeGracePeriods - 1 {
+		core.TakeRange()
+		c.advanceTime(grace)
+	}
+	requireEqual(t, "query count", c.countQueries(), 0)
+	c.advanceTime(grace + roundTrip/2)
+	requireEqual(t, "whether the first range is queried", c.countQueries() > 0, true)
 }
 
 func TestShortLagNeedsNoRange(t *testing.T) {
