@@ -64,7 +64,7 @@ A leader's own replacement does not count towards its margin. So two faulty lead
 | | **The leader proposes the digest.** | Chosen. It needs the size and `not_after`, which three equal acknowledgements prove. |
 | It omits the voters. | Never propose before five acknowledgements. | Rejected: one more delay for every request. |
 | | Extend the timeout while a proposed envelope is fetched. | Rejected: each faulty leader gains a round trip. |
-| | **A repeated offence is penalized for a minute.** | Chosen. An envelope of some hundred KiB can still end a term, twice in two minutes. |
+| | **A repeated offence is penalized for a minute.** | Chosen. An envelope of some hundred KiB can still end a term, twice in two minutes. [A later review](review-rejoin.md) found ways around that limit. |
 
 ## Rejected
 

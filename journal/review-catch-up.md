@@ -69,6 +69,6 @@ was back in 2.6 and 2.1 s after 15 s, and no request was missed. Two runs on suc
 
 ## Left as it is
 
-- An envelope of an open range is not fetched by digest for 30 grace periods, or 1.5 s. If only two spools hold it and two peers are silent, the first incomplete block waits that long.
+- An envelope of an open range is not fetched by digest for 30 grace periods, or 1.5 s. If only two spools hold it and two peers are silent, the first incomplete block waits that long. [A later review](review-rejoin.md) shortened that.
 - Two faulty parties that claim not to vote have no budget while an honest one catches up. They then share each server's link with it.
 - Two flooding requesters tripled the worst window in the second run above. The minimum rate gives them a third of each link.
