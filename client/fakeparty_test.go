@@ -74,30 +74,27 @@ func (p *fakeParty) setPoolDepth(depth uint32) {
 	p.addNonces(wire.MaxSigningItems)
 }
 
-// nonceSequences holds the nonces of each party. Every connection gets a copy of the
-// same ones, since generating them would take half of the tests' CPU time.
-var nonceSequences [protocol.PartyCount]nonceSequence
-
-type nonceSequence struct {
-	mutex       sync.Mutex
-	nonces      []frost.Nonce
+// firstNonces holds the first nonces of each party. Every connection gets a copy of the
+// same ones, since generating them would take a third of the tests' CPU time.
+var firstNonces [protocol.PartyCount]struct {
+	once        sync.Once
+	nonces      [wire.MaxSigningItems]frost.Nonce
 	commitments []byte
 }
 
-func (s *nonceSequence) getRange(begin, end int) (nonces []frost.Nonce, commitments []byte) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if missingCount := end - len(s.nonces); missingCount > 0 {
-		added := make([]frost.Nonce, missingCount)
-		s.commitments = append(s.commitments, frosttest.GenerateNonces(new([32]byte), added)...)
-		s.nonces = append(s.nonces, added...)
+func (p *fakeParty) generateNonces(count int) (nonces []frost.Nonce, commitments []byte) {
+	first := &firstNonces[p.id-1]
+	if len(p.nonces) == 0 && count == len(first.nonces) {
+		first.once.Do(func() { first.commitments = frosttest.GenerateNonces(new([32]byte), first.nonces[:]) })
+		return first.nonces[:], first.commitments
 	}
-	return s.nonces[begin:end], s.commitments[begin*frost.CommitmentSize : end*frost.CommitmentSize]
+	nonces = make([]frost.Nonce, count)
+	return nonces, frosttest.GenerateNonces(new([32]byte), nonces)
 }
 
 func (p *fakeParty) addNonces(count int) {
 	added := &wire.NonceCommitments{PoolId: 1, FirstSequence: uint64(len(p.nonces))}
-	nonces, commitments := nonceSequences[p.id-1].getRange(len(p.nonces), len(p.nonces)+count)
+	nonces, commitments := p.generateNonces(count)
 	p.nonces, added.Commitments = append(p.nonces, nonces...), commitments
 	p.sendResponse(&wire.ClientResponse{Body: &wire.ClientResponse_Commitments{Commitments: added}})
 }
