@@ -88,6 +88,7 @@ func TestSigningSurvivesEveryPairOfKilledParties(t *testing.T) {
 }
 
 func TestNothingIsSignedWithThreePartiesKilled(t *testing.T) {
+	suite.RequireFull(t)
 	cluster.RunInParallel(t)
 	h := startHistory(t, devnet.Options{})
 	h.KillParties(protocol.NewPartySet(2, 5, 7))
@@ -110,6 +111,7 @@ func TestNothingIsSignedWithThreePartiesKilled(t *testing.T) {
 }
 
 func TestReceiptsSurviveKillingAllParties(t *testing.T) {
+	suite.RequireFull(t)
 	cluster.RunInParallel(t)
 	h := startHistory(t, devnet.Options{})
 	for range 2 {
@@ -222,6 +224,7 @@ func TestNetworkFaults(t *testing.T) {
 }
 
 func TestEditedPartyRunsBehindProxy(t *testing.T) {
+	suite.RequireFull(t)
 	cluster.RunInParallel(t)
 	var proxy *delayproxy.Proxy
 	movedAddress := fmt.Sprintf("127.0.0.1:%d", cluster.ReservePorts(t))

@@ -49,7 +49,7 @@ var testProfile = profile{
 }
 
 // defaultScenarioNames are the scenarios that run outside the full suite. There, crashes
-// under load are left to TestLimitsHoldUnderFaults and e2e.TestFreezeHoldsUnderLoadAndFaults.
+// under load are left to e2e.TestFreezeHoldsUnderLoadAndFaults.
 var defaultScenarioNames = []string{"stall-in-every-role", "forge-in-every-role", "forged-submitter"}
 
 func selectScenarios(t *testing.T) []scenario {

@@ -21,6 +21,7 @@ import (
 	"github.com/purlane/custody/test/byzantine"
 	"github.com/purlane/custody/test/cluster"
 	"github.com/purlane/custody/test/history"
+	"github.com/purlane/custody/test/suite"
 )
 
 // sendPayouts sends 50 payouts of 1.00 to 12.00, each four times and all
@@ -52,6 +53,7 @@ func (r *run) sendPayouts(phase uint64) {
 // Each phase can spend about 225.00, so key-0 is exhausted in the third and the
 // submitter in the last.
 func TestLimitsHoldUnderFaults(t *testing.T) {
+	suite.RequireFull(t)
 	cluster.RunInParallelUnderLoad(t)
 	r := &run{t: t, scenario: scenario{faultyParties: firstLeaders}, profile: profile{keyCount: 2}, proxies: make(map[protocol.PartyID]*proxyProcess)}
 	r.startCluster()
