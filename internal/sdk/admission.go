@@ -133,7 +133,7 @@ func (a *admission) admitCall(now time.Time, admitted *call) {
 		a.answeredAt = now
 		a.window.startPeriod(now)
 	}
-	admitted.ticket = a.window.issueTicket(now, admitted.getPriority(), a.inFlight.getCost())
+	admitted.ticket = a.window.issueTicket(now, admitted.getPriority(), a.inFlight)
 	a.inFlight = a.inFlight.addLoad(admitted.load)
 	a.recordVerdict(admitted, verdictAdmitted)
 }

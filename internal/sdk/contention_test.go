@@ -225,6 +225,37 @@ func TestLoadOfSeveralClientsBelowCapacityIsServedOnASlowCluster(t *testing.T) {
 	}
 }
 
+func TestSeveralClientsAdaptToSlowDisksAndToTheirRecovery(t *testing.T) {
+	const capacity = 45_000
+	for _, clientCount := range []int{2, 4} {
+		for _, slowLatency := range []time.Duration{time.Second, 1500 * time.Millisecond} {
+			m := newSharedModel(clientCount)
+			healthyLatency := m.baseLatency
+			m.setTotalRate(12_000)
+			m.runLoad(5*time.Second, capacity)
+			m.baseLatency = slowLatency
+			m.runLoad(30*time.Second, capacity)
+			m.takeResults()
+			m.runLoad(30*time.Second, capacity)
+			if count := m.takeResults().refusalCount; count != 0 {
+				t.Errorf("%d clients at a base latency of %v got %d refusals, expected none", clientCount, slowLatency, count)
+			}
+			m.setTotalRate(2 * capacity)
+			m.runLoad(60*time.Second, capacity)
+			if goodput := m.takeResults().totalAnswerCount / 60; goodput < capacity*3/4 {
+				t.Errorf("%d clients at a base latency of %v got %d/s, expected 75%% of %d/s", clientCount, slowLatency, goodput, capacity)
+			}
+			m.baseLatency = healthyLatency
+			m.runLoad(30*time.Second, capacity)
+			m.takeResults()
+			m.runLoad(15*time.Second, capacity)
+			if p99 := m.takeResults().p99; p99 > time.Second {
+				t.Errorf("%d clients got a p99 of %v after a base latency of %v had ended, expected at most 1s", clientCount, p99, slowLatency)
+			}
+		}
+	}
+}
+
 func TestBusyClientMeasuresTheBaseLatencyBesideAQuietOne(t *testing.T) {
 	m := newSharedModel(2)
 	m.baseLatency = 1600 * time.Millisecond

@@ -21,6 +21,8 @@ const (
 	baseLifetimeFactor = 6
 	// sharedRoundTripCount round trips stand for the base latency where no probe can measure it.
 	sharedRoundTripCount = 3
+	// A latency of up to unqueuedLatencyFactor base latencies counts as that without a queue.
+	unqueuedLatencyFactor = 1.25
 	// maxFairGain bounds the latency that another client adds by keeping submissions open.
 	maxFairGain = 2
 )
@@ -32,6 +34,8 @@ type ticket struct {
 	// isProbe means that the base latency had expired, and that too little was in flight
 	// to delay the call.
 	isProbe bool
+	// clusterRequestCount requests of all clients were open.
+	clusterRequestCount int
 }
 
 // window estimates the work in flight that saturates the cluster. By Little's law, a
@@ -50,6 +54,7 @@ type window struct {
 	others        contention
 	// othersShare is the fraction of nominalCapacity that other clients use.
 	othersShare float64
+	floor       floorDetector
 }
 
 // recordContention prevents probes on a shared cluster. Each client would take the queues
@@ -57,11 +62,15 @@ type window struct {
 func (w *window) recordContention(now time.Time, others contention, inFlight load) {
 	w.others = others
 	w.othersShare = 1 - others.estimateShare(inFlight)
-	// Such a high base latency takes two probes. A lower one may be that of a client's first call.
-	isConfirmedSlow := w.baseLatency > minWindowDuration && now.Before(w.baseExpiresAt)
-	if others.isShared() && !isConfirmedSlow {
+	if others.isShared() && !w.isConfirmedSlow(now) {
 		w.setBaseLatency(now, sharedRoundTripCount*others.roundTrip)
 	}
+}
+
+// isConfirmedSlow reports a base latency that took two measurements. A lower one may be
+// that of a client's first call.
+func (w *window) isConfirmedSlow(now time.Time) bool {
+	return w.baseLatency > minWindowDuration && now.Before(w.baseExpiresAt)
 }
 
 func (w *window) setBaseLatency(now time.Time, latency time.Duration) {
@@ -116,8 +125,9 @@ func (w *window) getSize(now time.Time, hasWaiters bool) float64 {
 	return w.getFullSize(now)
 }
 
-func (w *window) issueTicket(now time.Time, rank priority, inFlightCost float64) ticket {
-	return ticket{now, rank, !now.Before(w.baseExpiresAt) && inFlightCost <= w.getFullSize(now)/probeDivisor}
+func (w *window) issueTicket(now time.Time, rank priority, inFlight load) ticket {
+	isProbe := !now.Before(w.baseExpiresAt) && inFlight.getCost() <= w.getFullSize(now)/probeDivisor
+	return ticket{now, rank, isProbe, inFlight.requestCount + w.others.requestCount}
 }
 
 func (w *window) startPeriod(now time.Time) { w.periodStart, w.periodAnswers = now, 0 }
@@ -126,7 +136,15 @@ func (w *window) recordAnswer(now time.Time, cost float64, answered ticket) {
 	latency, duration := now.Sub(answered.admittedAt), w.getDuration()
 	w.measureCapacity(now, cost, latency)
 	isProbe := answered.isProbe && !answered.admittedAt.Before(w.baseExpiresAt)
+	isFloor := w.detectFloor(now, answered)
 	switch {
+	case isFloor:
+		// The capacity was measured with too small a window.
+		w.capacity /= floorLoadFraction
+		w.setBaseLatency(now, latency)
+	case w.others.isShared() && w.isConfirmedSlow(now) && latency.Seconds() <= unqueuedLatencyFactor*w.baseLatency.Seconds():
+		// The answer has met no queue, so it replaces a probe.
+		w.setBaseLatency(now, min(w.baseLatency, latency))
 	case isProbe && latency <= duration, latency <= minWindowDuration/2:
 		w.setBaseLatency(now, latency)
 	case isProbe:
@@ -135,6 +153,16 @@ func (w *window) recordAnswer(now time.Time, cost float64, answered ticket) {
 	default:
 		w.baseLatency = min(w.baseLatency, latency)
 	}
+}
+
+// detectFloor considers only consecutive answers that exceed the duration beside other clients.
+func (w *window) detectFloor(now time.Time, answered ticket) bool {
+	latency := now.Sub(answered.admittedAt)
+	if w.others.clientCount == 0 || latency <= w.getDuration() || latency > maxFloorLatency {
+		w.floor = floorDetector{}
+		return false
+	}
+	return w.floor.recordAnswer(now, answered)
 }
 
 // measureCapacity raises the capacity to any throughput, but lowers it only under
