@@ -54,7 +54,37 @@ Thirty local clients collapsed to almost no goodput. That was the emulator: with
   The model's p99 for the first case fell from 9.6 to 3.4 s, not to the expected 2 s. A sole client has 8.4 s there.
 - **Spacing the stripe handshakes of a reconnection, and a smaller backlog for a silent party.** The return stall of 20 clients was 2.25 s without them, 2.62 s with the first and 2.65 s with both.
 - **Probes that all clients make at once** would measure a slow disk's latency too. They were not built. So in the model, two clients with
-  12,000/s in all refuse most calls at a base latency of 1 s and a round trip of 20 ms, which one client serves. At 0.7 s they refuse none.
+  12,000/s in all refused most calls at a base latency of 1 s and a round trip of 20 ms, which one client serves. The next section has the fix.
+
+## Slow disks
+
+When the latency exceeds the window's duration, all clients shrink their windows, which is a common probe. A latency that keeps 85%
+of its value at half the load now counts as the base latency. Answers within 1.25 times that latency renew it.
+
+| Case | Before | After |
+|---|---|---|
+| real processes, 2 × 5,000/s for 36 s, replicas built to delay each submission by 1.2 s: refusals, one run | 224,771 | 40,605 |
+| model, two clients, 12,000/s, 1 s: refusals in four periods of 15 s | 10, 81, 44, 67% | 10, 7, 0, 0% |
+| the same at 1.5 s | 61, 85, 50, 46% | 48, 0, 0, 0% |
+| the same at 2 s; the cause is unknown | 8, 67, 53, 48% | unchanged |
+| four clients at 2 s | 30, 91, 96, 95% | 30, 30, 0, 0% |
+| four clients at twice the capacity of 45,000/s, 1 s: goodput | 5,108/s | 36,440/s |
+
+Keeping a probed latency until the next overload changed nothing. Renewing it whenever the client was not overloaded
+left a p99 of 3.1 s after the disks had recovered. In five runs on an overloaded small cluster, one of 20 clients falsely detected 1,089 ms.
+In three scaled runs none did; their p99 was 1.99, 1.62 and 1.48 s.
+
+## Small clusters
+
+The generators are not the cause of the high p99: their lateness had a p99 of 7 to 16 ms at 25 Mbit/s, and at most 62 ms at 40 Mbit/s.
+With 4 × 5,000/s at 25 Mbit/s it was 5.4 s before the change above, and 8.4, 4.6, 9.0, 4.6 and 5.4 s after it. In the run with 9.0 s neither new
+branch ran: one client never detected the overload. With 4 × 7,000/s at 40 Mbit/s it was 2.8 s. A sole client at 25 Mbit/s has 3.2 s.
+The initial windows add up to √N times that of a sole client: in the model, at 7,500/s, 1, 2, 4 and 30 clients have 1.2, 1.7, 2.4 and 6.8 s.
+
+## A submitter that keeps submissions open
+
+In the model, a client with 12,000/s beside 32 connections with up to 5,000 open requests each had no refusal at base latencies of 130 and 300 ms.
+At 500 ms it refused up to 25% in the first 15 s, and at 1 s up to 97% without recovering. Counting submitters instead of connections would bound that.
 
 ## Open
 
