@@ -5,7 +5,7 @@ no lost data. It found four lesser points in the product, one weakened test and 
 
 ## Method
 
-The list comes from the service's promises, its public interface and the manual's pages on security, the gateway, the log API,
+The list comes from the service's guarantees, its APIs and the manual's pages on security, the gateway, the log API,
 governance, monitoring and payout files. It was compared with `test/e2e`, `test/faults` and `test/history`. What they leave
 out was checked against `custody dev` by throwaway Python scripts with their own verifier of notes, proofs, entries and
 signatures: 1,393 assertions, on 10 keys and six cores. Product code was read only afterwards, to review the tests.

@@ -6,7 +6,7 @@ The fixes are suggestions; `membership-epochs.md` says which were adopted.
 
 ## Checked
 
-The draft was compared with the requirements and with the designs of consensus, key generation, signing and storage. The code read
+The draft was compared with the service's guarantees and with the designs of consensus, key generation, signing and storage. The code read
 was `ceremony.go`, `participant.go`, `registry.go` and part of `dealing.go` in `dkg`, and the signer's ceremony follower. Each step was
 considered under a crash, power loss, rollback, wipe, two liars, and a hostile or absent old holder.
 

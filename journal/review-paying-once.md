@@ -1,7 +1,7 @@
 # Model review of the ways to pay twice or never
 
 A model that wrote none of this code reviewed the bank's ledger, voids, replacements, payout files and the procedures that destroy secrets. It read
-the code against each rule of the design, and used the commands on a development cluster as a bank, a platform and operators would. No human has audited it.
+the code against each rule for paying once, and used the commands on a development cluster as a bank, a platform and operators would. No human has audited it.
 
 ## Defects, all fixed
 

@@ -117,7 +117,7 @@ without a shorter protocol. Proposing without waiting for acknowledgements would
 On one machine the hot key had a p99 of 80 ms against 45 ms, but it always ran third, when the first snapshot falls due and seven replicas
 sync one disk. On separate machines, at 12,000/s and 2 ms RTT, in turn, for 8 s each (p99 in ms):
 
-| | Round 1 | Round 2 | Round 3 |
+| | Run 1 | Run 2 | Run 3 |
 |---|---|---|---|
 | one key, SDK | 58 | 50 | 54 |
 | 2,000 keys, SDK | 51 | 49 | 54 |
