@@ -84,7 +84,9 @@ The initial windows add up to √N times that of a sole client: in the model, at
 ## A submitter that keeps submissions open
 
 In the model, a client with 12,000/s beside 32 connections with up to 5,000 open requests each had no refusal at base latencies of 130 and 300 ms.
-At 500 ms it refused up to 25% in the first 15 s, and at 1 s up to 97% without recovering. Counting submitters instead of connections would bound that.
+At 500 ms it refused up to 25% in the first 15 s, and at 1 s up to 97% without recovering.
+A replica now counts all connections of another submitter as one client. The same 160,000 open requests then cause no refusal in the model, at base latencies
+of up to 1 s. That was not run on real processes.
 
 ## Open
 

@@ -35,6 +35,8 @@ type sharedModel struct {
 	now                    time.Time
 	roundTrip, baseLatency time.Duration
 	running                []runningCall
+	// heldLoad is that of a further submitter, which keeps answered submissions open.
+	heldLoad load
 }
 
 func newSharedModel(clientCount int) *sharedModel {
@@ -72,7 +74,7 @@ func (m *sharedModel) answerCalls(maxCount int) {
 }
 
 func (m *sharedModel) stepClient(client *modelClient) {
-	others := contention{roundTrip: m.roundTrip}
+	others := contention{clientCount: min(m.heldLoad.requestCount, 1), load: m.heldLoad, roundTrip: m.roundTrip}
 	for _, other := range m.clients {
 		if other != client && other.admission.inFlight.requestCount > 0 {
 			others.clientCount++
@@ -265,6 +267,18 @@ func TestBusyClientMeasuresTheBaseLatencyBesideAQuietOne(t *testing.T) {
 	m.runLoad(30*time.Second, 100_000)
 	if count := m.takeResults().refusalCount; count != 0 {
 		t.Errorf("got %d refusals, expected none", count)
+	}
+}
+
+func TestSubmitterThatKeepsSubmissionsOpenCausesNoRefusal(t *testing.T) {
+	for _, baseLatency := range []time.Duration{130 * time.Millisecond, 500 * time.Millisecond, 700 * time.Millisecond, time.Second} {
+		m := newSharedModel(1)
+		m.baseLatency, m.heldLoad = baseLatency, load{160_000, 40_000_000}
+		m.setTotalRate(12_000)
+		m.runLoad(60*time.Second, 45_000)
+		if count := m.takeResults().refusalCount; count != 0 {
+			t.Errorf("got %d refusals at a base latency of %v, expected none", count, baseLatency)
+		}
 	}
 }
 

@@ -550,7 +550,7 @@ func (x *Pong) GetOtherLoad() *ClientLoad {
 // ClientLoad describes the submitters' open submissions.
 type ClientLoad struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The connections that have any.
+	// The connections that have any. Those of another submitter count as one.
 	ClientCount  uint32 `protobuf:"varint,1,opt,name=client_count,json=clientCount,proto3" json:"client_count,omitempty"`
 	RequestCount uint32 `protobuf:"varint,2,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
 	// The size of the decoded envelopes.

@@ -31,17 +31,23 @@ func (t *loadTable) addEnvelope(owner *connection, envelope *protocol.Envelope, 
 	}
 }
 
-// sumOthers returns the load of all connections but excluded.
-func (t *loadTable) sumOthers(excluded *connection) *wire.ClientLoad {
+// sumOthers returns the load of all connections but observer. The connections of another
+// submitter count as one client, so that it cannot lower observer's share by opening more.
+func (t *loadTable) sumOthers(observer *connection) *wire.ClientLoad {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	sum := new(wire.ClientLoad)
+	isCounted := make(map[string]bool)
 	for owner, load := range t.loads {
-		if owner != excluded {
-			sum.ClientCount++
-			sum.RequestCount += uint32(load.requestCount)
-			sum.ByteCount += uint32(load.byteCount)
+		if owner == observer {
+			continue
 		}
+		if owner.submitterID == observer.submitterID || !isCounted[owner.submitterID] {
+			sum.ClientCount++
+		}
+		isCounted[owner.submitterID] = true
+		sum.RequestCount += uint32(load.requestCount)
+		sum.ByteCount += uint32(load.byteCount)
 	}
 	return sum
 }

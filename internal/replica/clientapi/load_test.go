@@ -27,3 +27,18 @@ func TestPongTellsASubmitterTheOpenLoadOfOtherConnections(t *testing.T) {
 	busy.Close()
 	relaytest.WaitUntil(t, "the load is zero", func() bool { return proto.Equal(observer.exchangePing().OtherLoad, new(wire.ClientLoad)) })
 }
+
+func TestAnotherSubmitterCountsAsOneClient(t *testing.T) {
+	observer := &connection{submitterID: "backend"}
+	table := loadTable{loads: map[*connection]openLoad{observer: {1, 10}}}
+	for submitterID, connectionCount := range map[string]int{"backend": 2, "other": maxSubmitterConnections} {
+		for range connectionCount {
+			table.loads[&connection{submitterID: submitterID}] = openLoad{1, 10}
+		}
+	}
+	const requestCount = 2 + maxSubmitterConnections
+	expected := &wire.ClientLoad{ClientCount: 3, RequestCount: requestCount, ByteCount: 10 * requestCount}
+	if load := table.sumOthers(observer); !proto.Equal(load, expected) {
+		t.Errorf("sumOthers returned %v, expected %v", load, expected)
+	}
+}
