@@ -104,6 +104,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Model review of replication, storage and verification](review-replication.md)
 - [Model review of the rebuilt catch-up](review-catch-up.md)
 - [Model review of the rejoin rule, and of a submitter's effect on leaders](review-rejoin.md)
+- [Model review of the spool's records, the submitter's penalty and the gateway's refusals](review-last-changes.md)
 - [Model review of signing](review-signing.md)
 - [Model review of the rebuilt signing path](review-compact-signing.md)
 - [Model review of the vector arithmetic](review-arithmetic.md)

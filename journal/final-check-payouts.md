@@ -2,8 +2,8 @@
 
 A model that had written none of the service made this check. It is no human audit. Six runs on real processes, with 1,610,276 recorded
 calls, showed no wrong answer, no lost data and no miss while five parties worked. **Five of them had a window above 2 s**, on a machine that
-other work overloaded, so this check does not establish the latency promise. It found that a restart exceeded the return bound. The same
-model removed the main cause in b6106c7, which has no independent review.
+other work overloaded, so they do not establish the latency promise. [Three later runs](#repetition-by-a-second-model) kept it. The check found that a restart exceeded the return bound. The same
+model removed the main cause in b6106c7, which [a second model reviewed](review-last-changes.md).
 
 ## Method
 
@@ -47,6 +47,29 @@ The refresh and the random pairs were usually the slowest phases. In the first t
 limit ended the second run before its audit and three of its allowances. In the fourth, 67 calls were recorded at 10.0 to 10.5 s, in the burst after
 the loss of the quorum. The recorder then took each end time while it wrote the records, which spread one batch over 0.3 s. It was changed to take
 the time when a call returns, and the later runs had no call above 10 s.
+
+## Repetition by a second model
+
+Another model repeated the check on a production build with the serving path of 49d82e9, and changed neither the script nor the checker. No run
+violated a rule. Other work ran on the machine. The third run was made to get a record to alter.
+
+| Cores | Requests/s | Load average, 32 cores | Calls | p99 without a fault, ms | Worst window, ms | Longest call, ms |
+|--:|--:|--:|--:|--:|--:|--:|
+| 18 | 1,500 | 39 | 145,885 | 206 | 579 | 9,037 |
+| 18 | 1,500 | 36 | 142,195 | 178 | 607 | 9,041 |
+| 4 | 500 | 57 | 75,357 | 451 | 1,583 | 9,463 |
+
+It also judged the two changes that were made after failed runs.
+
+- **The conflict without a payout is a real relaxation, but a narrow one.** The conflict must still be true. The payout may be absent only for another
+  key, in a call that had a short timeout or took 9 s. That exempted 7 of 3,167 conflicts in the first two runs.
+- **The end time is right.** It is still taken after the whole response is read. But a spread of 0.3 s does not explain the calls at 10.5 s, so the fourth
+  run above remains a miss of the 10 s limit, at a load average of 136.
+
+The checker reported the twelve earlier alterations again, and five new ones: no payout in a fast call, no payout for the same key, a wrong payout and a
+false conflict in calls with short timeouts, and a call of exactly 10 s.
+
+No call of these runs got `overloaded`, so they do not test that answer. A call's latency starts when it is sent, not when it was scheduled.
 
 ## Findings
 

@@ -1,6 +1,6 @@
 # Model review of the rejoin rule, and of a submitter's effect on leaders
 
-A model that wrote none of the reviewed code did this review, and wrote the fixes. No second model and no human has reviewed those.
+A model that wrote none of the reviewed code did this review, and wrote the fixes. [A second model](review-last-changes.md) reviewed those, and no human has.
 
 ## Rejoining with four reports
 

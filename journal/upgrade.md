@@ -52,6 +52,9 @@ appends empty blocks with the old version's `extendlog`. The result takes 780 KB
 An archive needs 150,000 blocks, and that directory took 8 MB, so it is not stored. We ran the same test on it once, with the first segment archived at four parties, and it
 passed. A first attempt failed in `store check`: `tar` had stored the cloned segments as hard links, which the test's extractor skipped.
 
+After the spool's records changed, we created that directory again with `create-6d969cb.sh 151000`. Four parties had archived the blocks up to 65,535, and party 1's spool held 145 KB of
+version 1 records. With the serving path of 49d82e9, `TestUpgradeFrom6d969cb` passed on it at the first attempt, in 14 s on four cores. `TestUpgradeFrom0bf4ecd` passed beside it.
+
 We also killed each earlier version at 4,000 requests/s and started the new build on its directory. These are single runs on a busy 32-core machine, over loopback.
 
 | Version | Entries at the kill | Signing again after | A wiped party had all blocks after |
