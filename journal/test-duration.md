@@ -50,6 +50,9 @@ downloaded. The time is that of the second command. All passed.
 | with the shared slots, no `fsync` in the store's unit tests, and one kind of damage for each file | 100 to 160 | 10:07 | 17.2 |
 | without four more tests | 47 on average | 9:00 | 15.8 |
 
+With a warm build cache, the last took 7:09. `.ci/run`, which runs both suites, passed in both of its runs on 32 cores: in 6:52 with an empty
+build cache, and in 5:21 with a warm one.
+
 The third row should have been faster than the second. Alone, `storage` fell from 57 s to 24 s with its fewer seeds and these changes, and `idindex` from 10 s to 3 s.
 Beside other packages and on a busy disk, the two gained only 8 s.
 
