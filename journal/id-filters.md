@@ -77,3 +77,21 @@ A restart would miss the target of 5 s at that size. The filters load for 18 s a
 
 - A bit that flips in a filter in memory can hide an ID until the scrubber next reaches the index. The replica would then diverge and stop.
 - The file format depends on the library's hash function. `TestStoredFormatsAreUnchanged` pins it, and the scrubber looks up every pair.
+
+## A disk for each party
+
+These runs used separate virtual machines, whose disks hold at most 5.5 × 10^8 compressible entries without messages (19.5 GB). The load was that of `BenchmarkLoad`, through `logtool`: 12,000 payouts/s,
+240 retries and conflicts of old IDs a second, 500 monitors, two forked views, and an index that is evicted every second. Each figure is one run. None had a miss or a wrong answer.
+
+| Machines | Log | Length | p99 | Worst window | Start until ready | Highest steal time |
+|---|---|--:|--:|--:|--:|--:|
+| 4 cores, reference network | 10^4 | 180 s | 217 ms | 244 ms | 0.8 s | 19% |
+| the same | 3.0 × 10^8, with a merge of one whole partition (268 MB) and the smaller ones before it | 180 s | 217 ms | 249 ms | | 4% |
+| the same | 5.5 × 10^8 | 180 s | 254 ms | 304 ms | 0.8 s | 7% |
+| 8 cores, an earlier build | nearly empty | 60 s | 141 ms | 150 ms | | |
+| the same | 4.5 × 10^8 | 60 s | 153 ms | 161 ms | 0.4 to 0.7 s | |
+| the same | 4.5 × 10^8, with a restart and a wipe of one party | 300 s | 153 ms | 202 ms | | |
+
+At 5.5 × 10^8 entries a replica took 895 MiB, and read 0.047 index pages a request, old IDs included. Its p99 was 17% above the empty log's and its worst window 25%, on other machines.
+So the cost of merges above came from sharing one disk. The wiped party was ready after 306 s and 5.4 GB. In that run the monitors reported it as a third faulty party, so their check failed;
+in the others every pass blamed exactly the two forking parties.

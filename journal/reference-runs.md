@@ -50,3 +50,73 @@ A short rehearsal through two gateways collapsed before its first pause. The ste
 gateways and parties became idle. Each late call keeps a goroutine and its buffers, fresh memory is expensive in these virtual machines, and the process grew to 9.5 GB.
 With one HTTP call a request, the generator and the checker had used 58% of eight cores before that. The same feedback may explain the
 [unexplained interval](rehearsal.md) of the second rehearsal.
+
+## Final runs
+
+Commit 49d82e9 ran each schedule for three minutes with the seeds 1, 2 and 3, which is the order of the figures. No run had a wrong answer. The only misses were 61,876, 38,282
+and 55,392 refusals during the stalls after 120 s, which outlast a call's deadline. One later commit changed the serving path: it counts another submitter's connections as one client,
+which none of these runs depends on.
+
+| A pair returns while another fails | Longest stall of each run, ms | Bound, ms | Steal, % |
+|---|---|---|---|
+| paused for 1 s | 571; 440; 484 | 1,167 | 15; 7; 17 |
+| paused for 4 s | 1,075; 916; 900 | 1,667 | 15; 8; 11 |
+| paused for 15 s | 1,985; 2,202; 2,079 | 3,500 | 11; 9; 7 |
+| paused for 60 s | 5,049; 5,475; 7,350 | 11,000 | 11; 12; 20 |
+| paused for 120 s | 9,954; 8,774; 9,345 | 21,000 | 3; 8; 4 |
+| paused for 15 s, payouts with UUIDs | 2,312; 2,214; 2,385 | 3,500 | 3; 10; 10 |
+| paused for 15 s, 30 submitters | 4,890; 3,729; 3,602 | 3,500, **exceeded** | 13; 19; 8 |
+| paused for 15 s, random messages of 230 bytes | 5,972; 5,952; 5,272 | none | 11; 4; 9 |
+| killed, and started after 1 s | 1,727; 2,015; 1,992 | 1,167, **exceeded** | 10; 4; 8 |
+| killed, and started after 15 s | 2,804; 3,140; 2,887 | 3,500 | 13; 7; 4 |
+
+| Fault | Worst-window p99, ms | Steal, % |
+|---|---|---|
+| a pair paused for 15 s of every 30 s, with 500 monitors | 375; 635; 326 | 14; 36; 9 |
+| disjoint pairs for 15 s of every 19 s | 379; 414; 526 | 11; 8; 15 |
+| a random pair every 0.3 to 1 s | 1,353; 994; 1,249 | 14; 2; 14 |
+| disjoint pairs every 2 to 4 s | 1,109; 1,189; 1,055 | 12; 14; 8 |
+| random pairs every 2 to 4 s | 1,752; 2,609; 1,770 | 2; 10; 23 |
+| one party three times in a row | 1,897; 1,450; 1,823 | 29; 6; 24 |
+| a pair, and a third party for 40 ms of every 100 ms, with 500 monitors | 462; 520; 386 | 12; 14; 8 |
+| a pair killed for 15 s, four times | 485; 313; 265 | 23; 13; 14 |
+| a pair wiped after 90 s | 310; 278; 242 | 18; 14; 5 |
+| two leaders equivocate, and forge shares and receipts | 390; 439; 320 | 23; 31; 5 |
+| two leaders propose to three parties, and withhold shares and answers | 382; 453; 448 | 8; 8; 14 |
+| 1% loss | 505; 394; 394 | 16; 15; 18 |
+| 500 IOPS, 8 to 10 for an fsync, and a pair paused for 15 s of 30 s | 909; 798; 730 | 8; 8; 5 |
+| round trips of 2 to 80 ms, and a pair paused for 15 s of 30 s | 410; 471; 386 | 11; 16; 9 |
+
+With random pairs every 2 to 4 s, every stall was within its return bound, also in the run whose window exceeded 2 s. The liars were made leaders by short pauses of the honest ones.
+The monitors' passes had a p99 of 377, 390 and 381 ms beside the returning pairs, and 331 to 340 ms beside the slow party, with no 503.
+Ten minutes without a fault had a p50 of 146 ms, a p99 of 198 ms and a worst window of 257 ms. The leader did not change.
+
+| Load | Three runs |
+|---|---|
+| 40,000/s for 60 s: p99 | 641, 510 and 629 ms |
+| 45,000/s for 60 s: p99 | 752 and 783 ms; the third run refused 39,828 requests, and its generator was 119 ms late |
+| one submitter, 90,000/s in single calls: accepted p99 and goodput | 1,201 ms and 47,039/s; 1,098 ms and 47,942/s; **2,117 ms** and 41,951/s, with a generator 453 ms late |
+| four submitters, 90,000/s | 1,287 ms and 35,822/s; 1,571 ms and 34,651/s; 1,154 ms and 35,150/s |
+| four submitters, 225,000/s | 1,313 ms and 37,712/s; 1,262 ms and 39,196/s; 1,465 ms and 37,559/s |
+| a fifth submitter with 50/s beside those six runs: p99 | 635 to 723 ms, with no miss |
+| a 15,000-payout file through a gateway, verified, five runs | 0.87, 0.81, 0.89, 0.88 and 0.93 s |
+
+## A restart is slower than a pause
+
+The schedules only pause. Killing the processes instead showed a cost of about a second, which exceeds the bound after short absences. A run of 50 s with T = 4 s had stalls of
+1.43 to 1.79 s, against 1.67 s. These are the times from the start of the processes, for 30 returns after 1 s:
+
+| Reached | Fastest return, ms | A median one | Slowest |
+|---|--:|--:|--:|
+| the state is restored | 175 | 289 | 570 |
+| the spool and the vote log are open | 280 | 553 | 915 |
+| the peers are connected and have reported | 476 | 760 | 1,105 |
+| the replica has caught up | 636 | 889 | 1,202 |
+| the signer has rebuilt 2,000 shares | 798 | 1,075 | 1,428 |
+| the replica votes | 809 | 1,114 | 1,656 |
+| the first receipt | 1,053 | 1,354 | 2,015 |
+
+Not decoding the spool's applied envelopes had already halved the CPU time of a start. No remaining step dominates. The replay could be shortened by more frequent snapshots, and
+the connections could be opened while the store is read. Neither was built, and both together would not bring the slowest return under 1,167 ms.
+
+Thirty submitters exceed the bound too, by up to 1.4 s. Each SDK reconnects, resends and refills nonce pools for the returning pair, but I did not trace which of these matters.

@@ -43,3 +43,9 @@ the default 100 schedules would miss it; a directed test covers it). It did not 
 |---|---|---|
 | Every term without a finalization doubled the timeout, also those that ended without a timeout or were replayed from the vote log. | After a restart of all five, two faulty leaders held signing for 10 s. | Only a party's own timeouts count. |
 | A peer that was silent for a moment was left out of the round trip, so a faulty peer's false sample became the fourth fastest. The longer timeout ended the silence, and so on. | Each swing changed the target term, and each change was a broadcast. The probes multiplied without bound in about 1 of 20,000 schedules. Two faulty parties could also raise the round trip to 2 s. | A peer is left out after a fixed 300 ms, and probes that report a change have a budget. A schedule now fails at 100,000 queued events. |
+
+## A million schedules
+
+Commit c84a951, the last change of consensus and the mempool, passed the liveness mode with the seeds 1 to 1,000,000, in about 24 core-hours. They finalized 124 million blocks in 5.7 million terms,
+with 767,000 rollbacks. The longest wait was 9.1 s for an envelope that the faults had delayed, and 1.95 s for a later one. The 9.1 s is an outlier that I did not trace:
+the other 19 groups of 50,000 seeds stayed near 3 s. The same commit passed 800,000 schedules of the safety simulation; I stopped the other 200,000 before they had ended.

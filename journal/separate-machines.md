@@ -125,3 +125,27 @@ sync one disk. On separate machines, at 12,000/s and 2 ms RTT, in turn, for 8 s 
 | gateway, 1,000 requests a call | 112 | 98 | 105 |
 
 So the key makes no difference. That the snapshot caused the difference on one machine is a guess.
+
+## With packed frames and a pipelined chain
+
+Commit abf4db9 had one 8-core machine a party, 30 ms RTT, an MTU of 60,000, no loss and BBR. Five generators on machines of their own sent payouts in calls of 20, for 12 s on a fresh cluster.
+V was 72 to 75 µs, and the highest steal time 6 to 16%. Each row is one run.
+
+| System | Offered | p50 / p99, ms | Busiest party's CPU |
+|---|--:|---|--:|
+| abf4db9 | 130,000/s | 164 / 526 | 71% |
+| | 170,000/s | 204 / 346 | 78% |
+| | 200,000/s | 267 / 485 | 86% |
+| | 230,000/s | 471 / 927 | 90% |
+| | 270,000/s | 227,267/s answered | 89% |
+| 6d969cb | 100,000/s | 149 / 326 | 70% |
+| | 130,000/s | 191 / 790 | 76% |
+| CometBFT with pebbledb, one generator | 50,000/s | 798 / 2,096 | |
+| | 60,000/s | 709 / 3,884 | |
+
+More machines gained nothing. With two signer machines a party and seven generators, 260,000 to 450,000/s offered gave 198,000 to 235,000/s, and commit 6d969cb answered 156,000 of 170,000/s.
+My first guess was that I had put the signers 30 ms from their replicas. Without any delay, and with one signer machine a party, the goodput was still 211,000 to 236,000/s.
+
+A replica then used three cores, the tunnels and the host's agent one more, and steal time reached 14 to 23%. Its profile was flat: parsing and checking frames 18%, preparing 11%, sequencing 11%,
+hashing 10%, index merges 5%. Each serial stage used a third of a core. One trace showed the block's fsync blocked for 0.7 s of one second.
+I found no single limit in the code, and could not separate the replica from these hosts' disks and tunnels.
