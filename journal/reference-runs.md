@@ -54,8 +54,8 @@ With one HTTP call a request, the generator and the checker had used 58% of eigh
 ## Final runs
 
 Commit 49d82e9 ran each schedule for three minutes with the seeds 1, 2 and 3, which is the order of the figures. No run had a wrong answer. The only misses were 61,876, 38,282
-and 55,392 refusals during the stalls after 120 s, which outlast a call's deadline. One later commit changed the serving path: it counts another submitter's connections as one client,
-which none of these runs depends on.
+and 55,392 refusals during the stalls after 120 s, which outlast a call's deadline. Two later commits changed the serving path. One counts another submitter's connections as one client,
+and no run had such connections. The other acts only after a refusal for overload, and has [its own runs](#a-second-onset).
 
 | A pair returns while another fails | Longest stall of each run, ms | Bound, ms | Steal, % |
 |---|---|---|---|
@@ -100,6 +100,24 @@ Ten minutes without a fault had a p50 of 146 ms, a p99 of 198 ms and a worst win
 | four submitters, 225,000/s | 1,313 ms and 37,712/s; 1,262 ms and 39,196/s; 1,465 ms and 37,559/s |
 | a fifth submitter with 50/s beside those six runs: p99 | 635 to 723 ms, with no miss |
 | a 15,000-payout file through a gateway, verified, five runs | 0.87, 0.81, 0.89, 0.88 and 0.93 s |
+
+Random pairs every 0.3 to 1 s have the least margin. With 500 monitors, two more seeds gave 1,154 ms, and 1,287 ms with two submitters; a pass then had a p99 of 841 ms.
+A seed that [an evening](rehearsal.md) had found gave **1,955 ms** in a run of 30 s with monitors, and 1,480 ms with two submitters.
+
+## A second onset
+
+I first blamed the generator for the 2,117 ms. But calls of 20 payouts, with a generator that was at most 15 ms late, gave 2,315, 1,842 and 1,540 ms at 90,000/s, and 882 to 909 ms at 225,000/s.
+Each of the slow runs had a second without any refusal in the middle of the overload. The SDK had forgotten the overload after 0.6 s, and needed 1.2 s of growth to detect it again.
+
+| Rule | Accepted p99 at 90,000/s in calls of 20, ms | Kept |
+|---|---|---|
+| refuse every waiter for 10 s after an overload | 909 | no |
+| take growth for overload for 10 s | 994 | no |
+| take growth for overload for four window durations | 1,154, 994 and 1,165 | yes |
+
+Each refusal renews that time, so with 10 s, stalls every few seconds could prolong one overload for ever. The kept rule gave 974, 984 and 1,165 ms at 120,000/s, with a goodput of 44,000 to 49,000/s,
+and 1,087, 1,055 and 965 ms with single calls at 90,000/s. The goodput at 90,000/s in calls of 20 was 41,000 to 48,000/s, against 57,000 to 65,000/s before and 60,000/s with the second rule. The steal time had risen
+from 5% to over 30% in between, so I do not know what the rule itself costs.
 
 ## A restart is slower than a pause
 

@@ -252,6 +252,7 @@ func (a *admission) refuseWaiters(now time.Time, queue *waitQueue) {
 
 // detectOverload reports whether the queue has grown for two window durations, or by
 // four windows besides its oldest call, or was overloaded within the last duration.
+// Within four durations of an overload, any growth counts as its continuation.
 // The contention factor shrinks the window, but not the burst that may wait for it.
 func (a *admission) detectOverload(now time.Time, queue *waitQueue) bool {
 	if queue.waiters.Len() == 0 {
@@ -266,8 +267,9 @@ func (a *admission) detectOverload(now time.Time, queue *waitQueue) bool {
 	} else if queue.growingSince.IsZero() {
 		queue.growingSince = now
 	}
-	return now.Sub(queue.overloadedAt) < duration ||
-		!queue.growingSince.IsZero() && now.Sub(queue.growingSince) > 2*duration ||
+	isGrowing, sinceOverload := !queue.growingSince.IsZero(), now.Sub(queue.overloadedAt)
+	return sinceOverload < duration ||
+		isGrowing && (sinceOverload < 4*duration || now.Sub(queue.growingSince) > 2*duration) ||
 		queue.excess-queue.getOldest().load.getCost() > 4*size*a.window.others.getFactor()
 }
 

@@ -131,6 +131,22 @@ func TestOverloadBySeveralClientsKeepsGoodputAndBoundsLatencyFromItsOnset(t *tes
 	}
 }
 
+// A second onset would let the calls of two more window durations queue.
+func TestOverloadIsDetectedAtOnceAfterABriefInterruption(t *testing.T) {
+	const capacity = 45_000
+	m := newSharedModel(1)
+	m.setTotalRate(2 * capacity)
+	m.runLoad(3*time.Second, capacity)
+	m.setTotalRate(capacity / 2)
+	m.runLoad(time.Second, capacity)
+	m.takeResults()
+	m.setTotalRate(2 * capacity)
+	m.runLoad(time.Second, capacity)
+	if count := m.clients[0].admission.countWaiting(); count > capacity/4 {
+		t.Errorf("%d requests wait, expected at most %d", count, capacity/4)
+	}
+}
+
 // If each client expected most of nominalCapacity after the stall, calls would wait until they expire.
 func TestOverloadOfAnIntermittentClusterIsNotTakenForAStall(t *testing.T) {
 	m := newSharedModel(4)
