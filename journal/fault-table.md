@@ -2,9 +2,10 @@
 
 ## Method
 
-Each row is one run of a scenario of `BenchmarkFaults` on a new cluster. No scenario was repeated, so the variance between runs is unknown.
+Each row is one run of a scenario of `BenchmarkFaults` on a new cluster.
 The seven parties, the proxies and the load generator shared one otherwise idle virtual machine with 32 AMD EPYC cores, on a host with other
-tenants. The round trip is simulated. Before the measurement, 24 GiB of memory was written and freed, and one run of `none` was discarded.
+tenants. The round trip is simulated. Before the measurement, 12 to 24 GiB of memory was written and freed. For the earlier commits,
+one run of `none` was discarded and no scenario was repeated.
 
 ```sh
 export GOEXPERIMENT=simd
@@ -19,7 +20,180 @@ The lasting p99 covers the fault without its first third. `-tap=false` disables 
 so the violation counts exclude that check. `lost-quorum` and `kill-all` remove the quorum on purpose: their misses are expected, and the
 bound of 2 s does not apply to them.
 
-## 80 ms round trip, commit 82ee4da
+V is one `ed25519.Verify` on the idle machine, timed beside each group of 2 to 9 scenarios. The host wait is the total time for which the
+32 virtual CPUs waited for the host during that group. No run had a violation.
+
+## The worst scenarios, repeated
+
+Worst-window p99 in ms. Each first scalar run is that of the full tables below, and the others are of fd41816, with a V of 66 and 72 µs and
+host waits of 72 and 38 s at 80 and 30 ms. The vector runs are from another machine, with a V of 79 to 81 µs.
+
+| Scenario | 30 ms, scalar | 30 ms, vector | 80 ms, scalar | 80 ms, vector |
+|---|---|---|---|---|
+| `pause-follows-leader` | 333; 350; 336 | 289 | 936; 873; 882 | 775 |
+| `pause-changing-pair` | 326; 313; 329 | 301 | 873; 882; 798 | 823 |
+| `alternate` | 310 | 275 | 814; 865; 882 | 823 |
+| `partition-inbound` | 270 | | 688 | 661 |
+| `unequal-distances`, which sets its own round trips of up to 79 ms | 435; 346; 435 | 371 | 406 | |
+| target | 350 | 350 | 800, **missed** | 800, **missed** |
+
+## 30 ms round trip, commit 49d82e9, scalar arithmetic
+
+All 60 scenarios passed.
+
+| Scenario | Result | Worst-window p99 (ms) | Lasting p99 (ms) | Longest stall (ms) | Misses | V (µs) | Host wait (s) |
+|---|---|--:|--:|--:|--:|--:|--:|
+| `lost-quorum` | passed | infinite | infinite | 22,629 | 205,977 | 64 | 44 |
+| `kill-all` | passed | 2,911 | 1,371 | 2,734 | 0 | 66 | 11 |
+| `unequal-distances` | passed | 435 | 263 | 205 | 0 | 66 | 11 |
+| `pause-follows-leader` | passed | 333 | 336 | 212 | 0 | 73 | 13 |
+| `pause-changing-pair` | passed | 326 | 333 | 225 | 0 | 66 | 11 |
+| `alternate` | passed | 310 | 331 | 140 | 0 | 69 | 13 |
+| `propose-to-three` | passed | 310 | 157 | 251 | 0 | 70 | 37 |
+| `partition` | passed | 301 | 290 | 215 | 0 | 69 | 13 |
+| `withhold-envelopes` | passed | 289 | 158 | 225 | 0 | 61 | 17 |
+| `brief-partition` | passed | 289 | 171 | 199 | 0 | 64 | 44 |
+| `never-propose` | passed | 281 | 150 | 220 | 0 | 67 | 24 |
+| `stall-in-every-role` | passed | 275 | 156 | 114 | 0 | 72 | 48 |
+| `propose-junk` | passed | 275 | 153 | 225 | 0 | 69 | 13 |
+| `partition-inbound` | passed | 270 | 160 | 119 | 0 | 64 | 44 |
+| `equivocate-and-rollback` | passed | 267 | 168 | 117 | 0 | 69 | 13 |
+| `censor` | passed | 267 | 156 | 219 | 0 | 70 | 37 |
+| `forged-submitter` | passed | 265 | 173 | 160 | 0 | 61 | 17 |
+| `restart-beside-throttling` | passed | 240 | 245 | 117 | 0 | 72 | 48 |
+| `send-to-leader-only` | passed | 235 | 229 | 114 | 0 | 70 | 37 |
+| `cheat-in-ceremony` | passed | 230 | 182 | 112 | 0 | 66 | 11 |
+| `partition-outbound` | passed | 223 | 164 | 105 | 0 | 70 | 37 |
+| `pause` | passed | 223 | 154 | 117 | 0 | 67 | 24 |
+| `slow-links` | passed | 223 | 150 | 108 | 0 | 73 | 13 |
+| `never-answer` | passed | 221 | 182 | 111 | 0 | 70 | 37 |
+| `pause-separate` | passed | 217 | 155 | 112 | 0 | 72 | 48 |
+| `limited-pause` | passed | 210 | 158 | 114 | 0 | 61 | 17 |
+| `gateway-reaches-five` | passed | 208 | 175 | 118 | 0 | 70 | 37 |
+| `rolling-restart` | passed | 206 | 197 | 112 | 0 | 61 | 17 |
+| `late-in-every-role` | passed | 200 | 200 | 117 | 0 | 72 | 48 |
+| `obstruct-transfers` | passed | 198 | 178 | 110 | 0 | 73 | 13 |
+| `limited-wiped-disk` | passed | 196 | 156 | 112 | 0 | 69 | 13 |
+| `withhold-shares` | passed | 196 | 159 | 114 | 0 | 64 | 44 |
+| `drain-pools` | passed | 194 | 194 | 121 | 0 | 72 | 48 |
+| `propose-late` | passed | 194 | 197 | 108 | 0 | 64 | 44 |
+| `old-backup` | passed | 192 | 154 | 113 | 0 | 72 | 48 |
+| `flood` | passed | 185 | 192 | 114 | 0 | 67 | 24 |
+| `gateway-killed` | passed | 183 | 185 | 107 | 0 | 64 | 44 |
+| `forge-in-every-role` | passed | 181 | 178 | 107 | 0 | 66 | 11 |
+| `send-small-order-commitments` | passed | 178 | 174 | 115 | 0 | 64 | 44 |
+| `failed-write` | passed | 178 | 159 | 116 | 0 | 70 | 37 |
+| `starve-parties` | passed | 172 | 176 | 111 | 0 | 61 | 17 |
+| `corrupt-disk` | passed | 172 | 156 | 103 | 0 | 73 | 13 |
+| `kill` | passed | 169 | 152 | 114 | 0 | 67 | 24 |
+| `forge-recovery-data` | passed | 166 | 157 | 121 | 0 | 72 | 48 |
+| `kill-separate` | passed | 166 | 153 | 108 | 0 | 73 | 13 |
+| `wiped-disk` | passed | 166 | 154 | 103 | 0 | 73 | 13 |
+| `sign-late` | passed | 162 | 167 | 115 | 0 | 66 | 11 |
+| `send-bad-shares` | passed | 161 | 156 | 115 | 0 | 69 | 13 |
+| `replay-commitments` | passed | 161 | 164 | 114 | 0 | 66 | 11 |
+| `propose-false-time` | passed | 159 | 151 | 112 | 0 | 61 | 17 |
+| `submit-to-leader-only` | passed | 158 | 157 | 121 | 0 | 64 | 44 |
+| `request-unlogged` | passed | 158 | 153 | 112 | 0 | 73 | 13 |
+| `equivocate` | passed | 156 | 159 | 114 | 0 | 61 | 17 |
+| `fork-checkpoint` | passed | 156 | 154 | 113 | 0 | 69 | 13 |
+| `send-unlogged-packages` | passed | 156 | 161 | 112 | 0 | 67 | 24 |
+| `expiring-copies` | passed | 155 | 152 | 111 | 0 | 64 | 44 |
+| `forge-receipts` | passed | 153 | 156 | 106 | 0 | 73 | 13 |
+| `suspect-leader` | passed | 152 | 158 | 111 | 0 | 70 | 37 |
+| `refuse-and-log` | passed | 152 | 155 | 106 | 0 | 67 | 24 |
+| `none` | passed | 150 | 157 | 106 | 0 | 66 | 11 |
+
+## 80 ms round trip, commit fd41816, scalar arithmetic
+
+**Six of 60 scenarios failed, five of them with misses.** All six ran in the three groups with a host wait above 1,000 s, which is 85 to 91% of
+the CPU time that those groups received. Each ran once more on a new machine and passed; the table has both runs. The contention is the
+probable cause, but no profile confirms it. Of the failures, `suspect-leader` had 38 term changes, `pause` 17, and the others 2 to 9.
+
+| Scenario | Result | Worst-window p99 (ms) | Lasting p99 (ms) | Longest stall (ms) | Misses | V (µs) | Host wait (s) |
+|---|---|--:|--:|--:|--:|--:|--:|
+| `suspect-leader` | **failed** | infinite | infinite | 4,135 | 257,202 | 60 | 1,196 |
+| `pause` | **failed** | infinite | 612 | 1,132 | 102,280 | 68 | 1,032 |
+| `rolling-restart` | **failed** | infinite | infinite | 1,135 | 114,225 | 68 | 1,032 |
+| `lost-quorum` | passed | infinite | infinite | 22,695 | 218,939 | 61 | 8 |
+| `never-propose` | **failed** | infinite | infinite | 904 | 76,483 | 82 | 1,185 |
+| `forged-submitter` | **failed** | infinite | infinite | 480 | 34,646 | 82 | 1,185 |
+| `late-in-every-role` | **failed** | 4,693 | 2,282 | 659 | 0 | 60 | 1,196 |
+| `kill-all` | passed | 3,587 | 2,273 | 3,208 | 0 | 68 | 2 |
+| `flood` | passed | 1,165 | 864 | 780 | 0 | 68 | 1,032 |
+| `send-unlogged-packages` | passed | 1,004 | 899 | 352 | 0 | 82 | 1,185 |
+| `pause-follows-leader` | passed | 936 | 947 | 322 | 0 | 61 | 8 |
+| `pause-changing-pair` | passed | 873 | 917 | 403 | 0 | 62 | 103 |
+| `alternate` | passed | 814 | 816 | 391 | 0 | 62 | 103 |
+| `propose-to-three` | passed | 767 | 307 | 518 | 0 | 60 | 2 |
+| `equivocate-and-rollback` | passed | 716 | 451 | 274 | 0 | 68 | 2 |
+| `forged-submitter` | passed | 701 | 312 | 381 | 0 | 63 | 3 |
+| `restart-beside-throttling` | passed | 688 | 709 | 299 | 0 | 60 | 1,196 |
+| `partition-inbound` | passed | 688 | 339 | 283 | 0 | 76 | 2 |
+| `never-propose` | passed | 674 | 302 | 437 | 0 | 63 | 3 |
+| `propose-junk` | passed | 667 | 304 | 438 | 0 | 63 | 11 |
+| `censor` | passed | 661 | 298 | 440 | 0 | 64 | 1 |
+| `withhold-envelopes` | passed | 661 | 304 | 430 | 0 | 82 | 1,185 |
+| `brief-partition` | passed | 598 | 305 | 258 | 0 | 61 | 8 |
+| `limited-pause` | passed | 526 | 316 | 255 | 0 | 68 | 1,032 |
+| `partition` | passed | 510 | 438 | 254 | 0 | 68 | 2 |
+| `partition-outbound` | passed | 505 | 310 | 258 | 0 | 60 | 1,196 |
+| `stall-in-every-role` | passed | 505 | 304 | 255 | 0 | 60 | 2 |
+| `pause` | passed | 490 | 311 | 256 | 0 | 63 | 11 |
+| `pause-separate` | passed | 485 | 310 | 256 | 0 | 64 | 1 |
+| `slow-links` | passed | 485 | 304 | 257 | 0 | 61 | 5 |
+| `propose-false-time` | passed | 476 | 310 | 260 | 0 | 82 | 1,185 |
+| `forge-in-every-role` | passed | 444 | 425 | 257 | 0 | 62 | 103 |
+| `cheat-in-ceremony` | passed | 439 | 306 | 258 | 0 | 63 | 11 |
+| `obstruct-transfers` | passed | 439 | 324 | 256 | 0 | 61 | 5 |
+| `withhold-shares` | passed | 439 | 333 | 268 | 0 | 61 | 5 |
+| `gateway-reaches-five` | passed | 439 | 362 | 261 | 0 | 60 | 2 |
+| `never-answer` | passed | 431 | 357 | 261 | 0 | 64 | 1 |
+| `rolling-restart` | passed | 427 | 411 | 255 | 0 | 63 | 3 |
+| `limited-wiped-disk` | passed | 422 | 318 | 254 | 0 | 62 | 103 |
+| `wiped-disk` | passed | 418 | 310 | 261 | 0 | 61 | 8 |
+| `old-backup` | passed | 410 | 301 | 258 | 0 | 60 | 2 |
+| `unequal-distances` | passed | 406 | 296 | 268 | 0 | 62 | 103 |
+| `failed-write` | passed | 402 | 310 | 258 | 0 | 60 | 1,196 |
+| `corrupt-disk` | passed | 402 | 305 | 255 | 0 | 61 | 5 |
+| `kill` | passed | 402 | 307 | 256 | 0 | 81 | 2 |
+| `late-in-every-role` | passed | 402 | 400 | 261 | 0 | 63 | 11 |
+| `propose-late` | passed | 390 | 391 | 260 | 0 | 61 | 5 |
+| `submit-to-leader-only` | passed | 382 | 301 | 262 | 0 | 76 | 2 |
+| `kill-separate` | passed | 379 | 309 | 252 | 0 | 76 | 2 |
+| `request-unlogged` | passed | 379 | 308 | 257 | 0 | 76 | 2 |
+| `equivocate` | passed | 375 | 378 | 257 | 0 | 81 | 2 |
+| `send-bad-shares` | passed | 371 | 306 | 266 | 0 | 62 | 103 |
+| `send-small-order-commitments` | passed | 371 | 366 | 257 | 0 | 61 | 8 |
+| `gateway-killed` | passed | 367 | 369 | 262 | 0 | 61 | 5 |
+| `send-to-leader-only` | passed | 360 | 363 | 261 | 0 | 64 | 1 |
+| `suspect-leader` | passed | 353 | 303 | 260 | 0 | 63 | 11 |
+| `starve-parties` | passed | 350 | 360 | 252 | 0 | 81 | 2 |
+| `sign-late` | passed | 316 | 316 | 254 | 0 | 63 | 11 |
+| `replay-commitments` | passed | 316 | 314 | 258 | 0 | 68 | 2 |
+| `drain-pools` | passed | 313 | 310 | 273 | 0 | 60 | 2 |
+| `expiring-copies` | passed | 313 | 306 | 261 | 0 | 76 | 2 |
+| `fork-checkpoint` | passed | 310 | 305 | 260 | 0 | 63 | 11 |
+| `forge-recovery-data` | passed | 307 | 300 | 253 | 0 | 64 | 1 |
+| `none` | passed | 307 | 303 | 253 | 0 | 63 | 11 |
+| `forge-receipts` | passed | 304 | 301 | 258 | 0 | 61 | 8 |
+| `refuse-and-log` | passed | 304 | 301 | 256 | 0 | 81 | 2 |
+
+At both round trips, `send-small-order-commitments` sent about 500,000 requests where similar scenarios send 128,000, so it ran 30 s
+longer. Its latency was normal. Which check waited was not investigated.
+
+## 30 ms round trip, commit c84a951, scalar arithmetic
+
+A preliminary run of 28 scenarios, with a V of 60 to 74 µs and host waits under 7 s. All passed. Worst-window p99 in ms:
+`unequal-distances` 360, `pause-follows-leader` 323, `pause-changing-pair` 316, `partition-inbound` 304, `propose-to-three` 292,
+`never-propose` 284, `alternate` 281, `censor` 273, `restart-beside-throttling` 273, `propose-junk` 270, `forged-submitter` 262,
+`equivocate-and-rollback` 262, `withhold-envelopes` 257, `send-to-leader-only` 254, `stall-in-every-role` 219, `obstruct-transfers` 200,
+`late-in-every-role` 198, `propose-late` 189, `kill` 181, `gateway-killed` 174, `send-bad-shares` 172, `limited-wiped-disk` 167, `flood` 166,
+`expiring-copies` 153, `none` 152, `submit-to-leader-only` 150, `suspect-leader` 150, and `lost-quorum` infinite with 205,141 misses.
+
+## Earlier commits
+
+### 80 ms round trip, commit 82ee4da
 
 Of 56 scenarios, 55 passed and one failed.
 
@@ -90,7 +264,7 @@ byzantine_test.go:71: an honest party leads at the end of the fault, so the late
 effects_test.go:235: events: map[finalized-late:90 ordered-envelope:67 propose-late:309 sign-late:2888 submit-to-leader-only:67] figures: map[delayed_responses:2888 finalize_votes_for_late_proposals:90 late_faults:0 term_changes:2]
 ```
 
-## 30 ms round trip, commit 8284978
+### 30 ms round trip, commit 8284978
 
 Only 30 of the 56 scenarios were measured: `none`, `kill`, and the 28 with the highest finite worst-window p99 at 80 ms. Of these, 29 passed
 and one failed.
@@ -139,7 +313,7 @@ byzantine_test.go:71: an honest party leads at the end of the fault, so the late
 effects_test.go:235: events: map[finalized-late:800 ordered-envelope:66 propose-late:1120 sign-late:2946 submit-to-leader-only:66] figures: map[delayed_responses:2943 finalize_votes_for_late_proposals:800 late_faults:0 term_changes:2]
 ```
 
-## 30 ms round trip on a shared machine, commit 31ea74c
+### 30 ms round trip on a shared machine, commit 31ea74c
 
 These runs cover the other scenarios. The first column ran two at a time while other work saturated the cores. Its worst rows, and the worst of the
 table above, then ran alone. No run had a violation. Each failure is a check that the fault had its intended effect: the term changed where the

@@ -91,6 +91,22 @@ connection were signed, because their handlers started after the overload had en
 One run of the script, where the generator and the cluster were short of CPU and so the capacity came out as 9,000/s: recovery in 12.8, 13.1 and 12.9 s with the backoff,
 a delay of 1 s and none. Accepted calls had a p99 of 2.3 and 3.1 s, which includes their wait inside the generator.
 
+### On an idle machine
+
+`scripts/benchmark BINARY retries` ran three times on fd41816, on 32 idle cores with vector arithmetic. `ed25519.Verify` took 78 to 83 µs.
+Recovery counts from the end of an outage of 10 s at half the capacity.
+
+| Figure | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| capacity of a 2-core gateway, /s | 16,000 | 16,000 | 17,000 |
+| twice that: accepted p99 in ms; goodput | 1,249; 8,414 | 1,408; 5,750 | 1,177; 5,149 |
+| five times: accepted p99 in ms; goodput | 1,555; 5,355 | 1,684; 8,135 | 1,571; 5,852 |
+| recovery with the backoff, s: new calls; last delayed call | 11.2; 31.1 | 11.2; 31.7 | 1.2; 13.3 |
+| with a retry delay of 1 s | 15.2; 27.4 | 15.2; 27.4 | 6.2; 18.1 |
+| with no retry delay | 11.2; 23.1 | 4.2; 15.6 | **none within 19.2 s**; 247,687 misses |
+
+**The last delayed call had its receipt within 15 s in only one of the nine cases.** The run without recovery was not investigated.
+
 ### A server loop of our own
 
 A prototype of about 900 lines on `x/net`'s framer kept waiting calls without a goroutine, and limited the running ones. A refusal cost about 7 µs.

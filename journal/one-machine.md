@@ -1,13 +1,123 @@
 # The whole cluster on one machine
 
-All figures come from an otherwise idle 32-core virtual machine: AMD EPYC, 125 GiB, and ext4 on a virtual disk that wrote 380 MB/s
+## Commit fd41816 beside both releases
+
+Seven replicas, seven signers, the gateway and the load generator shared an otherwise idle virtual machine with 32 AMD EPYC cores and AVX-512.
+All three commits were built with `GOEXPERIMENT=simd`, and fd41816 reported the vector backend. The script of fd41816 ran three times on each,
+alternately, with no warm-up: `DURATION=5s scripts/benchmark BINARY`. No answer was wrong. Cells list the runs in order.
+
+V is one `ed25519.Verify`. Sampled under load by fd41816, it took 75 to 83 µs. The releases do not sample it under load and got 51 to 93 µs,
+so their multiples are left out. The host had other tenants: steal time reached 13%, 0% and 12% in the three runs of fd41816. The releases do not report it.
+
+| Case | Figure | 0bf4ecd | 6d969cb | fd41816 | Target |
+|---|---|---|---|---|---|
+| highest rate with p99 under 1 s and no miss | 1,000/s | 56; 56; 64 | 68; 80; 80 | 84; 92; 60 | 110, **missed** |
+| | CPU a signature, µs | 503; 496; 475 | 341; 347; 338 | 302; 305; 329 | |
+| | the same in V | | | 3.9; 3.9; 4.2 | 2.3, **missed** |
+| the same with `--payouts` | 1,000/s | | | 92; 96; 92 | |
+| | CPU a signature, V | | | 3.6; 3.5; 3.6 | |
+| 12,000/s, 30 ms RTT | p50, ms | | 116; 114; 114 | 123; 122; 124 | |
+| | p99, ms | | 161; 146; 155 | 155; 174; 166 | at most 10% more |
+| 12,000/s, 80 ms RTT | p50, ms | | 270; 267; 267 | 275; 273; 273 | |
+| | p99, ms | | 289; 289; 289 | 292; 286; 295 | at most 10% more |
+| 12,000/s, loopback | p50, ms | | 22; 19; 19 | 30; 26; 28 | |
+| | p99, ms | | 59; 48; 54 | 61; 51; 57 | |
+| | CPU a signature, µs | | 911; 812; 799 | 600; 557; 577 | 480, **missed** |
+| the same through the gateway | p99, ms | | 46; 38; 32 | 79; 45; 57 | |
+| the same with one hot key | p99, ms | | 45; 31; 31 | 42; 36; 49 | |
+| 24,000/s, two parties killed | p99, ms | | 59; 44; 40 | 50; 44; 58 | |
+| 15,000-payout file | s | | 0.55; 0.46; 0.53 | 0.49; 0.49; 0.58 | 0.4, **missed** |
+| the same at 30 ms RTT | s | | 0.63; 0.61; 0.60 | 0.52; 0.61; 0.62 | |
+| new cluster with 2,000 keys | s | | 1.65; 1.70; 1.64 | 2.35; 2.39; 2.87 | 5 |
+| highest RSS in any case | replica, MiB | 280; 294; 291 | 272; 287; 281 | 360; 372; 380 | 1,024 |
+| | signer, MiB | 117; 109; 110 | 126; 127; 134 | 130; 129; 138 | 256 |
+
+The median rate is 1.5 times that of 0bf4ecd, but the third run is below its neighbour: its first probe failed, with 6% steal time, and the
+bisection does not return above a failed probe. A probe of 5 s also passes slightly above the sustainable rate.
+
+At 30 ms the median p99 is 7% above that of 6d969cb, and the second pair 19%. The last second sets that p99. In the middle three seconds it is
+132 to 139 ms against 122 to 127 ms. The p50 is 5 to 10 ms higher than in 6d969cb at every RTT.
+
+The probes, as offered rate in 1,000/s: p99 in ms.
+
+| Run | Probes |
+|---|---|
+| fd41816, run 1 | 64: 221; 96: 1,586; 80: 752; 88: ∞; 84: 775 |
+| 6d969cb, run 1 | 64: 215; 96: ∞; 80: ∞; 72: ∞; 68: 123 |
+| 0bf4ecd, run 1 | 64: ∞; 32: 93; 48: 226; 56: 667; 60: 1,154 |
+| fd41816, run 2 | 64: 131; 96: 1,300; 80: 435; 88: 547; 92: 865 |
+| 6d969cb, run 2 | 64: 99; 96: ∞; 80: 701; 88: ∞; 84: ∞ |
+| 0bf4ecd, run 2 | 64: ∞; 32: 119; 48: 598; 56: 806; 60: 1,955 |
+| fd41816, run 3 | 64: 1,326; 32: 69; 48: 90; 56: 134; 60: 139 |
+| 6d969cb, run 3 | 64: 281; 96: ∞; 80: 730; 88: ∞; 84: ∞ |
+| 0bf4ecd, run 3 | 64: 909; 96: ∞; 80: ∞; 72: ∞; 68: ∞ |
+| fd41816 `--payouts`, run 1 | 64: 121; 96: 1,076; 80: 206; 88: 716; 92: 635 |
+| fd41816 `--payouts`, run 2 | 64: 102; 96: 927; 112: ∞; 104: ∞; 100: ∞ |
+| fd41816 `--payouts`, run 3 | 64: 164; 96: 1,380; 80: 402; 88: 974; 92: 856 |
+| fd41816 on 10 cores | 64: 1,465; 32: 152; 48: 661; 56: 936; 60: 1,571 |
+
+### Scalar arithmetic
+
+The `rtt` group, alternately, on an idle machine without AVX-512. V was 60 to 74 µs without load.
+
+| Figure | 6d969cb | c84a951 |
+|---|---|---|
+| p99 at 30 ms RTT, ms | 144; 156; 158 | 140; 144; 147 |
+| p99 at 80 ms RTT, ms | 298; 298; 298 | 292; 323; 292 |
+| CPU a signature at 30 ms RTT, µs | 817; 820; 839 | 595; 614; 572 |
+| 15,000-payout file at 30 ms RTT, s | 0.70; 0.61; 0.64 | 0.52; 0.57; 0.55 |
+
+### Overload
+
+One SDK client, loads of 5 s, onset included. Latency counts from the scheduled send time, so it includes the generator's lateness.
+**With single calls on shared cores, the bound of 2 s is missed.** Most of that time is lateness. The bound held wherever the generator kept its schedule.
+
+| Case | Offered, 1,000/s | Accepted p99, ms | Lateness p99, ms | Goodput, 1,000/s |
+|---|---|---|---|---|
+| 0bf4ecd, twice its rate | 112; 112; 128 | 4,555; 5,031; 4,883 | | 52; 45; 54 |
+| 6d969cb, twice its rate | 136; 160; 160 | 2,999; 3,215; 2,583 | | 51; 15; 35 |
+| fd41816, twice its rate | 168; 184; 120 | 4,333; 3,183; 1,524 | 1,974; 2,247; 390 | 54; 77; 75 |
+| the same with `--payouts` | 184; 192; 184 | 3,481; 5,502; 4,835 | 2,557; 4,693; 4,164 | 82; 73; 70 |
+| fd41816, 2 x 84,000/s | 168 | 3,121; 3,413; 3,152 | 2,338; 2,532; 2,292 | 71; 61; 58 |
+| 5 x 84,000/s | 420 | 12,442; 13,473; 14,735 | 11,376; 12,442; 13,077 | 55; 65; 68 |
+| `--batch 20` | 168 | 1,480; 1,684; 1,787 | 53; 110; 48 | 118; 119; 127 |
+| `--batch 20` | 420 | 856; 873; 865 | 74; 90; 105 | 115; 112; 114 |
+| cluster on 10 cores, generator on 22, 2 x 56,000/s | 112 | 994; 909 | 149; 166 | 48; 48 |
+| the same, 5 x 56,000/s | 280 | 5,557 | 4,206 | 35 |
+
+The highest RSS in these runs was 485 MiB for a replica and 138 MiB for a signer.
+
+### Other interfaces of fd41816
+
+Loads are 12,000/s with `--payouts`.
+
+| Figure | Runs | Target |
+|---|---|---|
+| a million payouts through `custody sign --policy`, s | 14.6; 16.3; 15.5 | |
+| its peak RSS, and the gateway's, MiB | 764; 756; 752, and 562; 423; 464 | |
+| p99 with 90% lookups (`--retries 0.9 --lookups`), SDK, ms | 39; 40 | |
+| the same through the gateway, ms | 53; 67 | |
+| CPU of the gateway process for a single call over HTTP/1.1, µs | 284; 297 | |
+| the same with 90% lookups, µs | 299; 316 | |
+| TCP payload bytes a payout, gateway to parties | 1,197; 1,197 | 1,350 |
+| the same, parties to gateway | 724; 724 | 440, **missed** |
+| the same, into a party: mean | 185; 185 | 215 |
+| the same, into the busiest party | 261; 259 | 215, **missed** |
+| the SDK's frames at 30 ms RTT, bytes out and in | 1,189; 1,196, and 679; 684 | |
+| the same with `--uuids` | 1,308; 1,314, and 681; 684 | |
+
+TCP bytes are differences of the counters of `ss -ti` on loopback, without the traffic between a replica and its own signer.
+
+## Earlier commits
+
+These figures come from an otherwise idle 32-core virtual machine: AMD EPYC, 125 GiB, and ext4 on a virtual disk that wrote 380 MB/s
 and took 0.2 ms for a synchronous 4 KiB write. Each table comes from a new instance, whose host had other tenants. Seven replicas,
 seven signers, the gateway and the load generator share the cores. Loads use 2,000 Zipf keys, 300-byte mean messages and fsync.
 
 V is one `ed25519.Verify`. `custody bench` timed it at about 61 µs in most runs, but at up to 99 µs in others, which understates
-the multiple that it prints. This page divides by 61 µs throughout. An infinite p99 means that over 1% of the requests were missed.
+the multiple that it prints. This section divides by 61 µs throughout. An infinite p99 means that over 1% of the requests were missed.
 
-## Result
+### Result
 
 `scripts/benchmark BINARY` ran three times on each build, alternately, with no warm-up: `baseline` (47d7fc5) and 4007791, whose
 product code is that of 9e5838a. Each load lasts 8 s. No answer was wrong. Cells list the runs in order. In the first `baseline` run
@@ -70,7 +180,7 @@ Three misses were not investigated:
 - The SDK refuses a call without sending it, so the refusals' latency is probably the load generator running behind its schedule
   on saturated cores.
 
-## The bottleneck is CPU
+### The bottleneck is CPU
 
 Single runs at 60,000/s for 4 s on 976848b, where `GOMAXPROCS` applies to every process of the cluster:
 
@@ -101,7 +211,7 @@ Single runs for 6 s on 170a745:
 With the default, signers produced 5.4 shares for each receipt, against 4.1 with `GOMAXPROCS=4` and a minimum of 4. The likely cause
 is that 224 signer workers delay the replicas, late sessions are hedged, and the hedges add load. No profile confirms this.
 
-## Limit only the signers
+### Limit only the signers
 
 Since 9e5838a, `custody dev` passes `--cores` to each signer: the cores divided by the number of signers, so 5 here. A flag survives
 a restart from the command in `dev.json`, unlike an environment variable. Replicas keep all cores, because the public log API derives
@@ -125,7 +235,7 @@ The change by itself, alternately at 48,000/s for 30 s:
 It won each pair, but the ranges overlap except for memory. The single runs above suggested a gain of a quarter in rate;
 these runs do not confirm that much. Larger SDK envelopes were not tried.
 
-## After the last fix
+### After the last fix
 
 `baseline` against 47e39cb, alternately, on another such machine, loopback cases only, with loads of 5 s. Each cell lists three runs.
 
