@@ -149,3 +149,5 @@ My first guess was that I had put the signers 30 ms from their replicas. Without
 A replica then used three cores, the tunnels and the host's agent one more, and steal time reached 14 to 23%. Its profile was flat: parsing and checking frames 18%, preparing 11%, sequencing 11%,
 hashing 10%, index merges 5%. Each serial stage used a third of a core. One trace showed the block's fsync blocked for 0.7 s of one second.
 I found no single limit in the code, and could not separate the replica from these hosts' disks and tunnels.
+
+For comparison, [this plot](plots/signers.svg) has the goodput of commit 6d969cb against the number of clients.
