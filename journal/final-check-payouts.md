@@ -118,3 +118,5 @@ A monitor at 80 ms kept up with a key of 2,000 payouts/s. A new one read 50,000 
 
 Lying parties; shares and nonces that reached no receipt; power loss and failed writes; packet loss and bandwidth limits; TLS and HTTP/2 at the
 gateway; replaced parties; and archiving, whose tests in `storage` passed.
+
+The same checker ran once more on commit 80c4fa4, after the last change of the serving path. It recorded 153,103 calls, and no rule was violated.

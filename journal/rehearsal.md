@@ -75,3 +75,49 @@ The last interval began at second 2,457, while two parties were paused. The p99 
 without an injected fault. The gateways count exactly 23,091 refusals for overload, those of the refresh, and no call above 5.12 s. So the long queue
 and the refusals were probably in the load generator or on its connections, of which a gateway logged one reset. The gateways do count 14,004 calls
 above 2.56 s in the whole run. Hosts took 1 to 5% of each machine's CPU time on average; I have no figure for that interval.
+
+[The plot](plots/rehearsal.svg) shows that run's latency and misses.
+
+## Three evenings with the transfer service
+
+Commit 49d82e9 ran on the [reference network](reference-runs.md), with two 4-core gateways with TLS, payouts with spending limits, 500 monitors and an attempt to archive every four minutes. The generator and
+the checker were separate processes on one 8-core machine beside the gateways. A block of faults took 250 s, and ran nine times:
+
+- Parties 1 and 2 were made leaders, and lied for 30 s, with other behaviours each time.
+- The leader and its successor were paused twice for 15 s, and killed for 10 s.
+- A pair was paused for 15 s, and another one from 4 s after its return.
+- One of `random-pairs-fast`, `disjoint-pairs` and `slow-third-party` ran for 30 s.
+
+Between the blocks were a refresh, a wipe, power losses of a pair, and a pause of 120 s that another pair followed after 22 s.
+
+| | Ten payouts a call | One a call, first attempt | One a call, second attempt |
+|---|--:|--:|--:|
+| requests | 40,080,000 | 8,303,183, then stopped | 40,080,000 |
+| misses | 0 | **29,185**, all from the SDK's admission | 0 |
+| violations | 0 | 0 | 0 |
+| p50 and p99, ms | 204 and 974 | 237 and 2,609 | 232 and 1,249 |
+| worst window, ms | 1,897; 1,929 by the checker's windows | infinite | **2,999** |
+| p99 of the generator's lateness, ms | 2.5 | 221 | 109 |
+| power losses | 3 | 0 | 2 |
+| final comparison with the five honest parties' logs | passed | not run | not run |
+
+The first evening's machines had a mean steal time of 1 to 5%, and up to 37% for 10 s. Its wiped party rejoined in 120 s at 15 million entries, a replica took at most 432 MiB, and
+a monitor's pass had a p99 of 486 ms. I lifted the bandwidth limits for the checker's download, after the load had ended.
+
+**The first attempt's misses** all fell into 30 s of `random-pairs-fast`. I guessed that two gateways had throttled each other, but the SDK's model did not show that. Parties 1 and 2 had stayed
+behind their Byzantine proxies while they were honest. These runs replayed that seed through the SDK:
+
+| Submitters | Idle proxies | Monitors | Worst window, ms |
+|--:|---|---|--:|
+| 2 | yes | yes | 76,236 misses |
+| 2, with slow start on a shared cluster | yes | yes | 3,413 |
+| 1 | yes | yes | 3,587 |
+| 1 | yes | no | 2,969 |
+| 1 | no | yes | 1,955 |
+| 2 | no | yes | 1,480 |
+
+So an idle proxy makes a party slow to return, and two clients then do worse than one. Slow start would close that gap, but failed two of the model's tests of overload, and was dropped.
+The second attempt inserted the proxies only for the lies, which added two restarts of that pair to each block. The first evening had passed with them in place.
+
+**The second attempt's slow seconds** fell into the changing pairs, the wiped party's rebuilding (up to 3.6 s) and `slow-third-party` (up to 3.4 s). The same faults stay under 2 s through the SDK and with
+calls of ten. The generator's machine was 71% busy and each gateway about 60%, which leaves little to drain a backlog with. I did not establish how much of the delay is the gateways' and how much the generator's.

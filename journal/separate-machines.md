@@ -151,3 +151,15 @@ hashing 10%, index merges 5%. Each serial stage used a third of a core. One trac
 I found no single limit in the code, and could not separate the replica from these hosts' disks and tunnels.
 
 For comparison, [this plot](plots/signers.svg) has the goodput of commit 6d969cb against the number of clients.
+
+Commit 80c4fa4 repeated the first table on other machines, where V was 75 to 94 µs. I cannot tell whether those or the [sharing among clients](several-clients.md) made it slower.
+
+| System | Offered | p50 / p99, ms |
+|---|--:|---|
+| 80c4fa4 | 130,000/s | 189 / 604 |
+| | 170,000/s | 254 / 918 |
+| | 200,000/s | 367 / 1,509 |
+| | 230,000/s | 490 / 1,131 |
+| 6d969cb | 130,000/s | 11,160 misses |
+| | 150,000/s | 139,700 misses |
+| CometBFT with pebbledb | 40,000/s | 654 / 1,326 |
