@@ -120,4 +120,4 @@ So an idle proxy makes a party slow to return, and two clients then do worse tha
 The second attempt inserted the proxies only for the lies, which added two restarts of that pair to each block. The first evening had passed with them in place.
 
 **The second attempt's slow seconds** fell into the changing pairs, the wiped party's rebuilding (up to 3.6 s) and `slow-third-party` (up to 3.4 s). The same faults stay under 2 s through the SDK and with
-calls of ten. The generator's machine was 71% busy and each gateway about 60%, which leaves little to drain a backlog with. I did not establish how much of the delay is the gateways' and how much the generator's.
+calls of ten. The generator's machine was 75% busy and the gateways 65 and 68%, which leaves little to drain a backlog with. I did not establish how much of the delay is the gateways' and how much the generator's.
