@@ -19,6 +19,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Transport under packet loss](transport.md)
 - [Catching up at the speed of the link](transfer.md)
 - [Returning parties on separate machines](reference-runs.md)
+- [The time that a restart takes](restart-time.md)
 
 ## Keys and signing
 
@@ -44,6 +45,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Hedging, batching and admission in the SDK](client-hedging.md)
 - [The SDK's engine, and admission in a stall](sdk-engine.md)
 - [Several clients on one cluster](several-clients.md)
+- [One base latency, and overload on slow links](admission-window.md)
 - [Speed and overload of the clients](client-speed.md)
 - [The gateway, verification and reconciliation](gateway-speed.md)
 - [Callers that time out and retry](gateway-retries.md)
@@ -105,6 +107,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Model review of the rebuilt catch-up](review-catch-up.md)
 - [Model review of the rejoin rule, and of a submitter's effect on leaders](review-rejoin.md)
 - [Model review of the spool's records, the submitter's penalty and the gateway's refusals](review-last-changes.md)
+- [Model review of the gateway's admission, the faster start and the deleted mechanisms](review-admission-and-restart.md)
 - [Model review of signing](review-signing.md)
 - [Model review of the rebuilt signing path](review-compact-signing.md)
 - [Model review of the vector arithmetic](review-arithmetic.md)

@@ -23,6 +23,26 @@ bound of 2 s does not apply to them.
 V is one `ed25519.Verify` on the idle machine, timed beside each group of 2 to 9 scenarios. The host wait is the total time for which the
 32 virtual CPUs waited for the host during that group. No run had a violation.
 
+## 30 ms round trip, commit 559ec1e beside 97c0637, scalar arithmetic
+
+Three runs of each commit, alternately, with no warm-up, on a machine without AVX-512. Cells list the runs in order. No run had a miss or a violation.
+
+| Scenario | Figure | 97c0637 | 559ec1e |
+|---|---|---|---|
+| both | steal time, % | 9.1; 0.05; 5.0 | 6.3; 0.03; 3.2 |
+| `late-in-every-role` | result | **failed**; passed; passed | passed; passed; passed |
+| | worst-window p99, ms | 286; 200; 230 | 206; 200; 210 |
+| | lasting p99, ms | 303; 200; 240 | 205; 199; 209 |
+| | term changes | 2; 0; 1 | 0; 0; 0 |
+| `pause-follows-leader` | result | passed; passed; passed | passed; passed; passed |
+| | worst-window p99, ms | 349.6; 343; 320 | **531**; 323; 349.6 |
+| | lasting p99, ms | 357; 355; 324 | 546; 327; 347 |
+| | term changes | 24; 24; 24 | 26; 24; 24 |
+
+A scenario's own bound is 2 s. **One run of 559ec1e missed the target of 350 ms.** It had 6.3% steal time, but 97c0637 met the target with 9.1%,
+so these runs do not show that the host caused it. The message of the failed run was not kept. Its two term changes match the earlier failures
+below, in which an honest party led at the end of the fault.
+
 ## The worst scenarios, repeated
 
 Worst-window p99 in ms. Each first scalar run is that of the full tables below, and the others are of fd41816, with a V of 66 and 72 µs and

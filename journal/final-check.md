@@ -115,3 +115,39 @@ Two tests were changed in this check:
   the same. Three runs then reported 10, 17 and 13 `false-refusal` violations.
 
 Both changes were read by a model that had not written them: each keeps every earlier assertion.
+
+## With the admission stage and the saved checkpoint
+
+Another model that wrote none of the service made this check. It used eight cores that other work shared, at load averages of 42 to 58.
+It found no wrong answer and no lost data. **A gateway that lacks CPU time misses its limit of 10 s.**
+
+The [recording checker](final-check-payouts.md) has a rule for each of the four promises. Unchanged, it recorded 223,344 calls on 559ec1e, with no
+violation and a worst window of 1,755 ms. Lying parties, power loss and unused shares remain with the fault tests. Both upgrade tests passed on 559ec1e and 495899d.
+
+A second scenario keeps that checker's rules for calls and the log, and sends the gateway's calls over TLS and HTTP/2.
+
+- **Overload.** The gateway shares one core with four busy processes, and gets about 6,000 attempts a second for 22 s, with a stall of 3 s. Until the last 6 s, a third of the
+  attempts have a timeout below 2 s. Half of the failed single calls are repeated. Two of the four clients have a connection window of 64 KiB.
+- **`store/checkpoint`.** Pairs restart with a file from before a key generation, of another cluster, with a flipped bit, truncated, empty, zeroed, of the
+  previous epoch, or newer than a rolled-back store. Two other parties then stop, so every receipt needs the pair. Finally all seven restart with such files.
+
+| Run | Commit | Calls | IDs that only got 429 | Of those, logged | Calls of 10 s or more | Longest, s |
+|---|---|--:|--:|--:|--:|--:|
+| 1, with a wrong script | 559ec1e | 613,207 | 45,008 | 0 | **377** | 14.1 |
+| 2 | 559ec1e | 306,584 | 42,546 | 0 | **410** | 13.0 |
+| 3 | 559ec1e | 274,907 | 41,342 | 0 | **1,487** | 15.2 |
+| 4, at over twice the load, without the busy processes | 559ec1e | 487,372 | 33,760 | 0 | **214,830** | 22.7 |
+| 5 | 495899d | 238,088 | 45,816 | 0 | **310** | 12.5 |
+
+In every run each receipt was that of its own request. Runs 2, 3 and 5 violated no other rule, and each restarted signer held all 101 keys. The clients with small windows
+had 85% of the slow HTTP calls in run 3, and all but one in run 5. The manual now states this exception.
+
+Run 1 also stopped a third signer, although the log key needs five, so it signed nothing in those phases. There, 324 cancellations ended with a true conflict
+but without the payout of the other key. The manual allows that when a call ends early, and the checker only from 9 s on; nearly all took 7 to 9 s. The phase after the overload had 8 misses and a p99 of 3.3 s.
+In run 4, calls ended up to 7 s after the recorder's own timeout, so the recorder was saturated. Misses continued for over 30 s after the overload, and the record cannot tell
+which side caused them.
+
+By reading: a saturated gateway can also shed `GET /v1/policy`, for which `openapi.yaml` lists no 429. `custody sign` does not repeat that call, and exits with 1 after saving its receipts.
+The README and the security model have no new caveat that describes a wrong result, a loss or a leak.
+
+After the two fixes of a stopping replica, the unchanged checker ran once more, on commit 3ac3e75. It recorded 139,988 calls and found no violation.

@@ -3,7 +3,7 @@
 After an outage of 10 s, callers with a 2 s timeout that retry after 1 s never recovered, although they offered half of the gateway's
 capacity. The goal is that they are back to normal within 15 s. A perfect gateway needs 10 s, so all retries together may waste a sixth of its time.
 
-`scripts/benchmark ./custody retries` uses a gateway with TLS on two cores. Its **capacity** is the highest multiple of 1,000/s with no miss and
+`scripts/benchmark ./custody retries` uses a gateway with TLS on two cores, or on one if there are fewer than 20. Its **capacity** is the highest multiple of 1,000/s with no miss and
 a p99 under 1 s. At half of that, three parties are paused for 10 s. Callers are **back to normal** when the last delayed call has its receipt.
 The script also prints the earlier time from which the new calls of every second have a p99 under 2 s.
 
@@ -119,6 +119,110 @@ entry to a payment service should be a maintained HTTP/2 implementation. Batches
 Each timeout costs a handshake, and nothing was changed for it. With `GODEBUG=http2client=0 custody bench`, two cores held 4,000/s and not 8,000/s.
 With the backoff, callers at 2,000/s recovered in 12.8, 12.6 and 12.9 s. They did not recover at 4,000/s, or at 2,000/s with immediate retries
 (one run each, in which the generator was itself 6 and 16 s late).
+
+## Third design: a stage in front of the server
+
+The maintained server stays, but reads only the streams that will run ([design](../docs/design/gateway-admission.md)). This replaced the read-ahead backlog, the yielding,
+the refusal for each abandoned call, and the `Retry-After` and backoff of 8 to 12 s, which had been tuned to this one outage. By the profiles, a shed call costs 3 to 5 µs, TLS included.
+
+All figures are from 11 cores of a shared machine with a load average of 35 to 100. **The gateway's one core signed between 5,000 and 13,000/s from minute to
+minute**, so a recovery rarely ran at the speed of the probes before it.
+
+`custody bench` was itself the limit: it needed 450 µs for each receipt, and was 0.85 s late. Its limit of 24,000 calls also turned immediate retries into a busy loop,
+which may explain the run without recovery above. That limit no longer applies to HTTP/2, and `--frames` sends calls without `net/http`. It is then at most 20 ms late at 60,000/s.
+
+### Which streams to start
+
+| Option | Result |
+|---|---|
+| a fixed limit on running calls | not built: an RTT of 400 ms needs 10,000 and a stall 36,000, whereas a p99 of 1 s needs about 3,000 |
+| newest first | not built: it needs new stream IDs, and must still tell a stall from an overload to refuse the oldest |
+| permits while no goroutine is runnable | 5,500/s with the core partly idle: the sampler wakes together with other goroutines |
+| while fewer than 4 a core are runnable (kept) | 10,100/s, p99 0.88 s |
+| fewer than 16 or 64 | no more goodput beyond the noise; p99 0.94 to 1.26 s |
+| 32, 128 or 512 permits for each sample; 32 with 10 ms between reads and between writes | 5,930, 6,040, 6,070 and 5,440/s, in 25 interleaved samples each. The guess that larger batches would help was wrong. |
+| 7 permits for 8 successes | after an outage, 10,000 running calls took 10 s to fall below 4,000; with 3 for 4 (kept), 3 s |
+
+Refusals were first sent at once, after 0.5 s. By calculation, callers that ignore `Retry-After` then need 19 s to recover, and 13 s if the refusal waits until 1 s.
+
+### Stalls
+
+Refusals at 12,000/s on two cores, about two thirds of their capacity, after a stall of 2 or 3 s:
+
+| Variant | Refusals |
+|---|---|
+| second design | 31,359 and 28,948 |
+| a wait limit of 0.5 s | 3,310 to 12,162 in seven runs |
+| the same with unlimited permits | 9,732: behind a long run queue, the server itself reads too slowly |
+| a limit of the latest successes' duration less 1 s | 0 to 9,571 in twelve runs: the backlog moves into the stage, and the limit falls too early |
+| 4 s, for 10 s after a slow answer (kept) | none in nine runs, and 202 in one |
+
+At an RTT of 400 ms, two cores held 8,000/s with a p99 of 1.48 s.
+
+### Results
+
+| `scripts/benchmark BINARY retries`, one core | Run 1 | Run 2 | Run 3 | Run 4 | Run 5 |
+|---|--:|--:|--:|--:|--:|
+| capacity, /s | 9,000 | 5,000 | 8,000 | 6,000 | 7,000 |
+| twice that: accepted p99 in ms; goodput | 745; 8,868 | 752; 6,844 | 1,076; 7,674 | 856; 6,149 | 823; 6,786 |
+| five times: accepted p99 in ms; goodput | 806; 11,572 | 767; 5,926 | 865; 7,641 | 1,004; 5,494 | 798; 7,494 |
+| last delayed call with no retry delay, s | 12.7 | 10.7 | **18.9** | 10.1 | 11.3 |
+| with a retry delay of 1 s | **16.3** | 10.5 | 14.8 | 10.4 | **15.4** |
+| with the backoff, up to 8 s in run 1 and to 4 s since | **16.0** | 12.9 | 13.5 | 13.6 | **17.4** |
+
+Before run 4, a reset that was read late could make an abandoned call count as a stall, and so raise the wait limit beyond the timeout.
+
+The second design signed 2,100/s at 18,000/s and 460/s at 45,000/s. Further recoveries ran at half of the saturated goodput, which is more than the script's capacity.
+With a delay of 1 s they took 12.9 s, 16.7 s and over 17 s (while the core signed 5,500/s instead of 9,700/s), and 15.0 s with Go's HTTP client. Callers that retry at once and
+ignore `Retry-After` took 16.9 s, where the second design did not recover. Five earlier runs of unfinished variants, at a fixed 5,000 to 6,000/s, did not recover within 16 s.
+
+**The margin is thin.** An ideal gateway needs 10 s. The first second after the outage is half lost, shedding takes about a tenth of the CPU, and the last refused call returns
+after 2 s. A probe of 8 s can also pass a few percent above the sustained rate, and each 4% adds a second.
+
+The CPU time of a served call did not change: 275 to 295 µs against 265 to 310, at 6,000/s on four cores. A saturated core needs 80 to 170 µs.
+
+### Results on two cores
+
+`scripts/benchmark ./custody retries` ran three times on 559ec1e, on an otherwise idle machine with 32 AMD EPYC cores and scalar arithmetic.
+The last column is one run of 6b1d4b4 on the development machine, with vector arithmetic, while builds and a second cluster ran beside it.
+Both commits precede 495899d, since which a stream waits 1 s instead of 0.5 s unless there was a recent overload.
+
+| Figure | Run 1 | Run 2 | Run 3 | 6b1d4b4 |
+|---|--:|--:|--:|--:|
+| steal time, % | 0.06 | 1.04 | 0.71 | |
+| capacity, /s | 12,000 | 13,000 | 12,000 | 14,000 |
+| twice that: accepted p99 in ms; goodput | 730; 11,718 | 745; 13,390 | 737; 12,670 | 737; 13,219 |
+| five times: accepted p99 in ms; goodput | 767; 10,750 | 760; 11,686 | 760; 10,733 | 783; 14,245 |
+| last delayed call with the backoff, s | **16.1** | **17.2** | **18.9** | **16.4** |
+| with a retry delay of 1 s | 13.1 | **19.2** | **16.8** | 14.2 |
+| with no retry delay | 11.6 | **21.7** | **17.6** | 13.5 |
+| new calls in the same three cases, s | 11.2; 11.2; 10.2 | 12.2; 15.2; over 19.2 | 14.2; 13.2; 16.2 | |
+
+**559ec1e missed the goal of 15 s in seven of nine cases, and the backoff missed it in all four runs.** Every delayed call got its receipt.
+A further recovery of 6b1d4b4 at 8,000/s, which was 61% of the goodput measured just afterwards, took **23.1 s**.
+
+### Checks
+
+h2spec 2.2.1 passes 140 of 145 cases, and 142 without the stage. In the other two, DATA or HEADERS follow the caller's own reset of a waiting stream, and the stage discards them.
+Node 20 gets refusals without a body unless it calls `setLocalWindowSize`. A review found three defects, which are fixed: curl lost a refusal that interrupted a large upload,
+one slow upload counted as a stall, and the server's reset of a refused stream could overtake the refusal.
+
+### A burst waits for 1 s
+
+[An evening](rehearsal.md#two-evenings-with-the-admission-stage) shed 126 calls below the capacity. Since commit 495899d, the wait limit is 0.5 s only after a stream has expired or a caller has timed out.
+That raised the accepted p99 under overload from about 0.75 to 1.05 s, because of the onset.
+
+One run of the script on that commit, beside other work and with no record of the steal time, found a capacity of 16,000/s, although its saturated probes answered only 13,300 to 14,900/s. The goodput was then 12,376 and 10,181/s at twice and five times
+that. **None of its three recoveries ended before the load did**, and 34,000 to 43,000 calls were missed. To rule out the change, I alternated both builds, with retries after 1 s, at half of the goodput
+that each had just reached at 24,000/s. That is a lower load than the script's.
+
+| Build | Load, /s | Last delayed call, s |
+|---|---|---|
+| 495899d | 6,112; 5,580 | 10.5; 14.5 |
+| 559ec1e | 6,858; 5,568 | 16.7; 15.2 |
+
+**The goal of 15 s is missed.** The backlog is five seconds of the capacity C, so a goodput G needs 5C / (G − C/2) seconds, and about 2.5 s more at the two ends. That asks for 90% of C while the gateway sheds
+two or three times C, and it reaches 64 to 102% at five times. A cheaper served call would not help, since C rises with it. Holding a stream for 1.3 s would cut the attempts and the last wait, but suits only this timeout, and was not tried.
 
 ## HTTP/2 over a lossy path
 

@@ -1,5 +1,60 @@
 # The whole cluster on one machine
 
+## Commit 3ac3e75 beside 0bf4ecd, vector arithmetic
+
+`DURATION=5s scripts/benchmark BINARY capacity` ran alternately on 32 idle cores of a busier host than those below, with 101 to 160 s of steal time in each run of about a minute.
+
+| Figure | 0bf4ecd | 3ac3e75 |
+|---|---|---|
+| highest rate, 1,000/s | 40; 40; 44 | 64; 60; 64 |
+| CPU a signature there, µs | 597; 609; 600 | 335; 352; 335, or 3.9 to 4.3 V |
+| twice that rate in single calls: accepted p99, ms | 3,247; 3,551; 3,808 | **3,280**; 1,540; **2,688** |
+| p99 of the refusals, ms | 1,936; 1,602; 2,181 | 2,911; 1,076; 1,974 |
+
+On that machine, three alternating runs at 12,000/s on loopback gave 97c0637 and 3ac3e75 the same p50 of 26 to 27 ms. The p99 rose from 39, 38 and 37 ms to 46, 41 and 45 ms, perhaps through the more frequent snapshots.
+
+## Commit 495899d beside 6d969cb, scalar arithmetic
+
+`DURATION=5s scripts/benchmark BINARY` of 495899d ran three times on each build, alternately, with no warm-up, on an otherwise idle virtual machine
+with 32 AMD EPYC cores. Both were built with `GOEXPERIMENT=simd`, but the machine lacked AVX-512, so rates and CPU times are not comparable with the
+vector runs below. No answer was wrong. Cells list the runs in order. The host was contended during the first pair.
+
+| Case | Figure | 6d969cb | 495899d |
+|---|---|---|---|
+| whole run | steal time, % | 24.7; 0.03; 0.06 | 11.9; 0.04; 0.17 |
+| highest rate with p99 under 1 s and no miss | 1,000/s | 12; 56; 56 | 28; 60; 60 |
+| | CPU a signature, µs | 1,007; 519; 531 | 455; 497; 455 |
+| | the same in `ed25519.Verify` times | | 5.9; 5.3; 4.8 |
+| twice that rate | accepted p99, ms | 1,701; 1,353; 1,313 | 974; 1,408; 1,339 |
+| | goodput, 1,000/s | 20; 46; 45 | 50; 50; 54 |
+| 12,000/s, 30 ms RTT | p50, ms | 191; 116; 116 | 158; 123; 125 |
+| | p99, ms | 536; 144; 155 | 226; 140; 143 |
+| 12,000/s, 80 ms RTT | p50, ms | 292; 270; 270 | 295; 273; 275 |
+| | p99, ms | 775; 301; 295 | 431; 292; 301 |
+| 12,000/s, loopback | p50, ms | 873; 22; 21 | 47; 38; 40 |
+| | p99, ms | 2,507 (455 misses); 43; 61 | 98; 55; 58 |
+| | CPU a signature, µs | 1,334; 743; 791 | 673; 542; 588 |
+| the same through the gateway | p99, ms | 3,447; 45; 39 | 3,623; 59; 64 |
+| the same with one hot key | p99, ms | 629; 37; 43 | 127; 52; 54 |
+| 24,000/s, two parties killed | p99, ms | ∞; 52; 53 | 275; 68; 68 |
+| 15,000-payout file | s | 2.92; 0.65; 0.56 | 1.24; 0.50; 0.56 |
+| the same at 30 ms RTT | s | 1.40; 0.62; 0.60 | 0.92; 0.52; 0.54 |
+| new cluster with 2,000 keys | s | 2.87; 1.82; 1.89 | 2.52; 2.70; 2.70 |
+| highest RSS in any case | replica, MiB | 226; 244; 242 | 285; 270; 283 |
+| | signer, MiB | 119; 119; 122 | 128; 129; 123 |
+
+In the two uncontended pairs, 495899d needs 26 to 27% less CPU time at 12,000/s, but **its loopback p50 is 16 to 19 ms higher**.
+The cause was not investigated. Every run misses the targets of 110,000/s, 2.3 verification times, 480 µs at 12,000/s and 0.4 s for the file.
+
+| Run | Probes, as offered rate in 1,000/s: p99 in ms |
+|---|---|
+| 6d969cb, run 1 | 64: ∞; 32: ∞; 16: 1,055; 8: 69; 12: 289 |
+| 495899d, run 1 | 64: ∞; 32: 1,974; 16: 547; 24: 83; 28: 77 |
+| 6d969cb, run 2 | 64: ∞; 32: 70; 48: 237; 56: 610; 60: 1,450 |
+| 495899d, run 2 | 64: 1,201; 32: 83; 48: 536; 56: 767; 60: 994 |
+| 6d969cb, run 3 | 64: ∞; 32: 79; 48: 490; 56: 471; 60: ∞ |
+| 495899d, run 3 | 64: ∞; 32: 97; 48: 414; 56: 909; 60: 965 |
+
 ## Commit fd41816 beside both releases
 
 Seven replicas, seven signers, the gateway and the load generator shared an otherwise idle virtual machine with 32 AMD EPYC cores and AVX-512.

@@ -138,3 +138,52 @@ Not decoding the spool's applied envelopes had already halved the CPU time of a 
 the connections could be opened while the store is read. Neither was built, and both together would not bring the slowest return under 1,167 ms.
 
 Thirty submitters exceed the bound too, by up to 1.4 s. Each SDK reconnects, resends and refills nonce pools for the returning pair, but I did not trace which of these matters.
+
+## After the faster start and the new window
+
+Three groups of machines repeated the schedules side by side, with the seeds 1, 2 and 3 and a 6-core generator each. The builds were 1b8f6e9 (A), 6b1d4b4 (B), which changes the window of
+several clients, and 559ec1e (C), which starts a little sooner. No run had a wrong answer. The only misses were 86,767, 86,471 and 87,844 refusals during the stalls after 120 s.
+
+| A pair returns while another fails | Build | Length, s | Longest stall, ms | Bound, ms | Steal, % |
+|---|---|--:|---|---|---|
+| paused for 1 s | C | 90 | 364; 432; 538 | 1,167 | 5; 15; 11 |
+| paused for 4 s | C | 90 | 760; 880; 1,116 | 1,667 | 6; 16; 8 |
+| paused for 15 s | B | 180 | 2,095; 2,197; 2,680 | 3,500 | 8; 12; 23 |
+| paused for 60 s | C | 175 | 5,443; 5,769; 6,298 | 11,000 | 13; 8; 11 |
+| paused for 120 s | C | 175 | 11,580; 11,128; 11,551 | 21,000 | 21; 10; 15 |
+| paused for 15 s, 30 submitters, one return | 60808f4 | 25 | 2,884 | 3,500 | 11 |
+| killed for 1 s | A | 180 | **1,247; 2,086; 1,317** | 1,167 | 12; 7; 6 |
+| killed for 1 s | C | 180 | 1,141; 1,142; **1,358** | 1,167 | 10; 15; 7 |
+| killed for 4 s, three returns | 892a0e0 | 30 | 1,509 | 1,667 | 9 |
+
+The stall after 120 s is 2 s longer than before. The window of ranges is now 8 instead of up to 12, which is the likely cause; I did not measure it by itself.
+
+| Fault | Build | Length, s | Worst-window p99, ms | Steal, % |
+|---|---|--:|---|---|
+| a random pair every 0.3 to 1 s, with 500 monitors | A | 180 | 1,602; 955; 1,494 | 14; 8; 11 |
+| the same with the seed that gave 1,955 ms, without monitors | 892a0e0 | 30 | 783 | 13 |
+| disjoint pairs every 2 to 4 s | C | 180 | 1,213; 965; 1,055 | 19; 8; 19 |
+| random pairs every 2 to 4 s | B | 180 | 1,955; 3,059; 3,029 | 7; 8; 42 |
+| a pair, and a third party for 40 ms of every 100 ms, with 500 monitors | C | 180 | 402; 357; 760 | 11; 12; 16 |
+| 1% loss, from the tenth of 48 seconds | C | 40 | 265; 275; 289 | 10; 25; 13 |
+
+**The third run with random pairs had a stall of 2,600 ms, beyond its bound of 2,140 ms.** One of its parties lost 42% of its CPU time to the host. The other two runs kept the bound.
+
+| Overload for 12 s | Build | Accepted p99, ms | Goodput, 1,000/s | Generators' lateness p99, ms |
+|---|---|---|---|---|
+| one submitter, 90,000/s in calls of 20 | A | 1,326; 1,213; 1,034 | 55; 43; 47 | 53; 60; 37 |
+| one submitter, 225,000/s | A | 1,897; 1,014; 1,408 | 50; 45; 46 | 83; 124; 104 |
+| four submitters on one machine, 90,000/s | A | 1,718; **2,797**; 1,994 | 44; 40; 43 | 457; 1,034; 427 |
+| four submitters on one machine, 225,000/s | A | 1,842; **2,181**; 1,787 | 44; 41; 45 | 927; 1,339; 760 |
+| four on one 8-core machine, 80,000/s in single calls, 16 s | 60808f4 | **3,152** | 45 | 681 |
+| four submitters on four machines, 90,000/s | C | 1,313; 1,237; 1,618 | 60; 56; 56 | 11; 10; 10 |
+| four submitters on four machines, 225,000/s | C | 1,109; 1,524; 1,494 | 57 | 16; 16; 14 |
+| 25 Mbit/s, one submitter, 24,000/s in single calls | A | 1,237; 1,287; 1,339 | 13; 12; 11 | 4; 19; 4 |
+| 25 Mbit/s, one submitter, 60,000/s in calls of 20 | A | 1,394; 1,422; 1,735 | 11; 11; 11 | 2; 3; 2 |
+| 25 Mbit/s, four submitters, 24,000/s in single calls | A | 1,805; 1,555; **2,181** | 7.5; 7.9; 8.3 | 11; 13; 5 |
+
+The third runs at 25 Mbit/s had a steal time of 53 to 59%. In the last two runs on four machines at 225,000/s, one generator wrote no result, probably because my script ended it too early.
+Those two figures cover the other three. All six runs on four machines had 1% loss, which I had failed to remove.
+
+Several runs gave no figure through my own mistakes. In one, a killed replica was never started again, because its command line was read during its `exec`; the stalls were then 2.6 to 3.9 s, with
+three parties down. Seven others began before their servers had. Pairs for 15 s of 19 s, lying leaders by themselves, 500 IOPS, unequal distances, UUIDs, random messages and the capacity were not repeated.

@@ -121,3 +121,26 @@ The second attempt inserted the proxies only for the lies, which added two resta
 
 **The second attempt's slow seconds** fell into the changing pairs, the wiped party's rebuilding (up to 3.6 s) and `slow-third-party` (up to 3.4 s). The same faults stay under 2 s through the SDK and with
 calls of ten. The generator's machine was 75% busy and the gateways 65 and 68%, which leaves little to drain a backlog with. I did not establish how much of the delay is the gateways' and how much the generator's.
+
+## Two evenings with the admission stage
+
+Both sent one payout a call, with the faults above and the proxies only during the lies. The machines differed from those above. Each gateway shared eight cores with a generator of its own, and the checker
+and the monitors had another machine. So these runs do not show what the new code gains by itself.
+
+The first, of commit 559ec1e, was stopped after 800 s and 9,615,494 requests. **One gateway had shed 126 calls**, in seconds 205 and 206, and its worst window was 1,540 ms. The other had 1,213 ms and no miss. The first one's host
+withheld 27% of its CPU time in those ten seconds. A stream that had waited for 0.5 s was dropped, although its refusal was sent only at 1 s. It now [waits that long](gateway-retries.md#a-burst-waits-for-1-s).
+
+The second had that change in its gateways, and ran to its end, with three power losses. **It failed too: 789 of 40,080,000 calls were shed, and the worst window was 3,425 ms.**
+
+| | Gateway 1 | Gateway 2 |
+|---|--:|--:|
+| misses | 0 | 789, in seconds 1,143 and 1,144 |
+| p50 and p99, ms | 185 and 688 | 181 and 701 |
+| seconds with a p99 above 2 s | none | 1,139 to 1,145 |
+| p99 of the worst other second, ms | 1,879 | 1,602 |
+| steal time: mean, and the highest of any 10 s | 6% and 30% | 3% and 47%, in seconds 1,137 to 1,147 |
+
+No fault was injected in those seven seconds, and the other gateway was normal. So the likely cause is the host of gateway 2. Each generator used only its own gateway and never retried, so nothing moved its calls to the other.
+
+The history checker found no violation in 40,039,109 receipts and the five honest parties' whole logs. I lifted the network limits for its download, after the load. The wiped party rejoined in 94 s, and a replica took at most 398 MiB.
+The monitors' passes had a p99 of 465 ms. They reported the two liars' forked checkpoints, and named no other party as forked. Two fixes of a stopping replica, 06a41fa and 3ac3e75, came after this evening began.

@@ -49,3 +49,27 @@ the default 100 schedules would miss it; a directed test covers it). It did not 
 Commit c84a951, the last change of consensus and the mempool, passed the liveness mode with the seeds 1 to 1,000,000, in about 24 core-hours. They finalized 124 million blocks in 5.7 million terms,
 with 767,000 rollbacks. The longest wait was 9.1 s for an envelope that the faults had delayed, and 1.95 s for a later one. The 9.1 s is an outlier that I did not trace:
 the other 19 groups of 50,000 seeds stayed near 3 s. The same commit passed 800,000 schedules of the safety simulation; I stopped the other 200,000 before they had ended.
+
+## A reported fork at seed 297940
+
+At 495899d the liveness mode reported "party-4 forks at height 99". Party 7 completed the finalization of view 7.39 with its own vote, and crashed before that vote was written.
+It stored and sent nothing of it, and the view was nullified. The checker had counted the block when the core output it, which was wrong. A second model, which wrote none of that code, made these checks.
+
+| Check | Result |
+|---|---|
+| Effects of such a block in the real host before the fsync, by reading | Only the mempool's memory, fetches of its envelopes, and the status. Storing, cosigning, outcomes, rejoining and the epoch switch all follow `Chain.Append`, which waits for the fsync. |
+| The same during a stop | **A real defect**; the release has the same code. After cancellation the loop could discard one output and queue the next, which the writer could release. A directed test appended a block with an own vote that was never written in 5 of 80 runs, and in 0 of 80 with the fix (06a41fa). 275 stops under load did not show it. |
+| Three hosts planted to append before the fsync, or after a failed one | No test of the package failed. `TestBlockIsAppendedOnlyAfterVoteLogSync` now finds these and a fourth. |
+| The 57 planted bugs, with the new checker | All found. |
+| Five new delivery bugs, 300 schedules with each checker | The same seeds fail with the same messages: delivery on a notarization (169), a skipped block (103), a repeated block (104), an altered block (4), a repeated envelope (3). |
+| Delivery on four `finalize` votes | Each checker misses it in 300 schedules. With either, only seed 574 of 3,000 fails, by a panic of the core. Neither requires that a block without a certificate has a finalized descendant. |
+
+The new checker exempts every uncertifiable block that a crash discards before the fsync, not only one that lacks the host's own vote. No planted bug escaped through that.
+
+## An open failure: three term changes at the highest margin
+
+The cores of commit 559ec1e ran 671,000 liveness schedules, which is what the time allowed. Besides the checker's error with seed 297,940, **seed 430,177 fails, and is not fixed**. An envelope is not signed within 2 s.
+
+Its round trip is 90 ms, and the earlier faults have left the margin at its maximum, so the leader timeout is 535 ms. The honest leader of term 7 is replaced, the two faulty parties lead terms 8 and 9, and nothing is
+finalized for 1.56 s. `maxMarginBackoff` allows for two such leaders at 80 ms, and not for a third change. Term 10 then finalizes normally. I did not trace why term 7 ended, or whether a recent change made this more likely.
+A lower maximum would shorten it, but needs the schedules on separate machines again.

@@ -14,6 +14,8 @@ has no deadline that a caller sees.
 
 ## Three defects of admission
 
+The probe of this section was [later replaced](admission-window.md).
+
 1. The window was capacity × 0.6 s, and the capacity followed the throughput, which is window / latency. Above 0.6 s of latency that is a
    geometric decay: `custody dev --rtt 400ms` signed 245 to 345 requests a second.
 2. Calls were refused after waiting 1.2 s, or 2 s without a quorum, so the return of a party cost tens of thousands of misses.

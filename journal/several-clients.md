@@ -1,7 +1,7 @@
 # Several clients on one cluster
 
 Each SDK behaved as though it were alone. The parties now report the other connections' open load in each pong, and the SDK
-scales its window, its frame rate and its hedges by it.
+scales its window, its frame rate and its hedges by it. The rules of the window below were [later replaced](admission-window.md).
 
 ## Results on separate machines
 

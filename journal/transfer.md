@@ -77,6 +77,7 @@ In the run of 2.8 s, signing resumed after 1.6 s and the backlog took the rest, 
 
 A fetch used to wait while late direct copies arrived, by 335 ms more for each 2 MiB, so one slow submitter delayed the finalized envelopes of all others. The wait is now at most one grace period for a
 proposed or finalized envelope. The price is a second copy for a party whose direct stream is more than 50 ms late. Keeping the state by submitter does not work, since a missing envelope has no known submitter.
+[Later](mechanisms.md#two-tests-that-had-been-loosened) the longer wait came back for a party that no checkpoint needs, and the window of ranges became a constant.
 
 ## The cost of a block in the transport
 

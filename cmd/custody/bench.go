@@ -15,6 +15,7 @@ import (
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/dev/devnet"
+	"github.com/purlane/custody/internal/dev/frameclient"
 	"github.com/purlane/custody/internal/dev/loadgen"
 	"github.com/purlane/custody/internal/gateway"
 	"github.com/purlane/custody/internal/gateway/gatewayclient"
@@ -30,6 +31,7 @@ type benchCommand struct {
 	Config     string `help:"Gateway configuration file of a test cluster." xor:"target" required:"" placeholder:"FILE"`
 	Via        string `help:"Send through the SDK in this process or through the gateway: sdk or gateway." enum:"sdk,gateway" default:"sdk"`
 	GatewayURL string `name:"gateway" help:"Gateway URL; implies --via gateway. Default: the configured listen address." placeholder:"URL"`
+	Frames     bool   `help:"Send single calls to an https gateway as HTTP/2 frames, without net/http, to overload it with less CPU; implies --via gateway."`
 
 	Rate        float64       `help:"Requests per second." default:"12000"`
 	Duration    time.Duration `help:"Length of the schedule." default:"10s"`
@@ -40,7 +42,7 @@ type benchCommand struct {
 	UUIDs       bool          `name:"uuids" help:"Use random UUIDs as request IDs and, with --payouts, varied names, IBANs and references."`
 	Timeout     time.Duration `help:"End an attempt after this time, and repeat each call that has no definitive answer." placeholder:"DURATION"`
 	RetryDelay  time.Duration `help:"With --timeout, the time between two attempts, unless Retry-After is longer." default:"1s"`
-	Backoff     bool          `help:"Instead of --retry-delay, wait a random time from 8s to 12s, or to the age of the call if that is longer."`
+	Backoff     bool          `help:"Instead of --retry-delay, wait a random time up to a limit that doubles from 1s to 4s."`
 	Retries     float64       `help:"Fraction of requests that repeat an acknowledged request." placeholder:"FRACTION"`
 	Lookups     bool          `help:"Fetch the receipts of the retries by ID instead of sending them again. Needs --batch 1."`
 	Conflicts   float64       `help:"Fraction of requests that reuse an acknowledged ID for another message." placeholder:"FRACTION"`
@@ -56,7 +58,7 @@ func (c *benchCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(benchGCPercent)
 	}
-	if c.GatewayURL != "" {
+	if c.GatewayURL != "" || c.Frames {
 		c.Via = "gateway"
 	}
 	options := loadgen.Options{
@@ -104,6 +106,14 @@ func (c *benchCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		if !c.VerifyAll {
 			options.VerifyFraction = sdkVerifyFraction
 		}
+	}
+	if c.Frames {
+		target, err := frameclient.Dial(ctx, c.getGatewayURL(configuration), configuration.Token, nil)
+		if err != nil {
+			return err
+		}
+		defer target.Close()
+		options.AsyncTarget = target
 	}
 	if err := loadgen.CheckTarget(ctx, options.Target); err != nil {
 		return err

@@ -156,6 +156,7 @@ groups:
         expr: >-
           increase(custody_client_errors_total{code=~"unavailable|overloaded"}[4m]) > 0
           or (custody_client_errors_total{code=~"unavailable|overloaded"} > 0 unless custody_client_errors_total offset 4m)
+          or increase(custody_gateway_shed_calls_total{code="overloaded"}[4m]) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} answers {{ $labels.code }}."

@@ -182,6 +182,7 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'custody_client_errors_total{instance="a", code="overloaded"}', values: 7x20 8x30}
+      - {series: 'custody_gateway_shed_calls_total{instance="b", code="overloaded"}', values: 0x20 1x30}
     alert_rule_test:
       - {alertname: CustodyRequestsUnanswered, eval_time: 20m}
       - alertname: CustodyRequestsUnanswered
@@ -189,6 +190,8 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, code: overloaded, severity: critical}
             exp_annotations: {summary: "a answers overloaded.", runbook: no-quorum}
+          - exp_labels: {instance: b, code: overloaded, severity: critical}
+            exp_annotations: {summary: "b answers overloaded.", runbook: no-quorum}
   - interval: 1m
     input_series:
       - {series: 'custody_monitor_alert{instance="a", kind="fork"}', values: 0x20 1x30}

@@ -11,8 +11,8 @@ gateway_url=${gateway_url%/}
 token=$(cat "${2:?usage: sign.sh GATEWAY_URL TOKEN_FILE}")
 
 # The token goes through standard input, where other users cannot list it.
-# --retry repeats a timeout, a 408, a 429 or a 503 with the same request ID, which is safe,
-# and obeys Retry-After. A busy backend needs the backoff in docs/reference/gateway.md.
+# --retry repeats a timeout, a 408, a 429 or a 503 with the same request ID, which is safe. It
+# doubles its delay from 1 s and obeys Retry-After. A busy backend also needs jitter.
 call_gateway() {
 	path=$1
 	shift

@@ -74,21 +74,19 @@ func openClient(directory string) (*client.Client, error) {
 }
 
 // signWithRetries repeats the same request, never a new ID: after an error with
-// CodeUnavailable the first one may already be logged. The delay is random and grows with
-// the age of the call, so that the retries of many callers do not overload the cluster.
+// CodeUnavailable the first one may already be logged. The delay is random and its limit
+// doubles, so that the retries of many callers do not overload the cluster.
 func signWithRetries(ctx context.Context, signer *client.Client, request client.Request) (*receipt.Receipt, error) {
-	const minDelay, maxFirstDelay = 8 * time.Second, 12 * time.Second
-	startedAt := time.Now()
-	for {
+	const minBackoff, maxBackoff = time.Second, 4 * time.Second
+	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		signed, err := signer.Sign(ctx, request)
 		if err == nil || !client.AsError(err).IsRetryable() {
 			return signed, err
 		}
-		maxDelay := max(maxFirstDelay, time.Since(startedAt))
 		select {
 		case <-ctx.Done():
 			return nil, err
-		case <-time.After(minDelay + rand.N(maxDelay-minDelay)):
+		case <-time.After(rand.N(backoff)):
 		}
 	}
 }

@@ -109,13 +109,11 @@ func (c *Coordinator) stepScheduler(step func(now time.Time)) {
 	wait.SendSignal(c.wake)
 }
 
-// SetPartyHealth names the parties that must get no session although they may be
-// connected, and those that get one only if the others do not suffice.
-func (c *Coordinator) SetPartyHealth(unresponsive, slow protocol.PartySet) {
+// SetUnresponsive names the parties that must get no session although they may be connected.
+func (c *Coordinator) SetUnresponsive(unresponsive protocol.PartySet) {
 	c.stepScheduler(func(time.Time) {
 		c.unresponsive = unresponsive
 		c.scheduler.SetAvailable(c.connected &^ c.unresponsive)
-		c.scheduler.SetSlow(slow)
 		for _, id := range c.connected.ListMembers() {
 			c.updatePoolDepth(id)
 		}

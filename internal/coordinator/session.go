@@ -55,7 +55,7 @@ func (s *Session) SendJobs(job *wire.Job) (byteCount int) {
 	for _, member := range s.scheduled.Jobs {
 		conn := s.Conns[member.Party-1]
 		job.SigningPackage = signingPackage
-		if job.Kind == wire.Job_KIND_PAYOUTS && conn.GetQueuedBytes() > compressionQueueSize {
+		if job.Kind == wire.Job_KIND_PAYOUTS && (conn.IsCongested() || conn.GetQueuedBytes() > compressionQueueSize) {
 			job.SigningPackage = curve.CompressEncodings(signingPackage)
 		}
 		job.PoolId, job.FirstSequence = member.PoolID, member.FirstSequence

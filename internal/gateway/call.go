@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/purlane/custody/client"
 )
@@ -15,6 +16,8 @@ const (
 	maxBodySize = 64 << 20
 	// maxDiscardSize bounds what is read of a body after an error.
 	maxDiscardSize = 2 * maxBodySize
+	// maxSmallCallSize is the number of requests up to which only a stall makes a call take seconds.
+	maxSmallCallSize = 100
 )
 
 var errBodyTooLarge = client.Errorf(client.CodeTooLarge, "body has more than %d bytes", maxBodySize)
@@ -22,9 +25,10 @@ var errBodyTooLarge = client.Errorf(client.CodeTooLarge, "body has more than %d 
 // call is an authenticated request, with the memory and the connection that it holds.
 type call struct {
 	reservation
-	request   *http.Request
-	readBytes int64
-	readErr   error
+	request    *http.Request
+	readBytes  int64
+	readErr    error
+	admittedAt time.Time
 	// connection is set while the call keeps it from being closed.
 	connection *connection
 }
@@ -33,11 +37,6 @@ type call struct {
 func (c *call) openCall() error {
 	if c.request.ContentLength > maxBodySize {
 		return c.discardBody(errBodyTooLarge)
-	}
-	if input := findBacklog(c.request); input != nil {
-		if err := input.startCall(); err != nil {
-			return c.discardBody(err)
-		}
 	}
 	if err := c.reserveBytes(callSize); err != nil {
 		return c.discardBody(err)
@@ -80,7 +79,16 @@ func (c *call) admitCall(resultCount int, decodeErr error) error {
 		}
 		c.connection = current
 	}
+	c.admittedAt = time.Now()
 	return nil
+}
+
+// recordLatency must be called when the signer has answered requestCount requests.
+func (c *call) recordLatency(requestCount int) {
+	conn := findAdmission(c.request)
+	if conn != nil && requestCount <= maxSmallCallSize && c.request.Context().Err() == nil {
+		conn.RecordLatency(time.Since(c.admittedAt))
+	}
 }
 
 func (c *call) closeCall() {

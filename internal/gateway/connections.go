@@ -29,10 +29,8 @@ type connectionTable struct {
 }
 
 type connection struct {
-	table *connectionTable
-	conn  net.Conn
-	// input is nil without TLS, and so without HTTP/2.
-	input     *backlogConn
+	table     *connectionTable
+	conn      net.Conn
 	callCount int
 	element   *list.Element // in table.unused, or removed from it
 }
@@ -47,9 +45,6 @@ func newConnectionTable(limit int) *connectionTable {
 // addConnection is an http.Server's ConnContext.
 func (t *connectionTable) addConnection(ctx context.Context, conn net.Conn) context.Context {
 	added := &connection{table: t, conn: conn}
-	if secured, isTLS := conn.(*tls.Conn); isTLS {
-		added.input, _ = secured.NetConn().(*backlogConn)
-	}
 	var evicted net.Conn
 	t.mutex.Lock()
 	t.connections[conn], added.element = added, t.unused.PushBack(added)

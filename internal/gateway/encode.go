@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"encoding/json"
-	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"sync"
@@ -14,8 +13,7 @@ import (
 const (
 	codeMethodNotAllowed client.Code = "method_not_allowed"
 
-	minBacklogRetrySeconds = 8
-	maxBacklogRetrySeconds = 12
+	retryAfterSeconds = "1"
 	// flushSize is the size from which a batch's response is written.
 	flushSize = 64 << 10
 )
@@ -47,25 +45,28 @@ type problemDocument struct {
 	*client.Error
 }
 
-// selectRetrySeconds spreads the retries of a backlog. A refusal costs half of a signed
-// call, so callers that all returned after a second would leave no CPU for signing.
-func selectRetrySeconds(problem *client.Error) int {
-	if problem == errBacklog {
-		return minBacklogRetrySeconds + rand.IntN(maxBacklogRetrySeconds-minBacklogRetrySeconds+1)
+func setCommonHeaders(header http.Header) {
+	header.Set("Cache-Control", "no-store")
+	header.Set("X-Content-Type-Options", "nosniff")
+}
+
+// encodeProblem also sets the fields of header that describe problem.
+func encodeProblem(header http.Header, problem *client.Error) (status int, body []byte) {
+	header.Set("Content-Type", "application/problem+json")
+	if problem.IsRetryable() {
+		header.Set("Retry-After", retryAfterSeconds)
 	}
-	return 1
+	status = statusByCode[problem.Code]
+	body, _ = json.Marshal(problemDocument{http.StatusText(status), status, problem}) // Its field types always encode.
+	return status, append(body, '\n')
 }
 
 // The functions below ignore write errors, which mean that the caller is gone.
 
 func writeProblem(w http.ResponseWriter, problem *client.Error) {
-	status := statusByCode[problem.Code]
-	w.Header().Set("Content-Type", "application/problem+json")
-	if problem.IsRetryable() {
-		w.Header().Set("Retry-After", strconv.Itoa(selectRetrySeconds(problem)))
-	}
+	status, body := encodeProblem(w.Header(), problem)
 	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(problemDocument{http.StatusText(status), status, problem})
+	_, _ = w.Write(body)
 }
 
 func writeReceipt(w http.ResponseWriter, signed *receipt.Receipt) {

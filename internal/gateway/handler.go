@@ -47,6 +47,7 @@ type Handler struct {
 	tokenHash   atomic.Pointer[[sha256.Size]byte]
 	memory      *memoryBudget
 	callSeconds *prometheus.HistogramVec
+	shedCalls   *prometheus.CounterVec
 }
 
 // A route's serve function either writes the response or returns an error.
@@ -98,7 +99,14 @@ func NewHandler(signer Signer, token string, metrics prometheus.Registerer) *Han
 			Help:    "Duration of HTTP calls, by route and by error code or ok.",
 			Buckets: prometheus.ExponentialBuckets(0.005, 2, 12),
 		}, []string{"route", "code"}),
+		shedCalls: promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
+			Name: "custody_gateway_shed_calls_total",
+			Help: "HTTP/2 calls that the gateway had no CPU time to start, by code: overloaded or abandoned.",
+		}, []string{"code"}),
 	}
+	// An alert needs each series to exist before its first event.
+	h.shedCalls.WithLabelValues(string(client.CodeOverloaded))
+	h.shedCalls.WithLabelValues(codeAbandoned)
 	h.setToken(token)
 	return h
 }
@@ -107,8 +115,7 @@ func (h *Handler) setToken(token string) { h.tokenHash.Store(new(sha256.Sum256([
 
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	startedAt := time.Now()
-	w.Header().Set("Cache-Control", "no-store")
-	w.Header().Set("X-Content-Type-Options", "nosniff")
+	setCommonHeaders(w.Header())
 	matched := findRoute(r.URL.Path)
 	code := codeOK
 	if problem := client.AsError(h.serveRoute(matched, w, r)); problem != nil {
@@ -121,8 +128,10 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
 	}
-	if input := findBacklog(r); input != nil {
-		input.recordOutcome(code)
+	if conn := findAdmission(r); conn != nil && r.Context().Err() != nil {
+		conn.RecordAbandonment(time.Since(startedAt))
+	} else if conn != nil && code == codeOK {
+		conn.RecordSuccess()
 	}
 	h.callSeconds.WithLabelValues(matched.name, code).Observe(time.Since(startedAt).Seconds())
 }
@@ -148,6 +157,11 @@ func (h *Handler) serveRoute(matched *route, w http.ResponseWriter, r *http.Requ
 		w.Header().Set("Content-Type", "application/yaml")
 		_, _ = w.Write(openAPIDocument)
 		return nil
+	}
+	if conn := findAdmission(r); conn != nil {
+		var cancel context.CancelFunc
+		r, cancel = deductWait(r, conn.StartCall())
+		defer cancel()
 	}
 	c := &call{reservation: reservation{budget: h.memory, writer: w}, request: r}
 	defer c.closeCall()
@@ -185,6 +199,7 @@ func (h *Handler) serveSign(c *call) error {
 	if err != nil {
 		return err
 	}
+	c.recordLatency(1)
 	writeReceipt(c.writer, signed)
 	return nil
 }
@@ -199,6 +214,7 @@ func (h *Handler) serveSignBatch(c *call) error {
 		if err != nil {
 			return err
 		}
+		c.recordLatency(len(requests))
 		for position := range results {
 			if results[position].Err == nil {
 				results[position], signed = signed[0], signed[1:]

@@ -12,12 +12,12 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/net/http2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/crypto/curve"
+	"github.com/purlane/custody/internal/gateway/admission"
 	"github.com/purlane/custody/internal/platform/admin"
 	"github.com/purlane/custody/internal/platform/descriptors"
 	"github.com/purlane/custody/internal/platform/process"
@@ -29,7 +29,6 @@ const (
 	// maxConcurrentStreams leaves the limit on calls to the memory budget. An HTTP/2
 	// client that runs out of streams opens a connection for each waiting call.
 	maxConcurrentStreams = memoryLimit / (callSize + resultSize)
-	maxFrameSize         = 16 << 10
 	maxHeaderSize        = 16 << 10
 
 	readHeaderTimeout = 10 * time.Second
@@ -108,7 +107,7 @@ func openListener(address string, hasTLS bool) (net.Listener, error) {
 	return listener, nil
 }
 
-func serveAPI(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, handler http.Handler, logger *slog.Logger) error {
+func serveAPI(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, handler *Handler, logger *slog.Logger) error {
 	connections := newConnectionTable(descriptors.GetConnectionLimit(maxConnections))
 	descriptors.GrowTable(connections.limit)
 	server := &http.Server{
@@ -116,7 +115,7 @@ func serveAPI(ctx context.Context, listener net.Listener, tlsConfig *tls.Config,
 		ConnContext:       connections.addConnection,
 		ConnState:         connections.observeState,
 		TLSConfig:         tlsConfig,
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams, MaxReadFrameSize: maxFrameSize, MaxReceiveBufferPerConnection: maxBacklogSize},
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams, MaxReadFrameSize: admission.MaxFrameSize, MaxReceiveBufferPerConnection: admission.WindowSize},
 		MaxHeaderBytes:    maxHeaderSize,
 		ReadHeaderTimeout: readHeaderTimeout,
 		ReadTimeout:       readTimeout,
@@ -125,10 +124,15 @@ func serveAPI(ctx context.Context, listener net.Listener, tlsConfig *tls.Config,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
 	defer server.Close()
+	// A connection takes new streams until it sends GOAWAY, which is after ctx ends.
+	limiterCtx, stopLimiter := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopLimiter()
+	limiter := admission.NewLimiter()
+	go limiter.IssuePermits(limiterCtx)
 	failed := make(chan error, 1)
 	go func() {
 		if tlsConfig != nil {
-			failed <- serveTLS(server, listener)
+			failed <- serveTLS(server, listener, handler.shedCalls, limiter)
 		} else {
 			failed <- server.Serve(listener)
 		}
@@ -144,13 +148,4 @@ func serveAPI(ctx context.Context, listener net.Listener, tlsConfig *tls.Config,
 		logger.Warn("closing connections that are still active", "timeout", shutdownTimeout)
 	}
 	return nil
-}
-
-func serveTLS(server *http.Server, listener net.Listener) error {
-	// For each frame, the default scheduler visits every open stream. This one visits those with output.
-	//nolint:staticcheck // The pinned toolchain has no other way to select it.
-	if err := http2.ConfigureServer(server, &http2.Server{NewWriteScheduler: http2.NewRandomWriteScheduler}); err != nil {
-		return err
-	}
-	return server.ServeTLS(backlogListener{listener}, "", "")
 }

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/gateway/admission"
 	"github.com/purlane/custody/internal/gateway/gatewayclient"
 	"github.com/purlane/custody/test/assert"
 )
@@ -87,7 +88,7 @@ func (l *observedListener) Close() error {
 }
 
 // startTLSServer returns a server of handler that counts its connections.
-func startTLSServer(t *testing.T, handler http.Handler) (url string, httpClient *http.Client, connectionCount *atomic.Int64) {
+func startTLSServer(t *testing.T, handler *Handler) (url string, httpClient *http.Client, connectionCount *atomic.Int64) {
 	configuration, roots := writeCertificate(t)
 	certificates := &certificateStore{configuration: configuration}
 	assert.RequireNoError(t, certificates.loadCertificate())
@@ -141,6 +142,31 @@ func TestStalledCallsShareOneConnection(t *testing.T) {
 	calls.Wait()
 	if count := connectionCount.Load(); count != 1 {
 		t.Errorf("%d waiting calls used %d connections, expected 1", callCount, count)
+	}
+}
+
+func TestCallWithoutPermitGetsTheDocumentedRefusal(t *testing.T) {
+	configuration, roots := writeCertificate(t)
+	certificates := &certificateStore{configuration: configuration}
+	assert.RequireNoError(t, certificates.loadCertificate())
+	handler := NewHandler(echoSigner{onCall: func() { t.Error("a call without a permit was signed") }}, testToken, nil)
+	server := &http.Server{Handler: handler, TLSConfig: certificates.buildTLSConfig(), ReadHeaderTimeout: readHeaderTimeout}
+	defer server.Close()
+	listener := assert.RequireValue(openListener("127.0.0.1:0", true))
+	go func() { _ = serveTLS(server, listener, handler.shedCalls, admission.NewLimiter()) }()
+	caller := gatewayclient.NewWithTLS("https://"+listener.Addr().String(), testToken, &tls.Config{RootCAs: roots})
+	defer caller.Close()
+	_, err := caller.GetReceipt(t.Context(), "a")
+	if err == nil || err.Error() != errBacklog.Error() || gatewayclient.GetRetryAfter(err) != time.Second {
+		t.Errorf("error is %v with a Retry-After of %s, expected errBacklog and 1s", err, gatewayclient.GetRetryAfter(err))
+	}
+}
+
+func TestLongWaitShortensTheTimeout(t *testing.T) {
+	request, cancel := deductWait(httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil), 3*time.Second)
+	defer cancel()
+	if deadline, isSet := request.Context().Deadline(); !isSet || time.Until(deadline) > 7*time.Second {
+		t.Errorf("deadline is %v, expected at most 7 s from now", deadline)
 	}
 }
 

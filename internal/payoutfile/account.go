@@ -2,7 +2,6 @@ package payoutfile
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -58,9 +57,9 @@ const (
 
 var (
 	// damagedIBANSyntax admits the look-alikes of 0 and 1 in one check digit.
-	damagedIBANSyntax = regexp.MustCompile(`^\pL{2}(\p{Nd}[\p{Nd}OIL*•#?]|[OIL]\p{Nd}|[*•#?]{2})`)
+	damagedIBANSyntax = compileLazily(`^\pL{2}(\p{Nd}[\p{Nd}OIL*•#?]|[OIL]\p{Nd}|[*•#?]{2})`)
 	// maskedAccountSyntax matches an account that shows only its last digits.
-	maskedAccountSyntax = regexp.MustCompile(`([*•]{2}|[Xx]{4}|\.{3}|…)[ -]?\d{2,6}$`)
+	maskedAccountSyntax = compileLazily(`([*•]{2}|[Xx]{4}|\.{3}|…)[ -]?\d{2,6}$`)
 )
 
 // splitAccount returns the groups of letters, digits and mask characters of text,
@@ -103,7 +102,7 @@ func isIBAN(account string) bool {
 // an account number that only happens to.
 func isMeantAsIBAN(groups []string) bool {
 	compact := strings.Join(groups, "")
-	if !damagedIBANSyntax.MatchString(compact) {
+	if !damagedIBANSyntax().MatchString(compact) {
 		return false
 	}
 	if compact[0] > unicode.MaxASCII || compact[1] > unicode.MaxASCII {
@@ -127,7 +126,7 @@ func parseAccount(value string) (string, error) {
 	if start := slices.IndexFunc(groups, hasDigit); start > 0 && isMeantAsIBAN(groups[start:]) {
 		return "", fmt.Errorf("%.80q has text before an IBAN; keep only the IBAN", value)
 	}
-	if maskedAccountSyntax.MatchString(value) {
+	if maskedAccountSyntax().MatchString(value) {
 		return "", fmt.Errorf("%.80q is masked; export the whole account number", value)
 	}
 	// Replicas check the digits of any account that has the form of an IBAN.
@@ -165,7 +164,7 @@ func findIBANs(text string) (ibans []string) {
 	}
 	groups := splitAccount(text)
 	whole := strings.Join(groups, "")
-	if damagedIBANSyntax.MatchString(whole) && ibanLengths[whole[:2]] == len(whole) {
+	if damagedIBANSyntax().MatchString(whole) && ibanLengths[whole[:2]] == len(whole) {
 		return []string{whole}
 	}
 	for start, candidate := range groups {

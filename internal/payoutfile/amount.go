@@ -3,7 +3,6 @@ package payoutfile
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"strings"
 	"unicode"
 
@@ -28,25 +27,25 @@ var (
 	commaSyntax = compileAmountSyntax(`,`, `\.`)
 	// affixSyntax matches a prefix, a point or comma that touches the number, the
 	// number, and a suffix.
-	affixSyntax      = regexp.MustCompile(`^(?:([\pL\p{Sc}]+)(?:\pZ*([.,])|\.?\pZ*))?(\+?[.,]?\d(?:.*\d)?)\pZ*(?:([\pL\p{Sc}]+)\.?)?$`)
-	amountUnitSyntax = regexp.MustCompile(`[\p{Sc}%‰]+`)
+	affixSyntax      = compileLazily(`^(?:([\pL\p{Sc}]+)(?:\pZ*([.,])|\.?\pZ*))?(\+?[.,]?\d(?:.*\d)?)\pZ*(?:([\pL\p{Sc}]+)\.?)?$`)
+	amountUnitSyntax = compileLazily(`[\p{Sc}%‰]+`)
 )
 
 // compileAmountSyntax matches an integer and a fraction, each optional. One kind of
 // separator may group the integer in threes, or as in India (1,20,00,000).
-func compileAmountSyntax(decimalSeparator, groupSeparator string) *regexp.Regexp {
+func compileAmountSyntax(decimalSeparator, groupSeparator string) lazySyntax {
 	integer := `[0-9]*|[1-9][0-9]?(?:` + groupSeparator + `[0-9]{2})+` + groupSeparator + `[0-9]{3}`
 	for _, separator := range []string{groupSeparator, `\pZ`, `['’]`} {
 		integer += `|[1-9][0-9]{0,2}(?:` + separator + `[0-9]{3})+`
 	}
-	return regexp.MustCompile(`^(` + integer + `)(?:` + decimalSeparator + `([0-9]+))?$`)
+	return compileLazily(`^(` + integer + `)(?:` + decimalSeparator + `([0-9]+))?$`)
 }
 
 // decimal holds digits, without leading and trailing zeros respectively.
 type decimal struct{ integer, fraction string }
 
-func readDecimal(syntax *regexp.Regexp, text string) (decimal, bool) {
-	match := syntax.FindStringSubmatch(text)
+func readDecimal(syntax lazySyntax, text string) (decimal, bool) {
+	match := syntax().FindStringSubmatch(text)
 	if match == nil || text == "" {
 		return decimal{}, false
 	}
@@ -119,7 +118,7 @@ func isCurrencyMark(mark, code string) bool {
 // trimCurrency removes code, or one of its symbols, from either end of text. Each
 // may have an abbreviation's point, as in "Rs. 500" and "500 kr.".
 func trimCurrency(text, code string) (string, error) {
-	match := affixSyntax.FindStringSubmatch(text)
+	match := affixSyntax().FindStringSubmatch(text)
 	if match == nil {
 		return text, nil
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/gateway/gatewayclient"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/receipt"
 )
@@ -47,7 +48,7 @@ type batch struct {
 	done chan struct{}
 }
 
-// retryCall repeats call while its error is retryable, for at most timeout.
+// retryCall repeats call while its error is retryable, for at most timeout, and never before its Retry-After.
 func retryCall(ctx context.Context, timeout time.Duration, call func() error) error {
 	deadline, backoff := time.Now().Add(timeout), wait.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
 	for ctx.Err() == nil {
@@ -55,10 +56,11 @@ func retryCall(ctx context.Context, timeout time.Duration, call func() error) er
 		if typed, isTyped := errors.AsType[*client.Error](err); !isTyped || !typed.IsRetryable() || isCertificateError(err) {
 			return err
 		}
-		if time.Now().After(deadline) {
+		retryAfter := gatewayclient.GetRetryAfter(err)
+		if time.Now().Add(retryAfter).After(deadline) {
 			return fmt.Errorf("no answer after retrying for %s: %w", timeout, err)
 		}
-		_ = backoff.Sleep(ctx)
+		_ = wait.SleepFor(ctx, max(backoff.NextDelay(), retryAfter))
 	}
 	return context.Cause(ctx)
 }

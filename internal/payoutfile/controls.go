@@ -4,13 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-	"regexp"
 	"strings"
 
 	"github.com/purlane/custody/receipt"
 )
 
-var controlTotalSyntax = regexp.MustCompile(`^([A-Z]{3})=(\d+(?:\.\d+)?)$`)
+var controlTotalSyntax = compileLazily(`^([A-Z]{3})=(\d+(?:\.\d+)?)$`)
 
 // ReadOptions says how to read a payout file, and what it must add up to.
 type ReadOptions struct {
@@ -33,7 +32,7 @@ func (o *ReadOptions) checkControlTotals(summary *Summary) error {
 	}
 	isStated := map[receipt.Currency]bool{}
 	for _, text := range o.ExpectedTotals {
-		match := controlTotalSyntax.FindStringSubmatch(strings.ToUpper(text))
+		match := controlTotalSyntax().FindStringSubmatch(strings.ToUpper(text))
 		if match == nil {
 			return fmt.Errorf("--expect-total is %q, expected a currency and an amount without grouping, such as EUR=1250.00", text)
 		}

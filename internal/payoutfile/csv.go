@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -19,7 +18,7 @@ const digits = "0123456789"
 
 var (
 	fieldSeparators  = []rune{',', ';', '\t', '|'}
-	totalLabelSyntax = regexp.MustCompile(`(?i)^\W*((grand |sub-?)?total(s|e|es)?|sum(me|a)?|gesamt\w*|totaal)\b`)
+	totalLabelSyntax = compileLazily(`(?i)^\W*((grand |sub-?)?total(s|e|es)?|sum(me|a)?|gesamt\w*|totaal)\b`)
 )
 
 // csvReader reads the rows below a header.
@@ -122,7 +121,7 @@ func checkTitleLines(lines []string, separator rune) error {
 		if countValues(strings.Split(line, string(separator))) >= requiredFieldCount-1 && strings.ContainsAny(line, digits) {
 			return fmt.Errorf("line %d may be a payout, but is above the header on line %d; move or delete it", i+1, len(lines)+1)
 		}
-		if unit := scaleTitleSyntax.FindString(splitWords(line)); unit != "" {
+		if unit := scaleTitleSyntax().FindString(splitWords(line)); unit != "" {
 			return fmt.Errorf("line %d says %q, but an amount must be in whole units of its currency", i+1, unit)
 		}
 	}
@@ -225,7 +224,7 @@ func (r *csvReader) checkCells(cells []string) (column int, err error) {
 // isTotalsRow is true only for a row with too few values to be a payout.
 func (r *csvReader) isTotalsRow(cells []string) bool {
 	hasValue := func(f field) bool { return r.columns[f] <= len(cells) && !isBlank(cells[r.columns[f]-1]) }
-	return countValues(cells) < requiredFieldCount-1 && (slices.ContainsFunc(cells, totalLabelSyntax.MatchString) ||
+	return countValues(cells) < requiredFieldCount-1 && (slices.ContainsFunc(cells, totalLabelSyntax().MatchString) ||
 		hasValue(fieldAmount) && strings.ContainsAny(cells[r.columns[fieldAmount]-1], digits) && !hasValue(fieldRequestID) && !hasValue(fieldKeyID) && !hasValue(fieldBeneficiary))
 }
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"strings"
 
 	"golang.org/x/text/encoding/unicode"
@@ -25,25 +24,25 @@ const acceptedFormats = "expected CSV with the header request_id,key_id,amount,c
 
 // otherFormats names the formats that users mistake for a payout file, by their start.
 var otherFormats = []struct {
-	syntax *regexp.Regexp
+	syntax lazySyntax
 	name   string
 }{
-	{regexp.MustCompile(`^PK\x03\x04`), "a workbook or another ZIP archive"},
-	{regexp.MustCompile(`^%PDF`), "a PDF document"},
-	{regexp.MustCompile(`\x00`), "binary, such as a workbook, or is UTF-16 without a byte-order mark"},
-	{regexp.MustCompile(`(?s)^<.*iso:20022`), "ISO 20022 XML"},
-	{regexp.MustCompile(`^<[?!\pL]`), "XML or HTML"},
-	{regexp.MustCompile(`^(\{1:|:20:)`), "a SWIFT MT message"},
-	{regexp.MustCompile(`^101[ \d]{20}\d{6}`), "a NACHA (ACH) file"},
-	{regexp.MustCompile(`^(UNA|UNB\+)`), "an EDIFACT interchange"},
-	{regexp.MustCompile(`^\[\s*([{\["\]]|$)`), "a JSON array"},
-	{regexp.MustCompile(`^\{[ \t\r]*\n`), "JSON with an object on several lines"},
+	{compileLazily(`^PK\x03\x04`), "a workbook or another ZIP archive"},
+	{compileLazily(`^%PDF`), "a PDF document"},
+	{compileLazily(`\x00`), "binary, such as a workbook, or is UTF-16 without a byte-order mark"},
+	{compileLazily(`(?s)^<.*iso:20022`), "ISO 20022 XML"},
+	{compileLazily(`^<[?!\pL]`), "XML or HTML"},
+	{compileLazily(`^(\{1:|:20:)`), "a SWIFT MT message"},
+	{compileLazily(`^101[ \d]{20}\d{6}`), "a NACHA (ACH) file"},
+	{compileLazily(`^(UNA|UNB\+)`), "an EDIFACT interchange"},
+	{compileLazily(`^\[\s*([{\["\]]|$)`), "a JSON array"},
+	{compileLazily(`^\{[ \t\r]*\n`), "JSON with an object on several lines"},
 }
 
 // checkFormat returns an error if start, the beginning of a file, is of another format.
 func checkFormat(start []byte) error {
 	for _, format := range otherFormats {
-		if format.syntax.Match(start) {
+		if format.syntax().Match(start) {
 			return fmt.Errorf("file is %s; %s", format.name, acceptedFormats)
 		}
 	}
@@ -76,7 +75,7 @@ func (r *row) applyName(f field, name string) {
 	case fieldAccount:
 		r.requiresIBAN = strings.Contains(foldName(name), "iban")
 	case fieldAmount:
-		r.amountUnit = amountUnitSyntax.FindString(name)
+		r.amountUnit = amountUnitSyntax().FindString(name)
 	}
 }
 

@@ -2,7 +2,6 @@ package payoutfile
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -58,10 +57,10 @@ func removeInvisible(text string) string {
 
 var (
 	// errorValueSyntax covers the translations of values such as #N/A and #REF!.
-	errorValueSyntax = regexp.MustCompile(`^(#[¡¿]?[\p{Lu}/0_]+[!?]|#N/[ABD]|#NV|#Н/Д|#{3,}|Err:\d{3})$`)
-	scientificSyntax = regexp.MustCompile(`^\d([.,]\d+[Ee]\+?|[Ee]\+)\d+$`)
-	floatSyntax      = regexp.MustCompile(`^\d{5,}[.,]00?$`)
-	textGuardSyntax  = regexp.MustCompile(`^('[-+=@]?\d[\d .,/-]*|'[A-Z]{2}\d{2}[A-Z\d ]+|=".*")$`)
+	errorValueSyntax = compileLazily(`^(#[¡¿]?[\p{Lu}/0_]+[!?]|#N/[ABD]|#NV|#Н/Д|#{3,}|Err:\d{3})$`)
+	scientificSyntax = compileLazily(`^\d([.,]\d+[Ee]\+?|[Ee]\+)\d+$`)
+	floatSyntax      = compileLazily(`^\d{5,}[.,]00?$`)
+	textGuardSyntax  = compileLazily(`^('[-+=@]?\d[\d .,/-]*|'[A-Z]{2}\d{2}[A-Z\d ]+|=".*")$`)
 )
 
 // checkSpreadsheetDamage refuses a value that a spreadsheet has replaced or
@@ -69,14 +68,14 @@ var (
 func checkSpreadsheetDamage(f field, value string) error {
 	isIdentifier := f == fieldRequestID || f == fieldReplaces || f == fieldAccount
 	switch first := value[0]; {
-	case (first == '#' || strings.HasPrefix(value, "Err:")) && errorValueSyntax.MatchString(value):
+	case (first == '#' || strings.HasPrefix(value, "Err:")) && errorValueSyntax().MatchString(value):
 		return fmt.Errorf("%.40q is a spreadsheet error value; correct the cell and export the file again", value)
-	case first == '\'' && isIdentifier, (first == '\'' || first == '=') && textGuardSyntax.MatchString(value):
+	case first == '\'' && isIdentifier, (first == '\'' || first == '=') && textGuardSyntax().MatchString(value):
 		return fmt.Errorf(`%.80q has a spreadsheet's text marker, ' or ="…"; export the value without it`, value)
-	case f == fieldAmount && scientificSyntax.MatchString(value):
+	case f == fieldAmount && scientificSyntax().MatchString(value):
 		return fmt.Errorf("%.40q is in scientific notation, to which a spreadsheet rounds; export the amount with all its digits", value)
 	case f == fieldAmount || first < '0' || first > '9':
-	case scientificSyntax.MatchString(value), isIdentifier && floatSyntax.MatchString(value):
+	case scientificSyntax().MatchString(value), isIdentifier && floatSyntax().MatchString(value):
 		return fmt.Errorf("%.40q is an identifier that a spreadsheet has rounded or reformatted as a number; use the original file, or import the column as text", value)
 	}
 	return nil

@@ -2,7 +2,6 @@ package payoutfile
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -44,28 +43,28 @@ const (
 
 // The patterns below match the results of splitWords.
 var (
-	accountNameSyntax = regexp.MustCompile(`iban\b|\biban|(account|acct|a c) ?(number|num|no|nr|#)( |$)|` +
+	accountNameSyntax = compileLazily(`iban\b|\biban|(account|acct|a c) ?(number|num|no|nr|#)( |$)|` +
 		`(recipient|creditor|destination|counterparty|receiver) ?account|(beneficiary|payee|recipient|\bto) ?(account|acct?)$`)
-	restrictionNameSyntax = regexp.MustCompile(`(executing|paying) ?bank|^pay ?by|^replac(es|ed|ement) ?(for|of|request|payout|id)|` +
+	restrictionNameSyntax = compileLazily(`(executing|paying) ?bank|^pay ?by|^replac(es|ed|ement) ?(for|of|request|payout|id)|` +
 		`^(re ?issue (of|for)|supersedes)|^(original|first|previous|old) ?(request|payout) ?id`)
 
-	roleSyntaxes = map[columnRole]*regexp.Regexp{
-		roleBankCode: regexp.MustCompile(`sort ?code|routing|\b(aba|abi|bic|blz|bsb|cab|ifsc|rtn|swift|transit|clearing)(code)?\b|bankleitzahl|` +
+	roleSyntaxes = map[columnRole]lazySyntax{
+		roleBankCode: compileLazily(`sort ?code|routing|\b(aba|abi|bic|blz|bsb|cab|ifsc|rtn|swift|transit|clearing)(code)?\b|bankleitzahl|` +
 			`(bank|branch|institution) ?(code|id|key|number|no|nr)\b|\bbank( name)?$|^branch$|code (banque|guichet)`),
-		roleStatus: regexp.MustCompile(`^((payment|payout|approval|row|transaction) ?)?(status|statut|estado|stato|direction)$|^(payment|payout|approval) ?state$|` +
+		roleStatus: compileLazily(`^((payment|payout|approval|row|transaction) ?)?(status|statut|estado|stato|direction)$|^(payment|payout|approval) ?state$|` +
 			`^(d ?c|c ?d|dr ?cr|cr ?dr|debit ?credit|credit ?debit|soll ?haben|in ?out|cdt ?dbt)( ?(ind|indicator|flag))?$`),
-		roleOtherStatus: regexp.MustCompile(`(status|\bstate)$`),
-		roleApproval:    regexp.MustCompile(`^(is ?|ok to ?)?(approved|authori[sz]ed|released|pay|payable|include|active|enabled)$`),
-		roleStop:        regexp.MustCompile(`^(is ?)?(test|` + stopWords + `)( ?(at|on|date|flag))?$`),
+		roleOtherStatus: compileLazily(`(status|\bstate)$`),
+		roleApproval:    compileLazily(`^(is ?|ok to ?)?(approved|authori[sz]ed|released|pay|payable|include|active|enabled)$`),
+		roleStop:        compileLazily(`^(is ?)?(test|` + stopWords + `)( ?(at|on|date|flag))?$`),
 	}
 
-	stopValueSyntax   = regexp.MustCompile(`^(` + stopWords + `)$`)
-	stopPrefixSyntax  = regexp.MustCompile(`^(` + stopWords + `) `)
-	stopWordSyntax    = regexp.MustCompile(`\b(` + stopWords + `)\b|^in$`)
-	scaleValueSyntax  = regexp.MustCompile(`^(in )?(` + scaleWords + `)$`)
-	scaleTitleSyntax  = regexp.MustCompile(`\bin (\w+ )?(` + scaleWords + `)\b`)
-	falseValueSyntax  = regexp.MustCompile(`^(|no?|false|f|0( 0+)?|nein|non|falsch|faux|null|none|nan|nat|n a)$`)
-	statusValueSyntax = regexp.MustCompile(`^(|ok|approved|authori[sz]ed|confirmed|released|ready|new|open|due|overdue|unpaid|payable|pending|queued|scheduled|active)$`)
+	stopValueSyntax   = compileLazily(`^(` + stopWords + `)$`)
+	stopPrefixSyntax  = compileLazily(`^(` + stopWords + `) `)
+	stopWordSyntax    = compileLazily(`\b(` + stopWords + `)\b|^in$`)
+	scaleValueSyntax  = compileLazily(`^(in )?(` + scaleWords + `)$`)
+	scaleTitleSyntax  = compileLazily(`\bin (\w+ )?(` + scaleWords + `)\b`)
+	falseValueSyntax  = compileLazily(`^(|no?|false|f|0( 0+)?|nein|non|falsch|faux|null|none|nan|nat|n a)$`)
+	statusValueSyntax = compileLazily(`^(|ok|approved|authori[sz]ed|confirmed|released|ready|new|open|due|overdue|unpaid|payable|pending|queued|scheduled|active)$`)
 )
 
 // splitWords returns the words of text in lower case, separated by one space.
@@ -118,13 +117,13 @@ func (l *layout) addUnsignedColumn(name string, position int) (*unsignedColumn, 
 		return nil, fmt.Errorf("file has more than %d columns that are not signed", maxUnsignedColumns)
 	case l.isIgnored(name):
 		column.role = roleIgnored
-	case accountNameSyntax.MatchString(words):
+	case accountNameSyntax().MatchString(words):
 		return nil, fmt.Errorf("column %.64q would not be signed; name it account if it is the beneficiary's account; %s", name, column.formatHint())
-	case restrictionNameSyntax.MatchString(words):
+	case restrictionNameSyntax().MatchString(words):
 		return nil, fmt.Errorf("column %.64q would not be signed; name it executing_bank, pay_by or replaces if it restricts the payment; %s", name, column.formatHint())
 	default:
 		for _, role := range []columnRole{roleBankCode, roleOtherStatus, roleStatus, roleApproval, roleStop} {
-			if roleSyntaxes[role].MatchString(words) {
+			if roleSyntaxes[role]().MatchString(words) {
 				column.role = role
 			}
 		}
@@ -142,14 +141,14 @@ func (c *unsignedColumn) checkValue(value string, next *row, account string) err
 		}
 	}
 	words := splitWords(value)
-	isFalse := c.role != roleOther && falseValueSyntax.MatchString(words)
+	isFalse := c.role != roleOther && falseValueSyntax().MatchString(words)
 	switch {
 	case c.role == roleBankCode && !isFalse && account != "" && !isIBAN(account) && !hasBankCode(account, value):
 		return fmt.Errorf("the bank code %.40q would not be signed, and the account %.40q means nothing without it; write both in the account column, or use the IBAN", value, account)
-	case stopValueSyntax.MatchString(words), strings.Contains(words, "do not pay"), strings.Contains(words, "don t pay"), c.role == roleStatus && stopWordSyntax.MatchString(words),
-		c.role == roleOtherStatus && stopPrefixSyntax.MatchString(words), c.role == roleApproval && isFalse, c.role == roleStop && !isFalse:
+	case stopValueSyntax().MatchString(words), strings.Contains(words, "do not pay"), strings.Contains(words, "don t pay"), c.role == roleStatus && stopWordSyntax().MatchString(words),
+		c.role == roleOtherStatus && stopPrefixSyntax().MatchString(words), c.role == roleApproval && isFalse, c.role == roleStop && !isFalse:
 		return fmt.Errorf("%.40q in the column %.64q marks the row as not to be paid, or as incoming money; delete the row", value, c.name)
-	case scaleValueSyntax.MatchString(words):
+	case scaleValueSyntax().MatchString(words):
 		return fmt.Errorf("%.40q in the column %.64q is a unit, but an amount must be in whole units of its currency", value, c.name)
 	}
 	return nil
@@ -161,7 +160,7 @@ func (c *unsignedColumn) checkStatus(value string, line int) error {
 	if c.firstLine == 0 {
 		c.firstStatus, c.firstLine = value, line
 	}
-	if strings.EqualFold(value, c.firstStatus) || statusValueSyntax.MatchString(splitWords(value)) && statusValueSyntax.MatchString(splitWords(c.firstStatus)) {
+	if strings.EqualFold(value, c.firstStatus) || statusValueSyntax().MatchString(splitWords(value)) && statusValueSyntax().MatchString(splitWords(c.firstStatus)) {
 		return nil
 	}
 	return fmt.Errorf("the column %.64q has %.40q here and %.40q on line %d, so one of the rows may not be a payout; delete those that are not", c.name, value, c.firstStatus, c.firstLine)

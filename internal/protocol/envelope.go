@@ -95,8 +95,22 @@ type Envelope struct {
 // modify afterwards. It does not verify any signature.
 func ParseEnvelope(data []byte) (*Envelope, error) { return parseEnvelope(data, nil) }
 
+// ParseEnvelopeWithoutFrame is ParseEnvelope for an envelope that will be neither sent
+// nor stored. It leaves Frame nil.
+func ParseEnvelopeWithoutFrame(data []byte) (*Envelope, error) { return parseFields(data, nil) }
+
 // parseEnvelope keeps receivedFrame, which may be nil, as the Frame if it is canonical.
 func parseEnvelope(data, receivedFrame []byte) (*Envelope, error) {
+	envelope, err := parseFields(data, receivedFrame)
+	if err != nil {
+		return nil, err
+	}
+	envelope.Frame = envelope.encodeFrame(receivedFrame)
+	return envelope, nil
+}
+
+// parseFields uses receivedFrame, which may be nil, only to allocate the requests once.
+func parseFields(data, receivedFrame []byte) (*Envelope, error) {
 	if len(data) <= EnvelopeHeaderSize || len(data) > MaxEnvelopeSize {
 		return nil, fmt.Errorf("envelope has %d bytes, expected %d to %d", len(data), EnvelopeHeaderSize+1, MaxEnvelopeSize)
 	}
@@ -128,7 +142,6 @@ func parseEnvelope(data, receivedFrame []byte) (*Envelope, error) {
 	}
 	envelope.contentHash = sha256.Sum256(content)
 	envelope.Digest = sha256.Sum256(append(envelope.contentHash[:], envelope.signature...))
-	envelope.Frame = envelope.encodeFrame(receivedFrame)
 	return envelope, nil
 }
 

@@ -14,7 +14,7 @@ const (
 	// maxCallCost is the cost of the largest call of typical payouts.
 	maxCallCost = 15000
 	// stallCreditFactor allows for a capacity that is known only as the recent demand.
-	stallCreditFactor = 1.5
+	stallCreditFactor = 1.25
 )
 
 // maxWaitingLoad bounds the waiters of one priority. It holds ten seconds of payouts
@@ -97,6 +97,8 @@ type admission struct {
 	maxWait time.Duration
 	// hasQuorum is whether five parties are ready. No call is admitted without them.
 	hasQuorum bool
+	// isRecovering is whether the quorum depends on a party that was absent a moment ago.
+	isRecovering bool
 
 	window   window
 	inFlight load
@@ -113,28 +115,37 @@ type admission struct {
 // own size. Without overload, the large calls of a file may together fill as much as
 // a single call could.
 func (a *admission) hasRoom(now time.Time, candidate *call) bool {
-	limit := a.getWindowSize(now)
-	if candidate.load.requestCount >= targetEnvelopeLoad.requestCount && !a.window.remembersOverload(now) {
+	limit := a.window.getSize(now)
+	if candidate.load.requestCount >= targetEnvelopeLoad.requestCount && !a.window.isSaturated(now) {
 		limit = max(limit, maxCallCost)
 	}
-	return a.hasQuorum && a.inFlight.getCost()*float64(1+candidate.getPriority()) < limit && a.inFlight.byteCount < maxInFlightBytes
-}
-
-func (a *admission) getWindowSize(now time.Time) float64 {
-	return a.window.getSize(now, a.queues[priorityWrite].waiters.Len() > 0)
+	return a.hasQuorum && !now.Before(a.window.pacedUntil) && a.inFlight.getCost()*float64(1+candidate.getPriority()) < limit && a.inFlight.byteCount < maxInFlightBytes
 }
 
 func (a *admission) isStalled(now time.Time) bool {
-	return !a.hasQuorum || a.inFlight.requestCount > 0 && now.Sub(a.answeredAt) > a.window.getDuration()/2
+	return !a.hasQuorum || a.isRecovering || a.inFlight.requestCount > 0 && now.Sub(a.answeredAt) > a.window.getDuration()/2
+}
+
+// hasExcess reports whether writes arrive faster than the cluster can answer them.
+func (a *admission) hasExcess(now time.Time) bool {
+	writes := &a.queues[priorityWrite]
+	return !writes.growingSince.IsZero() || a.isOverloaded(now, writes)
+}
+
+// isBacklogged reports whether calls wait for the cluster's capacity, and not for the end of a stall.
+func (a *admission) isBacklogged(now time.Time) bool {
+	return a.countWaiting() > 0 && !a.isStalled(now) || a.hasExcess(now)
 }
 
 func (a *admission) admitCall(now time.Time, admitted *call) {
 	if a.inFlight.requestCount == 0 {
 		a.answeredAt = now
-		a.window.startPeriod(now)
 	}
-	admitted.ticket = a.window.issueTicket(now, admitted.getPriority(), a.inFlight)
 	a.inFlight = a.inFlight.addLoad(admitted.load)
+	admitted.ticket = a.window.issueTicket(now, admitted, a.inFlight)
+	if a.window.isSaturated(now) || a.hasExcess(now) {
+		a.window.paceCall(now, admitted.load.getCost())
+	}
 	a.recordVerdict(admitted, verdictAdmitted)
 }
 
@@ -180,18 +191,22 @@ func (a *admission) releaseLoad(now time.Time, done load, answered *ticket) {
 		queue := &a.queues[answered.rank]
 		queue.excess = max(queue.excess-done.getCost(), 0)
 		a.answeredAt = now
-		a.window.recordAnswer(now, done.getCost(), *answered)
+		writes := &a.queues[priorityWrite]
+		a.window.recordAnswer(now, done.getCost(), *answered, demand{
+			inFlight: a.inFlight.addLoad(done), hasWaiters: writes.waiters.Len() > 0, isOverloaded: a.isOverloaded(now, writes),
+		})
 	}
 }
 
 // decideCalls returns the calls that have a new verdict. It must be called after the
 // other methods, and periodically while calls wait.
 func (a *admission) decideCalls(now time.Time) (decided []*call) {
+	if a.isRecovering {
+		a.window.forgetLateRounds()
+	}
 	for rank := range priorityCount {
 		queue := &a.queues[rank]
-		if a.isStalled(now) {
-			queue.excess = max(queue.excess-stallCreditFactor*a.window.getDrainRate(now)*now.Sub(a.decidedAt).Seconds(), 0)
-		}
+		a.measureGrowth(now, queue)
 		a.admitWaiters(now, queue)
 		a.refuseWaiters(now, queue)
 	}
@@ -229,15 +244,12 @@ func (a *admission) admitWaiters(now time.Time, queue *waitQueue) {
 // refuseWaiters enforces maxWait and maxWaitingLoad. Under overload it also refuses
 // the calls that have waited for a sixth of the window's duration.
 func (a *admission) refuseWaiters(now time.Time, queue *waitQueue) {
-	isOverloaded := a.detectOverload(now, queue)
+	isOverloaded := a.isOverloaded(now, queue)
 	for queue.waiters.Len() > 0 {
 		oldest := queue.getOldest()
 		switch age := now.Sub(oldest.arrivedAt); {
 		case isOverloaded && age > a.window.getDuration()/6:
 			queue.overloadedAt = now
-			if oldest.getPriority() == priorityWrite {
-				a.window.recordOverload(now)
-			}
 			a.recordVerdict(oldest, verdictOverloaded)
 		case age > a.maxWait:
 			queue.hasExpiredCall = true
@@ -250,27 +262,28 @@ func (a *admission) refuseWaiters(now time.Time, queue *waitQueue) {
 	}
 }
 
-// detectOverload reports whether the queue has grown for two window durations, or by
-// four windows besides its oldest call, or was overloaded within the last duration.
-// Within four durations of an overload, any growth counts as its continuation.
-// The contention factor shrinks the window, but not the burst that may wait for it.
-func (a *admission) detectOverload(now time.Time, queue *waitQueue) bool {
-	if queue.waiters.Len() == 0 {
-		return false
+// measureGrowth does not count the time of a recovery as growth.
+func (a *admission) measureGrowth(now time.Time, queue *waitQueue) {
+	if a.isStalled(now) {
+		queue.excess = max(queue.excess-stallCreditFactor*a.window.getDrainRate(now)*now.Sub(a.decidedAt).Seconds(), 0)
 	}
-	size, duration := a.window.getFullSize(now), a.window.getDuration()
-	if queue.excess <= size/4 {
+	if queue.excess <= a.window.getSize(now)/4 {
 		queue.growingSince = time.Time{}
-		if a.isStalled(now) {
-			return false
-		}
-	} else if queue.growingSince.IsZero() {
+	} else if queue.growingSince.IsZero() || a.isRecovering {
 		queue.growingSince = now
 	}
-	isGrowing, sinceOverload := !queue.growingSince.IsZero(), now.Sub(queue.overloadedAt)
-	return sinceOverload < duration ||
-		isGrowing && (sinceOverload < 4*duration || now.Sub(queue.growingSince) > 2*duration) ||
-		queue.excess-queue.getOldest().load.getCost() > 4*size*a.window.others.getFactor()
+}
+
+// isOverloaded reports whether the queue has grown for two window durations, or by
+// four windows besides its oldest call, or was overloaded within the last duration.
+// Within four durations of an overload, any growth counts as its continuation.
+func (a *admission) isOverloaded(now time.Time, queue *waitQueue) bool {
+	duration, sinceOverload := a.window.getDuration(), now.Sub(queue.overloadedAt)
+	if queue.growingSince.IsZero() {
+		return sinceOverload < duration
+	}
+	maxBurstCost := 4 * a.window.getClusterCapacity(now) * duration.Seconds()
+	return sinceOverload < 4*duration || now.Sub(queue.growingSince) > 2*duration || queue.excess-queue.getOldest().load.getCost() > maxBurstCost
 }
 
 func (q *waitQueue) getOldest() *call { return q.waiters.Front().Value.(*call) }

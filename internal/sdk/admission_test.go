@@ -19,6 +19,9 @@ type queueModel struct {
 	countedFrom   time.Time
 	latencies     [priorityCount][]time.Duration
 	refusalCounts [priorityCount]int
+	// These results cover all calls.
+	answerCount, overloadedCount int
+	longestLatency               time.Duration
 }
 
 // callLoad is ten payouts.
@@ -44,9 +47,13 @@ func (m *queueModel) runLoad(duration time.Duration, writeRate, readRate, capaci
 			if !answered.arrivedAt.Before(m.countedFrom) {
 				m.latencies[rank] = append(m.latencies[rank], m.now.Sub(answered.arrivedAt))
 			}
+			m.answerCount, m.longestLatency = m.answerCount+1, max(m.longestLatency, m.now.Sub(answered.arrivedAt))
 			m.admission.releaseLoad(m.now, callLoad, &answered.ticket)
 		}
 		for _, decided := range m.admission.decideCalls(m.now) {
+			if decided.verdict == verdictOverloaded {
+				m.overloadedCount++
+			}
 			if decided.verdict == verdictAdmitted {
 				m.running = append(m.running, decided)
 			} else if !decided.arrivedAt.Before(m.countedFrom) {
@@ -66,6 +73,7 @@ func (m *queueModel) isAdmittedAtOnce(callLoad load) bool {
 
 func (m *queueModel) clearResults() {
 	m.latencies, m.refusalCounts = [priorityCount][]time.Duration{}, [priorityCount]int{}
+	m.answerCount, m.overloadedCount, m.longestLatency = 0, 0, 0
 }
 
 func (m *queueModel) getWriteP99() time.Duration {
@@ -115,17 +123,25 @@ func TestLongStallDelaysCallsOnlyByItsDuration(t *testing.T) {
 	}
 }
 
-// The backlog of an outage takes 20 s to drain at this capacity.
+// In order, the backlog of this outage would take 20 s to drain. Its calls may neither delay
+// a later call, nor be refused before their deadline, nor outlive it, nor leave capacity unused.
 func TestBacklogOfAnOutageDelaysNoLaterCall(t *testing.T) {
+	const capacity = 16
 	m := newQueueModel()
 	m.runLoad(8*time.Second, 12, 0, 0)
-	m.runLoad(time.Second, 12, 0, 16)
-	m.countedFrom = m.now
-	m.clearResults()
-	m.runLoad(5*time.Second, 12, 0, 16)
-	m.runLoad(10*time.Second, 0, 0, 16) // The calls that still wait count towards the p99.
-	if count, p99 := m.refusalCounts[priorityWrite], m.getWriteP99(); count != 0 || p99 > time.Second {
-		t.Errorf("got %d refusals and a p99 of %v, expected none and at most 1s", count, p99)
+	m.countedFrom, m.refusalCounts = m.now, [priorityCount]int{}
+	m.runLoad(time.Second, 12, 0, capacity)
+	m.longestLatency = 0 // The calls in flight have waited for the whole outage.
+	m.runLoad(m.admission.maxWait-time.Second, 12, 0, capacity)
+	if count, longest := m.refusalCounts[priorityWrite], slices.Max(m.latencies[priorityWrite]); count != 0 || longest > time.Second {
+		t.Errorf("the calls after the outage got %d refusals and a latency of %v, expected none and at most 1s", count, longest)
+	}
+	if m.overloadedCount != 0 || m.longestLatency > m.admission.maxWait+time.Second || m.admission.countWaiting() != 0 {
+		t.Errorf("got %d refusals before maxWait, a latency of %v and %d waiters, expected none, at most maxWait + 1s and none",
+			m.overloadedCount, m.longestLatency, m.admission.countWaiting())
+	}
+	if expected := int(m.admission.maxWait.Seconds()) * capacity * 1000 / callLoad.requestCount; m.answerCount != expected {
+		t.Errorf("got %d answers, expected %d", m.answerCount, expected)
 	}
 }
 
@@ -248,5 +264,17 @@ func TestIdleClientAdmitsTheLargestBatchAfterOverload(t *testing.T) {
 	m.runLoad(2*time.Second, 0, 0, 1)
 	if !m.isAdmittedAtOnce(load{15000, 64 << 20}) {
 		t.Errorf("the batch has to wait with %+v in flight", m.admission.inFlight)
+	}
+}
+
+// The queue is this client's alone, so its latency does not follow the load of the others.
+func TestChangingLoadOfOtherClientsIsNoEvidenceOfABaseLatency(t *testing.T) {
+	m := newQueueModel()
+	for i := range 20 {
+		m.admission.window.others = contention{clientCount: 100, load: load{requestCount: 20_000 * (i % 2)}}
+		m.runLoad(time.Second, 20, 0, 10)
+		if duration := m.admission.window.getDuration(); duration != minWindowDuration {
+			t.Fatalf("got a duration of %v after %d s, expected %v", duration, i+1, minWindowDuration)
+		}
 	}
 }

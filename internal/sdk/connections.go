@@ -30,9 +30,8 @@ type connection struct {
 	// conn is nil while there is no connection.
 	conn *transport.Conn
 	// pingSentAt is zero unless a ping is unanswered.
-	pingSentAt      time.Time
-	latestRoundTrip time.Duration
-	// others has the counts of the latest pong, and the lowest round trip on conn.
+	pingSentAt time.Time
+	// others is that of the latest pong.
 	others contention
 }
 
@@ -59,18 +58,24 @@ type connections struct {
 	ready protocol.PartySet
 	// reported is the latest classification.
 	reported partyClasses
+	// wasResponsive holds the parties that have ever been ready and not silent, and absentAt
+	// when each of them last was not.
+	wasResponsive protocol.PartySet
+	absentAt      [protocol.PartyCount]time.Time
 }
 
 type partyClasses struct {
 	ready protocol.PartySet
-	// slow holds the ready parties whose pings take much longer than the quorum's.
-	// silent holds those of them that send nothing else either. A ping waits behind
-	// envelopes, so a party on a full link is slow, but not silent.
-	slow, silent protocol.PartySet
+	// silent holds the ready parties whose pings take much longer than the quorum's, and that
+	// send nothing else either. A ping waits behind jobs, so alone it may only show a full link.
+	silent protocol.PartySet
+	// unsteady holds the parties that stopped being responsive, until they have been back
+	// for health.ResponseTimeout.
+	unsteady protocol.PartySet
 }
 
 func newConnections(coordinator *coordinator.Coordinator, dispatcher *dispatcher, metrics *metrics) *connections {
-	coordinator.SetPartyHealth(protocol.AllParties, 0)
+	coordinator.SetUnresponsive(protocol.AllParties)
 	return &connections{coordinator: coordinator, dispatcher: dispatcher, metrics: metrics, createdAt: time.Now()}
 }
 
@@ -107,7 +112,6 @@ func (c *connections) handlePong(now time.Time, id protocol.PartyID, pong *wire.
 	if party.pingSentAt.IsZero() {
 		return
 	}
-	party.latestRoundTrip, party.pingSentAt = now.Sub(party.pingSentAt), time.Time{}
 	c.ready = c.ready.Without(id)
 	if pong.GetCaughtUp() {
 		c.ready = c.ready.With(id)
@@ -116,8 +120,9 @@ func (c *connections) handlePong(now time.Time, id protocol.PartyID, pong *wire.
 	party.others = contention{
 		clientCount: int(reported.GetClientCount()),
 		load:        load{int(reported.GetRequestCount()), int(reported.GetByteCount())},
-		roundTrip:   min(cmp.Or(party.others.roundTrip, party.latestRoundTrip), party.latestRoundTrip),
+		roundTrip:   now.Sub(party.pingSentAt),
 	}
+	party.pingSentAt = time.Time{}
 	if c.ready.Count() >= protocol.Quorum {
 		c.dispatcher.others.Store(c.computeMedianContention())
 	}
@@ -145,7 +150,7 @@ func selectMedian[Value cmp.Ordered](values []Value) Value {
 }
 
 // classifyParties judges each party against the fifth fastest, so that at most two
-// ready parties are slow. It requires the mutex.
+// ready parties are silent. It requires the mutex.
 func (c *connections) classifyParties(now time.Time) partyClasses {
 	var delays, silences [protocol.PartyCount]time.Duration
 	for i, party := range c.parties {
@@ -153,19 +158,16 @@ func (c *connections) classifyParties(now time.Time) partyClasses {
 		case !c.ready.Contains(protocol.PartyID(i + 1)):
 			delays[i] = health.InfiniteLatency
 		case party.pingSentAt.IsZero():
-			delays[i] = party.latestRoundTrip
+			delays[i] = party.others.roundTrip
 		default:
 			pingAge := now.Sub(party.pingSentAt)
-			delays[i] = max(party.latestRoundTrip, pingAge)
+			delays[i] = max(party.others.roundTrip, pingAge)
 			silences[i] = min(pingAge, now.Sub(c.createdAt)-time.Duration(c.traffic[i].respondedAt.Load()))
 		}
 	}
 	limit := 2*health.SelectQuorumLatency(delays) + pingSlack
 	classes := partyClasses{ready: c.ready}
 	for _, id := range c.ready.ListMembers() {
-		if delays[id-1] > limit {
-			classes.slow = classes.slow.With(id)
-		}
 		if silences[id-1] > limit {
 			classes.silent = classes.silent.With(id)
 		}
@@ -173,15 +175,30 @@ func (c *connections) classifyParties(now time.Time) partyClasses {
 	return classes
 }
 
+// trackAbsences returns the unsteady parties. It requires the mutex.
+func (c *connections) trackAbsences(now time.Time, responsive protocol.PartySet) (unsteady protocol.PartySet) {
+	c.wasResponsive |= responsive
+	for _, id := range c.wasResponsive.ListMembers() {
+		if !responsive.Contains(id) {
+			c.absentAt[id-1] = now
+		}
+		if now.Sub(c.absentAt[id-1]) < health.ResponseTimeout {
+			unsteady = unsteady.With(id)
+		}
+	}
+	return unsteady
+}
+
 // reportClasses requires the mutex.
 func (c *connections) reportClasses(now time.Time) {
 	classes := c.classifyParties(now)
+	classes.unsteady = c.trackAbsences(now, classes.ready&^classes.silent)
 	if classes == c.reported {
 		return
 	}
 	c.reported = classes
-	c.coordinator.SetPartyHealth(protocol.AllParties&^classes.ready|classes.silent, classes.slow)
-	c.dispatcher.setQuorum(classes.ready.Count() >= protocol.Quorum)
+	c.coordinator.SetUnresponsive(protocol.AllParties&^classes.ready | classes.silent)
+	c.dispatcher.setQuorum(classes.ready.Count() >= protocol.Quorum, classes.unsteady.Count() >= protocol.WeakQuorum)
 	c.metrics.readyParties.Set(float64(classes.ready.Count()))
 }
 

@@ -13,7 +13,7 @@ import (
 func newOverdueConnections(now time.Time, overdue protocol.PartySet) *connections {
 	c := &connections{createdAt: now.Add(-time.Minute), ready: protocol.AllParties}
 	for _, id := range protocol.AllParties.ListMembers() {
-		c.parties[id-1] = connection{conn: new(transport.Conn), latestRoundTrip: 30 * time.Millisecond}
+		c.parties[id-1] = connection{conn: new(transport.Conn), others: contention{roundTrip: 30 * time.Millisecond}}
 		if overdue.Contains(id) {
 			c.parties[id-1].pingSentAt = now.Add(-time.Second)
 		}
@@ -27,7 +27,7 @@ func TestOnlyASilentPartyStopsGettingEnvelopes(t *testing.T) {
 	c := newOverdueConnections(now, protocol.NewPartySet(paused, onFullLink))
 	c.recordResponse(now.Add(-20*time.Millisecond), onFullLink)
 	c.reported = c.classifyParties(now)
-	if expected := (partyClasses{protocol.AllParties, protocol.NewPartySet(paused, onFullLink), protocol.NewPartySet(paused)}); c.reported != expected {
+	if expected := (partyClasses{protocol.AllParties, protocol.NewPartySet(paused), 0}); c.reported != expected {
 		t.Fatalf("got %+v, expected %+v", c.reported, expected)
 	}
 	for _, unreadBytes := range []int64{maxUnreadBytes - 1, maxUnreadBytes} {
@@ -44,7 +44,28 @@ func TestOnlyASilentPartyStopsGettingEnvelopes(t *testing.T) {
 
 func TestPartiesThatTheQuorumNeedsAreNeverSilent(t *testing.T) {
 	now := time.Unix(1000, 0)
-	if classes := newOverdueConnections(now, protocol.NewPartySet(1, 2, 3)).classifyParties(now); classes.slow != 0 || classes.silent != 0 {
-		t.Errorf("got %+v, expected no slow or silent party", classes)
+	if classes := newOverdueConnections(now, protocol.NewPartySet(1, 2, 3)).classifyParties(now); classes.silent != 0 {
+		t.Errorf("got %+v, expected no silent party", classes)
+	}
+}
+
+func TestPartyIsUnsteadyForAWhileAfterItsReturn(t *testing.T) {
+	now, pair, otherPair := time.Unix(1000, 0), protocol.NewPartySet(1, 2), protocol.NewPartySet(3, 4)
+	var c connections
+	for _, step := range []struct {
+		elapsed          time.Duration
+		absent, expected protocol.PartySet
+	}{
+		{0, protocol.AllParties, 0}, // The first connections are no return.
+		{time.Second, 0, 0},
+		{time.Second, pair, pair},
+		{time.Minute, pair, pair},
+		{time.Second, otherPair, pair | otherPair},
+		{time.Second, otherPair, otherPair},
+	} {
+		now = now.Add(step.elapsed)
+		if unsteady := c.trackAbsences(now, protocol.AllParties&^step.absent); unsteady != step.expected {
+			t.Errorf("got %s after the step %+v", unsteady, step)
+		}
 	}
 }

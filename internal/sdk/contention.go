@@ -8,8 +8,6 @@ import (
 const (
 	// maxContentionFactor is reached at 36 busy clients.
 	maxContentionFactor = 6
-	// minSharedRequestCount open requests of other clients can form a queue.
-	minSharedRequestCount = 1024
 	// fairShareFraction is below 1, or the clients would keep one another's windows from shrinking.
 	fairShareFraction = 0.85
 )
@@ -20,28 +18,14 @@ type contention struct {
 	// clientCount other clients have load in flight.
 	clientCount int
 	load
-	// roundTrip is that to the parties without a queue.
+	// roundTrip is that of the latest ping.
 	roundTrip time.Duration
 }
 
-// getFactor returns the square root of the number of busy clients. Intervals that grow by
-// this factor balance each client's wait against the cluster's cost for all their frames.
-func (c contention) getFactor() float64 {
-	return min(math.Sqrt(1+float64(c.clientCount)), maxContentionFactor)
-}
-
+// scaleInterval multiplies interval by the square root of the number of busy clients. That
+// balances each client's wait against the cluster's cost for all their frames.
 func (c contention) scaleInterval(interval time.Duration) time.Duration {
-	return time.Duration(float64(interval) * c.getFactor())
-}
-
-// isShared reports whether a call can wait behind the requests of other clients.
-func (c contention) isShared() bool { return c.requestCount >= minSharedRequestCount }
-
-// estimateShare returns the fraction of the cluster's load that is this client's, or an
-// equal share if that is more.
-func (c contention) estimateShare(inFlight load) float64 {
-	measured := float64(inFlight.requestCount) / float64(max(inFlight.requestCount+c.requestCount, 1))
-	return max(measured, 1/(c.getFactor()*c.getFactor()))
+	return time.Duration(float64(interval) * min(math.Sqrt(1+float64(c.clientCount)), maxContentionFactor))
 }
 
 // getFairCost returns a cost that is somewhat below the other clients' mean cost in flight.

@@ -2,6 +2,7 @@ package sdk
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -36,7 +37,8 @@ type sharedModel struct {
 	roundTrip, baseLatency time.Duration
 	running                []runningCall
 	// heldLoad is that of a further submitter, which keeps answered submissions open.
-	heldLoad load
+	heldLoad     load
+	isRecovering bool
 }
 
 func newSharedModel(clientCount int) *sharedModel {
@@ -81,7 +83,7 @@ func (m *sharedModel) stepClient(client *modelClient) {
 			others.load = others.addLoad(other.admission.inFlight)
 		}
 	}
-	client.admission.window.recordContention(m.now, others, client.admission.inFlight)
+	client.admission.window.others, client.admission.isRecovering = others, m.isRecovering
 	for client.credit += client.rate; client.credit >= sharedCallRate; client.credit -= sharedCallRate {
 		client.admission.enqueueCall(m.now, &call{kind: protocol.KindRequests, load: sharedCallLoad, arrivedAt: m.now})
 	}
@@ -158,8 +160,8 @@ func TestOverloadOfAnIntermittentClusterIsNotTakenForAStall(t *testing.T) {
 		m.runLoad(300*time.Millisecond, 25_000)
 		m.runLoad(700*time.Millisecond, 0)
 	}
-	if p99 := m.takeResults().p99; p99 > maxWindowDuration {
-		t.Errorf("got a p99 of %v, expected at most %v", p99, maxWindowDuration)
+	if p99 := m.takeResults().p99; p99 >= 2*time.Second {
+		t.Errorf("got a p99 of %v, expected under 2s", p99)
 	}
 }
 
@@ -175,6 +177,102 @@ func TestQuietClientsCauseNoRefusalInRepeatedStalls(t *testing.T) {
 	m.runLoad(10*time.Second, 25_000)
 	if count := m.takeResults().refusalCount; count != 0 {
 		t.Errorf("got %d refusals, expected none", count)
+	}
+}
+
+// The stalls last up to half of the time until the next one, so the mean capacity suffices.
+func TestRandomStallsCauseNoRefusal(t *testing.T) {
+	for _, clientCount := range []int{1, 2, 4, 30} {
+		for seed := range uint64(5) {
+			m, random := newSharedModel(clientCount), rand.New(rand.NewPCG(seed, 0))
+			m.setTotalRate(12_000)
+			for range 20 {
+				period := time.Duration(1000+random.IntN(3000)) * time.Millisecond
+				stallDuration := time.Duration(random.Int64N(int64(period / 2)))
+				m.runLoad(period-stallDuration, 25_000)
+				m.runLoad(stallDuration, 0)
+			}
+			if count := m.takeResults().refusalCount; count != 0 {
+				t.Errorf("%d clients got %d refusals with seed %d, expected none", clientCount, count, seed)
+			}
+		}
+	}
+}
+
+// By its timing, this is an overload. Only the parties' absences show that it will pass.
+func TestIntermittentAnswersOfARecoveringQuorumCauseNoRefusal(t *testing.T) {
+	for _, clientCount := range []int{1, 2, 4, 30} {
+		m := newSharedModel(clientCount)
+		m.setTotalRate(12_000)
+		m.runLoad(2*time.Second, 25_000)
+		m.isRecovering = true
+		for range 8 {
+			m.runLoad(700*time.Millisecond, 0)
+			m.runLoad(300*time.Millisecond, 15_000)
+		}
+		m.isRecovering = false
+		m.runLoad(10*time.Second, 25_000)
+		if count := m.takeResults().refusalCount; count != 0 {
+			t.Errorf("%d clients got %d refusals, expected none", clientCount, count)
+		}
+	}
+}
+
+func TestQuietClientsCauseNoRefusalInAStallAtTheStartOfALoad(t *testing.T) {
+	m := newSharedModel(4)
+	m.setTotalRate(20)
+	m.runLoad(9*time.Second, 25_000)
+	m.runLoad(time.Second, 0)
+	m.clients[0].rate = 12_000
+	m.runLoad(3*time.Second, 0)
+	m.runLoad(10*time.Second, 25_000)
+	if count := m.takeResults().refusalCount; count != 0 {
+		t.Errorf("got %d refusals, expected none", count)
+	}
+}
+
+func TestGrowthBeforeARecoveryCausesNoRefusalInIt(t *testing.T) {
+	m := newSharedModel(1)
+	m.setTotalRate(12_000)
+	m.runLoad(2*time.Second, 25_000)
+	m.runLoad(1500*time.Millisecond, 2500)
+	m.isRecovering = true
+	m.runLoad(2*time.Second, 0)
+	m.runLoad(2*time.Second, 25_000)
+	if count := m.takeResults().refusalCount; count != 0 {
+		t.Errorf("got %d refusals, expected none", count)
+	}
+}
+
+func TestOverloadOfASmallClusterIsBoundedFromItsOnset(t *testing.T) {
+	const capacity, seconds = 7500, 15
+	for _, clientCount := range []int{1, 2, 4, 30} {
+		for _, factor := range []int{2, 5} {
+			m := newSharedModel(clientCount)
+			m.setTotalRate(factor * capacity)
+			m.runLoad(seconds*time.Second, capacity)
+			results := m.takeResults()
+			if goodput := results.totalAnswerCount / seconds; goodput < capacity*9/10 || results.p99 >= 2*time.Second {
+				t.Errorf("%d clients at %d times the capacity got %d/s with a p99 of %v, expected 90%% of %d/s under 2s", clientCount, factor, goodput, results.p99, capacity)
+			}
+		}
+	}
+}
+
+func TestSeveralClientsAdaptToAnyBaseLatency(t *testing.T) {
+	for _, clientCount := range []int{2, 4} {
+		for _, latency := range baseLatencies {
+			m := newSharedModel(clientCount)
+			m.setTotalRate(12_000)
+			m.runLoad(3*time.Second, 45_000)
+			m.baseLatency = latency
+			m.runLoad(15*time.Second, 45_000)
+			m.takeResults()
+			m.runLoad(30*time.Second, 45_000)
+			if results := m.takeResults(); results.refusalCount != 0 || results.p99 > latency+100*time.Millisecond {
+				t.Errorf("%d clients at a base latency of %v got %d refusals and a p99 of %v, expected none and no wait", clientCount, latency, results.refusalCount, results.p99)
+			}
+		}
 	}
 }
 

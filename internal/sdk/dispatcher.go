@@ -65,8 +65,8 @@ type dispatcher struct {
 	arrived, withdrawn callStack
 	arrivedCount       atomic.Int64
 	// isListening is false while a timer will wake the dispatcher in time for a new call.
-	isListening atomic.Bool
-	hasQuorum   atomic.Bool
+	isListening             atomic.Bool
+	hasQuorum, isRecovering atomic.Bool
 	// isBacklogged is whether calls wait for admission although the cluster answers.
 	isBacklogged         atomic.Bool
 	inFlightRequestCount atomic.Int64
@@ -103,9 +103,10 @@ func (d *dispatcher) addCall(added *call) {
 	}
 }
 
-// setQuorum records whether five parties are ready.
-func (d *dispatcher) setQuorum(hasQuorum bool) {
+// setQuorum sets the admission's fields of the same names.
+func (d *dispatcher) setQuorum(hasQuorum, isRecovering bool) {
 	d.hasQuorum.Store(hasQuorum)
+	d.isRecovering.Store(isRecovering)
 	wait.SendSignal(d.wake)
 }
 
@@ -157,7 +158,8 @@ func (d *dispatcher) applyRelease(now time.Time, released release) {
 // admitCalls passes the admitted calls to the batchers, and ends the refused ones.
 func (d *dispatcher) admitCalls(now time.Time) {
 	d.admission.hasQuorum = d.hasQuorum.Load()
-	d.admission.window.recordContention(now, *d.others.Load(), d.admission.inFlight)
+	d.admission.isRecovering = d.isRecovering.Load()
+	d.admission.window.others = *d.others.Load()
 	withdrawn := d.withdrawn.takeCalls()
 	d.arrivedCount.Store(0)
 	for _, arrived := range d.arrived.takeCalls() {
@@ -180,12 +182,12 @@ func (d *dispatcher) admitCalls(now time.Time) {
 			decided.refuseCall(timeoutErr)
 		}
 	}
-	d.isBacklogged.Store(d.admission.countWaiting() > 0 && !d.admission.isStalled(now))
+	d.isBacklogged.Store(d.admission.isBacklogged(now))
 	d.inFlightRequestCount.Store(int64(d.admission.inFlight.requestCount))
 	metrics := d.engine.metrics
 	metrics.inFlightRequests.Set(float64(d.admission.inFlight.requestCount))
 	metrics.waitingRequests.Set(float64(d.admission.countWaiting()))
-	metrics.requestLimit.Set(d.admission.getWindowSize(now))
+	metrics.requestLimit.Set(d.admission.window.getSize(now))
 }
 
 func (d *dispatcher) describeExpiry() error {

@@ -130,7 +130,9 @@ func (s *submission) sendEnvelope(conns [protocol.PartyCount]*transport.Conn) {
 	for i, conn := range conns {
 		if conn != nil && s.conns[i] != conn && s.ctx.Err() == nil && conn.Context().Err() == nil {
 			s.conns[i] = conn
-			conn.SendFrame(s.frame)
+			// Behind the jobs on a full link, it would reach each party at another time. They
+			// would then fetch it from one another, and suspect the leader.
+			conn.SendUrgentFrame(s.frame)
 			s.epoch.connections.traffic[i].unreadBytes.Add(int64(len(s.frame)))
 			s.engine.metrics.sentBytes.Add(float64(len(s.frame)))
 		}

@@ -1,187 +1,204 @@
 package sdk
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 const (
-	// The window holds twice the base latency of work at the cluster's capacity, within
-	// these bounds. That is therefore the latency under overload.
+	// The window holds durationFactor base latencies of work, within these bounds. That
+	// duration is therefore the latency under overload.
+	durationFactor    = 1.5
 	minWindowDuration = 600 * time.Millisecond
 	maxWindowDuration = 4 * time.Second
+	// An answer is late if it takes more than lateFraction of the duration.
+	lateFraction = 0.9
+	// minLatency keeps rates finite.
+	minLatency = time.Millisecond
+
+	// baseRoundTripCount round trips stand for the base latency at the first call.
+	baseRoundTripCount = 4
+	// A queue's latency is proportional to its load. So two latencies are not those of a
+	// queue if they are within flatLatencyRatio at loads that differ by distinctLoadRatio.
+	distinctLoadRatio = 1.7
+	flatLatencyRatio  = 1.15
+	// maxBaseStep is the factor by which one round can raise the base latency, so that a
+	// coincidence of two latencies does little harm.
+	maxBaseStep = 4
+	// A standing queue would hide a fall of the base latency. So while answers are late, a
+	// window above minWindowDuration shrinks to drainFraction, which is less than one base
+	// latency. All clients see those answers, and empty their queue together, as in Copa.
+	drainFraction = 0.58
+
 	// nominalCapacity, in cost a second, is assumed unless more is measured or the
-	// cluster was overloaded within the last overloadMemory. The clients share it.
-	nominalCapacity = 12000
-	minCapacity     = 400
-	overloadMemory  = 10 * time.Second
-	// The base latency is measured with at most 1/probeDivisor of the window in flight,
-	// and expires after baseLifetimeFactor window durations.
-	probeDivisor       = 4
-	baseLifetimeFactor = 6
-	// sharedRoundTripCount round trips stand for the base latency where no probe can measure it.
-	sharedRoundTripCount = 3
-	// A latency of up to unqueuedLatencyFactor base latencies counts as that without a queue.
-	unqueuedLatencyFactor = 1.25
+	// cluster was saturated within saturationMemory. The clients share it.
+	nominalCapacity  = 12000
+	minCapacity      = 400
+	saturationMemory = 10 * time.Second
 	// maxFairGain bounds the latency that another client adds by keeping submissions open.
 	maxFairGain = 2
+	// Under overload, at most pacingGain windows are sent in a round. Sent at once, a window
+	// would overflow the queues of slow links, and be answered at once again.
+	pacingGain = 1.5
 )
+
+// metLoad is the cost in flight at the admission of a call, that call's included.
+type metLoad struct{ ownCost, clusterCost float64 }
+
+// isDistinctFrom compares both costs, because the queue may be this client's alone, as that of its CPU is.
+func (m metLoad) isDistinctFrom(other metLoad) bool {
+	return min(computeRatio(m.ownCost, other.ownCost), computeRatio(m.clusterCost, other.clusterCost)) >= distinctLoadRatio
+}
 
 // A ticket records the admission of a call.
 type ticket struct {
 	admittedAt time.Time
 	rank       priority
-	// isProbe means that the base latency had expired, and that too little was in flight
-	// to delay the call.
-	isProbe bool
-	// clusterRequestCount requests of all clients were open.
-	clusterRequestCount int
+	// These are the window's fields at admittedAt.
+	answeredCost  float64
+	latestLatency time.Duration
+	met           metLoad
+}
+
+// A round ends with the first answer to a call that was admitted in it, and has the
+// measurements of that call. So one stall delays only one round.
+type round struct {
+	latency time.Duration
+	// throughput is in cost a second.
+	throughput float64
+	met        metLoad
+}
+
+// demand is the state of the admission at an answer.
+type demand struct {
+	inFlight                 load
+	hasWaiters, isOverloaded bool
 }
 
 // window estimates the work in flight that saturates the cluster. By Little's law, a
 // window of capacity × duration does so at a latency of duration, provided that
 // duration exceeds the base latency, which is that of an idle cluster.
+//
+// One late round may be a stall. After two, an estimate is wrong: the base latency if the
+// latency does not depend on the load, and otherwise the capacity.
 type window struct {
-	// capacity is in cost a second.
-	capacity     float64
-	overloadedAt time.Time
-	// periodAnswers is the cost that was answered since periodStart.
-	periodStart   time.Time
-	periodAnswers float64
+	others contention
+	// capacity is this client's share, in cost a second.
+	capacity    float64
+	baseLatency time.Duration
+	// saturatedAt is when calls last waited for a cluster that had a queue.
+	saturatedAt time.Time
+	isDraining  bool
+	// pacedUntil is the earliest time for the next admission.
+	pacedUntil time.Time
 
-	baseLatency   time.Duration
-	baseExpiresAt time.Time
-	others        contention
-	// othersShare is the fraction of nominalCapacity that other clients use.
-	othersShare float64
-	floor       floorDetector
+	// answeredCost is the sum over all answers.
+	answeredCost  float64
+	roundStart    time.Time
+	latestLatency time.Duration
+	// lateRound is the earliest of the consecutive late rounds that had about the latency
+	// of the last one. It is zero if there is none.
+	lateRound round
 }
 
-// recordContention prevents probes on a shared cluster. Each client would take the queues
-// of the others for base latency, and the windows would raise one another to maxWindowDuration.
-func (w *window) recordContention(now time.Time, others contention, inFlight load) {
-	w.others = others
-	w.othersShare = 1 - others.estimateShare(inFlight)
-	if others.isShared() && !w.isConfirmedSlow(now) {
-		w.setBaseLatency(now, sharedRoundTripCount*others.roundTrip)
+func (w *window) scaleBaseLatency(factor float64) time.Duration {
+	return min(max(time.Duration(factor*float64(w.baseLatency)), minWindowDuration), maxWindowDuration)
+}
+
+func (w *window) getDuration() time.Duration { return w.scaleBaseLatency(durationFactor) }
+
+func (w *window) isLate(latency time.Duration) bool {
+	return latency.Seconds() > lateFraction*w.getDuration().Seconds()
+}
+
+func (w *window) isSaturated(now time.Time) bool { return now.Sub(w.saturatedAt) < saturationMemory }
+
+// getClusterCapacity returns a lower bound for the capacity of all clients together.
+func (w *window) getClusterCapacity(now time.Time) float64 {
+	if w.isSaturated(now) {
+		return max(w.capacity, minCapacity)
 	}
+	return max(w.capacity, nominalCapacity)
 }
 
-// isConfirmedSlow reports a base latency that took two measurements. A lower one may be
-// that of a client's first call.
-func (w *window) isConfirmedSlow(now time.Time) bool {
-	return w.baseLatency > minWindowDuration && now.Before(w.baseExpiresAt)
-}
-
-func (w *window) setBaseLatency(now time.Time, latency time.Duration) {
-	w.baseLatency = latency
-	w.baseExpiresAt = now.Add(baseLifetimeFactor * w.getDuration())
-}
-
-func (w *window) getDuration() time.Duration {
-	return min(max(2*w.baseLatency, minWindowDuration), maxWindowDuration)
-}
-
-func (w *window) recordOverload(now time.Time) {
-	w.capacity = w.getCapacity(now)
-	w.overloadedAt = now
-}
-
-func (w *window) remembersOverload(now time.Time) bool {
-	return now.Sub(w.overloadedAt) < overloadMemory
-}
-
-func (w *window) isOverloaded(now time.Time) bool { return now.Sub(w.overloadedAt) < w.getDuration() }
-
-// getCapacity assumes the square root of this client's share, which leaves room for a burst.
 func (w *window) getCapacity(now time.Time) float64 {
-	return w.assumeCapacity(now, math.Sqrt(1-w.othersShare))
+	return max(w.capacity, w.getClusterCapacity(now)/(1+float64(w.others.clientCount)))
 }
 
-// getDrainRate returns the capacity while all clients drain their backlogs.
-func (w *window) getDrainRate(now time.Time) float64 { return w.assumeCapacity(now, 1-w.othersShare) }
+// getDrainRate adds what quiet clients leave of their shares. The window must not, since
+// clients that start together all seem quiet to one another.
+func (w *window) getDrainRate(now time.Time) float64 {
+	othersRate := w.others.getCost() / max(w.baseLatency, minLatency).Seconds()
+	return max(w.getCapacity(now), w.getClusterCapacity(now)-othersRate)
+}
 
-func (w *window) assumeCapacity(now time.Time, nominalFraction float64) float64 {
-	if w.remembersOverload(now) {
-		return w.capacity
+// getSize returns the window in cost. It allows about as much as the other clients have in
+// flight. A client's throughput is proportional to its window, so its own measurements
+// would preserve any unequal share.
+func (w *window) getSize(now time.Time) float64 {
+	seconds := w.getDuration().Seconds()
+	if w.isDraining {
+		seconds *= drainFraction
 	}
-	return max(w.capacity, nominalFraction*nominalCapacity)
+	fairSize := min(w.others.getFairCost(), maxFairGain*w.getClusterCapacity(now)*seconds)
+	return max(w.getCapacity(now)*seconds, fairSize)
 }
 
-// getFullSize allows about as much in flight as the other clients have. A client's throughput
-// is proportional to its window, so its own measurements would preserve any unequal share.
-func (w *window) getFullSize(now time.Time) float64 {
-	measuredSize := w.getCapacity(now) * w.getDuration().Seconds()
-	return min(max(measuredSize, w.others.getFairCost()), maxFairGain*measuredSize)
-}
-
-// getSize returns the window in cost. While calls wait, each one is sent behind a full
-// window, which hides the base latency. So once that has expired, the window shrinks
-// until a call has measured it again, as in BBR's ProbeRTT.
-func (w *window) getSize(now time.Time, hasWaiters bool) float64 {
-	if hasWaiters && !now.Before(w.baseExpiresAt) {
-		return w.getFullSize(now) / probeDivisor
+// issueTicket admits a call. inFlight includes its load.
+func (w *window) issueTicket(now time.Time, admitted *call, inFlight load) ticket {
+	if w.baseLatency == 0 {
+		w.baseLatency = baseRoundTripCount * w.others.roundTrip
 	}
-	return w.getFullSize(now)
+	met := metLoad{inFlight.getCost(), inFlight.addLoad(w.others.load).getCost()}
+	return ticket{now, admitted.getPriority(), w.answeredCost, w.latestLatency, met}
 }
 
-func (w *window) issueTicket(now time.Time, rank priority, inFlight load) ticket {
-	isProbe := !now.Before(w.baseExpiresAt) && inFlight.getCost() <= w.getFullSize(now)/probeDivisor
-	return ticket{now, rank, isProbe, inFlight.requestCount + w.others.requestCount}
+// paceCall delays the admission after that of a call of cost.
+func (w *window) paceCall(now time.Time, cost float64) {
+	interval := min(time.Duration(cost/w.getSize(now)*float64(w.latestLatency)/pacingGain), w.latestLatency, w.getDuration())
+	// The dispatcher sleeps for up to maxGap, so that much unused time still counts.
+	w.pacedUntil = now.Add(max(w.pacedUntil.Sub(now), -maxGap) + interval)
 }
 
-func (w *window) startPeriod(now time.Time) { w.periodStart, w.periodAnswers = now, 0 }
+// forgetLateRounds keeps the rounds so far from counting against either estimate.
+func (w *window) forgetLateRounds() { w.lateRound = round{} }
 
-func (w *window) recordAnswer(now time.Time, cost float64, answered ticket) {
-	latency, duration := now.Sub(answered.admittedAt), w.getDuration()
-	w.measureCapacity(now, cost, latency)
-	isProbe := answered.isProbe && !answered.admittedAt.Before(w.baseExpiresAt)
-	isFloor := w.detectFloor(now, answered)
+func (w *window) recordAnswer(now time.Time, cost float64, answered ticket, current demand) {
+	w.answeredCost += cost
+	w.latestLatency = max(now.Sub(answered.admittedAt), minLatency)
+	// A fast call may be answered together with a backlog. As in BBR, the throughput does not
+	// exceed the rate at which that was sent.
+	interval := max(w.latestLatency, answered.latestLatency)
+	measured := round{w.latestLatency, (w.answeredCost - answered.answeredCost) / interval.Seconds(), answered.met}
+	w.baseLatency = min(w.baseLatency, measured.latency)
+	if !w.isSaturated(now) {
+		w.capacity = max(w.capacity, measured.throughput) // This is slow start.
+	}
+	if !answered.admittedAt.Before(w.roundStart) {
+		w.roundStart = now
+		w.evaluateRound(now, measured, current)
+	}
+	w.isDraining = w.isLate(measured.latency) && w.isSaturated(now) && w.getDuration() > minWindowDuration
+}
+
+func (w *window) evaluateRound(now time.Time, ended round, current demand) {
+	wasLate := w.lateRound != round{}
+	isFlat := wasLate && computeRatio(ended.latency.Seconds(), w.lateRound.latency.Seconds()) <= flatLatencyRatio
+	// Near saturation, a higher throughput is partly noise.
+	w.capacity = max(w.capacity, (w.capacity+ended.throughput)/2)
 	switch {
-	case isFloor:
-		// The capacity was measured with too small a window.
-		w.capacity /= floorLoadFraction
-		w.setBaseLatency(now, latency)
-	case w.others.isShared() && w.isConfirmedSlow(now) && latency.Seconds() <= unqueuedLatencyFactor*w.baseLatency.Seconds():
-		// The answer has met no queue, so it replaces a probe.
-		w.setBaseLatency(now, min(w.baseLatency, latency))
-	case isProbe && latency <= duration, latency <= minWindowDuration/2:
-		w.setBaseLatency(now, latency)
-	case isProbe:
-		// The probe may have met a stall, so a later one must confirm it.
-		w.baseLatency, w.baseExpiresAt = latency, now
-	default:
-		w.baseLatency = min(w.baseLatency, latency)
-	}
-}
-
-// detectFloor considers only consecutive answers that exceed the duration beside other clients.
-func (w *window) detectFloor(now time.Time, answered ticket) bool {
-	latency := now.Sub(answered.admittedAt)
-	if w.others.clientCount == 0 || latency <= w.getDuration() || latency > maxFloorLatency {
-		w.floor = floorDetector{}
-		return false
-	}
-	return w.floor.recordAnswer(now, answered)
-}
-
-// measureCapacity raises the capacity to any throughput, but lowers it only under
-// overload or if the answer has met a queue: at other times throughput measures the demand.
-func (w *window) measureCapacity(now time.Time, cost float64, latency time.Duration) {
-	w.periodAnswers += cost
-	period, elapsed := w.getDuration()/2, now.Sub(w.periodStart)
-	// A shared queue answers each client in bursts, so only a whole duration shows its share.
-	isContended := w.others.isShared() && latency > period
-	if !w.isOverloaded(now) && !isContended {
-		// Slow start: the answers of an unfinished period are a lower bound of its throughput.
-		w.capacity = max(w.capacity, w.periodAnswers/max(elapsed, period).Seconds())
-	}
-	if elapsed < period || isContended && elapsed < w.getDuration() {
+	case isFlat && ended.latency > w.baseLatency && ended.met.isDistinctFrom(w.lateRound.met):
+		w.baseLatency = min(ended.latency, w.scaleBaseLatency(maxBaseStep))
 		return
+	case !w.isLate(ended.latency):
+		w.forgetLateRounds()
+		return
+	case wasLate || current.isOverloaded:
+		w.capacity = max(ended.throughput, current.inFlight.getCost()/ended.latency.Seconds())
+		if current.hasWaiters {
+			w.saturatedAt = now
+		}
 	}
-	throughput := w.periodAnswers / elapsed.Seconds()
-	if throughput > w.capacity || isContended || latency > w.getDuration() || w.overloadedAt.After(w.periodStart) {
-		w.capacity = max((w.capacity+throughput)/2, minCapacity)
+	if !isFlat {
+		w.lateRound = ended
 	}
-	w.startPeriod(now)
 }
+
+func computeRatio(a, b float64) float64 { return max(a, b) / min(a, b) }

@@ -66,7 +66,7 @@ func (p *Proxy) buildFlood(round uint64) map[transport.Lane][][]byte {
 			(&consensus.Certificate{Subject: consensus.Subject{Kind: consensus.Finalize, View: view}, Signers: protocol.AllParties >> 2}).Marshal(),
 			(&consensus.BackfillRequest{Digest: p.lastVote.Load().Digest}).Marshal())
 		frames[transport.LaneControl] = append(frames[transport.LaneControl], transport.Marshal(&wire.Control{
-			Acknowledgements: &wire.Acknowledgements{Digests: newRandomBytes(32 * 32), Sizes: make([]uint32, 32), Fetched: make([]bool, 32), NotAfterMs: make([]uint64, 32)},
+			Acknowledgements: &wire.Acknowledgements{Digests: newRandomBytes(32 * 32), Sizes: make([]uint32, 32), Late: make([]bool, 32), NotAfterMs: make([]uint64, 32)},
 			Queries:          &wire.EnvelopeQueries{Heights: []uint64{1 + round%64}, Digests: newRandomBytes(32)},
 			Cosignatures:     []*wire.SizedCosignature{{Size: view << 8, Cosignature: p.cosignFalseRoot(view << 8)}},
 		}))

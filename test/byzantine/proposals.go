@@ -103,7 +103,7 @@ func (p *Proxy) isExcluded(peer protocol.PartyID) bool {
 
 // acknowledgeEnvelopes tells all peers that the party holds the envelopes of block.
 func (p *Proxy) acknowledgeEnvelopes(block *protocol.Block) {
-	list := &wire.Acknowledgements{Fetched: make([]bool, len(block.Envelopes)), NotAfterMs: make([]uint64, len(block.Envelopes))}
+	list := &wire.Acknowledgements{Late: make([]bool, len(block.Envelopes)), NotAfterMs: make([]uint64, len(block.Envelopes))}
 	for _, reference := range block.Envelopes {
 		list.Digests, list.Sizes = append(list.Digests, reference.Digest[:]...), append(list.Sizes, reference.Size)
 	}

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/purlane/custody/internal/dev/devnet"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/cluster"
 	"github.com/purlane/custody/test/packetnet"
@@ -55,29 +54,38 @@ func (r *run) runSchedule(name string) {
 	recorder := plan.NewRecorder(start)
 	r.returnRecorder.Store(recorder)
 	defer r.returnRecorder.Store(nil)
-	setPaused := func(id protocol.PartyID, isPaused bool) {
-		signal := (*devnet.Party).Resume
-		if isPaused {
-			signal = (*devnet.Party).Pause
-		}
-		cluster.RequireNoError(r.t, signal(r.GetParty(id)))
-	}
-	// The last pair stays paused until the others have signed.
+	// The last pair stays absent until the others have signed.
 	steps := plan.Steps
-	for steps[len(steps)-1].Paused.Count() != 2 {
+	for steps[len(steps)-1].Absent.Count() != 2 {
 		steps = steps[:len(steps)-1]
 	}
 	lastStep := steps[len(steps)-1]
 	lastDuration := plan.Steps[len(steps)].Offset - lastStep.Offset
 	plan.Steps = steps
-	plan.Run(r.t.Context(), start, setPaused)
-	r.holdFaultFor(lastStep.Paused, lastDuration)
-	r.forEachParty(lastStep.Paused, (*devnet.Party).Resume)
+	plan.Run(r.t.Context(), start, r.applyAction)
+	r.holdFaultFor(lastStep.Absent, lastDuration)
+	_, returnAction := lastStep.GetActions()
+	for _, id := range lastStep.Absent.ListMembers() {
+		r.applyAction(id, returnAction)
+	}
 	r.result.returns = recorder.ListReturns()
 	for _, measured := range r.result.returns {
 		if r.profile.assertsLatency && measured.Stall > measured.Bound {
 			r.t.Errorf("after an absence of %s that ended at %s, signing resumed in %s, expected at most %s", measured.Absence, measured.Offset, measured.Stall, measured.Bound)
 		}
+	}
+}
+
+func (r *run) applyAction(id protocol.PartyID, action schedule.Action) {
+	switch party := r.GetParty(id); action {
+	case schedule.Pause:
+		cluster.RequireNoError(r.t, party.Pause())
+	case schedule.Resume:
+		cluster.RequireNoError(r.t, party.Resume())
+	case schedule.Kill:
+		party.Kill()
+	case schedule.Start:
+		cluster.RequireNoError(r.t, party.Start())
 	}
 }
 
@@ -103,5 +111,5 @@ func TestFaultsOnPacketNetwork(t *testing.T) {
 	}
 	packetProfile := testProfile
 	packetProfile.usesPackets, packetProfile.scheduleLength = true, 3*time.Second
-	runGroup(t, listPacketScenarios("return-6s", "party-three-times", "random-pairs-fast", "slow-third-party"), packetProfile)
+	runGroup(t, listPacketScenarios("return-6s", "party-three-times", "random-pairs-fast", "slow-third-party", "restart-1s"), packetProfile)
 }

@@ -29,13 +29,14 @@ func main() {
 }
 
 func runCommand() error {
-	options := loadgen.Options{SendsPayouts: true, RetryFraction: 0.01, ConflictFraction: 0.001, Seed: 1}
+	options := loadgen.Options{SendsPayouts: true, RetryFraction: 0.01, ConflictFraction: 0.001}
 	checkerConfig := history.Config{Honest: protocol.AllParties}
 	configPath := flag.String("config", "", "gateway configuration file of the cluster")
 	gatewayURLs := flag.String("gateways", "", "comma-separated URLs of gateways that share the configuration's token")
 	flag.Float64Var(&options.Rate, "rate", 12000, "load: requests per second")
 	flag.DurationVar(&options.Duration, "duration", time.Minute, "load: its length; SIGINT ends it early")
 	flag.IntVar(&options.BatchSize, "batch", 1, "load: requests in a call")
+	flag.Uint64Var(&options.Seed, "seed", 1, "load: seed of the keys and payouts")
 	reportPath := flag.String("report", "load.json", "load: file for the report")
 	flag.Uint64Var(&checkerConfig.FirstIndex, "first-index", 0, "check: size of the log, if it already has requests")
 	flag.Func("faulty", "check: number of a party that may be Byzantine; repeatable", func(value string) error {

@@ -36,18 +36,18 @@ type Recorder struct {
 // NewRecorder returns a recorder for the run that begins at start.
 func (s *Schedule) NewRecorder(start time.Time) *Recorder {
 	r := &Recorder{start: start}
-	var paused protocol.PartySet
-	var pausedAt [protocol.PartyCount + 1]time.Duration
+	var absent protocol.PartySet
+	var absentAt [protocol.PartyCount + 1]time.Duration
 	for _, step := range s.Steps {
 		var absence time.Duration
-		for _, party := range (paused &^ step.Paused).ListMembers() {
-			absence = max(absence, step.Offset-pausedAt[party])
+		for _, party := range (absent &^ step.Absent).ListMembers() {
+			absence = max(absence, step.Offset-absentAt[party])
 		}
-		for _, party := range (step.Paused &^ paused).ListMembers() {
-			pausedAt[party] = step.Offset
+		for _, party := range (step.Absent &^ absent).ListMembers() {
+			absentAt[party] = step.Offset
 		}
-		paused = step.Paused
-		if absence >= minAbsence && paused.Count() == 2 {
+		absent = step.Absent
+		if absence >= minAbsence && absent.Count() == 2 {
 			r.returns = append(r.returns, Return{
 				Offset: loadgen.Latency(step.Offset), Absence: loadgen.Latency(absence),
 				Stall: loadgen.Infinite, Bound: loadgen.Latency(GetReturnBound(absence)),

@@ -1,4 +1,4 @@
-// Package schedule defines seeded schedules of paused parties, and measures how soon
+// Package schedule defines seeded schedules of paused or killed parties, and measures how soon
 // the service signs after each change. The fault tests run them on one machine,
 // and the command runschedule on separate ones.
 package schedule
@@ -14,13 +14,26 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 )
 
-// Step pauses exactly the given parties, from Offset until the next step.
+// Step makes exactly the given parties absent, from Offset until the next step.
 type Step struct {
 	Offset time.Duration
-	Paused protocol.PartySet
+	Absent protocol.PartySet
+	// Kills is true if the parties that become absent are killed, and false if they are paused.
+	Kills bool
 }
 
-// Schedule is a list of steps, of which the last one pauses nobody.
+// Action is what a step does to all processes of one party.
+type Action int
+
+// Resume follows Pause, and Start follows Kill.
+const (
+	Pause Action = iota
+	Resume
+	Kill
+	Start
+)
+
+// Schedule is a list of steps, of which the last one has no absent party.
 type Schedule struct {
 	Steps []Step
 	// MayStall is true if the service need only keep the return bound. Otherwise every
@@ -28,10 +41,11 @@ type Schedule struct {
 	MayStall bool
 }
 
-// Names lists the schedules. The time in a name that starts with "return-" may be any duration.
+// Names lists the schedules. The time in a name that starts with "return-" or "restart-" may be any duration.
 var Names = []string{
 	"return-1s", "return-4s", "return-15s", "return-60s", "return-120s", "pair-returns", "pairs-15s-of-19s",
 	"random-pairs-fast", "disjoint-pairs", "random-pairs", "party-three-times", "slow-third-party",
+	"restart-1s", "restart-4s", "restart-15s",
 }
 
 type builder struct {
@@ -43,7 +57,7 @@ type builder struct {
 }
 
 func (b *builder) addStep(paused protocol.PartySet, duration time.Duration) {
-	b.Steps = append(b.Steps, Step{b.end, paused})
+	b.Steps = append(b.Steps, Step{Offset: b.end, Absent: paused})
 	b.end += duration
 }
 
@@ -66,6 +80,14 @@ func (b *builder) addReturn(absence time.Duration) {
 	b.addStep(second, secondAbsence)
 	b.addStep(0, 2*GetReturnBound(secondAbsence))
 	b.pair = b.selectParties(2, 0)
+}
+
+// addRestart is addReturn with the first pair killed. The second is killed or paused at random.
+func (b *builder) addRestart(absence time.Duration) {
+	firstIndex := len(b.Steps)
+	b.addReturn(absence)
+	b.Steps[firstIndex].Kills = true
+	b.Steps[firstIndex+1].Kills = b.random.IntN(2) == 0
 }
 
 // addPause pauses a pair for a random time, and then selects the next one outside of excluded.
@@ -111,13 +133,14 @@ func Build(name string, length time.Duration, seed uint64) (*Schedule, error) {
 		slow := b.pair | b.selectParties(1, b.pair)
 		addPattern = func() { b.addStep(b.pair, 60*time.Millisecond); b.addStep(slow, 40*time.Millisecond) }
 	default:
-		text, isReturn := strings.CutPrefix(name, "return-")
+		kind, text, _ := strings.Cut(name, "-")
+		addAbsence := map[string]func(time.Duration){"return": b.addReturn, "restart": b.addRestart}[kind]
 		absence, err := time.ParseDuration(text)
-		if !isReturn || err != nil || absence <= 0 {
+		if addAbsence == nil || err != nil || absence <= 0 {
 			return nil, fmt.Errorf("schedule is %q, expected none or one of %v", name, Names)
 		}
 		b.MayStall = true
-		addPattern = func() { b.addReturn(absence) }
+		addPattern = func() { addAbsence(absence) }
 	}
 	for b.end < length {
 		addPattern()
@@ -129,20 +152,31 @@ func Build(name string, length time.Duration, seed uint64) (*Schedule, error) {
 // GetLength returns the offset of the last step.
 func (s *Schedule) GetLength() time.Duration { return s.Steps[len(s.Steps)-1].Offset }
 
-// Run calls setPaused for each change of a party, the resumptions of a step first. When
-// ctx ends, it resumes all parties.
-func (s *Schedule) Run(ctx context.Context, start time.Time, setPaused func(party protocol.PartyID, isPaused bool)) {
-	var paused protocol.PartySet
+// Run calls applyAction for each change of a party, the returns of a step first. When
+// ctx ends, all parties return.
+func (s *Schedule) Run(ctx context.Context, start time.Time, applyAction func(protocol.PartyID, Action)) {
+	var absent protocol.PartySet
+	var returnActions [protocol.PartyCount + 1]Action
 	for _, step := range s.Steps {
 		if wait.SleepUntil(ctx, start.Add(step.Offset)) != nil {
-			step.Paused = 0
+			step.Absent = 0
 		}
-		for _, party := range (paused &^ step.Paused).ListMembers() {
-			setPaused(party, false)
+		for _, party := range (absent &^ step.Absent).ListMembers() {
+			applyAction(party, returnActions[party])
 		}
-		for _, party := range (step.Paused &^ paused).ListMembers() {
-			setPaused(party, true)
+		action, returnAction := step.GetActions()
+		for _, party := range (step.Absent &^ absent).ListMembers() {
+			applyAction(party, action)
+			returnActions[party] = returnAction
 		}
-		paused = step.Paused
+		absent = step.Absent
 	}
+}
+
+// GetActions returns the actions that begin and end the absence of a party that s makes absent.
+func (s Step) GetActions() (action, returnAction Action) {
+	if s.Kills {
+		return Kill, Start
+	}
+	return Pause, Resume
 }

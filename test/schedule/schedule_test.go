@@ -15,8 +15,8 @@ func TestSchedulesPauseAtMostTwoParties(t *testing.T) {
 			t.Errorf("%s lasts %s, expected at least 3 minutes", name, length)
 		}
 		for index, step := range schedule.Steps[:len(schedule.Steps)-1] {
-			if duration := schedule.Steps[index+1].Offset - step.Offset; step.Paused.Count() > 2 && duration >= minAbsence {
-				t.Errorf("step %d of %s pauses %s for %s", index, name, step.Paused, duration)
+			if duration := schedule.Steps[index+1].Offset - step.Offset; step.Absent.Count() > 2 && duration >= minAbsence {
+				t.Errorf("step %d of %s pauses %s for %s", index, name, step.Absent, duration)
 			}
 		}
 	}

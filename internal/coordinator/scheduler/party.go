@@ -85,14 +85,6 @@ func (s *Scheduler) SetAvailable(parties protocol.PartySet) {
 	}
 }
 
-// SetSlow names the parties whose connections have a backlog. They get a session
-// only if the preferred parties do not suffice.
-func (s *Scheduler) SetSlow(parties protocol.PartySet) {
-	if parties != s.slow {
-		s.slow, s.inspectedAt = parties, time.Time{}
-	}
-}
-
 // AddNonces extends or creates a party's pool, whose ID is not 0.
 func (s *Scheduler) AddNonces(id protocol.PartyID, poolID uint64, count int) {
 	p := s.getParty(id)
@@ -192,11 +184,7 @@ func (s *Scheduler) inspectParties(now time.Time) {
 			}
 		}
 	}
-	preferred := usable
-	if (usable &^ s.slow).Count() >= protocol.Quorum {
-		preferred &^= s.slow
-	}
-	preferred = s.removePenalized(now, preferred, func(p *party) *health.Ejection { return &p.ejection })
+	preferred := s.removePenalized(now, usable, func(p *party) *health.Ejection { return &p.ejection })
 	s.inspectedAt, s.assessment = now, assessment{slack, usable, preferred, absent, failing}
 }
 

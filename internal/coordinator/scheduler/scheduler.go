@@ -106,7 +106,7 @@ type Scheduler struct {
 	load         Load
 	faults       []Fault
 
-	available, slow protocol.PartySet
+	available protocol.PartySet
 	// inspectedAt is when assessment was made.
 	inspectedAt time.Time
 	assessment  assessment

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/gateway/gatewayclient"
+	"github.com/purlane/custody/internal/platform/wait"
 )
 
 func TestRetryWaitsForRetryAfter(t *testing.T) {
@@ -19,21 +20,25 @@ func TestRetryWaitsForRetryAfter(t *testing.T) {
 	defer server.Close()
 	_, err := gatewayclient.New(server.URL, "token").GetReceipt(t.Context(), "a")
 	options := Options{RetryDelay: time.Second}
-	if delay := options.selectRetryDelay(err, 0); delay != 9*time.Second || err.Error() != "overloaded: full" {
+	if delay := options.selectRetryDelay(err, nil); delay != 9*time.Second || err.Error() != "overloaded: full" {
 		t.Errorf("the delay after error %q is %s, expected 9s", err, delay)
 	}
 }
 
-func TestBackoffGrowsWithTheAgeOfTheCall(t *testing.T) {
+func TestBackoffDoublesAndHasJitter(t *testing.T) {
 	options := Options{BacksOff: true}
-	for callAge, limit := range map[time.Duration]time.Duration{0: maxBackoff, time.Minute: time.Minute} {
-		shortest, longest := limit, minBackoff
+	for attemptIndex, limit := range []time.Duration{time.Second, 2 * time.Second, maxBackoff, maxBackoff} {
+		shortest, longest := limit, time.Duration(0)
 		for range 1000 {
-			delay := options.selectRetryDelay(io.EOF, callAge)
+			backoff := wait.Backoff{Min: minBackoff, Max: maxBackoff}
+			for range attemptIndex {
+				options.selectRetryDelay(io.EOF, &backoff)
+			}
+			delay := options.selectRetryDelay(io.EOF, &backoff)
 			shortest, longest = min(shortest, delay), max(longest, delay)
 		}
-		if shortest < minBackoff || longest > limit || longest-shortest < (limit-minBackoff)/2 {
-			t.Errorf("at age %s the delays are %s to %s, expected %s to %s", callAge, shortest, longest, minBackoff, limit)
+		if longest > limit || longest-shortest < limit*3/4 {
+			t.Errorf("after attempt %d the delays are %s to %s, expected 0 to %s", attemptIndex, shortest, longest, limit)
 		}
 	}
 }

@@ -35,8 +35,8 @@ const (
 
 // The backoff that docs/reference/gateway.md gives.
 const (
-	minBackoff = 8 * time.Second
-	maxBackoff = 12 * time.Second
+	minBackoff = time.Second
+	maxBackoff = 4 * time.Second
 )
 
 // Target is a *client.Client or a *gatewayclient.Client.
@@ -46,9 +46,16 @@ type Target interface {
 	GetReceipt(ctx context.Context, requestID string) (*receipt.Receipt, error)
 }
 
+// AsyncTarget is a *frameclient.Client.
+type AsyncTarget interface {
+	StartSigning(request client.Request, timeout time.Duration, finish func(*receipt.Receipt, error))
+}
+
 // Options describes a run.
 type Options struct {
 	Target Target
+	// AsyncTarget, if set, takes the calls of Target.Sign.
+	AsyncTarget AsyncTarget
 	// Rate is in requests per second.
 	Rate     float64
 	Duration time.Duration
@@ -64,7 +71,7 @@ type Options struct {
 	// CallTimeout, if set, ends an attempt. The call is then repeated RetryDelay after
 	// that or a retryable error, but not before its Retry-After, until the end of the schedule.
 	CallTimeout, RetryDelay time.Duration
-	// BacksOff replaces RetryDelay by a random time from minBackoff to maxBackoff, or to the call's age if that is longer.
+	// BacksOff replaces RetryDelay by a random time up to a limit that doubles from minBackoff to maxBackoff.
 	BacksOff bool
 	// RetryFraction and ConflictFraction of the requests reuse an acknowledged ID.
 	RetryFraction, ConflictFraction float64
@@ -133,6 +140,7 @@ type plannedCall struct {
 	scheduledAt time.Time
 	requests    []plannedRequest
 	workload    *workload
+	backoff     wait.Backoff
 }
 
 // Run sends the load and waits for all answers. The end of ctx ends the sending
@@ -190,7 +198,12 @@ func (r *run) generateCalls(ctx context.Context, shardIndex, shardCount int) {
 	callCtx := context.WithoutCancel(ctx)
 	requestCount := max(int64(math.Round(r.options.Rate*r.options.Duration.Seconds())), 1)
 	for firstIndex := int64(shardIndex) * batchSize; firstIndex < requestCount; firstIndex += int64(shardCount) * batchSize {
-		call := plannedCall{r.recorder.startedAt.Add(r.getOffset(firstIndex)), make([]plannedRequest, min(batchSize, requestCount-firstIndex)), workload}
+		call := plannedCall{
+			scheduledAt: r.recorder.startedAt.Add(r.getOffset(firstIndex)),
+			requests:    make([]plannedRequest, min(batchSize, requestCount-firstIndex)),
+			workload:    workload,
+			backoff:     wait.Backoff{Min: minBackoff, Max: maxBackoff},
+		}
 		for i := range call.requests {
 			call.requests[i] = workload.generateRequest()
 		}
@@ -221,6 +234,7 @@ func (r *run) sendCalls(ctx context.Context, first plannedCall) {
 }
 
 func (r *run) sendCall(ctx context.Context, call plannedCall) {
+	r.callers.Add(1) // finishCall may run on another goroutine.
 	if r.outstandingCount.Add(int64(len(call.requests))) > maxOutstandingRequests {
 		r.finishCall(call, nil, client.Errorf(client.CodeOverloaded, "the load generator has more than %d requests outstanding", maxOutstandingRequests))
 		return
@@ -229,9 +243,20 @@ func (r *run) sendCall(ctx context.Context, call plannedCall) {
 }
 
 func (r *run) runAttempt(ctx context.Context, call plannedCall) {
+	if r.options.AsyncTarget != nil && r.options.BatchSize == 1 && !r.options.isLookup(call.requests) {
+		r.options.AsyncTarget.StartSigning(call.requests[0].Request, r.options.CallTimeout, func(signed *receipt.Receipt, err error) {
+			r.finishAttempt(ctx, call, []client.Result{{Receipt: signed}}, err)
+		})
+		return
+	}
 	results, err := r.attemptCall(ctx, call.requests)
+	r.finishAttempt(ctx, call, results, err)
+}
+
+func (r *run) finishAttempt(ctx context.Context, call plannedCall, results []client.Result, err error) {
 	if r.options.CallTimeout > 0 && err != nil && client.AsError(err).IsRetryable() && !time.Now().After(r.endsAt) {
-		r.repeatCall(ctx, call, r.options.selectRetryDelay(err, time.Since(call.scheduledAt)))
+		delay := r.options.selectRetryDelay(err, &call.backoff)
+		r.repeatCall(ctx, call, delay)
 		return
 	}
 	r.finishCall(call, results, err)
@@ -239,6 +264,7 @@ func (r *run) runAttempt(ctx context.Context, call plannedCall) {
 
 // finishCall checks and records the results, or err if that is not nil.
 func (r *run) finishCall(call plannedCall, results []client.Result, err error) {
+	defer r.callers.Done()
 	scheduledAt, planned := call.scheduledAt, call.requests
 	defer r.outstandingCount.Add(-int64(len(planned)))
 	completedAt := time.Now()
@@ -271,10 +297,10 @@ func (r *run) attemptCall(ctx context.Context, planned []plannedRequest) ([]clie
 	return r.callTarget(ctx, planned)
 }
 
-func (o *Options) selectRetryDelay(cause error, callAge time.Duration) time.Duration {
+func (o *Options) selectRetryDelay(cause error, backoff *wait.Backoff) time.Duration {
 	delay := o.RetryDelay
 	if o.BacksOff {
-		delay = minBackoff + rand.N(max(maxBackoff, callAge)-minBackoff)
+		delay = rand.N(backoff.NextDelay())
 	}
 	return max(delay, gatewayclient.GetRetryAfter(cause))
 }
@@ -282,16 +308,18 @@ func (o *Options) selectRetryDelay(cause error, callAge time.Duration) time.Dura
 // repeatCall holds no goroutine during the delay. After an outage, the stacks of
 // 100,000 waiting calls would make each garbage collection delay the schedule.
 func (r *run) repeatCall(ctx context.Context, call plannedCall, delay time.Duration) {
-	r.callers.Add(1)
 	time.AfterFunc(delay, func() {
-		defer r.callers.Done()
 		r.repeatedCallCount.Add(1)
 		r.runAttempt(ctx, call)
 	})
 }
 
+func (o *Options) isLookup(planned []plannedRequest) bool {
+	return o.BatchSize == 1 && o.RetriesByLookup && planned[0].kind == KindRetry
+}
+
 func (r *run) callTarget(ctx context.Context, planned []plannedRequest) ([]client.Result, error) {
-	if r.options.BatchSize == 1 && r.options.RetriesByLookup && planned[0].kind == KindRetry {
+	if r.options.isLookup(planned) {
 		signed, err := r.options.Target.GetReceipt(ctx, planned[0].RequestID)
 		return []client.Result{{Receipt: signed}}, err
 	}

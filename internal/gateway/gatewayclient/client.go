@@ -51,10 +51,11 @@ type Client struct {
 	// transports take calls in turn.
 	transports [transportCount]*http.Transport
 	sentCount  atomic.Uint64
-	// callCount is at most callLimit, so that a call is refused at once instead of
-	// waiting for a connection.
-	callLimit int
-	callCount atomic.Int64
+	// callCount is at most callLimit, so that a call is refused at once instead of waiting
+	// for a connection. The limit does not apply if the latest response came over HTTP/2.
+	isMultiplexed atomic.Bool
+	callLimit     int
+	callCount     atomic.Int64
 }
 
 // New returns a client of the gateway at baseURL. An https URL is verified
@@ -202,7 +203,7 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body []by
 		return client.Errorf(client.CodeInvalidRequest, "%w", c.urlErr)
 	}
 	defer c.callCount.Add(-1)
-	if c.callCount.Add(1) > int64(c.callLimit) {
+	if c.callCount.Add(1) > int64(c.callLimit) && !c.isMultiplexed.Load() {
 		return client.Errorf(client.CodeOverloaded, "this client has %d calls in progress; this call sent nothing", c.callLimit)
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -220,8 +221,9 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body []by
 		return client.Errorf(client.CodeUnavailable, "%s %s: %w", method, request.URL.Redacted(), err)
 	}
 	defer response.Body.Close()
+	c.isMultiplexed.Store(response.ProtoMajor == 2)
 	if response.StatusCode != http.StatusOK {
-		return readProblem(response)
+		return ReadProblem(request.URL.Host, response.StatusCode, response.Header.Get("Retry-After"), response.Body)
 	}
 	if err := decode(io.LimitReader(response.Body, maxResponseSize)); err != nil {
 		return client.Errorf(client.CodeUnavailable, "decode the gateway's response: %w", err)
@@ -229,18 +231,18 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body []by
 	return nil
 }
 
-// readProblem treats any response other than a problem document, such as a
-// proxy's error page, as an unknown outcome. The exception is status 413: the
-// gateway never received the whole body.
-func readProblem(response *http.Response) *client.Error {
+// ReadProblem returns the error for a response of host whose status is not 200. It treats any
+// body other than a problem document, such as a proxy's error page, as an unknown outcome.
+// The exception is status 413: the gateway never received the whole body.
+func ReadProblem(host string, status int, retryAfter string, body io.Reader) *client.Error {
 	problem := &client.Error{}
-	if json.UnmarshalRead(io.LimitReader(response.Body, maxProblemSize), problem) != nil || problem.Code == "" {
-		if response.StatusCode == http.StatusRequestEntityTooLarge {
-			return client.Errorf(client.CodeTooLarge, "a proxy at %s refused the size of the body", response.Request.URL.Host)
+	if json.UnmarshalRead(io.LimitReader(body, maxProblemSize), problem) != nil || problem.Code == "" {
+		if status == http.StatusRequestEntityTooLarge {
+			return client.Errorf(client.CodeTooLarge, "a proxy at %s refused the size of the body", host)
 		}
-		return client.Errorf(client.CodeUnavailable, "%s answered with status %d and no problem document", response.Request.URL.Host, response.StatusCode)
+		problem = client.Errorf(client.CodeUnavailable, "%s answered with status %d and no problem document", host, status)
 	}
-	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16); err == nil {
+	if seconds, err := strconv.ParseUint(retryAfter, 10, 16); err == nil {
 		return client.Errorf(problem.Code, "%w", retryAfterError{problem.Detail, time.Duration(seconds) * time.Second})
 	}
 	return problem

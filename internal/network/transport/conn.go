@@ -33,6 +33,8 @@ const (
 	defaultQueuedFrameCount = 12
 	// backpressureBytes keeps the writer supplied while a waiting sender prepares its next frame.
 	backpressureBytes = 1 << 20
+	// dequeueBytes bounds the frames that an urgent one cannot overtake, besides the last of them.
+	dequeueBytes = 32 << 10
 )
 
 // ErrQueueFull is the cause of a connection that was closed because its peer
@@ -53,8 +55,8 @@ type Limits struct {
 }
 
 // Conn carries length-prefixed frames over one or more TCP connections, its
-// stripes. Any goroutine may send; only one may receive. Frames arrive in order,
-// or the connection ends.
+// stripes. Any goroutine may send; only one may receive. Frames of the same urgency
+// arrive in order, or the connection ends.
 type Conn struct {
 	lane    Lane
 	peerKey ed25519.PublicKey
@@ -73,15 +75,19 @@ type Conn struct {
 	idleTickCount atomic.Int64
 	lastReadAt    atomic.Int64 // nanoseconds after processStart
 
+	// The writer sets isCongested.
+	isCongested atomic.Bool
+
 	enqueued chan struct{}
 	dequeued chan struct{}
 
-	mutex       sync.Mutex // guards the fields below
-	limits      Limits
-	stripes     []*stripe // append-only
-	queue       [][]byte
-	queuedBytes int
-	// marker, unless 0, is sent before the frames in queue.
+	mutex   sync.Mutex // guards the fields below
+	limits  Limits
+	stripes []*stripe // append-only
+	// The frames in urgentQueue are sent before those in queue. queuedBytes counts both.
+	queue, urgentQueue [][]byte
+	queuedBytes        int
+	// marker, unless 0, is sent before the queued frames.
 	marker uint32
 }
 
@@ -139,6 +145,9 @@ func (c *Conn) GetQueuedBytes() int {
 	return c.queuedBytes
 }
 
+// IsCongested reports whether the connection has recently overflowed a queue of its path.
+func (c *Conn) IsCongested() bool { return c.isCongested.Load() }
+
 // Marshal encodes message as a frame for SendFrame. It panics if a string field
 // is not valid UTF-8, which is the only way for encoding to fail.
 func Marshal(message proto.Message) []byte {
@@ -155,7 +164,12 @@ func (c *Conn) Send(message proto.Message) { c.SendFrame(Marshal(message)) }
 // SendFrame queues frame without blocking; the caller must not modify it
 // afterwards. A full queue or an oversized frame ends the connection, which the
 // receiving goroutine observes.
-func (c *Conn) SendFrame(frame []byte) {
+func (c *Conn) SendFrame(frame []byte) { c.enqueueFrame(&c.queue, frame) }
+
+// SendUrgentFrame is SendFrame, but frame may overtake earlier frames that are not urgent.
+func (c *Conn) SendUrgentFrame(frame []byte) { c.enqueueFrame(&c.urgentQueue, frame) }
+
+func (c *Conn) enqueueFrame(queue *[][]byte, frame []byte) {
 	if len(frame) > c.lane.GetMaxFrameSize() {
 		c.cancel(fmt.Errorf("outgoing frame has %d bytes, the limit of %s is %d", len(frame), c.lane, c.lane.GetMaxFrameSize()))
 		return
@@ -166,13 +180,39 @@ func (c *Conn) SendFrame(frame []byte) {
 		return
 	}
 	if c.queuedBytes+getQueueCost(frame) > c.limits.MaxQueuedBytes {
-		c.queue = nil
+		c.queue, c.urgentQueue = nil, nil
 		c.cancel(ErrQueueFull)
 		return
 	}
-	c.queue = append(c.queue, frame)
+	*queue = append(*queue, frame)
 	c.queuedBytes += getQueueCost(frame)
 	wait.SendSignal(c.enqueued)
+}
+
+// takeFrames appends the urgent frames to frames, and then others up to dequeueBytes.
+// They remain part of queuedBytes, with cost.
+func (c *Conn) takeFrames(frames [][]byte) (taken [][]byte, cost int, marker uint32) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, frame := range c.urgentQueue {
+		cost += getQueueCost(frame)
+	}
+	count := 0
+	for ; count < len(c.queue) && cost < dequeueBytes; count++ {
+		cost += getQueueCost(c.queue[count])
+	}
+	taken, marker = append(append(frames, c.urgentQueue...), c.queue[:count]...), c.marker
+	c.urgentQueue, c.queue, c.marker = removeFrames(c.urgentQueue, len(c.urgentQueue)), removeFrames(c.queue, count), 0
+	return taken, cost, marker
+}
+
+// removeFrames removes the first count frames. An emptied queue keeps its backing array.
+func removeFrames(queue [][]byte, count int) [][]byte {
+	clear(queue[:count])
+	if count == len(queue) {
+		return queue[:0]
+	}
+	return queue[count:]
 }
 
 // getQueueCost includes the slice header, so that empty frames are bounded too.

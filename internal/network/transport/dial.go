@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"time"
 
@@ -21,6 +22,12 @@ const (
 	// maxConcurrentJoins bounds the handshakes of one connection's stripes.
 	maxConcurrentJoins = 16
 	maxJoinAttempts    = 5
+	// All dialers together open the stripes of about fullStripingDialerCount connections at once.
+	// A returning party would otherwise spend its first second on their handshakes.
+	fullStripingDialerCount = 4
+	// A redial follows after 1/outageDivisor of the outage so far, which is a small part
+	// of the time that a peer needs to catch up after that outage.
+	outageDivisor = 64
 )
 
 // Endpoint is a listener's address and its pinned key.
@@ -29,6 +36,9 @@ type Endpoint struct {
 	Key     ed25519.PublicKey
 	// AcceptsAnyKey is for a dialer that sends no secret and verifies all that it receives.
 	AcceptsAnyKey bool
+	// GetLoadShare, unless nil, returns this dialer's fraction of the load of all the
+	// listener's dialers. With a small one it opens most of its stripes slowly.
+	GetLoadShare func() float64
 }
 
 // Dial connects to endpoint on lane. The connection ends with ctx.
@@ -113,7 +123,15 @@ func connectTCP(ctx context.Context, address string) (net.Conn, error) {
 func (i *Identity) joinStripes(conn *Conn, endpoint Endpoint, token joinToken) {
 	var joins errgroup.Group
 	joins.SetLimit(maxConcurrentJoins)
-	for range conn.lane.getStripeCount(conn.roundTrip) - 1 {
+	joinCount := conn.lane.getStripeCount(conn.roundTrip) - 1
+	immediateCount := joinCount
+	if endpoint.GetLoadShare != nil {
+		immediateCount = int(math.Ceil(float64(joinCount) * fullStripingDialerCount * endpoint.GetLoadShare()))
+	}
+	for index := range joinCount {
+		if index >= immediateCount && wait.SleepFor(conn.ctx, keepaliveInterval) != nil {
+			return
+		}
 		joins.Go(func() (err error) {
 			backoff := wait.Backoff{Min: health.RetryInterval, Max: idleTimeout}
 			for range maxJoinAttempts {
@@ -148,7 +166,7 @@ func (i *Identity) joinStripe(conn *Conn, endpoint Endpoint, token joinToken) er
 // each new connection, closes the connection when handle returns, and redials.
 // handle must keep receiving, since that is what detects a dead peer.
 func (i *Identity) Maintain(ctx context.Context, endpoint Endpoint, lane Lane, logger *slog.Logger, handle func(*Conn)) {
-	backoff := wait.Backoff{Min: health.MinRetryDelay, Max: health.RetryInterval}
+	outageStart := time.Now()
 	versionWarnings := rate.Sometimes{Interval: versionWarningInterval}
 	for ctx.Err() == nil {
 		startTime := time.Now()
@@ -163,8 +181,12 @@ func (i *Identity) Maintain(ctx context.Context, endpoint Endpoint, lane Lane, l
 		}
 		logger.Debug("no connection", "address", endpoint.Address, "lane", lane, "error", err)
 		if time.Since(startTime) > time.Second {
-			backoff.Reset()
+			outageStart = time.Now()
 		}
-		_ = backoff.Sleep(ctx)
+		_ = wait.SleepFor(ctx, getRedialDelay(time.Since(outageStart)))
 	}
+}
+
+func getRedialDelay(outage time.Duration) time.Duration {
+	return min(max(outage/outageDivisor, health.MinRetryDelay), health.RetryInterval)
 }

@@ -1,8 +1,6 @@
 package transport
 
 import (
-	"context"
-	"log/slog"
 	"sync"
 	"sync/atomic"
 
@@ -20,10 +18,8 @@ type MeshHandler interface {
 }
 
 // Mesh is one lane's connections to the six other replicas: one connection for
-// each pair, dialed by the party with the lower ID.
+// each pair. The zero value has no connections.
 type Mesh struct {
-	lane  Lane
-	self  protocol.PartyID
 	links [protocol.PartyCount + 1]meshLink
 }
 
@@ -33,20 +29,6 @@ type meshLink struct {
 	// serving is held while the handler is being called for a connection.
 	serving sync.Mutex
 	active  atomic.Pointer[Conn]
-}
-
-// NewMesh returns a mesh without connections.
-func NewMesh(lane Lane, self protocol.PartyID) *Mesh { return &Mesh{lane: lane, self: self} }
-
-// Dial maintains the connections to the parties with higher IDs until ctx ends.
-func (m *Mesh) Dial(ctx context.Context, identity *Identity, endpoints [protocol.PartyCount]Endpoint, logger *slog.Logger, handler MeshHandler) {
-	var dialers sync.WaitGroup
-	for peer := m.self + 1; peer.IsValid(); peer++ {
-		dialers.Go(func() {
-			identity.Maintain(ctx, endpoints[peer-1], m.lane, logger, func(conn *Conn) { m.Serve(conn, peer, handler) })
-		})
-	}
-	dialers.Wait()
 }
 
 // Serve makes conn the connection to peer and receives until it ends.

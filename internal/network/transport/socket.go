@@ -34,6 +34,8 @@ type sendState struct {
 	segmentSize       int
 	unsentBytes       int
 	acknowledgedBytes uint64
+	// isRetransmitting means that TCP is recovering from a loss.
+	isRetransmitting bool
 }
 
 func newSocket(conn net.Conn) *socket {

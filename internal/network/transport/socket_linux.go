@@ -16,6 +16,9 @@ func (s *socket) accessDescriptor(access func(descriptor int)) {
 	}
 }
 
+// congestionStateRecovery is TCP_CA_Recovery. Only TCP_CA_Loss is higher.
+const congestionStateRecovery = 3
+
 // setOptions makes TCP resume soon after a short outage, and selects BBR, which
 // does not slow down on random loss. The kernel may refuse each; none is required.
 func (s *socket) setOptions() {
@@ -36,6 +39,7 @@ func (s *socket) getSendState() (state sendState) {
 				segmentSize:       int(info.Snd_mss),
 				unsentBytes:       int(info.Notsent_bytes),
 				acknowledgedBytes: info.Bytes_acked,
+				isRetransmitting:  info.Ca_state >= congestionStateRecovery,
 			}
 		}
 	})

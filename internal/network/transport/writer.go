@@ -18,9 +18,6 @@ const (
 	// A stripe is probed after probeTickCount ticks of half a round trip without a write.
 	probeTickCount   = 2
 	minProbeInterval = 5 * time.Millisecond
-	// A stripe may always have minFlightSegmentCount segments unacknowledged.
-	minFlightSegmentCount = 16
-	sampleRoundTripCount  = 4
 )
 
 // chunkWriter cuts a connection's queued frames into chunks and assigns them to stripes.
@@ -32,9 +29,7 @@ type chunkWriter struct {
 	unsentBytes int
 	// chargedBytes is the part of Conn.queuedBytes that stands for unsent.
 	chargedBytes int
-	// sampledBytes were sent since sampleStart.
-	sampledBytes, flightLimit int
-	sampleStart               time.Time
+	flight       flightLimit
 	// The backing arrays of these slices are reused.
 	frames, segments [][]byte
 	prefixes         []byte
@@ -79,12 +74,19 @@ func (w *chunkWriter) writeFrames() error {
 func (w *chunkWriter) fillWindows(stripes []*stripe) error {
 	buffer := chunkBuffers.Get().(*chunkBuffer)
 	defer chunkBuffers.Put(buffer)
-	flightLimit := w.updateFlightLimit() / len(stripes)
+	now := time.Now()
+	w.flight.updateLimit(now, w.conn.roundTrip, len(stripes))
+	w.conn.isCongested.Store(w.flight.isCongested)
+	retransmittingCount := 0
 	for index := 0; index < len(stripes) && w.dequeueFrames(); {
 		size := min(w.unsentBytes, maxChunkSize-chunkHeaderSize)
 		target, others := stripes[index], stripes[index+1:]
 		if w.conn.reader.isStriped.Load() {
-			if capacity := target.getCapacity(flightLimit); capacity < size {
+			state := target.socket.getSendState()
+			if capacity := w.getCapacity(target, state); capacity < size {
+				if state.isRetransmitting {
+					retransmittingCount++
+				}
 				index++
 				size = capacity
 				if size < minPayloadSize {
@@ -97,7 +99,8 @@ func (w *chunkWriter) fillWindows(stripes []*stripe) error {
 			return err
 		}
 		if lanes[w.conn.lane].isRedundant {
-			if second := slices.IndexFunc(others, func(s *stripe) bool { return s.getCapacity(flightLimit) >= size }); second >= 0 {
+			second := slices.IndexFunc(others, func(s *stripe) bool { return w.getCapacity(s, s.socket.getSendState()) >= size })
+			if second >= 0 {
 				if err := others[second].writeChunk(chunk); err != nil {
 					return err
 				}
@@ -105,26 +108,14 @@ func (w *chunkWriter) fillWindows(stripes []*stripe) error {
 		}
 		w.releaseQueuedBytes()
 	}
+	w.flight.recordRetransmissions(now, retransmittingCount)
 	return nil
 }
 
-// updateFlightLimit returns twice the bytes recently sent in a round trip. Without
-// this bound on unacknowledged bytes, all stripes double their windows together in
-// slow start, and overflow the queue of the path's bottleneck.
-func (w *chunkWriter) updateFlightLimit() int {
-	roundTrip := max(w.conn.roundTrip, minLoadedRoundTrip)
-	if elapsed := time.Since(w.sampleStart); elapsed > sampleRoundTripCount*roundTrip {
-		w.flightLimit = int(2 * float64(w.sampledBytes) * float64(roundTrip) / float64(elapsed))
-		w.sampleStart, w.sampledBytes = time.Now(), 0
-	}
-	return w.flightLimit
-}
-
-// getCapacity returns the largest payload that the stripe may send at once.
-func (s *stripe) getCapacity(flightLimit int) int {
-	state := s.socket.getSendState()
+// getCapacity returns the largest payload that s may send at once in state.
+func (w *chunkWriter) getCapacity(s *stripe, state sendState) int {
 	flightSize := int(s.payloadEnd - min(s.payloadEnd, state.acknowledgedBytes))
-	window := min(state.freeWindow, max(flightLimit, minFlightSegmentCount*state.segmentSize)-flightSize)
+	window := min(state.freeWindow, w.flight.getStripeLimit(state.segmentSize)-flightSize)
 	return window - (window/tlsRecordSize+1)*tlsRecordOverhead - chunkHeaderSize
 }
 
@@ -135,11 +126,8 @@ func (w *chunkWriter) dequeueFrames() bool {
 	}
 	clear(w.frames)
 	clear(w.segments)
-	c := w.conn
-	c.mutex.Lock()
-	marker := c.marker
-	w.frames, w.chargedBytes, c.queue, c.marker = c.queue, c.queuedBytes, w.frames[:0], 0
-	c.mutex.Unlock()
+	var marker uint32
+	w.frames, w.chargedBytes, marker = w.conn.takeFrames(w.frames[:0])
 	w.segments, w.prefixes = w.segments[:0], w.prefixes[:0]
 	if marker != 0 {
 		w.appendFrame(marker, nil)
@@ -163,7 +151,7 @@ func (w *chunkWriter) cutChunk(chunk []byte) []byte {
 	binary.BigEndian.PutUint32(chunk, w.sequence)
 	binary.BigEndian.PutUint32(chunk[4:], uint32(size))
 	w.sequence++
-	w.sampledBytes += size
+	w.flight.sampledBytes += size
 	w.unsentBytes -= size
 	return chunk
 }

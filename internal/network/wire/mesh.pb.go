@@ -106,11 +106,9 @@ type Acknowledgements struct {
 	// Concatenated digests. The next three fields have one element for each.
 	Digests []byte   `protobuf:"bytes,1,opt,name=digests,proto3" json:"digests,omitempty"`
 	Sizes   []uint32 `protobuf:"varint,2,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
-	// Whether the sender got the envelope from a peer.
-	Fetched    []bool   `protobuf:"varint,3,rep,packed,name=fetched,proto3" json:"fetched,omitempty"`
-	NotAfterMs []uint64 `protobuf:"varint,4,rep,packed,name=not_after_ms,json=notAfterMs,proto3" json:"not_after_ms,omitempty"`
-	// The indexes of the envelopes that reached the sender long after their digests.
-	LateIndexes   []uint32 `protobuf:"varint,5,rep,packed,name=late_indexes,json=lateIndexes,proto3" json:"late_indexes,omitempty"`
+	// Whether the sender got the envelope from a peer, or long after its digest.
+	Late          []bool   `protobuf:"varint,3,rep,packed,name=late,proto3" json:"late,omitempty"`
+	NotAfterMs    []uint64 `protobuf:"varint,4,rep,packed,name=not_after_ms,json=notAfterMs,proto3" json:"not_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,9 +157,9 @@ func (x *Acknowledgements) GetSizes() []uint32 {
 	return nil
 }
 
-func (x *Acknowledgements) GetFetched() []bool {
+func (x *Acknowledgements) GetLate() []bool {
 	if x != nil {
-		return x.Fetched
+		return x.Late
 	}
 	return nil
 }
@@ -169,13 +167,6 @@ func (x *Acknowledgements) GetFetched() []bool {
 func (x *Acknowledgements) GetNotAfterMs() []uint64 {
 	if x != nil {
 		return x.NotAfterMs
-	}
-	return nil
-}
-
-func (x *Acknowledgements) GetLateIndexes() []uint32 {
-	if x != nil {
-		return x.LateIndexes
 	}
 	return nil
 }
@@ -300,14 +291,13 @@ const file_mesh_proto_rawDesc = "" +
 	"\aqueries\x18\x02 \x01(\v2\x1b.custody.v1.EnvelopeQueriesR\aqueries\x12@\n" +
 	"\fcosignatures\x18\x03 \x03(\v2\x1c.custody.v1.SizedCosignatureR\fcosignatures\x12=\n" +
 	"\rlog_signature\x18\x0f \x01(\v2\x18.custody.v1.LogSignatureR\flogSignature\x12%\n" +
-	"\x0eabsent_digests\x18\x04 \x01(\fR\rabsentDigests\"\xa1\x01\n" +
+	"\x0eabsent_digests\x18\x04 \x01(\fR\rabsentDigests\"x\n" +
 	"\x10Acknowledgements\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x14\n" +
-	"\x05sizes\x18\x02 \x03(\rR\x05sizes\x12\x18\n" +
-	"\afetched\x18\x03 \x03(\bR\afetched\x12 \n" +
+	"\x05sizes\x18\x02 \x03(\rR\x05sizes\x12\x12\n" +
+	"\x04late\x18\x03 \x03(\bR\x04late\x12 \n" +
 	"\fnot_after_ms\x18\x04 \x03(\x04R\n" +
-	"notAfterMs\x12!\n" +
-	"\flate_indexes\x18\x05 \x03(\rR\vlateIndexes\"E\n" +
+	"notAfterMs\"E\n" +
 	"\x0fEnvelopeQueries\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x18\n" +
 	"\aheights\x18\x02 \x03(\x04R\aheights\"a\n" +

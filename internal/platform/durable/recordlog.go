@@ -71,8 +71,12 @@ func (l *RecordLog) recoverRecords() ([][]byte, error) {
 	if err := errors.Join(SyncData(l.file), DropCache(l.file, 0)); err != nil {
 		return nil, err
 	}
-	data, err := io.ReadAll(l.file)
+	info, err := l.file.Stat()
 	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, info.Size())
+	if _, err := io.ReadFull(l.file, data); err != nil {
 		return nil, err
 	}
 	records, validLength, err := parseRecordLog(l.path, data)

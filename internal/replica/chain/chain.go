@@ -43,6 +43,14 @@ type AppliedBlock struct {
 	Head      TreeHead
 }
 
+// hashEntries sets the root of b.Head.
+func (b *AppliedBlock) hashEntries(store *storage.Store) (err error) {
+	if b.Head.Root, err = store.ReadSubtreeHash(0, b.Head.Size); err != nil {
+		return fmt.Errorf("hash the entries of block %d: %w", b.Block.Height, err)
+	}
+	return nil
+}
+
 // Config holds the dependencies of a Chain. Each callback is called in block
 // order, by one goroutine, and delays the pipeline while it runs.
 type Config struct {
@@ -235,10 +243,10 @@ func (c *Chain) sequenceBlock(next completeBlock) (sequencedBlock, error) {
 
 // hashBlocks completes every sequenced block, even after ctx has ended, because the
 // next epoch's chain continues from the machine's state.
-func (c *Chain) hashBlocks(ctx context.Context) (err error) {
+func (c *Chain) hashBlocks(ctx context.Context) error {
 	for next := range c.sequenced {
-		if next.Head.Root, err = c.config.Store.ReadSubtreeHash(0, next.Head.Size); err != nil {
-			return fmt.Errorf("hash the entries of block %d: %w", next.Block.Height, err)
+		if err := next.hashEntries(c.config.Store); err != nil {
+			return err
 		}
 		c.lastBlock.Store(next.Block)
 		c.config.OnApplied(next.AppliedBlock)
@@ -276,6 +284,12 @@ func (c *Chain) commitBlocks(ctx context.Context) error {
 				return nil
 			case last = <-c.applied:
 			}
+		}
+		// hashBlocks may discard a block once ctx has ended, so last may be above durableHeight.
+		select {
+		case <-ctx.Done():
+			return nil
+		default:
 		}
 		if last.block.Height == 0 {
 			continue

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"errors"
 	"fmt"
 	"runtime"
 	"sync"
@@ -37,22 +38,46 @@ func ReplayBlocks(machine *state.Machine, store *storage.Store, appliedHeight ui
 	if err != nil || lastHeight == 0 {
 		return last, err
 	}
+	// As in a Chain, one block is hashed while the next is sequenced.
+	sequenced := make(chan AppliedBlock, maxUnhashedBlocks)
+	var sequencer errgroup.Group
+	sequencer.Go(func() error {
+		defer close(sequenced)
+		return sequenceStoredBlocks(machine, store, appliedHeight+1, lastHeight, sequenced)
+	})
+	for next := range sequenced {
+		if err != nil {
+			continue // The sequencer must not block.
+		}
+		if err = next.hashEntries(store); err == nil {
+			onApplied(next)
+		}
+	}
+	if err := errors.Join(err, sequencer.Wait()); err != nil {
+		return last, err
+	}
+	return store.ReadHeader(lastHeight)
+}
+
+func sequenceStoredBlocks(machine *state.Machine, store *storage.Store, firstHeight, lastHeight uint64, sequenced chan<- AppliedBlock) error {
 	var loaders sync.WaitGroup
 	defer loaders.Wait()
 	var loading []chan loadedBlock
-	for height := appliedHeight + 1; height <= lastHeight; height++ {
+	for height := firstHeight; height <= lastHeight; height++ {
 		for next := height + uint64(len(loading)); next <= lastHeight && len(loading) < maxLoadingBlocks; next++ {
 			result := make(chan loadedBlock, 1)
 			loading = append(loading, result)
 			loaders.Go(func() { result <- loadBlock(machine, store, next) })
 		}
-		if err := replayBlock(machine, store, <-loading[0], onApplied); err != nil {
-			return last, fmt.Errorf("replay block %d: %w", height, err)
+		applied, err := replayBlock(machine, store, <-loading[0])
+		if err != nil {
+			return fmt.Errorf("replay block %d: %w", height, err)
 		}
+		sequenced <- applied
 		loading = loading[1:]
 		store.SaveSnapshotIfDue(height, machine.MarshalSnapshot)
 	}
-	return store.ReadHeader(lastHeight)
+	return nil
 }
 
 // loadedBlock is a stored block with its envelopes, or an error. As in Chain.Append, a
@@ -73,7 +98,7 @@ func loadBlock(machine *state.Machine, store *storage.Store, height uint64) load
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for position, data := range encoded {
 		group.Go(func() error {
-			envelope, err := protocol.ParseEnvelope(data)
+			envelope, err := protocol.ParseEnvelopeWithoutFrame(data)
 			if err != nil {
 				return err
 			}
@@ -89,9 +114,10 @@ func loadBlock(machine *state.Machine, store *storage.Store, height uint64) load
 	return loadedBlock{finalized.Block, envelopes, err}
 }
 
-func replayBlock(machine *state.Machine, store *storage.Store, loaded loadedBlock, onApplied func(AppliedBlock)) error {
+// replayBlock returns a block without the root in its Head.
+func replayBlock(machine *state.Machine, store *storage.Store, loaded loadedBlock) (AppliedBlock, error) {
 	if loaded.err != nil {
-		return loaded.err
+		return AppliedBlock{}, loaded.err
 	}
 	envelopes := loaded.envelopes
 	for position, prepared := range envelopes {
@@ -100,10 +126,5 @@ func replayBlock(machine *state.Machine, store *storage.Store, loaded loadedBloc
 		}
 	}
 	outcomes, err := machine.Apply(loaded.block, envelopes)
-	if err != nil {
-		return err
-	}
-	size, root := store.GetTreeHead()
-	onApplied(AppliedBlock{loaded.block, envelopes, outcomes, TreeHead{loaded.block.Height, size, root}})
-	return nil
+	return AppliedBlock{loaded.block, envelopes, outcomes, TreeHead{Height: loaded.block.Height, Size: store.GetSize()}}, err
 }

@@ -8,6 +8,7 @@ import (
 	"crypto/ed25519"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/purlane/custody/internal/network/health"
@@ -68,6 +69,8 @@ type head struct {
 // Collector is safe for concurrent use.
 type Collector struct {
 	config Config
+	// aheadCount is the number of peers with a cosignature in early.
+	aheadCount atomic.Int32
 
 	mutex sync.Mutex // guards the fields below and those of every head
 	heads []*head    // ascending by size
@@ -113,6 +116,9 @@ func (c *Collector) AddHead(size uint64, root [32]byte) {
 				c.verifyIfUseful(added, queue[0].Cosignature, added.createdAt)
 			}
 		}
+		if len(queue) == 0 && len(c.early[peer]) > 0 {
+			c.aheadCount.Add(-1)
+		}
 		c.early[peer] = queue
 	}
 }
@@ -157,6 +163,9 @@ func (c *Collector) verifyIfUseful(target *head, cosignature *wire.Cosignature, 
 
 func (c *Collector) bufferEarlyCosignature(peer protocol.PartyID, sized *wire.SizedCosignature) {
 	queue := c.early[peer]
+	if len(queue) == 0 {
+		c.aheadCount.Add(1)
+	}
 	index, found := slices.BinarySearchFunc(queue, sized, func(a, b *wire.SizedCosignature) int { return cmp.Compare(a.Size, b.Size) })
 	if found {
 		queue[index] = sized
@@ -165,6 +174,10 @@ func (c *Collector) bufferEarlyCosignature(peer protocol.PartyID, sized *wire.Si
 	queue = slices.Insert(queue, index, sized)
 	c.early[peer] = queue[max(0, len(queue)-maxHeads):]
 }
+
+// IsQuorumAhead reports whether five peers have sent cosignatures, which are not verified
+// yet, on a larger tree than this party has.
+func (c *Collector) IsQuorumAhead() bool { return c.aheadCount.Load() >= protocol.Quorum }
 
 // findHead returns the index of the first head with at least the given size.
 func (c *Collector) findHead(size uint64) (index int, isExact bool) {

@@ -222,3 +222,21 @@ func TestRestartedReplicaFormsNoQuorumOnAnOldHead(t *testing.T) {
 	collector.AddHead(9, getRoot(9))
 	expectCosignedSize(t, collector, 9)
 }
+
+func TestQuorumIsAheadUntilTheTreeReachesItsFifthCosignature(t *testing.T) {
+	collector, _ := newTestCollector()
+	expectAhead := func(expected bool) {
+		t.Helper()
+		if actual := collector.IsQuorumAhead(); actual != expected {
+			t.Fatalf("IsQuorumAhead returned %t, expected %t", actual, expected)
+		}
+	}
+	receiveFrom(collector, 2, 2, 3, 4, 5)
+	receiveFrom(collector, 3, 2, 3, 4, 5)
+	expectAhead(false)
+	receiveFrom(collector, 2, 6)
+	cosignHead(collector, 1)
+	expectAhead(true)
+	cosignHead(collector, 2)
+	expectAhead(false)
+}

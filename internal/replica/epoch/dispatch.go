@@ -2,8 +2,6 @@ package epoch
 
 import (
 	"context"
-	"crypto/ed25519"
-	"slices"
 	"time"
 
 	"github.com/purlane/custody/internal/network/transport"
@@ -15,26 +13,6 @@ import (
 	"github.com/purlane/custody/internal/replica/transfer"
 	"github.com/purlane/custody/internal/tlog/epochs"
 )
-
-// authorizePeer implements transport.Authorizer. The client lane accepts any key,
-// because an operator needs none; each request is authorized by itself.
-func (e *Epoch) authorizePeer(lane transport.Lane, peerKey ed25519.PublicKey) bool {
-	membership, self := e.membership, e.self
-	switch lane {
-	case transport.LaneClient, transport.LaneEpochs:
-		return true
-	case transport.LaneSigner:
-		_, pending := e.config.Machine.GetMemberships()
-		return membership.GetParty(self).SignerKey.Equal(peerKey) ||
-			pending != nil && !pending.HasSameKeys(membership) && slices.ContainsFunc(pending.Parties[:], func(party protocol.Party) bool { return party.SignerKey.Equal(peerKey) })
-	case transport.LaneStore:
-		_, found := membership.FindReplica(peerKey)
-		return found || e.isPendingReplica(peerKey)
-	default:
-		peer, found := membership.FindReplica(peerKey)
-		return found && (peer != self || lane == transport.LaneSigning)
-	}
-}
 
 // dispatchConnection passes an authorized connection to the component of its lane.
 func (e *Epoch) dispatchConnection(conn *transport.Conn) {
@@ -62,12 +40,9 @@ func (e *Epoch) dispatchConnection(conn *transport.Conn) {
 			e.relay.ServePeer(conn, peer)
 		}
 	case transport.LaneSigner:
-		if !e.waitUntilCaughtUp(conn) {
-			return
-		}
 		if e.membership.GetParty(e.self).SignerKey.Equal(conn.GetPeerKey()) {
 			e.relay.ServeSigner(conn)
-		} else {
+		} else if e.waitUntilCaughtUp(conn) {
 			e.relay.ServePendingSigner(conn)
 		}
 	case transport.LaneEpochs:

@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -74,9 +73,9 @@ func New(configuration Config) (*Epoch, error) {
 	self, store := configuration.Replica.Party, configuration.Store
 	e := &Epoch{
 		config: configuration, self: self, membership: configuration.Replica.Membership, identity: configuration.Follower.Identity,
-		consensusMesh: transport.NewMesh(transport.LaneConsensus, self),
-		controlMesh:   transport.NewMesh(transport.LaneControl, self),
-		envelopeMesh:  transport.NewMesh(transport.LaneEnvelopes, self),
+		consensusMesh: new(transport.Mesh),
+		controlMesh:   new(transport.Mesh),
+		envelopeMesh:  new(transport.Mesh),
 	}
 	// The chain reports to ordering and the collector, which it calls only while it runs.
 	e.chain = chain.New(chain.Config{
@@ -88,7 +87,8 @@ func New(configuration Config) (*Epoch, error) {
 	var err error
 	e.ordering, err = ordering.New(ordering.Config{
 		Replica: configuration.Replica, Store: store, Machine: configuration.Machine, Chain: e.chain, Files: configuration.Files, Transfer: configuration.Transfer,
-		Consensus: e.consensusMesh, Control: e.controlMesh, Envelopes: e.envelopeMesh, Logger: configuration.Logger, Metrics: configuration.Metrics,
+		IsQuorumAhead: func() bool { return e.collector.IsQuorumAhead() },
+		Consensus:     e.consensusMesh, Control: e.controlMesh, Envelopes: e.envelopeMesh, Logger: configuration.Logger, Metrics: configuration.Metrics,
 	}, configuration.LastBlock)
 	if err != nil {
 		return nil, err
@@ -108,10 +108,10 @@ func (e *Epoch) observeApplied(applied chain.AppliedBlock) {
 	e.ordering.MarkApplied()
 }
 
-// Run serves listener, which it closes, until ctx ends or a write fails. ctx must
+// Run serves connections, which it stops, until ctx ends or a write fails. ctx must
 // end with that of Config.Follower.
-func (e *Epoch) Run(ctx context.Context, listener net.Listener) error {
-	endpoints, logger, store := e.config.Replica.Endpoints, e.config.Logger, e.config.Store
+func (e *Epoch) Run(ctx context.Context, connections *Connections) error {
+	store := e.config.Store
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return e.ordering.Run(ctx) })
 	group.Go(func() error { return e.chain.Run(ctx) })
@@ -124,23 +124,7 @@ func (e *Epoch) Run(ctx context.Context, listener net.Listener) error {
 			return fmt.Errorf("storage failed: %w", store.Err())
 		}
 	})
-	for _, run := range []func(){
-		func() { e.identity.Serve(ctx, listener, logger, e.authorizePeer, e.dispatchConnection) },
-		func() {
-			e.consensusMesh.Dial(ctx, e.identity, endpoints, logger, ordering.ConsensusHandler{Host: e.ordering})
-		},
-		func() {
-			e.controlMesh.Dial(ctx, e.identity, endpoints, logger, controlHandler{e.ordering, e.collector, e.publisher})
-		},
-		func() {
-			e.envelopeMesh.Dial(ctx, e.identity, endpoints, logger, ordering.EnvelopeHandler{Host: e.ordering})
-		},
-		func() { e.runSigning(ctx) },
-	} {
-		group.Go(func() error {
-			run()
-			return nil
-		})
-	}
+	group.Go(func() error { connections.serveEpoch(ctx, e); return nil })
+	group.Go(func() error { e.runSigning(ctx); return nil })
 	return group.Wait()
 }

@@ -26,7 +26,12 @@ func (e *Epoch) assembleSigning() {
 		GetRoundTrip: func() time.Duration { return e.ordering.GetStatus().RoundTrip },
 		IsCaughtUp:   func() bool { return e.IsCaughtUp() || e.chain.HasEpochEnded() },
 	})
+	saved, err := e.readSavedCheckpoint()
+	if err != nil {
+		e.config.Logger.Debug("the signers' feed waits for a new checkpoint", "cause", err)
+	}
 	e.relay = relay.New(relay.Config{
+		SavedCheckpoint: saved, SaveCheckpoint: e.saveCheckpoint,
 		Store: e.config.Store, State: e.config.Machine, Checkpoints: e.collector, Submit: e.ordering.Submit,
 		CosignSeconds: e.config.Stages.cosignSeconds, SignSeconds: e.config.Stages.signSeconds, Logger: e.config.Logger, Metrics: e.config.Metrics,
 	})

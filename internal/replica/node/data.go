@@ -78,30 +78,33 @@ func (n *node) runStoreStep(ctx context.Context, step func() error) (isDone bool
 	return err == nil, err
 }
 
-// restoreData returns true once n.data is open and its machine has applied every
-// stored block. It returns false if ctx ends first.
-func (n *node) restoreData(ctx context.Context, identity *transport.Identity) (isRestored bool, err error) {
-	if data := n.data; data != nil {
-		return n.runStoreStep(ctx, func() (err error) {
-			data.lastBlock, err = chain.ReplayBlocks(data.machine, data.store, data.appliedHeight, data.outcomes.RecordBlock)
-			return err
-		})
+// openCompleteData returns true once n.data is open and its store has all entries of its
+// snapshot. It returns false if ctx ends first.
+func (n *node) openCompleteData(ctx context.Context, identity *transport.Identity) (isOpen bool, err error) {
+	if n.data != nil {
+		return true, nil
 	}
 	if err := n.openData(); err != nil {
 		return false, err
 	}
 	n.enterPhase(n.newPhase(status.PhaseRestoring))
+	return n.runStoreStep(ctx, func() error { return n.startStore(ctx, identity) })
+}
+
+// restoreMachine makes the machine of n.data apply every stored block.
+func (n *node) restoreMachine() (err error) {
 	data := n.data
-	return n.runStoreStep(ctx, func() (err error) {
-		if err := n.startStore(ctx, identity); err != nil {
-			return err
-		}
-		data.machine, data.lastBlock, err = chain.RestoreMachine(n.configuration.Membership, data.store, data.outcomes.RecordBlock)
-		if err == nil {
-			n.logger.Info("restored the state", "height", data.lastBlock.Block.Height, "tree_size", data.store.GetSize())
-		}
+	if data.machine != nil {
+		data.lastBlock, err = chain.ReplayBlocks(data.machine, data.store, data.appliedHeight, data.outcomes.RecordBlock)
 		return err
-	})
+	}
+	var spoolReader errgroup.Group
+	spoolReader.Go(func() error { return data.files.OpenSpool(data.store.GetTimestampMS()) })
+	data.machine, data.lastBlock, err = chain.RestoreMachine(n.configuration.Membership, data.store, data.outcomes.RecordBlock)
+	if err == nil {
+		n.logger.Info("restored the state", "height", data.lastBlock.Block.Height, "tree_size", data.store.GetSize())
+	}
+	return errors.Join(err, spoolReader.Wait())
 }
 
 // startStore leaves the peers' connections queued if the store is complete. Fetching or

@@ -31,8 +31,16 @@ func (n *node) runEpoch(ctx context.Context) (transition, error) {
 		n.transfer.Connect(epochCtx, transfer.Peers{Self: configuration.Party, Identity: follower.Identity, Membership: configuration.Membership, Endpoints: configuration.Endpoints})
 	})
 
-	isRestored, err := n.restoreData(epochCtx, follower.Identity)
-	if !isRestored {
+	if isOpen, err := n.openCompleteData(epochCtx, follower.Identity); !isOpen {
+		return transition{latest: follower.Stop()}, err
+	}
+	listener, err := n.socket.openListener()
+	if err != nil {
+		return transition{}, err
+	}
+	connections := epoch.StartConnections(epochCtx, configuration, follower.Identity, listener, n.logger)
+	defer connections.Stop()
+	if isRestored, err := n.runStoreStep(epochCtx, n.restoreMachine); !isRestored {
 		return transition{latest: follower.Stop()}, err
 	}
 	data := n.data
@@ -53,10 +61,7 @@ func (n *node) runEpoch(ctx context.Context) (transition, error) {
 		snapshots <- n.transfer.WaitForSnapshot(epochCtx, data.store, func() bool { return !current.IsCaughtUp() })
 		follower.Stop()
 	}()
-	listener, err := n.socket.openListener()
-	if err == nil {
-		err = current.Run(epochCtx, listener)
-	}
+	err = current.Run(epochCtx, connections)
 	data.appliedHeight = current.GetAppliedHeight()
 	latest := follower.Stop()
 	snapshot := <-snapshots

@@ -62,20 +62,35 @@ func newCluster(t *testing.T) *testCluster {
 
 func startCluster(t *testing.T) *testCluster {
 	c := newCluster(t)
-	logger := slog.New(slog.DiscardHandler)
-	var nodes errgroup.Group
 	for _, id := range protocol.AllParties.ListMembers() {
-		configuration := c.buildConfiguration(id)
-		assert.RequireNoError(t, datadir.InitializeDataDirectory(configuration.DataDirectory, c.Genesis, id))
-		nodes.Go(func() error { return Run(t.Context(), configuration, logger) })
-		partySigner := assert.RequireValue(signer.New(signer.Config{
-			Membership: c.Genesis, Party: id, SignerKey: c.Secrets(id).SignerKey, EncryptionKey: c.Secrets(id).EncryptionKey,
-			ReplicaAddress: configuration.ListenAddress, Logger: logger,
-		}))
-		nodes.Go(func() error { return partySigner.Run(t.Context()) })
+		c.startParty(c.initializeParty(id))
 	}
-	t.Cleanup(func() { assert.RequireNoError(t, nodes.Wait()) })
 	return c
+}
+
+func (c *testCluster) initializeParty(id protocol.PartyID) *config.Replica {
+	configuration := c.buildConfiguration(id)
+	assert.RequireNoError(c.t, datadir.InitializeDataDirectory(configuration.DataDirectory, c.Genesis, id))
+	return configuration
+}
+
+// startParty runs a node and its signer until stop is called or the test ends.
+func (c *testCluster) startParty(configuration *config.Replica) (stop func()) {
+	id, logger := configuration.Party, slog.New(slog.DiscardHandler)
+	partySigner := assert.RequireValue(signer.New(signer.Config{
+		Membership: c.Genesis, Party: id, SignerKey: c.Secrets(id).SignerKey, EncryptionKey: c.Secrets(id).EncryptionKey,
+		ReplicaAddress: configuration.ListenAddress, Logger: logger,
+	}))
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var running errgroup.Group
+	running.Go(func() error { return Run(ctx, configuration, logger) })
+	running.Go(func() error { return partySigner.Run(ctx) })
+	stop = func() {
+		cancel()
+		assert.RequireNoError(c.t, running.Wait())
+	}
+	c.t.Cleanup(stop)
+	return stop
 }
 
 func (c *testCluster) buildConfiguration(id protocol.PartyID) *config.Replica {

@@ -4,22 +4,16 @@ import (
 	"context"
 	"time"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/state"
 )
 
 const (
-	// The window is the number of ranges that are fetched or prepared at once. With payouts,
-	// maxOpenRanges are about twice what 100 Mbit/s carry in a round trip of 30 ms.
-	minOpenRanges     = 1
-	initialOpenRanges = 4
-	maxOpenRanges     = 12
-	// The window shrinks while a range takes two round trips and maxRangeQueueing, or
-	// longer. On a slow link the ranges would otherwise queue in front of live traffic.
-	maxRangeQueueing = 150 * time.Millisecond
-	// headerRetryDelay is the pause after no peer had the next header.
-	headerRetryDelay = 50 * time.Millisecond
+	// maxOpenRanges are fetched or prepared at once. With payouts, they are about what
+	// 100 Mbit/s carry in 40 ms. More would queue in front of live traffic on a slow link.
+	maxOpenRanges = 8
 	// A response with minBacklogHeaders is probably not the last of a catch-up.
 	minBacklogHeaders = 256
 )
@@ -32,12 +26,11 @@ func (h *Host) dispatchCatchUp(isCoreBlocked bool) {
 		l.isFetchingHeaders = true
 		h.headerRequests <- chainHeight + 1
 	}
-	for l.openRangeCount < l.rangeWindow {
+	for l.pool.GetOpenRangeCount() < maxOpenRanges {
 		locations := l.pool.TakeRange()
 		if len(locations) == 0 {
 			return
 		}
-		l.openRangeCount++
 		h.ranges <- locations
 	}
 }
@@ -52,7 +45,7 @@ func (h *Host) fetchHeaders(ctx context.Context) {
 			blocks, err := reader.FetchHeaders(ctx, height)
 			if err != nil {
 				blocks = nil
-				_ = wait.SleepFor(ctx, headerRetryDelay)
+				_ = wait.SleepFor(ctx, health.MinRetryDelay)
 			}
 			h.postEvent(func(now time.Time) { h.loop.addHeaders(now, blocks) })
 		}
@@ -83,19 +76,9 @@ func (h *Host) fetchRanges(ctx context.Context) {
 	}
 }
 
-func (l *loopState) closeRange(latency time.Duration) {
-	l.openRangeCount--
-	if latency < 2*l.load.baseRoundTrip+maxRangeQueueing {
-		l.rangeWindow = min(l.rangeWindow+1, maxOpenRanges)
-	} else {
-		l.rangeWindow = max(l.rangeWindow-1, minOpenRanges)
-	}
-}
-
 // fetchRange fetches and prepares the envelopes at locations, and gives them to the mempool.
 func (h *Host) fetchRange(ctx context.Context, locations []protocol.EnvelopeLocation) {
 	var envelopes []*protocol.Envelope
-	start := time.Now()
 	for len(envelopes) < len(locations) {
 		prefix, err := h.config.Transfer.FetchEnvelopes(ctx, locations[len(envelopes):])
 		if err != nil {
@@ -103,13 +86,11 @@ func (h *Host) fetchRange(ctx context.Context, locations []protocol.EnvelopeLoca
 		}
 		envelopes = append(envelopes, prefix...)
 	}
-	latency := time.Since(start)
 	fetched := make([]*state.Prepared, len(envelopes))
 	for i, envelope := range envelopes {
 		fetched[i] = h.config.Machine.Prepare(envelope)
 	}
 	h.postEvent(func(time.Time) {
-		h.loop.closeRange(latency)
 		for _, prepared := range fetched {
 			if h.loop.pool.AddFetched(prepared.Envelope) {
 				h.loop.keepPrepared(prepared)

@@ -19,6 +19,7 @@ import (
 	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/internal/replica/chain"
 	"github.com/purlane/custody/internal/replica/ordering/consensus"
+	"github.com/purlane/custody/internal/replica/state"
 	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/test/assert"
 )
@@ -33,6 +34,8 @@ type outputObserver struct {
 
 	mutex     sync.Mutex
 	voteCount int
+	// certifiedBlockCount counts the appended blocks whose certificate has the party's own vote.
+	certifiedBlockCount int
 	// acknowledgers has, for each envelope of the test, the parties that have sent its digest.
 	acknowledgers map[protocol.Digest]protocol.PartySet
 	challenges    map[[32]byte]bool
@@ -77,20 +80,69 @@ func (o *outputObserver) observeMessage(sender protocol.PartyID, message consens
 	case *consensus.Query:
 		o.challenges[message.Challenge] = true
 	case *consensus.Proposal:
-		o.checkVoteIsDurable(sender, message.Signature)
+		o.checkVoteIsDurable(sender, message.Signature, "sent a proposal")
 	case *consensus.Vote:
 		if message.Signer == sender {
-			o.checkVoteIsDurable(sender, message.Signature)
+			o.checkVoteIsDurable(sender, message.Signature, "sent a message")
+		}
+	case *consensus.Certificate:
+		o.checkCertificate(sender, message, "sent a certificate")
+	}
+}
+
+func (o *outputObserver) checkCertificate(id protocol.PartyID, certificate *consensus.Certificate, action string) {
+	for _, vote := range certificate.ListVotes() {
+		if vote.Signer == id {
+			o.checkVoteIsDurable(id, vote.Signature, action)
 		}
 	}
 }
 
 // checkVoteIsDurable relies on the tests being too short for a compaction of the vote log.
-func (o *outputObserver) checkVoteIsDurable(sender protocol.PartyID, signature consensus.Signature) {
+func (o *outputObserver) checkVoteIsDurable(sender protocol.PartyID, signature consensus.Signature, action string) {
 	o.voteCount++
 	disk := o.disks[sender]
 	if !bytes.Contains(disk.ReadSynced(GetVoteLogPath(disk.Directory)), signature[:]) && !o.t.Failed() {
-		o.t.Errorf("%s sent a vote that a power loss would erase", sender)
+		o.t.Errorf("%s %s with an own vote that a power loss would erase", sender, action)
+	}
+}
+
+// observedChain checks each block that a host appends. If the host's own vote in its
+// certificate is not durable, a crash can let another block be finalized at that height.
+type observedChain struct {
+	Chain
+	observer *outputObserver
+	id       protocol.PartyID
+	height   uint64
+}
+
+func (o *outputObserver) wrapChain(blocks Chain, id protocol.PartyID, height uint64) Chain {
+	if o == nil {
+		return blocks
+	}
+	return &observedChain{Chain: blocks, observer: o, id: id, height: height}
+}
+
+func (c *observedChain) Append(block protocol.FinalizedBlock, envelopes []*state.Prepared) {
+	c.checkBlock(block)
+	c.Chain.Append(block, envelopes)
+}
+
+func (c *observedChain) checkBlock(block protocol.FinalizedBlock) {
+	o := c.observer
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if block.Block.Height != c.height+1 {
+		o.t.Errorf("%s appended height %d, expected %d", c.id, block.Block.Height, c.height+1)
+	}
+	c.height = block.Block.Height
+	if block.Certificate == nil {
+		return
+	}
+	certificate := assert.RequireValue(consensus.ParseMessage(block.Certificate)).(*consensus.Certificate)
+	o.checkCertificate(c.id, certificate, "appended a block")
+	if certificate.Signers.Contains(c.id) {
+		o.certifiedBlockCount++
 	}
 }
 
@@ -214,8 +266,8 @@ func TestPowerLossUnderLoadKeepsVotesEnvelopesAndCosignedEntries(t *testing.T) {
 		for _, id := range runningParties.ListMembers() {
 			c.parties[id].stop()
 		}
-		if observer.voteCount == 0 || len(observer.cosignedRoots) == 0 {
-			t.Errorf("seed %d checked %d votes and %d cosignatures", seed, observer.voteCount, len(observer.cosignedRoots))
+		if observer.voteCount == observer.certifiedBlockCount || observer.certifiedBlockCount == 0 || len(observer.cosignedRoots) == 0 {
+			t.Errorf("seed %d checked %d votes, %d of them in blocks, and %d cosignatures", seed, observer.voteCount, observer.certifiedBlockCount, len(observer.cosignedRoots))
 		}
 	}
 }

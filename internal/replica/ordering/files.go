@@ -60,20 +60,31 @@ func (f *Files) readVoteLog() (records [][]byte, err error) {
 	return records, err
 }
 
-// restoreEnvelopes gives the spooled envelopes to loop.
-func (f *Files) restoreEnvelopes(loop *loopState, machine *state.Machine) (err error) {
+// OpenSpool does nothing if the spool is open. It needs no state, so a start can call
+// it while it replays blocks. durableTimeMS is the time of the last durable block.
+func (f *Files) OpenSpool(durableTimeMS uint64) (err error) {
 	if f.spool != nil {
+		return nil
+	}
+	if f.spool, err = spool.Open(filepath.Join(f.directory, "spool"), f.logger, durableTimeMS); err != nil {
+		return fmt.Errorf("open the envelope spool: %w", err)
+	}
+	return nil
+}
+
+// restoreEnvelopes gives the spooled envelopes to loop.
+func (f *Files) restoreEnvelopes(loop *loopState, machine *state.Machine) error {
+	if f.lastCore != nil {
 		return f.inheritEnvelopes(loop)
 	}
-	f.spool, err = spool.Open(filepath.Join(f.directory, "spool"), f.logger, loop.pool.CanRestore, func(envelope *protocol.Envelope) {
+	if err := f.OpenSpool(loop.durableTimeMS); err != nil {
+		return err
+	}
+	return f.spool.RestoreEnvelopes(loop.pool.CanRestore, func(envelope *protocol.Envelope) {
 		if loop.pool.Restore(envelope) {
 			loop.keepPrepared(machine.Prepare(envelope))
 		}
 	})
-	if err != nil {
-		return fmt.Errorf("open the envelope spool: %w", err)
-	}
-	return nil
 }
 
 // inheritEnvelopes takes the envelopes from memory, since the spool's files also hold

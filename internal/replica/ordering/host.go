@@ -48,6 +48,8 @@ type Config struct {
 	Files *Files
 	// Transfer fetches what this party has missed, and has the budget of its answers.
 	Transfer *transfer.Service
+	// IsQuorumAhead reports whether five peers have cosigned a larger tree than this party has.
+	IsQuorumAhead func() bool
 	// The meshes of the lanes with these names.
 	Consensus, Control, Envelopes Mesh
 	Logger                        *slog.Logger
@@ -97,7 +99,6 @@ func New(configuration Config, last protocol.FinalizedBlock) (*Host, error) {
 		headerRequests: make(chan uint64, 1), ranges: make(chan []protocol.EnvelopeLocation, maxOpenRanges),
 		durableSignal: make(chan struct{}, 1),
 		loop: loopState{
-			rangeWindow:   initialOpenRanges,
 			pool:          mempool.New(mempool.Config{Self: replica.Party, LastBlock: last.Block, WasApplied: configuration.Machine.WasApplied}, now),
 			prepared:      make(map[protocol.Digest]*state.Prepared),
 			durableTimeMS: last.Block.TimestampMS,

@@ -140,9 +140,11 @@ func (c *cluster) startParty(id protocol.PartyID) *Host {
 	files := NewFiles(p.directory, logger)
 	host = assert.RequireValue(New(Config{
 		Replica: &config.Replica{Membership: identities.Genesis, Party: id, ReplicaKey: identities.Secrets(id).ReplicaKey, DataDirectory: p.directory},
-		Store:   store, Machine: machine, Files: files, Chain: blocks, Transfer: transfer.New(logger, nil), Logger: logger,
-		Consensus: memoryMesh{c, id, transport.LaneConsensus, func(receiver *Host, frame []byte) error { return ConsensusHandler{receiver}.HandleFrame(id, frame) }},
-		Envelopes: memoryMesh{c, id, transport.LaneEnvelopes, func(receiver *Host, frame []byte) error { return EnvelopeHandler{receiver}.HandleFrame(id, frame) }},
+		Store:   store, Machine: machine, Files: files, Transfer: transfer.New(logger, nil), Logger: logger,
+		Chain:         c.observer.wrapChain(blocks, id, last.Block.Height),
+		IsQuorumAhead: func() bool { return false },
+		Consensus:     memoryMesh{c, id, transport.LaneConsensus, func(receiver *Host, frame []byte) error { return ConsensusHandler{receiver}.HandleFrame(id, frame) }},
+		Envelopes:     memoryMesh{c, id, transport.LaneEnvelopes, func(receiver *Host, frame []byte) error { return EnvelopeHandler{receiver}.HandleFrame(id, frame) }},
 		Control: memoryMesh{c, id, transport.LaneControl, func(receiver *Host, frame []byte) error {
 			var control wire.Control
 			return errors.Join(transport.Unmarshal(frame, &control), receiver.HandleControl(id, &control))

@@ -91,7 +91,7 @@ func decodeControl(control *wire.Control) (message mempool.Message, err error) {
 	acknowledged, queried := control.GetAcknowledgements(), control.GetQueries()
 	if err := errors.Join(
 		checkDigestCount(acknowledged.GetDigests(), len(acknowledged.GetSizes())),
-		checkDigestCount(acknowledged.GetDigests(), len(acknowledged.GetFetched())),
+		checkDigestCount(acknowledged.GetDigests(), len(acknowledged.GetLate())),
 		checkDigestCount(acknowledged.GetDigests(), len(acknowledged.GetNotAfterMs())),
 		checkDigestCount(queried.GetDigests(), len(queried.GetHeights())),
 		checkDigestCount(control.GetAbsentDigests(), len(control.GetAbsentDigests())/digestSize),
@@ -100,13 +100,7 @@ func decodeControl(control *wire.Control) (message mempool.Message, err error) {
 	}
 	for i, size := range acknowledged.GetSizes() {
 		digest := protocol.Digest(acknowledged.Digests[i*digestSize:])
-		message.Acknowledgements = append(message.Acknowledgements, mempool.Acknowledgement{Digest: digest, Size: size, NotAfterMS: acknowledged.NotAfterMs[i], IsFetched: acknowledged.Fetched[i]})
-	}
-	for _, index := range acknowledged.GetLateIndexes() {
-		if uint64(index) >= uint64(len(message.Acknowledgements)) {
-			return mempool.Message{}, fmt.Errorf("control message has %d in late_indexes, expected less than %d", index, len(message.Acknowledgements))
-		}
-		message.Acknowledgements[index].IsLate = true
+		message.Acknowledgements = append(message.Acknowledgements, mempool.Acknowledgement{Digest: digest, Size: size, NotAfterMS: acknowledged.NotAfterMs[i], IsLate: acknowledged.Late[i]})
 	}
 	for i, height := range queried.GetHeights() {
 		message.Queries = append(message.Queries, mempool.Query{Digest: protocol.Digest(queried.Digests[i*digestSize:]), Height: height})
@@ -130,12 +124,9 @@ func (h *Host) sendControl(message mempool.Message) {
 	}
 	for chunk := range slices.Chunk(message.Acknowledgements, maxDigestsPerMessage) {
 		list := new(wire.Acknowledgements)
-		for i, item := range chunk {
-			list.Digests, list.Sizes, list.Fetched = append(list.Digests, item.Digest[:]...), append(list.Sizes, item.Size), append(list.Fetched, item.IsFetched)
+		for _, item := range chunk {
+			list.Digests, list.Sizes, list.Late = append(list.Digests, item.Digest[:]...), append(list.Sizes, item.Size), append(list.Late, item.IsLate)
 			list.NotAfterMs = append(list.NotAfterMs, item.NotAfterMS)
-			if item.IsLate {
-				list.LateIndexes = append(list.LateIndexes, uint32(i))
-			}
 		}
 		h.config.Control.Send(message.To, transport.Marshal(&wire.Control{Acknowledgements: list}))
 	}

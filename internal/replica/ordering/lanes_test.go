@@ -7,23 +7,21 @@ import (
 	"github.com/purlane/custody/internal/network/wire"
 )
 
-func TestLateIndexMustReferToAnAcknowledgement(t *testing.T) {
-	list := &wire.Acknowledgements{
-		Digests: make([]byte, 2*digestSize), Sizes: make([]uint32, 2), Fetched: make([]bool, 2), NotAfterMs: make([]uint64, 2), LateIndexes: []uint32{1},
-	}
+func TestEachAcknowledgementHasOneLateFlag(t *testing.T) {
+	list := &wire.Acknowledgements{Digests: make([]byte, 2*digestSize), Sizes: make([]uint32, 2), Late: []bool{false, true}, NotAfterMs: make([]uint64, 2)}
 	message, err := decodeControl(&wire.Control{Acknowledgements: list})
 	if err != nil || message.Acknowledgements[0].IsLate || !message.Acknowledgements[1].IsLate {
 		t.Errorf("decodeControl returned %+v and %v, expected IsLate at index 1 only", message, err)
 	}
-	list.LateIndexes = []uint32{2}
+	list.Late = make([]bool, 3)
 	if _, err := decodeControl(&wire.Control{Acknowledgements: list}); err == nil {
-		t.Error("decodeControl accepted index 2 for 2 acknowledgements, expected an error")
+		t.Error("decodeControl accepted 3 flags for 2 acknowledgements, expected an error")
 	}
 }
 
 func FuzzDecodeControl(f *testing.F) {
 	f.Add(transport.Marshal(&wire.Control{
-		Acknowledgements: &wire.Acknowledgements{Digests: make([]byte, digestSize), Sizes: []uint32{1}, Fetched: []bool{true}, NotAfterMs: []uint64{1}},
+		Acknowledgements: &wire.Acknowledgements{Digests: make([]byte, digestSize), Sizes: []uint32{1}, Late: []bool{true}, NotAfterMs: []uint64{1}},
 		Queries:          &wire.EnvelopeQueries{Digests: make([]byte, digestSize), Heights: []uint64{1}},
 		AbsentDigests:    make([]byte, digestSize),
 	}))

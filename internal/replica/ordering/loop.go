@@ -30,7 +30,6 @@ type loopState struct {
 	load            loadMonitor
 	// hasHeaderBacklog asks for more headers although core, which waits for the store, does not.
 	isFetchingHeaders, hasHeaderBacklog bool
-	openRangeCount, rangeWindow         int
 	// laneCounts is the number of connected lanes, of control and envelopes, by peer.
 	laneCounts [protocol.PartyCount + 1]int
 }
@@ -59,7 +58,8 @@ func (h *Host) runLoop(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var deadline time.Time
-	for {
+	// dispatchOutputs may discard an output once ctx has ended, so no later one may follow.
+	for ctx.Err() == nil {
 		var now time.Time
 		select {
 		case <-ctx.Done():
@@ -156,7 +156,7 @@ func (h *Host) publishStatus(now time.Time) {
 	previous, current := h.GetStatus(), h.loop.core.GetStatus()
 	h.loop.pool.SetNetwork(mempool.Network{
 		RoundTrip: current.RoundTrip, Reachable: current.Reachable &^ current.SkippedLeaders,
-		IsBehind: !current.CaughtUp, IsLeader: current.Leader == h.config.Replica.Party,
+		IsBehind: !current.CaughtUp, IsNeeded: !h.config.IsQuorumAhead(), IsLeader: current.Leader == h.config.Replica.Party,
 	})
 	h.config.Transfer.Budget.SetLoad(h.loop.load.classifyLoad(now, &current))
 	if current == *previous {

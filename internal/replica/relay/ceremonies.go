@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -39,6 +40,7 @@ func (r *Relay) serveCeremonies(conn *transport.Conn) error {
 				return
 			}
 			conn.Send(feed)
+			r.saveFeedCheckpoint(feed)
 		}
 	})
 	for {
@@ -71,6 +73,19 @@ func (r *Relay) submitCeremonyMessage(body []byte) {
 	}
 }
 
+// saveFeedCheckpoint keeps a checkpoint on disk that covers all ceremony entries.
+func (r *Relay) saveFeedCheckpoint(feed *wire.CeremonyFeed) {
+	if feed.CaughtUp && !r.isSavedCheckpointCurrent() {
+		r.config.SaveCheckpoint(feed.Checkpoint)
+	}
+}
+
+// isSavedCheckpointCurrent reports whether Config.SavedCheckpoint covers every ceremony entry of the state.
+func (r *Relay) isSavedCheckpointCurrent() bool {
+	saved := r.config.SavedCheckpoint
+	return saved != nil && len(r.config.State.ListCeremonyIndexes(saved.Size, math.MaxUint64)) == 0
+}
+
 func (r *Relay) buildFeed(ctx context.Context, request *wire.CeremonyFeedRequest) (*wire.CeremonyFeed, error) {
 	checkpoint, indexes, err := r.waitForCeremonyEntries(ctx, request)
 	if err != nil {
@@ -100,6 +115,12 @@ func (r *Relay) buildFeed(ctx context.Context, request *wire.CeremonyFeedRequest
 // waitForCeremonyEntries returns a checkpoint and the requested indexes under it.
 func (r *Relay) waitForCeremonyEntries(ctx context.Context, request *wire.CeremonyFeedRequest) (*wire.Checkpoint, []uint64, error) {
 	from, minSize := request.FromIndex, max(request.FromIndex, 1)
+	if r.isSavedCheckpointCurrent() {
+		saved := r.config.SavedCheckpoint
+		if indexes := r.config.State.ListCeremonyIndexes(from, saved.Size); len(indexes) > 0 {
+			return saved, indexes, nil
+		}
+	}
 	for {
 		checkpoint, err := r.config.Checkpoints.WaitForCheckpoint(ctx, minSize)
 		if err != nil {

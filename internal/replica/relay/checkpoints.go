@@ -23,7 +23,12 @@ func checkOwnTree(ctx context.Context, config *Config, checkpoint *wire.Checkpoi
 	if _, err := config.Checkpoints.WaitForCheckpoint(ctx, checkpoint.Size); err != nil {
 		return fmt.Errorf("checkpoint of size %d is beyond this party's log: %w", checkpoint.Size, err)
 	}
-	root, err := config.Store.ReadSubtreeHash(0, checkpoint.Size)
+	return CheckRoot(config.Store, checkpoint)
+}
+
+// CheckRoot returns nil if the tree in store has the size and root of checkpoint.
+func CheckRoot(store Store, checkpoint *wire.Checkpoint) error {
+	root, err := store.ReadSubtreeHash(0, checkpoint.Size)
 	if err != nil {
 		return fmt.Errorf("read the root at size %d: %w", checkpoint.Size, err)
 	}

@@ -50,6 +50,10 @@ type Config struct {
 	Store       Store
 	State       State
 	Checkpoints Checkpoints
+	// SavedCheckpoint is nil, or one that the Store covers and that an earlier relay passed
+	// to SaveCheckpoint. With it the signers rebuild their shares while the replica catches up.
+	SavedCheckpoint *wire.Checkpoint
+	SaveCheckpoint  func(*wire.Checkpoint)
 	// Submit starts the ordering of a ceremony envelope.
 	Submit func(*protocol.Envelope) error
 	// CosignSeconds records a job's wait for five cosignatures, and SignSeconds

@@ -78,7 +78,7 @@ func (s *Store) openFiles(sizes limits) (err error) {
 	if s.openedSnapshot, err = s.loadSnapshots(); err != nil {
 		return err
 	}
-	s.snapshotSize = s.openedSnapshot.edge.size
+	s.snapshotSize, s.snapshotStateSize = s.openedSnapshot.edge.size, len(s.openedSnapshot.state)
 	if s.blocks, err = openBlockStore(s.directory, sizes.blockCacheBytes, s.openedSnapshot.block); err != nil {
 		return err
 	}
@@ -130,6 +130,8 @@ func (s *Store) Close() error {
 	defer s.blockMutex.Unlock()
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
+	s.checkpointMutex.Lock()
+	defer s.checkpointMutex.Unlock()
 	if s.isClosed.Swap(true) {
 		return nil
 	}

@@ -12,10 +12,9 @@ import (
 )
 
 const (
-	// scrubBytesPerSecond verifies a terabyte in three days. The burst lets a
-	// start verify a small store at once.
+	// scrubBytesPerSecond verifies a terabyte in three days. There is no burst,
+	// because it would compete with the replay and the catch-up of a start.
 	scrubBytesPerSecond = 4 << 20
-	scrubBurstBytes     = 64 << 20
 	// scrubStepBytes is the amount of data between two pauses.
 	scrubStepBytes = 128 << 10
 	// scrubPassInterval is the pause after a pass over all data.
@@ -50,7 +49,7 @@ func (s *Store) CheckFiles(ctx context.Context) error {
 
 // scrubRepeatedly verifies all stored data, again and again, until the store stops.
 func (s *Store) scrubRepeatedly() {
-	limiter, unchargedBytes := rate.NewLimiter(scrubBytesPerSecond, scrubBurstBytes), 0
+	limiter, unchargedBytes := rate.NewLimiter(scrubBytesPerSecond, scrubStepBytes), 0
 	throttle := func(byteCount int) (err error) {
 		s.metrics.scrubbedBytes.Add(float64(byteCount))
 		for unchargedBytes += byteCount; unchargedBytes >= scrubStepBytes && err == nil; unchargedBytes -= scrubStepBytes {

@@ -12,8 +12,11 @@ import (
 
 // The distance between snapshots bounds the replay at a restart.
 const (
-	snapshotEntryInterval = 1 << 16
+	snapshotEntryInterval = 1 << 15
 	SnapshotBlockInterval = 1 << 12
+	// A state above largeStateSize, that of about 20,000 keys, doubles snapshotEntryInterval,
+	// because each snapshot encodes and writes all of it.
+	largeStateSize = 4 << 20
 )
 
 // snapshot is the result of the chain up to block. Its encoding is the same at
@@ -74,7 +77,11 @@ func (s *Store) GetSnapshot() (height uint64, state []byte) {
 // SaveSnapshotIfDue calls SaveSnapshot at heights that are the same for all
 // parties. The writer calls it after every block.
 func (s *Store) SaveSnapshotIfDue(height uint64, marshalState func() []byte) {
-	if height%SnapshotBlockInterval == 0 || s.GetSize()/snapshotEntryInterval != s.snapshotSize/snapshotEntryInterval {
+	entryInterval := uint64(snapshotEntryInterval)
+	if s.snapshotStateSize > largeStateSize {
+		entryInterval *= 2
+	}
+	if height%SnapshotBlockInterval == 0 || s.GetSize()/entryInterval != s.snapshotSize/entryInterval {
 		s.SaveSnapshot(height, marshalState())
 	}
 }
@@ -102,7 +109,7 @@ func (s *Store) SaveSnapshot(height uint64, state []byte) {
 		case <-s.pendingSnapshot:
 		default:
 		}
-		s.snapshotSize = s.GetSize()
+		s.snapshotSize, s.snapshotStateSize = s.GetSize(), len(state)
 		s.pendingSnapshot <- &snapshot{header.Block, s.tree.captureEdge(), state}
 		return nil
 	})

@@ -63,10 +63,14 @@ type Store struct {
 	treeMutex  sync.Mutex
 	pairs      []idindex.Pair
 	isClosed   atomic.Bool
+	// checkpointMutex excludes Close during SaveCheckpoint.
+	checkpointMutex sync.Mutex
 
-	// snapshotSize is the tree size of the last snapshot. It belongs to the writer.
-	snapshotSize    uint64
-	pendingSnapshot chan *snapshot
+	// snapshotSize is the tree size of the last snapshot, and snapshotStateSize the bytes
+	// of its state. They belong to the writer.
+	snapshotSize      uint64
+	snapshotStateSize int
+	pendingSnapshot   chan *snapshot
 	// snapshots lists the snapshot files, oldest first.
 	snapshots atomic.Pointer[[]SnapshotInfo]
 	// snapshotMutex serializes changes of those files, and guards lastSnapshot,
@@ -166,6 +170,9 @@ func (s *Store) SyncBlocks() (durableHeight uint64, err error) {
 
 // GetHeight returns the height of the last appended block, or 0.
 func (s *Store) GetHeight() uint64 { return s.blocks.getHeight() }
+
+// GetTimestampMS returns the time of the last appended block, or 0.
+func (s *Store) GetTimestampMS() uint64 { return s.blocks.last.Load().Block.TimestampMS }
 
 // ReadHeader returns a block and its certificate without decoding its envelopes.
 func (s *Store) ReadHeader(height uint64) (protocol.FinalizedBlock, error) {

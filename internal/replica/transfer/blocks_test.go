@@ -177,3 +177,14 @@ func TestFetchWaitsForPeersThatReconnect(t *testing.T) {
 		t.Fatalf("the fetch returned %v, expected the envelope of a peer that has reconnected", err)
 	}
 }
+
+// Two peers trickle their responses, and a third has returned together with this party.
+func TestThreeSlowPeersDoNotDelayAHedge(t *testing.T) {
+	service, now := New(discardLogger, nil), time.Now()
+	for i, latency := range []time.Duration{maxSilence, maxSilence, maxSilence, defaultLatency / 2, defaultLatency, 2 * defaultLatency} {
+		service.peers[i+1] = peer{conn: new(transport.Conn), latency: latency, measuredAt: now}
+	}
+	if actual := service.getUsualLatency(now); actual != 2*defaultLatency {
+		t.Fatalf("the usual latency is %s, expected the %s of the slowest working peer", actual, 2*defaultLatency)
+	}
+}

@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/purlane/custody/internal/network/health"
@@ -47,7 +48,6 @@ type fetch struct {
 	// answered are the peers that have responded without success.
 	answered   protocol.PartySet
 	lastSentAt time.Time
-	sentAt     [protocol.PartyCount + 1]time.Time
 }
 
 // fetchVerified sends request to the peerCount best peers, and returns once verify
@@ -79,18 +79,11 @@ func (s *Service) fetchVerified(ctx context.Context, request *wire.StoreRequest,
 				continue
 			}
 			if s.acceptResponse(received, verify) {
-				s.recordLatency(received.receivedAt.Sub(f.sentAt[received.party]))
 				return nil
 			}
 			f.answered = f.answered.With(received.party)
 		}
 	}
-}
-
-func (s *Service) recordLatency(latency time.Duration) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.usualLatency += (latency - s.usualLatency) / 4
 }
 
 func (s *Service) acceptResponse(received reply, verify func(*wire.StoreResponse) (completeness, error)) bool {
@@ -132,7 +125,7 @@ func (f *fetch) sendDueRequests(peerCount int) (time.Duration, <-chan struct{}) 
 		}
 		next.sendRequest(now, f.frame, f.replies)
 		f.asked, f.waiting = f.asked.With(party), f.waiting.With(party)
-		f.lastSentAt, f.sentAt[party] = now, now
+		f.lastSentAt = now
 	}
 }
 
@@ -147,8 +140,24 @@ func (f *fetch) getHedgeDelay(now time.Time, next *peer) time.Duration {
 	if next.getSilence(now) >= silenceTimeout {
 		return maxSilence - age
 	}
-	maxAge := maxAgeFactor * time.Duration(f.waiting.Count()) * max(s.usualLatency, defaultLatency)
+	maxAge := maxAgeFactor * time.Duration(f.waiting.Count()) * s.getUsualLatency(now)
 	return min(silenceTimeout-silence, maxAge-age)
+}
+
+// getUsualLatency returns the third-lowest estimate of a peer, between defaultLatency and
+// maxSilence. Two faulty peers and one that lacks the data cannot raise it.
+func (s *Service) getUsualLatency(now time.Time) time.Duration {
+	latencies := make([]time.Duration, 0, len(s.peers))
+	for i := range s.peers {
+		if p := &s.peers[i]; p.conn != nil {
+			latencies = append(latencies, p.estimateLatency(now))
+		}
+	}
+	if len(latencies) < protocol.WeakQuorum {
+		return defaultLatency
+	}
+	slices.Sort(latencies)
+	return min(max(latencies[protocol.MaxFaulty], defaultLatency), maxSilence)
 }
 
 // getSilenceTimeout follows the fastest peer, and so any congestion of the own link.

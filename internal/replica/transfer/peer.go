@@ -44,9 +44,8 @@ type openRequest struct {
 
 // reply is a response, or has none if the connection has ended.
 type reply struct {
-	party      protocol.PartyID
-	response   *wire.StoreResponse
-	receivedAt time.Time
+	party    protocol.PartyID
+	response *wire.StoreResponse
 }
 
 func (r openRequest) sendReply(received reply) {
@@ -149,7 +148,7 @@ func (s *Service) deliverResponse(party protocol.PartyID, response *wire.StoreRe
 	// The earlier estimate counts for half, and for less once it is old.
 	sample := min(now.Sub(request.sentAt), maxSample)
 	p.setLatency(now, sample+time.Duration(p.getWeight(now)/2*float64(p.latency-sample)))
-	request.sendReply(reply{party, response, now})
+	request.sendReply(reply{party, response})
 	return true
 }
 

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -42,8 +41,6 @@ type Service struct {
 
 	mutex sync.Mutex // guards the fields below
 	peers [protocol.PartyCount + 1]peer
-	// usualLatency is the moving average of the responses that ended a fetch.
-	usualLatency time.Duration
 	// fetchedFrameBytes and fetchedRequestCount are decaying sums over the recent ranges.
 	fetchedFrameBytes, fetchedRequestCount float64
 	// isPending is true while this party is not a member yet.

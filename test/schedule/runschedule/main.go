@@ -1,7 +1,8 @@
 // Command runschedule runs its part of a schedule on one machine of a test cluster.
-// With -party it pauses and resumes the given processes. With -config it sends payouts
-// through the SDK and prints the figures as JSON. All machines need the same
-// -schedule, -length, -seed and -start, and synchronized clocks.
+// With -party it pauses, resumes, kills and starts the given processes, and finally
+// prints their IDs. With -config it sends payouts through the SDK and prints the figures
+// as JSON. All machines need the same -schedule, -length, -seed and -start, and
+// synchronized clocks.
 package main
 
 import (
@@ -13,7 +14,6 @@ import (
 	"os"
 	"runtime/debug"
 	"strconv"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -38,6 +38,7 @@ var (
 	party      = flag.Uint("party", 0, "number of this machine's party; the arguments are the IDs of its processes")
 	configPath = flag.String("config", "", "gateway configuration file for the load")
 	rate       = flag.Float64("rate", 12000, "requests per second")
+	batchSize  = flag.Int("batch", 1, "requests in a call")
 	usesUUIDs  = flag.Bool("uuids", false, "use random UUIDs, varied names and IBANs")
 	size       = flag.Int("message-size", 0, "mean size of random messages to send in place of payouts")
 )
@@ -51,33 +52,35 @@ func main() {
 	if *configPath != "" {
 		err = sendLoad(plan, time.Unix(*startTime, 0))
 	} else {
-		err = pauseProcesses(plan, time.Unix(*startTime, 0))
+		err = controlProcesses(plan, time.Unix(*startTime, 0))
 	}
 	if err != nil {
 		log.Fatal(err)
 	}
 }
 
-func pauseProcesses(plan *schedule.Schedule, start time.Time) error {
-	var processIDs []int
+func controlProcesses(plan *schedule.Schedule, start time.Time) error {
+	var processes []*process
 	for _, argument := range flag.Args() {
 		processID, err := strconv.Atoi(argument)
 		if err != nil || processID < 2 {
 			return fmt.Errorf("argument is %q, expected a process ID", argument)
 		}
-		processIDs = append(processIDs, processID)
+		processes = append(processes, &process{id: processID})
 	}
-	signals := map[bool]syscall.Signal{true: syscall.SIGSTOP, false: syscall.SIGCONT}
-	plan.Run(context.Background(), start, func(changed protocol.PartyID, isPaused bool) {
+	plan.Run(context.Background(), start, func(changed protocol.PartyID, action schedule.Action) {
 		if changed != protocol.PartyID(*party) {
 			return
 		}
-		for _, processID := range processIDs {
-			if err := syscall.Kill(processID, signals[isPaused]); err != nil {
-				log.Printf("signal process %d: %v", processID, err)
+		for _, controlled := range processes {
+			if err := controlled.applyAction(action); err != nil {
+				log.Fatalf("control process %d: %v", controlled.id, err)
 			}
 		}
 	})
+	for _, controlled := range processes {
+		fmt.Println(controlled.id)
+	}
 	return nil
 }
 
@@ -109,7 +112,7 @@ func sendLoad(plan *schedule.Schedule, start time.Time) error {
 	defer sdk.Close()
 	recorder := plan.NewRecorder(start)
 	options := loadgen.Options{
-		Target: sdk, Rate: *rate, Duration: plan.GetLength() + 2*margin, BatchSize: 1, MeanMessageSize: *size, SendsPayouts: *size == 0,
+		Target: sdk, Rate: *rate, Duration: plan.GetLength() + 2*margin, BatchSize: *batchSize, MeanMessageSize: *size, SendsPayouts: *size == 0,
 		RetryFraction: 0.01, ConflictFraction: 0.001, Verifier: receipt.NewVerifier(policy), VerifyFraction: 0.01,
 		UsesUUIDs: *usesUUIDs, SDKMetrics: registry, Seed: *seed, OnResult: recorder.RecordOutcome,
 	}

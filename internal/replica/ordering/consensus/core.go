@@ -119,7 +119,7 @@ func newCore(config Config, clusterID protocol.Digest, scheme signatureScheme, l
 		rounds:         make(map[uint64]*round),
 		nullifyTallies: make(map[Subject]*tally),
 		chain:          newChain(stored.Finalized),
-		recovery:       recovery{challenge: config.Challenge, quorumAt: never, catchUpView: unknownView},
+		recovery:       recovery{challenge: config.Challenge, answeredAt: never, quorumAt: never, catchUpView: unknownView},
 		changed:        true,
 
 		changeProbeBudget: rate.NewLimiter(rate.Every(keepaliveInterval), changeProbeBurst),
@@ -197,6 +197,7 @@ func (c *Core) SetConnected(now time.Time, peer protocol.PartyID, connected bool
 	if connected && c.admitAnswer(peer) {
 		c.sendProbe(protocol.NewPartySet(peer))
 		c.resendVotes(peer)
+		c.sendQuery(protocol.NewPartySet(peer))
 		c.expediteQuery()
 	}
 	c.Wake(now)

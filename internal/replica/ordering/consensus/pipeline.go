@@ -73,7 +73,8 @@ func (c *Core) proposeBlock(view uint64, parentDigest protocol.Digest) {
 	if !ok {
 		return
 	}
-	isDue := GetSlot(view) == 1 || c.payloads.HasWork(ancestors) || c.admitEmptyBlock() ||
+	// A leader that has resumed needs blocks to rejoin, as a recovering peer does.
+	isDue := GetSlot(view) == 1 || c.payloads.HasWork(ancestors) || !c.recovery.rejoined || c.admitEmptyBlock() ||
 		c.hasReached(max(c.finalizedAt, c.term.nextBlockAt)+heartbeatInterval)
 	if !isDue {
 		return

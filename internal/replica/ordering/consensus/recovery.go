@@ -49,6 +49,8 @@ type recovery struct {
 	nextQueryAt instant
 	// reportCount is the largest number of concurrent reports so far.
 	reportCount int
+	// answeredAt is when resumeReportCount peers had sent their first report, or never.
+	answeredAt instant
 	// quorumAt is when reportCount reached resumeReportCount, or never.
 	quorumAt instant
 	// catchUpView must be stored before this party is caught up. After a start or a long
@@ -124,10 +126,11 @@ func (c *Core) handleQuery(from protocol.PartyID, query *Query) {
 		return
 	}
 	p, to := &c.peers[from], protocol.NewPartySet(from)
+	// The echo gives the peer its round trip before it starts to time the leader.
+	c.sendProbe(to)
 	if query.Challenge != p.challenge {
 		// The peer has restarted, and has lost what was sent to it before.
 		p.challenge = query.Challenge
-		c.sendProbe(to)
 		c.resendVotes(from)
 		c.expediteQuery()
 	}
@@ -165,6 +168,7 @@ func (c *Core) handleReport(from protocol.PartyID, report *Report) {
 		// This incarnation may have started after any query sent so far.
 		*state = reportState{incarnation: report.Incarnation, firstSequence: r.sequence + 1}
 		if c.countReporters() >= resumeReportCount {
+			r.answeredAt = min(r.answeredAt, c.now)
 			c.expediteQuery()
 		}
 	}
@@ -241,8 +245,9 @@ func (c *Core) advanceRecovery() {
 	hasBound := r.reportCount >= rejoinReportCount || r.resumed
 	// The blocks must be stored too: they replace those that this party voted for and lost.
 	hasRejoined := !r.rejoined && hasBound && c.isAboveLostVotes(c.finalizedView) && c.isAboveLostVotes(c.chain.stored.view)
-	// A party with four reports waits for the other two until they count as absent.
-	isQueryClosed := r.rejoined || hasRejoined || r.reportCount == allReportCount || c.hasReached(r.quorumAt+minAbsence+c.timing.roundTrip)
+	// A party with four reports waits for the other two until they count as absent. Their
+	// first reports would hold the evidence, so the wait begins with those of the four.
+	isQueryClosed := r.rejoined || hasRejoined || r.reportCount == allReportCount || c.hasReached(max(r.quorumAt, r.answeredAt+minAbsence))
 	if isQueryClosed && r.evidenceFloor < c.finalizedView {
 		// Pruning raises the floor, so it waits for the reports and their evidence.
 		r.evidenceFloor = c.finalizedView
@@ -300,6 +305,13 @@ func (c *Core) queryPeers() {
 	if r.isQuerying() && c.hasReached(r.nextQueryAt) {
 		r.sequence++
 		r.queriedAt, r.nextQueryAt = c.now, c.scheduleAfter(health.RetryInterval)
-		c.sendMessage(c.others, &Query{Challenge: r.challenge, Sequence: r.sequence})
+		c.sendQuery(c.others)
+	}
+}
+
+// sendQuery sends the latest query, if this party still needs its reports.
+func (c *Core) sendQuery(to protocol.PartySet) {
+	if r := &c.recovery; r.isQuerying() && r.sequence > 0 {
+		c.sendMessage(to, &Query{Challenge: r.challenge, Sequence: r.sequence})
 	}
 }

@@ -80,6 +80,21 @@ func TestRestartedPartyAbstainsUntilItRejoinsHealthyCluster(t *testing.T) {
 	}
 }
 
+func TestNeededPartyResumesOneAbsenceAfterTheFirstReports(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 30 * time.Millisecond
+	s := startCluster(t, roundTrip)
+	leader := getLeaders(s)[0]
+	getLaterHost(leader, 2).simulateCrash()
+	getLaterHost(leader, 3).simulateCrash()
+	restarted := getLaterHost(leader, 4)
+	restartHosts(restarted)
+	waitForPhase(t, s, PhaseResumed, restarted)
+	if elapsed := restarted.core.now; elapsed < minAbsence+roundTrip || elapsed > minAbsence+2*roundTrip {
+		t.Errorf("the party resumed after %s, expected %s and one to two round trips of %s", elapsed, minAbsence, roundTrip)
+	}
+}
+
 func TestQueriesDoNotKeepIdleLeaderProposing(t *testing.T) {
 	t.Parallel()
 	s := startCluster(t, 30*time.Millisecond)

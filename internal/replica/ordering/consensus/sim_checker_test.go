@@ -343,11 +343,16 @@ func (c *checker) listRecent(subjects []Subject) []Subject {
 	return subjects[max(len(subjects)-c.historyLimit, 0):]
 }
 
-// checkDelivery asserts that all hosts are given one chain of certified blocks
-// that orders each envelope once.
+// checkDelivery asserts that all hosts are given one chain of certified blocks. A block
+// whose finalization needs a vote that h has not yet written is not final, and h may not
+// store it. It joins the chain in observeRelease, unless h crashes first.
 func (c *checker) checkDelivery(h *simHost, finalized protocol.FinalizedBlock) {
 	block, digest := finalized.Block, finalized.Block.ComputeDigest()
-	if block.Height != uint64(len(h.chain))+1 || block.Parent != c.chain[block.Height-1] {
+	var parent protocol.Digest
+	if len(h.chain) > 0 {
+		parent = h.chain[len(h.chain)-1].Block.ComputeDigest()
+	}
+	if block.Height != uint64(len(h.chain))+1 || block.Parent != parent {
 		panic(fmt.Sprintf("%s delivers a block of height %d that does not follow its chain of %d", h.id, block.Height, len(h.chain)))
 	}
 	if finalized.Certificate != nil {
@@ -359,6 +364,25 @@ func (c *checker) checkDelivery(h *simHost, finalized protocol.FinalizedBlock) {
 				panic(fmt.Sprintf("%s delivers height %d with an invalid certificate", h.id, block.Height))
 			}
 		}
+	}
+	commitsBlock := func(subject Subject) bool { return subject.Kind == Finalize && subject.View >= block.View }
+	if block.Height < uint64(len(c.chain)) || slices.ContainsFunc(c.listRecent(c.certifiable), commitsBlock) {
+		c.checkFinalBlock(h, block)
+	}
+}
+
+// observeRelease sees an Output whose records are durable.
+func (c *checker) observeRelease(h *simHost, output Output) {
+	for _, finalized := range output.Finalized {
+		c.checkFinalBlock(h, finalized.Block)
+	}
+}
+
+// checkFinalBlock asserts that the final blocks form one chain that orders each envelope once.
+func (c *checker) checkFinalBlock(h *simHost, block *protocol.Block) {
+	digest := block.ComputeDigest()
+	if block.Parent != c.chain[block.Height-1] {
+		panic(fmt.Sprintf("%s forks below height %d", h.id, block.Height))
 	}
 	if block.Height < uint64(len(c.chain)) {
 		if c.chain[block.Height] != digest {

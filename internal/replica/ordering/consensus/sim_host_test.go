@@ -234,10 +234,14 @@ func (h *simHost) takeConsensusOutput() {
 	h.pool.AddFinalized(output.Finalized)
 	if len(output.Messages) > 0 {
 		status := h.core.GetStatus()
-		h.pool.SetNetwork(mempool.Network{RoundTrip: status.RoundTrip, Reachable: status.Reachable, IsBehind: !status.CaughtUp, IsLeader: status.Leader == h.id})
+		h.pool.SetNetwork(mempool.Network{
+			RoundTrip: status.RoundTrip, Reachable: status.Reachable, IsBehind: !status.CaughtUp, IsLeader: status.Leader == h.id,
+			IsNeeded: slices.Sorted(slices.Values(h.signer.cosignedHeights[:]))[protocol.MaxFaulty] <= h.completeHeight,
+		})
 	}
 	if len(output.Records) == 0 {
 		h.storableHeight = len(h.chain)
+		s.checker.observeRelease(h, output)
 		h.sendMessages(output.Messages)
 	} else {
 		h.startWriting(output)
@@ -269,6 +273,7 @@ func (h *simHost) startWriting(output Output) {
 	h.scheduleAction(h.sim.drawDiskDelay(), func() {
 		h.writeRecords(output.Records, output.ReplaceRecords)
 		h.writing, h.storableHeight = nil, len(h.chain)
+		h.sim.checker.observeRelease(h, output)
 		if hasRejoined {
 			h.sim.checker.observeRejoin(h.id)
 		}

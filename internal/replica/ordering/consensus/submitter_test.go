@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/ordering/mempool"
 	"github.com/purlane/custody/test/suite"
@@ -165,5 +166,101 @@ func TestRepeatedOmissionsEndAtMostTwoTerms(t *testing.T) {
 				t.Errorf("%d of 6 rounds ended a term, expected at most 2", endedCount)
 			}
 		})
+	}
+}
+
+// With two parties down, one late copy delays the quorum.
+func TestOmittingOneOfFivePartiesEndsAtMostTwoTerms(t *testing.T) {
+	t.Parallel()
+	const byteCount = 512 << 10
+	for _, copyDelay := range []time.Duration{0, 90 * time.Millisecond, 120 * time.Millisecond} {
+		t.Run(copyDelay.String(), func(t *testing.T) {
+			s := startCluster(t, 30*time.Millisecond)
+			down := selectParties(s, 5, 6)
+			for _, id := range down.ListMembers() {
+				s.hosts[id-1].simulateCrash()
+			}
+			endedCount := countEndedTerms(t, s, 6, 70*time.Second, func() {
+				submitFaultyEnvelope(s, byteCount, 0, 0)
+				s.runFor(25 * time.Millisecond)
+				voters := protocol.AllParties &^ down &^ selectParties(s, 0)
+				submitFaultyEnvelope(s, byteCount, protocol.NewPartySet(voters.ListMembers()[0]), copyDelay)
+			})
+			if endedCount > 2 {
+				t.Errorf("%d of 6 rounds ended a term, expected at most 2", endedCount)
+			}
+		})
+	}
+}
+
+// A copy that is less than a grace period late escapes the penalty.
+func TestLateCopiesDelayAnotherSubmitterByAtMostAGracePeriod(t *testing.T) {
+	t.Parallel()
+	const roundTrip, attackDuration = 30 * time.Millisecond, 3 * time.Second
+	for _, copyDelay := range []time.Duration{55 * time.Millisecond, 70 * time.Millisecond, 100 * time.Millisecond} {
+		s := startCluster(t, roundTrip)
+		s.network.fetchTimePerByte = linkTimePerByte
+		limit := getP99(measureLatencies(t, s, time.Second)) + roundTrip + health.SchedulingMargin
+		for delay := time.Duration(0); delay < attackDuration; delay += 100 * time.Millisecond {
+			s.scheduleAction(delay, func() { submitFaultyEnvelope(s, 100<<10, selectParties(s, 1, 2, 3, 4, 5, 6), copyDelay) })
+		}
+		measureLatencies(t, s, attackDuration/3)
+		p99 := getP99(measureLatencies(t, s, attackDuration*2/3))
+		t.Logf("p99 is %s with copies after %s", p99, copyDelay)
+		if p99 > limit {
+			t.Errorf("p99 is %s with copies after %s, expected at most %s", p99, copyDelay, limit)
+		}
+	}
+}
+
+// Two parties withhold their cosignatures, so every checkpoint needs the party that gets the stream.
+func TestSlowStreamToOnePartyDelaysAnotherSubmitterBriefly(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		envelopeCount, byteCount int
+		copyInterval             time.Duration
+	}{
+		"large envelopes": {8, protocol.MaxEnvelopeSize, 300 * time.Millisecond},
+		"small envelopes": {100, 1 << 10, 20 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startCluster(t, 30*time.Millisecond)
+			for _, id := range selectParties(s, 5, 6).ListMembers() {
+				s.hosts[id-1].withholdsSignatures = true
+			}
+			measureLatencies(t, s, 2*time.Second)
+			for i := range test.envelopeCount {
+				submitFaultyEnvelope(s, test.byteCount, selectParties(s, 4), time.Duration(i+1)*test.copyInterval)
+			}
+			p99 := getP99(measureLatencies(t, s, 3*time.Second))
+			t.Logf("p99 is %s", p99)
+			if p99 > 200*time.Millisecond {
+				t.Errorf("p99 is %s, expected at most 200 ms", p99)
+			}
+		})
+	}
+}
+
+// No party is faulty, and each envelope reaches five parties at once, so its submitter gets no penalty.
+func TestSlowStreamsToTwoPairsDelayAnotherSubmitterBriefly(t *testing.T) {
+	t.Parallel()
+	for _, roundTrip := range []time.Duration{30 * time.Millisecond, 80 * time.Millisecond} {
+		s := startCluster(t, roundTrip)
+		healthy := getP99(measureLatencies(t, s, 2*time.Second))
+		for burstIndex := range 16 {
+			pairIndex := burstIndex % 2
+			s.scheduleAction(time.Duration(burstIndex/2)*time.Second+time.Duration(pairIndex)*roundTrip*2, func() {
+				for i := range 90 {
+					submitFaultyEnvelope(s, 1<<10, selectParties(s, 1+2*pairIndex, 2+2*pairIndex), time.Duration(i+1)*10*time.Millisecond)
+				}
+			})
+		}
+		for range 3 {
+			p99 := getP99(measureLatencies(t, s, 1500*time.Millisecond))
+			t.Logf("RTT %s: p99 is %s, and %s without the faulty submitter", roundTrip, p99, healthy)
+			if limit := healthy + 3*roundTrip; p99 > limit {
+				t.Errorf("p99 is %s, expected at most %s", p99, limit)
+			}
+		}
 	}
 }

@@ -8,11 +8,8 @@ const (
 	maxPlaceholdersPerPeer = 1 << 15
 )
 
-func (e *entry) buildAcknowledgement(self protocol.PartyID) Acknowledgement {
-	return Acknowledgement{
-		Digest: e.digest, Size: uint32(e.size), NotAfterMS: e.envelope.NotAfterMS,
-		IsFetched: e.source != Direct, IsLate: e.lateHolders.Contains(self),
-	}
+func (e *entry) buildAcknowledgement() Acknowledgement {
+	return Acknowledgement{Digest: e.digest, Size: uint32(e.size), NotAfterMS: e.envelope.NotAfterMS, IsLate: e.isLate}
 }
 
 func (e *entry) addHolder(holder protocol.PartyID, now instant) {
@@ -24,9 +21,6 @@ func (e *entry) addHolder(holder protocol.PartyID, now instant) {
 
 // ReceiveAcknowledgements handles acknowledgements from an authenticated peer.
 func (c *Core) ReceiveAcknowledgements(from protocol.PartyID, acknowledgements []Acknowledgement) {
-	if len(acknowledgements) > 0 {
-		c.peers[from].isSilent = false
-	}
 	for _, received := range acknowledgements {
 		if c.entries[received.Digest] != nil || !c.isApplied(received.Digest) {
 			c.addAcknowledgement(from, received)
@@ -37,15 +31,15 @@ func (c *Core) ReceiveAcknowledgements(from protocol.PartyID, acknowledgements [
 func (c *Core) addAcknowledgement(from protocol.PartyID, received Acknowledgement) *entry {
 	size := int(min(received.Size, protocol.MaxEnvelopeSize))
 	target := c.getEntry(received.Digest, size)
+	if received.IsLate && !target.hasLateCopy {
+		target.hasLateCopy = true
+		// The sender's proposal can have counted as the fifth acknowledgement already.
+		c.penalizeLateness(target)
+	}
 	if target.acknowledged.Contains(from) {
 		return target
 	}
 	target.addHolder(from, c.now)
-	target.wasFetchedByPeer = target.wasFetchedByPeer || received.IsFetched
-	if received.IsLate {
-		target.lateHolders = target.lateHolders.With(from)
-		c.recordLateness(target)
-	}
 	switch {
 	case target.isFinalized():
 	case target.envelope != nil:
@@ -82,7 +76,7 @@ func (c *Core) updateReadiness(target *entry) {
 	}
 	target.readyAt, c.hasPayloadChange = c.now, true
 	c.ready = append(c.ready, target)
-	c.penalizeFetch(target)
+	c.penalizeLateness(target)
 }
 
 // flushAcknowledgements sends at most four messages in a grace period.
@@ -102,11 +96,12 @@ func (c *Core) SetConnected(peer protocol.PartyID, isConnected bool) {
 		return
 	}
 	c.connected = c.connected.With(peer)
+	c.peers[peer].overdue = nil
 	c.restartFetches(peer)
 	message := Message{To: protocol.NewPartySet(peer)}
 	for _, target := range c.accepted {
 		if target.isPending() && target.acknowledged.Contains(c.self) && target.envelope.NotAfterMS >= c.clockMS {
-			message.Acknowledgements = append(message.Acknowledgements, target.buildAcknowledgement(c.self))
+			message.Acknowledgements = append(message.Acknowledgements, target.buildAcknowledgement())
 		}
 	}
 	if len(message.Acknowledgements) > 0 {

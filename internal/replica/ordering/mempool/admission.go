@@ -36,13 +36,14 @@ type Verification struct {
 // call AddVerified. It returns false and nil for one that is held or applied.
 func (c *Core) Offer(envelope *protocol.Envelope, source protocol.PartyID) (bool, error) {
 	target := c.entries[envelope.Digest]
+	isDuplicate := target == nil && c.isApplied(envelope.Digest) || target != nil && (target.envelope != nil || target.isVerifying)
 	if source == Direct {
 		c.recordDirectCopy(envelope, target)
 	} else {
-		c.completeQuery(source, envelope.Digest)
+		c.completeQuery(source, envelope.Digest, isDuplicate)
 	}
 	switch {
-	case target == nil && c.isApplied(envelope.Digest), target != nil && (target.envelope != nil || target.isVerifying):
+	case isDuplicate:
 		return false, nil
 	case source != Direct && (target == nil || !target.fetch.asked.Contains(source)):
 		return false, errUnrequested
@@ -65,6 +66,7 @@ func (c *Core) AddVerified(envelope *protocol.Envelope, source protocol.PartyID,
 		c.removeIfUnused(target)
 		return err
 	}
+	c.peers[source].overdue = nil
 	c.holdEnvelope(target, envelope, source, verification.EffectKey)
 	if target.isPending() {
 		c.unspooled = append(c.unspooled, target)
@@ -122,10 +124,8 @@ func (c *Core) Restore(envelope *protocol.Envelope) bool {
 func (c *Core) holdEnvelope(target *entry, envelope *protocol.Envelope, source protocol.PartyID, effectKey string) {
 	target.envelope, target.size, target.source, target.acceptedAt = envelope, len(envelope.Bytes), source, c.now
 	c.quotas.chargeEntry(target, effectKey)
-	if c.now > target.createdAt+c.getGracePeriod()/2 {
-		target.lateHolders = target.lateHolders.With(c.self)
-	}
-	c.recordLateness(target)
+	target.isLate = source != Direct || c.now > target.createdAt+c.getGracePeriod()
+	target.hasLateCopy = target.hasLateCopy || target.isLate
 	if target.isPending() {
 		c.accepted, c.hasPayloadChange = append(c.accepted, target), true
 		c.updateReadiness(target)
@@ -150,7 +150,7 @@ func (c *Core) MarkSpooled(envelopes []*protocol.Envelope) {
 	for _, envelope := range envelopes {
 		if target := c.entries[envelope.Digest]; target != nil && target.envelope != nil && target.isPending() {
 			target.addHolder(c.self, c.now)
-			c.unsent = append(c.unsent, target.buildAcknowledgement(c.self))
+			c.unsent = append(c.unsent, target.buildAcknowledgement())
 			c.hasPayloadChange = c.hasPayloadChange || target.isProposed
 			c.updateReadiness(target)
 		}

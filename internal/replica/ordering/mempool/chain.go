@@ -25,6 +25,8 @@ type chain struct {
 	// rangeHeight and rangePosition are the first envelope that TakeRange has not visited.
 	rangeHeight   uint64
 	rangePosition int
+	// openRangeCount is the number of results of TakeRange without a ReturnRange.
+	openRangeCount int
 	// lastRangeDeadline ends the wait for every open range.
 	lastRangeDeadline instant
 	appliedTimeMS     uint64

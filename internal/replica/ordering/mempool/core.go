@@ -40,9 +40,7 @@ type Acknowledgement struct {
 	Size   uint32
 	// NotAfterMS lets a leader propose the envelope before it holds it.
 	NotAfterMS uint64
-	// IsFetched is true if the sender got the envelope from a peer.
-	IsFetched bool
-	// IsLate is true if the sender got the envelope, from any source, more than half a grace
+	// IsLate is true if the sender got the envelope from a peer, or more than a grace
 	// period after its digest.
 	IsLate bool
 }
@@ -78,6 +76,8 @@ type Network struct {
 	Reachable protocol.PartySet
 	// IsBehind restricts fetching to the envelopes of finalized blocks.
 	IsBehind bool
+	// IsNeeded is false while five peers have cosigned a larger tree than this party has.
+	IsNeeded bool
 	// IsLeader makes this party fetch without waiting for a direct copy.
 	IsLeader bool
 }
@@ -110,10 +110,8 @@ type entry struct {
 	quorumAt, readyAt instant
 
 	isVerifying, isProposed, isMissingReady, isRemoved bool
-	// wasFetchedByPeer is true if an acknowledgement had IsFetched.
-	wasFetchedByPeer bool
-	// lateHolders are the parties whose acknowledgement has IsLate.
-	lateHolders protocol.PartySet
+	// isLate is the IsLate of this party's acknowledgement, and hasLateCopy that of any.
+	isLate, hasLateCopy bool
 }
 
 func (e *entry) isFinalized() bool { return e.height != 0 }
@@ -153,7 +151,8 @@ type Core struct {
 	missingReady   []candidate
 	unsent         []Acknowledgement
 	acknowledgedAt instant
-	lateCopy       lateCopy
+	// lateCopy is the last one, and finalizedCopy the last that a finalized block lacked.
+	lateCopy, finalizedCopy lateCopy
 	// suspectedAt is the time of the last RecordSuspicion.
 	suspectedAt instant
 	// checkedProposals are the latest blocks that are known to repeat no envelope.
@@ -167,7 +166,8 @@ type Core struct {
 func New(config Config, now time.Time) *Core {
 	c := &Core{
 		self: config.Self, wasApplied: config.WasApplied, start: now,
-		acknowledgedAt: -never, suspectedAt: -never, lateCopy: lateCopy{arrivedAt: -never},
+		acknowledgedAt: -never, suspectedAt: -never,
+		lateCopy: lateCopy{arrivedAt: -never}, finalizedCopy: lateCopy{arrivedAt: -never},
 		entries: make(map[protocol.Digest]*entry),
 		quotas:  quotas{accounts: make(map[accountKey]*account), effects: make(map[effect]bool)},
 		chain: chain{
@@ -176,7 +176,7 @@ func New(config Config, now time.Time) *Core {
 		},
 	}
 	for id := range c.peers {
-		c.peers[id] = peer{failedAt: -never, answeredAt: -never}
+		c.peers[id] = peer{answeredAt: -never}
 	}
 	c.SetTime(now)
 	return c

@@ -12,6 +12,8 @@ const (
 	// transferTimePerByte is that of 50 Mbit/s, which is about what a party's
 	// link has left for envelopes if it has the minimum bandwidth.
 	transferTimePerByte = 160 * time.Nanosecond
+	// maxLagGracePeriods is the longest that a party follows the chain by late direct copies.
+	maxLagGracePeriods = 7
 	// placeholderLifetime is the longest that an acknowledged envelope can remain valid.
 	placeholderLifetime = protocol.MaxEnvelopeLifetime + protocol.MaxClockSkew
 )
@@ -50,14 +52,14 @@ func (c *Core) restartFetches(peer protocol.PartyID) {
 		}
 	}
 	restart(c.peers[peer].placeholders)
-	for _, queued := range c.listHeadBlocks() {
+	for _, queued := range c.listQueriedBlocks() {
 		restart(queued.entries)
 	}
 }
 
 func getTransferTime(size int) time.Duration { return time.Duration(size) * transferTimePerByte }
 
-// lateCopy is the last direct copy that arrived after its digest was known, at knownAt.
+// lateCopy is a direct copy that arrived after its digest was known, at knownAt.
 type lateCopy struct{ knownAt, arrivedAt instant }
 
 // recordDirectCopy notes the arrival of envelope, whose entry is target or nil.
@@ -67,6 +69,20 @@ func (c *Core) recordDirectCopy(envelope *protocol.Envelope, target *entry) {
 	} else if _, isApplied := c.chain.applied[envelope.Digest]; isApplied {
 		c.lateCopy = lateCopy{0, c.now}
 	}
+	if target != nil && target.isFinalized() && target.envelope == nil && !target.isVerifying {
+		c.finalizedCopy = c.lateCopy
+	}
+}
+
+// getLagDeadline returns the time until which a lagging stream of direct copies is expected
+// to supply the finalized target. A fetch would double the traffic of a congested link.
+// A party that the quorum needs does not wait.
+func (c *Core) getLagDeadline(target *entry) instant {
+	if c.network.IsBehind || c.network.IsNeeded || c.finalizedCopy.knownAt > target.createdAt {
+		return -never
+	}
+	grace := c.getGracePeriod()
+	return min(c.finalizedCopy.arrivedAt+grace/2, target.createdAt+maxLagGracePeriods*grace)
 }
 
 // fetchMissing adds the queries that are due to the output, the most urgent first.
@@ -88,10 +104,10 @@ func (c *Core) fetchMissing() {
 	}
 }
 
-// fetchFinalized fetches by digest for the first incomplete block and the few after it.
-// Their envelopes may be only in two spools, from which no range can be served.
+// fetchFinalized fetches by digest for the incomplete blocks. Their envelopes may be
+// only in two spools, from which no range can be served.
 func (c *Core) fetchFinalized() {
-	for _, queued := range c.listHeadBlocks() {
+	for _, queued := range c.listQueriedBlocks() {
 		for _, target := range queued.entries {
 			if c.isFetchDue(target) {
 				c.sendQuery(target)
@@ -100,12 +116,15 @@ func (c *Core) fetchFinalized() {
 	}
 }
 
-// listHeadBlocks returns the first incomplete block and those that start within headBytes of it.
-func (c *Core) listHeadBlocks() []queuedBlock {
+// listQueriedBlocks returns the incomplete blocks of the lookahead. While ranges are
+// open, it leaves to them the blocks that start more than headBytes after the first.
+func (c *Core) listQueriedBlocks() []queuedBlock {
 	queue, begin := c.chain.queue, c.chain.deliveredCount
 	end := begin
-	for end < len(queue) && c.isInLookahead(end) && queue[end].offset < queue[begin].offset+headBytes {
-		end++
+	for ; end < len(queue) && c.isInLookahead(end); end++ {
+		if c.chain.openRangeCount > 0 && queue[end].offset >= queue[begin].offset+headBytes {
+			break
+		}
 	}
 	return queue[begin:end]
 }
@@ -115,7 +134,7 @@ func (c *Core) listHeadBlocks() []queuedBlock {
 // one's thousands of placeholders cost little.
 func (c *Core) fetchAcknowledged(holder protocol.PartyID) {
 	p := &c.peers[holder]
-	if len(p.placeholders) == 0 || !c.connected.Contains(holder) || !c.hasReached(p.failedAt+c.getQueryTimeout()) {
+	if len(p.placeholders) == 0 || !c.connected.Contains(holder) {
 		return
 	}
 	visitedCount := 0
@@ -154,8 +173,11 @@ func (c *Core) getFetchTime(target *entry) instant {
 	if late := c.lateCopy; late.knownAt <= target.createdAt && late.arrivedAt+grace >= target.createdAt {
 		delay = max(delay, grace)
 	}
-	if target.isFinalized() || target.isProposed {
-		// The chain waits for it, so no submitter may postpone it any further.
+	if target.isFinalized() {
+		return max(target.createdAt+min(delay, grace), c.getLagDeadline(target))
+	}
+	if target.isProposed {
+		// A vote waits for it, so no submitter may postpone it any further.
 		return target.createdAt + min(delay, grace)
 	}
 	if holders := target.acknowledged.ListMembers(); len(holders) > 0 && !target.hasHonestHolder() {
@@ -173,6 +195,6 @@ func (c *Core) getFetchTime(target *entry) instant {
 func (c *Core) postponeFetch(target *entry, source protocol.PartyID, cause error) {
 	target.fetch.retryAt = c.now + c.getQueryTimeout()<<min(max(target.fetch.attemptCount-1, 0), maxBackoffShift)
 	if errors.Is(cause, ErrNotAdmitted) {
-		c.peers[source].failedAt = c.now
+		c.peers[source].overdue = target
 	}
 }

@@ -44,25 +44,51 @@ func TestPartialBroadcastIsFetchedOnceAndSpreadOverHolders(t *testing.T) {
 	}
 }
 
-func TestDirectCopiesWithinAGracePeriodCauseNoQueries(t *testing.T) {
-	c := newCluster(t)
-	// The stream to party 7 falls behind by 1 ms with each envelope, up to 40 ms.
-	var backlog []*protocol.Envelope
-	for tick := range 300 {
+// submitWithLag finalizes blockCount envelopes, whose stream to party 7 falls behind by 1 ms with
+// each of the first maxLagMS. It calls check after each block, and returns the copies still unsent.
+func (c *cluster) submitWithLag(blockCount, maxLagMS int, check func(height uint64)) (backlog []*protocol.Envelope) {
+	for tick := range blockCount {
 		envelope := c.submitTo(c.createEnvelope("a", envelopeSize), 1, 2, 3, 4, 5, 6)
 		c.advanceTime(envelopeInterval)
 		c.finalizeBlock(c.createBlock(uint64(tick+1), envelope))
 		backlog = append(backlog, envelope)
-		if tick >= 40 || tick%10 != 9 {
+		if tick >= maxLagMS || tick%10 != 9 {
 			c.submitTo(backlog[0], 7)
 			backlog = backlog[1:]
 		}
+		check(uint64(tick + 1))
 	}
+	return backlog
+}
+
+func TestLateDirectCopiesCauseNoQueries(t *testing.T) {
+	c := newCluster(t)
+	backlog := c.submitWithLag(600, 300, func(uint64) { requireEqual(t, "range length", len(c.cores[7].TakeRange()), 0) })
 	requireEqual(t, "query count", c.countQueries(), 0)
 	// The submitter dies with the backlog unsent.
 	c.advanceTime(2 * grace)
-	requireEqual(t, "applied height", c.appliedHeights[7], 300)
+	requireEqual(t, "applied height", c.appliedHeights[7], 600)
 	requireEqual(t, "query count", c.countQueries(), len(backlog))
+}
+
+func TestLagBehindLateDirectCopiesIsBounded(t *testing.T) {
+	for name, test := range map[string]struct {
+		isNeeded bool
+		maxDelay time.Duration
+	}{
+		"five peers are ahead":       {false, maxLagGracePeriods * grace},
+		"the quorum needs the party": {true, grace},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.cores[7].SetNetwork(Network{RoundTrip: roundTrip, Reachable: protocol.AllParties, IsNeeded: test.isNeeded})
+			c.submitWithLag(1000, 1000, func(height uint64) {
+				if lag := time.Duration(height-c.appliedHeights[7]) * envelopeInterval; lag > test.maxDelay+roundTrip {
+					t.Fatalf("party 7 lags by %s at height %d, expected at most %s", lag, height, test.maxDelay+roundTrip)
+				}
+			})
+		})
+	}
 }
 
 func TestSlowSubmitterCannotPostponeAFinalizedEnvelope(t *testing.T) {
@@ -76,8 +102,7 @@ func TestSlowSubmitterCannotPostponeAFinalizedEnvelope(t *testing.T) {
 		c.finalizeBlock(c.createBlock(uint64(i+1), envelope))
 	}
 	c.submitTo(envelopes[0], 7)
-	// Each block is larger than headBytes, and so takes a round trip of its own.
-	c.advanceTime(grace + 7*roundTrip)
+	c.advanceTime(grace + 2*roundTrip)
 	requireEqual(t, "applied height", c.appliedHeights[7], 8)
 }
 
@@ -135,7 +160,7 @@ func TestPeersThatTimedOutAreStillAsked(t *testing.T) {
 	core := c.cores[7]
 	core.SetNetwork(Network{RoundTrip: roundTrip, Reachable: protocol.AllParties, IsBehind: true})
 	for id := 1; id <= 5; id++ {
-		core.peers[id].failedAt, core.peers[id].isSilent = 0, true
+		core.peers[id].overdue = new(entry)
 	}
 	var envelopes []*protocol.Envelope
 	for range 60 {
@@ -168,6 +193,39 @@ func TestFetchPassesOverTwoMuteHolders(t *testing.T) {
 	if count := c.queryCounts[1] + c.queryCounts[2]; count > 2*4 {
 		t.Fatalf("four parties sent %d queries to the mute holders, expected at most one to each", count)
 	}
+}
+
+func TestOnlyAQueriedEnvelopeReopensAPeersWindow(t *testing.T) {
+	c := newCluster(t)
+	c.mute = protocol.NewPartySet(1)
+	core := c.cores[7]
+	unrequested := c.submitTo(c.createEnvelope("a", 100))
+	for range 10 {
+		core.ReceiveAcknowledgements(1, []Acknowledgement{{Digest: c.createEnvelope("a", 100).Digest, Size: 100}})
+	}
+	c.advanceTime(time.Second)
+	countOpenQueries := func(arrived *protocol.Envelope) int {
+		requireEqual(t, "error", c.addEnvelope(7, arrived, 1), nil)
+		c.advanceTime(0)
+		return len(core.peers[1].queries)
+	}
+	requireEqual(t, "open queries after an unrequested envelope", countOpenQueries(unrequested), 1)
+	overdue := c.submitTo(c.envelopes[core.peers[1].overdue.digest], 7)
+	requireEqual(t, "open queries after the overdue one", countOpenQueries(overdue) >= 9, true)
+}
+
+func TestUnadmittedEnvelopesAreFetchedOneAtATime(t *testing.T) {
+	c := newCluster(t)
+	for _, id := range protocol.AllParties.Without(1).ListMembers() {
+		c.admissionErrs[id] = errors.New("unknown submitter")
+	}
+	for range 2 * MaxOpenQueries {
+		c.submitTo(c.createEnvelope("a", 100), 1)
+	}
+	c.advanceTime(time.Second)
+	c.queryCounts = [protocol.PartyCount + 1]int{}
+	c.advanceTime(10 * roundTrip)
+	requireEqual(t, "query count in 10 round trips", c.countQueries(), 10*(protocol.PartyCount-1))
 }
 
 func TestEnvelopeIsReadyEverywhereOrNowhere(t *testing.T) {
@@ -216,7 +274,7 @@ func TestReconnectionRepeatsAcknowledgementsOfRestoredEnvelopes(t *testing.T) {
 	requireEqual(t, "ready parties", c.listReady(envelope), protocol.AllParties)
 }
 
-func TestCatchUpFetchesOnlyFinalizedEnvelopesAtTheHead(t *testing.T) {
+func TestCatchUpFetchesOnlyFinalizedEnvelopesWithinTheLookahead(t *testing.T) {
 	c := newCluster(t)
 	core := c.cores[7]
 	core.SetNetwork(Network{RoundTrip: roundTrip, Reachable: protocol.AllParties, IsBehind: true})
@@ -226,9 +284,9 @@ func TestCatchUpFetchesOnlyFinalizedEnvelopesAtTheHead(t *testing.T) {
 		core.AddFinalized([]protocol.FinalizedBlock{{Block: c.createBlock(height+1, c.createEnvelope("a", envelopeSize))}})
 	}
 	for range 500 {
-		c.advanceTime(30 * time.Millisecond)
-		if core.GetHeldBytes() > headBytes+envelopeSize {
-			t.Fatalf("%d bytes are held, expected at most the %d of the head", core.GetHeldBytes(), headBytes)
+		c.advanceTime(10 * time.Millisecond)
+		if core.quotas.usedBytes > lookaheadBytes+2*envelopeSize {
+			t.Fatalf("%d bytes are held, the lookahead is %d", core.quotas.usedBytes, lookaheadBytes)
 		}
 	}
 	requireEqual(t, "applied height", c.appliedHeights[7], MaxQueuedBlocks)

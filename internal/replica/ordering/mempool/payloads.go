@@ -107,7 +107,7 @@ func (c *Core) listProposable(ancestors []*protocol.Block, timestampMS uint64) (
 		case slices.Contains(overdue, target.account):
 		case c.now > target.acceptedAt+overdueGracePeriods*c.getGracePeriod():
 			overdue = append(overdue, target.account)
-		case target.source == Direct && target.envelope.Kind.HasSubmitter() && !target.account.isPenalizedAt(c.now) &&
+		case target.source == Direct && target.envelope.Kind.HasSubmitter() && c.now >= target.account.penalizedUntil &&
 			c.isValidOnAllClocks(target.envelope) && target.envelope.IsValidAt(timestampMS):
 			direct = append(direct, newCandidate(target))
 		}

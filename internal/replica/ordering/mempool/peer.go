@@ -9,7 +9,7 @@ import (
 
 const (
 	// windowBytes bounds the decoded size of the envelopes that one peer has been asked
-	// for. A peer whose last query timed out gets one query at a time.
+	// for. A peer with an overdue envelope gets one query at a time.
 	windowBytes = 512 << 10
 	// minQueryCost is charged for a smaller envelope.
 	minQueryCost = 2 << 10
@@ -21,8 +21,6 @@ const (
 	queryTimeoutGracePeriods = 2
 	timeoutPerByte           = time.Microsecond
 	maxBackoffShift          = 5
-	// demotionTimeouts is how long a peer that failed a query ranks below the others.
-	demotionTimeouts = 96
 )
 
 // peer is the state of fetching from one peer.
@@ -32,10 +30,11 @@ type peer struct {
 	queries      []openQuery
 	unsent       []Query
 	// openBytes is the total cost of queries.
-	openBytes            int
-	failedAt, answeredAt instant
-	// isSilent is true from a timeout until the peer's next answer or acknowledgement.
-	isSilent bool
+	openBytes  int
+	answeredAt instant
+	// overdue is an envelope that the peer was asked for and has not supplied, or nil. It is
+	// reset when that or another queried envelope arrives from the peer and is not refused.
+	overdue *entry
 }
 
 type openQuery struct {
@@ -50,7 +49,7 @@ type openQuery struct {
 }
 
 func (p *peer) hasWindow() bool {
-	return len(p.queries) == 0 || !p.isSilent && p.openBytes < windowBytes
+	return len(p.queries) == 0 || p.overdue == nil && p.openBytes < windowBytes
 }
 
 func (c *Core) getQueryTimeout() time.Duration { return queryTimeoutGracePeriods * c.getGracePeriod() }
@@ -99,27 +98,24 @@ func (c *Core) sendQuery(target *entry) {
 // chooseSource returns the best of the candidates that have room in their window, or
 // 0. A low rank excludes no peer: it is asked whenever the better ones are busy.
 func (c *Core) chooseSource(target *entry, candidates protocol.PartySet) (source protocol.PartyID) {
-	var available, running, answering, reliable protocol.PartySet
+	var available, running, answering protocol.PartySet
 	for id := protocol.PartyID(1); id.IsValid(); id++ {
 		p := &c.peers[id]
 		if candidates.Contains(id) && p.hasWindow() {
 			available = available.With(id)
 		}
-		if c.network.Reachable.Contains(id) && !p.isSilent {
+		if c.network.Reachable.Contains(id) && p.overdue == nil {
 			running = running.With(id)
 		}
 		// After one failure, the query must not go to a second peer that has just stopped.
 		if target.fetch.attemptCount > 0 && c.now < p.answeredAt+c.getQueryTimeout() {
 			answering = answering.With(id)
 		}
-		if c.now >= p.failedAt+demotionTimeouts*c.getQueryTimeout() {
-			reliable = reliable.With(id)
-		}
 	}
 	if available == 0 {
 		return 0
 	}
-	for _, preferred := range [...]protocol.PartySet{answering, running, reliable, target.acknowledged} {
+	for _, preferred := range [...]protocol.PartySet{answering, running, target.acknowledged} {
 		if available&preferred != 0 {
 			available &= preferred
 		}
@@ -145,16 +141,20 @@ func (c *Core) closeQuery(source protocol.PartyID, digest protocol.Digest) (open
 	query := p.queries[index]
 	p.queries = slices.Delete(p.queries, index, index+1)
 	p.openBytes -= query.cost
-	p.isSilent, p.answeredAt = false, c.now
+	p.answeredAt = c.now
 	query.target.fetch.isInFlight = false
 	return query, true
 }
 
-// completeQuery handles the arrival of the envelope with digest from source.
-func (c *Core) completeQuery(source protocol.PartyID, digest protocol.Digest) {
+// completeQuery handles the arrival of the envelope with digest from source. Unless it
+// isDuplicate, it counts as supplied only once AddVerified has accepted it.
+func (c *Core) completeQuery(source protocol.PartyID, digest protocol.Digest, isDuplicate bool) {
 	query, found := c.closeQuery(source, digest)
 	if found {
 		c.markOvertaken(query)
+	}
+	if p := &c.peers[source]; isDuplicate && p.overdue != nil && (found || p.overdue.digest == digest) {
+		p.overdue = nil
 	}
 }
 
@@ -184,7 +184,7 @@ func (c *Core) ReceiveAbsent(from protocol.PartyID, digests []protocol.Digest) {
 		}
 		target := query.target
 		if target.acknowledged.Contains(from) {
-			c.peers[from].failedAt = c.now
+			c.peers[from].overdue = target
 		}
 		if c.listCandidates(target)&^target.fetch.tried == 0 {
 			c.postponeFetch(target, from, nil)
@@ -197,8 +197,8 @@ func (c *Core) ReceiveAbsent(from protocol.PartyID, digests []protocol.Digest) {
 func (c *Core) expireQueries(source protocol.PartyID) {
 	p := &c.peers[source]
 	if slices.ContainsFunc(p.queries, func(query openQuery) bool { return c.hasReached(c.getQueryDeadline(query)) }) {
+		p.overdue = p.queries[0].target
 		c.cancelQueries(source)
-		p.failedAt, p.isSilent = c.now, true
 	}
 }
 

@@ -4,73 +4,67 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/network/health"
-	"github.com/purlane/custody/internal/protocol"
 )
 
 const (
-	// penaltyGracePeriods is the length of a first penalty of either kind.
+	// A first penalty lasts for penaltyGracePeriods, one that follows another within
+	// health.FaultWindow for as long, and one for a second suspected leader for repeatedTermPenalty.
 	penaltyGracePeriods = 64
 	repeatedTermPenalty = time.Hour
 	// suspicionGracePeriods is the longest from a late envelope to the suspicion that it causes.
 	suspicionGracePeriods = 2
 )
 
-// penalties decide whether a submitter's envelopes wait for five acknowledgements before
-// they are proposed. Every party keeps them, so that they outlast a change of leader.
-type penalties struct {
-	fetchPenalty, termPenalty penalty
-	// lateAt is when one of the submitter's envelopes last proved late at three parties.
-	lateAt instant
+// penalty makes a submitter's envelopes wait for five acknowledgements before they are
+// proposed. Every party keeps it, so that it outlasts a change of leader.
+type penalty struct {
+	penalizedUntil instant
+	// lateAt is when the submitter last had a late envelope, and suspectedAt
+	// when a leader was last suspected beside one.
+	lateAt, suspectedAt instant
 }
 
-func newPenalties() penalties {
-	return penalties{fetchPenalty: penalty{-never}, termPenalty: penalty{-never}, lateAt: -never}
+func newPenalty() penalty {
+	return penalty{penalizedUntil: -never, lateAt: -never, suspectedAt: -never}
 }
 
-func (p *penalties) isPenalizedAt(now instant) bool {
-	return now < max(p.fetchPenalty.end, p.termPenalty.end)
-}
-
-type penalty struct{ end instant }
-
-// extendPenalty makes p last for penaltyGracePeriods from now, or for repeatedDuration if
-// it has ended less than repeatedDuration ago.
-func (c *Core) extendPenalty(p *penalty, repeatedDuration time.Duration) {
-	duration := penaltyGracePeriods * c.getGracePeriod()
-	if c.now >= p.end && c.now < p.end+repeatedDuration {
-		duration = repeatedDuration
+// penalizeLateness penalizes the submitter of target if that is ready, and a
+// late copy has delayed the fifth acknowledgement, and so any early proposal.
+func (c *Core) penalizeLateness(target *entry) {
+	delay := target.quorumAt - target.createdAt
+	if target.isLate {
+		// This party has learned the digest from a peer, one network delay after that peer.
+		delay += c.network.RoundTrip / 2
 	}
-	p.end = max(p.end, c.now+duration)
-}
-
-// penalizeFetch penalizes the submitter of target, which has just become ready, if it
-// reached five parties only by fetching.
-func (c *Core) penalizeFetch(target *entry) {
-	// Lateness alone can be this party's own, and a faulty peer can always claim a fetch.
-	if (target.wasFetchedByPeer || target.source != Direct) && c.now > target.createdAt+c.getGracePeriod() {
-		c.extendPenalty(&target.account.fetchPenalty, health.FaultWindow)
-	}
-}
-
-// recordLateness notes a held envelope that was late at three parties, and so has delayed
-// any early proposal. Its submitter is penalized if the leader was suspected meanwhile.
-func (c *Core) recordLateness(target *entry) {
-	if target.envelope == nil || target.lateHolders.Count() < protocol.WeakQuorum {
+	// A delay alone can be this party's own, and a faulty peer can always claim a late copy.
+	if target.readyAt == never || !target.hasLateCopy || delay <= c.getGracePeriod() {
 		return
 	}
-	target.account.lateAt = c.now
+	p, duration := &target.account.penalty, penaltyGracePeriods*c.getGracePeriod()
+	if c.now >= p.penalizedUntil && c.now < p.penalizedUntil+health.FaultWindow {
+		duration = health.FaultWindow
+	}
+	p.lateAt, p.penalizedUntil = c.now, max(p.penalizedUntil, c.now+duration)
 	if c.suspectedAt >= target.createdAt {
-		c.extendPenalty(&target.account.termPenalty, repeatedTermPenalty)
+		c.attributeSuspicion(p)
 	}
 }
 
-// RecordSuspicion implements consensus.Payloads. It penalizes the submitters whose
-// envelopes have just been late.
+// RecordSuspicion implements consensus.Payloads.
 func (c *Core) RecordSuspicion() {
 	c.suspectedAt = c.now
 	for _, owner := range c.quotas.accounts {
 		if c.now < owner.lateAt+suspicionGracePeriods*c.getGracePeriod() {
-			c.extendPenalty(&owner.termPenalty, repeatedTermPenalty)
+			c.attributeSuspicion(&owner.penalty)
 		}
 	}
+}
+
+// attributeSuspicion extends p if its submitter has had an earlier leader suspected too.
+// Suspicions within one first penalty count as one.
+func (c *Core) attributeSuspicion(p *penalty) {
+	if age := c.now - p.suspectedAt; age >= penaltyGracePeriods*c.getGracePeriod() && age < 2*repeatedTermPenalty {
+		p.penalizedUntil = c.now + repeatedTermPenalty
+	}
+	p.suspectedAt = c.now
 }

@@ -53,3 +53,14 @@ func TestUnrelatedSuspicionIsNotPenalized(t *testing.T) {
 	}
 	requireEqual(t, "proposers", c.listEarlyProposers("a"), protocol.AllParties)
 }
+
+// The omitted party leads next, and its proposal arrives before its acknowledgement.
+func TestLateCopyIsPenalizedAfterItsHoldersProposal(t *testing.T) {
+	c := newCluster(t)
+	c.mute = protocol.AllParties
+	envelope := c.submitTo(c.createEnvelope("a", 100), 1, 2, 3, 4)
+	c.advanceTime(2 * grace)
+	c.cores[1].CheckPayload(nil, c.createBlock(1, envelope), 5)
+	c.cores[1].ReceiveAcknowledgements(5, []Acknowledgement{{Digest: envelope.Digest, Size: 100, IsLate: true}})
+	requireEqual(t, "proposers", c.listEarlyProposers("a"), protocol.AllParties.Without(1))
+}

@@ -1,11 +1,15 @@
 package mempool
 
-import "github.com/purlane/custody/internal/protocol"
+import (
+	"slices"
+
+	"github.com/purlane/custody/internal/protocol"
+)
 
 // All sizes are those of decoded envelopes.
 const (
-	// headBytes of incomplete blocks are fetched by digest. With more, the party is
-	// catching up, and the host fetches them in ranges from its peers' stores.
+	// With more than headBytes of incomplete blocks the party is catching up, and the
+	// host fetches them in ranges from its peers' stores.
 	headBytes = 512 << 10
 	// A party that is not behind must also lack more than maxLiveBlocks blocks.
 	maxLiveBlocks = 8
@@ -28,9 +32,20 @@ func (c *Core) isInLookahead(index int) bool {
 }
 
 // TakeRange returns the next missing envelopes of finalized blocks, or none if fetching
-// by digest suffices for now. The host passes those that it gets to AddFetched, and the
-// others to ReturnRange. A host that never calls it only catches up more slowly.
-func (c *Core) TakeRange() (locations []protocol.EnvelopeLocation) {
+// by digest suffices for now. The host passes those that it gets to AddFetched, and then calls
+// ReturnRange with the others. A host that never calls it only catches up more slowly.
+func (c *Core) TakeRange() []protocol.EnvelopeLocation {
+	locations := c.cutRange()
+	if len(locations) > 0 {
+		c.chain.openRangeCount++
+	}
+	return locations
+}
+
+// GetOpenRangeCount returns the number of ranges that have been taken and not returned.
+func (c *Core) GetOpenRangeCount() int { return c.chain.openRangeCount }
+
+func (c *Core) cutRange() (locations []protocol.EnvelopeLocation) {
 	ch := &c.chain
 	if ch.deliveredCount == len(ch.queue) {
 		return nil
@@ -41,6 +56,9 @@ func (c *Core) TakeRange() (locations []protocol.EnvelopeLocation) {
 	// A party that is not behind may be about to get a large new block from its submitter.
 	isBacklog := ch.endOffset-incomplete.offset > headBytes && (c.network.IsBehind || len(ch.queue)-ch.deliveredCount > maxLiveBlocks)
 	if !isContinued && !isBacklog {
+		return nil
+	}
+	if slices.ContainsFunc(incomplete.entries, func(target *entry) bool { return c.now < c.getLagDeadline(target) }) {
 		return nil
 	}
 	if ch.rangeHeight < incomplete.Block.Height {
@@ -77,8 +95,9 @@ func (c *Core) AddFetched(envelope *protocol.Envelope) bool {
 	return true
 }
 
-// ReturnRange leaves envelopes that no store has supplied to fetching by digest.
+// ReturnRange closes a range, and leaves the envelopes that no store has supplied to fetching by digest.
 func (c *Core) ReturnRange(locations []protocol.EnvelopeLocation) {
+	c.chain.openRangeCount--
 	for _, location := range locations {
 		if target := c.entries[location.Digest]; target != nil {
 			target.fetch.retryAt, target.fetch.rangeDeadline = 0, 0

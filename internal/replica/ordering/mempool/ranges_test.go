@@ -101,6 +101,21 @@ func TestOpenRangeIsAwaitedLongerWhileOthersAreTaken(t *testing.T) {
 	requireEqual(t, "whether the first range is queried", c.countQueries() > 0, true)
 }
 
+func TestQueriesStayAtTheHeadWhileRangesAreOpen(t *testing.T) {
+	c := newCluster(t)
+	c.mute = protocol.NewPartySet(1, 2)
+	core := c.addBacklog(400, 1)
+	// The queries overtake this range.
+	core.TakeRange()
+	for range 50 {
+		c.advanceTime(roundTrip)
+		if core.GetHeldBytes() > headBytes+envelopeSize || c.countQueries()-c.queryCounts[1]-c.queryCounts[2] > int(c.appliedHeights[7])+headBytes/envelopeSize+1 {
+			t.Fatalf("%d bytes are held after %d queries at height %d, expected only those of headBytes", core.GetHeldBytes(), c.countQueries(), c.appliedHeights[7])
+		}
+	}
+	requireEqual(t, "applied height", c.appliedHeights[7], 400)
+}
+
 func TestShortLagNeedsNoRange(t *testing.T) {
 	requireEqual(t, "range length", len(newCluster(t).addBacklog(10, 1).TakeRange()), 0)
 }

@@ -2,7 +2,9 @@ package spool
 
 import (
 	"encoding/binary"
+	"fmt"
 
+	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -38,4 +40,22 @@ func parseRecord(data []byte) (record, error) {
 		return record{}, err
 	}
 	return record{notAfterMS: envelope.NotAfterMS, digest: envelope.Digest, frame: data}, nil
+}
+
+// readRecords returns the records of the segment at path.
+func readRecords(path string) ([]record, error) {
+	log, encoded, err := durable.OpenRecordLog(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := log.Close(); err != nil {
+		return nil, err
+	}
+	records := make([]record, len(encoded))
+	for index, data := range encoded {
+		if records[index], err = parseRecord(data); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return records, nil
 }

@@ -15,7 +15,11 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 )
 
-const segmentSize = 16 << 20
+// segmentSize bounds the expired envelopes that a start reads, to twice this size.
+const segmentSize = 4 << 20
+
+// maxPreloadBytes bounds the memory of the records that Open reads, apart from one segment.
+const maxPreloadBytes = 8 * segmentSize
 
 // segment is one record log of the spool.
 type segment struct {
@@ -34,12 +38,17 @@ type openSegment struct {
 // Spool is not safe for concurrent use.
 type Spool struct {
 	directory  string
+	logger     *slog.Logger
 	nextNumber uint64
 	sealed     []segment
 	current    openSegment
 	// next delivers the segment after current. It is created ahead, because that
 	// takes several fsyncs, and all replicas fill a segment at the same moment.
 	next chan openSegment
+	// Until RestoreEnvelopes, preloaded holds the records that Open has read, and
+	// unreadPaths the later segments.
+	preloaded   []record
+	unreadPaths []string
 	// recordBuffer is the scratch space of Write.
 	recordBuffer []byte
 }
@@ -47,8 +56,9 @@ type Spool struct {
 // Filter reports whether the envelope with this digest and not_after is still needed.
 type Filter func(digest protocol.Digest, notAfterMS uint64) bool
 
-// Open calls restore for each stored envelope that isNeeded accepts, and starts a new segment.
-func Open(directory string, logger *slog.Logger, isNeeded Filter, restore func(*protocol.Envelope)) (*Spool, error) {
+// Open reads the first stored segments, deletes those of them that expired before
+// durableTimeMS, and starts a new one. It decodes no envelope, and so needs no state.
+func Open(directory string, logger *slog.Logger, durableTimeMS uint64) (*Spool, error) {
 	if err := durable.CreateDirectory(directory); err != nil {
 		return nil, err
 	}
@@ -56,50 +66,73 @@ func Open(directory string, logger *slog.Logger, isNeeded Filter, restore func(*
 	if err != nil {
 		return nil, err
 	}
-	s := &Spool{directory: directory, next: make(chan openSegment, 1)}
+	s := &Spool{directory: directory, logger: logger, next: make(chan openSegment, 1)}
 	for _, file := range files {
 		number, err := strconv.ParseUint(file.Name(), 10, 64)
 		if err != nil {
 			continue
 		}
-		stored := segment{path: filepath.Join(directory, file.Name())}
-		if err := stored.restoreEnvelopes(isNeeded, restore); errors.Is(err, durable.ErrCorrupt) {
-			logger.Warn("discarding a corrupt spool segment; peers hold its envelopes", "error", err)
-		} else if err != nil {
+		s.unreadPaths, s.nextNumber = append(s.unreadPaths, filepath.Join(directory, file.Name())), max(s.nextNumber, number+1)
+	}
+	for byteCount := 0; len(s.unreadPaths) > 0 && byteCount < maxPreloadBytes; {
+		records, err := s.readNextSegment()
+		if err != nil {
 			return nil, err
 		}
-		s.sealed, s.nextNumber = append(s.sealed, stored), max(s.nextNumber, number+1)
+		for _, stored := range records {
+			byteCount += recordHeaderSize + len(stored.frame)
+		}
+		s.preloaded = append(s.preloaded, records...)
 	}
 	s.prepareSegment(nil, 0)
 	s.current = <-s.next
 	if s.current.err != nil {
 		return nil, s.current.err
 	}
-	s.prepareSegment(nil, 0)
+	s.prepareSegment(nil, durableTimeMS)
 	return s, nil
 }
 
-func (s *segment) restoreEnvelopes(isNeeded Filter, restore func(*protocol.Envelope)) error {
-	log, records, err := durable.OpenRecordLog(s.path)
-	if err != nil {
-		return err
+// readNextSegment moves the first unread segment to the sealed ones, and returns its records.
+func (s *Spool) readNextSegment() ([]record, error) {
+	next := segment{path: s.unreadPaths[0]}
+	records, err := readRecords(next.path)
+	if errors.Is(err, durable.ErrCorrupt) {
+		s.logger.Warn("discarding a corrupt spool segment; peers hold its envelopes", "error", err)
+	} else if err != nil {
+		return nil, err
 	}
-	if err := log.Close(); err != nil {
-		return err
+	for _, stored := range records {
+		next.notAfterMS = max(next.notAfterMS, stored.notAfterMS)
 	}
-	for _, data := range records {
-		stored, err := parseRecord(data)
-		if err != nil {
-			return fmt.Errorf("%s: %w", s.path, err)
+	s.sealed, s.unreadPaths = append(s.sealed, next), s.unreadPaths[1:]
+	return records, nil
+}
+
+// RestoreEnvelopes calls restore for each stored envelope that isNeeded accepts. Call it
+// once, before the first Write.
+func (s *Spool) RestoreEnvelopes(isNeeded Filter, restore func(*protocol.Envelope)) (err error) {
+	records := s.preloaded
+	s.preloaded = nil
+	for {
+		if err := s.restoreRecords(records, isNeeded, restore); err != nil || len(s.unreadPaths) == 0 {
+			return err
 		}
-		s.notAfterMS = max(s.notAfterMS, stored.notAfterMS)
+		if records, err = s.readNextSegment(); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Spool) restoreRecords(records []record, isNeeded Filter, restore func(*protocol.Envelope)) error {
+	for _, stored := range records {
 		if !isNeeded(stored.digest, stored.notAfterMS) {
 			continue
 		}
 		// A copy, so that one restored envelope does not keep the whole file in memory.
 		envelope, err := protocol.ParseFrame(slices.Clone(stored.frame))
 		if err != nil {
-			return fmt.Errorf("%s: %w", s.path, err)
+			return fmt.Errorf("envelope %s in %s: %w", stored.digest, s.directory, err)
 		}
 		restore(envelope)
 	}

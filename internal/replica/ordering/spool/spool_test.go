@@ -18,9 +18,11 @@ func acceptAll(protocol.Digest, uint64) bool { return true }
 
 // openSpool returns the not_after of each restored envelope.
 func openSpool(directory string) (s *Spool, restored []uint64) {
-	s = assert.RequireValue(Open(directory, slog.New(slog.DiscardHandler), acceptAll, func(envelope *protocol.Envelope) {
-		restored = append(restored, envelope.NotAfterMS)
-	}))
+	s = assert.RequireValue(Open(directory, slog.New(slog.DiscardHandler), 0))
+	err := s.RestoreEnvelopes(acceptAll, func(envelope *protocol.Envelope) { restored = append(restored, envelope.NotAfterMS) })
+	if err != nil {
+		panic(err)
+	}
 	return s, restored
 }
 
@@ -52,6 +54,30 @@ func TestOnlyWhollyExpiredSegmentsAreDeleted(t *testing.T) {
 	requireRestored(t, directory, 9, 10, 11, 12, 13, 14, 15, 16, 17)
 }
 
+func TestOpenDeletesExpiredSegments(t *testing.T) {
+	directory := t.TempDir()
+	writeEnvelopes(t, directory, 10, 0)
+	if err := assert.RequireValue(Open(directory, slog.New(slog.DiscardHandler), 10)).Close(); err != nil {
+		t.Fatal(err)
+	}
+	requireRestored(t, directory, 9, 10)
+}
+
+func TestLargeSpoolIsRestoredInBoundedMemory(t *testing.T) {
+	const preloadedCount = 8 * maxPreloadBytes / segmentSize
+	directory := t.TempDir()
+	writeEnvelopes(t, directory, preloadedCount+9, 0)
+	s := assert.RequireValue(Open(directory, slog.New(slog.DiscardHandler), 0))
+	if err := s.Close(); err != nil || len(s.preloaded) != preloadedCount {
+		t.Fatalf("Open holds %d records with error %v, expected %d", len(s.preloaded), err, preloadedCount)
+	}
+	var expected []uint64
+	for index := range uint64(preloadedCount + 9) {
+		expected = append(expected, index+1)
+	}
+	requireRestored(t, directory, expected...)
+}
+
 func TestCorruptSegmentIsDiscarded(t *testing.T) {
 	directory := t.TempDir()
 	writeEnvelopes(t, directory, 9, 0)
@@ -80,7 +106,8 @@ func TestOnlyNeededEnvelopesAreDecoded(t *testing.T) {
 		return digest == needed.Digest && notAfterMS == needed.NotAfterMS
 	}
 	var restored []protocol.Digest
-	s, err := Open(directory, slog.New(slog.DiscardHandler), isNeeded, func(envelope *protocol.Envelope) {
+	s = assert.RequireValue(Open(directory, slog.New(slog.DiscardHandler), 0))
+	err := s.RestoreEnvelopes(isNeeded, func(envelope *protocol.Envelope) {
 		restored = append(restored, envelope.Digest)
 	})
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/internal/replica/relay"
@@ -74,7 +75,8 @@ func ServeConnections(t testing.TB, key ed25519.PrivateKey, handle func(*transpo
 func (l *Log) NewRelayConfig() relay.Config {
 	ignored := prometheus.ObserverFunc(func(float64) {})
 	return relay.Config{
-		Store: l, State: l, Checkpoints: l, Submit: l.SubmitEnvelope,
+		SaveCheckpoint: func(*wire.Checkpoint) {},
+		Store:          l, State: l, Checkpoints: l, Submit: l.SubmitEnvelope,
 		CosignSeconds: ignored, SignSeconds: ignored, Logger: Logger, Metrics: prometheus.NewRegistry(),
 	}
 }

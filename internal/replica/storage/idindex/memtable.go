@@ -19,7 +19,11 @@ type memtable struct {
 }
 
 func newMemtable(capacity int, begin uint64) *memtable {
-	return &memtable{slots: make([]Pair, 2<<bits.Len(uint(capacity-1))), begin: begin, end: begin}
+	slots := make([]Pair, 2<<bits.Len(uint(capacity-1)))
+	// A fresh page that is read before it is written faults twice, and the second fault
+	// interrupts the other cores. That was the largest cost of a restart's replay.
+	clear(slots)
+	return &memtable{slots: slots, begin: begin, end: begin}
 }
 
 func (m *memtable) insertPair(pair Pair) {

@@ -1,0 +1,141 @@
+// Package admission queues and sheds the streams of an HTTP/2 connection before the HTTP/2
+// server reads them. Inside that server, a call that is refused or abandoned costs half as
+// much CPU time as one that is served, so callers that retry would keep it overloaded.
+//
+// A new stream waits, as bytes and without a goroutine, until one of three events:
+//
+//   - The Limiter permits it. The server reads it, and all its later frames.
+//   - The caller resets it. It is dropped.
+//   - It has waited for the Limiter's wait limit. It is dropped, and gets Options.Refusal at the age RefusalAge.
+//
+// Streams pass in order, so to the server a dropped stream is an ID that the caller has skipped.
+// The server remains responsible for validation, settings, flow control, timeouts and shutdown.
+package admission
+
+import (
+	"bytes"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+const (
+	// RefusalAge limits a caller that ignores Retry-After to one attempt a second for each of its calls.
+	RefusalAge = time.Second
+	// MaxFrameSize must be the server's SETTINGS_MAX_FRAME_SIZE.
+	MaxFrameSize = 16 << 10
+	// WindowSize must be the server's flow-control window for a connection. It holds more
+	// bodies than a connection carries in OverloadWait, so that calls wait here and not in their sender.
+	WindowSize = 8 << 20
+
+	// maxBufferSize bounds the input and output that a connection holds. Beyond it, the socket is not read.
+	maxBufferSize = 4 * WindowSize
+	// maxAnonymousBufferSize replaces maxBufferSize until StartCall.
+	maxAnonymousBufferSize = 32 << 10
+	// flushTimeout bounds the writing of the output that remains at Close.
+	flushTimeout = 2 * time.Second
+)
+
+// Options configures a Conn.
+type Options struct {
+	Limiter *Limiter
+	Refusal *Refusal
+	// MaxHeaderSize bounds the decoded fields of a header block. A larger block is a
+	// connection error, so it should exceed the size at which the server answers 431.
+	MaxHeaderSize int
+	// Refused and Abandoned count the dropped streams.
+	Refused, Abandoned prometheus.Counter
+}
+
+// Conn is the connection that the HTTP/2 server reads and writes.
+type Conn struct {
+	net.Conn
+	options   Options
+	createdAt time.Time
+	// readable tells Read that input, readErr or the first waiting stream is new.
+	readable chan struct{}
+	// expiryTimer belongs to Read.
+	expiryTimer *time.Timer
+	goroutines  sync.WaitGroup
+
+	mutex sync.Mutex // guards the fields below
+	// hasRoom is signalled when the socket may be read, hasOutput when it must be
+	// written, and hasFlushed when the server may write.
+	hasRoom, hasOutput, hasFlushed sync.Cond
+	bufferLimit                    int
+	isClosed                       bool
+
+	// waiting holds the streams that need a permit, and expired those that await their refusal.
+	waiting, expired streamQueue
+	// lastOpenedID is the highest stream ID that the caller has opened, and lastForwardedID the highest in input so far.
+	lastOpenedID, lastForwardedID uint32
+	// lastWait is how long the stream lastForwardedID waited.
+	lastWait time.Duration
+	// input holds what the server reads next, and readErr follows it.
+	input   bytes.Buffer
+	readErr error
+	// unreadCount is the number of bytes of input that Read returns before it next decides on the waiting streams.
+	unreadCount int
+
+	output outputBuffer
+	peer   peerState
+}
+
+// NewConn takes over socket, from which the client preface has not been read.
+func NewConn(socket net.Conn, options Options) *Conn {
+	c := &Conn{
+		Conn:        socket,
+		options:     options,
+		createdAt:   time.Now(),
+		readable:    make(chan struct{}, 1),
+		expiryTimer: time.NewTimer(OverloadWait),
+		bufferLimit: maxAnonymousBufferSize,
+		peer:        peerState{streamWindow: initialWindowSize, headerTableSize: initialHeaderTableSize},
+	}
+	c.hasRoom.L, c.hasOutput.L, c.hasFlushed.L = &c.mutex, &c.mutex, &c.mutex
+	c.goroutines.Go(c.readSocket)
+	c.goroutines.Go(c.writeSocket)
+	return c
+}
+
+// StartCall must be called as the handler of an authenticated call starts. It lets the connection buffer
+// maxBufferSize bytes, and estimates the call's wait as that of the stream that passed last.
+func (c *Conn) StartCall() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.bufferLimit = maxBufferSize
+	c.hasRoom.Signal()
+	return c.lastWait
+}
+
+// RecordSuccess must be called for each call that was served.
+func (c *Conn) RecordSuccess() { c.options.Limiter.recordSuccess() }
+
+// RecordLatency reports how long a caller has waited for the cluster's answer to a small call.
+func (c *Conn) RecordLatency(latency time.Duration) { c.options.Limiter.recordLatency(latency) }
+
+// RecordAbandonment reports after how long a caller has left a running call.
+func (c *Conn) RecordAbandonment(waited time.Duration) { c.options.Limiter.recordAbandonment(waited) }
+
+// Close does not block. The socket is closed once the remaining output is written.
+func (c *Conn) Close() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed {
+		return nil
+	}
+	c.isClosed = true
+	c.hasRoom.Signal()
+	c.hasOutput.Signal()
+	c.hasFlushed.Broadcast()
+	sendSignal(c.readable)
+	return c.SetWriteDeadline(time.Now().Add(flushTimeout))
+}
+
+// CloseAndWait returns when the socket is closed.
+func (c *Conn) CloseAndWait() {
+	_ = c.Close()
+	c.goroutines.Wait()
+}

@@ -1,0 +1,136 @@
+package admission
+
+import (
+	"io"
+	"net"
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+// readSocket passes its error to the server through Read. The server treats it as an error
+// of its own framer, and so answers an http2.ConnectionError with GOAWAY.
+func (c *Conn) readSocket() {
+	err := c.readPreface()
+	reader := newFrameReader(c.Conn, c.options.MaxHeaderSize)
+	for err == nil {
+		err = c.receiveFrame(reader)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.readErr = err
+	sendSignal(c.readable)
+}
+
+func (c *Conn) readPreface() error {
+	preface := make([]byte, len(http2.ClientPreface))
+	if _, err := io.ReadFull(c.Conn, preface); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.forwardBytes(preface)
+	return nil
+}
+
+// receiveFrame routes one frame, and waits until the buffers have room for another.
+func (c *Conn) receiveFrame(reader *frameReader) error {
+	frame, err := reader.readFrame()
+	if err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if frame.StreamID == 0 {
+		c.routeConnectionFrame(frame)
+	} else {
+		c.routeStreamFrame(frame)
+	}
+	for !c.isClosed {
+		if c.waiting.byteCount+c.input.Len()+len(c.output.ownFrames) < c.bufferLimit {
+			return nil
+		}
+		c.hasRoom.Wait()
+	}
+	return net.ErrClosed
+}
+
+func (c *Conn) routeConnectionFrame(frame inputFrame) {
+	switch parsed := frame.parsed.(type) {
+	case *http2.SettingsFrame:
+		c.peer.applySettings(parsed)
+	case *http2.WindowUpdateFrame:
+		increment := c.peer.reserveCredit(parsed.Increment)
+		if increment == 0 {
+			return
+		}
+		frame.encoded = appendIntegerFrame(frame.encoded[:0], http2.FrameWindowUpdate, 0, increment)
+	case *http2.GoAwayFrame:
+		// The server ignores the streams that it reads after this frame.
+		for c.waiting.getOldest() != nil {
+			c.forwardOldest()
+		}
+	}
+	c.forwardBytes(frame.encoded)
+}
+
+func (c *Conn) routeStreamFrame(frame inputFrame) {
+	id := frame.StreamID
+	isClientStream := id%2 == 1
+	if isClientStream && id > c.lastOpenedID && frame.Type == http2.FrameHeaders {
+		c.openStream(frame)
+		return
+	}
+	if frame.Type == http2.FrameRSTStream && (c.abandonStream(&c.waiting, id) || c.abandonStream(&c.expired, id)) {
+		return
+	}
+	target := c.waiting.findStream(id)
+	switch {
+	case target != nil:
+		c.holdFrame(target, frame)
+	case isClientStream && c.lastForwardedID < id && id <= c.lastOpenedID, c.expired.findStream(id) != nil:
+		// The stream was dropped. The server considers it idle, and so its frames a connection
+		// error, until it reads a later stream. From then on it considers it closed.
+		if frame.Type == http2.FrameData {
+			c.returnCredit(frame.Length)
+		}
+	default:
+		c.forwardBytes(frame.encoded)
+	}
+}
+
+// abandonStream reports whether queue held the stream.
+func (c *Conn) abandonStream(queue *streamQueue, id uint32) bool {
+	abandoned := queue.findStream(id)
+	if abandoned == nil {
+		return false
+	}
+	c.options.Limiter.recordAbandonment(time.Since(c.createdAt) - abandoned.openedAt)
+	c.dropStream(queue, abandoned)
+	c.options.Abandoned.Inc()
+	return true
+}
+
+func (c *Conn) openStream(frame inputFrame) {
+	if c.waiting.getOldest() == nil {
+		sendSignal(c.readable)
+	}
+	c.lastOpenedID = frame.StreamID
+	opened := c.waiting.addStream(stream{id: frame.StreamID, openedAt: time.Since(c.createdAt), isHead: frame.isHead})
+	c.holdFrame(opened, frame)
+}
+
+func (c *Conn) holdFrame(target *stream, frame inputFrame) {
+	c.waiting.appendFrames(target, frame.encoded)
+	if frame.Type == http2.FrameData {
+		target.dataSize += frame.Length
+	}
+	if (frame.Type == http2.FrameData || frame.Type == http2.FrameHeaders) && frame.Flags.Has(http2.FlagDataEndStream) {
+		target.isEnded = true
+	}
+}
+
+func (c *Conn) forwardBytes(encoded []byte) {
+	c.input.Write(encoded)
+	sendSignal(c.readable)
+}

@@ -1,0 +1,104 @@
+package admission
+
+import (
+	"net"
+
+	"golang.org/x/net/http2"
+)
+
+const (
+	// maxOutputSize is the size of the unwritten output at which Write blocks.
+	maxOutputSize = 64 << 10
+	// maxRetainedSize is the capacity above which an empty buffer is released.
+	maxRetainedSize = 4 * maxOutputSize
+)
+
+// outputBuffer merges the server's output with the frames that a Conn itself sends.
+type outputBuffer struct {
+	// serverBytes has whole frames and header blocks up to boundary.
+	serverBytes []byte
+	boundary    int
+	// hasPreface means that the server's SETTINGS, which no frame may precede, were sent.
+	hasPreface bool
+	ownFrames  []byte
+	// droppedDataSize is the flow-control credit that is due to the caller for data that the server never read.
+	droppedDataSize int
+}
+
+func (o *outputBuffer) hasFrames() bool {
+	return o.boundary > 0 || o.hasPreface && (len(o.ownFrames) > 0 || o.droppedDataSize > 0)
+}
+
+// moveFrames appends to frames all that can be sent, and removes it from o.
+func (o *outputBuffer) moveFrames(frames []byte) []byte {
+	if o.hasPreface {
+		// The server resets a refused stream if it reads more of its data. That must not overtake the refusal.
+		frames = append(frames, o.ownFrames...)
+		o.ownFrames = resetBuffer(o.ownFrames)
+	}
+	frames = append(frames, o.serverBytes[:o.boundary]...)
+	o.serverBytes = append(o.serverBytes[:0], o.serverBytes[o.boundary:]...)
+	o.boundary = 0
+	o.hasPreface = true
+	if increment := min(o.droppedDataSize, WindowSize); increment > 0 {
+		frames = appendIntegerFrame(frames, http2.FrameWindowUpdate, 0, uint32(increment))
+		o.droppedDataSize -= increment
+	}
+	return frames
+}
+
+func resetBuffer(buffer []byte) []byte {
+	if cap(buffer) > maxRetainedSize {
+		return nil
+	}
+	return buffer[:0]
+}
+
+// Write buffers the server's output, so that one system call can send many responses.
+func (c *Conn) Write(data []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	output := &c.output
+	for output.boundary >= maxOutputSize && !c.isClosed {
+		c.hasFlushed.Wait()
+	}
+	if c.isClosed {
+		return 0, net.ErrClosed
+	}
+	output.serverBytes = append(output.serverBytes, data...)
+	output.boundary += findBoundary(output.serverBytes[output.boundary:])
+	if output.boundary > 0 {
+		c.hasOutput.Signal()
+	}
+	return len(data), nil
+}
+
+func (c *Conn) returnCredit(dataSize uint32) {
+	c.output.droppedDataSize += int(dataSize)
+	c.hasOutput.Signal()
+}
+
+func (c *Conn) writeSocket() {
+	for frames := c.waitForOutput(nil); len(frames) > 0; frames = c.waitForOutput(resetBuffer(frames)) {
+		if _, err := c.Conn.Write(frames); err != nil {
+			break
+		}
+	}
+	_ = c.Close()
+	_ = c.Conn.Close()
+}
+
+// waitForOutput appends the next output to frames. It appends nothing if c is closed and has none.
+func (c *Conn) waitForOutput(frames []byte) []byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for !c.output.hasFrames() {
+		if c.isClosed {
+			return frames
+		}
+		c.hasOutput.Wait()
+	}
+	c.hasFlushed.Broadcast()
+	c.hasRoom.Signal()
+	return c.output.moveFrames(frames)
+}

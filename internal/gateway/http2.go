@@ -1,0 +1,105 @@
+package gateway
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/net/http2"
+
+	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/gateway/admission"
+)
+
+const socketBufferSize = 32 << 10
+
+var errBacklog = client.Errorf(client.CodeOverloaded, "calls arrive faster than the gateway can serve them; this call sent nothing")
+
+// admissionKey is the context key of the *admission.Conn of an HTTP/2 request.
+type admissionKey struct{}
+
+// findAdmission returns nil for an HTTP/1.1 request.
+func findAdmission(request *http.Request) *admission.Conn {
+	conn, _ := request.Context().Value(admissionKey{}).(*admission.Conn)
+	return conn
+}
+
+// deductWait shortens the timeout of a request that has waited for more than
+// admission.OverloadWait, so that it is still answered within 10 s.
+func deductWait(request *http.Request, waited time.Duration) (*http.Request, context.CancelFunc) {
+	if waited <= admission.OverloadWait {
+		return request, func() {}
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), client.CallTimeout+admission.OverloadWait-waited)
+	return request.WithContext(ctx), cancel
+}
+
+// serveTLS serves HTTP/1.1, and HTTP/2 behind an admission.Conn.
+//
+//nolint:staticcheck // The pinned toolchain's net/http can neither select a write scheduler nor serve a wrapped connection.
+func serveTLS(server *http.Server, listener net.Listener, shedCalls *prometheus.CounterVec, limiter *admission.Limiter) error {
+	// For each frame, the default scheduler visits every open stream. This one visits those with output.
+	http2Server := &http2.Server{NewWriteScheduler: http2.NewRandomWriteScheduler}
+	if err := http2.ConfigureServer(server, http2Server); err != nil {
+		return err
+	}
+	options := admission.Options{
+		Limiter:       limiter,
+		Refusal:       buildRefusal(),
+		MaxHeaderSize: 2 * maxHeaderSize,
+		Refused:       shedCalls.WithLabelValues(string(client.CodeOverloaded)),
+		Abandoned:     shedCalls.WithLabelValues(codeAbandoned),
+	}
+	server.TLSNextProto[http2.NextProtoTLS] = func(_ *http.Server, secured *tls.Conn, handler http.Handler) {
+		secured.NetConn().(*bufferedConn).enableBuffer()
+		conn := admission.NewConn(secured, options)
+		defer conn.CloseAndWait()
+		// This method is how net/http passes the result of ConnContext to an HTTP/2 server.
+		ctx := handler.(interface{ BaseContext() context.Context }).BaseContext()
+		ctx = context.WithValue(ctx, admissionKey{}, conn)
+		http2Server.ServeConn(securedConn{conn, secured}, &http2.ServeConnOpts{Context: ctx, Handler: handler, BaseConfig: server})
+	}
+	return server.ServeTLS(bufferedListener{listener}, "", "")
+}
+
+func buildRefusal() *admission.Refusal {
+	header := http.Header{}
+	setCommonHeaders(header)
+	status, body := encodeProblem(header, errBacklog)
+	return admission.NewRefusal(status, header, body)
+}
+
+// securedConn lets the HTTP/2 server check the TLS version and the cipher suite.
+type securedConn struct {
+	net.Conn
+	secured *tls.Conn
+}
+
+func (c securedConn) ConnectionState() tls.ConnectionState { return c.secured.ConnectionState() }
+
+// bufferedListener returns each connection as a *bufferedConn.
+type bufferedListener struct{ net.Listener }
+
+func (l bufferedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &bufferedConn{Conn: conn, reader: conn}, nil
+}
+
+// bufferedConn saves system calls: crypto/tls reads little more than one record at a time.
+type bufferedConn struct {
+	net.Conn
+	reader io.Reader
+}
+
+// enableBuffer is for HTTP/2, where a socket can hold many calls.
+func (c *bufferedConn) enableBuffer() { c.reader = bufio.NewReaderSize(c.Conn, socketBufferSize) }
+
+func (c *bufferedConn) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }

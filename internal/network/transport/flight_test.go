@@ -1,0 +1,51 @@
+package transport
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestBurstShrinksOnOverflowAndRecovers(t *testing.T) {
+	const roundTrip, stripeCount, segmentSize = 30 * time.Millisecond, 32, 1000
+	now, flight := time.Unix(1000, 0), flightLimit{}
+	for _, phase := range []struct {
+		duration                                  time.Duration
+		retransmittingCount, expectedSegmentCount int
+	}{
+		{time.Second, stripeCount / 4, burstSegmentCount},
+		{time.Second, stripeCount / 2, congestedSegmentCount},
+		{congestionMemory - time.Second, 0, congestedSegmentCount},
+		{2 * time.Second, 0, burstSegmentCount},
+	} {
+		for end := now.Add(phase.duration); now.Before(end); now = now.Add(roundTrip) {
+			flight.updateLimit(now, roundTrip, stripeCount)
+			flight.recordRetransmissions(now, phase.retransmittingCount)
+		}
+		if limit := flight.getStripeLimit(segmentSize); limit != phase.expectedSegmentCount*segmentSize {
+			t.Errorf("got a limit of %d bytes after the phase %+v", limit, phase)
+		}
+	}
+}
+
+func TestUrgentFramesOvertakeABacklog(t *testing.T) {
+	c := &Conn{lane: LaneClient, ctx: t.Context()}
+	c.SetLimits(Limits{})
+	for label := range byte(3) {
+		c.SendFrame(bytes.Repeat([]byte{label}, dequeueBytes))
+	}
+	frames, _, _ := c.takeFrames(nil)
+	c.SendUrgentFrame([]byte{3})
+	c.SendUrgentFrame([]byte{4})
+	for range 2 {
+		frames, _, _ = c.takeFrames(frames)
+	}
+	var labels []byte
+	for _, frame := range frames {
+		labels = append(labels, frame[0])
+	}
+	if expected := []byte{0, 3, 4, 1, 2}; !slices.Equal(labels, expected) {
+		t.Errorf("got the frames %v, expected %v", labels, expected)
+	}
+}

@@ -1,0 +1,28 @@
+package payoutfile
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/purlane/custody/internal/gateway/gatewayclient"
+)
+
+func TestRetriesObeyRetryAfterWithinTheTimeout(t *testing.T) {
+	for _, body := range []string{`{"code":"overloaded","detail":"full"}`, ""} {
+		synctest.Test(t, func(t *testing.T) {
+			startedAt := time.Now()
+			var offsets []time.Duration
+			err := retryCall(t.Context(), 10*time.Second, func() error {
+				offsets = append(offsets, time.Since(startedAt))
+				return gatewayclient.ReadProblem("gateway", http.StatusTooManyRequests, "4", strings.NewReader(body))
+			})
+			if expected := []time.Duration{0, 4 * time.Second, 8 * time.Second}; err == nil || !slices.Equal(offsets, expected) {
+				t.Errorf("body %q: attempts at %v ended with error %v, expected attempts at %v and an error", body, offsets, err, expected)
+			}
+		})
+	}
+}
