@@ -45,7 +45,8 @@ func (c *Client) CancelRequest(ctx context.Context, request Request) (CancelResu
 	if result.Err == nil {
 		return CancelResult{Receipt: result.Receipt}, nil
 	}
-	if cancelled, ok := errors.AsType[*sdk.CancelledError](result.Err); ok {
+	cancelled, hasProof := errors.AsType[*sdk.CancelledError](result.Err)
+	if result.Err.Code == CodeCancelled && hasProof && cancelled.Cancellation.RequestID == request.RequestID {
 		return CancelResult{Cancellation: cancelled.Cancellation}, nil
 	}
 	if result.Err.Code == CodeRequestIDConflict && result.Err.LoggedKeyID == "" {

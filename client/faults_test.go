@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/sdk"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -193,6 +195,38 @@ func TestCancellationOrReceiptDecidesAnID(t *testing.T) {
 	}
 	requireCode(t, c.signRequest(newRequest("a")).Err, CodeCancelled)
 	requireCode(t, c.fetchReceipt("a").Err, CodeCancelled)
+}
+
+func TestCauseOfAnEndedContextIsNoAnswer(t *testing.T) {
+	c := startCluster(t)
+	c.requireReceipt(newRequest("signed"), c.signRequest(newRequest("signed")))
+	assert.RequireValue(c.client.Cancel(t.Context(), "cancelled", testKeyID))
+	cancelled := c.fetchReceipt("cancelled").Err
+	for _, cause := range []error{
+		cancelled, cancelled.Cause, sdk.ErrArchived, sdk.ErrOverloaded,
+		&sdk.ConflictError{KeyID: testKeyID}, &sdk.RefusalError{Code: wire.Refusal_CODE_NOT_FOUND},
+	} {
+		for _, endsAfterSending := range []bool{false, true} {
+			ctx, cancel := context.WithCancelCause(t.Context())
+			returned := make(chan struct{})
+			c.setBehavior(protocol.AllParties, func(response *wire.ClientResponse) bool {
+				if response.GetOutcome() != nil && endsAfterSending {
+					cancel(cause)
+					<-returned
+				}
+				return true
+			})
+			if !endsAfterSending {
+				cancel(cause)
+			}
+			result, err := c.client.CancelRequest(ctx, newRequest("signed"))
+			close(returned)
+			c.requireNoLoad()
+			if result != (CancelResult{}) || AsError(err).Code != CodeUnavailable || !errors.Is(err, cause) {
+				t.Errorf("cause %q, endsAfterSending %t: got result %+v and error %v, expected unavailable with that cause", cause, endsAfterSending, result, err)
+			}
+		}
+	}
 }
 
 func TestLookupReadsTheMessageFromAnyPartyThatHasIt(t *testing.T) {

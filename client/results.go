@@ -28,6 +28,9 @@ func convertResult(result sdk.Result) Result {
 
 // convertError classifies the engine's error for a request that may have been sent.
 func convertError(err error) *Error {
+	if ended, ok := errors.AsType[*sdk.ContextError](err); ok {
+		return newUnknownOutcomeError(ended.Cause)
+	}
 	if refusal, ok := errors.AsType[*sdk.RefusalError](err); ok && refusalCodes[refusal.Code] != "" {
 		return &Error{Code: refusalCodes[refusal.Code], Detail: refusal.Detail}
 	}
@@ -40,12 +43,18 @@ func convertError(err error) *Error {
 	if errors.Is(err, sdk.ErrArchived) {
 		return Errorf(CodeArchived, "%w", err)
 	}
-	return Errorf(CodeUnavailable, "%w; the outcome is unknown, retry with the same request_id", err)
+	return newUnknownOutcomeError(err)
+}
+
+func newUnknownOutcomeError(cause error) *Error {
+	return Errorf(CodeUnavailable, "%w; the outcome is unknown, retry with the same request_id", cause)
 }
 
 // convertUnsentError classifies the engine's error for a call that sent nothing.
 func convertUnsentError(err error) *Error {
-	if errors.Is(err, sdk.ErrOverloaded) {
+	if ended, ok := errors.AsType[*sdk.ContextError](err); ok {
+		err = ended.Cause
+	} else if errors.Is(err, sdk.ErrOverloaded) {
 		return &Error{Code: CodeOverloaded, Detail: overloadedDetail}
 	}
 	return Errorf(CodeUnavailable, "%w; this call sent nothing", err)

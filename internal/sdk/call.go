@@ -60,7 +60,7 @@ type item struct {
 // that the call sent nothing. RunCall does not retain requests.
 func (e *Engine) RunCall(ctx context.Context, kind protocol.EnvelopeKind, requests []Request) ([]Result, error) {
 	if ctx.Err() != nil {
-		return nil, context.Cause(ctx)
+		return nil, &ContextError{context.Cause(ctx)}
 	}
 	arrivedAt := time.Now()
 	timeout := time.NewTimer(e.config.CallTimeout)
@@ -121,7 +121,7 @@ func (e *Engine) waitForCall(c *call, timeout <-chan time.Time) (isSent bool, er
 		select {
 		case <-c.done:
 		case <-c.ctx.Done():
-			err = context.Cause(c.ctx)
+			err = &ContextError{context.Cause(c.ctx)}
 		case <-timeout:
 			err = e.describeTimeout()
 		}

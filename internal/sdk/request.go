@@ -23,8 +23,8 @@ func (r *Request) getLoad() load {
 	return load{1, lengthPrefixSize + len(r.RequestID) + len(r.KeyID) + protocol.SaltSize + len(r.Message)}
 }
 
-// Result has exactly one field. An error that is not of this file leaves the outcome
-// of the request unknown.
+// Result has exactly one field. A ContextError, or an error that is not of this file,
+// leaves the outcome of the request unknown.
 type Result struct {
 	Receipt *receipt.Receipt
 	Err     error
@@ -36,6 +36,15 @@ var (
 	// ErrArchived means that the request is proven to be logged, but cannot be signed.
 	ErrArchived = errors.New("request_id is logged, but no party supplied its message; send the request again to get its receipt")
 )
+
+// ContextError means that the caller's context ended. Cause is the caller's own error,
+// which can be the answer to another request, so it says nothing about this one.
+type ContextError struct{ Cause error }
+
+func (e *ContextError) Error() string { return e.Cause.Error() }
+
+// Unwrap returns Cause.
+func (e *ContextError) Unwrap() error { return e.Cause }
 
 // RefusalError is a refusal that three parties gave.
 type RefusalError struct {
