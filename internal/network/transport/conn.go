@@ -94,7 +94,7 @@ type Conn struct {
 // newConn starts a connection on its first stripe. The connection ends with ctx.
 func (i *Identity) newConn(ctx context.Context, first *stripe) *Conn {
 	c := &Conn{
-		lane:      first.getLane(),
+		lane:      first.getLane().getCurrentVersion(),
 		peerKey:   first.getPeerKey(),
 		roundTrip: i.measureRoundTrip(first.socket),
 		enqueued:  make(chan struct{}, 1),

@@ -49,7 +49,7 @@ func (i *Identity) Dial(ctx context.Context, endpoint Endpoint, lane Lane) (_ *C
 		}
 	}()
 	// TLS has no way to name a listener's protocols, except to let it select one.
-	first, err := i.dialStripe(ctx, endpoint, lane, lane.getPreviousVersion())
+	first, err := i.dialStripe(ctx, endpoint, lane.listVersions()...)
 	if err != nil {
 		return nil, err
 	}

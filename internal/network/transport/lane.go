@@ -11,27 +11,27 @@ type Lane string
 // The lanes of a replica's listener.
 const (
 	// LaneConsensus carries consensus and recovery messages between replicas.
-	LaneConsensus Lane = "custody-consensus/3"
+	LaneConsensus Lane = "custody-consensus/4"
 	// LaneControl carries acknowledgements and cosignatures between replicas.
-	LaneControl Lane = "custody-control/3"
+	LaneControl Lane = "custody-control/4"
 	// LaneEnvelopes carries envelopes between replicas.
-	LaneEnvelopes Lane = "custody-envelopes/3"
+	LaneEnvelopes Lane = "custody-envelopes/4"
 	// LaneStore serves finalized blocks, snapshots and stored records to a replica that lacks them.
-	LaneStore Lane = "custody-store/3"
+	LaneStore Lane = "custody-store/4"
 	// LaneSigning connects a coordinator to a party's relay.
-	LaneSigning Lane = "custody-signing/3"
+	LaneSigning Lane = "custody-signing/4"
 	// LaneSigner connects a signer to its own party's replica.
-	LaneSigner Lane = "custody-signer/3"
+	LaneSigner Lane = "custody-signer/4"
 	// LaneClient connects the SDK or an operator to a replica.
-	LaneClient Lane = "custody-client/3"
+	LaneClient Lane = "custody-client/4"
 	// LaneStatus carries heartbeats between replicas.
-	LaneStatus Lane = "custody-status/3"
+	LaneStatus Lane = "custody-status/4"
 	// LaneEpochs serves epoch proofs. They authenticate themselves, so neither end pins a key.
-	LaneEpochs Lane = "custody-epochs/3"
+	LaneEpochs Lane = "custody-epochs/4"
 )
 
 // laneStripe is the ALPN protocol of a TCP connection that joins an existing Conn.
-const laneStripe Lane = "custody-stripe/3"
+const laneStripe Lane = "custody-stripe/4"
 
 // maxStripeCount bounds the TCP connections of one Conn.
 const maxStripeCount = 64

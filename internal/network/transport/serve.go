@@ -36,7 +36,7 @@ type server struct {
 func (i *Identity) Serve(ctx context.Context, listener net.Listener, logger *slog.Logger, authorize Authorizer, handle func(*Conn)) {
 	offered := []Lane{laneStripe}
 	for lane := range lanes {
-		offered = append(offered, lane, lane.getPreviousVersion()) // in order of preference
+		offered = append(offered, lane.listVersions()...)
 	}
 	s := &server{
 		identity: i, logger: logger, handle: handle, conns: make(map[joinToken]*Conn),
@@ -120,6 +120,10 @@ func (s *server) completeHandshake(ctx context.Context, accepted *stripe) (token
 		s.versionWarnings.Do(func() {
 			s.logger.Warn("incompatible peer", "address", accepted.socket.RemoteAddr().String(), "error", mismatch)
 		})
+		if mismatch.Listener == LaneClient {
+			// The table of handshakes and ctx bound the number and lifetime of these connections.
+			refuseSubmissions(s.identity.newConn(ctx, accepted), mismatch)
+		}
 		return token, mismatch
 	}
 }
