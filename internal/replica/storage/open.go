@@ -90,7 +90,7 @@ func (s *Store) openFiles(sizes limits) (err error) {
 		return err
 	}
 	s.ids, err = idindex.Open(filepath.Join(s.directory, "ids"), sizes.ids, s.getIndexTreeHead(), func(err error) {
-		if !errors.Is(s.checkIndexRead(err), ErrCorrupt) {
+		if errors.Is(err, idindex.ErrStopped) || !errors.Is(s.checkIndexRead(err), ErrCorrupt) {
 			_ = s.stopWrites(err)
 		}
 	})

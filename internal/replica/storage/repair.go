@@ -149,7 +149,7 @@ func (s *Store) repairRange(target dataRange) error {
 		return s.repairSnapshots()
 	default:
 		// Most cores are left to the live requests.
-		return s.ids.Repair(func(begin, end uint64, visit func([]idindex.Pair, uint64) error) error {
+		return s.ids.Repair(s.ctx, func(begin, end uint64, visit func([]idindex.Pair, uint64) error) error {
 			return s.scanPairs(1+runtime.GOMAXPROCS(0)/4, begin, end, visit)
 		})
 	}

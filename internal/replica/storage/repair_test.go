@@ -10,10 +10,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/purlane/custody/internal/platform/durable/durabletest"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/assert"
 	"github.com/purlane/custody/test/suite"
@@ -246,4 +248,26 @@ func TestUnavailableBlockDelaysNoOtherRepair(t *testing.T) {
 		_, err := store.ReadEntry(500)
 		return err
 	})
+}
+
+// The device loses the new filter file, so the error that stops the index is an ErrCorrupt.
+func TestStoppedIndexStopsStore(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	store := openTestStoreWithPeers(t, directory, newTestPeers(t, nil))
+	durabletest.SetSyncHook(t, filepath.Join(directory, "ids"), func(file *os.File) error {
+		if strings.HasPrefix(filepath.Base(file.Name()), ".tmp-") {
+			return file.Truncate(0)
+		}
+		return nil
+	})
+	assert.RequireNoError(t, store.AppendEntries(0, 0, []Entry{newRequestEntry("a")}))
+	assert.RequireNoError(t, store.ids.Freeze())
+	waitUntil(t, func() error {
+		if store.Err() == nil {
+			return errors.New("the store is running")
+		}
+		return nil
+	})
+	assert.CheckErrorText(t, store.Err(), "the request ID index has stopped")
 }

@@ -42,6 +42,11 @@ func SkipDeviceSyncs() {
 
 func interceptSync(file *os.File) (isHandled bool, err error) {
 	for path := filepath.Clean(file.Name()); path != filepath.Dir(path); path = filepath.Dir(path) {
+		if hook, found := syncHooks.Load(path); found {
+			if err := hook.(func(*os.File) error)(file); err != nil {
+				return true, err
+			}
+		}
 		if disk, found := disks.Load(path); found {
 			if err := disk.(*Disk).syncFile(file); err != nil {
 				return true, &fs.PathError{Op: "sync", Path: file.Name(), Err: err}

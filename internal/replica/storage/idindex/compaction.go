@@ -33,7 +33,7 @@ func (x *Index) flushMemtables() {
 // checkWrite stops the index unless err is nil.
 func (x *Index) checkWrite(err error) {
 	if err != nil {
-		err = fmt.Errorf("write request ID index: %w", err)
+		err = fmt.Errorf("%w: %w", ErrStopped, err)
 		if x.stopWrites(err) {
 			x.onFailure(err)
 		}

@@ -56,9 +56,10 @@ func (r *run) checkFilterContains(pairs []byte) error {
 	return nil
 }
 
-// discardFilter makes maintainFilters build the damaged filter of source again.
+// discardFilter makes maintainFilters, which alone replaces the filter file of a
+// listed run, build that of source again.
 func (x *Index) discardFilter(source *run) {
-	x.checkWrite(os.RemoveAll(source.getFilterPath()))
+	source.isFilterDiscarded.Store(true)
 	source.setFilter(nil)
 	wait.SendSignal(x.filterSignal)
 }
@@ -69,15 +70,11 @@ func (x *Index) prepareFilter(created *run) error {
 	if created.estimateFilterSize() > x.limits.FilterBytes/partitionCount {
 		return nil
 	}
-	return x.buildFilter(created)
-}
-
-func (x *Index) buildFilter(source *run) error {
-	if err := x.writeFilter(source); err != nil {
+	if err := x.writeFilter(created); err != nil {
 		return err
 	}
-	loaded, err := x.readFilter(source)
-	source.setFilter(loaded)
+	loaded, err := x.readFilter(created)
+	created.setFilter(loaded)
 	return err
 }
 
@@ -92,7 +89,13 @@ func (x *Index) maintainFilters() {
 			}
 			continue
 		}
-		err := x.loadFilter(unfiltered)
+		var err error
+		if unfiltered.isFilterDiscarded.Load() {
+			err = x.rebuildFilter(unfiltered)
+		} else {
+			err = x.loadFilter(unfiltered)
+		}
+		x.notifyChange()
 		switch {
 		case err == nil || x.ctx.Err() != nil:
 		case unfiltered.isClosed.Load():
@@ -107,36 +110,50 @@ func (x *Index) maintainFilters() {
 }
 
 // balanceFilters releases the filters beyond the memory limit, and returns the
-// next run that should get one, or nil. The smallest runs come first, because
-// each run of a partition saves the same number of reads.
+// next run whose filter must be loaded or built again, or nil. The smallest runs
+// come first, because each run of a partition saves the same number of reads.
 func (x *Index) balanceFilters() (unfiltered *run) {
 	var totalSize uint64
 	for _, listed := range slices.SortedStableFunc(slices.Values(x.listRuns()), func(a, b *run) int { return cmp.Compare(a.PairCount, b.PairCount) }) {
 		// The estimate does not depend on which filters are loaded, so the choice is stable.
 		totalSize += listed.estimateFilterSize()
-		if totalSize > x.limits.FilterBytes {
+		fitsLimit := totalSize <= x.limits.FilterBytes
+		if !fitsLimit {
 			listed.setFilter(nil)
-		} else if unfiltered == nil && listed.getFilterSize() == 0 && !listed.isDamaged.Load() && !listed.isClosed.Load() {
+		}
+		needsFilter := fitsLimit && listed.getFilterSize() == 0 || listed.isFilterDiscarded.Load()
+		if unfiltered == nil && needsFilter && !listed.isDamaged.Load() && !listed.isClosed.Load() {
 			unfiltered = listed
 		}
 	}
 	return unfiltered
 }
 
-// loadFilter first builds the file if it is damaged, or missing as in an index of an earlier release.
+// loadFilter discards the file if it is damaged, or missing as in an index of an earlier release.
 func (x *Index) loadFilter(source *run) error {
 	loaded, err := x.readFilter(source)
 	if !errors.Is(err, durable.ErrCorrupt) {
 		source.setFilter(loaded)
 		return err
 	}
+	x.discardFilter(source)
 	if !errors.Is(err, fs.ErrNotExist) {
 		x.onFailure(err)
 	}
-	err = x.buildFilter(source)
+	return nil
+}
+
+// rebuildFilter replaces the discarded filter file of source, and reads it back.
+func (x *Index) rebuildFilter(source *run) error {
+	source.setFilter(nil)
+	err := x.writeFilter(source)
+	if err == nil {
+		err = x.verifyFilterFile(x.ctx, source, skipThrottling)
+	}
 	if source.isClosed.Load() && x.ctx.Err() == nil {
 		x.checkWrite(os.RemoveAll(source.getFilterPath()))
 	}
+	source.isFilterDiscarded.Store(err != nil)
 	return err
 }
 

@@ -6,10 +6,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/internal/platform/durable/durabletest"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -119,6 +121,30 @@ func TestScrubFindsDamagedFilterInMemoryAndOnDisk(t *testing.T) {
 		waitForFilters(t, index)
 		assert.RequireNoError(t, index.Scrub(t.Context(), func(int) error { return nil }))
 	}
+}
+
+// The scrubber reports the damage a second time between the rename of the new file and its read.
+func TestFilterDiscardedDuringItsRebuildDoesNotStopIndex(t *testing.T) {
+	t.Parallel()
+	directory, log := t.TempDir(), new(testLog)
+	index := openTestIndex(t, directory)
+	log.insertRandomPairs(t, index, rand.New(rand.NewPCG(19, 20)), 100)
+	flushIndex(t, index)
+	damaged := index.listRuns()[0]
+	discardOnce := sync.OnceFunc(func() { index.discardFilter(damaged) })
+	durabletest.SetSyncHook(t, directory, func(file *os.File) error {
+		if file.Name() == directory {
+			discardOnce()
+		}
+		return nil
+	})
+	assert.RequireNoError(t, os.Truncate(damaged.getFilterPath(), 50))
+	if err := index.Scrub(t.Context(), skipThrottling); !errors.Is(err, durable.ErrCorrupt) {
+		t.Fatalf("Scrub returned %v, expected ErrCorrupt", err)
+	}
+	assert.RequireNoError(t, index.Repair(t.Context(), log.scanPairs))
+	assert.RequireNoError(t, index.verifyFilterFile(t.Context(), damaged, skipThrottling))
+	assert.RequireNoError(t, index.Insert(nil, 0))
 }
 
 // Commit 6d969cb wrote the files, whose runs end with Bloom filters.

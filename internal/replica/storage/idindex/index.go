@@ -26,6 +26,10 @@ const (
 	maxFrozenMemtables = 8
 )
 
+// ErrStopped reports an index that a failed write has stopped. No repair follows,
+// even if the cause is a durable.ErrCorrupt.
+var ErrStopped = errors.New("the request ID index has stopped")
+
 // Limits bound the memory of an index.
 type Limits struct {
 	// MemtablePairs is the number of pairs after which a memtable is flushed.
@@ -78,7 +82,7 @@ type Index struct {
 	manifestMutex sync.Mutex
 
 	mutex sync.RWMutex
-	// changed is signalled when frozen, runs or err changes.
+	// changed is signalled when frozen, runs, err or the filter of a run changes.
 	changed *sync.Cond
 	active  *memtable
 	frozen  []*memtable
@@ -93,7 +97,7 @@ type Index struct {
 // Open opens or creates the index in directory. Its end is at most log.Size, and
 // lower if files are missing or damaged. It loads the filters in the background.
 // onFailure is called if background work finds corruption, which Repair removes, or
-// if a background write fails, after which all do.
+// with ErrStopped if a background write fails, after which all do.
 func Open(directory string, limits Limits, log TreeHead, onFailure func(error)) (*Index, error) {
 	x := &Index{directory: directory, limits: limits, onFailure: onFailure, filterSignal: make(chan struct{}, 1)}
 	if err := x.loadManifest(log); err != nil {
@@ -185,6 +189,12 @@ func (x *Index) listRuns() []*run {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	return x.runs
+}
+
+func (x *Index) notifyChange() {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.changed.Broadcast()
 }
 
 // stopWrites refuses further writes. It reports whether cause is the first cause.

@@ -195,7 +195,7 @@ func TestRepairRebuildsOnlyDamagedRun(t *testing.T) {
 				t.Fatalf("error is %v, expected ErrCorrupt", err)
 			}
 		}
-		assert.RequireNoError(t, errors.Join(index.Repair(log.scanPairs), log.searchAllPairs(t, index)))
+		assert.RequireNoError(t, errors.Join(index.Repair(t.Context(), log.scanPairs), log.searchAllPairs(t, index)))
 	}
 	if replaced := slices.DeleteFunc(slices.Clone(runs), func(r *run) bool { return slices.Contains(index.listRuns(), r) }); len(replaced) != 2 {
 		t.Fatalf("%d runs were replaced, expected 2", len(replaced))
@@ -217,7 +217,7 @@ func TestMergeDoesNotCopyDamage(t *testing.T) {
 		t.Fatalf("error is %v, expected ErrCorrupt", err)
 	}
 	log.insertRandomPairs(t, index, random, 10)
-	assert.RequireNoError(t, errors.Join(index.Repair(log.scanPairs), log.searchAllPairs(t, index)))
+	assert.RequireNoError(t, errors.Join(index.Repair(t.Context(), log.scanPairs), log.searchAllPairs(t, index)))
 }
 
 func TestOpenTruncatesToLastTreeHeadWithinLog(t *testing.T) {

@@ -13,6 +13,8 @@ import (
 // repair sorts in memory.
 const sortBufferFactor = 32
 
+func skipThrottling(int) error { return nil }
+
 // Scrub verifies the manifest and every page and filter, and returns the first corruption. It calls
 // throttle with the size of each page and shard.
 func (x *Index) Scrub(ctx context.Context, throttle func(byteCount int) error) error {
@@ -54,13 +56,14 @@ func (x *Index) scrubRun(ctx context.Context, source *run, throttle func(byteCou
 // batches that are valid arguments of Insert.
 type Scanner func(begin, end uint64, visit func(pairs []Pair, end uint64) error) error
 
-// Repair builds again each run in which a read has found corruption. Searches
-// and insertions continue meanwhile. Calls must not be concurrent.
-func (x *Index) Repair(scan Scanner) error {
+// Repair builds again each run in which a read has found corruption, and waits for
+// the discarded filters. Searches and insertions continue meanwhile. Calls must not be concurrent.
+func (x *Index) Repair(ctx context.Context, scan Scanner) error {
+	defer context.AfterFunc(ctx, x.notifyChange)()
 	for {
-		damaged := x.findDamagedRun()
+		damaged, err := x.findDamagedRun(ctx)
 		if damaged == nil {
-			return nil
+			return err
 		}
 		if err := x.rebuildRun(damaged, scan); err != nil {
 			return err
@@ -69,19 +72,20 @@ func (x *Index) Repair(scan Scanner) error {
 }
 
 // findDamagedRun waits for the end of a merge that reads the run. No new merge selects it.
-func (x *Index) findDamagedRun() *run {
+// It returns no run only once no filter is discarded, or with an error.
+func (x *Index) findDamagedRun(ctx context.Context) (*run, error) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	for ; x.err == nil; x.changed.Wait() {
+	for ; x.err == nil && ctx.Err() == nil; x.changed.Wait() {
 		i := slices.IndexFunc(x.runs, func(r *run) bool { return r.isDamaged.Load() })
-		if i < 0 {
+		if i >= 0 && !x.runs[i].isMerging {
+			return x.runs[i], nil
+		}
+		if i < 0 && !slices.ContainsFunc(x.runs, func(r *run) bool { return r.isFilterDiscarded.Load() }) {
 			break
 		}
-		if !x.runs[i].isMerging {
-			return x.runs[i]
-		}
 	}
-	return nil
+	return nil, errors.Join(x.err, ctx.Err())
 }
 
 // rebuildRun is an external merge sort of the pairs that damaged covers.

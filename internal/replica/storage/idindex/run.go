@@ -92,6 +92,8 @@ type run struct {
 	// isMerging is guarded by Index.mutex.
 	isMerging           bool
 	isDamaged, isClosed atomic.Bool
+	// isFilterDiscarded is set until a damaged or missing filter file has been written and read back.
+	isFilterDiscarded atomic.Bool
 
 	// filterMutex keeps the memory of filter mapped while a search uses it.
 	filterMutex sync.RWMutex
