@@ -50,6 +50,10 @@ func (fixedSource) ListKeyLimits(string) []protocol.Allowance   { return nil }
 func (fixedSource) SignProposalList(uint64) cosign.ProposalList { return cosign.ProposalList{} }
 func (fixedSource) ListKeys(int, int) []logserver.Key           { return nil }
 
+func (fixedSource) SignSizeStatement(cosign.Challenge) cosign.SizeStatement {
+	return cosign.SizeStatement{}
+}
+
 // signTreeHead returns a checkpoint that is signed with test keys, and its policy.
 func signTreeHead(keys *protocoltest.Cluster, size uint64, root [32]byte) (note, policy []byte) {
 	logKey := protocoltest.DeriveKey("log")

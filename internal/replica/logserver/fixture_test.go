@@ -67,6 +67,10 @@ func (*testSource) ListKeyLimits(string) []protocol.Allowance { return nil }
 
 func (*testSource) SignProposalList(uint64) cosign.ProposalList { return cosign.ProposalList{} }
 
+func (*testSource) SignSizeStatement(cosign.Challenge) cosign.SizeStatement {
+	return cosign.SizeStatement{}
+}
+
 func (s *testSource) ListKeys(offset, limit int) []Key {
 	return s.keys[min(offset, len(s.keys)):min(offset+limit, len(s.keys))]
 }

@@ -39,6 +39,7 @@ var routes = []route{
 	{path: "/lookup/key/", cost: tileCost, needsCurrentState: true, handle: (*view).serveKeyLookup},
 	{path: "/keys", cost: keyListCost, needsCurrentState: true, handle: (*view).serveKeyList},
 	{path: "/proposals/", cost: keyListCost, handle: (*view).serveProposalList},
+	{path: "/size/", cost: proofCost, handle: (*view).serveSizeStatement},
 	{path: "/status", cost: proofCost, isAlwaysServed: true, handle: (*view).serveStatus},
 	{path: "/history", cost: tileCost, isAlwaysServed: true, handle: (*view).serveHistory},
 	{path: "/epochs/", cost: proofCost, isAlwaysServed: true, handle: (*view).serveEpochProof},

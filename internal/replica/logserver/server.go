@@ -59,6 +59,8 @@ type Source interface {
 	ListKeyLimits(id string) []protocol.Allowance
 	// SignProposalList returns the list for a size that is at most the published one.
 	SignProposalList(size uint64) cosign.ProposalList
+	// SignSizeStatement states the size of the whole tree, published or not.
+	SignSizeStatement(challenge cosign.Challenge) cosign.SizeStatement
 }
 
 // Server is the http.Handler of the public log API.

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/platform/version"
@@ -94,6 +95,10 @@ func (p *phase) ListKeyLimits(id string) []protocol.Allowance { return p.machine
 
 func (p *phase) SignProposalList(size uint64) cosign.ProposalList {
 	return cosign.SignProposalList(p.configuration.CosignerKey, p.configuration.Membership.Origin, size, p.machine.ListProposalIndexes(size))
+}
+
+func (p *phase) SignSizeStatement(challenge cosign.Challenge) cosign.SizeStatement {
+	return cosign.SignSizeStatement(p.configuration.CosignerKey, p.configuration.Membership.Origin, challenge, p.store.GetSize(), time.Now().UnixMilli())
 }
 
 func describeKey(key state.Key) logserver.Key {

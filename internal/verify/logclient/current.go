@@ -19,20 +19,25 @@ const ClockTolerance = protocol.MaxClockSkew
 type CurrentState struct {
 	// Policy is that of the current epoch, proven from the caller's.
 	Policy *receipt.Policy
-	// Checkpoint has five recent cosignatures of that epoch.
+	// Checkpoint has five recent cosignatures of that epoch. It covers every entry that
+	// had a receipt or a published checkpoint when FetchCurrentState was called.
 	Checkpoint *receipt.SignedCheckpoint
+	// PartyTime is a time that an honest party's clock reached during the call. No cache
+	// can make it older, so it shows whether the local clock is slow.
+	PartyTime time.Time
 	// Ledger and Voids result from all proposals under Checkpoint.
 	Ledger *governance.Ledger
 	Voids  governance.Voids
 }
 
 // FetchCurrentState returns a state that includes every proposal that was in a
-// published checkpoint before notBefore, by the clocks of the honest parties. No cache,
-// proxy or pair of parties can hide one; they can only cause an error.
+// published checkpoint before the call. No cache, proxy, pair of parties or wrong
+// clock can hide one; they can only cause an error.
 //
-// A cosignature says that its tree was the largest that its party had at that time,
-// and any two sets of five cosigners share an honest party. Three parties, of which
-// one is honest, sign the list of the proposals in that tree.
+// Five parties sign a random challenge with the size of their tree, and any five share an
+// honest party with the cosigners of each earlier checkpoint. The state's checkpoint is at
+// least that large, and five parties have cosigned it at or after notBefore. Three
+// parties, of which one is honest, sign the list of the proposals in its tree.
 //
 // It tries for three times options.Timeout. With an error, the state has only the
 // last proven Policy.
@@ -60,7 +65,7 @@ func FetchCurrentState(ctx context.Context, policy *receipt.Policy, notBefore ti
 
 // fetchStateOfEpoch fails if the epoch of the client's policy has ended.
 func (c *Client) fetchStateOfEpoch(ctx context.Context, notBefore time.Time) (*CurrentState, error) {
-	checkpoint, err := c.fetchRecentCheckpoint(ctx, notBefore)
+	checkpoint, partyTime, err := c.fetchCurrentCheckpoint(ctx, notBefore)
 	if err != nil {
 		return nil, err
 	}
@@ -72,14 +77,40 @@ func (c *Client) fetchStateOfEpoch(ctx context.Context, notBefore time.Time) (*C
 	if epoch := ledger.GetMembership().Epoch; epoch != c.policy.Epoch {
 		return nil, fmt.Errorf("the log is in epoch %d, but the parties have proven only epoch %d", epoch, c.policy.Epoch)
 	}
-	return &CurrentState{Policy: c.policy, Checkpoint: checkpoint, Ledger: ledger, Voids: ledger.ListVoids()}, nil
+	return &CurrentState{Policy: c.policy, Checkpoint: checkpoint, PartyTime: partyTime, Ledger: ledger, Voids: ledger.ListVoids()}, nil
 }
 
-// fetchRecentCheckpoint returns the largest checkpoint that a quorum of the policy's
+// fetchCurrentCheckpoint returns a recent checkpoint that is at least as large as the trees
+// of a quorum were after the call began, and the time that the parties stated.
+func (c *Client) fetchCurrentCheckpoint(ctx context.Context, notBefore time.Time) (*receipt.SignedCheckpoint, time.Time, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	challenge, poller := c.sendChallenge(ctx), c.NewPoller()
+	// Under load, a tree is published a moment after the parties have it.
+	for start := time.Now(); ; {
+		if err := challenge.waitForQuorum(); err != nil {
+			return nil, time.Time{}, err
+		}
+		checkpoint, err := c.selectRecentCheckpoint(poller.PollParties(ctx), notBefore)
+		if err != nil {
+			return nil, time.Time{}, err
+		}
+		covered := challenge.findPartiesUpTo(checkpoint.Size)
+		if c.hasIntersectingQuorum(covered) {
+			return checkpoint, challenge.getPartyTime(), nil
+		}
+		if time.Since(start) > c.timeout || wait.SleepFor(ctx, publicationDelay) != nil {
+			return nil, time.Time{}, fmt.Errorf("the largest served checkpoint has size %d, but only %v have confirmed that the log is no larger; check for a cache in front of /checkpoint",
+				checkpoint.Size, c.policy.ListNames(covered))
+		}
+	}
+}
+
+// selectRecentCheckpoint returns the largest checkpoint that a quorum of the policy's
 // epoch has cosigned at or after notBefore.
-func (c *Client) fetchRecentCheckpoint(ctx context.Context, notBefore time.Time) (largest *receipt.SignedCheckpoint, err error) {
+func (c *Client) selectRecentCheckpoint(answers []Answer[*receipt.SignedCheckpoint], notBefore time.Time) (largest *receipt.SignedCheckpoint, err error) {
 	var failures []error
-	for witness, answer := range c.FetchCheckpoints(ctx) {
+	for witness, answer := range answers {
 		if answer.Err == nil {
 			answer.Err = c.checkRecent(answer.Value, notBefore)
 		}
@@ -106,8 +137,14 @@ func (c *Client) checkRecent(checkpoint *receipt.SignedCheckpoint, notBefore tim
 			recent = recent.With(cosignature.Witness)
 		}
 	}
-	if recent.Count() < protocol.Quorum || !c.policy.IsQuorum(recent) {
+	if !c.hasIntersectingQuorum(recent) {
 		return fmt.Errorf("checkpoint has recent cosignatures only of %v", c.policy.ListNames(recent))
 	}
 	return nil
+}
+
+// hasIntersectingQuorum reports whether parties satisfy the policy, and share an honest
+// party with the cosigners of every checkpoint even if the policy asks for fewer.
+func (c *Client) hasIntersectingQuorum(parties receipt.WitnessSet) bool {
+	return parties.Count() >= protocol.Quorum && c.policy.IsQuorum(parties)
 }

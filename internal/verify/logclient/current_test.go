@@ -66,3 +66,52 @@ func TestNothingHidesVoid(t *testing.T) {
 		})
 	}
 }
+
+// The cached checkpoint passes the time check, as it does for a caller whose clock is slow.
+func TestSlowClockAndCacheCannotHideVoid(t *testing.T) {
+	cluster := logtest.NewCluster(t)
+	log, start := cluster.NewLog(), time.Now()
+	slowClock := start.Add(-time.Minute)
+	stale := log.PublishAs(protocol.AllParties, slowClock)
+	log.AddEntries(cluster.ApproveProposal(governance.VoidPayouts(logtest.SubmitterID, time.UnixMilli(0)))...)
+	honest := log.Publish()
+	oversized := log.ExtendTo(honest.Size+5, "unpublished").Publish()
+	cache := logtest.RoutePrefix("/checkpoint", stale, honest)
+	replayAnswer := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		request.URL.Path = fmt.Sprintf("/size/%064x", 1)
+		stale.ServeHTTP(writer, request)
+	})
+	lowerSize := func(body []byte) []byte {
+		return bytes.Replace(body, fmt.Appendf(nil, `"size":%d`, honest.Size), fmt.Appendf(nil, `"size":%d`, stale.Size), 1)
+	}
+
+	for name, test := range map[string]struct {
+		// parties are served by handler, and the others by otherHandler.
+		parties               protocol.PartySet
+		handler, otherHandler http.Handler
+		expectedError         string
+	}{
+		"a cache before all":                {0, nil, cache, "no larger"},
+		"two lying and two lagging parties": {protocol.NewPartySet(1, 2, 6, 7), stale, cache, "no larger"},
+		"the other three are cut off":       {protocol.NewPartySet(1, 2, 6, 7), stale, logtest.NewClosingHandler(), "only 4 parties answered"},
+		"a proxy that replays answers":      {0, nil, logtest.RoutePrefix("/size/", replayAnswer, stale), "lacks the party's signature"},
+		"a proxy that edits answers":        {0, nil, logtest.RewriteBodies(cache, "/size/", lowerSize), "lacks the party's signature"},
+		"two parties overstate the size":    {protocol.NewPartySet(1, 2), logtest.RoutePrefix("/size/", oversized, honest), honest, ""},
+		"two parties are down":              {protocol.NewPartySet(1, 2), logtest.NewClosingHandler(), honest, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster.Serve(protocol.AllParties, test.otherHandler)
+			cluster.Serve(test.parties, test.handler)
+			options := logclient.Options{}
+			if test.expectedError != "" {
+				options.Timeout = 300 * time.Millisecond
+			}
+			state, err := logclient.FetchCurrentState(t.Context(), cluster.Policy, slowClock.Add(-logclient.ClockTolerance), options)
+			if test.expectedError != "" {
+				assert.CheckErrorText(t, err, test.expectedError)
+			} else if err != nil || len(state.Voids) != 1 || state.PartyTime.UnixMilli() < start.UnixMilli() {
+				t.Errorf("voids are %v, PartyTime is %v and the error is %v, expected one void and a time after %v", state.Voids, state.PartyTime, err, start)
+			}
+		})
+	}
+}

@@ -260,3 +260,7 @@ func (s viewSource) SignProposalList(size uint64) cosign.ProposalList {
 	}
 	return cosign.SignProposalList(s.view.log.cluster.Secrets(s.party).CosignerKey, s.view.Origin, size, indexes)
 }
+
+func (s viewSource) SignSizeStatement(challenge cosign.Challenge) cosign.SizeStatement {
+	return cosign.SignSizeStatement(s.view.log.cluster.Secrets(s.party).CosignerKey, s.view.Origin, challenge, s.view.Size, time.Now().UnixMilli())
+}
