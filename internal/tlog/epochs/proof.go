@@ -3,15 +3,18 @@
 package epochs
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/tlog/cosign"
 	"github.com/purlane/custody/receipt"
 )
 
-// MaxProofSize bounds the JSON encoding of a Proof, in bytes.
+// MaxProofSize is the size in bytes up to which readers accept the JSON encoding of a
+// Proof. A verified proof is smaller, since each of its parts has a limit.
 const MaxProofSize = 16 << 10
 
 // Proof shows that an epoch entry is the last leaf of a tree that the previous
@@ -60,7 +63,21 @@ func (p *Proof) verifyUnder(policy *receipt.Policy, current *protocol.Membership
 		return nil, fmt.Errorf("proof of epoch %d: %w", next.Epoch, err)
 	}
 	next.Proof = p.Proof
+	next.Proof.Checkpoint = rebuildNote(policy, checkpoint)
 	return next, nil
+}
+
+// rebuildNote returns the note of checkpoint with only its valid cosignatures, so that a
+// peer cannot make a party store or serve bytes of its choice.
+func rebuildNote(policy *receipt.Policy, checkpoint *receipt.SignedCheckpoint) []byte {
+	header := append(checkpoint.Body(), '\n')
+	note := slices.Clone(header)
+	for line := range bytes.Lines(checkpoint.Note[len(header):]) {
+		if single, err := policy.InspectCheckpoint(slices.Concat(header, line)); err == nil && single.Cosigners != 0 {
+			note = append(note, line...)
+		}
+	}
+	return note
 }
 
 // ExtendMembership verifies consecutive proofs, and returns the last membership.
@@ -72,9 +89,6 @@ func ExtendMembership(current *protocol.Membership, proofs ...Proof) (*protocol.
 		}
 		if current, err = proof.verifyUnder(policy, current); err != nil {
 			return nil, err
-		}
-		if size := len(MarshalProof(current, uint64(current.Epoch))); size > MaxProofSize {
-			return nil, fmt.Errorf("proof of epoch %d has %d bytes, the limit is %d", current.Epoch, size, MaxProofSize)
 		}
 	}
 	return current, nil

@@ -1,7 +1,13 @@
 package epochs_test
 
 import (
+	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
+	"math"
+	"math/bits"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/purlane/custody/internal/network/wire"
@@ -58,5 +64,47 @@ func TestCosignersCountOnlyForSizesOfTheirEpoch(t *testing.T) {
 				t.Errorf("cosigners of size %d at size %d: error is %v", validSize, size, err)
 			}
 		}
+	}
+}
+
+func TestOnlyVerifiedLinesOfAProofAreKept(t *testing.T) {
+	proof := buildProof(retired, 5, 1)
+	expected := epochs.MarshalProof(assert.RequireValue(epochs.ExtendMembership(retired.Genesis, proof)), 1)
+	for name, line := range map[string][]byte{
+		"an unknown key":        []byte("— unknown AAAAAAAA\n"),
+		"a line past the limit": []byte("— " + strings.Repeat("n", epochs.MaxProofSize) + " AAAAAAAA\n"),
+		"an invalid cosignature": assert.RequireValue(cosign.BuildCosignerPolicy(retired.Genesis)).Witnesses[6].Key.
+			AppendSignatureLine(nil, receipt.EncodeCosignature(1, make([]byte, ed25519.SignatureSize))),
+	} {
+		padded := proof
+		padded.Proof.Checkpoint = slices.Concat(proof.Proof.Checkpoint, line)
+		if membership, err := epochs.ExtendMembership(retired.Genesis, padded); err != nil {
+			t.Errorf("proof with %s: %v", name, err)
+		} else if kept := epochs.MarshalProof(membership, 1); !bytes.Equal(kept, expected) {
+			t.Errorf("proof with %s: kept %d bytes, expected the %d verified ones", name, len(kept), len(expected))
+		}
+	}
+}
+
+// The public log appends a newline to a proof.
+func TestLargestProofFitsEveryReader(t *testing.T) {
+	genesis, parties := *retired.Genesis, successors.Genesis.Parties
+	genesis.Origin = strings.Repeat("<", 255) // JSON escapes this character in six bytes.
+	for i := range parties {
+		parties[i].Address, parties[i].PublicURL = strings.Repeat("a", 255), strings.Repeat("u", 255)
+	}
+	const size = math.MaxInt64
+	entry := genesis.NewSuccessor(&parties).MarshalEpochEntry(1, protocol.Switch{Height: 1, TreeSize: size})
+	hashes, root := make([][32]byte, bits.OnesCount64(size-1)), receipt.HashLeaf(entry)
+	for _, hash := range hashes {
+		root = sha256.Sum256(slices.Concat([]byte{1}, hash[:], root[:]))
+	}
+	checkpoint := &wire.Checkpoint{Size: size, Root: root[:]}
+	for _, id := range protocol.AllParties.ListMembers() {
+		checkpoint.Cosignatures = append(checkpoint.Cosignatures, cosign.Sign(&genesis, id, retired.Secrets(id).CosignerKey, size, root, 1))
+	}
+	proof := epochs.Proof{Entry: entry, Proof: receipt.Proof{Index: size - 1, Hashes: hashes, Checkpoint: cosign.FormatNote(&genesis, nil, checkpoint)}}
+	if encoded := epochs.MarshalProof(assert.RequireValue(epochs.ExtendMembership(&genesis, proof)), 1); len(encoded)+1 > epochs.MaxProofSize {
+		t.Errorf("proof has %d bytes, expected fewer than %d", len(encoded), epochs.MaxProofSize)
 	}
 }
