@@ -56,20 +56,25 @@ export async function parsePolicy(text) {
   return { log: await parseKey(logs[0][1], 1), witnesses, threshold: Number(threshold), verifiedNotes: new Map() };
 }
 
-const maxVerifiedNotes = 256;
+const maxVerifiedNotes = 256, maxNoteSize = 128 << 10, maxNoteSignatures = 64;
 
 // Returns {size, root, cosignerCount} if the signed note satisfies the policy.
 export async function verifyCheckpoint(policy, note) {
   if (policy.verifiedNotes.has(note)) return policy.verifiedNotes.get(note);
-  const match = note.match(/^(([^\n]+)\n(0|[1-9]\d*)\n(\S{44})\n)\n((?:— \S+ \S+\n)+)$/);
-  check(match, "checkpoint is malformed");
-  const [, body, origin, size, root, signatureLines] = match;
+  check(encodeText(note).length <= maxNoteSize, `checkpoint exceeds ${maxNoteSize} bytes`);
+  const match = note.match(/^(([^\n]+)\n(0|[1-9]\d*)\n(\S{44})\n)\n((?:— [^\p{White_Space}+]+ \S+\n)+)$/u);
+  check(match && !/[\0-\x09\x0b-\x1f]/.test(note), "checkpoint is malformed");
+  const [, body, origin, size, root, signatureBlock] = match;
+  const signatureLines = signatureBlock.toWellFormed().split("\n").slice(0, -1).map((line) => line.split(" "));
+  check(signatureLines.length <= maxNoteSignatures, `checkpoint has more than ${maxNoteSignatures} signatures`);
+  check(BigInt(size) < 2n ** 63n, "checkpoint has a size of 2^63 or more");
   check(origin === policy.log.name, "checkpoint has another origin");
   let hasLogSignature = false;
   const cosigners = new Set(), keyReferences = new Set();
   const witnessKeys = policy.witnesses.flatMap((keys) => keys.find((key) => BigInt(size) <= key.lastSize) ?? []);
-  for (const [, name, encoded] of signatureLines.matchAll(/— (\S+) (\S+)\n/g)) {
+  for (const [, name, encoded] of signatureLines) {
     const payload = decodeBase64(encoded);
+    check(payload.length > 4, `signature line of ${name} has no signature`);
     const id = encodeHex(payload.subarray(0, 4));
     check(!keyReferences.has(`${name} ${id}`), `checkpoint repeats a signature line of ${name}`);
     keyReferences.add(`${name} ${id}`);
@@ -108,9 +113,10 @@ async function verifyInclusion(entry, index, path, { size, root }) {
 }
 
 async function verifyProof(policy, entry, proof) {
-  const match = proof.match(/^c2sp\.org\/tlog-proof@v1\n(?:extra \S*\n)?index (0|[1-9]\d*)\n((?:\S{43}=\n)*)\n(.*)$/s);
+  const match = proof.match(/^c2sp\.org\/tlog-proof@v1\n(?:extra (\S*)\n)?index (0|[1-9]\d*)\n((?:\S{43}=\n)*)\n(.*)$/s);
   check(match, "proof is malformed");
-  const [, index, hashLines, note] = match;
+  const [, extra = "", index, hashLines, note] = match;
+  decodeBase64(extra);
   const checkpoint = await verifyCheckpoint(policy, note);
   await verifyInclusion(entry, BigInt(index), hashLines.split("\n").slice(0, -1).map(decodeBase64), checkpoint);
   return { index: BigInt(index), checkpoint };
@@ -183,16 +189,19 @@ export function parseStrictJSON(text) {
   return value;
 }
 
-// Parses an object, alone or inside a response of POST /v1/cancel.
-const parseFields = (line) => parseStrictJSON(line.trim().match(/^\{\s*"(?:cancellation|receipt)"\s*:(.*)\}$/s)?.[1] ?? line.trim());
+// Returns line without the white space around it. A byte-order mark is no white space.
+export const trimLine = (line) => line.match(/\P{White_Space}(?:.*\P{White_Space})?/su)?.[0] ?? "";
 
 // Verifies the JSON text of a receipt or a cancellation, or throws an Error. It returns
 // {kind, requestID, keyID, submitterID, loggedAt, index, checkpoint, payout}, where kind is
 // "receipt" or "cancellation", and payout is null unless a payout message was signed.
 // That shows that the line is authentic, and not that a bank may pay it.
 export async function verifyLine(policy, line) {
-  const { replaced, ...fields } = parseFields(line);
+  // A response of POST /v1/cancel wraps the object in a member that names its kind.
+  const [, memberName, object = trimLine(line)] = trimLine(line).match(/^\{[\t\n\f\r ]*"(cancellation|receipt)"[\t\n\f\r ]*:(.*)\}$/s) ?? [];
+  const { replaced, ...fields } = parseStrictJSON(object);
   const verified = await verifyFields(policy, fields);
+  check(!memberName || memberName === verified.kind, `member ${memberName} holds no ${memberName}`);
   if (replaced !== undefined) {
     const first = await verifyFields(policy, replaced);
     check(first.kind === "receipt" && first.requestID === verified.payout?.replaces, "replaced is not the receipt that the message names in replaces");

@@ -6,9 +6,22 @@
 // replacement is invalid, and each distinct payout is printed once. With --bank, so is a payout
 // that does not name that bank or is past its pay_by date. Neither is sufficient for paying.
 import { createReadStream, readFileSync } from "node:fs";
-import { createInterface } from "node:readline";
 import { parseArgs } from "node:util";
-import { checkExecution, getPayout, parsePolicy, verifyLine } from "./receipt-verifier.mjs";
+import { checkExecution, getPayout, parsePolicy, trimLine, verifyLine } from "./receipt-verifier.mjs";
+
+const maxLineSize = 1 << 20;
+
+// Yields the bytes of each line. Only a line feed ends one.
+async function* readLines(path) {
+  let rest = "";
+  for await (const chunk of createReadStream(path, "latin1")) {
+    const lines = (rest + chunk).split("\n");
+    if (lines.some((line) => line.length >= maxLineSize)) throw new Error(`a line exceeds the limit of ${maxLineSize} bytes`);
+    rest = lines.pop();
+    yield* lines.map((line) => Buffer.from(line, "latin1"));
+  }
+  yield Buffer.from(rest, "latin1");
+}
 
 const { values: options, positionals } = parseArgs({ options: { payouts: { type: "boolean" }, bank: { type: "string" } }, allowPositionals: true });
 if (positionals.length !== 2) throw new Error("usage: node verify-receipts.mjs [--payouts | --bank NAME] POLICY RECEIPTS");
@@ -17,10 +30,11 @@ const policy = await parsePolicy(readFileSync(positionals[0], "utf8"));
 // A request ID has one entry, so the index identifies the payout.
 const printedIndexes = new Set();
 let lineNumber = 0, receiptCount = 0, cancellationCount = 0, invalidCount = 0;
-for await (const line of createInterface({ input: createReadStream(positionals[1]), crlfDelay: Infinity })) {
+for await (const bytes of readLines(positionals[1])) {
   lineNumber++;
-  if (line.trim() === "") continue;
   try {
+    const line = new TextDecoder("utf-8", { fatal: true, ignoreBOM: lineNumber > 1 }).decode(bytes);
+    if (trimLine(line) === "") continue;
     const verified = await verifyLine(policy, line);
     const { kind, index, payout } = verified;
     if (options.bank !== undefined) checkExecution(verified, options.bank);

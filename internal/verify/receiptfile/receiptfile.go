@@ -61,7 +61,7 @@ type batch[Inspection any] struct {
 }
 
 // resultSyntax matches a response of POST /v1/cancel.
-var resultSyntax = regexp.MustCompile(`^\{\s*"(?:cancellation|receipt)"\s*:(.*)\}$`)
+var resultSyntax = regexp.MustCompile(`^\{\s*"(cancellation|receipt)"\s*:(.*)\}$`)
 
 // parseText sets Receipt or Cancellation.
 func (l *Line) parseText() error {
@@ -69,15 +69,24 @@ func (l *Line) parseText() error {
 	if err == nil {
 		return nil
 	}
-	text := l.text
-	if match := resultSyntax.FindSubmatch(text); match != nil {
-		text, err = match[1], l.Receipt.UnmarshalJSON(match[1])
-	}
-	if cancellation := new(receipt.Cancellation); cancellation.UnmarshalJSON(text) == nil {
-		l.Cancellation = cancellation
+	cancellation := new(receipt.Cancellation)
+	switch match := resultSyntax.FindSubmatch(l.text); {
+	case match == nil:
+		if cancellation.UnmarshalJSON(l.text) != nil {
+			return err
+		}
+	case string(match[1]) == "receipt":
+		if err := l.Receipt.UnmarshalJSON(match[2]); err != nil {
+			return fmt.Errorf("member receipt holds no receipt: %w", err)
+		}
 		return nil
+	default:
+		if err := cancellation.UnmarshalJSON(match[2]); err != nil {
+			return fmt.Errorf("member cancellation holds no cancellation: %w", err)
+		}
 	}
-	return err
+	l.Cancellation = cancellation
+	return nil
 }
 
 func (b *batch[Inspection]) verifyLines(verifier *receipt.Verifier, inspect func(*Line) Inspection) {

@@ -49,6 +49,8 @@ func TestBothVerifiersJudgePayoutsAndCancellations(t *testing.T) {
 	cancellation := receipt.Cancellation{RequestID: "c", Entry: entry, Proof: receipt.Proof{Checkpoint: cluster.SignCheckpoint(1, receipt.HashLeaf(entry), logtest.Quorum, time.Now())}}
 	addLine(payoutcases.Opaque, "%s", cancellation.AppendJSON(nil))
 	addLine(payoutcases.Opaque, `{"cancellation":%s}`, cancellation.AppendJSON(nil))
+	addLine(payoutcases.Invalid, `{"receipt":%s}`, cancellation.AppendJSON(nil))
+	addLine(payoutcases.Invalid, `{"cancellation":%s}`, signed.AppendJSON(nil))
 	cancellation.RequestID = "d"
 	addLine(payoutcases.Invalid, "%s", cancellation.AppendJSON(nil))
 
@@ -67,6 +69,47 @@ func TestBothVerifiersJudgePayoutsAndCancellations(t *testing.T) {
 					t.Errorf("payouts are\n%s\nexpected\n%s", payouts, &expectedPayouts)
 				}
 			}
+		})
+	}
+}
+
+// Anybody can alter the parts of a receipt's line that no signature covers.
+func TestBothVerifiersJudgeAlteredProofs(t *testing.T) {
+	cluster := logtest.NewCluster(t)
+	line := string(cluster.NewLog().ExtendTo(300, "a").Publish().CreateReceipt(200).AppendJSON(nil))
+	addExtra := func(text string) string { return strings.Replace(line, `@v1\n`, `@v1\n`+text+`\n`, 1) }
+	addSignatures := func(text string) string { return strings.TrimSuffix(line, `"}`) + text + `"}` }
+	addSignatureCount := func(totalCount int) string {
+		var text strings.Builder
+		for i := range totalCount - strings.Count(line, "— ") {
+			fmt.Fprintf(&text, `— other-%d AAAAAAAA\n`, i)
+		}
+		return addSignatures(text.String())
+	}
+	addNoteSize := func(totalSize int) string {
+		var parsed receipt.Receipt
+		assert.RequireNoError(t, parsed.UnmarshalJSON([]byte(line)))
+		return addSignatures("— " + strings.Repeat("n", totalSize-len(parsed.Proof.Checkpoint)-len("—  AAAAAAAA\n")) + ` AAAAAAAA\n`)
+	}
+	valid := []string{
+		line, addExtra("extra AAAA"), addExtra("extra "), addSignatureCount(64), addNoteSize(receipt.MaxNoteSize),
+		addSignatures(`— a\ufeffb AAAAAAA=\n`), addSignatures("— a\u007fb AAAAAAAA\\n"), "\u0085" + line, "{\r" + line[1:],
+	}
+	invalid := []string{
+		addExtra("extra AAB="), addExtra("extra ?"), addExtra("extra AAA"), addSignatureCount(65), addNoteSize(receipt.MaxNoteSize + 1),
+		addSignatures(`— a\u0001b AAAAAAAA\n`), addSignatures(`— a+b AAAAAAAA\n`), addSignatures(`— a\u0085b AAAAAAAA\n`),
+		addSignatures(`— a\u2028b AAAAAAAA\n`), addSignatures(`— a AAAAAA==\n`), addSignatures(`— a AAAAAAB=\n`),
+		addSignatures("— a\xffb AAAAAAAA\\n"), addSignatures(`— \ud800 AAAAAAAA\n— \ud801 AAAAAAAA\n`),
+		"\ufeff" + line, "{\u00a0\"receipt\":" + line + "}", line + "\r" + line,
+	}
+	var expectedLines []int
+	for i := range invalid {
+		expectedLines = append(expectedLines, len(valid)+i+1)
+	}
+	for name, runVerifier := range listVerifiers(t, cluster, strings.Join(slices.Concat(valid, invalid), "\n")) {
+		t.Run(name, func(t *testing.T) {
+			_, failures := runVerifier(t)
+			checkFailedLines(t, failures, expectedLines...)
 		})
 	}
 }
@@ -108,7 +151,7 @@ func listVerifiers(t *testing.T, cluster *logtest.Cluster, content string) map[s
 func checkFailedLines(t *testing.T, failures string, expectedLines ...int) {
 	t.Helper()
 	var lines []int
-	for _, match := range regexp.MustCompile(`line (\d+): `).FindAllStringSubmatch(failures, -1) {
+	for _, match := range regexp.MustCompile(`(?m)^(?:\S+: )?line (\d+): `).FindAllStringSubmatch(failures, -1) {
 		lines = append(lines, assert.RequireValue(strconv.Atoi(match[1])))
 	}
 	if !slices.Equal(lines, expectedLines) {
