@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -263,6 +264,28 @@ func TestInterruptedRunAcceptsNothing(t *testing.T) {
 	text := bytes.Repeat(formatReceipts(b.signPayout("a")), 50_000)
 	err := b.useLedger(func(ledger *Ledger) error {
 		_, err := ledger.Accept(ctx, bytes.NewReader(text), AcceptOptions{ReportDecision: func(Decision) { cancel() }})
+		return err
+	})
+	if !errors.Is(err, context.Canceled) {
+		t.Fatalf("error is %v, expected context.Canceled", err)
+	}
+	b.checkPaidIDs("")
+}
+
+// cancellingReader ends its context at the end of its input, as a signal to a pipeline does.
+type cancellingReader struct{ cancel context.CancelFunc }
+
+func (r cancellingReader) Read([]byte) (int, error) {
+	r.cancel()
+	return 0, io.EOF
+}
+
+func TestRunInterruptedAtEndOfInputAcceptsNothing(t *testing.T) {
+	b := newService(t).createBank(t, ownBank, ownKeys)
+	ctx, cancel := context.WithCancel(t.Context())
+	input := io.MultiReader(bytes.NewReader(formatReceipts(b.signPayout("a"))), cancellingReader{cancel})
+	err := b.useLedger(func(ledger *Ledger) error {
+		_, err := ledger.Accept(ctx, input, AcceptOptions{})
 		return err
 	})
 	if !errors.Is(err, context.Canceled) {

@@ -9,6 +9,7 @@ import (
 	"runtime"
 
 	"github.com/purlane/custody/bank"
+	"github.com/purlane/custody/internal/platform/process"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -27,8 +28,8 @@ type keyListFlags struct {
 	Keys string `required:"" placeholder:"FILE" help:"The bank's keys. Each line is KEYS [sole FROM [UNTIL]], with a key ID or a range such as key-{0..99}, and RFC 3339 times."`
 }
 
-func (f *keyListFlags) loadKeyList() (*bank.KeyList, error) {
-	file, err := os.Open(f.Keys)
+func (f *keyListFlags) loadKeyList(ctx context.Context) (*bank.KeyList, error) {
+	file, err := process.OpenInput(ctx, f.Keys)
 	if err != nil {
 		return nil, err
 	}
@@ -50,20 +51,23 @@ type bankInitCommand struct {
 	NoEarlierPayments bool         `required:"" xor:"history" help:"State that the bank has paid no payout of this log."`
 }
 
-func (c *bankInitCommand) Run() (err error) {
+func (c *bankInitCommand) Run(ctx context.Context) (err error) {
 	config := bank.Config{Bank: c.Bank, HasNoEarlierPayments: c.NoEarlierPayments, HasVerbatimIDs: c.VerbatimIDs}
 	if config.Policy, err = receipt.LoadPolicy(c.Policy); err != nil {
 		return err
 	}
-	if config.Keys, err = c.KeyList.loadKeyList(); err != nil {
+	if config.Keys, err = c.KeyList.loadKeyList(ctx); err != nil {
 		return err
 	}
 	if c.Paid != "" {
-		file, err := os.Open(c.Paid)
+		file, err := process.OpenInput(ctx, c.Paid)
 		if err != nil {
 			return err
 		}
 		defer file.Close()
+		if !file.IsRegular {
+			return fmt.Errorf("%s is not a regular file; a pipe also ends when its writer fails, and the missing payouts would be paid again", c.Paid)
+		}
 		config.Paid = file
 	}
 	importedCount, err := bank.Create(c.Ledger.State, config)
@@ -79,8 +83,8 @@ type bankSetKeysCommand struct {
 	KeyList keyListFlags `embed:""`
 }
 
-func (c *bankSetKeysCommand) Run() error {
-	keys, err := c.KeyList.loadKeyList()
+func (c *bankSetKeysCommand) Run(ctx context.Context) error {
+	keys, err := c.KeyList.loadKeyList(ctx)
 	if err != nil {
 		return err
 	}
@@ -111,7 +115,7 @@ func (*bankAcceptCommand) Help() string {
 
 func (c *bankAcceptCommand) Run(ctx context.Context) error {
 	defer runtime.KeepAlive(allocateBallast())
-	receipts, err := os.Open(c.Receipts)
+	receipts, err := process.OpenInput(ctx, c.Receipts)
 	if err != nil {
 		return err
 	}

@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"os"
 	"time"
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/operator/setup"
 	"github.com/purlane/custody/internal/operator/submit"
+	"github.com/purlane/custody/internal/platform/process"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/tlog/epochs"
 )
@@ -40,7 +40,7 @@ func (f *proposalFlags) loadProposal() (*protocol.Membership, *governance.Propos
 	if err != nil {
 		return nil, nil, err
 	}
-	text, err := readLimitedFile(f.Proposal, maxProposalFileSize)
+	text, err := readLimitedFile(context.Background(), f.Proposal, maxProposalFileSize)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -52,8 +52,8 @@ func (f *proposalFlags) loadProposal() (*protocol.Membership, *governance.Propos
 }
 
 // readLimitedFile is for files that can be larger than config.ReadFile allows.
-func readLimitedFile(path string, maxSize int) ([]byte, error) {
-	file, err := os.Open(path)
+func readLimitedFile(ctx context.Context, path string, maxSize int) ([]byte, error) {
+	file, err := process.OpenInput(ctx, path)
 	if err != nil {
 		return nil, err
 	}

@@ -8,7 +8,9 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"runtime/debug"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -16,6 +18,7 @@ import (
 	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/platform/process"
 	"github.com/purlane/custody/internal/platform/version"
+	"github.com/purlane/custody/internal/signer/locked"
 )
 
 // commandLine lists the commands. Each is defined in the file of its name.
@@ -65,6 +68,9 @@ var commandGroups = kong.Groups{
 // serverCommands log JSON. All other commands log text.
 var serverCommands = []string{"replica", "signer", "gateway"}
 
+// decidingCommands give exit code 2 a meaning.
+var decidingCommands = []string{"bank", "cancel", "reconcile"}
+
 // negativeResult is a definitive answer that a script must not take for success.
 type negativeResult string
 
@@ -77,15 +83,27 @@ func init() { runtime.LockOSThread() }
 
 func main() { os.Exit(runCommand(os.Args[1:])) }
 
-func runCommand(arguments []string) int {
-	var options commandLine
-	parser := kong.Must(&options,
+func newParser(options *commandLine) *kong.Kong {
+	return kong.Must(options, append(listIntegerMappers(),
 		kong.Name("custody"),
 		kong.Description("Threshold payout signing by seven parties, with a public transparency log."),
 		kong.Vars{"version": "custody " + version.Get() + "\n" + curve.DescribeBackend()},
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		commandGroups,
-	)
+	)...)
+}
+
+// abortOnCrash makes a panic, a fatal error, SIGQUIT and SIGABRT end the process by SIGABRT.
+// The runtime would exit with 2, the code of a negativeResult. It dumps no core, which
+// would hold tokens and payouts.
+func abortOnCrash() error {
+	debug.SetTraceback("crash")
+	return locked.DisableCoreDumps()
+}
+
+func runCommand(arguments []string) int {
+	var options commandLine
+	parser := newParser(&options)
 	if len(arguments) == 0 {
 		arguments = []string{"--help"}
 	}
@@ -103,6 +121,11 @@ func runCommand(arguments []string) int {
 	}
 	slog.SetDefault(logger)
 
+	if slices.Contains(decidingCommands, strings.Fields(command.Command())[0]) {
+		if err := abortOnCrash(); err != nil {
+			logger.Warn("a crash may dump core", "error", err)
+		}
+	}
 	if command.Command() == "replica" {
 		if err := process.RaiseTimerSlack(); err != nil {
 			logger.Warn("continuing with the default timer slack, which costs CPU time", "error", err)

@@ -74,7 +74,7 @@ type keySelection struct {
 func (s *keySelection) proposeForKeys(ctx context.Context, propose *proposeCommand, builders ...func(keyIDs []string) governance.Operation) error {
 	keyIDs := s.Keys
 	if s.KeysFile != "" {
-		text, err := readLimitedFile(s.KeysFile, maxKeyFileSize)
+		text, err := readLimitedFile(ctx, s.KeysFile, maxKeyFileSize)
 		if err != nil {
 			return err
 		}

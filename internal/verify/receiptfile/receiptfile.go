@@ -148,5 +148,5 @@ func InspectLines[Inspection any](ctx context.Context, verifier *receipt.Verifie
 		}
 		return cmp.Or(startCurrent(), ctx.Err())
 	})
-	return cmp.Or(err, startCurrent(), tasks.Wait())
+	return cmp.Or(err, startCurrent(), tasks.Wait(), ctx.Err())
 }

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 
+	"github.com/purlane/custody/internal/platform/process"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -63,7 +63,7 @@ func (o *Options) checkLine(line *Line) error {
 // VerifyFile verifies the receipts and cancellations in the file at path. The
 // error is nil only if the file has at least one and all are valid.
 func VerifyFile(ctx context.Context, policy *receipt.Policy, path string, options Options) (counts Counts, err error) {
-	file, err := os.Open(path)
+	file, err := process.OpenInput(ctx, path)
 	if err != nil {
 		return counts, err
 	}
