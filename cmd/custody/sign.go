@@ -31,7 +31,7 @@ type signCommand struct {
 	ExpectTotal   []string        `help:"Sign nothing unless the payouts add up to this. Repeat it for each currency." sep:"none" placeholder:"EUR=1250.00"`
 	Format        payoutFileFlags `embed:""`
 	RetryTimeout  time.Duration   `help:"How long to retry while the service is overloaded or unavailable." default:"30s"`
-	SkipVoidCheck bool            `help:"Do not ask the public log whether rows that were logged earlier are void. Exit code 0 then does not mean that a bank will pay them."`
+	SkipVoidCheck bool            `help:"Do not ask the public log whether the rows are void. Exit code 0 then does not mean that a bank will pay them."`
 	DryRun        bool            `help:"Validate the file and print its messages, without signing. With --policy, also check its keys and limits against the public log."`
 	Submitter     string          `help:"With --dry-run and --policy, also check this submitter's grants, prefix and limits." placeholder:"SUBMITTER"`
 	File          string          `arg:"" help:"CSV or JSON Lines with the fields request_id, key_id, amount, currency, beneficiary and reference, and optionally account, executing_bank, pay_by and replaces."`
@@ -65,6 +65,7 @@ func (c *signCommand) Run(ctx context.Context) error {
 	}
 	defer gateway.Close()
 	options := payoutfile.Options{InputPath: c.File, OutputPath: c.Out, Signer: gateway, Progress: os.Stderr, ReadOptions: readOptions, RetryTimeout: c.RetryTimeout}
+	options.FetchGatewayPolicy = gateway.FetchPolicy
 	if options.Verifier, err = c.Connection.loadVerifier(ctx); err != nil {
 		return err
 	}

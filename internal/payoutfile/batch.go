@@ -34,6 +34,8 @@ type batchRow struct {
 	// isChecked means that checkRow has finished. replaced is its result.
 	isChecked bool
 	replaced  *receipt.Receipt
+	// replacedErr says why a replacement that is already logged has no replaced.
+	replacedErr error
 }
 
 func (r *batchRow) isAnswered() bool { return r.receipt != nil || r.refusal != nil }
@@ -105,12 +107,8 @@ func (r *signingRun) restoreReceipts(b *batch) error {
 			return err
 		}
 	}
-	verifyReceipts := receipt.VerifySignatures
-	if r.options.Verifier != nil {
-		verifyReceipts = r.options.Verifier.VerifyBatch
-	}
-	for i, err := range verifyReceipts(receipts) {
-		if err == nil && (receipts[i].Replaced != nil || !receipt.IsReplacement(receipts[i].Message)) {
+	for i, err := range r.output.verifyReceipts(receipts) {
+		if err == nil && !lacksReplaced(receipts[i]) {
 			rows[i].receipt, rows[i].isAlreadySigned = receipts[i], true
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/purlane/custody/client"
@@ -19,20 +18,22 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
-// receiptFileMode is private because receipts hold messages and salts.
-const receiptFileMode = 0o600
-
 // maxOrphans bounds the memory for explaining an output file of other payouts.
 const maxOrphans = 100_000
 
 // receiptFile replaces the output file with one that has a receipt for every row
 // for which the old file or this run has one. So no run loses a receipt.
 type receiptFile struct {
-	path    string
-	pending *durable.PendingFile
-	rows    *spool
+	pending  *pendingOutput
+	rows     *spool
+	verifier *receipt.Verifier // nil without a policy
+	// size counts the bytes of pending. isChanged means that they are no prefix of the old file.
+	size      int64
+	isChanged bool
 
-	old      *os.File // nil if path does not exist
+	// old and oldInfo are nil if the output does not exist.
+	old      *os.File
+	oldInfo  fs.FileInfo
 	firstOld *receipt.Receipt
 	oldLines map[int64]lineRange // by the offset of the request ID's first row
 	// orphans holds the old receipts whose request ID no row has. It maps each
@@ -53,42 +54,22 @@ func parsePayee(message []byte) payee {
 
 type lineRange struct{ offset, length int64 }
 
-// resolveOutputPath follows symbolic links, and refuses a path that must not be
-// replaced whatever it contains.
-func resolveOutputPath(outputPath, inputPath string) (string, error) {
-	output, err := os.Stat(outputPath)
+// openReceiptFile fails if the output holds anything but receipts of rows.
+func openReceiptFile(pending *pendingOutput, rows *spool, verifier *receipt.Verifier) (_ *receiptFile, err error) {
+	f := &receiptFile{pending: pending, rows: rows, verifier: verifier, oldLines: map[int64]lineRange{}, orphans: map[payee]string{}}
+	f.old, err = os.Open(pending.path)
 	if errors.Is(err, fs.ErrNotExist) {
-		_, err = os.Stat(filepath.Dir(outputPath))
-		return outputPath, err
-	} else if err != nil {
-		return "", err
+		return f, nil
 	}
-	if input, err := os.Stat(inputPath); err == nil && os.SameFile(input, output) {
-		return "", fmt.Errorf("output file %s is the input file", outputPath)
+	if err == nil {
+		f.oldInfo, err = f.old.Stat()
 	}
-	if !output.Mode().IsRegular() {
-		return "", fmt.Errorf("output file %s is not a regular file", outputPath)
-	}
-	return filepath.EvalSymlinks(outputPath)
-}
-
-// openReceiptFile fails if path holds anything but receipts of rows.
-func openReceiptFile(path string, rows *spool) (_ *receiptFile, err error) {
-	f := &receiptFile{path: path, rows: rows, oldLines: map[int64]lineRange{}, orphans: map[payee]string{}}
-	mode := fs.FileMode(receiptFileMode)
-	if existing, err := os.Stat(path); err == nil {
-		mode = existing.Mode().Perm()
-	}
-	if f.pending, err = durable.NewPendingFile(path, mode); err != nil {
-		return nil, fmt.Errorf("create output file: %w", err)
-	}
-	_ = f.pending.Chmod(mode) // It undoes the umask, and fails on FAT media, which have no permissions.
-	if f.old, err = os.Open(path); err == nil {
+	if err == nil {
 		err = f.indexOldReceipts()
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		f.closeFiles()
-		return nil, fmt.Errorf("refusing to replace %s, and nothing was signed: %w", path, err)
+	if err != nil {
+		f.closeOldFile()
+		return nil, fmt.Errorf("refusing to replace %s, and nothing was signed: %w", pending.path, err)
 	}
 	return f, nil
 }
@@ -129,8 +110,23 @@ func (f *receiptFile) indexOldReceipt(line []byte, offset int64) error {
 		return errors.New("is a receipt of another log than the lines before it")
 	}
 	f.firstOld = cmp.Or(f.firstOld, &old)
-	f.oldLines[row.offset] = lineRange{offset, int64(len(line))}
+	// Equal rows have a line each, and a damaged one must not displace an intact one.
+	if _, isRepeated := f.oldLines[row.offset]; !isRepeated || f.verifyReceipts([]*receipt.Receipt{&old})[0] == nil && !lacksReplaced(&old) {
+		f.oldLines[row.offset] = lineRange{offset, int64(len(line))}
+	}
 	return nil
+}
+
+// verifyReceipts checks the proofs only if there is a policy. It is safe for concurrent use.
+func (f *receiptFile) verifyReceipts(receipts []*receipt.Receipt) []error {
+	if f.verifier == nil {
+		return receipt.VerifySignatures(receipts)
+	}
+	return f.verifier.VerifyBatch(receipts)
+}
+
+func lacksReplaced(r *receipt.Receipt) bool {
+	return r.Replaced == nil && receipt.IsReplacement(r.Message)
 }
 
 func getOrigin(r *receipt.Receipt) string {
@@ -164,17 +160,44 @@ func (f *receiptFile) checkLog(ctx context.Context, options *Options) error {
 	}
 	current, err := options.Signer.GetReceipt(ctx, f.firstOld.RequestID)
 	switch problem := client.AsError(err); {
-	case err == nil && getOrigin(current) == getOrigin(f.firstOld):
+	case err == nil && getOrigin(current) == getOrigin(f.firstOld) && !hasOtherPublicKey(f.firstOld, current):
 		return nil
 	case err != nil && (problem.Code == client.CodeForbidden || problem.Code == client.CodeArchived):
-		if options.Verifier != nil {
-			return nil // The policy identifies the log.
+		if f.verifier == nil {
+			return fmt.Errorf("set --policy to verify its receipts, since the lookup of request_id %q is %w", f.firstOld.RequestID, err)
 		}
-		return fmt.Errorf("set --policy to verify its receipts, since the lookup of request_id %q is %w", f.firstOld.RequestID, err)
+		return f.checkPolicies(ctx, options)
 	case err != nil && problem.Code != client.CodeNotFound && problem.Code != client.CodeCancelled:
 		return fmt.Errorf("look up request_id %q of its first receipt: %w", f.firstOld.RequestID, err)
 	}
+	return f.newOtherLogError()
+}
+
+func (f *receiptFile) newOtherLogError() error {
 	return fmt.Errorf("it holds receipts of the log %q, but the gateway serves another log; check --gateway", getOrigin(f.firstOld))
+}
+
+// hasOtherPublicKey tells apart two logs with one origin. It is false if old is damaged.
+func hasOtherPublicKey(old, current *receipt.Receipt) bool {
+	oldEntry, oldErr := receipt.ParseRequestEntry(old.Entry)
+	currentEntry, currentErr := receipt.ParseRequestEntry(current.Entry)
+	return cmp.Or(oldErr, currentErr) == nil && oldEntry.PublicKey != currentEntry.PublicKey && receipt.VerifySignatures([]*receipt.Receipt{old})[0] == nil
+}
+
+// checkPolicies identifies the log without a lookup: the first old receipt must be valid under
+// the user's policy, and must have the origin of the gateway's.
+func (f *receiptFile) checkPolicies(ctx context.Context, options *Options) error {
+	if err := f.verifier.Verify(f.firstOld); err != nil {
+		return fmt.Errorf("its first receipt, of the log %q, is damaged or belongs to another log than --policy: %w", getOrigin(f.firstOld), err)
+	}
+	if options.FetchGatewayPolicy == nil {
+		return nil
+	}
+	policy, err := options.FetchGatewayPolicy(ctx)
+	if err == nil && policy.Log.Name != getOrigin(f.firstOld) {
+		return f.newOtherLogError()
+	}
+	return err
 }
 
 // findOldLine returns the zero value if the old file has no receipt for row.
@@ -202,7 +225,7 @@ func (f *receiptFile) encodeRows(rows []*batchRow) (lines []byte, err error) {
 	for i, row := range rows {
 		switch {
 		case row.receipt != nil && f.firstOld != nil && getOrigin(row.receipt) != getOrigin(f.firstOld):
-			return nil, fmt.Errorf("refusing to replace %s: it holds receipts of the log %q, but the gateway serves %q", f.path, getOrigin(f.firstOld), getOrigin(row.receipt))
+			return nil, fmt.Errorf("refusing to replace %s: it holds receipts of the log %q, but the gateway serves %q", f.pending.path, getOrigin(f.firstOld), getOrigin(row.receipt))
 		case row.receipt != nil:
 			lines = append(row.receipt.AppendJSON(lines), '\n')
 		case row.oldLine.length > 0:
@@ -219,9 +242,53 @@ func (f *receiptFile) encodeRows(rows []*batchRow) (lines []byte, err error) {
 	return lines, nil
 }
 
-// closeFiles discards the new file unless it was committed.
-func (f *receiptFile) closeFiles() {
-	f.pending.Discard()
+// appendLines adds a result of encodeRows to the new file.
+func (f *receiptFile) appendLines(lines []byte) error {
+	if f.old != nil && !f.isChanged {
+		oldLines, err := f.readOldLine(lineRange{f.size, int64(len(lines))})
+		f.isChanged = err != nil || !bytes.Equal(oldLines, lines)
+	}
+	f.size += int64(len(lines))
+	_, err := f.pending.Write(lines)
+	return err
+}
+
+// commitLines makes the appended lines the content of the output, unless they already are.
+func (f *receiptFile) commitLines(warnings io.Writer) error {
+	if err := durable.SyncData(f.pending.File); err != nil {
+		return err
+	}
+	isPresent, err := f.pending.checkDestination(f.oldInfo)
+	if err != nil || isPresent && !f.isChanged && f.size == f.oldInfo.Size() {
+		return err
+	}
+	if f.old != nil {
+		if err := f.pending.copyPermissions(f.old, warnings); err != nil {
+			return err
+		}
+	}
+	return f.pending.renameFile()
+}
+
+// visitReceipts calls visit with each appended receipt, and the first row with its request ID.
+func (f *receiptFile) visitReceipts(visit func(*spooledRow, *receipt.Receipt)) error {
+	lines := bufio.NewScanner(io.NewSectionReader(f.pending, 0, f.size))
+	lines.Buffer(nil, maxRowSize)
+	for lines.Scan() {
+		var signed receipt.Receipt
+		if err := signed.UnmarshalJSON(lines.Bytes()); err != nil {
+			return err
+		}
+		row, err := f.rows.findRow(signed.RequestID)
+		if err != nil {
+			return err
+		}
+		visit(row, &signed)
+	}
+	return lines.Err()
+}
+
+func (f *receiptFile) closeOldFile() {
 	if f.old != nil {
 		_ = f.old.Close()
 	}

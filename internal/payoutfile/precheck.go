@@ -2,6 +2,7 @@ package payoutfile
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,20 +40,9 @@ func (r *signingRun) checkRows(ctx context.Context, rows []*batchRow) error {
 
 // checkRow sets row.refusal or row.isChecked, unless it returns an error.
 func (r *signingRun) checkRow(ctx context.Context, row *batchRow, payout *receipt.Payout, dateErr error) error {
+	var reason error
 	if dateErr != nil {
-		// A logged row is sent as any other, which compares its message.
-		_, err := r.options.Signer.GetReceipt(ctx, row.RequestID)
-		switch problem := client.AsError(err); {
-		case err == nil, problem.Code == client.CodeArchived:
-		case problem.Code == client.CodeNotFound:
-			row.refusal = client.Errorf(client.CodeInvalidRequest, "%w, so no bank may pay the row, and it was not sent", dateErr)
-			return nil
-		case problem.Code == client.CodeCancelled, problem.Code == client.CodeForbidden:
-			row.refusal = problem
-			return nil
-		default:
-			return err
-		}
+		reason = fmt.Errorf("%w, so no bank may pay the row, and it was not sent", dateErr)
 	}
 	if payout.Replaces != "" {
 		first, err := r.options.Signer.GetReceipt(ctx, payout.Replaces)
@@ -62,14 +52,38 @@ func (r *signingRun) checkRow(ctx context.Context, row *batchRow, payout *receip
 		if err == nil {
 			err = checkFirstPayout(first, payout)
 		}
+		row.replaced, row.replacedErr = first, nil
 		if err != nil {
-			row.refusal = client.Errorf(client.CodeInvalidRequest, "replaces is %q, and the row was not sent: %v", payout.Replaces, err)
-			return nil
+			row.replaced, row.replacedErr = nil, fmt.Errorf("replaces is %q: %w", payout.Replaces, err)
+			reason = cmp.Or(reason, fmt.Errorf("replaces is %q, and the row was not sent: %w", payout.Replaces, err))
 		}
-		row.replaced = first
+	}
+	if reason != nil {
+		// A logged row is sent as any other, which compares its message.
+		_, err := r.options.Signer.GetReceipt(ctx, row.RequestID)
+		switch problem := client.AsError(err); {
+		case err == nil, problem.Code == client.CodeArchived:
+		case problem.Code == client.CodeNotFound:
+			row.refusal = client.Errorf(client.CodeInvalidRequest, "%v", reason)
+			return nil
+		case problem.Code == client.CodeCancelled, problem.Code == client.CodeForbidden:
+			row.refusal = problem
+			return nil
+		default:
+			return err
+		}
 	}
 	row.isChecked = true
 	return nil
+}
+
+// getReplacedError returns nil only if each replacement's receipt has the field replaced.
+func (r *signingRun) getReplacedError() error {
+	if r.withoutReplaced.Count == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d replacements are signed and their receipts are saved, but without the field replaced, which a bank needs; "+
+		"if the first payout is archived, add its receipt to that line of the output as the field replaced, and run the same command again\n%w", r.withoutReplaced.Count, &r.withoutReplaced)
 }
 
 // checkFirstPayout returns an error if every bank would reject replacement.

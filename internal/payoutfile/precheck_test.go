@@ -3,15 +3,14 @@ package payoutfile
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/governance"
-	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 )
@@ -94,17 +93,59 @@ func TestUnknownVoidsFailTheRunAndKeepItsReceipts(t *testing.T) {
 	assert.RequireNoError(t, f.signFile(new(mockSigner)))
 }
 
-func TestEntryWithinTheClockSkewNeedsNoVoids(t *testing.T) {
-	for age, expectsFetch := range map[time.Duration]bool{0: false, protocol.MaxClockSkew - time.Millisecond: false, protocol.MaxClockSkew + time.Millisecond: true} {
-		synctest.Test(t, func(t *testing.T) {
-			check := newVoidCheck(t.Context(), &Options{FetchVoids: func(context.Context) (governance.Voids, error) { return nil, io.EOF }})
-			entry := receipt.RequestEntry{TimestampMS: uint64(time.Now().Add(-age).UnixMilli()), KeyID: []byte("k"), RequestID: []byte("r"), SubmitterID: []byte("s")}
-			check.checkRow(&batchRow{receipt: &receipt.Receipt{Entry: entry.Append(nil)}})
-			if err := check.getError(); (err != nil) != expectsFetch {
-				t.Errorf("an entry of age %s gave the error %v, expected a fetch of the voids: %t", age, err, expectsFetch)
+// The timestamps stand for a local clock that is right, behind or ahead.
+func TestVoidDuringTheRunIsReportedWhateverTheClock(t *testing.T) {
+	for _, offset := range []time.Duration{0, time.Hour, -time.Hour} {
+		const rowCount = maxBatchRows*maxPendingBatches + 1
+		f, signer := newFixture(t, rowCount), &mockSigner{timestampMS: uint64(time.Now().Add(offset).UnixMilli())}
+		f.FetchVoids = func(context.Context) (governance.Voids, error) {
+			signer.mutex.Lock()
+			defer signer.mutex.Unlock()
+			if len(signer.attempts) < rowCount {
+				return nil, nil
 			}
-		})
+			return governance.Voids{{SubmitterID: "s", SinceMS: signer.timestampMS}}, nil
+		}
+		assert.CheckErrorText(t, f.signFile(signer), fmt.Sprint(rowCount, " rows have a receipt but are void"))
 	}
+}
+
+func TestVoidOfAnotherSubmitterOrTimeIsNoError(t *testing.T) {
+	f := newFixture(t, 2)
+	f.FetchVoids = func(context.Context) (governance.Voids, error) {
+		return governance.Voids{{SubmitterID: "other"}, {SubmitterID: "s", SinceMS: 8}}, nil
+	}
+	assert.RequireNoError(t, f.signFile(&mockSigner{timestampMS: 7}))
+}
+
+func TestVoidCheckRetriesAnOverloadedGateway(t *testing.T) {
+	f, callCount := newFixture(t, 1), 0
+	f.FetchVoids = func(context.Context) (governance.Voids, error) {
+		if callCount++; callCount == 1 {
+			return nil, &client.Error{Code: client.CodeOverloaded}
+		}
+		return nil, nil
+	}
+	assert.RequireNoError(t, f.signFile(new(mockSigner)))
+}
+
+func TestLoggedReplacementOfAnArchivedPayoutCountsAsSigned(t *testing.T) {
+	text := formatFile("replaces", "first", "first")
+	f, signer := newFixture(t, 0), newSignerWithLog(t, formatFile("replaces", "first"))
+	signer.archivedID = "first"
+	f.writeFile(f.InputPath, text)
+	err := f.signFile(signer)
+	checkOutcome(t, err, Outcome{SignedCount: 1, RefusedCount: 1})
+	assert.CheckErrorText(t, err, "1 replacements are signed")
+	f.checkReceiptIDs("a")
+
+	// The remedy that the error names completes the row.
+	var signed receipt.Receipt
+	assert.RequireNoError(t, signed.UnmarshalJSON(assert.RequireValue(os.ReadFile(f.OutputPath))))
+	signed.Replaced = signer.createReceipt(newSignerWithLog(t, header+"first,k,1,EUR,A,\n").logged["first"])
+	f.writeFile(f.InputPath, formatFile("replaces", "first"))
+	f.writeFile(f.OutputPath, string(signed.AppendJSON(nil)))
+	assert.RequireNoError(t, f.signFile(signer))
 }
 
 func TestArchivedRowsNeedOnlyThePolicy(t *testing.T) {

@@ -47,9 +47,11 @@ type Options struct {
 	ReadOptions
 	// RetryTimeout bounds how long one batch is retried.
 	RetryTimeout time.Duration
-	// FetchVoids is called at most once, if a receipt's entry is older than the run. Its
-	// error fails the run, after the receipts are saved. Without it, no void is reported.
+	// FetchVoids is called after the receipts are saved, and its error fails the run. Without
+	// it, no void is reported.
 	FetchVoids func(context.Context) (governance.Voids, error)
+	// FetchGatewayPolicy identifies the log of Signer if a lookup cannot.
+	FetchGatewayPolicy func(context.Context) (*receipt.Policy, error)
 }
 
 // SignFile validates the whole input file, gets each row signed, and writes the
@@ -58,11 +60,12 @@ type Options struct {
 func SignFile(ctx context.Context, options Options) (*Summary, error) {
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, DefaultRetryTimeout)
 	options.Progress = cmp.Or(options.Progress, io.Discard)
-	outputPath, err := resolveOutputPath(options.OutputPath, options.InputPath)
+	pending, err := createPendingOutput(options.OutputPath, options.InputPath)
 	if err != nil {
 		return nil, err
 	}
-	rows, err := newSpool(filepath.Dir(outputPath))
+	defer pending.discardFile()
+	rows, err := newSpool(filepath.Dir(pending.path))
 	if err != nil {
 		return nil, err
 	}
@@ -72,28 +75,28 @@ func SignFile(ctx context.Context, options Options) (*Summary, error) {
 		return nil, err
 	}
 	fmt.Fprintf(options.Progress, "Validated %d rows\n", summary.RowCount)
-	output, err := openReceiptFile(outputPath, rows)
+	output, err := openReceiptFile(pending, rows, options.Verifier)
 	if err != nil {
 		return nil, err
 	}
-	defer output.closeFiles()
+	defer output.closeOldFile()
 	if err := retryCall(ctx, options.RetryTimeout, func() error { return output.checkLog(ctx, &options) }); err != nil {
-		return nil, fmt.Errorf("this run sent no row, and %s is unchanged: %w", outputPath, err)
+		return nil, fmt.Errorf("this run sent no row, and %s is unchanged: %w", pending.path, err)
 	}
 
-	run := &signingRun{options: &options, output: output, rowCount: summary.RowCount, progress: rate.Sometimes{Interval: progressInterval}}
-	run.voids = newVoidCheck(ctx, &options)
+	run := &signingRun{options: &options, output: output, rowCount: summary.RowCount, progress: rate.Sometimes{Interval: progressInterval}, submitterIDs: map[string]bool{}}
 	err = run.signRows(ctx, rows)
-	if err == nil && run.result.SignedCount > 0 {
-		err = output.pending.Commit()
+	if err == nil && run.result.countReceipts() > 0 {
+		err = output.commitLines(options.Progress)
 	}
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, fmt.Errorf("receipts were not saved, although rows may be signed; signing the file again recovers them: %w", err)
-	case run.result.countReceipts() < summary.RowCount:
-		return nil, errors.Join(&run.result, run.voids.getError())
-	case run.voids.getError() != nil:
-		return nil, run.voids.getError()
+	}
+	if run.result.countReceipts() < summary.RowCount {
+		err = &run.result
+	}
+	if err := errors.Join(err, run.getReplacedError(), run.checkVoids(ctx)); err != nil {
+		return nil, err
 	}
 	summary.Outcome = run.result.Outcome
 	return summary, nil
@@ -105,8 +108,11 @@ type signingRun struct {
 	output   *receiptFile
 	rowCount int
 	progress rate.Sometimes
-	voids    *voidCheck
 	result   IncompleteError
+	// submitterIDs holds the submitter of each receipt so far.
+	submitterIDs map[string]bool
+	// withoutReplaced lists the signed replacements whose receipts lack the field replaced.
+	withoutReplaced RowErrors
 }
 
 // signRows visits every row even after signing has stopped, to keep old receipts.
@@ -167,12 +173,19 @@ func (r *signingRun) writeBatch(b *batch) error {
 	if b.encodeErr != nil {
 		return b.encodeErr
 	}
-	if _, err := r.output.pending.Write(b.lines); err != nil {
+	if err := r.output.appendLines(b.lines); err != nil {
 		return err
 	}
 	for _, row := range b.rows {
 		r.result.countRow(row)
-		r.voids.checkRow(row)
+		if row.receipt != nil {
+			if err := r.recordSubmitter(row.receipt); err != nil {
+				return err
+			}
+			if row.replacedErr != nil {
+				r.withoutReplaced.addError(&RowError{Line: row.line, Cause: row.replacedErr})
+			}
+		}
 		if row.refusal != nil {
 			r.result.Refusals.addError(&RowError{Line: row.line, Cause: fmt.Errorf("request_id %q with key_id %q: %w", row.RequestID, row.KeyID, row.refusal)})
 			if row.refusal.Code == client.CodeRequestIDConflict {

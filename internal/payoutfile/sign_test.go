@@ -25,6 +25,8 @@ import (
 type mockSigner struct {
 	origin      string
 	lookupCode  client.Code // the error of every GetReceipt, or empty
+	archivedID  string      // the ID whose GetReceipt fails with CodeArchived
+	timestampMS uint64      // of every entry
 	maxRows     int         // 0 means no limit
 	failCall    func(callNumber int) client.Code
 	failRequest func(request *client.Request, attempt int) client.Code
@@ -67,6 +69,9 @@ func (s *mockSigner) GetReceipt(_ context.Context, requestID string) (*receipt.R
 	if s.lookupCode != "" {
 		return nil, &client.Error{Code: s.lookupCode}
 	}
+	if requestID == s.archivedID {
+		return nil, &client.Error{Code: client.CodeArchived}
+	}
 	if s.logged == nil {
 		return s.createReceipt(client.Request{RequestID: requestID}), nil
 	}
@@ -81,7 +86,7 @@ var mockKey = protocoltest.DeriveKey("payout")
 
 func (s *mockSigner) createReceipt(request client.Request) *receipt.Receipt {
 	salt := make([]byte, receipt.SaltSize)
-	entry := receipt.RequestEntry{PublicKey: [32]byte(mockKey[32:]), Commitment: receipt.ComputeCommitment(salt, request.Message),
+	entry := receipt.RequestEntry{TimestampMS: s.timestampMS, PublicKey: [32]byte(mockKey[32:]), Commitment: receipt.ComputeCommitment(salt, request.Message),
 		KeyID: []byte(request.KeyID), RequestID: []byte(request.RequestID), SubmitterID: []byte("s")}
 	return &receipt.Receipt{
 		RequestID: request.RequestID, KeyID: request.KeyID, Message: request.Message, Salt: salt,

@@ -3,57 +3,50 @@ package payoutfile
 import (
 	"context"
 	"fmt"
-	"sync"
-	"time"
+	"slices"
 
 	"github.com/purlane/custody/internal/governance"
-	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 )
 
-// voidCheck finds the receipts that no bank will pay. A void revokes its submitter, and
-// its submission ends protocol.MaxClockSkew after it is logged. So a void from before the
-// run covers no entry from cutoffMS on, and a first run asks for no voids.
-type voidCheck struct {
-	cutoffMS uint64
-	// getVoids is nil if the check is off.
-	getVoids func() (governance.Voids, error)
-	fetchErr error
-	voidRows RowErrors
+// recordSubmitter lets checkVoids skip the output if no void names a submitter of its receipts.
+func (r *signingRun) recordSubmitter(signed *receipt.Receipt) error {
+	entry, err := receipt.ParseRequestEntry(signed.Entry)
+	if err == nil && !r.submitterIDs[string(entry.SubmitterID)] {
+		r.submitterIDs[string(entry.SubmitterID)] = true
+	}
+	return err
 }
 
-func newVoidCheck(ctx context.Context, options *Options) *voidCheck {
-	c := &voidCheck{cutoffMS: uint64(time.Now().Add(-protocol.MaxClockSkew).UnixMilli())}
-	if options.FetchVoids != nil {
-		c.getVoids = sync.OnceValues(func() (governance.Voids, error) { return options.FetchVoids(ctx) })
-	}
-	return c
-}
-
-func (c *voidCheck) checkRow(row *batchRow) {
-	if row.receipt == nil || c.getVoids == nil {
-		return
-	}
-	entry, err := receipt.ParseRequestEntry(row.receipt.Entry)
-	if err != nil || entry.TimestampMS >= c.cutoffMS {
-		return
-	}
-	var voids governance.Voids
-	voids, c.fetchErr = c.getVoids()
-	if void := voids.FindVoid(&entry); void != nil {
-		c.voidRows.addError(&RowError{Line: row.line, Cause: fmt.Errorf("request_id %q is void: %s", row.RequestID, void)})
-	}
-}
-
-// getError returns nil only if no row is void.
-func (c *voidCheck) getError() error {
-	if c.fetchErr != nil {
-		return fmt.Errorf("the receipts are saved, but some rows were logged before this run, and it is unknown whether they are void; "+
-			"repeat the command when the parties' public log is reachable, or pass --skip-void-check: %w", c.fetchErr)
-	}
-	if c.voidRows.Count == 0 {
+// checkVoids returns nil only if no receipt of the output is void. It fetches the voids after
+// the last receipt has arrived, so it knows every void that was logged before or during the run.
+func (r *signingRun) checkVoids(ctx context.Context) error {
+	if r.options.FetchVoids == nil || len(r.submitterIDs) == 0 {
 		return nil
 	}
+	var voids governance.Voids
+	err := retryCall(ctx, r.options.RetryTimeout, func() (err error) {
+		voids, err = r.options.FetchVoids(ctx)
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("the receipts are saved, but it is unknown whether they are void; "+
+			"repeat the command when the parties' public log is reachable, or pass --skip-void-check: %w", err)
+	}
+	if !slices.ContainsFunc(voids, func(void governance.Void) bool { return r.submitterIDs[void.SubmitterID] }) {
+		return nil
+	}
+	var voidRows RowErrors
+	err = r.output.visitReceipts(func(row *spooledRow, signed *receipt.Receipt) {
+		// Only a damaged line of the old output can fail to parse, and its row has no receipt.
+		entry, err := receipt.ParseRequestEntry(signed.Entry)
+		if void := voids.FindVoid(&entry); err == nil && void != nil {
+			voidRows.addError(&RowError{Line: row.line, Cause: fmt.Errorf("request_id %q is void: %s", row.RequestID, void)})
+		}
+	})
+	if err != nil || voidRows.Count == 0 {
+		return err
+	}
 	return fmt.Errorf("%d rows have a receipt but are void, so no bank will pay them any more; "+
-		"a bank may have paid them before, so reissue each only with a new request_id and the first one in the column replaces\n%w", c.voidRows.Count, &c.voidRows)
+		"a bank may have paid them before, so reissue each only with a new request_id and the first one in the column replaces\n%w", voidRows.Count, &voidRows)
 }
