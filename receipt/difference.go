@@ -8,6 +8,7 @@ import (
 
 // DescribeDifference says, on one line, how a logged message differs from the
 // expected one: for two payouts, member by member. It is empty for equal messages.
+// It escapes a member's characters outside ASCII, so that look-alikes differ visibly.
 func DescribeDifference(expected, logged []byte) string {
 	if bytes.Equal(expected, logged) {
 		return ""
@@ -21,7 +22,7 @@ func DescribeDifference(expected, logged []byte) string {
 	var differences []string
 	for member, name := range memberNames {
 		if member != memberType && !bytes.Equal(expectedMembers[member], loggedMembers[member]) {
-			differences = append(differences, fmt.Sprintf("%s is %.200q, expected %.200q", name, unescapeText(loggedMembers[member]), unescapeText(expectedMembers[member])))
+			differences = append(differences, fmt.Sprintf("%s is %+.200q, expected %+.200q", name, unescapeText(loggedMembers[member]), unescapeText(expectedMembers[member])))
 		}
 	}
 	return "the logged " + strings.Join(differences, "; ")

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -30,20 +29,10 @@ func (*cancelCommand) Help() string {
 // conflictError means that the ID is logged with another message than the expected one.
 type conflictError struct{ requestID, difference string }
 
-// newConflictError takes an empty loggedMessage if that is archived or of a key that is not granted.
-func newConflictError(request client.Request, loggedKeyID string, loggedMessage []byte) conflictError {
-	switch {
-	case len(request.Message) > 0 && len(loggedMessage) > 0 && !bytes.Equal(request.Message, loggedMessage):
-		return conflictError{request.RequestID, receipt.DescribeDifference(request.Message, loggedMessage)}
-	case loggedKeyID != "" && loggedKeyID != request.KeyID:
-		return conflictError{request.RequestID, fmt.Sprintf("the logged key_id is %.64q, expected %q", loggedKeyID, request.KeyID)}
-	}
-	return conflictError{request.RequestID, "no party supplied the logged message; an operator can show it with `custody store open`"}
-}
-
 func (e conflictError) Error() string {
 	return fmt.Sprintf("request_id %q is logged with another payout, so yours is not signed and never will be under this ID: %s\n"+
-		"if you did not issue the logged payout, the submitter's key or token is stolen: have its payouts voided, and give yours a fresh ID", e.requestID, e.difference)
+		"if you did not issue the logged payout, the submitter's key or token is stolen: have its payouts voided, and give yours a fresh ID, "+
+		"unless you have already signed a replacement for it", e.requestID, e.difference)
 }
 
 func (conflictError) ExitCode() int { return 3 }
@@ -89,7 +78,11 @@ func (c *cancelCommand) Run(ctx context.Context) error {
 	defer gateway.Close()
 	result, err := gateway.CancelRequest(ctx, request)
 	if problem := client.AsError(err); err != nil && problem.Code == client.CodeRequestIDConflict {
-		return newConflictError(request, problem.LoggedKeyID, problem.LoggedMessage)
+		if len(problem.LoggedMessage) == 0 {
+			return reportUnreadConflict(request, problem.LoggedKeyID)
+		}
+		// The logged request has a receipt, which proves the message that is compared.
+		result, err = gateway.CancelRequest(ctx, client.Request{RequestID: request.RequestID, KeyID: problem.LoggedKeyID, Message: problem.LoggedMessage})
 	}
 	switch {
 	case err != nil || verifier == nil:
@@ -111,10 +104,27 @@ func (c *cancelCommand) Run(ctx context.Context) error {
 	return nil
 }
 
+// reportUnreadConflict takes an empty loggedKeyID for another key that the parties did not name.
+func reportUnreadConflict(request client.Request, loggedKeyID string) error {
+	switch loggedKeyID {
+	case "":
+		return conflictError{request.RequestID, fmt.Sprintf("the logged key_id is not %q; an operator can show the message with `custody store open`", request.KeyID)}
+	case request.KeyID:
+		return fmt.Errorf("request_id %q is logged with other bytes, but no party supplied them, so they may be your payout in another form of its text; "+
+			"do not issue it under a new ID before an operator has shown the message with `custody store open`", request.RequestID)
+	}
+	return conflictError{request.RequestID, fmt.Sprintf("the logged key_id is %.64q, expected %q", loggedKeyID, request.KeyID)}
+}
+
 // reportSigned prints signed unless it is evidently not the receipt of request.
 func reportSigned(request client.Request, signed *receipt.Receipt) error {
-	if signed.KeyID != request.KeyID || request.Message != nil && !bytes.Equal(signed.Message, request.Message) {
-		return newConflictError(request, signed.KeyID, signed.Message)
+	isSame := payoutfile.IsSamePayout(request.Message, signed.Message)
+	difference := receipt.DescribeDifference(request.Message, payoutfile.NormalizeMessage(signed.Message))
+	switch {
+	case request.Message != nil && !isSame && !payoutfile.OmitsOnlyOptionalFields(request.Message, signed.Message):
+		return conflictError{request.RequestID, difference}
+	case signed.KeyID != request.KeyID:
+		return reportUnreadConflict(request, signed.KeyID)
 	}
 	if _, err := fmt.Printf("%s\n", signed.AppendJSON(nil)); err != nil {
 		return err
@@ -122,6 +132,10 @@ func reportSigned(request client.Request, signed *receipt.Receipt) error {
 	if request.Message == nil {
 		return negativeResult(fmt.Sprintf("request_id %q is signed and cannot be cancelled, but its message was not compared with yours, and may be a thief's: %.2000q\n"+
 			"repeat the command with --expected before you pass on the receipt or issue the payout again", request.RequestID, signed.Message))
+	}
+	if !isSame {
+		return negativeResult(fmt.Sprintf("request_id %q is signed with the expected payee and amount, but without an optional field: %s\n"+
+			"a bank may pay it, so do not issue the payout again, except as a replacement", request.RequestID, difference))
 	}
 	return negativeResult(fmt.Sprintf("request_id %q is signed with the expected message, and cannot be cancelled; do not issue the payout again", request.RequestID))
 }

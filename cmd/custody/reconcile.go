@@ -56,7 +56,7 @@ func (c *reconcileCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if len(expected) > 0 {
-		options.FindExpected = expected.findMessage
+		options.FindExpected, options.NormalizeMessage = expected.findMessage, payoutfile.NormalizeMessage
 		if options.Voids, err = fetchVoids(ctx, policy); err != nil {
 			return err
 		}

@@ -7,11 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/platform/parallel"
+	"github.com/purlane/custody/internal/platform/process"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -32,7 +32,7 @@ type validator struct {
 // validateFile adds all rows of the file at path to rows, or returns an error
 // that lists the invalid ones.
 func validateFile(ctx context.Context, path string, options ReadOptions, rows *spool) (*Summary, error) {
-	file, err := os.Open(path)
+	file, err := process.OpenInput(ctx, path)
 	if err != nil {
 		return nil, err
 	}

@@ -8,13 +8,20 @@ import (
 	"sync"
 	"time"
 
+	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/verify/audit"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
 )
 
-// readAhead is the number of entry bundles in flight.
-const readAhead = 64
+const (
+	// readAhead is the number of entry bundles in flight.
+	readAhead = 64
+	// publicationTimeout bounds the wait for a checkpoint that covers a receipt. The parties
+	// return a receipt before they publish its checkpoint, and a cache delays that further.
+	publicationTimeout      = 15 * time.Second
+	publicationPollInterval = 100 * time.Millisecond
+)
 
 // Selection names a day or a range of indexes.
 type Selection struct {
@@ -36,6 +43,8 @@ type Range struct {
 
 type logRange struct {
 	Range
+	client     *logclient.Client
+	selection  Selection
 	checkpoint receipt.Checkpoint
 	tree       *logclient.Tree
 }
@@ -46,7 +55,7 @@ func openRange(ctx context.Context, client *logclient.Client, selection Selectio
 		return nil, err
 	}
 	size := target.Checkpoint.Size
-	r := &logRange{Range: Range{Origin: target.Checkpoint.Origin, From: selection.From, To: size}, checkpoint: target.Checkpoint.Checkpoint}
+	r := &logRange{Range: Range{Origin: target.Checkpoint.Origin, From: selection.From, To: size}, client: client, selection: selection, checkpoint: target.Checkpoint.Checkpoint}
 	if r.tree, err = client.OpenTree(ctx, target.Checkpoint.Checkpoint, target.Sources); err != nil {
 		return nil, err
 	}
@@ -69,6 +78,27 @@ func openRange(ctx context.Context, client *logclient.Client, selection Selectio
 		return nil, fmt.Errorf("the range from index %d to %d is reversed or exceeds the published log of %d entries", r.From, r.To, size)
 	}
 	return r, nil
+}
+
+// extendToIndex takes the index of a valid receipt. While that entry is not published and can
+// still belong to the selection, it selects the range again from a later checkpoint.
+func (r *logRange) extendToIndex(ctx context.Context, index uint64) error {
+	for start := time.Now(); !r.IsFinal && index >= r.checkpoint.Size; {
+		if time.Since(start) > publicationTimeout {
+			return fmt.Errorf("a valid receipt has index %d, but after %s the published log has only %d entries; repeat the command", index, publicationTimeout, r.checkpoint.Size)
+		}
+		if err := wait.SleepFor(ctx, publicationPollInterval); err != nil {
+			return err
+		}
+		later, err := openRange(ctx, r.client, r.selection)
+		if err != nil {
+			return err
+		}
+		if later.checkpoint.Size > r.checkpoint.Size {
+			*r = *later
+		}
+	}
+	return nil
 }
 
 // findTime returns the first index whose timestamp satisfies isReached, or size.

@@ -10,11 +10,11 @@ import (
 	"hash/maphash"
 	"maps"
 	"math/big"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/platform/process"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/internal/verify/receiptfile"
 	"github.com/purlane/custody/receipt"
@@ -31,6 +31,8 @@ type Options struct {
 	// FindExpected is optional. It returns the message that was intended for the
 	// request ID, or nil.
 	FindExpected func(requestID string) ([]byte, error)
+	// NormalizeMessage is optional. It gives a logged message the form of FindExpected's results.
+	NormalizeMessage func(message []byte) []byte
 	// Voids makes each entry that it covers a difference.
 	Voids governance.Voids
 }
@@ -69,14 +71,16 @@ type runningTotal struct {
 // comparison keeps one bit for each receipt in the range, and a total for each
 // key and currency.
 type comparison struct {
-	keyIDs       map[string]bool
-	submitterID  string
-	findExpected func(requestID string) ([]byte, error)
-	voids        governance.Voids
-	report       Report
-	summary      Summary
-	hasReceipt   receiptfile.IndexSet
-	totals       map[totalKey]*runningTotal
+	log              *logRange
+	keyIDs           map[string]bool
+	submitterID      string
+	findExpected     func(requestID string) ([]byte, error)
+	normalizeMessage func(message []byte) []byte
+	voids            governance.Voids
+	report           Report
+	summary          Summary
+	hasReceipt       receiptfile.IndexSet
+	totals           map[totalKey]*runningTotal
 	// checksum adds the hashes of the receipts' entries and subtracts those of the
 	// log's entries at the same indexes.
 	checksum uint64
@@ -94,8 +98,8 @@ func Run(ctx context.Context, client *logclient.Client, options Options, report 
 		return nil, err
 	}
 	c := &comparison{
-		keyIDs: map[string]bool{}, submitterID: options.SubmitterID, findExpected: options.FindExpected, voids: options.Voids, report: report,
-		summary:    Summary{Range: log.Range, HasExpected: options.FindExpected != nil, Totals: []Total{}},
+		log: log, keyIDs: map[string]bool{}, submitterID: options.SubmitterID, findExpected: options.FindExpected, voids: options.Voids, report: report,
+		normalizeMessage: options.NormalizeMessage, summary: Summary{HasExpected: options.FindExpected != nil, Totals: []Total{}},
 		hasReceipt: receiptfile.IndexSet{}, totals: map[totalKey]*runningTotal{}, seed: maphash.MakeSeed(),
 	}
 	for _, keyID := range options.KeyIDs {
@@ -107,6 +111,7 @@ func Run(ctx context.Context, client *logclient.Client, options Options, report 
 			return nil, fmt.Errorf("read receipts from %s: %w", path, err)
 		}
 	}
+	c.summary.Range = log.Range
 	if err := log.scanEntries(ctx, c.addEntry); err != nil {
 		return nil, err
 	}
@@ -130,7 +135,7 @@ func (c *comparison) isSelected(keyID, submitterID []byte) bool {
 }
 
 func (c *comparison) readReceipts(ctx context.Context, verifier *receipt.Verifier, path string) error {
-	file, err := os.Open(path)
+	file, err := process.OpenInput(ctx, path)
 	if err != nil {
 		return err
 	}
@@ -142,6 +147,9 @@ func (c *comparison) readReceipts(ctx context.Context, verifier *receipt.Verifie
 			return c.report.writeDifference(&Difference{Kind: kindInvalid, Detail: fmt.Sprintf("%s: line %d: %v", path, line.Number, line.Err)})
 		case line.Cancellation != nil:
 			return nil
+		}
+		if err := c.log.extendToIndex(ctx, line.Receipt.Proof.Index); err != nil {
+			return err
 		}
 		return c.addReceipt(&line.Receipt)
 	})
@@ -158,7 +166,7 @@ func (c *comparison) addReceipt(r *receipt.Receipt) error {
 		return err
 	case !c.isSelected(entry.KeyID, entry.SubmitterID):
 		c.summary.ExcludedCount++
-	case index < c.summary.From || index >= c.summary.To:
+	case index < c.log.From || index >= c.log.To:
 		c.summary.OutsideCount++
 		difference := describeEntry(kindOutside, index, &entry)
 		if isPayout {
@@ -192,23 +200,30 @@ func (c *comparison) compareMessage(r *receipt.Receipt, entry *receipt.RequestEn
 	if err != nil || expected == nil || bytes.Equal(expected, r.Message) {
 		return err
 	}
+	logged := r.Message
+	if c.normalizeMessage != nil {
+		logged = c.normalizeMessage(logged)
+	}
+	if bytes.Equal(expected, logged) {
+		return nil
+	}
 	c.summary.DifferentCount++
 	difference := describeEntry(kindDifferent, r.Proof.Index, entry)
-	difference.Detail = receipt.DescribeDifference(expected, r.Message)
+	difference.Detail = receipt.DescribeDifference(expected, logged)
 	return c.report.writeDifference(difference)
 }
 
 // checkIntended reports an entry whose ID was not intended.
-func (c *comparison) checkIntended(index uint64, entry *receipt.RequestEntry) error {
+func (c *comparison) checkIntended(index uint64, entry *receipt.RequestEntry) (isIntended bool, err error) {
 	if c.findExpected == nil {
-		return nil
+		return false, nil
 	}
 	expected, err := c.findExpected(string(entry.RequestID))
 	if err != nil || expected != nil {
-		return err
+		return expected != nil, err
 	}
 	c.summary.UnexpectedCount++
-	return c.report.writeDifference(describeEntry(kindUnexpected, index, entry))
+	return false, c.report.writeDifference(describeEntry(kindUnexpected, index, entry))
 }
 
 func (c *comparison) addEntry(index uint64, data []byte) error {
@@ -228,13 +243,19 @@ func (c *comparison) addEntry(index uint64, data []byte) error {
 		return err
 	}
 	c.summary.RequestCount++
-	if err := c.checkIntended(index, &entry); err != nil {
+	isIntended, err := c.checkIntended(index, &entry)
+	if err != nil {
 		return err
 	}
 	if void := c.voids.FindVoid(&entry); void != nil {
 		c.summary.VoidCount++
 		difference := describeEntry(kindVoid, index, &entry)
 		difference.Detail = void.String()
+		if isIntended && !c.hasReceipt.Contains(index) {
+			// The ID alone does not make the payout the user's, and a thief's needs another reissue.
+			difference.Kind = kindUncomparedVoid
+			difference.Detail += "; its message may be a thief's, so run `custody cancel --expected` before you reissue it"
+		}
 		if err := c.report.writeDifference(difference); err != nil {
 			return err
 		}

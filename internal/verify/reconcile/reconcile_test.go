@@ -12,6 +12,7 @@ import (
 	"time"
 	_ "time/tzdata"
 
+	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
@@ -159,5 +160,48 @@ func TestReceiptDoesNotMakePayoutExpected(t *testing.T) {
 	expected := []string{`different_payout =2 the logged amount is "1.50", expected "1.20"`, "unexpected_payout =3", "unexpected_payout =4", "entry_without_receipt =4"}
 	if !reflect.DeepEqual(actual, expected) || report.Summary.CountDifferences() != 4 {
 		t.Errorf("differences are %q and the summary is %+v, expected %q", actual, report.Summary, expected)
+	}
+}
+
+func TestReceiptAheadOfThePublishedLogExtendsTheRange(t *testing.T) {
+	for _, selection := range []Selection{{}, {Day: firstDay}} {
+		f := &fixture{Cluster: logtest.NewCluster(t), t: t}
+		log := f.NewLog()
+		f.firstIndex = log.GetSize()
+		messages := map[string][]byte{"published": []byte("1"), "unpublished": []byte("2")}
+		for _, requestID := range []string{"published", "unpublished"} {
+			if f.view != nil {
+				f.Serve(protocol.AllParties, f.view)
+			}
+			log.AddMessage("key-0", requestID, messages[requestID], func(entry *receipt.RequestEntry) { entry.TimestampMS = uint64(firstDay.UnixMilli()) })
+			f.view = log.Publish()
+		}
+		// The parties publish the second entry while the first receipt is compared.
+		options := Options{Selection: selection, FindExpected: func(requestID string) ([]byte, error) {
+			f.Serve(protocol.AllParties, f.view)
+			return messages[requestID], nil
+		}}
+		output := assert.RequireValue(f.runComparison(options, "json", f.formatReceipts(0, 2)))
+		if !strings.Contains(output, `"differences":[]`) || !strings.Contains(output, `"request_count":2,`) {
+			t.Errorf("report is %s, expected 2 requests and no difference", output)
+		}
+	}
+}
+
+func TestVoidEntryWithoutReceiptIsNotReportedAsOwn(t *testing.T) {
+	f := newFixture(t)
+	options := Options{
+		Selection: Selection{From: f.firstIndex, To: new(f.firstIndex + 2)},
+		Voids:     governance.Voids{{SubmitterID: logtest.SubmitterID}},
+		// Both IDs are expected, and only the first has a receipt.
+		FindExpected: func(string) ([]byte, error) { return f.view.CreateReceipt(f.firstIndex).Message, nil },
+	}
+	var kinds []string
+	for line := range strings.Lines(assert.RequireValue(f.runComparison(options, "csv", f.formatReceipts(0, 1)))) {
+		kind, _, _ := strings.Cut(line, ",")
+		kinds = append(kinds, kind)
+	}
+	if expected := []string{"record", "void_payout", "uncompared_void_payout", "entry_without_receipt", "total"}; !reflect.DeepEqual(kinds, expected) {
+		t.Errorf("records are %q, expected %q", kinds, expected)
 	}
 }

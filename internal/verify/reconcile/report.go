@@ -20,6 +20,8 @@ const (
 	kindUnexpected = "unexpected_payout"
 	kindDifferent  = "different_payout"
 	kindVoid       = "void_payout"
+	// kindUncomparedVoid is a void entry with an intended ID and without a receipt.
+	kindUncomparedVoid = "uncompared_void_payout"
 
 	// maxTableDifferences bounds the differences of each kind that a table lists.
 	maxTableDifferences = 20

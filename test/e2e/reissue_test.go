@@ -1,0 +1,262 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/dev/devnet"
+	"github.com/purlane/custody/internal/gateway"
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/verify/reconcile"
+	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/cluster"
+)
+
+const (
+	payeeAccount = "DE89370400440532013000"
+	thiefAccount = "GB82WEST12345698765432"
+)
+
+// platform plays a platform and its bank with the documented commands. A payout's reference names
+// its debt, and requireEachDebtPaidOnce is the oracle of every procedure.
+type platform struct {
+	*testing.T
+	running               *cluster.Cluster
+	directory, gatewayURL string
+	debts                 []receipt.Payout
+	// returnedIDs lists the payouts whose money came back.
+	returnedIDs []string
+}
+
+func startPlatform(t *testing.T) *platform {
+	cluster.RunInParallel(t)
+	running := cluster.Start(t, devnet.Options{KeyCount: 1})
+	p := &platform{T: t, running: running, directory: t.TempDir(), gatewayURL: running.Manifest.Gateway.URL}
+	p.runCommand([]int{0}, "bank", "init", "--state", "ledger", "--policy", running.Manifest.PolicyFile, "--bank", "BANKDEFF",
+		"--keys", p.writeFile("keys.txt", []byte("key-0\n")), "--no-earlier-payments")
+	return p
+}
+
+func (p *platform) writeFile(name string, content []byte) string {
+	cluster.RequireNoError(p, os.WriteFile(filepath.Join(p.directory, name), content, 0o600))
+	return name
+}
+
+func (p *platform) runCommand(expectedCodes []int, arguments ...string) cluster.Result {
+	p.Helper()
+	command := cluster.NewCommand(p, arguments...)
+	command.Directory = p.directory
+	result := command.Run(p)
+	if !slices.Contains(expectedCodes, result.ExitCode) {
+		p.Fatalf("%q: exit code %d, expected one of %v\n%s%s", arguments, result.ExitCode, expectedCodes, result.Stdout, result.Stderr)
+	}
+	return result
+}
+
+func (p *platform) callGateway(expectedCodes []int, arguments ...string) cluster.Result {
+	p.Helper()
+	manifest := p.running.Manifest
+	return p.runCommand(expectedCodes, append(arguments, "--gateway", p.gatewayURL, "--token-file", manifest.Gateway.TokenFile, "--policy", manifest.PolicyFile)...)
+}
+
+func (p *platform) addDebt(name, beneficiary string) receipt.Payout {
+	debt := receipt.Payout{
+		RequestID: name, KeyID: "key-0", Amount: receipt.Amount{Currency: receipt.Currency{'E', 'U', 'R'}, MinorUnits: 1000},
+		Beneficiary: beneficiary, Reference: name, Account: payeeAccount, ExecutingBank: "BANKDEFF",
+	}
+	p.debts = append(p.debts, debt)
+	return debt
+}
+
+// writePayouts exports payouts with exactly the text that a backend signs.
+func (p *platform) writePayouts(name string, payouts ...receipt.Payout) string {
+	var content []byte
+	for _, payout := range payouts {
+		content = append(append(content, assert.RequireValue(payout.BuildMessage())...), '\n')
+	}
+	return p.writeFile(name, content)
+}
+
+// signMessage signs as a backend or a thief does, and returns the file of the receipt.
+func (p *platform) signMessage(payout receipt.Payout, replaced *receipt.Receipt) (string, *receipt.Receipt) {
+	signed := p.running.Sign(p, client.Request{RequestID: payout.RequestID, KeyID: payout.KeyID, Message: assert.RequireValue(payout.BuildMessage())})
+	signed.Replaced = replaced
+	return p.writeFile(payout.RequestID+".receipt", append(signed.AppendJSON(nil), '\n')), signed
+}
+
+func (p *platform) listBatches() []string {
+	return assert.RequireValue(filepath.Glob(filepath.Join(p.directory, "ledger", "batches", "*.jsonl")))
+}
+
+func (p *platform) acceptReceipt(name string, expectedCodes ...int) cluster.Result {
+	p.Helper()
+	return p.runCommand(expectedCodes, "bank", "accept", "--state", "ledger", "--last-batch", fmt.Sprint(len(p.listBatches())), name)
+}
+
+// reissuePayout signs debt under requestID, and returns the bank's answer.
+func (p *platform) reissuePayout(debt receipt.Payout, requestID, replaces string, expectedCodes ...int) cluster.Result {
+	p.Helper()
+	debt.RequestID, debt.Replaces = requestID, replaces
+	p.callGateway([]int{0}, "sign", "--out", requestID+".receipt", p.writePayouts(requestID+".jsonl", debt))
+	return p.acceptReceipt(requestID+".receipt", expectedCodes...)
+}
+
+func (p *platform) requireEachDebtPaidOnce() {
+	paymentsByDebt := map[string][]string{}
+	for _, path := range p.listBatches() {
+		for line := range strings.Lines(string(assert.RequireValue(os.ReadFile(path)))) {
+			payout := assert.RequireValue(receipt.ParsePayout([]byte(strings.TrimSpace(line))))
+			if payout.Account == payeeAccount && !slices.Contains(p.returnedIDs, payout.RequestID) {
+				paymentsByDebt[payout.Reference] = append(paymentsByDebt[payout.Reference], payout.RequestID)
+			}
+		}
+	}
+	for _, debt := range p.debts {
+		if payments := paymentsByDebt[debt.Reference]; len(payments) != 1 {
+			p.Errorf("the debt %s is paid by %q, expected one payment", debt.Reference, payments)
+		}
+	}
+}
+
+func divertPayout(payout receipt.Payout) receipt.Payout {
+	payout.Account = thiefAccount
+	return payout
+}
+
+// The rows of the decision table in docs/signing-payouts.md that need no void.
+func TestReissueTablePaysEachDebtOnce(t *testing.T) {
+	p := startPlatform(t)
+	p.addDebt("unsent", "A")
+	receiptNames := []string{}
+	for name, beneficiary := range map[string]string{"plain": "A", "decomposed": "Jose\u0301", "invisible": "A\u200b Ltd\u00ad"} {
+		receiptName, _ := p.signMessage(p.addDebt(name, beneficiary), nil)
+		p.acceptReceipt(receiptName, 0)
+		receiptNames = append(receiptNames, receiptName)
+	}
+	p.runCommand([]int{0}, append([]string{"reconcile", "--policy", p.running.Manifest.PolicyFile, "--expected", p.writePayouts("records.jsonl", p.debts...)}, receiptNames...)...)
+
+	p.signMessage(p.addDebt("lost-response", "Jose\u0301"), nil)
+	p.signMessage(divertPayout(p.addDebt("taken", "A")), nil)
+	// An earlier release did not read the column pay_by.
+	p.signMessage(p.addDebt("omitted-field", "A"), nil)
+	p.debts[len(p.debts)-1].PayBy = "2999-01-01"
+	p.writePayouts("records.jsonl", p.debts...)
+	for _, debt := range p.debts {
+		if result := p.callGateway([]int{0, 2, 3}, "cancel", "--expected", "records.jsonl", debt.RequestID); result.ExitCode == 2 {
+			p.acceptReceipt(p.writeFile("proof.json", []byte(result.Stdout)), 0)
+		} else {
+			p.reissuePayout(debt, debt.RequestID+"-fresh", "", 0)
+		}
+	}
+
+	for name, edit := range map[string]func(*receipt.Payout){
+		"expired":         func(first *receipt.Payout) { first.PayBy = "2020-01-01" },
+		"without-account": func(first *receipt.Payout) { first.Account = "" },
+	} {
+		debt := p.addDebt(name, "A")
+		first := debt
+		edit(&first)
+		receiptName, _ := p.signMessage(first, nil)
+		p.acceptReceipt(receiptName, 2)
+		p.reissuePayout(debt, name+"-2", name, 0)
+		p.reissuePayout(debt, name+"-3", name, 2)
+	}
+
+	debt := p.addDebt("returned", "A")
+	p.reissuePayout(debt, "returned", "", 0)
+	p.reissuePayout(debt, "returned-early", "returned", 2)
+	p.runCommand([]int{0}, "bank", "return", "--state", "ledger", "returned")
+	p.returnedIDs = append(p.returnedIDs, "returned")
+	p.acceptReceipt("returned-early.receipt", 2)
+	attemptCount := 0
+	// A bank may take a replacement that follows the return closely for an earlier one. The table then asks for another.
+	cluster.WaitUntil(t, "a replacement that the bank accepts", func() error {
+		attemptCount++
+		if result := p.reissuePayout(debt, fmt.Sprint("returned-", attemptCount), "returned", 0, 2); result.ExitCode != 0 {
+			return fmt.Errorf("the bank rejected the replacement: %s", result.Stderr)
+		}
+		return nil
+	})
+	p.requireEachDebtPaidOnce()
+}
+
+// The numbered steps of "A stolen submitter key" in docs/runbook.md.
+func TestStolenKeyProcedurePaysEachDebtOnce(t *testing.T) {
+	p := startPlatform(t)
+	theftTime := time.Now().Add(-time.Minute)
+	paid, _ := p.signMessage(p.addDebt("paid", "Jose\u0301"), nil)
+	p.acceptReceipt(paid, 0)
+	unpaid, _ := p.signMessage(p.addDebt("unpaid", "A"), nil)
+	p.signMessage(p.addDebt("lost-response", "A"), nil)
+	p.addDebt("unsent", "A")
+	p.signMessage(divertPayout(p.addDebt("taken", "A")), nil)
+	takenAndPaid, _ := p.signMessage(divertPayout(p.addDebt("taken-and-paid", "A")), nil)
+	p.acceptReceipt(takenAndPaid, 0)
+	fetched, _ := p.signMessage(divertPayout(p.addDebt("taken-and-fetched", "A")), nil)
+	replacement := divertPayout(p.addDebt("replaced-by-thief", "A"))
+	replaced, first := p.signMessage(p.debts[len(p.debts)-1], nil)
+	replacement.RequestID, replacement.Replaces = "thief-1", first.RequestID
+	thiefReplacement, _ := p.signMessage(replacement, first)
+	p.acceptReceipt(thiefReplacement, 0)
+
+	oldSubmitterID := string(assert.RequireValue(receipt.ParseRequestEntry(first.Entry)).SubmitterID)
+	applyProposal(t, p.running, createProposal(t, p.running, governance.VoidPayouts(oldSubmitterID, theftTime)), 3)
+	nextGateway := httptest.NewServer(gateway.NewHandler(addSubmitter(t, p.running, "next", "key-0"), p.running.Token, nil))
+	defer nextGateway.Close()
+	p.gatewayURL = nextGateway.URL
+
+	// Steps 1 and 2. The outcome of each payout without a receipt is unknown.
+	p.writePayouts("intended.jsonl", p.debts...)
+	receiptNames := []string{paid, unpaid, fetched, replaced}
+	output := p.runCommand([]int{2}, append([]string{"reconcile", "--policy", p.running.Manifest.PolicyFile, "--submitter", oldSubmitterID,
+		"--expected", "intended.jsonl", "--format", "json"}, receiptNames...)...)
+	var report struct{ Differences []reconcile.Difference }
+	cluster.RequireNoError(t, json.Unmarshal([]byte(output.Stdout), &report))
+	kindsByID := map[string][]string{}
+	for _, difference := range report.Differences {
+		kindsByID[difference.RequestID] = append(kindsByID[difference.RequestID], difference.Kind)
+	}
+	var thiefIDs []string
+	for requestID, kinds := range kindsByID {
+		if slices.Contains(kinds, "unexpected_payout") {
+			thiefIDs = append(thiefIDs, requestID)
+		}
+	}
+	// Step 3. A payout that is listed only as void_payout is the platform's, as after exit code 2.
+	exitCodes := map[string]int{}
+	for _, debt := range p.debts {
+		exitCodes[debt.RequestID] = 2
+		if kinds := kindsByID[debt.RequestID]; !slices.Contains(kinds, "void_payout") || slices.Contains(kinds, "different_payout") {
+			exitCodes[debt.RequestID] = p.callGateway([]int{0, 2, 3}, "cancel", "--expected", "intended.jsonl", debt.RequestID).ExitCode
+		}
+		if exitCodes[debt.RequestID] == 3 {
+			thiefIDs = append(thiefIDs, debt.RequestID)
+		}
+	}
+	// Step 4.
+	slices.Sort(thiefIDs)
+	if expected := []string{"taken", "taken-and-fetched", "taken-and-paid", "thief-1"}; !slices.Equal(thiefIDs, expected) {
+		t.Errorf("the thief's request IDs are %q, expected %q", thiefIDs, expected)
+	}
+	// Step 5.
+	for _, debt := range p.debts {
+		needsFreshID := exitCodes[debt.RequestID] != 2
+		if !needsFreshID {
+			answer := p.reissuePayout(debt, debt.RequestID+"-2", debt.RequestID, 0, 2)
+			needsFreshID = slices.ContainsFunc(thiefIDs, func(thiefID string) bool { return strings.Contains(answer.Stderr, `"`+thiefID+`"`) })
+		}
+		if needsFreshID {
+			p.reissuePayout(debt, debt.RequestID+"-fresh", "", 0)
+		}
+	}
+	p.requireEachDebtPaidOnce()
+}
