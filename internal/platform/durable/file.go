@@ -69,6 +69,22 @@ func OpenFile(path string, flag int, format Format, fileNumber int64) (*os.File,
 	return file, nil
 }
 
+// CheckLinked returns an ErrCorrupt if the path of file has been deleted, or names another file.
+func CheckLinked(file *os.File) error {
+	opened, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	linked, err := os.Stat(file.Name())
+	if err != nil {
+		return classifyReadError(file.Name(), err)
+	}
+	if !os.SameFile(opened, linked) {
+		return NewCorruptError("%s was replaced while it was open", file.Name())
+	}
+	return nil
+}
+
 // ReadAt fills buffer with bytes that file is known to have had at offset.
 func ReadAt(file *os.File, buffer []byte, offset int64) error {
 	if _, err := file.ReadAt(buffer, offset); err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -145,20 +146,73 @@ func (t *Table) openWriter(segment uint64) (*segmentWriter, error) {
 // Repair is Put for records that failed a read. The cause may be a segment
 // whose file or header was lost while it was open for writing.
 func (t *Table) Repair(first uint64, records ...[]byte) error {
+	if err := t.RestoreSegment(first); err != nil {
+		return err
+	}
+	return t.Put(first, records...)
+}
+
+// RestoreSegment does the repairs of the segment of record number that need no other
+// copy: it relinks the files that are open for writing, and writes a damaged header
+// again. They are durable after Sync.
+func (t *Table) RestoreSegment(number uint64) error {
 	t.syncMutex.Lock()
+	defer t.syncMutex.Unlock()
 	t.mutex.Lock()
-	for segment, writer := range t.writers {
-		file, err := OpenFile(t.getSegmentPath(segment), os.O_RDONLY, t.format, int64(segment))
-		if err == nil {
-			_ = file.Close() // It was not written.
-		} else if errors.Is(err, ErrCorrupt) {
-			t.err = errors.Join(t.err, SyncData(writer.file), writer.file.Close())
-			delete(t.writers, segment)
+	defer t.mutex.Unlock()
+	t.relinkWriters()
+	segment := number / SegmentRecordCount
+	file, err := t.openReader(segment)
+	if err == nil {
+		_ = file.Close() // It was not written.
+	} else if t.err == nil && errors.Is(err, ErrCorrupt) && !errors.Is(err, fs.ErrNotExist) {
+		t.err = t.rewriteHeader(segment)
+	}
+	return t.err
+}
+
+func (t *Table) rewriteHeader(segment uint64) error {
+	writer, err := t.openWriter(segment)
+	if err != nil {
+		return err
+	}
+	writer.isDirty = true
+	_, err = writer.file.WriteAt(t.format.EncodeHeader(int64(segment)), 0)
+	return err
+}
+
+// relinkWriters finds the open segments whose path has been deleted or replaced, and copies
+// their records to that path. Otherwise the next process would lack them, whatever
+// was synced. The caller holds both mutexes.
+func (t *Table) relinkWriters() {
+	for _, segment := range slices.Collect(maps.Keys(t.writers)) {
+		if t.err != nil {
+			return
+		}
+		if t.err = CheckLinked(t.writers[segment].file); errors.Is(t.err, ErrCorrupt) {
+			t.err = t.relinkWriter(segment)
 		}
 	}
-	t.mutex.Unlock()
-	t.syncMutex.Unlock()
-	return t.Put(first, records...)
+}
+
+func (t *Table) relinkWriter(segment uint64) error {
+	unlinked := t.writers[segment].file
+	defer unlinked.Close()
+	delete(t.writers, segment)
+	// The new directory entry is not known to be durable.
+	t.hasNewSegment = true
+	for number := segment * SegmentRecordCount; number < (segment+1)*SegmentRecordCount; number++ {
+		record, err := readRecord(unlinked, number)
+		if err == nil {
+			err = t.writeRecords(number, [][]byte{record})
+		} else if errors.Is(err, ErrCorrupt) {
+			continue
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Sync makes durable every Put that returned before it, with one fdatasync for
@@ -168,6 +222,7 @@ func (t *Table) Sync() error {
 	defer t.syncMutex.Unlock()
 	var dirtyFiles []*os.File
 	t.mutex.Lock()
+	t.relinkWriters()
 	err, hasNewSegment := t.err, t.hasNewSegment
 	t.hasNewSegment = false
 	for segment, writer := range t.writers {

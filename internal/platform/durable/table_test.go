@@ -58,3 +58,28 @@ func TestMisplacedDataIsCorrupt(t *testing.T) {
 		}
 	}
 }
+
+func TestRecordsSurviveReplacementOfOpenSegment(t *testing.T) {
+	for name, unlink := range map[string]func(path, copyPath string) error{
+		"rename":  func(path, copyPath string) error { return os.Rename(copyPath, path) },
+		"removal": func(path, _ string) error { return os.Remove(path) },
+	} {
+		for _, usesRepair := range []bool{false, true} {
+			table := newTestTable(t)
+			path, copyPath := table.getSegmentPath(0), table.getSegmentPath(9)
+			assert.RequireNoError(t, table.Put(0, []byte("0")))
+			assert.RequireNoError(t, os.WriteFile(copyPath, assert.RequireValue(os.ReadFile(path)), FileMode))
+			assert.RequireNoError(t, errors.Join(table.Put(1, []byte("1")), table.Sync(), unlink(path, copyPath), table.Put(2, []byte("2"))))
+			if usesRepair {
+				assert.RequireNoError(t, table.Repair(1, []byte("1")))
+			} else {
+				assert.RequireNoError(t, table.Sync())
+			}
+			for number := range uint64(3) {
+				if record, err := table.Read(number); string(record) != fmt.Sprint(number) {
+					t.Errorf("after a %s with usesRepair %t, record %d is %q with error %v", name, usesRepair, number, record, err)
+				}
+			}
+		}
+	}
+}

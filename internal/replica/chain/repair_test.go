@@ -37,6 +37,7 @@ func buildUnrepairableStore(t *testing.T, blockCount uint64) (directory string) 
 	runPath := filepath.Join(directory, "ids", "0000000000.run")
 	run := assert.RequireValue(os.ReadFile(runPath))
 	run[1030] ^= 1
+	run[2100] ^= 1 // The parity page must not restore the only page.
 	assert.RequireNoError(t, os.WriteFile(runPath, run, 0o600))
 	assert.RequireNoError(t, os.Remove(filepath.Join(directory, "ids", "0000000000.filter")))
 	assert.RequireNoError(t, os.RemoveAll(filepath.Join(directory, "log")))

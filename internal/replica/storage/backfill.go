@@ -12,6 +12,9 @@ import (
 func (s *Store) backfillBlocks() error {
 	for begin, end := s.getMissingBlocks(); begin < end; begin, end = s.getMissingBlocks() {
 		rangeBegin := end - min(end-begin, blocksPerRange)
+		if err := s.restoreSegment(end - 1); err != nil {
+			return err
+		}
 		parent, err := s.restoreBlocks(rangeBegin, end)
 		if err != nil {
 			return fmt.Errorf("%w; if the other parties have archived the block, `custody store archive` passes over it", err)
@@ -35,6 +38,9 @@ func (s *Store) backfillBlocks() error {
 // repairBlocks fetches the damaged blocks of [begin, end). It attempts each gap,
 // whether or not the ones above it could be fetched.
 func (s *Store) repairBlocks(begin, end uint64) (failures error) {
+	if err := s.restoreSegment(begin); err != nil {
+		return err
+	}
 	cursor := s.blocks.table.NewCursor()
 	defer cursor.Close()
 	missing := s.progress.current.Load()
@@ -56,6 +62,11 @@ func (s *Store) repairBlocks(begin, end uint64) (failures error) {
 		end = gapBegin
 	}
 	return errors.Join(failures, s.ctx.Err())
+}
+
+// restoreSegment durably does the repairs of the segment of height that need no peer.
+func (s *Store) restoreSegment(height uint64) error {
+	return s.checkWrite(errors.Join(s.blocks.table.RestoreSegment(height), s.blocks.table.Sync()))
 }
 
 // restoreBlocks fetches those of the blocks [begin, end) that are not intact or not

@@ -260,10 +260,13 @@ func editFile(t testing.TB, path string, edit func(data []byte) []byte) {
 }
 
 func flipBit(t testing.TB, path string, offset int64) {
-	editFile(t, path, func(data []byte) []byte {
-		data[offset] ^= 1 << (offset % 8)
-		return data
-	})
+	// A running store must not see a truncated file, as it could with editFile.
+	file := assert.RequireValue(os.OpenFile(path, os.O_RDWR, 0))
+	defer file.Close()
+	var value [1]byte
+	assert.RequireValue(file.ReadAt(value[:], offset))
+	value[0] ^= 1 << (offset % 8)
+	assert.RequireValue(file.WriteAt(value[:], offset))
 }
 
 // damageBlock flips a bit of the offset in the block's slot.

@@ -54,9 +54,9 @@ func TestStoredFormatsAreUnchanged(t *testing.T) {
 	expected := map[string]string{
 		"attachments/00000000.segment":        "ce406243339f7c55",
 		"chain/00000000.segment":              "af4842979664d9c5",
-		"ids/0000000000.run":                  "81d7ee79fcb5b9c1",
+		"ids/0000000000.run":                  "2a59ddeb302ed68a",
 		"ids/0000000000.filter":               "a5dd5f1b83872706",
-		"ids/manifest":                        "17bdc74c85483a9f",
+		"ids/manifest":                        "89ce9585413c3ff3",
 		"log/level-0/00000000.segment":        "63e42582320924a0",
 		"log/level-1/00000000.segment":        "d029cb93c4002869",
 		"log/level-2/00000000.segment":        "f4a06e30e68396f0",

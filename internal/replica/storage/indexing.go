@@ -4,15 +4,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/replica/storage/idindex"
 	"github.com/purlane/custody/receipt"
 )
 
-// syncWorkerCount keeps all peers busy while some ranges are being verified.
-const syncWorkerCount = 10
+const (
+	// syncWorkerCount keeps all peers busy while some ranges are being verified.
+	syncWorkerCount = 10
+	// sampledPairCount requests miss one of the index's 16 partitions with a probability below 10^-7.
+	sampledPairCount = 256
+)
 
 // scanPairs is an idindex.Scanner that reads workerCount ranges at a time.
 func (s *Store) scanPairs(workerCount int, begin, end uint64, visit func(pairs []idindex.Pair, end uint64) error) error {
@@ -47,8 +53,12 @@ func (s *Store) scanPairs(workerCount int, begin, end uint64, visit func(pairs [
 
 // readPairs returns the pairs of all entries [begin, end), or fails.
 func (s *Store) readPairs(ctx context.Context, begin, end uint64) ([]idindex.Pair, error) {
+	return s.readPairsWithPeers(ctx, s.peers, begin, end)
+}
+
+func (s *Store) readPairsWithPeers(ctx context.Context, peers Peers, begin, end uint64) ([]idindex.Pair, error) {
 	pairs, entryCount := make([]idindex.Pair, 0, end-begin), uint64(0)
-	scan := logScan{ctx: ctx, store: s, peers: s.peers, visitEntry: func(index uint64, entry []byte) {
+	scan := logScan{ctx: ctx, store: s, peers: peers, visitEntry: func(index uint64, entry []byte) {
 		if index < begin || index >= end {
 			return
 		}
@@ -91,10 +101,58 @@ func (s *Store) verifyIndexHistory() error {
 	return s.checkWrite(s.ids.Clear())
 }
 
+// verifyUnsaltedRuns clears the index if a run of version 2 lacks one of its last pairs. It is
+// then a file of another index, or of another log under a manifest that names none.
+func (s *Store) verifyUnsaltedRuns() error {
+	for _, covered := range s.ids.ListUnsaltedRanges() {
+		missingCount, err := s.countUnindexedSamples(covered)
+		if err != nil && !errors.Is(err, ErrCorrupt) {
+			return err
+		}
+		if missingCount > 0 {
+			s.logger.Error("discarding the request ID index, which lacks logged IDs", "from_index", covered.Begin, "to_index", covered.End)
+			s.discardedFiles = errors.Join(s.discardedFiles, durable.NewCorruptError("the request ID index lacked IDs of the entries [%d, %d)", covered.Begin, covered.End))
+			return s.checkWrite(s.ids.Clear())
+		}
+	}
+	return nil
+}
+
+// countUnindexedSamples looks up the last requests of covered. It does not wait for peers,
+// and passes over damaged entries.
+func (s *Store) countUnindexedSamples(covered idindex.Range) (missingCount int, err error) {
+	var pairs []idindex.Pair
+	for end := covered.End; end > covered.Begin && len(pairs) < sampledPairCount && covered.End-end < entriesPerRange; {
+		begin := end - min(end-covered.Begin, sampledPairCount)
+		sample, err := s.readPairsWithPeers(s.ctx, nil, begin, end)
+		if err != nil && !errors.Is(s.checkLogRead(begin, err), ErrCorrupt) {
+			return 0, err
+		}
+		pairs, end = append(pairs, sample...), begin
+	}
+	fingerprints := make([]uint64, len(pairs))
+	for i, pair := range pairs {
+		fingerprints[i] = pair.Fingerprint
+	}
+	candidates, _, err := s.ids.SearchRuns(fingerprints)
+	if err != nil {
+		return 0, s.checkIndexRead(err)
+	}
+	for i, pair := range pairs {
+		if !slices.Contains(candidates, idindex.Candidate{Position: i, Index: pair.Index}) {
+			missingCount++
+		}
+	}
+	return missingCount, nil
+}
+
 // completeIndex indexes the entries that the index lacks, and so fetches them.
 // The end of the index is the point from which an interrupted sync resumes.
 func (s *Store) completeIndex() error {
 	if err := s.retryUntilDone("compare the request ID index with the log", s.verifyIndexHistory); err != nil {
+		return err
+	}
+	if err := s.verifyUnsaltedRuns(); err != nil {
 		return err
 	}
 	s.ids.RecordTreeHead(s.getIndexTreeHead())

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -213,12 +214,17 @@ func TestFailedSyncIsNotRetried(t *testing.T) {
 	directory := t.TempDir()
 	store := openTestStore(t, directory)
 	assert.RequireNoError(t, store.AppendBlock(newEmptyBlock(1), nil))
-	assert.RequireNoError(t, os.Rename(filepath.Join(directory, "chain"), filepath.Join(directory, "moved")))
+	var hasFailed atomic.Bool
+	durabletest.SetSyncHook(t, directory, func(file *os.File) error {
+		if file.Name() == filepath.Join(directory, "chain") && !hasFailed.Swap(true) {
+			return syscall.EIO
+		}
+		return nil
+	})
 	if height, err := store.SyncBlocks(); err == nil {
 		t.Fatalf("SyncBlocks returned height %d without syncing the new segment's directory", height)
 	}
-	assert.RequireNoError(t, os.Rename(filepath.Join(directory, "moved"), filepath.Join(directory, "chain")))
-	requireStopped(t, store, syscall.ENOENT)
+	requireStopped(t, store, syscall.EIO)
 }
 
 // A file size limit gives the same short write and error as a full disk. The

@@ -130,6 +130,9 @@ func (s *Store) repairDamage() {
 func (s *Store) attemptRepair(target dataRange) {
 	err := s.repairRange(target)
 	if err == nil {
+		err = s.verifyRepair(target)
+	}
+	if err == nil {
 		s.metrics.repairs.Inc()
 		s.logger.Info("repaired damaged data", "range", target.String())
 	} else if s.ctx.Err() == nil {
@@ -152,6 +155,18 @@ func (s *Store) repairRange(target dataRange) error {
 		return s.ids.Repair(s.ctx, func(begin, end uint64, visit func([]idindex.Pair, uint64) error) error {
 			return s.scanPairs(1+runtime.GOMAXPROCS(0)/4, begin, end, visit)
 		})
+	}
+}
+
+// verifyRepair reads target back from its files.
+func (s *Store) verifyRepair(target dataRange) error {
+	switch target.kind {
+	case snapshotRange:
+		return s.scrubSnapshots()
+	case indexRange:
+		return nil // Index.Repair has read back what it wrote.
+	default:
+		return s.scrubRange(target, func(int) error { return nil })
 	}
 }
 

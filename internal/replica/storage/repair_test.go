@@ -129,6 +129,7 @@ func TestScrubFindsDamageInRunningStore(t *testing.T) {
 	assert.RequireNoError(t, chain.applyBlocks(store, 0, 100))
 	peers.responseBudget.Store(0)
 	flipBit(t, getSegmentPath(directory, "chain", 0), 3)
+	damageBlock(t, directory, 1) // The header alone needs no peer.
 	assert.RequireNoError(t, os.Remove(getSegmentPath(directory, "log/level-0", 0)))
 	assert.RequireNoError(t, store.scrubRanges(func(int) error { return nil }))
 	if count := store.GetStatus().DamagedRangeCount; count != 2 {
@@ -270,4 +271,39 @@ func TestStoppedIndexStopsStore(t *testing.T) {
 		return nil
 	})
 	assert.CheckErrorText(t, store.Err(), "the request ID index has stopped")
+}
+
+// The device loses the first write of the repair.
+func TestRepairCountsOnlyAfterReadBack(t *testing.T) {
+	t.Parallel()
+	chain := newTestChain(26, 10)
+	directory := chain.buildStore(t, 10)
+	peers := newTestPeers(t, openTestStore(t, copyDirectory(t, directory)))
+	damageBlock(t, directory, 5)
+	var isWriteLost atomic.Bool
+	durabletest.SetSyncHook(t, filepath.Join(directory, chainDirectory), func(*os.File) error {
+		if _, err := newChainTable(directory).Read(5); err == nil && !isWriteLost.Swap(true) {
+			damageBlock(t, directory, 5)
+		}
+		return nil
+	})
+	store := openTestStoreWithPeers(t, directory, peers)
+	waitUntil(t, func() error {
+		if !isWriteLost.Load() {
+			return errors.New("the repair has not written the block")
+		}
+		return nil
+	})
+	waitForRepairs(t, store)
+	assert.RequireValue(store.blocks.table.Read(5))
+}
+
+func TestDamagedSegmentHeaderIsRepairedWithoutPeers(t *testing.T) {
+	t.Parallel()
+	chain := newTestChain(27, 10)
+	directory := chain.buildStore(t, 10)
+	peers := newTestPeers(t, openTestStore(t, t.TempDir()))
+	store := openTestStoreWithPeers(t, directory, peers)
+	flipBit(t, getSegmentPath(directory, chainDirectory, 0), 3)
+	waitUntil(t, func() error { return chain.compareStore(t, store, 10) })
 }

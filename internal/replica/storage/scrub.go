@@ -33,7 +33,7 @@ func (s *Store) scrubSnapshotsRepeatedly() {
 // reveals: files that Open had to discard, blocks that a damaged one separates
 // from the chain, and the remaining pages of the index.
 func (s *Store) CheckFiles(ctx context.Context) error {
-	if err := errors.Join(s.discardedSnapshots, s.ids.CheckOpenedFiles()); err != nil {
+	if err := errors.Join(s.discardedFiles, s.ids.CheckOpenedFiles()); err != nil {
 		return err
 	}
 	cursor := s.blocks.table.NewCursor()

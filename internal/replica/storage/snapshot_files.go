@@ -68,7 +68,7 @@ func (s *Store) loadSnapshots() (*snapshot, error) {
 	for _, path := range otherPaths {
 		if filepath.Ext(path) == snapshotExtension {
 			s.logger.Warn("discarding the snapshot, which is corrupt", "path", path)
-			s.discardedSnapshots = errors.Join(s.discardedSnapshots, durable.NewCorruptError("%s fails its checksum", path))
+			s.discardedFiles = errors.Join(s.discardedFiles, durable.NewCorruptError("%s fails its checksum", path))
 		}
 		if s.peers != nil {
 			err = errors.Join(err, os.Remove(path))

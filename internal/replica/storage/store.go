@@ -77,8 +77,8 @@ type Store struct {
 	// from which the newest is written again if it is damaged.
 	snapshotMutex sync.Mutex
 	lastSnapshot  *snapshot
-	// discardedSnapshots describes the damaged snapshots that Open found.
-	discardedSnapshots error
+	// discardedFiles describes the damaged files that Open and Start found.
+	discardedFiles error
 
 	// ctx ends the background work, and the waits for a repair.
 	ctx        context.Context

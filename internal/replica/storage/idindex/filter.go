@@ -2,7 +2,6 @@ package idindex
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -37,8 +36,6 @@ func (h shardHeader) countFingerprints() uint64 {
 	return (uint64(h.SegmentCount) + 2) * uint64(h.SegmentLength)
 }
 
-type shard = xorfilter.BinaryFuse[uint8]
-
 // filter rejects all but 1 in 256 of the fingerprints that its run lacks.
 type filter struct {
 	shards []shard
@@ -62,12 +59,7 @@ func (r *run) getFilterPath() string {
 
 // computeFilterSeed binds the checksums of a filter to this index and to source.
 func (x *Index) computeFilterSeed(source *run) int64 {
-	identity := slices.Clone(x.key[:])
-	for _, value := range []uint64{source.Number, source.PairCount, source.PageCount, source.Begin} {
-		identity = binary.BigEndian.AppendUint64(identity, value)
-	}
-	digest := sha256.Sum256(identity)
-	return int64(binary.BigEndian.Uint64(digest[:]))
+	return int64(x.hashIdentity(source.Number, source.PairCount, source.PageCount, source.Begin))
 }
 
 // writeFilter durably creates the filter file of source from its pages, one shard at a time.
@@ -151,11 +143,7 @@ func (r *filterReader) readShard(buffer []byte) (next shard, size uint64, err er
 	}
 	r.offset += int64(size)
 	r.seed++
-	return shard{
-		Seed: header.Seed, SegmentLength: header.SegmentLength, SegmentLengthMask: header.SegmentLength - 1,
-		SegmentCount: header.SegmentCount, SegmentCountLength: header.SegmentCount * header.SegmentLength,
-		Fingerprints: content[shardHeaderSize:],
-	}, size, nil
+	return shard{shardHeader: header, fingerprints: content[shardHeaderSize:]}, size, nil
 }
 
 // Close also evicts the file from the page cache, where it would duplicate the filter in memory.
@@ -172,11 +160,12 @@ func (x *Index) readFilter(source *run) (*filter, error) {
 	}
 	defer reader.Close()
 	loaded := &filter{shards: make([]shard, source.countShards())}
-	loaded.memory, err = unix.Mmap(-1, 0, int(reader.size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	parityByteCount := int(reader.size)/parityBlockSize + len(loaded.shards)
+	loaded.memory, err = unix.Mmap(-1, 0, int(reader.size)+parityByteCount, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
 		return nil, fmt.Errorf("allocate %d bytes for %s: %w", reader.size, reader.file.Name(), err)
 	}
-	unused := loaded.memory
+	unused, unusedParity := loaded.memory[:reader.size], loaded.memory[reader.size:]
 	for number := range loaded.shards {
 		var size uint64
 		loaded.shards[number], size, err = reader.readShard(unused)
@@ -184,7 +173,7 @@ func (x *Index) readFilter(source *run) (*filter, error) {
 			loaded.releaseMemory()
 			return nil, err
 		}
-		unused = unused[size:]
+		unused, unusedParity = unused[size:], loaded.shards[number].setParity(unusedParity)
 	}
 	return loaded, nil
 }

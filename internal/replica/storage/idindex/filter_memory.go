@@ -41,16 +41,25 @@ func (r *run) canContain(fingerprint uint64) bool {
 	if !r.Partition.containsFingerprint(fingerprint) {
 		return false
 	}
-	return r.filter == nil || r.filter.shards[r.getShard(fingerprint)].Contains(fingerprint)
+	isContained, isIntact := r.queryFilter(fingerprint)
+	return isContained || !isIntact
 }
 
-// checkFilterContains fails if the filter in memory rejects one of the encoded pairs of the run.
+func (r *run) queryFilter(fingerprint uint64) (isContained, isIntact bool) {
+	if r.filter == nil {
+		return true, true
+	}
+	return r.filter.shards[r.getShard(fingerprint)].queryKey(fingerprint)
+}
+
+// checkFilterContains fails if the filter in memory is damaged for, or rejects, one of the encoded pairs of the run.
 func (r *run) checkFilterContains(pairs []byte) error {
 	r.filterMutex.RLock()
 	defer r.filterMutex.RUnlock()
 	for encoded := range slices.Chunk(pairs, pairSize) {
-		if pair := decodePair(encoded); pair.Index < r.End && !r.canContain(pair.Fingerprint) {
-			return durable.NewCorruptError("the filter of %s in memory rejects the pair of entry %d", r.file.Name(), pair.Index)
+		pair := decodePair(encoded)
+		if isContained, isIntact := r.queryFilter(pair.Fingerprint); pair.Index < r.End && (!isContained || !isIntact) {
+			return durable.NewCorruptError("the filter of %s in memory is wrong for the pair of entry %d", r.file.Name(), pair.Index)
 		}
 	}
 	return nil

@@ -110,7 +110,7 @@ func TestScrubFindsDamagedFilterInMemoryAndOnDisk(t *testing.T) {
 	index, log := buildTestIndex(t, t.TempDir())
 	damaged := index.listRuns()[0]
 	for _, damage := range []func(){
-		func() { clear(damaged.filter.shards[0].Fingerprints) },
+		func() { clear(damaged.filter.shards[0].fingerprints) },
 		func() { assert.RequireNoError(t, os.Truncate(damaged.getFilterPath(), 50)) },
 	} {
 		damage()

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -80,6 +81,8 @@ type Index struct {
 	// manifestMutex serializes changes of runs. It is acquired before mutex, and
 	// unlike mutex it is held during I/O.
 	manifestMutex sync.Mutex
+	// manifestBody is what was last written to the manifest.
+	manifestBody []byte
 
 	mutex sync.RWMutex
 	// changed is signalled when frozen, runs, err or the filter of a run changes.
@@ -120,6 +123,20 @@ func getEnd(runs []*run) (end uint64) {
 	return end
 }
 
+// Range is the log indexes [Begin, End).
+type Range struct{ Begin, End uint64 }
+
+// ListUnsaltedRanges returns the range of each run of version 2. The checksums of such
+// a run also hold in another index, so the caller compares it with the log.
+func (x *Index) ListUnsaltedRanges() (ranges []Range) {
+	for _, listed := range x.listRuns() {
+		if covered := (Range{listed.Begin, listed.End}); listed.Salt == 0 && !slices.Contains(ranges, covered) {
+			ranges = append(ranges, covered)
+		}
+	}
+	return ranges
+}
+
 // GetEnd returns the log index below which all pairs have been inserted.
 func (x *Index) GetEnd() uint64 {
 	x.mutex.RLock()
@@ -132,6 +149,16 @@ func (x *Index) GetEnd() uint64 {
 func (x *Index) ComputeFingerprint(id []byte) uint64 {
 	hash := sha256.Sum256(append(append(make([]byte, 0, 256), x.key[:]...), id...))
 	return binary.BigEndian.Uint64(hash[:]) >> (64 - FingerprintBits)
+}
+
+// hashIdentity returns a checksum seed that depends on values and on the key of this index.
+func (x *Index) hashIdentity(values ...uint64) uint64 {
+	identity := slices.Clone(x.key[:])
+	for _, value := range values {
+		identity = binary.BigEndian.AppendUint64(identity, value)
+	}
+	digest := sha256.Sum256(identity)
+	return binary.BigEndian.Uint64(digest[:])
 }
 
 // Insert adds the pairs from the index's end up to end, in ascending order of

@@ -189,7 +189,9 @@ func TestRepairRebuildsOnlyDamagedRun(t *testing.T) {
 	index, log := buildTestIndex(t, t.TempDir())
 	runs := index.listRuns()
 	for _, damaged := range []*run{runs[2], runs[len(runs)-1]} {
-		assert.RequireValue(damaged.file.WriteAt([]byte("damage"), getPageOffset(1)))
+		assert.RequireValue(damaged.file.WriteAt([]byte("damage"), damaged.getPageOffset(1)))
+		_, _, parityOffset := damaged.getBatch(1)
+		assert.RequireValue(damaged.file.WriteAt([]byte("parity damage"), parityOffset+pageSize))
 		for _, err := range []error{index.Scrub(t.Context(), func(int) error { return nil }), log.searchAllPairs(t, index)} {
 			if !errors.Is(err, durable.ErrCorrupt) {
 				t.Fatalf("error is %v, expected ErrCorrupt", err)
@@ -210,7 +212,7 @@ func TestMergeDoesNotCopyDamage(t *testing.T) {
 	defer index.Close()
 	log.insertRandomPairs(t, index, random, 100)
 	flushIndex(t, index)
-	assert.RequireValue(index.listRuns()[0].file.WriteAt([]byte("damage"), getPageOffset(0)))
+	assert.RequireValue(index.listRuns()[0].file.WriteAt([]byte("damage"), pageSize))
 	log.insertRandomPairs(t, index, random, 300)
 	flushIndex(t, index)
 	if err := <-failures; !errors.Is(err, durable.ErrCorrupt) {

@@ -1,6 +1,7 @@
 package idindex
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -13,9 +14,11 @@ import (
 )
 
 // A manifest is a manifestHeader, the tree heads and the runInfo of every run.
-// Version 2 has the fingerprint key in place of the first two.
+// Version 3 has an unused field in place of a run's Salt. Version 2 also has the
+// fingerprint key in place of the header and the tree heads.
 var (
-	manifestFormat         = durable.Format{Magic: "CSTDIMAN", Version: 3}
+	manifestFormat         = durable.Format{Magic: "CSTDIMAN", Version: 4}
+	manifestFormatVersion3 = durable.Format{Magic: "CSTDIMAN", Version: 3}
 	manifestFormatVersion2 = durable.Format{Magic: "CSTDIMAN", Version: 2}
 )
 
@@ -45,10 +48,28 @@ type manifest struct {
 
 // readManifest takes a manifest of version 2, which names no log, to belong to log.
 func readManifest(path string, log TreeHead) (*manifest, error) {
-	body, err := durable.ReadDocument(path, manifestFormat)
-	if errors.Is(err, durable.ErrUnsupportedVersion) {
-		return readManifestVersion2(path, log)
-	} else if err != nil {
+	loaded, err := readManifestWithTreeHeads(path, manifestFormat)
+	if !errors.Is(err, durable.ErrUnsupportedVersion) {
+		return loaded, err
+	}
+	loaded, olderErr := readManifestWithTreeHeads(path, manifestFormatVersion3)
+	if errors.Is(olderErr, durable.ErrUnsupportedVersion) {
+		loaded, olderErr = readManifestVersion2(path, log)
+	}
+	if errors.Is(olderErr, durable.ErrUnsupportedVersion) {
+		return nil, err
+	} else if olderErr != nil {
+		return nil, olderErr
+	}
+	for i := range loaded.runs {
+		loaded.runs[i].Salt = 0
+	}
+	return loaded, nil
+}
+
+func readManifestWithTreeHeads(path string, format durable.Format) (*manifest, error) {
+	body, err := durable.ReadDocument(path, format)
+	if err != nil {
 		return nil, err
 	}
 	loaded := new(manifest)
@@ -179,14 +200,18 @@ func (x *Index) Clear() error {
 	return x.truncateRuns(0)
 }
 
-// scrubManifest writes a damaged manifest again, because a start without it indexes
-// the whole log. It still returns the corruption.
+// scrubManifest writes a damaged or replaced manifest again, because a start without it
+// indexes the whole log. It still returns the corruption.
 func (x *Index) scrubManifest() error {
 	x.manifestMutex.Lock()
 	defer x.manifestMutex.Unlock()
-	_, err := durable.ReadDocument(filepath.Join(x.directory, manifestName), manifestFormat)
+	path := filepath.Join(x.directory, manifestName)
+	body, err := durable.ReadDocument(path, manifestFormat)
+	if err == nil && !bytes.Equal(body, x.manifestBody) || errors.Is(err, durable.ErrUnsupportedVersion) {
+		err = durable.NewCorruptError("%s was replaced", path)
+	}
 	if errors.Is(err, durable.ErrCorrupt) {
-		x.checkWrite(x.writeManifest(x.runs))
+		x.checkWrite(errors.Join(durable.CreateDirectory(x.directory), x.writeManifest(x.runs)))
 	}
 	return err
 }
@@ -204,5 +229,6 @@ func (x *Index) writeManifest(runs []*run) error {
 	body, _ := binary.Append(nil, binary.BigEndian, header)
 	body, _ = binary.Append(body, binary.BigEndian, treeHeads)
 	body, _ = binary.Append(body, binary.BigEndian, infos)
+	x.manifestBody = body
 	return durable.WriteDocument(filepath.Join(x.directory, manifestName), manifestFormat, body)
 }

@@ -12,9 +12,10 @@ import (
 type runReader struct {
 	source *run
 	// head is the current pair. Its fingerprint is exhausted after the last one.
-	head                 Pair
-	buffer, pages, pairs []byte
-	nextPage             uint64
+	head Pair
+	// buffer holds a batch, of which pages is the rest. page is the current one, and pairs its rest.
+	buffer, pages, page, pairs []byte
+	nextPage                   uint64
 }
 
 const exhausted = math.MaxUint64
@@ -27,12 +28,12 @@ func newRunReader(source *run) runReader {
 func (r *runReader) readPage(ctx context.Context) (err error) {
 	if len(r.pages) == 0 {
 		r.pages = r.buffer[:min(uint64(len(r.buffer)), (r.source.PageCount-r.nextPage)*pageSize)]
-		if err := errors.Join(ctx.Err(), durable.ReadAt(r.source.file, r.pages, getPageOffset(r.nextPage))); err != nil {
+		if err := errors.Join(ctx.Err(), durable.ReadAt(r.source.file, r.pages, r.source.getPageOffset(r.nextPage))); err != nil {
 			return r.source.checkRead(err)
 		}
 	}
-	r.pairs, err = r.source.verifyPage(r.pages[:pageSize], r.nextPage)
-	r.pages = r.pages[pageSize:]
+	r.page, r.pages = r.pages[:pageSize], r.pages[pageSize:]
+	r.pairs, err = r.source.verifyPage(r.page, r.nextPage)
 	r.nextPage++
 	return r.source.checkRead(err)
 }

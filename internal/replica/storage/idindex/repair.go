@@ -15,34 +15,48 @@ const sortBufferFactor = 32
 
 func skipThrottling(int) error { return nil }
 
-// Scrub verifies the manifest and every page and filter, and returns the first corruption. It calls
-// throttle with the size of each page and shard.
+// Scrub verifies the manifest and every page and filter, and returns the first corruption of
+// each. It calls throttle with the size of each page and shard.
 func (x *Index) Scrub(ctx context.Context, throttle func(byteCount int) error) error {
-	if err := x.scrubManifest(); err != nil {
-		return err
-	}
-	for _, listed := range x.listRuns() {
+	return x.scrubFiles(ctx, x.listRuns(), throttle)
+}
+
+func (x *Index) scrubFiles(ctx context.Context, runs []*run, throttle func(byteCount int) error) error {
+	damage := x.scrubManifest()
+	for _, listed := range runs {
 		err := x.scrubRun(ctx, listed, throttle)
-		if listed.isClosed.Load() {
-			continue // A merge has read and replaced the run.
+		if err == nil || listed.isClosed.Load() {
+			continue // A merge has read and replaced a closed run.
 		}
-		if errors.Is(err, durable.ErrCorrupt) && !listed.isDamaged.Load() {
+		damage = errors.Join(damage, err)
+		if !errors.Is(err, durable.ErrCorrupt) {
+			break
+		}
+		if !listed.isDamaged.Load() {
 			x.discardFilter(listed)
 		}
-		if err != nil {
-			return err
-		}
 	}
-	return nil
+	return damage
 }
 
 func (x *Index) scrubRun(ctx context.Context, source *run, throttle func(byteCount int) error) error {
-	for reader := newRunReader(source); reader.nextPage < source.PageCount; {
+	if err := source.verifyPath(x.directory); err != nil {
+		return err
+	}
+	reader, parity := newRunReader(source), make([]byte, paritySize)
+	for pageNumber := range source.PageCount {
 		if err := errors.Join(throttle(pageSize), reader.readPage(ctx)); err != nil {
 			return err
 		}
 		if err := source.checkFilterContains(reader.pairs); err != nil {
 			return err
+		}
+		addToParity(parity, reader.page, pageNumber)
+		if len(reader.pages) == 0 {
+			if err := source.verifyParity(parity, pageNumber); err != nil {
+				return err
+			}
+			clear(parity)
 		}
 	}
 	// A missing file is built when the filter is next loaded.
@@ -56,14 +70,20 @@ func (x *Index) scrubRun(ctx context.Context, source *run, throttle func(byteCou
 // batches that are valid arguments of Insert.
 type Scanner func(begin, end uint64, visit func(pairs []Pair, end uint64) error) error
 
-// Repair builds again each run in which a read has found corruption, and waits for
-// the discarded filters. Searches and insertions continue meanwhile. Calls must not be concurrent.
+// Repair builds again each run in which a read has found corruption, waits for the discarded
+// filters, and reads back the manifest and the new runs. Searches and insertions continue
+// meanwhile. Calls must not be concurrent.
 func (x *Index) Repair(ctx context.Context, scan Scanner) error {
 	defer context.AfterFunc(ctx, x.notifyChange)()
+	firstNewNumber := x.nextRunNumber.Load()
 	for {
 		damaged, err := x.findDamagedRun(ctx)
-		if damaged == nil {
+		if err != nil {
 			return err
+		}
+		if damaged == nil {
+			newRuns := slices.DeleteFunc(slices.Clone(x.listRuns()), func(r *run) bool { return r.Number < firstNewNumber })
+			return x.scrubFiles(ctx, newRuns, skipThrottling)
 		}
 		if err := x.rebuildRun(damaged, scan); err != nil {
 			return err

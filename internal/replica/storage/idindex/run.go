@@ -12,9 +12,13 @@ import (
 	"github.com/purlane/custody/internal/platform/durable"
 )
 
-var runFormat = durable.Format{Magic: "CSTDIRUN", Version: 2}
+// The checksums of version 2 depend only on the run's number, which every index has.
+var (
+	runFormat         = durable.Format{Magic: "CSTDIRUN", Version: 3}
+	runFormatVersion2 = durable.Format{Magic: "CSTDIRUN", Version: 2}
+)
 
-// A run file is a header padded to one page, the pages of pairs, and a trailer
+// A run file is a header padded to one page, the pages of pairs with their parity, and a trailer
 // of at least 4 bytes, which is not used. A page is up to 84 pairs of fingerprint (6) and
 // index (6), zero padding, the pair count (1) and a checksum.
 //
@@ -38,8 +42,8 @@ type runInfo struct {
 	PairCount     uint64
 	PageCount     uint64
 	HomePageCount uint64
-	// The trailer had a Bloom filter of this many words in earlier releases.
-	_ uint64
+	// Salt binds the checksums to the index and to the run's content. It is 0 for a run of version 2.
+	Salt uint64
 	// The run has the pairs of the log indexes [Begin, End) that are in Partition.
 	// After a truncation its file also has pairs from End onwards, which reads skip.
 	Begin, End uint64
@@ -78,12 +82,19 @@ func (r *runInfo) getPath(directory string) string {
 	return filepath.Join(directory, fmt.Sprintf("%010d%s", r.Number, runExtension))
 }
 
-// getChecksumSeed binds a page to its run and its position.
-func (r *runInfo) getChecksumSeed(pageNumber uint64) int64 {
-	return int64(r.Number*0x9e3779b97f4a7c15 + pageNumber)
+func (r *runInfo) getFormat() durable.Format {
+	if r.Salt == 0 {
+		return runFormatVersion2
+	}
+	return runFormat
 }
 
-func getPageOffset(pageNumber uint64) int64 { return int64(pageNumber+1) * pageSize }
+func (r *runInfo) getHeaderSeed() int64 { return int64(r.Number + r.Salt) }
+
+// getChecksumSeed binds a page to its run and its position.
+func (r *runInfo) getChecksumSeed(pageNumber uint64) int64 {
+	return int64(r.Number*0x9e3779b97f4a7c15 + r.Salt + pageNumber)
+}
 
 // run is an immutable sorted file of pairs.
 type run struct {
@@ -110,16 +121,26 @@ func (r *run) checkRead(err error) error {
 }
 
 func openRun(directory string, info runInfo) (*run, error) {
-	file, err := durable.OpenFile(info.getPath(directory), os.O_RDONLY, runFormat, int64(info.Number))
+	file, err := durable.OpenFile(info.getPath(directory), os.O_RDONLY, info.getFormat(), info.getHeaderSeed())
 	if err != nil {
 		return nil, err
 	}
 	// Reading the trailer detects truncation.
-	err = durable.ReadAt(file, make([]byte, durable.ChecksumSize), getPageOffset(info.PageCount))
+	err = durable.ReadAt(file, make([]byte, durable.ChecksumSize), info.getTrailerOffset())
 	if err := errors.Join(err, durable.DisableReadahead(file)); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return &run{runInfo: info, file: file}, nil
+}
+
+// verifyPath fails unless a start would open the file that the run has open.
+func (r *run) verifyPath(directory string) error {
+	reopened, err := openRun(directory, r.runInfo)
+	if err != nil {
+		return r.checkRead(err)
+	}
+	defer reopened.Close()
+	return r.checkRead(durable.CheckLinked(r.file))
 }
 
 // Close releases the file and the filter. A search that still has the run gets os.ErrClosed.

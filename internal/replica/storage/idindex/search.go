@@ -111,11 +111,7 @@ func (x *Index) runLookups(lookups []lookup) (candidates []Candidate, err error)
 func (x *Index) appendCandidates(candidates []Candidate, next lookup, page []byte) ([]Candidate, error) {
 	source := next.source
 	for pageNumber := source.getHomePage(next.fingerprint); pageNumber < source.PageCount; pageNumber++ {
-		x.pageReadCount.Add(1)
-		if err := durable.ReadAt(source.file, page, getPageOffset(pageNumber)); err != nil {
-			return nil, err
-		}
-		pairs, err := source.verifyPage(page, pageNumber)
+		pairs, err := x.readPairs(source, page, pageNumber)
 		if err != nil {
 			return nil, err
 		}
@@ -131,4 +127,24 @@ func (x *Index) appendCandidates(candidates []Candidate, next lookup, page []byt
 		}
 	}
 	return candidates, nil
+}
+
+// readPairs reads a page of source into page. If it can reconstruct a damaged one, it
+// reports the damage through onFailure instead of its result.
+func (x *Index) readPairs(source *run, page []byte, pageNumber uint64) (pairs []byte, err error) {
+	x.pageReadCount.Add(1)
+	if err = durable.ReadAt(source.file, page, source.getPageOffset(pageNumber)); err == nil {
+		pairs, err = source.verifyPage(page, pageNumber)
+	}
+	if !errors.Is(err, durable.ErrCorrupt) {
+		return pairs, err
+	}
+	pairs, parityErr := source.reconstructPage(page, pageNumber)
+	if parityErr != nil {
+		return nil, errors.Join(err, parityErr)
+	}
+	if !source.isDamaged.Swap(true) {
+		x.onFailure(err)
+	}
+	return pairs, nil
 }

@@ -23,6 +23,8 @@ type runWriter struct {
 	buffer    []byte
 	page      [pageSize]byte
 	slotCount int
+	// parity is that of the current batch.
+	parity [paritySize]byte
 }
 
 // pairSource returns pairs in order of fingerprint.
@@ -52,12 +54,16 @@ func (s *sortedPairs) takePair(within partition) (pair Pair, found bool, err err
 func (x *Index) writeRun(info runInfo, source pairSource) (*run, error) {
 	w := new(runWriter)
 	w.runInfo = runInfo{Number: x.nextRunNumber.Add(1) - 1, HomePageCount: info.PairCount/pairsPerHome + 1, Begin: info.Begin, End: info.End, Partition: info.Partition}
-	var err error
+	w.Salt = x.hashIdentity(w.Number, w.HomePageCount, w.Begin, w.End, uint64(w.Partition)) | 1
+	err := durable.CreateDirectory(x.directory) // An operator may have deleted it.
+	if err != nil {
+		return nil, err
+	}
 	if w.file, err = os.OpenFile(w.getPath(x.directory), os.O_RDWR|os.O_CREATE|os.O_EXCL, durable.FileMode); err != nil {
 		return nil, err
 	}
-	w.buffer = make([]byte, pageSize, (min(w.HomePageCount, pagesPerBatch)+2)*pageSize)
-	copy(w.buffer, runFormat.EncodeHeader(int64(w.Number)))
+	w.buffer = make([]byte, pageSize, (min(w.HomePageCount, pagesPerBatch)+2)*pageSize+paritySize)
+	copy(w.buffer, runFormat.EncodeHeader(w.getHeaderSeed()))
 	if err = w.addPairs(source); err == nil {
 		err = errors.Join(w.finishFile(), durable.DisableReadahead(w.file), durable.SyncDirectory(x.directory))
 	}
@@ -103,12 +109,14 @@ func (w *runWriter) finishPage() error {
 	w.page[pageCountOffset] = byte(w.slotCount)
 	start := len(w.buffer)
 	w.buffer = durable.AppendChecksum(append(w.buffer, w.page[:pageSize-durable.ChecksumSize]...), start, w.getChecksumSeed(w.PageCount))
+	addToParity(w.parity[:], w.buffer[start:], w.PageCount)
 	w.PageCount++
 	w.slotCount = 0
 	if w.PageCount%pagesPerBatch != 0 {
 		return nil
 	}
-	_, err := w.file.Write(w.buffer)
+	_, err := w.file.Write(append(w.buffer, w.parity[:]...))
+	clear(w.parity[:])
 	w.buffer = w.buffer[:0]
 	if err == nil && w.PageCount%pagesPerSync == 0 {
 		err = durable.SyncData(w.file)
@@ -119,6 +127,9 @@ func (w *runWriter) finishPage() error {
 func (w *runWriter) finishFile() error {
 	if err := w.finishPage(); err != nil {
 		return err
+	}
+	if w.PageCount%pagesPerBatch != 0 {
+		w.buffer = append(w.buffer, w.parity[:]...)
 	}
 	if _, err := w.file.Write(durable.AppendChecksum(w.buffer, len(w.buffer), w.getChecksumSeed(w.PageCount))); err != nil {
 		return err

@@ -1,0 +1,57 @@
+package storage
+
+import (
+	"archive/zip"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/test/assert"
+)
+
+// extractReleasedStore returns a store that commit 97c0637 wrote, its chain, and the
+// index of another such store of that chain.
+func extractReleasedStore(t *testing.T) (directory string, chain *testChain, otherIndexDirectory string) {
+	archive := assert.RequireValue(zip.OpenReader(filepath.Join("testdata", "97c0637.zip")))
+	defer archive.Close()
+	root := t.TempDir()
+	assert.RequireNoError(t, os.CopyFS(root, archive))
+	return filepath.Join(root, "store"), newTestChain(30, 12), filepath.Join(root, "other-ids")
+}
+
+func TestReleasedStoreOpensWhole(t *testing.T) {
+	t.Parallel()
+	directory, chain, _ := extractReleasedStore(t)
+	for range 2 {
+		store := openTestStore(t, directory)
+		if ranges := store.ids.ListUnsaltedRanges(); len(ranges) != 2 {
+			t.Fatalf("the index has kept the runs %v, expected both", ranges)
+		}
+		assert.RequireNoError(t, chain.compareStore(t, store, 12))
+		assert.RequireNoError(t, store.CheckFiles(t.Context()))
+		assert.RequireNoError(t, store.Close())
+	}
+}
+
+func TestForeignFileInReleasedIndexHidesNoRequestID(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"manifest", "0000000000.run", "0000000001.run"} {
+		directory, chain, otherIndexDirectory := extractReleasedStore(t)
+		assert.RequireNoError(t, os.Rename(filepath.Join(otherIndexDirectory, name), filepath.Join(directory, "ids", name)))
+		store := openTestStore(t, directory)
+		assert.RequireNoError(t, chain.compareStore(t, store, 12))
+		assert.CheckErrorText(t, store.CheckFiles(t.Context()), "the request ID index lacked IDs")
+	}
+}
+
+func TestManifestOfVersion2IsComparedWithLog(t *testing.T) {
+	t.Parallel()
+	directory, chain, otherIndexDirectory := extractReleasedStore(t)
+	const keySize, runsSize = 16, 2 * 57
+	body := assert.RequireValue(durable.ReadDocument(filepath.Join(otherIndexDirectory, "manifest"), durable.Format{Magic: "CSTDIMAN", Version: 3}))
+	body = slices.Concat(body[:keySize], body[len(body)-runsSize:])
+	assert.RequireNoError(t, durable.WriteDocument(filepath.Join(directory, "ids", "manifest"), durable.Format{Magic: "CSTDIMAN", Version: 2}, body))
+	assert.RequireNoError(t, chain.compareStore(t, openTestStore(t, directory), 12))
+}
