@@ -111,7 +111,7 @@ type storeArchiveCommand struct {
 	storeFlags
 	Before      time.Time `required:"" format:"2006-01-02" placeholder:"YYYY-MM-DD" help:"Archive only messages from before this day (UTC)."`
 	To          string    `required:"" placeholder:"DIR" help:"The archive directory."`
-	SkipDamaged bool      `help:"Omit damaged blocks from the archive. Use it only if no party can supply them."`
+	SkipDamaged bool      `help:"Pass over blocks that are damaged or not fetched yet. Use it only if no party can supply them."`
 }
 
 func (c *storeArchiveCommand) Run(ctx context.Context) error {
@@ -138,6 +138,9 @@ func (c *storeArchiveCommand) printSummary(summary storage.ArchiveSummary) {
 	fmt.Printf("segments moved to %s: %d\nlast archived block: %d\n", c.To, summary.SegmentCount, summary.Height)
 	if summary.SkippedBlockCount > 0 {
 		fmt.Printf("blocks that this party did not hold, and that its archive lacks: %d\n", summary.SkippedBlockCount)
+	}
+	if summary.IncompleteSegmentCount > 0 {
+		fmt.Printf("incomplete segments that the archive also holds unchanged, as *.incomplete-*: %d\n", summary.IncompleteSegmentCount)
 	}
 	if summary.StopReason != "" {
 		fmt.Printf("nothing further was moved: %s\n", summary.StopReason)

@@ -128,6 +128,13 @@ groups:
         annotations:
           summary: "The filters of the request ID index exceed half the memory of {{ $labels.instance }}, so requests wait for its disk."
           runbook: sizing
+      - alert: CustodyStoreIncomplete
+        expr: custody_storage_complete == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks old messages that are not archived, so planned work must wait."
+          runbook: a-lost-disk
       - alert: CustodyStoreDamaged
         expr: custody_storage_damaged_ranges > 0 or increase(custody_storage_repairs_total[1d]) > 0
         labels: {severity: warning}

@@ -85,6 +85,16 @@ tests:
             exp_annotations: {summary: "a started from an old or empty disk and has not rejoined.", runbook: a-lost-disk}
   - interval: 1m
     input_series:
+      - {series: 'custody_storage_complete{instance="a"}', values: 1x20 0x30}
+    alert_rule_test:
+      - {alertname: CustodyStoreIncomplete, eval_time: 20m}
+      - alertname: CustodyStoreIncomplete
+        eval_time: 27m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "a lacks old messages that are not archived, so planned work must wait.", runbook: a-lost-disk}
+  - interval: 1m
+    input_series:
       - {series: 'custody_voting{instance="a"}', values: 0x50}
       - {series: 'custody_caught_up{instance="a"}', values: 0x20 1x30}
     alert_rule_test:

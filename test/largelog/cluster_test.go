@@ -231,6 +231,13 @@ func (h *longHistory) checkArchivingAfterRebuild(t *testing.T) {
 	wipeParty(t, party)
 	assert.RequireNoError(t, party.Start())
 	waitForLogLine(t, "cannot fetch old blocks yet.*fetch block 65535.*store archive", party)
+	cluster.WaitUntil(t, "a complete party without the archived blocks", func() error {
+		report, err := clusterstatus.FetchReport(t.Context(), party.PublicURL, party.ID)
+		if err == nil && (!report.Complete || report.Storage.MissingBlockCount != 65535) {
+			return fmt.Errorf("the report is %+v", report)
+		}
+		return err
+	})
 	output := h.newArchiveCommand(t, party.ID).RequireSuccess(t)
 	for _, expected := range []string{"last archived block: 65535", "that its archive lacks: 65535", "nothing further was moved: peers may still need"} {
 		if !strings.Contains(output, expected) {

@@ -459,9 +459,13 @@ type StoreResponse struct {
 	Headers []*Header `protobuf:"bytes,5,rep,name=headers,proto3" json:"headers,omitempty"`
 	// A prefix of the requested envelopes or block records. They are not compressed
 	// together, because the size would tell one submitter about another's messages.
-	Frames        [][]byte `protobuf:"bytes,6,rep,name=frames,proto3" json:"frames,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Frames [][]byte `protobuf:"bytes,6,rep,name=frames,proto3" json:"frames,omitempty"`
+	// With the snapshots: the highest block that the server has archived or has yet to fetch,
+	// and the height up to which it knows the blocks to be in its own or another archive.
+	LastAbsentHeight uint64 `protobuf:"varint,7,opt,name=last_absent_height,json=lastAbsentHeight,proto3" json:"last_absent_height,omitempty"`
+	ArchivedHeight   uint64 `protobuf:"varint,8,opt,name=archived_height,json=archivedHeight,proto3" json:"archived_height,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoreResponse) Reset() {
@@ -534,6 +538,20 @@ func (x *StoreResponse) GetFrames() [][]byte {
 		return x.Frames
 	}
 	return nil
+}
+
+func (x *StoreResponse) GetLastAbsentHeight() uint64 {
+	if x != nil {
+		return x.LastAbsentHeight
+	}
+	return 0
+}
+
+func (x *StoreResponse) GetArchivedHeight() uint64 {
+	if x != nil {
+		return x.ArchivedHeight
+	}
+	return 0
 }
 
 type Header struct {
@@ -689,14 +707,16 @@ const file_store_proto_rawDesc = "" +
 	"\fOpeningQuery\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\"\xd4\x01\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"\xab\x02\n" +
 	"\rStoreResponse\x127\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x19.custody.v1.SnapshotOfferR\tsnapshots\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12,\n" +
 	"\aheaders\x18\x05 \x03(\v2\x12.custody.v1.HeaderR\aheaders\x12\x16\n" +
-	"\x06frames\x18\x06 \x03(\fR\x06frames\"@\n" +
+	"\x06frames\x18\x06 \x03(\fR\x06frames\x12,\n" +
+	"\x12last_absent_height\x18\a \x01(\x04R\x10lastAbsentHeight\x12'\n" +
+	"\x0farchived_height\x18\b \x01(\x04R\x0earchivedHeight\"@\n" +
 	"\x06Header\x12\x14\n" +
 	"\x05block\x18\x01 \x01(\fR\x05block\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\"{\n" +

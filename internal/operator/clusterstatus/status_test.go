@@ -68,3 +68,17 @@ func TestTableSurvivesLyingParties(t *testing.T) {
 		t.Errorf("a report controls the terminal:\n%q", text)
 	}
 }
+
+func TestPlannedWorkWaitsForOldMessages(t *testing.T) {
+	var cluster Cluster
+	for i := range cluster {
+		cluster[i].Party, cluster[i].Report = protocol.PartyID(i+1), &status.Report{Ready: true, Recovery: "rejoined", Complete: true}
+	}
+	if text := cluster.FormatText(time.Now()); !strings.Contains(text, "\nPlanned work may start.\n") {
+		t.Errorf("the output for seven complete parties is:\n%s", text)
+	}
+	cluster[2].Report.Complete, cluster[4].Report = false, nil
+	if text := cluster.FormatText(time.Now()); !strings.Contains(text, "\nPlanned work must wait for party-3, party-5.\n") {
+		t.Errorf("the output for an incomplete and an unreachable party is:\n%s", text)
+	}
+}

@@ -69,8 +69,23 @@ func (c *Cluster) FormatText(now time.Time) string {
 	if diagnosis.CanSign() {
 		verdict = "The cluster can sign."
 	}
-	fmt.Fprintf(&text, "\n%d of %d parties are ready; signing needs %d. %s\n", diagnosis.CountHealthy(), protocol.PartyCount, protocol.Quorum, verdict)
+	fmt.Fprintf(&text, "\n%s\n", c.describePlannedWork())
+	fmt.Fprintf(&text, "%d of %d parties are ready; signing needs %d. %s\n", diagnosis.CountHealthy(), protocol.PartyCount, protocol.Quorum, verdict)
 	return text.String()
+}
+
+// describePlannedWork says whether a party may be stopped, and its store deleted.
+func (c *Cluster) describePlannedWork() string {
+	var incomplete protocol.PartySet
+	for _, party := range c {
+		if party.Report == nil || !party.Report.Complete {
+			incomplete = incomplete.With(party.Party)
+		}
+	}
+	if incomplete != 0 {
+		return fmt.Sprintf("Planned work must wait for %s.", incomplete)
+	}
+	return "Planned work may start."
 }
 
 // getHeight returns the third-highest reported height, which two Byzantine parties cannot
@@ -151,7 +166,9 @@ func (c *Cluster) describeStores() (lines []string) {
 		if party.Report.Phase == status.PhaseRestoring {
 			lines = append(lines, party.Report.DescribePhase())
 		}
-		if count := party.Report.Storage.MissingBlockCount; count > 0 {
+		if count := party.Report.Storage.MissingBlockCount; count > 0 && party.Report.Complete {
+			lines = append(lines, fmt.Sprintf("%s: blocks that only other parties' archives hold: %d", party.Party, count))
+		} else if count > 0 {
 			lines = append(lines, fmt.Sprintf("%s: old messages are incomplete; blocks to fetch: %d", party.Party, count))
 		}
 		if count := party.Report.Storage.DamagedRangeCount; count > 0 {

@@ -2,6 +2,8 @@ package durable
 
 import (
 	"encoding/binary"
+	"errors"
+	"io/fs"
 	"os"
 )
 
@@ -28,7 +30,7 @@ func (t *Table) Read(number uint64) ([]byte, error) {
 }
 
 func (t *Table) openReader(segment uint64) (*os.File, error) {
-	return OpenFile(t.getSegmentPath(segment), os.O_RDONLY, t.format, int64(segment))
+	return OpenFile(t.GetSegmentPath(segment), os.O_RDONLY, t.format, int64(segment))
 }
 
 // Cursor reads many records of a table on one goroutine, in any order. It keeps
@@ -37,16 +39,26 @@ type Cursor struct {
 	table   *Table
 	segment uint64
 	file    *os.File
+	// ignoresHeader makes the cursor read segments whose header is damaged.
+	ignoresHeader bool
 }
 
 // NewCursor returns a cursor, which the caller must close.
 func (t *Table) NewCursor() *Cursor { return &Cursor{table: t} }
 
+// NewSalvageCursor is NewCursor for a reader that cannot wait for a repair. It also
+// returns the intact records of a segment whose header is damaged.
+func (t *Table) NewSalvageCursor() *Cursor { return &Cursor{table: t, ignoresHeader: true} }
+
 // Read is like Table.Read.
 func (c *Cursor) Read(number uint64) (record []byte, err error) {
 	if segment := number / SegmentRecordCount; c.file == nil || c.segment != segment {
 		c.Close()
-		if c.file, err = c.table.openReader(segment); err != nil {
+		c.file, err = c.table.openReader(segment)
+		if c.ignoresHeader && errors.Is(err, ErrCorrupt) && !errors.Is(err, fs.ErrNotExist) {
+			c.file, err = os.Open(c.table.GetSegmentPath(segment))
+		}
+		if err != nil {
 			return nil, err
 		}
 		c.segment = segment

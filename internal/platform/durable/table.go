@@ -60,7 +60,8 @@ func NewTable(directory string, format Format) *Table {
 	return &Table{directory: directory, format: format, readPermits: make(chan struct{}, maxConcurrentReads), writers: map[uint64]*segmentWriter{}}
 }
 
-func (t *Table) getSegmentPath(segment uint64) string {
+// GetSegmentPath returns the file of the records from segment * SegmentRecordCount onwards.
+func (t *Table) GetSegmentPath(segment uint64) string {
 	return filepath.Join(t.directory, fmt.Sprintf("%08d%s", segment, segmentExtension))
 }
 
@@ -124,13 +125,13 @@ func (t *Table) openWriter(segment uint64) (*segmentWriter, error) {
 	if writer := t.writers[segment]; writer != nil {
 		return writer, nil
 	}
-	file, err := OpenFile(t.getSegmentPath(segment), os.O_RDWR, t.format, int64(segment))
+	file, err := OpenFile(t.GetSegmentPath(segment), os.O_RDWR, t.format, int64(segment))
 	if errors.Is(err, ErrCorrupt) {
 		t.hasNewSegment = true
 		if err := CreateDirectory(t.directory); err != nil {
 			return nil, err
 		}
-		if file, err = os.OpenFile(t.getSegmentPath(segment), os.O_RDWR|os.O_CREATE, FileMode); err != nil {
+		if file, err = os.OpenFile(t.GetSegmentPath(segment), os.O_RDWR|os.O_CREATE, FileMode); err != nil {
 			return nil, err
 		}
 		if _, err := file.Write(t.format.EncodeHeader(int64(segment))); err != nil {
@@ -252,7 +253,7 @@ func (t *Table) Sync() error {
 // wrote and may not have synced, durable, and later reads come from the device.
 func (t *Table) SyncExisting(first uint64) error {
 	for segment := first / SegmentRecordCount; ; segment++ {
-		file, err := os.Open(t.getSegmentPath(segment))
+		file, err := os.Open(t.GetSegmentPath(segment))
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
 		} else if err != nil {
@@ -264,20 +265,22 @@ func (t *Table) SyncExisting(first uint64) error {
 	}
 }
 
-// RemoveBelow deletes the segments that have only record numbers below end.
-func (t *Table) RemoveBelow(end uint64) error {
+// ListSegments returns the numbers of the segment files in ascending order.
+func (t *Table) ListSegments() (segments []uint64, err error) {
 	files, err := os.ReadDir(t.directory)
-	if err != nil {
-		return err
-	}
 	for _, file := range files {
-		segment, err := strconv.ParseUint(strings.TrimSuffix(file.Name(), segmentExtension), 10, 64)
-		if err != nil || segment >= end/SegmentRecordCount {
-			continue
+		segment, parseErr := strconv.ParseUint(strings.TrimSuffix(file.Name(), segmentExtension), 10, 64)
+		if parseErr == nil && file.Name() == filepath.Base(t.GetSegmentPath(segment)) {
+			segments = append(segments, segment)
 		}
-		if err := os.Remove(t.getSegmentPath(segment)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+	}
+	return segments, err
+}
+
+// RemoveSegment durably deletes a segment, unless it is missing.
+func (t *Table) RemoveSegment(segment uint64) error {
+	if err := os.Remove(t.GetSegmentPath(segment)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	return SyncDirectory(t.directory)
 }

@@ -47,10 +47,10 @@ func TestConcurrentWritesInAnyOrder(t *testing.T) {
 func TestMisplacedDataIsCorrupt(t *testing.T) {
 	table := newTestTable(t)
 	assert.RequireNoError(t, table.Put(0, []byte("zero"), []byte("one")))
-	data := assert.RequireValue(os.ReadFile(table.getSegmentPath(0)))
+	data := assert.RequireValue(os.ReadFile(table.GetSegmentPath(0)))
 	copy(data[getSlotOffset(1):], data[getSlotOffset(0):getSlotOffset(1)])
 	for segment := range uint64(2) {
-		assert.RequireNoError(t, os.WriteFile(table.getSegmentPath(segment), data, FileMode))
+		assert.RequireNoError(t, os.WriteFile(table.GetSegmentPath(segment), data, FileMode))
 	}
 	for _, number := range []uint64{1, 2, SegmentRecordCount, 2 * SegmentRecordCount} {
 		if record, err := table.Read(number); !errors.Is(err, ErrCorrupt) {
@@ -66,7 +66,7 @@ func TestRecordsSurviveReplacementOfOpenSegment(t *testing.T) {
 	} {
 		for _, usesRepair := range []bool{false, true} {
 			table := newTestTable(t)
-			path, copyPath := table.getSegmentPath(0), table.getSegmentPath(9)
+			path, copyPath := table.GetSegmentPath(0), table.GetSegmentPath(9)
 			assert.RequireNoError(t, table.Put(0, []byte("0")))
 			assert.RequireNoError(t, os.WriteFile(copyPath, assert.RequireValue(os.ReadFile(path)), FileMode))
 			assert.RequireNoError(t, errors.Join(table.Put(1, []byte("1")), table.Sync(), unlink(path, copyPath), table.Put(2, []byte("2"))))

@@ -42,6 +42,9 @@ type Report struct {
 	Ready bool `json:"ready"`
 	// Voting is true if the replica has caught up and recovery allows its votes.
 	Voting bool `json:"voting"`
+	// Complete is true if the replica is ready, has rejoined, and holds every old message
+	// that is not archived. Planned work waits until all parties are complete.
+	Complete bool `json:"complete"`
 	// Recovery is the consensus recovery phase.
 	Recovery string `json:"recovery"`
 	// Stale is true from detecting an old or empty disk until rejoining.

@@ -12,6 +12,9 @@ type Storage struct {
 	// IndexedEntryCount is the number of entries that the store has verified and
 	// indexed. After a snapshot it rises to the tree size, during PhaseRestoring.
 	IndexedEntryCount uint64 `json:"indexed_entry_count"`
+	// IsComplete is true if no range is damaged, and every missing block is in the archives of
+	// other parties. It is published as part of Report.Complete.
+	IsComplete bool `json:"-"`
 	// The sizes of the file system are only in the party's own metrics.
 	FreeBytes     uint64 `json:"-"`
 	CapacityBytes uint64 `json:"-"`

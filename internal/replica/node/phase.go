@@ -13,6 +13,7 @@ import (
 	"github.com/purlane/custody/internal/replica/epoch"
 	"github.com/purlane/custody/internal/replica/heartbeat"
 	"github.com/purlane/custody/internal/replica/logserver"
+	"github.com/purlane/custody/internal/replica/ordering/consensus"
 	"github.com/purlane/custody/internal/replica/state"
 	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/internal/tlog/cosign"
@@ -119,6 +120,7 @@ func (p *phase) GetReport() status.Report {
 	if p.epoch != nil {
 		p.epoch.AddStatus(&report)
 	}
+	report.Complete = report.Ready && report.Recovery == consensus.PhaseRejoined && report.Storage.IsComplete
 	p.heartbeats.AddDiagnosis(&report)
 	if p.name != status.PhaseMember {
 		report.Summary = report.DescribePhase()

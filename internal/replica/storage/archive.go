@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -9,6 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"syscall"
 	"time"
 
 	"github.com/purlane/custody/internal/platform/durable"
@@ -23,8 +24,7 @@ const RetainedBlockCount = 1 << 16
 
 func getArchivedPath(directory string) string { return filepath.Join(directory, "archived") }
 
-// readArchivedHeight returns 0 for a missing or damaged file. The store then
-// takes the archived blocks as lost, and fetches them again.
+// readArchivedHeight returns 0 for a missing or damaged file. The copy in progress then counts.
 func readArchivedHeight(directory string) (uint64, error) {
 	body, err := durable.ReadDocument(getArchivedPath(directory), archivedFormat)
 	if errors.Is(err, ErrCorrupt) || err == nil && len(body) != 8 {
@@ -40,7 +40,7 @@ func (s *Store) getArchivedHeight() uint64 {
 	if height, err := readArchivedHeight(s.directory); err == nil {
 		s.archivedHeight.Store(height)
 	}
-	return s.archivedHeight.Load()
+	return max(s.archivedHeight.Load(), s.progress.current.Load().ArchivedHeight)
 }
 
 // ArchiveOptions are the arguments of ArchiveBlocks.
@@ -49,7 +49,8 @@ type ArchiveOptions struct {
 	Destination string
 	// Before is the time that all archived blocks precede.
 	Before time.Time
-	// SkipsDamaged omits damaged blocks from the archive. Otherwise the first one is an error.
+	// SkipsDamaged passes over the blocks that are damaged, or that peers may still supply.
+	// Otherwise their segment stays.
 	SkipsDamaged bool
 }
 
@@ -61,18 +62,23 @@ type ArchiveSummary struct {
 	// SkippedBlockCount is the number of blocks that the store did not hold. The
 	// archive lacks them, and the replica no longer tries to fetch them.
 	SkippedBlockCount uint64
+	// IncompleteSegmentCount is the number of segments with such blocks whose files the
+	// archive also holds unchanged.
+	IncompleteSegmentCount int
 	// StopReason says why the next segment stays. It is empty after an error.
 	StopReason string
 }
 
-// DamagedBlockError reports a block that ArchiveBlocks cannot read, although the store should hold it.
+// DamagedBlockError reports blocks of one segment that ArchiveBlocks cannot read, although the store should hold them.
 type DamagedBlockError struct {
-	Height uint64
-	cause  error
+	// Height is the first of them.
+	Height     uint64
+	blockCount int
+	cause      error
 }
 
 func (e *DamagedBlockError) Error() string {
-	return fmt.Sprintf("block %d cannot be archived until the replica has repaired it: %v", e.Height, e.cause)
+	return fmt.Sprintf("block %d cannot be archived until the replica has repaired it (damaged blocks in its segment: %d): %v", e.Height, e.blockCount, e.cause)
 }
 
 // archiver is one call of ArchiveBlocks.
@@ -87,13 +93,18 @@ type archiver struct {
 	// laterBlock is the last result of findBlockFrom.
 	laterBlock *protocol.Block
 	summary    ArchiveSummary
+	// fullDiskErr is why summary.Height is not saved yet, or nil.
+	fullDiskErr error
 }
 
 // ArchiveBlocks moves full segments of old blocks out of the store in directory,
 // which may be in use by another process. It passes over the blocks that a snapshot
-// sync has skipped. A segment is deleted only after its copy has been read back
-// from the device, and a repeated call continues an interrupted one.
+// sync has skipped if the peers have archived them. A segment is deleted only after this call has
+// read its copy back from the device, and a repeated call continues an interrupted one.
 func ArchiveBlocks(ctx context.Context, directory string, options ArchiveOptions) (ArchiveSummary, error) {
+	if err := checkOutsideStore(options.Destination, directory); err != nil {
+		return ArchiveSummary{}, err
+	}
 	if err := durable.CreateDirectory(options.Destination); err != nil {
 		return ArchiveSummary{}, err
 	}
@@ -112,7 +123,25 @@ func ArchiveBlocks(ctx context.Context, directory string, options ArchiveOptions
 	for err == nil && a.summary.StopReason == "" {
 		err = a.archiveNextSegment()
 	}
-	return a.summary, err
+	return a.summary, errors.Join(err, a.fullDiskErr)
+}
+
+// checkOutsideStore fails if destination is in the store, whose start deletes files that it does not know.
+func checkOutsideStore(destination, directory string) error {
+	store, err := os.Stat(directory)
+	if err != nil {
+		return err
+	}
+	path, err := filepath.Abs(destination)
+	for ; err == nil && path != filepath.Dir(path); path = filepath.Dir(path) {
+		if resolved, linkErr := filepath.EvalSymlinks(path); linkErr == nil {
+			path = resolved
+		}
+		if info, statErr := os.Stat(path); statErr == nil && os.SameFile(info, store) {
+			return fmt.Errorf("the archive directory %s is inside the store %s", destination, directory)
+		}
+	}
+	return err
 }
 
 func (a *archiver) loadState() error {
@@ -123,35 +152,89 @@ func (a *archiver) loadState() error {
 	if len(snapshots) > 0 {
 		a.oldestSnapshotHeight = snapshots[0].Height
 	}
-	if a.progress, err = readProgress(a.directory); err != nil {
+	a.progress, err = readProgress(a.directory)
+	if errors.Is(err, ErrCorrupt) {
+		return fmt.Errorf("%w; start the replica, which repairs its store, and repeat this command", err)
+	} else if err != nil {
 		return err
 	}
-	if a.summary.Height, err = readArchivedHeight(a.directory); err != nil {
-		return err
-	}
-	return a.source.RemoveBelow(a.summary.Height + 1)
+	height, err := readArchivedHeight(a.directory)
+	a.summary.Height = max(height, a.progress.ArchivedHeight)
+	return err
 }
 
-// archiveNextSegment either archives a segment or sets the StopReason.
-func (a *archiver) archiveNextSegment() (err error) {
-	begin := a.summary.Height + 1
-	lastHeight := begin | (durable.SegmentRecordCount - 1)
-	if a.summary.StopReason, err = a.explainRetention(lastHeight); err != nil || a.summary.StopReason != "" {
-		return err
-	}
-	copiedCount, err := a.copyBlocks(begin, lastHeight+1)
+// archiveNextSegment either archives a segment or sets the StopReason. A segment below
+// the archived height comes first: it was copied back, or a call was interrupted.
+func (a *archiver) archiveNextSegment() error {
+	stored, err := a.source.ListSegments()
 	if err != nil {
 		return err
 	}
-	if err := durable.WriteDocument(getArchivedPath(a.directory), archivedFormat, binary.BigEndian.AppendUint64(nil, lastHeight)); err != nil {
+	number := slices.Min(append(stored, (a.summary.Height+1)/durable.SegmentRecordCount))
+	lastHeight := (number+1)*durable.SegmentRecordCount - 1
+	if a.summary.StopReason, err = a.explainRetention(lastHeight); err != nil || a.summary.StopReason != "" {
 		return err
 	}
-	a.summary.Height = lastHeight
-	a.summary.SkippedBlockCount += lastHeight + 1 - begin - copiedCount
-	if copiedCount > 0 {
+	copied := &segmentCopy{archiver: a, number: number}
+	if err := copied.copySegment(); err != nil {
+		return err
+	}
+	if lastHeight > a.summary.Height && !a.SkipsDamaged {
+		if a.summary.StopReason, err = a.checkAbsentBlocks(copied); err != nil || a.summary.StopReason != "" {
+			return err
+		}
+	}
+	if err := copied.verifyCopy(); err != nil {
+		return err
+	}
+	if err := a.removeSegment(number, max(lastHeight, a.summary.Height)); err != nil {
+		return err
+	}
+	a.summary.SkippedBlockCount += uint64(len(copied.absentHeights))
+	if copied.original != nil {
 		a.summary.SegmentCount++
 	}
-	return a.source.RemoveBelow(lastHeight + 1)
+	if copied.isIncomplete() {
+		a.summary.IncompleteSegmentCount++
+	}
+	return nil
+}
+
+// checkAbsentBlocks returns an error or a reason if the replica can still repair or fetch
+// a block of the segment. Once that is archived, it no longer tries.
+func (a *archiver) checkAbsentBlocks(copied *segmentCopy) (stopReason string, err error) {
+	damaged := slices.DeleteFunc(slices.Clone(copied.absentHeights), a.progress.isMissing)
+	if len(damaged) > 0 {
+		_, cause := a.source.Read(damaged[0])
+		return "", &DamagedBlockError{damaged[0], len(damaged), cause}
+	}
+	if count := len(copied.absentHeights); count > 0 && copied.absentHeights[count-1] > a.progress.PeerArchivedHeight {
+		return fmt.Sprintf("the replica has yet to fetch block %d, and has not found that its peers archived it", copied.absentHeights[count-1]), nil
+	}
+	return "", nil
+}
+
+// removeSegment raises the archived height first, so that the replica does not take the blocks
+// for lost. On a full disk that is possible only afterwards. The next call finds the blocks
+// in the archive if this one is interrupted in between.
+func (a *archiver) removeSegment(number, archivedHeight uint64) error {
+	if err := a.saveHeight(archivedHeight); err != nil {
+		return err
+	}
+	if err := a.source.RemoveSegment(number); err != nil || a.fullDiskErr == nil {
+		return err
+	}
+	return a.saveHeight(archivedHeight)
+}
+
+// saveHeight reports a full disk in fullDiskErr instead of its result.
+func (a *archiver) saveHeight(height uint64) error {
+	err := durable.WriteDocument(getArchivedPath(a.directory), archivedFormat, binary.BigEndian.AppendUint64(nil, height))
+	if err != nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		return err
+	}
+	a.summary.Height, a.fullDiskErr = height, err
+	return nil
 }
 
 // explainRetention returns why the segment that ends with lastHeight must stay, or "".
@@ -181,7 +264,7 @@ func (a *archiver) explainRetention(lastHeight uint64) (reason string, err error
 // findBlockFrom returns the first readable block from height up to the oldest snapshot, or nil.
 // Block times never decrease, so it bounds the time of the block at height.
 func (a *archiver) findBlockFrom(height uint64) (*protocol.Block, error) {
-	cursor := a.source.NewCursor()
+	cursor := a.source.NewSalvageCursor()
 	defer cursor.Close()
 	for ; height <= a.oldestSnapshotHeight && a.ctx.Err() == nil; height++ {
 		header, err := readBlockHeader(cursor, height)
@@ -193,75 +276,4 @@ func (a *archiver) findBlockFrom(height uint64) (*protocol.Block, error) {
 		}
 	}
 	return nil, a.ctx.Err()
-}
-
-// forEachRecord visits the stored blocks of [begin, end), which is within one segment.
-func (a *archiver) forEachRecord(begin, end uint64, visit func(height uint64, record []byte) error) error {
-	originals := a.source.NewCursor()
-	defer originals.Close()
-	for height := begin; height < end && a.ctx.Err() == nil; height++ {
-		record, err := originals.Read(height)
-		switch {
-		case err == nil:
-			err = visit(height, record)
-		case !errors.Is(err, ErrCorrupt):
-		case !a.SkipsDamaged && !a.progress.isMissing(height):
-			err = &DamagedBlockError{height, err}
-		case errors.Is(err, fs.ErrNotExist) && (a.SkipsDamaged || a.progress.isMissing(end-1)):
-			return nil
-		default:
-			err = nil
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return a.ctx.Err()
-}
-
-// copyBlocks copies the stored blocks of [begin, end), and compares the durable copy with the source.
-func (a *archiver) copyBlocks(begin, end uint64) (copiedCount uint64, err error) {
-	// The replica may fetch further blocks meanwhile.
-	isCopied := make([]bool, end-begin)
-	err = a.forEachRecord(begin, end, func(height uint64, record []byte) error {
-		if copiedCount == 0 {
-			if err := a.checkSameCluster(height); err != nil {
-				return err
-			}
-		}
-		isCopied[height-begin] = true
-		copiedCount++
-		return a.destination.Put(height, record)
-	})
-	if err != nil || copiedCount == 0 {
-		return 0, err
-	}
-	if err := errors.Join(a.destination.Sync(), a.destination.SyncExisting(begin)); err != nil {
-		return 0, err
-	}
-	copies := a.destination.NewCursor()
-	defer copies.Close()
-	return copiedCount, a.forEachRecord(begin, end, func(height uint64, record []byte) error {
-		if !isCopied[height-begin] {
-			return nil
-		}
-		copied, err := copies.Read(height)
-		if err == nil && !bytes.Equal(copied, record) {
-			return fmt.Errorf("the archived copy of block %d differs from the original", height)
-		}
-		return err
-	})
-}
-
-// checkSameCluster fails if the archive has another block at height than the store.
-func (a *archiver) checkSameCluster(height uint64) error {
-	original, err := readBlockHeader(a.source, height)
-	if err != nil {
-		return err
-	}
-	existing, err := readBlockHeader(a.destination, height)
-	if err == nil && existing.Block.ComputeDigest() != original.Block.ComputeDigest() {
-		return fmt.Errorf("the archive has block %d of another cluster: %w", height, os.ErrExist)
-	}
-	return nil
 }

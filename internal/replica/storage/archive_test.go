@@ -55,8 +55,8 @@ func TestArchiveKeepsEverythingButMessages(t *testing.T) {
 		expected ArchiveSummary
 	}{
 		{time.UnixMilli(segmentEnd - 1), ArchiveSummary{StopReason: "ends with block 65535, which is from 1970-01-01T00:01:05Z"}},
-		{time.UnixMilli(segmentEnd), ArchiveSummary{segmentEnd - 1, 1, 0, "peers may still need"}},
-		{time.Now(), ArchiveSummary{segmentEnd - 1, 0, 0, "now at block 196606, is at block 196607"}}, // The second segment is one block too recent.
+		{time.UnixMilli(segmentEnd), ArchiveSummary{segmentEnd - 1, 1, 0, 0, "peers may still need"}},
+		{time.Now(), ArchiveSummary{segmentEnd - 1, 0, 0, 0, "now at block 196606, is at block 196607"}}, // The second segment is one block too recent.
 	} {
 		requireArchiveSummary(t, directory, ArchiveOptions{Destination: archiveDirectory, Before: test.before}, test.expected)
 	}
@@ -93,13 +93,13 @@ func TestArchivePassesOverBlocksThatAreNotHeld(t *testing.T) {
 	}
 	assert.RequireNoError(t, table.Close())
 	store := openTestStore(t, directory)
-	assert.RequireNoError(t, store.progress.saveProgress(func(p *progress) { p.MissingEnd = firstHeight }))
+	assert.RequireNoError(t, store.progress.saveProgress(func(p *progress) { p.MissingEnd, p.PeerArchivedHeight = firstHeight, 2*segmentEnd-1 }))
 	damageBlock(t, directory, 2*segmentEnd+7)
 
 	options := ArchiveOptions{Destination: t.TempDir(), Before: time.UnixMilli(firstHeight)}
 	requireArchiveSummary(t, directory, options, ArchiveSummary{StopReason: "block 65535 is not stored, and the next one that is, block 130972, is from"})
 	options.Before = time.UnixMilli(2 * segmentEnd)
-	requireArchiveSummary(t, directory, options, ArchiveSummary{2*segmentEnd - 1, 1, firstHeight - 1, "ends with block 196607"})
+	requireArchiveSummary(t, directory, options, ArchiveSummary{2*segmentEnd - 1, 1, firstHeight - 1, 1, "ends with block 196607"})
 	if status := store.GetStatus(); status.MissingBlockCount != 0 {
 		t.Errorf("status is %+v, expected no missing blocks", status)
 	}
@@ -109,5 +109,5 @@ func TestArchivePassesOverBlocksThatAreNotHeld(t *testing.T) {
 	_, err := ArchiveBlocks(t.Context(), directory, options)
 	assert.CheckErrorText(t, err, "block 131079 cannot be archived")
 	options.SkipsDamaged = true
-	requireArchiveSummary(t, directory, options, ArchiveSummary{3*segmentEnd - 1, 1, 1, "peers may still need"})
+	requireArchiveSummary(t, directory, options, ArchiveSummary{3*segmentEnd - 1, 1, 1, 1, "peers may still need"})
 }

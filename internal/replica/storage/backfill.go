@@ -11,13 +11,14 @@ import (
 // It continues below them while the stored blocks are of another history.
 func (s *Store) backfillBlocks() error {
 	for begin, end := s.getMissingBlocks(); begin < end; begin, end = s.getMissingBlocks() {
-		rangeBegin := end - min(end-begin, blocksPerRange)
+		// Ranges are aligned with segments, so none has both archived and retained blocks.
+		rangeBegin := max(begin, (end-1)/blocksPerRange*blocksPerRange)
 		if err := s.restoreSegment(end - 1); err != nil {
 			return err
 		}
 		parent, err := s.restoreBlocks(rangeBegin, end)
 		if err != nil {
-			return fmt.Errorf("%w; if the other parties have archived the block, `custody store archive` passes over it", err)
+			return fmt.Errorf("%w; if the other parties have archived the block, `custody store archive` passes over it", errors.Join(err, s.recordPeerArchivedHeight()))
 		}
 		if rangeBegin == begin && begin > 1 {
 			below, err := readBlockHeader(s.blocks.table, begin-1)
@@ -33,6 +34,14 @@ func (s *Store) backfillBlocks() error {
 		}
 	}
 	return nil
+}
+
+func (s *Store) recordPeerArchivedHeight() error {
+	height := s.peers.FetchArchivedHeight(s.ctx)
+	if height <= s.progress.current.Load().PeerArchivedHeight {
+		return nil
+	}
+	return s.checkWrite(s.progress.saveProgress(func(p *progress) { p.PeerArchivedHeight = height }))
 }
 
 // repairBlocks fetches the damaged blocks of [begin, end). It attempts each gap,

@@ -266,7 +266,8 @@ func flipBit(t testing.TB, path string, offset int64) {
 	var value [1]byte
 	assert.RequireValue(file.ReadAt(value[:], offset))
 	value[0] ^= 1 << (offset % 8)
-	assert.RequireValue(file.WriteAt(value[:], offset))
+	_, err := file.WriteAt(value[:], offset)
+	assert.RequireNoError(t, err)
 }
 
 // damageBlock flips a bit of the offset in the block's slot.

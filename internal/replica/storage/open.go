@@ -86,7 +86,7 @@ func (s *Store) openFiles(sizes limits) (err error) {
 		return err
 	}
 	s.attachments = durable.NewTable(filepath.Join(s.directory, "attachments"), attachmentsFormat)
-	if err := s.progress.loadProgress(s.directory, s.openedSnapshot.block.Height); err != nil {
+	if err := s.openProgress(); err != nil {
 		return err
 	}
 	s.ids, err = idindex.Open(filepath.Join(s.directory, "ids"), sizes.ids, s.getIndexTreeHead(), func(err error) {

@@ -35,6 +35,9 @@ type Peers interface {
 	// FetchRecords returns a non-empty prefix of requested that verify has
 	// accepted, or an error once it has tried several peers.
 	FetchRecords(ctx context.Context, requested RecordRange, verify func(records [][]byte) error) ([][]byte, error)
+	// FetchArchivedHeight returns a height up to which an honest party reports that
+	// the blocks are archived, or 0.
+	FetchArchivedHeight(ctx context.Context) uint64
 	// VerifyFinalization checks that certificate finalizes block.
 	VerifyFinalization(block *protocol.Block, certificate []byte) error
 }

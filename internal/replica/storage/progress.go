@@ -3,6 +3,7 @@ package storage
 import (
 	"encoding/binary"
 	"errors"
+	"io/fs"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -13,7 +14,11 @@ import (
 	"github.com/purlane/custody/internal/protocol/status"
 )
 
-var progressFormat = durable.Format{Magic: "CSTDPROG", Version: 1}
+// Version 1 ends after ScrubbedRanges.
+var (
+	progressFormat         = durable.Format{Magic: "CSTDPROG", Version: 2}
+	progressFormatVersion1 = durable.Format{Magic: "CSTDPROG", Version: 1}
+)
 
 // progress is the position of the background work, which a restart resumes.
 type progress struct {
@@ -21,6 +26,11 @@ type progress struct {
 	MissingBegin, MissingEnd uint64
 	// ScrubbedRanges is the number of ranges of each kind that the running pass has verified.
 	ScrubbedRanges [scrubbedKindCount]uint64
+	// PeerArchivedHeight is the height up to which three peers had archived the blocks when
+	// none supplied a missing one. Up to there, a missing block is in another party's archive.
+	PeerArchivedHeight uint64
+	// ArchivedHeight is a copy of the archived height, in case its own file is lost.
+	ArchivedHeight uint64
 }
 
 func (p *progress) addMissingBlocks(begin, end uint64) {
@@ -38,12 +48,19 @@ type progressFile struct {
 	path    string
 	current atomic.Pointer[progress]
 	mutex   sync.Mutex // serializes saveProgress
+	// damage is why loadProgress could not use the file, or nil.
+	damage error
 }
 
 func getProgressPath(directory string) string { return filepath.Join(directory, "progress") }
 
 func readProgress(directory string) (*progress, error) {
 	body, err := durable.ReadDocument(getProgressPath(directory), progressFormat)
+	if errors.Is(err, durable.ErrUnsupportedVersion) {
+		if older, olderErr := durable.ReadDocument(getProgressPath(directory), progressFormatVersion1); !errors.Is(olderErr, durable.ErrUnsupportedVersion) {
+			body, err = append(older, make([]byte, 2*8)...), olderErr
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -52,13 +69,18 @@ func readProgress(directory string) (*progress, error) {
 	return loaded, err
 }
 
-// loadProgress takes all blocks up to snapshotHeight as missing if the file is lost.
+// loadProgress takes all blocks up to snapshotHeight as missing if the file is lost. It
+// writes only the file of a new store.
 func (f *progressFile) loadProgress(directory string, snapshotHeight uint64) error {
 	f.path = getProgressPath(directory)
 	loaded, err := readProgress(directory)
 	if errors.Is(err, ErrCorrupt) {
-		f.current.Store(new(progress))
-		return f.saveProgress(func(p *progress) { p.addMissingBlocks(1, snapshotHeight+1) })
+		f.current.Store(&progress{MissingBegin: 1, MissingEnd: snapshotHeight + 1})
+		if snapshotHeight == 0 && errors.Is(err, fs.ErrNotExist) {
+			return f.saveProgress(func(*progress) {})
+		}
+		f.damage = err
+		return nil
 	} else if err != nil {
 		return err
 	}
@@ -81,6 +103,47 @@ func (f *progressFile) saveProgress(change func(*progress)) error {
 	return durable.WriteDocument(f.path, progressFormat, body)
 }
 
+// openProgress replaces a lost file, except in a store that is opened offline: there it
+// must fail each check, and archiving, until the replica has run.
+func (s *Store) openProgress() error {
+	if err := s.progress.loadProgress(s.directory, s.openedSnapshot.block.Height); err != nil || s.progress.damage == nil {
+		return err
+	}
+	s.discardedFiles = errors.Join(s.discardedFiles, s.progress.damage)
+	if s.peers == nil {
+		return nil
+	}
+	s.logger.Warn("verifying all old blocks, because the list of the missing ones is lost", "cause", s.progress.damage)
+	return s.progress.saveProgress(func(*progress) {})
+}
+
+// scrubProgress writes the file again if it is damaged or replaced, or lacks the archived height.
+func (s *Store) scrubProgress() error {
+	archivedHeight, expected := s.getArchivedHeight(), s.progress.current.Load()
+	if stored, err := readProgress(s.directory); err == nil && *stored == *expected && stored.ArchivedHeight == archivedHeight {
+		return nil
+	}
+	return s.checkWrite(s.progress.saveProgress(func(p *progress) { p.ArchivedHeight = archivedHeight }))
+}
+
+// Absence describes the old blocks that a party cannot supply.
+type Absence struct {
+	// LastHeight is the highest such block, or 0.
+	LastHeight uint64
+	// ArchivedHeight is the height up to which the blocks are in this or another party's archive.
+	ArchivedHeight uint64
+}
+
+// GetAbsence returns what the store tells its peers.
+func (s *Store) GetAbsence() Absence {
+	archivedHeight := s.getArchivedHeight()
+	absence := Absence{LastHeight: archivedHeight, ArchivedHeight: max(archivedHeight, s.progress.current.Load().PeerArchivedHeight)}
+	if begin, end := s.getMissingBlocks(); begin < end {
+		absence.LastHeight = end - 1
+	}
+	return absence
+}
+
 // getMissingBlocks returns the blocks [begin, end) that are yet to be fetched.
 func (s *Store) getMissingBlocks() (begin, end uint64) {
 	current := s.progress.current.Load()
@@ -93,8 +156,10 @@ func (s *Store) GetStatus() status.Storage {
 	var fileSystem unix.Statfs_t
 	_ = unix.Statfs(s.directory, &fileSystem) // A failure reads as a full disk.
 	begin, end := s.getMissingBlocks()
+	damagedRangeCount := s.damage.countRanges()
 	return status.Storage{
-		MissingBlockCount: end - begin, ArchivedHeight: s.getArchivedHeight(), DamagedRangeCount: s.damage.countRanges(),
+		MissingBlockCount: end - begin, ArchivedHeight: s.getArchivedHeight(), DamagedRangeCount: damagedRangeCount,
+		IsComplete:        damagedRangeCount == 0 && (begin == end || end-1 <= s.progress.current.Load().PeerArchivedHeight),
 		IndexedEntryCount: s.ids.GetEnd(),
 		FreeBytes:         fileSystem.Bavail * uint64(fileSystem.Bsize), CapacityBytes: fileSystem.Blocks * uint64(fileSystem.Bsize),
 	}

@@ -65,6 +65,10 @@ func (p *testPeers) FetchRecords(_ context.Context, requested RecordRange, verif
 	return records, verify(records)
 }
 
+func (p *testPeers) FetchArchivedHeight(context.Context) uint64 {
+	return p.source.GetAbsence().ArchivedHeight
+}
+
 func (*testPeers) VerifyFinalization(*protocol.Block, []byte) error { return nil }
 
 func waitUntil(t *testing.T, check func() error) {
@@ -306,4 +310,47 @@ func TestDamagedSegmentHeaderIsRepairedWithoutPeers(t *testing.T) {
 	store := openTestStoreWithPeers(t, directory, peers)
 	flipBit(t, getSegmentPath(directory, chainDirectory, 0), 3)
 	waitUntil(t, func() error { return chain.compareStore(t, store, 10) })
+}
+
+// archivedPeers have archived the blocks up to height.
+type archivedPeers struct {
+	*testPeers
+	height     atomic.Uint64
+	queryCount atomic.Int64
+}
+
+func (p *archivedPeers) FetchArchivedHeight(context.Context) uint64 {
+	defer p.queryCount.Add(1)
+	return p.height.Load()
+}
+
+func TestStoreIsCompleteOnlyWithAllBlocksThatAreNotArchived(t *testing.T) {
+	t.Parallel()
+	source := openTestStore(t, newTestChain(28, 20).buildStore(t, 20))
+	for _, isArchived := range []bool{false, true} {
+		directory, peers := newTestChain(28, 0).buildStore(t, 0), &archivedPeers{testPeers: newTestPeers(t, source)}
+		assert.RequireNoError(t, InstallSnapshot(directory, assert.RequireValue(source.ReadSnapshot(20))))
+		peers.withholdsBlocks.Store(true)
+		peers.height.Store(19)
+		store := openTestStoreWithPeers(t, directory, peers)
+		waitUntil(t, func() error {
+			if count := peers.queryCount.Load(); count < 2 {
+				return fmt.Errorf("the store has asked %d times for the archived height", count)
+			}
+			return nil
+		})
+		if store.GetStatus().IsComplete {
+			t.Fatal("the store is complete without block 20, which is not archived")
+		}
+		peers.withholdsBlocks.Store(isArchived)
+		if isArchived {
+			peers.height.Store(20)
+		}
+		waitUntil(t, func() error {
+			if status := store.GetStatus(); !status.IsComplete || (status.MissingBlockCount > 0) != isArchived {
+				return fmt.Errorf("with isArchived %t the status is %+v", isArchived, status)
+			}
+			return nil
+		})
+	}
 }

@@ -26,6 +26,7 @@ const (
 func (s *Store) scrubSnapshotsRepeatedly() {
 	for wait.SleepFor(s.ctx, snapshotScrubInterval) == nil {
 		_ = s.checkRead(dataRange{kind: snapshotRange}, s.scrubSnapshots())
+		_ = s.scrubProgress() // A failure has stopped the store.
 	}
 }
 

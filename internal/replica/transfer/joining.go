@@ -34,7 +34,7 @@ func (s *Service) WaitUntilNear(ctx context.Context, store *storage.Store) bool 
 }
 
 func (s *Service) isPeerNear(ctx context.Context, store *storage.Store, peer protocol.PartyID) bool {
-	response, err := s.fetchFromPeer(ctx, peer, &wire.StoreRequest{Body: &wire.StoreRequest_ListSnapshots{ListSnapshots: true}})
+	response, err := s.fetchOffers(ctx, peer)
 	return err == nil && !slices.ContainsFunc(response.Snapshots, func(offer *wire.SnapshotOffer) bool {
 		return s.isFarAhead(offer.Height, offer.TreeSize, store)
 	})

@@ -4,15 +4,21 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/storage"
 )
+
+// archivedHeightTimeout is how long a silent peer can delay FetchArchivedHeight.
+const archivedHeightTimeout = 5 * time.Second
 
 // FetchRecords implements storage.Peers.
 func (s *Service) FetchRecords(ctx context.Context, requested storage.RecordRange, verify func(records [][]byte) error) (verified [][]byte, err error) {
@@ -32,6 +38,23 @@ func (s *Service) FetchRecords(ctx context.Context, requested storage.RecordRang
 		return complete, nil
 	})
 	return verified, err
+}
+
+// FetchArchivedHeight implements storage.Peers. It returns the third-highest answer.
+func (s *Service) FetchArchivedHeight(ctx context.Context) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, archivedHeightTimeout)
+	defer cancel()
+	var heights [protocol.PartyCount]uint64
+	var requests sync.WaitGroup
+	for i, peer := range protocol.AllParties.ListMembers() {
+		requests.Go(func() {
+			response, _ := s.fetchOffers(ctx, peer) // No answer counts as 0.
+			heights[i] = response.GetArchivedHeight()
+		})
+	}
+	requests.Wait()
+	slices.Sort(heights[:])
+	return heights[protocol.PartyCount-protocol.WeakQuorum]
 }
 
 func getRecords(response *wire.StoreResponse, requested storage.RecordRange) ([][]byte, error) {

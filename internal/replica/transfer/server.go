@@ -31,6 +31,7 @@ type Store interface {
 	ExportRecords(requested storage.RecordRange, byteLimit int) [][]byte
 	ListSnapshots() []storage.SnapshotInfo
 	ReadSnapshot(height uint64) ([]byte, error)
+	GetAbsence() storage.Absence
 }
 
 // requester outlives the connections of one key, so that reconnecting gains nothing.
@@ -91,6 +92,8 @@ func (s *session) buildResponse(request *wire.StoreRequest, byteLimit int) *wire
 	case *wire.StoreRequest_Envelopes:
 		response.Frames = s.readEnvelopes(body.Envelopes)
 	case *wire.StoreRequest_ListSnapshots:
+		absence := s.store.GetAbsence()
+		response.LastAbsentHeight, response.ArchivedHeight = absence.LastHeight, absence.ArchivedHeight
 		for _, info := range s.store.ListSnapshots() {
 			response.Snapshots = append(response.Snapshots, &wire.SnapshotOffer{Height: info.Height, TreeSize: info.TreeSize, ByteCount: info.ByteCount, Digest: info.Digest[:]})
 		}

@@ -28,6 +28,27 @@ const (
 type offerTally struct {
 	mutex  sync.Mutex
 	offers [protocol.PartyCount + 1][]storage.SnapshotInfo
+	// lastAbsentHeights has the highest old block that each party lacks.
+	lastAbsentHeights [protocol.PartyCount + 1]uint64
+}
+
+func (t *offerTally) recordAbsence(party protocol.PartyID, lastAbsentHeight uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.lastAbsentHeights[party] = lastAbsentHeight
+}
+
+// isReplayBlocked reports whether all peers but two, which may be faulty, lack a block above ownHeight.
+func (t *offerTally) isReplayBlocked(ownHeight uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	peerCount := 0
+	for _, height := range t.lastAbsentHeights {
+		if height > ownHeight {
+			peerCount++
+		}
+	}
+	return peerCount >= protocol.Quorum-1
 }
 
 // recordOffers returns the highest of party's offers that three parties make.
@@ -135,13 +156,21 @@ func (s *Service) pollEachPeer(ctx context.Context, poll func(protocol.PartyID) 
 	}
 }
 
+func (s *Service) fetchOffers(ctx context.Context, peer protocol.PartyID) (*wire.StoreResponse, error) {
+	return s.fetchFromPeer(ctx, peer, &wire.StoreRequest{Body: &wire.StoreRequest_ListSnapshots{ListSnapshots: true}})
+}
+
 func (s *Service) pollSnapshots(ctx context.Context, store *storage.Store, peer protocol.PartyID, tally *offerTally) []byte {
-	response, err := s.fetchFromPeer(ctx, peer, &wire.StoreRequest{Body: &wire.StoreRequest_ListSnapshots{ListSnapshots: true}})
+	response, err := s.fetchOffers(ctx, peer)
 	if err != nil {
 		return nil
 	}
 	agreed := tally.recordOffers(peer, response.Snapshots)
-	if !s.isFarAhead(agreed.Height, agreed.TreeSize, store) {
+	tally.recordAbsence(peer, response.LastAbsentHeight)
+	isNeeded := func() bool {
+		return s.isFarAhead(agreed.Height, agreed.TreeSize, store) || agreed.Height > store.GetHeight() && tally.isReplayBlocked(store.GetHeight())
+	}
+	if !isNeeded() {
 		return nil
 	}
 	snapshot, err := s.fetchSnapshot(ctx, peer, agreed)
@@ -149,7 +178,7 @@ func (s *Service) pollSnapshots(ctx context.Context, store *storage.Store, peer 
 		s.logger.Warn("cannot fetch the agreed snapshot", "peer", peer, "height", agreed.Height, "error", err)
 	}
 	// peer can delay the download until the store has replayed the blocks, and many more.
-	if !s.isFarAhead(agreed.Height, agreed.TreeSize, store) {
+	if !isNeeded() {
 		return nil
 	}
 	return snapshot

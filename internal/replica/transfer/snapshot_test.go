@@ -119,3 +119,32 @@ func TestOffersAreNotPolledWithoutConnection(t *testing.T) {
 		return false
 	})
 }
+
+func TestSnapshotIsTakenIfPeersLackTheBlocks(t *testing.T) {
+	store, snapshot := newTestStore(t, 0), []byte("snapshot")
+	digest := sha256.Sum256(snapshot)
+	offer := &wire.SnapshotOffer{Height: 9, TreeSize: 100, ByteCount: uint64(len(snapshot)), Digest: digest[:]}
+	client := startClient(t, identities.Genesis, func(_ protocol.PartyID, conn *transport.Conn) {
+		for conn.Receive(new(wire.StoreRequest)) == nil {
+			conn.Send(&wire.StoreResponse{Snapshots: []*wire.SnapshotOffer{offer}, Records: EncodeRecords([][]byte{snapshot}), LastAbsentHeight: 1})
+		}
+	})
+	var tally offerTally
+	for peer := protocol.PartyID(1); peer <= 4; peer++ {
+		if fetched := client.pollSnapshots(t.Context(), store, peer, &tally); (fetched != nil) != (peer == 4) {
+			t.Fatalf("the snapshot is %q after %d peers have said that they lack block 1, expected it after 4", fetched, peer)
+		}
+	}
+}
+
+func TestTwoPeersCannotRaiseArchivedHeight(t *testing.T) {
+	heights := [...]uint64{1: 1 << 60, 2: 1 << 60, 3: 65535, 7: 0}
+	client := startClient(t, identities.Genesis, func(party protocol.PartyID, conn *transport.Conn) {
+		for conn.Receive(new(wire.StoreRequest)) == nil {
+			conn.Send(&wire.StoreResponse{ArchivedHeight: heights[party]})
+		}
+	})
+	if height := client.FetchArchivedHeight(t.Context()); height != 65535 {
+		t.Fatalf("the archived height is %d, expected 65535", height)
+	}
+}
