@@ -18,10 +18,11 @@ import (
 type payoutFileFlags struct {
 	DecimalSeparator string   `help:"Read every amount with a decimal point or comma. Without it, an amount such as 1,234 is refused." enum:",point,comma" default:"" placeholder:"point|comma"`
 	IgnoreColumn     []string `help:"State that this column has no bearing on the payment. Repeatable." sep:"none" placeholder:"NAME"`
+	UncheckedColumn  []string `help:"Ignore this column, and do not check its values even if its name is unknown. Repeatable." sep:"none" placeholder:"NAME"`
 }
 
 func (f *payoutFileFlags) buildOptions() payoutfile.ReadOptions {
-	return payoutfile.ReadOptions{DecimalSeparator: payoutfile.DecimalSeparator(f.DecimalSeparator), IgnoredColumns: f.IgnoreColumn}
+	return payoutfile.ReadOptions{DecimalSeparator: payoutfile.DecimalSeparator(f.DecimalSeparator), IgnoredColumns: f.IgnoreColumn, UncheckedColumns: f.UncheckedColumn}
 }
 
 type signCommand struct {

@@ -47,12 +47,15 @@ func readChunk(reader rowReader) ([]checkedRow, error) {
 }
 
 // checkFields changes nothing but r, so calls for different rows may be concurrent.
-func (r *checkedRow) checkFields(amounts amountParser, seed maphash.Seed) {
+func (r *checkedRow) checkFields(amounts amountParser, seed maphash.Seed, isSigning bool) {
 	if r.problem != nil {
 		return
 	}
 	r.amounts, r.unsignedHash = amounts, 0
 	r.payout, r.fieldErrs = parsePayout(&r.row, &r.amounts)
+	if isSigning && r.fieldErrs == ([fieldCount]error{}) {
+		r.fieldErrs = checkNewPayout(&r.row, &r.payout)
+	}
 	if r.fieldErrs != ([fieldCount]error{}) {
 		return
 	}
@@ -70,6 +73,6 @@ func (r *checkedRow) checkFields(amounts amountParser, seed maphash.Seed) {
 		if cell.value != "" {
 			r.unsignedHash += maphash.Comparable(seed, unsignedCell{column: cell.column, value: cell.value})
 		}
-		r.unsigned[i].err = cell.column.checkValue(cell.value, &r.row, r.payout.Account)
+		r.unsigned[i].err = cell.column.checkValue(cell.value, &r.row, r.payout.Account, isSigning)
 	}
 }

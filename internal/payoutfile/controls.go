@@ -18,10 +18,15 @@ type ReadOptions struct {
 	ExpectedCount *int
 	// ExpectedTotals is empty, or has an element such as EUR=1250.00 for every currency.
 	ExpectedTotals []string
-	// IgnoredColumns names the columns that have no bearing on the payment.
-	IgnoredColumns []string
+	// IgnoredColumns names the columns that have no bearing on the payment. The values under a
+	// name that is unknown are still checked before signing, unless UncheckedColumns has it.
+	IgnoredColumns, UncheckedColumns []string
 	// CheckPayout is optional. It gets each distinct payout, whose row its error invalidates.
 	CheckPayout func(*receipt.Payout) error
+
+	// isSigning adds the rules for rows that are to be signed. A file that is only compared with
+	// the log is exempt from them, since its rows may have been signed under earlier rules.
+	isSigning bool
 }
 
 // checkControlTotals detects what no syntax check can, such as a truncated file.

@@ -2,6 +2,7 @@ package payoutfile
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -17,15 +18,23 @@ const maxHeaderLine = 50
 const digits = "0123456789"
 
 var (
-	fieldSeparators  = []rune{',', ';', '\t', '|'}
+	fieldSeparators = []rune{',', ';', '\t', '|'}
+	// cutDateSyntax matches what remains of a date such as 2030-01-15 without its last digit.
+	cutDateSyntax    = compileLazily(`^\d{4}\D\d\d\D[1-3]$`)
 	totalLabelSyntax = compileLazily(`(?i)^\W*((grand |sub-?)?total(s|e|es)?|sum(me|a)?|gesamt\w*|totaal)\b`)
 )
 
 // csvReader reads the rows below a header.
 type csvReader struct {
 	layout
-	text      *bufio.Reader
-	line      int // the last one read
+	text *bufio.Reader
+	line int // the last one read
+	// peekedLines were read from text in the search for the header, and follow line.
+	peekedLines []string
+	// peekErr is the error that follows peekedLines, or nil.
+	peekErr error
+	// lastLine is the text of line.
+	lastLine  string
 	separator rune
 	// The header has columnCount cells, of which those after namedCount are blank.
 	namedCount, columnCount int
@@ -53,10 +62,10 @@ func isFieldName(cell string) bool {
 	return isField
 }
 
-// newCSVReader skips to the header: the first line in which some separator yields
+// newCSVReader skips to the header: the first record in which some separator yields
 // at least half of the required field names.
-func newCSVReader(text *bufio.Reader, ignoredNames []string) (*csvReader, error) {
-	r := &csvReader{layout: layout{ignoredNames: ignoredNames}, text: text}
+func newCSVReader(text *bufio.Reader, options *ReadOptions) (*csvReader, error) {
+	r := &csvReader{layout: layout{options: options}, text: text}
 	var titleLines []string
 	for len(titleLines) < maxHeaderLine {
 		line, err := r.readNextLine()
@@ -66,10 +75,12 @@ func newCSVReader(text *bufio.Reader, ignoredNames []string) (*csvReader, error)
 			return nil, fmt.Errorf("%w; %s", err, acceptedFormats)
 		}
 		for _, separator := range fieldSeparators {
-			header := splitLine(line, separator)
+			header, extraLineCount := r.peekRecord(line, separator)
 			if countCells(header, isFieldName) >= requiredFieldCount/2 && !strings.ContainsAny(strings.TrimSpace(line), "\x00\r") {
 				r.separator, r.isStandard = separator, separator == ','
-				return r, errors.Join(checkTitleLines(titleLines, separator), r.mapColumns(header))
+				err := errors.Join(r.addTitles(titleLines), r.mapColumns(header))
+				r.line, r.peekedLines = r.line+extraLineCount, r.peekedLines[extraLineCount:]
+				return r, err
 			}
 		}
 		titleLines = append(titleLines, line)
@@ -110,25 +121,66 @@ func listMissingFields(header []string) []string {
 
 func (r *csvReader) readNextLine() (string, error) {
 	r.line++
+	if len(r.peekedLines) > 0 {
+		r.lastLine, r.peekedLines = r.peekedLines[0], r.peekedLines[1:]
+		return r.lastLine, nil
+	}
+	if r.peekErr != nil {
+		return "", r.peekErr
+	}
 	line, err := readLine(r.text, r.line)
-	return string(line), err
+	r.lastLine = string(line)
+	return r.lastLine, err
 }
 
-// checkTitleLines keeps a payout from being skipped as a title, as after sorting
-// a sheet together with its header.
-func checkTitleLines(lines []string, separator rune) error {
+// peekRecord splits the record that starts with line, and consumes none of its further lines:
+// a quote that is left open may be a title's. It returns no cells for an invalid record.
+func (r *csvReader) peekRecord(line string, separator rune) (cells []string, extraLineCount int) {
+	cells, err := splitRecord(line, separator, func() (string, error) {
+		if extraLineCount == len(r.peekedLines) {
+			if r.peekErr != nil {
+				return "", r.peekErr
+			}
+			next, err := readLine(r.text, r.line+extraLineCount+1)
+			if r.peekErr = err; err != nil {
+				return "", err
+			}
+			r.peekedLines = append(r.peekedLines, string(next))
+		}
+		extraLineCount++
+		return r.peekedLines[extraLineCount-1], nil
+	})
+	if err != nil {
+		return nil, 0
+	}
+	return cells, extraLineCount
+}
+
+// addTitles keeps a payout from being skipped as a title, as after sorting a sheet together
+// with its header, and refuses a title that gives the amounts a unit.
+func (r *csvReader) addTitles(lines []string) error {
 	for i, line := range lines {
-		if countValues(strings.Split(line, string(separator))) >= requiredFieldCount-1 && strings.ContainsAny(line, digits) {
+		if countValues(strings.Split(line, string(r.separator))) >= requiredFieldCount-1 && strings.ContainsAny(line, digits) {
 			return fmt.Errorf("line %d may be a payout, but is above the header on line %d; move or delete it", i+1, len(lines)+1)
 		}
-		if unit := scaleTitleSyntax().FindString(splitWords(line)); unit != "" {
-			return fmt.Errorf("line %d says %q, but an amount must be in whole units of its currency", i+1, unit)
+		unit := scaleTitleSyntax().FindString(splitWords(line))
+		if r.options.isSigning {
+			unit = cmp.Or(unit, findUnit(line))
+		}
+		if unit != "" {
+			return fmt.Errorf("line %d says %q, but an amount must be in whole units of its currency; convert the amounts if they are not, and delete the line", i+1, unit)
+		}
+		if title := strings.TrimFunc(line, func(character rune) bool { return character == r.separator || character == '"' || isPadding(character) }); title != "" {
+			r.titles = append(r.titles, title)
 		}
 	}
 	return nil
 }
 
 func (r *csvReader) mapColumns(header []string) error {
+	if slices.ContainsFunc(header, r.containsRow) {
+		return fmt.Errorf("line %d: a quoted name in the header holds lines that read as payout rows; remove the stray quote", r.line)
+	}
 	r.columnCount = len(header)
 	for i, name := range header {
 		if !isBlank(name) {
@@ -192,6 +244,12 @@ func (r *csvReader) readRow() (row, error) {
 		for _, column := range r.unsignedColumns {
 			result.addUnsigned(column, cells[column.position-1])
 		}
+		if !strings.HasPrefix(strings.TrimLeftFunc(line, isPadding), `"`) {
+			result.firstCell = cells[0]
+		}
+		if err := r.checkLineEnd(cells); err != nil {
+			return row{}, &RowError{Line: result.line, Column: len(cells), Cause: err}
+		}
 		return result, nil
 	}
 }
@@ -219,6 +277,32 @@ func (r *csvReader) checkCells(cells []string) (column int, err error) {
 		return 0, fmt.Errorf("row has %d fields, but the first row has %d; a value that contains %q needs quotes", len(cells), r.cellCount, r.separator)
 	}
 	return 0, nil
+}
+
+// checkLineEnd refuses a last line that may have been cut inside a value whose start is valid too.
+func (r *csvReader) checkLineEnd(cells []string) error {
+	if !r.options.isSigning || strings.ContainsAny(r.lastLine[len(r.lastLine)-1:], "\r\n") || strings.HasSuffix(strings.TrimRightFunc(r.lastLine, isPadding), `"`) {
+		return nil
+	}
+	value := cells[len(cells)-1]
+	// A count shows only that no row follows. The total also shows that the amount is whole.
+	isWhole := len(r.options.ExpectedTotals) > 0 || r.options.ExpectedCount != nil
+	switch field(slices.Index(r.columns[:], len(cells))) {
+	case fieldAmount:
+		isWhole = len(r.options.ExpectedTotals) > 0
+	case fieldRequestID, fieldKeyID, fieldReplaces:
+	case fieldAccount:
+		account, _ := parseAccount(value)
+		isWhole = isWhole || isIBAN(account)
+	case fieldPayBy:
+		isWhole = isWhole || !cutDateSyntax().MatchString(value)
+	default:
+		return nil
+	}
+	if isWhole {
+		return nil
+	}
+	return fmt.Errorf("the last line has no line end, so %.40q is ambiguous: the file may have been cut inside it; if the file is whole, end the line or pass --expect-total", value)
 }
 
 // isTotalsRow is true only for a row with too few values to be a payout.

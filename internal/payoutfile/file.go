@@ -13,8 +13,8 @@ type File struct {
 	rows    *spool
 }
 
-// OpenFile validates the payout file at path. Unlike PrintMessages, it accepts a
-// row that is past its pay_by date.
+// OpenFile validates the payout file at path. Unlike PrintMessages, it accepts what an
+// earlier run or release may have signed, such as a row that is past its pay_by date.
 func OpenFile(ctx context.Context, path string, options ReadOptions) (*File, error) {
 	rows, err := newSpool("")
 	if err != nil {

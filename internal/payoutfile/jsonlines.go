@@ -24,7 +24,7 @@ func (r *jsonReader) readRow() (row, error) {
 		if err != nil {
 			return row{}, err
 		}
-		line = bytes.TrimSpace(line)
+		line = bytes.TrimFunc(line, isPadding)
 		if len(line) > 0 {
 			return r.parseObject(line)
 		}

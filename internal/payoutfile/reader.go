@@ -55,7 +55,9 @@ type row struct {
 	// size is the length of the record in bytes.
 	size   int
 	values [fieldCount]string
-	// unsigned omits the ignored columns.
+	// firstCell is the first cell of a CSV row, unless that is in quotes.
+	firstCell string
+	// unsigned omits the columns of roleUnchecked.
 	unsigned []unsignedCell
 	// requiresIBAN is true if the account is in a column named IBAN.
 	requiresIBAN bool
@@ -64,8 +66,8 @@ type row struct {
 }
 
 func (r *row) addUnsigned(column *unsignedColumn, value string) {
-	if column.role != roleIgnored {
-		r.unsigned = append(r.unsigned, unsignedCell{column: column, value: strings.TrimSpace(value)})
+	if column.role != roleUnchecked {
+		r.unsigned = append(r.unsigned, unsignedCell{column: column, value: strings.TrimFunc(value, isPadding)})
 	}
 }
 
@@ -93,8 +95,9 @@ type layout struct {
 	columns [fieldCount]int
 	// isStandard is true for JSON Lines and for comma-separated values.
 	isStandard bool
-	// ignoredNames is ReadOptions.IgnoredColumns.
-	ignoredNames    []string
+	options    *ReadOptions
+	// titles holds the text of the lines above the header.
+	titles          []string
 	unsignedColumns []*unsignedColumn
 }
 
@@ -105,20 +108,20 @@ func (l *layout) newFieldError(line int, f field, cause error) *RowError {
 }
 
 // newRowReader reads JSON Lines if the text starts with "{", and CSV otherwise.
-func newRowReader(input io.Reader, ignoredNames []string) (rowReader, error) {
+func newRowReader(input io.Reader, options *ReadOptions) (rowReader, error) {
 	text := bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), maxRowSize)
 	start, err := text.Peek(formatProbeSize)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	start = bytes.TrimSpace(start)
+	start = bytes.TrimFunc(start, isPadding)
 	if err := checkFormat(start); err != nil {
 		return nil, err
 	}
 	if bytes.HasPrefix(start, []byte("{")) {
-		return &jsonReader{layout: layout{isStandard: true, ignoredNames: ignoredNames}, text: text, columnsByName: map[string]*unsignedColumn{}}, nil
+		return &jsonReader{layout: layout{isStandard: true, options: options}, text: text, columnsByName: map[string]*unsignedColumn{}}, nil
 	}
-	return newCSVReader(text, ignoredNames)
+	return newCSVReader(text, options)
 }
 
 // readLine returns the line with the given number, which is valid until the next

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"hash/maphash"
+	"slices"
 	"strings"
 	"testing"
 
@@ -18,10 +19,22 @@ import (
 
 const header = "request_id,key_id,amount,currency,beneficiary,reference\n"
 
-func readMessages(t *testing.T, text string, ignoredColumns ...string) (messages []string, summary *Summary, err error) {
+// readMessages reads text as a file of expected payouts. It also checks that the rules for signing
+// give the same result, apart from refusing a column that is not understood.
+func readMessages(t *testing.T, text string, ignoredColumns ...string) ([]string, *Summary, error) {
+	messages, summary, err := readWithOptions(t, text, ReadOptions{IgnoredColumns: ignoredColumns})
+	signed, _, signingErr := readWithOptions(t, text, ReadOptions{IgnoredColumns: ignoredColumns, isSigning: true})
+	isColumnRefused := signingErr != nil && strings.HasPrefix(signingErr.Error(), "column ")
+	if (err == nil) != (signingErr == nil) && (err != nil || !isColumnRefused) || signingErr == nil && !slices.Equal(messages, signed) {
+		t.Errorf("%.200q: signing gives %.200q and the error %v, expected %.200q and %v", text, signed, signingErr, messages, err)
+	}
+	return messages, summary, err
+}
+
+func readWithOptions(t *testing.T, text string, options ReadOptions) (messages []string, summary *Summary, err error) {
 	rows := assert.RequireValue(newSpool(t.TempDir()))
 	defer rows.file.Close()
-	if summary, err = validateRows(t.Context(), strings.NewReader(text), ReadOptions{IgnoredColumns: ignoredColumns}, rows); err != nil {
+	if summary, err = validateRows(t.Context(), strings.NewReader(text), options, rows); err != nil {
 		return nil, nil, err
 	}
 	for row, err := range rows.readRows() {
@@ -184,7 +197,7 @@ func FuzzReadPayoutFile(f *testing.F) {
 	f.Add("Title\r\nRequest ID;key_id;amount;currency;beneficiary;reference\r\np;k;1.234,5;eur;\"A\\\t\r\nB\";\r\n")
 	f.Add(`{"request_id":"p","key_id":"k","amount":"1.234","currency":"KWD","beneficiary":"u\u0308","reference":"","x":{}}`)
 	f.Fuzz(func(t *testing.T, text string) {
-		messages, _, _ := readMessages(t, text)
+		messages, _, _ := readWithOptions(t, text, ReadOptions{isSigning: true})
 		for _, message := range messages {
 			var compact bytes.Buffer
 			if err := json.Compact(&compact, []byte(message)); err != nil || compact.String() != message {

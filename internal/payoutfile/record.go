@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"unicode"
 )
 
 var errQuote = errors.New(`extraneous or missing " in a quoted field; enclose the field in quotes and double each quote in it`)
@@ -16,10 +15,10 @@ var errQuote = errors.New(`extraneous or missing " in a quoted field; enclose th
 // A quote inside an unquoted field is text. encoding/csv permits that only with
 // LazyQuotes, under which an unclosed quote consumes the following rows.
 func splitRecord(line string, separator rune, readNextLine func() (string, error)) (cells []string, err error) {
-	isPadding := func(r rune) bool { return r != separator && unicode.IsSpace(r) }
+	isCellPadding := func(r rune) bool { return r != separator && isPadding(r) }
 	cells = make([]string, 0, fieldCount)
 	for hasCell, size := true, len(line); hasCell; {
-		rest, isQuoted := strings.CutPrefix(strings.TrimLeftFunc(line, isPadding), `"`)
+		rest, isQuoted := strings.CutPrefix(strings.TrimLeftFunc(line, isCellPadding), `"`)
 		if !isQuoted {
 			var cell string
 			cell, line, hasCell = strings.Cut(rest, string(separator))
@@ -47,7 +46,7 @@ func splitRecord(line string, separator rune, readNextLine func() (string, error
 				return nil, fmt.Errorf("row is longer than %d bytes, or has an unclosed quote", maxRowSize)
 			}
 		}
-		line, hasCell = strings.CutPrefix(strings.TrimLeftFunc(rest, isPadding), string(separator))
+		line, hasCell = strings.CutPrefix(strings.TrimLeftFunc(rest, isCellPadding), string(separator))
 		if !hasCell && line != "" {
 			return cells, errQuote
 		}

@@ -58,6 +58,7 @@ type Options struct {
 // receipts in input order. If it returns an *IncompleteError, the output file
 // holds the receipts of this run and of earlier runs.
 func SignFile(ctx context.Context, options Options) (*Summary, error) {
+	options.isSigning = true
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, DefaultRetryTimeout)
 	options.Progress = cmp.Or(options.Progress, io.Discard)
 	pending, err := createPendingOutput(options.OutputPath, options.InputPath)

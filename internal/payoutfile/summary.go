@@ -20,6 +20,8 @@ type Summary struct {
 	RepeatedRowCount int
 	// Totals is sorted by currency.
 	Totals []Total
+	// Titles holds the text of the rows above the header.
+	Titles []string
 	// UnsignedColumns names the columns that are not part of the messages.
 	UnsignedColumns []string
 	// WithoutAccountCount and WithoutBankCount count the distinct payouts that have
@@ -66,6 +68,9 @@ func (s *Summary) String() string {
 	}
 	if s.RepeatedRowCount > 0 {
 		fmt.Fprintf(&text, "Rows that repeat an earlier row, and are counted once: %d\n", s.RepeatedRowCount)
+	}
+	for _, title := range s.Titles {
+		fmt.Fprintf(&text, "Title row, which is not signed: %.200q\n", title)
 	}
 	if len(s.UnsignedColumns) > 0 {
 		fmt.Fprintf(&text, "Columns that are not signed: %.64q\n", s.UnsignedColumns[:min(len(s.UnsignedColumns), maxListedColumns)])

@@ -33,6 +33,12 @@ func normalizeText(text string) (string, error) {
 	return norm.NFC.String(strings.TrimSpace(removeInvisible(text))), nil
 }
 
+// isPadding reports whether r is white space, or a character that normalizeText removes from
+// the start of a value.
+func isPadding(r rune) bool {
+	return unicode.IsSpace(r) || r >= utf8.RuneSelf && r != rightToLeftOverride && removeInvisible(string(r)) == ""
+}
+
 // removeInvisible keeps a joiner or a variation selector only where it shapes
 // the preceding character, as in Persian, Indic scripts and emoji.
 func removeInvisible(text string) string {

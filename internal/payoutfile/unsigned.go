@@ -8,7 +8,8 @@ import (
 )
 
 // A column that is no field is not signed, so the bank never sees it. The rules of
-// this file refuse a row if such a column evidently bears on its payment.
+// this file refuse a row if a value in such a column evidently bears on its payment.
+// Those of columns.go refuse a column that is not understood.
 
 // maxUnsignedColumns bounds the memory for the member names of JSON Lines.
 const maxUnsignedColumns = 1000
@@ -18,8 +19,11 @@ type columnRole int
 
 const (
 	roleOther columnRole = iota
-	// roleIgnored is for the columns of ReadOptions.IgnoredColumns.
-	roleIgnored
+	// roleUnchecked is for a column whose values the user has exempted from all checks.
+	roleUnchecked
+	// roleAccount and roleRestriction are for names that suggest an optional field.
+	roleAccount
+	roleRestriction
 	roleBankCode
 	// roleStatus is a state or a direction, in which all rows must agree.
 	roleStatus
@@ -80,6 +84,9 @@ type unsignedColumn struct {
 	role columnRole
 	// position is the 1-based column, or 0 in JSON Lines.
 	position int
+	// isAccepted means that the user has named it in ReadOptions.IgnoredColumns.
+	isAccepted bool
+	values     columnValues
 	// firstStatus is the value of a column of roleStatus on firstLine.
 	firstStatus string
 	firstLine   int
@@ -92,41 +99,42 @@ type unsignedCell struct {
 	err error
 }
 
-func (c *unsignedColumn) formatHint() string {
-	return fmt.Sprintf("if the column has no bearing on the payment, pass --ignore-column %.64q", c.name)
-}
-
-// isIgnored compares names without letter case and word separators. It keeps
-// symbols, which tell "Amount (€)" from "Amount".
+// isIgnored reports whether an option names the column.
 func (l *layout) isIgnored(name string) bool {
-	simplify := strings.NewReplacer(" ", "", "_", "", "-", "").Replace
-	return slices.ContainsFunc(l.ignoredNames, func(ignored string) bool { return strings.EqualFold(simplify(ignored), simplify(name)) })
+	return hasName(l.options.IgnoredColumns, name) || hasName(l.options.UncheckedColumns, name)
 }
 
 // findField is false for an ignored column, even if it has a field's name.
 func (l *layout) findField(name string) (field, bool) {
 	f, isField := findField(name)
-	return f, isField && (len(l.ignoredNames) == 0 || !l.isIgnored(name))
+	return f, isField && !l.isIgnored(name)
 }
 
-// addUnsignedColumn refuses a column whose name suggests an optional field.
-func (l *layout) addUnsignedColumn(name string, position int) (*unsignedColumn, error) {
-	column, words := &unsignedColumn{name: name, position: position}, splitWords(name)
+func findRole(name string) columnRole {
+	words := splitWords(name)
 	switch {
-	case len(l.unsignedColumns) == maxUnsignedColumns:
-		return nil, fmt.Errorf("file has more than %d columns that are not signed", maxUnsignedColumns)
-	case l.isIgnored(name):
-		column.role = roleIgnored
 	case accountNameSyntax().MatchString(words):
-		return nil, fmt.Errorf("column %.64q would not be signed; name it account if it is the beneficiary's account; %s", name, column.formatHint())
+		return roleAccount
 	case restrictionNameSyntax().MatchString(words):
-		return nil, fmt.Errorf("column %.64q would not be signed; name it executing_bank, pay_by or replaces if it restricts the payment; %s", name, column.formatHint())
-	default:
-		for _, role := range []columnRole{roleBankCode, roleOtherStatus, roleStatus, roleApproval, roleStop} {
-			if roleSyntaxes[role]().MatchString(words) {
-				column.role = role
-			}
+		return roleRestriction
+	}
+	for _, role := range []columnRole{roleStop, roleApproval, roleStatus, roleOtherStatus, roleBankCode} {
+		if roleSyntaxes[role]().MatchString(words) {
+			return role
 		}
+	}
+	return roleOther
+}
+
+func (l *layout) addUnsignedColumn(name string, position int) (*unsignedColumn, error) {
+	if len(l.unsignedColumns) == maxUnsignedColumns {
+		return nil, fmt.Errorf("file has more than %d columns that are not signed", maxUnsignedColumns)
+	}
+	column := &unsignedColumn{name: name, position: position, role: findRole(name), isAccepted: l.isIgnored(name)}
+	// A user who accepts an unknown name has said nothing about the values, so their checks stay.
+	isKnown := column.role != roleOther || isFieldName(name) || harmlessNameSyntax().MatchString(foldName(name)) || payerNameSyntax().MatchString(foldName(name))
+	if column.isAccepted && (isKnown || !l.options.isSigning || hasName(l.options.UncheckedColumns, name)) {
+		column.role = roleUnchecked
 	}
 	l.unsignedColumns = append(l.unsignedColumns, column)
 	return column, nil
@@ -134,7 +142,10 @@ func (l *layout) addUnsignedColumn(name string, position int) (*unsignedColumn, 
 
 // checkValue returns an error if value bears on the payment of next, whose
 // canonical account is account.
-func (c *unsignedColumn) checkValue(value string, next *row, account string) error {
+func (c *unsignedColumn) checkValue(value string, next *row, account string, isSigning bool) error {
+	if c.role == roleAccount || c.role == roleRestriction {
+		return nil // checkColumns refuses any value.
+	}
 	for _, iban := range findIBANs(value) {
 		if iban != account && (account != "" || !slices.Contains(next.values[:], value)) {
 			return fmt.Errorf("the IBAN %s would not be signed, and is not the row's account; name this column account if it holds the beneficiary's", iban)
@@ -146,9 +157,9 @@ func (c *unsignedColumn) checkValue(value string, next *row, account string) err
 	case c.role == roleBankCode && !isFalse && account != "" && !isIBAN(account) && !hasBankCode(account, value):
 		return fmt.Errorf("the bank code %.40q would not be signed, and the account %.40q means nothing without it; write both in the account column, or use the IBAN", value, account)
 	case stopValueSyntax().MatchString(words), strings.Contains(words, "do not pay"), strings.Contains(words, "don t pay"), c.role == roleStatus && stopWordSyntax().MatchString(words),
-		c.role == roleOtherStatus && stopPrefixSyntax().MatchString(words), c.role == roleApproval && isFalse, c.role == roleStop && !isFalse:
+		c.role == roleOtherStatus && stopPrefixSyntax().MatchString(words), c.role == roleApproval && isFalse && !affirmativeValueSyntax().MatchString(foldValue(value)), c.role == roleStop && !isFalse:
 		return fmt.Errorf("%.40q in the column %.64q marks the row as not to be paid, or as incoming money; delete the row", value, c.name)
-	case scaleValueSyntax().MatchString(words):
+	case scaleValueSyntax().MatchString(words), isSigning && isUnitValue(value):
 		return fmt.Errorf("%.40q in the column %.64q is a unit, but an amount must be in whole units of its currency", value, c.name)
 	}
 	return nil

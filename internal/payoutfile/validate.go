@@ -21,12 +21,16 @@ const MaxRows = 5_000_000
 
 // validator checks the rows of one file and copies them to a spool.
 type validator struct {
-	layout      *layout
-	amounts     amountParser
-	rows        *spool
-	summary     Summary
-	problems    RowErrors
-	checkPayout func(*receipt.Payout) error
+	layout   *layout
+	amounts  amountParser
+	rows     *spool
+	summary  Summary
+	problems RowErrors
+	// requestIDSigns and firstCellSigns are used only for signing.
+	requestIDSigns, firstCellSigns numberSignCheck
+	// checkedRowCount counts the rows whose unsigned cells were checked.
+	checkedRowCount int
+	checkPayout     func(*receipt.Payout) error
 }
 
 // validateFile adds all rows of the file at path to rows, or returns an error
@@ -45,7 +49,7 @@ func validateFile(ctx context.Context, path string, options ReadOptions, rows *s
 }
 
 func validateRows(ctx context.Context, input io.Reader, options ReadOptions, rows *spool) (*Summary, error) {
-	reader, err := newRowReader(input, options.IgnoredColumns)
+	reader, err := newRowReader(input, &options)
 	if err != nil {
 		return nil, err
 	}
@@ -57,20 +61,23 @@ func validateRows(ctx context.Context, input io.Reader, options ReadOptions, row
 		chunk, err = readChunk(reader)
 		err = cmp.Or(tasks.StartTask(func() []checkedRow {
 			for i := range chunk {
-				chunk[i].checkFields(newAmounts, rows.seed)
+				chunk[i].checkFields(newAmounts, rows.seed, options.isSigning)
 			}
 			return chunk
 		}), ctx.Err(), err)
 	}
 	err = cmp.Or(tasks.Wait(), err)
-	switch {
-	case !errors.Is(err, io.EOF):
+	if !errors.Is(err, io.EOF) {
 		return nil, errors.Join(v.problems.getError(), err)
-	case v.problems.Count > 0:
-		return nil, &v.problems
-	case v.summary.RowCount == 0:
+	}
+	commentErr := cmp.Or(v.requestIDSigns.getError("request_id"), v.firstCellSigns.getError("the row"))
+	if err := errors.Join(v.layout.checkColumns(v.checkedRowCount), commentErr, v.problems.getError()); err != nil {
+		return nil, err
+	}
+	if v.summary.RowCount == 0 {
 		return nil, errors.New("file has no payout rows")
 	}
+	v.summary.Titles = v.layout.titles
 	for _, column := range v.layout.unsignedColumns {
 		v.summary.UnsignedColumns = append(v.summary.UnsignedColumns, column.name)
 	}
@@ -102,7 +109,7 @@ func (v *validator) addRow(next *checkedRow) error {
 // addValues makes the checks that depend on earlier rows.
 func (v *validator) addValues(next *checkedRow) error {
 	if (next.amounts.usedPointDefault || next.amounts.hasDecimalComma) && next.amounts != v.amounts {
-		next.checkFields(v.amounts, v.rows.seed)
+		next.checkFields(v.amounts, v.rows.seed, v.layout.options.isSigning)
 		v.amounts = next.amounts
 	}
 	if next.fieldErrs != ([fieldCount]error{}) {
@@ -116,12 +123,21 @@ func (v *validator) addValues(next *checkedRow) error {
 	if next.messageErr != nil {
 		return &RowError{Line: next.line, Cause: next.messageErr}
 	}
+	if v.layout.options.isSigning {
+		v.requestIDSigns.addValue(next.payout.RequestID, next.line)
+		v.firstCellSigns.addValue(next.firstCell, next.line)
+		if err := checkFirstCell(next.firstCell); err != nil {
+			v.problems.addError(&RowError{Line: next.line, Cause: err})
+		}
+	}
+	v.checkedRowCount++
 	for _, cell := range next.unsigned {
+		cell.column.values.addValue(cell.value, next.line)
 		if cell.err == nil && cell.column.role == roleStatus {
 			cell.err = cell.column.checkStatus(cell.value, next.line)
 		}
 		if cell.err != nil {
-			v.problems.addError(&RowError{Line: next.line, Column: cell.column.position, Cause: fmt.Errorf("%w; %s", cell.err, cell.column.formatHint())})
+			v.problems.addError(&RowError{Line: next.line, Column: cell.column.position, Cause: cell.err})
 		}
 	}
 	request := client.Request{RequestID: next.payout.RequestID, KeyID: next.payout.KeyID, Message: next.message}
@@ -140,7 +156,7 @@ func (v *validator) addValues(next *checkedRow) error {
 		v.problems.addError(v.layout.newFieldError(next.line, fieldRequestID, fmt.Errorf("%q is also on line %d, with different content", request.RequestID, earlier.line)))
 	case earlier.unsignedHash != next.unsignedHash:
 		v.problems.addError(v.layout.newFieldError(next.line, fieldRequestID, fmt.Errorf("%q is also on line %d, and the rows differ in a column that is not signed, so only one of them would be paid; "+
-			"give each payout its own ID or, if the column has no bearing on the payment, pass --ignore-column", request.RequestID, earlier.line)))
+			"give each payout its own ID, or delete the repeated row", request.RequestID, earlier.line)))
 	default:
 		v.summary.RepeatedRowCount++
 	}
@@ -151,6 +167,7 @@ func (v *validator) addValues(next *checkedRow) error {
 // each row to output, one a line. It signs nothing. It refuses a row that is past
 // its pay_by date, since it does not know whether the row is signed.
 func PrintMessages(ctx context.Context, path string, options ReadOptions, output io.Writer) (*Summary, error) {
+	options.isSigning = true
 	checkPayout, now := options.CheckPayout, time.Now()
 	options.CheckPayout = func(payout *receipt.Payout) error {
 		if err := payout.CheckDate(now); err != nil {

@@ -1,0 +1,124 @@
+package payoutfile
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/purlane/custody/test/assert"
+)
+
+const jsonRowStart = `{"key_id":"k","amount":"1","currency":"EUR","beneficiary":"A","reference":"",`
+
+func readForSigning(t *testing.T, text string, options ReadOptions) ([]string, *Summary, error) {
+	options.isSigning = true
+	return readWithOptions(t, text, options)
+}
+
+// checkRefusedOnlyForSigning requires each text to be refused with its key in the error, and
+// without a suggestion to ignore anything. As a file of expected payouts it must stay readable.
+func checkRefusedOnlyForSigning(t *testing.T, textsByCause map[string][]string) {
+	t.Helper()
+	for expected, texts := range textsByCause {
+		for _, text := range texts {
+			if _, _, err := readForSigning(t, text, ReadOptions{}); err == nil || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), "--ignore-column") {
+				t.Errorf("%q: error is %v, expected %q and no --ignore-column", text, err, expected)
+			}
+			if _, _, err := readWithOptions(t, text, ReadOptions{}); err != nil {
+				t.Errorf("%q is no longer read as a file of expected payouts: %v", text, err)
+			}
+		}
+	}
+}
+
+func checkAcceptedForSigning(t *testing.T, texts ...string) {
+	t.Helper()
+	for _, text := range texts {
+		if _, _, err := readForSigning(t, text, ReadOptions{}); err != nil {
+			t.Errorf("%q: error is %v, expected none", text, err)
+		}
+	}
+}
+
+func mapTexts(format func(string) string, values ...string) (texts []string) {
+	for _, value := range values {
+		texts = append(texts, format(value))
+	}
+	return texts
+}
+
+func TestColumnThatIsNotUnderstoodIsRefused(t *testing.T) {
+	checkRefusedOnlyForSigning(t, map[string][]string{
+		"looks like a field": mapTexts(func(name string) string { return formatFile(name, "4711") },
+			"replaces (optional)", "Replaces payment", "Replacement", "Reissue", "payout_replaces", "replaces.1", "Original ID", "originalPaymentId",
+			"Original invoice", "account (optional)", "Debit bank", "Due date", "Net amount"),
+		"looks like a status": {
+			formatFile("Approval Status", "Approved", "Pending"), formatFile("Approval Status", "Pending"), formatFile("Approved", "Yes", "Not yet"),
+			formatFile("Transfer Status", "Pending", "Completed"), formatFile("Status", "Approved", ""), formatFile("Status", "Approved", "Ready"),
+			formatFile("Status", "Completed", "Completed"), formatFile("Status", "Makulerad"), formatFile("Status", "Approved?"),
+			formatFile("State", "PENDING", "REVERTED"), formatFile("State", "NEW", "ERR"), formatFile("Status Code", "ACCP", "CANC"), formatFile("Dispute status", "open"),
+			formatFile("Debit or Credit", "D", "C"), formatFile("Dr/Cr", "C", "C"), formatFile("Type", "Debit", "Credit"), formatFile("Stage", "Completed"),
+			formatFile("Payment Hold", "N", "Y"), formatFile("Payment Hold", "Y"), formatFile("Date paid", "", "2027-01-02"),
+			formatFile("Do not pay", "", "✓"), formatFile("Status", "✅", "❌"), formatFile("Direction", "-", "+"), formatFile("Spärr", "", "✓"),
+			jsonRowStart + `"request_id":"a","approved":true}` + "\n" + jsonRowStart + `"request_id":"b"}`,
+			jsonRowStart + `"request_id":"a"}` + "\n" + jsonRowStart + `"request_id":"b","approved":true}`,
+		},
+		"whole units of its currency": slices.Concat(
+			mapTexts(func(title string) string { return title + "\n" + header + validRow },
+				"Payouts - amounts (cents)", "Amounts in US dollar cents", "Amounts in cent", "EUR thousands", "Amounts in €'000", "Amounts in lakhs", "Beträge in TEUR",
+				"Montants en k€", "Payouts (000)", "Amounts in GBp", "amounts x100", "Unit: minor", "\"Payouts\nin 1/100\""),
+			mapTexts(func(unit string) string { return formatFile("Unit", unit) }, "EUR cents", "cent", "minor", "Thousand", "000s", "100"),
+			[]string{formatFile("amount_in_cents", "true"), formatFile("amountInCents", "true"), formatFile("Amounts in cents", ""), formatFile("Project", "USD cents")},
+		),
+	})
+}
+
+func TestUnderstoodColumnIsAccepted(t *testing.T) {
+	checkAcceptedForSigning(t,
+		formatFile("Address line 1,City,State,ZIP,Country", "1 Penny Lane,Thousand Oaks,CA,91360,US", "2 Main St,Gary,IN,46402,US"),
+		formatFile("Payee e-mail,Cost centre,Order #,Invoice No.", "a@example.com,000,7,INV-1", ",Sales,8,INV-2"),
+		formatFile("replaces (optional),Supplier IBAN,Remarks", ",,", ",\u200b,"),
+		formatFile("Status,Approval status,Approved,On hold,Direction", "Ready to pay,Approved,✓,no,OUT", "READY TO PAY,approved,✓,No,out"),
+		formatFile("account,BIC", germanIBAN+",COBADEFF"),
+		jsonRowStart+`"request_id":"a","type":"custody/payout/v1","tags":[],"remark":null}`,
+		"Dupont & Fils: 1,000 payouts at 3 per cent of 2 000 EUR\nCost centre 7\n"+header+validRow,
+	)
+}
+
+func TestOneErrorNamesAllColumnsAndSuggestsIgnoringOnlyUnknownOnes(t *testing.T) {
+	_, _, err := readForSigning(t, formatFile("Category,Supplier IBAN,Status,Unit,Notes", "Food,1,Sent,100,call back"), ReadOptions{})
+	for _, expected := range []string{`--ignore-column "Category"`, `column "Supplier IBAN"`, `column "Status"`, `column "Unit"`, `--ignore-column "Notes"`} {
+		assert.CheckErrorText(t, err, expected)
+	}
+	if err != nil && strings.Count(err.Error(), "--ignore-column") != 2 {
+		t.Errorf("error is %v, expected 2 suggestions of --ignore-column", err)
+	}
+}
+
+func TestIgnoredUnknownColumnKeepsTheChecksOfItsValues(t *testing.T) {
+	options := ReadOptions{IgnoredColumns: []string{"Notes"}}
+	_, _, err := readForSigning(t, formatFile("Notes", "call back"), options)
+	assert.RequireNoError(t, err)
+	for expected, text := range map[string]string{
+		"not to be paid":                        formatFile("Notes", "", "On hold"),
+		"is not the row's account":              formatFile("account,Notes", germanIBAN+",use "+britishIBAN),
+		"whole units":                           formatFile("Notes", "cents"),
+		"differ in a column that is not signed": addColumns("Notes") + "a,k,1,EUR,A,,May\na,k,1,EUR,A,,June\n",
+	} {
+		_, _, err := readForSigning(t, text, options)
+		assert.CheckErrorText(t, err, expected)
+		_, _, err = readForSigning(t, strings.Replace(text, "Notes", "Address", 1), ReadOptions{})
+		assert.CheckErrorText(t, err, expected)
+		_, _, err = readForSigning(t, text, ReadOptions{UncheckedColumns: options.IgnoredColumns})
+		assert.RequireNoError(t, err)
+		_, _, err = readWithOptions(t, text, options)
+		assert.RequireNoError(t, err)
+	}
+}
+
+func TestSummaryPrintsTitleRows(t *testing.T) {
+	_, summary, err := readForSigning(t, "Week 2,,,,,\n,,,,,\n"+header+validRow, ReadOptions{})
+	if err != nil || !slices.Equal(summary.Titles, []string{"Week 2"}) || !strings.Contains(summary.String(), `"Week 2"`) {
+		t.Errorf("summary is %v and the error is %v, expected the title", summary, err)
+	}
+}

@@ -1,0 +1,98 @@
+package payoutfile
+
+import (
+	"encoding/base64"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/purlane/custody/test/assert"
+)
+
+func quoteCell(value string) string { return `"` + strings.ReplaceAll(value, `"`, `""`) + `"` }
+
+func formatRequestID(id string) string { return header + quoteCell(id) + ",k,1,EUR,A,\n" }
+
+func formatAccount(account string) string { return formatFile("account", quoteCell(account)) }
+
+func TestRowThatIsNoWholePayoutIsNotSigned(t *testing.T) {
+	const referenceFirst = "reference,request_id,key_id,amount,currency,beneficiary\n"
+	checkRefusedOnlyForSigning(t, map[string][]string{
+		"looks like a comment": append(mapTexts(formatRequestID, "# p-2", "#p-2", "## 7", "//p-2", "-- p-2", "--Payout-2027-000123", "; p-2", "REM p-2", "p-2 # paid"),
+			header+"1001,k,1,EUR,A,\n#1002,k,1,EUR,A,\n", header+"1001,k,1,EUR,A,\n\"#1002\",k,1,EUR,A,\n",
+			referenceFirst+"# May,a,k,1,EUR,A\n", referenceFirst+"//,a,k,1,EUR,A\n", referenceFirst+"7,a,k,1,EUR,A\n#8,b,k,1,EUR,A\n"),
+		"totals row":      append(mapTexts(formatRequestID, "Total", "TOTAL_EUR", "Grand total:", "key-0 Total", "Summe", "Totals (2)"), header+"p-3,k,1,EUR,Total,\n"),
+		"has reformatted": mapTexts(formatRequestID, "1001.0", "7,00", "20,270,108", "1.001", "1'001", "20 270 108", "$1,001.00", "payout-1001.0", "p-1.23457E+11", "1E-05", "8-Jan", "2027-01-08 00:00:00"),
+		"missing value":   mapTexts(formatRequestID, "payout-None", "null_7", "2027/undefined/3", "p-nan", "p-#N/A", "p-<NA>"),
+		"with a quote":    mapTexts(formatRequestID, `"p-1"`, `p-1"`),
+		"is masked": mapTexts(formatAccount, "021000021 XXX789", "x6789", "*6789", "●●●●6789", "Chase (...6789)", "12345678****", "1234XXXX5678 01", "12xx34",
+			"XXXXXXXXXXX 12345678", "ending in 6789", "#I/T", "#YOK", "j***@example.com", "1234?678"),
+		"rounded, reformatted or replaced": mapTexts(formatAccount, "021000021 1.23457E+11", "021000021/123456789.0", "123,456,789", "021000021 #REF!", "021000021 '0012"),
+		"lacks a part":                     mapTexts(formatAccount, "021000021 NULL", "None/12345678", "021000021 nan", "021000021 -", "021000021 NA", "(blank)"),
+		"no account number":                mapTexts(formatAccount, "see invoice", "00000000"),
+		"starts like an IBAN":              mapTexts(formatAccount, "DE8937040044", "NL91 ABNA", "DE8"),
+		"has a question mark":              {header + "a,k,1,EUR,?????? ????????,\n", header + "a,k,1,EUR,?ukasz,\n", header + "a,k,1,EUR,Jos? Silva,\n", header + "a,k,1,EUR,A,???? 7\n"},
+	})
+}
+
+func TestUnusualIdentifierIsSigned(t *testing.T) {
+	checkAcceptedForSigning(t, slices.Concat(
+		mapTexts(formatRequestID, "1001", "0012", "1e5", "total-1", "payout-NA-1", "Order #1001", "2027.01.08-1", "1/12/2027", "2027-01-08T00:00:00.000Z", "-Nx3_kQ", "--Xk3vQ9aZb1LmN0pq_7R"),
+		mapTexts(formatAccount, "021000021 123456789", "DEUTDEFFXXX 532013000", "1234-X 56789-X", "1234.56.78901", "12-3456-7890123-00", "Citibank NA 12345678",
+			"acct_1Xx9aB2cD3eF4gH5", "0x52908400098527886E0F7030069857D2E4169EE7", "+254 712 345678", "max@example.com"),
+		[]string{header + "#1001,k,1,EUR,A,\n#1002,k,1,EUR,A,why?\n", formatFile("replaces", "1001.0", "# p-2", "Total", "payout-None")},
+	)...)
+	random := rand.NewChaCha8([32]byte{})
+	for range 20_000 {
+		var token [16]byte
+		_, _ = random.Read(token[:])
+		for _, encoding := range []*base64.Encoding{base64.StdEncoding, base64.RawURLEncoding} {
+			assert.RequireNoError(t, checkNewRequestID(encoding.EncodeToString(token[:])))
+		}
+	}
+}
+
+func TestLastLineWithoutEndIsRefusedIfItMayBeCut(t *testing.T) {
+	const amountLast = "request_id,key_id,currency,beneficiary,reference,amount\na,k,EUR,A,,"
+	trimLineEnd := func(text string) string { return strings.TrimSuffix(text, "\n") }
+	texts := []string{
+		amountLast + "1", "key_id,amount,currency,beneficiary,reference,request_id\nk,1,EUR,A,,p-1", "request_id,amount,currency,beneficiary,reference,key_id\na,1,EUR,A,,key-1",
+		trimLineEnd(formatFile("account", "021000021 1234")), trimLineEnd(formatFile("replaces", "p-1")), trimLineEnd(formatFile("replaces", "")), trimLineEnd(formatFile("pay_by", "2040-01-1")),
+	}
+	checkRefusedOnlyForSigning(t, map[string][]string{"has no line end": texts})
+	for _, text := range texts {
+		_, _, err := readForSigning(t, text, ReadOptions{ExpectedTotals: []string{"EUR=1"}})
+		assert.RequireNoError(t, err)
+	}
+	_, _, err := readForSigning(t, amountLast+"1", ReadOptions{ExpectedCount: new(1)})
+	assert.CheckErrorText(t, err, "has no line end")
+	checkAcceptedForSigning(t, amountLast+`"1"`, amountLast+"1\r", trimLineEnd(header+validRow), trimLineEnd(formatFile("account", germanIBAN)), trimLineEnd(formatFile("pay_by", "2040-01-15")))
+}
+
+func TestWrappedHeaderAndInvisiblePaddingGiveEqualBytes(t *testing.T) {
+	const row = "a,k,1,EUR,A,,2040-01-15\n"
+	expected, _, err := readMessages(t, addColumns("pay_by")+row)
+	assert.RequireNoError(t, err)
+	for _, text := range []string{
+		addColumns("\"Pay\nby\"") + row,
+		"\"Pay\r\nby\"," + header + "2040-01-15,a,k,1,EUR,A,\n",
+		"Week 2\n\"Request\nID\",\"Key\nID\",amount,currency,beneficiary,reference,\"Pay\n\nby\"\n" + row,
+		"\"Week 2\n" + addColumns(`"pay_by"`) + row,
+		"\"Week 2\n" + addColumns("pay_by") + row,
+		"\ufeff" + addColumns("pay_by") + "\ufeff\"a\",\u200b\"k\"\u200e,1,EUR, \u2060 \"A\",,2040-01-15\n\ufeff",
+		"\ufeff\ufeff" + expected[0] + "\n\ufeff",
+	} {
+		if messages, _, err := readMessages(t, text); err != nil || !slices.Equal(messages, expected) {
+			t.Errorf("%q: messages are %q and the error is %v, expected %q", text, messages, err, expected)
+		}
+	}
+	for cause, text := range map[string]string{
+		"line 3, column 3":    addColumns("\"Pay\nby\"") + "a,k,x,EUR,A,,\n",
+		"read as payout rows": addColumns(`"Address`) + "a,k,1,EUR,A,,5 ft 3\"\nb,k,1,EUR,A,,\n",
+		"U+202E":              header + "a,k,1,EUR,\u202e\"A\",\n",
+	} {
+		_, _, err := readMessages(t, text)
+		assert.CheckErrorText(t, err, cause)
+	}
+}
