@@ -8,7 +8,6 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/payoutfile"
 	"github.com/purlane/custody/internal/verify/audit"
 	"github.com/purlane/custody/internal/verify/logclient"
@@ -57,9 +56,11 @@ func (c *reconcileCommand) Run(ctx context.Context) error {
 	}
 	if len(expected) > 0 {
 		options.FindExpected, options.NormalizeMessage = expected.findMessage, payoutfile.NormalizeMessage
-		if options.Voids, err = fetchVoids(ctx, policy); err != nil {
+		state, err := fetchCurrentState(ctx, policy)
+		if err != nil {
 			return err
 		}
+		options.Voids, options.MinSize = state.Voids, state.Checkpoint.Size
 	}
 	client, err := audit.NewClient(policy)
 	if err != nil {
@@ -73,12 +74,12 @@ func (c *reconcileCommand) Run(ctx context.Context) error {
 	return err
 }
 
-func fetchVoids(ctx context.Context, policy *receipt.Policy) (governance.Voids, error) {
+func fetchCurrentState(ctx context.Context, policy *receipt.Policy) (*logclient.CurrentState, error) {
 	state, err := logclient.FetchCurrentState(ctx, policy, time.Now().Add(-logclient.ClockTolerance), logclient.Options{})
 	if err != nil {
 		return nil, fmt.Errorf("fetch the voids: %w", err)
 	}
-	return state.Voids, nil
+	return state, nil
 }
 
 // expectedFiles holds the payouts that the platform intended.

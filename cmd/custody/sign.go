@@ -76,7 +76,11 @@ func (c *signCommand) Run(ctx context.Context) error {
 			if err != nil {
 				return nil, err
 			}
-			return fetchVoids(ctx, policy)
+			state, err := fetchCurrentState(ctx, policy)
+			if err != nil {
+				return nil, err
+			}
+			return state.Voids, nil
 		}
 	}
 	summary, err := payoutfile.SignFile(ctx, options)

@@ -80,12 +80,12 @@ func openRange(ctx context.Context, client *logclient.Client, selection Selectio
 	return r, nil
 }
 
-// extendToIndex takes the index of a valid receipt. While that entry is not published and can
-// still belong to the selection, it selects the range again from a later checkpoint.
-func (r *logRange) extendToIndex(ctx context.Context, index uint64) error {
-	for start := time.Now(); !r.IsFinal && index >= r.checkpoint.Size; {
+// extendToSize takes a size that the log is proven to have. While entries below it are not
+// published and can still belong to the selection, it selects the range from a later checkpoint.
+func (r *logRange) extendToSize(ctx context.Context, size uint64) error {
+	for start := time.Now(); !r.IsFinal && r.checkpoint.Size < size; {
 		if time.Since(start) > publicationTimeout {
-			return fmt.Errorf("a valid receipt has index %d, but after %s the published log has only %d entries; repeat the command", index, publicationTimeout, r.checkpoint.Size)
+			return fmt.Errorf("the log has at least %d entries, but after %s only %d are published; repeat the command", size, publicationTimeout, r.checkpoint.Size)
 		}
 		if err := wait.SleepFor(ctx, publicationPollInterval); err != nil {
 			return err

@@ -35,6 +35,8 @@ type Options struct {
 	NormalizeMessage func(message []byte) []byte
 	// Voids makes each entry that it covers a difference.
 	Voids governance.Voids
+	// MinSize is a size that the log is known to have. No cached checkpoint ends the range below it.
+	MinSize uint64
 }
 
 // checkNames refuses a key or submitter that the log does not have. It would select
@@ -94,6 +96,9 @@ func Run(ctx context.Context, client *logclient.Client, options Options, report 
 	if err != nil {
 		return nil, err
 	}
+	if err := log.extendToSize(ctx, options.MinSize); err != nil {
+		return nil, err
+	}
 	if err := options.checkNames(ctx, client, log.checkpoint); err != nil {
 		return nil, err
 	}
@@ -148,7 +153,7 @@ func (c *comparison) readReceipts(ctx context.Context, verifier *receipt.Verifie
 		case line.Cancellation != nil:
 			return nil
 		}
-		if err := c.log.extendToIndex(ctx, line.Receipt.Proof.Index); err != nil {
+		if err := c.log.extendToSize(ctx, line.Receipt.Proof.Index+1); err != nil {
 			return err
 		}
 		return c.addReceipt(&line.Receipt)

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 	_ "time/tzdata"
@@ -203,5 +205,24 @@ func TestVoidEntryWithoutReceiptIsNotReportedAsOwn(t *testing.T) {
 	}
 	if expected := []string{"record", "void_payout", "uncompared_void_payout", "entry_without_receipt", "total"}; !reflect.DeepEqual(kinds, expected) {
 		t.Errorf("records are %q, expected %q", kinds, expected)
+	}
+}
+
+func TestCachedCheckpointDoesNotHideAnEntryBelowMinSize(t *testing.T) {
+	f := &fixture{Cluster: logtest.NewCluster(t), t: t}
+	log := f.NewLog()
+	cached := log.Publish()
+	log.AddRequest("key-0", "new")
+	current := log.Publish()
+	var checkpointCount atomic.Int64
+	f.Serve(protocol.AllParties, logtest.RoutePrefix("/checkpoint", http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if checkpointCount.Add(1) <= protocol.PartyCount {
+			cached.ServeHTTP(writer, request)
+		} else {
+			current.ServeHTTP(writer, request)
+		}
+	}), current))
+	if output := assert.RequireValue(f.runComparison(Options{MinSize: current.Size}, "json", "")); !strings.Contains(output, `"request_id":"new"`) {
+		t.Errorf("report is %s, expected the entry that the cached checkpoint lacks", output)
 	}
 }
