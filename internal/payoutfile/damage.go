@@ -48,8 +48,16 @@ var (
 	lostWordSyntax  = compileLazily(`(^|\s)\?{3,}(\s|$)`)
 )
 
-// minRandomTokenLength holds 96 bits in base64.
-const minRandomTokenLength = 16
+const (
+	// minRandomTokenLength holds 96 bits in base64.
+	minRandomTokenLength = 16
+	// maxShortNumberLength covers the reformatted IDs with only hyphens, such as 18-Jan-27 and 1E-05.
+	maxShortNumberLength = 9
+)
+
+func isRandomToken(text string) bool {
+	return len(text) >= minRandomTokenLength && randomTokenSyntax().MatchString(text)
+}
 
 func splitParts(text string) []string {
 	return strings.FieldsFunc(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
@@ -64,15 +72,17 @@ func isTotalsLabel(text string) bool {
 // checkNewRequestID refuses an ID that is evidently not the one that the payout was given.
 func checkNewRequestID(id string) error {
 	var cause string
-	isToken := len(id) >= minRandomTokenLength && randomTokenSyntax().MatchString(id)
+	// The searches for single characters spare a usual ID the patterns, which would triple the time of validation.
+	mayBeComment := strings.ContainsAny(id[:1], "#/-<;%!*~>") || strings.Contains(id, " ")
+	mayBeReformatted := len(id) <= maxShortNumberLength || strings.ContainsAny(id, ".,' $%+")
 	switch {
-	case commentSyntax().MatchString(id) && !isToken && !orderNumberSyntax().MatchString(id):
+	case mayBeComment && commentSyntax().MatchString(id) && !isRandomToken(id) && !orderNumberSyntax().MatchString(id):
 		return fmt.Errorf("%q looks like a comment, but a payout file has none; delete the row if it is not to be paid", id)
 	case isTotalsLabel(id):
 		return fmt.Errorf("%q looks like the label of a totals row; delete the row, and state the totals with --expect-total", id)
-	case reformattedIDSyntax().MatchString(id):
+	case mayBeReformatted && reformattedIDSyntax().MatchString(id):
 		cause = "looks like a number or a date that a program has reformatted"
-	case missingPartSyntax().MatchString(id):
+	case strings.ContainsAny(id, "nN#[:") && missingPartSyntax().MatchString(id):
 		cause = "contains a program's marker of a missing value"
 	case strings.ContainsAny(id[:1]+id[len(id)-1:], "\"'`"):
 		cause = "starts or ends with a quote"
@@ -89,7 +99,8 @@ func isMaskedPart(part string) bool {
 // checkNewAccount takes a result of parseAccount. It checks each part of an account without
 // check digits, such as a bank code and the number after it.
 func checkNewAccount(account string) error {
-	if account == "" || isIBAN(account) {
+	isPlainNumber := strings.Trim(account, digits+" ") == "" && strings.ContainsAny(account, digits[1:])
+	if account == "" || isPlainNumber || isIBAN(account) {
 		return nil
 	}
 	compact := strings.Join(splitAccount(account), "")
@@ -132,7 +143,7 @@ func checkNewPayout(next *row, payout *receipt.Payout) (errs [fieldCount]error) 
 
 // checkFirstCell refuses a row that a comment marker has disabled, whichever column comes first.
 func checkFirstCell(cell string) error {
-	if lineCommentSyntax().MatchString(cell) && !orderNumberSyntax().MatchString(cell) && !randomTokenSyntax().MatchString(cell) {
+	if lineCommentSyntax().MatchString(cell) && !orderNumberSyntax().MatchString(cell) && !isRandomToken(cell) {
 		return fmt.Errorf("row starts with %.40q, which looks like a comment; delete the row if it is not to be paid, or put the cell in quotes", cell)
 	}
 	return nil

@@ -33,6 +33,9 @@ func findUnit(text string) string {
 // isUnitValue reports whether a cell holds a unit, alone or with a currency. Other words make
 // it a name or an address, such as Thousand Oaks.
 func isUnitValue(value string) bool {
+	if strings.ContainsAny(value, "23456789") {
+		return false
+	}
 	var rest []string
 	for word := range strings.FieldsSeq(splitWords(value)) {
 		switch word {
