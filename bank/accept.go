@@ -6,12 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
-	"strings"
 	"time"
 
+	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/internal/verify/receiptfile"
-	"github.com/purlane/custody/receipt"
 )
 
 // MaxBatchPayouts bounds the payouts that one call of Accept accepts, and so its memory.
@@ -22,6 +20,12 @@ type AcceptOptions struct {
 	// LastBatch is the last batch that the payment system has taken, or 0. It must
 	// come from that system's own records: only it reveals a restored backup.
 	LastBatch int
+	// LastBatchSHA256 is optional, and is the hexadecimal hash of the file of LastBatch, from the
+	// same records. It reveals a backup in which another batch has that number.
+	LastBatchSHA256 string
+	// Keys is optional, and is the bank's current key list. The run fails if the ledger has
+	// another one, as a backup from before SetKeys does.
+	Keys *KeyList
 	// ReportDecision is optional, and gets the decision on each line in input order.
 	// The decisions hold only if Accept then returns no error.
 	ReportDecision func(Decision)
@@ -31,8 +35,13 @@ type AcceptOptions struct {
 	// Timeout bounds one request to one party, and defaults to 5 seconds.
 	Timeout time.Duration
 	// AllowWithoutQuorum decides with the voids of earlier runs if the parties do not
-	// prove the current ones. It risks paying a thief, and the journal records its use.
+	// prove the current ones. It risks paying a thief or a receipt of a fork, and the journal
+	// records its use.
 	AllowWithoutQuorum bool
+}
+
+func (o *AcceptOptions) getLogOptions() logclient.Options {
+	return logclient.Options{EpochURLs: o.EpochURLs, Timeout: o.Timeout}
 }
 
 // Verdict classifies a line.
@@ -77,22 +86,16 @@ type Result struct {
 // to one new batch. After an error the batch is complete or absent, and repeating the
 // call on a reopened ledger lists it or writes it.
 func (l *Ledger) Accept(ctx context.Context, receipts io.Reader, options AcceptOptions) (*Result, error) {
-	batches, err := l.ListBatches(options.LastBatch)
+	keys, err := l.loadCurrentKeys(options.Keys)
 	if err != nil {
 		return nil, err
 	}
-	if err := l.updateIndex(); err != nil {
+	a := &acceptance{report: options.ReportDecision, payments: map[indexKey]struct{}{}, replacements: map[string]string{}}
+	if a.logView, err = l.startRun(ctx, &options, &a.result); err != nil {
 		return nil, err
 	}
-	a := &acceptance{ledger: l, result: Result{Batches: batches}, report: options.ReportDecision, payments: map[indexKey]struct{}{}, replacements: map[string]string{}}
-	policy, err := l.updateTrust(ctx, &options, &a.result)
-	if err != nil {
-		return nil, err
-	}
-	a.verifier, a.rules = receipt.NewVerifier(policy), rules{bankName: l.bankName, voids: l.voids}
-	if a.rules.keys, err = ParseKeyList(strings.NewReader(l.keysText)); err != nil {
-		return nil, fmt.Errorf("key list of the journal: %w", err)
-	}
+	defer a.closeLog()
+	a.rules = rules{bankName: l.bankName, keys: keys, voids: l.voids}
 	if a.batch, err = newBatchWriter(l.getPendingPath(), l.getLastBatch()+1); err != nil {
 		return nil, err
 	}
@@ -108,24 +111,38 @@ func (l *Ledger) Accept(ctx context.Context, receipts io.Reader, options AcceptO
 		a.batch.removeFile()
 		return &a.result, nil
 	}
-	if err := l.commitRecords(record{Batch: &a.batch.batchInfo}); err != nil {
+	batch, err := l.commitBatch(a.batch, record{})
+	if err != nil {
 		return nil, err
 	}
-	if err := l.publishBatch(); err != nil {
-		l.err = fmt.Errorf("batch %d is committed, and the next run lists it: %w", a.batch.Number, err)
-		return nil, l.err
-	}
-	a.result.Batches = append(a.result.Batches, l.describeBatch(a.batch.Number))
+	a.result.Batches = append(a.result.Batches, batch)
 	a.result.IndexErr = l.updateIndex()
 	return &a.result, nil
 }
 
+// startRun makes sure that the ledger is current, and sets result.Batches and result.QuorumErr.
+func (l *Ledger) startRun(ctx context.Context, options *AcceptOptions, result *Result) (view *logView, err error) {
+	if result.Batches, err = l.ListBatches(options.LastBatch); err != nil {
+		return nil, err
+	}
+	if err := l.checkBatchHash(options.LastBatch, options.LastBatchSHA256); err != nil {
+		return nil, err
+	}
+	if err := l.updateIndex(); err != nil {
+		return nil, err
+	}
+	var state *logclient.CurrentState
+	if state, result.QuorumErr, err = l.updateTrust(ctx, options); err != nil {
+		return nil, err
+	}
+	return l.openView(ctx, state, options.getLogOptions())
+}
+
 // acceptance is the state of one call of Accept.
 type acceptance struct {
-	ledger   *Ledger
-	verifier *receipt.Verifier
-	rules    rules
-	report   func(Decision)
+	*logView
+	rules  rules
+	report func(Decision)
 
 	// The remaining fields belong to decideLine.
 	batch  *batchWriter
@@ -141,7 +158,12 @@ type inspection struct {
 	Decision
 	payout *loggedPayout
 	key    indexKey
-	// err means that the ledger could not be read.
+	// familyReason is the reason that other members of the family give to reject payout.
+	familyReason error
+	// soleTime and prefixChecks are set if there is no reason to reject payout so far.
+	soleTime     time.Time
+	prefixChecks []*prefixCheck
+	// err means that the ledger or the log could not be read.
 	err error
 }
 
@@ -159,75 +181,27 @@ func (a *acceptance) inspectLine(line *receiptfile.Line) inspection {
 		return result
 	}
 	result.RequestID, result.key = signed.RequestID, computeKey(keyPayment, signed.RequestID)
-	at, isAccepted, err := a.ledger.index.findLocation(result.key)
-	if err != nil || isAccepted {
-		result.Verdict, result.Batch, result.Reason, result.err = AcceptedEarlier, at.getBatch(), nil, err
+	paid, err := a.findPayment(signed.RequestID, parseLogTime(&signed))
+	switch {
+	case paid != nil && paid.reportLine != "":
+		result.Reason = paid.newFamilyError()
+		return result
+	case paid != nil:
+		result.Verdict, result.Batch, result.Reason = AcceptedEarlier, paid.batch, nil
+		return result
+	case err != nil || result.Reason != nil:
+		result.err = err
 		return result
 	}
-	if result.Reason == nil {
-		result.payout, result.Reason = parseLoggedPayout(&signed)
-	}
-	if result.Reason != nil {
+	if result.payout, result.Reason = parseLoggedPayout(&line.Receipt); result.Reason != nil {
 		return result
 	}
-	result.Reason, result.err = a.checkFamily(result.payout)
-	// A rejection names the paid member even if it has another reason too.
-	if reason := a.rules.checkPayout(result.payout, &line.Receipt, a.ledger.getTime()); reason != nil && result.Reason != nil {
-		result.Reason = fmt.Errorf("%w; also, %w", reason, result.Reason)
-	} else if reason != nil {
-		result.Reason = reason
+	result.familyReason, result.err = a.checkFamily(result.payout)
+	result.Reason = a.rules.checkPayout(result.payout, &line.Receipt, a.ledger.getTime())
+	if result.Reason == nil && result.familyReason == nil {
+		result.soleTime, result.prefixChecks = getSoleTime(result.payout, &line.Receipt), a.startPrefixChecks(&line.Receipt)
 	}
 	return result
-}
-
-// checkFamily returns the reason to reject payout, if the earlier batches have another
-// member of its family.
-func (a *acceptance) checkFamily(payout *loggedPayout) (reason, err error) {
-	memberIDs, batch, err := a.ledger.findPaidMembers(payout)
-	if err != nil {
-		return nil, err
-	}
-	for _, memberID := range memberIDs {
-		returnedAt, isReturned := a.ledger.returnedAt[memberID]
-		if !isReturned {
-			return newFamilyError(memberID, batch), nil
-		}
-		if !payout.getLogTime().After(returnedAt) {
-			reason = fmt.Errorf("no payout of this family is paid: %q was returned at %s, and only a replacement that is logged after that is paid", memberID, returnedAt.Format(time.RFC3339Nano))
-		}
-	}
-	return reason, nil
-}
-
-// findPaidMembers returns the members of payout's family in the latest batch that has any.
-// Each member of an earlier batch was returned. Only the import can have several.
-func (l *Ledger) findPaidMembers(payout *loggedPayout) (memberIDs []string, batch int, err error) {
-	firstID := cmp.Or(payout.Replaces, payout.RequestID)
-	at, isPaid, err := l.index.findLocation(computeKey(keyReplacement, firstID))
-	if err != nil {
-		return nil, 0, err
-	}
-	if isPaid {
-		memberID, err := l.readRequestID(at)
-		return []string{memberID}, at.getBatch(), err
-	}
-	if payout.Replaces != "" {
-		at, isPaid, err = l.index.findLocation(computeKey(keyPayment, firstID))
-	}
-	if at.getBatch() == 0 {
-		memberIDs = slices.Clip(l.importedReplacements[firstID])
-	}
-	if isPaid {
-		memberIDs = append(memberIDs, firstID)
-	}
-	return memberIDs, at.getBatch(), err
-}
-
-func newFamilyError(memberID string, batch int) error {
-	if batch == 0 {
-		return fmt.Errorf("payout %q of the same family was paid before this ledger began, and has no recorded return", memberID)
-	}
-	return fmt.Errorf("payout %q of the same family is accepted in batch %d, and has no recorded return", memberID, batch)
 }
 
 // decideLine runs in input order, and adds what the new batch says about the line.
@@ -238,8 +212,10 @@ func (a *acceptance) decideLine(line *receiptfile.Line, result *inspection) erro
 	if _, isInBatch := a.payments[result.key]; isInBatch {
 		result.Verdict, result.Batch, result.Reason = AcceptedEarlier, a.batch.Number, nil
 	}
-	if result.Verdict == Rejected && result.Reason == nil {
-		result.Reason = a.checkBatch(result.payout)
+	if result.Verdict == Rejected && result.payout != nil {
+		if err := a.completeReason(result); err != nil {
+			return err
+		}
 	}
 	switch {
 	case result.Verdict == AcceptedEarlier:
@@ -256,6 +232,9 @@ func (a *acceptance) decideLine(line *receiptfile.Line, result *inspection) erro
 		if result.payout.Replaces != "" {
 			a.replacements[result.payout.Replaces] = result.RequestID
 		}
+		if result.soleTime.After(a.batch.SoleTime) {
+			a.batch.SoleTime = result.soleTime
+		}
 		a.result.AcceptedCount++
 		result.Verdict, result.Batch = Accepted, a.batch.Number
 	}
@@ -265,15 +244,34 @@ func (a *acceptance) decideLine(line *receiptfile.Line, result *inspection) erro
 	return nil
 }
 
-// checkBatch returns an error if the new batch has a member of payout's family.
-func (a *acceptance) checkBatch(payout *loggedPayout) error {
-	if memberID, isInBatch := a.replacements[cmp.Or(payout.Replaces, payout.RequestID)]; isInBatch {
-		return newFamilyError(memberID, a.batch.Number)
-	}
-	if payout.Replaces != "" {
-		if _, isInBatch := a.payments[computeKey(keyPayment, payout.Replaces)]; isInBatch {
-			return newFamilyError(payout.Replaces, a.batch.Number)
+// completeReason adds what the log and the family say to result.Reason. A rejection names
+// the paid member even if it has another reason too.
+func (a *acceptance) completeReason(result *inspection) error {
+	for _, check := range result.prefixChecks {
+		<-check.done
+		if check.err != nil {
+			return check.err
 		}
+		result.Reason = cmp.Or(result.Reason, check.reason)
+	}
+	familyReason := cmp.Or(a.checkBatch(result.payout), result.familyReason)
+	if result.Reason != nil && familyReason != nil {
+		result.Reason = fmt.Errorf("%w; also, %w", result.Reason, familyReason)
+	} else if familyReason != nil {
+		result.Reason = familyReason
 	}
 	return nil
+}
+
+// checkBatch returns an error if the new batch has a member of payout's family.
+func (a *acceptance) checkBatch(payout *loggedPayout) error {
+	memberID, isInBatch := a.replacements[payout.getFirstID()]
+	if !isInBatch && payout.Replaces != "" {
+		memberID = payout.Replaces
+		_, isInBatch = a.payments[computeKey(keyPayment, memberID)]
+	}
+	if !isInBatch {
+		return nil
+	}
+	return (&payment{requestID: memberID, batch: a.batch.Number}).newFamilyError()
 }

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/protocol"
@@ -49,13 +50,15 @@ type batchInfo struct {
 	Count  int    `json:"count"`
 	Size   int64  `json:"size"`
 	SHA256 string `json:"sha256"`
+	// SoleTime is the latest log time for which a payout of the batch relied on a sole period.
+	SoleTime time.Time `json:"sole_time,omitzero"`
 }
 
-func (l *Ledger) getBatchPath(number int) string {
-	if number == 0 {
+func (l *Ledger) getBatchPath(ordinal int) string {
+	if ordinal == 0 {
 		return filepath.Join(l.directory, importName)
 	}
-	return filepath.Join(l.directory, batchDirectoryName, strconv.Itoa(number)+batchExtension)
+	return filepath.Join(l.directory, batchDirectoryName, strconv.Itoa(l.getBatchNumber(ordinal))+batchExtension)
 }
 
 func (l *Ledger) getPendingPath() string {
@@ -102,12 +105,25 @@ func (w *batchWriter) removeFile() {
 	_ = os.Remove(w.file.Name()) // Open removes a file that remains.
 }
 
+// commitBatch commits the synced file of batch together with change, and publishes it.
+func (l *Ledger) commitBatch(batch *batchWriter, change record) (Batch, error) {
+	change.Batch = &batch.batchInfo
+	if err := l.commitRecords(change); err != nil {
+		return Batch{}, err
+	}
+	if err := l.publishBatch(); err != nil {
+		l.err = fmt.Errorf("batch %d is committed, and the next run lists it: %w", batch.Number, err)
+		return Batch{}, l.err
+	}
+	return l.describeBatch(l.getLastOrdinal()), nil
+}
+
 // publishBatch gives the last committed batch its name, unless it has it, and removes
 // an uncommitted one.
 func (l *Ledger) publishBatch() error {
-	path := l.getBatchPath(l.getLastBatch())
+	path := l.getBatchPath(l.getLastOrdinal())
 	_, err := os.Stat(path)
-	if errors.Is(err, fs.ErrNotExist) && l.getLastBatch() > 0 && l.batches[l.getLastBatch()].scanFile(l.getPendingPath(), nil) == nil {
+	if errors.Is(err, fs.ErrNotExist) && l.getLastOrdinal() > 0 && l.batches[l.getLastOrdinal()].scanFile(l.getPendingPath(), nil) == nil {
 		err = os.Rename(l.getPendingPath(), path)
 	} else if err == nil {
 		if err = os.Remove(l.getPendingPath()); errors.Is(err, fs.ErrNotExist) {
@@ -138,13 +154,13 @@ func (l *Ledger) checkBatchFiles() error {
 			return newDamagedError("batch %d exists, but the journal ends at batch %d", number, l.getLastBatch())
 		}
 	}
-	for number, batch := range l.batches {
-		info, err := os.Stat(l.getBatchPath(number))
+	for ordinal, batch := range l.batches {
+		info, err := os.Stat(l.getBatchPath(ordinal))
 		if err != nil {
 			return classifyMissing(err)
 		}
 		if info.Size() != batch.Size {
-			return newDamagedError("%s has %d bytes, expected %d", l.getBatchPath(number), info.Size(), batch.Size)
+			return newDamagedError("%s has %d bytes, expected %d", l.getBatchPath(ordinal), info.Size(), batch.Size)
 		}
 	}
 	return nil
@@ -188,47 +204,65 @@ func (l *Ledger) ListBatches(lastBatch int) (batches []Batch, err error) {
 	switch {
 	case l.err != nil:
 		return nil, l.err
-	case lastBatch < 0:
-		return nil, fmt.Errorf("the last taken batch is %d, expected 0 or more", lastBatch)
+	case lastBatch < l.batches[0].Number:
+		return nil, fmt.Errorf("the last taken batch is %d, expected %d or more", lastBatch, l.batches[0].Number)
 	case lastBatch > l.getLastBatch():
 		return nil, newDamagedError("the payment system has taken batch %d, but the journal ends at batch %d", lastBatch, l.getLastBatch())
 	}
-	first := lastBatch + 1
+	first := lastBatch - l.batches[0].Number + 1
 	for remainingSize := int64(recheckedSize); first > 0 && remainingSize >= l.batches[first-1].Size; first-- {
 		remainingSize -= max(l.batches[first-1].Size, maxLineSize)
 	}
-	for _, batch := range l.batches[first:] {
-		if err := batch.scanFile(l.getBatchPath(batch.Number), nil); err != nil {
+	for ordinal := first; ordinal < len(l.batches); ordinal++ {
+		if err := l.batches[ordinal].scanFile(l.getBatchPath(ordinal), nil); err != nil {
 			return nil, err
 		}
-		if batch.Number > lastBatch {
-			batches = append(batches, l.describeBatch(batch.Number))
+		if l.batches[ordinal].Number > lastBatch {
+			batches = append(batches, l.describeBatch(ordinal))
 		}
 	}
 	return batches, nil
 }
 
-func (l *Ledger) describeBatch(number int) Batch {
-	return Batch{Number: number, Path: l.getBatchPath(number), PayoutCount: l.batches[number].Count}
+// checkBatchHash requires that ListBatches accepts number. The ledger has no hash of a batch
+// from before it began.
+func (l *Ledger) checkBatchHash(number int, expected string) error {
+	ordinal := number - l.batches[0].Number
+	if expected == "" || ordinal == 0 || strings.EqualFold(expected, l.batches[ordinal].SHA256) {
+		return nil
+	}
+	return newDamagedError("the payment system's batch %d has SHA-256 %.64s, but the journal's has %s", number, expected, l.batches[ordinal].SHA256)
+}
+
+func (l *Ledger) describeBatch(ordinal int) Batch {
+	return Batch{Number: l.batches[ordinal].Number, Path: l.getBatchPath(ordinal), PayoutCount: l.batches[ordinal].Count}
+}
+
+// readLine returns the line at offset in a batch or in the import, without checking it.
+func (l *Ledger) readLine(ordinal int, offset int64) ([]byte, error) {
+	file, err := os.Open(l.getBatchPath(ordinal))
+	if err != nil {
+		return nil, classifyMissing(err)
+	}
+	defer file.Close()
+	line, err := bufio.NewReader(io.NewSectionReader(file, offset, maxLineSize)).ReadBytes('\n')
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	return bytes.TrimSpace(line), nil
 }
 
 // readRequestID returns the ID of the payout at a location of the index.
 func (l *Ledger) readRequestID(at location) (string, error) {
-	path := l.getBatchPath(at.getBatch())
-	file, err := os.Open(path)
+	line, err := l.readLine(at.getBatch(), at.getOffset())
 	if err != nil {
-		return "", classifyMissing(err)
-	}
-	defer file.Close()
-	line, err := bufio.NewReader(io.NewSectionReader(file, at.getOffset(), maxLineSize)).ReadBytes('\n')
-	if err != nil && !errors.Is(err, io.EOF) {
 		return "", err
 	}
 	// The ID is intact if the index has it at this location.
-	payout, _ := receipt.ParsePayout(bytes.TrimSpace(line))
+	payout, _ := receipt.ParsePayout(line)
 	indexed, _, err := l.index.findLocation(computeKey(keyPayment, payout.RequestID))
 	if err == nil && indexed != at {
-		err = newDamagedError("%s is altered at offset %d", path, at.getOffset())
+		err = newDamagedError("%s is altered at offset %d", l.getBatchPath(at.getBatch()), at.getOffset())
 	}
 	return payout.RequestID, err
 }
@@ -238,17 +272,22 @@ func (l *Ledger) updateIndex() error {
 	if l.err != nil {
 		return l.err
 	}
-	return l.index.addBatches(l.digests, func(number int, addEntry func(indexEntry) error) error {
-		path := l.getBatchPath(number)
-		return l.batches[number].scanFile(path, func(line []byte, offset int64) error {
-			if number == 0 {
+	return l.index.addBatches(l.digests, func(ordinal int, addEntry func(indexEntry) error) error {
+		path := l.getBatchPath(ordinal)
+		return l.batches[ordinal].scanFile(path, func(line []byte, offset int64) error {
+			if ordinal == 0 {
+				for _, variant := range listVariants(string(line)) {
+					if err := addEntry(indexEntry{computeKey(keyVariant, variant), location(offset)}); err != nil {
+						return err
+					}
+				}
 				return addEntry(indexEntry{key: computeKey(keyPayment, line)})
 			}
 			payout, err := receipt.ParsePayout(line)
 			if err != nil {
 				return newDamagedError("%s at offset %d: %w", path, offset, err)
 			}
-			at := newLocation(number, offset)
+			at := newLocation(ordinal, offset)
 			if err := addEntry(indexEntry{computeKey(keyPayment, payout.RequestID), at}); err != nil || payout.Replaces == "" {
 				return err
 			}

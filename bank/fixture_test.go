@@ -36,6 +36,9 @@ type service struct {
 	*logtest.Cluster
 	now   time.Time
 	voids governance.Voids
+	// leaves and requestIDs describe the entries of the log.
+	leaves     [][32]byte
+	requestIDs []string
 }
 
 func newService(t testing.TB) *service {
@@ -49,18 +52,31 @@ func (s *service) signMessage(submitterID, requestID, keyID string, message []by
 		TimestampMS: uint64(s.now.UnixMilli()), PublicKey: [32]byte(protocoltest.GetPublicKey(payoutKey)), Commitment: receipt.ComputeCommitment(salt, message),
 		KeyID: []byte(keyID), RequestID: []byte(requestID), SubmitterID: []byte(submitterID),
 	}).Append(nil)
-	return &receipt.Receipt{
-		RequestID: requestID, KeyID: keyID, Message: message, Salt: salt, Signature: ed25519.Sign(payoutKey, message), Entry: entry,
-		Proof: receipt.Proof{Checkpoint: s.SignCheckpoint(1, receipt.HashLeaf(entry), logtest.Quorum, s.now)},
+	// The inclusion proof of the last leaf consists of the perfect subtrees before it.
+	proof := receipt.Proof{Index: uint64(len(s.leaves))}
+	for end := len(s.leaves); end > 0; end &= end - 1 {
+		proof.Hashes = append(proof.Hashes, receipt.HashTree(s.leaves[end&(end-1):end]))
 	}
+	s.leaves, s.requestIDs = append(s.leaves, receipt.HashLeaf(entry)), append(s.requestIDs, requestID)
+	proof.Checkpoint = s.SignCheckpoint(proof.Index+1, receipt.HashTree(s.leaves), logtest.Quorum, s.now)
+	return &receipt.Receipt{RequestID: requestID, KeyID: keyID, Message: message, Salt: salt, Signature: ed25519.Sign(payoutKey, message), Entry: entry, Proof: proof}
+}
+
+// forkLog returns a service with the same keys and entries, whose later entries s never has.
+func (s *service) forkLog() *service {
+	return &service{Cluster: s.Cluster, now: s.now, leaves: slices.Clone(s.leaves), requestIDs: slices.Clone(s.requestIDs)}
 }
 
 type payoutEdit = func(*receipt.Payout)
 
+func buildPayout(requestID string) receipt.Payout {
+	return receipt.Payout{RequestID: requestID, KeyID: "key-0", Beneficiary: "A", Account: "DE89370400440532013000", ExecutingBank: ownBank,
+		Amount: receipt.Amount{Currency: receipt.Currency{'E', 'U', 'R'}, MinorUnits: 100}}
+}
+
 // signAs logs a payout that ownBank pays, unless edits change that.
 func (s *service) signAs(submitterID, requestID string, edits ...payoutEdit) *receipt.Receipt {
-	payout := receipt.Payout{RequestID: requestID, KeyID: "key-0", Beneficiary: "A", Account: "DE89370400440532013000", ExecutingBank: ownBank,
-		Amount: receipt.Amount{Currency: receipt.Currency{'E', 'U', 'R'}, MinorUnits: 100}}
+	payout := buildPayout(requestID)
 	for _, edit := range edits {
 		edit(&payout)
 	}
@@ -90,16 +106,34 @@ func (s *service) voidPayouts(submitterID string, since time.Time) {
 	s.voids = mergeVoids(s.voids, governance.Voids{{SubmitterID: submitterID, SinceMS: uint64(since.UnixMilli())}})
 }
 
-func (s *service) fetchState(_ context.Context, policy *receipt.Policy, _ time.Time, _ logclient.Options) (*logclient.CurrentState, error) {
-	checkpoint := &receipt.SignedCheckpoint{Cosignatures: []receipt.Cosignature{{Timestamp: uint64(s.now.Unix())}}}
-	return &logclient.CurrentState{Policy: policy, Checkpoint: checkpoint, Voids: s.voids}, nil
+func (s *service) fetchState(context.Context, *receipt.Policy, time.Time, logclient.Options) (*logclient.CurrentState, error) {
+	checkpoint := &receipt.SignedCheckpoint{Checkpoint: receipt.Checkpoint{Size: uint64(len(s.leaves))}}
+	return &logclient.CurrentState{Policy: s.Policy, Checkpoint: checkpoint, PartyTime: s.now, Voids: s.voids}, nil
 }
+
+func (s *service) FetchPrefix(_ context.Context, older, _ receipt.Checkpoint, _ logclient.Sources) (logclient.Prefix, error) {
+	return logclient.Prefix{Root: receipt.HashTree(s.leaves[:older.Size])}, nil
+}
+
+func (s *service) HasRequest(_ context.Context, requestID string) (bool, error) {
+	return slices.Contains(s.requestIDs, requestID), nil
+}
+
+func (*service) Close() {}
 
 // testBank opens its ledger for each operation, as the commands do.
 type testBank struct {
 	*service
 	t         testing.TB
 	directory string
+}
+
+// useLedgerWithClock is useLedger on a machine whose clock is ahead by offset.
+func (b *testBank) useLedgerWithClock(offset time.Duration, use func(*Ledger) error) error {
+	return b.useLedger(func(ledger *Ledger) error {
+		ledger.getTime = func() time.Time { return b.now.Add(offset) }
+		return use(ledger)
+	})
 }
 
 func parseKeys(text string) *KeyList {
@@ -117,7 +151,11 @@ func (b *testBank) createLedger(name, keys string, paidIDs ...string) error {
 	if len(paidIDs) > 0 {
 		config.Paid = strings.NewReader(strings.Join(paidIDs, "\r\n"))
 	}
-	_, err := Create(b.directory, config)
+	return b.createFromConfig(&config)
+}
+
+func (b *testBank) createFromConfig(config *Config) error {
+	_, err := createWithClock(b.directory, config, func() time.Time { return b.now })
 	return err
 }
 
@@ -128,6 +166,7 @@ func (b *testBank) useLedger(use func(*Ledger) error) error {
 	}
 	defer ledger.Close()
 	ledger.getTime, ledger.fetchState, ledger.index.chunkSize = func() time.Time { return b.now }, b.fetchState, 500
+	ledger.openLog = func(*receipt.Policy, logclient.Options) (publicLog, error) { return b.service, nil }
 	return use(ledger)
 }
 
@@ -154,6 +193,14 @@ const (
 	earlier  = "<accepted earlier>"
 )
 
+func describeOutcome(decision Decision) string {
+	outcome := map[Verdict]string{Accepted: accepted, AcceptedEarlier: earlier}[decision.Verdict]
+	if decision.Reason != nil {
+		outcome += decision.Reason.Error()
+	}
+	return outcome
+}
+
 func (b *testBank) checkOutcomes(receipts []*receipt.Receipt, expected ...string) {
 	b.t.Helper()
 	decisions, _, err := b.acceptFile(0, formatReceipts(receipts...))
@@ -161,11 +208,7 @@ func (b *testBank) checkOutcomes(receipts []*receipt.Receipt, expected ...string
 		b.t.Fatalf("decisions are %+v and the error is %v, expected %q", decisions, err, expected)
 	}
 	for i, decision := range decisions {
-		outcome := map[Verdict]string{Accepted: accepted, AcceptedEarlier: earlier}[decision.Verdict]
-		if decision.Reason != nil {
-			outcome += decision.Reason.Error()
-		}
-		if !strings.Contains(outcome, expected[i]) {
+		if outcome := describeOutcome(decision); !strings.Contains(outcome, expected[i]) {
 			b.t.Errorf("line %d, %q: outcome is %q, expected %q", i+1, receipts[i].RequestID, outcome, expected[i])
 		}
 	}
@@ -182,6 +225,24 @@ func (b *testBank) recordReturn(requestID string) (newCount int, err error) {
 		return err
 	})
 	return newCount, err
+}
+
+// returnWithOptions returns the log size of the return.
+func (b *testBank) returnWithOptions(clockOffset time.Duration, options ReturnOptions, requestID string) (logSize uint64, err error) {
+	err = b.useLedgerWithClock(clockOffset, func(ledger *Ledger) error {
+		_, err := ledger.RecordReturnsWithOptions(context.Background(), options, requestID)
+		logSize = ledger.GetReturnLogSize(requestID)
+		return err
+	})
+	return logSize, err
+}
+
+func (b *testBank) recordRefusals(lastBatch int, receipts ...*receipt.Receipt) (batches []Batch, err error) {
+	err = b.useLedger(func(ledger *Ledger) (err error) {
+		_, batches, err = ledger.RecordRefusals(context.Background(), bytes.NewReader(formatReceipts(receipts...)), AcceptOptions{LastBatch: lastBatch})
+		return err
+	})
+	return batches, err
 }
 
 func (b *testBank) setKeys(text string) error {

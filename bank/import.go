@@ -2,10 +2,17 @@ package bank
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"regexp"
 
+	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/verify/receiptfile"
 	"github.com/purlane/custody/receipt"
@@ -16,19 +23,18 @@ import (
 
 const verbatimHint = "expected only one request ID or payout message a line; if each line is exactly an ID, pass --verbatim-ids"
 
-var (
-	scientificSyntax = regexp.MustCompile(`^\d([.,]\d+)?[Ee]\+\d+$`)
-	// amountColumnSyntax matches a decimal amount that one space separates from other text.
-	amountColumnSyntax = regexp.MustCompile(`(^| )\d+[.,]\d\d( |$)`)
-	fieldSeparators    = [...]string{",", ";", "|", "  "}
-)
+const fieldSeparators = ",;| "
+
+var scientificSyntax = regexp.MustCompile(`^\d([.,]\d+)?[Ee]\+\d+$`)
+
+// noBookedLines is imported like any ID. An empty file more likely comes from a failed export.
+const noBookedLines = "(no-booked-payouts)"
 
 // formatDetector finds lines that hold more than a request ID.
 type formatDetector struct {
 	lineCount int
-	// separatedCounts holds the number of lines with each of fieldSeparators, and then
-	// of those with an amount column.
-	separatedCounts [len(fieldSeparators) + 1]int
+	// separatedCounts holds the number of lines with each of fieldSeparators.
+	separatedCounts [len(fieldSeparators)]int
 }
 
 // checkLine requires that line is not empty.
@@ -43,12 +49,9 @@ func (d *formatDetector) checkLine(line []byte) error {
 		return fmt.Errorf("%q is in scientific notation, to which a spreadsheet rounds; %s", line, verbatimHint)
 	}
 	for i, separator := range fieldSeparators {
-		if bytes.Contains(line, []byte(separator)) {
+		if bytes.ContainsRune(line, separator) {
 			d.separatedCounts[i]++
 		}
-	}
-	if bytes.IndexByte(line, ' ') > 0 && amountColumnSyntax.Match(line) {
-		d.separatedCounts[len(fieldSeparators)]++
 	}
 	return nil
 }
@@ -63,31 +66,56 @@ func (d *formatDetector) checkFile() error {
 	return nil
 }
 
-// writeImport stores the request IDs of config.Paid as batch 0, and returns the record
-// that commits it.
+// writeImport stores the request IDs of config.Paid and config.Booked, and returns the record
+// that commits them.
 func (l *Ledger) writeImport(config *Config) (record, error) {
-	w, err := newBatchWriter(l.getBatchPath(0), 0)
+	// Either input may be the import of a lost ledger in this directory.
+	w, err := newBatchWriter(filepath.Join(l.directory, ".tmp-"+rand.Text()), config.LastBatch)
 	if err != nil {
 		return record{}, err
 	}
-	imported := record{Batch: &w.batchInfo}
+	defer w.removeFile()
+	imported := record{Batch: &w.batchInfo, Replacements: map[string][]string{}}
 	if config.Paid != nil {
-		imported.Replacements, err = copyRequestIDs(w, config)
+		if err := copyRequestIDs(w, config.Paid, config.HasVerbatimIDs, imported.Replacements); err != nil {
+			return record{}, fmt.Errorf("import the paid request IDs: %w", err)
+		}
+		if w.Count == 0 {
+			return record{}, errors.New("import the paid request IDs: the file is empty; if the bank has paid nothing, state that with --no-earlier-payments")
+		}
 	}
-	if err == nil {
-		err = w.syncFile()
+	if config.Booked != nil {
+		paidCount := w.Count
+		if err := copyRequestIDs(w, config.Booked, config.HasVerbatimIDs, imported.Replacements); err != nil {
+			return record{}, fmt.Errorf("import the booked lines: %w", err)
+		}
+		if w.Count == paidCount {
+			return record{}, fmt.Errorf("import the booked lines: the file is empty, expected the lines of batches 1 to %d; if all are empty batches of refusals, state that with the line %s",
+				config.LastBatch, noBookedLines)
+		}
 	}
-	if err != nil {
-		w.removeFile()
-		return record{}, fmt.Errorf("import the paid request IDs: %w", err)
+	if err := w.syncFile(); err != nil {
+		return record{}, err
 	}
-	return imported, nil
+	return imported, l.publishImport(w)
 }
 
-// copyRequestIDs returns the IDs of the replacements by that of their first payout.
-func copyRequestIDs(w *batchWriter, config *Config) (replacements map[string][]string, err error) {
+// publishImport gives the synced file of w its name. An interrupted Create may have left the
+// same content there. Any other may be the only list of a lost ledger's earlier payments.
+func (l *Ledger) publishImport(w *batchWriter) error {
+	path := l.getBatchPath(0)
+	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) && w.scanFile(path, nil) != nil {
+		return fmt.Errorf("%s has other request IDs than this import, and may be all that is left of a ledger; move it out of %s first", path, l.directory)
+	}
+	if err := os.Rename(w.file.Name(), path); err != nil {
+		return err
+	}
+	return durable.SyncDirectory(l.directory)
+}
+
+// copyRequestIDs also adds the IDs of the replacements to replacements, by that of their first payout.
+func copyRequestIDs(w *batchWriter, input io.Reader, hasVerbatimIDs bool, replacements map[string][]string) error {
 	var detector formatDetector
-	replacements = map[string][]string{}
 	copyLine := func(line []byte) error {
 		idErr := protocol.ValidateRequestID(line)
 		if line[0] == '{' {
@@ -98,11 +126,11 @@ func copyRequestIDs(w *batchWriter, config *Config) (replacements map[string][]s
 			if err == nil {
 				return w.writeLine([]byte(payout.RequestID))
 			}
-			if bytes.HasPrefix(line, []byte(`{"`)) && (idErr != nil || !config.HasVerbatimIDs) {
+			if bytes.HasPrefix(line, []byte(`{"`)) && (idErr != nil || !hasVerbatimIDs) {
 				return fmt.Errorf("%w; %s", err, verbatimHint)
 			}
 		}
-		if idErr == nil && !config.HasVerbatimIDs {
+		if idErr == nil && !hasVerbatimIDs {
 			idErr = detector.checkLine(line)
 		}
 		if idErr != nil {
@@ -110,17 +138,11 @@ func copyRequestIDs(w *batchWriter, config *Config) (replacements map[string][]s
 		}
 		return w.writeLine(line)
 	}
-	err = receiptfile.ScanLines(config.Paid, func(lineNumber int, line []byte) error {
+	err := receiptfile.ScanLines(input, func(lineNumber int, line []byte) error {
 		if err := copyLine(line); err != nil {
 			return fmt.Errorf("line %d: %w", lineNumber, err)
 		}
 		return nil
 	})
-	switch {
-	case err != nil:
-		return nil, err
-	case w.Count == 0:
-		return nil, errors.New("the file is empty; if the bank has paid nothing, state that with --no-earlier-payments")
-	}
-	return replacements, detector.checkFile()
+	return cmp.Or(err, detector.checkFile())
 }

@@ -1,8 +1,10 @@
 package bank
 
 import (
+	"io"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -21,6 +23,7 @@ func TestImportRefusesFormattedIDs(t *testing.T) {
 		"scientific notation":         {"99999999999\n1.23457E+11"},
 		"as in a table": {
 			"a,12.50", "Report\nid,amount\na,5\nTotal 1", " id | amount\n----+---\n a | 5\n b | 5\n(2 rows)", "a   5\nb   5", "a 5.00\nb 7.50", "a;1\nb;2\nend",
+			"a 2040-01-08", "a PAID", "a 1250 JPY", "a -12.50", "a $12.50", "      1 a\n      1 b",
 		},
 	} {
 		for _, text := range texts {
@@ -78,4 +81,35 @@ func TestCreateKeepsOtherFilesOfItsDirectory(t *testing.T) {
 			t.Errorf("%s: Create returned %v, and the file then has %q and the read error %v", name, err, content, readErr)
 		}
 	}
+}
+
+func TestChangedImportedIDIsNotPaidAgain(t *testing.T) {
+	s := newService(t)
+	receipts := []*receipt.Receipt{s.signPayout("00042"), s.signPayout("lower"), s.signPayout("UPPER"), s.signPayout("row"), s.signPayout("aB"), s.signPayout("Ab")}
+	b := s.createBank(t, ownBank, ownKeys, "42", "LOWER", "upper", "7 row PAID", "aB", "new")
+	b.checkOutcomes(receipts, earlier, earlier, earlier, `field of the imported line "7 row PAID"`, earlier, accepted)
+	b.checkOutcome(b.signPayout("NEW"), accepted)
+	for _, first := range []*receipt.Receipt{receipts[0], receipts[3]} {
+		b.checkOutcome(b.signReplacement(first.RequestID+"-a", first), strconv.Quote(first.RequestID))
+		assert.RequireValue(b.recordReturn(first.RequestID))
+		b.checkOutcomes([]*receipt.Receipt{first, b.signReplacement(first.RequestID+"-b", first)}, earlier, accepted)
+	}
+}
+
+func TestCreateKeepsImportOfLostLedger(t *testing.T) {
+	b := newService(t).createBank(t, ownBank, ownKeys, "a", "b")
+	path := filepath.Join(b.directory, importName)
+	for _, name := range []string{journalName, batchDirectoryName, indexDirectoryName} {
+		assert.RequireNoError(t, os.RemoveAll(filepath.Join(b.directory, name)))
+	}
+	importOwnFile := func(booked io.Reader, lastBatch int) error {
+		paid := assert.RequireValue(os.Open(path))
+		defer paid.Close()
+		return b.createFromConfig(&Config{Bank: ownBank, Policy: b.Policy, Keys: parseKeys(ownKeys), Paid: paid, Booked: booked, LastBatch: lastBatch})
+	}
+	assert.CheckErrorText(t, b.createLedger(ownBank, ownKeys), "move it out")
+	assert.CheckErrorText(t, b.createLedger(ownBank, ownKeys, `"a"`), "has quotes")
+	assert.CheckErrorText(t, importOwnFile(strings.NewReader("c"), 1), "move it out")
+	assert.RequireNoError(t, importOwnFile(nil, 0))
+	b.checkOutcomes([]*receipt.Receipt{b.signPayout("a"), b.signPayout("b")}, earlier, earlier)
 }

@@ -30,6 +30,9 @@ const (
 	keyPayment = iota
 	// keyReplacement leads from a first payout's ID to its latest accepted replacement.
 	keyReplacement
+	// keyVariant leads from a result of listVariants to the offset of its line in the import.
+	// Its location is that offset alone. Runs of version 1 lack these keys, and are rebuilt.
+	keyVariant
 )
 
 // indexKey is 128 bits of the SHA-256 of a kind and a request ID. A collision could
@@ -56,7 +59,7 @@ func compareKeys(a, b indexKey) int {
 	return cmp.Compare(a.low, b.low)
 }
 
-// location is a batch number and the offset of a line. Later payouts have larger
+// location is a batch's ordinal and the offset of a line. Later payouts have larger
 // locations, and imported ones have 0.
 type location uint64
 
@@ -107,7 +110,7 @@ func (x *index) openRuns(digests []digest) error {
 			continue
 		}
 		if parsed.last >= len(digests) {
-			return newDamagedError("the index has batch %d, but the journal ends at batch %d", parsed.last, len(digests)-1)
+			return newDamagedError("the index has batch %d of this ledger, but the journal has only %d", parsed.last, len(digests)-1)
 		}
 		parsed.digest = digests[parsed.last]
 		candidates = append(candidates, parsed)
@@ -120,7 +123,7 @@ func (x *index) openRuns(digests []digest) error {
 		opened, err := openRun(filepath.Join(x.directory, candidate.formatName()), candidate)
 		if err == nil {
 			x.runs = append(x.runs, opened)
-		} else if !errors.Is(err, durable.ErrCorrupt) {
+		} else if !errors.Is(err, durable.ErrCorrupt) && !errors.Is(err, durable.ErrUnsupportedVersion) {
 			return err
 		}
 	}

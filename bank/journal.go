@@ -20,7 +20,10 @@ const journalName = "journal"
 
 // The journal is JSON Lines between a file header and a checksum. Each commit
 // replaces the whole file, so it has no torn tail that a truncation could pass for.
-var journalFormat = durable.Format{Magic: "CSTDBANK", Version: 1}
+var journalFormat = durable.Format{Magic: "CSTDBANK", Version: 2}
+
+// journalFormatV1 has a subset of the fields, so it is read as it is.
+var journalFormatV1 = durable.Format{Magic: journalFormat.Magic, Version: 1}
 
 // record is one line of the journal. Each field that is set is a change.
 type record struct {
@@ -30,11 +33,17 @@ type record struct {
 	Policy string           `json:"policy,omitzero"`
 	Keys   string           `json:"keys,omitzero"`
 	Voids  governance.Voids `json:"voids,omitzero"`
-	Batch  *batchInfo       `json:"batch,omitzero"`
+	// KeysPath accompanies Keys, and is KeyList.Path.
+	KeysPath string     `json:"keys_path,omitzero"`
+	Batch    *batchInfo `json:"batch,omitzero"`
 	// Replacements accompanies batch 0. It maps a first payout's ID to those of its imported replacements.
 	Replacements map[string][]string `json:"replacements,omitempty"`
 	// Returned is the request ID of a returned payout.
 	Returned string `json:"returned,omitzero"`
+	// Position accompanies Returned. Version 1 has only Time.
+	Position *logPosition `json:"position,omitzero"`
+	// Refused holds the first payouts' IDs of the families that are never paid.
+	Refused []string `json:"refused,omitempty"`
 	// WithoutQuorum is the error that AcceptOptions.AllowWithoutQuorum overrode.
 	WithoutQuorum string `json:"without_quorum,omitzero"`
 }
@@ -44,21 +53,37 @@ type journal struct {
 	text                           []byte
 	bankName, policyText, keysText string
 	voids                          governance.Voids
-	// batches is indexed by number. Batch 0 is the import of earlier payments.
+	keysPath                       string
+	// batches is indexed by ordinal. Ordinal 0 is the import of earlier payments. Its Number
+	// is the last batch of the ledger that this one succeeds, or 0, and the others count on.
 	batches []batchInfo
-	// digests[n] covers the batches up to n.
+	// digests[n] covers the batches up to ordinal n.
 	digests    []digest
-	returnedAt map[string]time.Time
+	importedAt time.Time
+	returnedAt map[string]logPosition
+	isRefused  map[string]bool
 	// importedReplacements is record.Replacements. Their order of payment is unknown.
 	importedReplacements map[string][]string
 }
 
-func (j *journal) getLastBatch() int { return len(j.batches) - 1 }
+func (j *journal) getLastOrdinal() int { return len(j.batches) - 1 }
+
+func (j *journal) getLastBatch() int { return j.batches[j.getLastOrdinal()].Number }
+
+// getBatchNumber returns 0 for the import.
+func (j *journal) getBatchNumber(ordinal int) int {
+	if ordinal == 0 {
+		return 0
+	}
+	return j.batches[ordinal].Number
+}
 
 func (j *journal) applyRecord(next *record) {
 	j.bankName = cmp.Or(next.Bank, j.bankName)
 	j.policyText = cmp.Or(next.Policy, j.policyText)
-	j.keysText = cmp.Or(next.Keys, j.keysText)
+	if next.Keys != "" {
+		j.keysText, j.keysPath = next.Keys, next.KeysPath
+	}
 	if next.Voids != nil {
 		j.voids = next.Voids
 	}
@@ -66,12 +91,17 @@ func (j *journal) applyRecord(next *record) {
 		j.importedReplacements = next.Replacements
 	}
 	if next.Returned != "" {
-		j.returnedAt[next.Returned] = next.Time
+		j.returnedAt[next.Returned] = *cmp.Or(next.Position, &logPosition{Time: next.Time})
+	}
+	for _, firstID := range next.Refused {
+		j.isRefused[firstID] = true
 	}
 	if next.Batch != nil {
 		var previous digest
 		if len(j.digests) > 0 {
 			previous = j.digests[len(j.digests)-1]
+		} else {
+			j.importedAt = next.Time
 		}
 		j.batches = append(j.batches, *next.Batch)
 		j.digests = append(j.digests, sha256.Sum256(append(previous[:], next.Batch.SHA256...)))
@@ -79,7 +109,11 @@ func (j *journal) applyRecord(next *record) {
 }
 
 func (l *Ledger) readJournal() (err error) {
-	l.text, err = durable.ReadDocument(filepath.Join(l.directory, journalName), journalFormat)
+	path := filepath.Join(l.directory, journalName)
+	l.text, err = durable.ReadDocument(path, journalFormatV1)
+	if errors.Is(err, durable.ErrUnsupportedVersion) {
+		l.text, err = durable.ReadDocument(path, journalFormat)
+	}
 	if errors.Is(err, durable.ErrCorrupt) {
 		return newDamagedError("%w", err)
 	} else if err != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -20,6 +21,9 @@ const maxKeyPeriods = 100
 
 // KeyList holds the keys whose payouts a bank pays.
 type KeyList struct {
+	// Path is optional, and is the absolute path of the file in which the bank maintains the list.
+	// The ledger does not run while that file ends a sole period that its own list does not.
+	Path string
 	// text is the list without comments. It is never empty.
 	text string
 	// solePeriods has an element for every key, which may be nil.
@@ -126,4 +130,34 @@ func (l *KeyList) hasKey(keyID string) bool {
 
 func (l *KeyList) isSoleAt(keyID string, loggedAt time.Time) bool {
 	return slices.ContainsFunc(l.solePeriods[keyID], func(sole period) bool { return sole.containsTime(loggedAt) })
+}
+
+// CheckDisjoint returns an error if both l and other, the list of another bank, mark their
+// bank as the sole one of a key at some time.
+func (l *KeyList) CheckDisjoint(other *KeyList) error {
+	for _, keyID := range slices.Sorted(maps.Keys(l.solePeriods)) {
+		for _, own := range l.solePeriods[keyID] {
+			for _, foreign := range other.solePeriods[keyID] {
+				if own.containsTime(foreign.from) || foreign.containsTime(own.from) {
+					start := slices.MaxFunc([]time.Time{own.from, foreign.from}, time.Time.Compare)
+					return fmt.Errorf("both banks are the sole one of key %q at %s, and both would pay its payouts", keyID, start.Format(time.RFC3339Nano))
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// listNewEnds returns, by key, the earliest time at which next ends a sole period and l continues it.
+func (l *KeyList) listNewEnds(next *KeyList) map[string]time.Time {
+	ends := map[string]time.Time{}
+	for keyID, periods := range next.solePeriods {
+		for _, ended := range periods {
+			isNew := !ended.until.IsZero() && !next.isSoleAt(keyID, ended.until) && l.isSoleAt(keyID, ended.until) && l.isSoleAt(keyID, ended.until.Add(-time.Nanosecond))
+			if earliest, isListed := ends[keyID]; isNew && (!isListed || ended.until.Before(earliest)) {
+				ends[keyID] = ended.until
+			}
+		}
+	}
+	return ends
 }

@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"time"
@@ -30,7 +31,8 @@ import (
 
 // ErrDamaged means that the ledger is damaged or rolled back. Paying from it could
 // pay a payout twice.
-var ErrDamaged = errors.New("the ledger is damaged or rolled back; restore a backup that has every batch that the payment system has taken")
+var ErrDamaged = errors.New("the ledger is damaged or rolled back; restore a backup that has every batch that the payment system has taken, " +
+	"or create a new ledger with `custody bank init --booked`")
 
 func newDamagedError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %w", fmt.Errorf(format, arguments...), ErrDamaged)
@@ -47,9 +49,10 @@ type Ledger struct {
 	// unknown, so every later call fails.
 	err error
 
-	// getTime and fetchState are the ledger's only inputs besides its files.
+	// getTime, fetchState and openLog are the ledger's only inputs besides its files.
 	getTime    func() time.Time
 	fetchState fetchStateFunc
+	openLog    func(*receipt.Policy, logclient.Options) (publicLog, error)
 }
 
 // Open opens the ledger in directory, and completes an interrupted commit. It never
@@ -82,9 +85,12 @@ func lockLedger(directory string) (*Ledger, error) {
 		return nil, err
 	}
 	return &Ledger{
-		directory: directory, lock: lock, journal: journal{returnedAt: map[string]time.Time{}},
+		directory: directory, lock: lock, journal: journal{returnedAt: map[string]logPosition{}, isRefused: map[string]bool{}},
 		index:   index{directory: filepath.Join(directory, indexDirectoryName), chunkSize: defaultChunkSize},
 		getTime: time.Now, fetchState: logclient.FetchCurrentState,
+		openLog: func(policy *receipt.Policy, options logclient.Options) (publicLog, error) {
+			return logclient.New(policy, options)
+		},
 	}, nil
 }
 
@@ -123,18 +129,29 @@ type Config struct {
 	// nil exactly if HasNoEarlierPayments is true.
 	Paid                 io.Reader
 	HasNoEarlierPayments bool
-	// HasVerbatimIDs states that no line of Paid has quotes or further fields around its ID.
+	// Booked and LastBatch are set together, for the successor of a lost ledger. Booked has the
+	// lines of all batches up to LastBatch, the last one that the payment system has taken. The
+	// lost ledger's import is in no batch, so Paid is the same as for that ledger.
+	Booked    io.Reader
+	LastBatch int
+	// HasVerbatimIDs states that no line of Paid or Booked has quotes or further fields around its ID.
 	HasVerbatimIDs bool
 }
 
 // Create creates a ledger in directory, and returns the number of imported IDs. It
 // refuses an existing ledger. A crash leaves no ledger or a complete one.
 func Create(directory string, config Config) (importedCount int, err error) {
+	return createWithClock(directory, &config, time.Now)
+}
+
+func createWithClock(directory string, config *Config, getTime func() time.Time) (importedCount int, err error) {
 	switch {
 	case config.Policy == nil || config.Keys == nil:
 		return 0, errors.New("a ledger needs a policy and a key list")
 	case (config.Paid == nil) != config.HasNoEarlierPayments:
 		return 0, errors.New("a ledger needs either the request IDs that the bank has already paid, or the statement that there are none")
+	case config.LastBatch < 0 || config.LastBatch > math.MaxInt32 || (config.Booked == nil) != (config.LastBatch == 0):
+		return 0, fmt.Errorf("the last booked batch is %d; the successor of a lost ledger needs both its number, from 1 to %d, and the booked lines", config.LastBatch, math.MaxInt32)
 	}
 	probe := receipt.Payout{RequestID: "r", KeyID: "k", Beneficiary: "b", Amount: receipt.Amount{Currency: receipt.Currency{'E', 'U', 'R'}, MinorUnits: 1}, ExecutingBank: config.Bank}
 	if _, err := probe.BuildMessage(); err != nil || config.Bank == "" {
@@ -148,6 +165,7 @@ func Create(directory string, config Config) (importedCount int, err error) {
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, l.Close()) }()
+	l.getTime = getTime
 	if hasLedger(directory) {
 		return 0, fmt.Errorf("%s already has a ledger, or other files under %s or %s", directory, batchDirectoryName, indexDirectoryName)
 	}
@@ -155,11 +173,11 @@ func Create(directory string, config Config) (importedCount int, err error) {
 	if err := errors.Join(durable.CreateDirectory(filepath.Join(directory, batchDirectoryName)), durable.SyncDirectory(filepath.Join(directory, ".."))); err != nil {
 		return 0, err
 	}
-	first, err := l.writeImport(&config)
+	first, err := l.writeImport(config)
 	if err != nil {
 		return 0, err
 	}
-	first.Bank, first.Policy, first.Keys = config.Bank, string(config.Policy.Text), config.Keys.text
+	first.Bank, first.Policy, first.Keys, first.KeysPath = config.Bank, string(config.Policy.Text), config.Keys.text, config.Keys.Path
 	if err := l.commitRecords(first); err != nil {
 		return 0, err
 	}
@@ -170,38 +188,6 @@ func Create(directory string, config Config) (importedCount int, err error) {
 		return first.Batch.Count, fmt.Errorf("the ledger is created, but its index is not; the next command builds it: %w", err)
 	}
 	return first.Batch.Count, nil
-}
-
-// SetKeys replaces the key list.
-func (l *Ledger) SetKeys(keys *KeyList) error {
-	if keys.text == l.keysText {
-		return l.err
-	}
-	return l.commitRecords(record{Keys: keys.text})
-}
-
-// RecordReturns records that accepted payouts came back or were not executed. Each
-// return permits one replacement that is logged after this call. It records all or
-// none, and returns how many were not recorded before.
-func (l *Ledger) RecordReturns(requestIDs ...string) (newCount int, err error) {
-	if err := l.updateIndex(); err != nil {
-		return 0, err
-	}
-	var records []record
-	isListed := map[string]bool{}
-	for _, requestID := range requestIDs {
-		_, isAccepted, err := l.index.findLocation(computeKey(keyPayment, requestID))
-		if err != nil {
-			return 0, l.index.discardIfCorrupt(err)
-		}
-		if !isAccepted {
-			return 0, fmt.Errorf("this ledger has not accepted request_id %.128q, so no return is recorded", requestID)
-		}
-		if _, isReturned := l.returnedAt[requestID]; !isReturned && !isListed[requestID] {
-			records, isListed[requestID] = append(records, record{Returned: requestID}), true
-		}
-	}
-	return len(records), l.commitRecords(records...)
 }
 
 // digest identifies the content of a batch file, or of all up to one.

@@ -141,15 +141,14 @@ type scenario struct {
 
 func newScenario(s *service) *scenario {
 	first, second, third := s.signPayout("a"), s.signPayout("b"), s.signPayout("c", setKey("key-7"))
-	returnTime := s.now
-	replacement := s.signReplacement("r", first)
+	returnSize := uint64(len(s.leaves))
+	replacement, refused := s.signReplacement("r", first), s.signPayout("refused")
 	acceptReceipts := func(receipts ...*receipt.Receipt) func(*testBank) error {
 		return func(b *testBank) error {
 			_, _, err := b.acceptFile(0, formatReceipts(receipts...))
 			return err
 		}
 	}
-	s.now = returnTime
 	return &scenario{
 		steps: []func(*testBank) error{
 			func(b *testBank) error {
@@ -161,12 +160,16 @@ func newScenario(s *service) *scenario {
 			acceptReceipts(first, third),
 			func(b *testBank) error { return b.setKeys("key-{0..9}") },
 			func(b *testBank) error {
-				_, err := b.recordReturn("a")
+				_, err := b.returnWithOptions(0, ReturnOptions{LogSize: returnSize}, "a")
 				return err
 			},
-			acceptReceipts(first, second, third, replacement, second),
+			func(b *testBank) error {
+				_, err := b.recordRefusals(0, refused)
+				return err
+			},
+			acceptReceipts(first, second, refused, third, replacement, second),
 		},
-		paidIDs: []string{"", "", "a", "a", "a", "a b c r"},
+		paidIDs: []string{"", "", "a", "a", "a", "a", "a b c r"},
 	}
 }
 

@@ -4,10 +4,13 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 )
@@ -27,14 +30,14 @@ type obligation struct {
 }
 
 // model runs two real ledgers against a platform that follows the decision table for
-// reissuing, and a thief. It checks the money, not the ledger's rules.
+// reissuing, and a thief. The banks have imports and wrong clocks, and lose their ledgers. It checks the money, not the ledger's rules.
 type model struct {
 	*service
 	t      *testing.T
 	random *rand.Rand
-	banks  [2]*testBank
+	banks  [2]*modelBank
 	names  [2]string
-	// keyLists holds each bank's closed sole periods. soleBank has had movingKey since soleFrom.
+	// keyLists holds each bank's further keys and closed sole periods. soleBank has had movingKey since soleFrom.
 	keyLists [2]string
 	soleBank int
 	soleFrom time.Time
@@ -44,9 +47,9 @@ type model struct {
 	receipts []*receipt.Receipt
 	// ownerByID is nil for a thief's payout.
 	ownerByID map[string]*obligation
-	// bookedCounts is the number of payouts that each payment system has taken.
-	bookedCounts [2]int
-	isBooked     map[string]bool
+	// bookedIDs holds the payouts that each bank has paid.
+	bookedIDs [2][]string
+	isBooked  map[string]bool
 	// isVoid holds the payouts that a void has covered so far.
 	isVoid      map[string]bool
 	submitterID string
@@ -62,8 +65,10 @@ func (m *model) writeKeyLists() {
 		if i == m.soleBank {
 			text += movingKey + " sole " + m.soleFrom.Format(time.RFC3339)
 		}
+		b.keysText = text
 		assert.RequireNoError(m.t, b.setKeys(text))
 	}
+	assert.RequireNoError(m.t, parseKeys(m.banks[0].keysText).CheckDisjoint(parseKeys(m.banks[1].keysText)))
 }
 
 func (m *model) moveKey() {
@@ -101,14 +106,19 @@ func (m *model) drawBankName() payoutEdit {
 
 func (m *model) drawReceipt() *receipt.Receipt { return m.receipts[m.random.IntN(len(m.receipts))] }
 
+func (m *model) addObligation(bank int) *obligation {
+	owner := &obligation{reference: fmt.Sprint(len(m.obligations)), bank: bank}
+	m.obligations = append(m.obligations, owner)
+	return owner
+}
+
 func (m *model) issuePayout() {
-	owner := &obligation{reference: fmt.Sprint(len(m.obligations)), bank: m.random.IntN(2)}
+	owner := m.addObligation(m.random.IntN(2))
 	edits := []payoutEdit{setBank(m.names[owner.bank]), setKey([]string{movingKey, "key-1"}[m.random.IntN(2)]), m.drawPayBy()}
 	if m.random.IntN(2) == 0 {
 		owner.bank, edits = m.soleBank, append(edits, setBank(""), setKey(movingKey))
 	}
 	owner.first = m.signPayout(owner, nil, edits...)
-	m.obligations = append(m.obligations, owner)
 }
 
 // reissuePayout replaces any payout, paid or not, and sometimes names the wrong bank.
@@ -125,6 +135,15 @@ func (m *model) stealPayout() {
 	m.signPayout(nil, []*receipt.Receipt{nil, m.drawReceipt()}[m.random.IntN(2)], m.drawBankName())
 }
 
+// stealFamily has the thief's replacement paid before the platform's own payout arrives.
+func (m *model) stealFamily() {
+	m.stealPayout()
+	m.issuePayout()
+	owner := m.obligations[len(m.obligations)-1]
+	m.presentReceipts(owner.bank, m.signPayout(nil, owner.first, setBank("")))
+	m.settleObligation(owner)
+}
+
 func (m *model) voidStolenSubmitter() {
 	if m.stolenSince.IsZero() {
 		return
@@ -136,32 +155,104 @@ func (m *model) voidStolenSubmitter() {
 	m.submitterID, m.stolenSince = m.submitterID+"x", time.Time{}
 }
 
-// presentReceipts gives a file to a bank, whose payment system then books the new batch.
-func (m *model) presentReceipts(bank int, receipts ...*receipt.Receipt) []Decision {
-	decisions, _, err := m.banks[bank].acceptFile(0, formatReceipts(receipts...))
-	assert.RequireNoError(m.t, err)
-	payouts := m.banks[bank].listPayouts()
-	for _, payout := range payouts[m.bookedCounts[bank]:] {
-		id, owner := payout.RequestID, m.ownerByID[payout.RequestID]
-		switch {
-		case m.isBooked[id]:
-			m.t.Fatalf("%s is in two batches", id)
-		case m.isVoid[id] || payout.CheckDate(m.now) != nil:
-			m.t.Fatalf("%s is paid although it is void or expired", id)
-		case owner == nil:
-			m.counts["payments to the thief before the void"]++
-		case owner.heldID != "":
-			m.t.Fatalf("obligation %s is paid by %s and by %s", owner.reference, owner.heldID, id)
-		case owner.bank != bank:
-			m.t.Fatalf("%s is paid by bank %d, expected bank %d", id, bank, owner.bank)
-		default:
-			owner.heldID = id
-			m.counts[fmt.Sprint("payments with replaces: ", payout.Replaces != "")]++
-		}
-		m.isBooked[id] = true
+// bookPayout fails if the payment is not due.
+func (m *model) bookPayout(bank int, payout *receipt.Payout) {
+	id, owner := payout.RequestID, m.ownerByID[payout.RequestID]
+	switch {
+	case m.isBooked[id]:
+		m.t.Fatalf("%s is paid twice", id)
+	case m.isVoid[id] || payout.CheckDate(m.now) != nil:
+		m.t.Fatalf("%s is paid although it is void or expired", id)
+	case owner == nil:
+		m.counts["payments to the thief before the void"]++
+	case owner.heldID != "":
+		m.t.Fatalf("obligation %s is paid by %s and by %s", owner.reference, owner.heldID, id)
+	case owner.bank != bank:
+		m.t.Fatalf("%s is paid by bank %d, expected bank %d", id, bank, owner.bank)
+	default:
+		owner.heldID = id
+		m.counts[fmt.Sprint("payments with replaces: ", payout.Replaces != "")]++
 	}
-	m.bookedCounts[bank] = len(payouts)
+	m.isBooked[id], m.bookedIDs[bank] = true, append(m.bookedIDs[bank], id)
+}
+
+// createModelBank imports one paid payout by its ID, one by a changed ID and one replacement.
+func (m *model) createModelBank(bank int) *modelBank {
+	b := &modelBank{
+		testBank: &testBank{m.service, m.t, filepath.Join(m.t.TempDir(), "ledger")}, name: m.names[bank], keysText: ownKeys, returnSizes: map[string]uint64{},
+		bookPayout: func(payout receipt.Payout) { m.bookPayout(bank, &payout) },
+	}
+	for kind := range 3 {
+		owner := m.addObligation(bank)
+		owner.first = m.signPayout(owner, nil, setBank(b.name))
+		paid, line := owner.first, []string{owner.first.RequestID, strings.ToUpper(owner.first.RequestID), ""}[kind]
+		if line == "" {
+			paid = m.signPayout(owner, owner.first, setBank(b.name))
+			line = string(paid.Message)
+		}
+		b.paidLines = append(b.paidLines, line)
+		b.bookPayout(assert.RequireValue(receipt.ParsePayout(paid.Message)))
+	}
+	b.createFirstOrSuccessor()
+	b.takeBackup()
+	return b
+}
+
+func (m *model) drawClockOffset() time.Duration {
+	return []time.Duration{0, -4 * time.Second, -time.Hour, 4 * time.Second, 48 * time.Hour}[m.random.IntN(5)]
+}
+
+// loseLedger recovers from one of the last backups, or from none.
+func (m *model) loseLedger(bank int) {
+	b := m.banks[bank]
+	var backup *testBank
+	if age := m.random.IntN(4); age < min(3, len(b.backups)) {
+		backup = b.backups[len(b.backups)-1-age]
+	}
+	m.counts[fmt.Sprint("recoveries with a successor: ", b.recoverLedger(backup, m.drawClockOffset()))]++
+}
+
+// presentReceipts gives a file to a bank, whose payment system then books the new batch. The
+// ledger is sometimes lost in between.
+func (m *model) presentReceipts(bank int, receipts ...*receipt.Receipt) []Decision {
+	b := m.banks[bank]
+	decisions, batches, err := b.runAccept(0, receipts...)
+	assert.RequireNoError(m.t, err)
+	if len(batches) > 0 && m.random.IntN(4) > 0 {
+		b.takeBackup()
+	}
+	if m.random.IntN(20) == 0 {
+		m.loseLedger(bank)
+		return m.presentReceipts(bank, receipts...)
+	}
+	b.bookBatches(batches)
 	return decisions
+}
+
+// presentWithWrongClock may fail only on a clock that is too slow.
+func (m *model) presentWithWrongClock() {
+	b, offset := m.banks[m.random.IntN(2)], m.drawClockOffset()
+	// A tolerated clock may pay in the first seconds after pay_by.
+	m.now = m.now.Add(logclient.ClockTolerance)
+	_, batches, err := b.runAccept(offset, m.drawReceipt(), m.drawReceipt())
+	if (err != nil) != (offset < -logclient.ClockTolerance) {
+		m.t.Fatalf("error is %v with a clock offset of %s", err, offset)
+	}
+	b.bookBatches(batches)
+}
+
+// misdirectPayout follows the last row of the decision table. The wrong key is listed later.
+func (m *model) misdirectPayout() {
+	owner := m.addObligation(m.random.IntN(2))
+	wrongKey := "wrong-" + owner.reference
+	misdirected := m.signPayout(owner, nil, setBank(m.names[m.random.IntN(2)]), setKey(wrongKey))
+	for i, b := range m.banks {
+		b.refusePayouts(misdirected)
+		b.refused, m.keyLists[i] = append(b.refused, misdirected), m.keyLists[i]+wrongKey+"\n"
+	}
+	m.counts["refusals"]++
+	owner.first = m.signPayout(owner, nil, setBank(m.names[owner.bank]))
+	m.writeKeyLists()
 }
 
 func (m *model) presentRandomFile() {
@@ -172,22 +263,35 @@ func (m *model) presentRandomFile() {
 	m.presentReceipts(m.random.IntN(2), receipts...)
 }
 
-// returnPayout returns any booked payout, also a thief's and one that is already returned.
+// returnPayout returns any paid payout, also a thief's and one that is already returned. A
+// replacement that the platform signs at once must be paid, even if the ledger is lost first.
 func (m *model) returnPayout() {
-	b := m.banks[m.random.IntN(2)]
-	if payouts := b.listPayouts(); len(payouts) > 0 {
-		id := payouts[m.random.IntN(len(payouts))].RequestID
-		m.counts["returns"] += assert.RequireValue(b.recordReturn(id))
-		if owner := m.ownerByID[id]; owner != nil && owner.heldID == id {
-			owner.heldID = ""
-		}
+	bank := m.random.IntN(2)
+	b, id := m.banks[bank], m.bookedIDs[bank][m.random.IntN(len(m.bookedIDs[bank]))]
+	logSize := assert.RequireValue(b.returnWithOptions(m.drawClockOffset(), ReturnOptions{}, id))
+	if _, isReturned := b.returnSizes[id]; !isReturned {
+		b.returnSizes[id] = logSize
+		m.counts["returns"]++
+	}
+	owner := m.ownerByID[id]
+	if owner == nil || owner.heldID != id {
+		return
+	}
+	owner.heldID = ""
+	if m.random.IntN(3) > 0 {
+		return
+	}
+	replacement := m.signPayout(owner, owner.first, setBank([]string{"", b.name}[m.random.IntN(2)]))
+	m.loseLedger(bank)
+	if decisions := m.presentReceipts(bank, replacement); owner.heldID != replacement.RequestID {
+		m.t.Fatalf("the replacement of the returned payout %s is not paid: %+v", id, decisions)
 	}
 }
 
 // settleObligation follows the decision table, without knowing whether the payout was paid.
 func (m *model) settleObligation(owner *obligation) {
-	decision := m.presentReceipts(owner.bank, m.signPayout(owner, owner.first, setBank(m.names[owner.bank])))[0]
-	if decision.Verdict == Accepted {
+	decision := m.presentReceipts(owner.bank, m.signPayout(owner, owner.first, setBank([]string{"", m.names[owner.bank]}[m.random.IntN(2)])))[0]
+	if decision.Verdict != Rejected {
 		return
 	}
 	var memberID string
@@ -208,7 +312,7 @@ func (m *model) runHistory() {
 	settleRandom := func() { m.settleObligation(m.obligations[m.random.IntN(len(m.obligations))]) }
 	actions := slices.Concat(
 		slices.Repeat([]func(){m.presentRandomFile}, 6), slices.Repeat([]func(){m.issuePayout, m.reissuePayout, m.stealPayout, m.returnPayout}, 3),
-		[]func(){m.moveKey, m.voidStolenSubmitter, passDay, settleRandom},
+		[]func(){m.moveKey, m.voidStolenSubmitter, passDay, settleRandom, m.presentWithWrongClock, m.misdirectPayout, m.stealFamily, func() { m.loseLedger(m.random.IntN(2)) }},
 	)
 	for range 100 {
 		actions[m.random.IntN(len(actions))]()
@@ -233,14 +337,14 @@ func TestModel(t *testing.T) {
 				service: &service{Cluster: shared.Cluster, now: startTime}, t: t, random: rand.New(rand.NewPCG(seed, 0)), names: [2]string{ownBank, otherBank},
 				soleFrom: startTime, submitterID: "backend", ownerByID: map[string]*obligation{}, isBooked: map[string]bool{}, isVoid: map[string]bool{}, counts: counts,
 			}
-			for i, name := range m.names {
-				m.banks[i] = m.createBank(t, name, ownKeys)
+			for bank := range m.banks {
+				m.banks[bank] = m.createModelBank(bank)
 			}
 			m.runHistory()
 		})
 	}
 	t.Log(counts)
-	if len(counts) != 5 || counts["returns"] == 0 {
-		t.Errorf("counts are %v, expected each of 5 kinds of event", counts)
+	if len(counts) != 8 {
+		t.Errorf("counts are %v, expected each of 8 kinds of event", counts)
 	}
 }

@@ -1,6 +1,7 @@
 package bank
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -17,6 +18,9 @@ import (
 type loggedPayout struct {
 	receipt.Payout
 	entry receipt.RequestEntry
+	index uint64
+	// firstLogTime is that of the family's first payout, or zero if the line lacks its receipt.
+	firstLogTime time.Time
 }
 
 func parseLoggedPayout(signed *receipt.Receipt) (*loggedPayout, error) {
@@ -25,8 +29,25 @@ func parseLoggedPayout(signed *receipt.Receipt) (*loggedPayout, error) {
 		return nil, err
 	}
 	entry, err := receipt.ParseRequestEntry(signed.Entry)
-	return &loggedPayout{payout, entry}, err
+	if err != nil {
+		return nil, err
+	}
+	logged := &loggedPayout{Payout: payout, entry: entry, index: signed.Proof.Index}
+	if payout.Replaces == "" {
+		logged.firstLogTime = logged.getLogTime()
+	} else if signed.Replaced != nil {
+		logged.firstLogTime = parseLogTime(signed.Replaced)
+	}
+	return logged, nil
 }
+
+// parseLogTime requires that signed is authentic, and so has a valid entry.
+func parseLogTime(signed *receipt.Receipt) time.Time {
+	entry, _ := receipt.ParseRequestEntry(signed.Entry)
+	return time.UnixMilli(int64(entry.TimestampMS)).UTC()
+}
+
+func (p *loggedPayout) getFirstID() string { return cmp.Or(p.Replaces, p.RequestID) }
 
 func (p *loggedPayout) getLogTime() time.Time {
 	return time.UnixMilli(int64(p.entry.TimestampMS)).UTC()
@@ -41,13 +62,14 @@ type rules struct {
 
 // checkOwnership holds at no more than one bank, as long as no two banks' sole periods
 // of a key overlap. It depends on the log time, so it does not change when a key moves.
+// A replacement that names no bank belongs to that of its first payout: see checkFirstPayout.
 func (r *rules) checkOwnership(payout *loggedPayout) error {
 	switch {
 	case !r.keys.hasKey(payout.KeyID):
 		return fmt.Errorf("key_id %q is not in this bank's key list", payout.KeyID)
 	case payout.ExecutingBank != "" && !payout.NamesBank(r.bankName):
 		return fmt.Errorf("executing_bank is %.64q, expected %q", payout.ExecutingBank, r.bankName)
-	case payout.ExecutingBank == "" && !r.keys.isSoleAt(payout.KeyID, payout.getLogTime()):
+	case payout.ExecutingBank == "" && payout.Replaces == "" && !r.keys.isSoleAt(payout.KeyID, payout.getLogTime()):
 		return fmt.Errorf("payout names no executing_bank, and the key list does not mark this bank as the sole one of key %q at %s", payout.KeyID, payout.getLogTime().Format(time.RFC3339))
 	}
 	return nil
@@ -100,4 +122,16 @@ func (r *rules) checkFirstPayout(replacement *loggedPayout, signed *receipt.Rece
 		return fmt.Errorf("the first payout is not this bank's: %w", err)
 	}
 	return nil
+}
+
+// getSoleTime returns the log time at which an acceptable payout relies on a sole period, or zero.
+func getSoleTime(payout *loggedPayout, signed *receipt.Receipt) time.Time {
+	first := payout.Payout
+	if payout.Replaces != "" {
+		first, _ = receipt.ParsePayout(signed.Replaced.Message) // checkFirstPayout has parsed it.
+	}
+	if first.ExecutingBank != "" {
+		return time.Time{}
+	}
+	return payout.firstLogTime
 }

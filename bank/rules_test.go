@@ -1,6 +1,7 @@
 package bank
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -23,6 +24,10 @@ func TestRules(t *testing.T) {
 		"ReplacementNeedsThisBanksFirstPayout":  testReplacementNeedsThisBanksFirstPayout,
 		"ReturnPermitsOneLaterReplacement":      testReturnPermitsOneLaterReplacement,
 		"ImportedPayoutCountsForItsWholeFamily": testImportedPayoutCountsForItsWholeFamily,
+		"ClockDoesNotPlaceReturn":               testClockDoesNotPlaceReturn,
+		"RejectionNamesMemberOfSameRun":         testRejectionNamesMemberOfSameRun,
+		"ReplacementStaysWithFirstPayoutsBank":  testReplacementStaysWithFirstPayoutsBank,
+		"RefusedFamilyIsNeverPaid":              testRefusedFamilyIsNeverPaid,
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := &service{Cluster: shared.Cluster, now: startTime}
@@ -161,6 +166,84 @@ func testImportedPayoutCountsForItsWholeFamily(_ *testing.T, b *testBank) {
 	b.checkOutcome(b.signReplacement("a", first), "paid before this ledger began")
 	assert.RequireValue(b.recordReturn("imported"))
 	b.checkOutcome(b.signReplacement("b", first), accepted)
+}
+
+func testClockDoesNotPlaceReturn(_ *testing.T, b *testBank) {
+	for _, offset := range []time.Duration{-time.Hour, -4 * time.Second, 4 * time.Second, 365 * 24 * time.Hour} {
+		first := b.signPayout(offset.String())
+		paid, early := b.signReplacement(first.RequestID+"-a", first), b.signReplacement(first.RequestID+"-b", first)
+		b.checkOutcome(paid, accepted)
+		assert.RequireValue(b.returnWithOptions(offset, ReturnOptions{}, paid.RequestID))
+		b.checkOutcomes([]*receipt.Receipt{first, early, b.signReplacement(first.RequestID+"-c", first)}, "before the return", "before the return", accepted)
+	}
+}
+
+func testRejectionNamesMemberOfSameRun(_ *testing.T, b *testBank) {
+	first := b.signPayout("first")
+	b.checkOutcome(first, accepted)
+	early := b.signReplacement("early", first)
+	assert.RequireValue(b.recordReturn("first"))
+	late, expired := b.signReplacement("late", first), b.signReplacement("expired", first, setPayBy("2000-01-01"))
+	b.checkOutcomes([]*receipt.Receipt{late, early, expired}, accepted, `payout "late" of the same family`, `has passed; also, payout "late"`)
+}
+
+func testReplacementStaysWithFirstPayoutsBank(t *testing.T, oldBank *testBank) {
+	moveTime := startTime.Add(time.Minute).Format(time.RFC3339)
+	assert.RequireNoError(t, oldBank.setKeys("key-0 sole 2040-01-01T00:00:00Z "+moveTime))
+	newBank := oldBank.createBank(t, otherBank, "key-0 sole "+moveTime)
+	unnamed, named := oldBank.signPayout("unnamed", setBank("")), oldBank.signPayout("named")
+	oldBank.now = oldBank.now.Add(time.Hour)
+	replacements := []*receipt.Receipt{oldBank.signReplacement("a", unnamed, setBank("")), oldBank.signReplacement("b", named, setBank(""))}
+	oldBank.checkOutcomes(replacements, accepted, accepted)
+	newBank.checkOutcomes(replacements, "not this bank's", "not this bank's")
+}
+
+func testRefusedFamilyIsNeverPaid(t *testing.T, b *testBank) {
+	unlisted, first, paid := b.signPayout("unlisted", setKey("key-7")), b.signPayout("first"), b.signPayout("paid")
+	replacement, altered := b.signReplacement("second", first), b.signPayout("altered")
+	altered.Signature[0] ^= 1
+	b.checkOutcomes([]*receipt.Receipt{unlisted, paid}, "key list", accepted)
+	for expected, blocking := range map[string]*receipt.Receipt{
+		`line 2: payout "paid"`: paid, "is accepted in batch 1": b.signReplacement("again", paid), "before this ledger began": b.signPayout("imported"), "not valid": altered,
+	} {
+		_, err := b.recordRefusals(1, unlisted, blocking)
+		assert.CheckErrorText(t, err, expected)
+	}
+	b.checkOutcome(unlisted, "key list")
+
+	backup := b.copyLedger()
+	assert.RequireValue(b.recordReturn("paid"))
+	for range 2 {
+		if batches := assert.RequireValue(b.recordRefusals(1, unlisted, replacement, paid)); len(batches) != 1 || batches[0].Number != 2 || batches[0].PayoutCount != 0 {
+			t.Fatalf("batches are %+v, expected the empty batch 2", batches)
+		}
+	}
+	assert.RequireNoError(t, b.setKeys("key-{0..9}"))
+	b.checkOutcomes([]*receipt.Receipt{unlisted, first, replacement, b.signReplacement("third", paid), paid}, "has refused", "has refused", "has refused", "has refused", earlier)
+	if _, _, err := backup.acceptFile(2, formatReceipts(first)); !errors.Is(err, ErrDamaged) {
+		t.Errorf("error of a backup without the refusal is %v, expected ErrDamaged", err)
+	}
+}
+
+func TestOverlappingSolePeriodsOfTwoBanksAreFound(t *testing.T) {
+	const january, march, may = " 2040-01-01T00:00:00Z", " 2040-03-01T00:00:00Z", " 2040-05-01T00:00:00Z"
+	own := parseKeys("key-{0..9} sole" + january + march)
+	for other, isDisjoint := range map[string]bool{
+		"key-5 sole" + march: true, "key-5\nkey-10 sole" + january: true, "key-5 sole 2039-01-01T00:00:00Z" + january: true,
+		"key-5 sole" + january: false, "key-5 sole 2040-03-01T00:00:00+01:00" + may: false, "key-{9..20} sole 2039-01-01T00:00:00Z": false,
+	} {
+		if err, reverseErr := own.CheckDisjoint(parseKeys(other)), parseKeys(other).CheckDisjoint(own); (err == nil) != isDisjoint || (reverseErr == nil) != isDisjoint {
+			t.Errorf("%q: errors are %v and %v, expected the lists to be disjoint: %t", other, err, reverseErr, isDisjoint)
+		}
+	}
+}
+
+func TestSolePeriodCannotEndBeforeAcceptedPayout(t *testing.T) {
+	const period = " sole 2040-01-01T00:00:00Z "
+	b := newService(t).createBank(t, ownBank, "key-{0..1}"+period)
+	b.checkOutcomes([]*receipt.Receipt{b.signPayout("a", setBank("")), b.signPayout("b", setKey("key-1"))}, accepted, accepted)
+	assert.CheckErrorText(t, b.setKeys("key-{0..1}"+period+"2040-03-01T00:00:01Z"), `"key-0" cannot end`)
+	assert.RequireNoError(t, b.setKeys("key-0"+period+"2040-03-01T00:00:02Z\nkey-1"+period+"2040-02-01T00:00:00Z"))
 }
 
 func TestInvalidKeyListIsRefused(t *testing.T) {

@@ -5,8 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"path/filepath"
+	"regexp"
 	"runtime"
+	"unicode/utf8"
 
 	"github.com/purlane/custody/bank"
 	"github.com/purlane/custody/internal/platform/process"
@@ -18,6 +22,7 @@ type bankCommand struct {
 	SetKeys bankSetKeysCommand `cmd:"" help:"Replace the list of the keys that the bank pays for."`
 	Accept  bankAcceptCommand  `cmd:"" help:"Check receipts, and write the payouts to pay to a new batch."`
 	Return  bankReturnCommand  `cmd:"" help:"Record that accepted payouts came back or were not executed."`
+	Refuse  bankRefuseCommand  `cmd:"" help:"Record that the bank never pays some unpaid payouts, or their replacements."`
 }
 
 type ledgerFlags struct {
@@ -25,20 +30,45 @@ type ledgerFlags struct {
 }
 
 type keyListFlags struct {
-	Keys string `required:"" placeholder:"FILE" help:"The bank's keys. Each line is KEYS [sole FROM [UNTIL]], with a key ID or a range such as key-{0..99}, and RFC 3339 times."`
+	Keys      string   `required:"" placeholder:"FILE" help:"The bank's keys. Each line is KEYS [sole FROM [UNTIL]], with a key ID or a range such as key-{0..99}, and RFC 3339 times."`
+	OtherKeys []string `sep:"none" placeholder:"FILE" help:"The key list of another bank that has or had one of these keys. The command fails if their sole periods overlap. Repeatable."`
 }
 
 func (f *keyListFlags) loadKeyList(ctx context.Context) (*bank.KeyList, error) {
-	file, err := process.OpenInput(ctx, f.Keys)
+	keys, err := readKeyList(ctx, f.Keys)
+	if err != nil {
+		return nil, err
+	}
+	for _, path := range f.OtherKeys {
+		other, err := readKeyList(ctx, path)
+		if err != nil {
+			return nil, err
+		}
+		if err := keys.CheckDisjoint(other); err != nil {
+			return nil, fmt.Errorf("%s and %s: %w", f.Keys, path, err)
+		}
+	}
+	return keys, nil
+}
+
+// descriptorPathSyntax matches a path that names another file in each process.
+var descriptorPathSyntax = regexp.MustCompile(`^/(dev/(stdin$|fd/)|proc/)`)
+
+func readKeyList(ctx context.Context, path string) (*bank.KeyList, error) {
+	file, err := process.OpenInput(ctx, path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
 	keys, err := bank.ParseKeyList(file)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", f.Keys, err)
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return keys, nil
+	// The journal is JSON, and so holds only UTF-8.
+	if path, err = filepath.Abs(path); file.IsRegular && !descriptorPathSyntax.MatchString(path) && utf8.ValidString(path) {
+		keys.Path = path
+	}
+	return keys, err
 }
 
 type bankInitCommand struct {
@@ -46,29 +76,40 @@ type bankInitCommand struct {
 	Policy            string       `required:"" placeholder:"FILE" help:"The cluster's trust policy, policy.txt. The ledger follows later changes of membership."`
 	Bank              string       `required:"" placeholder:"NAME" help:"The name that payouts for this bank have in executing_bank."`
 	KeyList           keyListFlags `embed:""`
-	Paid              string       `required:"" xor:"history" placeholder:"FILE" help:"The request IDs that the bank has already paid, one a line. A line may also be a payout message, and must be for a replacement."`
-	VerbatimIDs       bool         `name:"verbatim-ids" help:"State that each line of --paid is exactly one ID, even if it looks quoted or like a row of a table."`
-	NoEarlierPayments bool         `required:"" xor:"history" help:"State that the bank has paid no payout of this log."`
+	Paid              string       `required:"" xor:"history" placeholder:"FILE" help:"The request IDs that the bank has already paid, one a line. A line may also be a payout message, and must be for a replacement. Keep the file."`
+	VerbatimIDs       bool         `name:"verbatim-ids" help:"State that each line of --paid and --booked is exactly one ID, even if it looks quoted or like a row of a table."`
+	NoEarlierPayments bool         `required:"" xor:"history" help:"State that the bank has paid no payout of this log before its first ledger."`
+	Booked            string       `and:"successor" placeholder:"FILE" help:"To succeed a lost ledger: the lines of all batches that the payment system has booked. Give --paid or --no-earlier-payments as for the first ledger."`
+	LastBatch         int          `and:"successor" placeholder:"N" help:"To succeed a lost ledger: the last batch that the payment system has booked. The next one is N+1."`
+}
+
+// openPayments refuses a pipe, since an import cannot be repeated.
+func openPayments(ctx context.Context, path string) (*process.Input, error) {
+	file, err := process.OpenInput(ctx, path)
+	if err == nil && !file.IsRegular {
+		return nil, errors.Join(fmt.Errorf("%s is not a regular file; a pipe also ends when its writer fails, and the missing payouts would be paid again", path), file.Close())
+	}
+	return file, err
 }
 
 func (c *bankInitCommand) Run(ctx context.Context) (err error) {
-	config := bank.Config{Bank: c.Bank, HasNoEarlierPayments: c.NoEarlierPayments, HasVerbatimIDs: c.VerbatimIDs}
+	config := bank.Config{Bank: c.Bank, HasNoEarlierPayments: c.NoEarlierPayments, HasVerbatimIDs: c.VerbatimIDs, LastBatch: c.LastBatch}
 	if config.Policy, err = receipt.LoadPolicy(c.Policy); err != nil {
 		return err
 	}
 	if config.Keys, err = c.KeyList.loadKeyList(ctx); err != nil {
 		return err
 	}
-	if c.Paid != "" {
-		file, err := process.OpenInput(ctx, c.Paid)
+	for input, path := range map[*io.Reader]string{&config.Paid: c.Paid, &config.Booked: c.Booked} {
+		if path == "" {
+			continue
+		}
+		file, err := openPayments(ctx, path)
 		if err != nil {
 			return err
 		}
 		defer file.Close()
-		if !file.IsRegular {
-			return fmt.Errorf("%s is not a regular file; a pipe also ends when its writer fails, and the missing payouts would be paid again", c.Paid)
-		}
-		config.Paid = file
+		*input = file
 	}
 	importedCount, err := bank.Create(c.Ledger.State, config)
 	if err != nil {
@@ -100,34 +141,70 @@ func (c *bankSetKeysCommand) Run(ctx context.Context) error {
 	return err
 }
 
-type bankAcceptCommand struct {
-	Ledger             ledgerFlags `embed:""`
-	LastBatch          int         `required:"" placeholder:"N" help:"The last batch that the payment system has taken, by its own records; 0 at first."`
-	From               []string    `sep:"none" placeholder:"URL" help:"The log URL of a current party, if the ledger knows none. It is not trusted. Repeatable."`
-	AllowWithoutQuorum bool        `help:"If the parties do not prove the current voids, decide with those of earlier runs. This risks paying a thief, and the journal records it."`
-	Receipts           string      `arg:"" help:"File with one JSON receipt a line."`
+type epochURLFlags struct {
+	From []string `sep:"none" placeholder:"URL" help:"The log URL of a current party, if the ledger knows none. It is not trusted. Repeatable."`
 }
 
-func (*bankAcceptCommand) Help() string {
-	return "Prints the path of each batch above N, one a line, and gives the reason for each rejected line on standard error. " +
-		"Exit code 0: each line was accepted now or earlier. Exit code 2: some were rejected. Exit code 1: nothing is decided; repeat the command when the cause is gone."
+// bankRunFlags are common to the commands that write a batch.
+type bankRunFlags struct {
+	Ledger          ledgerFlags `embed:""`
+	LastBatch       int         `required:"" placeholder:"N" help:"The last batch that the payment system has taken, by its own records; 0 at first."`
+	LastBatchSHA256 string      `name:"last-batch-sha256" placeholder:"HEX" help:"The SHA-256 of that batch's file, by the same records. It reveals a backup in which another batch has that number."`
+	epochURLFlags
+	Receipts string `arg:"" help:"File with one JSON receipt a line."`
 }
 
-func (c *bankAcceptCommand) Run(ctx context.Context) error {
-	defer runtime.KeepAlive(allocateBallast())
-	receipts, err := process.OpenInput(ctx, c.Receipts)
+// useLedger calls use with the open ledger and the receipts.
+func (f *bankRunFlags) useLedger(ctx context.Context, use func(*bank.Ledger, io.Reader, bank.AcceptOptions) error) error {
+	receipts, err := process.OpenInput(ctx, f.Receipts)
 	if err != nil {
 		return err
 	}
 	defer receipts.Close()
-	ledger, err := bank.Open(c.Ledger.State)
+	ledger, err := bank.Open(f.Ledger.State)
 	if err != nil {
 		return err
 	}
 	defer ledger.Close()
+	return use(ledger, receipts, bank.AcceptOptions{LastBatch: f.LastBatch, LastBatchSHA256: f.LastBatchSHA256, EpochURLs: f.From})
+}
+
+func printBatches(batches []bank.Batch) error {
+	for _, batch := range batches {
+		if _, err := fmt.Println(batch.Path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type bankAcceptCommand struct {
+	bankRunFlags
+	Keys               *string `placeholder:"FILE" help:"The bank's current key list. The run fails if the ledger has another one, as a backup from before set-keys does."`
+	AllowWithoutQuorum bool    `help:"If the parties do not prove the current log, decide with the voids of earlier runs. This risks paying a thief or a receipt of a fork, and the journal records it."`
+}
+
+func (*bankAcceptCommand) Help() string {
+	return "Prints the path of each batch above N, one a line, and gives the reason for each rejected line on standard error. " +
+		"Exit code 0: each line was accepted now or earlier. Exit code 2: some were rejected. Exit code 1: book nothing, and repeat the command when the cause is gone."
+}
+
+func (c *bankAcceptCommand) Run(ctx context.Context) error {
+	defer runtime.KeepAlive(allocateBallast())
+	return c.useLedger(ctx, func(ledger *bank.Ledger, receipts io.Reader, options bank.AcceptOptions) (err error) {
+		options.AllowWithoutQuorum = c.AllowWithoutQuorum
+		if c.Keys != nil {
+			if options.Keys, err = readKeyList(ctx, *c.Keys); err != nil {
+				return err
+			}
+		}
+		return c.acceptReceipts(ctx, ledger, receipts, options)
+	})
+}
+
+func (c *bankAcceptCommand) acceptReceipts(ctx context.Context, ledger *bank.Ledger, receipts io.Reader, options bank.AcceptOptions) error {
 	report := bufio.NewWriter(os.Stderr)
 	defer report.Flush()
-	options := bank.AcceptOptions{LastBatch: c.LastBatch, EpochURLs: c.From, AllowWithoutQuorum: c.AllowWithoutQuorum}
 	options.ReportDecision = func(decision bank.Decision) {
 		if decision.Verdict == bank.Rejected && decision.RequestID == "" {
 			fmt.Fprintf(report, "%s: line %d: invalid line: %v\n", c.Receipts, decision.Line, decision.Reason)
@@ -147,10 +224,8 @@ func (c *bankAcceptCommand) Run(ctx context.Context) error {
 	}
 	fmt.Fprintf(report, "%d accepted, %d accepted earlier, %d rejected. Batches to take: %d\n", result.AcceptedCount, result.AcceptedEarlierCount, result.RejectedCount, len(result.Batches))
 	_ = report.Flush() // The batches must be listed even if standard error is closed.
-	for _, batch := range result.Batches {
-		if _, err := fmt.Println(batch.Path); err != nil {
-			return err
-		}
+	if err := printBatches(result.Batches); err != nil {
+		return err
 	}
 	switch {
 	case result.RejectedCount > 0:
@@ -162,20 +237,49 @@ func (c *bankAcceptCommand) Run(ctx context.Context) error {
 }
 
 type bankReturnCommand struct {
-	Ledger     ledgerFlags `embed:""`
-	RequestIDs []string    `arg:"" name:"request-id" help:"The request IDs of the payouts."`
+	Ledger  ledgerFlags `embed:""`
+	LogSize uint64      `placeholder:"N" help:"Only to repeat returns after a restore: the log size that this command printed for them."`
+	epochURLFlags
+	RequestIDs []string `arg:"" name:"request-id" help:"The request IDs of the payouts."`
 }
 
-func (c *bankReturnCommand) Run() error {
+func (c *bankReturnCommand) Run(ctx context.Context) error {
 	ledger, err := bank.Open(c.Ledger.State)
 	if err != nil {
 		return err
 	}
 	defer ledger.Close()
-	newCount, err := ledger.RecordReturns(c.RequestIDs...)
+	newCount, err := ledger.RecordReturnsWithOptions(ctx, bank.ReturnOptions{LogSize: c.LogSize, EpochURLs: c.From}, c.RequestIDs...)
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Printf("Returns recorded now: %d, earlier: %d. Each permits one replacement that is logged after it.\n", newCount, len(c.RequestIDs)-newCount)
-	return err
+	output := bufio.NewWriter(os.Stdout)
+	fmt.Fprintf(output, "Returns recorded now: %d, earlier: %d. Each permits one replacement that is logged after it.\n", newCount, len(c.RequestIDs)-newCount)
+	for _, requestID := range c.RequestIDs {
+		if logSize := ledger.GetReturnLogSize(requestID); logSize > 0 {
+			fmt.Fprintf(output, "%q is returned at log size %d\n", requestID, logSize)
+		}
+	}
+	return output.Flush()
+}
+
+type bankRefuseCommand struct{ bankRunFlags }
+
+func (*bankRefuseCommand) Help() string {
+	return "Refuses the family of every line, or none, and cannot be undone. It writes an empty batch, and prints the path of each batch above N, one a line. " +
+		"Book them before you confirm the refusal."
+}
+
+func (c *bankRefuseCommand) Run(ctx context.Context) error {
+	return c.useLedger(ctx, func(ledger *bank.Ledger, receipts io.Reader, options bank.AcceptOptions) error {
+		firstIDs, batches, err := ledger.RecordRefusals(ctx, receipts, options)
+		if err != nil {
+			return fmt.Errorf("do not confirm a refusal: %s: %w", c.Receipts, err)
+		}
+		for _, firstID := range firstIDs {
+			fmt.Fprintf(os.Stderr, "%q and its replacements are refused.\n", firstID)
+		}
+		fmt.Fprintf(os.Stderr, "Batches to take before you confirm that: %d\n", len(batches))
+		return printBatches(batches)
+	})
 }

@@ -79,7 +79,13 @@ func (b *paymentSystem) buildAcceptArguments(receiptsFile string) []string {
 
 func (b *paymentSystem) acceptFile(receiptsFile string, expectedCode int, expectedText string, flags ...string) {
 	b.t.Helper()
-	for path := range strings.Lines(b.requireResult(expectedCode, expectedText, append(b.buildAcceptArguments(receiptsFile), flags...)...)) {
+	b.bookBatches(b.requireResult(expectedCode, expectedText, append(b.buildAcceptArguments(receiptsFile), flags...)...))
+}
+
+// bookBatches takes the standard output of a run, and returns the paths that it lists.
+func (b *paymentSystem) bookBatches(output string) (paths []string) {
+	b.t.Helper()
+	for path := range strings.Lines(output) {
 		b.lastBatch++
 		if expected := filepath.Join(b.ledger, "batches", fmt.Sprint(b.lastBatch, ".jsonl")); path != expected+"\n" {
 			b.t.Fatalf("listed batch is %q, expected %q", path, expected)
@@ -87,7 +93,9 @@ func (b *paymentSystem) acceptFile(receiptsFile string, expectedCode int, expect
 		for line := range strings.Lines(string(assert.RequireValue(os.ReadFile(strings.TrimSpace(path))))) {
 			b.payouts = append(b.payouts, assert.RequireValue(receipt.ParsePayout([]byte(strings.TrimSpace(line)))))
 		}
+		paths = append(paths, strings.TrimSpace(path))
 	}
+	return paths
 }
 
 // signAsThief uses a copy of the gateway's submitter key in an SDK client of its own.

@@ -1,0 +1,90 @@
+package bank
+
+import (
+	"fmt"
+	"time"
+)
+
+// payment is a payout that is in a batch or in the import.
+type payment struct {
+	requestID string
+	// batch is 0 for the import.
+	batch int
+	// reportLine is set if the import has requestID only as one field of this line.
+	reportLine string
+}
+
+func (p *payment) newFamilyError() error {
+	switch {
+	case p.reportLine != "":
+		return fmt.Errorf("request_id %q is a field of the imported line %q, so it may be paid; if it is not, record a return of it and have it replaced", p.requestID, p.reportLine)
+	case p.batch == 0:
+		return fmt.Errorf("payout %q of the same family was paid before this ledger began, and has no recorded return", p.requestID)
+	}
+	return fmt.Errorf("payout %q of the same family is accepted in batch %d, and has no recorded return", p.requestID, p.batch)
+}
+
+// findPayment returns nil if the ledger has no payment of requestID. loggedAt is zero if it is unknown.
+func (v *logView) findPayment(requestID string, loggedAt time.Time) (*payment, error) {
+	at, isPaid, err := v.ledger.index.findLocation(computeKey(keyPayment, requestID))
+	if err != nil {
+		return nil, err
+	}
+	// A return that the index lacks is that of a variant in the import.
+	if _, isReturned := v.ledger.returnedAt[requestID]; isPaid || isReturned {
+		return &payment{requestID: requestID, batch: v.ledger.getBatchNumber(at.getBatch())}, nil
+	}
+	if loggedAt.After(v.ledger.importedAt) {
+		return nil, nil
+	}
+	return v.findVariant(requestID)
+}
+
+// findPaidMembers returns the members of payout's family that may lack a return, the latest
+// replacement first. Each other replacement was returned before that one was accepted.
+func (v *logView) findPaidMembers(payout *loggedPayout) (members []*payment, err error) {
+	at, isPaid, err := v.ledger.index.findLocation(computeKey(keyReplacement, payout.getFirstID()))
+	if err != nil {
+		return nil, err
+	}
+	if isPaid {
+		memberID, err := v.ledger.readRequestID(at)
+		if err != nil {
+			return nil, err
+		}
+		members = append(members, &payment{requestID: memberID, batch: v.ledger.getBatchNumber(at.getBatch())})
+	}
+	for _, memberID := range v.ledger.importedReplacements[payout.getFirstID()] {
+		members = append(members, &payment{requestID: memberID})
+	}
+	if payout.Replaces == "" {
+		return members, nil
+	}
+	first, err := v.findPayment(payout.Replaces, payout.firstLogTime)
+	if first != nil {
+		members = append(members, first)
+	}
+	return members, err
+}
+
+// checkFamily returns the reason to reject payout that its family's earlier payments, returns
+// and refusal give. payout itself is not paid.
+func (v *logView) checkFamily(payout *loggedPayout) (reason, err error) {
+	if v.ledger.isRefused[payout.getFirstID()] {
+		return fmt.Errorf("this bank has refused payout %q and its replacements, and never pays one", payout.getFirstID()), nil
+	}
+	members, err := v.findPaidMembers(payout)
+	if err != nil {
+		return nil, err
+	}
+	for _, member := range members {
+		position, isReturned := v.ledger.returnedAt[member.requestID]
+		if !isReturned {
+			return member.newFamilyError(), nil
+		}
+		if reason == nil && (payout.Replaces == "" || !position.precedesPayout(payout)) {
+			reason = fmt.Errorf("payout was logged before the return of %q, and only a replacement that is logged after that is paid", member.requestID)
+		}
+	}
+	return reason, nil
+}

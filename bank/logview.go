@@ -1,0 +1,140 @@
+package bank
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/purlane/custody/internal/verify/logclient"
+	"github.com/purlane/custody/receipt"
+)
+
+const (
+	// maxOpenPrefixChecks bounds the concurrent requests for consistency proofs.
+	maxOpenPrefixChecks = 32
+	prefixCacheSize     = 1 << 14
+)
+
+// publicLog is the part of logclient.Client that a ledger uses.
+type publicLog interface {
+	FetchPrefix(ctx context.Context, older, newer receipt.Checkpoint, sources logclient.Sources) (logclient.Prefix, error)
+	HasRequest(ctx context.Context, requestID string) (bool, error)
+	Close()
+}
+
+// logView is the ledger together with the current log, for one call. It changes no file, and
+// is safe for concurrent use.
+type logView struct {
+	ledger   *Ledger
+	verifier *receipt.Verifier
+	log      publicLog
+	policy   *receipt.Policy
+	options  logclient.Options
+	ctx      context.Context
+	cancel   context.CancelFunc
+
+	// hasQuorum is false if the parties have proven no head.
+	hasQuorum bool
+	// headMutex guards head, the latest checkpoint that the parties have proven to be current.
+	headMutex sync.Mutex
+	head      receipt.Checkpoint
+	// prefixChecks is indexed by the text of a checkpoint, without its signatures.
+	prefixChecks *lru.Cache[string, *prefixCheck]
+	openChecks   errgroup.Group
+}
+
+// openView returns a view on which the caller must call closeLog.
+func (l *Ledger) openView(ctx context.Context, state *logclient.CurrentState, options logclient.Options) (view *logView, err error) {
+	view = &logView{ledger: l, verifier: receipt.NewVerifier(state.Policy), policy: state.Policy, options: options, hasQuorum: state.Checkpoint != nil}
+	if view.hasQuorum {
+		view.head = state.Checkpoint.Checkpoint
+	}
+	if view.prefixChecks, err = lru.New[string, *prefixCheck](prefixCacheSize); err != nil {
+		return nil, err
+	}
+	if view.log, err = l.openLog(state.Policy, options); err != nil {
+		return nil, err
+	}
+	view.ctx, view.cancel = context.WithCancel(ctx)
+	view.openChecks.SetLimit(maxOpenPrefixChecks)
+	return view, nil
+}
+
+func (v *logView) closeLog() {
+	v.cancel()
+	_ = v.openChecks.Wait() // Each check keeps its own error.
+	v.log.Close()
+}
+
+// prefixCheck says whether a receipt's checkpoint belongs to the current log. Signatures do
+// not show that: retired keys, or parties that were rolled back, can sign a fork.
+type prefixCheck struct {
+	// done is closed once the other fields are set.
+	done chan struct{}
+	// reason proves that the checkpoint is not in the log, and err proves nothing.
+	reason, err error
+}
+
+// startPrefixChecks covers the authentic receipt signed and its first payout's receipt.
+func (v *logView) startPrefixChecks(signed *receipt.Receipt) (checks []*prefixCheck) {
+	if !v.hasQuorum {
+		return nil
+	}
+	for ; signed != nil; signed = signed.Replaced {
+		note := signed.Proof.Checkpoint
+		text, _, _ := bytes.Cut(note, []byte("\n\n"))
+		check := &prefixCheck{done: make(chan struct{})}
+		if known, isKnown, _ := v.prefixChecks.PeekOrAdd(string(text), check); isKnown {
+			checks = append(checks, known)
+			continue
+		}
+		checks = append(checks, check)
+		v.openChecks.Go(func() error {
+			defer close(check.done)
+			check.reason, check.err = v.checkPrefix(note)
+			return nil
+		})
+	}
+	return checks
+}
+
+func (v *logView) checkPrefix(note []byte) (reason, err error) {
+	checkpoint, err := v.verifier.VerifyCheckpoint(note)
+	if err != nil {
+		return nil, err
+	}
+	head, err := v.fetchHead(checkpoint.Size)
+	if err != nil {
+		return nil, fmt.Errorf("a receipt has a checkpoint of size %d, and the parties have not proven the log's current size: %w", checkpoint.Size, err)
+	}
+	if checkpoint.Size <= head.Size {
+		prefix, err := v.log.FetchPrefix(v.ctx, checkpoint.Checkpoint, head, logclient.Sources{})
+		if err != nil {
+			return nil, fmt.Errorf("the parties have not proven that a receipt's checkpoint of size %d is in their log: %w", checkpoint.Size, err)
+		}
+		if prefix.Root == checkpoint.Root {
+			return nil, nil
+		}
+	}
+	return fmt.Errorf("the line has a checkpoint of size %d that is not in the current log of size %d; it is a signed fork, so give the line to the operators", checkpoint.Size, head.Size), nil
+}
+
+// fetchHead returns a current checkpoint. It is smaller than minSize only if the log had no
+// receipt of that size when it was called.
+func (v *logView) fetchHead(minSize uint64) (receipt.Checkpoint, error) {
+	v.headMutex.Lock()
+	defer v.headMutex.Unlock()
+	if v.head.Size < minSize {
+		state, err := v.ledger.fetchState(v.ctx, v.policy, time.Time{}, v.options)
+		if err != nil {
+			return receipt.Checkpoint{}, err
+		}
+		v.head = state.Checkpoint.Checkpoint
+	}
+	return v.head, nil
+}

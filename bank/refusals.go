@@ -1,0 +1,92 @@
+package bank
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/purlane/custody/internal/verify/receiptfile"
+)
+
+// RecordRefusals records that this bank never pays the payouts of receipts, nor any member of
+// their families. It records all or none, and fails if a member is accepted and not returned.
+// It ignores options.ReportDecision.
+//
+// A new refusal is committed with an empty batch. Once the payment system has taken that, no
+// backup without the refusal runs, and only then may the bank confirm it. The results are the
+// first payouts' IDs, and all batches above options.LastBatch.
+func (l *Ledger) RecordRefusals(ctx context.Context, receipts io.Reader, options AcceptOptions) (firstIDs []string, batches []Batch, err error) {
+	var result Result
+	view, err := l.startRun(ctx, &options, &result)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer view.closeLog()
+	isListed := map[string]bool{}
+	err = receiptfile.VerifyLines(ctx, view.verifier, receipts, func(line *receiptfile.Line) error {
+		firstID, err := view.checkRefusal(line)
+		if err != nil {
+			return fmt.Errorf("line %d: %w", line.Number, err)
+		}
+		isListed[firstID] = true
+		return nil
+	})
+	if err != nil {
+		return nil, nil, l.index.discardIfCorrupt(err)
+	}
+	if len(isListed) == 0 {
+		return nil, nil, errors.New("the file contains no receipt")
+	}
+	firstIDs = slices.Sorted(maps.Keys(isListed))
+	newIDs := slices.DeleteFunc(slices.Clone(firstIDs), func(firstID string) bool { return l.isRefused[firstID] })
+	if len(newIDs) == 0 {
+		return firstIDs, result.Batches, nil
+	}
+	empty, err := newBatchWriter(l.getPendingPath(), l.getLastBatch()+1)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := empty.syncFile(); err != nil {
+		empty.removeFile()
+		return nil, nil, err
+	}
+	batch, err := l.commitBatch(empty, record{Refused: newIDs})
+	if err != nil {
+		return nil, nil, err
+	}
+	return firstIDs, append(result.Batches, batch), nil
+}
+
+// checkRefusal returns the ID of the first payout of line's family, if no member of it is paid.
+func (v *logView) checkRefusal(line *receiptfile.Line) (firstID string, err error) {
+	if line.Err != nil {
+		return "", line.Err
+	}
+	if line.Cancellation != nil {
+		return "", errors.New("a cancellation is not a payout")
+	}
+	payout, err := parseLoggedPayout(&line.Receipt)
+	if err != nil {
+		return "", err
+	}
+	members, err := v.findPaidMembers(payout)
+	if err != nil {
+		return "", err
+	}
+	own, err := v.findPayment(payout.RequestID, payout.getLogTime())
+	if err != nil {
+		return "", err
+	}
+	if own != nil {
+		members = append(members, own)
+	}
+	for _, member := range members {
+		if _, isReturned := v.ledger.returnedAt[member.requestID]; !isReturned {
+			return "", member.newFamilyError()
+		}
+	}
+	return payout.getFirstID(), nil
+}

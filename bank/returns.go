@@ -1,0 +1,86 @@
+package bank
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/purlane/custody/internal/verify/logclient"
+)
+
+// logPosition places a return among the entries of the log.
+type logPosition struct {
+	// Size covers every entry that had a receipt at the return. It is 0 in a journal of version 1.
+	Size uint64    `json:"size"`
+	Time time.Time `json:"time,omitzero"`
+}
+
+func (p logPosition) precedesPayout(payout *loggedPayout) bool {
+	return payout.index >= p.Size && payout.getLogTime().After(p.Time)
+}
+
+// ReturnOptions configures RecordReturnsWithOptions.
+type ReturnOptions struct {
+	// LogSize is 0 for new returns. To repeat returns after a restore, it is what
+	// GetReturnLogSize gave for them then, so that their replacements stay payable.
+	LogSize uint64
+	// EpochURLs and Timeout are as in AcceptOptions.
+	EpochURLs []string
+	Timeout   time.Duration
+}
+
+// RecordReturns is RecordReturnsWithOptions with the default options.
+func (l *Ledger) RecordReturns(requestIDs ...string) (newCount int, err error) {
+	return l.RecordReturnsWithOptions(context.Background(), ReturnOptions{}, requestIDs...)
+}
+
+// RecordReturnsWithOptions records that accepted payouts came back or were not executed. Each
+// return permits one replacement that is logged after this call, so it asks the parties for
+// the log's size. It records all or none, and returns how many were not recorded before.
+func (l *Ledger) RecordReturnsWithOptions(ctx context.Context, options ReturnOptions, requestIDs ...string) (newCount int, err error) {
+	if err := l.updateIndex(); err != nil {
+		return 0, err
+	}
+	newIDs := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(requestIDs))), func(requestID string) bool {
+		_, isReturned := l.returnedAt[requestID]
+		return isReturned
+	})
+	if len(newIDs) == 0 {
+		return 0, nil
+	}
+	logOptions := logclient.Options{EpochURLs: options.EpochURLs, Timeout: options.Timeout}
+	state, fetchErr, err := l.followLog(ctx, time.Time{}, logOptions)
+	if err := cmp.Or(err, fetchErr); err != nil {
+		return 0, fmt.Errorf("no return is recorded, because the parties have not proven the log's size; %s: %w", epochURLHint, err)
+	}
+	// The earlier clock counts, so that a fast one does not keep replacements from being paid.
+	position := logPosition{state.Checkpoint.Size, slices.MinFunc([]time.Time{l.getTime(), state.PartyTime}, time.Time.Compare).UTC()}
+	if options.LogSize > position.Size {
+		return 0, fmt.Errorf("the log size of the returns is %d, but the log has only %d entries", options.LogSize, position.Size)
+	} else if options.LogSize > 0 {
+		position = logPosition{Size: options.LogSize}
+	}
+	view, err := l.openView(ctx, state, logOptions)
+	if err != nil {
+		return 0, err
+	}
+	defer view.closeLog()
+	var records []record
+	for _, requestID := range newIDs {
+		paid, err := view.findPayment(requestID, time.Time{})
+		if err != nil {
+			return 0, l.index.discardIfCorrupt(err)
+		}
+		if paid == nil {
+			return 0, fmt.Errorf("this ledger has not accepted request_id %.128q, so no return is recorded; `custody bank refuse` records that a payout is never paid", requestID)
+		}
+		records = append(records, record{Returned: requestID, Position: &position})
+	}
+	return len(records), l.commitRecords(records...)
+}
+
+// GetReturnLogSize returns the size that the log had at the return of requestID, or 0 if the
+// ledger has none.
+func (l *Ledger) GetReturnLogSize(requestID string) uint64 { return l.returnedAt[requestID].Size }
