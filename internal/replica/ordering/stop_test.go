@@ -4,6 +4,9 @@ import (
 	"context"
 	"testing"
 	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/ordering/consensus"
 )
 
 // dispatchOutputs may discard an output once ctx has ended. A later output would then
@@ -30,6 +33,50 @@ func TestLoopHandlesNoEventAfterCancellation(t *testing.T) {
 		cancel()
 		if eventCount > maxEventsPerStep {
 			t.Fatalf("attempt %d handled %d events, expected at most the %d of the step that cancelled ctx", attempt, eventCount, maxEventsPerStep)
+		}
+	}
+}
+
+// The chain takes a block that does not extend the stored one for a forged history, and
+// the replica would then refuse to start.
+func TestStoppingLoopQueuesNoBlockAfterADiscardedOne(t *testing.T) {
+	t.Parallel()
+	c := &cluster{t: t}
+	c.parties[1].directory = t.TempDir()
+	host := c.startParty(1)
+	c.parties[1].stop()
+	last := new(protocol.Block)
+	finalizeNextBlock := func(now time.Time) {
+		next := &protocol.Block{Version: protocol.CurrentBlockVersion, Height: last.Height + 1, View: consensus.MakeView(1, last.Height+1), ParentView: last.View}
+		if last.Height > 0 {
+			next.Parent = last.ComputeDigest()
+		}
+		last = next
+		host.loop.core.Receive(now, 2, signFinalization(next).Marshal())
+		host.loop.core.Receive(now, 2, (&consensus.BackfillBlock{Block: next}).Marshal())
+	}
+	// Three selects choose at random, so each attempt detects the defect with a probability of at least 1/12.
+	for range 120 {
+		ctx, cancel := context.WithCancel(t.Context())
+		expectedHeight := last.Height + 1
+		host.stopped, host.events = make(chan struct{}), make(chan func(time.Time), maxEventsPerStep+1)
+		host.events <- func(now time.Time) {
+			cancel()
+			finalizeNextBlock(now)
+		}
+		for range maxEventsPerStep - 1 {
+			host.events <- func(time.Time) {}
+		}
+		host.events <- finalizeNextBlock
+		host.runLoop(ctx)
+		cancel()
+		for range len(host.outputs) {
+			for _, queued := range (<-host.outputs).blocks {
+				if queued.Block.Height != expectedHeight {
+					t.Fatalf("the loop queued block %d, expected %d or none", queued.Block.Height, expectedHeight)
+				}
+				expectedHeight++
+			}
 		}
 	}
 }
