@@ -3,14 +3,15 @@ package durable
 import (
 	"bytes"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 )
 
@@ -18,8 +19,11 @@ var recordLogFormat = Format{Magic: "CSTDRLOG", Version: 1}
 
 const (
 	// syncMarkerTag takes the position of a record's length in a sync marker.
-	syncMarkerTag    = math.MaxUint32
-	markerPrefixSize = 4 + 8
+	syncMarkerTag = math.MaxUint32
+	// A marker's prefix is the tag (4), a nonce (4) and the first bytes (4) of the SHA-256
+	// hash of both and the file's identity.
+	markerNonceEnd   = 4 + 4
+	markerPrefixSize = markerNonceEnd + 4
 	syncMarkerSize   = markerPrefixSize + 8 + ChecksumSize
 )
 
@@ -29,9 +33,11 @@ const (
 // Each fsync is followed by a marker with the length that it made durable.
 // Damage below the length in any marker is corruption; any other damage is a
 // torn tail. Markers start with a random prefix, fixed by the file's first
-// marker, so that the content of a record cannot imitate one.
+// marker, so that the content of a record cannot imitate one. The prefix also
+// identifies the file that it was written to, which a copy is not.
 type RecordLog struct {
-	path string
+	path       string
+	inspection Inspection
 	// syncMutex serializes Sync, Replace and Close. It is acquired before mutex,
 	// which is not held during the fsync of Sync.
 	syncMutex sync.Mutex
@@ -45,20 +51,30 @@ type RecordLog struct {
 	err          error
 }
 
+// Inspection describes a file as OpenRecordLog found it.
+type Inspection struct {
+	// DroppedByteCount is the size of the tail that held no valid record.
+	DroppedByteCount int
+	// IsUncertain is true if the log may lack records that were synced: the file is a copy,
+	// or no lost write explains its tail. It is true again at each open until a Replace.
+	IsUncertain bool
+}
+
 // OpenRecordLog opens the log at path, or durably creates it, and returns its
-// records, all durable. It drops a torn tail. Damage to synced records is ErrCorrupt.
+// records, all durable. It drops a torn tail. Damage to synced records, and a
+// sector that cannot be read, are ErrCorrupt.
 func OpenRecordLog(path string) (*RecordLog, [][]byte, error) {
 	l := &RecordLog{path: path}
 	var records [][]byte
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		if err = CreateDirectory(filepath.Dir(path)); err == nil {
-			err = l.replaceFile(nil)
+			err = l.replaceFile(nil, readFileIdentity)
 		}
 	} else if err == nil {
 		l.file = file
 		if records, err = l.recoverRecords(); err != nil {
-			err = errors.Join(err, file.Close())
+			err = errors.Join(err, l.file.Close())
 		}
 	}
 	if err != nil {
@@ -76,19 +92,68 @@ func (l *RecordLog) recoverRecords() ([][]byte, error) {
 		return nil, err
 	}
 	data := make([]byte, info.Size())
-	if _, err := io.ReadFull(l.file, data); err != nil {
+	if err := ReadAt(l.file, data, 0); err != nil {
 		return nil, err
 	}
 	records, validLength, err := parseRecordLog(l.path, data)
 	if err != nil {
 		return nil, err
 	}
+	l.inspection.DroppedByteCount = len(data) - validLength
+	if isTailDamaged(data, validLength) {
+		// A file without an identity stays uncertain if the caller crashes before its Replace.
+		l.inspection.IsUncertain = true
+		return records, l.replaceFile(records, func(*os.File) ([]byte, error) { return nil, nil })
+	}
+	identity, err := readFileIdentity(l.file)
+	if err != nil {
+		return nil, err
+	}
 	l.markerPrefix = bytes.Clone(data[HeaderSize:][:markerPrefixSize])
+	l.inspection.IsUncertain = !bytes.Equal(l.markerPrefix, bindMarkerPrefix(l.markerPrefix[:markerNonceEnd], identity))
 	l.length, l.isDirty = int64(validLength), true
 	if err := errors.Join(l.file.Truncate(l.length), SyncDirectory(filepath.Dir(l.path))); err != nil {
 		return nil, err
 	}
 	return records, l.Sync()
+}
+
+// GetInspection returns what OpenRecordLog found.
+func (l *RecordLog) GetInspection() Inspection { return l.inspection }
+
+// bindMarkerPrefix returns the prefix that starts with tagAndNonce in the file with identity.
+func bindMarkerPrefix(tagAndNonce, identity []byte) []byte {
+	digest := sha256.Sum256(slices.Concat(tagAndNonce, identity))
+	return slices.Concat(tagAndNonce, digest[:markerPrefixSize-markerNonceEnd])
+}
+
+// isTailDamaged reports whether the invalid bytes from offset on were written completely, so
+// that they may be synced records whose marker a power loss has erased. An interrupted write
+// leaves a file that ends within a record, or a sector of zeros.
+func isTailDamaged(data []byte, offset int) bool {
+	const sectorSize, minRecordSize = 512, 4 + ChecksumSize
+	if len(data)-offset < minRecordSize {
+		return false
+	}
+	for start, end := offset, 0; start < len(data); start = end {
+		end = min(start-start%sectorSize+sectorSize, len(data))
+		if len(bytes.TrimLeft(data[start:end], "\x00")) == 0 {
+			return false
+		}
+	}
+	for start := offset; start <= len(data)-minRecordSize; start++ {
+		length := uint32(len(data) - start - minRecordSize)
+		hasLength := binary.BigEndian.Uint32(data[start:]) == length
+		if !hasLength && start > offset {
+			continue
+		}
+		// The record at offset is damaged in its length or elsewhere. A later one is intact.
+		_, hasChecksum := VerifyChecksum(append(binary.BigEndian.AppendUint32(nil, length), data[start+4:]...), int64(start))
+		if hasChecksum || hasLength && start == offset {
+			return true
+		}
+	}
+	return false
 }
 
 // parseRecordLog returns the records of a file and the length of its valid prefix.
@@ -207,6 +272,17 @@ func (l *RecordLog) Sync() error {
 	return l.writeBuffer()
 }
 
+// SyncMarker makes the marker of the last Sync durable, which the next Sync would also do.
+// Until then a power loss can erase it, and with it the proof that the last records were synced.
+func (l *RecordLog) SyncMarker() error {
+	l.syncMutex.Lock()
+	defer l.syncMutex.Unlock()
+	err := SyncData(l.file)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.recordFailure(err)
+}
+
 // Replace atomically and durably makes records the whole content of the log.
 func (l *RecordLog) Replace(records [][]byte) error {
 	l.syncMutex.Lock()
@@ -216,18 +292,28 @@ func (l *RecordLog) Replace(records [][]byte) error {
 	if l.err != nil {
 		return l.err
 	}
-	return l.recordFailure(l.replaceFile(records))
+	return l.recordFailure(l.replaceFile(records, readFileIdentity))
 }
 
-func (l *RecordLog) replaceFile(records [][]byte) error {
-	prefix := make([]byte, markerPrefixSize)
-	binary.BigEndian.PutUint32(prefix, syncMarkerTag)
-	rand.Read(prefix[4:])
+func (l *RecordLog) replaceFile(records [][]byte, readIdentity func(*os.File) ([]byte, error)) error {
+	pending, err := openPendingFile(l.path, l.path+".tmp", os.O_TRUNC, FileMode)
+	if err != nil {
+		return err
+	}
+	defer pending.Discard()
+	identity, err := readIdentity(pending.File)
+	if err != nil {
+		return err
+	}
+	tagAndNonce := make([]byte, markerNonceEnd)
+	binary.BigEndian.PutUint32(tagAndNonce, syncMarkerTag)
+	rand.Read(tagAndNonce[4:])
+	prefix := bindMarkerPrefix(tagAndNonce, identity)
 	data, err := encodeRecordLog(prefix, records)
 	if err != nil {
 		return err
 	}
-	if err := ReplaceFile(l.path, data); err != nil {
+	if err := pending.writeAndRename(data, os.Rename); err != nil {
 		return err
 	}
 	file, err := os.OpenFile(l.path, os.O_RDWR, 0)

@@ -10,6 +10,9 @@ import (
 // IsCaughtUp reports whether the replica may cosign, coordinate and take envelopes.
 func (e *Epoch) IsCaughtUp() bool { return e.ordering.GetStatus().CaughtUp }
 
+// GetMinPeerCount returns the number of other parties that the replica needed to vote when the epoch began.
+func (e *Epoch) GetMinPeerCount() int { return e.ordering.GetMinPeerCount() }
+
 // GetAppliedHeight returns the height of the last block that the machine has applied.
 func (e *Epoch) GetAppliedHeight() uint64 { return e.chain.GetLastBlock().Height }
 

@@ -59,6 +59,15 @@ func (n *node) closeData() error {
 	return errors.Join(data.files.Close(), data.store.Close())
 }
 
+// waitForSnapshot returns nil once ctx has ended. Three equal offers prove a snapshot only while
+// their epoch lasts, so it first waits for peerCount parties that are still in that epoch.
+func (n *node) waitForSnapshot(ctx context.Context, store *storage.Store, peerCount int, isBehind func() bool) []byte {
+	if !n.transfer.WaitForPeers(ctx, peerCount) {
+		return nil
+	}
+	return n.transfer.WaitForSnapshot(ctx, store, isBehind)
+}
+
 func (n *node) installSnapshot(snapshot []byte) error {
 	if err := n.closeData(); err != nil {
 		return err

@@ -58,7 +58,7 @@ func (n *node) runEpoch(ctx context.Context) (transition, error) {
 
 	snapshots := make(chan []byte, 1)
 	go func() {
-		snapshots <- n.transfer.WaitForSnapshot(epochCtx, data.store, func() bool { return !current.IsCaughtUp() })
+		snapshots <- n.waitForSnapshot(epochCtx, data.store, current.GetMinPeerCount(), func() bool { return !current.IsCaughtUp() })
 		follower.Stop()
 	}()
 	err = current.Run(epochCtx, connections)

@@ -111,6 +111,9 @@ func Run(ctx context.Context, configuration *config.Replica, logger *slog.Logger
 // runPhases stops all components for each change of membership and each snapshot,
 // so that none of them has to handle either.
 func (n *node) runPhases(ctx context.Context) error {
+	if err := n.surveyEpochs(ctx); err != nil {
+		return err
+	}
 	for ctx.Err() == nil {
 		var ended transition
 		var err error
@@ -125,13 +128,14 @@ func (n *node) runPhases(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := n.enterEpoch(ended.latest); err != nil {
-			return err
+		// The parties of an epoch that has ended may have offered the snapshot with retired keys.
+		if ended.snapshot != nil && ended.latest == n.configuration.Membership {
+			err = n.installSnapshot(ended.snapshot)
+		} else {
+			err = n.enterEpoch(ended.latest)
 		}
-		if ended.snapshot != nil {
-			if err := n.installSnapshot(ended.snapshot); err != nil {
-				return err
-			}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

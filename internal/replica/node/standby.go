@@ -8,6 +8,7 @@ import (
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/platform/wait"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
 	"github.com/purlane/custody/internal/replica/transfer"
 	"github.com/purlane/custody/internal/tlog/epochs"
@@ -76,7 +77,7 @@ func (n *node) fetchLog(ctx context.Context, signers *forwarder) error {
 		case <-ctx.Done():
 		}
 	})
-	snapshot := n.transfer.WaitForSnapshot(ctx, store, func() bool { return true })
+	snapshot := n.waitForSnapshot(ctx, store, protocol.Quorum, func() bool { return true })
 	cancel()
 	watcher.Wait()
 	if snapshot == nil {

@@ -63,6 +63,8 @@ type Host struct {
 	metrics metrics
 	voteLog *durable.RecordLog
 	spool   *spool.Spool
+	// minPeerCount is that of the core at its start.
+	minPeerCount int
 
 	// events is unbuffered, so that each connection has at most one waiting event
 	// and a flooding peer gets no more turns than any other.
@@ -118,7 +120,7 @@ func New(configuration Config, last protocol.FinalizedBlock) (*Host, error) {
 		return nil, err
 	}
 	h.voteLog, h.spool = files.voteLog, files.spool
-	stored := consensus.Stored{Records: records, VoteLogLost: len(records) == 0, Previous: files.lastCore}
+	stored := consensus.Stored{Records: records, VoteLogLost: len(records) == 0, VoteLogUncertain: h.voteLog.GetInspection().IsUncertain, Previous: files.lastCore}
 	if last.Block.Height > 0 {
 		stored.Finalized = last
 	}
@@ -127,6 +129,7 @@ func New(configuration Config, last protocol.FinalizedBlock) (*Host, error) {
 	if h.loop.core, err = consensus.New(coreConfig, stored, time.Now()); err != nil {
 		return nil, fmt.Errorf("restore consensus from %s: %w", replica.DataDirectory, err)
 	}
+	h.minPeerCount = h.loop.core.GetMinPeerCount()
 	files.lastCore, files.unapplied = h.loop.core, h.loop.prepared
 	return h, nil
 }
@@ -153,6 +156,9 @@ func (h *Host) Run(ctx context.Context) error {
 
 // GetStatus returns the state of consensus after the last event.
 func (h *Host) GetStatus() *consensus.Status { return h.status.Load() }
+
+// GetMinPeerCount returns the number of other parties that this one needed to vote at its start.
+func (h *Host) GetMinPeerCount() int { return h.minPeerCount }
 
 // MarkApplied reports that the oldest unapplied block of Chain.Append is applied. It
 // does not block, and takes effect with the next MarkDurable.

@@ -92,7 +92,7 @@ func startObservedCluster(t *testing.T, observer *outputObserver) *cluster {
 		if observer != nil {
 			c.parties[id].directory = observer.disks[id].Directory
 		}
-		log, _, err := OpenVoteLog(c.parties[id].directory, nil)
+		log, _, err := OpenVoteLog(c.parties[id].directory, slog.New(slog.DiscardHandler))
 		c.checkNoError(errors.Join(err, log.Append(consensus.CreateFirstStartRecord(identities.Genesis, id)), log.Sync(), log.Close()))
 	}
 	c.startParties()

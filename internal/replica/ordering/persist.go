@@ -20,6 +20,10 @@ import (
 // Beyond it the loop takes no more events.
 const maxPendingOutputs = 1024
 
+// markerSyncDelay is the time without a write after which the vote log's last sync marker
+// gets an fsync of its own. Under load the next write comes sooner.
+const markerSyncDelay = 100 * time.Millisecond
+
 // pendingOutput is work that waits for its own and all earlier vote log records.
 type pendingOutput struct {
 	consensus.Output
@@ -55,6 +59,13 @@ func OpenVoteLog(dataDirectory string, logger *slog.Logger) (*durable.RecordLog,
 	if err != nil {
 		return nil, nil, fmt.Errorf("open the vote log: %w", err)
 	}
+	inspection := log.GetInspection()
+	if inspection.DroppedByteCount > 0 {
+		logger.Warn("dropped the incomplete end of the vote log", "byte_count", inspection.DroppedByteCount)
+	}
+	if inspection.IsUncertain {
+		logger.Warn("the vote log is a copy, is from an earlier version or had a damaged end; recovery needs five other parties")
+	}
 	return log, records, nil
 }
 
@@ -62,10 +73,17 @@ func OpenVoteLog(dataDirectory string, logger *slog.Logger) (*durable.RecordLog,
 // then releases their messages and blocks.
 func (h *Host) writeVotes(ctx context.Context) error {
 	var batch []pendingOutput
+	markerTimer := time.NewTimer(markerSyncDelay)
+	defer markerTimer.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
+		case <-markerTimer.C:
+			if err := h.voteLog.SyncMarker(); err != nil {
+				return fmt.Errorf("write the vote log: %w", err)
+			}
+			continue
 		case output := <-h.outputs:
 			if !output.hasRecords() {
 				h.releaseOutput(output)
@@ -83,6 +101,7 @@ func (h *Host) writeVotes(ctx context.Context) error {
 			h.releaseOutput(output)
 		}
 		batch = slices.Delete(batch, 0, len(batch))
+		markerTimer.Reset(markerSyncDelay)
 	}
 }
 

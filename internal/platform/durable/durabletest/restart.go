@@ -36,20 +36,39 @@ type imageFile struct {
 	isDirectory bool
 	mode        fs.FileMode
 	content     []byte
+	source      *inode
 }
 
 // Restart replaces the files with what a power loss leaves of them, and restores
-// the power. The code under test must have stopped.
+// the power. A file that keeps its path also keeps its inode. The code under test must have stopped.
 func (d *Disk) Restart(loss Loss) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	surviving := d.buildImage(loss)
+	err := surviving.removeOtherFiles()
 	d.closeInodes()
-	entries, err := os.ReadDir(d.Directory)
-	for _, entry := range entries {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(d.Directory, entry.Name())))
-	}
 	d.checkError(errors.Join(err, surviving.writeFiles(d.Directory), d.loadInodes()))
+}
+
+// removeOtherFiles removes each file and directory that the image lacks at its path.
+func (m *image) removeOtherFiles() error {
+	sources := map[string]*inode{m.disk.Directory: m.disk.root}
+	for _, file := range m.files {
+		sources[filepath.Join(m.disk.Directory, file.path)] = file.source
+	}
+	return filepath.WalkDir(m.disk.Directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		current, err := m.disk.openInode(path)
+		if err != nil || current == sources[path] {
+			return err
+		}
+		if err := os.RemoveAll(path); err != nil || !entry.IsDir() {
+			return err
+		}
+		return filepath.SkipDir
+	})
 }
 
 // CopySynced returns a temporary directory with the files that LoseAllWrites
@@ -114,7 +133,7 @@ func (m *image) addDirectory(directory *inode, path string) (err error) {
 }
 
 func (m *image) addInode(added *inode, path string) error {
-	file := imageFile{path: path, isDirectory: added.isDirectory, mode: added.mode, content: added.syncedContent}
+	file := imageFile{path: path, isDirectory: added.isDirectory, mode: added.mode, content: added.syncedContent, source: added}
 	if added.isDirectory {
 		m.files = append(m.files, file)
 		return m.addDirectory(added, path)
@@ -150,7 +169,7 @@ func (m *image) mixContent(synced, current []byte) []byte {
 func (m *image) writeFiles(directory string) (err error) {
 	for _, file := range m.files {
 		if path := filepath.Join(directory, file.path); file.isDirectory {
-			err = errors.Join(err, os.Mkdir(path, file.mode))
+			err = errors.Join(err, os.MkdirAll(path, file.mode))
 		} else {
 			err = errors.Join(err, os.WriteFile(path, file.content, file.mode))
 		}

@@ -131,7 +131,7 @@ func newCore(config Config, clusterID protocol.Digest, scheme signatureScheme, l
 		return nil, fmt.Errorf("last stored block has version 1 and view %d, expected a view below %d", block.View, MakeView(1, 0))
 	}
 	c.enterEpoch(config.Membership.Switch)
-	stored.Records, c.voteLog.mustReplace = convertVoteLog(config.Membership, c.self, stored.Records)
+	stored.Records, _ = convertVoteLog(config.Membership, c.self, stored.Records)
 	if err := c.replayVoteLog(stored); err != nil {
 		return nil, err
 	}

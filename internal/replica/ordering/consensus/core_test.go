@@ -210,7 +210,7 @@ func TestNewRejectsForeignVoteLog(t *testing.T) {
 	for expected, record := range map[string][]byte{
 		"belongs to party-1": CreateFirstStartRecord(testCluster.Genesis, 1),
 		"belongs to party-7": CreateForceRecord(protocoltest.NewCluster("other.test").Genesis, fixtureParty),
-		"has version 3":      append([]byte{3}, own[1:]...),
+		"has version 4":      append([]byte{4}, own[1:]...),
 		"is malformed":       own[:len(own)-1],
 	} {
 		if _, err := New(newTestConfig(new(fixture), 1), Stored{Records: [][]byte{record}}, simEpoch); err == nil || !strings.Contains(err.Error(), expected) {

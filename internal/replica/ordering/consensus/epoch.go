@@ -22,12 +22,14 @@ func (c *Core) inheritRecovery(previous *Core) {
 		return
 	}
 	c.recovery.rejoined, c.recovery.quorumAt, c.recovery.catchUpView = true, 0, c.base.View
-	c.recovery.forced = false // The record of the rejoin may not have been written.
+	c.recovery.confirmed = true // Five parties have cosigned the switch block.
+	// The record of the rejoin may not have been written.
+	c.recovery.uncertain, c.recovery.forced = false, false
 	c.timing.roundTrip = previous.timing.roundTrip
 }
 
 // convertVoteLog returns the first records of the epoch of membership, and true, if
-// records are of an earlier epoch. They keep only the stale and forced flags.
+// records are of an earlier epoch. They keep only the stale, uncertain and forced flags.
 func convertVoteLog(membership *protocol.Membership, self protocol.PartyID, records [][]byte) ([][]byte, bool) {
 	for earlier := membership.Previous; earlier != nil && len(records) > 0; earlier = earlier.Previous {
 		owner := startOwnedRecord(recordRecovery, earlier.ComputeEpochID(), self)[1:]
@@ -35,12 +37,15 @@ func convertVoteLog(membership *protocol.Membership, self protocol.PartyID, reco
 		state := durableRecovery{stale: true}
 		var isFound, isForced bool
 		for _, record := range records {
+			// No version differs in the fields that are compared or read here.
+			unversioned := record[min(1, len(record)):]
 			switch {
-			case len(record) > len(owner)+1 && bytes.HasPrefix(record[1:], owner):
-				state.stale, isFound, isForced = record[len(owner)+1] != 0, true, false
-			case bytes.Equal(record, earlierForce):
+			case len(unversioned) > len(owner) && bytes.HasPrefix(unversioned, owner):
+				state.setFlags(unversioned[len(owner)])
+				isFound, isForced = true, false
+			case bytes.Equal(unversioned, earlierForce[1:]):
 				isFound, isForced = true, true
-			case bytes.Equal(record, currentForce):
+			case bytes.Equal(unversioned, currentForce[1:]):
 				isForced = true
 			}
 		}

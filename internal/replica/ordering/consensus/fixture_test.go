@@ -122,7 +122,8 @@ func (f *fixture) advanceClock(duration time.Duration) {
 
 func (f *fixture) receiveProbe(from protocol.PartyID) {
 	f.receiveMessage(from, &Probe{
-		CertifiedView: f.core.certifiedView, FinalizedView: f.core.finalizedView, TargetTerm: f.targets[from], TimestampUS: 1, Voting: true,
+		CertifiedView: f.core.certifiedView, FinalizedView: f.core.finalizedView, DurableView: f.core.finalizedView,
+		TargetTerm: f.targets[from], TimestampUS: 1, Voting: true,
 	})
 }
 

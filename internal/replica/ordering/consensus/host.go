@@ -60,6 +60,9 @@ type Stored struct {
 	Finalized protocol.FinalizedBlock
 	// VoteLogLost is true if the vote log was missing or corrupt.
 	VoteLogLost bool
+	// VoteLogUncertain is true if the vote log may lack votes, because it is a copy or its
+	// end was damaged. The party then needs five reports before it serves or resumes.
+	VoteLogUncertain bool
 	// Previous is the stopped Core of an earlier epoch in the same process, or nil.
 	Previous *Core
 }
@@ -100,8 +103,8 @@ const (
 	// PhaseAbstaining means that the party waits for a finalization above every
 	// vote that it may have cast before it started.
 	PhaseAbstaining = "abstaining"
-	// PhaseResumed means that the party votes but has not rejoined. If its disk
-	// was rolled back, it still counts as faulty.
+	// PhaseResumed means that the party votes, but has not rejoined or no five parties
+	// have confirmed that. If its disk was rolled back, it still counts as faulty.
 	PhaseResumed = "resumed"
 	// PhaseRejoined means that recovery is complete.
 	PhaseRejoined = "rejoined"

@@ -19,7 +19,7 @@ const (
 	messageHeaderSize = 2
 	voteSize          = maxSubjectSize + 1 + len(Signature{})
 	certificateSize   = maxSubjectSize + 1 + protocol.Quorum*len(Signature{})
-	probeSize         = (4+protocol.PartyCount)*8 + 2
+	probeSize         = (5+protocol.PartyCount)*8 + 2
 	querySize         = 32 + 8
 
 	maxReportCertificates = 2
@@ -55,6 +55,8 @@ type Proposal struct {
 type Probe struct {
 	CertifiedView uint64
 	FinalizedView uint64
+	// DurableView is the view of the highest finalization in the sender's vote log.
+	DurableView uint64
 	// TargetTerm is the later term that the sender asks for, or zero.
 	TargetTerm uint64
 	// TimestampUS is the sender's clock.
@@ -221,6 +223,7 @@ func (p *Proposal) readFields(input *cryptobyte.String) bool {
 func (p *Probe) Marshal() []byte {
 	data := binary.BigEndian.AppendUint64(startMessage(typeProbe, probeSize), p.CertifiedView)
 	data = binary.BigEndian.AppendUint64(data, p.FinalizedView)
+	data = binary.BigEndian.AppendUint64(data, p.DurableView)
 	data = binary.BigEndian.AppendUint64(data, p.TargetTerm)
 	data = binary.BigEndian.AppendUint64(data, p.TimestampUS)
 	for _, echo := range p.EchoesUS {
@@ -230,7 +233,7 @@ func (p *Probe) Marshal() []byte {
 }
 
 func (p *Probe) readFields(input *cryptobyte.String) bool {
-	ok := input.ReadUint64(&p.CertifiedView) && input.ReadUint64(&p.FinalizedView) &&
+	ok := input.ReadUint64(&p.CertifiedView) && input.ReadUint64(&p.FinalizedView) && input.ReadUint64(&p.DurableView) &&
 		input.ReadUint64(&p.TargetTerm) && input.ReadUint64(&p.TimestampUS)
 	for i := range p.EchoesUS {
 		ok = ok && input.ReadUint64(&p.EchoesUS[i])

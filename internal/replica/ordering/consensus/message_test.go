@@ -19,7 +19,7 @@ func listSampleMessages() []Message {
 		certificate,
 		signTestVote(1, makeNullifySubject(block, 2)),
 		makeCertificate(makeNullifySubject(block, 2)),
-		&Probe{CertifiedView: 3, TargetTerm: 1, FinalizedView: 2, TimestampUS: 5, EchoesUS: [protocol.PartyCount]uint64{6: 4}, Voting: true, Overdue: true},
+		&Probe{CertifiedView: 3, TargetTerm: 1, FinalizedView: 2, DurableView: 1, TimestampUS: 5, EchoesUS: [protocol.PartyCount]uint64{6: 4}, Voting: true, Overdue: true},
 		&query,
 		&Report{Query: query, Incarnation: [32]byte{2}, Certificates: []*Certificate{certificate}, Votes: []*Vote{vote}},
 		&BackfillRequest{Digest: vote.Digest, AboveView: 1},

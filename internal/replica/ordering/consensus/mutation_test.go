@@ -71,7 +71,9 @@ var rareMutations = map[string]mutation{
 	"TestReportsFromDifferentTimesDoNotAddUp":          {"ReportsAddUpOverTime", "recovery.go", "c.countConcurrentReports(report.Sequence)", "c.countReporters()"},
 	"TestFourReportsDoNotBoundEarlierVotes":            {"RejoinWithFourReports", "recovery.go", "rejoinReportCount = protocol.Quorum\n", "rejoinReportCount = protocol.Quorum - 1\n"},
 	"TestThreeLowReportsDoNotLetRolledBackPartyResume": {"ResumeWithThreeReports", "recovery.go", "resumeReportCount = protocol.Quorum - 1", "resumeReportCount = protocol.Quorum - 2"},
-	"TestUndetectedRollbacksRejoinWithFourReports":     {"FourthReportSetsNoBound", "recovery.go", "count >= resumeReportCount && r.reportCount < rejoinReportCount {\n\t\tr.quorumAt = min(r.quorumAt, c.now)", "count >= resumeReportCount {\nr.quorumAt = min(r.quorumAt, c.now)\n}\nif count >= rejoinReportCount && r.reportCount < rejoinReportCount {"},
+	"TestUndetectedRollbacksRejoinWithFourReports":     {"FourthReportSetsNoBound", "recovery.go", "count >= r.getMinReportCount() && r.reportCount < rejoinReportCount {\n\t\tr.quorumAt = min(r.quorumAt, c.now)", "count >= r.getMinReportCount() {\nr.quorumAt = min(r.quorumAt, c.now)\n}\nif count >= rejoinReportCount && r.reportCount < rejoinReportCount {"},
+	"TestConsecutiveRollbacksDoNotFork":                {"RejoinIsNotConfirmed", "recovery.go", "holderCount >= protocol.Quorum", "holderCount >= 1"},
+	"TestCopyNeedsFiveReportsAcrossRestartAndSwitch":   {"CopyNeedsFourReports", "recovery.go", "r.uncertain && !r.forced", "false"},
 	"TestReportsForEarlierStartAreIgnored":             {"ChallengeNotChecked", "recovery.go", "report.Challenge != r.challenge || ", ""},
 	"TestVotedBlockIsKeptUntilStoredWithCertificate":   {"UncertifiedBlockCountsAsArchived", "chain.go", "if ch.stored.certified {", "if true {"},
 }
@@ -85,8 +87,8 @@ func TestSimulationFindsPlantedBugs(t *testing.T) {
 func TestSwitchSimulationFindsPlantedBugs(t *testing.T) {
 	for _, m := range []mutation{
 		{"RecoverySkippedWithoutRejoin", "epoch.go", " || !previous.recovery.rejoined", ""},
-		{"StaleFlagDropped", "epoch.go", "record[len(owner)+1] != 0", "false"},
-		{"VoteLogNotReplaced", "core.go", "stored.Records, c.voteLog.mustReplace =", "stored.Records, _ ="},
+		{"StaleFlagDropped", "epoch.go", "state.setFlags(unversioned[len(owner)])", "state.setFlags(0)"},
+		{"VoteLogNotReplaced", "votelog.go", "c.voteLog.mustReplace = true", ""},
 	} {
 		t.Run(m.name, func(t *testing.T) { expectFailure(t, m, "TestSwitchSimulation") })
 	}

@@ -129,6 +129,7 @@ func (c *Core) sendProbe(to protocol.PartySet) Probe {
 	probe := Probe{
 		CertifiedView: c.certifiedView,
 		FinalizedView: c.finalizedView,
+		DurableView:   c.getRecordedView(),
 		TargetTerm:    c.term.target,
 		TimestampUS:   c.getProbeClockUS(),
 		Voting:        c.mayVote(),
@@ -148,6 +149,7 @@ func (c *Core) handleProbe(from protocol.PartyID, probe *Probe) {
 	c.retransmitMissing(from, probe)
 	c.changed = c.changed || probe.Voting != p.probe.Voting || probe.TargetTerm != 0 || p.probe.TargetTerm != 0
 	p.probe = *probe
+	c.confirmRejoin()
 
 	echoUS, clockUS := probe.EchoesUS[c.self-1], c.getProbeClockUS()
 	if echoUS != 0 && echoUS <= clockUS {

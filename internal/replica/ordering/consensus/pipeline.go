@@ -74,7 +74,7 @@ func (c *Core) proposeBlock(view uint64, parentDigest protocol.Digest) {
 		return
 	}
 	// A leader that has resumed needs blocks to rejoin, as a recovering peer does.
-	isDue := GetSlot(view) == 1 || c.payloads.HasWork(ancestors) || !c.recovery.rejoined || c.admitEmptyBlock() ||
+	isDue := GetSlot(view) == 1 || c.payloads.HasWork(ancestors) || !c.recovery.confirmed || c.admitEmptyBlock() ||
 		c.hasReached(max(c.finalizedAt, c.term.nextBlockAt)+heartbeatInterval)
 	if !isDue {
 		return

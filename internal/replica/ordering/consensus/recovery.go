@@ -22,7 +22,7 @@ const (
 
 	// Each peer may have emptyBlockBurst empty blocks proposed for its recovery, which
 	// suffice for four restarts, and then one in each heartbeatInterval.
-	emptyBlockBurst = 16 * protocol.PipelineDepth
+	emptyBlockBurst = 20 * protocol.PipelineDepth
 
 	// unknownView is above every view.
 	unknownView = math.MaxUint64
@@ -31,6 +31,8 @@ const (
 // durableRecovery is the part of recovery that the vote log stores.
 type durableRecovery struct {
 	stale bool
+	// uncertain is true from a start with Stored.VoteLogUncertain until the party rejoins.
+	uncertain bool
 	// evidenceFloor is the view up to which the vote log need not be complete,
 	// because of pruning or a forced resumption.
 	evidenceFloor uint64
@@ -49,9 +51,9 @@ type recovery struct {
 	nextQueryAt instant
 	// reportCount is the largest number of concurrent reports so far.
 	reportCount int
-	// answeredAt is when resumeReportCount peers had sent their first report, or never.
+	// answeredAt is when getMinReportCount peers had sent their first report, or never.
 	answeredAt instant
-	// quorumAt is when reportCount reached resumeReportCount, or never.
+	// quorumAt is when reportCount reached getMinReportCount, or never.
 	quorumAt instant
 	// catchUpView must be stored before this party is caught up. After a start or a long
 	// pause it is unknownView until four peers have answered a query from catchUpSequence
@@ -65,6 +67,28 @@ type recovery struct {
 	// resumed is true if the party votes although it has not rejoined.
 	resumed  bool
 	rejoined bool
+	// confirmed is true once five parties hold a finalization of at least rejoinView, the
+	// finalized view when this party rejoined. It counts as faulty until then, because a
+	// party that is rolled back next could get no report of that finalization.
+	confirmed  bool
+	rejoinView uint64
+}
+
+// getMinReportCount returns the number of reports with which the party catches up and may
+// resume. Four could all come from parties that have departed or have missed an epoch switch.
+func (r *recovery) getMinReportCount() int {
+	if r.uncertain && !r.forced {
+		return rejoinReportCount
+	}
+	return resumeReportCount
+}
+
+// GetMinPeerCount returns the number of other parties without which this one does not vote.
+func (c *Core) GetMinPeerCount() int {
+	if r := &c.recovery; r.stale && !r.forced {
+		return rejoinReportCount
+	}
+	return c.recovery.getMinReportCount()
 }
 
 // reportState describes the reports of one incarnation of a peer. It was running
@@ -87,7 +111,7 @@ func (c *Core) restartCatchUp() {
 }
 
 // isQuerying reports whether this party still needs reports or empty blocks.
-func (r *recovery) isQuerying() bool { return !r.rejoined || r.catchUpView == unknownView }
+func (r *recovery) isQuerying() bool { return !r.confirmed || r.catchUpView == unknownView }
 
 // mayVote reports whether recovery and catch-up allow votes. After a rollback of
 // the vote log alone, the block store can be ahead of every certificate.
@@ -108,9 +132,9 @@ func (c *Core) getPhase() string {
 		return PhaseQuerying
 	case !c.isCaughtUp():
 		return PhaseCatchingUp
-	case r.rejoined:
+	case r.confirmed:
 		return PhaseRejoined
-	case c.mayVote():
+	case r.rejoined || c.mayVote():
 		return PhaseResumed
 	case r.reportCount < rejoinReportCount:
 		return PhaseQuerying
@@ -167,14 +191,14 @@ func (c *Core) handleReport(from protocol.PartyID, report *Report) {
 	if state.firstSequence == 0 || state.incarnation != report.Incarnation {
 		// This incarnation may have started after any query sent so far.
 		*state = reportState{incarnation: report.Incarnation, firstSequence: r.sequence + 1}
-		if c.countReporters() >= resumeReportCount {
+		if c.countReporters() >= r.getMinReportCount() {
 			r.answeredAt = min(r.answeredAt, c.now)
 			c.expediteQuery()
 		}
 	}
 	state.lastSequence = max(state.lastSequence, report.Sequence)
 	count := c.countConcurrentReports(report.Sequence)
-	if count >= resumeReportCount && report.Sequence >= r.catchUpSequence && r.catchUpView == unknownView {
+	if count >= r.getMinReportCount() && report.Sequence >= r.catchUpSequence && r.catchUpView == unknownView {
 		r.catchUpView, c.changed = c.finalizedView, true
 	}
 	c.setReportCount(count)
@@ -209,7 +233,7 @@ func (c *Core) setReportCount(count int) {
 	if count <= r.reportCount || r.rejoined {
 		return
 	}
-	if count >= resumeReportCount && r.reportCount < rejoinReportCount {
+	if count >= r.getMinReportCount() && r.reportCount < rejoinReportCount {
 		r.quorumAt = min(r.quorumAt, c.now)
 		// Votes in term 0 followed other rules, so no view of it is high enough.
 		r.abstainThrough = max(c.certifiedView+2*c.limits.pipelineDepth, MakeView(1, 0))
@@ -254,9 +278,11 @@ func (c *Core) advanceRecovery() {
 		c.ownVotes = slices.DeleteFunc(c.ownVotes, func(vote *Vote) bool { return !c.isLive(vote) })
 	}
 	if hasRejoined {
-		r.rejoined, r.stale, r.forced = true, false, false
+		r.rejoined, r.rejoinView = true, c.finalizedView
+		r.stale, r.uncertain, r.forced = false, false, false
 		c.persistRecovery()
 	}
+	c.confirmRejoin()
 	if isQueryClosed && (!r.stale || r.forced) && !r.resumed && !r.rejoined && c.isCaughtUp() && c.hasAbstentionTimedOut() {
 		r.resumed, c.changed = true, true
 		if r.forced {
@@ -266,12 +292,28 @@ func (c *Core) advanceRecovery() {
 	c.queryPeers()
 }
 
+// confirmRejoin counts the peers whose last probe shows a finalization of at least rejoinView.
+func (c *Core) confirmRejoin() {
+	r := &c.recovery
+	if !r.rejoined || r.confirmed {
+		return
+	}
+	holderCount := 1
+	for id := range c.peers {
+		if c.peers[id].probe.DurableView >= r.rejoinView {
+			holderCount++
+		}
+	}
+	r.confirmed = holderCount >= protocol.Quorum
+}
+
 // discardLostVotes carries out the operator's decision to resume without the lost
 // votes, which must not count as evidence again. An adopted Finalize vote whose
 // notarization was lost with it would forbid every Nullify vote, so it goes too.
 func (c *Core) discardLostVotes() {
 	r := &c.recovery
-	r.stale, r.forced, r.evidenceFloor = false, false, max(r.evidenceFloor, c.certifiedView+2*c.limits.pipelineDepth)
+	r.stale, r.uncertain, r.forced = false, false, false
+	r.evidenceFloor = max(r.evidenceFloor, c.certifiedView+2*c.limits.pipelineDepth)
 	for _, vote := range c.ownVotes {
 		r.evidenceFloor = max(r.evidenceFloor, vote.getFirstView())
 	}

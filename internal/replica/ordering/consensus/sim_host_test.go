@@ -17,10 +17,12 @@ type simDisk struct {
 	records [][]byte
 	blocks  []protocol.FinalizedBlock
 	spool   []*protocol.Envelope
+	// isCopy is true if the host can tell that the vote log is a copy, until it is replaced.
+	isCopy bool
 }
 
 func (d simDisk) cloneDisk() simDisk {
-	return simDisk{records: slices.Clip(d.records), blocks: slices.Clip(d.blocks), spool: slices.Clip(d.spool)}
+	return simDisk{records: slices.Clip(d.records), blocks: slices.Clip(d.blocks), spool: slices.Clip(d.spool), isCopy: d.isCopy}
 }
 
 // simHost runs a consensus core and a mempool core as a replica does. While
@@ -129,7 +131,7 @@ func (h *simHost) startCoreAfter(previous *Core) {
 	s := h.sim
 	s.logf("host %d (%s) starts with %d records and %d blocks", h.index, h.id, len(h.disk.records), len(h.disk.blocks))
 	h.chain, h.storableHeight, h.wakeAt = slices.Clip(h.disk.blocks), len(h.disk.blocks), never
-	stored := Stored{Records: h.disk.records, Previous: previous}
+	stored := Stored{Records: h.disk.records, VoteLogUncertain: h.disk.isCopy, Previous: previous}
 	if len(h.chain) > 0 {
 		stored.Finalized = h.chain[len(h.chain)-1]
 	}
@@ -192,12 +194,13 @@ func (h *simHost) replaceDisk(disk simDisk) {
 	h.simulateCrash()
 	h.sim.logf("host %d (%s) is rolled back", h.index, h.id)
 	h.disk = disk.cloneDisk()
+	h.disk.isCopy = h.sim.detectsCopies
 	h.sim.checker.observeRollback(h.id)
 }
 
 func (h *simHost) writeRecords(records [][]byte, replace bool) {
 	if replace {
-		h.disk.records = nil
+		h.disk.records, h.disk.isCopy = nil, false
 	}
 	h.disk.records = append(h.disk.records, records...)
 }

@@ -146,6 +146,8 @@ type simulation struct {
 	epochID    protocol.Digest
 	// lastHeight, unless it is 0, ends the epoch: no host stores a later block.
 	lastHeight int
+	// detectsCopies makes each rollback a copy of files, and not a reverted file system.
+	detectsCopies bool
 
 	checker     checker
 	adversary   adversary

@@ -14,7 +14,7 @@ import (
 )
 
 // A record is version (1), type (1) and a body. The body of recordRecovery is
-// cluster ID (32), party (1), stale (1) and evidence floor (8); that of
+// cluster ID (32), party (1), flags (1) and evidence floor (8); that of
 // recordForce is cluster ID and party; that of recordMessage is an encoded Vote,
 // Certificate or BackfillBlock. A vote log starts with recordRecovery, and each
 // of its prefixes is a valid state.
@@ -22,11 +22,15 @@ const (
 	// recordVersion1 differs in two ways: recordRecovery ends with a view (8) that
 	// is now unused, and a Nullify vote covers one view of term 0.
 	recordVersion1 = 1
-	recordVersion  = 2
+	// Version 2 lacks only flagUncertain.
+	recordVersion = 3
 
 	recordRecovery = 1
 	recordForce    = 2
 	recordMessage  = 3
+
+	flagStale     = 1
+	flagUncertain = 2
 )
 
 // voteLog tracks the host's vote log.
@@ -34,8 +38,10 @@ type voteLog struct {
 	// size counts all bytes, and compactedSize those of the last replacement.
 	size, compactedSize int
 	mustReplace         bool
-	// deferred is a finalization that is not worth an fsync of its own.
-	deferred *Certificate
+	// deferred is a finalization that is not worth an fsync of its own. While there is
+	// one, recordedView is the view of the last finalization in the records.
+	deferred     *Certificate
+	recordedView uint64
 }
 
 // CreateFirstStartRecord returns the first record of a party that has never
@@ -57,8 +63,30 @@ func startOwnedRecord(recordType byte, clusterID protocol.Digest, self protocol.
 }
 
 func encodeRecovery(clusterID protocol.Digest, self protocol.PartyID, state durableRecovery) []byte {
-	record := appendBool(startOwnedRecord(recordRecovery, clusterID, self), state.stale)
+	record := append(startOwnedRecord(recordRecovery, clusterID, self), state.encodeFlags())
 	return binary.BigEndian.AppendUint64(record, state.evidenceFloor)
+}
+
+func (r *durableRecovery) encodeFlags() (flags byte) {
+	if r.stale {
+		flags |= flagStale
+	}
+	if r.uncertain {
+		flags |= flagUncertain
+	}
+	return flags
+}
+
+func (r *durableRecovery) setFlags(flags byte) {
+	r.stale, r.uncertain = flags&flagStale != 0, flags&flagUncertain != 0
+}
+
+// readFlags returns false if input is empty or starts with an unknown flag.
+func (r *durableRecovery) readFlags(input *cryptobyte.String) bool {
+	var flags uint8
+	isRead := input.ReadUint8(&flags)
+	r.setFlags(flags)
+	return isRead && flags == r.encodeFlags()
 }
 
 func encodeMessageRecord(message Message) []byte {
@@ -77,7 +105,18 @@ func (c *Core) appendRecord(record []byte) {
 func (c *Core) persistMessage(message Message) { c.appendRecord(encodeMessageRecord(message)) }
 
 // deferRecord writes finalization ahead of the next record.
-func (c *Core) deferRecord(finalization *Certificate) { c.voteLog.deferred = finalization }
+func (c *Core) deferRecord(finalization *Certificate) {
+	c.voteLog.recordedView = c.getRecordedView()
+	c.voteLog.deferred = finalization
+}
+
+// getRecordedView returns the highest finalized view that is durable before the next message is sent.
+func (c *Core) getRecordedView() uint64 {
+	if c.voteLog.deferred != nil {
+		return c.voteLog.recordedView
+	}
+	return c.finalizedView
+}
 
 func (c *Core) persistRecovery() {
 	c.appendRecord(encodeRecovery(c.clusterID, c.self, c.recovery.durableRecovery))
@@ -128,11 +167,16 @@ func (c *Core) replayVoteLog(stored Stored) error {
 		if err := c.replayRecord(record); err != nil {
 			return fmt.Errorf("vote log record %d: %w", i, err)
 		}
-		c.voteLog.size += len(record)
 	}
 	if stored.VoteLogLost || len(stored.Records) == 0 || stored.Records[0][1] != recordRecovery {
-		c.recovery.stale, c.voteLog.mustReplace = true, true
+		c.recovery.stale = true
 	}
+	if stored.VoteLogUncertain {
+		c.recovery.uncertain = true
+	}
+	// Each start writes a new file, so that the host recognizes an earlier copy even if
+	// that is written back into the file.
+	c.voteLog.mustReplace = true
 	for _, vote := range c.ownVotes {
 		c.countVote(vote)
 	}
@@ -145,8 +189,8 @@ func (c *Core) replayRecord(record []byte) error {
 	if !input.ReadUint8(&version) || !input.ReadUint8(&recordType) {
 		return errors.New("record is truncated")
 	}
-	if version != recordVersion1 && version != recordVersion {
-		return fmt.Errorf("record has version %d, expected %d or %d", version, recordVersion1, recordVersion)
+	if version < recordVersion1 || version > recordVersion {
+		return fmt.Errorf("record has version %d, expected %d to %d", version, recordVersion1, recordVersion)
 	}
 	if recordType == recordMessage {
 		if version == recordVersion1 && isNullifyMessage(input) {
@@ -166,7 +210,7 @@ func (c *Core) replayRecord(record []byte) error {
 	r := &c.recovery
 	r.forced = recordType == recordForce
 	isValid := r.forced || recordType == recordRecovery &&
-		readBool(&input, &r.stale) && input.ReadUint64(&r.evidenceFloor) && (version != recordVersion1 || input.Skip(8))
+		r.readFlags(&input) && input.ReadUint64(&r.evidenceFloor) && (version != recordVersion1 || input.Skip(8))
 	if !isValid || !input.Empty() {
 		return fmt.Errorf("record of type %d and %d bytes is malformed", recordType, len(record))
 	}
