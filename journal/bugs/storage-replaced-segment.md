@@ -9,11 +9,14 @@ Status: fixed. Rank 1.
 **Cause.** A table writes through a cached descriptor and reads by path. `Repair` dropped that descriptor only for a missing file or a bad header, so it found the records "stored already" in the unlinked file.
 Nothing read a repaired range back.
 
-**Fix.** `Sync` and `Repair` compare each open segment with its path. If they differ, they copy the records from the descriptor to the path, so `Sync` keeps its promise and needs no peer. Every repair ends
+**Fix.** `Sync` and `Repair` compare each segment that they write with its path. If they differ, they copy the records from the descriptor to the path, so `Sync` keeps its promise and needs no peer. Every repair ends
 with a read of its range, and only then is it logged and counted.
 
 **Options.** Stopping the replica in `Sync` is simpler, but throws away the only descriptor that has the newest blocks. Only reopening the path would let `Sync` succeed for blocks that the new file lacks.
 
-**Cost.** Two `stat` calls for each open segment and sync. `TestFailedSyncIsNotRetried` had made a sync fail by moving the directory, which is now repaired, so it injects the error instead.
+**A wrong first version** relinked every open segment, also an idle one. `TestLongHistory` then failed once: a party that had lost its disk never reported the archived blocks as unavailable. That party's log was not kept. The likely
+cause is that a peer had repaired a segment, archived it before the next sync had closed it, and written it back; a unit test showed that this could happen.
 
-**Tests.** `TestRecordsSurviveReplacementOfOpenSegment`, `TestRepairCountsOnlyAfterReadBack`.
+**Cost.** Two `stat` calls for each written segment and sync. `TestFailedSyncIsNotRetried` had made a sync fail by moving the directory, which is now repaired, so it injects the error instead.
+
+**Tests.** `TestRecordsSurviveReplacementOfOpenSegment`, `TestSyncedSegmentStaysRemoved`, `TestRepairCountsOnlyAfterReadBack`.

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/protocol"
@@ -35,8 +33,12 @@ func InitializeDataDirectory(directory string, genesis *protocol.Membership, par
 // ForceRecovery lets a stopped, stale replica vote at its next start although
 // it has not rejoined. It counts among the faulty parties until it has.
 func ForceRecovery(configuration *config.Replica) error {
-	// The store's lock excludes a running replica.
-	store, err := storage.Open(storage.GetDirectory(configuration.DataDirectory), slog.Default(), prometheus.NewRegistry())
+	// The store's lock excludes a running replica. The store itself may be in a snapshot sync, and then opens only with peers.
+	directory := storage.GetDirectory(configuration.DataDirectory)
+	if err := durable.CreateDirectory(directory); err != nil {
+		return err
+	}
+	lock, err := durable.LockDirectory(directory)
 	if err != nil {
 		return err
 	}
@@ -44,7 +46,7 @@ func ForceRecovery(configuration *config.Replica) error {
 	if err == nil {
 		err = appendAndClose(log, consensus.CreateForceRecord(configuration.Membership, configuration.Party))
 	}
-	return errors.Join(err, store.Close())
+	return errors.Join(err, lock.Close())
 }
 
 func appendAndClose(log *durable.RecordLog, record []byte) error {

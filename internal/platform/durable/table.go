@@ -154,15 +154,15 @@ func (t *Table) Repair(first uint64, records ...[]byte) error {
 }
 
 // RestoreSegment does the repairs of the segment of record number that need no other
-// copy: it relinks the files that are open for writing, and writes a damaged header
+// copy: it relinks the file if that is open for writing, and writes a damaged header
 // again. They are durable after Sync.
 func (t *Table) RestoreSegment(number uint64) error {
 	t.syncMutex.Lock()
 	defer t.syncMutex.Unlock()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.relinkWriters()
 	segment := number / SegmentRecordCount
+	t.relinkWriter(segment)
 	file, err := t.openReader(segment)
 	if err == nil {
 		_ = file.Close() // It was not written.
@@ -182,21 +182,17 @@ func (t *Table) rewriteHeader(segment uint64) error {
 	return err
 }
 
-// relinkWriters finds the open segments whose path has been deleted or replaced, and copies
-// their records to that path. Otherwise the next process would lack them, whatever
-// was synced. The caller holds both mutexes.
-func (t *Table) relinkWriters() {
-	for _, segment := range slices.Collect(maps.Keys(t.writers)) {
-		if t.err != nil {
-			return
-		}
-		if t.err = CheckLinked(t.writers[segment].file); errors.Is(t.err, ErrCorrupt) {
-			t.err = t.relinkWriter(segment)
+// relinkWriter copies the records of an open segment to its path if that has been deleted or
+// replaced. Otherwise the next process would lack them, whatever was synced. The caller holds both mutexes.
+func (t *Table) relinkWriter(segment uint64) {
+	if writer := t.writers[segment]; writer != nil && t.err == nil {
+		if t.err = CheckLinked(writer.file); errors.Is(t.err, ErrCorrupt) {
+			t.err = t.copyUnlinkedRecords(segment)
 		}
 	}
 }
 
-func (t *Table) relinkWriter(segment uint64) error {
+func (t *Table) copyUnlinkedRecords(segment uint64) error {
 	unlinked := t.writers[segment].file
 	defer unlinked.Close()
 	delete(t.writers, segment)
@@ -223,7 +219,12 @@ func (t *Table) Sync() error {
 	defer t.syncMutex.Unlock()
 	var dirtyFiles []*os.File
 	t.mutex.Lock()
-	t.relinkWriters()
+	// An idle segment is not relinked, because archiving may have removed it.
+	for _, segment := range slices.Collect(maps.Keys(t.writers)) {
+		if t.writers[segment].isDirty {
+			t.relinkWriter(segment)
+		}
+	}
 	err, hasNewSegment := t.err, t.hasNewSegment
 	t.hasNewSegment = false
 	for segment, writer := range t.writers {

@@ -83,3 +83,13 @@ func TestRecordsSurviveReplacementOfOpenSegment(t *testing.T) {
 		}
 	}
 }
+
+// Another process archives a segment directly after its repair.
+func TestSyncedSegmentStaysRemoved(t *testing.T) {
+	table := newTestTable(t)
+	assert.RequireNoError(t, errors.Join(table.Put(0, []byte("old")), table.Sync(), os.Remove(table.GetSegmentPath(0))))
+	assert.RequireNoError(t, errors.Join(table.Repair(SegmentRecordCount, []byte("new")), table.Sync()))
+	if record, err := table.Read(0); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("the removed segment has record %q and error %v", record, err)
+	}
+}

@@ -211,6 +211,12 @@ func (a *archiver) checkAbsentBlocks(copied *segmentCopy) (stopReason string, er
 	if count := len(copied.absentHeights); count > 0 && copied.absentHeights[count-1] > a.progress.PeerArchivedHeight {
 		return fmt.Sprintf("the replica has yet to fetch block %d, and has not found that its peers archived it", copied.absentHeights[count-1]), nil
 	}
+	cursor := a.source.NewSalvageCursor()
+	defer cursor.Close()
+	lastHeight := (copied.number+1)*durable.SegmentRecordCount - 1
+	if err := checkParentLink(cursor, lastHeight); err != nil {
+		return "", &DamagedBlockError{lastHeight, 1, err}
+	}
 	return "", nil
 }
 

@@ -209,3 +209,13 @@ func TestLostArchivedFileCausesNoFetch(t *testing.T) {
 		t.Fatalf("reading an archived block returned %v, expected ErrMessageUnavailable", err)
 	}
 }
+
+func TestArchiveStopsAtForeignSegment(t *testing.T) {
+	t.Parallel()
+	directory, options := newArchivableStore(t)
+	table := newChainTable(directory)
+	foreign := &storedBlock{FinalizedBlock: newEmptyBlock(segmentEnd - 1)}
+	assert.RequireNoError(t, errors.Join(table.Put(segmentEnd-1, assert.RequireValue(foreign.marshalRecord())), table.Close()))
+	_, err := ArchiveBlocks(t.Context(), directory, options)
+	assert.CheckErrorText(t, err, "block 65535 is not the parent")
+}

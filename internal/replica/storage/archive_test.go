@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -36,7 +37,7 @@ func TestArchiveKeepsEverythingButMessages(t *testing.T) {
 	assert.RequireNoError(t, store.AppendEntries(1, 0, []Entry{request, {Data: []byte{32}, AttachmentOffset: 16, Attachment: envelope[16:20]}}))
 	for height := uint64(2); height < 2*segmentEnd+RetainedBlockCount-1; height++ {
 		block := newEmptyBlock(height)
-		block.Block.TimestampMS = height
+		block.Block.TimestampMS, block.Block.Parent = height, store.blocks.last.Load().Block.ComputeDigest()
 		assert.RequireNoError(t, store.AppendBlock(block, nil))
 	}
 	store.SaveSnapshot(store.GetHeight(), nil)
@@ -86,9 +87,11 @@ func TestArchivePassesOverBlocksThatAreNotHeld(t *testing.T) {
 	assert.RequireNoError(t, openTestStore(t, directory).Close())
 	assert.RequireNoError(t, InstallSnapshot(directory, (&snapshot{block: newEmptyBlock(snapshotHeight).Block}).marshalFields()))
 	table := newChainTable(directory)
+	var parent protocol.Digest
 	for height := uint64(firstHeight); height < 3*segmentEnd; height++ {
 		block := &storedBlock{FinalizedBlock: newEmptyBlock(height)}
-		block.Block.TimestampMS = height
+		block.Block.TimestampMS, block.Block.Parent = height, parent
+		parent = block.Block.ComputeDigest()
 		assert.RequireNoError(t, table.Put(height, assert.RequireValue(block.marshalRecord())))
 	}
 	assert.RequireNoError(t, table.Close())

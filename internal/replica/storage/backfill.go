@@ -73,6 +73,22 @@ func (s *Store) repairBlocks(begin, end uint64) (failures error) {
 	return errors.Join(failures, s.ctx.Err())
 }
 
+// replaceForeignBlocks fetches those of the blocks [begin, end) that are not ancestors of the
+// ones above them. It schedules the repair of the next lower range if that is foreign too.
+func (s *Store) replaceForeignBlocks(begin, end uint64) error {
+	foreign, isForeign := errors.AsType[*foreignBlockError](s.verifyBlocks(begin, end, skipThrottling))
+	if !isForeign {
+		return nil
+	}
+	if _, err := s.restoreBlocks(begin, foreign.height+1); err != nil {
+		return err
+	}
+	if s.explainAbsence(begin-1) == nil {
+		_ = s.checkBlockRead(begin-1, checkParentLink(s.blocks.table, begin-1))
+	}
+	return nil
+}
+
 // restoreSegment durably does the repairs of the segment of height that need no peer.
 func (s *Store) restoreSegment(height uint64) error {
 	return s.checkWrite(errors.Join(s.blocks.table.RestoreSegment(height), s.blocks.table.Sync()))

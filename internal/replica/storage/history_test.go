@@ -203,3 +203,41 @@ func TestPairsAreReadCompletelyOrNotAtAll(t *testing.T) {
 		t.Errorf("a range beyond the log has pairs %v and error %v, expected ErrOutOfRange", pairs, err)
 	}
 }
+
+// The foreign blocks are intact and link to each other. They span three ranges.
+func TestForeignBlocksAreReplaced(t *testing.T) {
+	t.Parallel()
+	const foreignBegin, foreignEnd = 500, 2*blocksPerRange + 100
+	buildChain := func(timestampMS uint64) (directory string) {
+		directory = t.TempDir()
+		store := openTestStore(t, directory)
+		for height := uint64(1); height <= foreignEnd; height++ {
+			block := newEmptyBlock(height)
+			block.Block.TimestampMS = timestampMS
+			if height > 1 {
+				block.Block.Parent = store.blocks.last.Load().Block.ComputeDigest()
+			}
+			assert.RequireNoError(t, store.AppendBlock(block, nil))
+		}
+		store.SaveSnapshot(foreignEnd, nil)
+		assert.RequireNoError(t, store.Close())
+		return directory
+	}
+	directory := buildChain(1)
+	peers := newTestPeers(t, openTestStore(t, copyDirectory(t, directory)))
+	table, foreign := newChainTable(directory), newChainTable(buildChain(2))
+	for height := uint64(foreignBegin); height < foreignEnd; height++ {
+		assert.RequireNoError(t, table.Put(height, assert.RequireValue(foreign.Read(height))))
+	}
+	assert.RequireNoError(t, table.Close())
+	store := openTestStoreWithPeers(t, directory, peers)
+	waitUntil(t, func() error {
+		for height := uint64(1); height < foreignEnd; height++ {
+			if header, err := store.ReadHeader(height); err != nil || header.Block.TimestampMS != 1 {
+				return fmt.Errorf("block %d is %+v with error %w", height, header.Block, err)
+			}
+		}
+		return nil
+	})
+	waitForRepairs(t, store)
+}

@@ -147,7 +147,8 @@ func (s *Store) repairRange(target dataRange) error {
 		scan := logScan{ctx: s.ctx, store: s, peers: s.peers}
 		return scan.scanEntries(target.number*entriesPerRange, (target.number+1)*entriesPerRange)
 	case blockRange:
-		return s.repairBlocks(s.getRetainedBlocks(target))
+		begin, end := s.getRetainedBlocks(target)
+		return errors.Join(s.repairBlocks(begin, end), s.replaceForeignBlocks(begin, end))
 	case snapshotRange:
 		return s.repairSnapshots()
 	default:
@@ -166,7 +167,7 @@ func (s *Store) verifyRepair(target dataRange) error {
 	case indexRange:
 		return nil // Index.Repair has read back what it wrote.
 	default:
-		return s.scrubRange(target, func(int) error { return nil })
+		return s.scrubRange(target, skipThrottling)
 	}
 }
 

@@ -1,14 +1,18 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
+	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/time/rate"
 
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/platform/wait"
+	"github.com/purlane/custody/internal/protocol"
 )
 
 const (
@@ -30,6 +34,8 @@ func (s *Store) scrubSnapshotsRepeatedly() {
 	}
 }
 
+func skipThrottling(int) error { return nil }
+
 // CheckFiles reports the damage that no read of a block, an entry or a request ID
 // reveals: files that Open had to discard, blocks that a damaged one separates
 // from the chain, and the remaining pages of the index.
@@ -45,7 +51,7 @@ func (s *Store) CheckFiles(ctx context.Context) error {
 			return durable.NewCorruptError("the chain ends before block %d, although block %d is stored", next, height)
 		}
 	}
-	return s.ids.Scrub(ctx, func(int) error { return nil })
+	return s.ids.Scrub(ctx, skipThrottling)
 }
 
 // scrubRepeatedly verifies all stored data, again and again, until the store stops.
@@ -97,18 +103,58 @@ func (s *Store) scrubRange(target dataRange, throttle func(byteCount int) error)
 	}
 }
 
+// foreignBlockError reports an intact block that is not the parent of the next one. One
+// of them is from a file of another cluster or history.
+type foreignBlockError struct{ height uint64 }
+
+func (e *foreignBlockError) Error() string {
+	return fmt.Sprintf("%v: block %d is not the parent of the next stored block", ErrCorrupt, e.height)
+}
+
+func (*foreignBlockError) Unwrap() error { return ErrCorrupt }
+
+// checkParentLink passes over a block at height, or its child, that is unreadable.
+func checkParentLink(reader recordReader, height uint64) error {
+	parent, parentErr := readBlockHeader(reader, height)
+	child, childErr := readBlockHeader(reader, height+1)
+	if parentErr == nil && childErr == nil && parent.Block.ComputeDigest() != child.Block.Parent {
+		return &foreignBlockError{height}
+	}
+	return nil
+}
+
 func (s *Store) scrubBlocks(target dataRange, throttle func(byteCount int) error) error {
+	begin, end := s.getRetainedBlocks(target)
+	return s.verifyBlocks(begin, end, throttle)
+}
+
+// verifyBlocks returns the first damage of the blocks [begin, end) or else, since a child
+// authenticates its parent, the highest foreignBlockError. It skips the missing blocks.
+func (s *Store) verifyBlocks(begin, end uint64, throttle func(byteCount int) error) (foreignErr error) {
 	cursor := s.blocks.table.NewCursor()
 	defer cursor.Close()
-	missingBegin, missingEnd := s.getMissingBlocks()
-	for height, end := s.getRetainedBlocks(target); height < end; height++ {
-		if missingBegin <= height && height < missingEnd {
+	missing := s.progress.current.Load()
+	var parent *protocol.Block // nil after a missing block
+	for height := begin; height < end; height++ {
+		if missing.isMissing(height) {
+			parent = nil
 			continue
 		}
 		record, err := cursor.Read(height)
 		if err = errors.Join(err, throttle(len(record))); err != nil {
 			return err
 		}
+		header, err := parseBlockHeader((*cryptobyte.String)(&record), height)
+		if err != nil {
+			return err
+		}
+		if parent != nil && parent.ComputeDigest() != header.Block.Parent {
+			foreignErr = &foreignBlockError{parent.Height}
+		}
+		parent = header.Block
 	}
-	return nil
+	if parent == nil || end > s.GetHeight() || missing.isMissing(end) {
+		return foreignErr
+	}
+	return cmp.Or(checkParentLink(cursor, end-1), foreignErr)
 }
