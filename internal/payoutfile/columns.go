@@ -127,7 +127,7 @@ func (c *unsignedColumn) findObjection(rowCount int, isSigning bool) string {
 		return "would not be signed; name it executing_bank, pay_by or replaces if it restricts the payment, and delete it otherwise"
 	case !isSigning || c.isAccepted:
 		return ""
-	case findUnit(c.name) != "" && (values.count > 0 || strings.Contains(name, "amount") || isUnitValue(c.name)), strings.Contains(name, "amount") && strings.Contains(name, "cents"):
+	case findUnit(c.name) != "" && (values.count > 0 || strings.Contains(name, "amount") || isUnitValue(c.name)):
 		return "names a unit, but an amount must be in whole units of its currency; convert the amounts if they are not, and delete the column"
 	case values.count == 0, harmlessNameSyntax().MatchString(name), c.name == "#", name == "state" && !values.hasNonRegion, name == "type" && !values.hasNonType:
 		return ""

@@ -66,7 +66,7 @@ func TestColumnThatIsNotUnderstoodIsRefused(t *testing.T) {
 		"whole units of its currency": slices.Concat(
 			mapTexts(func(title string) string { return title + "\n" + header + validRow },
 				"Payouts - amounts (cents)", "Amounts in US dollar cents", "Amounts in cent", "EUR thousands", "Amounts in €'000", "Amounts in lakhs", "Beträge in TEUR",
-				"Montants en k€", "Payouts (000)", "Amounts in GBp", "amounts x100", "Unit: minor", "\"Payouts\nin 1/100\""),
+				"Montants en k€", "Payouts (000)", "Amounts in GBp", "amounts x100", "Unit: minor", "AmountsInCents", "単位:千円", "\"Payouts\nin 1/100\""),
 			mapTexts(func(unit string) string { return formatFile("Unit", unit) }, "EUR cents", "cent", "minor", "Thousand", "000s", "100"),
 			[]string{formatFile("amount_in_cents", "true"), formatFile("amountInCents", "true"), formatFile("Amounts in cents", ""), formatFile("Project", "USD cents")},
 		),

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"unicode"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/purlane/custody/receipt"
 )
 
@@ -23,7 +25,7 @@ const (
 )
 
 var (
-	commentSyntax = compileLazily(`^(#|//|--|/\*|<!--|[;%!*~>]|(?i:rem)\s)|\s(#|//|--)(\s|$)`)
+	commentSyntax = compileLazily(`^(#|//|--|/\*|<!--|[;%!*~>]|((?i:rem)|-|\[.\])\s)|\s(#|//|--)(\s|$)`)
 	// lineCommentSyntax is narrower, since it applies to a first cell of free text.
 	lineCommentSyntax = compileLazily(`^(#|//|--[^-]|/\*|<!--|[;%] |REM )`)
 	// orderNumberSyntax matches the numbers that shops give their orders, such as #1001.
@@ -32,17 +34,19 @@ var (
 	randomTokenSyntax = compileLazily(`^(--|//)[\w+/-]*([a-z][\w+/-]*[a-z\d][A-Z]|[a-z\d][A-Z][\w+/-]*[a-z])[\w+/=-]*$`)
 	totalsLabelSyntax = compileLazily(`^(` + totalsLabels + `)$`)
 
-	reformattedIDSyntax = compileLazily(`^\d+[.,]0+$|^\d{1,3}([,.' ]\d{2,3})*[,.' ]\d{3}([.,]\d+)?$|^\$ ?\d[\d,.]*$|^\d[\d,.]*%$|^\d+([.,]\d+)?[Ee][+-]\d\d?$|` +
+	reformattedIDSyntax = compileLazily(`^\d+[.,]0*$|\d{3}\.0$|^\d{1,3}([,.' ]\d{2,3})*[,.' ]\d{3}([.,]\d+)?$|^\$ ?\d[\d,.]*$|^\d[\d,.]*%$|^\d+([.,]\d+)?[Ee][+-]\d\d?$|` +
 		`[_ -]\d+\.0($|[_ -])|^\d+\.0[_ -]|` + roundedNumberPattern + `|(?i)^(\d\d?-(` + monthNames + `)(-\d\d)?|(` + monthNames + `)-\d\d|[\d./-]+ 0?0:00(:00)?)$`)
 	// missingPartSyntax matches a marker of a missing value between the other parts of an ID.
-	missingPartSyntax = compileLazily(`(^|[^\pL\d])(null|NULL|Null|None|nan|NaN|NaT|nil|undefined)($|[^\pL\d])|<NA>|\\N\b|\[object Object\]|\(blank\)|` + errorValuePattern)
+	missingPartSyntax = compileLazily(`(^|[^\pL\d])((?i:null|none|undefined)|nan|NaN|NAN|NaT|nil)($|[^\pL\d])|[a-z\d](None|NULL)$|<NA>|\\N\b|\[object Object\]|\(blank\)|` + errorValuePattern)
 
-	maskSymbolSyntax = compileLazily(`[*?•●○◦⚫■□▪×✕✱∗＊…]|[.·∙_]{2}|#($|\D|\d{1,4}\b)|(?i)\b(ending|ends|last ?4|masked|redacted|hidden)\b`)
+	// maskSymbolSyntax matches any symbol but a single separator, and the words for a mask.
+	maskSymbolSyntax = compileLazily(`[^\pL\pM\d\s\p{Pd}/.·:,;+()_#&'’・=|]|[.·_\p{Pd}]{2}|#($|\D|\d{1,4}\b)|(^|\s)[Xx][ -]\d{2,6}$|(?i)\b(ending|ends|last ?4|masked|redacted|hidden)\b`)
 	// maskedPartSyntax matches one group of an account. A single final X is a check digit.
 	maskedPartSyntax         = compileLazily(`XXXX|xxxx|(?i)^([a-z]{0,4}\d*x{3}[\dx]*|\d*x{2}[\dx]*|x\d{2,6}|[1-9]\d*x\d[\dx]*)$`)
 	headOfficeSyntax         = compileLazily(`^[A-Z]{3}[A-WYZ][A-Z]{2}[A-Z\d]{2}XXX$`)
-	missingAccountPartSyntax = compileLazily(`(?i)\b(null|none|nan|nat|nil|undefined|blank|missing|unknown|tbd|n/a)\b|\\N\b|<NA>|^NA\b|\bNA$|\[object|[/:,;–—-]$|^[–—-]`)
-	damagedAccountPartSyntax = compileLazily(roundedNumberPattern + `|` + errorValuePattern + `|(^|[\s/:-])(\d+[.,]00?|\d{1,3}(,\d{3})+(\.\d+)?)($|[\s/:-])|"|(^|\s)'|'$`)
+	missingAccountPartSyntax = compileLazily(`(?i)(^|\PL)(null|none|undefined)($|\PL)|\b(nan|nat|nil|blank|missing|unknown|tbd|true|false|n[/.]a)\b|^[\d-]+\s+0{6,}$|\\N\b|<NA>|^NA\b|\bNA$|\[object|[/.:,;_–—-]$|^[–—-]`)
+	missingLocalPartSyntax   = compileLazily(`^(null|NULL|None|NaN|undefined)@|@$`)
+	damagedAccountPartSyntax = compileLazily(roundedNumberPattern + `|` + errorValuePattern + `|\d[.,]\d+[Ee]\d+\b|(^|[\s/:-])(\d+[.,]00?|\d{1,3}(,\d{3})+(\.\d+)?)($|[\s/:-])|"|(^|\s)'|'$`)
 	// ibanStartSyntax admits only the check digits that an IBAN can have, 02 to 98.
 	ibanStartSyntax = compileLazily(`^[A-Z]{2}([1-8]\d|0[2-9]|9[0-8]|\d$)`)
 	lostWordSyntax  = compileLazily(`(^|\s)\?{3,}(\s|$)`)
@@ -99,21 +103,23 @@ func isMaskedPart(part string) bool {
 // checkNewAccount takes a result of parseAccount. It checks each part of an account without
 // check digits, such as a bank code and the number after it.
 func checkNewAccount(account string) error {
-	isPlainNumber := strings.Trim(account, digits+" ") == "" && strings.ContainsAny(account, digits[1:])
+	isPlainNumber := strings.Trim(account, digits+" ") == "" && !strings.HasSuffix(account, "000000") && strings.ContainsAny(account, digits[1:])
 	if account == "" || isPlainNumber || isIBAN(account) {
 		return nil
 	}
+	// Full-width and Cyrillic letters mask digits as well as X does.
+	account = strings.NewReplacer("х", "x", "Х", "X").Replace(norm.NFKC.String(account))
 	compact := strings.Join(splitAccount(account), "")
 	isAddress := strings.Contains(account, "@")
 	switch {
 	case !isAddress && damagedAccountPartSyntax().MatchString(account):
 		return fmt.Errorf("%.80q has a part that a spreadsheet has rounded, reformatted or replaced; use the original file, or import the column as text", account)
+	case !isAddress && missingAccountPartSyntax().MatchString(account), isAddress && missingLocalPartSyntax().MatchString(account):
+		return fmt.Errorf("%.80q lacks a part, or has a program's marker of a missing value in its place; export the whole account number", account)
 	case isAddress && (strings.ContainsAny(account, maskCharacters+"●…") || strings.Contains(account, "..") || strings.Contains(strings.ToLower(account), "xxxx")),
 		!isAddress && (maskSymbolSyntax().MatchString(account) || slices.ContainsFunc(splitParts(account), isMaskedPart)):
 		return fmt.Errorf("%.80q is masked or damaged; export the whole account number", account)
 	case isAddress:
-	case missingAccountPartSyntax().MatchString(account):
-		return fmt.Errorf("%.80q lacks a part, or has a program's marker of a missing value in its place; export the whole account number", account)
 	case !strings.ContainsFunc(account, func(r rune) bool { return unicode.IsDigit(r) && r != '0' }):
 		return fmt.Errorf("%.80q has no digit other than 0, so it is no account number", account)
 	case ibanStartSyntax().MatchString(compact) && len(compact) < ibanLengths[compact[:2]]:

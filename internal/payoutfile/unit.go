@@ -9,24 +9,25 @@ import (
 
 const (
 	// unitWords name a fraction or a multiple of a currency's unit wherever they stand.
-	unitWords = `(euro|dollar)?(cents?|centimes?|centavos?)|eurocenten|centen|c[eé]ntimos?|centesimi|pence|penny|pennies|pais[ae]|rappen|kobo|kope[ck]+s?|grosz[ey]?|[öø]re|` +
+	unitWords = `(euro|dollar)?(cents?|centimes?|centavos?)|centbetr\pL+|eurocenten|centen|c[eé]ntimos?|centesimi|pence|penny|pennies|pais[ae]|rappen|kobo|kope[ck]+s?|grosz[ey]?|[öø]re|` +
 		`(minor|smallest|lowest|base|fractional)( currency)? (units?|denomination)|minorunits?|sub ?units?|hundred(th)?s|thousand(th)?s?|[mb]illions?|lakhs?|lacs|crores?|` +
-		`tausend|tsd|mio|mln|millionen|milliers?|migliaia|[kmt](eur|usd|gbp|chf|sek|nok|dkk|pln)|gbx|zac|implied decimals?|x ?10{2,}|10{2,}s|000s`
+		`tausend|tsd|mio|mln|millionen|milliers?|migliaia|[kmt](eur|usd|gbp|chf|sek|nok|dkk|pln)|tkr|usd mm|тыс|млн|копе\pL+|multiplied by 10+|without decimal (point|separator)|gbx|zac|implied decimals?|x ?10{2,}|10{2,}s|000s`
 	// shortUnitWords are units only beside a word for the amount, or in a cell of their own.
-	shortUnitWords = `minor|fils|sen|ore|cts?|k|mn?|mm|bn|mil|miles|mille`
+	shortUnitWords = `minor|fils|sen|ore|cts?|k|p|mn?|bn|mills|mil|miles|mille`
 )
 
 var (
 	// unitWordSyntax and unitValueSyntax match the results of splitWords.
 	unitWordSyntax  = compileLazily(`(?:^| )(` + unitWords + `|(?:in|en|amounts?|units?|eur|usd|gbp|chf) (?:` + shortUnitWords + `))(?: |$)`)
 	unitValueSyntax = compileLazily(`^(` + unitWords + `|minor|fils|cts)$`)
+	camelCaseSyntax = compileLazily(`(\p{Ll})(\p{Lu})`)
 	// unitSymbolSyntax matches forms such as ¢, €'000, (000), k€, $m, 1/100 and GBp.
-	unitSymbolSyntax = compileLazily(`¢|(?:^|\D)['’‘(\p{Sc}] ?000\b|[A-Z]{3} 000\b|\b[kKTmM]\p{Sc}|\p{Sc} ?(?:[kKmM]|mn|bn)\b|\b1/10{2,}\b|[×*] ?10{2,}\b|\b(?:GBp|USc|USd|ZAc)\b|\bin 1[,.' ]?000\b`)
+	unitSymbolSyntax = compileLazily(`¢|[千万萬천만][元円원]|(?:^|\D)['’‘(\p{Sc}] ?000\b|[A-Z]{3} 000\b|\b[kKTmM]\p{Sc}|\p{Sc} ?(?:[kKmM]|mn|bn)\b|\b1/10{2,}\b|[×*] ?10{2,}\b|\b(?:GBp|USc|USd|ZAc)\b|\bin 1[,.' ]?000\b`)
 )
 
 // findUnit returns the part of a title or a column's name that gives amounts another unit, or "".
 func findUnit(text string) string {
-	words := strings.ReplaceAll(splitWords(text), "per cent", "percent")
+	words := strings.ReplaceAll(splitWords(text+" , "+camelCaseSyntax().ReplaceAllString(text, "$1 $2")), "per cent", "percent")
 	return cmp.Or(strings.TrimSpace(unitWordSyntax().FindString(words)), unitSymbolSyntax().FindString(text))
 }
 
