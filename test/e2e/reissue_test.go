@@ -177,15 +177,16 @@ func TestReissueTablePaysEachDebtOnce(t *testing.T) {
 	p.runCommand([]int{0}, "bank", "return", "--state", "ledger", "returned")
 	p.returnedIDs = append(p.returnedIDs, "returned")
 	p.acceptReceipt("returned-early.receipt", 2)
-	attemptCount := 0
-	// A bank may take a replacement that follows the return closely for an earlier one. The table then asks for another.
-	cluster.WaitUntil(t, "a replacement that the bank accepts", func() error {
-		attemptCount++
-		if result := p.reissuePayout(debt, fmt.Sprint("returned-", attemptCount), "returned", 0, 2); result.ExitCode != 0 {
-			return fmt.Errorf("the bank rejected the replacement: %s", result.Stderr)
-		}
-		return nil
-	})
+	p.reissuePayout(debt, "returned-late", "returned", 0)
+
+	debt = p.addDebt("misdirected", "A")
+	first := debt
+	first.ExecutingBank = "BANKGB2L"
+	misdirected, _ := p.signMessage(first, nil)
+	p.runCommand([]int{0}, "bank", "init", "--state", "other-ledger", "--policy", p.running.Manifest.PolicyFile, "--bank", first.ExecutingBank, "--keys", "keys.txt", "--no-earlier-payments")
+	p.runCommand([]int{0}, "bank", "refuse", "--state", "other-ledger", "--last-batch", "0", misdirected)
+	p.reissuePayout(debt, "misdirected-fresh", "", 0)
+	p.runCommand([]int{2}, "bank", "accept", "--state", "other-ledger", "--last-batch", "1", misdirected)
 	p.requireEachDebtPaidOnce()
 }
 
