@@ -75,6 +75,9 @@ type SignedCheckpoint struct {
 	Cosigners WitnessSet
 	// Cosignatures has one element for each member of Cosigners, in note order.
 	Cosignatures []Cosignature
+	// ExpiredCosigners holds the witnesses with a valid cosignature of a key that was retired
+	// at a smaller size. It counts for no quorum, but still shows who signed.
+	ExpiredCosigners WitnessSet
 	// invalidSigner names a key of the policy whose signature line is invalid.
 	invalidSigner string
 }
@@ -126,6 +129,9 @@ func (p *Policy) InspectCheckpoint(note []byte) (*SignedCheckpoint, error) {
 
 func (s *SignedCheckpoint) addCosignature(index int, witness *Witness, line signatureLine) {
 	key, payload := witness.GetKeyAt(s.Size), line.payload
+	if s.isExpiredCosignature(witness, line) {
+		s.ExpiredCosigners = s.ExpiredCosigners.With(index)
+	}
 	if len(witness.retired) > 0 && key.computeID() != line.key.id {
 		return // The key is of another epoch.
 	}

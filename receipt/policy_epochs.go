@@ -1,9 +1,12 @@
 package receipt
 
 import (
+	"crypto/ed25519"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 )
 
 // The keywords of the comment lines that describe a policy's epochs. Other C2SP
@@ -30,6 +33,14 @@ func (w *Witness) GetKeyAt(size uint64) VerifierKey {
 		}
 	}
 	return w.Key
+}
+
+// isExpiredCosignature reports whether line is valid under a key that witness retired below s.Size.
+func (s *SignedCheckpoint) isExpiredCosignature(witness *Witness, line signatureLine) bool {
+	return len(line.payload) == timestampSize+ed25519.SignatureSize && slices.ContainsFunc(witness.retired, func(key retiredKey) bool {
+		return key.lastSize < s.Size && key.computeID() == line.key.id &&
+			s.VerifyCosignature(key.PublicKey, binary.BigEndian.Uint64(line.payload), line.payload[timestampSize:])
+	})
 }
 
 func (p *policyParser) parseEpoch(arguments []string) error {

@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/purlane/custody/client"
-	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/payoutfile"
 	"github.com/purlane/custody/internal/platform/admin"
@@ -60,51 +58,21 @@ func (c *monitorCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	savedPath := filepath.Join(c.State, savedPolicyName)
-	if saved, err := receipt.LoadPolicy(savedPath); err == nil && saved.Epoch > policy.Epoch && saved.Log.PublicKey.Equal(policy.Log.PublicKey) {
-		policy = saved
-	}
 	printer := &monitor.Printer{Output: os.Stdout, UseJSON: c.JSON}
-	for {
-		err := c.monitorEpoch(ctx, policy, printer)
-		ended, hasEnded := errors.AsType[epochEndError](err)
-		if !hasEnded {
-			return err
-		}
-		if err := printer.PrintMembershipChange(monitor.DescribeMembershipChange(policy, ended.next)); err != nil {
-			return err
-		}
-		policy = ended.next
-		if err := config.ReplacePublicFile(savedPath, policy.Text); err != nil {
-			return err
-		}
-	}
-}
-
-const (
-	// savedPolicyName is the file, in the state directory, with the latest proven policy.
-	savedPolicyName = "latest-policy.txt"
-	// epochCheckInterval separates the requests for the next epoch while there is no alert.
-	epochCheckInterval = 30 * time.Second
-)
-
-// epochEndError ends the monitoring of one epoch.
-type epochEndError struct{ next *receipt.Policy }
-
-func (e epochEndError) Error() string { return fmt.Sprintf("epoch %d has begun", e.next.Epoch) }
-
-func (c *monitorCommand) monitorEpoch(ctx context.Context, policy *receipt.Policy, printer *monitor.Printer) error {
 	client, err := logclient.New(policy, logclient.Options{Timeout: c.Timeout})
 	if err != nil {
 		return err
 	}
 	defer client.Close()
 	registry := admin.NewRegistry(curve.GetBackendName())
-	configuration := monitor.Config{Client: client, StateDirectory: c.State, MaxAge: c.MaxAge, Metrics: registry}
+	configuration := monitor.Config{
+		Client: client, StateDirectory: c.State, MaxAge: c.MaxAge, Metrics: registry,
+		EmitMembership: printer.PrintMembershipChange, LateAnswerTimeout: c.Timeout,
+	}
 	if len(c.Keys) > 0 {
 		configuration.Keys = &monitor.KeyConfig{
 			IDs: c.Keys, ReceiptsFile: c.Receipts, ExpectedIDsFile: c.ExpectedIDs, ExpectedFile: c.Expected, ReadExpected: c.readExpected,
-			GracePeriod: c.Grace, MaxLag: c.MaxLag, EmitEntries: printer.PrintEntries, EmitChanges: printer.PrintChanges,
+			NormalizeMessage: payoutfile.NormalizeMessage, GracePeriod: c.Grace, MaxLag: c.MaxLag, EmitEntries: printer.PrintEntries, EmitChanges: printer.PrintChanges,
 		}
 	}
 	follower, err := monitor.New(configuration)
@@ -113,28 +81,12 @@ func (c *monitorCommand) monitorEpoch(ctx context.Context, policy *receipt.Polic
 	}
 	defer follower.Close()
 
-	var checkedAt time.Time
-	checkEpoch := func(report *monitor.Report) error {
-		if len(report.Alerts) == 0 && time.Since(checkedAt) < epochCheckInterval {
-			return nil
-		}
-		checkedAt = time.Now()
-		if next, err := client.FetchNextPolicy(ctx); next != nil {
-			return epochEndError{next}
-		} else if errors.Is(err, logclient.ErrConflictingEpochs) {
-			return err
-		}
-		return nil
-	}
-	if err := checkEpoch(new(monitor.Report)); err != nil {
-		return err
-	}
 	if c.Once {
 		report, err := follower.RunPass(ctx)
-		if err != nil {
+		if report == nil {
 			return err
 		}
-		err = printer.PrintReport(report)
+		err = errors.Join(err, printer.PrintReport(report))
 		if len(report.Alerts) > 0 {
 			return errors.Join(alertError{report}, err)
 		}
@@ -145,9 +97,6 @@ func (c *monitorCommand) monitorEpoch(ctx context.Context, policy *receipt.Polic
 	group.Go(func() error { return admin.ServeWithoutProfiles(ctx, c.MetricsListen, registry, isConsistent.Load) })
 	group.Go(func() error {
 		return follower.Run(ctx, c.Interval, func(report *monitor.Report) error {
-			if err := checkEpoch(report); err != nil {
-				return err
-			}
 			isConsistent.Store(len(report.Alerts) == 0)
 			return printer.PrintReport(report)
 		})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
+	"github.com/purlane/custody/test/assert"
 )
 
 func TestLogCommandExitCodes(t *testing.T) {
@@ -48,4 +49,20 @@ func TestLogCommandExitCodes(t *testing.T) {
 	}
 	checkExitCode(0, "evidence", paths[0])
 	checkExitCode(1, "evidence", filepath.Join(state, "monitor.json"))
+}
+
+func TestOwnPayoutWithDecomposedAccentIsKnown(t *testing.T) {
+	f, directory := newMonitorFixture(t), t.TempDir()
+	f.log = f.NewLog()
+	message := `{"amount":"10.00","beneficiary":"Cafe` + "\u0301" + `","currency":"EUR","key_id":"key-1","reference":"","request_id":"pay-1","type":"custody/payout/v1"}`
+	index := f.log.AddMessage("key-1", "pay-1", []byte(message))
+	view := f.log.Publish()
+	f.Serve(protocol.AllParties, view)
+	receiptsFile, payoutsFile := filepath.Join(directory, "receipts.jsonl"), filepath.Join(directory, "payouts.csv")
+	assert.RequireNoError(t, os.WriteFile(receiptsFile, view.CreateReceipt(index).AppendJSON(nil), 0o600))
+	for beneficiary, expectedExitCode := range map[string]int{"Cafe\u0301": 0, "Cafe": 1} {
+		assert.RequireNoError(t, os.WriteFile(payoutsFile, []byte("request_id,key_id,amount,currency,beneficiary,reference\npay-1,key-1,10.00,EUR,"+beneficiary+",\n"), 0o600))
+		f.stateDirectory = t.TempDir()
+		f.requireExitCode(expectedExitCode, "--key", "key-1", "--receipts", receiptsFile, "--expected", payoutsFile)
+	}
 }

@@ -3,6 +3,9 @@
 package statedir
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -45,23 +48,35 @@ func WriteJSON[Document any](directory *Directory, name string, document *Docume
 	return nil
 }
 
-// ReadJSON decodes the file at path, whose "version" field must equal version.
+// ReadJSON decodes the file at path, whose "version" field must be from 1 to latestVersion.
 // If the file is missing, the error matches fs.ErrNotExist.
-func ReadJSON[Document any](path string, version int) (*Document, error) {
+func ReadJSON[Document any](path string, latestVersion int) (*Document, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
 	var header struct{ Version int }
 	if err := json.Unmarshal(data, &header); err != nil {
-		return nil, fmt.Errorf("decode %s: %w", path, err)
+		return nil, fmt.Errorf("%s is damaged: %w", path, err)
 	}
-	if header.Version != version {
-		return nil, fmt.Errorf("%s has version %d, expected %d", path, header.Version, version)
+	if header.Version < 1 || header.Version > latestVersion {
+		return nil, fmt.Errorf("%s has version %d, expected at least 1 and at most %d", path, header.Version, latestVersion)
 	}
-	document := new(Document)
-	if err := json.Unmarshal(data, document); err != nil {
-		return nil, fmt.Errorf("decode %s: %w", path, err)
+	document, decoder := new(Document), json.NewDecoder(bytes.NewReader(data))
+	// A damaged name would otherwise make its field look absent.
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(document); err != nil {
+		return nil, fmt.Errorf("%s is damaged: %w", path, err)
 	}
 	return document, nil
+}
+
+// ComputeChecksum returns the SHA-256 of the compact JSON of document, in hexadecimal. It
+// does not depend on the layout of the file. A document that cannot be encoded has none.
+func ComputeChecksum[Document any](document Document) string {
+	hash := sha256.New()
+	if json.NewEncoder(hash).Encode(&document) != nil {
+		return ""
+	}
+	return hex.EncodeToString(hash.Sum(nil))
 }

@@ -23,6 +23,8 @@ const (
 	requestTimeout = 12 * time.Second
 	// rateLimitTimeout is how long an audit waits while all parties answer 429.
 	rateLimitTimeout = 10 * time.Minute
+	// slowPartyTimeout is how long an audit waits for further checkpoints after those of a quorum.
+	slowPartyTimeout = 5 * time.Second
 )
 
 // Options configures an audit. The zero value is usable.
@@ -88,7 +90,7 @@ func RunWithClient(ctx context.Context, client *logclient.Client, options Option
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, scan.closeDirectory()) }()
-	target, err := SelectTarget(ctx, client, scan.checkpoint)
+	target, err := selectTargetAmong(ctx, client, fetchAllCheckpoints(ctx, client), scan.checkpoint)
 	if err != nil {
 		return nil, err
 	}
@@ -132,10 +134,28 @@ type Target struct {
 // SelectTarget returns the largest valid checkpoint among the parties' and
 // saved, which may be nil. It fails unless all of them are of one history.
 func SelectTarget(ctx context.Context, client *logclient.Client, saved *receipt.SignedCheckpoint) (*Target, error) {
+	return selectTargetAmong(ctx, client, client.FetchCheckpoints(ctx), saved)
+}
+
+// fetchAllCheckpoints also waits for the parties that are slower than a quorum, since one
+// of them may serve another history.
+func fetchAllCheckpoints(ctx context.Context, client *logclient.Client) []logclient.Answer[*receipt.SignedCheckpoint] {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	poller := client.NewPoller()
+	answers := poller.PollParties(ctx)
+	poller.WaitForOpenRequests(ctx, slowPartyTimeout)
+	for _, late := range poller.TakeLateAnswers() {
+		answers[late.Witness] = late.Answer
+	}
+	return answers
+}
+
+func selectTargetAmong(ctx context.Context, client *logclient.Client, answers []logclient.Answer[*receipt.SignedCheckpoint], saved *receipt.SignedCheckpoint) (*Target, error) {
 	target := &Target{}
 	var checkpoints []*receipt.SignedCheckpoint
 	var failures []error
-	for witness, answer := range client.FetchCheckpoints(ctx) {
+	for witness, answer := range answers {
 		if answer.Err != nil {
 			failure := fmt.Errorf("%s: %w", client.GetPolicy().Witnesses[witness].Name, answer.Err)
 			failures, target.Warnings = append(failures, failure), append(target.Warnings, failure.Error())

@@ -17,6 +17,7 @@ import (
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
 	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
 )
 
 func runAudit(t *testing.T, cluster *logtest.Cluster, stateDirectory string) (*Summary, error) {
@@ -166,6 +167,41 @@ func TestForkFailsAudit(t *testing.T) {
 	checkFailure(t, cluster, "", "forked")
 	cluster.Serve(protocol.AllParties, fork)
 	checkFailure(t, cluster, stateDirectory, "forked")
+}
+
+func TestForkOfSlowPartyFailsAudit(t *testing.T) {
+	cluster := logtest.NewCluster(t)
+	cluster.Serve(protocol.AllParties, cluster.NewLog().ExtendTo(300, "a").Publish())
+	// A poll waits a fifth of the timeout after the quorum.
+	cluster.Serve(protocol.NewPartySet(1), logtest.DelayCheckpoint(cluster.NewLog().ExtendTo(200, "b").Publish(), 1200*time.Millisecond))
+	_, err := RunWithClient(t.Context(), cluster.NewClient(logclient.Options{}), Options{})
+	assert.CheckErrorText(t, err, "forked")
+}
+
+func TestResumesFromCheckpointWhoseQuorumHadRetiredKey(t *testing.T) {
+	cluster := logtest.NewCluster(t)
+	log, stateDirectory := cluster.NewLog(), t.TempDir()
+	cluster.Serve(protocol.AllParties, log.ExtendTo(300, "a").Publish())
+	assert.RequireValue(runAudit(t, cluster, stateDirectory))
+	nextPolicy, _ := cluster.NewLog().ExtendTo(200, "a").ReplaceCosigner(1)
+	scan, err := openScanner(nextPolicy, Options{StateDirectory: stateDirectory})
+	assert.RequireNoError(t, err)
+	defer scan.closeDirectory()
+	if scan.nextIndex != 300 {
+		t.Errorf("resumed at index %d, expected 300", scan.nextIndex)
+	}
+}
+
+// testdata/version1 is what the release before the monitor's checksums wrote on a real cluster.
+func TestReleasedStateLoadsWhole(t *testing.T) {
+	stateDirectory := t.TempDir()
+	assert.RequireNoError(t, os.CopyFS(stateDirectory, os.DirFS("testdata/version1")))
+	scan, err := openScanner(assert.RequireValue(receipt.LoadPolicy("testdata/version1-policy.txt")), Options{StateDirectory: stateDirectory})
+	assert.RequireNoError(t, err)
+	defer scan.closeDirectory()
+	if scan.nextIndex != 84 || scan.checkpoint.Size != 84 || scan.checker.requestCount != 4 || len(scan.checker.chains) != 4 {
+		t.Errorf("loaded index %d, size %d, %d requests and %d keys, expected 84, 84, 4 and 4", scan.nextIndex, scan.checkpoint.Size, scan.checker.requestCount, len(scan.checker.chains))
+	}
 }
 
 func TestResumesAfterFailedDownloadAndCrash(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 
 	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/internal/verify/logclient"
 )
 
 const stateFileName = "audit.state"
@@ -50,7 +51,7 @@ func (s *scanner) loadState() error {
 		return err
 	} else if err := json.Unmarshal(body, &state); err != nil {
 		return err
-	} else if s.checkpoint, err = s.checker.policy.VerifyCheckpoint([]byte(state.Checkpoint)); err != nil {
+	} else if s.checkpoint, err = logclient.OpenSavedCheckpoint(s.checker.policy, []byte(state.Checkpoint)); err != nil {
 		return fmt.Errorf("the state belongs to another policy: %w", err)
 	}
 

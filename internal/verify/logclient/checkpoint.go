@@ -3,6 +3,7 @@ package logclient
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -38,6 +39,17 @@ func (c *Client) VerifyCheckpoint(note []byte) (*receipt.SignedCheckpoint, error
 		return nil, err
 	}
 	return checkpoint, nil
+}
+
+// OpenSavedCheckpoint returns a checkpoint that a reader accepted earlier. It requires only the
+// log key's signature, which no epoch changes. The cosignatures were checked under the keys and
+// quorum of that time, and may not satisfy policy any longer.
+func OpenSavedCheckpoint(policy *receipt.Policy, note []byte) (*receipt.SignedCheckpoint, error) {
+	checkpoint, err := policy.InspectCheckpoint(note)
+	if err == nil && !checkpoint.HasLogSignature {
+		return nil, errors.New("checkpoint has no signature of the log key")
+	}
+	return checkpoint, err
 }
 
 // openCheckpoint returns an error unless note satisfies the policy, and the

@@ -60,6 +60,7 @@ type Options struct {
 // connections and its cache of verified checkpoint signatures.
 type Client struct {
 	policy           *receipt.Policy
+	options          Options
 	httpClient       *http.Client
 	timeout          time.Duration
 	rateLimitTimeout time.Duration
@@ -94,7 +95,8 @@ func New(policy *receipt.Policy, options Options) (*Client, error) {
 		return nil, err
 	}
 	client := &Client{
-		policy: policy,
+		policy:  policy,
+		options: options,
 		httpClient: &http.Client{
 			Transport: options.Transport,
 			// A party must not be able to direct requests to a URL outside the policy.
@@ -117,6 +119,13 @@ func New(policy *receipt.Policy, options Options) (*Client, error) {
 		return nil, errors.New("the policy has no witness line with a URL")
 	}
 	return client, nil
+}
+
+// WithPolicy returns a client of policy that shares the options and connections of c.
+func (c *Client) WithPolicy(policy *receipt.Policy, epochURLs ...string) (*Client, error) {
+	options := c.options
+	options.EpochURLs = epochURLs
+	return New(policy, options)
 }
 
 // Close closes idle connections.

@@ -43,11 +43,21 @@ type Poller[Value any] struct {
 	// results has room for the one open request of each party.
 	results chan pollResult[Value]
 	parties map[*party]*polledParty
+	// lateAnswers holds the responses that missed their poll, until TakeLateAnswers.
+	lateAnswers []LateAnswer[Value]
+}
+
+// LateAnswer is a response that arrived after its poll had ended. It may be old by now.
+type LateAnswer[Value any] struct {
+	Answer[Value]
+	Witness int
 }
 
 type polledParty struct {
 	// isOpen is true until the party's request has been taken from Poller.results.
 	isOpen bool
+	// hasFailedLate is true from a failure after the request's poll until the next request.
+	hasFailedLate bool
 	// responseTime is that of its last valid answer, or infinite without one. It
 	// rises only by a quarter with each answer, because a pause makes a single one very late.
 	responseTime time.Duration
@@ -76,13 +86,11 @@ func newPoller[Value any](c *Client, fetch func(context.Context, *party) (Value,
 // stays open until its timeout or the end of ctx. That keeps its connection, and a party
 // that has stopped finds one request when it resumes, not one for each poll.
 func (p *Poller[Value]) PollParties(ctx context.Context) []Answer[Value] {
-	for len(p.results) > 0 {
-		// A result that has missed its poll may be old by now. Repeating a failed
-		// request here keeps this poll from waiting for a party that is still away.
-		missed := <-p.results
-		p.closeRequest(missed)
-		if missed.hasFailed() {
-			p.openRequest(ctx, missed.source)
+	p.collectLateResults()
+	for source, polled := range p.parties {
+		// Repeating a failed request here keeps this poll from waiting for a party that is still away.
+		if polled.hasFailedLate {
+			p.openRequest(ctx, source)
 		}
 	}
 	answers := make([]Answer[Value], len(p.client.policy.Witnesses))
@@ -132,6 +140,48 @@ func (p *Poller[Value]) PollParties(ctx context.Context) []Answer[Value] {
 	return answers
 }
 
+// TakeLateAnswers returns each response that no poll has returned, once. An invalid one is
+// included, since it may be evidence.
+func (p *Poller[Value]) TakeLateAnswers() []LateAnswer[Value] {
+	p.collectLateResults()
+	answers := p.lateAnswers
+	p.lateAnswers = nil
+	return answers
+}
+
+// WaitForOpenRequests returns when each request has ended, or after timeout.
+// It returns false if none was open.
+func (p *Poller[Value]) WaitForOpenRequests(ctx context.Context, timeout time.Duration) (hasWaited bool) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for _, polled := range p.parties {
+		for polled.isOpen {
+			hasWaited = true
+			select {
+			case result := <-p.results:
+				p.addLateResult(result)
+			case <-ctx.Done():
+				return true
+			}
+		}
+	}
+	return hasWaited
+}
+
+func (p *Poller[Value]) collectLateResults() {
+	for len(p.results) > 0 {
+		p.addLateResult(<-p.results)
+	}
+}
+
+func (p *Poller[Value]) addLateResult(result pollResult[Value]) {
+	p.closeRequest(result)
+	p.parties[result.source].hasFailedLate = result.hasFailed()
+	if !result.hasFailed() {
+		p.lateAnswers = append(p.lateAnswers, LateAnswer[Value]{result.answer, result.source.witness})
+	}
+}
+
 // computeDeadline gives each request in dueTimes a twentieth of the timeout after it is
 // due, which covers one retransmission. The wait after the quorum is at most a fifth.
 func (p *Poller[Value]) computeDeadline(quorumAt time.Time, dueTimes map[*party]time.Time) time.Time {
@@ -143,7 +193,7 @@ func (p *Poller[Value]) computeDeadline(quorumAt time.Time, dueTimes map[*party]
 }
 
 func (p *Poller[Value]) openRequest(ctx context.Context, source *party) {
-	p.parties[source].isOpen = true
+	p.parties[source].isOpen, p.parties[source].hasFailedLate = true, false
 	go func() {
 		start := time.Now()
 		value, err := p.fetch(ctx, source)

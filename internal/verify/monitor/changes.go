@@ -80,7 +80,7 @@ func (f *keyFollower) readChanges(ctx context.Context, checkpoint receipt.Checkp
 	if firstIndex >= checkpoint.Size {
 		return nil
 	}
-	if err := f.client.VisitProposals(ctx, checkpoint, firstIndex, f.emitChanges); err != nil {
+	if err := f.client.Load().VisitProposals(ctx, checkpoint, firstIndex, f.emitChanges); err != nil {
 		return err
 	}
 	f.mutex.Lock()

@@ -38,6 +38,8 @@ type Verdict struct {
 	// that contradicts one with a quorum. With at most two faulty parties, the
 	// latter is the true history, and no honest party cosigns any other.
 	Culprits receipt.WitnessSet
+	// RetiredCulprits are the Culprits against whose current key it proves nothing.
+	RetiredCulprits receipt.WitnessSet
 }
 
 func newEvidence(smaller, larger *receipt.SignedCheckpoint, prefix logclient.Prefix) *Evidence {
@@ -60,7 +62,7 @@ func LoadEvidence(path string) (*Evidence, error) {
 }
 
 // Verify returns an error unless the evidence proves misbehaviour by a holder
-// of a key in policy.
+// of a key in policy, current or retired.
 func (e *Evidence) Verify(policy *receipt.Policy) (*Verdict, error) {
 	smaller, err := policy.InspectCheckpoint([]byte(e.Smaller))
 	if err != nil {
@@ -84,21 +86,43 @@ func (e *Evidence) Verify(policy *receipt.Policy) (*Verdict, error) {
 		return nil, errors.New("the two checkpoints are consistent")
 	}
 
-	verdict := &Verdict{Smaller: smaller, Larger: larger, Equivocators: smaller.Cosigners & larger.Cosigners}
-	verdict.Culprits = verdict.Equivocators | findDissenters(policy, smaller, larger) | findDissenters(policy, larger, smaller)
+	verdict := &Verdict{Smaller: smaller, Larger: larger, Equivocators: findSigners(smaller) & findSigners(larger)}
+	largerDissenters, smallerDissenters := findDissenters(policy, smaller, larger), findDissenters(policy, larger, smaller)
+	verdict.Culprits = verdict.Equivocators | largerDissenters | smallerDissenters
+	smallerCurrent, largerCurrent := findCurrentSigners(policy, smaller), findCurrentSigners(policy, larger)
+	verdict.RetiredCulprits = verdict.Culprits &^ (smallerCurrent&largerCurrent | smallerCurrent&smallerDissenters | largerCurrent&largerDissenters)
 	if verdict.Culprits == 0 && (!smaller.HasLogSignature || !larger.HasLogSignature) {
 		return nil, errors.New("the checkpoints are inconsistent, but their signatures implicate no key of the policy")
 	}
 	return verdict, nil
 }
 
+// findSigners returns the witnesses that signed checkpoint with any of their keys.
+func findSigners(checkpoint *receipt.SignedCheckpoint) receipt.WitnessSet {
+	return checkpoint.Cosigners | checkpoint.ExpiredCosigners
+}
+
+// findCurrentSigners returns the witnesses that signed checkpoint with their current key.
+func findCurrentSigners(policy *receipt.Policy, checkpoint *receipt.SignedCheckpoint) (signers receipt.WitnessSet) {
+	for index, witness := range policy.Witnesses {
+		if checkpoint.Cosigners.Contains(index) && witness.GetKeyAt(checkpoint.Size).PublicKey.Equal(witness.Key.PublicKey) {
+			signers = signers.With(index)
+		}
+	}
+	return signers
+}
+
 // findDissenters returns the cosigners of other if the fault model shows them
 // to be faulty, given that other contradicts reference. More than MaxFaulty of
 // them refute the fault model, so that either checkpoint could be the false one.
+// Expired keys do not count towards that bound, since no honest party uses one.
 func findDissenters(policy *receipt.Policy, reference, other *receipt.SignedCheckpoint) receipt.WitnessSet {
-	hasHonestCosigner := policy.IsQuorum(reference.Cosigners) && reference.Cosigners.Count() > protocol.MaxFaulty
-	if hasHonestCosigner && other.Cosigners.Count() <= protocol.MaxFaulty {
-		return other.Cosigners
+	// A reference may have had its quorum under an earlier policy. Retired keys
+	// alone could forge that, so it then needs the log key's signature too.
+	signers := findSigners(reference)
+	hasQuorum := policy.IsQuorum(reference.Cosigners) || reference.HasLogSignature && (policy.IsQuorum(signers) || signers.Count() >= protocol.Quorum)
+	if hasQuorum && signers.Count() > protocol.MaxFaulty && other.Cosigners.Count() <= protocol.MaxFaulty {
+		return findSigners(other)
 	}
 	return 0
 }
@@ -111,6 +135,9 @@ func (v *Verdict) Describe(policy *receipt.Policy) string {
 	}
 	if conflictingParties := v.Culprits &^ v.Equivocators; conflictingParties != 0 {
 		text += fmt.Sprintf("; %v cosigned a history that contradicts the quorum's", policy.ListNames(conflictingParties))
+	}
+	if v.RetiredCulprits != 0 {
+		text += fmt.Sprintf("; this proves nothing against the current keys of %v, which have replaced a key that signed", policy.ListNames(v.RetiredCulprits))
 	}
 	if v.Smaller.HasLogSignature && v.Larger.HasLogSignature {
 		text += "; the log key signed both"

@@ -12,6 +12,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/purlane/custody/internal/platform/process"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/verify/receiptfile"
 	"github.com/purlane/custody/receipt"
@@ -23,6 +24,8 @@ const tailSize = 64 << 10
 // merchantFiles holds the payouts that a merchant knows. Its memory is
 // proportional to the merchant's own files.
 type merchantFiles struct {
+	// verifier has policy.
+	policy                              *receipt.Policy
 	verifier                            *receipt.Verifier
 	receiptsFile, idsFile, expectedFile watchedFile
 	// verifiedSize is the end of a line of the receipts file, up to which the file
@@ -39,8 +42,16 @@ type merchantFiles struct {
 
 type messageHash [sha256.Size]byte
 
+func (c *KeyConfig) hashMessage(message []byte) messageHash {
+	if c.ExpectedFile != "" && c.NormalizeMessage != nil {
+		message = c.NormalizeMessage(message)
+	}
+	return sha256.Sum256(message)
+}
+
 // hasPayout lets a receipt stand for the merchant's intent only if nothing else
-// does, since the gateway also returns the receipt of a thief's payout.
+// does, since the gateway also returns the receipt of a thief's payout. It requires
+// that each configured file has been read.
 func (m *merchantFiles) hasPayout(requestID string) bool {
 	signed, hasOutcome := m.outcomes[requestID]
 	if hasOutcome && signed == (messageHash{}) {
@@ -59,24 +70,40 @@ func (m *merchantFiles) hasPayout(requestID string) bool {
 // entries with them.
 func (f *keyFollower) reloadFiles(ctx context.Context) {
 	startedAt := time.Now()
+	f.mutex.Lock()
+	f.reloadStartedAt = startedAt
+	f.mutex.Unlock()
+	if policy := f.client.Load().GetPolicy(); policy != f.files.policy {
+		// The receipts that failed may be of the new epoch.
+		f.files.policy, f.files.verifier, f.files.receiptsFile.retryAt = policy, receipt.NewVerifier(policy), time.Time{}
+	}
 	err := errors.Join(
-		f.files.idsFile.readIfChanged(f.config.ExpectedIDsFile, f.readExpectedIDs),
-		f.files.expectedFile.readIfChanged(f.config.ExpectedFile, func(*os.File, os.FileInfo) error { return f.readExpectedMessages(ctx) }),
-		f.files.receiptsFile.readIfChanged(f.config.ReceiptsFile, func(file *os.File, info os.FileInfo) error { return f.readReceipts(ctx, file, info) }),
+		f.files.expectedFile.readIfChanged(ctx, f.config.ExpectedFile, f.readExpectedMessages),
+		f.files.idsFile.readIfChanged(ctx, f.config.ExpectedIDsFile, f.readExpectedIDs),
+		f.files.receiptsFile.readIfChanged(ctx, f.config.ReceiptsFile, f.readReceipts),
 	)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.reloadStartedAt = time.Time{}
 	if ctx.Err() != nil {
 		return
 	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
 	f.filesErr, f.filesReadAt, f.hasReadFiles = err, startedAt, f.hasReadFiles || err == nil
-	f.resolvePending(0)
-	if err == nil { // A missing list of the intended payouts would let a receipt clear the alert.
+	if f.hasReadFiles {
+		f.resolvePending(0)
+	}
+	if err == nil {
 		f.clearUnknowns()
+		f.compareEarlierReceipts()
 	}
 }
 
-func (f *keyFollower) readExpectedIDs(file *os.File, _ os.FileInfo) error {
+func (f *keyFollower) readExpectedIDs(ctx context.Context) error {
+	file, err := process.OpenInput(ctx, f.config.ExpectedIDsFile)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
 	requestIDs := map[string]bool{}
 	if err := receiptfile.ScanLines(file, func(lineNumber int, line []byte) error {
 		if err := protocol.ValidateRequestID(line); err != nil {
@@ -95,7 +122,7 @@ func (f *keyFollower) readExpectedIDs(file *os.File, _ os.FileInfo) error {
 
 func (f *keyFollower) readExpectedMessages(ctx context.Context) error {
 	hashes := map[string]messageHash{}
-	if err := f.config.ReadExpected(ctx, func(requestID string, message []byte) { hashes[requestID] = sha256.Sum256(message) }); err != nil {
+	if err := f.config.ReadExpected(ctx, func(requestID string, message []byte) { hashes[requestID] = f.config.hashMessage(message) }); err != nil {
 		return err
 	}
 	f.mutex.Lock()
@@ -113,7 +140,16 @@ func readTail(file *os.File, endOffset int64) ([]byte, error) {
 
 // readReceipts verifies only the new lines of a file that was appended to. It
 // ignores a last line that is incomplete, because its writer may be running.
-func (f *keyFollower) readReceipts(ctx context.Context, file *os.File, info os.FileInfo) error {
+func (f *keyFollower) readReceipts(ctx context.Context) error {
+	file, err := os.Open(f.config.ReceiptsFile)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
 	offset := f.files.verifiedSize
 	if oldTail, err := readTail(file, offset); err != nil || !bytes.Equal(oldTail, f.files.verifiedTail) {
 		offset = 0
@@ -159,7 +195,7 @@ func (f *keyFollower) recordOutcome(line *receiptfile.Line, outcomes map[string]
 	if line.Cancellation != nil {
 		outcomes[line.Cancellation.RequestID] = messageHash{}
 	} else if key := f.keysByID[line.Receipt.KeyID]; key != nil {
-		outcomes[line.Receipt.RequestID] = sha256.Sum256(line.Receipt.Message)
+		outcomes[line.Receipt.RequestID] = f.config.hashMessage(line.Receipt.Message)
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		key.addReceipt(line.Receipt.Proof.Index, line.Receipt.RequestID)
@@ -170,27 +206,31 @@ func (f *keyFollower) recordOutcome(line *receiptfile.Line, outcomes map[string]
 type watchedFile struct {
 	info os.FileInfo
 	err  error
+	// retryAt is when an unchanged file is read again after err, whose cause may be transient.
+	retryAt time.Time
 }
 
-// readIfChanged does nothing if path is empty.
-func (w *watchedFile) readIfChanged(path string, read func(*os.File, os.FileInfo) error) error {
+// readIfChanged does nothing if path is empty. It reads a pipe only once, because a second
+// read would be empty, or would wait for a writer for ever.
+func (w *watchedFile) readIfChanged(ctx context.Context, path string, read func(context.Context) error) error {
 	if path == "" {
 		return nil
 	}
-	file, err := os.Open(path)
-	if err != nil {
+	info, err := os.Stat(path)
+	isSameFile := err == nil && w.info != nil && os.SameFile(info, w.info) && info.Mode().Type() == w.info.Mode().Type()
+	switch {
+	case w.info != nil && w.info.Mode().Type() == os.ModeNamedPipe && (isSameFile || err != nil):
+		return w.err
+	case err != nil:
 		return err
+	case isSameFile && info.Size() == w.info.Size() && info.ModTime().Equal(w.info.ModTime()) && (w.err == nil || time.Now().Before(w.retryAt)):
+		return w.err
 	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	if w.info == nil || !os.SameFile(info, w.info) || info.Size() != w.info.Size() || !info.ModTime().Equal(w.info.ModTime()) {
-		w.info, w.err = info, read(file, info)
-		if w.err != nil {
-			w.err = fmt.Errorf("%s: %w", path, w.err)
-		}
+	startedAt := time.Now()
+	w.info, w.err = info, read(ctx)
+	if w.err != nil {
+		// A large invalid file then takes at most a quarter of the time.
+		w.err, w.retryAt = fmt.Errorf("%s: %w", path, w.err), time.Now().Add(3*time.Since(startedAt))
 	}
 	return w.err
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
@@ -29,12 +30,14 @@ const (
 type KeyConfig struct {
 	IDs []string
 	// The files list the payouts that the merchant knows: as receipts, as one request
-	// ID a line, and as a payout file. Each is read again when it changes. If all are
+	// ID a line, and as a payout file. Each is read again when it changes, and a pipe only once. If all are
 	// empty, no payout is reported as unknown. If one of the last two is set, a
 	// receipt alone makes no payout known. ExpectedFile requires ReceiptsFile.
 	ReceiptsFile, ExpectedIDsFile, ExpectedFile string
 	// ReadExpected calls visit with each payout of ExpectedFile.
 	ReadExpected func(ctx context.Context, visit func(requestID string, message []byte)) error
+	// NormalizeMessage, if set, converts a message to the form in which it is compared.
+	NormalizeMessage func(message []byte) []byte
 	// GracePeriod is how long after an entry's time the files may fail to list it.
 	GracePeriod time.Duration
 	// MaxLag is how far the reading of a key may be behind the log; 10 s by default.
@@ -54,7 +57,8 @@ func (c *KeyConfig) hasFiles() bool { return c.ReceiptsFile != "" || c.ExpectedI
 // keyFollower reads the keys' chains and the merchant's files in background
 // tasks, so that neither can delay the polling of checkpoints.
 type keyFollower struct {
-	client                            *logclient.Client
+	// client is that of the current epoch.
+	client                            atomic.Pointer[logclient.Client]
 	config                            *KeyConfig
 	keys                              []*keyState // in the order of config.IDs
 	keysByID                          map[string]*keyState
@@ -64,11 +68,15 @@ type keyFollower struct {
 	// files belongs to reloadTask, except for the sets of IDs, which mutex guards.
 	files   merchantFiles
 	savedAt time.Time
+	saveErr error
 
 	mutex sync.Mutex // guards the fields below and each keyState but its walkTask
 	state savedKeys
 	// filesReadAt is when the last finished reload began.
-	filesReadAt  time.Time
+	filesReadAt time.Time
+	// reloadStartedAt is when the running reload began, or zero.
+	reloadStartedAt time.Time
+	// hasReadFiles is true once a reload has succeeded. Until then no entry is matched.
 	hasReadFiles bool
 	// omitters reported a head below the agreed one since the last report.
 	omitters                      receipt.WitnessSet
@@ -76,19 +84,20 @@ type keyFollower struct {
 }
 
 func newKeyFollower(client *logclient.Client, config *KeyConfig, state savedKeys) (*keyFollower, error) {
-	f := &keyFollower{client: client, config: config, state: state, keysByID: map[string]*keyState{}}
+	f := &keyFollower{config: config, state: state, keysByID: map[string]*keyState{}}
 	f.historySlots, f.recentSlots = make(chan struct{}, maxHistoryWalks), make(chan struct{}, maxRecentWalks)
-	f.files.verifier = receipt.NewVerifier(client.GetPolicy())
+	f.client.Store(client)
 	for _, id := range config.IDs {
 		if err := protocol.ValidateName("key ID", id); err != nil {
 			return nil, err
 		}
 		if f.keysByID[id] == nil {
 			key := cmp.Or(state.Keys[id], &keyState{KeyReport: KeyReport{ID: id}})
-			key.completeAt = time.Now()
+			key.completeAt, key.earlierReceipts = time.Now(), map[string]bool{}
 			f.keys, f.keysByID[id], state.Keys[id] = append(f.keys, key), key, key
 		}
 	}
+	f.applyMatchingRule()
 	return f, nil
 }
 
@@ -96,19 +105,19 @@ func newKeyFollower(client *logclient.Client, config *KeyConfig, state savedKeys
 func (f *keyFollower) startTasks(ctx context.Context, checkpoint receipt.Checkpoint) {
 	acceptedAt := time.Now()
 	f.startChangesTask(ctx, checkpoint)
-	f.reloadTask.startUnlessRunning(func() { f.reloadFiles(ctx) })
-	reload := f.reloadTask
+	reload := *f.startReloadTask(ctx)
 	f.pollTask.startUnlessRunning(func() {
-		// Without the files, the whole history would be unknown.
-		if !f.canMatchEntries() && (!reload.waitUntilIdle(ctx) || !f.canMatchEntries()) {
-			return
-		}
 		var requests sync.WaitGroup
 		for keys := range slices.Chunk(f.keys, protocol.MaxHeadsPerRequest) {
-			requests.Go(func() { f.pollHeads(ctx, checkpoint, acceptedAt, keys) })
+			requests.Go(func() { f.pollHeads(ctx, checkpoint, acceptedAt, keys, reload) })
 		}
 		requests.Wait()
 	})
+}
+
+func (f *keyFollower) startReloadTask(ctx context.Context) *task {
+	f.reloadTask.startUnlessRunning(func() { f.reloadFiles(ctx) })
+	return &f.reloadTask
 }
 
 func (f *keyFollower) canMatchEntries() bool {
@@ -119,7 +128,14 @@ func (f *keyFollower) canMatchEntries() bool {
 
 // waitForTasks returns when all tasks are idle or ctx ends.
 func (f *keyFollower) waitForTasks(ctx context.Context) {
-	if f.changesTask.waitUntilIdle(ctx) && f.reloadTask.waitUntilIdle(ctx) && f.pollTask.waitUntilIdle(ctx) {
+	if f.reloadTask.waitUntilIdle(ctx) {
+		f.waitForLogTasks(ctx)
+	}
+}
+
+// waitForLogTasks omits reloadTask, which a file can block beyond the end of its context.
+func (f *keyFollower) waitForLogTasks(ctx context.Context) {
+	if f.changesTask.waitUntilIdle(ctx) && f.pollTask.waitUntilIdle(ctx) {
 		for _, key := range f.keys {
 			key.walkTask.waitUntilIdle(ctx)
 		}
@@ -127,12 +143,17 @@ func (f *keyFollower) waitForTasks(ctx context.Context) {
 }
 
 // pollHeads starts a walk for each of keys that is not being read.
-func (f *keyFollower) pollHeads(ctx context.Context, checkpoint receipt.Checkpoint, acceptedAt time.Time, keys []*keyState) {
+func (f *keyFollower) pollHeads(ctx context.Context, checkpoint receipt.Checkpoint, acceptedAt time.Time, keys []*keyState, reload task) {
 	var keyIDs []string
 	for _, key := range keys {
 		keyIDs = append(keyIDs, key.ID)
 	}
-	answers := f.client.FetchHeads(ctx, checkpoint.Size, keyIDs)
+	// The parties find the heads only for a recent size, so this request cannot wait for the files.
+	answers := f.client.Load().FetchHeads(ctx, checkpoint.Size, keyIDs)
+	// Without the files, the whole history would be unknown.
+	if !f.canMatchEntries() && (!reload.waitUntilIdle(ctx) || !f.canMatchEntries()) {
+		return
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for position, key := range keys {
@@ -198,7 +219,7 @@ func (f *keyFollower) readKey(ctx context.Context, key *keyState, checkpoint rec
 func (f *keyFollower) runWalk(ctx context.Context, key *keyState, checkpoint receipt.Checkpoint) error {
 	chain := logclient.ChainRange{Checkpoint: checkpoint, FirstIndex: key.Walk.NextIndex, AfterIndex: key.HeadIndex}
 	f.mutex.Unlock()
-	err := f.client.WalkChain(ctx, chain, func(page []logclient.ChainEntry) error { return f.addPage(key, page) })
+	err := f.client.Load().WalkChain(ctx, chain, func(page []logclient.ChainEntry) error { return f.addPage(key, page) })
 	f.mutex.Lock()
 	if err == nil {
 		key.finishWalk()
@@ -228,6 +249,12 @@ func (f *keyFollower) addFindings(report *Report, now time.Time) error {
 	if f.filesErr != nil {
 		report.addAlert(AlertUnverified, "read the expected payouts: %v", f.filesErr)
 	}
+	if timeout := f.config.GracePeriod + f.config.getMaxLag(); !f.reloadStartedAt.IsZero() && now.Sub(f.reloadStartedAt) > timeout {
+		report.addAlert(AlertUnverified, "reading the expected payouts has not ended after %v, so no payout is compared with them", timeout)
+	}
+	if f.saveErr != nil {
+		report.addAlert(AlertUnverified, "save the state: %v", f.saveErr)
+	}
 	if f.changesErr != nil {
 		report.addAlert(AlertUnverified, "read the changes of permissions: %v", f.changesErr)
 	}
@@ -254,7 +281,7 @@ func (f *keyFollower) addFindings(report *Report, now time.Time) error {
 		report.Key = &report.Keys[0]
 	}
 	if f.omitters != 0 {
-		report.addAlert(AlertOmittedEntry, "%v reported a key's head that omits a later entry", f.client.GetPolicy().ListNames(f.omitters))
+		report.addAlert(AlertOmittedEntry, "%v reported a key's head that omits a later entry", f.client.Load().GetPolicy().ListNames(f.omitters))
 		f.omitters = 0
 	}
 	if len(laggingIDs) > 0 {

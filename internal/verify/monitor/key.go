@@ -42,6 +42,11 @@ type KeyReport struct {
 type keyState struct {
 	KeyReport
 	keyPermissions
+	// Rule is the weakest rule under which an entry that was read may have become known.
+	Rule matchingRule `json:"rule,omitempty"`
+	// IsRuleAssumed is true for a key from version 1 of the file, which did not record the
+	// rule, until the receipts of its entries have been compared with the merchant's files.
+	IsRuleAssumed bool `json:"rule_assumed,omitempty"`
 	// HeadIndex is the key's last entry below CompleteSize, or 0.
 	HeadIndex uint64     `json:"head_index"`
 	Walk      *chainWalk `json:"walk,omitempty"`
@@ -49,7 +54,9 @@ type keyState struct {
 	// ID, until the chain reaches that index.
 	UnreadReceipts map[uint64]string `json:"unread_receipts,omitempty"`
 
-	walkTask task
+	// earlierReceipts holds the request IDs for that comparison.
+	earlierReceipts map[string]bool
+	walkTask        task
 	// err is the error of the last walk.
 	err error
 	// completeAt is when CompleteSize was the size of the log.
@@ -101,9 +108,10 @@ func (k *keyState) advanceWalk(next logclient.ChainEntry) (*KeyEntry, error) {
 	k.Walk.NextIndex = entry.PreviousIndex
 	k.EntryCount++
 	delete(k.UnreadReceipts, next.Index)
+	// JSON would alter invalid UTF-8, and the saved state would then fail its checksum.
 	return &KeyEntry{
-		Index: next.Index, Time: time.UnixMilli(int64(entry.TimestampMS)).UTC(), KeyID: k.ID, RequestID: string(entry.RequestID),
-		SubmitterID: string(entry.SubmitterID), Commitment: slices.Clone(entry.Commitment[:]),
+		Index: next.Index, Time: time.UnixMilli(int64(entry.TimestampMS)).UTC(), KeyID: k.ID, RequestID: string([]rune(string(entry.RequestID))),
+		SubmitterID: string([]rune(string(entry.SubmitterID))), Commitment: slices.Clone(entry.Commitment[:]),
 	}, nil
 }
 
@@ -114,6 +122,9 @@ func (k *keyState) finishWalk() {
 // addReceipt remembers a receipt whose index the chain has not passed yet.
 func (k *keyState) addReceipt(index uint64, requestID string) {
 	if index < k.CompleteSize || k.Walk != nil && k.Walk.NextIndex < index && index <= k.Walk.HeadIndex {
+		if k.IsRuleAssumed {
+			k.earlierReceipts[requestID] = true
+		}
 		return
 	}
 	if k.UnreadReceipts == nil {

@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/platform/statedir"
+	"github.com/purlane/custody/receipt"
 )
 
 const (
-	keysVersion  = 1
+	// keysVersion 1 had IsMatched instead of each key's rule, and no checksum or log key.
+	keysVersion  = 2
 	keysFileName = "keys.json"
 	// keysSaveInterval bounds the work that a crash repeats.
 	keysSaveInterval = 10 * time.Second
@@ -18,43 +20,85 @@ const (
 
 // savedKeys also keeps the keys that the current run does not follow.
 type savedKeys struct {
-	Version int `json:"version"`
+	Version  int    `json:"version"`
+	Checksum string `json:"checksum,omitempty"`
+	LogKey   string `json:"log_key,omitempty"`
 	// IsMatched is true if all entries so far were compared with a merchant's files.
-	IsMatched bool                 `json:"matched"`
+	IsMatched bool                 `json:"matched,omitempty"`
 	Keys      map[string]*keyState `json:"keys"`
 	Pending   []pendingEntry       `json:"pending,omitempty"`
 	Unknown   []unknownPayout      `json:"unknown,omitempty"`
 }
 
-// loadKeys starts afresh if directory is nil or has no saved keys, or if entries
-// that were read without the merchant's files must now be compared with them.
-func loadKeys(directory *statedir.Directory, config *KeyConfig) (savedKeys, error) {
-	fresh := savedKeys{Version: keysVersion, IsMatched: config.hasFiles(), Keys: map[string]*keyState{}}
+func (s savedKeys) computeChecksum() string {
+	s.Checksum = ""
+	return statedir.ComputeChecksum(s)
+}
+
+// loadKeys starts afresh if directory is nil or has no saved keys.
+func loadKeys(directory *statedir.Directory, policy *receipt.Policy) (savedKeys, error) {
+	fresh := savedKeys{Version: keysVersion, LogKey: policy.Log.String(), Keys: map[string]*keyState{}}
 	if directory == nil {
 		return fresh, nil
 	}
 	path := directory.GetPath(keysFileName)
 	saved, err := statedir.ReadJSON[savedKeys](path, keysVersion)
-	switch {
-	case errors.Is(err, fs.ErrNotExist), err == nil && config.hasFiles() && !saved.IsMatched:
+	if errors.Is(err, fs.ErrNotExist) {
 		return fresh, nil
-	case err != nil:
+	} else if err != nil {
 		return fresh, err
-	case saved.Keys == nil:
-		return fresh, fmt.Errorf("%s is damaged: it has no keys", path)
 	}
-	saved.IsMatched = config.hasFiles()
-	return *saved, nil
+	if err := saved.checkIntegrity(); err != nil {
+		return fresh, fmt.Errorf("%s is damaged: %w", path, err)
+	}
+	if saved.Version > 1 && saved.LogKey != fresh.LogKey {
+		return fresh, fmt.Errorf("%s belongs to another policy: its log key is %s", path, saved.LogKey)
+	}
+	for _, key := range saved.Keys {
+		key.IsRuleAssumed = key.IsRuleAssumed || saved.IsMatched
+	}
+	fresh.Keys, fresh.Pending, fresh.Unknown = saved.Keys, saved.Pending, saved.Unknown
+	return fresh, nil
 }
 
-// saveKeys writes nothing after a failure to emit entries, so that the next run
-// emits them.
-func (f *keyFollower) saveKeys(directory *statedir.Directory) error {
+// checkIntegrity also compares the counters with the lists, since version 1 has no checksum.
+func (s *savedKeys) checkIntegrity() error {
+	if !isIntact(s.Version, s.Checksum, s.computeChecksum()) {
+		return errChecksum
+	}
+	if s.Keys == nil {
+		return errors.New("it has no keys")
+	}
+	pendingCounts, unknownCounts := map[string]int{}, map[string]int{}
+	for _, entry := range s.Pending {
+		if entry.KeyEntry == nil || s.Keys[entry.KeyID] == nil {
+			return errors.New("a pending entry belongs to none of its keys")
+		}
+		pendingCounts[entry.KeyID]++
+	}
+	for _, payout := range s.Unknown {
+		if s.Keys[payout.KeyID] == nil {
+			return fmt.Errorf("the unknown payout %q belongs to none of its keys", payout.RequestID)
+		}
+		unknownCounts[payout.KeyID]++
+	}
+	for id, key := range s.Keys {
+		// Unknown payouts beyond maxTrackedUnknowns are counted but not listed.
+		if key == nil || key.ID != id || key.PendingCount != pendingCounts[id] || key.UnknownCount < unknownCounts[id] {
+			return fmt.Errorf("key %q does not match its %d pending entries and %d unknown payouts", id, pendingCounts[id], unknownCounts[id])
+		}
+	}
+	return nil
+}
+
+// saveKeys sets saveErr. It writes nothing after a failure to emit entries, so that the
+// next run emits them.
+func (f *keyFollower) saveKeys(directory *statedir.Directory) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.savedAt = time.Now()
-	if directory == nil || f.emitErr != nil {
-		return f.emitErr
+	if directory != nil && f.emitErr == nil {
+		f.state.Checksum = f.state.computeChecksum()
+		f.saveErr = statedir.WriteJSON(directory, keysFileName, &f.state)
 	}
-	return statedir.WriteJSON(directory, keysFileName, &f.state)
 }

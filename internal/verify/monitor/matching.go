@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"maps"
 	"slices"
 	"time"
 )
@@ -14,6 +15,47 @@ const (
 	maxTrackedUnknowns = 1_000_000
 )
 
+// matchingRule says which of the merchant's files make a payout known. A higher one is stricter.
+type matchingRule int
+
+// The values are stored.
+const (
+	ruleNone matchingRule = iota
+	ruleReceipts
+	ruleIDs
+	ruleMessagesOrIDs
+	ruleMessages
+)
+
+func (c *KeyConfig) getMatchingRule() matchingRule {
+	switch {
+	case c.ExpectedFile != "" && c.ExpectedIDsFile == "":
+		return ruleMessages
+	case c.ExpectedFile != "":
+		return ruleMessagesOrIDs
+	case c.ExpectedIDsFile != "":
+		return ruleIDs
+	case c.ReceiptsFile != "":
+		return ruleReceipts
+	}
+	return ruleNone
+}
+
+// applyMatchingRule forgets the entries of each followed key that was read under a weaker
+// rule than the configured one, so that its whole chain is compared again.
+func (f *keyFollower) applyMatchingRule() {
+	rule, resetIDs := f.config.getMatchingRule(), map[string]bool{}
+	for _, key := range f.keys {
+		if key.Rule < rule && !key.IsRuleAssumed {
+			key.KeyReport = KeyReport{ID: key.ID, ChangeCount: key.ChangeCount}
+			key.HeadIndex, key.Walk, key.UnreadReceipts, resetIDs[key.ID] = 0, nil, nil, true
+		}
+		key.Rule, key.IsRuleAssumed = rule, key.IsRuleAssumed && rule != ruleNone
+	}
+	f.state.Pending = slices.DeleteFunc(f.state.Pending, func(entry pendingEntry) bool { return resetIDs[entry.KeyID] })
+	f.state.Unknown = slices.DeleteFunc(f.state.Unknown, func(payout unknownPayout) bool { return resetIDs[payout.KeyID] })
+}
+
 // pendingEntry is an entry that the merchant's files do not list yet.
 type pendingEntry struct {
 	*KeyEntry
@@ -25,7 +67,7 @@ type unknownPayout struct {
 	RequestID string `json:"request_id"`
 }
 
-// The methods in this file, except countPending, require the mutex.
+// The methods below, except hasPendingEntries, require the mutex.
 
 func (f *keyFollower) isExpected(requestID string) bool {
 	return !f.config.hasFiles() || f.files.hasPayout(requestID)
@@ -56,10 +98,7 @@ func (f *keyFollower) resolvePending(first int) {
 		key.PendingCount--
 		entry.IsUnknown = !isExpected
 		if entry.IsUnknown {
-			key.UnknownCount++
-			if len(f.state.Unknown) < maxTrackedUnknowns {
-				f.state.Unknown = append(f.state.Unknown, unknownPayout{entry.KeyID, entry.RequestID})
-			}
+			f.addUnknown(key, entry.RequestID)
 		}
 		resolved = append(resolved, entry.KeyEntry)
 	}
@@ -67,6 +106,37 @@ func (f *keyFollower) resolvePending(first int) {
 	f.state.Pending = kept
 	if len(resolved) > 0 && f.emitErr == nil {
 		f.emitErr = f.config.EmitEntries(resolved)
+	}
+}
+
+func (f *keyFollower) addUnknown(key *keyState, requestID string) {
+	key.UnknownCount++
+	if len(f.state.Unknown) < maxTrackedUnknowns {
+		f.state.Unknown = append(f.state.Unknown, unknownPayout{key.ID, requestID})
+	}
+}
+
+// compareEarlierReceipts finds the entries that a receipt alone may have made known, for
+// the keys whose rule is assumed. Reading their chains again would instead report every payout
+// that the merchant has since removed from its files.
+func (f *keyFollower) compareEarlierReceipts() {
+	if !slices.ContainsFunc(f.keys, func(key *keyState) bool { return key.IsRuleAssumed }) {
+		return
+	}
+	tracked := map[string]bool{}
+	for _, entry := range f.state.Pending {
+		tracked[entry.RequestID] = true
+	}
+	for _, payout := range f.state.Unknown {
+		tracked[payout.RequestID] = true
+	}
+	for _, key := range f.keys {
+		for _, requestID := range slices.Sorted(maps.Keys(key.earlierReceipts)) {
+			if !tracked[requestID] && !f.files.hasPayout(requestID) {
+				f.addUnknown(key, requestID)
+			}
+		}
+		key.IsRuleAssumed, key.earlierReceipts = false, nil
 	}
 }
 
@@ -95,11 +165,9 @@ func (f *keyFollower) addUnknownAlerts(report *Report) {
 	}
 }
 
-func (f *keyFollower) countPending() (count int) {
+// hasPendingEntries is false while the files have never been read, since no wait resolves an entry then.
+func (f *keyFollower) hasPendingEntries() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for _, key := range f.keys {
-		count += key.PendingCount
-	}
-	return count
+	return f.hasReadFiles && slices.ContainsFunc(f.keys, func(key *keyState) bool { return key.PendingCount > 0 })
 }

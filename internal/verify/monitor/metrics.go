@@ -22,13 +22,13 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	return &metrics{
 		passes:         factory.NewCounter(prometheus.CounterOpts(describe("passes_total", "Completed passes."))),
 		size:           factory.NewGauge(describe("tree_size", "Size of the accepted checkpoint.")),
-		cosignedAt:     factory.NewGauge(describe("cosigned_timestamp_seconds", "When an honest party last confirmed the log.")),
+		cosignedAt:     factory.NewGauge(describe("cosigned_timestamp_seconds", "When a quorum last confirmed the log.")),
 		epoch:          factory.NewGauge(describe("epoch", "Epoch of the membership.")),
 		keyChanges:     factory.NewGaugeVec(describe("key_changes", "Changes of permissions that have concerned the key."), []string{"key_id"}),
 		alerts:         factory.NewGaugeVec(describe("alert", "1 if the last pass raised an alert of this kind."), []string{"kind"}),
 		states:         factory.NewGaugeVec(describe("party_state", "1 if the party was in this state in the last pass."), []string{"party", "state"}),
 		sizes:          factory.NewGaugeVec(describe("party_tree_size", "Size that the party served in the last pass, or 0."), []string{"party"}),
-		culprits:       factory.NewGaugeVec(describe("party_proven_faulty", "1 if evidence names the party."), []string{"party"}),
+		culprits:       factory.NewGaugeVec(describe("party_proven_faulty", "1 if evidence names the party's current key."), []string{"party"}),
 		unknownPayouts: factory.NewGaugeVec(describe("unknown_payouts", "Entries of the key that are not expected."), []string{"key_id"}),
 	}
 }
@@ -47,7 +47,9 @@ func (m *metrics) recordReport(report *Report) {
 		for _, state := range partyStates {
 			setFlag(m.states.WithLabelValues(party.Name, string(state)), party.State == state)
 		}
-		isNamed := slices.ContainsFunc(report.Alerts, func(alert Alert) bool { return slices.Contains(alert.Parties, party.Name) })
+		isNamed := slices.ContainsFunc(report.Alerts, func(alert Alert) bool {
+			return slices.Contains(alert.Parties, party.Name) && !slices.Contains(alert.RetiredParties, party.Name)
+		})
 		setFlag(m.culprits.WithLabelValues(party.Name), isNamed)
 	}
 	for _, key := range report.Keys {

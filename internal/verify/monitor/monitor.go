@@ -32,46 +32,40 @@ type Config struct {
 	// MaxAge is the age of the newest checkpoint at which the log is frozen.
 	MaxAge time.Duration
 	// Keys selects the keys whose entries to list.
-	Keys    *KeyConfig
-	Metrics prometheus.Registerer
+	Keys *KeyConfig
+	// EmitMembership, if set, makes the monitor follow the epochs, and receives the start of each.
+	EmitMembership func(*MembershipChange) error
+	// LateAnswerTimeout is how long RunPass waits for the parties that are slower than a
+	// quorum. Without it, their answers are compared in a later pass.
+	LateAnswerTimeout time.Duration
+	Metrics           prometheus.Registerer
 }
 
 // Monitor is not safe for concurrent use. Only a request for a checkpoint can outlive
 // RunPass, until its timeout or the end of the context.
 type Monitor struct {
-	client    *logclient.Client
-	poller    *logclient.Poller[*receipt.SignedCheckpoint]
-	policy    *receipt.Policy
-	maxAge    time.Duration
-	directory *statedir.Directory // nil without a state directory
-	follower  *keyFollower        // nil without a key
-	metrics   *metrics            // nil without a registerer
+	client            *logclient.Client
+	poller            *logclient.Poller[*receipt.SignedCheckpoint]
+	policy            *receipt.Policy
+	maxAge            time.Duration
+	directory         *statedir.Directory // nil without a state directory
+	follower          *keyFollower        // nil without a key
+	metrics           *metrics            // nil without a registerer
+	lateAnswerTimeout time.Duration
+	epochState
 
 	accepted *receipt.SignedCheckpoint // nil until the first valid checkpoint
 	claims   []claim
 	forks    []Fork
-	// isDirty means that accepted or claims differ from the saved state.
+	// isDirty means that accepted, claims or the policy differ from the saved state.
 	isDirty bool
-}
-
-// claim is a cosigned checkpoint without a quorum that could not be compared
-// with the accepted one, typically because it is larger. It is kept until it can.
-type claim struct {
-	source     int // the witness whose URL served it
-	checkpoint *receipt.SignedCheckpoint
-}
-
-// Fork is verified evidence that the monitor holds.
-type Fork struct {
-	Evidence *Evidence
-	Verdict  *Verdict
-	// Path is the evidence file, or empty if it is not stored.
-	Path string
 }
 
 // New returns a monitor that resumes from the state directory, if there is one.
 func New(config Config) (*Monitor, error) {
-	m := &Monitor{client: config.Client, poller: config.Client.NewPoller(), policy: config.Client.GetPolicy(), maxAge: cmp.Or(config.MaxAge, DefaultMaxAge)}
+	m := &Monitor{maxAge: cmp.Or(config.MaxAge, DefaultMaxAge), lateAnswerTimeout: config.LateAnswerTimeout}
+	m.setClient(config.Client)
+	m.epochState = newEpochState(m.policy, config.EmitMembership)
 	var err error
 	if config.InitialCheckpoint != nil {
 		if m.accepted, err = m.client.VerifyCheckpoint(config.InitialCheckpoint); err != nil {
@@ -89,9 +83,9 @@ func New(config Config) (*Monitor, error) {
 		}
 	}
 	if config.Keys != nil {
-		state, err := loadKeys(m.directory, config.Keys)
+		state, err := loadKeys(m.directory, m.policy)
 		if err == nil {
-			m.follower, err = newKeyFollower(config.Client, config.Keys, state)
+			m.follower, err = newKeyFollower(m.client, config.Keys, state)
 		}
 		if err != nil {
 			return nil, errors.Join(err, m.Close())
@@ -101,6 +95,14 @@ func New(config Config) (*Monitor, error) {
 		m.metrics = newMetrics(config.Metrics)
 	}
 	return m, nil
+}
+
+func (m *Monitor) setClient(client *logclient.Client) {
+	m.client, m.poller, m.policy = client, client.NewPoller(), client.GetPolicy()
+	if m.follower != nil {
+		m.follower.client.Store(client)
+		m.follower.changesStartedAt = time.Time{}
+	}
 }
 
 // Close unlocks the state directory.
@@ -115,78 +117,105 @@ func (m *Monitor) Close() error {
 // entry is in its grace period.
 const pendingPollInterval = 250 * time.Millisecond
 
-// RunPass polls all parties once, reads the keys up to the accepted checkpoint,
-// and waits until each entry is expected or its grace period has ended. Whatever
-// the parties do is in the report; an error means that ctx ended, or that the
-// state could not be saved or an entry emitted.
+// RunPass polls all parties, reads the keys up to the accepted checkpoint, and waits
+// until each entry is expected or its grace period has ended. Whatever the parties and
+// the disk do is in the report. An error means that ctx ended, that an entry could not be
+// emitted, or that the epochs conflict. A report with a fork is returned even then.
 func (m *Monitor) RunPass(ctx context.Context) (*Report, error) {
-	report, err := m.runPass(ctx, func() {
-		m.follower.waitForTasks(context.WithoutCancel(ctx))
-		for m.follower.countPending() > 0 && wait.SleepFor(ctx, pendingPollInterval) == nil {
-			m.follower.reloadFiles(ctx)
+	_, epochErr := m.followEpochs(ctx)
+	current := m.pollParties(ctx)
+	// No later pass will compare a slow party's answer, or confirm a new claim.
+	if m.lateAnswerTimeout > 0 && m.poller.WaitForOpenRequests(ctx, m.lateAnswerTimeout) {
+		current = m.pollParties(ctx)
+	}
+	if dueAt := m.getClaimsDueTime(); dueAt.After(current.startedAt) && wait.SleepUntil(ctx, dueAt) == nil {
+		current = m.pollParties(ctx)
+	}
+	report, err := m.finishPass(current, func() {
+		m.follower.waitForTasks(ctx)
+		for m.follower.hasPendingEntries() && wait.SleepFor(ctx, pendingPollInterval) == nil {
+			m.follower.startReloadTask(ctx).waitUntilIdle(ctx)
 		}
+		m.follower.waitForLogTasks(context.WithoutCancel(ctx))
+		m.follower.saveKeys(m.directory)
 	})
-	return report, cmp.Or(err, m.stopFollower(ctx))
-}
-
-// runPass calls waitForKeys after starting the follower's tasks, if there are any.
-func (m *Monitor) runPass(ctx context.Context, waitForKeys func()) (*Report, error) {
-	current := newPass(ctx, m)
-	current.advanceCheckpoint()
-	current.compareCheckpoints()
-	if err := cmp.Or(m.saveState(), ctx.Err()); err != nil {
+	if err = cmp.Or(err, epochErr); err != nil && !report.HasAlert(AlertFork) {
 		return nil, err
 	}
-	report := current.buildReport(time.Now())
-	report.Epoch = m.policy.Epoch
-	if m.follower != nil && m.accepted != nil {
-		m.follower.startTasks(ctx, m.accepted.Checkpoint)
+	m.recordMetrics(report)
+	return report, err
+}
+
+// finishPass calls waitForKeys after starting the follower's tasks, if there are any.
+// It returns the report with an error too.
+func (m *Monitor) finishPass(current *pass, waitForKeys func()) (report *Report, err error) {
+	report = current.buildReport(time.Now())
+	if m.follower != nil && m.accepted != nil && current.ctx.Err() == nil {
+		m.follower.startTasks(current.ctx, m.accepted.Checkpoint)
 		waitForKeys()
-		if err := cmp.Or(ctx.Err(), m.follower.addFindings(report, time.Now())); err != nil {
-			return nil, err
-		}
+		err = m.follower.addFindings(report, time.Now())
 	}
+	return report, cmp.Or(current.ctx.Err(), err)
+}
+
+func (m *Monitor) recordMetrics(report *Report) {
 	if m.metrics != nil {
 		m.metrics.recordReport(report)
 	}
-	return report, nil
 }
 
-// stopFollower waits for the follower's tasks and saves their progress.
-func (m *Monitor) stopFollower(ctx context.Context) error {
+// saveProgress waits for the follower's tasks, whose context must have ended, and saves
+// everything that no pass has saved.
+func (m *Monitor) saveProgress(ctx context.Context) error {
+	m.keepLateAnswers()
+	err := m.saveState()
 	if m.follower == nil {
-		return nil
+		return err
 	}
-	m.follower.waitForTasks(context.WithoutCancel(ctx))
-	return m.follower.saveKeys(m.directory)
+	m.follower.waitForLogTasks(context.WithoutCancel(ctx))
+	m.follower.saveKeys(m.directory)
+	return errors.Join(err, m.follower.saveErr)
 }
 
 // Run polls all parties once per interval and passes each report to emit. A pass
 // waits half an interval for the keys, whose reading then continues in the
-// background. Run returns nil when ctx ends.
+// background. Run returns nil when ctx ends, unless the state cannot be saved then.
 func (m *Monitor) Run(ctx context.Context, interval time.Duration, emit func(*Report) error) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer func() {
 		cancel()
-		err = cmp.Or(err, m.stopFollower(ctx))
+		err = cmp.Or(err, m.saveProgress(ctx))
 	}()
+	_, epochErr := m.followEpochs(ctx)
 	for nextPass := time.Now(); wait.SleepUntil(ctx, nextPass) == nil; {
 		nextPass = time.Now().Add(interval)
-		report, err := m.runPass(ctx, func() {
+		current := m.pollParties(ctx)
+		report, err := m.finishPass(current, func() {
 			waitCtx, cancelWait := context.WithTimeout(ctx, interval/2)
 			defer cancelWait()
 			m.follower.waitForTasks(waitCtx)
+			if m.follower.saveErr != nil || time.Since(m.follower.savedAt) > keysSaveInterval {
+				m.follower.saveKeys(m.directory)
+			}
 		})
 		if ctx.Err() != nil {
+			// The report is incomplete, but may be the only copy of a fork.
+			if current.saveErr != nil && report.HasAlert(AlertFork) {
+				return emit(report)
+			}
 			return nil
 		}
-		if err == nil {
-			err = emit(report)
+		if err == nil && epochErr == nil && (len(report.Alerts) > 0 || time.Since(m.epochCheckedAt) > epochCheckInterval) {
+			var hasNewEpoch bool
+			hasNewEpoch, epochErr = m.followEpochs(ctx)
+			// The report was made under an outdated policy. Its lasting alerts are in the next one.
+			if hasNewEpoch && epochErr == nil {
+				nextPass = time.Now()
+				continue
+			}
 		}
-		if err == nil && m.follower != nil && time.Since(m.follower.savedAt) > keysSaveInterval {
-			err = m.follower.saveKeys(m.directory)
-		}
-		if err != nil {
+		m.recordMetrics(report)
+		if err := errors.Join(emit(report), err, epochErr); err != nil {
 			return err
 		}
 	}

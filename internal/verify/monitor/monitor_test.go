@@ -163,6 +163,18 @@ func TestFrozenLogIsNotMaskedByTwoFreshCosignatures(t *testing.T) {
 	checkReport(t, runPass(t, m), frozen)
 }
 
+// Two honest parties that are cut off, and a faulty one, keep cosigning an old tree.
+func TestFrozenLogIsNotMaskedByThreeFreshCosignatures(t *testing.T) {
+	cluster := logtest.NewCluster(t)
+	log := cluster.NewLog()
+	frozen := log.PublishAs(protocol.NewPartySet(1, 2, 3, 4, 6), time.Now().Add(-time.Hour))
+	oldLines := bytes.SplitAfter(frozen.Note, []byte("\n"))
+	_, freshLines, _ := bytes.Cut(log.PublishAs(protocol.NewPartySet(4, 5, 7), time.Now()).Note, []byte("\n\n"))
+	note := slices.Concat(append(slices.DeleteFunc(oldLines, func(line []byte) bool { return bytes.Contains(line, []byte("party-4 ")) }), freshLines)...)
+	cluster.Serve(protocol.AllParties, logtest.RewriteBodies(frozen, "/checkpoint", func([]byte) []byte { return note }))
+	checkReport(t, runOnce(t, cluster, Config{}), frozen, AlertFrozen)
+}
+
 func TestRollbackOfAllPartiesIsNotAccepted(t *testing.T) {
 	cluster := logtest.NewCluster(t)
 	log := cluster.NewLog()
@@ -221,7 +233,7 @@ func TestUnusableStateIsAnError(t *testing.T) {
 		t.Fatal(err)
 	}
 	for expected, content := range map[string]string{
-		"version 2":      strings.Replace(string(saved), `"version": 1`, `"version": 2`, 1),
+		"version 3":      strings.Replace(string(saved), `"version": 2`, `"version": 3`, 1),
 		"damaged":        strings.Replace(string(saved), `\n100\n`, `\n101\n`, 1),
 		"unexpected end": string(saved[:len(saved)/2]),
 	} {

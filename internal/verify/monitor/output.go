@@ -129,6 +129,13 @@ func (p *Printer) PrintReport(report *Report) error {
 		if alert.EvidenceFile != "" {
 			fmt.Fprintf(&status, "    evidence: %s\n", alert.EvidenceFile)
 		}
+		if alert.Evidence != nil {
+			line, _ := json.Marshal(alert.Evidence) // No field can fail.
+			fmt.Fprintf(&status, "    evidence, not stored: %s\n", line)
+		}
+		if alert.Checkpoint != "" {
+			fmt.Fprintf(&status, "    checkpoint, not stored: %q\n", alert.Checkpoint)
+		}
 	}
 	if p.hasPrinted && p.lastSize == report.Size && p.lastStatus == status.String() {
 		return nil

@@ -13,23 +13,22 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
-const (
-	// maxLag is how much older than the newest a current party's checkpoint is.
-	maxLag = 10 * time.Second
-	// maxClaimsPerSource bounds the stored claims. None is evicted, so a party
-	// cannot withdraw a claim by serving others.
-	maxClaimsPerSource = 4
-)
+// maxLag is how much older than the newest a current party's checkpoint is.
+const maxLag = 10 * time.Second
 
 // pass holds the state of one poll of all parties.
 type pass struct {
 	*Monitor
-	ctx     context.Context
-	answers []logclient.Answer[*receipt.SignedCheckpoint] // by witness
+	ctx       context.Context
+	startedAt time.Time
+	answers   []logclient.Answer[*receipt.SignedCheckpoint] // by witness
+	// responses holds answers, and those that missed an earlier poll.
+	responses []logclient.LateAnswer[*receipt.SignedCheckpoint]
 	// previous is the checkpoint that was accepted before this pass, or nil.
 	previous *receipt.SignedCheckpoint
 	// comparisons relates tree heads to the accepted checkpoint.
 	comparisons map[receipt.Checkpoint]*comparison
+	saveErr     error
 }
 
 // comparison is the result of comparing two tree heads. If err is nil, prefix
@@ -40,11 +39,19 @@ type comparison struct {
 	err          error
 }
 
-func newPass(ctx context.Context, m *Monitor) *pass {
-	return &pass{
-		Monitor: m, ctx: ctx, answers: m.poller.PollParties(ctx), previous: m.accepted,
-		comparisons: map[receipt.Checkpoint]*comparison{},
+// pollParties compares the parties' checkpoints with the accepted one, and saves the result.
+func (m *Monitor) pollParties(ctx context.Context) *pass {
+	p := &pass{Monitor: m, ctx: ctx, startedAt: time.Now(), previous: m.accepted, comparisons: map[receipt.Checkpoint]*comparison{}}
+	p.answers = m.poller.PollParties(ctx)
+	p.responses = m.poller.TakeLateAnswers()
+	for witness, answer := range p.answers {
+		p.responses = append(p.responses, logclient.LateAnswer[*receipt.SignedCheckpoint]{Answer: answer, Witness: witness})
 	}
+	m.dropMovedEvidence()
+	p.advanceCheckpoint()
+	p.compareCheckpoints()
+	p.saveErr = m.saveState()
+	return p
 }
 
 func orderBySize(a, b *receipt.SignedCheckpoint) (smaller, larger *receipt.SignedCheckpoint) {
@@ -58,13 +65,16 @@ func orderBySize(a, b *receipt.SignedCheckpoint) (smaller, larger *receipt.Signe
 func (p *pass) compareWithAccepted(other *receipt.SignedCheckpoint) comparison {
 	smaller, larger := orderBySize(other, p.accepted)
 	// Only a party that serves a checkpoint without a quorum can know its tree.
-	sources := logclient.Sources{PreferredOnly: p.policy.CheckSignatures(larger) != nil, HedgeDelay: p.poller.GetHedgeDelay()}
-	for witness, answer := range p.answers {
+	isAccepted := larger == p.accepted
+	sources := logclient.Sources{PreferredOnly: !isAccepted && p.policy.CheckSignatures(larger) != nil, HedgeDelay: p.poller.GetHedgeDelay()}
+	for _, answer := range p.responses {
 		isAtLeastAsLarge := answer.Err == nil && answer.Value.Size >= larger.Size && !sources.PreferredOnly
 		if isAtLeastAsLarge || answer.Value != nil && answer.Value.Checkpoint == larger.Checkpoint {
-			sources.Preferred = sources.Preferred.With(witness)
+			sources.Preferred = sources.Preferred.With(answer.Witness)
 		}
 	}
+	// No party can prove a stored claim that none has reached, so asking would only delay the pass.
+	sources.PreferredOnly = sources.PreferredOnly || !isAccepted && sources.Preferred == 0
 	prefix, err := p.client.FetchPrefix(p.ctx, smaller.Checkpoint, larger.Checkpoint, sources)
 	return comparison{prefix, err == nil && prefix.Root == smaller.Root, err}
 }
@@ -76,6 +86,9 @@ func (p *pass) advanceCheckpoint() {
 	for _, answer := range p.answers {
 		if answer.Err == nil && (p.accepted == nil || answer.Value.Size > p.accepted.Size) {
 			candidates = append(candidates, answer.Value)
+		} else if answer.Err == nil && answer.Value.Checkpoint == p.accepted.Checkpoint && p.policy.CheckSignatures(p.accepted) != nil {
+			// The accepted note had its quorum only under an earlier policy.
+			p.accepted, p.isDirty = answer.Value, true
 		}
 	}
 	slices.SortFunc(candidates, func(a, b *receipt.SignedCheckpoint) int { return cmp.Compare(b.Size, a.Size) })
@@ -101,12 +114,7 @@ func (p *pass) advanceCheckpoint() {
 // compareCheckpoints compares every signed checkpoint of this pass, and every
 // stored claim, with the accepted checkpoint, and records the forks.
 func (p *pass) compareCheckpoints() {
-	observed := slices.Clone(p.claims)
-	for witness, answer := range p.answers {
-		if answer.Value != nil && (answer.Value.Cosigners != 0 || answer.Value.HasLogSignature) {
-			observed = append(observed, claim{witness, answer.Value})
-		}
-	}
+	observed := slices.Concat(p.claims, p.listClaims(p.responses))
 	var requests sync.WaitGroup
 	for _, item := range observed {
 		if p.comparisons[item.checkpoint.Checkpoint] == nil {
@@ -122,14 +130,16 @@ func (p *pass) compareCheckpoints() {
 	var claims []claim
 	hasTwoQuorums := false
 	for _, item := range observed {
-		result, isValid := p.comparisons[item.checkpoint.Checkpoint], p.policy.CheckSignatures(item.checkpoint) == nil
+		result := p.comparisons[item.checkpoint.Checkpoint]
 		switch {
 		case result.err == nil && !result.isConsistent:
 			smaller, larger := orderBySize(item.checkpoint, p.accepted)
-			p.addEvidence(newEvidence(smaller, larger, result.prefix))
-			hasTwoQuorums = hasTwoQuorums || isValid
+			if !p.addEvidence(newEvidence(smaller, larger, result.prefix)) {
+				claims = appendClaim(claims, item)
+			}
+			hasTwoQuorums = hasTwoQuorums || item.isValid
 		// A tree that extends the accepted one can still differ from the log's future.
-		case !isValid && (result.err != nil || item.checkpoint.Size > p.accepted.Size):
+		case result.err != nil || item.checkpoint.Size > p.accepted.Size:
 			claims = appendClaim(claims, item)
 		}
 	}
@@ -141,42 +151,9 @@ func (p *pass) compareCheckpoints() {
 	}
 }
 
-func appendClaim(claims []claim, item claim) []claim {
-	count := 0
-	for _, stored := range claims {
-		if stored.source != item.source {
-			continue
-		}
-		if stored.checkpoint.Checkpoint == item.checkpoint.Checkpoint && item.checkpoint.Cosigners&^stored.checkpoint.Cosigners == 0 {
-			return claims
-		}
-		count++
-	}
-	if count >= maxClaimsPerSource {
-		return claims
-	}
-	return append(claims, item)
-}
-
-// addEvidence keeps evidence that is the first or names a new culprit, which
-// bounds the number of files.
-func (m *Monitor) addEvidence(evidence *Evidence) {
-	verdict, err := evidence.Verify(m.policy)
-	if err != nil {
-		return
-	}
-	newCulprits := verdict.Culprits
-	for _, fork := range m.forks {
-		newCulprits &^= fork.Verdict.Culprits
-	}
-	if len(m.forks) == 0 || newCulprits != 0 {
-		evidence.Parties = m.policy.ListNames(verdict.Culprits)
-		m.forks = append(m.forks, Fork{Evidence: evidence, Verdict: verdict})
-	}
-}
-
-// getCosigningTime returns the third-newest cosignature timestamp. Two faulty
-// cosigners can move it only within the range of the honest timestamps.
+// getCosigningTime returns the fifth-newest cosignature timestamp. Any five cosigners
+// share an honest party with those of a larger tree, so the log had none before that time.
+// Three would not: two honest parties that are cut off keep cosigning their last tree.
 func getCosigningTime(checkpoint *receipt.SignedCheckpoint) time.Time {
 	const maxTimestamp = 253402300799 // the end of year 9999, the limit of RFC 3339
 	timestamps := make([]uint64, 0, protocol.PartyCount)
@@ -184,17 +161,18 @@ func getCosigningTime(checkpoint *receipt.SignedCheckpoint) time.Time {
 		timestamps = append(timestamps, min(cosignature.Timestamp, maxTimestamp))
 	}
 	slices.Sort(timestamps)
-	return time.Unix(int64(timestamps[max(len(timestamps)-protocol.WeakQuorum, 0)]), 0).UTC()
+	return time.Unix(int64(timestamps[max(len(timestamps)-protocol.Quorum, 0)]), 0).UTC()
 }
 
 func (p *pass) buildReport(now time.Time) *Report {
-	report := &Report{Time: now.UTC(), Origin: p.policy.Log.Name, Alerts: []Alert{}}
+	report := &Report{Time: now.UTC(), Origin: p.policy.Log.Name, Epoch: p.policy.Epoch, Alerts: []Alert{}}
 	if p.accepted != nil {
-		report.Size, report.Root, report.CosignedAt = p.accepted.Size, slices.Clone(p.accepted.Root[:]), getCosigningTime(p.accepted)
+		report.Size, report.Root = p.accepted.Size, slices.Clone(p.accepted.Root[:])
+		if p.policy.IsQuorum(p.accepted.Cosigners) {
+			report.CosignedAt = getCosigningTime(p.accepted)
+		}
 	}
-	for _, fork := range p.forks {
-		report.Alerts = append(report.Alerts, Alert{AlertFork, fork.Verdict.Describe(p.policy), p.policy.ListNames(fork.Verdict.Culprits), fork.Path})
-	}
+	p.addForkAlerts(report)
 
 	var consistent, unproven receipt.WitnessSet
 	var largestSize uint64
@@ -225,14 +203,17 @@ func (p *pass) buildReport(now time.Time) *Report {
 	case largestSize < report.Size:
 		report.addAlert(AlertUnverified, "the largest served size is %d, below the accepted size %d", largestSize, report.Size)
 	}
+	if p.saveErr != nil {
+		report.addAlert(AlertUnverified, "save the state: %v", p.saveErr)
+	}
+	if p.policyErr != nil {
+		report.addAlert(AlertUnverified, "the monitor uses the policy that it saved for epoch %d, not the configured one: %v", p.policy.Epoch, p.policyErr)
+	}
 	// Only an answer from an honest party shows that the log itself has stopped.
 	if consistent.Count() >= protocol.WeakQuorum && now.Sub(report.CosignedAt) > p.maxAge {
 		report.addAlert(AlertFrozen, "the newest checkpoint was cosigned at %s, more than %v ago", report.CosignedAt.Format(time.RFC3339), p.maxAge)
 	}
-	for _, item := range p.claims {
-		report.addAlert(AlertUnconfirmed, "%s served a checkpoint of size %d without a quorum, which the accepted size %d neither confirms nor refutes",
-			p.policy.Witnesses[item.source].Name, item.checkpoint.Size, report.Size)
-	}
+	p.addClaimAlerts(report)
 	return report
 }
 
@@ -243,7 +224,7 @@ func (p *pass) classifyAnswer(witness int) PartyReport {
 	var result *comparison
 	if answer.Value != nil {
 		party.Size = answer.Value.Size
-		if answer.Value.Cosigners != 0 || answer.Value.HasLogSignature {
+		if isSigned(answer.Value) {
 			result = p.comparisons[answer.Value.Checkpoint]
 		}
 	}

@@ -13,8 +13,8 @@ type AlertKind string
 const (
 	// AlertFork: the monitor holds signed evidence of inconsistent checkpoints.
 	AlertFork AlertKind = "fork"
-	// AlertUnverified: too few parties answered, or a proof or an input file was
-	// not available.
+	// AlertUnverified: too few parties answered, a proof or an input file was
+	// not available, or the state could not be saved.
 	AlertUnverified AlertKind = "unverified"
 	// AlertFrozen: even the newest checkpoint is older than Config.MaxAge.
 	AlertFrozen AlertKind = "frozen"
@@ -36,8 +36,14 @@ type Alert struct {
 	Detail string    `json:"detail"`
 	// Parties names the provably faulty parties of an AlertFork.
 	Parties []string `json:"parties,omitempty"`
+	// RetiredParties are those of Parties whose key has since been replaced.
+	RetiredParties []string `json:"retired_parties,omitempty"`
 	// EvidenceFile is set for an AlertFork if the monitor has a state directory.
 	EvidenceFile string `json:"evidence_file,omitempty"`
+	// Evidence replaces EvidenceFile while that cannot be written.
+	Evidence *Evidence `json:"evidence,omitempty"`
+	// Checkpoint is a signed note that is not confirmed, while the state cannot be written.
+	Checkpoint string `json:"checkpoint,omitempty"`
 }
 
 // PartyState describes what a party's URL served. It is no proof against the
@@ -78,7 +84,7 @@ type Report struct {
 	// Size and Root are the accepted tree head. Root is nil until there is one.
 	Size uint64 `json:"size"`
 	Root []byte `json:"root"`
-	// CosignedAt is the latest time at which an honest party confirmed the log.
+	// CosignedAt is the latest time since which a quorum has confirmed the log.
 	CosignedAt time.Time     `json:"cosigned_at,omitzero"`
 	Parties    []PartyReport `json:"parties"`
 	Keys       []KeyReport   `json:"keys,omitempty"`

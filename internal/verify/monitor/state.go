@@ -1,118 +1,145 @@
 package monitor
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
-	"strings"
+	"time"
 
+	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/platform/statedir"
+	"github.com/purlane/custody/internal/verify/logclient"
+	"github.com/purlane/custody/receipt"
 )
 
 const (
-	stateVersion   = 1
-	stateFileName  = "monitor.json"
-	evidencePrefix = "evidence-"
-	evidenceSuffix = ".json"
+	// stateVersion 1 had no checksums, and kept the policy only in policyFileName.
+	stateVersion  = 2
+	stateFileName = "monitor.json"
+	// policyFileName is a copy, for the user, of the policy that the monitor has derived.
+	policyFileName = "latest-policy.txt"
 )
+
+var errChecksum = errors.New("it fails its checksum")
 
 // savedState holds signed notes, so that loading verifies it against the policy.
 type savedState struct {
-	Version    int          `json:"version"`
-	Checkpoint string       `json:"checkpoint,omitempty"`
-	Claims     []savedClaim `json:"unconfirmed,omitempty"`
+	Version    int    `json:"version"`
+	Checkpoint string `json:"checkpoint,omitempty"`
+	// Policy is the text of the policy in use, after epoch 0. It was derived from
+	// the configured policy whose SHA-256 is SourceDigest.
+	Policy       []byte `json:"policy,omitempty"`
+	SourceDigest []byte `json:"source_policy_sha256,omitempty"`
+	// Checksum does not cover Claims, since the user may delete one.
+	Checksum string       `json:"checksum,omitempty"`
+	Claims   []savedClaim `json:"unconfirmed,omitempty"`
 }
 
 type savedClaim struct {
 	Source     string `json:"served_by"`
 	Checkpoint string `json:"checkpoint"`
+	Checksum   string `json:"checksum,omitempty"`
+}
+
+func (s savedState) computeChecksum() string {
+	s.Checksum, s.Claims = "", nil
+	return statedir.ComputeChecksum(s)
+}
+
+func (c savedClaim) computeChecksum() string {
+	c.Checksum = ""
+	return statedir.ComputeChecksum(c)
+}
+
+// isIntact accepts a missing checksum only in version 1 of a file.
+func isIntact(version int, savedChecksum, actualChecksum string) bool {
+	return savedChecksum == actualChecksum || version == 1 && savedChecksum == ""
 }
 
 // loadState fails on damaged state. Starting afresh would forget the history
 // against which a fork shows.
 func (m *Monitor) loadState() error {
-	if err := m.loadEvidence(); err != nil {
-		return err
-	}
 	path := m.directory.GetPath(stateFileName)
 	state, err := statedir.ReadJSON[savedState](path, stateVersion)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		state = &savedState{Version: 1}
 	} else if err != nil {
 		return err
 	}
+	if state.Version == 1 {
+		saved, err := receipt.LoadPolicy(m.directory.GetPath(policyFileName))
+		if err == nil && saved.Log.PublicKey.Equal(m.policy.Log.PublicKey) {
+			state.Policy = saved.Text
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("the state is damaged: %w", err)
+		}
+	}
+	if err := m.restoreState(state); err != nil {
+		return fmt.Errorf("%s is damaged or belongs to another policy: %w", path, err)
+	}
+	m.isDirty = m.isDirty || state.Version < stateVersion
+	return m.loadEvidence()
+}
+
+func (m *Monitor) restoreState(state *savedState) (err error) {
+	if !isIntact(state.Version, state.Checksum, state.computeChecksum()) {
+		return errChecksum
+	}
+	if state.Policy != nil {
+		if err := m.restorePolicy(state.Policy, state.SourceDigest); err != nil {
+			return err
+		}
+	}
 	if state.Checkpoint != "" {
-		if m.accepted, err = m.policy.VerifyCheckpoint([]byte(state.Checkpoint)); err != nil {
-			return fmt.Errorf("%s is damaged or belongs to another policy: %w", path, err)
+		if m.accepted, err = logclient.OpenSavedCheckpoint(m.policy, []byte(state.Checkpoint)); err != nil {
+			return err
 		}
 	}
 	for _, saved := range state.Claims {
 		checkpoint, err := m.policy.InspectCheckpoint([]byte(saved.Checkpoint))
-		if err != nil {
-			return fmt.Errorf("%s is damaged or belongs to another policy: %w", path, err)
-		}
-		for source, witness := range m.policy.Witnesses {
-			if witness.Name == saved.Source {
-				m.claims = appendClaim(m.claims, claim{source, checkpoint})
-			}
-		}
-	}
-	return nil
-}
-
-func (m *Monitor) loadEvidence() error {
-	files, err := os.ReadDir(m.directory.GetPath("."))
-	if err != nil {
-		return err
-	}
-	for _, file := range files {
-		if !strings.HasPrefix(file.Name(), evidencePrefix) || !strings.HasSuffix(file.Name(), evidenceSuffix) {
-			continue
-		}
-		path := m.directory.GetPath(file.Name())
-		evidence, err := LoadEvidence(path)
-		if err != nil {
+		switch {
+		case err != nil:
 			return err
+		case !isIntact(state.Version, saved.Checksum, saved.computeChecksum()):
+			return errChecksum
+		case !isSigned(checkpoint):
+			return fmt.Errorf("no key of the policy has signed the unconfirmed checkpoint of size %d", checkpoint.Size)
 		}
-		verdict, err := evidence.Verify(m.policy)
-		if err != nil {
-			return fmt.Errorf("%s: %w", path, err)
-		}
-		m.forks = append(m.forks, Fork{evidence, verdict, path})
+		m.claims = append(m.claims, m.newClaim(saved.Source, checkpoint, time.Time{}))
 	}
 	return nil
 }
 
 // saveState writes evidence first: a crash in between leaves the claim that led
-// to it in the old state, and loses nothing.
+// to it in the old state, and loses nothing. After an error, the next call tries again.
 func (m *Monitor) saveState() error {
 	if m.directory == nil {
 		return nil
 	}
-	for i := range m.forks {
-		if fork := &m.forks[i]; fork.Path == "" {
-			digest := sha256.Sum256([]byte(fork.Evidence.Smaller + fork.Evidence.Larger))
-			name := fmt.Sprintf("%s%x%s", evidencePrefix, digest[:8], evidenceSuffix)
-			if err := statedir.WriteJSON(m.directory, name, fork.Evidence); err != nil {
-				return err
-			}
-			fork.Path = m.directory.GetPath(name)
-		}
-	}
-	if !m.isDirty {
-		return nil
+	if err := m.saveEvidence(); err != nil || !m.isDirty {
+		return err
 	}
 	state := &savedState{Version: stateVersion}
 	if m.accepted != nil {
 		state.Checkpoint = string(m.accepted.Note)
 	}
+	if m.policy.Epoch > 0 {
+		state.Policy, state.SourceDigest = m.policy.Text, m.sourceDigest
+	}
+	state.Checksum = state.computeChecksum()
 	for _, item := range m.claims {
-		state.Claims = append(state.Claims, savedClaim{m.policy.Witnesses[item.source].Name, string(item.checkpoint.Note)})
+		saved := savedClaim{Source: item.source, Checkpoint: string(item.checkpoint.Note)}
+		saved.Checksum = saved.computeChecksum()
+		state.Claims = append(state.Claims, saved)
 	}
 	if err := statedir.WriteJSON(m.directory, stateFileName, state); err != nil {
 		return err
+	}
+	if m.policy != m.configuredPolicy && m.policy != m.copiedPolicy {
+		if err := config.ReplacePublicFile(m.directory.GetPath(policyFileName), m.policy.Text); err != nil {
+			return err
+		}
+		m.copiedPolicy = m.policy
 	}
 	m.isDirty = false
 	return nil

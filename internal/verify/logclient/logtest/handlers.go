@@ -5,6 +5,9 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"time"
+
+	"github.com/purlane/custody/internal/platform/wait"
 )
 
 // NewStatusHandler answers every request with an HTML page and the given status.
@@ -24,6 +27,15 @@ func NewHangingHandler() http.Handler {
 // NewClosingHandler closes the connection of every request.
 func NewClosingHandler() http.Handler {
 	return http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
+}
+
+// DelayCheckpoint makes handler answer each request for /checkpoint after delay.
+func DelayCheckpoint(handler http.Handler, delay time.Duration) http.Handler {
+	return RoutePrefix("/checkpoint", http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if wait.SleepFor(request.Context(), delay) == nil {
+			handler.ServeHTTP(writer, request)
+		}
+	}), handler)
 }
 
 // RoutePrefix sends the paths that start with prefix to matched, and all others

@@ -1,0 +1,146 @@
+package monitor
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/purlane/custody/internal/verify/logclient"
+	"github.com/purlane/custody/receipt"
+)
+
+// epochCheckInterval separates the requests for the next epoch while there is no alert.
+const epochCheckInterval = 30 * time.Second
+
+// epochState relates the policy in use to the one that the user has configured.
+type epochState struct {
+	configuredPolicy *receipt.Policy
+	// sourceDigest is the SHA-256 of the configured policy from which the one in use was
+	// derived, possibly in an earlier run. It is nil if that is unknown.
+	sourceDigest []byte
+	// policyErr is why the policy in use could not be derived from configuredPolicy, which is
+	// next tried at policyRetryAt.
+	policyErr     error
+	policyRetryAt time.Time
+	// copiedPolicy is the one that this run last wrote to policyFileName.
+	copiedPolicy   *receipt.Policy
+	epochCheckedAt time.Time
+	emitMembership func(*MembershipChange) error
+}
+
+func newEpochState(configured *receipt.Policy, emitMembership func(*MembershipChange) error) epochState {
+	return epochState{configuredPolicy: configured, sourceDigest: computePolicyDigest(configured), emitMembership: emitMembership}
+}
+
+func computePolicyDigest(policy *receipt.Policy) []byte {
+	digest := sha256.Sum256(policy.Text)
+	return digest[:]
+}
+
+// restorePolicy uses a saved policy of a later epoch than the configured one, so that
+// a restart never makes the monitor trust a retired key again.
+func (m *Monitor) restorePolicy(text, sourceDigest []byte) error {
+	saved, err := receipt.ParsePolicy(text)
+	switch {
+	case err != nil:
+		return err
+	case !saved.Log.PublicKey.Equal(m.policy.Log.PublicKey):
+		return errors.New("its policy has another log key")
+	case saved.Epoch <= m.policy.Epoch:
+		return nil
+	}
+	m.sourceDigest = sourceDigest
+	return m.switchPolicy(saved)
+}
+
+// followEpochs switches to the latest epoch that the parties prove. Parties that do not
+// answer are no error, since the pass reports them.
+func (m *Monitor) followEpochs(ctx context.Context) (hasNewEpoch bool, err error) {
+	if m.emitMembership == nil {
+		return false, nil
+	}
+	m.epochCheckedAt = time.Now()
+	if !bytes.Equal(m.sourceDigest, computePolicyDigest(m.configuredPolicy)) && time.Now().After(m.policyRetryAt) {
+		m.policyErr, m.policyRetryAt = m.deriveConfiguredPolicy(ctx), time.Now().Add(epochCheckInterval)
+	}
+	for {
+		previous := m.policy
+		next, err := m.client.FetchNextPolicy(ctx)
+		if errors.Is(err, logclient.ErrConflictingEpochs) {
+			return hasNewEpoch, err
+		} else if next == nil {
+			return hasNewEpoch, nil
+		}
+		if err := cmp.Or(m.emitMembership(DescribeMembershipChange(previous, next)), m.switchPolicy(next)); err != nil {
+			return hasNewEpoch, err
+		}
+		hasNewEpoch = true
+	}
+}
+
+// deriveConfiguredPolicy replaces a saved policy with the configured one, which the user
+// may have edited, after extending that to the same epoch.
+func (m *Monitor) deriveConfiguredPolicy(ctx context.Context) error {
+	var currentURLs []string
+	for _, witness := range m.policy.Witnesses {
+		if witness.URL != "" {
+			currentURLs = append(currentURLs, witness.URL)
+		}
+	}
+	derived := m.configuredPolicy
+	for derived.Epoch < m.policy.Epoch {
+		client, err := m.client.WithPolicy(derived, currentURLs...)
+		if err != nil {
+			return err
+		}
+		next, err := client.FetchNextPolicy(ctx)
+		if next == nil {
+			return errors.Join(fmt.Errorf("no party has proven epoch %d under it; if you have edited it, make that edit in a copy of %s and use the copy", derived.Epoch+1, policyFileName), err)
+		}
+		derived = next
+	}
+	for _, saved := range m.policy.Witnesses {
+		for _, witness := range derived.Witnesses {
+			if witness.Key.Name == saved.Key.Name && !witness.Key.PublicKey.Equal(saved.Key.PublicKey) {
+				return fmt.Errorf("the two have different keys of %s: %w", witness.Name, logclient.ErrConflictingEpochs)
+			}
+		}
+	}
+	if err := m.switchPolicy(derived); err != nil {
+		return err
+	}
+	m.sourceDigest = computePolicyDigest(m.configuredPolicy)
+	return nil
+}
+
+// switchPolicy determines again who has signed the checkpoints that the monitor holds.
+// It drops none, whatever policy makes of their signatures.
+func (m *Monitor) switchPolicy(policy *receipt.Policy) error {
+	client, err := m.client.WithPolicy(policy)
+	if err != nil {
+		return err
+	}
+	m.keepLateAnswers()
+	m.setClient(client)
+	m.isDirty = true
+	for i, fork := range m.forks {
+		if verdict, err := fork.Evidence.Verify(policy); err == nil {
+			m.forks[i].Verdict, m.forks[i].policy = verdict, policy
+		}
+	}
+	for i, item := range m.claims {
+		checkpoint, err := policy.InspectCheckpoint(item.checkpoint.Note)
+		if err != nil {
+			return err
+		}
+		m.claims[i] = m.newClaim(item.source, checkpoint, item.receivedAt)
+	}
+	if m.accepted != nil {
+		m.accepted, err = logclient.OpenSavedCheckpoint(policy, m.accepted.Note)
+	}
+	return err
+}

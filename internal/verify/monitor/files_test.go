@@ -1,0 +1,151 @@
+package monitor
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/verify/logclient/logtest"
+	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
+)
+
+// setUpFiles serves the log, and writes the receipts of the three entries and a payout file
+// in which "second" has another message. The payout file is invalid if it lacks that ID.
+func (f *keyFixture) setUpFiles(t *testing.T) (payoutsFile string) {
+	view, directory := f.log.Publish(), t.TempDir()
+	f.Serve(protocol.AllParties, view)
+	var receipts []byte
+	for _, index := range f.indexes {
+		receipts = append(view.CreateReceipt(index).AppendJSON(receipts), '\n')
+	}
+	f.key.ReceiptsFile, payoutsFile = filepath.Join(directory, "receipts"), filepath.Join(directory, "payouts")
+	writeFile(t, f.key.ReceiptsFile, string(receipts))
+	writeFile(t, payoutsFile, "pay first,refund second,pay third")
+	f.key.ReadExpected = func(_ context.Context, visit func(string, []byte)) error {
+		text, err := os.ReadFile(payoutsFile)
+		if err != nil || !strings.Contains(string(text), "second") {
+			return errors.Join(err, errors.New("invalid row"))
+		}
+		for message := range strings.SplitSeq(string(text), ",") {
+			visit(strings.Fields(message)[1], []byte(message))
+		}
+		return nil
+	}
+	return payoutsFile
+}
+
+func TestPendingEntryIsNotMatchedBeforeFilesAreRead(t *testing.T) {
+	f := newKeyFixture(t)
+	f.key.ExpectedFile = f.setUpFiles(t)
+	f.key.GracePeriod = time.Since(time.UnixMilli(logtest.TimestampMS)) + time.Hour
+	config := Config{Keys: f.key, StateDirectory: t.TempDir()}
+	f.runUntil(t, config, func(report *Report) bool { return report.Key.PendingCount == 1 })
+	f.checkListed(t, "third", "first")
+
+	writeFile(t, f.key.ExpectedFile, "pay first")
+	report := runOnce(t, f.Cluster, config)
+	checkReport(t, report, nil, AlertUnverified)
+	f.checkListed(t)
+	if report.Key.PendingCount != 1 {
+		t.Errorf("got %+v, expected that the entry is still pending", report.Key)
+	}
+}
+
+func TestStricterRuleComparesEarlierEntries(t *testing.T) {
+	f := newKeyFixture(t)
+	payoutsFile, idsFile := f.setUpFiles(t), filepath.Join(t.TempDir(), "ids")
+	writeFile(t, idsFile, "second\nthird\n")
+	config := Config{Keys: f.key, StateDirectory: t.TempDir()}
+	for _, step := range []struct {
+		idsFile, payoutsFile string
+		expectedEntries      []string
+		expectedAlerts       []AlertKind
+	}{
+		{"", "", []string{"third", "second", "first"}, nil},
+		{idsFile, "", []string{"third", "second", "first!"}, []AlertKind{AlertUnknownPayout}},
+		{"", payoutsFile, []string{"third", "second!", "first"}, []AlertKind{AlertUnknownPayout}},
+		{"", payoutsFile, nil, []AlertKind{AlertUnknownPayout}},
+		// A weaker rule clears the alert, so the stricter one must compare again.
+		{"", "", nil, nil},
+		{"", payoutsFile, []string{"third", "second!", "first"}, []AlertKind{AlertUnknownPayout}},
+	} {
+		f.key.ExpectedIDsFile, f.key.ExpectedFile = step.idsFile, step.payoutsFile
+		checkReport(t, runOnce(t, f.Cluster, config), nil, step.expectedAlerts...)
+		f.checkListed(t, step.expectedEntries...)
+	}
+}
+
+func TestUnchangedFileIsReadAgainAfterError(t *testing.T) {
+	f := newKeyFixture(t)
+	f.key.ExpectedFile = f.setUpFiles(t)
+	var hasFailed atomic.Bool
+	readExpected := f.key.ReadExpected
+	f.key.ReadExpected = func(ctx context.Context, visit func(string, []byte)) error {
+		if !hasFailed.Swap(true) {
+			return syscall.ENOSPC
+		}
+		return readExpected(ctx, visit)
+	}
+	f.runUntil(t, Config{Keys: f.key}, func(report *Report) bool {
+		return report.HasAlert(AlertUnknownPayout) && !report.HasAlert(AlertUnverified)
+	})
+}
+
+func TestNamedPipeIsReadOnce(t *testing.T) {
+	f := newKeyFixture(t)
+	f.Serve(protocol.AllParties, f.log.Publish())
+	f.key.ExpectedIDsFile = filepath.Join(t.TempDir(), "ids")
+	assert.RequireNoError(t, syscall.Mkfifo(f.key.ExpectedIDsFile, 0o600))
+	go func() { _ = os.WriteFile(f.key.ExpectedIDsFile, []byte("first\nsecond\nthird\nfourth\n"), 0o600) }()
+	hasAdded := false
+	f.runUntil(t, Config{Keys: f.key}, func(report *Report) bool {
+		if report.Key.EntryCount == 3 && !hasAdded {
+			hasAdded = true
+			f.log.AddRequest("key-1", "fourth")
+			// The entry's grace period ends only at a later reload.
+			f.log.AddRequest("key-1", "stolen", func(entry *receipt.RequestEntry) { entry.TimestampMS = uint64(time.Now().Add(time.Hour).UnixMilli()) })
+			f.Serve(protocol.AllParties, f.log.Publish())
+		}
+		return report.HasAlert(AlertUnknownPayout)
+	})
+	f.checkListed(t, "third", "second", "first", "fourth", "stolen!")
+}
+
+func TestBlockedReloadRaisesAlertAndDoesNotBlockExit(t *testing.T) {
+	f := newKeyFixture(t)
+	f.key.ExpectedFile, f.key.MaxLag = f.setUpFiles(t), time.Millisecond
+	f.key.ReadExpected = func(context.Context, func(string, []byte)) error {
+		<-t.Context().Done()
+		return t.Context().Err()
+	}
+	f.runUntil(t, Config{Keys: f.key}, func(report *Report) bool { return report.HasAlert(AlertUnverified) })
+}
+
+// A party finds the heads only for a recent size.
+func TestHeadsAreFetchedWhileFilesAreRead(t *testing.T) {
+	f := newKeyFixture(t)
+	f.key.ExpectedFile = f.setUpFiles(t)
+	view, readExpected := f.log.Publish(), f.key.ReadExpected
+	headsCtx, markHeadsRequested := context.WithTimeout(t.Context(), 30*time.Second)
+	defer markHeadsRequested()
+	f.Serve(protocol.AllParties, logtest.RewriteBodies(view, "/heads/", func(body []byte) []byte {
+		markHeadsRequested()
+		return body
+	}))
+	f.key.ReadExpected = func(ctx context.Context, visit func(string, []byte)) error {
+		if <-headsCtx.Done(); errors.Is(headsCtx.Err(), context.DeadlineExceeded) {
+			t.Error("the monitor requested no heads before it had read the files")
+		}
+		return readExpected(ctx, visit)
+	}
+	checkReport(t, runOnce(t, f.Cluster, Config{Keys: f.key}), view, AlertUnknownPayout)
+	f.checkListed(t, "third", "second!", "first")
+}
