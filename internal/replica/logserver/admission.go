@@ -57,6 +57,9 @@ type admission struct {
 	bandwidth *rate.Limiter
 	workers   chan struct{}
 	memory    *semaphore.Weighted
+	// lowerPriority, if set, is also debited with all work and bytes. The two classes then
+	// share one limit, and only the readers of lowerPriority wait for the others.
+	lowerPriority *admission
 }
 
 func newAdmission(cpuShare float64, mbitPerSecond uint32) *admission {
@@ -85,6 +88,9 @@ func (a *admission) acquireWorker(ctx context.Context, cost time.Duration) bool 
 			return false
 		}
 	}
+	if a.lowerPriority != nil {
+		a.lowerPriority.chargeCost(cost)
+	}
 	select {
 	case a.workers <- struct{}{}:
 		return true
@@ -104,6 +110,9 @@ func (a *admission) releaseWorker() { <-a.workers }
 func (a *admission) chargeCost(cost time.Duration) {
 	for tokens := int(cost.Microseconds()); tokens > 0; tokens -= a.budget.Burst() {
 		a.budget.ReserveN(time.Now(), min(tokens, a.budget.Burst()))
+	}
+	if a.lowerPriority != nil {
+		a.lowerPriority.chargeCost(cost)
 	}
 }
 
@@ -135,6 +144,9 @@ func (a *admission) writeBody(ctx context.Context, writer io.Writer, body []byte
 func (a *admission) writeChunk(ctx context.Context, writer io.Writer, chunk []byte, overhead int) error {
 	if err := a.bandwidth.WaitN(ctx, len(chunk)+overhead); err != nil {
 		return err
+	}
+	if a.lowerPriority != nil {
+		a.lowerPriority.bandwidth.ReserveN(time.Now(), len(chunk)+overhead)
 	}
 	_, err := writer.Write(chunk)
 	return err

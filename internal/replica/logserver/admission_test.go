@@ -37,8 +37,42 @@ func TestResponsesArePacedAndRefusedAfterOneQueuedSecond(t *testing.T) {
 func TestBulkReadersDoNotBlockCheckpoint(t *testing.T) {
 	log := newTestLog(t, 300)
 	log.server.bulkAdmission.chargeCost(time.Hour)
+	log.server.chainAdmission.chargeCost(time.Hour)
+	log.fetchPath(t, "/tile/0/000", http.StatusTooManyRequests, "no-store")
 	log.fetchPath(t, "/chain/299/0/300", http.StatusTooManyRequests, "no-store")
 	log.fetchPath(t, "/checkpoint", http.StatusOK, "no-store")
+}
+
+func TestTileReadersDoNotBlockChains(t *testing.T) {
+	log := newTestLog(t, 300)
+	log.server.bulkAdmission.chargeCost(time.Hour)
+	log.fetchPath(t, "/chain/299/0/300", http.StatusOK, immutable)
+	log.fetchPath(t, "/chain-starts/299/0", http.StatusOK, immutable)
+}
+
+// Chains and tiles together stay within the bandwidth that is configured for both.
+func TestChainsUseUpBandwidthOfTiles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const bytesPerSecond = 1_000_000
+		tiles, chains, start := newAdmission(1, 8), newAdmission(1, 8), time.Now()
+		chains.lowerPriority = tiles
+		var writers sync.WaitGroup
+		for _, budget := range []*admission{tiles, chains} {
+			writers.Go(func() { _ = budget.writeBody(t.Context(), io.Discard, make([]byte, 3*bytesPerSecond)) })
+		}
+		writers.Wait()
+		if simulated := time.Since(start).Round(time.Second); simulated != 6*time.Second {
+			t.Errorf("writing took %s of simulated time, expected 6s", simulated)
+		}
+	})
+}
+
+func TestHeadsRequestHasOneLimitOfHopsForAllKeys(t *testing.T) {
+	const hopsPerKey = 2000
+	log := newTestLog(t, testKeyCount*(hopsPerKey+1))
+	path := "/heads/3?keys=key-0"
+	log.fetchPath(t, path+strings.Repeat(",key-0", maxChainHops/hopsPerKey-1), http.StatusOK, "no-store")
+	log.fetchPath(t, path+strings.Repeat(",key-0", 99), http.StatusServiceUnavailable, "no-store")
 }
 
 func TestChainRoutesRefuseBadArguments(t *testing.T) {

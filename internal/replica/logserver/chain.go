@@ -32,19 +32,22 @@ func (v *view) walkChain(ctx context.Context, index uint64, budget *admission, v
 	return errOverloaded
 }
 
-// findHead follows the key's chain to its last entry below size.
-func (v *view) findHead(ctx context.Context, key Key, size uint64) (uint64, error) {
-	head, hopCount := key.HeadIndex, 0
+var errTooManyHops = &statusError{code: http.StatusServiceUnavailable, message: "the keys have too many entries above this size; ask for a more recent one"}
+
+// findHead follows the key's chain to its last entry below size. It subtracts the entries
+// that it skips from remainingHops, which bounds the work of one request.
+func (v *view) findHead(ctx context.Context, key Key, size uint64, remainingHops *int) (uint64, error) {
+	head := key.HeadIndex
 	if head < size {
 		return head, nil
 	}
 	err := v.walkChain(ctx, head, v.proofAdmission, func(index uint64, _ []byte) bool {
 		head = index
-		hopCount++
-		return head >= size && hopCount < maxChainHops
+		*remainingHops--
+		return head >= size && *remainingHops > 0
 	})
 	if err == nil && head >= size {
-		err = errNotReady
+		err = errTooManyHops
 	}
 	return head, err
 }
@@ -66,13 +69,13 @@ func (v *view) serveKeyHeads(request *http.Request, argument string) (response, 
 	if _, publishedSize := v.source.GetPublished(); size > publishedSize {
 		return response{}, newStatusError(http.StatusNotFound, "size %d is beyond this party's published size %d", size, publishedSize)
 	}
-	heads := make([]uint64, len(keyIDs))
+	heads, remainingHops := make([]uint64, len(keyIDs)), maxChainHops
 	for i, keyID := range keyIDs {
 		if err := protocol.ValidateName("key_id", keyID); err != nil {
 			return response{}, newStatusError(http.StatusBadRequest, "%v", err)
 		}
 		if key, found := v.source.FindKey(keyID); found && key.ActivationIndex < size {
-			if heads[i], err = v.findHead(request.Context(), key, size); err != nil {
+			if heads[i], err = v.findHead(request.Context(), key, size, &remainingHops); err != nil {
 				return response{}, err
 			}
 		}
@@ -100,7 +103,7 @@ func (v *view) serveChainPage(request *http.Request, argument string) (response,
 	}
 	var indexes []uint64
 	var entries []byte
-	if err := v.walkChain(request.Context(), firstIndex, v.bulkAdmission, func(index uint64, entry []byte) bool {
+	if err := v.walkChain(request.Context(), firstIndex, v.chainAdmission, func(index uint64, entry []byte) bool {
 		if index <= afterIndex {
 			return false
 		}
@@ -112,7 +115,7 @@ func (v *view) serveChainPage(request *http.Request, argument string) (response,
 	slices.Reverse(indexes)
 	proof, err := multiproof.Build(v.store, indexes, size)
 	body := slices.Concat(entries, proof)
-	v.bulkAdmission.chargeCost(time.Duration(len(body)) * costPerByte)
+	v.chainAdmission.chargeCost(time.Duration(len(body)) * costPerByte)
 	return response{body: body, contentType: contentTypeBinary, isImmutable: true}, err
 }
 
@@ -127,7 +130,7 @@ func (v *view) serveChainStarts(request *http.Request, argument string) (respons
 		return response{}, err
 	}
 	starts, position := []uint64{}, 0
-	if err := v.walkChain(request.Context(), firstIndex, v.bulkAdmission, func(index uint64, _ []byte) bool {
+	if err := v.walkChain(request.Context(), firstIndex, v.chainAdmission, func(index uint64, _ []byte) bool {
 		if index > afterIndex && position > 0 && position%protocol.ChainPageSize == 0 {
 			starts = append(starts, index)
 		}

@@ -11,7 +11,7 @@ import (
 
 const (
 	maxKeysPerPage = 1000
-	// maxChainHops bounds the unpublished entries of one key that a lookup skips.
+	// maxChainHops bounds the later entries that one request skips to find the heads of its keys.
 	maxChainHops = 1 << 16
 
 	reissueRule = "reissue a payout only with a verified cancellation of its request ID"
@@ -88,7 +88,7 @@ func (v *view) serveKeyLookup(request *http.Request, id string) (response, error
 	if !found || key.ActivationIndex >= size {
 		return response{}, newStatusError(http.StatusNotFound, "key_id %q is not in the published log of size %d", id, size)
 	}
-	headIndex, err := v.findHead(request.Context(), key, size)
+	headIndex, err := v.findHead(request.Context(), key, size, new(maxChainHops))
 	if err != nil {
 		return response{}, err
 	}

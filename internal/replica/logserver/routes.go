@@ -19,8 +19,6 @@ type route struct {
 	// needsCurrentState routes answer only while the replica is caught up. The others serve
 	// what a reader verifies against a checkpoint, whose cosignatures show its age.
 	needsCurrentState bool
-	// isBulk routes serve ranges of the log.
-	isBulk bool
 	// handle receives the percent-decoded rest of the path.
 	handle func(v *view, request *http.Request, argument string) (response, error)
 }
@@ -29,10 +27,10 @@ var routes = []route{
 	{path: "/checkpoint", cost: baseCost, handle: (*view).serveCheckpoint},
 	{path: "/proof/inclusion/", cost: proofCost, handle: (*view).serveInclusionProof},
 	{path: "/proof/consistency/", cost: proofCost, handle: (*view).serveConsistencyProof},
-	{path: "/tile/entries/", cost: proofCost, isBulk: true, handle: (*view).serveEntryBundle},
-	{path: "/tile/", cost: tileCost, isBulk: true, handle: (*view).serveHashTile},
-	{path: "/chain/", cost: proofCost, isBulk: true, handle: (*view).serveChainPage},
-	{path: "/chain-starts/", cost: proofCost, isBulk: true, handle: (*view).serveChainStarts},
+	{path: "/tile/entries/", cost: proofCost, handle: (*view).serveEntryBundle},
+	{path: "/tile/", cost: tileCost, handle: (*view).serveHashTile},
+	{path: "/chain/", cost: proofCost, handle: (*view).serveChainPage},
+	{path: "/chain-starts/", cost: proofCost, handle: (*view).serveChainStarts},
 	{path: "/heads/", cost: tileCost, handle: (*view).serveKeyHeads},
 	{path: "/entry/", cost: baseCost, handle: (*view).serveEntry},
 	{path: "/lookup/request/", cost: tileCost, needsCurrentState: true, handle: (*view).serveRequestLookup},

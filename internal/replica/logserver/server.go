@@ -74,8 +74,8 @@ type Server struct {
 	history   sizeHistory
 	responses *prometheus.CounterVec
 
-	// Bulk readers have their own budgets, so that audits cannot starve monitors.
-	proofAdmission, bulkAdmission *admission
+	// Tiles have their own budget, and yield to chains, so that audits cannot starve monitors.
+	proofAdmission, chainAdmission, bulkAdmission *admission
 }
 
 // view is what one request reads from. The budgets and caches of Server outlive it.
@@ -92,6 +92,7 @@ func New(store *storage.Store, source Source, membership *protocol.Membership, b
 	s := &Server{
 		logger:         logger.With("origin", membership.Origin),
 		proofAdmission: newAdmission(proofCPUShare, bandwidth.ProofMbit),
+		chainAdmission: newAdmission(bulkCPUShare, bandwidth.BulkMbit),
 		bulkAdmission:  newAdmission(bulkCPUShare, bandwidth.BulkMbit),
 		bundles:        newBundleCache(),
 		responses: promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
@@ -99,6 +100,7 @@ func New(store *storage.Store, source Source, membership *protocol.Membership, b
 			Help: "Responses of the public log API, by route and HTTP status.",
 		}, []string{"route", "status"}),
 	}
+	s.chainAdmission.lowerPriority = s.bulkAdmission
 	s.SetSource(store, source, membership)
 	return s
 }
@@ -149,7 +151,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	matched, argument := findRoute(request.URL.Path)
 	budget := s.proofAdmission
-	if matched.isBulk {
+	switch protocol.GetReadBudget(matched.path) {
+	case protocol.ChainBudget:
+		budget = s.chainAdmission
+	case protocol.TileBudget:
 		budget = s.bulkAdmission
 	}
 	result, err := s.computeResponse(request, matched, argument, budget)

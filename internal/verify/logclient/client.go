@@ -21,6 +21,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/purlane/custody/internal/platform/wait"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -74,10 +75,11 @@ type party struct {
 	witness int
 	name    string
 	baseURL string
-	// retryAt and demotedUntil are Unix times in nanoseconds. No request is sent
-	// before retryAt; before demotedUntil, other parties are asked first.
-	retryAt, demotedUntil atomic.Int64
-	invalidCount          atomic.Uint64
+	// retryAt and demotedUntil are Unix times in nanoseconds. No request of a budget is
+	// sent before its retryAt; before demotedUntil, other parties are asked first.
+	retryAt      [protocol.ReadBudgetCount]atomic.Int64
+	demotedUntil atomic.Int64
+	invalidCount atomic.Uint64
 }
 
 // New returns a client of the witnesses' URLs in policy.
@@ -153,7 +155,7 @@ var errRateLimited = errors.New("status 429 Too Many Requests")
 func (c *Client) fetchPath(ctx context.Context, source *party, path string, maxSize int) ([]byte, error) {
 	deadline := time.Now().Add(c.rateLimitTimeout)
 	for {
-		retryAt := time.Unix(0, source.retryAt.Load())
+		retryAt := time.Unix(0, source.retryAt[protocol.GetReadBudget(path)].Load())
 		if retryAt.After(deadline) || wait.SleepUntil(ctx, retryAt) != nil {
 			return nil, fmt.Errorf("GET %s: %w", path, cmp.Or(ctx.Err(), errRateLimited))
 		}
@@ -190,7 +192,7 @@ func (c *Client) sendRequest(ctx context.Context, source *party, path string, ma
 	case http.StatusNotFound:
 		return nil, ErrNotFound
 	case http.StatusTooManyRequests:
-		source.retryAt.Store(time.Now().Add(parseRetryAfter(response.Header.Get("Retry-After"))).UnixNano())
+		source.retryAt[protocol.GetReadBudget(path)].Store(time.Now().Add(parseRetryAfter(response.Header.Get("Retry-After"))).UnixNano())
 		return nil, errRateLimited
 	default:
 		return nil, fmt.Errorf("status %d %s", response.StatusCode, http.StatusText(response.StatusCode))

@@ -50,12 +50,21 @@ func (c *Client) orderParties(sources Sources) []*party {
 			}
 			rank++
 		}
-		if max(candidate.demotedUntil.Load(), candidate.retryAt.Load()) > now {
+		if candidate.getDemotionEnd() > now {
 			rank += 2
 		}
 		ranked[rank] = append(ranked[rank], candidate)
 	}
 	return slices.Concat(ranked[:]...)
+}
+
+// getDemotionEnd also covers the time for which any budget has refused requests.
+func (p *party) getDemotionEnd() int64 {
+	end := p.demotedUntil.Load()
+	for budget := range p.retryAt {
+		end = max(end, p.retryAt[budget].Load())
+	}
+	return end
 }
 
 func (p *party) recordFailure() { p.demotedUntil.Store(time.Now().Add(demotionDuration).UnixNano()) }

@@ -12,7 +12,7 @@ import (
 )
 
 // proposalBatchSize is the number of proposals that are fetched concurrently.
-const proposalBatchSize = 16
+const proposalBatchSize = 64
 
 // FetchLedger returns the submitters, grants, freezes, limits and voids under checkpoint,
 // without downloading the log. It verifies the inclusion and the approvals of every
@@ -23,17 +23,13 @@ func (c *Client) FetchLedger(ctx context.Context, checkpoint receipt.Checkpoint)
 	if err != nil {
 		return nil, err
 	}
-	tree, err := c.OpenTree(ctx, checkpoint, Sources{})
-	if err != nil {
-		return nil, err
-	}
 	var checker governance.Checker
 	for batch := range slices.Chunk(append([]uint64{0}, indexes...), proposalBatchSize) {
 		entries := make([][][]byte, len(batch))
 		var fetches errgroup.Group
 		for i, index := range batch {
 			fetches.Go(func() (err error) {
-				entries[i], err = tree.fetchWithFragments(ctx, index)
+				entries[i], err = c.fetchWithFragments(ctx, checkpoint, index)
 				return err
 			})
 		}
@@ -50,20 +46,14 @@ func (c *Client) FetchLedger(ctx context.Context, checkpoint receipt.Checkpoint)
 }
 
 // fetchWithFragments returns the entry at index, after the proposal fragments that precede it.
-func (t *Tree) fetchWithFragments(ctx context.Context, index uint64) (entries [][]byte, err error) {
-	var bundle [][]byte
+// It reads no tiles, whose budget audits can use up.
+func (c *Client) fetchWithFragments(ctx context.Context, checkpoint receipt.Checkpoint, index uint64) (entries [][]byte, err error) {
 	for offset := range index + 1 {
-		position := int((index - offset) % TileWidth)
-		if offset == 0 || position == TileWidth-1 {
-			if bundle, err = t.FetchBundle(ctx, (index-offset)/TileWidth); err != nil {
-				return nil, err
-			}
+		entry, err := c.fetchEntry(ctx, checkpoint, index-offset)
+		if err != nil {
+			return nil, err
 		}
-		if position >= len(bundle) {
-			return nil, fmt.Errorf("%w: index %d is outside the tree", ErrInvalid, index)
-		}
-		entry := bundle[position]
-		if offset > 0 && entry[0] != receipt.TypeProposal {
+		if offset > 0 && (len(entry) <= receipt.EntryHeaderSize || entry[0] != receipt.TypeProposal) {
 			break
 		}
 		entries = slices.Insert(entries, 0, entry)

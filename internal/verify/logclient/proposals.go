@@ -58,25 +58,17 @@ func (c *Client) VisitProposals(ctx context.Context, checkpoint receipt.Checkpoi
 
 // fetchProposal returns nil if the entry at index is an epoch or rules entry.
 func (c *Client) fetchProposal(ctx context.Context, checkpoint receipt.Checkpoint, index uint64) (*LoggedProposal, error) {
-	entry, err := c.fetchEntry(ctx, checkpoint, index)
+	entries, err := c.fetchWithFragments(ctx, checkpoint, index)
 	if err != nil {
 		return nil, err
 	}
-	entryType, timestampMS, err := receipt.ParseEntryHeader(entry)
+	entryType, timestampMS, err := receipt.ParseEntryHeader(entries[len(entries)-1])
 	if err != nil || entryType != receipt.TypeApprovals {
 		return nil, err
 	}
-	// Entry 0 is the genesis, so the loop ends there at the latest.
 	var data []byte
-	for fragmentIndex := index - 1; ; fragmentIndex-- {
-		fragment, err := c.fetchEntry(ctx, checkpoint, fragmentIndex)
-		if err != nil {
-			return nil, err
-		}
-		if len(fragment) <= receipt.EntryHeaderSize || fragment[0] != receipt.TypeProposal {
-			break
-		}
-		data = slices.Concat(fragment[receipt.EntryHeaderSize:], data)
+	for _, fragment := range entries[:len(entries)-1] {
+		data = append(data, fragment[receipt.EntryHeaderSize:]...)
 	}
 	proposal, err := governance.ParseProposal(data)
 	return &LoggedProposal{proposal, index, time.UnixMilli(int64(timestampMS)).UTC()}, err

@@ -2,6 +2,7 @@ package logclient_test
 
 import (
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
+	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
 )
 
 func TestObeysRetryAfterAboveRequestTimeout(t *testing.T) {
@@ -28,5 +31,20 @@ func TestObeysRetryAfterAboveRequestTimeout(t *testing.T) {
 	client := cluster.NewClient(logclient.Options{Timeout: time.Second, RateLimitTimeout: time.Minute})
 	if _, err := client.OpenTree(t.Context(), view.Checkpoint, logclient.Sources{}); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestRefusalOfChainDoesNotDelayCheckpoint(t *testing.T) {
+	cluster := logtest.NewCluster(t)
+	view := cluster.NewLog().Publish()
+	cluster.Serve(protocol.AllParties, logtest.RoutePrefix("/chain/", http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Retry-After", "30")
+		writer.WriteHeader(http.StatusTooManyRequests)
+	}), view))
+	client := cluster.NewClient(logclient.Options{})
+	chain := logclient.ChainRange{Checkpoint: view.Checkpoint, FirstIndex: view.Size - 1}
+	assert.CheckErrorText(t, client.WalkChain(t.Context(), chain, func([]logclient.ChainEntry) error { return nil }), "429")
+	if answers := client.FetchCheckpoints(t.Context()); !slices.ContainsFunc(answers, func(answer logclient.Answer[*receipt.SignedCheckpoint]) bool { return answer.Err == nil }) {
+		t.Errorf("got answers %v, expected checkpoints", answers)
 	}
 }
