@@ -51,6 +51,16 @@ func WriteJSON[Document any](directory *Directory, name string, document *Docume
 // ReadJSON decodes the file at path, whose "version" field must be from 1 to latestVersion.
 // If the file is missing, the error matches fs.ErrNotExist.
 func ReadJSON[Document any](path string, latestVersion int) (*Document, error) {
+	return readDocument[Document](path, latestVersion, false)
+}
+
+// ReadStrictJSON is ReadJSON, and also refuses an unknown name. A damaged name would
+// otherwise make its field look absent.
+func ReadStrictJSON[Document any](path string, latestVersion int) (*Document, error) {
+	return readDocument[Document](path, latestVersion, true)
+}
+
+func readDocument[Document any](path string, latestVersion int, isStrict bool) (*Document, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -60,11 +70,12 @@ func ReadJSON[Document any](path string, latestVersion int) (*Document, error) {
 		return nil, fmt.Errorf("%s is damaged: %w", path, err)
 	}
 	if header.Version < 1 || header.Version > latestVersion {
-		return nil, fmt.Errorf("%s has version %d, expected at least 1 and at most %d", path, header.Version, latestVersion)
+		return nil, fmt.Errorf("%s has version %d, but the latest known one is %d", path, header.Version, latestVersion)
 	}
 	document, decoder := new(Document), json.NewDecoder(bytes.NewReader(data))
-	// A damaged name would otherwise make its field look absent.
-	decoder.DisallowUnknownFields()
+	if isStrict {
+		decoder.DisallowUnknownFields()
+	}
 	if err := decoder.Decode(document); err != nil {
 		return nil, fmt.Errorf("%s is damaged: %w", path, err)
 	}

@@ -83,19 +83,25 @@ func TestGenuineCheckpointWithoutQuorumRaisesNoAlert(t *testing.T) {
 		views, cutViews = append(views, f.log.Publish()), append(cutViews, f.log.PublishAs(protocol.NewPartySet(1, 2, 3, 4), time.Now()))
 	}
 	for _, party := range protocol.AllParties.ListMembers() {
-		var pollCount atomic.Int32
-		f.Serve(protocol.NewPartySet(party), logtest.RoutePrefix("/checkpoint", http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if index := int(pollCount.Add(1)); party == 7 {
-				cutViews[min(index, 7)].ServeHTTP(writer, request)
+		var hasAnswered atomic.Bool
+		f.Serve(protocol.NewPartySet(party), http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if hasAnswered.Swap(true) {
+				views[1].ServeHTTP(writer, request)
 			} else {
-				views[min(index-1, 7)].ServeHTTP(writer, request)
+				views[0].ServeHTTP(writer, request)
 			}
-		}), views[7]))
+		}))
 	}
+	f.Serve(lastParty, cutViews[1])
 	checkReport(t, runOnce(t, f.Cluster, Config{}), nil)
+
+	index := 1
 	f.runUntil(t, Config{}, func(report *Report) bool {
 		checkReport(t, report, nil)
-		return report.Size == views[7].Size
+		index++
+		f.Serve(protocol.AllParties, views[index])
+		f.Serve(lastParty, cutViews[index+1])
+		return index+2 == len(views)
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -126,7 +127,11 @@ func TestBlockedReloadRaisesAlertAndDoesNotBlockExit(t *testing.T) {
 		<-t.Context().Done()
 		return t.Context().Err()
 	}
-	f.runUntil(t, Config{Keys: f.key}, func(report *Report) bool { return report.HasAlert(AlertUnverified) })
+	f.runUntil(t, Config{Keys: f.key}, func(report *Report) bool {
+		return slices.ContainsFunc(report.Alerts, func(alert Alert) bool {
+			return alert.Kind == AlertUnverified && strings.Contains(alert.Detail, "has not ended")
+		})
+	})
 }
 
 // A party finds the heads only for a recent size.

@@ -42,7 +42,7 @@ func loadKeys(directory *statedir.Directory, policy *receipt.Policy) (savedKeys,
 		return fresh, nil
 	}
 	path := directory.GetPath(keysFileName)
-	saved, err := statedir.ReadJSON[savedKeys](path, keysVersion)
+	saved, err := statedir.ReadStrictJSON[savedKeys](path, keysVersion)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fresh, nil
 	} else if err != nil {

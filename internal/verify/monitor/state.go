@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"time"
 
-	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/platform/statedir"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
@@ -60,7 +60,7 @@ func isIntact(version int, savedChecksum, actualChecksum string) bool {
 // against which a fork shows.
 func (m *Monitor) loadState() error {
 	path := m.directory.GetPath(stateFileName)
-	state, err := statedir.ReadJSON[savedState](path, stateVersion)
+	state, err := statedir.ReadStrictJSON[savedState](path, stateVersion)
 	if errors.Is(err, fs.ErrNotExist) {
 		state = &savedState{Version: 1}
 	} else if err != nil {
@@ -136,11 +136,24 @@ func (m *Monitor) saveState() error {
 		return err
 	}
 	if m.policy != m.configuredPolicy && m.policy != m.copiedPolicy {
-		if err := config.ReplacePublicFile(m.directory.GetPath(policyFileName), m.policy.Text); err != nil {
+		if err := m.writePolicyCopy(); err != nil {
 			return err
 		}
 		m.copiedPolicy = m.policy
 	}
 	m.isDirty = false
 	return nil
+}
+
+// writePolicyCopy makes the file readable for all, like the policy that it comes from.
+func (m *Monitor) writePolicyCopy() error {
+	file, err := durable.NewPendingFile(m.directory.GetPath(policyFileName), 0o644)
+	if err != nil {
+		return err
+	}
+	defer file.Discard()
+	if _, err := file.Write(m.policy.Text); err != nil {
+		return err
+	}
+	return file.Commit()
 }

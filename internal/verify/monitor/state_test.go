@@ -37,6 +37,9 @@ func TestEveryFlippedBitInStateStopsMonitor(t *testing.T) {
 		path := filepath.Join(config.StateDirectory, name)
 		intact := assert.RequireValue(os.ReadFile(path))
 		for offset := range intact {
+			if bytes.HasPrefix(intact[offset+1:], []byte("=")) {
+				continue // The last bits before the padding of base64 are no data.
+			}
 			damaged := bytes.Clone(intact)
 			// Bit 5 of a name changes only its case, which keeps its meaning.
 			damaged[offset] ^= 1 << (offset % 5)
