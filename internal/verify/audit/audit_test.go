@@ -186,7 +186,7 @@ func TestResumesFromCheckpointWhoseQuorumHadRetiredKey(t *testing.T) {
 	nextPolicy, _ := cluster.NewLog().ExtendTo(200, "a").ReplaceCosigner(1)
 	scan, err := openScanner(nextPolicy, Options{StateDirectory: stateDirectory})
 	assert.RequireNoError(t, err)
-	defer scan.closeDirectory()
+	assert.RequireNoError(t, scan.closeDirectory())
 	if scan.nextIndex != 300 {
 		t.Errorf("resumed at index %d, expected 300", scan.nextIndex)
 	}
@@ -198,7 +198,7 @@ func TestReleasedStateLoadsWhole(t *testing.T) {
 	assert.RequireNoError(t, os.CopyFS(stateDirectory, os.DirFS("testdata/version1")))
 	scan, err := openScanner(assert.RequireValue(receipt.LoadPolicy("testdata/version1-policy.txt")), Options{StateDirectory: stateDirectory})
 	assert.RequireNoError(t, err)
-	defer scan.closeDirectory()
+	assert.RequireNoError(t, scan.closeDirectory())
 	if scan.nextIndex != 84 || scan.checkpoint.Size != 84 || scan.checker.requestCount != 4 || len(scan.checker.chains) != 4 {
 		t.Errorf("loaded index %d, size %d, %d requests and %d keys, expected 84, 84, 4 and 4", scan.nextIndex, scan.checkpoint.Size, scan.checker.requestCount, len(scan.checker.chains))
 	}
