@@ -152,7 +152,11 @@ func (c *submitCommand) Run(ctx context.Context) error {
 	if membership, err = epochs.FetchLatest(ctx, membership); err != nil {
 		return err
 	}
-	approvals, _, err := loadApprovals(membership, proposal, c.Approvals)
+	var approvals []governance.Approval
+	err = submit.CheckInAnyEpoch(membership, func(epoch *protocol.Membership) (err error) {
+		approvals, _, err = loadApprovals(epoch, proposal, c.Approvals)
+		return err
+	})
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/governance"
-	"github.com/purlane/custody/internal/verify/audit"
+	"github.com/purlane/custody/internal/operator/submit"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
 )
@@ -25,15 +25,11 @@ func fetchPublicLedger(ctx context.Context, policyPath string) (*publicLedger, e
 	if err != nil {
 		return nil, err
 	}
-	target, err := audit.SelectTarget(ctx, log, nil)
+	ledger, checkpoint, err := submit.ReadLedger(ctx, log)
 	if err != nil {
 		return nil, err
 	}
-	ledger, err := log.FetchLedger(ctx, target.Checkpoint.Checkpoint)
-	if err != nil {
-		return nil, fmt.Errorf("read the proposals of the log: %w", err)
-	}
-	return &publicLedger{ledger, log, target.Checkpoint.Checkpoint}, nil
+	return &publicLedger{ledger, log, checkpoint}, nil
 }
 
 func fetchPayoutCheck(ctx context.Context, policyPath, submitterID string) (governance.PayoutCheck, error) {

@@ -5,11 +5,14 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"log/slog"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/operator/submit"
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -48,6 +51,41 @@ func (c *proposeCommand) writeProposal(ctx context.Context, operations ...govern
 }
 
 func (c *proposeCommand) writeProposalFor(ctx context.Context, membership *protocol.Membership, operations ...governance.Operation) error {
+	if !slices.ContainsFunc(operations, func(o governance.Operation) bool { return o.Kind.CanLiftRestriction() }) {
+		return c.writeFile(ctx, membership, operations)
+	}
+	ledger, err := c.fetchLedger(ctx, membership)
+	if err == nil {
+		return c.writeWithPrecondition(ctx, membership, ledger, operations)
+	}
+	if c.Policy != "" || ctx.Err() != nil || operations[0].Kind.AlwaysLiftsRestriction() {
+		return fmt.Errorf("%s needs the current restrictions from the public log: %w", operations[0].Kind, err)
+	}
+	slog.Warn("the public log is unreadable, so the cluster rejects this proposal if it lifts a restriction", "error", err)
+	return c.writeFile(ctx, membership, operations)
+}
+
+// fetchLedger reads the log of --policy or, without that option, of membership.
+func (c *proposeCommand) fetchLedger(ctx context.Context, membership *protocol.Membership) (*governance.Ledger, error) {
+	if c.Policy == "" {
+		return submit.FetchLedger(ctx, membership)
+	}
+	public, err := fetchPublicLedger(ctx, c.Policy)
+	if err != nil {
+		return nil, err
+	}
+	return public.Ledger, nil
+}
+
+func (c *proposeCommand) writeWithPrecondition(ctx context.Context, membership *protocol.Membership, ledger *governance.Ledger, operations []governance.Operation) error {
+	operations, err := ledger.AddPrecondition(operations)
+	if err != nil {
+		return err
+	}
+	return c.writeFile(ctx, membership, operations)
+}
+
+func (c *proposeCommand) writeFile(ctx context.Context, membership *protocol.Membership, operations []governance.Operation) error {
 	now := time.Now()
 	proposal, err := governance.NewProposalAt(membership, now, now.Add(c.ExpiresIn), operations...)
 	if err != nil {
@@ -200,7 +238,11 @@ func (c *replaceSubmitterCommand) Run(ctx context.Context, propose *proposeComma
 	if err != nil {
 		return err
 	}
-	return propose.writeProposal(ctx, operations...)
+	membership, err := config.LoadGenesis(propose.Genesis)
+	if err != nil {
+		return err
+	}
+	return propose.writeWithPrecondition(ctx, membership, ledger.Ledger, operations)
 }
 
 type withdrawKeysCommand grantKeysCommand

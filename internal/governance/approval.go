@@ -132,6 +132,13 @@ func MarshalBody(proposal *Proposal, approvals []Approval) []byte {
 	return append(appendApprovals(nil, approvals), proposal.Bytes...)
 }
 
+// HashProposalOfBody returns the ID of the proposal in the output of MarshalBody, and verifies nothing.
+func HashProposalOfBody(body []byte) (protocol.Digest, error) {
+	input := cryptobyte.String(body)
+	_, err := parseApprovals(&input)
+	return sha256.Sum256(input), err
+}
+
 // ParseBody decodes the output of MarshalBody and verifies its approvals. The
 // result aliases body.
 func ParseBody(membership *protocol.Membership, body []byte) (*ApprovedProposal, error) {

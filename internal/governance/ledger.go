@@ -47,7 +47,8 @@ type Submitter struct {
 	prefix           string // of every new request ID
 	prefixSinceMS    uint64
 	limits           limitSet
-	void             *Void // or nil
+	limitsRevision   uint64 // as in keyStatus
+	void             *Void  // or nil
 }
 
 // keyStatus is the state of one key. A key's ordinal is its position in the
@@ -56,6 +57,9 @@ type keyStatus struct {
 	isActive, isFrozen bool
 	lastFreezeMS       uint64
 	limits             limitSet
+	// limitsRevision identifies the last change of limits, in any currency, that was
+	// not only a widening. It is 0 before block version 4.
+	limitsRevision uint64
 }
 
 // permissions is the part of a Ledger that operations change.
@@ -242,6 +246,10 @@ func (l *Ledger) runTransaction(timestampMS uint64, proposal *Proposal) (*transa
 		if err := draft.applyOperation(operation); err != nil {
 			return nil, fmt.Errorf("operation %d (%s): %w", i+1, operation.Kind, err)
 		}
+	}
+	// A proposal that only restricts is never stale, so it can be written offline.
+	if l.rulesVersion >= protocol.BlockVersion4 && (proposal.GetQuorum() >= protocol.Quorum || draft.widenedSubject != "") {
+		return draft, l.checkPrecondition(proposal)
 	}
 	return draft, nil
 }

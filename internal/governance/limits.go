@@ -70,6 +70,13 @@ func (s limitSet) findLimit(currency receipt.Currency) *activeLimit {
 	return nil
 }
 
+func (s limitSet) getLastChangeMS() (sinceMS uint64) {
+	for _, limit := range s {
+		sinceMS = max(sinceMS, limit.sinceMS)
+	}
+	return sinceMS
+}
+
 // getRemaining returns what the daily total still permits at timestampMS.
 func (l *activeLimit) getRemaining(timestampMS uint64) uint64 {
 	if l.MaxDailyTotal == Unlimited {

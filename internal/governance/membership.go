@@ -48,7 +48,7 @@ func (t *transaction) setPendingMembership(operation *Operation) error {
 	case operation.Kind == KindCancelChange && t.pending == nil:
 		return errors.New("no change of membership is pending")
 	}
-	t.pending, t.lastChangeMS = nil, t.timestampMS
+	t.pending, t.lastChangeMS = nil, t.getNextRevision(t.lastChangeMS)
 	if operation.Kind == KindCancelChange {
 		return nil
 	}

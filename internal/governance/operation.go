@@ -35,6 +35,8 @@ const (
 	KindCancelChange    Kind = 14
 	KindChangeMembers   Kind = 15
 	KindVoidPayouts     Kind = 16
+	// KindPrecondition changes nothing. It can only be the last operation; see AddPrecondition.
+	KindPrecondition Kind = 17
 )
 
 // kindSpec holds a kind's quorum and says which fields of Operation it uses.
@@ -67,6 +69,7 @@ var kindSpecs = map[Kind]kindSpec{
 	KindChangeMembersV2: {name: "change-members", quorum: protocol.Quorum},
 	KindChangeMembers:   {name: "change-members", quorum: protocol.Quorum, firstRules: protocol.BlockVersion3},
 	KindVoidPayouts:     {name: "void-payouts", quorum: protocol.WeakQuorum, hasSubmitter: true, firstRules: protocol.BlockVersion3},
+	KindPrecondition:    {name: "precondition", quorum: protocol.WeakQuorum, firstRules: protocol.BlockVersion4},
 	KindCancelChange:    {name: "cancel-change", quorum: protocol.WeakQuorum},
 }
 
@@ -92,6 +95,8 @@ type Operation struct {
 	MovedParties protocol.PartySet
 	// SinceMS belongs to KindVoidPayouts.
 	SinceMS uint64
+	// RevisionsDigest belongs to KindPrecondition.
+	RevisionsDigest protocol.Digest
 
 	keyIDs []string // KeyPatterns expanded; set by parseOperation
 }
@@ -162,7 +167,7 @@ func (o *Operation) ListKeyIDs() []string { return o.keyIDs }
 // patterns (3 + n, each 1 + n). Fields that the kind does not use are empty.
 // KindSetLimits appends its limit (19), and KindSetPrefix its prefix (1 + n).
 // KindCancelChange appends its epoch (4), and KindChangeMembers that, the moved parties (1)
-// and the parties. KindVoidPayouts appends since_ms (8).
+// and the parties. KindVoidPayouts appends since_ms (8), and KindPrecondition its digest (32).
 func (o *Operation) marshalFields(builder *cryptobyte.Builder) {
 	builder.AddUint8(uint8(o.Kind))
 	addShortBytes(builder, []byte(o.SubmitterID))
@@ -190,9 +195,12 @@ func (o *Operation) marshalFields(builder *cryptobyte.Builder) {
 	if o.Kind == KindVoidPayouts {
 		builder.AddUint64(o.SinceMS)
 	}
+	if o.Kind == KindPrecondition {
+		builder.AddBytes(o.RevisionsDigest[:])
+	}
 }
 
-// readNumbers reads the integer fields that follow the key patterns.
+// readNumbers reads the fields of fixed size that follow the key patterns.
 func (o *Operation) readNumbers(input *cryptobyte.String) bool {
 	switch o.Kind {
 	case KindChangeMembers:
@@ -201,6 +209,8 @@ func (o *Operation) readNumbers(input *cryptobyte.String) bool {
 		return input.ReadUint32(&o.Epoch)
 	case KindVoidPayouts:
 		return input.ReadUint64(&o.SinceMS)
+	case KindPrecondition:
+		return input.CopyBytes(o.RevisionsDigest[:])
 	default:
 		return true
 	}

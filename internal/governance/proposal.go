@@ -103,6 +103,9 @@ func ParseProposal(data []byte) (*Proposal, error) {
 		if err != nil {
 			return nil, fmt.Errorf("operation %d: %w", len(proposal.Operations)+1, err)
 		}
+		if operation.Kind == KindPrecondition && (len(proposal.Operations) == 0 || !input.Empty()) {
+			return nil, fmt.Errorf("operation %d is a precondition, which must follow all other operations", len(proposal.Operations)+1)
+		}
 		proposal.Operations = append(proposal.Operations, operation)
 		keyCount += len(operation.keyIDs)
 		if keyCount > MaxProposalKeys || len(proposal.Operations) > MaxOperations {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/purlane/custody/internal/protocol"
 )
 
 // MaxCurrencies bounds the limits of one key or submitter.
@@ -23,14 +25,10 @@ func (t *transaction) recordWidening(subject string, sinceMS uint64) error {
 // changeLimits applies a KindSetLimits or KindRemoveLimits operation to limits.
 // It judges widening against original, the limits before the proposal, so that
 // one proposal can give an unlimited owner several currencies.
-func (t *transaction) changeLimits(owner string, limits *limitSet, original limitSet, operation *Operation) error {
+func (t *transaction) changeLimits(owner string, limits *limitSet, revision *uint64, original limitSet, operation *Operation) error {
 	if operation.Kind == KindRemoveLimits {
-		var sinceMS uint64
-		for _, limit := range original {
-			sinceMS = max(sinceMS, limit.sinceMS)
-		}
 		*limits = nil
-		return t.recordWidening("the limits of "+owner, sinceMS)
+		return t.recordWidening("the limits of "+owner, original.getLastChangeMS())
 	}
 	limit := operation.Limit
 	*limits = slices.Clone(*limits)
@@ -46,7 +44,11 @@ func (t *transaction) changeLimits(owner string, limits *limitSet, original limi
 	if previous == nil {
 		previous = new(activeLimit) // An unlisted currency permits nothing.
 	}
-	if len(original) > 0 && limit.isWiderThan(previous.Limit) {
+	widens := len(original) > 0 && limit.isWiderThan(previous.Limit)
+	if t.rulesVersion >= protocol.BlockVersion4 && (!widens || previous.isWiderThan(limit)) {
+		*revision = t.getNextRevision(*revision)
+	}
+	if widens {
 		return t.recordWidening(fmt.Sprintf("the %s limit of %s", limit.Currency, owner), previous.sinceMS)
 	}
 	return nil
@@ -58,12 +60,12 @@ func (t *transaction) changeKeyLimits(operation *Operation) error {
 		if ordinal < len(t.original.keys) {
 			original = t.original.keys[ordinal].limits
 		}
-		return t.changeLimits("key "+t.keyIDs[ordinal], &t.keys[ordinal].limits, original, operation)
+		return t.changeLimits("key "+t.keyIDs[ordinal], &t.keys[ordinal].limits, &t.keys[ordinal].limitsRevision, original, operation)
 	})
 }
 
 func (t *transaction) setPrefix(submitter, original *Submitter, operation *Operation) error {
-	submitter.prefix, submitter.prefixSinceMS = operation.Prefix, t.timestampMS
+	submitter.prefix, submitter.prefixSinceMS = operation.Prefix, t.getNextRevision(submitter.prefixSinceMS)
 	if strings.HasPrefix(operation.Prefix, original.prefix) {
 		return nil
 	}

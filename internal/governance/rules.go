@@ -23,6 +23,9 @@ func (l *Ledger) StartRules(blockVersion uint8) error {
 	case blockVersion < protocol.BlockVersion3 || blockVersion <= l.rulesVersion:
 		return fmt.Errorf("rules entry has block version %d, expected one above %d", blockVersion, max(l.rulesVersion, protocol.BlockVersion2))
 	}
+	if l.rulesVersion < protocol.BlockVersion4 && blockVersion >= protocol.BlockVersion4 {
+		l.initializeLimitsRevisions()
+	}
 	l.rulesVersion = blockVersion
 	return nil
 }

@@ -204,7 +204,8 @@ func (w *spendingWindow) readBucket(input *cryptobyte.String) bool {
 }
 
 // MarshalRules writes the state that exists only after a rules entry: its block
-// version, and the voids after a count.
+// version, and the voids after a count. From block version 4, the revisions of the
+// limits of all keys and of all submitters follow, in the order of MarshalSnapshot.
 func (l *Ledger) MarshalRules(builder *cryptobyte.Builder) {
 	builder.AddUint8(l.rulesVersion)
 	voids := l.ListVoids()
@@ -214,12 +215,32 @@ func (l *Ledger) MarshalRules(builder *cryptobyte.Builder) {
 		builder.AddUint64(void.SinceMS)
 		builder.AddUint64(void.DeclaredMS)
 	}
+	for _, revision := range l.listLimitsRevisions() {
+		builder.AddUint64(*revision)
+	}
+}
+
+func (l *Ledger) listLimitsRevisions() (revisions []*uint64) {
+	if l.rulesVersion < protocol.BlockVersion4 {
+		return nil
+	}
+	for ordinal := range l.keys {
+		revisions = append(revisions, &l.keys[ordinal].limitsRevision)
+	}
+	for _, id := range slices.Sorted(maps.Keys(l.submitters)) {
+		revisions = append(revisions, &l.submitters[id].limitsRevision)
+	}
+	return revisions
 }
 
 // ReadRules reads the output of MarshalRules.
 func (l *Ledger) ReadRules(input *cryptobyte.String) bool {
 	var blockVersion uint8
-	return input.ReadUint8(&blockVersion) && l.StartRules(blockVersion) == nil && ReadLists(input, l.readVoid)
+	ok := input.ReadUint8(&blockVersion) && l.StartRules(blockVersion) == nil && ReadLists(input, l.readVoid)
+	for _, revision := range l.listLimitsRevisions() {
+		ok = ok && input.ReadUint64(revision)
+	}
+	return ok
 }
 
 func (l *Ledger) readVoid(input *cryptobyte.String) bool {

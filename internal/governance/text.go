@@ -113,6 +113,9 @@ func (o *Operation) describeFields(text *strings.Builder) {
 	case KindVoidPayouts:
 		writeField(text, "since", formatTime(o.SinceMS))
 		writeField(text, "effect", "the submitter is revoked, and banks pay nothing that it logged since then; this cannot be undone")
+	case KindPrecondition:
+		writeField(text, "revisions", o.RevisionsDigest.String())
+		writeField(text, "effect", "the proposal lifts or copies no restriction that was logged after it was written")
 	default:
 	}
 }

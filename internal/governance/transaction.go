@@ -34,6 +34,8 @@ func (t *transaction) applyOperation(operation *Operation) error {
 		return t.addSubmitter(operation)
 	case KindChangeMembers, KindChangeMembersV2, KindCancelChange:
 		return t.setPendingMembership(operation)
+	case KindPrecondition:
+		return nil
 	case KindSetLimits, KindRemoveLimits:
 		if operation.SubmitterID == "" {
 			return t.changeKeyLimits(operation)
@@ -73,7 +75,8 @@ func (t *transaction) forEachKey(keyIDs []string, apply func(ordinal int) error)
 }
 
 func (t *transaction) freezeKey(ordinal int) error {
-	t.keys[ordinal].isFrozen, t.keys[ordinal].lastFreezeMS = true, t.timestampMS
+	key := &t.keys[ordinal]
+	key.isFrozen, key.lastFreezeMS = true, t.getNextRevision(key.lastFreezeMS)
 	return nil
 }
 
@@ -128,12 +131,12 @@ func (t *transaction) changeSubmitter(operation *Operation) error {
 		}
 		return t.setGrants(submitter, operation.keyIDs, 1)
 	case operation.Kind == KindWithdrawKeys:
-		submitter.lastWithdrawalMS = t.timestampMS
+		submitter.lastWithdrawalMS = t.getNextRevision(submitter.lastWithdrawalMS)
 		return t.setGrants(submitter, operation.keyIDs, 0)
 	case operation.Kind == KindSetPrefix:
 		return t.setPrefix(submitter, original, operation)
 	default:
-		return t.changeLimits("submitter "+operation.SubmitterID, &submitter.limits, original.limits, operation)
+		return t.changeLimits("submitter "+operation.SubmitterID, &submitter.limits, &submitter.limitsRevision, original.limits, operation)
 	}
 }
 
@@ -156,6 +159,6 @@ func (t *transaction) registerPublicKey(submitter *Submitter, operation *Operati
 		return fmt.Errorf("public key %x belongs to a custody party", publicKey)
 	}
 	t.keyOwners[publicKey] = operation.SubmitterID
-	submitter.PublicKey, submitter.keySinceMS = publicKey[:], t.timestampMS
+	submitter.PublicKey, submitter.keySinceMS = publicKey[:], t.getNextRevision(submitter.keySinceMS)
 	return nil
 }

@@ -30,9 +30,11 @@ const (
 	// BlockVersion3 adds voids, replacements and stricter changes of membership. The
 	// first finalized block that has it logs an entry of receipt.TypeRules.
 	BlockVersion3 = 3
+	// BlockVersion4 gives a proposal a precondition. It logs such an entry too.
+	BlockVersion4 = 4
 	// CurrentBlockVersion is the only version that a party proposes or notarizes.
 	// Blocks of earlier versions are still parsed, finalized and applied.
-	CurrentBlockVersion = BlockVersion3
+	CurrentBlockVersion = BlockVersion4
 )
 
 const (

@@ -207,7 +207,7 @@ func TestFreezeHoldsUnderLoadAndFaults(t *testing.T) {
 	running.StartParties(t, protocol.AllParties)
 	load.waitForService(t, "after all parties were killed")
 
-	frozen.unfreezeIndex = applyProposal(t, running, createProposal(t, running, governance.UnfreezeKeys([]string{frozenKeyID})), 5)
+	frozen.unfreezeIndex = applyProposal(t, running, createProposalAfter(t, running, frozen.freezeIndex, governance.UnfreezeKeys([]string{frozenKeyID})), 5)
 	frozen.end = time.Now()
 	load.waitForService(t, "after the unfreeze")
 	running.WaitForParties(t, protocol.AllParties)

@@ -32,6 +32,20 @@ func createProposal(t *testing.T, running *cluster.Cluster, operations ...govern
 	return approvedProposal{proposal, approvals}
 }
 
+// createProposalAfter is createProposal for operations that lift a restriction, which
+// took effect at knownIndex or before.
+func createProposalAfter(t *testing.T, running *cluster.Cluster, knownIndex uint64, operations ...governance.Operation) approvedProposal {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), cluster.Timeout)
+	defer cancel()
+	cluster.RequireNoError(t, submit.WaitForPublication(ctx, running.Genesis, knownIndex))
+	ledger, err := submit.FetchLedger(ctx, running.Genesis)
+	cluster.RequireNoError(t, err)
+	operations, err = ledger.AddPrecondition(operations)
+	cluster.RequireNoError(t, err)
+	return createProposal(t, running, operations...)
+}
+
 // applyProposal submits proposal with approvalCount approvals, and returns the
 // index at which it took effect.
 func applyProposal(t *testing.T, running *cluster.Cluster, proposal approvedProposal, approvalCount int) uint64 {
@@ -103,12 +117,12 @@ func TestGovernance(t *testing.T) {
 		freeze := createProposal(t, running, governance.FreezeKeys(keys))
 		requireReplicasRefuse(t, running, freeze.Proposal, freeze.approvals[:2])
 		logged := running.Sign(t, cluster.NewRequest(2))
-		applyProposal(t, running, freeze, 3)
+		freezeIndex := applyProposal(t, running, freeze, 3)
 		requireSignRefusal(t, running.Client, cluster.NewRequest(2), client.CodeForbidden)
 		again, refusal := fetchReceipt(t, running.Client, logged.RequestID)
 		requireSameEntry(t, running.Endpoint, logged, again, refusal)
 
-		unfreeze := createProposal(t, running, governance.UnfreezeKeys(keys))
+		unfreeze := createProposalAfter(t, running, freezeIndex, governance.UnfreezeKeys(keys))
 		requireReplicasRefuse(t, running, unfreeze.Proposal, unfreeze.approvals[:4])
 		requireSignRefusal(t, running.Client, cluster.NewRequest(2), client.CodeForbidden)
 		applyProposal(t, running, unfreeze, 5)
@@ -117,8 +131,8 @@ func TestGovernance(t *testing.T) {
 
 	t.Run("ApprovalsCannotBeReplayed", func(t *testing.T) {
 		keys := []string{"key-2"}
-		applyProposal(t, running, createProposal(t, running, governance.FreezeKeys(keys)), 3)
-		unfreeze := createProposal(t, running, governance.UnfreezeKeys(keys))
+		freezeIndex := applyProposal(t, running, createProposal(t, running, governance.FreezeKeys(keys)), 3)
+		unfreeze := createProposalAfter(t, running, freezeIndex, governance.UnfreezeKeys(keys))
 		firstIndex := applyProposal(t, running, unfreeze, 5)
 		applyProposal(t, running, createProposal(t, running, governance.FreezeKeys(keys)), 3)
 		if index := applyProposal(t, running, unfreeze, 7); index != firstIndex {
@@ -144,7 +158,7 @@ func TestGovernance(t *testing.T) {
 
 	t.Run("RotationAndRevocation", func(t *testing.T) {
 		newKey := protocoltest.DeriveKey("merchant's second key")
-		applyProposal(t, running, createProposal(t, running, governance.RotateSubmitter("merchant", protocoltest.GetPublicKey(newKey))), 5)
+		applyProposal(t, running, createProposalAfter(t, running, 0, governance.RotateSubmitter("merchant", protocoltest.GetPublicKey(newKey))), 5)
 		merchant := newMerchantClient(newKey)
 		if _, refusal := signRequest(t, merchant, cluster.NewRequest(1)); refusal != nil {
 			t.Fatalf("signing with the rotated key: %v", refusal)

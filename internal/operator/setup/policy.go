@@ -49,17 +49,17 @@ func WaitUntil(ctx context.Context, logger *slog.Logger, goal string, check func
 // its log key, which needs all seven parties.
 func WaitForPolicy(ctx context.Context, genesis *protocol.Membership, logger *slog.Logger) (policy []byte, err error) {
 	err = WaitUntil(ctx, logger, "the log key", func() (err error) {
-		policy, err = fetchPolicy(ctx, genesis)
+		policy, err = FetchPolicy(ctx, genesis)
 		return err
 	})
 	return policy, err
 }
 
-// fetchPolicy trusts a log key only if three parties report it, one of which is
+// FetchPolicy trusts a log key only if three parties report it, one of which is
 // honest, and a published checkpoint verifies under the resulting policy. The
 // checkpoint alone is not enough: cosignatures do not cover the log key, so a
 // Byzantine party can add a signature by its own key to a real checkpoint.
-func fetchPolicy(ctx context.Context, genesis *protocol.Membership) ([]byte, error) {
+func FetchPolicy(ctx context.Context, genesis *protocol.Membership) ([]byte, error) {
 	cluster := clusterstatus.FetchCluster(ctx, genesis)
 	reporters := make(map[string]protocol.PartySet)
 	for _, party := range cluster {

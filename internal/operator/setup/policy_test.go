@@ -45,11 +45,11 @@ func serveParties(t *testing.T, logKeys [protocol.PartyCount]ed25519.PrivateKey,
 
 func TestTwoByzantinePartiesCannotChooseLogKey(t *testing.T) {
 	honest, forged := protocoltest.DeriveKey("honest"), protocoltest.DeriveKey("forged")
-	_, err := fetchPolicy(t.Context(), serveParties(t, [...]ed25519.PrivateKey{forged, forged, honest, honest, 6: nil}, 5))
+	_, err := FetchPolicy(t.Context(), serveParties(t, [...]ed25519.PrivateKey{forged, forged, honest, honest, 6: nil}, 5))
 	assert.CheckErrorText(t, err, "fewer than 3 parties report the same log key")
 
 	genesis := serveParties(t, [...]ed25519.PrivateKey{forged, forged, honest, honest, honest, 6: nil}, 5)
-	policy, err := fetchPolicy(t.Context(), genesis)
+	policy, err := FetchPolicy(t.Context(), genesis)
 	assert.RequireNoError(t, err)
 	if !bytes.Equal(policy, cosign.FormatPolicy(genesis, protocoltest.GetPublicKey(honest))) {
 		t.Errorf("policy does not have the honest log key:\n%s", policy)
@@ -58,7 +58,7 @@ func TestTwoByzantinePartiesCannotChooseLogKey(t *testing.T) {
 
 func TestPolicyNeedsValidCheckpoint(t *testing.T) {
 	key := protocoltest.DeriveKey("honest")
-	_, err := fetchPolicy(t.Context(), serveParties(t, [...]ed25519.PrivateKey{key, key, key, key, key, key, key}, 4))
+	_, err := FetchPolicy(t.Context(), serveParties(t, [...]ed25519.PrivateKey{key, key, key, key, key, key, key}, 4))
 	assert.CheckErrorText(t, err, "checkpoint of party-1")
 }
 

@@ -21,6 +21,8 @@ const (
 	retryDelay     = 100 * time.Millisecond
 )
 
+var errNotAdmitted = errors.New("no decision: the envelope is not admitted")
+
 // RejectedError means that the cluster rejected the proposal, which can then
 // never take effect.
 type RejectedError struct{ Detail string }
@@ -32,6 +34,8 @@ type decision struct {
 	isApplied bool
 	index     uint64 // of the approvals entry
 	detail    string // of the rejection
+	// isUndecided means that the party knows no decision, and does not accept the approvals.
+	isUndecided bool
 }
 
 type answer struct {
@@ -50,7 +54,11 @@ func Submit(ctx context.Context, membership *protocol.Membership, proposal *gove
 // SubmitAndGetIndex is Submit, and also returns the index of the log entry at
 // which the proposal took effect.
 func SubmitAndGetIndex(ctx context.Context, membership *protocol.Membership, proposal *governance.Proposal, approvals []governance.Approval) (uint64, error) { //nolint:revive // It is named after Submit.
-	if _, err := governance.VerifyApprovals(membership, proposal.Bytes, approvals); err != nil {
+	verifyApprovals := func(epoch *protocol.Membership) error {
+		_, err := governance.VerifyApprovals(epoch, proposal.Bytes, approvals)
+		return err
+	}
+	if err := CheckInAnyEpoch(membership, verifyApprovals); err != nil {
 		return 0, err
 	}
 	// The approvals authenticate the proposal, so any TLS key will do.
@@ -61,7 +69,7 @@ func SubmitAndGetIndex(ctx context.Context, membership *protocol.Membership, pro
 	source := &envelopeSource{body: governance.MarshalBody(proposal, approvals)}
 	for {
 		follower, epochCtx := epochs.NewFollower(ctx, identity, membership)
-		index, err := submitInEpoch(epochCtx, follower.Identity, membership, source)
+		index, err := submitInEpoch(epochCtx, follower.Identity, membership, source, verifyApprovals(membership))
 		membership = follower.Stop()
 		if err == nil || !epochs.HasEnded(epochCtx) {
 			return index, err
@@ -69,7 +77,21 @@ func SubmitAndGetIndex(ctx context.Context, membership *protocol.Membership, pro
 	}
 }
 
-func submitInEpoch(ctx context.Context, identity *transport.Identity, membership *protocol.Membership, source *envelopeSource) (uint64, error) {
+// CheckInAnyEpoch returns nil if check does for latest or an earlier epoch, and otherwise its
+// error for latest. Approvals of an earlier epoch can belong to a proposal that is decided.
+func CheckInAnyEpoch(latest *protocol.Membership, check func(*protocol.Membership) error) error {
+	err := check(latest)
+	for earlier := latest.Previous; err != nil && earlier != nil; earlier = earlier.Previous {
+		if check(earlier) == nil {
+			return nil
+		}
+	}
+	return err
+}
+
+// submitInEpoch only asks for an earlier decision if approvalErr, the result of verifying
+// the approvals under membership, is not nil.
+func submitInEpoch(ctx context.Context, identity *transport.Identity, membership *protocol.Membership, source *envelopeSource, approvalErr error) (uint64, error) {
 	answers := make(chan answer)
 	var pollers sync.WaitGroup
 	defer pollers.Wait()
@@ -80,6 +102,9 @@ func submitInEpoch(ctx context.Context, identity *transport.Identity, membership
 		pollers.Go(func() {
 			for ctx.Err() == nil {
 				decision, err := requestDecision(ctx, identity, endpoint, source.getEnvelope())
+				if approvalErr != nil && errors.Is(err, errNotAdmitted) {
+					decision.isUndecided, err = true, nil
+				}
 				select {
 				case answers <- answer{party, decision, err}:
 				case <-ctx.Done():
@@ -91,11 +116,11 @@ func submitInEpoch(ctx context.Context, identity *transport.Identity, membership
 			}
 		})
 	}
-	return waitForDecision(ctx, answers)
+	return waitForDecision(ctx, answers, approvalErr)
 }
 
 // waitForDecision returns the first decision that includes an honest party's.
-func waitForDecision(ctx context.Context, answers <-chan answer) (uint64, error) {
+func waitForDecision(ctx context.Context, answers <-chan answer, approvalErr error) (uint64, error) {
 	supporters := map[decision]protocol.PartySet{}
 	var lastErrors [protocol.PartyCount]error
 	for {
@@ -112,6 +137,9 @@ func waitForDecision(ctx context.Context, answers <-chan answer) (uint64, error)
 			supporters[answer.decision] = supporters[answer.decision].With(answer.party)
 			if supporters[answer.decision].Count() < protocol.WeakQuorum {
 				continue
+			}
+			if answer.decision.isUndecided {
+				return 0, fmt.Errorf("this submission had no effect, because an approver's operator key has been replaced; submit the proposal with approvals of current keys: %w", approvalErr)
 			}
 			if !answer.decision.isApplied {
 				return 0, &RejectedError{Detail: answer.decision.detail}
@@ -137,8 +165,12 @@ func requestDecision(ctx context.Context, identity *transport.Identity, endpoint
 	switch outcome := response.GetOutcome(); {
 	case len(outcome.GetRefusals()) == 0 && len(outcome.GetProposalEntry()) > 0:
 		return decision{isApplied: true, index: outcome.ProposalIndex}, nil
-	case len(outcome.GetRefusals()) == 1:
+	case len(outcome.GetRefusals()) == 1 && outcome.Refusals[0].GetCode() == wire.Refusal_CODE_REJECTED:
 		return decision{detail: outcome.Refusals[0].GetDetail()}, nil
+	case len(outcome.GetRefusals()) == 1:
+		return decision{}, fmt.Errorf("%w: %.200q", errNotAdmitted, outcome.Refusals[0].GetDetail())
+	case response.GetFailure().GetReason() == wire.Failure_REASON_NOT_ADMITTED:
+		return decision{}, fmt.Errorf("%w: %.200q", errNotAdmitted, response.GetFailure().GetDetail())
 	}
 	return decision{}, fmt.Errorf("no decision: %s %.200q", response.GetFailure().GetReason(), response.GetFailure().GetDetail())
 }

@@ -27,12 +27,19 @@ var (
 
 // submitToMocks submits to replicas that give answer's outcome, or a failure for nil.
 func submitToMocks(ctx context.Context, t *testing.T, approvalCount int, answer func(party protocol.PartyID, attempt int32) *wire.Outcome) (uint64, error) {
+	return submitInMockedEpoch(ctx, t, approvalCount, answer, func(genesis *protocol.Membership) *protocol.Membership { return genesis })
+}
+
+func submitInMockedEpoch(ctx context.Context, t *testing.T, approvalCount int, answer func(party protocol.PartyID, attempt int32) *wire.Outcome,
+	getLatest func(genesis *protocol.Membership) *protocol.Membership,
+) (uint64, error) {
 	cluster := protocoltest.NewCluster("example.com/submit")
 	proposal, err := governance.NewProposal(cluster.Genesis, time.Now().Add(time.Hour), governance.FreezeKeys([]string{"a"}))
 	if err != nil {
 		t.Fatal(err)
 	}
 	var approvals []governance.Approval
+	epoch := getLatest(cluster.Genesis).Epoch
 	var servers sync.WaitGroup
 	t.Cleanup(servers.Wait)
 	for _, party := range protocol.AllParties.ListMembers() {
@@ -55,10 +62,10 @@ func submitToMocks(ctx context.Context, t *testing.T, approvalCount int, answer 
 			}
 		}
 		servers.Go(func() {
-			identity.Serve(t.Context(), listener, slog.New(slog.DiscardHandler), func(transport.Lane, ed25519.PublicKey) bool { return true }, handle)
+			identity.BindToEpoch(epoch, nil).Serve(t.Context(), listener, slog.New(slog.DiscardHandler), func(transport.Lane, ed25519.PublicKey) bool { return true }, handle)
 		})
 	}
-	return submit.SubmitAndGetIndex(ctx, cluster.Genesis, proposal, approvals[:approvalCount])
+	return submit.SubmitAndGetIndex(ctx, getLatest(cluster.Genesis), proposal, approvals[:approvalCount])
 }
 
 func TestTwoFalseAnswersDoNotDecide(t *testing.T) {
@@ -100,5 +107,22 @@ func TestTooFewApprovalsAreNotSent(t *testing.T) {
 	_, err := submitToMocks(t.Context(), t, 2, func(protocol.PartyID, int32) *wire.Outcome { return applied })
 	if err == nil || !strings.Contains(err.Error(), "has 2 approvals") {
 		t.Fatalf("error is %v", err)
+	}
+}
+
+func TestApprovalsOfARetiredKeyOnlyAskForTheDecision(t *testing.T) {
+	rotateOperatorKey := func(genesis *protocol.Membership) *protocol.Membership {
+		next := genesis.NewSuccessor(&genesis.Parties)
+		next.Parties[2].OperatorKey = protocoltest.GetPublicKey(protocoltest.DeriveKey("next"))
+		return next
+	}
+	index, err := submitInMockedEpoch(t.Context(), t, 3, func(protocol.PartyID, int32) *wire.Outcome { return applied }, rotateOperatorKey)
+	if err != nil || index != 42 {
+		t.Errorf("index is %d and error is %v, expected 42", index, err)
+	}
+	invalid := &wire.Outcome{Refusals: []*wire.Refusal{{Code: wire.Refusal_CODE_INVALID_REQUEST}}}
+	_, err = submitInMockedEpoch(t.Context(), t, 3, func(protocol.PartyID, int32) *wire.Outcome { return invalid }, rotateOperatorKey)
+	if _, isRejected := errors.AsType[*submit.RejectedError](err); err == nil || isRejected || !strings.Contains(err.Error(), "approval of party-3") {
+		t.Errorf("error is %v, expected one that names the approval and is no rejection", err)
 	}
 }

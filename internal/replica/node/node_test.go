@@ -121,7 +121,20 @@ func (c *testCluster) waitForEpoch(membership *protocol.Membership) {
 func (c *testCluster) movePublicURL(current *protocol.Membership) (next *protocol.Membership) {
 	parties := current.Parties
 	parties[0].PublicURL = fmt.Sprintf("https://epoch-%d.example.test", current.Epoch+1)
-	proposal := assert.RequireValue(governance.NewProposal(current, time.Now().Add(time.Hour), governance.ChangeMembers(current, &parties)))
+	operations := []governance.Operation{governance.ChangeMembers(current, &parties)}
+	if current.Epoch > 0 {
+		reachable := *current
+		reachable.Parties[0].PublicURL = c.Genesis.GetParty(1).PublicURL
+		cluster.WaitUntil(c.t, "a published checkpoint of the epoch", func() error {
+			ledger, err := submit.FetchLedger(c.t.Context(), &reachable)
+			if err != nil || ledger.GetMembership().Epoch != current.Epoch {
+				return fmt.Errorf("no ledger of epoch %d: %w", current.Epoch, err)
+			}
+			operations = assert.RequireValue(ledger.AddPrecondition(operations))
+			return nil
+		})
+	}
+	proposal := assert.RequireValue(governance.NewProposal(current, time.Now().Add(time.Hour), operations...))
 	var approvals []governance.Approval
 	for _, id := range protocol.AllParties.ListMembers() {
 		approvals = append(approvals, proposal.Approve(id, c.Secrets(id).OperatorKey))

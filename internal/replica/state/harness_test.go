@@ -99,6 +99,11 @@ func (n *node) restoreFromSnapshot() {
 }
 
 func (n *node) createProposal(operations ...governance.Operation) *governance.Proposal {
+	if slices.ContainsFunc(operations, func(o governance.Operation) bool { return o.Kind.CanLiftRestriction() }) {
+		if ledger := n.auditLog(); ledger != nil && ledger.GetRulesVersion() >= protocol.BlockVersion4 {
+			operations = assert.RequireValue(ledger.AddPrecondition(operations))
+		}
+	}
 	return assert.RequireValue(governance.NewProposalAt(identities.Genesis, n.getTime(), n.getTime().Add(time.Hour), operations...))
 }
 
@@ -168,8 +173,8 @@ func (n *node) submitRequests(requests ...request) *state.Outcome {
 	return n.applyEnvelopes(n.signRequests("backend", backendKey, requests...))[0]
 }
 
-// auditLog feeds the whole log to the auditor's checker.
-func (n *node) auditLog() {
+// auditLog feeds the whole log to the auditor's checker, and returns its ledger.
+func (n *node) auditLog() *governance.Ledger {
 	n.t.Helper()
 	var checker governance.Checker
 	for index := range n.store.GetSize() {
@@ -177,4 +182,5 @@ func (n *node) auditLog() {
 			n.t.Fatalf("entry %d: %v", index, err)
 		}
 	}
+	return checker.GetLedger()
 }

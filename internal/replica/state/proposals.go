@@ -48,7 +48,7 @@ func (m *Machine) FindOutcome(prepared *Prepared) *Outcome {
 		return m.findRevocationOutcome(prepared)
 	}
 	if prepared.proposal == nil {
-		return nil
+		return m.findDecisionWithoutApprovals(prepared.Envelope)
 	}
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
@@ -58,6 +58,21 @@ func (m *Machine) FindOutcome(prepared *Prepared) *Outcome {
 	// Any key can sign a self-revocation, so such a rejection is neither ordered nor recorded.
 	if err := m.ledger.CheckSelfRevocation(prepared.proposal); err != nil {
 		return newRejection(err).buildOutcome()
+	}
+	return nil
+}
+
+// findDecisionWithoutApprovals is for an envelope whose approvals are invalid, as they
+// become when an approver's operator key is replaced. That undoes no decision.
+func (m *Machine) findDecisionWithoutApprovals(envelope *protocol.Envelope) *Outcome {
+	if envelope.Kind != protocol.KindGovernance {
+		return nil
+	}
+	digest, err := governance.HashProposalOfBody(envelope.Body)
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	if decision, isDecided := m.decisions[digest]; err == nil && isDecided && !decision.needsQuorum {
+		return decision.buildOutcome()
 	}
 	return nil
 }
@@ -101,10 +116,13 @@ func (m *Machine) ListProposalIndexes(size uint64) (indexes []uint64) {
 }
 
 func (m *Machine) applyProposal(origin location, prepared *Prepared) (*Outcome, error) {
-	if prepared.bodyErr != nil {
-		return newRejection(prepared.bodyErr).buildOutcome(), nil
-	}
 	if outcome := m.FindOutcome(prepared); outcome != nil {
+		return outcome, nil
+	}
+	// That refuses the envelope, and decides nothing: the proposal can take effect with other approvals.
+	if prepared.bodyErr != nil {
+		outcome := newRejection(prepared.bodyErr).buildOutcome()
+		outcome.Refusals[0].Code = wire.Refusal_CODE_INVALID_REQUEST
 		return outcome, nil
 	}
 	// The replicas that first applied such a block could not parse the proposal, and recorded nothing.

@@ -63,6 +63,25 @@ func TestResubmittedProposalSucceedsWithoutEffect(t *testing.T) {
 	}
 }
 
+func TestDecisionOutlastsTheKeyOfAnApprover(t *testing.T) {
+	n := newReadyNode(t)
+	base := n.store.GetSize()
+	applied, undecided := n.createProposal(governance.FreezeKeys([]string{"a"})), n.createProposal(governance.FreezeKeys([]string{"b"}))
+	checkOutcome(t, n.applyEnvelopes(n.wrapProposal(applied, 3))[0], base, "1")
+	// After a rotation, an approval of the old key is as invalid as one of a foreign key.
+	wrapWithRetiredKey := func(proposal *governance.Proposal) []byte {
+		approvals := []governance.Approval{
+			proposal.Approve(1, identities.Secrets(1).OperatorKey), proposal.Approve(2, identities.Secrets(2).OperatorKey),
+			proposal.Approve(3, protocoltest.DeriveKey("retired")),
+		}
+		return n.wrapBody(protocol.KindGovernance, governance.MarshalBody(proposal, approvals))
+	}
+	checkOutcome(t, n.applyEnvelopes(wrapWithRetiredKey(applied))[0], base, "1")
+	checkOutcome(t, n.FindOutcome(n.prepareEnvelope(wrapWithRetiredKey(applied))), base, "1")
+	checkOutcome(t, n.applyEnvelopes(wrapWithRetiredKey(undecided))[0], 0, "invalid_request")
+	checkOutcome(t, n.applyEnvelopes(n.wrapProposal(undecided, 3))[0], base, "3")
+}
+
 func TestRejectionIsPermanent(t *testing.T) {
 	n := newReadyNode(t)
 	grant := n.createProposal(governance.GrantKeys("backend", []string{"c", "d"}))

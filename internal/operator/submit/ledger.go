@@ -1,0 +1,55 @@
+package submit
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/operator/setup"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/verify/audit"
+	"github.com/purlane/custody/internal/verify/logclient"
+	"github.com/purlane/custody/receipt"
+)
+
+// ReadLedger returns the latest checkpoint of log, and the governance state that a
+// proposal would meet after it.
+func ReadLedger(ctx context.Context, log *logclient.Client) (*governance.Ledger, receipt.Checkpoint, error) {
+	target, err := audit.SelectTarget(ctx, log, nil)
+	if err != nil {
+		return nil, receipt.Checkpoint{}, err
+	}
+	checkpoint := target.Checkpoint.Checkpoint
+	ledger, err := log.FetchLedger(ctx, checkpoint)
+	if err != nil {
+		return nil, checkpoint, fmt.Errorf("read the proposals of the log: %w", err)
+	}
+	// An idle cluster has no block of this version after an upgrade, but its next block will be one.
+	if ledger.GetRulesVersion() < protocol.CurrentBlockVersion {
+		err = ledger.StartRules(protocol.CurrentBlockVersion)
+	}
+	return ledger, checkpoint, err
+}
+
+// FetchLedger is ReadLedger for a caller that has a membership, and no trust policy.
+func FetchLedger(ctx context.Context, known *protocol.Membership) (*governance.Ledger, error) {
+	latest, err := logclient.FetchLatestMembership(ctx, known, logclient.Options{})
+	if err != nil {
+		return nil, err
+	}
+	text, err := setup.FetchPolicy(ctx, latest)
+	if err != nil {
+		return nil, err
+	}
+	policy, err := receipt.ParsePolicy(text)
+	if err != nil {
+		return nil, err
+	}
+	log, err := logclient.New(policy, logclient.Options{})
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	ledger, _, err := ReadLedger(ctx, log)
+	return ledger, err
+}
