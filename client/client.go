@@ -35,7 +35,8 @@ type Config struct {
 	Policy       []byte
 	SubmitterID  string
 	SubmitterKey ed25519.PrivateKey
-	// Addresses overrides the genesis address of a party, numbered from 1.
+	// Addresses overrides the address of a party, numbered from 1. If the party has ever
+	// moved and its override fails, the client dials its current address.
 	Addresses map[int]string
 	// BurstSize is the number of requests for which the signers keep nonces ready
 	// from the start. If it is positive, the Client also fetches its keys at the start.

@@ -6,6 +6,7 @@ import (
 	"runtime"
 
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/platform/process"
 	"github.com/purlane/custody/internal/replica/node"
 )
 
@@ -17,7 +18,8 @@ type replicaCommand struct {
 func (c *replicaCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	configuration, err := config.LoadReplica(c.Config)
 	if err != nil {
-		return err
+		// No restart repairs a file, such as a damaged epochs.json.
+		return process.PreventRestart(err)
 	}
 	if c.Cores > 0 {
 		runtime.GOMAXPROCS(min(int(c.Cores), runtime.GOMAXPROCS(0)))

@@ -213,3 +213,24 @@ func FuzzParseReplicaFile(f *testing.F) {
 		}
 	})
 }
+
+// The epoch of the genesis file, which setup update raises, must not change what is dialed.
+func TestOverrideMeansTheSameAfterAMoveAndARestart(t *testing.T) {
+	cluster := newCluster("example/log")
+	directory, text := writePartyDirectory(t, cluster)
+	replica := assert.RequireValue(loadReplicaText(t, directory, text+`party-6 = "private.example:1"`))
+	parties := cluster.Genesis.Parties
+	parties[2].Address, parties[3].Address, parties[4].Address = "new-3.example:1", "new-4.example:1", "new-5.example:1"
+	moved := cluster.Genesis.NewSuccessor(&parties)
+	refreshed := moved.NewSuccessor(&parties)
+	restarted := *replica
+	restarted.Membership = refreshed
+	expected := map[protocol.PartyID][2]string{3: {"127.0.0.1:9000"}, 4: {"new-4.example:1"}, 5: {"moved.example:1", "new-5.example:1"}, 6: {"private.example:1"}}
+	for _, configuration := range []*Replica{replica.WithMembership(moved), replica.WithMembership(moved).WithMembership(refreshed), restarted.WithMembership(refreshed)} {
+		for id, addresses := range expected {
+			if endpoint := configuration.Endpoints[id-1]; [2]string{endpoint.Address, endpoint.FallbackAddress} != addresses {
+				t.Errorf("endpoint of %s in epoch %d is %+v, expected the addresses %q", id, configuration.Membership.Epoch, endpoint, addresses)
+			}
+		}
+	}
+}

@@ -3,6 +3,7 @@ package config
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 
@@ -35,27 +36,34 @@ func loadEpochs(directory string, known *protocol.Membership) (*protocol.Members
 	})
 	if errors.Is(err, fs.ErrNotExist) {
 		return known, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("%w; delete %s, and run custody setup update on the genesis file", err, epochsFileName)
 	}
-	return latest, err
+	return latest, nil
 }
 
 // GetEndpoint returns the endpoint of a party of latest. override, unless it is empty,
-// replaces the party's address for as long as that is the one in configured.
-func GetEndpoint(configured, latest *protocol.Membership, id protocol.PartyID, override string) transport.Endpoint {
+// replaces the party's address. Once the party has moved, the override may be meant for an
+// earlier address, so the current one is its fallback.
+func GetEndpoint(latest *protocol.Membership, id protocol.PartyID, override string) transport.Endpoint {
 	party := latest.GetParty(id)
-	if party.Address != configured.GetParty(id).Address {
-		override = ""
+	endpoint := transport.Endpoint{Address: cmp.Or(override, party.Address), Key: party.ReplicaKey}
+	for earlier := latest.Previous; earlier != nil && override != ""; earlier = earlier.Previous {
+		if earlier.GetParty(id).Address != party.Address {
+			endpoint.FallbackAddress = party.Address
+		}
 	}
-	return transport.Endpoint{Address: cmp.Or(override, party.Address), Key: party.ReplicaKey}
+	return endpoint
 }
 
-// WithMembership returns the configuration for a later epoch.
+// WithMembership returns the configuration for the epoch of latest.
 func (r *Replica) WithMembership(latest *protocol.Membership) *Replica {
 	next := *r
 	next.Membership = latest
 	for _, id := range protocol.AllParties.ListMembers() {
-		next.Endpoints[id-1] = GetEndpoint(r.Membership, latest, id, r.Endpoints[id-1].Address)
+		next.Endpoints[id-1] = GetEndpoint(latest, id, r.overrides[int(id)])
 	}
-	next.Endpoints[r.Party-1].Address = r.Endpoints[r.Party-1].Address
+	own := &next.Endpoints[r.Party-1]
+	own.Address, own.FallbackAddress = cmp.Or(r.overrides[int(r.Party)], GetLocalAddress(r.ListenAddress)), ""
 	return &next
 }

@@ -64,6 +64,8 @@ type Replica struct {
 	// Endpoints holds party i at index i-1: the genesis address or the file's
 	// override. The replica's own entry reaches ListenAddress by default.
 	Endpoints [protocol.PartyCount]transport.Endpoint
+	// overrides holds party_addresses by party number.
+	overrides map[int]string
 }
 
 // Signer is a signer's validated configuration.
@@ -113,13 +115,7 @@ func (f *ReplicaFile) resolve(base baseDirectory) (*Replica, error) {
 		DataDirectory: base.resolvePath(f.DataDirectory), ListenAddress: f.ListenAddress,
 		PublicListenAddress: f.PublicListenAddress, AdminListenAddress: f.AdminListenAddress,
 		PublicBandwidth: PublicBandwidth{cmp.Or(f.BulkMbit, defaultPublicMbit), cmp.Or(f.ProofMbit, defaultPublicMbit)},
-	}
-	for _, id := range protocol.AllParties.ListMembers() {
-		address := genesis.GetParty(id).Address
-		if id == party {
-			address = GetLocalAddress(f.ListenAddress)
-		}
-		replica.Endpoints[id-1] = transport.Endpoint{Address: cmp.Or(overrides[int(id)], address), Key: genesis.GetParty(id).ReplicaKey}
+		overrides:       overrides,
 	}
 	latest, err := loadEpochs(replica.DataDirectory, genesis)
 	if err != nil {

@@ -70,7 +70,7 @@ func (e *Engine) followEpochs() {
 		current := e.epoch.Load()
 		var workers sync.WaitGroup
 		for _, id := range protocol.AllParties.ListMembers() {
-			endpoint := config.GetEndpoint(e.config.Genesis, current.membership, id, e.config.Addresses[int(id)])
+			endpoint := config.GetEndpoint(current.membership, id, e.config.Addresses[int(id)])
 			endpoint.GetLoadShare = e.getLoadShare
 			workers.Go(func() {
 				current.follower.Identity.Maintain(current.ctx, endpoint, transport.LaneClient, e.config.Logger,

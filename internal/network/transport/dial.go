@@ -33,7 +33,9 @@ const (
 // Endpoint is a listener's address and its pinned key.
 type Endpoint struct {
 	Address string
-	Key     ed25519.PublicKey
+	// FallbackAddress, unless it is empty, is dialed by Maintain whenever Address fails, and vice versa.
+	FallbackAddress string
+	Key             ed25519.PublicKey
 	// AcceptsAnyKey is for a dialer that sends no secret and verifies all that it receives.
 	AcceptsAnyKey bool
 	// GetLoadShare, unless nil, returns this dialer's fraction of the load of all the
@@ -171,7 +173,8 @@ func (i *Identity) Maintain(ctx context.Context, endpoint Endpoint, lane Lane, l
 	for ctx.Err() == nil {
 		startTime := time.Now()
 		conn, err := i.Dial(ctx, endpoint, lane)
-		if err == nil {
+		isConnected := err == nil
+		if isConnected {
 			handle(conn)
 			conn.Close()
 			err = context.Cause(conn.Context())
@@ -180,6 +183,9 @@ func (i *Identity) Maintain(ctx context.Context, endpoint Endpoint, lane Lane, l
 			versionWarnings.Do(func() { logger.Warn("incompatible peer", "error", err) })
 		}
 		logger.Debug("no connection", "address", endpoint.Address, "lane", lane, "error", err)
+		if !isConnected && endpoint.FallbackAddress != "" {
+			endpoint.Address, endpoint.FallbackAddress = endpoint.FallbackAddress, endpoint.Address
+		}
 		if time.Since(startTime) > time.Second {
 			outageStart = time.Now()
 		}

@@ -2,16 +2,16 @@ package durable
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 )
 
@@ -51,15 +51,6 @@ type RecordLog struct {
 	err          error
 }
 
-// Inspection describes a file as OpenRecordLog found it.
-type Inspection struct {
-	// DroppedByteCount is the size of the tail that held no valid record.
-	DroppedByteCount int
-	// IsUncertain is true if the log may lack records that were synced: the file is a copy,
-	// or no lost write explains its tail. It is true again at each open until a Replace.
-	IsUncertain bool
-}
-
 // OpenRecordLog opens the log at path, or durably creates it, and returns its
 // records, all durable. It drops a torn tail. Damage to synced records, and a
 // sector that cannot be read, are ErrCorrupt.
@@ -68,14 +59,14 @@ func OpenRecordLog(path string) (*RecordLog, [][]byte, error) {
 	var records [][]byte
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if errors.Is(err, fs.ErrNotExist) {
-		if err = CreateDirectory(filepath.Dir(path)); err == nil {
-			err = l.replaceFile(nil, readFileIdentity)
-		}
+		err = l.replaceFile(nil, readFileIdentity)
 	} else if err == nil {
 		l.file = file
 		if records, err = l.recoverRecords(); err != nil {
 			err = errors.Join(err, l.file.Close())
 		}
+	} else {
+		err = classifyReadError(path, err)
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("open record log: %w", err)
@@ -92,10 +83,7 @@ func (l *RecordLog) recoverRecords() ([][]byte, error) {
 		return nil, err
 	}
 	data := make([]byte, info.Size())
-	if err := ReadAt(l.file, data, 0); err != nil {
-		return nil, err
-	}
-	records, validLength, err := parseRecordLog(l.path, data)
+	records, validLength, err := readRecordLog(l.path, l.file, data)
 	if err != nil {
 		return nil, err
 	}
@@ -118,42 +106,12 @@ func (l *RecordLog) recoverRecords() ([][]byte, error) {
 	return records, l.Sync()
 }
 
-// GetInspection returns what OpenRecordLog found.
-func (l *RecordLog) GetInspection() Inspection { return l.inspection }
-
-// bindMarkerPrefix returns the prefix that starts with tagAndNonce in the file with identity.
-func bindMarkerPrefix(tagAndNonce, identity []byte) []byte {
-	digest := sha256.Sum256(slices.Concat(tagAndNonce, identity))
-	return slices.Concat(tagAndNonce, digest[:markerPrefixSize-markerNonceEnd])
-}
-
-// isTailDamaged reports whether the invalid bytes from offset on were written completely, so
-// that they may be synced records whose marker a power loss has erased. An interrupted write
-// leaves a file that ends within a record, or a sector of zeros.
-func isTailDamaged(data []byte, offset int) bool {
-	const sectorSize, minRecordSize = 512, 4 + ChecksumSize
-	if len(data)-offset < minRecordSize {
-		return false
+// readRecordLog fills data from the start of file, and parses it.
+func readRecordLog(path string, file io.ReaderAt, data []byte) (records [][]byte, validLength int, err error) {
+	if _, err := file.ReadAt(data, 0); err != nil {
+		return nil, 0, classifyReadError(path, err)
 	}
-	for start, end := offset, 0; start < len(data); start = end {
-		end = min(start-start%sectorSize+sectorSize, len(data))
-		if len(bytes.TrimLeft(data[start:end], "\x00")) == 0 {
-			return false
-		}
-	}
-	for start := offset; start <= len(data)-minRecordSize; start++ {
-		length := uint32(len(data) - start - minRecordSize)
-		hasLength := binary.BigEndian.Uint32(data[start:]) == length
-		if !hasLength && start > offset {
-			continue
-		}
-		// The record at offset is damaged in its length or elsewhere. A later one is intact.
-		_, hasChecksum := VerifyChecksum(append(binary.BigEndian.AppendUint32(nil, length), data[start+4:]...), int64(start))
-		if hasChecksum || hasLength && start == offset {
-			return true
-		}
-	}
-	return false
+	return parseRecordLog(path, data)
 }
 
 // parseRecordLog returns the records of a file and the length of its valid prefix.
@@ -250,7 +208,8 @@ func (l *RecordLog) recordFailure(err error) error {
 	return l.err
 }
 
-// Sync makes durable the records of every Append that returned before it.
+// Sync makes durable the records of every Append that returned before it. If the file
+// has been deleted or replaced meanwhile, it writes all records to its path again.
 func (l *RecordLog) Sync() error {
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
@@ -261,15 +220,32 @@ func (l *RecordLog) Sync() error {
 	if err != nil || !isDirty {
 		return err
 	}
-	err = SyncData(l.file)
+	syncErr := SyncData(l.file)
+	linkErr := CheckLinked(l.file)
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if err := l.recordFailure(err); err != nil {
+	if syncErr == nil && errors.Is(linkErr, ErrCorrupt) {
+		return l.recordFailure(l.restoreFile())
+	}
+	if err := l.recordFailure(cmp.Or(syncErr, linkErr)); err != nil {
 		return err
 	}
 	l.buffer = appendSyncMarker(l.buffer[:0], l.length, l.markerPrefix, length)
 	return l.writeBuffer()
+}
+
+// restoreFile gives the records of the open file a new one at its path. The caller holds both mutexes.
+func (l *RecordLog) restoreFile() error {
+	data := make([]byte, l.length)
+	records, validLength, err := readRecordLog(l.path, l.file, data)
+	if err != nil {
+		return err
+	}
+	if validLength < len(data) {
+		return NewCorruptError("%s is unlinked, and damaged at offset %d", l.path, validLength)
+	}
+	return l.replaceFile(records, readFileIdentity)
 }
 
 // SyncMarker makes the marker of the last Sync durable, which the next Sync would also do.
@@ -296,6 +272,9 @@ func (l *RecordLog) Replace(records [][]byte) error {
 }
 
 func (l *RecordLog) replaceFile(records [][]byte, readIdentity func(*os.File) ([]byte, error)) error {
+	if err := CreateDirectory(filepath.Dir(l.path)); err != nil {
+		return err
+	}
 	pending, err := openPendingFile(l.path, l.path+".tmp", os.O_TRUNC, FileMode)
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/purlane/custody/test/assert"
@@ -153,4 +154,33 @@ func FuzzParseRecordLog(f *testing.F) {
 			t.Fatalf("the valid prefix has records %q and error %v, expected %q", again, err, records)
 		}
 	})
+}
+
+func TestRecordLogIsWrittenAgainAfterItsFileIsLost(t *testing.T) {
+	for name, loseFile := range map[string]func(path string) error{
+		"DeletedFile":      os.Remove,
+		"DeletedDirectory": func(path string) error { return os.RemoveAll(filepath.Dir(path)) },
+		"ReplacedFile":     func(path string) error { return ReplaceFile(path, []byte("another file")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "spool", "log")
+			log := openTestLog(t, path, nil)
+			assert.RequireNoError(t, errors.Join(log.Append(testRecords[:2]...), log.Sync(), loseFile(path)))
+			assert.RequireNoError(t, errors.Join(log.Append(testRecords[2:4]...), log.Sync()))
+			assert.RequireNoError(t, errors.Join(log.Append(testRecords[4]), log.Sync(), log.Close()))
+			openTestLog(t, path, testRecords)
+		})
+	}
+}
+
+type failingReader struct{ err error }
+
+func (r failingReader) ReadAt([]byte, int64) (int, error) { return 0, r.err }
+
+func TestUnreadableRecordLogIsCorrupt(t *testing.T) {
+	for cause, isCorrupt := range map[syscall.Errno]bool{syscall.EIO: true, syscall.ENOMEM: false} {
+		if _, _, err := readRecordLog("log", failingReader{cause}, make([]byte, 100)); !errors.Is(err, cause) || errors.Is(err, ErrCorrupt) != isCorrupt {
+			t.Errorf("a read that fails with %q gives %v, expected ErrCorrupt: %t", cause, err, isCorrupt)
+		}
+	}
 }

@@ -80,7 +80,7 @@ func New(configuration Config) (*Epoch, error) {
 	// The chain reports to ordering and the collector, which it calls only while it runs.
 	e.chain = chain.New(chain.Config{
 		Store: store, Machine: configuration.Machine, Membership: e.membership, OnApplied: e.observeApplied,
-		OnDurable:    func(block *protocol.Block) { e.ordering.MarkDurable(block) },
+		OnDurable:    e.observeDurable,
 		Cosign:       func(durableSize uint64) { e.collector.Cosign(durableSize) },
 		ApplySeconds: configuration.Stages.applySeconds, SyncSeconds: configuration.Stages.syncSeconds,
 	}, configuration.LastBlock.Block)
@@ -97,6 +97,7 @@ func New(configuration Config) (*Epoch, error) {
 	size, root := store.GetTreeHead()
 	e.collector.AddHead(size, root)
 	configuration.Heartbeats.AddHead(configuration.LastBlock.Block.Height, size, root)
+	configuration.Heartbeats.MarkDurable(configuration.LastBlock.Block.Height)
 	e.registerGauges()
 	return e, nil
 }
@@ -106,6 +107,11 @@ func (e *Epoch) observeApplied(applied chain.AppliedBlock) {
 	e.collector.AddHead(applied.Head.Size, applied.Head.Root)
 	e.config.Heartbeats.AddHead(applied.Head.Height, applied.Head.Size, applied.Head.Root)
 	e.ordering.MarkApplied()
+}
+
+func (e *Epoch) observeDurable(block *protocol.Block) {
+	e.ordering.MarkDurable(block)
+	e.config.Heartbeats.MarkDurable(block.Height)
 }
 
 // Run serves connections, which it stops, until ctx ends or a write fails. ctx must

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
@@ -91,7 +90,7 @@ func (e *Exchange) AddHead(height, size uint64, root [32]byte) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.heads.heads[height%retainedHeadCount] = comparedHead{height: height, own: tree{size, root}}
-	e.heads.lastHeight, e.heightChangedAt = height, time.Now()
+	e.heads.lastHeight = height
 }
 
 // WaitForDivergence returns an error that wraps ErrDiverged, or nil once ctx has ended.

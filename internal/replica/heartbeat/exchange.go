@@ -21,7 +21,7 @@ import (
 const (
 	// receiveTimeout is the age of its last heartbeat at which a party is unreachable.
 	receiveTimeout = 3 * health.ReportInterval
-	// stallTimeout is the time without a new block after which a replica is
+	// stallTimeout is the time without a new durable block after which a replica is
 	// stalled. An idle cluster finalizes a block every second.
 	stallTimeout = 3 * time.Second
 	// maxStreamsPerParty bounds a party's incoming connections. The newest are kept.
@@ -43,9 +43,11 @@ type Exchange struct {
 	// divergence holds the first error of heads.compareHead.
 	divergence chan error
 
-	mutex           sync.Mutex // guards the fields below and those of each stream
-	local           LocalState
-	heads           headHistory
+	mutex sync.Mutex // guards the fields below and those of each stream
+	local LocalState
+	heads headHistory
+	// durableHeight is that of the last durable block, since heightChangedAt.
+	durableHeight   uint64
 	heightChangedAt time.Time
 	// switchDeadline is the time until which local may be that of the previous epoch.
 	switchDeadline time.Time
@@ -96,6 +98,16 @@ func (e *Exchange) Run(ctx context.Context, identity *transport.Identity, endpoi
 			logger.Info("cluster health changed", "can_sign", diagnosis.CanSign(), "diagnosis", diagnosis.DescribeAs(e.self))
 			logged = diagnosis
 		}
+	}
+}
+
+// MarkDurable takes the height of the last durable block. A replica whose fsync hangs
+// goes on applying blocks, but cosigns none, so only this counts as progress.
+func (e *Exchange) MarkDurable(height uint64) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if height != e.durableHeight || e.heightChangedAt.IsZero() {
+		e.durableHeight, e.heightChangedAt = height, time.Now()
 	}
 }
 

@@ -25,3 +25,19 @@ func TestObservesRestartDuplicateClockAndTimeout(t *testing.T) {
 		t.Fatal("the party is reachable after receiveTimeout")
 	}
 }
+
+func TestAppliedBlocksThatAreNotDurableAreNoProgress(t *testing.T) {
+	exchange := New(1, nil)
+	exchange.MarkDurable(1)
+	exchange.heightChangedAt = time.Now().Add(-2 * stallTimeout)
+	exchange.AddHead(2, 10, [32]byte{})
+	exchange.MarkDurable(1)
+	if !exchange.buildHeartbeat(time.Now()).Stalled {
+		t.Error("the party is not stalled although block 2 is only applied")
+	}
+	markedAt := time.Now()
+	exchange.MarkDurable(2)
+	if exchange.buildHeartbeat(markedAt).Stalled {
+		t.Error("the party is stalled although block 2 has become durable")
+	}
+}

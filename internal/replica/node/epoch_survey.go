@@ -34,6 +34,9 @@ func (n *node) surveyEpochs(ctx context.Context) error {
 		queries.Go(func() {
 			follower, followerCtx := epochs.NewFollower(ctx, n.identity, known)
 			follower.QueryAddress(followerCtx, endpoint.Address)
+			if endpoint.FallbackAddress != "" {
+				follower.QueryAddress(followerCtx, endpoint.FallbackAddress)
+			}
 			proven[index] = follower.Stop()
 		})
 	}

@@ -99,7 +99,7 @@ func (c *testCluster) buildConfiguration(id protocol.PartyID) *config.Replica {
 		ListenAddress: c.getAddress(id, listenOffset), PublicListenAddress: c.getAddress(id, publicOffset), AdminListenAddress: c.getAddress(id, adminOffset),
 	}
 	for _, peer := range protocol.AllParties.ListMembers() {
-		configuration.Endpoints[peer-1] = config.GetEndpoint(c.Genesis, c.Genesis, peer, "")
+		configuration.Endpoints[peer-1] = config.GetEndpoint(c.Genesis, peer, "")
 	}
 	return configuration
 }

@@ -28,7 +28,7 @@ func (n *node) standBy(ctx context.Context) (transition, error) {
 	follower, ctx := epochs.NewFollower(ctx, n.identity, membership)
 	// The current holder of the replica's seat is a source too.
 	peers := transfer.Peers{Identity: follower.Identity, Membership: membership, Endpoints: configuration.Endpoints}
-	peers.Endpoints[configuration.Party-1] = config.GetEndpoint(membership, membership, configuration.Party, "")
+	peers.Endpoints[configuration.Party-1] = config.GetEndpoint(membership, configuration.Party, "")
 	signers := &forwarder{configuration: configuration}
 
 	var background sync.WaitGroup

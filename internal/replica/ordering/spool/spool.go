@@ -5,6 +5,7 @@ package spool
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -157,7 +158,9 @@ func (s *Spool) prepareSegment(full *durable.RecordLog, durableTimeMS uint64) {
 			next.err = full.Close()
 		}
 		for _, path := range expiredPaths {
-			next.err = errors.Join(next.err, os.Remove(path))
+			if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+				next.err = errors.Join(next.err, err)
+			}
 		}
 		if next.err == nil {
 			next.log, _, next.err = durable.OpenRecordLog(next.path)

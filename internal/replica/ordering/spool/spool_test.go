@@ -129,3 +129,21 @@ func TestVersion1RecordsAreRestored(t *testing.T) {
 	}
 	requireRestored(t, directory, 7)
 }
+
+func TestSpoolContinuesAfterItsDirectoryIsDeleted(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "spool")
+	writeEnvelopes(t, directory, 9, 0)
+	s, _ := openSpool(directory)
+	next := <-s.next // The next segment is complete, so nothing writes during the deletion.
+	s.next <- next
+	assert.RequireNoError(t, os.RemoveAll(directory))
+	body := make([]byte, segmentSize/8-protocol.EnvelopeHeaderSize)
+	var expected []uint64
+	for notAfterMS := uint64(100); notAfterMS < 120; notAfterMS++ {
+		envelope := assert.RequireValue(protocol.ParseEnvelope(protocol.WrapBody(protocol.KindCeremony, time.UnixMilli(int64(notAfterMS)), body)))
+		assert.RequireNoError(t, s.Write([]*protocol.Envelope{envelope}, 50))
+		expected = append(expected, notAfterMS)
+	}
+	assert.RequireNoError(t, s.Close())
+	requireRestored(t, directory, expected...)
+}
