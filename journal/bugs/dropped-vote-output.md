@@ -15,6 +15,9 @@ and queue the next, which the writer could still release.
 **Fix.** The loop handles no event once the context has ended, so a dropped output is the last. The cores are not used again, except that the next epoch reads whether the party had rejoined.
 The block that shows this is durable by then. [The search for the same mistake](cosign-before-fsync.md) found no third case.
 
+It found a related one, by reading. An epoch reports only its first error. If a switch interrupted a repair, a failed fsync of the vote log or spool just afterwards was lost, and the next epoch opened the files again.
+Closing a record log now returns its earlier failure, which `TestRecordLogStopsAfterFailedSync` checks.
+
 **Cost.** None.
 
 **Test.** `TestLoopHandlesNoEventAfterCancellation` in `internal/replica/ordering` failed in 20 of 20 runs without the fix. `TestStoppingLoopQueuesNoBlockAfterADiscardedOne` covers the gap between blocks, and

@@ -322,12 +322,14 @@ func (l *RecordLog) Size() int64 {
 }
 
 // Close releases the file without syncing it. It also releases its cached pages,
-// because OpenRecordLog reads from the device.
+// because OpenRecordLog reads from the device. It returns any earlier failure again, so that
+// a caller that was stopping for another cause does not open the file anew.
 func (l *RecordLog) Close() error {
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	failure := l.err
 	_ = l.recordFailure(os.ErrClosed)
-	return errors.Join(DropCache(l.file, 0), l.file.Close())
+	return errors.Join(failure, DropCache(l.file, 0), l.file.Close())
 }

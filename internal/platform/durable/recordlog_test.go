@@ -108,7 +108,7 @@ func TestRecordLogStopsAfterFailedSync(t *testing.T) {
 	log.file = writer
 	cause := log.Sync()
 	log.file = file
-	for i, err := range []error{cause, log.Sync(), log.Append(testRecords...), log.Replace(nil)} {
+	for i, err := range []error{cause, log.Sync(), log.Append(testRecords...), log.Replace(nil), log.SyncMarker(), log.Close()} {
 		if err == nil {
 			t.Errorf("call %d succeeded after a failed fsync", i)
 		}
