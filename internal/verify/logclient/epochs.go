@@ -2,11 +2,14 @@ package logclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
+	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/tlog/cosign"
 	"github.com/purlane/custody/internal/tlog/epochs"
@@ -90,6 +93,50 @@ func followEpochs(ctx context.Context, policy *receipt.Policy, options Options) 
 func FetchLatestPolicy(ctx context.Context, policy *receipt.Policy, options Options) (*receipt.Policy, error) {
 	latest, _, err := followEpochs(ctx, policy, options)
 	return latest, err
+}
+
+// ConfirmLatestPolicy is FetchLatestPolicy, but fails unless five parties of the last epoch
+// answer that no later one has begun. It tries for twice options.Timeout.
+func ConfirmLatestPolicy(ctx context.Context, policy *receipt.Policy, options Options) (*receipt.Policy, error) {
+	timeout := cmp.Or(options.Timeout, defaultTimeout)
+	for start := time.Now(); ; {
+		var err error
+		if policy, err = FetchLatestPolicy(ctx, policy, options); err == nil {
+			err = confirmEpoch(ctx, policy, options)
+		}
+		if err == nil || errors.Is(err, ErrConflictingEpochs) || time.Since(start) > 2*timeout || wait.SleepFor(ctx, timeout/20) != nil {
+			return policy, err
+		}
+	}
+}
+
+// confirmEpoch fails unless five parties serve this log and no proof of the next epoch.
+func confirmEpoch(ctx context.Context, policy *receipt.Policy, options Options) error {
+	client, err := New(policy, options)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	answers := fetchFromAll(ctx, client, func(ctx context.Context, source *party) (nextEpoch, error) {
+		// Any web server answers 404, so the URL must also serve the log.
+		if checkpoint, err := client.fetchCheckpoint(ctx, source); checkpoint == nil || !checkpoint.HasLogSignature {
+			return nextEpoch{}, err
+		}
+		return client.fetchNextEpochFrom(ctx, source)
+	})
+	var failures []error
+	for witness, answer := range answers {
+		if answer.Value.policy != nil {
+			return fmt.Errorf("epoch %d has just begun", answer.Value.policy.Epoch)
+		} else if answer.Err != nil {
+			failures = append(failures, fmt.Errorf("%s: %w", policy.Witnesses[witness].Name, answer.Err))
+		}
+	}
+	if count := len(answers) - len(failures); count < protocol.Quorum {
+		return fmt.Errorf("%d parties have confirmed that epoch %d is the latest, expected at least %d; if they have left or moved, pass a current party's public URL with --from:\n%w",
+			count, policy.Epoch, protocol.Quorum, errors.Join(failures...))
+	}
+	return nil
 }
 
 // FetchLatestMembership follows the epochs from known through the public URLs.
