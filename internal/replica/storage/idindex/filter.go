@@ -24,6 +24,8 @@ const (
 	// pairsPerShard bounds the memory that building a filter takes, to about 9 MiB.
 	pairsPerShard   = 1 << 18
 	shardHeaderSize = 8 + 4 + 4
+	// shardsPerSync bounds the dirty data of a filter to about 1 MiB, as pagesPerSync does for a run.
+	shardsPerSync = 4
 )
 
 type shardHeader struct {
@@ -93,7 +95,11 @@ func (x *Index) writeFilter(source *run) error {
 		// Append fails only for a type of variable size.
 		encoded, _ = binary.Append(encoded[:0], binary.BigEndian, shardHeader{built.Seed, built.SegmentLength, built.SegmentCount})
 		encoded = durable.AppendChecksum(append(encoded, built.Fingerprints...), 0, seed+int64(number))
-		if _, err := file.Write(encoded); err != nil {
+		_, err = file.Write(encoded)
+		if err == nil && (number+1)%shardsPerSync == 0 {
+			err = durable.SyncData(file.File)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -73,6 +74,27 @@ func TestFilterOfSeveralShardsHasEveryPair(t *testing.T) {
 	}
 	if reads := measureFreshSearch(t, index); reads > 0.006 {
 		t.Errorf("a fresh fingerprint costs %.4f reads, expected about 1/256", reads)
+	}
+}
+
+// Unsynced data of a merge delays the sync of a block on the same device.
+func TestLargeFilterIsSyncedInSteps(t *testing.T) {
+	t.Parallel()
+	directory, limits := t.TempDir(), Limits{MemtablePairs: 2 * shardsPerSync * pairsPerShard, UnpartitionedRunPairs: 1 << 30, FilterBytes: 1 << 30}
+	var syncedSize, maxStepSize int64
+	durabletest.SetSyncHook(t, directory, func(file *os.File) error {
+		info, err := file.Stat()
+		if err == nil && strings.HasPrefix(info.Name(), ".tmp-") {
+			syncedSize, maxStepSize = info.Size(), max(maxStepSize, info.Size()-syncedSize)
+		}
+		return err
+	})
+	index := assert.RequireValue(Open(directory, limits, TreeHead{}, func(err error) { t.Error(err) }))
+	defer index.Close()
+	new(testLog).insertRandomPairs(t, index, rand.New(rand.NewPCG(23, 24)), limits.MemtablePairs)
+	flushIndex(t, index)
+	if maxStepSize == 0 || maxStepSize > syncedSize/2 {
+		t.Errorf("one sync wrote %d of the filter's %d bytes, expected at most half", maxStepSize, syncedSize)
 	}
 }
 
