@@ -3,10 +3,14 @@ package node
 import (
 	"context"
 	"errors"
+	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
 	"github.com/purlane/custody/internal/replica/chain"
@@ -32,6 +36,24 @@ type localData struct {
 	appliedHeight uint64
 	// lastBlock is the last stored block at the start of the current epoch.
 	lastBlock protocol.FinalizedBlock
+}
+
+// lockPollInterval is shorter than the gap between two commands of a script.
+const lockPollInterval = 5 * time.Millisecond
+
+// retryWhileLocked repeats step while another process, such as `custody store open`, has
+// locked the store. It returns false if step fails or ctx ends first.
+func (n *node) retryWhileLocked(ctx context.Context, step func() error) (isDone bool, err error) {
+	warnings := rate.Sometimes{Interval: time.Minute}
+	for {
+		if err = step(); !errors.Is(err, syscall.EWOULDBLOCK) {
+			return err == nil, err
+		}
+		warnings.Do(func() { n.logger.Warn("waiting for the lock of the store", "cause", err) })
+		if wait.SleepFor(ctx, lockPollInterval) != nil {
+			return false, nil
+		}
+	}
 }
 
 func (n *node) openData() error {
@@ -68,12 +90,15 @@ func (n *node) waitForSnapshot(ctx context.Context, store *storage.Store, peerCo
 	return n.transfer.WaitForSnapshot(ctx, store, isBehind)
 }
 
-func (n *node) installSnapshot(snapshot []byte) error {
+func (n *node) installSnapshot(ctx context.Context, snapshot []byte) error {
 	if err := n.closeData(); err != nil {
 		return err
 	}
 	n.logger.Info("installing a snapshot that three parties offer", "byte_count", len(snapshot))
-	return storage.InstallSnapshot(storage.GetDirectory(n.configuration.DataDirectory), snapshot)
+	_, err := n.retryWhileLocked(ctx, func() error {
+		return storage.InstallSnapshot(storage.GetDirectory(n.configuration.DataDirectory), snapshot)
+	})
+	return err
 }
 
 // runStoreStep runs a step that can wait for peers. Only the end of the store
@@ -93,7 +118,7 @@ func (n *node) openCompleteData(ctx context.Context, identity *transport.Identit
 	if n.data != nil {
 		return true, nil
 	}
-	if err := n.openData(); err != nil {
+	if isOpen, err := n.retryWhileLocked(ctx, n.openData); !isOpen {
 		return false, err
 	}
 	n.enterPhase(n.newPhase(status.PhaseRestoring))

@@ -130,7 +130,7 @@ func (n *node) runPhases(ctx context.Context) error {
 		}
 		// The parties of an epoch that has ended may have offered the snapshot with retired keys.
 		if ended.snapshot != nil && ended.latest == n.configuration.Membership {
-			err = n.installSnapshot(ended.snapshot)
+			err = n.installSnapshot(ctx, ended.snapshot)
 		} else {
 			err = n.enterEpoch(ended.latest)
 		}

@@ -55,7 +55,7 @@ func pollEpochs(ctx context.Context, follower *epochs.Follower, configuration *c
 // fetchLog completes the store up to its snapshot, and returns once it has installed a
 // later one or ctx has ended. It enables signers when no later one is far ahead.
 func (n *node) fetchLog(ctx context.Context, signers *forwarder) error {
-	if err := n.openData(); err != nil {
+	if isOpen, err := n.retryWhileLocked(ctx, n.openData); !isOpen {
 		return err
 	}
 	n.enterPhase(n.newPhase(status.PhaseStandby))
@@ -63,10 +63,10 @@ func (n *node) fetchLog(ctx context.Context, signers *forwarder) error {
 	if isComplete, err := n.runStoreStep(ctx, store.Start); !isComplete {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	watchCtx, cancel := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
-		if n.transfer.WaitUntilNear(ctx, store) && !signers.isEnabled.Swap(true) {
+		if n.transfer.WaitUntilNear(watchCtx, store) && !signers.isEnabled.Swap(true) {
 			n.logger.Info("the replica has the log; its signers may join the refresh", "height", store.GetHeight(), "tree_size", store.GetSize())
 		}
 	})
@@ -74,14 +74,14 @@ func (n *node) fetchLog(ctx context.Context, signers *forwarder) error {
 		select {
 		case <-store.GetFailed():
 			cancel()
-		case <-ctx.Done():
+		case <-watchCtx.Done():
 		}
 	})
-	snapshot := n.waitForSnapshot(ctx, store, protocol.Quorum, func() bool { return true })
+	snapshot := n.waitForSnapshot(watchCtx, store, protocol.Quorum, func() bool { return true })
 	cancel()
 	watcher.Wait()
 	if snapshot == nil {
 		return store.Err()
 	}
-	return n.installSnapshot(snapshot)
+	return n.installSnapshot(ctx, snapshot)
 }
