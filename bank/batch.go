@@ -227,11 +227,14 @@ func (l *Ledger) ListBatches(lastBatch int) (batches []Batch, err error) {
 // checkBatchHash requires that ListBatches accepts number. The ledger has no hash of a batch
 // from before it began.
 func (l *Ledger) checkBatchHash(number int, expected string) error {
+	if decoded, err := hex.DecodeString(expected); expected != "" && (err != nil || len(decoded) != sha256.Size) {
+		return fmt.Errorf("the SHA-256 of the last taken batch is %.80q, expected 64 hexadecimal digits", expected)
+	}
 	ordinal := number - l.batches[0].Number
 	if expected == "" || ordinal == 0 || strings.EqualFold(expected, l.batches[ordinal].SHA256) {
 		return nil
 	}
-	return newDamagedError("the payment system's batch %d has SHA-256 %.64s, but the journal's has %s", number, expected, l.batches[ordinal].SHA256)
+	return newDamagedError("the payment system's batch %d has SHA-256 %s, but the journal's has %s", number, expected, l.batches[ordinal].SHA256)
 }
 
 func (l *Ledger) describeBatch(ordinal int) Batch {

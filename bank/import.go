@@ -27,7 +27,7 @@ const fieldSeparators = ",;| "
 
 var scientificSyntax = regexp.MustCompile(`^\d([.,]\d+)?[Ee]\+\d+$`)
 
-// noBookedLines is imported like any ID. An empty file more likely comes from a failed export.
+// noBookedLines states that all booked batches are empty. An empty file more likely comes from a failed export.
 const noBookedLines = "(no-booked-payouts)"
 
 // formatDetector finds lines that hold more than a request ID.
@@ -85,13 +85,8 @@ func (l *Ledger) writeImport(config *Config) (record, error) {
 		}
 	}
 	if config.Booked != nil {
-		paidCount := w.Count
-		if err := copyRequestIDs(w, config.Booked, config.HasVerbatimIDs, imported.Replacements); err != nil {
+		if err := copyBookedLines(w, config.Booked, imported.Replacements); err != nil {
 			return record{}, fmt.Errorf("import the booked lines: %w", err)
-		}
-		if w.Count == paidCount {
-			return record{}, fmt.Errorf("import the booked lines: the file is empty, expected the lines of batches 1 to %d; if all are empty batches of refusals, state that with the line %s",
-				config.LastBatch, noBookedLines)
 		}
 	}
 	if err := w.syncFile(); err != nil {
@@ -113,18 +108,42 @@ func (l *Ledger) publishImport(w *batchWriter) error {
 	return durable.SyncDirectory(l.directory)
 }
 
-// copyRequestIDs also adds the IDs of the replacements to replacements, by that of their first payout.
+// importPayout also adds the ID of a replacement to replacements, by that of its first payout.
+func importPayout(w *batchWriter, payout *receipt.Payout, replacements map[string][]string) error {
+	if payout.Replaces != "" {
+		replacements[payout.Replaces] = append(replacements[payout.Replaces], payout.RequestID)
+	}
+	return w.writeLine([]byte(payout.RequestID))
+}
+
+// copyBookedLines takes only messages, since an ID does not name a replacement's family.
+func copyBookedLines(w *batchWriter, input io.Reader, replacements map[string][]string) error {
+	isEmpty := true
+	err := receiptfile.ScanLines(input, func(lineNumber int, line []byte) error {
+		isEmpty = false
+		if string(line) == noBookedLines {
+			return nil
+		}
+		payout, err := receipt.ParsePayout(line)
+		if err != nil {
+			return fmt.Errorf("line %d is not a payout message as a batch file has it: %w", lineNumber, err)
+		}
+		return importPayout(w, &payout, replacements)
+	})
+	if err == nil && isEmpty {
+		return fmt.Errorf("the file is empty, expected the lines of batches 1 to %d; if all are empty batches of refusals, state that with the line %s", w.Number, noBookedLines)
+	}
+	return err
+}
+
 func copyRequestIDs(w *batchWriter, input io.Reader, hasVerbatimIDs bool, replacements map[string][]string) error {
 	var detector formatDetector
 	copyLine := func(line []byte) error {
 		idErr := protocol.ValidateRequestID(line)
 		if line[0] == '{' {
 			payout, err := receipt.ParsePayout(line)
-			if err == nil && payout.Replaces != "" {
-				replacements[payout.Replaces] = append(replacements[payout.Replaces], payout.RequestID)
-			}
 			if err == nil {
-				return w.writeLine([]byte(payout.RequestID))
+				return importPayout(w, &payout, replacements)
 			}
 			if bytes.HasPrefix(line, []byte(`{"`)) && (idErr != nil || !hasVerbatimIDs) {
 				return fmt.Errorf("%w; %s", err, verbatimHint)

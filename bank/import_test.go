@@ -1,6 +1,7 @@
 package bank
 
 import (
+	"bytes"
 	"io"
 	"os"
 	"path/filepath"
@@ -109,7 +110,7 @@ func TestCreateKeepsImportOfLostLedger(t *testing.T) {
 	}
 	assert.CheckErrorText(t, b.createLedger(ownBank, ownKeys), "move it out")
 	assert.CheckErrorText(t, b.createLedger(ownBank, ownKeys, `"a"`), "has quotes")
-	assert.CheckErrorText(t, importOwnFile(strings.NewReader("c"), 1), "move it out")
+	assert.CheckErrorText(t, importOwnFile(bytes.NewReader(b.signPayout("c").Message), 1), "move it out")
 	assert.RequireNoError(t, importOwnFile(nil, 0))
 	b.checkOutcomes([]*receipt.Receipt{b.signPayout("a"), b.signPayout("b")}, earlier, earlier)
 }

@@ -134,7 +134,7 @@ type Config struct {
 	// lost ledger's import is in no batch, so Paid is the same as for that ledger.
 	Booked    io.Reader
 	LastBatch int
-	// HasVerbatimIDs states that no line of Paid or Booked has quotes or further fields around its ID.
+	// HasVerbatimIDs states that no line of Paid has quotes or further fields around its ID.
 	HasVerbatimIDs bool
 }
 

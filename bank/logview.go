@@ -35,8 +35,9 @@ type logView struct {
 	log      publicLog
 	policy   *receipt.Policy
 	options  logclient.Options
-	ctx      context.Context
-	cancel   context.CancelFunc
+	// ctx ends with the first failed request, so that the other lines do not each wait for a timeout.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
 
 	// hasQuorum is false if the parties have proven no head.
 	hasQuorum bool
@@ -60,15 +61,21 @@ func (l *Ledger) openView(ctx context.Context, state *logclient.CurrentState, op
 	if view.log, err = l.openLog(state.Policy, options); err != nil {
 		return nil, err
 	}
-	view.ctx, view.cancel = context.WithCancel(ctx)
+	view.ctx, view.cancel = context.WithCancelCause(ctx)
 	view.openChecks.SetLimit(maxOpenPrefixChecks)
 	return view, nil
 }
 
 func (v *logView) closeLog() {
-	v.cancel()
+	v.cancel(nil)
 	_ = v.openChecks.Wait() // Each check keeps its own error.
 	v.log.Close()
+}
+
+// abortRequests ends all requests of the view, and returns the error that did so first.
+func (v *logView) abortRequests(err error) error {
+	v.cancel(err)
+	return context.Cause(v.ctx)
 }
 
 // prefixCheck says whether a receipt's checkpoint belongs to the current log. Signatures do
@@ -96,7 +103,9 @@ func (v *logView) startPrefixChecks(signed *receipt.Receipt) (checks []*prefixCh
 		checks = append(checks, check)
 		v.openChecks.Go(func() error {
 			defer close(check.done)
-			check.reason, check.err = v.checkPrefix(note)
+			if check.reason, check.err = v.checkPrefix(note); check.err != nil {
+				check.err = v.abortRequests(check.err)
+			}
 			return nil
 		})
 	}

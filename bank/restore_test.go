@@ -35,6 +35,8 @@ func TestSuccessorKeepsImportAndBatchNumbers(t *testing.T) {
 	assert.CheckErrorText(t, b.createFromConfig(&config), "already paid, or the statement")
 	config.Paid = strings.NewReader("imported")
 	assert.CheckErrorText(t, b.createFromConfig(&config), "expected the lines of batches 1 to 2")
+	config.Paid, config.Booked = strings.NewReader("imported"), strings.NewReader("a\nb")
+	assert.CheckErrorText(t, b.createFromConfig(&config), "line 1 is not a payout message")
 	config.Paid, config.Booked, config.LastBatch = strings.NewReader("imported"), strings.NewReader(fmt.Sprintf("%s\n%s", receipts[1].Message, receipts[2].Message)), 0
 	assert.CheckErrorText(t, b.createFromConfig(&config), "needs both")
 	config.LastBatch = 2
@@ -63,6 +65,8 @@ func TestHashRevealsBackupWithAnotherLastBatch(t *testing.T) {
 	b.checkOutcome(booked, accepted)
 	options := AcceptOptions{LastBatch: 1, LastBatchSHA256: fmt.Sprintf("%X", sha256.Sum256(append(booked.Message, '\n')))}
 	assert.RequireValue(b.acceptWithOptions(options, booked))
+	_, err := b.acceptWithOptions(AcceptOptions{LastBatch: 1, LastBatchSHA256: options.LastBatchSHA256 + "  1.jsonl"})
+	assert.CheckErrorText(t, err, "expected 64 hexadecimal digits")
 	if _, err := backup.acceptWithOptions(options, booked); !errors.Is(err, ErrDamaged) {
 		t.Errorf("error is %v, expected ErrDamaged", err)
 	}

@@ -2,13 +2,17 @@ package bank
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -153,4 +157,36 @@ func TestLogDecidesWhatImportedLineMeans(t *testing.T) {
 	if outcomes := assert.RequireValue(b.acceptFromParties(log.Publish(), receipts...)); !slices.Equal(outcomes, []string{earlier, accepted}) {
 		t.Errorf("outcomes are %q, expected only the second payout to be accepted", outcomes)
 	}
+}
+
+// unreachableLog counts the requests that would wait for a timeout.
+type unreachableLog struct {
+	*service
+	requestCount atomic.Int64
+}
+
+func (u *unreachableLog) FetchPrefix(ctx context.Context, _, _ receipt.Checkpoint, _ logclient.Sources) (logclient.Prefix, error) {
+	if ctx.Err() != nil {
+		return logclient.Prefix{}, ctx.Err()
+	}
+	u.requestCount.Add(1)
+	return logclient.Prefix{}, errors.New("timeout")
+}
+
+func TestFirstMissingProofEndsRun(t *testing.T) {
+	b := newService(t).createBank(t, ownBank, ownKeys)
+	var text []byte
+	for i := range 3 * maxOpenPrefixChecks {
+		text = append(text, formatReceipts(b.signPayout(strconv.Itoa(i)))...)
+	}
+	log := &unreachableLog{service: b.service}
+	assert.CheckErrorText(t, b.useLedger(func(ledger *Ledger) error {
+		ledger.openLog = func(*receipt.Policy, logclient.Options) (publicLog, error) { return log, nil }
+		_, err := ledger.Accept(t.Context(), bytes.NewReader(text), AcceptOptions{})
+		return err
+	}), "timeout")
+	if count := log.requestCount.Load(); count > maxOpenPrefixChecks {
+		t.Errorf("the run sent %d requests, expected at most %d", count, maxOpenPrefixChecks)
+	}
+	b.checkPaidIDs("")
 }

@@ -38,7 +38,7 @@ func (v *logView) findVariant(requestID string) (*payment, error) {
 		isLogged, err := v.log.HasRequest(v.ctx, line)
 		switch {
 		case err != nil:
-			return nil, err
+			return nil, v.abortRequests(err)
 		case isLogged:
 		case normalizeID(line) == normalized:
 			return &payment{requestID: requestID}, nil

@@ -23,6 +23,7 @@ replacement adds a second key that leads from the first payout's ID to it.
 
 **"Logged after the return" uses the bank's clock.** A tree size would be exact, but `bank return` would then need the cluster. A clock
 that is ahead only rejects a replacement, which can be issued again. `bank accept` refuses to run on one that is over 5 s behind.
+That was wrong: [a slow clock paid a family twice](bugs/bank-return-clock-pays-twice.md), and a return now has the tree size.
 
 **Old batches are not hashed at each start**: 10^8 payouts are about 25 GB. A run checks every size, and hashes the batches still to be taken and 64 MiB before them.
 Decisions come from the index, whose pages have checksums, and a rebuild verifies everything.
@@ -53,3 +54,14 @@ The submission of a void now waits until a bank must see it.
 | `bank init` with the 10^8 IDs, not pinned | 138 s, 400 MB | |
 
 With a cold index, each receipt costs one device read. The ledger had no large batches, because 10^8 messages did not fit the disk's budget.
+
+## Later checks
+
+The seeded model now also has imports, refusals, wrong clocks, and ledgers that are lost before or after a batch is booked. Its banks follow the documented steps. 200 seeds pass, with 6,658 payments of debts,
+1,658 returns, 754 refusals, 333 restores and 1,615 successors. Each of 21 single mutations of the new rules failed a test.
+
+| Suspicion | Result |
+|---|---|
+| A run of 10,000,000 payouts had never been tried. | One run through the Go API, with a simulated log, accepted all in one batch, and the next found the first and the last. Its peak was 1.35 GiB, with the generator in the same process. |
+| Audits use up the budget from which each run reads the proposals. | Beside twelve looping audits of 100,000 entries, six runs of one receipt took 1.6 to 4.2 s on a busy host, and none failed. |
+| The edge of a limit's 24 hours is wrong. | In the window's own code, a payout counts after exactly 24 hours and not 1 ms later, or until the last one of its 15 minutes has left. No cluster ran for a day. |

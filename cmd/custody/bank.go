@@ -77,7 +77,7 @@ type bankInitCommand struct {
 	Bank              string       `required:"" placeholder:"NAME" help:"The name that payouts for this bank have in executing_bank."`
 	KeyList           keyListFlags `embed:""`
 	Paid              string       `required:"" xor:"history" placeholder:"FILE" help:"The request IDs that the bank has already paid, one a line. A line may also be a payout message, and must be for a replacement. Keep the file."`
-	VerbatimIDs       bool         `name:"verbatim-ids" help:"State that each line of --paid and --booked is exactly one ID, even if it looks quoted or like a row of a table."`
+	VerbatimIDs       bool         `name:"verbatim-ids" help:"State that each line of --paid is exactly one ID, even if it looks quoted or like a row of a table."`
 	NoEarlierPayments bool         `required:"" xor:"history" help:"State that the bank has paid no payout of this log before its first ledger."`
 	Booked            string       `and:"successor" placeholder:"FILE" help:"To succeed a lost ledger: the lines of all batches that the payment system has booked. Give --paid or --no-earlier-payments as for the first ledger."`
 	LastBatch         int          `and:"successor" placeholder:"N" help:"To succeed a lost ledger: the last batch that the payment system has booked. The next one is N+1."`
