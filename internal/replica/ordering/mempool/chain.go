@@ -93,7 +93,7 @@ func (c *Core) deliverBlocks() {
 
 // MarkApplied reports that the oldest unapplied block of Output.Blocks is stored
 // and applied. It returns the envelopes that are no longer held: those of the
-// block, and those that have expired.
+// block, and those that have expired, which in a large mempool may wait for a later block.
 func (c *Core) MarkApplied() (removed []protocol.Digest) {
 	ch := &c.chain
 	block, entries := ch.queue[0].Block, ch.queue[0].entries
@@ -110,10 +110,21 @@ func (c *Core) MarkApplied() (removed []protocol.Digest) {
 		ch.appliedOrder, removed = append(ch.appliedOrder, target.digest), append(removed, target.digest)
 		c.removeEntry(target)
 	}
+	if c.now >= c.pruningScan.resumeAt {
+		removed = append(removed, c.prunePending()...)
+	}
+	return removed
+}
+
+// prunePending drops the envelopes that are no longer pending from the lists. It removes
+// and returns those that have expired.
+func (c *Core) prunePending() (removed []protocol.Digest) {
+	c.chargeScan(&c.pruningScan, len(c.accepted)+len(c.missingReady))
+	c.missingReady = slices.DeleteFunc(c.missingReady, func(missing candidate) bool { return !missing.isMissingAt(c.chain.appliedTimeMS) })
 	c.accepted = slices.DeleteFunc(c.accepted, func(target *entry) bool {
 		// Block time never decreases, so no later block can include the envelope.
 		// The local clock would not do: a block that has it may yet be finalized.
-		if target.isPending() && target.envelope.NotAfterMS < ch.appliedTimeMS {
+		if target.isPending() && target.envelope.NotAfterMS < c.chain.appliedTimeMS {
 			removed = append(removed, target.digest)
 			c.removeEntry(target)
 		}

@@ -147,6 +147,8 @@ type Core struct {
 	// accepted and ready are in the order of acceptedAt and of readyAt. Like
 	// unspooled, they may still list entries that are no longer pending.
 	accepted, ready, unspooled []*entry
+	// prunedReadyCount is the number of entries that have left the front of ready.
+	prunedReadyCount int
 	// missingReady has the envelopes that had five acknowledgements before they arrived.
 	missingReady   []candidate
 	unsent         []Acknowledgement
@@ -155,8 +157,16 @@ type Core struct {
 	lateCopy, finalizedCopy lateCopy
 	// suspectedAt is the time of the last RecordSuspicion.
 	suspectedAt instant
-	// checkedProposals are the latest blocks that are known to repeat no envelope.
-	checkedProposals []*protocol.Block
+	// checkedProposals are the latest blocks of CheckPayload.
+	checkedProposals []checkedProposal
+	// branches has the most recently used one last.
+	branches []*branch
+
+	// These pace HasWork, IsQuorumFetching, fetchFinalized and prunePending.
+	workScan, quorumScan, finalizedScan, pruningScan scanBudget
+	isWorkScanPostponed, wasQuorumFetching           bool
+	// visitCount counts the entries that scans have visited, so that tests can bound the work.
+	visitCount int
 
 	quotas quotas
 	chain  chain
@@ -168,6 +178,7 @@ func New(config Config, now time.Time) *Core {
 		self: config.Self, wasApplied: config.WasApplied, start: now,
 		acknowledgedAt: -never, suspectedAt: -never,
 		lateCopy: lateCopy{arrivedAt: -never}, finalizedCopy: lateCopy{arrivedAt: -never},
+		workScan: newScanBudget(), quorumScan: newScanBudget(), finalizedScan: newScanBudget(), pruningScan: newScanBudget(),
 		entries: make(map[protocol.Digest]*entry),
 		quotas:  quotas{accounts: make(map[accountKey]*account), effects: make(map[effect]bool)},
 		chain: chain{
@@ -176,7 +187,7 @@ func New(config Config, now time.Time) *Core {
 		},
 	}
 	for id := range c.peers {
-		c.peers[id] = peer{answeredAt: -never}
+		c.peers[id] = peer{answeredAt: -never, placeholderScan: newScanBudget()}
 	}
 	c.SetTime(now)
 	return c
@@ -186,6 +197,9 @@ func New(config Config, now time.Time) *Core {
 func (c *Core) SetTime(now time.Time) {
 	elapsed := max(now.Sub(c.start)-c.now, 0)
 	c.clockMS, c.now = uint64(now.UnixMilli()), c.now+elapsed
+	if c.isWorkScanPostponed && c.now >= c.workScan.resumeAt {
+		c.isWorkScanPostponed, c.hasPayloadChange = false, true
+	}
 }
 
 // SetNetwork replaces the knowledge of the other parties.
@@ -201,6 +215,9 @@ func (c *Core) TakePayloadChange() bool {
 // TakeOutput returns the work that is due.
 func (c *Core) TakeOutput() Output {
 	c.deadline = never
+	if c.isWorkScanPostponed {
+		c.deadline = c.workScan.resumeAt
+	}
 	c.deliverBlocks()
 	c.flushAcknowledgements()
 	c.fetchMissing()

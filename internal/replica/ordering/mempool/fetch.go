@@ -107,7 +107,11 @@ func (c *Core) fetchMissing() {
 // fetchFinalized fetches by digest for the incomplete blocks. Their envelopes may be
 // only in two spools, from which no range can be served.
 func (c *Core) fetchFinalized() {
+	if c.chain.deliveredCount == len(c.chain.queue) || !c.hasReached(c.finalizedScan.resumeAt) {
+		return
+	}
 	for _, queued := range c.listQueriedBlocks() {
+		c.chargeScan(&c.finalizedScan, 1+len(queued.entries))
 		for _, target := range queued.entries {
 			if c.isFetchDue(target) {
 				c.sendQuery(target)
@@ -130,11 +134,11 @@ func (c *Core) listQueriedBlocks() []queuedBlock {
 }
 
 // fetchAcknowledged fetches what holder has acknowledged, each from any of its
-// holders. It does no work for a holder that cannot be queried, so that a faulty
-// one's thousands of placeholders cost little.
+// holders. Each holder has its own scan budget, so a faulty one's thousands of
+// placeholders delay only the fetches of what no other peer has acknowledged.
 func (c *Core) fetchAcknowledged(holder protocol.PartyID) {
 	p := &c.peers[holder]
-	if len(p.placeholders) == 0 || !c.connected.Contains(holder) {
+	if len(p.placeholders) == 0 || !c.connected.Contains(holder) || !p.hasWindow() || !c.hasReached(p.placeholderScan.resumeAt) {
 		return
 	}
 	visitedCount := 0
@@ -148,6 +152,7 @@ func (c *Core) fetchAcknowledged(holder protocol.PartyID) {
 			c.sendQuery(target)
 		}
 	}
+	c.chargeScan(&p.placeholderScan, visitedCount)
 	// The remaining placeholders of the visited prefix move to its end.
 	kept := slices.DeleteFunc(p.placeholders[:visitedCount], func(target *entry) bool { return !target.isPending() || target.envelope != nil })
 	p.placeholders = p.placeholders[visitedCount-len(kept):]

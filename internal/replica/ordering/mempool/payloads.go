@@ -57,9 +57,6 @@ func (c *Core) addClaim(from protocol.PartyID, target *entry, received claim) {
 	if target.provenClaim.notAfterMS == 0 || target.acknowledged.Count() < protocol.Quorum || target.isMissingReady {
 		return
 	}
-	for len(c.missingReady) > 0 && !c.missingReady[0].isMissingAt(c.clockMS) {
-		c.missingReady = c.missingReady[1:]
-	}
 	c.missingReady = append(c.missingReady, candidate{target, target.provenClaim})
 	target.isMissingReady, c.hasPayloadChange = true, true
 }
@@ -67,16 +64,6 @@ func (c *Core) addClaim(from protocol.PartyID, target *entry, received claim) {
 // isMissingAt reports whether the envelope is neither held, finalized nor expired at timeMS.
 func (m candidate) isMissingAt(timeMS uint64) bool {
 	return m.envelope == nil && m.isPending() && timeMS <= m.claim.notAfterMS
-}
-
-func collectDigests(blocks []*protocol.Block) map[protocol.Digest]bool {
-	digests := make(map[protocol.Digest]bool)
-	for _, block := range blocks {
-		for _, ref := range block.Envelopes {
-			digests[ref.Digest] = true
-		}
-	}
-	return digests
 }
 
 // isValidOnAllClocks reports whether no honest party's clock excludes the envelope.
@@ -89,7 +76,7 @@ func (c *Core) isValidOnAllClocks(envelope *protocol.Envelope) bool {
 // first the ready ones, then the direct ones within their budget. byteLimit is the
 // size for that block.
 func (c *Core) listProposable(ancestors []*protocol.Block, timestampMS uint64) (proposable []candidate, byteLimit int) {
-	included := collectDigests(ancestors)
+	included := c.getBranch(ancestors).included
 	var direct []candidate
 	var overdue []*account
 	readyBytes, unacknowledgedBytes, hasBacklog := 0, 0, false
@@ -154,8 +141,17 @@ func selectFairly(candidates []candidate, byteLimit int) []candidate {
 	return selected
 }
 
-// HasWork implements consensus.Payloads.
+// HasWork implements consensus.Payloads. It finds an envelope that counts against the leader
+// at once. The others need a scan, which may be postponed until TakePayloadChange reports true.
 func (c *Core) HasWork(ancestors []*protocol.Block) bool {
+	if c.findWaiting(ancestors) != nil {
+		return true
+	}
+	if c.now < c.workScan.resumeAt {
+		c.isWorkScanPostponed = true
+		return false
+	}
+	c.chargeScan(&c.workScan, len(c.accepted)+len(c.missingReady))
 	proposable, _ := c.listProposable(ancestors, c.clockMS)
 	return len(proposable) > 0
 }
@@ -171,13 +167,30 @@ func (c *Core) BuildPayload(ancestors []*protocol.Block, timestampMS uint64) []p
 	return refs
 }
 
+// checkedProposal is the progress of CheckPayload, which is repeated after every message.
+type checkedProposal struct {
+	block *protocol.Block
+	// isWellFormed is the result of addProposal.
+	isWellFormed bool
+	// validCount is the number of leading envelopes that are spooled and valid in block.
+	validCount int
+}
+
 // CheckPayload implements consensus.Payloads. A valid block has no envelope that
 // is already in the chain or outside its time window.
 func (c *Core) CheckPayload(ancestors []*protocol.Block, block *protocol.Block, leader protocol.PartyID) protocol.Verdict {
-	if !slices.Contains(c.checkedProposals, block) && !c.addProposal(ancestors, block, leader) {
+	index := slices.IndexFunc(c.checkedProposals, func(checked checkedProposal) bool { return checked.block == block })
+	if index < 0 {
+		recent := c.checkedProposals[max(len(c.checkedProposals)-protocol.PipelineDepth, 0):]
+		c.checkedProposals, index = append(recent, checkedProposal{block: block, isWellFormed: c.addProposal(ancestors, block, leader)}), len(recent)
+	}
+	checked := &c.checkedProposals[index]
+	if !checked.isWellFormed {
 		return protocol.BlockInvalid
 	}
-	for _, ref := range block.Envelopes {
+	for ; checked.validCount < len(block.Envelopes); checked.validCount++ {
+		c.visitCount++
+		ref := block.Envelopes[checked.validCount]
 		target := c.entries[ref.Digest]
 		if target == nil || !target.acknowledged.Contains(c.self) {
 			return protocol.BlockPending
@@ -192,7 +205,7 @@ func (c *Core) CheckPayload(ancestors []*protocol.Block, block *protocol.Block, 
 // addProposal counts block as its leader's acknowledgement of each envelope. It
 // returns false if the block is too large or repeats an envelope.
 func (c *Core) addProposal(ancestors []*protocol.Block, block *protocol.Block, leader protocol.PartyID) bool {
-	included, blockBytes := collectDigests(ancestors), 0
+	included, blockBytes := c.collectDigests(ancestors), 0
 	for _, ref := range block.Envelopes {
 		target := c.entries[ref.Digest]
 		blockBytes += int(ref.Size)
@@ -204,40 +217,39 @@ func (c *Core) addProposal(ancestors []*protocol.Block, block *protocol.Block, l
 	for _, ref := range block.Envelopes {
 		c.addAcknowledgement(leader, Acknowledgement{Digest: ref.Digest, Size: ref.Size}).isProposed = true
 	}
-	c.checkedProposals = append(c.checkedProposals[max(len(c.checkedProposals)-protocol.PipelineDepth, 0):], block)
 	return true
 }
 
 // GetWaitingSince implements consensus.Payloads.
 func (c *Core) GetWaitingSince(excluded []*protocol.Block) (time.Time, bool) {
-	isWaiting := func(target *entry) bool { return target.isPending() && c.isValidOnAllClocks(target.envelope) }
-	for len(c.ready) > 0 && !isWaiting(c.ready[0]) {
-		c.ready = c.ready[1:]
+	waiting := c.findWaiting(excluded)
+	if waiting == nil {
+		return time.Time{}, false
 	}
-	included := collectDigests(excluded)
-	for _, target := range c.ready {
-		if isWaiting(target) && !included[target.digest] {
-			return c.start.Add(target.readyAt), true
-		}
-	}
-	return time.Time{}, false
+	return c.start.Add(waiting.readyAt), true
 }
 
 // IsQuorumFetching implements consensus.Payloads. It ignores the envelopes whose other
 // acknowledgements may be in transit, and those too recent to precede one that was ready at dueAt.
+// While its scan is not due, it repeats its last answer.
 func (c *Core) IsQuorumFetching(firstView uint64, dueAt time.Time) bool {
+	if c.now < c.quorumScan.resumeAt {
+		return c.wasQuorumFetching
+	}
 	grace := c.getGracePeriod()
 	maxQuorumAt := min(c.now-grace/2, dueAt.Sub(c.start)+grace)
 	holders := protocol.AllParties
-	for _, block := range c.checkedProposals {
-		if block.View < firstView {
+	for _, checked := range c.checkedProposals {
+		if !checked.isWellFormed || checked.block.View < firstView {
 			continue
 		}
-		for _, ref := range block.Envelopes {
+		c.chargeScan(&c.quorumScan, len(checked.block.Envelopes))
+		for _, ref := range checked.block.Envelopes {
 			if target := c.entries[ref.Digest]; target != nil && target.isPending() && target.quorumAt <= maxQuorumAt {
 				holders &= target.acknowledged
 			}
 		}
 	}
-	return holders.Count() < protocol.Quorum
+	c.wasQuorumFetching = holders.Count() < protocol.Quorum
+	return c.wasQuorumFetching
 }

@@ -26,9 +26,10 @@ const (
 // peer is the state of fetching from one peer.
 type peer struct {
 	// placeholders lists, oldest first, what the peer acknowledged before it was held.
-	placeholders []*entry
-	queries      []openQuery
-	unsent       []Query
+	placeholders    []*entry
+	placeholderScan scanBudget
+	queries         []openQuery
+	unsent          []Query
 	// openBytes is the total cost of queries.
 	openBytes  int
 	answeredAt instant

@@ -12,6 +12,9 @@ const (
 	capacityBytes = 96 << 20
 	// maxPoolBytes bounds all envelopes but those that are fetched for finalized blocks.
 	maxPoolBytes = 256 << 20
+	// From maxAccountEnvelopes held envelopes on, an account gets room only for those that
+	// peers have acknowledged. A client at the block rate needs 40 s to reach it.
+	maxAccountEnvelopes = 4096
 )
 
 // accountKey is a submitter, or the kind of an envelope that has no submitter.
@@ -22,7 +25,7 @@ type accountKey struct {
 
 // account is created for an accepted envelope only, so governance bounds their number.
 type account struct {
-	usedBytes int
+	usedBytes, envelopeCount int
 	penalty
 }
 
@@ -76,9 +79,9 @@ func (q *quotas) hasRoom(envelope *protocol.Envelope, target *entry) bool {
 	}
 	neededBytes -= q.excessBytes - owner.getExcessBytes()
 	if target != nil && target.acknowledged != 0 {
-		return neededBytes <= capacityBytes*3/2
+		return neededBytes <= capacityBytes*3/2 && owner.envelopeCount < maxAccountEnvelopes*3/2
 	}
-	return neededBytes <= capacityBytes
+	return neededBytes <= capacityBytes && owner.envelopeCount < maxAccountEnvelopes
 }
 
 func (q *quotas) chargeEntry(target *entry, effectKey string) {
@@ -102,6 +105,7 @@ func (q *quotas) addUsage(target *entry, sign int) {
 	cost := sign * computeCost(target.envelope)
 	q.excessBytes -= target.account.getExcessBytes()
 	target.account.usedBytes += cost
+	target.account.envelopeCount += sign
 	q.excessBytes += target.account.getExcessBytes()
 	q.usedBytes += cost
 	q.encodedBytes += sign * target.size

@@ -65,3 +65,12 @@ func TestCopiesOfAProposalAreBoundedAndDoNotBlockEachOther(t *testing.T) {
 		t.Fatal("no copy is ready")
 	}
 }
+
+func TestQuotaCountsSmallEnvelopes(t *testing.T) {
+	c := newCluster(t)
+	c.fillQuota("a", 100, 1)
+	requireEqual(t, "count without acknowledgements", len(c.cores[1].accepted), maxAccountEnvelopes)
+	c.fillQuota("a", 100, 1, 2)
+	requireEqual(t, "count with one acknowledgement", len(c.cores[1].accepted), maxAccountEnvelopes*3/2)
+	c.submitTo(c.createEnvelope("b", 100), 1)
+}
