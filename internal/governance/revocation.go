@@ -44,10 +44,13 @@ func verifySelfRevocation(membership *protocol.Membership, data []byte, approval
 	return &ApprovedProposal{Proposal: proposal, approvals: []Approval{approval}}, nil
 }
 
+// IsSelfRevocation reports whether a submitter has approved the proposal, and no operator.
+func (p *ApprovedProposal) IsSelfRevocation() bool { return len(p.approvals) == 1 }
+
 // CheckSelfRevocation returns an error if proposal is a self-revocation that the
 // current key of an unrevoked submitter did not sign.
 func (l *Ledger) CheckSelfRevocation(proposal *ApprovedProposal) error {
-	if len(proposal.approvals) != 1 {
+	if !proposal.IsSelfRevocation() {
 		return nil
 	}
 	operation := &proposal.Operations[0]

@@ -4,11 +4,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/operator/storecheck"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
+	"github.com/purlane/custody/internal/replica/state"
 	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
@@ -104,6 +106,27 @@ func TestPrefixAndWithdrawalConfineSubmitter(t *testing.T) {
 		base, "-3 forbidden forbidden 0")
 	checkOutcome(t, n.cancelRequest("backend", "other-1", "a"), base, "forbidden")
 	n.auditLog()
+}
+
+// Otherwise a thief could fill the quota of governance with revocations that never take effect.
+func TestSelfRevocationsHaveOneEffectKeyAndOutlastTheirEnvelopes(t *testing.T) {
+	n := newReadyNode(t)
+	n.addSubmitter("late", "a")
+	key := protocoltest.DeriveKey("late")
+	prepareRevocation := func(lifetime time.Duration) *state.Prepared {
+		operation := governance.Operation{Kind: governance.KindRevokeSelf, SubmitterID: "late", PublicKey: protocoltest.GetPublicKey(key)}
+		proposal, err := governance.NewProposalAt(identities.Genesis, n.getTime(), n.getTime().Add(lifetime), operation)
+		assert.RequireNoError(t, err)
+		return n.prepareEnvelope(n.wrapBody(protocol.KindGovernance, governance.MarshalBody(proposal, []governance.Approval{proposal.Approve(0, key)})))
+	}
+	lasting, expiring := prepareRevocation(protocol.DefaultEnvelopeLifetime), prepareRevocation(protocol.DefaultEnvelopeLifetime-time.Millisecond)
+	assert.RequireNoError(t, n.Admit(lasting))
+	if n.Admit(expiring) == nil {
+		t.Error("a self-revocation that expires before its envelope is admitted")
+	}
+	if lasting.EffectKey == "" || lasting.EffectKey != expiring.EffectKey {
+		t.Errorf("two self-revocations have the effect keys %q and %q, expected one", lasting.EffectKey, expiring.EffectKey)
+	}
 }
 
 func TestSelfRevocationNeedsTheCurrentKey(t *testing.T) {

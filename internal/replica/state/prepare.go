@@ -80,7 +80,7 @@ func (m *Machine) Prepare(envelope *protocol.Envelope) *Prepared {
 		prepared.proposal, prepared.bodyErr = governance.ParseBody(current, envelope.Body)
 		if proposal := prepared.proposal; prepared.bodyErr == nil {
 			if m.findDecision(proposal) == nil {
-				prepared.EffectKey = fmt.Sprint(proposal.Digest, proposal.CanWiden())
+				prepared.EffectKey = getEffectKey(proposal)
 			} else {
 				// Anybody can replay a proposal, whose expanded key ranges can take megabytes.
 				proposal.Operations = nil
@@ -95,6 +95,15 @@ func (m *Machine) Prepare(envelope *protocol.Envelope) *Prepared {
 		}
 	}
 	return prepared
+}
+
+// getEffectKey gives all self-revocations of one key the same result, because its holder
+// can sign any number of them.
+func getEffectKey(proposal *governance.ApprovedProposal) string {
+	if proposal.IsSelfRevocation() {
+		return fmt.Sprintf("%s %x", proposal.Operations[0].SubmitterID, proposal.Operations[0].PublicKey)
+	}
+	return fmt.Sprint(proposal.Digest, proposal.CanWiden())
 }
 
 func (m *Machine) prepareBatch(requests []protocol.Request) *requestBatch {
@@ -171,6 +180,10 @@ func (m *Machine) Admit(prepared *Prepared) error {
 	// such envelopes would let anybody fill the block store.
 	if m.FindOutcome(prepared) != nil {
 		return errors.New("submitter is revoked, or proposal is already applied, rejected or expired")
+	}
+	// One that expired unordered would leave its submitter free to send the next.
+	if proposal := prepared.proposal; proposal != nil && proposal.IsSelfRevocation() && proposal.ExpiryMS < envelope.NotAfterMS {
+		return fmt.Errorf("self-revocation expires at %d ms, expected no earlier than its envelope's not_after_ms %d", proposal.ExpiryMS, envelope.NotAfterMS)
 	}
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
