@@ -2,11 +2,15 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"time"
 
+	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/operator/setup"
+	"github.com/purlane/custody/internal/operator/submit"
+	"github.com/purlane/custody/internal/tlog/epochs"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
 )
@@ -31,11 +35,14 @@ func (c *setupCheckCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	current, err := logclient.FetchCurrentState(ctx, policy, time.Now().Add(-logclient.ClockTolerance), logclient.Options{})
-	if err != nil {
-		return err
+	state, explanation, epochsErr := classifyByEpochs(ctx, policy, publicKeys)
+	if state == "" {
+		current, err := logclient.FetchCurrentState(ctx, policy, time.Now().Add(-logclient.ClockTolerance), logclient.Options{})
+		if err != nil {
+			return errors.Join(err, epochsErr)
+		}
+		state, explanation = current.Ledger.ClassifyKeys(publicKeys)
 	}
-	state, explanation := current.Ledger.ClassifyKeys(publicKeys)
 	if state == "" {
 		return fmt.Errorf("the log of %s does not mention the keys of %s; keep the file, since it may belong to another cluster or to a proposal that is not submitted yet",
 			policy.Log.Name, c.SecretFile)
@@ -43,4 +50,41 @@ func (c *setupCheckCommand) Run(ctx context.Context) error {
 	fmt.Println(state)
 	fmt.Fprintf(os.Stderr, "%s: %s\n", c.SecretFile, explanation)
 	return nil
+}
+
+// classifyByEpochs returns the state of a party's secret if the epoch proofs decide it. That needs no
+// quorum that signs, which a rotation with one more party down regains only after this answer.
+func classifyByEpochs(ctx context.Context, policy *receipt.Policy, publicKeys [][]byte) (state governance.KeyState, explanation string, err error) {
+	if policy, err = logclient.FetchLatestPolicy(ctx, policy, logclient.Options{}); err != nil || policy.Epoch == 0 {
+		return "", "", nil //nolint:nilerr // FetchCurrentState meets the same error.
+	}
+	log, err := logclient.New(policy, logclient.Options{})
+	if err != nil {
+		return "", "", err
+	}
+	defer log.Close()
+	// The last checkpoint can be from before the switch. It still has the keys of the earlier epochs.
+	ledger, _, err := submit.ReadLedger(ctx, log)
+	if err != nil {
+		return "", "", err
+	}
+	latest := ledger.GetMembership()
+	if latest.Epoch < policy.Epoch {
+		// The log lacks the addresses of epoch 0, and a proof may come from any URL.
+		reachable := *latest
+		for i := range reachable.Parties {
+			reachable.Parties[i].PublicURL = policy.Witnesses[i%len(policy.Witnesses)].URL
+		}
+		if latest, err = logclient.FetchLatestMembership(ctx, &reachable, logclient.Options{}); err != nil {
+			return "", "", err
+		}
+	}
+	if state, explanation = governance.NewLedger(latest).ClassifyKeys(publicKeys); state != governance.KeyCurrent {
+		return state, explanation, nil // A retired key never returns.
+	}
+	if latest, err = epochs.ConfirmLatest(ctx, latest, 0); err != nil {
+		return "", "", err
+	}
+	state, explanation = governance.NewLedger(latest).ClassifyKeys(publicKeys)
+	return state, explanation, nil
 }

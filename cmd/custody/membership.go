@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/governance"
@@ -22,6 +24,12 @@ func loadLatestMembership(ctx context.Context, path string) (*protocol.Membershi
 		return nil, err
 	}
 	return epochs.FetchLatest(ctx, known)
+}
+
+// confirmLatest allows for parties that are restarting or switching to the next epoch.
+func confirmLatest(ctx context.Context, known *protocol.Membership) (*protocol.Membership, error) {
+	const timeout = 10 * time.Second
+	return epochs.ConfirmLatest(ctx, known, timeout)
 }
 
 // loadLatestPolicy follows the epochs from the policy at path. The caller's own
@@ -93,7 +101,7 @@ func (*setupJoinCommand) Help() string {
 }
 
 func (c *setupJoinCommand) Run(ctx context.Context) error {
-	latest, err := c.loadLatest(ctx)
+	latest, err := c.loadLatest(ctx, confirmLatest)
 	if err != nil {
 		return err
 	}
@@ -114,32 +122,48 @@ type setupUpdateCommand struct {
 	From    []string `placeholder:"URL" help:"The public URL of a current party, for a file whose own addresses are all out of date. It need not be trusted."`
 }
 
-func (c *setupUpdateCommand) Run(ctx context.Context) (err error) {
-	if c.Genesis == "" && c.Policy == "" {
-		return errors.New("expected --genesis, --policy or both")
+func (*setupUpdateCommand) Help() string {
+	return "The exit code is 0 only if five parties confirm that no later epoch has begun. Otherwise the files still get every epoch that was proven."
+}
+
+func (c *setupUpdateCommand) Run(ctx context.Context) error {
+	switch {
+	case c.Genesis != "":
+		return c.updateWithGenesis(ctx)
+	case c.Policy != "":
+		return c.updatePolicy(ctx)
 	}
-	var latest *protocol.Membership
-	if c.Genesis != "" {
-		if latest, err = c.fetchLatestMembership(ctx); err != nil {
-			return err
-		}
-		if err := updateFile(c.Genesis, config.MarshalGenesis(latest), latest.Epoch); err != nil || c.Policy == "" {
-			return err
-		}
+	return errors.New("expected --genesis, --policy or both")
+}
+
+func (c *setupUpdateCommand) updateWithGenesis(ctx context.Context) error {
+	latest, unconfirmed := c.fetchLatestMembership(ctx)
+	if unconfirmed != nil && !errors.Is(unconfirmed, epochs.ErrUnconfirmed) {
+		return unconfirmed
+	}
+	if err := updateFile(c.Genesis, config.MarshalGenesis(latest), latest.Epoch, unconfirmed); err != nil || c.Policy == "" {
+		return cmp.Or(err, unconfirmed)
 	}
 	policy, err := config.LoadFile(c.Policy, receipt.ParsePolicy)
 	if err != nil {
 		return err
 	}
-	if latest != nil {
-		policy, err = epochs.AlignPolicy(policy, latest)
-	} else {
-		policy, err = logclient.FetchLatestPolicy(ctx, policy, logclient.Options{EpochURLs: c.From})
+	if policy, err = epochs.AlignPolicy(policy, latest); err != nil {
+		return err
 	}
+	return cmp.Or(updateFile(c.Policy, policy.Text, policy.Epoch, unconfirmed), unconfirmed)
+}
+
+func (c *setupUpdateCommand) updatePolicy(ctx context.Context) error {
+	policy, err := config.LoadFile(c.Policy, receipt.ParsePolicy)
 	if err != nil {
 		return err
 	}
-	return updateFile(c.Policy, policy.Text, policy.Epoch)
+	policy, unconfirmed := logclient.FetchLatestPolicy(ctx, policy, logclient.Options{EpochURLs: c.From})
+	if errors.Is(unconfirmed, logclient.ErrConflictingEpochs) {
+		return unconfirmed
+	}
+	return cmp.Or(updateFile(c.Policy, policy.Text, policy.Epoch, unconfirmed), unconfirmed)
 }
 
 func (c *setupUpdateCommand) fetchLatestMembership(ctx context.Context) (*protocol.Membership, error) {
@@ -152,13 +176,17 @@ func (c *setupUpdateCommand) fetchLatestMembership(ctx context.Context) (*protoc
 			return nil, err
 		}
 	}
-	return epochs.FetchLatest(ctx, known)
+	return confirmLatest(ctx, known)
 }
 
-func updateFile(path string, data []byte, epoch uint32) error {
-	err := config.ReplacePublicFile(path, data)
-	if err == nil {
-		fmt.Printf("%s is at epoch %d.\n", path, epoch)
+func updateFile(path string, data []byte, epoch uint32, unconfirmed error) error {
+	if err := config.ReplacePublicFile(path, data); err != nil {
+		return err
 	}
-	return err
+	if unconfirmed == nil {
+		fmt.Printf("%s is at epoch %d.\n", path, epoch)
+	} else {
+		fmt.Printf("%s ends at epoch %d, and may be out of date.\n", path, epoch)
+	}
+	return nil
 }

@@ -70,13 +70,13 @@ func (f *confirmedGenesisFlags) loadGenesis() (*protocol.Membership, error) {
 	return config.LoadConfirmedGenesis(f.Genesis, f.Fingerprint)
 }
 
-// loadLatest also follows the epochs.
-func (f *confirmedGenesisFlags) loadLatest(ctx context.Context) (*protocol.Membership, error) {
+// loadLatest also follows the epochs, with epochs.FetchLatest or confirmLatest.
+func (f *confirmedGenesisFlags) loadLatest(ctx context.Context, follow func(context.Context, *protocol.Membership) (*protocol.Membership, error)) (*protocol.Membership, error) {
 	known, err := f.loadGenesis()
 	if err != nil {
 		return nil, err
 	}
-	return epochs.FetchLatest(ctx, known)
+	return follow(ctx, known)
 }
 
 type setupSecretsCommand struct {
@@ -249,15 +249,21 @@ func (c *setupInitCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-type setupRestoreCommand struct{ partyFlags }
+type setupRestoreCommand struct {
+	partyFlags
+	AllowWithoutQuorum bool `help:"Continue although fewer than five parties confirm that the genesis file and the secrets are current."`
+}
 
 func (*setupRestoreCommand) Help() string {
 	return "Writes no first-start marker. The replica fetches the log from its peers before it votes, and the signer rebuilds its shares from that log."
 }
 
 func (c *setupRestoreCommand) Run(ctx context.Context) error {
-	genesis, err := c.loadLatest(ctx)
-	if err != nil {
+	genesis, err := c.loadLatest(ctx, confirmLatest)
+	isUnconfirmed := errors.Is(err, epochs.ErrUnconfirmed)
+	if isUnconfirmed && !c.AllowWithoutQuorum {
+		return fmt.Errorf("%w; the secrets may be retired, so nothing was written. If the cluster needs this party for a quorum, pass --allow-without-quorum", err)
+	} else if err != nil && !isUnconfirmed {
 		return err
 	}
 	files, err := setup.RestoreParty(c.Directory, genesis, c.getOptions())
@@ -275,7 +281,7 @@ type setupPolicyCommand struct {
 }
 
 func (c *setupPolicyCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	genesis, err := c.loadLatest(ctx)
+	genesis, err := c.loadLatest(ctx, epochs.FetchLatest)
 	if err != nil {
 		return err
 	}

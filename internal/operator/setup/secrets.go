@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/purlane/custody/internal/config"
 )
@@ -24,7 +25,12 @@ const (
 	DataDirectoryName  = "data"
 )
 
-const directoryMode = 0o700
+const (
+	directoryMode = 0o700
+	groupReadMode = 0o040
+	// nextDirectoryName is where a party keeps the secrets that will replace those beside it.
+	nextDirectoryName = "next"
+)
 
 // PartyRoles are the roles whose secrets make up a party.
 var PartyRoles = []config.Role{config.RoleReplica, config.RoleSigner, config.RoleOperator}
@@ -65,7 +71,29 @@ func createRoleSecrets(directory string, role config.Role, passphrase string) er
 	if err := secrets.Create(GetSecretPath(directory, role), passphrase); err != nil {
 		return err
 	}
-	return config.CreateFile(GetPublicKeyPath(directory, role), config.MarshalJSON(buildPublicKeys(secrets)), config.PublicMode)
+	if err := config.CreateFile(GetPublicKeyPath(directory, role), config.MarshalJSON(buildPublicKeys(secrets)), config.PublicMode); err != nil {
+		return err
+	}
+	return inheritGroupAccess(directory, role)
+}
+
+// inheritGroupAccess lets the group that reads role's secret in the parent of a directory
+// named next also read its successor, which a procedure later moves over it.
+func inheritGroupAccess(directory string, role config.Role) error {
+	if filepath.Base(directory) != nextDirectoryName {
+		return nil
+	}
+	predecessor, err := os.Stat(GetSecretPath(filepath.Join(directory, ".."), role))
+	if errors.Is(err, fs.ErrNotExist) || err == nil && predecessor.Mode()&groupReadMode == 0 {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	path := GetSecretPath(directory, role)
+	if err := os.Chown(path, -1, int(predecessor.Sys().(*syscall.Stat_t).Gid)); err != nil {
+		return fmt.Errorf("give the new secret the group of the one that it replaces: %w", err)
+	}
+	return os.Chmod(path, config.SecretMode|groupReadMode)
 }
 
 // checkAbsent returns an error that matches fs.ErrExist if one of paths exists.

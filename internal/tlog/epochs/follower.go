@@ -37,23 +37,23 @@ func ServeProofs(conn *transport.Conn, latest *protocol.Membership) {
 	}
 }
 
-// fetchFrom returns the last membership that address proves, also with an error.
-func fetchFrom(ctx context.Context, identity *transport.Identity, address string, known *protocol.Membership) (*protocol.Membership, error) {
+// fetchFrom returns the last membership that address proves, also with an error, and the listener's key.
+func fetchFrom(ctx context.Context, identity *transport.Identity, address string, known *protocol.Membership) (*protocol.Membership, ed25519.PublicKey, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*connectionLifetime)
 	defer cancel()
 	conn, err := identity.Dial(ctx, transport.Endpoint{Address: address, AcceptsAnyKey: true}, transport.LaneEpochs)
 	if err != nil {
-		return known, err
+		return known, nil, err
 	}
 	for {
 		conn.SendFrame(binary.BigEndian.AppendUint64(nil, uint64(known.Epoch)+1))
 		answer, err := conn.ReceiveFrame()
 		if err != nil || len(answer) == 1 {
-			return known, err
+			return known, conn.GetPeerKey(), err
 		}
 		next, err := extendWithJSON(known, answer)
 		if err != nil {
-			return known, err
+			return known, conn.GetPeerKey(), err
 		}
 		known = next
 	}
@@ -70,22 +70,6 @@ func extendWithJSON(known *protocol.Membership, data []byte) (*protocol.Membersh
 	return ExtendMembership(known, proof)
 }
 
-// FetchLatest follows the epochs from known until five parties have no later one,
-// or all have answered or failed.
-func FetchLatest(ctx context.Context, known *protocol.Membership) (*protocol.Membership, error) {
-	identity, err := NewAnonymousIdentity()
-	if err != nil {
-		return nil, err
-	}
-	for {
-		later := fetchFromAny(ctx, identity, known)
-		if later == known {
-			return known, ctx.Err()
-		}
-		known = later
-	}
-}
-
 // NewAnonymousIdentity returns an identity with a random key.
 func NewAnonymousIdentity() (*transport.Identity, error) {
 	_, key, err := ed25519.GenerateKey(nil)
@@ -93,29 +77,6 @@ func NewAnonymousIdentity() (*transport.Identity, error) {
 		return nil, fmt.Errorf("generate TLS key: %w", err)
 	}
 	return transport.NewIdentity(key)
-}
-
-func fetchFromAny(ctx context.Context, identity *transport.Identity, known *protocol.Membership) *protocol.Membership {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	answers := make(chan *protocol.Membership, protocol.PartyCount) // nil for a failure
-	for _, party := range known.Parties {
-		go func() {
-			latest, err := fetchFrom(ctx, identity, party.Address, known)
-			if err != nil && latest == known {
-				latest = nil
-			}
-			answers <- latest
-		}()
-	}
-	for answerCount, confirmedCount := 0, 0; answerCount < protocol.PartyCount && confirmedCount < protocol.Quorum; answerCount++ {
-		if latest := <-answers; latest == known {
-			confirmedCount++
-		} else if latest != nil {
-			return latest
-		}
-	}
-	return known
 }
 
 // Follower notices the end of one epoch. It is safe for concurrent use.
@@ -150,7 +111,7 @@ func NewFollower(ctx context.Context, identity *transport.Identity, current *pro
 
 // QueryAddress asks the listener at address for later epochs.
 func (f *Follower) QueryAddress(ctx context.Context, address string) {
-	if latest, _ := fetchFrom(ctx, f.Identity, address, f.current); latest != f.current { // Its caller asks again.
+	if latest, _, _ := fetchFrom(ctx, f.Identity, address, f.current); latest != f.current { // Its caller asks again.
 		f.EndEpoch(latest)
 	}
 }
