@@ -159,7 +159,7 @@ func (c *setupUpdateCommand) updatePolicy(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	policy, unconfirmed := logclient.FetchLatestPolicy(ctx, policy, logclient.Options{EpochURLs: c.From})
+	policy, unconfirmed := logclient.ConfirmLatestPolicy(ctx, policy, logclient.Options{EpochURLs: c.From})
 	if errors.Is(unconfirmed, logclient.ErrConflictingEpochs) {
 		return unconfirmed
 	}

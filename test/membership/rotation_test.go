@@ -59,6 +59,7 @@ func TestRotationFinishesWithOneMorePartyDown(t *testing.T) {
 	cluster.NewCommand(t, restore...).RequireFailure(t, "4 parties confirm epoch 1")
 	f.runCommand(append(restore, "--allow-without-quorum")...)
 	cluster.NewCommand(t, "setup", "update", "--genesis", outdatedGenesis).RequireFailure(t, "4 parties confirm epoch 1")
+	cluster.NewCommand(t, "setup", "update", "--policy", outdatedPolicy).RequireFailure(t, "party-5")
 	if membership, err := config.LoadGenesis(outdatedGenesis); err != nil || membership.Epoch != 1 {
 		t.Errorf("the genesis file lacks the proven epoch 1; error is %v", err)
 	}
