@@ -177,7 +177,7 @@ func TestFollowersAcceptWhatGovernanceAccepts(t *testing.T) {
 			if proven, err = epochs.ExtendMembership(proven, proof); err != nil {
 				r.Fatalf("a server rejects the membership: %v", err)
 			}
-			if policy, err = epochs.ExtendPolicy(policy, proof); err != nil {
+			if policy, err = epochs.ExtendPolicy(policy, proof, protocol.AllParties); err != nil {
 				r.Fatalf("a verifier rejects the membership: %v", err)
 			}
 			for _, note := range [][]byte{note, signNote(proven, size+1, [32]byte{})} {

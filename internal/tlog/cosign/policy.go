@@ -13,7 +13,7 @@ import (
 // that of party 1.
 func FormatPolicy(membership *protocol.Membership, logKey ed25519.PublicKey) []byte {
 	if membership.Epoch > 0 {
-		return RewritePolicy(FormatPolicy(membership.Previous, logKey), membership)
+		return RewritePolicy(FormatPolicy(membership.Previous, logKey), membership, protocol.AllParties)
 	}
 	policy := appendLine(nil, "log", getLogKey(membership, logKey).String(), membership.GetParty(1).PublicURL)
 	group := fmt.Appendf(nil, "group custody %d", protocol.Quorum)
@@ -37,23 +37,30 @@ func appendLine(text []byte, fields ...string) []byte {
 }
 
 // RewritePolicy returns the policy of next, given a valid policy of the epoch before
-// it. Witness names, groups, the quorum and comments stay as they are.
-func RewritePolicy(text []byte, next *protocol.Membership) (rewritten []byte) {
+// it. Witness names, groups, the quorum and comments stay as they are, and so do the URLs,
+// which may be the user's own, of the parties that are not in moved.
+func RewritePolicy(text []byte, next *protocol.Membership, moved protocol.PartySet) (rewritten []byte) {
 	var retired []byte
+	selectURL := func(party protocol.PartyID, urlFields []string) string {
+		if moved.Contains(party) {
+			return next.GetParty(party).PublicURL
+		}
+		return strings.Join(urlFields, "")
+	}
 	for line := range strings.Lines(strings.TrimPrefix(string(text), "\ufeff")) {
 		switch fields := receipt.SplitPolicyLine(line); {
 		case len(fields) == 0:
 		case fields[0] == receipt.EpochKeyword:
 			continue
 		case fields[0] == "log":
-			line = fmt.Sprintln("log", fields[1], next.GetParty(1).PublicURL)
+			line = fmt.Sprintln("log", fields[1], selectURL(1, fields[2:]))
 		case fields[0] == "witness":
 			for _, party := range protocol.AllParties.ListMembers() {
 				key := getCosignerKey(next, party)
 				if !strings.HasPrefix(fields[2], key.Name+"+") {
 					continue
 				}
-				line = fmt.Sprintln("witness", fields[1], key, next.GetParty(party).PublicURL)
+				line = fmt.Sprintln("witness", fields[1], key, selectURL(party, fields[3:]))
 				if getKeyMaterial(fields[2]) != getKeyMaterial(key.String()) {
 					retired = fmt.Appendln(retired, receipt.RetiredKeyword, fields[1], fields[2], next.Switch.TreeSize)
 				}
@@ -62,6 +69,16 @@ func RewritePolicy(text []byte, next *protocol.Membership) (rewritten []byte) {
 		rewritten = appendLine(rewritten, line)
 	}
 	return fmt.Appendln(append(rewritten, retired...), receipt.EpochKeyword, next.Epoch, next.Switch.TreeSize)
+}
+
+// FindNewURLs returns the parties whose public URL in next differs from that in previous.
+func FindNewURLs(previous, next *protocol.Membership) (moved protocol.PartySet) {
+	for _, party := range protocol.AllParties.ListMembers() {
+		if previous.GetParty(party).PublicURL != next.GetParty(party).PublicURL {
+			moved = moved.With(party)
+		}
+	}
+	return moved
 }
 
 // getKeyMaterial returns the base64 of a valid verifier key. Unlike the hexadecimal

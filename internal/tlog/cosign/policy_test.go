@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/internal/tlog/cosign"
 	"github.com/purlane/custody/receipt"
@@ -17,7 +18,7 @@ func TestRewritePolicyRetiresKeyWhateverTheWitnessName(t *testing.T) {
 	text = bytes.Replace(text, []byte(" party-7\n"), []byte(" Escrow\u00a0Ltd\n"), 1)
 	next := genesis.NewSuccessor(&successors.Parties)
 	next.Switch.TreeSize = 10
-	witness := assert.RequireValue(receipt.ParsePolicy(cosign.RewritePolicy(text, next))).Witnesses[6]
+	witness := assert.RequireValue(receipt.ParsePolicy(cosign.RewritePolicy(text, next, protocol.AllParties))).Witnesses[6]
 	if !witness.GetKeyAt(10).PublicKey.Equal(genesis.GetParty(7).CosignerKey) || !witness.GetKeyAt(11).PublicKey.Equal(next.GetParty(7).CosignerKey) {
 		t.Errorf("witness %q does not change its key after size 10", witness.Name)
 	}

@@ -94,22 +94,24 @@ func ExtendMembership(current *protocol.Membership, proofs ...Proof) (*protocol.
 	return current, nil
 }
 
-// ExtendPolicy verifies consecutive proofs, and returns the policy of the last epoch.
-func ExtendPolicy(policy *receipt.Policy, proofs ...Proof) (*receipt.Policy, error) {
-	for _, proof := range proofs {
-		current := &protocol.Membership{Origin: policy.Log.Name, Epoch: policy.Epoch, Switch: protocol.Switch{TreeSize: policy.SwitchSize}}
-		next, err := proof.verifyUnder(policy, current)
-		if err != nil {
-			return nil, err
-		}
-		if policy, err = receipt.ParsePolicy(cosign.RewritePolicy(policy.Text, next)); err != nil {
+// ExtendPolicy verifies the proof of the next epoch, and returns that epoch's policy. Only the
+// parties in moved get the URLs that the proof names.
+func ExtendPolicy(policy *receipt.Policy, proof Proof, moved protocol.PartySet) (*receipt.Policy, error) {
+	current := &protocol.Membership{Origin: policy.Log.Name, Epoch: policy.Epoch, Switch: protocol.Switch{TreeSize: policy.SwitchSize}}
+	next, err := proof.verifyUnder(policy, current)
+	if err != nil {
+		return nil, err
+	}
+	return receipt.ParsePolicy(cosign.RewritePolicy(policy.Text, next, moved))
+}
+
+// AlignPolicy extends policy to the epoch of latest, unless it has reached that epoch.
+func AlignPolicy(policy *receipt.Policy, latest *protocol.Membership) (_ *receipt.Policy, err error) {
+	for policy.Epoch < latest.Epoch {
+		next := latest.GetEpoch(policy.Epoch + 1)
+		if policy, err = ExtendPolicy(policy, Proof{next.Entry, next.Proof}, cosign.FindNewURLs(next.Previous, next)); err != nil {
 			return nil, err
 		}
 	}
 	return policy, nil
-}
-
-// AlignPolicy extends policy to the epoch of latest, unless it has reached that epoch.
-func AlignPolicy(policy *receipt.Policy, latest *protocol.Membership) (*receipt.Policy, error) {
-	return ExtendPolicy(policy, ListProofs(latest)[min(policy.Epoch, latest.Epoch):]...)
 }

@@ -49,7 +49,7 @@ func TestInvalidProofsAreRejected(t *testing.T) {
 		"another tree size": buildProof(retired, 5, 2), "an altered entry": altered, "no content": {},
 	} {
 		_, membershipErr := epochs.ExtendMembership(retired.Genesis, proof)
-		if _, policyErr := epochs.ExtendPolicy(policy, proof); membershipErr == nil || policyErr == nil {
+		if _, policyErr := epochs.ExtendPolicy(policy, proof, protocol.AllParties); membershipErr == nil || policyErr == nil {
 			t.Errorf("proof with %s: got errors %v and %v, expected two", name, membershipErr, policyErr)
 		}
 	}

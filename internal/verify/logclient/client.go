@@ -51,8 +51,8 @@ type Options struct {
 	// RateLimitTimeout bounds the time for which a request obeys one party's
 	// Retry-After, and defaults to Timeout. Other parties are asked meanwhile.
 	RateLimitTimeout time.Duration
-	// EpochURLs are further base URLs of the log API, which are asked only for the
-	// proofs of epochs. They serve a policy whose own URLs are out of date, and are
+	// EpochURLs are further base URLs of the log API, which are asked only about
+	// epochs. They serve a policy whose own URLs are out of date, and are
 	// not trusted.
 	EpochURLs []string
 }

@@ -27,13 +27,15 @@ type nextEpoch struct {
 }
 
 // FetchNextPolicy asks every party for the proof of the next epoch, and returns the
-// policy of that epoch, or nil if there is none. It fails if no party answers.
+// policy of that epoch, or nil if there is none. It fails if no party answers. A party
+// that has not moved keeps the URL that it has in the client's policy.
 func (c *Client) FetchNextPolicy(ctx context.Context) (*receipt.Policy, error) {
-	next, err := c.fetchNextEpoch(ctx)
+	next, err := c.fetchNextEpochWithOwnURLs(ctx)
 	return next.policy, err
 }
 
-// fetchNextEpoch returns the zero value if there is no next epoch.
+// fetchNextEpoch returns the zero value if there is no next epoch. Its policy has the URLs
+// that the proof names.
 func (c *Client) fetchNextEpoch(ctx context.Context) (next nextEpoch, err error) {
 	answers := fetchFromAll(ctx, c, c.fetchNextEpochFrom)
 	for _, source := range c.epochSources {
@@ -69,18 +71,20 @@ func (c *Client) fetchNextEpochFrom(ctx context.Context, source *party) (next ne
 	if err := json.Unmarshal(body, &next.proof); err != nil {
 		return next, markInvalid(err)
 	}
-	next.policy, err = epochs.ExtendPolicy(c.policy, next.proof)
+	next.policy, err = epochs.ExtendPolicy(c.policy, next.proof, protocol.AllParties)
 	return next, markInvalid(err)
 }
 
 // followEpochs returns the last proven policy and the proofs that lead to it, also with an error.
-func followEpochs(ctx context.Context, policy *receipt.Policy, options Options) (latest *receipt.Policy, proofs []epochs.Proof, err error) {
+func followEpochs(ctx context.Context, policy *receipt.Policy, options Options,
+	fetchNext func(*Client, context.Context) (nextEpoch, error),
+) (latest *receipt.Policy, proofs []epochs.Proof, err error) {
 	for {
 		client, err := New(policy, options)
 		if err != nil {
 			return policy, proofs, err
 		}
-		next, err := client.fetchNextEpoch(ctx)
+		next, err := fetchNext(client, ctx)
 		client.Close()
 		if next.policy == nil {
 			return policy, proofs, err
@@ -91,7 +95,7 @@ func followEpochs(ctx context.Context, policy *receipt.Policy, options Options) 
 
 // FetchLatestPolicy follows the epochs from policy. With an error it returns the last proven policy.
 func FetchLatestPolicy(ctx context.Context, policy *receipt.Policy, options Options) (*receipt.Policy, error) {
-	latest, _, err := followEpochs(ctx, policy, options)
+	latest, _, err := followEpochs(ctx, policy, options, (*Client).fetchNextEpochWithOwnURLs)
 	return latest, err
 }
 
@@ -145,7 +149,7 @@ func FetchLatestMembership(ctx context.Context, known *protocol.Membership, opti
 	if err != nil {
 		return nil, err
 	}
-	_, proofs, err := followEpochs(ctx, policy, options)
+	_, proofs, err := followEpochs(ctx, policy, options, (*Client).fetchNextEpoch)
 	if err != nil {
 		return nil, err
 	}

@@ -18,15 +18,24 @@ import (
 func (l *Log) ReplaceCosigner(party protocol.PartyID) (policy *receipt.Policy, addProof func(http.Handler) http.Handler) {
 	next := l.cluster.Genesis.NewSuccessor(&l.cluster.Genesis.Parties)
 	next.GetParty(party).CosignerKey = protocoltest.GetPublicKey(protocoltest.DeriveKey("successor"))
+	proof := l.AddEpochEntry(next)
+	return assert.RequireValue(epochs.ExtendPolicy(l.cluster.Policy, proof, protocol.AllParties)), func(handler http.Handler) http.Handler {
+		return RoutePrefix("/epochs/1", NewProofHandler(proof), handler)
+	}
+}
+
+// AddEpochEntry appends the entry that starts the epoch of next, and returns its proof.
+func (l *Log) AddEpochEntry(next *protocol.Membership) epochs.Proof {
 	indexes := []uint64{l.GetSize()}
-	entry := next.MarshalEpochEntry(TimestampMS, protocol.Switch{Height: 1, TreeSize: l.GetSize() + 1})
+	entry := next.MarshalEpochEntry(TimestampMS, protocol.Switch{Height: uint64(next.Epoch), TreeSize: l.GetSize() + 1})
 	l.AddEntries(entry)
 	view := l.Publish()
 	hashes := assert.RequireValue(multiproof.Build(l.Store, indexes, view.Size))
 	tree := assert.RequireValue(multiproof.Verify(indexes, [][32]byte{receipt.HashLeaf(entry)}, view.Size, hashes, view.Root))
-	proof := epochs.Proof{Entry: entry, Proof: receipt.Proof{Index: indexes[0], Hashes: tree.GetInclusionProof(0), Checkpoint: view.Note}}
-	serveProof := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(writer).Encode(proof) })
-	return assert.RequireValue(epochs.ExtendPolicy(l.cluster.Policy, proof)), func(handler http.Handler) http.Handler {
-		return RoutePrefix("/epochs/1", serveProof, handler)
-	}
+	return epochs.Proof{Entry: entry, Proof: receipt.Proof{Index: indexes[0], Hashes: tree.GetInclusionProof(0), Checkpoint: view.Note}}
+}
+
+// NewProofHandler answers every request with proof.
+func NewProofHandler(proof epochs.Proof) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(writer).Encode(proof) })
 }
