@@ -44,8 +44,8 @@ func (t *readinessTracker) recordAnswer(party protocol.PartyID, readiness *wire.
 	}
 }
 
-// checkAnswers decides by majorities of at least five answers, so two faulty
-// parties can neither cause nor hide an error.
+// checkAnswers requires five parties that both contribute to signatures and answer this
+// client. Beside five such honest parties, two faulty ones can neither cause nor hide an error.
 func (t *readinessTracker) checkAnswers(submitterID string, now time.Time) error {
 	t.mutex.Lock()
 	answers := t.answers
@@ -53,7 +53,7 @@ func (t *readinessTracker) checkAnswers(submitterID string, now time.Time) error
 
 	var answered, revokedBy, unknownTo protocol.PartySet
 	var clockOffsets []time.Duration
-	var diagnoses []status.Diagnosis
+	var assessments status.Assessments
 	for _, party := range protocol.AllParties.ListMembers() {
 		answer := answers[party-1]
 		if answer.Readiness == nil || now.Sub(answer.receivedAt) > health.ResponseTimeout {
@@ -66,9 +66,9 @@ func (t *readinessTracker) checkAnswers(submitterID string, now time.Time) error
 			revokedBy = revokedBy.With(party)
 		}
 		clockOffsets = append(clockOffsets, answer.receivedAt.Sub(time.UnixMilli(answer.ClockMs)))
-		diagnoses = append(diagnoses, decodeDiagnosis(answer.Problems))
+		assessments[party-1] = &status.Assessment{Diagnosis: decodeDiagnosis(answer.Problems), IsContributing: answer.Contributing}
 	}
-	switch diagnosis, clockOffset := status.MergeDiagnoses(diagnoses), status.GetMedian(clockOffsets); {
+	switch diagnosis, clockOffset := assessments.Merge(answered), status.GetMedian(clockOffsets); {
 	case answered.Count() < protocol.Quorum:
 		return fmt.Errorf("%d of %d parties answer, expected at least %d; unreachable: %s",
 			answered.Count(), protocol.PartyCount, protocol.Quorum, protocol.AllParties&^answered)

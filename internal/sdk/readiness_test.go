@@ -24,7 +24,7 @@ func TestReadinessNeedsThreeOfFiveReportsOfCause(t *testing.T) {
 		var tracker readinessTracker
 		for reporterCount := range protocol.PartyID(protocol.WeakQuorum + 1) {
 			for party := protocol.PartyID(1); party <= protocol.Quorum; party++ {
-				readiness := &wire.Readiness{ClockMs: now.UnixMilli(), SubmitterId: "backend"}
+				readiness := &wire.Readiness{ClockMs: now.UnixMilli(), SubmitterId: "backend", Contributing: true}
 				if party <= reporterCount {
 					edit(readiness)
 				}
@@ -38,5 +38,19 @@ func TestReadinessNeedsThreeOfFiveReportsOfCause(t *testing.T) {
 		if err := tracker.checkAnswers("backend", now.Add(health.ResponseTimeout+1)); !strings.Contains(fmt.Sprint(err), "0 of 7 parties answer") {
 			t.Errorf("error after health.ResponseTimeout is %v, expected no answering party", err)
 		}
+	}
+}
+
+func TestReadinessNeedsFiveHealthyPartiesAmongThoseThatAnswer(t *testing.T) {
+	now := time.UnixMilli(1_000_000)
+	var tracker readinessTracker
+	for party := protocol.PartyID(3); party <= protocol.PartyCount; party++ {
+		tracker.recordAnswer(party, &wire.Readiness{
+			ClockMs: now.UnixMilli(), SubmitterId: "backend", Problems: []*wire.PartyProblem{{Party: 3, Cause: "no_signer"}},
+		}, now)
+	}
+	expected := "party-1 is unreachable; party-2 is unreachable; party-3 has no signer"
+	if err := tracker.checkAnswers("backend", now); !strings.Contains(fmt.Sprint(err), expected) {
+		t.Errorf("error is %v, expected %q", err, expected)
 	}
 }

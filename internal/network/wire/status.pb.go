@@ -206,7 +206,9 @@ type Readiness struct {
 	SubmitterId      string `protobuf:"bytes,2,opt,name=submitter_id,json=submitterId,proto3" json:"submitter_id,omitempty"`
 	SubmitterRevoked bool   `protobuf:"varint,3,opt,name=submitter_revoked,json=submitterRevoked,proto3" json:"submitter_revoked,omitempty"`
 	// One element for each party that does not count towards a signing quorum.
-	Problems      []*PartyProblem `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
+	Problems []*PartyProblem `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
+	// The sender's party can add its shares to a signature.
+	Contributing  bool `protobuf:"varint,5,opt,name=contributing,proto3" json:"contributing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +269,13 @@ func (x *Readiness) GetProblems() []*PartyProblem {
 		return x.Problems
 	}
 	return nil
+}
+
+func (x *Readiness) GetContributing() bool {
+	if x != nil {
+		return x.Contributing
+	}
+	return false
 }
 
 type PartyProblem struct {
@@ -349,12 +358,13 @@ const file_status_proto_rawDesc = "" +
 	"\bTreeHead\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x12\n" +
-	"\x04root\x18\x03 \x01(\fR\x04root\"\xac\x01\n" +
+	"\x04root\x18\x03 \x01(\fR\x04root\"\xd0\x01\n" +
 	"\tReadiness\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12!\n" +
 	"\fsubmitter_id\x18\x02 \x01(\tR\vsubmitterId\x12+\n" +
 	"\x11submitter_revoked\x18\x03 \x01(\bR\x10submitterRevoked\x124\n" +
-	"\bproblems\x18\x04 \x03(\v2\x18.custody.v1.PartyProblemR\bproblems\"b\n" +
+	"\bproblems\x18\x04 \x03(\v2\x18.custody.v1.PartyProblemR\bproblems\x12\"\n" +
+	"\fcontributing\x18\x05 \x01(\bR\fcontributing\"b\n" +
 	"\fPartyProblem\x12\x14\n" +
 	"\x05party\x18\x01 \x01(\rR\x05party\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12&\n" +

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -112,22 +111,14 @@ func (c *Cluster) GetReadyParties() protocol.PartySet {
 	return ready
 }
 
-// Diagnose merges the parties' diagnoses. Fewer than five reports could have a
-// faulty majority, so then the parties without a report count as unreachable.
+// Diagnose merges the parties' assessments. A party whose public URL gives no report
+// may still sign, so the others' reports decide about it.
 func (c *Cluster) Diagnose() status.Diagnosis {
-	var diagnoses []status.Diagnosis
-	var unreachable status.Diagnosis
-	for _, party := range c {
+	var assessments status.Assessments
+	for i, party := range c {
 		if party.Report != nil {
-			diagnoses = append(diagnoses, party.Report.Problems)
-		} else {
-			unreachable = append(unreachable, status.Problem{Party: party.Party, Cause: status.CauseUnreachable})
+			assessments[i] = &status.Assessment{Diagnosis: party.Report.Problems, IsContributing: party.Report.Contributing}
 		}
 	}
-	if len(diagnoses) < protocol.Quorum {
-		for i := range diagnoses {
-			diagnoses[i] = slices.Concat(unreachable, diagnoses[i])
-		}
-	}
-	return status.MergeDiagnoses(diagnoses)
+	return assessments.Merge(protocol.AllParties)
 }

@@ -62,7 +62,8 @@ func DescribeClockOffset(offset time.Duration) string {
 }
 
 // Diagnosis holds at most one problem for each party, in ascending order. The
-// other parties are healthy: they are ready, have signers and reach each other.
+// other parties are healthy. They are a quorum only if five parties contribute to
+// signatures, and otherwise they are those that only lack a quorum.
 type Diagnosis []Problem
 
 // CountHealthy returns the number of parties without a problem.
@@ -96,104 +97,28 @@ func (d Diagnosis) String() string {
 	return strings.Join(clauses, "; ")
 }
 
-// IsCutOff reports whether the unreachable parties are a quorum, which may be signing
-// without the observer.
-func (d Diagnosis) IsCutOff() bool { return d.getUnreachable().Count() >= protocol.Quorum }
-
-func (d Diagnosis) getUnreachable() (unreachable protocol.PartySet) {
-	for _, problem := range d {
-		if problem.Cause == CauseUnreachable {
-			unreachable = unreachable.With(problem.Party)
-		}
-	}
-	return unreachable
+// getHealthy returns the parties without a problem.
+func (d Diagnosis) getHealthy() protocol.PartySet {
+	return selectParties(func(party protocol.PartyID) bool { return d.FindProblem(party).Cause == "" })
 }
 
-// DescribeAs returns String for the diagnosis that observer has made. If that party
-// is cut off, it states only what the party can know.
-func (d Diagnosis) DescribeAs(observer protocol.PartyID) string {
-	if !d.IsCutOff() {
-		return d.String()
+func selectParties(isSelected func(protocol.PartyID) bool) (selected protocol.PartySet) {
+	for _, party := range protocol.AllParties.ListMembers() {
+		if isSelected(party) {
+			selected = selected.With(party)
+		}
 	}
-	reached := "no other party"
-	if peers := protocol.AllParties.Without(observer) &^ d.getUnreachable(); peers != 0 {
-		reached = "only " + peers.String()
-	}
-	return fmt.Sprintf("%s reaches %s, so it does not know whether the others can sign", observer, reached)
+	return selected
 }
 
-// Observation is what one replica knows about a party. The zero value describes
-// an unreachable party.
-type Observation struct {
-	IsReachable, IsReady, IsStalled, IsDuplicated bool
-
-	SignerCount int
-	// ClockOffset is the party's clock minus the observer's.
-	ClockOffset time.Duration
-	// ReachableParties are those that the party receives from, itself included.
-	ReachableParties protocol.PartySet
-}
-
-// Observations holds the observation of party i at index i-1.
-type Observations [protocol.PartyCount]Observation
-
-// Diagnose finds the largest set of healthy parties, and a cause for each other party.
-func (o *Observations) Diagnose() Diagnosis {
-	var offsets []time.Duration
-	for _, observation := range o {
-		if observation.IsReachable {
-			offsets = append(offsets, observation.ClockOffset)
+// extendToQuorum adds members of contributors to healthy until it is a quorum.
+func extendToQuorum(healthy, contributors protocol.PartySet) protocol.PartySet {
+	for _, party := range contributors.ListMembers() {
+		if healthy.Count() < protocol.Quorum {
+			healthy = healthy.With(party)
 		}
 	}
-	medianOffset := GetMedian(offsets)
-	var problems [protocol.PartyCount]Problem
-	var candidates protocol.PartySet
-	for index, observation := range o {
-		problem := &problems[index]
-		problem.Party = protocol.PartyID(index + 1)
-		switch skew := observation.ClockOffset - medianOffset; {
-		case !observation.IsReachable:
-			problem.Cause = CauseUnreachable
-		case observation.IsDuplicated:
-			problem.Cause = CauseDuplicated
-		case skew.Abs() > protocol.MaxClockSkew:
-			problem.Cause, problem.ClockOffsetMS = CauseClockSkew, skew.Milliseconds()
-		case !observation.IsReady:
-			problem.Cause = CauseRecovering
-		case observation.SignerCount == 0:
-			problem.Cause = CauseNoSigner
-		default:
-			candidates = candidates.With(problem.Party)
-		}
-	}
-	connected := o.findLargestClique(candidates)
-	diagnosis := Diagnosis{}
-	for index, problem := range problems {
-		switch {
-		case problem.Cause != "":
-		case !connected.Contains(problem.Party):
-			problem.Cause = CausePartitioned
-		// Without a quorum every party stalls, as an effect of the other problems.
-		case o[index].IsStalled && connected.Count() >= protocol.Quorum:
-			problem.Cause = CauseStalled
-		default:
-			continue
-		}
-		diagnosis = append(diagnosis, problem)
-	}
-	return diagnosis
-}
-
-// findLargestClique returns the largest subset of candidates whose members all
-// receive from each other.
-func (o *Observations) findLargestClique(candidates protocol.PartySet) (largest protocol.PartySet) {
-	for subset := candidates; subset != 0; subset = (subset - 1) & candidates {
-		lacksMember := func(party protocol.PartyID) bool { return subset&^o[party-1].ReachableParties != 0 }
-		if subset.Count() > largest.Count() && !slices.ContainsFunc(subset.ListMembers(), lacksMember) {
-			largest = subset
-		}
-	}
-	return largest
+	return healthy
 }
 
 // GetMedian sorts durations and returns their lower median, or 0 if there are none.
@@ -203,26 +128,4 @@ func GetMedian(durations []time.Duration) time.Duration {
 	}
 	slices.Sort(durations)
 	return durations[(len(durations)-1)/2]
-}
-
-// MergeDiagnoses combines the untrusted diagnoses of distinct parties. A party is
-// healthy if most of them say so, and otherwise has the problem that is reported
-// most often. Two faulty parties are a minority of five or more diagnoses.
-func MergeDiagnoses(diagnoses []Diagnosis) Diagnosis {
-	merged := Diagnosis{}
-	for _, party := range protocol.AllParties.ListMembers() {
-		reportCounts := map[Cause]int{}
-		mostReported := Problem{Party: party, Cause: CauseUnreachable}
-		for _, diagnosis := range diagnoses {
-			problem := diagnosis.FindProblem(party)
-			reportCounts[problem.Cause]++
-			if problem.Cause != "" && reportCounts[problem.Cause] > reportCounts[mostReported.Cause] {
-				mostReported = problem
-			}
-		}
-		if healthyCount := reportCounts[""]; 2*healthyCount <= len(diagnoses) {
-			merged = append(merged, mostReported)
-		}
-	}
-	return merged
 }

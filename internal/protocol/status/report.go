@@ -30,14 +30,16 @@ type Report struct {
 	Party   protocol.PartyID `json:"party"`
 	Version string           `json:"version"`
 	Phase   Phase            `json:"phase"`
-	// CanSign is true if, as far as the replica knows, five ready parties with
-	// signers reach each other. Problems names the others, and Summary is its text.
+	// CanSign is true if, as far as the replica knows, five parties contribute to
+	// signatures. Problems names the others, and Summary is its text.
 	CanSign  bool      `json:"can_sign"`
 	Problems Diagnosis `json:"problems"`
 	Summary  string    `json:"summary"`
-	// CutOff is true if the parties that the replica does not reach are a quorum. CanSign
-	// is then false, and says nothing about them.
+	// CutOff is true if the replica sees no quorum, but the parties that it does not reach
+	// may complete one. CanSign is then false, and says nothing about them.
 	CutOff bool `json:"cut_off"`
+	// Contributing is true if this party can add its shares to a signature.
+	Contributing bool `json:"contributing"`
 	// Ready is true if the replica has caught up and serves requests.
 	Ready bool `json:"ready"`
 	// Voting is true if the replica has caught up and recovery allows its votes.

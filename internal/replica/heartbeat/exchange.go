@@ -93,9 +93,10 @@ func (e *Exchange) Run(ctx context.Context, identity *transport.Identity, endpoi
 			return // The state may be that of components that are stopping.
 		}
 		e.sendHeartbeats(local, time.Now())
-		diagnosis := e.Diagnose()
+		assessment := e.assessCluster()
+		diagnosis := assessment.Diagnosis
 		if !slices.EqualFunc(diagnosis, logged, func(a, b status.Problem) bool { return a.Party == b.Party && a.Cause == b.Cause }) {
-			logger.Info("cluster health changed", "can_sign", diagnosis.CanSign(), "diagnosis", diagnosis.DescribeAs(e.self))
+			logger.Info("cluster health changed", "can_sign", diagnosis.CanSign(), "diagnosis", assessment.DescribeAs(e.self))
 			logged = diagnosis
 		}
 	}
@@ -233,5 +234,7 @@ func convertHeartbeat(heartbeat *wire.Heartbeat, receivedAt time.Time, isDuplica
 	}
 }
 
-// Diagnose returns this replica's current diagnosis of the cluster.
-func (e *Exchange) Diagnose() status.Diagnosis { return e.ObserveParties(time.Now()).Diagnose() }
+// assessCluster returns this replica's current assessment of the cluster.
+func (e *Exchange) assessCluster() status.Assessment {
+	return e.ObserveParties(time.Now()).Assess(e.self)
+}

@@ -6,7 +6,7 @@ import (
 
 var (
 	healthyPartiesMetric = prometheus.NewDesc("custody_healthy_parties",
-		"Parties that are ready, have signers and reach each other. Signing needs 5.", nil, nil)
+		"Parties that are ready, have signers and reach a quorum. Signing needs 5.", nil, nil)
 	partyProblemMetric = prometheus.NewDesc("custody_party_problem",
 		"1 for each party that is not healthy, with the cause.", []string{"party", "cause"}, nil)
 )
@@ -19,7 +19,7 @@ func (e *Exchange) Describe(descriptions chan<- *prometheus.Desc) {
 
 // Collect implements prometheus.Collector.
 func (e *Exchange) Collect(metrics chan<- prometheus.Metric) {
-	diagnosis := e.Diagnose()
+	diagnosis := e.assessCluster().Diagnosis
 	metrics <- prometheus.MustNewConstMetric(healthyPartiesMetric, prometheus.GaugeValue, float64(diagnosis.CountHealthy()))
 	for _, problem := range diagnosis {
 		metrics <- prometheus.MustNewConstMetric(partyProblemMetric, prometheus.GaugeValue, 1, problem.Party.String(), string(problem.Cause))

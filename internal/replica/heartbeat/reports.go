@@ -20,7 +20,9 @@ func (e *Exchange) BuildReadiness(submitters Submitters, clientKey ed25519.Publi
 	if id, found := submitters.FindSubmitter(clientKey); found {
 		readiness.SubmitterId, readiness.SubmitterRevoked = id, !submitters.IsActiveSubmitter(clientKey)
 	}
-	for _, problem := range e.Diagnose() {
+	assessment := e.assessCluster()
+	readiness.Contributing = assessment.IsContributing
+	for _, problem := range assessment.Diagnosis {
 		readiness.Problems = append(readiness.Problems,
 			&wire.PartyProblem{Party: uint32(problem.Party), Cause: string(problem.Cause), ClockOffsetMs: problem.ClockOffsetMS})
 	}
@@ -30,9 +32,9 @@ func (e *Exchange) BuildReadiness(submitters Submitters, clientKey ed25519.Publi
 // AddDiagnosis sets the fields of report, and of its peers, that come from heartbeats.
 func (e *Exchange) AddDiagnosis(report *status.Report) {
 	observations := e.ObserveParties(time.Now())
-	report.Problems = observations.Diagnose()
-	report.CanSign, report.CutOff = report.Problems.CanSign(), report.Problems.IsCutOff()
-	report.Summary = report.Problems.DescribeAs(e.self)
+	assessment := observations.Assess(e.self)
+	report.Problems, report.Summary = assessment.Diagnosis, assessment.DescribeAs(e.self)
+	report.CanSign, report.CutOff, report.Contributing = assessment.Diagnosis.CanSign(), assessment.IsCutOff, assessment.IsContributing
 	for i := range report.Peers {
 		peer := &report.Peers[i]
 		observation := observations[peer.Party-1]
