@@ -64,3 +64,10 @@ We also killed each earlier version at 4,000 requests/s and started the new buil
 
 The new audit worked against both running old clusters, and the new `monitor --key` against the second. After the upgrade, both old audits stopped at the rules entry, as
 expected. The old monitors, verifiers, `sign` and `status` kept working.
+
+## From the third version
+
+The fixture of `97c0637` has a limit, a void, a refresh, a freeze, a snapshot, a bank's ledger with two batches, and the state of a monitor and an audit. It takes 1.2 MB. The freeze is there
+because block version 4 changes what an unfreeze needs: the test writes one against an idle upgraded cluster, whose log may not have the rules entry yet.
+
+The variant with an archive takes 8.4 MB and is not stored. We created it once with `create-97c0637.sh 151000`; four parties had archived the blocks up to 65,535, and `TestUpgradeFrom97c0637` passed on it.

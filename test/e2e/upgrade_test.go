@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,7 +34,10 @@ import (
 	"github.com/purlane/custody/test/cluster"
 )
 
-var secondFixture = flag.String("fixture-6d969cb", "testdata/6d969cb.tar.zst", "a result of testdata/create-6d969cb.sh")
+var (
+	secondFixture = flag.String("fixture-6d969cb", "testdata/6d969cb.tar.zst", "a result of testdata/create-6d969cb.sh")
+	thirdFixture  = flag.String("fixture-97c0637", "testdata/97c0637.tar.zst", "a result of testdata/create-97c0637.sh")
+)
 
 // upgradedCluster runs this build on the directory that an earlier version left.
 type upgradedCluster struct {
@@ -70,24 +74,7 @@ func TestUpgradeFrom6d969cb(t *testing.T) {
 	checkRestoredSpending(t, extractArchive(t, *secondFixture))
 	c := &upgradedCluster{t: t, directory: extractArchive(t, *secondFixture), firstPolicy: "first-policy.txt", servers: map[protocol.PartyID][]*devnet.Process{}}
 	c.verifyOldReceipts()
-	manifest := &devnet.Manifest{
-		PolicyFile: filepath.Join(c.directory, "policy.txt"), GenesisFile: filepath.Join(c.directory, "genesis.json"),
-		KeyCount: 1, // key-1 signs only payouts.
-		Gateway: devnet.GatewayManifest{
-			URL: fmt.Sprint("http://127.0.0.1:", basePort), TokenFile: filepath.Join(c.directory, "gateway", "token"), ConfigFile: filepath.Join(c.directory, "gateway", "gateway.toml"),
-		},
-	}
-	for i, party := range assert.RequireValue(config.LoadGenesis(manifest.GenesisFile)).Parties {
-		replicaDirectory, signerDirectory := fmt.Sprint("party-", i+1), fmt.Sprint("signer-", i+1)
-		if i == 6 {
-			replicaDirectory, signerDirectory = "successor", "successor"
-		}
-		c.servers[protocol.PartyID(i+1)] = []*devnet.Process{c.startServer("replica", replicaDirectory), c.startServer("signer", signerDirectory)}
-		manifest.Parties = append(manifest.Parties, devnet.PartyManifest{PublicURL: party.PublicURL})
-	}
-	c.startServer("gateway", "gateway")
-	c.Endpoint = cluster.NewEndpoint(t, manifest)
-	c.waitForParties()
+	c.startConfiguredServers(basePort, map[protocol.PartyID]string{7: "successor"})
 
 	// The limit still applies, whether or not the fixture's own spending has left its window.
 	c.Sign(t, newEuroPayout("key-1", 4000))
@@ -100,6 +87,63 @@ func TestUpgradeFrom6d969cb(t *testing.T) {
 		}
 	}
 	c.checkUpgrade()
+}
+
+// TestUpgradeFrom97c0637 does the same for the third version, after a limit, a void, a refresh, a
+// freeze and a snapshot. A bank had accepted two batches.
+func TestUpgradeFrom97c0637(t *testing.T) {
+	cluster.RunInParallel(t)
+	const basePort = 11400 // The log holds the addresses.
+	waitForPorts(t, basePort)
+	checkRestoredSpending(t, extractArchive(t, *thirdFixture))
+	c := &upgradedCluster{t: t, directory: extractArchive(t, *thirdFixture), firstPolicy: "first-policy.txt", servers: map[protocol.PartyID][]*devnet.Process{}}
+	c.verifyOldReceipts()
+	c.startConfiguredServers(basePort, nil)
+
+	// The freeze is from before the rules that an unfreeze now needs.
+	requireSignRefusal(t, c.Client, cluster.NewRequest(2), client.CodeForbidden)
+	c.runCustody("governance", "propose", "--genesis", "genesis.json", "--out", "unfreeze", "unfreeze-keys", "key-2")
+	submit := []string{"governance", "submit", "--genesis", "genesis.json", "unfreeze"}
+	for _, id := range protocol.AllParties.ListMembers()[:protocol.Quorum] {
+		submit = append(submit, id.String()+".approval")
+		c.runCustody("governance", "approve", "--genesis", "genesis.json", "--operator-key", id.String()+"/operator.key", "--out", submit[len(submit)-1], "unfreeze")
+	}
+	c.runCustody(submit...)
+	c.Sign(t, cluster.NewRequest(2))
+
+	rejection := cluster.NewCommand(t, "bank", "accept", "--state", "ledger", "--last-batch", "2", "void.jsonl")
+	rejection.Directory = c.directory
+	if result := rejection.Run(t); result.ExitCode != 2 || !strings.Contains(result.Stderr, "void") {
+		t.Errorf("the void payout gives %+v, expected a rejection", result)
+	}
+	listed := c.runCustody("bank", "accept", "--state", "ledger", "--last-batch", "2", "receipts.jsonl")
+	batch := string(assert.RequireValue(os.ReadFile(filepath.Join(c.directory, "ledger", "batches", "3.jsonl"))))
+	if listed != "ledger/batches/3.jsonl\n" || strings.Count(batch, "\n") != 1 || !strings.Contains(batch, `"request_id":"last"`) {
+		t.Errorf("the ledger lists %q, and batch 3 is %q; expected only that batch, with only the last payout", listed, batch)
+	}
+	c.checkUpgrade()
+}
+
+// startConfiguredServers runs a fixture that has had a refresh. successors has the directory of each replaced party.
+func (c *upgradedCluster) startConfiguredServers(basePort int, successors map[protocol.PartyID]string) {
+	manifest := &devnet.Manifest{
+		PolicyFile: filepath.Join(c.directory, "policy.txt"), GenesisFile: filepath.Join(c.directory, "genesis.json"),
+		KeyCount: 1, // key-1 signs only payouts.
+		Gateway: devnet.GatewayManifest{
+			URL: fmt.Sprint("http://127.0.0.1:", basePort), TokenFile: filepath.Join(c.directory, "gateway", "token"), ConfigFile: filepath.Join(c.directory, "gateway", "gateway.toml"),
+		},
+	}
+	for i, party := range assert.RequireValue(config.LoadGenesis(manifest.GenesisFile)).Parties {
+		replicaDirectory, signerDirectory := fmt.Sprint("party-", i+1), fmt.Sprint("signer-", i+1)
+		if directory, isReplaced := successors[protocol.PartyID(i+1)]; isReplaced {
+			replicaDirectory, signerDirectory = directory, directory
+		}
+		c.servers[protocol.PartyID(i+1)] = []*devnet.Process{c.startServer("replica", replicaDirectory), c.startServer("signer", signerDirectory)}
+		manifest.Parties = append(manifest.Parties, devnet.PartyManifest{PublicURL: party.PublicURL})
+	}
+	c.startServer("gateway", "gateway")
+	c.Endpoint = cluster.NewEndpoint(c.t, manifest)
+	c.waitForParties()
 }
 
 // checkRestoredSpending requires that key-1 has signed EUR 60 of its daily total of 100, as it did
