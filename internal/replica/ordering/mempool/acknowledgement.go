@@ -48,11 +48,19 @@ func (c *Core) addAcknowledgement(from protocol.PartyID, received Acknowledgemen
 		target.size = min(target.size, size)
 		if target.acknowledged.Count() == protocol.WeakQuorum {
 			target.fetch.resetBackoff()
+			c.addProven(target)
 		}
 		c.addPlaceholder(from, target)
 		c.addClaim(from, target, claim{size, received.NotAfterMS})
 	}
 	return target
+}
+
+// addProven lists target once, although an acknowledgement can be forgotten and repeated.
+func (c *Core) addProven(target *entry) {
+	if !target.isProven {
+		target.isProven, c.proven = true, append(c.proven, target)
+	}
 }
 
 func (c *Core) addPlaceholder(holder protocol.PartyID, target *entry) {

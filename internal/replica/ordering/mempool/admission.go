@@ -49,6 +49,9 @@ func (c *Core) Offer(envelope *protocol.Envelope, source protocol.PartyID) (bool
 		return false, errUnrequested
 	case source == Direct && !c.quotas.hasRoom(envelope, target):
 		return false, ErrFull
+	case source != Direct && !target.isFinalized() && !c.quotas.hasRoom(envelope, target):
+		c.postponeFetch(target, source, ErrFull)
+		return false, ErrFull
 	}
 	c.getEntry(envelope.Digest, len(envelope.Bytes)).isVerifying = true
 	return true, nil

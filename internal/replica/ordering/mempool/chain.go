@@ -119,7 +119,8 @@ func (c *Core) MarkApplied() (removed []protocol.Digest) {
 // prunePending drops the envelopes that are no longer pending from the lists. It removes
 // and returns those that have expired.
 func (c *Core) prunePending() (removed []protocol.Digest) {
-	c.chargeScan(&c.pruningScan, len(c.accepted)+len(c.missingReady))
+	c.chargeScan(&c.pruningScan, len(c.accepted)+len(c.missingReady)+len(c.proven))
+	c.proven = slices.DeleteFunc(c.proven, c.isSettled)
 	c.missingReady = slices.DeleteFunc(c.missingReady, func(missing candidate) bool { return !missing.isMissingAt(c.chain.appliedTimeMS) })
 	c.accepted = slices.DeleteFunc(c.accepted, func(target *entry) bool {
 		// Block time never decreases, so no later block can include the envelope.

@@ -109,7 +109,7 @@ type entry struct {
 	// the envelope is held too. Each is never until then.
 	quorumAt, readyAt instant
 
-	isVerifying, isProposed, isMissingReady, isRemoved bool
+	isVerifying, isProposed, isProven, isMissingReady, isRemoved bool
 	// isLate is the IsLate of this party's acknowledgement, and hasLateCopy that of any.
 	isLate, hasLateCopy bool
 }
@@ -149,6 +149,8 @@ type Core struct {
 	accepted, ready, unspooled []*entry
 	// prunedReadyCount is the number of entries that have left the front of ready.
 	prunedReadyCount int
+	// proven has the envelopes that had three acknowledgements before they arrived.
+	proven []*entry
 	// missingReady has the envelopes that had five acknowledgements before they arrived.
 	missingReady   []candidate
 	unsent         []Acknowledgement
@@ -162,9 +164,9 @@ type Core struct {
 	// branches has the most recently used one last.
 	branches []*branch
 
-	// These pace HasWork, IsQuorumFetching, fetchFinalized and prunePending.
-	workScan, quorumScan, finalizedScan, pruningScan scanBudget
-	isWorkScanPostponed, wasQuorumFetching           bool
+	// These pace HasWork, IsQuorumFetching, fetchFinalized, fetchProposed, fetchProven and prunePending.
+	workScan, quorumScan, finalizedScan, proposedScan, provenScan, pruningScan scanBudget
+	isWorkScanPostponed, wasQuorumFetching                                     bool
 	// visitCount counts the entries that scans have visited, so that tests can bound the work.
 	visitCount int
 
@@ -178,7 +180,8 @@ func New(config Config, now time.Time) *Core {
 		self: config.Self, wasApplied: config.WasApplied, start: now,
 		acknowledgedAt: -never, suspectedAt: -never,
 		lateCopy: lateCopy{arrivedAt: -never}, finalizedCopy: lateCopy{arrivedAt: -never},
-		workScan: newScanBudget(), quorumScan: newScanBudget(), finalizedScan: newScanBudget(), pruningScan: newScanBudget(),
+		workScan: newScanBudget(), quorumScan: newScanBudget(), finalizedScan: newScanBudget(),
+		proposedScan: newScanBudget(), provenScan: newScanBudget(), pruningScan: newScanBudget(),
 		entries: make(map[protocol.Digest]*entry),
 		quotas:  quotas{accounts: make(map[accountKey]*account), effects: make(map[effect]bool)},
 		chain: chain{

@@ -93,8 +93,12 @@ func (c *Core) fetchMissing() {
 	c.fetchFinalized()
 	// The pending envelopes follow the last range of a catch-up, because the next block needs them.
 	isFetchingPending := !c.network.IsBehind || c.chain.rangeHeight > c.chain.height
-	for id := protocol.PartyID(1); id.IsValid() && isFetchingPending; id++ {
-		c.fetchAcknowledged(id)
+	if isFetchingPending {
+		c.fetchProposed()
+		c.fetchProven()
+		for id := protocol.PartyID(1); id.IsValid(); id++ {
+			c.fetchAcknowledged(id)
+		}
 	}
 	for id := protocol.PartyID(1); id.IsValid(); id++ {
 		if p := &c.peers[id]; len(p.unsent) > 0 {
@@ -133,16 +137,58 @@ func (c *Core) listQueriedBlocks() []queuedBlock {
 	return queue[begin:end]
 }
 
+// fetchProposed fetches what the votes wait for, ahead of the holders' older placeholders.
+func (c *Core) fetchProposed() {
+	isIncomplete := func(checked checkedProposal) bool {
+		return checked.isWellFormed && checked.validCount < len(checked.block.Envelopes) && checked.block.Height > c.chain.height
+	}
+	if !slices.ContainsFunc(c.checkedProposals, isIncomplete) || !c.hasReached(c.proposedScan.resumeAt) {
+		return
+	}
+	for _, checked := range c.checkedProposals {
+		if !isIncomplete(checked) {
+			continue
+		}
+		unchecked := checked.block.Envelopes[checked.validCount:]
+		c.chargeScan(&c.proposedScan, len(unchecked))
+		for _, ref := range unchecked {
+			if target := c.entries[ref.Digest]; target != nil && target.isPending() && c.isFetchDue(target) {
+				c.sendQuery(target)
+			}
+		}
+	}
+}
+
+// fetchProven fetches the envelopes with an honest holder, ahead of those that a submitter
+// has sent to only one or two parties. Another party may already count them against the leader.
+func (c *Core) fetchProven() {
+	if len(c.proven) == 0 || !c.hasReached(c.provenScan.resumeAt) {
+		return
+	}
+	c.chargeScan(&c.provenScan, len(c.proven))
+	c.proven = slices.DeleteFunc(c.proven, c.isSettled)
+	for _, target := range c.proven {
+		if c.isFetchDue(target) {
+			c.sendQuery(target)
+		}
+	}
+}
+
+// isSettled reports whether target no longer needs to be fetched as a pending envelope.
+func (c *Core) isSettled(target *entry) bool {
+	return !target.isPending() || target.envelope != nil || c.now > target.createdAt+placeholderLifetime
+}
+
 // fetchAcknowledged fetches what holder has acknowledged, each from any of its
 // holders. Each holder has its own scan budget, so a faulty one's thousands of
 // placeholders delay only the fetches of what no other peer has acknowledged.
 func (c *Core) fetchAcknowledged(holder protocol.PartyID) {
 	p := &c.peers[holder]
-	if len(p.placeholders) == 0 || !c.connected.Contains(holder) || !p.hasWindow() || !c.hasReached(p.placeholderScan.resumeAt) {
+	if len(p.placeholders) == 0 || !c.connected.Contains(holder) || !c.hasBackgroundWindow(p) || !c.hasReached(p.placeholderScan.resumeAt) {
 		return
 	}
 	visitedCount := 0
-	for ; visitedCount < len(p.placeholders) && p.hasWindow(); visitedCount++ {
+	for ; visitedCount < len(p.placeholders) && c.hasBackgroundWindow(p); visitedCount++ {
 		switch target := p.placeholders[visitedCount]; {
 		case !target.isPending() || target.envelope != nil:
 		case c.now > target.createdAt+placeholderLifetime:

@@ -348,3 +348,31 @@ func TestNegativeAnswerShortensNoTimeout(t *testing.T) {
 	core.ReceiveAbsent(faulty, []protocol.Digest{messages[0].Queries[0].Digest})
 	requireEqual(t, "deadline of the other query", core.getQueryDeadline(honest.queries[0]), deadline)
 }
+
+func TestEnvelopeWithAnHonestHolderOvertakesThoseOfSoleHolders(t *testing.T) {
+	c := newCluster(t)
+	for id := range protocol.PartyID(protocol.WeakQuorum) {
+		for range 4 * MaxOpenQueries {
+			c.submitTo(c.createEnvelope("faulty", 100), id+1)
+		}
+	}
+	envelope := c.submitTo(c.createEnvelope("a", 100), 1, 2, 3)
+	c.advanceTime(3 * grace)
+	requireEqual(t, "ready parties", c.listReady(envelope), protocol.AllParties)
+}
+
+func TestProposedEnvelopeOvertakesABacklogOfAcknowledgedOnes(t *testing.T) {
+	const maxBackgroundQueries = int(grace / timePerBackgroundQuery)
+	c := newCluster(t)
+	for range 4 * MaxOpenQueries {
+		c.submitTo(c.createEnvelope("faulty", 100), 1)
+	}
+	block := c.createBlock(1, c.submitTo(c.createEnvelope("a", 100), 1))
+	c.advanceTime(2 * grace)
+	if count := len(c.cores[7].peers[1].queries); count > maxBackgroundQueries {
+		t.Errorf("%d queries are open for envelopes that are in no block, expected at most %d", count, maxBackgroundQueries)
+	}
+	requireEqual(t, "first verdict", c.cores[7].CheckPayload(nil, block, 1), protocol.BlockPending)
+	c.advanceTime(roundTrip)
+	requireEqual(t, "verdict after one round trip", c.cores[7].CheckPayload(nil, block, 1), protocol.BlockValid)
+}

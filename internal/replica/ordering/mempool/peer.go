@@ -15,6 +15,9 @@ const (
 	minQueryCost = 2 << 10
 	// MaxOpenQueries is the most queries that an honest party has open with one peer.
 	MaxOpenQueries = windowBytes / minQueryCost
+	// For envelopes that are in no block, a peer may have one open query for each timePerBackgroundQuery of
+	// the grace period. Each answer takes a verification, behind which those of a proposal would wait.
+	timePerBackgroundQuery = 1250 * time.Microsecond
 
 	// A query times out after queryTimeoutGracePeriods plus timeoutPerByte for
 	// the answers that share the link with its own. The timeout doubles with every third attempt.
@@ -51,6 +54,10 @@ type openQuery struct {
 
 func (p *peer) hasWindow() bool {
 	return len(p.queries) == 0 || p.overdue == nil && p.openBytes < windowBytes
+}
+
+func (c *Core) hasBackgroundWindow(p *peer) bool {
+	return p.hasWindow() && len(p.queries) < int(c.getGracePeriod()/timePerBackgroundQuery)
 }
 
 func (c *Core) getQueryTimeout() time.Duration { return queryTimeoutGracePeriods * c.getGracePeriod() }
@@ -100,9 +107,10 @@ func (c *Core) sendQuery(target *entry) {
 // 0. A low rank excludes no peer: it is asked whenever the better ones are busy.
 func (c *Core) chooseSource(target *entry, candidates protocol.PartySet) (source protocol.PartyID) {
 	var available, running, answering protocol.PartySet
+	isInBlock := target.isProposed || target.isFinalized()
 	for id := protocol.PartyID(1); id.IsValid(); id++ {
 		p := &c.peers[id]
-		if candidates.Contains(id) && p.hasWindow() {
+		if candidates.Contains(id) && (c.hasBackgroundWindow(p) || isInBlock && p.hasWindow()) {
 			available = available.With(id)
 		}
 		if c.network.Reachable.Contains(id) && p.overdue == nil {
