@@ -241,3 +241,21 @@ func TestForeignBlocksAreReplaced(t *testing.T) {
 	})
 	waitForRepairs(t, store)
 }
+
+func TestDirectoriesDeletedUnderRunningStoreAreRestored(t *testing.T) {
+	t.Parallel()
+	chain := newTestChain(29, 4)
+	for _, name := range []string{snapshotDirectory, "ids", chainDirectory} {
+		directory := chain.buildStore(t, 3)
+		store := openTestStoreWithPeers(t, directory, newTestPeers(t, openTestStore(t, copyDirectory(t, directory))))
+		assert.RequireNoError(t, chain.resumeStore(t, store, 4))
+		assert.RequireNoError(t, os.Rename(filepath.Join(directory, name), filepath.Join(t.TempDir(), name)))
+		assert.RequireNoError(t, store.repairSnapshots())
+		store.SaveSnapshot(4, encodeTestState(4))
+		waitUntil(t, func() error { return checkSnapshotIsListed(store, 4) })
+		assert.RequireNoError(t, store.scrubRanges(skipThrottling))
+		waitForRepairs(t, store)
+		assert.RequireNoError(t, store.Close())
+		assert.RequireNoError(t, chain.compareStore(t, openTestStore(t, directory), 4))
+	}
+}

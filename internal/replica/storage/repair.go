@@ -139,6 +139,10 @@ func (s *Store) attemptRepair(target dataRange) {
 		s.logger.Warn("cannot repair damaged data yet", "range", target.String(), "error", err)
 	}
 	s.damage.finishRepair(target, err)
+	// The set has ignored a run that was reported during the read-back, and a search reports each only once.
+	if target.kind == indexRange {
+		_ = s.checkIndexRead(s.ids.CheckRuns())
+	}
 }
 
 func (s *Store) repairRange(target dataRange) error {

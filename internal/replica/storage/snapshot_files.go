@@ -77,12 +77,21 @@ func (s *Store) loadSnapshots() (*snapshot, error) {
 	return last, err
 }
 
+// writeSnapshotFile first creates the directory of the snapshots, if an operator has deleted it.
+func writeSnapshotFile(directory string, height uint64, encoded []byte) error {
+	path := getSnapshotPath(directory, height)
+	if err := durable.CreateDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	return durable.WriteDocument(path, snapshotFormat, encoded)
+}
+
 func (s *Store) addSnapshotFile(added *snapshot) error {
 	s.snapshotMutex.Lock()
 	defer s.snapshotMutex.Unlock()
 	s.lastSnapshot = added
 	encoded := added.marshalFields()
-	err := durable.WriteDocument(getSnapshotPath(s.directory, added.block.Height), snapshotFormat, encoded)
+	err := writeSnapshotFile(s.directory, added.block.Height, encoded)
 	if err != nil {
 		return err
 	}
@@ -129,7 +138,7 @@ func (s *Store) repairSnapshots() error {
 			retained = append(retained, info)
 		case info.Height == s.lastSnapshot.block.Height:
 			retained = append(retained, info)
-			err = s.checkWrite(durable.WriteDocument(path, snapshotFormat, s.lastSnapshot.marshalFields()))
+			err = s.checkWrite(writeSnapshotFile(s.directory, info.Height, s.lastSnapshot.marshalFields()))
 		default:
 			err = s.checkWrite(os.RemoveAll(path))
 		}
@@ -168,7 +177,7 @@ func InstallSnapshot(directory string, encoded []byte) error {
 	}); err != nil {
 		return err
 	}
-	if err := durable.WriteDocument(getSnapshotPath(directory, installed.block.Height), snapshotFormat, encoded); err != nil {
+	if err := writeSnapshotFile(directory, installed.block.Height, encoded); err != nil {
 		return err
 	}
 	for _, info := range replaced {

@@ -66,6 +66,9 @@ func (x *Index) computeFilterSeed(source *run) int64 {
 
 // writeFilter durably creates the filter file of source from its pages, one shard at a time.
 func (x *Index) writeFilter(source *run) error {
+	if err := durable.CreateDirectory(x.directory); err != nil {
+		return err
+	}
 	file, err := durable.NewPendingFile(source.getFilterPath(), durable.FileMode)
 	if err != nil {
 		return err

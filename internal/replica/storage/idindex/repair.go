@@ -91,6 +91,16 @@ func (x *Index) Repair(ctx context.Context, scan Scanner) error {
 	}
 }
 
+// CheckRuns returns an ErrCorrupt if a read has found a run damaged that Repair has not replaced.
+func (x *Index) CheckRuns() error {
+	for _, listed := range x.listRuns() {
+		if listed.isDamaged.Load() {
+			return durable.NewCorruptError("%s is damaged", listed.file.Name())
+		}
+	}
+	return nil
+}
+
 // findDamagedRun waits for the end of a merge that reads the run. No new merge selects it.
 // It returns no run only once no filter is discarded, or with an error.
 func (x *Index) findDamagedRun(ctx context.Context) (*run, error) {
