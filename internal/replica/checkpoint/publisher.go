@@ -16,8 +16,8 @@ import (
 	"github.com/purlane/custody/internal/platform/wait"
 )
 
-// slotDuration is the time between the log key sessions of consecutive parties. Each
-// party has one slot of every seven, so it publishes even if no peer shares a signature.
+// slotDuration is the time between the log key sessions of consecutive parties. Each party
+// has one slot of every seven, and takes over those of predecessors that share no signature.
 const slotDuration = 100 * time.Millisecond
 
 // LogKey is the threshold key that signs published checkpoints.
@@ -62,6 +62,8 @@ type Publisher struct {
 	// receivedSizes holds the size of each peer's last signature that was verified, valid
 	// or not. So a peer causes at most one verification for each tree head.
 	receivedSizes [protocol.PartyCount + 1]uint64
+	// sharing are the peers that have sent a signature since the start of their last slot with work.
+	sharing protocol.PartySet
 }
 
 // NewPublisher returns a publisher of collector's checkpoints to output.
@@ -81,8 +83,11 @@ func (p *Publisher) Run(ctx context.Context) {
 			continue
 		}
 		// The first checkpoint makes the replica ready, so it waits for no slot.
-		if p.getSignedSize() > 0 && wait.SleepUntil(ctx, getNextSlot(p.collector.config.Self, time.Now())) != nil {
-			return
+		if p.getSignedSize() > 0 {
+			start, owner := getNextSlot(time.Now())
+			if wait.SleepUntil(ctx, start) != nil || !p.startSlot(owner) {
+				continue
+			}
 		}
 		if p.signLatest(ctx) != nil {
 			_ = wait.SleepFor(ctx, slotDuration)
@@ -90,12 +95,30 @@ func (p *Publisher) Run(ctx context.Context) {
 	}
 }
 
-// getNextSlot returns the first start of a slot of party after now. Clocks that
+// getNextSlot returns the start and the owner of the first slot after now. Clocks that
 // differ only make the sessions less evenly spaced.
-func getNextSlot(party protocol.PartyID, now time.Time) time.Time {
-	const cycle = protocol.PartyCount * slotDuration
-	offset := time.Duration(party-1) * slotDuration
-	return now.Add(-offset).Truncate(cycle).Add(cycle + offset)
+func getNextSlot(now time.Time) (start time.Time, owner protocol.PartyID) {
+	start = now.Truncate(slotDuration).Add(slotDuration)
+	return start, protocol.PartyID(start.Sub(start.Truncate(protocol.PartyCount*slotDuration))/slotDuration) + 1
+}
+
+// startSlot reports whether this party has to use the slot of owner: whether no party from
+// owner up to this one shares its signatures. A slot without work changes nothing.
+func (p *Publisher) startSlot(owner protocol.PartyID) bool {
+	cosigned, _ := p.collector.GetCosigned()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if cosigned.Size <= p.signed.GetSize() {
+		return false
+	}
+	sharing := p.sharing
+	p.sharing = sharing.Without(owner)
+	for party := owner; party != p.collector.config.Self; party = party%protocol.PartyCount + 1 {
+		if sharing.Contains(party) {
+			return false
+		}
+	}
+	return true
 }
 
 func (p *Publisher) getSignedSize() uint64 {
@@ -131,6 +154,7 @@ func (p *Publisher) Receive(peer protocol.PartyID, signed *wire.LogSignature) {
 	publicKey := p.logKey.GetPublicKey()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.sharing = p.sharing.With(peer)
 	if publicKey == nil || cosigned.GetSize() != signed.Size || signed.Size <= max(p.signed.GetSize(), p.receivedSizes[peer]) {
 		return
 	}

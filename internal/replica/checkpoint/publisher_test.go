@@ -77,11 +77,8 @@ func verifyNote(t *testing.T, publisher *Publisher) *receipt.SignedCheckpoint {
 
 func TestPublishersShareSessionsAndEachSufficesAlone(t *testing.T) {
 	const blockInterval, blockCount = 25 * time.Millisecond, 84
-	for parties, maxGap := range map[protocol.PartySet]time.Duration{
-		protocol.AllParties:                 slotDuration,
-		protocol.NewPartySet(1, 2, 3, 4, 5): 3 * slotDuration,
-		protocol.NewPartySet(4):             protocol.PartyCount * slotDuration,
-	} {
+	const maxGap = 100 * time.Millisecond
+	for _, parties := range []protocol.PartySet{protocol.AllParties, protocol.NewPartySet(1, 2, 3, 4, 5), protocol.NewPartySet(4)} {
 		synctest.Test(t, func(t *testing.T) {
 			key := new(testLogKey)
 			publishers := startPublishers(t, parties, key)
@@ -97,13 +94,57 @@ func TestPublishersShareSessionsAndEachSufficesAlone(t *testing.T) {
 					}
 				}
 			}
-			// Each party runs one session at its start, and one in each of three cycles.
-			if actual, limit := int(key.sessionCount.Load()), 4*parties.Count(); actual > limit {
+			// Each party runs one session at its start, and each slot of three cycles has one.
+			if actual, limit := int(key.sessionCount.Load()), parties.Count()+3*protocol.PartyCount; actual > limit {
 				t.Errorf("%s ran %d sessions, expected at most %d", parties, actual, limit)
 			}
 			verifyNote(t, publishers[0])
 		})
 	}
+}
+
+func TestPublisherKeepsItsDeadlineWithFewSessions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const blockInterval, blockCount = 5 * time.Millisecond, 200
+		key := new(testLogKey)
+		publisher := startPublishers(t, protocol.NewPartySet(1), key)[0]
+		for size := uint64(1); size <= blockCount; size++ {
+			addCosignedHead(publisher, size)
+			time.Sleep(blockInterval)
+			synctest.Wait()
+			// The cosignatures take half of a round trip after finality.
+			if _, published := publisher.output.GetNote(); time.Duration(size-published)*blockInterval > 100*time.Millisecond+roundTrip*3/2 {
+				t.Fatalf("size %d is published when size %d is cosigned", published, size)
+			}
+		}
+		if sessionCount := key.sessionCount.Load(); sessionCount > 12 {
+			t.Errorf("the publisher ran %d sessions in one second, expected at most 12", sessionCount)
+		}
+	})
+}
+
+func TestSlotsOfStoppedPartiesAreTakenOverAfterOneCycle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const blockInterval, stopSize, cycleSize = 25 * time.Millisecond, 40, 32
+		publishers := startPublishers(t, protocol.AllParties, new(testLogKey))
+		for size := uint64(1); size <= stopSize+3*cycleSize; size++ {
+			if size == stopSize {
+				publishers = publishers[:protocol.Quorum]
+			}
+			for _, publisher := range publishers {
+				addCosignedHead(publisher, size)
+			}
+			time.Sleep(blockInterval)
+			synctest.Wait()
+			maxGap := slotDuration
+			if size >= stopSize && size < stopSize+cycleSize+cycleSize/2 {
+				maxGap *= 1 + protocol.MaxFaulty
+			}
+			if _, published := publishers[0].output.GetNote(); time.Duration(size-published)*blockInterval > maxGap+roundTrip*3/2 {
+				t.Fatalf("size %d is published when size %d is cosigned", published, size)
+			}
+		}
+	})
 }
 
 func TestOnlyValidSignatureOnOwnCheckpointIsAdopted(t *testing.T) {

@@ -356,6 +356,7 @@ func TestEnvelopeWithAnHonestHolderOvertakesThoseOfSoleHolders(t *testing.T) {
 			c.submitTo(c.createEnvelope("faulty", 100), id+1)
 		}
 	}
+	c.advanceTime(5 * grace)
 	envelope := c.submitTo(c.createEnvelope("a", 100), 1, 2, 3)
 	c.advanceTime(3 * grace)
 	requireEqual(t, "ready parties", c.listReady(envelope), protocol.AllParties)
