@@ -139,7 +139,7 @@ func printRow(b *testing.B, name string, result *result) {
 // BenchmarkFaults prints one line of JSON for each scenario, also for one that
 // fails. Run it with -benchtime 1x.
 func BenchmarkFaults(b *testing.B) {
-	scenarios := listScenarios()
+	scenarios := append(listScenarios(), eveningScenario)
 	if *usesPackets {
 		scenarios = append(scenarios, listPacketScenarios(schedule.Names...)...)
 	}
@@ -151,7 +151,7 @@ func BenchmarkFaults(b *testing.B) {
 				rate: *benchmarkRate, keyCount: 2000, roundTrip: *benchmarkRoundTrip,
 				margin: *benchmarkDuration / 4, faultDuration: *benchmarkDuration, assertsLatency: true,
 				bandwidth: *benchmarkBandwidth, limitedMessageSize: 300,
-				usesPackets: *usesPackets, sendsPayouts: *usesPackets, scheduleLength: *scheduleLength,
+				usesPackets: *usesPackets, sendsPayouts: *usesPackets || scenario.usesGateway, scheduleLength: *scheduleLength,
 			})
 			r.runScenario(b, scenario, result)
 			r.finishRun(b)

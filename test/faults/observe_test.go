@@ -83,6 +83,9 @@ func (r *run) fetchMetrics(process *devnet.Process) metrics {
 
 // gatherSDKMetrics returns the series of the SDK that carries the load.
 func (r *run) gatherSDKMetrics() metrics {
+	if r.scenario.usesGateway {
+		return r.fetchMetrics(r.Gateway)
+	}
 	response := httptest.NewRecorder()
 	promhttp.HandlerFor(r.sdkRegistry, promhttp.HandlerOpts{}).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/metrics", nil))
 	return parseMetrics(response.Body.String())

@@ -46,6 +46,8 @@ type scenario struct {
 	// hasHonestLeader puts faultyParties next in line. Otherwise one of them leads at the onset.
 	hasHonestLeader                     bool
 	hasFaultySubmitter, limitsBandwidth bool
+	// usesGateway sends the load through the gateway instead of an SDK of its own.
+	usesGateway bool
 	// losesQuorum is true if fewer than five honest parties are reachable for a time.
 	losesQuorum bool
 	// inject causes the fault, waits, and repairs it.
@@ -255,8 +257,12 @@ func (r *run) getLoadOptions() loadgen.Options {
 	if r.scenario.limitsBandwidth {
 		messageSize = r.profile.limitedMessageSize
 	}
+	target := r.loadTarget
+	if r.scenario.usesGateway {
+		target = r.Client
+	}
 	return loadgen.Options{
-		Target: r.loadTarget, Rate: r.profile.rate, Duration: time.Hour, BatchSize: 1, KeyIDs: keyIDs, MeanMessageSize: messageSize,
+		Target: target, Rate: r.profile.rate, Duration: time.Hour, BatchSize: 1, KeyIDs: keyIDs, MeanMessageSize: messageSize,
 		SendsPayouts:  r.profile.sendsPayouts,
 		RetryFraction: 0.01, ConflictFraction: 0.001, Verifier: r.Verifier, VerifyFraction: 0.01, Seed: r.scenarioCount, OnResult: r.recordOutcome,
 	}

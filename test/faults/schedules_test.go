@@ -33,7 +33,7 @@ type linkController interface {
 func listPacketScenarios(scheduleNames ...string) []scenario {
 	scenarios := []scenario{{name: "one-percent-loss", inject: (*run).losePackets}}
 	for _, name := range scheduleNames {
-		scenarios = append(scenarios, scenario{name: name, inject: func(r *run) { r.runSchedule(name) }})
+		scenarios = append(scenarios, scenario{name: name, inject: func(r *run) { r.runSchedule(name, r.profile.scheduleLength) }})
 	}
 	return scenarios
 }
@@ -46,8 +46,8 @@ func (r *run) losePackets() {
 
 // runSchedule requires that the five parties outside the last pair sign. A benchmark
 // also requires the return bound at each step.
-func (r *run) runSchedule(name string) {
-	plan, err := schedule.Build(name, r.profile.scheduleLength, *scheduleSeed)
+func (r *run) runSchedule(name string, length time.Duration) {
+	plan, err := schedule.Build(name, length, *scheduleSeed)
 	cluster.RequireNoError(r.t, err)
 	r.result.mayStall = plan.MayStall
 	start := time.Now()

@@ -17,7 +17,12 @@ import (
 // startCluster returns a simulation in which all seven parties have rejoined.
 func startCluster(t *testing.T, roundTrip time.Duration) *simulation {
 	t.Helper()
-	s := newSimulation(1)
+	return startSeededCluster(t, roundTrip, 1)
+}
+
+func startSeededCluster(t *testing.T, roundTrip time.Duration, seed uint64) *simulation {
+	t.Helper()
+	s := newSimulation(seed)
 	s.network.delay, s.network.isOrdered = roundTrip/2, true
 	s.checker.historyLimit = 4 * protocol.PipelineDepth
 	for _, h := range s.hosts {
@@ -240,18 +245,25 @@ func TestLatencyAndLeaderAreStableWithoutFaults(t *testing.T) {
 		},
 	}
 	for name, setConditions := range conditions {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := startCluster(t, 30*time.Millisecond)
-			setConditions(s)
-			measureLatencies(t, s, 5*time.Second)
-			term := s.checker.counts.terms
-			latency := getP99(measureLatencies(t, s, 15*time.Second))
-			t.Logf("p99 is %s from term %d to term %d", latency, term, s.checker.counts.terms)
-			if step := s.checker.counts.terms - term; step > maxTermStep {
-				t.Errorf("the term rose by %d in 15 s, expected at most %d", step, maxTermStep)
-			}
-		})
+		for seed := range suite.SelectCount(1, 8) {
+			t.Run(fmt.Sprint(name, "/", seed+1), func(t *testing.T) {
+				t.Parallel()
+				s := startSeededCluster(t, 30*time.Millisecond, seed+1)
+				setConditions(s)
+				measureLatencies(t, s, 5*time.Second)
+				term := s.checker.counts.terms
+				latency := getP99(measureLatencies(t, s, 15*time.Second))
+				t.Logf("p99 is %s from term %d to term %d", latency, term, s.checker.counts.terms)
+				// If the first 5 s have not raised the margin, up to one rotation of leaders does so later.
+				maxStep := uint64(protocol.PartyCount)
+				if seed == 0 {
+					maxStep = maxTermStep
+				}
+				if step := s.checker.counts.terms - term; step > maxStep {
+					t.Errorf("the term rose by %d in 15 s, expected at most %d", step, maxStep)
+				}
+			})
+		}
 	}
 }
 
@@ -286,6 +298,41 @@ func TestTimeoutsBackOffUntilSlowBlocksFit(t *testing.T) {
 	s.runFor(health.FaultWindow)
 	if timeout := s.hosts[0].core.GetStatus().LeaderTimeout; timeout > timeoutMargin+50*time.Millisecond {
 		t.Errorf("timeout is %s after the delay ended, expected no back-off", timeout)
+	}
+}
+
+// raiseMargins gives every party the margin that follows several replaced leaders.
+func raiseMargins(s *simulation) {
+	for _, h := range s.hosts {
+		for index := range h.core.timing.countedUntil {
+			h.core.timing.countedUntil[index] = h.core.now + health.FaultWindow
+		}
+	}
+}
+
+// The fault tests' late leader cannot see the back-off, so it never uses more than the base margin.
+func TestLateLeadersAtHighestMarginKeepPromisedLatency(t *testing.T) {
+	t.Parallel()
+	for _, roundTrip := range listRoundTrips() {
+		var maxToleratedDelay time.Duration
+		for delay := 3 * timeoutMargin; delay < timeoutMargin<<maxMarginBackoff; delay += 2 * timeoutMargin {
+			s := startCluster(t, roundTrip)
+			raiseMargins(s)
+			hosts, term := getLeaders(s), s.checker.counts.terms
+			hosts[0].withholdsSignatures, hosts[1].withholdsSignatures = true, true
+			delayProposals(s, hosts, delay)
+			p99 := getP99(measureLatencies(t, s, 2*time.Second))
+			t.Logf("p99 is %s at a round trip of %s and a delay of %s, in term %d", p99, roundTrip, delay, s.checker.counts.terms)
+			if p99 >= promisedLatency {
+				t.Errorf("expected a p99 under %s", promisedLatency)
+			}
+			if s.checker.counts.terms == term {
+				maxToleratedDelay = delay
+			}
+		}
+		if maxToleratedDelay == 0 {
+			t.Errorf("every late leader was replaced at a round trip of %s, expected one that uses the back-off", roundTrip)
+		}
 	}
 }
 

@@ -31,6 +31,8 @@ var mutations = []mutation{
 	{"NullificationNotPersisted", "round.go", "certificate.Kind == Finalize && certificate.View <= c.certifiedView {", "certificate.Kind == Nullify {\n} else if certificate.Kind == Finalize && certificate.View <= c.certifiedView {"},
 	{"CertificateNotVerified", "round.go", "!isVerified && !c.verifyRelayedVote(from, vote)", "isVerified && false"},
 	{"VoteNotVerified", "round.go", "!c.scheme.verifyVote(*t.votes[signer])", "false"},
+	{"DeliveryOnFourVotes", "round.go", "\t// The count grows by one", "if held := c.chain.blocks[vote.Digest]; vote.Kind == Finalize && signers.Count() == protocol.Quorum-1 && held != nil && held.block.Parent == c.chain.delivered.digest {\n" +
+		"c.output.Finalized = append(c.output.Finalized, protocol.FinalizedBlock{Block: held.block})\nc.chain.markDelivered(held, false)\n}\n// The count grows by one"},
 	{"VotesForDifferentBlocksAddUp", "round.go", " && vote.Digest == digest", ""},
 	{"PipelineOneSlotDeeper", "pipeline.go", "view <= c.certifiedView+c.limits.pipelineDepth", "view <= c.certifiedView+c.limits.pipelineDepth+1"},
 	{"FirstSlotNeedsNoNullification", "pipeline.go", "slices.Contains(c.term.firstParents, block.Parent)", "true"},

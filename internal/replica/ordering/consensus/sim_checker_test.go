@@ -73,6 +73,8 @@ type checker struct {
 	// certifiable holds the subjects for which the adversary can form a certificate.
 	certifiable   []Subject
 	isCertifiable map[Subject]bool
+	// finalizableView is the highest view of a Finalize subject among those.
+	finalizableView uint64
 	// historyLimit bounds the earlier votes that each vote is compared with. Only
 	// long directed tests lower it.
 	historyLimit int
@@ -337,6 +339,9 @@ func (c *checker) checkCertifiable(subject Subject) {
 		panic(fmt.Sprintf("%s can be certified, but its parent cannot", formatSubject(subject)))
 	}
 	c.certifiable, c.isCertifiable[subject] = append(c.certifiable, subject), true
+	if subject.Kind == Finalize {
+		c.finalizableView = max(c.finalizableView, subject.View)
+	}
 }
 
 func (c *checker) listRecent(subjects []Subject) []Subject {
@@ -375,6 +380,16 @@ func (c *checker) checkDelivery(h *simHost, finalized protocol.FinalizedBlock) {
 func (c *checker) observeRelease(h *simHost, output Output) {
 	for _, finalized := range output.Finalized {
 		c.checkFinalBlock(h, finalized.Block)
+	}
+}
+
+// checkReleasedBlocks sees an Output whose votes have been sent. A block without a certificate
+// of its own needs a descendant that five parties have voted to finalize.
+func (c *checker) checkReleasedBlocks(h *simHost, output Output) {
+	for _, finalized := range output.Finalized {
+		if view := finalized.Block.View; view > max(c.finalizableView, h.sim.membership.Switch.View) {
+			panic(fmt.Sprintf("%s delivers view %s, but no view above %s can be finalized", h.id, FormatView(view), FormatView(c.finalizableView)))
+		}
 	}
 }
 

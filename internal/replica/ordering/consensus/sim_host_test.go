@@ -57,7 +57,7 @@ type simHost struct {
 	backlogDelay time.Duration
 	isPaused     bool
 
-	censors, withholdsProposals, withholdsSignatures bool
+	censors, withholdsProposals, withholdsSignatures, claimsLargerTree bool
 }
 
 func (s *simulation) addHost(id protocol.PartyID) *simHost {
@@ -239,13 +239,14 @@ func (h *simHost) takeConsensusOutput() {
 		status := h.core.GetStatus()
 		h.pool.SetNetwork(mempool.Network{
 			RoundTrip: status.RoundTrip, Reachable: status.Reachable, IsBehind: !status.CaughtUp, IsLeader: status.Leader == h.id,
-			IsNeeded: slices.Sorted(slices.Values(h.signer.cosignedHeights[:]))[protocol.MaxFaulty] <= h.completeHeight,
+			IsNeeded: !h.isQuorumAhead(),
 		})
 	}
 	if len(output.Records) == 0 {
 		h.storableHeight = len(h.chain)
 		s.checker.observeRelease(h, output)
 		h.sendMessages(output.Messages)
+		h.sim.checker.checkReleasedBlocks(h, output)
 	} else {
 		h.startWriting(output)
 	}
@@ -254,6 +255,17 @@ func (h *simHost) takeConsensusOutput() {
 		h.scheduleAction(4*s.network.delay+s.drawDuration(50*time.Millisecond), h.syncFromPeer)
 	}
 	h.scheduleWake(output.Deadline)
+}
+
+// isQuorumAhead believes the hosts that claim a larger tree, as a replica must until it has that tree.
+func (h *simHost) isQuorumAhead() bool {
+	aheadCount := 0
+	for index, height := range h.signer.cosignedHeights {
+		if height > h.completeHeight || h.sim.hosts[index].claimsLargerTree {
+			aheadCount++
+		}
+	}
+	return aheadCount >= protocol.Quorum
 }
 
 func (h *simHost) scheduleWake(deadline time.Time) {
@@ -281,6 +293,7 @@ func (h *simHost) startWriting(output Output) {
 			h.sim.checker.observeRejoin(h.id)
 		}
 		h.sendMessages(output.Messages)
+		h.sim.checker.checkReleasedBlocks(h, output)
 	})
 }
 

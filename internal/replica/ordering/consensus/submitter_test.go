@@ -241,20 +241,25 @@ func TestSlowStreamToOnePartyDelaysAnotherSubmitterBriefly(t *testing.T) {
 	}
 }
 
+// scheduleSlowStreams trickles a submitter's copies to two pairs of parties for 8 s.
+func scheduleSlowStreams(s *simulation, roundTrip time.Duration) {
+	for burstIndex := range 16 {
+		pairIndex := burstIndex % 2
+		s.scheduleAction(time.Duration(burstIndex/2)*time.Second+time.Duration(pairIndex)*roundTrip*2, func() {
+			for i := range 90 {
+				submitFaultyEnvelope(s, 1<<10, selectParties(s, 1+2*pairIndex, 2+2*pairIndex), time.Duration(i+1)*10*time.Millisecond)
+			}
+		})
+	}
+}
+
 // No party is faulty, and each envelope reaches five parties at once, so its submitter gets no penalty.
 func TestSlowStreamsToTwoPairsDelayAnotherSubmitterBriefly(t *testing.T) {
 	t.Parallel()
 	for _, roundTrip := range []time.Duration{30 * time.Millisecond, 80 * time.Millisecond} {
 		s := startCluster(t, roundTrip)
 		healthy := getP99(measureLatencies(t, s, 2*time.Second))
-		for burstIndex := range 16 {
-			pairIndex := burstIndex % 2
-			s.scheduleAction(time.Duration(burstIndex/2)*time.Second+time.Duration(pairIndex)*roundTrip*2, func() {
-				for i := range 90 {
-					submitFaultyEnvelope(s, 1<<10, selectParties(s, 1+2*pairIndex, 2+2*pairIndex), time.Duration(i+1)*10*time.Millisecond)
-				}
-			})
-		}
+		scheduleSlowStreams(s, roundTrip)
 		for range 3 {
 			p99 := getP99(measureLatencies(t, s, 1500*time.Millisecond))
 			t.Logf("RTT %s: p99 is %s, and %s without the faulty submitter", roundTrip, p99, healthy)

@@ -1,11 +1,13 @@
 package mempool
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/suite"
 )
 
 // listEarlyProposers returns the parties that would propose a new envelope of the submitter at once.
@@ -52,6 +54,35 @@ func TestUnrelatedSuspicionIsNotPenalized(t *testing.T) {
 		c.suspectAfterSubmission(time.Second, 1, 2, 3, 4)
 	}
 	requireEqual(t, "proposers", c.listEarlyProposers("a"), protocol.AllParties)
+}
+
+// Parties 6 and 7 acknowledge late and say that their copy was late. That of party 5 is slow, but
+// in time. Each of the two is then suspected as the leader.
+func TestFalseClaimsOfLatenessDoNotPenalizeAnHonestSubmitter(t *testing.T) {
+	listProposers := func(isLate bool) protocol.PartySet {
+		c := newCluster(t)
+		for range 2 {
+			envelope := c.submitTo(c.createEnvelope("a", protocol.MaxEnvelopeSize), 1, 2, 3, 4)
+			c.advanceTime(grace)
+			c.submitTo(envelope, 5)
+			c.advanceTime(roundTrip)
+			for _, core := range c.cores[1:6] {
+				core.ReceiveAcknowledgements(6, []Acknowledgement{{Digest: envelope.Digest, IsLate: isLate}})
+				core.RecordSuspicion()
+			}
+			c.finalizeBlock(c.createBlock(c.cores[1].chain.height+1, envelope))
+			c.advanceTime(2 * health.FaultWindow)
+		}
+		return c.listEarlyProposers("a")
+	}
+	requireEqual(t, "proposers without a false claim", listProposers(false), protocol.AllParties)
+	proposers := listProposers(true)
+	suite.ExpectFailure(t, suite.KnownBug{Name: "honest-submitter-penalized"}, func() error {
+		if proposers != protocol.AllParties {
+			return fmt.Errorf("only %q would propose its envelope at once, expected all parties", proposers)
+		}
+		return nil
+	})
 }
 
 // The omitted party leads next, and its proposal arrives before its acknowledgement.

@@ -1,0 +1,58 @@
+package faults
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/test/cluster"
+	"github.com/purlane/custody/test/schedule"
+	"github.com/purlane/custody/test/suite"
+)
+
+// measureScenario runs a scenario at rate payouts a second. The history must be correct in any case.
+func measureScenario(t *testing.T, measured scenario, rate float64) *result {
+	suite.RequireFull(t)
+	cluster.RunInParallelUnderLoad(t)
+	measuredProfile, result := testProfile, newResult()
+	measuredProfile.rate, measuredProfile.roundTrip, measuredProfile.sendsPayouts = rate, 30*time.Millisecond, true
+	r := startRun(t, measured.faultyParties, measuredProfile)
+	r.runScenario(t, measured, result)
+	r.finishRun(t)
+	return result
+}
+
+func checkPromisedLatency(result *result) error {
+	if load := result.load; load.WorstWindowP99 >= promisedP99 || load.MissCount > 0 {
+		return fmt.Errorf("the worst-window p99 is %s with %d misses, the promise is under %s with none", load.WorstWindowP99, load.MissCount, promisedP99)
+	}
+	return nil
+}
+
+func newScheduleScenario(name string, length time.Duration) scenario {
+	return scenario{name: name, inject: func(r *run) { r.runSchedule(name, length) }}
+}
+
+func TestRestartedPairKeepsReturnBound(t *testing.T) {
+	result := measureScenario(t, newScheduleScenario("restart-1s", 12*time.Second), 1000)
+	suite.ExpectFailure(t, suite.KnownBug{Name: "restart-return", DependsOnTiming: true}, func() error {
+		worst := schedule.FindWorstReturn(result.returns)
+		t.Logf("the worst return is %+v", worst)
+		if worst.Stall > worst.Bound {
+			return fmt.Errorf("signing resumed in %s, expected at most %s", worst.Stall, worst.Bound)
+		}
+		return nil
+	})
+}
+
+func TestChangingPairsKeepPromisedLatency(t *testing.T) {
+	result := measureScenario(t, newScheduleScenario("random-pairs", 20*time.Second), 1000)
+	suite.ExpectFailure(t, suite.KnownBug{Name: "changing-pairs", DependsOnTiming: true}, func() error { return checkPromisedLatency(result) })
+}
+
+func TestSingleCallsUnderFaultsKeepPromisedLatency(t *testing.T) {
+	single := newScheduleScenario("random-pairs-fast", 15*time.Second)
+	single.faultyParties, single.usesGateway = firstLeaders, true
+	result := measureScenario(t, single, 1000)
+	suite.ExpectFailure(t, suite.KnownBug{Name: "evening-single-calls", DependsOnTiming: true}, func() error { return checkPromisedLatency(result) })
+}
