@@ -10,15 +10,19 @@ import (
 	"github.com/purlane/custody/test/suite"
 )
 
-// measureScenario runs a scenario at rate payouts a second. The history must be correct in any case.
+// knownBugRate is what four cores sustain. The bugs were measured at 12,000/s, with BenchmarkFaults.
+const knownBugRate = 2500
+
+// measureScenario runs a scenario at rate requests a second. The history must be correct in any case.
 func measureScenario(t *testing.T, measured scenario, rate float64) *result {
 	suite.RequireFull(t)
 	cluster.RunInParallelUnderLoad(t)
 	measuredProfile, result := testProfile, newResult()
-	measuredProfile.rate, measuredProfile.roundTrip, measuredProfile.sendsPayouts = rate, 30*time.Millisecond, true
+	measuredProfile.rate, measuredProfile.roundTrip, measuredProfile.sendsPayouts = rate, 30*time.Millisecond, !measured.limitsBandwidth
 	r := startRun(t, measured.faultyParties, measuredProfile)
 	r.runScenario(t, measured, result)
 	r.finishRun(t)
+	t.Logf("the worst return is %+v", schedule.FindWorstReturn(result.returns))
 	return result
 }
 
@@ -34,10 +38,9 @@ func newScheduleScenario(name string, length time.Duration) scenario {
 }
 
 func TestRestartedPairKeepsReturnBound(t *testing.T) {
-	result := measureScenario(t, newScheduleScenario("restart-1s", 12*time.Second), 1000)
+	result := measureScenario(t, newScheduleScenario("restart-1s", 12*time.Second), knownBugRate)
 	suite.ExpectFailure(t, suite.KnownBug{Name: "restart-return", DependsOnTiming: true}, func() error {
 		worst := schedule.FindWorstReturn(result.returns)
-		t.Logf("the worst return is %+v", worst)
 		if worst.Stall > worst.Bound {
 			return fmt.Errorf("signing resumed in %s, expected at most %s", worst.Stall, worst.Bound)
 		}
@@ -45,14 +48,17 @@ func TestRestartedPairKeepsReturnBound(t *testing.T) {
 	})
 }
 
+// Five honest parties run at all times. The limited links, and not the host, determine how long the returning pair fetches.
 func TestChangingPairsKeepPromisedLatency(t *testing.T) {
-	result := measureScenario(t, newScheduleScenario("random-pairs", 20*time.Second), 1000)
+	limited := newScheduleScenario("return-8s", time.Second)
+	limited.limitsBandwidth = true
+	result := measureScenario(t, limited, testProfile.rate)
 	suite.ExpectFailure(t, suite.KnownBug{Name: "changing-pairs", DependsOnTiming: true}, func() error { return checkPromisedLatency(result) })
 }
 
 func TestSingleCallsUnderFaultsKeepPromisedLatency(t *testing.T) {
 	single := newScheduleScenario("random-pairs-fast", 15*time.Second)
 	single.faultyParties, single.usesGateway = firstLeaders, true
-	result := measureScenario(t, single, 1000)
+	result := measureScenario(t, single, knownBugRate)
 	suite.ExpectFailure(t, suite.KnownBug{Name: "evening-single-calls", DependsOnTiming: true}, func() error { return checkPromisedLatency(result) })
 }
