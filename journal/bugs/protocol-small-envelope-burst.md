@@ -44,5 +44,8 @@ A much lower count was the other option. A client at 25 envelopes a second reach
 **Cost.** A submitter that fills its quota can postpone the leader's early proposals by 12 ms. It can also delay another envelope that only one party holds, such as a ceremony message, by the time in which
 that party's backlog is fetched: 3 s at a round trip of 30 ms, by calculation.
 
+Healthy latency is unchanged. I ran 97c0637 and this version alternately, three times each, at 12,000 payouts/s and 30 ms on 20 shared cores. Each run had a p50 of 115 ms and a worst window of 127 ms.
+A signature took 552, 518 and 537 µs of CPU time before, and 557, 546 and 556 µs after. That comparison includes all other changes since 97c0637.
+
 **Tests.** Those of `mempool/scan_test.go` count visits, and each fails without the budget or the cache. `TestQuotaCountsSmallEnvelopes`, `TestProposedEnvelopeOvertakesABacklogOfAcknowledgedOnes` and
 `TestEnvelopeWithAnHonestHolderOvertakesThoseOfSoleHolders` cover the rest.

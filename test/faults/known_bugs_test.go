@@ -10,8 +10,8 @@ import (
 	"github.com/purlane/custody/test/suite"
 )
 
-// knownBugRate is what four cores sustain. The bugs were measured at 12,000/s, with BenchmarkFaults.
-const knownBugRate = 2500
+// knownBugRate is what two cores sustain, so its bugs show only on a slow host. BenchmarkFaults measures them at 12,000/s.
+const knownBugRate = 1000
 
 // measureScenario runs a scenario at rate requests a second. The history must be correct in any case.
 func measureScenario(t *testing.T, measured scenario, rate float64) *result {

@@ -1,0 +1,32 @@
+# A cluster with too little CPU time changes terms, and signs late or not at all
+
+Status: open. Rank 2.
+
+**Found by** models that ran the fault tests on a contended host, and with the race detector on one core.
+
+**How it showed.** No block was applied for 17 to 100 s while terms changed.
+
+**Is it the cause of the [envelope burst](protocol-small-envelope-burst.md)?** No. I put all fourteen servers on one CPU, at niceness 10 beside busy loops, and sent 100 payouts/s for 25 s. The mempool's lists stay short at that rate. Each row is one run on a shared machine.
+
+| Build | Busy loops | p50 and p99, ms | Longest stall, s | Misses of 2,500 | Last term |
+|---|--:|---|--:|--:|--:|
+| 97c0637 | 4 | 1,287 and 2,999 | 1.7 | 0 | 23 |
+| with the bounded scans | 4 | 1,555 and 2,661 | 1.6 | 0 | 26 |
+| with the bounded scans | 12 | infinite | 18.3 | 2,132 | 30 |
+
+**Cause.** A receipt takes six steps, each of which waits for five hosts to be scheduled. Once that exceeds the highest margin of 400 ms, leaders are replaced, which costs more CPU time. The timeout grows further only while terms finalize nothing.
+The simulation shows the same without any cost of computing. Each host stops for half of the time, and there are three seeds:
+
+| Longest stop, ms | p99 of 10 s, ms | Rise of the term in those |
+|--:|---|---|
+| 150 | 384 to 469 | 1 |
+| 300 | 692 to 773 | 2 to 7 |
+| 500 | 1,244 to 1,571 | 38 to 50 |
+| 1,000 | 1,635 to 2,596 | 20 to 38 |
+
+Disks whose fsync takes 100 to 200 ms are at the same edge: eight seeds gave a p99 of 1.6 to 2.4 s.
+
+**Options.** A higher maximum of the margin would end fewer terms, but [three term changes](three-term-changes.md) already exceed 2 s with the present one. No timeout makes six steps fit into 2 s when hosts stop for a second.
+I did not explain the 635,954 refusals of an earlier rehearsal.
+
+**Test.** `TestStarvedHostsKeepPromisedLatency` is the last row, as an expected failure.
