@@ -15,6 +15,7 @@ Status: open. Rank 2.
 | Payouts a second | Cores | Load average | Worst return, ms | Misses |
 |--:|--:|--:|--:|--:|
 | 1,000 | 4 | 47 | 836 | 0 |
+| 1,000 | 2 | 69 | **2,161** | not recorded |
 | 2,500 | 4 | about 20 | 1,151 | 0 |
 | 12,000, with real packets | 20 | 22 | 855 | 0 |
 | 12,000, with real packets | 20 | 123 | **4,691** | 102,891 |
