@@ -128,7 +128,7 @@ func (c *Collector) Receive(peer protocol.PartyID, sized *wire.SizedCosignature)
 	cosignature := sized.GetCosignature()
 	now := time.Now()
 	if cosignature.GetParty() != uint32(peer) || len(cosignature.Signature) != ed25519.SignatureSize ||
-		cosignature.Timestamp < uint64(now.Add(-maxAge).Unix()) || cosignature.Timestamp > uint64(now.Add(maxClockLead).Unix()) {
+		cosignature.Timestamp < uint64(now.Add(-maxAge).Unix()) || isInFuture(cosignature.Timestamp) {
 		return
 	}
 	c.mutex.Lock()
@@ -143,6 +143,16 @@ func (c *Collector) Receive(peer protocol.PartyID, sized *wire.SizedCosignature)
 	}
 }
 
+func isInFuture(timestamp uint64) bool {
+	return timestamp > uint64(time.Now().Add(maxClockLead).Unix())
+}
+
+// isReplaceable reports whether a party's cosignature with timestamp replaces its stored one,
+// which may be nil. A stored one is in the future if the clock has been corrected since.
+func isReplaceable(stored *wire.Cosignature, timestamp uint64) bool {
+	return !isInFuture(timestamp) && (timestamp > stored.GetTimestamp() || isInFuture(stored.GetTimestamp()))
+}
+
 // verifyIfUseful verifies one cosignature of each party on a head without a quorum,
 // and refreshed ones on an idle checkpoint. It holds the mutex meanwhile, so that
 // a sixth and seventh cosignature find the quorum complete.
@@ -152,7 +162,7 @@ func (c *Collector) verifyIfUseful(target *head, cosignature *wire.Cosignature, 
 	if target.checkpoint != nil {
 		isUseful = target.checkpoint == c.cosigned && now.Sub(target.createdAt) >= idleAge && now.Sub(*verifiedAt) >= idleAge
 	}
-	if !isUseful || cosignature.Timestamp <= target.cosignatures[cosignature.Party].GetTimestamp() {
+	if !isUseful || !isReplaceable(target.cosignatures[cosignature.Party], cosignature.Timestamp) {
 		return
 	}
 	*verifiedAt = now
@@ -186,7 +196,9 @@ func (c *Collector) findHead(size uint64) (index int, isExact bool) {
 
 func (c *Collector) addValid(target *head, cosignature *wire.Cosignature) {
 	target.cosignatures[cosignature.Party] = cosignature
-	cosignatures := slices.DeleteFunc(slices.Clone(target.cosignatures[:]), func(other *wire.Cosignature) bool { return other == nil })
+	cosignatures := slices.DeleteFunc(slices.Clone(target.cosignatures[:]), func(other *wire.Cosignature) bool {
+		return other == nil || isInFuture(other.Timestamp)
+	})
 	if len(cosignatures) < protocol.Quorum {
 		return
 	}

@@ -240,3 +240,31 @@ func TestQuorumIsAheadUntilTheTreeReachesItsFifthCosignature(t *testing.T) {
 	cosignHead(collector, 2)
 	expectAhead(false)
 }
+
+func TestCosignaturesFromBeforeAClockCorrectionAreReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		collector, sender := newTestCollector()
+		cosignHead(collector, 5)
+		// The clocks of parties 1, 2 and 3 were an hour ahead.
+		for _, party := range []protocol.PartyID{1, 2, 3} {
+			collector.heads[0].cosignatures[party] = signHead(party, 5, getRoot(5), time.Now().Add(time.Hour)).Cosignature
+		}
+		sender.takeTimestamps(t)
+		go collector.Run(t.Context())
+		time.Sleep(refreshInterval)
+		synctest.Wait()
+		if timestamp := sender.takeTimestamps(t)[5]; timestamp != time.Now().Unix() {
+			t.Errorf("the refreshed cosignature has timestamp %d, expected %d", timestamp, time.Now().Unix())
+		}
+		receiveFrom(collector, 5, 2, 4, 5)
+		expectCosignedSize(t, collector, 0)
+		receiveFrom(collector, 5, 6)
+		expectCosignedSize(t, collector, 5)
+		cosigned, _ := collector.GetCosigned()
+		for _, cosignature := range cosigned.Cosignatures {
+			if cosignature.Timestamp > uint64(time.Now().Unix()) {
+				t.Errorf("the checkpoint has the future cosignature of party %d", cosignature.Party)
+			}
+		}
+	})
+}

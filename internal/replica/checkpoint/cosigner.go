@@ -56,7 +56,7 @@ func (c *Collector) cosignHeads(minSize uint64) {
 		if !target.supersededAt.IsZero() {
 			timestamp = uint64(target.supersededAt.Unix())
 		}
-		if timestamp > target.cosignatures[c.config.Self].GetTimestamp() {
+		if isReplaceable(target.cosignatures[c.config.Self], timestamp) {
 			own := cosign.Sign(c.config.Membership, c.config.Self, c.config.CosignerKey, target.size, target.root, timestamp)
 			message.Cosignatures = append(message.Cosignatures, &wire.SizedCosignature{Size: target.size, Cosignature: own})
 			c.addValid(target, own)

@@ -1,0 +1,15 @@
+# A party kept a cosignature from the future after its clock was corrected
+
+Status: fixed. Rank 2.
+
+**Found by** a model that tested the core with shifted clocks.
+
+**How it showed.** One clock was an hour ahead for 3 s while the log was idle. That party then published a cosignature an hour ahead, which its peers dropped. With two parties down, lookups failed until the next log entry.
+
+**Cause.** A cosignature replaced the stored one only if its time was later.
+
+**Fix.** A stored cosignature that is more than 10 s ahead of the clock is replaced by any valid one, and left out of new checkpoints. That also covers the cosignatures of peers whose clocks were wrong together with this party's.
+
+**Cost.** None.
+
+**Test.** `TestCosignaturesFromBeforeAClockCorrectionAreReplaced` in `internal/replica/checkpoint`.
