@@ -30,9 +30,10 @@ const (
 	PublicMode fs.FileMode = 0o644
 )
 
-const maxFileSize = 1 << 20
+// maxFileSize leaves room in a genesis file for the proofs of 20,000 epochs, of about 3 kB each.
+const maxFileSize = 64 << 20
 
-// ReadFile returns the content of path, which must be at most 1 MiB.
+// ReadFile returns the content of path, which must be at most maxFileSize bytes.
 func ReadFile(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -55,14 +56,27 @@ func CreateFile(path string, data []byte, mode fs.FileMode) error {
 	return durable.CreateFile(path, data, mode)
 }
 
-// ReplacePublicFile sets the content of path atomically and durably.
+// ReplacePublicFile sets the content of the existing file at path, or of the target of a link there,
+// atomically and durably. It keeps the permissions, or says on standard error which it cannot keep.
 func ReplacePublicFile(path string, data []byte) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	old, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer old.Close()
 	file, err := durable.NewPendingFile(path, PublicMode)
 	if err != nil {
 		return err
 	}
 	defer file.Discard()
 	if _, err := file.Write(data); err != nil {
+		return err
+	}
+	if err := durable.CopyPermissions(file.File, old, os.Stderr); err != nil {
 		return err
 	}
 	return file.Commit()

@@ -263,7 +263,7 @@ func (f *receiptFile) commitLines(warnings io.Writer) error {
 		return err
 	}
 	if f.old != nil {
-		if err := f.pending.copyPermissions(f.old, warnings); err != nil {
+		if err := durable.CopyPermissions(f.pending.File, f.old, warnings); err != nil {
 			return err
 		}
 	}

@@ -4,13 +4,10 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/purlane/custody/internal/platform/durable"
 )
@@ -20,9 +17,6 @@ const (
 	receiptFileMode = 0o600
 	// maxLinkDepth is Linux's limit for a chain of symbolic links.
 	maxLinkDepth = 40
-	// aclAttribute holds a file's POSIX access control list on Linux.
-	aclAttribute     = "system.posix_acl_access"
-	maxAttributeSize = 64 << 10
 )
 
 // pendingOutput is the temporary file that replaces the output file. Its name depends only
@@ -135,30 +129,6 @@ func (p *pendingOutput) checkDestination(old fs.FileInfo) (isPresent bool, err e
 		return false, fmt.Errorf("refusing to replace %s, which another program wrote during this run", p.requestedPath)
 	}
 	return true, nil
-}
-
-// copyPermissions gives the file the owner, group, access control list and mode of old. Only
-// root can set any owner and group, so it writes a failure to warnings and widens no access.
-func (p *pendingOutput) copyPermissions(old *os.File, warnings io.Writer) error {
-	var status unix.Stat_t
-	if err := unix.Fstat(int(old.Fd()), &status); err != nil {
-		return err
-	}
-	mode := fs.FileMode(status.Mode).Perm()
-	err := p.Chown(-1, int(status.Gid))
-	acl := make([]byte, maxAttributeSize)
-	if size, aclErr := unix.Fgetxattr(int(old.Fd()), aclAttribute, acl); err == nil && aclErr == nil {
-		err = unix.Fsetxattr(int(p.Fd()), aclAttribute, acl[:size], 0)
-	}
-	if err != nil {
-		mode &^= 0o070
-		fmt.Fprintf(warnings, "Warning: group %d loses its access to %s: %v\n", status.Gid, p.requestedPath, err)
-	}
-	_ = p.Chmod(mode) // It fails on FAT media, which have no permissions.
-	if err := p.Chown(int(status.Uid), -1); err != nil {
-		fmt.Fprintf(warnings, "Warning: user %d no longer owns %s: %v\n", status.Uid, p.requestedPath, err)
-	}
-	return nil
 }
 
 // renameFile durably replaces the output. The file stays open, so its lock outlasts its name.

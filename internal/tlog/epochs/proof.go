@@ -82,8 +82,15 @@ func rebuildNote(policy *receipt.Policy, checkpoint *receipt.SignedCheckpoint) [
 
 // ExtendMembership verifies consecutive proofs, and returns the last membership.
 func ExtendMembership(current *protocol.Membership, proofs ...Proof) (*protocol.Membership, error) {
+	var policy *receipt.Policy
 	for _, proof := range proofs {
-		policy, err := cosign.BuildCosignerPolicy(current)
+		var err error
+		if policy == nil {
+			policy, err = cosign.BuildCosignerPolicy(current)
+		} else {
+			// Building it anew would rewrite the policy of every earlier epoch.
+			policy, err = receipt.ParsePolicy(cosign.RewritePolicy(policy.Text, current, protocol.AllParties))
+		}
 		if err != nil {
 			return nil, err
 		}
