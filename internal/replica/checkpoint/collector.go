@@ -76,6 +76,8 @@ type Collector struct {
 	heads []*head    // ascending by size
 	// durableSize is the size of the last head that this party has cosigned.
 	durableSize uint64
+	// lastTimestamp is that of this party's last cosignature.
+	lastTimestamp uint64
 	// early holds each peer's unverified cosignatures above the last head, ascending by size.
 	early [protocol.PartyCount + 1][]*wire.SizedCosignature
 	// firstSizes holds the size of each peer's first cosignature, which was its latest.

@@ -268,3 +268,17 @@ func TestCosignaturesFromBeforeAClockCorrectionAreReplaced(t *testing.T) {
 		}
 	})
 }
+
+func TestLargerTreeGetsNoEarlierTimeAfterAClockStep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for step, expectedLead := range map[time.Duration]time.Duration{2 * time.Second: 2 * time.Second, time.Hour: 0} {
+			collector, sender := newTestCollector()
+			cosignHead(collector, 5)
+			collector.lastTimestamp += uint64(step.Seconds()) // The clock was ahead by step.
+			cosignHead(collector, 9)
+			if actual, expected := sender.takeTimestamps(t)[9], time.Now().Add(expectedLead).Unix(); actual != expected {
+				t.Errorf("the timestamp after a step of %s is %d, expected %d", step, actual, expected)
+			}
+		}
+	})
+}

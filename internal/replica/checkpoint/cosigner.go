@@ -56,9 +56,14 @@ func (c *Collector) cosignHeads(minSize uint64) {
 		if !target.supersededAt.IsZero() {
 			timestamp = uint64(target.supersededAt.Unix())
 		}
+		// A clock that steps back must not give a larger tree an earlier time.
+		if !isInFuture(c.lastTimestamp) {
+			timestamp = max(timestamp, c.lastTimestamp)
+		}
 		if isReplaceable(target.cosignatures[c.config.Self], timestamp) {
 			own := cosign.Sign(c.config.Membership, c.config.Self, c.config.CosignerKey, target.size, target.root, timestamp)
 			message.Cosignatures = append(message.Cosignatures, &wire.SizedCosignature{Size: target.size, Cosignature: own})
+			c.lastTimestamp = timestamp
 			c.addValid(target, own)
 		}
 	}

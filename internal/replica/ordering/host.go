@@ -92,7 +92,8 @@ type Host struct {
 
 // New restores the cores from the data directory, to continue after last, the
 // last applied block.
-func New(configuration Config, last protocol.FinalizedBlock) (*Host, error) {
+func New(configuration Config, last protocol.FinalizedBlock) (_ *Host, err error) {
+	defer recoverForgedHistory(&err)
 	replica, now := configuration.Replica, time.Now()
 	h := &Host{
 		config: configuration, metrics: newMetrics(configuration.Metrics),

@@ -236,7 +236,7 @@ func (c *Core) storeCertificate(certificate *Certificate) {
 		c.term.firstParents = append(c.term.firstParents, certificate.Digest)
 	}
 	if c.highest.coversView(c.finalizedView) {
-		panic(fmt.Sprintf("consensus: view %s is both nullified and finalized", FormatView(c.finalizedView)))
+		panic(fmt.Errorf("%w: view %s is both nullified and finalized", protocol.ErrForgedHistory, FormatView(c.finalizedView)))
 	}
 }
 
