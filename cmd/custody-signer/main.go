@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"strconv"
 	"syscall"
 
 	"github.com/purlane/custody/internal/crypto/curve"
@@ -17,9 +18,21 @@ import (
 	"github.com/purlane/custody/internal/signer/daemon"
 )
 
+// decimalFlag replaces flag.Int, which reads a zero-padded value as octal.
+type decimalFlag int
+
+func (f *decimalFlag) String() string { return strconv.Itoa(int(*f)) }
+
+func (f *decimalFlag) Set(text string) error {
+	value, err := strconv.Atoi(text)
+	*f = decimalFlag(value)
+	return err
+}
+
 func main() {
 	configPath := flag.String("config", "", "The signer's configuration `FILE`, signer.toml.")
-	maxCores := flag.Int("cores", 0, "Use at most `N` cores at a time, on a machine that other signers share (default: all).")
+	var maxCores decimalFlag
+	flag.Var(&maxCores, "cores", "Use at most `N` cores at a time, on a machine that other signers share (default: all).")
 	printsVersion := flag.Bool("version", false, "Print the version and exit.")
 	var logLevel slog.Level
 	flag.TextVar(&logLevel, "log-level", slog.LevelInfo, "Lowest `LEVEL` to log: debug, info, warn or error.")
@@ -29,7 +42,7 @@ func main() {
 		fmt.Println(curve.DescribeBackend())
 		return
 	}
-	if *configPath == "" || *maxCores < 0 || flag.NArg() > 0 {
+	if *configPath == "" || maxCores < 0 || flag.NArg() > 0 {
 		fmt.Fprintln(os.Stderr, "custody-signer: expected --config FILE [--cores N], and no arguments\nRun with --help for usage.")
 		os.Exit(2)
 	}
@@ -39,7 +52,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal kills the process.
 	process.IgnoreHangup(ctx, logger)
-	if err := daemon.Run(ctx, *configPath, *maxCores, logger); err != nil {
+	if err := daemon.Run(ctx, *configPath, int(maxCores), logger); err != nil {
 		logger.Error("stopped", "error", err)
 		os.Exit(process.GetExitCode(err))
 	}

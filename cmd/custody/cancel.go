@@ -23,10 +23,11 @@ func (*cancelCommand) Help() string {
 	return "Prints the proof as one line of JSON, which `custody verify` checks. " +
 		"Exit code 0: the ID is cancelled, and the payout may be issued under a new ID. " +
 		"Exit code 2: the ID is signed, and the line is its receipt. " +
-		"Exit code 3: the ID is logged with another payout than the expected one. Exit code 1: nothing is decided."
+		"Exit code 3: the ID is logged with a payout to another payee than the expected one. " +
+		"Exit code 1: nothing is decided, also if the logged payout differs but may pay the expected payee."
 }
 
-// conflictError means that the ID is logged with another message than the expected one.
+// conflictError means that the ID is proven to be logged with a message that cannot pay the expected payee.
 type conflictError struct{ requestID, difference string }
 
 func (e conflictError) Error() string {
@@ -59,7 +60,7 @@ func (c *cancelCommand) buildRequest(ctx context.Context) (client.Request, error
 	case c.Key != "" && c.Key != request.KeyID:
 		return client.Request{}, fmt.Errorf("--key is %q, but the payout in %s has key_id %q", c.Key, c.Expected, request.KeyID)
 	}
-	return *request, nil
+	return *request, file.CheckSingleReading(c.RequestID)
 }
 
 func (c *cancelCommand) Run(ctx context.Context) error {
@@ -105,26 +106,35 @@ func (c *cancelCommand) Run(ctx context.Context) error {
 }
 
 // reportUnreadConflict takes an empty loggedKeyID for another key that the parties did not name.
+// It decides nothing: the gateway's refusal is no proof, and another key can pay the same payee.
 func reportUnreadConflict(request client.Request, loggedKeyID string) error {
+	difference := fmt.Sprintf("key_id %.64q, expected %q", loggedKeyID, request.KeyID)
 	switch loggedKeyID {
 	case "":
-		return conflictError{request.RequestID, fmt.Sprintf("the logged key_id is not %q; an operator can show the message with `custody store open`", request.KeyID)}
+		difference = fmt.Sprintf("another key_id than %q", request.KeyID)
 	case request.KeyID:
-		return fmt.Errorf("request_id %q is logged with other bytes, but no party supplied them, so they may be your payout in another form of its text; "+
-			"do not issue it under a new ID before an operator has shown the message with `custody store open`", request.RequestID)
+		difference = "other bytes"
 	}
-	return conflictError{request.RequestID, fmt.Sprintf("the logged key_id is %.64q, expected %q", loggedKeyID, request.KeyID)}
+	return fmt.Errorf("the gateway reports that request_id %q is logged with %s, but supplied no message, so it may be your payout in another form; "+
+		"do not issue it again before an operator has shown the message with `custody store open`", request.RequestID, difference)
 }
 
 // reportSigned prints signed unless it is evidently not the receipt of request.
 func reportSigned(request client.Request, signed *receipt.Receipt) error {
-	isSame := payoutfile.IsSamePayout(request.Message, signed.Message)
+	relation := payoutfile.ComparePayouts(request.Message, signed.Message)
 	difference := receipt.DescribeDifference(request.Message, payoutfile.NormalizeMessage(signed.Message))
 	switch {
-	case request.Message != nil && !isSame && !payoutfile.OmitsOnlyOptionalFields(request.Message, signed.Message):
+	case request.Message == nil && signed.KeyID != request.KeyID:
+		return fmt.Errorf("request_id %q is logged with key_id %q, expected %q, and its message was not compared with yours; "+
+			"repeat the command with --expected before you issue the payout again", request.RequestID, signed.KeyID, request.KeyID)
+	case request.Message == nil:
+	case relation == payoutfile.RelationOtherPayee:
 		return conflictError{request.RequestID, difference}
-	case signed.KeyID != request.KeyID:
-		return reportUnreadConflict(request, signed.KeyID)
+	case relation == payoutfile.RelationUndecided:
+		return fmt.Errorf("request_id %q is logged with a payout that is not the expected one, but may pay the same payee: %s\n"+
+			"a fresh ID or a replacement could pay twice, so issue neither before every bank that could pay the logged payout has refused or returned it; "+
+			"`custody cancel --key %s`, without --expected, prints its receipt for `custody bank refuse`\n"+
+			"if you did not issue it, the submitter's key or token is stolen", request.RequestID, difference, signed.KeyID)
 	}
 	if _, err := fmt.Printf("%s\n", signed.AppendJSON(nil)); err != nil {
 		return err
@@ -133,8 +143,8 @@ func reportSigned(request client.Request, signed *receipt.Receipt) error {
 		return negativeResult(fmt.Sprintf("request_id %q is signed and cannot be cancelled, but its message was not compared with yours, and may be a thief's: %.2000q\n"+
 			"repeat the command with --expected before you pass on the receipt or issue the payout again", request.RequestID, signed.Message))
 	}
-	if !isSame {
-		return negativeResult(fmt.Sprintf("request_id %q is signed with the expected payee and amount, but without an optional field: %s\n"+
+	if relation == payoutfile.RelationEquivalent {
+		return negativeResult(fmt.Sprintf("request_id %q is signed with the expected payee and amount, but differs in an optional field: %s\n"+
 			"a bank may pay it, so do not issue the payout again, except as a replacement", request.RequestID, difference))
 	}
 	return negativeResult(fmt.Sprintf("request_id %q is signed with the expected message, and cannot be cancelled; do not issue the payout again", request.RequestID))

@@ -5,14 +5,19 @@ import (
 	"testing"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/receipt"
 )
 
-func TestUnreadMessageIsAConflictOnlyUnderAnotherKey(t *testing.T) {
+func TestUnreadMessageDecidesNothing(t *testing.T) {
 	request := client.Request{RequestID: "payout-1", KeyID: "key-0", Message: []byte("message")}
-	for loggedKeyID, isExpectedConflict := range map[string]bool{"key-0": false, "key-1": true, "": true} {
-		err := reportUnreadConflict(request, loggedKeyID)
-		if _, isConflict := errors.AsType[conflictError](err); err == nil || isConflict != isExpectedConflict {
-			t.Errorf("logged key %q gives the error %v, expected a conflict: %t", loggedKeyID, err, isExpectedConflict)
+	errs := []error{reportSigned(client.Request{RequestID: "payout-1", KeyID: "key-0"}, &receipt.Receipt{KeyID: "key-1"})}
+	for _, loggedKeyID := range []string{"key-0", "key-1", ""} {
+		errs = append(errs, reportUnreadConflict(request, loggedKeyID))
+	}
+	for _, err := range errs {
+		_, isConflict := errors.AsType[conflictError](err)
+		if _, isSigned := errors.AsType[negativeResult](err); err == nil || isConflict || isSigned {
+			t.Errorf("error is %#v, expected one with exit code 1", err)
 		}
 	}
 }

@@ -47,14 +47,14 @@ func readChunk(reader rowReader) ([]checkedRow, error) {
 }
 
 // checkFields changes nothing but r, so calls for different rows may be concurrent.
-func (r *checkedRow) checkFields(amounts amountParser, seed maphash.Seed, isSigning bool) {
+func (r *checkedRow) checkFields(amounts amountParser, seed maphash.Seed, options *ReadOptions) {
 	if r.problem != nil {
 		return
 	}
 	r.amounts, r.unsignedHash = amounts, 0
 	r.payout, r.fieldErrs = parsePayout(&r.row, &r.amounts)
-	if isSigning && r.fieldErrs == ([fieldCount]error{}) {
-		r.fieldErrs = checkNewPayout(&r.row, &r.payout)
+	if options.isSigning && r.fieldErrs == ([fieldCount]error{}) {
+		r.fieldErrs = checkNewPayout(&r.row, &r.payout, options.AcceptedValues)
 	}
 	if r.fieldErrs != ([fieldCount]error{}) {
 		return
@@ -73,6 +73,6 @@ func (r *checkedRow) checkFields(amounts amountParser, seed maphash.Seed, isSign
 		if cell.value != "" {
 			r.unsignedHash += maphash.Comparable(seed, unsignedCell{column: cell.column, value: cell.value})
 		}
-		r.unsigned[i].err = cell.column.checkValue(cell.value, &r.row, r.payout.Account, isSigning)
+		r.unsigned[i].err = cell.column.checkValue(cell.value, &r.row, r.payout.Account, options.isSigning)
 	}
 }

@@ -16,6 +16,8 @@ const (
 	numberWords = `(id|no|nr|num|number|ref|reference|code)`
 	// payoutWords name the row's payment, or the debt that it settles.
 	payoutWords = `(payment|payout|row|transaction|transfer|invoice|order|bill)?`
+	// bankCodeWords are harmless only with roleBankCode, for which checkValue proves that the code adds nothing to the account.
+	bankCodeWords = `(bank)?(bic|swift|bicswift|swiftbic|sortcode|routing|aba|blz|bsb|ifsc)(code|no|number)?|bank(code|name)|branchcode`
 
 	affirmativeValues = `yes|y|true|t|1|x|ok|ja|oui|wahr|vrai|✓|✔|✅|☑`
 	approvedValues    = `approved|authori[sz]ed|released`
@@ -25,23 +27,25 @@ const (
 var (
 	harmlessNameSyntax = compileLazily(`^(` + partyWords + `?((street|postal)?address(line)?\d?|street|city|town|zip(code)?|post(al)?code|(state(or)?)?province|region|` +
 		`country(code)?|email(address)?|(tele|mobile)?phone(no|number)?|mobile|(vat|tax)(id|no|number)|` +
-		// checkValue proves that a bank code adds nothing to the account.
-		`(bank)?(bic|swift|bicswift|swiftbic|sortcode|routing|aba|blz|bsb|ifsc)(code|no|number)?|bank(code|name)|branchcode)|` +
+		bankCodeWords + `)|` +
 		partyWords + numberWords + `|(billing|shipping|address)state|(cost(centre|center)|department|project|businessunit)(name|` + numberWords + `)?|` +
 		`(invoice|order|purchaseorder|po)(date|` + numberWords + `)?|(row|line)(no|nr|num|number)?|no|nr|index|unnamed0|created(at|on|date))$`)
+	bankCodeNameSyntax = compileLazily(`^` + partyWords + `?(` + bankCodeWords + `)$`)
 
 	// fieldLikeNameSyntax includes the payer's columns, which often hold an account.
 	fieldLikeNameSyntax = compileLazily(`replac|reissu|resen[dt]|retry|supersed|correct|orig|previous|parent|account|acct|iban|konto|bank|payby|due|deadline|expir|valid|` +
 		`execut|amount|amt|total|currenc|ccy|beneficiar|payee|recipient|requestid|keyid|reference|` + payerWords)
 	payerNameSyntax      = compileLazily(payerWords)
 	statusLikeNameSyntax = compileLazily(`stat(us|ut|e|o)|estado|approv|authori|review|releas|h[eo]ld|block|stop|freez|frozen|suspend|cancel|void|reject|revers|delet|` +
-		`disput|paid|pay$|payable|skip|exclu|inclu|activ|enabl|flag|direction|debit|credit|drcr|^sign$|^test|settled|complete|processed|sent|done`)
+		`disput|paid|pay$|payable|skip|exclu|inclu|activ|enabl|flag|direction|debit|credit|drcr|^sign$|^test|settled|complete|processed|sent|done|` +
+		`lock|disabl|verif|ignor|duplic|confirm|checked|omit|paus|defer|archiv|remov|fraud|sanction|eligib|ready`)
 	unitLikeNameSyntax = compileLazily(`unit|scale|multipl|factor|exponent|decimals|precision|denomination|cents|minor`)
 
 	// statusLikeValueSyntax matches the results of foldValue.
 	statusLikeValueSyntax = compileLazily(`^(` + affirmativeValues + `|` + approvedValues + `|` + stopWords +
 		`|no|n|false|pending|completed?|settled|processed|sent|done|debit|credit|in|out|[^\pL\d]+)$`)
 	regionCodeSyntax  = compileLazily(`^(A[BKLRZ]|BC|C[AOT]|D[CE]|FL|GA|HI|I[ADLN]|K[SY]|LA|M[ABDEINOST]|N[BCDEHJLMSTUVY]|O[HKNR]|P[AER]|QC|RI|S[ACDK]|T[NX]|UT|V[AT]|W[AIVY]|YT|ACT|NSW|QLD|TAS|VIC)$`)
+	flagValueSyntax   = compileLazily(`^(0|-?1)([.,]0+)?$`)
 	messageTypeSyntax = compileLazily(`^custody/payout/v\d$`)
 )
 
@@ -87,6 +91,8 @@ type columnValues struct {
 	hasNonRegion bool
 	// hasNonType is true if a value is not the type of a message, which JSON Lines of messages have.
 	hasNonType bool
+	// hasNonFlag is true if a value is neither 0 nor 1.
+	hasNonFlag bool
 }
 
 func (v *columnValues) addValue(value string, line int) {
@@ -96,6 +102,7 @@ func (v *columnValues) addValue(value string, line int) {
 	v.count++
 	v.hasNonRegion = v.hasNonRegion || !regionCodeSyntax().MatchString(value)
 	v.hasNonType = v.hasNonType || !messageTypeSyntax().MatchString(value)
+	v.hasNonFlag = v.hasNonFlag || !flagValueSyntax().MatchString(value)
 	switch {
 	case v.count == 1:
 		v.first, v.firstLine = value, line
@@ -132,7 +139,8 @@ func (c *unsignedColumn) findObjection(rowCount int, isSigning bool) string {
 	case values.count == 0, harmlessNameSyntax().MatchString(name), c.name == "#", name == "state" && !values.hasNonRegion, name == "type" && !values.hasNonType:
 		return ""
 	}
-	isStatus := c.role == roleStatus || c.role == roleApproval || c.role == roleStop || statusLikeNameSyntax().MatchString(name) ||
+	isFlag := !values.hasNonFlag && (values.otherLine > 0 || values.count < rowCount)
+	isStatus := isFlag || c.role == roleStatus || c.role == roleApproval || c.role == roleStop || statusLikeNameSyntax().MatchString(name) ||
 		statusLikeValueSyntax().MatchString(foldValue(values.first)) && values.first != "1" || statusLikeValueSyntax().MatchString(foldValue(values.other)) && values.other != "1"
 	for _, kind := range payableValues {
 		if kind.nameSyntax().MatchString(name) && values.count == rowCount && values.otherLine == 0 && kind.valueSyntax().MatchString(foldValue(values.first)) {

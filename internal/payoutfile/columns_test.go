@@ -52,7 +52,11 @@ func TestColumnThatIsNotUnderstoodIsRefused(t *testing.T) {
 		"looks like a field": mapTexts(func(name string) string { return formatFile(name, "4711") },
 			"replaces (optional)", "Replaces payment", "Replacement", "Reissue", "payout_replaces", "replaces.1", "Original ID", "originalPaymentId",
 			"Original invoice", "account (optional)", "Debit bank", "Due date", "Net amount"),
+		"means nothing without it": mapTexts(func(name string) string { return formatFile("account,"+name, "12345678,062000") },
+			"bsbNumber", "ABANumber", "beneficiaryBic", "PayeeIFSC", "BankSwiftCode", "bankName", "bankBic", "SWIFTBIC", "BSBNo", "bankBLZ", "payeeBankName"),
 		"looks like a status": {
+			formatFile("Locked", "1"), formatFile("Disabled", "0"), formatFile("Verified", "1", "0"), formatFile("Ignore", "", "1"), formatFile("Duplicate of", "", "p-7"),
+			formatFile("Sperre", "0", "1"), formatFile("Sperre", "", "1"),
 			formatFile("Approval Status", "Approved", "Pending"), formatFile("Approval Status", "Pending"), formatFile("Approved", "Yes", "Not yet"),
 			formatFile("Transfer Status", "Pending", "Completed"), formatFile("Status", "Approved", ""), formatFile("Status", "Approved", "Ready"),
 			formatFile("Status", "Completed", "Completed"), formatFile("Status", "Makulerad"), formatFile("Status", "Approved?"),
@@ -66,7 +70,7 @@ func TestColumnThatIsNotUnderstoodIsRefused(t *testing.T) {
 		"whole units of its currency": slices.Concat(
 			mapTexts(func(title string) string { return title + "\n" + header + validRow },
 				"Payouts - amounts (cents)", "Amounts in US dollar cents", "Amounts in cent", "EUR thousands", "Amounts in €'000", "Amounts in lakhs", "Beträge in TEUR",
-				"Montants en k€", "Payouts (000)", "Amounts in GBp", "amounts x100", "Unit: minor", "AmountsInCents", "単位:千円", "\"Payouts\nin 1/100\""),
+				"Montants en k€", "Payouts (000)", "Amounts in GBp", "amounts x100", "Unit: minor", "Amounts in satoshis", "Values are in tiyn", "EURx100", "x100", "EUR x 1,000", "AmountsInCents", "単位:千円", "\"Payouts\nin 1/100\""),
 			mapTexts(func(unit string) string { return formatFile("Unit", unit) }, "EUR cents", "cent", "minor", "Thousand", "000s", "100"),
 			[]string{formatFile("amount_in_cents", "true"), formatFile("amountInCents", "true"), formatFile("Amounts in cents", ""), formatFile("Project", "USD cents")},
 		),
@@ -79,7 +83,8 @@ func TestUnderstoodColumnIsAccepted(t *testing.T) {
 		formatFile("Payee e-mail,Cost centre,Order #,Invoice No.", "a@example.com,000,7,INV-1", ",Sales,8,INV-2"),
 		formatFile("replaces (optional),Supplier IBAN,Remarks", ",,", ",\u200b,"),
 		formatFile("Status,Approval status,Approved,On hold,Direction", "Ready to pay,Approved,✓,no,OUT", "READY TO PAY,approved,✓,No,out"),
-		formatFile("account,BIC", germanIBAN+",COBADEFF"),
+		formatFile("account,BIC", germanIBAN+",COBADEFF"), formatFile("account,bsbNumber", "062000 12345678,062000"), formatFile("Invoice No.", "1/100", "A 1/1000"),
+		"Amounts in EUR\nAll amounts are in US dollars\nTotals in January\nAmounts in € for Acme\nAmounts in Canadian dollars\nBusiness unit of Acme\n"+header+validRow,
 		jsonRowStart+`"request_id":"a","type":"custody/payout/v1","tags":[],"remark":null}`,
 		"Dupont & Fils: 1,000 payouts at 3 per cent of 2 000 EUR\nCost centre 7\n"+header+validRow,
 	)

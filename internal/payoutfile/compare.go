@@ -2,6 +2,8 @@ package payoutfile
 
 import (
 	"bytes"
+	"slices"
+	"strings"
 
 	"github.com/purlane/custody/receipt"
 )
@@ -35,18 +37,88 @@ func IsSamePayout(expected, logged []byte) bool {
 	return bytes.Equal(expected, logged) || bytes.Equal(expected, NormalizeMessage(logged))
 }
 
-// OmitsOnlyOptionalFields reports whether logged is the expected payout, except that it may lack
-// optional fields. Earlier releases signed such a message for a row whose column they did not read.
-// It names no other payee or amount, so a reissue under a fresh ID could pay the payee twice.
-func OmitsOnlyOptionalFields(expected, logged []byte) bool {
-	row, rowErr := receipt.ParsePayout(expected)
-	signed, signedErr := receipt.ParsePayout(NormalizeMessage(logged))
-	for signedField, rowField := range map[*string]string{
-		&signed.Account: row.Account, &signed.ExecutingBank: row.ExecutingBank, &signed.PayBy: row.PayBy, &signed.Replaces: row.Replaces,
-	} {
-		if *signedField == "" {
-			*signedField = rowField
-		}
+// Relation is what a logged message means for the row that has its request ID.
+type Relation int
+
+const (
+	// RelationUndecided means that the message may pay the row's payee, but is not the row's payout.
+	// A fresh ID could pay twice, and so could a replacement, which may be in another family or at another bank.
+	RelationUndecided Relation = iota
+	// RelationSame means that the message has the row's fields.
+	RelationSame
+	// RelationEquivalent means that the message is the row's payout in the row's family, but has another
+	// pay_by, lacks the account or the bank, or has another form of the bank's name. A replacement is safe.
+	RelationEquivalent
+	// RelationOtherPayee means that the message cannot pay the row's payee, so a fresh ID is safe.
+	RelationOtherPayee
+)
+
+// minContainedLength is the least length at which an account or a name counts as part of another.
+const minContainedLength = 4
+
+// ComparePayouts takes the message of a row and the logged message with its request ID.
+func ComparePayouts(expected, logged []byte) Relation {
+	if IsSamePayout(expected, logged) {
+		return RelationSame
 	}
-	return rowErr == nil && signedErr == nil && signed == row
+	row, err := receipt.ParsePayout(expected)
+	if err != nil {
+		return RelationUndecided
+	}
+	signed, err := receipt.ParsePayout(NormalizeMessage(logged))
+	if err != nil {
+		signed = receipt.Payout{Beneficiary: string(logged)} // An opaque message can name a payee anywhere.
+	}
+	if !mayHaveSamePayee(&row, &signed) {
+		return RelationOtherPayee
+	}
+	signed.PayBy = row.PayBy
+	if signed.Account == "" {
+		signed.Account = row.Account
+	}
+	if signed.ExecutingBank == "" || signed.NamesBank(row.ExecutingBank) {
+		signed.ExecutingBank = row.ExecutingBank
+	}
+	if signed == row {
+		return RelationEquivalent
+	}
+	return RelationUndecided
+}
+
+// mayHaveSamePayee compares the accounts. If a payout has none, its beneficiary identifies the payee.
+func mayHaveSamePayee(a, b *receipt.Payout) bool {
+	if a.Account != "" && b.Account != "" {
+		return isSimilarText(a.Account, b.Account) || containsAllParts(a.Account, b.Account) || containsAllParts(b.Account, a.Account) ||
+			isSimilarText(findLastPart(a.Account), findLastPart(b.Account))
+	}
+	return isSimilarText(a.Beneficiary, b.Beneficiary) || isSimilarText(a.Account, b.Beneficiary) || isSimilarText(a.Beneficiary, b.Account)
+}
+
+// containsAllParts reports whether account has the numbers of other, such as its bank code and its
+// account number, in any order. Parts without a digit are labels or names of banks.
+func containsAllParts(account, other string) bool {
+	isMissing := func(part string) bool {
+		return hasDigit(part) && !strings.Contains(foldName(account), strings.TrimLeft(foldName(part), "0"))
+	}
+	return hasDigit(other) && !slices.ContainsFunc(splitParts(other), isMissing)
+}
+
+// findLastPart returns the account number of a national account, whose bank can have several codes.
+// It is empty for an address, whose last part is a domain.
+func findLastPart(account string) string {
+	parts := splitParts(account)
+	if len(parts) == 0 || strings.Contains(account, "@") {
+		return ""
+	}
+	return parts[len(parts)-1]
+}
+
+// isSimilarText ignores letter case, symbols and leading zeros, and lets one text contain the other,
+// as an IBAN contains a national account number.
+func isSimilarText(a, b string) bool {
+	a, b = strings.TrimLeft(foldName(a), "0"), strings.TrimLeft(foldName(b), "0")
+	if len(a) > len(b) {
+		a, b = b, a
+	}
+	return a != "" && a == b || len(a) >= minContainedLength && strings.Contains(b, a)
 }

@@ -35,20 +35,67 @@ func TestLoggedMessageEqualsTheRowWithItsFields(t *testing.T) {
 	}
 }
 
-func TestOtherPayoutDiffersAfterNormalization(t *testing.T) {
-	expected := buildMessage(func(*receipt.Payout) {})
-	for logged, isOmission := range map[string]bool{
-		string(buildMessage(func(p *receipt.Payout) { p.Account = britishIBAN })):                          false,
-		string(buildMessage(func(p *receipt.Payout) { p.Beneficiary = "\u0410" })):                         false,
-		string(buildMessage(func(p *receipt.Payout) { p.Beneficiary = "\u202eA" })):                        false,
-		string(buildMessage(func(p *receipt.Payout) { p.Replaces = "first" })):                             false,
-		string(buildMessage(func(p *receipt.Payout) { p.Account, p.Amount.MinorUnits = "", 101 })):         false,
-		string(buildMessage(func(p *receipt.Payout) { p.Account, p.ExecutingBank, p.PayBy = "", "", "" })): true,
-		string(buildMessage(func(p *receipt.Payout) { p.PayBy, p.Beneficiary = "", "A\u200b" })):           true,
-		"opaque": false,
+func TestLoggedPayoutPermitsOnlyASafeReissue(t *testing.T) {
+	type edit = func(*receipt.Payout)
+	keepFields := func(*receipt.Payout) {}
+	setAccount := func(account string) edit { return func(p *receipt.Payout) { p.Account = account } }
+	setReplaces := func(requestID string) edit { return func(p *receipt.Payout) { p.Replaces = requestID } }
+	for expected, tests := range map[Relation][]struct{ row, logged edit }{
+		RelationSame: {{keepFields, func(p *receipt.Payout) { p.Beneficiary = "A\u200b" }}},
+		RelationEquivalent: {
+			{keepFields, func(p *receipt.Payout) { p.Account, p.ExecutingBank, p.PayBy = "", "", "" }},
+			{keepFields, func(p *receipt.Payout) { p.PayBy, p.Beneficiary = "", "A\u200b" }},
+			{keepFields, func(p *receipt.Payout) { p.PayBy = "2041-01-15" }},
+			{func(p *receipt.Payout) { p.PayBy = "" }, keepFields},
+			{keepFields, func(p *receipt.Payout) { p.ExecutingBank = "b1" }},
+			{func(p *receipt.Payout) { p.ExecutingBank = "BANKDEFF" }, func(p *receipt.Payout) { p.ExecutingBank = "BANKDEFFXXX" }},
+		},
+		RelationUndecided: {
+			{setReplaces("first"), keepFields}, {keepFields, setReplaces("first")}, {setReplaces("first"), setReplaces("second")},
+			{keepFields, func(p *receipt.Payout) { p.ExecutingBank = "B2" }},
+			{func(p *receipt.Payout) { p.ExecutingBank = "" }, keepFields},
+			{keepFields, func(p *receipt.Payout) { p.KeyID = "other" }},
+			{keepFields, func(p *receipt.Payout) { p.Beneficiary = `"A"` }},
+			{keepFields, func(p *receipt.Payout) { p.Beneficiary = "\u0410" }},
+			{keepFields, func(p *receipt.Payout) { p.Beneficiary = "\u202eA" }},
+			{keepFields, func(p *receipt.Payout) { p.Reference = "other" }},
+			{keepFields, func(p *receipt.Payout) { p.Amount.MinorUnits = 101 }},
+			{keepFields, func(p *receipt.Payout) { p.Account, p.Amount.MinorUnits = "", 101 }},
+			{keepFields, func(p *receipt.Payout) { p.Account, p.Beneficiary = "", germanIBAN }},
+			{setAccount(""), keepFields},
+			{setAccount("021000021 1234567"), setAccount("026009593 1234567")},
+			{keepFields, setAccount("37040044 532013000")},
+			{setAccount("20-00-00 00123456"), setAccount("123456")},
+			{setAccount("20-00-00 12345678"), setAccount("12345678/200000")},
+		},
+		RelationOtherPayee: {
+			{keepFields, setAccount(britishIBAN)},
+			{setAccount("ann@example.com"), setAccount("bob@example.com")},
+			{setReplaces("first"), setAccount(britishIBAN)},
+			{setAccount("20-00-00 12345678"), setAccount("20-00-00 87654321")},
+			{setAccount("021000021 1234567"), setAccount("021000021 7654321")},
+			{keepFields, func(p *receipt.Payout) { p.Account, p.Beneficiary = "", "Mallory" }},
+		},
 	} {
-		if IsSamePayout(expected, []byte(logged)) || OmitsOnlyOptionalFields(expected, []byte(logged)) != isOmission {
-			t.Errorf("%+q: expected a different payout, for which OmitsOnlyOptionalFields is %t", logged, isOmission)
+		for _, test := range tests {
+			row, logged := buildMessage(test.row), buildMessage(test.logged)
+			if relation := ComparePayouts(row, logged); relation != expected {
+				t.Errorf("row %+q and logged %+q have relation %d, expected %d", row, logged, relation, expected)
+			}
 		}
 	}
+	for logged, expected := range map[string]Relation{"opaque": RelationOtherPayee, "<IBAN>" + germanIBAN + "</IBAN>": RelationUndecided} {
+		if relation := ComparePayouts(buildMessage(keepFields), []byte(logged)); relation != expected {
+			t.Errorf("logged %q has relation %d, expected %d", logged, relation, expected)
+		}
+	}
+}
+
+func TestRequestIDThatWasOnceReadWithQuotesHasTwoReadings(t *testing.T) {
+	f := newFixture(t, 1)
+	f.writeFile(f.InputPath, header+"\ufeff\"a\",k,1,EUR,A,\n \"b\",k,1,EUR,\u200b\"A\",\n")
+	file := assert.RequireValue(OpenFile(t.Context(), f.InputPath, ReadOptions{}))
+	defer file.Close()
+	assert.CheckErrorText(t, file.CheckSingleReading("a"), "an earlier release may have signed")
+	assert.RequireNoError(t, file.CheckSingleReading("b"))
 }

@@ -247,6 +247,9 @@ func (r *csvReader) readRow() (row, error) {
 		if !strings.HasPrefix(strings.TrimLeftFunc(line, isPadding), `"`) {
 			result.firstCell = cells[0]
 		}
+		if id := result.values[fieldRequestID]; !r.options.isSigning && (hasPaddedQuote(line, id) || hasPaddedQuote(r.lastLine, id)) {
+			r.paddedRequestIDs = append(r.paddedRequestIDs, strings.TrimFunc(id, isPadding))
+		}
 		if err := r.checkLineEnd(cells); err != nil {
 			return row{}, &RowError{Line: result.line, Column: len(cells), Cause: err}
 		}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/bojanz/currency"
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/purlane/custody/receipt"
@@ -30,21 +31,26 @@ var (
 	lineCommentSyntax = compileLazily(`^(#|//|--[^-]|/\*|<!--|[;%] |REM )`)
 	// orderNumberSyntax matches the numbers that shops give their orders, such as #1001.
 	orderNumberSyntax = compileLazily(`^#[A-Z]*\d[\w-]*$`)
-	// randomTokenSyntax matches base64 text, which starts with "--" or "//" by chance.
-	randomTokenSyntax = compileLazily(`^(--|//)[\w+/-]*([a-z][\w+/-]*[a-z\d][A-Z]|[a-z\d][A-Z][\w+/-]*[a-z])[\w+/=-]*$`)
+	// base64Syntax matches either alphabet. Random text in it starts with "--" or "//", or contains "_NaN", by chance.
+	base64Syntax = compileLazily(`^[\w+/-]+=*$`)
+	// regularPartSyntax matches a part of an ID that is a word, a number, camelCase, or a code in one letter case.
+	regularPartSyntax = compileLazily(`^(([A-Z]?[a-z]{3,})([A-Z][a-z]{3,}|NULL|NaN|NaT)*\d*|\d+(None|NaN|NaT)|[A-Z\d]+|[a-z\d]+|[A-Z][a-z]+)$`)
 	totalsLabelSyntax = compileLazily(`^(` + totalsLabels + `)$`)
 
 	reformattedIDSyntax = compileLazily(`^\d+[.,]0*$|\d{3}\.0$|^\d{1,3}([,.' ]\d{2,3})*[,.' ]\d{3}([.,]\d+)?$|^\$ ?\d[\d,.]*$|^\d[\d,.]*%$|^\d+([.,]\d+)?[Ee][+-]\d\d?$|` +
 		`[_ -]\d+\.0($|[_ -])|^\d+\.0[_ -]|` + roundedNumberPattern + `|(?i)^(\d\d?-(` + monthNames + `)(-\d\d)?|(` + monthNames + `)-\d\d|[\d./-]+ 0?0:00(:00)?)$`)
 	// missingPartSyntax matches a marker of a missing value between the other parts of an ID.
-	missingPartSyntax = compileLazily(`(^|[^\pL\d])((?i:null|none|undefined)|nan|NaN|NAN|NaT|nil)($|[^\pL\d])|[a-z\d](None|NULL)$|<NA>|\\N\b|\[object Object\]|\(blank\)|` + errorValuePattern)
+	missingPartSyntax = compileLazily(`(^|[^\pL\d])([Nn]ull|NULL|[Nn]one|NONE|(?i:undefined))($|[^\pL\d])|<NA>|\\N\b|\[object Object\]|\(blank\)|` + errorValuePattern)
+	// shortMarkerSyntax matches the markers that random text has too often. A word after one makes it a name, such as nan-bakery.
+	shortMarkerSyntax = compileLazily(`(^|[^\pL\d])((nan|nil)($|[^\pL\d_ -]|[_ -]([^a-z]|[a-z]{0,3}($|[^a-z])))|(NaN|NaT)($|[^\pL\d])|NAN$)|[a-z\d](None|NULL)$`)
 
 	// maskSymbolSyntax matches any symbol but a single separator, and the words for a mask.
 	maskSymbolSyntax = compileLazily(`[^\pL\pM\d\s\p{Pd}/.·:,;+()_#&'’・=|]|[.·_\p{Pd}]{2}|#($|\D|\d{1,4}\b)|(^|\s)[Xx][ -]\d{2,6}$|(?i)\b(ending|ends|last ?4|masked|redacted|hidden)\b`)
 	// maskedPartSyntax matches one group of an account. A single final X is a check digit.
 	maskedPartSyntax         = compileLazily(`XXXX|xxxx|(?i)^([a-z]{0,4}\d*x{3}[\dx]*|\d*x{2}[\dx]*|x\d{2,6}|[1-9]\d*x\d[\dx]*)$`)
 	headOfficeSyntax         = compileLazily(`^[A-Z]{3}[A-WYZ][A-Z]{2}[A-Z\d]{2}XXX$`)
-	missingAccountPartSyntax = compileLazily(`(?i)(^|\PL)(null|none|undefined)($|\PL)|\b(nan|nat|nil|blank|missing|unknown|tbd|true|false|n[/.]a)\b|^[\d-]+\s+0{6,}$|\\N\b|<NA>|^NA\b|\bNA$|\[object|[/.:,;_–—-]$|^[–—-]`)
+	missingAccountPartSyntax = compileLazily(`(?i)(^|\PL)(null|none|undefined)($|\PL)|\b(nan|nat|nil|blank|missing|unknown|tbd|true|false|n/a)\b|^n\.a\b|\bn\.a$|[\d_](nan|nat|nil)$|^(nan|nat|nil)[\d_]|_nan_|` +
+		`^[\d-]+\s+0{6,}$|^(\d{3,11}|\d\d-\d\d-\d\d|\d{3}-\d{3})[\s/:_]+0+$|^0[\s/:_]+\d+$|\\N\b|<NA>|^NA\b|\bNA$|\[object|[/.:,;_–—-]$|^[/:,;_–—-]`)
 	missingLocalPartSyntax   = compileLazily(`^(null|NULL|None|NaN|undefined)@|@$`)
 	damagedAccountPartSyntax = compileLazily(roundedNumberPattern + `|` + errorValuePattern + `|\d[.,]\d+[Ee]\d+\b|(^|[\s/:-])(\d+[.,]00?|\d{1,3}(,\d{3})+(\.\d+)?)($|[\s/:-])|"|(^|\s)'|'$`)
 	// ibanStartSyntax admits only the check digits that an IBAN can have, 02 to 98.
@@ -53,24 +59,37 @@ var (
 )
 
 const (
-	// minRandomTokenLength holds 96 bits in base64.
-	minRandomTokenLength = 16
+	// minRandomTokenLength holds 60 bits in base64.
+	minRandomTokenLength = 10
 	// maxShortNumberLength covers the reformatted IDs with only hyphens, such as 18-Jan-27 and 1E-05.
 	maxShortNumberLength = 9
 )
 
 func isRandomToken(text string) bool {
-	return len(text) >= minRandomTokenLength && randomTokenSyntax().MatchString(text)
+	isIrregular := func(part string) bool { return !regularPartSyntax().MatchString(part) }
+	return len(text) >= minRandomTokenLength && base64Syntax().MatchString(text) && slices.ContainsFunc(splitParts(text), isIrregular)
 }
 
 func splitParts(text string) []string {
 	return strings.FieldsFunc(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
 }
 
-// isTotalsLabel is true for "Total", "TOTAL_EUR" and "key-0 Total", but not for "total-1".
+// isTotalsLabel is true for "Total", "TOTAL_EUR" and "key-0 Total", but not for "total-1" or "payout:total-wine:7".
 func isTotalsLabel(text string) bool {
-	mayBeLabel := !hasDigit(text) || strings.ContainsAny(text, " :(")
-	return mayBeLabel && slices.ContainsFunc(splitParts(strings.ToLower(text)), totalsLabelSyntax().MatchString)
+	text, isLabel := strings.ToLower(text), totalsLabelSyntax().MatchString
+	if !strings.ContainsAny(text, " :(") {
+		return !hasDigit(text) && slices.ContainsFunc(splitParts(text), isLabel)
+	}
+	isOtherWord := func(part string) bool {
+		return !isLabel(part) && part != "grand" && part != "sub" && !currency.IsValid(strings.ToUpper(part))
+	}
+	for word := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == ' ' || r == '(' }) {
+		word, _, _ = strings.Cut(word, ":")
+		if parts := splitParts(word); slices.ContainsFunc(parts, isLabel) && !slices.ContainsFunc(parts, isOtherWord) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkNewRequestID refuses an ID that is evidently not the one that the payout was given.
@@ -82,11 +101,11 @@ func checkNewRequestID(id string) error {
 	switch {
 	case mayBeComment && commentSyntax().MatchString(id) && !isRandomToken(id) && !orderNumberSyntax().MatchString(id):
 		return fmt.Errorf("%q looks like a comment, but a payout file has none; delete the row if it is not to be paid", id)
-	case isTotalsLabel(id):
+	case isTotalsLabel(id) && !isRandomToken(id):
 		return fmt.Errorf("%q looks like the label of a totals row; delete the row, and state the totals with --expect-total", id)
 	case mayBeReformatted && reformattedIDSyntax().MatchString(id):
 		cause = "looks like a number or a date that a program has reformatted"
-	case strings.ContainsAny(id, "nN#[:") && missingPartSyntax().MatchString(id):
+	case strings.ContainsAny(id, "nN#[:") && (missingPartSyntax().MatchString(id) || shortMarkerSyntax().MatchString(id) && !isRandomToken(id)):
 		cause = "contains a program's marker of a missing value"
 	case strings.ContainsAny(id[:1]+id[len(id)-1:], "\"'`"):
 		cause = "starts or ends with a quote"
@@ -103,7 +122,8 @@ func isMaskedPart(part string) bool {
 // checkNewAccount takes a result of parseAccount. It checks each part of an account without
 // check digits, such as a bank code and the number after it.
 func checkNewAccount(account string) error {
-	isPlainNumber := strings.Trim(account, digits+" ") == "" && !strings.HasSuffix(account, "000000") && strings.ContainsAny(account, digits[1:])
+	significant := strings.Trim(account, "0")
+	isPlainNumber := strings.Trim(account, digits+" ") == "" && significant == strings.TrimSpace(significant) && !strings.HasSuffix(account, "000000") && strings.ContainsAny(account, digits[1:])
 	if account == "" || isPlainNumber || isIBAN(account) {
 		return nil
 	}
@@ -128,9 +148,18 @@ func checkNewAccount(account string) error {
 	return nil
 }
 
+// applyAcceptedValues returns nil if the user has overridden err, which is a judgement of the form of value.
+func applyAcceptedValues(err error, value string, acceptedValues []string) error {
+	if err == nil || slices.Contains(acceptedValues, value) {
+		return nil
+	}
+	return fmt.Errorf("%w; if the value is correct as it is, pass --accept-value=%q", err, value)
+}
+
 // checkNewPayout returns an error for each field that must not be signed as it is.
-func checkNewPayout(next *row, payout *receipt.Payout) (errs [fieldCount]error) {
-	errs[fieldRequestID], errs[fieldAccount] = checkNewRequestID(payout.RequestID), checkNewAccount(payout.Account)
+func checkNewPayout(next *row, payout *receipt.Payout, acceptedValues []string) (errs [fieldCount]error) {
+	errs[fieldRequestID] = applyAcceptedValues(checkNewRequestID(payout.RequestID), payout.RequestID, acceptedValues)
+	errs[fieldAccount] = applyAcceptedValues(checkNewAccount(payout.Account), payout.Account, acceptedValues)
 	for f, isGarbled := range [fieldCount]bool{
 		fieldBeneficiary:   strings.Contains(payout.Beneficiary, "?"),
 		fieldExecutingBank: strings.Contains(payout.ExecutingBank, "?"),

@@ -49,6 +49,8 @@ func TestDamagedFileIsRefusedWithItsCause(t *testing.T) {
 }
 
 func TestUnusualFileGivesExpectedMessage(t *testing.T) {
+	managerText := addColumns("iban,Account manager") + "a,k,1,EUR,A,,,Jo\n"
+	refusedColumns := map[string][]string{managerText: {"Account manager"}}
 	for text, expected := range map[string]string{
 		header + "a,k,1,EUR,\u202aGB82\u200bWEST\u200d12\u202c \ufeff,\n":            `"beneficiary":"GB82WEST12"`,
 		header + "a,k,1,EUR,علی\u200cرضا,\n":                                         "\"علی\u200cرضا\"",
@@ -56,13 +58,13 @@ func TestUnusualFileGivesExpectedMessage(t *testing.T) {
 		header + "a,k,1,EUR,SIA \"Zieds\",Pipe 3\"\n":                                `"SIA \"Zieds\""`,
 		header + "a,k,1,EUR,A,\"Flat 1, 2, 3\n4, 5, Main St, Leeds\"\n":              `3\n4`,
 		addColumns("") + validRow:                                                    "payout/v1",
-		addColumns("iban,Account manager") + "a,k,1,EUR,A,,,Jo\n":                    "payout/v1",
+		managerText:                                                                  "payout/v1",
 		addColumns("IBAN") + "a,k,1,EUR,A,,gb82\u00a0west 1234 5698 7654 32\n":       `{"account":"GB82WEST12345698765432",`,
 		header + validRow + strings.Repeat("\n", maxRowSize+1) + "last,k,1,EUR,A,\n": `"request_id":"last"`,
 		addColumns("Account number,Executing bank,Pay-by date") + "a,k,1,EUR,A,,0012,BANKGB2L,2027/3/1\n": `{"account":"0012","amount":"1.00","beneficiary":"A","currency":"EUR",` +
 			`"executing_bank":"BANKGB2L","key_id":"k","pay_by":"2027-03-01","reference":"","request_id":"a","type":"custody/payout/v2"}`,
 	} {
-		if messages, _, err := readMessages(t, text); err != nil || !strings.Contains(messages[len(messages)-1], expected) {
+		if messages, err := readWithRefusedColumns(t, text, refusedColumns[text]...); err != nil || !strings.Contains(messages[len(messages)-1], expected) {
 			t.Errorf("%.200q: messages are %q and the error is %v, expected %s", text, messages, err, expected)
 		}
 	}
@@ -85,11 +87,11 @@ func TestControlTotalsMustMatch(t *testing.T) {
 }
 
 func TestIgnoredValueThatIsNoMissingAccountIsAccepted(t *testing.T) {
-	for _, text := range []string{
-		addColumns("trace") + "a,k,1,EUR,A,,cf766ede-4ad3-4fb5-a554-83e395679759\n",
-		addColumns("note") + "a,k,1,EUR,GB82WEST12345698765432,,x\n",
+	for name, row := range map[string]string{
+		"trace": "a,k,1,EUR,A,,cf766ede-4ad3-4fb5-a554-83e395679759\n",
+		"note":  "a,k,1,EUR,GB82WEST12345698765432,,x\n",
 	} {
-		_, _, err := readMessages(t, text)
+		_, err := readWithRefusedColumns(t, addColumns(name)+row, name)
 		assert.RequireNoError(t, err)
 	}
 }

@@ -2,6 +2,8 @@ package payoutfile
 
 import (
 	"context"
+	"fmt"
+	"slices"
 
 	"github.com/purlane/custody/client"
 )
@@ -38,6 +40,16 @@ func (f *File) FindRequest(requestID string) (*client.Request, error) {
 		return nil, err
 	}
 	return &row.Request, nil
+}
+
+// CheckSingleReading returns an error if an earlier release may have signed the row with
+// requestID under another ID, about which a cancellation of requestID proves nothing.
+func (f *File) CheckSingleReading(requestID string) error {
+	if !slices.Contains(f.Summary.paddedRequestIDs, requestID) {
+		return nil
+	}
+	return fmt.Errorf("request_id %q has an invisible character before its opening quote, so an earlier release may have signed the row as %q; "+
+		"cancel that ID with --key, and only after exit code 0 remove the character and repeat this command", requestID, `"`+requestID+`"`)
 }
 
 // VisitRequests calls visit with each row in input order, repeated rows included.

@@ -91,6 +91,12 @@ func TestRowWithAnotherMeaningIsRefused(t *testing.T) {
 }
 
 func TestRowWithOneMeaningIsAccepted(t *testing.T) {
+	// refusedColumns has the columns that signing refuses in a text. It accepts all other texts.
+	refusedColumns := map[string][]string{}
+	expectRefusal := func(text string, names ...string) string {
+		refusedColumns[text] = names
+		return text
+	}
 	for expected, texts := range map[string][]string{
 		`"amount":"7.00"`: {
 			formatAmount("Rs. 7", "PKR"), formatAmount("Rs.7.00", "LKR"), formatAmount("7 kr.", "DKK"), formatAmount("7", "gbp"), formatAmount("7", "Gbp"),
@@ -98,7 +104,7 @@ func TestRowWithOneMeaningIsAccepted(t *testing.T) {
 		},
 		`"account":"` + germanIBAN: {
 			formatFile("account", "de89‑3704‑0044‑0532‑0130‑00"), formatFile("account", "IBAN: ＤＥ89 3704 0044 0532 0130 00"),
-			formatFile("account,BIC,copy", germanIBAN+",COBADEFF,DE89 3704 0044 0532 0130 00"),
+			expectRefusal(formatFile("account,BIC,copy", germanIBAN+",COBADEFF,DE89 3704 0044 0532 0130 00"), "copy"),
 		},
 		`"account":"20-00-00 1234"`:      {formatFile("account,Sort code", "20-00-00 1234,200000")},
 		`"account":"20000012345678"`:     {formatFile("account,Sort code", "20000012345678,20-00-00")},
@@ -111,15 +117,18 @@ func TestRowWithOneMeaningIsAccepted(t *testing.T) {
 		},
 		`"replaces":"first","request_id":"a","type":"custody/payout/v3"`: {formatFile("Replaces", "first")},
 		"payout/v1": {
-			header + "a,k,1,EUR,Anna Null,N/A\n", header + "a,k,1,EUR,Nan,\n", formatFile("Creditor Reference", "RF18539007547034"),
-			formatFile("Invoice,Cost centre,State,Note", "7,Sales,TX,refund of a cancelled order", "8,IT,IN,"),
-			header + "a,k,1,EUR,A,-\n", formatFile("Account manager,Vendor account,Payee account type,Active", "B,4711,savings,yes"),
-			formatFile("Status,Approved,Cancelled", "Approved,yes,", "READY,x,FALSE"), formatFile("Dr/Cr", "C", "c"),
+			header + "a,k,1,EUR,Anna Null,N/A\n", header + "a,k,1,EUR,Nan,\n",
+			expectRefusal(formatFile("Creditor Reference", "RF18539007547034"), "Creditor Reference"),
+			expectRefusal(formatFile("Invoice,Cost centre,State,Note", "7,Sales,TX,refund of a cancelled order", "8,IT,IN,"), "Note"),
+			header + "a,k,1,EUR,A,-\n",
+			expectRefusal(formatFile("Account manager,Vendor account,Payee account type,Active", "B,4711,savings,yes"), "Account manager", "Vendor account", "Payee account type"),
+			expectRefusal(formatFile("Status,Approved,Cancelled", "Approved,yes,", "READY,x,FALSE"), "Status", "Approved", "Cancelled"),
+			expectRefusal(formatFile("Dr/Cr", "C", "c"), "Dr/Cr"),
 			addColumns("Order") + "a,k,1,EUR,A,,7\na,k,1,EUR,A,, 7\n",
 		},
 	} {
 		for _, text := range texts {
-			if messages, _, err := readMessages(t, text); err != nil || !strings.Contains(messages[0], expected) {
+			if messages, err := readWithRefusedColumns(t, text, refusedColumns[text]...); err != nil || !strings.Contains(messages[0], expected) {
 				t.Errorf("%q: messages are %q and the error is %v, expected %s", text, messages, err, expected)
 			}
 		}

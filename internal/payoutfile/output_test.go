@@ -3,11 +3,14 @@ package payoutfile
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
@@ -136,6 +139,21 @@ func TestReplacedOutputKeepsItsOwnerGroupAndMode(t *testing.T) {
 	assert.RequireNoError(t, syscall.Stat(f.OutputPath, &status))
 	if int(status.Uid) != userID || int(status.Gid) != groupID || status.Mode&0o777 != 0o640 {
 		t.Errorf("output has owner %d:%d and mode %o, expected %d:%d and 640", status.Uid, status.Gid, status.Mode, userID, groupID)
+	}
+}
+
+func TestReplacedOutputInheritsNoDefaultACL(t *testing.T) {
+	f := newFixture(t, 1)
+	f.writeFile(f.OutputPath, "")
+	assert.RequireNoError(t, os.Chmod(f.OutputPath, 0o640))
+	// The version, and the entries user::rw-, user:65534:r--, group::r--, mask::r-- and other::---.
+	acl := assert.RequireValue(hex.DecodeString("02000000" + "01000600ffffffff" + "02000400feff0000" + "04000400ffffffff" + "10000400ffffffff" + "20000000ffffffff"))
+	if err := unix.Setxattr(filepath.Dir(f.OutputPath), "system.posix_acl_default", acl, 0); err != nil {
+		t.Skipf("the file system has no default ACLs: %v", err)
+	}
+	assert.RequireNoError(t, f.signFile(new(mockSigner)))
+	if size, err := unix.Getxattr(f.OutputPath, "system.posix_acl_access", nil); err == nil {
+		t.Errorf("output has an ACL of %d bytes, expected none", size)
 	}
 }
 

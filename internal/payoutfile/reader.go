@@ -99,6 +99,8 @@ type layout struct {
 	// titles holds the text of the lines above the header.
 	titles          []string
 	unsignedColumns []*unsignedColumn
+	// paddedRequestIDs holds the IDs whose opening quote follows an invisible character. It is not set for signing.
+	paddedRequestIDs []string
 }
 
 func (l *layout) getLayout() *layout { return l }

@@ -20,15 +20,35 @@ import (
 const header = "request_id,key_id,amount,currency,beneficiary,reference\n"
 
 // readMessages reads text as a file of expected payouts. It also checks that the rules for signing
-// give the same result, apart from refusing a column that is not understood.
+// give the same result.
 func readMessages(t *testing.T, text string, ignoredColumns ...string) ([]string, *Summary, error) {
+	t.Helper()
 	messages, summary, err := readWithOptions(t, text, ReadOptions{IgnoredColumns: ignoredColumns})
 	signed, _, signingErr := readWithOptions(t, text, ReadOptions{IgnoredColumns: ignoredColumns, isSigning: true})
-	isColumnRefused := signingErr != nil && strings.HasPrefix(signingErr.Error(), "column ")
-	if (err == nil) != (signingErr == nil) && (err != nil || !isColumnRefused) || signingErr == nil && !slices.Equal(messages, signed) {
+	if (err == nil) != (signingErr == nil) || !slices.Equal(messages, signed) {
 		t.Errorf("%.200q: signing gives %.200q and the error %v, expected %.200q and %v", text, signed, signingErr, messages, err)
 	}
 	return messages, summary, err
+}
+
+// readWithRefusedColumns reads text as a file of expected payouts. It also checks that signing refuses
+// exactly refusedColumns, and gives the same messages once they are ignored.
+func readWithRefusedColumns(t *testing.T, text string, refusedColumns ...string) ([]string, error) {
+	t.Helper()
+	messages, _, err := readWithOptions(t, text, ReadOptions{})
+	var names []string
+	if _, _, signingErr := readForSigning(t, text, ReadOptions{}); signingErr != nil {
+		for line := range strings.Lines(signingErr.Error()) {
+			names = append(names, strings.Split(strings.TrimPrefix(line, `column "`), `"`)[0])
+		}
+	}
+	if !slices.Equal(names, refusedColumns) {
+		t.Errorf("%.200q: signing refuses %q, expected the columns %q", text, names, refusedColumns)
+	}
+	if signed, _, signingErr := readMessages(t, text, refusedColumns...); !slices.Equal(messages, signed) {
+		t.Errorf("%.200q: ignoring %q gives %.200q and the error %v, expected %.200q", text, refusedColumns, signed, signingErr, messages)
+	}
+	return messages, err
 }
 
 func readWithOptions(t *testing.T, text string, options ReadOptions) (messages []string, summary *Summary, err error) {
@@ -60,7 +80,8 @@ func TestEqualPayoutsGiveEqualBytes(t *testing.T) {
 		"tabs":             strings.ReplaceAll(header, ",", "\t") + "p-1\tkey-0\t1 234,50\tEUR\t\"Müller, \"\"M\"\" & Co\"\t",
 		"JSON Lines":       "\ufeff\n" + `{"key_id":"key-0","request_id":"p-1","amount":"1234.5","currency":"EUR","beneficiary":"M\u00fcller, \"M\" & Co","reference":null,"note":[{}]}` + "\r\n\n",
 	} {
-		if messages, _, err := readMessages(t, text); err != nil || len(messages) != 1 || messages[0] != expected {
+		refusedColumns := map[string][]string{"semicolons": {"Note"}, "JSON Lines": {"note"}}[name]
+		if messages, err := readWithRefusedColumns(t, text, refusedColumns...); err != nil || len(messages) != 1 || messages[0] != expected {
 			t.Errorf("%s: messages are %q, error is %v", name, messages, err)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"unicode"
 )
 
 var errQuote = errors.New(`extraneous or missing " in a quoted field; enclose the field in quotes and double each quote in it`)
@@ -53,6 +54,17 @@ func splitRecord(line string, separator rune, readNextLine func() (string, error
 		cells = append(cells, cell.String())
 	}
 	return cells, nil
+}
+
+// hasPaddedQuote reports whether line has value in quotes, after an invisible character other than white space.
+func hasPaddedQuote(line, value string) bool {
+	for {
+		before, after, isFound := strings.Cut(line, `"`+value+`"`)
+		if !isFound || strings.TrimRightFunc(before, isPadding) != strings.TrimRightFunc(before, unicode.IsSpace) {
+			return isFound
+		}
+		line = after
+	}
 }
 
 // splitLine returns nil if line is not one valid record.

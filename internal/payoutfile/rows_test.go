@@ -22,24 +22,26 @@ func TestRowThatIsNoWholePayoutIsNotSigned(t *testing.T) {
 		"looks like a comment": append(mapTexts(formatRequestID, "# p-2", "#p-2", "## 7", "//p-2", "-- p-2", "--Payout-2027-000123", "; p-2", "REM p-2", "p-2 # paid"),
 			header+"1001,k,1,EUR,A,\n#1002,k,1,EUR,A,\n", header+"1001,k,1,EUR,A,\n\"#1002\",k,1,EUR,A,\n",
 			referenceFirst+"# May,a,k,1,EUR,A\n", referenceFirst+"//,a,k,1,EUR,A\n", referenceFirst+"7,a,k,1,EUR,A\n#8,b,k,1,EUR,A\n"),
-		"totals row":      append(mapTexts(formatRequestID, "Total", "TOTAL_EUR", "Grand total:", "key-0 Total", "Summe", "Totals (2)"), header+"p-3,k,1,EUR,Total,\n"),
+		"totals row":      append(mapTexts(formatRequestID, "Total", "TOTAL_EUR", "Grand total:", "key-0 Total", "Summe", "Totals (2)", "total:2027-01-08", "TOTAL_EUR (2)"), header+"p-3,k,1,EUR,Total,\n"),
 		"has reformatted": mapTexts(formatRequestID, "1001.0", "7,00", "20,270,108", "1.001", "1'001", "20 270 108", "$1,001.00", "payout-1001.0", "P1001.0", "p-1.23457E+11", "1E-05", "8-Jan", "2027-01-08 00:00:00"),
-		"missing value":   mapTexts(formatRequestID, "payout-None", "null_7", "2027/undefined/3", "p-nan", "p-none", "payoutNone", "p-#N/A", "p-<NA>"),
+		"missing value":   mapTexts(formatRequestID, "payout-None", "null_7", "2027/undefined/3", "p-nan", "p-none", "payoutNone", "p-#N/A", "p-NaN-7", "p-nan-eur", "cus_NffrFeUfNV2Hib-None", "p-<NA>"),
 		"with a quote":    mapTexts(formatRequestID, `"p-1"`, `p-1"`),
 		"is masked": mapTexts(formatAccount, "021000021 XXX789", "x6789", "*6789", "●●●●6789", "Chase (...6789)", "12345678****", "1234XXXX5678 01", "12xx34",
 			"XXXXXXXXXXX 12345678", "ending in 6789", "#I/T", "#YOK", "j***@example.com", "1234?678", "021000021 ████6789", "021000021 ----6789", "021000021 ＸＸＸＸ6789", "021000021 x-6789"),
 		"rounded, reformatted or replaced": mapTexts(formatAccount, "021000021 1.23457E+11", "021000021/123456789.0", "123,456,789", "021000021 #REF!", "021000021 '0012"),
-		"lacks a part":                     mapTexts(formatAccount, "021000021 NULL", "None/12345678", "021000021 nan", "021000021 -", "021000021 NA", "(blank)", "021000021_NULL", "021000021None", "021000021 000000000", "None@example.com"),
-		"no account number":                mapTexts(formatAccount, "see invoice", "00000000"),
-		"starts like an IBAN":              mapTexts(formatAccount, "DE8937040044", "NL91 ABNA", "DE8"),
-		"has a question mark":              {header + "a,k,1,EUR,?????? ????????,\n", header + "a,k,1,EUR,?ukasz,\n", header + "a,k,1,EUR,Jos? Silva,\n", header + "a,k,1,EUR,A,???? 7\n"},
+		"lacks a part": mapTexts(formatAccount, "021000021 NULL", "None/12345678", "021000021 nan", "021000021 -", "021000021 NA", "(blank)", "021000021_NULL", "021000021None", "021000021 000000000", "None@example.com",
+			"021000021nan", "021000021_nan", "021000021 0", "0 12345678", "/12345678"),
+		"no account number":   mapTexts(formatAccount, "see invoice", "00000000"),
+		"starts like an IBAN": mapTexts(formatAccount, "DE8937040044", "NL91 ABNA", "DE8"),
+		"has a question mark": {header + "a,k,1,EUR,?????? ????????,\n", header + "a,k,1,EUR,?ukasz,\n", header + "a,k,1,EUR,Jos? Silva,\n", header + "a,k,1,EUR,A,???? 7\n"},
 	})
 }
 
 func TestUnusualIdentifierIsSigned(t *testing.T) {
 	checkAcceptedForSigning(t, slices.Concat(
-		mapTexts(formatRequestID, "1001", "0012", "1e5", "total-1", "payout-NA-1", "Order #1001", "2027.01.08-1", "1/12/2027", "2027-01-08T00:00:00.000Z", "-Nx3_kQ", "--Xk3vQ9aZb1LmN0pq_7R"),
-		mapTexts(formatAccount, "021000021 123456789", "DEUTDEFFXXX 532013000", "1234-X 56789-X", "1234.56.78901", "12-3456-7890123-00", "Citibank NA 12345678",
+		mapTexts(formatRequestID, "1001", "0012", "1e5", "total-1", "payout-NA-1", "Order #1001", "2027.01.08-1", "1/12/2027", "2027-01-08T00:00:00.000Z", "-Nx3_kQ", "--Xk3vQ9aZb1LmN0pq_7R",
+			"eNKHrAnlEI0s8PJsD_NaN", "--ARAbQus9Ft", "P-NAN-Y8N4G3", "payout:total-wine:2027-01-08", "payout:soma-yoga:2027-01-08", "payout:nan-bakery:2027-01-08"),
+		mapTexts(formatAccount, "021000021 123456789", "DEUTDEFFXXX 532013000", "1234-X 56789-X", "1234.56.78901", "12-3456-7890123-00", "Citibank NA 12345678", "Citibank N.A. 021000089 12345678", "12-3456-7890123 00",
 			"acct_1Xx9aB2cD3eF4gH5", "0x52908400098527886E0F7030069857D2E4169EE7", "+254 712 345678", "max@example.com"),
 		[]string{header + "#1001,k,1,EUR,A,\n#1002,k,1,EUR,A,why?\n", formatFile("replaces", "1001.0", "# p-2", "Total", "payout-None")},
 	)...)
@@ -50,6 +52,15 @@ func TestUnusualIdentifierIsSigned(t *testing.T) {
 		for _, encoding := range []*base64.Encoding{base64.StdEncoding, base64.RawURLEncoding} {
 			assert.RequireNoError(t, checkNewRequestID(encoding.EncodeToString(token[:])))
 		}
+	}
+}
+
+func TestAcceptedValueOverridesOnlyItsOwnRefusal(t *testing.T) {
+	for value, text := range map[string]string{"p-none": formatRequestID("p-none"), "--abc": header + "--abc,k,1,EUR,A,\n", "0235-123456.00": formatAccount("0235-123456.00")} {
+		_, _, err := readForSigning(t, text, ReadOptions{AcceptedValues: []string{"other"}})
+		assert.CheckErrorText(t, err, `--accept-value="`+value)
+		_, _, err = readForSigning(t, text, ReadOptions{AcceptedValues: []string{value}})
+		assert.RequireNoError(t, err)
 	}
 }
 

@@ -29,6 +29,9 @@ type Summary struct {
 	WithoutAccountCount, WithoutBankCount int
 	// Outcome is set by SignFile.
 	Outcome Outcome
+
+	// paddedRequestIDs is that of the file's layout.
+	paddedRequestIDs []string
 }
 
 // Total is the number and the sum of the payouts in one currency.

@@ -62,6 +62,9 @@ var (
 		roleStop:        compileLazily(`^(is ?)?(test|` + stopWords + `)( ?(at|on|date|flag))?$`),
 	}
 
+	// serialNumberSyntax matches a raw value such as the invoice number 1/100, which is no unit in a harmless column.
+	serialNumberSyntax = compileLazily(`^[\pL\d /-]*\d/\d+$`)
+
 	stopValueSyntax   = compileLazily(`^(` + stopWords + `)$`)
 	stopPrefixSyntax  = compileLazily(`^(` + stopWords + `) `)
 	stopWordSyntax    = compileLazily(`\b(` + stopWords + `)\b|^in$`)
@@ -131,6 +134,9 @@ func (l *layout) addUnsignedColumn(name string, position int) (*unsignedColumn, 
 		return nil, fmt.Errorf("file has more than %d columns that are not signed", maxUnsignedColumns)
 	}
 	column := &unsignedColumn{name: name, position: position, role: findRole(name), isAccepted: l.isIgnored(name)}
+	if l.options.isSigning && bankCodeNameSyntax().MatchString(foldName(name)) {
+		column.role = roleBankCode
+	}
 	// A user who accepts an unknown name has said nothing about the values, so their checks stay.
 	isKnown := column.role != roleOther || isFieldName(name) || harmlessNameSyntax().MatchString(foldName(name)) || payerNameSyntax().MatchString(foldName(name))
 	if column.isAccepted && (isKnown || !l.options.isSigning || hasName(l.options.UncheckedColumns, name)) {
@@ -159,7 +165,7 @@ func (c *unsignedColumn) checkValue(value string, next *row, account string, isS
 	case stopValueSyntax().MatchString(words), strings.Contains(words, "do not pay"), strings.Contains(words, "don t pay"), c.role == roleStatus && stopWordSyntax().MatchString(words),
 		c.role == roleOtherStatus && stopPrefixSyntax().MatchString(words), c.role == roleApproval && isFalse && !affirmativeValueSyntax().MatchString(foldValue(value)), c.role == roleStop && !isFalse:
 		return fmt.Errorf("%.40q in the column %.64q marks the row as not to be paid, or as incoming money; delete the row", value, c.name)
-	case scaleValueSyntax().MatchString(words), isSigning && isUnitValue(value):
+	case scaleValueSyntax().MatchString(words), isSigning && isUnitValue(value) && (c.isAccepted || !serialNumberSyntax().MatchString(value)):
 		return fmt.Errorf("%.40q in the column %.64q is a unit, but an amount must be in whole units of its currency", value, c.name)
 	}
 	return nil

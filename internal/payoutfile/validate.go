@@ -61,7 +61,7 @@ func validateRows(ctx context.Context, input io.Reader, options ReadOptions, row
 		chunk, err = readChunk(reader)
 		err = cmp.Or(tasks.StartTask(func() []checkedRow {
 			for i := range chunk {
-				chunk[i].checkFields(newAmounts, rows.seed, options.isSigning)
+				chunk[i].checkFields(newAmounts, rows.seed, &options)
 			}
 			return chunk
 		}), ctx.Err(), err)
@@ -77,7 +77,7 @@ func validateRows(ctx context.Context, input io.Reader, options ReadOptions, row
 	if v.summary.RowCount == 0 {
 		return nil, errors.New("file has no payout rows")
 	}
-	v.summary.Titles = v.layout.titles
+	v.summary.Titles, v.summary.paddedRequestIDs = v.layout.titles, v.layout.paddedRequestIDs
 	for _, column := range v.layout.unsignedColumns {
 		v.summary.UnsignedColumns = append(v.summary.UnsignedColumns, column.name)
 	}
@@ -109,7 +109,7 @@ func (v *validator) addRow(next *checkedRow) error {
 // addValues makes the checks that depend on earlier rows.
 func (v *validator) addValues(next *checkedRow) error {
 	if (next.amounts.usedPointDefault || next.amounts.hasDecimalComma) && next.amounts != v.amounts {
-		next.checkFields(v.amounts, v.rows.seed, v.layout.options.isSigning)
+		next.checkFields(v.amounts, v.rows.seed, v.layout.options)
 		v.amounts = next.amounts
 	}
 	if next.fieldErrs != ([fieldCount]error{}) {
@@ -126,7 +126,7 @@ func (v *validator) addValues(next *checkedRow) error {
 	if v.layout.options.isSigning {
 		v.requestIDSigns.addValue(next.payout.RequestID, next.line)
 		v.firstCellSigns.addValue(next.firstCell, next.line)
-		if err := checkFirstCell(next.firstCell); err != nil {
+		if err := applyAcceptedValues(checkFirstCell(next.firstCell), next.firstCell, v.layout.options.AcceptedValues); err != nil {
 			v.problems.addError(&RowError{Line: next.line, Cause: err})
 		}
 	}

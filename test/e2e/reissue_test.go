@@ -187,6 +187,15 @@ func TestReissueTablePaysEachDebtOnce(t *testing.T) {
 	p.runCommand([]int{0}, "bank", "refuse", "--state", "other-ledger", "--last-batch", "0", misdirected)
 	p.reissuePayout(debt, "misdirected-fresh", "", 0)
 	p.runCommand([]int{2}, "bank", "accept", "--state", "other-ledger", "--last-batch", "1", misdirected)
+
+	// The logged payout lacks the row's replaces, so it is in a family of its own. The bank has paid it.
+	debt = p.addDebt("other-family", "A")
+	otherFamily, _ := p.signMessage(debt, nil)
+	p.acceptReceipt(otherFamily, 0)
+	debt.Replaces = "unpaid-first"
+	p.callGateway([]int{1}, "cancel", "--expected", p.writePayouts("records.jsonl", debt), debt.RequestID)
+	p.writeFile("logged.json", []byte(p.callGateway([]int{2}, "cancel", "--key", debt.KeyID, debt.RequestID).Stdout))
+	p.acceptReceipt("logged.json", 0)
 	p.requireEachDebtPaidOnce()
 }
 

@@ -24,9 +24,8 @@ func CopyPermissions(file, old *os.File, warnings io.Writer) error {
 	}
 	mode := fs.FileMode(status.Mode).Perm()
 	err := file.Chown(-1, int(status.Gid))
-	acl := make([]byte, maxAttributeSize)
-	if size, aclErr := unix.Fgetxattr(int(old.Fd()), aclAttribute, acl); err == nil && aclErr == nil {
-		err = unix.Fsetxattr(int(file.Fd()), aclAttribute, acl[:size], 0)
+	if err == nil {
+		err = copyACL(file, old)
 	}
 	if err != nil {
 		mode &^= 0o070
@@ -35,6 +34,18 @@ func CopyPermissions(file, old *os.File, warnings io.Writer) error {
 	_ = file.Chmod(mode) // It fails on FAT media, which have no permissions.
 	if err := file.Chown(int(status.Uid), -1); err != nil {
 		fmt.Fprintf(warnings, "Warning: user %d no longer owns %s: %v\n", status.Uid, old.Name(), err)
+	}
+	return nil
+}
+
+// copyACL also removes the list that file has inherited from its directory, if old has none.
+func copyACL(file, old *os.File) error {
+	acl := make([]byte, maxAttributeSize)
+	if size, err := unix.Fgetxattr(int(old.Fd()), aclAttribute, acl); err == nil {
+		return unix.Fsetxattr(int(file.Fd()), aclAttribute, acl[:size], 0)
+	}
+	if _, err := unix.Fgetxattr(int(file.Fd()), aclAttribute, acl); err == nil {
+		return unix.Fremovexattr(int(file.Fd()), aclAttribute)
 	}
 	return nil
 }
