@@ -1,7 +1,7 @@
 # Journal
 
 Each file records one decision: the problem, the options that were tried, their numbers, and what failed. A file describes the code at
-the time of that decision, and a later one may replace it. The [documentation](../docs/README.md) describes the present.
+the time of that decision, and a later one may replace it. The [documentation](../docs/README.md) describes the present. [Bugs](bugs/README.md) has a file for each defect.
 
 ## Ordering and replication
 

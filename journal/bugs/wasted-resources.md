@@ -1,6 +1,6 @@
 # Five ways to waste time or bandwidth
 
-Status: open. Rank 2.
+Status: split into the files below. Rank 2.
 
 **Found by** models that reviewed the catch-up, the penalty and the signing sessions. The five have different causes, and each has its own file.
 

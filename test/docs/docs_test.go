@@ -71,7 +71,7 @@ func listAnchors(page string) []string {
 }
 
 func TestRelativeLinksResolve(t *testing.T) {
-	for _, page := range listPages(t, "*.md", "docs/*.md", "docs/*/*.md", "journal/*.md", "benchmarks/*/*.md") {
+	for _, page := range listPages(t, "*.md", "docs/*.md", "docs/*/*.md", "journal/*.md", "journal/bugs/*.md", "benchmarks/*/*.md") {
 		for _, target := range listLinks(page) {
 			if _, err := fs.Stat(repository, target.path); err != nil {
 				t.Errorf("%s has a broken link: %v", page, err)
@@ -85,7 +85,7 @@ func TestRelativeLinksResolve(t *testing.T) {
 }
 
 func TestIndexesListEachPageOnce(t *testing.T) {
-	for index, pattern := range map[string]string{"docs/README.md": "docs/*/*.md", "journal/README.md": "journal/*.md"} {
+	for index, pattern := range map[string]string{"docs/README.md": "docs/*/*.md", "journal/README.md": "journal/*.md", "journal/bugs/README.md": "journal/bugs/*.md"} {
 		linkCounts := make(map[string]int)
 		for _, target := range listLinks(index) {
 			linkCounts[target.path]++
