@@ -23,17 +23,17 @@ func (*cancelCommand) Help() string {
 	return "Prints the proof as one line of JSON, which `custody verify` checks. " +
 		"Exit code 0: the ID is cancelled, and the payout may be issued under a new ID. " +
 		"Exit code 2: the ID is signed, and the line is its receipt. " +
-		"Exit code 3: the ID is logged with a payout to another payee than the expected one. " +
-		"Exit code 1: nothing is decided, also if the logged payout differs but may pay the expected payee."
+		"Exit code 3: the ID is logged with a payout of another amount, or to another payee, than the expected one. " +
+		"Exit code 1: nothing is decided, also if the logged payout differs but may pay the expected amount to the expected payee."
 }
 
-// conflictError means that the ID is proven to be logged with a message that cannot pay the expected payee.
+// conflictError means that the ID is proven to be logged with another amount or payee.
 type conflictError struct{ requestID, difference string }
 
 func (e conflictError) Error() string {
 	return fmt.Sprintf("request_id %q is logged with another payout, so yours is not signed and never will be under this ID: %s\n"+
 		"if you did not issue the logged payout, the submitter's key or token is stolen: have its payouts voided, and give yours a fresh ID, "+
-		"unless you have already signed a replacement for it", e.requestID, e.difference)
+		"unless you have already signed a replacement for it\nif the logged payout names your payee, what a bank pays for it counts towards the debt", e.requestID, e.difference)
 }
 
 func (conflictError) ExitCode() int { return 3 }
@@ -128,7 +128,7 @@ func reportSigned(request client.Request, signed *receipt.Receipt) error {
 		return fmt.Errorf("request_id %q is logged with key_id %q, expected %q, and its message was not compared with yours; "+
 			"repeat the command with --expected before you issue the payout again", request.RequestID, signed.KeyID, request.KeyID)
 	case request.Message == nil:
-	case relation == payoutfile.RelationOtherPayee:
+	case relation == payoutfile.RelationOtherPayout:
 		return conflictError{request.RequestID, difference}
 	case relation == payoutfile.RelationUndecided:
 		return fmt.Errorf("request_id %q is logged with a payout that is not the expected one, but may pay the same payee: %s\n"+

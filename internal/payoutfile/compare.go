@@ -49,8 +49,8 @@ const (
 	// RelationEquivalent means that the message is the row's payout in the row's family, but has another
 	// pay_by, lacks the account or the bank, or has another form of the bank's name. A replacement is safe.
 	RelationEquivalent
-	// RelationOtherPayee means that the message cannot pay the row's payee, so a fresh ID is safe.
-	RelationOtherPayee
+	// RelationOtherPayout means that the message has another amount, or cannot pay the row's payee.
+	RelationOtherPayout
 )
 
 // minContainedLength is the least length at which an account or a name counts as part of another.
@@ -69,8 +69,8 @@ func ComparePayouts(expected, logged []byte) Relation {
 	if err != nil {
 		signed = receipt.Payout{Beneficiary: string(logged)} // An opaque message can name a payee anywhere.
 	}
-	if !mayHaveSamePayee(&row, &signed) {
-		return RelationOtherPayee
+	if !mayHaveSamePayee(&row, &signed) || err == nil && signed.Amount != row.Amount {
+		return RelationOtherPayout
 	}
 	signed.PayBy = row.PayBy
 	if signed.Account == "" {

@@ -59,8 +59,6 @@ func TestLoggedPayoutPermitsOnlyASafeReissue(t *testing.T) {
 			{keepFields, func(p *receipt.Payout) { p.Beneficiary = "\u0410" }},
 			{keepFields, func(p *receipt.Payout) { p.Beneficiary = "\u202eA" }},
 			{keepFields, func(p *receipt.Payout) { p.Reference = "other" }},
-			{keepFields, func(p *receipt.Payout) { p.Amount.MinorUnits = 101 }},
-			{keepFields, func(p *receipt.Payout) { p.Account, p.Amount.MinorUnits = "", 101 }},
 			{keepFields, func(p *receipt.Payout) { p.Account, p.Beneficiary = "", germanIBAN }},
 			{setAccount(""), keepFields},
 			{setAccount("021000021 1234567"), setAccount("026009593 1234567")},
@@ -68,7 +66,9 @@ func TestLoggedPayoutPermitsOnlyASafeReissue(t *testing.T) {
 			{setAccount("20-00-00 00123456"), setAccount("123456")},
 			{setAccount("20-00-00 12345678"), setAccount("12345678/200000")},
 		},
-		RelationOtherPayee: {
+		RelationOtherPayout: {
+			{keepFields, func(p *receipt.Payout) { p.Amount.MinorUnits = 101 }},
+			{keepFields, func(p *receipt.Payout) { p.Account, p.Amount.MinorUnits = "", 101 }},
 			{keepFields, setAccount(britishIBAN)},
 			{setAccount("ann@example.com"), setAccount("bob@example.com")},
 			{setReplaces("first"), setAccount(britishIBAN)},
@@ -84,7 +84,7 @@ func TestLoggedPayoutPermitsOnlyASafeReissue(t *testing.T) {
 			}
 		}
 	}
-	for logged, expected := range map[string]Relation{"opaque": RelationOtherPayee, "<IBAN>" + germanIBAN + "</IBAN>": RelationUndecided} {
+	for logged, expected := range map[string]Relation{"opaque": RelationOtherPayout, "<IBAN>" + germanIBAN + "</IBAN>": RelationUndecided} {
 		if relation := ComparePayouts(buildMessage(keepFields), []byte(logged)); relation != expected {
 			t.Errorf("logged %q has relation %d, expected %d", logged, relation, expected)
 		}

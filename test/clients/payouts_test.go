@@ -62,11 +62,8 @@ func testPayoutCommands(t *testing.T, manifest *devnet.Manifest) {
 	runCommand(2, `"signature"`, "cancel --expected payouts.csv f-1")
 	runCommand(0, "is cancelled", "cancel --expected payouts.csv f-3")
 	writeFile("intended.csv", header+"f-1"+strings.Replace(values, "10.5", "7", 1))
-	writeFile("other-payee.csv", header+"f-1"+strings.NewReplacer("10.5", "7", "GB82 WEST 1234 5698 7654 32", "DE89370400440532013000").Replace(values))
-	for name, expectedCode := range map[string]int{"intended.csv": 1, "other-payee.csv": 3} {
-		if output := runCommand(expectedCode, `amount is "10.50", expected "7.00"`, "cancel --expected "+name+" f-1"); output != "" {
-			t.Fatalf("output is %q, expected no receipt of another payout", output)
-		}
+	if output := runCommand(3, `amount is "10.50", expected "7.00"`, "cancel --expected intended.csv f-1"); output != "" {
+		t.Fatalf("output is %q, expected no receipt of another payout", output)
 	}
 	runCommand(1, "shows the difference", "sign --out intended.jsonl intended.csv")
 	cluster.WaitUntil(t, "a published checkpoint covers the receipts", func() error {
