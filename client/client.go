@@ -111,8 +111,8 @@ func (c *Client) GetPolicy() *receipt.Policy { return c.engine.GetPolicy() }
 
 // CheckReady returns nil if a request would be signed now. Otherwise its error
 // names the cause: the parties that are unreachable or unhealthy, a submitter
-// that is revoked or unknown, or a wrong local clock. It sends nothing, and
-// reflects a change within three seconds.
+// that is revoked or unknown, a policy with another log key, or a wrong local
+// clock. It sends nothing, and reflects a change within three seconds.
 func (c *Client) CheckReady() error { return c.engine.CheckReady() }
 
 // IsReady reports whether CheckReady returns nil.

@@ -333,6 +333,9 @@ func TestNewRejectsInvalidConfiguration(t *testing.T) {
 		"submitter_id":  func(configuration *Config) { configuration.SubmitterID = "a b" },
 		"submitter key": func(configuration *Config) { configuration.SubmitterKey = nil },
 		"party 8":       func(configuration *Config) { configuration.Addresses = map[int]string{8: ""} },
+		"accept any 5 parties": func(configuration *Config) {
+			configuration.Policy = bytes.Replace(configuration.Policy, []byte("group custody 5"), []byte("group custody 6"), 1)
+		},
 		"origin": func(configuration *Config) {
 			configuration.Genesis = bytes.Replace(configuration.Genesis, []byte("test.example"), []byte("other.example"), 1)
 		},

@@ -16,6 +16,7 @@ import (
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/receipt"
@@ -33,6 +34,8 @@ type fakeCluster struct {
 
 	// maxPoolDepth is the largest depth that a party was asked for.
 	maxPoolDepth atomic.Uint32
+	// readiness holds what party i adds to its pongs at index i-1, or nil.
+	readiness [protocol.PartyCount]atomic.Pointer[wire.Readiness]
 
 	mutex     sync.Mutex // guards fakeLog and the fields below
 	behaviors [protocol.PartyCount]behavior

@@ -37,7 +37,7 @@ func (p *fakeParty) serveRequests() {
 		}
 		switch body := request.Body.(type) {
 		case *wire.ClientRequest_Ping:
-			p.sendResponse(&wire.ClientResponse{Body: &wire.ClientResponse_Pong{Pong: &wire.Pong{CaughtUp: true}}})
+			p.sendResponse(&wire.ClientResponse{Body: &wire.ClientResponse_Pong{Pong: &wire.Pong{CaughtUp: true, Readiness: p.cluster.readiness[p.id-1].Load()}}})
 		case *wire.ClientRequest_PoolDepth:
 			p.setPoolDepth(body.PoolDepth)
 		case *wire.ClientRequest_KeyQuery:

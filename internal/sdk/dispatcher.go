@@ -191,7 +191,7 @@ func (d *dispatcher) admitCalls(now time.Time) {
 }
 
 func (d *dispatcher) describeExpiry() error {
-	if err := d.engine.epoch.Load().connections.checkQuorum(); err != nil {
+	if err := d.engine.findOutageCause(); err != nil {
 		return err
 	}
 	return fmt.Errorf("the cluster did not finish earlier requests within %s", d.admission.maxWait)

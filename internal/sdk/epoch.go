@@ -40,9 +40,14 @@ func (e *Engine) enterEpoch(membership *protocol.Membership, policy *receipt.Pol
 	if err != nil {
 		return fmt.Errorf("extend the policy to epoch %d: %w", membership.Epoch, err)
 	}
+	verifier := cosign.NewNoteVerifier(membership, policy)
+	// A policy of a later epoch is checked when that epoch is entered.
+	if err := verifier.CheckPolicy(); err != nil && policy.Epoch == membership.Epoch {
+		return err
+	}
 	next := &epoch{
 		membership: membership, policy: policy, registry: prometheus.NewRegistry(), replaced: make(chan struct{}),
-		heads: newHeadCache(membership.Origin, cosign.NewNoteVerifier(membership, policy)),
+		heads: newHeadCache(membership.Origin, verifier),
 	}
 	next.coordinator = coordinator.New(coordinator.Config{
 		PoolDepth: e.config.BurstSize * protocol.PayoutThreshold / protocol.Quorum, Logger: e.config.Logger, Metrics: next.registry,

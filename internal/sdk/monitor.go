@@ -96,6 +96,10 @@ func (e *Engine) handleResponse(current *epoch, id protocol.PartyID, response *w
 	switch body := response.Body.(type) {
 	case *wire.ClientResponse_Pong:
 		e.readiness.recordAnswer(id, body.Pong.GetReadiness(), now)
+		if hasOtherLogKey(body.Pong.GetReadiness(), current.policy.Log.PublicKey) {
+			// The party gets no envelope, since a request that it logged would get no receipt.
+			body.Pong.CaughtUp = false
+		}
 		current.connections.handlePong(now, id, body.Pong)
 	case *wire.ClientResponse_EpochProof:
 		return current.follower.ReceiveProof(body.EpochProof)

@@ -1,6 +1,10 @@
 package sdk
 
 import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"sync"
@@ -19,9 +23,25 @@ const maxClockOffset = protocol.DefaultEnvelopeLifetime - 2*time.Second
 // CheckReady returns nil if a request would be signed now, and otherwise the cause.
 func (e *Engine) CheckReady() error {
 	if e.ctx.Err() != nil {
-		return ErrClosed
+		return context.Cause(e.ctx)
 	}
-	return e.readiness.checkAnswers(e.config.SubmitterID, time.Now())
+	now := time.Now()
+	return cmp.Or(e.readiness.checkLogKey(e.GetPolicy().Log.PublicKey, now), e.readiness.checkAnswers(e.config.SubmitterID, now))
+}
+
+// findOutageCause returns why the parties cannot serve this client, or nil if no cause is known.
+func (e *Engine) findOutageCause() error {
+	now := time.Now()
+	err := cmp.Or(e.readiness.checkLogKey(e.GetPolicy().Log.PublicKey, now), e.epoch.Load().connections.checkQuorum())
+	if answers, answered := e.readiness.listAnswers(now); err == nil && answered.Count() >= protocol.Quorum {
+		return mergeAnswers(answers, answered).CheckQuorum()
+	}
+	return err
+}
+
+// hasOtherLogKey reports whether the sender of readiness, which may be nil, names a log key other than logKey.
+func hasOtherLogKey(readiness *wire.Readiness, logKey ed25519.PublicKey) bool {
+	return len(readiness.GetLogKey()) > 0 && !bytes.Equal(readiness.GetLogKey(), logKey)
 }
 
 // readinessTracker holds each party's latest answer to a ping. The zero value is usable.
@@ -44,31 +64,52 @@ func (t *readinessTracker) recordAnswer(party protocol.PartyID, readiness *wire.
 	}
 }
 
+// listAnswers returns the latest answer of party i at index i-1, and the parties whose
+// answers are not older than health.ResponseTimeout.
+func (t *readinessTracker) listAnswers(now time.Time) (answers [protocol.PartyCount]readinessAnswer, answered protocol.PartySet) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for i, answer := range t.answers {
+		if answer.Readiness != nil && now.Sub(answer.receivedAt) <= health.ResponseTimeout {
+			answered = answered.With(protocol.PartyID(i + 1))
+		}
+	}
+	return t.answers, answered
+}
+
+// checkLogKey fails if three parties, and so an honest one, name a log key other than logKey.
+func (t *readinessTracker) checkLogKey(logKey ed25519.PublicKey, now time.Time) error {
+	answers, answered := t.listAnswers(now)
+	var deniedBy protocol.PartySet
+	for _, party := range answered.ListMembers() {
+		if hasOtherLogKey(answers[party-1].Readiness, logKey) {
+			deniedBy = deniedBy.With(party)
+		}
+	}
+	if deniedBy.Count() >= protocol.WeakQuorum {
+		return fmt.Errorf("the policy's log key is not the cluster's, according to %s; use the cluster's policy.txt", deniedBy)
+	}
+	return nil
+}
+
 // checkAnswers requires five parties that both contribute to signatures and answer this
 // client. Beside five such honest parties, two faulty ones can neither cause nor hide an error.
 func (t *readinessTracker) checkAnswers(submitterID string, now time.Time) error {
-	t.mutex.Lock()
-	answers := t.answers
-	t.mutex.Unlock()
-
-	var answered, revokedBy, unknownTo protocol.PartySet
-	var clockOffsets []time.Duration
-	var assessments status.Assessments
-	for _, party := range protocol.AllParties.ListMembers() {
+	answers, answered := t.listAnswers(now)
+	var revokedBy, unknownTo protocol.PartySet
+	var clockOffsets, blockTimeLeads []time.Duration
+	for _, party := range answered.ListMembers() {
 		answer := answers[party-1]
-		if answer.Readiness == nil || now.Sub(answer.receivedAt) > health.ResponseTimeout {
-			continue
-		}
-		answered = answered.With(party)
 		if answer.SubmitterId != submitterID {
 			unknownTo = unknownTo.With(party)
 		} else if answer.SubmitterRevoked {
 			revokedBy = revokedBy.With(party)
 		}
 		clockOffsets = append(clockOffsets, answer.receivedAt.Sub(time.UnixMilli(answer.ClockMs)))
-		assessments[party-1] = &status.Assessment{Diagnosis: decodeDiagnosis(answer.Problems), IsContributing: answer.Contributing}
+		blockTimeLeads = append(blockTimeLeads, time.UnixMilli(answer.BlockTimestampMs).Sub(answer.receivedAt))
 	}
-	switch diagnosis, clockOffset := assessments.Merge(answered), status.GetMedian(clockOffsets); {
+	clockOffset, blockTimeLead := status.GetMedian(clockOffsets), status.GetMedian(blockTimeLeads)
+	switch diagnosis := mergeAnswers(answers, answered); {
 	case answered.Count() < protocol.Quorum:
 		return fmt.Errorf("%d of %d parties answer, expected at least %d; unreachable: %s",
 			answered.Count(), protocol.PartyCount, protocol.Quorum, protocol.AllParties&^answered)
@@ -81,8 +122,20 @@ func (t *readinessTracker) checkAnswers(submitterID string, now time.Time) error
 	case clockOffset.Abs() > maxClockOffset:
 		return fmt.Errorf("this machine has clock skew (%s), expected at most %s from the parties' median clock",
 			status.DescribeClockOffset(clockOffset), maxClockOffset)
+	case blockTimeLead > status.MaxBlockTimeLead:
+		return fmt.Errorf("the cluster's block time is %s of this machine's clock, expected at most %s",
+			status.DescribeClockOffset(blockTimeLead), status.MaxBlockTimeLead)
 	}
 	return nil
+}
+
+func mergeAnswers(answers [protocol.PartyCount]readinessAnswer, answered protocol.PartySet) status.Diagnosis {
+	var assessments status.Assessments
+	for _, party := range answered.ListMembers() {
+		answer := answers[party-1]
+		assessments[party-1] = &status.Assessment{Diagnosis: decodeDiagnosis(answer.Problems), IsContributing: answer.Contributing}
+	}
+	return assessments.Merge(answered)
 }
 
 func decodeDiagnosis(problems []*wire.PartyProblem) (diagnosis status.Diagnosis) {

@@ -17,6 +17,7 @@ func TestReadinessNeedsThreeOfFiveReportsOfCause(t *testing.T) {
 		`submitter "backend" is revoked`:          func(r *wire.Readiness) { r.SubmitterRevoked = true },
 		"not the current key":                     func(r *wire.Readiness) { r.SubmitterId = "" },
 		"this machine has clock skew (20s ahead)": func(r *wire.Readiness) { r.ClockMs -= 20_000 },
+		"block time is 1h0m0s ahead":              func(r *wire.Readiness) { r.BlockTimestampMs = r.ClockMs + 3_600_000 },
 		"party-7 has no signer": func(r *wire.Readiness) {
 			r.Problems = []*wire.PartyProblem{{Party: 5, Cause: "\x1b"}, {Party: 6, Cause: "no_signer"}, {Party: 7, Cause: "no_signer"}}
 		},

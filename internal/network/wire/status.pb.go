@@ -39,9 +39,11 @@ type Heartbeat struct {
 	// The height of the sender's last applied block.
 	Height uint64 `protobuf:"varint,8,opt,name=height,proto3" json:"height,omitempty"`
 	// The sender's tree at the height in the receiver's last heartbeat, if it knows that tree.
-	ComparedHead  *TreeHead `protobuf:"bytes,9,opt,name=compared_head,json=comparedHead,proto3" json:"compared_head,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ComparedHead *TreeHead `protobuf:"bytes,9,opt,name=compared_head,json=comparedHead,proto3" json:"compared_head,omitempty"`
+	// The time of the sender's last applied block.
+	BlockTimestampMs int64 `protobuf:"varint,10,opt,name=block_timestamp_ms,json=blockTimestampMs,proto3" json:"block_timestamp_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -137,6 +139,13 @@ func (x *Heartbeat) GetComparedHead() *TreeHead {
 	return nil
 }
 
+func (x *Heartbeat) GetBlockTimestampMs() int64 {
+	if x != nil {
+		return x.BlockTimestampMs
+	}
+	return 0
+}
+
 // TreeHead is the log at the end of the block at a height.
 type TreeHead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -208,7 +217,11 @@ type Readiness struct {
 	// One element for each party that does not count towards a signing quorum.
 	Problems []*PartyProblem `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
 	// The sender's party can add its shares to a signature.
-	Contributing  bool `protobuf:"varint,5,opt,name=contributing,proto3" json:"contributing,omitempty"`
+	Contributing bool `protobuf:"varint,5,opt,name=contributing,proto3" json:"contributing,omitempty"`
+	// The time of the sender's last applied block.
+	BlockTimestampMs int64 `protobuf:"varint,6,opt,name=block_timestamp_ms,json=blockTimestampMs,proto3" json:"block_timestamp_ms,omitempty"`
+	// The log's public key; it is empty until the genesis ceremony ends.
+	LogKey        []byte `protobuf:"bytes,7,opt,name=log_key,json=logKey,proto3" json:"log_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +291,20 @@ func (x *Readiness) GetContributing() bool {
 	return false
 }
 
+func (x *Readiness) GetBlockTimestampMs() int64 {
+	if x != nil {
+		return x.BlockTimestampMs
+	}
+	return 0
+}
+
+func (x *Readiness) GetLogKey() []byte {
+	if x != nil {
+		return x.LogKey
+	}
+	return nil
+}
+
 type PartyProblem struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Party         uint32                 `protobuf:"varint,1,opt,name=party,proto3" json:"party,omitempty"`
@@ -343,7 +370,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\n" +
-	"custody.v1\"\xc9\x02\n" +
+	"custody.v1\"\xf7\x02\n" +
 	"\tHeartbeat\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\x06R\n" +
 	"instanceId\x12\x19\n" +
@@ -354,17 +381,21 @@ const file_status_proto_rawDesc = "" +
 	"\x11reachable_parties\x18\x06 \x01(\rR\x10reachableParties\x12-\n" +
 	"\x12duplicated_parties\x18\a \x01(\rR\x11duplicatedParties\x12\x16\n" +
 	"\x06height\x18\b \x01(\x04R\x06height\x129\n" +
-	"\rcompared_head\x18\t \x01(\v2\x14.custody.v1.TreeHeadR\fcomparedHead\"J\n" +
+	"\rcompared_head\x18\t \x01(\v2\x14.custody.v1.TreeHeadR\fcomparedHead\x12,\n" +
+	"\x12block_timestamp_ms\x18\n" +
+	" \x01(\x03R\x10blockTimestampMs\"J\n" +
 	"\bTreeHead\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x12\n" +
-	"\x04root\x18\x03 \x01(\fR\x04root\"\xd0\x01\n" +
+	"\x04root\x18\x03 \x01(\fR\x04root\"\x97\x02\n" +
 	"\tReadiness\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12!\n" +
 	"\fsubmitter_id\x18\x02 \x01(\tR\vsubmitterId\x12+\n" +
 	"\x11submitter_revoked\x18\x03 \x01(\bR\x10submitterRevoked\x124\n" +
 	"\bproblems\x18\x04 \x03(\v2\x18.custody.v1.PartyProblemR\bproblems\x12\"\n" +
-	"\fcontributing\x18\x05 \x01(\bR\fcontributing\"b\n" +
+	"\fcontributing\x18\x05 \x01(\bR\fcontributing\x12,\n" +
+	"\x12block_timestamp_ms\x18\x06 \x01(\x03R\x10blockTimestampMs\x12\x17\n" +
+	"\alog_key\x18\a \x01(\fR\x06logKey\"b\n" +
 	"\fPartyProblem\x12\x14\n" +
 	"\x05party\x18\x01 \x01(\rR\x05party\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12&\n" +

@@ -110,6 +110,8 @@ func describeState(report *status.Report, cause status.Cause) string {
 		return "runs twice"
 	case cause == status.CauseClockSkew:
 		return "clock skew"
+	case cause == status.CauseFutureBlock:
+		return "future block"
 	case report.Phase == status.PhaseRestoring, report.Phase == status.PhaseStandby, report.Phase == status.PhaseRetired:
 		return string(report.Phase)
 	case report.CutOff:

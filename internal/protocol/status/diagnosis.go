@@ -17,17 +17,23 @@ const (
 	CauseUnreachable Cause = "unreachable"
 	CauseDuplicated  Cause = "duplicated"
 	CauseClockSkew   Cause = "clock_skew"
+	CauseFutureBlock Cause = "future_block"
 	CauseRecovering  Cause = "recovering"
 	CauseNoSigner    Cause = "no_signer"
 	CausePartitioned Cause = "partitioned"
 	CauseStalled     Cause = "stalled"
 )
 
+// MaxBlockTimeLead is how far block time can be ahead of a client's clock, before the
+// client's envelopes expire on their way to a block.
+const MaxBlockTimeLead = protocol.DefaultEnvelopeLifetime - 2*time.Second
+
 // Problem names a party that does not count towards a signing quorum.
 type Problem struct {
 	Party protocol.PartyID `json:"party"`
 	Cause Cause            `json:"cause"`
-	// ClockOffsetMS is, for CauseClockSkew, the party's clock minus the median clock.
+	// ClockOffsetMS is, for CauseClockSkew, the party's clock minus the median clock, and
+	// for CauseFutureBlock its last block's time minus its clock.
 	ClockOffsetMS int64 `json:"clock_offset_ms,omitempty"`
 }
 
@@ -41,6 +47,8 @@ func (p Problem) String() string {
 		description = "runs twice (two replicas use its key)"
 	case CauseClockSkew:
 		description = "has clock skew (" + DescribeClockOffset(time.Duration(p.ClockOffsetMS)*time.Millisecond) + ")"
+	case CauseFutureBlock:
+		description = "has a block time " + DescribeClockOffset(time.Duration(p.ClockOffsetMS)*time.Millisecond) + " of its clock"
 	case CauseRecovering:
 		description = "is recovering"
 	case CauseNoSigner:

@@ -13,6 +13,7 @@ func TestDiagnoseNamesPartyAndCause(t *testing.T) {
 		CauseUnreachable: func(o *Observation) { *o = Observation{} },
 		CauseDuplicated:  func(o *Observation) { o.IsDuplicated = true },
 		CauseClockSkew:   func(o *Observation) { o.ClockOffset += 8 * time.Second },
+		CauseFutureBlock: func(o *Observation) { o.BlockTimeLead = time.Hour },
 		CauseRecovering:  func(o *Observation) { o.IsReady = false },
 		CauseNoSigner:    func(o *Observation) { o.SignerCount = 0 },
 		CausePartitioned: func(o *Observation) { o.ReachableParties = protocol.NewPartySet(1, 2, 3) },
@@ -29,6 +30,9 @@ func TestDiagnoseNamesPartyAndCause(t *testing.T) {
 			expected = append(expected, Problem{Party: party, Cause: cause})
 			if cause == CauseClockSkew {
 				expected[party-1].ClockOffsetMS = 8000
+			}
+			if cause == CauseFutureBlock {
+				expected[party-1].ClockOffsetMS = time.Hour.Milliseconds()
 			}
 			// A party that stalls for lack of a quorum is not a cause.
 			observations[6].IsStalled = party == 3 && cause != CauseStalled

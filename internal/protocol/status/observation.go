@@ -16,6 +16,8 @@ type Observation struct {
 	SignerCount int
 	// ClockOffset is the party's clock minus the observer's.
 	ClockOffset time.Duration
+	// BlockTimeLead is the time of the party's last block minus its clock.
+	BlockTimeLead time.Duration
 	// ReachableParties are those that the party receives from, itself included.
 	ReachableParties protocol.PartySet
 }
@@ -134,6 +136,8 @@ func (o *Observations) findLocalProblem(party protocol.PartyID) Problem {
 		problem.Cause = CauseDuplicated
 	case skew.Abs() > protocol.MaxClockSkew:
 		problem.Cause, problem.ClockOffsetMS = CauseClockSkew, skew.Milliseconds()
+	case observation.BlockTimeLead > MaxBlockTimeLead:
+		problem.Cause, problem.ClockOffsetMS = CauseFutureBlock, observation.BlockTimeLead.Milliseconds()
 	case !observation.IsReady:
 		problem.Cause = CauseRecovering
 	case observation.SignerCount == 0:

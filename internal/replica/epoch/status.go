@@ -19,7 +19,7 @@ func (e *Epoch) GetAppliedHeight() uint64 { return e.chain.GetLastBlock().Height
 // GetLocalState returns the health that the heartbeats announce.
 func (e *Epoch) GetLocalState() heartbeat.LocalState {
 	ordered := e.ordering.GetStatus()
-	return heartbeat.LocalState{IsReady: ordered.Voting && !ordered.Stale, SignerCount: e.relay.CountSigners()}
+	return heartbeat.LocalState{IsReady: ordered.Voting && !ordered.Stale, SignerCount: e.relay.CountSigners(), BlockTimestampMS: int64(e.chain.GetLastBlock().TimestampMS)}
 }
 
 // AddStatus sets the fields of report, and of its peers, that come from the epoch's components.

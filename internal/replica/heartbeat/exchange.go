@@ -33,6 +33,8 @@ type LocalState struct {
 	// IsReady is true if the replica has caught up and votes.
 	IsReady     bool
 	SignerCount int
+	// BlockTimestampMS is the time of the last applied block.
+	BlockTimestampMS int64
 }
 
 // Exchange sends and receives heartbeats. It is safe for concurrent use.
@@ -204,7 +206,7 @@ func (e *Exchange) buildHeartbeat(now time.Time) *wire.Heartbeat {
 	return &wire.Heartbeat{
 		InstanceId: e.instanceID, ClockMs: now.UnixMilli(), Ready: e.local.IsReady, Stalled: now.Sub(e.heightChangedAt) > stallTimeout,
 		SignerCount: uint32(e.local.SignerCount), ReachableParties: uint32(reachable), DuplicatedParties: uint32(duplicated),
-		Height: e.heads.lastHeight,
+		Height: e.heads.lastHeight, BlockTimestampMs: e.local.BlockTimestampMS,
 	}
 }
 
@@ -231,6 +233,7 @@ func convertHeartbeat(heartbeat *wire.Heartbeat, receivedAt time.Time, isDuplica
 		IsReachable: true, IsReady: heartbeat.Ready, IsStalled: heartbeat.Stalled, IsDuplicated: isDuplicated,
 		SignerCount: int(heartbeat.SignerCount), ClockOffset: time.UnixMilli(heartbeat.ClockMs).Sub(receivedAt),
 		ReachableParties: protocol.PartySet(heartbeat.ReachableParties),
+		BlockTimeLead:    time.UnixMilli(heartbeat.BlockTimestampMs).Sub(time.UnixMilli(heartbeat.ClockMs)),
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 
 	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/status"
 )
 
 func TestObservesRestartDuplicateClockAndTimeout(t *testing.T) {
@@ -39,5 +41,15 @@ func TestAppliedBlocksThatAreNotDurableAreNoProgress(t *testing.T) {
 	exchange.MarkDurable(2)
 	if exchange.buildHeartbeat(markedAt).Stalled {
 		t.Error("the party is stalled although block 2 has become durable")
+	}
+}
+
+func TestBlockTimeAheadOfClockIsReported(t *testing.T) {
+	exchange, now := New(1, nil), time.Now()
+	for lead, expected := range map[time.Duration]status.Cause{2 * protocol.MaxClockSkew: "", time.Hour: status.CauseFutureBlock} {
+		exchange.sendHeartbeats(LocalState{IsReady: true, SignerCount: 1, BlockTimestampMS: now.Add(lead).UnixMilli()}, now)
+		if actual := exchange.ObserveParties(now).Diagnose().FindProblem(1).Cause; actual != expected {
+			t.Errorf("the cause with a block time %s ahead is %q, expected %q", lead, actual, expected)
+		}
 	}
 }

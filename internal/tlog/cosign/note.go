@@ -33,6 +33,25 @@ func NewNoteVerifier(membership *protocol.Membership, policy *receipt.Policy) *N
 	return &NoteVerifier{membership: membership, policy: policy}
 }
 
+// CheckPolicy fails unless the cosignatures of any five parties satisfy the policy. A party
+// answers as soon as it has five, whichever they are.
+func (v *NoteVerifier) CheckPolicy() error {
+	for parties := protocol.AllParties; parties != 0; parties = (parties - 1) & protocol.AllParties {
+		if parties.Count() != protocol.Quorum {
+			continue
+		}
+		var cosignatures []*wire.Cosignature
+		for _, party := range parties.ListMembers() {
+			cosignatures = append(cosignatures, &wire.Cosignature{Party: uint32(party)})
+		}
+		if !v.policy.IsQuorum(v.findWitnesses(cosignatures)) {
+			return fmt.Errorf("the policy rejects a checkpoint that %s cosign in epoch %d, expected it to accept any %d parties; use the cluster's policy.txt",
+				parties, v.membership.Epoch, protocol.Quorum)
+		}
+	}
+	return nil
+}
+
 // VerifyCosignatures returns a copy of checkpoint with the cosignatures whose
 // timestamps are near now, in party order, if those are valid and a quorum.
 func (v *NoteVerifier) VerifyCosignatures(checkpoint *wire.Checkpoint, now time.Time) (*wire.Checkpoint, error) {
