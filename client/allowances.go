@@ -26,7 +26,7 @@ func (c *Client) GetAllowances(ctx context.Context, keyID string) (Allowances, e
 		return Allowances{}, Errorf(CodeInvalidRequest, "%w", err)
 	}
 	// No entry has an empty request ID, so every answer is an error.
-	answer := c.runRequest(ctx, protocol.KindAllowances, Request{KeyID: keyID}).Err
+	answer := convertAnswer(c.engine.QueryAllowances(ctx, keyID)).Err
 	if answer.Code != codeAllowances {
 		return Allowances{}, answer
 	}

@@ -42,7 +42,8 @@ type Config struct {
 	// from the start. If it is positive, the Client also fetches its keys at the start.
 	// Without it both follow the load, and the first large batch waits for them.
 	BurstSize int
-	// Logger and Metrics are optional.
+	// Logger and Metrics are optional. Clients that share a registry each need
+	// their own label, from prometheus.WrapRegistererWith.
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -167,7 +168,11 @@ func (c *Client) SignBatch(ctx context.Context, requests []Request) ([]Result, e
 
 // runRequest makes a call of one valid request.
 func (c *Client) runRequest(ctx context.Context, kind protocol.EnvelopeKind, request Request) Result {
-	answers, err := c.engine.RunCall(ctx, kind, []sdk.Request{sdk.Request(request)})
+	return convertAnswer(c.engine.RunCall(ctx, kind, []sdk.Request{sdk.Request(request)}))
+}
+
+// convertAnswer converts the results of a call of one request.
+func convertAnswer(answers []sdk.Result, err error) Result {
 	if err != nil {
 		return Result{Err: convertUnsentError(err)}
 	}

@@ -8,12 +8,20 @@ import (
 	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 )
 
 // maxPartyCommitments bounds the unused commitments of one party, whose signers
 // each round their part of the pool depth up.
 const maxPartyCommitments = 4 * wire.MaxPoolDepth
+
+// A party that closes its pools makes the coordinator validate commitments that are never used. On average
+// it may discard the deepest pool every discardInterval, and it may save up maxDiscardCredit.
+const (
+	discardInterval  = time.Second
+	maxDiscardCredit = 8 * discardInterval
+)
 
 // link is the connection to one party.
 type link struct {
@@ -22,6 +30,17 @@ type link struct {
 	// poolDepth was requested on conn, and receivedCount commitments have arrived on it.
 	poolDepth, receivedCount int
 	invalidResultCount       uint64
+	// pausedUntil is the earliest time at which further commitments are validated.
+	pausedUntil time.Time
+}
+
+// discardPool forgets the commitments of a pool that has closed.
+func (l *link) discardPool(now time.Time, poolID uint64) {
+	if queue := l.queues[poolID]; queue != nil {
+		debt := max(l.pausedUntil.Sub(now), -maxDiscardCredit)
+		l.pausedUntil = now.Add(debt + discardInterval*time.Duration(queue.commitmentCount)/wire.MaxPoolDepth)
+		delete(l.queues, poolID)
+	}
 }
 
 // commitmentQueue holds the commitments to one pool's unused nonces.
@@ -56,7 +75,8 @@ func (l *link) countCommitments() (count int) {
 // AddConnection uses conn for the party's jobs. A party has one connection at a time.
 func (c *Coordinator) AddConnection(id protocol.PartyID, conn *transport.Conn) {
 	c.stepScheduler(func(time.Time) {
-		c.links[id-1] = link{conn: conn, queues: make(map[uint64]*commitmentQueue), invalidResultCount: c.links[id-1].invalidResultCount}
+		previous := c.links[id-1]
+		c.links[id-1] = link{conn: conn, queues: make(map[uint64]*commitmentQueue), invalidResultCount: previous.invalidResultCount, pausedUntil: previous.pausedUntil}
 		c.connected = c.connected.With(id)
 		c.scheduler.SetAvailable(c.connected &^ c.unresponsive)
 		c.updatePoolDepth(id)
@@ -66,6 +86,9 @@ func (c *Coordinator) AddConnection(id protocol.PartyID, conn *transport.Conn) {
 // RemoveConnection fails the sessions that wait for the party.
 func (c *Coordinator) RemoveConnection(id protocol.PartyID) {
 	c.stepScheduler(func(now time.Time) {
+		for poolID := range c.links[id-1].queues {
+			c.links[id-1].discardPool(now, poolID)
+		}
 		c.links[id-1].queues, c.connected = nil, c.connected.Without(id)
 		c.scheduler.SetAvailable(c.connected &^ c.unresponsive)
 		c.scheduler.CloseConnection(now, id)
@@ -86,7 +109,7 @@ func (c *Coordinator) HandleResponse(id protocol.PartyID, response *wire.ClientR
 		}
 	case *wire.ClientResponse_ClosedPool:
 		c.stepScheduler(func(now time.Time) {
-			delete(c.links[id-1].queues, body.ClosedPool)
+			c.links[id-1].discardPool(now, body.ClosedPool)
 			c.scheduler.ClosePool(now, id, body.ClosedPool)
 		})
 	}
@@ -136,6 +159,12 @@ func (c *Coordinator) growPools(now time.Time, nonceCount int) {
 func (c *Coordinator) addCommitments(id protocol.PartyID, received *wire.NonceCommitments) error {
 	if size := len(received.Commitments); received.PoolId == 0 || size > wire.MaxSigningItems*frost.CommitmentSize {
 		return fmt.Errorf("pool %d has %d bytes of commitments, expected a nonzero ID and at most %d commitments", received.PoolId, size, wire.MaxSigningItems)
+	}
+	c.mutex.Lock()
+	conn, pause := c.links[id-1].conn, time.Until(c.links[id-1].pausedUntil)
+	c.mutex.Unlock()
+	if pause > 0 {
+		_ = wait.SleepFor(conn.Context(), pause) // The next Receive reports the end of conn.
 	}
 	commitments, err := frost.ParseCommitments(received.Commitments)
 	if err != nil {

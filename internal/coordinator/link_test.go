@@ -2,10 +2,12 @@ package coordinator
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/purlane/custody/internal/crypto/frost"
 	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/test/assert"
 )
 
 func TestCommitmentsOfAPartyAreBounded(t *testing.T) {
@@ -37,4 +39,20 @@ func TestPoolDepthFollowsTheRateAndNotTheBacklog(t *testing.T) {
 	if c.poolDepth != wire.MaxPoolDepth {
 		t.Errorf("poolDepth is %d after a burst, expected %d", c.poolDepth, wire.MaxPoolDepth)
 	}
+}
+
+func TestPartyThatKeepsClosingPoolsIsSlowedDown(t *testing.T) {
+	const poolCount = 20
+	synctest.Test(t, func(t *testing.T) {
+		c, startedAt := New(Config{}), time.Now()
+		party := &c.links[0]
+		party.queues = make(map[uint64]*commitmentQueue)
+		for poolID := range uint64(poolCount) {
+			party.queues[poolID] = &commitmentQueue{commitmentCount: wire.MaxPoolDepth}
+			assert.RequireNoError(t, c.HandleResponse(1, &wire.ClientResponse{Body: &wire.ClientResponse_ClosedPool{ClosedPool: poolID}}))
+		}
+		if pause, expected := party.pausedUntil.Sub(startedAt), poolCount*discardInterval-maxDiscardCredit; pause != expected {
+			t.Errorf("the party's commitments wait for %s, expected %s", pause, expected)
+		}
+	})
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/gateway/admission"
 )
 
 const (
@@ -22,15 +24,42 @@ const (
 
 var errBodyTooLarge = client.Errorf(client.CodeTooLarge, "body has more than %d bytes", maxBodySize)
 
-// call is an authenticated request, with the memory and the connection that it holds.
+// limiterKey is the context key of the server's *admission.Limiter.
+type limiterKey struct{}
+
+// findLimiter returns nil if the server has no admission.
+func findLimiter(request *http.Request) *admission.Limiter {
+	limiter, _ := request.Context().Value(limiterKey{}).(*admission.Limiter)
+	return limiter
+}
+
+// call is a request, with the memory and the connection that it holds.
 type call struct {
 	reservation
-	request    *http.Request
-	readBytes  int64
-	readErr    error
-	admittedAt time.Time
+	request     *http.Request
+	readBytes   int64
+	readErr     error
+	admittedAt  time.Time
+	isAnonymous bool
+	// permitWait is how long the call waited for CPU time.
+	permitWait time.Duration
+	// cancelTimeout is set by admitCall.
+	cancelTimeout context.CancelFunc
+	// hasChargedResponse means that the response is a transfer of the reservation.
+	hasChargedResponse bool
 	// connection is set while the call keeps it from being closed.
 	connection *connection
+}
+
+// waitForPermit reports whether the gateway has CPU time for the call. An HTTP/2 call has waited already.
+func (c *call) waitForPermit() bool {
+	hasPermit := true
+	if conn := findAdmission(c.request); conn != nil {
+		c.permitWait = conn.StartCall()
+	} else if limiter := findLimiter(c.request); limiter != nil {
+		c.permitWait, hasPermit = limiter.WaitForPermit()
+	}
+	return hasPermit
 }
 
 // openCall refuses what it can before any of the body is decoded.
@@ -80,27 +109,47 @@ func (c *call) admitCall(resultCount int, decodeErr error) error {
 		c.connection = current
 	}
 	c.admittedAt = time.Now()
+	c.request, c.cancelTimeout = deductWait(c.request, c.permitWait)
 	return nil
 }
 
 // recordLatency must be called when the signer has answered requestCount requests.
 func (c *call) recordLatency(requestCount int) {
-	conn := findAdmission(c.request)
-	if conn != nil && requestCount <= maxSmallCallSize && c.request.Context().Err() == nil {
-		conn.RecordLatency(time.Since(c.admittedAt))
+	limiter := findLimiter(c.request)
+	if limiter != nil && requestCount <= maxSmallCallSize && c.request.Context().Err() == nil {
+		limiter.RecordLatency(time.Since(c.admittedAt))
 	}
 }
 
+// startResponse returns the writer of the response. If the caller does not read
+// that, other calls can end it and take its memory.
+func (c *call) startResponse() http.ResponseWriter {
+	if c.isAnonymous {
+		_ = http.NewResponseController(c.writer).SetWriteDeadline(time.Now().Add(anonymousTimeout))
+	} else {
+		c.reserveMinimum(callSize)
+		c.startTransfer((*http.ResponseController).SetWriteDeadline)
+		c.hasChargedResponse = true
+	}
+	return c.writer
+}
+
 func (c *call) closeCall() {
+	if c.hasChargedResponse {
+		// The server would flush after the handler has returned, when nothing counts the call's memory.
+		_ = http.NewResponseController(c.writer).Flush()
+	}
 	c.releaseBytes()
+	if c.cancelTimeout != nil {
+		c.cancelTimeout()
+	}
 	if c.connection != nil {
 		c.connection.endCall()
 	}
 }
 
 // discardBody returns the problem for cause, an error of reading or decoding.
-// It first reads the rest of the body, because a caller that writes all of it
-// before reading would otherwise see a connection reset instead of the problem.
+// It first reads the rest of the body.
 func (c *call) discardBody(cause error) *client.Error {
 	c.releaseBytes()
 	if errors.Is(cause, os.ErrDeadlineExceeded) || c.isEvicted {
@@ -109,12 +158,18 @@ func (c *call) discardBody(cause error) *client.Error {
 		}
 		return client.Errorf(client.CodeRequestTimeout, "only %d bytes of the body arrived in time; this call sent nothing", c.readBytes)
 	}
-	awaitsContinue := c.readBytes == 0 && strings.EqualFold(c.request.Header.Get("Expect"), "100-continue")
-	if !awaitsContinue && c.request.ContentLength <= maxDiscardSize {
-		_, _ = io.CopyN(io.Discard, c.request.Body, maxDiscardSize)
-	}
+	c.skipBody()
 	if problem, ok := errors.AsType[*client.Error](cause); ok {
 		return problem
 	}
 	return client.Errorf(client.CodeInvalidRequest, "body is not valid JSON: %.200s", strings.TrimPrefix(cause.Error(), "jsontext: "))
+}
+
+// skipBody reads the rest of the body, because a caller that writes all of it
+// before reading would otherwise see a connection reset instead of the response.
+func (c *call) skipBody() {
+	awaitsContinue := c.readBytes == 0 && strings.EqualFold(c.request.Header.Get("Expect"), "100-continue")
+	if !awaitsContinue && c.request.ContentLength <= maxDiscardSize {
+		_, _ = io.CopyN(io.Discard, c.request.Body, maxDiscardSize)
+	}
 }

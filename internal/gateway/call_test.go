@@ -1,14 +1,21 @@
 package gateway
 
 import (
+	"bufio"
+	"context"
+	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/gateway/admission"
+	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -100,4 +107,126 @@ func TestBodyBeyondTheMemoryLimitIsRetryable(t *testing.T) {
 	s.handler.memory.limit = callSize + 1
 	s.postBody("/v1/sign", validRequest).requireProblem(t, http.StatusTooManyRequests, client.CodeOverloaded, "memory")
 	s.postBody("/v1/sign-batch", wrapBatch(validRequest)).requireProblem(t, http.StatusTooManyRequests, client.CodeOverloaded, "memory")
+}
+
+func TestUnreadResponseOfEachRouteYieldsItsMemory(t *testing.T) {
+	for _, route := range []string{
+		"POST /v1/sign", "POST /v1/cancel", "POST /v1/sign-batch", "GET /v1/receipts/a", "GET /v1/receipts/forbidden",
+		"GET /v1/allowances/a", "GET /v1/policy", "GET /openapi.yaml", "GET /unknown",
+	} {
+		t.Run(route, func(t *testing.T) {
+			s := &testServer{t: t, handler: NewHandler(echoSigner{}, testToken, nil)}
+			s.Server = httptest.NewUnstartedServer(s.handler)
+			s.EnableHTTP2 = true
+			s.StartTLS()
+			defer s.Close()
+			transport := s.Client().Transport.(*http.Transport)
+			stalled := &http.Transport{TLSClientConfig: transport.TLSClientConfig, ForceAttemptHTTP2: true, HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 1}}
+			defer stalled.CloseIdleConnections()
+			method, path, _ := strings.Cut(route, " ")
+			var body io.Reader
+			if method == http.MethodPost {
+				body = strings.NewReader(validRequest)
+			}
+			request := assert.RequireValue(http.NewRequestWithContext(t.Context(), method, s.URL+path, body))
+			request.Header.Set("Authorization", "Bearer "+testToken)
+			response := assert.RequireValue(stalled.RoundTrip(request))
+			defer response.Body.Close()
+
+			budget := s.handler.memory
+			budget.mutex.Lock()
+			if budget.transfers.Len() != 1 || budget.reservedBytes < callSize {
+				t.Fatalf("the budget has %d transfers of %d bytes, expected the unread response", budget.transfers.Len(), budget.reservedBytes)
+			}
+			budget.transfers.Front().Value.(*reservation).transferStart = time.Now().Add(-minEvictionAge)
+			budget.limit = callSize + resultSize + int64(len(validRequest))
+			budget.mutex.Unlock()
+			s.requireSigning()
+			if _, err := io.Copy(io.Discard, response.Body); err == nil {
+				t.Error("the evicted response was completed")
+			}
+		})
+	}
+}
+
+func TestCallerThatWritesItsWholeBodyFirstGetsEachRefusal(t *testing.T) {
+	s := startServer(t, echoSigner{})
+	body := strings.Repeat(" ", 32<<20) // It exceeds the buffers of both sockets.
+	for expected, c := range map[int]struct{ route, token string }{
+		http.StatusUnauthorized:     {"POST /v1/sign-batch", "wrong"},
+		http.StatusNotFound:         {"POST /v1/sign_batch", testToken},
+		http.StatusMethodNotAllowed: {"PUT /v1/sign-batch", testToken},
+	} {
+		header := fmt.Sprintf("%s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n", c.route, c.token, len(body))
+		if status := s.sendRawRequest(header + body); status != expected {
+			t.Errorf("%+v got status %d, expected %d", c, status, expected)
+		}
+	}
+}
+
+// sendRawRequest reads the status only after it has written all of request.
+func (s *testServer) sendRawRequest(request string) int {
+	conn := assert.RequireValue(net.Dial("tcp", s.Listener.Addr().String()))
+	defer conn.Close()
+	_, err := io.WriteString(conn, request)
+	assert.RequireNoError(s.t, err)
+	response := assert.RequireValue(http.ReadResponse(bufio.NewReader(conn), nil))
+	defer response.Body.Close()
+	return response.StatusCode
+}
+
+func TestHeaderLimitIsExact(t *testing.T) {
+	s := startServer(t, echoSigner{})
+	const start, end = "GET /v1/policy HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer " + testToken + "\r\nX-Padding: ", "\r\n\r\n"
+	for size, expected := range map[int]int{maxHeaderSize: http.StatusOK, maxHeaderSize + 1: http.StatusRequestHeaderFieldsTooLarge} {
+		if status := s.sendRawRequest(start + strings.Repeat("a", size-len(start+end)) + end); status != expected {
+			t.Errorf("%d bytes of headers got status %d, expected %d", size, status, expected)
+		}
+	}
+}
+
+// deadlineSigner records the time that remains for a call.
+type deadlineSigner struct {
+	echoSigner
+	remaining *time.Duration
+}
+
+func (s deadlineSigner) Sign(ctx context.Context, request client.Request) (*receipt.Receipt, error) {
+	deadline, _ := ctx.Deadline()
+	*s.remaining = time.Until(deadline)
+	return s.echoSigner.Sign(ctx, request)
+}
+
+func TestUploadDoesNotCountAgainstTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const permitWait, uploadDuration = 900 * time.Millisecond, 12 * time.Second
+		limiter := admission.NewLimiter()
+		time.AfterFunc(permitWait, limiter.RecordSuccess)
+		body, upload := io.Pipe()
+		time.AfterFunc(uploadDuration, func() {
+			_, _ = io.WriteString(upload, validRequest)
+			_ = upload.Close()
+		})
+		request := httptest.NewRequestWithContext(context.WithValue(t.Context(), limiterKey{}, limiter), http.MethodPost, "/v1/sign", body)
+		request.Header.Set("Authorization", "Bearer "+testToken)
+		var remaining time.Duration
+		NewHandler(deadlineSigner{remaining: &remaining}, testToken, nil).ServeHTTP(httptest.NewRecorder(), request)
+		if expected := client.CallTimeout + admission.OverloadWait - permitWait; remaining != expected {
+			t.Errorf("the signer has %s, expected %s", remaining, expected)
+		}
+	})
+}
+
+func TestHTTP1CallWithoutPermitIsRefusedAndLosesItsConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := context.WithValue(t.Context(), limiterKey{}, admission.NewLimiter())
+		request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/sign", strings.NewReader(validRequest))
+		request.Header.Set("Authorization", "Bearer "+testToken)
+		recorder, startedAt := httptest.NewRecorder(), time.Now()
+		NewHandler(echoSigner{}, testToken, nil).ServeHTTP(recorder, request)
+		testResponse{recorder.Code, recorder.Header(), recorder.Body.Bytes()}.requireProblem(t, http.StatusTooManyRequests, client.CodeOverloaded, errBacklog.Detail)
+		if waited := time.Since(startedAt); waited != admission.RefusalAge || recorder.Header().Get("Connection") != "close" {
+			t.Errorf("got header %v after %s, expected Connection: close after %s", recorder.Header(), waited, admission.RefusalAge)
+		}
+	})
 }

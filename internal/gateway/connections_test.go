@@ -9,6 +9,8 @@ import (
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/gateway/gatewayclient"
+	"github.com/purlane/custody/internal/network/transport"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -58,5 +60,13 @@ func TestOversizedStringFailsOnlyItsRequest(t *testing.T) {
 	assert.RequireNoError(t, err)
 	if len(requests) != 1 || results[0].Err.Code != client.CodeTooLarge || results[1].Err.Code != client.CodeInvalidRequest {
 		t.Fatalf("got %d requests and results %v, expected too_large, invalid_request and one request", len(requests), results)
+	}
+}
+
+func TestConnectionLimitLeavesDescriptorsForAllStripes(t *testing.T) {
+	for _, descriptorCount := range []int{896, 4096, 50000} {
+		if limit := computeConnectionLimit(descriptorCount); limit+protocol.PartyCount*transport.MaxSocketCount != descriptorCount {
+			t.Errorf("%d descriptors allow %d connections, expected all but those of the parties", descriptorCount, limit)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/purlane/custody/internal/config"
 )
@@ -22,6 +23,10 @@ func (s *certificateStore) loadCertificate() error {
 	certificate, err := tls.LoadX509KeyPair(s.configuration.TLSCertificateFile, s.configuration.TLSKeyFile)
 	if err != nil {
 		return fmt.Errorf("load tls_certificate_file and tls_key_file: %w", err)
+	}
+	// At the start there is no certificate to keep instead.
+	if now, leaf := time.Now(), certificate.Leaf; s.current.Load() != nil && (now.Before(leaf.NotBefore) || now.After(leaf.NotAfter)) {
+		return fmt.Errorf("tls_certificate_file is valid only from %s to %s", leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339))
 	}
 	s.current.Store(&certificate)
 	return nil

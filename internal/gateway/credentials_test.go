@@ -1,10 +1,15 @@
 package gateway
 
 import (
+	"crypto"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
 	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/purlane/custody/test/assert"
 )
@@ -28,6 +33,23 @@ func TestReloadReplacesBothCredentialsOrNeither(t *testing.T) {
 		hasNewCertificate := assert.RequireValue(tlsConfig.GetCertificate(nil)) != first
 		if (err == nil) != step.isValid || hasNewToken != step.isValid || hasNewCertificate != step.isValid {
 			t.Errorf("error is %v, new token %t, new certificate %t, expected both to be %t", err, hasNewToken, hasNewCertificate, step.isValid)
+		}
+	}
+}
+
+func TestReloadRefusesACertificateOutsideItsValidity(t *testing.T) {
+	configuration, _ := writeCertificate(t)
+	certificates := &certificateStore{configuration: configuration}
+	assert.RequireNoError(t, certificates.loadCertificate())
+	first := certificates.current.Load()
+	signer := first.PrivateKey.(crypto.Signer)
+	for _, offset := range []time.Duration{-2 * time.Hour, time.Hour} {
+		template := &x509.Certificate{NotBefore: time.Now().Add(offset), NotAfter: time.Now().Add(offset + time.Hour)}
+		encoded := assert.RequireValue(x509.CreateCertificate(rand.Reader, template, template, signer.Public(), signer))
+		assert.RequireNoError(t, os.WriteFile(configuration.TLSCertificateFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), 0o600))
+		assert.CheckErrorText(t, certificates.loadCertificate(), "is valid only from")
+		if certificates.current.Load() != first {
+			t.Errorf("a certificate that starts at an offset of %s is in use", offset)
 		}
 	}
 }

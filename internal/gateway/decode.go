@@ -175,6 +175,8 @@ func readRequest(decoder *jsontext.Decoder, requiredCount int) (request client.R
 		case fieldMessage:
 			if request.Message, err = strictBase64.AppendDecode(nil, value); err != nil {
 				reject("message must be standard base64 with padding: %v", err)
+			} else if strictBase64.EncodedLen(len(request.Message)) != len(value) { // The decoder skips CR and LF.
+				reject("message must be standard base64 without line breaks")
 			}
 		}
 	}

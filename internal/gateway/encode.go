@@ -65,7 +65,14 @@ func encodeProblem(header http.Header, problem *client.Error) (status int, body 
 
 func writeProblem(w http.ResponseWriter, problem *client.Error) {
 	status, body := encodeProblem(w.Header(), problem)
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	w.WriteHeader(status)
+	_, _ = w.Write(body)
+}
+
+func writeBody(w http.ResponseWriter, contentType string, body []byte) {
+	w.Header().Set("Content-Type", contentType)
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	_, _ = w.Write(body)
 }
 
@@ -73,14 +80,12 @@ func writeReceipt(w http.ResponseWriter, signed *receipt.Receipt) {
 	buffer := responseBuffers.Get().(*[]byte)
 	defer responseBuffers.Put(buffer)
 	*buffer = append(signed.AppendJSON((*buffer)[:0]), '\n')
-	w.Header().Set("Content-Type", "application/json")
-	w.Header().Set("Content-Length", strconv.Itoa(len(*buffer)))
-	_, _ = w.Write(*buffer)
+	writeBody(w, "application/json", *buffer)
 }
 
 func writeJSON[Result client.CancelResult | client.Allowances](w http.ResponseWriter, result Result) {
-	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(result)
+	body, _ := json.Marshal(result) // Both types always encode.
+	writeBody(w, "application/json", append(body, '\n'))
 }
 
 // writeResults streams the response, which is about 3 KB for each receipt.

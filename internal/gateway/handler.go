@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	_ "embed" // for openAPIDocument
+	"fmt"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/receipt"
@@ -20,8 +22,10 @@ import (
 const (
 	receiptsPrefix   = "/v1/receipts/"
 	allowancesPrefix = "/v1/allowances/"
-	// anonymousTimeout bounds the exchange with a caller that has no token.
+	// anonymousTimeout bounds the response to a caller that has no token.
 	anonymousTimeout = 2 * time.Second
+	// maxAnonymousUploads bounds the bodies that are being discarded before such a response.
+	maxAnonymousUploads = 64
 
 	// These are the outcomes of a call besides the error codes.
 	codeOK        = "ok"
@@ -48,6 +52,8 @@ type Handler struct {
 	memory      *memoryBudget
 	callSeconds *prometheus.HistogramVec
 	shedCalls   *prometheus.CounterVec
+
+	anonymousUploads *semaphore.Weighted
 }
 
 // A route's serve function either writes the response or returns an error.
@@ -63,7 +69,7 @@ var (
 	receiptRoute    = route{"get_receipt", http.MethodGet, (*Handler).serveReceipt}
 	allowancesRoute = route{"get_allowances", http.MethodGet, (*Handler).serveAllowances}
 	policyRoute     = route{"get_policy", http.MethodGet, (*Handler).servePolicy}
-	openAPIRoute    = route{name: "openapi", method: http.MethodGet}
+	openAPIRoute    = route{"openapi", http.MethodGet, (*Handler).serveOpenAPI}
 	unknownRoute    = route{name: "unknown"}
 )
 
@@ -92,8 +98,9 @@ func findRoute(path string) *route {
 // NewHandler returns the API for callers that present token. metrics may be nil.
 func NewHandler(signer Signer, token string, metrics prometheus.Registerer) *Handler {
 	h := &Handler{
-		signer: signer,
-		memory: &memoryBudget{limit: memoryLimit},
+		signer:           signer,
+		memory:           &memoryBudget{limit: memoryLimit},
+		anonymousUploads: semaphore.NewWeighted(maxAnonymousUploads),
 		callSeconds: promauto.With(metrics).NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "custody_gateway_call_seconds",
 			Help:    "Duration of HTTP calls, by route and by error code or ok.",
@@ -101,7 +108,7 @@ func NewHandler(signer Signer, token string, metrics prometheus.Registerer) *Han
 		}, []string{"route", "code"}),
 		shedCalls: promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "custody_gateway_shed_calls_total",
-			Help: "HTTP/2 calls that the gateway had no CPU time to start, by code: overloaded or abandoned.",
+			Help: "Calls that the gateway had no CPU time to start, by code: overloaded or abandoned.",
 		}, []string{"code"}),
 	}
 	// An alert needs each series to exist before its first event.
@@ -116,64 +123,100 @@ func (h *Handler) setToken(token string) { h.tokenHash.Store(new(sha256.Sum256([
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	startedAt := time.Now()
 	setCommonHeaders(w.Header())
+	if size := measureHeader(r); size > maxHeaderSize {
+		// The server's own limit includes its read buffer, and so is up to 8 KiB higher.
+		w.Header().Set("Connection", "close")
+		http.Error(w, fmt.Sprintf("the headers have %d bytes, the limit is %d", size, maxHeaderSize), http.StatusRequestHeaderFieldsTooLarge)
+		return
+	}
 	matched := findRoute(r.URL.Path)
+	c := &call{reservation: reservation{budget: h.memory, writer: w}, request: r}
+	defer c.closeCall()
+	var err error
+	if h.isAuthenticated(r) {
+		err = h.serveRoute(matched, c)
+	} else {
+		err = h.serveAnonymous(matched, c)
+	}
 	code := codeOK
-	if problem := client.AsError(h.serveRoute(matched, w, r)); problem != nil {
+	if problem := client.AsError(err); problem != nil {
 		code = string(problem.Code)
 		if r.Context().Err() == nil || r.ProtoMajor < 2 {
-			writeProblem(w, problem)
+			writeProblem(c.startResponse(), problem)
 		} else {
 			// The caller has reset the stream, so nobody would read the problem.
 			code = codeAbandoned
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
 	}
-	if conn := findAdmission(r); conn != nil && r.Context().Err() != nil {
-		conn.RecordAbandonment(time.Since(startedAt))
-	} else if conn != nil && code == codeOK {
-		conn.RecordSuccess()
+	if limiter := findLimiter(r); limiter != nil && r.Context().Err() != nil {
+		limiter.RecordAbandonment(time.Since(startedAt))
+	} else if limiter != nil && code == codeOK {
+		limiter.RecordSuccess()
 	}
 	h.callSeconds.WithLabelValues(matched.name, code).Observe(time.Since(startedAt).Seconds())
 }
 
-func (h *Handler) serveRoute(matched *route, w http.ResponseWriter, r *http.Request) error {
-	if !h.isAuthenticated(r) {
-		// The memory budget does not cover such a caller, so it gets no further streams.
-		w.Header().Set("Connection", "close")
-		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(anonymousTimeout))
-		if matched != &openAPIRoute {
-			w.Header().Set("WWW-Authenticate", "Bearer")
-			return client.Errorf(client.CodeUnauthenticated, "the Authorization header must be Bearer and the gateway's token")
+// measureHeader returns the size of the request line and the header fields in HTTP/1.1.
+func measureHeader(r *http.Request) int {
+	size := len(r.Method) + len(r.RequestURI) + len(r.Host) + len("  HTTP/1.1\r\nHost: \r\n\r\n")
+	for name, values := range r.Header {
+		for _, value := range values {
+			size += len(name) + len(value) + len(": \r\n")
 		}
 	}
-	if matched == &unknownRoute {
-		return client.Errorf(client.CodeUnknownRoute, "no route has the path %.200q; see /openapi.yaml", r.URL.Path)
+	return size
+}
+
+// serveAnonymous serves a caller without the token. The memory budget does not cover it,
+// so it gets no further streams, and only a few of its uploads are read.
+func (h *Handler) serveAnonymous(matched *route, c *call) error {
+	c.isAnonymous = true
+	c.writer.Header().Set("Connection", "close")
+	if c.request.ContentLength != 0 && h.anonymousUploads.TryAcquire(1) {
+		c.skipBody()
+		h.anonymousUploads.Release(1)
 	}
-	if r.Method != matched.method {
-		w.Header().Set("Allow", matched.method)
-		return client.Errorf(codeMethodNotAllowed, "method is %.20q, expected %s", r.Method, matched.method)
+	if matched != &openAPIRoute {
+		c.writer.Header().Set("WWW-Authenticate", "Bearer")
+		return client.Errorf(client.CodeUnauthenticated, "the Authorization header must be Bearer and the gateway's token")
 	}
-	if matched == &openAPIRoute {
-		w.Header().Set("Content-Type", "application/yaml")
-		_, _ = w.Write(openAPIDocument)
-		return nil
+	if err := matched.checkRequest(c); err != nil {
+		return err
 	}
-	if conn := findAdmission(r); conn != nil {
-		var cancel context.CancelFunc
-		r, cancel = deductWait(r, conn.StartCall())
-		defer cancel()
+	return matched.serve(h, c)
+}
+
+func (h *Handler) serveRoute(matched *route, c *call) error {
+	if !c.waitForPermit() {
+		// The caller's next attempt then waits in the kernel, where it costs no CPU time.
+		c.writer.Header().Set("Connection", "close")
+		h.shedCalls.WithLabelValues(string(client.CodeOverloaded)).Inc()
+		return c.discardBody(errBacklog)
 	}
-	c := &call{reservation: reservation{budget: h.memory, writer: w}, request: r}
-	defer c.closeCall()
+	if err := matched.checkRequest(c); err != nil {
+		return c.discardBody(err)
+	}
 	if err := c.openCall(); err != nil {
 		return err
 	}
-	if r.Method == http.MethodGet {
+	if c.request.Method == http.MethodGet {
 		if err := c.admitCall(1, nil); err != nil {
 			return err
 		}
 	}
 	return matched.serve(h, c)
+}
+
+func (r *route) checkRequest(c *call) error {
+	if r == &unknownRoute {
+		return client.Errorf(client.CodeUnknownRoute, "no route has the path %.200q; see /openapi.yaml", c.request.URL.Path)
+	}
+	if c.request.Method != r.method {
+		c.writer.Header().Set("Allow", r.method)
+		return client.Errorf(codeMethodNotAllowed, "method is %.20q, expected %s", c.request.Method, r.method)
+	}
+	return nil
 }
 
 // isAuthenticated compares hashes, so that the time reveals neither the token's
@@ -185,8 +228,12 @@ func (h *Handler) isAuthenticated(r *http.Request) bool {
 }
 
 func (h *Handler) servePolicy(c *call) error {
-	c.writer.Header().Set("Content-Type", "text/plain; charset=utf-8")
-	_, _ = c.writer.Write(h.signer.GetPolicy().Text)
+	writeBody(c.startResponse(), "text/plain; charset=utf-8", h.signer.GetPolicy().Text)
+	return nil
+}
+
+func (*Handler) serveOpenAPI(c *call) error {
+	writeBody(c.startResponse(), "application/yaml", openAPIDocument)
 	return nil
 }
 
@@ -200,7 +247,7 @@ func (h *Handler) serveSign(c *call) error {
 		return err
 	}
 	c.recordLatency(1)
-	writeReceipt(c.writer, signed)
+	writeReceipt(c.startResponse(), signed)
 	return nil
 }
 
@@ -221,8 +268,7 @@ func (h *Handler) serveSignBatch(c *call) error {
 			}
 		}
 	}
-	c.startTransfer((*http.ResponseController).SetWriteDeadline)
-	writeResults(c.writer, results)
+	writeResults(c.startResponse(), results)
 	return nil
 }
 
@@ -235,7 +281,7 @@ func (h *Handler) serveCancel(c *call) error {
 	if err != nil {
 		return err
 	}
-	writeJSON(c.writer, result)
+	writeJSON(c.startResponse(), result)
 	return nil
 }
 
@@ -245,7 +291,7 @@ func (h *Handler) serveReceipt(c *call) error {
 	if err != nil {
 		return err
 	}
-	writeReceipt(c.writer, signed)
+	writeReceipt(c.startResponse(), signed)
 	return nil
 }
 
@@ -254,6 +300,6 @@ func (h *Handler) serveAllowances(c *call) error {
 	if err != nil {
 		return err
 	}
-	writeJSON(c.writer, allowances)
+	writeJSON(c.startResponse(), allowances)
 	return nil
 }

@@ -193,6 +193,9 @@ func TestServerGivesExactlyTheDocumentedResponses(t *testing.T) {
 		s.sendRequest(http.MethodGet, "/openapi.yaml", authorization, nil)
 	}
 	s.postBody("/v1/sign-batch", wrapBatch(strings.Repeat("{},", client.MaxBatchSize)+"{}")).requireProblem(t, 413, client.CodeTooLarge, "15000")
+	full := startServer(t, echoSigner{})
+	full.handler.memory.limit, full.seenResponses = 0, s.seenResponses
+	full.sendRequest(http.MethodGet, "/v1/policy", bearer, nil).requireProblem(t, 429, client.CodeOverloaded, "memory")
 	for _, item := range s.document.Paths.Map() {
 		for _, operation := range item.Operations() {
 			for status := range operation.Responses.Map() {
@@ -246,6 +249,8 @@ var invalidRequests = map[string]string{
 	`{"request_id":1,"key_id":"k","message":"cGF5"}`:                    "request_id must be a string",
 	`{"request_id":"a","key_id":null,"message":"cGF5"}`:                 "key_id must be a string",
 	`{"request_id":"a","key_id":"k","message":[1,{"a":2}]}`:             "message must be a string",
+	`{"request_id":"a","key_id":"k","message":"cG\r\nF5"}`:              "line breaks",
+	`{"request_id":"a","key_id":"k","message":"cGE=\n"}`:                "line breaks",
 	`{"request_id":"a","key_id":"k","message":"cGE"}`:                   "base64",
 	`{"request_id":"a","key_id":"k","message":"cGF="}`:                  "base64",
 	`{"request_id":"a","key_id":"k","message":"-_-_"}`:                  "base64",

@@ -1,10 +1,8 @@
 package gateway
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
-	"io"
 	"net"
 	"net/http"
 	"time"
@@ -15,8 +13,6 @@ import (
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/gateway/admission"
 )
-
-const socketBufferSize = 32 << 10
 
 var errBacklog = client.Errorf(client.CodeOverloaded, "calls arrive faster than the gateway can serve them; this call sent nothing")
 
@@ -56,7 +52,7 @@ func serveTLS(server *http.Server, listener net.Listener, shedCalls *prometheus.
 		Abandoned:     shedCalls.WithLabelValues(codeAbandoned),
 	}
 	server.TLSNextProto[http2.NextProtoTLS] = func(_ *http.Server, secured *tls.Conn, handler http.Handler) {
-		secured.NetConn().(*bufferedConn).enableBuffer()
+		secured.NetConn().(*bufferedConn).isEnabled = true
 		conn := admission.NewConn(secured, options)
 		defer conn.CloseAndWait()
 		// This method is how net/http passes the result of ConnContext to an HTTP/2 server.
@@ -81,25 +77,3 @@ type securedConn struct {
 }
 
 func (c securedConn) ConnectionState() tls.ConnectionState { return c.secured.ConnectionState() }
-
-// bufferedListener returns each connection as a *bufferedConn.
-type bufferedListener struct{ net.Listener }
-
-func (l bufferedListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return &bufferedConn{Conn: conn, reader: conn}, nil
-}
-
-// bufferedConn saves system calls: crypto/tls reads little more than one record at a time.
-type bufferedConn struct {
-	net.Conn
-	reader io.Reader
-}
-
-// enableBuffer is for HTTP/2, where a socket can hold many calls.
-func (c *bufferedConn) enableBuffer() { c.reader = bufio.NewReaderSize(c.Conn, socketBufferSize) }
-
-func (c *bufferedConn) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }

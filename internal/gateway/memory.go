@@ -67,6 +67,16 @@ func (r *reservation) reserveBytes(byteCount int64) error {
 	return nil
 }
 
+// reserveMinimum raises the reservation to byteCount even beyond the limit, because a
+// refusal needs memory too. The next reserveBytes evicts the excess, or fails.
+func (r *reservation) reserveMinimum(byteCount int64) {
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	added := max(byteCount-r.reservedBytes, 0)
+	r.budget.reservedBytes += added
+	r.reservedBytes += added
+}
+
 func (b *memoryBudget) evictOldest() bool {
 	if b.transfers.Len() == 0 {
 		return false

@@ -142,6 +142,7 @@ paths:
             text/plain:
               schema: {type: string}
         "401": {$ref: "#/components/responses/Unauthenticated"}
+        "429": {$ref: "#/components/responses/Overloaded"}
 
   /v1/allowances/{key_id}:
     get:

@@ -18,14 +18,18 @@ import (
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/gateway/admission"
+	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/platform/admin"
 	"github.com/purlane/custody/internal/platform/descriptors"
 	"github.com/purlane/custody/internal/platform/process"
+	"github.com/purlane/custody/internal/protocol"
 )
 
 const (
 	// maxConnections allows single calls over HTTP/1.1 at 12,000/s through a stall of 3 s.
 	maxConnections = 50000
+	// maxPartySockets is the number of descriptors that the SDK's striped connections can take.
+	maxPartySockets = protocol.PartyCount * transport.MaxSocketCount
 	// maxConcurrentStreams leaves the limit on calls to the memory budget. An HTTP/2
 	// client that runs out of streams opens a connection for each waiting call.
 	maxConcurrentStreams = memoryLimit / (callSize + resultSize)
@@ -107,9 +111,14 @@ func openListener(address string, hasTLS bool) (net.Listener, error) {
 	return listener, nil
 }
 
+// computeConnectionLimit returns the callers' part of descriptorCount.
+func computeConnectionLimit(descriptorCount int) int {
+	return max(descriptorCount-maxPartySockets, descriptorCount/4, 1)
+}
+
 func serveAPI(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, handler *Handler, logger *slog.Logger) error {
-	connections := newConnectionTable(descriptors.GetConnectionLimit(maxConnections))
-	descriptors.GrowTable(connections.limit)
+	connections := newConnectionTable(computeConnectionLimit(descriptors.GetConnectionLimit(maxConnections + maxPartySockets)))
+	descriptors.GrowTable(connections.limit + maxPartySockets)
 	server := &http.Server{
 		Handler:           handler,
 		ConnContext:       connections.addConnection,
@@ -129,6 +138,10 @@ func serveAPI(ctx context.Context, listener net.Listener, tlsConfig *tls.Config,
 	defer stopLimiter()
 	limiter := admission.NewLimiter()
 	go limiter.IssuePermits(limiterCtx)
+	listener = limiter.LimitListener(listener)
+	server.BaseContext = func(net.Listener) context.Context {
+		return context.WithValue(context.WithoutCancel(ctx), limiterKey{}, limiter)
+	}
 	failed := make(chan error, 1)
 	go func() {
 		if tlsConfig != nil {

@@ -2,6 +2,7 @@ package sdk
 
 import (
 	"container/list"
+	"slices"
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
@@ -72,10 +73,12 @@ const (
 type waitQueue struct {
 	waiters list.List // of *call, oldest first
 	load    load
+	// largeCalls holds the waiters that exceed targetEnvelopeLoad, so maxWaitingLoad allows about 500.
+	largeCalls []*call
 	// excess is the cost by which arrivals exceeded answers. A stall counts as answering at
 	// stallCreditFactor times the capacity, so the rest of the queue is its backlog.
 	excess float64
-	// growingSince is zero unless excess is above a quarter of the window.
+	// growingSince is zero unless getGrowth is above a quarter of the window.
 	growingSince time.Time
 	// overloadedAt is the time of the latest refusal for overload.
 	overloadedAt time.Time
@@ -99,6 +102,8 @@ type admission struct {
 	hasQuorum bool
 	// isRecovering is whether the quorum depends on a party that was absent a moment ago.
 	isRecovering bool
+	// hasMessageBacklog is whether the messages of admitted lookups wait for the links. No read is admitted then.
+	hasMessageBacklog bool
 
 	window   window
 	inFlight load
@@ -115,6 +120,9 @@ type admission struct {
 // own size. Without overload, the large calls of a file may together fill as much as
 // a single call could.
 func (a *admission) hasRoom(now time.Time, candidate *call) bool {
+	if a.hasMessageBacklog && candidate.getPriority() == priorityRead {
+		return false
+	}
 	limit := a.window.getSize(now)
 	if candidate.load.requestCount >= targetEnvelopeLoad.requestCount && !a.window.isSaturated(now) {
 		limit = max(limit, maxCallCost)
@@ -166,6 +174,9 @@ func (a *admission) enqueueCall(now time.Time, arrived *call) {
 	arrived.element = queue.waiters.PushBack(arrived)
 	queue.load = queue.load.addLoad(arrived.load)
 	queue.excess += arrived.load.getCost()
+	if arrived.load.exceedsLimit(targetEnvelopeLoad) {
+		queue.largeCalls = append(queue.largeCalls, arrived)
+	}
 }
 
 // withdrawCall removes a call from its queue, if it waits.
@@ -176,6 +187,9 @@ func (a *admission) withdrawCall(removed *call) {
 	queue := &a.queues[removed.getPriority()]
 	queue.waiters.Remove(removed.element)
 	removed.element = nil
+	if removed.load.exceedsLimit(targetEnvelopeLoad) {
+		queue.largeCalls = slices.DeleteFunc(queue.largeCalls, func(large *call) bool { return large == removed })
+	}
 	queue.load = queue.load.subtractLoad(removed.load)
 	queue.excess = min(queue.excess, queue.load.getCost())
 	if queue.waiters.Len() == 0 {
@@ -267,7 +281,7 @@ func (a *admission) measureGrowth(now time.Time, queue *waitQueue) {
 	if a.isStalled(now) {
 		queue.excess = max(queue.excess-stallCreditFactor*a.window.getDrainRate(now)*now.Sub(a.decidedAt).Seconds(), 0)
 	}
-	if queue.excess <= a.window.getSize(now)/4 {
+	if queue.getGrowth() <= a.window.getSize(now)/4 {
 		queue.growingSince = time.Time{}
 	} else if queue.growingSince.IsZero() || a.isRecovering {
 		queue.growingSince = now
@@ -275,7 +289,7 @@ func (a *admission) measureGrowth(now time.Time, queue *waitQueue) {
 }
 
 // isOverloaded reports whether the queue has grown for two window durations, or by
-// four windows besides its oldest call, or was overloaded within the last duration.
+// four windows, or was overloaded within the last duration.
 // Within four durations of an overload, any growth counts as its continuation.
 func (a *admission) isOverloaded(now time.Time, queue *waitQueue) bool {
 	duration, sinceOverload := a.window.getDuration(), now.Sub(queue.overloadedAt)
@@ -283,7 +297,16 @@ func (a *admission) isOverloaded(now time.Time, queue *waitQueue) bool {
 		return sinceOverload < duration
 	}
 	maxBurstCost := 4 * a.window.getClusterCapacity(now) * duration.Seconds()
-	return sinceOverload < 4*duration || now.Sub(queue.growingSince) > 2*duration || queue.excess-queue.getOldest().load.getCost() > maxBurstCost
+	return sinceOverload < 4*duration || now.Sub(queue.growingSince) > 2*duration || queue.getGrowth() > maxBurstCost
 }
 
 func (q *waitQueue) getOldest() *call { return q.waiters.Front().Value.(*call) }
+
+// getGrowth returns the excess besides the largest call, which is no overload by itself.
+func (q *waitQueue) getGrowth() float64 {
+	largestCost := 0.0
+	for _, large := range q.largeCalls {
+		largestCost = max(largestCost, large.load.getCost())
+	}
+	return q.excess - largestCost
+}

@@ -159,6 +159,7 @@ func (d *dispatcher) applyRelease(now time.Time, released release) {
 func (d *dispatcher) admitCalls(now time.Time) {
 	d.admission.hasQuorum = d.hasQuorum.Load()
 	d.admission.isRecovering = d.isRecovering.Load()
+	d.admission.hasMessageBacklog = d.engine.messages.hasBacklog()
 	d.admission.window.others = *d.others.Load()
 	withdrawn := d.withdrawn.takeCalls()
 	d.arrivedCount.Store(0)

@@ -14,6 +14,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -59,6 +60,8 @@ type Engine struct {
 
 	dispatcher     *dispatcher
 	unorderedBytes *semaphore.Weighted
+	messages       messageBudget
+	allowances     allowanceQueries
 	submissions    submissionTable
 	readiness      readinessTracker
 	epoch          atomic.Pointer[epoch]
@@ -75,13 +78,21 @@ func New(config Config) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
+	registry := prometheus.NewRegistry()
 	e := &Engine{
 		config:         config,
 		clusterID:      config.Genesis.ClusterID(),
 		identity:       identity,
-		metrics:        newMetrics(config.Metrics),
+		metrics:        newMetrics(registry),
 		unorderedBytes: semaphore.NewWeighted(maxUnorderedBytes),
+		messages:       messageBudget{signingBytes: semaphore.NewWeighted(maxSigningMessageBytes)},
+		allowances:     allowanceQueries{slots: semaphore.NewWeighted(maxAllowanceQueries), waiting: make(map[string]*allowanceQuery)},
 		submissions:    submissionTable{activity: make(chan struct{}, 1), byID: make(map[uint64]*submission)},
+	}
+	if config.Metrics != nil {
+		if err := config.Metrics.Register(registry); err != nil {
+			return nil, fmt.Errorf("register metrics: %w; give each client its own label with prometheus.WrapRegistererWith", err)
+		}
 	}
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.dispatcher = newDispatcher(e)

@@ -11,14 +11,19 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
-// headCacheSize covers the tree heads of all envelopes in flight.
-const headCacheSize = 1024
+const (
+	// headCacheSize covers the tree heads of all envelopes in flight.
+	headCacheSize = 1024
+	// maxHeadAge bounds the reuse of cosignatures while the log does not grow.
+	maxHeadAge = 10 * time.Second
+)
 
 // treeHead collects the signatures of one checkpoint, so that the envelopes of a
 // block verify them once.
 type treeHead struct {
 	receipt.Checkpoint
-	verifier *cosign.NoteVerifier
+	verifier  *cosign.NoteVerifier
+	createdAt time.Time
 	// signed is closed once logSignature is set.
 	signed chan struct{}
 
@@ -40,9 +45,12 @@ func newHeadCache(origin string, verifier *cosign.NoteVerifier) *headCache {
 }
 
 func (c *headCache) getHead(size uint64, root [32]byte) *treeHead {
-	head := &treeHead{Checkpoint: receipt.Checkpoint{Origin: c.origin, Size: size, Root: root}, verifier: c.verifier, signed: make(chan struct{})}
+	head := &treeHead{Checkpoint: receipt.Checkpoint{Origin: c.origin, Size: size, Root: root}, verifier: c.verifier, createdAt: time.Now(), signed: make(chan struct{})}
 	if earlier, found, _ := c.heads.PeekOrAdd(head.Checkpoint, head); found {
-		return earlier
+		if head.createdAt.Sub(earlier.createdAt) < maxHeadAge {
+			return earlier
+		}
+		c.heads.Add(head.Checkpoint, head)
 	}
 	return head
 }

@@ -112,6 +112,17 @@ func (s *submission) signPositions(positions []uint32) {
 // runSigningTask resolves those of positions that the outcome does not refuse. It
 // ends early if no caller waits for them.
 func (s *submission) runSigningTask(positions []uint32, holders protocol.PartySet) {
+	if s.kind != protocol.KindRequests {
+		var byteCount int64
+		for _, position := range positions {
+			byteCount += int64(len(s.items[position].Message))
+		}
+		release := s.engine.messages.reserveBytes(s.ctx, byteCount)
+		if release == nil {
+			return
+		}
+		defer release()
+	}
 	task := s.epoch.coordinator.StartTask(coordinator.TaskOptions{
 		Holders: holders, Threshold: protocol.PayoutThreshold, NonceCount: len(positions), Due: s.ordered,
 	})

@@ -10,6 +10,8 @@
 //
 // Streams pass in order, so to the server a dropped stream is an ID that the caller has skipped.
 // The server remains responsible for validation, settings, flow control, timeouts and shutdown.
+//
+// An HTTP/1.1 call waits for the same permits in its handler, and new connections wait in the kernel.
 package admission
 
 import (
@@ -36,6 +38,9 @@ const (
 	maxAnonymousBufferSize = 32 << 10
 	// flushTimeout bounds the writing of the output that remains at Close.
 	flushTimeout = 2 * time.Second
+	// writeTimeout bounds the writing of maxOutputSize bytes. While the caller does not read
+	// its socket, the server cannot even reset a stream, and so free its memory.
+	writeTimeout = 10 * time.Second
 )
 
 // Options configures a Conn.
@@ -109,15 +114,6 @@ func (c *Conn) StartCall() time.Duration {
 	c.hasRoom.Signal()
 	return c.lastWait
 }
-
-// RecordSuccess must be called for each call that was served.
-func (c *Conn) RecordSuccess() { c.options.Limiter.recordSuccess() }
-
-// RecordLatency reports how long a caller has waited for the cluster's answer to a small call.
-func (c *Conn) RecordLatency(latency time.Duration) { c.options.Limiter.recordLatency(latency) }
-
-// RecordAbandonment reports after how long a caller has left a running call.
-func (c *Conn) RecordAbandonment(waited time.Duration) { c.options.Limiter.recordAbandonment(waited) }
 
 // Close does not block. The socket is closed once the remaining output is written.
 func (c *Conn) Close() error {

@@ -144,7 +144,7 @@ func TestOnlyNewStreamsWaitForPermits(t *testing.T) {
 		assert.RequireNoError(t, caller.WriteData(1, false, []byte("late")))
 		assert.RequireNoError(t, caller.WriteRSTStream(1, http2.ErrCodeCancel))
 		server.requireFrames("DATA 1 late", "RST_STREAM 1 CANCEL")
-		conn.RecordSuccess()
+		conn.options.Limiter.RecordSuccess()
 		server.requireFrames("HEADERS 3 POST /b", "DATA 3 body")
 	})
 }
@@ -217,7 +217,7 @@ func TestStreamsWaitLongerOnlyWhileAStallDrains(t *testing.T) {
 	runWithConn(t, func(t *testing.T, conn *Conn, caller, server *endpoint) {
 		caller.sendHeaders(1, http.MethodGet, "/a")
 		caller.sendHeaders(3, http.MethodGet, "/b")
-		conn.RecordLatency(5 * time.Second)
+		conn.options.Limiter.RecordLatency(5 * time.Second)
 		time.Sleep(3 * OverloadWait)
 		conn.options.Limiter.addPermits(2)
 		server.requireFrames("HEADERS 1 GET /a", "HEADERS 3 GET /b")
@@ -233,7 +233,7 @@ func TestStreamsWaitLongerOnlyWhileAStallDrains(t *testing.T) {
 
 func TestTimeoutOfAWaitingStreamRestoresTheOverloadWait(t *testing.T) {
 	runWithConn(t, func(t *testing.T, conn *Conn, caller, _ *endpoint) {
-		conn.RecordLatency(5 * time.Second)
+		conn.options.Limiter.RecordLatency(5 * time.Second)
 		for id := uint32(1); id <= 5; id += 2 {
 			caller.sendHeaders(id, http.MethodGet, "/")
 		}
@@ -378,5 +378,18 @@ func TestUnreadOutputBlocksTheServerUntilClose(t *testing.T) {
 			}
 		}
 		conn.CloseAndWait()
+	})
+}
+
+func TestCallerThatDoesNotReadItsSocketIsDisconnected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, socket := net.Pipe()
+		conn := NewConn(socket, newTestOptions())
+		defer conn.CloseAndWait()
+		assert.RequireNoError(t, http2.NewFramer(conn, nil).WriteSettings())
+		time.Sleep(writeTimeout + time.Second)
+		if _, err := conn.Write(nil); !errors.Is(err, net.ErrClosed) {
+			t.Errorf("error is %v, expected net.ErrClosed", err)
+		}
 	})
 }

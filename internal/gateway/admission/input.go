@@ -105,7 +105,7 @@ func (c *Conn) abandonStream(queue *streamQueue, id uint32) bool {
 	if abandoned == nil {
 		return false
 	}
-	c.options.Limiter.recordAbandonment(time.Since(c.createdAt) - abandoned.openedAt)
+	c.options.Limiter.RecordAbandonment(time.Since(c.createdAt) - abandoned.openedAt)
 	c.dropStream(queue, abandoned)
 	c.options.Abandoned.Inc()
 	return true

@@ -16,6 +16,8 @@ const (
 	minStallDuration = 2 * time.Second
 	drainPeriod      = 10 * time.Second
 	drainWait        = 4 * time.Second
+	// After an HTTP/1.1 call has waited for more than minCallDelay, new connections are limited for as long.
+	minCallDelay = OverloadWait / 2
 
 	// samplingInterval is the least time between two samples of the run queue.
 	samplingInterval = time.Millisecond
@@ -46,6 +48,8 @@ type Limiter struct {
 	timedOutAt atomic.Pointer[time.Time]
 	// expiredAt is nil, or the latest time at which a stream reached the wait limit.
 	expiredAt atomic.Pointer[time.Time]
+	// delayedAt is nil, or the latest time at which an HTTP/1.1 call had waited for more than minCallDelay.
+	delayedAt atomic.Pointer[time.Time]
 }
 
 // NewLimiter returns a Limiter whose IssuePermits must run while it has connections.
@@ -54,12 +58,12 @@ func NewLimiter() *Limiter {
 }
 
 // IssuePermits issues the permits for spare CPU until ctx ends.
-func (l *Limiter) IssuePermits(ctx context.Context) {
+func (l *Limiter) IssuePermits(ctx context.Context) { l.issuePermits(ctx, countRunnable) }
+
+func countRunnable() int {
 	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	l.issuePermits(ctx, func() int {
-		metrics.Read(samples)
-		return int(samples[0].Value.Uint64())
-	})
+	metrics.Read(samples)
+	return int(samples[0].Value.Uint64())
 }
 
 func (l *Limiter) issuePermits(ctx context.Context, countRunnable func() int) {
@@ -73,26 +77,68 @@ func (l *Limiter) issuePermits(ctx context.Context, countRunnable func() int) {
 		if countRunnable() < maxRunnablePerCore*coreCount {
 			l.addPermits(permitsPerCore * coreCount)
 		} else {
-			// Work that needs no permit, such as HTTP/1.1 calls, must not exclude all streams.
+			// Work that needs no permit, such as handshakes, must not exclude all streams.
 			l.addPermits(1)
 		}
 		time.Sleep(samplingInterval)
 	}
 }
 
-func (l *Limiter) recordLatency(latency time.Duration) {
+// WaitForPermit is for an HTTP/1.1 call. It reports whether the call got a permit within the wait limit.
+func (l *Limiter) WaitForPermit() (waited time.Duration, hasPermit bool) {
+	if l.takePermit() {
+		return 0, true
+	}
+	startedAt := time.Now()
+	expiry := time.NewTimer(l.getWaitLimit())
+	defer expiry.Stop()
+	for isExpired := false; !hasPermit && !isExpired; {
+		select {
+		case <-l.permits:
+			hasPermit = true
+		case l.demand <- struct{}{}:
+		case <-expiry.C:
+			isExpired = true
+			l.recordExpiry()
+		}
+	}
+	waited = time.Since(startedAt)
+	if waited > minCallDelay {
+		l.delayedAt.Store(new(time.Now()))
+	}
+	return waited, hasPermit
+}
+
+// hasDelayedCalls reports whether the open HTTP/1.1 connections already bring more calls than can start.
+func (l *Limiter) hasDelayedCalls() bool {
+	delayedAt := l.delayedAt.Load()
+	return delayedAt != nil && time.Since(*delayedAt) < minCallDelay
+}
+
+// getMaxQueueTime returns the age at which an overloaded gateway closes a connection that it has not read.
+func (l *Limiter) getMaxQueueTime() time.Duration {
+	if isWithinDrainPeriod(l.timedOutAt.Load()) {
+		return RefusalAge
+	}
+	return drainWait
+}
+
+// RecordLatency reports how long a caller has waited for the cluster's answer to a small call.
+func (l *Limiter) RecordLatency(latency time.Duration) {
 	if latency > minStallDuration {
 		l.stallEndedAt.Store(new(time.Now()))
 	}
 }
 
-func (l *Limiter) recordSuccess() {
+// RecordSuccess must be called for each call that was served.
+func (l *Limiter) RecordSuccess() {
 	if l.successCount.Add(1)%decayPeriod != 0 {
 		l.addPermits(1)
 	}
 }
 
-func (l *Limiter) recordAbandonment(waited time.Duration) {
+// RecordAbandonment reports after how long a caller has left a call.
+func (l *Limiter) RecordAbandonment(waited time.Duration) {
 	if OverloadWait < waited && waited < drainWait+minStallDuration {
 		l.timedOutAt.Store(new(time.Now()))
 	}

@@ -27,8 +27,8 @@ func TestPermitsFollowSpareCPU(t *testing.T) {
 func TestOnlyShortTimeoutsPreventTheDrainWait(t *testing.T) {
 	for timeout, expected := range map[time.Duration]time.Duration{time.Millisecond: drainWait, 2 * time.Second: OverloadWait, 8 * time.Second: drainWait} {
 		limiter := NewLimiter()
-		limiter.recordAbandonment(timeout)
-		limiter.recordLatency(minStallDuration + time.Millisecond)
+		limiter.RecordAbandonment(timeout)
+		limiter.RecordLatency(minStallDuration + time.Millisecond)
 		if actual := limiter.getWaitLimit(); actual != expected {
 			t.Errorf("after a timeout of %s and a stall the wait limit is %s, expected %s", timeout, actual, expected)
 		}
@@ -38,7 +38,7 @@ func TestOnlyShortTimeoutsPreventTheDrainWait(t *testing.T) {
 func TestSuccessesReplaceMostCalls(t *testing.T) {
 	limiter := NewLimiter()
 	for range 100 {
-		limiter.recordSuccess()
+		limiter.RecordSuccess()
 	}
 	if len(limiter.permits) != 75 {
 		t.Errorf("100 successes give %d permits, expected 75", len(limiter.permits))

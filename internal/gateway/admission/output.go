@@ -2,6 +2,8 @@ package admission
 
 import (
 	"net"
+	"slices"
+	"time"
 
 	"golang.org/x/net/http2"
 )
@@ -80,12 +82,26 @@ func (c *Conn) returnCredit(dataSize uint32) {
 
 func (c *Conn) writeSocket() {
 	for frames := c.waitForOutput(nil); len(frames) > 0; frames = c.waitForOutput(resetBuffer(frames)) {
-		if _, err := c.Conn.Write(frames); err != nil {
+		if c.writeFrames(frames) != nil {
 			break
 		}
 	}
 	_ = c.Close()
 	_ = c.Conn.Close()
+}
+
+func (c *Conn) writeFrames(frames []byte) error {
+	for part := range slices.Chunk(frames, maxOutputSize) {
+		c.mutex.Lock()
+		if !c.isClosed { // Close has set an earlier deadline.
+			_ = c.SetWriteDeadline(time.Now().Add(writeTimeout))
+		}
+		c.mutex.Unlock()
+		if _, err := c.Conn.Write(part); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // waitForOutput appends the next output to frames. It appends nothing if c is closed and has none.

@@ -52,6 +52,8 @@ type Limits struct {
 	// OnFrameHeader, if not nil, gets the size in bytes of each incoming frame before
 	// its buffer is allocated. It runs on the receiving goroutine.
 	OnFrameHeader func(frameSize int)
+	// OnEnqueue, if not nil, runs on the sending goroutine after it has queued a frame.
+	OnEnqueue func()
 }
 
 // Conn carries length-prefixed frames over one or more TCP connections, its
@@ -174,19 +176,27 @@ func (c *Conn) enqueueFrame(queue *[][]byte, frame []byte) {
 		c.cancel(fmt.Errorf("outgoing frame has %d bytes, the limit of %s is %d", len(frame), c.lane, c.lane.GetMaxFrameSize()))
 		return
 	}
+	if onEnqueue := c.appendFrame(queue, frame); onEnqueue != nil {
+		onEnqueue()
+	}
+}
+
+// appendFrame returns Limits.OnEnqueue if it has queued frame.
+func (c *Conn) appendFrame(queue *[][]byte, frame []byte) (onEnqueue func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.ctx.Err() != nil {
-		return
+		return nil
 	}
 	if c.queuedBytes+getQueueCost(frame) > c.limits.MaxQueuedBytes {
 		c.queue, c.urgentQueue = nil, nil
 		c.cancel(ErrQueueFull)
-		return
+		return nil
 	}
 	*queue = append(*queue, frame)
 	c.queuedBytes += getQueueCost(frame)
 	wait.SendSignal(c.enqueued)
+	return c.limits.OnEnqueue
 }
 
 // takeFrames appends the urgent frames to frames, and then others up to dequeueBytes.

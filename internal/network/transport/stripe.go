@@ -9,6 +9,9 @@ import (
 	"sync"
 )
 
+// MaxSocketCount bounds the file descriptors of one Conn.
+const MaxSocketCount = maxStripeCount
+
 // A connection's byte stream is cut into numbered chunks, and each chunk travels
 // on any stripe. Its header is the sequence number and the payload size, 4 bytes
 // each. A chunk without payload is a probe, which the receiver ignores.

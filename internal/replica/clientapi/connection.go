@@ -39,7 +39,6 @@ func (c *connection) receiveRequests() error {
 		if c.server.findActiveSubmitter(c.conn.GetPeerKey()) != c.submitterID {
 			return errors.New("the connection's key has become, or has ceased to be, a submitter's")
 		}
-		c.server.limitQueuedBytes(c.group)
 		if err := c.handleRequest(request); err != nil {
 			return err
 		}

@@ -25,19 +25,28 @@ type decision struct {
 	byteCount  int
 }
 
+// decisionQueue holds the decisions of one submitter in block order.
+type decisionQueue struct {
+	decisions []*decision
+	byteCount int
+}
+
 // Outcomes retains the outcomes of applied envelopes until they expire, so that a
 // late or repeated Submit gets the same answer. It is safe for concurrent use.
 type Outcomes struct {
 	mutex     sync.Mutex // guards the fields below
 	decisions map[protocol.Digest]*decision
-	queue     []*decision // in block order
+	queues    map[string]*decisionQueue // by submitter ID, and never empty
 	byteCount int
 	waiters   map[protocol.Digest]map[chan *decision]struct{}
 }
 
 // NewOutcomes returns an empty set of outcomes.
 func NewOutcomes() *Outcomes {
-	return &Outcomes{decisions: make(map[protocol.Digest]*decision), waiters: make(map[protocol.Digest]map[chan *decision]struct{})}
+	return &Outcomes{
+		decisions: make(map[protocol.Digest]*decision), queues: make(map[string]*decisionQueue),
+		waiters: make(map[protocol.Digest]map[chan *decision]struct{}),
+	}
 }
 
 // RecordBlock takes each applied block, including those that a restart replays.
@@ -51,17 +60,45 @@ func (o *Outcomes) RecordBlock(applied chain.AppliedBlock) {
 			continue
 		}
 		decided := &decision{outcome, applied.Head, envelope.Digest, envelope.NotAfterMS, estimateSize(outcome)}
-		o.decisions[decided.digest], o.queue = decided, append(o.queue, decided)
+		queue := o.queues[envelope.SubmitterID]
+		if queue == nil {
+			queue = new(decisionQueue)
+			o.queues[envelope.SubmitterID] = queue
+		}
+		o.decisions[decided.digest], queue.decisions = decided, append(queue.decisions, decided)
+		queue.byteCount += decided.byteCount
 		o.byteCount += decided.byteCount
 		for waiter := range o.waiters[decided.digest] {
 			waiter <- decided
 		}
 		delete(o.waiters, decided.digest)
 	}
-	for len(o.queue) > 0 && (o.byteCount > maxOutcomeBytes || o.queue[0].notAfterMS < applied.Block.TimestampMS) {
-		delete(o.decisions, o.queue[0].digest)
-		o.byteCount -= o.queue[0].byteCount
-		o.queue[0], o.queue = nil, o.queue[1:]
+	for submitterID, queue := range o.queues {
+		for len(queue.decisions) > 0 && queue.decisions[0].notAfterMS < applied.Block.TimestampMS {
+			o.removeOldest(submitterID)
+		}
+	}
+	// The submitter with the most bytes loses its outcomes, so it cannot displace those of another.
+	for o.byteCount > maxOutcomeBytes {
+		largestID, largestSize := "", 0
+		for submitterID, queue := range o.queues {
+			if queue.byteCount > largestSize {
+				largestID, largestSize = submitterID, queue.byteCount
+			}
+		}
+		o.removeOldest(largestID)
+	}
+}
+
+func (o *Outcomes) removeOldest(submitterID string) {
+	queue := o.queues[submitterID]
+	oldest := queue.decisions[0]
+	delete(o.decisions, oldest.digest)
+	o.byteCount -= oldest.byteCount
+	queue.byteCount -= oldest.byteCount
+	queue.decisions[0], queue.decisions = nil, queue.decisions[1:]
+	if len(queue.decisions) == 0 {
+		delete(o.queues, submitterID)
 	}
 }
 

@@ -114,7 +114,9 @@ func (s *Server) ServeConnection(conn *transport.Conn) {
 		})
 		defer time.AfterFunc(anonymousLifetime, conn.Close).Stop()
 	} else {
-		conn.SetLimits(transport.Limits{MaxFrameSize: maxRequestSize, MaxQueuedBytes: maxSubmitterQueuedBytes})
+		conn.SetLimits(transport.Limits{
+			MaxFrameSize: maxRequestSize, MaxQueuedBytes: maxSubmitterQueuedBytes, OnEnqueue: func() { s.limitQueuedBytes(c.group) },
+		})
 		// No party has a name with a slash.
 		c.coordinator = s.config.Relay.AddCoordinator(conn, "submitter/"+c.submitterID)
 		defer c.coordinator.Close()
@@ -128,14 +130,16 @@ func (s *Server) ServeConnection(conn *transport.Conn) {
 // AnnounceEpoch sends the proof of the next epoch to every submitter.
 func (s *Server) AnnounceEpoch(proof []byte) {
 	frame := transport.Marshal(&wire.ClientResponse{Body: &wire.ClientResponse_EpochProof{EpochProof: proof}})
+	var conns []*transport.Conn
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	for submitterID, group := range s.groups {
-		for _, conn := range group.conns {
-			if submitterID != "" {
-				conn.SendFrame(frame)
-			}
+		if submitterID != "" {
+			conns = append(conns, group.conns...)
 		}
+	}
+	s.mutex.Unlock() // Sending calls limitQueuedBytes.
+	for _, conn := range conns {
+		conn.SendFrame(frame)
 	}
 }
 

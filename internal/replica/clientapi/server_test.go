@@ -335,3 +335,42 @@ func TestOutcomesAreBoundedBySizeAndExpiry(t *testing.T) {
 		t.Errorf("%d expired outcomes of %d bytes are retained", len(outcomes.decisions), outcomes.byteCount)
 	}
 }
+
+func TestSubmitterCannotDisplaceTheOutcomesOfAnother(t *testing.T) {
+	outcomes := NewOutcomes()
+	notAfterMS := uint64(time.Now().Add(time.Hour).UnixMilli())
+	quiet := &protocol.Envelope{SubmitterID: "other", Digest: protocol.Digest{255}, NotAfterMS: notAfterMS}
+	outcomes.RecordBlock(newBlock(quiet, &state.Outcome{Applied: true}))
+	large := &state.Outcome{Applied: true, Indexes: make([]uint64, 1<<20/indexSize)}
+	for i := range byte(100) {
+		outcomes.RecordBlock(newBlock(&protocol.Envelope{SubmitterID: "backend", Digest: protocol.Digest{i}, NotAfterMS: notAfterMS}, large))
+	}
+	if isRetained := outcomes.decisions[quiet.Digest] != nil; !isRetained || outcomes.byteCount > maxOutcomeBytes {
+		t.Errorf("isRetained is %t among %d bytes, expected true within %d", isRetained, outcomes.byteCount, maxOutcomeBytes)
+	}
+}
+
+func TestResponsesAfterTheLastRequestAreBounded(t *testing.T) {
+	f := startFixture(t)
+	for range 8 {
+		f.dialAs("backend").exchangePing()
+	}
+	f.mutex.Lock()
+	served := slices.Clone(f.groups["backend"].conns)
+	f.mutex.Unlock()
+	result := make([]byte, 1<<20)
+	for range 32 {
+		for _, conn := range served {
+			conn.SendFrame(result)
+		}
+	}
+	queuedBytes := 0
+	for _, conn := range served {
+		if conn.Context().Err() == nil {
+			queuedBytes += conn.GetQueuedBytes()
+		}
+	}
+	if queuedBytes > maxSubmitterQueuedBytes {
+		t.Errorf("the open connections have %d queued bytes, the limit is %d", queuedBytes, maxSubmitterQueuedBytes)
+	}
+}
