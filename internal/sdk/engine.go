@@ -60,7 +60,7 @@ type Engine struct {
 
 	dispatcher     *dispatcher
 	unorderedBytes *semaphore.Weighted
-	messages       messageBudget
+	messages       *messageBudget
 	allowances     allowanceQueries
 	submissions    submissionTable
 	readiness      readinessTracker
@@ -85,7 +85,7 @@ func New(config Config) (*Engine, error) {
 		identity:       identity,
 		metrics:        newMetrics(registry),
 		unorderedBytes: semaphore.NewWeighted(maxUnorderedBytes),
-		messages:       messageBudget{signingBytes: semaphore.NewWeighted(maxSigningMessageBytes)},
+		messages:       newMessageBudget(),
 		allowances:     allowanceQueries{slots: semaphore.NewWeighted(maxAllowanceQueries), waiting: make(map[string]*allowanceQuery)},
 		submissions:    submissionTable{activity: make(chan struct{}, 1), byID: make(map[uint64]*submission)},
 	}

@@ -51,10 +51,16 @@ func (s *submission) readPositions(positions []uint32) {
 // resolveOwners reads the entries of positions from one party. The requests whose
 // messages it lacks delay no other.
 func (s *submission) resolveOwners(positions []uint32) {
+	release := s.engine.messages.reserveReads(s.ctx, len(positions))
+	if release == nil {
+		return
+	}
 	proven, source := s.runReadingTask(s.ctx, positions, protocol.AllParties)
+	release()
 	if proven == nil {
 		return
 	}
+	s.engine.messages.recordMessages(proven.messages)
 	var complete, incomplete []loggedRequest
 	var cancelled []uint32
 	var cancellations []*receipt.Cancellation

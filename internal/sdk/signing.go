@@ -117,7 +117,7 @@ func (s *submission) runSigningTask(positions []uint32, holders protocol.PartySe
 		for _, position := range positions {
 			byteCount += int64(len(s.items[position].Message))
 		}
-		release := s.engine.messages.reserveBytes(s.ctx, byteCount)
+		release := s.engine.messages.signing.reserveBytes(s.ctx, byteCount)
 		if release == nil {
 			return
 		}

@@ -122,7 +122,7 @@ func (l *testLog) testStatusPage(t *testing.T) {
 		// The first link leads to the key's previous entry.
 		cluster.RequireNoError(t, chromedp.Do(tab.ctx, chromedp.Click(chromedp.CSS("#lookup-result a"))))
 		tab.waitForText(t, "#lookup-result", fmt.Sprintf(`(?s)^Entry %d\b.*invoice 1/a`, first))
-		tab.submitLookup(t, "key", "key-2", `(?s)Spending limits.*signs any amount`)
+		tab.submitLookup(t, "key", "key-2", `(?s)Spending limits.*no limit of its own.*submitter that is granted it`)
 		l.limitKey(t, "key-2")
 		tab.submitLookup(t, "key", "key-3", "key-3 as active")
 		tab.submitLookup(t, "key", "key-2", `(?s)Spending limits.*EUR\s+at most 25.00 in one payout, any amount in any 24 hours`)
@@ -146,6 +146,7 @@ func (l *testLog) testStatusPage(t *testing.T) {
 	})
 	t.Run("Receipts", func(t *testing.T) { l.testPastedReceipts(t, tab) })
 	t.Run("TabFromBeforeReplacement", func(t *testing.T) { l.testOutdatedPolicy(t, tab) })
+	t.Run("Statements", func(t *testing.T) { l.testStatements(t, tab) })
 	t.Run("Phone", func(t *testing.T) {
 		cluster.RequireNoError(t, chromedp.Do(tab.ctx, chromedp.EmulateViewport(375, 600), chromedp.Navigate(l.partyURL+"/?phone")))
 		tab.waitUntilOnScreen(t, "#parties li:nth-child(7)")

@@ -50,11 +50,11 @@ function renderProvenEntry(label, { entry, proof }) {
 function renderLimits(limits) {
   const describeBound = (bound) => (bound ? `at most ${bound}` : "any amount");
   const fields = limits.map((limit) => [limit.currency, `${describeBound(limit.max_amount)} in one payout, ${describeBound(limit.max_daily_total)} in any 24 hours`]);
-  const note = limits.length > 0 ? "The key signs only payouts in these currencies." : "The key has none, so it signs any amount and any message.";
+  const note = limits.length > 0 ? "The key signs only payouts in these currencies." : "The key has no limit of its own.";
   return [
     createElement("h3", "", "Spending limits"),
     createFieldList(Object.fromEntries(fields)),
-    createElement("p", "", `${note} A submitter can have limits of its own.`),
+    createElement("p", "", `${note} A request also needs an unfrozen key and a submitter that is granted it, and must fit that submitter's limits.`),
   ];
 }
 
@@ -84,7 +84,7 @@ const lookupByKind = new Map(Object.entries({
       const verdict = decodeBase64(proven.entry)[0] === 6
         ? createVerdict("warning", "This party reports the request ID as cancelled", "This answer is not verified. The proof is the cancellation that the payment backend holds.")
         : createVerdict("success", "This party reports the request as logged",
-          "It can be signed at any time, so do not reissue it. The entry does not show the amount or the beneficiary, or that it was signed or paid.");
+          "It may be signed already or later, so do not reissue it. The entry does not show the amount or the beneficiary, or that it was signed or paid.");
       return [verdict, ...renderProvenEntry("Entry", proven)];
     },
   },
@@ -93,10 +93,12 @@ const lookupByKind = new Map(Object.entries({
     rule: "A key ID has at most 64 unaccented letters, digits, dots, hyphens and underscores, such as key-7.",
     notFound: ["This party knows no such key", "Check the spelling and the letter case. A new key appears only after it has been generated."],
     async renderResult(id) {
-      const { activation, head, frozen, limits } = await fetchJSON(getLookupPath("key", id));
+      const [{ activation, head, frozen, limits }, report] = await Promise.all([fetchJSON(getLookupPath("key", id)), fetchJSON("status")]);
+      const state = frozen ? "frozen" : "active";
       return [
-        createVerdict(frozen ? "warning" : "success", `This party reports ${id} as ${frozen ? "frozen" : "active"}`,
-          "This answer is not verified, and does not prove that the key has no later request."),
+        report.contributing && report.can_sign
+          ? createVerdict(frozen ? "warning" : "success", `This party reports ${id} as ${state}`, "This answer is not verified, and does not prove that the key has no later request.")
+          : createVerdict("unknown", `This party last knew ${id} as ${state}`, "It takes no part in signing now, so its answer may be out of date. Open another party's page."),
         ...renderLimits(limits),
         ...(head.entry === activation.entry ? [] : renderProvenEntry("Latest request: entry", head)),
         ...renderProvenEntry("Activation: entry", activation),
@@ -137,7 +139,7 @@ getElement("lookup").addEventListener("submit", (event) => {
   event.preventDefault();
   const [kind, value] = [getElement("lookup-kind").value, getElement("lookup-value").value.trim()];
   // A receipt is private, so it must stay here even if another kind is selected.
-  if (kind === "receipt" || value.length > maxIDLength || /"(request_id|message|salt|results|code)"\s*:/.test(value)) {
+  if (kind === "receipt" || value.length > maxIDLength || /"(request_id|message|salt)"\s*:/.test(value)) {
     history.replaceState(null, "", location.pathname);
     showResult(renderReceipts(value));
     return;
@@ -145,6 +147,11 @@ getElement("lookup").addEventListener("submit", (event) => {
   const { hash } = createLookupLink(kind, value);
   if (location.hash === hash) showLinkedLookup();
   else location.hash = hash;
+});
+// A verdict is about the text that was submitted.
+getElement("lookup").addEventListener("input", () => {
+  latestResult = null;
+  getElement("lookup-result").replaceChildren();
 });
 getElement("lookup-value").addEventListener("keydown", (event) => {
   if (event.key !== "Enter" || event.shiftKey) return;

@@ -64,7 +64,12 @@ function splitResults(text) {
 async function renderResult(policy, text) {
   const value = JSON.parse(text);
   const problem = value?.error ?? value;
-  return problem?.code ? renderGatewayError(problem) : renderVerified(await verifyLine(policy, text));
+  if (problem?.code) return renderGatewayError(problem);
+  const { entry, proof, signature, results } = value?.receipt ?? value?.cancellation ?? value ?? {};
+  if ((entry ?? proof ?? signature ?? results) === undefined) {
+    return [createVerdict("unknown", "This is not a receipt", "A receipt has the fields entry, proof and signature. Nothing was checked.")];
+  }
+  return renderVerified(await verifyLine(policy, text));
 }
 
 async function checkResults(texts) {

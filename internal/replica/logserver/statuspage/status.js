@@ -10,7 +10,7 @@ const quorum = 5;
 
 const problemLabels = {
   unreachable: "Unreachable", duplicated: "Runs twice", recovering: "Recovering",
-  no_signer: "No signer", partitioned: "Partitioned", stalled: "No new blocks",
+  no_signer: "No signer", partitioned: "Partitioned", stalled: "No new blocks", future_block: "Block time ahead",
 };
 
 // setChildren leaves unchanged content alone, which keeps the focus and avoids repeated announcements.
@@ -32,13 +32,17 @@ function createPartyCard(peer, className, state, details, roles = []) {
     createElement("small", "roles", roles.filter(Boolean).join(" · ")));
 }
 
+const createUnknownCard = (peer) => createPartyCard(peer, "unknown", "Unknown", ["Replica unknown", "Signers unknown"]);
+
 function showParties(report) {
   setChildren("parties", ...report.peers.map((peer) => {
+    if (report.phase !== "member") return createUnknownCard(peer);
     const problem = report.problems.find(({ party }) => party === peer.party);
     if (report.cut_off && problem?.cause === "unreachable") return createPartyCard(peer, "unknown", "Not reached", ["Replica unknown", "Signers unknown"]);
     const details = problem?.cause === "unreachable" ? ["Replica silent", "Signers unknown"]
       : [peer.ready ? "Replica up" : "Replica not voting", formatCount(peer.signer_count, "signer")];
-    const roles = [peer.party === report.leader && "Leader", peer.party === report.party && "This page"];
+    // Without a quorum no term begins, so the last leader is only a name.
+    const roles = [peer.party === report.leader && report.can_sign && problem?.cause !== "unreachable" && "Leader", peer.party === report.party && "This page"];
     return createPartyCard(peer, problem ? "error" : "success", problem ? describeProblem(problem) : "Ready", details, roles);
   }));
 }
@@ -51,7 +55,8 @@ function createHeadline(report) {
       "It may be cut off from them, so it does not know whether the cluster can sign. Open another party's page, and do not reissue payouts.");
   }
   const readyCount = report.peers.length - report.problems.length;
-  const explanation = `${readyCount} of ${report.peers.length} parties are ready; signing needs ${quorum}.`;
+  const explanation = `${readyCount} of ${report.peers.length} parties are ready; signing needs ${quorum}.` +
+    (report.ready && !report.complete ? " This party has not rejoined, or lacks old messages, so planned work must wait." : "");
   if (!report.can_sign) return createVerdict("error", "The cluster cannot sign", `${explanation} Payouts are delayed; do not reissue them.`);
   if (readyCount === quorum) return createVerdict("warning", "The cluster can sign, but tolerates no more failures", explanation);
   return createVerdict("success", `The cluster can sign, and tolerates ${formatCount(readyCount - quorum, "more failure")}`, explanation);
@@ -67,12 +72,12 @@ async function refreshHealth() {
   setText("latency-p99", latency ? `p99 ${formatNumber(latency.p99_ms)} ms` : "");
   if (!report) {
     setChildren("health", createVerdict("unknown", "This party does not answer", "It is unknown whether the cluster can sign. Open another party's page."));
-    setChildren("parties", ...knownPeers.map((peer) => createPartyCard(peer, "unknown", "Unknown", ["Replica unknown", "Signers unknown"])));
+    setChildren("parties", ...knownPeers.map(createUnknownCard));
     return;
   }
   knownPeers = report.peers;
   setText("party", `as seen by party-${report.party}`);
-  setText("key-count", formatNumber(report.key_count));
+  setText("key-count", report.phase === "member" ? formatNumber(report.key_count) : "–");
   setChildren("health", createHeadline(report));
   showParties(report);
 }
@@ -81,8 +86,8 @@ function parseCheckpoint(note) {
   const [origin, size, root, , ...signatureLines] = note.trimEnd().split("\n");
   // A cosignature is a key ID (4), a timestamp (8) and a signature (64).
   const cosignatures = signatureLines.map((line) => decodeBase64(line.split(" ")[2])).filter((payload) => payload.length === 76);
-  // Two faulty clocks cannot move the third-newest timestamp outside the range of the others.
-  const timestamp = cosignatures.map((payload) => Number(readUint64(payload, 4))).sort((a, b) => b - a)[2];
+  // A checkpoint is only as recent as its last quorum: fewer parties can keep cosigning an old tree.
+  const timestamp = cosignatures.map((payload) => Number(readUint64(payload, 4))).sort((a, b) => b - a)[quorum - 1];
   return { origin, size: BigInt(size), root, timestamp };
 }
 
