@@ -201,7 +201,7 @@ func findUnknownOutcome(results []Result) error {
 
 func (e *Engine) describeTimeout() error {
 	err := fmt.Errorf("no verified answer within %s", e.config.CallTimeout)
-	if quorumErr := e.epoch.Load().connections.checkQuorum(); quorumErr != nil {
+	if quorumErr := e.findOutageCause(); quorumErr != nil {
 		return fmt.Errorf("%w: %w", err, quorumErr)
 	}
 	if failure := e.submissions.lastFailure.Load(); failure != nil && time.Since(failure.receivedAt) < e.config.CallTimeout {

@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -8,6 +9,8 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
+
+	"github.com/purlane/custody/test/suite"
 )
 
 const sharedModelStep = 10 * time.Millisecond
@@ -257,6 +260,19 @@ func TestOverloadOfASmallClusterIsBoundedFromItsOnset(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestOverloadOfAVerySmallClusterKeepsPromisedLatency(t *testing.T) {
+	const capacity = 2500
+	suite.ExpectFailure(t, suite.KnownBug{Name: "overload-latency"}, func() error {
+		m := newSharedModel(4)
+		m.setTotalRate(5 * capacity)
+		m.runLoad(15*time.Second, capacity)
+		if p99 := m.takeResults().p99; p99 >= 2*time.Second {
+			return fmt.Errorf("the accepted calls have a p99 of %v, expected under 2s", p99)
+		}
+		return nil
+	})
 }
 
 func TestSeveralClientsAdaptToAnyBaseLatency(t *testing.T) {
