@@ -164,6 +164,7 @@ groups:
           increase(custody_client_errors_total{code=~"unavailable|overloaded"}[4m]) > 0
           or (custody_client_errors_total{code=~"unavailable|overloaded"} > 0 unless custody_client_errors_total offset 4m)
           or increase(custody_gateway_shed_calls_total{code="overloaded"}[4m]) > 0
+          or sum without (route) (increase(custody_gateway_call_seconds_count{code="overloaded"}[4m])) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} answers {{ $labels.code }}."

@@ -193,6 +193,8 @@ tests:
     input_series:
       - {series: 'custody_client_errors_total{instance="a", code="overloaded"}', values: 7x20 8x30}
       - {series: 'custody_gateway_shed_calls_total{instance="b", code="overloaded"}', values: 0x20 1x30}
+      - {series: 'custody_gateway_call_seconds_count{instance="a", route="sign", code="overloaded"}', values: 7x20 8x30}
+      - {series: 'custody_gateway_call_seconds_count{instance="c", route="sign", code="overloaded"}', values: 0x20 1x30}
     alert_rule_test:
       - {alertname: CustodyRequestsUnanswered, eval_time: 20m}
       - alertname: CustodyRequestsUnanswered
@@ -202,6 +204,8 @@ tests:
             exp_annotations: {summary: "a answers overloaded.", runbook: no-quorum}
           - exp_labels: {instance: b, code: overloaded, severity: critical}
             exp_annotations: {summary: "b answers overloaded.", runbook: no-quorum}
+          - exp_labels: {instance: c, code: overloaded, severity: critical}
+            exp_annotations: {summary: "c answers overloaded.", runbook: no-quorum}
   - interval: 1m
     input_series:
       - {series: 'custody_monitor_alert{instance="a", kind="fork"}', values: 0x20 1x30}

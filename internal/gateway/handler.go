@@ -102,9 +102,10 @@ func NewHandler(signer Signer, token string, metrics prometheus.Registerer) *Han
 		memory:           &memoryBudget{limit: memoryLimit},
 		anonymousUploads: semaphore.NewWeighted(maxAnonymousUploads),
 		callSeconds: promauto.With(metrics).NewHistogramVec(prometheus.HistogramOpts{
-			Name:    "custody_gateway_call_seconds",
-			Help:    "Duration of HTTP calls, by route and by error code or ok.",
-			Buckets: prometheus.ExponentialBuckets(0.005, 2, 12),
+			Name: "custody_gateway_call_seconds",
+			Help: "Duration of HTTP calls, by route and by error code or ok.",
+			// The bound of 2 s makes the alert on the promised latency exact.
+			Buckets: append(prometheus.ExponentialBuckets(0.005, 2, 9), 2, 2.56, 5.12, 10.24),
 		}, []string{"route", "code"}),
 		shedCalls: promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "custody_gateway_shed_calls_total",
@@ -114,6 +115,9 @@ func NewHandler(signer Signer, token string, metrics prometheus.Registerer) *Han
 	// An alert needs each series to exist before its first event.
 	h.shedCalls.WithLabelValues(string(client.CodeOverloaded))
 	h.shedCalls.WithLabelValues(codeAbandoned)
+	for _, payoutRoute := range []*route{&signRoute, &signBatchRoute} {
+		h.callSeconds.WithLabelValues(payoutRoute.name, string(client.CodeOverloaded))
+	}
 	h.setToken(token)
 	return h
 }

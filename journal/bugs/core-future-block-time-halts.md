@@ -20,4 +20,6 @@ Status: open. Rank 2.
 
 The parties should use independent time sources, and a time daemon that refuses large steps.
 
+The health checks no longer deny the halt: `/status` has the cause `future_block`, `custody status` exits with 1, and `/readyz` is 503 (`TestBlockTimeAheadOfClockIsReported`).
+
 **Test.** `TestServiceResumesAfterFiveClocksWereAhead` in `internal/replica/ordering/consensus` is expected to fail. It starts five parties with wrong clocks, which none of the first three options would notice.

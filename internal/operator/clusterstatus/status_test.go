@@ -77,6 +77,11 @@ func TestPlannedWorkWaitsForOldMessages(t *testing.T) {
 	if text := cluster.FormatText(time.Now()); !strings.Contains(text, "\nPlanned work may start.\n") {
 		t.Errorf("the output for seven complete parties is:\n%s", text)
 	}
+	cluster[2].Report.Problems = status.Diagnosis{{Party: 3, Cause: status.CauseNoSigner}}
+	if text := cluster.FormatText(time.Now()); !strings.Contains(text, "\nPlanned work must wait for party-3.\n") {
+		t.Errorf("the output for a party without a signer is:\n%s", text)
+	}
+	cluster[2].Report.Problems = nil
 	cluster[2].Report.Complete, cluster[4].Report = false, nil
 	if text := cluster.FormatText(time.Now()); !strings.Contains(text, "\nPlanned work must wait for party-3, party-5.\n") {
 		t.Errorf("the output for an incomplete and an unreachable party is:\n%s", text)

@@ -78,7 +78,7 @@ func (c *Cluster) FormatText(now time.Time) string {
 func (c *Cluster) describePlannedWork() string {
 	var incomplete protocol.PartySet
 	for _, party := range c {
-		if party.Report == nil || !party.Report.Complete {
+		if party.Report == nil || !party.Report.Complete || party.Report.Problems.FindProblem(party.Party).Cause != "" {
 			incomplete = incomplete.With(party.Party)
 		}
 	}

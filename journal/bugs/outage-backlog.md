@@ -1,0 +1,13 @@
+# The calls of an outage leave a backlog
+
+Status: open. Rank 2.
+
+**Found by** a model that compared the tests with their earlier versions.
+
+**How it showed.** `TestOutageLeavesNoBacklog` once required no refusal and a p99 of 1 s after an outage of 8 s. It was later changed to omit the calls that arrived during the outage. In its original form it gets 4,968 refusals and a p99 of 7.35 s.
+
+**Cause.** Calls used to be refused after 1.2 s of a stall. They now wait for up to 7 s, so the calls of the outage are answered late, and the oldest expire as it ends. Later calls are not delayed, which `TestBacklogOfAnOutageDelaysNoLaterCall` checks.
+
+**Options.** Refusing early again would pass this test, but a stall of 2 s would then fail every call that now succeeds, and the released manual promises the wait. We changed nothing. The promise of 2 s does not cover a time without a quorum.
+
+**Test.** The original `TestOutageLeavesNoBacklog` in `internal/sdk` is back, as an expected failure. The other loosened test of the SDK, `TestOverloadOfAnIntermittentClusterIsNotTakenForAStall`, has its 2 s again and passes.

@@ -1,0 +1,13 @@
+# Accepted calls can take over 2 s under overload
+
+Status: open. Rank 2.
+
+**Found by** the models that measured several clients.
+
+**How it showed.** On links of 25 Mbit/s, accepted calls took 3 to 9 s. Beside batches of 32 MB, a quiet caller of the same gateway had 31 to 62% of its calls refused.
+
+**Cause.** A client assumes 12,000 requests a second until it has measured the cluster, so its first window is far too large for a small one. A gateway has one queue for all its callers.
+
+**Attempt.** The [rebuilt window](../admission-window.md) brought the p99 to 1.0 to 1.9 s in most runs. It was 2.2 to 3.3 s on saturated machines, and up to 4.1 s for clients that start together. A gateway with a fifth of a core answered after up to 15 s. A smaller first window would refuse calls at the start of a load that a normal cluster carries. The quiet caller was not measured again.
+
+**Test.** `TestOverloadOfAVerySmallClusterKeepsPromisedLatency` in `internal/sdk` is an expected failure: 3.4 s at a capacity of 2,500 a second.
