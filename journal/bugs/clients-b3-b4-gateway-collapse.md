@@ -1,0 +1,28 @@
+# An overloaded gateway signed nothing, and did not recover
+
+Status: fixed. Rank 1.
+
+**Found by** models that tested the gateway under overload and after outages.
+
+**How it showed.** Above its capacity a gateway refused every call. After an outage, callers that retried kept it in that state, even with the documented backoff.
+
+**Cause.** Refusing a call inside the HTTP/2 server costs half as much CPU time as signing one, and over HTTP/1.1 each retry also costs a TLS handshake. So the retries alone could use up the gateway.
+
+**Fix.** f731bf7 [sheds HTTP/2 streams](../gateway-retries.md) before the server reads them. HTTP/1.1 calls now wait for the same permits, and a refused one loses its connection. New connections
+wait in the kernel until there is CPU time, and old ones are closed before their handshake. With 8,000 new HTTP/2 calls a second, a gateway that had signed 998 a second then signed 1,237.
+
+The gateway below shared one CPU with three busy loops. It got 700 new calls a second over TLS, from callers that retry with the documented backoff. Each cell is one run on a shared machine,
+and gives the time from the end of the outage until fewer than 700 calls were open.
+
+| Outage, s | HTTP/2, s | HTTP/1.1, s | HTTP/1.1 at 97c0637 |
+|--:|--:|--:|---|
+| 10 | 4 | 4 | not run |
+| 40 | 29 | 37 | no recovery within 126 s: 528 receipts a second, and 50,817 calls open |
+| 70 | 98 | 53 | not run |
+
+The gateway signed 1,195 to 3,586 calls a second meanwhile, so 700 is at most 60% of its capacity. The time is that of signing the backlog: 49,000 calls at 500 spare a second take 98 s. No gateway
+drains them within a fixed 15 s.
+
+**Cost.** A saturated gateway may close an HTTP/1.1 connection unread, which its caller must treat as an unknown outcome.
+
+**Test.** The tests of `internal/gateway/admission`, such as `TestNewConnectionsYieldToRunningAndDelayedCalls`, and `TestHTTP1CallWithoutPermitIsRefusedAndLosesItsConnection` in `internal/gateway`.
