@@ -130,7 +130,7 @@ func TestUnreadResponseOfEachRouteYieldsItsMemory(t *testing.T) {
 			}
 			request := assert.RequireValue(http.NewRequestWithContext(t.Context(), method, s.URL+path, body))
 			request.Header.Set("Authorization", "Bearer "+testToken)
-			response := assert.RequireValue(stalled.RoundTrip(request))
+			response := assert.RequireValue(stalled.RoundTrip(request)) //nolint:bodyclose // The linter does not follow RequireValue.
 			defer response.Body.Close()
 
 			budget := s.handler.memory
@@ -170,7 +170,7 @@ func (s *testServer) sendRawRequest(request string) int {
 	defer conn.Close()
 	_, err := io.WriteString(conn, request)
 	assert.RequireNoError(s.t, err)
-	response := assert.RequireValue(http.ReadResponse(bufio.NewReader(conn), nil))
+	response := assert.RequireValue(http.ReadResponse(bufio.NewReader(conn), nil)) //nolint:bodyclose // The linter does not follow RequireValue.
 	defer response.Body.Close()
 	return response.StatusCode
 }
