@@ -176,15 +176,32 @@ func (c *fakeCluster) holdOutcomes() (resume func()) {
 	return sync.OnceFunc(func() { close(resumed) })
 }
 
-// fillWindow adds to calls a batch of refused requests, which need no arithmetic, and returns it.
+// fillWindow adds to calls batches of refused requests, which need no arithmetic, and returns one.
+// The window exceeds a batch if the first ping was slow.
 func (c *fakeCluster) fillWindow(calls *sync.WaitGroup) []Request {
 	requests := make([]Request, MaxBatchSize)
 	for i := range requests {
 		requests[i] = Request{fmt.Sprint(i), "absent", []byte("payout")}
 	}
-	calls.Go(func() { assert.RequireValue(c.client.SignBatch(c.t.Context(), requests)) })
-	waitUntil(c.t, "the window is full", func() bool { return c.readMetric("custody_client_in_flight_requests") == MaxBatchSize })
-	return requests
+	for sentCount := float64(MaxBatchSize); ; sentCount += MaxBatchSize {
+		ctx, cancel := context.WithCancel(c.t.Context())
+		calls.Go(func() {
+			defer cancel()
+			if _, err := c.client.SignBatch(ctx, requests); err != nil && ctx.Err() == nil {
+				c.t.Errorf("a batch that fills the window: %v", err)
+			}
+		})
+		isWaiting := func() bool { return c.readMetric("custody_client_waiting_requests") > 0 }
+		waitUntil(c.t, "the batch is admitted or waits", func() bool { return isWaiting() || c.readMetric("custody_client_in_flight_requests") == sentCount })
+		if isWaiting() {
+			cancel()
+			waitUntil(c.t, "the batch has left", func() bool { return !isWaiting() })
+			if c.readMetric("custody_client_in_flight_requests") >= c.readMetric("custody_client_request_limit") {
+				return requests
+			}
+			sentCount = c.readMetric("custody_client_in_flight_requests") // The batch waited for a quorum.
+		}
+	}
 }
 
 func TestOverloadedCallSendsNothing(t *testing.T) {

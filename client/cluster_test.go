@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"log/slog"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -43,6 +45,20 @@ type fakeCluster struct {
 	skipsOutcomeHeads bool
 }
 
+// reservedListener keeps its port after Close. All clusters have the same keys, so a client
+// would otherwise take another test's party on that port for the one that has stopped.
+type reservedListener struct{ *net.TCPListener }
+
+func (l reservedListener) Close() error { return l.SetDeadline(time.Now()) }
+
+func (l reservedListener) Accept() (net.Conn, error) {
+	conn, err := l.TCPListener.Accept()
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return nil, net.ErrClosed
+	}
+	return conn, err
+}
+
 // startCluster returns once its client is connected to all parties.
 func startCluster(t testing.TB) *fakeCluster { return startClusterWithTimeout(t, CallTimeout) }
 
@@ -56,6 +72,7 @@ func startClusterWithTimeout(t testing.TB, callTimeout time.Duration) *fakeClust
 	for _, id := range protocol.AllParties.ListMembers() {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		assert.RequireNoError(t, err)
+		t.Cleanup(func() { listener.Close() })
 		party := c.identities.Genesis.GetParty(id)
 		party.Address, party.PublicURL = listener.Addr().String(), "http://"+listener.Addr().String()
 		identity, err := transport.NewIdentity(c.identities.Secrets(id).ReplicaKey)
@@ -63,7 +80,7 @@ func startClusterWithTimeout(t testing.TB, callTimeout time.Duration) *fakeClust
 		var ctx context.Context
 		ctx, c.stop[id-1] = context.WithCancel(t.Context())
 		servers.Go(func() {
-			identity.Serve(ctx, listener, slog.New(slog.DiscardHandler),
+			identity.Serve(ctx, reservedListener{listener.(*net.TCPListener)}, slog.New(slog.DiscardHandler),
 				func(transport.Lane, ed25519.PublicKey) bool { return true },
 				func(conn *transport.Conn) {
 					(&fakeParty{cluster: c, id: id, conn: conn, submissions: map[uint64]*appliedEnvelope{}}).serveRequests()
