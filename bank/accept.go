@@ -20,9 +20,9 @@ type AcceptOptions struct {
 	// LastBatch is the last batch that the payment system has taken, or 0. It must
 	// come from that system's own records: only it reveals a restored backup.
 	LastBatch int
-	// LastBatchSHA256 is optional, and is the hexadecimal hash of the file of LastBatch, from the
-	// same records. It reveals a backup in which another batch has that number.
-	LastBatchSHA256 string
+	// HistoryHash is optional, and is what GetHistoryHash gave for LastBatch, from the same
+	// records. It reveals a backup that has other batches or refusals under the same numbers.
+	HistoryHash string
 	// Keys is optional, and is the bank's current key list. The run fails if the ledger has
 	// another one, as a backup from before SetKeys does.
 	Keys *KeyList
@@ -125,7 +125,7 @@ func (l *Ledger) startRun(ctx context.Context, options *AcceptOptions, result *R
 	if result.Batches, err = l.ListBatches(options.LastBatch); err != nil {
 		return nil, err
 	}
-	if err := l.checkBatchHash(options.LastBatch, options.LastBatchSHA256); err != nil {
+	if err := l.checkHistoryHash(options.LastBatch, options.HistoryHash); err != nil {
 		return nil, err
 	}
 	if err := l.updateIndex(); err != nil {
@@ -234,6 +234,9 @@ func (a *acceptance) decideLine(line *receiptfile.Line, result *inspection) erro
 		}
 		if result.soleTime.After(a.batch.SoleTime) {
 			a.batch.SoleTime = result.soleTime
+		}
+		if !result.soleTime.IsZero() && (a.batch.SoleStart.IsZero() || result.soleTime.Before(a.batch.SoleStart)) {
+			a.batch.SoleStart = result.soleTime
 		}
 		a.result.AcceptedCount++
 		result.Verdict, result.Batch = Accepted, a.batch.Number

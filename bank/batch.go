@@ -50,8 +50,14 @@ type batchInfo struct {
 	Count  int    `json:"count"`
 	Size   int64  `json:"size"`
 	SHA256 string `json:"sha256"`
-	// SoleTime is the latest log time for which a payout of the batch relied on a sole period.
-	SoleTime time.Time `json:"sole_time,omitzero"`
+	// SoleStart and SoleTime are the earliest and the latest log time for which a payout of the
+	// batch relied on a sole period. A journal of version 1 has neither.
+	SoleStart time.Time `json:"sole_start,omitzero"`
+	SoleTime  time.Time `json:"sole_time,omitzero"`
+
+	// The remaining fields are derived from the journal. committedAt is by the local clock.
+	committedAt time.Time
+	historyHash string
 }
 
 func (l *Ledger) getBatchPath(ordinal int) string {
@@ -224,17 +230,25 @@ func (l *Ledger) ListBatches(lastBatch int) (batches []Batch, err error) {
 	return batches, nil
 }
 
-// checkBatchHash requires that ListBatches accepts number. The ledger has no hash of a batch
+// GetHistoryHash returns a hexadecimal SHA-256 of the import and of all batches and refusals up
+// to the batch with this number, or "" if this ledger has not written that batch.
+func (l *Ledger) GetHistoryHash(number int) string {
+	if ordinal := number - l.batches[0].Number; ordinal > 0 && ordinal < len(l.batches) {
+		return l.batches[ordinal].historyHash
+	}
+	return ""
+}
+
+// checkHistoryHash requires that ListBatches accepts number. The ledger has no hash of a batch
 // from before it began.
-func (l *Ledger) checkBatchHash(number int, expected string) error {
+func (l *Ledger) checkHistoryHash(number int, expected string) error {
 	if decoded, err := hex.DecodeString(expected); expected != "" && (err != nil || len(decoded) != sha256.Size) {
-		return fmt.Errorf("the SHA-256 of the last taken batch is %.80q, expected 64 hexadecimal digits", expected)
+		return fmt.Errorf("the history hash of the last taken batch is %.80q, expected 64 hexadecimal digits", expected)
 	}
-	ordinal := number - l.batches[0].Number
-	if expected == "" || ordinal == 0 || strings.EqualFold(expected, l.batches[ordinal].SHA256) {
-		return nil
+	if actual := l.GetHistoryHash(number); expected != "" && actual != "" && !strings.EqualFold(expected, actual) {
+		return newDamagedError("the payment system's batch %d has another history hash than the journal's", number)
 	}
-	return newDamagedError("the payment system's batch %d has SHA-256 %s, but the journal's has %s", number, expected, l.batches[ordinal].SHA256)
+	return nil
 }
 
 func (l *Ledger) describeBatch(ordinal int) Batch {
@@ -279,6 +293,9 @@ func (l *Ledger) updateIndex() error {
 		path := l.getBatchPath(ordinal)
 		return l.batches[ordinal].scanFile(path, func(line []byte, offset int64) error {
 			if ordinal == 0 {
+				if payout, isMessage := parseImportedMessage(line); isMessage {
+					return addEntry(indexEntry{key: computeKey(keyPayment, payout.RequestID)})
+				}
 				for _, variant := range listVariants(string(line)) {
 					if err := addEntry(indexEntry{computeKey(keyVariant, variant), location(offset)}); err != nil {
 						return err

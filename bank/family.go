@@ -10,14 +10,14 @@ type payment struct {
 	requestID string
 	// batch is 0 for the import.
 	batch int
-	// reportLine is set if the import has requestID only as one field of this line.
+	// reportLine is set if this imported line may stand for requestID, but need not.
 	reportLine string
 }
 
 func (p *payment) newFamilyError() error {
 	switch {
 	case p.reportLine != "":
-		return fmt.Errorf("request_id %q is a field of the imported line %q, so it may be paid; if it is not, record a return of it and have it replaced", p.requestID, p.reportLine)
+		return fmt.Errorf("request_id %q is a variant or a field of the imported line %q, so it may be paid; if it is not, record a return of it and have it replaced", p.requestID, p.reportLine)
 	case p.batch == 0:
 		return fmt.Errorf("payout %q of the same family was paid before this ledger began, and has no recorded return", p.requestID)
 	}
@@ -34,10 +34,20 @@ func (v *logView) findPayment(requestID string, loggedAt time.Time) (*payment, e
 	if _, isReturned := v.ledger.returnedAt[requestID]; isPaid || isReturned {
 		return &payment{requestID: requestID, batch: v.ledger.getBatchNumber(at.getBatch())}, nil
 	}
-	if loggedAt.After(v.ledger.importedAt) {
+	// Create cannot check the local clock. The run that wrote the first batch has.
+	batches := v.ledger.batches
+	mayFollowImport := loggedAt.After(batches[0].committedAt)
+	if mayFollowImport && len(batches) > 1 && loggedAt.After(batches[1].committedAt) {
 		return nil, nil
 	}
-	return v.findVariant(requestID)
+	line, err := v.findVariant(requestID)
+	if line == "" || err != nil {
+		return nil, err
+	}
+	if mayFollowImport || normalizeID(line) != normalizeID(requestID) {
+		return &payment{requestID: requestID, reportLine: line}, nil
+	}
+	return &payment{requestID: requestID}, nil
 }
 
 // findPaidMembers returns the members of payout's family that may lack a return, the latest

@@ -147,7 +147,7 @@ func (s *service) createBank(t testing.TB, name, keys string, paidIDs ...string)
 }
 
 func (b *testBank) createLedger(name, keys string, paidIDs ...string) error {
-	config := Config{Bank: name, Policy: b.Policy, Keys: parseKeys(keys), HasNoEarlierPayments: len(paidIDs) == 0}
+	config := Config{Bank: name, Policy: b.Policy, Keys: parseKeys(keys), HasNoEarlierPayments: len(paidIDs) == 0, IsFirstLedger: true}
 	if len(paidIDs) > 0 {
 		config.Paid = strings.NewReader(strings.Join(paidIDs, "\r\n"))
 	}
@@ -274,4 +274,12 @@ func (b *testBank) checkPaidIDs(expected string) {
 	if ids := b.listPaidIDs(); ids != expected {
 		b.t.Fatalf("the batches have %q, expected %q", ids, expected)
 	}
+}
+
+func (b *testBank) getHistoryHash(number int) (historyHash string) {
+	assert.RequireNoError(b.t, b.useLedger(func(ledger *Ledger) error {
+		historyHash = ledger.GetHistoryHash(number)
+		return nil
+	}))
+	return historyHash
 }

@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/protocol"
@@ -66,33 +68,72 @@ func (d *formatDetector) checkFile() error {
 	return nil
 }
 
-// writeImport stores the request IDs of config.Paid and config.Booked, and returns the record
+// importer writes the import: the message of each replacement, which names its family, and the
+// request ID of each other payout.
+type importer struct {
+	*batchWriter
+	// replacements is record.Replacements, and soleKeys the set of record.SoleKeys.
+	replacements map[string][]string
+	soleKeys     map[string]bool
+	// hasFirstPayoutMessage is true after the message of a payout that replaces nothing.
+	hasFirstPayoutMessage bool
+}
+
+// writeImport stores the payouts of config.Paid and config.Booked, and returns the record
 // that commits them.
 func (l *Ledger) writeImport(config *Config) (record, error) {
 	// Either input may be the import of a lost ledger in this directory.
-	w, err := newBatchWriter(filepath.Join(l.directory, ".tmp-"+rand.Text()), config.LastBatch)
+	file, err := newBatchWriter(filepath.Join(l.directory, ".tmp-"+rand.Text()), config.LastBatch)
 	if err != nil {
 		return record{}, err
 	}
-	defer w.removeFile()
-	imported := record{Batch: &w.batchInfo, Replacements: map[string][]string{}}
+	defer file.removeFile()
+	w := &importer{batchWriter: file, replacements: map[string][]string{}, soleKeys: map[string]bool{}}
 	if config.Paid != nil {
-		if err := copyRequestIDs(w, config.Paid, config.HasVerbatimIDs, imported.Replacements); err != nil {
+		if err := w.copyPaidLines(config); err != nil {
 			return record{}, fmt.Errorf("import the paid request IDs: %w", err)
-		}
-		if w.Count == 0 {
-			return record{}, errors.New("import the paid request IDs: the file is empty; if the bank has paid nothing, state that with --no-earlier-payments")
 		}
 	}
 	if config.Booked != nil {
-		if err := copyBookedLines(w, config.Booked, imported.Replacements); err != nil {
+		if err := w.copyBookedLines(config.Booked); err != nil {
 			return record{}, fmt.Errorf("import the booked lines: %w", err)
 		}
 	}
 	if err := w.syncFile(); err != nil {
 		return record{}, err
 	}
-	return imported, l.publishImport(w)
+	return record{Batch: &w.batchInfo, Replacements: w.replacements, SoleKeys: slices.Sorted(maps.Keys(w.soleKeys))}, l.publishImport(file)
+}
+
+func (w *importer) copyPaidLines(config *Config) error {
+	switch err := w.copyRequestIDs(config.Paid, config.HasVerbatimIDs); {
+	case err != nil:
+		return err
+	case w.Count == 0:
+		return errors.New("the file is empty; if the bank has paid nothing, state that with --no-earlier-payments")
+	case w.hasFirstPayoutMessage && config.Booked == nil && !config.IsFirstLedger:
+		return errors.New("the file has lines of batch files; to succeed a lost ledger, pass them as --booked, with --last-batch and the first ledger's --paid or --no-earlier-payments, " +
+			"or payouts would be paid again; if the payment system has never booked a batch of a ledger, state that with --first-ledger")
+	}
+	return w.checkFamilies(config.PaidPath)
+}
+
+// checkFamilies fails if paidPath is the import of a ledger whose journal has a family that the
+// file lacks. A ledger that began with a journal of version 1 has only IDs in that file.
+func (w *importer) checkFamilies(paidPath string) error {
+	source := newLedger(filepath.Dir(paidPath))
+	if filepath.Base(paidPath) != importName || source.readJournal() != nil {
+		return nil //nolint:nilerr // The journal of a lost ledger may be missing or damaged.
+	}
+	for _, firstID := range slices.Sorted(maps.Keys(source.importedReplacements)) {
+		for _, requestID := range source.importedReplacements[firstID] {
+			if !slices.Contains(w.replacements[firstID], requestID) {
+				return fmt.Errorf("%s does not say that %q replaces %q, which would be paid again; pass that ledger's own --paid file, or a copy of this one with the message of each payout "+
+					"under \"replacements\" in its journal", paidPath, requestID, firstID)
+			}
+		}
+	}
+	return nil
 }
 
 // publishImport gives the synced file of w its name. An interrupted Create may have left the
@@ -108,16 +149,29 @@ func (l *Ledger) publishImport(w *batchWriter) error {
 	return durable.SyncDirectory(l.directory)
 }
 
-// importPayout also adds the ID of a replacement to replacements, by that of its first payout.
-func importPayout(w *batchWriter, payout *receipt.Payout, replacements map[string][]string) error {
-	if payout.Replaces != "" {
-		replacements[payout.Replaces] = append(replacements[payout.Replaces], payout.RequestID)
+func (w *importer) importPayout(payout *receipt.Payout, message []byte) error {
+	if mayRelyOnSolePeriod(payout) {
+		w.soleKeys[payout.KeyID] = true
 	}
-	return w.writeLine([]byte(payout.RequestID))
+	if payout.Replaces == "" {
+		w.hasFirstPayoutMessage = true
+		return w.writeLine([]byte(payout.RequestID))
+	}
+	w.replacements[payout.Replaces] = append(w.replacements[payout.Replaces], payout.RequestID)
+	return w.writeLine(message)
+}
+
+// parseImportedMessage returns false if line, of the import, is a request ID.
+func parseImportedMessage(line []byte) (payout receipt.Payout, isMessage bool) {
+	if !bytes.HasPrefix(line, []byte("{")) {
+		return payout, false
+	}
+	payout, err := receipt.ParsePayout(line)
+	return payout, err == nil
 }
 
 // copyBookedLines takes only messages, since an ID does not name a replacement's family.
-func copyBookedLines(w *batchWriter, input io.Reader, replacements map[string][]string) error {
+func (w *importer) copyBookedLines(input io.Reader) error {
 	isEmpty := true
 	err := receiptfile.ScanLines(input, func(lineNumber int, line []byte) error {
 		isEmpty = false
@@ -128,7 +182,7 @@ func copyBookedLines(w *batchWriter, input io.Reader, replacements map[string][]
 		if err != nil {
 			return fmt.Errorf("line %d is not a payout message as a batch file has it: %w", lineNumber, err)
 		}
-		return importPayout(w, &payout, replacements)
+		return w.importPayout(&payout, line)
 	})
 	if err == nil && isEmpty {
 		return fmt.Errorf("the file is empty, expected the lines of batches 1 to %d; if all are empty batches of refusals, state that with the line %s", w.Number, noBookedLines)
@@ -136,14 +190,14 @@ func copyBookedLines(w *batchWriter, input io.Reader, replacements map[string][]
 	return err
 }
 
-func copyRequestIDs(w *batchWriter, input io.Reader, hasVerbatimIDs bool, replacements map[string][]string) error {
+func (w *importer) copyRequestIDs(input io.Reader, hasVerbatimIDs bool) error {
 	var detector formatDetector
 	copyLine := func(line []byte) error {
 		idErr := protocol.ValidateRequestID(line)
 		if line[0] == '{' {
 			payout, err := receipt.ParsePayout(line)
 			if err == nil {
-				return importPayout(w, &payout, replacements)
+				return w.importPayout(&payout, line)
 			}
 			if bytes.HasPrefix(line, []byte(`{"`)) && (idErr != nil || !hasVerbatimIDs) {
 				return fmt.Errorf("%w; %s", err, verbatimHint)

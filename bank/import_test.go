@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
@@ -113,4 +114,55 @@ func TestCreateKeepsImportOfLostLedger(t *testing.T) {
 	assert.CheckErrorText(t, importOwnFile(bytes.NewReader(b.signPayout("c").Message), 1), "move it out")
 	assert.RequireNoError(t, importOwnFile(nil, 0))
 	b.checkOutcomes([]*receipt.Receipt{b.signPayout("a"), b.signPayout("b")}, earlier, earlier)
+}
+
+func TestBookedLinesAreNotTakenForFirstImport(t *testing.T) {
+	b := &testBank{newService(t), t, filepath.Join(t.TempDir(), "ledger")}
+	first := b.signPayout("first")
+	importLines := func(text string) error {
+		return b.createFromConfig(&Config{Bank: ownBank, Policy: b.Policy, Keys: parseKeys(ownKeys), Paid: strings.NewReader(text)})
+	}
+	assert.CheckErrorText(t, importLines("a\n"+string(first.Message)), "pass them as --booked")
+	assert.RequireNoError(t, importLines("first\n"+string(b.signReplacement("second", first).Message)))
+}
+
+func TestImportFileKeepsFamilies(t *testing.T) {
+	s := newService(t)
+	first := s.signPayout("first")
+	replacement := s.signReplacement("second", first)
+	b := &testBank{s, t, filepath.Join(t.TempDir(), "ledger")}
+	importLedger := func(directory string) error {
+		path := filepath.Join(directory, importName)
+		return b.createFromConfig(&Config{Bank: ownBank, Policy: b.Policy, Keys: parseKeys(ownKeys), Paid: bytes.NewReader(assert.RequireValue(os.ReadFile(path))), PaidPath: path})
+	}
+	assert.CheckErrorText(t, importLedger(filepath.Join("testdata", "ledger-v1")), `that "instead" replaces "unpaid"`)
+	assert.RequireNoError(t, importLedger(s.createBank(t, ownBank, ownKeys, string(replacement.Message)).directory))
+	b.checkOutcomes([]*receipt.Receipt{first, replacement}, `payout "second"`, earlier)
+}
+
+func TestReturnNeedsLoggedSpelling(t *testing.T) {
+	s := newService(t)
+	first := s.signPayout("payout-1")
+	b := s.createBank(t, ownBank, ownKeys, "PAYOUT-1")
+	for _, spelling := range []string{"PAYOUT-1", "Payout-1"} {
+		_, err := b.recordReturn(spelling)
+		assert.CheckErrorText(t, err, "is not in the log")
+	}
+	assert.RequireValue(b.recordReturn("payout-1"))
+	b.checkOutcome(b.signReplacement("second", first), accepted)
+}
+
+func TestVariantIsFoundBeforeLoggedLine(t *testing.T) {
+	s := newService(t)
+	receipts := []*receipt.Receipt{s.signPayout("ab"), s.signPayout("Ab")}
+	s.createBank(t, ownBank, ownKeys, "AB", "Ab").checkOutcomes(receipts, earlier, earlier)
+}
+
+func TestVariantIsNotPaidAfterInitWithSlowClock(t *testing.T) {
+	b := &testBank{newService(t), t, filepath.Join(t.TempDir(), "ledger")}
+	paid := b.signPayout("a")
+	config := Config{Bank: ownBank, Policy: b.Policy, Keys: parseKeys(ownKeys), Paid: strings.NewReader("A")}
+	assert.RequireValue(createWithClock(b.directory, &config, func() time.Time { return b.now.Add(-time.Hour) }))
+	b.checkOutcomes([]*receipt.Receipt{paid, b.signPayout("b")}, `imported line "A"`, accepted)
+	b.checkOutcome(paid, `imported line "A"`)
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/purlane/custody/internal/platform/durable"
 )
@@ -92,7 +93,12 @@ type index struct {
 	runs []*run
 }
 
-const runNameFormat = "%d-%d-%x.run"
+const (
+	// runNamePrefix hides a run from a program that knows only version 1. That one then rebuilds
+	// the index, and can use the ledger until the journal has version 2.
+	runNamePrefix = "v2-"
+	runNameFormat = "%d-%d-%x.run"
+)
 
 // openRuns opens the longest intact runs that match digests, and removes all other files.
 func (x *index) openRuns(digests []digest) error {
@@ -106,14 +112,17 @@ func (x *index) openRuns(digests []digest) error {
 	var candidates []runRange
 	for _, file := range files {
 		var parsed runRange
-		if _, err := fmt.Sscanf(file.Name(), runNameFormat, &parsed.first, &parsed.last, new([]byte)); err != nil || parsed.last < parsed.first || parsed.first < 0 {
+		name, isCurrentVersion := strings.CutPrefix(file.Name(), runNamePrefix)
+		if _, err := fmt.Sscanf(name, runNameFormat, &parsed.first, &parsed.last, new([]byte)); err != nil || parsed.last < parsed.first || parsed.first < 0 {
 			continue
 		}
 		if parsed.last >= len(digests) {
 			return newDamagedError("the index has batch %d of this ledger, but the journal has only %d", parsed.last, len(digests)-1)
 		}
-		parsed.digest = digests[parsed.last]
-		candidates = append(candidates, parsed)
+		if isCurrentVersion {
+			parsed.digest = digests[parsed.last]
+			candidates = append(candidates, parsed)
+		}
 	}
 	slices.SortFunc(candidates, func(a, b runRange) int { return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(b.last, a.last)) })
 	for _, candidate := range candidates {
@@ -123,7 +132,7 @@ func (x *index) openRuns(digests []digest) error {
 		opened, err := openRun(filepath.Join(x.directory, candidate.formatName()), candidate)
 		if err == nil {
 			x.runs = append(x.runs, opened)
-		} else if !errors.Is(err, durable.ErrCorrupt) && !errors.Is(err, durable.ErrUnsupportedVersion) {
+		} else if !errors.Is(err, durable.ErrCorrupt) {
 			return err
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -38,6 +40,8 @@ type record struct {
 	Batch    *batchInfo `json:"batch,omitzero"`
 	// Replacements accompanies batch 0. It maps a first payout's ID to those of its imported replacements.
 	Replacements map[string][]string `json:"replacements,omitempty"`
+	// SoleKeys accompanies batch 0. It has the keys of the imported messages that may rely on a sole period.
+	SoleKeys []string `json:"sole_keys,omitempty"`
 	// Returned is the request ID of a returned payout.
 	Returned string `json:"returned,omitzero"`
 	// Position accompanies Returned. Version 1 has only Time.
@@ -59,11 +63,11 @@ type journal struct {
 	batches []batchInfo
 	// digests[n] covers the batches up to ordinal n.
 	digests    []digest
-	importedAt time.Time
 	returnedAt map[string]logPosition
 	isRefused  map[string]bool
 	// importedReplacements is record.Replacements. Their order of payment is unknown.
 	importedReplacements map[string][]string
+	importedSoleKeys     []string
 }
 
 func (j *journal) getLastOrdinal() int { return len(j.batches) - 1 }
@@ -98,12 +102,16 @@ func (j *journal) applyRecord(next *record) {
 	}
 	if next.Batch != nil {
 		var previous digest
+		batch := *next.Batch
 		if len(j.digests) > 0 {
-			previous = j.digests[len(j.digests)-1]
+			previous, batch.historyHash = j.digests[len(j.digests)-1], j.batches[j.getLastOrdinal()].historyHash
 		} else {
-			j.importedAt = next.Time
+			j.importedSoleKeys = next.SoleKeys
 		}
-		j.batches = append(j.batches, *next.Batch)
+		// A request ID has no line feed.
+		history := append([]string{batch.historyHash, strconv.Itoa(batch.Number), batch.SHA256}, next.Refused...)
+		batch.historyHash, batch.committedAt = fmt.Sprintf("%x", sha256.Sum256([]byte(strings.Join(history, "\n")))), next.Time
+		j.batches = append(j.batches, batch)
 		j.digests = append(j.digests, sha256.Sum256(append(previous[:], next.Batch.SHA256...)))
 	}
 }

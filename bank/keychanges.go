@@ -20,8 +20,8 @@ func (l *Ledger) parseKeys() (*KeyList, error) {
 	return keys, nil
 }
 
-// SetKeys replaces the key list. It refuses to end a sole period before a payout that the
-// ledger has accepted in it, which the key's next bank would pay again.
+// SetKeys replaces the key list. It refuses to give up a part of a listed key's sole period in
+// which the ledger may have accepted a payout, which the key's next bank would pay again.
 func (l *Ledger) SetKeys(keys *KeyList) error {
 	if keys.text == l.keysText && keys.Path == l.keysPath {
 		return l.err
@@ -30,31 +30,67 @@ func (l *Ledger) SetKeys(keys *KeyList) error {
 	if err != nil {
 		return err
 	}
-	if err := l.checkNewEnds(known.listNewEnds(keys)); err != nil {
+	if err := l.checkLostPeriods(known.listLostPeriods(keys)); err != nil {
 		return err
 	}
 	return l.commitRecords(record{Keys: keys.text, KeysPath: keys.Path})
 }
 
-// checkNewEnds knows only the latest log time of each batch, so it may also refuse an end that
-// follows the key's own payouts in that batch.
-func (l *Ledger) checkNewEnds(ends map[string]time.Time) error {
-	if len(ends) == 0 {
-		return nil
+// mayRelyOnSolePeriod is true for each replacement, since its message does not show its first
+// payout's executing_bank.
+func mayRelyOnSolePeriod(payout *receipt.Payout) bool {
+	return payout.ExecutingBank == "" || payout.Replaces != ""
+}
+
+// overlapsSoleTimes is true if a payout of b may have relied on lost. Without SoleTime, only the
+// time of the commit bounds their log times.
+func (b *batchInfo) overlapsSoleTimes(lost period) bool {
+	return !b.getSoleEnd().Before(lost.from) && (lost.until.IsZero() || b.SoleStart.Before(lost.until))
+}
+
+func (b *batchInfo) getSoleEnd() time.Time {
+	if b.SoleTime.IsZero() {
+		return b.committedAt
 	}
-	earliest := slices.MinFunc(slices.Collect(maps.Values(ends)), time.Time.Compare)
+	return b.SoleTime
+}
+
+// checkLostPeriods knows only a range of log times for each batch, so it may also refuse a
+// period that has none of the key's own payouts in that batch.
+func (l *Ledger) checkLostPeriods(lost map[string][]period) error {
+	isLost := map[period]bool{}
+	for _, periods := range lost {
+		for _, p := range periods {
+			isLost[p] = true
+		}
+	}
+	distinctPeriods := slices.Collect(maps.Keys(isLost))
 	for ordinal, batch := range slices.Backward(l.batches) {
-		if batch.SoleTime.Before(earliest) {
+		if !slices.ContainsFunc(distinctPeriods, batch.overlapsSoleTimes) {
+			continue
+		}
+		checkKey := func(keyID, evidence string) error {
+			index := slices.IndexFunc(lost[keyID], batch.overlapsSoleTimes)
+			if index < 0 {
+				return nil
+			}
+			return fmt.Errorf("the sole period of key %q cannot end at %s, or lose the time after it: %s, and may rely on sole periods up to %s; keep the period until after that, and have the next bank start then",
+				keyID, lost[keyID][index].from.Format(time.RFC3339Nano), evidence, batch.getSoleEnd().Format(time.RFC3339Nano))
+		}
+		if ordinal == 0 {
+			for _, keyID := range l.importedSoleKeys {
+				if err := checkKey(keyID, "the import has a payout of it"); err != nil {
+					return err
+				}
+			}
 			continue
 		}
 		err := batch.scanFile(l.getBatchPath(ordinal), func(line []byte, _ int64) error {
 			payout, _ := receipt.ParsePayout(line) // The hash shows any damage.
-			until, isEnded := ends[payout.KeyID]
-			if !isEnded || batch.SoleTime.Before(until) || payout.ExecutingBank != "" && payout.Replaces == "" {
+			if lost[payout.KeyID] == nil || !mayRelyOnSolePeriod(&payout) {
 				return nil
 			}
-			return fmt.Errorf("the sole period of key %q cannot end at %s: batch %d has its payout %q, and relies on sole periods up to %s; both banks must use a later time",
-				payout.KeyID, until.Format(time.RFC3339Nano), batch.Number, payout.RequestID, batch.SoleTime.Format(time.RFC3339Nano))
+			return checkKey(payout.KeyID, fmt.Sprintf("batch %d has its payout %q", batch.Number, payout.RequestID))
 		})
 		if err != nil {
 			return err

@@ -161,3 +161,35 @@ func (l *KeyList) listNewEnds(next *KeyList) map[string]time.Time {
 	}
 	return ends
 }
+
+// listLostPeriods returns, by key of next, the times at which l marks the bank as the sole one
+// and next does not.
+func (l *KeyList) listLostPeriods(next *KeyList) map[string][]period {
+	lost := map[string][]period{}
+	for keyID, keptPeriods := range next.solePeriods {
+		remaining := l.solePeriods[keyID]
+		for _, kept := range keptPeriods {
+			remaining = subtractPeriod(remaining, kept)
+		}
+		if len(remaining) > 0 {
+			lost[keyID] = remaining
+		}
+	}
+	return lost
+}
+
+func subtractPeriod(periods []period, removed period) (remaining []period) {
+	for _, p := range periods {
+		if !p.containsTime(removed.from) && !removed.containsTime(p.from) {
+			remaining = append(remaining, p)
+			continue
+		}
+		if p.from.Before(removed.from) {
+			remaining = append(remaining, period{p.from, removed.from})
+		}
+		if !removed.until.IsZero() && p.containsTime(removed.until) {
+			remaining = append(remaining, period{removed.until, p.until})
+		}
+	}
+	return remaining
+}

@@ -84,14 +84,20 @@ func lockLedger(directory string) (*Ledger, error) {
 	if err != nil {
 		return nil, err
 	}
+	l := newLedger(directory)
+	l.lock = lock
+	return l, nil
+}
+
+func newLedger(directory string) *Ledger {
 	return &Ledger{
-		directory: directory, lock: lock, journal: journal{returnedAt: map[string]logPosition{}, isRefused: map[string]bool{}},
+		directory: directory, journal: journal{returnedAt: map[string]logPosition{}, isRefused: map[string]bool{}},
 		index:   index{directory: filepath.Join(directory, indexDirectoryName), chunkSize: defaultChunkSize},
 		getTime: time.Now, fetchState: logclient.FetchCurrentState,
 		openLog: func(policy *receipt.Policy, options logclient.Options) (publicLog, error) {
 			return logclient.New(policy, options)
 		},
-	}, nil
+	}
 }
 
 func (l *Ledger) loadFiles() error {
@@ -136,6 +142,12 @@ type Config struct {
 	LastBatch int
 	// HasVerbatimIDs states that no line of Paid has quotes or further fields around its ID.
 	HasVerbatimIDs bool
+	// IsFirstLedger states that the payment system has never booked a batch. Without it or Booked,
+	// Paid may have only the messages of replacements, since others suggest a lost ledger's batches.
+	IsFirstLedger bool
+	// PaidPath is optional, and is the path of Paid. If that is another ledger's import, it is
+	// compared with that ledger's journal.
+	PaidPath string
 }
 
 // Create creates a ledger in directory, and returns the number of imported IDs. It

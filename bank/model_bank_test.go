@@ -3,9 +3,7 @@ package bank
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"os"
 	"strings"
 	"time"
@@ -23,7 +21,7 @@ type modelBank struct {
 	paidLines []string
 
 	lastBatch   int
-	lastSHA256  string
+	historyHash string
 	bookedLines []byte
 	// returnSizes maps the ID of a returned payout to the log size of its return.
 	returnSizes map[string]uint64
@@ -35,7 +33,7 @@ type modelBank struct {
 }
 
 func (b *modelBank) getOptions() AcceptOptions {
-	return AcceptOptions{LastBatch: b.lastBatch, LastBatchSHA256: b.lastSHA256, Keys: parseKeys(b.keysText)}
+	return AcceptOptions{LastBatch: b.lastBatch, HistoryHash: b.historyHash, Keys: parseKeys(b.keysText)}
 }
 
 func (b *modelBank) runAccept(clockOffset time.Duration, receipts ...*receipt.Receipt) (decisions []Decision, batches []Batch, err error) {
@@ -62,7 +60,7 @@ func (b *modelBank) bookBatches(batches []Batch) {
 		for line := range bytes.Lines(text) {
 			b.bookPayout(assert.RequireValue(receipt.ParsePayout(bytes.TrimSpace(line))))
 		}
-		b.lastBatch, b.lastSHA256, b.bookedLines = batch.Number, fmt.Sprintf("%x", sha256.Sum256(text)), append(b.bookedLines, text...)
+		b.lastBatch, b.historyHash, b.bookedLines = batch.Number, b.getHistoryHash(batch.Number), append(b.bookedLines, text...)
 	}
 }
 
@@ -72,7 +70,7 @@ func (b *modelBank) refusePayouts(receipts ...*receipt.Receipt) {
 
 // createFirstOrSuccessor creates a ledger at b.directory.
 func (b *modelBank) createFirstOrSuccessor() {
-	config := Config{Bank: b.name, Policy: b.Policy, Keys: parseKeys(b.keysText), Paid: strings.NewReader(strings.Join(b.paidLines, "\n"))}
+	config := Config{Bank: b.name, Policy: b.Policy, Keys: parseKeys(b.keysText), Paid: strings.NewReader(strings.Join(b.paidLines, "\n")), IsFirstLedger: b.lastBatch == 0}
 	if b.lastBatch > 0 {
 		config.Booked, config.LastBatch = strings.NewReader(cmp.Or(string(b.bookedLines), noBookedLines)), b.lastBatch
 	}

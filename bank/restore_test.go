@@ -2,15 +2,16 @@ package bank
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 )
@@ -63,9 +64,9 @@ func TestHashRevealsBackupWithAnotherLastBatch(t *testing.T) {
 	backup, booked := b.copyLedger(), b.signPayout("booked")
 	backup.checkOutcome(b.signPayout("never booked"), accepted)
 	b.checkOutcome(booked, accepted)
-	options := AcceptOptions{LastBatch: 1, LastBatchSHA256: fmt.Sprintf("%X", sha256.Sum256(append(booked.Message, '\n')))}
+	options := AcceptOptions{LastBatch: 1, HistoryHash: strings.ToUpper(b.getHistoryHash(1))}
 	assert.RequireValue(b.acceptWithOptions(options, booked))
-	_, err := b.acceptWithOptions(AcceptOptions{LastBatch: 1, LastBatchSHA256: options.LastBatchSHA256 + "  1.jsonl"})
+	_, err := b.acceptWithOptions(AcceptOptions{LastBatch: 1, HistoryHash: options.HistoryHash + "  1.jsonl"})
 	assert.CheckErrorText(t, err, "expected 64 hexadecimal digits")
 	if _, err := backup.acceptWithOptions(options, booked); !errors.Is(err, ErrDamaged) {
 		t.Errorf("error is %v, expected ErrDamaged", err)
@@ -130,4 +131,55 @@ func TestLedgerOfVersion1OpensWhole(t *testing.T) {
 	}
 	b.checkOutcomes([]*receipt.Receipt{b.signReplacement("late", returned), b.signPayout("sole", setKey("key-7"), setBank(""))}, accepted, accepted)
 	b.checkPaidIDs("paid returned twice-a twice last late sole")
+}
+
+func TestHashRevealsBackupWithAnotherRefusal(t *testing.T) {
+	b := newService(t).createBank(t, ownBank, ownKeys)
+	backup, refused, later := b.copyLedger(), b.signPayout("refused"), b.signPayout("later")
+	assert.RequireValue(backup.recordRefusals(0, b.signPayout("never booked")))
+	assert.RequireValue(b.recordRefusals(0, refused))
+	b.checkOutcome(later, accepted)
+	backup.checkOutcome(later, accepted)
+	for lastBatch := 1; lastBatch <= 2; lastBatch++ {
+		if _, err := backup.acceptWithOptions(AcceptOptions{LastBatch: lastBatch, HistoryHash: b.getHistoryHash(lastBatch)}, refused); !errors.Is(err, ErrDamaged) {
+			t.Errorf("error with last batch %d is %v, expected ErrDamaged", lastBatch, err)
+		}
+	}
+}
+
+func TestSolePeriodOfPaidPayoutCannotBeGivenUp(t *testing.T) {
+	const openPeriod = "key-0 sole 2040-01-01T00:00:00Z"
+	b := newService(t).createBank(t, ownBank, openPeriod)
+	paid := b.signPayout("a", setBank(""))
+	b.checkOutcome(paid, accepted)
+	successor := &testBank{b.service, t, filepath.Join(t.TempDir(), "ledger")}
+	assert.RequireNoError(t, successor.createFromConfig(&Config{
+		Bank: ownBank, Policy: b.Policy, Keys: parseKeys(openPeriod), HasNoEarlierPayments: true, Booked: bytes.NewReader(paid.Message), LastBatch: 1,
+	}))
+	// Version 1 records no log times.
+	version1 := b.copyLedger()
+	assert.RequireNoError(t, version1.useLedger(func(ledger *Ledger) error {
+		text := regexp.MustCompile(`,"sole_\w+":"[^"]+"`).ReplaceAll(ledger.text, nil)
+		return durable.WriteDocument(filepath.Join(version1.directory, journalName), journalFormatV1, text)
+	}))
+	for _, payer := range []*testBank{b, successor, version1} {
+		for _, keys := range []string{"key-0", openPeriod + " 2040-03-01T00:00:00Z", "key-0 sole 2040-03-02T00:00:00Z"} {
+			assert.CheckErrorText(t, payer.setKeys(keys), `"key-0" cannot end`)
+		}
+		assert.RequireNoError(t, payer.setKeys(openPeriod+" 2040-03-02T00:00:00Z"))
+	}
+	assert.RequireNoError(t, b.setKeys("key-0 sole 2040-03-01T00:00:00Z 2040-03-02T00:00:00Z"))
+}
+
+// A program that knows only version 1 fails on a run of version 2 under a name that it can parse.
+func TestRebuiltIndexHasNoNameOfVersion1(t *testing.T) {
+	b := (&testBank{newService(t), t, filepath.Join("testdata", "ledger-v1")}).copyLedger()
+	assert.RequireNoError(t, b.useLedger((*Ledger).updateIndex))
+	files := assert.RequireValue(os.ReadDir(filepath.Join(b.directory, indexDirectoryName)))
+	if len(files) != 1 {
+		t.Fatalf("the index has %d files, expected 1", len(files))
+	}
+	if _, err := fmt.Sscanf(files[0].Name(), "%d-%d-%x.run", new(int), new(int), new([]byte)); err == nil {
+		t.Errorf("%s is a name of version 1", files[0].Name())
+	}
 }

@@ -76,6 +76,14 @@ func (l *Ledger) RecordReturnsWithOptions(ctx context.Context, options ReturnOpt
 		if paid == nil {
 			return 0, fmt.Errorf("this ledger has not accepted request_id %.128q, so no return is recorded; `custody bank refuse` records that a payout is never paid", requestID)
 		}
+		if paid.batch == 0 {
+			// A replacement names the logged ID, so a return under another spelling permits none.
+			if isLogged, err := view.log.HasRequest(ctx, requestID); err != nil {
+				return 0, fmt.Errorf("no return is recorded, because the parties have not said whether request_id %q is in the log: %w", requestID, err)
+			} else if !isLogged {
+				return 0, fmt.Errorf("request_id %q matches the import but is not in the log, so no return is recorded; pass the ID as its receipt has it, with the same letter case and leading zeros", requestID)
+			}
+		}
 		records = append(records, record{Returned: requestID, Position: &position})
 	}
 	return len(records), l.commitRecords(records...)

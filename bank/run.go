@@ -36,7 +36,7 @@ type runRange struct {
 }
 
 func (r *runRange) formatName() string {
-	return fmt.Sprintf(runNameFormat, r.first, r.last, r.digest[:16])
+	return runNamePrefix + fmt.Sprintf(runNameFormat, r.first, r.last, r.digest[:16])
 }
 
 // getChecksumSeed binds a page to its run and its position.

@@ -26,27 +26,41 @@ func listVariants(line string) (variants []string) {
 	return variants
 }
 
-// findVariant returns the payment of an imported line that stands for requestID and is not
-// itself a logged ID, or nil.
-func (v *logView) findVariant(requestID string) (*payment, error) {
+// findVariant returns an imported line that stands for requestID and is not itself a logged
+// ID, or "".
+func (v *logView) findVariant(requestID string) (string, error) {
 	normalized := normalizeID(requestID)
 	lines, err := v.ledger.findImportedLines(normalized)
 	if err != nil {
-		return nil, err
+		return "", err
 	}
+	line, err := v.findUnloggedLine(lines)
+	if line != "" || err != nil || len(lines) == 0 || lines[len(lines)-1] == normalized {
+		return line, err
+	}
+	// The index has only the last line of a variant, and that one means itself.
+	lines = nil
+	err = v.ledger.batches[0].scanFile(v.ledger.getBatchPath(0), func(line []byte, _ int64) error {
+		if _, isMessage := parseImportedMessage(line); !isMessage && slices.Contains(listVariants(string(line)), normalized) {
+			lines = append(lines, string(line))
+		}
+		return nil
+	})
+	if err != nil {
+		return "", err
+	}
+	return v.findUnloggedLine(lines)
+}
+
+func (v *logView) findUnloggedLine(lines []string) (string, error) {
 	for _, line := range lines {
-		isLogged, err := v.log.HasRequest(v.ctx, line)
-		switch {
-		case err != nil:
-			return nil, v.abortRequests(err)
-		case isLogged:
-		case normalizeID(line) == normalized:
-			return &payment{requestID: requestID}, nil
-		default:
-			return &payment{requestID: requestID, reportLine: line}, nil
+		if isLogged, err := v.log.HasRequest(v.ctx, line); err != nil {
+			return "", v.abortRequests(err)
+		} else if !isLogged {
+			return line, nil
 		}
 	}
-	return nil, nil
+	return "", nil
 }
 
 // findImportedLines returns the imported line that equals normalized, and the last one that

@@ -78,6 +78,7 @@ type bankInitCommand struct {
 	KeyList           keyListFlags `embed:""`
 	Paid              string       `required:"" xor:"history" placeholder:"FILE" help:"The request IDs that the bank has already paid, one a line. A line may also be a payout message, and must be for a replacement. Keep the file."`
 	VerbatimIDs       bool         `name:"verbatim-ids" help:"State that each line of --paid is exactly one ID, even if it looks quoted or like a row of a table."`
+	FirstLedger       bool         `help:"State that the payment system has never booked a batch, although --paid has messages of payouts that replace nothing."`
 	NoEarlierPayments bool         `required:"" xor:"history" help:"State that the bank has paid no payout of this log before its first ledger."`
 	Booked            string       `and:"successor" placeholder:"FILE" help:"To succeed a lost ledger: the lines of all batches that the payment system has booked. Give --paid or --no-earlier-payments as for the first ledger."`
 	LastBatch         int          `and:"successor" placeholder:"N" help:"To succeed a lost ledger: the last batch that the payment system has booked. The next one is N+1."`
@@ -93,7 +94,7 @@ func openPayments(ctx context.Context, path string) (*process.Input, error) {
 }
 
 func (c *bankInitCommand) Run(ctx context.Context) (err error) {
-	config := bank.Config{Bank: c.Bank, HasNoEarlierPayments: c.NoEarlierPayments, HasVerbatimIDs: c.VerbatimIDs, LastBatch: c.LastBatch}
+	config := bank.Config{Bank: c.Bank, HasNoEarlierPayments: c.NoEarlierPayments, HasVerbatimIDs: c.VerbatimIDs, LastBatch: c.LastBatch, IsFirstLedger: c.FirstLedger, PaidPath: c.Paid}
 	if config.Policy, err = receipt.LoadPolicy(c.Policy); err != nil {
 		return err
 	}
@@ -147,9 +148,9 @@ type epochURLFlags struct {
 
 // bankRunFlags are common to the commands that write a batch.
 type bankRunFlags struct {
-	Ledger          ledgerFlags `embed:""`
-	LastBatch       int         `required:"" placeholder:"N" help:"The last batch that the payment system has taken, by its own records; 0 at first."`
-	LastBatchSHA256 string      `name:"last-batch-sha256" placeholder:"HEX" help:"The SHA-256 of that batch's file, by the same records. It reveals a backup in which another batch has that number."`
+	Ledger      ledgerFlags `embed:""`
+	LastBatch   int         `required:"" placeholder:"N" help:"The last batch that the payment system has taken, by its own records; 0 at first."`
+	HistoryHash string      `placeholder:"HEX" help:"The history hash that was printed for that batch, by the same records. It reveals a backup that has other batches or refusals under the same numbers."`
 	epochURLFlags
 	Receipts string `arg:"" help:"File with one JSON receipt a line."`
 }
@@ -166,11 +167,12 @@ func (f *bankRunFlags) useLedger(ctx context.Context, use func(*bank.Ledger, io.
 		return err
 	}
 	defer ledger.Close()
-	return use(ledger, receipts, bank.AcceptOptions{LastBatch: f.LastBatch, LastBatchSHA256: f.LastBatchSHA256, EpochURLs: f.From})
+	return use(ledger, receipts, bank.AcceptOptions{LastBatch: f.LastBatch, HistoryHash: f.HistoryHash, EpochURLs: f.From})
 }
 
-func printBatches(batches []bank.Batch) error {
+func printBatches(ledger *bank.Ledger, batches []bank.Batch) error {
 	for _, batch := range batches {
+		fmt.Fprintf(os.Stderr, "Batch %d has the history hash %s\n", batch.Number, ledger.GetHistoryHash(batch.Number))
 		if _, err := fmt.Println(batch.Path); err != nil {
 			return err
 		}
@@ -224,7 +226,7 @@ func (c *bankAcceptCommand) acceptReceipts(ctx context.Context, ledger *bank.Led
 	}
 	fmt.Fprintf(report, "%d accepted, %d accepted earlier, %d rejected. Batches to take: %d\n", result.AcceptedCount, result.AcceptedEarlierCount, result.RejectedCount, len(result.Batches))
 	_ = report.Flush() // The batches must be listed even if standard error is closed.
-	if err := printBatches(result.Batches); err != nil {
+	if err := printBatches(ledger, result.Batches); err != nil {
 		return err
 	}
 	switch {
@@ -280,6 +282,6 @@ func (c *bankRefuseCommand) Run(ctx context.Context) error {
 			fmt.Fprintf(os.Stderr, "%q and its replacements are refused.\n", firstID)
 		}
 		fmt.Fprintf(os.Stderr, "Batches to take before you confirm that: %d\n", len(batches))
-		return printBatches(batches)
+		return printBatches(ledger, batches)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/exec"
 	"os/signal"
 	"runtime"
 	"runtime/debug"
@@ -101,6 +102,23 @@ func abortOnCrash() error {
 	return locked.DisableCoreDumps()
 }
 
+// getProcessID is a variable for tests, which may be unable to create a PID namespace.
+var getProcessID = os.Getpid
+
+// runInChild is for process 1 of a PID namespace, such as a container's entry point. The kernel
+// does not let that die by its own signal, and the runtime then exits with 2.
+func runInChild(arguments []string) int {
+	exitCode := 1
+	executable, err := os.Executable()
+	if err == nil {
+		exitCode, err = process.RunChild(exec.CommandContext(context.Background(), executable, arguments...))
+	}
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "custody: run the command in a child of process 1: %v\n", err)
+	}
+	return exitCode
+}
+
 func runCommand(arguments []string) int {
 	var options commandLine
 	parser := newParser(&options)
@@ -122,6 +140,9 @@ func runCommand(arguments []string) int {
 	slog.SetDefault(logger)
 
 	if slices.Contains(decidingCommands, strings.Fields(command.Command())[0]) {
+		if getProcessID() == 1 {
+			return runInChild(arguments)
+		}
 		if err := abortOnCrash(); err != nil {
 			logger.Warn("a crash may dump core", "error", err)
 		}

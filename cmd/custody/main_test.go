@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
 	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/suite"
 )
 
 func TestIntegerOptionsAreDecimal(t *testing.T) {
@@ -31,10 +33,17 @@ func TestIntegerOptionsAreDecimal(t *testing.T) {
 	}
 }
 
-const childVariable = "CUSTODY_TEST_RUN_COMMAND"
+const (
+	childVariable = "CUSTODY_TEST_RUN_COMMAND"
+	// initVariable makes the command, but not its children, take itself for process 1.
+	initVariable = "CUSTODY_TEST_IS_PROCESS_1"
+)
 
 func TestMain(m *testing.M) {
 	if os.Getenv(childVariable) != "" {
+		if os.Getenv(initVariable) != "" && os.Unsetenv(initVariable) == nil {
+			getProcessID = func() int { return 1 }
+		}
 		os.Exit(runCommand(os.Args[1:]))
 	}
 	os.Exit(m.Run())
@@ -87,4 +96,23 @@ func TestCrashHasNoExitCode(t *testing.T) {
 			t.Errorf("exit code after %v is %d, expected termination by a signal", signal, exitCode)
 		}
 	}
+}
+
+func TestProcess1ReportsFatalSignal(t *testing.T) {
+	t.Setenv(initVariable, "1")
+	for signal, expectedCode := range map[syscall.Signal]int{syscall.SIGHUP: 129, syscall.SIGQUIT: 134, syscall.SIGABRT: 134, syscall.SIGTERM: 1} {
+		if exitCode, _ := runWithPipe(t, t.TempDir(), nil, signal, "bank set-keys --state ledger --keys /dev/stdin"); exitCode != expectedCode {
+			t.Errorf("exit code after %v is %d, expected %d", signal, exitCode, expectedCode)
+		}
+	}
+}
+
+func TestRuntimeFailureBeforeMainHasNoDecisionCode(t *testing.T) {
+	t.Setenv("GOMEMLIMIT", "1GB") // The runtime knows only GiB.
+	suite.ExpectFailure(t, suite.KnownBug{Name: "bank-exit-2-before-main"}, func() error {
+		if exitCode, _ := runWithPipe(t, t.TempDir(), nil, 0, "bank accept --state ledger --last-batch 0 missing"); exitCode == 2 {
+			return errors.New("exit code is 2 without a decision")
+		}
+		return nil
+	})
 }

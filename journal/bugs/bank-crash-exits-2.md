@@ -12,8 +12,7 @@ Status: fixed. Rank 2.
 **Fix.** `bank`, `cancel` and `reconcile` set the traceback level `crash`, so the runtime ends them by SIGABRT. They also disable core dumps, which would hold tokens and payouts.
 Another code for decisions would cover more, but would break every script that follows the documents.
 
-**What remains.** The runtime still exits with 2 if it fails before the command starts, as under `ulimit -v 1000000`. No code of the program has run then. The command has printed
-neither its proof nor its summary line, and the same limit fails every run, so it shows at the first one.
+**What remained.** The same code [as process 1](bank-exit-2-as-process-1.md), and [before the command starts](bank-exit-2-before-main.md).
 
 **Cost.** None.
 

@@ -9,7 +9,8 @@ Status: fixed. Rank 1.
 **Cause.** Every ledger counted from 1, and `--last-batch` was compared only as a number.
 
 **Fix.** `init --last-batch N` makes the first batch N+1. The import's record holds N, and the index counts batches from the import, so its layout is the same. `accept` refuses a number below N.
-An ordinary restore can also give one number to two batches, if the first was backed up but never booked. `--last-batch-sha256` reveals that. It is optional, because existing payment systems have stored no hash.
+An ordinary restore can also give one number to two batches, if the first was backed up but never booked. `--history-hash` reveals that (at first it was [the hash of one file](bank-refusal-batches-share-hash.md)). It is optional, because existing payment systems have stored no hash.
+The old steps, with a reset of the number, still paid twice, so `init` now [refuses them](bank-old-recovery-steps-pay-twice.md).
 
 Letting a ledger without batches adopt the first `--last-batch` would need no option. But a backup from just after `init` would then adopt it too, and pay everything again.
 

@@ -9,7 +9,7 @@ Status: fixed. Rank 1.
 **Cause.** The imported IDs are in no batch, so the booked lines lack them. No document said to keep the `--paid` file, and `init` could not notice the gap.
 
 **Fix.** A successor is created by the first ledger's own `init` command, with `--booked` and `--last-batch` added. `init` still demands `--paid` or `--no-earlier-payments`, so the booked lines alone are refused. `--booked` takes only messages, since bare IDs would lose the families.
-The old procedure gives a ledger that refuses the payment system's batch number, with a message that names the new one.
+`init` [refuses the old procedure](bank-old-recovery-steps-pay-twice.md), with a message that names the new one.
 
 | Option | Why not |
 |---|---|

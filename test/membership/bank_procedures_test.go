@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"maps"
 	"os"
@@ -22,7 +21,7 @@ type documentedBank struct {
 	name, keysFile string
 	// history holds the options of the first init that describe earlier payments.
 	history     []string
-	lastSHA256  string
+	historyHash string
 	bookedLines []byte
 	// returnSizes maps the ID of a returned payout to the log size of its return.
 	returnSizes  map[string]string
@@ -45,10 +44,17 @@ func (f *fixture) createDocumentedBank(name, keys string, history ...string) *do
 // runAndBook runs accept or refuse, and books the listed batches.
 func (b *documentedBank) runAndBook(expectedCode int, expectedText string, arguments ...string) {
 	b.t.Helper()
-	arguments = append([]string{"bank", arguments[0], "--state", b.ledger, "--last-batch", fmt.Sprintf("%06d", b.lastBatch), "--last-batch-sha256", b.lastSHA256}, arguments[1:]...)
-	for _, path := range b.bookBatches(b.requireResult(expectedCode, expectedText, arguments...)) {
-		text := assert.RequireValue(os.ReadFile(path))
-		b.lastSHA256, b.bookedLines = fmt.Sprintf("%x", sha256.Sum256(text)), append(b.bookedLines, text...)
+	arguments = append([]string{"bank", arguments[0], "--state", b.ledger, "--last-batch", fmt.Sprintf("%06d", b.lastBatch), "--history-hash", b.historyHash}, arguments[1:]...)
+	result := cluster.NewCommand(b.t, arguments...).Run(b.t)
+	if result.ExitCode != expectedCode || !strings.Contains(result.Stderr, expectedText) {
+		b.t.Fatalf("%q: result is %+v, expected exit code %d and %q", arguments, result, expectedCode, expectedText)
+	}
+	for _, path := range b.bookBatches(result.Stdout) {
+		_, rest, isPrinted := strings.Cut(result.Stderr, fmt.Sprintf("Batch %d has the history hash ", b.lastBatch))
+		if !isPrinted {
+			b.t.Fatalf("%q has no history hash of batch %d", result.Stderr, b.lastBatch)
+		}
+		b.historyHash, b.bookedLines = strings.Fields(rest)[0], append(b.bookedLines, assert.RequireValue(os.ReadFile(path))...)
 	}
 }
 
