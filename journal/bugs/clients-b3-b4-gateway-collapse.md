@@ -26,3 +26,18 @@ drains them within a fixed 15 s.
 **Cost.** A saturated gateway may close an HTTP/1.1 connection unread, which its caller must treat as an unknown outcome.
 
 **Test.** The tests of `internal/gateway/admission`, such as `TestNewConnectionsYieldToRunningAndDelayedCalls`, and `TestHTTP1CallWithoutPermitIsRefusedAndLosesItsConnection` in `internal/gateway`.
+
+## What all fixes cost without overload
+
+`custody bench --via gateway --payouts --rate 12000 --duration 20s` ran against `custody dev --rtt 30ms`, over HTTP/1.1, on one machine with 32 cores and scalar arithmetic. The builds alternated, and no run had a miss.
+
+| Build | p50, ms | Worst window, ms | CPU a signature, µs | Steal time |
+|---|--:|--:|--:|--:|
+| 97c0637 | 129 | 163 | 1,009 | 1.3% |
+| 483b892 | 135 | 298 | 1,083 | 6.3% |
+| 97c0637 | 146 | 267 | 1,085 | 17.0% |
+| 483b892 | 129 | 164 | 971 | 0.1% |
+| 97c0637 | 127 | 144 | 913 | 0.0% |
+| 483b892 | 161 | 353 | 1,159 | 23.0% |
+
+Steal time dominates the differences. Between the two runs without it, the worst window is 20 ms higher and the CPU time 6% higher. A call that waits for a permit may also make the tail worse on a contended host; these runs cannot separate that.
