@@ -188,6 +188,25 @@ func TestReissueTablePaysEachDebtOnce(t *testing.T) {
 	p.reissuePayout(debt, "misdirected-fresh", "", 0)
 	p.runCommand([]int{2}, "bank", "accept", "--state", "other-ledger", "--last-batch", "1", misdirected)
 
+	// The ID of a paid payout's replacement is taken for another bank. Its refusal says nothing about the first payout.
+	debt = p.addDebt("paid-here", "A")
+	p.reissuePayout(debt, "paid-here", "", 0)
+	taken := debt
+	taken.RequestID, taken.Replaces, taken.ExecutingBank = "paid-here-2", "paid-here", first.ExecutingBank
+	takenReceipt, _ := p.signMessage(taken, nil)
+	p.runCommand([]int{0}, "bank", "refuse", "--state", "other-ledger", "--last-batch", "1", takenReceipt)
+	p.reissuePayout(debt, "paid-here-3", "paid-here", 2)
+
+	// The first payout's own bank refuses the taken replacement, and with it the family.
+	debt = p.addDebt("unpaid-here", "A")
+	p.signMessage(debt, nil)
+	taken = debt
+	taken.RequestID, taken.Replaces, taken.Amount.MinorUnits = "unpaid-here-2", "unpaid-here", debt.Amount.MinorUnits+1
+	takenReceipt, _ = p.signMessage(taken, nil)
+	p.runCommand([]int{0}, "bank", "refuse", "--state", "ledger", "--last-batch", fmt.Sprint(len(p.listBatches())), takenReceipt)
+	p.reissuePayout(debt, "unpaid-here-3", "unpaid-here", 2)
+	p.reissuePayout(debt, "unpaid-here-4", "", 0)
+
 	// The logged payout lacks the row's replaces, so it is in a family of its own. The bank has paid it.
 	debt = p.addDebt("other-family", "A")
 	otherFamily, _ := p.signMessage(debt, nil)
