@@ -287,7 +287,7 @@ func (c *setupPolicyCommand) Run(ctx context.Context, logger *slog.Logger) error
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	policy, err := setup.WaitForPolicy(ctx, genesis, logger)
+	policy, err := setup.WaitForLatestPolicy(ctx, genesis, logger)
 	if err != nil {
 		return err
 	}

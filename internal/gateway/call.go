@@ -126,12 +126,11 @@ func (c *call) recordLatency(requestCount int) {
 func (c *call) startResponse() http.ResponseWriter {
 	if c.isAnonymous {
 		_ = http.NewResponseController(c.writer).SetWriteDeadline(time.Now().Add(anonymousTimeout))
-	} else {
-		c.reserveMinimum(callSize)
-		c.startTransfer((*http.ResponseController).SetWriteDeadline)
-		c.hasChargedResponse = true
+		return c.writer
 	}
-	return c.writer
+	c.startTransfer((*http.ResponseController).SetWriteDeadline)
+	c.hasChargedResponse = true
+	return chargedWriter{c.writer, &c.reservation}
 }
 
 func (c *call) closeCall() {

@@ -149,6 +149,34 @@ func TestUnreadResponseOfEachRouteYieldsItsMemory(t *testing.T) {
 	}
 }
 
+// largeMessageSigner has logged a message of the largest size under every ID.
+type largeMessageSigner struct{ echoSigner }
+
+func (s largeMessageSigner) GetReceipt(ctx context.Context, requestID string) (*receipt.Receipt, error) {
+	return s.Sign(ctx, client.Request{RequestID: requestID, KeyID: "key-0", Message: make([]byte, 16<<10)})
+}
+
+func TestUnreadResponseIsChargedItsSize(t *testing.T) {
+	handler := NewHandler(largeMessageSigner{}, testToken, nil)
+	server := httptest.NewUnstartedServer(handler)
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	transport := server.Client().Transport.(*http.Transport)
+	stalled := &http.Transport{TLSClientConfig: transport.TLSClientConfig, ForceAttemptHTTP2: true, HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 1}}
+	defer stalled.CloseIdleConnections()
+	request := assert.RequireValue(http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL+"/v1/receipts/a", nil))
+	request.Header.Set("Authorization", "Bearer "+testToken)
+	response := assert.RequireValue(stalled.RoundTrip(request)) //nolint:bodyclose // The linter does not follow RequireValue.
+	defer response.Body.Close()
+
+	handler.memory.mutex.Lock()
+	defer handler.memory.mutex.Unlock()
+	if reserved := handler.memory.reservedBytes; response.ContentLength < 16<<10 || reserved < response.ContentLength {
+		t.Errorf("%d bytes are reserved for a response of %d bytes", reserved, response.ContentLength)
+	}
+}
+
 func TestCallerThatWritesItsWholeBodyFirstGetsEachRefusal(t *testing.T) {
 	s := startServer(t, echoSigner{})
 	body := strings.Repeat(" ", 32<<20) // It exceeds the buffers of both sockets.

@@ -122,3 +122,14 @@ func (r *reservation) releaseLocked() {
 	r.budget.reservedBytes -= r.reservedBytes
 	r.reservedBytes = 0
 }
+
+// chargedWriter charges a response's bytes to its call, which may have uploaded far fewer.
+type chargedWriter struct {
+	http.ResponseWriter
+	reservation *reservation
+}
+
+func (w chargedWriter) Write(data []byte) (int, error) {
+	w.reservation.reserveMinimum(callSize + int64(len(data)))
+	return w.ResponseWriter.Write(data)
+}

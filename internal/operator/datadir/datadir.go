@@ -42,11 +42,20 @@ func ForceRecovery(configuration *config.Replica) error {
 	if err != nil {
 		return err
 	}
-	log, _, err := ordering.OpenVoteLog(configuration.DataDirectory, slog.Default())
-	if err == nil {
-		err = appendAndClose(log, consensus.CreateForceRecord(configuration.Membership, configuration.Party))
+	return errors.Join(addForceRecord(configuration), lock.Close())
+}
+
+func addForceRecord(configuration *config.Replica) error {
+	log, records, err := ordering.OpenVoteLog(configuration.DataDirectory, slog.Default())
+	if err != nil {
+		return err
 	}
-	return errors.Join(err, lock.Close())
+	record := consensus.CreateForceRecord(configuration.Membership, configuration.Party)
+	if log.GetInspection().IsUncertain {
+		// A force record does not count in a copy, so it needs a new file.
+		return errors.Join(log.Replace(append(records, record)), log.Close())
+	}
+	return appendAndClose(log, record)
 }
 
 func appendAndClose(log *durable.RecordLog, record []byte) error {

@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"bytes"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
+	"github.com/purlane/custody/internal/replica/ordering"
+	"github.com/purlane/custody/internal/replica/ordering/consensus"
 	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/test/assert"
 )
@@ -28,4 +31,29 @@ func TestForceRecoveryNeedsOnlyTheLockOfTheStore(t *testing.T) {
 		assert.RequireNoError(t, os.RemoveAll(filepath.Join(directory, name)))
 	}
 	assert.RequireNoError(t, ForceRecovery(configuration))
+}
+
+func TestCopyOfVoteLogKeepsNoEarlierForceRecord(t *testing.T) {
+	configuration := &config.Replica{Membership: protocoltest.NewCluster("example.test/datadir").Genesis, Party: 1, DataDirectory: t.TempDir()}
+	isForced := func() bool {
+		log, records, err := ordering.OpenVoteLog(configuration.DataDirectory, slog.New(slog.DiscardHandler))
+		assert.RequireNoError(t, err)
+		assert.RequireNoError(t, log.Close())
+		return bytes.Equal(records[len(records)-1], consensus.CreateForceRecord(configuration.Membership, 1))
+	}
+	assert.RequireNoError(t, InitializeDataDirectory(configuration.DataDirectory, configuration.Membership, 1))
+	assert.RequireNoError(t, ForceRecovery(configuration))
+	if !isForced() {
+		t.Fatal("the original lacks the force record")
+	}
+	original := configuration.DataDirectory
+	configuration.DataDirectory = t.TempDir()
+	assert.RequireNoError(t, os.CopyFS(configuration.DataDirectory, os.DirFS(original)))
+	if isForced() {
+		t.Error("the copy has the force record of the original")
+	}
+	assert.RequireNoError(t, ForceRecovery(configuration))
+	if !isForced() {
+		t.Error("the copy lacks its own force record")
+	}
 }

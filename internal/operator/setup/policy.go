@@ -13,6 +13,7 @@ import (
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/tlog/cosign"
+	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -53,6 +54,24 @@ func WaitForPolicy(ctx context.Context, genesis *protocol.Membership, logger *sl
 		return err
 	})
 	return policy, err
+}
+
+// WaitForLatestPolicy is WaitForPolicy for a genesis that may be outdated. It follows the
+// epochs through the public URLs.
+func WaitForLatestPolicy(ctx context.Context, genesis *protocol.Membership, logger *slog.Logger) ([]byte, error) {
+	policy, err := WaitForPolicy(ctx, genesis, logger)
+	if err != nil {
+		return nil, err
+	}
+	latest, err := receipt.ParsePolicy(policy)
+	if err != nil {
+		return nil, err
+	}
+	err = WaitUntil(ctx, logger, "five parties to confirm the epoch", func() (err error) {
+		latest, err = logclient.ConfirmLatestPolicy(ctx, latest, logclient.Options{})
+		return err
+	})
+	return latest.Text, err
 }
 
 // FetchPolicy trusts a log key only if three parties report it, one of which is

@@ -2,17 +2,21 @@ package setup
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"encoding/json"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/internal/protocol/status"
 	"github.com/purlane/custody/internal/tlog/cosign"
+	"github.com/purlane/custody/internal/verify/logclient/logtest"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 )
@@ -60,6 +64,25 @@ func TestPolicyNeedsValidCheckpoint(t *testing.T) {
 	key := protocoltest.DeriveKey("honest")
 	_, err := FetchPolicy(t.Context(), serveParties(t, [...]ed25519.PrivateKey{key, key, key, key, key, key, key}, 4))
 	assert.CheckErrorText(t, err, "checkpoint of party-1")
+}
+
+func TestPolicyFromOutdatedGenesisIsOfLatestEpoch(t *testing.T) {
+	cluster := logtest.NewCluster(t)
+	log := cluster.NewLog()
+	expected, addProof := log.ReplaceCosigner(1)
+	view := addProof(log.PublishAs(protocol.AllParties, time.Now()))
+	for _, party := range protocol.AllParties.ListMembers() {
+		report := status.Report{Party: party, LogKey: cluster.Policy.Log.PublicKey}
+		serveReport := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(writer).Encode(report) })
+		cluster.Serve(protocol.NewPartySet(party), logtest.RoutePrefix("/status", serveReport, view))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	text, err := WaitForLatestPolicy(ctx, cluster.Genesis, slog.New(slog.DiscardHandler))
+	assert.RequireNoError(t, err)
+	if string(text) != string(expected.Text) {
+		t.Errorf("got policy\n%s\nexpected\n%s", text, expected.Text)
+	}
 }
 
 func TestClusterWithLogKeyIsNotNew(t *testing.T) {

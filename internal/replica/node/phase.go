@@ -99,7 +99,8 @@ func (p *phase) SignProposalList(size uint64) cosign.ProposalList {
 }
 
 func (p *phase) SignSizeStatement(challenge cosign.Challenge) cosign.SizeStatement {
-	return cosign.SignSizeStatement(p.configuration.CosignerKey, p.configuration.Membership.Origin, challenge, p.store.GetSize(), time.Now().UnixMilli())
+	membership := p.configuration.Membership
+	return cosign.SignSizeStatement(p.configuration.CosignerKey, membership.Origin, challenge, p.store.GetSize(), membership.Epoch, time.Now().UnixMilli())
 }
 
 func describeKey(key state.Key) logserver.Key {

@@ -65,6 +65,8 @@ func OpenVoteLog(dataDirectory string, logger *slog.Logger) (*durable.RecordLog,
 	}
 	if inspection.IsUncertain {
 		logger.Warn("the vote log is a copy, is from an earlier version or had a damaged end; recovery needs five other parties")
+		// The original may have used up a force record after the copy was made.
+		records = slices.DeleteFunc(records, consensus.IsForceRecord)
 	}
 	return log, records, nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,6 +20,11 @@ import (
 // ErrConflictingEpochs means that two valid proofs name different successors of one
 // epoch. Its retired keys have then been misused.
 var ErrConflictingEpochs = errors.New("parties prove different memberships; get a current policy from a source that you trust")
+
+// ErrUnusableEpoch means that a later epoch has begun, but that no policy can be derived for it.
+var ErrUnusableEpoch = errors.New("the policy is outdated")
+
+var errRejectedProof = errors.New("the policy rejects the epoch's proof")
 
 // nextEpoch is a verified proof, with the policy that it leads to.
 type nextEpoch struct {
@@ -42,17 +48,24 @@ func (c *Client) fetchNextEpoch(ctx context.Context) (next nextEpoch, err error)
 		value, err := c.fetchNextEpochFrom(ctx, source)
 		answers = append(answers, Answer[nextEpoch]{value, err})
 	}
-	var failures []error
+	var failures, rejections []error
 	for _, answer := range answers {
 		switch {
 		case answer.Err != nil:
 			failures = append(failures, answer.Err)
+			if errors.Is(answer.Err, errRejectedProof) {
+				rejections = append(rejections, answer.Err)
+			}
 		case answer.Value.policy == nil:
 		case next.policy != nil && !bytes.Equal(next.proof.Entry, answer.Value.proof.Entry):
 			return nextEpoch{}, fmt.Errorf("epoch %d: %w", next.policy.Epoch, ErrConflictingEpochs)
 		default:
 			next = answer.Value
 		}
+	}
+	if next.policy == nil && len(rejections) >= protocol.WeakQuorum {
+		return next, fmt.Errorf("%w: %d parties report epoch %d; if you have edited the policy's quorum, update the unedited policy with `custody setup update` and repeat the edit: %w",
+			ErrUnusableEpoch, len(rejections), c.policy.Epoch+1, rejections[0])
 	}
 	if len(failures) == len(answers) {
 		return next, fmt.Errorf("no party of epoch %d answered; if all have left, run `custody setup update --from URL` with the public URL of a current party:\n%w",
@@ -71,8 +84,10 @@ func (c *Client) fetchNextEpochFrom(ctx context.Context, source *party) (next ne
 	if err := json.Unmarshal(body, &next.proof); err != nil {
 		return next, markInvalid(err)
 	}
-	next.policy, err = epochs.ExtendPolicy(c.policy, next.proof, protocol.AllParties)
-	return next, markInvalid(err)
+	if next.policy, err = epochs.ExtendPolicy(c.policy, next.proof, protocol.AllParties); err != nil {
+		return next, markInvalid(fmt.Errorf("%w: %w", errRejectedProof, err))
+	}
+	return next, nil
 }
 
 // followEpochs returns the last proven policy and the proofs that lead to it, also with an error.
@@ -114,25 +129,25 @@ func ConfirmLatestPolicy(ctx context.Context, policy *receipt.Policy, options Op
 	}
 }
 
-// confirmEpoch fails unless five parties serve this log and no proof of the next epoch.
+// confirmEpoch fails unless five parties sign, with a new challenge, that they are in no later epoch.
 func confirmEpoch(ctx context.Context, policy *receipt.Policy, options Options) error {
 	client, err := New(policy, options)
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	answers := fetchFromAll(ctx, client, func(ctx context.Context, source *party) (nextEpoch, error) {
-		// Any web server answers 404, so the URL must also serve the log.
-		if checkpoint, err := client.fetchCheckpoint(ctx, source); checkpoint == nil || !checkpoint.HasLogSignature {
-			return nextEpoch{}, err
+	var challenge cosign.Challenge
+	rand.Read(challenge[:])
+	answers := fetchFromAll(ctx, client, func(ctx context.Context, source *party) (cosign.SizeStatement, error) {
+		statement, err := client.fetchSizeStatement(ctx, source, challenge)
+		if err == nil && statement.Epoch > policy.Epoch {
+			err = fmt.Errorf("the party is in epoch %d, but no URL has served /epochs/%d", statement.Epoch, policy.Epoch+1)
 		}
-		return client.fetchNextEpochFrom(ctx, source)
+		return statement, err
 	})
 	var failures []error
 	for witness, answer := range answers {
-		if answer.Value.policy != nil {
-			return fmt.Errorf("epoch %d has just begun", answer.Value.policy.Epoch)
-		} else if answer.Err != nil {
+		if answer.Err != nil {
 			failures = append(failures, fmt.Errorf("%s: %w", policy.Witnesses[witness].Name, answer.Err))
 		}
 	}

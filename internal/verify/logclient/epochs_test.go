@@ -1,6 +1,7 @@
 package logclient_test
 
 import (
+	"bytes"
 	"net/http"
 	"testing"
 	"time"
@@ -23,7 +24,7 @@ func TestLatestPolicyNeedsAnswersOfFiveParties(t *testing.T) {
 		expectedError string
 	}{
 		"two are down":                  {firstTwo, logtest.NewClosingHandler(), 1, ""},
-		"three are down":                {firstTwo.With(3), logtest.NewClosingHandler(), 1, "party-3: GET /checkpoint"},
+		"three are down":                {firstTwo.With(3), logtest.NewClosingHandler(), 1, "party-3: GET /size/"},
 		"all are down":                  {protocol.AllParties, logtest.NewClosingHandler(), 0, "no party of epoch 0 answered"},
 		"another server has their URLs": {protocol.AllParties, http.NotFoundHandler(), 0, "0 parties have confirmed"},
 	} {
@@ -44,5 +45,20 @@ func TestLatestPolicyNeedsAnswersOfFiveParties(t *testing.T) {
 				t.Errorf("epoch is %d, expected %d", policy.Epoch, test.expectedEpoch)
 			}
 		})
+	}
+}
+
+func TestProxyThatHidesEpochProofsConfirmsNothing(t *testing.T) {
+	cluster := logtest.NewCluster(t)
+	log := cluster.NewLog()
+	_, addProof := log.ReplaceCosigner(1)
+	view := log.PublishAs(protocol.AllParties, time.Now())
+	view.Epoch = 1
+	lowerEpoch := func(body []byte) []byte { return bytes.Replace(body, []byte(`"epoch":1`), []byte(`"epoch":0`), 1) }
+	hidden := logtest.RoutePrefix("/epochs/", http.NotFoundHandler(), addProof(view))
+	for expected, proxy := range map[string]http.Handler{"is in epoch 1": hidden, "lacks the party's signature": logtest.RewriteBodies(hidden, "/size/", lowerEpoch)} {
+		cluster.Serve(protocol.AllParties, proxy)
+		_, err := logclient.ConfirmLatestPolicy(t.Context(), cluster.Policy, logclient.Options{Timeout: time.Second})
+		assert.CheckErrorText(t, err, expected)
 	}
 }

@@ -29,7 +29,7 @@ func (c *Client) fetchNextEpochWithOwnURLs(ctx context.Context) (nextEpoch, erro
 	}
 	moved, err := c.fetchMovedParties(ctx, next.proof)
 	if err != nil {
-		return nextEpoch{}, fmt.Errorf("epoch %d has begun, but no party has proven who moved; if all have left, pass a current party's public URL with --from: %w", next.policy.Epoch, err)
+		return nextEpoch{}, fmt.Errorf("%w: epoch %d has begun, but no party has proven who moved; if all have left, pass a current party's public URL with --from: %w", ErrUnusableEpoch, next.policy.Epoch, err)
 	}
 	next.policy, err = epochs.ExtendPolicy(c.policy, next.proof, moved)
 	return next, err

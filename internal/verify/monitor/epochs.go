@@ -26,6 +26,8 @@ type epochState struct {
 	// next tried at policyRetryAt.
 	policyErr     error
 	policyRetryAt time.Time
+	// nextEpochErr is why the policy in use could not be extended to an epoch that has begun.
+	nextEpochErr error
 	// copiedPolicy is the one that this run last wrote to policyFileName.
 	copiedPolicy   *receipt.Policy
 	epochCheckedAt time.Time
@@ -70,6 +72,10 @@ func (m *Monitor) followEpochs(ctx context.Context) (hasNewEpoch bool, err error
 	for {
 		previous := m.policy
 		next, err := m.client.FetchNextPolicy(ctx)
+		m.nextEpochErr = nil
+		if errors.Is(err, logclient.ErrUnusableEpoch) {
+			m.nextEpochErr = err
+		}
 		if errors.Is(err, logclient.ErrConflictingEpochs) {
 			return hasNewEpoch, err
 		} else if next == nil {

@@ -134,6 +134,24 @@ func TestBlockedReloadRaisesAlertAndDoesNotBlockExit(t *testing.T) {
 	})
 }
 
+func TestSinglePassEndsBesideBlockedPipe(t *testing.T) {
+	f := newKeyFixture(t)
+	f.Serve(protocol.AllParties, f.log.Publish())
+	f.key.ExpectedIDsFile, f.key.MaxLag = filepath.Join(t.TempDir(), "ids"), time.Millisecond
+	assert.RequireNoError(t, syscall.Mkfifo(f.key.ExpectedIDsFile, 0o600))
+	stalledWriter := assert.RequireValue(os.OpenFile(f.key.ExpectedIDsFile, os.O_RDWR, 0))
+	defer stalledWriter.Close()
+	m := newTestMonitor(t, f.Cluster, Config{Keys: f.key})
+	defer m.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	report, err := m.RunPass(ctx)
+	assert.RequireNoError(t, err)
+	if !slices.ContainsFunc(report.Alerts, func(alert Alert) bool { return strings.Contains(alert.Detail, "has not ended") }) {
+		t.Errorf("got alerts %+v, expected one about the blocked read", report.Alerts)
+	}
+}
+
 // A party finds the heads only for a recent size.
 func TestHeadsAreFetchedWhileFilesAreRead(t *testing.T) {
 	f := newKeyFixture(t)

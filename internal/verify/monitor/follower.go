@@ -52,6 +52,8 @@ type KeyConfig struct {
 
 func (c *KeyConfig) getMaxLag() time.Duration { return cmp.Or(c.MaxLag, defaultMaxKeyLag) }
 
+func (c *KeyConfig) getReadTimeout() time.Duration { return c.GracePeriod + c.getMaxLag() }
+
 func (c *KeyConfig) hasFiles() bool { return c.ReceiptsFile != "" || c.ExpectedIDsFile != "" }
 
 // keyFollower reads the keys' chains and the merchant's files in background
@@ -126,9 +128,30 @@ func (f *keyFollower) canMatchEntries() bool {
 	return f.hasReadFiles
 }
 
-// waitForTasks returns when all tasks are idle or ctx ends.
+// waitForReload returns false if ctx ends first, or if the reload is overdue and may be
+// blocked by a pipe. The read of a regular file ends by itself, however large that is.
+func (f *keyFollower) waitForReload(ctx context.Context, reload task) bool {
+	for {
+		waitCtx, cancel := context.WithTimeout(ctx, pendingPollInterval)
+		isIdle := reload.waitUntilIdle(waitCtx)
+		cancel()
+		f.mutex.Lock()
+		isOverdue := f.isReloadOverdue(time.Now())
+		f.mutex.Unlock()
+		if isIdle || ctx.Err() != nil || isOverdue && f.config.hasPipe() {
+			return isIdle
+		}
+	}
+}
+
+// isReloadOverdue requires the mutex.
+func (f *keyFollower) isReloadOverdue(now time.Time) bool {
+	return !f.reloadStartedAt.IsZero() && now.Sub(f.reloadStartedAt) > f.config.getReadTimeout()
+}
+
+// waitForTasks returns when all tasks are idle, or when waitForReload fails.
 func (f *keyFollower) waitForTasks(ctx context.Context) {
-	if f.reloadTask.waitUntilIdle(ctx) {
+	if f.waitForReload(ctx, f.reloadTask) {
 		f.waitForLogTasks(ctx)
 	}
 }
@@ -151,7 +174,7 @@ func (f *keyFollower) pollHeads(ctx context.Context, checkpoint receipt.Checkpoi
 	// The parties find the heads only for a recent size, so this request cannot wait for the files.
 	answers := f.client.Load().FetchHeads(ctx, checkpoint.Size, keyIDs)
 	// Without the files, the whole history would be unknown.
-	if !f.canMatchEntries() && (!reload.waitUntilIdle(ctx) || !f.canMatchEntries()) {
+	if !f.canMatchEntries() && (!f.waitForReload(ctx, reload) || !f.canMatchEntries()) {
 		return
 	}
 	f.mutex.Lock()
@@ -249,8 +272,8 @@ func (f *keyFollower) addFindings(report *Report, now time.Time) error {
 	if f.filesErr != nil {
 		report.addAlert(AlertUnverified, "read the expected payouts: %v", f.filesErr)
 	}
-	if timeout := f.config.GracePeriod + f.config.getMaxLag(); !f.reloadStartedAt.IsZero() && now.Sub(f.reloadStartedAt) > timeout {
-		report.addAlert(AlertUnverified, "reading the expected payouts has not ended after %v, so no payout is compared with them", timeout)
+	if f.isReloadOverdue(now) {
+		report.addAlert(AlertUnverified, "reading the expected payouts has not ended after %v, so no payout is compared with them", f.config.getReadTimeout())
 	}
 	if f.saveErr != nil {
 		report.addAlert(AlertUnverified, "save the state: %v", f.saveErr)

@@ -134,7 +134,9 @@ func (m *Monitor) RunPass(ctx context.Context) (*Report, error) {
 	report, err := m.finishPass(current, func() {
 		m.follower.waitForTasks(ctx)
 		for m.follower.hasPendingEntries() && wait.SleepFor(ctx, pendingPollInterval) == nil {
-			m.follower.startReloadTask(ctx).waitUntilIdle(ctx)
+			if !m.follower.waitForReload(ctx, *m.follower.startReloadTask(ctx)) {
+				break
+			}
 		}
 		m.follower.waitForLogTasks(context.WithoutCancel(ctx))
 		m.follower.saveKeys(m.directory)

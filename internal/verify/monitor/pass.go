@@ -206,6 +206,9 @@ func (p *pass) buildReport(now time.Time) *Report {
 	if p.saveErr != nil {
 		report.addAlert(AlertUnverified, "save the state: %v", p.saveErr)
 	}
+	if p.nextEpochErr != nil {
+		report.addAlert(AlertUnverified, "follow the change of membership: %v", p.nextEpochErr)
+	}
 	if p.policyErr != nil {
 		report.addAlert(AlertUnverified, "the monitor uses the policy that it saved for epoch %d, not the configured one: %v", p.policy.Epoch, p.policyErr)
 	}

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/suite"
 )
 
 // createState saves an accepted checkpoint, a claim and an unknown payout.
@@ -120,6 +123,30 @@ func TestReleasedStateIsComparedWithAddedPayoutFile(t *testing.T) {
 	if len(report.Alerts) != 1 || !strings.Contains(report.Alerts[0].Detail, `"pay-2"`) || strings.Contains(report.Alerts[0].Detail, `"pay-1"`) {
 		t.Errorf("got alerts %+v, expected one that names pay-2 and not pay-1", report.Alerts)
 	}
+}
+
+// A thief has taken the listed ID pay-2, so the merchant has no receipt of it.
+func TestReleasedStateReportsListedPayoutWithoutReceipt(t *testing.T) {
+	config := loadReleasedConfig(t)
+	config.Keys.ReceiptsFile = filepath.Join(t.TempDir(), "receipts")
+	writeFile(t, config.Keys.ReceiptsFile, "")
+	config.Keys.ExpectedFile = config.Keys.ReceiptsFile
+	config.Keys.ReadExpected = func(_ context.Context, visit func(string, []byte)) error {
+		visit("pay-2", []byte("another message"))
+		return nil
+	}
+	m := assert.RequireValue(New(config))
+	defer m.Close()
+	m.follower.reloadFiles(t.Context())
+	assert.RequireNoError(t, m.follower.filesErr)
+	suite.ExpectFailure(t, suite.KnownBug{Name: "upgraded-monitor-misses-taken-id"}, func() error {
+		var report Report
+		m.follower.addUnknownAlerts(&report)
+		if m.follower.keys[0].HeadIndex != 0 && !slices.ContainsFunc(report.Alerts, func(alert Alert) bool { return strings.Contains(alert.Detail, `"pay-2"`) }) {
+			return errors.New("pay-2 is not reported, and its key's chain is not read again")
+		}
+		return nil
+	})
 }
 
 func TestDamagedOrForeignReleasedStateStopsMonitor(t *testing.T) {

@@ -58,6 +58,9 @@ func CreateForceRecord(membership *protocol.Membership, self protocol.PartyID) [
 	return startOwnedRecord(recordForce, membership.ComputeEpochID(), self)
 }
 
+// IsForceRecord reports whether record is a result of CreateForceRecord, of any version and epoch.
+func IsForceRecord(record []byte) bool { return len(record) > 1 && record[1] == recordForce }
+
 func startOwnedRecord(recordType byte, clusterID protocol.Digest, self protocol.PartyID) []byte {
 	return append(append([]byte{recordVersion, recordType}, clusterID[:]...), byte(self))
 }

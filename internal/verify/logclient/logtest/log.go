@@ -169,6 +169,8 @@ func (l *Log) storeEntries() {
 
 // View serves a log as of one checkpoint. Its fields must not change while it does.
 type View struct {
+	// Epoch is the one that a party states in its answer to a challenge.
+	Epoch uint32
 	// HidesProposals empties the list of proposals.
 	HidesProposals bool
 	receipt.Checkpoint
@@ -262,5 +264,5 @@ func (s viewSource) SignProposalList(size uint64) cosign.ProposalList {
 }
 
 func (s viewSource) SignSizeStatement(challenge cosign.Challenge) cosign.SizeStatement {
-	return cosign.SignSizeStatement(s.view.log.cluster.Secrets(s.party).CosignerKey, s.view.Origin, challenge, s.view.Size, time.Now().UnixMilli())
+	return cosign.SignSizeStatement(s.view.log.cluster.Secrets(s.party).CosignerKey, s.view.Origin, challenge, s.view.Size, s.view.Epoch, time.Now().UnixMilli())
 }
