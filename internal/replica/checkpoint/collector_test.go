@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/internal/tlog/cosign"
+	"github.com/purlane/custody/test/suite"
 )
 
 const roundTrip = 30 * time.Millisecond
@@ -280,5 +282,25 @@ func TestLargerTreeGetsNoEarlierTimeAfterAClockStep(t *testing.T) {
 				t.Errorf("the timestamp after a step of %s is %d, expected %d", step, actual, expected)
 			}
 		}
+	})
+}
+
+func TestLargerTreeGetsNoEarlierTimeAfterARestart(t *testing.T) {
+	// The clock of each bubble starts at the same time.
+	cosignInNewProcess := func(size uint64, clockLead time.Duration) (timestamp int64) {
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(clockLead)
+			collector, sender := newTestCollector()
+			cosignHead(collector, size)
+			timestamp = sender.takeTimestamps(t)[size]
+		})
+		return timestamp
+	}
+	before, after := cosignInNewProcess(5, 4*time.Second), cosignInNewProcess(9, 0)
+	suite.ExpectFailure(t, suite.KnownBug{Name: "cosignature-order-after-restart"}, func() error {
+		if after != 0 && after < before {
+			return fmt.Errorf("size 9 has timestamp %d, and size 5 has %d", after, before)
+		}
+		return nil
 	})
 }
