@@ -1,4 +1,4 @@
-# `monitor --once` never ended beside a stalled pipe
+# `monitor --once` withheld a fork beside a stalled pipe
 
 Status: fixed. Rank 2.
 
@@ -8,9 +8,10 @@ Status: fixed. Rank 2.
 
 **Cause.** The timeout of a read was checked only in the report, and the single pass waited for the read before it made one.
 
-**Fix.** Every wait for the files ends after `--grace` plus `--max-lag` if one is a pipe. A limit for regular files was rejected: a large file of receipts would then never be read in a single pass.
-So a hung network file system still blocks `--once`.
+**Wrong first fix.** It ended every wait for a pipe after `--grace` plus `--max-lag`. The script of [the busy key](auditor-once-lists-nothing-for-busy-key.md) then failed: a slow pipe cannot be told from a stalled one, and was never read.
 
-**Cost.** A pipe that takes longer needs a higher `--max-lag`.
+**Fix.** The wait ends at that timeout only if the pass has a fork to report. Without one, `--once` waits for its files as it always has, so a stalled pipe or file system still blocks it, with no exit code.
 
-**Test.** `TestSinglePassEndsBesideBlockedPipe`, which failed before the fix.
+**Cost.** None.
+
+**Test.** `TestSinglePassReportsForkBesideBlockedPipe` fails without the fix, and `TestSinglePassWaitsForSlowPipe` with the first one.

@@ -10,7 +10,6 @@ import (
 	"io"
 	"maps"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/purlane/custody/internal/platform/process"
@@ -48,13 +47,6 @@ func (c *KeyConfig) hashMessage(message []byte) messageHash {
 		message = c.NormalizeMessage(message)
 	}
 	return sha256.Sum256(message)
-}
-
-func (c *KeyConfig) hasPipe() bool {
-	return slices.ContainsFunc([]string{c.ReceiptsFile, c.ExpectedIDsFile, c.ExpectedFile}, func(path string) bool {
-		info, err := os.Stat(path)
-		return err == nil && info.Mode().Type() == os.ModeNamedPipe
-	})
 }
 
 // hasPayout lets a receipt stand for the merchant's intent only if nothing else

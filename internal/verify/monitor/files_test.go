@@ -134,21 +134,38 @@ func TestBlockedReloadRaisesAlertAndDoesNotBlockExit(t *testing.T) {
 	})
 }
 
-func TestSinglePassEndsBesideBlockedPipe(t *testing.T) {
+func TestSinglePassWaitsForSlowPipe(t *testing.T) {
 	f := newKeyFixture(t)
 	f.Serve(protocol.AllParties, f.log.Publish())
 	f.key.ExpectedIDsFile, f.key.MaxLag = filepath.Join(t.TempDir(), "ids"), time.Millisecond
 	assert.RequireNoError(t, syscall.Mkfifo(f.key.ExpectedIDsFile, 0o600))
+	go func() {
+		writer := assert.RequireValue(os.OpenFile(f.key.ExpectedIDsFile, os.O_WRONLY, 0))
+		defer writer.Close()
+		time.Sleep(3 * pendingPollInterval)
+		_, _ = writer.WriteString("first\nthird\n")
+	}()
+	runOnce(t, f.Cluster, Config{Keys: f.key})
+	f.checkListed(t, "third", "second!", "first")
+}
+
+func TestSinglePassReportsForkBesideBlockedPipe(t *testing.T) {
+	f := newKeyFixture(t)
+	view := f.log.Publish()
+	f.Serve(protocol.AllParties, view)
+	f.Serve(protocol.NewPartySet(7), f.NewLog().ExtendTo(view.Size, "fork").Publish())
+	f.key.ExpectedIDsFile, f.key.MaxLag = filepath.Join(t.TempDir(), "ids"), time.Millisecond
+	assert.RequireNoError(t, syscall.Mkfifo(f.key.ExpectedIDsFile, 0o600))
 	stalledWriter := assert.RequireValue(os.OpenFile(f.key.ExpectedIDsFile, os.O_RDWR, 0))
 	defer stalledWriter.Close()
-	m := newTestMonitor(t, f.Cluster, Config{Keys: f.key})
+	m := newTestMonitor(t, f.Cluster, Config{Keys: f.key, LateAnswerTimeout: time.Minute})
 	defer m.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
 	report, err := m.RunPass(ctx)
 	assert.RequireNoError(t, err)
-	if !slices.ContainsFunc(report.Alerts, func(alert Alert) bool { return strings.Contains(alert.Detail, "has not ended") }) {
-		t.Errorf("got alerts %+v, expected one about the blocked read", report.Alerts)
+	if !report.HasAlert(AlertFork) || !slices.ContainsFunc(report.Alerts, func(alert Alert) bool { return strings.Contains(alert.Detail, "has not ended") }) {
+		t.Errorf("got alerts %+v, expected a fork and one about the blocked read", report.Alerts)
 	}
 }
 

@@ -67,6 +67,8 @@ type keyFollower struct {
 	historySlots, recentSlots         chan struct{}
 	reloadTask, pollTask, changesTask task
 	changesStartedAt                  time.Time
+	// hasFork is true while the report of the current pass has a fork.
+	hasFork atomic.Bool
 	// files belongs to reloadTask, except for the sets of IDs, which mutex guards.
 	files   merchantFiles
 	savedAt time.Time
@@ -128,8 +130,8 @@ func (f *keyFollower) canMatchEntries() bool {
 	return f.hasReadFiles
 }
 
-// waitForReload returns false if ctx ends first, or if the reload is overdue and may be
-// blocked by a pipe. The read of a regular file ends by itself, however large that is.
+// waitForReload returns false if ctx ends first, or if the reload is overdue and delays the report
+// of a fork. Otherwise it has no timeout, or a single pass would never read a large file or a slow pipe.
 func (f *keyFollower) waitForReload(ctx context.Context, reload task) bool {
 	for {
 		waitCtx, cancel := context.WithTimeout(ctx, pendingPollInterval)
@@ -138,7 +140,7 @@ func (f *keyFollower) waitForReload(ctx context.Context, reload task) bool {
 		f.mutex.Lock()
 		isOverdue := f.isReloadOverdue(time.Now())
 		f.mutex.Unlock()
-		if isIdle || ctx.Err() != nil || isOverdue && f.config.hasPipe() {
+		if isIdle || ctx.Err() != nil || isOverdue && f.hasFork.Load() {
 			return isIdle
 		}
 	}

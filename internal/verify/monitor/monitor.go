@@ -153,6 +153,7 @@ func (m *Monitor) RunPass(ctx context.Context) (*Report, error) {
 func (m *Monitor) finishPass(current *pass, waitForKeys func()) (report *Report, err error) {
 	report = current.buildReport(time.Now())
 	if m.follower != nil && m.accepted != nil && current.ctx.Err() == nil {
+		m.follower.hasFork.Store(report.HasAlert(AlertFork))
 		m.follower.startTasks(current.ctx, m.accepted.Checkpoint)
 		waitForKeys()
 		err = m.follower.addFindings(report, time.Now())
