@@ -153,7 +153,7 @@ func TestSinglePassReportsForkBesideBlockedPipe(t *testing.T) {
 	f := newKeyFixture(t)
 	view := f.log.Publish()
 	f.Serve(protocol.AllParties, view)
-	f.Serve(protocol.NewPartySet(7), f.NewLog().ExtendTo(view.Size, "fork").Publish())
+	f.Serve(lastParty, f.NewLog().ExtendTo(view.Size, "fork").PublishAs(lastParty, time.Now()))
 	f.key.ExpectedIDsFile, f.key.MaxLag = filepath.Join(t.TempDir(), "ids"), time.Millisecond
 	assert.RequireNoError(t, syscall.Mkfifo(f.key.ExpectedIDsFile, 0o600))
 	stalledWriter := assert.RequireValue(os.OpenFile(f.key.ExpectedIDsFile, os.O_RDWR, 0))
