@@ -10,6 +10,6 @@ Status: fixed. Rank 2.
 
 **Fix.** The signed answer to `/size/<challenge>` covers the party's epoch, and only five such answers confirm one.
 
-**Cost.** The command succeeds only against an upgraded cluster.
+**Cost.** The command succeeds only against an upgraded cluster. A tester confirmed that, and the upgrade steps say it. Accepting a 404 for `/size/` would let a proxy hide epochs again.
 
 **Test.** `TestProxyThatHidesEpochProofsConfirmsNothing`, which failed before the fix. `TestLatestPolicyNeedsAnswersOfFiveParties` expects the new path in an error message.

@@ -207,6 +207,18 @@ func TestReissueTablePaysEachDebtOnce(t *testing.T) {
 	p.reissuePayout(debt, "unpaid-here-3", "unpaid-here", 2)
 	p.reissuePayout(debt, "unpaid-here-4", "", 0)
 
+	// The taken ID replaces a paid payout of another debt, so the bank neither refuses nor pays it.
+	debt = p.addDebt("foreign-family", "A")
+	taken = debt
+	taken.Replaces = "paid-here"
+	takenReceipt, _ = p.signMessage(taken, nil)
+	refusal := p.runCommand([]int{1}, "bank", "refuse", "--state", "ledger", "--last-batch", fmt.Sprint(len(p.listBatches())), takenReceipt)
+	if !strings.Contains(refusal.Stderr, `"paid-here"`) {
+		t.Errorf("the error %q does not name the other debt's payout", refusal.Stderr)
+	}
+	p.reissuePayout(debt, "foreign-family-fresh", "", 0)
+	p.acceptReceipt(takenReceipt, 2)
+
 	// The logged payout lacks the row's replaces, so it is in a family of its own. The bank has paid it.
 	debt = p.addDebt("other-family", "A")
 	otherFamily, _ := p.signMessage(debt, nil)

@@ -3,6 +3,8 @@ package monitor
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/suite"
 )
 
 func TestEpochProofWithoutConfiguredQuorumRaisesAlert(t *testing.T) {
@@ -35,4 +38,20 @@ func TestEpochProofWithoutConfiguredQuorumRaisesAlert(t *testing.T) {
 	if !strings.Contains(report.Alerts[0].Detail, "epoch 1") {
 		t.Errorf("got %s, expected an alert about epoch 1", assert.RequireValue(json.Marshal(report.Alerts)))
 	}
+}
+
+func TestMonitorNoticesEpochBehindProxyThatHidesItsProof(t *testing.T) {
+	cluster := logtest.NewCluster(t)
+	log := cluster.NewLog()
+	log.ReplaceCosigner(7)
+	view := log.PublishAs(protocol.NewPartySet(1, 2, 3, 4, 5), time.Now())
+	view.Epoch = 1
+	cluster.Serve(protocol.AllParties, logtest.RoutePrefix("/epochs/", http.NotFoundHandler(), view))
+	report := runOnce(t, cluster, Config{EmitMembership: func(*MembershipChange) error { return nil }})
+	suite.ExpectFailure(t, suite.KnownBug{Name: "monitor-misses-hidden-epoch"}, func() error {
+		if len(report.Alerts) == 0 {
+			return errors.New("the monitor stays in epoch 0 without an alert")
+		}
+		return nil
+	})
 }
