@@ -91,7 +91,8 @@ func mayHaveSamePayee(a, b *receipt.Payout) bool {
 		return isSimilarText(a.Account, b.Account) || containsAllParts(a.Account, b.Account) || containsAllParts(b.Account, a.Account) ||
 			isSimilarText(findLastPart(a.Account), findLastPart(b.Account))
 	}
-	return isSimilarText(a.Beneficiary, b.Beneficiary) || isSimilarText(a.Account, b.Beneficiary) || isSimilarText(a.Beneficiary, b.Account)
+	return isSimilarText(a.Beneficiary, b.Beneficiary) || maySpellSameName(a.Beneficiary, b.Beneficiary) ||
+		isSimilarText(a.Account, b.Beneficiary) || isSimilarText(a.Beneficiary, b.Account)
 }
 
 // containsAllParts reports whether account has the numbers of other, such as its bank code and its

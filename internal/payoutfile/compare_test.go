@@ -99,3 +99,26 @@ func TestRequestIDThatWasOnceReadWithQuotesHasTwoReadings(t *testing.T) {
 	assert.CheckErrorText(t, file.CheckSingleReading("a"), "an earlier release may have signed")
 	assert.RequireNoError(t, file.CheckSingleReading("b"))
 }
+
+func TestAnotherSpellingOfANameIsNoOtherPayee(t *testing.T) {
+	buildNamed := func(name string) []byte {
+		return buildMessage(func(p *receipt.Payout) { p.Account, p.Beneficiary = "", name })
+	}
+	for expected, pairs := range map[Relation][][2]string{
+		RelationUndecided: {
+			{"Müller", "Muller"}, {"Müller", "MUELLER"}, {"Weiß", "Weiss"}, {"Søren", "Soeren"}, {"Łukasz", "Lukasz"}, {"Þór", "Thor"},
+			{"Müller", "MÃ¼ller"}, {"Müller", "M?ller"}, {"Ｍｕｌｌｅｒ", "Muller"}, {"Müller-Lüdenscheidt", "Muellerluedenscheidt"},
+			{"John Smith", "Smith, John"}, {"J. Smith", "John Smith"}, {"Li Na", "Na Li"}, {"Acme Ltd", "Acme Limited"}, {"A & O GmbH", "A und O GmbH"},
+			{"Иванов", "Ivanov"}, {"李明", "Li Ming"}, {"ООО Ромашка Ltd", "Romashka"}, {"張偉", "张伟"},
+		},
+		RelationOtherPayout: {{"Alice", "Mallory"}, {"Acme GmbH", "Thief GmbH"}, {"Ann Lee", "Bob Stone"}, {"Иванов", "Петров"}},
+	} {
+		for _, pair := range pairs {
+			for i := range pair {
+				if relation := ComparePayouts(buildNamed(pair[i]), buildNamed(pair[1-i])); relation != expected {
+					t.Errorf("row %q and logged %q have relation %d, expected %d", pair[i], pair[1-i], relation, expected)
+				}
+			}
+		}
+	}
+}
