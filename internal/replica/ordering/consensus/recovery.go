@@ -21,8 +21,8 @@ const (
 	stallMargin = 150 * time.Millisecond
 
 	// Each peer may have emptyBlockBurst empty blocks proposed for its recovery, which
-	// suffice for four restarts, and then one in each heartbeatInterval.
-	emptyBlockBurst = 20 * protocol.PipelineDepth
+	// suffice for three restarts, and then one in each heartbeatInterval.
+	emptyBlockBurst = 16 * protocol.PipelineDepth
 
 	// unknownView is above every view.
 	unknownView = math.MaxUint64
