@@ -147,6 +147,7 @@ func runCommand(arguments []string) int {
 			logger.Warn("a crash may dump core", "error", err)
 		}
 	}
+	removeStartupHook()
 	if command.Command() == "replica" {
 		if err := process.RaiseTimerSlack(); err != nil {
 			logger.Warn("continuing with the default timer slack, which costs CPU time", "error", err)

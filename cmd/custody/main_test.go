@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
 	"github.com/purlane/custody/test/assert"
-	"github.com/purlane/custody/test/suite"
 )
 
 func TestIntegerOptionsAreDecimal(t *testing.T) {
@@ -46,6 +44,7 @@ func TestMain(m *testing.M) {
 		}
 		os.Exit(runCommand(os.Args[1:]))
 	}
+	removeStartupHook()
 	os.Exit(m.Run())
 }
 
@@ -108,11 +107,16 @@ func TestProcess1ReportsFatalSignal(t *testing.T) {
 }
 
 func TestRuntimeFailureBeforeMainHasNoDecisionCode(t *testing.T) {
-	t.Setenv("GOMEMLIMIT", "1GB") // The runtime knows only GiB.
-	suite.ExpectFailure(t, suite.KnownBug{Name: "bank-exit-2-before-main"}, func() error {
-		if exitCode, _ := runWithPipe(t, t.TempDir(), nil, 0, "bank accept --state ledger --last-batch 0 missing"); exitCode == 2 {
-			return errors.New("exit code is 2 without a decision")
-		}
-		return nil
-	})
+	for _, test := range []struct{ variable, value, expectedOutput string }{
+		{"GOMEMLIMIT", "1GB", "fatal error: malformed GOMEMLIMIT"}, // The runtime knows only GiB.
+		{"GODEBUG", "fips140=invalid", "panic: fips140"},
+	} {
+		t.Run(test.variable, func(t *testing.T) {
+			t.Setenv(test.variable, test.value)
+			exitCode, output := runWithPipe(t, t.TempDir(), nil, 0, "bank accept --state ledger --last-batch 0 missing")
+			if exitCode != 1 || !strings.Contains(output, test.expectedOutput) {
+				t.Errorf("exit code is %d with %q, expected 1 with %q", exitCode, output, test.expectedOutput)
+			}
+		})
+	}
 }
