@@ -11,7 +11,7 @@ Status: fixed. Rank 2.
 **Fix.** A stored cosignature that is more than 10 s ahead of the clock is replaced by any valid one, and left out of new checkpoints. That also covers the cosignatures of peers whose clocks were wrong together with this party's.
 
 The same tester saw, in 2 of 2 runs, that a step back by 2 s gave a larger tree an earlier time than a smaller one. A process now never lowers its timestamp, unless the last one is more than 10 s ahead.
-Beyond that, or with a restart within the step, the two rules conflict, and a usable cosignature wins.
+Beyond that the two rules conflict, and a usable cosignature wins. [A restart](cosignature-order-after-restart.md) needed a fix of its own.
 
 **Cost.** None.
 

@@ -45,6 +45,8 @@ type Config struct {
 	Self        protocol.PartyID
 	CosignerKey ed25519.PrivateKey
 	Sender      Sender
+	// TimestampBound covers each timestamp before it is signed.
+	TimestampBound *TimestampBound
 	// GetRoundTrip returns the current round trip to a quorum.
 	GetRoundTrip func() time.Duration
 	// IsCaughtUp reports whether the last tree head is the latest that the replica knows of.
@@ -76,7 +78,7 @@ type Collector struct {
 	heads []*head    // ascending by size
 	// durableSize is the size of the last head that this party has cosigned.
 	durableSize uint64
-	// lastTimestamp is that of this party's last cosignature.
+	// lastTimestamp is that of this party's last cosignature, or at first the saved bound.
 	lastTimestamp uint64
 	// early holds each peer's unverified cosignatures above the last head, ascending by size.
 	early [protocol.PartyCount + 1][]*wire.SizedCosignature
@@ -92,7 +94,7 @@ type Collector struct {
 
 // NewCollector returns a collector without tree heads.
 func NewCollector(config Config) *Collector {
-	return &Collector{config: config, changed: make(chan struct{})}
+	return &Collector{config: config, lastTimestamp: config.TimestampBound.saved.Load(), changed: make(chan struct{})}
 }
 
 // AddHead takes the tree head at the end of each finalized block, in order. The

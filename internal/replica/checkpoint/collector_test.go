@@ -1,7 +1,6 @@
 package checkpoint
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -14,7 +13,6 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/internal/tlog/cosign"
-	"github.com/purlane/custody/test/suite"
 )
 
 const roundTrip = 30 * time.Millisecond
@@ -39,10 +37,19 @@ func (s *recordingSender) takeTimestamps(t *testing.T) map[uint64]int64 {
 	return timestamps
 }
 
-func newTestCollector() (*Collector, *recordingSender) {
+func newTestCollector(t *testing.T) (*Collector, *recordingSender) {
+	return openTestCollector(t, t.TempDir())
+}
+
+func openTestCollector(t *testing.T, dataDirectory string) (*Collector, *recordingSender) {
+	bound, err := OpenTimestampBound(dataDirectory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = bound.Close() })
 	sender := new(recordingSender)
 	return NewCollector(Config{
-		Membership: cluster.Genesis, Self: 1, CosignerKey: cluster.Secrets(1).CosignerKey, Sender: sender,
+		Membership: cluster.Genesis, Self: 1, CosignerKey: cluster.Secrets(1).CosignerKey, Sender: sender, TimestampBound: bound,
 		GetRoundTrip: func() time.Duration { return roundTrip }, IsCaughtUp: func() bool { return true },
 	}), sender
 }
@@ -78,7 +85,7 @@ func expectCosignedSize(t *testing.T, collector *Collector, expected uint64) {
 }
 
 func TestQuorumNeedsFiveDistinctValidCosignatures(t *testing.T) {
-	collector, _ := newTestCollector()
+	collector, _ := newTestCollector(t)
 	cosignHead(collector, 5)
 	receiveFrom(collector, 5, 2, 3, 4, 4)
 	collector.Receive(5, signHead(5, 5, getRoot(6), time.Now()))
@@ -91,7 +98,7 @@ func TestQuorumNeedsFiveDistinctValidCosignatures(t *testing.T) {
 }
 
 func TestCosignaturesAheadOfTheLocalTreeAreKept(t *testing.T) {
-	collector, _ := newTestCollector()
+	collector, _ := newTestCollector(t)
 	receiveFrom(collector, 5, 2, 3, 4, 5, 6)
 	receiveFrom(collector, 9, 2, 3, 4, 5)
 	expectCosignedSize(t, collector, 0)
@@ -102,7 +109,7 @@ func TestCosignaturesAheadOfTheLocalTreeAreKept(t *testing.T) {
 }
 
 func TestLateQuorumDoesNotShrinkTheCheckpoint(t *testing.T) {
-	collector, _ := newTestCollector()
+	collector, _ := newTestCollector(t)
 	cosignHead(collector, 5)
 	cosignHead(collector, 9)
 	receiveFrom(collector, 9, 2, 3, 4, 5)
@@ -111,7 +118,7 @@ func TestLateQuorumDoesNotShrinkTheCheckpoint(t *testing.T) {
 }
 
 func TestResendCoversEveryHeadWithoutQuorum(t *testing.T) {
-	collector, sender := newTestCollector()
+	collector, sender := newTestCollector(t)
 	cosignHead(collector, 5)
 	cosignHead(collector, 9)
 	sender.takeTimestamps(t)
@@ -124,7 +131,7 @@ func TestResendCoversEveryHeadWithoutQuorum(t *testing.T) {
 // A verifier may reject a cosignature from the future, and with it the whole note.
 // A bank rejects one that is old.
 func TestFutureAndBackdatedCosignaturesAreNotPublished(t *testing.T) {
-	collector, _ := newTestCollector()
+	collector, _ := newTestCollector(t)
 	cosignHead(collector, 5)
 	collector.Receive(7, signHead(7, 5, getRoot(5), time.Now().Add(4*time.Minute)))
 	collector.Receive(6, signHead(6, 5, getRoot(5), time.Now().Add(-time.Minute)))
@@ -136,7 +143,7 @@ func TestFutureAndBackdatedCosignaturesAreNotPublished(t *testing.T) {
 
 func TestSupersededHeadIsCosignedWithTheTimeAtWhichItWasLargest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		collector, sender := newTestCollector()
+		collector, sender := newTestCollector(t)
 		go collector.Run(t.Context())
 		start := time.Now().Unix()
 		collector.AddHead(1, getRoot(1))
@@ -168,7 +175,7 @@ func TestSupersededHeadIsCosignedWithTheTimeAtWhichItWasLargest(t *testing.T) {
 func TestSelectiveCosignersDoNotChangeTheCheckpointOfABlock(t *testing.T) {
 	for lastCosignatureDelay, expectedSize := range map[time.Duration]uint64{roundTrip: 5, 2 * roundTrip: 7} {
 		synctest.Test(t, func(t *testing.T) {
-			collector, _ := newTestCollector()
+			collector, _ := newTestCollector(t)
 			cosignHead(collector, 5)
 			receiveFrom(collector, 5, 2, 3, 4)
 			for _, size := range []uint64{7, 9} {
@@ -185,7 +192,7 @@ func TestSelectiveCosignersDoNotChangeTheCheckpointOfABlock(t *testing.T) {
 
 func TestPeerCausesOneVerificationForEachHead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		collector, _ := newTestCollector()
+		collector, _ := newTestCollector(t)
 		cosignHead(collector, 5)
 		// Every cosignature is valid and newer, so the stored one is the last that was verified.
 		checkOnlyFirstIsVerified := func(first time.Time) {
@@ -204,10 +211,10 @@ func TestPeerCausesOneVerificationForEachHead(t *testing.T) {
 }
 
 func TestRestartedReplicaFormsNoQuorumOnAnOldHead(t *testing.T) {
-	collector, _ := newTestCollector()
+	collector, _ := newTestCollector(t)
 	collector.AddHead(5, getRoot(5))
 	for party := protocol.PartyID(2); party.IsValid(); party++ {
-		peer, sender := newTestCollector()
+		peer, sender := newTestCollector(t)
 		peer.config.Self, peer.config.CosignerKey = party, cluster.Secrets(party).CosignerKey
 		cosignHead(peer, 5)
 		cosignHead(peer, 9)
@@ -226,7 +233,7 @@ func TestRestartedReplicaFormsNoQuorumOnAnOldHead(t *testing.T) {
 }
 
 func TestQuorumIsAheadUntilTheTreeReachesItsFifthCosignature(t *testing.T) {
-	collector, _ := newTestCollector()
+	collector, _ := newTestCollector(t)
 	expectAhead := func(expected bool) {
 		t.Helper()
 		if actual := collector.IsQuorumAhead(); actual != expected {
@@ -245,7 +252,7 @@ func TestQuorumIsAheadUntilTheTreeReachesItsFifthCosignature(t *testing.T) {
 
 func TestCosignaturesFromBeforeAClockCorrectionAreReplaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		collector, sender := newTestCollector()
+		collector, sender := newTestCollector(t)
 		cosignHead(collector, 5)
 		// The clocks of parties 1, 2 and 3 were an hour ahead.
 		for _, party := range []protocol.PartyID{1, 2, 3} {
@@ -274,7 +281,7 @@ func TestCosignaturesFromBeforeAClockCorrectionAreReplaced(t *testing.T) {
 func TestLargerTreeGetsNoEarlierTimeAfterAClockStep(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for step, expectedLead := range map[time.Duration]time.Duration{2 * time.Second: 2 * time.Second, time.Hour: 0} {
-			collector, sender := newTestCollector()
+			collector, sender := newTestCollector(t)
 			cosignHead(collector, 5)
 			collector.lastTimestamp += uint64(step.Seconds()) // The clock was ahead by step.
 			cosignHead(collector, 9)
@@ -282,25 +289,5 @@ func TestLargerTreeGetsNoEarlierTimeAfterAClockStep(t *testing.T) {
 				t.Errorf("the timestamp after a step of %s is %d, expected %d", step, actual, expected)
 			}
 		}
-	})
-}
-
-func TestLargerTreeGetsNoEarlierTimeAfterARestart(t *testing.T) {
-	// The clock of each bubble starts at the same time.
-	cosignInNewProcess := func(size uint64, clockLead time.Duration) (timestamp int64) {
-		synctest.Test(t, func(t *testing.T) {
-			time.Sleep(clockLead)
-			collector, sender := newTestCollector()
-			cosignHead(collector, size)
-			timestamp = sender.takeTimestamps(t)[size]
-		})
-		return timestamp
-	}
-	before, after := cosignInNewProcess(5, 4*time.Second), cosignInNewProcess(9, 0)
-	suite.ExpectFailure(t, suite.KnownBug{Name: "cosignature-order-after-restart"}, func() error {
-		if after != 0 && after < before {
-			return fmt.Errorf("size 9 has timestamp %d, and size 5 has %d", after, before)
-		}
-		return nil
 	})
 }

@@ -60,7 +60,7 @@ func (c *Collector) cosignHeads(minSize uint64) {
 		if !isInFuture(c.lastTimestamp) {
 			timestamp = max(timestamp, c.lastTimestamp)
 		}
-		if isReplaceable(target.cosignatures[c.config.Self], timestamp) {
+		if isReplaceable(target.cosignatures[c.config.Self], timestamp) && c.config.TimestampBound.reserveTimestamp(timestamp) {
 			own := cosign.Sign(c.config.Membership, c.config.Self, c.config.CosignerKey, target.size, target.root, timestamp)
 			message.Cosignatures = append(message.Cosignatures, &wire.SizedCosignature{Size: target.size, Cosignature: own})
 			c.lastTimestamp = timestamp

@@ -42,7 +42,7 @@ func (f senderFunc) Send(_ protocol.PartySet, frame []byte) { f(frame) }
 // signatures after half of a round trip.
 func startPublishers(t *testing.T, parties protocol.PartySet, key LogKey) (publishers []*Publisher) {
 	for _, party := range parties.ListMembers() {
-		collector, _ := newTestCollector()
+		collector, _ := newTestCollector(t)
 		collector.config.Self, collector.config.CosignerKey = party, cluster.Secrets(party).CosignerKey
 		collector.config.Sender = senderFunc(func(frame []byte) {
 			var message wire.Control
@@ -148,7 +148,7 @@ func TestSlotsOfStoppedPartiesAreTakenOverAfterOneCycle(t *testing.T) {
 }
 
 func TestOnlyValidSignatureOnOwnCheckpointIsAdopted(t *testing.T) {
-	collector, _ := newTestCollector()
+	collector, _ := newTestCollector(t)
 	publisher := NewPublisher(collector, new(Published), new(testLogKey))
 	addCosignedHead(publisher, 5)
 	addCosignedHead(publisher, 7)

@@ -1,9 +1,10 @@
 // Package epoch joins consensus, the mempool, the chain, cosigning and signing
-// for one membership. An Epoch runs once, and owns no file and no listener.
+// for one membership. An Epoch runs once, and owns no listener.
 package epoch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 
@@ -59,6 +60,8 @@ type Epoch struct {
 
 	consensusMesh, controlMesh, envelopeMesh *transport.Mesh
 
+	timestampBound *checkpoint.TimestampBound
+
 	ordering    *ordering.Host
 	chain       *chain.Chain
 	collector   *checkpoint.Collector
@@ -93,6 +96,10 @@ func New(configuration Config) (*Epoch, error) {
 	if err != nil {
 		return nil, err
 	}
+	e.timestampBound, err = checkpoint.OpenTimestampBound(configuration.Replica.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
 	e.assembleSigning()
 	size, root := store.GetTreeHead()
 	e.collector.AddHead(size, root)
@@ -121,6 +128,7 @@ func (e *Epoch) Run(ctx context.Context, connections *Connections) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return e.ordering.Run(ctx) })
 	group.Go(func() error { return e.chain.Run(ctx) })
+	group.Go(func() error { return e.timestampBound.Run(ctx) })
 	group.Go(func() error { return e.proveNextEpoch(ctx) })
 	group.Go(func() error {
 		select {
@@ -132,5 +140,5 @@ func (e *Epoch) Run(ctx context.Context, connections *Connections) error {
 	})
 	group.Go(func() error { connections.serveEpoch(ctx, e); return nil })
 	group.Go(func() error { e.runSigning(ctx); return nil })
-	return group.Wait()
+	return errors.Join(group.Wait(), e.timestampBound.Close())
 }

@@ -22,7 +22,7 @@ import (
 // assembleSigning creates the components between an applied block and a receipt.
 func (e *Epoch) assembleSigning() {
 	e.collector = checkpoint.NewCollector(checkpoint.Config{
-		Membership: e.membership, Self: e.self, CosignerKey: e.config.Replica.CosignerKey, Sender: e.controlMesh,
+		Membership: e.membership, Self: e.self, CosignerKey: e.config.Replica.CosignerKey, Sender: e.controlMesh, TimestampBound: e.timestampBound,
 		GetRoundTrip: func() time.Duration { return e.ordering.GetStatus().RoundTrip },
 		IsCaughtUp:   func() bool { return e.IsCaughtUp() || e.chain.HasEpochEnded() },
 	})
