@@ -90,6 +90,7 @@ func newParser(options *commandLine) *kong.Kong {
 		kong.Description("Threshold payout signing by seven parties, with a public transparency log."),
 		kong.Vars{"version": "custody " + version.Get() + "\n" + curve.DescribeBackend()},
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.PostBuild(refuseEmptyValues),
 		commandGroups,
 	)...)
 }

@@ -31,6 +31,23 @@ func TestIntegerOptionsAreDecimal(t *testing.T) {
 	}
 }
 
+func TestEmptyOptionValueIsRefused(t *testing.T) {
+	for _, line := range []string{
+		"monitor --policy p --state s --key k --expected-ids",
+		"monitor --policy p --state s --key",
+		"bank accept --state s --last-batch 1 r --history-hash",
+		"sign f --policy",
+		"cancel --key k id --expected",
+		"audit --policy p --state",
+		"setup check --policy p f --passphrase-file",
+	} {
+		for _, arguments := range [][]string{append(strings.Fields(line), ""), strings.Fields(line + "=")} {
+			_, err := newParser(&commandLine{}).Parse(arguments)
+			assert.CheckErrorText(t, err, "value is empty")
+		}
+	}
+}
+
 const (
 	childVariable = "CUSTODY_TEST_RUN_COMMAND"
 	// initVariable makes the command, but not its children, take itself for process 1.
