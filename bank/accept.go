@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/purlane/custody/internal/verify/logclient"
@@ -90,7 +91,7 @@ func (l *Ledger) Accept(ctx context.Context, receipts io.Reader, options AcceptO
 	if err != nil {
 		return nil, err
 	}
-	a := &acceptance{report: options.ReportDecision, payments: map[indexKey]struct{}{}, replacements: map[string]string{}}
+	a := &acceptance{report: options.ReportDecision, payments: map[indexKey]struct{}{}, replacements: map[string]string{}, revealedFamilies: map[string][]string{}}
 	if a.logView, err = l.startRun(ctx, &options, &a.result); err != nil {
 		return nil, err
 	}
@@ -100,6 +101,9 @@ func (l *Ledger) Accept(ctx context.Context, receipts io.Reader, options AcceptO
 		return nil, err
 	}
 	err = receiptfile.InspectLines(ctx, a.verifier, receipts, a.inspectLine, a.decideLine)
+	if err == nil {
+		err = a.recordRevealedFamilies()
+	}
 	if err == nil && a.batch.Count > 0 {
 		err = a.batch.syncFile()
 	}
@@ -151,6 +155,8 @@ type acceptance struct {
 	payments map[indexKey]struct{}
 	// replacements maps a first payout's ID to that of its replacement in batch.
 	replacements map[string]string
+	// revealedFamilies is record.Replacements for the imported IDs whose family the ledger lacks.
+	revealedFamilies map[string][]string
 }
 
 // inspection is what the rules and the earlier batches say about a line.
@@ -158,6 +164,8 @@ type inspection struct {
 	Decision
 	payout *loggedPayout
 	key    indexKey
+	// importedFirstID is the payout that the line replaces, if the import has the line.
+	importedFirstID string
 	// familyReason is the reason that other members of the family give to reject payout.
 	familyReason error
 	// soleTime and prefixChecks are set if there is no reason to reject payout so far.
@@ -188,6 +196,11 @@ func (a *acceptance) inspectLine(line *receiptfile.Line) inspection {
 		return result
 	case paid != nil:
 		result.Verdict, result.Batch, result.Reason = AcceptedEarlier, paid.batch, nil
+		if paid.batch == 0 {
+			if payout, isPayout := parseImportedMessage(signed.Message); isPayout {
+				result.importedFirstID = payout.Replaces
+			}
+		}
 		return result
 	case err != nil || result.Reason != nil:
 		result.err = err
@@ -208,6 +221,9 @@ func (a *acceptance) inspectLine(line *receiptfile.Line) inspection {
 func (a *acceptance) decideLine(line *receiptfile.Line, result *inspection) error {
 	if result.err != nil {
 		return result.err
+	}
+	if firstID := result.importedFirstID; firstID != "" && !slices.Contains(slices.Concat(a.ledger.importedReplacements[firstID], a.revealedFamilies[firstID]), result.RequestID) {
+		a.revealedFamilies[firstID] = append(a.revealedFamilies[firstID], result.RequestID)
 	}
 	if _, isInBatch := a.payments[result.key]; isInBatch {
 		result.Verdict, result.Batch, result.Reason = AcceptedEarlier, a.batch.Number, nil
@@ -277,4 +293,21 @@ func (a *acceptance) checkBatch(payout *loggedPayout) error {
 		return nil
 	}
 	return (&payment{requestID: memberID, batch: a.batch.Number}).newFamilyError()
+}
+
+// recordRevealedFamilies adds a.revealedFamilies to the journal. It fails if the new batch has a
+// member of one, which was accepted without that knowledge.
+func (a *acceptance) recordRevealedFamilies() error {
+	if len(a.revealedFamilies) == 0 {
+		return nil
+	}
+	if err := a.ledger.commitRecords(record{Replacements: a.revealedFamilies}); err != nil {
+		return err
+	}
+	for firstID, requestIDs := range a.revealedFamilies {
+		if _, isInBatch := a.payments[computeKey(keyPayment, firstID)]; isInBatch || a.replacements[firstID] != "" {
+			return fmt.Errorf("the import did not say that %q replaces %q, and the file has another member of that family; the ledger has now recorded it, so repeat the run", requestIDs[0], firstID)
+		}
+	}
+	return nil
 }

@@ -245,6 +245,9 @@ func (l *Ledger) checkHistoryHash(number int, expected string) error {
 	if decoded, err := hex.DecodeString(expected); expected != "" && (err != nil || len(decoded) != sha256.Size) {
 		return fmt.Errorf("the history hash of the last taken batch is %.80q, expected 64 hexadecimal digits", expected)
 	}
+	if number == 0 && expected != "" {
+		return errors.New("a history hash is given, but the last taken batch is 0, which has none; pass the number of the batch that has this hash")
+	}
 	if actual := l.GetHistoryHash(number); expected != "" && actual != "" && !strings.EqualFold(expected, actual) {
 		return newDamagedError("the payment system's batch %d has another history hash than the journal's", number)
 	}

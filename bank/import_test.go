@@ -2,6 +2,7 @@ package bank
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/suite"
 )
 
 // Every line of these files is a valid request ID, but not that of a paid payout.
@@ -165,4 +167,54 @@ func TestVariantIsNotPaidAfterInitWithSlowClock(t *testing.T) {
 	assert.RequireValue(createWithClock(b.directory, &config, func() time.Time { return b.now.Add(-time.Hour) }))
 	b.checkOutcomes([]*receipt.Receipt{paid, b.signPayout("b")}, `imported line "A"`, accepted)
 	b.checkOutcome(paid, `imported line "A"`)
+}
+
+func TestReceiptRevealsFamilyOfImportedID(t *testing.T) {
+	s := newService(t)
+	first := s.signPayout("first")
+	paid, other := s.signReplacement("second", first), s.signPayout("other")
+	b := s.createBank(t, ownBank, ownKeys, "second")
+	b.checkOutcomes([]*receipt.Receipt{paid, other}, earlier, accepted)
+	b.checkOutcomes([]*receipt.Receipt{first, s.signReplacement("third", first)}, `payout "second"`, `payout "second"`)
+	assert.RequireValue(b.recordReturn("second"))
+	b.checkOutcome(s.signReplacement("fourth", first), accepted)
+
+	b = s.createBank(t, ownBank, ownKeys, "second")
+	_, _, err := b.acceptFile(0, formatReceipts(first, paid))
+	assert.CheckErrorText(t, err, `"second" replaces "first"`)
+	b.checkOutcomes([]*receipt.Receipt{first, paid}, `payout "second"`, earlier)
+}
+
+func TestReplacementImportedAsIDBlocksItsFamily(t *testing.T) {
+	s := newService(t)
+	first := s.signPayout("first")
+	s.signReplacement("second", first)
+	_, result, err := s.createBank(t, ownBank, ownKeys, "second").acceptFile(0, formatReceipts(first))
+	assert.RequireNoError(t, err)
+	suite.ExpectFailure(t, suite.KnownBug{Name: "bank-imported-id-hides-family"}, func() error {
+		if result.AcceptedCount > 0 {
+			return errors.New("the first payout is paid after its replacement")
+		}
+		return nil
+	})
+}
+
+func TestCreateRefusesPolicyThatRejectsValidReceipts(t *testing.T) {
+	b := &testBank{newService(t), t, filepath.Join(t.TempDir(), "ledger")}
+	for original, edited := range map[string]string{"group custody 5": "group custody 6", " party-6 party-7\n": " party-6\n"} {
+		policy := assert.RequireValue(receipt.ParsePolicy(bytes.Replace(b.Policy.Text, []byte(original), []byte(edited), 1)))
+		err := b.createFromConfig(&Config{Bank: ownBank, Policy: policy, Keys: parseKeys(ownKeys), HasNoEarlierPayments: true})
+		assert.CheckErrorText(t, err, "any 5 parties")
+	}
+}
+
+func TestHistoryHashNeedsBatch(t *testing.T) {
+	b := newService(t).createBank(t, ownBank, ownKeys)
+	signed := b.signPayout("a")
+	b.checkOutcome(signed, accepted)
+	options := AcceptOptions{HistoryHash: b.getHistoryHash(1)}
+	assert.CheckErrorText(t, b.useLedger(func(ledger *Ledger) error {
+		_, err := ledger.Accept(t.Context(), bytes.NewReader(formatReceipts(signed)), options)
+		return err
+	}), "last taken batch is 0")
 }

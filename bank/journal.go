@@ -38,7 +38,8 @@ type record struct {
 	// KeysPath accompanies Keys, and is KeyList.Path.
 	KeysPath string     `json:"keys_path,omitzero"`
 	Batch    *batchInfo `json:"batch,omitzero"`
-	// Replacements accompanies batch 0. It maps a first payout's ID to those of its imported replacements.
+	// Replacements maps a first payout's ID to those of its imported replacements. It accompanies
+	// batch 0, or adds those that were imported as IDs and whose receipts a run has seen.
 	Replacements map[string][]string `json:"replacements,omitempty"`
 	// SoleKeys accompanies batch 0. It has the keys of the imported messages that may rely on a sole period.
 	SoleKeys []string `json:"sole_keys,omitempty"`
@@ -91,8 +92,8 @@ func (j *journal) applyRecord(next *record) {
 	if next.Voids != nil {
 		j.voids = next.Voids
 	}
-	if next.Replacements != nil {
-		j.importedReplacements = next.Replacements
+	for firstID, requestIDs := range next.Replacements {
+		j.importedReplacements[firstID] = append(j.importedReplacements[firstID], requestIDs...)
 	}
 	if next.Returned != "" {
 		j.returnedAt[next.Returned] = *cmp.Or(next.Position, &logPosition{Time: next.Time})

@@ -25,6 +25,8 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/tlog/cosign"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
 )
@@ -91,7 +93,7 @@ func lockLedger(directory string) (*Ledger, error) {
 
 func newLedger(directory string) *Ledger {
 	return &Ledger{
-		directory: directory, journal: journal{returnedAt: map[string]logPosition{}, isRefused: map[string]bool{}},
+		directory: directory, journal: journal{returnedAt: map[string]logPosition{}, isRefused: map[string]bool{}, importedReplacements: map[string][]string{}},
 		index:   index{directory: filepath.Join(directory, indexDirectoryName), chunkSize: defaultChunkSize},
 		getTime: time.Now, fetchState: logclient.FetchCurrentState,
 		openLog: func(policy *receipt.Policy, options logclient.Options) (publicLog, error) {
@@ -164,6 +166,11 @@ func createWithClock(directory string, config *Config, getTime func() time.Time)
 		return 0, errors.New("a ledger needs either the request IDs that the bank has already paid, or the statement that there are none")
 	case config.LastBatch < 0 || config.LastBatch > math.MaxInt32 || (config.Booked == nil) != (config.LastBatch == 0):
 		return 0, fmt.Errorf("the last booked batch is %d; the successor of a lost ledger needs both its number, from 1 to %d, and the booked lines", config.LastBatch, math.MaxInt32)
+	}
+	// The cluster's policy has one witness for each party, so their order does not matter.
+	findWitnesses := func(party protocol.PartyID) receipt.WitnessSet { return receipt.WitnessSet(0).With(int(party) - 1) }
+	if err := cosign.CheckQuorums(config.Policy, config.Policy.Epoch, findWitnesses); err != nil {
+		return 0, err
 	}
 	probe := receipt.Payout{RequestID: "r", KeyID: "k", Beneficiary: "b", Amount: receipt.Amount{Currency: receipt.Currency{'E', 'U', 'R'}, MinorUnits: 1}, ExecutingBank: config.Bank}
 	if _, err := probe.BuildMessage(); err != nil || config.Bank == "" {

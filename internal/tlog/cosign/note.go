@@ -33,20 +33,27 @@ func NewNoteVerifier(membership *protocol.Membership, policy *receipt.Policy) *N
 	return &NoteVerifier{membership: membership, policy: policy}
 }
 
-// CheckPolicy fails unless the cosignatures of any five parties satisfy the policy. A party
-// answers as soon as it has five, whichever they are.
+// CheckPolicy is CheckQuorums for the keys of the verifier's membership.
 func (v *NoteVerifier) CheckPolicy() error {
+	return CheckQuorums(v.policy, v.membership.Epoch, func(party protocol.PartyID) receipt.WitnessSet {
+		return v.findWitnesses([]*wire.Cosignature{{Party: uint32(party)}})
+	})
+}
+
+// CheckQuorums fails unless the cosignatures of any five parties of epoch satisfy policy. A party
+// answers as soon as it has five, whichever they are.
+func CheckQuorums(policy *receipt.Policy, epoch uint32, findWitnesses func(protocol.PartyID) receipt.WitnessSet) error {
 	for parties := protocol.AllParties; parties != 0; parties = (parties - 1) & protocol.AllParties {
 		if parties.Count() != protocol.Quorum {
 			continue
 		}
-		var cosignatures []*wire.Cosignature
+		var witnesses receipt.WitnessSet
 		for _, party := range parties.ListMembers() {
-			cosignatures = append(cosignatures, &wire.Cosignature{Party: uint32(party)})
+			witnesses |= findWitnesses(party)
 		}
-		if !v.policy.IsQuorum(v.findWitnesses(cosignatures)) {
+		if !policy.IsQuorum(witnesses) {
 			return fmt.Errorf("the policy rejects a checkpoint that %s cosign in epoch %d, expected it to accept any %d parties; use the cluster's policy.txt",
-				parties, v.membership.Epoch, protocol.Quorum)
+				parties, epoch, protocol.Quorum)
 		}
 	}
 	return nil
