@@ -10,7 +10,7 @@ Status: fixed. Rank 2.
 
 **Wrong first fix.** It ended every wait for a pipe after `--grace` plus `--max-lag`. The script of [the busy key](auditor-once-lists-nothing-for-busy-key.md) then failed: a slow pipe cannot be told from a stalled one, and was never read.
 
-**Fix.** The wait ends at that timeout only if the pass has a fork to report. Without one, `--once` waits for its files as it always has, so a stalled pipe or file system still blocks it, with no exit code.
+**Fix.** The wait ends at that timeout only if the pass has a fork to report. Without one, [a longer timeout](monitor-once-stalled-pipe.md) applies.
 
 **Cost.** None.
 

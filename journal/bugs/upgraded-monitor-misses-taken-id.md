@@ -1,6 +1,6 @@
-# Converted monitor state can hide a payout under a listed ID
+# Converted monitor state could hide a payout under a listed ID
 
-Status: open. Rank 2.
+Status: fixed. Rank 2.
 
 **Found by** a model that tested the monitor's fixes.
 
@@ -11,7 +11,8 @@ Status: open. Rank 2.
 
 **Tried.** Reading every chain again finds the payout, but reports each one that the merchant has since removed from its files, for every user who upgrades. It was rejected for that.
 
-**Left to try.** Read the chain again, and compare only the entries whose ID is in `--expected` and has no receipt. There was no time to write and test that.
-Until then the upgrade step says to delete `keys.json`, which finds the payout.
+**Fix.** If `--expected` lists an ID that has no receipt, the monitor reads each converted key's chain again, and compares only such IDs. It saves its position as `recheck_index`, so an interrupted search continues.
 
-**Test.** `TestReleasedStateReportsListedPayoutWithoutReceipt` is expected to fail.
+**Cost.** One more download of those chains, during which a long one raises `key_lagging`. A listed payout whose receipt the merchant has removed is reported too.
+
+**Test.** `TestReleasedStateReportsListedPayoutWithoutReceipt`, which failed before the fix. It replaces one without a log, which could not follow a chain. State that `97c0637` wrote on a real cluster gave the same result.

@@ -102,6 +102,16 @@ func RunWithClient(ctx context.Context, client *logclient.Client, options Option
 	if summary, err = scan.scanLog(ctx, target.Checkpoint.Checkpoint, tree.FetchBundle); err != nil {
 		return nil, err
 	}
+	// The checkpoint has been verified with keys that such a log may have retired.
+	if summary.Epoch > client.GetPolicy().Epoch {
+		policy, err := client.FetchPolicyOfEpoch(ctx, summary.Epoch)
+		if err != nil {
+			return nil, err
+		}
+		if _, err := policy.VerifyCheckpoint(target.Checkpoint.Note); err != nil {
+			return nil, fmt.Errorf("verify the checkpoint with the keys of epoch %d: %w", policy.Epoch, err)
+		}
+	}
 	summary.Warnings = append(summary.Warnings, target.Warnings...)
 	for _, name := range client.GetPolicy().ListNames(client.ListInvalidResponders()) {
 		summary.Warnings = append(summary.Warnings, name+" served data that does not match the checkpoint")

@@ -307,3 +307,16 @@ func BenchmarkUniqueness(b *testing.B) {
 	b.ReportMetric(spillDuration.Seconds(), "spill-s")
 	b.ReportMetric((b.Elapsed() - spillDuration).Seconds(), "check-s")
 }
+
+func TestEpochOfLogMustBeProven(t *testing.T) {
+	cluster := logtest.NewCluster(t)
+	log, parties := cluster.NewLog(), cluster.Genesis.Parties
+	parties[6].Address = "moved.example:1"
+	log.AddEntries(cluster.ApproveProposal(governance.ChangeMembers(cluster.Genesis, &parties))...)
+	proof := log.AddEpochEntry(cluster.Genesis.NewSuccessor(&parties))
+	view := log.ExtendTo(200, "a").Publish()
+	cluster.Serve(protocol.AllParties, view)
+	checkFailure(t, cluster, "", "/epochs/1")
+	cluster.Serve(protocol.AllParties, logtest.RoutePrefix("/epochs/1", logtest.NewProofHandler(proof), view))
+	assert.RequireValue(runAudit(t, cluster, ""))
+}

@@ -8,7 +8,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
@@ -23,6 +26,13 @@ var ErrConflictingEpochs = errors.New("parties prove different memberships; get 
 
 // ErrUnusableEpoch means that a later epoch has begun, but that no policy can be derived for it.
 var ErrUnusableEpoch = errors.New("the policy is outdated")
+
+const (
+	// EpochProofTimeout is how long after a checkpoint with an epoch's entry the parties may lack that epoch's proof.
+	EpochProofTimeout = 3 * time.Second
+	// EpochProofRetryDelay separates the requests for the proof meanwhile.
+	EpochProofRetryDelay = 500 * time.Millisecond
+)
 
 var errRejectedProof = errors.New("the policy rejects the epoch's proof")
 
@@ -129,17 +139,22 @@ func ConfirmLatestPolicy(ctx context.Context, policy *receipt.Policy, options Op
 	}
 }
 
-// confirmEpoch fails unless five parties sign, with a new challenge, that they are in no later epoch.
 func confirmEpoch(ctx context.Context, policy *receipt.Policy, options Options) error {
 	client, err := New(policy, options)
 	if err != nil {
 		return err
 	}
 	defer client.Close()
+	return client.challengeEpoch(ctx)
+}
+
+// challengeEpoch fails unless five parties sign, with a new challenge, that they are in no later epoch.
+func (c *Client) challengeEpoch(ctx context.Context) error {
+	policy := c.policy
 	var challenge cosign.Challenge
 	rand.Read(challenge[:])
-	answers := fetchFromAll(ctx, client, func(ctx context.Context, source *party) (cosign.SizeStatement, error) {
-		statement, err := client.fetchSizeStatement(ctx, source, challenge)
+	answers := fetchFromAll(ctx, c, func(ctx context.Context, source *party) (cosign.SizeStatement, error) {
+		statement, err := c.fetchSizeStatement(ctx, source, challenge)
 		if err == nil && statement.Epoch > policy.Epoch {
 			err = fmt.Errorf("the party is in epoch %d, but no URL has served /epochs/%d", statement.Epoch, policy.Epoch+1)
 		}
@@ -156,6 +171,48 @@ func confirmEpoch(ctx context.Context, policy *receipt.Policy, options Options) 
 			count, policy.Epoch, protocol.Quorum, errors.Join(failures...))
 	}
 	return nil
+}
+
+// CheckEpoch fails unless the parties sign that the epoch of the client's policy has not ended under
+// checkpoint, which status 404 for the next proof does not show. The caller knows that for checkedSize.
+func (c *Client) CheckEpoch(ctx context.Context, checkpoint receipt.Checkpoint, checkedSize uint64) error {
+	checkedSize = max(checkedSize, c.policy.SwitchSize)
+	if checkpoint.Size <= checkedSize || c.challengeEpoch(ctx) == nil {
+		return nil
+	}
+	// Parties of protocol version 3 answer no challenge, but their signed lists have each epoch entry.
+	indexes, err := c.fetchAgreedProposalList(ctx, checkpoint.Size, requireSignature)
+	if err != nil {
+		return err
+	}
+	skippedCount, _ := slices.BinarySearch(indexes, checkedSize)
+	fetches, ctx := errgroup.WithContext(ctx)
+	fetches.SetLimit(proposalBatchSize)
+	for _, index := range indexes[skippedCount:] {
+		fetches.Go(func() error {
+			entry, err := c.fetchEntry(ctx, checkpoint, index)
+			if err == nil && bytes.HasPrefix(entry, []byte{receipt.TypeEpoch}) {
+				return fmt.Errorf("entry %d starts a later epoch, but no URL has served /epochs/%d", index, c.policy.Epoch+1)
+			}
+			return err
+		})
+	}
+	return fetches.Wait()
+}
+
+// FetchPolicyOfEpoch follows the epochs at least up to epoch, whose entry the caller has found in the log.
+func (c *Client) FetchPolicyOfEpoch(ctx context.Context, epoch uint32) (*receipt.Policy, error) {
+	for start := time.Now(); ; {
+		policy, err := FetchLatestPolicy(ctx, c.policy, c.options)
+		switch {
+		case errors.Is(err, ErrConflictingEpochs):
+			return nil, err
+		case policy.Epoch >= epoch:
+			return policy, nil
+		case time.Since(start) > EpochProofTimeout || wait.SleepFor(ctx, EpochProofRetryDelay) != nil:
+			return nil, errors.Join(fmt.Errorf("the log is in epoch %d, but no URL has served a usable /epochs/%d", epoch, policy.Epoch+1), err)
+		}
+	}
 }
 
 // FetchLatestMembership follows the epochs from known through the public URLs.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
 )
@@ -28,10 +29,20 @@ type epochState struct {
 	policyRetryAt time.Time
 	// nextEpochErr is why the policy in use could not be extended to an epoch that has begun.
 	nextEpochErr error
+	confirmation epochConfirmation
 	// copiedPolicy is the one that this run last wrote to policyFileName.
 	copiedPolicy   *receipt.Policy
 	epochCheckedAt time.Time
 	emitMembership func(*MembershipChange) error
+}
+
+// epochConfirmation is the result of asking the parties whether the epoch in use has ended.
+type epochConfirmation struct {
+	// size is a tree size up to which it has not.
+	size uint64
+	// err is the error of the last attempt, which ended at endedAt.
+	err     error
+	endedAt time.Time
 }
 
 func newEpochState(configured *receipt.Policy, emitMembership func(*MembershipChange) error) epochState {
@@ -88,6 +99,34 @@ func (m *Monitor) followEpochs(ctx context.Context) (hasNewEpoch bool, err error
 	}
 }
 
+// pollInConfirmedEpoch calls poll, and makes sure once in each epochCheckInterval that no proxy
+// withholds the proof of an epoch. It calls poll again if it switches to another epoch.
+func (m *Monitor) pollInConfirmedEpoch(ctx context.Context, poll func(context.Context) *pass) (*pass, error) {
+	current := poll(ctx)
+	// Without a quorum or a usable proof, the report has an alert already.
+	if m.emitMembership == nil || m.accepted == nil || m.nextEpochErr != nil || !current.hasQuorum() || time.Since(m.confirmation.endedAt) < epochCheckInterval {
+		return current, nil //nolint:nilerr // The report has nextEpochErr.
+	}
+	for start := time.Now(); ; {
+		isLastAttempt := m.confirmation.err != nil || time.Since(start) > logclient.EpochProofTimeout
+		err := m.client.CheckEpoch(ctx, m.accepted.Checkpoint, m.confirmation.size)
+		if err == nil {
+			m.confirmation.size = m.accepted.Size
+		}
+		if err == nil || isLastAttempt || wait.SleepFor(ctx, logclient.EpochProofRetryDelay) != nil {
+			m.confirmation.err, m.confirmation.endedAt = err, time.Now()
+			return current, nil //nolint:nilerr // The report has confirmation.err.
+		}
+		hasNewEpoch, err := m.followEpochs(ctx)
+		if hasNewEpoch {
+			current = poll(ctx)
+		}
+		if err != nil {
+			return current, err
+		}
+	}
+}
+
 // deriveConfiguredPolicy replaces a saved policy with the configured one, which the user
 // may have edited, after extending that to the same epoch.
 func (m *Monitor) deriveConfiguredPolicy(ctx context.Context) error {
@@ -132,7 +171,7 @@ func (m *Monitor) switchPolicy(policy *receipt.Policy) error {
 	}
 	m.keepLateAnswers()
 	m.setClient(client)
-	m.isDirty = true
+	m.isDirty, m.confirmation = true, epochConfirmation{}
 	for i, fork := range m.forks {
 		if verdict, err := fork.Evidence.Verify(policy); err == nil {
 			m.forks[i].Verdict, m.forks[i].policy = verdict, policy

@@ -3,9 +3,9 @@ package monitor
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,7 +14,6 @@ import (
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
-	"github.com/purlane/custody/test/suite"
 )
 
 func TestEpochProofWithoutConfiguredQuorumRaisesAlert(t *testing.T) {
@@ -40,18 +39,79 @@ func TestEpochProofWithoutConfiguredQuorumRaisesAlert(t *testing.T) {
 	}
 }
 
+var followingConfig = Config{EmitMembership: func(*MembershipChange) error { return nil }}
+
+// removeChallenge makes handler answer like a party of protocol version 3.
+func removeChallenge(handler http.Handler) http.Handler {
+	return logtest.RoutePrefix("/size/", http.NotFoundHandler(), handler)
+}
+
 func TestMonitorNoticesEpochBehindProxyThatHidesItsProof(t *testing.T) {
-	cluster := logtest.NewCluster(t)
-	log := cluster.NewLog()
-	log.ReplaceCosigner(7)
-	view := log.PublishAs(protocol.NewPartySet(1, 2, 3, 4, 5), time.Now())
+	for _, hiddenPrefixes := range []string{"/epochs/", "/epochs/ /size/", "/epochs/ /size/ /proposals/"} {
+		t.Run(hiddenPrefixes, func(t *testing.T) {
+			t.Parallel()
+			f := newKeyFixture(t)
+			_, addProof := f.log.ReplaceCosigner(7)
+			view := f.log.Publish()
+			view.Epoch = 1
+			proxy := addProof(view)
+			for prefix := range strings.FieldsSeq(hiddenPrefixes) {
+				proxy = logtest.RoutePrefix(prefix, http.NotFoundHandler(), proxy)
+			}
+			f.Serve(protocol.AllParties, proxy)
+			checkReport(t, runOnce(t, f.Cluster, followingConfig), view, AlertUnverified)
+		})
+	}
+}
+
+func TestAlertOfHiddenEpochEndsWithItsProof(t *testing.T) {
+	t.Parallel()
+	f := newKeyFixture(t)
+	_, addProof := f.log.ReplaceCosigner(7)
+	view := f.log.Publish()
 	view.Epoch = 1
-	cluster.Serve(protocol.AllParties, logtest.RoutePrefix("/epochs/", http.NotFoundHandler(), view))
-	report := runOnce(t, cluster, Config{EmitMembership: func(*MembershipChange) error { return nil }})
-	suite.ExpectFailure(t, suite.KnownBug{Name: "monitor-misses-hidden-epoch"}, func() error {
-		if len(report.Alerts) == 0 {
-			return errors.New("the monitor stays in epoch 0 without an alert")
+	f.Serve(protocol.AllParties, view)
+	f.runUntil(t, followingConfig, func(report *Report) bool {
+		if report.Epoch == 1 {
+			checkReport(t, report, view)
+			return true
 		}
-		return nil
+		checkReport(t, report, view, AlertUnverified)
+		f.Serve(protocol.AllParties, addProof(view))
+		return false
 	})
+}
+
+func TestCurrentEpochRaisesNoAlert(t *testing.T) {
+	f := newKeyFixture(t)
+	view, lying := f.log.Publish(), f.log.Publish()
+	lying.Epoch, lying.HidesProposals = 1, true
+	for _, honest := range []http.Handler{view, removeChallenge(view)} {
+		f.Serve(protocol.AllParties, honest)
+		f.Serve(faultyPair, lying)
+		checkReport(t, runOnce(t, f.Cluster, followingConfig), view)
+	}
+}
+
+func TestSwitchDuringPassRaisesNoAlert(t *testing.T) {
+	f := newKeyFixture(t)
+	_, addProof := f.log.ReplaceCosigner(7)
+	view := f.log.Publish()
+	view.Epoch = 1
+	var hasProof atomic.Bool
+	f.Serve(protocol.AllParties, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.HasPrefix(request.URL.Path, "/proposals/") {
+			hasProof.Store(true)
+		}
+		if hasProof.Load() {
+			addProof(view).ServeHTTP(writer, request)
+		} else {
+			view.ServeHTTP(writer, request)
+		}
+	}))
+	report := runOnce(t, f.Cluster, followingConfig)
+	checkReport(t, report, view)
+	if report.Epoch != 1 {
+		t.Errorf("epoch is %d, expected 1", report.Epoch)
+	}
 }

@@ -66,6 +66,12 @@ func (m *merchantFiles) hasPayout(requestID string) bool {
 	return hasOutcome
 }
 
+// lacksReceipt reports whether the payout file lists requestID, and the receipts file has no receipt of it.
+func (m *merchantFiles) lacksReceipt(requestID string) bool {
+	_, isListed := m.expectedMessages[requestID]
+	return isListed && m.outcomes[requestID] == messageHash{}
+}
+
 // reloadFiles reads the files that changed, and compares the pending and unknown
 // entries with them.
 func (f *keyFollower) reloadFiles(ctx context.Context) {
@@ -110,6 +116,7 @@ func (f *keyFollower) readExpectedIDs(ctx context.Context) error {
 			return fmt.Errorf("line %d: %w", lineNumber, err)
 		}
 		requestIDs[string(line)] = true
+		f.hasReadLine.Store(true)
 		return nil
 	}); err != nil {
 		return err
@@ -122,7 +129,11 @@ func (f *keyFollower) readExpectedIDs(ctx context.Context) error {
 
 func (f *keyFollower) readExpectedMessages(ctx context.Context) error {
 	hashes := map[string]messageHash{}
-	if err := f.config.ReadExpected(ctx, func(requestID string, message []byte) { hashes[requestID] = f.config.hashMessage(message) }); err != nil {
+	err := f.config.ReadExpected(ctx, func(requestID string, message []byte) {
+		hashes[requestID] = f.config.hashMessage(message)
+		f.hasReadLine.Store(true)
+	})
+	if err != nil {
 		return err
 	}
 	f.mutex.Lock()
@@ -165,6 +176,7 @@ func (f *keyFollower) readReceipts(ctx context.Context) error {
 	outcomes, fragmentSize := map[string]messageHash{}, len(tail)-1-bytes.LastIndexByte(tail, '\n')
 	var firstFailure, lastLineFailure error
 	err = receiptfile.VerifyLines(ctx, f.files.verifier, input, func(line *receiptfile.Line) error {
+		f.hasReadLine.Store(true)
 		firstFailure, lastLineFailure = cmp.Or(firstFailure, lastLineFailure), nil
 		if line.Err != nil {
 			lastLineFailure = fmt.Errorf("line %d from byte offset %d: %w", line.Number, offset, line.Err)

@@ -169,6 +169,32 @@ func TestSinglePassReportsForkBesideBlockedPipe(t *testing.T) {
 	}
 }
 
+func TestSinglePassEndsOnlyReadWithoutProgress(t *testing.T) {
+	t.Parallel()
+	f := newKeyFixture(t)
+	f.key.ExpectedFile, f.key.MaxLag = f.setUpFiles(t), time.Millisecond
+	const stallTimeout = time.Second
+	var hasStalled atomic.Bool
+	f.key.ReadExpected = func(ctx context.Context, visit func(string, []byte)) error {
+		for start := time.Now(); time.Since(start) < 2*stallTimeout; time.Sleep(time.Millisecond) {
+			visit("first", []byte("pay first"))
+		}
+		hasStalled.Store(true)
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	m := newTestMonitor(t, f.Cluster, Config{Keys: f.key})
+	m.follower.stallTimeout = stallTimeout
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	report, err := m.RunPass(ctx)
+	assert.RequireNoError(t, err)
+	checkReport(t, report, nil, AlertUnverified, AlertKeyLagging)
+	if !hasStalled.Load() {
+		t.Error("the pass ended while the read made progress")
+	}
+}
+
 // A party finds the heads only for a recent size.
 func TestHeadsAreFetchedWhileFilesAreRead(t *testing.T) {
 	f := newKeyFixture(t)

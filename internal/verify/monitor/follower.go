@@ -17,6 +17,8 @@ import (
 
 const (
 	defaultMaxKeyLag = 10 * time.Second
+	// minStallTimeout allows for a pipe whose writer runs a long query before its first line.
+	minStallTimeout = 5 * time.Minute
 	// A walk over more than historyDistance log entries can fetch full pages. Few
 	// run at a time, or they would time out in the parties' bandwidth queues.
 	historyDistance = 100_000
@@ -69,6 +71,10 @@ type keyFollower struct {
 	changesStartedAt                  time.Time
 	// hasFork is true while the report of the current pass has a fork.
 	hasFork atomic.Bool
+	// hasReadLine is set by each line that reloadTask reads, and cleared when progressAt is updated.
+	hasReadLine atomic.Bool
+	// stallTimeout is how long a wait for reloadTask lasts without a new line.
+	stallTimeout time.Duration
 	// files belongs to reloadTask, except for the sets of IDs, which mutex guards.
 	files   merchantFiles
 	savedAt time.Time
@@ -80,6 +86,8 @@ type keyFollower struct {
 	filesReadAt time.Time
 	// reloadStartedAt is when the running reload began, or zero.
 	reloadStartedAt time.Time
+	// progressAt is when a wait last noticed a new line.
+	progressAt time.Time
 	// hasReadFiles is true once a reload has succeeded. Until then no entry is matched.
 	hasReadFiles bool
 	// omitters reported a head below the agreed one since the last report.
@@ -90,6 +98,7 @@ type keyFollower struct {
 func newKeyFollower(client *logclient.Client, config *KeyConfig, state savedKeys) (*keyFollower, error) {
 	f := &keyFollower{config: config, state: state, keysByID: map[string]*keyState{}}
 	f.historySlots, f.recentSlots = make(chan struct{}, maxHistoryWalks), make(chan struct{}, maxRecentWalks)
+	f.stallTimeout = max(minStallTimeout, config.getReadTimeout())
 	f.client.Store(client)
 	for _, id := range config.IDs {
 		if err := protocol.ValidateName("key ID", id); err != nil {
@@ -130,17 +139,17 @@ func (f *keyFollower) canMatchEntries() bool {
 	return f.hasReadFiles
 }
 
-// waitForReload returns false if ctx ends first, or if the reload is overdue and delays the report
-// of a fork. Otherwise it has no timeout, or a single pass would never read a large file or a slow pipe.
+// waitForReload returns false if ctx ends first, if the reload has stalled, or if it is overdue and delays the
+// report of a fork. Otherwise it has no timeout, or a single pass would never read a large file or a slow pipe.
 func (f *keyFollower) waitForReload(ctx context.Context, reload task) bool {
 	for {
 		waitCtx, cancel := context.WithTimeout(ctx, pendingPollInterval)
 		isIdle := reload.waitUntilIdle(waitCtx)
 		cancel()
 		f.mutex.Lock()
-		isOverdue := f.isReloadOverdue(time.Now())
+		isOverdue, hasStalled := f.isReloadOverdue(time.Now()), f.hasReloadStalled(time.Now())
 		f.mutex.Unlock()
-		if isIdle || ctx.Err() != nil || isOverdue && f.hasFork.Load() {
+		if isIdle || ctx.Err() != nil || hasStalled || isOverdue && f.hasFork.Load() {
 			return isIdle
 		}
 	}
@@ -149,6 +158,14 @@ func (f *keyFollower) waitForReload(ctx context.Context, reload task) bool {
 // isReloadOverdue requires the mutex.
 func (f *keyFollower) isReloadOverdue(now time.Time) bool {
 	return !f.reloadStartedAt.IsZero() && now.Sub(f.reloadStartedAt) > f.config.getReadTimeout()
+}
+
+// hasReloadStalled requires the mutex.
+func (f *keyFollower) hasReloadStalled(now time.Time) bool {
+	if f.hasReadLine.Swap(false) {
+		f.progressAt = now
+	}
+	return !f.reloadStartedAt.IsZero() && min(now.Sub(f.reloadStartedAt), now.Sub(f.progressAt)) > f.stallTimeout
 }
 
 // waitForTasks returns when all tasks are idle, or when waitForReload fails.
@@ -189,7 +206,7 @@ func (f *keyFollower) pollHeads(ctx context.Context, checkpoint receipt.Checkpoi
 		}
 		f.omitters |= omitters
 		slots := f.recentSlots
-		if headIndex > key.CompleteSize+historyDistance {
+		if headIndex > key.CompleteSize+historyDistance || key.RecheckIndex > historyDistance {
 			slots = f.historySlots
 		}
 		key.walkTask.startUnlessRunning(func() {
@@ -237,7 +254,10 @@ func (f *keyFollower) readKey(ctx context.Context, key *keyState, checkpoint rec
 	if err := key.startWalk(checkpoint.Size, headIndex); err != nil {
 		return err
 	}
-	return f.runWalk(ctx, key, checkpoint)
+	if err := f.runWalk(ctx, key, checkpoint); err != nil {
+		return err
+	}
+	return f.recheckChain(ctx, key, checkpoint)
 }
 
 // runWalk requires the mutex, and releases it while it waits for the parties.

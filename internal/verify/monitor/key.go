@@ -47,6 +47,8 @@ type keyState struct {
 	// IsRuleAssumed is true for a key from version 1 of the file, which did not record the
 	// rule, until the receipts of its entries have been compared with the merchant's files.
 	IsRuleAssumed bool `json:"rule_assumed,omitempty"`
+	// RecheckIndex is the next entry of such a key to search for a listed ID without a receipt, or 0.
+	RecheckIndex uint64 `json:"recheck_index,omitempty"`
 	// HeadIndex is the key's last entry below CompleteSize, or 0.
 	HeadIndex uint64     `json:"head_index"`
 	Walk      *chainWalk `json:"walk,omitempty"`
@@ -108,11 +110,15 @@ func (k *keyState) advanceWalk(next logclient.ChainEntry) (*KeyEntry, error) {
 	k.Walk.NextIndex = entry.PreviousIndex
 	k.EntryCount++
 	delete(k.UnreadReceipts, next.Index)
+	return k.newKeyEntry(next.Index, &entry), nil
+}
+
+func (k *keyState) newKeyEntry(index uint64, entry *receipt.RequestEntry) *KeyEntry {
 	// JSON would alter invalid UTF-8, and the saved state would then fail its checksum.
 	return &KeyEntry{
-		Index: next.Index, Time: time.UnixMilli(int64(entry.TimestampMS)).UTC(), KeyID: k.ID, RequestID: string([]rune(string(entry.RequestID))),
+		Index: index, Time: time.UnixMilli(int64(entry.TimestampMS)).UTC(), KeyID: k.ID, RequestID: string([]rune(string(entry.RequestID))),
 		SubmitterID: string([]rune(string(entry.SubmitterID))), Commitment: slices.Clone(entry.Commitment[:]),
-	}, nil
+	}
 }
 
 func (k *keyState) finishWalk() {

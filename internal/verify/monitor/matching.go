@@ -1,9 +1,13 @@
 package monitor
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/purlane/custody/internal/verify/logclient"
+	"github.com/purlane/custody/receipt"
 )
 
 const (
@@ -48,7 +52,7 @@ func (f *keyFollower) applyMatchingRule() {
 	for _, key := range f.keys {
 		if key.Rule < rule && !key.IsRuleAssumed {
 			key.KeyReport = KeyReport{ID: key.ID, ChangeCount: key.ChangeCount}
-			key.HeadIndex, key.Walk, key.UnreadReceipts, resetIDs[key.ID] = 0, nil, nil, true
+			key.HeadIndex, key.RecheckIndex, key.Walk, key.UnreadReceipts, resetIDs[key.ID] = 0, 0, nil, nil, true
 		}
 		key.Rule, key.IsRuleAssumed = rule, key.IsRuleAssumed && rule != ruleNone
 	}
@@ -116,13 +120,8 @@ func (f *keyFollower) addUnknown(key *keyState, requestID string) {
 	}
 }
 
-// compareEarlierReceipts finds the entries that a receipt alone may have made known, for
-// the keys whose rule is assumed. Reading their chains again would instead report every payout
-// that the merchant has since removed from its files.
-func (f *keyFollower) compareEarlierReceipts() {
-	if !slices.ContainsFunc(f.keys, func(key *keyState) bool { return key.IsRuleAssumed }) {
-		return
-	}
+// listTrackedIDs returns the request IDs of the pending and the unknown payouts.
+func (f *keyFollower) listTrackedIDs() map[string]bool {
 	tracked := map[string]bool{}
 	for _, entry := range f.state.Pending {
 		tracked[entry.RequestID] = true
@@ -130,14 +129,63 @@ func (f *keyFollower) compareEarlierReceipts() {
 	for _, payout := range f.state.Unknown {
 		tracked[payout.RequestID] = true
 	}
+	return tracked
+}
+
+// compareEarlierReceipts finds the entries that a receipt alone may have made known, for
+// the keys whose rule is assumed, and leaves those without a receipt to recheckChain. Comparing
+// all entries would instead report every payout that the merchant has since removed from its files.
+func (f *keyFollower) compareEarlierReceipts() {
+	if !slices.ContainsFunc(f.keys, func(key *keyState) bool { return key.IsRuleAssumed }) {
+		return
+	}
+	tracked, needsRecheck := f.listTrackedIDs(), false
+	for requestID := range f.files.expectedMessages {
+		needsRecheck = needsRecheck || f.files.lacksReceipt(requestID)
+	}
 	for _, key := range f.keys {
 		for _, requestID := range slices.Sorted(maps.Keys(key.earlierReceipts)) {
 			if !tracked[requestID] && !f.files.hasPayout(requestID) {
 				f.addUnknown(key, requestID)
 			}
 		}
+		if key.IsRuleAssumed && needsRecheck {
+			key.RecheckIndex = key.HeadIndex
+			if key.Walk != nil {
+				key.RecheckIndex = key.Walk.HeadIndex
+			}
+		}
 		key.IsRuleAssumed, key.earlierReceipts = false, nil
 	}
+}
+
+// recheckChain finds the entries that their ID alone may have made known, from key.RecheckIndex
+// down. It releases the mutex while it waits for the parties.
+func (f *keyFollower) recheckChain(ctx context.Context, key *keyState, checkpoint receipt.Checkpoint) error {
+	if key.RecheckIndex == 0 {
+		return nil
+	}
+	chain, tracked := logclient.ChainRange{Checkpoint: checkpoint, FirstIndex: key.RecheckIndex}, f.listTrackedIDs()
+	f.mutex.Unlock()
+	defer f.mutex.Lock()
+	return f.client.Load().WalkChain(ctx, chain, func(page []logclient.ChainEntry) error {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		var entries []*KeyEntry
+		for _, next := range page {
+			entry, err := receipt.ParseRequestEntry(next.Data)
+			if err != nil {
+				key.RecheckIndex = 0 // An earlier walk has checked that this is the key's activation.
+				break
+			}
+			key.RecheckIndex = entry.PreviousIndex
+			if requestID := string(entry.RequestID); f.files.lacksReceipt(requestID) && !tracked[requestID] {
+				entries = append(entries, key.newKeyEntry(next.Index, &entry))
+			}
+		}
+		f.matchNewEntries(entries)
+		return f.emitErr
+	})
 }
 
 // clearUnknowns forgets the unknown payouts that the files list now.

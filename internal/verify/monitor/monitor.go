@@ -123,14 +123,7 @@ const pendingPollInterval = 250 * time.Millisecond
 // emitted, or that the epochs conflict. A report with a fork is returned even then.
 func (m *Monitor) RunPass(ctx context.Context) (*Report, error) {
 	_, epochErr := m.followEpochs(ctx)
-	current := m.pollParties(ctx)
-	// No later pass will compare a slow party's answer, or confirm a new claim.
-	if m.lateAnswerTimeout > 0 && m.poller.WaitForOpenRequests(ctx, m.lateAnswerTimeout) {
-		current = m.pollParties(ctx)
-	}
-	if dueAt := m.getClaimsDueTime(); dueAt.After(current.startedAt) && wait.SleepUntil(ctx, dueAt) == nil {
-		current = m.pollParties(ctx)
-	}
+	current, confirmErr := m.pollInConfirmedEpoch(ctx, m.pollAllParties)
 	report, err := m.finishPass(current, func() {
 		m.follower.waitForTasks(ctx)
 		for m.follower.hasPendingEntries() && wait.SleepFor(ctx, pendingPollInterval) == nil {
@@ -141,11 +134,24 @@ func (m *Monitor) RunPass(ctx context.Context) (*Report, error) {
 		m.follower.waitForLogTasks(context.WithoutCancel(ctx))
 		m.follower.saveKeys(m.directory)
 	})
-	if err = cmp.Or(err, epochErr); err != nil && !report.HasAlert(AlertFork) {
+	if err = cmp.Or(err, epochErr, confirmErr); err != nil && !report.HasAlert(AlertFork) {
 		return nil, err
 	}
 	m.recordMetrics(report)
 	return report, err
+}
+
+// pollAllParties is pollParties for a single pass.
+func (m *Monitor) pollAllParties(ctx context.Context) *pass {
+	current := m.pollParties(ctx)
+	// No later pass will compare a slow party's answer, or confirm a new claim.
+	if m.lateAnswerTimeout > 0 && m.poller.WaitForOpenRequests(ctx, m.lateAnswerTimeout) {
+		current = m.pollParties(ctx)
+	}
+	if dueAt := m.getClaimsDueTime(); dueAt.After(current.startedAt) && wait.SleepUntil(ctx, dueAt) == nil {
+		current = m.pollParties(ctx)
+	}
+	return current
 }
 
 // finishPass calls waitForKeys after starting the follower's tasks, if there are any.
@@ -192,7 +198,8 @@ func (m *Monitor) Run(ctx context.Context, interval time.Duration, emit func(*Re
 	_, epochErr := m.followEpochs(ctx)
 	for nextPass := time.Now(); wait.SleepUntil(ctx, nextPass) == nil; {
 		nextPass = time.Now().Add(interval)
-		current := m.pollParties(ctx)
+		current, confirmErr := m.pollInConfirmedEpoch(ctx, m.pollParties)
+		epochErr = cmp.Or(epochErr, confirmErr)
 		report, err := m.finishPass(current, func() {
 			waitCtx, cancelWait := context.WithTimeout(ctx, interval/2)
 			defer cancelWait()

@@ -54,6 +54,17 @@ func (m *Monitor) pollParties(ctx context.Context) *pass {
 	return p
 }
 
+// hasQuorum reports whether a quorum has served a valid checkpoint.
+func (p *pass) hasQuorum() bool {
+	var answered receipt.WitnessSet
+	for witness, answer := range p.answers {
+		if answer.Err == nil {
+			answered = answered.With(witness)
+		}
+	}
+	return p.policy.IsQuorum(answered)
+}
+
 func orderBySize(a, b *receipt.SignedCheckpoint) (smaller, larger *receipt.SignedCheckpoint) {
 	if a.Size <= b.Size {
 		return a, b
@@ -208,6 +219,8 @@ func (p *pass) buildReport(now time.Time) *Report {
 	}
 	if p.nextEpochErr != nil {
 		report.addAlert(AlertUnverified, "follow the change of membership: %v", p.nextEpochErr)
+	} else if p.confirmation.err != nil {
+		report.addAlert(AlertUnverified, "confirm that epoch %d is the latest: %v", p.policy.Epoch, p.confirmation.err)
 	}
 	if p.policyErr != nil {
 		report.addAlert(AlertUnverified, "the monitor uses the policy that it saved for epoch %d, not the configured one: %v", p.policy.Epoch, p.policyErr)

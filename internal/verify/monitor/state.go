@@ -62,8 +62,9 @@ func (m *Monitor) loadState() error {
 	path := m.directory.GetPath(stateFileName)
 	state, err := statedir.ReadStrictJSON[savedState](path, stateVersion)
 	if errors.Is(err, fs.ErrNotExist) {
-		state = &savedState{Version: 1}
-	} else if err != nil {
+		state, err = &savedState{Version: 1}, m.checkKeysAreUnread()
+	}
+	if err != nil {
 		return err
 	}
 	if state.Version == 1 {
@@ -79,6 +80,18 @@ func (m *Monitor) loadState() error {
 	}
 	m.isDirty = m.isDirty || state.Version < stateVersion
 	return m.loadEvidence()
+}
+
+// checkKeysAreUnread fails if the saved keys show that a checkpoint has been accepted.
+func (m *Monitor) checkKeysAreUnread() error {
+	saved, err := loadKeys(m.directory, m.policy)
+	for _, key := range saved.Keys {
+		if key.CompleteSize > 0 || key.ProposalsSize > 0 || key.Walk != nil {
+			return fmt.Errorf("the state is damaged: %s is missing, although %s has a position in the log; restore it, or delete %[2]s too, which starts afresh and cannot detect an earlier fork or rollback",
+				m.directory.GetPath(stateFileName), keysFileName)
+		}
+	}
+	return err
 }
 
 func (m *Monitor) restoreState(state *savedState) (err error) {

@@ -4,11 +4,10 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
 	"reflect"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -18,7 +17,6 @@ import (
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
-	"github.com/purlane/custody/test/suite"
 )
 
 // createState saves an accepted checkpoint, a claim and an unknown payout.
@@ -125,28 +123,44 @@ func TestReleasedStateIsComparedWithAddedPayoutFile(t *testing.T) {
 	}
 }
 
-// A thief has taken the listed ID pay-2, so the merchant has no receipt of it.
+// A thief has taken the listed ID "second", so the merchant has no receipt of it. The merchant
+// has removed "first" from its files.
 func TestReleasedStateReportsListedPayoutWithoutReceipt(t *testing.T) {
-	config := loadReleasedConfig(t)
-	config.Keys.ReceiptsFile = filepath.Join(t.TempDir(), "receipts")
-	writeFile(t, config.Keys.ReceiptsFile, "")
-	config.Keys.ExpectedFile = config.Keys.ReceiptsFile
-	config.Keys.ReadExpected = func(_ context.Context, visit func(string, []byte)) error {
-		visit("pay-2", []byte("another message"))
-		return nil
-	}
-	m := assert.RequireValue(New(config))
-	defer m.Close()
-	m.follower.reloadFiles(t.Context())
-	assert.RequireNoError(t, m.follower.filesErr)
-	suite.ExpectFailure(t, suite.KnownBug{Name: "upgraded-monitor-misses-taken-id"}, func() error {
-		var report Report
-		m.follower.addUnknownAlerts(&report)
-		if m.follower.keys[0].HeadIndex != 0 && !slices.ContainsFunc(report.Alerts, func(alert Alert) bool { return strings.Contains(alert.Detail, `"pay-2"`) }) {
-			return errors.New("pay-2 is not reported, and its key's chain is not read again")
+	f := newKeyFixture(t)
+	f.key.ExpectedFile = f.setUpFiles(t)
+	view, config := f.log.Publish(), Config{Keys: f.key, StateDirectory: t.TempDir()}
+	writeFile(t, f.key.ExpectedFile, "refund second,pay third,pay unsent")
+	writeFile(t, f.key.ReceiptsFile, string(view.CreateReceipt(f.indexes[2]).AppendJSON(nil)))
+	runOnce(t, f.Cluster, Config{StateDirectory: config.StateDirectory})
+	released := savedKeys{Version: 1, IsMatched: true, Keys: map[string]*keyState{
+		"key-1": {KeyReport: KeyReport{ID: "key-1", EntryCount: 3, CompleteSize: view.Size}, HeadIndex: f.indexes[2]},
+	}}
+	writeFile(t, filepath.Join(config.StateDirectory, keysFileName), string(assert.RequireValue(json.Marshal(released))))
+
+	// The comparison outlasts a run in which the chain is unavailable.
+	f.Serve(protocol.AllParties, logtest.RoutePrefix("/chain/", http.NotFoundHandler(), view))
+	checkReport(t, runOnce(t, f.Cluster, config), view, AlertUnverified)
+	f.Serve(protocol.AllParties, view)
+	for range 2 {
+		report := runOnce(t, f.Cluster, config)
+		checkReport(t, report, view, AlertUnknownPayout)
+		if report.Key.UnknownCount != 1 || report.Key.EntryCount != 3 {
+			t.Errorf("got %+v, expected 3 entries of which 1 is unknown", report.Key)
 		}
-		return nil
-	})
+	}
+	f.checkListed(t, "second!")
+}
+
+func TestMissingCheckpointBesideKeysStopsMonitor(t *testing.T) {
+	_, config := createState(t)
+	assert.RequireNoError(t, os.Remove(filepath.Join(config.StateDirectory, stateFileName)))
+	for _, config.Keys = range []*KeyConfig{nil, config.Keys} {
+		_, err := New(config)
+		assert.CheckErrorText(t, err, "monitor.json is missing")
+	}
+	// Version 1 wrote only this file if no party had ever answered.
+	writeFile(t, filepath.Join(config.StateDirectory, keysFileName), `{"version": 1, "keys": {"key-1": {"key_id": "key-1"}}}`)
+	assert.RequireValue(New(config)).Close()
 }
 
 func TestDamagedOrForeignReleasedStateStopsMonitor(t *testing.T) {
