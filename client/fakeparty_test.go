@@ -27,6 +27,8 @@ type fakeParty struct {
 	submissions map[uint64]*appliedEnvelope
 	// nonces is indexed by sequence number.
 	nonces []frost.Nonce
+	// poolDepth is the number of unused nonces.
+	poolDepth int
 }
 
 func (p *fakeParty) serveRequests() {
@@ -63,7 +65,7 @@ func (p *fakeParty) sendResponse(response *wire.ClientResponse) {
 	}
 }
 
-// setPoolDepth adds the nonces of one job, whatever depth is.
+// setPoolDepth adds the nonces of one job if the pool has fewer than depth.
 func (p *fakeParty) setPoolDepth(depth uint32) {
 	if limit := len(p.nonces) + 1024; int(depth) > limit {
 		p.cluster.t.Errorf("%s is asked for a depth of %d, expected at most %d", p.id, depth, limit)
@@ -71,7 +73,10 @@ func (p *fakeParty) setPoolDepth(depth uint32) {
 	if depth > p.cluster.maxPoolDepth.Load() {
 		p.cluster.maxPoolDepth.Store(depth)
 	}
-	p.addNonces(wire.MaxSigningItems)
+	if p.poolDepth < int(depth) {
+		p.poolDepth += wire.MaxSigningItems
+		p.addNonces(wire.MaxSigningItems)
+	}
 }
 
 // firstNonces holds the first nonces of each party. Every connection gets a copy of the
