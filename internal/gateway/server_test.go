@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -17,6 +18,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/gateway/admission"
@@ -175,6 +179,55 @@ func TestCallerWithoutTokenLosesItsConnection(t *testing.T) {
 	for deadline := time.Now().Add(time.Minute); connectionCount.Load() < 2; {
 		if status := fetchStatus(t, httpClient, url+"/v1/receipts/a", "wrong"); status != http.StatusUnauthorized || time.Now().After(deadline) {
 			t.Fatalf("got status %d on connection %d, expected 401 and a new connection", status, connectionCount.Load())
+		}
+	}
+}
+
+// Go's client obeys the server's limit on headers, so this caller writes frames.
+func TestOversizedHTTP2HeaderFailsOnlyItsCall(t *testing.T) {
+	url, httpClient, _ := startTLSServer(t, NewHandler(echoSigner{}, testToken, nil))
+	configuration := &tls.Config{RootCAs: httpClient.Transport.(*http.Transport).TLSClientConfig.RootCAs, NextProtos: []string{http2.NextProtoTLS}}
+	conn := assert.RequireValue(tls.Dial("tcp", strings.TrimPrefix(url, "https://"), configuration))
+	defer conn.Close()
+	assert.RequireValue(io.WriteString(conn, http2.ClientPreface))
+	framer := http2.NewFramer(conn, conn)
+	framer.ReadMetaHeaders = hpack.NewDecoder(4096, nil)
+	assert.RequireNoError(t, framer.WriteSettings())
+	var block bytes.Buffer
+	encoder := hpack.NewEncoder(&block)
+	for index, size := range []int{17 << 10, maxHeaderSize + 1, 100 << 10, maxHeaderSize} {
+		streamID, padding := uint32(2*index+1), hpack.HeaderField{Name: "x-padding"}
+		paddingSize := size - int(padding.Size())
+		for _, field := range []hpack.HeaderField{
+			{Name: ":method", Value: "GET"}, {Name: ":scheme", Value: "https"}, {Name: ":path", Value: "/v1/policy"}, {Name: "authorization", Value: "Bearer " + testToken},
+		} {
+			paddingSize -= int(field.Size())
+			assert.RequireNoError(t, encoder.WriteField(field))
+		}
+		padding.Value = strings.Repeat("a", paddingSize)
+		assert.RequireNoError(t, encoder.WriteField(padding))
+		assert.RequireNoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: block.Next(1), EndStream: true}))
+		for block.Len() > 0 {
+			fragment := block.Next(admission.MaxFrameSize)
+			assert.RequireNoError(t, framer.WriteContinuation(streamID, block.Len() == 0, fragment))
+		}
+		expected := "200"
+		if size > maxHeaderSize {
+			expected = "431"
+		}
+		if status := readStatus(t, framer); status != expected {
+			t.Errorf("%d bytes of headers got status %s, expected %s", size, status, expected)
+		}
+	}
+}
+
+func readStatus(t *testing.T, framer *http2.Framer) string {
+	for {
+		switch frame := assert.RequireValue(framer.ReadFrame()).(type) {
+		case *http2.MetaHeadersFrame:
+			return frame.PseudoValue("status")
+		case *http2.GoAwayFrame:
+			t.Fatalf("the server ends the connection with %s", frame.ErrCode)
 		}
 	}
 }

@@ -26,6 +26,8 @@ import (
 const (
 	// RefusalAge limits a caller that ignores Retry-After to one attempt a second for each of its calls.
 	RefusalAge = time.Second
+	// maxRefusalAge ends the wait for flow-control credit, after which a refusal has no body.
+	maxRefusalAge = 5 * time.Second
 	// MaxFrameSize must be the server's SETTINGS_MAX_FRAME_SIZE.
 	MaxFrameSize = 16 << 10
 	// WindowSize must be the server's flow-control window for a connection. It holds more
@@ -47,9 +49,10 @@ const (
 type Options struct {
 	Limiter *Limiter
 	Refusal *Refusal
-	// MaxHeaderSize bounds the decoded fields of a header block. A larger block is a
-	// connection error, so it should exceed the size at which the server answers 431.
+	// A request whose header list exceeds MaxHeaderSize gets HeaderRefusal. The server's
+	// own limit must not be lower, since it can end the whole connection.
 	MaxHeaderSize int
+	HeaderRefusal *Refusal
 	// Refused and Abandoned count the dropped streams.
 	Refused, Abandoned prometheus.Counter
 }
@@ -97,6 +100,7 @@ func NewConn(socket net.Conn, options Options) *Conn {
 		readable:    make(chan struct{}, 1),
 		expiryTimer: time.NewTimer(OverloadWait),
 		bufferLimit: maxAnonymousBufferSize,
+		output:      outputBuffer{window: sendWindow{credit: initialWindowSize}},
 		peer:        peerState{streamWindow: initialWindowSize, headerTableSize: initialHeaderTableSize},
 	}
 	c.hasRoom.L, c.hasOutput.L, c.hasFlushed.L = &c.mutex, &c.mutex, &c.mutex

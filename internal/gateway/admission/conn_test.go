@@ -32,6 +32,7 @@ func newTestOptions() Options {
 		Limiter:       NewLimiter(),
 		Refusal:       NewRefusal(http.StatusTooManyRequests, http.Header{"Retry-After": {"1"}}, []byte(refusalBody)),
 		MaxHeaderSize: testHeaderSize,
+		HeaderRefusal: NewRefusal(http.StatusRequestHeaderFieldsTooLarge, nil, []byte("too large")),
 		Refused:       prometheus.NewCounter(prometheus.CounterOpts{Name: "refused"}),
 		Abandoned:     prometheus.NewCounter(prometheus.CounterOpts{Name: "abandoned"}),
 	}
@@ -171,21 +172,20 @@ func TestExpiredStreamIsRefusedAndNeverForwarded(t *testing.T) {
 	runWithConn(t, func(t *testing.T, conn *Conn, caller, server *endpoint) {
 		conn.options.Limiter.recordExpiry()
 		assert.RequireNoError(t, caller.WriteWindowUpdate(0, 80))
-		server.requireFrames("WINDOW_UPDATE 0 70")
+		server.requireFrames("WINDOW_UPDATE 0 80")
 		caller.sendCall(1, "/a")
 		caller.sendHeaders(3, http.MethodPost, "/upload")
 		time.Sleep(OverloadWait)
 		caller.requireFrames("WINDOW_UPDATE 0 4")
 		conn.options.Limiter.addPermits(2)
 		time.Sleep(RefusalAge - OverloadWait)
-		// The reserved credit suffices for one body.
-		caller.requireFrames("HEADERS 1 429 1", "DATA 1 overloaded", "HEADERS 3 429 1 END", "RST_STREAM 3 NO_ERROR")
+		caller.requireFrames("HEADERS 1 429 1", "DATA 1 overloaded", "HEADERS 3 429 1", "DATA 3 overloaded", "RST_STREAM 3 NO_ERROR")
 		assert.RequireNoError(t, caller.WriteDataPadded(3, false, []byte("late"), make([]byte, 2)))
 		assert.RequireNoError(t, caller.WriteRSTStream(3, http2.ErrCodeCancel))
 		caller.requireFrames("WINDOW_UPDATE 0 7")
 		assert.RequireNoError(t, caller.WriteWindowUpdate(0, 8))
-		assert.RequireNoError(t, caller.WriteWindowUpdate(0, 8))
-		server.requireFrames("WINDOW_UPDATE 0 6")
+		assert.RequireNoError(t, caller.WriteWindowUpdate(0, 18))
+		server.requireFrames("WINDOW_UPDATE 0 6") // The two bodies took the rest.
 	})
 }
 
@@ -203,9 +203,9 @@ func TestOnlyAnExpiryShortensTheWaitOfABurst(t *testing.T) {
 
 		caller.sendHeaders(3, http.MethodGet, "/")
 		time.Sleep(RefusalAge)
-		caller.requireFrames("HEADERS 3 429 1 END", "RST_STREAM 3 NO_ERROR")
+		caller.requireFrames("HEADERS 3 429 1", "DATA 3 overloaded", "RST_STREAM 3 NO_ERROR")
 		sendDelayedCall(5)
-		caller.requireFrames("HEADERS 5 429 1 END", "RST_STREAM 5 NO_ERROR")
+		caller.requireFrames("HEADERS 5 429 1", "DATA 5 overloaded", "RST_STREAM 5 NO_ERROR")
 
 		time.Sleep(drainPeriod)
 		sendDelayedCall(7)
@@ -227,7 +227,7 @@ func TestStreamsWaitLongerOnlyWhileAStallDrains(t *testing.T) {
 		time.Sleep(drainPeriod)
 		caller.sendHeaders(5, http.MethodGet, "/c")
 		time.Sleep(RefusalAge)
-		caller.requireFrames("HEADERS 5 429 1 END", "RST_STREAM 5 NO_ERROR")
+		caller.requireFrames("HEADERS 5 429 1", "DATA 5 overloaded", "RST_STREAM 5 NO_ERROR")
 	})
 }
 
@@ -242,7 +242,7 @@ func TestTimeoutOfAWaitingStreamRestoresTheOverloadWait(t *testing.T) {
 		assert.RequireNoError(t, caller.WriteRSTStream(3, http2.ErrCodeCancel))
 		synctest.Wait()
 		conn.options.Limiter.addPermits(1)
-		caller.requireFrames("HEADERS 1 429 1 END", "RST_STREAM 1 NO_ERROR", "HEADERS 5 429 1 END", "RST_STREAM 5 NO_ERROR")
+		caller.requireFrames("HEADERS 1 429 1", "DATA 1 overloaded", "RST_STREAM 1 NO_ERROR", "HEADERS 5 429 1", "DATA 5 overloaded", "RST_STREAM 5 NO_ERROR")
 	})
 }
 
@@ -261,10 +261,11 @@ func TestLargeUploadIsNotInterrupted(t *testing.T) {
 }
 
 func TestRefusalsFollowThePrefaceAndPrecedeOtherOutput(t *testing.T) {
-	output := outputBuffer{serverBytes: []byte("preface "), boundary: 8, ownFrames: []byte("refusal ")}
+	preface, reset := appendFrame(nil, http2.FrameSettings, 0, 0, nil), appendIntegerFrame(nil, http2.FrameRSTStream, 1, 0)
+	output := outputBuffer{serverBytes: slices.Clone(preface), boundary: len(preface), ownFrames: []byte("refusal")}
 	frames := output.moveFrames(nil)
-	output.serverBytes, output.boundary = []byte("reset"), 5
-	if frames = output.moveFrames(frames); string(frames) != "preface refusal reset" {
+	output.serverBytes, output.boundary = slices.Clone(reset), len(reset)
+	if frames = output.moveFrames(frames); string(frames) != string(preface)+"refusal"+string(reset) {
 		t.Errorf("output is %q, expected the preface, the refusal and the reset", frames)
 	}
 }
@@ -282,7 +283,7 @@ func TestRefusalOmitsABodyThatTheCallerCannotTake(t *testing.T) {
 }
 
 func TestRefusalConfirmsASmallerHeaderTable(t *testing.T) {
-	frames := newTestOptions().Refusal.appendFrames(nil, &stream{id: 1}, &peerState{headerTableSize: 1337})
+	frames := newTestOptions().Refusal.appendFrames(nil, &stream{id: 1}, &peerState{headerTableSize: 1337}, new(sendWindow))
 	// The integer is the example of RFC 7541, section C.1.2.
 	if expected := []byte{0x3f, 0x9a, 0x0a}; !bytes.HasPrefix(frames[frameHeaderSize:], expected) {
 		t.Errorf("header block is %x, expected the prefix %x", frames[frameHeaderSize:], expected)
@@ -298,7 +299,7 @@ func TestRefusalNeverInterruptsAHeaderBlock(t *testing.T) {
 			caller.sendHeaders(3, http.MethodGet, "/")
 			assert.RequireValue(conn.Write(response[:offset]))
 			time.Sleep(RefusalAge)
-			caller.requireFrames("HEADERS 3 429 1 END", "RST_STREAM 3 NO_ERROR")
+			caller.requireFrames("HEADERS 3 429 1", "DATA 3 overloaded", "RST_STREAM 3 NO_ERROR")
 			assert.RequireValue(conn.Write(response[offset:]))
 			conn.CloseAndWait()
 			caller.requireFrames("HEADERS 1 200")
@@ -391,5 +392,21 @@ func TestCallerThatDoesNotReadItsSocketIsDisconnected(t *testing.T) {
 		if _, err := conn.Write(nil); !errors.Is(err, net.ErrClosed) {
 			t.Errorf("error is %v, expected net.ErrClosed", err)
 		}
+	})
+}
+
+func TestOversizedHeaderListFailsOnlyItsStream(t *testing.T) {
+	runWithConn(t, func(_ *testing.T, conn *Conn, caller, server *endpoint) {
+		caller.sendCall(1, "/before")
+		block := slices.Concat(appendField(nil, "padding", strings.Repeat("a", testHeaderSize)), caller.encodeRequest(http.MethodPost, "/indexed"))
+		frames := appendFrame(nil, http2.FrameHeaders, 0, 3, block[:MaxFrameSize])
+		frames = appendFrame(frames, http2.FrameContinuation, 0, 3, block[MaxFrameSize:2*MaxFrameSize])
+		assert.RequireValue(caller.socket.Write(appendFrame(frames, http2.FrameContinuation, http2.FlagHeadersEndHeaders, 3, block[2*MaxFrameSize:])))
+		caller.requireFrames("HEADERS 3 431", "DATA 3 too large", "RST_STREAM 3 NO_ERROR")
+		assert.RequireValue(caller.socket.Write(appendFrame(nil, http2.FrameData, 0, 3, []byte("late"))))
+		caller.requireFrames("WINDOW_UPDATE 0 4")
+		caller.sendCall(5, "/indexed") // Its path refers to the refused block.
+		conn.options.Limiter.addPermits(3)
+		server.requireFrames("HEADERS 1 POST /before", "DATA 1 body", "HEADERS 5 POST /indexed", "DATA 5 body")
 	})
 }

@@ -66,7 +66,7 @@ func (c *Conn) waitForEvent() bool {
 		permits, demand, deadline = c.options.Limiter.permits, c.options.Limiter.demand, oldest.openedAt+c.options.Limiter.getWaitLimit()
 	}
 	if oldest := c.expired.getOldest(); oldest != nil {
-		deadline = min(deadline, oldest.openedAt+RefusalAge)
+		deadline = min(deadline, oldest.openedAt+c.getRefusalAge())
 	}
 	var expiry <-chan time.Time
 	if deadline < math.MaxInt64 {
@@ -112,13 +112,24 @@ func (c *Conn) expireStreams() {
 		c.dropStream(&c.waiting, oldest)
 		c.hasRoom.Signal()
 	}
-	for c.expired.hasOpenedBy(now - RefusalAge) {
+	for c.expired.hasOpenedBy(now - c.getRefusalAge()) {
 		oldest := c.expired.getOldest()
-		c.output.ownFrames = c.options.Refusal.appendFrames(c.output.ownFrames, oldest, &c.peer)
+		c.sendRefusal(c.options.Refusal, oldest)
 		c.expired.removeStream(oldest)
 		c.options.Refused.Inc()
-		c.hasOutput.Signal()
 	}
+}
+
+func (c *Conn) getRefusalAge() time.Duration {
+	if c.output.window.canBorrow(len(c.options.Refusal.body)) {
+		return RefusalAge
+	}
+	return maxRefusalAge
+}
+
+func (c *Conn) sendRefusal(refusal *Refusal, refused *stream) {
+	c.output.ownFrames = refusal.appendFrames(c.output.ownFrames, refused, &c.peer, &c.output.window)
+	c.hasOutput.Signal()
 }
 
 func (c *Conn) dropStream(queue *streamQueue, dropped *stream) {

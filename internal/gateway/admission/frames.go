@@ -18,6 +18,10 @@ const (
 	initialHeaderTableSize = 4096
 )
 
+// maxDecodedSize bounds the header list that is decoded to keep the HPACK state. A larger one
+// is a connection error. It is twice what nghttp2, and so curl and Node, send by default.
+const maxDecodedSize = 128 << 10
+
 // An inputFrame is one frame of the caller, or a whole header block. It is valid until the next readFrame.
 type inputFrame struct {
 	http2.FrameHeader
@@ -27,6 +31,8 @@ type inputFrame struct {
 	encoded []byte
 	// isHead means that a header block has the method HEAD.
 	isHead bool
+	// isTooLarge means that a header block exceeds maxHeaderSize, and that encoded lacks fields.
+	isTooLarge bool
 }
 
 // frameReader reads the caller's frames. It rewrites each header block without references to
@@ -40,6 +46,8 @@ type frameReader struct {
 	// fields and isHead describe the current header block, and headerFrames is fields in frames.
 	fields, headerFrames []byte
 	isHead               bool
+	// headerSize is the size of the current header list (RFC 9113, section 6.5.2).
+	headerSize int
 }
 
 func newFrameReader(source io.Reader, maxHeaderSize int) *frameReader {
@@ -48,7 +56,7 @@ func newFrameReader(source io.Reader, maxHeaderSize int) *frameReader {
 	r.framer.SetMaxReadFrameSize(MaxFrameSize)
 	r.framer.SetReuseFrames()
 	r.decoder = hpack.NewDecoder(initialHeaderTableSize, r.addField)
-	r.decoder.SetMaxStringLength(maxHeaderSize)
+	r.decoder.SetMaxStringLength(maxDecodedSize)
 	return r
 }
 
@@ -75,7 +83,7 @@ func (r *frameReader) readFrame() (inputFrame, error) {
 }
 
 func (r *frameReader) readHeaderBlock(first *http2.HeadersFrame) (inputFrame, error) {
-	r.fields, r.isHead = r.fields[:0], false
+	r.fields, r.isHead, r.headerSize = r.fields[:0], false, 0
 	if first.HasPriority() {
 		// The server ignores priorities, but validates the dependency.
 		r.fields = append(binary.BigEndian.AppendUint32(r.fields, first.Priority.StreamDep), first.Priority.Weight)
@@ -90,7 +98,7 @@ func (r *frameReader) readHeaderBlock(first *http2.HeadersFrame) (inputFrame, er
 		frameType, flags, remaining = http2.FrameContinuation, 0, remaining[MaxFrameSize:]
 	}
 	r.headerFrames = appendFrame(frames, frameType, flags|http2.FlagHeadersEndHeaders, first.StreamID, remaining)
-	return inputFrame{FrameHeader: first.FrameHeader, encoded: r.headerFrames, isHead: r.isHead}, nil
+	return inputFrame{FrameHeader: first.FrameHeader, encoded: r.headerFrames, isHead: r.isHead, isTooLarge: r.headerSize > r.maxHeaderSize}, nil
 }
 
 // decodeFragments decodes first and its CONTINUATION frames.
@@ -100,7 +108,7 @@ func (r *frameReader) decodeFragments(first *http2.HeadersFrame) error {
 		if _, err := r.decoder.Write(fragment); err != nil {
 			return http2.ConnectionError(http2.ErrCodeCompression)
 		}
-		if len(r.fields) > r.maxHeaderSize {
+		if r.headerSize > maxDecodedSize {
 			return http2.ConnectionError(http2.ErrCodeProtocol)
 		}
 		if isLast {
@@ -121,7 +129,8 @@ func (r *frameReader) decodeFragments(first *http2.HeadersFrame) error {
 }
 
 func (r *frameReader) addField(field hpack.HeaderField) {
-	if len(r.fields) <= r.maxHeaderSize {
+	r.headerSize += int(field.Size())
+	if r.headerSize <= r.maxHeaderSize {
 		r.fields = appendField(r.fields, field.Name, field.Value)
 	}
 	if field.Name == ":method" {

@@ -41,9 +41,14 @@ func (c *Conn) receiveFrame(reader *frameReader) error {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if frame.StreamID == 0 {
+	switch {
+	case frame.StreamID == 0:
 		c.routeConnectionFrame(frame)
-	} else {
+	case frame.Type == http2.FrameHeaders && frame.StreamID%2 == 1 && frame.StreamID > c.lastOpenedID:
+		c.openStream(frame)
+	case frame.isTooLarge:
+		return http2.ConnectionError(http2.ErrCodeProtocol) // These are trailers, which no route uses.
+	default:
 		c.routeStreamFrame(frame)
 	}
 	for !c.isClosed {
@@ -60,8 +65,10 @@ func (c *Conn) routeConnectionFrame(frame inputFrame) {
 	case *http2.SettingsFrame:
 		c.peer.applySettings(parsed)
 	case *http2.WindowUpdateFrame:
-		increment := c.peer.reserveCredit(parsed.Increment)
+		increment := c.output.window.addCredit(parsed.Increment)
+		c.hasOutput.Signal()
 		if increment == 0 {
+			sendSignal(c.readable) // Refusals may wait for this credit.
 			return
 		}
 		frame.encoded = appendIntegerFrame(frame.encoded[:0], http2.FrameWindowUpdate, 0, increment)
@@ -77,10 +84,6 @@ func (c *Conn) routeConnectionFrame(frame inputFrame) {
 func (c *Conn) routeStreamFrame(frame inputFrame) {
 	id := frame.StreamID
 	isClientStream := id%2 == 1
-	if isClientStream && id > c.lastOpenedID && frame.Type == http2.FrameHeaders {
-		c.openStream(frame)
-		return
-	}
 	if frame.Type == http2.FrameRSTStream && (c.abandonStream(&c.waiting, id) || c.abandonStream(&c.expired, id)) {
 		return
 	}
@@ -112,10 +115,14 @@ func (c *Conn) abandonStream(queue *streamQueue, id uint32) bool {
 }
 
 func (c *Conn) openStream(frame inputFrame) {
+	c.lastOpenedID = frame.StreamID
+	if frame.isTooLarge {
+		c.sendRefusal(c.options.HeaderRefusal, &stream{id: frame.StreamID, isEnded: frame.Flags.Has(http2.FlagHeadersEndStream), isHead: frame.isHead})
+		return
+	}
 	if c.waiting.getOldest() == nil {
 		sendSignal(c.readable)
 	}
-	c.lastOpenedID = frame.StreamID
 	opened := c.waiting.addStream(stream{id: frame.StreamID, openedAt: time.Since(c.createdAt), isHead: frame.isHead})
 	c.holdFrame(opened, frame)
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"encoding/binary"
 	"net"
 	"slices"
 	"time"
@@ -25,10 +26,13 @@ type outputBuffer struct {
 	ownFrames  []byte
 	// droppedDataSize is the flow-control credit that is due to the caller for data that the server never read.
 	droppedDataSize int
+	window          sendWindow
+	// needsCredit means that serverBytes starts with data for which window had no credit.
+	needsCredit bool
 }
 
 func (o *outputBuffer) hasFrames() bool {
-	return o.boundary > 0 || o.hasPreface && (len(o.ownFrames) > 0 || o.droppedDataSize > 0)
+	return o.boundary > 0 && (!o.needsCredit || o.window.credit > 0) || o.hasPreface && (len(o.ownFrames) > 0 || o.droppedDataSize > 0)
 }
 
 // moveFrames appends to frames all that can be sent, and removes it from o.
@@ -38,14 +42,38 @@ func (o *outputBuffer) moveFrames(frames []byte) []byte {
 		frames = append(frames, o.ownFrames...)
 		o.ownFrames = resetBuffer(o.ownFrames)
 	}
-	frames = append(frames, o.serverBytes[:o.boundary]...)
-	o.serverBytes = append(o.serverBytes[:0], o.serverBytes[o.boundary:]...)
-	o.boundary = 0
+	frames = o.moveServerFrames(frames)
 	o.hasPreface = true
 	if increment := min(o.droppedDataSize, WindowSize); increment > 0 {
 		frames = appendIntegerFrame(frames, http2.FrameWindowUpdate, 0, uint32(increment))
 		o.droppedDataSize -= increment
 	}
+	return frames
+}
+
+// moveServerFrames stops at the end of the window, and splits a DATA frame there. The server sends no padding.
+func (o *outputBuffer) moveServerFrames(frames []byte) []byte {
+	offset := 0
+	for o.needsCredit = false; offset < o.boundary && !o.needsCredit; {
+		frame := o.serverBytes[offset:]
+		length := int(binary.BigEndian.Uint32(frame) >> 8)
+		sentLength := length
+		if http2.FrameType(frame[3]) == http2.FrameData {
+			sentLength = o.window.takeCredit(length)
+		}
+		o.needsCredit = sentLength < length
+		if !o.needsCredit {
+			frames = append(frames, frame[:frameHeaderSize+length]...)
+			offset += frameHeaderSize + length
+		} else if sentLength > 0 {
+			frames = appendFrame(frames, http2.FrameData, 0, binary.BigEndian.Uint32(frame[5:]), frame[frameHeaderSize:][:sentLength])
+			copy(frame[sentLength:], frame[:frameHeaderSize])
+			binary.BigEndian.PutUint32(frame[sentLength:], uint32(length-sentLength)<<8|uint32(http2.FrameData))
+			offset += sentLength
+		}
+	}
+	o.serverBytes = append(o.serverBytes[:0], o.serverBytes[offset:]...)
+	o.boundary -= offset
 	return frames
 }
 
@@ -108,6 +136,10 @@ func (c *Conn) writeFrames(frames []byte) error {
 func (c *Conn) waitForOutput(frames []byte) []byte {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.output.needsCredit {
+		// The server's other frames wait behind that data, as they do behind a socket that is not read.
+		defer time.AfterFunc(writeTimeout, func() { _ = c.Close() }).Stop()
+	}
 	for !c.output.hasFrames() {
 		if c.isClosed {
 			return frames
