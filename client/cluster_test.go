@@ -43,6 +43,14 @@ type fakeCluster struct {
 	behaviors [protocol.PartyCount]behavior
 	// skipsOutcomeHeads denies the tree head of each outcome its cosignatures.
 	skipsOutcomeHeads bool
+	// lookupItems holds the items of all jobs for lookups.
+	lookupItems map[jobItem]bool
+}
+
+type jobItem struct {
+	kind         wire.Job_Kind
+	submissionID uint64
+	position     uint32
 }
 
 // reservedListener keeps its port after Close. All clusters have the same keys, so a client
@@ -66,7 +74,7 @@ func startClusterWithTimeout(t testing.TB, callTimeout time.Duration) *fakeClust
 	if test, ok := t.(*testing.T); ok {
 		test.Parallel()
 	}
-	c := &fakeCluster{fakeLog: newFakeLog(), t: t, metrics: prometheus.NewRegistry()}
+	c := &fakeCluster{fakeLog: newFakeLog(), t: t, metrics: prometheus.NewRegistry(), lookupItems: map[jobItem]bool{}}
 	var servers sync.WaitGroup
 	t.Cleanup(servers.Wait)
 	for _, id := range protocol.AllParties.ListMembers() {

@@ -135,6 +135,11 @@ func (p *fakeParty) collectEvidence(job *wire.Job) *wire.JobResult {
 	c, applied := p.cluster, p.submissions[job.SubmissionId]
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if applied != nil && applied.envelope.Kind == protocol.KindLookups {
+		for _, position := range job.Positions {
+			c.lookupItems[jobItem{job.Kind, job.SubmissionId, position}] = true
+		}
+	}
 	switch {
 	case job.Checkpoint != nil:
 		return &wire.JobResult{Checkpoint: job.Checkpoint}

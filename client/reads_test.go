@@ -44,33 +44,67 @@ func TestAllowanceQueriesShareABoundedNumberOfEnvelopes(t *testing.T) {
 	}
 }
 
-func TestLookupsWaitWhileLargeMessagesAreBeingSigned(t *testing.T) {
-	c := startClusterWithTimeout(t, time.Minute)
+// checkLookupBound drops the results that isWithheld selects, so that their tasks stay open. At most maxCount
+// lookups may then get a job of kind, and further ones must wait for admission.
+func (c *fakeCluster) checkLookupBound(isWithheld func(*wire.JobResult) bool, kind wire.Job_Kind, maxCount int) {
+	const lookupCount = 500 // The window alone would admit thousands.
 	request := Request{"large", testKeyID, make([]byte, MaxMessageSize)}
 	c.requireReceipt(request, c.signRequest(request))
-	// Without their nonces, the signing tasks stay open and the reads go on.
-	c.setBehavior(protocol.AllParties, func(response *wire.ClientResponse) bool { return response.GetCommitments() == nil })
-	ctx, cancel := context.WithCancel(t.Context())
+	c.setBehavior(protocol.AllParties, func(response *wire.ClientResponse) bool { return !isWithheld(response.GetResult()) })
+	ctx, cancel := context.WithCancel(c.t.Context())
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	defer cancel()
-	const maxLookupCount = 4000 // The window alone would admit more.
-	lookupCount := 0
-	waitUntil(t, "a lookup waits", func() bool {
-		if c.readMetric("custody_client_waiting_requests") > 0 {
-			return true
-		}
-		batchSize := 1
-		if lookupCount == 0 {
-			batchSize = 1000
-		}
-		for range min(batchSize, maxLookupCount-lookupCount) {
-			lookupCount++
-			calls.Go(func() { _, _ = c.client.GetReceipt(ctx, request.RequestID) })
-		}
+	startLookup := func() { calls.Go(func() { _, _ = c.client.GetReceipt(ctx, request.RequestID) }) }
+	for range lookupCount {
+		startLookup()
+	}
+	waitUntil(c.t, "the budget is in use and a lookup waits", func() bool {
+		startLookup()
 		time.Sleep(20 * time.Millisecond)
-		return false
+		return c.countLookups(kind) > maxCount || c.countLookups(kind) > 0 && c.readMetric("custody_client_waiting_requests") > 0
 	})
+	time.Sleep(300 * time.Millisecond) // Lets tasks start that the budget should hold back.
+	if count := c.countLookups(kind); count > maxCount {
+		c.t.Errorf("%d lookups have a job, expected at most %d", count, maxCount)
+	}
+}
+
+// countLookups returns the number of lookups for which a party has got a job of kind.
+func (c *fakeCluster) countLookups(kind wire.Job_Kind) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	count := 0
+	for item := range c.lookupItems {
+		if item.kind == kind {
+			count++
+		}
+	}
+	return count
+}
+
+func TestLookupsWaitWhileLargeMessagesAreBeingSigned(t *testing.T) {
+	isSigning := func(result *wire.JobResult) bool { return result.GetEntries() != nil && len(result.Shares) > 0 }
+	startClusterWithTimeout(t, time.Hour).checkLookupBound(isSigning, wire.Job_KIND_PAYOUTS, max(2<<20/MaxMessageSize, wire.MaxJobMessages))
+}
+
+func TestLookupsWaitWhileLargeMessagesAreBeingRead(t *testing.T) {
+	isReading := func(result *wire.JobResult) bool { return len(result.GetMessages()) > 0 }
+	startClusterWithTimeout(t, time.Hour).checkLookupBound(isReading, wire.Job_KIND_READ, max(1<<20/MaxMessageSize, wire.MaxReadItems))
+}
+
+func TestAllowanceQueriesAreLimitedTo160ASecond(t *testing.T) {
+	const slotCount = 32
+	c := startClusterWithTimeout(t, time.Minute)
+	startedAt := time.Now()
+	var calls sync.WaitGroup
+	for i := range slotCount + 160 {
+		calls.Go(func() { _, _ = c.client.GetAllowances(t.Context(), fmt.Sprint("absent-", i)) })
+	}
+	calls.Wait()
+	if elapsed, count := time.Since(startedAt), c.countEnvelopes(); elapsed < time.Second || count != slotCount+160 {
+		t.Errorf("%d queries took %s, expected %d in at least 1s", count, elapsed, slotCount+160)
+	}
 }
 
 func TestSecondClientOfARegistryIsAnError(t *testing.T) {

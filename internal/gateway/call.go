@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 
@@ -118,6 +119,13 @@ func (c *call) recordLatency(requestCount int) {
 	limiter := findLimiter(c.request)
 	if limiter != nil && requestCount <= maxSmallCallSize && c.request.Context().Err() == nil {
 		limiter.RecordLatency(time.Since(c.admittedAt))
+	}
+}
+
+// setRetryDelay leaves the default for HTTP/2, whose attempts are shed at almost no cost.
+func (c *call) setRetryDelay(problem *client.Error) {
+	if limiter := findLimiter(c.request); limiter != nil && c.request.ProtoMajor == 1 && problem.IsRetryable() {
+		c.writer.Header().Set("Retry-After", strconv.Itoa(int(limiter.SelectRetryDelay().Seconds())))
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -245,7 +247,7 @@ func TestUploadDoesNotCountAgainstTheTimeout(t *testing.T) {
 	})
 }
 
-func TestHTTP1CallWithoutPermitIsRefusedAndLosesItsConnection(t *testing.T) {
+func TestHTTP1CallWithoutPermitIsRefusedAndKeepsItsConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx := context.WithValue(t.Context(), limiterKey{}, admission.NewLimiter())
 		request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/sign", strings.NewReader(validRequest))
@@ -253,8 +255,36 @@ func TestHTTP1CallWithoutPermitIsRefusedAndLosesItsConnection(t *testing.T) {
 		recorder, startedAt := httptest.NewRecorder(), time.Now()
 		NewHandler(echoSigner{}, testToken, nil).ServeHTTP(recorder, request)
 		testResponse{recorder.Code, recorder.Header(), recorder.Body.Bytes()}.requireProblem(t, http.StatusTooManyRequests, client.CodeOverloaded, errBacklog.Detail)
-		if waited := time.Since(startedAt); waited != admission.RefusalAge || recorder.Header().Get("Connection") != "close" {
-			t.Errorf("got header %v after %s, expected Connection: close after %s", recorder.Header(), waited, admission.RefusalAge)
+		if waited := time.Since(startedAt); waited != admission.RefusalAge || recorder.Header().Get("Connection") != "" {
+			t.Errorf("got header %v after %s, expected no Connection field after %s", recorder.Header(), waited, admission.RefusalAge)
+		}
+	})
+}
+
+func TestHTTP1RetryAfterGrowsWithTheOverloadAndIsSpread(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := context.WithValue(t.Context(), limiterKey{}, admission.NewLimiter())
+		handler := NewHandler(echoSigner{onCall: func() { t.Error("a call without a permit was signed") }}, testToken, nil)
+		// Each call takes one second.
+		collectDelays := func(callCount int) (delays []int) {
+			for range callCount {
+				request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/sign", strings.NewReader(validRequest))
+				request.Header.Set("Authorization", "Bearer "+testToken)
+				recorder := httptest.NewRecorder()
+				handler.ServeHTTP(recorder, request)
+				delays = append(delays, assert.RequireValue(strconv.Atoi(recorder.Header().Get("Retry-After"))))
+			}
+			return delays
+		}
+		for range 2 {
+			delays := collectDelays(1000)
+			if slices.Max(delays[:6]) != 1 || slices.Max(delays[:36]) > 60 {
+				t.Errorf("the first delays are %v, expected 1 for 5 s and at most 60 for 35 s", delays[:36])
+			}
+			if shortest, longest := slices.Min(delays[200:]), slices.Max(delays); shortest < 1 || shortest > 40 || longest < 200 || longest > 240 {
+				t.Errorf("the later delays are %d to %d, expected 1 to 240", shortest, longest)
+			}
+			time.Sleep(5 * time.Minute)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"encoding/json"
 	"net/http"
 	"strconv"
@@ -54,7 +55,7 @@ func setCommonHeaders(header http.Header) {
 func encodeProblem(header http.Header, problem *client.Error) (status int, body []byte) {
 	header.Set("Content-Type", "application/problem+json")
 	if problem.IsRetryable() {
-		header.Set("Retry-After", retryAfterSeconds)
+		header.Set("Retry-After", cmp.Or(header.Get("Retry-After"), retryAfterSeconds))
 	}
 	status = statusByCode[problem.Code]
 	body, _ = json.Marshal(problemDocument{http.StatusText(status), status, problem}) // Its field types always encode.

@@ -146,6 +146,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if problem := client.AsError(err); problem != nil {
 		code = string(problem.Code)
 		if r.Context().Err() == nil || r.ProtoMajor < 2 {
+			c.setRetryDelay(problem)
 			writeProblem(c.startResponse(), problem)
 		} else {
 			// The caller has reset the stream, so nobody would read the problem.
@@ -193,8 +194,6 @@ func (h *Handler) serveAnonymous(matched *route, c *call) error {
 
 func (h *Handler) serveRoute(matched *route, c *call) error {
 	if !c.waitForPermit() {
-		// The caller's next attempt then waits in the kernel, where it costs no CPU time.
-		c.writer.Header().Set("Connection", "close")
 		h.shedCalls.WithLabelValues(string(client.CodeOverloaded)).Inc()
 		return c.discardBody(errBacklog)
 	}

@@ -357,7 +357,7 @@ components:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
     Overloaded:
-      description: "`overloaded`: this call sent nothing to any party. An HTTP/2 client with a small flow-control window may get no body."
+      description: "`overloaded`: this call sent nothing to any party."
       headers:
         Retry-After: {$ref: "#/components/headers/RetryAfter"}
       content:

@@ -25,6 +25,7 @@ import (
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/gateway/admission"
 	"github.com/purlane/custody/internal/gateway/gatewayclient"
+	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -229,5 +230,26 @@ func readStatus(t *testing.T, framer *http2.Framer) string {
 		case *http2.GoAwayFrame:
 			t.Fatalf("the server ends the connection with %s", frame.ErrCode)
 		}
+	}
+}
+
+// limiterSigner reports the limiter of each lookup.
+type limiterSigner struct {
+	echoSigner
+	limiters chan *admission.Limiter
+}
+
+func (s limiterSigner) GetReceipt(ctx context.Context, requestID string) (*receipt.Receipt, error) {
+	limiter, _ := ctx.Value(limiterKey{}).(*admission.Limiter)
+	s.limiters <- limiter
+	return s.echoSigner.GetReceipt(ctx, requestID)
+}
+
+func TestServerLimitsHTTP1Calls(t *testing.T) {
+	signer := limiterSigner{limiters: make(chan *admission.Limiter, 1)}
+	url, httpClient, _ := startTLSServer(t, NewHandler(signer, testToken, nil))
+	httpClient.Transport.(*http.Transport).ForceAttemptHTTP2 = false
+	if status := fetchStatus(t, httpClient, url+"/v1/receipts/a", testToken); status != http.StatusOK || <-signer.limiters == nil {
+		t.Errorf("got status %d, expected 200 from a call with a limiter", status)
 	}
 }

@@ -410,3 +410,54 @@ func TestOversizedHeaderListFailsOnlyItsStream(t *testing.T) {
 		server.requireFrames("HEADERS 1 POST /before", "DATA 1 body", "HEADERS 5 POST /indexed", "DATA 5 body")
 	})
 }
+
+func TestStandingQueueBelowTheWaitLimitIsServed(t *testing.T) {
+	runWithConn(t, func(_ *testing.T, conn *Conn, caller, server *endpoint) {
+		time.Sleep(time.Minute) // Idle time is not a wait.
+		caller.sendLookup(1)
+		for id := uint32(1); id < 20; id += 2 {
+			time.Sleep(RefusalAge/2 - time.Millisecond)
+			caller.sendLookup(id + 2)
+			conn.options.Limiter.addPermits(1)
+			server.requireFrames(fmt.Sprintf("HEADERS %d GET / END", id))
+		}
+		caller.requireFrames()
+	})
+}
+
+func TestAbandonedCallsCauseNoRefusal(t *testing.T) {
+	runWithConn(t, func(t *testing.T, conn *Conn, caller, server *endpoint) {
+		for id := uint32(1); id < 200; id += 2 {
+			caller.sendLookup(id)
+			time.Sleep(OverloadWait + expiryInterval)
+			assert.RequireNoError(t, caller.WriteRSTStream(id, http2.ErrCodeCancel))
+		}
+		caller.sendLookup(201)
+		conn.options.Limiter.addPermits(1)
+		server.requireFrames("HEADERS 201 GET / END")
+		time.Sleep(maxRefusalAge)
+		caller.requireFrames()
+	})
+}
+
+func TestInputThatTheServerHasNotReadIsBoundedAndKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		peer, socket := net.Pipe()
+		conn := NewConn(socket, newTestOptions())
+		defer conn.CloseAndWait()
+		conn.StartCall()
+		input := []byte(http2.ClientPreface)
+		for index := 0; len(input) < maxBufferSize+1<<20; index++ {
+			input = appendFrame(input, http2.FrameData, 0, 1, bytes.Repeat([]byte{byte(index)}, MaxFrameSize))
+		}
+		assert.RequireNoError(t, peer.SetWriteDeadline(time.Now().Add(time.Second)))
+		sentSize, _ := peer.Write(input)
+		if sentSize < maxBufferSize || sentSize > maxBufferSize+frameHeaderSize+MaxFrameSize {
+			t.Errorf("%d bytes were read ahead, expected %d and at most one more frame", sentSize, maxBufferSize)
+		}
+		assert.RequireNoError(t, peer.Close())
+		if received := assert.RequireValue(io.ReadAll(conn)); !bytes.Equal(received, input[:sentSize]) {
+			t.Errorf("the %d bytes received differ from the %d bytes sent", len(received), sentSize)
+		}
+	})
+}

@@ -50,6 +50,7 @@ type Limiter struct {
 	expiredAt atomic.Pointer[time.Time]
 	// delayedAt is nil, or the latest time at which an HTTP/1.1 call had waited for more than minCallDelay.
 	delayedAt atomic.Pointer[time.Time]
+	overload  overloadClock
 }
 
 // NewLimiter returns a Limiter whose IssuePermits must run while it has connections.
@@ -100,6 +101,7 @@ func (l *Limiter) WaitForPermit() (waited time.Duration, hasPermit bool) {
 		case <-expiry.C:
 			isExpired = true
 			l.recordExpiry()
+			l.overload.recordShedding()
 		}
 	}
 	waited = time.Since(startedAt)

@@ -39,6 +39,7 @@ func (l *listener) Accept() (net.Conn, error) {
 			return conn, nil
 		}
 		_ = conn.Close()
+		l.limiter.overload.recordShedding()
 	}
 }
 
