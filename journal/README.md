@@ -49,6 +49,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [Speed and overload of the clients](client-speed.md)
 - [The gateway, verification and reconciliation](gateway-speed.md)
 - [Callers that time out and retry](gateway-retries.md)
+- [Six gateway tests of the release, and two flaky tests](removed-gateway-tests.md)
 
 ## Storage and the public log
 

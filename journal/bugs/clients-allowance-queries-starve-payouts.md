@@ -13,3 +13,5 @@ Status: fixed. Rank 2.
 **Cost.** A client gets at most 160 answers a second for distinct keys.
 
 **Test.** `TestAllowanceQueriesShareABoundedNumberOfEnvelopes` in `client`.
+
+**Without the fix.** That test failed without the sharing, but passed without the slots and without the 200 ms. `TestAllowanceQueriesAreLimitedTo160ASecond` was added, and fails without either.

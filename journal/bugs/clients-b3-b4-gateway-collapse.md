@@ -8,7 +8,7 @@ Status: fixed. Rank 1.
 
 **Cause.** Refusing a call inside the HTTP/2 server costs half as much CPU time as signing one, and over HTTP/1.1 each retry also costs a TLS handshake. So the retries alone could use up the gateway.
 
-**Fix.** f731bf7 [sheds HTTP/2 streams](../gateway-retries.md) before the server reads them. HTTP/1.1 calls now wait for the same permits, and a refused one loses its connection. New connections
+**Fix.** f731bf7 [sheds HTTP/2 streams](../gateway-retries.md) before the server reads them. HTTP/1.1 calls now wait for the same permits, and a refused one lost its connection, [until that proved insufficient](clients-http1-no-recovery.md). New connections
 wait in the kernel until there is CPU time, and old ones are closed before their handshake. With 8,000 new HTTP/2 calls a second, a gateway that had signed 998 a second then signed 1,237.
 
 The gateway below shared one CPU with three busy loops. It got 700 new calls a second over TLS, from callers that retry with the documented backoff. Each cell is one run on a shared machine,
@@ -25,7 +25,10 @@ drains them within a fixed 15 s.
 
 **Cost.** A saturated gateway may close an HTTP/1.1 connection unread, which its caller must treat as an unknown outcome.
 
-**Test.** The tests of `internal/gateway/admission`, such as `TestNewConnectionsYieldToRunningAndDelayedCalls`, and `TestHTTP1CallWithoutPermitIsRefusedAndLosesItsConnection` in `internal/gateway`.
+**Test.** The tests of `internal/gateway/admission`, such as `TestNewConnectionsYieldToRunningAndDelayedCalls`, and `TestHTTP1CallWithoutPermitIsRefusedAndKeepsItsConnection` in `internal/gateway`.
+
+**Without the fix.** These tests fail without the listener's wait and without the HTTP/1.1 permit, and `TestCallWithoutPermitGetsTheDocumentedRefusal` without the HTTP/2 permit. All passed when the server
+did not pass its limiter to the handler, which `TestServerLimitsHTTP1Calls` now detects. No test detects a server that does not wrap its listener.
 
 ## What all fixes cost without overload
 

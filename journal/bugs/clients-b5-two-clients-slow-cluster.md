@@ -13,3 +13,5 @@ Status: fixed. Rank 2.
 **Cost.** See that page.
 
 **Test.** `TestSeveralClientsAdaptToAnyBaseLatency` in `internal/sdk`.
+
+**Without the fix.** The test fails without the rule that raises the base latency. The earlier window was not put back.

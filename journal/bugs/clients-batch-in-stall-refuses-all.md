@@ -13,3 +13,5 @@ Status: fixed. Rank 2.
 **Cost.** None.
 
 **Test.** `TestLargeCallInAStallIsNoOverload` in `internal/sdk`.
+
+**Without the fix.** The test fails with 510 refusals.

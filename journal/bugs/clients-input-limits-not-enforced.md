@@ -13,3 +13,5 @@ Status: fixed. Rank 2.
 **Cost.** A backend that wraps its base64 must stop.
 
 **Test.** `TestHeaderLimitIsExact` and `TestReloadRefusesACertificateOutsideItsValidity` in `internal/gateway`, and a case of the invalid requests there.
+
+**Without the fix.** Each of the three tests fails without its check.

@@ -13,3 +13,5 @@ Status: fixed. Rank 2.
 **Cost.** In that run 9,207 of 60,000 lookups succeeded, against 12,281 with the first attempt; 2,147 timed out and the rest were refused.
 
 **Test.** `TestLookupsWaitWhileLargeMessagesAreBeingSigned` in `client`, and `TestBacklogOfMessagesRefusesOnlyReads` in `internal/sdk`.
+
+**Without the fix.** Both tests failed without the rule of admission. The first passed without either budget, and with budgets that never block. It now counts the lookups that get a job, as does the new `TestLookupsWaitWhileLargeMessagesAreBeingRead`. Each fails without its budget, with about 500 lookups instead of 128.

@@ -13,3 +13,5 @@ Status: fixed. Rank 2.
 **Cost.** A gateway with a stricter quorum no longer starts.
 
 **Test.** `TestPolicyWithAnotherLogKeySendsNothing`, `TestTwoPartiesCannotDenyTheLogKey` and a case of `TestNewRejectsInvalidConfiguration` in `client`.
+
+**Without the fix.** The first test times out if a party with another log key stays ready, and the case of `New` fails without the check of the quorum. The second test guards against a fix that goes too far, and was not tried.

@@ -13,3 +13,5 @@ Status: fixed. Rank 2.
 **Cost.** A caller without a token can make the gateway read and discard those bodies.
 
 **Test.** `TestCallerThatWritesItsWholeBodyFirstGetsEachRefusal` in `internal/gateway`.
+
+**Without the fix.** The test fails with a broken pipe, without the discarding for 401 as well as without that for 404 and 405.

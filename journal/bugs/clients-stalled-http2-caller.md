@@ -13,3 +13,5 @@ Status: fixed. Rank 2.
 **Cost.** One flush in each handler.
 
 **Test.** `TestUnreadResponseOfEachRouteYieldsItsMemory` in `internal/gateway`, and `TestCallerThatDoesNotReadItsSocketIsDisconnected` in its package `admission`.
+
+**Without the fix.** The first test fails without the flush, and the second without the deadline. `TestUnreadResponseIsChargedItsSize` fails without the charge.

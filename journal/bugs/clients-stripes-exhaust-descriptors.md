@@ -13,3 +13,5 @@ Status: fixed. Rank 2.
 **Cost.** 448 fewer connections under a small limit.
 
 **Test.** `TestConnectionLimitLeavesDescriptorsForAllStripes` in `internal/gateway`.
+
+**Without the fix.** The test fails.

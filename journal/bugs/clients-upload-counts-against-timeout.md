@@ -13,3 +13,5 @@ Status: fixed. Rank 2.
 **Cost.** None.
 
 **Test.** `TestUploadDoesNotCountAgainstTheTimeout` in `internal/gateway`.
+
+**Without the fix.** The test fails: the signer has -2.5 s instead of 8.6 s.

@@ -10,4 +10,6 @@ Status: open. Rank 2.
 
 **Attempt.** The [rebuilt window](../admission-window.md) brought the p99 to 1.0 to 1.9 s in most runs. It was 2.2 to 3.3 s on saturated machines, and up to 4.1 s for clients that start together. A gateway with a fifth of a core answered after up to 15 s. A smaller first window would refuse calls at the start of a load that a normal cluster carries. The quiet caller was not measured again.
 
+**Second attempt.** The window was halved once an answer took twice the base latency, until the client had measured half of the assumed rate. That passed every model test, and brought this bug's case to 1.7 s. It was no fix: ten times the capacity still gave 2.3 to 3.3 s, and 30 clients 2.2 s or more, since the window fills before such an answer arrives. It could also slow the start of a normal load, which was not measured, so it was not kept.
+
 **Test.** `TestOverloadOfAVerySmallClusterKeepsPromisedLatency` in `internal/sdk` is an expected failure: 3.4 s at a capacity of 2,500 a second.

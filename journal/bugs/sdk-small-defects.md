@@ -13,3 +13,5 @@ Status: fixed. Rank 2.
 **Cost.** A party that reconnects more than eight times in a few seconds with full pools waits for its nonces.
 
 **Test.** `TestHeadOfAnIdleLogGetsNewCosignatures` in `internal/sdk`, `TestPartyThatKeepsClosingPoolsIsSlowedDown` in `internal/coordinator`, and `TestSecondClientOfARegistryIsAnError` in `client`.
+
+**Without the fix.** Each test fails without its fix. That of the pools checks only the computed pause, and passed when the coordinator did not sleep for it.
