@@ -19,10 +19,13 @@ type payoutFileFlags struct {
 	DecimalSeparator string   `help:"Read every amount with a decimal point or comma. Without it, an amount such as 1,234 is refused." enum:",point,comma" default:"" placeholder:"point|comma"`
 	IgnoreColumn     []string `help:"State that this column has no bearing on the payment. Repeatable." sep:"none" placeholder:"NAME"`
 	UncheckedColumn  []string `help:"Ignore this column, and do not check its values even if its name is unknown. Repeatable." sep:"none" placeholder:"NAME"`
+	AcceptValue      []string `help:"State that this value in the payout file is correct, although it looks damaged. Repeatable." sep:"none" placeholder:"VALUE"`
 }
 
 func (f *payoutFileFlags) buildOptions() payoutfile.ReadOptions {
-	return payoutfile.ReadOptions{DecimalSeparator: payoutfile.DecimalSeparator(f.DecimalSeparator), IgnoredColumns: f.IgnoreColumn, UncheckedColumns: f.UncheckedColumn}
+	return payoutfile.ReadOptions{
+		DecimalSeparator: payoutfile.DecimalSeparator(f.DecimalSeparator), IgnoredColumns: f.IgnoreColumn, UncheckedColumns: f.UncheckedColumn, AcceptedValues: f.AcceptValue,
+	}
 }
 
 type signCommand struct {
@@ -30,7 +33,6 @@ type signCommand struct {
 	Out           string          `help:"File for the receipts, one a line. Rows whose receipt it already holds are not sent again." placeholder:"RECEIPTS"`
 	ExpectCount   *int            `help:"Sign nothing unless the file has this many distinct payouts." placeholder:"N"`
 	ExpectTotal   []string        `help:"Sign nothing unless the payouts add up to this. Repeat it for each currency." sep:"none" placeholder:"EUR=1250.00"`
-	AcceptValue   []string        `help:"State that this request ID or account is correct, although it looks damaged. Repeatable." sep:"none" placeholder:"VALUE"`
 	Format        payoutFileFlags `embed:""`
 	RetryTimeout  time.Duration   `help:"How long to retry while the service is overloaded or unavailable." default:"30s"`
 	SkipVoidCheck bool            `help:"Do not ask the public log whether the rows are void. Exit code 0 then does not mean that a bank will pay them."`
@@ -43,7 +45,6 @@ func (c *signCommand) Run(ctx context.Context) error {
 	defer runtime.KeepAlive(allocateBallast())
 	readOptions := c.Format.buildOptions()
 	readOptions.ExpectedCount, readOptions.ExpectedTotals = c.ExpectCount, c.ExpectTotal
-	readOptions.AcceptedValues = c.AcceptValue
 	if c.DryRun && c.Connection.Policy != "" {
 		var err error
 		if readOptions.CheckPayout, err = fetchPayoutCheck(ctx, c.Connection.Policy, c.Submitter); err != nil {

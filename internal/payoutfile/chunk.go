@@ -52,7 +52,7 @@ func (r *checkedRow) checkFields(amounts amountParser, seed maphash.Seed, option
 		return
 	}
 	r.amounts, r.unsignedHash = amounts, 0
-	r.payout, r.fieldErrs = parsePayout(&r.row, &r.amounts)
+	r.payout, r.fieldErrs = parsePayout(&r.row, &r.amounts, options)
 	if options.isSigning && r.fieldErrs == ([fieldCount]error{}) {
 		r.fieldErrs = checkNewPayout(&r.row, &r.payout, options.AcceptedValues)
 	}

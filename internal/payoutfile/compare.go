@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"slices"
 	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/purlane/custody/receipt"
 )
@@ -53,8 +56,14 @@ const (
 	RelationOtherPayout
 )
 
-// minContainedLength is the least length at which an account or a name counts as part of another.
-const minContainedLength = 4
+const (
+	// minContainedLength is the least length at which an account or a name counts as part of another.
+	minContainedLength = 4
+	// accountSuffixLength is the number of final digits that identify an account, whatever pads its start.
+	accountSuffixLength = 5
+)
+
+var bicSyntax = compileLazily(`\b[A-Za-z]{6}[A-Za-z\d]{2}([A-Za-z\d]{3})?\b`)
 
 // ComparePayouts takes the message of a row and the logged message with its request ID.
 func ComparePayouts(expected, logged []byte) Relation {
@@ -88,11 +97,23 @@ func ComparePayouts(expected, logged []byte) Relation {
 // mayHaveSamePayee compares the accounts. If a payout has none, its beneficiary identifies the payee.
 func mayHaveSamePayee(a, b *receipt.Payout) bool {
 	if a.Account != "" && b.Account != "" {
-		return isSimilarText(a.Account, b.Account) || containsAllParts(a.Account, b.Account) || containsAllParts(b.Account, a.Account) ||
-			isSimilarText(findLastPart(a.Account), findLastPart(b.Account))
+		return mayContainAccount(a.Account, b.Account) || mayContainAccount(b.Account, a.Account)
 	}
 	return isSimilarText(a.Beneficiary, b.Beneficiary) || maySpellSameName(a.Beneficiary, b.Beneficiary) ||
 		isSimilarText(a.Account, b.Beneficiary) || isSimilarText(a.Beneficiary, b.Account)
+}
+
+// mayContainAccount reports whether other can be a form of account. Any other can if it is
+// damaged, or has the digits of another script.
+func mayContainAccount(account, other string) bool {
+	if _, err := parseField(fieldAccount, other); err != nil || checkNewAccount(other) != nil || isSimilarText(account, other) {
+		return true
+	}
+	account, other = norm.NFKC.String(account), bicSyntax().ReplaceAllString(norm.NFKC.String(other), "")
+	numbers := strings.FieldsFunc(other, func(r rune) bool { return !unicode.IsDigit(r) })
+	number := strings.Join(numbers, "")
+	return strings.Trim(number, digits) != "" || containsAllParts(account, other) || isSimilarText(findLastPart(account), findLastPart(other)) ||
+		len(number) >= accountSuffixLength && strings.Contains(foldName(account), number[len(number)-accountSuffixLength:])
 }
 
 // containsAllParts reports whether account has the numbers of other, such as its bank code and its

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/bojanz/currency"
 
@@ -67,10 +68,13 @@ func findField(name string) (field, bool) {
 }
 
 // parsePayout returns the row's payout, or an error for each invalid field.
-func parsePayout(next *row, amounts *amountParser) (parsed receipt.Payout, errs [fieldCount]error) {
+func parsePayout(next *row, amounts *amountParser, options *ReadOptions) (parsed receipt.Payout, errs [fieldCount]error) {
 	var values [fieldCount]string
 	for f := range fieldCount {
 		values[f], errs[f] = parseField(f, next.values[f])
+		if text := next.values[f]; errs[f] != nil && (f == fieldReplaces || !options.isSigning) && canBeLogged(f, text) {
+			values[f], errs[f] = text, applyAcceptedValues(errs[f], text, options.AcceptedValues)
+		}
 	}
 	if account := values[fieldAccount]; next.requiresIBAN && errs[fieldAccount] == nil && account != "" && !isIBAN(account) {
 		errs[fieldAccount] = fmt.Errorf("%.64q is not an IBAN; name the column account if it holds other account numbers", account)
@@ -89,6 +93,25 @@ func parsePayout(next *row, amounts *amountParser) (parsed receipt.Payout, errs 
 		parsed.Amount, errs[fieldAmount] = amounts.parseAmount(values[fieldAmount], receipt.Currency([]byte(values[fieldCurrency])))
 	}
 	return parsed, errs
+}
+
+// canBeLogged reports whether the service signs a backend's payout in which f has the value text,
+// which parseField refuses.
+func canBeLogged(f field, text string) bool {
+	if strings.TrimFunc(text, isPadding) == "" || !utf8.ValidString(text) {
+		return false
+	}
+	switch f {
+	case fieldRequestID, fieldReplaces:
+		return protocol.ValidateRequestID(text) == nil
+	case fieldCurrency:
+		_, err := receipt.ParseCurrency(text)
+		return err == nil && !isMinorUnitCode(text)
+	case fieldAccount:
+		return receipt.CheckAccount(text) == nil
+	default:
+		return f == fieldBeneficiary || f == fieldReference || f == fieldExecutingBank
+	}
 }
 
 // parseField returns the canonical form of any field but the amount.

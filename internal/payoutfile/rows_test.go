@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -105,5 +106,28 @@ func TestWrappedHeaderAndInvisiblePaddingGiveEqualBytes(t *testing.T) {
 	} {
 		_, _, err := readMessages(t, text)
 		assert.CheckErrorText(t, err, cause)
+	}
+}
+
+func TestValueThatOnlyABackendSignsIsComparedOnceAccepted(t *testing.T) {
+	for value, edit := range map[string]func(*receipt.Payout, string){
+		"100234.0":                func(p *receipt.Payout, value string) { p.RequestID = value },
+		"100235.0":                func(p *receipt.Payout, value string) { p.Replaces = value },
+		"****6789":                func(p *receipt.Payout, value string) { p.Account = value },
+		"Sparkasse " + germanIBAN: func(p *receipt.Payout, value string) { p.Account = value },
+		"NA":                      func(p *receipt.Payout, value string) { p.Reference = value },
+		"A\u202eB":                func(p *receipt.Payout, value string) { p.Beneficiary = value },
+		"HRK":                     func(p *receipt.Payout, value string) { p.Amount.Currency = receipt.Currency([]byte(value)) },
+	} {
+		message := string(buildMessage(func(p *receipt.Payout) { edit(p, value) }))
+		_, _, err := readWithOptions(t, message, ReadOptions{})
+		assert.CheckErrorText(t, err, "--accept-value")
+		options := ReadOptions{AcceptedValues: []string{value}}
+		if messages, _, err := readWithOptions(t, message, options); !slices.Equal(messages, []string{message}) {
+			t.Errorf("accepting %+q gives %+q and the error %v, expected %+q", value, messages, err, message)
+		}
+		if _, _, err := readForSigning(t, message, options); (err == nil) != strings.Contains(message, "replaces") {
+			t.Errorf("signing %+q gives the error %v, expected none only for replaces", message, err)
+		}
 	}
 }
