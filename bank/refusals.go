@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/purlane/custody/internal/verify/receiptfile"
+	"github.com/purlane/custody/receipt"
 )
 
 // RecordRefusals records that this bank never pays the payouts of receipts, nor any member of
@@ -70,7 +71,12 @@ func (v *logView) checkRefusal(line *receiptfile.Line) (firstID string, err erro
 	}
 	payout, err := parseLoggedPayout(&line.Receipt)
 	if err != nil {
-		return "", err
+		// No ledger pays an opaque message, but its ID can be among the imported ones.
+		payout = &loggedPayout{Payout: receipt.Payout{RequestID: line.Receipt.RequestID, KeyID: line.Receipt.KeyID}}
+		if payout.entry, err = receipt.ParseRequestEntry(line.Receipt.Entry); err != nil {
+			return "", err
+		}
+		payout.firstLogTime = payout.getLogTime()
 	}
 	members, err := v.findPaidMembers(payout)
 	if err != nil {
