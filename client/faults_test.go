@@ -415,3 +415,27 @@ func TestTwoPartiesCannotDeclareAMessageArchived(t *testing.T) {
 		c.requireReceipt(logged, result)
 	}
 }
+
+func TestLateInvalidShareIsBlamed(t *testing.T) {
+	for name, isPayout := range map[string]bool{"payout key": true, "log key": false} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t)
+			// The first party that has a share makes it invalid, and holds it until the call has its receipt.
+			var isChosen atomic.Bool
+			returned := make(chan struct{})
+			release := sync.OnceFunc(func() { close(returned) })
+			defer release()
+			c.setBehavior(protocol.AllParties, func(response *wire.ClientResponse) bool {
+				result := response.GetResult()
+				if len(result.GetShares()) > 0 && (result.Entries != nil) == isPayout && isChosen.CompareAndSwap(false, true) {
+					result.Shares[0] ^= 1
+					<-returned
+				}
+				return true
+			})
+			c.requireReceipt(newRequest("late"), c.signRequest(newRequest("late")))
+			release()
+			waitUntil(t, "one party is blamed", func() bool { return c.readMetric("custody_coordinator_faults_total", "invalid_share") == 1 })
+		})
+	}
+}

@@ -43,12 +43,8 @@ func (s *Session) BuildLogJob(cosigned *wire.Checkpoint) *wire.Job {
 // FinishLogSession reports the verdict on a log task's complete session. It returns
 // the verified signature on body, or nil if the task needs another session.
 func (s *Session) FinishLogSession(logKey *frost.GroupKey, body []byte) []byte {
-	var signatures []byte
-	var culprits protocol.PartySet
-	var err error
-	if s.signing, err = frost.NewSession(s.Signers, []frost.Item{{Key: logKey, Message: body}}, s.commitments); err == nil {
-		signatures, culprits, err = s.AggregateShares(nil)
-	}
+	s.task.input = &aggregationInput{logItems: []frost.Item{{Key: logKey, Message: body}}}
+	signatures, culprits, err := s.aggregateResults()
 	s.ReportVerdict(culprits, err)
 	if err != nil {
 		return nil

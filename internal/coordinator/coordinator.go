@@ -7,6 +7,7 @@ package coordinator
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"runtime"
 	"sync"
 	"time"
@@ -56,7 +57,9 @@ type Coordinator struct {
 	links                   [protocol.PartyCount]link
 	connected, unresponsive protocol.PartySet
 	tasks                   map[*scheduler.Task]*Task
-	poolDepth               int
+	// superseded holds, by ID, the sessions of closed tasks that still wait for a result.
+	superseded map[uint64]*Session
+	poolDepth  int
 	// demand is the sum of NonceCount over the tasks added since demandStart.
 	demand      int
 	demandStart time.Time
@@ -69,6 +72,7 @@ func New(config Config) *Coordinator {
 		wake:            make(chan struct{}, 1),
 		arithmeticSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
 		tasks:           make(map[*scheduler.Task]*Task),
+		superseded:      make(map[uint64]*Session),
 		poolDepth:       min(max(config.PoolDepth, minPoolDepth), wire.MaxPoolDepth),
 	}
 	c.metrics = newMetrics(config.Metrics, c)
@@ -88,6 +92,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 		c.mutex.Lock()
 		now := time.Now()
 		output := c.scheduler.Schedule(now)
+		maps.DeleteFunc(c.superseded, func(id uint64, _ *Session) bool { return !c.scheduler.IsSessionPending(id) })
 		for _, scheduled := range output.Sessions {
 			c.openSession(now, scheduled)
 		}

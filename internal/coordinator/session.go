@@ -72,7 +72,17 @@ func (s *Session) SendJobs(job *wire.Job) (byteCount int) {
 // AggregateShares returns the verified signatures of the items of BuildPackage that
 // are not omitted. isOmitted is nil or has one element for each item.
 func (s *Session) AggregateShares(isOmitted []bool) (signatures []byte, culprits protocol.PartySet, err error) {
-	signing := s.signing
+	s.task.input = &aggregationInput{isOmitted: isOmitted}
+	return s.aggregateResults()
+}
+
+func (s *Session) aggregateResults() (signatures []byte, culprits protocol.PartySet, err error) {
+	signing, isOmitted := s.signing, s.task.input.isOmitted
+	if items := s.task.input.logItems; items != nil {
+		if signing, err = frost.NewSession(s.Signers, items, s.commitments); err != nil {
+			return nil, 0, err
+		}
+	}
 	if slices.Contains(isOmitted, true) {
 		signing = signing.SelectItems(func(i int) bool { return !isOmitted[i] })
 	}
@@ -120,13 +130,18 @@ func (c *Coordinator) handleResult(id protocol.PartyID, result *wire.JobResult) 
 	defer c.mutex.Unlock()
 	scheduled, isComplete := c.scheduler.HandleResult(time.Now(), id, result.SessionId, result.Refusal != "")
 	if scheduled == nil {
+		c.addSupersededResult(id, result)
 		return
 	}
 	task := c.tasks[scheduled.Task]
 	session := task.sessions[scheduled.ID]
-	session.Results[slices.IndexFunc(scheduled.Jobs, func(job scheduler.Job) bool { return job.Party == id })] = result
+	session.setResult(id, result)
 	if isComplete {
 		task.complete = append(task.complete, session)
 		wait.SendSignal(task.signal)
 	}
+}
+
+func (s *Session) setResult(id protocol.PartyID, result *wire.JobResult) {
+	s.Results[slices.IndexFunc(s.scheduled.Jobs, func(job scheduler.Job) bool { return job.Party == id })] = result
 }

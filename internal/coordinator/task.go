@@ -30,6 +30,8 @@ type Task struct {
 	dueAt time.Time
 	// signal announces an addition to started or complete.
 	signal chan struct{}
+	// input is nil until a session is aggregated, and does not change after Close.
+	input *aggregationInput
 
 	// Coordinator.mutex guards the fields below.
 	sessions map[uint64]*Session
@@ -115,6 +117,7 @@ func (t *Task) Close() {
 	c.mutex.Lock()
 	delete(c.tasks, &t.scheduled)
 	c.scheduler.RemoveTask(&t.scheduled)
+	c.supersedeSessions(t)
 	unsent := t.started
 	c.mutex.Unlock()
 	// A party refuses a job without a signing package, and replaces its nonces.

@@ -1,13 +1,17 @@
 # An invalid share that arrives late is not blamed
 
-Status: open. Rank 2.
+Status: fixed. Rank 2.
 
 **Found by** a model that [reviewed signing](../review-signing.md).
 
 **How it showed.** A party whose invalid share arrives after another session has produced the signature is avoided as late, but not named as faulty. The share is never used.
 
-**Cause.** The coordinator checks single shares only when their sum fails, and forgets a batch once it is signed.
+**Cause.** The coordinator checks single shares only when their sum fails, and forgot a batch once it was signed.
 
-**Options.** Keeping the packages and checking every late share would cost a verification for each hedged session, which a slow honest party causes too. A liar gains nothing but its reputation, so we did not build it.
+**Fix.** The coordinator keeps the other sessions of a signed batch for as long as the scheduler expects their results, about 10 s. One that gets all its results is verified like any other, for payout keys and the log key.
 
-**Test.** `TestLateInvalidShareIsBlamed` in `client` is an expected failure.
+**Cost.** One batch verification for each hedged session that completes, off the receipt's path. The rate of hedges is limited. I did not measure it.
+
+**Limit.** A session that another signer refuses or never answers has no sum, and is not verified, whether its shares are late or not. Checking them singly would put the slow verification into each crash of an honest party.
+
+**Test.** `TestLateInvalidShareIsBlamed` in `client` failed without the fix.

@@ -162,6 +162,9 @@ func (s *Scheduler) HandleResult(now time.Time, id protocol.PartyID, sessionID u
 	return session, session.pendingSigners == 0
 }
 
+// IsSessionPending reports whether a result of the session is still expected.
+func (s *Scheduler) IsSessionPending(sessionID uint64) bool { return s.sessions[sessionID] != nil }
+
 func (s *Scheduler) settleJob(session *Session, id protocol.PartyID) {
 	s.getParty(id).load -= session.Task.getCost()
 	session.pendingSigners = session.pendingSigners.Without(id)
