@@ -21,6 +21,8 @@ const (
 	// each readsPerSentByte that were read for it. No congestion would limit that work.
 	minCost          = 1 << 10
 	readsPerSentByte = 16
+	// An unavailable party counts as catching up for requesterIdleTimeout after each answer.
+	requesterIdleTimeout = time.Second
 )
 
 // Load is the state of the live traffic, as the server's own consensus sees it.
@@ -37,12 +39,16 @@ type Load struct {
 //
 // While two other parties are unavailable, a requester has no limit. Nothing is signed
 // without it, so its catch-up is the live traffic. Two faulty parties cannot exempt themselves.
+// Of exactly three unavailable parties, the quorum needs only one, and a server cannot tell
+// which. So each gets the rate divided by the number of the others that are catching up.
 type Budget struct {
 	mutex sync.Mutex // guards the fields below
 	load  Load
 	rate  float64
 	// fullAt holds when the bucket of each party is full again. The pending members share that of 0.
 	fullAt [protocol.PartyCount + 1]time.Time
+	// answeredAt holds the time of the last answer to each party.
+	answeredAt [protocol.PartyCount + 1]time.Time
 }
 
 // SetLoad reports the state of the live traffic.
@@ -66,14 +72,11 @@ func (b *Budget) WaitForTurn(ctx context.Context, requester protocol.PartyID) er
 func (b *Budget) ChargeAnswer(requester protocol.PartyID, sentBytes, readBytes int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if requester.IsValid() && b.load.Unavailable.Without(requester).Count() >= protocol.MaxFaulty {
+	now := time.Now()
+	b.answeredAt[requester] = now
+	requesterCount := b.countRateShares(now, requester)
+	if requesterCount == 0 {
 		return
-	}
-	now, requesterCount := time.Now(), 1
-	for other, fullAt := range b.fullAt {
-		if protocol.PartyID(other) != requester && fullAt.After(now) {
-			requesterCount++
-		}
 	}
 	cost := float64(sentBytes)
 	sendSeconds := cost * float64(requesterCount) / b.rate
@@ -85,6 +88,27 @@ func (b *Budget) ChargeAnswer(requester protocol.PartyID, sentBytes, readBytes i
 	} else if debt > budgetBurst && sendSeconds >= workSeconds {
 		b.rate = min(b.rate+cost, maxRate)
 	}
+}
+
+// countRateShares returns the divisor of the rate for requester, or 0 if it has no limit.
+// It requires the mutex.
+func (b *Budget) countRateShares(now time.Time, requester protocol.PartyID) (shareCount int) {
+	others := b.load.Unavailable.Without(requester)
+	switch {
+	case !requester.IsValid() || others.Count() < protocol.MaxFaulty:
+		for other, fullAt := range b.fullAt {
+			if protocol.PartyID(other) == requester || fullAt.After(now) {
+				shareCount++
+			}
+		}
+	case others.Count() == protocol.MaxFaulty && b.load.Unavailable.Contains(requester):
+		for _, other := range others.ListMembers() {
+			if now.Sub(b.answeredAt[other]) < requesterIdleTimeout {
+				shareCount++
+			}
+		}
+	}
+	return shareCount
 }
 
 // getResponseBytes returns the size of a response whose size the server chooses: what

@@ -2,14 +2,12 @@ package transfer
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/test/suite"
 )
 
 // floodBudget returns the bytes a second that each requester gets, if it always asks for
@@ -81,21 +79,40 @@ func TestOnlyAPartyThatTheQuorumNeedsIsExempt(t *testing.T) {
 	})
 }
 
-// Party 1 catches up, and parties 2 and 3 claim to do so too. Without their claim, they would share minRate.
+// Party 1 catches up, and parties 2 and 3 claim to do so too. One or both of them request data.
 func TestPartiesThatClaimNotToVoteStayWithinTheBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget, start := &Budget{rate: minRate}, time.Now()
-		budget.SetLoad(Load{IsCongested: true, Unavailable: protocol.NewPartySet(1, 2, 3)})
-		budget.ChargeAnswer(2, minRate, 0)
-		if err := budget.WaitForTurn(t.Context(), 2); err != nil {
-			t.Fatal(err)
-		}
-		suite.ExpectFailure(t, suite.KnownBug{Name: "unlimited-transfer-to-liars"}, func() error {
-			if time.Since(start) == 0 {
-				return errors.New("party 2 need not wait after an answer of minRate bytes")
+		for _, requesters := range [][]protocol.PartyID{{1, 2}, {1, 2, 3}} {
+			for _, measured := range requesters {
+				budget := &Budget{rate: minRate}
+				budget.SetLoad(Load{IsCongested: true, Unavailable: protocol.NewPartySet(1, 2, 3)})
+				for _, requester := range requesters {
+					budget.ChargeAnswer(requester, 0, 0)
+				}
+				// The liars get minRate together, and party 1 as much as one of them. Once it is alone, it has no limit.
+				liarCount := time.Duration(len(requesters) - 1)
+				for _, expected := range []time.Duration{2*liarCount*time.Second - budgetBurst, 0} {
+					start := time.Now()
+					budget.ChargeAnswer(measured, 2*minRate, 0)
+					err := budget.WaitForTurn(t.Context(), measured)
+					if actual := time.Since(start).Round(time.Millisecond); err != nil || actual != expected {
+						t.Errorf("%s of %v waited for %s with error %v, expected %s", measured, requesters, actual, err, expected)
+					}
+				}
 			}
-			return nil
-		})
+		}
+	})
+}
+
+func TestReturningPairIsExemptWhileTwoOthersAreUnavailable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget, start := &Budget{rate: minRate}, time.Now()
+		budget.SetLoad(Load{IsCongested: true, Unavailable: protocol.NewPartySet(1, 2, 3, 4)})
+		budget.ChargeAnswer(1, minRate, 0)
+		budget.ChargeAnswer(2, minRate, 0)
+		if err := budget.WaitForTurn(t.Context(), 2); err != nil || time.Since(start) != 0 {
+			t.Errorf("the wait took %s with error %v, expected none", time.Since(start), err)
+		}
 	})
 }
 
