@@ -29,4 +29,16 @@ Disks whose fsync takes 100 to 200 ms are at the same edge: eight seeds gave a p
 **Options.** A higher maximum of the margin would end fewer terms, but [three term changes](three-term-changes.md) already exceed 2 s with the present one. No timeout makes six steps fit into 2 s when hosts stop for a second.
 I did not explain the 635,954 refusals of an earlier rehearsal.
 
+With slow disks, the estimate of the round trip falls now and then from 360 ms to 200 or even 42 ms, since it keeps the lowest sample of each interval. The leader then times out.
+These attempts have six seeds of 30 s with such disks, and the three seeds of the last row above:
+
+| Attempt | Slow disks: p99 of 10 s, ms | Term changes | Starved hosts: worst p99, ms |
+|---|---|--:|--:|
+| none | 1,280 to 2,627 | 44 | 2,596 |
+| a margin of two round trips less 120 ms | 1,292 to 2,665 | 35 | 2,596 |
+| an estimate that falls by at most 100 ms a second | 1,275 to 2,222 | 36 | not run |
+| a margin of 10 s, to find the bound | 1,264 to 1,362 | 0 | 2,269 |
+
+So starved hosts miss the promise even without timeouts. Slow disks would need a measure of the peers' fsync time that two faulty parties cannot raise. I kept none of the three.
+
 **Test.** `TestStarvedHostsKeepPromisedLatency` is the last row, as an expected failure.
