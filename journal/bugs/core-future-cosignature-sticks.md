@@ -13,6 +13,9 @@ Status: fixed. Rank 2.
 The same tester saw, in 2 of 2 runs, that a step back by 2 s gave a larger tree an earlier time than a smaller one. A process now never lowers its timestamp, unless the last one is more than 10 s ahead.
 Beyond that the two rules conflict, and a usable cosignature wins. [A restart](cosignature-order-after-restart.md) needed a fix of its own.
 
+A later model that tested the core saw a gap by reading: a tree head without a quorum verified only one cosignature of each party, so it replaced none. An idle party could then stay without a checkpoint.
+It now verifies another one, at most twice a second. `TestHeadWithoutAQuorumTakesCosignaturesAfterAClockCorrection` failed without that. I did not reproduce it on real processes.
+
 **Cost.** None.
 
 **Test.** `TestCosignaturesFromBeforeAClockCorrectionAreReplaced` and `TestLargerTreeGetsNoEarlierTimeAfterAClockStep` in `internal/replica/checkpoint`.

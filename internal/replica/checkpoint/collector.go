@@ -157,16 +157,17 @@ func isReplaceable(stored *wire.Cosignature, timestamp uint64) bool {
 	return !isInFuture(timestamp) && (timestamp > stored.GetTimestamp() || isInFuture(stored.GetTimestamp()))
 }
 
-// verifyIfUseful verifies one cosignature of each party on a head without a quorum,
-// and refreshed ones on an idle checkpoint. It holds the mutex meanwhile, so that
+// verifyIfUseful verifies one cosignature of each party on a head without a quorum, another if
+// that one is in the future, and refreshed ones on an idle checkpoint. It holds the mutex meanwhile, so that
 // a sixth and seventh cosignature find the quorum complete.
 func (c *Collector) verifyIfUseful(target *head, cosignature *wire.Cosignature, now time.Time) {
 	verifiedAt := &target.verifiedAt[cosignature.Party]
-	isUseful := verifiedAt.IsZero()
+	stored := target.cosignatures[cosignature.Party]
+	isUseful := verifiedAt.IsZero() || isInFuture(stored.GetTimestamp())
 	if target.checkpoint != nil {
-		isUseful = target.checkpoint == c.cosigned && now.Sub(target.createdAt) >= idleAge && now.Sub(*verifiedAt) >= idleAge
+		isUseful = target.checkpoint == c.cosigned && now.Sub(target.createdAt) >= idleAge
 	}
-	if !isUseful || !isReplaceable(target.cosignatures[cosignature.Party], cosignature.Timestamp) {
+	if !isUseful || now.Sub(*verifiedAt) < idleAge || !isReplaceable(stored, cosignature.Timestamp) {
 		return
 	}
 	*verifiedAt = now

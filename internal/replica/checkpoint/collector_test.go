@@ -291,3 +291,16 @@ func TestLargerTreeGetsNoEarlierTimeAfterAClockStep(t *testing.T) {
 		}
 	})
 }
+
+func TestHeadWithoutAQuorumTakesCosignaturesAfterAClockCorrection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		collector, _ := newTestCollector(t)
+		cosignHead(collector, 5)
+		receiveFrom(collector, 5, 2)
+		// The clocks of parties 1 and 2 were an hour ahead when that cosignature was verified.
+		collector.heads[0].cosignatures[2] = signHead(2, 5, getRoot(5), time.Now().Add(time.Hour)).Cosignature
+		time.Sleep(refreshInterval)
+		receiveFrom(collector, 5, 2, 3, 4, 5)
+		expectCosignedSize(t, collector, 5)
+	})
+}
