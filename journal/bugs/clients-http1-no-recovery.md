@@ -10,8 +10,17 @@ Status: fixed. Rank 2.
 
 **Fix.** A refused call keeps its connection. Over HTTP/1.1, `Retry-After` is random, and its mean grows with the time for which the gateway has been shedding.
 
-After an outage of 70 s the backlog then drained.
+The table gives the time from the end of the outage until less than a second of calls was open. Each figure is one run on three shared cores.
 
-**Cost.** After a long overload a call can be told to wait for up to 240 s, even if capacity is free earlier. Callers that ignore `Retry-After` were not measured, and the fix does not slow them.
+| Outage, s | Before, s | After, s |
+|--:|---|---|
+| 10 | 7 | 21 and 32 |
+| 40 | none within 195 | 24 |
+| 70 | none within 150 | 156 |
+
+A further run of 10 s had not recovered after 79 s. Its probe of 8 s had found a capacity of 305 a second, against 163 to 206 in all others, and the gateway did not keep up with 70% of that even before the outage.
+It signed 140 to 300 a second throughout the backlog. The two runs above came after it, with a probe of 18 s.
+
+**Cost.** After a long overload a call can be told to wait for up to 240 s, even if capacity is free earlier, and the last calls of a short outage also come later. Callers that ignore `Retry-After` were not measured, and the fix does not slow them.
 
 **Test.** `TestHTTP1RetryAfterGrowsWithTheOverloadAndIsSpread` in `internal/gateway` fails without the growth. `TestHTTP1CallWithoutPermitIsRefusedAndKeepsItsConnection` replaces a test that required the opposite. No automated test runs the whole outage.
