@@ -44,7 +44,10 @@ func (f *fixture) createDocumentedBank(name, keys string, history ...string) *do
 // runAndBook runs accept or refuse, and books the listed batches.
 func (b *documentedBank) runAndBook(expectedCode int, expectedText string, arguments ...string) {
 	b.t.Helper()
-	arguments = append([]string{"bank", arguments[0], "--state", b.ledger, "--last-batch", fmt.Sprintf("%06d", b.lastBatch), "--history-hash", b.historyHash}, arguments[1:]...)
+	arguments = append([]string{"bank", arguments[0], "--state", b.ledger, "--last-batch", fmt.Sprintf("%06d", b.lastBatch)}, arguments[1:]...)
+	if b.historyHash != "" {
+		arguments = append(arguments, "--history-hash", b.historyHash)
+	}
 	result := cluster.NewCommand(b.t, arguments...).Run(b.t)
 	if result.ExitCode != expectedCode || !strings.Contains(result.Stderr, expectedText) {
 		b.t.Fatalf("%q: result is %+v, expected exit code %d and %q", arguments, result, expectedCode, expectedText)
