@@ -1,11 +1,13 @@
 package sdk
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/suite"
 )
 
 // queueModel is a cluster of fixed capacity behind an admission, on a simulated clock.
@@ -299,4 +301,19 @@ func TestBacklogOfMessagesRefusesOnlyReads(t *testing.T) {
 	if m.refusalCounts[priorityWrite] != 0 || m.getWriteP99() > m.baseLatency || len(m.latencies[priorityRead]) != 0 || m.overloadedCount == 0 {
 		t.Errorf("got refusals %v, a p99 of %v and %d answered reads, expected only reads to be refused", m.refusalCounts, m.getWriteP99(), len(m.latencies[priorityRead]))
 	}
+}
+
+// The calls of the outage count here too. They wait for up to maxWait instead of being refused at its end.
+func TestOutageLeavesNoBacklog(t *testing.T) {
+	suite.ExpectFailure(t, suite.KnownBug{Name: "outage-backlog"}, func() error {
+		m := newQueueModel()
+		m.runLoad(8*time.Second, 12, 0, 0)
+		m.runLoad(time.Second, 12, 0, 16)
+		m.clearResults()
+		m.runLoad(5*time.Second, 12, 0, 16)
+		if count, p99 := m.refusalCounts[priorityWrite], m.getWriteP99(); count != 0 || p99 > time.Second {
+			return fmt.Errorf("got %d refusals and a p99 of %v, expected none and at most 1s", count, p99)
+		}
+		return nil
+	})
 }
