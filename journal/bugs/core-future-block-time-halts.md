@@ -1,30 +1,14 @@
 # One block with a future time halts signing until that time
 
-Status: fixed. Rank 2. The halt after [an entry with a future time](future-entry-time-halts.md) is open.
+Status: open. Rank 2.
 
 **Found by** a model that tested the core with shifted clocks.
 
-**How it showed.** Five replicas' clocks are an hour ahead for 5 s. They finalize a block with that time. After the correction every envelope has expired by the last block's time, so nothing is signed for an hour. Nothing is lost or answered wrongly.
+**How it shows.** Five replicas' clocks are an hour ahead for 5 s. They finalize a block with that time. After the correction every envelope has expired by the last block's time, so nothing is signed for an hour. Nothing is lost or answered wrongly.
 
-**Cause.** Block time never decreased, and clients set an envelope's expiry by their own clocks. It takes five wrong clocks, or three beside two faulty parties, so it is outside the fault model. But the halt outlasted the fault.
+**Cause.** Block time never decreases, and clients set an envelope's expiry by their own clocks. It takes five wrong clocks, or three beside two faulty parties, so it is outside the fault model. But the halt outlasts the fault.
 
-**Fix.** No envelope of a correct submitter is valid at the wrong time, so those blocks are empty, and nothing needs to depend on their time. Three rules under block version 4 use that:
-
-1. The state ignores an empty block, unless a ceremony or a change of membership is open, or the block starts an epoch or new rules. The state's own time still never decreases.
-2. If the parent's time is over 10 s ahead of a party's clock, the party proposes and accepts only times near its clock. With correct clocks that never happens.
-3. No party proposes or notarizes an envelope until it has stored the block that lowered the time. Otherwise it could vote for the envelope, then apply the earlier block, and drop the envelope as expired.
-
-Entry times, the set of applied envelopes, spending limits and the expiry of proposals all use the state's time. So no envelope applies twice, no limit renews early, and a refusal stays true.
-A mempool's refusal to admit an envelope at the wrong time was never final: the caller gets `unavailable`.
-
-On real processes under load, five replicas ran an hour ahead for 8 s, and in a second run all seven. A payout was signed 0.8 s after their restart with correct clocks, its entry had the correct time, and the audit passed. 97c0637 signed nothing in 20 s.
-
-**Cost.** On an idle cluster, a proposal that has expired since the last envelope is ordered once before it is refused. Five clocks that are *behind* together now lower block time too, as far as the state's time.
-They could then apply an envelope or proposal that expired in that idle period, although not one that had been refused.
-
-**Limit.** A party that fetches all the wrong blocks from a store, instead of following them, does not notice the decrease for rule 3. An envelope is lost only if that happens to every party that holds it.
-
-**Earlier options,** none of which was built:
+**Options.** I worked these through on paper and built none.
 
 | Option | Why not |
 |---|---|
@@ -34,5 +18,21 @@ They could then apply an envelope or proposal that expired in that idle period, 
 | Let block time go back, by a proposal. | Verifiers rely on timestamps that never decrease, and envelopes that had expired could be applied again. |
 | Clients and mempools use the later of their clock and the block time. | Only this ends the halt in every case. But block time then stands still: no envelope expires, the spool and the set of applied envelopes grow, and no 24-hour limit renews. Each needs a rule of its own, in the SDK and the state machine. |
 
-**Tests.** These failed without the fix: `TestServiceResumesAfterFiveClocksWereAhead`, `TestBlockTimeDecreasesOnlyFromBeyondTheClockSkew`, `TestNoEnvelopeIsNotarizedUntilADecreaseOfBlockTimeIsStored` and `TestEmptyFutureBlockExpiresNothing`.
-`TestEmptyFutureBlockRenewsNoLimit` and `TestExpiryOutlastsADecreaseOfBlockTime` check what the fix must preserve. The simulation's checker forbade every decrease, and now permits only that of rule 2.
+**An attempt that was reverted.** Commit 95d2c02 built a sixth option. No correct submitter's envelope is valid at the wrong time, so those blocks are empty. The state ignored the time of empty blocks, and block time could return to
+the clocks from over 10 s ahead. On real processes under load, signing resumed 0.8 s after five clocks that had been an hour ahead were corrected. But five clocks that stepped *back* then [backdated a payout](slow-clocks-backdate-payouts.md).
+
+**Why no automatic fix is safe.** These two histories give every party the same clock readings and blocks:
+
+| | First | Then |
+|---|---|---|
+| 1 | The parties restart with clocks that are a day ahead. | The clocks are corrected. |
+| 2 | The parties restart after an outage of a day. | Their clocks and the submitter's step back by a day. |
+
+A rule that signs in the first also signs in the second. With the clocks' time, it backdates the payout in the second, so a limit is spent twice and a void misses it. With the block's time, it renews every limit a day early in the first.
+Only an operator's knowledge can tell them apart. A command for that would be a new feature, and would need the rules of 95d2c02.
+
+The parties should use independent time sources, and a time daemon that refuses large steps.
+
+The health checks no longer deny the halt: `/status` has the cause `future_block`, `custody status` exits with 1, and `/readyz` is 503 (`TestBlockTimeAheadOfClockIsReported`).
+
+**Test.** `TestServiceResumesAfterFiveClocksWereAhead` in `internal/replica/ordering/consensus` is expected to fail. It starts five parties with wrong clocks, which none of the first three options would notice.

@@ -39,7 +39,7 @@ func (e *Epoch) assembleSigning() {
 		Machine: e.config.Machine, Outcomes: e.config.Outcomes, Relay: e.relay, Submit: e.ordering.Submit, ReadEntry: e.config.Store.ReadEntry, IsCaughtUp: e.IsCaughtUp,
 		BuildReadiness: func(key ed25519.PublicKey) *wire.Readiness {
 			readiness := e.config.Heartbeats.BuildReadiness(e.config.Machine, key)
-			readiness.BlockTimestampMs, readiness.LogKey = int64(e.getAgreedTimeMS()), e.getLogPublicKey()
+			readiness.BlockTimestampMs, readiness.LogKey = int64(e.chain.GetLastBlock().TimestampMS), e.getLogPublicKey()
 			return readiness
 		},
 		OrderSeconds: prometheus.ObserverFunc(e.config.Stages.observeOrdering), Logger: e.config.Logger, Metrics: e.config.Metrics,

@@ -16,25 +16,19 @@ func (e *Epoch) GetMinPeerCount() int { return e.ordering.GetMinPeerCount() }
 // GetAppliedHeight returns the height of the last block that the machine has applied.
 func (e *Epoch) GetAppliedHeight() uint64 { return e.chain.GetLastBlock().Height }
 
-// getAgreedTimeMS returns the time by which envelopes expire. The state's time is the
-// later one only after block time has decreased.
-func (e *Epoch) getAgreedTimeMS() uint64 {
-	return max(e.chain.GetLastBlock().TimestampMS, e.config.Machine.GetTimestampMS())
-}
-
 // GetLocalState returns the health that the heartbeats announce.
 func (e *Epoch) GetLocalState() heartbeat.LocalState {
 	ordered := e.ordering.GetStatus()
-	return heartbeat.LocalState{IsReady: ordered.Voting && !ordered.Stale, SignerCount: e.relay.CountSigners(), BlockTimestampMS: int64(e.getAgreedTimeMS())}
+	return heartbeat.LocalState{IsReady: ordered.Voting && !ordered.Stale, SignerCount: e.relay.CountSigners(), BlockTimestampMS: int64(e.chain.GetLastBlock().TimestampMS)}
 }
 
 // AddStatus sets the fields of report, and of its peers, that come from the epoch's components.
 func (e *Epoch) AddStatus(report *status.Report) {
-	ordered := e.ordering.GetStatus()
+	ordered, lastBlock := e.ordering.GetStatus(), e.chain.GetLastBlock()
 	report.Recovery, report.Stale, report.Voting = ordered.Phase, ordered.Stale, ordered.Voting
 	report.View, report.Term = ordered.View, ordered.Term
 	report.Leader, report.Successor = ordered.Leader, ordered.Successor
-	report.Height, report.BlockTimestampMS = e.GetAppliedHeight(), e.getAgreedTimeMS()
+	report.Height, report.BlockTimestampMS = lastBlock.Height, lastBlock.TimestampMS
 	report.KeyCount, report.SignerCount = e.config.Machine.CountKeys(), e.relay.CountSigners()
 	report.LogKey, report.Ceremonies = e.getLogPublicKey(), e.config.Machine.ListCeremonies()
 	report.Latency = e.config.Stages.recentLatency.ComputeLatency(time.Now())

@@ -107,8 +107,7 @@ func (h *Host) takeChainProgress(now time.Time) {
 			delete(h.loop.prepared, digest)
 		}
 	}
-	// Block time can return to the clock, and the spool must keep the envelopes that are valid then.
-	h.loop.durableTimeMS = min(block.TimestampMS, uint64(now.UnixMilli()))
+	h.loop.durableTimeMS = block.TimestampMS
 	h.loop.core.NotifyStored(now, block.Height)
 }
 

@@ -56,7 +56,7 @@ type Machine struct {
 	// reads them without the lock. It never holds the lock during I/O. The ledger's
 	// spending belongs to the Apply goroutine alone.
 	mutex       sync.RWMutex
-	timestampMS uint64 // the latest of the blocks that were not idle
+	timestampMS uint64 // of the latest block
 	applied     *appliedSet
 	ledger      *governance.Ledger
 	decisions   map[protocol.Digest]decision // by proposal
@@ -136,9 +136,6 @@ func (m *Machine) Apply(block *protocol.Block, envelopes []*Prepared) ([]*Outcom
 func (m *Machine) beginBlock(block *protocol.Block) error {
 	// After a rules entry, no leader can select earlier rules.
 	m.blockVersion = max(block.Version, m.ledger.GetRulesVersion())
-	if m.isIdleBlock(block) {
-		return nil
-	}
 	m.mutex.Lock()
 	m.timestampMS = max(m.timestampMS, block.TimestampMS)
 	m.applied.removeExpired(m.timestampMS)
@@ -155,13 +152,6 @@ func (m *Machine) beginBlock(block *protocol.Block) error {
 		return err
 	}
 	return m.applyEffects(origin, effects)
-}
-
-// isIdleBlock reports whether block can yield neither an entry nor an outcome. Its time then
-// expires nothing, so clocks that were ahead together leave no trace in the state.
-func (m *Machine) isIdleBlock(block *protocol.Block) bool {
-	return len(block.Envelopes) == 0 && m.blockVersion >= protocol.BlockVersion4 && m.blockVersion == m.ledger.GetRulesVersion() &&
-		m.log.GetSize() > m.ledger.GetMembership().Switch.TreeSize && m.ledger.GetPendingMembership() == nil && len(m.registry.ListCeremonies()) == 0
 }
 
 // startRulesIfDue logs a rules entry in the first block of a version from 3 on.

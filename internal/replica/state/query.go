@@ -141,10 +141,3 @@ func (m *Machine) ListCeremonies() []status.Ceremony {
 	defer m.mutex.RUnlock()
 	return m.registry.ListCeremonies()
 }
-
-// GetTimestampMS returns the time of the state, which no later entry precedes.
-func (m *Machine) GetTimestampMS() uint64 {
-	m.mutex.RLock()
-	defer m.mutex.RUnlock()
-	return m.timestampMS
-}

@@ -38,8 +38,6 @@ type chain struct {
 	archivedView uint64
 	// prunedHeight is the stored height when blocks were last removed.
 	prunedHeight uint64
-	// timeDecreaseHeight is that of the last delivered block with an earlier time than its predecessor.
-	timeDecreaseHeight uint64
 
 	deliveryFetch, pipelineFetch fetchState
 	// blockedSince is when delivery stopped at a missing block, or never.
@@ -83,22 +81,11 @@ func (ch *chain) addFinalization(finalization *Certificate, blockWindow uint64) 
 
 func (ch *chain) markDelivered(held *heldBlock, certified bool) {
 	held.final = true
-	if held.block.TimestampMS < ch.delivered.block.TimestampMS {
-		ch.timeDecreaseHeight = held.block.Height
-	}
 	ch.delivered, ch.blockedSince = held, never
 	ch.unstored = append(ch.unstored, chainPosition{height: held.block.Height, view: held.block.View, certified: certified})
 	for len(ch.finalizations) > 0 && ch.finalizations[0].View <= held.block.View {
 		ch.finalizations = ch.finalizations[1:]
 	}
-}
-
-// isTimeDecreasePending reports whether block time decreases between the last stored block and a
-// child of ancestors at timestampMS. That child may have no envelope: the mempool, or the spool
-// after a crash, could still drop the envelope as expired at the higher time.
-func (ch *chain) isTimeDecreasePending(ancestors []*protocol.Block, timestampMS uint64) bool {
-	isLater := func(block *protocol.Block) bool { return block.TimestampMS > timestampMS }
-	return ch.stored.height < ch.timeDecreaseHeight || isLater(ch.delivered.block) || slices.ContainsFunc(ancestors, isLater)
 }
 
 func (ch *chain) markStored(height, blockWindow uint64) {

@@ -79,7 +79,7 @@ func (c *Core) proposeBlock(view uint64, parentDigest protocol.Digest) {
 	if !isDue {
 		return
 	}
-	timestampMS := max(c.getClockMS(), getMinBlockTime(parent.block.TimestampMS, c.getClockMS()))
+	timestampMS := max(c.getClockMS(), parent.block.TimestampMS)
 	block := &protocol.Block{
 		Version:     protocol.CurrentBlockVersion,
 		Height:      parent.block.Height + 1,
@@ -87,9 +87,7 @@ func (c *Core) proposeBlock(view uint64, parentDigest protocol.Digest) {
 		ParentView:  parent.block.View,
 		Parent:      parent.digest,
 		TimestampMS: timestampMS,
-	}
-	if !c.chain.isTimeDecreasePending(ancestors, timestampMS) {
-		block.Envelopes = c.payloads.BuildPayload(ancestors, timestampMS)
+		Envelopes:   c.payloads.BuildPayload(ancestors, timestampMS),
 	}
 	// The blocks of a backlog follow each other at once. A late block shortens the next
 	// interval, so that envelopes which arrive at the block rate, with jitter, do not wait.
@@ -167,24 +165,12 @@ func (c *Core) checkProposal(block, parent *protocol.Block, ancestors []*protoco
 		!isValidTime(block.TimestampMS, parent.TimestampMS, c.getClockMS()) {
 		return protocol.BlockInvalid
 	}
-	if len(block.Envelopes) > 0 && c.chain.isTimeDecreasePending(ancestors, block.TimestampMS) {
-		return protocol.BlockPending
-	}
 	return c.payloads.CheckPayload(ancestors, block, GetLeader(block.View))
 }
 
 // isValidTime applies only to proposals, never to certified blocks. A block may
-// always have the minimum time, because its leader has no other choice.
+// always be as far ahead as its parent, because its leader has no other choice.
 func isValidTime(blockMS, parentMS, clockMS uint64) bool {
-	skewMS, minMS := uint64(protocol.MaxClockSkew.Milliseconds()), getMinBlockTime(parentMS, clockMS)
-	return blockMS >= minMS && blockMS <= max(minMS, clockMS+skewMS) && blockMS+skewMS >= clockMS
-}
-
-// getMinBlockTime returns parentMS, or 0 if no correct clock could have accepted that time.
-// Block time then returns to the clocks, which have been corrected since.
-func getMinBlockTime(parentMS, clockMS uint64) uint64 {
-	if parentMS > clockMS+2*uint64(protocol.MaxClockSkew.Milliseconds()) {
-		return 0
-	}
-	return parentMS
+	skewMS := uint64(protocol.MaxClockSkew.Milliseconds())
+	return blockMS >= parentMS && blockMS <= max(parentMS, clockMS+skewMS) && blockMS+skewMS >= clockMS
 }

@@ -307,8 +307,7 @@ func (c *checker) checkBlock(h *simHost, subject Subject) {
 	block := c.blocks[subject.Digest]
 	parent := c.blocks[block.Parent]
 	if parent == nil || block.Version != protocol.CurrentBlockVersion ||
-		block.Height != parent.Height+1 || block.ParentView != parent.View ||
-		block.TimestampMS < parent.TimestampMS && int64(parent.TimestampMS) <= h.getClock().Add(10*time.Second).UnixMilli() {
+		block.Height != parent.Height+1 || block.ParentView != parent.View || block.TimestampMS < parent.TimestampMS {
 		panic(fmt.Sprintf("%s votes for %+v, which cannot follow %+v", h.id, block, parent))
 	}
 	if offset := time.UnixMilli(int64(block.TimestampMS)).Sub(h.getClock()); offset.Abs() > time.Minute {

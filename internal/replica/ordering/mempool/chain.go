@@ -123,7 +123,7 @@ func (c *Core) prunePending() (removed []protocol.Digest) {
 	c.proven = slices.DeleteFunc(c.proven, c.isSettled)
 	c.missingReady = slices.DeleteFunc(c.missingReady, func(missing candidate) bool { return !missing.isMissingAt(c.chain.appliedTimeMS) })
 	c.accepted = slices.DeleteFunc(c.accepted, func(target *entry) bool {
-		// This party has voted for no later block with the envelope, even if block time decreases.
+		// Block time never decreases, so no later block can include the envelope.
 		// The local clock would not do: a block that has it may yet be finalized.
 		if target.isPending() && target.envelope.NotAfterMS < c.chain.appliedTimeMS {
 			removed = append(removed, target.digest)
