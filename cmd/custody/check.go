@@ -9,7 +9,7 @@ import (
 
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/operator/setup"
-	"github.com/purlane/custody/internal/operator/submit"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/tlog/epochs"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
@@ -17,6 +17,7 @@ import (
 
 type setupCheckCommand struct {
 	Policy         string `required:"" type:"path" placeholder:"FILE" help:"The cluster's trust policy, of any epoch."`
+	Genesis        string `type:"path" placeholder:"FILE" help:"The cluster's genesis file. With it, the answer for a party's secret does not need the public log."`
 	PassphraseFile string `type:"path" placeholder:"FILE" help:"Passphrase of an encrypted secret."`
 	SecretFile     string `arg:"" type:"path" help:"A secret file of any role or, for one that is kept offline, its ROLE.pub."`
 }
@@ -35,7 +36,7 @@ func (c *setupCheckCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	state, explanation, epochsErr := classifyByEpochs(ctx, policy, publicKeys)
+	state, explanation, epochsErr := c.classifyByEpochs(ctx, policy, publicKeys)
 	if state == "" {
 		current, err := logclient.FetchCurrentState(ctx, policy, time.Now().Add(-logclient.ClockTolerance), logclient.Options{})
 		if err != nil {
@@ -54,37 +55,34 @@ func (c *setupCheckCommand) Run(ctx context.Context) error {
 
 // classifyByEpochs returns the state of a party's secret if the epoch proofs decide it. That needs no
 // quorum that signs, which a rotation with one more party down regains only after this answer.
-func classifyByEpochs(ctx context.Context, policy *receipt.Policy, publicKeys [][]byte) (state governance.KeyState, explanation string, err error) {
-	if policy, err = logclient.FetchLatestPolicy(ctx, policy, logclient.Options{}); err != nil || policy.Epoch == 0 {
-		return "", "", nil //nolint:nilerr // FetchCurrentState meets the same error.
-	}
-	log, err := logclient.New(policy, logclient.Options{})
+func (c *setupCheckCommand) classifyByEpochs(ctx context.Context, policy *receipt.Policy, publicKeys [][]byte) (state governance.KeyState, explanation string, err error) {
+	latest, err := c.fetchMembership(ctx, policy)
 	if err != nil {
 		return "", "", err
-	}
-	defer log.Close()
-	// The last checkpoint can be from before the switch. It still has the keys of the earlier epochs.
-	ledger, _, err := submit.ReadLedger(ctx, log)
-	if err != nil {
-		return "", "", err
-	}
-	latest := ledger.GetMembership()
-	if latest.Epoch < policy.Epoch {
-		// The log lacks the addresses of epoch 0, and a proof may come from any URL.
-		reachable := *latest
-		for i := range reachable.Parties {
-			reachable.Parties[i].PublicURL = policy.Witnesses[i%len(policy.Witnesses)].URL
-		}
-		if latest, err = logclient.FetchLatestMembership(ctx, &reachable, logclient.Options{}); err != nil {
-			return "", "", err
-		}
 	}
 	if state, explanation = governance.NewLedger(latest).ClassifyKeys(publicKeys); state != governance.KeyCurrent {
 		return state, explanation, nil // A retired key never returns.
 	}
-	if latest, err = epochs.ConfirmLatest(ctx, latest, 0); err != nil {
+	if latest.Parties[0].Address != "" {
+		latest, err = epochs.ConfirmLatest(ctx, latest, 0)
+	} else {
+		err = logclient.ConfirmEpoch(ctx, policy, logclient.Options{}) // The log lacks the addresses of epoch 0.
+	}
+	if err != nil {
 		return "", "", err
 	}
 	state, explanation = governance.NewLedger(latest).ClassifyKeys(publicKeys)
 	return state, explanation, nil
+}
+
+// fetchMembership returns the last proven membership, which may be out of date.
+func (c *setupCheckCommand) fetchMembership(ctx context.Context, policy *receipt.Policy) (*protocol.Membership, error) {
+	if c.Genesis == "" {
+		return logclient.FetchMembershipHistory(ctx, policy, logclient.Options{})
+	}
+	latest, err := loadLatestMembership(ctx, c.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	return latest, epochs.CheckSameCluster(policy, latest)
 }

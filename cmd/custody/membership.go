@@ -148,6 +148,9 @@ func (c *setupUpdateCommand) updateWithGenesis(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := epochs.CheckSameCluster(policy, latest); err != nil {
+		return errors.Join(fmt.Errorf("%s: %w", c.Policy, err), unconfirmed)
+	}
 	if policy, err = epochs.AlignPolicy(policy, latest); err != nil {
 		return err
 	}

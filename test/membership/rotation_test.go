@@ -36,17 +36,24 @@ func TestRotationFinishesWithOneMorePartyDown(t *testing.T) {
 	f.waitForNextEpoch(next)
 	f.seats[4].replica.Kill()
 
-	for _, id := range rotated.ListMembers() {
-		for directory, expected := range map[string]string{previous[id-1].directory: "retired", next[id-1].signerDirectory: "current"} {
-			cluster.WaitUntil(t, "the answer "+expected, func() error {
-				result := cluster.NewCommand(t, "setup", "check", "--policy", f.policyFile, filepath.Join(directory, "replica.key")).Run(t)
-				if strings.TrimSpace(result.Stdout) != expected {
-					return fmt.Errorf("setup check gives %+v", result)
-				}
-				return nil
-			})
+	checkRotatedSecrets := func(flags ...string) {
+		for _, id := range rotated.ListMembers() {
+			f.waitForSecretState("retired", filepath.Join(previous[id-1].directory, "replica.key"), flags...)
+			f.waitForSecretState("current", filepath.Join(next[id-1].signerDirectory, "replica.key"), flags...)
 		}
 	}
+	checkRotatedSecrets("--policy", f.policyFile)
+
+	// A replica that restarts without a quorum serves no proposal list and no entry.
+	f.restartReplicas(1, 2)
+	checkRotatedSecrets("--policy", f.policyFile)
+	text, err := os.ReadFile(outdatedPolicy)
+	cluster.RequireNoError(t, err)
+	ownURLPolicy := f.allocatePath("policy.txt")
+	cluster.RequireNoError(t, os.WriteFile(ownURLPolicy, []byte(strings.ReplaceAll(string(text), "127.0.0.1", "localhost")), 0o600))
+	checkRotatedSecrets("--policy", ownURLPolicy)
+	f.restartReplicas(6, 7)
+	checkRotatedSecrets("--policy", ownURLPolicy, "--genesis", outdatedGenesis)
 	f.runCommand("setup", "update", "--genesis", f.copyFile(outdatedGenesis), "--policy", f.copyFile(outdatedPolicy))
 
 	// Four parties prove the epoch, but cannot confirm that it is the last.
@@ -63,4 +70,46 @@ func TestRotationFinishesWithOneMorePartyDown(t *testing.T) {
 	if membership, err := config.LoadGenesis(outdatedGenesis); err != nil || membership.Epoch != 1 {
 		t.Errorf("the genesis file lacks the proven epoch 1; error is %v", err)
 	}
+}
+
+func TestCheckAnswersDuringOutageInEpochZero(t *testing.T) {
+	suite.RequireFull(t)
+	cluster.RunInParallel(t)
+	f := startFixture(t, 1)
+	for _, s := range f.seats[:3] {
+		s.signer.Kill()
+	}
+	f.restartReplicas(1, 2, 3, 4, 5)
+	secretFile := filepath.Join(f.seats[0].directory, "signer.key")
+	f.waitForSecretState("current", secretFile, "--policy", f.policyFile, "--genesis", f.genesisFile)
+
+	for _, s := range f.seats[:3] {
+		s.replica.Kill()
+	}
+	cluster.NewCommand(t, "setup", "check", "--policy", f.policyFile, "--genesis", f.genesisFile, secretFile).RequireFailure(t, "parties confirm epoch 0")
+	cluster.NewCommand(t, "setup", "check", "--policy", f.policyFile, secretFile).RequireFailure(t, "have confirmed that epoch 0 is the latest")
+}
+
+func TestUpdateRejectsPolicyOfAnotherCluster(t *testing.T) {
+	suite.RequireFull(t)
+	cluster.RunInParallel(t)
+	f, other := startFixture(t, 1), startFixture(t, 1)
+	cluster.NewCommand(t, "setup", "update", "--genesis", f.genesisFile, "--policy", other.policyFile).RequireFailure(t, "the policy has")
+}
+
+func (f *fixture) restartReplicas(ids ...protocol.PartyID) {
+	for _, id := range ids {
+		f.seats[id-1].replica.Kill()
+		cluster.RequireNoError(f.t, f.seats[id-1].replica.Start())
+	}
+}
+
+func (f *fixture) waitForSecretState(expected, secretFile string, flags ...string) {
+	cluster.WaitUntil(f.t, "the answer "+expected, func() error {
+		result := cluster.NewCommand(f.t, append([]string{"setup", "check", secretFile}, flags...)...).Run(f.t)
+		if strings.TrimSpace(result.Stdout) != expected {
+			return fmt.Errorf("setup check gives %+v", result)
+		}
+		return nil
+	})
 }

@@ -122,3 +122,21 @@ func AlignPolicy(policy *receipt.Policy, latest *protocol.Membership) (_ *receip
 	}
 	return policy, nil
 }
+
+// CheckSameCluster fails unless policy, which may be edited, belongs to an epoch up to latest.
+func CheckSameCluster(policy *receipt.Policy, latest *protocol.Membership) error {
+	if policy.Log.Name != latest.Origin {
+		return fmt.Errorf("the policy has origin %q, but the genesis file has %q", policy.Log.Name, latest.Origin)
+	}
+	if policy.Epoch > latest.Epoch {
+		return fmt.Errorf("the policy has epoch %d, but the parties of the genesis file have proven only epoch %d", policy.Epoch, latest.Epoch)
+	}
+	for _, party := range latest.GetEpoch(policy.Epoch).Parties {
+		for _, witness := range policy.Witnesses {
+			if bytes.Equal(witness.Key.PublicKey[:], party.CosignerKey) {
+				return nil
+			}
+		}
+	}
+	return fmt.Errorf("the policy has no cosigning key of the genesis file's epoch %d, so it belongs to another cluster", policy.Epoch)
+}

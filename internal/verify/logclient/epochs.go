@@ -131,7 +131,7 @@ func ConfirmLatestPolicy(ctx context.Context, policy *receipt.Policy, options Op
 	for start := time.Now(); ; {
 		var err error
 		if policy, err = FetchLatestPolicy(ctx, policy, options); err == nil {
-			err = confirmEpoch(ctx, policy, options)
+			err = ConfirmEpoch(ctx, policy, options)
 		}
 		if err == nil || errors.Is(err, ErrConflictingEpochs) || time.Since(start) > 2*timeout || wait.SleepFor(ctx, timeout/20) != nil {
 			return policy, err
@@ -139,7 +139,8 @@ func ConfirmLatestPolicy(ctx context.Context, policy *receipt.Policy, options Op
 	}
 }
 
-func confirmEpoch(ctx context.Context, policy *receipt.Policy, options Options) error {
+// ConfirmEpoch fails unless five parties of the epoch of policy sign that no later one has begun.
+func ConfirmEpoch(ctx context.Context, policy *receipt.Policy, options Options) error {
 	client, err := New(policy, options)
 	if err != nil {
 		return err
