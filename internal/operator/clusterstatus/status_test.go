@@ -87,3 +87,16 @@ func TestPlannedWorkWaitsForOldMessages(t *testing.T) {
 		t.Errorf("the output for an incomplete and an unreachable party is:\n%s", text)
 	}
 }
+
+func TestPlannedWorkWaitsForRefresh(t *testing.T) {
+	for epoch, expected := range []string{"Planned work may start.", "Planned work must wait for the end of the refresh."} {
+		var cluster Cluster
+		for i := range cluster {
+			cluster[i].Party = protocol.PartyID(i + 1)
+			cluster[i].Report = &status.Report{Ready: true, Recovery: "rejoined", Complete: true, Ceremonies: []status.Ceremony{{Epoch: uint32(epoch)}}}
+		}
+		if text := cluster.FormatText(time.Now()); !strings.Contains(text, expected) {
+			t.Errorf("the output for a ceremony with epoch %d lacks %q:\n%s", epoch, expected, text)
+		}
+	}
+}

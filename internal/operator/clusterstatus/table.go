@@ -85,6 +85,14 @@ func (c *Cluster) describePlannedWork() string {
 	if incomplete != 0 {
 		return fmt.Sprintf("Planned work must wait for %s.", incomplete)
 	}
+	// The switch can come at any moment, and takes out the parties whose replica secrets change.
+	for _, party := range c {
+		for _, ceremony := range party.Report.Ceremonies {
+			if ceremony.Epoch > party.Report.Epoch {
+				return "Planned work must wait for the end of the refresh."
+			}
+		}
+	}
 	return "Planned work may start."
 }
 

@@ -19,6 +19,9 @@ import (
 const (
 	attemptTimeout = 3 * time.Second
 	retryDelay     = 100 * time.Millisecond
+	// slowClockLifetime suits a clock up to 17.5 s slow, since parties require 7.5 s of remaining
+	// lifetime. DefaultEnvelopeLifetime suits one from 7.5 s slow to 15 s fast.
+	slowClockLifetime = 25 * time.Second
 )
 
 var errNotAdmitted = errors.New("no decision: the envelope is not admitted")
@@ -100,8 +103,12 @@ func submitInEpoch(ctx context.Context, identity *transport.Identity, membership
 	for _, party := range protocol.AllParties.ListMembers() {
 		endpoint := transport.Endpoint{Address: membership.GetParty(party).Address, Key: membership.GetParty(party).ReplicaKey}
 		pollers.Go(func() {
+			assumesSlowClock := false
 			for ctx.Err() == nil {
-				decision, err := requestDecision(ctx, identity, endpoint, source.getEnvelope())
+				decision, err := requestDecision(ctx, identity, endpoint, source.getEnvelope(assumesSlowClock))
+				if errors.Is(err, errNotAdmitted) {
+					assumesSlowClock = !assumesSlowClock
+				}
 				if approvalErr != nil && errors.Is(err, errNotAdmitted) {
 					decision.isUndecided, err = true, nil
 				}
@@ -180,17 +187,19 @@ func requestDecision(ctx context.Context, identity *transport.Identity, endpoint
 type envelopeSource struct {
 	body []byte
 
-	mutex    sync.Mutex // guards the fields below
-	envelope []byte
-	notAfter time.Time
+	mutex    sync.Mutex // guards issuedAt
+	issuedAt time.Time
 }
 
-func (s *envelopeSource) getEnvelope() []byte {
+func (s *envelopeSource) getEnvelope(assumesSlowClock bool) []byte {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if time.Until(s.notAfter) < protocol.DefaultEnvelopeLifetime/2 {
-		s.notAfter = time.Now().Add(protocol.DefaultEnvelopeLifetime)
-		s.envelope = protocol.WrapBody(protocol.KindGovernance, s.notAfter, s.body)
+	if time.Since(s.issuedAt) > protocol.DefaultEnvelopeLifetime/2 {
+		s.issuedAt = time.Now()
 	}
-	return s.envelope
+	lifetime := protocol.DefaultEnvelopeLifetime
+	if assumesSlowClock {
+		lifetime = slowClockLifetime
+	}
+	return protocol.WrapBody(protocol.KindGovernance, s.issuedAt.Add(lifetime), s.body)
 }

@@ -33,6 +33,12 @@ func submitToMocks(ctx context.Context, t *testing.T, approvalCount int, answer 
 func submitInMockedEpoch(ctx context.Context, t *testing.T, approvalCount int, answer func(party protocol.PartyID, attempt int32) *wire.Outcome,
 	getLatest func(genesis *protocol.Membership) *protocol.Membership,
 ) (uint64, error) {
+	return submitWithEnvelopeHandler(ctx, t, approvalCount, func(party protocol.PartyID, attempt int32, _ []byte) *wire.Outcome { return answer(party, attempt) }, getLatest)
+}
+
+func submitWithEnvelopeHandler(ctx context.Context, t *testing.T, approvalCount int, answer func(party protocol.PartyID, attempt int32, envelope []byte) *wire.Outcome,
+	getLatest func(genesis *protocol.Membership) *protocol.Membership,
+) (uint64, error) {
 	cluster := protocoltest.NewCluster("example.com/submit")
 	proposal, err := governance.NewProposal(cluster.Genesis, time.Now().Add(time.Hour), governance.FreezeKeys([]string{"a"}))
 	if err != nil {
@@ -55,7 +61,7 @@ func submitInMockedEpoch(ctx context.Context, t *testing.T, approvalCount int, a
 			var request wire.ClientRequest
 			for conn.Receive(&request) == nil {
 				response := &wire.ClientResponse{Body: &wire.ClientResponse_Failure{Failure: &wire.Failure{Detail: "recovering"}}}
-				if outcome := answer(party, attempts.Add(1)); outcome != nil {
+				if outcome := answer(party, attempts.Add(1), request.GetSubmit().GetEnvelope()); outcome != nil {
 					response.Body = &wire.ClientResponse_Outcome{Outcome: outcome}
 				}
 				conn.Send(response)
@@ -124,5 +130,24 @@ func TestApprovalsOfARetiredKeyOnlyAskForTheDecision(t *testing.T) {
 	_, err = submitInMockedEpoch(t.Context(), t, 3, func(protocol.PartyID, int32) *wire.Outcome { return invalid }, rotateOperatorKey)
 	if _, isRejected := errors.AsType[*submit.RejectedError](err); err == nil || isRejected || !strings.Contains(err.Error(), "approval of party-3") {
 		t.Errorf("error is %v, expected one that names the approval and is no rejection", err)
+	}
+}
+
+func TestSubmitToleratesClockOffset(t *testing.T) {
+	for _, offset := range []time.Duration{-13 * time.Second, -8 * time.Second, 13 * time.Second} {
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		_, err := submitWithEnvelopeHandler(ctx, t, 3, func(_ protocol.PartyID, _ int32, data []byte) *wire.Outcome {
+			if envelope, err := protocol.ParseEnvelope(data); err == nil {
+				lifetime := time.Until(time.UnixMilli(int64(envelope.NotAfterMS))) + offset
+				if lifetime >= protocol.MaxClockSkew*3/2 && lifetime <= protocol.MaxEnvelopeLifetime {
+					return applied
+				}
+			}
+			return &wire.Outcome{Refusals: []*wire.Refusal{{Detail: "not_after is out of range"}}}
+		}, func(genesis *protocol.Membership) *protocol.Membership { return genesis })
+		cancel()
+		if err != nil {
+			t.Fatalf("clock offset %s: %v", offset, err)
+		}
 	}
 }
