@@ -11,6 +11,6 @@ whole file, and `custody sign` refused that ID in `replaces`. No option helped.
 
 **Options.** Reading such values without the option would be wrong for a damaged export: `cancel --expected` would cancel the unused ID `100234.0`, and the signed payout `100234` would be reissued.
 
-**Cost.** Each such value must be named.
+**Cost.** Each such value must be named. A model that compared the scripts called this weaker than the manual, which seemed to promise reading such a file without an option.
 
 **Test.** `TestValueThatOnlyABackendSignsIsComparedOnceAccepted`, which failed without the fix.

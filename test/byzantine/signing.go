@@ -56,7 +56,7 @@ func (s *signingLink) rewriteRequest(request *wire.ClientRequest) bool {
 		s.ledger.addReplayedSession(job.SessionId)
 		s.outer.Send(request)
 		job.SigningPackage = forgePackage(len(job.SigningPackage))
-	case s.recordAction(RequestUnlogged):
+	case job.Checkpoint != nil && s.recordAction(RequestUnlogged): // Another proxy's DrainPools jobs have no checkpoint.
 		s.ledger.addForgedSession(job.SessionId)
 		s.forgeCheckpoint(job.Checkpoint, job.SessionId%2 == 0)
 	case s.isEnabled(DrainPools) && !s.isDraining.Load():

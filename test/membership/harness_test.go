@@ -4,6 +4,7 @@ package membership
 
 import (
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -89,6 +90,7 @@ func (f *fixture) startServer(role, directory string) *devnet.Process {
 	process := &devnet.Process{
 		Name: filepath.Base(directory) + "-" + role, LogFile: filepath.Join(directory, role+".log"),
 		Command: []string{cluster.GetBinary(f.t), role, "--config", filepath.Join(directory, role+".toml")},
+		Logger:  slog.New(slog.NewTextHandler(f.t.Output(), nil)),
 	}
 	if role == "signer" {
 		process.Command = append(process.Command, "--cores", "4")
