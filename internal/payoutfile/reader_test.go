@@ -152,7 +152,6 @@ func TestInvalidFileIsRefusedWithPositionAndCause(t *testing.T) {
 	const object = `{"request_id":"p-1","key_id":"k","currency":"EUR","beneficiary":"A","reference":""`
 	for expected, text := range map[string]string{
 		"none of the first 50 lines is a header":                            "a,b",
-		"no payout rows":                                                    header,
 		"line 1: header has no column named key_id":                         "request_id,amount,currency,beneficiary,reference\n",
 		"amount in columns 1 and 4":                                         "Amount," + header,
 		"line 1 may be a payout":                                            valid + header + valid,

@@ -74,7 +74,7 @@ func validateRows(ctx context.Context, input io.Reader, options ReadOptions, row
 	if err := errors.Join(v.layout.checkColumns(v.checkedRowCount), commentErr, v.problems.getError()); err != nil {
 		return nil, err
 	}
-	if v.summary.RowCount == 0 {
+	if v.summary.RowCount == 0 && options.isSigning {
 		return nil, errors.New("file has no payout rows")
 	}
 	v.summary.Titles, v.summary.paddedRequestIDs = v.layout.titles, v.layout.paddedRequestIDs
