@@ -74,13 +74,42 @@ func (c *Cursor) Close() {
 	}
 }
 
+// ReadOccupancy reports for each slot of a segment whether it refers to a record
+// inside the file. It reads no record.
+func (t *Table) ReadOccupancy(segment uint64) ([]bool, error) {
+	file, err := t.openReader(segment)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	slots := make([]byte, SegmentRecordCount*slotSize)
+	if err := ReadAt(file, slots, HeaderSize); err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	isStored := make([]bool, SegmentRecordCount)
+	for i := range isStored {
+		offset, size, isValid := parseSlot(slots[i*slotSize:])
+		isStored[i] = isValid && offset+uint64(size) <= uint64(info.Size())
+	}
+	return isStored, nil
+}
+
+func parseSlot(slot []byte) (offset uint64, size uint32, isValid bool) {
+	offset, size = binary.BigEndian.Uint64(slot), binary.BigEndian.Uint32(slot[8:])
+	return offset, size, offset >= dataOffset && offset <= maxRecordOffset && size <= maxRecordSize
+}
+
 func readRecord(file *os.File, number uint64) ([]byte, error) {
 	slot := make([]byte, slotSize)
 	if err := ReadAt(file, slot, getSlotOffset(number)); err != nil {
 		return nil, err
 	}
-	offset, size := binary.BigEndian.Uint64(slot), binary.BigEndian.Uint32(slot[8:])
-	if offset < dataOffset || offset > maxRecordOffset || size > maxRecordSize {
+	offset, size, isValid := parseSlot(slot)
+	if !isValid {
 		return nil, NewCorruptError("%s has no record %d", file.Name(), number)
 	}
 	data := make([]byte, size)

@@ -85,6 +85,12 @@ func CheckLinked(file *os.File) error {
 	return nil
 }
 
+// IsUnchanged reports whether before and after describe one file, with the same size and
+// modification time. It reports false if either is nil.
+func IsUnchanged(before, after fs.FileInfo) bool {
+	return os.SameFile(before, after) && before.Size() == after.Size() && before.ModTime().Equal(after.ModTime())
+}
+
 // ReadAt fills buffer with bytes that file is known to have had at offset.
 func ReadAt(file *os.File, buffer []byte, offset int64) error {
 	if _, err := file.ReadAt(buffer, offset); err != nil {

@@ -120,7 +120,7 @@ func (c *segmentCopy) checkUnchanged() error {
 	} else if err != nil {
 		return err
 	}
-	if c.original == nil || !os.SameFile(current, c.original) || current.Size() != c.original.Size() || !current.ModTime().Equal(c.original.ModTime()) {
+	if !durable.IsUnchanged(c.original, current) {
 		return fmt.Errorf("%s changed while it was being archived; repeat this command", path)
 	}
 	return nil

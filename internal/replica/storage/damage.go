@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +14,8 @@ import (
 type damageSet struct {
 	// signal follows each change that can alter the result of selectRange.
 	signal chan struct{}
+	// unsaved follows each addition and removal of a range.
+	unsaved chan struct{}
 
 	mutex        sync.Mutex
 	ranges       map[dataRange]*repairState
@@ -26,7 +30,7 @@ type repairState struct {
 }
 
 func newDamageSet() *damageSet {
-	return &damageSet{signal: make(chan struct{}, 1), ranges: map[dataRange]*repairState{}}
+	return &damageSet{signal: make(chan struct{}, 1), unsaved: make(chan struct{}, 1), ranges: map[dataRange]*repairState{}}
 }
 
 // addRange reports whether target is new to the set.
@@ -38,7 +42,14 @@ func (d *damageSet) addRange(target dataRange) bool {
 	}
 	d.ranges[target] = &repairState{backoff: newRetryBackoff()}
 	wait.SendSignal(d.signal)
+	wait.SendSignal(d.unsaved)
 	return true
+}
+
+func (d *damageSet) listRanges() []dataRange {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return slices.Collect(maps.Keys(d.ranges))
 }
 
 func (d *damageSet) countRanges() int {
@@ -75,6 +86,7 @@ func (d *damageSet) finishRepair(target dataRange, err error) {
 		state.dueTime = time.Now().Add(state.backoff.NextDelay())
 	} else {
 		delete(d.ranges, target)
+		wait.SendSignal(d.unsaved)
 	}
 	d.runningCount--
 	wait.SendSignal(d.signal)

@@ -12,19 +12,6 @@ import (
 	"github.com/purlane/custody/test/suite"
 )
 
-func TestStoreWithoutOldSegmentIsNotComplete(t *testing.T) {
-	directory := newTestChain(1, 12).buildStore(t, 12)
-	assert.RequireNoError(t, os.Remove(getSegmentPath(directory, chainDirectory, 0)))
-	store := assert.RequireValue(openWithLimits(t.Context(), directory, nil, slog.New(slog.DiscardHandler), nil, testLimits))
-	defer store.Close()
-	suite.ExpectFailure(t, suite.KnownBug{Name: "complete-while-blocks-lack"}, func() error {
-		if store.GetStatus().IsComplete {
-			return errors.New("the store is complete without any block")
-		}
-		return nil
-	})
-}
-
 func TestArchiveStopsAtForeignBlockInsideSegment(t *testing.T) {
 	t.Parallel()
 	directory, options := newArchivableStore(t)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"path/filepath"
 
@@ -59,6 +60,7 @@ func openWithLimits(ctx context.Context, directory string, peers Peers, logger *
 	}
 	s := &Store{directory: directory, logger: logger, lock: lock, peers: peers, failed: make(chan struct{}), pendingSnapshot: make(chan *snapshot, 1)}
 	s.damage = newDamageSet()
+	s.inventory.verified = map[uint64]fs.FileInfo{}
 	s.probePermits = make(chan struct{}, maxRunningProbes)
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	if err := s.openFiles(sizes); err != nil {
@@ -89,6 +91,11 @@ func (s *Store) openFiles(sizes limits) (err error) {
 	if err := s.openProgress(); err != nil {
 		return err
 	}
+	if s.peers != nil {
+		if err := s.loadDamage(); err != nil {
+			return err
+		}
+	}
 	s.ids, err = idindex.Open(filepath.Join(s.directory, "ids"), sizes.ids, s.getIndexTreeHead(), func(err error) {
 		if errors.Is(err, idindex.ErrStopped) || !errors.Is(s.checkIndexRead(err), ErrCorrupt) {
 			_ = s.stopWrites(err)
@@ -106,6 +113,8 @@ func (s *Store) Start() error {
 	}
 	if s.peers != nil {
 		s.background.Go(s.repairDamage)
+		s.background.Go(s.saveDamageRepeatedly)
+		s.background.Go(s.advanceInventoryRepeatedly)
 		s.background.Go(s.scrubRepeatedly)
 		s.background.Go(s.scrubSnapshotsRepeatedly)
 		s.background.Go(func() { _ = s.retryUntilDone("fetch old blocks", s.backfillBlocks) })

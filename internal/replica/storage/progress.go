@@ -156,10 +156,11 @@ func (s *Store) GetStatus() status.Storage {
 	var fileSystem unix.Statfs_t
 	_ = unix.Statfs(s.directory, &fileSystem) // A failure reads as a full disk.
 	begin, end := s.getMissingBlocks()
+	hasAllBlocks, _ := s.advanceInventory()
 	damagedRangeCount := s.damage.countRanges()
 	return status.Storage{
 		MissingBlockCount: end - begin, ArchivedHeight: s.getArchivedHeight(), DamagedRangeCount: damagedRangeCount,
-		IsComplete:        damagedRangeCount == 0 && (begin == end || end-1 <= s.progress.current.Load().PeerArchivedHeight),
+		IsComplete:        hasAllBlocks && damagedRangeCount == 0 && (begin == end || end-1 <= s.progress.current.Load().PeerArchivedHeight),
 		IndexedEntryCount: s.ids.GetEnd(),
 		FreeBytes:         fileSystem.Bavail * uint64(fileSystem.Bsize), CapacityBytes: fileSystem.Blocks * uint64(fileSystem.Bsize),
 	}

@@ -156,6 +156,12 @@ func (s *Store) repairRange(target dataRange) error {
 	case snapshotRange:
 		return s.repairSnapshots()
 	default:
+		if s.needsIndexScrub {
+			if err := s.ids.Scrub(s.ctx, skipThrottling); err != nil && !errors.Is(err, ErrCorrupt) {
+				return err
+			}
+			s.needsIndexScrub = false
+		}
 		// Most cores are left to the live requests.
 		return s.ids.Repair(s.ctx, func(begin, end uint64, visit func([]idindex.Pair, uint64) error) error {
 			return s.scanPairs(1+runtime.GOMAXPROCS(0)/4, begin, end, visit)

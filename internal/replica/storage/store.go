@@ -53,6 +53,10 @@ type Store struct {
 	probePermits chan struct{}
 	damage       *damageSet
 	progress     progressFile
+	inventory    segmentInventory
+	// needsIndexScrub is set while only the previous process knew which run of the index is
+	// damaged. After Open it belongs to the repair of the index.
+	needsIndexScrub bool
 	// archivedHeight is the value that was last read from its file.
 	archivedHeight atomic.Uint64
 

@@ -1,0 +1,135 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/test/assert"
+)
+
+// skipScrubPass makes the next pass of the scrubber start after all data.
+func skipScrubPass(t *testing.T, directory string) {
+	store := openTestStore(t, directory)
+	assert.RequireNoError(t, store.progress.saveProgress(func(p *progress) { p.ScrubbedRanges = [...]uint64{1 << 40, 1 << 40, 1 << 40} }))
+	assert.RequireNoError(t, store.Close())
+}
+
+func waitForCompleteness(t *testing.T, store *Store, expected bool) {
+	t.Helper()
+	waitUntil(t, func() error {
+		if status := store.GetStatus(); status.IsComplete != expected {
+			return fmt.Errorf("the status is %+v, expected IsComplete %t", status, expected)
+		}
+		return nil
+	})
+}
+
+func requireIncomplete(t *testing.T, store *Store) {
+	t.Helper()
+	if status := store.GetStatus(); status.IsComplete {
+		t.Fatalf("the status is %+v, expected an incomplete store", status)
+	}
+}
+
+// buildUnscrubbedStore returns a closed store, and peers that withhold its blocks.
+func buildUnscrubbedStore(t *testing.T) (chain *testChain, directory string, peers *testPeers) {
+	chain = newTestChain(1, 12)
+	directory = chain.buildStore(t, 12)
+	peers = newTestPeers(t, openTestStore(t, copyDirectory(t, directory)))
+	peers.withholdsBlocks.Store(true)
+	skipScrubPass(t, directory)
+	return chain, directory, peers
+}
+
+func TestStoreWithoutOldSegmentIsNotComplete(t *testing.T) {
+	t.Parallel()
+	for name, removeBlocks := range map[string]func(path string) error{
+		"removal":    os.Remove,
+		"truncation": func(path string) error { return os.Truncate(path, assert.RequireValue(os.Stat(path)).Size()-1) },
+		"interrupted repair": func(path string) error {
+			table := durable.NewTable(filepath.Dir(path), chainFormat)
+			record, err := table.Read(12)
+			return errors.Join(err, os.Remove(path), table.Put(12, record), table.Close())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			chain, directory, peers := buildUnscrubbedStore(t)
+			assert.RequireNoError(t, removeBlocks(getSegmentPath(directory, chainDirectory, 0)))
+			store := openTestStoreWithPeers(t, directory, peers)
+			requireIncomplete(t, store)
+			peers.withholdsBlocks.Store(false)
+			waitForCompleteness(t, store, true)
+			assert.RequireNoError(t, chain.compareStore(t, store, 12))
+		})
+	}
+}
+
+func TestRemovalUnderRunningStoreEndsCompleteness(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{getSegmentPath("", chainDirectory, 0), chainDirectory, ""} {
+		_, directory, peers := buildUnscrubbedStore(t)
+		store := openTestStoreWithPeers(t, directory, peers)
+		waitForCompleteness(t, store, true)
+		assert.RequireNoError(t, os.Rename(filepath.Join(directory, name), filepath.Join(t.TempDir(), "moved")))
+		requireIncomplete(t, store)
+	}
+}
+
+func TestTruncationUnderRunningStoreEndsCompleteness(t *testing.T) {
+	t.Parallel()
+	_, directory, peers := buildUnscrubbedStore(t)
+	store := openTestStoreWithPeers(t, directory, peers)
+	waitForCompleteness(t, store, true)
+	assert.RequireNoError(t, os.Truncate(getSegmentPath(directory, chainDirectory, 0), 100))
+	waitForCompleteness(t, store, false)
+}
+
+func TestRestartKeepsKnownDamage(t *testing.T) {
+	t.Parallel()
+	for _, isListDamaged := range []bool{false, true} {
+		chain, directory, peers := buildUnscrubbedStore(t)
+		const firstRecordOffset = durable.HeaderSize + 12*segmentEnd
+		flipBit(t, getSegmentPath(directory, chainDirectory, 0), firstRecordOffset)
+		store := openTestStoreWithPeers(t, directory, peers)
+		_, _, err := store.ReadBlock(1)
+		assert.CheckErrorText(t, err, "fails its checksum")
+		assert.RequireNoError(t, store.Close())
+		if isListDamaged {
+			flipBit(t, getDamagedPath(directory), durable.HeaderSize)
+		}
+		skipScrubPass(t, directory)
+		store = openTestStoreWithPeers(t, directory, peers)
+		requireIncomplete(t, store)
+		peers.withholdsBlocks.Store(false)
+		waitForCompleteness(t, store, true)
+		assert.RequireNoError(t, chain.compareStore(t, store, 12))
+	}
+}
+
+func TestRestartResumesRepairOfIndex(t *testing.T) {
+	t.Parallel()
+	_, directory, peers := buildUnscrubbedStore(t)
+	flipBit(t, filepath.Join(directory, listFiles(t, directory, ".run")[0]), 1030)
+	store := openTestStore(t, directory)
+	assert.CheckErrorText(t, store.checkIndexRead(store.CheckFiles(t.Context())), "fails its checksum")
+	assert.RequireNoError(t, errors.Join(store.saveDamage(), store.Close()))
+	store = openTestStoreWithPeers(t, directory, peers)
+	waitForCompleteness(t, store, true)
+	assert.RequireNoError(t, store.CheckFiles(t.Context()))
+}
+
+func TestSegmentsThatPeersArchivedNeedNoInventory(t *testing.T) {
+	t.Parallel()
+	const height = 3 * segmentsPerInventoryStep * segmentEnd
+	directory := newTestChain(1, 0).buildStore(t, 0)
+	assert.RequireNoError(t, InstallSnapshot(directory, (&snapshot{block: newEmptyBlock(height).Block}).marshalFields()))
+	store := openTestStore(t, directory)
+	assert.RequireNoError(t, store.progress.saveProgress(func(p *progress) { p.PeerArchivedHeight = height }))
+	if status := store.GetStatus(); !status.IsComplete {
+		t.Fatalf("the status is %+v, expected a complete store", status)
+	}
+}
