@@ -13,6 +13,8 @@ import (
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/operator/datadir"
 	"github.com/purlane/custody/internal/operator/storecheck"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/ordering/consensus"
 	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/internal/replica/transfer"
 	"github.com/purlane/custody/internal/verify/audit"
@@ -120,18 +122,28 @@ func (c *storeArchiveCommand) Run(ctx context.Context) error {
 		return err
 	}
 	options := storage.ArchiveOptions{Destination: c.To, Before: c.Before, SkipsDamaged: c.SkipDamaged}
+	options.VerifyFinalization = func(block *protocol.Block, certificate []byte) error {
+		return consensus.VerifyFinalization(configuration.Membership, block, certificate)
+	}
 	summary, err := storage.ArchiveBlocks(ctx, storage.GetDirectory(configuration.DataDirectory), options)
 	if err == nil || summary.SegmentCount > 0 || summary.SkippedBlockCount > 0 {
 		c.printSummary(summary)
 	}
-	damaged, isDamaged := errors.AsType[*storage.DamagedBlockError](err)
-	if !isDamaged {
-		return err
+	if damaged, isDamaged := errors.AsType[*storage.DamagedBlockError](err); isDamaged {
+		return fmt.Errorf("%w, or pass --skip-damaged", requestBlockRepair(ctx, configuration, damaged.Height, err))
 	}
-	if transfer.RequestRepair(ctx, configuration, damaged.Height) != nil {
-		err = fmt.Errorf("%w; start the replica", err)
+	if foreign, isForeign := errors.AsType[*storage.ForeignSegmentError](err); isForeign {
+		return fmt.Errorf("%w, or move the file out of the store", requestBlockRepair(ctx, configuration, foreign.Height, err))
 	}
-	return fmt.Errorf("%w; repeat this command. If no peer holds the block, first copy its segment from another party's archive, or pass --skip-damaged", err)
+	return err
+}
+
+// requestBlockRepair returns cause with the operator's next steps.
+func requestBlockRepair(ctx context.Context, configuration *config.Replica, height uint64, cause error) error {
+	if transfer.RequestRepair(ctx, configuration, height) != nil {
+		cause = fmt.Errorf("%w; start the replica", cause)
+	}
+	return fmt.Errorf("%w; repeat this command. If no peer holds the block, first copy its segment from another party's archive", cause)
 }
 
 func (c *storeArchiveCommand) printSummary(summary storage.ArchiveSummary) {

@@ -52,6 +52,8 @@ type ArchiveOptions struct {
 	// SkipsDamaged passes over the blocks that are damaged, or that peers may still supply.
 	// Otherwise their segment stays.
 	SkipsDamaged bool
+	// VerifyFinalization, unless nil, checks that certificate finalizes block in this cluster.
+	VerifyFinalization func(block *protocol.Block, certificate []byte) error
 }
 
 // ArchiveSummary is the result of ArchiveBlocks.
@@ -90,6 +92,10 @@ type archiver struct {
 	progress            *progress
 	// oldestSnapshotHeight is 0 if the store has no snapshot.
 	oldestSnapshotHeight uint64
+	// snapshotBlock is that of the newest snapshot.
+	snapshotBlock *protocol.Block
+	// verifiedFiles describes the file of each segment before verifyLinks read it. It is nil until then.
+	verifiedFiles map[uint64]fs.FileInfo
 	// laterBlock is the last result of findBlockFrom.
 	laterBlock *protocol.Block
 	summary    ArchiveSummary
@@ -145,10 +151,11 @@ func checkOutsideStore(destination, directory string) error {
 }
 
 func (a *archiver) loadState() error {
-	_, snapshots, _, err := readSnapshots(a.directory)
+	newest, snapshots, _, err := readSnapshots(a.directory)
 	if err != nil {
 		return err
 	}
+	a.snapshotBlock = newest.block
 	if len(snapshots) > 0 {
 		a.oldestSnapshotHeight = snapshots[0].Height
 	}
@@ -175,7 +182,12 @@ func (a *archiver) archiveNextSegment() error {
 	if a.summary.StopReason, err = a.explainRetention(lastHeight); err != nil || a.summary.StopReason != "" {
 		return err
 	}
-	copied := &segmentCopy{archiver: a, number: number}
+	if a.verifiedFiles == nil {
+		if err := a.verifyLinks(stored); err != nil {
+			return err
+		}
+	}
+	copied := &segmentCopy{archiver: a, number: number, original: a.verifiedFiles[number]}
 	if err := copied.copySegment(); err != nil {
 		return err
 	}
@@ -210,12 +222,6 @@ func (a *archiver) checkAbsentBlocks(copied *segmentCopy) (stopReason string, er
 	}
 	if count := len(copied.absentHeights); count > 0 && copied.absentHeights[count-1] > a.progress.PeerArchivedHeight {
 		return fmt.Sprintf("the replica has yet to fetch block %d, and has not found that its peers archived it", copied.absentHeights[count-1]), nil
-	}
-	cursor := a.source.NewSalvageCursor()
-	defer cursor.Close()
-	lastHeight := (copied.number+1)*durable.SegmentRecordCount - 1
-	if err := checkParentLink(cursor, lastHeight); err != nil {
-		return "", &DamagedBlockError{lastHeight, 1, err}
 	}
 	return "", nil
 }

@@ -19,7 +19,7 @@ import (
 type segmentCopy struct {
 	*archiver
 	number uint64
-	// original describes the segment's file before the copy, or is nil if there is none.
+	// original describes the segment's file before its links were verified, or is nil if there is none.
 	original fs.FileInfo
 	// copiedHeights are the blocks that the store holds, and absentHeights those that the archive lacks too.
 	copiedHeights, absentHeights []uint64
@@ -29,9 +29,8 @@ type segmentCopy struct {
 func (c *segmentCopy) isIncomplete() bool { return c.original != nil && len(c.absentHeights) > 0 }
 
 // copySegment writes the segment's intact blocks to the archive.
-func (c *segmentCopy) copySegment() (err error) {
-	c.original, err = os.Stat(c.source.GetSegmentPath(c.number))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+func (c *segmentCopy) copySegment() error {
+	if err := c.checkUnchanged(); err != nil {
 		return err
 	}
 	originals, copies := c.source.NewSalvageCursor(), c.destination.NewSalvageCursor()

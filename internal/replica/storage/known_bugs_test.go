@@ -12,20 +12,6 @@ import (
 	"github.com/purlane/custody/test/suite"
 )
 
-func TestArchiveStopsAtForeignBlockInsideSegment(t *testing.T) {
-	t.Parallel()
-	directory, options := newArchivableStore(t)
-	table := newChainTable(directory)
-	foreign := &storedBlock{FinalizedBlock: newEmptyBlock(7)}
-	assert.RequireNoError(t, errors.Join(table.Put(7, assert.RequireValue(foreign.marshalRecord())), table.Close()))
-	suite.ExpectFailure(t, suite.KnownBug{Name: "archive-takes-foreign-blocks"}, func() error {
-		if summary, _ := ArchiveBlocks(t.Context(), directory, options); summary.Height >= 7 {
-			return fmt.Errorf("the archived height is %d, although block 7 is foreign", summary.Height)
-		}
-		return nil
-	})
-}
-
 func TestReleasedRunOverwrittenUnderOpenStoreHidesNoRequestID(t *testing.T) {
 	directory, chain, otherIndexDirectory := extractReleasedStore(t)
 	store := openTestStore(t, directory)

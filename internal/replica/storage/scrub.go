@@ -123,6 +123,13 @@ func checkParentLink(reader recordReader, height uint64) error {
 	return nil
 }
 
+// CheckBlock schedules a repair if the block at height is damaged, or is not the parent of the next one.
+func (s *Store) CheckBlock(height uint64) {
+	if checkHeight(height, s.GetHeight()) == nil {
+		_ = s.checkBlockRead(height, s.verifyBlocks(height, height+1, skipThrottling))
+	}
+}
+
 func (s *Store) scrubBlocks(target dataRange, throttle func(byteCount int) error) error {
 	begin, end := s.getRetainedBlocks(target)
 	return s.verifyBlocks(begin, end, throttle)

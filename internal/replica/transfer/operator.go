@@ -36,7 +36,7 @@ func ReadOpening(store *storage.Store, query *wire.OpeningQuery) (index uint64, 
 func ServeOperator(conn *transport.Conn, store *storage.Store) {
 	for request := new(wire.StoreRequest); conn.Receive(request) == nil; {
 		if block := request.GetRecords(); block != nil {
-			_, _, _ = store.ReadBlock(block.First) // A failure starts the repair.
+			store.CheckBlock(block.First)
 			conn.Send(new(wire.StoreResponse))
 		} else if index, record, err := ReadOpening(store, request.GetOpening()); err != nil {
 			conn.Send(&wire.StoreResponse{Error: err.Error()})
