@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/test/assert"
@@ -54,4 +55,15 @@ func TestManifestOfVersion2IsComparedWithLog(t *testing.T) {
 	body = slices.Concat(body[:keySize], body[len(body)-runsSize:])
 	assert.RequireNoError(t, durable.WriteDocument(filepath.Join(directory, "ids", "manifest"), durable.Format{Magic: "CSTDIMAN", Version: 2}, body))
 	assert.RequireNoError(t, chain.compareStore(t, openTestStore(t, directory), 12))
+}
+
+func TestReleasedRunOverwrittenUnderOpenStoreHidesNoRequestID(t *testing.T) {
+	t.Parallel()
+	directory, chain, otherIndexDirectory := extractReleasedStore(t)
+	path := filepath.Join(directory, "ids", "0000000000.run")
+	assert.RequireNoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Minute))) // An earlier process wrote the run.
+	store := openTestStoreWithPeers(t, directory, newTestPeers(t, nil))
+	foreign := assert.RequireValue(os.ReadFile(filepath.Join(otherIndexDirectory, "0000000000.run")))
+	editFile(t, path, func([]byte) []byte { return foreign })
+	assert.RequireNoError(t, chain.compareStore(t, store, 12))
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-
-	"github.com/purlane/custody/internal/platform/durable"
 )
 
 // runReader reads a run's pairs in order.
@@ -28,7 +26,7 @@ func newRunReader(source *run) runReader {
 func (r *runReader) readPage(ctx context.Context) (err error) {
 	if len(r.pages) == 0 {
 		r.pages = r.buffer[:min(uint64(len(r.buffer)), (r.source.PageCount-r.nextPage)*pageSize)]
-		if err := errors.Join(ctx.Err(), durable.ReadAt(r.source.file, r.pages, r.source.getPageOffset(r.nextPage))); err != nil {
+		if err := errors.Join(ctx.Err(), r.source.readPages(r.pages, r.nextPage)); err != nil {
 			return r.source.checkRead(err)
 		}
 	}

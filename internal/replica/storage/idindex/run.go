@@ -100,6 +100,8 @@ func (r *runInfo) getChecksumSeed(pageNumber uint64) int64 {
 type run struct {
 	runInfo
 	file *os.File
+	// opened describes file at the time of openRun.
+	opened os.FileInfo
 	// isMerging is guarded by Index.mutex.
 	isMerging           bool
 	isDamaged, isClosed atomic.Bool
@@ -127,10 +129,24 @@ func openRun(directory string, info runInfo) (*run, error) {
 	}
 	// Reading the trailer detects truncation.
 	err = durable.ReadAt(file, make([]byte, durable.ChecksumSize), info.getTrailerOffset())
-	if err := errors.Join(err, durable.DisableReadahead(file)); err != nil {
+	opened, statErr := file.Stat()
+	if err := errors.Join(err, statErr, durable.DisableReadahead(file)); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &run{runInfo: info, file: file}, nil
+	return &run{runInfo: info, file: file, opened: opened}, nil
+}
+
+// readPages fills pages from firstPage onwards. The checksums of a run of version 2 also hold
+// for a foreign one, so any write to its file since the start counts as damage.
+func (r *run) readPages(pages []byte, firstPage uint64) error {
+	if err := durable.ReadAt(r.file, pages, r.getPageOffset(firstPage)); err != nil || r.Salt != 0 {
+		return err
+	}
+	current, err := r.file.Stat()
+	if err == nil && !durable.IsUnchanged(r.opened, current) {
+		return durable.NewCorruptError("%s was overwritten while it was open", r.file.Name())
+	}
+	return err
 }
 
 // verifyPath fails unless a start would open the file that the run has open.

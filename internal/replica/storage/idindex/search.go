@@ -133,7 +133,7 @@ func (x *Index) appendCandidates(candidates []Candidate, next lookup, page []byt
 // reports the damage through onFailure instead of its result.
 func (x *Index) readPairs(source *run, page []byte, pageNumber uint64) (pairs []byte, err error) {
 	x.pageReadCount.Add(1)
-	if err = durable.ReadAt(source.file, page, source.getPageOffset(pageNumber)); err == nil {
+	if err = source.readPages(page, pageNumber); err == nil {
 		pairs, err = source.verifyPage(page, pageNumber)
 	}
 	if !errors.Is(err, durable.ErrCorrupt) {
