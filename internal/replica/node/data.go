@@ -60,7 +60,8 @@ func (n *node) openData() error {
 	ctx, cancel := context.WithCancel(context.Background())
 	directory := n.configuration.DataDirectory
 	metrics := newMetricsScope(n.registry)
-	store, err := storage.OpenWithPeers(ctx, storage.GetDirectory(directory), n.transfer, n.logger, metrics)
+	isForeignState := func(snapshot []byte) bool { return state.IsForeignSnapshot(n.configuration.Membership, snapshot) }
+	store, err := storage.OpenWithPeers(ctx, storage.GetDirectory(directory), n.transfer, isForeignState, n.logger, metrics)
 	if err != nil {
 		cancel()
 		return err

@@ -126,6 +126,12 @@ func readGroupKey(input *cryptobyte.String, key *frost.GroupKey) bool {
 	return input.CopyBytes(key.PublicKey[:]) && readSized(input, &key.Commitments)
 }
 
+// IsForeignSnapshot reports whether a result of MarshalSnapshot names another cluster than that of membership.
+func IsForeignSnapshot(membership *protocol.Membership, snapshot cryptobyte.String) bool {
+	var clusterID protocol.Digest
+	return snapshot.Skip(1) && snapshot.CopyBytes(clusterID[:]) && clusterID != membership.GetEpoch(0).ClusterID()
+}
+
 // restoreSnapshot fills a new machine and returns the snapshot's log size.
 func (m *Machine) restoreSnapshot(input cryptobyte.String) (logSize uint64, err error) {
 	var version uint8

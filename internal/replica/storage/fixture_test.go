@@ -38,7 +38,7 @@ func openTestStore(t testing.TB, directory string) *Store {
 
 func openTestStoreWithPeers(t testing.TB, directory string, peers Peers) *Store {
 	t.Helper()
-	store, err := openWithLimits(t.Context(), directory, peers, slog.New(slog.DiscardHandler), nil, testLimits)
+	store, err := openWithLimits(t.Context(), directory, peers, nil, slog.New(slog.DiscardHandler), nil, testLimits)
 	assert.RequireNoError(t, err)
 	t.Cleanup(func() { _ = store.Close() })
 	assert.RequireNoError(t, store.Start())

@@ -32,7 +32,7 @@ func GetDirectory(dataDirectory string) string { return filepath.Join(dataDirect
 // Open opens the store in directory for offline use: it is OpenWithPeers and
 // Start for a store that can neither fetch nor repair anything.
 func Open(directory string, logger *slog.Logger, metrics prometheus.Registerer) (*Store, error) {
-	s, err := OpenWithPeers(context.Background(), directory, nil, logger, metrics)
+	s, err := OpenWithPeers(context.Background(), directory, nil, nil, logger, metrics)
 	if err != nil {
 		return nil, err
 	}
@@ -46,11 +46,12 @@ func Open(directory string, logger *slog.Logger, metrics prometheus.Registerer) 
 // the last intact snapshot. The chain ends with the intact blocks that follow the
 // snapshot, all of which are then durable. The caller calls Start and replays
 // those blocks. The background work stops when ctx ends. metrics may be nil.
-func OpenWithPeers(ctx context.Context, directory string, peers Peers, logger *slog.Logger, metrics prometheus.Registerer) (*Store, error) {
-	return openWithLimits(ctx, directory, peers, logger, metrics, getDefaultLimits())
+// isForeignState, unless nil, reports whether the state in a snapshot is of another cluster.
+func OpenWithPeers(ctx context.Context, directory string, peers Peers, isForeignState func(state []byte) bool, logger *slog.Logger, metrics prometheus.Registerer) (*Store, error) {
+	return openWithLimits(ctx, directory, peers, isForeignState, logger, metrics, getDefaultLimits())
 }
 
-func openWithLimits(ctx context.Context, directory string, peers Peers, logger *slog.Logger, metrics prometheus.Registerer, sizes limits) (*Store, error) {
+func openWithLimits(ctx context.Context, directory string, peers Peers, isForeignState func(state []byte) bool, logger *slog.Logger, metrics prometheus.Registerer, sizes limits) (*Store, error) {
 	if err := durable.CreateDirectory(filepath.Join(directory, snapshotDirectory)); err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
@@ -63,7 +64,7 @@ func openWithLimits(ctx context.Context, directory string, peers Peers, logger *
 	s.inventory.verified = map[uint64]fs.FileInfo{}
 	s.probePermits = make(chan struct{}, maxRunningProbes)
 	s.ctx, s.cancel = context.WithCancel(ctx)
-	if err := s.openFiles(sizes); err != nil {
+	if err := s.openFiles(sizes, isForeignState); err != nil {
 		s.cancel()
 		return nil, errors.Join(fmt.Errorf("open store: %w", err), lock.Close())
 	}
@@ -73,11 +74,11 @@ func openWithLimits(ctx context.Context, directory string, peers Peers, logger *
 }
 
 // openFiles leaves no file open if it fails.
-func (s *Store) openFiles(sizes limits) (err error) {
+func (s *Store) openFiles(sizes limits, isForeignState func(state []byte) bool) (err error) {
 	if err := migrateStreams(s.directory, s.logger); err != nil {
 		return err
 	}
-	if s.openedSnapshot, err = s.loadSnapshots(); err != nil {
+	if s.openedSnapshot, err = s.loadSnapshots(isForeignState); err != nil {
 		return err
 	}
 	s.snapshotSize, s.snapshotStateSize = s.openedSnapshot.edge.size, len(s.openedSnapshot.state)

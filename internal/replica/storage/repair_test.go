@@ -187,7 +187,7 @@ func TestInstalledSnapshotIsCompletedFromPeers(t *testing.T) {
 		// The first attempt is interrupted, and leaves a store that refuses offline use.
 		peers.responseBudget.Store(40)
 		ctx, cancel := context.WithCancel(t.Context())
-		store := assert.RequireValue(openWithLimits(ctx, directory, peers, slog.New(slog.DiscardHandler), nil, testLimits))
+		store := assert.RequireValue(openWithLimits(ctx, directory, peers, nil, slog.New(slog.DiscardHandler), nil, testLimits))
 		go func() {
 			defer cancel()
 			for peers.responseBudget.Load() >= 0 {

@@ -39,6 +39,13 @@ func getSnapshotPath(directory string, height uint64) string {
 // readSnapshots returns the last intact snapshot, or the empty one, and lists
 // the intact snapshots and the paths of all other files.
 func readSnapshots(directory string) (last *snapshot, intact []SnapshotInfo, otherPaths []string, err error) {
+	return readOwnSnapshots(directory, nil)
+}
+
+// readOwnSnapshots also counts the snapshots of another cluster as other files. It fails if all are
+// such, because the configuration may then be wrong, and not the store.
+func readOwnSnapshots(directory string, isForeignState func(state []byte) bool) (last *snapshot, intact []SnapshotInfo, otherPaths []string, err error) {
+	var foreignPaths []string
 	last = &snapshot{block: new(protocol.Block)}
 	files, err := os.ReadDir(filepath.Join(directory, snapshotDirectory))
 	for _, file := range files {
@@ -48,27 +55,35 @@ func readSnapshots(directory string) (last *snapshot, intact []SnapshotInfo, oth
 			otherPaths = append(otherPaths, path)
 			continue
 		}
+		var parsed *snapshot
 		if err == nil {
-			last, err = parseSnapshot(encoded)
+			parsed, err = parseSnapshot(encoded)
 		}
 		if err != nil {
 			return nil, nil, nil, err
 		}
-		intact = append(intact, last.describeEncoding(encoded))
+		if isForeignState != nil && isForeignState(parsed.state) {
+			foreignPaths = append(foreignPaths, path)
+			continue
+		}
+		last, intact = parsed, append(intact, parsed.describeEncoding(encoded))
 	}
-	return last, intact, otherPaths, err
+	if len(foreignPaths) > 0 && len(intact) == 0 {
+		return nil, nil, nil, fmt.Errorf("the snapshots %q are of another cluster; if the configuration names the right data directory and genesis file, delete them", foreignPaths)
+	}
+	return last, intact, append(otherPaths, foreignPaths...), err
 }
 
 // loadSnapshots removes the other files, except in a store that is opened offline:
 // there they must fail each check until the replica has run.
-func (s *Store) loadSnapshots() (*snapshot, error) {
-	last, intact, otherPaths, err := readSnapshots(s.directory)
+func (s *Store) loadSnapshots(isForeignState func(state []byte) bool) (*snapshot, error) {
+	last, intact, otherPaths, err := readOwnSnapshots(s.directory, isForeignState)
 	s.snapshots.Store(&intact)
 	s.lastSnapshot = last
 	for _, path := range otherPaths {
 		if filepath.Ext(path) == snapshotExtension {
-			s.logger.Warn("discarding the snapshot, which is corrupt", "path", path)
-			s.discardedFiles = errors.Join(s.discardedFiles, durable.NewCorruptError("%s fails its checksum", path))
+			s.logger.Warn("discarding the snapshot, which is corrupt or of another cluster", "path", path)
+			s.discardedFiles = errors.Join(s.discardedFiles, durable.NewCorruptError("%s fails its checksum, or is of another cluster", path))
 		}
 		if s.peers != nil {
 			err = errors.Join(err, os.Remove(path))
@@ -109,7 +124,14 @@ func (s *Store) ListSnapshots() []SnapshotInfo { return *s.snapshots.Load() }
 
 // ReadSnapshot returns the encoding of a snapshot that ListSnapshots still has.
 func (s *Store) ReadSnapshot(height uint64) ([]byte, error) {
-	return durable.ReadDocument(getSnapshotPath(s.directory, height), snapshotFormat)
+	path := getSnapshotPath(s.directory, height)
+	encoded, err := durable.ReadDocument(path, snapshotFormat)
+	for _, info := range s.ListSnapshots() {
+		if err == nil && info.Height == height && info.Digest != sha256.Sum256(encoded) {
+			return nil, durable.NewCorruptError("%s was replaced by another snapshot", path)
+		}
+	}
+	return encoded, err
 }
 
 // scrubSnapshots verifies the listed snapshots, and returns the first error.

@@ -1,7 +1,10 @@
 package storage
 
 import (
+	"bytes"
 	"fmt"
+	"log/slog"
+	"os"
 	"slices"
 	"testing"
 
@@ -28,4 +31,34 @@ func TestLargeStateHalvesTheSnapshotRate(t *testing.T) {
 			t.Errorf("a state of %d bytes was saved at heights %v, expected %v", stateSize, dueHeights, expected)
 		}
 	}
+}
+
+func TestForeignSnapshotIsDiscarded(t *testing.T) {
+	t.Parallel()
+	chain := newTestChain(1, 12)
+	directory := chain.buildStore(t, 10)
+	assert.RequireNoError(t, os.Rename(getSnapshotPath(newTestChain(2, 12).buildStore(t, 12), 12), getSnapshotPath(directory, 12)))
+	openStore := func(directory string) (*Store, error) {
+		isForeignState := func(state []byte) bool { return bytes.Equal(state, encodeTestState(12)) }
+		return openWithLimits(t.Context(), directory, newTestPeers(t, nil), isForeignState, slog.New(slog.DiscardHandler), nil, testLimits)
+	}
+	store := assert.RequireValue(openStore(copyDirectory(t, directory)))
+	defer store.Close()
+	assert.RequireNoError(t, chain.resumeStore(t, store, 12))
+	assert.RequireNoError(t, chain.compareStore(t, store, 12))
+
+	assert.RequireNoError(t, os.Remove(getSnapshotPath(directory, 10)))
+	_, err := openStore(directory)
+	assert.CheckErrorText(t, err, getSnapshotPath(directory, 12))
+	assert.RequireValue(os.Stat(getSnapshotPath(directory, 12)))
+}
+
+func TestSnapshotReplacedUnderRunningStoreIsRepaired(t *testing.T) {
+	t.Parallel()
+	directory := newTestChain(1, 12).buildStore(t, 12)
+	store := openTestStore(t, directory)
+	assert.RequireNoError(t, os.Rename(getSnapshotPath(newTestChain(2, 12).buildStore(t, 12), 12), getSnapshotPath(directory, 12)))
+	assert.CheckErrorText(t, store.scrubSnapshots(), "was replaced")
+	assert.RequireNoError(t, store.repairSnapshots())
+	assert.RequireNoError(t, store.scrubSnapshots())
 }
