@@ -26,7 +26,7 @@ func (s *Store) backfillBlocks() error {
 				begin = 1
 			}
 		}
-		if err := s.checkWrite(s.progress.saveProgress(func(p *progress) { p.MissingBegin, p.MissingEnd = begin, rangeBegin })); err != nil {
+		if err := s.checkWrite(s.progress.saveProgress(func(p *progress) { p.recordBackfill(begin, rangeBegin) })); err != nil {
 			return err
 		}
 		if begin, end := s.getMissingBlocks(); begin == end {

@@ -133,3 +133,31 @@ func TestSegmentsThatPeersArchivedNeedNoInventory(t *testing.T) {
 		t.Fatalf("the status is %+v, expected a complete store", status)
 	}
 }
+
+func TestFetchAfterTransientFailureEndsCompleteness(t *testing.T) {
+	t.Parallel()
+	const height = blocksPerRange + 5
+	source := openTestStore(t, newTestChain(3, height).buildStore(t, height))
+	directory := newTestChain(3, 0).buildStore(t, 0)
+	assert.RequireNoError(t, InstallSnapshot(directory, assert.RequireValue(source.ReadSnapshot(height))))
+	var file progressFile
+	assert.RequireNoError(t, file.loadProgress(directory, height))
+	assert.RequireNoError(t, file.saveProgress(func(p *progress) { p.PeerArchivedHeight = segmentEnd - 1 }))
+	peers := &stallingPeers{newTestPeers(t, source), 0, blocksPerRange - 1, make(chan struct{})}
+	store := openTestStoreWithPeers(t, directory, peers)
+	<-peers.stalled
+	requireIncomplete(t, store)
+}
+
+func TestWrongArchivedHeightCanBeUndone(t *testing.T) {
+	t.Parallel()
+	chain, directory, peers := buildUnscrubbedStore(t)
+	assert.RequireNoError(t, (&archiver{directory: directory}).saveHeight(segmentEnd-1))
+	store := openTestStore(t, directory)
+	assert.RequireNoError(t, errors.Join(store.scrubProgress(), store.Close(), os.Remove(getSegmentPath(directory, chainDirectory, 0))))
+	assert.RequireNoError(t, errors.Join(os.Remove(getArchivedPath(directory)), os.Remove(getProgressPath(directory))))
+	peers.withholdsBlocks.Store(false)
+	store = openTestStoreWithPeers(t, directory, peers)
+	waitForCompleteness(t, store, true)
+	assert.RequireNoError(t, chain.compareStore(t, store, 12))
+}

@@ -40,6 +40,15 @@ func (p *progress) addMissingBlocks(begin, end uint64) {
 	p.MissingBegin, p.MissingEnd = begin, end
 }
 
+// recordBackfill leaves the blocks [begin, end) missing. If a peer has supplied a block up to
+// PeerArchivedHeight, the failure that recorded that height was transient.
+func (p *progress) recordBackfill(begin, end uint64) {
+	p.MissingBegin, p.MissingEnd = begin, end
+	if end <= p.PeerArchivedHeight {
+		p.PeerArchivedHeight = 0
+	}
+}
+
 func (p *progress) isMissing(height uint64) bool {
 	return p.MissingBegin <= height && height < p.MissingEnd
 }
