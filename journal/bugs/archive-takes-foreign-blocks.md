@@ -1,6 +1,6 @@
 # `store archive` can archive the blocks of another cluster
 
-Status: open. Rank 1.
+Status: fixed. Rank 1.
 
 **Found by** a model that tested the fixes of the store on real processes.
 
@@ -8,6 +8,11 @@ Status: open. Rank 1.
 
 **Cause.** Only the parent link of the last block is checked, and only after the copy.
 
-**Left to try.** Verify every parent link before the first write. No fix has been tried yet.
+**Fix.** Before its first write, a run follows all parent digests from the newest snapshot down to the lowest stored block. Below a gap it verifies a certificate. `--skip-damaged` does not override a broken link.
+The command asks the replica to repair it.
 
-**Test.** `TestArchiveStopsAtForeignBlockInsideSegment` is expected to fail.
+**Options.** The links of one segment, and that to the next, all hold if both are foreign.
+
+**Cost.** A run that has something to move reads the whole retained chain once.
+
+**Tests.** `TestArchiveStopsAtForeignBlockInsideSegment`, `TestArchiveStopsAtBrokenLinkInLaterSegment`, `TestArchiveVerifiesCertificateBelowGap`, `TestCheckOfForeignBlockSchedulesRepair`.

@@ -1,6 +1,6 @@
 # A party that lacks a whole segment is `complete`
 
-Status: open. Rank 1.
+Status: fixed. Rank 1.
 
 **Found by** a model that tested the fixes of the store on real processes.
 
@@ -8,6 +8,14 @@ Status: open. Rank 1.
 
 **Cause.** The set of damaged ranges is only in memory, and a start does not list the segments.
 
-**Left to try.** Mark the ranges of absent retained segments at each start, and save the damaged ranges. No fix has been tried yet.
+**Fix.** An inventory reads the slots of each retained segment and checks its link to the next, after a start and whenever the file changes. Each status examines the chain's directory first, so a removal
+under a running replica shows at once. The new file `store/damaged` keeps the damaged ranges.
 
-**Test.** `TestStoreWithoutOldSegmentIsNotComplete` is expected to fail.
+**Options.** Listing the files misses a truncated segment, and one whose repair was interrupted. Waiting for a pass of the scrubber takes days.
+
+**Left.** A truncation under a running replica shows within a second, not at once. Damage is saved in the background, so a kill before that fsync forgets it until it is read again.
+
+**Cost.** After a start, `complete` waits for a read of 768 KiB for each retained segment, at 40 segments a second. A status reads at most four.
+
+**Tests.** `TestStoreWithoutOldSegmentIsNotComplete`, `TestRemovalUnderRunningStoreEndsCompleteness`, `TestTruncationUnderRunningStoreEndsCompleteness`, `TestRestartKeepsKnownDamage`,
+`TestRestartResumesRepairOfIndex`, `TestSegmentsThatPeersArchivedNeedNoInventory`.

@@ -1,6 +1,6 @@
 # A foreign snapshot keeps a replica `restoring` for ever
 
-Status: open. Rank 2.
+Status: fixed. Rank 2.
 
 **Found by** a model that tested the fixes of the store on real processes.
 
@@ -8,6 +8,11 @@ Status: open. Rank 2.
 
 **Cause.** Any snapshot with a valid checksum is trusted, even if the stored block at its height differs.
 
-**Left to try.** Compare its cluster with the configuration, and its digest in each scrub. No fix has been tried yet.
+**Fix.** A start compares the cluster ID in each snapshot with the configuration's, and discards the foreign ones. If all are foreign, the configuration may be wrong, so it deletes nothing and stops with their names.
+A running replica compares each file with the digest that it has listed.
 
-**Test.** `TestForeignSnapshotIsDiscarded` is expected to fail.
+**Options.** A comparison with the stored block cannot tell which of the two is foreign.
+
+**Cost.** A SHA-256 of each retained snapshot every 10 s.
+
+**Tests.** `TestForeignSnapshotIsDiscarded`, `TestSnapshotReplacedUnderRunningStoreIsRepaired`.

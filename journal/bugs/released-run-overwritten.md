@@ -1,6 +1,6 @@
 # An index run of version 2 that is overwritten under a running replica hides its IDs
 
-Status: open. Rank 2.
+Status: fixed. Rank 2.
 
 **Found by** a model that tested the fixes of the store on real processes.
 
@@ -8,6 +8,10 @@ Status: open. Rank 2.
 
 **Cause.** Such runs have no salt and are sampled only at a start. When filter and pages disagree, the scrubber trusts the pages.
 
-**Left to try.** Rewrite these runs with a salt, or take one for damaged when its filter disagrees. No fix has been tried yet.
+**Fix.** Runs are immutable. After each read of one of version 2, by a lookup, a merge or the scrubber, its size and modification time must equal those from before the start sampled it. Otherwise it is built again.
 
-**Test.** `TestReleasedRunOverwrittenUnderOpenStoreHidesNoRequestID` is expected to fail.
+**Options.** Rewriting these runs takes hours on a long log, during which the bug remains. A filter is not always in memory.
+
+**Cost.** One `fstat` for each read of such a run. A `touch` of the file also causes a rebuild.
+
+**Test.** `TestReleasedRunOverwrittenUnderOpenStoreHidesNoRequestID`.
