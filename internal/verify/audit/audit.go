@@ -90,6 +90,9 @@ func RunWithClient(ctx context.Context, client *logclient.Client, options Option
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, scan.closeDirectory()) }()
+	if client, err = scan.restoreEpoch(ctx, client); err != nil {
+		return nil, err
+	}
 	target, err := selectTargetAmong(ctx, client, fetchAllCheckpoints(ctx, client), scan.checkpoint)
 	if err != nil {
 		return nil, err
@@ -98,19 +101,9 @@ func RunWithClient(ctx context.Context, client *logclient.Client, options Option
 	if err != nil {
 		return nil, err
 	}
-	scan.checkpoint = target.Checkpoint
+	scan.client, scan.checkpoint = client, target.Checkpoint
 	if summary, err = scan.scanLog(ctx, target.Checkpoint.Checkpoint, tree.FetchBundle); err != nil {
 		return nil, err
-	}
-	// The checkpoint has been verified with keys that such a log may have retired.
-	if summary.Epoch > client.GetPolicy().Epoch {
-		policy, err := client.FetchPolicyOfEpoch(ctx, summary.Epoch)
-		if err != nil {
-			return nil, err
-		}
-		if _, err := policy.VerifyCheckpoint(target.Checkpoint.Note); err != nil {
-			return nil, fmt.Errorf("verify the checkpoint with the keys of epoch %d: %w", policy.Epoch, err)
-		}
 	}
 	summary.Warnings = append(summary.Warnings, target.Warnings...)
 	for _, name := range client.GetPolicy().ListNames(client.ListInvalidResponders()) {

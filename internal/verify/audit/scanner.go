@@ -31,6 +31,8 @@ type scanner struct {
 	directory   *statedir.Directory
 	isTemporary bool
 	progress    io.Writer
+	// client is nil if the entries have no signed checkpoint.
+	client *logclient.Client
 
 	// checkpoint includes the entries below nextIndex. It is nil in a new audit.
 	checkpoint *receipt.SignedCheckpoint
@@ -110,7 +112,7 @@ func (s *scanner) scanEntries(ctx context.Context, size uint64, readBundle Bundl
 		if err := cmp.Or(ctx.Err(), current.err); err != nil {
 			return errors.Join(fmt.Errorf("read entries from index %d: %w", s.nextIndex, err), s.saveState())
 		}
-		if err := s.checkBundle(current); err != nil {
+		if err := s.checkBundle(ctx, current); err != nil {
 			return err
 		}
 		_ = bar.Add64(int64(s.nextIndex - startIndex))
@@ -140,10 +142,13 @@ func (s *scanner) fillBundle(ctx context.Context, target *bundle, readBundle Bun
 	}
 }
 
-func (s *scanner) checkBundle(current *bundle) error {
+func (s *scanner) checkBundle(ctx context.Context, current *bundle) error {
 	for position := int(s.nextIndex % logclient.TileWidth); position < len(current.entries); position++ {
 		entry := current.entries[position]
 		err := s.checker.checkEntry(s.nextIndex, entry)
+		if err == nil && entry[0] == receipt.TypeEpoch && s.client != nil {
+			err = s.verifyCheckpointInEpoch(ctx)
+		}
 		if err != nil {
 			return fmt.Errorf("entry %d: %w", s.nextIndex, err)
 		}
