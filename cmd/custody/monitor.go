@@ -105,7 +105,7 @@ func (c *monitorCommand) Run(ctx context.Context) error {
 }
 
 func (c *monitorCommand) readExpected(ctx context.Context, visit func(requestID string, message []byte)) error {
-	file, err := payoutfile.OpenFile(ctx, c.Expected, c.ExpectedFormat.buildOptions())
+	file, err := payoutfile.OpenFileInMemory(ctx, c.Expected, c.ExpectedFormat.buildOptions())
 	if err != nil {
 		return err
 	}

@@ -22,7 +22,16 @@ func OpenFile(ctx context.Context, path string, options ReadOptions) (*File, err
 	if err != nil {
 		return nil, err
 	}
-	file := &File{rows: rows}
+	return loadRows(ctx, path, options, rows)
+}
+
+// OpenFileInMemory is OpenFile without a temporary file, so it also works on a full disk.
+func OpenFileInMemory(ctx context.Context, path string, options ReadOptions) (*File, error) {
+	return loadRows(ctx, path, options, newSpoolWithStorage(&memoryStorage{}))
+}
+
+func loadRows(ctx context.Context, path string, options ReadOptions, rows *spool) (file *File, err error) {
+	file = &File{rows: rows}
 	if file.Summary, err = validateFile(ctx, path, options, rows); err != nil {
 		file.Close()
 		return nil, err

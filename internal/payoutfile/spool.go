@@ -35,7 +35,7 @@ func (r *spooledRow) hasContent(keyID string, message []byte) bool {
 // not grow with their size, and a change to the input file after validation
 // cannot change what is signed.
 type spool struct {
-	file   *os.File
+	file   spoolStorage
 	writer *bufio.Writer
 	size   int64
 	seed   maphash.Seed
@@ -53,8 +53,26 @@ func newSpool(directory string) (*spool, error) {
 	if err := os.Remove(file.Name()); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &spool{file: file, writer: bufio.NewWriterSize(file, 256<<10), seed: maphash.MakeSeed(), offsets: map[uint64]int64{}}, nil
+	return newSpoolWithStorage(file), nil
 }
+
+func newSpoolWithStorage(file spoolStorage) *spool {
+	return &spool{file: file, writer: bufio.NewWriterSize(file, 256<<10), seed: maphash.MakeSeed(), offsets: map[uint64]int64{}}
+}
+
+type spoolStorage interface {
+	io.WriteCloser
+	io.ReaderAt
+}
+
+// memoryStorage replaces the temporary file for a caller that must not depend on disk space.
+type memoryStorage struct{ bytes.Buffer }
+
+func (m *memoryStorage) ReadAt(target []byte, offset int64) (int, error) {
+	return bytes.NewReader(m.Bytes()).ReadAt(target, offset)
+}
+
+func (*memoryStorage) Close() error { return nil }
 
 // addRow appends a row, and returns the first earlier row with its request ID,
 // or nil.
