@@ -1,0 +1,24 @@
+package storage
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/suite"
+)
+
+func TestWrongArchivedHeightHidesNoMissingSegment(t *testing.T) {
+	t.Parallel()
+	_, directory, _ := buildUnscrubbedStore(t)
+	assert.RequireNoError(t, (&archiver{directory: directory}).saveHeight(segmentEnd-1))
+	assert.RequireNoError(t, os.Remove(getSegmentPath(directory, chainDirectory, 0)))
+	store := openTestStore(t, directory)
+	suite.ExpectFailure(t, suite.KnownBug{Name: "wrong-archived-height"}, func() error {
+		if store.GetStatus().IsComplete {
+			return errors.New("the store is complete without a segment that it has never archived")
+		}
+		return nil
+	})
+}
