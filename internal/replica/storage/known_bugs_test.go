@@ -22,3 +22,17 @@ func TestWrongArchivedHeightHidesNoMissingSegment(t *testing.T) {
 		return nil
 	})
 }
+
+func TestStoreWithoutLogSegmentIsNotComplete(t *testing.T) {
+	t.Parallel()
+	_, directory, _ := buildUnscrubbedStore(t)
+	store := openTestStore(t, directory)
+	waitForCompleteness(t, store, true)
+	assert.RequireNoError(t, os.Remove(store.tree.tables[0].GetSegmentPath(0)))
+	suite.ExpectFailure(t, suite.KnownBug{Name: "complete-without-log-segment"}, func() error {
+		if store.GetStatus().IsComplete {
+			return errors.New("the store is complete without its entries")
+		}
+		return nil
+	})
+}
