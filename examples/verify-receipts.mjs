@@ -10,11 +10,24 @@ import { parseArgs } from "node:util";
 import { checkExecution, getPayout, parsePolicy, trimLine, verifyLine } from "./receipt-verifier.mjs";
 
 const maxLineSize = 1 << 20;
+const utf16Encodings = { "\xff\xfe": "utf-16le", "\xfe\xff": "utf-16be" };
+
+// Yields the bytes of the file as Latin-1 strings. A file with a UTF-16 byte-order mark is converted to UTF-8.
+async function* readChunks(path) {
+  let decoder = null, isFirst = true;
+  for await (const chunk of createReadStream(path)) {
+    const encoding = isFirst && utf16Encodings[chunk.toString("latin1", 0, 2)];
+    if (encoding) decoder = new TextDecoder(encoding, { ignoreBOM: true });
+    isFirst = false;
+    yield (decoder ? Buffer.from(decoder.decode(chunk, { stream: true })) : chunk).toString("latin1");
+  }
+  if (decoder) yield Buffer.from(decoder.decode()).toString("latin1");
+}
 
 // Yields the bytes of each line. Only a line feed ends one.
 async function* readLines(path) {
   let rest = "";
-  for await (const chunk of createReadStream(path, "latin1")) {
+  for await (const chunk of readChunks(path)) {
     const lines = (rest + chunk).split("\n");
     if (lines.some((line) => line.length >= maxLineSize)) throw new Error(`a line exceeds the limit of ${maxLineSize} bytes`);
     rest = lines.pop();

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -24,13 +25,14 @@ func (c *auditCommand) Run(ctx context.Context) error {
 		return err
 	}
 	summary, err := audit.Run(ctx, policy, audit.Options{StateDirectory: c.State, Progress: getProgressTerminal()})
+	if summary != nil && c.JSON {
+		err = errors.Join(err, json.NewEncoder(os.Stdout).Encode(summary))
+	} else if summary != nil {
+		printAuditSummary(summary)
+	}
 	if err != nil {
 		return fmt.Errorf("audit failed: %w", err)
 	}
-	if c.JSON {
-		return json.NewEncoder(os.Stdout).Encode(summary)
-	}
-	printAuditSummary(summary)
 	return nil
 }
 

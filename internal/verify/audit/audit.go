@@ -83,7 +83,7 @@ func Run(ctx context.Context, policy *receipt.Policy, options Options) (*Summary
 
 // RunWithClient audits the log up to the largest valid checkpoint of any party.
 // A party that is down or serves bad data causes only a warning, as long as
-// another serves the authentic data.
+// another serves the authentic data. If Target.CheckAge fails, the summary is returned with its error.
 func RunWithClient(ctx context.Context, client *logclient.Client, options Options) (summary *Summary, err error) {
 	scan, err := openScanner(client.GetPolicy(), options)
 	if err != nil {
@@ -109,7 +109,7 @@ func RunWithClient(ctx context.Context, client *logclient.Client, options Option
 	for _, name := range client.GetPolicy().ListNames(client.ListInvalidResponders()) {
 		summary.Warnings = append(summary.Warnings, name+" served data that does not match the checkpoint")
 	}
-	return summary, nil
+	return summary, target.CheckAge()
 }
 
 // BundleReader returns the entries of one bundle of logclient.TileWidth entries,
@@ -132,6 +132,18 @@ type Target struct {
 	Checkpoint *receipt.SignedCheckpoint
 	Sources    logclient.Sources
 	Warnings   []string
+	// Until cosignedAt, the log had no larger tree than Checkpoint.
+	cosignedAt, fetchedAt time.Time
+}
+
+// CheckAge fails unless a served checkpoint was recent. A faulty party or a cache can serve
+// any old one, and so hide all later entries.
+func (t *Target) CheckAge() error {
+	if t.fetchedAt.Sub(t.cosignedAt) <= logclient.MaxCheckpointAge {
+		return nil
+	}
+	return fmt.Errorf("the log may have later entries than size %d: the newest checkpoint that %d parties served was cosigned at %s, more than %v ago; check the local clock and the cluster's status",
+		t.Checkpoint.Size, t.Sources.Preferred.Count(), t.cosignedAt.Format(time.RFC3339), logclient.MaxCheckpointAge)
 }
 
 // SelectTarget returns the largest valid checkpoint among the parties' and
@@ -155,7 +167,7 @@ func fetchAllCheckpoints(ctx context.Context, client *logclient.Client) []logcli
 }
 
 func selectTargetAmong(ctx context.Context, client *logclient.Client, answers []logclient.Answer[*receipt.SignedCheckpoint], saved *receipt.SignedCheckpoint) (*Target, error) {
-	target := &Target{}
+	target := &Target{fetchedAt: time.Now()}
 	var checkpoints []*receipt.SignedCheckpoint
 	var failures []error
 	for witness, answer := range answers {
@@ -165,6 +177,9 @@ func selectTargetAmong(ctx context.Context, client *logclient.Client, answers []
 			continue
 		}
 		checkpoints, target.Sources.Preferred = append(checkpoints, answer.Value), target.Sources.Preferred.With(witness)
+		if cosignedAt := logclient.GetCosigningTime(answer.Value); cosignedAt.After(target.cosignedAt) {
+			target.cosignedAt = cosignedAt
+		}
 	}
 	if len(checkpoints) == 0 {
 		return nil, fmt.Errorf("no party served a valid checkpoint:\n%w", errors.Join(failures...))

@@ -169,6 +169,26 @@ func TestForkFailsAudit(t *testing.T) {
 	checkFailure(t, cluster, stateDirectory, "forked")
 }
 
+func TestOldCheckpointFailsAuditUnlessAPartyHasARecentOne(t *testing.T) {
+	cluster, stateDirectory := logtest.NewCluster(t), t.TempDir()
+	log := cluster.NewLog().ExtendTo(300, "a")
+	oldView := log.PublishAs(logtest.Quorum, time.Now().Add(-time.Hour))
+	// The other parties answer with status 503, or a cache in front of them has the same note.
+	for _, parties := range []protocol.PartySet{protocol.NewPartySet(7), protocol.AllParties} {
+		cluster.Serve(parties, oldView)
+		summary, err := runAudit(t, cluster, stateDirectory)
+		assert.CheckErrorText(t, err, "may have later entries")
+		if summary == nil || summary.Size != oldView.Size {
+			t.Fatalf("got summary %+v, expected one of size %d beside the error", summary, oldView.Size)
+		}
+	}
+	recentView := log.Publish()
+	cluster.Serve(protocol.AllParties, logtest.NewClosingHandler())
+	cluster.Serve(protocol.NewPartySet(1), oldView)
+	cluster.Serve(protocol.NewPartySet(2), recentView)
+	checkSound(t, cluster, stateDirectory, recentView)
+}
+
 func TestForkOfSlowPartyFailsAudit(t *testing.T) {
 	cluster := logtest.NewCluster(t)
 	cluster.Serve(protocol.AllParties, cluster.NewLog().ExtendTo(300, "a").Publish())

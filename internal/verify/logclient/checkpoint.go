@@ -6,11 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 )
 
 const maxProofResponseSize = 16 << 10
+
+// MaxCheckpointAge is the age up to which a checkpoint stands for the end of the log. An idle
+// cluster renews its cosignatures every second, so most of it is allowance for clock skew.
+const MaxCheckpointAge = 2 * time.Minute
 
 // FetchCheckpoints asks every party for its checkpoint, and returns the answers
 // by witness. A checkpoint satisfies the policy only if Err is nil. If both
@@ -65,6 +71,19 @@ func (c *Client) openCheckpoint(note []byte) (*receipt.SignedCheckpoint, error) 
 		c.checkpoints.Add(key, checkpoint)
 	}
 	return checkpoint, markInvalid(c.policy.CheckSignatures(checkpoint))
+}
+
+// GetCosigningTime returns the fifth-newest cosignature timestamp. Any five cosigners
+// share an honest party with those of a larger tree, so the log had none before that time.
+// Three would not: two honest parties that are cut off keep cosigning their last tree.
+func GetCosigningTime(checkpoint *receipt.SignedCheckpoint) time.Time {
+	const maxTimestamp = 253402300799 // the end of year 9999, the limit of RFC 3339
+	timestamps := make([]uint64, 0, protocol.PartyCount)
+	for _, cosignature := range checkpoint.Cosignatures {
+		timestamps = append(timestamps, min(cosignature.Timestamp, maxTimestamp))
+	}
+	slices.Sort(timestamps)
+	return time.Unix(int64(timestamps[max(len(timestamps)-protocol.Quorum, 0)]), 0).UTC()
 }
 
 // Prefix proves which root a tree had at an earlier size.

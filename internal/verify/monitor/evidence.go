@@ -117,10 +117,10 @@ func findCurrentSigners(policy *receipt.Policy, checkpoint *receipt.SignedCheckp
 // them refute the fault model, so that either checkpoint could be the false one.
 // Expired keys do not count towards that bound, since no honest party uses one.
 func findDissenters(policy *receipt.Policy, reference, other *receipt.SignedCheckpoint) receipt.WitnessSet {
-	// A reference may have had its quorum under an earlier policy. Retired keys
-	// alone could forge that, so it then needs the log key's signature too.
+	// Stolen retired keys can forge a quorum, even at a size for which they still
+	// count. So a reference that relies on one needs the log key's signature too.
 	signers := findSigners(reference)
-	hasQuorum := policy.IsQuorum(reference.Cosigners) || reference.HasLogSignature && (policy.IsQuorum(signers) || signers.Count() >= protocol.Quorum)
+	hasQuorum := policy.IsQuorum(findCurrentSigners(policy, reference)) || reference.HasLogSignature && (policy.IsQuorum(signers) || signers.Count() >= protocol.Quorum)
 	if hasQuorum && signers.Count() > protocol.MaxFaulty && other.Cosigners.Count() <= protocol.MaxFaulty {
 		return findSigners(other)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -13,8 +14,11 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/protocoltest"
+	"github.com/purlane/custody/internal/tlog/epochs"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
+	"github.com/purlane/custody/test/assert"
 )
 
 // checkCulprits asserts that the report's alerts name exactly expected.
@@ -256,6 +260,29 @@ func TestAlteredEvidenceIsRejected(t *testing.T) {
 		if verdict, err := evidence.Verify(cluster.Policy); err == nil {
 			t.Errorf("%s: got verdict %+v, expected an error", name, verdict)
 		}
+	}
+}
+
+// Anybody can remove cosignatures from a published checkpoint, so the honest side may have only two.
+func TestRetiredKeysCannotBlameHonestParties(t *testing.T) {
+	cluster := logtest.NewCluster(t)
+	log, honestPair := cluster.NewLog().ExtendTo(200, "a"), protocol.NewPartySet(6, 7)
+	honestView := cluster.NewLog().ExtendTo(100, "a").PublishAs(honestPair, time.Now())
+	next := cluster.Genesis.NewSuccessor(&cluster.Genesis.Parties)
+	for _, party := range logtest.Quorum.ListMembers() {
+		next.GetParty(party).CosignerKey = protocoltest.GetPublicKey(protocoltest.DeriveKey(fmt.Sprint("successor of ", party)))
+	}
+	nextPolicy := assert.RequireValue(epochs.ExtendPolicy(cluster.Policy, log.AddEpochEntry(next), protocol.AllParties))
+
+	forgedNote := string(cluster.SignCheckpoint(honestView.Size, [32]byte{1}, logtest.Quorum, time.Now()))
+	evidence := Evidence{Smaller: forgedNote, Larger: string(honestView.Note), PrefixRoot: honestView.Root[:]}
+	// A checkpoint with the log key's signature had its quorum while those keys were current.
+	if verdict := assert.RequireValue(evidence.Verify(nextPolicy)); uint64(verdict.Culprits) != uint64(honestPair) {
+		t.Errorf("with the log key's signature: got verdict %+v, expected culprits %v", verdict, honestPair)
+	}
+	evidence.Smaller = regexp.MustCompile(`— `+regexp.QuoteMeta(cluster.Policy.Log.Name)+` .*\n`).ReplaceAllString(forgedNote, "")
+	if verdict, err := evidence.Verify(nextPolicy); err == nil {
+		t.Errorf("without the log key's signature: got verdict %q, expected an error", verdict.Describe(nextPolicy))
 	}
 }
 

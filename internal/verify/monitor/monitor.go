@@ -17,10 +17,6 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
-// DefaultMaxAge is the default of Config.MaxAge. An idle cluster renews its
-// cosignatures every second, so most of it is allowance for clock skew.
-const DefaultMaxAge = 2 * time.Minute
-
 // Config configures a Monitor. Only Client is required.
 type Config struct {
 	Client *logclient.Client
@@ -29,7 +25,7 @@ type Config struct {
 	StateDirectory string
 	// InitialCheckpoint is a signed note to start from if no state is saved.
 	InitialCheckpoint []byte
-	// MaxAge is the age of the newest checkpoint at which the log is frozen.
+	// MaxAge is the age of the newest checkpoint at which the log is frozen; logclient.MaxCheckpointAge by default.
 	MaxAge time.Duration
 	// Keys selects the keys whose entries to list.
 	Keys *KeyConfig
@@ -63,7 +59,7 @@ type Monitor struct {
 
 // New returns a monitor that resumes from the state directory, if there is one.
 func New(config Config) (*Monitor, error) {
-	m := &Monitor{maxAge: cmp.Or(config.MaxAge, DefaultMaxAge), lateAnswerTimeout: config.LateAnswerTimeout}
+	m := &Monitor{maxAge: cmp.Or(config.MaxAge, logclient.MaxCheckpointAge), lateAnswerTimeout: config.LateAnswerTimeout}
 	m.setClient(config.Client)
 	m.epochState = newEpochState(m.policy, config.EmitMembership)
 	var err error

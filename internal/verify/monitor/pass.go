@@ -162,25 +162,12 @@ func (p *pass) compareCheckpoints() {
 	}
 }
 
-// getCosigningTime returns the fifth-newest cosignature timestamp. Any five cosigners
-// share an honest party with those of a larger tree, so the log had none before that time.
-// Three would not: two honest parties that are cut off keep cosigning their last tree.
-func getCosigningTime(checkpoint *receipt.SignedCheckpoint) time.Time {
-	const maxTimestamp = 253402300799 // the end of year 9999, the limit of RFC 3339
-	timestamps := make([]uint64, 0, protocol.PartyCount)
-	for _, cosignature := range checkpoint.Cosignatures {
-		timestamps = append(timestamps, min(cosignature.Timestamp, maxTimestamp))
-	}
-	slices.Sort(timestamps)
-	return time.Unix(int64(timestamps[max(len(timestamps)-protocol.Quorum, 0)]), 0).UTC()
-}
-
 func (p *pass) buildReport(now time.Time) *Report {
 	report := &Report{Time: now.UTC(), Origin: p.policy.Log.Name, Epoch: p.policy.Epoch, Alerts: []Alert{}}
 	if p.accepted != nil {
 		report.Size, report.Root = p.accepted.Size, slices.Clone(p.accepted.Root[:])
 		if p.policy.IsQuorum(p.accepted.Cosigners) {
-			report.CosignedAt = getCosigningTime(p.accepted)
+			report.CosignedAt = logclient.GetCosigningTime(p.accepted)
 		}
 	}
 	p.addForkAlerts(report)
@@ -195,13 +182,13 @@ func (p *pass) buildReport(now time.Time) *Report {
 			unproven = unproven.With(witness)
 		case PartyCurrent:
 			consistent, largestSize = consistent.With(witness), max(largestSize, party.Size)
-			if cosignedAt := getCosigningTime(answer.Value); cosignedAt.After(report.CosignedAt) {
+			if cosignedAt := logclient.GetCosigningTime(answer.Value); cosignedAt.After(report.CosignedAt) {
 				report.CosignedAt = cosignedAt
 			}
 		}
 	}
 	for witness, answer := range p.answers {
-		if consistent.Contains(witness) && report.CosignedAt.Sub(getCosigningTime(answer.Value)) > maxLag {
+		if consistent.Contains(witness) && report.CosignedAt.Sub(logclient.GetCosigningTime(answer.Value)) > maxLag {
 			report.Parties[witness].State = PartyLagging
 		}
 	}

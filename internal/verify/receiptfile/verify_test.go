@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/text/encoding/unicode"
+
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
@@ -111,6 +113,23 @@ func TestBothVerifiersJudgeAlteredProofs(t *testing.T) {
 			_, failures := runVerifier(t)
 			checkFailedLines(t, failures, expectedLines...)
 		})
+	}
+}
+
+func TestBothVerifiersReadUTF16(t *testing.T) {
+	cluster := logtest.NewCluster(t)
+	line := string(cluster.NewLog().ExtendTo(300, "a").Publish().CreateReceipt(200).AppendJSON(nil))
+	// The valid lines exceed one read of the file.
+	const validCount = 100
+	text := strings.Repeat(line+"\r\n", validCount) + "\ufeff" + line + "\n{}"
+	for _, byteOrder := range []unicode.Endianness{unicode.LittleEndian, unicode.BigEndian} {
+		content := assert.RequireValue(unicode.UTF16(byteOrder, unicode.UseBOM).NewEncoder().String(text))
+		for name, runVerifier := range listVerifiers(t, cluster, content) {
+			t.Run(name, func(t *testing.T) {
+				_, failures := runVerifier(t)
+				checkFailedLines(t, failures, validCount+1, validCount+2)
+			})
+		}
 	}
 }
 

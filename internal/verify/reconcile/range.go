@@ -74,6 +74,9 @@ func openRange(ctx context.Context, client *logclient.Client, selection Selectio
 		}
 		r.IsFinal = r.To < size
 	}
+	if err := target.CheckAge(); err != nil && !r.IsFinal {
+		return nil, err
+	}
 	if r.From > r.To || r.To > size {
 		return nil, fmt.Errorf("the range from index %d to %d is reversed or exceeds the published log of %d entries", r.From, r.To, size)
 	}

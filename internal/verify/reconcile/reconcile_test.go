@@ -68,6 +68,15 @@ func (f *fixture) runComparison(options Options, format, receipts string) (strin
 	return output.String(), err
 }
 
+func TestOnlyAFinalRangeIsComparedUnderAnOldCheckpoint(t *testing.T) {
+	f := newFixture(t)
+	oldNote := f.SignCheckpoint(f.view.Size, f.view.Root, logtest.Quorum, time.Now().Add(-time.Hour))
+	f.Serve(protocol.AllParties, logtest.RewriteBodies(f.view, "/checkpoint", func([]byte) []byte { return oldNote }))
+	assert.RequireValue(f.runComparison(Options{Selection: Selection{Day: firstDay}}, "json", ""))
+	_, err := f.runComparison(Options{Selection: Selection{Day: firstDay.AddDate(0, 0, 2)}}, "json", "")
+	assert.CheckErrorText(t, err, "may have later entries")
+}
+
 func TestDayIsTotalledAndDifferencesAreListed(t *testing.T) {
 	f := newFixture(t)
 	receipts := f.formatReceipts(299, 400) + f.formatReceipts(401, 601) + f.formatReceipts(310, 312) + "damaged\n"
