@@ -70,12 +70,23 @@ func (c *Core) getQueryDeadline(query openQuery) instant {
 }
 
 // listCandidates returns the peers that may be asked for target. Any peer may have
-// the envelope of a finalized block.
+// the envelope of a finalized block. For another, a holder is left out once checkAcceptance would
+// refuse the not_after that it has stated: the retries would fill its window before any newer envelope.
 func (c *Core) listCandidates(target *entry) protocol.PartySet {
 	if target.isFinalized() {
 		return c.connected
 	}
-	return c.connected & target.acknowledged
+	minNotAfterMS := c.chain.appliedTimeMS
+	if !target.hasHonestHolder() {
+		minNotAfterMS = max(minNotAfterMS, c.clockMS)
+	}
+	candidates := c.connected & target.acknowledged
+	for index, stated := range target.claims {
+		if stated.notAfterMS != 0 && stated.notAfterMS < minNotAfterMS {
+			candidates = candidates.Without(protocol.PartyID(index + 1))
+		}
+	}
+	return candidates
 }
 
 // sendQuery asks one peer for target, unless all that are left in this round are busy.
