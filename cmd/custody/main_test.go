@@ -48,6 +48,15 @@ func TestEmptyOptionValueIsRefused(t *testing.T) {
 	}
 }
 
+func TestEmptyElementOfListOptionIsRefused(t *testing.T) {
+	for _, line := range []string{"monitor --policy p --state s --key", "reconcile --policy p r --key"} {
+		for _, value := range []string{"a,", ",a", "a,,b"} {
+			_, err := newParser(&commandLine{}).Parse(append(strings.Fields(line), value))
+			assert.CheckErrorText(t, err, "empty element")
+		}
+	}
+}
+
 const (
 	childVariable = "CUSTODY_TEST_RUN_COMMAND"
 	// initVariable makes the command, but not its children, take itself for process 1.

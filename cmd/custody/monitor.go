@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"sync/atomic"
 	"time"
@@ -104,16 +105,8 @@ func (c *monitorCommand) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (c *monitorCommand) readExpected(ctx context.Context, visit func(requestID string, message []byte)) error {
-	file, err := payoutfile.OpenFileInMemory(ctx, c.Expected, c.ExpectedFormat.buildOptions())
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return file.VisitRequests(func(request client.Request) error {
-		visit(request.RequestID, request.Message)
-		return nil
-	})
+func (c *monitorCommand) readExpected(ctx context.Context, input io.Reader, visit func(requestID string, message []byte)) error {
+	return payoutfile.VisitValidRequests(ctx, input, c.ExpectedFormat.buildOptions(), func(request client.Request) { visit(request.RequestID, request.Message) })
 }
 
 // alertError ends a single pass that raised an alert.

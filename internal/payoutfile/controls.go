@@ -29,6 +29,8 @@ type ReadOptions struct {
 	// isSigning adds the rules for rows that are to be signed. A file that is only compared with
 	// the log is exempt from them, since its rows may have been signed under earlier rules.
 	isSigning bool
+	// allowsEmptyFile makes a file without text JSON Lines without rows.
+	allowsEmptyFile bool
 }
 
 // checkControlTotals detects what no syntax check can, such as a truncated file.

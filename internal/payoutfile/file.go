@@ -2,7 +2,9 @@ package payoutfile
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/purlane/custody/client"
@@ -22,21 +24,33 @@ func OpenFile(ctx context.Context, path string, options ReadOptions) (*File, err
 	if err != nil {
 		return nil, err
 	}
-	return loadRows(ctx, path, options, rows)
-}
-
-// OpenFileInMemory is OpenFile without a temporary file, so it also works on a full disk.
-func OpenFileInMemory(ctx context.Context, path string, options ReadOptions) (*File, error) {
-	return loadRows(ctx, path, options, newSpoolWithStorage(&memoryStorage{}))
-}
-
-func loadRows(ctx context.Context, path string, options ReadOptions, rows *spool) (file *File, err error) {
-	file = &File{rows: rows}
+	file := &File{rows: rows}
 	if file.Summary, err = validateFile(ctx, path, options, rows); err != nil {
 		file.Close()
 		return nil, err
 	}
 	return file, nil
+}
+
+// VisitValidRequests reads input as OpenFile does, but without a temporary file, and input may be empty.
+// If only single rows are invalid, it calls visit with the others before it returns their RowErrors.
+func VisitValidRequests(ctx context.Context, input io.Reader, options ReadOptions, visit func(client.Request)) error {
+	options.allowsEmptyFile = true
+	rows := newSpoolWithStorage(&memoryStorage{})
+	summary, validationErr := validateRows(ctx, input, options, rows)
+	if summary == nil {
+		return validationErr
+	}
+	problems, _ := errors.AsType[*RowErrors](validationErr)
+	for row, err := range rows.readRows() {
+		if err != nil {
+			return err
+		}
+		if problems == nil || !problems.mayIncludeLine(row.line) {
+			visit(row.Request)
+		}
+	}
+	return validationErr
 }
 
 // Close releases the temporary file that holds the rows.

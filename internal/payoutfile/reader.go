@@ -120,7 +120,8 @@ func newRowReader(input io.Reader, options *ReadOptions) (rowReader, error) {
 	if err := checkFormat(start); err != nil {
 		return nil, err
 	}
-	if bytes.HasPrefix(start, []byte("{")) {
+	isEmpty := len(start) == 0 && err != nil
+	if bytes.HasPrefix(start, []byte("{")) || isEmpty && options.allowsEmptyFile {
 		return &jsonReader{layout: layout{isStandard: true, options: options}, text: text, columnsByName: map[string]*unsignedColumn{}}, nil
 	}
 	return newCSVReader(text, options)

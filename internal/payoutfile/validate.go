@@ -48,6 +48,7 @@ func validateFile(ctx context.Context, path string, options ReadOptions, rows *s
 	return summary, nil
 }
 
+// validateRows also returns a summary with an error that concerns only single rows or the control totals.
 func validateRows(ctx context.Context, input io.Reader, options ReadOptions, rows *spool) (*Summary, error) {
 	reader, err := newRowReader(input, &options)
 	if err != nil {
@@ -71,8 +72,11 @@ func validateRows(ctx context.Context, input io.Reader, options ReadOptions, row
 		return nil, errors.Join(v.problems.getError(), err)
 	}
 	commentErr := cmp.Or(v.requestIDSigns.getError("request_id"), v.firstCellSigns.getError("the row"))
-	if err := errors.Join(v.layout.checkColumns(v.checkedRowCount), commentErr, v.problems.getError()); err != nil {
-		return nil, err
+	if err := errors.Join(v.layout.checkColumns(v.checkedRowCount), commentErr); err != nil {
+		return nil, errors.Join(err, v.problems.getError())
+	}
+	if err := v.problems.getError(); err != nil {
+		return &v.summary, err
 	}
 	if v.summary.RowCount == 0 && options.isSigning {
 		return nil, errors.New("file has no payout rows")

@@ -10,8 +10,8 @@ Status: fixed. Rank 2.
 
 **Fix.** The monitor keeps the rows in memory while it reads them.
 
-Keeping entries pending after any failed read was rejected: one invalid line would then suppress `unknown_payout` for every theft. So a row that is added to an invalid or unreadable payout file
-is still unknown, beside `unverified`, until the file is repaired.
+Keeping entries pending after any failed read was rejected: one invalid line would then suppress `unknown_payout` for every theft. A row that is added to an invalid payout file
+stayed unknown until [a later fix](monitor-invalid-row-own-payout-unknown.md).
 
 **Cost.** During a read, the monitor's memory also holds the messages of the payout file.
 

@@ -2,7 +2,6 @@ package monitor
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -92,7 +91,11 @@ func (m *Monitor) followEpochs(ctx context.Context) (hasNewEpoch bool, err error
 		} else if next == nil {
 			return hasNewEpoch, nil
 		}
-		if err := cmp.Or(m.emitMembership(DescribeMembershipChange(previous, next)), m.switchPolicy(next)); err != nil {
+		// An epoch that was not emitted must not be saved, or no later run would list it.
+		if err := m.emitMembership(DescribeMembershipChange(previous, next)); err != nil {
+			return hasNewEpoch, err
+		}
+		if err := m.switchPolicy(next); err != nil {
 			return hasNewEpoch, err
 		}
 		hasNewEpoch = true

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -36,6 +38,27 @@ func TestEpochProofWithoutConfiguredQuorumRaisesAlert(t *testing.T) {
 	checkReport(t, report, view, AlertUnverified)
 	if !strings.Contains(report.Alerts[0].Detail, "epoch 1") {
 		t.Errorf("got %s, expected an alert about epoch 1", assert.RequireValue(json.Marshal(report.Alerts)))
+	}
+}
+
+func TestEpochIsListedAgainAfterItsOutputFailed(t *testing.T) {
+	f := newKeyFixture(t)
+	_, addProof := f.log.ReplaceCosigner(7)
+	f.Serve(protocol.AllParties, addProof(f.log.Publish()))
+	config := Config{StateDirectory: t.TempDir(), EmitMembership: func(*MembershipChange) error { return syscall.ENOSPC }}
+	m := newTestMonitor(t, f.Cluster, config)
+	_, err := m.RunPass(t.Context())
+	assert.CheckErrorText(t, err, syscall.ENOSPC.Error())
+	m.Close()
+
+	var listedEpochs []uint32
+	config.EmitMembership = func(change *MembershipChange) error {
+		listedEpochs = append(listedEpochs, change.Epoch)
+		return nil
+	}
+	runOnce(t, f.Cluster, config)
+	if !slices.Equal(listedEpochs, []uint32{1}) {
+		t.Errorf("the next run listed epochs %v, expected epoch 1", listedEpochs)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/purlane/custody/internal/platform/process"
@@ -66,10 +67,20 @@ func (m *merchantFiles) hasPayout(requestID string) bool {
 	return hasOutcome
 }
 
-// lacksReceipt reports whether the payout file lists requestID, and the receipts file has no receipt of it.
-func (m *merchantFiles) lacksReceipt(requestID string) bool {
+// lacksRow reports whether a payout file is configured and has no row with requestID.
+func (m *merchantFiles) lacksRow(requestID string) bool {
 	_, isListed := m.expectedMessages[requestID]
-	return isListed && m.outcomes[requestID] == messageHash{}
+	return m.expectedMessages != nil && !isListed
+}
+
+// hasRowWithoutReceipt reports whether the payout file lists an ID of which the receipts file has no receipt.
+func (m *merchantFiles) hasRowWithoutReceipt() bool {
+	for requestID := range m.expectedMessages {
+		if m.outcomes[requestID] == (messageHash{}) {
+			return true
+		}
+	}
+	return false
 }
 
 // reloadFiles reads the files that changed, and compares the pending and unknown
@@ -83,8 +94,9 @@ func (f *keyFollower) reloadFiles(ctx context.Context) {
 		// The receipts that failed may be of the new epoch.
 		f.files.policy, f.files.verifier, f.files.receiptsFile.retryAt = policy, receipt.NewVerifier(policy), time.Time{}
 	}
+	rowsErr := f.files.expectedFile.readIfChanged(ctx, f.config.ExpectedFile, f.readExpectedMessages)
 	err := errors.Join(
-		f.files.expectedFile.readIfChanged(ctx, f.config.ExpectedFile, f.readExpectedMessages),
+		rowsErr,
 		f.files.idsFile.readIfChanged(ctx, f.config.ExpectedIDsFile, f.readExpectedIDs),
 		f.files.receiptsFile.readIfChanged(ctx, f.config.ReceiptsFile, f.readReceipts),
 	)
@@ -95,13 +107,33 @@ func (f *keyFollower) reloadFiles(ctx context.Context) {
 		return
 	}
 	f.filesErr, f.filesReadAt, f.hasReadFiles = err, startedAt, f.hasReadFiles || err == nil
+	f.hasAllRows = rowsErr == nil
 	if f.hasReadFiles {
 		f.resolvePending(0)
-	}
-	if err == nil {
 		f.clearUnknowns()
 		f.compareEarlierReceipts()
+		f.compareAddedRows()
 	}
+}
+
+// progressReader sets hasReadData below the parsers, which buffer many lines before they yield one.
+type progressReader struct {
+	input       io.Reader
+	hasReadData *atomic.Bool
+}
+
+func (r progressReader) Read(buffer []byte) (int, error) {
+	defer r.hasReadData.Store(true)
+	return r.input.Read(buffer)
+}
+
+// mergeRecords returns what is known after a read. Unless it is complete, records only add to previous.
+func mergeRecords[Value bool | messageHash](previous, records map[string]Value, isComplete bool) map[string]Value {
+	if isComplete || previous == nil {
+		return records
+	}
+	maps.Copy(previous, records)
+	return previous
 }
 
 func (f *keyFollower) readExpectedIDs(ctx context.Context) error {
@@ -111,35 +143,39 @@ func (f *keyFollower) readExpectedIDs(ctx context.Context) error {
 	}
 	defer file.Close()
 	requestIDs := map[string]bool{}
-	if err := receiptfile.ScanLines(file, func(lineNumber int, line []byte) error {
-		if err := protocol.ValidateRequestID(line); err != nil {
-			return fmt.Errorf("line %d: %w", lineNumber, err)
+	var firstFailure error
+	err = receiptfile.ScanLines(progressReader{file, &f.hasReadData}, func(lineNumber int, line []byte) error {
+		if err := protocol.ValidateRequestID(line); err == nil {
+			requestIDs[string(line)] = true
+		} else if firstFailure == nil {
+			firstFailure = fmt.Errorf("line %d: %w", lineNumber, err)
 		}
-		requestIDs[string(line)] = true
-		f.hasReadLine.Store(true)
 		return nil
-	}); err != nil {
-		return err
+	})
+	if err != nil {
+		// The last line may be the start of a longer ID.
+		return cmp.Or(firstFailure, err)
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.files.expectedIDs = requestIDs
-	return nil
+	f.files.expectedIDs = mergeRecords(f.files.expectedIDs, requestIDs, firstFailure == nil)
+	return firstFailure
 }
 
 func (f *keyFollower) readExpectedMessages(ctx context.Context) error {
-	hashes := map[string]messageHash{}
-	err := f.config.ReadExpected(ctx, func(requestID string, message []byte) {
-		hashes[requestID] = f.config.hashMessage(message)
-		f.hasReadLine.Store(true)
-	})
+	file, err := process.OpenInput(ctx, f.config.ExpectedFile)
 	if err != nil {
 		return err
 	}
+	defer file.Close()
+	hashes := map[string]messageHash{}
+	err = f.config.ReadExpected(ctx, progressReader{file, &f.hasReadData}, func(requestID string, message []byte) {
+		hashes[requestID] = f.config.hashMessage(message)
+	})
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.files.expectedMessages = hashes
-	return nil
+	f.files.expectedMessages = mergeRecords(f.files.expectedMessages, hashes, err == nil)
+	return err
 }
 
 // readTail returns at most tailSize bytes of file that end at endOffset.
@@ -162,7 +198,8 @@ func (f *keyFollower) readReceipts(ctx context.Context) error {
 		return err
 	}
 	offset := f.files.verifiedSize
-	if oldTail, err := readTail(file, offset); err != nil || !bytes.Equal(oldTail, f.files.verifiedTail) {
+	// Only UTF-16 has zero bytes, and it cannot be decoded without the byte-order mark at offset 0.
+	if oldTail, err := readTail(file, offset); err != nil || !bytes.Equal(oldTail, f.files.verifiedTail) || bytes.Contains(oldTail, []byte{0}) {
 		offset = 0
 	}
 	var input io.Reader = file // A pipe has no size and no offsets.
@@ -175,8 +212,7 @@ func (f *keyFollower) readReceipts(ctx context.Context) error {
 	}
 	outcomes, fragmentSize := map[string]messageHash{}, len(tail)-1-bytes.LastIndexByte(tail, '\n')
 	var firstFailure, lastLineFailure error
-	err = receiptfile.VerifyLines(ctx, f.files.verifier, input, func(line *receiptfile.Line) error {
-		f.hasReadLine.Store(true)
+	err = receiptfile.VerifyLines(ctx, f.files.verifier, progressReader{input, &f.hasReadData}, func(line *receiptfile.Line) error {
 		firstFailure, lastLineFailure = cmp.Or(firstFailure, lastLineFailure), nil
 		if line.Err != nil {
 			lastLineFailure = fmt.Errorf("line %d from byte offset %d: %w", line.Number, offset, line.Err)
@@ -185,17 +221,14 @@ func (f *keyFollower) readReceipts(ctx context.Context) error {
 		}
 		return nil
 	})
-	if fragmentSize == 0 || bytes.HasSuffix(tail, []byte("}")) {
+	if text := bytes.TrimSuffix(tail, []byte{0}); len(text) == 0 || bytes.HasSuffix(text, []byte("\n")) || bytes.HasSuffix(text, []byte("}")) {
 		firstFailure = cmp.Or(firstFailure, lastLineFailure)
 	}
+	err = cmp.Or(err, firstFailure)
 	f.mutex.Lock()
-	if offset == 0 {
-		f.files.outcomes = outcomes
-	} else {
-		maps.Copy(f.files.outcomes, outcomes)
-	}
+	f.files.outcomes = mergeRecords(f.files.outcomes, outcomes, offset == 0 && err == nil)
 	f.mutex.Unlock()
-	if err = cmp.Or(err, firstFailure); err == nil {
+	if err == nil {
 		offset = info.Size() - int64(fragmentSize)
 	}
 	verifiedTail, tailErr := readTail(file, offset)

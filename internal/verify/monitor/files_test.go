@@ -3,6 +3,7 @@ package monitor
 import (
 	"context"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/text/encoding/unicode"
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
@@ -30,8 +33,8 @@ func (f *keyFixture) setUpFiles(t *testing.T) (payoutsFile string) {
 	f.key.ReceiptsFile, payoutsFile = filepath.Join(directory, "receipts"), filepath.Join(directory, "payouts")
 	writeFile(t, f.key.ReceiptsFile, string(receipts))
 	writeFile(t, payoutsFile, "pay first,refund second,pay third")
-	f.key.ReadExpected = func(_ context.Context, visit func(string, []byte)) error {
-		text, err := os.ReadFile(payoutsFile)
+	f.key.ReadExpected = func(_ context.Context, input io.Reader, visit func(string, []byte)) error {
+		text, err := io.ReadAll(input)
 		if err != nil || !strings.Contains(string(text), "second") {
 			return errors.Join(err, errors.New("invalid row"))
 		}
@@ -89,15 +92,89 @@ func TestUnchangedFileIsReadAgainAfterError(t *testing.T) {
 	f.key.ExpectedFile = f.setUpFiles(t)
 	var hasFailed atomic.Bool
 	readExpected := f.key.ReadExpected
-	f.key.ReadExpected = func(ctx context.Context, visit func(string, []byte)) error {
+	f.key.ReadExpected = func(ctx context.Context, input io.Reader, visit func(string, []byte)) error {
 		if !hasFailed.Swap(true) {
 			return syscall.ENOSPC
 		}
-		return readExpected(ctx, visit)
+		return readExpected(ctx, input, visit)
 	}
 	f.runUntil(t, Config{Keys: f.key}, func(report *Report) bool {
 		return report.HasAlert(AlertUnknownPayout) && !report.HasAlert(AlertUnverified)
 	})
+}
+
+func TestInvalidLineNeitherHidesATheftNorMakesOwnPayoutUnknown(t *testing.T) {
+	f := newKeyFixture(t)
+	f.Serve(protocol.AllParties, f.log.Publish())
+	f.key.ExpectedIDsFile = filepath.Join(t.TempDir(), "ids")
+	writeFile(t, f.key.ExpectedIDsFile, "first\nsecond\nearlier\n")
+	m := newTestMonitor(t, f.Cluster, Config{Keys: f.key})
+	checkReport(t, runPass(t, m), nil, AlertUnknownPayout)
+	f.checkListed(t, "third!", "second", "first")
+
+	writeFile(t, f.key.ExpectedIDsFile, "earl\x01er\nthird\nlater\n")
+	checkReport(t, runPass(t, m), nil, AlertUnverified)
+	for _, requestID := range []string{"earlier", "later", "stolen"} {
+		f.log.AddRequest("key-1", requestID)
+	}
+	f.Serve(protocol.AllParties, f.log.Publish())
+	checkReport(t, runPass(t, m), nil, AlertUnverified, AlertUnknownPayout)
+	f.checkListed(t, "stolen!", "later", "earlier")
+}
+
+// With both files a row takes precedence over an ID, also if it is read after that ID.
+func TestListedIDWaitsForItsRow(t *testing.T) {
+	for name, test := range map[string]struct {
+		rows        string
+		gracePeriod time.Duration
+	}{
+		"invalid payout file": {"pay first", 0},
+		"row after its ID":    {"pay first,refund second,pay third", time.Since(time.UnixMilli(logtest.TimestampMS)) + time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newKeyFixture(t)
+			f.key.ExpectedFile, f.key.ExpectedIDsFile, f.key.GracePeriod = f.setUpFiles(t), filepath.Join(t.TempDir(), "ids"), test.gracePeriod
+			writeFile(t, f.key.ExpectedIDsFile, "taken\nwithout-row\n")
+			follower := newTestMonitor(t, f.Cluster, Config{Keys: f.key}).follower
+			follower.reloadFiles(t.Context())
+			writeFile(t, f.key.ExpectedFile, test.rows)
+			follower.reloadFiles(t.Context())
+			loggedAt := time.UnixMilli(logtest.TimestampMS)
+			follower.matchNewEntries([]*KeyEntry{{KeyID: "key-1", RequestID: "taken", Time: loggedAt}, {KeyID: "key-1", RequestID: "without-row", Time: loggedAt}})
+			f.checkListed(t)
+			if isWaiting := follower.hasPendingEntries(); isWaiting != (test.gracePeriod > 0) {
+				t.Errorf("hasPendingEntries is %t, expected that a single pass waits only for the grace period", isWaiting)
+			}
+
+			writeFile(t, f.key.ExpectedFile, "refund second,pay taken")
+			for i := range follower.state.Pending {
+				follower.state.Pending[i].Deadline = loggedAt
+			}
+			follower.reloadFiles(t.Context())
+			f.checkListed(t, "taken!", "without-row")
+		})
+	}
+}
+
+func TestReceiptsAreAppendedInUTF16(t *testing.T) {
+	for _, byteOrder := range []unicode.Endianness{unicode.LittleEndian, unicode.BigEndian} {
+		f := newKeyFixture(t)
+		f.setUpFiles(t)
+		lines := strings.SplitAfter(string(assert.RequireValue(os.ReadFile(f.key.ReceiptsFile))), "\n")
+		m := newTestMonitor(t, f.Cluster, Config{Keys: f.key})
+		for _, step := range []struct {
+			text           string
+			expectedAlerts []AlertKind
+		}{
+			{lines[0], []AlertKind{AlertUnknownPayout}},
+			{lines[0] + lines[1] + lines[2][:100], []AlertKind{AlertUnknownPayout}},
+			{lines[0] + lines[1] + lines[2], nil},
+			{lines[0] + lines[1] + lines[2] + "invalid\n", []AlertKind{AlertUnverified}},
+		} {
+			writeFile(t, f.key.ReceiptsFile, assert.RequireValue(unicode.UTF16(byteOrder, unicode.UseBOM).NewEncoder().String(step.text)))
+			checkReport(t, runPass(t, m), nil, step.expectedAlerts...)
+		}
+	}
 }
 
 func TestNamedPipeIsReadOnce(t *testing.T) {
@@ -123,7 +200,7 @@ func TestNamedPipeIsReadOnce(t *testing.T) {
 func TestBlockedReloadRaisesAlertAndDoesNotBlockExit(t *testing.T) {
 	f := newKeyFixture(t)
 	f.key.ExpectedFile, f.key.MaxLag = f.setUpFiles(t), time.Millisecond
-	f.key.ReadExpected = func(context.Context, func(string, []byte)) error {
+	f.key.ReadExpected = func(context.Context, io.Reader, func(string, []byte)) error {
 		<-t.Context().Done()
 		return t.Context().Err()
 	}
@@ -169,29 +246,38 @@ func TestSinglePassReportsForkBesideBlockedPipe(t *testing.T) {
 	}
 }
 
+// Each parser buffers more than the pipe yields within the timeout.
 func TestSinglePassEndsOnlyReadWithoutProgress(t *testing.T) {
 	t.Parallel()
-	f := newKeyFixture(t)
-	f.key.ExpectedFile, f.key.MaxLag = f.setUpFiles(t), time.Millisecond
-	const stallTimeout = time.Second
-	var hasStalled atomic.Bool
-	f.key.ReadExpected = func(ctx context.Context, visit func(string, []byte)) error {
-		for start := time.Now(); time.Since(start) < 2*stallTimeout; time.Sleep(time.Millisecond) {
-			visit("first", []byte("pay first"))
-		}
-		hasStalled.Store(true)
-		<-ctx.Done()
-		return ctx.Err()
-	}
-	m := newTestMonitor(t, f.Cluster, Config{Keys: f.key})
-	m.follower.stallTimeout = stallTimeout
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	report, err := m.RunPass(ctx)
-	assert.RequireNoError(t, err)
-	checkReport(t, report, nil, AlertUnverified, AlertKeyLagging)
-	if !hasStalled.Load() {
-		t.Error("the pass ended while the read made progress")
+	for _, option := range []string{"expected", "expected-ids", "receipts"} {
+		t.Run(option, func(t *testing.T) {
+			t.Parallel()
+			f, pipe := newKeyFixture(t), filepath.Join(t.TempDir(), "pipe")
+			f.setUpFiles(t)
+			f.key.MaxLag = time.Millisecond
+			*map[string]*string{"expected": &f.key.ExpectedFile, "expected-ids": &f.key.ExpectedIDsFile, "receipts": &f.key.ReceiptsFile}[option] = pipe
+			assert.RequireNoError(t, syscall.Mkfifo(pipe, 0o600))
+			writer := assert.RequireValue(os.OpenFile(pipe, os.O_RDWR, 0))
+			defer writer.Close()
+			const stallTimeout = time.Second
+			m := newTestMonitor(t, f.Cluster, Config{Keys: f.key})
+			m.follower.stallTimeout = stallTimeout
+			var hasStalled atomic.Bool
+			go func() {
+				for start := time.Now(); time.Since(start) < 3*stallTimeout; time.Sleep(20 * time.Millisecond) {
+					_, _ = writer.WriteString("first\n")
+				}
+				hasStalled.Store(true)
+			}()
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			defer cancel()
+			report, err := m.RunPass(ctx)
+			assert.RequireNoError(t, err)
+			checkReport(t, report, nil, AlertUnverified, AlertKeyLagging)
+			if !hasStalled.Load() {
+				t.Error("the pass ended while the read made progress")
+			}
+		})
 	}
 }
 
@@ -206,11 +292,11 @@ func TestHeadsAreFetchedWhileFilesAreRead(t *testing.T) {
 		markHeadsRequested()
 		return body
 	}))
-	f.key.ReadExpected = func(ctx context.Context, visit func(string, []byte)) error {
+	f.key.ReadExpected = func(ctx context.Context, input io.Reader, visit func(string, []byte)) error {
 		if <-headsCtx.Done(); errors.Is(headsCtx.Err(), context.DeadlineExceeded) {
 			t.Error("the monitor requested no heads before it had read the files")
 		}
-		return readExpected(ctx, visit)
+		return readExpected(ctx, input, visit)
 	}
 	checkReport(t, runOnce(t, f.Cluster, Config{Keys: f.key}), view, AlertUnknownPayout)
 	f.checkListed(t, "third", "second!", "first")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -36,8 +37,8 @@ type KeyConfig struct {
 	// empty, no payout is reported as unknown. If one of the last two is set, a
 	// receipt alone makes no payout known. ExpectedFile requires ReceiptsFile.
 	ReceiptsFile, ExpectedIDsFile, ExpectedFile string
-	// ReadExpected calls visit with each payout of ExpectedFile.
-	ReadExpected func(ctx context.Context, visit func(requestID string, message []byte)) error
+	// ReadExpected calls visit with each valid payout of input, the content of ExpectedFile, even if it then fails.
+	ReadExpected func(ctx context.Context, input io.Reader, visit func(requestID string, message []byte)) error
 	// NormalizeMessage, if set, converts a message to the form in which it is compared.
 	NormalizeMessage func(message []byte) []byte
 	// GracePeriod is how long after an entry's time the files may fail to list it.
@@ -71,9 +72,9 @@ type keyFollower struct {
 	changesStartedAt                  time.Time
 	// hasFork is true while the report of the current pass has a fork.
 	hasFork atomic.Bool
-	// hasReadLine is set by each line that reloadTask reads, and cleared when progressAt is updated.
-	hasReadLine atomic.Bool
-	// stallTimeout is how long a wait for reloadTask lasts without a new line.
+	// hasReadData is set whenever reloadTask has read from a file, and cleared when progressAt is updated.
+	hasReadData atomic.Bool
+	// stallTimeout is how long a wait for reloadTask lasts without new data.
 	stallTimeout time.Duration
 	// files belongs to reloadTask, except for the sets of IDs, which mutex guards.
 	files   merchantFiles
@@ -86,10 +87,12 @@ type keyFollower struct {
 	filesReadAt time.Time
 	// reloadStartedAt is when the running reload began, or zero.
 	reloadStartedAt time.Time
-	// progressAt is when a wait last noticed a new line.
+	// progressAt is when a wait last noticed new data.
 	progressAt time.Time
 	// hasReadFiles is true once a reload has succeeded. Until then no entry is matched.
 	hasReadFiles bool
+	// hasAllRows is false if the last finished reload could not read the whole payout file.
+	hasAllRows bool
 	// omitters reported a head below the agreed one since the last report.
 	omitters                      receipt.WitnessSet
 	filesErr, changesErr, emitErr error
@@ -162,7 +165,7 @@ func (f *keyFollower) isReloadOverdue(now time.Time) bool {
 
 // hasReloadStalled requires the mutex.
 func (f *keyFollower) hasReloadStalled(now time.Time) bool {
-	if f.hasReadLine.Swap(false) {
+	if f.hasReadData.Swap(false) {
 		f.progressAt = now
 	}
 	return !f.reloadStartedAt.IsZero() && min(now.Sub(f.reloadStartedAt), now.Sub(f.progressAt)) > f.stallTimeout

@@ -3,6 +3,7 @@ package monitor
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -156,8 +157,8 @@ func TestReceiptMustHaveTheExpectedMessage(t *testing.T) {
 	view := f.log.Publish()
 	f.Serve(protocol.AllParties, view)
 	f.key.ReceiptsFile, f.key.ExpectedFile = filepath.Join(t.TempDir(), "receipts"), filepath.Join(t.TempDir(), "payouts")
-	f.key.ReadExpected = func(_ context.Context, visit func(string, []byte)) error {
-		text, err := os.ReadFile(f.key.ExpectedFile)
+	f.key.ReadExpected = func(_ context.Context, input io.Reader, visit func(string, []byte)) error {
+		text, err := io.ReadAll(input)
 		for message := range strings.SplitSeq(string(text), ",") {
 			visit(strings.Fields(message)[1], []byte(message))
 		}

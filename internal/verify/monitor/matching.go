@@ -1,13 +1,8 @@
 package monitor
 
 import (
-	"context"
-	"maps"
 	"slices"
 	"time"
-
-	"github.com/purlane/custody/internal/verify/logclient"
-	"github.com/purlane/custody/receipt"
 )
 
 const (
@@ -52,7 +47,8 @@ func (f *keyFollower) applyMatchingRule() {
 	for _, key := range f.keys {
 		if key.Rule < rule && !key.IsRuleAssumed {
 			key.KeyReport = KeyReport{ID: key.ID, ChangeCount: key.ChangeCount}
-			key.HeadIndex, key.RecheckIndex, key.Walk, key.UnreadReceipts, resetIDs[key.ID] = 0, 0, nil, nil, true
+			key.HeadIndex, key.Walk, key.UnreadReceipts, resetIDs[key.ID] = 0, nil, nil, true
+			key.RecheckIndex, key.UncomparedIDs = 0, nil
 		}
 		key.Rule, key.IsRuleAssumed = rule, key.IsRuleAssumed && rule != ruleNone
 	}
@@ -89,18 +85,21 @@ func (f *keyFollower) matchNewEntries(entries []*KeyEntry) {
 }
 
 // resolvePending emits the pending entries, from position first on, that are
-// expected or that the files did not list when read after the deadline.
+// expected or that the files did not list when read after the deadline. A row takes precedence
+// over a listed ID, so an entry without one waits until the whole payout file is read after the deadline.
 func (f *keyFollower) resolvePending(first int) {
 	var resolved []*KeyEntry
 	kept := f.state.Pending[:first]
 	for _, entry := range f.state.Pending[first:] {
 		key, isExpected := f.keysByID[entry.KeyID], f.isExpected(entry.RequestID)
-		if key == nil || !isExpected && entry.Deadline.After(f.filesReadAt) && len(kept) < maxPendingEntries {
+		isInGracePeriod := entry.Deadline.After(f.filesReadAt)
+		isUndecided := !isExpected && isInGracePeriod || isExpected && f.files.lacksRow(entry.RequestID) && (isInGracePeriod || !f.hasAllRows)
+		if key == nil || isUndecided && len(kept) < maxPendingEntries {
 			kept = append(kept, entry)
 			continue
 		}
 		key.PendingCount--
-		entry.IsUnknown = !isExpected
+		entry.IsUnknown = !isExpected || isUndecided
 		if entry.IsUnknown {
 			f.addUnknown(key, entry.RequestID)
 		}
@@ -132,66 +131,10 @@ func (f *keyFollower) listTrackedIDs() map[string]bool {
 	return tracked
 }
 
-// compareEarlierReceipts finds the entries that a receipt alone may have made known, for
-// the keys whose rule is assumed, and leaves those without a receipt to recheckChain. Comparing
-// all entries would instead report every payout that the merchant has since removed from its files.
-func (f *keyFollower) compareEarlierReceipts() {
-	if !slices.ContainsFunc(f.keys, func(key *keyState) bool { return key.IsRuleAssumed }) {
-		return
-	}
-	tracked, needsRecheck := f.listTrackedIDs(), false
-	for requestID := range f.files.expectedMessages {
-		needsRecheck = needsRecheck || f.files.lacksReceipt(requestID)
-	}
-	for _, key := range f.keys {
-		for _, requestID := range slices.Sorted(maps.Keys(key.earlierReceipts)) {
-			if !tracked[requestID] && !f.files.hasPayout(requestID) {
-				f.addUnknown(key, requestID)
-			}
-		}
-		if key.IsRuleAssumed && needsRecheck {
-			key.RecheckIndex = key.HeadIndex
-			if key.Walk != nil {
-				key.RecheckIndex = key.Walk.HeadIndex
-			}
-		}
-		key.IsRuleAssumed, key.earlierReceipts = false, nil
-	}
-}
-
-// recheckChain finds the entries that their ID alone may have made known, from key.RecheckIndex
-// down. It releases the mutex while it waits for the parties.
-func (f *keyFollower) recheckChain(ctx context.Context, key *keyState, checkpoint receipt.Checkpoint) error {
-	if key.RecheckIndex == 0 {
-		return nil
-	}
-	chain, tracked := logclient.ChainRange{Checkpoint: checkpoint, FirstIndex: key.RecheckIndex}, f.listTrackedIDs()
-	f.mutex.Unlock()
-	defer f.mutex.Lock()
-	return f.client.Load().WalkChain(ctx, chain, func(page []logclient.ChainEntry) error {
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		var entries []*KeyEntry
-		for _, next := range page {
-			entry, err := receipt.ParseRequestEntry(next.Data)
-			if err != nil {
-				key.RecheckIndex = 0 // An earlier walk has checked that this is the key's activation.
-				break
-			}
-			key.RecheckIndex = entry.PreviousIndex
-			if requestID := string(entry.RequestID); f.files.lacksReceipt(requestID) && !tracked[requestID] {
-				entries = append(entries, key.newKeyEntry(next.Index, &entry))
-			}
-		}
-		f.matchNewEntries(entries)
-		return f.emitErr
-	})
-}
-
 // clearUnknowns forgets the unknown payouts that the files list now.
 func (f *keyFollower) clearUnknowns() {
 	f.state.Unknown = slices.DeleteFunc(f.state.Unknown, func(payout unknownPayout) bool {
-		isCleared := f.files.hasPayout(payout.RequestID) && f.keysByID[payout.KeyID] != nil
+		isCleared := f.files.hasPayout(payout.RequestID) && (f.hasAllRows || !f.files.lacksRow(payout.RequestID)) && f.keysByID[payout.KeyID] != nil
 		if isCleared {
 			f.keysByID[payout.KeyID].UnknownCount--
 		}
@@ -213,9 +156,11 @@ func (f *keyFollower) addUnknownAlerts(report *Report) {
 	}
 }
 
-// hasPendingEntries is false while the files have never been read, since no wait resolves an entry then.
+// hasPendingEntries reports whether a wait can resolve an entry. It cannot before the files have been read.
 func (f *keyFollower) hasPendingEntries() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.hasReadFiles && slices.ContainsFunc(f.keys, func(key *keyState) bool { return key.PendingCount > 0 })
+	return f.hasReadFiles && slices.ContainsFunc(f.state.Pending, func(entry pendingEntry) bool {
+		return f.keysByID[entry.KeyID] != nil && entry.Deadline.After(f.filesReadAt)
+	})
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -105,8 +107,8 @@ func TestReleasedStateLoadsWhole(t *testing.T) {
 func TestReleasedStateIsComparedWithAddedPayoutFile(t *testing.T) {
 	config := loadReleasedConfig(t)
 	config.Keys.ExpectedFile = config.Keys.ReceiptsFile
-	config.Keys.ReadExpected = func(_ context.Context, visit func(string, []byte)) error {
-		for line := range bytes.Lines(assert.RequireValue(os.ReadFile(config.Keys.ReceiptsFile))) {
+	config.Keys.ReadExpected = func(_ context.Context, input io.Reader, visit func(string, []byte)) error {
+		for line := range bytes.Lines(assert.RequireValue(io.ReadAll(input))) {
 			var signed receipt.Receipt
 			assert.RequireNoError(t, json.Unmarshal(line, &signed))
 			visit(signed.RequestID, bytes.Replace(signed.Message, []byte("Thief"), []byte("Example Ltd"), 1))
@@ -120,6 +122,9 @@ func TestReleasedStateIsComparedWithAddedPayoutFile(t *testing.T) {
 	m.follower.addUnknownAlerts(&report)
 	if len(report.Alerts) != 1 || !strings.Contains(report.Alerts[0].Detail, `"pay-2"`) || strings.Contains(report.Alerts[0].Detail, `"pay-1"`) {
 		t.Errorf("got alerts %+v, expected one that names pay-2 and not pay-1", report.Alerts)
+	}
+	if key := m.follower.keys[0]; key.RecheckIndex != key.HeadIndex || key.NeedsFullRecheck {
+		t.Errorf("got key %+v, expected a limited search from its head", key)
 	}
 }
 
@@ -149,6 +154,61 @@ func TestReleasedStateReportsListedPayoutWithoutReceipt(t *testing.T) {
 		}
 	}
 	f.checkListed(t, "second!")
+}
+
+// The released monitor accepted all three entries by their IDs. Their rows reach the payout file only after the upgrade.
+func TestReleasedStateIsComparedWithRowsAddedLater(t *testing.T) {
+	f := newKeyFixture(t)
+	f.key.ExpectedFile = f.setUpFiles(t)
+	view, config := f.log.Publish(), Config{Keys: f.key, StateDirectory: t.TempDir()}
+	receipts := strings.SplitAfter(string(assert.RequireValue(os.ReadFile(f.key.ReceiptsFile))), "\n")
+	runOnce(t, f.Cluster, Config{StateDirectory: config.StateDirectory})
+	released := savedKeys{Version: 1, IsMatched: true, Keys: map[string]*keyState{
+		"key-1": {KeyReport: KeyReport{ID: "key-1", EntryCount: 3, CompleteSize: view.Size}, HeadIndex: f.indexes[2]},
+	}}
+	writeFile(t, filepath.Join(config.StateDirectory, keysFileName), string(assert.RequireValue(json.Marshal(released))))
+	f.key.ReadExpected = func(_ context.Context, input io.Reader, visit func(string, []byte)) error {
+		for message := range strings.Lines(string(assert.RequireValue(io.ReadAll(input)))) {
+			visit(strings.Fields(message)[1], []byte(strings.TrimSpace(message)))
+		}
+		return nil
+	}
+	for _, step := range []struct {
+		rows, receipts       string
+		expectedUnknownCount int
+	}{
+		{"", "", 0},
+		{"pay first\n", receipts[0], 0},
+		{"refund second\n", receipts[1], 1},
+		{"refund second\nrefund third\n", receipts[1], 2},
+		{"refund second\nrefund third\n", receipts[1], 2},
+		{"pay second\npay third\n", receipts[1] + receipts[2], 0},
+	} {
+		writeFile(t, f.key.ExpectedFile, step.rows)
+		writeFile(t, f.key.ReceiptsFile, step.receipts)
+		if report := runOnce(t, f.Cluster, config); report.Key.UnknownCount != step.expectedUnknownCount || report.HasAlert(AlertUnverified) {
+			t.Fatalf("rows %q: got alerts %+v, expected %d unknown payouts", step.rows, report.Alerts, step.expectedUnknownCount)
+		}
+	}
+}
+
+func TestRecheckEndsAtItsLimitUnlessARowLacksItsReceipt(t *testing.T) {
+	f := newKeyFixture(t)
+	f.addPages(1)
+	f.key.ExpectedFile = f.setUpFiles(t)
+	view, headIndex := f.log.Publish(), f.log.Keys["key-1"].HeadIndex
+	f.Serve(protocol.AllParties, logtest.RoutePrefix(fmt.Sprintf("/chain/%d/", f.indexes[2]), http.NotFoundHandler(), view))
+	for _, needsFullRecheck := range []bool{false, true} {
+		m := newTestMonitor(t, f.Cluster, Config{Keys: f.key})
+		key := m.follower.keys[0]
+		key.RecheckIndex, key.NeedsFullRecheck, key.UncomparedIDs = headIndex, needsFullRecheck, make([]string, maxUncomparedIDs-1)
+		m.follower.mutex.Lock()
+		err := m.follower.recheckChain(t.Context(), key, view.Checkpoint)
+		m.follower.mutex.Unlock()
+		if hasRequestedSecondPage := err != nil; hasRequestedSecondPage != needsFullRecheck || len(key.UncomparedIDs) != maxUncomparedIDs {
+			t.Errorf("NeedsFullRecheck %t: got error %v and %d IDs, expected %d IDs", needsFullRecheck, err, len(key.UncomparedIDs), maxUncomparedIDs)
+		}
+	}
 }
 
 func TestMissingCheckpointBesideKeysStopsMonitor(t *testing.T) {
