@@ -186,6 +186,8 @@ func TestCallerThatWritesItsWholeBodyFirstGetsEachRefusal(t *testing.T) {
 		http.StatusUnauthorized:     {"POST /v1/sign-batch", "wrong"},
 		http.StatusNotFound:         {"POST /v1/sign_batch", testToken},
 		http.StatusMethodNotAllowed: {"PUT /v1/sign-batch", testToken},
+
+		http.StatusRequestHeaderFieldsTooLarge: {"POST /v1/sign-batch?" + strings.Repeat("a", maxHeaderSize), testToken},
 	} {
 		header := fmt.Sprintf("%s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n", c.route, c.token, len(body))
 		if status := s.sendRawRequest(header + body); status != expected {

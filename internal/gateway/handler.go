@@ -7,6 +7,7 @@ import (
 	_ "embed" // for openAPIDocument
 	"fmt"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/gateway/admission"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -127,15 +129,14 @@ func (h *Handler) setToken(token string) { h.tokenHash.Store(new(sha256.Sum256([
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	startedAt := time.Now()
 	setCommonHeaders(w.Header())
+	c := &call{reservation: reservation{budget: h.memory, writer: w}, request: r}
+	defer c.closeCall()
+	// The HTTP/1.1 server's own limit includes its read buffer, and so is up to 8 KiB higher.
 	if size := measureHeader(r); size > maxHeaderSize {
-		// The server's own limit includes its read buffer, and so is up to 8 KiB higher.
-		w.Header().Set("Connection", "close")
-		http.Error(w, fmt.Sprintf("the headers have %d bytes, the limit is %d", size, maxHeaderSize), http.StatusRequestHeaderFieldsTooLarge)
+		h.refuseHeader(c, size)
 		return
 	}
 	matched := findRoute(r.URL.Path)
-	c := &call{reservation: reservation{budget: h.memory, writer: w}, request: r}
-	defer c.closeCall()
 	var err error
 	if h.isAuthenticated(r) {
 		err = h.serveRoute(matched, c)
@@ -162,8 +163,13 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	h.callSeconds.WithLabelValues(matched.name, code).Observe(time.Since(startedAt).Seconds())
 }
 
-// measureHeader returns the size of the request line and the header fields in HTTP/1.1.
+// measureHeader returns the size of the request line and the header fields in HTTP/1.1, or that of
+// the header list that the admission stage has replaced.
 func measureHeader(r *http.Request) int {
+	if text := r.Header.Get(admission.HeaderSizeField); text != "" && findAdmission(r) != nil {
+		size, _ := strconv.Atoi(text) // A caller that sends this field itself is still within the stage's limit.
+		return size
+	}
 	size := len(r.Method) + len(r.RequestURI) + len(r.Host) + len("  HTTP/1.1\r\nHost: \r\n\r\n")
 	for name, values := range r.Header {
 		for _, value := range values {
@@ -173,15 +179,28 @@ func measureHeader(r *http.Request) int {
 	return size
 }
 
-// serveAnonymous serves a caller without the token. The memory budget does not cover it,
+func (h *Handler) refuseHeader(c *call, headerSize int) {
+	if h.isAuthenticated(c.request) {
+		c.skipBody()
+	} else {
+		h.limitAnonymous(c)
+	}
+	http.Error(c.startResponse(), fmt.Sprintf("the headers have %d bytes, the limit is %d", headerSize, maxHeaderSize), http.StatusRequestHeaderFieldsTooLarge)
+}
+
+// limitAnonymous is for a caller without the token. The memory budget does not cover it,
 // so it gets no further streams, and only a few of its uploads are read.
-func (h *Handler) serveAnonymous(matched *route, c *call) error {
+func (h *Handler) limitAnonymous(c *call) {
 	c.isAnonymous = true
 	c.writer.Header().Set("Connection", "close")
 	if c.request.ContentLength != 0 && h.anonymousUploads.TryAcquire(1) {
 		c.skipBody()
 		h.anonymousUploads.Release(1)
 	}
+}
+
+func (h *Handler) serveAnonymous(matched *route, c *call) error {
+	h.limitAnonymous(c)
 	if matched != &openAPIRoute {
 		c.writer.Header().Set("WWW-Authenticate", "Bearer")
 		return client.Errorf(client.CodeUnauthenticated, "the Authorization header must be Bearer and the gateway's token")

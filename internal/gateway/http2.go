@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
 	"net"
 	"net/http"
 	"time"
@@ -49,7 +48,6 @@ func serveTLS(server *http.Server, listener net.Listener, shedCalls *prometheus.
 		Limiter:       limiter,
 		Refusal:       buildRefusal(),
 		MaxHeaderSize: maxHeaderSize,
-		HeaderRefusal: buildHeaderRefusal(),
 		Refused:       shedCalls.WithLabelValues(string(client.CodeOverloaded)),
 		Abandoned:     shedCalls.WithLabelValues(codeAbandoned),
 	}
@@ -70,12 +68,6 @@ func buildRefusal() *admission.Refusal {
 	setCommonHeaders(header)
 	status, body := encodeProblem(header, errBacklog)
 	return admission.NewRefusal(status, header, body)
-}
-
-func buildHeaderRefusal() *admission.Refusal {
-	header := http.Header{"Content-Type": {"text/plain; charset=utf-8"}}
-	setCommonHeaders(header)
-	return admission.NewRefusal(http.StatusRequestHeaderFieldsTooLarge, header, fmt.Appendf(nil, "the headers exceed the limit of %d bytes\n", maxHeaderSize))
 }
 
 // securedConn lets the HTTP/2 server check the TLS version and the cipher suite.

@@ -13,6 +13,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -184,16 +185,59 @@ func TestCallerWithoutTokenLosesItsConnection(t *testing.T) {
 	}
 }
 
-// Go's client obeys the server's limit on headers, so this caller writes frames.
-func TestOversizedHTTP2HeaderFailsOnlyItsCall(t *testing.T) {
+// connectFramer starts a server. Go's client obeys the server's limit on headers, so this caller writes frames.
+func connectFramer(t *testing.T, settings ...http2.Setting) *http2.Framer {
 	url, httpClient, _ := startTLSServer(t, NewHandler(echoSigner{}, testToken, nil))
 	configuration := &tls.Config{RootCAs: httpClient.Transport.(*http.Transport).TLSClientConfig.RootCAs, NextProtos: []string{http2.NextProtoTLS}}
 	conn := assert.RequireValue(tls.Dial("tcp", strings.TrimPrefix(url, "https://"), configuration))
-	defer conn.Close()
+	t.Cleanup(func() { conn.Close() })
+	assert.RequireNoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
 	assert.RequireValue(io.WriteString(conn, http2.ClientPreface))
 	framer := http2.NewFramer(conn, conn)
 	framer.ReadMetaHeaders = hpack.NewDecoder(4096, nil)
-	assert.RequireNoError(t, framer.WriteSettings())
+	assert.RequireNoError(t, framer.WriteSettings(settings...))
+	return framer
+}
+
+// The caller gives credit for the body only after the status, and ends its upload only after a round trip.
+func TestHeaderRefusalKeepsItsBodyWithoutCredit(t *testing.T) {
+	framer := connectFramer(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
+	var block bytes.Buffer
+	encoder := hpack.NewEncoder(&block)
+	for _, field := range []hpack.HeaderField{
+		{Name: ":method", Value: "POST"}, {Name: ":scheme", Value: "https"}, {Name: ":path", Value: "/" + strings.Repeat("a", maxHeaderSize)}, {Name: "authorization", Value: "Bearer " + testToken},
+	} {
+		assert.RequireNoError(t, encoder.WriteField(field))
+	}
+	assert.RequireNoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Bytes(), EndHeaders: true}))
+	assert.RequireNoError(t, framer.WriteData(1, false, make([]byte, admission.MaxFrameSize)))
+	var status, body string
+	for hasUploaded, isEnded := false, false; !isEnded; {
+		switch frame := assert.RequireValue(framer.ReadFrame()).(type) {
+		case *http2.WindowUpdateFrame:
+			if frame.StreamID == 1 && !hasUploaded {
+				hasUploaded = true
+				assert.RequireNoError(t, framer.WriteData(1, true, nil))
+			}
+		case *http2.MetaHeadersFrame:
+			status, isEnded = frame.PseudoValue("status"), frame.StreamEnded()
+			if !hasUploaded {
+				t.Error("the response interrupts the upload")
+			}
+			assert.RequireNoError(t, framer.WriteWindowUpdate(1, 1000))
+		case *http2.DataFrame:
+			body, isEnded = body+string(frame.Data()), frame.StreamEnded()
+		case *http2.RSTStreamFrame, *http2.GoAwayFrame:
+			t.Fatalf("got %v before the end of the response", frame)
+		}
+	}
+	if status != "431" || !strings.Contains(body, "limit") {
+		t.Errorf("got status %s and body %q, expected 431 and the limit", status, body)
+	}
+}
+
+func TestOversizedHTTP2HeaderFailsOnlyItsCall(t *testing.T) {
+	framer := connectFramer(t)
 	var block bytes.Buffer
 	encoder := hpack.NewEncoder(&block)
 	for index, size := range []int{17 << 10, maxHeaderSize + 1, 100 << 10, maxHeaderSize} {
@@ -252,4 +296,34 @@ func TestServerLimitsHTTP1Calls(t *testing.T) {
 	if status := fetchStatus(t, httpClient, url+"/v1/receipts/a", testToken); status != http.StatusOK || <-signer.limiters == nil {
 		t.Errorf("got status %d, expected 200 from a call with a limiter", status)
 	}
+}
+
+// A connection whose caller has left is closed unread only by the limiter's listener, while the run queue is long.
+func TestServerLimitsNewConnections(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux reports the state of a connection")
+	}
+	for range 32 * runtime.GOMAXPROCS(0) {
+		go func() {
+			for t.Context().Err() == nil {
+				runtime.Gosched()
+			}
+		}()
+	}
+	// The kernel may deliver the FIN after the server has taken the connection.
+	const attemptCount = 10
+	for range attemptCount {
+		listener := assert.RequireValue(openListener("127.0.0.1:0", false))
+		conn := assert.RequireValue(net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr)))
+		t.Cleanup(func() { conn.Close() })
+		assert.RequireValue(io.WriteString(conn, "GET /v1/policy HTTP/1.1\r\nHost: a\r\n\r\n"))
+		assert.RequireNoError(t, conn.CloseWrite())
+		go func() {
+			_ = serveAPI(t.Context(), listener, nil, NewHandler(echoSigner{}, testToken, nil), discardLogger)
+		}()
+		if response, _ := io.ReadAll(conn); len(response) == 0 {
+			return
+		}
+	}
+	t.Errorf("the server answered all %d connections, expected it to close them unread", attemptCount)
 }

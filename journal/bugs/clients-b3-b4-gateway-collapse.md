@@ -28,7 +28,7 @@ drains them within a fixed 15 s.
 **Test.** The tests of `internal/gateway/admission`, such as `TestNewConnectionsYieldToRunningAndDelayedCalls`, and `TestHTTP1CallWithoutPermitIsRefusedAndKeepsItsConnection` in `internal/gateway`.
 
 **Without the fix.** These tests fail without the listener's wait and without the HTTP/1.1 permit, and `TestCallWithoutPermitGetsTheDocumentedRefusal` without the HTTP/2 permit. All passed when the server
-did not pass its limiter to the handler, which `TestServerLimitsHTTP1Calls` now detects. No test detects a server that does not wrap its listener.
+did not pass its limiter to the handler, which `TestServerLimitsHTTP1Calls` now detects. `TestServerLimitsNewConnections` fails if the server does not wrap its listener.
 
 ## What all fixes cost without overload
 

@@ -8,7 +8,7 @@ Status: fixed. Rank 2.
 
 **Cause.** The HTTP/2 server does not decode a string above its limit on headers, and so loses the HPACK state.
 
-**Fix.** The admission stage, which decodes every block anyway, answers 431 itself.
+**Fix.** The admission stage, which decodes every block anyway, answered 431 itself, [until that lost some refusals](http2-header-refusal-lost.md).
 
 **Cost.** The 16 KiB now include the 32 bytes that HTTP/2 counts for each field, without the allowance of 320 bytes for them. A header list above 128 KiB still ends the connection.
 

@@ -49,10 +49,9 @@ const (
 type Options struct {
 	Limiter *Limiter
 	Refusal *Refusal
-	// A request whose header list exceeds MaxHeaderSize gets HeaderRefusal. The server's
-	// own limit must not be lower, since it can end the whole connection.
+	// A request whose header list exceeds MaxHeaderSize is replaced by one with HeaderSizeField.
+	// The server's own limit must not be lower, since it can end the whole connection.
 	MaxHeaderSize int
-	HeaderRefusal *Refusal
 	// Refused and Abandoned count the dropped streams.
 	Refused, Abandoned prometheus.Counter
 }

@@ -32,7 +32,6 @@ func newTestOptions() Options {
 		Limiter:       NewLimiter(),
 		Refusal:       NewRefusal(http.StatusTooManyRequests, http.Header{"Retry-After": {"1"}}, []byte(refusalBody)),
 		MaxHeaderSize: testHeaderSize,
-		HeaderRefusal: NewRefusal(http.StatusRequestHeaderFieldsTooLarge, nil, []byte("too large")),
 		Refused:       prometheus.NewCounter(prometheus.CounterOpts{Name: "refused"}),
 		Abandoned:     prometheus.NewCounter(prometheus.CounterOpts{Name: "abandoned"}),
 	}
@@ -398,16 +397,15 @@ func TestCallerThatDoesNotReadItsSocketIsDisconnected(t *testing.T) {
 func TestOversizedHeaderListFailsOnlyItsStream(t *testing.T) {
 	runWithConn(t, func(_ *testing.T, conn *Conn, caller, server *endpoint) {
 		caller.sendCall(1, "/before")
-		block := slices.Concat(appendField(nil, "padding", strings.Repeat("a", testHeaderSize)), caller.encodeRequest(http.MethodPost, "/indexed"))
+		block := slices.Concat(appendField(nil, "padding", strings.Repeat("a", testHeaderSize)), caller.encodeRequest(http.MethodPost, "/indexed"), appendField(appendField(nil, "authorization", "token"), "expect", "100-continue"))
 		frames := appendFrame(nil, http2.FrameHeaders, 0, 3, block[:MaxFrameSize])
 		frames = appendFrame(frames, http2.FrameContinuation, 0, 3, block[MaxFrameSize:2*MaxFrameSize])
 		assert.RequireValue(caller.socket.Write(appendFrame(frames, http2.FrameContinuation, http2.FlagHeadersEndHeaders, 3, block[2*MaxFrameSize:])))
-		caller.requireFrames("HEADERS 3 431", "DATA 3 too large", "RST_STREAM 3 NO_ERROR")
 		assert.RequireValue(caller.socket.Write(appendFrame(nil, http2.FrameData, 0, 3, []byte("late"))))
-		caller.requireFrames("WINDOW_UPDATE 0 4")
-		caller.sendCall(5, "/indexed") // Its path refers to the refused block.
+		caller.sendCall(5, "/indexed") // Its path refers to the replaced block.
 		conn.options.Limiter.addPermits(3)
-		server.requireFrames("HEADERS 1 POST /before", "DATA 1 body", "HEADERS 5 POST /indexed", "DATA 5 body")
+		server.requireFrames("HEADERS 1 POST /before", "DATA 1 body", "HEADERS 3 POST https / token 100-continue 32995", "DATA 3 late", "HEADERS 5 POST /indexed", "DATA 5 body")
+		caller.requireFrames()
 	})
 }
 

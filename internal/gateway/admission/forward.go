@@ -114,7 +114,7 @@ func (c *Conn) expireStreams() {
 	}
 	for c.expired.hasOpenedBy(now - c.getRefusalAge()) {
 		oldest := c.expired.getOldest()
-		c.sendRefusal(c.options.Refusal, oldest)
+		c.sendRefusal(oldest)
 		c.expired.removeStream(oldest)
 		c.options.Refused.Inc()
 	}
@@ -127,8 +127,8 @@ func (c *Conn) getRefusalAge() time.Duration {
 	return maxRefusalAge
 }
 
-func (c *Conn) sendRefusal(refusal *Refusal, refused *stream) {
-	c.output.ownFrames = refusal.appendFrames(c.output.ownFrames, refused, &c.peer, &c.output.window)
+func (c *Conn) sendRefusal(refused *stream) {
+	c.output.ownFrames = c.options.Refusal.appendFrames(c.output.ownFrames, refused, &c.peer, &c.output.window)
 	c.hasOutput.Signal()
 }
 

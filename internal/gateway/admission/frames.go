@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strconv"
+	"strings"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -22,6 +24,9 @@ const (
 // is a connection error. It is twice what nghttp2, and so curl and Node, send by default.
 const maxDecodedSize = 128 << 10
 
+// HeaderSizeField marks the request that replaces one with an oversized header list, and holds that list's size.
+const HeaderSizeField = "Custody-Header-Size"
+
 // An inputFrame is one frame of the caller, or a whole header block. It is valid until the next readFrame.
 type inputFrame struct {
 	http2.FrameHeader
@@ -31,7 +36,7 @@ type inputFrame struct {
 	encoded []byte
 	// isHead means that a header block has the method HEAD.
 	isHead bool
-	// isTooLarge means that a header block exceeds maxHeaderSize, and that encoded lacks fields.
+	// isTooLarge means that a header block exceeds maxHeaderSize, and that encoded is its replacement.
 	isTooLarge bool
 }
 
@@ -43,9 +48,11 @@ type frameReader struct {
 	maxHeaderSize int
 	// consumed holds the bytes that framer has read of the current frame.
 	consumed bytes.Buffer
-	// fields and isHead describe the current header block, and headerFrames is fields in frames.
+	// fields is the current header block, and headerFrames is fields in frames.
 	fields, headerFrames []byte
-	isHead               bool
+	// authorization, isHead and expectsContinue are taken from that block whatever its size.
+	authorization           string
+	isHead, expectsContinue bool
 	// headerSize is the size of the current header list (RFC 9113, section 6.5.2).
 	headerSize int
 }
@@ -83,13 +90,18 @@ func (r *frameReader) readFrame() (inputFrame, error) {
 }
 
 func (r *frameReader) readHeaderBlock(first *http2.HeadersFrame) (inputFrame, error) {
-	r.fields, r.isHead, r.headerSize = r.fields[:0], false, 0
+	r.fields, r.authorization, r.isHead, r.expectsContinue, r.headerSize = r.fields[:0], "", false, false, 0
 	if first.HasPriority() {
 		// The server ignores priorities, but validates the dependency.
 		r.fields = append(binary.BigEndian.AppendUint32(r.fields, first.Priority.StreamDep), first.Priority.Weight)
 	}
+	prioritySize := len(r.fields)
 	if err := r.decodeFragments(first); err != nil {
 		return inputFrame{}, err
+	}
+	isTooLarge := r.headerSize > r.maxHeaderSize
+	if isTooLarge {
+		r.fields = r.appendReplacement(r.fields[:prioritySize])
 	}
 	frames, remaining := r.headerFrames[:0], r.fields
 	frameType, flags := http2.FrameHeaders, first.Flags&(http2.FlagHeadersEndStream|http2.FlagHeadersPriority)
@@ -98,7 +110,24 @@ func (r *frameReader) readHeaderBlock(first *http2.HeadersFrame) (inputFrame, er
 		frameType, flags, remaining = http2.FrameContinuation, 0, remaining[MaxFrameSize:]
 	}
 	r.headerFrames = appendFrame(frames, frameType, flags|http2.FlagHeadersEndHeaders, first.StreamID, remaining)
-	return inputFrame{FrameHeader: first.FrameHeader, encoded: r.headerFrames, isHead: r.isHead, isTooLarge: r.headerSize > r.maxHeaderSize}, nil
+	return inputFrame{FrameHeader: first.FrameHeader, encoded: r.headerFrames, isHead: r.isHead, isTooLarge: isTooLarge}, nil
+}
+
+// appendReplacement appends the fields of a request that the server can decode. Its handler then
+// refuses it, so that the server's flow control applies to the upload and to the response.
+func (r *frameReader) appendReplacement(block []byte) []byte {
+	method := http.MethodPost
+	if r.isHead {
+		method = http.MethodHead
+	}
+	block = appendField(block, ":method", method)
+	block = appendField(block, ":scheme", "https")
+	block = appendField(block, ":path", "/")
+	block = appendField(block, "authorization", r.authorization)
+	if r.expectsContinue {
+		block = appendField(block, "expect", "100-continue")
+	}
+	return appendField(block, strings.ToLower(HeaderSizeField), strconv.Itoa(r.headerSize))
 }
 
 // decodeFragments decodes first and its CONTINUATION frames.
@@ -133,8 +162,13 @@ func (r *frameReader) addField(field hpack.HeaderField) {
 	if r.headerSize <= r.maxHeaderSize {
 		r.fields = appendField(r.fields, field.Name, field.Value)
 	}
-	if field.Name == ":method" {
+	switch {
+	case field.Name == ":method":
 		r.isHead = field.Value == http.MethodHead
+	case field.Name == "expect":
+		r.expectsContinue = true
+	case field.Name == "authorization" && len(field.Value) <= r.maxHeaderSize/2:
+		r.authorization = field.Value
 	}
 }
 

@@ -116,10 +116,6 @@ func (c *Conn) abandonStream(queue *streamQueue, id uint32) bool {
 
 func (c *Conn) openStream(frame inputFrame) {
 	c.lastOpenedID = frame.StreamID
-	if frame.isTooLarge {
-		c.sendRefusal(c.options.HeaderRefusal, &stream{id: frame.StreamID, isEnded: frame.Flags.Has(http2.FlagHeadersEndStream), isHead: frame.isHead})
-		return
-	}
 	if c.waiting.getOldest() == nil {
 		sendSignal(c.readable)
 	}
