@@ -11,6 +11,7 @@ import (
 
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/internal/verify/receiptfile"
+	"github.com/purlane/custody/receipt"
 )
 
 // MaxBatchPayouts bounds the payouts that one call of Accept accepts, and so its memory.
@@ -39,6 +40,10 @@ type AcceptOptions struct {
 	// prove the current ones. It risks paying a thief or a receipt of a fork, and the journal
 	// records its use.
 	AllowWithoutQuorum bool
+	// HasNoUnknownReplacements states that no payout that Config.Paid gave as a request ID is a
+	// replacement, except those whose receipts Accept has seen or sees in this call. The journal
+	// keeps the statement. Without it, a call fails if its result would depend on such a payout.
+	HasNoUnknownReplacements bool
 }
 
 func (o *AcceptOptions) getLogOptions() logclient.Options {
@@ -97,12 +102,16 @@ func (l *Ledger) Accept(ctx context.Context, receipts io.Reader, options AcceptO
 	}
 	defer a.closeLog()
 	a.rules = rules{bankName: l.bankName, keys: keys, voids: l.voids}
+	a.search = newReplacementSearch(a.logView)
 	if a.batch, err = newBatchWriter(l.getPendingPath(), l.getLastBatch()+1); err != nil {
 		return nil, err
 	}
 	err = receiptfile.InspectLines(ctx, a.verifier, receipts, a.inspectLine, a.decideLine)
 	if err == nil {
 		err = a.recordRevealedFamilies()
+	}
+	if err == nil {
+		err = a.search.checkFamilies(options.HasNoUnknownReplacements)
 	}
 	if err == nil && a.batch.Count > 0 {
 		err = a.batch.syncFile()
@@ -157,6 +166,7 @@ type acceptance struct {
 	replacements map[string]string
 	// revealedFamilies is record.Replacements for the imported IDs whose family the ledger lacks.
 	revealedFamilies map[string][]string
+	search           *replacementSearch
 }
 
 // inspection is what the rules and the earlier batches say about a line.
@@ -164,7 +174,8 @@ type inspection struct {
 	Decision
 	payout *loggedPayout
 	key    indexKey
-	// importedFirstID is the payout that the line replaces, if the import has the line.
+	// isBareID means that the import has the line only as an ID. importedFirstID is then the payout that it replaces.
+	isBareID        bool
 	importedFirstID string
 	// familyReason is the reason that other members of the family give to reject payout.
 	familyReason error
@@ -190,17 +201,16 @@ func (a *acceptance) inspectLine(line *receiptfile.Line) inspection {
 	}
 	result.RequestID, result.key = signed.RequestID, computeKey(keyPayment, signed.RequestID)
 	paid, err := a.findPayment(signed.RequestID, parseLogTime(&signed))
+	if paid != nil && paid.isBareID {
+		payout, _ := receipt.ParsePayout(signed.Message) // An opaque message replaces nothing.
+		result.isBareID, result.importedFirstID = true, payout.Replaces
+	}
 	switch {
 	case paid != nil && paid.reportLine != "":
 		result.Reason = paid.newFamilyError()
 		return result
 	case paid != nil:
 		result.Verdict, result.Batch, result.Reason = AcceptedEarlier, paid.batch, nil
-		if paid.batch == 0 {
-			if payout, isPayout := parseImportedMessage(signed.Message); isPayout {
-				result.importedFirstID = payout.Replaces
-			}
-		}
 		return result
 	case err != nil || result.Reason != nil:
 		result.err = err
@@ -222,6 +232,9 @@ func (a *acceptance) decideLine(line *receiptfile.Line, result *inspection) erro
 	if result.err != nil {
 		return result.err
 	}
+	if result.isBareID {
+		a.search.addSeenID(result.RequestID)
+	}
 	if firstID := result.importedFirstID; firstID != "" && !slices.Contains(slices.Concat(a.ledger.importedReplacements[firstID], a.revealedFamilies[firstID]), result.RequestID) {
 		a.revealedFamilies[firstID] = append(a.revealedFamilies[firstID], result.RequestID)
 	}
@@ -241,6 +254,9 @@ func (a *acceptance) decideLine(line *receiptfile.Line, result *inspection) erro
 	case a.batch.Count == MaxBatchPayouts || a.batch.Size > maxBatchSize:
 		return fmt.Errorf("a batch holds at most %d payouts and 4 GiB; split the file", MaxBatchPayouts)
 	default:
+		if err := a.search.addFamily(result.payout.getFirstID(), &line.Receipt); err != nil {
+			return err
+		}
 		if err := a.batch.writeLine(line.Receipt.Message); err != nil {
 			return err
 		}

@@ -297,14 +297,17 @@ func (l *Ledger) updateIndex() error {
 		return l.batches[ordinal].scanFile(path, func(line []byte, offset int64) error {
 			if ordinal == 0 {
 				if payout, isMessage := parseImportedMessage(line); isMessage {
-					return addEntry(indexEntry{key: computeKey(keyPayment, payout.RequestID)})
+					return addEntry(indexEntry{computeKey(keyPayment, payout.RequestID), importedMessageLocation})
+				}
+				if offset >= l.bareIDSize {
+					return addEntry(indexEntry{computeKey(keyPayment, line), importedMessageLocation})
 				}
 				for _, variant := range listVariants(string(line)) {
 					if err := addEntry(indexEntry{computeKey(keyVariant, variant), location(offset)}); err != nil {
 						return err
 					}
 				}
-				return addEntry(indexEntry{key: computeKey(keyPayment, line)})
+				return addEntry(indexEntry{computeKey(keyPayment, line), bareIDLocation})
 			}
 			payout, err := receipt.ParsePayout(line)
 			if err != nil {

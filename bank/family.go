@@ -1,6 +1,7 @@
 package bank
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 )
@@ -12,6 +13,8 @@ type payment struct {
 	batch int
 	// reportLine is set if this imported line may stand for requestID, but need not.
 	reportLine string
+	// isBareID means that the import has only an ID of the payout, which does not name its family.
+	isBareID bool
 }
 
 func (p *payment) newFamilyError() error {
@@ -32,22 +35,34 @@ func (v *logView) findPayment(requestID string, loggedAt time.Time) (*payment, e
 	}
 	// A return that the index lacks is that of a variant in the import.
 	if _, isReturned := v.ledger.returnedAt[requestID]; isPaid || isReturned {
-		return &payment{requestID: requestID, batch: v.ledger.getBatchNumber(at.getBatch())}, nil
+		return &payment{requestID: requestID, batch: v.ledger.getBatchNumber(at.getBatch()), isBareID: at == bareIDLocation}, nil
 	}
-	// Create cannot check the local clock. The run that wrote the first batch has.
-	batches := v.ledger.batches
-	mayFollowImport := loggedAt.After(batches[0].committedAt)
-	if mayFollowImport && len(batches) > 1 && loggedAt.After(batches[1].committedAt) {
+	if v.ledger.followsFirstBatch(loggedAt) {
 		return nil, nil
 	}
-	line, err := v.findVariant(requestID)
+	line, isLogged, err := v.findVariant(requestID)
 	if line == "" || err != nil {
 		return nil, err
 	}
-	if mayFollowImport || normalizeID(line) != normalizeID(requestID) {
-		return &payment{requestID: requestID, reportLine: line}, nil
+	if isLogged || v.ledger.mayFollowPaidFile(loggedAt) || normalizeID(line) != normalizeID(requestID) {
+		return &payment{requestID: requestID, reportLine: line, isBareID: true}, nil
 	}
-	return &payment{requestID: requestID}, nil
+	return &payment{requestID: requestID, isBareID: true}, nil
+}
+
+// mayFollowImport compares loggedAt with the local clock of Create, which cannot check that clock.
+func (j *journal) mayFollowImport(loggedAt time.Time) bool {
+	return loggedAt.After(j.batches[0].committedAt)
+}
+
+// mayFollowPaidFile is always true for a successor, which has the Config.Paid of a ledger of unknown age.
+func (j *journal) mayFollowPaidFile(loggedAt time.Time) bool {
+	return j.batches[0].Number > 0 || j.mayFollowImport(loggedAt)
+}
+
+// followsFirstBatch proves that loggedAt is after the import, since the run that wrote the first batch has checked its clock.
+func (j *journal) followsFirstBatch(loggedAt time.Time) bool {
+	return j.mayFollowImport(loggedAt) && len(j.batches) > 1 && loggedAt.After(j.batches[1].committedAt)
 }
 
 // findPaidMembers returns the members of payout's family that may lack a return, the latest
@@ -65,7 +80,12 @@ func (v *logView) findPaidMembers(payout *loggedPayout) (members []*payment, err
 		members = append(members, &payment{requestID: memberID, batch: v.ledger.getBatchNumber(at.getBatch())})
 	}
 	for _, memberID := range v.ledger.importedReplacements[payout.getFirstID()] {
-		members = append(members, &payment{requestID: memberID})
+		// The import may have only a variant of the member, which the rejection must then say.
+		member, err := v.findPayment(memberID, time.Time{})
+		if err != nil {
+			return nil, err
+		}
+		members = append(members, cmp.Or(member, &payment{requestID: memberID}))
 	}
 	if payout.Replaces == "" {
 		return members, nil

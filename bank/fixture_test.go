@@ -36,9 +36,9 @@ type service struct {
 	*logtest.Cluster
 	now   time.Time
 	voids governance.Voids
-	// leaves and requestIDs describe the entries of the log.
-	leaves     [][32]byte
-	requestIDs []string
+	// leaves holds the hashes of entries.
+	leaves  [][32]byte
+	entries []logclient.ChainEntry
 }
 
 func newService(t testing.TB) *service {
@@ -57,14 +57,14 @@ func (s *service) signMessage(submitterID, requestID, keyID string, message []by
 	for end := len(s.leaves); end > 0; end &= end - 1 {
 		proof.Hashes = append(proof.Hashes, receipt.HashTree(s.leaves[end&(end-1):end]))
 	}
-	s.leaves, s.requestIDs = append(s.leaves, receipt.HashLeaf(entry)), append(s.requestIDs, requestID)
+	s.leaves, s.entries = append(s.leaves, receipt.HashLeaf(entry)), append(s.entries, logclient.ChainEntry{Index: proof.Index, Data: entry})
 	proof.Checkpoint = s.SignCheckpoint(proof.Index+1, receipt.HashTree(s.leaves), logtest.Quorum, s.now)
 	return &receipt.Receipt{RequestID: requestID, KeyID: keyID, Message: message, Salt: salt, Signature: ed25519.Sign(payoutKey, message), Entry: entry, Proof: proof}
 }
 
 // forkLog returns a service with the same keys and entries, whose later entries s never has.
 func (s *service) forkLog() *service {
-	return &service{Cluster: s.Cluster, now: s.now, leaves: slices.Clone(s.leaves), requestIDs: slices.Clone(s.requestIDs)}
+	return &service{Cluster: s.Cluster, now: s.now, leaves: slices.Clone(s.leaves), entries: slices.Clone(s.entries)}
 }
 
 type payoutEdit = func(*receipt.Payout)
@@ -115,8 +115,39 @@ func (s *service) FetchPrefix(_ context.Context, older, _ receipt.Checkpoint, _ 
 	return logclient.Prefix{Root: receipt.HashTree(s.leaves[:older.Size])}, nil
 }
 
-func (s *service) HasRequest(_ context.Context, requestID string) (bool, error) {
-	return slices.Contains(s.requestIDs, requestID), nil
+func parseEntry(entry logclient.ChainEntry) receipt.RequestEntry {
+	return assert.RequireValue(receipt.ParseRequestEntry(entry.Data))
+}
+
+func (s *service) FindRequest(_ context.Context, requestID string) (*logclient.ChainEntry, error) {
+	for _, entry := range s.entries {
+		if string(parseEntry(entry).RequestID) == requestID {
+			return &entry, nil
+		}
+	}
+	return nil, nil
+}
+
+func (s *service) FetchHeads(_ context.Context, size uint64, keyIDs []string) []logclient.Answer[[]uint64] {
+	heads := make([]uint64, len(keyIDs))
+	for _, entry := range s.entries[:size] {
+		if position := slices.Index(keyIDs, string(parseEntry(entry).KeyID)); position >= 0 {
+			heads[position] = entry.Index
+		}
+	}
+	// The first two parties omit every entry.
+	omitted, honest := logclient.Answer[[]uint64]{Value: make([]uint64, len(keyIDs))}, logclient.Answer[[]uint64]{Value: heads}
+	return []logclient.Answer[[]uint64]{omitted, omitted, honest, honest, honest}
+}
+
+func (s *service) WalkChain(_ context.Context, chain logclient.ChainRange, visit func([]logclient.ChainEntry) error) error {
+	var page []logclient.ChainEntry
+	for index := chain.FirstIndex; index > chain.AfterIndex; index-- {
+		if bytes.Equal(parseEntry(s.entries[index]).KeyID, parseEntry(s.entries[chain.FirstIndex]).KeyID) {
+			page = append(page, s.entries[index])
+		}
+	}
+	return visit(page)
 }
 
 func (*service) Close() {}

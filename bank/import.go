@@ -77,6 +77,8 @@ type importer struct {
 	soleKeys     map[string]bool
 	// hasFirstPayoutMessage is true after the message of a payout that replaces nothing.
 	hasFirstPayoutMessage bool
+	// bareIDSize is record.BareIDSize.
+	bareIDSize int64
 }
 
 // writeImport stores the payouts of config.Paid and config.Booked, and returns the record
@@ -102,7 +104,7 @@ func (l *Ledger) writeImport(config *Config) (record, error) {
 	if err := w.syncFile(); err != nil {
 		return record{}, err
 	}
-	return record{Batch: &w.batchInfo, Replacements: w.replacements, SoleKeys: slices.Sorted(maps.Keys(w.soleKeys))}, l.publishImport(file)
+	return record{Batch: &w.batchInfo, BareIDSize: &w.bareIDSize, Replacements: w.replacements, SoleKeys: slices.Sorted(maps.Keys(w.soleKeys))}, l.publishImport(file)
 }
 
 func (w *importer) copyPaidLines(config *Config) error {
@@ -161,13 +163,24 @@ func (w *importer) importPayout(payout *receipt.Payout, message []byte) error {
 	return w.writeLine(message)
 }
 
-// parseImportedMessage returns false if line, of the import, is a request ID.
+// parseImportedMessage returns false if line, of the import, is a request ID. An ID can be a
+// payout message too, but the import has only those of replacements, which are longer than any ID.
 func parseImportedMessage(line []byte) (payout receipt.Payout, isMessage bool) {
-	if !bytes.HasPrefix(line, []byte("{")) {
+	if len(line) <= protocol.MaxRequestIDSize {
 		return payout, false
 	}
 	payout, err := receipt.ParsePayout(line)
 	return payout, err == nil
+}
+
+// scanBareIDs calls visit with each line of the import that may have been given as a request ID.
+func (l *Ledger) scanBareIDs(visit func(line []byte) error) error {
+	return l.batches[0].scanFile(l.getBatchPath(0), func(line []byte, offset int64) error {
+		if _, isMessage := parseImportedMessage(line); isMessage || offset >= l.bareIDSize {
+			return nil
+		}
+		return visit(line)
+	})
 }
 
 // copyBookedLines takes only messages, since an ID does not name a replacement's family.
@@ -194,14 +207,15 @@ func (w *importer) copyRequestIDs(input io.Reader, hasVerbatimIDs bool) error {
 	var detector formatDetector
 	copyLine := func(line []byte) error {
 		idErr := protocol.ValidateRequestID(line)
-		if line[0] == '{' {
+		if bytes.HasPrefix(line, []byte(`{"`)) && (idErr != nil || !hasVerbatimIDs) {
 			payout, err := receipt.ParsePayout(line)
-			if err == nil {
-				return w.importPayout(&payout, line)
-			}
-			if bytes.HasPrefix(line, []byte(`{"`)) && (idErr != nil || !hasVerbatimIDs) {
+			if err != nil {
 				return fmt.Errorf("%w; %s", err, verbatimHint)
 			}
+			if idErr == nil {
+				return fmt.Errorf("%s is both a request ID and a payout message; write its request_id instead, or pass --verbatim-ids if it is an ID", line)
+			}
+			return w.importPayout(&payout, line)
 		}
 		if idErr == nil && !hasVerbatimIDs {
 			idErr = detector.checkLine(line)
@@ -209,7 +223,9 @@ func (w *importer) copyRequestIDs(input io.Reader, hasVerbatimIDs bool) error {
 		if idErr != nil {
 			return idErr
 		}
-		return w.writeLine(line)
+		err := w.writeLine(line)
+		w.bareIDSize = w.Size
+		return err
 	}
 	err := receiptfile.ScanLines(input, func(lineNumber int, line []byte) error {
 		if err := copyLine(line); err != nil {

@@ -2,7 +2,6 @@ package bank
 
 import (
 	"bytes"
-	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -11,9 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
-	"github.com/purlane/custody/test/suite"
 )
 
 // Every line of these files is a valid request ID, but not that of a paid payout.
@@ -93,6 +92,7 @@ func TestChangedImportedIDIsNotPaidAgain(t *testing.T) {
 	b := s.createBank(t, ownBank, ownKeys, "42", "LOWER", "upper", "7 row PAID", "aB", "new")
 	b.checkOutcomes(receipts, earlier, earlier, earlier, `field of the imported line "7 row PAID"`, earlier, accepted)
 	b.checkOutcome(b.signPayout("NEW"), accepted)
+	assert.RequireValue(b.acceptWithOptions(AcceptOptions{HasNoUnknownReplacements: true}))
 	for _, first := range []*receipt.Receipt{receipts[0], receipts[3]} {
 		b.checkOutcome(b.signReplacement(first.RequestID+"-a", first), strconv.Quote(first.RequestID))
 		assert.RequireValue(b.recordReturn(first.RequestID))
@@ -185,18 +185,68 @@ func TestReceiptRevealsFamilyOfImportedID(t *testing.T) {
 	b.checkOutcomes([]*receipt.Receipt{first, paid}, `payout "second"`, earlier)
 }
 
-func TestReplacementImportedAsIDBlocksItsFamily(t *testing.T) {
+// createSuccessor creates the successor of a ledger whose only batch has booked.
+func (s *service) createSuccessor(t *testing.T, paidText string, booked ...*receipt.Receipt) *testBank {
+	b := &testBank{s, t, filepath.Join(t.TempDir(), "ledger")}
+	var bookedText string
+	for _, signed := range booked {
+		bookedText += string(signed.Message) + "\n"
+	}
+	assert.RequireNoError(t, b.createFromConfig(&Config{
+		Bank: ownBank, Policy: b.Policy, Keys: parseKeys(ownKeys), Paid: strings.NewReader(paidText), Booked: strings.NewReader(bookedText), LastBatch: 1,
+	}))
+	return b
+}
+
+func (b *testBank) checkSuccessorOutcome(signed *receipt.Receipt, expected string) {
+	b.t.Helper()
+	decisions, _, err := b.acceptFile(1, formatReceipts(signed))
+	assert.RequireNoError(b.t, err)
+	if outcome := describeOutcome(decisions[0]); !strings.Contains(outcome, expected) {
+		b.t.Errorf("%q: outcome is %q, expected %q", signed.RequestID, outcome, expected)
+	}
+}
+
+func TestRequestIDThatIsAPayoutMessageStaysAnID(t *testing.T) {
 	s := newService(t)
-	first := s.signPayout("first")
-	s.signReplacement("second", first)
-	_, result, err := s.createBank(t, ownBank, ownKeys, "second").acceptFile(0, formatReceipts(first))
-	assert.RequireNoError(t, err)
-	suite.ExpectFailure(t, suite.KnownBug{Name: "bank-imported-id-hides-family"}, func() error {
-		if result.AcceptedCount > 0 {
-			return errors.New("the first payout is paid after its replacement")
-		}
-		return nil
-	})
+	inner := receipt.Payout{RequestID: "a", KeyID: "k", Beneficiary: "b", Amount: receipt.Amount{Currency: receipt.Currency{'J', 'P', 'Y'}, MinorUnits: 1}}
+	requestID := string(assert.RequireValue(inner.BuildMessage()))
+	paid, unpaid := s.signPayout(requestID), s.signPayout("a")
+	successor := s.createSuccessor(t, "other", paid)
+	successor.checkSuccessorOutcome(paid, earlier)
+	successor.checkSuccessorOutcome(unpaid, accepted)
+
+	b := &testBank{s, t, filepath.Join(t.TempDir(), "ledger")}
+	assert.CheckErrorText(t, b.createLedger(ownBank, ownKeys, requestID), "both a request ID and a payout message")
+	assert.RequireNoError(t, b.createFromConfig(&Config{Bank: ownBank, Policy: b.Policy, Keys: parseKeys(ownKeys), Paid: strings.NewReader(requestID), HasVerbatimIDs: true}))
+	b.checkOutcomes([]*receipt.Receipt{paid, unpaid}, earlier, accepted)
+
+	inner.Replaces = "f"
+	if size := len(assert.RequireValue(inner.BuildMessage())); size <= protocol.MaxRequestIDSize {
+		t.Errorf("the shortest replacement has %d bytes, so the import cannot tell it from a request ID", size)
+	}
+}
+
+// The first ledger began before the payouts were logged, which its successor cannot know.
+func TestSuccessorReportsNoVariantAsPaid(t *testing.T) {
+	s := newService(t)
+	booked, unpaid, otherSeries := s.signPayout("2002"), s.signPayout("001001"), s.signPayout("002002")
+	b := s.createSuccessor(t, "1001", booked)
+	b.checkSuccessorOutcome(unpaid, `imported line "1001"`)
+	b.checkSuccessorOutcome(otherSeries, accepted)
+	assert.RequireValue(b.recordReturn("001001"))
+	b.checkSuccessorOutcome(s.signReplacement("second", unpaid), accepted)
+}
+
+func TestLineThatIsLoggedAfterTheImportStillBlocksItsVariant(t *testing.T) {
+	s := newService(t)
+	paid := s.signPayout("001001")
+	b := s.createBank(t, ownBank, ownKeys, "1001")
+	booked := s.signPayout("booked")
+	b.checkOutcome(booked, accepted)
+	s.signPayout("1001")
+	b.checkOutcome(paid, `imported line "1001"`)
+	s.createSuccessor(t, "1001", booked).checkSuccessorOutcome(paid, `imported line "1001"`)
 }
 
 func TestCreateRefusesPolicyThatRejectsValidReceipts(t *testing.T) {

@@ -61,8 +61,13 @@ func compareKeys(a, b indexKey) int {
 }
 
 // location is a batch's ordinal and the offset of a line. Later payouts have larger
-// locations, and imported ones have 0.
+// locations, and imported ones have one of the two constants.
 type location uint64
+
+const (
+	bareIDLocation location = iota
+	importedMessageLocation
+)
 
 func newLocation(batch int, offset int64) location { return location(batch)<<32 | location(offset) }
 

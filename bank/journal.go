@@ -43,6 +43,11 @@ type record struct {
 	Replacements map[string][]string `json:"replacements,omitempty"`
 	// SoleKeys accompanies batch 0. It has the keys of the imported messages that may rely on a sole period.
 	SoleKeys []string `json:"sole_keys,omitempty"`
+	// BareIDSize accompanies batch 0, and is the end of the last line that was imported as a request ID. The
+	// lines after it come from messages. Version 1 lacks it, so there any line may have been an ID.
+	BareIDSize *int64 `json:"bare_id_size,omitzero"`
+	// HasNoUnknownReplacements means that Replacements has every imported replacement.
+	HasNoUnknownReplacements bool `json:"no_unknown_replacements,omitzero"`
 	// Returned is the request ID of a returned payout.
 	Returned string `json:"returned,omitzero"`
 	// Position accompanies Returned. Version 1 has only Time.
@@ -67,8 +72,10 @@ type journal struct {
 	returnedAt map[string]logPosition
 	isRefused  map[string]bool
 	// importedReplacements is record.Replacements. Their order of payment is unknown.
-	importedReplacements map[string][]string
-	importedSoleKeys     []string
+	importedReplacements     map[string][]string
+	importedSoleKeys         []string
+	bareIDSize               int64
+	hasNoUnknownReplacements bool
 }
 
 func (j *journal) getLastOrdinal() int { return len(j.batches) - 1 }
@@ -95,6 +102,7 @@ func (j *journal) applyRecord(next *record) {
 	for firstID, requestIDs := range next.Replacements {
 		j.importedReplacements[firstID] = append(j.importedReplacements[firstID], requestIDs...)
 	}
+	j.hasNoUnknownReplacements = j.hasNoUnknownReplacements || next.HasNoUnknownReplacements
 	if next.Returned != "" {
 		j.returnedAt[next.Returned] = *cmp.Or(next.Position, &logPosition{Time: next.Time})
 	}
@@ -107,7 +115,7 @@ func (j *journal) applyRecord(next *record) {
 		if len(j.digests) > 0 {
 			previous, batch.historyHash = j.digests[len(j.digests)-1], j.batches[j.getLastOrdinal()].historyHash
 		} else {
-			j.importedSoleKeys = next.SoleKeys
+			j.importedSoleKeys, j.bareIDSize = next.SoleKeys, *cmp.Or(next.BareIDSize, &batch.Size)
 		}
 		// A request ID has no line feed.
 		history := append([]string{batch.historyHash, strconv.Itoa(batch.Number), batch.SHA256}, next.Refused...)

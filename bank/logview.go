@@ -23,7 +23,9 @@ const (
 // publicLog is the part of logclient.Client that a ledger uses.
 type publicLog interface {
 	FetchPrefix(ctx context.Context, older, newer receipt.Checkpoint, sources logclient.Sources) (logclient.Prefix, error)
-	HasRequest(ctx context.Context, requestID string) (bool, error)
+	FindRequest(ctx context.Context, requestID string) (*logclient.ChainEntry, error)
+	FetchHeads(ctx context.Context, size uint64, keyIDs []string) []logclient.Answer[[]uint64]
+	WalkChain(ctx context.Context, chain logclient.ChainRange, visit func([]logclient.ChainEntry) error) error
 	Close()
 }
 

@@ -19,6 +19,8 @@ type modelBank struct {
 	// keysText is the current key list, and paidLines the file of the first import.
 	keysText  string
 	paidLines []string
+	// paidReceipts holds the receipts of paidLines.
+	paidReceipts []*receipt.Receipt
 
 	lastBatch   int
 	historyHash string
@@ -46,6 +48,11 @@ func (b *modelBank) runAccept(clockOffset time.Duration, receipts ...*receipt.Re
 		}
 		return err
 	})
+	if err != nil && (strings.Contains(err.Error(), unknownReplacementHint) || strings.Contains(err.Error(), "so repeat the run")) {
+		options.ReportDecision, options.HasNoUnknownReplacements = nil, true
+		assert.RequireValue(b.acceptWithOptions(options, b.paidReceipts...))
+		return b.runAccept(clockOffset, receipts...)
+	}
 	return decisions, batches, err
 }
 

@@ -176,21 +176,21 @@ func (m *model) bookPayout(bank int, payout *receipt.Payout) {
 	m.isBooked[id], m.bookedIDs[bank] = true, append(m.bookedIDs[bank], id)
 }
 
-// createModelBank imports one paid payout by its ID, one by a changed ID and one replacement.
+// createModelBank imports one paid payout by its ID, one by a changed ID, and a replacement each by its message and by its ID.
 func (m *model) createModelBank(bank int) *modelBank {
 	b := &modelBank{
 		testBank: &testBank{m.service, m.t, filepath.Join(m.t.TempDir(), "ledger")}, name: m.names[bank], keysText: ownKeys, returnSizes: map[string]uint64{},
 		bookPayout: func(payout receipt.Payout) { m.bookPayout(bank, &payout) },
 	}
-	for kind := range 3 {
+	for kind := range 4 {
 		owner := m.addObligation(bank)
 		owner.first = m.signPayout(owner, nil, setBank(b.name))
-		paid, line := owner.first, []string{owner.first.RequestID, strings.ToUpper(owner.first.RequestID), ""}[kind]
+		paid, line := owner.first, []string{owner.first.RequestID, strings.ToUpper(owner.first.RequestID), "", ""}[kind]
 		if line == "" {
 			paid = m.signPayout(owner, owner.first, setBank(b.name))
-			line = string(paid.Message)
+			line = []string{string(paid.Message), paid.RequestID}[kind-2]
 		}
-		b.paidLines = append(b.paidLines, line)
+		b.paidLines, b.paidReceipts = append(b.paidLines, line), append(b.paidReceipts, paid)
 		b.bookPayout(assert.RequireValue(receipt.ParsePayout(paid.Message)))
 	}
 	b.createFirstOrSuccessor()
@@ -295,7 +295,11 @@ func (m *model) settleObligation(owner *obligation) {
 		return
 	}
 	var memberID string
-	if _, err := fmt.Sscanf(decision.Reason.Error(), "payout %q of the same family", &memberID); err != nil {
+	_, err := fmt.Sscanf(decision.Reason.Error(), "payout %q of the same family", &memberID)
+	if err != nil {
+		_, err = fmt.Sscanf(decision.Reason.Error(), "request_id %q is a variant", &memberID)
+	}
+	if err != nil {
 		m.t.Fatalf("the replacement for obligation %s is rejected without a paid member: %v", owner.reference, decision.Reason)
 	}
 	if m.ownerByID[memberID] == nil {

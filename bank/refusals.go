@@ -26,15 +26,18 @@ func (l *Ledger) RecordRefusals(ctx context.Context, receipts io.Reader, options
 		return nil, nil, err
 	}
 	defer view.closeLog()
-	isListed := map[string]bool{}
+	isListed, search := map[string]bool{}, newReplacementSearch(view)
 	err = receiptfile.VerifyLines(ctx, view.verifier, receipts, func(line *receiptfile.Line) error {
 		firstID, err := view.checkRefusal(line)
 		if err != nil {
 			return fmt.Errorf("line %d: %w", line.Number, err)
 		}
 		isListed[firstID] = true
-		return nil
+		return search.addFamily(firstID, &line.Receipt)
 	})
+	if err == nil {
+		err = search.checkFamilies(options.HasNoUnknownReplacements)
+	}
 	if err != nil {
 		return nil, nil, l.index.discardIfCorrupt(err)
 	}

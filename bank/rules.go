@@ -44,14 +44,16 @@ func parseLoggedPayout(signed *receipt.Receipt) (*loggedPayout, error) {
 // parseLogTime requires that signed is authentic, and so has a valid entry.
 func parseLogTime(signed *receipt.Receipt) time.Time {
 	entry, _ := receipt.ParseRequestEntry(signed.Entry)
+	return getEntryTime(&entry)
+}
+
+func getEntryTime(entry *receipt.RequestEntry) time.Time {
 	return time.UnixMilli(int64(entry.TimestampMS)).UTC()
 }
 
 func (p *loggedPayout) getFirstID() string { return cmp.Or(p.Replaces, p.RequestID) }
 
-func (p *loggedPayout) getLogTime() time.Time {
-	return time.UnixMilli(int64(p.entry.TimestampMS)).UTC()
-}
+func (p *loggedPayout) getLogTime() time.Time { return getEntryTime(&p.entry) }
 
 // rules decides everything about a payout that does not depend on earlier payments.
 type rules struct {

@@ -149,12 +149,15 @@ func TestLogDecidesWhatImportedLineMeans(t *testing.T) {
 	b := newService(t).createBank(t, ownBank, ownKeys, "42", "a/B.", "..")
 	log := b.NewLog()
 	damaged, distinct := addPayout(log, "backend", "0042"), addPayout(log, "backend", "A/b.")
-	addPayout(log, "backend", "a/B.")
+	imported := addPayout(log, "backend", "a/B.")
 	view := log.Publish()
 	receipts := []*receipt.Receipt{view.CreateReceipt(damaged), view.CreateReceipt(distinct)}
 	_, err := b.acceptFromParties(logtest.RoutePrefix("/lookup/", logtest.NewStatusHandler(http.StatusServiceUnavailable), view), receipts...)
 	assert.CheckErrorText(t, err, "answered the lookup")
-	if outcomes := assert.RequireValue(b.acceptFromParties(log.Publish(), receipts...)); !slices.Equal(outcomes, []string{earlier, accepted}) {
+	_, err = b.acceptFromParties(log.Publish(), receipts...)
+	assert.CheckErrorText(t, err, `"a/B." was imported without its message, and may replace "A/b."`)
+	receipts = append(receipts, view.CreateReceipt(imported))
+	if outcomes := assert.RequireValue(b.acceptFromParties(log.Publish(), receipts...)); !slices.Equal(outcomes, []string{earlier, accepted, earlier}) {
 		t.Errorf("outcomes are %q, expected only the second payout to be accepted", outcomes)
 	}
 }

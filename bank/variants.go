@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
 )
 
 // An export can change the letter case of an ID, drop its leading zeros or add fields to it.
@@ -26,41 +27,48 @@ func listVariants(line string) (variants []string) {
 	return variants
 }
 
-// findVariant returns an imported line that stands for requestID and is not itself a logged
-// ID, or "".
-func (v *logView) findVariant(requestID string) (string, error) {
+// findVariant returns an imported line that may stand for requestID, or "". isLogged means that
+// the line may also mean itself.
+func (v *logView) findVariant(requestID string) (line string, isLogged bool, err error) {
 	normalized := normalizeID(requestID)
 	lines, err := v.ledger.findImportedLines(normalized)
 	if err != nil {
-		return "", err
+		return "", false, err
 	}
-	line, err := v.findUnloggedLine(lines)
+	line, isLogged, err = v.findChangedLine(lines)
 	if line != "" || err != nil || len(lines) == 0 || lines[len(lines)-1] == normalized {
-		return line, err
+		return line, isLogged, err
 	}
 	// The index has only the last line of a variant, and that one means itself.
 	lines = nil
-	err = v.ledger.batches[0].scanFile(v.ledger.getBatchPath(0), func(line []byte, _ int64) error {
-		if _, isMessage := parseImportedMessage(line); !isMessage && slices.Contains(listVariants(string(line)), normalized) {
+	err = v.ledger.scanBareIDs(func(line []byte) error {
+		if slices.Contains(listVariants(string(line)), normalized) {
 			lines = append(lines, string(line))
 		}
 		return nil
 	})
 	if err != nil {
-		return "", err
+		return "", false, err
 	}
-	return v.findUnloggedLine(lines)
+	return v.findChangedLine(lines)
 }
 
-func (v *logView) findUnloggedLine(lines []string) (string, error) {
+// findChangedLine skips the lines that mean themselves, because they were logged IDs when the bank listed them.
+func (v *logView) findChangedLine(lines []string) (line string, isLogged bool, err error) {
 	for _, line := range lines {
-		if isLogged, err := v.log.HasRequest(v.ctx, line); err != nil {
-			return "", v.abortRequests(err)
-		} else if !isLogged {
-			return line, nil
+		logged, err := v.log.FindRequest(v.ctx, line)
+		if err != nil {
+			return "", false, v.abortRequests(err)
+		}
+		if logged == nil {
+			return line, false, nil
+		}
+		entry, err := receipt.ParseRequestEntry(logged.Data)
+		if err != nil || v.ledger.mayFollowPaidFile(getEntryTime(&entry)) {
+			return line, true, err
 		}
 	}
-	return "", nil
+	return "", false, nil
 }
 
 // findImportedLines returns the imported line that equals normalized, and the last one that
@@ -70,7 +78,7 @@ func (l *Ledger) findImportedLines(normalized string) (lines []string, err error
 	if err != nil {
 		return nil, err
 	}
-	if isFound && at == 0 {
+	if isFound && at == bareIDLocation {
 		lines = append(lines, normalized)
 	}
 	if at, isFound, err = l.index.findLocation(computeKey(keyVariant, normalized)); err != nil || !isFound {

@@ -148,9 +148,10 @@ type epochURLFlags struct {
 
 // bankRunFlags are common to the commands that write a batch.
 type bankRunFlags struct {
-	Ledger      ledgerFlags `embed:""`
-	LastBatch   int         `required:"" placeholder:"N" help:"The last batch that the payment system has taken, by its own records; 0 at first."`
-	HistoryHash string      `placeholder:"HEX" help:"The history hash that was printed for that batch, by the same records. It reveals a backup that has other batches or refusals under the same numbers."`
+	Ledger                ledgerFlags `embed:""`
+	LastBatch             int         `required:"" placeholder:"N" help:"The last batch that the payment system has taken, by its own records; 0 at first."`
+	HistoryHash           string      `placeholder:"HEX" help:"The history hash that was printed for that batch, by the same records. It reveals a backup that has other batches or refusals under the same numbers."`
+	NoUnknownReplacements bool        `help:"State that no payout that --paid gave as an ID is a replacement, except those whose receipts accept has been passed. The ledger keeps the statement."`
 	epochURLFlags
 	Receipts string `arg:"" help:"File with one JSON receipt a line."`
 }
@@ -167,7 +168,7 @@ func (f *bankRunFlags) useLedger(ctx context.Context, use func(*bank.Ledger, io.
 		return err
 	}
 	defer ledger.Close()
-	return use(ledger, receipts, bank.AcceptOptions{LastBatch: f.LastBatch, HistoryHash: f.HistoryHash, EpochURLs: f.From})
+	return use(ledger, receipts, bank.AcceptOptions{LastBatch: f.LastBatch, HistoryHash: f.HistoryHash, EpochURLs: f.From, HasNoUnknownReplacements: f.NoUnknownReplacements})
 }
 
 func printBatches(ledger *bank.Ledger, batches []bank.Batch) error {

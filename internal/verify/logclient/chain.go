@@ -45,6 +45,28 @@ func (c *Client) FetchHeads(ctx context.Context, size uint64, keyIDs []string) [
 	})
 }
 
+// FindAgreedHead returns the highest head that three parties report, one of which
+// is honest, and the parties that report a lower one.
+func FindAgreedHead(answers []Answer[[]uint64], position int) (headIndex uint64, omitters receipt.WitnessSet, found bool) {
+	reporters := map[uint64]receipt.WitnessSet{}
+	for witness, answer := range answers {
+		if answer.Err != nil {
+			continue
+		}
+		reported := answer.Value[position]
+		reporters[reported] = reporters[reported].With(witness)
+		if reporters[reported].Count() >= protocol.WeakQuorum {
+			headIndex, found = max(headIndex, reported), true
+		}
+	}
+	for reported, witnesses := range reporters {
+		if reported < headIndex {
+			omitters |= witnesses
+		}
+	}
+	return headIndex, omitters, found
+}
+
 func (c *Client) fetchIndexes(ctx context.Context, source *party, path string) ([]uint64, error) {
 	body, err := c.fetchPath(ctx, source, path, maxProofResponseSize)
 	if err != nil {

@@ -12,16 +12,16 @@ import (
 	"github.com/purlane/custody/receipt"
 )
 
-// HasRequest reports whether the log has a request entry for requestID. True is proven. False
+// FindRequest returns the proven request entry of requestID, or nil if the log has none. Nil
 // is what at least three parties say, of which one is honest, so it never permits a reissue.
-func (c *Client) HasRequest(ctx context.Context, requestID string) (bool, error) {
+func (c *Client) FindRequest(ctx context.Context, requestID string) (*ChainEntry, error) {
 	path := "/lookup/request/" + strings.ReplaceAll(url.PathEscape(requestID), ".", "%2E")
-	answers := fetchFromAll(ctx, c, func(ctx context.Context, source *party) (bool, error) {
+	answers := fetchFromAll(ctx, c, func(ctx context.Context, source *party) (*ChainEntry, error) {
 		body, err := c.fetchPath(ctx, source, path, maxLookupResponseSize)
 		if errors.Is(err, ErrNotFound) {
-			return false, nil
+			return nil, nil
 		} else if err != nil {
-			return false, err
+			return nil, err
 		}
 		return c.verifyRequestLookup(body, requestID)
 	})
@@ -29,33 +29,36 @@ func (c *Client) HasRequest(ctx context.Context, requestID string) (bool, error)
 	for _, answer := range answers {
 		if answer.Err != nil {
 			failures = append(failures, answer.Err)
-		} else if answer.Value {
-			return true, nil
+		} else if answer.Value != nil {
+			return answer.Value, nil
 		}
 	}
 	if len(answers)-len(failures) < protocol.WeakQuorum {
-		return false, fmt.Errorf("fewer than %d parties answered the lookup of request_id %q:\n%w", protocol.WeakQuorum, requestID, errors.Join(failures...))
+		return nil, fmt.Errorf("fewer than %d parties answered the lookup of request_id %q:\n%w", protocol.WeakQuorum, requestID, errors.Join(failures...))
 	}
-	return false, nil
+	return nil, nil
 }
 
-// verifyRequestLookup reports whether body proves a request entry of requestID, and not, for
-// example, its cancellation.
-func (c *Client) verifyRequestLookup(body []byte, requestID string) (bool, error) {
+// verifyRequestLookup returns nil if body proves another entry than a request of requestID, for
+// example its cancellation.
+func (c *Client) verifyRequestLookup(body []byte, requestID string) (*ChainEntry, error) {
 	var response struct {
 		Entry []byte
 		Proof receipt.Proof
 	}
 	if err := json.Unmarshal(body, &response); err != nil {
-		return false, markInvalid(err)
+		return nil, markInvalid(err)
 	}
 	checkpoint, err := c.VerifyCheckpoint(response.Proof.Checkpoint)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	if err := checkpoint.VerifyInclusion(response.Proof.Index, receipt.HashLeaf(response.Entry), response.Proof.Hashes); err != nil {
-		return false, markInvalid(err)
+		return nil, markInvalid(err)
 	}
 	entry, err := receipt.ParseRequestEntry(response.Entry)
-	return err == nil && string(entry.RequestID) == requestID, nil
+	if err != nil || string(entry.RequestID) != requestID {
+		return nil, nil //nolint:nilerr // The entry is proven, and of another type.
+	}
+	return &ChainEntry{Index: response.Proof.Index, Data: response.Entry}, nil
 }

@@ -202,7 +202,7 @@ func (f *keyFollower) pollHeads(ctx context.Context, checkpoint receipt.Checkpoi
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for position, key := range keys {
-		headIndex, omitters, found := findAgreedHead(answers, position)
+		headIndex, omitters, found := logclient.FindAgreedHead(answers, position)
 		if !found {
 			key.err = fmt.Errorf("fewer than %d parties reported the same head at size %d", protocol.WeakQuorum, checkpoint.Size)
 			continue
@@ -222,28 +222,6 @@ func (f *keyFollower) pollHeads(ctx context.Context, checkpoint receipt.Checkpoi
 			}
 		})
 	}
-}
-
-// findAgreedHead returns the highest head that three parties report, one of which
-// is honest, and the parties that report a lower one.
-func findAgreedHead(answers []logclient.Answer[[]uint64], position int) (headIndex uint64, omitters receipt.WitnessSet, found bool) {
-	reporters := map[uint64]receipt.WitnessSet{}
-	for witness, answer := range answers {
-		if answer.Err != nil {
-			continue
-		}
-		reported := answer.Value[position]
-		reporters[reported] = reporters[reported].With(witness)
-		if reporters[reported].Count() >= protocol.WeakQuorum {
-			headIndex, found = max(headIndex, reported), true
-		}
-	}
-	for reported, witnesses := range reporters {
-		if reported < headIndex {
-			omitters |= witnesses
-		}
-	}
-	return headIndex, omitters, found
 }
 
 // readKey finishes the key's interrupted walk, if any, and then one from

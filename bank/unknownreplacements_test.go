@@ -1,0 +1,95 @@
+package bank
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
+)
+
+const mayReplaceFirst = `may replace "first"`
+
+func (b *testBank) checkRunFails(expected string, receipts ...*receipt.Receipt) {
+	b.t.Helper()
+	_, _, err := b.acceptFile(0, formatReceipts(receipts...))
+	assert.CheckErrorText(b.t, err, expected)
+}
+
+func TestReplacementImportedAsIDBlocksItsFamily(t *testing.T) {
+	s := newService(t)
+	first := s.signPayout("first")
+	paid := s.signReplacement("second", first)
+	for _, line := range []string{"second", "SECOND", "7 second PAID"} {
+		b := s.createBank(t, ownBank, ownKeys, "a", "b", line)
+		b.checkRunFails(mayReplaceFirst, first)
+		b.checkOutcome(s.signPayout("new "+line), accepted)
+		third := s.signReplacement("third "+line, first)
+		b.checkRunFails(mayReplaceFirst, third)
+		b.checkOutcome(paid, "")
+		b.checkOutcomes([]*receipt.Receipt{first, third}, `"second"`, `"second"`)
+		b.checkPaidIDs("new " + line)
+	}
+}
+
+func TestReplacementImportedAsIDBlocksItsFamilyAfterAReturn(t *testing.T) {
+	s := newService(t)
+	first := s.signPayout("first")
+	s.signReplacement("second", first)
+	b := s.createBank(t, ownBank, ownKeys, "first", "second")
+	assert.RequireValue(b.recordReturn("first"))
+	b.checkRunFails(mayReplaceFirst, s.signReplacement("third", first))
+}
+
+func TestReplacementImportedAsIDIsFoundAfterInitWithSlowClock(t *testing.T) {
+	b := &testBank{newService(t), t, filepath.Join(t.TempDir(), "ledger")}
+	first := b.signPayout("first")
+	b.signReplacement("second", first)
+	config := Config{Bank: ownBank, Policy: b.Policy, Keys: parseKeys(ownKeys), Paid: strings.NewReader("second")}
+	assert.RequireValue(createWithClock(b.directory, &config, func() time.Time { return b.now.Add(-time.Hour) }))
+	b.checkRunFails(mayReplaceFirst, first)
+}
+
+func TestReplacementImportedAsIDBlocksRefusal(t *testing.T) {
+	s := newService(t)
+	first := s.signPayout("first")
+	s.signReplacement("second", first)
+	b := s.createBank(t, ownBank, ownKeys, "second")
+	otherKey := s.signReplacement("other-key", first, setKey("key-1"))
+	otherKey.Replaced = nil
+	for _, member := range []*receipt.Receipt{first, s.signReplacement("third", first), otherKey} {
+		_, err := b.recordRefusals(0, member)
+		assert.CheckErrorText(t, err, mayReplaceFirst)
+	}
+	assert.RequireValue(b.recordRefusals(0, s.signPayout("later")))
+}
+
+func TestImportedIDThatCannotReplaceAPayoutDoesNotStopIt(t *testing.T) {
+	s := newService(t)
+	s.signPayout("older")
+	first := s.signPayout("first")
+	s.signPayout("other-key", setKey("key-1"))
+	known, booked := s.signReplacement("known", s.signPayout("unrelated")), s.signPayout("booked")
+	s.createSuccessor(t, "older\nother-key\nunlogged\n"+string(known.Message), booked).checkSuccessorOutcome(first, accepted)
+}
+
+func TestReceiptsOrStatementResolveImportedIDs(t *testing.T) {
+	s := newService(t)
+	first, second := s.signPayout("first"), s.signPayout("second")
+	paid := []*receipt.Receipt{s.signPayout("a"), s.signPayout("b")}
+
+	// A receipt counts for its own run.
+	b := s.createBank(t, ownBank, ownKeys, "a", "b", "unlogged")
+	b.checkRunFails(`"b"`, first, paid[0])
+	b.checkOutcomes([]*receipt.Receipt{first, paid[0], paid[1]}, accepted, earlier, earlier)
+	b.checkRunFails(`may replace "second"`, second)
+
+	// The ledger keeps the statement, and the result of a run with the receipts of all IDs.
+	assert.RequireValue(b.acceptWithOptions(AcceptOptions{HasNoUnknownReplacements: true}, first))
+	b.checkOutcome(second, accepted)
+	b = s.createBank(t, ownBank, ownKeys, "a", "b")
+	b.checkOutcomes(paid, earlier, earlier)
+	b.checkOutcome(first, accepted)
+}
