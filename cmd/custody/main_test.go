@@ -57,6 +57,20 @@ func TestEmptyElementOfListOptionIsRefused(t *testing.T) {
 	}
 }
 
+func TestRepeatedOptionIsRefused(t *testing.T) {
+	const initLine = "bank init --state s --policy p --bank B --keys k "
+	for _, line := range []string{
+		initLine + "--paid a --paid b",
+		initLine + "--no-earlier-payments --booked a --booked=b --last-batch 2",
+		"monitor --policy p --state s --key k --expected-ids a --expected-ids b",
+		"reconcile --policy p --to 1 --to 2 r",
+	} {
+		_, err := newParser(&commandLine{}).Parse(strings.Fields(line))
+		assert.CheckErrorText(t, err, "more than once")
+	}
+	assert.RequireValue(newParser(&commandLine{}).Parse(strings.Fields(initLine + "--paid a --other-keys a --other-keys b")))
+}
+
 const (
 	childVariable = "CUSTODY_TEST_RUN_COMMAND"
 	// initVariable makes the command, but not its children, take itself for process 1.
