@@ -116,7 +116,8 @@ func reportUnreadConflict(request client.Request, loggedKeyID string) error {
 		difference = "other bytes"
 	}
 	return fmt.Errorf("the gateway reports that request_id %q is logged with %s, but supplied no message, so it may be your payout in another form; "+
-		"do not issue it again before an operator has shown the message with `custody store open`", request.RequestID, difference)
+		"do not issue it again before an operator has shown the message with `custody store open`; "+
+		"its receipt needs a submitter that is granted the logged key", request.RequestID, difference)
 }
 
 // reportSigned prints signed unless it is evidently not the receipt of request.

@@ -19,7 +19,7 @@ type payoutFileFlags struct {
 	DecimalSeparator string   `help:"Read every amount with a decimal point or comma. Without it, an amount such as 1,234 is refused." enum:",point,comma" default:"" placeholder:"point|comma"`
 	IgnoreColumn     []string `help:"State that this column has no bearing on the payment. Repeatable." sep:"none" placeholder:"NAME"`
 	UncheckedColumn  []string `help:"Ignore this column, and do not check its values even if its name is unknown. Repeatable." sep:"none" placeholder:"NAME"`
-	AcceptValue      []string `help:"State that this value in the payout file is correct, although it looks damaged. Repeatable." sep:"none" placeholder:"VALUE"`
+	AcceptValue      []string `help:"State that this value in the payout file is correct, although it looks damaged or replaces another payee's payout. Repeatable." sep:"none" placeholder:"VALUE"`
 }
 
 func (f *payoutFileFlags) buildOptions() payoutfile.ReadOptions {

@@ -52,15 +52,18 @@ type batch struct {
 
 // retryCall repeats call while its error is retryable, for at most timeout, and never before its Retry-After.
 func retryCall(ctx context.Context, timeout time.Duration, call func() error) error {
-	deadline, backoff := time.Now().Add(timeout), wait.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
+	startedAt, backoff := time.Now(), wait.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
 	for ctx.Err() == nil {
 		err := call()
 		if typed, isTyped := errors.AsType[*client.Error](err); !isTyped || !typed.IsRetryable() || isCertificateError(err) {
 			return err
 		}
-		retryAfter := gatewayclient.GetRetryAfter(err)
-		if time.Now().Add(retryAfter).After(deadline) {
+		elapsed, retryAfter := time.Since(startedAt), gatewayclient.GetRetryAfter(err)
+		switch {
+		case elapsed > timeout:
 			return fmt.Errorf("no answer after retrying for %s: %w", timeout, err)
+		case elapsed+retryAfter > timeout:
+			return fmt.Errorf("retries stopped after %s, because the Retry-After of %s ends beyond the --retry-timeout of %s: %w", elapsed.Round(time.Second), retryAfter, timeout, err)
 		}
 		_ = wait.SleepFor(ctx, max(backoff.NextDelay(), retryAfter))
 	}

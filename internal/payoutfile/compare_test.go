@@ -117,8 +117,10 @@ func TestAnotherSpellingOfANameIsNoOtherPayee(t *testing.T) {
 			{"Müller", "MÃ¼ller"}, {"Müller", "M?ller"}, {"Ｍｕｌｌｅｒ", "Muller"}, {"Müller-Lüdenscheidt", "Muellerluedenscheidt"},
 			{"John Smith", "Smith, John"}, {"J. Smith", "John Smith"}, {"Li Na", "Na Li"}, {"Acme Ltd", "Acme Limited"}, {"A & O GmbH", "A und O GmbH"},
 			{"Иванов", "Ivanov"}, {"李明", "Li Ming"}, {"ООО Ромашка Ltd", "Romashka"}, {"張偉", "张伟"},
+			{"Schmidt", "Schmitt"}, {"Schmidt", "Smith"}, {"Philipps", "Filips"}, {"Katz", "Kats"}, {"Carl", "Karl"}, {"Mohammed", "Muhamad"},
+			{"Tchaikovsky", "Tschaikowski"}, {"Zhang", "Chang"}, {"Johnson", "Jonhson"}, {"Thompson", "Thomson"}, {"Юрьев", "Юрев"},
 		},
-		RelationOtherPayout: {{"Alice", "Mallory"}, {"Acme GmbH", "Thief GmbH"}, {"Ann Lee", "Bob Stone"}, {"Иванов", "Петров"}},
+		RelationOtherPayout: {{"Alice", "Mallory"}, {"Acme GmbH", "Thief GmbH"}, {"Ann Lee", "Bob Stone"}, {"Bob", "Eve"}, {"Иванов", "Петров"}},
 	} {
 		for _, pair := range pairs {
 			for i := range pair {

@@ -21,7 +21,8 @@ type ReadOptions struct {
 	// IgnoredColumns names the columns that have no bearing on the payment. The values under a
 	// name that is unknown are still checked before signing, unless UncheckedColumns has it.
 	IgnoredColumns, UncheckedColumns []string
-	// AcceptedValues holds request IDs and accounts that are signed although they look damaged.
+	// AcceptedValues holds request IDs and accounts that are signed although they look damaged,
+	// and values of replaces that name a payout to another payee.
 	AcceptedValues []string
 	// CheckPayout is optional. It gets each distinct payout, whose row its error invalidates.
 	CheckPayout func(*receipt.Payout) error

@@ -17,7 +17,7 @@ import (
 // maxBatchLookups bounds the concurrent lookups of one batch.
 const maxBatchLookups = 32
 
-// checkRows refuses the rows that no bank could pay, before they use up their IDs.
+// checkRows refuses the rows that no bank could pay, or that replace another debt's payout, before they use up their IDs.
 // It skips the rows that an earlier call has checked.
 func (r *signingRun) checkRows(ctx context.Context, rows []*batchRow) error {
 	lookups, ctx := errgroup.WithContext(ctx)
@@ -56,6 +56,8 @@ func (r *signingRun) checkRow(ctx context.Context, row *batchRow, payout *receip
 		if err != nil {
 			row.replaced, row.replacedErr = nil, fmt.Errorf("replaces is %q: %w", payout.Replaces, err)
 			reason = cmp.Or(reason, fmt.Errorf("replaces is %q, and the row was not sent: %w", payout.Replaces, err))
+		} else {
+			reason = cmp.Or(reason, applyAcceptedValues(checkSameDebt(first.Message, payout), payout.Replaces, r.options.AcceptedValues))
 		}
 	}
 	if reason != nil {
@@ -96,4 +98,18 @@ func checkFirstPayout(signed *receipt.Receipt, replacement *receipt.Payout) erro
 		return fmt.Errorf("the first payout has executing_bank %.64q, and only that bank knows whether it is paid", first.ExecutingBank)
 	}
 	return replacement.CheckReplaces(&first)
+}
+
+// checkSameDebt returns an error if nothing relates replacement to the first payout. A bank pays one
+// member of a family, so a mistyped replaces leaves one of two debts unpaid, and can pay the other twice.
+func checkSameDebt(firstMessage []byte, replacement *receipt.Payout) error {
+	first, err := receipt.ParsePayout(NormalizeMessage(firstMessage))
+	if err != nil {
+		return err
+	}
+	hasSameTerms := first.Amount == replacement.Amount && first.Reference != "" && first.Reference == replacement.Reference
+	if hasSameTerms || isSimilarText(first.Account, replacement.Account) || foldName(first.Beneficiary) == foldName(replacement.Beneficiary) {
+		return nil
+	}
+	return fmt.Errorf("replaces is %q, and the row was not sent: that payout has beneficiary %.64q and account %.64q, so it may belong to another debt", replacement.Replaces, first.Beneficiary, first.Account)
 }

@@ -68,6 +68,29 @@ func TestReplacementCarriesFirstReceiptOrIsNotSent(t *testing.T) {
 	}
 }
 
+func TestReplacementOfAnotherPayeesPayoutIsNotSent(t *testing.T) {
+	columns := addColumns("account,replaces")
+	const otherPayeeRow = "d,k,2,EUR,Merchant 12,Week 2," + britishIBAN + ",first\n"
+	firstRow := "first,k,1,EUR,Merchant 1,Week 2," + germanIBAN + ",\n"
+	f, signer := newFixture(t, 0), newSignerWithLog(t, columns+firstRow)
+	f.writeFile(f.InputPath, columns+"a,k,2,EUR,MERCHANT 1,,"+britishIBAN+",first\nb,k,2,EUR,Renamed,,"+germanIBAN+",first\nc,k,1,EUR,Assignee,Week 2,"+britishIBAN+",first\n"+otherPayeeRow)
+	assert.CheckErrorText(t, f.signFile(signer), `beneficiary "Merchant 1"`)
+	f.checkReceiptIDs("a b c")
+	if signer.attempts["d"] != 0 {
+		t.Error("the row was sent, and has used up its ID")
+	}
+
+	f = newFixture(t, 0)
+	f.writeFile(f.InputPath, columns+otherPayeeRow)
+	f.AcceptedValues = []string{"first"}
+	assert.RequireNoError(t, f.signFile(signer))
+
+	// A row that is already logged needs no option for its receipt and the field replaced.
+	f = newFixture(t, 0)
+	f.writeFile(f.InputPath, columns+otherPayeeRow)
+	assert.RequireNoError(t, f.signFile(newSignerWithLog(t, columns+firstRow+otherPayeeRow)))
+}
+
 func TestConflictNamesTheComparison(t *testing.T) {
 	assert.CheckErrorText(t, newFixture(t, 1).signFile(failRequests(client.CodeRequestIDConflict, "0")), "`custody cancel --expected FILE REQUEST_ID` shows the difference")
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/gateway/gatewayclient"
+	"github.com/purlane/custody/test/assert"
 )
 
 func TestRetriesObeyRetryAfterWithinTheTimeout(t *testing.T) {
@@ -25,4 +26,14 @@ func TestRetriesObeyRetryAfterWithinTheTimeout(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRetryAfterBeyondTheTimeoutIsReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for retryAfter, expected := range map[string]string{"120": "stopped after 0s, because the Retry-After of 2m0s", "20": "stopped after 20s, because the Retry-After of 20s"} {
+			assert.CheckErrorText(t, retryCall(t.Context(), DefaultRetryTimeout, func() error {
+				return gatewayclient.ReadProblem("gateway", http.StatusTooManyRequests, retryAfter, strings.NewReader(""))
+			}), expected)
+		}
+	})
 }
