@@ -39,7 +39,7 @@ type platform struct {
 
 func startPlatform(t *testing.T) *platform {
 	cluster.RunInParallel(t)
-	running := cluster.Start(t, devnet.Options{KeyCount: 1})
+	running := cluster.Start(t, devnet.Options{KeyCount: 2})
 	p := &platform{T: t, running: running, directory: t.TempDir(), gatewayURL: running.Manifest.Gateway.URL}
 	p.runCommand([]int{0}, "bank", "init", "--state", "ledger", "--policy", running.Manifest.PolicyFile, "--bank", "BANKDEFF",
 		"--keys", p.writeFile("keys.txt", []byte("key-0\n")), "--no-earlier-payments")
@@ -111,18 +111,19 @@ func (p *platform) reissuePayout(debt receipt.Payout, requestID, replaces string
 }
 
 func (p *platform) requireEachDebtPaidOnce() {
-	paymentsByDebt := map[string][]string{}
+	paymentsByDebt, paidUnits := map[string][]string{}, map[string]uint64{}
 	for _, path := range p.listBatches() {
 		for line := range strings.Lines(string(assert.RequireValue(os.ReadFile(path)))) {
 			payout := assert.RequireValue(receipt.ParsePayout([]byte(strings.TrimSpace(line))))
 			if payout.Account == payeeAccount && !slices.Contains(p.returnedIDs, payout.RequestID) {
 				paymentsByDebt[payout.Reference] = append(paymentsByDebt[payout.Reference], payout.RequestID)
+				paidUnits[payout.Reference] += payout.Amount.MinorUnits
 			}
 		}
 	}
 	for _, debt := range p.debts {
-		if payments := paymentsByDebt[debt.Reference]; len(payments) != 1 {
-			p.Errorf("the debt %s is paid by %q, expected one payment", debt.Reference, payments)
+		if paidUnits[debt.Reference] != debt.Amount.MinorUnits {
+			p.Errorf("%q paid %d minor units for the debt %s, expected %d", paymentsByDebt[debt.Reference], paidUnits[debt.Reference], debt.Reference, debt.Amount.MinorUnits)
 		}
 	}
 }
@@ -228,6 +229,84 @@ func TestReissueTablePaysEachDebtOnce(t *testing.T) {
 	p.writeFile("logged.json", []byte(p.callGateway([]int{2}, "cancel", "--key", debt.KeyID, debt.RequestID).Stdout))
 	p.acceptReceipt("logged.json", 0)
 	p.requireEachDebtPaidOnce()
+}
+
+func (p *platform) refuseReceipt(name string) cluster.Result {
+	p.Helper()
+	return p.runCommand([]int{0}, "bank", "refuse", "--state", "ledger", "--last-batch", fmt.Sprint(len(p.listBatches())), name)
+}
+
+func (p *platform) requireErrorText(result cluster.Result, expected string) {
+	p.Helper()
+	if !strings.Contains(result.Stderr, expected) {
+		p.Fatalf("standard error is %q, expected %q", result.Stderr, expected)
+	}
+}
+
+// The rows of the decision table for a family or an ID that has a foreign message.
+func TestForeignMessagesLeaveEachDebtPaidOnce(t *testing.T) {
+	p := startPlatform(t)
+
+	// A thief's replacement pays the payee a part of the debt.
+	debt := p.addDebt("underpaid", "A")
+	firstReceipt, first := p.signMessage(debt, nil)
+	foreign := debt
+	foreign.RequestID, foreign.Replaces, foreign.Amount.MinorUnits = "thief-1", debt.RequestID, 400
+	foreignReceipt, _ := p.signMessage(foreign, first)
+	p.acceptReceipt(foreignReceipt, 0)
+	p.requireErrorText(p.acceptReceipt(firstReceipt, 2), `"thief-1"`)
+	debt.Amount.MinorUnits -= foreign.Amount.MinorUnits
+	p.reissuePayout(debt, "underpaid-remainder", "", 0)
+
+	// A replacement names the paid payout of another debt to the same payee.
+	p.reissuePayout(p.addDebt("other-debt", "A"), "other-debt", "", 0)
+	debt = p.addDebt("mistyped", "A")
+	p.signMessage(debt, nil)
+	p.requireErrorText(p.reissuePayout(debt, "mistyped-2", "other-debt", 2), `"other-debt"`)
+	p.reissuePayout(debt, "mistyped-3", "mistyped", 0)
+
+	// A backend omits the type of a replacement. The refusal names only its own ID, so the reissue keeps replaces.
+	debt = p.addDebt("opaque", "A")
+	p.reissuePayout(debt, "opaque", "", 0)
+	p.running.Sign(t, client.Request{RequestID: "opaque-2", KeyID: debt.KeyID, Message: fmt.Appendf(nil, `{"account":%q,"replaces":"opaque"}`, payeeAccount)})
+	logged := p.writeFile("logged.json", []byte(p.callGateway([]int{2}, "cancel", "--key", debt.KeyID, "opaque-2").Stdout))
+	p.requireErrorText(p.refuseReceipt(logged), `"opaque-2" and its replacements are refused`)
+	p.reissuePayout(debt, "opaque-3", "opaque", 2)
+
+	// The ID is taken under a key that is not granted to the submitter.
+	narrowGateway := httptest.NewServer(gateway.NewHandler(addSubmitter(t, p.running, "narrow", "key-0"), p.running.Token, nil))
+	defer narrowGateway.Close()
+	debt = p.addDebt("other-key", "A")
+	foreign = debt
+	foreign.KeyID = "key-1"
+	p.signMessage(foreign, nil)
+	p.gatewayURL = narrowGateway.URL
+	p.requireErrorText(p.callGateway([]int{1}, "cancel", "--expected", p.writePayouts("records.jsonl", debt), debt.RequestID), "granted the logged key")
+	p.callGateway([]int{1}, "cancel", "--key", foreign.KeyID, debt.RequestID)
+	p.gatewayURL = p.running.Manifest.Gateway.URL
+	p.refuseReceipt(p.writeFile("logged.json", []byte(p.callGateway([]int{2}, "cancel", "--key", foreign.KeyID, debt.RequestID).Stdout)))
+	p.reissuePayout(debt, "other-key-fresh", "", 0)
+	p.requireEachDebtPaidOnce()
+}
+
+// A bank recovers with a list of the IDs that it has paid, which hides a replacement's family.
+func TestImportOfReplacementIDPaysEachDebtOnce(t *testing.T) {
+	p := startPlatform(t)
+	unpaid, _ := p.signMessage(p.addDebt("unpaid", "A"), nil)
+	debt := p.addDebt("first", "A")
+	first, _ := p.signMessage(debt, nil)
+	p.reissuePayout(debt, "second", "first", 0)
+	p.runCommand([]int{0}, "bank", "init", "--state", "recovered", "--policy", p.running.Manifest.PolicyFile, "--bank", "BANKDEFF", "--keys", "keys.txt",
+		"--paid", p.writeFile("paid.txt", []byte("second\nunlogged\n")))
+	runRecovered := func(expectedCode int, arguments ...string) cluster.Result {
+		return p.runCommand([]int{expectedCode}, slices.Concat([]string{"bank"}, arguments, []string{"--state", "recovered", "--last-batch", "0"})...)
+	}
+	for _, command := range []string{"accept", "refuse"} {
+		p.requireErrorText(runRecovered(1, command, first), `"second" was imported without its message, and may replace "first"`)
+	}
+	runRecovered(0, "accept", "--no-unknown-replacements", "second.receipt")
+	p.requireErrorText(runRecovered(2, "accept", first), `payout "second" of the same family`)
+	p.requireErrorText(runRecovered(0, "accept", unpaid), "1 accepted,")
 }
 
 // The numbered steps of "A stolen submitter key" in docs/runbook.md.
