@@ -34,6 +34,8 @@ type loggedRequest struct {
 
 // fakeLog is the finalized state that all fake parties share.
 type fakeLog struct {
+	// clockLead is added to the time of each cosignature.
+	clockLead time.Duration
 	identities *protocoltest.Cluster
 	requests   []loggedRequest
 	indexes    map[string]uint64
@@ -154,7 +156,7 @@ func (l *fakeLog) cosignTree() *wire.Checkpoint {
 	root, _ := l.ReadSubtreeHash(0, size)
 	checkpoint := &wire.Checkpoint{Size: size, Root: root[:]}
 	for _, id := range protocol.AllParties.ListMembers()[:protocol.Quorum] {
-		checkpoint.Cosignatures = append(checkpoint.Cosignatures, cosign.Sign(genesis, id, l.identities.Secrets(id).CosignerKey, size, root, uint64(time.Now().Unix())))
+		checkpoint.Cosignatures = append(checkpoint.Cosignatures, cosign.Sign(genesis, id, l.identities.Secrets(id).CosignerKey, size, root, uint64(time.Now().Add(l.clockLead).Unix())))
 	}
 	return checkpoint
 }

@@ -35,3 +35,24 @@ func TestTwoPartiesCannotDenyTheLogKey(t *testing.T) {
 	}
 	c.requireReceipt(newRequest("a"), c.signRequest(newRequest("a")))
 }
+
+func TestRevocationEndsACallThatWaitsForShares(t *testing.T) {
+	c := startCluster(t)
+	revoked := &wire.Readiness{SubmitterId: "backend", SubmitterRevoked: true}
+	c.readiness[0].Store(revoked)
+	c.readiness[1].Store(revoked)
+	c.requireReceipt(newRequest("a"), c.signRequest(newRequest("a")))
+
+	c.setBehavior(protocol.AllParties, func(response *wire.ClientResponse) bool {
+		if response.GetResult() != nil {
+			c.readiness[2].Store(revoked)
+		}
+		return response.GetResult() == nil
+	})
+	err := c.signRequest(newRequest("b")).Err
+	// The request is logged, so a refusal would be a wrong answer.
+	requireCode(t, err, CodeUnavailable)
+	if message := err.Error(); !strings.Contains(message, "is revoked") || strings.Contains(message, "no verified answer within") {
+		t.Errorf("the error is %q, expected the revocation and no timeout", message)
+	}
+}

@@ -94,7 +94,7 @@ func (s *Session) aggregateResults() (signatures []byte, culprits protocol.Party
 }
 
 // ReportVerdict penalizes the culprits of a complete session. Unless err is nil, the
-// task gets another session.
+// task gets another session. An err without culprits counts as a refusal of each signer.
 func (s *Session) ReportVerdict(culprits protocol.PartySet, err error) {
 	c := s.task.coordinator
 	if err == nil {
@@ -112,8 +112,13 @@ func (s *Session) ReportVerdict(culprits protocol.PartySet, err error) {
 			c.scheduler.ReportFault(now, id, scheduler.FaultInvalidShare)
 		}
 		if culprits == 0 {
-			c.logger.Error("session failed without a culprit", "signers", s.Signers.String(), "error", err)
 			culprits = s.Signers
+			for _, id := range culprits.ListMembers() {
+				if state, _ := c.scheduler.GetHealth(now, id); state == scheduler.Healthy {
+					c.logger.Error("session failed without a culprit", "party", id.String(), "error", err)
+				}
+				c.scheduler.ReportFault(now, id, scheduler.FaultRefusal)
+			}
 		}
 		if err != nil {
 			c.scheduler.RejectSession(now, s.scheduled, culprits)

@@ -3,12 +3,14 @@ package sdk
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/purlane/custody/internal/network/entrycodec"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/tlog/cosign"
 	"github.com/purlane/custody/internal/tlog/multiproof"
 	"github.com/purlane/custody/receipt"
 )
@@ -41,9 +43,17 @@ func (s *submission) selectEvidence(positions []uint32, signers protocol.PartySe
 		if proven, err = s.verifyEvidence(positions, result, s.matchPayout); err == nil {
 			break
 		}
-		culprits = culprits.With(signers.ListMembers()[slices.Index(results, result)])
+		culprits |= findCulprits(protocol.NewPartySet(signers.ListMembers()[slices.Index(results, result)]), err)
 	}
 	return proven, culprits, err
+}
+
+// findCulprits returns sender if err, an error of verifyEvidence, shows its misbehavior.
+func findCulprits(sender protocol.PartySet, err error) protocol.PartySet {
+	if errors.Is(err, cosign.ErrTimestampRange) {
+		return 0
+	}
+	return sender
 }
 
 // matchPayout checks that entry i logs the request that was signed.

@@ -92,29 +92,43 @@ func (t *readinessTracker) checkLogKey(logKey ed25519.PublicKey, now time.Time) 
 	return nil
 }
 
+// checkRevocation fails if three parties, and so an honest one, state that this client's key is revoked.
+func (t *readinessTracker) checkRevocation(submitterID string, now time.Time) error {
+	answers, answered := t.listAnswers(now)
+	var revokedBy protocol.PartySet
+	for _, party := range answered.ListMembers() {
+		if answer := answers[party-1]; answer.SubmitterId == submitterID && answer.SubmitterRevoked {
+			revokedBy = revokedBy.With(party)
+		}
+	}
+	if revokedBy.Count() >= protocol.WeakQuorum {
+		return fmt.Errorf("submitter %q is revoked, according to %s", submitterID, revokedBy)
+	}
+	return nil
+}
+
 // checkAnswers requires five parties that both contribute to signatures and answer this
 // client. Beside five such honest parties, two faulty ones can neither cause nor hide an error.
 func (t *readinessTracker) checkAnswers(submitterID string, now time.Time) error {
 	answers, answered := t.listAnswers(now)
-	var revokedBy, unknownTo protocol.PartySet
+	var unknownTo protocol.PartySet
 	var clockOffsets, blockTimeLeads []time.Duration
 	for _, party := range answered.ListMembers() {
 		answer := answers[party-1]
 		if answer.SubmitterId != submitterID {
 			unknownTo = unknownTo.With(party)
-		} else if answer.SubmitterRevoked {
-			revokedBy = revokedBy.With(party)
 		}
 		clockOffsets = append(clockOffsets, answer.receivedAt.Sub(time.UnixMilli(answer.ClockMs)))
 		blockTimeLeads = append(blockTimeLeads, time.UnixMilli(answer.BlockTimestampMs).Sub(answer.receivedAt))
 	}
 	clockOffset, blockTimeLead := status.GetMedian(clockOffsets), status.GetMedian(blockTimeLeads)
+	revocationErr := t.checkRevocation(submitterID, now)
 	switch diagnosis := mergeAnswers(answers, answered); {
 	case answered.Count() < protocol.Quorum:
 		return fmt.Errorf("%d of %d parties answer, expected at least %d; unreachable: %s",
 			answered.Count(), protocol.PartyCount, protocol.Quorum, protocol.AllParties&^answered)
-	case revokedBy.Count() >= protocol.WeakQuorum:
-		return fmt.Errorf("submitter %q is revoked, according to %s", submitterID, revokedBy)
+	case revocationErr != nil:
+		return revocationErr
 	case !diagnosis.CanSign():
 		return errors.New(diagnosis.String())
 	case unknownTo.Count() >= protocol.WeakQuorum:

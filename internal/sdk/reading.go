@@ -183,7 +183,7 @@ func (s *submission) runReadingTask(ctx context.Context, positions []uint32, sou
 				session.ReportVerdict(0, nil)
 				return proven, session.Signers
 			}
-			session.ReportVerdict(session.Signers, err)
+			session.ReportVerdict(findCulprits(session.Signers, err), err)
 		}
 	}
 }

@@ -21,6 +21,10 @@ const (
 	maxTimestampAge = 24 * time.Hour
 )
 
+// ErrTimestampRange reports a checkpoint that is valid except for the times of its cosignatures.
+// It shows no misbehavior, since the local clock may be wrong.
+var ErrTimestampRange = errors.New("too few cosignatures have a time near the local clock")
+
 // NoteVerifier turns the checkpoints of untrusted parties into signed notes that
 // hold only verified lines. It is safe for concurrent use.
 type NoteVerifier struct {
@@ -70,6 +74,9 @@ func (v *NoteVerifier) VerifyCosignatures(checkpoint *wire.Checkpoint, now time.
 		}
 	}
 	if _, err := VerifyQuorum(v.membership, verified); err != nil {
+		if _, unfilteredErr := VerifyQuorum(v.membership, checkpoint); unfilteredErr == nil {
+			err = ErrTimestampRange
+		}
 		return nil, fmt.Errorf("with timestamps from %d to %d, %w", earliest, latest, err)
 	}
 	if !v.policy.IsQuorum(v.findWitnesses(verified.Cosignatures)) {

@@ -1,0 +1,15 @@
+# Calls in flight at a revocation wait for 9 s, and name a false cause
+
+Status: fixed. Rank 2.
+
+**Found by** a model that revoked submitters under load.
+
+**How it showed.** At 100 calls/s, 2 to 18 calls of each revoked submitter ended after 9 s with 503 and "too many submissions are open".
+
+**Cause.** Their envelopes were ordered before the revocation, so they were not sent again and got no refusal. But no party runs a job for a revoked key. The cited failure was another envelope's.
+
+**Fix.** Once three parties state that the key is revoked, the SDK ends its ordered envelopes with that cause. The answer stays `unavailable`: the request is logged, and a first answer of `forbidden` would suggest that it is not.
+
+**Cost.** None measured. The later calls of a revoked submitter get their 403 two envelopes at a time, which took up to 2.0 s in one of three revocations.
+
+**Test.** `TestRevocationEndsACallThatWaitsForShares` in `client` timed out without the fix.
