@@ -120,11 +120,25 @@ func runInChild(arguments []string) int {
 	return exitCode
 }
 
+// mayBeDecisionCall takes arguments that have printed the help or the version. Beside other options, that
+// flag may be a request ID, and exit code 0 would mean that the ID is cancelled or returned.
+func mayBeDecisionCall(arguments []string) bool {
+	options := slices.DeleteFunc(slices.Clone(arguments), func(argument string) bool { return !strings.HasPrefix(argument, "-") })
+	return len(options) > 1 && slices.ContainsFunc(arguments, func(argument string) bool { return slices.Contains(decidingCommands, argument) })
+}
+
 func runCommand(arguments []string) int {
 	var options commandLine
 	parser := newParser(&options)
 	if len(arguments) == 0 {
 		arguments = []string{"--help"}
+	}
+	parser.Exit = func(exitCode int) {
+		if mayBeDecisionCall(arguments) {
+			fmt.Fprintln(os.Stderr, "custody: nothing was done; put -- before a request ID or a file that starts with a hyphen")
+			exitCode = 1
+		}
+		os.Exit(exitCode)
 	}
 	command, err := parser.Parse(arguments)
 	if err != nil {

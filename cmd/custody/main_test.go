@@ -137,6 +137,17 @@ func TestCrashHasNoExitCode(t *testing.T) {
 	}
 }
 
+func TestRequestIDThatPrintsTextIsNoSuccess(t *testing.T) {
+	for line, expectedCode := range map[string]int{
+		"cancel --key k -h": 1, "--log-level warn cancel --key k --version": 1, "bank return --state s --help": 1,
+		"cancel --help": 0, "bank return -h": 0, "sign --dry-run --help": 0, "--version": 0,
+	} {
+		if exitCode, output := runWithPipe(t, t.TempDir(), nil, 0, line); exitCode != expectedCode {
+			t.Errorf("%s: exit code is %d with %.100q, expected %d", line, exitCode, output, expectedCode)
+		}
+	}
+}
+
 func TestProcess1ReportsFatalSignal(t *testing.T) {
 	t.Setenv(initVariable, "1")
 	for signal, expectedCode := range map[syscall.Signal]int{syscall.SIGHUP: 129, syscall.SIGQUIT: 134, syscall.SIGABRT: 134, syscall.SIGTERM: 1} {

@@ -62,7 +62,8 @@ func (e *IncompleteError) Error() string {
 		text += "\nthe ID of a row with request_id_conflict is logged with other bytes, which may be the same payout as a backend wrote it; " +
 			"`custody cancel --expected FILE REQUEST_ID` shows the difference, or returns its receipt; if you did not issue the logged payout, the submitter's key or token is stolen"
 	}
-	text += "\ngive a row a new request_id only after `custody cancel --expected FILE REQUEST_ID` has returned a cancellation, or has shown a payout that you did not issue"
+	text += "\ngive a row a new request_id only after `custody cancel --expected FILE REQUEST_ID` has returned a cancellation, " +
+		"or has exited with 3 for a payout that does not name your payee; exit code 1 permits none"
 	return errors.Join(errors.New(text), e.Refusals.getError(), e.Cause).Error()
 }
 

@@ -95,6 +95,10 @@ func TestConflictNamesTheComparison(t *testing.T) {
 	assert.CheckErrorText(t, newFixture(t, 1).signFile(failRequests(client.CodeRequestIDConflict, "0")), "`custody cancel --expected FILE REQUEST_ID` shows the difference")
 }
 
+func TestConflictPermitsANewIDOnlyAsTheDecisionTableDoes(t *testing.T) {
+	assert.CheckErrorText(t, newFixture(t, 1).signFile(failRequests(client.CodeRequestIDConflict, "0")), "exit code 1 permits none")
+}
+
 func TestVoidRowIsReportedAndKeepsItsReceipt(t *testing.T) {
 	f := newFixture(t, 2)
 	f.FetchVoids = func(context.Context) (governance.Voids, error) { return governance.Voids{{SubmitterID: "s"}}, nil }
