@@ -68,8 +68,7 @@ func TestBatchErrorsConcernOneRequest(t *testing.T) {
 }
 
 func TestBatchSizeLimits(t *testing.T) {
-	// One process does the arithmetic of all parties, so the duration depends only on its share of the CPU.
-	c := startClusterWithTimeout(t, time.Hour)
+	c := startClusterWithTimeout(t, time.Minute) // One process does the arithmetic of all parties.
 	_, err := c.client.SignBatch(t.Context(), nil)
 	requireCode(t, AsError(err), CodeInvalidRequest)
 	_, err = c.client.SignBatch(t.Context(), make([]Request, MaxBatchSize+1))

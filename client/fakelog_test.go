@@ -35,7 +35,7 @@ type loggedRequest struct {
 // fakeLog is the finalized state that all fake parties share.
 type fakeLog struct {
 	// clockLead is added to the time of each cosignature.
-	clockLead time.Duration
+	clockLead  time.Duration
 	identities *protocoltest.Cluster
 	requests   []loggedRequest
 	indexes    map[string]uint64

@@ -3,7 +3,9 @@ package client
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 )
@@ -29,4 +31,29 @@ func TestKeyQueryIsRepeatedOnlyAfterItsAnswer(t *testing.T) {
 			t.Errorf("%s got %d queries for one key without answering any, expected at most 1", id, count)
 		}
 	}
+}
+
+func TestKeyQueriesDoNotAccumulateBehindALateAnswer(t *testing.T) {
+	c := startCluster(t)
+	for _, id := range protocol.AllParties.ListMembers() {
+		var answerCount int
+		var answeredAt time.Time
+		c.setBehavior(protocol.NewPartySet(id), func(response *wire.ClientResponse) bool {
+			list := response.GetKeys()
+			if len(list.GetKeys()) == 0 || list.Keys[0].KeyId != testKeyID {
+				return true
+			}
+			// The first answer is late, and comes from a party that does not have the key yet.
+			if answerCount++; answerCount == 1 {
+				time.Sleep(6 * health.RetryInterval)
+				list.Keys, answeredAt = nil, time.Now()
+			}
+			// A party that is ahead of the others is asked again once in each interval.
+			if limit := 3 + int(time.Since(answeredAt)/health.RetryInterval); answerCount > limit {
+				t.Errorf("%s answered %d queries for one key, expected at most %d", id, answerCount, limit)
+			}
+			return true
+		})
+	}
+	c.requireReceipt(newRequest("a"), c.signRequest(newRequest("a")))
 }

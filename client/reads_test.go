@@ -85,12 +85,12 @@ func (c *fakeCluster) countLookups(kind wire.Job_Kind) int {
 
 func TestLookupsWaitWhileLargeMessagesAreBeingSigned(t *testing.T) {
 	isSigning := func(result *wire.JobResult) bool { return result.GetEntries() != nil && len(result.Shares) > 0 }
-	startClusterWithTimeout(t, time.Hour).checkLookupBound(isSigning, wire.Job_KIND_PAYOUTS, max(2<<20/MaxMessageSize, wire.MaxJobMessages))
+	startClusterWithTimeout(t, time.Minute).checkLookupBound(isSigning, wire.Job_KIND_PAYOUTS, max(2<<20/MaxMessageSize, wire.MaxJobMessages))
 }
 
 func TestLookupsWaitWhileLargeMessagesAreBeingRead(t *testing.T) {
 	isReading := func(result *wire.JobResult) bool { return len(result.GetMessages()) > 0 }
-	startClusterWithTimeout(t, time.Hour).checkLookupBound(isReading, wire.Job_KIND_READ, max(1<<20/MaxMessageSize, wire.MaxReadItems))
+	startClusterWithTimeout(t, time.Minute).checkLookupBound(isReading, wire.Job_KIND_READ, max(1<<20/MaxMessageSize, wire.MaxReadItems))
 }
 
 func TestAllowanceQueriesAreLimitedTo160ASecond(t *testing.T) {

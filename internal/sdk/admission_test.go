@@ -317,3 +317,16 @@ func TestOutageLeavesNoBacklog(t *testing.T) {
 		return nil
 	})
 }
+
+func TestBacklogOfAnOutageDelaysNoCallAfterOneSecond(t *testing.T) {
+	m := newQueueModel()
+	m.runLoad(8*time.Second, 12, 0, 0)
+	m.runLoad(time.Second, 12, 0, 16)
+	m.countedFrom = m.now
+	m.clearResults()
+	m.runLoad(5*time.Second, 12, 0, 16)
+	m.runLoad(10*time.Second, 0, 0, 16) // The calls that still wait count towards the p99.
+	if count, p99 := m.refusalCounts[priorityWrite], m.getWriteP99(); count != 0 || p99 > time.Second {
+		t.Errorf("got %d refusals and a p99 of %v, expected none and at most 1s", count, p99)
+	}
+}

@@ -2,12 +2,14 @@ package transfer
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/suite"
 )
 
 // floodBudget returns the bytes a second that each requester gets, if it always asks for
@@ -128,5 +130,23 @@ func TestSmallAnswersDoNotRaiseTheRate(t *testing.T) {
 				t.Errorf("the rate is %.0f after answers of 40 bytes for which %d were read, expected %d", budget.rate, readBytes, minRate)
 			}
 		}
+	})
+}
+
+// Party 1 catches up, and parties 2 and 3 claim to do so too. Only party 2 requests data.
+func TestSoleRequesterThatClaimsNotToVoteStaysWithinTheBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget, start := &Budget{rate: minRate}, time.Now()
+		budget.SetLoad(Load{IsCongested: true, Unavailable: protocol.NewPartySet(1, 2, 3)})
+		budget.ChargeAnswer(2, minRate, 0)
+		if err := budget.WaitForTurn(t.Context(), 2); err != nil {
+			t.Fatal(err)
+		}
+		suite.ExpectFailure(t, suite.KnownBug{Name: "sole-liar-has-no-transfer-limit"}, func() error {
+			if time.Since(start) == 0 {
+				return errors.New("party 2 need not wait after an answer of minRate bytes")
+			}
+			return nil
+		})
 	})
 }
