@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -11,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/payoutfile"
 	"github.com/purlane/custody/internal/platform/admin"
@@ -105,8 +105,8 @@ func (c *monitorCommand) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (c *monitorCommand) readExpected(ctx context.Context, input io.Reader, visit func(requestID string, message []byte)) error {
-	return payoutfile.VisitValidRequests(ctx, input, c.ExpectedFormat.buildOptions(), func(request client.Request) { visit(request.RequestID, request.Message) })
+func (c *monitorCommand) readExpected(ctx context.Context, input io.Reader, visit func(requestID string, messageHash [sha256.Size]byte)) error {
+	return payoutfile.VisitMessageHashes(ctx, input, c.ExpectedFormat.buildOptions(), visit)
 }
 
 // alertError ends a single pass that raised an alert.

@@ -1,7 +1,10 @@
 package main
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -12,7 +15,7 @@ import (
 const expectedHeader = "request_id,key_id,amount,currency,beneficiary,reference\n"
 
 func listExpectedIDs(t *testing.T, text string) (requestIDs []string, err error) {
-	err = new(monitorCommand).readExpected(t.Context(), strings.NewReader(text), func(requestID string, _ []byte) { requestIDs = append(requestIDs, requestID) })
+	err = new(monitorCommand).readExpected(t.Context(), strings.NewReader(text), func(requestID string, _ [sha256.Size]byte) { requestIDs = append(requestIDs, requestID) })
 	return requestIDs, err
 }
 
@@ -48,5 +51,33 @@ func TestMonitorReadsJSONLinesWithoutRows(t *testing.T) {
 		if requestIDs, err := listExpectedIDs(t, text); err != nil || requestIDs != nil {
 			t.Errorf("%q: got request IDs %q and error %v, expected neither", text, requestIDs, err)
 		}
+	}
+}
+
+func TestMonitorKeepsNoMessagesOfPayoutFile(t *testing.T) {
+	const rowCount, referenceSize = 4000, 8 << 10
+	var text strings.Builder
+	text.WriteString(expectedHeader)
+	for i := range rowCount {
+		fmt.Fprintf(&text, "own-%d,key-0,10.00,EUR,Example Ltd,%s\n", i, strings.Repeat("a", referenceSize))
+	}
+	measureHeap := func() int64 {
+		runtime.GC()
+		var statistics runtime.MemStats
+		runtime.ReadMemStats(&statistics)
+		return int64(statistics.HeapAlloc)
+	}
+	before, visitCount := measureHeap(), 0
+	assert.RequireNoError(t, new(monitorCommand).readExpected(t.Context(), strings.NewReader(text.String()), func(string, [sha256.Size]byte) {
+		if visitCount++; visitCount != 1 {
+			return
+		}
+		if byteCount := measureHeap() - before; byteCount > rowCount*referenceSize/2 {
+			t.Errorf("the rows take %d bytes, expected at most half the size of their references", byteCount)
+		}
+	}))
+	runtime.KeepAlive(&text)
+	if visitCount != rowCount {
+		t.Errorf("visited %d rows, expected %d", visitCount, rowCount)
 	}
 }

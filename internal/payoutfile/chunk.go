@@ -1,6 +1,7 @@
 package payoutfile
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"hash/maphash"
@@ -68,6 +69,10 @@ func (r *checkedRow) checkFields(amounts amountParser, seed maphash.Seed, option
 			}
 		}
 		r.fieldErrs[longest] = fmt.Errorf("message would have %d bytes, the limit is %d", len(r.message), client.MaxMessageSize)
+	}
+	if options.hashesMessages {
+		hash := sha256.Sum256(NormalizeMessage(r.message))
+		r.message = hash[:]
 	}
 	for i, cell := range r.unsigned {
 		if cell.value != "" {

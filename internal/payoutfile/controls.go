@@ -32,6 +32,8 @@ type ReadOptions struct {
 	isSigning bool
 	// allowsEmptyFile makes a file without text JSON Lines without rows.
 	allowsEmptyFile bool
+	// hashesMessages replaces each message with the SHA-256 of its normalized form, to save memory.
+	hashesMessages bool
 }
 
 // checkControlTotals detects what no syntax check can, such as a truncated file.

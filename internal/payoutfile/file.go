@@ -2,6 +2,7 @@ package payoutfile
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -32,10 +33,11 @@ func OpenFile(ctx context.Context, path string, options ReadOptions) (*File, err
 	return file, nil
 }
 
-// VisitValidRequests reads input as OpenFile does, but without a temporary file, and input may be empty.
-// If only single rows are invalid, it calls visit with the others before it returns their RowErrors.
-func VisitValidRequests(ctx context.Context, input io.Reader, options ReadOptions, visit func(client.Request)) error {
-	options.allowsEmptyFile = true
+// VisitMessageHashes calls visit with the SHA-256 of each row's normalized message. It reads input as OpenFile
+// does, but without a temporary file, and input may be empty. If only single rows are invalid, it visits the
+// others before it returns their RowErrors.
+func VisitMessageHashes(ctx context.Context, input io.Reader, options ReadOptions, visit func(requestID string, messageHash [sha256.Size]byte)) error {
+	options.allowsEmptyFile, options.hashesMessages = true, true
 	rows := newSpoolWithStorage(&memoryStorage{})
 	summary, validationErr := validateRows(ctx, input, options, rows)
 	if summary == nil {
@@ -47,7 +49,7 @@ func VisitValidRequests(ctx context.Context, input io.Reader, options ReadOption
 			return err
 		}
 		if problems == nil || !problems.mayIncludeLine(row.line) {
-			visit(row.Request)
+			visit(row.RequestID, [sha256.Size]byte(row.Message))
 		}
 	}
 	return validationErr

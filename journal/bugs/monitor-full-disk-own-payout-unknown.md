@@ -13,6 +13,6 @@ Status: fixed. Rank 2.
 Keeping entries pending after any failed read was rejected: one invalid line would then suppress `unknown_payout` for every theft. A row that is added to an invalid payout file
 stayed unknown until [a later fix](monitor-invalid-row-own-payout-unknown.md).
 
-**Cost.** During a read, the monitor's memory also holds the messages of the payout file.
+**Cost.** During a read, the monitor's memory also held the messages of the payout file, [which took too much](monitor-payout-file-memory.md).
 
 **Test.** `TestMonitorReadsPayoutFileWithoutTemporaryDirectory` in cmd/custody failed before the fix.

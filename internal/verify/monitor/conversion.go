@@ -29,7 +29,7 @@ func (f *keyFollower) compareEarlierReceipts() {
 	for _, key := range f.keys {
 		for _, requestID := range slices.Sorted(maps.Keys(key.earlierReceipts)) {
 			if !tracked[requestID] && !f.files.hasPayout(requestID) {
-				f.addUnknown(key, requestID)
+				f.addUnknown(key, requestID, f.files.hasRow(requestID))
 			}
 		}
 		if key.IsRuleAssumed && f.config.ExpectedFile != "" {
@@ -73,7 +73,7 @@ func (f *keyFollower) recheckPage(key *keyState, page []logclient.ChainEntry, tr
 		}
 		key.RecheckIndex = entry.PreviousIndex
 		keyEntry := key.newKeyEntry(next.Index, &entry)
-		_, isListed := f.files.expectedMessages[keyEntry.RequestID]
+		isListed := f.files.hasRow(keyEntry.RequestID)
 		switch {
 		case tracked[keyEntry.RequestID]:
 		case isListed && !f.files.hasPayout(keyEntry.RequestID):
@@ -93,9 +93,9 @@ func (f *keyFollower) recheckPage(key *keyState, page []logclient.ChainEntry, tr
 func (f *keyFollower) compareAddedRows() {
 	for _, key := range f.keys {
 		key.UncomparedIDs = slices.DeleteFunc(key.UncomparedIDs, func(requestID string) bool {
-			_, isListed := f.files.expectedMessages[requestID]
+			isListed := f.files.hasRow(requestID)
 			if isListed && !f.files.hasPayout(requestID) {
-				f.addUnknown(key, requestID)
+				f.addUnknown(key, requestID, true)
 			}
 			return isListed
 		})

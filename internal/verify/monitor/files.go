@@ -67,10 +67,14 @@ func (m *merchantFiles) hasPayout(requestID string) bool {
 	return hasOutcome
 }
 
+func (m *merchantFiles) hasRow(requestID string) bool {
+	_, isListed := m.expectedMessages[requestID]
+	return isListed
+}
+
 // lacksRow reports whether a payout file is configured and has no row with requestID.
 func (m *merchantFiles) lacksRow(requestID string) bool {
-	_, isListed := m.expectedMessages[requestID]
-	return m.expectedMessages != nil && !isListed
+	return m.expectedMessages != nil && !m.hasRow(requestID)
 }
 
 // hasRowWithoutReceipt reports whether the payout file lists an ID of which the receipts file has no receipt.
@@ -169,8 +173,8 @@ func (f *keyFollower) readExpectedMessages(ctx context.Context) error {
 	}
 	defer file.Close()
 	hashes := map[string]messageHash{}
-	err = f.config.ReadExpected(ctx, progressReader{file, &f.hasReadData}, func(requestID string, message []byte) {
-		hashes[requestID] = f.config.hashMessage(message)
+	err = f.config.ReadExpected(ctx, progressReader{file, &f.hasReadData}, func(requestID string, hash [sha256.Size]byte) {
+		hashes[requestID] = hash
 	})
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

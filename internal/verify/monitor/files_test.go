@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"os"
@@ -33,17 +34,25 @@ func (f *keyFixture) setUpFiles(t *testing.T) (payoutsFile string) {
 	f.key.ReceiptsFile, payoutsFile = filepath.Join(directory, "receipts"), filepath.Join(directory, "payouts")
 	writeFile(t, f.key.ReceiptsFile, string(receipts))
 	writeFile(t, payoutsFile, "pay first,refund second,pay third")
-	f.key.ReadExpected = func(_ context.Context, input io.Reader, visit func(string, []byte)) error {
+	f.key.ReadExpected = func(_ context.Context, input io.Reader, visit func(string, [sha256.Size]byte)) error {
 		text, err := io.ReadAll(input)
 		if err != nil || !strings.Contains(string(text), "second") {
 			return errors.Join(err, errors.New("invalid row"))
 		}
 		for message := range strings.SplitSeq(string(text), ",") {
-			visit(strings.Fields(message)[1], []byte(message))
+			visit(strings.Fields(message)[1], sha256.Sum256([]byte(message)))
 		}
 		return nil
 	}
 	return payoutsFile
+}
+
+// readMessageLines reads a payout file with one message a line, which may be empty.
+func readMessageLines(_ context.Context, input io.Reader, visit func(string, [sha256.Size]byte)) error {
+	for message := range strings.Lines(string(assert.RequireValue(io.ReadAll(input)))) {
+		visit(strings.Fields(message)[1], sha256.Sum256([]byte(strings.TrimSpace(message))))
+	}
+	return nil
 }
 
 func TestPendingEntryIsNotMatchedBeforeFilesAreRead(t *testing.T) {
@@ -92,7 +101,7 @@ func TestUnchangedFileIsReadAgainAfterError(t *testing.T) {
 	f.key.ExpectedFile = f.setUpFiles(t)
 	var hasFailed atomic.Bool
 	readExpected := f.key.ReadExpected
-	f.key.ReadExpected = func(ctx context.Context, input io.Reader, visit func(string, []byte)) error {
+	f.key.ReadExpected = func(ctx context.Context, input io.Reader, visit func(string, [sha256.Size]byte)) error {
 		if !hasFailed.Swap(true) {
 			return syscall.ENOSPC
 		}
@@ -156,6 +165,28 @@ func TestListedIDWaitsForItsRow(t *testing.T) {
 	}
 }
 
+func TestListedIDClearsNoPayoutThatItsRowHasContradicted(t *testing.T) {
+	for _, gracePeriod := range []time.Duration{0, time.Since(time.UnixMilli(logtest.TimestampMS)) + time.Hour} {
+		f := newKeyFixture(t)
+		f.key.ExpectedFile, f.key.ExpectedIDsFile, f.key.GracePeriod = f.setUpFiles(t), filepath.Join(t.TempDir(), "ids"), gracePeriod
+		f.key.ReadExpected = readMessageLines
+		writeFile(t, f.key.ExpectedIDsFile, "second\n")
+		writeFile(t, f.key.ExpectedFile, "pay first\nrefund second\npay third\n")
+		config := Config{Keys: f.key, StateDirectory: t.TempDir()}
+		f.runUntil(t, config, func(report *Report) bool { return report.Key.PendingCount+report.Key.UnknownCount == 1 })
+
+		writeFile(t, f.key.ExpectedFile, "")
+		m := newTestMonitor(t, f.Cluster, config)
+		for i := range m.follower.state.Pending {
+			m.follower.state.Pending[i].Deadline = time.Time{}
+		}
+		checkReport(t, runPass(t, m), nil, AlertUnknownPayout)
+		writeFile(t, f.key.ExpectedFile, "pay second\n")
+		checkReport(t, runPass(t, m), nil)
+		m.Close()
+	}
+}
+
 func TestReceiptsAreAppendedInUTF16(t *testing.T) {
 	for _, byteOrder := range []unicode.Endianness{unicode.LittleEndian, unicode.BigEndian} {
 		f := newKeyFixture(t)
@@ -200,7 +231,7 @@ func TestNamedPipeIsReadOnce(t *testing.T) {
 func TestBlockedReloadRaisesAlertAndDoesNotBlockExit(t *testing.T) {
 	f := newKeyFixture(t)
 	f.key.ExpectedFile, f.key.MaxLag = f.setUpFiles(t), time.Millisecond
-	f.key.ReadExpected = func(context.Context, io.Reader, func(string, []byte)) error {
+	f.key.ReadExpected = func(context.Context, io.Reader, func(string, [sha256.Size]byte)) error {
 		<-t.Context().Done()
 		return t.Context().Err()
 	}
@@ -292,7 +323,7 @@ func TestHeadsAreFetchedWhileFilesAreRead(t *testing.T) {
 		markHeadsRequested()
 		return body
 	}))
-	f.key.ReadExpected = func(ctx context.Context, input io.Reader, visit func(string, []byte)) error {
+	f.key.ReadExpected = func(ctx context.Context, input io.Reader, visit func(string, [sha256.Size]byte)) error {
 		if <-headsCtx.Done(); errors.Is(headsCtx.Err(), context.DeadlineExceeded) {
 			t.Error("the monitor requested no heads before it had read the files")
 		}

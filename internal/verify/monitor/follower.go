@@ -3,6 +3,7 @@ package monitor
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -38,7 +39,8 @@ type KeyConfig struct {
 	// receipt alone makes no payout known. ExpectedFile requires ReceiptsFile.
 	ReceiptsFile, ExpectedIDsFile, ExpectedFile string
 	// ReadExpected calls visit with each valid payout of input, the content of ExpectedFile, even if it then fails.
-	ReadExpected func(ctx context.Context, input io.Reader, visit func(requestID string, message []byte)) error
+	// messageHash is the SHA-256 of the result of NormalizeMessage.
+	ReadExpected func(ctx context.Context, input io.Reader, visit func(requestID string, messageHash [sha256.Size]byte)) error
 	// NormalizeMessage, if set, converts a message to the form in which it is compared.
 	NormalizeMessage func(message []byte) []byte
 	// GracePeriod is how long after an entry's time the files may fail to list it.

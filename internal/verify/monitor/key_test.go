@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"net/http"
@@ -157,10 +158,10 @@ func TestReceiptMustHaveTheExpectedMessage(t *testing.T) {
 	view := f.log.Publish()
 	f.Serve(protocol.AllParties, view)
 	f.key.ReceiptsFile, f.key.ExpectedFile = filepath.Join(t.TempDir(), "receipts"), filepath.Join(t.TempDir(), "payouts")
-	f.key.ReadExpected = func(_ context.Context, input io.Reader, visit func(string, []byte)) error {
+	f.key.ReadExpected = func(_ context.Context, input io.Reader, visit func(string, [sha256.Size]byte)) error {
 		text, err := io.ReadAll(input)
 		for message := range strings.SplitSeq(string(text), ",") {
-			visit(strings.Fields(message)[1], []byte(message))
+			visit(strings.Fields(message)[1], sha256.Sum256([]byte(message)))
 		}
 		return err
 	}

@@ -60,16 +60,25 @@ func (f *keyFollower) applyMatchingRule() {
 type pendingEntry struct {
 	*KeyEntry
 	Deadline time.Time `json:"deadline"`
+	// HadRow is true once the payout file has listed the entry. Its ID alone then no longer makes it known.
+	HadRow bool `json:"had_row,omitempty"`
 }
 
 type unknownPayout struct {
 	KeyID     string `json:"key_id"`
 	RequestID string `json:"request_id"`
+	// HadRow is as in pendingEntry.
+	HadRow bool `json:"had_row,omitempty"`
 }
 
 // The methods below, except hasPendingEntries, require the mutex.
 
-func (f *keyFollower) isExpected(requestID string) bool {
+// isExpected also updates *hadRow.
+func (f *keyFollower) isExpected(requestID string, hadRow *bool) bool {
+	*hadRow = *hadRow || f.files.hasRow(requestID)
+	if *hadRow && f.files.lacksRow(requestID) {
+		return false
+	}
 	return !f.config.hasFiles() || f.files.hasPayout(requestID)
 }
 
@@ -78,7 +87,7 @@ func (f *keyFollower) matchNewEntries(entries []*KeyEntry) {
 	for _, entry := range entries {
 		// The local clock bounds the grace period of an entry from the future.
 		start := slices.MinFunc([]time.Time{entry.Time, now}, time.Time.Compare)
-		f.state.Pending = append(f.state.Pending, pendingEntry{entry, start.Add(f.config.GracePeriod)})
+		f.state.Pending = append(f.state.Pending, pendingEntry{KeyEntry: entry, Deadline: start.Add(f.config.GracePeriod)})
 		f.keysByID[entry.KeyID].PendingCount++
 	}
 	f.resolvePending(firstNew)
@@ -91,7 +100,7 @@ func (f *keyFollower) resolvePending(first int) {
 	var resolved []*KeyEntry
 	kept := f.state.Pending[:first]
 	for _, entry := range f.state.Pending[first:] {
-		key, isExpected := f.keysByID[entry.KeyID], f.isExpected(entry.RequestID)
+		key, isExpected := f.keysByID[entry.KeyID], f.isExpected(entry.RequestID, &entry.HadRow)
 		isInGracePeriod := entry.Deadline.After(f.filesReadAt)
 		isUndecided := !isExpected && isInGracePeriod || isExpected && f.files.lacksRow(entry.RequestID) && (isInGracePeriod || !f.hasAllRows)
 		if key == nil || isUndecided && len(kept) < maxPendingEntries {
@@ -101,7 +110,7 @@ func (f *keyFollower) resolvePending(first int) {
 		key.PendingCount--
 		entry.IsUnknown = !isExpected || isUndecided
 		if entry.IsUnknown {
-			f.addUnknown(key, entry.RequestID)
+			f.addUnknown(key, entry.RequestID, entry.HadRow)
 		}
 		resolved = append(resolved, entry.KeyEntry)
 	}
@@ -112,10 +121,10 @@ func (f *keyFollower) resolvePending(first int) {
 	}
 }
 
-func (f *keyFollower) addUnknown(key *keyState, requestID string) {
+func (f *keyFollower) addUnknown(key *keyState, requestID string, hadRow bool) {
 	key.UnknownCount++
 	if len(f.state.Unknown) < maxTrackedUnknowns {
-		f.state.Unknown = append(f.state.Unknown, unknownPayout{key.ID, requestID})
+		f.state.Unknown = append(f.state.Unknown, unknownPayout{key.ID, requestID, hadRow})
 	}
 }
 
@@ -133,13 +142,18 @@ func (f *keyFollower) listTrackedIDs() map[string]bool {
 
 // clearUnknowns forgets the unknown payouts that the files list now.
 func (f *keyFollower) clearUnknowns() {
-	f.state.Unknown = slices.DeleteFunc(f.state.Unknown, func(payout unknownPayout) bool {
-		isCleared := f.files.hasPayout(payout.RequestID) && (f.hasAllRows || !f.files.lacksRow(payout.RequestID)) && f.keysByID[payout.KeyID] != nil
-		if isCleared {
-			f.keysByID[payout.KeyID].UnknownCount--
+	kept := f.state.Unknown[:0]
+	for _, payout := range f.state.Unknown {
+		key := f.keysByID[payout.KeyID]
+		isExpected := f.config.hasFiles() && f.isExpected(payout.RequestID, &payout.HadRow)
+		if key != nil && isExpected && (f.hasAllRows || !f.files.lacksRow(payout.RequestID)) {
+			key.UnknownCount--
+		} else {
+			kept = append(kept, payout)
 		}
-		return isCleared
-	})
+	}
+	clear(f.state.Unknown[len(kept):])
+	f.state.Unknown = kept
 }
 
 func (f *keyFollower) addUnknownAlerts(report *Report) {

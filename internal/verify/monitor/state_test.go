@@ -3,6 +3,7 @@ package monitor
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -107,11 +108,11 @@ func TestReleasedStateLoadsWhole(t *testing.T) {
 func TestReleasedStateIsComparedWithAddedPayoutFile(t *testing.T) {
 	config := loadReleasedConfig(t)
 	config.Keys.ExpectedFile = config.Keys.ReceiptsFile
-	config.Keys.ReadExpected = func(_ context.Context, input io.Reader, visit func(string, []byte)) error {
+	config.Keys.ReadExpected = func(_ context.Context, input io.Reader, visit func(string, [sha256.Size]byte)) error {
 		for line := range bytes.Lines(assert.RequireValue(io.ReadAll(input))) {
 			var signed receipt.Receipt
 			assert.RequireNoError(t, json.Unmarshal(line, &signed))
-			visit(signed.RequestID, bytes.Replace(signed.Message, []byte("Thief"), []byte("Example Ltd"), 1))
+			visit(signed.RequestID, sha256.Sum256(bytes.Replace(signed.Message, []byte("Thief"), []byte("Example Ltd"), 1)))
 		}
 		return nil
 	}
@@ -125,6 +126,21 @@ func TestReleasedStateIsComparedWithAddedPayoutFile(t *testing.T) {
 	}
 	if key := m.follower.keys[0]; key.RecheckIndex != key.HeadIndex || key.NeedsFullRecheck {
 		t.Errorf("got key %+v, expected a limited search from its head", key)
+	}
+}
+
+func TestReleasedFixtureSearchesItsChainForListedPayoutWithoutReceipt(t *testing.T) {
+	config := loadReleasedConfig(t)
+	config.Keys.ReceiptsFile, config.Keys.ExpectedFile = filepath.Join(t.TempDir(), "receipts"), filepath.Join(t.TempDir(), "payouts")
+	config.Keys.ReadExpected = readMessageLines
+	writeFile(t, config.Keys.ReceiptsFile, "")
+	writeFile(t, config.Keys.ExpectedFile, "refund pay-2\n")
+	m := assert.RequireValue(New(config))
+	defer m.Close()
+	m.follower.reloadFiles(t.Context())
+	assert.RequireNoError(t, m.follower.filesErr)
+	if key := m.follower.keys[0]; key.RecheckIndex != 83 || !key.NeedsFullRecheck {
+		t.Errorf("got key %+v, expected a search of its whole chain from index 83", key)
 	}
 }
 
@@ -167,12 +183,7 @@ func TestReleasedStateIsComparedWithRowsAddedLater(t *testing.T) {
 		"key-1": {KeyReport: KeyReport{ID: "key-1", EntryCount: 3, CompleteSize: view.Size}, HeadIndex: f.indexes[2]},
 	}}
 	writeFile(t, filepath.Join(config.StateDirectory, keysFileName), string(assert.RequireValue(json.Marshal(released))))
-	f.key.ReadExpected = func(_ context.Context, input io.Reader, visit func(string, []byte)) error {
-		for message := range strings.Lines(string(assert.RequireValue(io.ReadAll(input)))) {
-			visit(strings.Fields(message)[1], []byte(strings.TrimSpace(message)))
-		}
-		return nil
-	}
+	f.key.ReadExpected = readMessageLines
 	for _, step := range []struct {
 		rows, receipts       string
 		expectedUnknownCount int
