@@ -13,7 +13,7 @@ under a running replica shows at once. The new file `store/damaged` keeps the da
 
 **Options.** Listing the files misses a truncated segment, and one whose repair was interrupted. Waiting for a pass of the scrubber takes days.
 
-**Left.** A truncation under a running replica shows within a second, not at once. Damage is saved in the background, so a kill before that fsync forgets it until it is read again.
+**Left.** The log and truncations followed [later](complete-without-log-segment.md). Damage is saved in the background, so a kill before that fsync forgets it until it is read again.
 
 **Cost.** After a start, `complete` waits for a read of 768 KiB for each retained segment, at 40 segments a second. A status reads at most four.
 

@@ -1,13 +1,20 @@
 # A wrong `archived` file makes a store `complete` without its old blocks
 
-Status: open. Rank 2.
+Status: fixed. Rank 2.
 
-**Found by** a model that read the store's code. It is shown in a unit test only.
+**Found by** a model that read the store's code. It was shown in a unit test only.
 
-**How it shows.** A store gets the `archived` file of another party or cluster. It then neither misses nor fetches the segments below that height, although its party has no archive of them.
+**How it showed.** A store got the `archived` file of another party or cluster. It then neither missed nor fetched the segments below that height, although its party had no archive of them. Another store's `progress`, which has a copy of the height, had the same effect.
 
-**Cause.** The file has a height and a checksum, and nothing that binds it to its store.
+**Cause.** The files had a height and a checksum, and nothing that bound them to their party.
 
-**Next.** Store the party and the last archived block's digest in a new version of the file. That was not tried. Deleting the file together with `progress` undoes the effect (`TestWrongArchivedHeightCanBeUndone`).
+**Fix.** Version 2 of both files names the cluster and the party. A replica ignores another owner's `archived`, and treats another owner's `progress` as lost. Offline commands take the owner from `progress`.
+A start that finds no owner there copies the height of a version 1 `archived` file, which does not count afterwards.
 
-**Test.** `TestWrongArchivedHeightHidesNoMissingSegment` in `internal/replica/storage` is expected to fail.
+**Options.** The digest of the last archived block adds nothing to the cluster's ID, and a party that passed over the block does not know it.
+
+**Left.** A version 1 file has no owner, so a wrong one is adopted if it is present at the upgrade, or when `progress` is lost. Deleting both files undoes that.
+
+**Cost.** A new version of `archived`. A store that is copied to another party verifies its blocks again, and fetches the archived ones.
+
+**Tests.** `TestWrongArchivedHeightHidesNoMissingSegment`, `TestOwnArchivedHeightSurvivesLossOfEitherFile`, `TestReleasedStoreKeepsItsArchivedHeight`, `TestWrongArchivedHeightCanBeUndone`.

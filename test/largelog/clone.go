@@ -44,7 +44,7 @@ func cloneStore(replicas []*config.Replica, source string) error {
 			}
 		}
 		if destination := storage.GetDirectory(party.DataDirectory); destination != source {
-			err = errors.Join(err, cloneDirectory(source, destination))
+			err = errors.Join(err, cloneDirectory(source, destination), storage.AssignOwner(destination, storage.NewOwner(party.Membership, party.Party)))
 		}
 		if err := errors.Join(err, datadir.ForceRecovery(party)); err != nil {
 			return err

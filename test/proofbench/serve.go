@@ -44,6 +44,7 @@ type fixedSource struct {
 
 func (fixedSource) IsReady() bool                               { return true }
 func (s fixedSource) GetPublished() ([]byte, uint64)            { return s.note, s.size }
+func (fixedSource) CanSign() bool                               { return false }
 func (fixedSource) GetReport() status.Report                    { return status.Report{} }
 func (fixedSource) FindKey(string) (logserver.Key, bool)        { return logserver.Key{}, false }
 func (fixedSource) ListKeyLimits(string) []protocol.Allowance   { return nil }

@@ -1,10 +1,12 @@
 package durable
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
 )
 
 // Bounds of a slot's fields, beyond which the slot is damaged.
@@ -75,7 +77,8 @@ func (c *Cursor) Close() {
 }
 
 // ReadOccupancy reports for each slot of a segment whether it refers to a record
-// inside the file. It reads no record.
+// inside the file. It reads only records that overlap, which they do if the file was truncated
+// and has grown again.
 func (t *Table) ReadOccupancy(segment uint64) ([]bool, error) {
 	file, err := t.openReader(segment)
 	if err != nil {
@@ -91,11 +94,36 @@ func (t *Table) ReadOccupancy(segment uint64) ([]bool, error) {
 		return nil, err
 	}
 	isStored := make([]bool, SegmentRecordCount)
-	for i := range isStored {
-		offset, size, isValid := parseSlot(slots[i*slotSize:])
-		isStored[i] = isValid && offset+uint64(size) <= uint64(info.Size())
+	var extents []recordExtent
+	for i := range uint64(SegmentRecordCount) {
+		if offset, size, isValid := parseSlot(slots[i*slotSize:]); isValid && offset+uint64(size) <= uint64(info.Size()) {
+			isStored[i], extents = true, append(extents, recordExtent{i, offset, offset + uint64(size)})
+		}
+	}
+	for _, slot := range listOverlappingSlots(extents) {
+		if _, err := readRecord(file, segment*SegmentRecordCount+slot); errors.Is(err, ErrCorrupt) {
+			isStored[slot] = false
+		} else if err != nil {
+			return nil, err
+		}
 	}
 	return isStored, nil
+}
+
+// recordExtent is the bytes [begin, end) of a segment to which a slot refers.
+type recordExtent struct{ slot, begin, end uint64 }
+
+// listOverlappingSlots sorts extents, and returns the slots of those that share a byte with another.
+func listOverlappingSlots(extents []recordExtent) (slots []uint64) {
+	slices.SortFunc(extents, func(a, b recordExtent) int { return cmp.Compare(a.begin, b.begin) })
+	var highestEnd uint64
+	for i, extent := range extents {
+		if extent.begin < highestEnd || i+1 < len(extents) && extents[i+1].begin < extent.end {
+			slots = append(slots, extent.slot)
+		}
+		highestEnd = max(highestEnd, extent.end)
+	}
+	return slots
 }
 
 func parseSlot(slot []byte) (offset uint64, size uint32, isValid bool) {

@@ -50,6 +50,8 @@ func (s *testSource) setState(isReady bool, note []byte, size uint64) {
 	s.isCatchingUp, s.note, s.size = !isReady, note, size
 }
 
+func (s *testSource) CanSign() bool { return s.GetReport().CanSign }
+
 func (s *testSource) GetReport() status.Report {
 	return status.Report{Party: 4, CanSign: true, Ready: s.IsReady()}
 }

@@ -64,7 +64,7 @@ func (v *view) serveRequestLookup(_ *http.Request, id string) (response, error) 
 	case found:
 		return response{}, newStatusError(http.StatusServiceUnavailable,
 			"request_id %q is logged, but no published checkpoint covers it yet; it can be signed, so do not reissue the payout", id)
-	case !v.source.GetReport().CanSign:
+	case !v.source.CanSign():
 		return response{}, newStatusError(http.StatusServiceUnavailable,
 			"the outcome of request_id %q is unknown, because this party sees no signing quorum; %s", id, reissueRule)
 	default:

@@ -52,6 +52,8 @@ type Source interface {
 	// GetPublished returns the latest published checkpoint, or nil.
 	GetPublished() (note []byte, size uint64)
 	GetReport() status.Report
+	// CanSign returns that field of the report, without examining the store's files.
+	CanSign() bool
 	FindKey(id string) (Key, bool)
 	// ListKeys returns keys in activation order.
 	ListKeys(offset, limit int) []Key

@@ -61,7 +61,8 @@ func (n *node) openData() error {
 	directory := n.configuration.DataDirectory
 	metrics := newMetricsScope(n.registry)
 	isForeignState := func(snapshot []byte) bool { return state.IsForeignSnapshot(n.configuration.Membership, snapshot) }
-	store, err := storage.OpenWithPeers(ctx, storage.GetDirectory(directory), n.transfer, isForeignState, n.logger, metrics)
+	owner := storage.NewOwner(n.configuration.Membership, n.configuration.Party)
+	store, err := storage.OpenWithPeers(ctx, storage.GetDirectory(directory), owner, n.transfer, isForeignState, n.logger, metrics)
 	if err != nil {
 		cancel()
 		return err
@@ -146,7 +147,7 @@ func (n *node) restoreMachine() (err error) {
 // indexing its entries can take hours, so it then receives heartbeats and refuses the rest.
 func (n *node) startStore(ctx context.Context, identity *transport.Identity) error {
 	store := n.data.store
-	if store.GetStatus().IndexedEntryCount >= store.GetSize() {
+	if store.GetCounters().IndexedEntryCount >= store.GetSize() {
 		return store.Start()
 	}
 	ctx, stopServing := context.WithCancel(ctx)

@@ -107,7 +107,11 @@ func describeKey(key state.Key) logserver.Key {
 	return logserver.Key{ID: key.ID, PublicKey: key.GroupKey.PublicKey, ActivationIndex: key.ActivationIndex, HeadIndex: key.HeadIndex, Frozen: key.Frozen}
 }
 
-func (p *phase) GetReport() status.Report {
+func (p *phase) GetReport() status.Report { return p.buildReport((*storage.Store).GetStatus) }
+
+func (p *phase) CanSign() bool { return p.buildReport((*storage.Store).GetCounters).CanSign }
+
+func (p *phase) buildReport(describeStore func(*storage.Store) status.Storage) status.Report {
 	report := status.Report{
 		Party: p.configuration.Party, Version: version.Get(), Epoch: p.configuration.Membership.Epoch,
 		Phase: p.name, Ready: p.checkServing() == nil,
@@ -116,7 +120,7 @@ func (p *phase) GetReport() status.Report {
 		report.Peers = append(report.Peers, status.Peer{Party: party})
 	}
 	if p.store != nil {
-		report.Height, report.TreeSize, report.Storage = p.store.GetHeight(), p.store.GetSize(), p.store.GetStatus()
+		report.Height, report.TreeSize, report.Storage = p.store.GetHeight(), p.store.GetSize(), describeStore(p.store)
 	}
 	if p.epoch != nil {
 		p.epoch.AddStatus(&report)

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -16,32 +15,9 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 )
 
-var archivedFormat = durable.Format{Magic: "CSTDARCH", Version: 1}
-
 // RetainedBlockCount is the number of blocks below its oldest snapshot that a
 // party never archives. A peer that is further behind takes a snapshot.
 const RetainedBlockCount = 1 << 16
-
-func getArchivedPath(directory string) string { return filepath.Join(directory, "archived") }
-
-// readArchivedHeight returns 0 for a missing or damaged file. The copy in progress then counts.
-func readArchivedHeight(directory string) (uint64, error) {
-	body, err := durable.ReadDocument(getArchivedPath(directory), archivedFormat)
-	if errors.Is(err, ErrCorrupt) || err == nil && len(body) != 8 {
-		return 0, nil
-	} else if err != nil {
-		return 0, err
-	}
-	return binary.BigEndian.Uint64(body), nil
-}
-
-// getArchivedHeight reads the file each time, because another process writes it.
-func (s *Store) getArchivedHeight() uint64 {
-	if height, err := readArchivedHeight(s.directory); err == nil {
-		s.archivedHeight.Store(height)
-	}
-	return max(s.archivedHeight.Load(), s.progress.current.Load().ArchivedHeight)
-}
 
 // ArchiveOptions are the arguments of ArchiveBlocks.
 type ArchiveOptions struct {
@@ -165,7 +141,7 @@ func (a *archiver) loadState() error {
 	} else if err != nil {
 		return err
 	}
-	height, err := readArchivedHeight(a.directory)
+	height, err := readArchivedHeight(a.directory, a.progress.Owner)
 	a.summary.Height = max(height, a.progress.ArchivedHeight)
 	return err
 }
@@ -241,7 +217,7 @@ func (a *archiver) removeSegment(number, archivedHeight uint64) error {
 
 // saveHeight reports a full disk in fullDiskErr instead of its result.
 func (a *archiver) saveHeight(height uint64) error {
-	err := durable.WriteDocument(getArchivedPath(a.directory), archivedFormat, binary.BigEndian.AppendUint64(nil, height))
+	err := writeFixedDocument(getArchivedPath(a.directory), archivedFormat, &archivedRecord{height, a.progress.Owner})
 	if err != nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 		return err
 	}

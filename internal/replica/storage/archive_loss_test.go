@@ -66,7 +66,7 @@ func requireFirstSegmentArchived(t *testing.T, directory string, options Archive
 	if count := countFirstSegment(options.Destination); err != nil || count != segmentEnd-1 || summary.SkippedBlockCount != 0 {
 		t.Fatalf("the archive has %d blocks after summary %+v and error %v, expected all of the segment", count, summary, err)
 	}
-	if height := assert.RequireValue(readArchivedHeight(directory)); height != segmentEnd-1 || countFirstSegment(filepath.Join(directory, chainDirectory)) != 0 {
+	if height := assert.RequireValue(readArchivedHeight(directory, assert.RequireValue(readProgress(directory)).Owner)); height != segmentEnd-1 || countFirstSegment(filepath.Join(directory, chainDirectory)) != 0 {
 		t.Fatalf("the archived height is %d, or the store still has the segment", height)
 	}
 }

@@ -85,6 +85,11 @@ func (s *Store) appendEntries(height uint64, envelopePosition int, entries []Ent
 		return err
 	}
 	s.tree.queueLeaves(leaves)
+	for i := range leaves {
+		if leaves[i].hasSeparateAttachment() {
+			s.attachmentList.addIndex(firstIndex + uint64(i))
+		}
+	}
 	return nil
 }
 

@@ -31,6 +31,8 @@ var testLimits = limits{
 	ids:             idindex.Limits{MemtablePairs: 256, UnpartitionedRunPairs: 600, FilterBytes: 1 << 20},
 }
 
+var testOwner = Owner{protocol.Digest{1}, 1}
+
 func openTestStore(t testing.TB, directory string) *Store {
 	t.Helper()
 	return openTestStoreWithPeers(t, directory, nil)
@@ -38,7 +40,7 @@ func openTestStore(t testing.TB, directory string) *Store {
 
 func openTestStoreWithPeers(t testing.TB, directory string, peers Peers) *Store {
 	t.Helper()
-	store, err := openWithLimits(t.Context(), directory, peers, nil, slog.New(slog.DiscardHandler), nil, testLimits)
+	store, err := openWithLimits(t.Context(), directory, testOwner, peers, nil, slog.New(slog.DiscardHandler), nil, testLimits)
 	assert.RequireNoError(t, err)
 	t.Cleanup(func() { _ = store.Close() })
 	assert.RequireNoError(t, store.Start())

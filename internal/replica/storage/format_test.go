@@ -52,6 +52,7 @@ func TestStoredFormatsAreUnchanged(t *testing.T) {
 		digests[name] = fmt.Sprintf("%.8x", sha256.Sum256(data))
 	}
 	expected := map[string]string{
+		"attachment-list":                     "75cbc982611f7be9",
 		"attachments/00000000.segment":        "ce406243339f7c55",
 		"chain/00000000.segment":              "af4842979664d9c5",
 		"ids/0000000000.run":                  "2a59ddeb302ed68a",
@@ -61,7 +62,7 @@ func TestStoredFormatsAreUnchanged(t *testing.T) {
 		"log/level-1/00000000.segment":        "d029cb93c4002869",
 		"log/level-2/00000000.segment":        "f4a06e30e68396f0",
 		"log/level-3/00000000.segment":        "17eda340f3dbf849",
-		"progress":                            "cf8089ed5ec854db",
+		"progress":                            "3460d36ae4c98cc6",
 		"snapshots/0000000000000001.snapshot": "37029f724ced571e",
 	}
 	if !reflect.DeepEqual(digests, expected) {

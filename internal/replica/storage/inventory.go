@@ -1,10 +1,11 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
-	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,34 +14,33 @@ import (
 )
 
 const (
-	// maxInventoryAge is how long a status can miss a change inside a segment's file. A
-	// removal or a rename also changes the directory, which each status examines.
-	maxInventoryAge = time.Second
-	// fileTimeResolution bounds the interval in which two changes get the same modification time.
-	fileTimeResolution = 20 * time.Millisecond
-	// segmentsPerInventoryStep bounds the reads of one status to 3 MiB.
+	// segmentsPerInventoryStep bounds the reads of one step to 3 MiB, plus the last segment of each table.
 	segmentsPerInventoryStep = 4
 	inventoryStepInterval    = 100 * time.Millisecond
+	// After a step the inventory pauses for inventoryPauseFactor times its duration, up to
+	// maxInventoryPause. That bounds the CPU time that requests for the status can take.
+	inventoryPauseFactor = 3
+	maxInventoryPause    = 250 * time.Millisecond
 )
 
-// segmentInventory finds absent blocks from the slots of the segments, without reading
-// the blocks. The scrubber can need days to reach them.
-type segmentInventory struct {
-	mutex sync.Mutex
-	// verified describes each segment's file at the time when it held all its blocks.
-	verified map[uint64]fs.FileInfo
-	// The other fields belong to the last pass. directory describes that of the chain at
-	// startTime, or is nil. pending lists the segments that are yet to be read.
-	startTime time.Time
-	directory fs.FileInfo
-	pending   []uint64
-	hasFailed bool
+// segmentID identifies one file of a table.
+type segmentID struct {
+	table  TableID
+	number uint64
 }
 
-// isCurrent reports whether the last pass is recent, and directory has not changed since its start.
-func (i *segmentInventory) isCurrent(directory fs.FileInfo) bool {
-	return time.Since(i.startTime) < maxInventoryAge && durable.IsUnchanged(i.directory, directory) &&
-		i.startTime.Sub(directory.ModTime()).Abs() > fileTimeResolution
+// segmentInventory finds absent records from the slots of the segments, without reading
+// the records. The scrubber can need days to reach them.
+type segmentInventory struct {
+	mutex sync.Mutex
+	// verified describes each segment's file at the time when it held all its records.
+	verified map[segmentID]fs.FileInfo
+	// The next fields belong to the last pass. pending lists the segments that are yet to be read.
+	startTime time.Time
+	pending   []segmentID
+	hasFailed bool
+	// nextStepTime is the end of the pause after the last step.
+	nextStepTime time.Time
 }
 
 func (s *Store) advanceInventoryRepeatedly() {
@@ -52,69 +52,192 @@ func (s *Store) advanceInventoryRepeatedly() {
 	}
 }
 
-// advanceInventory does one step of a pass. It reports whether the segments are known to
-// hold every block that is neither archived nor left to the backfill.
-func (s *Store) advanceInventory() (hasAllBlocks bool, pendingCount int) {
-	inventory := &s.inventory
+// advanceInventory reports whether a pass that started during this call has found every record
+// that is neither archived nor left to the backfill. Concurrent calls share one step.
+func (s *Store) advanceInventory() (hasAllRecords bool, pendingCount int) {
+	// A snapshot sync is still fetching the log.
+	if s.ids.GetEnd() < s.openedSnapshot.edge.size {
+		return false, 0
+	}
+	callTime, inventory := time.Now(), &s.inventory
 	inventory.mutex.Lock()
 	defer inventory.mutex.Unlock()
-	now := time.Now()
-	directory, _ := os.Stat(filepath.Join(s.directory, chainDirectory)) // A failure counts as a change.
-	isCurrent := inventory.isCurrent(directory)
-	if !isCurrent && len(inventory.pending) == 0 {
-		inventory.startTime, inventory.directory, inventory.hasFailed = now, directory, false
-		inventory.pending, isCurrent = s.listChangedSegments(), true
+	if !inventory.startTime.After(callTime) && wait.SleepUntil(s.ctx, inventory.nextStepTime) == nil {
+		s.runInventoryStep()
 	}
-	for range min(len(inventory.pending), segmentsPerInventoryStep) {
-		number := inventory.pending[0]
-		inventory.pending = inventory.pending[1:]
-		file := s.statSegment(number)
-		if s.checkSegment(number) != nil {
+	isCurrent := !inventory.startTime.Before(callTime)
+	return isCurrent && len(inventory.pending) == 0 && !inventory.hasFailed && s.attachmentList.isComplete.Load(), len(inventory.pending)
+}
+
+// runInventoryStep starts a pass unless one is running, and reads its next segments.
+func (s *Store) runInventoryStep() {
+	inventory, startTime := &s.inventory, time.Now()
+	if len(inventory.pending) == 0 {
+		inventory.startTime, inventory.hasFailed = startTime, s.checkNewestSnapshot() != nil
+		inventory.pending = s.listChangedSegments()
+	}
+	for budget := segmentsPerInventoryStep; budget > 0 && len(inventory.pending) > 0; inventory.pending = inventory.pending[1:] {
+		segment := inventory.pending[0]
+		// Under load the last segments change between any two passes, which must still end in one step.
+		if segment.number != s.countTableRecords(segment.table)/durable.SegmentRecordCount {
+			budget--
+		}
+		file := s.statSegment(segment)
+		if s.checkSegment(segment) != nil {
 			file, inventory.hasFailed = nil, true
 		}
-		inventory.verified[number] = file
+		inventory.verified[segment] = file
 	}
-	return isCurrent && len(inventory.pending) == 0 && !inventory.hasFailed, len(inventory.pending)
+	inventory.nextStepTime = time.Now().Add(min(inventoryPauseFactor*time.Since(startTime), maxInventoryPause))
+}
+
+func (s *Store) getTable(id TableID) *durable.Table {
+	switch id {
+	case TableBlocks:
+		return s.blocks.table
+	case TableAttachments:
+		return s.attachments
+	default:
+		return s.tree.tables[id]
+	}
+}
+
+// countTableRecords returns the number of the next record that can be written to a table.
+func (s *Store) countTableRecords(id TableID) uint64 {
+	switch id {
+	case TableBlocks:
+		return s.GetHeight() + 1
+	case TableAttachments:
+		return s.GetSize()
+	default:
+		return countRecords(s.tree.head.Load().size, int(id))
+	}
 }
 
 // statSegment returns nil after any failure.
-func (s *Store) statSegment(number uint64) fs.FileInfo {
-	file, _ := os.Stat(s.blocks.table.GetSegmentPath(number))
+func (s *Store) statSegment(segment segmentID) fs.FileInfo {
+	file, _ := os.Stat(s.getTable(segment.table).GetSegmentPath(segment.number))
 	return file
 }
 
-func (s *Store) listChangedSegments() (numbers []uint64) {
+func (s *Store) listChangedSegments() (segments []segmentID) {
 	missing := s.progress.current.Load()
 	for number := (s.getArchivedHeight() + 1) / durable.SegmentRecordCount; number <= s.GetHeight()/durable.SegmentRecordCount; number++ {
-		isUnfetched := missing.isMissing(max(number*durable.SegmentRecordCount, 1)) && missing.isMissing((number+1)*durable.SegmentRecordCount-1)
-		if !isUnfetched && !durable.IsUnchanged(s.inventory.verified[number], s.statSegment(number)) {
-			numbers = append(numbers, number)
+		if !missing.isMissing(max(number*durable.SegmentRecordCount, 1)) || !missing.isMissing((number+1)*durable.SegmentRecordCount-1) {
+			segments = append(segments, segmentID{TableBlocks, number})
 		}
 	}
-	return numbers
+	for level := range TableID(levelCount) {
+		for number := uint64(0); number*durable.SegmentRecordCount < s.countTableRecords(level); number++ {
+			segments = append(segments, segmentID{level, number})
+		}
+	}
+	for _, number := range s.attachmentList.listSegments() {
+		segments = append(segments, segmentID{TableAttachments, number})
+	}
+	return slices.DeleteFunc(segments, func(segment segmentID) bool {
+		return durable.IsUnchanged(s.inventory.verified[segment], s.statSegment(segment))
+	})
 }
 
-// checkSegment fails if a segment lacks a block, or if the next one does not extend it. It
-// schedules the repair of the lowest such block, which includes the rest of its gap.
-func (s *Store) checkSegment(number uint64) error {
+// checkSegment fails, and schedules the repair, if a segment lacks a record or is of another history.
+func (s *Store) checkSegment(segment segmentID) error {
+	switch segment.table {
+	case TableBlocks:
+		return s.checkChainSegment(segment.number)
+	case TableAttachments:
+		return s.checkAttachmentSegment(segment.number)
+	default:
+		return s.checkLevelSegment(int(segment.table), segment.number)
+	}
+}
+
+// readOccupancy returns a function that fails with ErrCorrupt for each record that the segment lacks.
+func readOccupancy(table *durable.Table, segment uint64) (func(number uint64) error, error) {
+	isStored, err := table.ReadOccupancy(segment)
+	if err != nil && !errors.Is(err, ErrCorrupt) {
+		return nil, err
+	}
+	return func(number uint64) error {
+		if err == nil && !isStored[number%durable.SegmentRecordCount] {
+			return durable.NewCorruptError("%s lacks record %d", table.GetSegmentPath(segment), number)
+		}
+		return err
+	}, nil
+}
+
+// checkChainSegment schedules the repair of the lowest absent block, which includes the rest of
+// its gap. It also checks that the next segment extends this one.
+func (s *Store) checkChainSegment(number uint64) error {
 	missing, lastHeight := s.progress.current.Load(), s.GetHeight()
 	begin := max(number*durable.SegmentRecordCount, s.getArchivedHeight()+1)
 	end := min((number+1)*durable.SegmentRecordCount, lastHeight+1)
-	isStored, err := s.blocks.table.ReadOccupancy(number)
-	if err != nil && !errors.Is(err, ErrCorrupt) {
+	checkRecord, err := readOccupancy(s.blocks.table, number)
+	if err != nil {
 		return err
 	}
 	for height := begin; height < end; height++ {
-		switch {
-		case missing.isMissing(height):
-		case err != nil:
+		if missing.isMissing(height) {
+			continue
+		}
+		if err := checkRecord(height); err != nil {
 			return s.checkBlockRead(height, err)
-		case !isStored[height%durable.SegmentRecordCount]:
-			return s.checkBlockRead(height, durable.NewCorruptError("%s lacks block %d", s.blocks.table.GetSegmentPath(number), height))
 		}
 	}
 	if begin >= end || end > lastHeight || missing.isMissing(end-1) || missing.isMissing(end) {
 		return nil
 	}
 	return s.checkBlockRead(end-1, checkParentLink(s.blocks.table, end-1))
+}
+
+// checkLevelSegment schedules the repair of each range with an absent record. If the first record
+// does not match its digest, the file may be of another log, so all its ranges are verified.
+func (s *Store) checkLevelSegment(level int, segment uint64) (failure error) {
+	head := s.tree.head.Load()
+	begin := segment * durable.SegmentRecordCount
+	end := min(begin+durable.SegmentRecordCount, countRecords(head.size, level))
+	checkRecord, err := readOccupancy(head.tables[level], segment)
+	if err != nil {
+		return err
+	}
+	_, firstErr := head.readRecord(head.tables[level], level, begin)
+	recordsPerRange := max(countRecords(entriesPerRange, level), 1)
+	for number := begin; number < end; number++ {
+		if err := cmp.Or(checkRecord(number), firstErr); err != nil {
+			failure = s.checkLogRead(number<<(fanOutBits*(level+1)), err)
+			number |= recordsPerRange - 1
+		}
+	}
+	return failure
+}
+
+// checkAttachmentSegment also compares the first attachment with its digest.
+func (s *Store) checkAttachmentSegment(segment uint64) error {
+	indexes := s.attachmentList.listIndexes(segment*durable.SegmentRecordCount, (segment+1)*durable.SegmentRecordCount)
+	checkRecord, err := readOccupancy(s.attachments, segment)
+	if err != nil {
+		return err
+	}
+	for _, index := range indexes {
+		if err := checkRecord(index); err != nil {
+			return s.checkLogRead(index, err)
+		}
+	}
+	_, err = s.exportAttachment(indexes[0])
+	return err
+}
+
+// checkNewestSnapshot fails, and schedules the repair, if the file of the newest snapshot is
+// missing or has another size. Once blocks are archived, no replay can restore its state.
+func (s *Store) checkNewestSnapshot() error {
+	snapshots := s.ListSnapshots()
+	if len(snapshots) == 0 {
+		return nil
+	}
+	newest := snapshots[len(snapshots)-1]
+	file, err := os.Stat(getSnapshotPath(s.directory, newest.Height))
+	if err == nil && uint64(file.Size()) == durable.HeaderSize+newest.ByteCount+durable.ChecksumSize {
+		return nil
+	}
+	return s.checkRead(dataRange{kind: snapshotRange}, s.scrubSnapshots())
 }

@@ -85,7 +85,7 @@ func TestTruncationUnderRunningStoreEndsCompleteness(t *testing.T) {
 	store := openTestStoreWithPeers(t, directory, peers)
 	waitForCompleteness(t, store, true)
 	assert.RequireNoError(t, os.Truncate(getSegmentPath(directory, chainDirectory, 0), 100))
-	waitForCompleteness(t, store, false)
+	requireIncomplete(t, store)
 }
 
 func TestRestartKeepsKnownDamage(t *testing.T) {
@@ -147,17 +147,4 @@ func TestFetchAfterTransientFailureEndsCompleteness(t *testing.T) {
 	store := openTestStoreWithPeers(t, directory, peers)
 	<-peers.stalled
 	requireIncomplete(t, store)
-}
-
-func TestWrongArchivedHeightCanBeUndone(t *testing.T) {
-	t.Parallel()
-	chain, directory, peers := buildUnscrubbedStore(t)
-	assert.RequireNoError(t, (&archiver{directory: directory}).saveHeight(segmentEnd-1))
-	store := openTestStore(t, directory)
-	assert.RequireNoError(t, errors.Join(store.scrubProgress(), store.Close(), os.Remove(getSegmentPath(directory, chainDirectory, 0))))
-	assert.RequireNoError(t, errors.Join(os.Remove(getArchivedPath(directory)), os.Remove(getProgressPath(directory))))
-	peers.withholdsBlocks.Store(false)
-	store = openTestStoreWithPeers(t, directory, peers)
-	waitForCompleteness(t, store, true)
-	assert.RequireNoError(t, chain.compareStore(t, store, 12))
 }

@@ -21,16 +21,16 @@ func newStoreMetrics(registerer prometheus.Registerer, store *Store) storeMetric
 	}
 	addGauge("height", "Height of the last stored block.", func() float64 { return float64(store.GetHeight()) })
 	addGauge("entries", "Number of log entries.", func() float64 { return float64(store.GetSize()) })
-	addGauge("free_bytes", "Free space of the store's file system.", func() float64 { return float64(store.GetStatus().FreeBytes) })
-	addGauge("capacity_bytes", "Size of the store's file system.", func() float64 { return float64(store.GetStatus().CapacityBytes) })
-	addGauge("missing_blocks", "Number of old blocks whose messages are yet to be fetched.", func() float64 { return float64(store.GetStatus().MissingBlockCount) })
-	addGauge("complete", "1 if the store has no damaged range, and lacks no block that is not archived.", func() float64 {
+	addGauge("free_bytes", "Free space of the store's file system.", func() float64 { return float64(store.GetCounters().FreeBytes) })
+	addGauge("capacity_bytes", "Size of the store's file system.", func() float64 { return float64(store.GetCounters().CapacityBytes) })
+	addGauge("missing_blocks", "Number of old blocks whose messages are yet to be fetched.", func() float64 { return float64(store.GetCounters().MissingBlockCount) })
+	addGauge("complete", "1 if the store has no damaged range, and lacks no entry, attachment or block that is not archived.", func() float64 {
 		if store.GetStatus().IsComplete {
 			return 1
 		}
 		return 0
 	})
-	addGauge("damaged_ranges", "Number of damaged ranges that are not repaired yet.", func() float64 { return float64(store.GetStatus().DamagedRangeCount) })
+	addGauge("damaged_ranges", "Number of damaged ranges that are not repaired yet.", func() float64 { return float64(store.GetCounters().DamagedRangeCount) })
 	addGauge("indexed_entries", "Number of log entries that the request ID index covers.", func() float64 { return float64(store.ids.GetEnd()) })
 	addGauge("id_index_runs", "Number of sorted runs in the request ID index.", func() float64 { return float64(store.ids.GetStatistics().RunCount) })
 	addGauge("id_index_unfiltered_runs", "Number of runs whose filter is not in memory.", func() float64 { return float64(store.ids.GetStatistics().UnfilteredRunCount) })

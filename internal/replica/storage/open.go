@@ -32,7 +32,7 @@ func GetDirectory(dataDirectory string) string { return filepath.Join(dataDirect
 // Open opens the store in directory for offline use: it is OpenWithPeers and
 // Start for a store that can neither fetch nor repair anything.
 func Open(directory string, logger *slog.Logger, metrics prometheus.Registerer) (*Store, error) {
-	s, err := OpenWithPeers(context.Background(), directory, nil, nil, logger, metrics)
+	s, err := OpenWithPeers(context.Background(), directory, Owner{}, nil, nil, logger, metrics)
 	if err != nil {
 		return nil, err
 	}
@@ -47,11 +47,11 @@ func Open(directory string, logger *slog.Logger, metrics prometheus.Registerer) 
 // snapshot, all of which are then durable. The caller calls Start and replays
 // those blocks. The background work stops when ctx ends. metrics may be nil.
 // isForeignState, unless nil, reports whether the state in a snapshot is of another cluster.
-func OpenWithPeers(ctx context.Context, directory string, peers Peers, isForeignState func(state []byte) bool, logger *slog.Logger, metrics prometheus.Registerer) (*Store, error) {
-	return openWithLimits(ctx, directory, peers, isForeignState, logger, metrics, getDefaultLimits())
+func OpenWithPeers(ctx context.Context, directory string, owner Owner, peers Peers, isForeignState func(state []byte) bool, logger *slog.Logger, metrics prometheus.Registerer) (*Store, error) {
+	return openWithLimits(ctx, directory, owner, peers, isForeignState, logger, metrics, getDefaultLimits())
 }
 
-func openWithLimits(ctx context.Context, directory string, peers Peers, isForeignState func(state []byte) bool, logger *slog.Logger, metrics prometheus.Registerer, sizes limits) (*Store, error) {
+func openWithLimits(ctx context.Context, directory string, owner Owner, peers Peers, isForeignState func(state []byte) bool, logger *slog.Logger, metrics prometheus.Registerer, sizes limits) (*Store, error) {
 	if err := durable.CreateDirectory(filepath.Join(directory, snapshotDirectory)); err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
@@ -61,10 +61,10 @@ func openWithLimits(ctx context.Context, directory string, peers Peers, isForeig
 	}
 	s := &Store{directory: directory, logger: logger, lock: lock, peers: peers, failed: make(chan struct{}), pendingSnapshot: make(chan *snapshot, 1)}
 	s.damage = newDamageSet()
-	s.inventory.verified = map[uint64]fs.FileInfo{}
+	s.inventory.verified = map[segmentID]fs.FileInfo{}
 	s.probePermits = make(chan struct{}, maxRunningProbes)
 	s.ctx, s.cancel = context.WithCancel(ctx)
-	if err := s.openFiles(sizes, isForeignState); err != nil {
+	if err := s.openFiles(sizes, owner, isForeignState); err != nil {
 		s.cancel()
 		return nil, errors.Join(fmt.Errorf("open store: %w", err), lock.Close())
 	}
@@ -74,7 +74,7 @@ func openWithLimits(ctx context.Context, directory string, peers Peers, isForeig
 }
 
 // openFiles leaves no file open if it fails.
-func (s *Store) openFiles(sizes limits, isForeignState func(state []byte) bool) (err error) {
+func (s *Store) openFiles(sizes limits, owner Owner, isForeignState func(state []byte) bool) (err error) {
 	if err := migrateStreams(s.directory, s.logger); err != nil {
 		return err
 	}
@@ -89,7 +89,7 @@ func (s *Store) openFiles(sizes limits, isForeignState func(state []byte) bool) 
 		return err
 	}
 	s.attachments = durable.NewTable(filepath.Join(s.directory, "attachments"), attachmentsFormat)
-	if err := s.openProgress(); err != nil {
+	if err := s.openProgress(owner); err != nil {
 		return err
 	}
 	if s.peers != nil {
@@ -111,6 +111,15 @@ func (s *Store) openFiles(sizes limits, isForeignState func(state []byte) bool) 
 func (s *Store) Start() error {
 	if err := s.completeIndex(); err != nil {
 		return err
+	}
+	listedSize, err := s.loadAttachmentList()
+	if err != nil {
+		return err
+	}
+	if listedSize == s.openedSnapshot.edge.size {
+		s.attachmentList.isComplete.Store(true)
+	} else if s.peers != nil {
+		s.background.Go(func() { s.completeAttachmentList(listedSize) })
 	}
 	if s.peers != nil {
 		s.background.Go(s.repairDamage)

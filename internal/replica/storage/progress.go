@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"encoding/binary"
 	"errors"
 	"io/fs"
 	"path/filepath"
@@ -15,10 +14,7 @@ import (
 )
 
 // Version 1 ends after ScrubbedRanges.
-var (
-	progressFormat         = durable.Format{Magic: "CSTDPROG", Version: 2}
-	progressFormatVersion1 = durable.Format{Magic: "CSTDPROG", Version: 1}
-)
+var progressFormat = durable.Format{Magic: "CSTDPROG", Version: 2}
 
 // progress is the position of the background work, which a restart resumes.
 type progress struct {
@@ -31,6 +27,7 @@ type progress struct {
 	PeerArchivedHeight uint64
 	// ArchivedHeight is a copy of the archived height, in case its own file is lost.
 	ArchivedHeight uint64
+	Owner          Owner
 }
 
 func (p *progress) addMissingBlocks(begin, end uint64) {
@@ -64,27 +61,20 @@ type progressFile struct {
 func getProgressPath(directory string) string { return filepath.Join(directory, "progress") }
 
 func readProgress(directory string) (*progress, error) {
-	body, err := durable.ReadDocument(getProgressPath(directory), progressFormat)
-	if errors.Is(err, durable.ErrUnsupportedVersion) {
-		if older, olderErr := durable.ReadDocument(getProgressPath(directory), progressFormatVersion1); !errors.Is(olderErr, durable.ErrUnsupportedVersion) {
-			body, err = append(older, make([]byte, 2*8)...), olderErr
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	loaded := new(progress)
-	_, err = binary.Decode(body, binary.BigEndian, loaded)
-	return loaded, err
+	return readExtendedDocument[progress](getProgressPath(directory), progressFormat)
 }
 
-// loadProgress takes all blocks up to snapshotHeight as missing if the file is lost. It
-// writes only the file of a new store.
+// discardProgress takes all blocks up to snapshotHeight as missing.
+func (f *progressFile) discardProgress(snapshotHeight uint64) {
+	f.current.Store(&progress{MissingBegin: 1, MissingEnd: snapshotHeight + 1})
+}
+
+// loadProgress calls discardProgress if the file is lost. It writes only the file of a new store.
 func (f *progressFile) loadProgress(directory string, snapshotHeight uint64) error {
 	f.path = getProgressPath(directory)
 	loaded, err := readProgress(directory)
 	if errors.Is(err, ErrCorrupt) {
-		f.current.Store(&progress{MissingBegin: 1, MissingEnd: snapshotHeight + 1})
+		f.discardProgress(snapshotHeight)
 		if snapshotHeight == 0 && errors.Is(err, fs.ErrNotExist) {
 			return f.saveProgress(func(*progress) {})
 		}
@@ -105,25 +95,29 @@ func (f *progressFile) saveProgress(change func(*progress)) error {
 	next := *f.current.Load()
 	change(&next)
 	f.current.Store(&next)
-	body, err := binary.Append(nil, binary.BigEndian, &next)
-	if err != nil {
-		return err
-	}
-	return durable.WriteDocument(f.path, progressFormat, body)
+	return writeFixedDocument(f.path, progressFormat, &next)
 }
 
-// openProgress replaces a lost file, except in a store that is opened offline: there it
-// must fail each check, and archiving, until the replica has run.
-func (s *Store) openProgress() error {
-	if err := s.progress.loadProgress(s.directory, s.openedSnapshot.block.Height); err != nil || s.progress.damage == nil {
+// openProgress replaces a file that is lost or of another owner, except in a store that is opened
+// offline: there a lost one must fail each check, and archiving, until the replica has run.
+func (s *Store) openProgress(owner Owner) error {
+	file, snapshotHeight := &s.progress, s.openedSnapshot.block.Height
+	if err := file.loadProgress(s.directory, snapshotHeight); err != nil {
 		return err
 	}
-	s.discardedFiles = errors.Join(s.discardedFiles, s.progress.damage)
-	if s.peers == nil {
+	s.discardedFiles = errors.Join(s.discardedFiles, file.damage)
+	stored := file.current.Load().Owner
+	switch {
+	case s.peers == nil || stored == owner && file.damage == nil:
 		return nil
+	case file.damage != nil:
+		s.logger.Warn("verifying all old blocks, because the list of the missing ones is lost", "cause", file.damage)
+	case stored != Owner{}:
+		s.logger.Warn("verifying all old blocks, because the list of the missing ones is of another party or cluster",
+			"path", file.path, "file_party", stored.Party, "file_cluster_id", stored.ClusterID)
+		file.discardProgress(snapshotHeight)
 	}
-	s.logger.Warn("verifying all old blocks, because the list of the missing ones is lost", "cause", s.progress.damage)
-	return s.progress.saveProgress(func(*progress) {})
+	return file.assignOwner(owner)
 }
 
 // scrubProgress writes the file again if it is damaged or replaced, or lacks the archived height.
@@ -160,16 +154,22 @@ func (s *Store) getMissingBlocks() (begin, end uint64) {
 	return begin, max(begin, current.MissingEnd)
 }
 
-// GetStatus describes the store for operators.
+// GetStatus describes the store for operators. It examines the file of every segment.
 func (s *Store) GetStatus() status.Storage {
+	hasAllRecords, _ := s.advanceInventory()
+	result := s.GetCounters()
+	begin, end := s.getMissingBlocks()
+	result.IsComplete = hasAllRecords && result.DamagedRangeCount == 0 && (begin == end || end-1 <= s.progress.current.Load().PeerArchivedHeight)
+	return result
+}
+
+// GetCounters is GetStatus without IsComplete, and without its cost.
+func (s *Store) GetCounters() status.Storage {
 	var fileSystem unix.Statfs_t
 	_ = unix.Statfs(s.directory, &fileSystem) // A failure reads as a full disk.
 	begin, end := s.getMissingBlocks()
-	hasAllBlocks, _ := s.advanceInventory()
-	damagedRangeCount := s.damage.countRanges()
 	return status.Storage{
-		MissingBlockCount: end - begin, ArchivedHeight: s.getArchivedHeight(), DamagedRangeCount: damagedRangeCount,
-		IsComplete:        hasAllBlocks && damagedRangeCount == 0 && (begin == end || end-1 <= s.progress.current.Load().PeerArchivedHeight),
+		MissingBlockCount: end - begin, ArchivedHeight: s.getArchivedHeight(), DamagedRangeCount: s.damage.countRanges(),
 		IndexedEntryCount: s.ids.GetEnd(),
 		FreeBytes:         fileSystem.Bavail * uint64(fileSystem.Bsize), CapacityBytes: fileSystem.Blocks * uint64(fileSystem.Bsize),
 	}

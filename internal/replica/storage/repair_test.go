@@ -187,7 +187,7 @@ func TestInstalledSnapshotIsCompletedFromPeers(t *testing.T) {
 		// The first attempt is interrupted, and leaves a store that refuses offline use.
 		peers.responseBudget.Store(40)
 		ctx, cancel := context.WithCancel(t.Context())
-		store := assert.RequireValue(openWithLimits(ctx, directory, peers, nil, slog.New(slog.DiscardHandler), nil, testLimits))
+		store := assert.RequireValue(openWithLimits(ctx, directory, testOwner, peers, nil, slog.New(slog.DiscardHandler), nil, testLimits))
 		go func() {
 			defer cancel()
 			for peers.responseBudget.Load() >= 0 {
@@ -248,7 +248,7 @@ func TestUnavailableBlockDelaysNoOtherRepair(t *testing.T) {
 	if _, _, err := store.ReadBlock(15); err != nil {
 		t.Errorf("block 15, below the refused one, has error %v", err)
 	}
-	assert.RequireNoError(t, os.RemoveAll(filepath.Join(directory, "log")))
+	assert.RequireNoError(t, os.Rename(filepath.Join(directory, "log"), filepath.Join(t.TempDir(), "moved")))
 	waitUntil(t, func() error {
 		_, err := store.ReadEntry(500)
 		return err

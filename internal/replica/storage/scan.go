@@ -131,6 +131,7 @@ func (s *logScan) scanLeaves(chunkNumber uint64, leaves []leaf) error {
 			if err := s.scanAttachment(index, value.secret); err != nil {
 				return err
 			}
+			s.store.attachmentList.addIndex(index)
 		}
 		if s.visitEntry != nil {
 			s.visitEntry(index, value.data)

@@ -137,5 +137,8 @@ func (s *Store) writeSnapshot(pending *snapshot) error {
 			return err
 		}
 	}
-	return s.addSnapshotFile(pending)
+	if err := s.addSnapshotFile(pending); err != nil {
+		return err
+	}
+	return s.saveAttachmentList(pending.edge.size)
 }

@@ -40,7 +40,7 @@ func TestForeignSnapshotIsDiscarded(t *testing.T) {
 	assert.RequireNoError(t, os.Rename(getSnapshotPath(newTestChain(2, 12).buildStore(t, 12), 12), getSnapshotPath(directory, 12)))
 	openStore := func(directory string) (*Store, error) {
 		isForeignState := func(state []byte) bool { return bytes.Equal(state, encodeTestState(12)) }
-		return openWithLimits(t.Context(), directory, newTestPeers(t, nil), isForeignState, slog.New(slog.DiscardHandler), nil, testLimits)
+		return openWithLimits(t.Context(), directory, testOwner, newTestPeers(t, nil), isForeignState, slog.New(slog.DiscardHandler), nil, testLimits)
 	}
 	store := assert.RequireValue(openStore(copyDirectory(t, directory)))
 	defer store.Close()

@@ -54,6 +54,8 @@ type Store struct {
 	damage       *damageSet
 	progress     progressFile
 	inventory    segmentInventory
+	// attachmentList tells the inventory which records attachments must hold.
+	attachmentList attachmentList
 	// needsIndexScrub is set while only the previous process knew which run of the index is
 	// damaged. After Open it belongs to the repair of the index.
 	needsIndexScrub bool

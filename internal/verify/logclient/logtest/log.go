@@ -235,6 +235,7 @@ type viewSource struct {
 }
 
 func (viewSource) IsReady() bool                    { return true }
+func (viewSource) CanSign() bool                    { return true }
 func (viewSource) GetReport() status.Report         { return status.Report{CanSign: true} }
 func (s viewSource) GetPublished() ([]byte, uint64) { return s.view.Note, s.view.Size }
 
