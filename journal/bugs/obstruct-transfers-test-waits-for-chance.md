@@ -1,0 +1,15 @@
+# A fault test waited for a faulty party to be asked by chance
+
+Status: fixed. Rank 2.
+
+**Found by** a model that read the durations of the fault tests. No run had failed yet.
+
+**How it showed.** `TestFaults/obstruct-transfers` pauses a party again and again, until it asks a faulty one for blocks. After the flood scenario, seven runs took 8 to 102 s, of a limit of 120 s.
+
+**Cause.** The ranking of peers favours the one that answered last, and the faulty parties are one proxy farther away than the others.
+
+**Fix.** The first catch-up is unchanged. For any further one, the faulty parties' links to the paused party have no delay, so they win its probes. Six runs then took 8 to 23 s. No limit or assertion changed.
+
+**Cost.** None.
+
+**Test.** That scenario.
