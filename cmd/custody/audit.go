@@ -28,7 +28,7 @@ func (c *auditCommand) Run(ctx context.Context) error {
 	if summary != nil && c.JSON {
 		err = errors.Join(err, json.NewEncoder(os.Stdout).Encode(summary))
 	} else if summary != nil {
-		printAuditSummary(summary)
+		err = errors.Join(err, printAuditSummary(summary))
 	}
 	if err != nil {
 		return fmt.Errorf("audit failed: %w", err)
@@ -36,11 +36,12 @@ func (c *auditCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-func printAuditSummary(summary *audit.Summary) {
+func printAuditSummary(summary *audit.Summary) error {
 	for _, warning := range summary.Warnings {
 		fmt.Fprintln(os.Stderr, "warning:", warning)
 	}
-	fmt.Println(summary)
+	_, err := fmt.Println(summary)
+	return err
 }
 
 // getProgressTerminal returns standard error if it is a terminal, or else nil.

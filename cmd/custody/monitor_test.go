@@ -66,3 +66,15 @@ func TestOwnPayoutWithDecomposedAccentIsKnown(t *testing.T) {
 		f.requireExitCode(expectedExitCode, "--key", "key-1", "--receipts", receiptsFile, "--expected", payoutsFile)
 	}
 }
+
+func TestAuditFailsIfItsSummaryCannotBeWritten(t *testing.T) {
+	f, stdout := newMonitorFixture(t), os.Stdout
+	readOnly := assert.RequireValue(os.Open(os.DevNull))
+	defer readOnly.Close()
+	os.Stdout = readOnly
+	exitCode := runCommand([]string{"audit", "--policy", f.policyFile})
+	os.Stdout = stdout
+	if exitCode != 1 {
+		t.Errorf("got exit code %d, expected 1", exitCode)
+	}
+}

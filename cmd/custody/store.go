@@ -78,8 +78,7 @@ func (c *storeCheckCommand) Run(ctx context.Context, logger *slog.Logger) error 
 		if err != nil {
 			return fmt.Errorf("store check failed: %w", err)
 		}
-		printAuditSummary(summary)
-		return nil
+		return printAuditSummary(summary)
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -53,11 +54,7 @@ func (c *Client) FetchNextPolicy(ctx context.Context) (*receipt.Policy, error) {
 // fetchNextEpoch returns the zero value if there is no next epoch. Its policy has the URLs
 // that the proof names.
 func (c *Client) fetchNextEpoch(ctx context.Context) (next nextEpoch, err error) {
-	answers := fetchFromAll(ctx, c, c.fetchNextEpochFrom)
-	for _, source := range c.epochSources {
-		value, err := c.fetchNextEpochFrom(ctx, source)
-		answers = append(answers, Answer[nextEpoch]{value, err})
-	}
+	answers := append(fetchFromAll(ctx, c, c.fetchNextEpochFrom), c.queryEpochSources(ctx)...)
 	var failures, rejections []error
 	for _, answer := range answers {
 		switch {
@@ -82,6 +79,19 @@ func (c *Client) fetchNextEpoch(ctx context.Context) (next nextEpoch, err error)
 			c.policy.Epoch, errors.Join(failures...))
 	}
 	return next, nil
+}
+
+// queryEpochSources takes at most one timeout, whatever Retry-After a source demands.
+func (c *Client) queryEpochSources(ctx context.Context) []Answer[nextEpoch] {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	answers := make([]Answer[nextEpoch], len(c.epochSources))
+	var requests sync.WaitGroup
+	for i, source := range c.epochSources {
+		requests.Go(func() { answers[i].Value, answers[i].Err = c.fetchNextEpochFrom(ctx, source) })
+	}
+	requests.Wait()
+	return answers
 }
 
 func (c *Client) fetchNextEpochFrom(ctx context.Context, source *party) (next nextEpoch, err error) {
@@ -175,18 +185,28 @@ func (c *Client) challengeEpoch(ctx context.Context) error {
 }
 
 // CheckEpoch fails unless the parties sign that the epoch of the client's policy has not ended under
-// checkpoint, which status 404 for the next proof does not show. The caller knows that for checkedSize.
-func (c *Client) CheckEpoch(ctx context.Context, checkpoint receipt.Checkpoint, checkedSize uint64) error {
+// checkpoint, which status 404 for the next proof does not show. checkedSize is a size below which
+// no entry starts a later epoch, and the result is the largest such size that is now known.
+func (c *Client) CheckEpoch(ctx context.Context, checkpoint receipt.Checkpoint, checkedSize uint64) (uint64, error) {
 	checkedSize = max(checkedSize, c.policy.SwitchSize)
+	// The challenge does not advance checkedSize, since the parties publish an epoch's entry before they switch.
 	if checkpoint.Size <= checkedSize || c.challengeEpoch(ctx) == nil {
-		return nil
+		return checkedSize, nil
 	}
 	// Parties of protocol version 3 answer no challenge, but their signed lists have each epoch entry.
+	if err := c.checkNoEpochEntry(ctx, checkpoint, checkedSize); err != nil {
+		return checkedSize, err
+	}
+	return checkpoint.Size, nil
+}
+
+// checkNoEpochEntry fails if an entry from firstIndex on starts an epoch.
+func (c *Client) checkNoEpochEntry(ctx context.Context, checkpoint receipt.Checkpoint, firstIndex uint64) error {
 	indexes, err := c.fetchAgreedProposalList(ctx, checkpoint.Size, requireSignature)
 	if err != nil {
 		return err
 	}
-	skippedCount, _ := slices.BinarySearch(indexes, checkedSize)
+	skippedCount, _ := slices.BinarySearch(indexes, firstIndex)
 	fetches, ctx := errgroup.WithContext(ctx)
 	fetches.SetLimit(proposalBatchSize)
 	for _, index := range indexes[skippedCount:] {

@@ -2,7 +2,9 @@ package logclient_test
 
 import (
 	"bytes"
+	"context"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -60,5 +62,19 @@ func TestProxyThatHidesEpochProofsConfirmsNothing(t *testing.T) {
 		cluster.Serve(protocol.AllParties, proxy)
 		_, err := logclient.ConfirmLatestPolicy(t.Context(), cluster.Policy, logclient.Options{Timeout: time.Second})
 		assert.CheckErrorText(t, err, expected)
+	}
+}
+
+func TestRateLimitedEpochURLDoesNotDelayTheOthers(t *testing.T) {
+	cluster := logtest.NewCluster(t)
+	_, addProof := cluster.NewLog().ReplaceCosigner(1)
+	limited, current := httptest.NewServer(logtest.NewStatusHandler(http.StatusTooManyRequests)), httptest.NewServer(addProof(http.NotFoundHandler()))
+	defer limited.Close()
+	defer current.Close()
+	client := cluster.NewClient(logclient.Options{Timeout: 2 * time.Second, RateLimitTimeout: time.Hour, EpochURLs: []string{limited.URL, current.URL}})
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	if policy, err := client.FetchNextPolicy(ctx); policy == nil || ctx.Err() != nil {
+		t.Errorf("got error %v and context error %v, expected the next policy before the context ends", err, ctx.Err())
 	}
 }

@@ -112,10 +112,8 @@ func (m *Monitor) pollInConfirmedEpoch(ctx context.Context, poll func(context.Co
 	}
 	for start := time.Now(); ; {
 		isLastAttempt := m.confirmation.err != nil || time.Since(start) > logclient.EpochProofTimeout
-		err := m.client.CheckEpoch(ctx, m.accepted.Checkpoint, m.confirmation.size)
-		if err == nil {
-			m.confirmation.size = m.accepted.Size
-		}
+		checkedSize, err := m.client.CheckEpoch(ctx, m.accepted.Checkpoint, m.confirmation.size)
+		m.confirmation.size = checkedSize
 		if err == nil || isLastAttempt || wait.SleepFor(ctx, logclient.EpochProofRetryDelay) != nil {
 			m.confirmation.err, m.confirmation.endedAt = err, time.Now()
 			return current, nil //nolint:nilerr // The report has confirmation.err.

@@ -87,6 +87,23 @@ func TestMonitorNoticesEpochBehindProxyThatHidesItsProof(t *testing.T) {
 	}
 }
 
+// The parties publish the entry of epoch 1 a moment before they switch to it.
+func TestConfirmationJustBeforeTheSwitchHidesNoEpoch(t *testing.T) {
+	t.Parallel()
+	f := newKeyFixture(t)
+	f.log.ReplaceCosigner(7)
+	f.Serve(protocol.AllParties, f.log.Publish())
+	m := newTestMonitor(t, f.Cluster, followingConfig)
+	checkReport(t, runPass(t, m), nil)
+
+	f.log.AddRequest("key-1", "later")
+	view := f.log.Publish()
+	view.Epoch = 1
+	f.Serve(protocol.AllParties, view)
+	m.confirmation.endedAt = time.Time{}
+	checkReport(t, runPass(t, m), view, AlertUnverified)
+}
+
 func TestAlertOfHiddenEpochEndsWithItsProof(t *testing.T) {
 	t.Parallel()
 	f := newKeyFixture(t)

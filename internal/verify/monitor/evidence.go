@@ -92,7 +92,8 @@ func (e *Evidence) Verify(policy *receipt.Policy) (*Verdict, error) {
 	smallerCurrent, largerCurrent := findCurrentSigners(policy, smaller), findCurrentSigners(policy, larger)
 	verdict.RetiredCulprits = verdict.Culprits &^ (smallerCurrent&largerCurrent | smallerCurrent&smallerDissenters | largerCurrent&largerDissenters)
 	if verdict.Culprits == 0 && (!smaller.HasLogSignature || !larger.HasLogSignature) {
-		return nil, errors.New("the checkpoints are inconsistent, but their signatures implicate no key of the policy")
+		return nil, errors.New("the checkpoints are inconsistent, but their signatures implicate no key of the policy; " +
+			"it may be out of date after a change of membership: run `custody setup update --policy FILE`")
 	}
 	return verdict, nil
 }

@@ -116,6 +116,10 @@ func newKeyFollower(client *logclient.Client, config *KeyConfig, state savedKeys
 		}
 	}
 	f.applyMatchingRule()
+	// An earlier run may have had another grace period.
+	for i, entry := range f.state.Pending {
+		f.state.Pending[i].Deadline = config.computeDeadline(entry.KeyEntry, time.Now())
+	}
 	return f, nil
 }
 

@@ -124,6 +124,18 @@ func TestEntryInGracePeriodIsPendingAcrossRestart(t *testing.T) {
 	f.checkListed(t, "third", "first")
 }
 
+func TestPendingEntryTakesTheGracePeriodOfTheCurrentRun(t *testing.T) {
+	f := newKeyFixture(t)
+	config := Config{Keys: f.key, StateDirectory: t.TempDir()}
+	f.Serve(protocol.AllParties, f.log.Publish())
+	f.key.GracePeriod = time.Since(time.UnixMilli(logtest.TimestampMS)) + time.Hour
+	f.key.ExpectedIDsFile = filepath.Join(t.TempDir(), "ids")
+	writeFile(t, f.key.ExpectedIDsFile, "first\nsecond\n")
+	f.runUntil(t, config, func(report *Report) bool { return report.Key.PendingCount == 1 })
+	f.key.GracePeriod = 0
+	f.runUntil(t, config, func(report *Report) bool { return report.HasAlert(AlertUnknownPayout) })
+}
+
 func TestUnwritableOutputFailsAndLosesNoEntry(t *testing.T) {
 	f := newKeyFixture(t)
 	f.Serve(protocol.AllParties, f.log.Publish())

@@ -283,6 +283,8 @@ func TestRetiredKeysCannotBlameHonestParties(t *testing.T) {
 	evidence.Smaller = regexp.MustCompile(`— `+regexp.QuoteMeta(cluster.Policy.Log.Name)+` .*\n`).ReplaceAllString(forgedNote, "")
 	if verdict, err := evidence.Verify(nextPolicy); err == nil {
 		t.Errorf("without the log key's signature: got verdict %q, expected an error", verdict.Describe(nextPolicy))
+	} else {
+		assert.CheckErrorText(t, err, "custody setup update")
 	}
 }
 

@@ -64,6 +64,11 @@ type pendingEntry struct {
 	HadRow bool `json:"had_row,omitempty"`
 }
 
+// computeDeadline bounds the grace period of an entry from the future by the local clock.
+func (c *KeyConfig) computeDeadline(entry *KeyEntry, now time.Time) time.Time {
+	return slices.MinFunc([]time.Time{entry.Time, now}, time.Time.Compare).Add(c.GracePeriod)
+}
+
 type unknownPayout struct {
 	KeyID     string `json:"key_id"`
 	RequestID string `json:"request_id"`
@@ -85,9 +90,7 @@ func (f *keyFollower) isExpected(requestID string, hadRow *bool) bool {
 func (f *keyFollower) matchNewEntries(entries []*KeyEntry) {
 	now, firstNew := time.Now(), len(f.state.Pending)
 	for _, entry := range entries {
-		// The local clock bounds the grace period of an entry from the future.
-		start := slices.MinFunc([]time.Time{entry.Time, now}, time.Time.Compare)
-		f.state.Pending = append(f.state.Pending, pendingEntry{KeyEntry: entry, Deadline: start.Add(f.config.GracePeriod)})
+		f.state.Pending = append(f.state.Pending, pendingEntry{KeyEntry: entry, Deadline: f.config.computeDeadline(entry, now)})
 		f.keysByID[entry.KeyID].PendingCount++
 	}
 	f.resolvePending(firstNew)
