@@ -14,10 +14,11 @@ Status: fixed. Rank 2.
 
 **Test.** `TestFetchAfterTransientFailureEndsCompleteness`.
 
-**Related leads.** None of these was run on real processes.
+**Related leads.**
 
-- A wrong `archived` file can be undone, by deleting `progress` with it (`TestWrongArchivedHeightCanBeUndone`). The manual now says so. The replica does not detect such a file.
+- A wrong `archived` file can be undone, by deleting `progress` with it (`TestWrongArchivedHeightCanBeUndone`). The manual now says so. A [later fix](wrong-archived-height.md) detects such a file.
 - A damaged block that all peers have archived holds back `complete` by design, until its segment is copied from an archive or `--skip-damaged` passes over it.
-- A foreign `votes.log` stops the start. The runbook's remedy did not say to remove it.
+- A foreign `votes.log` stops the start. The runbook's remedy did not say to remove it. The new remedy worked on real processes, for another cluster's file and for another party's.
 - By the design, an old copy that overwrites `votes.log` in place is recognized only if a start or a switch lies between. The restore procedure deletes the file for that reason.
+  Under a running replica, the next vote exposes the overwrite: on real processes the next start found the file corrupt, or a copy if it was from an earlier start.
 - A power loss during `store archive` was not reproduced as a loss: `TestArchiveSurvivesPowerLoss` cuts the power at each fsync.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -130,12 +131,17 @@ func submitInEpoch(ctx context.Context, identity *transport.Identity, membership
 func waitForDecision(ctx context.Context, answers <-chan answer, approvalErr error) (uint64, error) {
 	supporters := map[decision]protocol.PartySet{}
 	var lastErrors [protocol.PartyCount]error
+	var clockErr error
 	for {
 		select {
 		case <-ctx.Done():
 			return 0, fmt.Errorf("outcome is unknown, and it is safe to submit again: fewer than %d parties gave the same answer: %w",
-				protocol.WeakQuorum, errors.Join(context.Cause(ctx), errors.Join(lastErrors[:]...)))
+				protocol.WeakQuorum, errors.Join(context.Cause(ctx), errors.Join(lastErrors[:]...), clockErr))
 		case answer := <-answers:
+			if errors.Is(answer.err, errNotAdmitted) && strings.Contains(answer.err.Error(), "not_after") {
+				clockErr = fmt.Errorf("%s refused the envelope's not_after, which comes from this machine's clock; check that clock, which read %s",
+					answer.party, time.Now().UTC().Format(time.RFC3339))
+			}
 			if answer.err != nil {
 				lastErrors[answer.party-1] = fmt.Errorf("%s: %w", answer.party, answer.err)
 				continue

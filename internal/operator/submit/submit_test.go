@@ -151,3 +151,19 @@ func TestSubmitToleratesClockOffset(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusedLifetimeNamesTheClock(t *testing.T) {
+	for detail, isClockNamed := range map[string]bool{"its not_after is too close to have it ordered": true, "the submitter is unknown": false} {
+		ctx, cancel := context.WithCancel(t.Context())
+		_, err := submitToMocks(ctx, t, 3, func(_ protocol.PartyID, attempt int32) *wire.Outcome {
+			if attempt > 2 {
+				cancel()
+			}
+			return &wire.Outcome{Refusals: []*wire.Refusal{{Detail: detail}}}
+		})
+		cancel()
+		if err == nil || strings.Contains(err.Error(), "this machine's clock") != isClockNamed {
+			t.Errorf("the error for the refusal %q is %v, expected it to name the clock: %t", detail, err, isClockNamed)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -17,7 +18,9 @@ func (s *Store) backfillBlocks() error {
 			return err
 		}
 		parent, err := s.restoreBlocks(rangeBegin, end)
-		if err != nil {
+		if errors.Is(err, context.DeadlineExceeded) {
+			return err // A peer that has not answered may hold the block.
+		} else if err != nil {
 			return fmt.Errorf("%w; if the other parties have archived the block, `custody store archive` passes over it", errors.Join(err, s.recordPeerArchivedHeight()))
 		}
 		if rangeBegin == begin && begin > 1 {
@@ -37,11 +40,11 @@ func (s *Store) backfillBlocks() error {
 }
 
 func (s *Store) recordPeerArchivedHeight() error {
-	height := s.peers.FetchArchivedHeight(s.ctx)
+	height := max(s.peers.FetchArchivedHeight(s.ctx), s.progress.current.Load().HighestPeerArchivedHeight)
 	if height <= s.progress.current.Load().PeerArchivedHeight {
 		return nil
 	}
-	return s.checkWrite(s.progress.saveProgress(func(p *progress) { p.PeerArchivedHeight = height }))
+	return s.checkWrite(s.progress.saveProgress(func(p *progress) { p.PeerArchivedHeight, p.HighestPeerArchivedHeight = height, height }))
 }
 
 // repairBlocks fetches the damaged blocks of [begin, end). It attempts each gap,

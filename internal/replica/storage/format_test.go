@@ -62,7 +62,7 @@ func TestStoredFormatsAreUnchanged(t *testing.T) {
 		"log/level-1/00000000.segment":        "d029cb93c4002869",
 		"log/level-2/00000000.segment":        "f4a06e30e68396f0",
 		"log/level-3/00000000.segment":        "17eda340f3dbf849",
-		"progress":                            "3460d36ae4c98cc6",
+		"progress":                            "1020925f7fe3358a",
 		"snapshots/0000000000000001.snapshot": "37029f724ced571e",
 	}
 	if !reflect.DeepEqual(digests, expected) {

@@ -1,13 +1,16 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -146,5 +149,71 @@ func TestFetchAfterTransientFailureEndsCompleteness(t *testing.T) {
 	peers := &stallingPeers{newTestPeers(t, source), 0, blocksPerRange - 1, make(chan struct{})}
 	store := openTestStoreWithPeers(t, directory, peers)
 	<-peers.stalled
+	requireIncomplete(t, store)
+}
+
+func TestUnstartedStoreWithoutOldSegmentIsNotComplete(t *testing.T) {
+	t.Parallel()
+	directory := newTestChain(1, 12).buildStore(t, 12)
+	assert.RequireNoError(t, os.Remove(getSegmentPath(directory, chainDirectory, 0)))
+	store := assert.RequireValue(openWithLimits(t.Context(), directory, testOwner, nil, nil, slog.New(slog.DiscardHandler), nil, testLimits))
+	defer store.Close()
+	if status := store.GetStatus(); status.IsComplete || status.DamagedRangeCount != 1 {
+		t.Errorf("the status is %+v, expected an incomplete store with 1 damaged range", status)
+	}
+}
+
+// backfillPeers fails each fetch of a block below lowestHeight with err.
+type backfillPeers struct {
+	*testPeers
+	lowestHeight, archivedHeight uint64
+	err                          error
+}
+
+func (p *backfillPeers) FetchRecords(ctx context.Context, requested RecordRange, verify func([][]byte) error) ([][]byte, error) {
+	if requested.Table == TableBlocks && requested.First < p.lowestHeight {
+		return nil, p.err
+	}
+	return p.testPeers.FetchRecords(ctx, requested, verify)
+}
+
+func (p *backfillPeers) FetchArchivedHeight(context.Context) uint64 { return p.archivedHeight }
+
+// openStoreBeforeBackfill returns a store that lacks all blocks, and leaves each call of backfillBlocks to the test.
+func openStoreBeforeBackfill(t *testing.T) (*Store, *backfillPeers) {
+	const height = blocksPerRange + 5
+	source, directory := openTestStore(t, t.TempDir()), newTestChain(3, 0).buildStore(t, 0)
+	var parent protocol.Digest
+	for source.GetHeight() < height {
+		block := newEmptyBlock(source.GetHeight() + 1)
+		block.Block.Parent = parent
+		parent = block.Block.ComputeDigest()
+		assert.RequireNoError(t, source.AppendBlock(block, nil))
+	}
+	assert.RequireNoError(t, InstallSnapshot(directory, (&snapshot{block: source.blocks.last.Load().Block}).marshalFields()))
+	peers := &backfillPeers{newTestPeers(t, source), height + 1, segmentEnd - 1, errors.New("no party has the data")}
+	store := assert.RequireValue(openWithLimits(t.Context(), directory, testOwner, peers, nil, slog.New(slog.DiscardHandler), nil, testLimits))
+	t.Cleanup(func() { _ = store.Close() })
+	store.completeAttachmentList(0)
+	return store, peers
+}
+
+func TestFetchedBlocksKeepKnowledgeOfPeersArchives(t *testing.T) {
+	t.Parallel()
+	store, peers := openStoreBeforeBackfill(t)
+	assert.CheckErrorText(t, store.backfillBlocks(), "no party has the data")
+	// One peer has copied the higher range back, and the peers with new disks have fetched it too.
+	peers.lowestHeight, peers.archivedHeight = blocksPerRange, 0
+	assert.CheckErrorText(t, store.backfillBlocks(), "no party has the data")
+	if status, absence := store.GetStatus(), store.GetAbsence(); !status.IsComplete || status.MissingBlockCount != blocksPerRange-1 || absence.ArchivedHeight != segmentEnd-1 {
+		t.Errorf("the status is %+v and the absence %+v, expected a complete store that reports the archived height %d", status, absence, segmentEnd-1)
+	}
+}
+
+func TestFetchTimeoutMakesNoStoreComplete(t *testing.T) {
+	t.Parallel()
+	store, peers := openStoreBeforeBackfill(t)
+	peers.err = context.DeadlineExceeded
+	assert.CheckErrorText(t, store.backfillBlocks(), "deadline exceeded")
 	requireIncomplete(t, store)
 }

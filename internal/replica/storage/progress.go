@@ -25,6 +25,9 @@ type progress struct {
 	// PeerArchivedHeight is the height up to which three peers had archived the blocks when
 	// none supplied a missing one. Up to there, a missing block is in another party's archive.
 	PeerArchivedHeight uint64
+	// HighestPeerArchivedHeight is the highest value that PeerArchivedHeight has had. The peers
+	// from which it came may have lost their disks since.
+	HighestPeerArchivedHeight uint64
 	// ArchivedHeight is a copy of the archived height, in case its own file is lost.
 	ArchivedHeight uint64
 	Owner          Owner
@@ -38,7 +41,7 @@ func (p *progress) addMissingBlocks(begin, end uint64) {
 }
 
 // recordBackfill leaves the blocks [begin, end) missing. If a peer has supplied a block up to
-// PeerArchivedHeight, the failure that recorded that height was transient.
+// PeerArchivedHeight, the lower ones count as lacking until a fetch fails again.
 func (p *progress) recordBackfill(begin, end uint64) {
 	p.MissingBegin, p.MissingEnd = begin, end
 	if end <= p.PeerArchivedHeight {
@@ -140,7 +143,7 @@ type Absence struct {
 // GetAbsence returns what the store tells its peers.
 func (s *Store) GetAbsence() Absence {
 	archivedHeight := s.getArchivedHeight()
-	absence := Absence{LastHeight: archivedHeight, ArchivedHeight: max(archivedHeight, s.progress.current.Load().PeerArchivedHeight)}
+	absence := Absence{LastHeight: archivedHeight, ArchivedHeight: max(archivedHeight, s.progress.current.Load().HighestPeerArchivedHeight)}
 	if begin, end := s.getMissingBlocks(); begin < end {
 		absence.LastHeight = end - 1
 	}

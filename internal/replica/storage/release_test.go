@@ -67,3 +67,14 @@ func TestReleasedRunOverwrittenUnderOpenStoreHidesNoRequestID(t *testing.T) {
 	editFile(t, path, func([]byte) []byte { return foreign })
 	assert.RequireNoError(t, chain.compareStore(t, store, 12))
 }
+
+func TestRecentReleasedRunOverwrittenUnderOpenStoreHidesNoRequestID(t *testing.T) {
+	directory, chain, otherIndexDirectory := extractReleasedStore(t)
+	store := openTestStore(t, directory)
+	expected := assert.RequireValue(store.ResolveProbe(store.ProbeRequests(chain.ids)))
+	foreign := assert.RequireValue(os.ReadFile(filepath.Join(otherIndexDirectory, "0000000000.run")))
+	editFile(t, filepath.Join(directory, "ids", "0000000000.run"), func([]byte) []byte { return foreign })
+	if matches, err := store.ResolveProbe(store.ProbeRequests(chain.ids)); err == nil && len(matches) < len(expected) {
+		t.Errorf("the index finds %d of %d IDs without an error", len(matches), len(expected))
+	}
+}

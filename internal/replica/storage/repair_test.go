@@ -354,3 +354,17 @@ func TestStoreIsCompleteOnlyWithAllBlocksThatAreNotArchived(t *testing.T) {
 		})
 	}
 }
+
+func TestScrubRepairsDamagedSegmentHeader(t *testing.T) {
+	chain, directory := newTestChain(13, 100), t.TempDir()
+	store := openTestStoreWithPeers(t, directory, newTestPeers(t, openTestStore(t, t.TempDir())))
+	assert.RequireNoError(t, chain.applyBlocks(store, 0, 100))
+	path := getSegmentPath(directory, chainDirectory, 0)
+	expected := assert.RequireValue(os.ReadFile(path))[3]
+	flipBit(t, path, 3)
+	assert.RequireNoError(t, store.scrubRanges(func(int) error { return nil }))
+	waitForRepairs(t, store)
+	if actual := assert.RequireValue(os.ReadFile(path))[3]; actual != expected {
+		t.Errorf("header byte 3 is %#x after the scrub, expected %#x", actual, expected)
+	}
+}
