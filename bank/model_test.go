@@ -290,7 +290,14 @@ func (m *model) returnPayout() {
 
 // settleObligation follows the decision table, without knowing whether the payout was paid.
 func (m *model) settleObligation(owner *obligation) {
+	countRecoveries := func() int {
+		return m.counts["recoveries with a successor: true"] + m.counts["recoveries with a successor: false"]
+	}
+	recoveryCount := countRecoveries()
 	decision := m.presentReceipts(owner.bank, m.signPayout(owner, owner.first, setBank([]string{"", m.names[owner.bank]}[m.random.IntN(2)])))[0]
+	if decision.Verdict == AcceptedEarlier && countRecoveries() == recoveryCount {
+		m.t.Fatalf("a new replacement for obligation %s is AcceptedEarlier without a recovery", owner.reference)
+	}
 	if decision.Verdict != Rejected {
 		return
 	}

@@ -217,8 +217,9 @@ func FuzzReadPayoutFile(f *testing.F) {
 	f.Add("Title\r\nRequest ID;key_id;amount;currency;beneficiary;reference\r\np;k;1.234,5;eur;\"A\\\t\r\nB\";\r\n")
 	f.Add(`{"request_id":"p","key_id":"k","amount":"1.234","currency":"KWD","beneficiary":"u\u0308","reference":"","x":{}}`)
 	f.Fuzz(func(t *testing.T, text string) {
-		messages, _, _ := readWithOptions(t, text, ReadOptions{isSigning: true})
-		for _, message := range messages {
+		messages, _, _ := readWithOptions(t, text, ReadOptions{})
+		signedMessages, _, _ := readWithOptions(t, text, ReadOptions{isSigning: true})
+		for _, message := range append(messages, signedMessages...) {
 			var compact bytes.Buffer
 			if err := json.Compact(&compact, []byte(message)); err != nil || compact.String() != message {
 				t.Fatalf("message %q is not compact JSON: %v", message, err)

@@ -23,7 +23,8 @@ The journal records where the bare IDs end in the import, so the booked lines of
 | Store each ID whose receipt was seen. | The journal is rewritten at each commit, and would grow by the whole import. |
 
 **Cost.** A bank with a correct import gets one failed run if it pays, replaces or refuses a payout that precedes an imported ID of its key, and must then make the statement. Until it has, such runs, and each before the first batch, read the
-keys' entries since the oldest of those payouts. A false statement still pays twice. So does a replacement that was logged before its own first payout, which `custody sign` refuses and the decision table never prescribes;
+keys' entries since the oldest of those payouts. In one measurement on two cores, a first run with 10,000 payouts of 250 keys took 1.2 s instead of 0.5 s, which includes converting the index of `97c0637`.
+A false statement still pays twice. So does a replacement that was logged before its own first payout, which `custody sign` refuses and the decision table never prescribes;
 covering it would stop every bank with an import at its first run.
 
 **Tests.** The five tests of bank/unknownreplacements_test.go that expect an error failed without the fix. `TestModel` now imports such an ID, and `TestImportOfReplacementIDPaysEachDebtOnce` in `test/e2e` runs the commands.
