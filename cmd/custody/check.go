@@ -36,7 +36,16 @@ func (c *setupCheckCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	state, explanation, epochsErr := c.classifyByEpochs(ctx, policy, publicKeys)
+	var latest *protocol.Membership
+	if c.Genesis != "" {
+		if latest, err = loadLatestMembership(ctx, c.Genesis); err != nil {
+			return err
+		}
+		if err := epochs.CheckSameCluster(policy, latest); err != nil {
+			return err
+		}
+	}
+	state, explanation, epochsErr := classifyByEpochs(ctx, policy, latest, publicKeys)
 	if state == "" {
 		current, err := logclient.FetchCurrentState(ctx, policy, time.Now().Add(-logclient.ClockTolerance), logclient.Options{})
 		if err != nil {
@@ -55,10 +64,12 @@ func (c *setupCheckCommand) Run(ctx context.Context) error {
 
 // classifyByEpochs returns the state of a party's secret if the epoch proofs decide it. That needs no
 // quorum that signs, which a rotation with one more party down regains only after this answer.
-func (c *setupCheckCommand) classifyByEpochs(ctx context.Context, policy *receipt.Policy, publicKeys [][]byte) (state governance.KeyState, explanation string, err error) {
-	latest, err := c.fetchMembership(ctx, policy)
-	if err != nil {
-		return "", "", err
+// latest is the last proven membership, or nil to read it from the public log.
+func classifyByEpochs(ctx context.Context, policy *receipt.Policy, latest *protocol.Membership, publicKeys [][]byte) (state governance.KeyState, explanation string, err error) {
+	if latest == nil {
+		if latest, err = logclient.FetchMembershipHistory(ctx, policy, logclient.Options{}); err != nil {
+			return "", "", err
+		}
 	}
 	if state, explanation = governance.NewLedger(latest).ClassifyKeys(publicKeys); state != governance.KeyCurrent {
 		return state, explanation, nil // A retired key never returns.
@@ -73,16 +84,4 @@ func (c *setupCheckCommand) classifyByEpochs(ctx context.Context, policy *receip
 	}
 	state, explanation = governance.NewLedger(latest).ClassifyKeys(publicKeys)
 	return state, explanation, nil
-}
-
-// fetchMembership returns the last proven membership, which may be out of date.
-func (c *setupCheckCommand) fetchMembership(ctx context.Context, policy *receipt.Policy) (*protocol.Membership, error) {
-	if c.Genesis == "" {
-		return logclient.FetchMembershipHistory(ctx, policy, logclient.Options{})
-	}
-	latest, err := loadLatestMembership(ctx, c.Genesis)
-	if err != nil {
-		return nil, err
-	}
-	return latest, epochs.CheckSameCluster(policy, latest)
 }

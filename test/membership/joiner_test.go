@@ -74,8 +74,8 @@ func TestSwitchWaitsUntilJoinerHasLog(t *testing.T) {
 	}
 	f.waitForReport(other, "a refresh that waits for the joiner", waitsFor(joiner.id))
 	time.Sleep(5 * time.Second)
-	if report := assert.RequireValue(clusterstatus.FetchReport(t.Context(), other.publicURL, other.id)); report.Epoch != 0 || !waitsFor(joiner.id)(report) {
-		t.Fatalf("the epoch is %d with the ceremonies %+v, expected epoch 0 to wait for the joiner", report.Epoch, report.Ceremonies)
+	if report := assert.RequireValue(clusterstatus.FetchReport(t.Context(), other.publicURL, other.id)); report.Epoch != 0 || report.PendingEpoch != 1 || !waitsFor(joiner.id)(report) {
+		t.Fatalf("the epoch is %d and the pending one %d, with the ceremonies %+v; expected epoch 1 to wait for the joiner", report.Epoch, report.PendingEpoch, report.Ceremonies)
 	}
 
 	// Another new signer now holds back the switch, so the joiner's progress precedes it.

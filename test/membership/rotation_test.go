@@ -95,6 +95,8 @@ func TestUpdateRejectsPolicyOfAnotherCluster(t *testing.T) {
 	cluster.RunInParallel(t)
 	f, other := startFixture(t, 1), startFixture(t, 1)
 	cluster.NewCommand(t, "setup", "update", "--genesis", f.genesisFile, "--policy", other.policyFile).RequireFailure(t, "the policy has")
+	otherSecretFile := filepath.Join(other.seats[0].directory, "signer.key")
+	cluster.NewCommand(t, "setup", "check", "--genesis", f.genesisFile, "--policy", other.policyFile, otherSecretFile).RequireFailure(t, "the policy has")
 }
 
 func (f *fixture) restartReplicas(ids ...protocol.PartyID) {

@@ -93,10 +93,10 @@ func TestPlannedWorkWaitsForRefresh(t *testing.T) {
 		var cluster Cluster
 		for i := range cluster {
 			cluster[i].Party = protocol.PartyID(i + 1)
-			cluster[i].Report = &status.Report{Ready: true, Recovery: "rejoined", Complete: true, Ceremonies: []status.Ceremony{{Epoch: uint32(epoch)}}}
+			cluster[i].Report = &status.Report{Ready: true, Recovery: "rejoined", Complete: true, PendingEpoch: uint32(epoch)}
 		}
 		if text := cluster.FormatText(time.Now()); !strings.Contains(text, expected) {
-			t.Errorf("the output for a ceremony with epoch %d lacks %q:\n%s", epoch, expected, text)
+			t.Errorf("the output for the pending epoch %d lacks %q:\n%s", epoch, expected, text)
 		}
 	}
 }

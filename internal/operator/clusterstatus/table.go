@@ -87,10 +87,8 @@ func (c *Cluster) describePlannedWork() string {
 	}
 	// The switch can come at any moment, and takes out the parties whose replica secrets change.
 	for _, party := range c {
-		for _, ceremony := range party.Report.Ceremonies {
-			if ceremony.Epoch > party.Report.Epoch {
-				return "Planned work must wait for the end of the refresh."
-			}
+		if party.Report.PendingEpoch > 0 {
+			return "Planned work must wait for the end of the refresh."
 		}
 	}
 	return "Planned work may start."

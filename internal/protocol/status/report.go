@@ -30,6 +30,8 @@ type Report struct {
 	Party   protocol.PartyID `json:"party"`
 	Version string           `json:"version"`
 	Phase   Phase            `json:"phase"`
+	// PendingEpoch is that of an approved membership which the replica has not entered yet, or 0.
+	PendingEpoch uint32 `json:"pending_epoch,omitempty"`
 	// CanSign is true if, as far as the replica knows, five parties contribute to
 	// signatures. Problems names the others, and Summary is its text.
 	CanSign  bool      `json:"can_sign"`

@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/purlane/custody/internal/protocol/status"
@@ -31,6 +32,11 @@ func (e *Epoch) AddStatus(report *status.Report) {
 	report.Height, report.BlockTimestampMS = lastBlock.Height, lastBlock.TimestampMS
 	report.KeyCount, report.SignerCount = e.config.Machine.CountKeys(), e.relay.CountSigners()
 	report.LogKey, report.Ceremonies = e.getLogPublicKey(), e.config.Machine.ListCeremonies()
+	// The machine applies the last block of an epoch before the replica enters the next.
+	current, pending := e.config.Machine.GetMemberships()
+	if latest := cmp.Or(pending, current); latest.Epoch > report.Epoch {
+		report.PendingEpoch = latest.Epoch
+	}
 	report.Latency = e.config.Stages.recentLatency.ComputeLatency(time.Now())
 	connected := e.consensusMesh.GetConnected().With(e.self)
 	for i := range report.Peers {

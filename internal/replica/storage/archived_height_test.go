@@ -3,6 +3,7 @@ package storage
 import (
 	"encoding/binary"
 	"errors"
+	"log/slog"
 	"os"
 	"testing"
 
@@ -80,4 +81,17 @@ func TestWrongArchivedHeightCanBeUndone(t *testing.T) {
 	store := openTestStoreWithPeers(t, directory, peers)
 	waitForCompleteness(t, store, true)
 	assert.RequireNoError(t, chain.compareStore(t, store, 12))
+}
+
+func TestChainOfAnotherClusterIsNotReplayed(t *testing.T) {
+	t.Parallel()
+	directory := newTestChain(1, 12).buildStore(t, 12)
+	assert.RequireNoError(t, errors.Join(AssignOwner(directory, Owner{protocol.Digest{2}, 1}), os.Remove(getSnapshotPath(directory, 12))))
+	for range 2 {
+		store, err := openWithLimits(t.Context(), directory, testOwner, newTestPeers(t, nil), nil, slog.New(slog.DiscardHandler), nil, testLimits)
+		if err == nil {
+			assert.RequireNoError(t, store.Close())
+		}
+		assert.CheckErrorText(t, err, "belongs to cluster")
+	}
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 	"sync"
@@ -115,6 +116,9 @@ func (s *Store) openProgress(owner Owner) error {
 		return nil
 	case file.damage != nil:
 		s.logger.Warn("verifying all old blocks, because the list of the missing ones is lost", "cause", file.damage)
+	case stored != Owner{} && stored.ClusterID != owner.ClusterID && snapshotHeight == 0 && s.GetHeight() > 0:
+		return fmt.Errorf("%s belongs to cluster %s, expected %s, and no snapshot authenticates the blocks; if the configuration names the right data directory and genesis file, move %s away",
+			file.path, stored.ClusterID, owner.ClusterID, s.directory)
 	case stored != Owner{}:
 		s.logger.Warn("verifying all old blocks, because the list of the missing ones is of another party or cluster",
 			"path", file.path, "file_party", stored.Party, "file_cluster_id", stored.ClusterID)
