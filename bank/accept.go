@@ -110,6 +110,9 @@ func (l *Ledger) Accept(ctx context.Context, receipts io.Reader, options AcceptO
 	if err == nil {
 		err = a.recordRevealedFamilies()
 	}
+	if err == nil && options.HasNoUnknownReplacements && a.search.isNeeded() {
+		err = a.checkFileIntact()
+	}
 	if err == nil {
 		err = a.search.checkFamilies(options.HasNoUnknownReplacements)
 	}
@@ -167,6 +170,8 @@ type acceptance struct {
 	// revealedFamilies is record.Replacements for the imported IDs whose family the ledger lacks.
 	revealedFamilies map[string][]string
 	search           *replacementSearch
+	// invalidLine is the first line that is no authentic receipt, or 0.
+	invalidLine int
 }
 
 // inspection is what the rules and the earlier batches say about a line.
@@ -231,6 +236,9 @@ func (a *acceptance) inspectLine(line *receiptfile.Line) inspection {
 func (a *acceptance) decideLine(line *receiptfile.Line, result *inspection) error {
 	if result.err != nil {
 		return result.err
+	}
+	if result.RequestID == "" {
+		a.invalidLine = cmp.Or(a.invalidLine, result.Line)
 	}
 	if result.isBareID {
 		a.search.addSeenID(result.RequestID)
@@ -309,6 +317,17 @@ func (a *acceptance) checkBatch(payout *loggedPayout) error {
 		return nil
 	}
 	return (&payment{requestID: memberID, batch: a.batch.Number}).newFamilyError()
+}
+
+// checkFileIntact fails if the file may have lost a receipt on which AcceptOptions.HasNoUnknownReplacements relies.
+func (a *acceptance) checkFileIntact() error {
+	switch {
+	case a.invalidLine > 0:
+		return fmt.Errorf("line %d is no authentic receipt, and may be that of an imported replacement, so the statement is not recorded; correct or remove the line", a.invalidLine)
+	case a.result.AcceptedCount+a.result.AcceptedEarlierCount+a.result.RejectedCount == 0:
+		return errors.New("the file contains no receipt, so the statement is not recorded")
+	}
+	return nil
 }
 
 // recordRevealedFamilies adds a.revealedFamilies to the journal. It fails if the new batch has a

@@ -2,7 +2,10 @@ package bank
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 )
 
@@ -107,14 +110,30 @@ func (v *logView) checkFamily(payout *loggedPayout) (reason, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if reason := v.ledger.checkReturned(members); reason != nil {
+		return reason, nil
+	}
 	for _, member := range members {
-		position, isReturned := v.ledger.returnedAt[member.requestID]
-		if !isReturned {
-			return member.newFamilyError(), nil
-		}
-		if reason == nil && (payout.Replaces == "" || !position.precedesPayout(payout)) {
-			reason = fmt.Errorf("payout was logged before the return of %q, and only a replacement that is logged after that is paid", member.requestID)
+		if payout.Replaces == "" || !v.ledger.returnedAt[member.requestID].precedesPayout(payout) {
+			return fmt.Errorf("payout was logged before the return of %q, and only a replacement that is logged after that is paid", member.requestID), nil
 		}
 	}
-	return reason, nil
+	return nil, nil
+}
+
+// checkReturned returns an error that names each of members without a return. An import can have
+// several, and the platform must learn whether any is its own.
+func (j *journal) checkReturned(members []*payment) error {
+	var reasons []string
+	for _, member := range members {
+		if _, isReturned := j.returnedAt[member.requestID]; !isReturned {
+			if reason := member.newFamilyError().Error(); !slices.Contains(reasons, reason) {
+				reasons = append(reasons, reason)
+			}
+		}
+	}
+	if len(reasons) == 0 {
+		return nil
+	}
+	return errors.New(strings.Join(reasons, "; also, "))
 }

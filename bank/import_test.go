@@ -69,6 +69,17 @@ func TestImportedFamilyIsPaidOnce(t *testing.T) {
 	b.checkPaidIDs("fourth")
 }
 
+func TestRejectionNamesEachPaidMember(t *testing.T) {
+	s := newService(t)
+	first := s.signPayout("first")
+	b := s.createBank(t, ownBank, ownKeys, "first", string(s.signReplacement("mistyped", first).Message))
+	replacement := s.signReplacement("second", first)
+	b.checkOutcomes([]*receipt.Receipt{replacement, replacement}, `payout "mistyped"`, `payout "first"`)
+	_, err := b.recordRefusals(0, replacement)
+	assert.CheckErrorText(t, err, `payout "mistyped"`)
+	assert.CheckErrorText(t, err, `payout "first"`)
+}
+
 func TestCreateKeepsOtherFilesOfItsDirectory(t *testing.T) {
 	s := newService(t)
 	for name, isRefused := range map[string]bool{"paid.txt": false, filepath.Join(indexDirectoryName, "paid.txt"): true} {
@@ -92,7 +103,7 @@ func TestChangedImportedIDIsNotPaidAgain(t *testing.T) {
 	b := s.createBank(t, ownBank, ownKeys, "42", "LOWER", "upper", "7 row PAID", "aB", "new")
 	b.checkOutcomes(receipts, earlier, earlier, earlier, `field of the imported line "7 row PAID"`, earlier, accepted)
 	b.checkOutcome(b.signPayout("NEW"), accepted)
-	assert.RequireValue(b.acceptWithOptions(AcceptOptions{HasNoUnknownReplacements: true}))
+	assert.RequireValue(b.acceptWithOptions(AcceptOptions{HasNoUnknownReplacements: true}, receipts[0]))
 	for _, first := range []*receipt.Receipt{receipts[0], receipts[3]} {
 		b.checkOutcome(b.signReplacement(first.RequestID+"-a", first), strconv.Quote(first.RequestID))
 		assert.RequireValue(b.recordReturn(first.RequestID))

@@ -35,14 +35,14 @@ func (l *Ledger) RecordRefusals(ctx context.Context, receipts io.Reader, options
 		isListed[firstID] = true
 		return search.addFamily(firstID, &line.Receipt)
 	})
+	if err == nil && len(isListed) == 0 {
+		err = errors.New("the file contains no receipt")
+	}
 	if err == nil {
 		err = search.checkFamilies(options.HasNoUnknownReplacements)
 	}
 	if err != nil {
 		return nil, nil, l.index.discardIfCorrupt(err)
-	}
-	if len(isListed) == 0 {
-		return nil, nil, errors.New("the file contains no receipt")
 	}
 	firstIDs = slices.Sorted(maps.Keys(isListed))
 	newIDs := slices.DeleteFunc(slices.Clone(firstIDs), func(firstID string) bool { return l.isRefused[firstID] })
@@ -92,10 +92,5 @@ func (v *logView) checkRefusal(line *receiptfile.Line) (firstID string, err erro
 	if own != nil {
 		members = append(members, own)
 	}
-	for _, member := range members {
-		if _, isReturned := v.ledger.returnedAt[member.requestID]; !isReturned {
-			return "", member.newFamilyError()
-		}
-	}
-	return payout.getFirstID(), nil
+	return payout.getFirstID(), v.ledger.checkReturned(members)
 }

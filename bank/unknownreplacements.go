@@ -20,8 +20,7 @@ import (
 
 const maxOpenChainWalks = 16
 
-const unknownReplacementHint = "pass `custody bank accept` the receipts of the imported IDs, all in one file, or state with --no-unknown-replacements " +
-	"that none is a replacement, except those whose receipts it has been passed"
+const unknownReplacementHint = "pass `custody bank accept` the receipt of each imported replacement, and state with --no-unknown-replacements that there is no other"
 
 // errUnseenID ends a scan of the import.
 var errUnseenID = errors.New("the run has no receipt of an imported ID")

@@ -1,6 +1,7 @@
 package bank
 
 import (
+	"bytes"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -92,4 +93,21 @@ func TestReceiptsOrStatementResolveImportedIDs(t *testing.T) {
 	b = s.createBank(t, ownBank, ownKeys, "a", "b")
 	b.checkOutcomes(paid, earlier, earlier)
 	b.checkOutcome(first, accepted)
+}
+
+func TestStatementNeedsIntactReceipts(t *testing.T) {
+	s := newService(t)
+	first := s.signPayout("first")
+	text := formatReceipts(first, s.signReplacement("second", first))
+	b, options := s.createBank(t, ownBank, ownKeys, "second"), AcceptOptions{HasNoUnknownReplacements: true}
+	for _, damaged := range [][]byte{nil, text[:len(text)-100]} {
+		assert.RequireNoError(t, b.useLedger(func(ledger *Ledger) error {
+			_, err := ledger.Accept(t.Context(), bytes.NewReader(damaged), options)
+			assert.CheckErrorText(t, err, "statement is not recorded")
+			_, _, err = ledger.RecordRefusals(t.Context(), bytes.NewReader(nil), options)
+			assert.CheckErrorText(t, err, "no receipt")
+			return nil
+		}))
+		b.checkRunFails(mayReplaceFirst, first)
+	}
 }
