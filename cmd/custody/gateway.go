@@ -19,5 +19,6 @@ func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	defer runtime.KeepAlive(allocateBallast())
+	go maintainMemoryLimit(ctx, gatewayMemoryLimit)
 	return gateway.Run(ctx, configuration, logger)
 }

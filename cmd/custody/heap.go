@@ -1,6 +1,12 @@
 package main
 
-import "os"
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
 
 // ballastSize adds at most this much to the resident memory.
 const ballastSize = 128 << 20
@@ -9,13 +15,53 @@ const ballastSize = 128 << 20
 // with a local cluster. At high rates its stacks are far larger than a ballast.
 const benchGCPercent = 400
 
+const (
+	// gatewayMemoryLimit is the documented 2 GiB, less a margin for the executable and for the collector's delay.
+	gatewayMemoryLimit = 1900 << 20
+	// minHeapGrowthPercent bounds the collector's CPU time at four times that of the default, GOGC=100.
+	minHeapGrowthPercent = 25
+	memoryLimitInterval  = 250 * time.Millisecond
+)
+
+func hasCollectorSettings() bool { return os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" }
+
 // allocateBallast returns memory that is never touched or scanned, but that
 // delays garbage collection while the caller keeps it alive. With one goroutine
 // for each call, every collection scans thousands of stacks, however small the
 // heap. Unlike a higher GOGC, a ballast does not multiply the peak of a large heap.
 func allocateBallast() []byte {
-	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+	if hasCollectorSettings() {
 		return nil
 	}
 	return make([]byte, ballastSize)
+}
+
+// maintainMemoryLimit sets the runtime's soft memory limit to limit until ctx ends. It raises that
+// while the live heap could not grow by minHeapGrowthPercent, since the collector would then run continuously.
+func maintainMemoryLimit(ctx context.Context, limit int64) {
+	if hasCollectorSettings() {
+		return
+	}
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	ticker := time.NewTicker(memoryLimitInterval)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		debug.SetMemoryLimit(max(limit, measureRequiredMemory()))
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// measureRequiredMemory returns the runtime's memory outside the heap's objects, plus the live heap with its minimal growth.
+func measureRequiredMemory() int64 {
+	readBytes := func(name string) int64 {
+		samples := []metrics.Sample{{Name: name + ":bytes"}}
+		metrics.Read(samples)
+		return int64(samples[0].Value.Uint64())
+	}
+	const classes = "/memory/classes/"
+	otherBytes := readBytes(classes+"total") - readBytes(classes+"heap/objects") - readBytes(classes+"heap/free") - readBytes(classes+"heap/released")
+	return otherBytes + readBytes("/gc/heap/live")*(100+minHeapGrowthPercent)/100
 }
