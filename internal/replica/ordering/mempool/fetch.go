@@ -199,6 +199,7 @@ func (c *Core) fetchAcknowledged(holder protocol.PartyID) {
 		}
 	}
 	c.chargeScan(&p.placeholderScan, visitedCount)
+	p.placeholderScan.resumeAt += time.Duration(max(visitedCount-maxVisitBurst, 0)) * timePerUncachedVisit
 	// The remaining placeholders of the visited prefix move to its end.
 	kept := slices.DeleteFunc(p.placeholders[:visitedCount], func(target *entry) bool { return !target.isPending() || target.envelope != nil })
 	p.placeholders = p.placeholders[visitedCount-len(kept):]

@@ -8,6 +8,9 @@ const (
 	timePerVisit = 2 * time.Microsecond
 	// maxVisitBurst entries may be visited beyond that rate, so that short lists never wait.
 	maxVisitBurst = 4096
+	// timePerUncachedVisit is added for each placeholder after the first maxVisitBurst. Such a list
+	// exceeds the processor's cache, and each of the six peers has one.
+	timePerUncachedVisit = 16 * time.Microsecond
 )
 
 // scanBudget paces the scans of a list whose length a peer or a submitter controls. Any

@@ -150,3 +150,15 @@ func TestPendingEnvelopesCauseBoundedWorkInACatchUp(t *testing.T) {
 	applyEmptyBlock()
 	requireEqual(t, "bytes held after the expiry", core.GetHeldBytes(), 0)
 }
+
+func TestLongListOfPlaceholdersIsScannedTwiceASecond(t *testing.T) {
+	c := newCluster(t)
+	core := c.cores[1]
+	for i := range maxPlaceholdersPerPeer {
+		core.ReceiveAcknowledgements(7, []Acknowledgement{{Digest: protocol.Digest{3, byte(i), byte(i >> 8)}, Size: protocol.MaxEnvelopeSize}})
+	}
+	c.requireBoundedVisits(core, func() { core.TakeOutput() })
+	if expected := 2 * maxPlaceholdersPerPeer; core.visitCount > expected {
+		t.Errorf("scans visited %d entries within a second, expected at most %d", core.visitCount, expected)
+	}
+}
