@@ -37,11 +37,11 @@ func TestMonitorReadsOnlyValidRowsOfInvalidPayoutFile(t *testing.T) {
 		expectedIDs []string
 	}{
 		"invalid rows":   {expectedHeader + first + withoutAmount + conflicting + last, []string{"first", "last"}},
-		"unlisted error": {expectedHeader + first + strings.Repeat(withoutAmount, 1000) + conflicting, []string{"first"}},
+		"unlisted error": {expectedHeader + first + strings.Repeat(withoutAmount, 1000) + conflicting + last, []string{"first", "last"}},
 		"invalid column": {strings.Replace(expectedHeader, "\n", ",amount_unit\n", 1) + strings.Replace(first, "\n", ",cents\n", 1), nil},
 	} {
 		if requestIDs, err := listExpectedIDs(t, test.text); err == nil || !slices.Equal(requestIDs, test.expectedIDs) {
-			t.Errorf("%s: got request IDs %q and error %v, expected %q and an error", name, requestIDs, err, test.expectedIDs)
+			t.Errorf("%s: got request IDs %q and error %.200v, expected %q and an error", name, requestIDs, err, test.expectedIDs)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package payoutfile
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 )
 
@@ -46,12 +45,6 @@ func (e *RowErrors) addError(err *RowError) {
 	if e.Count <= maxListedErrors {
 		e.Errors = append(e.Errors, err)
 	}
-}
-
-// mayIncludeLine is also true for the lines after the listed errors, if there are more.
-func (e *RowErrors) mayIncludeLine(line int) bool {
-	index, isListed := slices.BinarySearchFunc(e.Errors, line, func(err *RowError, line int) int { return err.Line - line })
-	return isListed || index == len(e.Errors) && e.Count > len(e.Errors)
 }
 
 // getError returns nil if there was no problem.

@@ -3,7 +3,6 @@ package payoutfile
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -43,12 +42,11 @@ func VisitMessageHashes(ctx context.Context, input io.Reader, options ReadOption
 	if summary == nil {
 		return validationErr
 	}
-	problems, _ := errors.AsType[*RowErrors](validationErr)
 	for row, err := range rows.readRows() {
 		if err != nil {
 			return err
 		}
-		if problems == nil || !problems.mayIncludeLine(row.line) {
+		if _, isInvalid := slices.BinarySearch(summary.invalidLines, row.line); !isInvalid {
 			visit(row.RequestID, [sha256.Size]byte(row.Message))
 		}
 	}

@@ -32,6 +32,8 @@ type Summary struct {
 
 	// paddedRequestIDs is that of the file's layout.
 	paddedRequestIDs []string
+	// invalidLines holds the lines of the spooled rows that have an error, in ascending order.
+	invalidLines []int
 }
 
 // Total is the number and the sum of the payouts in one currency.

@@ -103,11 +103,17 @@ func (v *validator) addRow(next *checkedRow) error {
 	if v.summary.RowCount > MaxRows {
 		return fmt.Errorf("file has more than %d rows; split it", MaxRows)
 	}
+	problemCount, spoolSize := v.problems.Count, v.rows.size
+	var err error
 	if next.problem == nil {
-		return v.addValues(next)
+		err = v.addValues(next)
+	} else {
+		v.problems.addError(next.problem)
 	}
-	v.problems.addError(next.problem)
-	return nil
+	if v.problems.Count > problemCount && v.rows.size > spoolSize {
+		v.summary.invalidLines = append(v.summary.invalidLines, next.line)
+	}
+	return err
 }
 
 // addValues makes the checks that depend on earlier rows.

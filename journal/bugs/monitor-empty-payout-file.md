@@ -10,6 +10,6 @@ Status: fixed. Rank 2.
 
 **Fix.** For the monitor, an empty file has no rows. `cancel` and `reconcile` still refuse it, since a failed export would make every payout look stolen, and their error hides nothing.
 
-**Cost.** None.
+**Cost.** With `--expected-ids` too, an unfinished export [then hid a theft](monitor-id-acceptance-final.md), which needed another fix.
 
 **Test.** `TestMonitorReadsJSONLinesWithoutRows` in cmd/custody failed before the fix.

@@ -9,6 +9,7 @@ Status: fixed. Rank 2.
 **Cause.** A read that failed was discarded whole, so entries were compared with the last version that had no error.
 
 **Fix.** The valid lines of an invalid file add to what was read before. Nothing is used from a payout file with an error in a column or its format, which could change the meaning of every row.
+The first version took the invalid lines from the list of errors, which ends at 1,000, and so ignored every row after that. The validator now records those lines.
 
 A file that cannot be read at all for the whole grace period still makes a new payout unknown, beside `unverified`. The monitor cannot tell that payout from a thief's, and waiting would let one damaged file hide every theft.
 

@@ -13,9 +13,6 @@ import (
 // Version 1 of keys.json recorded neither the matching rule nor the IDs that it accepted. The
 // methods of this file compare such a key's earlier entries with the files, and require the mutex.
 
-// maxUncomparedIDs bounds keyState.UncomparedIDs for all followed keys together, since each save writes them.
-const maxUncomparedIDs = 100_000
-
 var errRecheckComplete = errors.New("no earlier entry needs a comparison")
 
 // compareEarlierReceipts finds the entries that a receipt alone may have made known, for
@@ -64,7 +61,6 @@ func (f *keyFollower) recheckPage(key *keyState, page []logclient.ChainEntry, tr
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	var entries []*KeyEntry
-	maxCount := maxUncomparedIDs / len(f.keys)
 	for _, next := range page {
 		entry, err := receipt.ParseRequestEntry(next.Data)
 		if err != nil {
@@ -78,26 +74,13 @@ func (f *keyFollower) recheckPage(key *keyState, page []logclient.ChainEntry, tr
 		case tracked[keyEntry.RequestID]:
 		case isListed && !f.files.hasPayout(keyEntry.RequestID):
 			entries = append(entries, keyEntry)
-		case !isListed && len(key.UncomparedIDs) < maxCount:
-			key.UncomparedIDs = append(key.UncomparedIDs, keyEntry.RequestID)
+		case !isListed && len(f.state.Uncompared) < maxUncomparedPayouts:
+			f.addUncompared(key, keyEntry.RequestID)
 		}
 	}
 	f.matchNewEntries(entries)
-	if f.emitErr == nil && len(key.UncomparedIDs) >= maxCount && !key.NeedsFullRecheck {
+	if f.emitErr == nil && len(f.state.Uncompared) == maxUncomparedPayouts && !key.NeedsFullRecheck {
 		return errRecheckComplete
 	}
 	return f.emitErr
-}
-
-// compareAddedRows compares each of the keys' UncomparedIDs that the payout file lists now.
-func (f *keyFollower) compareAddedRows() {
-	for _, key := range f.keys {
-		key.UncomparedIDs = slices.DeleteFunc(key.UncomparedIDs, func(requestID string) bool {
-			isListed := f.files.hasRow(requestID)
-			if isListed && !f.files.hasPayout(requestID) {
-				f.addUnknown(key, requestID, true)
-			}
-			return isListed
-		})
-	}
 }

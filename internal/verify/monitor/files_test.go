@@ -187,6 +187,45 @@ func TestListedIDClearsNoPayoutThatItsRowHasContradicted(t *testing.T) {
 	}
 }
 
+func TestPayoutKnownByItsIDIsComparedWithALaterRow(t *testing.T) {
+	// The ID makes the new entry known, or clears its alert.
+	for firstIDs, firstAlerts := range map[string][]AlertKind{"first\nsecond\nthird\n": nil, "first\nthird\n": {AlertUnknownPayout}} {
+		f := newKeyFixture(t)
+		f.key.ExpectedFile, f.key.ExpectedIDsFile = f.setUpFiles(t), filepath.Join(t.TempDir(), "ids")
+		f.key.ReadExpected = readMessageLines
+		config := Config{Keys: f.key, StateDirectory: t.TempDir()}
+		for _, step := range []struct {
+			ids, rows      string
+			expectedAlerts []AlertKind
+		}{
+			{firstIDs, "", firstAlerts},
+			{"second\n", "", nil},
+			{"second\n", "pay first\n", nil},
+			{"second\n", "refund second\n", []AlertKind{AlertUnknownPayout}},
+			{"second\n", "", []AlertKind{AlertUnknownPayout}},
+			{"second\n", "pay second\n", nil},
+		} {
+			writeFile(t, f.key.ExpectedIDsFile, step.ids)
+			writeFile(t, f.key.ExpectedFile, step.rows)
+			checkReport(t, runOnce(t, f.Cluster, config), nil, step.expectedAlerts...)
+		}
+	}
+}
+
+func TestSinglePassReportsForkWithoutWaitingForTheGracePeriod(t *testing.T) {
+	f := newKeyFixture(t)
+	f.key.ExpectedFile, f.key.GracePeriod = f.setUpFiles(t), time.Since(time.UnixMilli(logtest.TimestampMS))+time.Hour
+	f.Serve(lastParty, f.NewLog().ExtendTo(100, "fork").PublishAs(lastParty, time.Now()))
+	m := newTestMonitor(t, f.Cluster, Config{Keys: f.key, LateAnswerTimeout: time.Minute})
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	report, err := m.RunPass(ctx)
+	assert.RequireNoError(t, err)
+	if !report.HasAlert(AlertFork) || report.Key.PendingCount != 1 {
+		t.Errorf("got alerts %+v and key %+v, expected a fork and 1 pending entry", report.Alerts, report.Key)
+	}
+}
+
 func TestReceiptsAreAppendedInUTF16(t *testing.T) {
 	for _, byteOrder := range []unicode.Endianness{unicode.LittleEndian, unicode.BigEndian} {
 		f := newKeyFixture(t)

@@ -28,6 +28,8 @@ type savedKeys struct {
 	Keys      map[string]*keyState `json:"keys"`
 	Pending   []pendingEntry       `json:"pending,omitempty"`
 	Unknown   []unknownPayout      `json:"unknown,omitempty"`
+	// Uncompared holds payouts that became known without a row of the payout file, until it has one.
+	Uncompared []unknownPayout `json:"uncompared,omitempty"`
 }
 
 func (s savedKeys) computeChecksum() string {
@@ -57,7 +59,7 @@ func loadKeys(directory *statedir.Directory, policy *receipt.Policy) (savedKeys,
 	for _, key := range saved.Keys {
 		key.IsRuleAssumed = key.IsRuleAssumed || saved.IsMatched
 	}
-	fresh.Keys, fresh.Pending, fresh.Unknown = saved.Keys, saved.Pending, saved.Unknown
+	fresh.Keys, fresh.Pending, fresh.Unknown, fresh.Uncompared = saved.Keys, saved.Pending, saved.Unknown, saved.Uncompared
 	return fresh, nil
 }
 

@@ -12,6 +12,8 @@ const (
 	// maxTrackedUnknowns bounds the unknown payouts that a later update of the
 	// merchant's files can clear. Any further ones are only counted.
 	maxTrackedUnknowns = 1_000_000
+	// maxUncomparedPayouts bounds savedKeys.Uncompared, which can stay full and is written at each save.
+	maxUncomparedPayouts = 100_000
 )
 
 // matchingRule says which of the merchant's files make a payout known. A higher one is stricter.
@@ -47,13 +49,13 @@ func (f *keyFollower) applyMatchingRule() {
 	for _, key := range f.keys {
 		if key.Rule < rule && !key.IsRuleAssumed {
 			key.KeyReport = KeyReport{ID: key.ID, ChangeCount: key.ChangeCount}
-			key.HeadIndex, key.Walk, key.UnreadReceipts, resetIDs[key.ID] = 0, nil, nil, true
-			key.RecheckIndex, key.UncomparedIDs = 0, nil
+			key.HeadIndex, key.RecheckIndex, key.Walk, key.UnreadReceipts, resetIDs[key.ID] = 0, 0, nil, nil, true
 		}
 		key.Rule, key.IsRuleAssumed = rule, key.IsRuleAssumed && rule != ruleNone
 	}
 	f.state.Pending = slices.DeleteFunc(f.state.Pending, func(entry pendingEntry) bool { return resetIDs[entry.KeyID] })
-	f.state.Unknown = slices.DeleteFunc(f.state.Unknown, func(payout unknownPayout) bool { return resetIDs[payout.KeyID] })
+	isReset := func(payout unknownPayout) bool { return resetIDs[payout.KeyID] }
+	f.state.Unknown, f.state.Uncompared = slices.DeleteFunc(f.state.Unknown, isReset), slices.DeleteFunc(f.state.Uncompared, isReset)
 }
 
 // pendingEntry is an entry that the merchant's files do not list yet.
@@ -114,6 +116,8 @@ func (f *keyFollower) resolvePending(first int) {
 		entry.IsUnknown = !isExpected || isUndecided
 		if entry.IsUnknown {
 			f.addUnknown(key, entry.RequestID, entry.HadRow)
+		} else if f.files.lacksRow(entry.RequestID) {
+			f.addUncompared(key, entry.RequestID)
 		}
 		resolved = append(resolved, entry.KeyEntry)
 	}
@@ -129,6 +133,26 @@ func (f *keyFollower) addUnknown(key *keyState, requestID string, hadRow bool) {
 	if len(f.state.Unknown) < maxTrackedUnknowns {
 		f.state.Unknown = append(f.state.Unknown, unknownPayout{key.ID, requestID, hadRow})
 	}
+}
+
+// addUncompared drops the payout that was added first if there are too many.
+func (f *keyFollower) addUncompared(key *keyState, requestID string) {
+	f.state.Uncompared = append(f.state.Uncompared, unknownPayout{KeyID: key.ID, RequestID: requestID})
+	f.state.Uncompared = f.state.Uncompared[max(len(f.state.Uncompared)-maxUncomparedPayouts, 0):]
+}
+
+// compareAddedRows compares each uncompared payout that the payout file lists now.
+func (f *keyFollower) compareAddedRows() {
+	f.state.Uncompared = slices.DeleteFunc(f.state.Uncompared, func(payout unknownPayout) bool {
+		key := f.keysByID[payout.KeyID]
+		if key == nil || !f.files.hasRow(payout.RequestID) {
+			return false
+		}
+		if !f.files.hasPayout(payout.RequestID) {
+			f.addUnknown(key, payout.RequestID, true)
+		}
+		return true
+	})
 }
 
 // listTrackedIDs returns the request IDs of the pending and the unknown payouts.
@@ -149,8 +173,11 @@ func (f *keyFollower) clearUnknowns() {
 	for _, payout := range f.state.Unknown {
 		key := f.keysByID[payout.KeyID]
 		isExpected := f.config.hasFiles() && f.isExpected(payout.RequestID, &payout.HadRow)
-		if key != nil && isExpected && (f.hasAllRows || !f.files.lacksRow(payout.RequestID)) {
+		if key != nil && isExpected {
 			key.UnknownCount--
+			if f.files.lacksRow(payout.RequestID) {
+				f.addUncompared(key, payout.RequestID)
+			}
 		} else {
 			kept = append(kept, payout)
 		}

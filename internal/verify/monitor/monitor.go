@@ -122,7 +122,8 @@ func (m *Monitor) RunPass(ctx context.Context) (*Report, error) {
 	current, confirmErr := m.pollInConfirmedEpoch(ctx, m.pollAllParties)
 	report, err := m.finishPass(current, func() {
 		m.follower.waitForTasks(ctx)
-		for m.follower.hasPendingEntries() && wait.SleepFor(ctx, pendingPollInterval) == nil {
+		// A fork must not wait for a grace period. The next run resolves the pending entries.
+		for !m.follower.hasFork.Load() && m.follower.hasPendingEntries() && wait.SleepFor(ctx, pendingPollInterval) == nil {
 			if !m.follower.waitForReload(ctx, *m.follower.startReloadTask(ctx)) {
 				break
 			}

@@ -212,12 +212,12 @@ func TestRecheckEndsAtItsLimitUnlessARowLacksItsReceipt(t *testing.T) {
 	for _, needsFullRecheck := range []bool{false, true} {
 		m := newTestMonitor(t, f.Cluster, Config{Keys: f.key})
 		key := m.follower.keys[0]
-		key.RecheckIndex, key.NeedsFullRecheck, key.UncomparedIDs = headIndex, needsFullRecheck, make([]string, maxUncomparedIDs-1)
+		key.RecheckIndex, key.NeedsFullRecheck, m.follower.state.Uncompared = headIndex, needsFullRecheck, make([]unknownPayout, maxUncomparedPayouts-1)
 		m.follower.mutex.Lock()
 		err := m.follower.recheckChain(t.Context(), key, view.Checkpoint)
 		m.follower.mutex.Unlock()
-		if hasRequestedSecondPage := err != nil; hasRequestedSecondPage != needsFullRecheck || len(key.UncomparedIDs) != maxUncomparedIDs {
-			t.Errorf("NeedsFullRecheck %t: got error %v and %d IDs, expected %d IDs", needsFullRecheck, err, len(key.UncomparedIDs), maxUncomparedIDs)
+		if hasRequestedSecondPage := err != nil; hasRequestedSecondPage != needsFullRecheck || len(m.follower.state.Uncompared) != maxUncomparedPayouts {
+			t.Errorf("NeedsFullRecheck %t: got error %v and %d IDs, expected %d IDs", needsFullRecheck, err, len(m.follower.state.Uncompared), maxUncomparedPayouts)
 		}
 	}
 }
