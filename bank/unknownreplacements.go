@@ -61,7 +61,10 @@ func (s *replacementSearch) addFamily(firstID string, signed *receipt.Receipt) (
 	}
 	if signed.Replaced != nil {
 		signed = signed.Replaced
-		s.addSeenID(firstID)
+		// Only a refusal gets here with a replacement of a replacement, and it records no family.
+		if !receipt.IsReplacement(signed.Message) {
+			s.addSeenID(firstID)
+		}
 	}
 	first := &logclient.ChainEntry{Index: signed.Proof.Index, Data: signed.Entry}
 	if signed.RequestID != firstID {

@@ -111,3 +111,13 @@ func TestStatementNeedsIntactReceipts(t *testing.T) {
 		b.checkRunFails(mayReplaceFirst, first)
 	}
 }
+
+func TestReceiptInReplacedDoesNotResolveAnImportedReplacement(t *testing.T) {
+	s := newService(t)
+	first := s.signPayout("first")
+	imported := s.signReplacement("second", first)
+	b := s.createBank(t, ownBank, ownKeys, "second")
+	assert.RequireValue(b.recordReturn("second"))
+	assert.RequireValue(b.recordRefusals(0, s.signReplacement("third", imported)))
+	b.checkRunFails(mayReplaceFirst, first)
+}

@@ -118,7 +118,7 @@ func TestAnotherSpellingOfANameIsNoOtherPayee(t *testing.T) {
 			{"John Smith", "Smith, John"}, {"J. Smith", "John Smith"}, {"Li Na", "Na Li"}, {"Acme Ltd", "Acme Limited"}, {"A & O GmbH", "A und O GmbH"},
 			{"Иванов", "Ivanov"}, {"李明", "Li Ming"}, {"ООО Ромашка Ltd", "Romashka"}, {"張偉", "张伟"},
 			{"Schmidt", "Schmitt"}, {"Schmidt", "Smith"}, {"Philipps", "Filips"}, {"Katz", "Kats"}, {"Carl", "Karl"}, {"Mohammed", "Muhamad"},
-			{"Tchaikovsky", "Tschaikowski"}, {"Zhang", "Chang"}, {"Johnson", "Jonhson"}, {"Thompson", "Thomson"}, {"Юрьев", "Юрев"},
+			{"Tchaikovsky", "Tschaikowski"}, {"Zhang", "Chang"}, {"Johnson", "Jonhson"}, {"Thompson", "Thomson"}, {"Юрьев", "Юрев"}, {"I.B.M. Europe", "IBM Deutschland"},
 		},
 		RelationOtherPayout: {{"Alice", "Mallory"}, {"Acme GmbH", "Thief GmbH"}, {"Ann Lee", "Bob Stone"}, {"Bob", "Eve"}, {"Иванов", "Петров"}},
 	} {

@@ -34,6 +34,11 @@ func maySpellSameName(a, b string) bool {
 	if !slices.ContainsFunc([]*unicode.RangeTable{unicode.Latin, unicode.Cyrillic, unicode.Greek}, isSharedAlphabet) {
 		return true
 	}
+	// A period ends a word, or separates the letters of an acronym.
+	return haveSimilarWords(a, b) || haveSimilarWords(strings.ReplaceAll(a, ".", ""), strings.ReplaceAll(b, ".", ""))
+}
+
+func haveSimilarWords(a, b string) bool {
 	aWords, bWords := listNameWords(a), listNameWords(b)
 	return isSimilarText(removeVowels(strings.Join(aWords, "")), removeVowels(strings.Join(bWords, ""))) ||
 		slices.ContainsFunc(aWords, func(aWord string) bool {

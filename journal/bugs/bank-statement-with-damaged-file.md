@@ -10,9 +10,11 @@ Status: fixed. Rank 1.
 
 **Fix.** A run that would record the statement fails if its file is empty, or has a line that is no authentic receipt. `refuse` had the empty case too. A file that is cut between two lines remains undetectable.
 
+`refuse` could also resolve an import by mistake. It counted the receipt in a line's `replaced` as seen even if that was itself an imported replacement, whose family it does not record. It no longer does.
+
 The same model found that the manual promised too much for a file with the receipts of all imported IDs: a header or a changed ID in `--paid` leaves the import unresolved. That fails safely, and a changed ID can match
 several payouts, so the manual now states the condition, and the error names the remedy that always works.
 
 **Cost.** That one run needs a file without invalid lines.
 
-**Test.** `TestStatementNeedsIntactReceipts` in bank failed without the fix.
+**Tests.** `TestStatementNeedsIntactReceipts` and `TestReceiptInReplacedDoesNotResolveAnImportedReplacement` in bank failed without the fix.

@@ -8,9 +8,9 @@ Status: fixed. Rank 2.
 
 **Cause.** Words had to have exactly the same consonants.
 
-**Fix.** Words also match if they have the same Soundex consonant classes, which covers transliterations, or half of their bigrams in common, which covers typing errors. A nickname or a trade name still gives 3.
+**Fix.** Words also match if they have the same Soundex consonant classes, which covers transliterations, or half of their bigrams in common, which covers typing errors. An acronym is also compared without its periods, which a tester of this fix found missing. A nickname or a trade name still gives 3.
 The manual says so, and the error shows both names. `custody bank` pays no payout without an account, so this concerns banks that do not use it.
 
 **Cost.** More of a thief's payouts without an account need the banks' answer before the reissue.
 
-**Test.** `TestAnotherSpellingOfANameIsNoOtherPayee`. Its 11 new pairs of spellings failed without the fix.
+**Test.** `TestAnotherSpellingOfANameIsNoOtherPayee`. Its 12 new pairs of spellings failed without the fix.
