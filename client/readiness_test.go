@@ -37,22 +37,31 @@ func TestTwoPartiesCannotDenyTheLogKey(t *testing.T) {
 }
 
 func TestRevocationEndsACallThatWaitsForShares(t *testing.T) {
+	checkEndOfSubmitterKey(t, &wire.Readiness{SubmitterId: "backend", SubmitterRevoked: true}, protocol.WeakQuorum, "is revoked")
+}
+
+func TestRotationEndsACallThatWaitsForShares(t *testing.T) {
+	checkEndOfSubmitterKey(t, new(wire.Readiness), protocol.Quorum, "is not the current key")
+}
+
+// checkEndOfSubmitterKey requires that readiness ends a logged call once partyCount parties send it, and no sooner.
+func checkEndOfSubmitterKey(t *testing.T, readiness *wire.Readiness, partyCount int, expectedCause string) {
 	c := startCluster(t)
-	revoked := &wire.Readiness{SubmitterId: "backend", SubmitterRevoked: true}
-	c.readiness[0].Store(revoked)
-	c.readiness[1].Store(revoked)
+	for index := range partyCount - 1 {
+		c.readiness[index].Store(readiness)
+	}
 	c.requireReceipt(newRequest("a"), c.signRequest(newRequest("a")))
 
 	c.setBehavior(protocol.AllParties, func(response *wire.ClientResponse) bool {
 		if response.GetResult() != nil {
-			c.readiness[2].Store(revoked)
+			c.readiness[partyCount-1].Store(readiness)
 		}
 		return response.GetResult() == nil
 	})
 	err := c.signRequest(newRequest("b")).Err
 	// The request is logged, so a refusal would be a wrong answer.
 	requireCode(t, err, CodeUnavailable)
-	if message := err.Error(); !strings.Contains(message, "is revoked") || strings.Contains(message, "no verified answer within") {
-		t.Errorf("the error is %q, expected the revocation and no timeout", message)
+	if message := err.Error(); !strings.Contains(message, expectedCause) || strings.Contains(message, "no verified answer within") {
+		t.Errorf("the error is %q, expected %q and no timeout", message, expectedCause)
 	}
 }

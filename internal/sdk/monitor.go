@@ -129,7 +129,7 @@ func (e *Engine) monitorParties() {
 		recipients := current.connections.listEnvelopeRecipients()
 		hasAbandonedCall := e.submissions.hasAbandonedCall.Swap(false)
 		open := e.submissions.listSubmissions()
-		revocationErr := e.readiness.checkRevocation(e.config.SubmitterID, now)
+		keyErr := e.readiness.checkSubmitterKey(e.config.SubmitterID, now)
 		for _, s := range open {
 			if s.epoch == current {
 				s.broadcastEnvelope(now, recipients)
@@ -137,9 +137,9 @@ func (e *Engine) monitorParties() {
 			if hasAbandonedCall && s.isOrdered() {
 				s.dropAbandoned()
 			}
-			// No party runs a job for a revoked key. An unordered envelope gets its refusals instead.
-			if revocationErr != nil && s.isOrdered() {
-				s.abort(revocationErr)
+			// No party runs a job for a revoked or rotated key. An unordered envelope gets its refusals instead.
+			if keyErr != nil && s.isOrdered() {
+				s.abort(keyErr)
 			}
 		}
 		if len(open) == 0 && current.connections.checkQuorum() == nil {

@@ -92,17 +92,36 @@ func (t *readinessTracker) checkLogKey(logKey ed25519.PublicKey, now time.Time) 
 	return nil
 }
 
-// checkRevocation fails if three parties, and so an honest one, state that this client's key is revoked.
-func (t *readinessTracker) checkRevocation(submitterID string, now time.Time) error {
-	answers, answered := t.listAnswers(now)
-	var revokedBy protocol.PartySet
+// listKeyDenials returns the parties that state that this client's key is revoked, and
+// those that do not have it as the key of submitterID.
+func listKeyDenials(answers [protocol.PartyCount]readinessAnswer, answered protocol.PartySet, submitterID string) (revokedBy, unknownTo protocol.PartySet) {
 	for _, party := range answered.ListMembers() {
-		if answer := answers[party-1]; answer.SubmitterId == submitterID && answer.SubmitterRevoked {
+		if answer := answers[party-1]; answer.SubmitterId != submitterID {
+			unknownTo = unknownTo.With(party)
+		} else if answer.SubmitterRevoked {
 			revokedBy = revokedBy.With(party)
 		}
 	}
-	if revokedBy.Count() >= protocol.WeakQuorum {
-		return fmt.Errorf("submitter %q is revoked, according to %s", submitterID, revokedBy)
+	return revokedBy, unknownTo
+}
+
+func newRevocationError(submitterID string, revokedBy protocol.PartySet) error {
+	return fmt.Errorf("submitter %q is revoked, according to %s", submitterID, revokedBy)
+}
+
+func newUnknownKeyError(submitterID string, unknownTo protocol.PartySet) error {
+	return fmt.Errorf("the configured key is not the current key of submitter %q, according to %s", submitterID, unknownTo)
+}
+
+// checkSubmitterKey fails if this client's key has been revoked or rotated. A rotation needs
+// five parties, because an honest one may only lag behind the key's registration.
+func (t *readinessTracker) checkSubmitterKey(submitterID string, now time.Time) error {
+	answers, answered := t.listAnswers(now)
+	switch revokedBy, unknownTo := listKeyDenials(answers, answered, submitterID); {
+	case revokedBy.Count() >= protocol.WeakQuorum:
+		return newRevocationError(submitterID, revokedBy)
+	case unknownTo.Count() >= protocol.Quorum:
+		return newUnknownKeyError(submitterID, unknownTo)
 	}
 	return nil
 }
@@ -111,28 +130,24 @@ func (t *readinessTracker) checkRevocation(submitterID string, now time.Time) er
 // client. Beside five such honest parties, two faulty ones can neither cause nor hide an error.
 func (t *readinessTracker) checkAnswers(submitterID string, now time.Time) error {
 	answers, answered := t.listAnswers(now)
-	var unknownTo protocol.PartySet
+	revokedBy, unknownTo := listKeyDenials(answers, answered, submitterID)
 	var clockOffsets, blockTimeLeads []time.Duration
 	for _, party := range answered.ListMembers() {
 		answer := answers[party-1]
-		if answer.SubmitterId != submitterID {
-			unknownTo = unknownTo.With(party)
-		}
 		clockOffsets = append(clockOffsets, answer.receivedAt.Sub(time.UnixMilli(answer.ClockMs)))
 		blockTimeLeads = append(blockTimeLeads, time.UnixMilli(answer.BlockTimestampMs).Sub(answer.receivedAt))
 	}
 	clockOffset, blockTimeLead := status.GetMedian(clockOffsets), status.GetMedian(blockTimeLeads)
-	revocationErr := t.checkRevocation(submitterID, now)
 	switch diagnosis := mergeAnswers(answers, answered); {
 	case answered.Count() < protocol.Quorum:
 		return fmt.Errorf("%d of %d parties answer, expected at least %d; unreachable: %s",
 			answered.Count(), protocol.PartyCount, protocol.Quorum, protocol.AllParties&^answered)
-	case revocationErr != nil:
-		return revocationErr
+	case revokedBy.Count() >= protocol.WeakQuorum:
+		return newRevocationError(submitterID, revokedBy)
 	case !diagnosis.CanSign():
 		return errors.New(diagnosis.String())
 	case unknownTo.Count() >= protocol.WeakQuorum:
-		return fmt.Errorf("the configured key is not the current key of submitter %q, according to %s", submitterID, unknownTo)
+		return newUnknownKeyError(submitterID, unknownTo)
 	case clockOffset.Abs() > maxClockOffset:
 		return fmt.Errorf("this machine has clock skew (%s), expected at most %s from the parties' median clock",
 			status.DescribeClockOffset(clockOffset), maxClockOffset)

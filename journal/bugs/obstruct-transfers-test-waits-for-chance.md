@@ -9,6 +9,7 @@ Status: fixed. Rank 2.
 **Cause.** The ranking of peers favours the one that answered last, and the faulty parties are one proxy farther away than the others.
 
 **Fix.** The first catch-up is unchanged. For any further one, the faulty parties' links to the paused party have no delay, so they win its probes. Six runs then took 8 to 23 s. No limit or assertion changed.
+A model that did not write the change judged it about as strict: the obstruction is exercised sooner, but a run has fewer pauses, and its 250 ms no longer add to a round trip of 20 ms.
 
 **Cost.** None.
 

@@ -10,6 +10,8 @@ Status: fixed. Rank 2.
 
 **Fix.** Once three parties state that the key is revoked, the SDK ends its ordered envelopes with that cause. The answer stays `unavailable`: the request is logged, and a first answer of `forbidden` would suggest that it is not.
 
-**Cost.** None measured. The later calls of a revoked submitter get their 403 two envelopes at a time, which took up to 2.0 s in one of three revocations.
+**Cost.** None measured. The later calls of a revoked submitter get their 403 two envelopes at a time, which took up to 6.1 s at a round trip of 90 ms. We left that: the limit keeps keys without rights from blocking a freeze.
 
-**Test.** `TestRevocationEndsACallThatWaitsForShares` in `client` timed out without the fix.
+**The first fix** missed `rotate-submitter`, as another model found: the parties call a rotated key unknown. Five such statements now end the calls too.
+
+**Test.** `TestRevocationEndsACallThatWaitsForShares` and `TestRotationEndsACallThatWaitsForShares` in `client` timed out without their fixes.
