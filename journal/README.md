@@ -50,6 +50,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [The gateway, verification and reconciliation](gateway-speed.md)
 - [Callers that time out and retry](gateway-retries.md)
 - [Six gateway tests of the release, and two flaky tests](removed-gateway-tests.md)
+- [What the fixes after the third version cost together](cost-of-the-fixes.md)
 
 ## Storage and the public log
 

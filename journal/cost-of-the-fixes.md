@@ -1,0 +1,12 @@
+# What the fixes after the third version cost together
+
+`DURATION=20s scripts/benchmark CUSTODY rtt` with the vector build, on an otherwise idle machine with 32 cores. The two commits ran alternately, three times each, at 12,000 requests a second.
+
+| Round trip | Commit | p50, ms | p99, ms | CPU time for a request, µs |
+|---|---|---|---|---|
+| 30 ms | 97c0637 | 131, 124, 122 | 169, 141, 139 | 653, 598, 561 |
+| 30 ms | 3c9f4a3 | 124, 124, 124 | 140, 140, 141 | 593, 586, 610 |
+| 80 ms | 97c0637 | 275, 275, 275 | 295, 292, 295 | 614, 596, 623 |
+| 80 ms | 3c9f4a3 | 275, 275, 275 | 292, 292, 295 | 611, 603, 635 |
+
+The difference is within the spread of the runs. The first run of 97c0637 waited 20 s of CPU time for its host, and the others at most 2.4 s. No party was faulty.
