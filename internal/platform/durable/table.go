@@ -266,6 +266,27 @@ func (t *Table) SyncExisting(first uint64) error {
 	}
 }
 
+// SyncRange makes durable whatever any process has written of the records [begin, end).
+func (t *Table) SyncRange(begin, end uint64) error {
+	hasSegment := false
+	for segment := begin / SegmentRecordCount; segment*SegmentRecordCount < end; segment++ {
+		file, err := os.Open(t.GetSegmentPath(segment))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if err := errors.Join(SyncData(file), file.Close()); err != nil {
+			return err
+		}
+		hasSegment = true
+	}
+	if !hasSegment {
+		return nil
+	}
+	return SyncDirectory(t.directory)
+}
+
 // ListSegments returns the numbers of the segment files in ascending order.
 func (t *Table) ListSegments() (segments []uint64, err error) {
 	files, err := os.ReadDir(t.directory)

@@ -19,6 +19,8 @@ type route struct {
 	// needsCurrentState routes answer only while the replica is caught up. The others serve
 	// what a reader verifies against a checkpoint, whose cosignatures show its age.
 	needsCurrentState bool
+	// readsReport routes can wait for the inventory of the store, so they hold no worker slot.
+	readsReport bool
 	// handle receives the percent-decoded rest of the path.
 	handle func(v *view, request *http.Request, argument string) (response, error)
 }
@@ -38,10 +40,10 @@ var routes = []route{
 	{path: "/keys", cost: keyListCost, needsCurrentState: true, handle: (*view).serveKeyList},
 	{path: "/proposals/", cost: keyListCost, handle: (*view).serveProposalList},
 	{path: "/size/", cost: proofCost, handle: (*view).serveSizeStatement},
-	{path: "/status", cost: proofCost, isAlwaysServed: true, handle: (*view).serveStatus},
+	{path: "/status", cost: proofCost, isAlwaysServed: true, readsReport: true, handle: (*view).serveStatus},
 	{path: "/history", cost: tileCost, isAlwaysServed: true, handle: (*view).serveHistory},
 	{path: "/epochs/", cost: proofCost, isAlwaysServed: true, handle: (*view).serveEpochProof},
-	{path: "/policy", cost: proofCost, isAlwaysServed: true, handle: (*view).servePolicy},
+	{path: "/policy", cost: proofCost, isAlwaysServed: true, readsReport: true, handle: (*view).servePolicy},
 	newPageRoute("/", "text/html", pageHTML),
 	newPageRoute("/status.css", "text/css", pageStyle),
 	newPageRoute("/status.js", "text/javascript", statusScript),

@@ -183,7 +183,11 @@ func (s *Server) computeResponse(request *http.Request, matched route, argument 
 	if !budget.acquireWorker(request.Context(), matched.cost) {
 		return response{}, errOverloaded
 	}
-	defer budget.releaseWorker()
+	if matched.readsReport {
+		budget.releaseWorker()
+	} else {
+		defer budget.releaseWorker()
+	}
 	if request.Method != http.MethodGet && request.Method != http.MethodHead {
 		return response{}, newStatusError(http.StatusMethodNotAllowed, "only GET and HEAD are supported")
 	}

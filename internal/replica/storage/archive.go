@@ -222,6 +222,11 @@ func (a *archiver) saveHeight(height uint64) error {
 		return err
 	}
 	a.summary.Height, a.fullDiskErr = height, err
+	// The first start of a replica may have assigned an owner during this call.
+	if current, err := readProgress(a.directory); err == nil && a.progress.Owner == (Owner{}) && current.Owner != (Owner{}) {
+		a.progress.Owner = current.Owner
+		return a.saveHeight(height)
+	}
 	return nil
 }
 

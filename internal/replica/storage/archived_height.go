@@ -92,11 +92,18 @@ func AssignOwner(directory string, owner Owner) error {
 	return file.assignOwner(owner)
 }
 
-// assignOwner copies the archived height, because the file of the previous owner no longer counts.
+// assignOwner copies the archived height, because the file of the previous owner no longer counts. It does
+// so again after the new owner is saved, since a running archiver looks for that only after its own write.
 func (f *progressFile) assignOwner(owner Owner) error {
-	height, err := readArchivedHeight(filepath.Dir(f.path), f.current.Load().Owner)
-	if err != nil {
-		return err
+	previous := f.current.Load().Owner
+	for range 2 {
+		height, err := readArchivedHeight(filepath.Dir(f.path), previous)
+		if err != nil {
+			return err
+		}
+		if err := f.saveProgress(func(p *progress) { p.Owner, p.ArchivedHeight = owner, max(p.ArchivedHeight, height) }); err != nil {
+			return err
+		}
 	}
-	return f.saveProgress(func(p *progress) { p.Owner, p.ArchivedHeight = owner, max(p.ArchivedHeight, height) })
+	return nil
 }

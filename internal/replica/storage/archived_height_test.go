@@ -5,9 +5,11 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"sync"
 	"testing"
 
 	"github.com/purlane/custody/internal/platform/durable"
+	"github.com/purlane/custody/internal/platform/durable/durabletest"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/assert"
 )
@@ -94,4 +96,12 @@ func TestChainOfAnotherClusterIsNotReplayed(t *testing.T) {
 		}
 		assert.CheckErrorText(t, err, "belongs to cluster")
 	}
+}
+
+func TestArchivingSurvivesFirstStartOfReplica(t *testing.T) {
+	t.Parallel()
+	directory, options := newArchivableStore(t)
+	assignOwner := sync.OnceValue(func() error { return AssignOwner(directory, testOwner) })
+	durabletest.SetSyncHook(t, options.Destination, func(*os.File) error { return assignOwner() })
+	requireFirstSegmentArchived(t, directory, options)
 }

@@ -92,9 +92,10 @@ func (s *Store) replaceForeignBlocks(begin, end uint64) error {
 	return nil
 }
 
-// restoreSegment durably does the repairs of the segment of height that need no peer.
+// restoreSegment durably does the repairs of the segment of height that need no peer. It also
+// syncs the blocks that an earlier process has written there.
 func (s *Store) restoreSegment(height uint64) error {
-	return s.checkWrite(errors.Join(s.blocks.table.RestoreSegment(height), s.blocks.table.Sync()))
+	return s.checkWrite(errors.Join(s.blocks.table.RestoreSegment(height), s.blocks.table.Sync(), s.blocks.table.SyncRange(height, height+1)))
 }
 
 // restoreBlocks fetches those of the blocks [begin, end) that are not intact or not

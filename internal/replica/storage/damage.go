@@ -20,6 +20,8 @@ type damageSet struct {
 	mutex        sync.Mutex
 	ranges       map[dataRange]*repairState
 	runningCount int
+	// isRepairingBlocks is true while a blockRange is among the running ones.
+	isRepairingBlocks bool
 }
 
 type repairState struct {
@@ -58,12 +60,14 @@ func (d *damageSet) countRanges() int {
 	return len(d.ranges)
 }
 
-// selectRange returns the idle range that is due first, unless maxRunningRepairs are running.
+// selectRange returns the idle range that is due first, unless maxRunningRepairs are running. It
+// selects one blockRange at a time, because each repairs the whole gap above it, which can take days.
 func (d *damageSet) selectRange() (selected dataRange, dueTime time.Time, found bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for target, state := range d.ranges {
-		if !state.isRunning && (!found || state.dueTime.Before(dueTime)) {
+		isStartable := !state.isRunning && (target.kind != blockRange || !d.isRepairingBlocks)
+		if isStartable && (!found || state.dueTime.Before(dueTime)) {
 			selected, dueTime, found = target, state.dueTime, true
 		}
 	}
@@ -75,6 +79,7 @@ func (d *damageSet) startRepair(target dataRange) {
 	defer d.mutex.Unlock()
 	d.ranges[target].isRunning = true
 	d.runningCount++
+	d.isRepairingBlocks = d.isRepairingBlocks || target.kind == blockRange
 }
 
 // finishRepair removes target if err is nil, and otherwise schedules its next attempt.
@@ -89,5 +94,6 @@ func (d *damageSet) finishRepair(target dataRange, err error) {
 		wait.SendSignal(d.unsaved)
 	}
 	d.runningCount--
+	d.isRepairingBlocks = d.isRepairingBlocks && target.kind != blockRange
 	wait.SendSignal(d.signal)
 }

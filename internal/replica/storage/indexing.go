@@ -161,6 +161,9 @@ func (s *Store) completeIndex() error {
 		return nil
 	}
 	s.logger.Info("verifying and indexing the entries of the snapshot", "from_index", s.ids.GetEnd(), "tree_size", size)
+	if err := s.syncEntries(s.ids.GetEnd(), size); err != nil {
+		return err
+	}
 	err := s.retryUntilDone("complete the log", func() error {
 		// Fetching the small upper levels first saves each range two round trips.
 		scan := logScan{ctx: s.ctx, store: s, peers: s.peers}

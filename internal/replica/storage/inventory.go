@@ -11,6 +11,7 @@ import (
 
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/platform/wait"
+	"github.com/purlane/custody/internal/protocol"
 )
 
 const (
@@ -35,6 +36,8 @@ type segmentInventory struct {
 	mutex sync.Mutex
 	// verified describes each segment's file at the time when it held all its records.
 	verified map[segmentID]fs.FileInfo
+	// verifiedBlock is the last block that was compared with its stored record.
+	verifiedBlock *protocol.Block
 	// The next fields belong to the last pass. pending lists the segments that are yet to be read.
 	startTime time.Time
 	pending   []segmentID
@@ -73,7 +76,7 @@ func (s *Store) advanceInventory() (hasAllRecords bool, pendingCount int) {
 func (s *Store) runInventoryStep() {
 	inventory, startTime := &s.inventory, time.Now()
 	if len(inventory.pending) == 0 {
-		inventory.startTime, inventory.hasFailed = startTime, s.checkNewestSnapshot() != nil
+		inventory.startTime, inventory.hasFailed = startTime, errors.Join(s.checkNewestSnapshot(), s.checkChainEnd()) != nil
 		inventory.pending = s.listChangedSegments()
 	}
 	for budget := segmentsPerInventoryStep; budget > 0 && len(inventory.pending) > 0; inventory.pending = inventory.pending[1:] {
@@ -188,6 +191,28 @@ func (s *Store) checkChainSegment(number uint64) error {
 		return nil
 	}
 	return s.checkBlockRead(end-1, checkParentLink(s.blocks.table, end-1))
+}
+
+// checkChainEnd fails if a file of another history has replaced the last segment, which has no
+// next one to reveal that. The store appends to such a file, so it compares the last block of the
+// previous pass. The repair starts from the highest foreign block, which is that one or a later one.
+func (s *Store) checkChainEnd() error {
+	expected, last := s.inventory.verifiedBlock, s.blocks.last.Load().Block
+	if s.explainAbsence(expected.Height) == nil {
+		stored, err := readBlockHeader(s.blocks.table, expected.Height)
+		if err != nil {
+			return s.checkBlockRead(expected.Height, err)
+		}
+		if stored.Block.ComputeDigest() != expected.ComputeDigest() {
+			err = durable.NewCorruptError("the stored block %d is of another cluster or history", expected.Height)
+			for number := expected.Height / blocksPerRange; number <= last.Height/blocksPerRange; number++ {
+				_ = s.checkRead(dataRange{blockRange, number}, err)
+			}
+			return err
+		}
+	}
+	s.inventory.verifiedBlock = last
+	return nil
 }
 
 // checkLevelSegment schedules the repair of each range with an absent record. If the first record

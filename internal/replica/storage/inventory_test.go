@@ -217,3 +217,30 @@ func TestFetchTimeoutMakesNoStoreComplete(t *testing.T) {
 	assert.CheckErrorText(t, store.backfillBlocks(), "deadline exceeded")
 	requireIncomplete(t, store)
 }
+
+func TestForeignLastSegmentEndsCompleteness(t *testing.T) {
+	t.Parallel()
+	foreign := assert.RequireValue(os.ReadFile(getSegmentPath(newTestChain(2, 20).buildStore(t, 20), chainDirectory, 0)))
+	for _, isRunning := range []bool{false, true} {
+		chain, directory := newTestChain(1, 13), newTestChain(1, 12).buildStore(t, 12)
+		peers := newTestPeers(t, openTestStore(t, chain.buildStore(t, 13)))
+		peers.withholdsBlocks.Store(true)
+		skipScrubPass(t, directory)
+		overwriteSegment := func() {
+			editFile(t, getSegmentPath(directory, chainDirectory, 0), func([]byte) []byte { return foreign })
+		}
+		if !isRunning {
+			overwriteSegment()
+		}
+		store := openTestStoreWithPeers(t, directory, peers)
+		if isRunning {
+			waitForCompleteness(t, store, true)
+			overwriteSegment()
+		}
+		assert.RequireNoError(t, chain.applyBlocks(store, 12, 13))
+		requireIncomplete(t, store)
+		peers.withholdsBlocks.Store(false)
+		waitForCompleteness(t, store, true)
+		assert.RequireNoError(t, chain.compareStore(t, store, 13))
+	}
+}

@@ -85,6 +85,7 @@ func (s *Store) openFiles(sizes limits, owner Owner, isForeignState func(state [
 	if s.blocks, err = openBlockStore(s.directory, sizes.blockCacheBytes, s.openedSnapshot.block); err != nil {
 		return err
 	}
+	s.inventory.verifiedBlock = s.openedSnapshot.block
 	if s.tree, err = openTree(filepath.Join(s.directory, "log"), sizes.cacheSlots, &s.openedSnapshot.edge); err != nil {
 		return err
 	}
@@ -140,6 +141,16 @@ func (s *Store) syncLog() (err error) {
 		err = errors.Join(err, table.Sync())
 	}
 	return err
+}
+
+// syncEntries makes the stored records of the entries [begin, end) durable. A scan accepts those that
+// an earlier process left in the page cache, and syncLog covers only the writes of this one.
+func (s *Store) syncEntries(begin, end uint64) error {
+	err := s.attachments.SyncRange(begin, end)
+	for level, table := range s.tree.tables {
+		err = errors.Join(err, table.SyncRange(countRecords(begin, level), countRecords(end, level)+1))
+	}
+	return s.checkWrite(err)
 }
 
 // Close finishes the pending snapshot and releases the directory. It does not

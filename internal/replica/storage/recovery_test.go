@@ -260,3 +260,19 @@ func TestFullDiskLosesNoSyncedBlock(t *testing.T) {
 	assert.RequireNoError(t, chain.resumeStore(t, store, 40))
 	assert.RequireNoError(t, chain.compareStore(t, store, 40))
 }
+
+// The store finds every record in the page cache, where its earlier process left them, so it fetches none.
+func TestSnapshotSyncMakesExistingRecordsDurable(t *testing.T) {
+	t.Parallel()
+	chain, disk := newTestChain(4, 12), durabletest.NewDisk(t, 1)
+	source := openTestStore(t, chain.buildStore(t, 12))
+	store := openTestStore(t, disk.Directory)
+	assert.RequireNoError(t, errors.Join(chain.applyBlocks(store, 0, 12), store.Close()))
+	assert.RequireNoError(t, InstallSnapshot(disk.Directory, assert.RequireValue(source.ReadSnapshot(12))))
+	store = openTestStoreWithPeers(t, disk.Directory, newTestPeers(t, source))
+	waitForCompleteness(t, store, true)
+	assert.RequireNoError(t, store.Close())
+	disk.CutPower()
+	disk.Restart(durabletest.LoseAllWrites)
+	assert.RequireNoError(t, chain.compareStore(t, openTestStore(t, disk.Directory), 12))
+}

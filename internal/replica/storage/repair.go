@@ -149,7 +149,11 @@ func (s *Store) repairRange(target dataRange) error {
 	switch target.kind {
 	case logRange:
 		scan := logScan{ctx: s.ctx, store: s, peers: s.peers}
-		return scan.scanEntries(target.number*entriesPerRange, (target.number+1)*entriesPerRange)
+		begin, end := target.number*entriesPerRange, (target.number+1)*entriesPerRange
+		if err := scan.scanEntries(begin, end); err != nil {
+			return err
+		}
+		return s.syncEntries(begin, end)
 	case blockRange:
 		begin, end := s.getRetainedBlocks(target)
 		return errors.Join(s.repairBlocks(begin, end), s.replaceForeignBlocks(begin, end))

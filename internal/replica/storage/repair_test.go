@@ -368,3 +368,21 @@ func TestScrubRepairsDamagedSegmentHeader(t *testing.T) {
 		t.Errorf("header byte 3 is %#x after the scrub, expected %#x", actual, expected)
 	}
 }
+
+func TestRepairsOfBlocksLeaveRoomForOthers(t *testing.T) {
+	t.Parallel()
+	damage := newDamageSet()
+	for number := range uint64(maxRunningRepairs) {
+		damage.addRange(dataRange{blockRange, number})
+	}
+	startedCount := 0
+	for target, _, found := damage.selectRange(); found; target, _, found = damage.selectRange() {
+		damage.startRepair(target)
+		startedCount++
+	}
+	expected := dataRange{logRange, 0}
+	damage.addRange(expected)
+	if target, _, found := damage.selectRange(); startedCount != 1 || !found || target != expected {
+		t.Errorf("after %d repairs of blocks the selection is %v (found: %t), expected 1 repair and then %v", startedCount, target, found, expected)
+	}
+}
