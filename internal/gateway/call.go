@@ -176,7 +176,16 @@ func (c *call) discardBody(cause error) *client.Error {
 // before reading would otherwise see a connection reset instead of the response.
 func (c *call) skipBody() {
 	awaitsContinue := c.readBytes == 0 && strings.EqualFold(c.request.Header.Get("Expect"), "100-continue")
-	if !awaitsContinue && c.request.ContentLength <= maxDiscardSize {
-		_, _ = io.CopyN(io.Discard, c.request.Body, maxDiscardSize)
+	if awaitsContinue || c.request.ContentLength == 0 || c.request.ContentLength > maxDiscardSize {
+		return
 	}
+	if !c.isAnonymous {
+		// The upload can stall, so it is a transfer that other calls may end. It is read even if the budget is exhausted.
+		if c.reserveBytes(callSize) != nil {
+			c.reserveMinimum(callSize)
+		}
+		c.startTransfer((*http.ResponseController).SetReadDeadline)
+		defer c.releaseBytes()
+	}
+	_, _ = io.CopyN(io.Discard, c.request.Body, maxDiscardSize)
 }

@@ -86,6 +86,42 @@ func TestStalledUploadYieldsItsMemory(t *testing.T) {
 	})
 }
 
+func TestStalledUploadOfARefusedCallYieldsItsMemory(t *testing.T) {
+	for expected, path := range map[int]string{http.StatusNotFound: "/v1/sign_batch", http.StatusRequestHeaderFieldsTooLarge: "/v1/sign?" + strings.Repeat("a", maxHeaderSize)} {
+		runWithEachProtocol(t, func(*testServer) {}, func(s *testServer) {
+			ctx, cancel := context.WithTimeout(s.t.Context(), 30*time.Second)
+			defer cancel()
+			statuses := make(chan int, 1)
+			sendStalledCall := func() {
+				reader, writer := io.Pipe()
+				context.AfterFunc(ctx, func() { writer.Close() })
+				request := assert.RequireValue(http.NewRequestWithContext(ctx, http.MethodPost, s.URL+path, io.MultiReader(strings.NewReader(" "), reader)))
+				request.Header.Set("Authorization", "Bearer "+testToken)
+				status := 0
+				if response, err := s.Client().Do(request); err == nil {
+					status = response.StatusCode
+					defer response.Body.Close()
+				}
+				statuses <- status
+			}
+			s.handler.memory.limit = callSize
+			go sendStalledCall()
+			// A later call can end an upload only after minEvictionAge.
+			for {
+				select {
+				case status := <-statuses:
+					if status != expected {
+						s.t.Errorf("the stalled call got status %d, expected %d", status, expected)
+					}
+					return
+				case <-time.After(100 * time.Millisecond):
+					s.postBody("/v1/unknown", validRequest)
+				}
+			}
+		})
+	}
+}
+
 func TestUnreadResponseYieldsItsMemory(t *testing.T) {
 	runWithEachProtocol(t, func(*testServer) {}, func(s *testServer) {
 		const requestCount = 1000 // The response exceeds the buffers of both sockets.
