@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
@@ -44,6 +46,7 @@ type segmentInventory struct {
 	hasFailed bool
 	// nextStepTime is the end of the pause after the last step.
 	nextStepTime time.Time
+	warnings     rate.Sometimes
 }
 
 func (s *Store) advanceInventoryRepeatedly() {
@@ -76,7 +79,7 @@ func (s *Store) advanceInventory() (hasAllRecords bool, pendingCount int) {
 func (s *Store) runInventoryStep() {
 	inventory, startTime := &s.inventory, time.Now()
 	if len(inventory.pending) == 0 {
-		inventory.startTime, inventory.hasFailed = startTime, errors.Join(s.checkNewestSnapshot(), s.checkChainEnd()) != nil
+		inventory.startTime, inventory.hasFailed = startTime, s.logInventoryFailure(errors.Join(s.checkNewestSnapshot(), s.checkChainEnd())) != nil
 		inventory.pending = s.listChangedSegments()
 	}
 	for budget := segmentsPerInventoryStep; budget > 0 && len(inventory.pending) > 0; inventory.pending = inventory.pending[1:] {
@@ -86,12 +89,20 @@ func (s *Store) runInventoryStep() {
 			budget--
 		}
 		file := s.statSegment(segment)
-		if s.checkSegment(segment) != nil {
+		if s.logInventoryFailure(s.checkSegment(segment)) != nil {
 			file, inventory.hasFailed = nil, true
 		}
 		inventory.verified[segment] = file
 	}
 	inventory.nextStepTime = time.Now().Add(min(inventoryPauseFactor*time.Since(startTime), maxInventoryPause))
+}
+
+// logInventoryFailure returns err. Corruption is logged when its repair is scheduled.
+func (s *Store) logInventoryFailure(err error) error {
+	if err != nil && !errors.Is(err, ErrCorrupt) {
+		s.inventory.warnings.Do(func() { s.logger.Warn("cannot verify that the store is complete", "error", err) })
+	}
+	return err
 }
 
 func (s *Store) getTable(id TableID) *durable.Table {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/purlane/custody/internal/platform/durable"
@@ -242,5 +243,19 @@ func TestForeignLastSegmentEndsCompleteness(t *testing.T) {
 		peers.withholdsBlocks.Store(false)
 		waitForCompleteness(t, store, true)
 		assert.RequireNoError(t, chain.compareStore(t, store, 13))
+	}
+}
+
+func TestUnreadableSegmentIsLogged(t *testing.T) {
+	t.Parallel()
+	directory := newTestChain(1, 12).buildStore(t, 12)
+	var output strings.Builder
+	store := assert.RequireValue(Open(directory, slog.New(slog.NewTextHandler(&output, nil)), nil))
+	path, laterFormat := getSegmentPath(directory, "attachments", 0), durable.Format{Magic: attachmentsFormat.Magic, Version: 2}
+	editFile(t, path, func([]byte) []byte { return laterFormat.EncodeHeader(0) })
+	requireIncomplete(t, store)
+	assert.RequireNoError(t, store.Close())
+	if !strings.Contains(output.String(), path) {
+		t.Errorf("the log is %q, expected it to name %s", output.String(), path)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -62,6 +63,7 @@ func openWithLimits(ctx context.Context, directory string, owner Owner, peers Pe
 	s := &Store{directory: directory, logger: logger, lock: lock, peers: peers, failed: make(chan struct{}), pendingSnapshot: make(chan *snapshot, 1)}
 	s.damage = newDamageSet()
 	s.inventory.verified = map[segmentID]fs.FileInfo{}
+	s.inventory.warnings.Interval = time.Minute
 	s.probePermits = make(chan struct{}, maxRunningProbes)
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	if err := s.openFiles(sizes, owner, isForeignState); err != nil {
