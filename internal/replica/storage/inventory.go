@@ -201,6 +201,12 @@ func (s *Store) checkChainSegment(number uint64) error {
 	if begin >= end || end > lastHeight || missing.isMissing(end-1) || missing.isMissing(end) {
 		return nil
 	}
+	// checkParentLink passes over an unreadable block, whose repair may not change this file.
+	for _, height := range []uint64{end - 1, end} {
+		if _, err := readBlockHeader(s.blocks.table, height); err != nil {
+			return s.checkBlockRead(height, err)
+		}
+	}
 	return s.checkBlockRead(end-1, checkParentLink(s.blocks.table, end-1))
 }
 

@@ -259,3 +259,17 @@ func TestUnreadableSegmentIsLogged(t *testing.T) {
 		t.Errorf("the log is %q, expected it to name %s", output.String(), path)
 	}
 }
+
+func TestForeignSegmentBelowGapIsNotVerified(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	writeArchivableStore(t, directory)
+	store, table := openTestStore(t, directory), newChainTable(directory)
+	child := assert.RequireValue(table.Read(segmentEnd))
+	foreign := &storedBlock{FinalizedBlock: newEmptyBlock(segmentEnd - 1)}
+	assert.RequireNoError(t, errors.Join(table.Put(segmentEnd-1, assert.RequireValue(foreign.marshalRecord())), table.RemoveSegment(1)))
+	assert.RequireNoError(t, store.progress.saveProgress(func(p *progress) { p.MissingBegin, p.MissingEnd = 0, 0 }))
+	assert.CheckErrorText(t, store.checkChainSegment(0), "00000001.segment")
+	assert.RequireNoError(t, errors.Join(table.Put(segmentEnd, child), table.Close()))
+	assert.CheckErrorText(t, store.checkChainSegment(0), "block 65535 is not the parent")
+}
