@@ -26,7 +26,7 @@ func (f *keyFollower) compareEarlierReceipts() {
 	for _, key := range f.keys {
 		for _, requestID := range slices.Sorted(maps.Keys(key.earlierReceipts)) {
 			if !tracked[requestID] && !f.files.hasPayout(requestID) {
-				f.addUnknown(key, requestID, f.files.hasRow(requestID))
+				f.addUnknown(key, requestID, 0, f.files.hasRow(requestID))
 			}
 		}
 		if key.IsRuleAssumed && f.config.ExpectedFile != "" {
@@ -74,12 +74,12 @@ func (f *keyFollower) recheckPage(key *keyState, page []logclient.ChainEntry, tr
 		case tracked[keyEntry.RequestID]:
 		case isListed && !f.files.hasPayout(keyEntry.RequestID):
 			entries = append(entries, keyEntry)
-		case !isListed && len(f.state.Uncompared) < maxUncomparedPayouts:
-			f.addUncompared(key, keyEntry.RequestID)
+		case !isListed:
+			f.addUncompared(key, keyEntry.RequestID, keyEntry.Index)
 		}
 	}
 	f.matchNewEntries(entries)
-	if f.emitErr == nil && len(f.state.Uncompared) == maxUncomparedPayouts && !key.NeedsFullRecheck {
+	if f.emitErr == nil && !key.NeedsFullRecheck && f.countUncomparedAbove(key.RecheckIndex) >= maxUncomparedPayouts {
 		return errRecheckComplete
 	}
 	return f.emitErr

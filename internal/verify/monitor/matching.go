@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -12,8 +13,10 @@ const (
 	// maxTrackedUnknowns bounds the unknown payouts that a later update of the
 	// merchant's files can clear. Any further ones are only counted.
 	maxTrackedUnknowns = 1_000_000
-	// maxUncomparedPayouts bounds savedKeys.Uncompared, which can stay full and is written at each save.
+	// savedKeys.Uncompared keeps the newest maxUncomparedPayouts, and is trimmed to those once it has
+	// uncomparedSlack more. It can stay full, and is written at each save.
 	maxUncomparedPayouts = 100_000
+	uncomparedSlack      = maxUncomparedPayouts / 10
 )
 
 // matchingRule says which of the merchant's files make a payout known. A higher one is stricter.
@@ -74,6 +77,8 @@ func (c *KeyConfig) computeDeadline(entry *KeyEntry, now time.Time) time.Time {
 type unknownPayout struct {
 	KeyID     string `json:"key_id"`
 	RequestID string `json:"request_id"`
+	// Index is that of the entry, or 0 if an earlier version has read it.
+	Index uint64 `json:"index,omitempty"`
 	// HadRow is as in pendingEntry.
 	HadRow bool `json:"had_row,omitempty"`
 }
@@ -115,9 +120,9 @@ func (f *keyFollower) resolvePending(first int) {
 		key.PendingCount--
 		entry.IsUnknown = !isExpected || isUndecided
 		if entry.IsUnknown {
-			f.addUnknown(key, entry.RequestID, entry.HadRow)
+			f.addUnknown(key, entry.RequestID, entry.Index, entry.HadRow)
 		} else if f.files.lacksRow(entry.RequestID) {
-			f.addUncompared(key, entry.RequestID)
+			f.addUncompared(key, entry.RequestID, entry.Index)
 		}
 		resolved = append(resolved, entry.KeyEntry)
 	}
@@ -128,17 +133,29 @@ func (f *keyFollower) resolvePending(first int) {
 	}
 }
 
-func (f *keyFollower) addUnknown(key *keyState, requestID string, hadRow bool) {
+func (f *keyFollower) addUnknown(key *keyState, requestID string, index uint64, hadRow bool) {
 	key.UnknownCount++
 	if len(f.state.Unknown) < maxTrackedUnknowns {
-		f.state.Unknown = append(f.state.Unknown, unknownPayout{key.ID, requestID, hadRow})
+		f.state.Unknown = append(f.state.Unknown, unknownPayout{key.ID, requestID, index, hadRow})
 	}
 }
 
-// addUncompared drops the payout that was added first if there are too many.
-func (f *keyFollower) addUncompared(key *keyState, requestID string) {
-	f.state.Uncompared = append(f.state.Uncompared, unknownPayout{KeyID: key.ID, RequestID: requestID})
-	f.state.Uncompared = f.state.Uncompared[max(len(f.state.Uncompared)-maxUncomparedPayouts, 0):]
+// addUncompared drops the payouts with the lowest indexes if there are too many. A chain is read from its head down.
+func (f *keyFollower) addUncompared(key *keyState, requestID string, index uint64) {
+	f.state.Uncompared = append(f.state.Uncompared, unknownPayout{KeyID: key.ID, RequestID: requestID, Index: index})
+	if len(f.state.Uncompared) >= maxUncomparedPayouts+uncomparedSlack {
+		slices.SortFunc(f.state.Uncompared, func(a, b unknownPayout) int { return cmp.Compare(b.Index, a.Index) })
+		f.state.Uncompared = f.state.Uncompared[:maxUncomparedPayouts]
+	}
+}
+
+func (f *keyFollower) countUncomparedAbove(index uint64) (count int) {
+	for _, payout := range f.state.Uncompared {
+		if payout.Index > index {
+			count++
+		}
+	}
+	return count
 }
 
 // compareAddedRows compares each uncompared payout that the payout file lists now.
@@ -149,7 +166,7 @@ func (f *keyFollower) compareAddedRows() {
 			return false
 		}
 		if !f.files.hasPayout(payout.RequestID) {
-			f.addUnknown(key, payout.RequestID, true)
+			f.addUnknown(key, payout.RequestID, payout.Index, true)
 		}
 		return true
 	})
@@ -176,7 +193,7 @@ func (f *keyFollower) clearUnknowns() {
 		if key != nil && isExpected {
 			key.UnknownCount--
 			if f.files.lacksRow(payout.RequestID) {
-				f.addUncompared(key, payout.RequestID)
+				f.addUncompared(key, payout.RequestID, cmp.Or(payout.Index, key.HeadIndex))
 			}
 		} else {
 			kept = append(kept, payout)

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -209,15 +210,19 @@ func TestRecheckEndsAtItsLimitUnlessARowLacksItsReceipt(t *testing.T) {
 	f.key.ExpectedFile = f.setUpFiles(t)
 	view, headIndex := f.log.Publish(), f.log.Keys["key-1"].HeadIndex
 	f.Serve(protocol.AllParties, logtest.RoutePrefix(fmt.Sprintf("/chain/%d/", f.indexes[2]), http.NotFoundHandler(), view))
-	for _, needsFullRecheck := range []bool{false, true} {
+	for _, test := range []struct {
+		needsFullRecheck, expectsSecondPage bool
+		otherIndex                          uint64
+	}{{false, false, headIndex + 1}, {true, true, headIndex + 1}, {false, true, 1}} {
 		m := newTestMonitor(t, f.Cluster, Config{Keys: f.key})
 		key := m.follower.keys[0]
-		key.RecheckIndex, key.NeedsFullRecheck, m.follower.state.Uncompared = headIndex, needsFullRecheck, make([]unknownPayout, maxUncomparedPayouts-1)
+		key.RecheckIndex, key.NeedsFullRecheck = headIndex, test.needsFullRecheck
+		m.follower.state.Uncompared = slices.Repeat([]unknownPayout{{Index: test.otherIndex}}, maxUncomparedPayouts-1)
 		m.follower.mutex.Lock()
 		err := m.follower.recheckChain(t.Context(), key, view.Checkpoint)
 		m.follower.mutex.Unlock()
-		if hasRequestedSecondPage := err != nil; hasRequestedSecondPage != needsFullRecheck || len(m.follower.state.Uncompared) != maxUncomparedPayouts {
-			t.Errorf("NeedsFullRecheck %t: got error %v and %d IDs, expected %d IDs", needsFullRecheck, err, len(m.follower.state.Uncompared), maxUncomparedPayouts)
+		if hasRequestedSecondPage := err != nil; hasRequestedSecondPage != test.expectsSecondPage || len(m.follower.state.Uncompared) < maxUncomparedPayouts {
+			t.Errorf("%+v: got error %v and %d IDs, expected at least %d IDs", test, err, len(m.follower.state.Uncompared), maxUncomparedPayouts)
 		}
 	}
 }
@@ -258,4 +263,18 @@ func TestDamagedOrForeignReleasedStateStopsMonitor(t *testing.T) {
 	config.Client = loadReleasedConfig(t).Client
 	_, err := New(config)
 	assert.CheckErrorText(t, err, "another policy")
+}
+
+func TestFullListOfUncomparedPayoutsKeepsTheNewest(t *testing.T) {
+	const headIndex = 3 * maxUncomparedPayouts
+	follower, key := new(keyFollower), new(keyState)
+	for index := uint64(headIndex); index > 0; index-- {
+		follower.addUncompared(key, fmt.Sprint(index), index)
+	}
+	if count := follower.countUncomparedAbove(headIndex - maxUncomparedPayouts); count != maxUncomparedPayouts {
+		t.Errorf("%d of the newest payouts are kept, expected %d", count, maxUncomparedPayouts)
+	}
+	if count, limit := len(follower.state.Uncompared), maxUncomparedPayouts+uncomparedSlack; count > limit {
+		t.Errorf("%d payouts are kept, expected at most %d", count, limit)
+	}
 }
