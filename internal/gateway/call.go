@@ -68,7 +68,7 @@ func (c *call) openCall() error {
 	if c.request.ContentLength > maxBodySize {
 		return c.discardBody(errBodyTooLarge)
 	}
-	if err := c.reserveBytes(callSize); err != nil {
+	if err := c.reserveBytes(c.getCallSize()); err != nil {
 		return c.discardBody(err)
 	}
 	c.startTransfer((*http.ResponseController).SetReadDeadline)
@@ -181,8 +181,8 @@ func (c *call) skipBody() {
 	}
 	if !c.isAnonymous {
 		// The upload can stall, so it is a transfer that other calls may end. It is read even if the budget is exhausted.
-		if c.reserveBytes(callSize) != nil {
-			c.reserveMinimum(callSize)
+		if c.reserveBytes(c.getCallSize()) != nil {
+			c.reserveMinimum(c.getCallSize())
 		}
 		c.startTransfer((*http.ResponseController).SetReadDeadline)
 		defer c.releaseBytes()

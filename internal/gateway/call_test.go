@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -325,4 +326,27 @@ func TestHTTP1RetryAfterGrowsWithTheOverloadAndIsSpread(t *testing.T) {
 			time.Sleep(5 * time.Minute)
 		}
 	})
+}
+
+func TestLargeHeadersCountTowardsTheMemoryLimit(t *testing.T) {
+	const paddingSize = 14_000
+	for _, path := range []string{"/v1/sign", "/v1/unknown"} {
+		runWithEachProtocol(t, func(*testServer) {}, func(s *testServer) {
+			ctx, cancel := context.WithCancel(s.t.Context())
+			var calls sync.WaitGroup
+			defer calls.Wait()
+			defer cancel()
+			reader, writer := io.Pipe()
+			defer writer.Close()
+			request := assert.RequireValue(http.NewRequestWithContext(ctx, http.MethodPost, s.URL+path, io.MultiReader(strings.NewReader(" "), reader)))
+			request.Header.Set("Authorization", "Bearer "+testToken)
+			request.Header.Set("X-Padding", strings.Repeat("a", paddingSize))
+			calls.Go(func() {
+				if response, err := s.Client().Do(request); err == nil {
+					response.Body.Close()
+				}
+			})
+			s.waitForTransfer(paddingSize)
+		})
+	}
 }

@@ -129,11 +129,11 @@ func (h *Handler) setToken(token string) { h.tokenHash.Store(new(sha256.Sum256([
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	startedAt := time.Now()
 	setCommonHeaders(w.Header())
-	c := &call{reservation: reservation{budget: h.memory, writer: w}, request: r}
+	c := &call{reservation: reservation{budget: h.memory, writer: w, headerSize: measureHeader(r)}, request: r}
 	defer c.closeCall()
 	// The HTTP/1.1 server's own limit includes its read buffer, and so is up to 8 KiB higher.
-	if size := measureHeader(r); size > maxHeaderSize {
-		h.refuseHeader(c, size)
+	if c.headerSize > maxHeaderSize {
+		h.refuseHeader(c)
 		return
 	}
 	matched := findRoute(r.URL.Path)
@@ -167,8 +167,10 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // the header list that the admission stage has replaced.
 func measureHeader(r *http.Request) int {
 	if text := r.Header.Get(admission.HeaderSizeField); text != "" && findAdmission(r) != nil {
-		size, _ := strconv.Atoi(text) // A caller that sends this field itself is still within the stage's limit.
-		return size
+		// A caller can send this field itself, so it may only cause a refusal, at a bounded charge.
+		if size, err := strconv.ParseInt(text, 10, 32); err == nil && size > maxHeaderSize {
+			return int(min(size, admission.MaxDecodedSize))
+		}
 	}
 	size := len(r.Method) + len(r.RequestURI) + len(r.Host) + len("  HTTP/1.1\r\nHost: \r\n\r\n")
 	for name, values := range r.Header {
@@ -179,13 +181,13 @@ func measureHeader(r *http.Request) int {
 	return size
 }
 
-func (h *Handler) refuseHeader(c *call, headerSize int) {
+func (h *Handler) refuseHeader(c *call) {
 	if h.isAuthenticated(c.request) {
 		c.skipBody()
 	} else {
 		h.limitAnonymous(c)
 	}
-	http.Error(c.startResponse(), fmt.Sprintf("the headers have %d bytes, the limit is %d", headerSize, maxHeaderSize), http.StatusRequestHeaderFieldsTooLarge)
+	http.Error(c.startResponse(), fmt.Sprintf("the headers have %d bytes, the limit is %d", c.headerSize, maxHeaderSize), http.StatusRequestHeaderFieldsTooLarge)
 }
 
 // limitAnonymous is for a caller without the token. The memory budget does not cover it,

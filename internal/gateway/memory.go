@@ -18,6 +18,8 @@ const (
 	// results, apart from the messages.
 	callSize   = 4 << 10
 	resultSize = 2 << 10
+	// includedHeaderSize is the size of the headers that callSize covers.
+	includedHeaderSize = 1 << 10
 	// minEvictionAge is how long a transfer may take before other calls may end it.
 	minEvictionAge = time.Second
 )
@@ -41,12 +43,19 @@ type reservation struct {
 	budget        *memoryBudget
 	writer        http.ResponseWriter
 	reservedBytes int64
+	// headerSize is the result of measureHeader.
+	headerSize int
 
 	transfer      *list.Element // nil unless the call waits for its caller
 	transferStart time.Time
 	// setDeadline interrupts the transfer.
 	setDeadline func(*http.ResponseController, time.Time) error
 	isEvicted   bool
+}
+
+// getCallSize estimates the memory of the call without its body and its results.
+func (r *reservation) getCallSize() int64 {
+	return callSize + int64(max(r.headerSize-includedHeaderSize, 0))
 }
 
 // reserveBytes returns os.ErrDeadlineExceeded if another call has evicted r.
@@ -130,6 +139,6 @@ type chargedWriter struct {
 }
 
 func (w chargedWriter) Write(data []byte) (int, error) {
-	w.reservation.reserveMinimum(callSize + int64(len(data)))
+	w.reservation.reserveMinimum(w.reservation.getCallSize() + int64(len(data)))
 	return w.ResponseWriter.Write(data)
 }

@@ -20,9 +20,9 @@ const (
 	initialHeaderTableSize = 4096
 )
 
-// maxDecodedSize bounds the header list that is decoded to keep the HPACK state. A larger one
+// MaxDecodedSize bounds the header list that is decoded to keep the HPACK state. A larger one
 // is a connection error. It is twice what nghttp2, and so curl and Node, send by default.
-const maxDecodedSize = 128 << 10
+const MaxDecodedSize = 128 << 10
 
 // HeaderSizeField marks the request that replaces one with an oversized header list, and holds that list's size.
 const HeaderSizeField = "Custody-Header-Size"
@@ -63,7 +63,7 @@ func newFrameReader(source io.Reader, maxHeaderSize int) *frameReader {
 	r.framer.SetMaxReadFrameSize(MaxFrameSize)
 	r.framer.SetReuseFrames()
 	r.decoder = hpack.NewDecoder(initialHeaderTableSize, r.addField)
-	r.decoder.SetMaxStringLength(maxDecodedSize)
+	r.decoder.SetMaxStringLength(MaxDecodedSize)
 	return r
 }
 
@@ -137,7 +137,7 @@ func (r *frameReader) decodeFragments(first *http2.HeadersFrame) error {
 		if _, err := r.decoder.Write(fragment); err != nil {
 			return http2.ConnectionError(http2.ErrCodeCompression)
 		}
-		if r.headerSize > maxDecodedSize {
+		if r.headerSize > MaxDecodedSize {
 			return http2.ConnectionError(http2.ErrCodeProtocol)
 		}
 		if isLast {
