@@ -79,14 +79,20 @@ func (s *Store) repairBlocks(begin, end uint64) (failures error) {
 // replaceForeignBlocks fetches those of the blocks [begin, end) that are not ancestors of the
 // ones above them. It schedules the repair of the next lower range if that is foreign too.
 func (s *Store) replaceForeignBlocks(begin, end uint64) error {
-	foreign, isForeign := errors.AsType[*foreignBlockError](s.verifyBlocks(begin, end, skipThrottling))
-	if !isForeign {
-		return nil
+	verifyErr := s.verifyBlocks(begin, end, skipThrottling)
+	if foreign, isForeign := errors.AsType[*foreignBlockError](verifyErr); isForeign {
+		// The repair restores the link that revealed these blocks, so only the file can resume it after a restart.
+		if err := s.checkWrite(s.saveDamage()); err != nil {
+			return err
+		}
+		if _, err := s.restoreBlocks(begin, foreign.height+1); err != nil {
+			return err
+		}
+	} else if verifyErr != nil {
+		return nil //nolint:nilerr // repairBlocks or verifyRepair reports an unreadable block.
 	}
-	if _, err := s.restoreBlocks(begin, foreign.height+1); err != nil {
-		return err
-	}
-	if s.explainAbsence(begin-1) == nil {
+	// An earlier process may have replaced this range, so the link is checked even if nothing was foreign.
+	if s.explainAbsence(begin-1) == nil && s.explainAbsence(begin) == nil {
 		_ = s.checkBlockRead(begin-1, checkParentLink(s.blocks.table, begin-1))
 	}
 	return nil

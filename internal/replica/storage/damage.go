@@ -16,6 +16,8 @@ type damageSet struct {
 	signal chan struct{}
 	// unsaved follows each addition and removal of a range.
 	unsaved chan struct{}
+	// fileMutex keeps an older list of the ranges from overwriting a newer one.
+	fileMutex sync.Mutex
 
 	mutex        sync.Mutex
 	ranges       map[dataRange]*repairState

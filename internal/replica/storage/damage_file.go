@@ -42,6 +42,8 @@ func (s *Store) loadDamage() error {
 }
 
 func (s *Store) saveDamage() error {
+	s.damage.fileMutex.Lock()
+	defer s.damage.fileMutex.Unlock()
 	var body []byte
 	for _, target := range s.damage.listRanges() {
 		body = binary.BigEndian.AppendUint64(append(body, byte(target.kind)), target.number)

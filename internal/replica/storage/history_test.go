@@ -204,10 +204,11 @@ func TestPairsAreReadCompletelyOrNotAtAll(t *testing.T) {
 	}
 }
 
-// The foreign blocks are intact and link to each other. They span three ranges.
-func TestForeignBlocksAreReplaced(t *testing.T) {
-	t.Parallel()
-	const foreignBegin, foreignEnd = 500, 2*blocksPerRange + 100
+const foreignBegin, foreignEnd = 500, 2*blocksPerRange + 100
+
+// buildStoreWithForeignBlocks returns a closed store whose blocks [foreignBegin, foreignEnd) are of
+// another history. They are intact, link to each other and span three ranges.
+func buildStoreWithForeignBlocks(t *testing.T) (string, *testPeers) {
 	buildChain := func(timestampMS uint64) (directory string) {
 		directory = t.TempDir()
 		store := openTestStore(t, directory)
@@ -230,7 +231,11 @@ func TestForeignBlocksAreReplaced(t *testing.T) {
 		assert.RequireNoError(t, table.Put(height, assert.RequireValue(foreign.Read(height))))
 	}
 	assert.RequireNoError(t, table.Close())
-	store := openTestStoreWithPeers(t, directory, peers)
+	return directory, peers
+}
+
+func waitForReplacedBlocks(t *testing.T, store *Store) {
+	t.Helper()
 	waitUntil(t, func() error {
 		for height := uint64(1); height < foreignEnd; height++ {
 			if header, err := store.ReadHeader(height); err != nil || header.Block.TimestampMS != 1 {
@@ -240,6 +245,24 @@ func TestForeignBlocksAreReplaced(t *testing.T) {
 		return nil
 	})
 	waitForRepairs(t, store)
+}
+
+func TestForeignBlocksAreReplaced(t *testing.T) {
+	t.Parallel()
+	directory, peers := buildStoreWithForeignBlocks(t)
+	waitForReplacedBlocks(t, openTestStoreWithPeers(t, directory, peers))
+}
+
+func TestRestartResumesReplacementOfForeignBlocks(t *testing.T) {
+	t.Parallel()
+	directory, peers := buildStoreWithForeignBlocks(t)
+	skipScrubPass(t, directory)
+	// Without its background tasks, the store leaves the files of one that was killed after one repair.
+	store, highest := openTestStore(t, directory), dataRange{blockRange, foreignEnd / blocksPerRange}
+	store.peers = peers
+	store.damage.addRange(highest)
+	assert.RequireNoError(t, errors.Join(store.repairRange(highest), store.Close()))
+	waitForReplacedBlocks(t, openTestStoreWithPeers(t, directory, peers))
 }
 
 func TestDirectoriesDeletedUnderRunningStoreAreRestored(t *testing.T) {
