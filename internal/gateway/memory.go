@@ -51,6 +51,8 @@ type reservation struct {
 	// setDeadline interrupts the transfer.
 	setDeadline func(*http.ResponseController, time.Time) error
 	isEvicted   bool
+	// interruption is open while another call uses writer. The call's next step waits for it.
+	interruption sync.WaitGroup
 }
 
 // getCallSize estimates the memory of the call without its body and its results.
@@ -61,12 +63,21 @@ func (r *reservation) getCallSize() int64 {
 // reserveBytes returns os.ErrDeadlineExceeded if another call has evicted r.
 func (r *reservation) reserveBytes(byteCount int64) error {
 	b := r.budget
+	var evicted []*reservation
+	// An HTTP/2 deadline waits for its connection, so it is set after the mutex is released.
+	defer func() {
+		for _, other := range evicted {
+			other.interruptTransfer()
+		}
+	}()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for !r.isEvicted && b.reservedBytes+byteCount > b.limit {
-		if !b.evictOldest() {
+		oldest := b.evictOldest()
+		if oldest == nil {
 			return errMemoryFull
 		}
+		evicted = append(evicted, oldest)
 	}
 	if r.isEvicted {
 		return os.ErrDeadlineExceeded
@@ -86,18 +97,24 @@ func (r *reservation) reserveMinimum(byteCount int64) {
 	r.reservedBytes += added
 }
 
-func (b *memoryBudget) evictOldest() bool {
+// evictOldest returns nil, or a reservation on which the caller must call interruptTransfer.
+func (b *memoryBudget) evictOldest() *reservation {
 	if b.transfers.Len() == 0 {
-		return false
+		return nil
 	}
 	oldest := b.transfers.Front().Value.(*reservation)
 	if time.Since(oldest.transferStart) < minEvictionAge {
-		return false
+		return nil
 	}
-	_ = oldest.setDeadline(http.NewResponseController(oldest.writer), oldest.transferStart) // It fails only on a closed connection.
+	oldest.interruption.Add(1)
 	oldest.isEvicted = true
 	oldest.releaseLocked()
-	return true
+	return oldest
+}
+
+func (r *reservation) interruptTransfer() {
+	defer r.interruption.Done()
+	_ = r.setDeadline(http.NewResponseController(r.writer), r.transferStart) // It fails only on a closed connection.
 }
 
 func (r *reservation) startTransfer(setDeadline func(*http.ResponseController, time.Time) error) {
@@ -107,6 +124,7 @@ func (r *reservation) startTransfer(setDeadline func(*http.ResponseController, t
 }
 
 func (r *reservation) endTransfer() {
+	defer r.interruption.Wait()
 	r.budget.mutex.Lock()
 	defer r.budget.mutex.Unlock()
 	r.endTransferLocked()
@@ -121,6 +139,7 @@ func (r *reservation) endTransferLocked() {
 
 // releaseBytes must be called before the handler returns.
 func (r *reservation) releaseBytes() {
+	defer r.interruption.Wait()
 	r.budget.mutex.Lock()
 	defer r.budget.mutex.Unlock()
 	r.releaseLocked()
