@@ -288,24 +288,24 @@ func (r *csvReader) checkLineEnd(cells []string) error {
 		return nil
 	}
 	value := cells[len(cells)-1]
-	// A count shows only that no row follows. The total also shows that the amount is whole.
-	isWhole := len(r.options.ExpectedTotals) > 0 || r.options.ExpectedCount != nil
+	isWhole, remedy := false, "end the line"
 	switch field(slices.Index(r.columns[:], len(cells))) {
 	case fieldAmount:
-		isWhole = len(r.options.ExpectedTotals) > 0
+		// No other field changes a control total.
+		isWhole, remedy = len(r.options.ExpectedTotals) > 0, remedy+" or pass --expect-total"
 	case fieldRequestID, fieldKeyID, fieldReplaces:
 	case fieldAccount:
 		account, _ := parseAccount(value)
-		isWhole = isWhole || isIBAN(account)
+		isWhole = isIBAN(account)
 	case fieldPayBy:
-		isWhole = isWhole || !cutDateSyntax().MatchString(value)
+		isWhole = !cutDateSyntax().MatchString(value)
 	default:
 		return nil
 	}
 	if isWhole {
 		return nil
 	}
-	return fmt.Errorf("the last line has no line end, so %.40q is ambiguous: the file may have been cut inside it; if the file is whole, end the line or pass --expect-total", value)
+	return fmt.Errorf("the last line has no line end, so %.40q is ambiguous: the file may have been cut inside it; if the file is whole, %s", value, remedy)
 }
 
 // isTotalsRow is true only for a row with too few values to be a payout.

@@ -73,11 +73,14 @@ func TestLastLineWithoutEndIsRefusedIfItMayBeCut(t *testing.T) {
 		trimLineEnd(formatFile("account", "021000021 1234")), trimLineEnd(formatFile("replaces", "p-1")), trimLineEnd(formatFile("replaces", "")), trimLineEnd(formatFile("pay_by", "2040-01-1")),
 	}
 	checkRefusedOnlyForSigning(t, map[string][]string{"has no line end": texts})
-	for _, text := range texts {
-		_, _, err := readForSigning(t, text, ReadOptions{ExpectedTotals: []string{"EUR=1"}})
-		assert.RequireNoError(t, err)
+	controlTotals := ReadOptions{ExpectedTotals: []string{"EUR=1"}, ExpectedCount: new(1)}
+	for _, text := range texts[1:] {
+		_, _, err := readForSigning(t, text, controlTotals)
+		assert.CheckErrorText(t, err, "has no line end")
 	}
-	_, _, err := readForSigning(t, amountLast+"1", ReadOptions{ExpectedCount: new(1)})
+	_, _, err := readForSigning(t, amountLast+"1", ReadOptions{ExpectedTotals: controlTotals.ExpectedTotals})
+	assert.RequireNoError(t, err)
+	_, _, err = readForSigning(t, amountLast+"1", ReadOptions{ExpectedCount: new(1)})
 	assert.CheckErrorText(t, err, "has no line end")
 	checkAcceptedForSigning(t, amountLast+`"1"`, amountLast+"1\r", trimLineEnd(header+validRow), trimLineEnd(formatFile("account", germanIBAN)), trimLineEnd(formatFile("pay_by", "2040-01-15")))
 }
