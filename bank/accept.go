@@ -114,6 +114,9 @@ func (l *Ledger) Accept(ctx context.Context, receipts io.Reader, options AcceptO
 		err = a.checkFileIntact()
 	}
 	if err == nil {
+		err = a.search.checkSuccessorPayments()
+	}
+	if err == nil {
 		err = a.search.checkFamilies(options.HasNoUnknownReplacements)
 	}
 	if err == nil && a.batch.Count > 0 {

@@ -113,6 +113,10 @@ func (v *logView) checkFamily(payout *loggedPayout) (reason, err error) {
 	if reason := v.ledger.checkReturned(members); reason != nil {
 		return reason, nil
 	}
+	// A refused payout can name a replacement in `replaces`.
+	if v.ledger.isRefused[payout.RequestID] {
+		return fmt.Errorf("this bank has refused request_id %q, but not its first payout %q, which needs another replacement", payout.RequestID, payout.Replaces), nil
+	}
 	for _, member := range members {
 		if payout.Replaces == "" || !v.ledger.returnedAt[member.requestID].precedesPayout(payout) {
 			return fmt.Errorf("payout was logged before the return of %q, and only a replacement that is logged after that is paid", member.requestID), nil

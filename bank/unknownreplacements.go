@@ -20,7 +20,7 @@ import (
 
 const maxOpenChainWalks = 16
 
-const unknownReplacementHint = "pass `custody bank accept` the receipt of each imported replacement, and state with --no-unknown-replacements that there is no other"
+const unknownReplacementHint = "pass `custody bank accept` a file with only paid payouts' receipts, including each imported replacement's, and state with --no-unknown-replacements that there is no other"
 
 // errUnseenID ends a scan of the import.
 var errUnseenID = errors.New("the run has no receipt of an imported ID")
@@ -105,6 +105,18 @@ func (s *replacementSearch) checkFamilies(isStated bool) error {
 		}
 	}
 	return s.ledger.commitRecords(record{HasNoUnknownReplacements: true})
+}
+
+// checkSuccessorPayments fails if a successor would pay a family that it cannot refuse yet, since the
+// lost ledger may have refused it. A refusal has no imported payout's receipt, so seenIDs do not count.
+func (s *replacementSearch) checkSuccessorPayments() error {
+	if s.ledger.batches[0].Number == 0 {
+		return nil
+	}
+	if err := (&replacementSearch{logView: s.logView, oldestByKey: s.oldestByKey}).searchChains(); err != nil {
+		return fmt.Errorf("%w; then repeat each refusal of the lost ledger before this run", err)
+	}
+	return nil
 }
 
 func (s *replacementSearch) checkAllSeen() error {
