@@ -8,7 +8,7 @@ paid. So were files with `Completed` or `Makulerad` in every row, and the ID `pa
 **Cause.** A last line needed no end, any status passed if all rows agreed, and a marker of a missing value had to be the whole ID.
 
 **Fix.** A last line without an end is refused as ambiguous if its last cell is an unquoted amount, ID, account without check digits or shortened
-date, unless a control total is given. Statuses fall under [the rule for columns](files-replaces-column.md). Markers are found between the parts of an
+date, unless a control total is given ([since narrowed](control-total-hides-cut-cell.md) to the amount). Statuses fall under [the rule for columns](files-replaces-column.md). Markers are found between the parts of an
 ID.
 
 **Options and wrong guesses.** `--expect-count` does not lift the refusal for an amount, since the count of a cut file is right. `NA` is no marker in

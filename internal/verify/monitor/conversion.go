@@ -15,11 +15,15 @@ import (
 
 var errRecheckComplete = errors.New("no earlier entry needs a comparison")
 
+func (f *keyFollower) hasAssumedRule() bool {
+	return slices.ContainsFunc(f.keys, func(key *keyState) bool { return key.IsRuleAssumed })
+}
+
 // compareEarlierReceipts finds the entries that a receipt alone may have made known, for
 // the keys whose rule is assumed, and leaves those without a receipt to recheckChain. Comparing
 // all entries would instead report every payout that the merchant has since removed from its files.
 func (f *keyFollower) compareEarlierReceipts() {
-	if !slices.ContainsFunc(f.keys, func(key *keyState) bool { return key.IsRuleAssumed }) {
+	if !f.hasAssumedRule() {
 		return
 	}
 	tracked, hasRowWithoutReceipt := f.listTrackedIDs(), f.files.hasRowWithoutReceipt()
@@ -75,7 +79,7 @@ func (f *keyFollower) recheckPage(key *keyState, page []logclient.ChainEntry, tr
 		case isListed && !f.files.hasPayout(keyEntry.RequestID):
 			entries = append(entries, keyEntry)
 		case !isListed:
-			f.addUncompared(key, keyEntry.RequestID, keyEntry.Index)
+			f.addUncompared(keyEntry)
 		}
 	}
 	f.matchNewEntries(entries)

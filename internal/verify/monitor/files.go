@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/platform/process"
-	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/verify/receiptfile"
 	"github.com/purlane/custody/receipt"
 )
@@ -99,19 +98,18 @@ func (f *keyFollower) reloadFiles(ctx context.Context) {
 		f.files.policy, f.files.verifier, f.files.receiptsFile.retryAt = policy, receipt.NewVerifier(policy), time.Time{}
 	}
 	rowsErr := f.files.expectedFile.readIfChanged(ctx, f.config.ExpectedFile, f.readExpectedMessages)
-	err := errors.Join(
-		rowsErr,
-		f.files.idsFile.readIfChanged(ctx, f.config.ExpectedIDsFile, f.readExpectedIDs),
-		f.files.receiptsFile.readIfChanged(ctx, f.config.ReceiptsFile, f.readReceipts),
-	)
+	idsErr := f.files.idsFile.readIfChanged(ctx, f.config.ExpectedIDsFile, f.readExpectedIDs)
+	receiptsErr := f.files.receiptsFile.readIfChanged(ctx, f.config.ReceiptsFile, f.readReceipts)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.reloadStartedAt = time.Time{}
 	if ctx.Err() != nil {
 		return
 	}
-	f.filesErr, f.filesReadAt, f.hasReadFiles = err, startedAt, f.hasReadFiles || err == nil
-	f.hasAllRows = rowsErr == nil
+	f.filesErr, f.filesReadAt, f.hasAllRows = errors.Join(rowsErr, idsErr, receiptsErr), startedAt, rowsErr == nil
+	hasValidLines := (rowsErr == nil || len(f.files.expectedMessages) > 0) && (idsErr == nil || len(f.files.expectedIDs) > 0) && (receiptsErr == nil || len(f.files.outcomes) > 0)
+	// compareEarlierReceipts runs only once, so it needs the whole files.
+	f.hasReadFiles = f.hasReadFiles || f.filesErr == nil || hasValidLines && !f.hasAssumedRule()
 	if f.hasReadFiles {
 		f.resolvePending(0)
 		f.clearUnknowns()
@@ -138,32 +136,6 @@ func mergeRecords[Value bool | messageHash](previous, records map[string]Value, 
 	}
 	maps.Copy(previous, records)
 	return previous
-}
-
-func (f *keyFollower) readExpectedIDs(ctx context.Context) error {
-	file, err := process.OpenInput(ctx, f.config.ExpectedIDsFile)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	requestIDs := map[string]bool{}
-	var firstFailure error
-	err = receiptfile.ScanLines(progressReader{file, &f.hasReadData}, func(lineNumber int, line []byte) error {
-		if err := protocol.ValidateRequestID(line); err == nil {
-			requestIDs[string(line)] = true
-		} else if firstFailure == nil {
-			firstFailure = fmt.Errorf("line %d: %w", lineNumber, err)
-		}
-		return nil
-	})
-	if err != nil {
-		// The last line may be the start of a longer ID.
-		return cmp.Or(firstFailure, err)
-	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.files.expectedIDs = mergeRecords(f.files.expectedIDs, requestIDs, firstFailure == nil)
-	return firstFailure
 }
 
 func (f *keyFollower) readExpectedMessages(ctx context.Context) error {

@@ -86,8 +86,8 @@ func TestStricterRuleComparesEarlierEntries(t *testing.T) {
 		{idsFile, "", []string{"third", "second", "first!"}, []AlertKind{AlertUnknownPayout}},
 		{"", payoutsFile, []string{"third", "second!", "first"}, []AlertKind{AlertUnknownPayout}},
 		{"", payoutsFile, nil, []AlertKind{AlertUnknownPayout}},
-		// A weaker rule clears the alert, so the stricter one must compare again.
-		{"", "", nil, nil},
+		// A weaker rule keeps the alert, but may accept new entries, so the stricter one must compare again.
+		{"", "", nil, []AlertKind{AlertUnknownPayout}},
 		{"", payoutsFile, []string{"third", "second!", "first"}, []AlertKind{AlertUnknownPayout}},
 	} {
 		f.key.ExpectedIDsFile, f.key.ExpectedFile = step.idsFile, step.payoutsFile
@@ -129,6 +129,15 @@ func TestInvalidLineNeitherHidesATheftNorMakesOwnPayoutUnknown(t *testing.T) {
 	f.Serve(protocol.AllParties, f.log.Publish())
 	checkReport(t, runPass(t, m), nil, AlertUnverified, AlertUnknownPayout)
 	f.checkListed(t, "stolen!", "later", "earlier")
+}
+
+func TestInvalidLineAtTheStartHidesNoTheft(t *testing.T) {
+	f := newKeyFixture(t)
+	f.Serve(protocol.AllParties, f.log.Publish())
+	f.key.ExpectedIDsFile = filepath.Join(t.TempDir(), "ids")
+	writeFile(t, f.key.ExpectedIDsFile, "first\nearl\x01er\nthird\n")
+	checkReport(t, runOnce(t, f.Cluster, Config{Keys: f.key}), nil, AlertUnverified, AlertUnknownPayout)
+	f.checkListed(t, "third", "second!", "first")
 }
 
 // With both files a row takes precedence over an ID, also if it is read after that ID.
@@ -208,6 +217,9 @@ func TestPayoutKnownByItsIDIsComparedWithALaterRow(t *testing.T) {
 			writeFile(t, f.key.ExpectedIDsFile, step.ids)
 			writeFile(t, f.key.ExpectedFile, step.rows)
 			checkReport(t, runOnce(t, f.Cluster, config), nil, step.expectedAlerts...)
+		}
+		if count := strings.Count(strings.Join(f.listed, " "), "second!"); count != 1 {
+			t.Errorf("listed %q, expected the contradicted entry once as unknown", f.listed)
 		}
 	}
 }

@@ -91,7 +91,7 @@ type keyFollower struct {
 	reloadStartedAt time.Time
 	// progressAt is when a wait last noticed new data.
 	progressAt time.Time
-	// hasReadFiles is true once a reload has succeeded. Until then no entry is matched.
+	// hasReadFiles is true once each file has been read, at least in part. Until then no entry is matched.
 	hasReadFiles bool
 	// hasAllRows is false if the last finished reload could not read the whole payout file.
 	hasAllRows bool

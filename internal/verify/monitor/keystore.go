@@ -29,7 +29,8 @@ type savedKeys struct {
 	Pending   []pendingEntry       `json:"pending,omitempty"`
 	Unknown   []unknownPayout      `json:"unknown,omitempty"`
 	// Uncompared holds payouts that became known without a row of the payout file, until it has one.
-	Uncompared []unknownPayout `json:"uncompared,omitempty"`
+	Uncompared     []*KeyEntry    `json:"uncompared,omitempty"`
+	UnterminatedID unterminatedID `json:"unterminated_id,omitzero"`
 }
 
 func (s savedKeys) computeChecksum() string {
@@ -60,6 +61,7 @@ func loadKeys(directory *statedir.Directory, policy *receipt.Policy) (savedKeys,
 		key.IsRuleAssumed = key.IsRuleAssumed || saved.IsMatched
 	}
 	fresh.Keys, fresh.Pending, fresh.Unknown, fresh.Uncompared = saved.Keys, saved.Pending, saved.Unknown, saved.Uncompared
+	fresh.UnterminatedID = saved.UnterminatedID
 	return fresh, nil
 }
 

@@ -56,9 +56,21 @@ func (f *keyFollower) applyMatchingRule() {
 		}
 		key.Rule, key.IsRuleAssumed = rule, key.IsRuleAssumed && rule != ruleNone
 	}
-	f.state.Pending = slices.DeleteFunc(f.state.Pending, func(entry pendingEntry) bool { return resetIDs[entry.KeyID] })
-	isReset := func(payout unknownPayout) bool { return resetIDs[payout.KeyID] }
-	f.state.Unknown, f.state.Uncompared = slices.DeleteFunc(f.state.Unknown, isReset), slices.DeleteFunc(f.state.Uncompared, isReset)
+	resetPayout := func(keyID, requestID string, hadRow bool) bool {
+		if key := f.keysByID[keyID]; resetIDs[keyID] && hadRow {
+			if key.ContradictedIDs == nil {
+				key.ContradictedIDs = map[string]bool{}
+			}
+			key.ContradictedIDs[requestID] = true
+		}
+		return resetIDs[keyID]
+	}
+	f.state.Pending = slices.DeleteFunc(f.state.Pending, func(entry pendingEntry) bool { return resetPayout(entry.KeyID, entry.RequestID, entry.HadRow) })
+	f.state.Unknown = slices.DeleteFunc(f.state.Unknown, func(payout unknownPayout) bool { return resetPayout(payout.KeyID, payout.RequestID, payout.HadRow) })
+	f.state.Uncompared = slices.DeleteFunc(f.state.Uncompared, func(entry *KeyEntry) bool { return resetIDs[entry.KeyID] })
+	if last := &f.state.UnterminatedID; last.Entry != nil && resetIDs[last.Entry.KeyID] {
+		last.Entry = nil
+	}
 }
 
 // pendingEntry is an entry that the merchant's files do not list yet.
@@ -88,7 +100,7 @@ type unknownPayout struct {
 // isExpected also updates *hadRow.
 func (f *keyFollower) isExpected(requestID string, hadRow *bool) bool {
 	*hadRow = *hadRow || f.files.hasRow(requestID)
-	if *hadRow && f.files.lacksRow(requestID) {
+	if *hadRow && !f.files.hasRow(requestID) {
 		return false
 	}
 	return !f.config.hasFiles() || f.files.hasPayout(requestID)
@@ -97,8 +109,10 @@ func (f *keyFollower) isExpected(requestID string, hadRow *bool) bool {
 func (f *keyFollower) matchNewEntries(entries []*KeyEntry) {
 	now, firstNew := time.Now(), len(f.state.Pending)
 	for _, entry := range entries {
-		f.state.Pending = append(f.state.Pending, pendingEntry{KeyEntry: entry, Deadline: f.config.computeDeadline(entry, now)})
-		f.keysByID[entry.KeyID].PendingCount++
+		key := f.keysByID[entry.KeyID]
+		f.state.Pending = append(f.state.Pending, pendingEntry{entry, f.config.computeDeadline(entry, now), key.ContradictedIDs[entry.RequestID]})
+		delete(key.ContradictedIDs, entry.RequestID)
+		key.PendingCount++
 	}
 	f.resolvePending(firstNew)
 }
@@ -121,16 +135,40 @@ func (f *keyFollower) resolvePending(first int) {
 		entry.IsUnknown = !isExpected || isUndecided
 		if entry.IsUnknown {
 			f.addUnknown(key, entry.RequestID, entry.Index, entry.HadRow)
-		} else if f.files.lacksRow(entry.RequestID) {
-			f.addUncompared(key, entry.RequestID, entry.Index)
+		} else {
+			f.addKnown(entry.KeyEntry)
 		}
 		resolved = append(resolved, entry.KeyEntry)
 	}
 	clear(f.state.Pending[len(kept):])
 	f.state.Pending = kept
-	if len(resolved) > 0 && f.emitErr == nil {
-		f.emitErr = f.config.EmitEntries(resolved)
+	f.emitEntries(resolved)
+}
+
+func (f *keyFollower) emitEntries(entries []*KeyEntry) {
+	if len(entries) > 0 && f.emitErr == nil {
+		f.emitErr = f.config.EmitEntries(entries)
 	}
+}
+
+// addKnown keeps entry if a later version of the files can contradict it. entry has
+// no Time if it was emitted as unknown before.
+func (f *keyFollower) addKnown(entry *KeyEntry) {
+	if f.files.lacksRow(entry.RequestID) {
+		f.addUncompared(entry)
+	}
+	if last := &f.state.UnterminatedID; last.RequestID == entry.RequestID && !f.files.hasRow(entry.RequestID) {
+		last.Entry = entry
+	}
+}
+
+// reportKnownAsUnknown takes entries that were passed to addKnown.
+func (f *keyFollower) reportKnownAsUnknown(entries []*KeyEntry) {
+	for _, entry := range entries {
+		entry.IsUnknown = true
+		f.addUnknown(f.state.Keys[entry.KeyID], entry.RequestID, entry.Index, f.files.hasRow(entry.RequestID))
+	}
+	f.emitEntries(slices.DeleteFunc(entries, func(entry *KeyEntry) bool { return entry.Time.IsZero() }))
 }
 
 func (f *keyFollower) addUnknown(key *keyState, requestID string, index uint64, hadRow bool) {
@@ -141,10 +179,10 @@ func (f *keyFollower) addUnknown(key *keyState, requestID string, index uint64, 
 }
 
 // addUncompared drops the payouts with the lowest indexes if there are too many. A chain is read from its head down.
-func (f *keyFollower) addUncompared(key *keyState, requestID string, index uint64) {
-	f.state.Uncompared = append(f.state.Uncompared, unknownPayout{KeyID: key.ID, RequestID: requestID, Index: index})
+func (f *keyFollower) addUncompared(entry *KeyEntry) {
+	f.state.Uncompared = append(f.state.Uncompared, entry)
 	if len(f.state.Uncompared) >= maxUncomparedPayouts+uncomparedSlack {
-		slices.SortFunc(f.state.Uncompared, func(a, b unknownPayout) int { return cmp.Compare(b.Index, a.Index) })
+		slices.SortFunc(f.state.Uncompared, func(a, b *KeyEntry) int { return cmp.Compare(b.Index, a.Index) })
 		f.state.Uncompared = f.state.Uncompared[:maxUncomparedPayouts]
 	}
 }
@@ -160,16 +198,20 @@ func (f *keyFollower) countUncomparedAbove(index uint64) (count int) {
 
 // compareAddedRows compares each uncompared payout that the payout file lists now.
 func (f *keyFollower) compareAddedRows() {
-	f.state.Uncompared = slices.DeleteFunc(f.state.Uncompared, func(payout unknownPayout) bool {
-		key := f.keysByID[payout.KeyID]
-		if key == nil || !f.files.hasRow(payout.RequestID) {
+	var contradicted []*KeyEntry
+	f.state.Uncompared = slices.DeleteFunc(f.state.Uncompared, func(entry *KeyEntry) bool {
+		if f.keysByID[entry.KeyID] == nil || !f.files.hasRow(entry.RequestID) {
 			return false
 		}
-		if !f.files.hasPayout(payout.RequestID) {
-			f.addUnknown(key, payout.RequestID, payout.Index, true)
+		if !f.files.hasPayout(entry.RequestID) {
+			contradicted = append(contradicted, entry)
+		}
+		if last := &f.state.UnterminatedID; last.RequestID == entry.RequestID {
+			last.Entry = nil
 		}
 		return true
 	})
+	f.reportKnownAsUnknown(contradicted)
 }
 
 // listTrackedIDs returns the request IDs of the pending and the unknown payouts.
@@ -192,9 +234,7 @@ func (f *keyFollower) clearUnknowns() {
 		isExpected := f.config.hasFiles() && f.isExpected(payout.RequestID, &payout.HadRow)
 		if key != nil && isExpected {
 			key.UnknownCount--
-			if f.files.lacksRow(payout.RequestID) {
-				f.addUncompared(key, payout.RequestID, cmp.Or(payout.Index, key.HeadIndex))
-			}
+			f.addKnown(&KeyEntry{Index: cmp.Or(payout.Index, key.HeadIndex), KeyID: key.ID, RequestID: payout.RequestID})
 		} else {
 			kept = append(kept, payout)
 		}

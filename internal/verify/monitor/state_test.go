@@ -217,7 +217,7 @@ func TestRecheckEndsAtItsLimitUnlessARowLacksItsReceipt(t *testing.T) {
 		m := newTestMonitor(t, f.Cluster, Config{Keys: f.key})
 		key := m.follower.keys[0]
 		key.RecheckIndex, key.NeedsFullRecheck = headIndex, test.needsFullRecheck
-		m.follower.state.Uncompared = slices.Repeat([]unknownPayout{{Index: test.otherIndex}}, maxUncomparedPayouts-1)
+		m.follower.state.Uncompared = slices.Repeat([]*KeyEntry{{Index: test.otherIndex}}, maxUncomparedPayouts-1)
 		m.follower.mutex.Lock()
 		err := m.follower.recheckChain(t.Context(), key, view.Checkpoint)
 		m.follower.mutex.Unlock()
@@ -269,7 +269,7 @@ func TestFullListOfUncomparedPayoutsKeepsTheNewest(t *testing.T) {
 	const headIndex = 3 * maxUncomparedPayouts
 	follower, key := new(keyFollower), new(keyState)
 	for index := uint64(headIndex); index > 0; index-- {
-		follower.addUncompared(key, fmt.Sprint(index), index)
+		follower.addUncompared(&KeyEntry{Index: index, KeyID: key.ID, RequestID: fmt.Sprint(index)})
 	}
 	if count := follower.countUncomparedAbove(headIndex - maxUncomparedPayouts); count != maxUncomparedPayouts {
 		t.Errorf("%d of the newest payouts are kept, expected %d", count, maxUncomparedPayouts)
