@@ -103,12 +103,19 @@ func TestChangedImportedIDIsNotPaidAgain(t *testing.T) {
 	b := s.createBank(t, ownBank, ownKeys, "42", "LOWER", "upper", "7 row PAID", "aB", "new")
 	b.checkOutcomes(receipts, earlier, earlier, earlier, `field of the imported line "7 row PAID"`, earlier, accepted)
 	b.checkOutcome(b.signPayout("NEW"), accepted)
-	assert.RequireValue(b.acceptWithOptions(AcceptOptions{HasNoUnknownReplacements: true}, receipts[0]))
-	for _, first := range []*receipt.Receipt{receipts[0], receipts[3]} {
+	variants := []*receipt.Receipt{receipts[0], receipts[3]}
+	for _, first := range variants {
 		b.checkOutcome(b.signReplacement(first.RequestID+"-a", first), strconv.Quote(first.RequestID))
 		assert.RequireValue(b.recordReturn(first.RequestID))
+		b.checkOutcome(first, earlier)
+	}
+	// Only the payment of a replacement needs HasNoUnknownReplacements.
+	assert.RequireValue(b.acceptWithOptions(AcceptOptions{HasNoUnknownReplacements: true}, receipts[1]))
+	for _, first := range variants {
 		b.checkOutcomes([]*receipt.Receipt{first, b.signReplacement(first.RequestID+"-b", first)}, earlier, accepted)
 	}
+	b.checkOutcome(b.signReplacement("UPPER-a", receipts[2]), `"UPPER"`)
+	b.checkPaidIDs("Ab NEW 00042-b row-b")
 }
 
 func TestCreateKeepsImportOfLostLedger(t *testing.T) {
