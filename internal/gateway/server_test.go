@@ -199,32 +199,63 @@ func connectFramer(t *testing.T, settings ...http2.Setting) *http2.Framer {
 	return framer
 }
 
-// The caller gives credit for the body only after the status, and ends its upload only after a round trip.
-func TestHeaderRefusalKeepsItsBodyWithoutCredit(t *testing.T) {
-	framer := connectFramer(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
+// sendRequestHeaders opens the stream streamID, and ends it if method is GET.
+func sendRequestHeaders(t *testing.T, framer *http2.Framer, streamID uint32, method, path string) {
 	var block bytes.Buffer
 	encoder := hpack.NewEncoder(&block)
 	for _, field := range []hpack.HeaderField{
-		{Name: ":method", Value: "POST"}, {Name: ":scheme", Value: "https"}, {Name: ":path", Value: "/" + strings.Repeat("a", maxHeaderSize)}, {Name: "authorization", Value: "Bearer " + testToken},
+		{Name: ":method", Value: method}, {Name: ":scheme", Value: "https"}, {Name: ":path", Value: path}, {Name: "authorization", Value: "Bearer " + testToken},
 	} {
 		assert.RequireNoError(t, encoder.WriteField(field))
 	}
-	assert.RequireNoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Bytes(), EndHeaders: true}))
-	assert.RequireNoError(t, framer.WriteData(1, false, make([]byte, admission.MaxFrameSize)))
+	assert.RequireNoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: block.Bytes(), EndHeaders: true, EndStream: method == http.MethodGet}))
+}
+
+// consumeConnectionWindow reads responses until the connection has no credit, and returns the next stream ID.
+func consumeConnectionWindow(t *testing.T, framer *http2.Framer) uint32 {
+	const initialWindowSize = 65535
+	streamID := uint32(1)
+	for credit := initialWindowSize; credit > 0; streamID += 2 {
+		sendRequestHeaders(t, framer, streamID, http.MethodGet, "/openapi.yaml")
+		for isEnded := false; !isEnded && credit > 0; {
+			if frame, isData := assert.RequireValue(framer.ReadFrame()).(*http2.DataFrame); isData {
+				credit, isEnded = credit-len(frame.Data()), frame.StreamEnded()
+			}
+		}
+	}
+	assert.RequireNoError(t, framer.WriteRSTStream(streamID-2, http2.ErrCodeCancel))
+	return streamID
+}
+
+func TestHeaderRefusalKeepsItsBodyWithoutCredit(t *testing.T) {
+	t.Run("StreamWindow", func(t *testing.T) {
+		checkHeaderRefusal(t, connectFramer(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0}), 1, 1)
+	})
+	t.Run("ConnectionWindow", func(t *testing.T) {
+		framer := connectFramer(t)
+		checkHeaderRefusal(t, framer, consumeConnectionWindow(t, framer), 0)
+	})
+}
+
+// checkHeaderRefusal sends oversized headers on streamID. It gives credit for the body on windowStreamID
+// only after the status, and ends its upload only after a round trip.
+func checkHeaderRefusal(t *testing.T, framer *http2.Framer, streamID, windowStreamID uint32) {
+	sendRequestHeaders(t, framer, streamID, http.MethodPost, "/"+strings.Repeat("a", maxHeaderSize))
+	assert.RequireNoError(t, framer.WriteData(streamID, false, make([]byte, admission.MaxFrameSize)))
 	var status, body string
 	for hasUploaded, isEnded := false, false; !isEnded; {
 		switch frame := assert.RequireValue(framer.ReadFrame()).(type) {
 		case *http2.WindowUpdateFrame:
-			if frame.StreamID == 1 && !hasUploaded {
+			if frame.StreamID == streamID && !hasUploaded {
 				hasUploaded = true
-				assert.RequireNoError(t, framer.WriteData(1, true, nil))
+				assert.RequireNoError(t, framer.WriteData(streamID, true, nil))
 			}
 		case *http2.MetaHeadersFrame:
 			status, isEnded = frame.PseudoValue("status"), frame.StreamEnded()
 			if !hasUploaded {
 				t.Error("the response interrupts the upload")
 			}
-			assert.RequireNoError(t, framer.WriteWindowUpdate(1, 1000))
+			assert.RequireNoError(t, framer.WriteWindowUpdate(windowStreamID, 1000))
 		case *http2.DataFrame:
 			body, isEnded = body+string(frame.Data()), frame.StreamEnded()
 		case *http2.RSTStreamFrame, *http2.GoAwayFrame:
