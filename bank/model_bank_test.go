@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"time"
@@ -19,8 +20,13 @@ type modelBank struct {
 	// keysText is the current key list, and paidLines the file of the first import.
 	keysText  string
 	paidLines []string
-	// paidReceipts holds the receipts of paidLines.
-	paidReceipts []*receipt.Receipt
+	// bareIDReceipts holds the receipts of the paidLines that are IDs. bareReplacement is the replacement among them.
+	bareIDReceipts  []*receipt.Receipt
+	bareReplacement *receipt.Receipt
+	// variantID is the request ID that paidLines has in another letter case.
+	variantID string
+	// isSuccessorByDirectory has the ledger and each backup, and is true if it was created with Config.LastBatch.
+	isSuccessorByDirectory map[string]bool
 
 	lastBatch   int
 	historyHash string
@@ -48,15 +54,35 @@ func (b *modelBank) runAccept(clockOffset time.Duration, receipts ...*receipt.Re
 		}
 		return err
 	})
-	if err != nil && (strings.Contains(err.Error(), unknownReplacementHint) || strings.Contains(err.Error(), "so repeat the run")) {
+	if err != nil && b.isUnresolvedImportError(err, receipts) {
 		options.ReportDecision, options.HasNoUnknownReplacements = nil, true
-		assert.RequireValue(b.acceptWithOptions(options, b.paidReceipts...))
+		assert.RequireValue(b.acceptWithOptions(options, b.bareReplacement))
 		return b.runAccept(clockOffset, receipts...)
 	}
 	return decisions, batches, err
 }
 
-func (b *modelBank) takeBackup() { b.backups = append(b.backups, b.copyLedger()) }
+// isUnresolvedImportError reports whether err names the family of one of receipts, and a bare ID that can be its member.
+func (b *modelBank) isUnresolvedImportError(err error, receipts []*receipt.Receipt) bool {
+	for _, signed := range receipts {
+		first := cmp.Or(signed.Replaced, signed)
+		if first.RequestID == b.bareReplacement.Replaced.RequestID && strings.Contains(err.Error(), fmt.Sprintf("%q replaces %q", b.bareReplacement.RequestID, first.RequestID)) {
+			return true
+		}
+		for _, imported := range b.bareIDReceipts {
+			expected := fmt.Sprintf("%q was imported without its message, and may replace %q", imported.RequestID, first.RequestID)
+			if imported.KeyID == first.KeyID && imported.Proof.Index > first.Proof.Index && strings.Contains(err.Error(), expected) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (b *modelBank) takeBackup() {
+	backup := b.copyLedger()
+	b.backups, b.isSuccessorByDirectory[backup.directory] = append(b.backups, backup), b.isSuccessorByDirectory[b.directory]
+}
 
 func (b *modelBank) bookBatches(batches []Batch) {
 	for _, batch := range batches {
@@ -82,6 +108,7 @@ func (b *modelBank) createFirstOrSuccessor() {
 		config.Booked, config.LastBatch = strings.NewReader(cmp.Or(string(b.bookedLines), noBookedLines)), b.lastBatch
 	}
 	assert.RequireNoError(b.t, b.createFromConfig(&config))
+	b.isSuccessorByDirectory[b.directory] = config.LastBatch > 0
 }
 
 // recoverLedger replaces the ledger by backup, however old that is, or by a successor if that
@@ -90,6 +117,7 @@ func (b *modelBank) recoverLedger(backup *testBank, clockOffset time.Duration) (
 	assert.RequireNoError(b.t, os.RemoveAll(b.directory))
 	if backup != nil {
 		assert.RequireNoError(b.t, os.CopyFS(b.directory, os.DirFS(backup.directory)))
+		b.isSuccessorByDirectory[b.directory] = b.isSuccessorByDirectory[backup.directory]
 		assert.RequireNoError(b.t, b.setKeys(b.keysText))
 		if _, _, err := b.runAccept(0); errors.Is(err, ErrDamaged) {
 			return b.recoverLedger(nil, clockOffset)

@@ -180,7 +180,7 @@ func (m *model) bookPayout(bank int, payout *receipt.Payout) {
 func (m *model) createModelBank(bank int) *modelBank {
 	b := &modelBank{
 		testBank: &testBank{m.service, m.t, filepath.Join(m.t.TempDir(), "ledger")}, name: m.names[bank], keysText: ownKeys, returnSizes: map[string]uint64{},
-		bookPayout: func(payout receipt.Payout) { m.bookPayout(bank, &payout) },
+		bookPayout: func(payout receipt.Payout) { m.bookPayout(bank, &payout) }, isSuccessorByDirectory: map[string]bool{},
 	}
 	for kind := range 4 {
 		owner := m.addObligation(bank)
@@ -190,9 +190,13 @@ func (m *model) createModelBank(bank int) *modelBank {
 			paid = m.signPayout(owner, owner.first, setBank(b.name))
 			line = []string{string(paid.Message), paid.RequestID}[kind-2]
 		}
-		b.paidLines, b.paidReceipts = append(b.paidLines, line), append(b.paidReceipts, paid)
+		b.paidLines = append(b.paidLines, line)
+		if line != string(paid.Message) {
+			b.bareIDReceipts = append(b.bareIDReceipts, paid)
+		}
 		b.bookPayout(assert.RequireValue(receipt.ParsePayout(paid.Message)))
 	}
+	b.variantID, b.bareReplacement = b.bareIDReceipts[1].RequestID, b.bareIDReceipts[2]
 	b.createFirstOrSuccessor()
 	b.takeBackup()
 	return b
@@ -303,8 +307,9 @@ func (m *model) settleObligation(owner *obligation) {
 	}
 	var memberID string
 	_, err := fmt.Sscanf(decision.Reason.Error(), "payout %q of the same family", &memberID)
-	if err != nil {
-		_, err = fmt.Sscanf(decision.Reason.Error(), "request_id %q is a variant", &memberID)
+	// Only a successor may report the match of variantID as uncertain.
+	if b := m.banks[owner.bank]; b.isSuccessorByDirectory[b.directory] && strings.HasPrefix(decision.Reason.Error(), fmt.Sprintf("request_id %q is a variant", b.variantID)) {
+		memberID, err = b.variantID, nil
 	}
 	if err != nil {
 		m.t.Fatalf("the replacement for obligation %s is rejected without a paid member: %v", owner.reference, decision.Reason)
