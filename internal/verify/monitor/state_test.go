@@ -210,19 +210,29 @@ func TestRecheckEndsAtItsLimitUnlessARowLacksItsReceipt(t *testing.T) {
 	f.key.ExpectedFile = f.setUpFiles(t)
 	view, headIndex := f.log.Publish(), f.log.Keys["key-1"].HeadIndex
 	f.Serve(protocol.AllParties, logtest.RoutePrefix(fmt.Sprintf("/chain/%d/", f.indexes[2]), http.NotFoundHandler(), view))
+	// With boundaryCount other payouts, the first page brings the list to exactly maxUncomparedPayouts.
+	const boundaryCount = maxUncomparedPayouts - protocol.ChainPageSize
 	for _, test := range []struct {
 		needsFullRecheck, expectsSecondPage bool
 		otherIndex                          uint64
-	}{{false, false, headIndex + 1}, {true, true, headIndex + 1}, {false, true, 1}} {
+		otherCount                          int
+	}{
+		{false, false, headIndex + 1, maxUncomparedPayouts - 1},
+		{false, false, headIndex + 1, boundaryCount},
+		{false, true, headIndex + 1, boundaryCount - 1},
+		{true, true, headIndex + 1, maxUncomparedPayouts - 1},
+		{false, true, 1, maxUncomparedPayouts - 1},
+	} {
 		m := newTestMonitor(t, f.Cluster, Config{Keys: f.key})
 		key := m.follower.keys[0]
 		key.RecheckIndex, key.NeedsFullRecheck = headIndex, test.needsFullRecheck
-		m.follower.state.Uncompared = slices.Repeat([]*KeyEntry{{Index: test.otherIndex}}, maxUncomparedPayouts-1)
+		m.follower.state.Uncompared = slices.Repeat([]*KeyEntry{{Index: test.otherIndex}}, test.otherCount)
 		m.follower.mutex.Lock()
 		err := m.follower.recheckChain(t.Context(), key, view.Checkpoint)
 		m.follower.mutex.Unlock()
-		if hasRequestedSecondPage := err != nil; hasRequestedSecondPage != test.expectsSecondPage || len(m.follower.state.Uncompared) < maxUncomparedPayouts {
-			t.Errorf("%+v: got error %v and %d IDs, expected at least %d IDs", test, err, len(m.follower.state.Uncompared), maxUncomparedPayouts)
+		expectedCount := test.otherCount + protocol.ChainPageSize
+		if hasRequestedSecondPage := err != nil; hasRequestedSecondPage != test.expectsSecondPage || len(m.follower.state.Uncompared) != expectedCount {
+			t.Errorf("%+v: got error %v and %d IDs, expected %d IDs", test, err, len(m.follower.state.Uncompared), expectedCount)
 		}
 	}
 }
