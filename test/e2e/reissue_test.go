@@ -35,6 +35,8 @@ type platform struct {
 	debts                 []receipt.Payout
 	// returnedIDs lists the payouts whose money came back.
 	returnedIDs []string
+	// partialPaymentCounts maps a debt's reference to the number of payments that precede that of its remainder.
+	partialPaymentCounts map[string]int
 }
 
 func startPlatform(t *testing.T) *platform {
@@ -122,6 +124,9 @@ func (p *platform) requireEachDebtPaidOnce() {
 		}
 	}
 	for _, debt := range p.debts {
+		if payments, expectedCount := paymentsByDebt[debt.Reference], 1+p.partialPaymentCounts[debt.Reference]; len(payments) != expectedCount {
+			p.Errorf("the debt %s is paid by %q, expected a payment count of %d", debt.Reference, payments, expectedCount)
+		}
 		if paidUnits[debt.Reference] != debt.Amount.MinorUnits {
 			p.Errorf("%q paid %d minor units for the debt %s, expected %d", paymentsByDebt[debt.Reference], paidUnits[debt.Reference], debt.Reference, debt.Amount.MinorUnits)
 		}
@@ -254,6 +259,7 @@ func TestForeignMessagesLeaveEachDebtPaidOnce(t *testing.T) {
 	foreign.RequestID, foreign.Replaces, foreign.Amount.MinorUnits = "thief-1", debt.RequestID, 400
 	foreignReceipt, _ := p.signMessage(foreign, first)
 	p.acceptReceipt(foreignReceipt, 0)
+	p.partialPaymentCounts = map[string]int{debt.Reference: 1}
 	p.requireErrorText(p.acceptReceipt(firstReceipt, 2), `"thief-1"`)
 	debt.Amount.MinorUnits -= foreign.Amount.MinorUnits
 	p.reissuePayout(debt, "underpaid-remainder", "", 0)
