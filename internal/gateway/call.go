@@ -87,6 +87,7 @@ func (c *call) Read(buffer []byte) (count int, err error) {
 func (c *call) readWithinLimits(buffer []byte) (int, error) {
 	count, err := c.request.Body.Read(buffer)
 	c.readBytes += int64(count)
+	c.recordProgress(count)
 	if c.readBytes > maxBodySize {
 		return 0, errBodyTooLarge
 	}
@@ -136,9 +137,19 @@ func (c *call) startResponse() http.ResponseWriter {
 		_ = http.NewResponseController(c.writer).SetWriteDeadline(time.Now().Add(anonymousTimeout))
 		return c.writer
 	}
+	if c.isEvicted {
+		c.closeHTTP1Connection()
+	}
 	c.startTransfer((*http.ResponseController).SetWriteDeadline)
 	c.hasChargedResponse = true
 	return chargedWriter{c.writer, &c.reservation}
+}
+
+// closeHTTP1Connection must follow a read deadline, which cancels the context of the connection's later calls too.
+func (c *call) closeHTTP1Connection() {
+	if c.request.ProtoMajor == 1 {
+		c.writer.Header().Set("Connection", "close")
+	}
 }
 
 func (c *call) closeCall() {
@@ -160,9 +171,7 @@ func (c *call) closeCall() {
 func (c *call) discardBody(cause error) *client.Error {
 	c.releaseBytes()
 	if errors.Is(cause, os.ErrDeadlineExceeded) || c.isEvicted {
-		if c.request.ProtoMajor == 1 {
-			c.writer.Header().Set("Connection", "close")
-		}
+		c.closeHTTP1Connection()
 		return client.Errorf(client.CodeRequestTimeout, "only %d bytes of the body arrived in time; this call sent nothing", c.readBytes)
 	}
 	c.skipBody()

@@ -56,13 +56,12 @@ func TestUploadTimeoutIsRetryable(t *testing.T) {
 	})
 }
 
-// waitForTransfer waits until the only transfer holds byteCount bytes, and makes
-// it old enough for eviction.
+// waitForTransfer waits until the only transfer holds byteCount bytes, and is old enough for eviction.
 func (s *testServer) waitForTransfer(byteCount int64) {
 	for budget, isFound := s.handler.memory, false; !isFound; time.Sleep(time.Millisecond) {
 		budget.mutex.Lock()
-		if isFound = budget.reservedBytes >= byteCount && budget.transfers.Len() == 1; isFound {
-			budget.transfers.Front().Value.(*reservation).transferStart = time.Now().Add(-minEvictionAge)
+		isFound = budget.reservedBytes >= byteCount && budget.transfers.Len() == 1 && time.Since(budget.transfers.Front().Value.(*reservation).transferStart) >= minEvictionAge
+		if isFound {
 			budget.limit = budget.reservedBytes
 		}
 		budget.mutex.Unlock()

@@ -129,7 +129,8 @@ func (h *Handler) setToken(token string) { h.tokenHash.Store(new(sha256.Sum256([
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	startedAt := time.Now()
 	setCommonHeaders(w.Header())
-	c := &call{reservation: reservation{budget: h.memory, writer: w, headerSize: measureHeader(r)}, request: r}
+	c := &call{reservation: reservation{budget: h.memory, writer: w}, request: r}
+	c.headerSize, c.fieldCount = measureHeader(r)
 	defer c.closeCall()
 	// The HTTP/1.1 server's own limit includes its read buffer, and so is up to 8 KiB higher.
 	if c.headerSize > maxHeaderSize {
@@ -165,20 +166,21 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // measureHeader returns the size of the request line and the header fields in HTTP/1.1, or that of
 // the header list that the admission stage has replaced.
-func measureHeader(r *http.Request) int {
+func measureHeader(r *http.Request) (size, fieldCount int) {
 	if text := r.Header.Get(admission.HeaderSizeField); text != "" && findAdmission(r) != nil {
 		// A caller can send this field itself, so it may only cause a refusal, at a bounded charge.
 		if size, err := strconv.ParseInt(text, 10, 32); err == nil && size > maxHeaderSize {
-			return int(min(size, admission.MaxDecodedSize))
+			return int(min(size, admission.MaxDecodedSize)), 0
 		}
 	}
-	size := len(r.Method) + len(r.RequestURI) + len(r.Host) + len("  HTTP/1.1\r\nHost: \r\n\r\n")
+	size = len(r.Method) + len(r.RequestURI) + len(r.Host) + len("  HTTP/1.1\r\nHost: \r\n\r\n")
 	for name, values := range r.Header {
 		for _, value := range values {
 			size += len(name) + len(value) + len(": \r\n")
 		}
+		fieldCount += len(values)
 	}
-	return size
+	return size, fieldCount
 }
 
 func (h *Handler) refuseHeader(c *call) {

@@ -18,10 +18,16 @@ const (
 	// results, apart from the messages.
 	callSize   = 4 << 10
 	resultSize = 2 << 10
-	// includedHeaderSize is the size of the headers that callSize covers.
-	includedHeaderSize = 1 << 10
-	// minEvictionAge is how long a transfer may take before other calls may end it.
-	minEvictionAge = time.Second
+	// fieldSize estimates the memory of a header field apart from its text. callSize covers includedHeaderSize of both.
+	fieldSize          = 100
+	includedHeaderSize = 2 << 10
+	// Other calls may end a transfer that has taken minEvictionAge for less than minProgressSize.
+	minEvictionAge  = time.Second
+	minProgressSize = 64 << 10
+	// A call above maxSmallReservation cannot use the last 1/headroomDivisor of the limit,
+	// so a few slow batches do not exclude single calls.
+	maxSmallReservation = 1 << 20
+	headroomDivisor     = 16
 )
 
 var errMemoryFull = client.Errorf(client.CodeOverloaded, "calls in progress fill the gateway's %d bytes of memory; this call sent nothing", memoryLimit)
@@ -43,11 +49,13 @@ type reservation struct {
 	budget        *memoryBudget
 	writer        http.ResponseWriter
 	reservedBytes int64
-	// headerSize is the result of measureHeader.
-	headerSize int
+	// headerSize and fieldCount are the results of measureHeader.
+	headerSize, fieldCount int
 
-	transfer      *list.Element // nil unless the call waits for its caller
+	transfer *list.Element // nil unless the call waits for its caller
+	// transferStart is renewed whenever progressSize reaches minProgressSize.
 	transferStart time.Time
+	progressSize  int
 	// setDeadline interrupts the transfer.
 	setDeadline func(*http.ResponseController, time.Time) error
 	isEvicted   bool
@@ -57,7 +65,7 @@ type reservation struct {
 
 // getCallSize estimates the memory of the call without its body and its results.
 func (r *reservation) getCallSize() int64 {
-	return callSize + int64(max(r.headerSize-includedHeaderSize, 0))
+	return callSize + int64(max(r.headerSize+r.fieldCount*fieldSize-includedHeaderSize, 0))
 }
 
 // reserveBytes returns os.ErrDeadlineExceeded if another call has evicted r.
@@ -72,7 +80,11 @@ func (r *reservation) reserveBytes(byteCount int64) error {
 	}()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for !r.isEvicted && b.reservedBytes+byteCount > b.limit {
+	limit := b.limit
+	if r.reservedBytes+byteCount > maxSmallReservation {
+		limit -= limit / headroomDivisor
+	}
+	for !r.isEvicted && b.reservedBytes+byteCount > limit {
 		oldest := b.evictOldest()
 		if oldest == nil {
 			return errMemoryFull
@@ -121,6 +133,21 @@ func (r *reservation) startTransfer(setDeadline func(*http.ResponseController, t
 	r.budget.mutex.Lock()
 	defer r.budget.mutex.Unlock()
 	r.transfer, r.transferStart, r.setDeadline = r.budget.transfers.PushBack(r), time.Now(), setDeadline
+	r.progressSize = 0
+}
+
+// recordProgress must be called only by the call itself.
+func (r *reservation) recordProgress(byteCount int) {
+	if r.progressSize += byteCount; r.progressSize < minProgressSize {
+		return
+	}
+	r.progressSize = 0
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	if r.transfer != nil {
+		r.transferStart = time.Now()
+		r.budget.transfers.MoveToBack(r.transfer)
+	}
 }
 
 func (r *reservation) endTransfer() {
@@ -159,5 +186,7 @@ type chargedWriter struct {
 
 func (w chargedWriter) Write(data []byte) (int, error) {
 	w.reservation.reserveMinimum(w.reservation.getCallSize() + int64(len(data)))
-	return w.ResponseWriter.Write(data)
+	count, err := w.ResponseWriter.Write(data)
+	w.reservation.recordProgress(count)
+	return count, err
 }

@@ -1,8 +1,13 @@
 package gateway
 
 import (
+	"fmt"
+	"io"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/purlane/custody/test/assert"
@@ -25,5 +30,80 @@ func TestEvictionDoesNotHoldTheBudgetWhileItInterruptsATransfer(t *testing.T) {
 	stalled.releaseBytes()
 	if !isBudgetAvailable {
 		t.Error("the transfer was not interrupted, or only while the budget was locked")
+	}
+}
+
+func TestTransferThatMakesProgressIsNotEvicted(t *testing.T) {
+	synctest.Test(t, checkEvictionAfterProgress)
+}
+
+func checkEvictionAfterProgress(t *testing.T) {
+	const chunkSize = 64 << 10
+	for name, transferBytes := range map[string]func(*call, int){
+		"upload": func(c *call, size int) { assert.RequireValue(io.ReadFull(c, make([]byte, size))) },
+		"response": func(c *call, size int) {
+			assert.RequireValue(chargedWriter{c.writer, &c.reservation}.Write(make([]byte, size)))
+		},
+	} {
+		for size, expectsEviction := range map[int]bool{chunkSize - 1: true, chunkSize: false} {
+			budget := &memoryBudget{limit: memoryLimit}
+			request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", strings.NewReader(strings.Repeat(" ", chunkSize)))
+			c := &call{reservation: reservation{budget: budget, writer: httptest.NewRecorder()}, request: request}
+			assert.RequireNoError(t, c.openCall())
+			c.transferStart = time.Now().Add(-minEvictionAge)
+			transferBytes(c, size)
+			budget.limit = budget.reservedBytes
+			if err := (&reservation{budget: budget}).reserveBytes(1); c.isEvicted != expectsEviction {
+				t.Errorf("%s of %d bytes: isEvicted is %t and the next call's error is %v", name, size, c.isEvicted, err)
+			}
+		}
+	}
+}
+
+func TestLargeCallsLeaveMemoryForSmallOnes(t *testing.T) {
+	budget := &memoryBudget{limit: memoryLimit}
+	for large := (&reservation{budget: budget}); large.reserveBytes(callSize) == nil; {
+	}
+	assert.RequireNoError(t, (&reservation{budget: budget}).reserveBytes(callSize+maxSmallCallSize*resultSize))
+}
+
+// hookReader calls hook at each read, and is empty.
+type hookReader func()
+
+func (hook hookReader) Read([]byte) (int, error) {
+	hook()
+	return 0, io.EOF
+}
+
+// serveRefusedCall calls hook while the handler discards the body of an HTTP/1.1 call.
+func serveRefusedCall(t *testing.T, header http.Header, hook func(*memoryBudget)) *httptest.ResponseRecorder {
+	handler, response := NewHandler(echoSigner{}, testToken, nil), httptest.NewRecorder()
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/unknown", hookReader(func() { hook(handler.memory) }))
+	request.Header = header
+	header.Set("Authorization", "Bearer "+testToken)
+	handler.ServeHTTP(response, request)
+	return response
+}
+
+func TestEachHeaderFieldCountsTowardsTheMemoryLimit(t *testing.T) {
+	const fieldCount, residentFieldSize = 400, 75
+	header, reservedBytes := http.Header{}, int64(0)
+	for i := range fieldCount {
+		header.Set(fmt.Sprint(i), "a")
+	}
+	serveRefusedCall(t, header, func(budget *memoryBudget) { reservedBytes = budget.reservedBytes })
+	if reservedBytes < fieldCount*residentFieldSize {
+		t.Errorf("the call reserved %d bytes, expected at least %d", reservedBytes, fieldCount*residentFieldSize)
+	}
+}
+
+// A read deadline just after the body's end cancels the context of every later call on that connection.
+func TestEvictionOfARefusedCallClosesItsHTTP1Connection(t *testing.T) {
+	response := serveRefusedCall(t, http.Header{}, func(budget *memoryBudget) {
+		budget.transfers.Front().Value.(*reservation).transferStart = time.Now().Add(-minEvictionAge)
+		budget.evictOldest().interruptTransfer()
+	})
+	if response.Code != http.StatusNotFound || response.Header().Get("Connection") != "close" {
+		t.Errorf("got status %d and headers %v, expected 404 and Connection: close", response.Code, response.Header())
 	}
 }

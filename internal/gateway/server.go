@@ -52,7 +52,7 @@ func Run(ctx context.Context, configuration *config.Gateway, logger *slog.Logger
 		return err
 	}
 	tlsConfig := certificates.buildTLSConfig()
-	listener, err := openListener(configuration.ListenAddress, tlsConfig != nil)
+	listener, err := openListener(ctx, configuration.ListenAddress, tlsConfig != nil)
 	if err != nil {
 		return err
 	}
@@ -96,7 +96,7 @@ func NewClientConfig(configuration *config.Gateway) client.Config {
 	}
 }
 
-func openListener(address string, hasTLS bool) (net.Listener, error) {
+func openListener(ctx context.Context, address string, hasTLS bool) (net.Listener, error) {
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("listen_address: %w", err)
@@ -104,7 +104,7 @@ func openListener(address string, hasTLS bool) (net.Listener, error) {
 	if !hasTLS && !resolved.IP.IsLoopback() {
 		return nil, fmt.Errorf("listen_address %q is not a loopback address, so the bearer token would be sent unencrypted: set tls_certificate_file and tls_key_file", address)
 	}
-	listener, err := net.ListenTCP("tcp", resolved)
+	listener, err := (&net.ListenConfig{Control: limitUnsentBytes}).Listen(ctx, "tcp", resolved.String())
 	if err != nil {
 		return nil, fmt.Errorf("listen_address: %w", err)
 	}

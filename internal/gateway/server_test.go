@@ -59,7 +59,7 @@ func TestShutdownFinishesACallOverTLS(t *testing.T) {
 	configuration, roots := writeCertificate(t)
 	certificates := &certificateStore{configuration: configuration}
 	assert.RequireNoError(t, certificates.loadCertificate())
-	listener, err := openListener("127.0.0.1:0", true)
+	listener, err := openListener(t.Context(), "127.0.0.1:0", true)
 	assert.RequireNoError(t, err)
 	observed := &observedListener{listener, make(chan struct{}, 2)}
 	ctx, cancel := context.WithCancel(t.Context())
@@ -98,7 +98,7 @@ func startTLSServer(t *testing.T, handler *Handler) (url string, httpClient *htt
 	configuration, roots := writeCertificate(t)
 	certificates := &certificateStore{configuration: configuration}
 	assert.RequireNoError(t, certificates.loadCertificate())
-	listener := &countingListener{Listener: assert.RequireValue(openListener("127.0.0.1:0", true))}
+	listener := &countingListener{Listener: assert.RequireValue(openListener(t.Context(), "127.0.0.1:0", true))}
 	go func() { _ = serveAPI(t.Context(), listener, certificates.buildTLSConfig(), handler, discardLogger) }()
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true}
 	t.Cleanup(transport.CloseIdleConnections)
@@ -158,7 +158,7 @@ func TestCallWithoutPermitGetsTheDocumentedRefusal(t *testing.T) {
 	handler := NewHandler(echoSigner{onCall: func() { t.Error("a call without a permit was signed") }}, testToken, nil)
 	server := &http.Server{Handler: handler, TLSConfig: certificates.buildTLSConfig(), ReadHeaderTimeout: readHeaderTimeout}
 	defer server.Close()
-	listener := assert.RequireValue(openListener("127.0.0.1:0", true))
+	listener := assert.RequireValue(openListener(t.Context(), "127.0.0.1:0", true))
 	go func() { _ = serveTLS(server, listener, handler.shedCalls, admission.NewLimiter()) }()
 	caller := gatewayclient.NewWithTLS("https://"+listener.Addr().String(), testToken, &tls.Config{RootCAs: roots})
 	defer caller.Close()
@@ -344,7 +344,7 @@ func TestServerLimitsNewConnections(t *testing.T) {
 	// The kernel may deliver the FIN after the server has taken the connection.
 	const attemptCount = 10
 	for range attemptCount {
-		listener := assert.RequireValue(openListener("127.0.0.1:0", false))
+		listener := assert.RequireValue(openListener(t.Context(), "127.0.0.1:0", false))
 		conn := assert.RequireValue(net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr)))
 		t.Cleanup(func() { conn.Close() })
 		assert.RequireValue(io.WriteString(conn, "GET /v1/policy HTTP/1.1\r\nHost: a\r\n\r\n"))
