@@ -114,9 +114,6 @@ func (l *Ledger) Accept(ctx context.Context, receipts io.Reader, options AcceptO
 		err = a.checkFileIntact()
 	}
 	if err == nil {
-		err = a.search.checkSuccessorPayments()
-	}
-	if err == nil {
 		err = a.search.checkFamilies(options.HasNoUnknownReplacements)
 	}
 	if err == nil && a.batch.Count > 0 {
@@ -227,7 +224,7 @@ func (a *acceptance) inspectLine(line *receiptfile.Line) inspection {
 	if result.payout, result.Reason = parseLoggedPayout(&line.Receipt); result.Reason != nil {
 		return result
 	}
-	result.familyReason, result.err = a.checkFamily(result.payout)
+	result.familyReason, result.err = a.checkLineFamily(result.payout, line.Receipt.Replaced)
 	result.Reason = a.rules.checkPayout(result.payout, &line.Receipt, a.ledger.getTime())
 	if result.Reason == nil && result.familyReason == nil {
 		result.soleTime, result.prefixChecks = getSoleTime(result.payout, &line.Receipt), a.startPrefixChecks(&line.Receipt)
@@ -256,12 +253,20 @@ func (a *acceptance) decideLine(line *receiptfile.Line, result *inspection) erro
 		if err := a.completeReason(result); err != nil {
 			return err
 		}
+		// The rejection must name every paid member, and an import can have several.
+		if firstID := result.payout.getFirstID(); result.familyReason != nil && len(a.ledger.importedReplacements[firstID]) > 0 {
+			if err := a.search.addFamily(firstID, &line.Receipt); err != nil {
+				return err
+			}
+		}
 	}
 	switch {
 	case result.Verdict == AcceptedEarlier:
 		a.result.AcceptedEarlierCount++
 	case result.Reason != nil:
 		a.result.RejectedCount++
+	case a.ledger.hasPendingRefusal[result.payout.getFirstID()], a.ledger.hasPendingRefusal[result.RequestID]:
+		return fmt.Errorf("line %d: the refusal of payout %q has not finished, so repeat each refusal of the lost ledger before this run", result.Line, result.RequestID)
 	case a.batch.Count == MaxBatchPayouts || a.batch.Size > maxBatchSize:
 		return fmt.Errorf("a batch holds at most %d payouts and 4 GiB; split the file", MaxBatchPayouts)
 	default:

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/purlane/custody/receipt"
 )
 
 // payment is a payout that is in a batch or in the import.
@@ -63,9 +65,9 @@ func (j *journal) mayFollowPaidFile(loggedAt time.Time) bool {
 	return j.batches[0].Number > 0 || j.mayFollowImport(loggedAt)
 }
 
-// followsFirstBatch proves that loggedAt is after the import, since the run that wrote the first batch has checked its clock.
+// followsFirstBatch proves that loggedAt is after the import, since a run with a quorum checks its clock.
 func (j *journal) followsFirstBatch(loggedAt time.Time) bool {
-	return j.mayFollowImport(loggedAt) && len(j.batches) > 1 && loggedAt.After(j.batches[1].committedAt)
+	return j.mayFollowImport(loggedAt) && !j.firstCheckedAt.IsZero() && loggedAt.After(j.firstCheckedAt)
 }
 
 // findPaidMembers returns the members of payout's family that may lack a return, the latest
@@ -98,6 +100,24 @@ func (v *logView) findPaidMembers(payout *loggedPayout) (members []*payment, err
 		members = append(members, first)
 	}
 	return members, err
+}
+
+// checkLineFamily is checkFamily, unless replaced shows that payout names a replacement instead of its
+// first payout. The rules reject such a payout, and a refusal of it says nothing about its debt.
+func (v *logView) checkLineFamily(payout *loggedPayout, replaced *receipt.Receipt) (reason, err error) {
+	if replaced == nil || replaced.RequestID != payout.Replaces {
+		return v.checkFamily(payout)
+	}
+	named, parseErr := parseLoggedPayout(replaced)
+	if parseErr != nil || named.Replaces == "" {
+		return v.checkFamily(payout)
+	}
+	members, err := v.findPaidMembers(payout)
+	if err != nil {
+		return nil, err
+	}
+	realMembers, err := v.findPaidMembers(named)
+	return v.ledger.checkReturned(append(members, realMembers...)), err
 }
 
 // checkFamily returns the reason to reject payout that its family's earlier payments, returns

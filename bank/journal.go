@@ -54,6 +54,8 @@ type record struct {
 	Position *logPosition `json:"position,omitzero"`
 	// Refused holds the first payouts' IDs of the families that are never paid.
 	Refused []string `json:"refused,omitempty"`
+	// PendingRefusals is Refused of a successor's run that stopped at an imported ID. Such a family is neither paid nor rejected.
+	PendingRefusals []string `json:"pending_refusals,omitempty"`
 	// WithoutQuorum is the error that AcceptOptions.AllowWithoutQuorum overrode.
 	WithoutQuorum string `json:"without_quorum,omitzero"`
 }
@@ -68,14 +70,17 @@ type journal struct {
 	// is the last batch of the ledger that this one succeeds, or 0, and the others count on.
 	batches []batchInfo
 	// digests[n] covers the batches up to ordinal n.
-	digests    []digest
-	returnedAt map[string]logPosition
-	isRefused  map[string]bool
+	digests                      []digest
+	returnedAt                   map[string]logPosition
+	isRefused, hasPendingRefusal map[string]bool
 	// importedReplacements is record.Replacements. Their order of payment is unknown.
 	importedReplacements     map[string][]string
 	importedSoleKeys         []string
 	bareIDSize               int64
 	hasNoUnknownReplacements bool
+	// firstCheckedAt is the time of the first batch with no record.WithoutQuorum since the previous one, or zero.
+	firstCheckedAt    time.Time
+	hasQuorumOverride bool
 }
 
 func (j *journal) getLastOrdinal() int { return len(j.batches) - 1 }
@@ -103,11 +108,15 @@ func (j *journal) applyRecord(next *record) {
 		j.importedReplacements[firstID] = append(j.importedReplacements[firstID], requestIDs...)
 	}
 	j.hasNoUnknownReplacements = j.hasNoUnknownReplacements || next.HasNoUnknownReplacements
+	j.hasQuorumOverride = j.hasQuorumOverride || next.WithoutQuorum != ""
 	if next.Returned != "" {
 		j.returnedAt[next.Returned] = *cmp.Or(next.Position, &logPosition{Time: next.Time})
 	}
 	for _, firstID := range next.Refused {
 		j.isRefused[firstID] = true
+	}
+	for _, firstID := range next.PendingRefusals {
+		j.hasPendingRefusal[firstID] = true
 	}
 	if next.Batch != nil {
 		var previous digest
@@ -120,7 +129,10 @@ func (j *journal) applyRecord(next *record) {
 		// A request ID has no line feed.
 		history := append([]string{batch.historyHash, strconv.Itoa(batch.Number), batch.SHA256}, next.Refused...)
 		batch.historyHash, batch.committedAt = fmt.Sprintf("%x", sha256.Sum256([]byte(strings.Join(history, "\n")))), next.Time
-		j.batches = append(j.batches, batch)
+		if len(j.batches) > 0 && !j.hasQuorumOverride && j.firstCheckedAt.IsZero() {
+			j.firstCheckedAt = next.Time
+		}
+		j.batches, j.hasQuorumOverride = append(j.batches, batch), false
 		j.digests = append(j.digests, sha256.Sum256(append(previous[:], next.Batch.SHA256...)))
 	}
 }

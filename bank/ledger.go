@@ -93,7 +93,7 @@ func lockLedger(directory string) (*Ledger, error) {
 
 func newLedger(directory string) *Ledger {
 	return &Ledger{
-		directory: directory, journal: journal{returnedAt: map[string]logPosition{}, isRefused: map[string]bool{}, importedReplacements: map[string][]string{}},
+		directory: directory, journal: journal{returnedAt: map[string]logPosition{}, isRefused: map[string]bool{}, hasPendingRefusal: map[string]bool{}, importedReplacements: map[string][]string{}},
 		index:   index{directory: filepath.Join(directory, indexDirectoryName), chunkSize: defaultChunkSize},
 		getTime: time.Now, fetchState: logclient.FetchCurrentState,
 		openLog: func(policy *receipt.Policy, options logclient.Options) (publicLog, error) {

@@ -38,13 +38,13 @@ func (l *Ledger) RecordRefusals(ctx context.Context, receipts io.Reader, options
 	if err == nil && len(isListed) == 0 {
 		err = errors.New("the file contains no receipt")
 	}
-	if err == nil {
-		err = search.checkFamilies(options.HasNoUnknownReplacements)
-	}
 	if err != nil {
 		return nil, nil, l.index.discardIfCorrupt(err)
 	}
 	firstIDs = slices.Sorted(maps.Keys(isListed))
+	if err := search.checkFamilies(options.HasNoUnknownReplacements); err != nil {
+		return nil, nil, errors.Join(l.index.discardIfCorrupt(err), l.recordPendingRefusals(firstIDs))
+	}
 	newIDs := slices.DeleteFunc(slices.Clone(firstIDs), func(firstID string) bool { return l.isRefused[firstID] })
 	if len(newIDs) == 0 {
 		return firstIDs, result.Batches, nil
@@ -62,6 +62,15 @@ func (l *Ledger) RecordRefusals(ctx context.Context, receipts io.Reader, options
 		return nil, nil, err
 	}
 	return firstIDs, append(result.Batches, batch), nil
+}
+
+// recordPendingRefusals keeps a successor from paying families that the lost ledger has refused,
+// while it resolves its import.
+func (l *Ledger) recordPendingRefusals(firstIDs []string) error {
+	if l.batches[0].Number == 0 {
+		return nil
+	}
+	return l.commitRecords(record{PendingRefusals: firstIDs})
 }
 
 // checkRefusal returns the ID of the first payout of line's family, if no member of it is paid.

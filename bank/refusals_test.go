@@ -39,11 +39,33 @@ func TestSuccessorPaysNoPayoutThatItCannotRefuseYet(t *testing.T) {
 		_, err := b.recordRefusals(1, refused)
 		assert.CheckErrorText(t, err, `may replace "refused"`)
 		_, err = b.acceptWithOptions(options, refused, imported)
-		assert.CheckErrorText(t, err, `may replace "refused"`)
+		assert.CheckErrorText(t, err, "repeat each refusal")
 
 		assert.RequireValue(b.acceptWithOptions(options, imported))
 		_, err = b.recordRefusals(1, refused)
 		assert.RequireNoError(t, err)
 		b.checkSuccessorOutcome(refused, "has refused")
 	}
+}
+
+// One refusal that stops at an imported ID stops the others of its file too.
+func TestSuccessorPaysNothingWhileItResolvesItsImport(t *testing.T) {
+	s := newService(t)
+	misdirected, imported, refused := s.signPayout("misdirected", setBank("OTHRDEFF")), s.signPayout("imported"), s.signPayout("refused")
+	b := s.createSuccessor(t, "imported", s.signPayout("fresh"))
+	_, err := b.recordRefusals(1, misdirected, refused)
+	assert.CheckErrorText(t, err, `may replace "misdirected"`)
+	_, err = b.acceptWithOptions(AcceptOptions{LastBatch: 1}, misdirected, imported, refused)
+	assert.CheckErrorText(t, err, "repeat each refusal")
+	_, err = b.acceptWithOptions(AcceptOptions{LastBatch: 1, HasNoUnknownReplacements: true}, refused)
+	assert.CheckErrorText(t, err, "repeat each refusal")
+}
+
+func TestRejectionOfAChainedReplacementDescribesItsRealFamily(t *testing.T) {
+	b := newService(t).createBank(t, ownBank, ownKeys)
+	first := b.signPayout("first")
+	b.checkOutcome(first, accepted)
+	third := b.signReplacement("third", b.signReplacement("second", first))
+	assert.RequireValue(b.recordRefusals(0, third))
+	b.checkOutcome(third, `payout "first" of the same family`)
 }

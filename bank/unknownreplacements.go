@@ -107,18 +107,6 @@ func (s *replacementSearch) checkFamilies(isStated bool) error {
 	return s.ledger.commitRecords(record{HasNoUnknownReplacements: true})
 }
 
-// checkSuccessorPayments fails if a successor would pay a family that it cannot refuse yet, since the
-// lost ledger may have refused it. A refusal has no imported payout's receipt, so seenIDs do not count.
-func (s *replacementSearch) checkSuccessorPayments() error {
-	if s.ledger.batches[0].Number == 0 {
-		return nil
-	}
-	if err := (&replacementSearch{logView: s.logView, oldestByKey: s.oldestByKey}).searchChains(); err != nil {
-		return fmt.Errorf("%w; then repeat each refusal of the lost ledger before this run", err)
-	}
-	return nil
-}
-
 func (s *replacementSearch) checkAllSeen() error {
 	return s.ledger.scanBareIDs(func(line []byte) error {
 		if _, isSeen := s.seenIDs[computeKey(keyPayment, line)]; !isSeen {

@@ -2,11 +2,14 @@ package bank
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 )
@@ -119,5 +122,31 @@ func TestReceiptInReplacedDoesNotResolveAnImportedReplacement(t *testing.T) {
 	b := s.createBank(t, ownBank, ownKeys, "second")
 	assert.RequireValue(b.recordReturn("second"))
 	assert.RequireValue(b.recordRefusals(0, s.signReplacement("third", imported)))
+	b.checkRunFails(mayReplaceFirst, first)
+}
+
+func TestRejectionThatMayOmitAnImportedReplacementStopsTheRun(t *testing.T) {
+	s := newService(t)
+	first := s.signPayout("first")
+	s.signReplacement("second", first)
+	b := s.createBank(t, ownBank, ownKeys, "second", string(s.signReplacement("foreign", first).Message))
+	b.checkRunFails(mayReplaceFirst, s.signReplacement("third", first))
+}
+
+func TestBatchWithoutQuorumDoesNotDateTheImport(t *testing.T) {
+	b := &testBank{newService(t), t, t.TempDir() + "/ledger"}
+	first := b.signPayout("first")
+	b.signReplacement("second", first)
+	config := Config{Bank: ownBank, Policy: b.Policy, Keys: parseKeys(ownKeys), Paid: strings.NewReader("second")}
+	assert.RequireValue(createWithClock(b.directory, &config, func() time.Time { return b.now.Add(-time.Hour) }))
+	other := b.signPayout("other")
+	assert.RequireNoError(t, b.useLedgerWithClock(-time.Hour, func(ledger *Ledger) error {
+		ledger.fetchState = func(context.Context, *receipt.Policy, time.Time, logclient.Options) (*logclient.CurrentState, error) {
+			return &logclient.CurrentState{Policy: b.Policy}, errors.New("no quorum")
+		}
+		_, err := ledger.Accept(t.Context(), bytes.NewReader(formatReceipts(other)), AcceptOptions{AllowWithoutQuorum: true})
+		return err
+	}))
+	b.checkPaidIDs("other")
 	b.checkRunFails(mayReplaceFirst, first)
 }
