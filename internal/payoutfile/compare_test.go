@@ -119,6 +119,7 @@ func TestAnotherSpellingOfANameIsNoOtherPayee(t *testing.T) {
 			{"Иванов", "Ivanov"}, {"李明", "Li Ming"}, {"ООО Ромашка Ltd", "Romashka"}, {"張偉", "张伟"},
 			{"Schmidt", "Schmitt"}, {"Schmidt", "Smith"}, {"Philipps", "Filips"}, {"Katz", "Kats"}, {"Carl", "Karl"}, {"Mohammed", "Muhamad"},
 			{"Tchaikovsky", "Tschaikowski"}, {"Zhang", "Chang"}, {"Johnson", "Jonhson"}, {"Thompson", "Thomson"}, {"Юрьев", "Юрев"}, {"I.B.M. Europe", "IBM Deutschland"},
+			{"I. B. M. Deutschland", "IBM"}, {"S. A. P. SE", "SAP"}, {"D H L Express", "DHL GmbH"},
 		},
 		RelationOtherPayout: {{"Alice", "Mallory"}, {"Acme GmbH", "Thief GmbH"}, {"Ann Lee", "Bob Stone"}, {"Bob", "Eve"}, {"Иванов", "Петров"}},
 	} {

@@ -18,9 +18,7 @@ const maxHeaderLine = 50
 const digits = "0123456789"
 
 var (
-	fieldSeparators = []rune{',', ';', '\t', '|'}
-	// cutDateSyntax matches what remains of a date such as 2030-01-15 without its last digit.
-	cutDateSyntax    = compileLazily(`^\d{4}\D\d\d\D[1-3]$`)
+	fieldSeparators  = []rune{',', ';', '\t', '|'}
 	totalLabelSyntax = compileLazily(`(?i)^\W*((grand |sub-?)?total(s|e|es)?|sum(me|a)?|gesamt\w*|totaal)\b`)
 )
 
@@ -298,9 +296,15 @@ func (r *csvReader) checkLineEnd(cells []string) error {
 		account, _ := parseAccount(value)
 		isWhole = isIBAN(account)
 	case fieldPayBy:
-		isWhole = !cutDateSyntax().MatchString(value)
+		_, longerErr := parseDate(value + "0")
+		isWhole = !isBlank(value) && longerErr != nil
+	case fieldExecutingBank:
+		isWhole = !isBlank(value)
 	default:
-		return nil
+		// A value in such a column can stop its row.
+		isWhole = !isBlank(value) || !slices.ContainsFunc(r.unsignedColumns, func(column *unsignedColumn) bool {
+			return column.position == len(cells) && !column.isAccepted && !harmlessNameSyntax().MatchString(foldName(column.name))
+		})
 	}
 	if isWhole {
 		return nil

@@ -34,7 +34,7 @@ func OpenFile(ctx context.Context, path string, options ReadOptions) (*File, err
 
 // VisitMessageHashes calls visit with the SHA-256 of each row's normalized message. It reads input as OpenFile
 // does, but without a temporary file, and input may be empty. If only single rows are invalid, it visits the
-// others before it returns their RowErrors.
+// others before it returns their RowErrors. An ID with conflicting rows gets a hash that no message has.
 func VisitMessageHashes(ctx context.Context, input io.Reader, options ReadOptions, visit func(requestID string, messageHash [sha256.Size]byte)) error {
 	options.allowsEmptyFile, options.hashesMessages = true, true
 	rows := newSpoolWithStorage(&memoryStorage{})
@@ -42,11 +42,14 @@ func VisitMessageHashes(ctx context.Context, input io.Reader, options ReadOption
 	if summary == nil {
 		return validationErr
 	}
+	slices.Sort(summary.conflictingLines)
 	for row, err := range rows.readRows() {
 		if err != nil {
 			return err
 		}
-		if _, isInvalid := slices.BinarySearch(summary.invalidLines, row.line); !isInvalid {
+		if _, hasConflict := slices.BinarySearch(summary.conflictingLines, row.line); hasConflict {
+			visit(row.RequestID, sha256.Sum256(nil))
+		} else if _, isInvalid := slices.BinarySearch(summary.invalidLines, row.line); !isInvalid {
 			visit(row.RequestID, [sha256.Size]byte(row.Message))
 		}
 	}

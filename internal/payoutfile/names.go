@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
 )
@@ -35,7 +36,23 @@ func maySpellSameName(a, b string) bool {
 		return true
 	}
 	// A period ends a word, or separates the letters of an acronym.
-	return haveSimilarWords(a, b) || haveSimilarWords(strings.ReplaceAll(a, ".", ""), strings.ReplaceAll(b, ".", ""))
+	return haveSimilarWords(a, b) || haveSimilarWords(strings.ReplaceAll(a, ".", ""), strings.ReplaceAll(b, ".", "")) ||
+		haveSimilarWords(joinInitials(a), joinInitials(b))
+}
+
+// joinInitials makes one word of consecutive single letters.
+func joinInitials(name string) string {
+	var joined strings.Builder
+	followsInitial := false
+	for _, word := range splitParts(name) {
+		isInitial := utf8.RuneCountInString(word) == 1
+		if !isInitial || !followsInitial {
+			joined.WriteByte(' ')
+		}
+		joined.WriteString(word)
+		followsInitial = isInitial
+	}
+	return joined.String()
 }
 
 func haveSimilarWords(a, b string) bool {

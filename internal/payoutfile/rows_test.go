@@ -71,6 +71,7 @@ func TestLastLineWithoutEndIsRefusedIfItMayBeCut(t *testing.T) {
 	texts := []string{
 		amountLast + "1", "key_id,amount,currency,beneficiary,reference,request_id\nk,1,EUR,A,,p-1", "request_id,amount,currency,beneficiary,reference,key_id\na,1,EUR,A,,key-1",
 		trimLineEnd(formatFile("account", "021000021 1234")), trimLineEnd(formatFile("replaces", "p-1")), trimLineEnd(formatFile("replaces", "")), trimLineEnd(formatFile("pay_by", "2040-01-1")),
+		trimLineEnd(formatFile("pay_by", "2040/1/1")), trimLineEnd(formatFile("pay_by", "")), trimLineEnd(formatFile("executing_bank", "")), trimLineEnd(formatFile("hold", "")),
 	}
 	checkRefusedOnlyForSigning(t, map[string][]string{"has no line end": texts})
 	controlTotals := ReadOptions{ExpectedTotals: []string{"EUR=1"}, ExpectedCount: new(1)}
@@ -82,7 +83,8 @@ func TestLastLineWithoutEndIsRefusedIfItMayBeCut(t *testing.T) {
 	assert.RequireNoError(t, err)
 	_, _, err = readForSigning(t, amountLast+"1", ReadOptions{ExpectedCount: new(1)})
 	assert.CheckErrorText(t, err, "has no line end")
-	checkAcceptedForSigning(t, amountLast+`"1"`, amountLast+"1\r", trimLineEnd(header+validRow), trimLineEnd(formatFile("account", germanIBAN)), trimLineEnd(formatFile("pay_by", "2040-01-15")))
+	checkAcceptedForSigning(t, amountLast+`"1"`, amountLast+"1\r", trimLineEnd(header+validRow), trimLineEnd(formatFile("account", germanIBAN)), trimLineEnd(formatFile("pay_by", "2040-01-15")),
+		trimLineEnd(formatFile("executing_bank", "BANKDEFF")), trimLineEnd(formatFile("email", "")))
 }
 
 func TestWrappedHeaderAndInvisiblePaddingGiveEqualBytes(t *testing.T) {

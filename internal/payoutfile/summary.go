@@ -34,6 +34,8 @@ type Summary struct {
 	paddedRequestIDs []string
 	// invalidLines holds the lines of the spooled rows that have an error, in ascending order.
 	invalidLines []int
+	// conflictingLines holds those of the spooled rows whose ID a later row has with other content.
+	conflictingLines []int
 }
 
 // Total is the number and the sum of the payouts in one currency.

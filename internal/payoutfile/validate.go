@@ -163,6 +163,7 @@ func (v *validator) addValues(next *checkedRow) error {
 			}
 		}
 	case !earlier.hasContent(request.KeyID, request.Message):
+		v.summary.conflictingLines = append(v.summary.conflictingLines, earlier.line)
 		v.problems.addError(v.layout.newFieldError(next.line, fieldRequestID, fmt.Errorf("%q is also on line %d, with different content", request.RequestID, earlier.line)))
 	case earlier.unsignedHash != next.unsignedHash:
 		v.problems.addError(v.layout.newFieldError(next.line, fieldRequestID, fmt.Errorf("%q is also on line %d, and the rows differ in a column that is not signed, so only one of them would be paid; "+
