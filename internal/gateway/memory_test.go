@@ -62,7 +62,9 @@ func checkEvictionAfterProgress(t *testing.T) {
 
 func TestLargeCallsLeaveMemoryForSmallOnes(t *testing.T) {
 	budget := &memoryBudget{limit: memoryLimit}
-	for large := (&reservation{budget: budget}); large.reserveBytes(callSize) == nil; {
+	large := &reservation{budget: budget}
+	for err := error(nil); err == nil; {
+		err = large.reserveBytes(callSize)
 	}
 	assert.RequireNoError(t, (&reservation{budget: budget}).reserveBytes(callSize+maxSmallCallSize*resultSize))
 }

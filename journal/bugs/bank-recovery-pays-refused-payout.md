@@ -8,9 +8,11 @@ Status: fixed. Rank 1.
 
 **Cause.** `refuse` needed a [resolved import](bank-imported-id-hides-family.md), and the `accept` that resolved it could pay in the same run.
 
-**Fix.** On a successor, `accept` stops wherever `refuse` would. So the import is resolved by a run that pays no such payout, and the error says to repeat the refusals next. A bank that omits that step is still not stopped: a refusal leaves no booked line.
-We rejected recording a refusal that has stopped, because later rejections would then permit a fresh ID although an imported replacement may be paid.
+**Fix.** A successor records the families of a refusal that has stopped, and pays none of them until it is repeated.
+The first attempt stopped `accept` wherever `refuse` would stop for the same families. A second tester got past it, because one stopped refusal stops all of its file. The next let a successor pay nothing beside an imported receipt, which stopped correct runs.
+A bank that never repeats its refusals is still not stopped: a refusal leaves no booked line.
+We rejected counting a stopped refusal as finished, because later rejections would then permit a fresh ID although an imported replacement may be paid.
 
-**Cost.** A successor with imported IDs can need one more run, and searches the log twice until they are resolved.
+**Cost.** One more kind of record in the ledger's journal. On a successor, a stopped refusal cannot be withdrawn.
 
-**Test.** `TestSuccessorPaysNoPayoutThatItCannotRefuseYet` in `bank` failed before the fix.
+**Test.** `TestSuccessorPaysNoPayoutThatItCannotRefuseYet` and `TestSuccessorPaysNothingWhileItResolvesItsImport` in `bank` failed before the fix.

@@ -30,7 +30,7 @@ func (f *keyFollower) compareEarlierReceipts() {
 	for _, key := range f.keys {
 		for _, requestID := range slices.Sorted(maps.Keys(key.earlierReceipts)) {
 			if !tracked[requestID] && !f.files.hasPayout(requestID) {
-				f.addUnknown(key, requestID, 0, f.files.hasRow(requestID))
+				f.addUnknown(key, requestID, 0, f.files.getRowHash(requestID))
 			}
 		}
 		if key.IsRuleAssumed && f.config.ExpectedFile != "" {

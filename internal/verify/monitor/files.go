@@ -71,6 +71,14 @@ func (m *merchantFiles) hasRow(requestID string) bool {
 	return isListed
 }
 
+// getRowHash returns nil if the payout file has no row with requestID.
+func (m *merchantFiles) getRowHash(requestID string) []byte {
+	if hash, isListed := m.expectedMessages[requestID]; isListed {
+		return hash[:]
+	}
+	return nil
+}
+
 // lacksRow reports whether a payout file is configured and has no row with requestID.
 func (m *merchantFiles) lacksRow(requestID string) bool {
 	return m.expectedMessages != nil && !m.hasRow(requestID)

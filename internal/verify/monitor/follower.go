@@ -76,6 +76,8 @@ type keyFollower struct {
 	hasFork atomic.Bool
 	// hasReadData is set whenever reloadTask has read from a file, and cleared when progressAt is updated.
 	hasReadData atomic.Bool
+	// hasUnsavedContradiction means that an unknown payout's RowHash is not saved. No later run could restore it.
+	hasUnsavedContradiction atomic.Bool
 	// stallTimeout is how long a wait for reloadTask lasts without new data.
 	stallTimeout time.Duration
 	// files belongs to reloadTask, except for the sets of IDs, which mutex guards.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 
 	"github.com/purlane/custody/internal/platform/process"
 	"github.com/purlane/custody/internal/protocol"
@@ -17,8 +16,7 @@ import (
 // unterminatedID is the last line of KeyConfig.ExpectedIDsFile if it has no line end. Editors
 // save files so, but only a later read shows whether a writer had yet to finish that ID.
 type unterminatedID struct {
-	LineNumber int    `json:"line"`
-	RequestID  string `json:"request_id"`
+	RequestID string `json:"request_id"`
 	// Entry is the payout that this line alone has made known, or nil.
 	Entry *KeyEntry `json:"entry,omitempty"`
 }
@@ -47,16 +45,14 @@ func (f *keyFollower) readExpectedIDs(ctx context.Context) error {
 	var detector lineEndDetector
 	var firstFailure error
 	err = receiptfile.ScanLines(io.TeeReader(progressReader{file, &f.hasReadData}, &detector), func(lineNumber int, line []byte) error {
-		last = unterminatedID{LineNumber: lineNumber}
+		last = unterminatedID{}
 		if err := protocol.ValidateRequestID(line); err == nil {
 			last.RequestID = string(line)
 			requestIDs[last.RequestID] = true
 		} else if firstFailure == nil {
 			firstFailure = fmt.Errorf("line %d: %w", lineNumber, err)
 		}
-		if lineNumber == previous.LineNumber {
-			isExtended = len(line) > len(previous.RequestID) && strings.HasPrefix(string(line), previous.RequestID)
-		}
+		isExtended = isExtended || previous.RequestID != "" && bytes.HasPrefix(line, []byte(previous.RequestID))
 		return nil
 	})
 	if err != nil {

@@ -57,8 +57,8 @@ type keyState struct {
 	// UnreadReceipts maps the log index of each receipt of the key to its request
 	// ID, until the chain reaches that index.
 	UnreadReceipts map[uint64]string `json:"unread_receipts,omitempty"`
-	// ContradictedIDs keeps pendingEntry.HadRow until a walk under a stricter rule reaches the entry again.
-	ContradictedIDs map[string]bool `json:"contradicted,omitempty"`
+	// ContradictedIDs keeps pendingEntry.RowHash until a walk under a stricter rule reaches the entry again.
+	ContradictedIDs map[string][]byte `json:"contradicted,omitempty"`
 
 	// earlierReceipts holds the request IDs for that comparison.
 	earlierReceipts map[string]bool

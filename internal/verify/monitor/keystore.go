@@ -101,6 +101,7 @@ func (f *keyFollower) saveKeys(directory *statedir.Directory) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.savedAt = time.Now()
+	f.hasUnsavedContradiction.Store(false)
 	if directory != nil && f.emitErr == nil {
 		f.state.Checksum = f.state.computeChecksum()
 		f.saveErr = statedir.WriteJSON(directory, keysFileName, &f.state)

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -56,17 +57,17 @@ func (f *keyFollower) applyMatchingRule() {
 		}
 		key.Rule, key.IsRuleAssumed = rule, key.IsRuleAssumed && rule != ruleNone
 	}
-	resetPayout := func(keyID, requestID string, hadRow bool) bool {
-		if key := f.keysByID[keyID]; resetIDs[keyID] && hadRow {
+	resetPayout := func(keyID, requestID string, rowHash []byte) bool {
+		if key := f.keysByID[keyID]; resetIDs[keyID] && rowHash != nil {
 			if key.ContradictedIDs == nil {
-				key.ContradictedIDs = map[string]bool{}
+				key.ContradictedIDs = map[string][]byte{}
 			}
-			key.ContradictedIDs[requestID] = true
+			key.ContradictedIDs[requestID] = rowHash
 		}
 		return resetIDs[keyID]
 	}
-	f.state.Pending = slices.DeleteFunc(f.state.Pending, func(entry pendingEntry) bool { return resetPayout(entry.KeyID, entry.RequestID, entry.HadRow) })
-	f.state.Unknown = slices.DeleteFunc(f.state.Unknown, func(payout unknownPayout) bool { return resetPayout(payout.KeyID, payout.RequestID, payout.HadRow) })
+	f.state.Pending = slices.DeleteFunc(f.state.Pending, func(entry pendingEntry) bool { return resetPayout(entry.KeyID, entry.RequestID, entry.RowHash) })
+	f.state.Unknown = slices.DeleteFunc(f.state.Unknown, func(payout unknownPayout) bool { return resetPayout(payout.KeyID, payout.RequestID, payout.RowHash) })
 	f.state.Uncompared = slices.DeleteFunc(f.state.Uncompared, func(entry *KeyEntry) bool { return resetIDs[entry.KeyID] })
 	if last := &f.state.UnterminatedID; last.Entry != nil && resetIDs[last.Entry.KeyID] {
 		last.Entry = nil
@@ -77,8 +78,8 @@ func (f *keyFollower) applyMatchingRule() {
 type pendingEntry struct {
 	*KeyEntry
 	Deadline time.Time `json:"deadline"`
-	// HadRow is true once the payout file has listed the entry. Its ID alone then no longer makes it known.
-	HadRow bool `json:"had_row,omitempty"`
+	// RowHash is set once the payout file has listed the entry. Its receipt must then match, even after the row is gone.
+	RowHash []byte `json:"row_hash,omitempty"`
 }
 
 // computeDeadline bounds the grace period of an entry from the future by the local clock.
@@ -91,16 +92,18 @@ type unknownPayout struct {
 	RequestID string `json:"request_id"`
 	// Index is that of the entry, or 0 if an earlier version has read it.
 	Index uint64 `json:"index,omitempty"`
-	// HadRow is as in pendingEntry.
-	HadRow bool `json:"had_row,omitempty"`
+	// RowHash is as in pendingEntry.
+	RowHash []byte `json:"row_hash,omitempty"`
 }
 
 // The methods below, except hasPendingEntries, require the mutex.
 
-// isExpected also updates *hadRow.
-func (f *keyFollower) isExpected(requestID string, hadRow *bool) bool {
-	*hadRow = *hadRow || f.files.hasRow(requestID)
-	if *hadRow && !f.files.hasRow(requestID) {
+// isExpected also updates *rowHash.
+func (f *keyFollower) isExpected(requestID string, rowHash *[]byte) bool {
+	if f.files.hasRow(requestID) {
+		*rowHash = f.files.getRowHash(requestID)
+	}
+	if signed := f.files.outcomes[requestID]; *rowHash != nil && !bytes.Equal(signed[:], *rowHash) {
 		return false
 	}
 	return !f.config.hasFiles() || f.files.hasPayout(requestID)
@@ -124,7 +127,7 @@ func (f *keyFollower) resolvePending(first int) {
 	var resolved []*KeyEntry
 	kept := f.state.Pending[:first]
 	for _, entry := range f.state.Pending[first:] {
-		key, isExpected := f.keysByID[entry.KeyID], f.isExpected(entry.RequestID, &entry.HadRow)
+		key, isExpected := f.keysByID[entry.KeyID], f.isExpected(entry.RequestID, &entry.RowHash)
 		isInGracePeriod := entry.Deadline.After(f.filesReadAt)
 		isUndecided := !isExpected && isInGracePeriod || isExpected && f.files.lacksRow(entry.RequestID) && (isInGracePeriod || !f.hasAllRows)
 		if key == nil || isUndecided && len(kept) < maxPendingEntries {
@@ -134,7 +137,7 @@ func (f *keyFollower) resolvePending(first int) {
 		key.PendingCount--
 		entry.IsUnknown = !isExpected || isUndecided
 		if entry.IsUnknown {
-			f.addUnknown(key, entry.RequestID, entry.Index, entry.HadRow)
+			f.addUnknown(key, entry.RequestID, entry.Index, entry.RowHash)
 		} else {
 			f.addKnown(entry.KeyEntry)
 		}
@@ -166,15 +169,18 @@ func (f *keyFollower) addKnown(entry *KeyEntry) {
 func (f *keyFollower) reportKnownAsUnknown(entries []*KeyEntry) {
 	for _, entry := range entries {
 		entry.IsUnknown = true
-		f.addUnknown(f.state.Keys[entry.KeyID], entry.RequestID, entry.Index, f.files.hasRow(entry.RequestID))
+		f.addUnknown(f.state.Keys[entry.KeyID], entry.RequestID, entry.Index, f.files.getRowHash(entry.RequestID))
 	}
 	f.emitEntries(slices.DeleteFunc(entries, func(entry *KeyEntry) bool { return entry.Time.IsZero() }))
 }
 
-func (f *keyFollower) addUnknown(key *keyState, requestID string, index uint64, hadRow bool) {
+func (f *keyFollower) addUnknown(key *keyState, requestID string, index uint64, rowHash []byte) {
 	key.UnknownCount++
+	if rowHash != nil {
+		f.hasUnsavedContradiction.Store(true)
+	}
 	if len(f.state.Unknown) < maxTrackedUnknowns {
-		f.state.Unknown = append(f.state.Unknown, unknownPayout{key.ID, requestID, index, hadRow})
+		f.state.Unknown = append(f.state.Unknown, unknownPayout{key.ID, requestID, index, rowHash})
 	}
 }
 
@@ -231,7 +237,7 @@ func (f *keyFollower) clearUnknowns() {
 	kept := f.state.Unknown[:0]
 	for _, payout := range f.state.Unknown {
 		key := f.keysByID[payout.KeyID]
-		isExpected := f.config.hasFiles() && f.isExpected(payout.RequestID, &payout.HadRow)
+		isExpected := f.config.hasFiles() && f.isExpected(payout.RequestID, &payout.RowHash)
 		if key != nil && isExpected {
 			key.UnknownCount--
 			f.addKnown(&KeyEntry{Index: cmp.Or(payout.Index, key.HeadIndex), KeyID: key.ID, RequestID: payout.RequestID})

@@ -1,12 +1,16 @@
 package monitor
 
 import (
+	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
+	"github.com/purlane/custody/test/assert"
 )
 
 func TestOtherRuleClearsNoPayoutThatItsRowHasContradicted(t *testing.T) {
@@ -62,5 +66,52 @@ func TestStartOfALongerIDMakesNoPayoutKnown(t *testing.T) {
 			checkAlerts("first\nthird\nsecond"+appended, expectedAlerts...)
 			checkAlerts("first\nthird\nsecond-3\n", expectedAlerts...)
 		}
+	}
+}
+
+func TestLongerIDOnAnotherLineRevokesAnUnterminatedOne(t *testing.T) {
+	f := newKeyFixture(t)
+	f.Serve(protocol.AllParties, f.log.Publish())
+	f.key.ExpectedIDsFile = filepath.Join(t.TempDir(), "ids")
+	config := Config{Keys: f.key, StateDirectory: t.TempDir()}
+	writeFile(t, f.key.ExpectedIDsFile, "first\nthird\nsecond")
+	checkReport(t, runOnce(t, f.Cluster, config), nil)
+	writeFile(t, f.key.ExpectedIDsFile, "third\nsecond-2\n")
+	checkReport(t, runOnce(t, f.Cluster, config), nil, AlertUnknownPayout)
+}
+
+func TestContradictionIsSavedBeforeItsAlert(t *testing.T) {
+	f := newKeyFixture(t)
+	f.key.ExpectedFile, f.key.ExpectedIDsFile = f.setUpFiles(t), filepath.Join(t.TempDir(), "ids")
+	f.key.ReadExpected = readMessageLines
+	writeFile(t, f.key.ExpectedIDsFile, "first\nsecond\nthird\n")
+	writeFile(t, f.key.ExpectedFile, "")
+	config, crashDirectory := Config{Keys: f.key, StateDirectory: t.TempDir()}, t.TempDir()
+	addRow := sync.OnceFunc(func() { writeFile(t, f.key.ExpectedFile, "refund second\n") })
+	f.runUntil(t, config, func(report *Report) bool {
+		addRow()
+		if report.HasAlert(AlertUnknownPayout) {
+			assert.RequireNoError(t, os.CopyFS(crashDirectory, os.DirFS(config.StateDirectory)))
+		}
+		return report.HasAlert(AlertUnknownPayout)
+	})
+	writeFile(t, f.key.ExpectedFile, "")
+	checkReport(t, runOnce(t, f.Cluster, Config{Keys: f.key, StateDirectory: crashDirectory}), nil, AlertUnknownPayout)
+}
+
+func TestLateReceiptOfARemovedRowEndsTheContradiction(t *testing.T) {
+	f := newKeyFixture(t)
+	f.key.ExpectedFile = f.setUpFiles(t)
+	receipts := string(assert.RequireValue(os.ReadFile(f.key.ReceiptsFile)))
+	writeFile(t, f.key.ReceiptsFile, "")
+	config := Config{Keys: f.key, StateDirectory: t.TempDir()}
+	runOnce(t, f.Cluster, config)
+	f.checkListed(t, "third!", "second!", "first!")
+
+	writeFile(t, f.key.ReceiptsFile, receipts)
+	f.key.ExpectedFile, f.key.ExpectedIDsFile = "", filepath.Join(t.TempDir(), "ids")
+	writeFile(t, f.key.ExpectedIDsFile, "first\nsecond\nthird\n")
+	if report := runOnce(t, f.Cluster, config); report.Key.UnknownCount != 1 || !strings.Contains(report.Alerts[0].Detail, `["second"]`) {
+		t.Errorf("got alerts %+v, expected one for only the payout whose row had another message", report.Alerts)
 	}
 }

@@ -221,6 +221,9 @@ func (m *Monitor) Run(ctx context.Context, interval time.Duration, emit func(*Re
 				continue
 			}
 		}
+		if m.follower != nil && m.follower.hasUnsavedContradiction.Load() {
+			m.follower.saveKeys(m.directory)
+		}
 		m.recordMetrics(report)
 		if err := errors.Join(emit(report), err, epochErr); err != nil {
 			return err
