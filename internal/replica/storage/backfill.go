@@ -81,10 +81,6 @@ func (s *Store) repairBlocks(begin, end uint64) (failures error) {
 func (s *Store) replaceForeignBlocks(begin, end uint64) error {
 	verifyErr := s.verifyBlocks(begin, end, skipThrottling)
 	if foreign, isForeign := errors.AsType[*foreignBlockError](verifyErr); isForeign {
-		// The repair restores the link that revealed these blocks, so only the file can resume it after a restart.
-		if err := s.checkWrite(s.saveDamage()); err != nil {
-			return err
-		}
 		if _, err := s.restoreBlocks(begin, foreign.height+1); err != nil {
 			return err
 		}
@@ -131,8 +127,11 @@ func (s *Store) restoreBlocks(begin, end uint64) (parent protocol.Digest, err er
 			gapBegin = findGapBegin(cursor, begin, end)
 		}
 		for end > gapBegin {
-			var count uint64
-			count, expected, err = s.fetchBlocks(RecordRange{TableBlocks, end - 1, end - gapBegin}, expected)
+			if err := s.saveWrittenRange(end - 1); err != nil {
+				return parent, err
+			}
+			count := min(end-gapBegin, (end-1)%blocksPerRange+1)
+			count, expected, err = s.fetchBlocks(RecordRange{TableBlocks, end - 1, count}, expected)
 			if err != nil {
 				return parent, fmt.Errorf("fetch block %d: %w", end-1, err)
 			}

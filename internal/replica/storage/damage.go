@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/purlane/custody/internal/platform/wait"
@@ -18,6 +19,8 @@ type damageSet struct {
 	unsaved chan struct{}
 	// fileMutex keeps an older list of the ranges from overwriting a newer one.
 	fileMutex sync.Mutex
+	// writtenRange may have unsynced blocks of a repair, or is nil. A gap can extend far above its damaged range.
+	writtenRange atomic.Pointer[dataRange]
 
 	mutex        sync.Mutex
 	ranges       map[dataRange]*repairState
@@ -93,6 +96,9 @@ func (d *damageSet) finishRepair(target dataRange, err error) {
 		state.dueTime = time.Now().Add(state.backoff.NextDelay())
 	} else {
 		delete(d.ranges, target)
+		if target.kind == blockRange {
+			d.writtenRange.Store(nil) // Each successful repair has synced the table.
+		}
 		wait.SendSignal(d.unsaved)
 	}
 	d.runningCount--
