@@ -53,7 +53,7 @@ type reservation struct {
 	headerSize, fieldCount int
 
 	transfer *list.Element // nil unless the call waits for its caller
-	// transferStart is renewed whenever progressSize reaches minProgressSize.
+	// transferStart is renewed by recordProgress. progressSize counts the bytes since then.
 	transferStart time.Time
 	progressSize  int
 	// setDeadline interrupts the transfer.
@@ -141,11 +141,11 @@ func (r *reservation) recordProgress(byteCount int) {
 	if r.progressSize += byteCount; r.progressSize < minProgressSize {
 		return
 	}
-	r.progressSize = 0
 	r.budget.mutex.Lock()
 	defer r.budget.mutex.Unlock()
-	if r.transfer != nil {
-		r.transferStart = time.Now()
+	// A large transfer must also be fast enough to end before its timeout.
+	if r.transfer != nil && int64(r.progressSize) >= r.reservedBytes/int64(writeTimeout/minEvictionAge) {
+		r.transferStart, r.progressSize = time.Now(), 0
 		r.budget.transfers.MoveToBack(r.transfer)
 	}
 }

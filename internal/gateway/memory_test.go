@@ -109,3 +109,23 @@ func TestEvictionOfARefusedCallClosesItsHTTP1Connection(t *testing.T) {
 		t.Errorf("got status %d and headers %v, expected 404 and Connection: close", response.Code, response.Header())
 	}
 }
+
+func TestResponseThatIsTooSlowToFinishIsEvicted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const batchSize = 32 << 20
+		for bytesPerSecond, expectsEviction := range map[int]bool{256 << 10: true, 1 << 20: false} {
+			budget := &memoryBudget{limit: batchSize}
+			batch := &reservation{budget: budget, writer: httptest.NewRecorder()}
+			batch.reserveMinimum(batchSize)
+			batch.startTransfer((*http.ResponseController).SetWriteDeadline)
+			for range 3 * bytesPerSecond / flushSize {
+				time.Sleep(time.Second * flushSize / time.Duration(bytesPerSecond))
+				assert.RequireValue(chargedWriter{batch.writer, batch}.Write(make([]byte, flushSize)))
+				_ = (&reservation{budget: budget}).reserveBytes(1)
+			}
+			if batch.isEvicted != expectsEviction {
+				t.Errorf("at %d bytes a second isEvicted is %t, expected %t", bytesPerSecond, batch.isEvicted, expectsEviction)
+			}
+		}
+	})
+}
