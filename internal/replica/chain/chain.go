@@ -45,7 +45,7 @@ type AppliedBlock struct {
 
 // hashEntries sets the root of b.Head.
 func (b *AppliedBlock) hashEntries(store *storage.Store) (err error) {
-	if b.Head.Root, err = store.ReadSubtreeHash(0, b.Head.Size); err != nil {
+	if b.Head.Root, err = store.WaitForRoot(b.Head.Size); err != nil {
 		return fmt.Errorf("hash the entries of block %d: %w", b.Block.Height, err)
 	}
 	return nil

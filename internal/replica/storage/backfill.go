@@ -79,19 +79,29 @@ func (s *Store) repairBlocks(begin, end uint64) (failures error) {
 // replaceForeignBlocks fetches those of the blocks [begin, end) that are not ancestors of the
 // ones above them. It schedules the repair of the next lower range if that is foreign too.
 func (s *Store) replaceForeignBlocks(begin, end uint64) error {
-	verifyErr := s.verifyBlocks(begin, end, skipThrottling)
-	if foreign, isForeign := errors.AsType[*foreignBlockError](verifyErr); isForeign {
-		if _, err := s.restoreBlocks(begin, foreign.height+1); err != nil {
+	if childHeight := s.findForeignEnd(begin, end); childHeight > begin {
+		if _, err := s.restoreBlocks(begin, childHeight); err != nil {
 			return err
 		}
-	} else if verifyErr != nil {
-		return nil //nolint:nilerr // repairBlocks or verifyRepair reports an unreadable block.
 	}
 	// An earlier process may have replaced this range, so the link is checked even if nothing was foreign.
-	if s.explainAbsence(begin-1) == nil && s.explainAbsence(begin) == nil {
-		_ = s.checkBlockRead(begin-1, checkParentLink(s.blocks.table, begin-1))
+	if begin < end && s.explainAbsence(begin-1) == nil && s.verifyBlocks(begin, begin+1, skipThrottling) == nil {
+		s.CheckBlock(begin - 1)
 	}
 	return nil
+}
+
+// findForeignEnd returns the height above the highest of the blocks [begin, end) that is not
+// the parent of its readable child, or at most begin.
+func (s *Store) findForeignEnd(begin, end uint64) uint64 {
+	cursor, missing := s.blocks.table.NewCursor(), s.progress.current.Load()
+	defer cursor.Close()
+	for end = min(end, s.GetHeight()); end > begin; end-- {
+		if !missing.isMissing(end-1) && !missing.isMissing(end) && checkParentLink(cursor, end-1) != nil {
+			break
+		}
+	}
+	return end
 }
 
 // restoreSegment durably does the repairs of the segment of height that need no peer. It also

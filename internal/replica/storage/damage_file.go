@@ -22,7 +22,7 @@ func (s *Store) loadDamage() error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
-	case errors.Is(err, ErrCorrupt):
+	case errors.Is(err, ErrCorrupt) && s.peers != nil:
 		s.logger.Warn("verifying all old blocks, because the list of the damaged ones is lost", "cause", err)
 		if err := s.progress.saveProgress(func(p *progress) { p.addMissingBlocks(1, s.openedSnapshot.block.Height+1) }); err != nil {
 			return err
@@ -53,6 +53,17 @@ func (s *Store) saveDamage() error {
 		body = binary.BigEndian.AppendUint64(append(body, byte(target.kind)), target.number)
 	}
 	return durable.WriteDocument(getDamagedPath(s.directory), damagedFormat, body)
+}
+
+// saveOfflineDamage adds what the reads of an offline store have found to the repairs of the next start.
+func (s *Store) saveOfflineDamage() error {
+	if s.peers != nil || s.damage.countRanges() == 0 {
+		return nil
+	}
+	if err := s.loadDamage(); err != nil {
+		return err
+	}
+	return s.saveDamage()
 }
 
 // saveWrittenRange must precede the repair of the block at height, so that the next process verifies its range.

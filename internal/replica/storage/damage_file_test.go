@@ -42,3 +42,20 @@ func TestRepairSavesEachRangeBeforeItWritesThere(t *testing.T) {
 	waitForCompleteness(t, store, true)
 	waitForReplacedBlocks(t, store)
 }
+
+func TestDamageThatAnOfflineReadFindsIsRepaired(t *testing.T) {
+	t.Parallel()
+	chain, directory, peers := buildUnscrubbedStore(t)
+	flipBit(t, getSegmentPath(directory, chainDirectory, 0), durable.HeaderSize+12*segmentEnd)
+	offline := openTestStore(t, directory)
+	_, _, err := offline.ReadBlock(1)
+	assert.CheckErrorText(t, err, "fails its checksum")
+	assert.RequireNoError(t, offline.Close())
+	store := openTestStoreWithPeers(t, directory, peers)
+	if count := store.damage.countRanges(); count != 1 {
+		t.Fatalf("%d ranges are damaged, expected 1", count)
+	}
+	peers.withholdsBlocks.Store(false)
+	waitForCompleteness(t, store, true)
+	assert.RequireNoError(t, chain.compareStore(t, store, 12))
+}

@@ -207,6 +207,19 @@ func verifyAttachment(index uint64, attachment, digest []byte) error {
 	return nil
 }
 
+// WaitForRoot returns the root of the tree of size entries. If that depends on damaged data, it waits for the repair.
+func (s *Store) WaitForRoot(size uint64) ([32]byte, error) {
+	for {
+		root, err := s.ReadSubtreeHash(0, size)
+		if err == nil {
+			return root, nil
+		}
+		if err := s.waitForRepair(err); err != nil {
+			return root, err
+		}
+	}
+}
+
 // ReadSubtreeHash returns the RFC 6962 hash of the entries [begin, end), which
 // must be a node of the tree of some size up to GetSize.
 func (s *Store) ReadSubtreeHash(begin, end uint64) ([32]byte, error) {

@@ -253,6 +253,23 @@ func TestForeignBlocksAreReplaced(t *testing.T) {
 	waitForReplacedBlocks(t, openTestStoreWithPeers(t, directory, peers))
 }
 
+func TestDamagedForeignBlockIsReplaced(t *testing.T) {
+	t.Parallel()
+	for _, height := range []uint64{blocksPerRange + 500, blocksPerRange, blocksPerRange - 1} {
+		t.Run(fmt.Sprint(height), func(t *testing.T) {
+			t.Parallel()
+			directory, peers := buildStoreWithForeignBlocks(t)
+			skipScrubPass(t, directory)
+			table := newChainTable(directory)
+			assert.RequireNoError(t, errors.Join(table.Put(height, []byte("damaged")), table.Close()))
+			store := openTestStoreWithPeers(t, directory, peers)
+			store.CheckBlock(foreignEnd - 1)
+			waitForRepairs(t, store)
+			assert.RequireNoError(t, store.verifyBlocks(1, foreignEnd, skipThrottling))
+		})
+	}
+}
+
 func TestRestartResumesReplacementOfForeignBlocks(t *testing.T) {
 	t.Parallel()
 	directory, peers := buildStoreWithForeignBlocks(t)

@@ -172,6 +172,9 @@ func (s *Store) Close() error {
 	s.background.Wait()
 	s.treeMutex.Lock()
 	defer s.treeMutex.Unlock()
+	if err := s.saveOfflineDamage(); err != nil {
+		s.logger.Warn("cannot schedule the repair of the damaged data", "error", err)
+	}
 	err := s.ids.Close()
 	for _, table := range append(s.listLogTables(), s.blocks.table) {
 		err = errors.Join(err, table.Close())

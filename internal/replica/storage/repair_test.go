@@ -166,6 +166,19 @@ func TestLookupWaitsForRepair(t *testing.T) {
 	}
 }
 
+func TestRootOfAnEarlierSizeWaitsForRepair(t *testing.T) {
+	directory := newTestChain(14, 30).buildStore(t, 30)
+	peers := newTestPeers(t, openTestStore(t, copyDirectory(t, directory)))
+	assert.RequireNoError(t, os.RemoveAll(filepath.Join(directory, "log")))
+	peers.responseBudget.Store(0)
+	store := openTestStoreWithPeers(t, directory, peers)
+	time.AfterFunc(200*time.Millisecond, func() { peers.responseBudget.Store(1 << 40) })
+	expected := assert.RequireValue(peers.source.ReadSubtreeHash(0, 3))
+	if root, err := store.WaitForRoot(3); err != nil || root != expected {
+		t.Errorf("got root %x and error %v, expected %x", root, err, expected)
+	}
+}
+
 func TestSnapshotIsIndependentOfRestarts(t *testing.T) {
 	chain := newTestChain(15, 50)
 	restarted := openTestStore(t, chain.buildStore(t, 17))
