@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"time"
 
@@ -265,8 +266,9 @@ func (a *acceptance) decideLine(line *receiptfile.Line, result *inspection) erro
 		a.result.AcceptedEarlierCount++
 	case result.Reason != nil:
 		a.result.RejectedCount++
-	case a.ledger.hasPendingRefusal[result.payout.getFirstID()], a.ledger.hasPendingRefusal[result.RequestID]:
-		return fmt.Errorf("line %d: the refusal of payout %q has not finished, so repeat each refusal of the lost ledger before this run", result.Line, result.RequestID)
+	case a.ledger.awaitsRefusals(result.payout):
+		return fmt.Errorf("line %d: the refusal of payout %q has not finished, so repeat each refusal of the lost ledger before this run",
+			result.Line, slices.Min(slices.Collect(maps.Keys(a.ledger.hasPendingRefusal))))
 	case a.batch.Count == MaxBatchPayouts || a.batch.Size > maxBatchSize:
 		return fmt.Errorf("a batch holds at most %d payouts and 4 GiB; split the file", MaxBatchPayouts)
 	default:

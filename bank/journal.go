@@ -54,8 +54,10 @@ type record struct {
 	Position *logPosition `json:"position,omitzero"`
 	// Refused holds the first payouts' IDs of the families that are never paid.
 	Refused []string `json:"refused,omitempty"`
-	// PendingRefusals is Refused of a successor's run that stopped at an imported ID. Such a family is neither paid nor rejected.
+	// PendingRefusals is Refused of a successor's run that stopped at an imported ID. Each is pending until
+	// it is in Refused, or is a FailedRefusal, whose family has a paid member.
 	PendingRefusals []string `json:"pending_refusals,omitempty"`
+	FailedRefusal   string   `json:"failed_refusal,omitzero"`
 	// WithoutQuorum is the error that AcceptOptions.AllowWithoutQuorum overrode.
 	WithoutQuorum string `json:"without_quorum,omitzero"`
 }
@@ -114,7 +116,9 @@ func (j *journal) applyRecord(next *record) {
 	}
 	for _, firstID := range next.Refused {
 		j.isRefused[firstID] = true
+		delete(j.hasPendingRefusal, firstID)
 	}
+	delete(j.hasPendingRefusal, next.FailedRefusal)
 	for _, firstID := range next.PendingRefusals {
 		j.hasPendingRefusal[firstID] = true
 	}

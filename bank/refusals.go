@@ -26,10 +26,11 @@ func (l *Ledger) RecordRefusals(ctx context.Context, receipts io.Reader, options
 		return nil, nil, err
 	}
 	defer view.closeLog()
-	isListed, search := map[string]bool{}, newReplacementSearch(view)
+	isListed, search, failedID := map[string]bool{}, newReplacementSearch(view), ""
 	err = receiptfile.VerifyLines(ctx, view.verifier, receipts, func(line *receiptfile.Line) error {
 		firstID, err := view.checkRefusal(line)
 		if err != nil {
+			failedID = firstID
 			return fmt.Errorf("line %d: %w", line.Number, err)
 		}
 		isListed[firstID] = true
@@ -38,14 +39,17 @@ func (l *Ledger) RecordRefusals(ctx context.Context, receipts io.Reader, options
 	if err == nil && len(isListed) == 0 {
 		err = errors.New("the file contains no receipt")
 	}
+	if l.hasPendingRefusal[failedID] {
+		err = errors.Join(err, l.commitRecords(record{FailedRefusal: failedID}))
+	}
 	if err != nil {
 		return nil, nil, l.index.discardIfCorrupt(err)
 	}
 	firstIDs = slices.Sorted(maps.Keys(isListed))
-	if err := search.checkFamilies(options.HasNoUnknownReplacements); err != nil {
-		return nil, nil, errors.Join(l.index.discardIfCorrupt(err), l.recordPendingRefusals(firstIDs))
-	}
 	newIDs := slices.DeleteFunc(slices.Clone(firstIDs), func(firstID string) bool { return l.isRefused[firstID] })
+	if err := search.checkFamilies(options.HasNoUnknownReplacements); err != nil {
+		return nil, nil, errors.Join(l.index.discardIfCorrupt(err), l.recordPendingRefusals(newIDs))
+	}
 	if len(newIDs) == 0 {
 		return firstIDs, result.Batches, nil
 	}
@@ -73,7 +77,12 @@ func (l *Ledger) recordPendingRefusals(firstIDs []string) error {
 	return l.commitRecords(record{PendingRefusals: firstIDs})
 }
 
-// checkRefusal returns the ID of the first payout of line's family, if no member of it is paid.
+// awaitsRefusals reports whether payout may be among the refusals that a successor has yet to repeat.
+func (j *journal) awaitsRefusals(payout *loggedPayout) bool {
+	return len(j.hasPendingRefusal) > 0 && (j.hasPendingRefusal[payout.getFirstID()] || !j.mayFollowImport(payout.firstLogTime))
+}
+
+// checkRefusal returns the ID of the first payout of line's family. It has both results only if a member is paid.
 func (v *logView) checkRefusal(line *receiptfile.Line) (firstID string, err error) {
 	if line.Err != nil {
 		return "", line.Err

@@ -69,3 +69,30 @@ func TestRejectionOfAChainedReplacementDescribesItsRealFamily(t *testing.T) {
 	assert.RequireValue(b.recordRefusals(0, third))
 	b.checkOutcome(third, `payout "first" of the same family`)
 }
+
+func TestStoppedRefusalHoldsThePayoutsOfLaterRefusals(t *testing.T) {
+	s := newService(t)
+	first, second, imported := s.signPayout("first"), s.signPayout("second"), s.signPayout("imported")
+	b := s.createSuccessor(t, "imported", s.signPayout("fresh"))
+	_, err := b.recordRefusals(1, first)
+	assert.CheckErrorText(t, err, `may replace "first"`)
+	_, err = b.acceptWithOptions(AcceptOptions{LastBatch: 1}, second, imported)
+	assert.CheckErrorText(t, err, "repeat each refusal")
+	assert.RequireValue(b.acceptWithOptions(AcceptOptions{LastBatch: 1}, imported))
+	assert.RequireValue(b.recordRefusals(1, first))
+	b.checkSuccessorOutcome(second, accepted)
+}
+
+func TestPaidMemberEndsAStoppedRefusal(t *testing.T) {
+	s := newService(t)
+	first := s.signPayout("first")
+	second := s.signReplacement("second", first)
+	b := s.createSuccessor(t, "second", s.signPayout("booked"))
+	_, err := b.recordRefusals(1, first)
+	assert.CheckErrorText(t, err, mayReplaceFirst)
+	b.checkSuccessorOutcome(second, earlier)
+	_, err = b.recordRefusals(1, first)
+	assert.CheckErrorText(t, err, `payout "second" of the same family`)
+	assert.RequireValue(b.recordReturn("second"))
+	b.checkSuccessorOutcome(s.signReplacement("third", first), accepted)
+}

@@ -8,7 +8,7 @@ Status: fixed. Rank 1.
 
 **Cause.** `keys.json` was saved every 10 s, which is enough only for what the next run can read again.
 
-**Fix.** It is also saved before the first report of such a payout.
+**Fix.** It is also saved before the first report of such a payout, and when a reported one gets its row (`TestLaterRowOfAnUnknownPayoutIsSavedAtOnce`).
 
 **Cost.** One save in each pass that finds one.
 

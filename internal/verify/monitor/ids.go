@@ -17,6 +17,8 @@ import (
 // save files so, but only a later read shows whether a writer had yet to finish that ID.
 type unterminatedID struct {
 	RequestID string `json:"request_id"`
+	// PrecedingID is on the line above, and identifies this one even if it moves.
+	PrecedingID string `json:"preceding_id,omitempty"`
 	// Entry is the payout that this line alone has made known, or nil.
 	Entry *KeyEntry `json:"entry,omitempty"`
 }
@@ -45,14 +47,16 @@ func (f *keyFollower) readExpectedIDs(ctx context.Context) error {
 	var detector lineEndDetector
 	var firstFailure error
 	err = receiptfile.ScanLines(io.TeeReader(progressReader{file, &f.hasReadData}, &detector), func(lineNumber int, line []byte) error {
-		last = unterminatedID{}
+		last = unterminatedID{PrecedingID: last.RequestID}
 		if err := protocol.ValidateRequestID(line); err == nil {
 			last.RequestID = string(line)
 			requestIDs[last.RequestID] = true
 		} else if firstFailure == nil {
 			firstFailure = fmt.Errorf("line %d: %w", lineNumber, err)
 		}
-		isExtended = isExtended || previous.RequestID != "" && bytes.HasPrefix(line, []byte(previous.RequestID))
+		if previous.RequestID != "" && (last.PrecedingID == "" || last.PrecedingID == previous.PrecedingID) {
+			isExtended = isExtended || bytes.HasPrefix(line, []byte(previous.RequestID))
+		}
 		return nil
 	})
 	if err != nil {

@@ -237,6 +237,9 @@ func (f *keyFollower) clearUnknowns() {
 	kept := f.state.Unknown[:0]
 	for _, payout := range f.state.Unknown {
 		key := f.keysByID[payout.KeyID]
+		if payout.RowHash == nil && f.files.hasRow(payout.RequestID) {
+			f.hasUnsavedContradiction.Store(true)
+		}
 		isExpected := f.config.hasFiles() && f.isExpected(payout.RequestID, &payout.RowHash)
 		if key != nil && isExpected {
 			key.UnknownCount--

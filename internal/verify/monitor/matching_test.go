@@ -99,6 +99,17 @@ func TestContradictionIsSavedBeforeItsAlert(t *testing.T) {
 	checkReport(t, runOnce(t, f.Cluster, Config{Keys: f.key, StateDirectory: crashDirectory}), nil, AlertUnknownPayout)
 }
 
+func TestLaterRowOfAnUnknownPayoutIsSavedAtOnce(t *testing.T) {
+	f := newKeyFixture(t)
+	f.key.ExpectedFile = f.setUpFiles(t)
+	follower := newTestMonitor(t, f.Cluster, Config{Keys: f.key}).follower
+	follower.addUnknown(follower.keys[0], "second", f.indexes[1], nil)
+	follower.reloadFiles(t.Context())
+	if !follower.hasUnsavedContradiction.Load() {
+		t.Error("hasUnsavedContradiction is false after a row has contradicted the payout")
+	}
+}
+
 func TestLateReceiptOfARemovedRowEndsTheContradiction(t *testing.T) {
 	f := newKeyFixture(t)
 	f.key.ExpectedFile = f.setUpFiles(t)
@@ -113,5 +124,16 @@ func TestLateReceiptOfARemovedRowEndsTheContradiction(t *testing.T) {
 	writeFile(t, f.key.ExpectedIDsFile, "first\nsecond\nthird\n")
 	if report := runOnce(t, f.Cluster, config); report.Key.UnknownCount != 1 || !strings.Contains(report.Alerts[0].Detail, `["second"]`) {
 		t.Errorf("got alerts %+v, expected one for only the payout whose row had another message", report.Alerts)
+	}
+}
+
+func TestNextDaysIDsDoNotRevokeAnUnterminatedOne(t *testing.T) {
+	f := newKeyFixture(t)
+	f.Serve(protocol.AllParties, f.log.Publish())
+	f.key.ExpectedIDsFile = filepath.Join(t.TempDir(), "ids")
+	config := Config{Keys: f.key, StateDirectory: t.TempDir()}
+	for _, ids := range []string{"first\nthird\nsecond", "fourth\nsecond-2\nfifth"} {
+		writeFile(t, f.key.ExpectedIDsFile, ids)
+		checkReport(t, runOnce(t, f.Cluster, config), nil)
 	}
 }
