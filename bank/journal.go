@@ -55,9 +55,9 @@ type record struct {
 	// Refused holds the first payouts' IDs of the families that are never paid.
 	Refused []string `json:"refused,omitempty"`
 	// PendingRefusals is Refused of a successor's run that stopped at an imported ID. Each is pending until
-	// it is in Refused, or is a FailedRefusal, whose family has a paid member.
+	// it is in Refused, or in FailedRefusals, whose families have a paid member.
 	PendingRefusals []string `json:"pending_refusals,omitempty"`
-	FailedRefusal   string   `json:"failed_refusal,omitzero"`
+	FailedRefusals  []string `json:"failed_refusals,omitempty"`
 	// WithoutQuorum is the error that AcceptOptions.AllowWithoutQuorum overrode.
 	WithoutQuorum string `json:"without_quorum,omitzero"`
 }
@@ -116,9 +116,10 @@ func (j *journal) applyRecord(next *record) {
 	}
 	for _, firstID := range next.Refused {
 		j.isRefused[firstID] = true
+	}
+	for _, firstID := range slices.Concat(next.Refused, next.FailedRefusals) {
 		delete(j.hasPendingRefusal, firstID)
 	}
-	delete(j.hasPendingRefusal, next.FailedRefusal)
 	for _, firstID := range next.PendingRefusals {
 		j.hasPendingRefusal[firstID] = true
 	}

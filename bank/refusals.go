@@ -1,6 +1,7 @@
 package bank
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,21 +27,27 @@ func (l *Ledger) RecordRefusals(ctx context.Context, receipts io.Reader, options
 		return nil, nil, err
 	}
 	defer view.closeLog()
-	isListed, search, failedID := map[string]bool{}, newReplacementSearch(view), ""
+	isListed, search := map[string]bool{}, newReplacementSearch(view)
+	var failedIDs []string
+	var lineErr error
 	err = receiptfile.VerifyLines(ctx, view.verifier, receipts, func(line *receiptfile.Line) error {
 		firstID, err := view.checkRefusal(line)
 		if err != nil {
-			failedID = firstID
-			return fmt.Errorf("line %d: %w", line.Number, err)
+			lineErr = cmp.Or(lineErr, fmt.Errorf("line %d: %w", line.Number, err))
+			if !l.hasPendingRefusal[firstID] {
+				return lineErr
+			}
+			failedIDs = append(failedIDs, firstID)
+			return nil
 		}
 		isListed[firstID] = true
 		return search.addFamily(firstID, &line.Receipt)
 	})
-	if err == nil && len(isListed) == 0 {
+	if err = cmp.Or(err, lineErr); err == nil && len(isListed) == 0 {
 		err = errors.New("the file contains no receipt")
 	}
-	if l.hasPendingRefusal[failedID] {
-		err = errors.Join(err, l.commitRecords(record{FailedRefusal: failedID}))
+	if len(failedIDs) > 0 {
+		err = errors.Join(err, l.commitRecords(record{FailedRefusals: failedIDs}))
 	}
 	if err != nil {
 		return nil, nil, l.index.discardIfCorrupt(err)

@@ -3,6 +3,7 @@ package bank
 import (
 	"testing"
 
+	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -95,4 +96,17 @@ func TestPaidMemberEndsAStoppedRefusal(t *testing.T) {
 	assert.CheckErrorText(t, err, `payout "second" of the same family`)
 	assert.RequireValue(b.recordReturn("second"))
 	b.checkSuccessorOutcome(s.signReplacement("third", first), accepted)
+}
+
+func TestOneRunEndsTheStoppedRefusalsOfAllPaidFamilies(t *testing.T) {
+	s := newService(t)
+	first, other, unrelated := s.signPayout("first"), s.signPayout("other"), s.signPayout("unrelated")
+	paid := []*receipt.Receipt{s.signReplacement("second", first), s.signReplacement("other-2", other)}
+	b := s.createSuccessor(t, "second\nother-2", s.signPayout("booked"))
+	_, err := b.recordRefusals(1, first, other)
+	assert.CheckErrorText(t, err, `may replace "first"`)
+	assert.RequireValue(b.acceptWithOptions(AcceptOptions{LastBatch: 1}, paid...))
+	_, err = b.recordRefusals(1, first, other)
+	assert.CheckErrorText(t, err, `line 1: payout "second" of the same family`)
+	b.checkSuccessorOutcome(unrelated, accepted)
 }

@@ -10,3 +10,12 @@
 | 80 ms | 3c9f4a3 | 275, 275, 275 | 292, 292, 295 | 611, 603, 635 |
 
 The difference is within the spread of the runs. The first run of 97c0637 waited 20 s of CPU time for its host, and the others at most 2.4 s. No party was faulty.
+
+The same comparison, after the later fixes of the gateway and the store:
+
+| Round trip | Commit | p50, ms | p99, ms | CPU time for a request, µs |
+|---|---|---|---|---|
+| 30 ms | 97c0637 | 125, 123, 124 | 146, 141, 141 | 624, 568, 604 |
+| 30 ms | d26b927 | 124, 124, 124 | 140, 140, 141 | 603, 607, 605 |
+| 80 ms | 97c0637 | 275, 275, 275 | 289, 292, 292 | 598, 598, 601 |
+| 80 ms | d26b927 | 275, 275, 275 | 292, 292, 292 | 600, 621, 607 |

@@ -17,7 +17,8 @@ import (
 // save files so, but only a later read shows whether a writer had yet to finish that ID.
 type unterminatedID struct {
 	RequestID string `json:"request_id"`
-	// PrecedingID is on the line above, and identifies this one even if it moves.
+	// FirstID is on the first line, and PrecedingID on the line above. A file with neither is another export.
+	FirstID     string `json:"first_id,omitempty"`
 	PrecedingID string `json:"preceding_id,omitempty"`
 	// Entry is the payout that this line alone has made known, or nil.
 	Entry *KeyEntry `json:"entry,omitempty"`
@@ -42,20 +43,20 @@ func (f *keyFollower) readExpectedIDs(ctx context.Context) error {
 	f.mutex.Lock()
 	previous := f.state.UnterminatedID
 	f.mutex.Unlock()
-	requestIDs, isExtended := map[string]bool{}, false
+	requestIDs, isExtended, isFirstLineExtended := map[string]bool{}, false, false
 	var last unterminatedID
 	var detector lineEndDetector
 	var firstFailure error
 	err = receiptfile.ScanLines(io.TeeReader(progressReader{file, &f.hasReadData}, &detector), func(lineNumber int, line []byte) error {
-		last = unterminatedID{PrecedingID: last.RequestID}
+		last = unterminatedID{FirstID: cmp.Or(last.FirstID, last.RequestID), PrecedingID: last.RequestID}
 		if err := protocol.ValidateRequestID(line); err == nil {
 			last.RequestID = string(line)
 			requestIDs[last.RequestID] = true
 		} else if firstFailure == nil {
 			firstFailure = fmt.Errorf("line %d: %w", lineNumber, err)
 		}
-		if previous.RequestID != "" && (last.PrecedingID == "" || last.PrecedingID == previous.PrecedingID) {
-			isExtended = isExtended || bytes.HasPrefix(line, []byte(previous.RequestID))
+		if previous.RequestID != "" && bytes.HasPrefix(line, []byte(previous.RequestID)) {
+			isExtended, isFirstLineExtended = true, isFirstLineExtended || last.FirstID == ""
 		}
 		return nil
 	})
@@ -68,7 +69,8 @@ func (f *keyFollower) readExpectedIDs(ctx context.Context) error {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if isExtended && !requestIDs[previous.RequestID] {
+	isSameExport := isFirstLineExtended || requestIDs[previous.FirstID] || requestIDs[previous.PrecedingID]
+	if isSameExport && isExtended && !requestIDs[previous.RequestID] {
 		f.revokeUnterminatedID()
 	}
 	if last.RequestID == previous.RequestID {

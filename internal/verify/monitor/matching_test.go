@@ -70,14 +70,16 @@ func TestStartOfALongerIDMakesNoPayoutKnown(t *testing.T) {
 }
 
 func TestLongerIDOnAnotherLineRevokesAnUnterminatedOne(t *testing.T) {
-	f := newKeyFixture(t)
-	f.Serve(protocol.AllParties, f.log.Publish())
-	f.key.ExpectedIDsFile = filepath.Join(t.TempDir(), "ids")
-	config := Config{Keys: f.key, StateDirectory: t.TempDir()}
-	writeFile(t, f.key.ExpectedIDsFile, "first\nthird\nsecond")
-	checkReport(t, runOnce(t, f.Cluster, config), nil)
-	writeFile(t, f.key.ExpectedIDsFile, "third\nsecond-2\n")
-	checkReport(t, runOnce(t, f.Cluster, config), nil, AlertUnknownPayout)
+	for _, ids := range []string{"third\nsecond-2\n", "first\nsecond-2\n", "second-2\n"} {
+		f := newKeyFixture(t)
+		f.Serve(protocol.AllParties, f.log.Publish())
+		f.key.ExpectedIDsFile = filepath.Join(t.TempDir(), "ids")
+		config := Config{Keys: f.key, StateDirectory: t.TempDir()}
+		writeFile(t, f.key.ExpectedIDsFile, "first\nthird\nsecond")
+		checkReport(t, runOnce(t, f.Cluster, config), nil)
+		writeFile(t, f.key.ExpectedIDsFile, ids)
+		checkReport(t, runOnce(t, f.Cluster, config), nil, AlertUnknownPayout)
+	}
 }
 
 func TestContradictionIsSavedBeforeItsAlert(t *testing.T) {
