@@ -24,6 +24,9 @@ const (
 	// Other calls may end a transfer that has taken minEvictionAge for less than minProgressSize.
 	minEvictionAge  = time.Second
 	minProgressSize = 64 << 10
+	// A large one must also move 1/progressDivisor of its reservation. That is 70% of the rate at
+	// which it ends within writeTimeout, to allow for jitter.
+	progressDivisor = 100
 	// A call above maxSmallReservation cannot use the last 1/headroomDivisor of the limit,
 	// so a few slow batches do not exclude single calls.
 	maxSmallReservation = 1 << 20
@@ -143,8 +146,7 @@ func (r *reservation) recordProgress(byteCount int) {
 	}
 	r.budget.mutex.Lock()
 	defer r.budget.mutex.Unlock()
-	// A large transfer must also be fast enough to end before its timeout.
-	if r.transfer != nil && int64(r.progressSize) >= r.reservedBytes/int64(writeTimeout/minEvictionAge) {
+	if r.transfer != nil && int64(r.progressSize) >= r.reservedBytes/progressDivisor {
 		r.transferStart, r.progressSize = time.Now(), 0
 		r.budget.transfers.MoveToBack(r.transfer)
 	}

@@ -113,7 +113,7 @@ func TestEvictionOfARefusedCallClosesItsHTTP1Connection(t *testing.T) {
 func TestResponseThatIsTooSlowToFinishIsEvicted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const batchSize = 32 << 20
-		for bytesPerSecond, expectsEviction := range map[int]bool{256 << 10: true, 1 << 20: false} {
+		for bytesPerSecond, expectsEviction := range map[int]bool{256 << 10: true, 384 << 10: false, 1 << 20: false} {
 			budget := &memoryBudget{limit: batchSize}
 			batch := &reservation{budget: budget, writer: httptest.NewRecorder()}
 			batch.reserveMinimum(batchSize)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -58,4 +59,19 @@ func TestDamageThatAnOfflineReadFindsIsRepaired(t *testing.T) {
 	peers.withholdsBlocks.Store(false)
 	waitForCompleteness(t, store, true)
 	assert.RequireNoError(t, chain.compareStore(t, store, 12))
+}
+
+func TestOfflineCheckSavesDamageOfTheIndex(t *testing.T) {
+	t.Parallel()
+	directory := newTestChain(14, 30).buildStore(t, 30)
+	offline := openTestStore(t, directory)
+	assert.RequireNoError(t, offline.CheckFiles(t.Context()))
+	for name := range listFileSizes(t, directory, ".run") {
+		flipBit(t, filepath.Join(directory, name), 1030)
+	}
+	assert.CheckErrorText(t, offline.CheckFiles(t.Context()), ".run")
+	assert.RequireNoError(t, offline.Close())
+	if body, err := durable.ReadDocument(getDamagedPath(directory), damagedFormat); !bytes.HasPrefix(body, []byte{byte(indexRange)}) {
+		t.Errorf("the saved ranges are %x with error %v, expected the index", body, err)
+	}
 }

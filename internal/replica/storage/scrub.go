@@ -51,7 +51,7 @@ func (s *Store) CheckFiles(ctx context.Context) error {
 			return durable.NewCorruptError("the chain ends before block %d, although block %d is stored", next, height)
 		}
 	}
-	return s.ids.Scrub(ctx, skipThrottling)
+	return s.checkIndexRead(s.ids.Scrub(ctx, skipThrottling))
 }
 
 // scrubRepeatedly verifies all stored data, again and again, until the store stops.
