@@ -34,10 +34,12 @@ func (l *Ledger) RecordRefusals(ctx context.Context, receipts io.Reader, options
 		firstID, err := view.checkRefusal(line)
 		if err != nil {
 			lineErr = cmp.Or(lineErr, fmt.Errorf("line %d: %w", line.Number, err))
-			if !l.hasPendingRefusal[firstID] {
+			if firstID == "" {
 				return lineErr
 			}
-			failedIDs = append(failedIDs, firstID)
+			if l.hasPendingRefusal[firstID] {
+				failedIDs = append(failedIDs, firstID)
+			}
 			return nil
 		}
 		isListed[firstID] = true

@@ -110,3 +110,18 @@ func TestOneRunEndsTheStoppedRefusalsOfAllPaidFamilies(t *testing.T) {
 	assert.CheckErrorText(t, err, `line 1: payout "second" of the same family`)
 	b.checkSuccessorOutcome(unrelated, accepted)
 }
+
+func TestFailedRefusalHidesNoPendingOne(t *testing.T) {
+	s := newService(t)
+	first, other, unrelated := s.signPayout("first"), s.signPayout("other"), s.signPayout("unrelated")
+	paid := []*receipt.Receipt{s.signReplacement("second", first), s.signReplacement("other-2", other)}
+	b := s.createSuccessor(t, "second\nother-2", s.signPayout("booked"))
+	_, err := b.recordRefusals(1, first, other)
+	assert.CheckErrorText(t, err, `may replace "first"`)
+	for _, replacement := range paid {
+		b.checkSuccessorOutcome(replacement, earlier)
+		_, err = b.recordRefusals(1, first, other)
+		assert.CheckErrorText(t, err, `line 1: payout "second" of the same family`)
+	}
+	b.checkSuccessorOutcome(unrelated, accepted)
+}

@@ -9,7 +9,7 @@ Status: fixed. Rank 1.
 **Cause.** `refuse` needed a [resolved import](bank-imported-id-hides-family.md), and the `accept` that resolved it could pay in the same run.
 
 **Fix.** A successor records the families of a refusal that has stopped, and pays no family from before its `init` until that is repeated.
-The first attempt stopped `accept` wherever `refuse` would stop for the same families. A second tester got past it, because one stopped refusal stops all of its file. The next let a successor pay nothing beside an imported receipt, which stopped correct runs. The third held only the stopped families, and for ever. A third tester paid one from a second file of refusals (`TestStoppedRefusalHoldsThePayoutsOfLaterRefusals`), and blocked a valid replacement (`TestPaidMemberEndsAStoppedRefusal`). A fourth found that only the first paid family of a file was released (`TestOneRunEndsTheStoppedRefusalsOfAllPaidFamilies`).
+The first attempt stopped `accept` wherever `refuse` would stop for the same families. A second tester got past it, because one stopped refusal stops all of its file. The next let a successor pay nothing beside an imported receipt, which stopped correct runs. The third held only the stopped families, and for ever. A third tester paid one from a second file of refusals (`TestStoppedRefusalHoldsThePayoutsOfLaterRefusals`), and blocked a valid replacement (`TestPaidMemberEndsAStoppedRefusal`). A fourth found that only the first paid family of a file was released (`TestOneRunEndsTheStoppedRefusalsOfAllPaidFamilies`), and a fifth that a released one hid the later lines (`TestFailedRefusalHidesNoPendingOne`).
 A bank that never repeats its refusals is still not stopped: a refusal leaves no booked line.
 We rejected counting a stopped refusal as finished, because later rejections would then permit a fresh ID although an imported replacement may be paid.
 
