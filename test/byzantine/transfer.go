@@ -22,9 +22,11 @@ func (p *Proxy) delayStoreResponse(response *wire.StoreResponse) {
 	}
 }
 
-// dropFloodResponse keeps the responses to floodStores from the replica.
+// dropFloodResponse keeps the responses to floodStores from the replica. It forwards those to the
+// replica's own catch-up, since a replica that stays behind has no blocks to delay.
 func (p *Proxy) dropFloodResponse(frame []byte) []byte {
-	if !p.isEnabled(ObstructTransfers) {
+	var response wire.StoreResponse
+	if !p.isEnabled(ObstructTransfers) || transport.Unmarshal(frame, &response) != nil || len(response.Records) == 0 {
 		return frame
 	}
 	p.addEvents(ReceivedStoreBytes, len(frame))

@@ -104,14 +104,16 @@ func (r *run) returnBesideObstructedTransfers() {
 	}
 	defer setFaultyRoundTrip(r.profile.roundTrip)
 	// The ranking prefers the peer that answered last, and so can pass over the faulty parties
-	// in every catch-up. After the first one, they are the nearest peers, and win its probes.
+	// in every catch-up. After the first one they are the nearest peers, and a restart resets the ranking.
+	interruptParties := r.pauseParties
 	cluster.WaitUntil(r.t, "a faulty party is asked for blocks", func() error {
-		r.pauseParties(returning)
+		interruptParties(returning)
 		start := time.Now()
 		r.WaitForParties(r.t, returning)
 		r.recordDuration("catch_up", time.Since(start))
 		r.waitForCatchUp(returning)
 		setFaultyRoundTrip(0)
+		interruptParties = func(parties protocol.PartySet) { r.killAndRestart(parties, nil) }
 		return r.checkEvents(byzantine.Event(byzantine.ObstructTransfers), byzantine.ReceivedStoreBytes)
 	})
 	r.setBehaviors()
