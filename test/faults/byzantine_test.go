@@ -97,23 +97,13 @@ func (r *run) delayInEveryRole() {
 func (r *run) returnBesideObstructedTransfers() {
 	returning := protocol.NewPartySet(protocol.PartyCount)
 	r.setBehaviors(byzantine.ObstructTransfers)
-	setFaultyRoundTrip := func(roundTrip time.Duration) {
-		for _, id := range r.scenario.faultyParties.ListMembers() {
-			r.SetRoundTrip(id, protocol.PartyCount, roundTrip)
-		}
-	}
-	defer setFaultyRoundTrip(r.profile.roundTrip)
-	// The ranking prefers the peer that answered last, and so can pass over the faulty parties
-	// in every catch-up. After the first one they are the nearest peers, and a restart resets the ranking.
-	interruptParties := r.pauseParties
+	// The ranking can pass over the faulty parties in one catch-up.
 	cluster.WaitUntil(r.t, "a faulty party is asked for blocks", func() error {
-		interruptParties(returning)
+		r.pauseParties(returning)
 		start := time.Now()
 		r.WaitForParties(r.t, returning)
 		r.recordDuration("catch_up", time.Since(start))
 		r.waitForCatchUp(returning)
-		setFaultyRoundTrip(0)
-		interruptParties = func(parties protocol.PartySet) { r.killAndRestart(parties, nil) }
 		return r.checkEvents(byzantine.Event(byzantine.ObstructTransfers), byzantine.ReceivedStoreBytes)
 	})
 	r.setBehaviors()
