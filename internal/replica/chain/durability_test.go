@@ -15,9 +15,13 @@ func TestCosignedBlocksSurvivePowerLoss(t *testing.T) {
 		f := startChain(t, disk.Directory)
 		f.SetCosigning(true)
 		disk.CutPowerAfter(syncCount)
-		var durableHeight, cosignedSize uint64
+		var appendedHeight, durableHeight, cosignedSize uint64
 		for isRunning := true; isRunning && durableHeight < blockCount; {
-			f.appendBlock(durableHeight + 1)
+			// The signal of SetCosigning can make OnDurable repeat a height.
+			if appendedHeight == durableHeight {
+				appendedHeight++
+				f.appendBlock(appendedHeight)
+			}
 			select {
 			case durableHeight = <-f.durable:
 			case err := <-f.result:
