@@ -9,7 +9,7 @@ import (
 
 // A row is signed only if each of its columns is understood: it is a field, is empty, has a
 // harmless name, or says the same payable thing in every row. No list of suspicious names is
-// complete, so the patterns for those choose only the message, never whether a file passes.
+// complete, so the patterns for those never let a column with a value pass.
 
 const (
 	partyWords  = `(beneficiary|payee|recipient|vendor|supplier|merchant|customer|employee|contact|billing|shipping)`
@@ -120,6 +120,13 @@ func (v *columnValues) describeValues(rowCount int) string {
 		return fmt.Sprintf("has %.40q on line %d, but is empty in %d rows", v.first, v.firstLine, rowCount-v.count)
 	}
 	return fmt.Sprintf("has %.40q in every row, which is not known to permit payment", v.first)
+}
+
+// hasPaymentRelatedName reports whether the column is not ignored, and looks like a field, a status or a unit.
+func (c *unsignedColumn) hasPaymentRelatedName() bool {
+	name := foldName(c.name)
+	return !c.isAccepted && !harmlessNameSyntax().MatchString(name) &&
+		(c.role != roleOther || fieldLikeNameSyntax().MatchString(name) || statusLikeNameSyntax().MatchString(name) || unitLikeNameSyntax().MatchString(name))
 }
 
 // findObjection returns why the column of a file with rowCount rows refuses it, or "".

@@ -20,6 +20,7 @@ const digits = "0123456789"
 var (
 	fieldSeparators  = []rune{',', ';', '\t', '|'}
 	totalLabelSyntax = compileLazily(`(?i)^\W*((grand |sub-?)?total(s|e|es)?|sum(me|a)?|gesamt\w*|totaal)\b`)
+	wholeBICSyntax   = compileLazily(`^[A-Z]{6}[A-Z\d]{2}([A-Z\d]{3})?$`)
 )
 
 // csvReader reads the rows below a header.
@@ -40,6 +41,8 @@ type csvReader struct {
 	cellCount int
 	// template holds what the header says about every row.
 	template row
+	// previousBank is the executing_bank of the previous row.
+	previousBank string
 }
 
 func isBlank(cell string) bool { return strings.TrimSpace(cell) == "" }
@@ -164,6 +167,7 @@ func (r *csvReader) addTitles(lines []string) error {
 		unit := scaleTitleSyntax().FindString(splitWords(line))
 		if r.options.isSigning {
 			unit = cmp.Or(unit, findUnit(line))
+			r.template.titleCurrencies = append(r.template.titleCurrencies, findStatedCurrencies(line)...)
 		}
 		if unit != "" {
 			return fmt.Errorf("line %d says %q, but an amount must be in whole units of its currency; convert the amounts if they are not, and delete the line", i+1, unit)
@@ -248,9 +252,10 @@ func (r *csvReader) readRow() (row, error) {
 		if id := result.values[fieldRequestID]; !r.options.isSigning && (hasPaddedQuote(line, id) || hasPaddedQuote(r.lastLine, id)) {
 			r.paddedRequestIDs = append(r.paddedRequestIDs, strings.TrimFunc(id, isPadding))
 		}
-		if err := r.checkLineEnd(cells); err != nil {
+		if err := r.checkLineEnd(&result, cells); err != nil {
 			return row{}, &RowError{Line: result.line, Column: len(cells), Cause: err}
 		}
+		r.previousBank = strings.TrimSpace(result.values[fieldExecutingBank])
 		return result, nil
 	}
 }
@@ -281,7 +286,8 @@ func (r *csvReader) checkCells(cells []string) (column int, err error) {
 }
 
 // checkLineEnd refuses a last line that may have been cut inside a value whose start is valid too.
-func (r *csvReader) checkLineEnd(cells []string) error {
+// A reference, or a beneficiary beside an account, does not decide who pays how much to whom.
+func (r *csvReader) checkLineEnd(last *row, cells []string) error {
 	if !r.options.isSigning || strings.ContainsAny(r.lastLine[len(r.lastLine)-1:], "\r\n") || strings.HasSuffix(strings.TrimRightFunc(r.lastLine, isPadding), `"`) {
 		return nil
 	}
@@ -299,11 +305,13 @@ func (r *csvReader) checkLineEnd(cells []string) error {
 		_, longerErr := parseDate(value + "0")
 		isWhole = !isBlank(value) && longerErr != nil
 	case fieldExecutingBank:
-		isWhole = !isBlank(value)
+		bank := strings.TrimSpace(value)
+		isWhole = bank != "" && bank == r.previousBank || wholeBICSyntax().MatchString(bank) && !strings.HasPrefix(r.previousBank, bank)
+	case fieldBeneficiary:
+		isWhole = !isBlank(last.values[fieldAccount])
 	default:
-		// A value in such a column can stop its row.
 		isWhole = !isBlank(value) || !slices.ContainsFunc(r.unsignedColumns, func(column *unsignedColumn) bool {
-			return column.position == len(cells) && !column.isAccepted && !harmlessNameSyntax().MatchString(foldName(column.name))
+			return column.position == len(cells) && column.hasPaymentRelatedName()
 		})
 	}
 	if isWhole {

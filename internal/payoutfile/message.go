@@ -90,6 +90,9 @@ func parsePayout(next *row, amounts *amountParser, options *ReadOptions) (parsed
 		errs[fieldAmount] = fmt.Errorf("the column's name has the unit %q, which is not the symbol of the row's currency, %s", next.amountUnit, values[fieldCurrency])
 	}
 	if errs[fieldAmount] == nil && errs[fieldCurrency] == nil {
+		errs[fieldAmount] = next.checkTitleCurrency(values[fieldCurrency])
+	}
+	if errs[fieldAmount] == nil && errs[fieldCurrency] == nil {
 		parsed.Amount, errs[fieldAmount] = amounts.parseAmount(values[fieldAmount], receipt.Currency([]byte(values[fieldCurrency])))
 	}
 	return parsed, errs

@@ -107,8 +107,8 @@ func checkSameDebt(firstMessage []byte, replacement *receipt.Payout) error {
 	if err != nil {
 		return err
 	}
-	hasSameTerms := first.Amount == replacement.Amount && first.Reference != "" && first.Reference == replacement.Reference
-	if hasSameTerms || isSimilarText(first.Account, replacement.Account) || foldName(first.Beneficiary) == foldName(replacement.Beneficiary) {
+	// Amount and reference identify no debt: many rows of a payroll share both.
+	if isSimilarText(first.Account, replacement.Account) || foldName(first.Beneficiary) == foldName(replacement.Beneficiary) {
 		return nil
 	}
 	return fmt.Errorf("replaces is %q, and the row was not sent: that payout has beneficiary %.64q and account %.64q, so it may belong to another debt", replacement.Replaces, first.Beneficiary, first.Account)

@@ -73,11 +73,11 @@ func TestReplacementOfAnotherPayeesPayoutIsNotSent(t *testing.T) {
 	const otherPayeeRow = "d,k,2,EUR,Merchant 12,Week 2," + britishIBAN + ",first\n"
 	firstRow := "first,k,1,EUR,Merchant 1,Week 2," + germanIBAN + ",\n"
 	f, signer := newFixture(t, 0), newSignerWithLog(t, columns+firstRow)
-	f.writeFile(f.InputPath, columns+"a,k,2,EUR,MERCHANT 1,,"+britishIBAN+",first\nb,k,2,EUR,Renamed,,"+germanIBAN+",first\nc,k,1,EUR,Assignee,Week 2,"+britishIBAN+",first\n"+otherPayeeRow)
+	f.writeFile(f.InputPath, columns+"a,k,2,EUR,MERCHANT 1,,"+britishIBAN+",first\nb,k,2,EUR,Renamed,,"+germanIBAN+",first\nc,k,1,EUR,Merchant 2,Week 2,"+britishIBAN+",first\n"+otherPayeeRow)
 	assert.CheckErrorText(t, f.signFile(signer), `beneficiary "Merchant 1"`)
-	f.checkReceiptIDs("a b c")
-	if signer.attempts["d"] != 0 {
-		t.Error("the row was sent, and has used up its ID")
+	f.checkReceiptIDs("a b")
+	if signer.attempts["c"]+signer.attempts["d"] != 0 {
+		t.Error("a row was sent, and has used up its ID")
 	}
 
 	f = newFixture(t, 0)

@@ -63,6 +63,8 @@ type row struct {
 	requiresIBAN bool
 	// amountUnit holds the symbols in the name of the amount's column.
 	amountUnit string
+	// titleCurrencies holds the results of findStatedCurrencies. It is set only for signing.
+	titleCurrencies []string
 }
 
 func (r *row) addUnsigned(column *unsignedColumn, value string) {

@@ -87,6 +87,20 @@ func TestLastLineWithoutEndIsRefusedIfItMayBeCut(t *testing.T) {
 		trimLineEnd(formatFile("executing_bank", "BANKDEFF")), trimLineEnd(formatFile("email", "")))
 }
 
+func TestLastCellThatSelectsThePayeeOrTheBankNeedsALineEnd(t *testing.T) {
+	const beneficiaryLast = "request_id,key_id,amount,currency,reference,account,beneficiary\na,k,1,EUR,,"
+	formatUnterminated := func(name string, values ...string) string {
+		return strings.TrimSuffix(formatFile(name, values...), "\n")
+	}
+	checkRefusedOnlyForSigning(t, map[string][]string{"has no line end": {
+		beneficiaryLast + ",Merchant 1", formatUnterminated("executing_bank", "BANKDE"), formatUnterminated("executing_bank", "BANKDEFF5"),
+		formatUnterminated("executing_bank", "Deutsche"), formatUnterminated("executing_bank", "BANKDEFF500", "BANKDEFF"),
+		formatUnterminated("Approval", ""), formatUnterminated("Supplier IBAN", ""), formatUnterminated("Unit", ""),
+	}})
+	checkAcceptedForSigning(t, beneficiaryLast+germanIBAN+",Merchant 1", formatUnterminated("executing_bank", "BANKDEFF", "BANKGB2L500"),
+		formatUnterminated("executing_bank", "Bank A", "Bank A"), formatUnterminated("notes", "", ""), formatUnterminated("Category", ""))
+}
+
 func TestWrappedHeaderAndInvisiblePaddingGiveEqualBytes(t *testing.T) {
 	const row = "a,k,1,EUR,A,,2040-01-15\n"
 	expected, _, err := readMessages(t, addColumns("pay_by")+row)

@@ -9,7 +9,7 @@ can be paid twice. If the bank rejected the row, the decision table said that it
 
 **Cause.** The row was checked only for what makes a bank reject it. The table did not ask which debt the named payout belongs to.
 
-**Fix.** The row is not sent unless it has the first payout's beneficiary, or its account, or its amount and reference. A replacement may correct any one of these. `--accept-value` overrides the check, and a row
+**Fix.** The row is not sent unless it has the first payout's beneficiary, or its account, or its amount and reference ([since removed](sign-replaces-equal-terms.md)). A replacement may correct any one of these. `--accept-value` overrides the check, and a row
 that is already logged still gets its receipt. The table has a row for a rejection that names another debt's payout, since no check tells two debts to one payee apart.
 
 **Cost.** A replacement that changes all three needs the option.

@@ -1,0 +1,57 @@
+package payoutfile
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/bojanz/currency"
+)
+
+// maxCurrencyDistance allows for one word before a currency, as in "in Japanese yen" and "in GBP and USD".
+const maxCurrencyDistance = 2
+
+var (
+	titleTokenSyntax = compileLazily(`\pL+|\p{Sc}|\(`)
+	// currencyLabelSyntax matches a token after which a title states the currency of its amounts.
+	currencyLabelSyntax = compileLazily(`(?i)^(\(|in|en|currency|currencies|ccy|währung|devise)$`)
+	// marksByCurrencyName has arguments of isCurrencyMark.
+	marksByCurrencyName = map[string][]string{
+		"euro": {"EUR"}, "dollar": {"$"}, "pound": {"£"}, "sterling": {"GBP"}, "yen": {"JPY"}, "yuan": {"CNY"}, "zloty": {"PLN"}, "złoty": {"PLN"},
+		"franc": {"CHF", "XAF", "XOF", "XPF"}, "franken": {"CHF"}, "rupee": {"INR", "PKR", "LKR", "NPR", "MUR"}, "peso": {"$", "PHP"},
+		"krona": {"SEK", "ISK"}, "kronor": {"SEK"}, "krone": {"DKK", "NOK"}, "kroner": {"DKK", "NOK"},
+	}
+)
+
+// findStatedCurrencies returns the codes and symbols that title states for its amounts.
+func findStatedCurrencies(title string) (marks []string) {
+	tokens, lastIndex := titleTokenSyntax().FindAllString(title, -1), -1
+	for i, token := range tokens {
+		var tokenMarks []string
+		if i <= lastIndex {
+			tokenMarks = parseCurrencyToken(token, i == len(tokens)-1)
+		}
+		if len(tokenMarks) > 0 || currencyLabelSyntax().MatchString(token) {
+			marks, lastIndex = append(marks, tokenMarks...), i+maxCurrencyDistance
+		}
+	}
+	slices.Sort(marks)
+	return slices.Compact(marks)
+}
+
+// parseCurrencyToken takes a code in lower case only if isLast is true, and never ALL, since many codes are also words.
+func parseCurrencyToken(token string, isLast bool) []string {
+	code, word := strings.ToUpper(token), strings.ToLower(token)
+	if currencySymbolSyntax().MatchString(token) || currency.IsValid(code) && code != "ALL" && (token == code || token == word && isLast) {
+		return []string{code}
+	}
+	return marksByCurrencyName[strings.TrimSuffix(word, "s")]
+}
+
+// checkTitleCurrency returns an error if the titles state currencies, and code is none of them.
+func (r *row) checkTitleCurrency(code string) error {
+	if len(r.titleCurrencies) == 0 || slices.Contains(r.titleCurrencies, code) || slices.ContainsFunc(r.titleCurrencies, func(mark string) bool { return isCurrencyMark(mark, code) }) {
+		return nil
+	}
+	return fmt.Errorf("a title gives the amounts in %s, but the row's currency is %s; convert the amount if it is not in %[2]s, and delete the title", strings.Join(r.titleCurrencies, " or "), code)
+}

@@ -1,0 +1,19 @@
+package payoutfile
+
+import "testing"
+
+func TestCurrencyOfATitleMustBeThatOfEachRow(t *testing.T) {
+	for code, titles := range map[string][]string{
+		"JPY": {"Amounts in JPY", "amounts in jpy", "All amounts are in Japanese yen", "Amounts in ¥", "Currency:,JPY", "Payouts (JPY)", "Payouts in JPY", "Week 2\nBeträge in JPY"},
+		"USD": {"Amounts in US dollars", "Amounts in $", "Amounts in GBP and USD", "Total in USD: 1\nTotal in GBP: 2"},
+		"GBP": {"Figures in pounds sterling", "Payouts (£)"},
+	} {
+		for _, title := range titles {
+			checkAcceptedForSigning(t, title+"\n"+header+"a,k,1,"+code+",A,\n")
+			checkRefusedOnlyForSigning(t, map[string][]string{"but the row's currency is EUR": {title + "\n" + header + "a,k,1," + code + ",A,\n" + validRow}})
+		}
+	}
+	for _, title := range []string{"Payouts from the USD account", "PAYOUTS IN ALL REGIONS", "Payouts (all)", "Dollar Stores Inc", "ALL AMOUNTS IN LOCAL CURRENCY", "Totals in all branches"} {
+		checkAcceptedForSigning(t, title+"\n"+header+validRow)
+	}
+}
