@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"text/tabwriter"
@@ -48,7 +49,7 @@ func (c *listKeysCommand) Run(ctx context.Context, parent *keysCommand) error {
 		return err
 	}
 	if !c.JSON {
-		return printKeyTable(keys)
+		return errors.Join(printKeyTable(keys), target.CheckAge())
 	}
 	encoder := json.NewEncoder(os.Stdout)
 	for _, key := range keys {
@@ -56,7 +57,7 @@ func (c *listKeysCommand) Run(ctx context.Context, parent *keysCommand) error {
 			return err
 		}
 	}
-	return nil
+	return target.CheckAge()
 }
 
 func printKeyTable(keys []logclient.ListedKey) error {

@@ -3,12 +3,14 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"time"
 
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/operator/submit"
+	"github.com/purlane/custody/internal/verify/audit"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
 )
@@ -55,15 +57,25 @@ type listGovernanceCommand struct {
 }
 
 func (c *listGovernanceCommand) Run(ctx context.Context) error {
-	ledger, err := fetchPublicLedger(ctx, c.Policy)
+	log, err := createLogClient(ctx, c.Policy)
 	if err != nil {
 		return err
 	}
-	if c.JSON {
-		return json.NewEncoder(os.Stdout).Encode(ledger.BuildListing())
+	defer log.Close()
+	target, err := audit.SelectTarget(ctx, log, nil)
+	if err != nil {
+		return err
 	}
-	_, err = fmt.Printf("Verified from %s at %d entries\n\n%s", ledger.checkpoint.Origin, ledger.checkpoint.Size, ledger.BuildListing())
-	return err
+	ledger, err := log.FetchLedger(ctx, target.Checkpoint.Checkpoint)
+	if err != nil {
+		return fmt.Errorf("read the proposals of the log: %w", err)
+	}
+	if c.JSON {
+		err = json.NewEncoder(os.Stdout).Encode(ledger.BuildListing())
+	} else {
+		_, err = fmt.Printf("Verified from %s at %d entries\n\n%s", target.Checkpoint.Origin, target.Checkpoint.Size, ledger.BuildListing())
+	}
+	return errors.Join(err, target.CheckAge())
 }
 
 // previewFlags lets a command try a proposal on the cluster's current state.

@@ -67,6 +67,35 @@ func TestOwnPayoutWithDecomposedAccentIsKnown(t *testing.T) {
 	}
 }
 
+func TestLateReceiptIsNormalizedWithoutAPayoutFile(t *testing.T) {
+	f, directory := newMonitorFixture(t), t.TempDir()
+	f.log = f.NewLog()
+	message := []byte(`{"amount":"10.00","beneficiary":"Cafe` + "\u0301" + `","currency":"EUR","key_id":"key-1","reference":"","request_id":"pay-1","type":"custody/payout/v1"}`)
+	index := f.log.AddMessage("key-1", "pay-1", message)
+	view := f.log.Publish()
+	f.Serve(protocol.AllParties, view)
+	receiptsFile, payoutsFile := filepath.Join(directory, "receipts.jsonl"), filepath.Join(directory, "payouts.jsonl")
+	assert.RequireNoError(t, os.WriteFile(payoutsFile, message, 0o600))
+	assert.RequireNoError(t, os.WriteFile(receiptsFile, nil, 0o600))
+	f.requireExitCode(1, "--key", "key-1", "--receipts", receiptsFile, "--expected", payoutsFile)
+	assert.RequireNoError(t, os.WriteFile(receiptsFile, view.CreateReceipt(index).AppendJSON(nil), 0o600))
+	f.requireExitCode(0, "--key", "key-1", "--receipts", receiptsFile)
+}
+
+func TestListsFailUnderAnOldCheckpoint(t *testing.T) {
+	f := newMonitorFixture(t)
+	for age, expected := range map[time.Duration]int{0: 0, time.Hour: 1} {
+		f.Serve(protocol.AllParties, f.log.PublishAs(logtest.Quorum, time.Now().Add(-age)))
+		for _, command := range []string{"keys", "governance"} {
+			for _, options := range [][]string{nil, {"--json"}} {
+				if actual := runCommand(append([]string{command, "list", "--policy", f.policyFile}, options...)); actual != expected {
+					t.Errorf("%s list %v with a checkpoint of age %v: got exit code %d, expected %d", command, options, age, actual, expected)
+				}
+			}
+		}
+	}
+}
+
 func TestAuditFailsIfItsSummaryCannotBeWritten(t *testing.T) {
 	f, stdout := newMonitorFixture(t), os.Stdout
 	readOnly := assert.RequireValue(os.Open(os.DevNull))

@@ -9,17 +9,21 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/verify/logclient"
 )
 
-const stateFileName = "audit.state"
+const (
+	stateFileName          = "audit.state"
+	controlEntriesFileName = "control-entries"
+)
 
 // stateFormat also versions the spill files, which the state describes.
 var stateFormat = durable.Format{Magic: "CUSTAUDT", Version: 1}
 
-// savedState is the audit's position after NextIndex entries.
+// savedState is the audit's position after NextIndex entries. Checkpoint is empty before the first save.
 type savedState struct {
 	Checkpoint        string                   `json:"checkpoint"`
 	NextIndex         uint64                   `json:"next_index"`
@@ -46,17 +50,22 @@ func (s *scanner) loadState() error {
 	var state savedState
 	body, err := durable.ReadDocument(s.directory.GetPath(stateFileName), stateFormat)
 	if errors.Is(err, fs.ErrNotExist) {
-		rand.Read(state.FingerprintKey[:])
-	} else if err != nil {
+		body, err = s.createState()
+	}
+	if err != nil {
 		return err
-	} else if err := json.Unmarshal(body, &state); err != nil {
+	}
+	if err := json.Unmarshal(body, &state); err != nil {
 		return err
-	} else if s.checkpoint, err = logclient.OpenSavedCheckpoint(s.checker.policy, []byte(state.Checkpoint)); err != nil {
-		return fmt.Errorf("the state belongs to another policy: %w", err)
+	}
+	if state.Checkpoint != "" {
+		if s.checkpoint, err = logclient.OpenSavedCheckpoint(s.checker.policy, []byte(state.Checkpoint)); err != nil {
+			return fmt.Errorf("the state belongs to another policy: %w", err)
+		}
 	}
 
 	s.nextIndex = state.NextIndex
-	s.controlEntries = &spillFile{path: s.directory.GetPath("control-entries"), written: state.ControlEntries}
+	s.controlEntries = &spillFile{path: s.directory.GetPath(controlEntriesFileName), written: state.ControlEntries}
 	s.requestIDs = &idSet{key: state.FingerprintKey, tableRecords: maxTableRecords}
 	for i, saved := range state.Buckets {
 		s.requestIDs.buckets[i] = bucket{spillFile{path: s.directory.GetPath(fmt.Sprintf("ids-%02x", i)), written: saved.extent}, saved.UniqueCount}
@@ -72,6 +81,20 @@ func (s *scanner) loadState() error {
 	}
 	s.checker.timestampMS, s.checker.requestCount, s.checker.cancellationCount = state.TimestampMS, state.RequestCount, state.CancellationCount
 	return nil
+}
+
+// createState writes the state of a new audit before any spill file exists. So a spill file
+// without a state shows the loss of a checkpoint, against which a fork would have shown.
+func (s *scanner) createState() (body []byte, err error) {
+	if _, err := os.Stat(s.directory.GetPath(controlEntriesFileName)); err == nil {
+		return nil, fmt.Errorf("%s is missing although %s exists; restore it, or remove the state directory to audit from the start", stateFileName, controlEntriesFileName)
+	}
+	var state savedState
+	rand.Read(state.FingerprintKey[:])
+	if body, err = json.Marshal(&state); err != nil || s.isTemporary {
+		return body, err
+	}
+	return body, durable.WriteDocument(s.directory.GetPath(stateFileName), stateFormat, body)
 }
 
 func (s *scanner) replayControlEntries(input *bufio.Reader) error {

@@ -36,6 +36,8 @@ type merchantFiles struct {
 	// expectedIDs and expectedMessages are nil unless their file is configured and read.
 	expectedIDs      map[string]bool
 	expectedMessages map[string]messageHash
+	// unterminatedID is the last line of the ID file if that has no line end, or "".
+	unterminatedID string
 	// outcomes has the hash of a receipt's message, or the zero value for a cancellation.
 	outcomes map[string]messageHash
 }
@@ -43,7 +45,7 @@ type merchantFiles struct {
 type messageHash [sha256.Size]byte
 
 func (c *KeyConfig) hashMessage(message []byte) messageHash {
-	if c.ExpectedFile != "" && c.NormalizeMessage != nil {
+	if c.NormalizeMessage != nil {
 		message = c.NormalizeMessage(message)
 	}
 	return sha256.Sum256(message)

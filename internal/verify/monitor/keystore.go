@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -29,8 +30,9 @@ type savedKeys struct {
 	Pending   []pendingEntry       `json:"pending,omitempty"`
 	Unknown   []unknownPayout      `json:"unknown,omitempty"`
 	// Uncompared holds payouts that became known without a row of the payout file, until it has one.
-	Uncompared     []*KeyEntry    `json:"uncompared,omitempty"`
-	UnterminatedID unterminatedID `json:"unterminated_id,omitzero"`
+	Uncompared []*KeyEntry `json:"uncompared,omitempty"`
+	// UnterminatedID is never written. A file of version 2 can have it, and its checksum then covers it.
+	UnterminatedID json.RawMessage `json:"unterminated_id,omitempty"`
 }
 
 func (s savedKeys) computeChecksum() string {
@@ -61,7 +63,6 @@ func loadKeys(directory *statedir.Directory, policy *receipt.Policy) (savedKeys,
 		key.IsRuleAssumed = key.IsRuleAssumed || saved.IsMatched
 	}
 	fresh.Keys, fresh.Pending, fresh.Unknown, fresh.Uncompared = saved.Keys, saved.Pending, saved.Unknown, saved.Uncompared
-	fresh.UnterminatedID = saved.UnterminatedID
 	return fresh, nil
 }
 

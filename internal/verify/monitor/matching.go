@@ -3,6 +3,7 @@ package monitor
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 )
@@ -69,9 +70,6 @@ func (f *keyFollower) applyMatchingRule() {
 	f.state.Pending = slices.DeleteFunc(f.state.Pending, func(entry pendingEntry) bool { return resetPayout(entry.KeyID, entry.RequestID, entry.RowHash) })
 	f.state.Unknown = slices.DeleteFunc(f.state.Unknown, func(payout unknownPayout) bool { return resetPayout(payout.KeyID, payout.RequestID, payout.RowHash) })
 	f.state.Uncompared = slices.DeleteFunc(f.state.Uncompared, func(entry *KeyEntry) bool { return resetIDs[entry.KeyID] })
-	if last := &f.state.UnterminatedID; last.Entry != nil && resetIDs[last.Entry.KeyID] {
-		last.Entry = nil
-	}
 }
 
 // pendingEntry is an entry that the merchant's files do not list yet.
@@ -160,9 +158,6 @@ func (f *keyFollower) addKnown(entry *KeyEntry) {
 	if f.files.lacksRow(entry.RequestID) {
 		f.addUncompared(entry)
 	}
-	if last := &f.state.UnterminatedID; last.RequestID == entry.RequestID && !f.files.hasRow(entry.RequestID) {
-		last.Entry = entry
-	}
 }
 
 // reportKnownAsUnknown takes entries that were passed to addKnown.
@@ -212,9 +207,6 @@ func (f *keyFollower) compareAddedRows() {
 		if !f.files.hasPayout(entry.RequestID) {
 			contradicted = append(contradicted, entry)
 		}
-		if last := &f.state.UnterminatedID; last.RequestID == entry.RequestID {
-			last.Entry = nil
-		}
 		return true
 	})
 	f.reportKnownAsUnknown(contradicted)
@@ -253,15 +245,19 @@ func (f *keyFollower) clearUnknowns() {
 }
 
 func (f *keyFollower) addUnknownAlerts(report *Report) {
-	examples := map[string][]string{}
+	examples, hints := map[string][]string{}, map[string]string{}
 	for _, payout := range f.state.Unknown {
+		if payout.RequestID == f.files.unterminatedID && payout.RowHash == nil {
+			hints[payout.KeyID] = fmt.Sprintf("; in %s, the last ID %q has no line end, so it may be the start of a longer one; if the file is whole, end the line", f.config.ExpectedIDsFile, payout.RequestID)
+		}
 		if len(examples[payout.KeyID]) < maxListedIDs {
 			examples[payout.KeyID] = append(examples[payout.KeyID], payout.RequestID)
 		}
 	}
 	for _, key := range f.keys {
 		if key.UnknownCount > 0 {
-			report.addAlert(AlertUnknownPayout, "key %q has %d unknown payouts, including %q; compare them with what was intended, since a receipt does not show that", key.ID, key.UnknownCount, examples[key.ID])
+			report.addAlert(AlertUnknownPayout, "key %q has %d unknown payouts, including %q; compare them with what was intended, since a receipt does not show that%s",
+				key.ID, key.UnknownCount, examples[key.ID], hints[key.ID])
 		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
 	"github.com/purlane/custody/test/assert"
 )
@@ -41,44 +40,6 @@ func TestOtherRuleClearsNoPayoutThatItsRowHasContradicted(t *testing.T) {
 				checkReport(t, runOnce(t, f.Cluster, config), nil)
 			})
 		}
-	}
-}
-
-func TestStartOfALongerIDMakesNoPayoutKnown(t *testing.T) {
-	unknown := []AlertKind{AlertUnknownPayout}
-	for appended, expectedAlerts := range map[string][]AlertKind{"-2\n": unknown, "-": unknown, "\nsecond-2\n": nil, "-2\nsecond\n": nil} {
-		// The unterminated line makes the new entry known, or clears its alert.
-		for _, hasAlert := range []bool{false, true} {
-			f := newKeyFixture(t)
-			f.Serve(protocol.AllParties, f.log.Publish())
-			f.key.ExpectedIDsFile = filepath.Join(t.TempDir(), "ids")
-			config := Config{Keys: f.key, StateDirectory: t.TempDir()}
-			checkAlerts := func(ids string, expected ...AlertKind) {
-				t.Helper()
-				writeFile(t, f.key.ExpectedIDsFile, ids)
-				checkReport(t, runOnce(t, f.Cluster, config), nil, expected...)
-			}
-			if hasAlert {
-				checkAlerts("first\nthird\n", unknown...)
-			}
-			checkAlerts("first\nthird\nsecond")
-			checkAlerts("first\nthird\nsecond")
-			checkAlerts("first\nthird\nsecond"+appended, expectedAlerts...)
-			checkAlerts("first\nthird\nsecond-3\n", expectedAlerts...)
-		}
-	}
-}
-
-func TestLongerIDOnAnotherLineRevokesAnUnterminatedOne(t *testing.T) {
-	for _, ids := range []string{"third\nsecond-2\n", "first\nsecond-2\n", "second-2\n"} {
-		f := newKeyFixture(t)
-		f.Serve(protocol.AllParties, f.log.Publish())
-		f.key.ExpectedIDsFile = filepath.Join(t.TempDir(), "ids")
-		config := Config{Keys: f.key, StateDirectory: t.TempDir()}
-		writeFile(t, f.key.ExpectedIDsFile, "first\nthird\nsecond")
-		checkReport(t, runOnce(t, f.Cluster, config), nil)
-		writeFile(t, f.key.ExpectedIDsFile, ids)
-		checkReport(t, runOnce(t, f.Cluster, config), nil, AlertUnknownPayout)
 	}
 }
 
@@ -126,16 +87,5 @@ func TestLateReceiptOfARemovedRowEndsTheContradiction(t *testing.T) {
 	writeFile(t, f.key.ExpectedIDsFile, "first\nsecond\nthird\n")
 	if report := runOnce(t, f.Cluster, config); report.Key.UnknownCount != 1 || !strings.Contains(report.Alerts[0].Detail, `["second"]`) {
 		t.Errorf("got alerts %+v, expected one for only the payout whose row had another message", report.Alerts)
-	}
-}
-
-func TestNextDaysIDsDoNotRevokeAnUnterminatedOne(t *testing.T) {
-	f := newKeyFixture(t)
-	f.Serve(protocol.AllParties, f.log.Publish())
-	f.key.ExpectedIDsFile = filepath.Join(t.TempDir(), "ids")
-	config := Config{Keys: f.key, StateDirectory: t.TempDir()}
-	for _, ids := range []string{"first\nthird\nsecond", "fourth\nsecond-2\nfifth"} {
-		writeFile(t, f.key.ExpectedIDsFile, ids)
-		checkReport(t, runOnce(t, f.Cluster, config), nil)
 	}
 }
