@@ -318,7 +318,9 @@ func TestImportOfReplacementIDPaysEachDebtOnce(t *testing.T) {
 // The numbered steps of "A stolen submitter key" in docs/runbook.md.
 func TestStolenKeyProcedurePaysEachDebtOnce(t *testing.T) {
 	p := startPlatform(t)
-	theftTime := time.Now().Add(-time.Minute)
+	earlier, earlierReceipt := p.signMessage(p.addDebt("before-theft", "A"), nil)
+	p.acceptReceipt(earlier, 0)
+	theftTime := time.UnixMilli(int64(assert.RequireValue(receipt.ParseRequestEntry(earlierReceipt.Entry)).TimestampMS) + 1)
 	paid, _ := p.signMessage(p.addDebt("paid", "Jose\u0301"), nil)
 	p.acceptReceipt(paid, 0)
 	unpaid, _ := p.signMessage(p.addDebt("unpaid", "A"), nil)
@@ -342,7 +344,7 @@ func TestStolenKeyProcedurePaysEachDebtOnce(t *testing.T) {
 
 	// Steps 1 and 2. The outcome of each payout without a receipt is unknown.
 	p.writePayouts("intended.jsonl", p.debts...)
-	receiptNames := []string{paid, unpaid, fetched, replaced}
+	receiptNames := []string{earlier, paid, unpaid, fetched, replaced}
 	output := p.runCommand([]int{2}, append([]string{"reconcile", "--policy", p.running.Manifest.PolicyFile, "--submitter", oldSubmitterID,
 		"--expected", "intended.jsonl", "--format", "json"}, receiptNames...)...)
 	var report struct{ Differences []reconcile.Difference }
@@ -355,11 +357,18 @@ func TestStolenKeyProcedurePaysEachDebtOnce(t *testing.T) {
 	for requestID, kinds := range kindsByID {
 		if slices.Contains(kinds, "unexpected_payout") {
 			thiefIDs = append(thiefIDs, requestID)
+			if !slices.Contains(kinds, "void_payout") {
+				t.Errorf("request %q has the differences %q, expected void_payout beside unexpected_payout", requestID, kinds)
+			}
 		}
 	}
+	if kinds := kindsByID["before-theft"]; len(kinds) != 0 {
+		t.Errorf("the payout before the theft has the differences %q, expected none", kinds)
+	}
+	unsettledDebts := p.debts[1:]
 	// Step 3. A payout that is listed only as void_payout is the platform's, as after exit code 2.
 	exitCodes := map[string]int{}
-	for _, debt := range p.debts {
+	for _, debt := range unsettledDebts {
 		exitCodes[debt.RequestID] = 2
 		if kinds := kindsByID[debt.RequestID]; !slices.Contains(kinds, "void_payout") || slices.Contains(kinds, "different_payout") {
 			exitCodes[debt.RequestID] = p.callGateway([]int{0, 2, 3}, "cancel", "--expected", "intended.jsonl", debt.RequestID).ExitCode
@@ -374,7 +383,7 @@ func TestStolenKeyProcedurePaysEachDebtOnce(t *testing.T) {
 		t.Errorf("the thief's request IDs are %q, expected %q", thiefIDs, expected)
 	}
 	// Step 5.
-	for _, debt := range p.debts {
+	for _, debt := range unsettledDebts {
 		needsFreshID := exitCodes[debt.RequestID] != 2
 		if !needsFreshID {
 			answer := p.reissuePayout(debt, debt.RequestID+"-2", debt.RequestID, 0, 2)

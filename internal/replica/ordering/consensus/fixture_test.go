@@ -114,9 +114,13 @@ func (f *fixture) restartCore() {
 func (f *fixture) advanceClock(duration time.Duration) {
 	for end := f.now.Add(duration); f.now.Before(end); {
 		f.now = f.now.Add(10 * time.Millisecond)
-		for _, id := range f.core.others.ListMembers() {
-			f.receiveProbe(id)
-		}
+		f.receiveAllProbes()
+	}
+}
+
+func (f *fixture) receiveAllProbes() {
+	for _, id := range f.core.others.ListMembers() {
+		f.receiveProbe(id)
 	}
 }
 

@@ -212,7 +212,7 @@ func TestRejoinNeedsTwoPipelinesAboveReports(t *testing.T) {
 		f.receiveProposal(block)
 		f.finalizeBlocks(block)
 	}
-	f.advanceClock(10 * time.Millisecond)
+	f.receiveAllProbes()
 	f.expectPhase(PhaseRejoined)
 	if votes := listSent[*Vote](f); len(votes) > 0 {
 		t.Errorf("the party voted %s while it abstained", formatSubject(votes[0].Subject))
@@ -228,7 +228,7 @@ func TestRejoinInLaterTermNeedsWholePipeline(t *testing.T) {
 		f.expectPhase(PhaseAbstaining)
 		f.finalizeBlocks(block)
 	}
-	f.advanceClock(10 * time.Millisecond)
+	f.receiveAllProbes()
 	f.expectPhase(PhaseRejoined)
 }
 
