@@ -7,10 +7,11 @@ Status: fixed. Rank 2.
 **How it showed.** `TestFaults/obstruct-transfers` pauses a party again and again, until it asks a faulty one for blocks. Seven runs took 8 to 102 s, of a limit of 120 s. A later one on a busy machine timed out after 14 catch-ups.
 
 **Cause.** The proxy dropped every store response to its replica, so a faulty party that fell behind never had a block to delay. Pausing the faulty pair gave the same symptom in 7 of 7 catch-ups. Whether the failed run had such a lag is not known.
+Also, a pause leaves a backlog of 40 kB, which the party often takes from its sockets without any transfer. With the proxy fixed, only 22 of 52 catch-ups on a busy machine had an obstructed response, and seven in a row had none.
 
-**Fix.** The proxy drops only responses with `Records`, which the flood requests. The scenario is that of 97c0637. Whether one catch-up asks a faulty party still depends on the ranking of peers.
+**Fix.** The proxy drops only responses with `Records`, which the flood requests. The first catch-up, the limit and all checks are those of 97c0637. Each further catch-up has 4 MiB more to fetch, in ranges that go to all servers: 39 of 41 had an obstructed response.
 
-**Wrong attempts.** Removing the delay of the faulty links after the first catch-up did not prevent the timeout. Restarting the party reset its ranking, but a reviewer found that less strict. Both are undone.
+**Wrong attempts.** Removing the delay of the faulty links after the first catch-up did not prevent the timeout. Restarting the party reset its ranking, but a reviewer found that less strict. Tripling the round trip to the honest servers gave 17 of 51, so the ranking was not the main cause. All three are undone.
 
 **Cost.** None.
 
