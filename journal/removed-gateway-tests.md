@@ -18,4 +18,4 @@ It also wrote the tests marked as new, which nobody else has checked. Tests with
 | Test | Cause | Change |
 |---|---|---|
 | `TestBatchSizeLimits` | It failed in 12 of 12 copies on three cores. It took 10.7 s of CPU time, 45% of it for nonces that the fake party generated at each change of the pool's depth, within a call timeout of a minute. | The fake party fills its pool only to the depth, which makes the test take 7.6 s on two busy cores. We also gave the call an hour, and restored the minute after a review. |
-| `TestKeyQueryIsRepeatedOnlyAfterItsAnswer` | It allowed three queries, but a party that answers long before the others is rightly asked more often. These 12 copies did not show it. | Two parties never answer, and may get one query while the others get seven. It fails without the rule. After a review, `TestKeyQueriesDoNotAccumulateBehindALateAnswer` has the late answers and the three queries again, with one more for each interval that passes. |
+| `TestKeyQueryIsRepeatedOnlyAfterItsAnswer` | It allowed three queries, but a party that answered long before the others was asked more often. These 12 copies did not show it. | In `TestSilentPartyGetsOneKeyQuery` two parties never answer, and may get one query while the others get seven. A second test allowed three queries and one more for each interval. That hid [a bug](bugs/repeated-key-queries.md), and the original test is back. |

@@ -35,6 +35,17 @@ func (t *answerTally) addAnswer(id protocol.PartyID, answer proto.Message) bool 
 	return matchCount >= protocol.WeakQuorum
 }
 
+// isUndisputed reports whether the party has given an answer, and no other party a different one.
+func (t *answerTally) isUndisputed(id protocol.PartyID) bool {
+	var absent [sha256.Size]byte
+	for _, digest := range t {
+		if digest != absent && digest != t[id-1] {
+			return false
+		}
+	}
+	return t[id-1] != absent
+}
+
 // signingKey is what a coordinator needs of a key. It is immutable.
 type signingKey struct {
 	frost.GroupKey
@@ -147,7 +158,8 @@ func (c *keyCache) queryKeys(keyIDs []string) {
 	for _, i := range c.updateLinks() {
 		query := new(wire.KeyQuery)
 		for _, keyID := range keyIDs {
-			if c.links[i].reserveQuery(&c.queries[keyID].latest[i]) {
+			open := c.queries[keyID]
+			if !open.answers.isUndisputed(protocol.PartyID(i+1)) && c.links[i].reserveQuery(&open.latest[i]) {
 				query.KeyIds = append(query.KeyIds, keyID)
 			}
 		}
