@@ -3,6 +3,9 @@ package checkpoint
 import (
 	"context"
 	"crypto/ed25519"
+	"fmt"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -16,6 +19,7 @@ import (
 	"github.com/purlane/custody/internal/tlog/cosign"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/suite"
 )
 
 var logPrivateKey = protocoltest.DeriveKey("log")
@@ -40,7 +44,7 @@ func (f senderFunc) Send(_ protocol.PartySet, frame []byte) { f(frame) }
 
 // startPublishers runs one publisher for each of parties, which get each other's log
 // signatures after half of a round trip.
-func startPublishers(t *testing.T, parties protocol.PartySet, key LogKey) (publishers []*Publisher) {
+func startPublishers(t *testing.T, parties protocol.PartySet) (publishers []*Publisher) {
 	for _, party := range parties.ListMembers() {
 		collector, _ := newTestCollector(t)
 		collector.config.Self, collector.config.CosignerKey = party, cluster.Secrets(party).CosignerKey
@@ -54,12 +58,16 @@ func startPublishers(t *testing.T, parties protocol.PartySet, key LogKey) (publi
 				time.AfterFunc(roundTrip/2, func() { publisher.Receive(party, message.LogSignature) })
 			}
 		})
-		publishers = append(publishers, NewPublisher(collector, new(Published), key))
+		publishers = append(publishers, NewPublisher(collector, new(Published), new(testLogKey)))
 	}
 	for _, publisher := range publishers {
 		go publisher.Run(t.Context())
 	}
 	return publishers
+}
+
+func countSessions(publisher *Publisher) int {
+	return int(publisher.logKey.(*testLogKey).sessionCount.Load())
 }
 
 func addCosignedHead(publisher *Publisher, size uint64) {
@@ -75,30 +83,64 @@ func verifyNote(t *testing.T, publisher *Publisher) *receipt.SignedCheckpoint {
 	return verified
 }
 
-func TestPublishersShareSessionsAndEachSufficesAlone(t *testing.T) {
+// runThreeCycles checks each published checkpoint against maxGap, and returns each party's number of sessions.
+func runThreeCycles(t *testing.T, parties protocol.PartySet, maxGap time.Duration) map[protocol.PartyID]int {
 	const blockInterval, blockCount = 25 * time.Millisecond, 84
-	const maxGap = 100 * time.Millisecond
-	for _, parties := range []protocol.PartySet{protocol.AllParties, protocol.NewPartySet(1, 2, 3, 4, 5), protocol.NewPartySet(4)} {
-		synctest.Test(t, func(t *testing.T) {
-			key := new(testLogKey)
-			publishers := startPublishers(t, parties, key)
-			for size := uint64(1); size <= blockCount; size++ {
-				for _, publisher := range publishers {
-					addCosignedHead(publisher, size)
-				}
-				time.Sleep(blockInterval)
-				synctest.Wait()
-				for _, publisher := range publishers {
-					if _, published := publisher.output.GetNote(); time.Duration(size-published)*blockInterval > maxGap+roundTrip*3/2 {
-						t.Fatalf("with %s, size %d is published when size %d is cosigned", parties, published, size)
-					}
+	sessionCounts := make(map[protocol.PartyID]int)
+	synctest.Test(t, func(t *testing.T) {
+		publishers := startPublishers(t, parties)
+		for size := uint64(1); size <= blockCount; size++ {
+			for _, publisher := range publishers {
+				addCosignedHead(publisher, size)
+			}
+			time.Sleep(blockInterval)
+			synctest.Wait()
+			for _, publisher := range publishers {
+				if _, published := publisher.output.GetNote(); time.Duration(size-published)*blockInterval > maxGap+roundTrip*3/2 {
+					t.Fatalf("with %s, size %d is published when size %d is cosigned", parties, published, size)
 				}
 			}
-			// Each party runs one session at its start, and each slot of three cycles has one.
-			if actual, limit := int(key.sessionCount.Load()), parties.Count()+3*protocol.PartyCount; actual > limit {
-				t.Errorf("%s ran %d sessions, expected at most %d", parties, actual, limit)
+		}
+		for _, publisher := range publishers {
+			sessionCounts[publisher.collector.config.Self] = countSessions(publisher)
+		}
+		verifyNote(t, publishers[0])
+	})
+	return sessionCounts
+}
+
+func TestPublishersShareSessionsAndEachSufficesAlone(t *testing.T) {
+	// Each party runs one session at its start, and one in each of three cycles for its own slot
+	// and for the slot of each stopped predecessor.
+	for _, limits := range []map[protocol.PartyID]int{
+		{1: 4, 2: 4, 3: 4, 4: 4, 5: 4, 6: 4, 7: 4},
+		{1: 4 + 2*3, 2: 4, 3: 4, 4: 4, 5: 4},
+		{4: 4 + 6*3},
+	} {
+		parties := protocol.NewPartySet(slices.Collect(maps.Keys(limits))...)
+		for party, actual := range runThreeCycles(t, parties, 100*time.Millisecond) {
+			if actual > limits[party] {
+				t.Errorf("with %s, %s ran %d sessions, expected at most %d", parties, party, actual, limits[party])
 			}
-			verifyNote(t, publishers[0])
+		}
+	}
+}
+
+func TestStoppedPartiesAddNoSessionsToTheOthers(t *testing.T) {
+	for parties, maxGap := range map[protocol.PartySet]time.Duration{
+		protocol.NewPartySet(1, 2, 3, 4, 5): 3 * slotDuration,
+		protocol.NewPartySet(4):             protocol.PartyCount * slotDuration,
+	} {
+		actual := 0
+		for _, sessionCount := range runThreeCycles(t, parties, maxGap) {
+			actual += sessionCount
+		}
+		suite.ExpectFailure(t, suite.KnownBug{Name: "publisher-sessions-with-parties-down"}, func() error {
+			// Each party runs one session at its start, and one in each of three cycles.
+			if limit := 4 * parties.Count(); actual > limit {
+				return fmt.Errorf("%s ran %d sessions, expected at most %d", parties, actual, limit)
+			}
+			return nil
 		})
 	}
 }
@@ -106,8 +148,7 @@ func TestPublishersShareSessionsAndEachSufficesAlone(t *testing.T) {
 func TestPublisherKeepsItsDeadlineWithFewSessions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const blockInterval, blockCount = 5 * time.Millisecond, 200
-		key := new(testLogKey)
-		publisher := startPublishers(t, protocol.NewPartySet(1), key)[0]
+		publisher := startPublishers(t, protocol.NewPartySet(1))[0]
 		for size := uint64(1); size <= blockCount; size++ {
 			addCosignedHead(publisher, size)
 			time.Sleep(blockInterval)
@@ -117,7 +158,7 @@ func TestPublisherKeepsItsDeadlineWithFewSessions(t *testing.T) {
 				t.Fatalf("size %d is published when size %d is cosigned", published, size)
 			}
 		}
-		if sessionCount := key.sessionCount.Load(); sessionCount > 12 {
+		if sessionCount := countSessions(publisher); sessionCount > 12 {
 			t.Errorf("the publisher ran %d sessions in one second, expected at most 12", sessionCount)
 		}
 	})
@@ -126,7 +167,7 @@ func TestPublisherKeepsItsDeadlineWithFewSessions(t *testing.T) {
 func TestSlotsOfStoppedPartiesAreTakenOverAfterOneCycle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const blockInterval, stopSize, cycleSize = 25 * time.Millisecond, 40, 32
-		publishers := startPublishers(t, protocol.AllParties, new(testLogKey))
+		publishers := startPublishers(t, protocol.AllParties)
 		for size := uint64(1); size <= stopSize+3*cycleSize; size++ {
 			if size == stopSize {
 				publishers = publishers[:protocol.Quorum]
@@ -174,15 +215,14 @@ func TestOnlyValidSignatureOnOwnCheckpointIsAdopted(t *testing.T) {
 
 func TestIdleCheckpointIsRefreshedWithoutANewLogSignature(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		key := new(testLogKey)
-		publisher := startPublishers(t, protocol.NewPartySet(1), key)[0]
+		publisher := startPublishers(t, protocol.NewPartySet(1))[0]
 		for range 3 {
 			addCosignedHead(publisher, 5)
 			time.Sleep(roundTrip)
 			synctest.Wait()
 			for _, cosignature := range verifyNote(t, publisher).Cosignatures {
-				if cosignature.Timestamp != uint64(time.Now().Unix()) || key.sessionCount.Load() != 1 {
-					t.Fatalf("a cosignature has time %d after %d sessions, expected %d and 1", cosignature.Timestamp, key.sessionCount.Load(), time.Now().Unix())
+				if cosignature.Timestamp != uint64(time.Now().Unix()) || countSessions(publisher) != 1 {
+					t.Fatalf("a cosignature has time %d after %d sessions, expected %d and 1", cosignature.Timestamp, countSessions(publisher), time.Now().Unix())
 				}
 			}
 			time.Sleep(time.Second)
