@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/test/assert"
@@ -76,4 +77,36 @@ func TestUnknownKeyGetsNoFrameDecoded(t *testing.T) {
 			t.Errorf("%s got the failure %v, expected %q", label, failure, expected)
 		}
 	}
+}
+
+// checkBurstIsForbidden requires a refusal of each envelope of "backend", although the
+// refusals exceed both maxAnonymousSubmissions and maxAnonymousQueuedBytes.
+func checkBurstIsForbidden(t *testing.T, f *fixture) {
+	const envelopeCount = 64
+	builder := protocol.NewEnvelopeBuilder("backend")
+	for range protocol.MaxEnvelopeRequests {
+		builder.AddRequest("id", "key", []byte("m"))
+	}
+	data := builder.Sign(f.log.Genesis.ClusterID(), time.Now().Add(protocol.DefaultEnvelopeLifetime), protocoltest.DeriveKey("backend"))
+	c, frame := f.dialAs("backend"), assert.RequireValue(protocol.ParseEnvelope(data)).Frame
+	go func() {
+		for submissionID := range uint64(envelopeCount) {
+			c.sendSubmit(submissionID, frame)
+		}
+	}()
+	for index := range envelopeCount {
+		response := c.receiveResponse()
+		if refusals := response.GetOutcome().GetRefusals(); len(refusals) != protocol.MaxEnvelopeRequests || refusals[0].Code != wire.Refusal_CODE_FORBIDDEN {
+			t.Fatalf("response %d has %d refusals and the failure %v, expected %d times forbidden", index, len(refusals), response.GetFailure(), protocol.MaxEnvelopeRequests)
+		}
+	}
+	if len(f.submitted) > 0 {
+		t.Errorf("%d envelopes were submitted for ordering, expected none", len(f.submitted))
+	}
+}
+
+func TestEachEnvelopeOfARevokedSubmitterIsRefusedAtItsFirstSubmit(t *testing.T) {
+	f := startFixture(t)
+	f.applyEnvelope(f.buildProposal(governance.RevokeSubmitter("backend")))
+	checkBurstIsForbidden(t, f)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/ordering/mempool"
 	"github.com/purlane/custody/internal/replica/relay"
+	"github.com/purlane/custody/internal/replica/state"
 )
 
 const (
@@ -71,6 +72,12 @@ func (c *connection) openSubmission(submit *wire.Submit) error {
 			return errUnknownKey
 		}
 	}
+	if outcome := c.findRetiredKeyOutcome(envelope); outcome != nil {
+		// The connection's next request waits for this answer, so it needs no submission.
+		refusal := &wire.Outcome{SubmissionId: submit.SubmissionId, Refusals: outcome.Refusals}
+		_ = c.conn.SendWait(&wire.ClientResponse{Body: &wire.ClientResponse_Outcome{Outcome: refusal}}) // It fails only on a closed connection.
+		return nil
+	}
 	// Anonymous submissions are bounded by their number, so that no submitter can block a freeze.
 	cost := 0
 	if c.submitterID != "" {
@@ -105,6 +112,15 @@ func (c *connection) openSubmission(submit *wire.Submit) error {
 		}
 	})
 	return nil
+}
+
+// findRetiredKeyOutcome returns the refusals of an unapplied envelope if the key of the connection is retired, or nil.
+func (c *connection) findRetiredKeyOutcome(envelope *protocol.Envelope) *state.Outcome {
+	if c.submitterID != "" || !envelope.Kind.HasSubmitter() {
+		return nil
+	}
+	machine := c.server.config.Machine
+	return machine.FindOutcome(machine.Prepare(envelope))
 }
 
 // runSubmission returns when the submission has ended, with its response if that is not sent yet.
