@@ -15,3 +15,19 @@ Slow batches can now hold their memory, so the last sixteenth of the limit is ke
 **Cost.** Large calls get 429 at 360 MiB instead of 384.
 
 **Test.** `TestTransferThatMakesProgressIsNotEvicted` and `TestLargeCallsLeaveMemoryForSmallOnes` in `internal/gateway` failed before the fix. The tests of stalled callers now wait for a real second without progress, where they had backdated the transfer.
+
+## Many callers with smaller batches
+
+A later tester had 102 of 232 responses truncated, with 200 callers and batches of 1,000 at 100 Mbit/s. Each caller then gets about 80 kB/s, close to the documented 64 KiB a second.
+We checked whether that is a livelock too. Each row is one run of 150 or 170 s. The link is either a token bucket in the callers, or `tc htb` with an MTU of 1,500.
+
+| Callers × batch | Protocol, link | Complete | Truncated | Receipts a second in complete responses, last 50 s |
+|---|---|--:|--:|--:|
+| 200 × 1,000 | HTTP/1.1, token bucket | 691 | 328 | 4,020 |
+| 200 × 1,000 | HTTP/1.1, `htb` | 723 | 62 | 5,320 |
+| 600 × 500 | HTTP/1.1, `htb` | 1,652 | 194 | 4,990 |
+| 200 × 1,000 | HTTP/2, `htb` | 742 | 168 | 5,280 |
+| 600 × 500 | HTTP/2, `htb` | 1,508 | 387 | 4,560 |
+
+Before its first eviction the first run delivered 4,530 a second, and the second 4,810. So evictions cost at most about a tenth of the throughput, and we changed nothing: a lower threshold would let slow callers exclude others for longer.
+Over HTTP/2, 81 and 404 responses with status 429 also lost their bodies, apparently by the same rule.

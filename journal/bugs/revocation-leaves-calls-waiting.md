@@ -10,7 +10,7 @@ Status: fixed. Rank 2.
 
 **Fix.** Once three parties state that the key is revoked, the SDK ends its ordered envelopes with that cause. The answer stays `unavailable`: the request is logged, and a first answer of `forbidden` would suggest that it is not.
 
-**Cost.** None measured. The later calls of a revoked submitter get their 403 two envelopes at a time, which took up to 6.1 s at a round trip of 90 ms. We left that: the limit keeps keys without rights from blocking a freeze.
+**Cost.** None measured. The later calls of a revoked submitter got their 403 two envelopes at a time, which is [another bug](revoked-submitter-slow-refusal.md).
 
 **The first fix** missed `rotate-submitter`, as another model found: the parties call a rotated key unknown. Five such statements now end the calls too.
 

@@ -13,3 +13,6 @@ Status: fixed. Rank 2.
 **Cost.** One more verification of a checkpoint that has already failed. A party that sends only stale checkpoints is no longer named as faulty, since no client can prove that.
 
 **Test.** `TestWrongLocalClockBlamesNoParty` in `client` counted 12 invalid shares without the fix.
+
+**A wrong guess.** We suspected that such a client repeats its sessions without a backoff. Each task has one, of up to 500 ms. With the clock 60 s behind, one payout caused 17 sessions in its first second
+and 6 in each later one, and a cancellation 43 and 14. Both ended with the call, after 9 s.
