@@ -10,6 +10,7 @@ import (
 
 func TestEarlyReplacementImportedAsIDBlocksItsFamily(t *testing.T) {
 	s := newService(t)
+	s.signPayout("unrelated") // No chain includes index 0.
 	s.signPayout("second", func(payout *receipt.Payout) { payout.Replaces = "first" })
 	first := s.signPayout("first")
 	b := s.createBank(t, ownBank, ownKeys, "second")

@@ -71,6 +71,22 @@ func TestRejectionOfAChainedReplacementDescribesItsRealFamily(t *testing.T) {
 	b.checkOutcome(third, `payout "first" of the same family`)
 }
 
+func TestSuccessorsBackupTakesAllRefusalsAgain(t *testing.T) {
+	s := newService(t)
+	first, second := s.signPayout("first"), s.signPayout("second")
+	b := s.createSuccessor(t, "unlogged", s.signPayout("fresh"))
+	assert.RequireValue(b.recordRefusals(1, first))
+	backup := b.copyLedger()
+	for expectedCount, refused := range []*receipt.Receipt{first, second} {
+		if batches := assert.RequireValue(backup.recordRefusals(2, refused)); len(batches) != expectedCount {
+			t.Errorf("the refusal of %q listed %d batches, expected %d", refused.RequestID, len(batches), expectedCount)
+		}
+	}
+	if _, result, err := backup.acceptFile(3, formatReceipts(first, second)); err != nil || result.RejectedCount != 2 {
+		t.Errorf("result is %+v and the error is %v, expected 2 rejections", result, err)
+	}
+}
+
 func TestStoppedRefusalHoldsThePayoutsOfLaterRefusals(t *testing.T) {
 	s := newService(t)
 	first, second, imported := s.signPayout("first"), s.signPayout("second"), s.signPayout("imported")

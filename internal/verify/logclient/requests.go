@@ -16,7 +16,7 @@ import (
 // is what at least three parties say, of which one is honest, so it never permits a reissue.
 func (c *Client) FindRequest(ctx context.Context, requestID string) (*ChainEntry, error) {
 	path := "/lookup/request/" + strings.ReplaceAll(url.PathEscape(requestID), ".", "%2E")
-	answers := fetchFromAll(ctx, c, func(ctx context.Context, source *party) (*ChainEntry, error) {
+	lookUpRequest := func(ctx context.Context, source *party) (*ChainEntry, error) {
 		body, err := c.fetchPath(ctx, source, path, maxLookupResponseSize)
 		if errors.Is(err, ErrNotFound) {
 			return nil, nil
@@ -24,7 +24,12 @@ func (c *Client) FindRequest(ctx context.Context, requestID string) (*ChainEntry
 			return nil, err
 		}
 		return c.verifyRequestLookup(body, requestID)
-	})
+	}
+	// One proof suffices, and a poll would wait for each party that has stopped.
+	if entry, err := fetchFromAny(ctx, c, Sources{}, lookUpRequest); err == nil && entry != nil {
+		return entry, nil
+	}
+	answers := fetchFromAll(ctx, c, lookUpRequest)
 	var failures []error
 	for _, answer := range answers {
 		if answer.Err != nil {
