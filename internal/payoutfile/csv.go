@@ -157,11 +157,15 @@ func (r *csvReader) peekRecord(line string, separator rune) (cells []string, ext
 	return cells, extraLineCount
 }
 
+func mayBePayout(cells []string) bool {
+	return countValues(cells) >= requiredFieldCount-1 && strings.ContainsAny(strings.Join(cells, ""), digits)
+}
+
 // addTitles keeps a payout from being skipped as a title, as after sorting a sheet together
 // with its header, and refuses a title that gives the amounts a unit.
 func (r *csvReader) addTitles(lines []string) error {
 	for i, line := range lines {
-		if countValues(strings.Split(line, string(r.separator))) >= requiredFieldCount-1 && strings.ContainsAny(line, digits) {
+		if mayBePayout(strings.Split(line, string(r.separator))) || r.options.isSigning && mayBePayout(splitLine(line, r.separator, lines[i+1:]...)) {
 			return fmt.Errorf("line %d may be a payout, but is above the header on line %d; move or delete it", i+1, len(lines)+1)
 		}
 		unit := scaleTitleSyntax().FindString(splitWords(line))

@@ -67,9 +67,15 @@ func hasPaddedQuote(line, value string) bool {
 	}
 }
 
-// splitLine returns nil if line is not one valid record.
-func splitLine(line string, separator rune) []string {
-	cells, err := splitRecord(line, separator, func() (string, error) { return "", io.EOF })
+// splitLine returns nil unless line starts a valid record, which may extend into nextLines.
+func splitLine(line string, separator rune, nextLines ...string) []string {
+	cells, err := splitRecord(line, separator, func() (next string, err error) {
+		if len(nextLines) == 0 {
+			return "", io.EOF
+		}
+		next, nextLines = nextLines[0], nextLines[1:]
+		return next, nil
+	})
 	if err != nil {
 		return nil
 	}

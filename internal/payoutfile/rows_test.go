@@ -101,6 +101,12 @@ func TestLastCellThatSelectsThePayeeOrTheBankNeedsALineEnd(t *testing.T) {
 		formatUnterminated("executing_bank", "Bank A", "Bank A"), formatUnterminated("notes", "", ""), formatUnterminated("Category", ""))
 }
 
+func TestRowWithALineBreakAboveTheHeaderIsNoTitle(t *testing.T) {
+	const rows = "request_id,key_id,beneficiary,amount,currency,reference\nb,k,B,2,EUR,\n"
+	checkRefusedOnlyForSigning(t, map[string][]string{"line 2 may be a payout": {"Week 2\na,k,\"Acme Ltd\nAccounts\",1,EUR,\n" + rows}})
+	checkAcceptedForSigning(t, "\"Payouts, week 2\nAcme Ltd, Leeds, UK\",,,,,\n"+rows)
+}
+
 func TestWrappedHeaderAndInvisiblePaddingGiveEqualBytes(t *testing.T) {
 	const row = "a,k,1,EUR,A,,2040-01-15\n"
 	expected, _, err := readMessages(t, addColumns("pay_by")+row)
