@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/purlane/custody/internal/platform/statedir"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -97,7 +96,7 @@ func (m *Monitor) saveEvidence() error {
 		if fork := &m.forks[i]; fork.Path == "" {
 			digest := sha256.Sum256([]byte(fork.Evidence.Smaller + fork.Evidence.Larger))
 			name := fmt.Sprintf("%s%x%s", evidencePrefix, digest[:8], evidenceSuffix)
-			if err := statedir.WriteJSON(m.directory, name, fork.Evidence); err != nil {
+			if err := writeJSON(m.directory, name, fork.Evidence); err != nil {
 				return err
 			}
 			fork.Path = m.directory.GetPath(name)

@@ -41,7 +41,7 @@ func (s savedKeys) computeChecksum() string {
 }
 
 // loadKeys starts afresh if directory is nil or has no saved keys.
-func loadKeys(directory *statedir.Directory, policy *receipt.Policy) (savedKeys, error) {
+func loadKeys(directory *stateDirectory, policy *receipt.Policy) (savedKeys, error) {
 	fresh := savedKeys{Version: keysVersion, LogKey: policy.Log.String(), Keys: map[string]*keyState{}}
 	if directory == nil {
 		return fresh, nil
@@ -98,13 +98,13 @@ func (s *savedKeys) checkIntegrity() error {
 
 // saveKeys sets saveErr. It writes nothing after a failure to emit entries, so that the
 // next run emits them.
-func (f *keyFollower) saveKeys(directory *statedir.Directory) {
+func (f *keyFollower) saveKeys(directory *stateDirectory) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.savedAt = time.Now()
 	f.hasUnsavedContradiction.Store(false)
 	if directory != nil && f.emitErr == nil {
 		f.state.Checksum = f.state.computeChecksum()
-		f.saveErr = statedir.WriteJSON(directory, keysFileName, &f.state)
+		f.saveErr = writeJSON(directory, keysFileName, &f.state)
 	}
 }

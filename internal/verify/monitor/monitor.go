@@ -11,7 +11,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/purlane/custody/internal/platform/statedir"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
@@ -44,9 +43,9 @@ type Monitor struct {
 	poller            *logclient.Poller[*receipt.SignedCheckpoint]
 	policy            *receipt.Policy
 	maxAge            time.Duration
-	directory         *statedir.Directory // nil without a state directory
-	follower          *keyFollower        // nil without a key
-	metrics           *metrics            // nil without a registerer
+	directory         *stateDirectory // nil without a state directory
+	follower          *keyFollower    // nil without a key
+	metrics           *metrics        // nil without a registerer
 	lateAnswerTimeout time.Duration
 	epochState
 
@@ -70,7 +69,7 @@ func New(config Config) (*Monitor, error) {
 		m.isDirty = true
 	}
 	if config.StateDirectory != "" {
-		if m.directory, err = statedir.Open(config.StateDirectory); err != nil {
+		if m.directory, err = openStateDirectory(config.StateDirectory); err != nil {
 			return nil, err
 		}
 		if err := m.loadState(); err != nil {

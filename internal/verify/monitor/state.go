@@ -145,11 +145,12 @@ func (m *Monitor) saveState() error {
 		saved.Checksum = saved.computeChecksum()
 		state.Claims = append(state.Claims, saved)
 	}
-	if err := statedir.WriteJSON(m.directory, stateFileName, state); err != nil {
+	if err := writeJSON(m.directory, stateFileName, state); err != nil {
 		return err
 	}
 	if m.policy != m.configuredPolicy && m.policy != m.copiedPolicy {
-		if err := m.writePolicyCopy(); err != nil {
+		text := m.policy.Text
+		if err := m.directory.runWrite(policyFileName, func(path string) error { return writePolicyCopy(path, text) }); err != nil {
 			return err
 		}
 		m.copiedPolicy = m.policy
@@ -159,13 +160,13 @@ func (m *Monitor) saveState() error {
 }
 
 // writePolicyCopy makes the file readable for all, like the policy that it comes from.
-func (m *Monitor) writePolicyCopy() error {
-	file, err := durable.NewPendingFile(m.directory.GetPath(policyFileName), 0o644)
+func writePolicyCopy(path string, text []byte) error {
+	file, err := durable.NewPendingFile(path, 0o644)
 	if err != nil {
 		return err
 	}
 	defer file.Discard()
-	if _, err := file.Write(m.policy.Text); err != nil {
+	if _, err := file.Write(text); err != nil {
 		return err
 	}
 	return file.Commit()

@@ -6,12 +6,12 @@ import "context"
 // Its methods must not be called concurrently.
 type task struct{ done chan struct{} }
 
-func (t *task) startUnlessRunning(run func()) {
+func (t *task) startUnlessRunning(run func()) (hasStarted bool) {
 	if t.done != nil {
 		select {
 		case <-t.done:
 		default:
-			return
+			return false
 		}
 	}
 	done := make(chan struct{})
@@ -20,6 +20,7 @@ func (t *task) startUnlessRunning(run func()) {
 		defer close(done)
 		run()
 	}()
+	return true
 }
 
 // waitUntilIdle returns false if ctx ends first.
