@@ -3,6 +3,7 @@
 package storecheck
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,11 @@ func CheckStore(ctx context.Context, store *storage.Store, policy *receipt.Polic
 	if err := store.CheckFiles(ctx); err != nil {
 		return nil, fmt.Errorf("%w; start the replica, which repairs its store, and check again once it has caught up", err)
 	}
+	// A foreign block also fails the check of its entries, which would schedule no repair.
+	absentCount, err := checkBlocks(ctx, store)
+	if err != nil {
+		return nil, err
+	}
 	head := receipt.Checkpoint{Origin: policy.Log.Name}
 	head.Size, head.Root = store.GetTreeHead()
 	summary, err := audit.CheckEntries(ctx, policy, head, func(_ context.Context, bundleIndex uint64) ([][]byte, error) {
@@ -38,9 +44,7 @@ func CheckStore(ctx context.Context, store *storage.Store, policy *receipt.Polic
 	} else if root != head.Root {
 		return nil, fmt.Errorf("the entries have root %x, the stored tree head has %x", root, head.Root)
 	}
-	if absentCount, err := checkBlocks(ctx, store); err != nil {
-		return nil, err
-	} else if absentCount > 0 {
+	if absentCount > 0 {
 		summary.Warnings = append(summary.Warnings, fmt.Sprintf("%d blocks and their messages were not checked, because they are archived or not fetched yet", absentCount))
 	}
 	if err := checkHistory(ctx, store, head, reference, client); err != nil {
@@ -150,22 +154,24 @@ func checkUpperNodes(store *storage.Store, begin, end uint64) ([32]byte, error) 
 	return hash, checkNode(store, begin, end, hash)
 }
 
-// checkBlocks reads every block, which verifies its checksums, and checks that
-// the blocks form a hash chain.
-func checkBlocks(ctx context.Context, store *storage.Store) (absentCount uint64, err error) {
-	parent := new(protocol.Digest) // nil after an absent block
+// checkBlocks reads every block, which verifies its checksums, and checks that the blocks form a hash
+// chain. It continues after the first failure, because the repair of foreign blocks starts at the highest.
+func checkBlocks(ctx context.Context, store *storage.Store) (absentCount uint64, firstErr error) {
+	parent := new(protocol.Digest) // nil after an absent or damaged block
 	for height := uint64(1); height <= store.GetHeight() && ctx.Err() == nil; height++ {
 		finalized, _, err := store.ReadBlock(height)
 		if errors.Is(err, storage.ErrMessageUnavailable) {
 			absentCount, parent = absentCount+1, nil
 			continue
 		} else if err != nil {
-			return 0, fmt.Errorf("block %d: %w", height, err)
+			firstErr, parent = cmp.Or(firstErr, fmt.Errorf("block %d: %w", height, err)), nil
+			continue
 		}
 		if parent != nil && finalized.Block.Parent != *parent {
-			return 0, fmt.Errorf("block %d has parent %v, expected %v", height, finalized.Block.Parent, *parent)
+			firstErr = cmp.Or(firstErr, fmt.Errorf("block %d has parent %v, expected %v", height, finalized.Block.Parent, *parent))
+			store.CheckBlock(height - 1)
 		}
 		parent = new(finalized.Block.ComputeDigest())
 	}
-	return absentCount, ctx.Err()
+	return absentCount, cmp.Or(firstErr, ctx.Err())
 }

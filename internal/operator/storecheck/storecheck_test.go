@@ -11,6 +11,7 @@ import (
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
 	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
 )
 
 func TestCheckStore(t *testing.T) {
@@ -68,5 +69,25 @@ func TestOpenEntry(t *testing.T) {
 		if _, err := openQuery(&wire.OpeningQuery{Index: index}); err == nil {
 			t.Errorf("opened entry %d, which is not a request", index)
 		}
+	}
+}
+
+func TestCheckSchedulesRepairOfEachBrokenLink(t *testing.T) {
+	cluster := logtest.NewCluster(t)
+	log := cluster.NewLog().ExtendTo(10, "a")
+	// The message of a foreign block does not match its entry either.
+	log.AddRequest("key-0", "new", func(entry *receipt.RequestEntry) { entry.Commitment[0] ^= 1 })
+	published, store := log.Publish(), log.Store
+	for height := store.GetHeight() + 1; height <= 1500; height++ {
+		block := &protocol.Block{Version: protocol.CurrentBlockVersion, Height: height}
+		if height != 500 && height != 1500 {
+			block.Parent = assert.RequireValue(store.ReadHeader(height - 1)).Block.ComputeDigest()
+		}
+		assert.RequireNoError(t, store.AppendBlock(protocol.FinalizedBlock{Block: block}, nil))
+	}
+	_, err := CheckStore(t.Context(), store, cluster.Policy, published.Checkpoint, nil, nil)
+	assert.CheckErrorText(t, err, "block 500 has parent")
+	if count := store.GetCounters().DamagedRangeCount; count != 2 {
+		t.Errorf("%d ranges are damaged, expected 2", count)
 	}
 }
