@@ -120,6 +120,9 @@ func (c *storeArchiveCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := datadir.CheckUser(configuration); err != nil {
+		return err
+	}
 	options := storage.ArchiveOptions{Destination: c.To, Before: c.Before, SkipsDamaged: c.SkipDamaged}
 	options.VerifyFinalization = func(block *protocol.Block, certificate []byte) error {
 		return consensus.VerifyFinalization(configuration.Membership, block, certificate)

@@ -33,6 +33,9 @@ func InitializeDataDirectory(directory string, genesis *protocol.Membership, par
 // ForceRecovery lets a stopped, stale replica vote at its next start although
 // it has not rejoined. It counts among the faulty parties until it has.
 func ForceRecovery(configuration *config.Replica) error {
+	if err := CheckUser(configuration); err != nil {
+		return err
+	}
 	// The store's lock excludes a running replica. The store itself may be in a snapshot sync, and then opens only with peers.
 	directory := storage.GetDirectory(configuration.DataDirectory)
 	if err := durable.CreateDirectory(directory); err != nil {

@@ -57,3 +57,19 @@ func TestCopyOfVoteLogKeepsNoEarlierForceRecord(t *testing.T) {
 		t.Error("the copy lacks its own force record")
 	}
 }
+
+func TestRootWritesNothingToAnotherUsersStore(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("the test needs root")
+	}
+	configuration := &config.Replica{Membership: protocoltest.NewCluster("example.test/datadir").Genesis, Party: 1, DataDirectory: t.TempDir()}
+	directory := storage.GetDirectory(configuration.DataDirectory)
+	assert.RequireNoError(t, os.Mkdir(directory, 0o700))
+	assert.RequireNoError(t, os.Chown(directory, 65534, -1))
+	_, err := OpenStore(configuration, slog.New(slog.DiscardHandler))
+	assert.CheckErrorText(t, err, "belongs to user 65534")
+	assert.CheckErrorText(t, ForceRecovery(configuration), "belongs to user 65534")
+	if files := assert.RequireValue(os.ReadDir(directory)); len(files) > 0 {
+		t.Errorf("the store has the files %v, expected none", files)
+	}
+}

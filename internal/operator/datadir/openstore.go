@@ -22,6 +22,9 @@ func OpenStore(configuration *config.Replica, logger *slog.Logger) (*storage.Sto
 	if _, err := os.Stat(directory); err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
+	if err := CheckUser(configuration); err != nil {
+		return nil, err
+	}
 	store, err := storage.Open(directory, logger, nil)
 	if err != nil {
 		return nil, err
