@@ -1,12 +1,16 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
 	"github.com/purlane/custody/internal/protocol"
 )
+
+// errDamagedChild reports blocks that cannot be fetched yet, because only an intact child authenticates a block.
+var errDamagedChild = errors.New("the next block must be repaired first")
 
 // backfillBlocks fetches the blocks that a snapshot sync has skipped, newest first.
 // It continues below them while the stored blocks are of another history.
@@ -18,8 +22,8 @@ func (s *Store) backfillBlocks() error {
 			return err
 		}
 		parent, err := s.restoreBlocks(rangeBegin, end)
-		if errors.Is(err, context.DeadlineExceeded) {
-			return err // A peer that has not answered may hold the block.
+		if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, errDamagedChild) {
+			return err // A peer that was not asked, or has not answered, may hold the block.
 		} else if err != nil {
 			return fmt.Errorf("%w; if the other parties have archived the block, `custody store archive` passes over it", errors.Join(err, s.recordPeerArchivedHeight()))
 		}
@@ -48,7 +52,7 @@ func (s *Store) recordPeerArchivedHeight() error {
 }
 
 // repairBlocks fetches the damaged blocks of [begin, end). It attempts each gap,
-// whether or not the ones above it could be fetched.
+// whether or not the ones above it could be fetched. It returns errDamagedChild only without another failure.
 func (s *Store) repairBlocks(begin, end uint64) (failures error) {
 	if err := s.restoreSegment(begin); err != nil {
 		return err
@@ -56,6 +60,7 @@ func (s *Store) repairBlocks(begin, end uint64) (failures error) {
 	cursor := s.blocks.table.NewCursor()
 	defer cursor.Close()
 	missing := s.progress.current.Load()
+	var childErr error
 	for end > begin && s.ctx.Err() == nil {
 		if missing.isMissing(end - 1) {
 			end = missing.MissingBegin // The backfill fetches these.
@@ -69,11 +74,14 @@ func (s *Store) repairBlocks(begin, end uint64) (failures error) {
 			end--
 			continue
 		}
-		_, err := s.restoreBlocks(gapBegin, end)
-		failures = errors.Join(failures, err)
+		if _, err := s.restoreBlocks(gapBegin, end); errors.Is(err, errDamagedChild) {
+			childErr = err
+		} else {
+			failures = errors.Join(failures, err)
+		}
 		end = gapBegin
 	}
-	return errors.Join(failures, s.ctx.Err())
+	return cmp.Or(errors.Join(failures, s.ctx.Err()), childErr)
 }
 
 // replaceForeignBlocks fetches those of the blocks [begin, end) that are not ancestors of the
@@ -114,14 +122,18 @@ func (s *Store) restoreSegment(height uint64) error {
 // in the chain, and makes them durable. begin is at least 1. It returns the
 // digest of the block below begin.
 func (s *Store) restoreBlocks(begin, end uint64) (parent protocol.Digest, err error) {
-	// Only an intact child authenticates a block, so the damaged blocks above are included.
 	expected, err := s.blocks.readDigest(end - 1)
-	for errors.Is(err, ErrCorrupt) && s.explainAbsence(end) == nil {
-		end++
-		expected, err = s.blocks.readDigest(end - 1)
-	}
-	if err != nil {
+	if err = s.checkBlockRead(end, err); errors.Is(err, ErrCorrupt) {
+		return parent, fmt.Errorf("fetch block %d: %w", end-1, errDamagedChild)
+	} else if err != nil {
 		return parent, err
+	}
+	// The next process must verify this range: the inventory sees neither a record that a power loss
+	// has zeroed, nor a foreign one below a restored link. The backfill has its own progress.
+	if !s.progress.current.Load().isMissing(end - 1) {
+		if err := s.checkWrite(s.saveDamage()); err != nil {
+			return parent, err
+		}
 	}
 	cursor := s.blocks.table.NewCursor()
 	defer cursor.Close()
@@ -137,9 +149,6 @@ func (s *Store) restoreBlocks(begin, end uint64) (parent protocol.Digest, err er
 			gapBegin = findGapBegin(cursor, begin, end)
 		}
 		for end > gapBegin {
-			if err := s.saveWrittenRange(end - 1); err != nil {
-				return parent, err
-			}
 			count := min(end-gapBegin, (end-1)%blocksPerRange+1)
 			count, expected, err = s.fetchBlocks(RecordRange{TableBlocks, end - 1, count}, expected)
 			if err != nil {

@@ -1,10 +1,10 @@
 package storage
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/purlane/custody/internal/platform/wait"
@@ -19,8 +19,6 @@ type damageSet struct {
 	unsaved chan struct{}
 	// fileMutex keeps an older list of the ranges from overwriting a newer one.
 	fileMutex sync.Mutex
-	// writtenRange may have unsynced blocks of a repair, or is nil. A gap can extend far above its damaged range.
-	writtenRange atomic.Pointer[dataRange]
 
 	mutex        sync.Mutex
 	ranges       map[dataRange]*repairState
@@ -31,6 +29,8 @@ type damageSet struct {
 
 type repairState struct {
 	isRunning bool
+	// needsChild is true while the repair lacks only the first block of the next blockRange.
+	needsChild bool
 	// dueTime is zero before the first attempt.
 	dueTime time.Time
 	backoff wait.Backoff
@@ -66,12 +66,13 @@ func (d *damageSet) countRanges() int {
 }
 
 // selectRange returns the idle range that is due first, unless maxRunningRepairs are running. It
-// selects one blockRange at a time, because each repairs the whole gap above it, which can take days.
+// selects one blockRange at a time, because a block that no peer holds can take a whole timeout.
 func (d *damageSet) selectRange() (selected dataRange, dueTime time.Time, found bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for target, state := range d.ranges {
-		isStartable := !state.isRunning && (target.kind != blockRange || !d.isRepairingBlocks)
+		isWaiting := state.needsChild && d.ranges[dataRange{blockRange, target.number + 1}] != nil
+		isStartable := !state.isRunning && !isWaiting && (target.kind != blockRange || !d.isRepairingBlocks)
 		if isStartable && (!found || state.dueTime.Before(dueTime)) {
 			selected, dueTime, found = target, state.dueTime, true
 		}
@@ -87,18 +88,25 @@ func (d *damageSet) startRepair(target dataRange) {
 	d.isRepairingBlocks = d.isRepairingBlocks || target.kind == blockRange
 }
 
+// resumeRepair ends the wait of target for its child.
+func (d *damageSet) resumeRepair(target dataRange) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if state := d.ranges[target]; state != nil {
+		state.needsChild = false
+		wait.SendSignal(d.signal)
+	}
+}
+
 // finishRepair removes target if err is nil, and otherwise schedules its next attempt.
 func (d *damageSet) finishRepair(target dataRange, err error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if state := d.ranges[target]; err != nil {
-		state.isRunning = false
+		state.isRunning, state.needsChild = false, errors.Is(err, errDamagedChild)
 		state.dueTime = time.Now().Add(state.backoff.NextDelay())
 	} else {
 		delete(d.ranges, target)
-		if target.kind == blockRange {
-			d.writtenRange.Store(nil) // Each successful repair has synced the table.
-		}
 		wait.SendSignal(d.unsaved)
 	}
 	d.runningCount--

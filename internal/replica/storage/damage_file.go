@@ -45,11 +45,7 @@ func (s *Store) saveDamage() error {
 	s.damage.fileMutex.Lock()
 	defer s.damage.fileMutex.Unlock()
 	var body []byte
-	targets := s.damage.listRanges()
-	if written := s.damage.writtenRange.Load(); written != nil {
-		targets = append(targets, *written)
-	}
-	for _, target := range targets {
+	for _, target := range s.damage.listRanges() {
 		body = binary.BigEndian.AppendUint64(append(body, byte(target.kind)), target.number)
 	}
 	return durable.WriteDocument(getDamagedPath(s.directory), damagedFormat, body)
@@ -64,21 +60,6 @@ func (s *Store) saveOfflineDamage() error {
 		return err
 	}
 	return s.saveDamage()
-}
-
-// saveWrittenRange must precede the repair of the block at height, so that the next process verifies its range.
-// The inventory sees neither a record that a power loss has zeroed, nor a foreign one below a restored link.
-func (s *Store) saveWrittenRange(height uint64) error {
-	target := dataRange{blockRange, height / blocksPerRange}
-	// The backfill has its own progress.
-	if previous := s.damage.writtenRange.Load(); s.progress.current.Load().isMissing(height) || previous != nil && *previous == target {
-		return nil
-	}
-	if err := s.checkWrite(s.blocks.table.Sync()); err != nil {
-		return err
-	}
-	s.damage.writtenRange.Store(&target)
-	return s.checkWrite(s.saveDamage())
 }
 
 // saveDamageRepeatedly writes the file after each change, so that no read waits for an fsync.

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -135,7 +136,7 @@ func (s *Store) attemptRepair(target dataRange) {
 	if err == nil {
 		s.metrics.repairs.Inc()
 		s.logger.Info("repaired damaged data", "range", target.String())
-	} else if s.ctx.Err() == nil {
+	} else if s.ctx.Err() == nil && !errors.Is(err, errDamagedChild) {
 		s.logger.Warn("cannot repair damaged data yet", "range", target.String(), "error", err)
 	}
 	s.damage.finishRepair(target, err)
@@ -156,7 +157,12 @@ func (s *Store) repairRange(target dataRange) error {
 		return s.syncEntries(begin, end)
 	case blockRange:
 		begin, end := s.getRetainedBlocks(target)
-		return errors.Join(s.repairBlocks(begin, end), s.replaceForeignBlocks(begin, end))
+		gapErr := s.repairBlocks(begin, end)
+		// The range below can proceed even if another gap keeps this one damaged.
+		if _, err := s.blocks.readHeader(begin); err == nil && target.number > 0 {
+			s.damage.resumeRepair(dataRange{blockRange, target.number - 1})
+		}
+		return cmp.Or(s.replaceForeignBlocks(begin, end), gapErr)
 	case snapshotRange:
 		return s.repairSnapshots()
 	default:

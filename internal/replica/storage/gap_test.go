@@ -1,0 +1,89 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"testing"
+
+	"github.com/purlane/custody/test/assert"
+)
+
+// gapPeers records the first height of each request, and refuses the block at refusedHeight.
+type gapPeers struct {
+	*testPeers
+	refusedHeight    uint64
+	requestedHeights []uint64
+}
+
+func (p *gapPeers) FetchRecords(ctx context.Context, requested RecordRange, verify func([][]byte) error) ([][]byte, error) {
+	p.requestedHeights = append(p.requestedHeights, requested.First)
+	if requested.First == p.refusedHeight {
+		return nil, errors.New("no party has the data")
+	}
+	return p.testPeers.FetchRecords(ctx, requested, verify)
+}
+
+const damagedBegin, damagedEnd = blocksPerRange - 10, 2*blocksPerRange + 10
+
+// openStoreWithGap returns a store without background tasks, whose blocks [damagedBegin, damagedEnd) are damaged.
+func openStoreWithGap(t *testing.T) (*Store, *gapPeers) {
+	_, intact := buildStoreWithForeignBlocks(t)
+	directory, peers := copyDirectory(t, intact.source.directory), &gapPeers{testPeers: intact}
+	for height := uint64(damagedBegin); height < damagedEnd; height++ {
+		damageBlock(t, directory, height)
+	}
+	store := assert.RequireValue(openWithLimits(t.Context(), directory, testOwner, peers, nil, slog.New(slog.DiscardHandler), nil, testLimits))
+	t.Cleanup(func() { _ = store.Close() })
+	return store, peers
+}
+
+// attemptRepairs makes up to attemptCount attempts without their delays, and returns their ranges.
+func attemptRepairs(store *Store, attemptCount int) (attempted []dataRange) {
+	for target, _, found := store.damage.selectRange(); found && len(attempted) < attemptCount; target, _, found = store.damage.selectRange() {
+		store.damage.startRepair(target)
+		store.attemptRepair(target)
+		attempted = append(attempted, target)
+	}
+	return attempted
+}
+
+func TestOnlyHighestRangeOfUnavailableGapIsRetried(t *testing.T) {
+	t.Parallel()
+	store, peers := openStoreWithGap(t)
+	peers.refusedHeight = damagedEnd - 1
+	assert.RequireNoError(t, store.scrubRanges(skipThrottling))
+	attemptRepairs(store, store.damage.countRanges())
+	expected := dataRange{blockRange, damagedEnd / blocksPerRange}
+	if retried := attemptRepairs(store, 5); !slices.Equal(retried, slices.Repeat([]dataRange{expected}, 5)) {
+		t.Errorf("the retried ranges are %v, expected only %v", retried, expected)
+	}
+	peers.refusedHeight = 0
+	attemptRepairs(store, store.damage.countRanges())
+	assert.RequireNoError(t, store.verifyBlocks(1, foreignEnd, skipThrottling))
+}
+
+func TestUnavailableBlockAboveGapDoesNotStopItsRepair(t *testing.T) {
+	t.Parallel()
+	store, peers := openStoreWithGap(t)
+	peers.refusedHeight = damagedEnd + 5
+	damageBlock(t, store.directory, peers.refusedHeight)
+	store.CheckBlock(damagedBegin)
+	attemptRepairs(store, 30)
+	assert.RequireNoError(t, store.verifyBlocks(1, damagedEnd, skipThrottling))
+}
+
+// The progress of the backfill does not cover a write above the missing blocks, which a power loss can tear.
+func TestBackfillLeavesDamagedBlocksToTheRepair(t *testing.T) {
+	t.Parallel()
+	store, peers := openStoreWithGap(t)
+	damageBlock(t, store.directory, damagedBegin-1)
+	assert.RequireNoError(t, store.progress.saveProgress(func(p *progress) { p.addMissingBlocks(1, damagedBegin) }))
+	if err := store.backfillBlocks(); err == nil || len(peers.requestedHeights) > 0 {
+		t.Fatalf("the backfill requested the heights %v and returned %v, expected no request and an error", peers.requestedHeights, err)
+	}
+	attemptRepairs(store, 30)
+	assert.RequireNoError(t, store.backfillBlocks())
+	assert.RequireNoError(t, store.verifyBlocks(1, foreignEnd, skipThrottling))
+}
