@@ -104,13 +104,19 @@ func NewLedger(genesis *protocol.Membership) *Ledger {
 // GetSubmitter returns the submitter with the given ID, or nil.
 func (l *Ledger) GetSubmitter(id string) *Submitter { return l.submitters[id] }
 
-// FindSubmitter returns the ID of the submitter, revoked or not, whose current
-// key is publicKey.
-func (l *Ledger) FindSubmitter(publicKey ed25519.PublicKey) (id string, found bool) {
+// FindKeyOwner returns the ID of the submitter whose key is or was publicKey.
+func (l *Ledger) FindKeyOwner(publicKey ed25519.PublicKey) (id string, found bool) {
 	if len(publicKey) != ed25519.PublicKeySize {
 		return "", false
 	}
 	id, found = l.keyOwners[[ed25519.PublicKeySize]byte(publicKey)]
+	return id, found
+}
+
+// FindSubmitter returns the ID of the submitter, revoked or not, whose current
+// key is publicKey.
+func (l *Ledger) FindSubmitter(publicKey ed25519.PublicKey) (id string, found bool) {
+	id, found = l.FindKeyOwner(publicKey)
 	if !found || !l.submitters[id].PublicKey.Equal(publicKey) {
 		return "", false
 	}

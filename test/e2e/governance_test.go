@@ -163,9 +163,7 @@ func TestGovernance(t *testing.T) {
 		if _, refusal := signRequest(t, merchant, cluster.NewRequest(1)); refusal != nil {
 			t.Fatalf("signing with the rotated key: %v", refusal)
 		}
-		if _, err := newMerchantClient(merchantKey).Sign(t.Context(), cluster.NewRequest(1)); err == nil {
-			t.Fatal("the replaced key still signs")
-		}
+		requireSignRefusal(t, newMerchantClient(merchantKey), cluster.NewRequest(1), client.CodeForbidden)
 		applyProposal(t, running, createProposal(t, running, governance.RevokeSubmitter("merchant")), 3)
 		requireSignRefusal(t, merchant, cluster.NewRequest(1), client.CodeForbidden)
 	})

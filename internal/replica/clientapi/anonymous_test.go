@@ -110,3 +110,35 @@ func TestEachEnvelopeOfARevokedSubmitterIsRefusedAtItsFirstSubmit(t *testing.T) 
 	f.applyEnvelope(f.buildProposal(governance.RevokeSubmitter("backend")))
 	checkBurstIsForbidden(t, f)
 }
+
+func (f *fixture) rotateBackendKey() {
+	f.applyEnvelope(f.buildProposal(governance.RotateSubmitter("backend", protocoltest.GetPublicKey(protocoltest.DeriveKey("successor")))))
+}
+
+func TestEachEnvelopeOfARotatedKeyIsForbidden(t *testing.T) {
+	f := startFixture(t)
+	f.rotateBackendKey()
+	checkBurstIsForbidden(t, f)
+}
+
+func TestRotationRefusesNoEnvelopeThatIsOrCanBeApplied(t *testing.T) {
+	f := startFixture(t)
+	applied := f.buildRequests("backend", 1)
+	f.applyEnvelope(applied)
+	f.rotateBackendKey()
+	c := f.dialAs("backend")
+	c.sendSubmit(1, applied.Bytes)
+	if outcome := c.receiveResponse().GetOutcome(); len(outcome.GetRefusals()) != 1 || outcome.Refusals[0].Code != wire.Refusal_CODE_UNKNOWN_KEY {
+		t.Errorf("got outcome %v, expected unknown_key as before the rotation", outcome)
+	}
+	// The new key can still submit its envelope, and an expired one may have been applied.
+	for keyLabel, lifetime := range map[string]time.Duration{"successor": protocol.DefaultEnvelopeLifetime, "backend": -time.Hour} {
+		builder := protocol.NewEnvelopeBuilder("backend")
+		builder.AddRequest("id", "key", []byte("m"))
+		c.sendSubmit(2, builder.Sign(f.log.Genesis.ClusterID(), time.Now().Add(lifetime), protocoltest.DeriveKey(keyLabel)))
+		c.checkFailure(2, wire.Failure_REASON_NOT_ADMITTED)
+	}
+	if len(f.submitted) > 0 {
+		t.Errorf("%d envelopes were submitted for ordering, expected none", len(f.submitted))
+	}
+}

@@ -12,7 +12,6 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/ordering/mempool"
 	"github.com/purlane/custody/internal/replica/relay"
-	"github.com/purlane/custody/internal/replica/state"
 )
 
 const (
@@ -45,7 +44,7 @@ type submission struct {
 // parseFrame applies the connection's limits before it allocates the envelope.
 func (c *connection) parseFrame(frame []byte) (*protocol.Envelope, error) {
 	if c.submitterID == "" && protocol.IsPackedFrame(frame) {
-		if _, isRevoked := c.server.config.Machine.FindSubmitter(c.conn.GetPeerKey()); !isRevoked {
+		if _, isRetired := c.server.config.Machine.FindKeyOwner(c.conn.GetPeerKey()); !isRetired {
 			return nil, errUnknownKey // Only a submitter can make the replica decode a frame.
 		}
 		decodedSize, _ := protocol.GetDecodedSize(frame) // ParseFrame reports the error.
@@ -67,16 +66,20 @@ func (c *connection) openSubmission(submit *wire.Submit) error {
 		return err
 	}
 	if envelope.Kind != protocol.KindGovernance {
-		// A revoked submitter passes, to get its refusals.
-		if id, found := c.server.config.Machine.FindSubmitter(c.conn.GetPeerKey()); !found || id != envelope.SubmitterID {
+		machine, clientKey := c.server.config.Machine, c.conn.GetPeerKey()
+		if id, found := machine.FindKeyOwner(clientKey); !found || id != envelope.SubmitterID {
 			return errUnknownKey
 		}
-	}
-	if outcome := c.findRetiredKeyOutcome(envelope); outcome != nil {
-		// The connection's next request waits for this answer, so it needs no submission.
-		refusal := &wire.Outcome{SubmissionId: submit.SubmissionId, Refusals: outcome.Refusals}
-		_ = c.conn.SendWait(&wire.ClientResponse{Body: &wire.ClientResponse_Outcome{Outcome: refusal}}) // It fails only on a closed connection.
-		return nil
+		if outcome := machine.FindRetiredKeyOutcome(clientKey, envelope); outcome != nil {
+			// The connection's next request waits for this answer, so it needs no submission.
+			refusal := &wire.Outcome{SubmissionId: submit.SubmissionId, Refusals: outcome.Refusals}
+			_ = c.conn.SendWait(&wire.ClientResponse{Body: &wire.ClientResponse_Outcome{Outcome: refusal}}) // It fails only on a closed connection.
+			return nil
+		}
+		// A revoked or rotated key may learn an outcome, but gets no envelope ordered.
+		if c.submitterID == "" && !machine.WasApplied(envelope.Digest) {
+			return errUnknownKey
+		}
 	}
 	// Anonymous submissions are bounded by their number, so that no submitter can block a freeze.
 	cost := 0
@@ -112,15 +115,6 @@ func (c *connection) openSubmission(submit *wire.Submit) error {
 		}
 	})
 	return nil
-}
-
-// findRetiredKeyOutcome returns the refusals of an unapplied envelope if the key of the connection is retired, or nil.
-func (c *connection) findRetiredKeyOutcome(envelope *protocol.Envelope) *state.Outcome {
-	if c.submitterID != "" || !envelope.Kind.HasSubmitter() {
-		return nil
-	}
-	machine := c.server.config.Machine
-	return machine.FindOutcome(machine.Prepare(envelope))
 }
 
 // runSubmission returns when the submission has ended, with its response if that is not sent yet.

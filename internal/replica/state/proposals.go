@@ -45,7 +45,11 @@ func (d decision) buildOutcome() *Outcome {
 // revoked. It returns nil for any other envelope.
 func (m *Machine) FindOutcome(prepared *Prepared) *Outcome {
 	if prepared.Envelope.Kind.HasSubmitter() {
-		return m.findRevocationOutcome(prepared)
+		submitter := m.getSubmitter(prepared.Envelope.SubmitterID)
+		if submitter == nil {
+			return nil
+		}
+		return m.FindRetiredKeyOutcome(submitter.PublicKey, prepared.Envelope)
 	}
 	if prepared.proposal == nil {
 		return m.findDecisionWithoutApprovals(prepared.Envelope)

@@ -115,21 +115,6 @@ func (m *Machine) applyRequests(origin location, prepared *Prepared) (*Outcome, 
 	return outcome.buildOutcome(), nil
 }
 
-// findRevocationOutcome returns the refusals of an envelope whose submitter is
-// revoked. Revocation is permanent, so they are final unless the envelope was
-// applied before it, which is known only until the envelope expires.
-func (m *Machine) findRevocationOutcome(prepared *Prepared) *Outcome {
-	envelope := prepared.Envelope
-	m.mutex.RLock()
-	submitter := m.ledger.GetSubmitter(envelope.SubmitterID)
-	isUnapplied := envelope.NotAfterMS >= m.timestampMS && !m.applied.containsDigest(envelope.Digest)
-	m.mutex.RUnlock()
-	if submitter == nil || !submitter.Revoked || !isUnapplied || !m.isSignedBy(prepared, submitter) {
-		return nil
-	}
-	return refuseRequests(len(envelope.Requests), governance.ErrRevoked)
-}
-
 func refuseRequests(requestCount int, cause error) *Outcome {
 	outcome := outcomeBuilder{indexes: make([]uint64, 0, requestCount)}
 	for range requestCount {
