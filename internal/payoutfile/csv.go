@@ -21,6 +21,8 @@ var (
 	fieldSeparators  = []rune{',', ';', '\t', '|'}
 	totalLabelSyntax = compileLazily(`(?i)^\W*((grand |sub-?)?total(s|e|es)?|sum(me|a)?|gesamt\w*|totaal)\b`)
 	wholeBICSyntax   = compileLazily(`^[A-Z]{6}[A-Z\d]{2}([A-Z\d]{3})?$`)
+	// splitAmountSyntax matches two cells that read as one amount with a grouping or a decimal comma.
+	splitAmountSyntax = compileLazily(`^\D*(\d{1,3},\d{3}(\.\d+)?|\d+([. ]\d{3})*,\d{1,2})\s*$`)
 )
 
 // csvReader reads the rows below a header.
@@ -285,6 +287,11 @@ func (r *csvReader) checkCells(cells []string) (column int, err error) {
 	}
 	if len(cells) != r.cellCount {
 		return 0, fmt.Errorf("row has %d fields, but the first row has %d; a value that contains %q needs quotes", len(cells), r.cellCount, r.separator)
+	}
+	if column := r.columns[fieldAmount]; r.options.isSigning && r.separator == ',' && len(cells) > r.namedCount {
+		if joined := cells[column-1] + "," + cells[column]; splitAmountSyntax().MatchString(joined) {
+			return column, fmt.Errorf("%.40q may be one amount, since the row has %d fields for %d column names; quote it if it is, and otherwise delete the commas at the ends of the lines", joined, len(cells), r.namedCount)
+		}
 	}
 	return 0, nil
 }

@@ -156,3 +156,10 @@ func TestValueThatOnlyABackendSignsIsComparedOnceAccepted(t *testing.T) {
 		}
 	}
 }
+
+func TestTrailingCommaOfTheHeaderDoesNotHideASplitAmount(t *testing.T) {
+	const prefix = "request_id,key_id,beneficiary,currency,amount,reference,\na,k,B,EUR,"
+	checkRefusedOnlyForSigning(t, map[string][]string{"may be one amount": {prefix + "1,250.00,\n", prefix + "1,250,\n", prefix + "1250,50,\n"}})
+	checkAcceptedForSigning(t, prefix+"1.00,250,\n", prefix+"1,invoice 250,\n", prefix+"1,2500,\n", strings.ReplaceAll(prefix+"1,250,\n", ",", ";"),
+		strings.ReplaceAll(prefix+"1,250,\n", ",\n", "\n"))
+}
