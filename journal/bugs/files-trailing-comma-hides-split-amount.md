@@ -8,7 +8,7 @@ Status: fixed. Rank 1.
 
 **Cause.** A row may have as many cells as the header, unnamed ones included, so the extra cell was not noticed.
 
-**Fix.** If a row has more cells than names, and its amount and the next cell read as one amount, signing refuses it as ambiguous. A split name moves text into the next column, which fails that column's check unless it is the reference.
+**Fix.** If a row has more cells than names, and its amount and the next cell read as one amount, signing refuses it as ambiguous. By reading, a split name moves text into the next column, which fails that column's check unless it is the reference.
 
 **Cost.** A file whose lines all end in a comma is refused if a whole amount precedes a reference of up to three digits.
 
