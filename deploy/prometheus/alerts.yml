@@ -178,6 +178,13 @@ groups:
         annotations:
           summary: "The monitor on {{ $labels.instance }} reports {{ $labels.kind }}."
           runbook: a-fork-or-an-unknown-payout
+      - alert: CustodyMonitorStalled
+        expr: changes(custody_monitor_passes_total[10m]) == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The monitor on {{ $labels.instance }} completes no pass, so it raises no alert."
+          runbook: a-stalled-monitor
       - alert: CustodyLogNotVerified
         expr: custody_monitor_alert{kind!~"fork|unknown_payout"} == 1
         for: 2m

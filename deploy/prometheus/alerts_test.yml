@@ -228,6 +228,16 @@ tests:
             exp_annotations: {summary: "The monitor on a reports frozen.", runbook: no-quorum}
   - interval: 1m
     input_series:
+      - {series: 'custody_monitor_passes_total{instance="a"}', values: 0+60x20 1200x30}
+    alert_rule_test:
+      - {alertname: CustodyMonitorStalled, eval_time: 25m}
+      - alertname: CustodyMonitorStalled
+        eval_time: 36m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: "The monitor on a completes no pass, so it raises no alert.", runbook: a-stalled-monitor}
+  - interval: 1m
+    input_series:
       # The disk of a is full after 20 days, and that of b after 40.
       - {series: 'custody_storage_free_bytes{instance="a"}', values: 28800-1x1510}
       - {series: 'custody_storage_free_bytes{instance="b"}', values: 57600-1x1510}

@@ -3,6 +3,7 @@ package payoutfile
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -94,6 +95,15 @@ func (p *amountParser) parseAmount(text string, code receipt.Currency) (receipt.
 		return receipt.Amount{}, fmt.Errorf("%.40q is zero, expected a positive amount", text)
 	}
 	return receipt.ParseAmount(amount.String(), code)
+}
+
+// isAmount reports whether text is an amount in the currency codeText, with either decimal separator.
+func isAmount(text, codeText string) bool {
+	code, err := receipt.ParseCurrency(strings.ToUpper(strings.TrimFunc(codeText, isPadding)))
+	return err == nil && slices.ContainsFunc([]DecimalSeparator{DecimalPoint, DecimalComma}, func(separator DecimalSeparator) bool {
+		_, err := (&amountParser{separator: separator}).parseAmount(strings.TrimFunc(text, isPadding), code)
+		return err == nil
+	})
 }
 
 // isMinorUnitCode is true for the codes of market data, such as GBp and ZAc.

@@ -21,8 +21,6 @@ var (
 	fieldSeparators  = []rune{',', ';', '\t', '|'}
 	totalLabelSyntax = compileLazily(`(?i)^\W*((grand |sub-?)?total(s|e|es)?|sum(me|a)?|gesamt\w*|totaal)\b`)
 	wholeBICSyntax   = compileLazily(`^[A-Z]{6}[A-Z\d]{2}([A-Z\d]{3})?$`)
-	// splitAmountSyntax matches two cells that read as one amount with a grouping or a decimal comma.
-	splitAmountSyntax = compileLazily(`^\D*(\d{1,3},\d{3}(\.\d+)?|\d+([. ]\d{3})*,\d{1,2})\s*$`)
 )
 
 // csvReader reads the rows below a header.
@@ -241,6 +239,9 @@ func (r *csvReader) readRow() (row, error) {
 		if column, err := r.checkCells(cells); err != nil {
 			return row{}, &RowError{Line: result.line, Column: column, Cause: err}
 		}
+		if err := r.checkSplitAmount(cells, result.line); err != nil {
+			return row{}, &RowError{Line: result.line, Column: r.columns[fieldAmount], Cause: err}
+		}
 		for _, cell := range cells {
 			result.size += len(cell) + 1
 		}
@@ -288,12 +289,21 @@ func (r *csvReader) checkCells(cells []string) (column int, err error) {
 	if len(cells) != r.cellCount {
 		return 0, fmt.Errorf("row has %d fields, but the first row has %d; a value that contains %q needs quotes", len(cells), r.cellCount, r.separator)
 	}
-	if column := r.columns[fieldAmount]; r.options.isSigning && r.separator == ',' && len(cells) > r.namedCount {
-		if joined := cells[column-1] + "," + cells[column]; splitAmountSyntax().MatchString(joined) {
-			return column, fmt.Errorf("%.40q may be one amount, since the row has %d fields for %d column names; quote it if it is, and otherwise delete the commas at the ends of the lines", joined, len(cells), r.namedCount)
-		}
-	}
 	return 0, nil
+}
+
+// checkSplitAmount refuses a row that may fill an unnamed column only because its amount has an unquoted comma.
+func (r *csvReader) checkSplitAmount(cells []string, firstLine int) error {
+	if !r.options.isSigning || r.separator != ',' || len(cells) == r.namedCount {
+		return nil
+	}
+	joined := cells[r.columns[fieldAmount]-1] + "," + cells[r.columns[fieldAmount]]
+	isQuoted := firstLine == r.line && !strings.Contains(r.lastLine, joined)
+	if isQuoted || !isAmount(joined, cells[r.columns[fieldCurrency]-1]) {
+		return nil
+	}
+	return fmt.Errorf("%.40q may be one amount, since the row has %d fields for %d column names; quote it if it is, and otherwise delete the commas at the ends of the lines",
+		joined, len(cells), r.namedCount)
 }
 
 // checkLineEnd refuses a last line that may have been cut inside a value whose start is valid too.

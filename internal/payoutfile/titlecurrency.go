@@ -6,32 +6,39 @@ import (
 	"strings"
 
 	"github.com/bojanz/currency"
+	"golang.org/x/text/unicode/norm"
 )
 
 // maxCurrencyDistance allows for one word before a currency, as in "in Japanese yen" and "in GBP and USD".
 const maxCurrencyDistance = 2
 
 var (
-	titleTokenSyntax = compileLazily(`\pL+|\p{Sc}|\(`)
+	// titleTokenSyntax keeps the letters of a symbol such as R$ with it.
+	titleTokenSyntax         = compileLazily(`[\pL\p{Sc}]+|\(`)
+	parenthesizedTokenSyntax = compileLazily(`\( *([\pL\p{Sc}]+(?: *[/,&] *[\pL\p{Sc}]+)*) *\)`)
 	// currencyLabelSyntax matches a token after which a title states the currency of its amounts.
-	currencyLabelSyntax = compileLazily(`(?i)^(\(|in|en|currency|currencies|ccy|währung|devise)$`)
+	currencyLabelSyntax = compileLazily(`(?i)^(amounts?|in|en|currency|currencies|ccy|währung|devise)$`)
 	// marksByCurrencyName has arguments of isCurrencyMark.
 	marksByCurrencyName = map[string][]string{
-		"euro": {"EUR"}, "dollar": {"$"}, "pound": {"£"}, "sterling": {"GBP"}, "yen": {"JPY"}, "yuan": {"CNY"}, "zloty": {"PLN"}, "złoty": {"PLN"},
-		"franc": {"CHF", "XAF", "XOF", "XPF"}, "franken": {"CHF"}, "rupee": {"INR", "PKR", "LKR", "NPR", "MUR"}, "peso": {"$", "PHP"},
+		"euro": {"EUR"}, "dollar": {"$"}, "pound": {"£", "EGP", "LBP", "SDG"}, "sterling": {"GBP"}, "yen": {"JPY"}, "yuan": {"CNY"}, "zloty": {"PLN"}, "złoty": {"PLN"},
+		"franc": {"BIF", "CDF", "CHF", "DJF", "GNF", "KMF", "RWF", "XAF", "XOF", "XPF"}, "franken": {"CHF"},
+		"rupee": {"INR", "PKR", "LKR", "NPR", "MUR", "SCR"}, "peso": {"$", "PHP"},
 		"krona": {"SEK", "ISK"}, "kronor": {"SEK"}, "krone": {"DKK", "NOK"}, "kroner": {"DKK", "NOK"},
 	}
 )
 
 // findStatedCurrencies returns the codes and symbols that title states for its amounts.
 func findStatedCurrencies(title string) (marks []string) {
+	title = parenthesizedTokenSyntax().ReplaceAllString(norm.NFKC.String(title), " in $1 ")
 	tokens, lastIndex := titleTokenSyntax().FindAllString(title, -1), -1
 	for i, token := range tokens {
 		var tokenMarks []string
 		if i <= lastIndex {
 			tokenMarks = parseCurrencyToken(token, i == len(tokens)-1)
 		}
-		if len(tokenMarks) > 0 || currencyLabelSyntax().MatchString(token) {
+		if token == "(" {
+			lastIndex = -1
+		} else if len(tokenMarks) > 0 || currencyLabelSyntax().MatchString(token) {
 			marks, lastIndex = append(marks, tokenMarks...), i+maxCurrencyDistance
 		}
 	}
@@ -42,7 +49,7 @@ func findStatedCurrencies(title string) (marks []string) {
 // parseCurrencyToken takes a code in lower case only if isLast is true, and never ALL, since many codes are also words.
 func parseCurrencyToken(token string, isLast bool) []string {
 	code, word := strings.ToUpper(token), strings.ToLower(token)
-	if currencySymbolSyntax().MatchString(token) || currency.IsValid(code) && code != "ALL" && (token == code || token == word && isLast) {
+	if currencySymbolSyntax().FindString(token) == token || currency.IsValid(code) && code != "ALL" && (token == code || token == word && isLast) {
 		return []string{code}
 	}
 	return marksByCurrencyName[strings.TrimSuffix(word, "s")]

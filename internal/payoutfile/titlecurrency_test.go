@@ -7,13 +7,19 @@ func TestCurrencyOfATitleMustBeThatOfEachRow(t *testing.T) {
 		"JPY": {"Amounts in JPY", "amounts in jpy", "All amounts are in Japanese yen", "Amounts in ¥", "Currency:,JPY", "Payouts (JPY)", "Payouts in JPY", "Week 2\nBeträge in JPY"},
 		"USD": {"Amounts in US dollars", "Amounts in $", "Amounts in GBP and USD", "Total in USD: 1\nTotal in GBP: 2"},
 		"GBP": {"Figures in pounds sterling", "Payouts (£)"},
+		"EGP": {"Amounts in Egyptian pounds"}, "RWF": {"Amounts in Rwandan francs"},
+		"CNY": {"Payouts (￥)", "Amounts: CNY", "Amounts in CNY (1 EUR = 8 CNY)"},
 	} {
 		for _, title := range titles {
 			checkAcceptedForSigning(t, title+"\n"+header+"a,k,1,"+code+",A,\n")
 			checkRefusedOnlyForSigning(t, map[string][]string{"but the row's currency is EUR": {title + "\n" + header + "a,k,1," + code + ",A,\n" + validRow}})
 		}
 	}
-	for _, title := range []string{"Payouts from the USD account", "PAYOUTS IN ALL REGIONS", "Payouts (all)", "Dollar Stores Inc", "ALL AMOUNTS IN LOCAL CURRENCY", "Totals in all branches"} {
+	for _, title := range []string{"Payouts from the USD account", "PAYOUTS IN ALL REGIONS", "Payouts (all)", "Dollar Stores Inc", "ALL AMOUNTS IN LOCAL CURRENCY", "Totals in all branches",
+		"Supplier payments (Sterling Bank)", "PAYOUTS (TOP 100 MERCHANTS)", "Contractors (PHP team)"} {
 		checkAcceptedForSigning(t, title+"\n"+header+validRow)
+	}
+	for code, title := range map[string]string{"BRL": "Pagamentos (R$)", "EGP": "Payouts in E£", "GHS": "Payouts (GH₵)"} {
+		checkAcceptedForSigning(t, title+"\n"+header+"a,k,1,"+code+",A,\n")
 	}
 }

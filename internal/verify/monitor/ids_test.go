@@ -47,3 +47,11 @@ func TestAlertNamesTheMissingLineEndAndClearsWithIt(t *testing.T) {
 		checkReport(t, runWithIDs("first\nsecond-2\n"), nil)
 	}
 }
+
+func TestAlertNamesTheLineEndAfterTheNextExport(t *testing.T) {
+	runWithIDs := newIDFileRunner(t)
+	runWithIDs("first\nthird\nsecond")
+	if alerts := runWithIDs("fourth\n").Alerts; len(alerts) != 1 || !strings.Contains(alerts[0].Detail, "no line end") {
+		t.Errorf("got alerts %+v, expected one that names a missing line end as a possible cause", alerts)
+	}
+}

@@ -256,6 +256,9 @@ func (f *keyFollower) addUnknownAlerts(report *Report) {
 	}
 	for _, key := range f.keys {
 		if key.UnknownCount > 0 {
+			if f.config.ExpectedIDsFile != "" && hints[key.ID] == "" {
+				hints[key.ID] = fmt.Sprintf("; in %s, an ID counts only once its line is ended, so an own payout is unknown if it had no line end in an earlier export", f.config.ExpectedIDsFile)
+			}
 			report.addAlert(AlertUnknownPayout, "key %q has %d unknown payouts, including %q; compare them with what was intended, since a receipt does not show that%s",
 				key.ID, key.UnknownCount, examples[key.ID], hints[key.ID])
 		}
