@@ -115,6 +115,9 @@ func (c *Core) fetchFinalized() {
 		return
 	}
 	for _, queued := range c.listQueriedBlocks() {
+		if c.network.IsBehind && c.isBeyondHead(queued) && !c.canQueryBeyondHead() {
+			return
+		}
 		c.chargeScan(&c.finalizedScan, 1+len(queued.entries))
 		for _, target := range queued.entries {
 			if c.isFetchDue(target) {
@@ -125,16 +128,35 @@ func (c *Core) fetchFinalized() {
 }
 
 // listQueriedBlocks returns the incomplete blocks of the lookahead. While ranges are
-// open, it leaves to them the blocks that start more than headBytes after the first.
+// open, it leaves to them the blocks beyond the head.
 func (c *Core) listQueriedBlocks() []queuedBlock {
 	queue, begin := c.chain.queue, c.chain.deliveredCount
 	end := begin
 	for ; end < len(queue) && c.isInLookahead(end); end++ {
-		if c.chain.openRangeCount > 0 && queue[end].offset >= queue[begin].offset+headBytes {
+		if c.chain.openRangeCount > 0 && c.isBeyondHead(queue[end]) {
 			break
 		}
 	}
 	return queue[begin:end]
+}
+
+// isBeyondHead reports whether queued starts at least headBytes after the first incomplete block.
+func (c *Core) isBeyondHead(queued queuedBlock) bool {
+	return queued.offset >= c.chain.queue[c.chain.deliveredCount].offset+headBytes
+}
+
+// canQueryBeyondHead reports whether all open queries are with answering peers, and such a peer
+// has room for another. Otherwise its answer could be held until an earlier query has timed out.
+func (c *Core) canQueryBeyondHead() (hasWindow bool) {
+	for id := protocol.PartyID(1); id.IsValid(); id++ {
+		p := &c.peers[id]
+		if c.isAnswering(p) {
+			hasWindow = hasWindow || c.connected.Contains(id) && p.hasWindow()
+		} else if len(p.queries) > 0 {
+			return false
+		}
+	}
+	return hasWindow
 }
 
 // fetchProposed fetches what the votes wait for, ahead of the holders' older placeholders.

@@ -377,3 +377,46 @@ func TestProposedEnvelopeOvertakesABacklogOfAcknowledgedOnes(t *testing.T) {
 	c.advanceTime(roundTrip)
 	requireEqual(t, "verdict after one round trip", c.cores[7].CheckPayload(nil, block, 1), protocol.BlockValid)
 }
+
+func TestDirectCopiesWithinAGracePeriodCauseNoQueries(t *testing.T) {
+	c := newCluster(t)
+	// The stream to party 7 falls behind by 1 ms with each envelope, up to 40 ms.
+	var backlog []*protocol.Envelope
+	for tick := range 300 {
+		envelope := c.submitTo(c.createEnvelope("a", envelopeSize), 1, 2, 3, 4, 5, 6)
+		c.advanceTime(envelopeInterval)
+		c.finalizeBlock(c.createBlock(uint64(tick+1), envelope))
+		backlog = append(backlog, envelope)
+		if tick >= 40 || tick%10 != 9 {
+			c.submitTo(backlog[0], 7)
+			backlog = backlog[1:]
+		}
+	}
+	requireEqual(t, "query count", c.countQueries(), 0)
+	// The submitter dies with the backlog unsent.
+	c.advanceTime(2 * grace)
+	requireEqual(t, "applied height", c.appliedHeights[7], 300)
+	requireEqual(t, "query count", c.countQueries(), len(backlog))
+}
+
+func TestCatchUpFetchesOnlyFinalizedEnvelopesAtTheHead(t *testing.T) {
+	c := newCluster(t)
+	core := c.cores[7]
+	core.SetNetwork(Network{RoundTrip: roundTrip, Reachable: protocol.AllParties, IsBehind: true})
+	live := c.submitTo(c.createEnvelope("a", envelopeSize), 1, 2, 3, 4, 5, 6)
+	c.mute = protocol.NewPartySet(1, 2)
+	for height := range uint64(MaxQueuedBlocks + 1) {
+		core.AddFinalized([]protocol.FinalizedBlock{{Block: c.createBlock(height+1, c.createEnvelope("a", envelopeSize))}})
+	}
+	for range 500 {
+		c.advanceTime(30 * time.Millisecond)
+		if core.GetHeldBytes() > headBytes+envelopeSize {
+			t.Fatalf("%d bytes are held, expected at most the %d of the head", core.GetHeldBytes(), headBytes)
+		}
+	}
+	requireEqual(t, "applied height", c.appliedHeights[7], MaxQueuedBlocks)
+	requireEqual(t, "answered queries", c.countQueries()-c.queryCounts[1]-c.queryCounts[2], MaxQueuedBlocks)
+	core.SetNetwork(Network{RoundTrip: roundTrip, Reachable: protocol.AllParties})
+	c.advanceTime(grace)
+	requireEqual(t, "ready parties", c.listReady(live), protocol.AllParties)
+}

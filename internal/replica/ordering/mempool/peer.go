@@ -62,6 +62,8 @@ func (c *Core) hasBackgroundWindow(p *peer) bool {
 
 func (c *Core) getQueryTimeout() time.Duration { return queryTimeoutGracePeriods * c.getGracePeriod() }
 
+func (c *Core) isAnswering(p *peer) bool { return c.now < p.answeredAt+c.getQueryTimeout() }
+
 // getQueryDeadline uses the current round trip, so that a query does not keep the
 // timeout of an estimate that has since been corrected.
 func (c *Core) getQueryDeadline(query openQuery) instant {
@@ -128,7 +130,7 @@ func (c *Core) chooseSource(target *entry, candidates protocol.PartySet) (source
 			running = running.With(id)
 		}
 		// After one failure, the query must not go to a second peer that has just stopped.
-		if target.fetch.attemptCount > 0 && c.now < p.answeredAt+c.getQueryTimeout() {
+		if target.fetch.attemptCount > 0 && c.isAnswering(p) {
 			answering = answering.With(id)
 		}
 	}
