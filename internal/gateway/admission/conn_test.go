@@ -19,6 +19,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/suite"
 )
 
 const (
@@ -453,6 +454,12 @@ func TestInputThatTheServerHasNotReadIsBoundedAndKept(t *testing.T) {
 		if sentSize < maxBufferSize || sentSize > maxBufferSize+frameHeaderSize+MaxFrameSize {
 			t.Errorf("%d bytes were read ahead, expected %d and at most one more frame", sentSize, maxBufferSize)
 		}
+		suite.ExpectFailure(t, suite.KnownBug{Name: "http2-read-ahead-exceeds-release"}, func() error {
+			if limit := 8<<20 + 32<<10; sentSize > limit {
+				return fmt.Errorf("%d bytes were read ahead, expected at most %d", sentSize, limit)
+			}
+			return nil
+		})
 		assert.RequireNoError(t, peer.Close())
 		if received := assert.RequireValue(io.ReadAll(conn)); !bytes.Equal(received, input[:sentSize]) {
 			t.Errorf("the %d bytes received differ from the %d bytes sent", len(received), sentSize)
