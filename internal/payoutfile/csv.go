@@ -239,8 +239,8 @@ func (r *csvReader) readRow() (row, error) {
 		if column, err := r.checkCells(cells); err != nil {
 			return row{}, &RowError{Line: result.line, Column: column, Cause: err}
 		}
-		if err := r.checkSplitAmount(cells, result.line); err != nil {
-			return row{}, &RowError{Line: result.line, Column: r.columns[fieldAmount], Cause: err}
+		if column, err := r.checkSplitValues(cells, result.line); err != nil {
+			return row{}, &RowError{Line: result.line, Column: column, Cause: err}
 		}
 		for _, cell := range cells {
 			result.size += len(cell) + 1
@@ -292,18 +292,26 @@ func (r *csvReader) checkCells(cells []string) (column int, err error) {
 	return 0, nil
 }
 
-// checkSplitAmount refuses a row that may fill an unnamed column only because its amount has an unquoted comma.
-func (r *csvReader) checkSplitAmount(cells []string, firstLine int) error {
+// checkSplitValues refuses a row that may fill an unnamed column only because its amount or its
+// beneficiary has an unquoted comma.
+func (r *csvReader) checkSplitValues(cells []string, firstLine int) (column int, err error) {
 	if !r.options.isSigning || r.separator != ',' || len(cells) == r.namedCount {
-		return nil
+		return 0, nil
 	}
-	joined := cells[r.columns[fieldAmount]-1] + "," + cells[r.columns[fieldAmount]]
-	isQuoted := firstLine == r.line && !strings.Contains(r.lastLine, joined)
-	if isQuoted || !isAmount(joined, cells[r.columns[fieldCurrency]-1]) {
-		return nil
+	for _, f := range []field{fieldBeneficiary, fieldAmount} {
+		value, next := cells[r.columns[f]-1], cells[r.columns[f]]
+		joined := value + "," + next
+		isQuoted := firstLine == r.line && !strings.Contains(r.lastLine, joined)
+		isOneValue := strings.HasPrefix(next, " ") && !isBlank(next) && !strings.HasPrefix(value, " ")
+		if f == fieldAmount {
+			isOneValue = isAmount(joined, cells[r.columns[fieldCurrency]-1])
+		}
+		if isOneValue && !isQuoted {
+			return r.columns[f], fmt.Errorf("%.40q may be one %s, since the row has %d fields for %d column names; quote it if it is, and otherwise delete the commas at the ends of the lines",
+				joined, fieldNames[f], len(cells), r.namedCount)
+		}
 	}
-	return fmt.Errorf("%.40q may be one amount, since the row has %d fields for %d column names; quote it if it is, and otherwise delete the commas at the ends of the lines",
-		joined, len(cells), r.namedCount)
+	return 0, nil
 }
 
 // checkLineEnd refuses a last line that may have been cut inside a value whose start is valid too.

@@ -157,6 +157,12 @@ func TestValueThatOnlyABackendSignsIsComparedOnceAccepted(t *testing.T) {
 	}
 }
 
+func TestTrailingCommaOfTheHeaderDoesNotHideASplitName(t *testing.T) {
+	const prefix = "request_id,key_id,amount,currency,beneficiary,reference,\na,k,1.00,EUR,"
+	checkRefusedOnlyForSigning(t, map[string][]string{"may be one beneficiary": {prefix + "Smith, John,\n"}})
+	checkAcceptedForSigning(t, prefix+"Smith,rent,\n", prefix+" Smith, rent,\n", prefix+"\"Smith\", rent,\n", prefix+"Smith, ,\n")
+}
+
 func TestTrailingCommaOfTheHeaderDoesNotHideASplitAmount(t *testing.T) {
 	const prefix = "request_id,key_id,beneficiary,currency,amount,reference,\na,k,B,EUR,"
 	checkRefusedOnlyForSigning(t, map[string][]string{"may be one amount": {prefix + "1,250.00,\n", prefix + "1,250,\n", prefix + "1250,50,\n",

@@ -8,10 +8,10 @@ Status: fixed. Rank 1.
 
 **Cause.** A row may have as many cells as the header, unnamed ones included, so the extra cell was not noticed.
 
-**Fix.** If a row has more cells than names, and its amount and the next cell read as one amount, signing refuses it as ambiguous. By reading, a split name moves text into the next column, which fails that column's check unless it is the reference.
+**Fix.** If a row has more cells than names, and its amount and the next cell read as one amount, signing refuses it as ambiguous. So it does if the cell after the beneficiary starts with a space, since a tester got `Smith, John` read as `Smith`. `Smith,John` cannot be told from a name and a reference.
 
 The first version had its own pattern for amounts, and a tester got seven forms past it, such as `1,250.00 EUR`. It also refused quoted cells. The check now uses the parser of amounts.
 
 **Cost.** A file whose lines all end in a comma is refused if an unquoted whole amount precedes a short numeric reference.
 
-**Test.** `TestTrailingCommaOfTheHeaderDoesNotHideASplitAmount` in `internal/payoutfile` failed without the fix.
+**Test.** `TestTrailingCommaOfTheHeaderDoesNotHideASplitAmount` and `TestTrailingCommaOfTheHeaderDoesNotHideASplitName` in `internal/payoutfile` failed without the fix.
