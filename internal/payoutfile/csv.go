@@ -300,13 +300,14 @@ func (r *csvReader) checkSplitValues(cells []string, firstLine int) (column int,
 	}
 	for _, f := range []field{fieldBeneficiary, fieldAmount} {
 		value, next := cells[r.columns[f]-1], cells[r.columns[f]]
-		joined := value + "," + next
-		isQuoted := firstLine == r.line && !strings.Contains(r.lastLine, joined)
-		isOneValue := strings.HasPrefix(next, " ") && !isBlank(next) && !strings.HasPrefix(value, " ")
+		joined := value + ", " + next
+		isOneValue := !isBlank(next) && strings.Contains(r.lastLine, joined) && !strings.Contains(r.lastLine, ", "+joined)
 		if f == fieldAmount {
-			isOneValue = isAmount(joined, cells[r.columns[fieldCurrency]-1])
+			joined = value + "," + next
+			mayBeUnquoted := firstLine != r.line || strings.Contains(r.lastLine, joined)
+			isOneValue = mayBeUnquoted && isAmount(joined, cells[r.columns[fieldCurrency]-1])
 		}
-		if isOneValue && !isQuoted {
+		if isOneValue {
 			return r.columns[f], fmt.Errorf("%.40q may be one %s, since the row has %d fields for %d column names; quote it if it is, and otherwise delete the commas at the ends of the lines",
 				joined, fieldNames[f], len(cells), r.namedCount)
 		}
