@@ -19,6 +19,7 @@ import (
 	"github.com/purlane/custody/internal/dev/loadgen"
 	"github.com/purlane/custody/internal/gateway"
 	"github.com/purlane/custody/internal/gateway/gatewayclient"
+	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -83,7 +84,7 @@ func (c *benchCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	options.Verifier = newFollowingVerifier(ctx, policy)
+	options.Verifier = logclient.NewFollowingVerifier(ctx, policy)
 	if options.KeyIDs, err = loadgen.ListKeyIDs(ctx, policy, c.Keys); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/gateway/gatewayclient"
+	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -54,5 +55,5 @@ func (f *gatewayFlags) loadVerifier(ctx context.Context) (*receipt.Verifier, err
 	if err != nil {
 		return nil, err
 	}
-	return newFollowingVerifier(ctx, policy), nil
+	return logclient.NewFollowingVerifier(ctx, policy), nil
 }

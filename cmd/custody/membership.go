@@ -45,14 +45,6 @@ func loadLatestPolicy(ctx context.Context, path string) (*receipt.Policy, error)
 	return policy, nil
 }
 
-// newFollowingVerifier asks the parties for later epochs before it rejects a checkpoint.
-func newFollowingVerifier(ctx context.Context, policy *receipt.Policy) *receipt.Verifier {
-	return receipt.NewUpdatingVerifier(policy, func(current *receipt.Policy) *receipt.Policy {
-		latest, _ := logclient.FetchLatestPolicy(ctx, current, logclient.Options{}) // The verifier then reports the checkpoint.
-		return latest
-	})
-}
-
 func loadDescriptors(paths []string) (descriptors []*setup.Descriptor, err error) {
 	for _, path := range paths {
 		descriptor, err := config.LoadFile(path, setup.ParseDescriptor)

@@ -60,7 +60,7 @@ func (c *reconcileCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		options.Voids, options.MinSize = state.Voids, state.Checkpoint.Size
+		policy, options.Voids, options.MinSize = state.Policy, state.Voids, state.Checkpoint.Size
 	}
 	client, err := audit.NewClient(policy)
 	if err != nil {

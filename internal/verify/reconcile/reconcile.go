@@ -110,7 +110,7 @@ func Run(ctx context.Context, client *logclient.Client, options Options, report 
 	for _, keyID := range options.KeyIDs {
 		c.keyIDs[keyID] = true
 	}
-	verifier := receipt.NewVerifier(client.GetPolicy())
+	verifier := logclient.NewFollowingVerifier(ctx, client.GetPolicy())
 	for _, path := range options.ReceiptPaths {
 		if err := c.readReceipts(ctx, verifier, path); err != nil {
 			return nil, fmt.Errorf("read receipts from %s: %w", path, err)
@@ -148,6 +148,11 @@ func (c *comparison) readReceipts(ctx context.Context, verifier *receipt.Verifie
 	return receiptfile.VerifyLines(ctx, verifier, file, func(line *receiptfile.Line) error {
 		switch {
 		case line.Err != nil:
+			if c.summary.InvalidCount == 0 {
+				if _, err := c.log.client.CheckEpoch(ctx, c.log.checkpoint, 0); err != nil {
+					return fmt.Errorf("line %d: %w; the policy may be outdated, so repeat the command: %w", line.Number, line.Err, err)
+				}
+			}
 			c.summary.InvalidCount++
 			return c.report.writeDifference(&Difference{Kind: kindInvalid, Detail: fmt.Sprintf("%s: line %d: %v", path, line.Number, line.Err)})
 		case line.Cancellation != nil:

@@ -235,3 +235,20 @@ func TestCachedCheckpointDoesNotHideAnEntryBelowMinSize(t *testing.T) {
 		t.Errorf("report is %s, expected the entry that the cached checkpoint lacks", output)
 	}
 }
+
+func TestReceiptIsNotCalledInvalidUnderAnOutdatedPolicy(t *testing.T) {
+	f := &fixture{Cluster: logtest.NewCluster(t), t: t}
+	log := f.NewLog()
+	log.ReplaceCosigner(1)
+	index := log.AddRequest("key-0", "payout-1")
+	// The outdated policy knows four of a later receipt's five cosigners.
+	signed := log.PublishAs(protocol.NewPartySet(2, 3, 4, 5), time.Now()).CreateReceipt(index)
+	view := log.Publish()
+	view.Epoch = 1
+	f.Serve(protocol.AllParties, view)
+	output, err := f.runComparison(Options{}, "csv", string(signed.AppendJSON(nil)))
+	assert.CheckErrorText(t, err, "starts a later epoch")
+	if strings.Contains(output, kindInvalid) {
+		t.Errorf("output is %q, expected no %s", output, kindInvalid)
+	}
+}
