@@ -53,6 +53,8 @@ export async function parsePolicy(text) {
   const parseWitness = ([, name, key]) => Promise.all([...findLines("#custody-retired").filter((fields) => fields[1] === name), [null, name, key, 2n ** 64n]]
     .map(async ([, , text, lastSize]) => ({ ...await parseKey(text, 4), lastSize: BigInt(lastSize) })));
   const witnesses = await Promise.all(findLines("witness").filter(([, name]) => members.includes(name)).map(parseWitness));
+  check(new Set(members).size === members.length, "the group repeats a member");
+  check(new Set(witnesses.flat().map((key) => encodeHex(key.publicKey))).size === witnesses.flat().length, "the policy repeats a key");
   return { log: await parseKey(logs[0][1], 1), witnesses, threshold: Number(threshold), verifiedNotes: new Map() };
 }
 

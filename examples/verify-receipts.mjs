@@ -36,8 +36,9 @@ async function* readLines(path) {
   yield Buffer.from(rest, "latin1");
 }
 
-const { values: options, positionals } = parseArgs({ options: { payouts: { type: "boolean" }, bank: { type: "string" } }, allowPositionals: true });
+const { values: options, positionals } = parseArgs({ options: { payouts: { type: "boolean" }, bank: { type: "string", multiple: true } }, allowPositionals: true });
 if (positionals.length !== 2) throw new Error("usage: node verify-receipts.mjs [--payouts | --bank NAME] POLICY RECEIPTS");
+if (options.bank?.length > 1) throw new Error("--bank is repeated, expected one value");
 if (options.bank !== undefined) options.payouts = true;
 const policy = await parsePolicy(readFileSync(positionals[0], "utf8"));
 // A request ID has one entry, so the index identifies the payout.
@@ -50,7 +51,7 @@ for await (const bytes of readLines(positionals[1])) {
     if (trimLine(line) === "") continue;
     const verified = await verifyLine(policy, line);
     const { kind, index, payout } = verified;
-    if (options.bank !== undefined) checkExecution(verified, options.bank);
+    if (options.bank !== undefined) checkExecution(verified, options.bank[0]);
     else if (options.payouts) getPayout(verified);
     if (options.payouts && !printedIndexes.has(index)) {
       printedIndexes.add(index);

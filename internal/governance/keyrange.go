@@ -15,7 +15,7 @@ const MaxOperationKeys = 100_000
 // minRangeLength is the shortest run of key IDs that is written as a range.
 const minRangeLength = 3
 
-// rangeSyntax matches prefix{first..last}. As in a shell, the numbers are padded
+// rangeSyntax matches prefix{first..last}. The numbers are padded
 // with zeros to the width of first.
 var rangeSyntax = regexp.MustCompile(`^([^{]*)\{([0-9]{1,18})\.\.([0-9]{1,18})\}$`)
 

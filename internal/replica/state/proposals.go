@@ -31,7 +31,7 @@ func newRejection(cause error) decision {
 func (d decision) buildOutcome() *Outcome {
 	outcome := &Outcome{Applied: true, Indexes: []uint64{d.index}}
 	if d.index == Refused {
-		restoredDetail := "proposal was rejected earlier; inspect it with --policy for the cause"
+		restoredDetail := "proposal was rejected earlier, which is final; write a new one, and check it with --policy"
 		if d.needsQuorum {
 			restoredDetail = governance.ErrNeedsQuorum.Error()
 		}
