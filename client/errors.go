@@ -14,7 +14,8 @@ const (
 	CodeInvalidRequest Code = "invalid_request"
 	// CodeUnauthenticated means that a gateway did not accept the bearer token.
 	CodeUnauthenticated Code = "unauthenticated"
-	// CodeForbidden means that the key is frozen or not granted to the submitter.
+	// CodeForbidden means that the key is frozen or not granted to the submitter, or that
+	// the submitter's own key is revoked or rotated.
 	CodeForbidden Code = "forbidden"
 	// CodeUnknownKey means that no active key has the key ID.
 	CodeUnknownKey Code = "unknown_key"

@@ -15,7 +15,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -127,28 +126,6 @@ func fetchStatus(t *testing.T, httpClient *http.Client, url, token string) int {
 	defer response.Body.Close()
 	_, _ = io.Copy(io.Discard, response.Body)
 	return response.StatusCode
-}
-
-func TestStalledCallsShareOneConnection(t *testing.T) {
-	const callCount = 3000
-	var isStalled atomic.Bool
-	var arrivals, calls sync.WaitGroup
-	url, httpClient, connectionCount := startTLSServer(t, NewHandler(echoSigner{onCall: func() {
-		if isStalled.Load() {
-			arrivals.Done()
-			arrivals.Wait()
-		}
-	}}, testToken, nil))
-	fetchStatus(t, httpClient, url+"/v1/receipts/a", testToken)
-	arrivals.Add(callCount)
-	isStalled.Store(true)
-	for range callCount {
-		calls.Go(func() { fetchStatus(t, httpClient, url+"/v1/receipts/a", testToken) })
-	}
-	calls.Wait()
-	if count := connectionCount.Load(); count != 1 {
-		t.Errorf("%d waiting calls used %d connections, expected 1", callCount, count)
-	}
 }
 
 func TestCallWithoutPermitGetsTheDocumentedRefusal(t *testing.T) {

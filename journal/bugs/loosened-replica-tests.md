@@ -26,3 +26,6 @@ f731bf7 removed three tests of 97c0637 from these packages. Two are the loosened
 | The test of the term's rise had one seed. | It has eight. With 1% loss, seed 5 gave a rise of 4, where the limit was 3. So that limit is no property of the design: the margin rises only after three replaced leaders, which need not fall into the first 5 s. Seed 1 keeps it, and the others may use one rotation of seven. |
 | CI never ran the race detector. | It runs on `chain`, `checkpoint`, `heartbeat`, `relay`, `transfer` and `platform`, which passed seven times. The other packages [time out under it](../test-duration.md#the-race-detector), or were not tried again. |
 | `late-in-every-role` failed its check that a liar still leads, on a contended host. | Unchanged. The liar leaves 30 ms of the margin for scheduling, and a host that takes more gets it replaced, as it should. The benchmark then rightly refuses to report that row as a late leader's. One run at 12,000/s with real packets passed, with no change of term and a worst window of 257 ms. |
+
+A model that planted defects found two more gaps. The two tests of rejoining now also require the phase before the peers' confirmation, and let no time pass. `TestSimulation` finds the planted bug
+`AncestorsOmitPendingOutput` in 0 of 15,000 seeds, against 4 of 2,000 at 97c0637; we did not find out why. Eleven other tests fail on it, and it is now listed with one of those.

@@ -64,6 +64,8 @@ func TestRootWritesNothingToAnotherUsersStore(t *testing.T) {
 	}
 	configuration := &config.Replica{Membership: protocoltest.NewCluster("example.test/datadir").Genesis, Party: 1, DataDirectory: t.TempDir()}
 	directory := storage.GetDirectory(configuration.DataDirectory)
+	assert.RequireNoError(t, os.Chown(configuration.DataDirectory, 65533, -1))
+	assert.CheckErrorText(t, ForceRecovery(configuration), "belongs to user 65533")
 	assert.RequireNoError(t, os.Mkdir(directory, 0o700))
 	assert.RequireNoError(t, os.Chown(directory, 65534, -1))
 	_, err := OpenStore(configuration, slog.New(slog.DiscardHandler))

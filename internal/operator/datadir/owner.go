@@ -11,11 +11,15 @@ import (
 	"github.com/purlane/custody/internal/replica/storage"
 )
 
-// CheckUser fails if this process runs as root and another user owns the store. That user's
-// replica could not open the files that this process would create.
+// CheckUser fails if this process runs as root and another user owns the store, or the data directory
+// if it has no store yet. That user's replica could not open the files that this process would create.
 func CheckUser(configuration *config.Replica) error {
 	directory := storage.GetDirectory(configuration.DataDirectory)
 	info, err := os.Stat(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		directory = configuration.DataDirectory
+		info, err = os.Stat(directory)
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {

@@ -212,6 +212,7 @@ func TestRejoinNeedsTwoPipelinesAboveReports(t *testing.T) {
 		f.receiveProposal(block)
 		f.finalizeBlocks(block)
 	}
+	f.expectPhase(PhaseResumed)
 	f.receiveAllProbes()
 	f.expectPhase(PhaseRejoined)
 	if votes := listSent[*Vote](f); len(votes) > 0 {
@@ -228,6 +229,7 @@ func TestRejoinInLaterTermNeedsWholePipeline(t *testing.T) {
 		f.expectPhase(PhaseAbstaining)
 		f.finalizeBlocks(block)
 	}
+	f.expectPhase(PhaseResumed)
 	f.receiveAllProbes()
 	f.expectPhase(PhaseRejoined)
 }
