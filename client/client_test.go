@@ -364,3 +364,12 @@ func TestNewRejectsInvalidConfiguration(t *testing.T) {
 		}
 	}
 }
+
+func TestClientRequestsNoncesFromSignersWithManyPools(t *testing.T) {
+	c := startCluster(t)
+	c.isShortOfNonces.Store(true)
+	second := assert.RequireValue(New(c.getConfig()))
+	defer second.Close()
+	_, err := second.Sign(t.Context(), newRequest("a"))
+	assert.RequireNoError(t, err)
+}

@@ -28,7 +28,8 @@ type fakeParty struct {
 	// nonces is indexed by sequence number.
 	nonces []frost.Nonce
 	// poolDepth is the number of unused nonces.
-	poolDepth int
+	poolDepth      int
+	requestedDepth uint32
 }
 
 func (p *fakeParty) serveRequests() {
@@ -73,7 +74,9 @@ func (p *fakeParty) setPoolDepth(depth uint32) {
 	if depth > p.cluster.maxPoolDepth.Load() {
 		p.cluster.maxPoolDepth.Store(depth)
 	}
-	if p.poolDepth < int(depth) {
+	isRepeated := depth == p.requestedDepth
+	p.requestedDepth = depth
+	if p.poolDepth < int(depth) && (isRepeated || !p.cluster.isShortOfNonces.Load()) {
 		p.poolDepth += wire.MaxSigningItems
 		p.addNonces(wire.MaxSigningItems)
 	}

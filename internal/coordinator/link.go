@@ -32,6 +32,8 @@ type link struct {
 	invalidResultCount       uint64
 	// pausedUntil is the earliest time at which further commitments are validated.
 	pausedUntil time.Time
+	// shortageReportedAt is when poolDepth was last repeated.
+	shortageReportedAt time.Time
 }
 
 // discardPool forgets the commitments of a pool that has closed.
@@ -70,6 +72,24 @@ func (l *link) countCommitments() (count int) {
 		count += queue.commitmentCount
 	}
 	return count
+}
+
+// reportShortage repeats the pool depth unless a pool has nonceCount commitments. A signer
+// with many pools keeps the nonces of a full job only for those that do so.
+func (l *link) reportShortage(now time.Time, nonceCount int) {
+	for _, queue := range l.queues {
+		if queue.commitmentCount >= nonceCount {
+			return
+		}
+	}
+	if nonceCount > 0 && now.Sub(l.shortageReportedAt) >= demandPeriod {
+		l.shortageReportedAt = now
+		l.sendPoolDepth()
+	}
+}
+
+func (l *link) sendPoolDepth() {
+	l.conn.Send(&wire.ClientRequest{Body: &wire.ClientRequest_PoolDepth{PoolDepth: uint32(l.poolDepth)}})
 }
 
 // AddConnection uses conn for the party's jobs. A party has one connection at a time.
@@ -135,7 +155,7 @@ func (c *Coordinator) updatePoolDepth(id protocol.PartyID) {
 	depth := min(c.poolDepth, party.receivedCount+poolDepthStep)
 	if party.poolDepth == 0 || depth > party.poolDepth && !c.unresponsive.Contains(id) {
 		party.poolDepth = depth
-		party.conn.Send(&wire.ClientRequest{Body: &wire.ClientRequest_PoolDepth{PoolDepth: uint32(depth)}})
+		party.sendPoolDepth()
 	}
 }
 

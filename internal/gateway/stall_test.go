@@ -17,24 +17,31 @@ import (
 // pipeListener accepts in-memory connections, on which synctest's clock advances.
 type pipeListener struct {
 	conns   chan net.Conn
+	closed  chan struct{}
 	closing sync.Once
 }
 
 func (l *pipeListener) dialPipe(context.Context, string, string) (net.Conn, error) {
 	caller, server := net.Pipe()
-	l.conns <- server
-	return caller, nil
+	select {
+	case l.conns <- server:
+		return caller, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
 }
 
 func (l *pipeListener) Accept() (net.Conn, error) {
-	if conn, isOpen := <-l.conns; isOpen {
+	select {
+	case conn := <-l.conns:
 		return conn, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
 	}
-	return nil, net.ErrClosed
 }
 
 func (l *pipeListener) Close() error {
-	l.closing.Do(func() { close(l.conns) })
+	l.closing.Do(func() { close(l.closed) })
 	return nil
 }
 
@@ -55,7 +62,7 @@ func TestStalledCallsShareOneConnection(t *testing.T) {
 				arrivals.Wait()
 			}
 		}}, testToken, nil)
-		pipes := &pipeListener{conns: make(chan net.Conn)}
+		pipes := &pipeListener{conns: make(chan net.Conn), closed: make(chan struct{})}
 		listener := &countingListener{Listener: pipes}
 		go func() { _ = serveAPI(t.Context(), listener, certificates.buildTLSConfig(), handler, discardLogger) }()
 		httpClient := &http.Client{Transport: &http.Transport{DialContext: pipes.dialPipe, TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true}}

@@ -18,7 +18,11 @@ const (
 	minRefillSize = 64
 	maxRefillSize = wire.MaxSigningItems
 
-	maxPools           = 4096
+	// maxReservedPools take at most two deepest pools beyond the budget.
+	maxReservedPools = 2 * wire.MaxPoolDepth / wire.MaxSigningItems
+
+	// maxPools exceeds the connections that a replica accepts from all submitters and parties.
+	maxPools           = 1 << 18
 	maxAccountNameSize = 128
 )
 
@@ -57,22 +61,34 @@ func (s *scheduler) setPool(settings *wire.PoolSettings) error {
 		target = &pool{id: settings.PoolId, account: owner, nonces: s.nonces.NewPool()}
 		s.pools[target.id], owner.pools = target, append(owner.pools, target)
 	}
-	target.requestedDepth = min(int(settings.Depth), s.limits.maxDepth)
+	depth := min(int(settings.Depth), s.limits.maxDepth)
+	// A coordinator repeats its depth if it lacks the nonces of a job.
+	if depth == target.requestedDepth {
+		s.removeReservation(target)
+		s.reservedPools = append(s.reservedPools[max(len(s.reservedPools)+1-maxReservedPools, 0):], target)
+	}
+	target.requestedDepth = depth
 	s.grantDepths()
 	return nil
+}
+
+func (s *scheduler) removeReservation(target *pool) {
+	s.reservedPools = slices.DeleteFunc(s.reservedPools, func(other *pool) bool { return other == target })
 }
 
 func (s *scheduler) closePool(id uint64) {
 	if target := s.pools[id]; target != nil {
 		target.nonces.Close()
 		delete(s.pools, id)
+		s.removeReservation(target)
 		target.account.pools = slices.DeleteFunc(target.account.pools, func(other *pool) bool { return other == target })
 		s.grantDepths()
 	}
 }
 
 // grantDepths divides the budget among the accounts, and each account's part
-// among its pools. Every pool may hold the nonces of one full job.
+// among its pools. Only reservedPools may hold the nonces of a full job beyond that,
+// since idle coordinators would otherwise take all of nonceCapacity.
 func (s *scheduler) grantDepths() {
 	accountDemands := make([]int, len(s.accounts))
 	for i, owner := range s.accounts {
@@ -86,10 +102,13 @@ func (s *scheduler) grantDepths() {
 		for i, target := range owner.pools {
 			poolDemands[i] = target.requestedDepth
 		}
-		poolShare := max(computeFairShare(poolDemands, accountShare), wire.MaxSigningItems)
+		poolShare := computeFairShare(poolDemands, accountShare)
 		for _, target := range owner.pools {
 			target.grantedDepth = min(target.requestedDepth, poolShare)
 		}
+	}
+	for _, target := range s.reservedPools {
+		target.grantedDepth = max(target.grantedDepth, min(target.requestedDepth, wire.MaxSigningItems))
 	}
 }
 

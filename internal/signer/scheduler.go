@@ -66,6 +66,8 @@ type scheduler struct {
 	virtualTime  time.Duration // the latest start time of a task
 	refillCount  int
 	isClosed     bool
+	// reservedPools are the last that lacked the nonces of a job, oldest first.
+	reservedPools []*pool
 }
 
 func (s *Signer) newScheduler(workerCount int, sendEvent func(*wire.SignerEvent)) *scheduler {

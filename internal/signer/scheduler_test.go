@@ -3,6 +3,7 @@ package signer
 import (
 	"log/slog"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -247,4 +248,32 @@ func FuzzCommands(f *testing.F) {
 			t.Errorf("got results %v without a quorum", s.results)
 		}
 	})
+}
+
+func TestIdlePoolsLeaveRoomForFullJobs(t *testing.T) {
+	const poolCount, clientsPerAccount = 4200, 32
+	f := newFixture(t)
+	f.limits = defaultPoolLimits
+	sumDepths := func() (totalDepth int) {
+		for _, open := range f.pools {
+			totalDepth += open.grantedDepth
+		}
+		return totalDepth
+	}
+	for poolID := range uint64(poolCount) {
+		f.requestDepth(poolID, strconv.FormatUint(poolID/clientsPerAccount, 10), wire.MaxSigningItems)
+		if totalDepth := sumDepths(); totalDepth > f.limits.budget {
+			t.Fatalf("%d idle pools are granted %d nonces, expected at most %d", len(f.pools), totalDepth, f.limits.budget)
+		}
+	}
+	for poolID := range uint64(poolCount) {
+		f.requestDepth(poolID, "", wire.MaxSigningItems)
+		if depth := f.pools[poolID].grantedDepth; depth != wire.MaxSigningItems {
+			t.Fatalf("pool %d is granted %d nonces after it has repeated its depth, expected %d", poolID, depth, wire.MaxSigningItems)
+		}
+	}
+	// A refill can double a small pool.
+	if totalSize := sumDepths() + f.limits.budget; totalSize >= nonceCapacity {
+		t.Errorf("the pools can hold %d nonces, expected fewer than %d", totalSize, nonceCapacity)
+	}
 }

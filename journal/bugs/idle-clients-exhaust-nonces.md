@@ -1,0 +1,16 @@
+# Idle clients took all nonce memory, and signing halted
+
+Status: fixed. Rank 1.
+
+**Found by** a model that tested the replicas and the signers.
+
+**How it showed.** With 672 idle SDK clients of 21 submitters without any grant, another submitter's calls got `unavailable`, while every health check passed (3 of 3 runs). 512 clients did no harm.
+
+**Cause.** Each pool was granted the 256 nonces of a full job, whatever its fair share, and a signer has room for 576 such pools. A slot that a busy pool freed went to an idle one. By reading, pool 4,097 would also have ended the signer's connection.
+
+**Fix.** A pool gets only its fair share. A coordinator that lacks the nonces of a job repeats its depth, and the last 128 pools that did so may hold a full job's. The limit on pools now exceeds the connections that a replica accepts.
+A larger store would exceed the default limit on locked memory. Reserving for each pool that signs would let many clients with single calls displace one another.
+
+**Cost.** If a client's share is smaller than its job, that job waits one more round trip. That takes over 200 clients, or many of one submitter beside several busy submitters.
+
+**Test.** `TestIdlePoolsLeaveRoomForFullJobs` and `TestClientRequestsNoncesFromSignersWithManyPools` failed without the fix. The tester's script now signs 12 of 12 batches.
