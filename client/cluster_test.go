@@ -36,7 +36,8 @@ type fakeCluster struct {
 
 	// maxPoolDepth is the largest depth that a party was asked for.
 	maxPoolDepth atomic.Uint32
-	// isShortOfNonces makes the parties fill only a pool whose depth is repeated.
+	// isShortOfNonces makes the parties fill only a pool whose depth is repeated twice, as if
+	// they had lost its first reservation.
 	isShortOfNonces atomic.Bool
 	// readiness holds what party i adds to its pongs at index i-1, or nil.
 	readiness [protocol.PartyCount]atomic.Pointer[wire.Readiness]

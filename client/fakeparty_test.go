@@ -28,8 +28,9 @@ type fakeParty struct {
 	// nonces is indexed by sequence number.
 	nonces []frost.Nonce
 	// poolDepth is the number of unused nonces.
-	poolDepth      int
-	requestedDepth uint32
+	poolDepth       int
+	requestedDepth  uint32
+	repetitionCount int
 }
 
 func (p *fakeParty) serveRequests() {
@@ -74,9 +75,11 @@ func (p *fakeParty) setPoolDepth(depth uint32) {
 	if depth > p.cluster.maxPoolDepth.Load() {
 		p.cluster.maxPoolDepth.Store(depth)
 	}
-	isRepeated := depth == p.requestedDepth
+	if depth == p.requestedDepth {
+		p.repetitionCount++
+	}
 	p.requestedDepth = depth
-	if p.poolDepth < int(depth) && (isRepeated || !p.cluster.isShortOfNonces.Load()) {
+	if p.poolDepth < int(depth) && (p.repetitionCount > 1 || !p.cluster.isShortOfNonces.Load()) {
 		p.poolDepth += wire.MaxSigningItems
 		p.addNonces(wire.MaxSigningItems)
 	}

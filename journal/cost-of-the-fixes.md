@@ -19,3 +19,12 @@ The same comparison, after the later fixes of the gateway and the store:
 | 30 ms | d26b927 | 124, 124, 124 | 140, 140, 141 | 603, 607, 605 |
 | 80 ms | 97c0637 | 275, 275, 275 | 289, 292, 292 | 598, 598, 601 |
 | 80 ms | d26b927 | 275, 275, 275 | 292, 292, 292 | 600, 621, 607 |
+
+And after the fixes of the nonce pools and the catch-up:
+
+| Round trip | Commit | p50, ms | p99, ms | CPU time for a request, µs |
+|---|---|---|---|---|
+| 30 ms | 97c0637 | 125, 125, 124 | 144, 141, 140 | 630, 617, 598 |
+| 30 ms | c463462 | 123, 124, 124 | 139, 141, 140 | 571, 618, 599 |
+| 80 ms | 97c0637 | 273, 275, 273 | 289, 292, 292 | 577, 618, 587 |
+| 80 ms | c463462 | 273, 275, 275 | 289, 292, 292 | 584, 630, 607 |

@@ -93,6 +93,11 @@ func (c *Coordinator) Run(ctx context.Context) {
 		now := time.Now()
 		output := c.scheduler.Schedule(now)
 		maps.DeleteFunc(c.superseded, func(id uint64, _ *Session) bool { return !c.scheduler.IsSessionPending(id) })
+		for id := protocol.PartyID(1); id.IsValid() && output.NeededNonceCount > 0; id++ {
+			if c.connected.Contains(id) && !c.unresponsive.Contains(id) {
+				c.links[id-1].reportShortage(now, output.NeededNonceCount)
+			}
+		}
 		for _, scheduled := range output.Sessions {
 			c.openSession(now, scheduled)
 		}

@@ -82,7 +82,7 @@ func (l *link) reportShortage(now time.Time, nonceCount int) {
 			return
 		}
 	}
-	if nonceCount > 0 && now.Sub(l.shortageReportedAt) >= demandPeriod {
+	if now.Sub(l.shortageReportedAt) >= demandPeriod {
 		l.shortageReportedAt = now
 		l.sendPoolDepth()
 	}

@@ -66,9 +66,6 @@ func (c *Coordinator) StartTask(options TaskOptions) *Task {
 		c.tasks[&task.scheduled] = task
 		c.scheduler.AddTask(&task.scheduled)
 		c.growPools(now, options.NonceCount)
-		for _, id := range (c.connected &^ c.unresponsive).ListMembers() {
-			c.links[id-1].reportShortage(now, options.NonceCount)
-		}
 	})
 	if task.due == nil {
 		task.markDue()
@@ -145,7 +142,6 @@ func (c *Coordinator) openSession(now time.Time, scheduled *scheduler.Session) {
 		session.Conns[job.Party-1] = member.conn
 		if count := scheduled.Task.NonceCount; count > 0 {
 			session.commitments = append(session.commitments, member.queues[job.PoolID].takeCommitments(count))
-			member.reportShortage(now, count) // Further tasks may be waiting.
 		}
 	}
 	task.sessions[scheduled.ID] = session

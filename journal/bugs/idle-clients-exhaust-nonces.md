@@ -11,6 +11,9 @@ Status: fixed. Rank 1.
 **Fix.** A pool gets only its fair share. A coordinator that lacks the nonces of a job repeats its depth, and the last 128 pools that did so may hold a full job's. The limit on pools now exceeds the connections that a replica accepts.
 A larger store would exceed the default limit on locked memory. Reserving for each pool that signs would let many clients with single calls displace one another.
 
-**Cost.** If a client's share is smaller than its job, that job waits one more round trip. That takes over 200 clients, or many of one submitter beside several busy submitters.
+**Two regressions.** The first version reported a shortage only when a task or a session began. A tester got `unavailable` for up to 53 of 200 simultaneous batches, whose reservations displaced one another,
+and for 8 of 8 batches that waited for restarting signers. The coordinator now repeats the report every 250 ms while a task waits.
+
+**Cost.** If a client's share is smaller than its job, that job waits one more round trip, and 250 ms for each reservation that it loses. That takes over 200 clients, or many of one submitter beside several busy submitters.
 
 **Test.** `TestIdlePoolsLeaveRoomForFullJobs` and `TestClientRequestsNoncesFromSignersWithManyPools` failed without the fix. The tester's script now signs 12 of 12 batches.

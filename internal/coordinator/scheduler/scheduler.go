@@ -84,6 +84,8 @@ func (s *Session) getAge(now time.Time) time.Duration {
 
 // Output is the work that the host must carry out.
 type Output struct {
+	// NeededNonceCount is the largest NonceCount of the tasks that needed a session, whether or not they got one.
+	NeededNonceCount int
 	// The host sends the jobs of each of Sessions, even if its task is removed
 	// meanwhile, and then calls MarkSent.
 	Sessions []*Session
@@ -196,6 +198,7 @@ func (s *Scheduler) Schedule(now time.Time) Output {
 	var depleted protocol.PartySet
 	for _, task := range s.tasks {
 		if s.isBlocked(now, task) {
+			output.NeededNonceCount = max(output.NeededNonceCount, task.NonceCount)
 			output.Sessions = append(output.Sessions, s.startSessions(now, task, &depleted)...)
 		}
 	}
