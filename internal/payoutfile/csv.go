@@ -21,6 +21,8 @@ var (
 	fieldSeparators  = []rune{',', ';', '\t', '|'}
 	totalLabelSyntax = compileLazily(`(?i)^\W*((grand |sub-?)?total(s|e|es)?|sum(me|a)?|gesamt\w*|totaal)\b`)
 	wholeBICSyntax   = compileLazily(`^[A-Z]{6}[A-Z\d]{2}([A-Z\d]{3})?$`)
+	// groupedNumberSyntax matches the start of a number with a grouping comma, even if that is no valid amount.
+	groupedNumberSyntax = compileLazily(`^\D*\d{1,3},\d{3}(\D|$)`)
 )
 
 // csvReader reads the rows below a header.
@@ -305,7 +307,7 @@ func (r *csvReader) checkSplitValues(cells []string, firstLine int) (column int,
 		if f == fieldAmount {
 			joined = value + "," + next
 			mayBeUnquoted := firstLine != r.line || strings.Contains(r.lastLine, joined)
-			isOneValue = mayBeUnquoted && isAmount(joined, cells[r.columns[fieldCurrency]-1])
+			isOneValue = mayBeUnquoted && (groupedNumberSyntax().MatchString(joined) || isAmount(joined, cells[r.columns[fieldCurrency]-1]))
 		}
 		if isOneValue {
 			return r.columns[f], fmt.Errorf("%.40q may be one %s, since the row has %d fields for %d column names; quote it if it is, and otherwise delete the commas at the ends of the lines",

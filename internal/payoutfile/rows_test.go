@@ -166,6 +166,7 @@ func TestTrailingCommaOfTheHeaderDoesNotHideASplitName(t *testing.T) {
 func TestTrailingCommaOfTheHeaderDoesNotHideASplitAmount(t *testing.T) {
 	const prefix = "request_id,key_id,beneficiary,currency,amount,reference,\na,k,B,EUR,"
 	checkRefusedOnlyForSigning(t, map[string][]string{"may be one amount": {prefix + "1,250.00,\n", prefix + "1,250,\n", prefix + "1250,50,\n",
+		prefix + "1,250.005,\n", prefix + "01,250.00-,\n", prefix + "1,250.00 USD,\n",
 		prefix + "1,250.00 EUR,\n", prefix + "€1,250.00,\n", prefix + "1\u00a0250,50 €,\n", prefix + "1'250,50,\n", strings.Replace(prefix, "EUR", "tnd", 1) + "1250,505,\n"}})
 	checkAcceptedForSigning(t, prefix+"1.00,250,\n", prefix+"1,invoice 250,\n", prefix+"1,2501,\n", prefix+"\"100\",\"12\",\n", strings.ReplaceAll(prefix+"1,250,\n", ",", ";"),
 		strings.ReplaceAll(prefix+"1,250,\n", ",\n", "\n"))

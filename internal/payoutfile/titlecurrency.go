@@ -13,11 +13,11 @@ import (
 const maxCurrencyDistance = 2
 
 var (
-	// titleTokenSyntax keeps the letters of a symbol such as R$ with it.
-	titleTokenSyntax         = compileLazily(`[\pL\p{Sc}]+|\(`)
+	// titleTokenSyntax keeps the letters of a symbol such as R$ with it. A parenthesis ends a statement.
+	titleTokenSyntax         = compileLazily(`(?i:amounts?:)|[\pL\p{Sc}]+|\(`)
 	parenthesizedTokenSyntax = compileLazily(`\( *([\pL\p{Sc}]+(?: *[/,&] *[\pL\p{Sc}]+)*) *\)`)
 	// currencyLabelSyntax matches a token after which a title states the currency of its amounts.
-	currencyLabelSyntax = compileLazily(`(?i)^(amounts?|in|en|currency|currencies|ccy|währung|devise)$`)
+	currencyLabelSyntax = compileLazily(`(?i)^(amounts?:|in|en|currency|currencies|ccy|währung|devise)$`)
 	// marksByCurrencyName has arguments of isCurrencyMark.
 	marksByCurrencyName = map[string][]string{
 		"euro": {"EUR"}, "dollar": {"$"}, "pound": {"£", "EGP", "LBP", "SDG"}, "sterling": {"GBP"}, "yen": {"JPY"}, "yuan": {"CNY"}, "zloty": {"PLN"}, "złoty": {"PLN"},
@@ -29,7 +29,7 @@ var (
 
 // findStatedCurrencies returns the codes and symbols that title states for its amounts.
 func findStatedCurrencies(title string) (marks []string) {
-	title = parenthesizedTokenSyntax().ReplaceAllString(norm.NFKC.String(title), " in $1 ")
+	title = parenthesizedTokenSyntax().ReplaceAllString(norm.NFKC.String(title), " in $1 (")
 	tokens, lastIndex := titleTokenSyntax().FindAllString(title, -1), -1
 	for i, token := range tokens {
 		var tokenMarks []string

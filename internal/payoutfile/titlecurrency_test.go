@@ -16,7 +16,8 @@ func TestCurrencyOfATitleMustBeThatOfEachRow(t *testing.T) {
 		}
 	}
 	for _, title := range []string{"Payouts from the USD account", "PAYOUTS IN ALL REGIONS", "Payouts (all)", "Dollar Stores Inc", "ALL AMOUNTS IN LOCAL CURRENCY", "Totals in all branches",
-		"Supplier payments (Sterling Bank)", "PAYOUTS (TOP 100 MERCHANTS)", "Contractors (PHP team)"} {
+		"Supplier payments (Sterling Bank)", "PAYOUTS (TOP 100 MERCHANTS)", "Contractors (PHP team)",
+		"Payouts (January) USD account", "Amounts for Sterling Ltd"} {
 		checkAcceptedForSigning(t, title+"\n"+header+validRow)
 	}
 	for code, title := range map[string]string{"BRL": "Pagamentos (R$)", "EGP": "Payouts in E£", "GHS": "Payouts (GH₵)"} {

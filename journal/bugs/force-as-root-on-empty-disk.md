@@ -8,7 +8,7 @@ Status: fixed. Rank 2.
 
 **Cause.** The check of the owner passed if `store/` did not exist.
 
-**Fix.** It then checks the data directory.
+**Fix.** It then checks the nearest ancestor that exists. Checking only the data directory missed a deleted one, as a second tester found.
 
 **Cost.** None.
 

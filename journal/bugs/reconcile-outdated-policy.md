@@ -10,6 +10,8 @@ Status: fixed. Rank 2.
 
 **Fix.** It uses that policy, and follows the epochs before it rejects a checkpoint. Before it reports the first invalid line, the parties must confirm the epoch; otherwise it exits with 1.
 
-**Cost.** One round of requests if a line is invalid.
+The first version also accepted a checkpoint without an epoch entry as confirmation, and a tester passed that with a cached one. Five parties must now sign a challenge.
+
+**Cost.** A file with an invalid line needs five public logs, or the exit code is 1 instead of 2.
 
 **Test.** `TestReceiptIsNotCalledInvalidUnderAnOutdatedPolicy` failed without the fix.

@@ -66,6 +66,9 @@ func TestRootWritesNothingToAnotherUsersStore(t *testing.T) {
 	directory := storage.GetDirectory(configuration.DataDirectory)
 	assert.RequireNoError(t, os.Chown(configuration.DataDirectory, 65533, -1))
 	assert.CheckErrorText(t, ForceRecovery(configuration), "belongs to user 65533")
+	absent := *configuration
+	absent.DataDirectory = filepath.Join(configuration.DataDirectory, "absent")
+	assert.CheckErrorText(t, ForceRecovery(&absent), "belongs to user 65533")
 	assert.RequireNoError(t, os.Mkdir(directory, 0o700))
 	assert.RequireNoError(t, os.Chown(directory, 65534, -1))
 	_, err := OpenStore(configuration, slog.New(slog.DiscardHandler))

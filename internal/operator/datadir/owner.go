@@ -5,24 +5,23 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/internal/replica/storage"
 )
 
-// CheckUser fails if this process runs as root and another user owns the store, or the data directory
-// if it has no store yet. That user's replica could not open the files that this process would create.
+// CheckUser fails if this process runs as root and another user owns the store, or its nearest ancestor
+// if it does not exist yet. That user's replica could not open the files that this process would create.
 func CheckUser(configuration *config.Replica) error {
 	directory := storage.GetDirectory(configuration.DataDirectory)
 	info, err := os.Stat(directory)
-	if errors.Is(err, fs.ErrNotExist) {
-		directory = configuration.DataDirectory
+	for errors.Is(err, fs.ErrNotExist) && directory != filepath.Dir(directory) {
+		directory = filepath.Dir(directory)
 		info, err = os.Stat(directory)
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	if ownerID := info.Sys().(*syscall.Stat_t).Uid; os.Geteuid() == 0 && ownerID != 0 {

@@ -149,7 +149,7 @@ func (c *comparison) readReceipts(ctx context.Context, verifier *receipt.Verifie
 		switch {
 		case line.Err != nil:
 			if c.summary.InvalidCount == 0 {
-				if _, err := c.log.client.CheckEpoch(ctx, c.log.checkpoint, 0); err != nil {
+				if err := logclient.ConfirmEpoch(ctx, c.log.client.GetPolicy(), logclient.Options{}); err != nil {
 					return fmt.Errorf("line %d: %w; the policy may be outdated, so repeat the command: %w", line.Number, line.Err, err)
 				}
 			}

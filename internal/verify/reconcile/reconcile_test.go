@@ -239,16 +239,19 @@ func TestCachedCheckpointDoesNotHideAnEntryBelowMinSize(t *testing.T) {
 func TestReceiptIsNotCalledInvalidUnderAnOutdatedPolicy(t *testing.T) {
 	f := &fixture{Cluster: logtest.NewCluster(t), t: t}
 	log := f.NewLog()
+	earlier := log.Publish()
 	log.ReplaceCosigner(1)
 	index := log.AddRequest("key-0", "payout-1")
 	// The outdated policy knows four of a later receipt's five cosigners.
 	signed := log.PublishAs(protocol.NewPartySet(2, 3, 4, 5), time.Now()).CreateReceipt(index)
 	view := log.Publish()
 	view.Epoch = 1
-	f.Serve(protocol.AllParties, view)
-	output, err := f.runComparison(Options{}, "csv", string(signed.AppendJSON(nil)))
-	assert.CheckErrorText(t, err, "starts a later epoch")
-	if strings.Contains(output, kindInvalid) {
-		t.Errorf("output is %q, expected no %s", output, kindInvalid)
+	for _, handler := range []http.Handler{view, logtest.RoutePrefix("/checkpoint", earlier, view)} {
+		f.Serve(protocol.AllParties, handler)
+		output, err := f.runComparison(Options{}, "csv", string(signed.AppendJSON(nil)))
+		assert.CheckErrorText(t, err, "no URL has served /epochs/1")
+		if strings.Contains(output, kindInvalid) {
+			t.Errorf("output is %q, expected no %s", output, kindInvalid)
+		}
 	}
 }
