@@ -294,6 +294,11 @@ func (r *csvReader) checkCells(cells []string) (column int, err error) {
 	return 0, nil
 }
 
+// collapseSpaces replaces each run of white space with one space, or with none before a comma.
+func collapseSpaces(text string) string {
+	return strings.ReplaceAll(strings.Join(strings.Fields(text), " "), " ,", ",")
+}
+
 // checkSplitValues refuses a row that may fill an unnamed column only because its amount or its
 // beneficiary has an unquoted comma.
 func (r *csvReader) checkSplitValues(cells []string, firstLine int) (column int, err error) {
@@ -302,8 +307,8 @@ func (r *csvReader) checkSplitValues(cells []string, firstLine int) (column int,
 	}
 	for _, f := range []field{fieldBeneficiary, fieldAmount} {
 		value, next := cells[r.columns[f]-1], cells[r.columns[f]]
-		joined := value + ", " + next
-		isOneValue := !isBlank(next) && strings.Contains(r.lastLine, joined) && !strings.Contains(r.lastLine, ", "+joined)
+		line, joined := collapseSpaces(r.lastLine), collapseSpaces(value+", "+next)
+		isOneValue := !isBlank(next) && strings.Contains(line, joined) && !strings.Contains(line, ", "+joined)
 		if f == fieldAmount {
 			joined = value + "," + next
 			mayBeUnquoted := firstLine != r.line || strings.Contains(r.lastLine, joined)

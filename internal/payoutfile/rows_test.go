@@ -159,7 +159,7 @@ func TestValueThatOnlyABackendSignsIsComparedOnceAccepted(t *testing.T) {
 
 func TestTrailingCommaOfTheHeaderDoesNotHideASplitName(t *testing.T) {
 	const prefix = "request_id,key_id,amount,currency,beneficiary,reference,\na,k,1.00,EUR,"
-	checkRefusedOnlyForSigning(t, map[string][]string{"may be one beneficiary": {prefix + "Smith, John,\n"}})
+	checkRefusedOnlyForSigning(t, map[string][]string{"may be one beneficiary": {prefix + "Smith, John,\n", prefix + "Smith ,  John,\n", prefix + "Smith,\u00a0John,\n"}})
 	checkAcceptedForSigning(t, prefix+"Smith,rent,\n", prefix+" Smith, rent,\n", prefix+"\"Smith\", rent,\n", prefix+"Smith, ,\n")
 }
 

@@ -15,5 +15,7 @@ A larger store would exceed the default limit on locked memory. Reserving for ea
 and for 8 of 8 batches that waited for restarting signers. The coordinator now repeats the report every 250 ms while a task waits.
 
 **Cost.** If a client's share is smaller than its job, that job waits one more round trip, and 250 ms for each reservation that it loses. That takes over 200 clients, or many of one submitter beside several busy submitters.
+In one to three runs of a tester on a shared machine, the slowest of 200 simultaneous batches took 2.3 to 2.5 s instead of 1.8 to 1.9 s. With 510 active clients and two parties down, the slowest call took 0.83 s instead of 0.22 s.
+Nobody ran more than 672 real clients.
 
 **Test.** `TestIdlePoolsLeaveRoomForFullJobs` and `TestClientRequestsNoncesFromSignersWithManyPools` failed without the fix. The tester's script now signs 12 of 12 batches.
