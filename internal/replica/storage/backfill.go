@@ -177,6 +177,11 @@ func findGapBegin(reader recordReader, begin, end uint64) uint64 {
 func (s *Store) fetchBlocks(requested RecordRange, expected protocol.Digest) (count uint64, parent protocol.Digest, err error) {
 	var ascending [][]byte
 	_, err = s.peers.FetchRecords(s.ctx, requested, func(records [][]byte) error {
+		if own, err := s.blocks.readHeader(requested.First); err == nil && own.Block.ComputeDigest() != expected {
+			if _, err := s.verifyBlock(records[0], requested.First, own.Block.ComputeDigest()); err == nil {
+				return ErrUnprovenRequest
+			}
+		}
 		ascending, parent = make([][]byte, len(records)), expected
 		for i, record := range records {
 			block, err := s.verifyBlock(record, requested.First-uint64(i), parent)

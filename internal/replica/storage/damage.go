@@ -27,6 +27,9 @@ type damageSet struct {
 	isRepairingBlocks bool
 }
 
+// childTimeout ends the wait of a range for its child, so that later damage is repaired even if nobody reads it.
+const childTimeout = time.Hour
+
 type repairState struct {
 	isRunning bool
 	// needsChild is true while the repair lacks only the first block of the next blockRange.
@@ -71,10 +74,13 @@ func (d *damageSet) selectRange() (selected dataRange, dueTime time.Time, found 
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for target, state := range d.ranges {
-		isWaiting := state.needsChild && d.ranges[dataRange{blockRange, target.number + 1}] != nil
-		isStartable := !state.isRunning && !isWaiting && (target.kind != blockRange || !d.isRepairingBlocks)
-		if isStartable && (!found || state.dueTime.Before(dueTime)) {
-			selected, dueTime, found = target, state.dueTime, true
+		startTime := state.dueTime
+		if state.needsChild && d.ranges[dataRange{blockRange, target.number + 1}] != nil {
+			startTime = startTime.Add(childTimeout)
+		}
+		isStartable := !state.isRunning && (target.kind != blockRange || !d.isRepairingBlocks)
+		if isStartable && (!found || startTime.Before(dueTime)) {
+			selected, dueTime, found = target, startTime, true
 		}
 	}
 	return selected, dueTime, found && d.runningCount < maxRunningRepairs

@@ -87,3 +87,39 @@ func TestBackfillLeavesDamagedBlocksToTheRepair(t *testing.T) {
 	assert.RequireNoError(t, store.backfillBlocks())
 	assert.RequireNoError(t, store.verifyBlocks(1, foreignEnd, skipThrottling))
 }
+
+func TestLaterDamageBelowUnavailableGapIsRepaired(t *testing.T) {
+	t.Parallel()
+	store, peers := openStoreWithGap(t)
+	peers.refusedHeight = damagedEnd - 1
+	store.CheckBlock(damagedBegin)
+	attemptRepairs(store, 10)
+	damageBlock(t, store.directory, 100)
+	_, _, err := store.ReadBlock(100)
+	assert.CheckErrorText(t, err, "fails its checksum")
+	attemptRepairs(store, 10)
+	_, _, err = store.ReadBlock(100)
+	assert.RequireNoError(t, err)
+}
+
+// honestPeers fails the test if the store calls an intact record invalid.
+type honestPeers struct{ *testPeers }
+
+func (p honestPeers) FetchRecords(_ context.Context, requested RecordRange, verify func([][]byte) error) ([][]byte, error) {
+	records := p.source.ExportRecords(requested, 20<<10)
+	err := verify(records)
+	if err != nil && !errors.Is(err, ErrUnprovenRequest) {
+		p.t.Errorf("the store called the intact records of %+v invalid: %v", requested, err)
+	}
+	return records, err
+}
+
+func TestForeignChildCausesNoBlameOfPeers(t *testing.T) {
+	t.Parallel()
+	directory, peers := buildStoreWithForeignBlocks(t)
+	store := assert.RequireValue(openWithLimits(t.Context(), directory, testOwner, honestPeers{peers}, nil, slog.New(slog.DiscardHandler), nil, testLimits))
+	t.Cleanup(func() { _ = store.Close() })
+	if _, err := store.restoreBlocks(foreignBegin-1, foreignBegin); err == nil {
+		t.Error("restoreBlocks succeeded below a foreign child, expected an error")
+	}
+}

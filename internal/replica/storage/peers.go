@@ -30,6 +30,10 @@ type RecordRange struct {
 	First, Count uint64
 }
 
+// ErrUnprovenRequest rejects a response without blaming its sender: it has the store's own
+// intact block, so the child that names another digest may be foreign.
+var ErrUnprovenRequest = errors.New("the peer has the same block as this store")
+
 // Peers is the store's access to the other parties, none of which it trusts.
 type Peers interface {
 	// FetchRecords returns a non-empty prefix of requested that verify has

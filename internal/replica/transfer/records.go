@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -28,7 +29,9 @@ func (s *Service) FetchRecords(ctx context.Context, requested storage.RecordRang
 		if err != nil || len(records) == 0 {
 			return absent, err
 		}
-		if err := verify(records); err != nil {
+		if err := verify(records); errors.Is(err, storage.ErrUnprovenRequest) {
+			return absent, nil
+		} else if err != nil {
 			return absent, err
 		}
 		verified = records
