@@ -21,8 +21,8 @@ var (
 	fieldSeparators  = []rune{',', ';', '\t', '|'}
 	totalLabelSyntax = compileLazily(`(?i)^\W*((grand |sub-?)?total(s|e|es)?|sum(me|a)?|gesamt\w*|totaal)\b`)
 	wholeBICSyntax   = compileLazily(`^[A-Z]{6}[A-Z\d]{2}([A-Z\d]{3})?$`)
-	// groupedNumberSyntax matches the start of a number with a grouping comma, even if that is no valid amount.
-	groupedNumberSyntax = compileLazily(`^\D*\d{1,3},\d{3}(\D|$)`)
+	// groupedNumberSyntax matches the start of a number with a grouping or a decimal comma, even if that is no valid amount.
+	groupedNumberSyntax = compileLazily(`^\D*\d+(\D\d{3})*,\d{2,3}(\D|$)`)
 )
 
 // csvReader reads the rows below a header.
@@ -308,7 +308,7 @@ func (r *csvReader) checkSplitValues(cells []string, firstLine int) (column int,
 	for _, f := range []field{fieldBeneficiary, fieldAmount} {
 		value, next := cells[r.columns[f]-1], cells[r.columns[f]]
 		line, joined := collapseSpaces(r.lastLine), collapseSpaces(value+", "+next)
-		isOneValue := !isBlank(next) && strings.Contains(line, joined) && !strings.Contains(line, ", "+joined)
+		isOneValue := !isBlank(next) && strings.Contains(line, joined) && strings.Count(line, ", ") < r.namedCount-1
 		if f == fieldAmount {
 			joined = value + "," + next
 			mayBeUnquoted := firstLine != r.line || strings.Contains(r.lastLine, joined)

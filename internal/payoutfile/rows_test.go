@@ -159,14 +159,14 @@ func TestValueThatOnlyABackendSignsIsComparedOnceAccepted(t *testing.T) {
 
 func TestTrailingCommaOfTheHeaderDoesNotHideASplitName(t *testing.T) {
 	const prefix = "request_id,key_id,amount,currency,beneficiary,reference,\na,k,1.00,EUR,"
-	checkRefusedOnlyForSigning(t, map[string][]string{"may be one beneficiary": {prefix + "Smith, John,\n", prefix + "Smith ,  John,\n", prefix + "Smith,\u00a0John,\n"}})
-	checkAcceptedForSigning(t, prefix+"Smith,rent,\n", prefix+" Smith, rent,\n", prefix+"\"Smith\", rent,\n", prefix+"Smith, ,\n")
+	checkRefusedOnlyForSigning(t, map[string][]string{"may be one beneficiary": {prefix + "Smith, John,\n", prefix + " Smith, John,\n", prefix + "Smith ,  John,\n", prefix + "Smith,\u00a0John,\n"}})
+	checkAcceptedForSigning(t, prefix+"Smith,rent,\n", strings.ReplaceAll(prefix+"Smith,rent,\n", ",", ", "), prefix+"\"Smith\", rent,\n", prefix+"Smith, ,\n")
 }
 
 func TestTrailingCommaOfTheHeaderDoesNotHideASplitAmount(t *testing.T) {
 	const prefix = "request_id,key_id,beneficiary,currency,amount,reference,\na,k,B,EUR,"
 	checkRefusedOnlyForSigning(t, map[string][]string{"may be one amount": {prefix + "1,250.00,\n", prefix + "1,250,\n", prefix + "1250,50,\n",
-		prefix + "1,250.005,\n", prefix + "01,250.00-,\n", prefix + "1,250.00 USD,\n",
+		prefix + "12,50-,\n", prefix + "1,25E+03,\n", prefix + "1,250.005,\n", prefix + "01,250.00-,\n", prefix + "1,250.00 USD,\n",
 		prefix + "1,250.00 EUR,\n", prefix + "€1,250.00,\n", prefix + "1\u00a0250,50 €,\n", prefix + "1'250,50,\n", strings.Replace(prefix, "EUR", "tnd", 1) + "1250,505,\n"}})
 	checkAcceptedForSigning(t, prefix+"1.00,250,\n", prefix+"1,invoice 250,\n", prefix+"1,2501,\n", prefix+"\"100\",\"12\",\n", strings.ReplaceAll(prefix+"1,250,\n", ",", ";"),
 		strings.ReplaceAll(prefix+"1,250,\n", ",\n", "\n"))

@@ -13,11 +13,14 @@ import (
 const maxCurrencyDistance = 2
 
 var (
-	// titleTokenSyntax keeps the letters of a symbol such as R$ with it. A parenthesis ends a statement.
-	titleTokenSyntax         = compileLazily(`(?i:amounts?:)|[\pL\p{Sc}]+|\(`)
+	// titleTokenSyntax keeps the letters of a symbol such as R$ with it.
+	titleTokenSyntax         = compileLazily(`[\pL\p{Sc}]+`)
+	parenthesesSyntax        = compileLazily(`\([^()]*\)`)
 	parenthesizedTokenSyntax = compileLazily(`\( *([\pL\p{Sc}]+(?: *[/,&] *[\pL\p{Sc}]+)*) *\)`)
+	// amountsLabelSyntax matches a label that only the next token can complete.
+	amountsLabelSyntax = compileLazily(`(?i)\bamounts?\b(?: are\b)?[\s:,;]*([\pL\p{Sc}]+)`)
 	// currencyLabelSyntax matches a token after which a title states the currency of its amounts.
-	currencyLabelSyntax = compileLazily(`(?i)^(amounts?:|in|en|currency|currencies|ccy|währung|devise)$`)
+	currencyLabelSyntax = compileLazily(`(?i)^(in|en|currency|currencies|ccy|währung|devise)$`)
 	// marksByCurrencyName has arguments of isCurrencyMark.
 	marksByCurrencyName = map[string][]string{
 		"euro": {"EUR"}, "dollar": {"$"}, "pound": {"£", "EGP", "LBP", "SDG"}, "sterling": {"GBP"}, "yen": {"JPY"}, "yuan": {"CNY"}, "zloty": {"PLN"}, "złoty": {"PLN"},
@@ -29,21 +32,33 @@ var (
 
 // findStatedCurrencies returns the codes and symbols that title states for its amounts.
 func findStatedCurrencies(title string) (marks []string) {
-	title = parenthesizedTokenSyntax().ReplaceAllString(norm.NFKC.String(title), " in $1 (")
-	tokens, lastIndex := titleTokenSyntax().FindAllString(title, -1), -1
+	title = norm.NFKC.String(title)
+	phrases := []string{parenthesesSyntax().ReplaceAllString(title, " ")}
+	for _, match := range amountsLabelSyntax().FindAllStringSubmatch(phrases[0], -1) {
+		phrases = append(phrases, "in "+match[1])
+	}
+	for _, phrase := range parenthesesSyntax().FindAllString(title, -1) {
+		phrases = append(phrases, parenthesizedTokenSyntax().ReplaceAllString(phrase, "in $1"))
+	}
+	for _, phrase := range phrases {
+		marks = append(marks, findLabelledCurrencies(phrase)...)
+	}
+	slices.Sort(marks)
+	return slices.Compact(marks)
+}
+
+func findLabelledCurrencies(phrase string) (marks []string) {
+	tokens, lastIndex := titleTokenSyntax().FindAllString(phrase, -1), -1
 	for i, token := range tokens {
 		var tokenMarks []string
 		if i <= lastIndex {
 			tokenMarks = parseCurrencyToken(token, i == len(tokens)-1)
 		}
-		if token == "(" {
-			lastIndex = -1
-		} else if len(tokenMarks) > 0 || currencyLabelSyntax().MatchString(token) {
+		if len(tokenMarks) > 0 || currencyLabelSyntax().MatchString(token) {
 			marks, lastIndex = append(marks, tokenMarks...), i+maxCurrencyDistance
 		}
 	}
-	slices.Sort(marks)
-	return slices.Compact(marks)
+	return marks
 }
 
 // parseCurrencyToken takes a code in lower case only if isLast is true, and never ALL, since many codes are also words.

@@ -7,6 +7,7 @@ func TestCurrencyOfATitleMustBeThatOfEachRow(t *testing.T) {
 		"JPY": {"Amounts in JPY", "amounts in jpy", "All amounts are in Japanese yen", "Amounts in ¥", "Currency:,JPY", "Payouts (JPY)", "Payouts in JPY", "Week 2\nBeträge in JPY"},
 		"USD": {"Amounts in US dollars", "Amounts in $", "Amounts in GBP and USD", "Total in USD: 1\nTotal in GBP: 2"},
 		"GBP": {"Figures in pounds sterling", "Payouts (£)"},
+		"CAD": {"Payouts (cad)", "Amounts CAD", "All amounts are CAD", "Amounts (net): CAD", "Currency (ISO): CAD", "Amounts in (Canadian) dollars"},
 		"EGP": {"Amounts in Egyptian pounds"}, "RWF": {"Amounts in Rwandan francs"},
 		"CNY": {"Payouts (￥)", "Amounts: CNY", "Amounts in CNY (1 EUR = 8 CNY)"},
 	} {

@@ -10,7 +10,7 @@ Status: fixed. Rank 1.
 
 **Fix.** If a row has more cells than names, and its amount and the next cell read as one amount, signing refuses it as ambiguous. So it does if the cell after the beneficiary starts with a space, since a tester got `Smith, John` read as `Smith`. `Smith,John` cannot be told from a name and a reference.
 
-The first version had its own pattern for amounts, and a tester got seven forms past it, such as `1,250.00 EUR`. It also refused quoted cells. The second used only the parser of amounts, so another tester got the invalid `1,250.005` signed as 1.00. The check now refuses a valid amount, and any number with a grouping comma.
+The first version had its own pattern for amounts, and a tester got seven forms past it, such as `1,250.00 EUR`. It also refused quoted cells. The second used only the parser of amounts, so another tester got the invalid `1,250.005` signed as 1.00. The third missed `12,50-` and a padded name. The check now refuses a valid amount, and any number with two or three digits after the comma. [The rest](files-split-value-reads-as-valid-row.md) is open.
 
 **Cost.** A file whose lines all end in a comma is refused if an unquoted whole amount precedes a short numeric reference.
 

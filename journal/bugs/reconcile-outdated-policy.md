@@ -10,7 +10,7 @@ Status: fixed. Rank 2.
 
 **Fix.** It uses that policy, and follows the epochs before it rejects a checkpoint. Before it reports the first invalid line, the parties must confirm the epoch; otherwise it exits with 1.
 
-The first version also accepted a checkpoint without an epoch entry as confirmation, and a tester passed that with a cached one. Five parties must now sign a challenge.
+The first version also accepted a checkpoint without an epoch entry as confirmation, and a tester passed that with a cached one. Five parties must now sign a challenge. Its error names the commands whose `--from` is a URL, since that of `reconcile` is an index.
 
 **Cost.** A file with an invalid line needs five public logs, or the exit code is 1 instead of 2.
 
