@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/suite"
 )
 
 // gapPeers records the first height of each request, and refuses the block at refusedHeight.
@@ -102,24 +103,38 @@ func TestLaterDamageBelowUnavailableGapIsRepaired(t *testing.T) {
 	assert.RequireNoError(t, err)
 }
 
-// honestPeers fails the test if the store calls an intact record invalid.
+// honestPeers sends only intact records, and returns the store's verdict on them.
 type honestPeers struct{ *testPeers }
 
 func (p honestPeers) FetchRecords(_ context.Context, requested RecordRange, verify func([][]byte) error) ([][]byte, error) {
 	records := p.source.ExportRecords(requested, 20<<10)
-	err := verify(records)
-	if err != nil && !errors.Is(err, ErrUnprovenRequest) {
-		p.t.Errorf("the store called the intact records of %+v invalid: %v", requested, err)
+	return records, verify(records)
+}
+
+func restoreBelowForeignChild(t *testing.T, isDamaged bool) error {
+	directory, peers := buildStoreWithForeignBlocks(t)
+	if isDamaged {
+		damageBlock(t, directory, foreignBegin-1)
 	}
-	return records, err
+	store := assert.RequireValue(openWithLimits(t.Context(), directory, testOwner, honestPeers{peers}, nil, slog.New(slog.DiscardHandler), nil, testLimits))
+	t.Cleanup(func() { _ = store.Close() })
+	_, err := store.restoreBlocks(foreignBegin-1, foreignBegin)
+	return err
 }
 
 func TestForeignChildCausesNoBlameOfPeers(t *testing.T) {
 	t.Parallel()
-	directory, peers := buildStoreWithForeignBlocks(t)
-	store := assert.RequireValue(openWithLimits(t.Context(), directory, testOwner, honestPeers{peers}, nil, slog.New(slog.DiscardHandler), nil, testLimits))
-	t.Cleanup(func() { _ = store.Close() })
-	if _, err := store.restoreBlocks(foreignBegin-1, foreignBegin); err == nil {
-		t.Error("restoreBlocks succeeded below a foreign child, expected an error")
+	if err := restoreBelowForeignChild(t, false); !errors.Is(err, ErrUnprovenRequest) {
+		t.Errorf("error is %v, expected ErrUnprovenRequest", err)
 	}
+}
+
+func TestForeignChildAboveDamageCausesNoBlameOfPeers(t *testing.T) {
+	t.Parallel()
+	suite.ExpectFailure(t, suite.KnownBug{Name: "foreign-child-above-damage-blames-peers"}, func() error {
+		if err := restoreBelowForeignChild(t, true); !errors.Is(err, ErrUnprovenRequest) {
+			return err
+		}
+		return nil
+	})
 }

@@ -178,7 +178,7 @@ func (c *Client) challengeEpoch(ctx context.Context) error {
 		}
 	}
 	if count := len(answers) - len(failures); count < protocol.Quorum {
-		return fmt.Errorf("%d parties have confirmed that epoch %d is the latest, expected at least %d; if they have left or moved, pass a current party's public URL with --from to `custody setup update` or `custody bank`:\n%w",
+		return fmt.Errorf("%d parties have confirmed that epoch %d is the latest, expected at least %d; if they have left or moved, `custody setup update` and `custody bank` take a current party's public URL as --from:\n%w",
 			count, policy.Epoch, protocol.Quorum, errors.Join(failures...))
 	}
 	return nil
