@@ -110,4 +110,6 @@ func TestHealthReportsAgreeWithSigning(t *testing.T) {
 		pattern.setBlackholed(running, false)
 		running.StartParties(t, protocol.AllParties)
 	}
+	// A process that has only just started cannot handle the cleanup's SIGTERM yet.
+	running.WaitForParties(t, protocol.AllParties)
 }
