@@ -25,3 +25,10 @@ func checkSigningRefusal(t *testing.T, text string) error {
 	}
 	return nil
 }
+
+func TestTitleWithACurrencyAfterParenthesesAcceptsIt(t *testing.T) {
+	suite.ExpectFailure(t, suite.KnownBug{Name: "files-title-refuses-second-currency"}, func() error {
+		_, _, err := readForSigning(t, "Payouts (USD) and EUR\n"+header+validRow, ReadOptions{})
+		return err
+	})
+}

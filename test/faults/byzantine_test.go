@@ -2,7 +2,6 @@ package faults
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"github.com/purlane/custody/client"
-	"github.com/purlane/custody/internal/dev/devnet"
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/operator/clusterstatus"
 	"github.com/purlane/custody/internal/operator/submit"
@@ -99,15 +97,8 @@ func (r *run) delayInEveryRole() {
 func (r *run) returnBesideObstructedTransfers() {
 	returning := protocol.NewPartySet(protocol.PartyCount)
 	r.setBehaviors(byzantine.ObstructTransfers)
-	// A small backlog needs one transfer or none, so it can pass over the faulty parties.
-	// Each catch-up after the first therefore has enough ranges for all six servers.
-	isRepeated := false
+	// The ranking can pass over the faulty parties in one catch-up.
 	cluster.WaitUntil(r.t, "a faulty party is asked for blocks", func() error {
-		if isRepeated {
-			r.forEachParty(returning, (*devnet.Party).Pause)
-			r.signLargeBacklog(returning)
-		}
-		isRepeated = true
 		r.pauseParties(returning)
 		start := time.Now()
 		r.WaitForParties(r.t, returning)
@@ -116,22 +107,6 @@ func (r *run) returnBesideObstructedTransfers() {
 		return r.checkEvents(byzantine.Event(byzantine.ObstructTransfers), byzantine.ReceivedStoreBytes)
 	})
 	r.setBehaviors()
-}
-
-// signLargeBacklog signs 4 MiB of incompressible messages without the absent parties.
-func (r *run) signLargeBacklog(absent protocol.PartySet) {
-	batch := make([]client.Request, 4<<20/client.MaxMessageSize)
-	for index := range batch {
-		batch[index] = cluster.NewRequest(0)
-		batch[index].Message = make([]byte, client.MaxMessageSize)
-		rand.Read(batch[index].Message)
-	}
-	for index, result := range r.signBatchUntilDefinitive(batch) {
-		if result.Err != nil {
-			r.t.Fatalf("request %d of the backlog got error %v, expected a receipt", index, result.Err)
-		}
-		r.checkReceipt(batch[index], result.Receipt, absent)
-	}
 }
 
 // suspectLeader requires that a term survives faultDuration of false suspicion. A busy
