@@ -17,6 +17,10 @@ var (
 	titleTokenSyntax         = compileLazily(`[\pL\p{Sc}]+`)
 	parenthesesSyntax        = compileLazily(`\([^()]*\)`)
 	parenthesizedTokenSyntax = compileLazily(`\( *([\pL\p{Sc}]+(?: *[/,&] *[\pL\p{Sc}]+)*) *\)`)
+	// continuedListSyntax matches a list that only starts in parentheses, as "(USD) and EUR" does.
+	continuedListSyntax = compileLazily(`(?i)\( *([\pL\p{Sc}]+) *\) *(?:[/&+]|(?:and|or|und|et) )([^()]*)`)
+	// prefixedSymbolSyntax matches a symbol with the letters of its country or currency, such as US$, $US and U$S.
+	prefixedSymbolSyntax = compileLazily(`^(\p{Lu}\pL{0,2})?(\p{Sc})(\p{Lu}{0,3})$`)
 	// amountsLabelSyntax matches a label that only the next token can complete.
 	amountsLabelSyntax = compileLazily(`(?i)\bamounts?\b(?: are\b)?[\s:,;]*([\pL\p{Sc}]+)`)
 	// currencyLabelSyntax matches a token after which a title states the currency of its amounts.
@@ -39,6 +43,9 @@ func findStatedCurrencies(title string) (marks []string) {
 	}
 	for _, phrase := range parenthesesSyntax().FindAllString(title, -1) {
 		phrases = append(phrases, parenthesizedTokenSyntax().ReplaceAllString(phrase, "in $1"))
+	}
+	for _, match := range continuedListSyntax().FindAllStringSubmatch(title, -1) {
+		phrases = append(phrases, "in "+match[1]+" and "+match[2])
 	}
 	for _, phrase := range phrases {
 		marks = append(marks, findLabelledCurrencies(phrase)...)
@@ -63,11 +70,40 @@ func findLabelledCurrencies(phrase string) (marks []string) {
 
 // parseCurrencyToken takes a code in lower case only if isLast is true, and never ALL, since many codes are also words.
 func parseCurrencyToken(token string, isLast bool) []string {
+	if match := prefixedSymbolSyntax().FindStringSubmatch(token); match != nil {
+		return listSymbolMarks(token, strings.ToUpper(match[1]+match[3]), match[2])
+	}
 	code, word := strings.ToUpper(token), strings.ToLower(token)
-	if currencySymbolSyntax().FindString(token) == token || currency.IsValid(code) && code != "ALL" && (token == code || token == word && isLast) {
+	if currency.IsValid(code) && code != "ALL" && (token == code || token == word && isLast) {
 		return []string{code}
 	}
 	return marksByCurrencyName[strings.TrimSuffix(word, "s")]
+}
+
+// listSymbolMarks returns the marks that token, which consists of letters and symbol, may stand for.
+// Letters that identify no currency, as in S$, leave all currencies of symbol possible.
+func listSymbolMarks(token, letters, symbol string) []string {
+	if letters == "" {
+		return []string{symbol}
+	}
+	if currency.IsValid(letters) {
+		return []string{letters}
+	}
+	locale := currency.NewLocale("en")
+	for _, code := range currency.GetCurrencyCodes() {
+		if codeSymbol, _ := currency.GetSymbol(code, locale); codeSymbol == token {
+			return []string{code}
+		}
+	}
+	switch code, isCountry := currency.ForCountryCode(letters); {
+	case !isCountry:
+		return []string{token, symbol}
+	case isCurrencyMark(symbol, code):
+		return []string{code}
+	default:
+		// The library lacks the symbol of GH₵, and the letters of CI$ are another country's.
+		return []string{code, symbol}
+	}
 }
 
 // checkTitleCurrency returns an error if the titles state currencies, and code is none of them.

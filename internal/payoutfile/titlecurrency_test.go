@@ -5,7 +5,9 @@ import "testing"
 func TestCurrencyOfATitleMustBeThatOfEachRow(t *testing.T) {
 	for code, titles := range map[string][]string{
 		"JPY": {"Amounts in JPY", "amounts in jpy", "All amounts are in Japanese yen", "Amounts in ¥", "Currency:,JPY", "Payouts (JPY)", "Payouts in JPY", "Week 2\nBeträge in JPY"},
-		"USD": {"Amounts in US dollars", "Amounts in $", "Amounts in GBP and USD", "Total in USD: 1\nTotal in GBP: 2"},
+		"USD": {"Amounts in US dollars", "Amounts in $", "Amounts in GBP and USD", "Total in USD: 1\nTotal in GBP: 2", "Amounts in US$", "Payouts ($US)", "Amounts in USD$", "Amounts in U$S",
+			"Payouts (GBP) and USD", "Payouts (GBP) / (USD)", "Payouts (GBP) & CHF & USD"},
+		"AUD": {"Amounts in A$", "Amounts in AU$"}, "SGD": {"Amounts in S$"}, "DOP": {"Amounts in RD$"}, "XCD": {"Amounts in EC$"}, "MOP": {"Amounts in MOP$"}, "KYD": {"Amounts in CI$"},
 		"GBP": {"Figures in pounds sterling", "Payouts (£)"},
 		"CAD": {"Payouts (cad)", "Amounts CAD", "All amounts are CAD", "Amounts (net): CAD", "Currency (ISO): CAD", "Amounts in (Canadian) dollars"},
 		"EGP": {"Amounts in Egyptian pounds"}, "RWF": {"Amounts in Rwandan francs"},
@@ -18,10 +20,15 @@ func TestCurrencyOfATitleMustBeThatOfEachRow(t *testing.T) {
 	}
 	for _, title := range []string{"Payouts from the USD account", "PAYOUTS IN ALL REGIONS", "Payouts (all)", "Dollar Stores Inc", "ALL AMOUNTS IN LOCAL CURRENCY", "Totals in all branches",
 		"Supplier payments (Sterling Bank)", "PAYOUTS (TOP 100 MERCHANTS)", "Contractors (PHP team)",
-		"Payouts (January) USD account", "Amounts for Sterling Ltd"} {
+		"Payouts (January) USD account", "Payouts (January) and USD account", "Payouts (January) / USD account", "Payouts (USD) and EUR", "Payouts (EUR) and fees", "Amounts for Sterling Ltd"} {
 		checkAcceptedForSigning(t, title+"\n"+header+validRow)
 	}
-	for code, title := range map[string]string{"BRL": "Pagamentos (R$)", "EGP": "Payouts in E£", "GHS": "Payouts (GH₵)"} {
+}
+
+func TestLettersBesideASymbolSelectItsCurrency(t *testing.T) {
+	for code, title := range map[string]string{"BRL": "Pagamentos (R$)", "EGP": "Payouts in E£", "GHS": "Payouts (GH₵)", "CAD": "Amounts in CA$", "AUD": "Amounts in AU$"} {
 		checkAcceptedForSigning(t, title+"\n"+header+"a,k,1,"+code+",A,\n")
+		checkRefusedOnlyForSigning(t, map[string][]string{"but the row's currency is USD": {title + "\n" + header + "a,k,1,USD,A,\n"}})
 	}
+	checkAcceptedForSigning(t, "Payouts (Ke$ha)\n"+header+validRow, "Payouts in Ca$hFlow\n"+header+validRow)
 }

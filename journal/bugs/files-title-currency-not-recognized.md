@@ -1,13 +1,15 @@
-# Some titles state a currency that the check does not recognize
+# A title's `US$` stated no currency
 
-Status: open. Rank 2.
+Status: fixed. Rank 2.
 
 **Found by** a model that tested the checks of payout files.
 
-**How it shows.** `Amounts in US$` passes above rows in EUR, which are signed as EUR. The summary prints the title.
+**How it showed.** `Amounts in US$` passed above rows in EUR, which were signed as EUR.
 
-**Cause.** A title is free text. [The check](files-title-currency.md) knows codes, bare symbols and common names in a few positions.
+**Cause.** [The check](files-title-currency.md) ignored a symbol with letters, since its first version had read only the `$`, and so refused `R$` above rows in BRL.
 
-**Attempts.** The first version also read the `$` of `US$`, and so refused `R$` above rows in BRL. Testers broke three versions in both directions. Refusing every title would refuse ordinary exports.
+**Fix.** Such a symbol stands for the currency whose code, English symbol or country its letters give. Other letters, as in `S$`, leave every currency of the symbol possible. A title remains free text: `USD payouts` states nothing, since it may name an account, and the summary prints it.
 
-**Test.** `TestTitleWithAPrefixedSymbolRefusesAnotherCurrency` in `internal/payoutfile` is an expected failure.
+**Cost.** A title such as `Payouts (US$)` above rows in several currencies must be deleted.
+
+**Test.** `TestLettersBesideASymbolSelectItsCurrency` and `TestCurrencyOfATitleMustBeThatOfEachRow` in `internal/payoutfile` failed without the fix.

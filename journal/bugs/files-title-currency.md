@@ -10,7 +10,7 @@ Status: fixed. Rank 2.
 
 **Fix.** If titles have a currency's code, symbol or common name after `in`, `currency` or a parenthesis, each row must have one of those currencies. Refusing all such titles would stop `Amounts in EUR` above rows in EUR, and comparing every currency in a title would stop `Payouts from the USD account`.
 
-A tester found that the first version refused correct files under `(R$)`, `Egyptian pounds` or `(Sterling Bank)`. A symbol with letters now states nothing, nor does a phrase in parentheses, so `Amounts in US$` passes above any rows. A second tester found that `(January) USD account` and `Amounts for Sterling Ltd` stated a currency, which they no longer do. That change let `Currency (ISO): JPY` pass, as a third tester found, so the text in parentheses is now read separately.
+A tester found that the first version refused correct files under `(R$)`, `Egyptian pounds` or `(Sterling Bank)`. A phrase in parentheses now states nothing, and [a symbol with letters](files-title-currency-not-recognized.md) is read whole. A second tester found that `(January) USD account` and `Amounts for Sterling Ltd` stated a currency, which they no longer do. That change let `Currency (ISO): JPY` pass, as a third tester found, so the text in parentheses is now read separately.
 
 **Cost.** A title that names only some of a file's currencies must be deleted. `dollars` and `$` match every dollar.
 

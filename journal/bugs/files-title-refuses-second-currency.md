@@ -1,13 +1,15 @@
-# A title with two currencies can refuse one of them
+# A title with two currencies could refuse one of them
 
-Status: open. Rank 2.
+Status: fixed. Rank 2.
 
 **Found by** a model that tested the fix that caused it.
 
-**How it shows.** Correct rows in EUR are refused below `Payouts (USD) and EUR`.
+**How it showed.** Correct rows in EUR were refused below `Payouts (USD) and EUR`.
 
-**Cause.** [The check](files-title-currency.md) reads the parentheses separately, and no label precedes `EUR`.
+**Cause.** [The check](files-title-currency.md) read the parentheses separately, and no label preceded `EUR`.
 
-**Attempts.** None yet.
+**Fix.** A currency in parentheses starts a list if a conjunction, `/`, `&` or `+` follows it. Accepting every currency that a title mentions would be simpler, but would pass rows in EUR below `Amounts in CNY (1 EUR = 8 CNY)`.
 
-**Test.** `TestTitleWithACurrencyAfterParenthesesAcceptsIt` is an expected failure.
+**Cost.** None.
+
+**Test.** `TestCurrencyOfATitleMustBeThatOfEachRow` in `internal/payoutfile` failed without the fix.

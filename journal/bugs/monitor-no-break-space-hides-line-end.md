@@ -1,13 +1,15 @@
-# A last line of a no-break space causes a false alert
+# A last line of a no-break space caused a false alert
 
-Status: open. Rank 2.
+Status: fixed. Rank 2.
 
 **Found by** a model that tested the fix that caused it.
 
-**How it shows.** The monitor reports the last ID's payout, and says that it has no line end.
+**How it showed.** The monitor reported the last ID's payout, and said that it had no line end.
 
-**Cause.** The detector of line ends skips only ASCII padding, but the reader of lines skips U+00A0 too.
+**Cause.** A separate detector of line ends read the raw bytes. It skipped only ASCII padding, but the reader of lines skips U+00A0 too.
 
-**Attempts.** None yet.
+**Fix.** The detector is deleted. The reader of lines says for each line whether it was ended.
 
-**Test.** `TestLastLineOfANoBreakSpaceRaisesNoAlert` is an expected failure.
+**Cost.** None.
+
+**Test.** `TestAlertNamesTheMissingLineEndAndClearsWithIt` in `internal/verify/monitor` failed without the fix.

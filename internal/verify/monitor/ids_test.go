@@ -34,7 +34,7 @@ func TestStartOfALongerIDMakesNoPayoutKnown(t *testing.T) {
 
 func TestAlertNamesTheMissingLineEndAndClearsWithIt(t *testing.T) {
 	const unterminated = "first\nthird\nsecond"
-	texts := []string{unterminated + "\n", unterminated + "\r", unterminated + "\r\n \t", unterminated + "\nunlogged", unterminated + "\nsecond"}
+	texts := []string{unterminated + "\n", unterminated + "\r", unterminated + "\r\n \t", unterminated + "\n\u00a0", unterminated + "\nunlogged", unterminated + "\nsecond"}
 	for _, byteOrder := range []unicode.Endianness{unicode.LittleEndian, unicode.BigEndian} {
 		texts = append(texts, assert.RequireValue(unicode.UTF16(byteOrder, unicode.UseBOM).NewEncoder().String(unterminated+"\n")))
 	}

@@ -28,12 +28,23 @@ const (
 // surrounding white space, and with its number, counted from 1. The input may
 // have a byte-order mark and CRLF line endings. visit must not retain line.
 func ScanLines(input io.Reader, visit func(lineNumber int, line []byte) error) error {
+	return ScanLinesWithEnds(input, func(lineNumber int, line []byte, _ bool) error { return visit(lineNumber, line) })
+}
+
+// ScanLinesWithEnds is like ScanLines. hasLineEnd is false for a last line that neither CR nor LF ends.
+func ScanLinesWithEnds(input io.Reader, visit func(lineNumber int, line []byte, hasLineEnd bool) error) error {
 	scanner := bufio.NewScanner(transform.NewReader(bufio.NewReaderSize(input, batchSize), unicode.BOMOverride(transform.Nop)))
 	scanner.Buffer(nil, maxLineSize)
+	hasLineEnd := false
+	scanner.Split(func(data []byte, atEOF bool) (int, []byte, error) {
+		advance, line, err := bufio.ScanLines(data, atEOF)
+		hasLineEnd = advance > len(line)
+		return advance, line, err
+	})
 	lineNumber := 1
 	for ; scanner.Scan(); lineNumber++ {
 		if line := bytes.TrimSpace(scanner.Bytes()); len(line) > 0 {
-			if err := visit(lineNumber, line); err != nil {
+			if err := visit(lineNumber, line, hasLineEnd); err != nil {
 				return err
 			}
 		}
