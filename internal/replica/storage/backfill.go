@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 
+	"golang.org/x/crypto/cryptobyte"
+
 	"github.com/purlane/custody/internal/protocol"
 )
 
@@ -177,10 +179,8 @@ func findGapBegin(reader recordReader, begin, end uint64) uint64 {
 func (s *Store) fetchBlocks(requested RecordRange, expected protocol.Digest) (count uint64, parent protocol.Digest, err error) {
 	var ascending [][]byte
 	_, err = s.peers.FetchRecords(s.ctx, requested, func(records [][]byte) error {
-		if own, err := s.blocks.readHeader(requested.First); err == nil && own.Block.ComputeDigest() != expected {
-			if _, err := s.verifyBlock(records[0], requested.First, own.Block.ComputeDigest()); err == nil {
-				return ErrUnprovenRequest
-			}
+		if s.isUnprovenMismatch(records[0], requested.First, expected) {
+			return ErrUnprovenRequest
 		}
 		ascending, parent = make([][]byte, len(records)), expected
 		for i, record := range records {
@@ -201,6 +201,38 @@ func (s *Store) fetchBlocks(requested RecordRange, expected protocol.Digest) (co
 	}
 	count = uint64(len(ascending))
 	return count, parent, s.checkWrite(s.blocks.table.Repair(requested.First+1-count, ascending...))
+}
+
+// isUnprovenMismatch reports whether record has a block whose digest is not expected,
+// although it can be the true one: the stored child, which names expected, may be foreign.
+func (s *Store) isUnprovenMismatch(record cryptobyte.String, height uint64, expected protocol.Digest) bool {
+	received, err := parseBlockHeader(&record, height)
+	if err != nil || received.Block.ComputeDigest() == expected {
+		return false
+	}
+	if own, err := s.blocks.readHeader(height); err == nil && own.Block.ComputeDigest() == received.Block.ComputeDigest() {
+		return true
+	}
+	return !s.isDigestProven(height, expected)
+}
+
+// isDigestProven reports whether the stored blocks link digest, as that of the block at height,
+// to the next certificate, which must be valid, or to the last block. It reads at most blocksPerRange blocks.
+func (s *Store) isDigestProven(height uint64, digest protocol.Digest) bool {
+	for range blocksPerRange {
+		if height == s.GetHeight() {
+			return true
+		}
+		child, err := s.blocks.readHeader(height + 1)
+		if err != nil || child.Block.Parent != digest {
+			return false
+		}
+		if child.Certificate != nil {
+			return s.peers.VerifyFinalization(child.Block, child.Certificate) == nil
+		}
+		height, digest = height+1, child.Block.ComputeDigest()
+	}
+	return false
 }
 
 // verifyBlock checks a peer's record. It drops an invalid certificate, since the

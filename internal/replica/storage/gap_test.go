@@ -7,8 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/assert"
-	"github.com/purlane/custody/test/suite"
 )
 
 // gapPeers records the first height of each request, and refuses the block at refusedHeight.
@@ -131,10 +131,75 @@ func TestForeignChildCausesNoBlameOfPeers(t *testing.T) {
 
 func TestForeignChildAboveDamageCausesNoBlameOfPeers(t *testing.T) {
 	t.Parallel()
-	suite.ExpectFailure(t, suite.KnownBug{Name: "foreign-child-above-damage-blames-peers"}, func() error {
-		if err := restoreBelowForeignChild(t, true); !errors.Is(err, ErrUnprovenRequest) {
-			return err
-		}
-		return nil
-	})
+	if err := restoreBelowForeignChild(t, true); !errors.Is(err, ErrUnprovenRequest) {
+		t.Errorf("error is %v, expected ErrUnprovenRequest", err)
+	}
+}
+
+const validCertificate = "valid"
+
+// mismatchPeers sends record, returns the store's verdict on it, and accepts only validCertificate.
+type mismatchPeers struct {
+	*testPeers
+	record []byte
+}
+
+func (p mismatchPeers) FetchRecords(_ context.Context, _ RecordRange, verify func([][]byte) error) ([][]byte, error) {
+	return nil, verify([][]byte{p.record})
+}
+
+func (mismatchPeers) VerifyFinalization(_ *protocol.Block, certificate []byte) error {
+	if string(certificate) != validCertificate {
+		return errors.New("the certificate is of another cluster")
+	}
+	return nil
+}
+
+func TestOnlyProvenChildCausesBlameOfPeer(t *testing.T) {
+	t.Parallel()
+	const requestedHeight, lastHeight = 2, 8
+	for name, test := range map[string]struct {
+		certificates                  map[uint64]string
+		damagedHeight, unlinkedHeight uint64
+		isMalformed, expectsBlame     bool
+	}{
+		"certified child":              {certificates: map[uint64]string{3: validCertificate}, damagedHeight: 4, expectsBlame: true},
+		"certified descendant":         {certificates: map[uint64]string{5: validCertificate}, damagedHeight: 6, expectsBlame: true},
+		"ancestor of the last block":   {expectsBlame: true},
+		"malformed response":           {damagedHeight: 4, isMalformed: true, expectsBlame: true},
+		"foreign certificate":          {certificates: map[uint64]string{3: "foreign"}, damagedHeight: 4},
+		"certificate above damage":     {certificates: map[uint64]string{5: validCertificate}, damagedHeight: 4},
+		"certificate of another chain": {certificates: map[uint64]string{5: validCertificate}, unlinkedHeight: 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			store := openTestStore(t, directory)
+			for height := uint64(1); height <= lastHeight; height++ {
+				block := newEmptyBlock(height)
+				if height > 1 && height != test.unlinkedHeight {
+					block.Block.Parent = store.blocks.last.Load().Block.ComputeDigest()
+				}
+				if certificate, found := test.certificates[height]; found {
+					block.Certificate = []byte(certificate)
+				}
+				assert.RequireNoError(t, store.AppendBlock(block, nil))
+			}
+			store.SaveSnapshot(lastHeight, nil)
+			assert.RequireNoError(t, store.Close())
+			damageBlock(t, directory, requestedHeight)
+			if test.damagedHeight > 0 {
+				damageBlock(t, directory, test.damagedHeight)
+			}
+			record := assert.RequireValue((&storedBlock{FinalizedBlock: newEmptyBlock(requestedHeight)}).marshalRecord())
+			if test.isMalformed {
+				record = record[:len(record)/2]
+			}
+			store = openTestStore(t, directory)
+			store.peers = mismatchPeers{record: record}
+			_, err := store.restoreBlocks(requestedHeight, requestedHeight+1)
+			if err == nil || errors.Is(err, ErrUnprovenRequest) == test.expectsBlame {
+				t.Errorf("error is %v, expected a rejection with blame: %t", err, test.expectsBlame)
+			}
+		})
+	}
 }

@@ -30,9 +30,9 @@ type RecordRange struct {
 	First, Count uint64
 }
 
-// ErrUnprovenRequest rejects a response without blaming its sender: it has the store's own
-// intact block, so the child that names another digest may be foreign.
-var ErrUnprovenRequest = errors.New("the peer has the same block as this store")
+// ErrUnprovenRequest rejects a response without blaming its sender: its first block is not
+// the parent of the stored child, but that child may be foreign.
+var ErrUnprovenRequest = errors.New("the block is not the parent of the stored child, which may be foreign")
 
 // Peers is the store's access to the other parties, none of which it trusts.
 type Peers interface {
