@@ -10,6 +10,6 @@ Status: fixed. Rank 2.
 
 **Fix.** A failed read of a message retries its range, and the wait ends after an hour.
 
-**Cost.** One attempt an hour for each waiting range. In one run, about 300 failed reads in such a gap took 4.9 s of CPU time instead of 0.7 s. By reading, a read during a running attempt causes no further one.
+**Cost.** One attempt an hour for each waiting range. In one run, about 300 failed reads in such a gap took 4.9 s of CPU time instead of 0.7 s. A read during a running attempt [caused no further one](resumed-repair-overwritten.md).
 
-**Test.** `TestLaterDamageBelowUnavailableGapIsRepaired` failed without the fix. The hourly retry has no test.
+**Test.** `TestLaterDamageBelowUnavailableGapIsRepaired` failed without the fix. `TestRangeBelowUnavailableGapIsRetriedHourly` runs two hours under a virtual clock, and failed with a timeout of a minute and with one of 1,000 hours.

@@ -33,6 +33,7 @@ const childTimeout = time.Hour
 type repairState struct {
 	isRunning bool
 	// needsChild is true while the repair lacks only the first block of the next blockRange.
+	// During an attempt it is true until resumeRepair, because the attempt may have passed the new damage.
 	needsChild bool
 	// dueTime is zero before the first attempt.
 	dueTime time.Time
@@ -89,7 +90,8 @@ func (d *damageSet) selectRange() (selected dataRange, dueTime time.Time, found 
 func (d *damageSet) startRepair(target dataRange) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.ranges[target].isRunning = true
+	state := d.ranges[target]
+	state.isRunning, state.needsChild = true, true
 	d.runningCount++
 	d.isRepairingBlocks = d.isRepairingBlocks || target.kind == blockRange
 }
@@ -109,7 +111,7 @@ func (d *damageSet) finishRepair(target dataRange, err error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if state := d.ranges[target]; err != nil {
-		state.isRunning, state.needsChild = false, errors.Is(err, errDamagedChild)
+		state.isRunning, state.needsChild = false, state.needsChild && errors.Is(err, errDamagedChild)
 		state.dueTime = time.Now().Add(state.backoff.NextDelay())
 	} else {
 		delete(d.ranges, target)
