@@ -28,4 +28,4 @@ f731bf7 removed three tests of 97c0637 from these packages. Two are the loosened
 | `late-in-every-role` failed its check that a liar still leads, on a contended host. | Unchanged. The liar leaves 30 ms of the margin for scheduling, and a host that takes more gets it replaced, as it should. The benchmark then rightly refuses to report that row as a late leader's. One run at 12,000/s with real packets passed, with no change of term and a worst window of 257 ms. |
 
 A model that planted defects found two more gaps. The two tests of rejoining now also require the phase before the peers' confirmation, and let no time pass. `TestSimulation` finds the planted bug
-`AncestorsOmitPendingOutput` in 0 of 15,000 seeds, against 4 of 2,000 at 97c0637; we did not find out why. Eleven other tests fail on it, and it is now listed with one of those.
+`AncestorsOmitPendingOutput` in 0 of 15,000 seeds, against 4 of 2,000 at 97c0637. [Its cause and fix](simulation-misses-omitted-ancestors.md) have their own file.

@@ -2,6 +2,8 @@ package consensus
 
 import (
 	"encoding/binary"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/purlane/custody/internal/coordinator/scheduler"
@@ -179,8 +181,24 @@ type simPayloads struct {
 }
 
 func (p simPayloads) BuildPayload(ancestors []*protocol.Block, timestampMS uint64) []protocol.EnvelopeRef {
+	p.checkAncestors(ancestors)
 	if p.host.censors {
 		return nil
 	}
 	return p.Core.BuildPayload(ancestors, timestampMS)
+}
+
+func (p simPayloads) CheckPayload(ancestors []*protocol.Block, block *protocol.Block, leader protocol.PartyID) protocol.Verdict {
+	p.checkAncestors(append(slices.Clip(ancestors), block))
+	return p.Core.CheckPayload(ancestors, block, leader)
+}
+
+// checkAncestors asserts that blocks continue the chain that the mempool has been given. It cannot
+// recognize a repeated envelope of an omitted block, and few schedules then finalize the repetition.
+func (p simPayloads) checkAncestors(blocks []*protocol.Block) {
+	for index, block := range blocks {
+		if expected := uint64(len(p.host.chain) + 1 + index); block.Height != expected {
+			panic(fmt.Sprintf("%s passes a block of height %d to its mempool, expected %d", p.host.id, block.Height, expected))
+		}
+	}
 }
