@@ -161,8 +161,8 @@ func TestDamagedSnapshotsOfRunningStoreAreRepaired(t *testing.T) {
 		t.Fatalf("scrubbing returned %v, expected ErrCorrupt", err)
 	}
 	waitUntil(t, store.scrubSnapshots)
-	if _, intact, otherPaths, err := readSnapshots(directory); err != nil || len(otherPaths) > 0 || !slices.Equal(intact, []SnapshotInfo{snapshots[0], snapshots[2]}) {
-		t.Fatalf("the store has snapshots %+v, other files %q and error %v, expected snapshots 10 and 30", intact, otherPaths, err)
+	if _, intact, others, err := readSnapshots(directory); err != nil || len(others) > 0 || !slices.Equal(intact, []SnapshotInfo{snapshots[0], snapshots[2]}) {
+		t.Fatalf("the store has snapshots %+v, other files %+v and error %v, expected snapshots 10 and 30", intact, others, err)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/protocol"
@@ -36,15 +37,22 @@ func getSnapshotPath(directory string, height uint64) string {
 	return filepath.Join(directory, snapshotDirectory, fmt.Sprintf("%016d%s", height, snapshotExtension))
 }
 
+// otherFile is a file in snapshotDirectory that is not an intact snapshot of this cluster.
+type otherFile struct {
+	path string
+	// isUnreadable is true for a snapshot whose read failed with EIO, so that it may be intact.
+	isUnreadable bool
+}
+
 // readSnapshots returns the last intact snapshot, or the empty one, and lists
-// the intact snapshots and the paths of all other files.
-func readSnapshots(directory string) (last *snapshot, intact []SnapshotInfo, otherPaths []string, err error) {
+// the intact snapshots and all other files.
+func readSnapshots(directory string) (last *snapshot, intact []SnapshotInfo, others []otherFile, err error) {
 	return readOwnSnapshots(directory, nil)
 }
 
 // readOwnSnapshots also counts the snapshots of another cluster as other files. It fails if all are
 // such, because the configuration may then be wrong, and not the store.
-func readOwnSnapshots(directory string, isForeignState func(state []byte) bool) (last *snapshot, intact []SnapshotInfo, otherPaths []string, err error) {
+func readOwnSnapshots(directory string, isForeignState func(state []byte) bool) (last *snapshot, intact []SnapshotInfo, others []otherFile, err error) {
 	var foreignPaths []string
 	last = &snapshot{block: new(protocol.Block)}
 	files, err := os.ReadDir(filepath.Join(directory, snapshotDirectory))
@@ -52,7 +60,7 @@ func readOwnSnapshots(directory string, isForeignState func(state []byte) bool) 
 		path := filepath.Join(directory, snapshotDirectory, file.Name())
 		encoded, err := durable.ReadDocument(path, snapshotFormat)
 		if errors.Is(err, ErrCorrupt) || filepath.Ext(path) != snapshotExtension {
-			otherPaths = append(otherPaths, path)
+			others = append(others, otherFile{path, errors.Is(err, syscall.EIO) && filepath.Ext(path) == snapshotExtension})
 			continue
 		}
 		var parsed *snapshot
@@ -63,7 +71,7 @@ func readOwnSnapshots(directory string, isForeignState func(state []byte) bool) 
 			return nil, nil, nil, err
 		}
 		if isForeignState != nil && isForeignState(parsed.state) {
-			foreignPaths = append(foreignPaths, path)
+			foreignPaths, others = append(foreignPaths, path), append(others, otherFile{path: path})
 			continue
 		}
 		last, intact = parsed, append(intact, parsed.describeEncoding(encoded))
@@ -71,16 +79,23 @@ func readOwnSnapshots(directory string, isForeignState func(state []byte) bool) 
 	if len(foreignPaths) > 0 && len(intact) == 0 {
 		return nil, nil, nil, fmt.Errorf("the snapshots %q are of another cluster; if the configuration names the right data directory and genesis file, delete them", foreignPaths)
 	}
-	return last, intact, append(otherPaths, foreignPaths...), err
+	return last, intact, others, err
 }
 
 // loadSnapshots removes the other files, except in a store that is opened offline:
-// there they must fail each check until the replica has run.
+// there they must fail each check until the replica has run. It keeps an unreadable snapshot above
+// the last intact one for the next start: once blocks are archived, no replay can restore its state.
 func (s *Store) loadSnapshots(isForeignState func(state []byte) bool) (*snapshot, error) {
-	last, intact, otherPaths, err := readOwnSnapshots(s.directory, isForeignState)
+	last, intact, others, err := readOwnSnapshots(s.directory, isForeignState)
 	s.snapshots.Store(&intact)
 	s.lastSnapshot = last
-	for _, path := range otherPaths {
+	for _, other := range others {
+		path := other.path
+		if other.isUnreadable && path > getSnapshotPath(s.directory, last.block.Height) {
+			s.logger.Warn("skipping the snapshot, which cannot be read; the next start reads it again", "path", path)
+			s.discardedFiles = errors.Join(s.discardedFiles, durable.NewCorruptError("read %s: %w", path, syscall.EIO))
+			continue
+		}
 		if filepath.Ext(path) == snapshotExtension {
 			s.logger.Warn("discarding the snapshot, which is corrupt or of another cluster", "path", path)
 			s.discardedFiles = errors.Join(s.discardedFiles, durable.NewCorruptError("%s fails its checksum, or is of another cluster", path))
@@ -186,7 +201,7 @@ func InstallSnapshot(directory string, encoded []byte) error {
 		return err
 	}
 	defer lock.Close()
-	previous, replaced, _, err := readSnapshots(directory)
+	previous, replaced, others, err := readSnapshots(directory)
 	if err != nil {
 		return err
 	}
@@ -205,6 +220,11 @@ func InstallSnapshot(directory string, encoded []byte) error {
 	for _, info := range replaced {
 		if info.Height != installed.block.Height {
 			err = errors.Join(err, os.Remove(getSnapshotPath(directory, info.Height)))
+		}
+	}
+	for _, other := range others {
+		if other.isUnreadable && other.path != getSnapshotPath(directory, installed.block.Height) {
+			err = errors.Join(err, os.Remove(other.path))
 		}
 	}
 	return errors.Join(err, durable.SyncDirectory(filepath.Join(directory, snapshotDirectory)))

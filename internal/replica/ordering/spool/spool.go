@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/protocol"
@@ -25,7 +26,7 @@ const maxPreloadBytes = 8 * segmentSize
 // segment is one record log of the spool.
 type segment struct {
 	path string
-	// notAfterMS is the latest not_after among its envelopes.
+	// notAfterMS is the latest not_after among its envelopes, or an upper bound if it is corrupt.
 	notAfterMS uint64
 }
 
@@ -99,7 +100,9 @@ func (s *Spool) readNextSegment() ([]record, error) {
 	next := segment{path: s.unreadPaths[0]}
 	records, err := readRecords(next.path)
 	if errors.Is(err, durable.ErrCorrupt) {
-		s.logger.Warn("discarding a corrupt spool segment; peers hold its envelopes", "error", err)
+		s.logger.Warn("skipping a corrupt spool segment; peers hold its envelopes", "error", err)
+		// If the read error is transient and hit the peers too, the next start needs this file.
+		next.notAfterMS = uint64(time.Now().Add(protocol.MaxEnvelopeLifetime + protocol.MaxClockSkew).UnixMilli())
 	} else if err != nil {
 		return nil, err
 	}
