@@ -28,8 +28,10 @@ var (
 	commaSyntax = compileAmountSyntax(`,`, `\.`)
 	// affixSyntax matches a prefix, a point or comma that touches the number, the
 	// number, and a suffix.
-	affixSyntax      = compileLazily(`^(?:([\pL\p{Sc}]+)(?:\pZ*([.,])|\.?\pZ*))?(\+?[.,]?\d(?:.*\d)?)\pZ*(?:([\pL\p{Sc}]+)\.?)?$`)
-	amountUnitSyntax = compileLazily(`[\p{Sc}%‰]+`)
+	affixSyntax = compileLazily(`^(?:([\pL\p{Sc}]+)(?:\pZ*([.,])|\.?\pZ*))?(\+?[.,]?\d(?:.*\d)?)\pZ*(?:([\pL\p{Sc}]+)\.?)?$`)
+	// paddedGroupSyntax matches a number of a fixed width whose separator may group thousands.
+	paddedGroupSyntax = compileLazily(`^0\d{1,2}[.,]\d{3}$`)
+	amountUnitSyntax  = compileLazily(`[\p{Sc}%‰]+`)
 )
 
 // compileAmountSyntax matches an integer and a fraction, each optional. One kind of
@@ -66,6 +68,7 @@ func (d decimal) String() string {
 // amountParser reads the amounts of one file.
 type amountParser struct {
 	separator DecimalSeparator
+	isSigning bool
 	// isPointDefault is true for a file in the standard form. There 1.234, in a
 	// currency with three decimals, is the canonical amount, unless the file also
 	// has an amount that is valid only with a decimal comma.
@@ -153,6 +156,14 @@ func trimCurrency(text, code string) (string, error) {
 func (p *amountParser) chooseReading(text string, hasThreeDecimals bool) (decimal, error) {
 	withPoint, isPointValid := readDecimal(pointSyntax, text)
 	withComma, isCommaValid := readDecimal(commaSyntax, text)
+	if p.isSigning && p.separator == "" && paddedGroupSyntax().MatchString(text) {
+		grouped := decimal{integer: strings.TrimLeft(text[:len(text)-4]+text[len(text)-3:], "0")}
+		if isPointValid {
+			withComma, isCommaValid = grouped, true
+		} else {
+			withPoint, isPointValid = grouped, true
+		}
+	}
 	isPointValid = isPointValid && p.separator != DecimalComma
 	isCommaValid = isCommaValid && p.separator != DecimalPoint
 	amount := withPoint

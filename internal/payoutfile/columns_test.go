@@ -71,6 +71,9 @@ func TestColumnThatIsNotUnderstoodIsRefused(t *testing.T) {
 			mapTexts(func(title string) string { return title + "\n" + header + validRow },
 				"Payouts - amounts (cents)", "Amounts in US dollar cents", "Amounts in cent", "EUR thousands", "Amounts in €'000", "Amounts in lakhs", "Beträge in TEUR",
 				"Montants en k€", "Payouts (000)", "Amounts in GBp", "amounts x100", "Unit: minor", "Amounts in satoshis", "Values are in tiyn", "EURx100", "x100", "EUR x 1,000", "AmountsInCents", "単位:千円", "\"Payouts\nin 1/100\""),
+			mapTexts(func(title string) string { return `"` + title + "\"\n" + header + validRow },
+				"Amounts in 000's", "Payouts (in 000’s)", "Amounts in units of 1000", "Amounts in EUR 1,000", "Amounts in 0.01 EUR", "All amounts are in units of 0,01 EUR", "Amounts in EUR/100",
+				"Amounts in 100ths of a euro", "Amounts in euro ct", "Amounts in EUR MM", "Amounts in $MM", "Beträge in 100 EUR", "Figures in € 1000.", "Payouts (in EUR 1,000)"),
 			mapTexts(func(unit string) string { return formatFile("Unit", unit) }, "EUR cents", "cent", "minor", "Thousand", "000s", "100"),
 			[]string{formatFile("amount_in_cents", "true"), formatFile("amountInCents", "true"), formatFile("Amounts in cents", ""), formatFile("Project", "USD cents")},
 		),
@@ -87,6 +90,7 @@ func TestUnderstoodColumnIsAccepted(t *testing.T) {
 		"Amounts in EUR\nAll amounts are in US dollars\nTotals in January\nAmounts in € for Acme\nAmounts in Canadian dollars\nBusiness unit of Acme\n"+header+validRow,
 		jsonRowStart+`"request_id":"a","type":"custody/payout/v1","tags":[],"remark":null}`,
 		"Dupont & Fils: 1,000 payouts at 3 per cent of 2 000 EUR\nCost centre 7\n"+header+validRow,
+		"Total in EUR 1000\nTotal amount in EUR 1000.00\nAmounts in EUR: 100 payouts\nPayouts in 100 countries\nAmounts in 2027\nAmounts in EUR 1001\n"+header+validRow,
 	)
 }
 

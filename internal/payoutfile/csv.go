@@ -21,8 +21,8 @@ var (
 	fieldSeparators  = []rune{',', ';', '\t', '|'}
 	totalLabelSyntax = compileLazily(`(?i)^\W*((grand |sub-?)?total(s|e|es)?|sum(me|a)?|gesamt\w*|totaal)\b`)
 	wholeBICSyntax   = compileLazily(`^[A-Z]{6}[A-Z\d]{2}([A-Z\d]{3})?$`)
-	// groupedNumberSyntax matches the start of a number with a grouping or a decimal comma, even if that is no valid amount.
-	groupedNumberSyntax = compileLazily(`^\D*\d+(\D\d{3})*,\d{2,3}(\D|$)`)
+	// groupedNumberSyntax matches a number with a grouping or a decimal comma, even if that is no valid amount.
+	groupedNumberSyntax = compileLazily(`^\D*\d+(\D\d{3})*,\d{2,3}(\.\d+)?([Ee][+-]?\d+)?\D*$`)
 )
 
 // csvReader reads the rows below a header.
@@ -299,6 +299,11 @@ func collapseSpaces(text string) string {
 	return strings.ReplaceAll(strings.Join(strings.Fields(text), " "), " ,", ",")
 }
 
+// countSpacedSeparators returns the number of commas between cells that a space follows in line, a result of collapseSpaces.
+func countSpacedSeparators(line string, cells []string) int {
+	return strings.Count(line, ", ") - strings.Count(collapseSpaces(strings.Join(cells, ";")), ", ")
+}
+
 // checkSplitValues refuses a row that may fill an unnamed column only because its amount or its
 // beneficiary has an unquoted comma.
 func (r *csvReader) checkSplitValues(cells []string, firstLine int) (column int, err error) {
@@ -308,7 +313,7 @@ func (r *csvReader) checkSplitValues(cells []string, firstLine int) (column int,
 	for _, f := range []field{fieldBeneficiary, fieldAmount} {
 		value, next := cells[r.columns[f]-1], cells[r.columns[f]]
 		line, joined := collapseSpaces(r.lastLine), collapseSpaces(value+", "+next)
-		isOneValue := !isBlank(next) && strings.Contains(line, joined) && strings.Count(line, ", ") < r.namedCount-1
+		isOneValue := !isBlank(next) && strings.Contains(line, joined) && countSpacedSeparators(line, cells) < r.namedCount-1
 		if f == fieldAmount {
 			joined = value + "," + next
 			mayBeUnquoted := firstLine != r.line || strings.Contains(r.lastLine, joined)

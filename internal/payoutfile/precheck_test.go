@@ -105,6 +105,7 @@ func TestVoidRowIsReportedAndKeepsItsReceipt(t *testing.T) {
 	// The second run finds the receipts in its output file.
 	for range 2 {
 		assert.CheckErrorText(t, f.signFile(new(mockSigner)), `line 3: request_id "1" is void`)
+		assert.CheckErrorText(t, f.signFile(new(mockSigner)), "omit any that you have already reissued or withdrawn")
 		f.checkReceiptIDs("0 1")
 	}
 }

@@ -12,6 +12,9 @@ import (
 // maxCurrencyDistance allows for one word before a currency, as in "in Japanese yen" and "in GBP and USD".
 const maxCurrencyDistance = 2
 
+// maxAmountsLabelCount bounds how often the rest of a phrase is read.
+const maxAmountsLabelCount = 16
+
 var (
 	// titleTokenSyntax keeps the letters of a symbol such as R$ with it.
 	titleTokenSyntax         = compileLazily(`[\pL\p{Sc}]+`)
@@ -21,7 +24,7 @@ var (
 	continuedListSyntax = compileLazily(`(?i)\( *([\pL\p{Sc}]+) *\) *(?:[/&+]|(?:and|or|und|et) )([^()]*)`)
 	// prefixedSymbolSyntax matches a symbol with the letters of its country or currency, such as US$, $US and U$S.
 	prefixedSymbolSyntax = compileLazily(`^(\p{Lu}\pL{0,2})?(\p{Sc})(\p{Lu}{0,3})$`)
-	// amountsLabelSyntax matches a label that only the next token can complete.
+	// amountsLabelSyntax matches a label that states currencies only if the next token is one.
 	amountsLabelSyntax = compileLazily(`(?i)\bamounts?\b(?: are\b)?[\s:,;]*([\pL\p{Sc}]+)`)
 	// currencyLabelSyntax matches a token after which a title states the currency of its amounts.
 	currencyLabelSyntax = compileLazily(`(?i)^(in|en|currency|currencies|ccy|währung|devise)$`)
@@ -38,11 +41,15 @@ var (
 func findStatedCurrencies(title string) (marks []string) {
 	title = norm.NFKC.String(title)
 	phrases := []string{parenthesesSyntax().ReplaceAllString(title, " ")}
-	for _, match := range amountsLabelSyntax().FindAllStringSubmatch(phrases[0], -1) {
-		phrases = append(phrases, "in "+match[1])
-	}
 	for _, phrase := range parenthesesSyntax().FindAllString(title, -1) {
 		phrases = append(phrases, parenthesizedTokenSyntax().ReplaceAllString(phrase, "in $1"))
+	}
+	for _, phrase := range phrases {
+		for _, bounds := range amountsLabelSyntax().FindAllStringSubmatchIndex(phrase, maxAmountsLabelCount) {
+			if tokenMarks := parseCurrencyToken(phrase[bounds[2]:bounds[3]], true); len(tokenMarks) > 0 {
+				marks = slices.Concat(marks, tokenMarks, findLabelledCurrencies("in "+phrase[bounds[2]:]))
+			}
+		}
 	}
 	for _, match := range continuedListSyntax().FindAllStringSubmatch(title, -1) {
 		phrases = append(phrases, "in "+match[1]+" and "+match[2])

@@ -9,7 +9,7 @@ func TestCurrencyOfATitleMustBeThatOfEachRow(t *testing.T) {
 			"Payouts (GBP) and USD", "Payouts (GBP) / (USD)", "Payouts (GBP) & CHF & USD"},
 		"AUD": {"Amounts in A$", "Amounts in AU$"}, "SGD": {"Amounts in S$"}, "DOP": {"Amounts in RD$"}, "XCD": {"Amounts in EC$"}, "MOP": {"Amounts in MOP$"}, "KYD": {"Amounts in CI$"},
 		"GBP": {"Figures in pounds sterling", "Payouts (£)"},
-		"CAD": {"Payouts (cad)", "Amounts CAD", "All amounts are CAD", "Amounts (net): CAD", "Currency (ISO): CAD", "Amounts in (Canadian) dollars"},
+		"CAD": {"Payouts (cad)", "Payouts (amounts: CAD)", "Total amount: USD 5.00 and CAD 7.00", "Amounts CAD", "All amounts are CAD", "Amounts (net): CAD", "Currency (ISO): CAD", "Amounts in (Canadian) dollars"},
 		"EGP": {"Amounts in Egyptian pounds"}, "RWF": {"Amounts in Rwandan francs"},
 		"CNY": {"Payouts (￥)", "Amounts: CNY", "Amounts in CNY (1 EUR = 8 CNY)"},
 	} {

@@ -55,7 +55,7 @@ func validateRows(ctx context.Context, input io.Reader, options ReadOptions, row
 		return nil, err
 	}
 	v := validator{layout: reader.getLayout(), rows: rows, checkPayout: options.CheckPayout}
-	v.amounts = amountParser{separator: options.DecimalSeparator, isPointDefault: v.layout.isStandard}
+	v.amounts = amountParser{separator: options.DecimalSeparator, isPointDefault: v.layout.isStandard, isSigning: options.isSigning}
 	tasks, newAmounts := parallel.NewOrdered(v.addRows), v.amounts
 	for err == nil {
 		var chunk []checkedRow

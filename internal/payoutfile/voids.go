@@ -48,5 +48,5 @@ func (r *signingRun) checkVoids(ctx context.Context) error {
 		return err
 	}
 	return fmt.Errorf("%d rows have a receipt but are void, so no bank will pay them any more; "+
-		"a bank may have paid them before, so reissue each only with a new request_id and the first one in the column replaces\n%w", voidRows.Count, &voidRows)
+		"omit any that you have already reissued or withdrawn; a bank may have paid the others, so reissue each only with a new request_id and the first one in the column replaces\n%w", voidRows.Count, &voidRows)
 }
