@@ -86,6 +86,8 @@ type Conn struct {
 	mutex   sync.Mutex // guards the fields below
 	limits  Limits
 	stripes []*stripe // append-only
+	// socketBudget, unless nil, is charged for stripes.
+	socketBudget *SocketBudget
 	// The frames in urgentQueue are sent before those in queue. queuedBytes counts both.
 	queue, urgentQueue [][]byte
 	queuedBytes        int

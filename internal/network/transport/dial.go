@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,6 +30,8 @@ const (
 	// of the time that a peer needs to catch up after that outage.
 	outageDivisor = 64
 )
+
+var errStripeRefused = errors.New("the listener has no socket for another stripe")
 
 // Endpoint is a listener's address and its pinned key.
 type Endpoint struct {
@@ -124,6 +127,7 @@ func connectTCP(ctx context.Context, address string) (net.Conn, error) {
 // joinStripes adds stripes to conn, which works without those that fail to join.
 func (i *Identity) joinStripes(conn *Conn, endpoint Endpoint, token joinToken) {
 	var joins errgroup.Group
+	var isRefused atomic.Bool
 	joins.SetLimit(maxConcurrentJoins)
 	joinCount := conn.lane.getStripeCount(conn.roundTrip) - 1
 	immediateCount := joinCount
@@ -131,13 +135,17 @@ func (i *Identity) joinStripes(conn *Conn, endpoint Endpoint, token joinToken) {
 		immediateCount = int(math.Ceil(float64(joinCount) * fullStripingDialerCount * endpoint.GetLoadShare()))
 	}
 	for index := range joinCount {
-		if index >= immediateCount && wait.SleepFor(conn.ctx, keepaliveInterval) != nil {
+		if isRefused.Load() || index >= immediateCount && wait.SleepFor(conn.ctx, keepaliveInterval) != nil {
 			return
 		}
 		joins.Go(func() (err error) {
 			backoff := wait.Backoff{Min: health.RetryInterval, Max: idleTimeout}
 			for range maxJoinAttempts {
-				if err = i.joinStripe(conn, endpoint, token); err == nil || backoff.Sleep(conn.ctx) != nil {
+				err = i.joinStripe(conn, endpoint, token)
+				if errors.Is(err, errStripeRefused) {
+					isRefused.Store(true)
+				}
+				if err == nil || isRefused.Load() || backoff.Sleep(conn.ctx) != nil {
 					break
 				}
 			}
@@ -155,6 +163,9 @@ func (i *Identity) joinStripe(conn *Conn, endpoint Endpoint, token joinToken) er
 	defer context.AfterFunc(conn.ctx, s.closeSocket)()
 	if _, err = s.tlsConn.Write(token[:]); err == nil {
 		err = s.readHeader()
+	}
+	if err == nil && s.sequence == refusalSequence {
+		err = errStripeRefused
 	}
 	if err != nil {
 		s.closeSocket()

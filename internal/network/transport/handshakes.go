@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+
+	"github.com/purlane/custody/internal/platform/descriptors"
 )
 
 // maxPendingHandshakes bounds the memory and descriptors held for unauthenticated peers.
@@ -37,7 +39,7 @@ func (t *handshakeTable) addConnection(conn net.Conn) {
 	source := getSource(conn)
 	t.pending = append(t.pending, pendingHandshake{conn, source})
 	t.counts[source]++
-	if len(t.pending) <= maxPendingHandshakes {
+	if len(t.pending) <= descriptors.GetHandshakeLimit(maxPendingHandshakes) {
 		return
 	}
 	evictedIndex, highestCount := 0, 0

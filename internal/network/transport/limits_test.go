@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/platform/descriptors"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -69,7 +70,8 @@ func TestStalledHandshakesDisplaceOnlyTheirOwnSource(t *testing.T) {
 	table := handshakeTable{counts: make(map[netip.Prefix]int)}
 	honest := &remoteConn{address: netip.MustParseAddr("192.0.2.1")}
 	table.addConnection(honest)
-	stalled := make([]*remoteConn, 3*maxPendingHandshakes)
+	limit := descriptors.GetHandshakeLimit(maxPendingHandshakes)
+	stalled := make([]*remoteConn, 3*limit)
 	address := netip.MustParseAddr("2001:db8::")
 	for index := range stalled {
 		address = address.Next()
@@ -77,7 +79,7 @@ func TestStalledHandshakesDisplaceOnlyTheirOwnSource(t *testing.T) {
 		table.addConnection(stalled[index])
 	}
 	for index, conn := range stalled {
-		if expected := index <= 2*maxPendingHandshakes; conn.isClosed != expected {
+		if expected := index <= 2*limit; conn.isClosed != expected {
 			t.Fatalf("stalled handshake %d: isClosed is %t, expected %t", index, conn.isClosed, expected)
 		}
 		table.removeConnection(conn)

@@ -18,6 +18,8 @@ const MaxSocketCount = maxStripeCount
 const (
 	chunkHeaderSize = 8
 	maxChunkSize    = 128 << 10 // with the header
+	// refusalSequence, in the probe that answers a join, means that the listener has no socket for a stripe.
+	refusalSequence = 1
 	// A TLS 1.3 record adds tlsRecordOverhead bytes to at most tlsRecordSize.
 	tlsRecordSize     = 16 << 10
 	tlsRecordOverhead = 22
@@ -81,6 +83,13 @@ func (s *stripe) writeProbe() error {
 	return err
 }
 
+// writeRefusal ignores an error, after which the dialer only repeats its attempt.
+func (s *stripe) writeRefusal() {
+	header := make([]byte, chunkHeaderSize)
+	binary.BigEndian.PutUint32(header, refusalSequence)
+	_, _ = s.tlsConn.Write(header)
+}
+
 // readHeader discards the rest of the incoming chunk and reads the next header.
 func (s *stripe) readHeader() error {
 	if s.unreadBytes > 0 {
@@ -115,6 +124,10 @@ func (c *Conn) addStripe(s *stripe) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	isAdmitted := c.reader.isStriped.Load() && !c.limits.IsSingleSocket && len(c.stripes) < lanes[c.lane].maxStripeCount
+	if isAdmitted && c.socketBudget != nil && !c.socketBudget.reserveSocket(c.ctx, len(c.stripes)) {
+		isAdmitted = false
+		s.writeRefusal()
+	}
 	// The probe confirms the stripe to the dialer. The socket's buffer is empty, so it does not block.
 	if !isAdmitted || s.writeProbe() != nil {
 		s.closeSocket()

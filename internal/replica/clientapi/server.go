@@ -12,10 +12,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/platform/descriptors"
 	"github.com/purlane/custody/internal/platform/quota"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/relay"
@@ -65,6 +67,8 @@ type Server struct {
 	config           Config
 	submissionBudget *quota.Budget
 	load             loadTable
+	sockets          *transport.SocketBudget
+	socketWarnings   rate.Sometimes
 	failures         *prometheus.CounterVec
 
 	mutex sync.Mutex // guards groups, the conns of each, and largeFrameSenders
@@ -85,6 +89,7 @@ type connectionGroup struct {
 func NewServer(config Config) *Server {
 	server := &Server{
 		config: config, submissionBudget: quota.NewBudget(maxOpenSubmissionBytes), groups: make(map[string]*connectionGroup),
+		sockets: transport.NewSocketBudget(descriptors.GetSubmitterSocketLimit), socketWarnings: rate.Sometimes{Interval: time.Minute},
 		load: loadTable{loads: make(map[*connection]openLoad)},
 		failures: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "custody_client_failures_total", Help: "Client submissions that got no answer from finalized state.",
@@ -101,6 +106,13 @@ func NewServer(config Config) *Server {
 func (s *Server) ServeConnection(conn *transport.Conn) {
 	defer conn.Close()
 	c := &connection{server: s, conn: conn, submitterID: s.findActiveSubmitter(conn.GetPeerKey()), submissions: make(map[uint64]*submission)}
+	// The replica stops if it cannot open a file. An operator's connection needs no budget.
+	if c.submitterID != "" && !s.sockets.AddConnection(conn) {
+		s.socketWarnings.Do(func() {
+			s.config.Logger.Warn("refusing submitters' connections; raise the file descriptor limit", "socket_limit", descriptors.GetSubmitterSocketLimit())
+		})
+		return
+	}
 	c.group = s.joinGroup(c.submitterID, conn)
 	if c.group == nil {
 		s.config.Logger.Debug("submitter has too many connections", "submitter_id", c.submitterID, "limit", maxSubmitterConnections)

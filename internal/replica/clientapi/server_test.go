@@ -37,7 +37,7 @@ type fixture struct {
 	submitted chan *protocol.Envelope
 }
 
-func startFixture(t *testing.T) *fixture {
+func startFixture(t *testing.T, edits ...func(*Server)) *fixture {
 	f := &fixture{t: t, log: relaytest.NewLog(t, 0), submitted: make(chan *protocol.Envelope, 128)}
 	store := assert.RequireValue(storage.Open(t.TempDir(), relaytest.Logger, nil))
 	t.Cleanup(func() { _ = store.Close() })
@@ -57,6 +57,9 @@ func startFixture(t *testing.T) *fixture {
 		},
 		OrderSeconds: prometheus.ObserverFunc(func(float64) {}), Logger: relaytest.Logger,
 	})
+	for _, edit := range edits {
+		edit(f.Server)
+	}
 	f.endpoint = relaytest.ServeConnections(t, f.log.Secrets(1).ReplicaKey, f.ServeConnection)
 	for _, id := range []string{"backend", "other"} {
 		f.applyEnvelope(f.buildProposal(governance.AddSubmitter(id, protocoltest.GetPublicKey(protocoltest.DeriveKey(id)))))

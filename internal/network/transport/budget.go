@@ -1,0 +1,56 @@
+package transport
+
+import (
+	"context"
+	"sync"
+)
+
+const (
+	// The last 1/firstSocketDivisor of a SocketBudget is only for the first socket of a connection.
+	firstSocketDivisor = 4
+	// A connection's further stripe must also leave 1/stripeHeadroomDivisor of the budget for each
+	// that it has. So the stripes of new connections decrease gradually as the budget fills.
+	stripeHeadroomDivisor = 4 * maxStripeCount
+)
+
+// SocketBudget bounds the file descriptors of several accepted connections. It is safe for concurrent use.
+type SocketBudget struct {
+	getLimit func() int
+
+	mutex     sync.Mutex // guards usedCount
+	usedCount int
+}
+
+// NewSocketBudget calls getLimit for each socket, since a running process's descriptor limit can change.
+func NewSocketBudget(getLimit func() int) *SocketBudget { return &SocketBudget{getLimit: getLimit} }
+
+// AddConnection charges the sockets of conn to b until conn ends. A handler calls it before its
+// first Receive, and closes conn if it returns false, which means that b is exhausted.
+func (b *SocketBudget) AddConnection(conn *Conn) bool {
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	conn.socketBudget = b
+	return b.reserveSocket(conn.ctx, 0)
+}
+
+// reserveSocket reserves one more socket, until ctx ends, for a connection that has socketCount.
+func (b *SocketBudget) reserveSocket(ctx context.Context, socketCount int) bool {
+	limit, headroom := b.getLimit(), 0
+	if socketCount > 0 {
+		headroom = limit/firstSocketDivisor + socketCount*limit/stripeHeadroomDivisor
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.usedCount+headroom >= limit {
+		return false
+	}
+	b.usedCount++
+	context.AfterFunc(ctx, b.releaseSocket)
+	return true
+}
+
+func (b *SocketBudget) releaseSocket() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.usedCount--
+}

@@ -1,0 +1,112 @@
+//go:build linux
+
+package transport
+
+import (
+	"crypto/ed25519"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/test/assert"
+)
+
+func (b *SocketBudget) getUsedCount() int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.usedCount
+}
+
+func TestStripesLeaveSocketsForNewConnections(t *testing.T) {
+	const limit = 32
+	const stripeLimit = limit - limit/firstSocketDivisor
+	budget := NewSocketBudget(func() int { return limit })
+	endpoint := startDistantServer(t, testRoundTrip, func(conn *Conn) {
+		if budget.AddConnection(conn) {
+			// The idle timeout of Receive must not end the test's connections, which send no keepalive.
+			conn.allowStripes()
+			<-conn.ctx.Done()
+		}
+	})
+	first, token := dialFirstStripe(t, endpoint, LaneClient)
+	socketCount := 1
+	for range limit {
+		if assert.RequireValue(joinAs(t, "client", endpoint, token)).sequence != refusalSequence {
+			socketCount++
+		}
+	}
+	if socketCount < limit/2 || socketCount > stripeLimit {
+		t.Fatalf("one connection has %d sockets, expected %d to %d", socketCount, limit/2, stripeLimit)
+	}
+	for ; socketCount < limit; socketCount++ {
+		_, token := dialFirstStripe(t, endpoint, LaneClient)
+		if socketCount >= stripeLimit && assert.RequireValue(joinAs(t, "client", endpoint, token)).sequence != refusalSequence {
+			t.Fatalf("a stripe was admitted beside %d of %d sockets", socketCount+1, limit)
+		}
+	}
+	if _, err := assert.RequireValue(dialAs(t, "client", endpoint, LaneClient)).ReceiveFrame(); err == nil || budget.getUsedCount() != limit {
+		t.Fatalf("a further connection got the error %v beside %d sockets, expected a refusal beside %d", err, budget.getUsedCount(), limit)
+	}
+	first.closeSocket()
+	for deadline := time.Now().Add(time.Minute); budget.getUsedCount() > limit/2; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("%d sockets are charged after the striped connection ended, expected at most %d", budget.getUsedCount(), limit/2)
+		}
+	}
+}
+
+func TestSocketBudgetReducesStripesGradually(t *testing.T) {
+	const limit = 31680 // of a replica with 65,536 descriptors
+	budget := NewSocketBudget(func() int { return limit })
+	for connectionCount := 1; connectionCount <= 1024; connectionCount++ {
+		socketCount := 0
+		for socketCount < maxStripeCount && budget.reserveSocket(t.Context(), socketCount) {
+			socketCount++
+		}
+		if socketCount == 0 || connectionCount <= 240 && socketCount < maxStripeCount || connectionCount <= 400 && socketCount < 16 {
+			t.Fatalf("connection %d got only %d sockets", connectionCount, socketCount)
+		}
+	}
+}
+
+type countingListener struct {
+	net.Listener
+	acceptCount atomic.Int64
+}
+
+func (l *countingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	l.acceptCount.Add(1)
+	return conn, err
+}
+
+func TestDialerStopsJoiningAfterARefusal(t *testing.T) {
+	identity, key := newTestIdentity(t, "client")
+	identity.measureRoundTrip = func(*socket) time.Duration { return fullStripingRoundTrip }
+	listener, budget := &countingListener{Listener: assert.RequireValue(net.Listen("tcp", "127.0.0.1:0"))}, NewSocketBudget(func() int { return 1 })
+	go identity.Serve(t.Context(), listener, slog.New(slog.DiscardHandler), func(Lane, ed25519.PublicKey) bool { return true }, func(conn *Conn) {
+		budget.AddConnection(conn)
+		echoFrames(conn)
+	})
+	conn := assert.RequireValue(identity.Dial(t.Context(), Endpoint{Address: listener.Addr().String(), Key: key}, LaneClient))
+	joinStripes, joined := conn.dialStripes, make(chan struct{})
+	conn.dialStripes = func() {
+		joinStripes()
+		close(joined)
+	}
+	frames := make(chan []byte, 1)
+	go func() {
+		defer close(frames)
+		forwardFrames(conn, frames)
+	}()
+	<-joined
+	if count := listener.acceptCount.Load(); count >= maxStripeCount-maxConcurrentJoins {
+		t.Errorf("the dialer opened %d sockets, expected about %d", count, maxConcurrentJoins)
+	}
+	conn.SendFrame([]byte("frame"))
+	if frame := <-frames; string(frame) != "frame" || len(conn.getStripes()) != 1 {
+		t.Errorf("received %q on %d stripes, expected the sent frame on one", frame, len(conn.getStripes()))
+	}
+}
