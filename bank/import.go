@@ -3,7 +3,6 @@ package bank
 import (
 	"bytes"
 	"cmp"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -85,7 +84,8 @@ type importer struct {
 // that commits them.
 func (l *Ledger) writeImport(config *Config) (record, error) {
 	// Either input may be the import of a lost ledger in this directory.
-	file, err := newBatchWriter(filepath.Join(l.directory, ".tmp-"+rand.Text()), config.LastBatch)
+	// The ledger is locked, so one temporary name suffices, and kills cannot accumulate files.
+	file, err := newBatchWriter(filepath.Join(l.directory, ".tmp-import"), config.LastBatch)
 	if err != nil {
 		return record{}, err
 	}

@@ -118,6 +118,32 @@ func TestChangedImportedIDIsNotPaidAgain(t *testing.T) {
 	b.checkPaidIDs("Ab NEW 00042-b row-b")
 }
 
+// listingReader records the hidden files that a kill during its Read would leave in directory, and fails.
+type listingReader struct {
+	directory string
+	paths     []string
+}
+
+func (r *listingReader) Read([]byte) (int, error) {
+	r.paths = assert.RequireValue(filepath.Glob(filepath.Join(r.directory, ".tmp*")))
+	return 0, io.ErrClosedPipe
+}
+
+func TestCreateRemovesTemporaryFileOfAKilledImport(t *testing.T) {
+	reader := &listingReader{directory: t.TempDir()}
+	config := Config{Bank: ownBank, Policy: newService(t).Policy, Keys: parseKeys(ownKeys), Paid: reader}
+	if _, err := Create(reader.directory, config); err == nil || len(reader.paths) != 1 {
+		t.Fatalf("Create returned %v and used the temporary files %q, expected an error and one file", err, reader.paths)
+	}
+	assert.RequireNoError(t, os.WriteFile(reader.paths[0], []byte("x\ny\nz\n"), 0o600))
+	config.Paid = strings.NewReader("a\n")
+	assert.RequireValue(Create(reader.directory, config))
+	imported := assert.RequireValue(os.ReadFile(filepath.Join(reader.directory, importName)))
+	if paths := assert.RequireValue(filepath.Glob(filepath.Join(reader.directory, ".tmp*"))); len(paths) > 0 || string(imported) != "a\n" {
+		t.Errorf("the directory has the temporary files %q and the import %q, expected none and one ID", paths, imported)
+	}
+}
+
 func TestCreateKeepsImportOfLostLedger(t *testing.T) {
 	b := newService(t).createBank(t, ownBank, ownKeys, "a", "b")
 	path := filepath.Join(b.directory, importName)

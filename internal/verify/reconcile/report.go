@@ -153,6 +153,10 @@ type tableReport struct {
 }
 
 func (r *tableReport) writeDifference(d *Difference) (err error) {
+	// A thief's payout would seem to be the user's own if it were listed without the difference that identifies it.
+	if (d.Kind == kindVoid || d.Kind == kindMissing) && max(r.countByKind[kindUnexpected], r.countByKind[kindDifferent]) > maxTableDifferences {
+		r.countByKind[d.Kind] = max(r.countByKind[d.Kind], maxTableDifferences)
+	}
 	r.countByKind[d.Kind]++
 	switch label := strings.ReplaceAll(d.Kind, "_", " "); {
 	case r.countByKind[d.Kind] > maxTableDifferences+1:
