@@ -8,7 +8,7 @@ Status: fixed. Rank 2.
 
 **Cause.** The import was written under a random name, as in [`custody sign`](files-leftover-temp-files.md).
 
-**Fix.** It has one name, which the next `init` truncates under the directory's lock. The other random names are in directories that are cleaned when opened, or are small files.
+**Fix.** It has one name, which the next `init` truncates under the directory's lock. The other random names are in directories that are cleaned when opened, or are small files, except the copy that `store archive` makes of a damaged segment.
 
 **Cost.** None.
 
