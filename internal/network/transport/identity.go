@@ -13,7 +13,8 @@ import (
 )
 
 // Identity is an Ed25519 key in a self-signed certificate. Peers compare only
-// the key, so the certificate has no name, issuer or validity period.
+// the key, so the certificate has no name, issuer or validity period. Its serial
+// number is the time of its creation, in Unix nanoseconds.
 type Identity struct {
 	certificate tls.Certificate
 	// measureRoundTrip is replaced by tests, to use stripes on the loopback interface.
@@ -25,7 +26,7 @@ type Identity struct {
 
 // NewIdentity returns the TLS identity of privateKey.
 func NewIdentity(privateKey ed25519.PrivateKey) (*Identity, error) {
-	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	template := &x509.Certificate{SerialNumber: big.NewInt(max(time.Now().UnixNano(), 1))}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, privateKey.Public(), privateKey)
 	if err != nil {
 		return nil, fmt.Errorf("create TLS certificate: %w", err)

@@ -1,6 +1,7 @@
 package clientapi
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -140,5 +141,54 @@ func TestRotationRefusesNoEnvelopeThatIsOrCanBeApplied(t *testing.T) {
 	}
 	if len(f.submitted) > 0 {
 		t.Errorf("%d envelopes were submitted for ordering, expected none", len(f.submitted))
+	}
+}
+
+func TestClientsOfRetiredKeysDisplaceNoConnection(t *testing.T) {
+	f := startFixture(t)
+	f.rotateBackendKey()
+	f.applyEnvelope(f.buildProposal(governance.RevokeSubmitter("backend")))
+	f.applyEnvelope(f.buildProposal(governance.RevokeSubmitter("other")))
+	labels := append([]string{"anonymous"}, slices.Repeat([]string{"backend", "successor", "other"}, maxSubmitterConnections)...)
+	clients := make([]client, len(labels))
+	for index, label := range labels {
+		clients[index] = f.dialAs(label)
+		clients[index].exchangePing()
+	}
+	for index, c := range clients {
+		if c.exchangePing() == nil {
+			t.Fatalf("connection %d, of %s, was closed, expected all %d to be served", index, labels[index], len(clients))
+		}
+	}
+}
+
+func TestLargeFramesOfRetiredKeysDisplaceNoOperator(t *testing.T) {
+	f := startFixture(t)
+	f.rotateBackendKey()
+	f.applyEnvelope(f.buildProposal(governance.RevokeSubmitter("other")))
+	sendLargeFrame := func(label string) client {
+		c := f.dialAs(label)
+		c.sendSubmit(1, make([]byte, maxSmallFrameSize))
+		c.checkFailure(1, wire.Failure_REASON_NOT_ADMITTED)
+		return c
+	}
+	operator, oldestRetired := sendLargeFrame("anonymous"), sendLargeFrame("backend")
+	for range maxLargeFrameSenders {
+		sendLargeFrame("other")
+	}
+	if isOperatorServed, isRetiredServed := operator.exchangePing() != nil, oldestRetired.exchangePing() != nil; !isOperatorServed || isRetiredServed {
+		t.Errorf("isOperatorServed is %t and isRetiredServed is %t, expected true and false", isOperatorServed, isRetiredServed)
+	}
+}
+
+func TestIdleConnectionsOfARotatedKeyDoNotExcludeItsSuccessor(t *testing.T) {
+	f := startFixture(t)
+	for range maxSubmitterConnections {
+		c := f.dialAs("backend")
+		c.exchangePing()
+	}
+	f.rotateBackendKey()
+	if f.dialAs("successor").exchangePing() == nil {
+		t.Errorf("the new key is not served beside %d idle connections of the old one", maxSubmitterConnections)
 	}
 }

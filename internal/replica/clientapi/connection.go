@@ -19,8 +19,10 @@ type connection struct {
 	conn   *transport.Conn
 	group  *connectionGroup
 	// submitterID is empty, and coordinator nil, for an anonymous connection.
-	submitterID            string
-	coordinator            *relay.Coordinator
+	submitterID string
+	coordinator *relay.Coordinator
+	// hasRetiredKey means that the key of an anonymous connection is revoked or rotated.
+	hasRetiredKey          bool
 	runningSubmissions     sync.WaitGroup
 	runningSubmissionCount atomic.Int32
 

@@ -3,9 +3,12 @@
 package clientapi
 
 import (
+	"cmp"
 	"crypto/ed25519"
+	"encoding/hex"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -28,7 +31,7 @@ const (
 	maxRequestSize = protocol.MaxEnvelopeSize + 1<<10
 	// maxOpenSubmissionBytes is shared by all submitters.
 	maxOpenSubmissionBytes = 128 << 20
-	// These apply to each submitter, over all its connections.
+	// These apply to each submitter, over all its connections. The first also applies to each retired key.
 	maxSubmitterConnections = 32
 	maxSubmitterQueuedBytes = 48 << 20
 	maxConcurrentSubmits    = 16
@@ -39,10 +42,13 @@ const (
 	maxAnonymousSubmissions = 2
 	maxAnonymousQueuedBytes = 512 << 10
 	anonymousLifetime       = 2 * health.JobTimeout
-	// Only maxLargeFrameSenders of them may have sent a frame above maxSmallFrameSize,
-	// so frames and open submissions hold tens of MiB in all, not hundreds.
+	// Only maxLargeFrameSenders of those with unknown keys, and as many with retired (revoked or
+	// rotated) keys, may have sent a frame above maxSmallFrameSize. That bounds their memory.
 	maxSmallFrameSize    = 128 << 10
 	maxLargeFrameSenders = 4
+
+	// retiredKeyPrefix starts no submitter ID.
+	retiredKeyPrefix = "retired/"
 )
 
 // Config holds the dependencies of a Server.
@@ -69,14 +75,15 @@ type Server struct {
 	load             loadTable
 	sockets          *transport.SocketBudget
 	socketWarnings   rate.Sometimes
+	clientWarnings   rate.Sometimes
 	failures         *prometheus.CounterVec
 
 	mutex sync.Mutex // guards groups, the conns of each, and largeFrameSenders
-	// groups is indexed by submitter ID, which is empty for anonymous connections.
+	// groups is indexed by submitter ID, by retiredKeyPrefix and a retired key, or by "" for all unknown keys.
 	groups map[string]*connectionGroup
-	// largeFrameSenders are the anonymous connections that last began a frame above
-	// maxSmallFrameSize, oldest first. Some may have ended.
-	largeFrameSenders []*transport.Conn
+	// largeFrameSenders holds the anonymous connections that last began a frame above
+	// maxSmallFrameSize, oldest first, by hasRetiredKey. Some may have ended.
+	largeFrameSenders map[bool][]*transport.Conn
 }
 
 // connectionGroup is the connections that share limits.
@@ -90,6 +97,7 @@ func NewServer(config Config) *Server {
 	server := &Server{
 		config: config, submissionBudget: quota.NewBudget(maxOpenSubmissionBytes), groups: make(map[string]*connectionGroup),
 		sockets: transport.NewSocketBudget(descriptors.GetSubmitterSocketLimit), socketWarnings: rate.Sometimes{Interval: time.Minute},
+		largeFrameSenders: make(map[bool][]*transport.Conn), clientWarnings: rate.Sometimes{Interval: time.Minute},
 		load: loadTable{loads: make(map[*connection]openLoad)},
 		failures: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "custody_client_failures_total", Help: "Client submissions that got no answer from finalized state.",
@@ -106,23 +114,29 @@ func NewServer(config Config) *Server {
 func (s *Server) ServeConnection(conn *transport.Conn) {
 	defer conn.Close()
 	c := &connection{server: s, conn: conn, submitterID: s.findActiveSubmitter(conn.GetPeerKey()), submissions: make(map[uint64]*submission)}
+	groupName := c.submitterID
+	if _, hasOwner := s.config.Machine.FindKeyOwner(conn.GetPeerKey()); hasOwner && c.submitterID == "" {
+		c.hasRetiredKey, groupName = true, retiredKeyPrefix+hex.EncodeToString(conn.GetPeerKey())
+	}
 	// The replica stops if it cannot open a file. An operator's connection needs no budget.
-	if c.submitterID != "" && !s.sockets.AddConnection(conn) {
+	if groupName != "" && !s.sockets.AddConnection(conn) {
 		s.socketWarnings.Do(func() {
 			s.config.Logger.Warn("refusing submitters' connections; raise the file descriptor limit", "socket_limit", descriptors.GetSubmitterSocketLimit())
 		})
 		return
 	}
-	c.group = s.joinGroup(c.submitterID, conn)
+	c.group = s.joinGroup(groupName, conn)
 	if c.group == nil {
-		s.config.Logger.Debug("submitter has too many connections", "submitter_id", c.submitterID, "limit", maxSubmitterConnections)
+		s.clientWarnings.Do(func() {
+			s.config.Logger.Warn("submitter has too many clients; the newest are refused", "submitter_id", groupName, "limit", maxSubmitterConnections)
+		})
 		return
 	}
 	defer s.leaveGroup(c.group, conn)
 	if c.submitterID == "" {
 		conn.SetLimits(transport.Limits{
 			MaxFrameSize: maxRequestSize, MaxQueuedBytes: maxAnonymousQueuedBytes, IsSingleSocket: true,
-			OnFrameHeader: func(frameSize int) { s.limitLargeFrameSenders(conn, frameSize) },
+			OnFrameHeader: func(frameSize int) { s.limitLargeFrameSenders(c, frameSize) },
 		})
 		defer time.AfterFunc(anonymousLifetime, conn.Close).Stop()
 	} else {
@@ -144,8 +158,8 @@ func (s *Server) AnnounceEpoch(proof []byte) {
 	frame := transport.Marshal(&wire.ClientResponse{Body: &wire.ClientResponse_EpochProof{EpochProof: proof}})
 	var conns []*transport.Conn
 	s.mutex.Lock()
-	for submitterID, group := range s.groups {
-		if submitterID != "" {
+	for name, group := range s.groups {
+		if name != "" && !strings.HasPrefix(name, retiredKeyPrefix) {
 			conns = append(conns, group.conns...)
 		}
 	}
@@ -163,25 +177,45 @@ func (s *Server) findActiveSubmitter(clientKey ed25519.PublicKey) string {
 	return ""
 }
 
-// joinGroup returns nil if the submitter has too many connections. Among anonymous
-// ones it closes the oldest instead, or idle ones could block an emergency freeze.
-func (s *Server) joinGroup(submitterID string, conn *transport.Conn) *connectionGroup {
+// joinGroup closes another connection if the group is full, or returns nil to refuse conn.
+// Among unknown keys it closes the oldest, or idle ones could block an emergency freeze.
+func (s *Server) joinGroup(name string, conn *transport.Conn) *connectionGroup {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	group := s.groups[submitterID]
+	group := s.groups[name]
 	if group == nil {
 		group = &connectionGroup{submits: semaphore.NewWeighted(maxConcurrentSubmits)}
-		s.groups[submitterID] = group
+		s.groups[name] = group
 	}
+	var evicted *transport.Conn
 	switch {
-	case submitterID != "" && len(group.conns) == maxSubmitterConnections:
-		return nil
+	case name != "" && len(group.conns) == maxSubmitterConnections:
+		if evicted = selectEviction(group.conns, conn); evicted == nil {
+			return nil
+		}
 	case len(group.conns) == maxAnonymousConnections:
-		group.conns[0].Close()
-		group.conns = slices.Delete(group.conns, 0, 1)
+		evicted = group.conns[0]
 	}
-	group.conns = append(group.conns, conn)
+	if evicted != nil {
+		evicted.Close()
+	}
+	group.conns = append(slices.DeleteFunc(group.conns, func(other *transport.Conn) bool { return other == evicted }), conn)
 	return group
+}
+
+// selectEviction returns the one of a submitter's conns that added replaces, or nil. That is one of a
+// rotated key, or else that of the newest client. All replicas so keep the same clients, which need five.
+func selectEviction(conns []*transport.Conn, added *transport.Conn) *transport.Conn {
+	for _, conn := range conns {
+		if !conn.GetPeerKey().Equal(added.GetPeerKey()) {
+			return conn
+		}
+	}
+	newest := slices.MaxFunc(conns, func(a, b *transport.Conn) int { return cmp.Compare(a.GetPeerStartTime(), b.GetPeerStartTime()) })
+	if newest.GetPeerStartTime() > added.GetPeerStartTime() {
+		return newest
+	}
+	return nil
 }
 
 func (s *Server) leaveGroup(group *connectionGroup, conn *transport.Conn) {
@@ -191,18 +225,19 @@ func (s *Server) leaveGroup(group *connectionGroup, conn *transport.Conn) {
 }
 
 // limitLargeFrameSenders closes the oldest sender of large frames, if a frame of
-// frameSize bytes makes the anonymous conn one more than maxLargeFrameSenders.
-func (s *Server) limitLargeFrameSenders(conn *transport.Conn, frameSize int) {
+// frameSize bytes makes the anonymous c one more than maxLargeFrameSenders.
+func (s *Server) limitLargeFrameSenders(c *connection, frameSize int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if frameSize <= maxSmallFrameSize || slices.Contains(s.largeFrameSenders, conn) {
+	senders := s.largeFrameSenders[c.hasRetiredKey]
+	if frameSize <= maxSmallFrameSize || slices.Contains(senders, c.conn) {
 		return
 	}
-	if len(s.largeFrameSenders) == maxLargeFrameSenders {
-		s.largeFrameSenders[0].Close()
-		s.largeFrameSenders = slices.Delete(s.largeFrameSenders, 0, 1)
+	if len(senders) == maxLargeFrameSenders {
+		senders[0].Close()
+		senders = slices.Delete(senders, 0, 1)
 	}
-	s.largeFrameSenders = append(s.largeFrameSenders, conn)
+	s.largeFrameSenders[c.hasRetiredKey] = append(senders, c.conn)
 }
 
 // limitQueuedBytes closes the connection with the most unread responses, if those

@@ -48,7 +48,7 @@ func (c *connection) parseFrame(frame []byte) (*protocol.Envelope, error) {
 			return nil, errUnknownKey // Only a submitter can make the replica decode a frame.
 		}
 		decodedSize, _ := protocol.GetDecodedSize(frame) // ParseFrame reports the error.
-		c.server.limitLargeFrameSenders(c.conn, decodedSize)
+		c.server.limitLargeFrameSenders(c, decodedSize)
 	}
 	envelope, err := protocol.ParseFrame(frame)
 	if err != nil {
