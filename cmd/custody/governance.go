@@ -65,12 +65,18 @@ func readLimitedFile(ctx context.Context, path string, maxSize int) ([]byte, err
 	return data, err
 }
 
-// loadApprovals verifies the files, and keeps one approval of each party.
+// loadApprovals verifies the files, and keeps one current approval of each party of approvers.
+// It also keeps those of retired operator keys, with which a submission gets an earlier decision.
 func loadApprovals(membership *protocol.Membership, proposal *governance.Proposal, paths []string) (approvals []governance.Approval, approvers protocol.PartySet, err error) {
 	for _, path := range paths {
 		approval, err := config.LoadFile(path, governance.ParseApprovalPEM)
 		if err != nil {
 			return nil, 0, err
+		}
+		if approval.IsRetired(membership, proposal.Digest) {
+			slog.Warn("the approval does not count, because its operator key has been replaced", "file", path, "party", approval.Party.String())
+			approvals = append(approvals, approval)
+			continue
 		}
 		if err := approval.Verify(membership, proposal.Digest); err != nil {
 			return nil, 0, fmt.Errorf("%s: %w", path, err)
@@ -93,7 +99,13 @@ func (c *inspectCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_, approvers, err := loadApprovals(membership, proposal, c.Approvals)
+	latest := membership
+	if c.Policy != "" {
+		if latest, err = epochs.FetchLatest(ctx, membership); err != nil {
+			return err
+		}
+	}
+	_, approvers, err := loadApprovals(latest, proposal, c.Approvals)
 	if err != nil {
 		return err
 	}
@@ -152,11 +164,7 @@ func (c *submitCommand) Run(ctx context.Context) error {
 	if membership, err = epochs.FetchLatest(ctx, membership); err != nil {
 		return err
 	}
-	var approvals []governance.Approval
-	err = submit.CheckInAnyEpoch(membership, func(epoch *protocol.Membership) (err error) {
-		approvals, _, err = loadApprovals(epoch, proposal, c.Approvals)
-		return err
-	})
+	approvals, _, err := loadApprovals(membership, proposal, c.Approvals)
 	if err != nil {
 		return err
 	}

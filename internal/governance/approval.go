@@ -55,6 +55,19 @@ func (a *Approval) Verify(membership *protocol.Membership, proposalDigest protoc
 	return nil
 }
 
+// IsRetired reports whether the approval is valid in an earlier epoch, but not in that of membership.
+func (a *Approval) IsRetired(membership *protocol.Membership, proposalDigest protocol.Digest) bool {
+	if a.Verify(membership, proposalDigest) == nil {
+		return false
+	}
+	for earlier := membership.Previous; earlier != nil; earlier = earlier.Previous {
+		if a.Verify(earlier, proposalDigest) == nil {
+			return true
+		}
+	}
+	return false
+}
+
 func (a *Approval) isSignedBy(key ed25519.PublicKey, membership *protocol.Membership, proposalDigest protocol.Digest) bool {
 	return ed25519.Verify(key, protocol.BuildSigningInput(approvalContext, membership.ClusterID(), proposalDigest[:]), a.Signature[:])
 }

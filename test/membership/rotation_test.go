@@ -13,18 +13,14 @@ import (
 	"github.com/purlane/custody/test/suite"
 )
 
-// After the switch, two parties still run with their retired replica keys, and a third is down.
-func TestRotationFinishesWithOneMorePartyDown(t *testing.T) {
-	suite.RequireFull(t)
-	cluster.RunInParallel(t)
-	f := startFixture(t, 1)
-	outdatedGenesis, outdatedPolicy := f.copyFile(f.genesisFile), f.copyFile(f.policyFile)
-	previous, next, operation := f.seats, f.seats, []string{"change-members"}
-	rotated := protocol.NewPartySet(3, 4)
+// prepareRotation starts a new signer for every party. Each party of rotated also gets a new secret
+// of rotatedRole, which is in its signerDirectory.
+func (f *fixture) prepareRotation(rotated protocol.PartySet, rotatedRole string) (next seats, operation []string) {
+	next, operation = f.seats, []string{"change-members"}
 	for i := range next {
 		s, roles := &next[i], "signer"
 		if rotated.Contains(s.id) {
-			roles = "replica,signer"
+			roles = rotatedRole + ",signer"
 		}
 		s.signerDirectory = f.allocatePath(s.id.String())
 		f.runCommand("setup", "secrets", "--dir", s.signerDirectory, "--roles", roles)
@@ -32,6 +28,17 @@ func TestRotationFinishesWithOneMorePartyDown(t *testing.T) {
 		f.configureServers("join", s.signerDirectory, "signer")
 		s.signer = f.startServer("signer", s.signerDirectory)
 	}
+	return next, operation
+}
+
+// After the switch, two parties still run with their retired replica keys, and a third is down.
+func TestRotationFinishesWithOneMorePartyDown(t *testing.T) {
+	suite.RequireFull(t)
+	cluster.RunInParallel(t)
+	f := startFixture(t, 1)
+	outdatedGenesis, outdatedPolicy := f.copyFile(f.genesisFile), f.copyFile(f.policyFile)
+	previous, rotated := f.seats, protocol.NewPartySet(3, 4)
+	next, operation := f.prepareRotation(rotated, "replica")
 	f.runCommand(f.approveOperation(operation...)...)
 	f.waitForNextEpoch(next)
 	f.seats[4].replica.Kill()

@@ -50,6 +50,7 @@ type answer struct {
 
 // Submit gets the proposal applied. It succeeds for a proposal that was applied
 // before, and retries until three parties give the same answer or ctx ends.
+// It ignores the approvals of retired operator keys.
 func Submit(ctx context.Context, membership *protocol.Membership, proposal *governance.Proposal, approvals []governance.Approval) error {
 	_, err := SubmitAndGetIndex(ctx, membership, proposal, approvals)
 	return err
@@ -58,22 +59,23 @@ func Submit(ctx context.Context, membership *protocol.Membership, proposal *gove
 // SubmitAndGetIndex is Submit, and also returns the index of the log entry at
 // which the proposal took effect.
 func SubmitAndGetIndex(ctx context.Context, membership *protocol.Membership, proposal *governance.Proposal, approvals []governance.Approval) (uint64, error) { //nolint:revive // It is named after Submit.
-	verifyApprovals := func(epoch *protocol.Membership) error {
-		_, err := governance.VerifyApprovals(epoch, proposal.Bytes, approvals)
-		return err
-	}
-	if err := CheckInAnyEpoch(membership, verifyApprovals); err != nil {
-		return 0, err
-	}
 	// The approvals authenticate the proposal, so any TLS key will do.
 	identity, err := epochs.NewAnonymousIdentity()
 	if err != nil {
 		return 0, err
 	}
-	source := &envelopeSource{body: governance.MarshalBody(proposal, approvals)}
 	for {
+		current, retiredErr := removeRetiredApprovals(membership, proposal, approvals)
+		_, approvalErr := governance.VerifyApprovals(membership, proposal.Bytes, current)
+		if approvalErr != nil {
+			if retiredErr == nil {
+				return 0, approvalErr
+			}
+			// The proposal may have been decided while the retired keys were current.
+			approvalErr = errors.Join(retiredErr, approvalErr)
+		}
 		follower, epochCtx := epochs.NewFollower(ctx, identity, membership)
-		index, err := submitInEpoch(epochCtx, follower.Identity, membership, source, verifyApprovals(membership))
+		index, err := submitInEpoch(epochCtx, follower.Identity, membership, &envelopeSource{body: governance.MarshalBody(proposal, current)}, approvalErr)
 		membership = follower.Stop()
 		if err == nil || !epochs.HasEnded(epochCtx) {
 			return index, err
@@ -81,16 +83,17 @@ func SubmitAndGetIndex(ctx context.Context, membership *protocol.Membership, pro
 	}
 }
 
-// CheckInAnyEpoch returns nil if check does for latest or an earlier epoch, and otherwise its
-// error for latest. Approvals of an earlier epoch can belong to a proposal that is decided.
-func CheckInAnyEpoch(latest *protocol.Membership, check func(*protocol.Membership) error) error {
-	err := check(latest)
-	for earlier := latest.Previous; err != nil && earlier != nil; earlier = earlier.Previous {
-		if check(earlier) == nil {
-			return nil
+// removeRetiredApprovals returns the other approvals, since the replicas refuse an envelope with
+// any invalid one. retiredErr names the removed approvals, and is nil if there are none.
+func removeRetiredApprovals(membership *protocol.Membership, proposal *governance.Proposal, approvals []governance.Approval) (current []governance.Approval, retiredErr error) {
+	for _, approval := range approvals {
+		if approval.IsRetired(membership, proposal.Digest) {
+			retiredErr = errors.Join(retiredErr, approval.Verify(membership, proposal.Digest))
+		} else {
+			current = append(current, approval)
 		}
 	}
-	return err
+	return current, retiredErr
 }
 
 // submitInEpoch only asks for an earlier decision if approvalErr, the result of verifying

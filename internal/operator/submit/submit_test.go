@@ -116,12 +116,13 @@ func TestTooFewApprovalsAreNotSent(t *testing.T) {
 	}
 }
 
+func rotateOperatorKey(genesis *protocol.Membership) *protocol.Membership {
+	next := genesis.NewSuccessor(&genesis.Parties)
+	next.Parties[2].OperatorKey = protocoltest.GetPublicKey(protocoltest.DeriveKey("next"))
+	return next
+}
+
 func TestApprovalsOfARetiredKeyOnlyAskForTheDecision(t *testing.T) {
-	rotateOperatorKey := func(genesis *protocol.Membership) *protocol.Membership {
-		next := genesis.NewSuccessor(&genesis.Parties)
-		next.Parties[2].OperatorKey = protocoltest.GetPublicKey(protocoltest.DeriveKey("next"))
-		return next
-	}
 	index, err := submitInMockedEpoch(t.Context(), t, 3, func(protocol.PartyID, int32) *wire.Outcome { return applied }, rotateOperatorKey)
 	if err != nil || index != 42 {
 		t.Errorf("index is %d and error is %v, expected 42", index, err)
@@ -130,6 +131,25 @@ func TestApprovalsOfARetiredKeyOnlyAskForTheDecision(t *testing.T) {
 	_, err = submitInMockedEpoch(t.Context(), t, 3, func(protocol.PartyID, int32) *wire.Outcome { return invalid }, rotateOperatorKey)
 	if _, isRejected := errors.AsType[*submit.RejectedError](err); err == nil || isRejected || !strings.Contains(err.Error(), "approval of party-3") {
 		t.Errorf("error is %v, expected one that names the approval and is no rejection", err)
+	}
+}
+
+func TestEnvelopeOmitsTheApprovalOfARetiredKey(t *testing.T) {
+	genesis := protocoltest.NewCluster("example.com/submit").Genesis
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	index, err := submitWithEnvelopeHandler(ctx, t, 4, func(_ protocol.PartyID, _ int32, data []byte) *wire.Outcome {
+		envelope, err := protocol.ParseEnvelope(data)
+		if err == nil {
+			_, err = governance.ParseBody(rotateOperatorKey(genesis), envelope.Body)
+		}
+		if err != nil {
+			return &wire.Outcome{Refusals: []*wire.Refusal{{Code: wire.Refusal_CODE_INVALID_REQUEST}}}
+		}
+		return applied
+	}, rotateOperatorKey)
+	if err != nil || index != 42 {
+		t.Errorf("index is %d and error is %v, expected 42", index, err)
 	}
 }
 

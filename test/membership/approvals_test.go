@@ -1,0 +1,52 @@
+package membership
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/cluster"
+)
+
+// A freeze circulates while party 3 rotates its operator key.
+func TestApprovalOfARetiredKeyIsIgnored(t *testing.T) {
+	cluster.RunInParallel(t)
+	f := startFixture(t, 1)
+	outdatedGenesis, proposal := f.copyFile(f.genesisFile), f.allocatePath("proposal")
+	f.runCommand("governance", "propose", "--genesis", f.genesisFile, "--out", proposal, "freeze-keys", "key-0")
+	approveProposal := func(directory string) string {
+		approval := f.allocatePath("approval")
+		f.runCommand("governance", "approve", "--genesis", f.genesisFile, "--operator-key", filepath.Join(directory, "operator.key"), "--out", approval, proposal)
+		return approval
+	}
+	retired := approveProposal(f.seats[2].directory)
+	approvals := []string{retired, approveProposal(f.seats[0].directory), approveProposal(f.seats[1].directory)}
+
+	next, operation := f.prepareRotation(protocol.NewPartySet(3), "operator")
+	f.changeMembers(next, operation)
+	buildArguments := func(command, genesisFile string, options ...string) []string {
+		return slices.Concat([]string{"governance", command, "--genesis", genesisFile, proposal}, approvals, options)
+	}
+	requireApprovalCount := func(expectedCount int) {
+		t.Helper()
+		for _, arguments := range [][]string{buildArguments("inspect", f.genesisFile), buildArguments("inspect", outdatedGenesis, "--policy", f.policyFile)} {
+			if output := f.runCommand(arguments...); !strings.Contains(output, fmt.Sprintf("Valid approvals: %d of the 3", expectedCount)) {
+				t.Errorf("%q printed %q, expected %d valid approvals", arguments, output, expectedCount)
+			}
+		}
+	}
+	cluster.NewCommand(t, buildArguments("submit", f.genesisFile)...).RequireFailure(t, "operator key has been replaced")
+	requireApprovalCount(2)
+
+	approvals = append(approvals, approveProposal(next[2].signerDirectory))
+	requireApprovalCount(3)
+	result := cluster.NewCommand(t, buildArguments("submit", outdatedGenesis)...).Run(t)
+	if result.ExitCode != 0 || !strings.Contains(result.Stderr, retired) {
+		t.Fatalf("submit gives %+v, expected exit code 0 and a warning that names %s", result, retired)
+	}
+	f.requireForbidden(f.Endpoint, cluster.NewRequest(0))
+	f.runCommand("audit", "--policy", f.policyFile)
+}
