@@ -113,7 +113,7 @@ func (c *inspectCommand) Run(ctx context.Context) error {
 	if len(c.Approvals) > 0 {
 		fmt.Printf("\nValid approvals: %d of the %d required (%s)\n", approvers.Count(), proposal.GetQuorum(), approvers)
 	}
-	preview, err := c.previewProposal(ctx, proposal)
+	preview, err := c.previewProposal(ctx, proposal, latest)
 	if err == nil {
 		fmt.Printf("\n%s\n", preview)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/operator/submit"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/verify/audit"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
@@ -78,14 +79,18 @@ func (c *listGovernanceCommand) Run(ctx context.Context) error {
 	return errors.Join(err, target.CheckAge())
 }
 
+// decisionQueryTimeout bounds the wait for replicas, which a reader of the public log need not reach.
+const decisionQueryTimeout = 10 * time.Second
+
 // previewFlags lets a command try a proposal on the cluster's current state.
 type previewFlags struct {
 	Policy string `help:"Check the names and the number of approvals against the public log of this trust policy." placeholder:"FILE"`
 }
 
-// previewProposal returns an error if the cluster would reject proposal now, and
-// otherwise a line for the operator.
-func (f *previewFlags) previewProposal(ctx context.Context, proposal *governance.Proposal) (string, error) {
+// previewProposal returns an error if the cluster would reject proposal now, and otherwise a
+// line for the operator. The log has no rejections, so it asks the replicas of membership for
+// one. membership is nil for a new proposal, which nobody can have submitted.
+func (f *previewFlags) previewProposal(ctx context.Context, proposal *governance.Proposal, membership *protocol.Membership) (string, error) {
 	if f.Policy == "" {
 		return "Not checked against the cluster, where one unknown name rejects the whole proposal. Pass --policy to check.", nil
 	}
@@ -94,10 +99,24 @@ func (f *previewFlags) previewProposal(ctx context.Context, proposal *governance
 		return "", err
 	}
 	quorum, err := ledger.PreviewProposal(uint64(time.Now().UnixMilli()), proposal)
-	if err != nil {
+	if err == nil && membership != nil {
+		queryCtx, cancel := context.WithTimeout(ctx, decisionQueryTimeout)
+		defer cancel()
+		err = submit.CheckUndecided(queryCtx, membership, proposal)
+	}
+	prefix := fmt.Sprintf("Checked against the log at %d entries", ledger.checkpoint.Size)
+	switch {
+	case ctx.Err() != nil:
+		return "", context.Cause(ctx)
+	case errors.Is(err, submit.ErrDecisionUnknown):
+		return fmt.Sprintf("%s: it permits the proposal with %d approvals. Whether the proposal was rejected earlier is unknown, because %s within %s.",
+			prefix, quorum, submit.ErrDecisionUnknown, decisionQueryTimeout), nil
+	case errors.Is(err, governance.ErrNeedsQuorum):
+		quorum = protocol.Quorum
+	case err != nil:
 		return "", fmt.Errorf("the cluster would not apply the proposal: %w", err)
 	}
-	return fmt.Sprintf("Checked against the log at %d entries: the proposal would take effect with %d approvals.", ledger.checkpoint.Size, quorum), nil
+	return fmt.Sprintf("%s: the proposal would take effect with %d approvals.", prefix, quorum), nil
 }
 
 // bindCurrencyCheck returns a function that reports whether the log has a limit in a currency.

@@ -91,7 +91,7 @@ func (c *proposeCommand) writeFile(ctx context.Context, membership *protocol.Mem
 	if err != nil {
 		return err
 	}
-	preview, err := c.previewProposal(ctx, proposal)
+	preview, err := c.previewProposal(ctx, proposal, nil)
 	if err != nil {
 		return err
 	}

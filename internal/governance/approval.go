@@ -146,10 +146,10 @@ func MarshalBody(proposal *Proposal, approvals []Approval) []byte {
 }
 
 // HashProposalOfBody returns the ID of the proposal in the output of MarshalBody, and verifies nothing.
-func HashProposalOfBody(body []byte) (protocol.Digest, error) {
+func HashProposalOfBody(body []byte) (digest protocol.Digest, approvalCount int, err error) {
 	input := cryptobyte.String(body)
-	_, err := parseApprovals(&input)
-	return sha256.Sum256(input), err
+	approvals, err := parseApprovals(&input)
+	return sha256.Sum256(input), len(approvals), err
 }
 
 // ParseBody decodes the output of MarshalBody and verifies its approvals. The

@@ -75,7 +75,10 @@ func SubmitAndGetIndex(ctx context.Context, membership *protocol.Membership, pro
 			approvalErr = errors.Join(retiredErr, approvalErr)
 		}
 		follower, epochCtx := epochs.NewFollower(ctx, identity, membership)
-		index, err := submitInEpoch(epochCtx, follower.Identity, membership, &envelopeSource{body: governance.MarshalBody(proposal, current)}, approvalErr)
+		source := &envelopeSource{body: governance.MarshalBody(proposal, current), isQuery: approvalErr != nil}
+		answers, stopPolling := startPolling(epochCtx, follower.Identity, membership, source)
+		index, err := waitForDecision(epochCtx, answers, approvalErr)
+		stopPolling()
 		membership = follower.Stop()
 		if err == nil || !epochs.HasEnded(epochCtx) {
 			return index, err
@@ -96,14 +99,11 @@ func removeRetiredApprovals(membership *protocol.Membership, proposal *governanc
 	return current, retiredErr
 }
 
-// submitInEpoch only asks for an earlier decision if approvalErr, the result of verifying
-// the approvals under membership, is not nil.
-func submitInEpoch(ctx context.Context, identity *transport.Identity, membership *protocol.Membership, source *envelopeSource, approvalErr error) (uint64, error) {
+// startPolling sends the envelopes of source to each party until it has given a decision.
+func startPolling(ctx context.Context, identity *transport.Identity, membership *protocol.Membership, source *envelopeSource) (_ <-chan answer, stop func()) {
 	answers := make(chan answer)
 	var pollers sync.WaitGroup
-	defer pollers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	for _, party := range protocol.AllParties.ListMembers() {
 		endpoint := transport.Endpoint{Address: membership.GetParty(party).Address, Key: membership.GetParty(party).ReplicaKey}
 		pollers.Go(func() {
@@ -113,21 +113,24 @@ func submitInEpoch(ctx context.Context, identity *transport.Identity, membership
 				if errors.Is(err, errNotAdmitted) {
 					assumesSlowClock = !assumesSlowClock
 				}
-				if approvalErr != nil && errors.Is(err, errNotAdmitted) {
+				if source.isQuery && errors.Is(err, errNotAdmitted) {
 					decision.isUndecided, err = true, nil
 				}
 				select {
 				case answers <- answer{party, decision, err}:
 				case <-ctx.Done():
 				}
-				if err == nil {
+				if err == nil && !decision.isUndecided {
 					return
 				}
 				_ = wait.SleepFor(ctx, retryDelay)
 			}
 		})
 	}
-	return waitForDecision(ctx, answers, approvalErr)
+	return answers, func() {
+		cancel()
+		pollers.Wait()
+	}
 }
 
 // waitForDecision returns the first decision that includes an honest party's.
@@ -195,6 +198,8 @@ func requestDecision(ctx context.Context, identity *transport.Identity, endpoint
 // orders one copy, and replaces it before it expires.
 type envelopeSource struct {
 	body []byte
+	// isQuery means that body lacks a quorum of valid approvals, so it only gets an earlier decision.
+	isQuery bool
 
 	mutex    sync.Mutex // guards issuedAt
 	issuedAt time.Time

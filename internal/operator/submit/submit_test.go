@@ -39,6 +39,13 @@ func submitInMockedEpoch(ctx context.Context, t *testing.T, approvalCount int, a
 func submitWithEnvelopeHandler(ctx context.Context, t *testing.T, approvalCount int, answer func(party protocol.PartyID, attempt int32, envelope []byte) *wire.Outcome,
 	getLatest func(genesis *protocol.Membership) *protocol.Membership,
 ) (uint64, error) {
+	genesis, proposal, approvals := startMocks(t, answer, getLatest)
+	return submit.SubmitAndGetIndex(ctx, getLatest(genesis), proposal, approvals[:approvalCount])
+}
+
+func startMocks(t *testing.T, answer func(party protocol.PartyID, attempt int32, envelope []byte) *wire.Outcome,
+	getLatest func(genesis *protocol.Membership) *protocol.Membership,
+) (*protocol.Membership, *governance.Proposal, []governance.Approval) {
 	cluster := protocoltest.NewCluster("example.com/submit")
 	proposal, err := governance.NewProposal(cluster.Genesis, time.Now().Add(time.Hour), governance.FreezeKeys([]string{"a"}))
 	if err != nil {
@@ -71,7 +78,7 @@ func submitWithEnvelopeHandler(ctx context.Context, t *testing.T, approvalCount 
 			identity.BindToEpoch(epoch, nil).Serve(t.Context(), listener, slog.New(slog.DiscardHandler), func(transport.Lane, ed25519.PublicKey) bool { return true }, handle)
 		})
 	}
-	return submit.SubmitAndGetIndex(ctx, getLatest(cluster.Genesis), proposal, approvals[:approvalCount])
+	return cluster.Genesis, proposal, approvals
 }
 
 func TestTwoFalseAnswersDoNotDecide(t *testing.T) {

@@ -67,18 +67,23 @@ func (m *Machine) FindOutcome(prepared *Prepared) *Outcome {
 }
 
 // findDecisionWithoutApprovals is for an envelope whose approvals are invalid, as they
-// become when an approver's operator key is replaced. That undoes no decision.
+// become when an approver's operator key is replaced. That undoes no decision. An envelope
+// without any approval is a query, and also gets a rejection that five approvals overrule.
 func (m *Machine) findDecisionWithoutApprovals(envelope *protocol.Envelope) *Outcome {
 	if envelope.Kind != protocol.KindGovernance {
 		return nil
 	}
-	digest, err := governance.HashProposalOfBody(envelope.Body)
+	digest, approvalCount, err := governance.HashProposalOfBody(envelope.Body)
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	if decision, isDecided := m.decisions[digest]; err == nil && isDecided && !decision.needsQuorum {
-		return decision.buildOutcome()
+	known, isDecided := m.decisions[digest]
+	if err != nil || !isDecided || known.needsQuorum && approvalCount > 0 {
+		return nil
 	}
-	return nil
+	if known.needsQuorum {
+		known.detail = "" // The client recognizes this rejection by its restored detail.
+	}
+	return known.buildOutcome()
 }
 
 func (m *Machine) findDecision(proposal *governance.ApprovedProposal) *Outcome {
