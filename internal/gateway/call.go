@@ -145,6 +145,19 @@ func (c *call) startResponse() http.ResponseWriter {
 	return chargedWriter{c.writer, &c.reservation}
 }
 
+// startProblem is startResponse for problem.
+func (c *call) startProblem(problem *client.Error) http.ResponseWriter {
+	if !problem.IsRetryable() {
+		return c.startResponse()
+	}
+	c.releaseBytes() // The body and the results are no longer referenced.
+	writer := c.startResponse()
+	if c.exemptFromEviction() {
+		c.endTransfer()
+	}
+	return writer
+}
+
 // closeHTTP1Connection must follow a read deadline, which cancels the context of the connection's later calls too.
 func (c *call) closeHTTP1Connection() {
 	if c.request.ProtoMajor == 1 {

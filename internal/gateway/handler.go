@@ -149,7 +149,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		code = string(problem.Code)
 		if r.Context().Err() == nil || r.ProtoMajor < 2 {
 			c.setRetryDelay(problem)
-			writeProblem(c.startResponse(), problem)
+			writeProblem(c.startProblem(problem), problem)
 		} else {
 			// The caller has reset the stream, so nobody would read the problem.
 			code = codeAbandoned

@@ -31,6 +31,9 @@ const (
 	// so a few slow batches do not exclude single calls.
 	maxSmallReservation = 1 << 20
 	headroomDivisor     = 16
+	// Retryable errors of up to 1/exemptDivisor of the limit are never evicted. On a saturated
+	// link they wait behind other responses, and are too small to show any progress.
+	exemptDivisor = 64
 )
 
 var errMemoryFull = client.Errorf(client.CodeOverloaded, "calls in progress fill the gateway's %d bytes of memory; this call sent nothing", memoryLimit)
@@ -43,6 +46,8 @@ type memoryBudget struct {
 
 	mutex         sync.Mutex // guards the fields below, and those of every reservation
 	reservedBytes int64
+	// exemptBytes is the sum of the reservations' exemptBytes.
+	exemptBytes int64
 	// transfers holds each *reservation that waits for its caller, oldest first.
 	transfers list.List
 }
@@ -52,6 +57,8 @@ type reservation struct {
 	budget        *memoryBudget
 	writer        http.ResponseWriter
 	reservedBytes int64
+	// exemptBytes is set by exemptFromEviction.
+	exemptBytes int64
 	// headerSize and fieldCount are the results of measureHeader.
 	headerSize, fieldCount int
 
@@ -110,6 +117,19 @@ func (r *reservation) reserveMinimum(byteCount int64) {
 	added := max(byteCount-r.reservedBytes, 0)
 	r.budget.reservedBytes += added
 	r.reservedBytes += added
+}
+
+// exemptFromEviction reports whether the call's response may be sent without being a transfer.
+func (r *reservation) exemptFromEviction() bool {
+	b := r.budget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.exemptBytes+r.getCallSize() > b.limit/exemptDivisor {
+		return false
+	}
+	r.exemptBytes = r.getCallSize()
+	b.exemptBytes += r.exemptBytes
+	return true
 }
 
 // evictOldest returns nil, or a reservation on which the caller must call interruptTransfer.
@@ -177,7 +197,8 @@ func (r *reservation) releaseBytes() {
 func (r *reservation) releaseLocked() {
 	r.endTransferLocked()
 	r.budget.reservedBytes -= r.reservedBytes
-	r.reservedBytes = 0
+	r.budget.exemptBytes -= r.exemptBytes
+	r.reservedBytes, r.exemptBytes = 0, 0
 }
 
 // chargedWriter charges a response's bytes to its call, which may have uploaded far fewer.

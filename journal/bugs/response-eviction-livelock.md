@@ -30,4 +30,4 @@ We checked whether that is a livelock too. Each row is one run of 150 or 170 s. 
 | 600 × 500 | HTTP/2, `htb` | 1,508 | 387 | 4,560 |
 
 Before its first eviction the first run delivered 4,530 a second, and the second 4,810. So evictions cost at most about a tenth of the throughput, and we changed nothing: a lower threshold would let slow callers exclude others for longer.
-Over HTTP/2, 81 and 404 responses with status 429 also lost their bodies, apparently by the same rule.
+Over HTTP/2, 81 and 404 responses with status 429 also lost their bodies, by the same rule, which is [fixed](evicted-refusal-loses-body.md).
