@@ -40,8 +40,8 @@ type pool struct {
 	id      uint64
 	account *account
 	nonces  *nonce.Pool
-	// grantedDepth is at most requestedDepth.
-	requestedDepth, grantedDepth int
+	// fairDepth is the pool's part of the budget. grantedDepth is more for a reserved pool, and at most requestedDepth.
+	requestedDepth, fairDepth, grantedDepth int
 	// pendingCount is the number of nonces that running refills will add.
 	pendingCount int
 	// hadExcess is whether the last call of evictPools found the pool above its depth.
@@ -64,12 +64,27 @@ func (s *scheduler) setPool(settings *wire.PoolSettings) error {
 	depth := min(int(settings.Depth), s.limits.maxDepth)
 	// A coordinator repeats its depth if it lacks the nonces of a job.
 	if depth == target.requestedDepth {
-		s.removeReservation(target)
-		s.reservedPools = append(s.reservedPools[max(len(s.reservedPools)+1-maxReservedPools, 0):], target)
+		s.addReservation(target)
+		return nil
 	}
 	target.requestedDepth = depth
 	s.grantDepths()
 	return nil
+}
+
+// addReservation displaces the oldest of maxReservedPools. It changes no pool's fairDepth.
+func (s *scheduler) addReservation(target *pool) {
+	s.removeReservation(target)
+	if len(s.reservedPools) == maxReservedPools {
+		oldest := s.reservedPools[0]
+		oldest.grantedDepth, s.reservedPools = oldest.fairDepth, s.reservedPools[1:]
+	}
+	s.reservedPools = append(s.reservedPools, target)
+	target.grantReservedDepth()
+}
+
+func (p *pool) grantReservedDepth() {
+	p.grantedDepth = max(p.fairDepth, min(p.requestedDepth, wire.MaxSigningItems))
 }
 
 func (s *scheduler) removeReservation(target *pool) {
@@ -104,11 +119,12 @@ func (s *scheduler) grantDepths() {
 		}
 		poolShare := computeFairShare(poolDemands, accountShare)
 		for _, target := range owner.pools {
-			target.grantedDepth = min(target.requestedDepth, poolShare)
+			target.fairDepth = min(target.requestedDepth, poolShare)
+			target.grantedDepth = target.fairDepth
 		}
 	}
 	for _, target := range s.reservedPools {
-		target.grantedDepth = max(target.grantedDepth, min(target.requestedDepth, wire.MaxSigningItems))
+		target.grantReservedDepth()
 	}
 }
 
