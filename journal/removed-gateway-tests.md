@@ -11,7 +11,7 @@ It also wrote the tests marked as new, which nobody else has checked. Tests with
 | `TestStaleCallIsNotSignedAndItsRetriesAreSpread` | A refused call is not signed, and gets 429 with `Retry-After`. | `TestCallWithoutPermitGetsTheDocumentedRefusal`. |
 | the same | The gateway spreads the retries. | That was gone, and HTTP/1.1 [needs it](bugs/clients-http1-no-recovery.md). New: `TestHTTP1RetryAfterGrowsWithTheOverloadAndIsSpread`. Over HTTP/2 the value is 1 s by design, since a refusal takes microseconds. |
 | `TestCallsAreRefusedOnlyWhileAllCallersTimeOut` | Callers that time out do not get other calls refused, unless all do. | There was none. New: `TestAbandonedCallsCauseNoRefusal`, which allows no refusal at all. |
-| `TestBackoffGrowsWithTheAgeOfTheCall` | `custody bench --backoff` follows the documented backoff, with jitter. | `TestBackoffDoublesAndHasJitter` in `internal/dev/loadgen`, for today's backoff. That ends at 4 s, so the growth with an outage's length now comes from `Retry-After`. |
+| `TestBackoffGrowsWithTheAgeOfTheCall` | `custody bench --backoff` follows the documented backoff, with jitter. | `TestBackoffDoublesAndHasJitter` in `internal/dev/loadgen`, for today's backoff. That ends at 4 s, so the growth with an outage's length now comes from `Retry-After`. A second model compared the two: the replacement is stricter on the spread, but checked no shortest delay and no growth. It added `TestBackoffFollowsRetryAfter` for both. The old values, 8 s and the age of the call, are no longer the documented backoff. |
 
 ## Flaky tests of `client`
 
