@@ -35,6 +35,10 @@ const (
 	backpressureBytes = 1 << 20
 	// dequeueBytes bounds the frames that an urgent one cannot overtake, besides the last of them.
 	dequeueBytes = 32 << 10
+	// That bound is at least 1/urgentShareDivisor of the urgent frames just before them, which so cannot starve the others.
+	urgentShareDivisor = 4
+	// Urgent frames beyond maxOvertakingBytes in the queue overtake nothing, since they saturate the link.
+	maxOvertakingBytes = 2 << 20
 )
 
 // ErrQueueFull is the cause of a connection that was closed because its peer
@@ -93,6 +97,8 @@ type Conn struct {
 	// The frames in urgentQueue are sent before those in queue. queuedBytes counts both.
 	queue, urgentQueue [][]byte
 	queuedBytes        int
+	// urgentBytes is the size of the urgent frames since the last takeFrames.
+	urgentBytes int
 	// marker, unless 0, is sent before the queued frames.
 	marker uint32
 }
@@ -201,13 +207,19 @@ func (c *Conn) appendFrame(queue *[][]byte, frame []byte) (onEnqueue func()) {
 		c.cancel(ErrQueueFull)
 		return nil
 	}
+	if queue == &c.urgentQueue {
+		if c.urgentBytes += len(frame); c.urgentBytes > maxOvertakingBytes {
+			c.urgentQueue = append(c.urgentQueue, c.queue...)
+			c.queue = removeFrames(c.queue, len(c.queue))
+		}
+	}
 	*queue = append(*queue, frame)
 	c.queuedBytes += getQueueCost(frame)
 	wait.SendSignal(c.enqueued)
 	return c.limits.OnEnqueue
 }
 
-// takeFrames appends the urgent frames to frames, and then others up to dequeueBytes.
+// takeFrames appends the urgent frames to frames, and then others up to dequeueBytes or their share.
 // They remain part of queuedBytes, with cost.
 func (c *Conn) takeFrames(frames [][]byte) (taken [][]byte, cost int, marker uint32) {
 	c.mutex.Lock()
@@ -215,12 +227,13 @@ func (c *Conn) takeFrames(frames [][]byte) (taken [][]byte, cost int, marker uin
 	for _, frame := range c.urgentQueue {
 		cost += getQueueCost(frame)
 	}
-	count := 0
-	for ; count < len(c.queue) && cost < dequeueBytes; count++ {
+	count, costLimit := 0, cost+max(dequeueBytes, cost/urgentShareDivisor)
+	for ; count < len(c.queue) && cost < costLimit; count++ {
 		cost += getQueueCost(c.queue[count])
 	}
 	taken, marker = append(append(frames, c.urgentQueue...), c.queue[:count]...), c.marker
 	c.urgentQueue, c.queue, c.marker = removeFrames(c.urgentQueue, len(c.urgentQueue)), removeFrames(c.queue, count), 0
+	c.urgentBytes = 0
 	return taken, cost, marker
 }
 

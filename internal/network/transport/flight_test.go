@@ -49,3 +49,38 @@ func TestUrgentFramesOvertakeABacklog(t *testing.T) {
 		t.Errorf("got the frames %v, expected %v", labels, expected)
 	}
 }
+
+func TestStreamOfUrgentFramesLeavesTheOthersAShare(t *testing.T) {
+	const urgentSize, otherCount = 1 << 20, 16
+	c := &Conn{lane: LaneClient, ctx: t.Context()}
+	c.SetLimits(Limits{})
+	for range otherCount {
+		c.SendFrame(make([]byte, dequeueBytes))
+	}
+	for range 2 {
+		c.SendUrgentFrame(make([]byte, urgentSize))
+		if frames, _, _ := c.takeFrames(nil); len(frames) != 1+otherCount/2 || len(frames[0]) != urgentSize {
+			t.Fatalf("took %d frames, expected the urgent one and then %d others", len(frames), otherCount/2)
+		}
+	}
+}
+
+func TestBacklogOfUrgentFramesOvertakesOnlyUpToALimit(t *testing.T) {
+	c := &Conn{lane: LaneClient, ctx: t.Context()}
+	c.SetLimits(Limits{})
+	for range 2 {
+		c.SendFrame([]byte{0})
+		for label := range byte(4) {
+			c.SendUrgentFrame(bytes.Repeat([]byte{1 + label}, 1<<20))
+		}
+		c.SendFrame([]byte{5})
+		frames, _, _ := c.takeFrames(nil)
+		var labels []byte
+		for _, frame := range frames {
+			labels = append(labels, frame[0])
+		}
+		if expected := []byte{1, 2, 0, 3, 4, 5}; !slices.Equal(labels, expected) {
+			t.Fatalf("got the frames %v, expected %v", labels, expected)
+		}
+	}
+}
