@@ -30,7 +30,7 @@ var (
 	// number, and a suffix.
 	affixSyntax = compileLazily(`^(?:([\pL\p{Sc}]+)(?:\pZ*([.,])|\.?\pZ*))?(\+?[.,]?\d(?:.*\d)?)\pZ*(?:([\pL\p{Sc}]+)\.?)?$`)
 	// paddedGroupSyntax matches a number of a fixed width whose separator may group thousands.
-	paddedGroupSyntax = compileLazily(`^0\d{1,2}[.,]\d{3}$`)
+	paddedGroupSyntax = compileLazily(`^0+\d{1,3}[.,]\d{3}$`)
 	amountUnitSyntax  = compileLazily(`[\p{Sc}%‰]+`)
 )
 
@@ -120,12 +120,17 @@ func isCurrencyMark(mark, code string) bool {
 		return true
 	}
 	symbol, _ := currency.GetSymbol(code, currency.NewLocale("en"))
-	narrowSymbol := symbol
-	if unit, err := textcurrency.ParseISO(code); err == nil {
-		narrowSymbol = fmt.Sprint(textcurrency.NarrowSymbol(unit))
-	}
 	// A single letter may be a multiplier, as in 5K.
-	return mark == symbol || mark == narrowSymbol && (len(mark) > 1 || mark == "$")
+	return mark == symbol || mark == getNarrowSymbol(code) && (len(mark) > 1 || mark == "$")
+}
+
+// getNarrowSymbol returns code for a currency that is newer than the library.
+func getNarrowSymbol(code string) string {
+	unit, err := textcurrency.ParseISO(code)
+	if err != nil {
+		return code
+	}
+	return fmt.Sprint(textcurrency.NarrowSymbol(unit))
 }
 
 // trimCurrency removes code, or one of its symbols, from either end of text. Each
@@ -156,7 +161,7 @@ func trimCurrency(text, code string) (string, error) {
 func (p *amountParser) chooseReading(text string, hasThreeDecimals bool) (decimal, error) {
 	withPoint, isPointValid := readDecimal(pointSyntax, text)
 	withComma, isCommaValid := readDecimal(commaSyntax, text)
-	if p.isSigning && p.separator == "" && paddedGroupSyntax().MatchString(text) {
+	if (p.isSigning || p.separator != "") && paddedGroupSyntax().MatchString(text) {
 		grouped := decimal{integer: strings.TrimLeft(text[:len(text)-4]+text[len(text)-3:], "0")}
 		if isPointValid {
 			withComma, isCommaValid = grouped, true

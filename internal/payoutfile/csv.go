@@ -21,8 +21,10 @@ var (
 	fieldSeparators  = []rune{',', ';', '\t', '|'}
 	totalLabelSyntax = compileLazily(`(?i)^\W*((grand |sub-?)?total(s|e|es)?|sum(me|a)?|gesamt\w*|totaal)\b`)
 	wholeBICSyntax   = compileLazily(`^[A-Z]{6}[A-Z\d]{2}([A-Z\d]{3})?$`)
-	// groupedNumberSyntax matches a number with a grouping or a decimal comma, even if that is no valid amount.
-	groupedNumberSyntax = compileLazily(`^\D*\d+(\D\d{3})*,\d{2,3}(\.\d+)?([Ee][+-]?\d+)?\D*$`)
+	// groupedNumberSyntax matches the start of a number with a grouping or a decimal comma, even if that is no valid amount.
+	groupedNumberSyntax = compileLazily(`^\D*\d+(\D\d{3})*,\d{2,3}(\D|$)`)
+	// threePartNumberSyntax matches the start of a date or a sort code, which continues no amount.
+	threePartNumberSyntax = compileLazily(`^\d\d[./ -](\d\d?|\pL{3,})[./ -]\d`)
 )
 
 // csvReader reads the rows below a header.
@@ -229,7 +231,12 @@ func (r *csvReader) readRow() (row, error) {
 		}
 		result := r.template
 		result.line = r.line
-		cells, err := splitRecord(line, r.separator, r.readNextLine)
+		var laterLines strings.Builder
+		cells, err := splitRecord(line, r.separator, func() (string, error) {
+			next, err := r.readNextLine()
+			laterLines.WriteString(next)
+			return next, err
+		})
 		switch {
 		case errors.Is(err, errQuote):
 			return row{}, &RowError{Line: result.line, Column: len(cells) + 1, Cause: err}
@@ -241,7 +248,7 @@ func (r *csvReader) readRow() (row, error) {
 		if column, err := r.checkCells(cells); err != nil {
 			return row{}, &RowError{Line: result.line, Column: column, Cause: err}
 		}
-		if column, err := r.checkSplitValues(cells, result.line); err != nil {
+		if column, err := r.checkSplitValues(cells, line+laterLines.String()); err != nil {
 			return row{}, &RowError{Line: result.line, Column: column, Cause: err}
 		}
 		for _, cell := range cells {
@@ -305,19 +312,19 @@ func countSpacedSeparators(line string, cells []string) int {
 }
 
 // checkSplitValues refuses a row that may fill an unnamed column only because its amount or its
-// beneficiary has an unquoted comma.
-func (r *csvReader) checkSplitValues(cells []string, firstLine int) (column int, err error) {
+// beneficiary has an unquoted comma. text is the record that was split into cells.
+func (r *csvReader) checkSplitValues(cells []string, text string) (column int, err error) {
 	if !r.options.isSigning || r.separator != ',' || len(cells) == r.namedCount {
 		return 0, nil
 	}
 	for _, f := range []field{fieldBeneficiary, fieldAmount} {
 		value, next := cells[r.columns[f]-1], cells[r.columns[f]]
-		line, joined := collapseSpaces(r.lastLine), collapseSpaces(value+", "+next)
+		line, joined := collapseSpaces(text), collapseSpaces(value+", "+next)
 		isOneValue := !isBlank(next) && strings.Contains(line, joined) && countSpacedSeparators(line, cells) < r.namedCount-1
 		if f == fieldAmount {
 			joined = value + "," + next
-			mayBeUnquoted := firstLine != r.line || strings.Contains(r.lastLine, joined)
-			isOneValue = mayBeUnquoted && (groupedNumberSyntax().MatchString(joined) || isAmount(joined, cells[r.columns[fieldCurrency]-1]))
+			isGrouped := groupedNumberSyntax().MatchString(joined) && !threePartNumberSyntax().MatchString(next)
+			isOneValue = strings.Contains(text, joined) && (isGrouped || isAmount(joined, cells[r.columns[fieldCurrency]-1]))
 		}
 		if isOneValue {
 			return r.columns[f], fmt.Errorf("%.40q may be one %s, since the row has %d fields for %d column names; quote it if it is, and otherwise delete the commas at the ends of the lines",

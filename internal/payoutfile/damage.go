@@ -55,8 +55,8 @@ var (
 	damagedAccountPartSyntax = compileLazily(roundedNumberPattern + `|` + errorValuePattern + `|\d[.,]\d+[Ee]\d+\b|(^|[\s/:-])(\d+[.,]00?|\d{1,3}(,\d{3})+(\.\d+)?)($|[\s/:-])|"|(^|\s)'|'$`)
 	// ibanStartSyntax admits only the check digits that an IBAN can have, 02 to 98.
 	ibanStartSyntax = compileLazily(`^[A-Z]{2}([1-8]\d|0[2-9]|9[0-8]|\d$)`)
-	// singleCheckDigitSyntax matches the start of an IBAN that has only one of its check digits.
-	singleCheckDigitSyntax = compileLazily(`^[A-Z]{2}(\d[A-Z]|[A-Z]\d)`)
+	// singleCheckDigitSyntax matches the first group of an IBAN that has only one of its check digits.
+	singleCheckDigitSyntax = compileLazily(`^[A-Z]{2}(\d([A-Z]|$)|[A-Z]\d)`)
 	lostWordSyntax         = compileLazily(`(^|\s)\?{3,}(\s|$)`)
 )
 
@@ -131,7 +131,8 @@ func checkNewAccount(account string) error {
 	}
 	// Full-width and Cyrillic letters mask digits as well as X does.
 	account = strings.NewReplacer("х", "x", "Х", "X").Replace(norm.NFKC.String(account))
-	compact := strings.Join(splitAccount(account), "")
+	groups := splitAccount(account)
+	compact := strings.Join(groups, "")
 	isAddress := strings.Contains(account, "@")
 	switch {
 	case !isAddress && damagedAccountPartSyntax().MatchString(account):
@@ -146,7 +147,7 @@ func checkNewAccount(account string) error {
 		return fmt.Errorf("%.80q has no digit other than 0, so it is no account number", account)
 	case ibanStartSyntax().MatchString(compact) && len(compact) < ibanLengths[compact[:2]]:
 		return fmt.Errorf("%.80q starts like an IBAN, but an IBAN of %s has %d characters", account, compact[:2], ibanLengths[compact[:2]])
-	case singleCheckDigitSyntax().MatchString(compact) && slices.Contains([]int{len(compact), len(compact) + 1}, ibanLengths[compact[:2]]):
+	case len(groups) > 0 && singleCheckDigitSyntax().MatchString(groups[0]) && slices.Contains([]int{len(compact), len(compact) + 1}, ibanLengths[compact[:2]]):
 		return fmt.Errorf("%.80q looks like an IBAN of %s that lacks a check digit", account, compact[:2])
 	}
 	return nil

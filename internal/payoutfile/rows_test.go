@@ -161,13 +161,14 @@ func TestTrailingCommaOfTheHeaderDoesNotHideASplitName(t *testing.T) {
 	const prefix = "request_id,key_id,amount,currency,beneficiary,reference,\na,k,1.00,EUR,"
 	checkRefusedOnlyForSigning(t, map[string][]string{"may be one beneficiary": {prefix + "Smith, John,\n", prefix + " Smith, John,\n", prefix + "Smith ,  John,\n", prefix + "Smith,\u00a0John,\n",
 		"address," + strings.Replace(prefix, "\n", "\n\"1, 2, 3, 4, 5, 6, 7\",", 1) + "Smith, John,\n"}})
-	checkAcceptedForSigning(t, prefix+"Smith,rent,\n", strings.ReplaceAll(prefix+"Smith,rent,\n", ",", ", "), prefix+"\"Smith\", rent,\n", prefix+"Smith, ,\n")
+	checkAcceptedForSigning(t, prefix+"Smith,rent,\n", strings.ReplaceAll(prefix+"Smith,rent,\n", ",", ", "), prefix+"\"Smith\", rent,\n", prefix+"Smith, ,\n",
+		"request_id, key_id, amount, currency, address, beneficiary, reference,\na, k, 1.00, EUR, \"1, Main St,\nGary\", Smith, rent,\n")
 }
 
 func TestTrailingCommaOfTheHeaderDoesNotHideASplitAmount(t *testing.T) {
 	const prefix = "request_id,key_id,beneficiary,currency,amount,reference,\na,k,B,EUR,"
 	checkRefusedOnlyForSigning(t, map[string][]string{"may be one amount": {prefix + "1,250.00,\n", prefix + "1,250,\n", prefix + "1250,50,\n",
-		prefix + "12,50-,\n", prefix + "1,25E+03,\n", prefix + "1,250.005,\n", prefix + "01,250.00-,\n", prefix + "1,250.00 USD,\n",
+		prefix + "12,50-,\n", prefix + "1,250.00 (2 invoices),\n", prefix + "12,50 + 19% VAT,\n", prefix + "1,250'00,\n", prefix + "1,25E+03,\n", prefix + "1,250.005,\n", prefix + "01,250.00-,\n", prefix + "1,250.00 USD,\n",
 		prefix + "1,250.00 EUR,\n", prefix + "€1,250.00,\n", prefix + "1\u00a0250,50 €,\n", prefix + "1'250,50,\n", strings.Replace(prefix, "EUR", "tnd", 1) + "1250,505,\n"}})
 	checkAcceptedForSigning(t, prefix+"1.00,250,\n", prefix+"1,invoice 250,\n", prefix+"1,2501,\n", prefix+"100,20-00-00 12345678,\n", prefix+"100,15.01.2099,\n", prefix+"\"100\",\"12\",\n", strings.ReplaceAll(prefix+"1,250,\n", ",", ";"),
 		strings.ReplaceAll(prefix+"1,250,\n", ",\n", "\n"))
@@ -175,15 +176,21 @@ func TestTrailingCommaOfTheHeaderDoesNotHideASplitAmount(t *testing.T) {
 
 func TestZeroPaddedAmountWithThreeDigitsAfterItsSeparatorIsAmbiguous(t *testing.T) {
 	formatRow := func(amount, code string) string { return header + `a,k,"` + amount + `",` + code + ",A,\n" }
-	checkRefusedOnlyForSigning(t, map[string][]string{"is ambiguous": {formatRow("001,250", "EUR"), formatRow("000,980", "EUR"), formatRow("01.250", "EUR"), formatRow("€012,500", "EUR"), formatRow("001,250", "KWD")}})
+	checkRefusedOnlyForSigning(t, map[string][]string{"is ambiguous": {formatRow("001,250", "EUR"), formatRow("000,980", "EUR"), formatRow("01.250", "EUR"), formatRow("00001,250", "EUR"), formatRow("€012,500", "EUR"), formatRow("001,250", "KWD")}})
 	checkAcceptedForSigning(t, formatRow("0,010", "EUR"), formatRow("001,25", "EUR"), formatRow("0001250.000", "EUR"), formatRow("001.250", "KWD"))
-	if _, _, err := readForSigning(t, formatRow("001,250", "EUR"), ReadOptions{DecimalSeparator: DecimalComma}); err != nil {
-		t.Errorf("with a stated decimal comma, the error is %v, expected none", err)
+	for separator, expected := range map[DecimalSeparator]string{DecimalComma: `"1.25"`, DecimalPoint: `"1250.00"`} {
+		for _, isSigning := range []bool{false, true} {
+			messages, _, err := readWithOptions(t, formatRow("001,250", "EUR"), ReadOptions{DecimalSeparator: separator, isSigning: isSigning})
+			if err != nil || !strings.Contains(messages[0], expected) {
+				t.Errorf("a decimal %s gives %q and the error %v, expected the amount %s", separator, messages, err, expected)
+			}
+		}
 	}
 }
 
 func TestIBANThatLostACheckDigitIsRefused(t *testing.T) {
 	checkRefusedOnlyForSigning(t, map[string][]string{"lacks a check digit": {formatFile("account", "NL9ABNA0417164300"), formatFile("account", "GB9 NWBK 6016 1331 9268 19"),
 		formatFile("account", "DEB9370400440532013000"), formatFile("account", "DE8B370400440532013000")}})
-	checkAcceptedForSigning(t, formatFile("account", "DEUTDEFF 37040044053201"), formatFile("account", "NL9A 12345678"))
+	checkAcceptedForSigning(t, formatFile("account", "DEUTDEFF 37040044053201"), formatFile("account", "NL9A 12345678"),
+		formatFile("account", "NOK 1234.56.78903"), formatFile("account", "DKK 1234 1234567890"))
 }

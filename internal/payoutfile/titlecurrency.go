@@ -26,6 +26,8 @@ var (
 	prefixedSymbolSyntax = compileLazily(`^(\p{Lu}\pL{0,2})?(\p{Sc})(\p{Lu}{0,3})$`)
 	// amountsLabelSyntax matches a label that states currencies only if the next token is one.
 	amountsLabelSyntax = compileLazily(`(?i)\bamounts?\b(?: are\b)?[\s:,;]*([\pL\p{Sc}]+)`)
+	// conjunctionSyntax matches the only tokens that may stand between two currencies of a list.
+	conjunctionSyntax = compileLazily(`(?i)^(and|or|plus|und|oder|bzw|et|ou|of|y|o|e|i|och|og|eller)$`)
 	// currencyLabelSyntax matches a token after which a title states the currency of its amounts.
 	currencyLabelSyntax = compileLazily(`(?i)^(in|en|currency|currencies|ccy|währung|devise)$`)
 	// marksByCurrencyName has arguments of isCurrencyMark.
@@ -44,9 +46,11 @@ func findStatedCurrencies(title string) (marks []string) {
 	for _, phrase := range parenthesesSyntax().FindAllString(title, -1) {
 		phrases = append(phrases, parenthesizedTokenSyntax().ReplaceAllString(phrase, "in $1"))
 	}
-	for _, phrase := range phrases {
+	for i, phrase := range phrases {
 		for _, bounds := range amountsLabelSyntax().FindAllStringSubmatchIndex(phrase, maxAmountsLabelCount) {
-			if tokenMarks := parseCurrencyToken(phrase[bounds[2]:bounds[3]], true); len(tokenMarks) > 0 {
+			// A figure in parentheses is a remark, as in "(minimum amount $10)".
+			isRemark := i > 0 && hasDigit(phrase[bounds[3]:])
+			if tokenMarks := parseCurrencyToken(phrase[bounds[2]:bounds[3]], true); len(tokenMarks) > 0 && !isRemark {
 				marks = slices.Concat(marks, tokenMarks, findLabelledCurrencies("in "+phrase[bounds[2]:]))
 			}
 		}
@@ -62,14 +66,19 @@ func findStatedCurrencies(title string) (marks []string) {
 }
 
 func findLabelledCurrencies(phrase string) (marks []string) {
-	tokens, lastIndex := titleTokenSyntax().FindAllString(phrase, -1), -1
+	tokens, lastIndex, isInList := titleTokenSyntax().FindAllString(phrase, -1), -1, false
 	for i, token := range tokens {
+		isLast := i == len(tokens)-1
+		namesAccount := isInList && !isLast && strings.EqualFold(tokens[i+1], "account")
 		var tokenMarks []string
-		if i <= lastIndex {
-			tokenMarks = parseCurrencyToken(token, i == len(tokens)-1)
+		if i <= lastIndex && !namesAccount {
+			tokenMarks = parseCurrencyToken(token, isLast)
 		}
-		if len(tokenMarks) > 0 || currencyLabelSyntax().MatchString(token) {
-			marks, lastIndex = append(marks, tokenMarks...), i+maxCurrencyDistance
+		switch {
+		case len(tokenMarks) > 0 || currencyLabelSyntax().MatchString(token):
+			marks, lastIndex, isInList = append(marks, tokenMarks...), i+maxCurrencyDistance, len(tokenMarks) > 0
+		case isInList && !conjunctionSyntax().MatchString(token):
+			lastIndex = -1
 		}
 	}
 	return marks
@@ -87,11 +96,10 @@ func parseCurrencyToken(token string, isLast bool) []string {
 	return marksByCurrencyName[strings.TrimSuffix(word, "s")]
 }
 
-// listSymbolMarks returns the marks that token, which consists of letters and symbol, may stand for.
-// Letters that identify no currency, as in S$, leave all currencies of symbol possible.
+// listSymbolMarks returns the code that token, which consists of letters and symbol, identifies, or else token.
 func listSymbolMarks(token, letters, symbol string) []string {
 	if letters == "" {
-		return []string{symbol}
+		return []string{token}
 	}
 	if currency.IsValid(letters) {
 		return []string{letters}
@@ -102,20 +110,26 @@ func listSymbolMarks(token, letters, symbol string) []string {
 			return []string{code}
 		}
 	}
-	switch code, isCountry := currency.ForCountryCode(letters); {
-	case !isCountry:
-		return []string{token, symbol}
-	case isCurrencyMark(symbol, code):
+	if code, isCountry := currency.ForCountryCode(letters); isCountry && isCurrencyMark(symbol, code) {
 		return []string{code}
-	default:
-		// The library lacks the symbol of GH₵, and the letters of CI$ are another country's.
-		return []string{code, symbol}
 	}
+	return []string{token}
+}
+
+// mayStandFor reports whether mark, of findStatedCurrencies, may mean the currency code. A symbol with
+// unidentified letters, such as S$ or Z$, excludes only the currencies that are known to have another symbol.
+func mayStandFor(mark, code string) bool {
+	symbol := currencySymbolSyntax().FindString(mark)
+	if symbol == "" || symbol == mark {
+		return isCurrencyMark(mark, code)
+	}
+	ownSymbol := currencySymbolSyntax().FindString(getNarrowSymbol(code))
+	return ownSymbol == "" || ownSymbol == symbol
 }
 
 // checkTitleCurrency returns an error if the titles state currencies, and code is none of them.
 func (r *row) checkTitleCurrency(code string) error {
-	if len(r.titleCurrencies) == 0 || slices.Contains(r.titleCurrencies, code) || slices.ContainsFunc(r.titleCurrencies, func(mark string) bool { return isCurrencyMark(mark, code) }) {
+	if len(r.titleCurrencies) == 0 || slices.Contains(r.titleCurrencies, code) || slices.ContainsFunc(r.titleCurrencies, func(mark string) bool { return mayStandFor(mark, code) }) {
 		return nil
 	}
 	return fmt.Errorf("a title gives the amounts in %s, but the row's currency is %s; convert the amount if it is not in %[2]s, and delete the title", strings.Join(r.titleCurrencies, " or "), code)

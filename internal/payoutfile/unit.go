@@ -12,10 +12,12 @@ const (
 	// unitWords name a fraction or a multiple of a currency's unit wherever they stand.
 	unitWords = `(euro|dollar)?(cents?|centimes?|centavos?)|centbetr\pL+|eurocenten|centen|c[eé]ntimos?|centesimi|pence|penny|pennies|pais[ae]|rappen|kobo|kope[ck]+s?|grosz[ey]?|[öø]re|` +
 		`(minor|smallest|lowest|base|fractional)( currency)? (units?|denomination)|minorunits?|sub ?units?|hundred(th)?s|thousand(th)?s?|[mb]illions?|lakhs?|lacs|crores?|` +
-		`tausend|tsd|mio|mln|millionen|milliers?|migliaia|[kmt](eur|usd|gbp|chf|sek|nok|dkk|pln)|tkr|(eur|usd|gbp|chf) mm|euros? cts?|тыс|млн|копе\pL+|multiplied by 10+|without decimal (point|separator)|gbx|zac|implied decimals?|\pL*x ?1(0{2,}| 000)|x ?10|10{2,}x|10{2,}(th)?s|000 ?s|` +
+		`tausend|tsd|mio|mln|millionen|milliers?|migliaia|[kmt](eur|usd|gbp|chf|sek|nok|dkk|pln)|tkr|usd mm|euros? cts?|тыс|млн|копе\pL+|multiplied by 10+|without decimal (point|separator)|gbx|zac|implied decimals?|\pL*x ?1(0{2,}| 000)|x ?10|10{2,}x|10{2,}(th)?s|000s|` +
 		`satoshis?|g?wei|(milli|micro|centi) ?(units?|dollars?|euros?|cents?)|micros|(divided?|multiply|scaled) by 1(0+| 000)|times 10{2,}`
 	// shortUnitWords are units only beside a word for the amount, or in a cell of their own.
-	shortUnitWords = `minor|fils|sen|ore|cts?|k|p|mn?|bn|mills|mil|miles|mille`
+	shortUnitWords    = `minor|fils|sen|ore|cts?|k|p|mn?|bn|mills|mil|miles|mille`
+	currencyPattern   = `(?:(?-i:[A-Z]{3})|eur|usd|gbp|chf|euros?|dollars?|\pL*\p{Sc})`
+	powerOfTenPattern = `(?:100|10{0,2}(?:[,.'’ ]?000)+|0[.,]0*1)`
 )
 
 var (
@@ -28,13 +30,18 @@ var (
 	// wholeUnitSyntax matches the words after "amounts in" that name a whole unit, or no unit.
 	wholeUnitSyntax = compileLazily(`^(euros?|dollars?|pounds?|sterling|francs?|franken|swiss|yen|yuan|rupees?|pesos?|kron[aeo]r?|z[lł]otys?|units?|currency|currencies|column|this|total|` +
 		`(` + monthNames + `)\pL*|week)$`)
-	// numericUnitSyntax captures a power of ten that a title states as the unit, as in "Amounts in EUR 1,000" and "(in 0.01 EUR)".
-	numericUnitSyntax = compileLazily(`(?i)((?:\b(?:amounts?|values?|figures|betr[aä]ge?|montants?|import[ei]s?|bedragen|expressed|denominated)(?: are| is| stated| shown| given)* +|\( *)(?:in|en) +(?:units of +)?` +
-		`(?:(?:[a-z]{3}|euros?|dollars?|\pL*\p{Sc}) */? *)?(?:100|10{0,2}(?:[,.' ]?000)+|0[.,]0*1))(?:$|[^\d.,/-]|[.,](?:\D|$))`)
+	// numericUnitSyntax captures a power of ten that a title states as the unit, as in "Amounts in EUR 1,000" and "Unit: 0.01 EUR".
+	// After a label that may introduce something else, the number needs a currency.
+	numericUnitSyntax = compileLazily(`(?i)(\b(?:amounts?|values?|figures|betr[aä]ge?|montants?|import[ei]s?|bedragen|expressed|denominated)(?: are| is| stated| shown| given)* (?:in|en) (?:units of )?` +
+		`(?:` + currencyPattern + ` ?[/(]? ?)?` + powerOfTenPattern + `|` +
+		`(?:\( ?(?:in|en) |\bunits?:? |\bamounts? \(|\bpayouts in )(?:` + currencyPattern + ` ?` + powerOfTenPattern + `|` + powerOfTenPattern + ` ?` + currencyPattern + `))` +
+		`(?:$|[^\d.,'’ /-]|[.,'’ ](?:\D|$))`)
+	// totalAmountSyntax matches a label after which a number is a total.
+	totalAmountSyntax    = compileLazily(`(?i)\btotal (amount|value)\b`)
 	currencySymbolSyntax = compileLazily(`\p{Sc}`)
 	camelCaseSyntax      = compileLazily(`(\p{Ll})(\p{Lu})`)
 	// unitSymbolSyntax matches forms such as ¢, €'000, (000), k€, $m, 1/100 and GBp.
-	unitSymbolSyntax = compileLazily(`¢|[千万萬천만][元円원]|(?:^|\D)['’‘(\p{Sc}] ?000\b|[A-Z]{3} 000\b|\b[kKTmM]\p{Sc}|\p{Sc} ?(?:[kKmM]|mn|MM|mm|bn)\b|\b1/10{2,}\b|[×*] ?10{2,}\b|\b(?:GBp|USc|USd|ZAc)\b|\bin 1[,.' ]?000\b`)
+	unitSymbolSyntax = compileLazily(`¢|\b000['’]s\b|\b(?:EUR|GBP|CHF) (?:MM|mm)(?:$|[^\w/.-]|\.$)|[千万萬천만][元円원]|(?:^|\D)['’‘(\p{Sc}] ?000\b|[A-Z]{3} 000\b|\b[kKTmM]\p{Sc}|\p{Sc} ?(?:[kKmM]|mn|MM|mm|bn)\b|\b1/10{2,}\b|[×*] ?10{2,}\b|\b(?:GBp|USc|USd|ZAc)\b|\bin 1[,.' ]?000\b`)
 )
 
 // findUnit returns the part of a title or a column's name that gives amounts another unit, or "".
@@ -45,7 +52,7 @@ func findUnit(text string) string {
 			return strings.TrimSpace(match[0])
 		}
 	}
-	if match := numericUnitSyntax().FindStringSubmatch(collapseSpaces(text)); match != nil {
+	if match := numericUnitSyntax().FindStringSubmatch(totalAmountSyntax().ReplaceAllString(collapseSpaces(text), "total")); match != nil {
 		return match[1]
 	}
 	return cmp.Or(strings.TrimSpace(unitWordSyntax().FindString(words)), unitSymbolSyntax().FindString(text))

@@ -8,8 +8,8 @@ Status: fixed. Rank 1.
 
 **Cause.** A grouped integer could not start with a zero, but an ungrouped one could. So only the decimal reading remained.
 
-**Fix.** For signing, two or three digits that start with a zero can be a group, so the amount is ambiguous as `1,250` is. `0,250` keeps its one reading: nobody groups it in a file that has no ambiguous `1,250` too.
+**Fix.** For signing, up to three digits after leading zeros can be a group, so the amount is ambiguous as `1,250` is. `0,250` keeps its one reading: nobody groups it in a file that has no ambiguous `1,250` too.
 
-**Cost.** Such a file needs `--decimal-separator` for a fraction, and its zeros removed for thousands.
+**Cost.** Such a file needs `--decimal-separator`.
 
 **Test.** `TestZeroPaddedAmountWithThreeDigitsAfterItsSeparatorIsAmbiguous` in `internal/payoutfile` failed without the fix.

@@ -10,6 +10,6 @@ Status: fixed. Rank 1.
 
 **Fix.** A power of ten in that position is a unit, and so are `000's`, `100ths`, `euro ct` and `EUR MM`. `Total in EUR 1000` is a total, and passes.
 
-**Cost.** A title such as `Total amount in EUR 1000` must be deleted.
+**Cost.** A title such as `Amount in EUR 1000` must be deleted, even if it states a total.
 
 **Test.** `TestColumnThatIsNotUnderstoodIsRefused` in `internal/payoutfile` failed without the fix.
