@@ -55,6 +55,10 @@ type Options struct {
 	// epochs. They serve a policy whose own URLs are out of date, and are
 	// not trusted.
 	EpochURLs []string
+
+	// silentURLs is shared by the clients of successive epochs. It holds the base URLs that
+	// timed out in the last request for an epoch's proof, if that request found one.
+	silentURLs *atomic.Pointer[[]string]
 }
 
 // Client is safe for concurrent use. Monitors that share one also share its
@@ -92,6 +96,7 @@ func New(policy *receipt.Policy, options Options) (*Client, error) {
 		transport.TLSClientConfig = &tls.Config{ClientSessionCache: tls.NewLRUClientSessionCache(0)}
 		options.Transport = transport
 	}
+	options.silentURLs = cmp.Or(options.silentURLs, new(atomic.Pointer[[]string]))
 	checkpoints, err := lru.New[string, *receipt.SignedCheckpoint](checkpointCacheSize)
 	if err != nil {
 		return nil, err

@@ -53,8 +53,30 @@ func (c *Client) FetchNextPolicy(ctx context.Context) (*receipt.Policy, error) {
 
 // fetchNextEpoch returns the zero value if there is no next epoch. Its policy has the URLs
 // that the proof names.
-func (c *Client) fetchNextEpoch(ctx context.Context) (next nextEpoch, err error) {
-	answers := append(fetchFromAll(ctx, c, c.fetchNextEpochFrom), c.queryEpochSources(ctx)...)
+//
+// A URL that timed out for the previous epoch gets a twentieth of the timeout, or it would delay
+// every epoch. If no proof arrives, the request is repeated with the full timeout for all URLs.
+func (c *Client) fetchNextEpoch(ctx context.Context) (nextEpoch, error) {
+	if silentURLs := c.options.silentURLs.Swap(nil); silentURLs != nil {
+		if next, err := c.pollNextEpoch(ctx, *silentURLs); next.policy != nil || errors.Is(err, ErrConflictingEpochs) {
+			return next, err
+		}
+	}
+	return c.pollNextEpoch(ctx, nil)
+}
+
+// pollNextEpoch asks each URL once, and gives silentURLs a twentieth of the timeout.
+func (c *Client) pollNextEpoch(ctx context.Context, silentURLs []string) (next nextEpoch, err error) {
+	fetch := func(ctx context.Context, source *party) (nextEpoch, error) {
+		if slices.Contains(silentURLs, source.baseURL) {
+			source.recordFailure()
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, c.timeout/20)
+			defer cancel()
+		}
+		return c.fetchNextEpochFrom(ctx, source)
+	}
+	answers := append(fetchFromAll(ctx, c, fetch), c.queryEpochSources(ctx, fetch)...)
 	var failures, rejections []error
 	for _, answer := range answers {
 		switch {
@@ -78,17 +100,36 @@ func (c *Client) fetchNextEpoch(ctx context.Context) (next nextEpoch, err error)
 		return next, fmt.Errorf("no party of epoch %d answered; if all have left, run `custody setup update --from URL` with the public URL of a current party:\n%w",
 			c.policy.Epoch, errors.Join(failures...))
 	}
+	if timedOut := c.listTimedOutURLs(answers); next.policy != nil && len(timedOut) > 0 {
+		c.options.silentURLs.Store(&timedOut)
+	}
 	return next, nil
 }
 
+// listTimedOutURLs takes the answers of the witnesses, followed by those of the epoch sources.
+func (c *Client) listTimedOutURLs(answers []Answer[nextEpoch]) (urls []string) {
+	addIfTimedOut := func(source *party, err error) {
+		if errors.Is(err, errStraggler) || errors.Is(err, context.DeadlineExceeded) {
+			urls = append(urls, source.baseURL)
+		}
+	}
+	for _, source := range c.parties {
+		addIfTimedOut(source, answers[source.witness].Err)
+	}
+	for i, source := range c.epochSources {
+		addIfTimedOut(source, answers[len(c.policy.Witnesses)+i].Err)
+	}
+	return urls
+}
+
 // queryEpochSources takes at most one timeout, whatever Retry-After a source demands.
-func (c *Client) queryEpochSources(ctx context.Context) []Answer[nextEpoch] {
+func (c *Client) queryEpochSources(ctx context.Context, fetch func(context.Context, *party) (nextEpoch, error)) []Answer[nextEpoch] {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
 	answers := make([]Answer[nextEpoch], len(c.epochSources))
 	var requests sync.WaitGroup
 	for i, source := range c.epochSources {
-		requests.Go(func() { answers[i].Value, answers[i].Err = c.fetchNextEpochFrom(ctx, source) })
+		requests.Go(func() { answers[i].Value, answers[i].Err = fetch(ctx, source) })
 	}
 	requests.Wait()
 	return answers
@@ -121,6 +162,7 @@ func followEpochs(ctx context.Context, policy *receipt.Policy, options Options,
 		}
 		next, err := fetchNext(client, ctx)
 		client.Close()
+		options.silentURLs = client.options.silentURLs
 		if next.policy == nil {
 			return policy, proofs, err
 		}

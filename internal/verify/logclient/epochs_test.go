@@ -3,8 +3,11 @@ package logclient_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -76,5 +79,70 @@ func TestRateLimitedEpochURLDoesNotDelayTheOthers(t *testing.T) {
 	defer cancel()
 	if policy, err := client.FetchNextPolicy(ctx); policy == nil || ctx.Err() != nil {
 		t.Errorf("got error %v and context error %v, expected the next policy before the context ends", err, ctx.Err())
+	}
+}
+
+// serveEpochs serves the proofs of epochCount epochs, which change nothing.
+func serveEpochs(cluster *logtest.Cluster, epochCount int) http.Handler {
+	log, membership, handler := cluster.NewLog(), cluster.Genesis, http.NotFoundHandler()
+	for range epochCount {
+		membership = membership.NewSuccessor(&membership.Parties)
+		handler = logtest.RoutePrefix(fmt.Sprint("/epochs/", membership.Epoch), logtest.NewProofHandler(log.AddEpochEntry(membership)), handler)
+	}
+	cluster.Serve(protocol.AllParties, handler)
+	return handler
+}
+
+// pausedTransport answers no request to pausedURL, and records the time that each could take.
+type pausedTransport struct {
+	pausedURL string
+	mutex     sync.Mutex // guards timeouts
+	timeouts  map[string][]time.Duration
+}
+
+func (p *pausedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.String() != p.pausedURL+request.URL.Path {
+		return http.DefaultTransport.RoundTrip(request)
+	}
+	deadline, _ := request.Context().Deadline()
+	p.mutex.Lock()
+	p.timeouts[request.URL.Path] = append(p.timeouts[request.URL.Path], time.Until(deadline))
+	p.mutex.Unlock()
+	<-request.Context().Done()
+	return nil, request.Context().Err()
+}
+
+func TestPausedPartyGetsAShortTimeoutInLaterEpochs(t *testing.T) {
+	const timeout = 5 * time.Second
+	cluster := logtest.NewCluster(t)
+	serveEpochs(cluster, 4)
+	transport := &pausedTransport{pausedURL: cluster.Policy.Witnesses[0].URL, timeouts: map[string][]time.Duration{}}
+	policy, err := logclient.FetchLatestPolicy(t.Context(), cluster.Policy, logclient.Options{Timeout: timeout, Transport: transport})
+	if err != nil || policy.Epoch != 4 {
+		t.Fatalf("epoch is %d and error is %v, expected epoch 4", policy.Epoch, err)
+	}
+	transport.mutex.Lock()
+	defer transport.mutex.Unlock()
+	for _, path := range []string{"/epochs/2", "/epochs/3", "/epochs/4"} {
+		if timeouts := transport.timeouts[path]; slices.ContainsFunc(timeouts, func(actual time.Duration) bool { return actual > timeout/20 }) {
+			t.Errorf("the requests for %s had the timeouts %v, expected at most %s", path, timeouts, timeout/20)
+		}
+	}
+}
+
+// The URL is silent about epoch 1, and is then the only one with the proof of epoch 2, which it serves slowly.
+func TestShortTimeoutHidesNoEpoch(t *testing.T) {
+	const timeout = 4 * time.Second
+	cluster := logtest.NewCluster(t)
+	current := serveEpochs(cluster, 2)
+	cluster.Serve(protocol.AllParties, logtest.RoutePrefix("/epochs/2", http.NotFoundHandler(), current))
+	slow := httptest.NewServer(logtest.RoutePrefix("/epochs/1", logtest.NewHangingHandler(), http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		time.Sleep(timeout / 10)
+		current.ServeHTTP(writer, request)
+	})))
+	defer slow.Close()
+	policy, err := logclient.FetchLatestPolicy(t.Context(), cluster.Policy, logclient.Options{Timeout: timeout, EpochURLs: []string{slow.URL}})
+	if err != nil || policy.Epoch != 2 {
+		t.Fatalf("epoch is %d and error is %v, expected epoch 2", policy.Epoch, err)
 	}
 }
