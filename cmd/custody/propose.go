@@ -122,6 +122,14 @@ func (s *keySelection) proposeForKeys(ctx context.Context, propose *proposeComma
 	for _, build := range builders {
 		operations = append(operations, build(keyIDs))
 	}
+	// Only a creation is checked, because key IDs are permanent, and listings name existing keys with such ranges.
+	if operations[0].Kind == governance.KindCreateKeys {
+		for _, pattern := range keyIDs {
+			if err := governance.CheckRangePadding(pattern); err != nil {
+				return err
+			}
+		}
+	}
 	return propose.writeProposal(ctx, operations...)
 }
 

@@ -69,6 +69,21 @@ func ExpandKeyPatterns(patterns []string) ([]string, error) {
 	return keyIDs, nil
 }
 
+// CheckRangePadding returns an error for a range that a shell expands to other IDs: one whose
+// first bound has a leading zero and is shorter than the last. Logged proposals may have one.
+func CheckRangePadding(pattern string) error {
+	match := rangeSyntax.FindStringSubmatch(pattern)
+	if match == nil {
+		return nil
+	}
+	prefix, first, last := match[1], match[2], match[3]
+	if len(first) == 1 || first[0] != '0' || len(first) >= len(last) {
+		return nil
+	}
+	return fmt.Errorf("key range %q is ambiguous, because its first ID can be %s or %s; give both bounds the same width, with one range for each width",
+		pattern, prefix+first, prefix+strings.Repeat("0", len(last)-len(first))+first)
+}
+
 func expandKeyRange(pattern string) ([]string, error) {
 	match := rangeSyntax.FindStringSubmatch(pattern)
 	if match == nil {
