@@ -12,4 +12,4 @@ Status: fixed. Rank 2.
 
 **Cost.** None.
 
-**Test.** The tester's script, which follows the runbook. The fix is text, and has no test in the suite.
+**Test.** `TestStolenKeyProcedureFindsAnOlderTheft` in `test/e2e`. It extends the void only if the runbook says so, and otherwise fails because the bank pays the thief.

@@ -12,4 +12,5 @@ Status: fixed. Rank 2.
 
 **Cost.** None.
 
-**Test.** None: the fix is text.
+**Test.** `TestUpgradeProcedureDuringRotationResumesSigning` in `test/membership`. It takes that step only if the changelog has it, and otherwise fails with the stall. It runs one version:
+copied vote logs replace those of the earlier one, which a replica treats alike.
