@@ -2,7 +2,7 @@
 
 Status: fixed. Rank 2.
 
-**Found by** a model that tested the readers of the log.
+**Found by** a model, and reproduced on real processes by the one that fixed it.
 
 **How it showed.** With a policy of epoch 0, a cluster in epoch 9 and one replica paused, commands took from 12 s to 2 minutes. Their answers were right.
 

@@ -2,7 +2,7 @@
 
 Status: fixed. Rank 2.
 
-**Found by** a model that reviewed the governance commands.
+**Found by** a model, and reproduced on real processes by the one that fixed it.
 
 **How it showed.** Party 3 approved a freeze and then rotated its operator key. With that file and three valid approvals, `submit` exited with 1, and the key was not frozen. `inspect` failed too.
 The manual's commands pass every approval file with a pattern, and it says only that such an approval does not count.
