@@ -136,14 +136,14 @@ type MembershipChange struct {
 	NewURLs      []string `json:"new_urls"`
 }
 
-// DescribeMembershipChange compares the policies of two consecutive epochs.
+// DescribeMembershipChange compares next with the policy of an earlier epoch, whose witnesses a user may have edited.
 func DescribeMembershipChange(previous, next *receipt.Policy) *MembershipChange {
 	var newCosigners, newURLs receipt.WitnessSet
 	for index, witness := range next.Witnesses {
-		if !witness.Key.PublicKey.Equal(previous.Witnesses[index].Key.PublicKey) {
+		if !slices.ContainsFunc(previous.Witnesses, func(earlier receipt.Witness) bool { return earlier.Key.PublicKey.Equal(witness.Key.PublicKey) }) {
 			newCosigners = newCosigners.With(index)
 		}
-		if witness.URL != previous.Witnesses[index].URL {
+		if !slices.ContainsFunc(previous.Witnesses, func(earlier receipt.Witness) bool { return earlier.URL == witness.URL }) {
 			newURLs = newURLs.With(index)
 		}
 	}

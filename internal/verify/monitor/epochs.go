@@ -22,6 +22,8 @@ type epochState struct {
 	// sourceDigest is the SHA-256 of the configured policy from which the one in use was
 	// derived, possibly in an earlier run. It is nil if that is unknown.
 	sourceDigest []byte
+	// unlistedChange leads from the saved policy to a configured one of a later epoch, or is nil.
+	unlistedChange *MembershipChange
 	// policyErr is why the policy in use could not be derived from configuredPolicy, which is
 	// next tried at policyRetryAt.
 	policyErr     error
@@ -62,7 +64,10 @@ func (m *Monitor) restorePolicy(text, sourceDigest []byte) error {
 		return err
 	case !saved.Log.PublicKey.Equal(m.policy.Log.PublicKey):
 		return errors.New("its policy has another log key")
-	case saved.Epoch <= m.policy.Epoch:
+	case saved.Epoch < m.policy.Epoch:
+		m.unlistedChange, m.isDirty = DescribeMembershipChange(saved, m.policy), true
+		return nil
+	case saved.Epoch == m.policy.Epoch:
 		return nil
 	}
 	m.sourceDigest = sourceDigest

@@ -62,6 +62,33 @@ func TestEpochIsListedAgainAfterItsOutputFailed(t *testing.T) {
 	}
 }
 
+func TestEpochOfAnUpdatedPolicyIsListedOnce(t *testing.T) {
+	f := newKeyFixture(t)
+	f.Serve(protocol.AllParties, f.log.Publish())
+	var changes []*MembershipChange
+	emitErr := error(syscall.ENOSPC)
+	config := Config{StateDirectory: t.TempDir(), EmitMembership: func(change *MembershipChange) error {
+		if emitErr == nil {
+			changes = append(changes, change)
+		}
+		return emitErr
+	}}
+	runOnce(t, f.Cluster, config)
+
+	policy, addProof := f.log.ReplaceCosigner(7)
+	f.Serve(protocol.AllParties, addProof(f.log.Publish()))
+	config.Client = assert.RequireValue(logclient.New(policy, testOptions))
+	defer config.Client.Close()
+	_, err := New(config)
+	assert.CheckErrorText(t, err, syscall.ENOSPC.Error())
+	emitErr = nil
+	runOnce(t, f.Cluster, config)
+	runOnce(t, f.Cluster, config)
+	if len(changes) != 1 || changes[0].Epoch != 1 || !slices.Equal(changes[0].NewCosigners, []string{policy.Witnesses[6].Name}) || len(changes[0].NewURLs) > 0 {
+		t.Errorf("two runs listed %v, expected epoch 1 once, with the new key of the seventh party", changes)
+	}
+}
+
 var followingConfig = Config{EmitMembership: func(*MembershipChange) error { return nil }}
 
 // removeChallenge makes handler answer like a party of protocol version 3.

@@ -86,6 +86,12 @@ func New(config Config) (*Monitor, error) {
 			return nil, errors.Join(err, m.Close())
 		}
 	}
+	// No pass may save the configured policy before its epoch is listed.
+	if m.unlistedChange != nil && m.emitMembership != nil {
+		if err := m.emitMembership(m.unlistedChange); err != nil {
+			return nil, errors.Join(err, m.Close())
+		}
+	}
 	if config.Metrics != nil {
 		m.metrics = newMetrics(config.Metrics)
 	}

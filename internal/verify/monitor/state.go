@@ -26,7 +26,7 @@ var errChecksum = errors.New("it fails its checksum")
 type savedState struct {
 	Version    int    `json:"version"`
 	Checkpoint string `json:"checkpoint,omitempty"`
-	// Policy is the text of the policy in use, after epoch 0. It was derived from
+	// Policy is the text of the policy in use. It was derived from
 	// the configured policy whose SHA-256 is SourceDigest.
 	Policy       []byte `json:"policy,omitempty"`
 	SourceDigest []byte `json:"source_policy_sha256,omitempty"`
@@ -132,12 +132,9 @@ func (m *Monitor) saveState() error {
 	if err := m.saveEvidence(); err != nil || !m.isDirty {
 		return err
 	}
-	state := &savedState{Version: stateVersion}
+	state := &savedState{Version: stateVersion, Policy: m.policy.Text, SourceDigest: m.sourceDigest}
 	if m.accepted != nil {
 		state.Checkpoint = string(m.accepted.Note)
-	}
-	if m.policy.Epoch > 0 {
-		state.Policy, state.SourceDigest = m.policy.Text, m.sourceDigest
 	}
 	state.Checksum = state.computeChecksum()
 	for _, item := range m.claims {
