@@ -1,0 +1,33 @@
+package setup
+
+import (
+	"testing"
+
+	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/test/assert"
+)
+
+func TestOnlyASuccessorsSignerDefaultsToAdminListener(t *testing.T) {
+	_, _, genesis := createParties(t)
+	current := genesis.GetParty(7)
+	for name, test := range map[string]struct {
+		address          string
+		hasNewReplicaKey bool
+		expected         string
+	}{
+		"a successor":           {"successor.example:7480", true, "127.0.0.1:7483"},
+		"a refresh":             {current.Address, false, ""},
+		"a refresh with a move": {"moved.example:7410", false, ""},
+		"a rotation":            {current.Address, true, ""},
+	} {
+		directory, descriptor := createParty(t, genesis.Origin, 7)
+		descriptor.Address = test.address
+		if !test.hasNewReplicaKey {
+			descriptor.ReplicaKey, descriptor.CosignerKey = current.ReplicaKey, current.CosignerKey
+		}
+		files := assert.RequireValue(JoinParty(directory, genesis, descriptor, PartyOptions{Roles: []config.Role{config.RoleSigner}}))
+		if actual := files.Signer.AdminListenAddress; actual != test.expected {
+			t.Errorf("%s: admin_listen_address is %q, expected %q", name, actual, test.expected)
+		}
+	}
+}
