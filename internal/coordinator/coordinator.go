@@ -40,6 +40,8 @@ type Config struct {
 	Logger    *slog.Logger
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
+	// Predecessor, unless nil, is the coordinator of the previous epoch, whose counters continue.
+	Predecessor *Coordinator
 }
 
 // Coordinator is safe for concurrent use.
@@ -75,7 +77,7 @@ func New(config Config) *Coordinator {
 		superseded:      make(map[uint64]*Session),
 		poolDepth:       min(max(config.PoolDepth, minPoolDepth), wire.MaxPoolDepth),
 	}
-	c.metrics = newMetrics(config.Metrics, c)
+	c.metrics = newMetrics(config.Metrics, c, config.Predecessor)
 	return c
 }
 

@@ -17,7 +17,7 @@ type metrics struct {
 	sessionSeconds            prometheus.Histogram
 }
 
-func newMetrics(registerer prometheus.Registerer, c *Coordinator) *metrics {
+func newMetrics(registerer prometheus.Registerer, c, predecessor *Coordinator) *metrics {
 	const prefix = "custody_coordinator_"
 	factory := promauto.With(registerer)
 	newCounters := func(name, help string, labels ...string) *prometheus.CounterVec {
@@ -45,6 +45,13 @@ func newMetrics(registerer prometheus.Registerer, c *Coordinator) *metrics {
 			_, lag := c.scheduler.GetHealth(time.Now(), id)
 			return lag.Seconds()
 		})
+	}
+	if predecessor != nil {
+		m := predecessor.metrics
+		if registerer != nil {
+			registerer.MustRegister(m.signatures, m.sessions, m.payouts, m.faults, m.batchItems, m.signSeconds, m.sessionSeconds)
+		}
+		return m
 	}
 	return &metrics{
 		signatures:     newCounters("signatures_total", "Payouts in tasks that were signed.").WithLabelValues(),

@@ -49,8 +49,13 @@ func (e *Engine) enterEpoch(membership *protocol.Membership, policy *receipt.Pol
 		membership: membership, policy: policy, registry: prometheus.NewRegistry(), replaced: make(chan struct{}),
 		heads: newHeadCache(membership.Origin, verifier),
 	}
+	var predecessor *coordinator.Coordinator
+	if previous := e.epoch.Load(); previous != nil {
+		predecessor = previous.coordinator
+	}
 	next.coordinator = coordinator.New(coordinator.Config{
 		PoolDepth: e.config.BurstSize * protocol.PayoutThreshold / protocol.Quorum, Logger: e.config.Logger, Metrics: next.registry,
+		Predecessor: predecessor,
 	})
 	next.connections = newConnections(next.coordinator, e.dispatcher, e.metrics)
 	next.keys = newKeyCache(next.connections)
