@@ -17,4 +17,5 @@ Our first version read the limit once. The tester's script lowers it on a runnin
 Taking a stripe back would end its connection. The refusal is a wire change in protocol version 4.
 
 **Test.** `TestStripesLeaveSocketsForNewConnections` and `TestDialerStopsJoiningAfterARefusal` in `internal/network/transport`, and `TestSubmittersShareASocketBudgetThatExcludesNoOperator` in
-`internal/replica/clientapi`, fail if the budget admits every socket. With 1,024 descriptors and 32 clients, the tester's script now shows 544 descriptors and no failed batch.
+`internal/replica/clientapi`, fail if the budget admits every socket. The tester's script now levels off at 1,128 of 4,096 descriptors, and at 544 of 1,024 with 32 clients, without a failed batch.
+While other work saturated its four cores, its batches failed with and without the fix, far below the limit.

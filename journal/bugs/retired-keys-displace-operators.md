@@ -2,9 +2,10 @@
 
 Status: fixed. Rank 2.
 
-**Found by** a model that read the code, and reproduced on a replica's client server.
+**Found by** a model that read the code, and by one that tested the SDK on real processes.
 
-**How it showed.** Three retired keys with 32 clients each closed an operator's connection, and each redial closed another of their own. Four of them that sent large frames closed
+**How it showed.** With 160 revoked clients, a refusal took 1.6 s at the median instead of 82 ms, and some calls got `unavailable`.
+Three retired keys with 32 clients each closed an operator's connection, and each redial closed another of their own. Four of them that sent large frames closed
 the connection of a large proposal.
 
 **Cause.** Retired keys shared the 64 connections and the four slots for large frames with all unknown keys, among which the oldest is closed.
@@ -15,3 +16,4 @@ the connection of a large proposal.
 More than four retired clients that send large frames at once still do too.
 
 **Test.** `TestClientsOfRetiredKeysDisplaceNoConnection` and `TestLargeFramesOfRetiredKeysDisplaceNoOperator` in `internal/replica/clientapi` failed before the fix.
+In the tester's script all calls now get `forbidden`, after 83 ms at the median.
