@@ -159,16 +159,12 @@ func trimCurrency(text, code string) (string, error) {
 // refuses it if both readings are valid and differ. The currency never decides
 // between them, since an amount with too many decimals may be a mistake.
 func (p *amountParser) chooseReading(text string, hasThreeDecimals bool) (decimal, error) {
+	isCanonical := p.isPointDefault && hasThreeDecimals && strings.Contains(text, ".")
+	if p.isSigning && p.separator == "" && !isCanonical && paddedGroupSyntax().MatchString(text) {
+		return decimal{}, fmt.Errorf("%q is ambiguous: its separator may group thousands or start a fraction; write it without the zeros that pad it", text)
+	}
 	withPoint, isPointValid := readDecimal(pointSyntax, text)
 	withComma, isCommaValid := readDecimal(commaSyntax, text)
-	if (p.isSigning || p.separator != "") && paddedGroupSyntax().MatchString(text) {
-		grouped := decimal{integer: strings.TrimLeft(text[:len(text)-4]+text[len(text)-3:], "0")}
-		if isPointValid {
-			withComma, isCommaValid = grouped, true
-		} else {
-			withPoint, isPointValid = grouped, true
-		}
-	}
 	isPointValid = isPointValid && p.separator != DecimalComma
 	isCommaValid = isCommaValid && p.separator != DecimalPoint
 	amount := withPoint
@@ -181,7 +177,7 @@ func (p *amountParser) chooseReading(text string, hasThreeDecimals bool) (decima
 		amount, p.hasDecimalComma = withComma, true
 	case !isCommaValid || withPoint == withComma:
 		return amount, nil
-	case p.isPointDefault && hasThreeDecimals && strings.Contains(text, ".") && !p.hasDecimalComma:
+	case isCanonical && !p.hasDecimalComma:
 		p.usedPointDefault = true
 	default:
 		return amount, fmt.Errorf("%q is ambiguous: it is %s with a decimal point and %s with a decimal comma; rewrite it, or set --decimal-separator", text, withPoint, withComma)

@@ -73,7 +73,7 @@ func TestColumnThatIsNotUnderstoodIsRefused(t *testing.T) {
 				"Montants en k€", "Payouts (000)", "Amounts in GBp", "amounts x100", "Unit: minor", "Amounts in satoshis", "Values are in tiyn", "EURx100", "x100", "EUR x 1,000", "AmountsInCents", "単位:千円", "\"Payouts\nin 1/100\""),
 			mapTexts(func(title string) string { return `"` + title + "\"\n" + header + validRow },
 				"Amounts in 000's", "Payouts (in 000’s)", "Amounts in units of 1000", "Amounts in EUR 1,000", "Amounts in 0.01 EUR", "All amounts are in units of 0,01 EUR", "Amounts in EUR/100",
-				"Amounts in 100ths of a euro", "Amounts in euro ct", "Amounts in EUR MM", "Amounts in $MM", "Beträge in 100 EUR", "Figures in € 1000.", "Payouts (in EUR 1,000)",
+				"Amounts in 100ths of a euro", "Amounts in euro ct", "Amounts in EUR MM", "Amounts in EUR mm.", "Amounts in $MM", "Beträge in 100 EUR", "Figures in € 1000.", "Payouts (in EUR 1,000)",
 				"Amounts in EUR 1’000", "Amounts in 1’000 EUR", "Amounts in EUR (1,000)", "Unit: 0.01 EUR", "Amounts (0.01 EUR)", "Payouts in 0.01 EUR", "Total amounts in EUR 1,000"),
 			mapTexts(func(unit string) string { return formatFile("Unit", unit) }, "EUR cents", "cent", "minor", "Thousand", "000s", "100"),
 			[]string{formatFile("amount_in_cents", "true"), formatFile("amountInCents", "true"), formatFile("Amounts in cents", ""), formatFile("Project", "USD cents")},
@@ -93,6 +93,7 @@ func TestUnderstoodColumnIsAccepted(t *testing.T) {
 		"Dupont & Fils: 1,000 payouts at 3 per cent of 2 000 EUR\nCost centre 7\n"+header+validRow,
 		"Total in EUR 1000\nTotal amount in EUR 1000.00\nAmounts in EUR: 100 payouts\nPayouts in 100 countries\nAmounts in 2027\nAmounts in EUR 1001\n"+header+validRow,
 		"Total amount in EUR 1000\nMontant en EUR 100 250,00\nAmount in EUR 1'000'250.00\nPayouts (in 100 countries)\nCurrency: EUR,MM/DD/YYYY\nTotal 25,000 S$\nFee 0.01 EUR\n"+header+validRow,
+		"Business Unit: 1000 EMEA\nUnit: 100 USA\nUnit: FIN100\nUnit: 1000 Europe\nBusiness unit 100 EUR\nAmounts in EUR (100 payments)\nAll amounts in EUR / 100 records\n"+header+validRow,
 	)
 }
 

@@ -24,7 +24,7 @@ var (
 	// groupedNumberSyntax matches the start of a number with a grouping or a decimal comma, even if that is no valid amount.
 	groupedNumberSyntax = compileLazily(`^\D*\d+(\D\d{3})*,\d{2,3}(\D|$)`)
 	// threePartNumberSyntax matches the start of a date or a sort code, which continues no amount.
-	threePartNumberSyntax = compileLazily(`^\d\d[./ -](\d\d?|\pL{3,})[./ -]\d`)
+	threePartNumberSyntax = compileLazily(`^\d\d[./ -](\d\d?|(?i:` + monthNames + `)\pL*)[./ -]\d`)
 )
 
 // csvReader reads the rows below a header.

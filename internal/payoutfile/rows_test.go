@@ -168,7 +168,7 @@ func TestTrailingCommaOfTheHeaderDoesNotHideASplitName(t *testing.T) {
 func TestTrailingCommaOfTheHeaderDoesNotHideASplitAmount(t *testing.T) {
 	const prefix = "request_id,key_id,beneficiary,currency,amount,reference,\na,k,B,EUR,"
 	checkRefusedOnlyForSigning(t, map[string][]string{"may be one amount": {prefix + "1,250.00,\n", prefix + "1,250,\n", prefix + "1250,50,\n",
-		prefix + "12,50-,\n", prefix + "1,250.00 (2 invoices),\n", prefix + "12,50 + 19% VAT,\n", prefix + "1,250'00,\n", prefix + "1,25E+03,\n", prefix + "1,250.005,\n", prefix + "01,250.00-,\n", prefix + "1,250.00 USD,\n",
+		prefix + "12,50-,\n", prefix + "1,250.00 (2 invoices),\n", prefix + "12,50 + 19% VAT,\n", prefix + "12,50 inkl 19% MwSt,\n", prefix + "1,250'00,\n", prefix + "1,25E+03,\n", prefix + "1,250.005,\n", prefix + "01,250.00-,\n", prefix + "1,250.00 USD,\n",
 		prefix + "1,250.00 EUR,\n", prefix + "€1,250.00,\n", prefix + "1\u00a0250,50 €,\n", prefix + "1'250,50,\n", strings.Replace(prefix, "EUR", "tnd", 1) + "1250,505,\n"}})
 	checkAcceptedForSigning(t, prefix+"1.00,250,\n", prefix+"1,invoice 250,\n", prefix+"1,2501,\n", prefix+"100,20-00-00 12345678,\n", prefix+"100,15.01.2099,\n", prefix+"\"100\",\"12\",\n", strings.ReplaceAll(prefix+"1,250,\n", ",", ";"),
 		strings.ReplaceAll(prefix+"1,250,\n", ",\n", "\n"))
@@ -178,13 +178,13 @@ func TestZeroPaddedAmountWithThreeDigitsAfterItsSeparatorIsAmbiguous(t *testing.
 	formatRow := func(amount, code string) string { return header + `a,k,"` + amount + `",` + code + ",A,\n" }
 	checkRefusedOnlyForSigning(t, map[string][]string{"is ambiguous": {formatRow("001,250", "EUR"), formatRow("000,980", "EUR"), formatRow("01.250", "EUR"), formatRow("00001,250", "EUR"), formatRow("€012,500", "EUR"), formatRow("001,250", "KWD")}})
 	checkAcceptedForSigning(t, formatRow("0,010", "EUR"), formatRow("001,25", "EUR"), formatRow("0001250.000", "EUR"), formatRow("001.250", "KWD"))
-	for separator, expected := range map[DecimalSeparator]string{DecimalComma: `"1.25"`, DecimalPoint: `"1250.00"`} {
-		for _, isSigning := range []bool{false, true} {
-			messages, _, err := readWithOptions(t, formatRow("001,250", "EUR"), ReadOptions{DecimalSeparator: separator, isSigning: isSigning})
-			if err != nil || !strings.Contains(messages[0], expected) {
-				t.Errorf("a decimal %s gives %q and the error %v, expected the amount %s", separator, messages, err, expected)
-			}
-		}
+	// A file of expected payouts has the decimal reading, so no other may be signed.
+	text := formatRow("001,250", "EUR")
+	if messages, _, err := readForSigning(t, text, ReadOptions{DecimalSeparator: DecimalComma}); err != nil || !strings.Contains(messages[0], `"1.25"`) {
+		t.Errorf("a decimal comma gives %q and the error %v, expected the amount 1.25", messages, err)
+	}
+	if messages, _, err := readForSigning(t, text, ReadOptions{DecimalSeparator: DecimalPoint}); err == nil {
+		t.Errorf("a decimal point gives %q, expected a refusal", messages)
 	}
 }
 

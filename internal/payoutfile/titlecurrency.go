@@ -26,8 +26,8 @@ var (
 	prefixedSymbolSyntax = compileLazily(`^(\p{Lu}\pL{0,2})?(\p{Sc})(\p{Lu}{0,3})$`)
 	// amountsLabelSyntax matches a label that states currencies only if the next token is one.
 	amountsLabelSyntax = compileLazily(`(?i)\bamounts?\b(?: are\b)?[\s:,;]*([\pL\p{Sc}]+)`)
-	// conjunctionSyntax matches the only tokens that may stand between two currencies of a list.
-	conjunctionSyntax = compileLazily(`(?i)^(and|or|plus|und|oder|bzw|et|ou|of|y|o|e|i|och|og|eller)$`)
+	// otherCurrencySyntax matches a mention of an account's currency or of an exchange rate, which continues no list.
+	otherCurrencySyntax = compileLazily(`^(?:(?i:account|rate)\b|\pL+ +(?i:account|rate)\b|[A-Z]{3}/[A-Z]{3}[ :=]+\d+[.,]\d)`)
 	// currencyLabelSyntax matches a token after which a title states the currency of its amounts.
 	currencyLabelSyntax = compileLazily(`(?i)^(in|en|currency|currencies|ccy|währung|devise)$`)
 	// marksByCurrencyName has arguments of isCurrencyMark.
@@ -66,19 +66,18 @@ func findStatedCurrencies(title string) (marks []string) {
 }
 
 func findLabelledCurrencies(phrase string) (marks []string) {
-	tokens, lastIndex, isInList := titleTokenSyntax().FindAllString(phrase, -1), -1, false
-	for i, token := range tokens {
-		isLast := i == len(tokens)-1
-		namesAccount := isInList && !isLast && strings.EqualFold(tokens[i+1], "account")
-		var tokenMarks []string
-		if i <= lastIndex && !namesAccount {
-			tokenMarks = parseCurrencyToken(token, isLast)
-		}
-		switch {
-		case len(tokenMarks) > 0 || currencyLabelSyntax().MatchString(token):
-			marks, lastIndex, isInList = append(marks, tokenMarks...), i+maxCurrencyDistance, len(tokenMarks) > 0
-		case isInList && !conjunctionSyntax().MatchString(token):
+	tokenBounds, lastIndex, isInList := titleTokenSyntax().FindAllStringIndex(phrase, -1), -1, false
+	for i, bounds := range tokenBounds {
+		if isInList && otherCurrencySyntax().MatchString(phrase[bounds[0]:]) {
 			lastIndex = -1
+		}
+		token := phrase[bounds[0]:bounds[1]]
+		var tokenMarks []string
+		if i <= lastIndex {
+			tokenMarks = parseCurrencyToken(token, i == len(tokenBounds)-1)
+		}
+		if len(tokenMarks) > 0 || currencyLabelSyntax().MatchString(token) {
+			marks, lastIndex, isInList = append(marks, tokenMarks...), i+maxCurrencyDistance, len(tokenMarks) > 0
 		}
 	}
 	return marks

@@ -16,11 +16,11 @@ const (
 		`satoshis?|g?wei|(milli|micro|centi) ?(units?|dollars?|euros?|cents?)|micros|(divided?|multiply|scaled) by 1(0+| 000)|times 10{2,}`
 	// shortUnitWords are units only beside a word for the amount, or in a cell of their own.
 	shortUnitWords    = `minor|fils|sen|ore|cts?|k|p|mn?|bn|mills|mil|miles|mille`
-	currencyPattern   = `(?:(?-i:[A-Z]{3})|eur|usd|gbp|chf|euros?|dollars?|\pL*\p{Sc})`
 	powerOfTenPattern = `(?:100|10{0,2}(?:[,.'’ ]?000)+|0[.,]0*1)`
 )
 
 var (
+	currencyPattern = `(?:(?:(?-i:` + strings.Join(currency.GetCurrencyCodes(), "|") + `)|eur|usd|gbp|chf|euros?|dollars?)\b|\pL*\p{Sc})`
 	// unitWordSyntax and unitValueSyntax match the results of splitWords.
 	unitWordSyntax  = compileLazily(`(?:^| )(` + unitWords + `|(?:in|en|amounts?|units?|eur|usd|gbp|chf) (?:` + shortUnitWords + `))(?: |$)`)
 	unitValueSyntax = compileLazily(`^(` + unitWords + `|minor|fils|cts)$`)
@@ -33,15 +33,15 @@ var (
 	// numericUnitSyntax captures a power of ten that a title states as the unit, as in "Amounts in EUR 1,000" and "Unit: 0.01 EUR".
 	// After a label that may introduce something else, the number needs a currency.
 	numericUnitSyntax = compileLazily(`(?i)(\b(?:amounts?|values?|figures|betr[aä]ge?|montants?|import[ei]s?|bedragen|expressed|denominated)(?: are| is| stated| shown| given)* (?:in|en) (?:units of )?` +
-		`(?:` + currencyPattern + ` ?[/(]? ?)?` + powerOfTenPattern + `|` +
-		`(?:\( ?(?:in|en) |\bunits?:? |\bamounts? \(|\bpayouts in )(?:` + currencyPattern + ` ?` + powerOfTenPattern + `|` + powerOfTenPattern + ` ?` + currencyPattern + `))` +
+		`(?:(?:` + currencyPattern + `[ /]?)?` + powerOfTenPattern + `|` + currencyPattern + ` ?\(` + powerOfTenPattern + `\))|` +
+		`(?:\( ?(?:in|en) |(?:^|[,;|"] ?)units?:? |\bamounts? \(|\bpayouts in )(?:` + currencyPattern + ` ?` + powerOfTenPattern + `|` + powerOfTenPattern + ` ?` + currencyPattern + `))` +
 		`(?:$|[^\d.,'’ /-]|[.,'’ ](?:\D|$))`)
 	// totalAmountSyntax matches a label after which a number is a total.
 	totalAmountSyntax    = compileLazily(`(?i)\btotal (amount|value)\b`)
 	currencySymbolSyntax = compileLazily(`\p{Sc}`)
 	camelCaseSyntax      = compileLazily(`(\p{Ll})(\p{Lu})`)
 	// unitSymbolSyntax matches forms such as ¢, €'000, (000), k€, $m, 1/100 and GBp.
-	unitSymbolSyntax = compileLazily(`¢|\b000['’]s\b|\b(?:EUR|GBP|CHF) (?:MM|mm)(?:$|[^\w/.-]|\.$)|[千万萬천만][元円원]|(?:^|\D)['’‘(\p{Sc}] ?000\b|[A-Z]{3} 000\b|\b[kKTmM]\p{Sc}|\p{Sc} ?(?:[kKmM]|mn|MM|mm|bn)\b|\b1/10{2,}\b|[×*] ?10{2,}\b|\b(?:GBp|USc|USd|ZAc)\b|\bin 1[,.' ]?000\b`)
+	unitSymbolSyntax = compileLazily(`¢|\b000['’]s\b|\b(?:EUR|GBP|CHF) (?:MM|mm)(?:$|[^\w/.-]|\.(?:\W|$))|[千万萬천만][元円원]|(?:^|\D)['’‘(\p{Sc}] ?000\b|[A-Z]{3} 000\b|\b[kKTmM]\p{Sc}|\p{Sc} ?(?:[kKmM]|mn|MM|mm|bn)\b|\b1/10{2,}\b|[×*] ?10{2,}\b|\b(?:GBp|USc|USd|ZAc)\b|\bin 1[,.' ]?000\b`)
 )
 
 // findUnit returns the part of a title or a column's name that gives amounts another unit, or "".

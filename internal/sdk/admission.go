@@ -16,6 +16,10 @@ const (
 	maxCallCost = 15000
 	// stallCreditFactor allows for a capacity that is known only as the recent demand.
 	stallCreditFactor = 1.25
+	// While half of the window is in use, reads get at most 1/readShareDivisor of the capacity,
+	// and may be ahead of that rate by maxReadBurst.
+	readShareDivisor = 16
+	maxReadBurst     = 50 * time.Millisecond
 )
 
 // maxWaitingLoad bounds the waiters of one priority. It holds ten seconds of payouts
@@ -47,7 +51,7 @@ type priority int
 
 const (
 	priorityWrite priority = iota
-	// priorityRead may use only half of the window.
+	// priorityRead is paced once half of the window is in use.
 	priorityRead
 	priorityCount
 )
@@ -113,7 +117,9 @@ type admission struct {
 	decidedAt time.Time
 	// fullSince is zero unless writes wait for room in the window.
 	fullSince time.Time
-	queues    [priorityCount]waitQueue
+	// readsPacedUntil is when the reads that were admitted beyond half of the window have had their share.
+	readsPacedUntil time.Time
+	queues          [priorityCount]waitQueue
 	// decided holds the calls whose verdicts decideCalls has not yet returned.
 	decided []*call
 }
@@ -129,7 +135,10 @@ func (a *admission) hasRoom(now time.Time, candidate *call) bool {
 	if candidate.load.requestCount >= targetEnvelopeLoad.requestCount && !a.window.isSaturated(now) {
 		limit = max(limit, maxCallCost)
 	}
-	return a.hasQuorum && !now.Before(a.window.pacedUntil) && a.inFlight.getCost()*float64(1+candidate.getPriority()) < limit && a.inFlight.byteCount < maxInFlightBytes
+	if candidate.getPriority() == priorityRead && (a.queues[priorityWrite].waiters.Len() > 0 || a.readsPacedUntil.Sub(now) > maxReadBurst) {
+		limit /= 2
+	}
+	return a.hasQuorum && !now.Before(a.window.pacedUntil) && a.inFlight.getCost() < limit && a.inFlight.byteCount < maxInFlightBytes
 }
 
 func (a *admission) isStalled(now time.Time) bool {
@@ -150,6 +159,10 @@ func (a *admission) isBacklogged(now time.Time) bool {
 func (a *admission) admitCall(now time.Time, admitted *call) {
 	if a.inFlight.requestCount == 0 {
 		a.answeredAt = now
+	}
+	if admitted.getPriority() == priorityRead && 2*a.inFlight.getCost() >= a.window.getSize(now) {
+		seconds := readShareDivisor * admitted.load.getCost() / a.window.getCapacity(now)
+		a.readsPacedUntil = now.Add(max(a.readsPacedUntil.Sub(now), 0) + time.Duration(seconds*float64(time.Second)))
 	}
 	a.inFlight = a.inFlight.addLoad(admitted.load)
 	admitted.ticket = a.window.issueTicket(now, admitted, a.inFlight)

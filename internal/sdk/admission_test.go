@@ -260,6 +260,19 @@ func TestReadsDoNotDisplaceWrites(t *testing.T) {
 	}
 }
 
+func TestWritesThatFillHalfOfTheWindowDoNotStarveReads(t *testing.T) {
+	for _, readRate := range []int{1, 30} {
+		m := newQueueModel()
+		m.baseLatency = 400 * time.Millisecond
+		m.runLoad(5*time.Second, 12, 0, 30)
+		m.runLoad(10*time.Second, 12, readRate, 30)
+		if m.refusalCounts[priorityWrite] != 0 || m.getWriteP99() > minWindowDuration || len(m.latencies[priorityRead]) < 400 {
+			t.Errorf("got %d refused writes, a p99 of %v and %d reads a second, expected none, at most %v and at least 400",
+				m.refusalCounts[priorityWrite], m.getWriteP99(), len(m.latencies[priorityRead]), minWindowDuration)
+		}
+	}
+}
+
 func TestIdleClientAdmitsTheLargestBatchAfterOverload(t *testing.T) {
 	m := newQueueModel()
 	m.runLoad(10*time.Second, 5, 0, 1)

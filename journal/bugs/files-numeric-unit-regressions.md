@@ -8,7 +8,7 @@ Status: fixed. Rank 2.
 
 **Cause.** Each pattern was written for the reported forms. A list of currencies continued across any word, and the library lacks the symbols of several currencies.
 
-**Fix.** A list continues only across a conjunction. A symbol with unidentified letters excludes only currencies that are known to have another symbol. A split number is exempt only if it continues as a date or a sort code. The commas of a record are counted over all its lines. An IBAN's lost check digit is sought in its first group. A stated decimal separator reads a padded group.
+**Fix.** A list continues only across a conjunction. A symbol with unidentified letters excludes only currencies that are known to have another symbol. A split number is exempt only if it continues as a date or a sort code. The commas of a record are counted over all its lines. An IBAN's lost check digit is sought in its first group. A stated decimal separator read a padded group. [The next fix](files-business-unit-regressions.md) undid that and the conjunctions.
 
 **Cost.** `Amounts in S$` passes above rows in a currency without a symbol, such as CHF.
 

@@ -10,6 +10,6 @@ Status: fixed. Rank 1.
 
 **Fix.** For signing, up to three digits after leading zeros can be a group, so the amount is ambiguous as `1,250` is. `0,250` keeps its one reading: nobody groups it in a file that has no ambiguous `1,250` too.
 
-**Cost.** Such a file needs `--decimal-separator`.
+**Cost.** Such a file must lose its leading zeros.
 
 **Test.** `TestZeroPaddedAmountWithThreeDigitsAfterItsSeparatorIsAmbiguous` in `internal/payoutfile` failed without the fix.

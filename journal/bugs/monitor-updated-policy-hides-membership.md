@@ -8,8 +8,8 @@ Status: fixed. Rank 2.
 
 **Cause.** The monitor listed only the epochs above that of its configured policy, and saved no policy in epoch 0.
 
-**Fix.** It always saves its policy. If the configured one is later, the start prints their difference. A line for each epoch would need the proofs to be followed from the saved policy, whose keys may be retired.
+**Fix.** It saves its policy with every checkpoint. If the configured one is later, the start prints their difference. A line for each epoch would need the proofs to be followed from the saved policy, whose keys may be retired.
 
-**Cost.** Several epochs get one line. State of 97c0637 that has no `latest-policy.txt` gives none at its conversion.
+**Cost.** Several epochs get one line. Earlier state without a policy gives a line without names.
 
 **Test.** `TestEpochOfAnUpdatedPolicyIsListedOnce` in `internal/verify/monitor` failed without the fix.

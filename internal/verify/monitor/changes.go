@@ -134,6 +134,8 @@ type MembershipChange struct {
 	// Both are empty after a refresh of the shares alone.
 	NewCosigners []string `json:"new_cosigners"`
 	NewURLs      []string `json:"new_urls"`
+	// IsUncompared means that both are empty because the monitor has not saved the earlier policy.
+	IsUncompared bool `json:"uncompared,omitempty"`
 }
 
 // DescribeMembershipChange compares next with the policy of an earlier epoch, whose witnesses a user may have edited.
@@ -147,7 +149,7 @@ func DescribeMembershipChange(previous, next *receipt.Policy) *MembershipChange 
 			newURLs = newURLs.With(index)
 		}
 	}
-	return &MembershipChange{next.Epoch, next.SwitchSize, next.ListNames(newCosigners), next.ListNames(newURLs)}
+	return &MembershipChange{Epoch: next.Epoch, SwitchSize: next.SwitchSize, NewCosigners: next.ListNames(newCosigners), NewURLs: next.ListNames(newURLs)}
 }
 
 // String returns the change as one line.
@@ -158,6 +160,9 @@ func (c *MembershipChange) String() string {
 	}
 	if len(c.NewURLs) > 0 {
 		details = append(details, "new URL of "+strings.Join(c.NewURLs, ", "))
+	}
+	if c.IsUncompared {
+		details = append(details, "the earlier cosigning keys and URLs are unknown, so compare the policy with an older copy")
 	}
 	if len(details) == 1 {
 		details = append(details, "the parties keep their cosigning keys and URLs")

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/purlane/custody/internal/platform/statedir"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/internal/verify/logclient/logtest"
@@ -86,6 +88,36 @@ func TestEpochOfAnUpdatedPolicyIsListedOnce(t *testing.T) {
 	runOnce(t, f.Cluster, config)
 	if len(changes) != 1 || changes[0].Epoch != 1 || !slices.Equal(changes[0].NewCosigners, []string{policy.Witnesses[6].Name}) || len(changes[0].NewURLs) > 0 {
 		t.Errorf("two runs listed %v, expected epoch 1 once, with the new key of the seventh party", changes)
+	}
+}
+
+func TestStateWithoutAPolicyListsTheEpochOfAnUpdatedPolicy(t *testing.T) {
+	f := newKeyFixture(t)
+	state := savedState{Version: 1, Checkpoint: string(f.log.Publish().Note)}
+	var changes []*MembershipChange
+	config := Config{StateDirectory: t.TempDir(), EmitMembership: func(change *MembershipChange) error {
+		changes = append(changes, change)
+		return nil
+	}}
+	writeFile(t, filepath.Join(config.StateDirectory, stateFileName), string(assert.RequireValue(json.Marshal(state))))
+	policy, addProof := f.log.ReplaceCosigner(7)
+	f.Serve(protocol.AllParties, addProof(f.log.Publish()))
+	config.Client = assert.RequireValue(logclient.New(policy, testOptions))
+	defer config.Client.Close()
+	runOnce(t, f.Cluster, config)
+	runOnce(t, f.Cluster, config)
+	if len(changes) != 1 || changes[0].Epoch != 1 || !strings.Contains(changes[0].String(), "unknown") {
+		t.Errorf("two runs listed %v, expected epoch 1 once, with unknown changes", changes)
+	}
+}
+
+func TestRunWithoutACheckpointBindsTheStateToNoLog(t *testing.T) {
+	f := newKeyFixture(t)
+	f.Serve(protocol.AllParties, http.NotFoundHandler())
+	config := Config{StateDirectory: t.TempDir()}
+	runOnce(t, f.Cluster, config)
+	if state := assert.RequireValue(statedir.ReadStrictJSON[savedState](filepath.Join(config.StateDirectory, stateFileName), stateVersion)); state.Policy != nil {
+		t.Errorf("the state has the policy %q, expected none", state.Policy)
 	}
 }
 

@@ -26,7 +26,7 @@ var errChecksum = errors.New("it fails its checksum")
 type savedState struct {
 	Version    int    `json:"version"`
 	Checkpoint string `json:"checkpoint,omitempty"`
-	// Policy is the text of the policy in use. It was derived from
+	// Policy is the text of the policy in use, after epoch 0 or with a Checkpoint. It was derived from
 	// the configured policy whose SHA-256 is SourceDigest.
 	Policy       []byte `json:"policy,omitempty"`
 	SourceDigest []byte `json:"source_policy_sha256,omitempty"`
@@ -107,6 +107,11 @@ func (m *Monitor) restoreState(state *savedState) (err error) {
 		if m.accepted, err = logclient.OpenSavedCheckpoint(m.policy, []byte(state.Checkpoint)); err != nil {
 			return err
 		}
+		m.isDirty = m.isDirty || state.Policy == nil
+		if state.Policy == nil && m.accepted.Size < m.policy.SwitchSize {
+			m.unlistedChange = DescribeMembershipChange(m.policy, m.policy)
+			m.unlistedChange.IsUncompared = true
+		}
 	}
 	for _, saved := range state.Claims {
 		checkpoint, err := m.policy.InspectCheckpoint([]byte(saved.Checkpoint))
@@ -132,7 +137,10 @@ func (m *Monitor) saveState() error {
 	if err := m.saveEvidence(); err != nil || !m.isDirty {
 		return err
 	}
-	state := &savedState{Version: stateVersion, Policy: m.policy.Text, SourceDigest: m.sourceDigest}
+	state := &savedState{Version: stateVersion}
+	if m.accepted != nil || m.policy.Epoch > 0 {
+		state.Policy, state.SourceDigest = m.policy.Text, m.sourceDigest
+	}
 	if m.accepted != nil {
 		state.Checkpoint = string(m.accepted.Note)
 	}
