@@ -17,7 +17,7 @@ A damaged spool segment stays until block time has passed every envelope that it
 
 Refusing to start would have been simpler, but a lasting bad sector would then need an operator.
 
-**Cost.** A running replica does not read the file again, so the recovery of the whole cluster needs a restart. Old blocks that the party had not fetched yet can then count as damaged instead of missing. They are fetched all the same,
-but if the peers have archived them, the party is incomplete until `store archive --skip-damaged`. `store check` fails while an unreadable snapshot is left.
+**Cost.** A running replica does not read the file again, so the recovery of the whole cluster needs a restart. `store check` fails while an unreadable snapshot is left.
+The fix caused [a regression](storage-kept-snapshot-loses-missing-range.md), which is fixed too.
 
 **Test.** `TestLastSnapshotSurvivesTransientReadError` and `TestUnreadableSnapshotIsRemovedOnceItIsSuperseded` in `internal/replica/storage`, and `TestCorruptSegmentIsKeptUntilItsEnvelopesHaveExpired` in `internal/replica/ordering/spool`, failed without the fix.

@@ -81,12 +81,12 @@ func (s *Store) getArchivedHeight() uint64 {
 
 // AssignOwner gives the closed store in directory to owner, together with its archived height.
 func AssignOwner(directory string, owner Owner) error {
-	newest, _, _, err := readSnapshots(directory)
+	newest, _, others, err := readSnapshots(directory)
 	if err != nil {
 		return err
 	}
 	var file progressFile
-	if err := file.loadProgress(directory, newest.block.Height); err != nil {
+	if err := file.loadProgress(directory, getHighestSnapshotHeight(newest, others)); err != nil {
 		return err
 	}
 	return file.assignOwner(owner)

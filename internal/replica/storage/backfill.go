@@ -18,6 +18,10 @@ var errDamagedChild = errors.New("the next block must be repaired first")
 // It continues below them while the stored blocks are of another history.
 func (s *Store) backfillBlocks() error {
 	for begin, end := s.getMissingBlocks(); begin < end; begin, end = s.getMissingBlocks() {
+		// The start has skipped an unreadable snapshot, and the replay has not reached its height yet.
+		if err := checkHeight(end-1, s.GetHeight()); err != nil {
+			return err
+		}
 		// Ranges are aligned with segments, so none has both archived and retained blocks.
 		rangeBegin := max(begin, (end-1)/blocksPerRange*blocksPerRange)
 		if err := s.restoreSegment(end - 1); err != nil {

@@ -24,7 +24,7 @@ func (s *Store) loadDamage() error {
 		return nil
 	case errors.Is(err, ErrCorrupt) && s.peers != nil:
 		s.logger.Warn("verifying all old blocks, because the list of the damaged ones is lost", "cause", err)
-		if err := s.progress.saveProgress(func(p *progress) { p.addMissingBlocks(1, s.openedSnapshot.block.Height+1) }); err != nil {
+		if err := s.progress.saveProgress(func(p *progress) { p.addMissingBlocks(1, s.highestSnapshotHeight+1) }); err != nil {
 			return err
 		}
 		return s.saveDamage()

@@ -74,6 +74,7 @@ func (f *progressFile) discardProgress(snapshotHeight uint64) {
 }
 
 // loadProgress calls discardProgress if the file is lost. It writes only the file of a new store.
+// snapshotHeight is the result of getHighestSnapshotHeight, so the missing blocks can be above the store's height.
 func (f *progressFile) loadProgress(directory string, snapshotHeight uint64) error {
 	f.path = getProgressPath(directory)
 	loaded, err := readProgress(directory)
@@ -105,7 +106,7 @@ func (f *progressFile) saveProgress(change func(*progress)) error {
 // openProgress replaces a file that is lost or of another owner, except in a store that is opened
 // offline: there a lost one must fail each check, and archiving, until the replica has run.
 func (s *Store) openProgress(owner Owner) error {
-	file, snapshotHeight := &s.progress, s.openedSnapshot.block.Height
+	file, snapshotHeight := &s.progress, s.highestSnapshotHeight
 	if err := file.loadProgress(s.directory, snapshotHeight); err != nil {
 		return err
 	}
@@ -116,7 +117,7 @@ func (s *Store) openProgress(owner Owner) error {
 		return nil
 	case file.damage != nil:
 		s.logger.Warn("verifying all old blocks, because the list of the missing ones is lost", "cause", file.damage)
-	case stored != Owner{} && stored.ClusterID != owner.ClusterID && snapshotHeight == 0 && s.GetHeight() > 0:
+	case stored != Owner{} && stored.ClusterID != owner.ClusterID && s.openedSnapshot.block.Height == 0 && s.GetHeight() > 0:
 		return fmt.Errorf("%s belongs to cluster %s, expected %s, and no snapshot authenticates the blocks; if the configuration names the right data directory and genesis file, move %s away",
 			file.path, stored.ClusterID, owner.ClusterID, s.directory)
 	case stored != Owner{}:

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/purlane/custody/internal/platform/durable"
@@ -42,6 +44,18 @@ type otherFile struct {
 	path string
 	// isUnreadable is true for a snapshot whose read failed with EIO, so that it may be intact.
 	isUnreadable bool
+}
+
+// getHighestSnapshotHeight returns the height of last, or of a later unreadable snapshot, which the next start may open.
+func getHighestSnapshotHeight(last *snapshot, others []otherFile) uint64 {
+	highest := last.block.Height
+	for _, other := range others {
+		height, err := strconv.ParseUint(strings.TrimSuffix(filepath.Base(other.path), snapshotExtension), 10, 64)
+		if other.isUnreadable && err == nil {
+			highest = max(highest, height)
+		}
+	}
+	return highest
 }
 
 // readSnapshots returns the last intact snapshot, or the empty one, and lists
@@ -89,6 +103,9 @@ func (s *Store) loadSnapshots(isForeignState func(state []byte) bool) (*snapshot
 	last, intact, others, err := readOwnSnapshots(s.directory, isForeignState)
 	s.snapshots.Store(&intact)
 	s.lastSnapshot = last
+	if last != nil {
+		s.highestSnapshotHeight = getHighestSnapshotHeight(last, others)
+	}
 	for _, other := range others {
 		path := other.path
 		if other.isUnreadable && path > getSnapshotPath(s.directory, last.block.Height) {
@@ -206,7 +223,7 @@ func InstallSnapshot(directory string, encoded []byte) error {
 		return err
 	}
 	var file progressFile
-	if err := file.loadProgress(directory, previous.block.Height); err != nil {
+	if err := file.loadProgress(directory, getHighestSnapshotHeight(previous, others)); err != nil {
 		return err
 	}
 	if err := file.saveProgress(func(p *progress) {

@@ -80,3 +80,81 @@ func TestUnreadableSnapshotIsRemovedOnceItIsSuperseded(t *testing.T) {
 	requireSnapshotFiles(t, directory, 30)
 	assert.RequireNoError(t, chain.compareStore(t, openTestStoreWithPeers(t, directory, newTestPeers(t, source)), 30))
 }
+
+// buildSyncedStore returns a closed store that has installed snapshot 20 of source and fetched no block.
+func buildSyncedStore(t *testing.T, source *Store) (directory string) {
+	directory = t.TempDir()
+	assert.RequireNoError(t, openTestStore(t, directory).Close())
+	assert.RequireNoError(t, InstallSnapshot(directory, assert.RequireValue(source.ReadSnapshot(20))))
+	assert.RequireNoError(t, openStoreWithoutBlockPeers(t, directory, source).Close())
+	return directory
+}
+
+// openStoreWithoutBlockPeers opens a store whose peers supply the log of source, but no block.
+func openStoreWithoutBlockPeers(t *testing.T, directory string, source *Store) *Store {
+	peers := newTestPeers(t, source)
+	peers.withholdsBlocks.Store(true)
+	return openTestStoreWithPeers(t, directory, peers)
+}
+
+func TestMissingBlocksSurviveUnreadableSnapshot(t *testing.T) {
+	t.Parallel()
+	source := openTestStore(t, newTestChain(32, 40).buildStoreWithSnapshots(t))
+	runStore := func(t *testing.T, directory string) {
+		store := openStoreWithoutBlockPeers(t, directory, source)
+		assert.RequireNoError(t, errors.Join(store.scrubProgress(), store.Close()))
+	}
+	runWithCorruptFile := func(name string) func(*testing.T, string) {
+		return func(t *testing.T, directory string) {
+			assert.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), make([]byte, 64), 0o600))
+			runStore(t, directory)
+		}
+	}
+	for name, test := range map[string]struct {
+		runDuringError func(t *testing.T, directory string)
+		// finalHeight is that of the snapshot that is installed after the error, unless it is 20.
+		finalHeight uint64
+	}{
+		"restart":             {runStore, 20},
+		"snapshot sync":       {runStore, 30},
+		"corrupt progress":    {runWithCorruptFile("progress"), 20},
+		"corrupt damage list": {runWithCorruptFile("damaged"), 20},
+		"owner assignment": {func(t *testing.T, directory string) {
+			assert.RequireNoError(t, AssignOwner(directory, testOwner))
+		}, 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := buildSyncedStore(t, source)
+			if name == "corrupt damage list" { // Only the loss of the list may mark the blocks as missing.
+				assert.RequireNoError(t, writeFixedDocument(getProgressPath(directory), progressFormat, &progress{Owner: testOwner}))
+			}
+			clearError := injectReadError(t, getSnapshotPath(directory, 20))
+			test.runDuringError(t, directory)
+			clearError()
+			if test.finalHeight != 20 {
+				assert.RequireNoError(t, InstallSnapshot(directory, assert.RequireValue(source.ReadSnapshot(test.finalHeight))))
+			}
+			if begin, end := openStoreWithoutBlockPeers(t, directory, source).getMissingBlocks(); begin != 1 || end != test.finalHeight+1 {
+				t.Fatalf("blocks [%d, %d) are missing, expected [1, %d)", begin, end, test.finalHeight+1)
+			}
+		})
+	}
+}
+
+func TestReplayClearsMissingBlocksOfUnreadableSnapshot(t *testing.T) {
+	t.Parallel()
+	chain := newTestChain(33, 40)
+	source := openTestStore(t, chain.buildStoreWithSnapshots(t))
+	directory := buildSyncedStore(t, source)
+	injectReadError(t, getSnapshotPath(directory, 20))
+	store := openStoreWithoutBlockPeers(t, directory, source)
+	if err := store.backfillBlocks(); !errors.Is(err, ErrOutOfRange) {
+		t.Fatalf("the backfill above the store's height returned %v, expected ErrOutOfRange", err)
+	}
+	chain.applyWithSnapshots(t, store, 0, 40)
+	waitForCompleteness(t, store, true)
+	if count := store.GetCounters().MissingBlockCount; count > 0 {
+		t.Errorf("%d blocks are missing, expected none", count)
+	}
+	assert.RequireNoError(t, chain.compareStore(t, store, 40))
+}

@@ -45,6 +45,8 @@ type Store struct {
 	lock           io.Closer
 	// peers is nil for a store that is opened offline.
 	peers Peers
+	// highestSnapshotHeight is that of openedSnapshot, or of a later snapshot that the start could not read.
+	highestSnapshotHeight uint64
 
 	blocks       *blockStore
 	tree         *tree
