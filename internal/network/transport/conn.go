@@ -64,10 +64,9 @@ type Limits struct {
 // stripes. Any goroutine may send; only one may receive. Frames of the same urgency
 // arrive in order, or the connection ends.
 type Conn struct {
-	lane    Lane
-	peerKey ed25519.PublicKey
-	// peerStartTime is the serial number of the peer's certificate.
-	peerStartTime int64
+	lane         Lane
+	peerKey      ed25519.PublicKey
+	peerInstance Instance
 	// roundTrip is the kernel's measurement during the handshake, or 0 if unknown.
 	roundTrip time.Duration
 	// dialStripes is nil on the listener's side.
@@ -106,12 +105,12 @@ type Conn struct {
 // newConn starts a connection on its first stripe. The connection ends with ctx.
 func (i *Identity) newConn(ctx context.Context, first *stripe) *Conn {
 	c := &Conn{
-		lane:          first.getLane().getCurrentVersion(),
-		peerKey:       first.getPeerKey(),
-		peerStartTime: first.tlsConn.ConnectionState().PeerCertificates[0].SerialNumber.Int64(),
-		roundTrip:     i.measureRoundTrip(first.socket),
-		enqueued:      make(chan struct{}, 1),
-		dequeued:      make(chan struct{}, 1),
+		lane:         first.getLane().getCurrentVersion(),
+		peerKey:      first.getPeerKey(),
+		peerInstance: readInstance(first.tlsConn.ConnectionState().PeerCertificates[0]),
+		roundTrip:    i.measureRoundTrip(first.socket),
+		enqueued:     make(chan struct{}, 1),
+		dequeued:     make(chan struct{}, 1),
 	}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	c.reader = chunkReader{conn: c, current: first, arrivals: make(chan *stripe, maxStripeCount)}
@@ -145,8 +144,8 @@ func (c *Conn) GetLane() Lane { return c.lane }
 // GetPeerKey returns the key that the peer authenticated with.
 func (c *Conn) GetPeerKey() ed25519.PublicKey { return c.peerKey }
 
-// GetPeerStartTime returns when the peer claims to have created its Identity, in Unix nanoseconds.
-func (c *Conn) GetPeerStartTime() int64 { return c.peerStartTime }
+// GetPeerInstance returns what the dialer of an accepted connection on LaneClient states about itself.
+func (c *Conn) GetPeerInstance() Instance { return c.peerInstance }
 
 // Context returns a context that ends with the connection; its cause says why.
 func (c *Conn) Context() context.Context { return c.ctx }

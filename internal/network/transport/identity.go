@@ -5,17 +5,17 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
-	"math/big"
 	"time"
 )
 
-// Identity is an Ed25519 key in a self-signed certificate. Peers compare only
-// the key, so the certificate has no name, issuer or validity period. Its serial
-// number is the time of its creation, in Unix nanoseconds.
+// Identity is an Ed25519 key in a self-signed certificate. Peers authenticate only
+// the key. The other fields of the certificate carry an Instance.
 type Identity struct {
+	privateKey  ed25519.PrivateKey
+	instanceID  string
+	startTime   time.Time
 	certificate tls.Certificate
 	// measureRoundTrip is replaced by tests, to use stripes on the loopback interface.
 	measureRoundTrip func(*socket) time.Duration
@@ -26,15 +26,15 @@ type Identity struct {
 
 // NewIdentity returns the TLS identity of privateKey.
 func NewIdentity(privateKey ed25519.PrivateKey) (*Identity, error) {
-	template := &x509.Certificate{SerialNumber: big.NewInt(max(time.Now().UnixNano(), 1))}
-	der, err := x509.CreateCertificate(rand.Reader, template, template, privateKey.Public(), privateKey)
-	if err != nil {
-		return nil, fmt.Errorf("create TLS certificate: %w", err)
-	}
-	return &Identity{
-		certificate:      tls.Certificate{Certificate: [][]byte{der}, PrivateKey: privateKey},
+	identity := &Identity{
+		privateKey: privateKey, instanceID: rand.Text(), startTime: time.Now(),
 		measureRoundTrip: func(s *socket) time.Duration { return s.getSendState().minRoundTrip },
-	}, nil
+	}
+	var err error
+	if identity.certificate, err = identity.createCertificate(identity.startTime, 0); err != nil {
+		return nil, err
+	}
+	return identity, nil
 }
 
 // Authorizer reports whether the holder of peerKey may use lane.
@@ -66,6 +66,14 @@ func (i *Identity) newTLSConfig(offered []Lane, authorize Authorizer) *tls.Confi
 			}
 			return nil
 		},
+	}
+	if offered[0] == LaneClient {
+		// Only a dialer calls this. Each of its certificates states the current time.
+		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			now := time.Now()
+			certificate, err := i.createCertificate(now, now.Sub(i.startTime))
+			return &certificate, err
+		}
 	}
 	for _, lane := range offered {
 		config.NextProtos = append(config.NextProtos, string(lane))

@@ -192,3 +192,22 @@ func TestIdleConnectionsOfARotatedKeyDoNotExcludeItsSuccessor(t *testing.T) {
 		t.Errorf("the new key is not served beside %d idle connections of the old one", maxSubmitterConnections)
 	}
 }
+
+func TestEndedConnectionsDisplaceNoSenderOfLargeFrames(t *testing.T) {
+	f := startFixture(t)
+	sendLargeFrame := func() client {
+		c := f.dialAs("anonymous")
+		c.sendSubmit(1, make([]byte, maxSmallFrameSize))
+		c.checkFailure(1, wire.Failure_REASON_NOT_ADMITTED)
+		return c
+	}
+	oldest := sendLargeFrame()
+	for index := range maxLargeFrameSenders {
+		poller := sendLargeFrame()
+		if oldest.exchangePing() == nil {
+			t.Fatalf("the oldest connection was closed beside 1 open and %d ended ones, expected it to be served", index)
+		}
+		poller.Close()
+		f.waitForConnectionCount("", 1)
+	}
+}

@@ -3,7 +3,6 @@
 package clientapi
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"encoding/hex"
 	"log/slog"
@@ -203,21 +202,6 @@ func (s *Server) joinGroup(name string, conn *transport.Conn) *connectionGroup {
 	return group
 }
 
-// selectEviction returns the one of a submitter's conns that added replaces, or nil. That is one of a
-// rotated key, or else that of the newest client. All replicas so keep the same clients, which need five.
-func selectEviction(conns []*transport.Conn, added *transport.Conn) *transport.Conn {
-	for _, conn := range conns {
-		if !conn.GetPeerKey().Equal(added.GetPeerKey()) {
-			return conn
-		}
-	}
-	newest := slices.MaxFunc(conns, func(a, b *transport.Conn) int { return cmp.Compare(a.GetPeerStartTime(), b.GetPeerStartTime()) })
-	if newest.GetPeerStartTime() > added.GetPeerStartTime() {
-		return newest
-	}
-	return nil
-}
-
 func (s *Server) leaveGroup(group *connectionGroup, conn *transport.Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -225,7 +209,7 @@ func (s *Server) leaveGroup(group *connectionGroup, conn *transport.Conn) {
 }
 
 // limitLargeFrameSenders closes the oldest sender of large frames, if a frame of
-// frameSize bytes makes the anonymous c one more than maxLargeFrameSenders.
+// frameSize bytes makes the anonymous c one more than maxLargeFrameSenders open ones.
 func (s *Server) limitLargeFrameSenders(c *connection, frameSize int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -233,6 +217,7 @@ func (s *Server) limitLargeFrameSenders(c *connection, frameSize int) {
 	if frameSize <= maxSmallFrameSize || slices.Contains(senders, c.conn) {
 		return
 	}
+	senders = slices.DeleteFunc(senders, func(sender *transport.Conn) bool { return sender.Context().Err() != nil })
 	if len(senders) == maxLargeFrameSenders {
 		senders[0].Close()
 		senders = slices.Delete(senders, 0, 1)
