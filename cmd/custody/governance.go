@@ -99,9 +99,18 @@ func (c *inspectCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	fmt.Print(proposal.Describe(membership))
+	ledger, err := c.fetchPreviewLedger(ctx)
+	if err != nil {
+		return err
+	}
 	latest := membership
-	if c.Policy != "" {
-		if latest, err = epochs.FetchLatest(ctx, membership); err != nil {
+	if ledger != nil {
+		// A reader of the public log need not reach the replicas.
+		if logged := ledger.GetMembership(); logged.ClusterID() == latest.ClusterID() && logged.Epoch > latest.Epoch {
+			latest = logged
+		}
+		if latest, err = epochs.FetchLatest(ctx, latest); err != nil {
 			return err
 		}
 	}
@@ -109,11 +118,10 @@ func (c *inspectCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fmt.Print(proposal.Describe(membership))
 	if len(c.Approvals) > 0 {
 		fmt.Printf("\nValid approvals: %d of the %d required (%s)\n", approvers.Count(), proposal.GetQuorum(), approvers)
 	}
-	preview, err := c.previewProposal(ctx, proposal, latest)
+	preview, err := previewProposal(ctx, ledger, proposal, latest)
 	if err == nil {
 		fmt.Printf("\n%s\n", preview)
 	}

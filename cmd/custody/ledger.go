@@ -87,16 +87,20 @@ type previewFlags struct {
 	Policy string `help:"Check the names and the number of approvals against the public log of this trust policy." placeholder:"FILE"`
 }
 
+// fetchPreviewLedger returns nil without a policy.
+func (f *previewFlags) fetchPreviewLedger(ctx context.Context) (ledger *publicLedger, err error) {
+	if f.Policy != "" {
+		ledger, err = fetchPublicLedger(ctx, f.Policy)
+	}
+	return ledger, err
+}
+
 // previewProposal returns an error if the cluster would reject proposal now, and otherwise a
 // line for the operator. The log has no rejections, so it asks the replicas of membership for
 // one. membership is nil for a new proposal, which nobody can have submitted.
-func (f *previewFlags) previewProposal(ctx context.Context, proposal *governance.Proposal, membership *protocol.Membership) (string, error) {
-	if f.Policy == "" {
+func previewProposal(ctx context.Context, ledger *publicLedger, proposal *governance.Proposal, membership *protocol.Membership) (string, error) {
+	if ledger == nil {
 		return "Not checked against the cluster, where one unknown name rejects the whole proposal. Pass --policy to check.", nil
-	}
-	ledger, err := fetchPublicLedger(ctx, f.Policy)
-	if err != nil {
-		return "", err
 	}
 	quorum, err := ledger.PreviewProposal(uint64(time.Now().UnixMilli()), proposal)
 	if err == nil && membership != nil {

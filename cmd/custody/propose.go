@@ -91,7 +91,11 @@ func (c *proposeCommand) writeFile(ctx context.Context, membership *protocol.Mem
 	if err != nil {
 		return err
 	}
-	preview, err := c.previewProposal(ctx, proposal, nil)
+	ledger, err := c.fetchPreviewLedger(ctx)
+	if err != nil {
+		return err
+	}
+	preview, err := previewProposal(ctx, ledger, proposal, nil)
 	if err != nil {
 		return err
 	}

@@ -19,7 +19,9 @@ import (
 
 const (
 	attemptTimeout = 3 * time.Second
-	retryDelay     = 100 * time.Millisecond
+	// uploadTimePerByte extends an attempt by the time in which all parties' copies pass a link of 2 Mbit/s.
+	uploadTimePerByte = protocol.PartyCount * 4 * time.Microsecond
+	retryDelay        = 100 * time.Millisecond
 	// slowClockLifetime suits a clock up to 17.5 s slow, since parties require 7.5 s of remaining
 	// lifetime. DefaultEnvelopeLifetime suits one from 7.5 s slow to 15 s fast.
 	slowClockLifetime = 25 * time.Second
@@ -169,7 +171,7 @@ func waitForDecision(ctx context.Context, answers <-chan answer, approvalErr err
 }
 
 func requestDecision(ctx context.Context, identity *transport.Identity, endpoint transport.Endpoint, envelope []byte) (decision, error) {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout+time.Duration(len(envelope))*uploadTimePerByte)
 	defer cancel()
 	conn, err := identity.Dial(ctx, endpoint, transport.LaneClient)
 	if err != nil {

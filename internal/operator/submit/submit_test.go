@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"strings"
@@ -18,6 +19,7 @@ import (
 	"github.com/purlane/custody/internal/operator/submit"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
+	"github.com/purlane/custody/test/assert"
 )
 
 var (
@@ -97,6 +99,27 @@ func TestTwoFalseAnswersDoNotDecide(t *testing.T) {
 			t.Errorf("index is %d and error is %v, expected %v", index, err, test.honest)
 		}
 	}
+}
+
+// The delay stands for the upload of seven copies over a slow link.
+func TestAttemptForALargeProposalOutlastsItsUpload(t *testing.T) {
+	t.Parallel()
+	genesis, _, _ := startMocks(t, func(protocol.PartyID, int32, []byte) *wire.Outcome {
+		time.Sleep(4 * time.Second)
+		return applied
+	}, func(genesis *protocol.Membership) *protocol.Membership { return genesis })
+	keyIDs := make([]string, 10_000)
+	for i := range keyIDs {
+		keyIDs[i] = fmt.Sprintf("key-%040d-x", i)
+	}
+	proposal := assert.RequireValue(governance.NewProposal(genesis, time.Now().Add(time.Hour), governance.FreezeKeys(keyIDs)))
+	var approvals []governance.Approval
+	for _, party := range protocol.AllParties.ListMembers() {
+		approvals = append(approvals, proposal.Approve(party, protocoltest.NewCluster(genesis.Origin).Secrets(party).OperatorKey))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	assert.RequireNoError(t, submit.Submit(ctx, genesis, proposal, approvals))
 }
 
 func TestOutcomeIsUnknownWithTwoAnswers(t *testing.T) {
