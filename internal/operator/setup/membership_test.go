@@ -1,10 +1,13 @@
 package setup
 
 import (
+	"fmt"
+	"net"
 	"testing"
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/suite"
 )
 
 func TestOnlyASuccessorsSignerDefaultsToAdminListener(t *testing.T) {
@@ -30,4 +33,20 @@ func TestOnlyASuccessorsSignerDefaultsToAdminListener(t *testing.T) {
 			t.Errorf("%s: admin_listen_address is %q, expected %q", name, actual, test.expected)
 		}
 	}
+}
+
+// The party keeps its signer's machine, where the current signer has the default admin port.
+func TestSecondSignerOfARelocatedReplicaAvoidsTheAdminPort(t *testing.T) {
+	_, _, genesis := createParties(t)
+	_, port, err := net.SplitHostPort(genesis.GetParty(7).Address)
+	assert.RequireNoError(t, err)
+	directory, descriptor := createParty(t, genesis.Origin, 7)
+	descriptor.Address = net.JoinHostPort("new-host.example", port)
+	files := assert.RequireValue(JoinParty(directory, genesis, descriptor, PartyOptions{Roles: []config.Role{config.RoleSigner}}))
+	suite.ExpectFailure(t, suite.KnownBug{Name: "second-signer-admin-port-collision"}, func() error {
+		if address := files.Signer.AdminListenAddress; address != "" {
+			return fmt.Errorf("admin_listen_address is %q, expected none", address)
+		}
+		return nil
+	})
 }
