@@ -28,3 +28,12 @@ And after the fixes of the nonce pools and the catch-up:
 | 30 ms | c463462 | 123, 124, 124 | 139, 141, 140 | 571, 618, 599 |
 | 80 ms | 97c0637 | 273, 275, 273 | 289, 292, 292 | 577, 618, 587 |
 | 80 ms | c463462 | 273, 275, 275 | 289, 292, 292 | 584, 630, 607 |
+
+And after the fixes of the socket budget, the urgent frames and the admission of reads:
+
+| Round trip | Commit | p50, ms | p99, ms | CPU time for a request, µs |
+|---|---|---|---|---|
+| 30 ms | 97c0637 | 125, 128, 127 | 144, 149, 146 | 653, 644, 636 |
+| 30 ms | 13da3a2 | 125, 125, 125 | 143, 143, 141 | 638, 625, 622 |
+| 80 ms | 97c0637 | 275, 275, 275 | 295, 292, 295 | 632, 625, 600 |
+| 80 ms | 13da3a2 | 275, 275, 275 | 292, 292, 292 | 650, 610, 629 |

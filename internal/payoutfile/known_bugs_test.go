@@ -16,3 +16,12 @@ func TestSplitValuesThatReadAsAValidRowAreRefused(t *testing.T) {
 		return nil
 	})
 }
+
+func TestTitleThatAlsoMentionsTheRowsCurrencyIsRefused(t *testing.T) {
+	suite.ExpectFailure(t, suite.KnownBug{Name: "files-title-is-free-text"}, func() error {
+		if _, _, err := readForSigning(t, "Amounts in USD,Settlement: EUR\n"+header+validRow, ReadOptions{}); err == nil {
+			return errors.New("the file is accepted, expected a refusal")
+		}
+		return nil
+	})
+}

@@ -26,8 +26,10 @@ var (
 	prefixedSymbolSyntax = compileLazily(`^(\p{Lu}\pL{0,2})?(\p{Sc})(\p{Lu}{0,3})$`)
 	// amountsLabelSyntax matches a label that states currencies only if the next token is one.
 	amountsLabelSyntax = compileLazily(`(?i)\bamounts?\b(?: are\b)?[\s:,;]*([\pL\p{Sc}]+)`)
+	// listStartSyntax matches a currency, its optional total, and a conjunction.
+	listStartSyntax = compileLazily(`(?i)^[\pL\p{Sc}]+[\d.,' ]*(?:[/&+]|\b(?:and|or|und|oder|et) )`)
 	// otherCurrencySyntax matches a mention of an account's currency or of an exchange rate, which continues no list.
-	otherCurrencySyntax = compileLazily(`^(?:(?i:account|rate)\b|\pL+ +(?i:account|rate)\b|[A-Z]{3}/[A-Z]{3}[ :=]+\d+[.,]\d)`)
+	otherCurrencySyntax = compileLazily(`^(?:(?i:account|rate)\b|\pL+ +(?i:account|rate)\b|[A-Z]{3}/[A-Z]{3}[ :=]+\d+[.,]\d+(?:$|[^\d.]))`)
 	// currencyLabelSyntax matches a token after which a title states the currency of its amounts.
 	currencyLabelSyntax = compileLazily(`(?i)^(in|en|currency|currencies|ccy|währung|devise)$`)
 	// marksByCurrencyName has arguments of isCurrencyMark.
@@ -51,7 +53,10 @@ func findStatedCurrencies(title string) (marks []string) {
 			// A figure in parentheses is a remark, as in "(minimum amount $10)".
 			isRemark := i > 0 && hasDigit(phrase[bounds[3]:])
 			if tokenMarks := parseCurrencyToken(phrase[bounds[2]:bounds[3]], true); len(tokenMarks) > 0 && !isRemark {
-				marks = slices.Concat(marks, tokenMarks, findLabelledCurrencies("in "+phrase[bounds[2]:]))
+				marks = append(marks, tokenMarks...)
+				if rest := phrase[bounds[2]:]; listStartSyntax().MatchString(rest) {
+					marks = append(marks, findLabelledCurrencies("in "+rest)...)
+				}
 			}
 		}
 	}

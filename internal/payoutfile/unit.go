@@ -20,7 +20,8 @@ const (
 )
 
 var (
-	currencyPattern = `(?:(?:(?-i:` + strings.Join(currency.GetCurrencyCodes(), "|") + `)|eur|usd|gbp|chf|euros?|dollars?)\b|\pL*\p{Sc})`
+	currencyNamePattern = `(?:(?-i:` + strings.Join(currency.GetCurrencyCodes(), "|") + `)|eur|usd|gbp|chf|euros?|dollars?)`
+	currencyPattern     = `(?:` + currencyNamePattern + `|\pL*\p{Sc})`
 	// unitWordSyntax and unitValueSyntax match the results of splitWords.
 	unitWordSyntax  = compileLazily(`(?:^| )(` + unitWords + `|(?:in|en|amounts?|units?|eur|usd|gbp|chf) (?:` + shortUnitWords + `))(?: |$)`)
 	unitValueSyntax = compileLazily(`^(` + unitWords + `|minor|fils|cts)$`)
@@ -33,8 +34,8 @@ var (
 	// numericUnitSyntax captures a power of ten that a title states as the unit, as in "Amounts in EUR 1,000" and "Unit: 0.01 EUR".
 	// After a label that may introduce something else, the number needs a currency.
 	numericUnitSyntax = compileLazily(`(?i)(\b(?:amounts?|values?|figures|betr[aä]ge?|montants?|import[ei]s?|bedragen|expressed|denominated)(?: are| is| stated| shown| given)* (?:in|en) (?:units of )?` +
-		`(?:(?:` + currencyPattern + `[ /]?)?` + powerOfTenPattern + `|` + currencyPattern + ` ?\(` + powerOfTenPattern + `\))|` +
-		`(?:\( ?(?:in|en) |(?:^|[,;|"] ?)units?:? |\bamounts? \(|\bpayouts in )(?:` + currencyPattern + ` ?` + powerOfTenPattern + `|` + powerOfTenPattern + ` ?` + currencyPattern + `))` +
+		`(?:(?:` + currencyPattern + `[ /]?)?` + powerOfTenPattern + `|` + currencyPattern + ` ?[(/] ?` + powerOfTenPattern + `(?:[)",;]|$))|` +
+		`(?:\( ?(?:in|en) |(?:^|[^\pL ] ?|\b(?:currency|amount|reporting) )units?:? |\bamounts? \(|\bpayouts in )(?:` + currencyPattern + ` ?` + powerOfTenPattern + `|` + powerOfTenPattern + ` ?(?:` + currencyNamePattern + `\b|\pL*\p{Sc})))` +
 		`(?:$|[^\d.,'’ /-]|[.,'’ ](?:\D|$))`)
 	// totalAmountSyntax matches a label after which a number is a total.
 	totalAmountSyntax    = compileLazily(`(?i)\btotal (amount|value)\b`)
@@ -52,7 +53,7 @@ func findUnit(text string) string {
 			return strings.TrimSpace(match[0])
 		}
 	}
-	if match := numericUnitSyntax().FindStringSubmatch(totalAmountSyntax().ReplaceAllString(collapseSpaces(text), "total")); match != nil {
+	if match := numericUnitSyntax().FindStringSubmatch(totalAmountSyntax().ReplaceAllString(collapseSpaces(strings.ReplaceAll(text, "\t", ";")), "total")); match != nil {
 		return match[1]
 	}
 	return cmp.Or(strings.TrimSpace(unitWordSyntax().FindString(words)), unitSymbolSyntax().FindString(text))

@@ -1,0 +1,14 @@
+# A title can contradict the rows in a form that the checks do not know
+
+Status: open. Rank 2.
+
+**Found by** four models that tested the checks of payout files in turn.
+
+**How it shows.** Rows in EUR are signed below `Amounts in USD,Settlement: EUR`, and rows in CHF below `Amounts in S$`. The summary prints the title.
+
+**Cause.** A title is free text. The first has the form of `Account currency: USD,Payout: EUR`, below which rows in EUR are correct.
+
+**Attempts.** Each tester broke the previous version in both directions: [first](files-title-and-split-regressions.md), [second](files-numeric-unit-regressions.md), [third](files-business-unit-regressions.md) and [fourth](files-unit-label-regressions.md).
+A list that continues only across a conjunction refused this title, but also correct ones. Refusing every title would refuse ordinary exports.
+
+**Test.** `TestTitleThatAlsoMentionsTheRowsCurrencyIsRefused` in `internal/payoutfile` is an expected failure.

@@ -1,0 +1,15 @@
+# The third version of the title checks passed more wrong files
+
+Status: fixed. Rank 2.
+
+**Found by** a model that tested commit cfe2bb7 on real processes.
+
+**How it showed.** 1250 was booked as 1250.00 EUR below `(Unit: EUR 1,000)` and five similar titles, and rows in EUR passed below `Amounts: USD,Settlement: EUR`. A correct row was refused below `Payouts in GBP/USD/EUR 09.01.2027`.
+
+**Cause.** `Unit` had to follow a cell separator, the label `Amounts` started a list across any word, and a date counted as a rate.
+
+**Fix.** `Unit` counts unless a word such as `Business` precedes it. After `Amounts`, only a conjunction starts a list. A rate has one decimal separator.
+
+**Cost.** None.
+
+**Test.** `TestColumnThatIsNotUnderstoodIsRefused` and `TestCurrencyOfATitleMustBeThatOfEachRow` in `internal/payoutfile` failed without the fix.
