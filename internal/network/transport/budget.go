@@ -33,6 +33,20 @@ func (b *SocketBudget) AddConnection(conn *Conn) bool {
 	return b.reserveSocket(conn.ctx, 0)
 }
 
+// ReplaceConnection closes evicted and passes its first socket to conn, for which AddConnection has failed.
+// It returns false if evicted has ended, since another connection may have that socket by now.
+func (b *SocketBudget) ReplaceConnection(evicted, conn *Conn) bool {
+	if evicted.ctx.Err() != nil {
+		return false
+	}
+	evicted.Close()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.usedCount++ // It exceeds the limit until the sockets of evicted are released.
+	context.AfterFunc(conn.ctx, b.releaseSocket)
+	return true
+}
+
 // reserveSocket reserves one more socket, until ctx ends, for a connection that has socketCount.
 func (b *SocketBudget) reserveSocket(ctx context.Context, socketCount int) bool {
 	limit, headroom := b.getLimit(), 0

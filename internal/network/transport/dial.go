@@ -29,6 +29,10 @@ const (
 	// A redial follows after 1/outageDivisor of the outage so far, which is a small part
 	// of the time that a peer needs to catch up after that outage.
 	outageDivisor = 64
+	// A replica refuses a client by closing its connection before the first byte. Each consecutive refusal after the first
+	// adds refusalDelayStep to the redial delay, or the handshakes of excess clients would keep the others from reconnecting.
+	refusalDelayStep = 100 * time.Millisecond
+	maxRefusalDelay  = 2 * time.Second
 )
 
 var errStripeRefused = errors.New("the listener has no socket for another stripe")
@@ -181,6 +185,7 @@ func (i *Identity) joinStripe(conn *Conn, endpoint Endpoint, token joinToken) er
 func (i *Identity) Maintain(ctx context.Context, endpoint Endpoint, lane Lane, logger *slog.Logger, handle func(*Conn)) {
 	outageStart := time.Now()
 	versionWarnings := rate.Sometimes{Interval: versionWarningInterval}
+	refusalCount := 0
 	for ctx.Err() == nil {
 		startTime := time.Now()
 		conn, err := i.Dial(ctx, endpoint, lane)
@@ -189,6 +194,11 @@ func (i *Identity) Maintain(ctx context.Context, endpoint Endpoint, lane Lane, l
 			handle(conn)
 			conn.Close()
 			err = context.Cause(conn.Context())
+			if lane == LaneClient && conn.lastReadAt.Load() == 0 {
+				refusalCount++
+			} else {
+				refusalCount = 0
+			}
 		}
 		if _, isMismatch := errors.AsType[*VersionError](err); isMismatch {
 			versionWarnings.Do(func() { logger.Warn("incompatible peer", "error", err) })
@@ -200,7 +210,8 @@ func (i *Identity) Maintain(ctx context.Context, endpoint Endpoint, lane Lane, l
 		if time.Since(startTime) > time.Second {
 			outageStart = time.Now()
 		}
-		_ = wait.SleepFor(ctx, getRedialDelay(time.Since(outageStart)))
+		refusalDelay := min(time.Duration(refusalCount-1)*refusalDelayStep, maxRefusalDelay)
+		_ = wait.SleepFor(ctx, max(getRedialDelay(time.Since(outageStart)), refusalDelay))
 	}
 }
 

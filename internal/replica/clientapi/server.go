@@ -117,20 +117,20 @@ func (s *Server) ServeConnection(conn *transport.Conn) {
 	if _, hasOwner := s.config.Machine.FindKeyOwner(conn.GetPeerKey()); hasOwner && c.submitterID == "" {
 		c.hasRetiredKey, groupName = true, retiredKeyPrefix+hex.EncodeToString(conn.GetPeerKey())
 	}
-	// The replica stops if it cannot open a file. An operator's connection needs no budget.
-	if groupName != "" && !s.sockets.AddConnection(conn) {
+	group, isBudgetFull := s.joinGroup(groupName, conn)
+	if isBudgetFull {
 		s.socketWarnings.Do(func() {
 			s.config.Logger.Warn("refusing submitters' connections; raise the file descriptor limit", "socket_limit", descriptors.GetSubmitterSocketLimit())
 		})
-		return
-	}
-	c.group = s.joinGroup(groupName, conn)
-	if c.group == nil {
+	} else if group == nil {
 		s.clientWarnings.Do(func() {
 			s.config.Logger.Warn("submitter has too many clients; the newest are refused", "submitter_id", groupName, "limit", maxSubmitterConnections)
 		})
+	}
+	if group == nil {
 		return
 	}
+	c.group = group
 	defer s.leaveGroup(c.group, conn)
 	if c.submitterID == "" {
 		conn.SetLimits(transport.Limits{
@@ -176,9 +176,9 @@ func (s *Server) findActiveSubmitter(clientKey ed25519.PublicKey) string {
 	return ""
 }
 
-// joinGroup closes another connection if the group is full, or returns nil to refuse conn.
+// joinGroup closes another connection if the group or the socket budget is full, or returns nil to refuse conn.
 // Among unknown keys it closes the oldest, or idle ones could block an emergency freeze.
-func (s *Server) joinGroup(name string, conn *transport.Conn) *connectionGroup {
+func (s *Server) joinGroup(name string, conn *transport.Conn) (_ *connectionGroup, isBudgetFull bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	group := s.groups[name]
@@ -186,20 +186,32 @@ func (s *Server) joinGroup(name string, conn *transport.Conn) *connectionGroup {
 		group = &connectionGroup{submits: semaphore.NewWeighted(maxConcurrentSubmits)}
 		s.groups[name] = group
 	}
+	evictedGroup := group
 	var evicted *transport.Conn
 	switch {
 	case name != "" && len(group.conns) == maxSubmitterConnections:
 		if evicted = selectEviction(group.conns, conn); evicted == nil {
-			return nil
+			return nil, false
 		}
 	case len(group.conns) == maxAnonymousConnections:
 		evicted = group.conns[0]
 	}
+	// The replica stops if it cannot open a file. An operator's connection needs no budget.
+	isBudgetFull = name != "" && !s.sockets.AddConnection(conn)
+	if isBudgetFull {
+		if evicted == nil {
+			evictedGroup, evicted = selectBudgetEviction(s.groups, name, conn)
+		}
+		if evicted == nil || !s.sockets.ReplaceConnection(evicted, conn) {
+			return nil, true
+		}
+	}
 	if evicted != nil {
 		evicted.Close()
+		evictedGroup.conns = slices.DeleteFunc(evictedGroup.conns, func(other *transport.Conn) bool { return other == evicted })
 	}
-	group.conns = append(slices.DeleteFunc(group.conns, func(other *transport.Conn) bool { return other == evicted }), conn)
-	return group
+	group.conns = append(group.conns, conn)
+	return group, isBudgetFull
 }
 
 func (s *Server) leaveGroup(group *connectionGroup, conn *transport.Conn) {
