@@ -115,8 +115,6 @@ type admission struct {
 	answeredAt time.Time
 	// decidedAt is the time of the latest call of decideCalls.
 	decidedAt time.Time
-	// fullSince is zero unless writes wait for room in the window.
-	fullSince time.Time
 	// readsPacedUntil is when the reads that were admitted beyond half of the window have had their share.
 	readsPacedUntil time.Time
 	queues          [priorityCount]waitQueue
@@ -233,7 +231,6 @@ func (a *admission) decideCalls(now time.Time) (decided []*call) {
 	if a.isRecovering {
 		a.window.forgetLateRounds()
 	}
-	a.claimUnusedShares(now)
 	for rank := range priorityCount {
 		queue := &a.queues[rank]
 		a.measureGrowth(now, queue)
@@ -242,22 +239,6 @@ func (a *admission) decideCalls(now time.Time) (decided []*call) {
 	}
 	decided, a.decided, a.decidedAt = a.decided, nil, now
 	return decided
-}
-
-// claimUnusedShares raises the capacity by what quiet clients leave. It first waits for a report of
-// the load since the window became full, which shows the clients that started together with this one.
-func (a *admission) claimUnusedShares(now time.Time) {
-	others := a.window.others
-	switch {
-	case !a.hasQuorum || a.isRecovering || a.window.isSaturated(now) || others.clientCount == 0 || a.queues[priorityWrite].waiters.Len() == 0:
-		a.fullSince = time.Time{}
-	case a.fullSince.IsZero():
-		a.fullSince = now
-	case now.Sub(a.fullSince) > 2*others.roundTrip+others.scaleInterval(busyPingInterval):
-		if rate := a.window.getDrainRate(now); rate > a.window.getCapacity(now) {
-			a.window.capacity = rate
-		}
-	}
 }
 
 // countWaiting returns the number of requests in the queues.

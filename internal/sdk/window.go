@@ -122,7 +122,7 @@ func (w *window) getCapacity(now time.Time) float64 {
 	return max(w.capacity, w.getClusterCapacity(now)/(1+float64(w.others.clientCount)))
 }
 
-// getDrainRate adds what quiet clients leave of their shares. The window must not do so at once, since
+// getDrainRate adds what quiet clients leave of their shares. The window must not, since
 // clients that start together all seem quiet to one another.
 func (w *window) getDrainRate(now time.Time) float64 {
 	othersRate := w.others.getCost() / max(w.baseLatency, minLatency).Seconds()

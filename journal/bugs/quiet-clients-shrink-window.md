@@ -1,6 +1,6 @@
-# Nearly idle clients made a busy one refuse payouts that the cluster could sign
+# Nearly idle clients make a busy one refuse payouts that the cluster can sign
 
-Status: fixed. Rank 2.
+Status: open. Rank 2.
 
 **Found by** a model that tested the gateway and the SDK on real processes.
 
@@ -8,10 +8,19 @@ Status: fixed. Rank 2.
 
 **Cause.** The [window](../admission-window.md) starts at an equal share of the assumed capacity for each client with an open request. It grows once for each latency, and the admission took that for an overload.
 
-**Fix.** Once writes have waited for two round trips and a ping interval, the reports include every client that started together with this one. It then takes what the others leave, unless the cluster was recently saturated.
+**Tried and reverted (823ab78).** Once writes had waited for two round trips and a ping interval, the client took what the others left of 12,000/s, unless it had recently seen saturation.
+With 3,000/s at 120 ms, the tester's script had 509 and 669 of 1,000 calls refused before that change, and none in two runs with it. The model showed no cost.
 
-The tester's rates saturated our four cores. With 3,000/s at 120 ms, its script had 509 and 669 of 1,000 calls refused before the fix, and none in two runs with it.
+Another model then overloaded a real cluster of about 5,000 payouts/s with eight busy and ten quiet clients. By reading, each busy client claimed the same unused shares of the nominal rate.
 
-**Cost.** The first calls of a load still wait that long. In the model with delayed reports, 2, 4 and 30 clients that start an overload together had the same goodput and p99 as before.
+| Build | Runs | p99 of the busy clients' accepted calls | p99 of the quiet ones |
+|---|---|---|---|
+| c04c911 | 3 | 1.1 to 2.2 s | 0.9 to 1.2 s |
+| with the change | 4 | 4.7 to 8.8 s | 3.8 to 8.7 s |
+| the same build without the claim | 2 | 1.9 to 2.1 s | 1.0 to 1.3 s |
 
-**Test.** `TestQuietClientsCauseNoRefusalAtTheStartOfALoad` and `TestShareOfQuietClientsIsClaimedOnlyAfterANewReport` in `internal/sdk` failed before the fix.
+In one run with the change, 4,679 of 24,000 calls also ended as `unavailable`. That is worse than this bug, whose refusals are immediate and send nothing.
+
+**Left to try.** Divide the unused shares among the clients whose windows are full. The replicas' load reports do not count those.
+
+**Test.** `TestQuietClientsCauseNoRefusalAtTheStartOfALoad` in `internal/sdk` is expected to fail.
