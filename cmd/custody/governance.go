@@ -100,16 +100,15 @@ func (c *inspectCommand) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Print(proposal.Describe(membership))
-	ledger, err := c.fetchPreviewLedger(ctx)
-	if err != nil {
-		return err
-	}
+	// Either the public log or the replicas suffice to count the approvals.
+	ledger, ledgerErr := c.fetchPreviewLedger(ctx)
 	latest := membership
 	if ledger != nil {
-		// A reader of the public log need not reach the replicas.
 		if logged := ledger.GetMembership(); logged.ClusterID() == latest.ClusterID() && logged.Epoch > latest.Epoch {
 			latest = logged
 		}
+	}
+	if c.Policy != "" {
 		if latest, err = epochs.FetchLatest(ctx, latest); err != nil {
 			return err
 		}
@@ -120,6 +119,9 @@ func (c *inspectCommand) Run(ctx context.Context) error {
 	}
 	if len(c.Approvals) > 0 {
 		fmt.Printf("\nValid approvals: %d of the %d required (%s)\n", approvers.Count(), proposal.GetQuorum(), approvers)
+	}
+	if ledgerErr != nil {
+		return ledgerErr
 	}
 	preview, err := previewProposal(ctx, ledger, proposal, latest)
 	if err == nil {

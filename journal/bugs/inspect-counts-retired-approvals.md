@@ -8,7 +8,7 @@ Status: fixed. Rank 2.
 
 **Cause.** It asked only the replicas for the current members, although it then read them from the log.
 
-**Fix.** It reads the log first, and asks the replicas only for later epochs.
+**Fix.** It reads the log first, and asks the replicas only for later epochs. A tester found that the first version printed no count if the log was unreachable; the count now precedes that error, and the test covers it.
 
 **Cost.** None.
 

@@ -54,6 +54,10 @@ func TestApprovalOfARetiredKeyIsIgnored(t *testing.T) {
 	}
 	cluster.NewCommand(t, buildArguments("submit", f.genesisFile)...).RequireFailure(t, "operator key has been replaced")
 	requireApprovalCount(2)
+	withoutLog := cluster.NewCommand(t, buildArguments("inspect", outdatedGenesis, "--policy", f.allocatePath("missing-policy.txt"))...).Run(t)
+	if withoutLog.ExitCode != 1 || !strings.Contains(withoutLog.Stdout, "Valid approvals: 2 of the 3") {
+		t.Errorf("inspect without the log gives %+v, expected exit code 1 and the count of approvals", withoutLog)
+	}
 
 	approvals = append(approvals, approveProposal(next[2].signerDirectory))
 	requireApprovalCount(3)
