@@ -16,9 +16,9 @@ const (
 	maxCallCost = 15000
 	// stallCreditFactor allows for a capacity that is known only as the recent demand.
 	stallCreditFactor = 1.25
-	// While half of the window is in use, reads get at most 1/readShareDivisor of the capacity,
+	// While half of the window is in use, reads get 1/readShareDivisor of the capacity, except in a stall,
 	// and may be ahead of that rate by maxReadBurst.
-	readShareDivisor = 16
+	readShareDivisor = 128
 	maxReadBurst     = 50 * time.Millisecond
 )
 
@@ -133,10 +133,9 @@ func (a *admission) hasRoom(now time.Time, candidate *call) bool {
 	if candidate.load.requestCount >= targetEnvelopeLoad.requestCount && !a.window.isSaturated(now) {
 		limit = max(limit, maxCallCost)
 	}
-	if candidate.getPriority() == priorityRead && (a.queues[priorityWrite].waiters.Len() > 0 || a.readsPacedUntil.Sub(now) > maxReadBurst) {
-		limit /= 2
-	}
-	return a.hasQuorum && !now.Before(a.window.pacedUntil) && a.inFlight.getCost() < limit && a.inFlight.byteCount < maxInFlightBytes
+	hasReadShare := candidate.getPriority() == priorityRead && !a.isStalled(now) && a.readsPacedUntil.Sub(now) <= maxReadBurst
+	fitsWindow := a.inFlight.getCost()*float64(1+candidate.getPriority()) < limit
+	return a.hasQuorum && !now.Before(a.window.pacedUntil) && (fitsWindow || hasReadShare) && a.inFlight.byteCount < maxInFlightBytes
 }
 
 func (a *admission) isStalled(now time.Time) bool {

@@ -16,7 +16,9 @@ type queueModel struct {
 	now       time.Time
 	// baseLatency is the latency of a call that meets no queue.
 	baseLatency time.Duration
-	running     []*call
+	// extraReadCost is the capacity that a read takes besides that of a write, and owedCost what later steps lack for it.
+	extraReadCost, owedCost int
+	running                 []*call
 	// The results leave out the calls that arrived before countedFrom.
 	countedFrom   time.Time
 	latencies     [priorityCount][]time.Duration
@@ -43,9 +45,14 @@ func (m *queueModel) runLoad(duration time.Duration, writeRate, readRate, capaci
 		for range readRate {
 			m.admission.enqueueCall(m.now, &call{kind: protocol.KindLookups, load: callLoad, arrivedAt: m.now})
 		}
-		for served := 0; served < capacity && len(m.running) > 0 && m.now.Sub(m.running[0].ticket.admittedAt) >= m.baseLatency; served++ {
+		paidCost := min(m.owedCost, capacity)
+		m.owedCost -= paidCost
+		for served := paidCost; served < capacity && len(m.running) > 0 && m.now.Sub(m.running[0].ticket.admittedAt) >= m.baseLatency; served++ {
 			answered, rank := m.running[0], m.running[0].getPriority()
 			m.running = m.running[1:]
+			if rank == priorityRead {
+				m.owedCost += m.extraReadCost
+			}
 			if !answered.arrivedAt.Before(m.countedFrom) {
 				m.latencies[rank] = append(m.latencies[rank], m.now.Sub(answered.arrivedAt))
 			}
@@ -266,11 +273,28 @@ func TestWritesThatFillHalfOfTheWindowDoNotStarveReads(t *testing.T) {
 		m.baseLatency = 400 * time.Millisecond
 		m.runLoad(5*time.Second, 12, 0, 30)
 		m.runLoad(10*time.Second, 12, readRate, 30)
-		if m.refusalCounts[priorityWrite] != 0 || m.getWriteP99() > minWindowDuration || len(m.latencies[priorityRead]) < 400 {
-			t.Errorf("got %d refused writes, a p99 of %v and %d reads a second, expected none, at most %v and at least 400",
+		if m.refusalCounts[priorityWrite] != 0 || m.getWriteP99() > minWindowDuration || len(m.latencies[priorityRead]) < 50 || len(m.latencies[priorityRead]) > 200 {
+			t.Errorf("got %d refused writes, a p99 of %v and %d reads a second, expected none, at most %v and 50 to 200",
 				m.refusalCounts[priorityWrite], m.getWriteP99(), len(m.latencies[priorityRead]), minWindowDuration)
 		}
 	}
+}
+
+// On a slow link, a lookup's message takes the time of several payouts.
+func TestLookupsOnASlowLinkDisplaceNoPayout(t *testing.T) {
+	runLoad := func(readRate int) error {
+		m := newQueueModel()
+		m.baseLatency, m.extraReadCost = 350*time.Millisecond, 4
+		m.runLoad(10*time.Second, 4, readRate, 5)
+		if count, p99 := m.refusalCounts[priorityWrite], m.getWriteP99(); count != 0 || p99 >= 2*time.Second {
+			return fmt.Errorf("got %d refused writes and a p99 of %v, expected none and under 2s", count, p99)
+		}
+		return nil
+	}
+	if err := runLoad(0); err != nil {
+		t.Fatalf("without lookups: %v", err)
+	}
+	suite.ExpectFailure(t, suite.KnownBug{Name: "lookups-displace-payouts-on-slow-links"}, func() error { return runLoad(3) })
 }
 
 func TestIdleClientAdmitsTheLargestBatchAfterOverload(t *testing.T) {
