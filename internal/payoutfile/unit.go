@@ -33,9 +33,9 @@ var (
 		`(` + monthNames + `)\pL*|week)$`)
 	// numericUnitSyntax captures a power of ten that a title states as the unit, as in "Amounts in EUR 1,000" and "Unit: 0.01 EUR".
 	// After a label that may introduce something else, the number needs a currency.
-	numericUnitSyntax = compileLazily(`(?i)(\b(?:amounts?|values?|figures|betr[aä]ge?|montants?|import[ei]s?|bedragen|expressed|denominated)(?: are| is| stated| shown| given)* (?:in|en) (?:units of )?` +
+	numericUnitSyntax = compileLazily(`(?i)(\b(?:amounts?|values?|figures|betr[aä]ge?|montants?|import[ei]s?|bedragen|expressed|denominated)(?: are| is| stated| shown| given)* (?:in|en)[ ,;]+(?:units of )?` +
 		`(?:(?:` + currencyPattern + `[ /]?)?` + powerOfTenPattern + `|` + currencyPattern + ` ?[(/] ?` + powerOfTenPattern + `(?:[)",;]|$))|` +
-		`(?:\( ?(?:in|en) |(?:^|[^\pL ] ?|\b(?:currency|amount|reporting) )units?:? |\bamounts? \(|\bpayouts in )(?:` + currencyPattern + ` ?` + powerOfTenPattern + `|` + powerOfTenPattern + ` ?(?:` + currencyNamePattern + `\b|\pL*\p{Sc})))` +
+		`(?:\( ?(?:in|en) |(?:^|[^\pL ] ?|\b(?:currency|amount|reporting) )units?:?[ ,;]+|\bamounts? \(|\bpayouts in )(?:` + currencyPattern + ` ?` + powerOfTenPattern + `|` + powerOfTenPattern + ` ?(?:` + currencyNamePattern + `\b|\pL*\p{Sc})))` +
 		`(?:$|[^\d.,'’ /-]|[.,'’ ](?:\D|$))`)
 	// totalAmountSyntax matches a label after which a number is a total.
 	totalAmountSyntax    = compileLazily(`(?i)\btotal (amount|value)\b`)

@@ -10,6 +10,8 @@ Status: fixed. Rank 2.
 
 **Fix.** `Unit` counts unless a word such as `Business` precedes it. After `Amounts`, only a conjunction starts a list. A rate has one decimal separator.
 
+A further tester found that this passed `Unit:` with its value in the next cell, and a rate that ends a sentence, and refused `Amounts: USD, EUR`. Those three forms are corrected, and the same tests failed without that.
+
 **Cost.** None.
 
 **Test.** `TestColumnThatIsNotUnderstoodIsRefused` and `TestCurrencyOfATitleMustBeThatOfEachRow` in `internal/payoutfile` failed without the fix.
