@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"io"
 	"math/big"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/internal/replica/relay/relaytest"
 	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/suite"
 )
 
 // connectClients returns count connections of "backend", each of another identity, after a Pong on each.
@@ -94,4 +96,17 @@ func TestClientWithASlowClockIsEvictedFirst(t *testing.T) {
 	f.dialWithClockLag(time.Hour)
 	f.waitForConnectionCount("backend", maxSubmitterConnections)
 	checkAllAreServed(t, append(clients, f.connectClients(1)...))
+}
+
+func TestClientReplacesThoseOfAFailedHostAtOnce(t *testing.T) {
+	f := startFixture(t)
+	for range maxSubmitterConnections {
+		f.dialWithClockLag(0) // It never sends anything.
+	}
+	suite.ExpectFailure(t, suite.KnownBug{Name: "failover-waits-for-silent-clients", DependsOnTiming: true}, func() error {
+		if f.dialAs("backend").exchangePing() == nil {
+			return errors.New("the only running client is refused, expected it to be served")
+		}
+		return nil
+	})
 }
