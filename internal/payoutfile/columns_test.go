@@ -94,7 +94,7 @@ func TestUnderstoodColumnIsAccepted(t *testing.T) {
 		jsonRowStart+`"request_id":"a","type":"custody/payout/v1","tags":[],"remark":null}`,
 		"Dupont & Fils: 1,000 payouts at 3 per cent of 2 000 EUR\nCost centre 7\n"+header+validRow,
 		"Total in EUR 1000\nTotal amount in EUR 1000.00\nAmounts in EUR: 100 payouts\nPayouts in 100 countries\nAmounts in 2027\nAmounts in EUR 1001\n"+header+validRow,
-		"Total amount in EUR 1000\nMontant en EUR 100 250,00\nAmount in EUR 1'000'250.00\nPayouts (in 100 countries)\nCurrency: EUR,MM/DD/YYYY\nTotal 25,000 S$\nFee 0.01 EUR\n"+header+validRow,
+		"Total amount in EUR 1000\nMontant en EUR 100 250,00\nAmount in EUR 1'000'250.00\nPayouts (in 100 countries)\nCurrency: EUR,MM/DD/YYYY\nTotal 25,000 S$\nFee 0.01 EUR\nFee/unit: EUR 0.01\n"+header+validRow,
 		"Business Unit: 1000 EMEA\nUnit: 100 USA\nUnit: FIN100\nUnit: 1000 Europe\nBusiness unit 100 EUR\nAmounts in EUR (100 payments)\nAll amounts in EUR / 100 records\n"+header+validRow,
 	)
 }

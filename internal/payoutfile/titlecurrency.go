@@ -29,7 +29,7 @@ var (
 	// listStartSyntax matches a currency, its optional total, and a conjunction or a comma and another currency.
 	listStartSyntax = compileLazily(`(?i)^[\pL\p{Sc}]+[\d.,' ]*(?:[/&+]|\b(?:and|or|und|oder|et) |, *` + currencyNamePattern + `\b)`)
 	// otherCurrencySyntax matches a mention of an account's currency or of an exchange rate, which continues no list.
-	otherCurrencySyntax = compileLazily(`^(?:(?i:account|rate)\b|\pL+ +(?i:account|rate)\b|[A-Z]{3}/[A-Z]{3}[ :=]+\d+[.,]\d+(?:$|[^\d.]|\.(?:\D|$)))`)
+	otherCurrencySyntax = compileLazily(`^(?:(?i:account|rate)\b|\pL+ +(?i:account|rate|equivalent)\b|[A-Z]{3}/[A-Z]{3}[ :=]+\d+[.,]\d+(?:$|[^\d.]|\.(?:\D|$)))`)
 	// currencyLabelSyntax matches a token after which a title states the currency of its amounts.
 	currencyLabelSyntax = compileLazily(`(?i)^(in|en|currency|currencies|ccy|währung|devise)$`)
 	// marksByCurrencyName has arguments of isCurrencyMark.

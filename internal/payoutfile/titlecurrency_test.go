@@ -10,7 +10,7 @@ func TestCurrencyOfATitleMustBeThatOfEachRow(t *testing.T) {
 			"Amounts: USD,Account: EUR", "Amounts in USD,Rate EUR 0.92", "Amounts USD from EUR account", "Payouts (USD) / EUR account", "Beträge in CHF oder USD",
 			"Amounts: USD,EUR/USD 1.08", "Payouts (USD) / EUR rate 0.92", "Payouts in GBP and USD,Account: Main", "Payouts in GBP and USD - Account 4711", "Amounts in pounds / US dollars", "Amounts in GBP resp. USD",
 			"Amounts: USD,Settlement: EUR", "Amounts: USD,1 EUR = 1.08 USD", "Amounts: GBP/USD", "Payouts in GBP/CHF/USD 09.01.2027",
-			"Amounts in USD. EUR/USD 1.0850.", "Amounts: GBP, USD", "Total amount: GBP 500.00, USD 1250.00"},
+			"Amounts in USD. EUR/USD 1.0850.", "Amounts: GBP, USD", "Amount: USD 500.00, EUR equivalent 460.00", "Total amount: GBP 500.00, USD 1250.00"},
 		"ZWG": {"Amounts in Z$"}, "SDG": {"Amounts in £S"}, "CVE": {"Amounts in Esc$"},
 		"AUD": {"Amounts in A$", "Amounts in AU$"}, "SGD": {"Amounts in S$"}, "DOP": {"Amounts in RD$"}, "XCD": {"Amounts in EC$"}, "MOP": {"Amounts in MOP$"}, "KYD": {"Amounts in CI$"},
 		"GBP": {"Figures in pounds sterling", "Payouts (£)"},

@@ -35,7 +35,7 @@ var (
 	// After a label that may introduce something else, the number needs a currency.
 	numericUnitSyntax = compileLazily(`(?i)(\b(?:amounts?|values?|figures|betr[aä]ge?|montants?|import[ei]s?|bedragen|expressed|denominated)(?: are| is| stated| shown| given)* (?:in|en)[ ,;]+(?:units of )?` +
 		`(?:(?:` + currencyPattern + `[ /]?)?` + powerOfTenPattern + `|` + currencyPattern + ` ?[(/] ?` + powerOfTenPattern + `(?:[)",;]|$))|` +
-		`(?:\( ?(?:in|en) |(?:^|[^\pL ] ?|\b(?:currency|amount|reporting) )units?:?[ ,;]+|\bamounts? \(|\bpayouts in )(?:` + currencyPattern + ` ?` + powerOfTenPattern + `|` + powerOfTenPattern + ` ?(?:` + currencyNamePattern + `\b|\pL*\p{Sc})))` +
+		`(?:\( ?(?:in|en) |(?:^|[^\pL /] ?|\b(?:currency|amount|reporting) )units?:?[ ,;]+|\bamounts? \(|\bpayouts in )(?:` + currencyPattern + ` ?` + powerOfTenPattern + `|` + powerOfTenPattern + ` ?(?:` + currencyNamePattern + `\b|\pL*\p{Sc})))` +
 		`(?:$|[^\d.,'’ /-]|[.,'’ ](?:\D|$))`)
 	// totalAmountSyntax matches a label after which a number is a total.
 	totalAmountSyntax    = compileLazily(`(?i)\btotal (amount|value)\b`)

@@ -2,9 +2,9 @@
 
 Status: open. Rank 2.
 
-**Found by** four models that tested the checks of payout files in turn.
+**Found by** five models that tested the checks of payout files in turn.
 
-**How it shows.** Rows in EUR are signed below `Amounts in USD,Settlement: EUR`, and rows in CHF below `Amounts in S$`. The summary prints the title.
+**How it shows.** Rows in EUR are signed below `Amounts in USD,Settlement: EUR`, and rows in CHF below `Amounts in S$`. The summary prints the title. `Amounts in EUR` with `1000` in the next cell passes too, and correct rows in EUR are refused below `Amounts: USD; EUR`.
 
 **Cause.** A title is free text. The first has the form of `Account currency: USD,Payout: EUR`, below which rows in EUR are correct.
 

@@ -10,7 +10,7 @@ Status: fixed. Rank 2.
 
 **Fix.** `Unit` counts unless a word such as `Business` precedes it. After `Amounts`, only a conjunction starts a list. A rate has one decimal separator.
 
-A further tester found that this passed `Unit:` with its value in the next cell, and a rate that ends a sentence, and refused `Amounts: USD, EUR`. Those three forms are corrected, and the same tests failed without that.
+A further tester found that this passed `Unit:` with its value in the next cell, and a rate that ends a sentence, and refused `Amounts: USD, EUR`. Those three forms are corrected, and the same tests failed without that. So are `Fee/unit: EUR 0.01`, which was refused, and `USD 500.00, EUR equivalent 460.00`, which the comma let pass.
 
 **Cost.** None.
 
