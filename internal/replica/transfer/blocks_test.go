@@ -188,3 +188,16 @@ func TestThreeSlowPeersDoNotDelayAHedge(t *testing.T) {
 		t.Fatalf("the usual latency is %s, expected the %s of the slowest working peer", actual, 2*defaultLatency)
 	}
 }
+
+// Eight ranges share a link of 12 Mbit/s, so each honest peer's response takes up to 3 s.
+func TestCongestedLinkCausesNoHedgeByAge(t *testing.T) {
+	const responseTime = 3 * time.Second
+	service := New(discardLogger, nil)
+	for party := protocol.PartyID(1); party < protocol.PartyCount; party++ {
+		service.peers[party] = peer{conn: new(transport.Conn), open: []openRequest{{sentAt: time.Now().Add(-responseTime)}}}
+		service.deliverResponse(party, nil)
+	}
+	if maxAge := maxAgeFactor * service.getUsualLatency(service.peers[1].measuredAt); maxAge <= responseTime || maxAge >= fetchTimeout/2 {
+		t.Errorf("a request is hedged after %s, expected more than %s, and time for two hedges", maxAge, responseTime)
+	}
+}

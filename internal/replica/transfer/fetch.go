@@ -19,6 +19,10 @@ const (
 	// A peer that trickles bytes is not silent. Its request is hedged at maxAgeFactor
 	// times the usual latency, which congestion of the own link raises too.
 	maxAgeFactor = 3
+	// An estimate of saturatedEstimate may stand for any latency, since maxSample caps its samples. The own link
+	// is then congested, and congestedLatency is assumed: each needless hedge would delay all responses further.
+	saturatedEstimate = maxSample * 2 / 3
+	congestedLatency  = 2 * time.Second
 	// fetchTimeout ends a fetch for which only silent peers remain. The largest
 	// record needs a third of it at the lowest rate of a server.
 	fetchTimeout = 20 * time.Second
@@ -144,8 +148,8 @@ func (f *fetch) getHedgeDelay(now time.Time, next *peer) time.Duration {
 	return min(silenceTimeout-silence, maxAge-age)
 }
 
-// getUsualLatency returns the third-lowest estimate of a peer, between defaultLatency and
-// maxSilence. Two faulty peers and one that lacks the data cannot raise it.
+// getUsualLatency returns the third-lowest estimate of a peer, but at least defaultLatency, or
+// congestedLatency. Two faulty peers and one that lacks the data cannot raise it.
 func (s *Service) getUsualLatency(now time.Time) time.Duration {
 	latencies := make([]time.Duration, 0, len(s.peers))
 	for i := range s.peers {
@@ -157,7 +161,10 @@ func (s *Service) getUsualLatency(now time.Time) time.Duration {
 		return defaultLatency
 	}
 	slices.Sort(latencies)
-	return min(max(latencies[protocol.MaxFaulty], defaultLatency), maxSilence)
+	if latencies[protocol.MaxFaulty] >= saturatedEstimate {
+		return congestedLatency
+	}
+	return max(latencies[protocol.MaxFaulty], defaultLatency)
 }
 
 // getSilenceTimeout follows the fastest peer, and so any congestion of the own link.
