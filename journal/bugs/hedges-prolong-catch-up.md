@@ -13,13 +13,13 @@ Status: fixed. Rank 2.
 | Variant | The scenario | Absence of 15 s | Absence of 45 s |
 |---|---|---|---|
 | 97c0637 | 27, 38 | | |
-| before the fix | 23, 25, one unfinished | 21, 23, 26, 28, 32 | 55, 68, one unfinished after 95 |
+| before the fix | 23, 25, one unfinished | 21, 23, 26, 28, 32 | 55, 68, one unfinished |
 | the third-lowest age of an open request counts | 16, 22, 24 | | |
 | no hedge before three times that age | | 21, 23, 23 | |
 | each peer's last response time, uncapped | | 17, 18, 19 | |
 | the fix, with 3.3 s | | 14, 15, 18 | |
 | the fix | 15, 16, 17, 17, 17, 17 | | 33, 38, 39 |
 
-**Cost.** On a congested link, a peer that trickles bytes can hold a request for 6 s instead of at most 3 s.
+**Cost.** On a congested link, or at [a long round trip](distance-counts-as-congestion.md), a peer that trickles bytes can hold a request for 6 s instead of at most 3 s.
 
 **Test.** `TestCongestedLinkCausesNoHedgeByAge` in `internal/replica/transfer` failed without the fix.

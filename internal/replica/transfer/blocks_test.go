@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/suite"
 )
 
 // readChain fetches all of expected, and returns the number of calls of FetchHeaders.
@@ -197,7 +199,21 @@ func TestCongestedLinkCausesNoHedgeByAge(t *testing.T) {
 		service.peers[party] = peer{conn: new(transport.Conn), open: []openRequest{{sentAt: time.Now().Add(-responseTime)}}}
 		service.deliverResponse(party, nil)
 	}
-	if maxAge := maxAgeFactor * service.getUsualLatency(service.peers[1].measuredAt); maxAge <= responseTime || maxAge >= fetchTimeout/2 {
+	if maxAge := maxAgeFactor * service.getUsualLatency(service.peers[1].measuredAt); maxAge <= responseTime || maxAge+2*maxAge >= fetchTimeout {
 		t.Errorf("a request is hedged after %s, expected more than %s, and time for two hedges", maxAge, responseTime)
 	}
+}
+
+func TestDistantPeersAreNotTakenForCongestion(t *testing.T) {
+	const roundTrip = 350 * time.Millisecond
+	service, now := New(discardLogger, nil), time.Now()
+	for party := protocol.PartyID(1); party < protocol.PartyCount; party++ {
+		service.peers[party] = peer{conn: new(transport.Conn), latency: roundTrip, measuredAt: now}
+	}
+	suite.ExpectFailure(t, suite.KnownBug{Name: "distance-counts-as-congestion"}, func() error {
+		if actual := service.getUsualLatency(now); actual != roundTrip {
+			return fmt.Errorf("the usual latency is %s, expected the round trip of %s", actual, roundTrip)
+		}
+		return nil
+	})
 }
