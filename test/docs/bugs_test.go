@@ -23,12 +23,12 @@ func TestEachOpenBugHasATestAndAKnownIssue(t *testing.T) {
 		}
 		return err
 	}))
-	pages, readmeLinks := listPages(t, "journal/bugs/*.md"), listLinks("README.md")
+	pages, knownIssueLinks := listPages(t, "journal/bugs/*.md"), listLinks("docs/known-issues.md")
 	for _, page := range pages {
 		isOpen, hasTest := strings.Contains(readProse(page), "\nStatus: open."), slices.Contains(tested, page)
-		isListed := slices.ContainsFunc(readmeLinks, func(target link) bool { return target.path == page })
+		isListed := slices.ContainsFunc(knownIssueLinks, func(target link) bool { return target.path == page })
 		if page != "journal/bugs/README.md" && (hasTest != isOpen || isListed != isOpen) {
-			t.Errorf("%s: isOpen is %t, but hasTest is %t and isListed in the README is %t", page, isOpen, hasTest, isListed)
+			t.Errorf("%s: isOpen is %t, but hasTest is %t and isListed in docs/known-issues.md is %t", page, isOpen, hasTest, isListed)
 		}
 	}
 	for _, page := range tested {

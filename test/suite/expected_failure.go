@@ -2,7 +2,7 @@ package suite
 
 import "testing"
 
-// A KnownBug is a bug under "Known issues" in the README.
+// A KnownBug is a bug in docs/known-issues.md.
 type KnownBug struct {
 	// Name is that of its file in journal/bugs, without the extension.
 	Name string
@@ -22,6 +22,6 @@ func ExpectFailure(t testing.TB, bug KnownBug, check func() error) {
 	case bug.DependsOnTiming:
 		t.Logf("known bug %s did not show in this run, but it depends on timing", bug.Name)
 	default:
-		t.Errorf("known bug %s no longer shows: assert the check directly, and remove the bug from the README", bug.Name)
+		t.Errorf("known bug %s no longer shows: assert the check directly, and remove the bug from docs/known-issues.md", bug.Name)
 	}
 }
