@@ -18,8 +18,8 @@ func (l *Ledger) GetRulesVersion() uint8 { return l.rulesVersion }
 // StartRules applies a rules entry with blockVersion.
 func (l *Ledger) StartRules(blockVersion uint8) error {
 	switch {
-	case blockVersion > protocol.CurrentBlockVersion:
-		return fmt.Errorf("the log starts the rules of block version %d, but this program knows only those up to %d; upgrade it", blockVersion, protocol.CurrentBlockVersion)
+	case blockVersion > protocol.MaxBlockVersion:
+		return fmt.Errorf("the log starts the rules of block version %d, but this program knows only those up to %d; upgrade it", blockVersion, protocol.MaxBlockVersion)
 	case blockVersion < protocol.BlockVersion3 || blockVersion <= l.rulesVersion:
 		return fmt.Errorf("rules entry has block version %d, expected one above %d", blockVersion, max(l.rulesVersion, protocol.BlockVersion2))
 	}

@@ -32,9 +32,14 @@ const (
 	BlockVersion3 = 3
 	// BlockVersion4 gives a proposal a precondition. It logs such an entry too.
 	BlockVersion4 = 4
-	// CurrentBlockVersion is the only version that a party proposes or notarizes.
+	// BlockVersion5 treats the spellings of a UUID as one request ID, and requires a
+	// replacement to follow its first payout. Five operators activate it.
+	BlockVersion5 = 5
+	// MinProposedBlockVersion is the lowest version that a party proposes or notarizes.
 	// Blocks of earlier versions are still parsed, finalized and applied.
-	CurrentBlockVersion = BlockVersion4
+	MinProposedBlockVersion = BlockVersion4
+	// MaxBlockVersion is the highest version whose rules this program knows.
+	MaxBlockVersion = BlockVersion5
 )
 
 const (
@@ -90,8 +95,8 @@ func ParseBlock(data []byte) (*Block, error) {
 		!input.ReadUint64(&block.ParentView) || !input.CopyBytes(block.Parent[:]) || !input.ReadUint64(&block.TimestampMS) {
 		return nil, errors.New("block header is truncated")
 	}
-	if block.Version < BlockVersion1 || block.Version > CurrentBlockVersion {
-		return nil, fmt.Errorf("block has version %d, expected %d to %d", block.Version, BlockVersion1, CurrentBlockVersion)
+	if block.Version < BlockVersion1 || block.Version > MaxBlockVersion {
+		return nil, fmt.Errorf("block has version %d, expected %d to %d", block.Version, BlockVersion1, MaxBlockVersion)
 	}
 	var bytesByOrigin [PartyCount + 1]uint64
 	for !input.Empty() {

@@ -102,7 +102,7 @@ func TestEnvelopeTimeWindow(t *testing.T) {
 
 func TestBlockLimitsBytesPerOrigin(t *testing.T) {
 	ref := protocol.EnvelopeRef{Origin: 3, Size: protocol.MaxEnvelopeSize}
-	block := &protocol.Block{Version: protocol.CurrentBlockVersion, Height: 1, View: 2, ParentView: 1, TimestampMS: 5, Envelopes: []protocol.EnvelopeRef{ref, ref}}
+	block := &protocol.Block{Version: protocol.MinProposedBlockVersion, Height: 1, View: 2, ParentView: 1, TimestampMS: 5, Envelopes: []protocol.EnvelopeRef{ref, ref}}
 	if parsed, err := protocol.ParseBlock(block.Marshal()); err != nil || !reflect.DeepEqual(parsed, block) {
 		t.Fatalf("parsed %+v with error %v", parsed, err)
 	}
@@ -129,7 +129,7 @@ func FuzzParseEnvelope(f *testing.F) {
 }
 
 func FuzzParseBlock(f *testing.F) {
-	f.Add((&protocol.Block{Version: protocol.CurrentBlockVersion, Height: 1, Envelopes: []protocol.EnvelopeRef{{Origin: 1, Size: 99}}}).Marshal())
+	f.Add((&protocol.Block{Version: protocol.MinProposedBlockVersion, Height: 1, Envelopes: []protocol.EnvelopeRef{{Origin: 1, Size: 99}}}).Marshal())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if block, err := protocol.ParseBlock(data); err == nil && !bytes.Equal(block.Marshal(), data) {
 			t.Fatalf("block %x has a second encoding", data)

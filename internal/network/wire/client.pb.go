@@ -76,79 +76,6 @@ func (Failure_Reason) EnumDescriptor() ([]byte, []int) {
 	return file_client_proto_rawDescGZIP(), []int{6, 0}
 }
 
-type Refusal_Code int32
-
-const (
-	Refusal_CODE_UNSPECIFIED         Refusal_Code = 0
-	Refusal_CODE_FORBIDDEN           Refusal_Code = 1
-	Refusal_CODE_UNKNOWN_KEY         Refusal_Code = 2
-	Refusal_CODE_REQUEST_ID_CONFLICT Refusal_Code = 3
-	Refusal_CODE_NOT_FOUND           Refusal_Code = 4
-	// A governance operation was rejected.
-	Refusal_CODE_REJECTED  Refusal_Code = 5
-	Refusal_CODE_CANCELLED Refusal_Code = 6
-	// A payout message is not canonical, or names another request ID or key.
-	Refusal_CODE_INVALID_REQUEST Refusal_Code = 7
-	Refusal_CODE_LIMIT_EXCEEDED  Refusal_Code = 8
-	// The answer to a query of allowances. The detail is their JSON encoding.
-	Refusal_CODE_ALLOWANCES Refusal_Code = 9
-)
-
-// Enum value maps for Refusal_Code.
-var (
-	Refusal_Code_name = map[int32]string{
-		0: "CODE_UNSPECIFIED",
-		1: "CODE_FORBIDDEN",
-		2: "CODE_UNKNOWN_KEY",
-		3: "CODE_REQUEST_ID_CONFLICT",
-		4: "CODE_NOT_FOUND",
-		5: "CODE_REJECTED",
-		6: "CODE_CANCELLED",
-		7: "CODE_INVALID_REQUEST",
-		8: "CODE_LIMIT_EXCEEDED",
-		9: "CODE_ALLOWANCES",
-	}
-	Refusal_Code_value = map[string]int32{
-		"CODE_UNSPECIFIED":         0,
-		"CODE_FORBIDDEN":           1,
-		"CODE_UNKNOWN_KEY":         2,
-		"CODE_REQUEST_ID_CONFLICT": 3,
-		"CODE_NOT_FOUND":           4,
-		"CODE_REJECTED":            5,
-		"CODE_CANCELLED":           6,
-		"CODE_INVALID_REQUEST":     7,
-		"CODE_LIMIT_EXCEEDED":      8,
-		"CODE_ALLOWANCES":          9,
-	}
-)
-
-func (x Refusal_Code) Enum() *Refusal_Code {
-	p := new(Refusal_Code)
-	*p = x
-	return p
-}
-
-func (x Refusal_Code) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Refusal_Code) Descriptor() protoreflect.EnumDescriptor {
-	return file_client_proto_enumTypes[1].Descriptor()
-}
-
-func (Refusal_Code) Type() protoreflect.EnumType {
-	return &file_client_proto_enumTypes[1]
-}
-
-func (x Refusal_Code) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Refusal_Code.Descriptor instead.
-func (Refusal_Code) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{7, 0}
-}
-
 // ClientRequest is sent to a replica by the SDK or an operator on the client
 // lane. On the signing lane, a peer that publishes checkpoints sends only
 // pool_depth and jobs of KIND_CHECKPOINT that have their own checkpoint.
@@ -819,68 +746,6 @@ func (x *Failure) GetSubmissionId() uint64 {
 	return 0
 }
 
-// Refusal is one replica's statement about finalized state.
-type Refusal struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Position uint32                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	Code     Refusal_Code           `protobuf:"varint,2,opt,name=code,proto3,enum=custody.v1.Refusal_Code" json:"code,omitempty"`
-	// Deterministic: honest replicas give the same text for the same envelope.
-	Detail        string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Refusal) Reset() {
-	*x = Refusal{}
-	mi := &file_client_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Refusal) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Refusal) ProtoMessage() {}
-
-func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
-func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *Refusal) GetPosition() uint32 {
-	if x != nil {
-		return x.Position
-	}
-	return 0
-}
-
-func (x *Refusal) GetCode() Refusal_Code {
-	if x != nil {
-		return x.Code
-	}
-	return Refusal_CODE_UNSPECIFIED
-}
-
-func (x *Refusal) GetDetail() string {
-	if x != nil {
-		return x.Detail
-	}
-	return ""
-}
-
 // KeyQuery asks for up to 2,048 keys. It is answered by one KeyList, which omits
 // the keys that are unknown or not granted to the submitter. The empty ID names the
 // log key.
@@ -895,7 +760,7 @@ type KeyQuery struct {
 
 func (x *KeyQuery) Reset() {
 	*x = KeyQuery{}
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +772,7 @@ func (x *KeyQuery) String() string {
 func (*KeyQuery) ProtoMessage() {}
 
 func (x *KeyQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +785,7 @@ func (x *KeyQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyQuery.ProtoReflect.Descriptor instead.
 func (*KeyQuery) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{8}
+	return file_client_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeyQuery) GetKeyIds() []string {
@@ -948,7 +813,7 @@ type KeyList struct {
 
 func (x *KeyList) Reset() {
 	*x = KeyList{}
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +825,7 @@ func (x *KeyList) String() string {
 func (*KeyList) ProtoMessage() {}
 
 func (x *KeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +838,7 @@ func (x *KeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyList.ProtoReflect.Descriptor instead.
 func (*KeyList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{9}
+	return file_client_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *KeyList) GetKeys() []*Key {
@@ -1004,7 +869,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +881,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +894,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{10}
+	return file_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Key) GetKeyId() string {
@@ -1065,7 +930,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"custody.v1\x1a\rsigning.proto\x1a\fstatus.proto\"\xf2\x01\n" +
+	"custody.v1\x1a\rrefusal.proto\x1a\rsigning.proto\x1a\fstatus.proto\"\xf2\x01\n" +
 	"\rClientRequest\x12\x14\n" +
 	"\x04ping\x18\x01 \x01(\bH\x00R\x04ping\x12,\n" +
 	"\x06submit\x18\x02 \x01(\v2\x12.custody.v1.SubmitH\x00R\x06submit\x12\x1a\n" +
@@ -1116,22 +981,7 @@ const file_client_proto_rawDesc = "" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vREASON_BUSY\x10\x01\x12\x16\n" +
 	"\x12REASON_UNAVAILABLE\x10\x02\x12\x17\n" +
-	"\x13REASON_NOT_ADMITTED\x10\x03\"\xd5\x02\n" +
-	"\aRefusal\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\rR\bposition\x12,\n" +
-	"\x04code\x18\x02 \x01(\x0e2\x18.custody.v1.Refusal.CodeR\x04code\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xe7\x01\n" +
-	"\x04Code\x12\x14\n" +
-	"\x10CODE_UNSPECIFIED\x10\x00\x12\x12\n" +
-	"\x0eCODE_FORBIDDEN\x10\x01\x12\x14\n" +
-	"\x10CODE_UNKNOWN_KEY\x10\x02\x12\x1c\n" +
-	"\x18CODE_REQUEST_ID_CONFLICT\x10\x03\x12\x12\n" +
-	"\x0eCODE_NOT_FOUND\x10\x04\x12\x11\n" +
-	"\rCODE_REJECTED\x10\x05\x12\x12\n" +
-	"\x0eCODE_CANCELLED\x10\x06\x12\x18\n" +
-	"\x14CODE_INVALID_REQUEST\x10\a\x12\x17\n" +
-	"\x13CODE_LIMIT_EXCEEDED\x10\b\x12\x13\n" +
-	"\x0fCODE_ALLOWANCES\x10\t\"Q\n" +
+	"\x13REASON_NOT_ADMITTED\x10\x03\"Q\n" +
 	"\bKeyQuery\x12\x17\n" +
 	"\akey_ids\x18\x01 \x03(\tR\x06keyIds\x12,\n" +
 	"\x12lists_granted_keys\x18\x02 \x01(\bR\x10listsGrantedKeys\"V\n" +
@@ -1157,48 +1007,46 @@ func file_client_proto_rawDescGZIP() []byte {
 	return file_client_proto_rawDescData
 }
 
-var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_client_proto_goTypes = []any{
 	(Failure_Reason)(0),      // 0: custody.v1.Failure.Reason
-	(Refusal_Code)(0),        // 1: custody.v1.Refusal.Code
-	(*ClientRequest)(nil),    // 2: custody.v1.ClientRequest
-	(*ClientResponse)(nil),   // 3: custody.v1.ClientResponse
-	(*Pong)(nil),             // 4: custody.v1.Pong
-	(*ClientLoad)(nil),       // 5: custody.v1.ClientLoad
-	(*Submit)(nil),           // 6: custody.v1.Submit
-	(*Outcome)(nil),          // 7: custody.v1.Outcome
-	(*Failure)(nil),          // 8: custody.v1.Failure
-	(*Refusal)(nil),          // 9: custody.v1.Refusal
-	(*KeyQuery)(nil),         // 10: custody.v1.KeyQuery
-	(*KeyList)(nil),          // 11: custody.v1.KeyList
-	(*Key)(nil),              // 12: custody.v1.Key
-	(*Job)(nil),              // 13: custody.v1.Job
-	(*NonceCommitments)(nil), // 14: custody.v1.NonceCommitments
-	(*JobResult)(nil),        // 15: custody.v1.JobResult
-	(*Readiness)(nil),        // 16: custody.v1.Readiness
+	(*ClientRequest)(nil),    // 1: custody.v1.ClientRequest
+	(*ClientResponse)(nil),   // 2: custody.v1.ClientResponse
+	(*Pong)(nil),             // 3: custody.v1.Pong
+	(*ClientLoad)(nil),       // 4: custody.v1.ClientLoad
+	(*Submit)(nil),           // 5: custody.v1.Submit
+	(*Outcome)(nil),          // 6: custody.v1.Outcome
+	(*Failure)(nil),          // 7: custody.v1.Failure
+	(*KeyQuery)(nil),         // 8: custody.v1.KeyQuery
+	(*KeyList)(nil),          // 9: custody.v1.KeyList
+	(*Key)(nil),              // 10: custody.v1.Key
+	(*Job)(nil),              // 11: custody.v1.Job
+	(*NonceCommitments)(nil), // 12: custody.v1.NonceCommitments
+	(*JobResult)(nil),        // 13: custody.v1.JobResult
+	(*Readiness)(nil),        // 14: custody.v1.Readiness
+	(*Refusal)(nil),          // 15: custody.v1.Refusal
 }
 var file_client_proto_depIdxs = []int32{
-	6,  // 0: custody.v1.ClientRequest.submit:type_name -> custody.v1.Submit
-	10, // 1: custody.v1.ClientRequest.key_query:type_name -> custody.v1.KeyQuery
-	13, // 2: custody.v1.ClientRequest.job:type_name -> custody.v1.Job
-	4,  // 3: custody.v1.ClientResponse.pong:type_name -> custody.v1.Pong
-	7,  // 4: custody.v1.ClientResponse.outcome:type_name -> custody.v1.Outcome
-	8,  // 5: custody.v1.ClientResponse.failure:type_name -> custody.v1.Failure
-	11, // 6: custody.v1.ClientResponse.keys:type_name -> custody.v1.KeyList
-	14, // 7: custody.v1.ClientResponse.commitments:type_name -> custody.v1.NonceCommitments
-	15, // 8: custody.v1.ClientResponse.result:type_name -> custody.v1.JobResult
-	16, // 9: custody.v1.Pong.readiness:type_name -> custody.v1.Readiness
-	5,  // 10: custody.v1.Pong.other_load:type_name -> custody.v1.ClientLoad
-	9,  // 11: custody.v1.Outcome.refusals:type_name -> custody.v1.Refusal
+	5,  // 0: custody.v1.ClientRequest.submit:type_name -> custody.v1.Submit
+	8,  // 1: custody.v1.ClientRequest.key_query:type_name -> custody.v1.KeyQuery
+	11, // 2: custody.v1.ClientRequest.job:type_name -> custody.v1.Job
+	3,  // 3: custody.v1.ClientResponse.pong:type_name -> custody.v1.Pong
+	6,  // 4: custody.v1.ClientResponse.outcome:type_name -> custody.v1.Outcome
+	7,  // 5: custody.v1.ClientResponse.failure:type_name -> custody.v1.Failure
+	9,  // 6: custody.v1.ClientResponse.keys:type_name -> custody.v1.KeyList
+	12, // 7: custody.v1.ClientResponse.commitments:type_name -> custody.v1.NonceCommitments
+	13, // 8: custody.v1.ClientResponse.result:type_name -> custody.v1.JobResult
+	14, // 9: custody.v1.Pong.readiness:type_name -> custody.v1.Readiness
+	4,  // 10: custody.v1.Pong.other_load:type_name -> custody.v1.ClientLoad
+	15, // 11: custody.v1.Outcome.refusals:type_name -> custody.v1.Refusal
 	0,  // 12: custody.v1.Failure.reason:type_name -> custody.v1.Failure.Reason
-	1,  // 13: custody.v1.Refusal.code:type_name -> custody.v1.Refusal.Code
-	12, // 14: custody.v1.KeyList.keys:type_name -> custody.v1.Key
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	10, // 13: custody.v1.KeyList.keys:type_name -> custody.v1.Key
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -1206,6 +1054,7 @@ func file_client_proto_init() {
 	if File_client_proto != nil {
 		return
 	}
+	file_refusal_proto_init()
 	file_signing_proto_init()
 	file_status_proto_init()
 	file_client_proto_msgTypes[0].OneofWrappers = []any{
@@ -1231,8 +1080,8 @@ func file_client_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   11,
+			NumEnums:      1,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

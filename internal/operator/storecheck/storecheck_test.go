@@ -79,7 +79,7 @@ func TestCheckSchedulesRepairOfEachBrokenLink(t *testing.T) {
 	log.AddRequest("key-0", "new", func(entry *receipt.RequestEntry) { entry.Commitment[0] ^= 1 })
 	published, store := log.Publish(), log.Store
 	for height := store.GetHeight() + 1; height <= 1500; height++ {
-		block := &protocol.Block{Version: protocol.CurrentBlockVersion, Height: height}
+		block := &protocol.Block{Version: protocol.MinProposedBlockVersion, Height: height}
 		if height != 500 && height != 1500 {
 			block.Parent = assert.RequireValue(store.ReadHeader(height - 1)).Block.ComputeDigest()
 		}

@@ -25,8 +25,8 @@ func ReadLedger(ctx context.Context, log *logclient.Client) (*governance.Ledger,
 		return nil, checkpoint, fmt.Errorf("read the proposals of the log: %w", err)
 	}
 	// An idle cluster has no block of this version after an upgrade, but its next block will be one.
-	if ledger.GetRulesVersion() < protocol.CurrentBlockVersion {
-		err = ledger.StartRules(protocol.CurrentBlockVersion)
+	if ledger.GetRulesVersion() < protocol.MinProposedBlockVersion {
+		err = ledger.StartRules(protocol.MinProposedBlockVersion)
 	}
 	return ledger, checkpoint, err
 }

@@ -93,7 +93,7 @@ func (f *fixture) appendBody(height uint64, kind protocol.EnvelopeKind, body []b
 	data := protocol.WrapBody(kind, blockTime.Add(time.Second), body)
 	envelope := assert.RequireValue(protocol.ParseEnvelope(data))
 	block := &protocol.Block{
-		Version: protocol.CurrentBlockVersion, Height: height, Parent: f.lastDigest, TimestampMS: uint64(blockTime.UnixMilli()),
+		Version: protocol.MinProposedBlockVersion, Height: height, Parent: f.lastDigest, TimestampMS: uint64(blockTime.UnixMilli()),
 		Envelopes: []protocol.EnvelopeRef{{Digest: envelope.Digest, Origin: 1, Size: uint32(len(data))}},
 	}
 	f.lastDigest = block.ComputeDigest()

@@ -15,7 +15,7 @@ import (
 func TestBlockAfterADiscardedOneIsNotCosigned(t *testing.T) {
 	store := assert.RequireValue(storage.Open(t.TempDir(), slog.New(slog.DiscardHandler), nil))
 	t.Cleanup(func() { assert.RequireNoError(t, store.Close()) })
-	stored := &protocol.Block{Version: protocol.CurrentBlockVersion, Height: 1}
+	stored := &protocol.Block{Version: protocol.MinProposedBlockVersion, Height: 1}
 	assert.RequireNoError(t, store.AppendBlock(protocol.FinalizedBlock{Block: stored}, nil))
 	// select chooses at random, so each attempt detects the defect with a probability of 1/2.
 	for range 64 {

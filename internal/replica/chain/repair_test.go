@@ -53,7 +53,7 @@ func TestEndOfContextInterruptsWaitForRepair(t *testing.T) {
 	data := protocoltest.SignSaltedRequests(identities.Genesis.ClusterID(), blockTime.Add(time.Second), "submitter-1", protocoltest.DeriveKey("submitter-1"), requests)
 	envelope := assert.RequireValue(protocol.ParseEnvelope(data))
 	block := &protocol.Block{
-		Version: protocol.CurrentBlockVersion, Height: blockCount + 1, Parent: f.GetLastBlock().ComputeDigest(), TimestampMS: uint64(blockTime.UnixMilli()),
+		Version: protocol.MinProposedBlockVersion, Height: blockCount + 1, Parent: f.GetLastBlock().ComputeDigest(), TimestampMS: uint64(blockTime.UnixMilli()),
 		Envelopes: []protocol.EnvelopeRef{{Digest: envelope.Digest, Origin: 1, Size: uint32(len(data))}},
 	}
 	f.Append(protocol.FinalizedBlock{Block: block}, []*state.Prepared{f.machine.Prepare(envelope)})

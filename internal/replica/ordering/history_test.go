@@ -13,8 +13,8 @@ import (
 
 func TestVoteLogThatContradictsTheStoreIsAForgedHistory(t *testing.T) {
 	t.Parallel()
-	stored := &protocol.Block{Version: protocol.CurrentBlockVersion, Height: 1, View: consensus.MakeView(1, 1)}
-	foreign := &protocol.Block{Version: protocol.CurrentBlockVersion, Height: 2, View: consensus.MakeView(1, 2), Parent: protocol.Digest{1}}
+	stored := &protocol.Block{Version: protocol.MinProposedBlockVersion, Height: 1, View: consensus.MakeView(1, 1)}
+	foreign := &protocol.Block{Version: protocol.MinProposedBlockVersion, Height: 2, View: consensus.MakeView(1, 2), Parent: protocol.Digest{1}}
 	// A start does not verify the signatures in its vote log.
 	nullification := &consensus.Certificate{Subject: consensus.Subject{Kind: consensus.Nullify, View: consensus.MakeView(2, 0)}, Signers: runningParties}
 	for name, messages := range map[string][]consensus.Message{

@@ -50,7 +50,7 @@ func finalizeFirstBlock(t *testing.T, isLaterOutput, isSyncFailing bool) int {
 	c := &cluster{t: t, observer: observer}
 	c.parties[1].directory = observer.disks[1].Directory
 	host := c.startParty(1)
-	block := &protocol.Block{Version: protocol.CurrentBlockVersion, Height: 1, View: consensus.MakeView(1, 1), TimestampMS: uint64(time.Now().UnixMilli())}
+	block := &protocol.Block{Version: protocol.MinProposedBlockVersion, Height: 1, View: consensus.MakeView(1, 1), TimestampMS: uint64(time.Now().UnixMilli())}
 	isPosted := host.postEvent(func(now time.Time) {
 		if isSyncFailing {
 			observer.disks[1].CutPower()

@@ -47,7 +47,7 @@ func TestStoppingLoopQueuesNoBlockAfterADiscardedOne(t *testing.T) {
 	c.parties[1].stop()
 	last := new(protocol.Block)
 	finalizeNextBlock := func(now time.Time) {
-		next := &protocol.Block{Version: protocol.CurrentBlockVersion, Height: last.Height + 1, View: consensus.MakeView(1, last.Height+1), ParentView: last.View}
+		next := &protocol.Block{Version: protocol.MinProposedBlockVersion, Height: last.Height + 1, View: consensus.MakeView(1, last.Height+1), ParentView: last.View}
 		if last.Height > 0 {
 			next.Parent = last.ComputeDigest()
 		}

@@ -67,7 +67,7 @@ func TestIdleVoteLogProvesThatItsLastRecordWasSynced(t *testing.T) {
 	waitUntil(t, "the first record is durable", func() bool {
 		return bytes.Contains(disk.ReadSynced(path), consensus.CreateFirstStartRecord(identities.Genesis, 1)[:32])
 	})
-	finalization := signFinalization(&protocol.Block{Version: protocol.CurrentBlockVersion, Height: 1, View: consensus.MakeView(1, 1)})
+	finalization := signFinalization(&protocol.Block{Version: protocol.MinProposedBlockVersion, Height: 1, View: consensus.MakeView(1, 1)})
 	host.postEvent(func(now time.Time) { host.loop.core.Receive(now, 2, finalization.Marshal()) })
 	directory := t.TempDir()
 	waitUntil(t, "a flipped bit in the last record is corruption", func() bool {

@@ -81,7 +81,7 @@ func (n *node) applyPrepared(prepared ...*state.Prepared) []*state.Outcome {
 }
 
 func (n *node) storeBlock(prepared []*state.Prepared) *protocol.Block {
-	block := &protocol.Block{Version: cmp.Or(n.blockVersion, protocol.CurrentBlockVersion), Height: n.store.GetHeight() + 1, TimestampMS: n.timestampMS}
+	block := &protocol.Block{Version: cmp.Or(n.blockVersion, protocol.MinProposedBlockVersion), Height: n.store.GetHeight() + 1, TimestampMS: n.timestampMS}
 	var envelopes [][]byte
 	for _, p := range prepared {
 		block.Envelopes = append(block.Envelopes, protocol.EnvelopeRef{Digest: p.Envelope.Digest, Origin: 1, Size: uint32(len(p.Envelope.Bytes))})

@@ -70,7 +70,7 @@ type testChain struct {
 func (c *testChain) appendBlocks(membership *protocol.Membership, label string, count, envelopeCount, interval int) *testChain {
 	for i := 1; i <= count; i++ {
 		height := uint64(len(c.blocks) + 1)
-		block := &protocol.Block{Version: protocol.CurrentBlockVersion, Height: height, View: consensus.MakeView(1, height)}
+		block := &protocol.Block{Version: protocol.MinProposedBlockVersion, Height: height, View: consensus.MakeView(1, height)}
 		if height > 1 {
 			block.Parent = c.blocks[height-2].Block.ComputeDigest()
 		}

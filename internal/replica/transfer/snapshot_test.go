@@ -95,7 +95,7 @@ func TestDelayedSnapshotIsDiscardedAfterCatchUp(t *testing.T) {
 	client := startClient(t, identities.Genesis, func(_ protocol.PartyID, conn *transport.Conn) {
 		for request := new(wire.StoreRequest); conn.Receive(request) == nil; {
 			if request.GetSnapshotPiece() != nil && replaysBlocks.Load() {
-				block := &protocol.Block{Version: protocol.CurrentBlockVersion, Height: 1}
+				block := &protocol.Block{Version: protocol.MinProposedBlockVersion, Height: 1}
 				assert.RequireNoError(t, store.AppendBlock(protocol.FinalizedBlock{Block: block}, nil))
 			}
 			conn.Send(&wire.StoreResponse{Snapshots: []*wire.SnapshotOffer{offer}, Records: EncodeRecords([][]byte{snapshot})})

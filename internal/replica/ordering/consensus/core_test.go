@@ -96,7 +96,7 @@ func TestFarFutureFloodIsBounded(t *testing.T) {
 			f.receiveMessage(1, &Vote{Subject: nullify, Signer: 1})
 			f.receiveMessage(1, &Vote{Subject: makeNullifySubject(nil, i), Signer: 1})
 			f.receiveMessage(1, &Vote{Subject: Subject{Kind: Finalize, View: view}, Signer: 1})
-			f.receiveMessage(1, &Proposal{Block: &protocol.Block{Version: protocol.CurrentBlockVersion, View: view}})
+			f.receiveMessage(1, &Proposal{Block: &protocol.Block{Version: protocol.MinProposedBlockVersion, View: view}})
 			f.receiveMessage(1, &Certificate{Subject: nullify, Signers: protocol.NewPartySet(1, 2, 3, 4, 6)})
 		}
 	}
@@ -182,14 +182,14 @@ func TestVotedBlockIsKeptUntilStoredWithCertificate(t *testing.T) {
 }
 
 func TestVerifyFinalizationRejectsOtherCertificates(t *testing.T) {
-	block := &protocol.Block{Version: protocol.CurrentBlockVersion, Height: 1, View: 1}
+	block := &protocol.Block{Version: protocol.MinProposedBlockVersion, Height: 1, View: 1}
 	valid := makeCertificate(makeSubject(Finalize, block))
 	repeated, fourSigners := *valid, *valid
 	repeated.Signatures[1] = repeated.Signatures[0]
 	fourSigners.Signers = fourSigners.Signers.Without(5)
 	for name, message := range map[string]Message{
 		"notarization":       makeCertificate(makeSubject(Notarize, block)),
-		"another block":      makeCertificate(makeSubject(Finalize, &protocol.Block{Version: protocol.CurrentBlockVersion, Height: 2, View: 1})),
+		"another block":      makeCertificate(makeSubject(Finalize, &protocol.Block{Version: protocol.MinProposedBlockVersion, Height: 2, View: 1})),
 		"repeated signature": &repeated,
 		"four signers":       &fourSigners,
 		"single vote":        signTestVote(1, valid.Subject),

@@ -177,7 +177,7 @@ func (f *fixture) receiveVotes(subject Subject, signers ...protocol.PartyID) {
 
 // makeBlock returns a child of parent, which is nil for the first block.
 func (f *fixture) makeBlock(view uint64, parent *protocol.Block) *protocol.Block {
-	block := &protocol.Block{Version: protocol.CurrentBlockVersion, Height: 1, View: view, TimestampMS: uint64(f.now.UnixMilli())}
+	block := &protocol.Block{Version: protocol.MinProposedBlockVersion, Height: 1, View: view, TimestampMS: uint64(f.now.UnixMilli())}
 	if parent != nil {
 		block.Height, block.ParentView, block.Parent = parent.Height+1, parent.View, parent.ComputeDigest()
 	}

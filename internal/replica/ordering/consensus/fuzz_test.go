@@ -7,7 +7,7 @@ import (
 )
 
 func FuzzParseFinalization(f *testing.F) {
-	block := &protocol.Block{Version: protocol.CurrentBlockVersion, Height: 1, View: 1}
+	block := &protocol.Block{Version: protocol.MinProposedBlockVersion, Height: 1, View: 1}
 	expected := makeSubject(Finalize, block)
 	f.Add(makeCertificate(expected).Marshal())
 	for _, message := range listSampleMessages() {

@@ -10,7 +10,7 @@ import (
 )
 
 func listSampleMessages() []Message {
-	block := &protocol.Block{Version: protocol.CurrentBlockVersion, Height: 1, View: MakeView(1, 1), TimestampMS: uint64(simEpoch.UnixMilli()), Envelopes: []protocol.EnvelopeRef{makeEnvelopeRef(1)}}
+	block := &protocol.Block{Version: protocol.MinProposedBlockVersion, Height: 1, View: MakeView(1, 1), TimestampMS: uint64(simEpoch.UnixMilli()), Envelopes: []protocol.EnvelopeRef{makeEnvelopeRef(1)}}
 	vote, certificate := signTestVote(1, makeSubject(Notarize, block)), makeCertificate(makeSubject(Finalize, block))
 	query := Query{Challenge: [32]byte{1}, Sequence: 1}
 	return []Message{
@@ -28,7 +28,7 @@ func listSampleMessages() []Message {
 }
 
 func TestMessagesRoundTrip(t *testing.T) {
-	largest := &Proposal{Block: &protocol.Block{Version: protocol.CurrentBlockVersion}}
+	largest := &Proposal{Block: &protocol.Block{Version: protocol.MinProposedBlockVersion}}
 	for range protocol.MaxBlockEnvelopes {
 		largest.Block.Envelopes = append(largest.Block.Envelopes, protocol.EnvelopeRef{Origin: 1})
 	}

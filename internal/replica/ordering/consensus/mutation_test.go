@@ -38,7 +38,7 @@ var mutations = []mutation{
 	{"FirstSlotNeedsNoNullification", "pipeline.go", "slices.Contains(c.term.firstParents, block.Parent)", "true"},
 	{"ParentIsNotPrecedingSlot", "pipeline.go", "block.Parent == precedingDigest", "true"},
 	{"ChildOfPendingBlockNotarized", "pipeline.go", "isParentVoted && verdict == protocol.BlockValid", "verdict == protocol.BlockValid"},
-	{"Version1Notarized", "pipeline.go", "block.Version != protocol.CurrentBlockVersion || ", ""},
+	{"Version1Notarized", "pipeline.go", "block.Version != protocol.MinProposedBlockVersion || ", ""},
 	{"HeightNotChecked", "pipeline.go", "block.Height != parent.Height+1 || ", ""},
 	{"TimeMayDecrease", "pipeline.go", "blockMS >= parentMS && ", ""},
 	{"TimeMayBeAhead", "pipeline.go", "blockMS <= max(parentMS, clockMS+skewMS) && ", ""},

@@ -81,7 +81,7 @@ func (c *Core) proposeBlock(view uint64, parentDigest protocol.Digest) {
 	}
 	timestampMS := max(c.getClockMS(), parent.block.TimestampMS)
 	block := &protocol.Block{
-		Version:     protocol.CurrentBlockVersion,
+		Version:     protocol.MinProposedBlockVersion,
 		Height:      parent.block.Height + 1,
 		View:        view,
 		ParentView:  parent.block.View,
@@ -161,7 +161,7 @@ func (c *Core) hasValidParent(block *protocol.Block, precedingDigest protocol.Di
 }
 
 func (c *Core) checkProposal(block, parent *protocol.Block, ancestors []*protocol.Block) protocol.Verdict {
-	if block.Version != protocol.CurrentBlockVersion || block.Height != parent.Height+1 || block.ParentView != parent.View ||
+	if block.Version != protocol.MinProposedBlockVersion || block.Height != parent.Height+1 || block.ParentView != parent.View ||
 		!isValidTime(block.TimestampMS, parent.TimestampMS, c.getClockMS()) {
 		return protocol.BlockInvalid
 	}

@@ -104,7 +104,7 @@ func (s *simulation) alterBlock(block *protocol.Block) {
 			block.Envelopes = []protocol.EnvelopeRef{makeEnvelopeRef(s.random.IntN(len(s.envelopes)))}
 		}
 	case 8:
-		block.Version = protocol.CurrentBlockVersion - 1
+		block.Version = protocol.MinProposedBlockVersion - 1
 	default:
 		block.TimestampMS++
 	}

@@ -28,7 +28,7 @@ func (s *schedule) writePreviousEpoch() {
 	var blocks []protocol.FinalizedBlock
 	var last protocol.Switch
 	for view := MakeView(1+s.random.Uint64N(9), 1+s.random.Uint64N(9)); len(blocks) == 0 || s.drawBool(0.7); view++ {
-		block := &protocol.Block{Version: protocol.CurrentBlockVersion, Height: last.Height + 1, View: view, ParentView: last.View, Parent: last.BlockDigest}
+		block := &protocol.Block{Version: protocol.MinProposedBlockVersion, Height: last.Height + 1, View: view, ParentView: last.View, Parent: last.BlockDigest}
 		last = s.checker.appendEarlierBlock(block)
 		blocks = append(blocks, protocol.FinalizedBlock{Block: block})
 	}

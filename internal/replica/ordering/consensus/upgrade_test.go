@@ -59,7 +59,7 @@ func TestUpgradeKeepsFinalizationThatOnePartyHolds(t *testing.T) {
 	waitForPhase(t, s, PhaseRejoined, s.hosts...)
 	for _, h := range s.hosts {
 		last, first := h.chain[finalHeight-1].Block, h.chain[finalHeight].Block
-		if last.ComputeDigest().String() != finalDigest || first.Version != protocol.CurrentBlockVersion {
+		if last.ComputeDigest().String() != finalDigest || first.Version != protocol.MinProposedBlockVersion {
 			t.Errorf("%s has block %s and then version %d, expected %s and the current version", h.id, last.ComputeDigest(), first.Version, finalDigest)
 		}
 	}

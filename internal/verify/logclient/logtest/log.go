@@ -55,7 +55,7 @@ func (c *Cluster) ListSetUpEntries() [][]byte {
 		submitterKey := protocoltest.GetPublicKey(protocoltest.DeriveKey(SubmitterID))
 		c.proposal = c.ApproveProposal(governance.CreateKeys(KeyIDs), governance.AddSubmitter(SubmitterID, submitterKey), governance.GrantKeys(SubmitterID, KeyIDs))
 	}
-	entries := [][]byte{c.Genesis.MarshalStartEntry(TimestampMS), governance.MarshalRulesEntry(TimestampMS, protocol.CurrentBlockVersion)}
+	entries := [][]byte{c.Genesis.MarshalStartEntry(TimestampMS), governance.MarshalRulesEntry(TimestampMS, protocol.MinProposedBlockVersion)}
 	for i, record := range c.ceremonies.Log {
 		if i == c.logKeyRecordCount {
 			entries = append(entries, c.proposal...)
@@ -154,7 +154,7 @@ func (l *Log) ExtendTo(size uint64, prefix string) *Log {
 func (l *Log) storeEntries() {
 	envelope := append(l.envelope, 0)
 	block := &protocol.Block{
-		Version: protocol.CurrentBlockVersion,
+		Version: protocol.MinProposedBlockVersion,
 		Height:  l.Store.GetHeight() + 1, Parent: l.parent, Envelopes: []protocol.EnvelopeRef{{Origin: 1, Size: uint32(len(envelope))}},
 	}
 	err := l.Store.AppendBlock(protocol.FinalizedBlock{Block: block}, [][]byte{envelope})
