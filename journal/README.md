@@ -56,6 +56,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 
 - [Storage layout](storage-layout.md)
 - [A log for years](long-log.md)
+- [A log for ten years: a design](ten-year-log.md)
 - [Filters for the request ID index](id-filters.md)
 - [Keeping the request ID index complete](index-completeness.md)
 - [A test disk that loses unsynced writes](power-loss-tests.md)

@@ -1,0 +1,351 @@
+# A log for ten years
+
+**This is a design.** [The order of work](#order-of-work) says which parts exist. Figures are calculated from the measurements in
+[A log for years](long-log.md) and [Filters](id-filters.md), unless they say otherwise.
+
+## Problem
+
+Payment records are kept for ten years, which is N = 4 × 10^11 entries: 1,270 a second on average, and 100,000 at the peak. An entry takes 86 bytes
+of chunk, 4.3 of branches, 78 of chain and 16 of index. Today all of that is local, the filters take 1.2 bytes of memory an entry, `/status` examines every segment, and
+a party with an empty disk downloads and indexes every entry before it applies a block. That is 74 TB of disk, 480 GB of memory, and four days at 1 Gbit/s.
+
+| Goal | Mechanism |
+|---|---|
+| A party with an empty disk counts again in a minute, plus the transfer of the keys' state. | [It asks its peers about old IDs](#rejoining-before-the-index-is-complete). |
+| Old data is in a directory or bucket, whose failure costs only the requests for old data. | [The archive](#the-archive) and [held chunks](#old-entries-never-delay-apply) |
+| Memory is a setting, and a fresh ID costs at most two disk reads. | [One run without a filter in each partition](#the-index) |
+| A restart takes 5 s. | [Resolution records, and no visit of every segment](#a-restart-in-5-s) |
+
+Request IDs stay arbitrary, exact and permanent.
+
+| Term | Meaning |
+|---|---|
+| index key | The bytes under which an entry is indexed: its request ID or, for a UUID logged under version 5, the lower-case form with hyphens. |
+| lookup keys | For an envelope: each request ID and each `replaces`, both as its own bytes and, for a UUID, in that form. They depend only on the envelope's bytes, never on the rules or the state. |
+| matches | The entries whose index key is one of an envelope's lookup keys. `Apply` reaches every verdict about an ID from them alone. |
+| old entry | One that was logged more than `oldEntryAge`, one day, ago. No party deletes a younger chunk. |
+| joiner | A party whose own index does not yet cover the entries below S, the tree size of the snapshot that it has installed. |
+| sealed segment | A full segment below the newest durable snapshot. |
+
+## Components
+
+`storage.Store` keeps the writer (append, sync, snapshot) and the reads. The other components get only the interfaces below, and never the store.
+
+```go
+// Source supplies unverified records: an archive, the peers, or the held chunks.
+type Source interface {
+	// FetchRecords returns a non-empty prefix of requested that verify has accepted.
+	FetchRecords(ctx context.Context, requested RecordRange, verify func(records [][]byte) error) ([][]byte, error)
+}
+
+// Reader is the one read path. It tries the local file, the held chunks, the archive and the
+// peers, as far as reach allows, and returns only what it has verified.
+func (r *Reader) ReadRecords(ctx context.Context, requested RecordRange, reach Reach) ([][]byte, error)
+
+// Bucket is a directory or an S3 bucket.
+type Bucket interface {
+	PutObject(ctx context.Context, name string, content io.Reader, size int64) error
+	ReadObject(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error)
+	ListObjects(ctx context.Context, prefix string) iter.Seq2[ObjectInfo, error]
+}
+
+// Unit is one kind of stored data, as the scrubber and the repairer see it: the log, the chain, the index, the snapshots or the archive.
+type Unit interface {
+	CountRanges() uint64
+	VerifyRange(ctx context.Context, number uint64, throttle Throttle) error
+	RepairRange(ctx context.Context, number uint64) error
+}
+```
+
+| Reach | Sources | Callers |
+|---|---|---|
+| `Local` | file, held chunks | `Apply`, the scrubber, a peer's request with `local_only` |
+| `Archive` | and the own archive | any other request of a peer. A request is never forwarded, so there is no cycle. |
+| `Peers` | and the peers; they are asked too once the archive has been silent for 200 ms | intake, messages for lookups, public readers, repair, backfill |
+
+| Component | Job | Own state |
+|---|---|---|
+| scrubber | calls `VerifyRange` for each range of each unit, at a fixed rate | its position |
+| repairer | calls `RepairRange` for each range that a read has reported, and verifies it again | `damaged` |
+| inventory | finds absent files and records, in the background | the result of its last pass |
+| backfill | fetches what a snapshot has skipped, and builds the index | the missing ranges |
+| archiver | uploads sealed segments, reads them back, and deletes local copies | the catalog |
+| resolver | finds an envelope's matches, from the index or from peers, and holds their chunks | `held/`, `resolutions/` |
+
+A log record is verified by the digest in its parent, a message by its entry's commitment, and a block by its child's parent digest. So no source is trusted. An absent
+record is `ErrUnavailable` or `ErrCorrupt`, and never means that an ID is unused. Remote reads have three separate pools of permits, for intake, for public readers and for
+background work, so that none can starve another. A public reader without a permit gets 503 with `Retry-After`.
+
+## Rejoining before the index is complete
+
+1. The party installs a snapshot that three peers offer, as today. It does so when it is `RetainedBlockCount` blocks or 2^22 entries behind, or is a pending member.
+   It first records S, and the missing ranges of the log and the chain, in `progress`.
+2. It fetches the entries that its signers need, which the state lists, with their attachments and branches. That is 10 kB for each independent key.
+3. It opens an empty second index, `ids-recent/`, for the entries from S on. The main index `ids/` keeps what it has, [0, E). A further snapshot replaces `ids-recent/` and S.
+4. It applies the blocks above the snapshot and rejoins consensus as today. An envelope's matches are those in `ids-recent/`, and those below S that three peers state.
+5. The backfill extends `ids/` in log order: from the [archive's copy](#the-copy-of-the-index), and then from verified chunks. When E reaches S, the party stops asking and starts answering.
+   When E reaches the tree size, the writer switches to `ids/` between two blocks and deletes `ids-recent/`. A start that finds E ≥ the snapshot's size deletes it too.
+
+The two indexes need not share a fingerprint key, so step 3 never waits for the bucket. A party that has lost only `ids/` takes the same path, with S from its own snapshot.
+While E < S, the public lookup of an ID that neither index has gets 503, never 404.
+
+### Messages
+
+The `control` lane carries them, because a bulk response on the `store` lane would delay a vote. A party sends a query only to a peer whose heartbeat has `indexed_size` ≥ S.
+
+```proto
+message MatchQuery {
+  uint64 tree_size = 1;           // S
+  bytes root = 2;                 // of the first S entries
+  uint32 rules_version = 3;       // the definition of index keys and lookup keys; 5
+  repeated bytes digests = 4;     // at most 256 envelopes
+  repeated uint64 heights = 5;    // for each, the block that has it, or 0
+}
+message MatchAnswer {
+  uint64 tree_size = 1;
+  bytes root = 2;
+  uint32 rules_version = 3;
+  bytes digest = 4;
+  repeated uint64 indexes = 5;    // the matches below S: confirmed, ascending, without repetition
+  bool is_known = 6;              // false, and no indexes, if the peer cannot answer
+}
+```
+
+The heartbeat gets `indexed_size`: the size up to which the sender's own index covers every entry from 0. `RecordRange` gets `local_only`.
+
+A peer answers only if its own index covers [0, S), its tree has that root at S, and it has read every candidate. It answers from the probe that it has made for the envelope anyway,
+or from the block's [resolution record](#a-restart-in-5-s), so a joiner normally causes no disk read. Any other probe is charged to the requester's transfer budget, 4 KiB for each key.
+It keeps a query for an envelope that has not arrived for one grace period, at most 4,096 for each peer.
+
+The joiner asks all such peers when the envelope arrives. It asks a peer again when that peer acknowledges the envelope, and after a backoff. The tally is part of the mempool's core, so the simulation covers it.
+It keeps the first known answer of each party, and is decided by three equal ones. The joiner then fetches the listed chunks and their branches, and computes their index keys itself.
+That takes one round trip for fresh IDs, half of which overlaps the proposal, and two for retries. So a quorum that needs a joiner is about 15 ms slower.
+
+### Safety
+
+Let M(e, S) be the matches of envelope e below S. A party is faulty if it lies or its index is wrong. At most two of an epoch are.
+
+1. **M(e, S) never changes.** The root fixes the first S entries. An entry's index key depends on its bytes and on whether the rules entry of version 5 precedes it, which is in the same prefix. The lookup keys depend on e, which its digest fixes.
+   So the time of an answer does not matter, nor does the block that later has e.
+2. **Three equal answers are M(e, S).** They come from three authenticated members of the joiner's epoch, so one is not faulty, and it has computed the set from its own complete index and the entries' bytes.
+   The answer repeats S, the root, the version and the digest, so one for another snapshot or envelope is never counted. Equality is that of the whole list. Two liars can neither add an entry nor omit one.
+3. **The joiner has the matches from S on.** It has appended each such entry itself, and indexed it before it became readable. The two parts are adjacent, because S is the size of its own snapshot.
+4. **So `Apply` gets the same input as at a complete party,** by induction on the blocks, and yields the same entries and refusals. The joiner still checks each signature, grant and limit, and stores each block before it cosigns.
+
+| Trap | Why it is closed | Test |
+|---|---|---|
+| An ID in another spelling | The lookup keys contain both forms whatever the block's version, and `Apply` decides which match counts. An entry from before version 5 has its own bytes as its index key at every party. | old upper-case entry, new lower-case entry, and each as retry, conflict and cancellation |
+| `replaces` names an entry below S | It is a lookup key, also in an envelope that is later refused. | a replacement of the oldest payout, with the same and with another key |
+| The first payout is logged between the answer and `Apply` | Its index is at least S, so part 3 finds it. | both in consecutive blocks |
+| Two peers say "none", and the others are silent | Two answers decide nothing. The joiner waits and is behind. Silence, `is_known = false` and a missing chunk are never absence. | two liars, with the honest answers delayed |
+| A peer lists an entry that does not exist or match | The joiner fetches only after three equal answers. If a fetched entry is then no match, three parties are faulty, and it stops as diverged. | three liars |
+| Joiners confirm each other | A joiner does not answer, not even from a resolution record that rests on answers. Every answer is first-hand. | three joiners with two liars: no progress and no wrong entry |
+| The epoch ends | Undecided tallies are dropped with the connections, so votes of two epochs never add up. Decided ones stay true by 1. Blocks of an ended epoch are asked of the current members. | one liar in each of two epochs, and a departed one |
+| Retired keys answer a party that has not seen the switch | A departed party counts in its epoch until all members hold the proof, as for snapshots. The joiner asks only under the snapshot's rule of five connected peers. At the switch it also compares its root with the proof's. | the existing forged-epoch tests, with a joiner |
+| The joiner restarts | `progress` has S before the snapshot is installed. Without a valid `progress`, S is the size of the snapshot from which it starts, and `ids-recent/` is discarded. | power loss at each write |
+
+**Safety holds for any number of joiners, and liveness for two.** With two faulty parties and j joiners, 5 − j honest parties can answer, and three are needed. So a third joiner counts as faulty, and `custody status`
+says so. Nobody waits for ever: the backfill needs only data, from any one source.
+
+**What is given up.** Three faulty parties can make a joiner cosign a duplicate ID. They can already give a wiped party a false snapshot, but that exposure lasted seconds, and this one lasts until the index is complete.
+So a merge of the index reports two pairs with equal fingerprints, and the party stops as diverged if their entries have one index key.
+
+A joiner is not `complete` until it has its own index and every old record, locally or in its archive. Planned work waits for that, and a departing party keeps its archive until its successor is complete.
+
+## Old entries never delay Apply
+
+`Apply` reads with reach `Local`, and the mempool hands a block to the chain only when each envelope is **resolved**: its matches below the end of the index's runs are known, and their chunks are local or held.
+
+1. Intake searches the index, in parallel with the spool's fsync. A candidate below the first entry that is not old makes the envelope an **old envelope**. Its chunks are read with reach `Peers`, appended to `held/` unless their segment is local, and synced.
+2. **A replica acknowledges an envelope, and votes for a block, only when that envelope, or each of the block's, is resolved.** The leader's proposal is a vote, so the leader never proposes an old envelope early, and a joiner none.
+   A leader that has not resolved a ready envelope may still propose it by digest, as today, because every notarization has two other honest voters.
+3. Five acknowledgements mean that three honest parties hold the chunks on disk. A party that lacks them asks those that have acknowledged, with `local_only`, beside its own archive.
+4. An acknowledgement states `old_chunk_count`. If the third-highest count is positive, the envelope becomes ready only with seven acknowledgements, or after one grace period and the transfer time of that many chunks.
+   So a party with a slow bucket has fetched them from its peers before a block waits for its vote. The leader's timer starts at that moment too.
+5. An unresolved envelope counts against its submitter's quota, and expires like any other. The permits for intake, 64 reads at a time, are divided equally among the submitters.
+   An old envelope's other requests wait with it. So the SDK splits an envelope that a party reports as old and that has no outcome after 1 s: the report lists the old positions, and the fresh requests are sent again without them. A retry is always safe.
+
+If every bucket is down, an old envelope gets no five acknowledgements and is never proposed. Its caller gets `unavailable`, and nothing else waits. A faulty leader that proposes it gets no notarization, and is replaced, as for an envelope that it withholds.
+
+**Deletion has two steps,** because a chunk that was local at the acknowledgement must still be there for `Apply`, for a replay and for the peers. The archiver first marks a segment as *leaving*, from when intake copies its chunks to `held/`.
+It deletes the file once `RetainedBlockCount` further blocks and `MaxEnvelopeLifetime` of block time are below a durable snapshot. Held chunks are kept for as long, up to 1 GiB; beyond that the oldest that the newest snapshot covers go first.
+A party that is further behind takes a snapshot.
+
+**A false hit would break rule 2,** since it occurs at one party only, and no peer holds that chunk. That is why fingerprints must be [wide](#the-index) before any chunk is deleted.
+
+An entry's branches are always local, so the inclusion proof of a retry needs only its chunk. A lookup also needs the message. The relay reads that with reach `Peers`, after `Apply`, and `archived` remains for a message that no source supplies.
+
+## The archive
+
+```toml
+[archive]
+url = "s3://bucket/prefix"          # or an absolute directory
+endpoint = "https://s3.example"     # TLS, unless it is a loopback address
+credentials_file = "s3-credentials" # static; no instance metadata is queried
+local_retention = "720h"            # at least 48h; without it nothing is deleted
+```
+
+The client library is `minio-go/v7`, which needs one module where the AWS SDK needs a dozen. The replica never deletes an object, so the bucket can have an object lock and versioning.
+
+| Object | Content |
+|---|---|
+| `NUMBER.segment` | A segment of the chain, under the name that `store archive` gave it. So an existing archive opens. |
+| `log/level-L/NUMBER.segment`, `attachments/NUMBER.segment` | The other tables. Only level 0 is ever deleted locally. |
+| `ids/KEY/NUMBER.pairs` | The index segment of the entries [NUMBER × 2^24, (NUMBER + 1) × 2^24). KEY is the first 8 bytes of the SHA-256 hash of the fingerprint key. |
+| `catalog` | What this party has verified there. The store keeps a copy. |
+
+An object of a table is a segment file with its records in order, so a record costs two ranged reads: the slot, and then the data. The archiver does this for each sealed segment:
+
+1. It reads and verifies each local record. The chain's last block must be the parent of a block that is already authenticated, which for a first run is today's walk down from the snapshot.
+2. It uploads the segment, unless an object of that name exists and passes step 3.
+3. It reads the whole object back, and verifies each record against the tree or the parent digests.
+4. It adds the segment to the catalog, locally and then in the bucket.
+5. Once the last record is older than `local_retention`, the index segment that covers it is in the catalog, and the index is wide, it repeats step 3 unless that is under a day old, and deletes the file in the two steps above.
+   The chunks of all entries other than requests, cancellations and derived keys are first copied to the sparse table `log/kept/`, so signers and readers of governance never need the bucket.
+
+A crash repeats a step. A failed step is retried with a backoff, raises an alert, and deletes nothing. A bucket can still lose an object later. The inventory lists the bucket once a day, and the scrubber reads it at 4 MiB/s, which is one pass in half a year at the full size.
+Either reports damage, which is repaired from the peers' archives and uploaded again. So the seven archives must not share a provider's account.
+
+### The copy of the index
+
+Peers cannot check another party's index, and a missing pair would log an ID twice. So the party authenticates its copy itself.
+
+An **index segment** is computed from verified chunks, not from the local index, and is written once. It has the header `CSTDIPRS` 1, a table, and the pairs of 16 bytes in order of fingerprint. The table has, for each of the 16 partitions,
+the number of pairs and the SHA-256 digest of each 65,536 of them. The table's digest is in the catalog, so a ranged read of one partition can be verified.
+
+The **catalog** has the header `CSTDCATL` 1, a random nonce, and one AES-256-GCM ciphertext. Its key is derived by HKDF-SHA-256 from the replica's secret, with the cluster ID and `custody/archive-catalog/v1`. The plaintext is:
+
+| Field | Size |
+|---|---|
+| the fingerprint key, and the rules version of the index keys | 16 + 1 |
+| a tree size and root, and a block's height and digest, which cover everything listed | 8 + 32 + 8 + 32 |
+| for each table, the ranges of verified segments | 4 + 16 each |
+| for each index segment from 0, the digest of its table | 4 + 32 each; 763 kB at the full size |
+
+A rebuilt party accepts the catalog if it decrypts, and its own tree has that root at that size. It takes the listed chain segments as its own once the blocks that it has backfilled link down to the catalog's block.
+An old catalog only covers less, and a forged one fails. After a change of the replica's secret the running party writes the catalog again. Without a valid catalog, as for a successor or an archive of `store archive`, the objects are only a source: the party
+reads and verifies all of them, and indexes the chunks.
+
+To restore the index, it merges for one partition at a time that partition of 256 index segments into a run, and then those runs into one. The same procedure rebuilds a damaged run, from a sixteenth of the copy instead of the whole log.
+
+## The index
+
+**Fingerprints have 80 bits.** A fresh ID hits one of n fingerprints of b bits with probability n / 2^b.
+
+| Bits | False hits a day in the tenth year | Pair | Index |
+|--:|--:|--:|--:|
+| 48 | 156,000 | 12 bytes | 5.9 TB |
+| 64 | 2.4 | 14 bytes | 6.2 TB |
+| 80 | 0.00004, or 0.07 in all ten years | 16 bytes | 7.0 TB |
+
+Each hit is still confirmed against the entry, so the answer stays exact. A run of version 4 has pages of 4 KiB, the unit of the device, with up to 255 pairs of fingerprint (10) and index (6), and 240 for each home page. With parity that is 17.6 bytes a pair.
+Filters take the first 64 bits.
+
+**There are no fence pointers.** The home page follows from the fingerprint, as today, and about 1% of the lookups continue into the next page. Fence pointers for 1.7 × 10^9 pages would take 7 GB or more.
+
+**One rule bounds the reads: a partition has at most one run without a filter.** The setting `filter_memory` is the budget, by default half of the memory as today. It goes to the smallest runs first, so each partition's oldest run, its **base**, loses its filter first.
+When the runs other than the bases need more than 7/8 of the budget, the partition in which they are largest is merged into its base. A fresh lookup key then costs one read of the base, 0.01 for the next page and 0.05 for false positives.
+The second read is the reserve for a burst that outruns the merges. A UUID in another spelling is two lookup keys. Its own bytes are looked up only in runs that the manifest marks as having such an index key.
+
+Each partition is merged in turn, so on average it is half full, and a budget for F pairs rewrites the bases once in 1.75 F entries. The smaller merges write each pair about 28 times.
+
+| `filter_memory` | F | Writes of each pair in the tenth year | Written a day | At 100,000/s, unless deferred |
+|--:|--:|--:|--:|--:|
+| 2 GiB | 1.8 × 10^9 | 156 | 300 GB | 275 MB/s |
+| 8 GiB | 7.2 × 10^9 | 60 | 115 GB | 105 MB/s |
+| 32 GiB | 2.9 × 10^10 | 36 | 70 GB | 63 MB/s |
+
+That is at most 0.04 drive writes a day. Merges of partitions are paced at 100 MB/s. Half an hour at the peak is 2.5% of F at 8 GiB, well within the last eighth of the budget. A base has 440 GB, which is also the free space that its merge needs.
+
+**The cost of a read is the open risk.** The peak needs 106,000 random reads of 4 KiB a second, which one NVMe device serves. But a read through the page cache took 33 to 47 µs of CPU time on the measured virtual machine, which would be four of a party's eight cores.
+Direct I/O with one `io_submit` for an envelope should take about 5 µs. Measure that before anything else in this package of work.
+
+**Migration.** A 48-bit pair cannot be widened without its ID. So at the activation the backfill builds a wide index in `ids-wide/` from the local chunks, under a new key, while `ids/` goes on serving. It replaces `ids/` by the switch of step 5 above.
+A year of the present volume, 1.5 × 10^10 entries, takes about three hours and 260 GB. One run reader serves both widths, with the pair and page sizes as parameters of the format.
+
+## A restart in 5 s
+
+| Cost that grows today | Change |
+|---|---|
+| The replay looks up each ID, with up to 14 reads until the filters are loaded. | Each applied block gets a **resolution record** in the record log `resolutions/`: its height and digest, whether the party's own index was complete, and the position and match indexes of each envelope that has any. A replay uses it and searches nothing. It is not synced, and without it the replay searches or asks again. Records are kept as long as held chunks. |
+| The filters load for 9 s at 8 GiB. | They load smallest first, as today. Sizes grow by a factor of five, so after 2 s a lookup reads only two runs. |
+| `/status` examines the file of every segment. | It examines the last segment of each table, and reports the inventory's last pass for the others. With `local_retention` that pass is short. A command that gates planned work asks for a fresh pass. |
+| A start syncs and visits the segments between the index's end and the snapshot. | The backfill does that, for one range at a time. |
+| Each snapshot writes `attachment-list` again. | It is written only when it has grown, or covers 2^24 fewer entries than the tree. |
+| The snapshot has all public keys and the whole state. | See below. |
+
+### Snapshots
+
+Ten million keys and snapshots by time change the same file, so version 3 serves all three purposes.
+
+- It has the block, the tree's edge, the height and index of the activation of version 5, the small part of the state, and the digests of **pages** of at most 256 KiB. The pages hold the public keys of the tree and the state of each key.
+  They are stored and fetched by digest (`StoreRequest.snapshot_pages`), so a snapshot writes only the changed ones, and a joiner whose snapshot is dropped by its peers keeps what it has and fetches the difference to the next.
+- A snapshot is due after a block whose height is a multiple of `SnapshotBlockInterval`, or which is at least 1 s of block time and 32,768 entries after the last due one. The snapshot has that time and size, so all parties agree. A replay is then at most 100,000 entries at the peak, or 0.3 s.
+- A party retains the last four, and the last two at multiples of `SnapshotBlockInterval`, which last for 40 s or more.
+- Nothing about the index, the archive or the local retention is in a snapshot.
+
+## Formats, and when they start
+
+Until the first block of version 5 is durable, a party must be able to return to the previous release. The chain then calls `Store.ActivateVersion5(height, index)`, and a snapshot of version 3 implies it.
+
+| Change | Starts |
+|---|---|
+| The components, the read path, store options, `filter_memory` and its merge rule, the faster start | at once; no file changes |
+| Uploads, the catalog, reading through the archive, deleting segments of the chain, `resolutions/` | at once; the previous release ignores the new files, and `archived` is still written |
+| Segments of version 2 | with each table's first segment that begins after the activation |
+| Runs of version 4, manifest 5 (the width, the first covered index, the mark for other spellings) | at the activation, by the migration |
+| `progress` 3 (S, and lists of missing ranges for the log and the chain), `ids-recent/`, `MatchQuery`, `indexed_size` | with a snapshot of version 3. An older snapshot is installed as today. |
+| `held/` (a record is a chunk's number (8) and its encoding), `old_chunk_count`, rules 1 to 5 of old entries, `log/kept/`, deleting chunks | at the activation |
+| Snapshots of version 3, and their heights | after the first block of version 5 |
+
+A **segment of version 2** has the cluster ID (32) after the file header. Its checksums are seeded with the record's number plus the first 8 bytes of SHA-256(cluster ID ‖ table ID). The segment's number alone decides which version is expected, so
+a file of another cluster, table or version is ordinary corruption. The check of parent digests stays, for forks and for the segments of version 1.
+
+## Roofline
+
+With 8 GiB of filters, 30 days of local retention and 100 MB/s of transfer:
+
+| | One year, 4 × 10^10 | Ten years |
+|---|--:|--:|
+| Local disk: index, branches, 30 days, free space | 0.7 + 0.2 + 0.5 + 0.05 = 1.5 TB | 7.0 + 1.7 + 0.5 + 0.45 = 9.7 TB |
+| Archive | 7.4 TB | 74 TB |
+| Memory for the log | 8 GiB | 8 GiB |
+| Random reads/s at 12,000 and 100,000 payouts/s | 12,700 and 106,000 | the same |
+| Until a wiped party counts: snapshot, ceremony entries, 10 s of blocks, rejoin | about 10 s with 2,000 keys; 30 s more for 3 GiB of keys | the same |
+| Until it is complete, from its own archive: index segments and branches | 2.3 hours | 23 hours |
+| Until its index is complete, from peers alone; until it is complete | 10 hours; 19 hours | 4.2 days; 7.8 days |
+| Retries of scattered old entries: 64 reads at a time, two requests of 30 ms each | 1,000/s | the same |
+
+On the reference network's 100 Mbit/s, transfers from peers take twelve times as long. A successor should then be given a copy of its predecessor's archive.
+
+## Rejected options
+
+All were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| IDs that contain their time, with an index of seven days | Everything would be flat, but IDs must stay arbitrary, and a retry with a fresh time pays twice. |
+| One deterministic index whose root is in the snapshot, with proofs of absence | Merges become part of consensus, a shared hash lets submitters aim at pages, and proofs need 115 Mbit/s at 12,000/s. |
+| A joiner that cosigns what three others have cosigned | Three parties could log what they like. |
+| A joiner that votes before it has its answers | It saves 15 ms, but a notarization could then have only one honest holder of an old chunk. |
+| Answers inside the acknowledgements | It saves the same 15 ms for fresh IDs, but a catch-up needs the query anyway. Add it only if the measurement asks for it. |
+| Answers with the entries instead of their indexes | The salt could not be verified, and the receipt's proof needs the chunk. |
+| Two runs without filters in each partition | It writes less, but false positives then exceed two reads, and a burst has no reserve. |
+| Indexing old UUIDs under their lower-case form too, to save a lookup key | A submitter may have logged a million spellings of one UUID, which would all be candidates. |
+| Narrow and wide pairs in one run, without a migration | One year of narrow pairs gives five false hits a second at the peak, each a read from the bucket. |
+| Uploading the index's runs | The restore is a plain download, but the uploads are 600 bytes an entry instead of 16, objects must be deleted, and an error in the index is copied. |
+| The index in the bucket | Every fresh ID would wait for it. |
+| Archiving the lowest branches | It saves 1.6 of 9.7 TB, and puts the bucket into most consistency proofs. |
+| Encrypting the archive in the replica | The key would have to outlive the disk and every rotation, and its loss would lose the history. The archive needs the same protection as the data directory. |
+
+## Order of work
+
+Packages in one row are independent. Each leaves the service working.
+
+| Step | Packages | Done when |
+|---|---|---|
+| 1 | **A.** The components and the read path, with segment sizes as options | The existing storage tests pass. |
+| 2 | **B.** `filter_memory`, the merge rule and the cost of a read (`idindex`). **C.** `Bucket`, the archiver and the catalog, for the chain first; this removes `store archive`. **D.** The resolver, resolution records and the mempool's resolved state. **E.** Snapshots of version 3. **F.** Segments of version 2, and the status without a visit of every segment. | B: reads for each fresh ID at three sizes. C: a real S3 server, and a bucket that is slow, absent or lies at each step. D: a replay makes no search. |
+| 3 | **G.** Wide runs, and two indexes with their switch (after B). **H.** `MatchQuery` and its tally, in the simulation first (after D). **I.** Held chunks, rules 1 to 5 and the SDK's split (after C and D). | Each trap above has its test. With all buckets stopped, fresh payouts keep their p99. |
+| 4 | **J.** The joiner: steps 1 to 5, status and runbook (after E, G and H). **K.** Index segments, the restore, and deleting chunks (after C, G and I). | Two other parties are killed as soon as a wiped one has rejoined, and retries and conflicts of the oldest IDs are right. |
+| 5 | The benchmark at 10^6, 10^7 and 10^8 entries, with the index outside the page cache and the budget in proportion | Rejoin time, restart time, memory and p99 are flat. |
