@@ -120,8 +120,8 @@ func checkRequestID(store *storage.Store, index uint64, entry []byte) error {
 	if requestID == nil {
 		return nil
 	}
-	indexed, found, err := store.FindRequest(requestID)
-	if err == nil && (!found || indexed != index) {
+	isIndexed, err := store.IsIndexed(index, requestID)
+	if err == nil && !isIndexed {
 		err = fmt.Errorf("the request ID index does not map %q to entry %d; delete store/ids, which the next start builds again", requestID, index)
 	}
 	return err

@@ -77,7 +77,9 @@ func (s *Store) appendEntries(height uint64, envelopePosition int, entries []Ent
 			}
 		}
 		if len(entry.RequestID) > 0 {
-			s.pairs = append(s.pairs, idindex.Pair{Fingerprint: s.ids.ComputeFingerprint(entry.RequestID), Index: index})
+			s.pairs = append(s.pairs, idindex.Pair{Fingerprint: s.computeEntryFingerprint(index, entry.RequestID), Index: index})
+		} else if startsCanonicalKeys(entry.Data) {
+			s.canonicalKeysBegin.CompareAndSwap(0, index+1)
 		}
 	}
 	// The index goes first, so that every readable entry can be found by its ID.

@@ -24,7 +24,10 @@ func FuzzParseChunk(f *testing.F) {
 }
 
 func FuzzParseSnapshot(f *testing.F) {
-	f.Add((&snapshot{newEmptyBlock(3).Block, treeEdge{size: 1, publicKeys: [][32]byte{{1}}, records: [levelCount][]byte{{0, 1, 0, 3}}}, []byte("state")}).marshalFields())
+	for canonicalKeysBegin := range uint64(2) {
+		edge := treeEdge{size: 1, publicKeys: [][32]byte{{1}}, records: [levelCount][]byte{{0, 1, 0, 3}}}
+		f.Add((&snapshot{newEmptyBlock(3).Block, edge, []byte("state"), canonicalKeysBegin}).marshalFields())
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if parsed, err := parseSnapshot(data); err == nil && parsed.block.Height > 0 && !bytes.Equal(parsed.marshalFields(), data) {
 			t.Fatalf("snapshot re-encodes as %x", parsed.marshalFields())

@@ -64,7 +64,7 @@ func (s *Store) readPairsWithPeers(ctx context.Context, peers Peers, begin, end 
 		}
 		entryCount++
 		if id := receipt.ParseRequestID(entry); id != nil {
-			pairs = append(pairs, idindex.Pair{Fingerprint: s.ids.ComputeFingerprint(id), Index: index})
+			pairs = append(pairs, idindex.Pair{Fingerprint: s.computeEntryFingerprint(index, id), Index: index})
 		}
 	}}
 	if err := scan.scanEntries(begin, end); err != nil {

@@ -84,6 +84,7 @@ func (s *Store) openFiles(sizes limits, owner Owner, isForeignState func(state [
 		return err
 	}
 	s.snapshotSize, s.snapshotStateSize = s.openedSnapshot.edge.size, len(s.openedSnapshot.state)
+	s.canonicalKeysBegin.Store(s.openedSnapshot.canonicalKeysBegin)
 	if s.blocks, err = openBlockStore(s.directory, sizes.blockCacheBytes, s.openedSnapshot.block); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/storage/idindex"
 	"github.com/purlane/custody/receipt"
 )
@@ -20,7 +21,8 @@ const (
 	maxConfirmWorkers = 16
 )
 
-// Match says that the ID at Position of a probe is logged at Index.
+// Match says that the ID at Position of a probe is logged at Index. From block
+// version 5 on, the entry can have another spelling of the ID.
 type Match struct {
 	Position int
 	Index    uint64
@@ -30,11 +32,16 @@ type Match struct {
 // Probe is the on-disk part of a lookup of request IDs.
 type Probe struct {
 	// The other fields are immutable once running has ended.
-	running      sync.WaitGroup
-	ids          [][]byte
-	fingerprints []uint64
+	running sync.WaitGroup
+	// keys holds the idCount IDs, and then their other spellings.
+	keys    [][]byte
+	idCount int
+	// addedKeyPositions holds the position of the ID of each other spelling.
+	addedKeyPositions []int
+	fingerprints      []uint64
 	// end is the log index below which the probe has searched.
-	end     uint64
+	end uint64
+	// matches and pending refer to positions in keys.
 	matches []Match
 	// pending holds the candidates whose entries were not readable yet.
 	pending []idindex.Candidate
@@ -42,24 +49,44 @@ type Probe struct {
 
 // ProbeRequests starts the disk reads of a lookup of ids, which it retains, so
 // that they overlap consensus and ResolveProbe normally needs only memory.
+// It finds an entry from before block version 5 only if that has the ID's own
+// spelling or the canonical one.
 func (s *Store) ProbeRequests(ids [][]byte) *Probe {
-	probe := &Probe{ids: ids}
+	return s.startProbe(ids, (*Probe).addCanonicalKeys)
+}
+
+// ProbeAllSpellings is ProbeRequests that also finds an entry from before block version 5
+// in any spelling with one letter case. It costs eight searches for each UUID.
+func (s *Store) ProbeAllSpellings(ids [][]byte) *Probe {
+	return s.startProbe(ids, (*Probe).addAllSpellings)
+}
+
+func newProbe(ids [][]byte) *Probe { return &Probe{keys: slices.Clip(ids), idCount: len(ids)} }
+
+func (s *Store) startProbe(ids [][]byte, addKeys func(*Probe)) *Probe {
+	probe := newProbe(ids)
 	s.probePermits <- struct{}{}
 	probe.running.Go(func() {
+		addKeys(probe)
 		s.runProbe(probe)
 		<-s.probePermits
 	})
 	return probe
 }
 
-func (s *Store) runProbe(probe *Probe) {
-	probe.fingerprints = make([]uint64, len(probe.ids))
-	for i, id := range probe.ids {
-		probe.fingerprints[i] = s.ids.ComputeFingerprint(id)
+func (s *Store) computeFingerprints(keys [][]byte) []uint64 {
+	fingerprints := make([]uint64, len(keys))
+	for i, key := range keys {
+		fingerprints[i] = s.ids.ComputeFingerprint(key)
 	}
+	return fingerprints
+}
+
+func (s *Store) runProbe(probe *Probe) {
+	probe.fingerprints = s.computeFingerprints(probe.keys)
 	candidates, end, err := s.ids.SearchRuns(probe.fingerprints)
 	if s.checkIndexRead(err) == nil {
-		probe.matches, probe.pending, err = s.confirmCandidates(probe.ids, candidates)
+		probe.matches, probe.pending, err = s.confirmCandidates(probe.keys, candidates)
 	}
 	// A failed probe covers nothing: ResolveProbe repeats it.
 	if err == nil {
@@ -88,20 +115,16 @@ func (s *Store) resolveProbe(probe *Probe) ([]Match, error) {
 	if err != nil {
 		return nil, s.checkIndexRead(err)
 	}
-	matches, _, err := s.confirmCandidates(probe.ids, append(candidates, probe.pending...))
+	matches, _, err := s.confirmCandidates(probe.keys, append(candidates, probe.pending...))
 	if err != nil {
 		return nil, err
 	}
-	matches = append(matches, probe.matches...)
-	slices.SortFunc(matches, func(a, b Match) int {
-		return cmp.Or(cmp.Compare(a.Position, b.Position), cmp.Compare(a.Index, b.Index))
-	})
-	return slices.CompactFunc(matches, func(a, b Match) bool { return a.Position == b.Position }), nil
+	return s.selectMatches(probe, append(matches, probe.matches...)), nil
 }
 
-// confirmCandidates compares each candidate's full ID with that in its entry.
+// confirmCandidates compares each candidate's full key with that of its entry.
 // This makes lookups exact despite fingerprint collisions.
-func (s *Store) confirmCandidates(ids [][]byte, candidates []idindex.Candidate) (matches []Match, pending []idindex.Candidate, err error) {
+func (s *Store) confirmCandidates(keys [][]byte, candidates []idindex.Candidate) (matches []Match, pending []idindex.Candidate, err error) {
 	size := s.GetSize()
 	var readable []idindex.Candidate
 	for _, candidate := range candidates {
@@ -118,7 +141,7 @@ func (s *Store) confirmCandidates(ids [][]byte, candidates []idindex.Candidate) 
 	var workers errgroup.Group
 	for i := range results {
 		workers.Go(func() (err error) {
-			results[i], err = s.readMatches(ids, readable[i*len(readable)/workerCount:(i+1)*len(readable)/workerCount])
+			results[i], err = s.readMatches(keys, readable[i*len(readable)/workerCount:(i+1)*len(readable)/workerCount])
 			return err
 		})
 	}
@@ -128,24 +151,36 @@ func (s *Store) confirmCandidates(ids [][]byte, candidates []idindex.Candidate) 
 	return slices.Concat(results...), pending, nil
 }
 
-func (s *Store) readMatches(ids [][]byte, candidates []idindex.Candidate) (matches []Match, err error) {
+func (s *Store) readMatches(keys [][]byte, candidates []idindex.Candidate) (matches []Match, err error) {
+	var buffer [protocol.MaxRequestIDSize]byte
 	for _, candidate := range candidates {
 		found, err := s.readLeaf(candidate.Index)
 		if err != nil {
 			return nil, err
 		}
-		if id := receipt.ParseRequestID(found.data); id != nil && bytes.Equal(id, ids[candidate.Position]) {
+		id := receipt.ParseRequestID(found.data)
+		if id != nil && bytes.Equal(s.appendIndexKey(buffer[:0], candidate.Index, id), keys[candidate.Position]) {
 			matches = append(matches, Match{candidate.Position, candidate.Index, found.getSaltedEntry()})
 		}
 	}
 	return matches, nil
 }
 
-// FindRequest returns the index of the first entry with the given request ID.
+// FindRequest returns the index of the entry that ProbeAllSpellings finds for id.
+// It does not wait for a repair.
 func (s *Store) FindRequest(id []byte) (index uint64, found bool, err error) {
-	matches, err := s.resolveProbe(&Probe{ids: [][]byte{id}, fingerprints: []uint64{s.ids.ComputeFingerprint(id)}})
+	probe := newProbe([][]byte{id})
+	probe.addAllSpellings()
+	probe.fingerprints = s.computeFingerprints(probe.keys)
+	matches, err := s.resolveProbe(probe)
 	if len(matches) == 0 {
 		return 0, false, err
 	}
 	return matches[0].Index, true, nil
+}
+
+// IsIndexed reports whether the index maps the key of the entry at index, whose request ID is id, to that entry.
+func (s *Store) IsIndexed(index uint64, id []byte) (bool, error) {
+	candidates, err := s.ids.SearchSince([]uint64{s.computeEntryFingerprint(index, id)}, 0)
+	return slices.Contains(candidates, idindex.Candidate{Index: index}), s.checkIndexRead(err)
 }

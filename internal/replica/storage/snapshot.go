@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -19,6 +20,10 @@ const (
 	largeStateSize = 4 << 20
 )
 
+// version5Prefix starts the encoding of a snapshot under the rules of block version 5. An
+// earlier encoding starts with the size of its block, which is below 0xff0000.
+const version5Prefix = "\xff\x05"
+
 // snapshot is the result of the chain up to block. Its encoding is the same at
 // all parties. It authenticates the earlier blocks through block, and the
 // entries, salts and attachments through edge.
@@ -26,10 +31,16 @@ type snapshot struct {
 	block *protocol.Block
 	edge  treeEdge
 	state []byte
+	// canonicalKeysBegin is the field of Store. The index cannot be built without it.
+	canonicalKeysBegin uint64
 }
 
 func (s *snapshot) marshalFields() []byte {
 	var builder cryptobyte.Builder
+	if s.canonicalKeysBegin != 0 {
+		builder.AddBytes([]byte(version5Prefix))
+		builder.AddUint64(s.canonicalKeysBegin)
+	}
 	var encodedBlock []byte
 	if s.block.Height > 0 {
 		encodedBlock = s.block.Marshal()
@@ -49,7 +60,9 @@ func parseSnapshot(input cryptobyte.String) (s *snapshot, err error) {
 	s = &snapshot{block: new(protocol.Block)}
 	var encodedBlock cryptobyte.String
 	var keyCount uint32
-	ok := input.ReadUint24LengthPrefixed(&encodedBlock) && input.ReadUint64(&s.edge.size) && input.ReadUint32(&keyCount)
+	input, isVersion5 := bytes.CutPrefix(input, []byte(version5Prefix))
+	ok := !isVersion5 || input.ReadUint64(&s.canonicalKeysBegin) && s.canonicalKeysBegin != 0
+	ok = ok && input.ReadUint24LengthPrefixed(&encodedBlock) && input.ReadUint64(&s.edge.size) && input.ReadUint32(&keyCount)
 	for ; ok && keyCount > 0; keyCount-- {
 		var publicKey [32]byte
 		ok = input.CopyBytes(publicKey[:])
@@ -58,7 +71,7 @@ func parseSnapshot(input cryptobyte.String) (s *snapshot, err error) {
 	for level := range s.edge.records {
 		ok = ok && input.ReadUint24LengthPrefixed((*cryptobyte.String)(&s.edge.records[level]))
 	}
-	if !ok || s.edge.size > maxTreeSize {
+	if !ok || s.edge.size > maxTreeSize || s.canonicalKeysBegin > s.edge.size {
 		return nil, durable.NewCorruptError("snapshot is malformed")
 	}
 	s.state = input
@@ -110,7 +123,7 @@ func (s *Store) SaveSnapshot(height uint64, state []byte) {
 		default:
 		}
 		s.snapshotSize, s.snapshotStateSize = s.GetSize(), len(state)
-		s.pendingSnapshot <- &snapshot{header.Block, s.tree.captureEdge(), state}
+		s.pendingSnapshot <- &snapshot{header.Block, s.tree.captureEdge(), state, s.canonicalKeysBegin.Load()}
 		return nil
 	})
 }

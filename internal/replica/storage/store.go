@@ -61,6 +61,9 @@ type Store struct {
 	// needsIndexScrub is set while only the previous process knew which run of the index is
 	// damaged. After Open it belongs to the repair of the index.
 	needsIndexScrub bool
+	// canonicalKeysBegin is the index after the rules entry of block version 5, or 0 while there is none.
+	// The writer sets it before that entry is readable, and each later snapshot holds it.
+	canonicalKeysBegin atomic.Uint64
 	// archivedHeight is the value that was last read from its file.
 	archivedHeight atomic.Uint64
 

@@ -1,0 +1,92 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
+)
+
+// An entry's index key is its request ID. From the rules entry of block version 5 on, it is the
+// canonical form of that ID, so all spellings of a UUID find the entry. An earlier entry keeps
+// its key, in a rebuilt index too: whether a lookup finds it must be the same at all parties.
+
+// startsCanonicalKeys reports whether entry is a rules entry of block version 5 or later.
+func startsCanonicalKeys(entry []byte) bool {
+	return entry[0] == receipt.TypeRules && len(entry) > receipt.EntryHeaderSize && entry[receipt.EntryHeaderSize] >= protocol.BlockVersion5
+}
+
+// appendIndexKey appends the key of the entry at index, whose request ID is id.
+func (s *Store) appendIndexKey(dst []byte, index uint64, id []byte) []byte {
+	if begin := s.canonicalKeysBegin.Load(); begin != 0 && index >= begin {
+		return receipt.AppendCanonicalRequestID(dst, id)
+	}
+	return append(dst, id...)
+}
+
+func (s *Store) computeEntryFingerprint(index uint64, id []byte) uint64 {
+	var buffer [protocol.MaxRequestIDSize]byte
+	return s.ids.ComputeFingerprint(s.appendIndexKey(buffer[:0], index, id))
+}
+
+// addCanonicalKeys adds the canonical form of each ID that has another one. It does so under all
+// rules, because those of version 5 may start before the probe is resolved.
+func (p *Probe) addCanonicalKeys() {
+	var buffer []byte
+	for position, id := range p.keys[:p.idCount] {
+		start := len(buffer)
+		if buffer = receipt.AppendCanonicalRequestID(buffer, id); bytes.Equal(buffer[start:], id) {
+			buffer = buffer[:start]
+		} else {
+			p.addKey(position, buffer[start:])
+		}
+	}
+}
+
+func (p *Probe) addAllSpellings() {
+	for position, id := range p.keys[:p.idCount] {
+		for _, spelling := range receipt.ListUUIDSpellings(string(id)) {
+			if spelling != string(id) {
+				p.addKey(position, []byte(spelling))
+			}
+		}
+	}
+}
+
+func (p *Probe) addKey(position int, key []byte) {
+	p.keys, p.addedKeyPositions = append(p.keys, key), append(p.addedKeyPositions, position)
+}
+
+// selectMatches turns the matches of the probe's keys into at most one for each of its IDs.
+//
+// A log of version 4 can hold several spellings of a UUID. A request then precedes a cancellation,
+// which would permit a reissue. Among those of one type the ID's own spelling comes first, so that
+// it answers a retry.
+func (s *Store) selectMatches(probe *Probe, matches []Match) []Match {
+	if s.canonicalKeysBegin.Load() == 0 {
+		matches = slices.DeleteFunc(matches, func(match Match) bool { return match.Position >= probe.idCount })
+	}
+	for i := range matches {
+		if added := matches[i].Position - probe.idCount; added >= 0 {
+			matches[i].Position = probe.addedKeyPositions[added]
+		}
+	}
+	getRank := func(match Match) (rank int) {
+		if match.Entry[0] == receipt.TypeCancellation {
+			rank = 2
+		}
+		if !bytes.Equal(receipt.ParseRequestID(match.Entry), probe.keys[match.Position]) {
+			rank++
+		}
+		return rank
+	}
+	slices.SortFunc(matches, func(a, b Match) int {
+		if a.Position != b.Position {
+			return cmp.Compare(a.Position, b.Position)
+		}
+		return cmp.Or(cmp.Compare(getRank(a), getRank(b)), cmp.Compare(a.Index, b.Index))
+	})
+	return slices.CompactFunc(matches, func(a, b Match) bool { return a.Position == b.Position })
+}
