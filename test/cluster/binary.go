@@ -83,18 +83,23 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 		}
 	}
 	path := filepath.Join(binaryDirectory, "custody")
-	build := exec.Command("go", "build", omitDebugInfoFlag, "-o", path, "./cmd/custody")
-	build.Dir = root
+	return path, buildProgram(root, "./cmd/custody", path)
+})
+
+// buildProgram builds the main package at packagePath of the module in sourceDirectory.
+func buildProgram(sourceDirectory, packagePath, outputPath string) error {
+	build := exec.Command("go", "build", omitDebugInfoFlag, "-o", outputPath, packagePath)
+	build.Dir = sourceDirectory
 	// The settings of scripts/release compile every package again, which takes two cores a minute.
 	if suite.IsFull() {
 		build.Args = slices.Insert(build.Args, 2, "-trimpath")
 		build.Env = append(build.Environ(), "GOEXPERIMENT=simd", "CGO_ENABLED=0")
 	}
 	if output, err := build.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build custody: %w\n%s", err, output)
+		return fmt.Errorf("build %s in %s: %w\n%s", packagePath, sourceDirectory, err, output)
 	}
-	return path, nil
-})
+	return nil
+}
 
 // GetBinary returns the path of the custody binary, which it builds once.
 func GetBinary(t testing.TB) string {

@@ -218,12 +218,12 @@ func (r *run) forgeSubmitter() {
 func (r *run) forgeRecoveryData() {
 	wiped := firstLeaders.Without(firstLeader)
 	r.setBehaviors(byzantine.ForgeRecoveryData)
-	logs := r.followLogs(wiped)
+	logs := r.FollowLogs(r.t, wiped)
 	cluster.WaitUntil(r.t, "each kind of false data reaches the wiped party", func() error {
 		r.killAndRestart(wiped, os.RemoveAll)
 		return errors.Join(
 			r.checkEvents(byzantine.SentForgedReport, byzantine.SentAlteredSync, byzantine.SentAlteredEnvelope),
-			checkLogLine(logs, regexp.MustCompile(`peer sent invalid stored data.*"peer":1,`)))
+			logs.CheckMatch(regexp.MustCompile(`peer sent invalid stored data.*"peer":1,`)))
 	})
 	r.setBehaviors()
 }

@@ -50,7 +50,7 @@ func (r *run) killAndRestart(parties protocol.PartySet, damage func(dataDirector
 		r.forEachParty(parties, func(party *devnet.Party) error { return damage(party.DataDirectory) })
 	}
 	r.holdFault(parties)
-	logs := r.followLogs(parties)
+	logs := r.FollowLogs(r.t, parties)
 	r.restartParties(parties)
 	if damage != nil {
 		r.requireLogLine(logs, staleLine)
@@ -59,7 +59,7 @@ func (r *run) killAndRestart(parties protocol.PartySet, damage func(dataDirector
 
 func (r *run) corruptDisks() {
 	parties := r.fetchLeaderPair()
-	logs := r.followLogs(parties)
+	logs := r.FollowLogs(r.t, parties)
 	r.killAndRestart(parties, corruptFiles)
 	r.requireLogLine(logs, corruptionLine)
 }
@@ -115,7 +115,7 @@ func (r *run) restoreOldBackups(selectParties func() protocol.PartySet) {
 	r.forEachParty(parties, func(party *devnet.Party) error {
 		return os.Rename(party.DataDirectory+".backup", party.DataDirectory)
 	})
-	logs, start := r.followLogs(parties), time.Now()
+	logs, start := r.FollowLogs(r.t, parties), time.Now()
 	r.StartParties(r.t, parties)
 	r.requireService(0)
 	r.WaitForParties(r.t, parties)

@@ -3,7 +3,6 @@ package faults
 import (
 	"context"
 	"flag"
-	"sync"
 	"testing"
 	"time"
 
@@ -34,11 +33,7 @@ func (r *run) startRecording() {
 	r.t.Cleanup(r.checker.Close)
 	r.tap.Attach(r.checker)
 	r.gateway = r.checker.NewClient(r.Client)
-	ctx, cancel := context.WithCancel(r.t.Context())
-	var observers sync.WaitGroup
-	observers.Go(func() { r.checker.RunMonitors(ctx) })
-	observers.Go(func() { r.gateway.RunFetcher(ctx) })
-	r.stopObservers = func() { cancel(); observers.Wait() }
+	r.stopObservers = r.gateway.StartObservers(r.t.Context())
 	r.t.Cleanup(r.stopObservers)
 }
 
@@ -81,9 +76,7 @@ func (r *run) checkHistory() {
 	if *usesTap {
 		required = append(required, history.Commitments, history.Shares)
 	}
-	for _, counter := range required {
-		if report.Counts[counter] == 0 {
-			r.t.Errorf("the history has no %s", counter)
-		}
+	if err := report.CheckCounters(required...); err != nil {
+		r.t.Error(err)
 	}
 }

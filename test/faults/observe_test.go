@@ -1,10 +1,8 @@
 package faults
 
 import (
-	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"regexp"
 	"strconv"
 	"strings"
@@ -27,36 +25,8 @@ var (
 	corruptionLine = regexp.MustCompile(`the vote log is corrupt|truncating the block store|discarding the snapshot`)
 )
 
-// followedLogs maps the path of a log file to the size that it had earlier.
-type followedLogs map[string]int64
-
-func (r *run) followLogs(parties protocol.PartySet) followedLogs {
-	logs := make(followedLogs)
-	for _, id := range parties.ListMembers() {
-		path := r.GetParty(id).Replica.LogFile
-		info, err := os.Stat(path)
-		cluster.RequireNoError(r.t, err)
-		logs[path] = info.Size()
-	}
-	return logs
-}
-
-// checkLogLine returns an error unless each of the logs has a new match of expected.
-func checkLogLine(logs followedLogs, expected *regexp.Regexp) error {
-	for path, size := range logs {
-		data, err := os.ReadFile(path)
-		if err != nil {
-			return err
-		}
-		if !expected.Match(data[size:]) {
-			return fmt.Errorf("%s has no match of %q after byte %d", path, expected, size)
-		}
-	}
-	return nil
-}
-
-func (r *run) requireLogLine(logs followedLogs, expected *regexp.Regexp) {
-	if err := checkLogLine(logs, expected); err != nil {
+func (r *run) requireLogLine(logs cluster.FollowedLogs, expected *regexp.Regexp) {
+	if err := logs.CheckMatch(expected); err != nil {
 		r.t.Error(err)
 	}
 }

@@ -57,13 +57,13 @@ func (r *run) loseQuorum() {
 		}
 	}
 
-	logs := r.followLogs(fifth)
+	logs := r.FollowLogs(r.t, fifth)
 	r.StartParties(r.t, fifth)
 	// The last poll without the line is a lower bound of the time of the catch-up.
 	caughtUpAfter := time.Now()
 	cluster.WaitUntil(r.t, "the fifth party catches up", func() error {
 		polledAt := time.Now()
-		err := checkLogLine(logs, caughtUpLine)
+		err := logs.CheckMatch(caughtUpLine)
 		if err != nil {
 			caughtUpAfter = polledAt
 		}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/purlane/custody/client"
@@ -63,6 +64,18 @@ func (c *Client) RunFetcher(ctx context.Context) {
 		if requestID != "" {
 			_, _ = c.GetReceipt(ctx, requestID) // The checker has the outcome.
 		}
+	}
+}
+
+// StartObservers runs RunFetcher and the checker's RunMonitors until ctx ends or stop is called.
+func (c *Client) StartObservers(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var observers sync.WaitGroup
+	observers.Go(func() { c.checker.RunMonitors(ctx) })
+	observers.Go(func() { c.RunFetcher(ctx) })
+	return func() {
+		cancel()
+		observers.Wait()
 	}
 }
 

@@ -89,6 +89,16 @@ func (r *Report) GetError() error {
 	return errors.Join(violations...)
 }
 
+// CheckCounters returns an error for each of required that is 0, since its checks had no input.
+func (r *Report) CheckCounters(required ...Counter) (err error) {
+	for _, counter := range required {
+		if r.Counts[counter] == 0 {
+			err = errors.Join(err, fmt.Errorf("the history has no %s", counter))
+		}
+	}
+	return err
+}
+
 func (r *Report) String() string {
 	return fmt.Sprintf("violations %v, worst-window p99 %s, counts %v", r.ViolationCounts, r.WorstWindowP99, r.Counts)
 }

@@ -1,0 +1,123 @@
+package upgrade
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/dev/devnet"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/cluster"
+	"github.com/purlane/custody/test/history"
+)
+
+const payoutHeader = "request_id,key_id,amount,currency,beneficiary,reference,account,executing_bank\n"
+
+// readers are a merchant, its bank, a monitor, an auditor and the operators. They keep
+// their files while the cluster, and they themselves, change versions.
+type readers struct {
+	*run
+	keyID string
+	// payoutRows has one row for each call of checkCommands, and the ledger one batch.
+	payoutRows []string
+}
+
+func (r *run) newReaders() *readers {
+	keyID := devnet.GetKeyID(r.countLoadKeys())
+	cluster.RequireNoError(r.t, os.WriteFile(r.getPath("bank-keys.txt"), []byte(keyID+"\n"), 0o600))
+	r.newCommand(release, "bank", "init", "--state", "ledger", "--policy", "policy.txt", "--bank", "BANKDEFF", "--keys", "bank-keys.txt", "--no-earlier-payments").RequireSuccess(r.t)
+	return &readers{run: r, keyID: keyID}
+}
+
+// requireOutput requires that a command of v succeeds, and that its stdout has a match of pattern.
+func (r *run) requireOutput(v version, pattern string, arguments ...string) {
+	r.t.Helper()
+	if output := r.newCommand(v, arguments...).RequireSuccess(r.t); !regexp.MustCompile(pattern).MatchString(output) {
+		r.t.Errorf("the output of %q in the %s version has no match of %q:\n%s", arguments, v, pattern, output)
+	}
+}
+
+// checkCommands takes one payout through every command of v.
+func (r *readers) checkCommands(v version) {
+	r.logStep("running the commands of the %s version", v)
+	lastBatch := len(r.payoutRows)
+	r.checkOperators(v, fmt.Sprint(5000-lastBatch))
+	requestID := r.signPayout(v)
+	r.requireOutput(v, requestID, "verify", "--policy", "policy.txt", "--payouts", "receipts.jsonl")
+	batchPath := fmt.Sprintf("ledger/batches/%d.jsonl", lastBatch+1)
+	r.requireOutput(v, "^"+batchPath+"\n$", "bank", "accept", "--state", "ledger", "--last-batch", strconv.Itoa(lastBatch), "receipts.jsonl")
+	if batch := assert.RequireValue(os.ReadFile(r.getPath(batchPath))); bytes.Count(batch, []byte("\n")) != 1 || !bytes.Contains(batch, []byte(requestID)) {
+		r.t.Errorf("%s is %q, expected only payout %s", batchPath, batch, requestID)
+	}
+	r.requireOutput(v, r.keyID, "reconcile", "--policy", "policy.txt", "--key", r.keyID, "--expected", "payouts.csv", "receipts.jsonl")
+	r.requireOutput(v, requestID, "monitor", "--policy", "policy.txt", "--state", "monitor", "--once", "--key", r.keyID)
+	r.requireOutput(v, "is sound", "audit", "--policy", "policy.txt", "--state", "audit")
+	cancellation := r.newCommand(v, "cancel", "--gateway", r.Manifest.Gateway.URL, "--token-file", "gateway/token", "--expected", "payouts.csv", requestID).Run(r.t)
+	if cancellation.ExitCode != 2 {
+		r.t.Errorf("cancelling signed payout %s gives %+v, expected exit code 2", requestID, cancellation)
+	}
+}
+
+// signPayout adds a row to the payout file, signs the file and records the new receipt.
+func (r *readers) signPayout(v version) (requestID string) {
+	requestID = "payout-" + rand.Text()
+	r.payoutRows = append(r.payoutRows, fmt.Sprintf("%s,%s,12.50,EUR,Example GmbH,Invoice 7,DE89370400440532013000,BANKDEFF\n", requestID, r.keyID))
+	cluster.RequireNoError(r.t, os.WriteFile(r.getPath("payouts.csv"), []byte(payoutHeader+strings.Join(r.payoutRows, "")), 0o600))
+	sentAt := time.Now()
+	r.newCommand(v, "sign", "--gateway", r.Manifest.Gateway.URL, "--token-file", "gateway/token", "--out", "receipts.jsonl", "payouts.csv").RequireSuccess(r.t)
+	lines := bytes.Split(bytes.TrimSpace(assert.RequireValue(os.ReadFile(r.getPath("receipts.jsonl")))), []byte("\n"))
+	signed := new(receipt.Receipt)
+	cluster.RequireNoError(r.t, json.Unmarshal(lines[len(lines)-1], signed))
+	r.checker.RecordCall(history.Call{
+		Request: client.Request{RequestID: requestID, KeyID: r.keyID, Message: signed.Message},
+		SentAt:  sentAt, CompletedAt: time.Now(), Result: client.Result{Receipt: signed},
+	})
+	return requestID
+}
+
+// checkOperators narrows the key's limit to dailyTotal, and freezes and unfreezes the key. An
+// unfreeze has a precondition, and a limit puts the key's spending into each snapshot.
+func (r *readers) checkOperators(v version, dailyTotal string) {
+	r.applyProposal(v, "set-limits", "--currency", "EUR", "--max-daily-total", dailyTotal, r.keyID)
+	r.applyProposal(v, "freeze-keys", r.keyID)
+	r.applyProposal(v, "unfreeze-keys", r.keyID)
+	r.requireOutput(v, dailyTotal, "governance", "list", "--policy", "policy.txt")
+	r.requireOutput(v, r.keyID, "keys", "list", "--policy", "policy.txt")
+	r.requireOutput(v, "can sign", "status", "--genesis", "genesis.json")
+	r.requireOutput(v, "^current\n$", "setup", "check", "--policy", "policy.txt", "party-1/signer.key")
+	r.newCommand(v, "setup", "update", "--genesis", "genesis.json", "--policy", "policy.txt").RequireSuccess(r.t)
+}
+
+func (r *run) newProposeCommand(v version, proposalFile string, operation ...string) cluster.Command {
+	return r.newCommand(v, append([]string{"governance", "propose", "--genesis", "genesis.json", "--policy", "policy.txt", "--out", proposalFile}, operation...)...)
+}
+
+// approveProposal returns the files of a proposal of operation and of five approvals.
+func (r *run) approveProposal(v version, operation ...string) (files []string) {
+	files = []string{"proposal-" + rand.Text()}
+	r.newProposeCommand(v, files[0], operation...).RequireSuccess(r.t)
+	for _, id := range protocol.AllParties.ListMembers()[:protocol.Quorum] {
+		approvalFile := files[0] + "." + id.String()
+		r.newCommand(v, "governance", "approve", "--genesis", "genesis.json", "--operator-key", id.String()+"/operator.key", "--out", approvalFile, files[0]).RequireSuccess(r.t)
+		files = append(files, approvalFile)
+	}
+	r.newCommand(v, append([]string{"governance", "inspect", "--genesis", "genesis.json", "--policy", "policy.txt"}, files...)...).RequireSuccess(r.t)
+	return files
+}
+
+func (r *run) newSubmitCommand(v version, files []string) cluster.Command {
+	return r.newCommand(v, append([]string{"governance", "submit", "--genesis", "genesis.json"}, files...)...)
+}
+
+func (r *run) applyProposal(v version, operation ...string) {
+	r.newSubmitCommand(v, r.approveProposal(v, operation...)).RequireSuccess(r.t)
+}
