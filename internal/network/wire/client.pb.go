@@ -73,7 +73,7 @@ func (x Failure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Reason.Descriptor instead.
 func (Failure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{6, 0}
+	return file_client_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // ClientRequest is sent to a replica by the SDK or an operator on the client
@@ -89,7 +89,9 @@ type ClientRequest struct {
 	//	*ClientRequest_KeyQuery
 	//	*ClientRequest_PoolDepth
 	//	*ClientRequest_Job
-	Body          isClientRequest_Body `protobuf_oneof:"body"`
+	Body isClientRequest_Body `protobuf_oneof:"body"`
+	// Accompanies a ping. If it is absent, the demand is the cost of the open submissions.
+	Demand        *Demand `protobuf:"bytes,7,opt,name=demand,proto3" json:"demand,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +187,13 @@ func (x *ClientRequest) GetJob() *Job {
 	return nil
 }
 
+func (x *ClientRequest) GetDemand() *Demand {
+	if x != nil {
+		return x.Demand
+	}
+	return nil
+}
+
 type isClientRequest_Body interface {
 	isClientRequest_Body()
 }
@@ -230,6 +239,61 @@ func (*ClientRequest_PoolDepth) isClientRequest_Body() {}
 
 func (*ClientRequest_Job) isClientRequest_Body() {}
 
+// Demand is the state of a client from which a party computes its Grant.
+type Demand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cost of the client's calls, whether they are in flight or wait for admission.
+	CreditCount uint32 `protobuf:"varint,1,opt,name=credit_count,json=creditCount,proto3" json:"credit_count,omitempty"`
+	// The least round trip of a ping on this connection, in microseconds.
+	RoundTripUs   uint32 `protobuf:"varint,2,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Demand) Reset() {
+	*x = Demand{}
+	mi := &file_client_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Demand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Demand) ProtoMessage() {}
+
+func (x *Demand) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Demand.ProtoReflect.Descriptor instead.
+func (*Demand) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Demand) GetCreditCount() uint32 {
+	if x != nil {
+		return x.CreditCount
+	}
+	return 0
+}
+
+func (x *Demand) GetRoundTripUs() uint32 {
+	if x != nil {
+		return x.RoundTripUs
+	}
+	return 0
+}
+
 type ClientResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Body:
@@ -249,7 +313,7 @@ type ClientResponse struct {
 
 func (x *ClientResponse) Reset() {
 	*x = ClientResponse{}
-	mi := &file_client_proto_msgTypes[1]
+	mi := &file_client_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -261,7 +325,7 @@ func (x *ClientResponse) String() string {
 func (*ClientResponse) ProtoMessage() {}
 
 func (x *ClientResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[1]
+	mi := &file_client_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -274,7 +338,7 @@ func (x *ClientResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientResponse.ProtoReflect.Descriptor instead.
 func (*ClientResponse) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{1}
+	return file_client_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ClientResponse) GetBody() isClientResponse_Body {
@@ -418,14 +482,16 @@ type Pong struct {
 	// Absent on the signing lane.
 	Readiness *Readiness `protobuf:"bytes,2,opt,name=readiness,proto3" json:"readiness,omitempty"`
 	// That of all other connections. Only a submitter gets it.
-	OtherLoad     *ClientLoad `protobuf:"bytes,3,opt,name=other_load,json=otherLoad,proto3" json:"other_load,omitempty"`
+	OtherLoad *ClientLoad `protobuf:"bytes,3,opt,name=other_load,json=otherLoad,proto3" json:"other_load,omitempty"`
+	// Only a submitter gets it. If it is absent, the client assumes credit.DefaultGrant.
+	Grant         *Grant `protobuf:"bytes,4,opt,name=grant,proto3" json:"grant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_client_proto_msgTypes[2]
+	mi := &file_client_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +503,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[2]
+	mi := &file_client_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +516,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{2}
+	return file_client_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Pong) GetCaughtUp() bool {
@@ -474,6 +540,77 @@ func (x *Pong) GetOtherLoad() *ClientLoad {
 	return nil
 }
 
+func (x *Pong) GetGrant() *Grant {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
+}
+
+// Grant is a client's part of the party's window. Package credit defines the costs.
+type Grant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cost in flight from which the client admits no further call.
+	CreditCount uint32 `protobuf:"varint,1,opt,name=credit_count,json=creditCount,proto3" json:"credit_count,omitempty"`
+	// The time that the client adds between two envelopes that are not full, in microseconds.
+	EnvelopeGapUs uint32 `protobuf:"varint,2,opt,name=envelope_gap_us,json=envelopeGapUs,proto3" json:"envelope_gap_us,omitempty"`
+	// Whether the client's work meets a queue, so that more credits would not raise its rate.
+	Saturated     bool `protobuf:"varint,3,opt,name=saturated,proto3" json:"saturated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Grant) Reset() {
+	*x = Grant{}
+	mi := &file_client_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Grant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Grant) ProtoMessage() {}
+
+func (x *Grant) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Grant.ProtoReflect.Descriptor instead.
+func (*Grant) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Grant) GetCreditCount() uint32 {
+	if x != nil {
+		return x.CreditCount
+	}
+	return 0
+}
+
+func (x *Grant) GetEnvelopeGapUs() uint32 {
+	if x != nil {
+		return x.EnvelopeGapUs
+	}
+	return 0
+}
+
+func (x *Grant) GetSaturated() bool {
+	if x != nil {
+		return x.Saturated
+	}
+	return false
+}
+
 // ClientLoad describes the submitters' open submissions.
 type ClientLoad struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -488,7 +625,7 @@ type ClientLoad struct {
 
 func (x *ClientLoad) Reset() {
 	*x = ClientLoad{}
-	mi := &file_client_proto_msgTypes[3]
+	mi := &file_client_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +637,7 @@ func (x *ClientLoad) String() string {
 func (*ClientLoad) ProtoMessage() {}
 
 func (x *ClientLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[3]
+	mi := &file_client_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +650,7 @@ func (x *ClientLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientLoad.ProtoReflect.Descriptor instead.
 func (*ClientLoad) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{3}
+	return file_client_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClientLoad) GetClientCount() uint32 {
@@ -543,16 +680,18 @@ func (x *ClientLoad) GetByteCount() uint32 {
 // of an open submission releases that submission first. The connection's TLS key must be the
 // submitter's, except for a governance envelope.
 type Submit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SubmissionId  uint64                 `protobuf:"varint,1,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
-	Envelope      []byte                 `protobuf:"bytes,2,opt,name=envelope,proto3" json:"envelope,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	SubmissionId uint64                 `protobuf:"varint,1,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
+	Envelope     []byte                 `protobuf:"bytes,2,opt,name=envelope,proto3" json:"envelope,omitempty"`
+	// The bytes of results and logged messages for which the client has spent credits.
+	ResponseByteCount uint32 `protobuf:"varint,3,opt,name=response_byte_count,json=responseByteCount,proto3" json:"response_byte_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_client_proto_msgTypes[4]
+	mi := &file_client_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +703,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[4]
+	mi := &file_client_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +716,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{4}
+	return file_client_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Submit) GetSubmissionId() uint64 {
@@ -592,6 +731,13 @@ func (x *Submit) GetEnvelope() []byte {
 		return x.Envelope
 	}
 	return nil
+}
+
+func (x *Submit) GetResponseByteCount() uint32 {
+	if x != nil {
+		return x.ResponseByteCount
+	}
+	return 0
 }
 
 // Outcome is the result of an envelope in finalized state. All honest replicas
@@ -614,7 +760,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_client_proto_msgTypes[5]
+	mi := &file_client_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +772,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[5]
+	mi := &file_client_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +785,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{5}
+	return file_client_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Outcome) GetSubmissionId() uint64 {
@@ -697,7 +843,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +855,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +868,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{6}
+	return file_client_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Failure) GetReason() Failure_Reason {
@@ -760,7 +906,7 @@ type KeyQuery struct {
 
 func (x *KeyQuery) Reset() {
 	*x = KeyQuery{}
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +918,7 @@ func (x *KeyQuery) String() string {
 func (*KeyQuery) ProtoMessage() {}
 
 func (x *KeyQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +931,7 @@ func (x *KeyQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyQuery.ProtoReflect.Descriptor instead.
 func (*KeyQuery) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{7}
+	return file_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KeyQuery) GetKeyIds() []string {
@@ -813,7 +959,7 @@ type KeyList struct {
 
 func (x *KeyList) Reset() {
 	*x = KeyList{}
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +971,7 @@ func (x *KeyList) String() string {
 func (*KeyList) ProtoMessage() {}
 
 func (x *KeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +984,7 @@ func (x *KeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyList.ProtoReflect.Descriptor instead.
 func (*KeyList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{8}
+	return file_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KeyList) GetKeys() []*Key {
@@ -869,7 +1015,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +1027,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +1040,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{9}
+	return file_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Key) GetKeyId() string {
@@ -930,7 +1076,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"custody.v1\x1a\rrefusal.proto\x1a\rsigning.proto\x1a\fstatus.proto\"\xf2\x01\n" +
+	"custody.v1\x1a\rrefusal.proto\x1a\rsigning.proto\x1a\fstatus.proto\"\x9e\x02\n" +
 	"\rClientRequest\x12\x14\n" +
 	"\x04ping\x18\x01 \x01(\bH\x00R\x04ping\x12,\n" +
 	"\x06submit\x18\x02 \x01(\v2\x12.custody.v1.SubmitH\x00R\x06submit\x12\x1a\n" +
@@ -938,8 +1084,12 @@ const file_client_proto_rawDesc = "" +
 	"\tkey_query\x18\x04 \x01(\v2\x14.custody.v1.KeyQueryH\x00R\bkeyQuery\x12\x1f\n" +
 	"\n" +
 	"pool_depth\x18\x05 \x01(\rH\x00R\tpoolDepth\x12#\n" +
-	"\x03job\x18\x06 \x01(\v2\x0f.custody.v1.JobH\x00R\x03jobB\x06\n" +
-	"\x04body\"\x86\x03\n" +
+	"\x03job\x18\x06 \x01(\v2\x0f.custody.v1.JobH\x00R\x03job\x12*\n" +
+	"\x06demand\x18\a \x01(\v2\x12.custody.v1.DemandR\x06demandB\x06\n" +
+	"\x04body\"O\n" +
+	"\x06Demand\x12!\n" +
+	"\fcredit_count\x18\x01 \x01(\rR\vcreditCount\x12\"\n" +
+	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\x86\x03\n" +
 	"\x0eClientResponse\x12&\n" +
 	"\x04pong\x18\x01 \x01(\v2\x10.custody.v1.PongH\x00R\x04pong\x12/\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x13.custody.v1.OutcomeH\x00R\aoutcome\x12/\n" +
@@ -951,21 +1101,27 @@ const file_client_proto_rawDesc = "" +
 	"\x06result\x18\a \x01(\v2\x15.custody.v1.JobResultH\x00R\x06result\x12!\n" +
 	"\vepoch_proof\x18\b \x01(\fH\x00R\n" +
 	"epochProofB\x06\n" +
-	"\x04body\"\x8f\x01\n" +
+	"\x04body\"\xb8\x01\n" +
 	"\x04Pong\x12\x1b\n" +
 	"\tcaught_up\x18\x01 \x01(\bR\bcaughtUp\x123\n" +
 	"\treadiness\x18\x02 \x01(\v2\x15.custody.v1.ReadinessR\treadiness\x125\n" +
 	"\n" +
-	"other_load\x18\x03 \x01(\v2\x16.custody.v1.ClientLoadR\totherLoad\"s\n" +
+	"other_load\x18\x03 \x01(\v2\x16.custody.v1.ClientLoadR\totherLoad\x12'\n" +
+	"\x05grant\x18\x04 \x01(\v2\x11.custody.v1.GrantR\x05grant\"p\n" +
+	"\x05Grant\x12!\n" +
+	"\fcredit_count\x18\x01 \x01(\rR\vcreditCount\x12&\n" +
+	"\x0fenvelope_gap_us\x18\x02 \x01(\rR\renvelopeGapUs\x12\x1c\n" +
+	"\tsaturated\x18\x03 \x01(\bR\tsaturated\"s\n" +
 	"\n" +
 	"ClientLoad\x12!\n" +
 	"\fclient_count\x18\x01 \x01(\rR\vclientCount\x12#\n" +
 	"\rrequest_count\x18\x02 \x01(\rR\frequestCount\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x03 \x01(\rR\tbyteCount\"I\n" +
+	"byte_count\x18\x03 \x01(\rR\tbyteCount\"y\n" +
 	"\x06Submit\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\x04R\fsubmissionId\x12\x1a\n" +
-	"\benvelope\x18\x02 \x01(\fR\benvelope\"\xe7\x01\n" +
+	"\benvelope\x18\x02 \x01(\fR\benvelope\x12.\n" +
+	"\x13response_byte_count\x18\x03 \x01(\rR\x11responseByteCount\"\xe7\x01\n" +
 	"\aOutcome\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\x04R\fsubmissionId\x12/\n" +
 	"\brefusals\x18\x02 \x03(\v2\x13.custody.v1.RefusalR\brefusals\x12\x1b\n" +
@@ -1008,45 +1164,49 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_client_proto_goTypes = []any{
 	(Failure_Reason)(0),      // 0: custody.v1.Failure.Reason
 	(*ClientRequest)(nil),    // 1: custody.v1.ClientRequest
-	(*ClientResponse)(nil),   // 2: custody.v1.ClientResponse
-	(*Pong)(nil),             // 3: custody.v1.Pong
-	(*ClientLoad)(nil),       // 4: custody.v1.ClientLoad
-	(*Submit)(nil),           // 5: custody.v1.Submit
-	(*Outcome)(nil),          // 6: custody.v1.Outcome
-	(*Failure)(nil),          // 7: custody.v1.Failure
-	(*KeyQuery)(nil),         // 8: custody.v1.KeyQuery
-	(*KeyList)(nil),          // 9: custody.v1.KeyList
-	(*Key)(nil),              // 10: custody.v1.Key
-	(*Job)(nil),              // 11: custody.v1.Job
-	(*NonceCommitments)(nil), // 12: custody.v1.NonceCommitments
-	(*JobResult)(nil),        // 13: custody.v1.JobResult
-	(*Readiness)(nil),        // 14: custody.v1.Readiness
-	(*Refusal)(nil),          // 15: custody.v1.Refusal
+	(*Demand)(nil),           // 2: custody.v1.Demand
+	(*ClientResponse)(nil),   // 3: custody.v1.ClientResponse
+	(*Pong)(nil),             // 4: custody.v1.Pong
+	(*Grant)(nil),            // 5: custody.v1.Grant
+	(*ClientLoad)(nil),       // 6: custody.v1.ClientLoad
+	(*Submit)(nil),           // 7: custody.v1.Submit
+	(*Outcome)(nil),          // 8: custody.v1.Outcome
+	(*Failure)(nil),          // 9: custody.v1.Failure
+	(*KeyQuery)(nil),         // 10: custody.v1.KeyQuery
+	(*KeyList)(nil),          // 11: custody.v1.KeyList
+	(*Key)(nil),              // 12: custody.v1.Key
+	(*Job)(nil),              // 13: custody.v1.Job
+	(*NonceCommitments)(nil), // 14: custody.v1.NonceCommitments
+	(*JobResult)(nil),        // 15: custody.v1.JobResult
+	(*Readiness)(nil),        // 16: custody.v1.Readiness
+	(*Refusal)(nil),          // 17: custody.v1.Refusal
 }
 var file_client_proto_depIdxs = []int32{
-	5,  // 0: custody.v1.ClientRequest.submit:type_name -> custody.v1.Submit
-	8,  // 1: custody.v1.ClientRequest.key_query:type_name -> custody.v1.KeyQuery
-	11, // 2: custody.v1.ClientRequest.job:type_name -> custody.v1.Job
-	3,  // 3: custody.v1.ClientResponse.pong:type_name -> custody.v1.Pong
-	6,  // 4: custody.v1.ClientResponse.outcome:type_name -> custody.v1.Outcome
-	7,  // 5: custody.v1.ClientResponse.failure:type_name -> custody.v1.Failure
-	9,  // 6: custody.v1.ClientResponse.keys:type_name -> custody.v1.KeyList
-	12, // 7: custody.v1.ClientResponse.commitments:type_name -> custody.v1.NonceCommitments
-	13, // 8: custody.v1.ClientResponse.result:type_name -> custody.v1.JobResult
-	14, // 9: custody.v1.Pong.readiness:type_name -> custody.v1.Readiness
-	4,  // 10: custody.v1.Pong.other_load:type_name -> custody.v1.ClientLoad
-	15, // 11: custody.v1.Outcome.refusals:type_name -> custody.v1.Refusal
-	0,  // 12: custody.v1.Failure.reason:type_name -> custody.v1.Failure.Reason
-	10, // 13: custody.v1.KeyList.keys:type_name -> custody.v1.Key
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	7,  // 0: custody.v1.ClientRequest.submit:type_name -> custody.v1.Submit
+	10, // 1: custody.v1.ClientRequest.key_query:type_name -> custody.v1.KeyQuery
+	13, // 2: custody.v1.ClientRequest.job:type_name -> custody.v1.Job
+	2,  // 3: custody.v1.ClientRequest.demand:type_name -> custody.v1.Demand
+	4,  // 4: custody.v1.ClientResponse.pong:type_name -> custody.v1.Pong
+	8,  // 5: custody.v1.ClientResponse.outcome:type_name -> custody.v1.Outcome
+	9,  // 6: custody.v1.ClientResponse.failure:type_name -> custody.v1.Failure
+	11, // 7: custody.v1.ClientResponse.keys:type_name -> custody.v1.KeyList
+	14, // 8: custody.v1.ClientResponse.commitments:type_name -> custody.v1.NonceCommitments
+	15, // 9: custody.v1.ClientResponse.result:type_name -> custody.v1.JobResult
+	16, // 10: custody.v1.Pong.readiness:type_name -> custody.v1.Readiness
+	6,  // 11: custody.v1.Pong.other_load:type_name -> custody.v1.ClientLoad
+	5,  // 12: custody.v1.Pong.grant:type_name -> custody.v1.Grant
+	17, // 13: custody.v1.Outcome.refusals:type_name -> custody.v1.Refusal
+	0,  // 14: custody.v1.Failure.reason:type_name -> custody.v1.Failure.Reason
+	12, // 15: custody.v1.KeyList.keys:type_name -> custody.v1.Key
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -1065,7 +1225,7 @@ func file_client_proto_init() {
 		(*ClientRequest_PoolDepth)(nil),
 		(*ClientRequest_Job)(nil),
 	}
-	file_client_proto_msgTypes[1].OneofWrappers = []any{
+	file_client_proto_msgTypes[2].OneofWrappers = []any{
 		(*ClientResponse_Pong)(nil),
 		(*ClientResponse_Outcome)(nil),
 		(*ClientResponse_Failure)(nil),
@@ -1081,7 +1241,7 @@ func file_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
