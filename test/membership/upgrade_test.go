@@ -14,8 +14,8 @@ import (
 	"github.com/purlane/custody/test/suite"
 )
 
-// The changelog's upgrade begins after the switch of a rotation, while two parties still run with their
-// retired replica keys. The test finishes the rotation only if the changelog has that step.
+// The upgrade from an earlier version begins after the switch of a rotation, while two parties still run with their
+// retired replica keys. The test finishes the rotation only if the procedure has that step.
 func TestUpgradeProcedureDuringRotationResumesSigning(t *testing.T) {
 	suite.RequireFull(t)
 	cluster.RunInParallel(t)
@@ -27,7 +27,7 @@ func TestUpgradeProcedureDuringRotationResumesSigning(t *testing.T) {
 	f.Sign(t, cluster.NewRequest(0))
 
 	const finishStep = "Finish or cancel any refresh or change of members"
-	if strings.Contains(string(assert.RequireValue(os.ReadFile("../../CHANGELOG.md"))), finishStep) {
+	if strings.Contains(string(assert.RequireValue(os.ReadFile("../../docs/reference/earlier-versions.md"))), finishStep) {
 		for _, id := range rotated.ListMembers() {
 			s := f.seats[id-1]
 			cluster.RequireNoError(t, os.Rename(filepath.Join(s.signerDirectory, "replica.key"), filepath.Join(s.directory, "replica.key")))
@@ -36,7 +36,7 @@ func TestUpgradeProcedureDuringRotationResumesSigning(t *testing.T) {
 		}
 		f.waitForSeats(protocol.AllParties)
 	} else {
-		t.Logf("CHANGELOG.md lacks the step %q", finishStep)
+		t.Logf("docs/reference/earlier-versions.md lacks the step %q", finishStep)
 	}
 
 	for _, s := range f.seats {
