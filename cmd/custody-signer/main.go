@@ -14,6 +14,7 @@ import (
 
 	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/platform/process"
+	"github.com/purlane/custody/internal/platform/serverlog"
 	"github.com/purlane/custody/internal/platform/version"
 	"github.com/purlane/custody/internal/signer/daemon"
 )
@@ -47,13 +48,19 @@ func main() {
 		os.Exit(2)
 	}
 
-	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: logLevel}))
+	os.Exit(runSigner(*configPath, int(maxCores), logLevel))
+}
+
+func runSigner(configPath string, maxCores int, logLevel slog.Level) (exitCode int) {
+	logger, flushLog := serverlog.Start(logLevel)
+	defer flushLog()
 	slog.SetDefault(logger)
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal kills the process.
 	process.IgnoreHangup(ctx, logger)
-	if err := daemon.Run(ctx, *configPath, int(maxCores), logger); err != nil {
+	if err := daemon.Run(ctx, configPath, maxCores, logger); err != nil {
 		logger.Error("stopped", "error", err)
-		os.Exit(process.GetExitCode(err))
+		return process.GetExitCode(err)
 	}
+	return 0
 }

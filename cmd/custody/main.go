@@ -18,6 +18,7 @@ import (
 
 	"github.com/purlane/custody/internal/crypto/curve"
 	"github.com/purlane/custody/internal/platform/process"
+	"github.com/purlane/custody/internal/platform/serverlog"
 	"github.com/purlane/custody/internal/platform/version"
 	"github.com/purlane/custody/internal/signer/locked"
 )
@@ -147,10 +148,11 @@ func runCommand(arguments []string) int {
 	}
 
 	isServer := slices.Contains(serverCommands, command.Command())
-	handlerOptions := &slog.HandlerOptions{Level: options.LogLevel}
-	logger := slog.New(slog.NewTextHandler(os.Stderr, handlerOptions))
+	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: options.LogLevel}))
 	if isServer {
-		logger = slog.New(slog.NewJSONHandler(os.Stderr, handlerOptions))
+		var flushLog func()
+		logger, flushLog = serverlog.Start(options.LogLevel)
+		defer flushLog()
 	}
 	slog.SetDefault(logger)
 

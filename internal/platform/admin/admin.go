@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/purlane/custody/internal/platform/serverlog"
 	"github.com/purlane/custody/internal/platform/version"
 )
 
@@ -35,6 +36,10 @@ func NewRegistry(arithmetic string) *prometheus.Registry {
 			Help:        "Always 1; the labels are the version of the binary and its curve arithmetic on this processor.",
 			ConstLabels: prometheus.Labels{"version": version.Get(), "arithmetic": arithmetic},
 		}, func() float64 { return 1 }),
+		prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Name: "custody_log_dropped_lines_total",
+			Help: "Log lines that a server dropped because its standard error was blocked or failed.",
+		}, func() float64 { return float64(serverlog.CountDroppedLines()) }),
 	)
 	return registry
 }
