@@ -1,6 +1,6 @@
 # A second signer can get the admin port of the running one
 
-Status: open. Rank 2.
+Status: fixed. Rank 2.
 
 **Found by** a model that tested [the fix that caused it](successor-signer-lacks-admin-listener.md) on real processes.
 
@@ -11,4 +11,10 @@ Status: open. Rank 2.
 **Options.** Undoing the fix leaves every successor's separate signer without `/readyz`, for which the runbook's next refresh waits for ever. This failure is rarer, immediate, and names its cause, so the fix stays.
 Trying the port during set-up would depend on whether the first signer runs at that moment. I built neither.
 
-**Test.** `TestSecondSignerOfARelocatedReplicaAvoidsTheAdminPort` in `internal/operator/setup` is an expected failure.
+**Fix.** The descriptors are equal, but the directories are not. The runbook and the systemd unit put a second signer into a directory named `next`, and a successor has no such directory.
+So a signer in `next` is never a successor's. A second signer in a directory of another name still needs `--signer-admin` in this case, and fails at once with the cause otherwise.
+
+Deciding by the directory alone would be one rule instead of two. I built it and dropped it: every refresh outside `next`, as in the membership tests, would then collide, and none does today.
+A default port that alternates with the epoch would move the port that operators already scrape.
+
+**Test.** `TestSecondSignerOfARelocatedReplicaAvoidsTheAdminPort` in `internal/operator/setup`. It now sets the signer up in `next`, as the runbook does.

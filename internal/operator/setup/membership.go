@@ -3,6 +3,7 @@ package setup
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 
 	"github.com/purlane/custody/internal/config"
@@ -64,10 +65,10 @@ func JoinParty(directory string, latest *protocol.Membership, descriptor *Descri
 			return nil, fmt.Errorf("epoch %d already lists a key of roles %q; select only new secrets with --roles, or use `custody setup restore`", m.Epoch, options.Roles)
 		}
 	}
-	// A second signer runs beside one that has the party's default admin listener. A rotation
-	// has a new replica key too, but only a successor also has a new address.
+	// A second signer runs beside one that has the party's default admin listener. A party that
+	// moves its replica has a successor's descriptor, but keeps its new secrets in nextDirectoryName.
 	seat := latest.GetParty(descriptor.ID)
-	isSuccessor := !seat.ReplicaKey.Equal(descriptor.ReplicaKey) && seat.Address != descriptor.Address
+	isSuccessor := !seat.ReplicaKey.Equal(descriptor.ReplicaKey) && seat.Address != descriptor.Address && filepath.Base(directory) != nextDirectoryName
 	options.hasDefaultAdminListeners = isSuccessor || slices.Contains(options.Roles, config.RoleReplica)
 	options.joined = latest.NewSuccessor(&latest.Parties)
 	if _, err := assignSeats(options.joined, []*Descriptor{descriptor}); err != nil {

@@ -1,13 +1,13 @@
 package setup
 
 import (
-	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/purlane/custody/internal/config"
 	"github.com/purlane/custody/test/assert"
-	"github.com/purlane/custody/test/suite"
 )
 
 func TestOnlyASuccessorsSignerDefaultsToAdminListener(t *testing.T) {
@@ -42,11 +42,10 @@ func TestSecondSignerOfARelocatedReplicaAvoidsTheAdminPort(t *testing.T) {
 	assert.RequireNoError(t, err)
 	directory, descriptor := createParty(t, genesis.Origin, 7)
 	descriptor.Address = net.JoinHostPort("new-host.example", port)
-	files := assert.RequireValue(JoinParty(directory, genesis, descriptor, PartyOptions{Roles: []config.Role{config.RoleSigner}}))
-	suite.ExpectFailure(t, suite.KnownBug{Name: "second-signer-admin-port-collision"}, func() error {
-		if address := files.Signer.AdminListenAddress; address != "" {
-			return fmt.Errorf("admin_listen_address is %q, expected none", address)
-		}
-		return nil
-	})
+	nextDirectory := filepath.Join(t.TempDir(), nextDirectoryName)
+	assert.RequireNoError(t, os.Rename(directory, nextDirectory))
+	files := assert.RequireValue(JoinParty(nextDirectory, genesis, descriptor, PartyOptions{Roles: []config.Role{config.RoleSigner}}))
+	if address := files.Signer.AdminListenAddress; address != "" {
+		t.Errorf("admin_listen_address is %q, expected none", address)
+	}
 }
