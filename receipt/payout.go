@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -165,7 +166,7 @@ func (m *payoutMembers) parseMessage(message []byte) (Amount, error) {
 			if isOptionalMember(member) {
 				continue
 			}
-			return Amount{}, fmt.Errorf(`expected %c"%s":" at offset %d; members are strings, sorted by name, without white space`, delimiter, name, len(message)-len(rest))
+			return Amount{}, explainMismatch(message, rest, name)
 		}
 		var err error
 		if m[member], rest, err = cutCanonicalText(rest[valueOffset:]); err != nil {
@@ -183,7 +184,7 @@ func (m *payoutMembers) parseMessage(message []byte) (Amount, error) {
 	}
 	switch {
 	case string(rest) != "}":
-		return Amount{}, fmt.Errorf("expected } and the end of the message at offset %d", len(message)-len(rest))
+		return Amount{}, explainMismatch(message, rest, "")
 	case string(m[memberType]) != expectedType:
 		return Amount{}, fmt.Errorf("type is %.40q, expected %q for these members", string(m[memberType]), expectedType)
 	case m[memberPayBy] != nil && !isCalendarDate(m[memberPayBy]):
@@ -197,4 +198,23 @@ func (m *payoutMembers) parseMessage(message []byte) (Amount, error) {
 		return Amount{}, err
 	}
 	return parseCanonicalAmount(m[memberAmount], m[memberCurrency])
+}
+
+// explainMismatch returns the error for a message that continues with rest in place of the
+// member expectedName, or in place of its end if expectedName is empty.
+func explainMismatch(message, rest []byte, expectedName string) error {
+	offset := len(message) - len(rest)
+	if len(rest) > 2 && (rest[0] == '{' || rest[0] == ',') && rest[1] == '"' {
+		name, _, isMember := bytes.Cut(rest[2:], []byte(`":`))
+		if isMember && !slices.Contains(memberNames[:], string(name)) {
+			return fmt.Errorf("member %.64q is unknown; a payout has only the members %s", string(name), strings.Join(memberNames[:], ", "))
+		}
+	}
+	switch {
+	case expectedName == "":
+		return fmt.Errorf("expected } and the end of the message at offset %d", offset)
+	case !bytes.Contains(message, []byte(`"`+expectedName+`"`)):
+		return fmt.Errorf("member %q is missing", expectedName)
+	}
+	return fmt.Errorf(`expected "%s":" after offset %d; members are strings, sorted by name, without white space`, expectedName, offset)
 }

@@ -22,6 +22,23 @@ func TestCheckMessageClassifiesMessages(t *testing.T) {
 	}
 }
 
+func TestErrorNamesTheUnknownOrMissingMember(t *testing.T) {
+	const valid = `{"amount":"1.00","beneficiary":"B","currency":"EUR","key_id":"k","reference":"","request_id":"r","type":"custody/payout/v1"}`
+	for _, test := range []struct{ old, replacement, expected string }{
+		{`{`, `{"address":"x",`, `member "address" is unknown`},
+		{`"key_id"`, `"iban":"x","key_id"`, `member "iban" is unknown`},
+		{`}`, `,"vat":"x"}`, `member "vat" is unknown`},
+		{`"beneficiary"`, `"Beneficiary"`, `member "Beneficiary" is unknown`},
+		{`"reference":"",`, ``, `member "reference" is missing`},
+		{`"amount":"1.00","beneficiary":"B"`, `"beneficiary":"B","amount":"1.00"`, "sorted by name"},
+		{`,"currency"`, `, "currency"`, "without white space"},
+		{`"1.00"`, `1.00`, "members are strings"},
+	} {
+		_, err := receipt.ParsePayout([]byte(strings.Replace(valid, test.old, test.replacement, 1)))
+		assert.CheckErrorText(t, err, test.expected)
+	}
+}
+
 func TestBuildMessageChoosesVersion(t *testing.T) {
 	payout := receipt.Payout{RequestID: payoutcases.RequestID, KeyID: payoutcases.KeyID, Beneficiary: "José",
 		Amount: assert.RequireValue(receipt.ParseAmount("12.5", receipt.Currency{'E', 'U', 'R'}))}

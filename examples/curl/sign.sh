@@ -1,5 +1,6 @@
 #!/bin/sh
-# Calls each route of the gateway and prints four receipts and a cancellation, one a line.
+# Calls each route of the gateway. It prints four receipts, one a line, which the bank
+# BANKDEFF can pay, and a cancellation on standard error.
 #
 #   examples/curl/sign.sh http://127.0.0.1:7400 DIR/gateway/token > receipts.jsonl
 #   custody verify --policy DIR/policy.txt receipts.jsonl
@@ -22,11 +23,12 @@ call_gateway() {
 }
 
 # A payout message is JSON with sorted names and no white space. It names the
-# request's ID and key, and its amount has exactly the currency's decimals.
+# request's ID and key, and its amount has exactly the currency's decimals. A bank pays it
+# only if it has an account and names that bank.
 build_request() {
 	jq --null-input --compact-output --arg id "$1" --arg key "$2" --arg amount "$3" '
-		{amount: $amount, beneficiary: "Example Ltd", currency: "EUR", key_id: $key,
-			reference: "Invoice 7", request_id: $id, type: "custody/payout/v1"}
+		{account: "DE89370400440532013000", amount: $amount, beneficiary: "Example Ltd", currency: "EUR",
+			executing_bank: "BANKDEFF", key_id: $key, reference: "Invoice 7", request_id: $id, type: "custody/payout/v2"}
 		| {request_id, key_id, message: (tojson | @base64)}'
 }
 
@@ -45,4 +47,4 @@ printf '%s' "$results" | jq --compact-output '.results[] | .receipt // error(.er
 # Only a cancellation makes it safe to issue a payout of unknown outcome under a new ID. With
 # the message in the call, another payout under this ID gives status 409, and not its receipt.
 result=$(call_gateway /v1/cancel --data "$(build_request example/payout-4 key-0 3.00)")
-printf '%s' "$result" | jq --compact-output '.cancellation // error("the payout is signed")'
+printf '%s' "$result" | jq --compact-output '.cancellation // error("the payout is signed")' >&2

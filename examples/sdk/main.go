@@ -1,6 +1,6 @@
 // Command sdk signs one payout through the Go SDK and prints its receipt.
 //
-//	go run ./examples/sdk DIR/gateway payout-0001 key-0 12.50 EUR 'Example Ltd'
+//	go run ./examples/sdk DIR/gateway payout-0001 key-0 12.50 EUR 'Example Ltd' DE89370400440532013000 BANKDEFF
 //
 // DIR is the directory of a running `custody dev`.
 package main
@@ -22,10 +22,11 @@ import (
 const submitterID = "gateway"
 
 func main() {
-	if len(os.Args) != 7 {
-		log.Fatal("usage: sdk DIRECTORY REQUEST_ID KEY_ID AMOUNT CURRENCY BENEFICIARY")
+	if len(os.Args) != 9 {
+		log.Fatal("usage: sdk DIRECTORY REQUEST_ID KEY_ID AMOUNT CURRENCY BENEFICIARY ACCOUNT EXECUTING_BANK")
 	}
-	request, err := buildRequest(os.Args[2], os.Args[3], os.Args[4], os.Args[5], os.Args[6])
+	payout := receipt.Payout{RequestID: os.Args[2], KeyID: os.Args[3], Beneficiary: os.Args[6], Account: os.Args[7], ExecutingBank: os.Args[8]}
+	request, err := buildRequest(payout, os.Args[4], os.Args[5])
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -43,18 +44,16 @@ func main() {
 	fmt.Printf("%s\n", signed.AppendJSON(nil))
 }
 
-func buildRequest(requestID, keyID, decimal, code, beneficiary string) (client.Request, error) {
+func buildRequest(payout receipt.Payout, decimal, code string) (client.Request, error) {
 	currency, err := receipt.ParseCurrency(code)
 	if err != nil {
 		return client.Request{}, err
 	}
-	amount, err := receipt.ParseAmount(decimal, currency)
-	if err != nil {
+	if payout.Amount, err = receipt.ParseAmount(decimal, currency); err != nil {
 		return client.Request{}, err
 	}
-	payout := receipt.Payout{RequestID: requestID, KeyID: keyID, Amount: amount, Beneficiary: beneficiary}
 	message, err := payout.BuildMessage()
-	return client.Request{RequestID: requestID, KeyID: keyID, Message: message}, err
+	return client.Request{RequestID: payout.RequestID, KeyID: payout.KeyID, Message: message}, err
 }
 
 func openClient(directory string) (*client.Client, error) {

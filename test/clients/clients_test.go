@@ -20,27 +20,31 @@ func TestClients(t *testing.T) {
 	cluster.RunInParallel(t)
 	directory := t.TempDir()
 	c := cluster.Start(t, devnet.Options{Directory: directory})
-	runExample := func(t *testing.T, expectedCount int, arguments ...string) {
-		output := cluster.Command{Arguments: arguments, Directory: cluster.GetRepositoryRoot(t)}.RequireSuccess(t)
-		receiptCount := 0
-		for line := range strings.Lines(output) {
-			if cancellation := new(receipt.Cancellation); cancellation.UnmarshalJSON([]byte(line)) == nil {
-				cluster.RequireNoError(t, c.Verifier.VerifyCancellation(cancellation))
-				continue
-			}
-			var signed receipt.Receipt
-			cluster.RequireNoError(t, signed.UnmarshalJSON([]byte(line)))
-			_, err := c.Verifier.VerifyPayout(&signed)
-			cluster.RequireNoError(t, err)
-			receiptCount++
+	// runExample passes the example's output to a new ledger, with the commands of docs/banks.md.
+	runExample := func(t *testing.T, expectedSummary string, arguments ...string) (stderr string) {
+		result := cluster.Command{Arguments: arguments, Directory: cluster.GetRepositoryRoot(t)}.Run(t)
+		if result.ExitCode != 0 {
+			t.Fatalf("result is %+v, expected exit code 0", result)
 		}
-		if receiptCount != expectedCount {
-			t.Fatalf("got %d receipts, expected %d", receiptCount, expectedCount)
+		bankDirectory := t.TempDir()
+		cluster.RequireNoError(t, os.WriteFile(filepath.Join(bankDirectory, "receipts.jsonl"), []byte(result.Stdout), 0o600))
+		cluster.RequireNoError(t, os.WriteFile(filepath.Join(bankDirectory, "keys.txt"), []byte("key-{0..1999}\n"), 0o600))
+		runBank := func(arguments ...string) cluster.Result {
+			command := cluster.NewCommand(t, append([]string{"bank"}, append(arguments, "--state", "ledger", "--keys", "keys.txt")...)...)
+			command.Directory = bankDirectory
+			return command.Run(t)
 		}
+		created := runBank("init", "--policy", c.Manifest.PolicyFile, "--bank", "BANKDEFF", "--no-earlier-payments")
+		accepted := runBank("accept", "--last-batch", "0", "receipts.jsonl")
+		if created.ExitCode != 0 || accepted.ExitCode != 0 || !strings.Contains(accepted.Stdout+accepted.Stderr, expectedSummary) {
+			t.Fatalf("results are %+v and %+v, expected exit code 0 and %q", created, accepted, expectedSummary)
+		}
+		return result.Stderr
 	}
 
 	t.Run("SDKExample", func(t *testing.T) {
-		runExample(t, 1, "go", "run", "./examples/sdk", filepath.Join(directory, "gateway"), "payout-0001", "key-0", "12.5", "EUR", "Example Ltd")
+		runExample(t, "1 accepted, 0 accepted earlier, 0 rejected", "go", "run", "./examples/sdk", filepath.Join(directory, "gateway"), "payout-0001", "key-0", "12.5", "EUR", "Example Ltd",
+			"DE89370400440532013000", "BANKDEFF")
 	})
 	t.Run("CurlExample", func(t *testing.T) {
 		for _, program := range []string{"curl", "jq"} {
@@ -48,7 +52,11 @@ func TestClients(t *testing.T) {
 				t.Skip(err)
 			}
 		}
-		runExample(t, 4, "sh", "examples/curl/sign.sh", c.Manifest.Gateway.URL, c.Manifest.Gateway.TokenFile)
+		stderr := runExample(t, "3 accepted, 1 accepted earlier, 0 rejected", "sh", "examples/curl/sign.sh", c.Manifest.Gateway.URL, c.Manifest.Gateway.TokenFile)
+		// curl reports a retried call on the preceding lines.
+		lines, cancellation := strings.Split(strings.TrimSpace(stderr), "\n"), new(receipt.Cancellation)
+		cluster.RequireNoError(t, cancellation.UnmarshalJSON([]byte(lines[len(lines)-1])))
+		cluster.RequireNoError(t, c.Verifier.VerifyCancellation(cancellation))
 	})
 	t.Run("PayoutCommands", func(t *testing.T) { testPayoutCommands(t, c.Manifest) })
 	for name, arguments := range map[string][]string{
