@@ -157,8 +157,3 @@ func (l *Ledger) HasLimitIn(currency receipt.Currency) bool {
 	}
 	return slices.ContainsFunc(l.keys, func(key keyStatus) bool { return key.limits.findLimit(currency) != nil })
 }
-
-// ListKeyLimits returns the public part of the limits of the key with the given ordinal.
-func (l *Ledger) ListKeyLimits(ordinal int) []protocol.Allowance {
-	return l.keys[ordinal].limits.listBounds()
-}

@@ -16,7 +16,7 @@ import (
 type Listing struct {
 	Submitters []ListedSubmitter `json:"submitters"`
 	FrozenKeys []string          `json:"frozen_keys"`
-	// KeyGroups partitions all keys by their limits.
+	// KeyGroups partitions all keys by their limits and by whether they are frozen.
 	KeyGroups []KeyGroup `json:"key_groups"`
 	Voids     Voids      `json:"voids"`
 }
@@ -31,10 +31,11 @@ type ListedSubmitter struct {
 	Limits      []protocol.Allowance `json:"limits"`
 }
 
-// KeyGroup is a set of keys of which each has the same limits.
+// KeyGroup is a set of keys of which each has the same limits, and all or none are frozen.
 type KeyGroup struct {
 	Keys   []string             `json:"keys"`
 	Limits []protocol.Allowance `json:"limits"`
+	Frozen bool                 `json:"frozen,omitempty"`
 }
 
 // BuildListing returns the submitters, grants, freezes, limits and voids.
@@ -48,10 +49,10 @@ func (l *Ledger) BuildListing() Listing {
 	groupIndexes := map[string]int{}
 	for ordinal, key := range l.keys {
 		limits := key.limits.listBounds()
-		description := fmt.Sprint(limits)
+		description := fmt.Sprint(limits, key.isFrozen)
 		if _, exists := groupIndexes[description]; !exists {
 			groupIndexes[description] = len(listing.KeyGroups)
-			listing.KeyGroups = append(listing.KeyGroups, KeyGroup{Limits: limits})
+			listing.KeyGroups = append(listing.KeyGroups, KeyGroup{Limits: limits, Frozen: key.isFrozen})
 		}
 		group := &listing.KeyGroups[groupIndexes[description]]
 		group.Keys = append(group.Keys, l.keyIDs[ordinal])
@@ -88,10 +89,15 @@ func (l Listing) String() string {
 		text.WriteString("\n")
 	}
 	for _, group := range l.KeyGroups {
-		if len(group.Limits) == 0 {
-			text.WriteString("Keys with no spending limits, which sign any amount and any message\n")
-		} else {
+		switch {
+		case group.Frozen:
+			text.WriteString("Frozen keys, which sign no new request\n")
+		case len(group.Limits) == 0:
+			text.WriteString("Keys with no spending limits, which only their submitters' limits restrict\n")
+		default:
 			text.WriteString("Keys with spending limits\n")
+		}
+		if len(group.Limits) > 0 {
 			writeField(&text, "each key", describeLimits(group.Limits)...)
 		}
 		writeField(&text, "keys", group.Keys...)
@@ -103,9 +109,10 @@ func (l Listing) String() string {
 		writeField(&text, "declared", formatTime(void.DeclaredMS))
 		text.WriteString("\n")
 	}
-	text.WriteString("Frozen\n")
-	writeField(&text, "keys", l.FrozenKeys...)
-	return text.String()
+	if len(l.FrozenKeys) == 0 {
+		text.WriteString("No key is frozen\n")
+	}
+	return strings.TrimRight(text.String(), "\n") + "\n"
 }
 
 // writeField writes one value a line, or "none".

@@ -86,7 +86,7 @@ func (p *Proposal) Describe(membership *protocol.Membership) string {
 		p.Operations[i].describeMembership(&text, membership)
 	}
 	if keyCount := p.countUnlimitedKeys(); keyCount > 0 {
-		fmt.Fprintf(&text, "\n%d of the new keys will have no spending limits: they will sign any amount and any message.\n", keyCount)
+		fmt.Fprintf(&text, "\n%d of the new keys will have no spending limits: for a submitter without limits, they will sign any amount and any message.\n", keyCount)
 	}
 	return text.String()
 }

@@ -103,7 +103,8 @@ func TestLimitsAndEmergencyCommands(t *testing.T) {
 		checkSubstrings(t, cluster.NewCommand(t, "governance", "list", policyFlag, "--json").RequireSuccess(t),
 			`"request_id_prefix":"own-","granted_keys":["key-{1..3}"],"limits":[{"currency":"EUR","max_daily_total":"99.00"}]`,
 			`"frozen_keys":["key-2"]`, `{"keys":["key-0"],"limits":[{"currency":"EUR","max_amount":"6.00"}]}`, `{"keys":["key-3"],"limits":[]}`)
-		checkSubstrings(t, cluster.NewCommand(t, "governance", "list", policyFlag).RequireSuccess(t), "Submitter gateway", "Keys with no spending limits")
+		checkSubstrings(t, cluster.NewCommand(t, "governance", "list", policyFlag).RequireSuccess(t), "Submitter gateway",
+			"Keys with no spending limits, which only their submitters' limits restrict\n   keys        key-3\n", "Frozen keys, which sign no new request\n")
 	})
 
 	t.Run("DryRunChecksRowsAgainstTheLog", func(t *testing.T) {

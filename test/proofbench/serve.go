@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/protocoltest"
@@ -42,14 +43,15 @@ type fixedSource struct {
 	size uint64
 }
 
-func (fixedSource) IsReady() bool                               { return true }
-func (s fixedSource) GetPublished() ([]byte, uint64)            { return s.note, s.size }
-func (fixedSource) CanSign() bool                               { return false }
-func (fixedSource) GetReport() status.Report                    { return status.Report{} }
-func (fixedSource) FindKey(string) (logserver.Key, bool)        { return logserver.Key{}, false }
-func (fixedSource) ListKeyLimits(string) []protocol.Allowance   { return nil }
-func (fixedSource) SignProposalList(uint64) cosign.ProposalList { return cosign.ProposalList{} }
-func (fixedSource) ListKeys(int, int) []logserver.Key           { return nil }
+func (fixedSource) IsReady() bool                                 { return true }
+func (s fixedSource) GetPublished() ([]byte, uint64)              { return s.note, s.size }
+func (fixedSource) CanSign() bool                                 { return false }
+func (fixedSource) GetReport() status.Report                      { return status.Report{} }
+func (fixedSource) FindKey(string) (logserver.Key, bool)          { return logserver.Key{}, false }
+func (fixedSource) DescribeKeyAccess(string) governance.KeyAccess { return governance.KeyAccess{} }
+func (fixedSource) ListVoids() governance.Voids                   { return governance.Voids{} }
+func (fixedSource) SignProposalList(uint64) cosign.ProposalList   { return cosign.ProposalList{} }
+func (fixedSource) ListKeys(int, int) []logserver.Key             { return nil }
 
 func (fixedSource) SignSizeStatement(cosign.Challenge) cosign.SizeStatement {
 	return cosign.SizeStatement{}

@@ -1,8 +1,10 @@
 package publiclog
 
 import (
+	"bytes"
 	"context"
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -122,10 +124,10 @@ func (l *testLog) testStatusPage(t *testing.T) {
 		// The first link leads to the key's previous entry.
 		cluster.RequireNoError(t, chromedp.Do(tab.ctx, chromedp.Click(chromedp.CSS("#lookup-result a"))))
 		tab.waitForText(t, "#lookup-result", fmt.Sprintf(`(?s)^Entry %d\b.*invoice 1/a`, first))
-		tab.submitLookup(t, "key", "key-2", `(?s)Spending limits.*no limit of its own.*submitter that is granted it`)
-		l.limitKey(t, "key-2")
+		tab.submitLookup(t, "key", "key-2", `(?s)Spending limits.*no limit of its own.*submitter that is granted the key`)
+		l.applyOperations(t, governance.SetLimits("", []string{"key-2"}, newEuroLimit(2500)))
 		tab.submitLookup(t, "key", "key-3", "key-3 as active")
-		tab.submitLookup(t, "key", "key-2", `(?s)Spending limits.*EUR\s+at most 25.00 in one payout, any amount in any 24 hours`)
+		tab.submitLookup(t, "key", "key-2", `(?s)only within the restrictions.*Spending limits.*EUR\s+at most 25.00 in one payout, any amount in any 24 hours`)
 		tab.submitLookup(t, "index", "0", "genesis")
 		tab.submitLookup(t, "index", "-1", "is a whole number")
 		tab.submitLookup(t, "index", strconv.Itoa(1<<30), "no such entry")
@@ -145,6 +147,7 @@ func (l *testLog) testStatusPage(t *testing.T) {
 		tab.waitForValue(t, `(() => { try { document.createElement("p").innerHTML = "text"; } catch (error) { return error.message; } })()`, "TrustedHTML")
 	})
 	t.Run("Receipts", func(t *testing.T) { l.testPastedReceipts(t, tab) })
+	t.Run("RestrictedSubmitter", func(t *testing.T) { l.testRestrictedSubmitter(t, tab) })
 	t.Run("TabFromBeforeReplacement", func(t *testing.T) { l.testOutdatedPolicy(t, tab) })
 	t.Run("Statements", func(t *testing.T) { l.testStatements(t, tab) })
 	t.Run("Phone", func(t *testing.T) {
@@ -213,9 +216,14 @@ func (l *testLog) testPastedReceipts(t *testing.T, tab browser) {
 	tab.submitLookup(t, "receipt", strings.Replace(batch, `"salt"`, `"message":"","salt"`, 1), "^The receipt is not valid")
 	signed.Signature[0] ^= 1
 	tab.submitLookup(t, "receipt", text+"\n"+string(signed.AppendJSON(nil)), "(?s)^The receipt is not valid.*The receipt is valid")
+	tab.submitLookup(t, "receipt", "\n"+text[:200]+"\n"+text+"\n"+text[200:]+"\n\n"+string(signed.AppendJSON(nil)),
+		`(?s)^The receipt was not checked.*line 2\s+Request ID, not verified\s+pasted.*not checked.*line 4.*not valid.*line 6.*The receipt is valid.*line 3`)
+	var indented bytes.Buffer
+	cluster.RequireNoError(t, json.Indent(&indented, []byte(text), "", "  "))
+	tab.submitLookup(t, "receipt", indented.String()+"\n"+batch, `(?s)^This is an error message.*line 10, element 2.*is valid.*line 1\s.*is valid.*line 10, element 1`)
 	tab.waitForValue(t, `location.hash + performance.getEntriesByType("resource")
 		.filter(entry => entry.startTime >= pasteStartTime).map(entry => entry.name.slice(location.origin.length)).join("")`,
-		"^(/status|/history|/checkpoint)+$")
+		"^(/status|/history|/checkpoint|/lookup/voids)+$")
 }
 
 // testOutdatedPolicy opens the page while its server has a policy with three other cosigner keys.
@@ -254,14 +262,17 @@ func (l *testLog) testOutdatedPolicy(t *testing.T, tab browser) {
 	cluster.RequireNoError(t, chromedp.Do(tab.ctx, chromedp.Navigate(l.partyURL)))
 }
 
-// limitKey sets a limit of EUR 25 for one payout, and waits until party 1 has applied it.
-func (l *testLog) limitKey(t *testing.T, keyID string) {
-	limit := governance.Limit{Currency: receipt.Currency{'E', 'U', 'R'}, MaxAmount: 2500, MaxDailyTotal: governance.Unlimited}
-	proposal, err := governance.NewProposal(l.Genesis, time.Now().Add(time.Hour), governance.SetLimits("", []string{keyID}, limit))
+// applyOperations logs a proposal, and waits until party 1 has applied it.
+func (l *testLog) applyOperations(t *testing.T, operations ...governance.Operation) {
+	proposal, err := governance.NewProposal(l.Genesis, time.Now().Add(time.Hour), operations...)
 	cluster.RequireNoError(t, err)
 	approvals, err := l.ApproveProposal(proposal, protocol.AllParties)
 	cluster.RequireNoError(t, err)
 	index, err := submit.SubmitAndGetIndex(t.Context(), l.Genesis, proposal, approvals)
 	cluster.RequireNoError(t, err)
 	l.GetCheckpoint(t, 1, index+1)
+}
+
+func newEuroLimit(maxAmount uint64) governance.Limit {
+	return governance.Limit{Currency: receipt.Currency{'E', 'U', 'R'}, MaxAmount: maxAmount, MaxDailyTotal: governance.Unlimited}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/transparency-dev/merkle/testonly"
 
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
 	"github.com/purlane/custody/internal/replica/storage"
@@ -65,7 +66,12 @@ func (s *testSource) FindKey(id string) (Key, bool) {
 	return Key{}, false
 }
 
-func (*testSource) ListKeyLimits(string) []protocol.Allowance { return nil }
+func (s *testSource) DescribeKeyAccess(id string) governance.KeyAccess {
+	key, _ := s.FindKey(id)
+	return governance.KeyAccess{Frozen: key.Frozen}
+}
+
+func (*testSource) ListVoids() governance.Voids { return governance.Voids{} }
 
 func (*testSource) SignProposalList(uint64) cosign.ProposalList { return cosign.ProposalList{} }
 

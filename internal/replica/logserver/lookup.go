@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 
+	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 )
@@ -23,10 +24,9 @@ type provenEntry struct {
 }
 
 type keyLookup struct {
-	Activation provenEntry          `json:"activation"`
-	Head       provenEntry          `json:"head"`
-	Frozen     bool                 `json:"frozen"`
-	Limits     []protocol.Allowance `json:"limits"`
+	Activation provenEntry `json:"activation"`
+	Head       provenEntry `json:"head"`
+	governance.KeyAccess
 }
 
 type listedKey struct {
@@ -92,7 +92,7 @@ func (v *view) serveKeyLookup(request *http.Request, id string) (response, error
 	if err != nil {
 		return response{}, err
 	}
-	result := keyLookup{Frozen: key.Frozen, Limits: v.source.ListKeyLimits(id)}
+	result := keyLookup{KeyAccess: v.source.DescribeKeyAccess(id)}
 	if result.Activation, err = v.proveEntry(key.ActivationIndex, note, size); err != nil {
 		return response{}, err
 	}
@@ -100,6 +100,19 @@ func (v *view) serveKeyLookup(request *http.Request, id string) (response, error
 		return response{}, err
 	}
 	return newJSONResponse(result)
+}
+
+type voidList struct {
+	Voids governance.Voids `json:"voids"`
+}
+
+// serveVoidList answers /lookup/voids. The status page fetches all voids, so that it
+// reveals nothing about the receipt that it checks.
+func (v *view) serveVoidList(*http.Request, string) (response, error) {
+	if !v.source.CanSign() {
+		return response{}, newStatusError(http.StatusServiceUnavailable, "this party sees no signing quorum, so its list of voids may be out of date")
+	}
+	return newJSONResponse(voidList{v.source.ListVoids()})
 }
 
 // parseQueryNumber returns the named parameter, or fallback if it is absent or empty.

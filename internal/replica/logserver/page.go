@@ -22,6 +22,10 @@ var (
 	lookupScript []byte
 	//go:embed statuspage/receipts.js
 	receiptsScript []byte
+	//go:embed statuspage/voids.js
+	voidsScript []byte
+	//go:embed statuspage/keys.js
+	keysScript []byte
 	//go:embed statuspage/common.js
 	commonScript []byte
 )

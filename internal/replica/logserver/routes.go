@@ -37,6 +37,7 @@ var routes = []route{
 	{path: "/entry/", cost: baseCost, handle: (*view).serveEntry},
 	{path: "/lookup/request/", cost: tileCost, needsCurrentState: true, handle: (*view).serveRequestLookup},
 	{path: "/lookup/key/", cost: tileCost, needsCurrentState: true, handle: (*view).serveKeyLookup},
+	{path: "/lookup/voids", cost: tileCost, needsCurrentState: true, handle: (*view).serveVoidList},
 	{path: "/keys", cost: keyListCost, needsCurrentState: true, handle: (*view).serveKeyList},
 	{path: "/proposals/", cost: keyListCost, handle: (*view).serveProposalList},
 	{path: "/size/", cost: proofCost, handle: (*view).serveSizeStatement},
@@ -49,6 +50,8 @@ var routes = []route{
 	newPageRoute("/status.js", "text/javascript", statusScript),
 	newPageRoute("/lookup.js", "text/javascript", lookupScript),
 	newPageRoute("/receipts.js", "text/javascript", receiptsScript),
+	newPageRoute("/voids.js", "text/javascript", voidsScript),
+	newPageRoute("/keys.js", "text/javascript", keysScript),
 	newPageRoute("/common.js", "text/javascript", commonScript),
 	newPageRoute("/verifier.js", "text/javascript", examples.VerifierModule),
 }

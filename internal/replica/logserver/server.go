@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/platform/descriptors"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
@@ -57,8 +58,8 @@ type Source interface {
 	FindKey(id string) (Key, bool)
 	// ListKeys returns keys in activation order.
 	ListKeys(offset, limit int) []Key
-	// ListKeyLimits returns the bounds of a key's spending limits, without what remains of them.
-	ListKeyLimits(id string) []protocol.Allowance
+	DescribeKeyAccess(id string) governance.KeyAccess
+	ListVoids() governance.Voids
 	// SignProposalList returns the list for a size that is at most the published one.
 	SignProposalList(size uint64) cosign.ProposalList
 	// SignSizeStatement states the size of the whole tree, published or not.

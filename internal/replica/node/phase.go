@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/platform/version"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
@@ -92,7 +93,11 @@ func (p *phase) ListKeys(offset, limit int) []logserver.Key {
 	return keys
 }
 
-func (p *phase) ListKeyLimits(id string) []protocol.Allowance { return p.machine.ListKeyLimits(id) }
+func (p *phase) DescribeKeyAccess(id string) governance.KeyAccess {
+	return p.machine.DescribeKeyAccess(id)
+}
+
+func (p *phase) ListVoids() governance.Voids { return p.machine.ListVoids() }
 
 func (p *phase) SignProposalList(size uint64) cosign.ProposalList {
 	return cosign.SignProposalList(p.configuration.CosignerKey, p.configuration.Membership.Origin, size, p.machine.ListProposalIndexes(size))

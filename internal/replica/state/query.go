@@ -43,15 +43,22 @@ func (m *Machine) FindKey(id []byte) (Key, bool) {
 	return m.describeKey(m.keys[ordinal]), true
 }
 
-// ListKeyLimits returns the public part of an active key's spending limits.
-func (m *Machine) ListKeyLimits(id string) []protocol.Allowance {
+// DescribeKeyAccess returns who may use an active key and within which limits, or the zero value for any other ID.
+func (m *Machine) DescribeKeyAccess(id string) governance.KeyAccess {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	ordinal, found := m.ledger.FindActiveKey([]byte(id))
 	if !found {
-		return nil
+		return governance.KeyAccess{}
 	}
-	return m.ledger.ListKeyLimits(ordinal)
+	return m.ledger.DescribeKeyAccess(ordinal)
+}
+
+// ListVoids returns the voids of the applied blocks.
+func (m *Machine) ListVoids() governance.Voids {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.ledger.ListVoids()
 }
 
 // ListKeys returns at most limit active keys from offset, in activation order.

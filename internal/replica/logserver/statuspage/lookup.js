@@ -1,6 +1,8 @@
 import { createElement, createFieldList, createVerdict, fetchJSON, fetchPath, formatNumber, getElement } from "./common.js";
+import { renderKeyAccess, renderKeyVerdict } from "./keys.js";
 import { renderReceipts } from "./receipts.js";
 import { decodeBase64, encodeHex, readUint64 } from "./verifier.js";
+import { fetchVoids, renderVoid } from "./voids.js";
 
 const maxIDLength = 128;
 const entryTypeNames = { 1: "signing request", 2: "key activation", 3: "genesis", 4: "proposal", 5: "approvals", 6: "cancellation", 7: "end of an epoch", 8: "start of an epoch", 9: "new rules" };
@@ -47,17 +49,6 @@ function renderProvenEntry(label, { entry, proof }) {
   return [...renderEntry(`${label} ${index}`, decodeBase64(entry)), details];
 }
 
-function renderLimits(limits) {
-  const describeBound = (bound) => (bound ? `at most ${bound}` : "any amount");
-  const fields = limits.map((limit) => [limit.currency, `${describeBound(limit.max_amount)} in one payout, ${describeBound(limit.max_daily_total)} in any 24 hours`]);
-  const note = limits.length > 0 ? "The key signs only payouts in these currencies." : "The key has no limit of its own.";
-  return [
-    createElement("h3", "", "Spending limits"),
-    createFieldList(Object.fromEntries(fields)),
-    createElement("p", "", `${note} A request also needs an unfrozen key and a submitter that is granted it, and must fit that submitter's limits.`),
-  ];
-}
-
 // getLookupPath also encodes the slash before the IDs "." and "..", which a
 // browser would otherwise resolve as path segments.
 const getLookupPath = (kind, id) => `lookup/${kind}${/^\.\.?$/.test(id) ? "%2F" : "/"}${encodeURIComponent(id)}`;
@@ -80,10 +71,11 @@ const lookupByKind = new Map(Object.entries({
     notFound: ["This party has no entry for this request ID",
       "That does not prove that the payout failed: it may still be logged and signed. Do not reissue it. Ask the payment backend to retry the same ID or to cancel it."],
     async renderResult(id) {
-      const proven = await fetchJSON(getLookupPath("request", id));
+      const [proven, voids] = await Promise.all([fetchJSON(getLookupPath("request", id)), fetchVoids()]);
+      const { Submitter: submitterID, Time: time } = decodeEntry(decodeBase64(proven.entry));
       const verdict = decodeBase64(proven.entry)[0] === 6
         ? createVerdict("warning", "This party reports the request ID as cancelled", "This answer is not verified. The proof is the cancellation that the payment backend holds.")
-        : createVerdict("success", "This party reports the request as logged",
+        : renderVoid(voids, { submitterID, loggedAt: new Date(time) }) ?? createVerdict("success", "This party reports the request as logged",
           "It may be signed already or later, so do not reissue it. The entry does not show the amount or the beneficiary, or that it was signed or paid.");
       return [verdict, ...renderProvenEntry("Entry", proven)];
     },
@@ -93,13 +85,10 @@ const lookupByKind = new Map(Object.entries({
     rule: "A key ID has at most 64 unaccented letters, digits, dots, hyphens and underscores, such as key-7.",
     notFound: ["This party knows no such key", "Check the spelling and the letter case. A new key appears only after it has been generated."],
     async renderResult(id) {
-      const [{ activation, head, frozen, limits }, report] = await Promise.all([fetchJSON(getLookupPath("key", id)), fetchJSON("status")]);
-      const state = frozen ? "frozen" : "active";
+      const [{ activation, head, ...access }, report] = await Promise.all([fetchJSON(getLookupPath("key", id)), fetchJSON("status")]);
       return [
-        report.contributing && report.can_sign
-          ? createVerdict(frozen ? "warning" : "success", `This party reports ${id} as ${state}`, "This answer is not verified, and does not prove that the key has no later request.")
-          : createVerdict("unknown", `This party last knew ${id} as ${state}`, "It takes no part in signing now, so its answer may be out of date. Open another party's page."),
-        ...renderLimits(limits),
+        renderKeyVerdict(id, access, report.contributing && report.can_sign),
+        ...renderKeyAccess(access),
         ...(head.entry === activation.entry ? [] : renderProvenEntry("Latest request: entry", head)),
         ...renderProvenEntry("Activation: entry", activation),
       ];
@@ -141,7 +130,7 @@ getElement("lookup").addEventListener("submit", (event) => {
   // A receipt is private, so it must stay here even if another kind is selected.
   if (kind === "receipt" || value.length > maxIDLength || /"(request_id|message|salt)"\s*:/.test(value)) {
     history.replaceState(null, "", location.pathname);
-    showResult(renderReceipts(value));
+    showResult(renderReceipts(getElement("lookup-value").value));
     return;
   }
   const { hash } = createLookupLink(kind, value);

@@ -2,15 +2,16 @@
 
 import { createElement, createFieldList, createVerdict, fetchText } from "./common.js";
 import { QuorumError, isExpired, parsePolicy, parseStrictJSON, verifyLine } from "./verifier.js";
+import { fetchVoids, renderVoid } from "./voids.js";
 
 const maxReceiptCount = 100;
 
 const fetchPolicy = () => fetchText("policy").catch(() => null);
 
-// The policy is fetched with the page, so that verifying needs no request until the membership changes.
+// The policy is fetched with the page, and again only after the membership has changed.
 let policyText = fetchPolicy();
 
-function renderVerified({ kind, requestID, keyID, submitterID, loggedAt, index, checkpoint, payout }) {
+function renderVerified({ kind, requestID, keyID, submitterID, loggedAt, index, checkpoint, payout }, voids) {
   const evidence = `It is entry ${index} of a checkpoint that ${checkpoint.cosignerCount} parties signed.`;
   let verdict = createVerdict("success", "The receipt is valid", `${evidence} The payout was logged and signed; only the bank can say whether it may be paid, or was.`);
   if (kind === "cancellation") {
@@ -22,6 +23,7 @@ function renderVerified({ kind, requestID, keyID, submitterID, loggedAt, index, 
   } else if (payout.replaces) {
     verdict = createVerdict("warning", "The receipt is valid, and replaces an earlier payout", `${evidence} The bank pays only one of them.`);
   }
+  if (kind === "receipt") verdict = renderVoid(voids, { submitterID, loggedAt }) ?? verdict;
   return [verdict, createFieldList({
     Amount: payout && `${payout.currency} ${payout.amount}`, Beneficiary: payout?.beneficiary, Account: payout?.account,
     "Executing bank": payout?.executing_bank, "Pay by": payout?.pay_by, Reference: payout?.reference, Replaces: payout?.replaces,
@@ -50,18 +52,47 @@ const renderGatewayError = ({ code, detail }) => [
   createFieldList({ Code: String(code), Detail: String(detail ?? "") }),
 ];
 
-// splitResults returns the elements of a batch response or of an array, and any other text as it is.
-function splitResults(text) {
+function isJSON(text) {
   try {
-    const value = parseStrictJSON(text);
-    const results = Object.keys(value).join() === "results" ? value.results : value;
-    return Array.isArray(results) && results.length > 0 ? results.map((result) => JSON.stringify(result)) : [text];
+    JSON.parse(text);
+    return true;
   } catch {
-    return [text]; // renderResult reports the cause.
+    return false;
   }
 }
 
-async function renderResult(policy, text) {
+// splitLines returns the pasted values with the numbers of their first lines. Unless the text is one
+// value, a line that starts an object starts a value, so a truncated value never absorbs the next one.
+function splitLines(text) {
+  const isOneValue = isJSON(text), values = [];
+  let isClosed = true;
+  for (const [index, line] of text.split("\n").entries()) {
+    if (line.trim() === "") continue;
+    if (isClosed || (!isOneValue && /^\{|^\s*\{"/.test(line))) values.push({ position: `line ${index + 1}`, text: "" });
+    values.at(-1).text += `${line}\n`;
+    isClosed = !isOneValue && /^(\S.*)?\}\s*$/.test(line);
+  }
+  return values;
+}
+
+// splitResults returns the elements of a batch response or of an array, and any other value as it is.
+function splitResults(pasted) {
+  try {
+    const value = parseStrictJSON(pasted.text);
+    const results = Object.keys(value).join() === "results" ? value.results : value;
+    if (!Array.isArray(results) || results.length === 0) return [pasted];
+    return results.map((result, index) => ({ position: `${pasted.position}, element ${index + 1}`, text: JSON.stringify(result) }));
+  } catch {
+    return [pasted]; // renderResult reports the cause.
+  }
+}
+
+// renderPosition identifies one of several values. A value that failed has only an unverified request ID.
+const renderPosition = ({ position, text }, hasFailed) => createFieldList({
+  "Pasted at": position, "Request ID, not verified": hasFailed && text.match(/"request_id"\s*:\s*"((?:[^"\\]|\\.){1,256})"/)?.[1],
+});
+
+async function renderResult(policy, voids, text) {
   const value = JSON.parse(text);
   const problem = value?.error ?? value;
   if (problem?.code) return renderGatewayError(problem);
@@ -69,12 +100,12 @@ async function renderResult(policy, text) {
   if ((entry ?? proof ?? signature ?? results) === undefined) {
     return [createVerdict("unknown", "This is not a receipt", "A receipt has the fields entry, proof and signature. Nothing was checked.")];
   }
-  return renderVerified(await verifyLine(policy, text));
+  return renderVerified(await verifyLine(policy, text), voids);
 }
 
-async function checkResults(texts) {
+async function checkResults(values, voids) {
   const policy = await parsePolicy(await policyText);
-  return Promise.allSettled(texts.map((text) => renderResult(policy, text)));
+  return Promise.allSettled(values.map(({ text }) => renderResult(policy, voids, text)));
 }
 
 // renderReceipts takes one JSON value, or several objects that each start a line.
@@ -82,17 +113,21 @@ export async function renderReceipts(text) {
   if (!isSecureContext) return renderUnchecked("A browser verifies signatures only on an https page. Open this page over https.");
   if (!await policyText) policyText = fetchPolicy();
   if (!await policyText) return renderUnchecked("This party did not send its trust policy. Open another party's page.");
-  const texts = text.split(/(?<=\})\s*\n(?=\{)/).flatMap(splitResults);
-  if (texts.length > maxReceiptCount) return renderUnchecked(`This page checks at most ${maxReceiptCount} receipts at a time, and the text has ${texts.length}.`);
-  let outcomes = await checkResults(texts);
+  const values = splitLines(text).flatMap(splitResults);
+  if (values.length > maxReceiptCount) return renderUnchecked(`This page checks at most ${maxReceiptCount} receipts at a time, and the text has ${values.length}.`);
+  const voids = await fetchVoids();
+  let outcomes = await checkResults(values, voids);
   if (outcomes.some(({ reason }) => reason instanceof QuorumError)) {
     policyText = await fetchPolicy() ?? policyText;
-    outcomes = await checkResults(texts);
+    outcomes = await checkResults(values, voids);
   }
-  const results = outcomes.map(({ value, reason }) => value ?? renderFailure(reason));
+  const results = outcomes.map(({ value, reason }, index) => {
+    const [verdict, ...details] = value ?? renderFailure(reason);
+    return values.length > 1 ? [verdict, renderPosition(values[index], !value), ...details] : [verdict, ...details];
+  });
   // Failures come first, so that valid receipts cannot push one off the screen.
   const isValid = ([verdict]) => verdict.classList.contains("success");
   return [...results.sort((a, b) => isValid(a) - isValid(b)).flat(), createElement("p", "note",
-    "Checked in this browser; nothing of it was sent. This is not sufficient for paying: the page and the policy come from one party, " +
-    "and only custody bank accept checks the bank, the key, the voids and the earlier payments.")];
+    "Checked in this browser; nothing of it was sent. This is not sufficient for paying: the page, the policy and the voids come from one party, " +
+    "and only custody bank accept checks the bank, the key and the earlier payments.")];
 }

@@ -251,7 +251,8 @@ func (s viewSource) ListKeys(offset, limit int) (keys []logserver.Key) {
 	return keys
 }
 
-func (viewSource) ListKeyLimits(string) []protocol.Allowance { return nil }
+func (viewSource) DescribeKeyAccess(string) governance.KeyAccess { return governance.KeyAccess{} }
+func (viewSource) ListVoids() governance.Voids                   { return governance.Voids{} }
 
 func (s viewSource) SignProposalList(size uint64) cosign.ProposalList {
 	var indexes []uint64

@@ -1,0 +1,55 @@
+package governance
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/purlane/custody/internal/protocol"
+)
+
+// KeyAccess is the public part of everything that decides whether a key logs a new request.
+// What remains of a daily total is private, so a request can be refused although it fits.
+type KeyAccess struct {
+	Frozen bool                 `json:"frozen"`
+	Limits []protocol.Allowance `json:"limits"`
+	// Submitters are those with a grant of the key, ordered by ID.
+	Submitters []GrantedSubmitter `json:"submitters"`
+}
+
+// GrantedSubmitter describes the use of one key by one submitter.
+type GrantedSubmitter struct {
+	ID      string               `json:"submitter_id"`
+	Revoked bool                 `json:"revoked"`
+	Prefix  string               `json:"request_id_prefix"`
+	Limits  []protocol.Allowance `json:"limits"`
+	// CanPay is false if the key refuses every new payout of this submitter.
+	CanPay bool `json:"can_pay"`
+}
+
+// DescribeKeyAccess returns the KeyAccess of the key with the given ordinal.
+func (l *Ledger) DescribeKeyAccess(ordinal int) KeyAccess {
+	key := &l.keys[ordinal]
+	access := KeyAccess{Frozen: key.isFrozen, Limits: key.limits.listBounds(), Submitters: []GrantedSubmitter{}}
+	for id, submitter := range l.submitters {
+		if submitter.grants.Bit(ordinal) == 1 {
+			access.Submitters = append(access.Submitters, GrantedSubmitter{
+				ID: id, Revoked: submitter.Revoked, Prefix: submitter.prefix, Limits: submitter.limits.listBounds(),
+				CanPay: !key.isFrozen && !submitter.Revoked && permitCommonPayout(key.limits, submitter.limits),
+			})
+		}
+	}
+	slices.SortFunc(access.Submitters, func(a, b GrantedSubmitter) int { return cmp.Compare(a.ID, b.ID) })
+	return access
+}
+
+// permitCommonPayout reports whether the bounds of both sets permit the smallest payout in some currency.
+func permitCommonPayout(first, second limitSet) bool {
+	candidates := slices.Concat(first, second)
+	return len(candidates) == 0 || slices.ContainsFunc(candidates, func(candidate activeLimit) bool {
+		permitsCurrency := func(set limitSet) bool {
+			limit := set.findLimit(candidate.Currency)
+			return len(set) == 0 || limit != nil && min(limit.MaxAmount, limit.MaxDailyTotal) > 0
+		}
+		return permitsCurrency(first) && permitsCurrency(second)
+	})
+}

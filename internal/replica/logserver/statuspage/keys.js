@@ -1,0 +1,41 @@
+// Describes who may use a key, and within which limits.
+
+import { createElement, createFieldList, createVerdict } from "./common.js";
+
+// summarizeAccess returns the class and the text of the verdict on a key.
+function summarizeAccess({ frozen, limits, submitters }) {
+  if (frozen) return ["warning", "frozen"];
+  const unrevoked = submitters.filter(({ revoked }) => !revoked);
+  if (unrevoked.length === 0) return ["warning", "unusable, because it is granted to no current submitter"];
+  if (!unrevoked.some(({ can_pay: canPay }) => canPay)) return ["warning", "unusable, because the limits refuse every payout"];
+  const isRestricted = limits.length > 0 || unrevoked.some((submitter) => submitter.limits.length > 0 || submitter.request_id_prefix);
+  return isRestricted ? ["warning", "usable only within the restrictions below"] : ["success", "active"];
+}
+
+export function renderKeyVerdict(id, access, isCurrent) {
+  const [className, state] = summarizeAccess(access);
+  return isCurrent
+    ? createVerdict(className, `This party reports ${id} as ${state}`, "This answer is not verified, and does not prove that the key has no later request.")
+    : createVerdict("unknown", `This party last knew ${id} as ${state}`, "It takes no part in signing now, so its answer may be out of date. Open another party's page.");
+}
+
+const describeBound = (bound) => (bound ? `at most ${bound}` : "any amount");
+const describeLimit = (limit) => `${describeBound(limit.max_amount)} in one payout, ${describeBound(limit.max_daily_total)} in any 24 hours`;
+
+function describeSubmitter({ revoked, request_id_prefix: prefix, limits, can_pay: canPay }) {
+  if (revoked) return "Revoked; all its new requests are refused.";
+  return [
+    canPay ? "" : "All its new payouts with this key are refused.",
+    limits.length > 0 ? `Only ${limits.map((limit) => `${limit.currency}, ${describeLimit(limit)}`).join("; ")}.` : "No limit of its own.",
+    prefix ? `Only request IDs that start with "${prefix}".` : "",
+  ].filter(Boolean).join(" ");
+}
+
+export const renderKeyAccess = ({ limits, submitters }) => [
+  createElement("h3", "", "Spending limits"),
+  createFieldList(Object.fromEntries(limits.map((limit) => [limit.currency, describeLimit(limit)]))),
+  createElement("p", "", limits.length > 0 ? "The key signs only payouts in these currencies." : "The key has no limit of its own."),
+  createElement("h3", "", "Submitters"),
+  createFieldList(Object.fromEntries(submitters.map((submitter) => [submitter.submitter_id, describeSubmitter(submitter)]))),
+  createElement("p", "", "A request needs a submitter that is granted the key, and must fit the limits of both. What remains of a daily total is not public."),
+];
