@@ -1,6 +1,6 @@
 # Two resumed copies of a signer's memory can use one nonce
 
-Status: open. Rank 2. No signer process can prevent it.
+Status: outside the fault model. Rank 2. No signer process can prevent it.
 
 **Found by** a model that [reviewed signing](../review-signing.md).
 
@@ -24,4 +24,5 @@ One party's shares are within the two tolerated faults, and a refresh retires th
 **Unlocked memory.** The seeds of nonces are only in locked memory. The scalars that they expand to pass through a heap workspace and a goroutine's stack, and are erased from both after each operation. A page could be swapped out in between.
 Go cannot lock a stack, and `mlockall` would need a limit as large as the whole heap instead of the default 8 MiB. The shipped unit turns swap off for the signer, which closes this.
 
-**Test.** `TestCopiesOfMemoryUseANonceOnce` in `internal/signer/nonce` is expected to fail.
+**Test.** None. An expected-failure test copied a nonce and required the copies to differ, which no program could pass, so it was removed.
+Whoever holds a snapshot of a signer already has its shares, so that party is one of the two faulty ones.

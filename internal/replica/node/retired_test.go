@@ -27,7 +27,6 @@ import (
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 	"github.com/purlane/custody/test/cluster"
-	"github.com/purlane/custody/test/suite"
 )
 
 const wipedParty protocol.PartyID = 7
@@ -101,17 +100,6 @@ func TestWipedReplicaRejectsForgedEpochThatArrivesFirst(t *testing.T) {
 	if hasSavedEpoch || isRestartedBySystemd(err) {
 		t.Errorf("hasSavedEpoch is %t and the error is %v, expected no epoch and no restart", hasSavedEpoch, err)
 	}
-}
-
-func TestWipedReplicaRejectsForgedEpochWithoutHonestPeer(t *testing.T) {
-	c := newCluster(t)
-	c.startPeer(1, c.proveEpoch("forged"), 0, nil)
-	suite.ExpectFailure(t, suite.KnownBug{Name: "retired-secrets"}, func() error {
-		if hasSavedEpoch, _ := c.runWipedReplica(isInEpoch1); hasSavedEpoch {
-			return errors.New("the replica entered an epoch that five retired keys have forged")
-		}
-		return nil
-	})
 }
 
 func TestWipedReplicaTakesSnapshotOnlyBesideFivePartiesOfItsEpoch(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/purlane/custody/internal/crypto/frost"
-	"github.com/purlane/custody/test/suite"
 )
 
 const testCapacity = 512
@@ -117,28 +116,4 @@ func TestConcurrentOverlappingJobsNeverShareANonce(t *testing.T) {
 	if len(isUsed) < roundCount/2 {
 		t.Errorf("only %d nonces were used", len(isUsed))
 	}
-}
-
-// The second pool stands for a resumed copy of the process, since it has the same bytes.
-func TestCopiesOfMemoryUseANonceOnce(t *testing.T) {
-	original := newTestStore(t).NewPool()
-	addNonces(t, original, 1)
-	copied := newTestStore(t).NewPool()
-	addNonces(t, copied, 1)
-	*copied.unused[0] = *original.unused[0]
-	suite.ExpectFailure(t, suite.KnownBug{Name: "cloned-signer-memory"}, func() error {
-		var used []frost.Nonce
-		for _, pool := range []*Pool{original, copied} {
-			if batch, err := pool.TakeNonces(0, 1); err == nil {
-				_, _ = batch.UseNonces(func(nonces []*frost.Nonce) ([]byte, error) {
-					used = append(used, *nonces[0])
-					return nil, nil
-				})
-			}
-		}
-		if len(used) == 2 && used[0] == used[1] {
-			return errors.New("both copies have signed with the same nonce")
-		}
-		return nil
-	})
 }
