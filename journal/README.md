@@ -62,6 +62,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [A test disk that loses unsynced writes](power-loss-tests.md)
 - [Request ID index](id-index.md)
 - [What the log publishes](log-contents.md)
+- [Pages and messages that said something false](false-statements.md)
 - [Serving proofs from a billion entries](proof-serving.md)
 - [Keeping public readers away from signing](public-readers.md)
 - [Monitors while parties pause, and one publisher at a time](monitors-and-publishers.md)
