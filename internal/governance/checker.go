@@ -25,6 +25,8 @@ type Checker struct {
 	ledger *Ledger // nil before entry 0
 	// fragments holds the proposal whose approvals entry has not come yet.
 	fragments []byte
+	// unapprovedVersion is that of a rules entry whose activation must come next, or 0.
+	unapprovedVersion uint8
 }
 
 // GetGenesis returns the identity in entry 0, or nil before that entry. The
@@ -49,8 +51,10 @@ func (c *Checker) CheckEntry(entry []byte) error {
 	if (c.ledger == nil) != (entryType == receipt.TypeGenesis) {
 		return fmt.Errorf("entry has type %d, but entry 0 and no other must have type %d", entryType, receipt.TypeGenesis)
 	}
-	if len(c.fragments) > 0 && entryType != receipt.TypeProposal && entryType != receipt.TypeApprovals {
-		return fmt.Errorf("entry of type %d follows a proposal, expected its approvals", entryType)
+	if entryType != receipt.TypeProposal && entryType != receipt.TypeApprovals {
+		if err := c.CheckComplete(); err != nil {
+			return fmt.Errorf("entry of type %d follows %w", entryType, err)
+		}
 	}
 	body := entry[receipt.EntryHeaderSize:]
 	switch entryType {
@@ -75,15 +79,33 @@ func (c *Checker) CheckEntry(entry []byte) error {
 	case receipt.TypeEpochStart:
 		return nil
 	case receipt.TypeRules:
-		if len(body) != 1 {
-			return fmt.Errorf("rules entry has a body of %d bytes, expected 1", len(body))
-		}
-		return c.ledger.StartRules(body[0])
+		return c.checkRules(body)
 	}
 	if entryType < receipt.TypeFirstCeremony {
 		return fmt.Errorf("entry has unknown type %d", entryType)
 	}
 	return nil
+}
+
+// CheckComplete returns an error if the entries so far end before the approvals that they need.
+func (c *Checker) CheckComplete() error {
+	switch {
+	case len(c.fragments) > 0:
+		return errors.New("a proposal, expected its approvals")
+	case c.unapprovedVersion != 0:
+		return fmt.Errorf("the rules entry of block version %d, expected its activation with %d approvals", c.unapprovedVersion, protocol.Quorum)
+	}
+	return nil
+}
+
+func (c *Checker) checkRules(body []byte) error {
+	if len(body) != 1 {
+		return fmt.Errorf("rules entry has a body of %d bytes, expected 1", len(body))
+	}
+	if NeedsActivation(body[0]) {
+		c.unapprovedVersion = body[0]
+	}
+	return c.ledger.StartRules(body[0])
 }
 
 func (c *Checker) checkGenesis(identity []byte) error {
@@ -107,7 +129,10 @@ func (c *Checker) checkApprovals(timestampMS uint64, body cryptobyte.String) err
 	if err != nil {
 		return err
 	}
-	c.fragments = nil
+	if proposal.ActivatedVersion != c.unapprovedVersion {
+		return fmt.Errorf("proposal activates block version %d, but the preceding entry starts version %d, where 0 means none", proposal.ActivatedVersion, c.unapprovedVersion)
+	}
+	c.fragments, c.unapprovedVersion = nil, 0
 	return c.ledger.Apply(timestampMS, proposal)
 }
 

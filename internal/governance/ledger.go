@@ -2,6 +2,7 @@ package governance
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -219,6 +220,9 @@ func (l *Ledger) Apply(timestampMS uint64, proposal *ApprovedProposal) error {
 func (l *Ledger) PreviewProposal(timestampMS uint64, proposal *Proposal) (quorum int, err error) {
 	if err := proposal.CheckCluster(l.membership); err != nil {
 		return 0, err
+	}
+	if proposal.ActivatedVersion != 0 {
+		return protocol.Quorum, cmp.Or(l.CheckInactive(proposal), proposal.CheckActivation(timestampMS))
 	}
 	draft, err := l.runTransaction(timestampMS, proposal)
 	if err != nil {

@@ -37,6 +37,8 @@ const (
 	KindVoidPayouts     Kind = 16
 	// KindPrecondition changes nothing. It can only be the last operation; see AddPrecondition.
 	KindPrecondition Kind = 17
+	// KindActivateRules is the only operation of its proposal; see FindActivation.
+	KindActivateRules Kind = 18
 )
 
 // kindSpec holds a kind's quorum and says which fields of Operation it uses.
@@ -70,6 +72,7 @@ var kindSpecs = map[Kind]kindSpec{
 	KindChangeMembers:   {name: "change-members", quorum: protocol.Quorum, firstRules: protocol.BlockVersion3},
 	KindVoidPayouts:     {name: "void-payouts", quorum: protocol.WeakQuorum, hasSubmitter: true, firstRules: protocol.BlockVersion3},
 	KindPrecondition:    {name: "precondition", quorum: protocol.WeakQuorum, firstRules: protocol.BlockVersion4},
+	KindActivateRules:   {name: "activate-rules", quorum: protocol.Quorum, firstRules: protocol.BlockVersion5},
 	KindCancelChange:    {name: "cancel-change", quorum: protocol.WeakQuorum},
 }
 
@@ -97,6 +100,10 @@ type Operation struct {
 	SinceMS uint64
 	// RevisionsDigest belongs to KindPrecondition.
 	RevisionsDigest protocol.Digest
+	// RulesVersion and ExcludedParties belong to KindActivateRules. The approvers accept
+	// that the excluded parties count as faulty until they are upgraded.
+	RulesVersion    uint8
+	ExcludedParties protocol.PartySet
 
 	keyIDs []string // KeyPatterns expanded; set by parseOperation
 }
@@ -168,6 +175,7 @@ func (o *Operation) ListKeyIDs() []string { return o.keyIDs }
 // KindSetLimits appends its limit (19), and KindSetPrefix its prefix (1 + n).
 // KindCancelChange appends its epoch (4), and KindChangeMembers that, the moved parties (1)
 // and the parties. KindVoidPayouts appends since_ms (8), and KindPrecondition its digest (32).
+// KindActivateRules appends its block version (1) and the excluded parties (1).
 func (o *Operation) marshalFields(builder *cryptobyte.Builder) {
 	builder.AddUint8(uint8(o.Kind))
 	addShortBytes(builder, []byte(o.SubmitterID))
@@ -198,6 +206,10 @@ func (o *Operation) marshalFields(builder *cryptobyte.Builder) {
 	if o.Kind == KindPrecondition {
 		builder.AddBytes(o.RevisionsDigest[:])
 	}
+	if o.Kind == KindActivateRules {
+		builder.AddUint8(o.RulesVersion)
+		builder.AddUint8(uint8(o.ExcludedParties))
+	}
 }
 
 // readNumbers reads the fields of fixed size that follow the key patterns.
@@ -211,6 +223,8 @@ func (o *Operation) readNumbers(input *cryptobyte.String) bool {
 		return input.ReadUint64(&o.SinceMS)
 	case KindPrecondition:
 		return input.CopyBytes(o.RevisionsDigest[:])
+	case KindActivateRules:
+		return input.ReadUint8(&o.RulesVersion) && input.ReadUint8((*uint8)(&o.ExcludedParties))
 	default:
 		return true
 	}
@@ -263,6 +277,10 @@ func (o *Operation) validateFields() error {
 		return fmt.Errorf("%s starts before 1970 or after 9999", o.Kind)
 	case o.MovedParties&^protocol.AllParties != 0:
 		return fmt.Errorf("%s moves an unknown party", o.Kind)
+	case o.Kind == KindActivateRules && o.RulesVersion < spec.firstRules:
+		return fmt.Errorf("%s names block version %d, expected at least %d", o.Kind, o.RulesVersion, spec.firstRules)
+	case o.ExcludedParties&^protocol.AllParties != 0 || o.ExcludedParties.Count() > protocol.MaxFaulty:
+		return fmt.Errorf("%s excludes an unknown party, or more than %d parties", o.Kind, protocol.MaxFaulty)
 	case !spec.hasKeys && len(o.KeyPatterns) > 0, !spec.hasSubmitter && o.SubmitterID != "", !spec.hasPublicKey && len(o.PublicKey) > 0:
 		return fmt.Errorf("%s has a field that it does not use", o.Kind)
 	}

@@ -46,6 +46,8 @@ type Proposal struct {
 	CreatedMS  uint64
 	ExpiryMS   uint64
 	Operations []Operation
+	// ActivatedVersion is the block version of its KindActivateRules operation, or 0.
+	ActivatedVersion uint8
 }
 
 // NewProposal returns a unique proposal for the cluster, created now.
@@ -105,6 +107,12 @@ func ParseProposal(data []byte) (*Proposal, error) {
 		}
 		if operation.Kind == KindPrecondition && (len(proposal.Operations) == 0 || !input.Empty()) {
 			return nil, fmt.Errorf("operation %d is a precondition, which must follow all other operations", len(proposal.Operations)+1)
+		}
+		if operation.Kind == KindActivateRules {
+			if len(proposal.Operations) > 0 || !input.Empty() {
+				return nil, fmt.Errorf("operation %d is %s, which must be the only operation of its proposal", len(proposal.Operations)+1, operation.Kind)
+			}
+			proposal.ActivatedVersion = operation.RulesVersion
 		}
 		proposal.Operations = append(proposal.Operations, operation)
 		keyCount += len(operation.keyIDs)

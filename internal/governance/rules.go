@@ -19,7 +19,7 @@ func (l *Ledger) GetRulesVersion() uint8 { return l.rulesVersion }
 func (l *Ledger) StartRules(blockVersion uint8) error {
 	switch {
 	case blockVersion > protocol.MaxBlockVersion:
-		return fmt.Errorf("the log starts the rules of block version %d, but this program knows only those up to %d; upgrade it", blockVersion, protocol.MaxBlockVersion)
+		return fmt.Errorf("the log starts %w", &protocol.UnknownRulesError{BlockVersion: blockVersion})
 	case blockVersion < protocol.BlockVersion3 || blockVersion <= l.rulesVersion:
 		return fmt.Errorf("rules entry has block version %d, expected one above %d", blockVersion, max(l.rulesVersion, protocol.BlockVersion2))
 	}
@@ -34,8 +34,9 @@ func (l *Ledger) StartRules(blockVersion uint8) error {
 // rules lack. Under those rules, it is a proposal that cannot be parsed.
 func (l *Ledger) CheckKinds(proposal *Proposal) error {
 	for i := range proposal.Operations {
-		if spec := kindSpecs[proposal.Operations[i].Kind]; spec.firstRules > l.rulesVersion {
-			return fmt.Errorf("operation %d (%s) needs block version %d, which the cluster has not reached", i+1, spec.name, spec.firstRules)
+		spec := kindSpecs[proposal.Operations[i].Kind]
+		if blockVersion := max(spec.firstRules, proposal.ActivatedVersion); blockVersion > l.rulesVersion {
+			return fmt.Errorf("operation %d (%s) needs block version %d, which the cluster has not reached", i+1, spec.name, blockVersion)
 		}
 	}
 	return nil

@@ -113,6 +113,12 @@ func (o *Operation) describeFields(text *strings.Builder) {
 	case KindVoidPayouts:
 		writeField(text, "since", formatTime(o.SinceMS))
 		writeField(text, "effect", "the submitter is revoked, and banks pay nothing that it logged since then; this cannot be undone")
+	case KindActivateRules:
+		writeField(text, "rules", o.DescribeValue())
+		writeField(text, "effect", "once this is submitted, no party can go back to a program that lacks these rules")
+		if o.ExcludedParties != 0 {
+			writeField(text, "without", o.ExcludedParties.String(), "an excluded party counts as faulty until it is upgraded")
+		}
 	case KindPrecondition:
 		writeField(text, "revisions", o.RevisionsDigest.String())
 		writeField(text, "effect", "the proposal lifts or copies no restriction that was logged after it was written")
@@ -120,7 +126,7 @@ func (o *Operation) describeFields(text *strings.Builder) {
 	}
 }
 
-// DescribeValue returns the limit, prefix or time that the operation sets, or "".
+// DescribeValue returns the limit, prefix, time or version that the operation sets, or "".
 func (o *Operation) DescribeValue() string {
 	switch o.Kind {
 	case KindSetLimits:
@@ -131,6 +137,8 @@ func (o *Operation) DescribeValue() string {
 		return "request IDs: " + describePrefix(o.Prefix)
 	case KindVoidPayouts:
 		return "since " + formatTime(o.SinceMS)
+	case KindActivateRules:
+		return fmt.Sprint("version ", o.RulesVersion)
 	default:
 		return ""
 	}

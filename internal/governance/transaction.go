@@ -34,7 +34,7 @@ func (t *transaction) applyOperation(operation *Operation) error {
 		return t.addSubmitter(operation)
 	case KindChangeMembers, KindChangeMembersV2, KindCancelChange:
 		return t.setPendingMembership(operation)
-	case KindPrecondition:
+	case KindPrecondition, KindActivateRules:
 		return nil
 	case KindSetLimits, KindRemoveLimits:
 		if operation.SubmitterID == "" {

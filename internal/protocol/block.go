@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 
 	"golang.org/x/crypto/cryptobyte"
 )
@@ -41,6 +42,20 @@ const (
 	// MaxBlockVersion is the highest version whose rules this program knows.
 	MaxBlockVersion = BlockVersion5
 )
+
+// DecodeRulesVersion returns the block version in an optional field of a message or a
+// report. A program that omits the field has the rules of BlockVersion4.
+func DecodeRulesVersion(field uint32) uint8 {
+	return uint8(min(max(field, BlockVersion4), math.MaxUint8))
+}
+
+// UnknownRulesError means that this program is too old for the rules of BlockVersion.
+// Its text continues a sentence, such as "the log starts".
+type UnknownRulesError struct{ BlockVersion uint8 }
+
+func (e *UnknownRulesError) Error() string {
+	return fmt.Sprintf("the rules of block version %d, but this program knows only those up to %d; upgrade it", e.BlockVersion, MaxBlockVersion)
+}
 
 const (
 	blockHeaderSize = 1 + 3*8 + 32 + 8
@@ -95,7 +110,10 @@ func ParseBlock(data []byte) (*Block, error) {
 		!input.ReadUint64(&block.ParentView) || !input.CopyBytes(block.Parent[:]) || !input.ReadUint64(&block.TimestampMS) {
 		return nil, errors.New("block header is truncated")
 	}
-	if block.Version < BlockVersion1 || block.Version > MaxBlockVersion {
+	if block.Version > MaxBlockVersion {
+		return nil, fmt.Errorf("block %d has %w", block.Height, &UnknownRulesError{block.Version})
+	}
+	if block.Version < BlockVersion1 {
 		return nil, fmt.Errorf("block has version %d, expected %d to %d", block.Version, BlockVersion1, MaxBlockVersion)
 	}
 	var bytesByOrigin [PartyCount + 1]uint64

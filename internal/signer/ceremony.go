@@ -39,6 +39,8 @@ type ceremonyFollower struct {
 	hasCaughtUp bool
 	// hasReachedEnd is true once the follower has reached the end of any feed.
 	hasReachedEnd bool
+	// rulesVersion is the highest block version that the replica has stated.
+	rulesVersion uint8
 }
 
 // beginEpoch lets a signer that has followed the previous epoch serve at once.
@@ -51,7 +53,7 @@ func (f *ceremonyFollower) beginEpoch() {
 }
 
 func (f *ceremonyFollower) followFeed(conn *transport.Conn) error {
-	conn.Send(&wire.SignerHello{Purpose: wire.SignerHello_PURPOSE_CEREMONY})
+	conn.Send(&wire.SignerHello{Purpose: wire.SignerHello_PURPOSE_CEREMONY, SupportedRulesVersion: protocol.MaxBlockVersion})
 	if !f.participant.HasAllKeys() && !f.participant.IsMemberOf(f.membership) {
 		f.rewindFeed()
 	}
@@ -79,6 +81,7 @@ func (f *ceremonyFollower) followFeed(conn *transport.Conn) error {
 			if f.participant.IsAbandoned() {
 				return fmt.Errorf("%w: their refresh was abandoned", errRetired)
 			}
+			f.reportRules(protocol.DecodeRulesVersion(feed.RulesVersion))
 			isCaughtUp = feed.CaughtUp
 			requestFeed(isCaughtUp)
 		}
@@ -97,6 +100,15 @@ func (f *ceremonyFollower) followFeed(conn *transport.Conn) error {
 		}
 		sendTimes = f.sendPendingMessages(conn, sendTimes)
 	}
+}
+
+// reportRules logs an error if the signer is too old for the rules of blockVersion. It goes on
+// signing, because the replica is not trusted and the gate refuses what it does not understand.
+func (f *ceremonyFollower) reportRules(blockVersion uint8) {
+	if blockVersion > max(f.rulesVersion, protocol.MaxBlockVersion) {
+		f.logger.Error("this signer is too old", "error", fmt.Errorf("its replica has %w", &protocol.UnknownRulesError{BlockVersion: blockVersion}))
+	}
+	f.rulesVersion = max(f.rulesVersion, blockVersion)
 }
 
 // rewindFeed makes the follower read again what an earlier connection may have omitted.

@@ -193,7 +193,7 @@ func isFatal(err error) bool {
 // serveJobs runs one worker for each core until conn ends. All nonces are created
 // for conn and erased before serveJobs returns.
 func (s *Signer) serveJobs(conn *transport.Conn) error {
-	conn.Send(&wire.SignerHello{Purpose: wire.SignerHello_PURPOSE_SIGNING})
+	conn.Send(&wire.SignerHello{Purpose: wire.SignerHello_PURPOSE_SIGNING, SupportedRulesVersion: protocol.MaxBlockVersion})
 	workerCount := runtime.GOMAXPROCS(0)
 	scheduler := s.newScheduler(workerCount, func(event *wire.SignerEvent) { conn.Send(event) })
 	defer scheduler.nonces.Release()

@@ -110,6 +110,11 @@ func (n *Network) startCluster(ctx context.Context) (err error) {
 	if err := n.directory.replaceFiles(setup.PolicyFileName, n.Policy, ".", gatewayDirectory); err != nil {
 		return err
 	}
+	if !n.options.KeepsRules {
+		if err := n.ActivateRules(ctx, 0); err != nil {
+			return fmt.Errorf("activate the newest rules: %w", errors.Join(err, context.Cause(ctx)))
+		}
+	}
 	if err := n.createKeys(ctx); err != nil {
 		return fmt.Errorf("create the keys and the submitter: %w", errors.Join(err, context.Cause(ctx)))
 	}
@@ -156,6 +161,28 @@ func (n *Network) startParties() error {
 		}
 	}
 	return nil
+}
+
+// ActivateRules starts the newest rules, unless they are active, and returns once a public
+// log shows them. It leaves the readiness of the parties to the caller.
+func (n *Network) ActivateRules(ctx context.Context, excluded protocol.PartySet) error {
+	proposal, err := governance.NewProposal(n.Genesis, time.Now().Add(governance.MaxProposalLifetime-time.Hour),
+		governance.ActivateRules(protocol.MaxBlockVersion, excluded))
+	if err != nil {
+		return err
+	}
+	approvals, err := n.ApproveProposal(proposal, protocol.AllParties)
+	if err != nil {
+		return err
+	}
+	index, err := submit.SubmitAndGetIndex(ctx, n.Genesis, proposal, approvals)
+	if rejection, ok := errors.AsType[*submit.RejectedError](err); ok && rejection.Detail == governance.ErrRulesActive.Error() {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return submit.WaitForPublication(ctx, n.Genesis, index)
 }
 
 // createKeys submits the proposal that creates the keys and grants them to the

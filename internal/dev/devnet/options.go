@@ -51,6 +51,8 @@ type Options struct {
 	GetLinkHost func(from, to protocol.PartyID) string
 	// Executable is the custody binary; the default is the running one.
 	Executable string
+	// KeepsRules leaves the cluster's rules as they are. By default Start activates the newest.
+	KeepsRules bool
 	// EditParty, if set, may change each party's plan before anything starts.
 	EditParty func(*PartyPlan) error
 	Logger    *slog.Logger

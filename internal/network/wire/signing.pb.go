@@ -505,10 +505,12 @@ func (x *NonceCommitments) GetCommitments() []byte {
 
 // SignerHello is the first message of a signer on each of its two connections.
 type SignerHello struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Purpose       SignerHello_Purpose    `protobuf:"varint,1,opt,name=purpose,proto3,enum=custody.v1.SignerHello_Purpose" json:"purpose,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Purpose SignerHello_Purpose    `protobuf:"varint,1,opt,name=purpose,proto3,enum=custody.v1.SignerHello_Purpose" json:"purpose,omitempty"`
+	// The highest block version whose rules the signer knows. It is 4 if it is absent.
+	SupportedRulesVersion uint32 `protobuf:"varint,2,opt,name=supported_rules_version,json=supportedRulesVersion,proto3" json:"supported_rules_version,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *SignerHello) Reset() {
@@ -546,6 +548,13 @@ func (x *SignerHello) GetPurpose() SignerHello_Purpose {
 		return x.Purpose
 	}
 	return SignerHello_PURPOSE_UNSPECIFIED
+}
+
+func (x *SignerHello) GetSupportedRulesVersion() uint32 {
+	if x != nil {
+		return x.SupportedRulesVersion
+	}
+	return 0
 }
 
 // SignerCommand is sent by a relay to a signer.
@@ -1333,7 +1342,7 @@ func (*CeremonyUpdate_Message) isCeremonyUpdate_Body() {}
 type CeremonyFeedRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	FromIndex uint64                 `protobuf:"varint,1,opt,name=from_index,json=fromIndex,proto3" json:"from_index,omitempty"`
-	// Whether the relay delays its answer until there is an entry.
+	// Whether the relay delays its answer until there is an entry, or the rules change.
 	Wait          bool `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1390,7 +1399,9 @@ type CeremonyFeed struct {
 	Indexes    []uint64               `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
 	Entries    *ProvenEntries         `protobuf:"bytes,3,opt,name=entries,proto3" json:"entries,omitempty"`
 	// Whether the checkpoint covers no later ceremony entry.
-	CaughtUp      bool `protobuf:"varint,4,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	CaughtUp bool `protobuf:"varint,4,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	// The block version that the replica has reached. It is 4 if it is absent.
+	RulesVersion  uint32 `protobuf:"varint,5,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1453,6 +1464,13 @@ func (x *CeremonyFeed) GetCaughtUp() bool {
 	return false
 }
 
+func (x *CeremonyFeed) GetRulesVersion() uint32 {
+	if x != nil {
+		return x.RulesVersion
+	}
+	return 0
+}
+
 var File_signing_proto protoreflect.FileDescriptor
 
 const file_signing_proto_rawDesc = "" +
@@ -1499,9 +1517,10 @@ const file_signing_proto_rawDesc = "" +
 	"\x10NonceCommitments\x12\x17\n" +
 	"\apool_id\x18\x01 \x01(\x04R\x06poolId\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12 \n" +
-	"\vcommitments\x18\x03 \x01(\fR\vcommitments\"\x97\x01\n" +
+	"\vcommitments\x18\x03 \x01(\fR\vcommitments\"\xcf\x01\n" +
 	"\vSignerHello\x129\n" +
-	"\apurpose\x18\x01 \x01(\x0e2\x1f.custody.v1.SignerHello.PurposeR\apurpose\"M\n" +
+	"\apurpose\x18\x01 \x01(\x0e2\x1f.custody.v1.SignerHello.PurposeR\apurpose\x126\n" +
+	"\x17supported_rules_version\x18\x02 \x01(\rR\x15supportedRulesVersion\"M\n" +
 	"\aPurpose\x12\x17\n" +
 	"\x13PURPOSE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPURPOSE_SIGNING\x10\x01\x12\x14\n" +
@@ -1564,14 +1583,15 @@ const file_signing_proto_rawDesc = "" +
 	"\x13CeremonyFeedRequest\x12\x1d\n" +
 	"\n" +
 	"from_index\x18\x01 \x01(\x04R\tfromIndex\x12\x12\n" +
-	"\x04wait\x18\x02 \x01(\bR\x04wait\"\xb2\x01\n" +
+	"\x04wait\x18\x02 \x01(\bR\x04wait\"\xd7\x01\n" +
 	"\fCeremonyFeed\x126\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x16.custody.v1.CheckpointR\n" +
 	"checkpoint\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\x123\n" +
 	"\aentries\x18\x03 \x01(\v2\x19.custody.v1.ProvenEntriesR\aentries\x12\x1b\n" +
-	"\tcaught_up\x18\x04 \x01(\bR\bcaughtUpB2Z0github.com/purlane/custody/internal/network/wireb\x06proto3"
+	"\tcaught_up\x18\x04 \x01(\bR\bcaughtUp\x12#\n" +
+	"\rrules_version\x18\x05 \x01(\rR\frulesVersionB2Z0github.com/purlane/custody/internal/network/wireb\x06proto3"
 
 var (
 	file_signing_proto_rawDescOnce sync.Once

@@ -42,8 +42,12 @@ type Heartbeat struct {
 	ComparedHead *TreeHead `protobuf:"bytes,9,opt,name=compared_head,json=comparedHead,proto3" json:"compared_head,omitempty"`
 	// The time of the sender's last applied block.
 	BlockTimestampMs int64 `protobuf:"varint,10,opt,name=block_timestamp_ms,json=blockTimestampMs,proto3" json:"block_timestamp_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The block version that the sender has reached, and the highest that its replica
+	// knows. Each is 4 if it is absent.
+	RulesVersion          uint32 `protobuf:"varint,11,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
+	SupportedRulesVersion uint32 `protobuf:"varint,12,opt,name=supported_rules_version,json=supportedRulesVersion,proto3" json:"supported_rules_version,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -142,6 +146,20 @@ func (x *Heartbeat) GetComparedHead() *TreeHead {
 func (x *Heartbeat) GetBlockTimestampMs() int64 {
 	if x != nil {
 		return x.BlockTimestampMs
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetRulesVersion() uint32 {
+	if x != nil {
+		return x.RulesVersion
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetSupportedRulesVersion() uint32 {
+	if x != nil {
+		return x.SupportedRulesVersion
 	}
 	return 0
 }
@@ -370,7 +388,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\n" +
-	"custody.v1\"\xf7\x02\n" +
+	"custody.v1\"\xd4\x03\n" +
 	"\tHeartbeat\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\x06R\n" +
 	"instanceId\x12\x19\n" +
@@ -383,7 +401,9 @@ const file_status_proto_rawDesc = "" +
 	"\x06height\x18\b \x01(\x04R\x06height\x129\n" +
 	"\rcompared_head\x18\t \x01(\v2\x14.custody.v1.TreeHeadR\fcomparedHead\x12,\n" +
 	"\x12block_timestamp_ms\x18\n" +
-	" \x01(\x03R\x10blockTimestampMs\"J\n" +
+	" \x01(\x03R\x10blockTimestampMs\x12#\n" +
+	"\rrules_version\x18\v \x01(\rR\frulesVersion\x126\n" +
+	"\x17supported_rules_version\x18\f \x01(\rR\x15supportedRulesVersion\"J\n" +
 	"\bTreeHead\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x12\n" +

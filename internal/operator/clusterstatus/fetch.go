@@ -67,7 +67,7 @@ func FetchReport(ctx context.Context, publicURL string, id protocol.PartyID) (*s
 	if err != nil {
 		return nil, err
 	}
-	var report status.Report
+	report := status.Report{RulesVersion: protocol.BlockVersion4, SupportedRulesVersion: protocol.BlockVersion4}
 	if err := json.Unmarshal(body, &report); err != nil {
 		return nil, fmt.Errorf("decode %s/status: %w", publicURL, err)
 	}

@@ -16,6 +16,7 @@ type Cause string
 const (
 	CauseUnreachable Cause = "unreachable"
 	CauseDuplicated  Cause = "duplicated"
+	CauseOutdated    Cause = "outdated"
 	CauseClockSkew   Cause = "clock_skew"
 	CauseFutureBlock Cause = "future_block"
 	CauseRecovering  Cause = "recovering"
@@ -45,6 +46,8 @@ func (p Problem) String() string {
 		description = "is unreachable"
 	case CauseDuplicated:
 		description = "runs twice (two replicas use its key)"
+	case CauseOutdated:
+		description = "has a replica that is too old for the active rules, and must be upgraded"
 	case CauseClockSkew:
 		description = "has clock skew (" + DescribeClockOffset(time.Duration(p.ClockOffsetMS)*time.Millisecond) + ")"
 	case CauseFutureBlock:

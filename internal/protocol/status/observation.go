@@ -14,6 +14,9 @@ type Observation struct {
 	IsReachable, IsReady, IsStalled, IsDuplicated bool
 
 	SignerCount int
+	// RulesVersion is the block version that the party has reached, and SupportedRulesVersion
+	// the highest that its replica knows.
+	RulesVersion, SupportedRulesVersion uint8
 	// ClockOffset is the party's clock minus the observer's.
 	ClockOffset time.Duration
 	// BlockTimeLead is the time of the party's last block minus its clock.
@@ -71,7 +74,9 @@ func (o *Observations) assumeUnreachableHealthy() *Observations {
 			peers := selectParties(func(peer protocol.PartyID) bool {
 				return !o[peer-1].IsReachable || o[peer-1].ReachableParties.Contains(party)
 			})
-			assumed[party-1] = Observation{IsReachable: true, IsReady: true, SignerCount: 1, ClockOffset: medianOffset, ReachableParties: peers}
+			assumed[party-1] = Observation{
+				IsReachable: true, IsReady: true, SignerCount: 1, SupportedRulesVersion: o.GetRulesVersion(), ClockOffset: medianOffset, ReachableParties: peers,
+			}
 		}
 	}
 	return &assumed
@@ -134,6 +139,8 @@ func (o *Observations) findLocalProblem(party protocol.PartyID) Problem {
 		problem.Cause = CauseUnreachable
 	case observation.IsDuplicated:
 		problem.Cause = CauseDuplicated
+	case observation.SupportedRulesVersion < o.GetRulesVersion():
+		problem.Cause = CauseOutdated
 	case skew.Abs() > protocol.MaxClockSkew:
 		problem.Cause, problem.ClockOffsetMS = CauseClockSkew, skew.Milliseconds()
 	case observation.BlockTimeLead > MaxBlockTimeLead:
@@ -144,6 +151,28 @@ func (o *Observations) findLocalProblem(party protocol.PartyID) Problem {
 		problem.Cause = CauseNoSigner
 	}
 	return problem
+}
+
+// GetRulesVersion returns the highest block version that three parties have reached, of
+// which one is honest. It returns 0 while fewer are reachable.
+func (o *Observations) GetRulesVersion() uint8 {
+	var versions [protocol.PartyCount]uint8
+	for i := range o {
+		versions[i] = o[i].RulesVersion
+	}
+	slices.Sort(versions[:])
+	return versions[protocol.PartyCount-protocol.WeakQuorum]
+}
+
+// CheckRulesSupport returns an error unless five reachable replicas know the rules of
+// blockVersion. Fewer could not finalize its first block, and would stall the others.
+func (o *Observations) CheckRulesSupport(blockVersion uint8) error {
+	supporters := selectParties(func(party protocol.PartyID) bool { return o[party-1].SupportedRulesVersion >= blockVersion })
+	if supporters.Count() < protocol.Quorum {
+		return fmt.Errorf("the rules of block version %d need %d replicas that know them, but these are too old or unreachable: %s",
+			blockVersion, protocol.Quorum, protocol.AllParties&^supporters)
+	}
+	return nil
 }
 
 func (o *Observations) getMedianOffset() time.Duration {

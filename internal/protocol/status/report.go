@@ -29,7 +29,12 @@ type Report struct {
 	Epoch   uint32           `json:"epoch"`
 	Party   protocol.PartyID `json:"party"`
 	Version string           `json:"version"`
-	Phase   Phase            `json:"phase"`
+	// RulesVersion is the block version whose rules the replica, or three parties that it
+	// reaches, have started. SupportedRulesVersion is the highest that it and its connected
+	// signers all know. A program that omits them has protocol.BlockVersion4.
+	RulesVersion          uint8 `json:"rules_version"`
+	SupportedRulesVersion uint8 `json:"supported_rules_version"`
+	Phase                 Phase `json:"phase"`
 	// PendingEpoch is that of an approved membership which the replica has not entered yet, or 0.
 	PendingEpoch uint32 `json:"pending_epoch,omitempty"`
 	// CanSign is true if, as far as the replica knows, five parties contribute to

@@ -90,8 +90,9 @@ func New(configuration Config) (*Epoch, error) {
 	var err error
 	e.ordering, err = ordering.New(ordering.Config{
 		Replica: configuration.Replica, Store: store, Machine: configuration.Machine, Chain: e.chain, Files: configuration.Files, Transfer: configuration.Transfer,
-		IsQuorumAhead: func() bool { return e.collector.IsQuorumAhead() },
-		Consensus:     e.consensusMesh, Control: e.controlMesh, Envelopes: e.envelopeMesh, Logger: configuration.Logger, Metrics: configuration.Metrics,
+		IsQuorumAhead:     func() bool { return e.collector.IsQuorumAhead() },
+		CheckRulesSupport: configuration.Heartbeats.CheckRulesSupport,
+		Consensus:         e.consensusMesh, Control: e.controlMesh, Envelopes: e.envelopeMesh, Logger: configuration.Logger, Metrics: configuration.Metrics,
 	}, configuration.LastBlock)
 	if err != nil {
 		return nil, err

@@ -52,6 +52,10 @@ func (e *Epoch) registerGauges() {
 		func() float64 { return float64(e.chain.GetLastBlock().Height) })
 	addGauge("custody_block_timestamp_seconds", "Agreed time of the last applied block.",
 		func() float64 { return float64(e.chain.GetLastBlock().TimestampMS) / 1000 })
+	addGauge("custody_rules_version", "Block version whose rules the replica has started.",
+		func() float64 { return float64(e.config.Machine.GetRulesVersion()) })
+	addGauge("custody_supported_rules_version", "Highest block version that the replica and its connected signers all know.",
+		func() float64 { return float64(e.relay.GetSupportedRulesVersion()) })
 	addGauge("custody_published_size", "Tree size of the published checkpoint.",
 		func() float64 {
 			_, size := e.config.Published.GetNote()

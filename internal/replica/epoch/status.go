@@ -20,7 +20,10 @@ func (e *Epoch) GetAppliedHeight() uint64 { return e.chain.GetLastBlock().Height
 // GetLocalState returns the health that the heartbeats announce.
 func (e *Epoch) GetLocalState() heartbeat.LocalState {
 	ordered := e.ordering.GetStatus()
-	return heartbeat.LocalState{IsReady: ordered.Voting && !ordered.Stale, SignerCount: e.relay.CountSigners(), BlockTimestampMS: int64(e.chain.GetLastBlock().TimestampMS)}
+	return heartbeat.LocalState{
+		IsReady: ordered.Voting && !ordered.Stale, SignerCount: e.relay.CountSigners(),
+		BlockTimestampMS: int64(e.chain.GetLastBlock().TimestampMS), RulesVersion: e.config.Machine.GetRulesVersion(),
+	}
 }
 
 // AddStatus sets the fields of report, and of its peers, that come from the epoch's components.
@@ -32,6 +35,8 @@ func (e *Epoch) AddStatus(report *status.Report) {
 	report.Height, report.BlockTimestampMS = lastBlock.Height, lastBlock.TimestampMS
 	report.KeyCount, report.SignerCount = e.config.Machine.CountKeys(), e.relay.CountSigners()
 	report.LogKey, report.Ceremonies = e.getLogPublicKey(), e.config.Machine.ListCeremonies()
+	report.RulesVersion = max(report.RulesVersion, e.config.Machine.GetRulesVersion())
+	report.SupportedRulesVersion = e.relay.GetSupportedRulesVersion()
 	// The machine applies the last block of an epoch before the replica enters the next.
 	current, pending := e.config.Machine.GetMemberships()
 	if latest := cmp.Or(pending, current); latest.Epoch > report.Epoch {

@@ -4,6 +4,7 @@ package heartbeat
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -35,6 +36,8 @@ type LocalState struct {
 	SignerCount int
 	// BlockTimestampMS is the time of the last applied block.
 	BlockTimestampMS int64
+	// RulesVersion is the block version that the replica has reached.
+	RulesVersion uint8
 }
 
 // Exchange sends and receives heartbeats. It is safe for concurrent use.
@@ -95,11 +98,15 @@ func (e *Exchange) Run(ctx context.Context, identity *transport.Identity, endpoi
 			return // The state may be that of components that are stopping.
 		}
 		e.sendHeartbeats(local, time.Now())
-		assessment := e.assessCluster()
+		observations := e.ObserveParties(time.Now())
+		assessment := observations.Assess(e.self)
 		diagnosis := assessment.Diagnosis
 		if !slices.EqualFunc(diagnosis, logged, func(a, b status.Problem) bool { return a.Party == b.Party && a.Cause == b.Cause }) {
 			logger.Info("cluster health changed", "can_sign", diagnosis.CanSign(), "diagnosis", assessment.DescribeAs(e.self))
 			logged = diagnosis
+			if rulesVersion := observations.GetRulesVersion(); rulesVersion > protocol.MaxBlockVersion {
+				logger.Error("this replica is too old, and counts as faulty", "error", fmt.Errorf("the cluster has %w", &protocol.UnknownRulesError{BlockVersion: rulesVersion}))
+			}
 		}
 	}
 }
@@ -207,6 +214,7 @@ func (e *Exchange) buildHeartbeat(now time.Time) *wire.Heartbeat {
 		InstanceId: e.instanceID, ClockMs: now.UnixMilli(), Ready: e.local.IsReady, Stalled: now.Sub(e.heightChangedAt) > stallTimeout,
 		SignerCount: uint32(e.local.SignerCount), ReachableParties: uint32(reachable), DuplicatedParties: uint32(duplicated),
 		Height: e.heads.lastHeight, BlockTimestampMs: e.local.BlockTimestampMS,
+		RulesVersion: uint32(e.local.RulesVersion), SupportedRulesVersion: protocol.MaxBlockVersion,
 	}
 }
 
@@ -232,8 +240,10 @@ func convertHeartbeat(heartbeat *wire.Heartbeat, receivedAt time.Time, isDuplica
 	return status.Observation{
 		IsReachable: true, IsReady: heartbeat.Ready, IsStalled: heartbeat.Stalled, IsDuplicated: isDuplicated,
 		SignerCount: int(heartbeat.SignerCount), ClockOffset: time.UnixMilli(heartbeat.ClockMs).Sub(receivedAt),
-		ReachableParties: protocol.PartySet(heartbeat.ReachableParties),
-		BlockTimeLead:    time.UnixMilli(heartbeat.BlockTimestampMs).Sub(time.UnixMilli(heartbeat.ClockMs)),
+		ReachableParties:      protocol.PartySet(heartbeat.ReachableParties),
+		RulesVersion:          protocol.DecodeRulesVersion(heartbeat.RulesVersion),
+		SupportedRulesVersion: protocol.DecodeRulesVersion(heartbeat.SupportedRulesVersion),
+		BlockTimeLead:         time.UnixMilli(heartbeat.BlockTimestampMs).Sub(time.UnixMilli(heartbeat.ClockMs)),
 	}
 }
 

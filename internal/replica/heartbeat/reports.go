@@ -29,12 +29,18 @@ func (e *Exchange) BuildReadiness(submitters Submitters, clientKey ed25519.Publi
 	return readiness
 }
 
+// CheckRulesSupport returns an error unless five reachable replicas know the rules of blockVersion.
+func (e *Exchange) CheckRulesSupport(blockVersion uint8) error {
+	return e.ObserveParties(time.Now()).CheckRulesSupport(blockVersion)
+}
+
 // AddDiagnosis sets the fields of report, and of its peers, that come from heartbeats.
 func (e *Exchange) AddDiagnosis(report *status.Report) {
 	observations := e.ObserveParties(time.Now())
 	assessment := observations.Assess(e.self)
 	report.Problems, report.Summary = assessment.Diagnosis, assessment.DescribeAs(e.self)
 	report.CanSign, report.CutOff, report.Contributing = assessment.Diagnosis.CanSign(), assessment.IsCutOff, assessment.IsContributing
+	report.RulesVersion = max(report.RulesVersion, observations.GetRulesVersion())
 	for i := range report.Peers {
 		peer := &report.Peers[i]
 		observation := observations[peer.Party-1]

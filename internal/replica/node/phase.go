@@ -120,6 +120,7 @@ func (p *phase) buildReport(describeStore func(*storage.Store) status.Storage) s
 	report := status.Report{
 		Party: p.configuration.Party, Version: version.Get(), Epoch: p.configuration.Membership.Epoch,
 		Phase: p.name, Ready: p.checkServing() == nil,
+		RulesVersion: protocol.MinProposedBlockVersion, SupportedRulesVersion: protocol.MaxBlockVersion,
 	}
 	for _, party := range protocol.AllParties.ListMembers() {
 		report.Peers = append(report.Peers, status.Peer{Party: party})

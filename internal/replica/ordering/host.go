@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
@@ -50,6 +51,8 @@ type Config struct {
 	Transfer *transfer.Service
 	// IsQuorumAhead reports whether five peers have cosigned a larger tree than this party has.
 	IsQuorumAhead func() bool
+	// CheckRulesSupport returns an error unless enough parties can finalize a block of blockVersion.
+	CheckRulesSupport func(blockVersion uint8) error
 	// The meshes of the lanes with these names.
 	Consensus, Control, Envelopes Mesh
 	Logger                        *slog.Logger
@@ -95,6 +98,12 @@ type Host struct {
 func New(configuration Config, last protocol.FinalizedBlock) (_ *Host, err error) {
 	defer recoverForgedHistory(&err)
 	replica, now := configuration.Replica, time.Now()
+	poolConfig := mempool.Config{
+		Self: replica.Party, LastBlock: last.Block, WasApplied: configuration.Machine.WasApplied,
+		GetActivatedVersion: func(envelope *protocol.Envelope) uint8 {
+			return governance.GetActivatedVersion(replica.Membership, envelope)
+		},
+	}
 	h := &Host{
 		config: configuration, metrics: newMetrics(configuration.Metrics),
 		events: make(chan func(time.Time)), stopped: make(chan struct{}),
@@ -102,7 +111,7 @@ func New(configuration Config, last protocol.FinalizedBlock) (_ *Host, err error
 		headerRequests: make(chan uint64, 1), ranges: make(chan []protocol.EnvelopeLocation, maxOpenRanges),
 		durableSignal: make(chan struct{}, 1),
 		loop: loopState{
-			pool:          mempool.New(mempool.Config{Self: replica.Party, LastBlock: last.Block, WasApplied: configuration.Machine.WasApplied}, now),
+			pool:          mempool.New(poolConfig, now),
 			prepared:      make(map[protocol.Digest]*state.Prepared),
 			durableTimeMS: last.Block.TimestampMS,
 		},

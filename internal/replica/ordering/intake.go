@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/ordering/mempool"
 	"github.com/purlane/custody/internal/replica/state"
@@ -50,5 +51,11 @@ func (h *Host) checkAdmission(prepared *state.Prepared) error {
 	if nowMS := uint64(time.Now().UnixMilli()); !prepared.Envelope.IsValidAt(nowMS) {
 		return fmt.Errorf("not_after is %d ms, expected a time from %d ms to %s later", prepared.Envelope.NotAfterMS, nowMS, protocol.MaxEnvelopeLifetime)
 	}
-	return h.config.Machine.Admit(prepared)
+	if err := h.config.Machine.Admit(prepared); err != nil {
+		return err
+	}
+	if blockVersion := governance.GetActivatedVersion(h.config.Replica.Membership, prepared.Envelope); blockVersion != 0 {
+		return h.config.CheckRulesSupport(blockVersion)
+	}
+	return nil
 }

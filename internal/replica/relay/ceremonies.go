@@ -31,14 +31,17 @@ func (r *Relay) serveCeremonies(conn *transport.Conn) error {
 	defer conn.Close()
 	feeder.Go(func() {
 		defer conn.Close()
+		var sentRulesVersion uint8
 		for request := range requests {
-			feed, err := r.buildFeed(conn.Context(), request)
+			feed, err := r.buildFeed(conn.Context(), request, sentRulesVersion)
 			if err != nil {
 				if conn.Context().Err() == nil {
 					r.config.Logger.Warn("cannot build a ceremony feed", "from_index", request.FromIndex, "error", err)
 				}
 				return
 			}
+			sentRulesVersion = r.config.State.GetRulesVersion()
+			feed.RulesVersion = uint32(sentRulesVersion)
 			conn.Send(feed)
 			r.saveFeedCheckpoint(feed)
 		}
@@ -86,8 +89,8 @@ func (r *Relay) isSavedCheckpointCurrent() bool {
 	return saved != nil && len(r.config.State.ListCeremonyIndexes(saved.Size, math.MaxUint64)) == 0
 }
 
-func (r *Relay) buildFeed(ctx context.Context, request *wire.CeremonyFeedRequest) (*wire.CeremonyFeed, error) {
-	checkpoint, indexes, err := r.waitForCeremonyEntries(ctx, request)
+func (r *Relay) buildFeed(ctx context.Context, request *wire.CeremonyFeedRequest, sentRulesVersion uint8) (*wire.CeremonyFeed, error) {
+	checkpoint, indexes, err := r.waitForCeremonyEntries(ctx, request, sentRulesVersion)
 	if err != nil {
 		return nil, err
 	}
@@ -112,8 +115,9 @@ func (r *Relay) buildFeed(ctx context.Context, request *wire.CeremonyFeedRequest
 	return feed, err
 }
 
-// waitForCeremonyEntries returns a checkpoint and the requested indexes under it.
-func (r *Relay) waitForCeremonyEntries(ctx context.Context, request *wire.CeremonyFeedRequest) (*wire.Checkpoint, []uint64, error) {
+// waitForCeremonyEntries returns a checkpoint and the requested indexes under it. It
+// stops waiting for an entry once the rules differ from those that the signer was last sent.
+func (r *Relay) waitForCeremonyEntries(ctx context.Context, request *wire.CeremonyFeedRequest, sentRulesVersion uint8) (*wire.Checkpoint, []uint64, error) {
 	from, minSize := request.FromIndex, max(request.FromIndex, 1)
 	if r.isSavedCheckpointCurrent() {
 		saved := r.config.SavedCheckpoint
@@ -126,7 +130,8 @@ func (r *Relay) waitForCeremonyEntries(ctx context.Context, request *wire.Ceremo
 		if err != nil {
 			return nil, nil, err
 		}
-		if indexes := r.config.State.ListCeremonyIndexes(from, checkpoint.Size); len(indexes) > 0 || !request.Wait {
+		indexes := r.config.State.ListCeremonyIndexes(from, checkpoint.Size)
+		if len(indexes) > 0 || !request.Wait || r.config.State.GetRulesVersion() != sentRulesVersion {
 			return checkpoint, indexes, nil
 		}
 		from, minSize = checkpoint.Size, checkpoint.Size+1

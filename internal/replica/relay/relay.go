@@ -35,6 +35,7 @@ type Store interface {
 type State interface {
 	FindGrantedKey(submitterID string, keyID []byte) (state.Key, bool)
 	ListCeremonyIndexes(from, to uint64) []uint64
+	GetRulesVersion() uint8
 }
 
 // Checkpoints provides checkpoints with five cosignatures that the Store covers.
@@ -76,9 +77,11 @@ type Relay struct {
 	coordinators map[*Coordinator]struct{}
 	peers        [protocol.PartyCount]*transport.Conn
 	signers      map[*signerLink]struct{}
-	pools        map[uint64]*pool
-	lastPoolID   uint64
-	lastJobID    uint64
+	// signerVersions holds the highest block version that each connection of the party's signers supports.
+	signerVersions map[*transport.Conn]uint8
+	pools          map[uint64]*pool
+	lastPoolID     uint64
+	lastJobID      uint64
 }
 
 // New returns a relay without connections.
@@ -86,6 +89,7 @@ func New(config Config) *Relay {
 	r := &Relay{
 		config: config, readBudget: quota.NewBudget(maxOpenReadBytes), accounts: make(map[string]*account),
 		coordinators: make(map[*Coordinator]struct{}), signers: make(map[*signerLink]struct{}), pools: make(map[uint64]*pool),
+		signerVersions: make(map[*transport.Conn]uint8),
 	}
 	for i := range r.peerLimiters {
 		r.peerLimiters[i] = rate.NewLimiter(maxPeerJobRate, maxPeerJobRate)
@@ -111,6 +115,28 @@ func (r *Relay) CountSigners() (count int) {
 	return count
 }
 
+// GetSupportedRulesVersion returns the highest block version that the replica and all its connected signers know.
+func (r *Relay) GetSupportedRulesVersion() uint8 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	var supported uint8 = protocol.MaxBlockVersion
+	for _, version := range r.signerVersions {
+		supported = min(supported, version)
+	}
+	return supported
+}
+
+func (r *Relay) addSignerVersion(conn *transport.Conn, version uint8) (remove func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.signerVersions[conn] = version
+	return func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		delete(r.signerVersions, conn)
+	}
+}
+
 // ServeSigner serves either of a signer's two connections until it ends.
 func (r *Relay) ServeSigner(conn *transport.Conn) { r.serveSigner(conn, true) }
 
@@ -121,6 +147,10 @@ func (r *Relay) serveSigner(conn *transport.Conn, maySign bool) {
 	defer conn.Close()
 	var hello wire.SignerHello
 	err := conn.Receive(&hello)
+	if err == nil && maySign {
+		removeVersion := r.addSignerVersion(conn, protocol.DecodeRulesVersion(hello.SupportedRulesVersion))
+		defer removeVersion()
+	}
 	switch {
 	case err != nil:
 	case hello.Purpose == wire.SignerHello_PURPOSE_SIGNING && maySign:

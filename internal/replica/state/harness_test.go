@@ -31,7 +31,8 @@ type node struct {
 	t           testing.TB
 	store       *storage.Store
 	timestampMS uint64
-	// blockVersion is that of new blocks, or 0 for the current one.
+	// blockVersion is that of new blocks, or 0 for the newest one. The first block
+	// of a version that needs an activation gets one, after the test's envelopes.
 	blockVersion uint8
 	history      []recordedBlock
 	signers      []*dkg.Participant
@@ -77,11 +78,22 @@ func (n *node) prepareAll(envelopes [][]byte) (prepared []*state.Prepared) {
 }
 
 func (n *node) applyPrepared(prepared ...*state.Prepared) []*state.Outcome {
-	return assert.RequireValue(n.Apply(n.storeBlock(prepared), prepared))
+	envelopeCount := len(prepared)
+	isActivation := func(p *state.Prepared) bool {
+		membership, _ := n.GetMemberships()
+		return governance.FindActivation(membership, p.Envelope) != nil
+	}
+	if version := n.getBlockVersion(); governance.NeedsActivation(version) && n.GetRulesVersion() < version && !slices.ContainsFunc(prepared, isActivation) {
+		activation := n.wrapProposal(n.createProposal(governance.ActivateRules(version, 0)), protocol.Quorum)
+		prepared = append(slices.Clip(prepared), n.prepareEnvelope(activation))
+	}
+	return assert.RequireValue(n.Apply(n.storeBlock(prepared), prepared))[:envelopeCount]
 }
 
+func (n *node) getBlockVersion() uint8 { return cmp.Or(n.blockVersion, protocol.MaxBlockVersion) }
+
 func (n *node) storeBlock(prepared []*state.Prepared) *protocol.Block {
-	block := &protocol.Block{Version: cmp.Or(n.blockVersion, protocol.MinProposedBlockVersion), Height: n.store.GetHeight() + 1, TimestampMS: n.timestampMS}
+	block := &protocol.Block{Version: n.getBlockVersion(), Height: n.store.GetHeight() + 1, TimestampMS: n.timestampMS}
 	var envelopes [][]byte
 	for _, p := range prepared {
 		block.Envelopes = append(block.Envelopes, protocol.EnvelopeRef{Digest: p.Envelope.Digest, Origin: 1, Size: uint32(len(p.Envelope.Bytes))})

@@ -118,9 +118,9 @@ func (m *Machine) appendEntries(origin location, entries []storage.Entry) error 
 
 // Apply executes the next finalized block, whose envelopes are given in block
 // order, and returns the outcome of each. It must see every block, empty ones
-// too. An error comes from storage, and the machine must not be used after it.
+// too. An error comes from storage or a forged block, and the machine must not be used after it.
 func (m *Machine) Apply(block *protocol.Block, envelopes []*Prepared) ([]*Outcome, error) {
-	if err := m.beginBlock(block); err != nil {
+	if err := m.beginBlock(block, envelopes); err != nil {
 		return nil, err
 	}
 	outcomes := make([]*Outcome, len(envelopes))
@@ -133,7 +133,7 @@ func (m *Machine) Apply(block *protocol.Block, envelopes []*Prepared) ([]*Outcom
 	return outcomes, m.switchEpochIfDue(block)
 }
 
-func (m *Machine) beginBlock(block *protocol.Block) error {
+func (m *Machine) beginBlock(block *protocol.Block, envelopes []*Prepared) error {
 	// After a rules entry, no leader can select earlier rules.
 	m.blockVersion = max(block.Version, m.ledger.GetRulesVersion())
 	m.mutex.Lock()
@@ -148,27 +148,10 @@ func (m *Machine) beginBlock(block *protocol.Block) error {
 			return err
 		}
 	}
-	if err := m.startRulesIfDue(origin); err != nil {
+	if err := m.startRulesIfDue(origin, envelopes); err != nil {
 		return err
 	}
 	return m.applyEffects(origin, effects)
-}
-
-// startRulesIfDue logs a rules entry in the first block of a version from 3 on.
-// Blocks are private, so only this entry tells an auditor where new rules start.
-func (m *Machine) startRulesIfDue(origin location) error {
-	if m.blockVersion < protocol.BlockVersion3 || m.blockVersion == m.ledger.GetRulesVersion() {
-		return nil
-	}
-	index := m.log.GetSize()
-	entry := storage.Entry{Data: governance.MarshalRulesEntry(m.timestampMS, m.blockVersion)}
-	if err := m.appendEntries(origin, []storage.Entry{entry}); err != nil {
-		return err
-	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.rulesIndexes = append(m.rulesIndexes, index)
-	return m.ledger.StartRules(m.blockVersion)
 }
 
 func (m *Machine) applyEnvelope(origin location, prepared *Prepared) (*Outcome, error) {

@@ -185,6 +185,11 @@ func (m *Machine) Admit(prepared *Prepared) error {
 	if proposal := prepared.proposal; proposal != nil && proposal.IsSelfRevocation() && proposal.ExpiryMS < envelope.NotAfterMS {
 		return fmt.Errorf("self-revocation expires at %d ms, expected no earlier than its envelope's not_after_ms %d", proposal.ExpiryMS, envelope.NotAfterMS)
 	}
+	if prepared.proposal != nil {
+		if err := prepared.proposal.CheckActivation(envelope.NotAfterMS); err != nil {
+			return err
+		}
+	}
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	if envelope.NotAfterMS < m.timestampMS {

@@ -40,6 +40,13 @@ func (d decision) buildOutcome() *Outcome {
 	return outcome
 }
 
+// buildUndecidedOutcome refuses an envelope, and decides nothing: its proposal can take
+// effect with other approvals or under later rules.
+func buildUndecidedOutcome(reason error, cause wire.Refusal_Cause) *Outcome {
+	refusal := &wire.Refusal{Code: wire.Refusal_CODE_INVALID_REQUEST, Cause: cause, Detail: reason.Error()}
+	return &Outcome{Applied: true, Indexes: []uint64{Refused}, Refusals: []*wire.Refusal{refusal}}
+}
+
 // FindOutcome returns the outcome of an envelope that needs no ordering: one
 // whose proposal is already applied, rejected or expired, or whose submitter is
 // revoked. It returns nil for any other envelope.
@@ -97,7 +104,7 @@ func (m *Machine) findDecisionLocked(proposal *governance.ApprovedProposal) *Out
 	if decision, isDecided := m.decisions[proposal.Digest]; isDecided && (!decision.needsQuorum || !proposal.CanWiden()) {
 		return decision.buildOutcome()
 	}
-	if err := proposal.CheckExpiry(m.timestampMS); err != nil {
+	if err := cmp.Or(m.ledger.CheckInactive(proposal.Proposal), proposal.CheckExpiry(m.timestampMS)); err != nil {
 		return newRejection(err).buildOutcome()
 	}
 	return nil
@@ -128,15 +135,13 @@ func (m *Machine) applyProposal(origin location, prepared *Prepared) (*Outcome, 
 	if outcome := m.FindOutcome(prepared); outcome != nil {
 		return outcome, nil
 	}
-	// That refuses the envelope, and decides nothing: the proposal can take effect with other approvals.
 	if prepared.bodyErr != nil {
-		outcome := newRejection(prepared.bodyErr).buildOutcome()
-		outcome.Refusals[0].Code = wire.Refusal_CODE_INVALID_REQUEST
-		return outcome, nil
+		return buildUndecidedOutcome(prepared.bodyErr, wire.Refusal_CAUSE_UNSPECIFIED), nil
 	}
-	// The replicas that first applied such a block could not parse the proposal, and recorded nothing.
-	if rejection := m.ledger.CheckKinds(prepared.proposal.Proposal); rejection != nil {
-		return newRejection(rejection).buildOutcome(), nil //nolint:nilerr // A rejection is a result, not a storage failure.
+	// A replica that knows only this block's rules cannot parse such a proposal, and records nothing.
+	// Every activation ends here or in FindOutcome, because only startRulesIfDue applies one.
+	if refusal := m.ledger.CheckKinds(prepared.proposal.Proposal); refusal != nil {
+		return buildUndecidedOutcome(refusal, wire.Refusal_CAUSE_RULES_NOT_ACTIVE), nil
 	}
 	result, err := m.decideProposal(origin, prepared.proposal)
 	if err != nil {
@@ -164,11 +169,7 @@ func (m *Machine) decideProposal(origin location, proposal *governance.ApprovedP
 	if rejection != nil {
 		return newRejection(rejection), nil //nolint:nilerr // A rejection is a result, not a storage failure.
 	}
-	var entries []storage.Entry
-	for _, data := range proposal.MarshalEntries(m.timestampMS) {
-		entries = append(entries, storage.Entry{Data: data})
-	}
-	if err := m.appendEntries(origin, entries); err != nil {
+	if err := m.appendEntries(origin, buildProposalEntries(m.timestampMS, proposal)); err != nil {
 		return decision{}, err
 	}
 	approvalsIndex := m.log.GetSize() - 1
@@ -178,4 +179,11 @@ func (m *Machine) decideProposal(origin location, proposal *governance.ApprovedP
 		}
 	}
 	return decision{index: approvalsIndex}, m.startKeyGeneration(origin, createdKeys)
+}
+
+func buildProposalEntries(timestampMS uint64, proposal *governance.ApprovedProposal) (entries []storage.Entry) {
+	for _, data := range proposal.MarshalEntries(timestampMS) {
+		entries = append(entries, storage.Entry{Data: data})
+	}
+	return entries
 }

@@ -42,6 +42,9 @@ func (c *Client) FetchLedger(ctx context.Context, checkpoint receipt.Checkpoint)
 			}
 		}
 	}
+	if err := checker.CheckComplete(); err != nil {
+		return nil, markInvalid(fmt.Errorf("the list of proposals ends with %w", err))
+	}
 	return checker.GetLedger(), nil
 }
 

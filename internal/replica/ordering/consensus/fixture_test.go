@@ -34,6 +34,8 @@ type fixture struct {
 	scheme  *countingScheme
 	now     time.Time
 	verdict protocol.Verdict
+	// activatedVersion is the block version that every payload activates, or 0.
+	activatedVersion uint8
 	// waitingSince is when an envelope became ready, or zero. Any block with an envelope has it.
 	waitingSince     time.Time
 	isQuorumFetching bool
@@ -48,6 +50,7 @@ type fixture struct {
 }
 
 func (f *fixture) IsQuorumFetching(uint64, time.Time) bool                     { return f.isQuorumFetching }
+func (f *fixture) FindActivatedVersion([]protocol.EnvelopeRef) uint8           { return f.activatedVersion }
 func (*fixture) RecordSuspicion()                                              {}
 func (*fixture) HasWork([]*protocol.Block) bool                                { return true }
 func (*fixture) BuildPayload([]*protocol.Block, uint64) []protocol.EnvelopeRef { return nil }

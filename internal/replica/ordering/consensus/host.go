@@ -27,6 +27,9 @@ type Payloads interface {
 	// fetch the missing ones. Up to PipelineDepth blocks can be Pending at once,
 	// and each is checked again, with the same pointer, after every Wake.
 	CheckPayload(ancestors []*protocol.Block, block *protocol.Block, leader protocol.PartyID) protocol.Verdict
+	// FindActivatedVersion returns the highest block version that one of the held envelopes
+	// among refs activates, or 0. All of them are held once CheckPayload returns BlockValid.
+	FindActivatedVersion(refs []protocol.EnvelopeRef) uint8
 	// GetWaitingSince returns the time at which the oldest envelope that is neither
 	// finalized, expired nor in one of the excluded blocks had five acknowledgements, or
 	// false if there is none. It starts the leader timeout, and is called after most events.

@@ -80,14 +80,15 @@ func (c *Core) proposeBlock(view uint64, parentDigest protocol.Digest) {
 		return
 	}
 	timestampMS := max(c.getClockMS(), parent.block.TimestampMS)
+	envelopes := c.payloads.BuildPayload(ancestors, timestampMS)
 	block := &protocol.Block{
-		Version:     protocol.MinProposedBlockVersion,
+		Version:     c.computeBlockVersion(parent.block, envelopes),
 		Height:      parent.block.Height + 1,
 		View:        view,
 		ParentView:  parent.block.View,
 		Parent:      parent.digest,
 		TimestampMS: timestampMS,
-		Envelopes:   c.payloads.BuildPayload(ancestors, timestampMS),
+		Envelopes:   envelopes,
 	}
 	// The blocks of a backlog follow each other at once. A late block shortens the next
 	// interval, so that envelopes which arrive at the block rate, with jitter, do not wait.
@@ -161,11 +162,21 @@ func (c *Core) hasValidParent(block *protocol.Block, precedingDigest protocol.Di
 }
 
 func (c *Core) checkProposal(block, parent *protocol.Block, ancestors []*protocol.Block) protocol.Verdict {
-	if block.Version != protocol.MinProposedBlockVersion || block.Height != parent.Height+1 || block.ParentView != parent.View ||
+	if block.Height != parent.Height+1 || block.ParentView != parent.View ||
 		!isValidTime(block.TimestampMS, parent.TimestampMS, c.getClockMS()) {
 		return protocol.BlockInvalid
 	}
-	return c.payloads.CheckPayload(ancestors, block, GetLeader(block.View))
+	verdict := c.payloads.CheckPayload(ancestors, block, GetLeader(block.View))
+	if verdict == protocol.BlockValid && block.Version != c.computeBlockVersion(parent, block.Envelopes) {
+		return protocol.BlockInvalid
+	}
+	return verdict
+}
+
+// computeBlockVersion returns the only valid version of a child of parent with envelopes.
+// A leader has no choice, so it cannot spend an activation in a block that ignores it.
+func (c *Core) computeBlockVersion(parent *protocol.Block, envelopes []protocol.EnvelopeRef) uint8 {
+	return max(protocol.MinProposedBlockVersion, parent.Version, c.payloads.FindActivatedVersion(envelopes))
 }
 
 // isValidTime applies only to proposals, never to certified blocks. A block may

@@ -104,7 +104,7 @@ func (s *simulation) alterBlock(block *protocol.Block) {
 			block.Envelopes = []protocol.EnvelopeRef{makeEnvelopeRef(s.random.IntN(len(s.envelopes)))}
 		}
 	case 8:
-		block.Version = protocol.MinProposedBlockVersion - 1
+		block.Version = drawElement[uint8](s, block.Version-1, block.Version-1, protocol.MaxBlockVersion)
 	default:
 		block.TimestampMS++
 	}

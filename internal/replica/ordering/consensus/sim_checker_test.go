@@ -306,7 +306,7 @@ func hasDurableCertificate(records [][]byte, subject Subject, pipelineDepth, swi
 func (c *checker) checkBlock(h *simHost, subject Subject) {
 	block := c.blocks[subject.Digest]
 	parent := c.blocks[block.Parent]
-	if parent == nil || block.Version != protocol.MinProposedBlockVersion ||
+	if parent == nil || !slices.Contains(h.sim.getExpectedVersions(parent, block, h.id == GetLeader(block.View)), block.Version) ||
 		block.Height != parent.Height+1 || block.ParentView != parent.View || block.TimestampMS < parent.TimestampMS {
 		panic(fmt.Sprintf("%s votes for %+v, which cannot follow %+v", h.id, block, parent))
 	}

@@ -57,7 +57,7 @@ type simHost struct {
 	backlogDelay time.Duration
 	isPaused     bool
 
-	censors, withholdsProposals, withholdsSignatures, claimsLargerTree bool
+	censors, ignoresActivations, withholdsProposals, withholdsSignatures, claimsLargerTree bool
 }
 
 func (s *simulation) addHost(id protocol.PartyID) *simHost {

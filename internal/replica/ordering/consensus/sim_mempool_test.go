@@ -86,7 +86,7 @@ func (h *simHost) startMempool() {
 	h.completeHeight = 0
 	h.markComplete(h.disk.blocks)
 	wasApplied := func(digest protocol.Digest) bool { return applied[digest] }
-	h.pool = mempool.New(mempool.Config{Self: h.id, LastBlock: lastBlock, WasApplied: wasApplied}, h.getClock())
+	h.pool = mempool.New(mempool.Config{Self: h.id, LastBlock: lastBlock, WasApplied: wasApplied, GetActivatedVersion: h.getActivatedVersion}, h.getClock())
 	for _, envelope := range h.disk.spool {
 		h.pool.Restore(envelope)
 	}

@@ -34,10 +34,12 @@ type schedule struct {
 	faultBound int
 	healed     bool
 	baseDelay  time.Duration
+	// hasActivations is true if some envelopes raise the block version.
+	hasActivations bool
 }
 
 func newSchedule(seed uint64) *schedule {
-	s := &schedule{simulation: newSimulation(seed), faultBound: protocol.MaxFaulty}
+	s := &schedule{simulation: newSimulation(seed), faultBound: protocol.MaxFaulty, hasActivations: seed%2 == 0}
 	s.trace = *traceSchedule
 	s.limits = limits{
 		pipelineDepth:   drawElement[uint64](s.simulation, 1, 2, 2, 3, 5),
@@ -83,7 +85,7 @@ func (s *schedule) corruptParties(count int) {
 	for _, index := range s.random.Perm(drawElement(s.simulation, 3, protocol.PartyCount))[:count] {
 		h := s.hosts[index]
 		s.adversary.parties = s.adversary.parties.With(h.id)
-		h.censors = s.drawBool(0.2)
+		h.censors, h.ignoresActivations = s.drawBool(0.2), index%2 == 0
 		if s.drawBool(0.4) {
 			s.addHost(h.id)
 		}
@@ -238,6 +240,8 @@ func (s *schedule) runFaults() {
 		for range 3 {
 			if spread := s.drawMilliseconds(10, 10, 200); s.drawBool(0.6) {
 				s.submitPayouts(spread)
+			} else if s.hasActivations && len(s.envelopes)%2 == 1 {
+				s.submitActivation(s.drawMostParties(), spread)
 			} else {
 				s.submitEnvelopeTo(s.drawParties(), "faulty", spread)
 			}

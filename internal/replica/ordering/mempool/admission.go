@@ -127,6 +127,7 @@ func (c *Core) Restore(envelope *protocol.Envelope) bool {
 func (c *Core) holdEnvelope(target *entry, envelope *protocol.Envelope, source protocol.PartyID, effectKey string) {
 	target.envelope, target.size, target.source, target.acceptedAt = envelope, len(envelope.Bytes), source, c.now
 	c.quotas.chargeEntry(target, effectKey)
+	c.activations.recordEnvelope(envelope)
 	target.isLate = source != Direct || c.now > target.createdAt+c.getGracePeriod()
 	target.hasLateCopy = target.hasLateCopy || target.isLate
 	if target.isPending() {

@@ -32,6 +32,9 @@ type Config struct {
 	// WasApplied must report true for each envelope of the blocks up to
 	// LastBlock whose not_after has not passed in block time.
 	WasApplied func(protocol.Digest) bool
+	// GetActivatedVersion returns the block version that an envelope activates, or 0.
+	// Its result must depend on nothing but the envelope and the epoch.
+	GetActivatedVersion func(*protocol.Envelope) uint8
 }
 
 // Acknowledgement states that its sender has accepted an envelope and holds it durably.
@@ -170,8 +173,9 @@ type Core struct {
 	// visitCount counts the entries that scans have visited, so that tests can bound the work.
 	visitCount int
 
-	quotas quotas
-	chain  chain
+	quotas      quotas
+	chain       chain
+	activations activations
 }
 
 // New returns an empty Core without connections.
@@ -182,8 +186,9 @@ func New(config Config, now time.Time) *Core {
 		lateCopy: lateCopy{arrivedAt: -never}, finalizedCopy: lateCopy{arrivedAt: -never},
 		workScan: newScanBudget(), quorumScan: newScanBudget(), finalizedScan: newScanBudget(),
 		proposedScan: newScanBudget(), provenScan: newScanBudget(), pruningScan: newScanBudget(),
-		entries: make(map[protocol.Digest]*entry),
-		quotas:  quotas{accounts: make(map[accountKey]*account), effects: make(map[effect]bool)},
+		entries:     make(map[protocol.Digest]*entry),
+		quotas:      quotas{accounts: make(map[accountKey]*account), effects: make(map[effect]bool)},
+		activations: activations{getVersion: config.GetActivatedVersion, versions: make(map[protocol.Digest]uint8)},
 		chain: chain{
 			height: config.LastBlock.Height, appliedTimeMS: config.LastBlock.TimestampMS,
 			applied: make(map[protocol.Digest]appliedEnvelope),
@@ -262,6 +267,7 @@ func (c *Core) removeEntry(target *entry) {
 	target.isRemoved = true
 	if target.envelope != nil {
 		c.quotas.releaseEntry(target)
+		delete(c.activations.versions, target.digest)
 		// Lists that are pruned later must not keep the bytes alive.
 		target.envelope = nil
 	}

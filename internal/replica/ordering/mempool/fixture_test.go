@@ -50,7 +50,10 @@ type delivery struct {
 func newCluster(t *testing.T) *cluster {
 	c := &cluster{t: t, now: startTime, envelopes: make(map[protocol.Digest]*protocol.Envelope)}
 	for _, id := range protocol.AllParties.ListMembers() {
-		c.cores[id] = New(Config{Self: id, LastBlock: new(protocol.Block), WasApplied: func(protocol.Digest) bool { return false }}, c.now)
+		c.cores[id] = New(Config{
+			Self: id, LastBlock: new(protocol.Block), WasApplied: func(protocol.Digest) bool { return false },
+			GetActivatedVersion: func(*protocol.Envelope) uint8 { return 0 },
+		}, c.now)
 		c.cores[id].SetNetwork(Network{RoundTrip: roundTrip, Reachable: protocol.AllParties})
 		for _, peer := range protocol.AllParties.Without(id).ListMembers() {
 			c.cores[id].SetConnected(peer, true)

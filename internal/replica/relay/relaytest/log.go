@@ -9,6 +9,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/purlane/custody/internal/crypto/dkg"
@@ -26,6 +27,9 @@ import (
 // Log implements the dependencies of a relay, with a real ceremony registry. Every append is
 // cosigned at once.
 type Log struct {
+	// UnknownVersionCount is the number of block versions by which the log is ahead of this program.
+	UnknownVersionCount atomic.Uint32
+
 	*protocoltest.Cluster
 
 	mutex           sync.Mutex // guards the fields below
@@ -184,6 +188,11 @@ func (l *Log) WaitForCheckpoint(ctx context.Context, minSize uint64) (*wire.Chec
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// GetRulesVersion implements relay.State.
+func (l *Log) GetRulesVersion() uint8 {
+	return protocol.MaxBlockVersion + uint8(l.UnknownVersionCount.Load())
 }
 
 // ListCeremonyIndexes implements relay.State.
