@@ -31,7 +31,7 @@ func (c *Client) Cancel(ctx context.Context, requestID, keyID string) (CancelRes
 //
 // If the ID is logged with another key, or with another message than a Message that is
 // not empty, nothing is signed and the error has CodeRequestIDConflict and what is
-// logged. The error is an *Error.
+// logged. So it does if another spelling of its UUID is logged. The error is an *Error.
 func (c *Client) CancelRequest(ctx context.Context, request Request) (CancelResult, error) {
 	validate := request.validateFields
 	if len(request.Message) == 0 {
@@ -49,7 +49,7 @@ func (c *Client) CancelRequest(ctx context.Context, request Request) (CancelResu
 	if result.Err.Code == CodeCancelled && hasProof && cancelled.Cancellation.RequestID == request.RequestID {
 		return CancelResult{Cancellation: cancelled.Cancellation}, nil
 	}
-	if result.Err.Code == CodeRequestIDConflict && result.Err.LoggedKeyID == "" {
+	if result.Err.Code == CodeRequestIDConflict && result.Err.LoggedKeyID == "" && result.Err.LoggedRequestID == "" {
 		// The parties refuse another key without naming it. A lookup that expects this key proves it.
 		ctx, cancel := context.WithDeadline(ctx, startedAt.Add(CallTimeout))
 		defer cancel()

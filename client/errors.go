@@ -23,7 +23,7 @@ const (
 	// call. A request that is in flight can still be logged; Cancel prevents that.
 	CodeNotFound Code = "not_found"
 	// CodeRequestIDConflict means that the request ID is logged with another key
-	// or message.
+	// or message, or in another spelling of its UUID. It never permits a reissue.
 	CodeRequestIDConflict Code = "request_id_conflict"
 	// CodeCancelled means that the request ID is cancelled and will never be signed.
 	CodeCancelled Code = "cancelled"
@@ -55,6 +55,9 @@ type Error struct {
 	// is also empty if no party supplied it.
 	LoggedKeyID   string `json:"logged_key_id,omitempty"`
 	LoggedMessage []byte `json:"logged_message,omitempty"`
+	// LoggedRequestID is set with CodeRequestIDConflict if the request ID is a UUID that is
+	// signed or cancelled in this other spelling. Repeat the call with it to learn which.
+	LoggedRequestID string `json:"logged_request_id,omitempty"`
 	// Cause is the underlying error, such as context.Canceled, or nil.
 	Cause error `json:"-"`
 }

@@ -296,6 +296,7 @@ components:
             - unavailable
         detail: {type: string}
         logged_key_id: {type: string, description: The key that is logged under the ID of a conflicting cancellation.}
+        logged_request_id: {type: string, description: The other spelling in which the log has the UUID of a conflicting request.}
         logged_message: {type: string, format: byte, description: The message that is logged under the ID of a conflicting cancellation.}
     Problem:
       description: An RFC 9457 problem document.
@@ -346,7 +347,7 @@ components:
           schema: {$ref: "#/components/schemas/Problem"}
     Conflict:
       description: >-
-        `request_id_conflict`: the ID is logged with another key or message. `archived`: the ID
+        `request_id_conflict`: the ID is logged with another key or message, or in another spelling of its UUID. `archived`: the ID
         is logged, but no party supplied its message; sending the request again gets its receipt.
       content:
         application/problem+json:

@@ -3,9 +3,13 @@ package sdk
 import (
 	"cmp"
 	"slices"
+
+	"github.com/purlane/custody/receipt"
 )
 
-// groupByRequestID reorders positions so that requests with the same ID are
+func (r *Request) getCanonicalID() string { return receipt.CanonicalizeRequestID(r.RequestID) }
+
+// groupByRequestID reorders positions so that requests with the same ID, in any spelling, are
 // adjacent and keep their relative order.
 func groupByRequestID(requests []Request, positions []int) {
 	if len(positions) == 1 {
@@ -13,11 +17,11 @@ func groupByRequestID(requests []Request, positions []int) {
 	}
 	firstPositions := make(map[string]int, len(positions))
 	for _, position := range slices.Backward(positions) {
-		firstPositions[requests[position].RequestID] = position
+		firstPositions[requests[position].getCanonicalID()] = position
 	}
 	if len(firstPositions) < len(positions) {
 		slices.SortStableFunc(positions, func(a, b int) int {
-			return cmp.Compare(firstPositions[requests[a].RequestID], firstPositions[requests[b].RequestID])
+			return cmp.Compare(firstPositions[requests[a].getCanonicalID()], firstPositions[requests[b].getCanonicalID()])
 		})
 	}
 }
@@ -31,8 +35,9 @@ func splitPositions(requests []Request, positions []int, target load) (parts [][
 	for len(positions) > 0 {
 		groupSize, fittingSize := 0, 0
 		var groupLoad load
+		groupID := requests[positions[0]].getCanonicalID()
 		for _, position := range positions {
-			if requests[position].RequestID != requests[positions[0]].RequestID {
+			if groupSize > 0 && requests[position].getCanonicalID() != groupID {
 				break
 			}
 			extended := groupLoad.addLoad(requests[position].getLoad())

@@ -50,6 +50,8 @@ func (e *ContextError) Unwrap() error { return e.Cause }
 type RefusalError struct {
 	Code   wire.Refusal_Code
 	Detail string
+	// LoggedRequestID is set if the log has another spelling of the request's UUID.
+	LoggedRequestID string
 }
 
 func (e *RefusalError) Error() string { return e.Detail }

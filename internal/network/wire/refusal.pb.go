@@ -158,10 +158,12 @@ type Refusal struct {
 	Position uint32                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Code     Refusal_Code           `protobuf:"varint,2,opt,name=code,proto3,enum=custody.v1.Refusal_Code" json:"code,omitempty"`
 	// Deterministic: honest replicas give the same text for the same envelope.
-	Detail        string        `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
-	Cause         Refusal_Cause `protobuf:"varint,4,opt,name=cause,proto3,enum=custody.v1.Refusal_Cause" json:"cause,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Detail string        `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	Cause  Refusal_Cause `protobuf:"varint,4,opt,name=cause,proto3,enum=custody.v1.Refusal_Cause" json:"cause,omitempty"`
+	// With CAUSE_OTHER_SPELLING: the spelling that the log has.
+	LoggedRequestId string `protobuf:"bytes,5,opt,name=logged_request_id,json=loggedRequestId,proto3" json:"logged_request_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Refusal) Reset() {
@@ -222,17 +224,25 @@ func (x *Refusal) GetCause() Refusal_Cause {
 	return Refusal_CAUSE_UNSPECIFIED
 }
 
+func (x *Refusal) GetLoggedRequestId() string {
+	if x != nil {
+		return x.LoggedRequestId
+	}
+	return ""
+}
+
 var File_refusal_proto protoreflect.FileDescriptor
 
 const file_refusal_proto_rawDesc = "" +
 	"\n" +
 	"\rrefusal.proto\x12\n" +
-	"custody.v1\"\xff\x03\n" +
+	"custody.v1\"\xab\x04\n" +
 	"\aRefusal\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\rR\bposition\x12,\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x18.custody.v1.Refusal.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12/\n" +
-	"\x05cause\x18\x04 \x01(\x0e2\x19.custody.v1.Refusal.CauseR\x05cause\"\xe7\x01\n" +
+	"\x05cause\x18\x04 \x01(\x0e2\x19.custody.v1.Refusal.CauseR\x05cause\x12*\n" +
+	"\x11logged_request_id\x18\x05 \x01(\tR\x0floggedRequestId\"\xe7\x01\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCODE_FORBIDDEN\x10\x01\x12\x14\n" +

@@ -13,7 +13,7 @@ const (
 	maxOutcomeBytes = 64 << 20
 	decisionSize    = 256
 	indexSize       = 8
-	refusalSize     = 96
+	refusalSize     = 112
 )
 
 // decision is the outcome of an envelope, and the tree head that ends its block.
@@ -109,7 +109,7 @@ func estimateSize(outcome *state.Outcome) int {
 		size += refusalSize * len(outcome.Indexes)
 	}
 	for _, refusal := range outcome.Refusals {
-		size += len(refusal.Detail)
+		size += len(refusal.Detail) + len(refusal.LoggedRequestId)
 	}
 	return size
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/purlane/custody/internal/crypto/dkg"
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/protocol"
-	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -44,23 +43,21 @@ type Prepared struct {
 type requestBatch struct {
 	commitments [][sha256.Size]byte
 	messages    []checkedMessage
-	// firstPositions holds the first position with the same request ID.
-	firstPositions []uint16
-	probe          *storage.Probe
+	lookup      idLookup
 }
 
 // checkedMessage is the result of binding a message to its request.
 type checkedMessage struct {
-	amount        receipt.Amount // zero for an opaque message
-	err           error
-	isReplacement bool
+	amount receipt.Amount // zero for an opaque message
+	err    error
+	// firstPayoutPosition is that of a replacement's `replaces` in the lookup, and otherwise 0.
+	firstPayoutPosition int
 }
+
+func (m *checkedMessage) isReplacement() bool { return m.firstPayoutPosition != 0 }
 
 // replacementBeforeVersion3 is the verdict of block versions 1 and 2 on a replacement.
 var replacementBeforeVersion3 = checkedMessage{err: invalidMessageError{errors.New("a payout with replaces needs block version 3")}}
-
-// invalidMessageError is the refusal of a payout that is not bound to its request.
-type invalidMessageError struct{ error }
 
 // Prepare verifies signatures, checks messages and reads the request ID index.
 // It may run at any time before Apply, and concurrently for many envelopes.
@@ -71,7 +68,7 @@ func (m *Machine) Prepare(envelope *protocol.Envelope) *Prepared {
 		if submitter := m.getSubmitter(envelope.SubmitterID); submitter != nil {
 			prepared.checkedKey = submitter.PublicKey
 			if envelope.VerifySignature(m.clusterID, submitter.PublicKey) {
-				prepared.batch = m.prepareBatch(envelope.Requests)
+				prepared.batch = m.prepareBatch(envelope)
 			}
 		}
 	case envelope.Kind == protocol.KindGovernance:
@@ -106,11 +103,11 @@ func getEffectKey(proposal *governance.ApprovedProposal) string {
 	return fmt.Sprint(proposal.Digest, proposal.CanWiden())
 }
 
-func (m *Machine) prepareBatch(requests []protocol.Request) *requestBatch {
+func (m *Machine) prepareBatch(envelope *protocol.Envelope) *requestBatch {
+	requests := envelope.Requests
 	batch := &requestBatch{
-		commitments:    make([][sha256.Size]byte, len(requests)),
-		messages:       make([]checkedMessage, len(requests)),
-		firstPositions: findFirstPositions(requests),
+		commitments: make([][sha256.Size]byte, len(requests)),
+		messages:    make([]checkedMessage, len(requests)),
 	}
 	ids := make([][]byte, len(requests))
 	for position := range requests {
@@ -124,33 +121,15 @@ func (m *Machine) prepareBatch(requests []protocol.Request) *requestBatch {
 		if err != nil {
 			err = invalidMessageError{err}
 		}
-		batch.messages[position] = checkedMessage{amount, err, isPayout && receipt.IsReplacement(request.GetMessage())}
-	}
-	batch.probe = m.log.ProbeRequests(ids)
-	return batch
-}
-
-// findFirstPositions returns, for each request, the first position with its ID.
-func findFirstPositions(requests []protocol.Request) []uint16 {
-	var buffer []byte
-	for position := range requests {
-		buffer = append(buffer, requests[position].ID...)
-	}
-	// The map's keys are slices of one string, which saves an allocation for each.
-	ids := string(buffer)
-	firstByID := make(map[string]uint16, len(requests))
-	firstPositions := make([]uint16, len(requests))
-	for position := range requests {
-		id := ids[:len(requests[position].ID)]
-		ids = ids[len(id):]
-		first, isDuplicate := firstByID[id]
-		if !isDuplicate {
-			first = uint16(position)
-			firstByID[id] = first
+		batch.messages[position] = checkedMessage{amount: amount, err: err}
+		if isPayout && receipt.IsReplacement(request.GetMessage()) {
+			payout, _ := receipt.ParsePayout(request.GetMessage()) // CheckMessage has parsed it.
+			batch.messages[position].firstPayoutPosition = len(ids)
+			ids = append(ids, []byte(payout.Replaces))
 		}
-		firstPositions[position] = first
 	}
-	return firstPositions
+	batch.lookup = m.startLookup(envelope.Kind, ids)
+	return batch
 }
 
 // isSignedBy reports whether the current key of submitter, which may be nil,

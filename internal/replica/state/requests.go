@@ -2,43 +2,13 @@ package state
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"errors"
 	"fmt"
 
 	"github.com/purlane/custody/internal/governance"
-	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/storage"
 	"github.com/purlane/custody/receipt"
 )
-
-var (
-	errRequestIDConflict = errors.New("request_id is logged with another key_id or message")
-	errCancelled         = errors.New("request_id is cancelled")
-	errNotFound          = errors.New("request_id is not in the log; only a cancellation ensures that it never will be")
-)
-
-// loggedRequest is the request or cancellation that owns a request ID. The zero
-// value means that the ID is unused. It has no message, which may be archived.
-type loggedRequest struct {
-	index       uint64 // never 0, which is the genesis entry
-	isCancelled bool
-	keyID, salt []byte
-	commitment  [sha256.Size]byte
-}
-
-func parseLoggedRequest(match storage.Match) (loggedRequest, error) {
-	if match.Entry[0] == receipt.TypeCancellation {
-		entry, err := receipt.ParseCancellationEntry(match.Entry)
-		return loggedRequest{index: match.Index, isCancelled: true, keyID: entry.KeyID}, err
-	}
-	if len(match.Salt) != protocol.SaltSize {
-		return loggedRequest{}, errors.New("entry has no salt")
-	}
-	entry, err := receipt.ParseRequestEntry(match.Entry)
-	return loggedRequest{index: match.Index, keyID: entry.KeyID, salt: match.Salt, commitment: entry.Commitment}, err
-}
 
 // requestSequencer gives the requests of one envelope their entries. Its slices
 // are reused for the next envelope.
@@ -47,8 +17,7 @@ type requestSequencer struct {
 	submitter   *governance.Submitter
 	submitterID []byte
 	batch       *requestBatch
-	// logged is indexed by the first position of a request ID in the envelope.
-	logged []loggedRequest
+	ownerTable
 
 	firstIndex uint64 // of entries[0]
 	entries    []storage.Entry
@@ -59,22 +28,21 @@ type requestSequencer struct {
 func newRequestSequencer(machine *Machine) *requestSequencer {
 	const maxEntrySize = 512
 	return &requestSequencer{
-		machine:   machine,
-		logged:    make([]loggedRequest, protocol.MaxEnvelopeRequests),
-		entries:   make([]storage.Entry, 0, protocol.MaxEnvelopeRequests),
-		entryKeys: make([]*activeKey, 0, protocol.MaxEnvelopeRequests),
-		buffer:    make([]byte, 0, protocol.MaxEnvelopeRequests*maxEntrySize),
+		machine:    machine,
+		ownerTable: ownerTable{owners: make([]loggedRequest, 0, 2*protocol.MaxEnvelopeRequests)},
+		entries:    make([]storage.Entry, 0, protocol.MaxEnvelopeRequests),
+		entryKeys:  make([]*activeKey, 0, protocol.MaxEnvelopeRequests),
+		buffer:     make([]byte, 0, protocol.MaxEnvelopeRequests*maxEntrySize),
 	}
 }
 
 func (s *requestSequencer) beginEnvelope(submitterID string, submitter *governance.Submitter, batch *requestBatch) error {
 	// Clearing releases the previous envelope.
-	clear(s.logged)
 	clear(s.entries)
 	s.submitter, s.submitterID, s.batch = submitter, append(s.submitterID[:0], submitterID...), batch
-	s.logged, s.firstIndex = s.logged[:len(batch.commitments)], s.machine.log.GetSize()
+	s.firstIndex = s.machine.log.GetSize()
 	s.entries, s.entryKeys, s.buffer = s.entries[:0], s.entryKeys[:0], s.buffer[:0]
-	return s.readLoggedRequests()
+	return s.loadOwners(s.machine.log, s.machine.blockVersion, &batch.lookup)
 }
 
 // applyRequests is the serial bottleneck of the service. It allocates only the
@@ -94,7 +62,7 @@ func (m *Machine) applyRequests(origin location, prepared *Prepared) (*Outcome, 
 	}
 	batch := prepared.batch
 	if batch == nil {
-		batch = m.prepareBatch(envelope.Requests)
+		batch = m.prepareBatch(envelope)
 	}
 	sequencer := m.sequencer
 	if err := sequencer.beginEnvelope(envelope.SubmitterID, submitter, batch); err != nil {
@@ -115,34 +83,11 @@ func (m *Machine) applyRequests(origin location, prepared *Prepared) (*Outcome, 
 	return outcome.buildOutcome(), nil
 }
 
-func refuseRequests(requestCount int, cause error) *Outcome {
-	outcome := outcomeBuilder{indexes: make([]uint64, 0, requestCount)}
-	for range requestCount {
-		outcome.addResult(Refused, cause)
-	}
-	return outcome.buildOutcome()
-}
-
-// readLoggedRequests finds the requests that earlier envelopes logged under the
-// batch's IDs.
-func (s *requestSequencer) readLoggedRequests() error {
-	matches, err := s.machine.log.ResolveProbe(s.batch.probe)
-	if err != nil {
-		return fmt.Errorf("look up request IDs: %w", err)
-	}
-	for _, match := range matches {
-		if s.logged[match.Position], err = parseLoggedRequest(match); err != nil {
-			return fmt.Errorf("request ID index points to entry %d: %w", match.Index, errors.Join(storage.ErrCorrupt, err))
-		}
-	}
-	return nil
-}
-
 // sequenceRequest returns the index of the entry that answers the request, or why
 // there is none. The rules for new entries do not apply to a logged ID, so a
 // retry is never reported as refused by one of them.
 func (s *requestSequencer) sequenceRequest(kind protocol.EnvelopeKind, position int, request *protocol.Request) (uint64, error) {
-	logged := &s.logged[s.batch.firstPositions[position]]
+	logged := s.getOwner(position)
 	var err error
 	switch {
 	case logged.index != 0:
@@ -171,6 +116,8 @@ func (s *requestSequencer) checkLoggedRequest(kind protocol.EnvelopeKind, reques
 		return err
 	}
 	switch {
+	case !bytes.Equal(logged.requestID, request.ID):
+		return otherSpellingError{string(logged.requestID), logged.isCancelled}
 	case logged.isCancelled && kind == protocol.KindRequests:
 		return errCancelled
 	case logged.isCancelled:
@@ -189,7 +136,7 @@ func (s *requestSequencer) addCancellation(request *protocol.Request) (loggedReq
 	entry := receipt.CancellationEntry{TimestampMS: s.machine.timestampMS, KeyID: request.KeyID, RequestID: request.ID, SubmitterID: s.submitterID}
 	index := s.firstIndex + uint64(len(s.entries))
 	s.entries = append(s.entries, storage.Entry{Data: entry.Append(nil), RequestID: request.ID})
-	return loggedRequest{index: index, isCancelled: true, keyID: request.KeyID}, nil
+	return loggedRequest{index: index, isCancelled: true, requestID: request.ID, keyID: request.KeyID}, nil
 }
 
 func (s *requestSequencer) addRequest(position int, request *protocol.Request) (loggedRequest, error) {
@@ -198,11 +145,16 @@ func (s *requestSequencer) addRequest(position int, request *protocol.Request) (
 		return loggedRequest{}, err
 	}
 	message := &s.batch.messages[position]
-	if message.isReplacement && s.machine.blockVersion < protocol.BlockVersion3 {
+	if message.isReplacement() && s.machine.blockVersion < protocol.BlockVersion3 {
 		message = &replacementBeforeVersion3
 	}
 	if message.err != nil && s.machine.blockVersion >= protocol.BlockVersion2 {
 		return loggedRequest{}, message.err
+	}
+	if message.isReplacement() && s.machine.blockVersion >= protocol.BlockVersion5 {
+		if err := s.checkFirstPayout(message.firstPayoutPosition, request.KeyID); err != nil {
+			return loggedRequest{}, earlyReplacementError{err}
+		}
 	}
 	if err := s.machine.ledger.ChargeAmount(s.machine.timestampMS, s.submitter, ordinal, message.amount); err != nil {
 		return loggedRequest{}, err
@@ -227,50 +179,23 @@ func (s *requestSequencer) addRequest(position int, request *protocol.Request) (
 		Attachment:       request.Opening,
 	})
 	s.entryKeys = append(s.entryKeys, key)
-	return loggedRequest{index: key.headIndex, keyID: request.KeyID, salt: request.Opening[:protocol.SaltSize], commitment: entry.Commitment}, nil
+	return loggedRequest{index: key.headIndex, requestID: request.ID, keyID: request.KeyID, salt: request.Opening[:protocol.SaltSize], commitment: entry.Commitment}, nil
 }
 
-// outcomeBuilder collects one result for each position. The capacity of indexes
-// is the number of positions.
-type outcomeBuilder struct {
-	indexes  []uint64
-	refusals []wire.Refusal // allocated at the first refusal, for all later positions
-}
-
-func (b *outcomeBuilder) addResult(index uint64, refusal error) {
-	if refusal != nil {
-		if b.refusals == nil {
-			b.refusals = make([]wire.Refusal, 0, cap(b.indexes)-len(b.indexes))
-		}
-		b.refusals = append(b.refusals, wire.Refusal{Position: uint32(len(b.indexes)), Code: getRefusalCode(refusal), Detail: refusal.Error()})
-	}
-	b.indexes = append(b.indexes, index)
-}
-
-func (b *outcomeBuilder) buildOutcome() *Outcome {
-	outcome := &Outcome{Applied: true, Indexes: b.indexes, Refusals: make([]*wire.Refusal, len(b.refusals))}
-	for i := range b.refusals {
-		outcome.Refusals[i] = &b.refusals[i]
-	}
-	return outcome
-}
-
-func getRefusalCode(refusal error) wire.Refusal_Code {
-	if _, isInvalid := errors.AsType[invalidMessageError](refusal); isInvalid {
-		return wire.Refusal_CODE_INVALID_REQUEST
-	}
+// checkFirstPayout returns an error unless the ID at position of the lookup is logged as a request
+// of keyID, in that spelling. A bank needs that request's receipt to pay the replacement, and relies
+// on the order when it searches the key's entries for the replacements of a payout.
+func (s *requestSequencer) checkFirstPayout(position int, keyID []byte) error {
+	first, firstID := s.getOwner(position), s.batch.lookup.ids[position]
 	switch {
-	case errors.Is(refusal, governance.ErrUnknownKey):
-		return wire.Refusal_CODE_UNKNOWN_KEY
-	case errors.Is(refusal, errRequestIDConflict):
-		return wire.Refusal_CODE_REQUEST_ID_CONFLICT
-	case errors.Is(refusal, governance.ErrLimitExceeded):
-		return wire.Refusal_CODE_LIMIT_EXCEEDED
-	case errors.Is(refusal, errCancelled):
-		return wire.Refusal_CODE_CANCELLED
-	case errors.Is(refusal, errNotFound):
-		return wire.Refusal_CODE_NOT_FOUND
-	default:
-		return wire.Refusal_CODE_FORBIDDEN
+	case first.index == 0:
+		return fmt.Errorf("replaces is %q, which is not in the log; send the replacement again once its first payout has a receipt", firstID)
+	case !bytes.Equal(first.requestID, firstID):
+		return fmt.Errorf("replaces is %q, but the log has that UUID as %q; expected the logged spelling", firstID, first.requestID)
+	case first.isCancelled:
+		return fmt.Errorf("replaces is %q, which is cancelled; only a signed payout can be replaced", firstID)
+	case !bytes.Equal(first.keyID, keyID):
+		return fmt.Errorf("replaces is %q, which is logged with another key_id than %q; a replacement needs the key of its first payout", firstID, keyID)
 	}
+	return nil
 }

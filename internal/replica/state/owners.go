@@ -1,0 +1,119 @@
+package state
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/replica/storage"
+	"github.com/purlane/custody/receipt"
+)
+
+// loggedRequest is the request or cancellation that owns a request ID. The zero
+// value means that the ID is unused. It has no message, which may be archived.
+type loggedRequest struct {
+	index       uint64 // never 0, which is the genesis entry
+	isCancelled bool
+	// requestID is the logged spelling.
+	requestID, keyID, salt []byte
+	commitment             [sha256.Size]byte
+}
+
+func parseLoggedRequest(match storage.Match) (loggedRequest, error) {
+	if match.Entry[0] == receipt.TypeCancellation {
+		entry, err := receipt.ParseCancellationEntry(match.Entry)
+		return loggedRequest{index: match.Index, isCancelled: true, requestID: entry.RequestID, keyID: entry.KeyID}, err
+	}
+	if len(match.Salt) != protocol.SaltSize {
+		return loggedRequest{}, errors.New("entry has no salt")
+	}
+	entry, err := receipt.ParseRequestEntry(match.Entry)
+	return loggedRequest{index: match.Index, requestID: entry.RequestID, keyID: entry.KeyID, salt: match.Salt, commitment: entry.Commitment}, err
+}
+
+// idLookup is the search for the IDs that one envelope needs. Its positions are those of the
+// envelope's requests, followed by one for the first payout of each replacement.
+type idLookup struct {
+	ids   [][]byte
+	probe *storage.Probe
+	// firstExactPositions holds the first position with the same bytes, and
+	// firstCanonicalPositions the first with the same canonical form.
+	firstExactPositions, firstCanonicalPositions []uint16
+}
+
+// startLookup retains ids. Only a signing request is too frequent to search for every spelling.
+func (m *Machine) startLookup(kind protocol.EnvelopeKind, ids [][]byte) idLookup {
+	lookup := idLookup{ids: ids, firstCanonicalPositions: findFirstPositions(ids, receipt.AppendCanonicalRequestID[[]byte])}
+	lookup.firstExactPositions = lookup.firstCanonicalPositions
+	for position, first := range lookup.firstCanonicalPositions {
+		if int(first) != position && !bytes.Equal(ids[first], ids[position]) {
+			lookup.firstExactPositions = findFirstPositions(ids, func(dst, id []byte) []byte { return append(dst, id...) })
+			break
+		}
+	}
+	if kind == protocol.KindRequests {
+		lookup.probe = m.log.ProbeRequests(ids)
+	} else {
+		lookup.probe = m.log.ProbeAllSpellings(ids)
+	}
+	return lookup
+}
+
+// findFirstPositions returns, for each of ids, the first position for which appendKey gives the same bytes.
+func findFirstPositions(ids [][]byte, appendKey func(dst, id []byte) []byte) []uint16 {
+	var buffer []byte
+	ends := make([]uint32, len(ids))
+	for position, id := range ids {
+		buffer = appendKey(buffer, id)
+		ends[position] = uint32(len(buffer))
+	}
+	// The map's keys are slices of one string, which saves an allocation for each.
+	keys, start := string(buffer), uint32(0)
+	firstByKey := make(map[string]uint16, len(ids))
+	firstPositions := make([]uint16, len(ids))
+	for position, end := range ends {
+		first, isDuplicate := firstByKey[keys[start:end]]
+		if !isDuplicate {
+			first = uint16(position)
+			firstByKey[keys[start:end]] = first
+		}
+		firstPositions[position], start = first, end
+	}
+	return firstPositions
+}
+
+// ownerTable holds the owner of each ID of an idLookup while its envelope is applied.
+type ownerTable struct {
+	owners         []loggedRequest // by position
+	firstPositions []uint16
+}
+
+// loadOwners reads the entries that earlier envelopes have logged under the IDs of lookup.
+func (t *ownerTable) loadOwners(log Log, blockVersion uint8, lookup *idLookup) error {
+	clear(t.owners) // That also releases the previous envelope.
+	t.owners, t.firstPositions = t.owners[:len(lookup.ids)], lookup.firstExactPositions
+	if blockVersion >= protocol.BlockVersion5 {
+		t.firstPositions = lookup.firstCanonicalPositions
+	}
+	matches, err := log.ResolveProbe(lookup.probe)
+	if err != nil {
+		return fmt.Errorf("look up request IDs: %w", err)
+	}
+	for _, match := range matches {
+		if t.owners[match.Position], err = parseLoggedRequest(match); err != nil {
+			return fmt.Errorf("request ID index points to entry %d: %w", match.Index, errors.Join(storage.ErrCorrupt, err))
+		}
+	}
+	return nil
+}
+
+// getOwner returns the owner of the ID at position, which the caller sets if it logs that ID. The
+// position's own match comes first, because a log of version 4 can hold several spellings of a UUID.
+func (t *ownerTable) getOwner(position int) *loggedRequest {
+	if own := &t.owners[position]; own.index != 0 {
+		return own
+	}
+	return &t.owners[t.firstPositions[position]]
+}
