@@ -108,7 +108,7 @@ func (c *inspectCommand) Run(ctx context.Context) error {
 			latest = logged
 		}
 	}
-	if c.Policy != "" {
+	if c.Policy != "" || proposal.ActivatedVersion != 0 {
 		if latest, err = epochs.FetchLatest(ctx, latest); err != nil {
 			return err
 		}
@@ -120,6 +120,7 @@ func (c *inspectCommand) Run(ctx context.Context) error {
 	if len(c.Approvals) > 0 {
 		fmt.Printf("\nValid approvals: %d of the %d required (%s)\n", approvers.Count(), proposal.GetQuorum(), approvers)
 	}
+	printReadiness(ctx, latest, proposal)
 	if ledgerErr != nil {
 		return ledgerErr
 	}
@@ -176,6 +177,9 @@ func (c *submitCommand) Run(ctx context.Context) error {
 	}
 	approvals, _, err := loadApprovals(membership, proposal, c.Approvals)
 	if err != nil {
+		return err
+	}
+	if err := checkNoPartyWentBack(ctx, membership, proposal); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, c.Timeout, errors.New("timed out"))

@@ -39,6 +39,7 @@ type proposeCommand struct {
 	RemoveLimits     removeLimitsCommand     `cmd:"" help:"Remove all spending limits of keys or of a submitter (5 approvals)."`
 	SetPrefix        setPrefixCommand        `cmd:"" help:"Confine a submitter to request IDs with a prefix (3 approvals to narrow, 5 to widen)."`
 	ChangeMembers    changeMembersCommand    `cmd:"" help:"Move parties, refresh all shares or replace a party (5 approvals)."`
+	ActivateRules    activateRulesCommand    `cmd:"" help:"Start the newest rules that this program knows, once the parties are upgraded (5 approvals)."`
 	CancelChange     cancelChangeCommand     `cmd:"" help:"Abandon a refresh that has not ended (3 approvals)."`
 }
 

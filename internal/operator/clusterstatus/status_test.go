@@ -47,7 +47,7 @@ func TestTableSurvivesLyingParties(t *testing.T) {
 
 	text := FetchCluster(t.Context(), membership).FormatText(time.Now())
 	for _, expected := range []string{
-		`(?m)^party-2 +ready +active +100 +0 .* 3$`,
+		`(?m)^party-2 +ready +active +100 +0 .* 3 +0$`,
 		`(?m)^party-3 +not voting `,
 		`(?m)^party-4 +restoring `,
 		`party-4 is restoring its store; it has verified 256 of 900 entries`,

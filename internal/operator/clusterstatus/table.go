@@ -35,20 +35,20 @@ var suspicions = []struct {
 func (c *Cluster) FormatText(now time.Time) string {
 	var text bytes.Buffer
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "PARTY\tSTATE\tRECOVERY\tHEIGHT\tLAG\tBLOCK AGE\tENTRIES\tKEYS\tSIGNERS\tVERSION\tEPOCH")
+	fmt.Fprintln(table, "PARTY\tSTATE\tRECOVERY\tHEIGHT\tLAG\tBLOCK AGE\tENTRIES\tKEYS\tSIGNERS\tVERSION\tEPOCH\tSUPPORTED RULES")
 	clusterHeight, diagnosis := c.getHeight(), c.Diagnose()
 	var failures []string
 	for _, party := range c {
 		report := party.Report
 		if report == nil {
-			fmt.Fprintf(table, "%s\tunreachable%s\n", party.Party, strings.Repeat("\t-", 9))
+			fmt.Fprintf(table, "%s\tunreachable%s\n", party.Party, strings.Repeat("\t-", 10))
 			failures = append(failures, fmt.Sprintf("%s: %s", party.Party, escapeText(party.Error)))
 			continue
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%s\t%d\t%d\t%d\t%s\t%d\n", party.Party,
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%s\t%d\t%d\t%d\t%s\t%d\t%d\n", party.Party,
 			describeState(report, diagnosis.FindProblem(party.Party).Cause), cmp.Or(escapeText(report.Recovery), "-"),
 			report.Height, clusterHeight-min(report.Height, clusterHeight), formatBlockAge(report, now),
-			report.TreeSize, report.KeyCount, report.SignerCount, escapeText(report.Version), report.Epoch)
+			report.TreeSize, report.KeyCount, report.SignerCount, escapeText(report.Version), report.Epoch, report.SupportedRulesVersion)
 	}
 	table.Flush()
 	writeSection := func(title string, lines []string) {
@@ -69,7 +69,7 @@ func (c *Cluster) FormatText(now time.Time) string {
 	if diagnosis.CanSign() {
 		verdict = "The cluster can sign."
 	}
-	fmt.Fprintf(&text, "\n%s\n", c.describePlannedWork())
+	fmt.Fprintf(&text, "\n%s\n%s\n", c.describeRules(), c.describePlannedWork())
 	fmt.Fprintf(&text, "%d of %d parties are ready; signing needs %d. %s\n", diagnosis.CountHealthy(), protocol.PartyCount, protocol.Quorum, verdict)
 	return text.String()
 }
@@ -114,6 +114,8 @@ func describeState(report *status.Report, cause status.Cause) string {
 	switch {
 	case cause == status.CauseDuplicated:
 		return "runs twice"
+	case cause == status.CauseOutdated:
+		return "outdated"
 	case cause == status.CauseClockSkew:
 		return "clock skew"
 	case cause == status.CauseFutureBlock:

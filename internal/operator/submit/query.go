@@ -41,7 +41,8 @@ func waitForQueryResult(ctx context.Context, answers <-chan answer) error {
 		case <-ctx.Done():
 			return fmt.Errorf("%w: %w", ErrDecisionUnknown, context.Cause(ctx))
 		case answer := <-answers:
-			if answer.err != nil {
+			// A query has no approvals, so no honest party judges its operations.
+			if answer.err != nil || answer.decision.needsRules {
 				continue
 			}
 			supporters[answer.decision] = supporters[answer.decision].With(answer.party)

@@ -27,7 +27,14 @@ const (
 	slowClockLifetime = 25 * time.Second
 )
 
-var errNotAdmitted = errors.New("no decision: the envelope is not admitted")
+var (
+	errNotAdmitted = errors.New("no decision: the envelope is not admitted")
+	// errActivationIgnored lasts until envelopeSource replaces the envelope.
+	errActivationIgnored = errors.New("no decision: the envelope is in a block of the earlier rules")
+)
+
+// ErrRulesNotActive means that the proposal has no effect yet, and can be submitted again after an activation.
+var ErrRulesNotActive = errors.New("the proposal needs rules that the operators have not activated")
 
 // RejectedError means that the cluster rejected the proposal, which can then
 // never take effect.
@@ -42,6 +49,8 @@ type decision struct {
 	detail    string // of the rejection
 	// isUndecided means that the party knows no decision, and does not accept the approvals.
 	isUndecided bool
+	// needsRules means that the party has decided nothing, because the active rules lack an operation.
+	needsRules bool
 }
 
 type answer struct {
@@ -77,7 +86,7 @@ func SubmitAndGetIndex(ctx context.Context, membership *protocol.Membership, pro
 			approvalErr = errors.Join(retiredErr, approvalErr)
 		}
 		follower, epochCtx := epochs.NewFollower(ctx, identity, membership)
-		source := &envelopeSource{body: governance.MarshalBody(proposal, current), isQuery: approvalErr != nil}
+		source := &envelopeSource{body: governance.MarshalBody(proposal, current), isQuery: approvalErr != nil, isActivation: proposal.ActivatedVersion != 0}
 		answers, stopPolling := startPolling(epochCtx, follower.Identity, membership, source)
 		index, err := waitForDecision(epochCtx, answers, approvalErr)
 		stopPolling()
@@ -114,6 +123,9 @@ func startPolling(ctx context.Context, identity *transport.Identity, membership 
 				decision, err := requestDecision(ctx, identity, endpoint, source.getEnvelope(assumesSlowClock))
 				if errors.Is(err, errNotAdmitted) {
 					assumesSlowClock = !assumesSlowClock
+				}
+				if source.isActivation && decision.needsRules {
+					err = errActivationIgnored
 				}
 				if source.isQuery && errors.Is(err, errNotAdmitted) {
 					decision.isUndecided, err = true, nil
@@ -162,6 +174,9 @@ func waitForDecision(ctx context.Context, answers <-chan answer, approvalErr err
 			if answer.decision.isUndecided {
 				return 0, fmt.Errorf("this submission had no effect, because an approver's operator key has been replaced; submit the proposal with approvals of current keys: %w", approvalErr)
 			}
+			if answer.decision.needsRules {
+				return 0, fmt.Errorf("%w: %s", ErrRulesNotActive, answer.decision.detail)
+			}
 			if !answer.decision.isApplied {
 				return 0, &RejectedError{Detail: answer.decision.detail}
 			}
@@ -186,6 +201,8 @@ func requestDecision(ctx context.Context, identity *transport.Identity, endpoint
 	switch outcome := response.GetOutcome(); {
 	case len(outcome.GetRefusals()) == 0 && len(outcome.GetProposalEntry()) > 0:
 		return decision{isApplied: true, index: outcome.ProposalIndex}, nil
+	case len(outcome.GetRefusals()) == 1 && outcome.Refusals[0].GetCause() == wire.Refusal_CAUSE_RULES_NOT_ACTIVE:
+		return decision{needsRules: true, detail: outcome.Refusals[0].GetDetail()}, nil
 	case len(outcome.GetRefusals()) == 1 && outcome.Refusals[0].GetCode() == wire.Refusal_CODE_REJECTED:
 		return decision{detail: outcome.Refusals[0].GetDetail()}, nil
 	case len(outcome.GetRefusals()) == 1:
@@ -202,6 +219,8 @@ type envelopeSource struct {
 	body []byte
 	// isQuery means that body lacks a quorum of valid approvals, so it only gets an earlier decision.
 	isQuery bool
+	// isActivation means that body starts new rules, so it cannot come too early for them.
+	isActivation bool
 
 	mutex    sync.Mutex // guards issuedAt
 	issuedAt time.Time

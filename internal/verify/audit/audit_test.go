@@ -31,8 +31,8 @@ func checkSound(t *testing.T, cluster *logtest.Cluster, stateDirectory string, v
 		t.Fatal(err)
 	}
 	requestCount := view.Size - uint64(len(cluster.ListSetUpEntries()))
-	if summary.Size != view.Size || !bytes.Equal(summary.Root, view.Root[:]) || summary.RequestCount != requestCount || summary.KeyCount != 3 || summary.ProposalCount != 1 {
-		t.Fatalf("got %+v, expected size %d with %d requests, 3 keys and 1 proposal", summary, view.Size, requestCount)
+	if summary.Size != view.Size || !bytes.Equal(summary.Root, view.Root[:]) || summary.RequestCount != requestCount || summary.KeyCount != 3 || summary.ProposalCount != 2 {
+		t.Fatalf("got %+v, expected size %d with %d requests, 3 keys and 2 proposals", summary, view.Size, requestCount)
 	}
 	return summary
 }

@@ -33,6 +33,9 @@ type Cluster struct {
 	*protocoltest.Cluster
 	Policy     *receipt.Policy
 	PolicyText []byte
+	// RulesVersion is the block version that the set-up entries reach, by default the newest.
+	// It must not change after the first NewLog.
+	RulesVersion uint8
 
 	t          testing.TB
 	ceremonies *dkgtest.Cluster
@@ -58,7 +61,7 @@ func (k thresholdKey) signMessage(message []byte) []byte {
 
 // NewCluster generates the keys and starts servers that answer with status 503.
 func NewCluster(t testing.TB) *Cluster {
-	c := &Cluster{Cluster: protocoltest.NewCluster("example.com/log"), t: t, keys: map[string]thresholdKey{}}
+	c := &Cluster{Cluster: protocoltest.NewCluster("example.com/log"), RulesVersion: protocol.MaxBlockVersion, t: t, keys: map[string]thresholdKey{}}
 	c.Serve(protocol.AllParties, NewStatusHandler(http.StatusServiceUnavailable))
 	for _, party := range protocol.AllParties.ListMembers() {
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

@@ -53,7 +53,10 @@ func (c *Cluster) NewEmptyLog() *Log {
 func (c *Cluster) ListSetUpEntries() [][]byte {
 	if c.proposal == nil {
 		submitterKey := protocoltest.GetPublicKey(protocoltest.DeriveKey(SubmitterID))
-		c.proposal = c.ApproveProposal(governance.CreateKeys(KeyIDs), governance.AddSubmitter(SubmitterID, submitterKey), governance.GrantKeys(SubmitterID, KeyIDs))
+		if governance.NeedsActivation(c.RulesVersion) {
+			c.proposal = c.ListActivationEntries(c.RulesVersion)
+		}
+		c.proposal = append(c.proposal, c.ApproveProposal(governance.CreateKeys(KeyIDs), governance.AddSubmitter(SubmitterID, submitterKey), governance.GrantKeys(SubmitterID, KeyIDs))...)
 	}
 	entries := [][]byte{c.Genesis.MarshalStartEntry(TimestampMS), governance.MarshalRulesEntry(TimestampMS, protocol.MinProposedBlockVersion)}
 	for i, record := range c.ceremonies.Log {
@@ -67,6 +70,11 @@ func (c *Cluster) ListSetUpEntries() [][]byte {
 		entries = append(entries, activation.Append(nil))
 	}
 	return entries
+}
+
+// ListActivationEntries returns the entries with which Quorum starts the rules of blockVersion.
+func (c *Cluster) ListActivationEntries(blockVersion uint8) [][]byte {
+	return append([][]byte{governance.MarshalRulesEntry(TimestampMS, blockVersion)}, c.ApproveProposal(governance.ActivateRules(blockVersion, 0))...)
 }
 
 // ApproveProposal returns the entries of a proposal that Quorum approved.
@@ -154,7 +162,7 @@ func (l *Log) ExtendTo(size uint64, prefix string) *Log {
 func (l *Log) storeEntries() {
 	envelope := append(l.envelope, 0)
 	block := &protocol.Block{
-		Version: protocol.MinProposedBlockVersion,
+		Version: l.cluster.RulesVersion,
 		Height:  l.Store.GetHeight() + 1, Parent: l.parent, Envelopes: []protocol.EnvelopeRef{{Origin: 1, Size: uint32(len(envelope))}},
 	}
 	err := l.Store.AppendBlock(protocol.FinalizedBlock{Block: block}, [][]byte{envelope})
