@@ -32,11 +32,13 @@ import (
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 	"github.com/purlane/custody/test/cluster"
+	"github.com/purlane/custody/test/suite"
 )
 
 var (
 	secondFixture = flag.String("fixture-6d969cb", "testdata/6d969cb.tar.zst", "a result of testdata/create-6d969cb.sh")
-	thirdFixture  = flag.String("fixture-97c0637", "testdata/97c0637.tar.zst", "a result of testdata/create-97c0637.sh")
+	thirdFixture  = flag.String("fixture-97c0637", "testdata/97c0637.tar.zst", "a result of testdata/create-fixture.sh")
+	fourthFixture = flag.String("fixture-9c60989", "testdata/9c60989.tar.zst", "a result of testdata/create-fixture.sh")
 )
 
 // upgradedCluster runs this build on the directory that an earlier version left.
@@ -57,7 +59,7 @@ func TestUpgradeFrom0bf4ecd(t *testing.T) {
 	directory := extractArchive(t, "testdata/0bf4ecd.tar.zst")
 	c := &upgradedCluster{t: t, directory: directory, firstPolicy: "policy.txt", servers: map[protocol.PartyID][]*devnet.Process{}}
 	c.verifyOldReceipts()
-	running := cluster.Start(t, devnet.Options{Directory: directory, KeyCount: 2})
+	running := cluster.Start(t, devnet.Options{Directory: directory, KeyCount: 2, KeepsRules: true})
 	c.Endpoint = running.Endpoint
 	for _, id := range protocol.AllParties.ListMembers() {
 		c.servers[id] = []*devnet.Process{running.GetParty(id).Replica, running.GetParty(id).Signers[0]}
@@ -93,22 +95,27 @@ func TestUpgradeFrom6d969cb(t *testing.T) {
 // freeze and a snapshot. A bank had accepted two batches.
 func TestUpgradeFrom97c0637(t *testing.T) {
 	cluster.RunInParallel(t)
-	const basePort = 11400 // The log holds the addresses.
+	checkFixture(t, *thirdFixture, 11400)
+}
+
+// TestUpgradeFrom9c60989 does the same for the fourth version. test/upgrade also runs that version.
+func TestUpgradeFrom9c60989(t *testing.T) {
+	suite.RequireFull(t)
+	cluster.RunInParallel(t)
+	checkFixture(t, *fourthFixture, 11500)
+}
+
+// checkFixture upgrades a result of testdata/create-fixture.sh, whose log holds the addresses from basePort.
+func checkFixture(t *testing.T, archivePath string, basePort int) {
 	waitForPorts(t, basePort)
-	checkRestoredSpending(t, extractArchive(t, *thirdFixture))
-	c := &upgradedCluster{t: t, directory: extractArchive(t, *thirdFixture), firstPolicy: "first-policy.txt", servers: map[protocol.PartyID][]*devnet.Process{}}
+	checkRestoredSpending(t, extractArchive(t, archivePath))
+	c := &upgradedCluster{t: t, directory: extractArchive(t, archivePath), firstPolicy: "first-policy.txt", servers: map[protocol.PartyID][]*devnet.Process{}}
 	c.verifyOldReceipts()
 	c.startConfiguredServers(basePort, nil)
 
-	// The freeze is from before the rules that an unfreeze now needs.
+	// In the third version's fixture, the freeze is from before the rules that an unfreeze now needs.
 	requireSignRefusal(t, c.Client, cluster.NewRequest(2), client.CodeForbidden)
-	c.runCustody("governance", "propose", "--genesis", "genesis.json", "--out", "unfreeze", "unfreeze-keys", "key-2")
-	submit := []string{"governance", "submit", "--genesis", "genesis.json", "unfreeze"}
-	for _, id := range protocol.AllParties.ListMembers()[:protocol.Quorum] {
-		submit = append(submit, id.String()+".approval")
-		c.runCustody("governance", "approve", "--genesis", "genesis.json", "--operator-key", id.String()+"/operator.key", "--out", submit[len(submit)-1], "unfreeze")
-	}
-	c.runCustody(submit...)
+	c.applyProposal("unfreeze-keys", "key-2")
 	c.Sign(t, cluster.NewRequest(2))
 
 	rejection := cluster.NewCommand(t, "bank", "accept", "--state", "ledger", "--last-batch", "2", "void.jsonl")
@@ -207,6 +214,19 @@ func (c *upgradedCluster) runCustody(arguments ...string) string {
 	return command.RequireSuccess(c.t)
 }
 
+// applyProposal has parties 1 to 5 approve operation, whose name is also that of the proposal file.
+func (c *upgradedCluster) applyProposal(operation ...string) {
+	proposalFile := operation[0]
+	c.runCustody(append([]string{"governance", "propose", "--genesis", "genesis.json", "--out", proposalFile}, operation...)...)
+	submit := []string{"governance", "submit", "--genesis", "genesis.json", proposalFile}
+	for _, id := range protocol.AllParties.ListMembers()[:protocol.Quorum] {
+		approvalFile := proposalFile + "." + id.String()
+		c.runCustody("governance", "approve", "--genesis", "genesis.json", "--operator-key", id.String()+"/operator.key", "--out", approvalFile, proposalFile)
+		submit = append(submit, approvalFile)
+	}
+	c.runCustody(submit...)
+}
+
 // waitForParties returns when every party has rejoined, has a signer and holds all old messages.
 func (c *upgradedCluster) waitForParties() {
 	membership := assert.RequireValue(config.LoadGenesis(c.Manifest.GenesisFile))
@@ -242,12 +262,9 @@ func (c *upgradedCluster) verifyOldReceipts() {
 	c.runCustody("verify", "--policy", "policy.txt", "--payouts", "receipts.jsonl")
 }
 
-// checkUpgrade requires that the old receipts and the old states of a monitor and an audit still
-// work, and that a wiped party rebuilds the whole history.
-func (c *upgradedCluster) checkUpgrade() {
+// checkOldReceipts requires that a retry and a lookup of each receipt's request get its entry.
+func (c *upgradedCluster) checkOldReceipts(receipts []*receipt.Receipt) {
 	t := c.t
-	c.waitForParties()
-	receipts := c.readReceipts()
 	for _, service := range []signer{c.NewClient(t, nil), c.Client} {
 		for _, original := range receipts {
 			again, refusal := signRequest(t, service, getRequest(original))
@@ -256,6 +273,20 @@ func (c *upgradedCluster) checkUpgrade() {
 			requireSameEntry(t, c.Endpoint, original, again, refusal)
 		}
 	}
+}
+
+// checkUpgrade activates the newest rules. It requires that the old receipts and the old states of
+// a monitor and an audit still work, and that a wiped party rebuilds the whole history.
+func (c *upgradedCluster) checkUpgrade() {
+	t := c.t
+	c.waitForParties()
+	receipts := c.readReceipts()
+	c.checkOldReceipts(receipts)
+	c.applyProposal("activate-rules")
+	if output := c.runCustody("status", "--genesis", "genesis.json"); !strings.Contains(output, fmt.Sprintf("The rules of version %d are active.", protocol.MaxBlockVersion)) {
+		t.Errorf("the status after the activation is:\n%s", output)
+	}
+	c.checkOldReceipts(receipts)
 	receipts = append(receipts, c.SignWithEveryKey(t)...)
 	// A row that this build encoded differently would get request_id_conflict.
 	c.runCustody("sign", "--gateway", c.Manifest.Gateway.URL, "--token-file", "gateway/token", "--out", "again.jsonl", "payouts.csv")

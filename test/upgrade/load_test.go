@@ -2,56 +2,60 @@ package upgrade
 
 import (
 	"context"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/purlane/custody/internal/dev/devnet"
 	"github.com/purlane/custody/internal/dev/loadgen"
 	"github.com/purlane/custody/test/cluster"
 )
 
-// newLoadOptions returns a load of single payouts with retries and conflicts, which the checker records.
-func (r *run) newLoadOptions(target loadgen.Target, rate float64) loadgen.Options {
+// startLoads divides rate between a client of each version. Their payouts include retries and
+// conflicts, and the checker records them. stop requires that each had receipts and no wrong answer.
+func (r *run) startLoads(releaseTarget, currentTarget loadgen.Target, rate float64, batchSize int) (stop func() map[version]*loadgen.Report) {
 	keyIDs := make([]string, r.countLoadKeys())
 	for index := range keyIDs {
 		keyIDs[index] = devnet.GetKeyID(index)
 	}
-	return loadgen.Options{
-		Target: target, Rate: rate, Duration: time.Hour, BatchSize: 1, KeyIDs: keyIDs, SendsPayouts: true, UsesUUIDs: true,
-		RetryFraction: 0.01, ConflictFraction: 0.001, Seed: r.random.Uint64(), OnResult: r.checker.RecordOutcome,
+	targets := []loadgen.Target{releaseTarget, currentTarget}
+	for _, target := range targets {
+		cluster.WaitUntil(r.t, "the load's target answers", func() error { return loadgen.CheckTarget(r.t.Context(), r.checker.NewClient(target)) })
 	}
-}
-
-// startLoad returns a function that ends the load, and requires that it had receipts and no wrong answer.
-func (r *run) startLoad(options loadgen.Options) (stop func() *loadgen.Report) {
-	cluster.WaitUntil(r.t, "the load's target signs", func() error { return loadgen.CheckTarget(r.t.Context(), r.checker.NewClient(options.Target)) })
 	ctx, cancel := context.WithCancel(r.t.Context())
-	var report *loadgen.Report
-	var err error
-	var load sync.WaitGroup
-	load.Go(func() { report, err = loadgen.Run(ctx, options) })
-	r.t.Cleanup(load.Wait)
-	return func() *loadgen.Report {
-		cancel()
-		load.Wait()
-		cluster.RequireNoError(r.t, err)
-		if report.WrongCount > 0 || report.ReceiptCount == 0 {
-			r.t.Errorf("%d receipts and %d wrong answers: %v", report.ReceiptCount, report.WrongCount, report.WrongExamples)
+	var loads errgroup.Group
+	r.t.Cleanup(func() { _ = loads.Wait() })
+	results := make([]*loadgen.Report, len(targets))
+	for index, target := range targets {
+		options := loadgen.Options{
+			Target: target, Rate: rate / 2, Duration: time.Hour, BatchSize: batchSize, KeyIDs: keyIDs, SendsPayouts: true, UsesUUIDs: true,
+			RetryFraction: 0.01, ConflictFraction: 0.001, Seed: r.random.Uint64(), OnResult: r.checker.RecordOutcome,
 		}
-		return report
+		loads.Go(func() (err error) {
+			results[index], err = loadgen.Run(ctx, options)
+			return err
+		})
 	}
-}
-
-// startLoads divides the profile's rate between the release's gateway and this version's SDK.
-func (r *run) startLoads() (stop func() map[version]*loadgen.Report) {
-	stopRelease := r.startLoad(r.newLoadOptions(r.Client, r.profile.rate/2))
-	stopCurrent := r.startLoad(r.newLoadOptions(r.NewClient(r.t, nil), r.profile.rate/2))
 	return func() map[version]*loadgen.Report {
-		reports := map[version]*loadgen.Report{release: stopRelease(), current: stopCurrent()}
+		cancel()
+		cluster.RequireNoError(r.t, loads.Wait())
+		reports := map[version]*loadgen.Report{release: results[0], current: results[1]}
 		for v, report := range reports {
-			r.logStep("the %s client sent %d requests and missed %d %v; its worst-window p99 is %s",
-				v, report.RequestCount, report.MissCount, report.ErrorDetails, report.WorstWindowP99)
+			r.logStep("the %s client missed %d of %d requests, with a worst-window p99 of %s from second %d, a longest stall of %s and the errors %v",
+				v, report.MissCount, report.RequestCount, report.WorstWindowP99, report.WorstWindowStart, report.LongestStall, report.Errors)
+			if report.WrongCount > 0 || report.ReceiptCount == 0 {
+				r.t.Errorf("the %s client has %d receipts and %d wrong answers: %v", v, report.ReceiptCount, report.WrongCount, report.WrongExamples)
+			}
 		}
 		return reports
+	}
+}
+
+// requireNoMiss is for loads during which five parties were always reachable.
+func (r *run) requireNoMiss(reports map[version]*loadgen.Report) {
+	for v, report := range reports {
+		if report.MissCount > 0 {
+			r.t.Errorf("the %s client missed %d requests, expected 0: %v", v, report.MissCount, report.ErrorDetails)
+		}
 	}
 }

@@ -31,10 +31,11 @@ type readers struct {
 	payoutRows []string
 }
 
-func (r *run) newReaders() *readers {
+// newReaders creates the ledger with the program of v.
+func (r *run) newReaders(v version) *readers {
 	keyID := devnet.GetKeyID(r.countLoadKeys())
 	cluster.RequireNoError(r.t, os.WriteFile(r.getPath("bank-keys.txt"), []byte(keyID+"\n"), 0o600))
-	r.newCommand(release, "bank", "init", "--state", "ledger", "--policy", "policy.txt", "--bank", "BANKDEFF", "--keys", "bank-keys.txt", "--no-earlier-payments").RequireSuccess(r.t)
+	r.newCommand(v, "bank", "init", "--state", "ledger", "--policy", "policy.txt", "--bank", "BANKDEFF", "--keys", "bank-keys.txt", "--no-earlier-payments").RequireSuccess(r.t)
 	return &readers{run: r, keyID: keyID}
 }
 
@@ -103,7 +104,7 @@ func (r *run) newProposeCommand(v version, proposalFile string, operation ...str
 
 // approveProposal returns the files of a proposal of operation and of five approvals.
 func (r *run) approveProposal(v version, operation ...string) (files []string) {
-	files = []string{"proposal-" + rand.Text()}
+	files = []string{r.getPath("proposal-" + rand.Text())}
 	r.newProposeCommand(v, files[0], operation...).RequireSuccess(r.t)
 	for _, id := range protocol.AllParties.ListMembers()[:protocol.Quorum] {
 		approvalFile := files[0] + "." + id.String()
@@ -115,7 +116,7 @@ func (r *run) approveProposal(v version, operation ...string) (files []string) {
 }
 
 func (r *run) newSubmitCommand(v version, files []string) cluster.Command {
-	return r.newCommand(v, append([]string{"governance", "submit", "--genesis", "genesis.json"}, files...)...)
+	return r.newCommand(v, append([]string{"governance", "submit", "--genesis", r.Manifest.GenesisFile}, files...)...)
 }
 
 func (r *run) applyProposal(v version, operation ...string) {

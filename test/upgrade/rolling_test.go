@@ -1,51 +1,119 @@
 package upgrade
 
 import (
+	"encoding/json"
+	"flag"
+	"fmt"
 	"testing"
+	"time"
 
+	"github.com/purlane/custody/internal/dev/devnet"
+	"github.com/purlane/custody/internal/dev/loadgen"
 	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/assert"
 	"github.com/purlane/custody/test/cluster"
 	"github.com/purlane/custody/test/suite"
 )
 
-// TestRollingUpgrade upgrades the parties in random order under load, and takes one back.
-// Two parties fail whenever no other is restarting.
+var (
+	benchmarkRate      = flag.Float64("rate", 12000, "requests per second in BenchmarkRollingUpgrade")
+	benchmarkBatchSize = flag.Int("batch", 1, "requests in each call of BenchmarkRollingUpgrade")
+	benchmarkRoundTrip = flag.Duration("rtt", 30*time.Millisecond, "round trip between parties in BenchmarkRollingUpgrade")
+)
+
+// goalP99 bounds the worst 10-second window of an upgrade.
+const goalP99 = loadgen.Latency(time.Second)
+
+// stageChecks are the checks that a test adds to the steps of runRollingUpgrade.
+type stageChecks struct {
+	// checkMixed runs with four upgraded parties.
+	checkMixed func(outdated protocol.PartySet)
+	// checkDowngraded runs while only party id has the release again.
+	checkDowngraded func(id protocol.PartyID)
+}
+
+// runRollingUpgrade upgrades the parties in random order, takes one back, upgrades it again and activates.
+// A party of each version syncs from the others' snapshot. Two parties fail after each step.
+func (r *run) runRollingUpgrade(checks stageChecks) {
+	outdated := protocol.AllParties
+	for position, id := range r.shuffleParties(protocol.AllParties) {
+		r.upgradeParty(id, position%2 == 0)
+		outdated = outdated.Without(id)
+		switch position {
+		case 0:
+			r.syncFromSnapshot(id)
+		case 3:
+			checks.checkMixed(outdated)
+		}
+	}
+	downgraded := r.shuffleParties(protocol.AllParties)[0]
+	r.downgradeParty(downgraded)
+	r.failPair(downgraded)
+	r.compareSnapshots(downgraded)
+	checks.checkDowngraded(downgraded)
+	r.syncFromSnapshot(downgraded)
+	r.upgradeParty(downgraded, true)
+
+	r.submitActivation(r.approveActivation(0), protocol.AllParties)
+	r.failPair(downgraded)
+}
+
 func TestRollingUpgrade(t *testing.T) {
 	suite.RequireFull(t)
 	cluster.RunInParallelUnderLoad(t)
 	profile := testProfile
 	profile.hasLongHistory = true
 	r := startRun(t, profile)
-	readers := r.newReaders()
-	stopLoads := r.startLoads()
+	readers := r.newReaders(release)
+	stopLoads := r.startLoads(r.Client, r.NewClient(t, nil), testRate, 1)
 	readers.checkCommands(release)
 	readers.checkCommands(current)
-
-	order := r.shuffleParties(protocol.AllParties)
-	for position, id := range order {
-		r.upgradeParty(id, position%2 == 0)
-		switch position {
-		case 0:
-			r.syncFromSnapshot(id)
-		case 3:
+	r.runRollingUpgrade(stageChecks{
+		checkMixed: func(outdated protocol.PartySet) {
+			r.requireUnready(outdated)
 			readers.checkCommands(current)
-		}
-	}
-
-	downgraded := r.shuffleParties(protocol.AllParties)[0]
-	r.downgradeParty(downgraded)
-	r.failPair(downgraded)
-	r.compareSnapshots(downgraded)
-	r.compareStores(downgraded, r.shuffleParties(protocol.AllParties.Without(downgraded))[0])
-	r.syncFromSnapshot(downgraded)
-	r.requireOutput(release, "is sound", "audit", "--policy", "policy.txt")
-	r.upgradeParty(downgraded, true)
+			r.checkKeyCreation("mixed-key")
+		},
+		checkDowngraded: func(id protocol.PartyID) {
+			r.requireUnready(protocol.NewPartySet(id))
+			r.compareStores(id, r.shuffleParties(protocol.AllParties.Without(id))[0])
+			r.requireOutput(release, "is sound", "audit", "--policy", "policy.txt")
+		},
+	})
 	readers.checkCommands(current)
+	r.checkKeyCreation("activated-key")
+	r.checkNewRefusals()
+	r.requireNoMiss(stopLoads())
+	r.finishRun()
+}
 
-	for v, report := range stopLoads() {
-		if report.MissCount > 0 {
-			t.Errorf("the %s client missed %d requests, expected 0: %v", v, report.MissCount, report.ErrorDetails)
-		}
+// BenchmarkRollingUpgrade sends half of the load through the release's gateway and half through
+// this version's SDK. It prints one line of JSON. Run it with -benchtime 1x.
+func BenchmarkRollingUpgrade(b *testing.B) {
+	r := startRun(b, profile{keyCount: devnet.DefaultKeyCount, roundTrip: *benchmarkRoundTrip, faultDuration: 3 * time.Second, hasLongHistory: true})
+	stopLoads := r.startLoads(r.Client, r.NewClient(b, nil), *benchmarkRate, *benchmarkBatchSize)
+	time.Sleep(r.profile.faultDuration)
+	r.runRollingUpgrade(stageChecks{checkMixed: func(protocol.PartySet) {}, checkDowngraded: func(protocol.PartyID) {}})
+	reports := stopLoads()
+	r.requireNoMiss(reports)
+	releaseReport, currentReport := reports[release], reports[current]
+	worstWindowP99 := max(releaseReport.WorstWindowP99, currentReport.WorstWindowP99)
+	if worstWindowP99 >= goalP99 {
+		b.Errorf("the worst-window p99 is %s, expected less than %s", worstWindowP99, goalP99)
 	}
 	r.finishRun()
+	row := assert.RequireValue(json.Marshal(struct {
+		Seed           uint64          `json:"seed"`
+		IsPassed       bool            `json:"passed"`
+		Seconds        int             `json:"seconds"`
+		RequestCount   int64           `json:"requests"`
+		MissCount      int64           `json:"misses"`
+		P50            loadgen.Latency `json:"p50_ms"`
+		WorstWindowP99 loadgen.Latency `json:"worst_window_p99_ms"`
+		LongestStall   loadgen.Latency `json:"longest_stall_ms"`
+	}{
+		*seed, !b.Failed(), int(releaseReport.Seconds), releaseReport.RequestCount + currentReport.RequestCount, releaseReport.MissCount + currentReport.MissCount,
+		max(releaseReport.P50, currentReport.P50), worstWindowP99, max(releaseReport.LongestStall, currentReport.LongestStall),
+	}))
+	fmt.Printf("\n%s\n", row)
 }

@@ -49,8 +49,6 @@ var (
 
 // profile is the size of a run.
 type profile struct {
-	// rate is the sum of all loads, in requests per second.
-	rate      float64
 	keyCount  int
 	roundTrip time.Duration
 	// faultDuration is the least time for which a pair of parties fails.
@@ -61,7 +59,10 @@ type profile struct {
 	usesTap bool
 }
 
-var testProfile = profile{rate: 100, keyCount: cluster.KeyCount, roundTrip: 20 * time.Millisecond, faultDuration: time.Second, usesTap: true}
+var testProfile = profile{keyCount: cluster.KeyCount, roundTrip: 20 * time.Millisecond, faultDuration: time.Second, usesTap: true}
+
+// testRate is the sum of a test's loads, in requests per second.
+const testRate = 100
 
 // historyRequestCount leaves a few thousand requests until the next snapshot is due.
 const historyRequestCount = 22000
@@ -90,7 +91,7 @@ func startRun(t testing.TB, profile profile) *run {
 	r := &run{t: t, profile: profile, directory: t.TempDir(), random: rand.New(rand.NewPCG(*seed, 0))}
 	options := devnet.Options{
 		Directory: r.directory, Executable: release.getBinary(t), BasePort: cluster.ReservePorts(t),
-		KeyCount: profile.keyCount, RoundTrip: profile.roundTrip, LinkProxies: true,
+		KeyCount: profile.keyCount, RoundTrip: profile.roundTrip, LinkProxies: true, KeepsRules: true,
 	}
 	current.getBinary(t) // A build during the run would take the cores from the load.
 	if profile.hasLongHistory {

@@ -5,6 +5,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/dev/devnet"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
@@ -86,15 +87,19 @@ func (r *run) failPair(needed protocol.PartyID) {
 	}
 }
 
-// requireService returns the index of a fresh request that the release's gateway has
-// signed without the absent parties.
-func (r *run) requireService(absent protocol.PartySet) uint64 {
-	request := cluster.NewRequest(0)
+// signRequest returns the verified receipt of request from the release's gateway.
+func (r *run) signRequest(request client.Request) *receipt.Receipt {
 	signed, refusal := cluster.CallUntilDefinitive(r.t, func(ctx context.Context) (*receipt.Receipt, error) { return r.releaseGateway.Sign(ctx, request) })
 	if refusal != nil {
 		r.t.Fatalf("sign request %q: %v", request.RequestID, refusal)
 	}
 	r.CheckReceipt(r.t, request, signed)
+	return signed
+}
+
+// requireService returns the index of a fresh request that was signed without the absent parties.
+func (r *run) requireService(absent protocol.PartySet) uint64 {
+	signed := r.signRequest(cluster.NewRequest(0))
 	checkpoint, err := r.Verifier.VerifyCheckpoint(signed.Proof.Checkpoint)
 	cluster.RequireNoError(r.t, err)
 	for _, id := range absent.ListMembers() {
@@ -117,4 +122,16 @@ func (r *run) syncFromSnapshot(id protocol.PartyID) {
 	r.waitUntilComplete(parties)
 	cluster.RequireNoError(r.t, logs.CheckMatch(snapshotLine))
 	r.failPair(id)
+}
+
+// upgradeAtOnce stops all of parties together, which saves time in a test without load.
+func (r *run) upgradeAtOnce(parties protocol.PartySet) {
+	r.logStep("upgrading %s", parties)
+	for _, id := range parties.ListMembers() {
+		for _, process := range r.GetParty(id).ListProcesses() {
+			cluster.RequireNoError(r.t, process.Stop())
+			process.Command[0] = current.getBinary(r.t)
+		}
+	}
+	r.restartIntactParties(parties)
 }

@@ -92,7 +92,8 @@ prepare_signers() { # PREFIX N...
   custody monitor --policy first-policy.txt --state monitor --once --key key-1
   custody audit --policy first-policy.txt --state audit
   # The retired signers of the first epoch have exited, and are not listed.
-  jq '.gateway.pid, (.parties[].processes[] | select(.role == "replica").pid)' dev.json | xargs kill -KILL $(jobs -pr)
+  { jobs -pr && jq '.gateway.pid, (.parties[].processes[] | select(.role == "replica").pid)' dev.json; } >logs/pids
+  xargs kill -KILL <logs/pids
   wait
 } >&2
 tar --create --hard-dereference --exclude logs --exclude dev.json --exclude 'retired-?' --exclude ./party-7 --exclude 'archive-?' --owner 0 --group 0 . | zstd -19 --long

@@ -1,17 +1,17 @@
 #!/usr/bin/env bash
-# Usage, in a clone: create-97c0637.sh [EMPTY_BLOCK_COUNT] >97c0637.tar.zst
+# Usage, in a clone: create-fixture.sh COMMIT BASE_PORT [EMPTY_BLOCK_COUNT] >COMMIT.tar.zst
 #
-# Builds commit 97c0637, and archives a cluster of it that was killed under load, with a bank's
-# ledger and the state of a monitor and an audit. The cluster has had a limit, a void, a refresh,
-# a freeze and then a snapshot. Its secrets protect
-# nothing. Its log holds its addresses, so it runs only on the ports from 11400.
+# Builds COMMIT, which is 97c0637 or later, and archives a cluster of it that was killed under load,
+# with a bank's ledger and the state of a monitor and an audit. The cluster has had a limit, a void,
+# a refresh, a freeze and then a snapshot. Its secrets protect nothing. Its log holds its addresses,
+# so it runs only on the ports from BASE_PORT: 11400 for 97c0637, and 11500 for 9c60989.
 #
 # With an EMPTY_BLOCK_COUNT of 151000, parties 1 to 4 also archive their first messages.
-# That directory is too large to store; pass it to the test with -fixture-97c0637.
+# That directory is too large to store; pass it to the test with -fixture-COMMIT.
 set -euo pipefail
-empty_block_count=${1:-3500} base_port=11400 source=$(mktemp -d) directory=$(mktemp -d)
+commit=$1 base_port=$2 empty_block_count=${3:-3500} source=$(mktemp -d) directory=$(mktemp -d)
 trap 'kill $(jobs -pr) 2>/dev/null || true; rm -rf "$source" "$directory"' EXIT
-git -C "$(git rev-parse --show-toplevel)" archive 97c0637 | tar -x -C "$source"
+git -C "$(git rev-parse --show-toplevel)" archive "$commit" | tar -x -C "$source"
 sed -i "s/FirstNumber: c.First,/& EmptyBlockCount: $empty_block_count,/" "$source/test/largelog/logtool/main.go"
 go build -C "$source" -o bin/ ./cmd/custody ./test/largelog/logtool
 PATH=$source/bin:$PATH
@@ -19,7 +19,7 @@ cd "$directory"
 
 start_dev() {
   rm -f dev.json
-  custody dev --dir . --keys 3 --base-port $base_port &
+  custody dev --dir . --keys 3 --base-port "$base_port" &
   dev_pid=$!
   until [ -f dev.json ]; do kill -0 $dev_pid; sleep 0.1; done
 }
@@ -93,7 +93,8 @@ sign_row() {
   custody monitor --policy first-policy.txt --state monitor --once --key key-1
   custody audit --policy first-policy.txt --state audit
   # The retired signers have exited, and are not listed.
-  jq '.gateway.pid, (.parties[].processes[] | select(.role == "replica").pid)' dev.json | xargs kill -KILL $(jobs -pr)
+  { jobs -pr && jq '.gateway.pid, (.parties[].processes[] | select(.role == "replica").pid)' dev.json; } >logs/pids
+  xargs kill -KILL <logs/pids
   wait
 } >&2
 tar --create --hard-dereference --exclude logs --exclude dev.json --exclude 'archive-?' --owner 0 --group 0 . | zstd -19 --long

@@ -1,0 +1,202 @@
+package upgrade
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"regexp"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/purlane/custody/internal/dev/devnet"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/test/cluster"
+	"github.com/purlane/custody/test/suite"
+)
+
+var (
+	unreadyPartyPattern = regexp.MustCompile(`(?m)^  (party-\d): `)
+	divergenceLine      = regexp.MustCompile(`(?m)^.*(diverge|forged).*$`)
+)
+
+// requireUnready requires that `propose activate-rules` refuses, and names exactly the expected parties.
+func (r *run) requireUnready(expected protocol.PartySet) {
+	r.t.Helper()
+	r.requireRefusalNames(r.newProposeCommand(current, "refused-proposal", "activate-rules"), expected)
+}
+
+func (r *run) requireRefusalNames(command cluster.Command, expected protocol.PartySet) {
+	r.t.Helper()
+	result := command.Run(r.t)
+	var actualNames, expectedNames []string
+	for _, match := range unreadyPartyPattern.FindAllStringSubmatch(result.Stderr, -1) {
+		actualNames = append(actualNames, match[1])
+	}
+	for _, id := range expected.ListMembers() {
+		expectedNames = append(expectedNames, id.String())
+	}
+	if result.ExitCode == 0 || !slices.Equal(actualNames, expectedNames) {
+		r.t.Fatalf("%q gives %+v, expected a refusal that names exactly %s", command.Arguments[1:], result, expected)
+	}
+}
+
+// approveActivation returns the files of an activation that excludes the given parties.
+func (r *run) approveActivation(excluded protocol.PartySet) (files []string) {
+	operation := []string{"activate-rules"}
+	for _, id := range excluded.ListMembers() {
+		operation = append(operation, "--without", id.String())
+	}
+	return r.approveProposal(current, operation...)
+}
+
+// submitActivation returns once the upgraded parties have the new rules.
+func (r *run) submitActivation(files []string, upgraded protocol.PartySet) {
+	r.logStep("submitting the activation")
+	r.newSubmitCommand(current, files).RequireSuccess(r.t)
+	r.waitForRules(upgraded)
+	r.logStep("the rules are active")
+}
+
+func (r *run) waitForRules(parties protocol.PartySet) {
+	for _, id := range parties.ListMembers() {
+		cluster.WaitUntil(r.t, "the new rules at "+id.String(), func() error {
+			if actual := r.fetchReport(id).RulesVersion; actual != protocol.MaxBlockVersion {
+				return fmt.Errorf("rules_version is %d, expected %d", actual, protocol.MaxBlockVersion)
+			}
+			return nil
+		})
+	}
+}
+
+// exemptLogs lets the replicas of the parties log any error so far, except a divergence.
+// An outdated replica takes a block of the new rules for invalid data.
+func (r *run) exemptLogs(parties protocol.PartySet) {
+	cluster.RequireNoError(r.t, r.logs.CheckNoMatch(divergenceLine))
+	maps.Copy(r.logs, r.FollowLogs(r.t, parties))
+}
+
+// rejoinExcludedParties upgrades the excluded parties, and requires that they then count.
+func (r *run) rejoinExcludedParties(excluded protocol.PartySet) {
+	r.KillParties(excluded)
+	r.exemptLogs(excluded)
+	for _, id := range excluded.ListMembers() {
+		for _, process := range r.GetParty(id).ListProcesses() {
+			process.Command[0] = current.getBinary(r.t)
+		}
+	}
+	r.logStep("upgrading %s", excluded)
+	r.StartParties(r.t, excluded)
+	r.waitUntilComplete(excluded)
+	r.waitForRules(excluded)
+	absent := protocol.NewPartySet(r.shuffleParties(protocol.AllParties &^ excluded)[:2]...)
+	r.KillParties(absent)
+	r.requireService(absent)
+	r.restartIntactParties(absent)
+}
+
+// electLeader pauses each leader in turn until one of candidates leads.
+func (r *run) electLeader(candidates protocol.PartySet) {
+	observer := candidates.ListMembers()[0]
+	for leader := r.fetchReport(observer).Leader; !candidates.Contains(leader); leader = r.fetchReport(observer).Leader {
+		cluster.RequireNoError(r.t, r.GetParty(leader).Pause())
+		r.requireService(protocol.NewPartySet(leader))
+		cluster.RequireNoError(r.t, r.GetParty(leader).Resume())
+		r.waitUntilComplete(protocol.AllParties)
+	}
+}
+
+// TestExcludedPartiesRejoin activates while two successive leaders have the release. One of them
+// then restarts. The other loses its disk, and is offered a snapshot of the new rules.
+func TestExcludedPartiesRejoin(t *testing.T) {
+	suite.RequireFull(t)
+	cluster.RunInParallelUnderLoad(t)
+	profile := testProfile
+	profile.hasLongHistory = true
+	r := startRun(t, profile)
+	stopLoads := r.startLoads(r.Client, r.NewClient(t, nil), testRate, 1)
+	report := r.fetchReport(1)
+	restarted, wiped := report.Leader, report.Successor
+	excluded := protocol.NewPartySet(restarted, wiped)
+	upgraded := r.shuffleParties(protocol.AllParties &^ excluded)
+	for _, id := range upgraded {
+		r.installVersion(current, id, r.GetParty(id).ListProcesses()...)
+	}
+	r.requireUnready(excluded)
+	activation := r.approveActivation(excluded)
+
+	// A party may go back until the proposal is submitted.
+	r.downgradeParty(upgraded[0])
+	r.requireRefusalNames(r.newSubmitCommand(current, activation), protocol.NewPartySet(upgraded[0]))
+	r.installVersion(current, upgraded[0], r.GetParty(upgraded[0]).ListProcesses()...)
+
+	r.electLeader(excluded)
+	r.submitActivation(activation, protocol.AllParties&^excluded)
+	r.requireService(excluded)
+	r.requireOutput(current, fmt.Sprintf(`(?m)^%s +outdated`, restarted), "status", "--genesis", "genesis.json")
+	r.newReaders(current).checkCommands(current)
+
+	r.waitForSnapshot(upgraded[0])
+	r.KillParties(excluded)
+	cluster.RequireNoError(t, os.RemoveAll(r.GetParty(wiped).DataDirectory))
+	r.StartParties(t, excluded)
+	cluster.WaitUntil(t, "the wiped replica refuses the snapshot", func() error {
+		if r.GetParty(wiped).Replica.IsRunning() {
+			return errors.New("it is running")
+		}
+		return nil
+	})
+	r.requireService(excluded)
+
+	r.rejoinExcludedParties(excluded)
+	r.requireNoMiss(stopLoads())
+	r.finishRun()
+}
+
+// TestActivationSurvivesKills kills all parties again and again while an activation is submitted,
+// each time later after the start of the command, until the rules are active. Two parties have the release.
+func TestActivationSurvivesKills(t *testing.T) {
+	suite.RequireFull(t)
+	cluster.RunInParallelUnderLoad(t)
+	r := startRun(t, testProfile)
+	excluded := protocol.NewPartySet(r.shuffleParties(protocol.AllParties)[:2]...)
+	upgraded := protocol.AllParties &^ excluded
+	r.upgradeAtOnce(upgraded)
+	stopLoads := r.startLoads(r.Client, r.NewClient(t, nil), testRate, 1)
+	activation := r.approveActivation(excluded)
+
+	for delay, isActive := time.Duration(0), false; !isActive; {
+		delay += r.profile.roundTrip/2 + time.Duration(r.random.Int64N(int64(r.profile.roundTrip+delay/8)))
+		submit := &devnet.Process{Name: "submit", LogFile: r.getPath("logs/submit.log"), Command: r.newSubmitCommand(current, activation).Arguments}
+		cluster.RequireNoError(t, submit.Start())
+		time.Sleep(delay)
+		r.killAll(submit)
+		r.StartParties(t, protocol.AllParties)
+		r.requireService(0)
+		r.waitUntilComplete(upgraded)
+		isActive = r.fetchReport(upgraded.ListMembers()[0]).RulesVersion == protocol.MaxBlockVersion
+		r.logStep("after a kill at %s, the rules are active: %t", delay, isActive)
+	}
+	// The operator saw no result, and submits the proposal again.
+	r.submitActivation(activation, upgraded)
+	r.killAll()
+	r.StartParties(t, protocol.AllParties)
+	r.requireService(excluded)
+	r.rejoinExcludedParties(excluded)
+	stopLoads()
+	r.requireOutput(current, "is sound", "audit", "--policy", "policy.txt")
+	r.finishRun()
+}
+
+// killAll kills the processes of all parties and the others at the same time.
+func (r *run) killAll(others ...*devnet.Process) {
+	var kills sync.WaitGroup
+	for _, process := range append(r.ListProcesses(), others...) {
+		if process != r.Gateway {
+			kills.Go(process.Kill)
+		}
+	}
+	kills.Wait()
+}

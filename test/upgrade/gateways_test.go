@@ -1,0 +1,126 @@
+package upgrade
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/dev/devnet"
+	"github.com/purlane/custody/internal/dev/loadgen"
+	"github.com/purlane/custody/internal/gateway/gatewayclient"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
+	"github.com/purlane/custody/test/cluster"
+	"github.com/purlane/custody/test/suite"
+)
+
+const (
+	// overloadBandwidth, in Mbit/s, limits the cluster to less than half of overloadRate, whatever
+	// the machine. So either gateway could use all of it.
+	overloadBandwidth = 10
+	overloadRate      = 8000
+	overloadBatchSize = 20
+	overloadDuration  = 12 * time.Second
+	// minShare is the least part of the receipts that each of two equally loaded gateways must get.
+	minShare = 1.0 / 3
+)
+
+// TestReleaseGatewayKeepsFairShare overloads an upgraded cluster through a gateway of each
+// version, before and after the activation.
+func TestReleaseGatewayKeepsFairShare(t *testing.T) {
+	suite.RequireFull(t)
+	cluster.RunInParallelUnderLoad(t)
+	profile := testProfile
+	profile.usesTap = false
+	r := startRun(t, profile)
+	r.upgradeAtOnce(protocol.AllParties)
+	currentGateway := r.startCurrentGateway()
+	r.checkShares(currentGateway)
+	r.submitActivation(r.approveActivation(0), protocol.AllParties)
+	r.checkShares(currentGateway)
+	r.finishRun()
+}
+
+// checkKeyCreation creates keyID, and signs with it through the release's gateway.
+func (r *run) checkKeyCreation(keyID string) {
+	r.logStep("creating %s", keyID)
+	r.applyProposal(current, "create-keys", keyID)
+	r.applyProposal(current, "grant-keys", devnet.SubmitterID, keyID)
+	cluster.WaitUntil(r.t, "a receipt of "+keyID, func() error {
+		request := cluster.NewRequest(0)
+		request.KeyID = keyID
+		_, err := r.releaseGateway.Sign(r.t.Context(), request)
+		return err
+	})
+}
+
+// checkNewRefusals requires that the release's gateway gives a definitive
+// answer to each request that only the activated rules refuse.
+func (r *run) checkNewRefusals() {
+	signed := cluster.NewRequest(0)
+	signed.RequestID = "0b9e3c1e-7a52-4d6f-9c11-5f2a8d4e6b70"
+	r.signRequest(signed)
+	respelled := signed
+	respelled.RequestID = strings.ToUpper(signed.RequestID)
+
+	payout := receipt.Payout{
+		RequestID: "replacement", KeyID: signed.KeyID, Replaces: "never-logged", Beneficiary: "Example GmbH",
+		Amount: receipt.Amount{Currency: assert.RequireValue(receipt.ParseCurrency("EUR")), MinorUnits: 100},
+	}
+	replacement := client.Request{RequestID: payout.RequestID, KeyID: payout.KeyID, Message: assert.RequireValue(payout.BuildMessage())}
+
+	for expected, request := range map[client.Code]client.Request{client.CodeRequestIDConflict: respelled, client.CodeInvalidRequest: replacement} {
+		// The checker does not record these calls, so it reports an entry of either.
+		_, refusal := cluster.CallUntilDefinitive(r.t, func(ctx context.Context) (*receipt.Receipt, error) { return r.Client.Sign(ctx, request) })
+		if refusal == nil || refusal.Code != expected {
+			r.t.Errorf("request %q got error %v, expected code %s", request.RequestID, refusal, expected)
+		}
+	}
+}
+
+// startCurrentGateway starts a second gateway with the submitter and the token of the first.
+func (r *run) startCurrentGateway() *gatewayclient.Client {
+	var file config.GatewayFile
+	cluster.RequireNoError(r.t, toml.Unmarshal(assert.RequireValue(os.ReadFile(r.Manifest.Gateway.ConfigFile)), &file))
+	file.ListenAddress, file.AdminListenAddress = fmt.Sprint("127.0.0.1:", cluster.ReservePorts(r.t)), ""
+	configPath := r.getPath("gateway/current.toml")
+	cluster.RequireNoError(r.t, os.WriteFile(configPath, config.MarshalTOML(&file), 0o600))
+	process := &devnet.Process{
+		Name: "current-gateway", LogFile: r.getPath("logs/current-gateway.log"),
+		Command: []string{current.getBinary(r.t), "gateway", "--config", configPath},
+	}
+	cluster.RequireNoError(r.t, process.Start())
+	gateway := gatewayclient.New("http://"+file.ListenAddress, r.Token)
+	r.t.Cleanup(func() {
+		gateway.Close()
+		cluster.RequireNoError(r.t, process.Stop())
+	})
+	return gateway
+}
+
+func (r *run) checkShares(currentGateway loadgen.Target) {
+	r.SetBandwidth(overloadBandwidth)
+	defer r.SetBandwidth(0)
+	stopLoads := r.startLoads(r.Client, currentGateway, overloadRate, overloadBatchSize)
+	time.Sleep(overloadDuration)
+	reports := stopLoads()
+	receiptCount := reports[release].ReceiptCount + reports[current].ReceiptCount
+	for v, report := range reports {
+		share := float64(report.ReceiptCount) / float64(receiptCount)
+		r.logStep("the %s gateway has %.2f of %d receipts, with a p99 of %s", v, share, receiptCount, report.AnsweredP99)
+		if share < minShare {
+			r.t.Errorf("the %s gateway has %.2f of the receipts, expected at least %.2f", v, share, minShare)
+		}
+	}
+	if reports[release].MissCount+reports[current].MissCount == 0 {
+		r.t.Errorf("no request was refused, so %d Mbit/s carry the whole load", overloadBandwidth)
+	}
+}
