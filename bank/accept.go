@@ -97,7 +97,7 @@ func (l *Ledger) Accept(ctx context.Context, receipts io.Reader, options AcceptO
 	if err != nil {
 		return nil, err
 	}
-	a := &acceptance{report: options.ReportDecision, payments: map[indexKey]struct{}{}, replacements: map[string]string{}, revealedFamilies: map[string][]string{}}
+	a := &acceptance{report: options.ReportDecision, payments: map[indexKey]string{}, replacements: map[familyKey]string{}, revealedFamilies: map[string][]string{}}
 	if a.logView, err = l.startRun(ctx, &options, &a.result); err != nil {
 		return nil, err
 	}
@@ -164,10 +164,11 @@ type acceptance struct {
 	// The remaining fields belong to decideLine.
 	batch  *batchWriter
 	result Result
-	// payments has the keyPayment of each payout of batch.
-	payments map[indexKey]struct{}
-	// replacements maps a first payout's ID to that of its replacement in batch.
-	replacements map[string]string
+	// payments has the keyPayment of the canonical ID of each payout of batch. The value is the
+	// payout's own spelling if that differs, and otherwise empty, which saves its memory.
+	payments map[indexKey]string
+	// replacements maps a family to the ID of its replacement in batch.
+	replacements map[familyKey]string
 	// revealedFamilies is record.Replacements for the imported IDs whose family the ledger lacks.
 	revealedFamilies map[string][]string
 	search           *replacementSearch
@@ -179,7 +180,7 @@ type acceptance struct {
 type inspection struct {
 	Decision
 	payout *loggedPayout
-	key    indexKey
+	key    batchKey
 	// isBareID means that the import has the line only as an ID. importedFirstID is then the payout that it replaces.
 	isBareID        bool
 	importedFirstID string
@@ -205,7 +206,7 @@ func (a *acceptance) inspectLine(line *receiptfile.Line) inspection {
 	if line.Err != nil && (line.Receipt.Replaced == nil || a.verifier.Verify(&signed) != nil) {
 		return result
 	}
-	result.RequestID, result.key = signed.RequestID, computeKey(keyPayment, signed.RequestID)
+	result.RequestID, result.key = signed.RequestID, computeBatchKey(signed.RequestID)
 	paid, err := a.findPayment(signed.RequestID, parseLogTime(&signed))
 	if paid != nil && paid.isBareID {
 		payout, _ := receipt.ParsePayout(signed.Message) // An opaque message replaces nothing.
@@ -244,10 +245,10 @@ func (a *acceptance) decideLine(line *receiptfile.Line, result *inspection) erro
 	if result.isBareID {
 		a.search.addSeenID(result.RequestID)
 	}
-	if firstID := result.importedFirstID; firstID != "" && !slices.Contains(slices.Concat(a.ledger.importedReplacements[firstID], a.revealedFamilies[firstID]), result.RequestID) {
+	if firstID := result.importedFirstID; firstID != "" && !slices.Contains(slices.Concat(a.ledger.importedReplacements[getFamilyKey(firstID)], a.revealedFamilies[firstID]), result.RequestID) {
 		a.revealedFamilies[firstID] = append(a.revealedFamilies[firstID], result.RequestID)
 	}
-	if _, isInBatch := a.payments[result.key]; isInBatch {
+	if spelling, isInBatch := a.findInBatch(result.key); isInBatch && spelling == result.RequestID {
 		result.Verdict, result.Batch, result.Reason = AcceptedEarlier, a.batch.Number, nil
 	}
 	if result.Verdict == Rejected && result.payout != nil {
@@ -255,7 +256,7 @@ func (a *acceptance) decideLine(line *receiptfile.Line, result *inspection) erro
 			return err
 		}
 		// The rejection must name every paid member, and an import can have several.
-		if firstID := result.payout.getFirstID(); result.familyReason != nil && len(a.ledger.importedReplacements[firstID]) > 0 {
+		if firstID := result.payout.getFirstID(); result.familyReason != nil && len(a.ledger.importedReplacements[getFamilyKey(firstID)]) > 0 {
 			if err := a.search.addFamily(firstID, &line.Receipt); err != nil {
 				return err
 			}
@@ -278,9 +279,9 @@ func (a *acceptance) decideLine(line *receiptfile.Line, result *inspection) erro
 		if err := a.batch.writeLine(line.Receipt.Message); err != nil {
 			return err
 		}
-		a.payments[result.key] = struct{}{}
+		a.addToBatch(result.key, result.RequestID)
 		if result.payout.Replaces != "" {
-			a.replacements[result.payout.Replaces] = result.RequestID
+			a.replacements[result.payout.getFamilyKey()] = result.RequestID
 		}
 		if result.soleTime.After(a.batch.SoleTime) {
 			a.batch.SoleTime = result.soleTime
@@ -307,7 +308,7 @@ func (a *acceptance) completeReason(result *inspection) error {
 		}
 		result.Reason = cmp.Or(result.Reason, check.reason)
 	}
-	familyReason := cmp.Or(a.checkBatch(result.payout), result.familyReason)
+	familyReason := cmp.Or(a.checkBatch(result), result.familyReason)
 	if result.Reason != nil && familyReason != nil {
 		result.Reason = fmt.Errorf("%w; also, %w", result.Reason, familyReason)
 	} else if familyReason != nil {
@@ -316,12 +317,38 @@ func (a *acceptance) completeReason(result *inspection) error {
 	return nil
 }
 
-// checkBatch returns an error if the new batch has a member of payout's family.
-func (a *acceptance) checkBatch(payout *loggedPayout) error {
-	memberID, isInBatch := a.replacements[payout.getFirstID()]
-	if !isInBatch && payout.Replaces != "" {
-		memberID = payout.Replaces
-		_, isInBatch = a.payments[computeKey(keyPayment, memberID)]
+// batchKey is the canonical form of a request ID, and its key in acceptance.payments.
+type batchKey struct {
+	canonicalID string
+	hash        indexKey
+}
+
+func computeBatchKey(requestID string) batchKey {
+	canonicalID := receipt.CanonicalizeRequestID(requestID)
+	return batchKey{canonicalID, computeKey(keyPayment, canonicalID)}
+}
+
+func (a *acceptance) addToBatch(key batchKey, requestID string) {
+	if requestID == key.canonicalID {
+		requestID = ""
+	}
+	a.payments[key.hash] = requestID
+}
+
+// findInBatch returns the spelling in which the new batch has the ID of key.
+func (a *acceptance) findInBatch(key batchKey) (spelling string, isInBatch bool) {
+	spelling, isInBatch = a.payments[key.hash]
+	return cmp.Or(spelling, key.canonicalID), isInBatch
+}
+
+// checkBatch returns an error if the new batch has a member of the family of the line's payout.
+func (a *acceptance) checkBatch(line *inspection) error {
+	memberID, isInBatch := a.replacements[line.payout.getFamilyKey()]
+	if !isInBatch {
+		memberID, isInBatch = a.findInBatch(line.key)
+	}
+	if !isInBatch && line.payout.Replaces != "" {
+		memberID, isInBatch = a.findInBatch(computeBatchKey(line.payout.Replaces))
 	}
 	if !isInBatch {
 		return nil
@@ -350,7 +377,7 @@ func (a *acceptance) recordRevealedFamilies() error {
 		return err
 	}
 	for firstID, requestIDs := range a.revealedFamilies {
-		if _, isInBatch := a.payments[computeKey(keyPayment, firstID)]; isInBatch || a.replacements[firstID] != "" {
+		if _, isInBatch := a.findInBatch(computeBatchKey(firstID)); isInBatch || a.replacements[getFamilyKey(firstID)] != "" {
 			return fmt.Errorf("the import did not say that %q replaces %q, and the file has another member of that family; the ledger has now recorded it, so repeat the run", requestIDs[0], firstID)
 		}
 	}

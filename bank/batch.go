@@ -296,28 +296,42 @@ func (l *Ledger) updateIndex() error {
 		path := l.getBatchPath(ordinal)
 		return l.batches[ordinal].scanFile(path, func(line []byte, offset int64) error {
 			if ordinal == 0 {
-				if payout, isMessage := parseImportedMessage(line); isMessage {
-					return addEntry(indexEntry{computeKey(keyPayment, payout.RequestID), importedMessageLocation})
-				}
-				if offset >= l.bareIDSize {
-					return addEntry(indexEntry{computeKey(keyPayment, line), importedMessageLocation})
-				}
-				for _, variant := range listVariants(string(line)) {
-					if err := addEntry(indexEntry{computeKey(keyVariant, variant), location(offset)}); err != nil {
-						return err
-					}
-				}
-				return addEntry(indexEntry{computeKey(keyPayment, line), bareIDLocation})
+				return l.indexImportedLine(line, offset, addEntry)
 			}
 			payout, err := receipt.ParsePayout(line)
 			if err != nil {
 				return newDamagedError("%s at offset %d: %w", path, offset, err)
 			}
-			at := newLocation(ordinal, offset)
-			if err := addEntry(indexEntry{computeKey(keyPayment, payout.RequestID), at}); err != nil || payout.Replaces == "" {
-				return err
-			}
-			return addEntry(indexEntry{computeKey(keyReplacement, payout.Replaces), at})
+			return indexAcceptedPayout(&payout, newLocation(ordinal, offset), addEntry)
 		})
 	})
+}
+
+func indexAcceptedPayout(payout *receipt.Payout, at location, addEntry func(indexEntry) error) error {
+	if err := addSpellings(addEntry, at, payout.RequestID, payout.Replaces); err != nil {
+		return err
+	}
+	if err := addEntry(indexEntry{computeKey(keyPayment, payout.RequestID), at}); err != nil || payout.Replaces == "" {
+		return err
+	}
+	return addEntry(indexEntry{computeKey(keyReplacement, payout.Replaces), at})
+}
+
+func (l *Ledger) indexImportedLine(line []byte, offset int64, addEntry func(indexEntry) error) error {
+	payout, isMessage := parseImportedMessage(line)
+	if !isMessage {
+		payout.RequestID = string(line)
+	}
+	if err := addSpellings(addEntry, location(offset), payout.RequestID); err != nil {
+		return err
+	}
+	if isMessage || offset >= l.bareIDSize {
+		return addEntry(indexEntry{computeKey(keyPayment, payout.RequestID), importedMessageLocation})
+	}
+	for _, variant := range listVariants(payout.RequestID) {
+		if err := addEntry(indexEntry{computeKey(keyVariant, variant), location(offset)}); err != nil {
+			return err
+		}
+	}
+	return addEntry(indexEntry{computeKey(keyPayment, line), bareIDLocation})
 }

@@ -32,27 +32,48 @@ func (p *payment) newFamilyError() error {
 	return fmt.Errorf("payout %q of the same family is accepted in batch %d, and has no recorded return", p.requestID, p.batch)
 }
 
-// findPayment returns nil if the ledger has no payment of requestID. loggedAt is zero if it is unknown.
-func (v *logView) findPayment(requestID string, loggedAt time.Time) (*payment, error) {
-	at, isPaid, err := v.ledger.index.findLocation(computeKey(keyPayment, requestID))
-	if err != nil {
+// findExactPayment returns nil unless a batch or the import has requestID in this spelling.
+func (l *Ledger) findExactPayment(requestID string) (*payment, error) {
+	at, isPaid, err := l.index.findLocation(computeKey(keyPayment, requestID))
+	if err != nil || !isPaid {
 		return nil, err
 	}
+	return &payment{requestID: requestID, batch: l.getBatchNumber(at.getBatch()), isBareID: at == bareIDLocation}, nil
+}
+
+// findPayment returns nil if the ledger has no payment of requestID, nor an imported line
+// that may stand for it. loggedAt is zero if it is unknown.
+func (v *logView) findPayment(requestID string, loggedAt time.Time) (*payment, error) {
+	if paid, err := v.ledger.findExactPayment(requestID); paid != nil || err != nil {
+		return paid, err
+	}
 	// A return that the index lacks is that of a variant in the import.
-	if _, isReturned := v.ledger.returnedAt[requestID]; isPaid || isReturned {
-		return &payment{requestID: requestID, batch: v.ledger.getBatchNumber(at.getBatch()), isBareID: at == bareIDLocation}, nil
+	if _, isReturned := v.ledger.returnedAt[requestID]; isReturned {
+		return &payment{requestID: requestID, isBareID: true}, nil
 	}
-	if v.ledger.followsFirstBatch(loggedAt) {
-		return nil, nil
-	}
-	line, isLogged, err := v.findVariant(requestID)
+	line, isUncertain, err := v.findImportedLine(requestID, loggedAt)
 	if line == "" || err != nil {
 		return nil, err
 	}
-	if isLogged || v.ledger.mayFollowPaidFile(loggedAt) || normalizeID(line) != normalizeID(requestID) {
+	if isUncertain || v.ledger.mayFollowPaidFile(loggedAt) {
 		return &payment{requestID: requestID, reportLine: line, isBareID: true}, nil
 	}
 	return &payment{requestID: requestID, isBareID: true}, nil
+}
+
+// findImportedLine returns another line of the import that may stand for requestID, or "".
+func (v *logView) findImportedLine(requestID string, loggedAt time.Time) (line string, isUncertain bool, err error) {
+	if v.ledger.bareIDSize == 0 {
+		return "", false, nil
+	}
+	if !v.ledger.followsFirstBatch(loggedAt) {
+		line, isLogged, err := v.findVariant(requestID)
+		if line != "" || err != nil {
+			return line, isLogged || normalizeID(line) != normalizeID(requestID), err
+		}
+	}
+	_, line, err = v.findOtherSpellings(requestID)
+	return line, false, err
 }
 
 // mayFollowImport compares loggedAt with the local clock of Create, which cannot check that clock.
@@ -70,21 +91,47 @@ func (j *journal) followsFirstBatch(loggedAt time.Time) bool {
 	return j.mayFollowImport(loggedAt) && !j.firstCheckedAt.IsZero() && loggedAt.After(j.firstCheckedAt)
 }
 
-// findPaidMembers returns the members of payout's family that may lack a return, the latest
-// replacement first. Each other replacement was returned before that one was accepted.
-func (v *logView) findPaidMembers(payout *loggedPayout) (members []*payment, err error) {
-	at, isPaid, err := v.ledger.index.findLocation(computeKey(keyReplacement, payout.getFirstID()))
+// findPaidMembers returns the other members of payout's family that may lack a return, the replacements first.
+func (v *logView) findPaidMembers(payout *loggedPayout) ([]*payment, error) {
+	members, err := v.findPaidReplacements(payout.getFirstID())
 	if err != nil {
 		return nil, err
 	}
-	if isPaid {
+	spellings, _, err := v.findOtherSpellings(payout.RequestID)
+	if err != nil || payout.Replaces == "" {
+		return append(members, spellings...), err
+	}
+	first, err := v.findPayment(payout.Replaces, payout.firstLogTime)
+	if err != nil {
+		return nil, err
+	} else if first != nil {
+		members = append(members, first)
+	}
+	firstSpellings, _, err := v.findOtherSpellings(payout.Replaces)
+	return slices.Concat(members, spellings, firstSpellings), err
+}
+
+// findPaidReplacements returns the latest accepted replacement of each spelling of firstID, and the
+// imported ones. Each other replacement was returned before a later one was accepted.
+func (v *logView) findPaidReplacements(firstID string) (members []*payment, err error) {
+	spellings, err := v.ledger.listOtherSpellings(firstID)
+	if err != nil {
+		return nil, err
+	}
+	for _, spelling := range append(spellings, firstID) {
+		at, isPaid, err := v.ledger.index.findLocation(computeKey(keyReplacement, spelling))
+		if err != nil {
+			return nil, err
+		} else if !isPaid {
+			continue
+		}
 		memberID, err := v.ledger.readRequestID(at)
 		if err != nil {
 			return nil, err
 		}
 		members = append(members, &payment{requestID: memberID, batch: v.ledger.getBatchNumber(at.getBatch())})
 	}
-	for _, memberID := range v.ledger.importedReplacements[payout.getFirstID()] {
+	for _, memberID := range v.ledger.importedReplacements[getFamilyKey(firstID)] {
 		// The import may have only a variant of the member, which the rejection must then say.
 		member, err := v.findPayment(memberID, time.Time{})
 		if err != nil {
@@ -92,14 +139,7 @@ func (v *logView) findPaidMembers(payout *loggedPayout) (members []*payment, err
 		}
 		members = append(members, cmp.Or(member, &payment{requestID: memberID}))
 	}
-	if payout.Replaces == "" {
-		return members, nil
-	}
-	first, err := v.findPayment(payout.Replaces, payout.firstLogTime)
-	if first != nil {
-		members = append(members, first)
-	}
-	return members, err
+	return members, nil
 }
 
 // checkLineFamily is checkFamily, unless replaced shows that payout names a replacement instead of its
@@ -123,7 +163,7 @@ func (v *logView) checkLineFamily(payout *loggedPayout, replaced *receipt.Receip
 // checkFamily returns the reason to reject payout that its family's earlier payments, returns
 // and refusal give. payout itself is not paid.
 func (v *logView) checkFamily(payout *loggedPayout) (reason, err error) {
-	if v.ledger.isRefused[payout.getFirstID()] {
+	if v.ledger.isRefused[payout.getFamilyKey()] {
 		return fmt.Errorf("this bank has refused payout %q and its replacements, and never pays one", payout.getFirstID()), nil
 	}
 	members, err := v.findPaidMembers(payout)
@@ -134,7 +174,7 @@ func (v *logView) checkFamily(payout *loggedPayout) (reason, err error) {
 		return reason, nil
 	}
 	// A refused payout can name a replacement in `replaces`.
-	if v.ledger.isRefused[payout.RequestID] {
+	if v.ledger.isRefused[getFamilyKey(payout.RequestID)] {
 		return fmt.Errorf("this bank has refused request_id %q, but not its first payout %q, which needs another replacement", payout.RequestID, payout.Replaces), nil
 	}
 	for _, member := range members {

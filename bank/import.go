@@ -127,9 +127,11 @@ func (w *importer) checkFamilies(paidPath string) error {
 	if filepath.Base(paidPath) != importName || source.readJournal() != nil {
 		return nil //nolint:nilerr // The journal of a lost ledger may be missing or damaged.
 	}
+	imported := newLedger("")
+	imported.applyRecord(&record{Replacements: w.replacements})
 	for _, firstID := range slices.Sorted(maps.Keys(source.importedReplacements)) {
 		for _, requestID := range source.importedReplacements[firstID] {
-			if !slices.Contains(w.replacements[firstID], requestID) {
+			if !slices.Contains(imported.importedReplacements[firstID], requestID) {
 				return fmt.Errorf("%s does not say that %q replaces %q, which would be paid again; pass that ledger's own --paid file, or a copy of this one with the message of each payout "+
 					"under \"replacements\" in its journal", paidPath, requestID, firstID)
 			}

@@ -32,8 +32,11 @@ const (
 	// keyReplacement leads from a first payout's ID to its latest accepted replacement.
 	keyReplacement
 	// keyVariant leads from a result of listVariants to the offset of its line in the import.
-	// Its location is that offset alone. Runs of version 1 lack these keys, and are rebuilt.
+	// Its location is that offset alone.
 	keyVariant
+	// keySpelling leads from the canonical form of a UUID to the latest line that has another
+	// spelling of it, as its request ID or in `replaces`. In the import its location is an offset too.
+	keySpelling
 )
 
 // indexKey is 128 bits of the SHA-256 of a kind and a request ID. A collision could
@@ -99,9 +102,8 @@ type index struct {
 }
 
 const (
-	// runNamePrefix hides a run from a program that knows only version 1. That one then rebuilds
-	// the index, and can use the ledger until the journal has version 2.
-	runNamePrefix = "v2-"
+	// runNamePrefix hides a run from a program that knows only an earlier version, which then rebuilds the index.
+	runNamePrefix = "v3-"
 	runNameFormat = "%d-%d-%x.run"
 )
 
@@ -118,7 +120,7 @@ func (x *index) openRuns(digests []digest) error {
 	for _, file := range files {
 		var parsed runRange
 		name, isCurrentVersion := strings.CutPrefix(file.Name(), runNamePrefix)
-		if _, err := fmt.Sscanf(name, runNameFormat, &parsed.first, &parsed.last, new([]byte)); err != nil || parsed.last < parsed.first || parsed.first < 0 {
+		if _, err := fmt.Sscanf(strings.TrimPrefix(name, "v2-"), runNameFormat, &parsed.first, &parsed.last, new([]byte)); err != nil || parsed.last < parsed.first || parsed.first < 0 {
 			continue
 		}
 		if parsed.last >= len(digests) {

@@ -74,9 +74,9 @@ type journal struct {
 	// digests[n] covers the batches up to ordinal n.
 	digests                      []digest
 	returnedAt                   map[string]logPosition
-	isRefused, hasPendingRefusal map[string]bool
+	isRefused, hasPendingRefusal map[familyKey]bool
 	// importedReplacements is record.Replacements. Their order of payment is unknown.
-	importedReplacements     map[string][]string
+	importedReplacements     map[familyKey][]string
 	importedSoleKeys         []string
 	bareIDSize               int64
 	hasNoUnknownReplacements bool
@@ -107,7 +107,8 @@ func (j *journal) applyRecord(next *record) {
 		j.voids = next.Voids
 	}
 	for firstID, requestIDs := range next.Replacements {
-		j.importedReplacements[firstID] = append(j.importedReplacements[firstID], requestIDs...)
+		family := getFamilyKey(firstID)
+		j.importedReplacements[family] = append(j.importedReplacements[family], requestIDs...)
 	}
 	j.hasNoUnknownReplacements = j.hasNoUnknownReplacements || next.HasNoUnknownReplacements
 	j.hasQuorumOverride = j.hasQuorumOverride || next.WithoutQuorum != ""
@@ -115,13 +116,13 @@ func (j *journal) applyRecord(next *record) {
 		j.returnedAt[next.Returned] = *cmp.Or(next.Position, &logPosition{Time: next.Time})
 	}
 	for _, firstID := range next.Refused {
-		j.isRefused[firstID] = true
+		j.isRefused[getFamilyKey(firstID)] = true
 	}
 	for _, firstID := range slices.Concat(next.Refused, next.FailedRefusals) {
-		delete(j.hasPendingRefusal, firstID)
+		delete(j.hasPendingRefusal, getFamilyKey(firstID))
 	}
 	for _, firstID := range next.PendingRefusals {
-		j.hasPendingRefusal[firstID] = true
+		j.hasPendingRefusal[getFamilyKey(firstID)] = true
 	}
 	if next.Batch != nil {
 		var previous digest

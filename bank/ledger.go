@@ -93,7 +93,11 @@ func lockLedger(directory string) (*Ledger, error) {
 
 func newLedger(directory string) *Ledger {
 	return &Ledger{
-		directory: directory, journal: journal{returnedAt: map[string]logPosition{}, isRefused: map[string]bool{}, hasPendingRefusal: map[string]bool{}, importedReplacements: map[string][]string{}},
+		directory: directory,
+		journal: journal{
+			returnedAt: map[string]logPosition{}, isRefused: map[familyKey]bool{}, hasPendingRefusal: map[familyKey]bool{},
+			importedReplacements: map[familyKey][]string{},
+		},
 		index:   index{directory: filepath.Join(directory, indexDirectoryName), chunkSize: defaultChunkSize},
 		getTime: time.Now, fetchState: logclient.FetchCurrentState,
 		openLog: func(policy *receipt.Policy, options logclient.Options) (publicLog, error) {

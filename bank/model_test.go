@@ -29,7 +29,7 @@ type obligation struct {
 	heldID string
 }
 
-// model runs two real ledgers against a platform that follows the decision table for
+// model runs two real ledgers against a platform that follows the reissue rules for
 // reissuing, and a thief. The banks have imports and wrong clocks, and lose their ledgers. It checks the money, not the ledger's rules.
 type model struct {
 	*service
@@ -245,7 +245,7 @@ func (m *model) presentWithWrongClock() {
 	b.bookBatches(batches)
 }
 
-// misdirectPayout follows the last row of the decision table. The wrong key is listed later.
+// misdirectPayout follows the reissue rule for a wrong bank or key. The wrong key is listed later.
 func (m *model) misdirectPayout() {
 	owner := m.addObligation(m.random.IntN(2))
 	wrongKey := "wrong-" + owner.reference
@@ -292,7 +292,7 @@ func (m *model) returnPayout() {
 	}
 }
 
-// settleObligation follows the decision table, without knowing whether the payout was paid.
+// settleObligation follows the reissue rules, without knowing whether the payout was paid.
 func (m *model) settleObligation(owner *obligation) {
 	countRecoveries := func() int {
 		return m.counts["recoveries with a successor: true"] + m.counts["recoveries with a successor: false"]

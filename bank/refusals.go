@@ -37,7 +37,7 @@ func (l *Ledger) RecordRefusals(ctx context.Context, receipts io.Reader, options
 			if firstID == "" {
 				return lineErr
 			}
-			if l.hasPendingRefusal[firstID] {
+			if l.hasPendingRefusal[getFamilyKey(firstID)] {
 				failedIDs = append(failedIDs, firstID)
 			}
 			return nil
@@ -55,7 +55,7 @@ func (l *Ledger) RecordRefusals(ctx context.Context, receipts io.Reader, options
 		return nil, nil, l.index.discardIfCorrupt(err)
 	}
 	firstIDs = slices.Sorted(maps.Keys(isListed))
-	newIDs := slices.DeleteFunc(slices.Clone(firstIDs), func(firstID string) bool { return l.isRefused[firstID] })
+	newIDs := slices.DeleteFunc(slices.Clone(firstIDs), func(firstID string) bool { return l.isRefused[getFamilyKey(firstID)] })
 	if err := search.checkFamilies(options.HasNoUnknownReplacements); err != nil {
 		return nil, nil, errors.Join(l.index.discardIfCorrupt(err), l.recordPendingRefusals(newIDs))
 	}
@@ -88,7 +88,7 @@ func (l *Ledger) recordPendingRefusals(firstIDs []string) error {
 
 // awaitsRefusals reports whether payout may be among the refusals that a successor has yet to repeat.
 func (j *journal) awaitsRefusals(payout *loggedPayout) bool {
-	return len(j.hasPendingRefusal) > 0 && (j.hasPendingRefusal[payout.getFirstID()] || !j.mayFollowImport(payout.firstLogTime))
+	return len(j.hasPendingRefusal) > 0 && (j.hasPendingRefusal[payout.getFamilyKey()] || !j.mayFollowImport(payout.firstLogTime))
 }
 
 // checkRefusal returns the ID of the first payout of line's family. It has both results only if a member is paid.

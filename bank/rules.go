@@ -8,8 +8,7 @@ import (
 	"time"
 	"unicode"
 
-	"github.com/bojanz/currency"
-
+	"github.com/purlane/custody/internal/account"
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/receipt"
 )
@@ -53,6 +52,8 @@ func getEntryTime(entry *receipt.RequestEntry) time.Time {
 
 func (p *loggedPayout) getFirstID() string { return cmp.Or(p.Replaces, p.RequestID) }
 
+func (p *loggedPayout) getFamilyKey() familyKey { return getFamilyKey(p.getFirstID()) }
+
 func (p *loggedPayout) getLogTime() time.Time { return getEntryTime(&p.entry) }
 
 // rules decides everything about a payout that does not depend on earlier payments.
@@ -81,6 +82,22 @@ func isBidiControl(character rune) bool {
 	return character > unicode.MaxASCII && unicode.Is(unicode.Bidi_Control, character)
 }
 
+// checkExecutable returns the reason why no bank can pay payout, whose message is given.
+func checkExecutable(payout *receipt.Payout, message []byte) error {
+	switch {
+	case payout.Account == "":
+		return errors.New("payout has no account")
+	case !isPayableCurrency(payout.Amount.Currency):
+		return fmt.Errorf("currency %s is not a current ISO 4217 code", payout.Amount.Currency)
+	case strings.ContainsFunc(string(message), isBidiControl):
+		return errors.New("payout has a bidirectional control character, which can display its text in another order")
+	}
+	if err := account.Check(payout.Account, payout.Amount.Currency); err != nil {
+		return fmt.Errorf("account %w", err)
+	}
+	return nil
+}
+
 // checkPayout returns the reason to reject payout, whose authentic receipt is signed.
 func (r *rules) checkPayout(payout *loggedPayout, signed *receipt.Receipt, now time.Time) error {
 	if err := r.checkOwnership(payout); err != nil {
@@ -92,13 +109,10 @@ func (r *rules) checkPayout(payout *loggedPayout, signed *receipt.Receipt, now t
 	if err := payout.CheckDate(now); err != nil {
 		return err
 	}
+	if err := checkExecutable(&payout.Payout, signed.Message); err != nil {
+		return err
+	}
 	switch {
-	case payout.Account == "":
-		return errors.New("payout has no account")
-	case !currency.IsValid(payout.Amount.Currency.String()):
-		return fmt.Errorf("currency %s is not a current ISO 4217 code", payout.Amount.Currency)
-	case strings.ContainsFunc(string(signed.Message), isBidiControl):
-		return errors.New("payout has a bidirectional control character, which can display its text in another order")
 	case payout.Replaces == "":
 		return nil
 	case signed.Replaced == nil:

@@ -262,3 +262,16 @@ func TestInvalidKeyListIsRefused(t *testing.T) {
 		assert.CheckErrorText(t, err, expected)
 	}
 }
+
+func TestDamagedAccountIsNotPaid(t *testing.T) {
+	b := newService(t).createBank(t, ownBank, ownKeys)
+	signAccount := func(account string) *receipt.Receipt {
+		return b.signPayout(account, func(p *receipt.Payout) { p.Account, p.Amount.Currency = account, receipt.Currency{'U', 'S', 'D'} })
+	}
+	for _, account := range []string{"None", "****6789", "DE8937040044", "11000015 55001201"} {
+		signed := signAccount(account)
+		b.checkOutcome(signed, "account ")
+		b.checkOutcome(b.signReplacement("for "+account, signed), accepted)
+	}
+	b.checkOutcomes([]*receipt.Receipt{signAccount("011000015 55001201"), signAccount("payee@example.com")}, accepted, accepted)
+}

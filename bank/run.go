@@ -13,7 +13,7 @@ import (
 	"github.com/purlane/custody/internal/platform/durable"
 )
 
-var runFormat = durable.Format{Magic: "CSTDBIDX", Version: 2}
+var runFormat = durable.Format{Magic: "CSTDBIDX", Version: 3}
 
 // A run file is a header padded to one page, the pages of sorted entries, and the
 // first key of each page with a checksum. A page is up to pageCapacity entries of

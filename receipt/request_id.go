@@ -43,6 +43,12 @@ func CanonicalizeRequestID(id string) string {
 	return id
 }
 
+// IsUUID reports whether id is a spelling of a UUID.
+func IsUUID[T string | []byte](id T) bool {
+	_, isUUID := parseUUID(id)
+	return isUUID
+}
+
 // ListUUIDSpellings returns the eight spellings of id that have one letter case,
 // the canonical one first. They repeat if id has no letter. It returns nil unless id is a UUID.
 func ListUUIDSpellings(id string) (spellings []string) {

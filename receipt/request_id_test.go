@@ -50,7 +50,7 @@ func FuzzCanonicalRequestID(f *testing.F) {
 			expected = strings.Join([]string{digits[:8], digits[8:12], digits[12:16], digits[16:20], digits[20:]}, "-")
 		}
 		actual, appended := CanonicalizeRequestID(id), string(AppendCanonicalRequestID([]byte("x"), []byte(id)))
-		if actual != expected || appended != "x"+expected {
+		if IsUUID(id) != uuidPattern.MatchString(id) || actual != expected || appended != "x"+expected {
 			t.Errorf("canonical forms of %q are %q and %q, expected %q", id, actual, appended[1:], expected)
 		}
 	})

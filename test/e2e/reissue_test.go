@@ -40,8 +40,12 @@ type platform struct {
 }
 
 func startPlatform(t *testing.T) *platform {
+	return startPlatformWithOptions(t, devnet.Options{KeyCount: 2})
+}
+
+func startPlatformWithOptions(t *testing.T, options devnet.Options) *platform {
 	cluster.RunInParallel(t)
-	running := cluster.Start(t, devnet.Options{KeyCount: 2})
+	running := cluster.Start(t, options)
 	p := &platform{T: t, running: running, directory: t.TempDir(), gatewayURL: running.Manifest.Gateway.URL}
 	p.runCommand([]int{0}, "bank", "init", "--state", "ledger", "--policy", running.Manifest.PolicyFile, "--bank", "BANKDEFF",
 		"--keys", p.writeFile("keys.txt", []byte("key-0\n")), "--no-earlier-payments")
@@ -138,7 +142,7 @@ func divertPayout(payout receipt.Payout) receipt.Payout {
 	return payout
 }
 
-// The rows of the decision table in docs/signing-payouts.md that need no void.
+// The reissue rules in docs/signing-payouts.md that need no void.
 func TestReissueTablePaysEachDebtOnce(t *testing.T) {
 	p := startPlatform(t)
 	p.addDebt("unsent", "A")
@@ -248,7 +252,7 @@ func (p *platform) requireErrorText(result cluster.Result, expected string) {
 	}
 }
 
-// The rows of the decision table for a family or an ID that has a foreign message.
+// The reissue rules for a family or an ID that has a foreign message.
 func TestForeignMessagesLeaveEachDebtPaidOnce(t *testing.T) {
 	p := startPlatform(t)
 

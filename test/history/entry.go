@@ -14,6 +14,7 @@ const (
 	activationEntryType   = 2
 	genesisEntryType      = 3
 	cancellationEntryType = 6
+	rulesEntryType        = 9
 	// entryHeaderSize covers the type and timestamp_ms.
 	entryHeaderSize = 9
 )

@@ -22,6 +22,9 @@ type logScan struct {
 	unacknowledged map[digest]uint64
 	cancelled      map[digest]bool
 	totals         map[Limit]uint64
+	// spellings is indexed by the canonical form of the UUID.
+	spellings    map[digest][]spelling
+	rulesVersion uint8
 	// latestSentAt is the latest first send of the requests so far, at latestIndex.
 	latestSentAt tick
 	latestIndex  uint64
@@ -29,7 +32,7 @@ type logScan struct {
 
 func newLogScan(c *Checker) *logScan {
 	return &logScan{Checker: c, keys: make(map[string]*keyState), unacknowledged: make(map[digest]uint64),
-		cancelled: make(map[digest]bool), totals: make(map[Limit]uint64)}
+		cancelled: make(map[digest]bool), totals: make(map[Limit]uint64), spellings: make(map[digest][]spelling)}
 }
 
 func (s *logScan) checkEntries(firstIndex uint64, entries [][]byte) {
@@ -62,6 +65,8 @@ func (s *logScan) checkEntry(index uint64, data []byte) {
 			s.addViolation(InvalidEntry, "entry %d activates key %q again or is malformed (%v)", index, keyID, err)
 		}
 		s.keys[keyID] = &keyState{publicKey, index}
+	case rulesEntryType:
+		s.rulesVersion = data[len(data)-1]
 	case cancellationEntryType:
 		s.checkCancellation(index, data)
 	case requestEntryType:
@@ -92,6 +97,7 @@ func (s *logScan) findIndex(id digest) (index uint64, isLogged bool) {
 
 // checkUniqueID records the entry that owns requestID, and returns the ID's hash.
 func (s *logScan) checkUniqueID(requestID string, index uint64) digest {
+	s.checkSpelling(requestID, index)
 	id := s.hashID(requestID)
 	if other, isLogged := s.findIndex(id); !isLogged {
 		s.unacknowledged[id] = index
@@ -163,7 +169,7 @@ func (s *logScan) checkRemainingRecords() {
 			acknowledged = s.getAcknowledgement(index)
 		}
 		for _, failed := range failures {
-			if isContradicted(failed, isLogged, s.cancelled[id], acknowledged) || s.isFalseLimitRefusal(failed) {
+			if isContradicted(failed, isLogged, s.cancelled[id], s.hasOtherSpelling(failed.requestID), acknowledged) || s.isFalseLimitRefusal(failed) {
 				s.addViolation(FalseRefusal, "request %q, sent at %s, got %s; logged: %t, index %d, acknowledged: %t at %s",
 					failed.requestID, failed.sentAt, failed.code, isLogged, index, acknowledged.entry != 0, acknowledged.acknowledgedAt)
 			}
@@ -178,12 +184,12 @@ func (s *logScan) countIfWithoutQuorum(sentAt tick) {
 	}
 }
 
-func isContradicted(failed failure, isLogged, isCancelled bool, acknowledged acknowledgement) bool {
+func isContradicted(failed failure, isLogged, isCancelled, hasOtherSpelling bool, acknowledged acknowledgement) bool {
 	wasAcknowledged := acknowledged.entry != 0 && acknowledged.acknowledgedAt < failed.sentAt
 	isSameContent := acknowledged.entry != 0 && acknowledged.content == failed.content
 	switch failed.code {
 	case client.CodeRequestIDConflict:
-		return !isLogged || isCancelled || isSameContent
+		return (!isLogged || isCancelled) && !hasOtherSpelling || isSameContent
 	case client.CodeCancelled:
 		return !isCancelled
 	case client.CodeNotFound:

@@ -199,7 +199,10 @@ func (l *testLog) testPastedReceipts(t *testing.T, tab browser) {
 		`{"amount":"12.50","beneficiary":"<b>Café</b>","currency":"EUR","key_id":"key-1","reference":"","request_id":"pasted","type":"custody/payout/v1"}`)})
 	cancelled, err := l.Client.Cancel(t.Context(), "cancelled", "key-1")
 	cluster.RequireNoError(t, err)
-	l.GetCheckpoint(t, 1, cancelled.Cancellation.Proof.Index+1)
+	const uuid = "0f8fad5b-d9cb-469f-a165-70867728950e"
+	signedUUID := l.Sign(t, client.Request{RequestID: uuid, KeyID: "key-1", Message: []byte("m")})
+	l.GetCheckpoint(t, 1, max(cancelled.Cancellation.Proof.Index, signedUUID.Proof.Index)+1)
+	tab.submitLookup(t, "request", strings.ToUpper(uuid), "(?s)another spelling.*as "+uuid+`\. Do not reissue`)
 	tab.submitLookup(t, "request", "cancelled", `(?s)as cancelled.*cancellation \(6\).*key-1`)
 
 	// The browser can record an earlier lookup late, if the page did not read its body.

@@ -17,7 +17,7 @@ import (
 )
 
 // CheckStore audits the stored entries, and checks the blocks, the stored tree,
-// the request ID index and the commitment of every request. It then checks that
+// the request ID index, and the commitment and first payout of every request. It then checks that
 // the store and reference are of one history. client, which may be nil, supplies
 // the consistency proof if reference is larger than the store. progress may be nil.
 func CheckStore(ctx context.Context, store *storage.Store, policy *receipt.Policy, reference receipt.Checkpoint,
@@ -33,8 +33,9 @@ func CheckStore(ctx context.Context, store *storage.Store, policy *receipt.Polic
 	}
 	head := receipt.Checkpoint{Origin: policy.Log.Name}
 	head.Size, head.Root = store.GetTreeHead()
+	replacements := &replacementCheck{store: store}
 	summary, err := audit.CheckEntries(ctx, policy, head, func(_ context.Context, bundleIndex uint64) ([][]byte, error) {
-		return readBundle(store, bundleIndex*logclient.TileWidth, min((bundleIndex+1)*logclient.TileWidth, head.Size))
+		return readBundle(store, replacements, bundleIndex*logclient.TileWidth, min((bundleIndex+1)*logclient.TileWidth, head.Size))
 	}, progress)
 	if err != nil {
 		return nil, err
@@ -44,6 +45,11 @@ func CheckStore(ctx context.Context, store *storage.Store, policy *receipt.Polic
 	} else if root != head.Root {
 		return nil, fmt.Errorf("the entries have root %x, the stored tree head has %x", root, head.Root)
 	}
+	warnings, err := replacements.listWarnings()
+	if err != nil {
+		return nil, err
+	}
+	summary.Warnings = append(summary.Warnings, warnings...)
 	if absentCount > 0 {
 		summary.Warnings = append(summary.Warnings, fmt.Sprintf("%d blocks and their messages were not checked, because they are archived or not fetched yet", absentCount))
 	}
@@ -88,7 +94,7 @@ func checkHistory(ctx context.Context, store *storage.Store, head, reference rec
 
 // readBundle returns the entries [begin, end) after checking the stored hashes
 // of each and of all together, and the private data of the requests.
-func readBundle(store *storage.Store, begin, end uint64) ([][]byte, error) {
+func readBundle(store *storage.Store, replacements *replacementCheck, begin, end uint64) ([][]byte, error) {
 	entries, leafHashes := make([][]byte, end-begin), make([][32]byte, end-begin)
 	for index := begin; index < end; index++ {
 		entry, err := store.ReadEntry(index)
@@ -96,7 +102,7 @@ func readBundle(store *storage.Store, begin, end uint64) ([][]byte, error) {
 			return nil, err
 		}
 		entries[index-begin], leafHashes[index-begin] = entry, receipt.HashLeaf(entry)
-		if err := errors.Join(checkNode(store, index, index+1, leafHashes[index-begin]), checkAttachment(store, index), checkRequestID(store, index, entry)); err != nil {
+		if err := errors.Join(checkNode(store, index, index+1, leafHashes[index-begin]), checkAttachment(store, replacements, index), checkRequestID(store, index, entry)); err != nil {
 			return nil, err
 		}
 	}
@@ -104,7 +110,7 @@ func readBundle(store *storage.Store, begin, end uint64) ([][]byte, error) {
 }
 
 // checkAttachment passes over a message that is archived or not fetched yet.
-func checkAttachment(store *storage.Store, index uint64) error {
+func checkAttachment(store *storage.Store, replacements *replacementCheck, index uint64) error {
 	records, err := store.ReadRecords([]uint64{index})
 	if errors.Is(err, storage.ErrMessageUnavailable) {
 		return nil
@@ -112,7 +118,10 @@ func checkAttachment(store *storage.Store, index uint64) error {
 	if err == nil && records[0].Entry[0] == receipt.TypeRequest {
 		_, err = OpenRecord(index, records[0])
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return replacements.addRecord(index, records[0])
 }
 
 func checkRequestID(store *storage.Store, index uint64, entry []byte) error {

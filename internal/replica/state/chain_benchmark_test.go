@@ -2,6 +2,9 @@ package state_test
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"flag"
 	"fmt"
 	"runtime"
 	"testing"
@@ -11,8 +14,20 @@ import (
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/replica/chain"
 	"github.com/purlane/custody/internal/replica/state"
+	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 )
+
+var benchmarkSpelling = flag.Int("spelling", -1, "position in receipt.ListUUIDSpellings of the request IDs of BenchmarkChain, or -1 for IDs that are no UUIDs")
+
+func formatBenchmarkID(blockNumber, position int) string {
+	id := fmt.Sprintf("payout-%08d-%04d", blockNumber, position)
+	if *benchmarkSpelling < 0 {
+		return id
+	}
+	digest := sha256.Sum256([]byte(id))
+	return receipt.ListUUIDSpellings(hex.EncodeToString(digest[:16]))[*benchmarkSpelling]
+}
 
 // BenchmarkChain measures all that a replica does from a received frame to a durable,
 // applied block. Run it with -benchtime 1000000x, and with -cpu for the number of cores.
@@ -24,7 +39,7 @@ func BenchmarkChain(b *testing.B) {
 			for number := range frames {
 				requests := make([]request, requestsPerBlock)
 				for i := range requests {
-					requests[i] = newPayout(fmt.Sprintf("payout-%08d-%04d", number, i), keyIDs[(number+i)*7919%len(keyIDs)], "1250.00 EUR")
+					requests[i] = newPayout(formatBenchmarkID(number, i), keyIDs[(number+i)*7919%len(keyIDs)], "1250.00 EUR")
 				}
 				frames[number] = assert.RequireValue(protocol.ParseEnvelope(n.signRequests("backend", backendKey, requests...))).Frame
 			}

@@ -290,7 +290,7 @@ func TestFindsDuplicateInBucketLargerThanTable(t *testing.T) {
 			}
 			expected := "<nil>"
 			if first != second {
-				expected = fmt.Sprintf("entries %d and %d have the same request ID", first, second)
+				expected = fmt.Sprintf("entries %d and %d have the same request ID, or spellings of one UUID", first, second)
 			}
 			if err := set.checkUniqueness(t.Context(), func() {}); fmt.Sprint(err) != expected {
 				t.Fatalf("got error %v, expected %s", err, expected)

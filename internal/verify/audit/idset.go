@@ -115,7 +115,7 @@ func (b *bucket) matchRecords(table recordTable, first, count int64, shouldInser
 			slot := table.findSlot(current)
 			if *slot != (record{}) {
 				a, b := slot.getIndex(), current.getIndex()
-				return fmt.Errorf("entries %d and %d have the same request ID", min(a, b), max(a, b))
+				return fmt.Errorf("entries %d and %d have the same request ID, or spellings of one UUID", min(a, b), max(a, b))
 			}
 			if shouldInsert {
 				*slot = current

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"github.com/schollz/progressbar/v3"
 
 	"github.com/purlane/custody/internal/platform/statedir"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/verify/logclient"
 	"github.com/purlane/custody/receipt"
 )
@@ -50,7 +52,9 @@ type bundle struct {
 	done         chan struct{}
 	entries      [][]byte
 	fingerprints []fingerprint // by entry; zero if it owns no request ID
-	err          error
+	// canonicalFingerprints has those of the canonical forms, and zero for an ID that is in that form.
+	canonicalFingerprints []fingerprint
+	err                   error
 }
 
 func (s *scanner) scanLog(ctx context.Context, head receipt.Checkpoint, readBundle BundleReader) (*Summary, error) {
@@ -135,11 +139,27 @@ func (s *scanner) fillBundle(ctx context.Context, target *bundle, readBundle Bun
 	}
 	target.entries, target.err = readBundle(ctx, target.index)
 	target.fingerprints = make([]fingerprint, len(target.entries))
+	target.canonicalFingerprints = make([]fingerprint, len(target.entries))
+	var canonical []byte
 	for i, entry := range target.entries {
-		if requestID := receipt.ParseRequestID(entry); requestID != nil {
-			target.fingerprints[i] = s.requestIDs.computeFingerprint(requestID)
+		requestID := receipt.ParseRequestID(entry)
+		if requestID == nil {
+			continue
+		}
+		target.fingerprints[i] = s.requestIDs.computeFingerprint(requestID)
+		if canonical = receipt.AppendCanonicalRequestID(canonical[:0], requestID); !bytes.Equal(canonical, requestID) {
+			target.canonicalFingerprints[i] = s.requestIDs.computeFingerprint(canonical)
 		}
 	}
+}
+
+// addRequestID records what the next entry owns: its ID and, from block version 5 on, the canonical form too.
+func (s *scanner) addRequestID(own, canonical fingerprint) error {
+	err := s.requestIDs.addRequest(own, s.nextIndex)
+	if err != nil || canonical == (fingerprint{}) || s.checker.governance.GetLedger().GetRulesVersion() < protocol.BlockVersion5 {
+		return err
+	}
+	return s.requestIDs.addRequest(canonical, s.nextIndex)
 }
 
 func (s *scanner) checkBundle(ctx context.Context, current *bundle) error {
@@ -153,7 +173,7 @@ func (s *scanner) checkBundle(ctx context.Context, current *bundle) error {
 			return fmt.Errorf("entry %d: %w", s.nextIndex, err)
 		}
 		if entry[0] == receipt.TypeRequest || entry[0] == receipt.TypeCancellation {
-			err = s.requestIDs.addRequest(current.fingerprints[position], s.nextIndex)
+			err = s.addRequestID(current.fingerprints[position], current.canonicalFingerprints[position])
 		} else {
 			err = s.controlEntries.appendData(encodeControlEntry(entry))
 		}

@@ -72,7 +72,12 @@ const lookupByKind = new Map(Object.entries({
       "That does not prove that the payout failed: it may still be logged and signed. Do not reissue it. Ask the payment backend to retry the same ID or to cancel it."],
     async renderResult(id) {
       const [proven, voids] = await Promise.all([fetchJSON(getLookupPath("request", id)), fetchVoids()]);
-      const { Submitter: submitterID, Time: time } = decodeEntry(decodeBase64(proven.entry));
+      const { Submitter: submitterID, Time: time, "Request ID": loggedID } = decodeEntry(decodeBase64(proven.entry));
+      if (loggedID !== id) {
+        return [createVerdict("warning", "This party reports another spelling of this request ID",
+          `The log has this UUID as ${loggedID}. Do not reissue the payout. Ask the payment backend to retry or to cancel it in that spelling.`),
+        ...renderProvenEntry("Entry", proven)];
+      }
       const verdict = decodeBase64(proven.entry)[0] === 6
         ? createVerdict("warning", "This party reports the request ID as cancelled", "This answer is not verified. The proof is the cancellation that the payment backend holds.")
         : renderVoid(voids, { submitterID, loggedAt: new Date(time) }) ?? createVerdict("success", "This party reports the request as logged",

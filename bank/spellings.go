@@ -1,0 +1,93 @@
+package bank
+
+import (
+	"slices"
+
+	"github.com/purlane/custody/receipt"
+)
+
+// A log can hold several spellings of one UUID from before block version 5, and an import can have
+// any. The ledger takes them for members of one family, so it pays at most one. Payments and returns
+// keep their own spellings, because an earlier version of the ledger may have paid several.
+
+// familyKey is the canonical form of the ID of a family's first payout.
+type familyKey string
+
+func getFamilyKey(firstID string) familyKey { return familyKey(receipt.CanonicalizeRequestID(firstID)) }
+
+// addSpellings adds a keySpelling for each of requestIDs that is not in its canonical form.
+func addSpellings(addEntry func(indexEntry) error, line location, requestIDs ...string) error {
+	for _, requestID := range requestIDs {
+		if canonical := receipt.CanonicalizeRequestID(requestID); canonical != requestID {
+			if err := addEntry(indexEntry{computeKey(keySpelling, canonical), line}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// listOtherSpellings returns the other spellings of requestID that the index may have.
+func (l *Ledger) listOtherSpellings(requestID string) (spellings []string, err error) {
+	if !receipt.IsUUID(requestID) {
+		return nil, nil
+	}
+	canonical := receipt.CanonicalizeRequestID(requestID)
+	at, isFound, err := l.index.findLocation(computeKey(keySpelling, canonical))
+	if err != nil {
+		return nil, err
+	}
+	spellings = []string{canonical}
+	if isFound {
+		latest, err := l.readSpelling(at, canonical)
+		if err != nil {
+			return nil, err
+		}
+		// The index has only the latest line, so the other spellings with one letter case are tried too.
+		spellings = slices.Compact(slices.Sorted(slices.Values(append(receipt.ListUUIDSpellings(canonical), latest))))
+	}
+	return slices.DeleteFunc(spellings, func(spelling string) bool { return spelling == requestID }), nil
+}
+
+// readSpelling returns the spelling of canonical that the line at a keySpelling's location has.
+func (l *Ledger) readSpelling(at location, canonical string) (string, error) {
+	line, err := l.readLine(at.getBatch(), at.getOffset())
+	if err != nil {
+		return "", err
+	}
+	payout, _ := receipt.ParsePayout(line) // A line of the import can be an ID.
+	for _, candidate := range []string{string(line), payout.RequestID, payout.Replaces} {
+		if candidate != canonical && receipt.CanonicalizeRequestID(candidate) == canonical {
+			return candidate, nil
+		}
+	}
+	return "", newDamagedError("%s is altered at offset %d", l.getBatchPath(at.getBatch()), at.getOffset())
+}
+
+// findOtherSpellings returns the payments of the other spellings of requestID. An imported ID that
+// is not in the log is no payout of its own, so it is returned as unloggedLine instead.
+func (v *logView) findOtherSpellings(requestID string) (payments []*payment, unloggedLine string, err error) {
+	spellings, err := v.ledger.listOtherSpellings(requestID)
+	if err != nil {
+		return nil, "", err
+	}
+	for _, spelling := range spellings {
+		paid, err := v.ledger.findExactPayment(spelling)
+		if err != nil {
+			return nil, "", err
+		}
+		if paid != nil && paid.isBareID {
+			logged, err := v.log.FindRequest(v.ctx, spelling)
+			if err != nil {
+				return nil, "", v.abortRequests(err)
+			}
+			if logged == nil {
+				paid, unloggedLine = nil, spelling
+			}
+		}
+		if paid != nil {
+			payments = append(payments, paid)
+		}
+	}
+	return payments, unloggedLine, nil
+}
