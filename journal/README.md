@@ -17,6 +17,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 - [A replica's two lifetimes, and the joiner](node-and-epoch.md)
 - [The envelope's frame](envelope-frames.md)
 - [Transport under packet loss](transport.md)
+- [Hundreds of clients that connect together](many-connections.md)
 - [Catching up at the speed of the link](transfer.md)
 - [Returning parties on separate machines](reference-runs.md)
 - [The time that a restart takes](restart-time.md)

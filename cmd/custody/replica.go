@@ -6,6 +6,7 @@ import (
 	"runtime"
 
 	"github.com/purlane/custody/internal/config"
+	"github.com/purlane/custody/internal/platform/descriptors"
 	"github.com/purlane/custody/internal/platform/process"
 	"github.com/purlane/custody/internal/replica/node"
 )
@@ -16,6 +17,9 @@ type replicaCommand struct {
 }
 
 func (c *replicaCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	if err := descriptors.CheckReplicaLimit(); err != nil {
+		return process.PreventRestart(err)
+	}
 	configuration, err := config.LoadReplica(c.Config)
 	if err != nil {
 		// No restart repairs a file, such as a damaged epochs.json.

@@ -69,11 +69,6 @@ func (e *Engine) enterEpoch(membership *protocol.Membership, policy *receipt.Pol
 	return e.config.Metrics.Register(next.registry)
 }
 
-// getLoadShare returns this client's fraction of the cluster's load, or an equal share if that is more.
-func (e *Engine) getLoadShare() float64 {
-	return 1 / (1 + min(e.dispatcher.getSigningLoad().OthersRatio, float64(e.dispatcher.others.Load().clientCount)))
-}
-
 // followEpochs maintains the connections of one epoch after another, until the Engine is closed.
 func (e *Engine) followEpochs() {
 	for {
@@ -81,7 +76,6 @@ func (e *Engine) followEpochs() {
 		var workers sync.WaitGroup
 		for _, id := range protocol.AllParties.ListMembers() {
 			endpoint := config.GetEndpoint(current.membership, id, e.config.Addresses[int(id)])
-			endpoint.GetLoadShare = e.getLoadShare
 			workers.Go(func() {
 				current.follower.Identity.Maintain(current.ctx, endpoint, transport.LaneClient, e.config.Logger,
 					func(conn *transport.Conn) { e.serveConnection(current, id, conn) })

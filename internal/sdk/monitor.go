@@ -79,6 +79,7 @@ func (e *Engine) serveConnection(current *epoch, id protocol.PartyID, conn *tran
 	for {
 		frame, err := conn.ReceiveFrame()
 		if err != nil {
+			e.readiness.recordDisconnection(id, err, time.Now())
 			return
 		}
 		e.metrics.receivedBytes.Add(float64(len(frame)))

@@ -34,6 +34,7 @@ func (p *epoch) prepareVerification(fetchesKeys bool) {
 }
 
 // fetchGrantedKeyIDs returns nil if ctx ends before five parties have sent their lists.
+// While many clients start, the parties send theirs to only a few.
 func (p *epoch) fetchGrantedKeyIDs(ctx context.Context) []string {
 	queries := rate.Sometimes{Interval: health.RetryInterval}
 	for wait.SleepFor(ctx, busyPingInterval) == nil {
@@ -62,11 +63,14 @@ func (c *keyCache) queryGrantedIDs() {
 func (c *keyCache) listHintedIDs() (keyIDs []string, isComplete bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.hintedBy.Count() < protocol.Quorum {
+		return nil, false
+	}
 	for keyID, parties := range c.hintedIDs {
 		// One query must hold these and the log key.
 		if parties.Count() >= protocol.WeakQuorum && len(keyIDs) < wire.MaxQueriedKeys-1 {
 			keyIDs = append(keyIDs, keyID)
 		}
 	}
-	return keyIDs, c.hintedBy.Count() >= protocol.Quorum
+	return keyIDs, true
 }

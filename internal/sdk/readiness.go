@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/internal/network/health"
+	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
@@ -20,19 +21,22 @@ import (
 // is neither too far in the future nor expires before it is ordered.
 const maxClockOffset = protocol.DefaultEnvelopeLifetime - 2*time.Second
 
+// refusalLifetime covers the delay and the handshake of the next dial, which renews the refusal.
+const refusalLifetime = transport.MaxRedialDelay + health.ResponseTimeout
+
 // CheckReady returns nil if a request would be signed now, and otherwise the cause.
 func (e *Engine) CheckReady() error {
 	if e.ctx.Err() != nil {
 		return context.Cause(e.ctx)
 	}
 	now := time.Now()
-	return cmp.Or(e.readiness.checkLogKey(e.GetPolicy().Log.PublicKey, now), e.readiness.checkAnswers(e.config.SubmitterID, now))
+	return cmp.Or(e.readiness.checkLogKey(e.GetPolicy().Log.PublicKey, now), e.readiness.checkRefusals(e.config.SubmitterID, now), e.readiness.checkAnswers(e.config.SubmitterID, now))
 }
 
 // findOutageCause returns why the parties cannot serve this client, or nil if no cause is known.
 func (e *Engine) findOutageCause() error {
 	now := time.Now()
-	err := cmp.Or(e.readiness.checkLogKey(e.GetPolicy().Log.PublicKey, now), e.epoch.Load().connections.checkQuorum())
+	err := cmp.Or(e.readiness.checkLogKey(e.GetPolicy().Log.PublicKey, now), e.readiness.checkRefusals(e.config.SubmitterID, now), e.epoch.Load().connections.checkQuorum())
 	if answers, answered := e.readiness.listAnswers(now); err == nil && answered.Count() >= protocol.Quorum {
 		return mergeAnswers(answers, answered).CheckQuorum()
 	}
@@ -44,7 +48,7 @@ func hasOtherLogKey(readiness *wire.Readiness, logKey ed25519.PublicKey) bool {
 	return len(readiness.GetLogKey()) > 0 && !bytes.Equal(readiness.GetLogKey(), logKey)
 }
 
-// readinessTracker holds each party's latest answer to a ping. The zero value is usable.
+// readinessTracker holds each party's latest answer to a ping, or its later refusal of the connection. The zero value is usable.
 type readinessTracker struct {
 	mutex   sync.Mutex // guards answers
 	answers [protocol.PartyCount]readinessAnswer
@@ -52,6 +56,8 @@ type readinessTracker struct {
 
 type readinessAnswer struct {
 	*wire.Readiness
+	// refusal is nil unless Readiness is.
+	refusal    *transport.Refusal
 	receivedAt time.Time
 }
 
@@ -60,8 +66,38 @@ func (t *readinessTracker) recordAnswer(party protocol.PartyID, readiness *wire.
 	if readiness != nil && len(readiness.Problems) <= protocol.PartyCount {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		t.answers[party-1] = readinessAnswer{readiness, now}
+		t.answers[party-1] = readinessAnswer{Readiness: readiness, receivedAt: now}
 	}
+}
+
+// recordDisconnection ignores a cause that is no refusal.
+func (t *readinessTracker) recordDisconnection(party protocol.PartyID, cause error, now time.Time) {
+	if refusal, isRefusal := errors.AsType[*transport.Refusal](cause); isRefusal {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.answers[party-1] = readinessAnswer{refusal: refusal, receivedAt: now}
+	}
+}
+
+// checkRefusals fails if three parties, and so an honest one, refuse this client's connection for the same cause.
+func (t *readinessTracker) checkRefusals(submitterID string, now time.Time) error {
+	answers, _ := t.listAnswers(now)
+	listRefusers := func(cause transport.RefusalCause) (parties protocol.PartySet) {
+		for i, answer := range answers {
+			if answer.refusal != nil && answer.refusal.Cause == cause && now.Sub(answer.receivedAt) <= refusalLifetime {
+				parties = parties.With(protocol.PartyID(i + 1))
+			}
+		}
+		return parties
+	}
+	if parties := listRefusers(transport.CauseTooManyClients); parties.Count() >= protocol.WeakQuorum {
+		return fmt.Errorf("submitter %q has reached its limit of %d clients and gateways, according to %s; stop one of them, or give this one another submitter",
+			submitterID, wire.MaxSubmitterClients, parties)
+	}
+	if parties := listRefusers(transport.CauseNoSocket); parties.Count() >= protocol.WeakQuorum {
+		return fmt.Errorf("the replicas have reached their limit of connections, according to %s; their operators must raise the file descriptor limit", parties)
+	}
+	return nil
 }
 
 // listAnswers returns the latest answer of party i at index i-1, and the parties whose

@@ -2,11 +2,13 @@ package sdk
 
 import (
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/purlane/custody/internal/network/health"
+	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 )
@@ -53,5 +55,32 @@ func TestReadinessNeedsFiveHealthyPartiesAmongThoseThatAnswer(t *testing.T) {
 	expected := "party-1 is unreachable; party-2 is unreachable; party-3 has no signer"
 	if err := tracker.checkAnswers("backend", now); !strings.Contains(fmt.Sprint(err), expected) {
 		t.Errorf("error is %v, expected %q", err, expected)
+	}
+}
+
+func TestReadinessNamesALimitThatThreePartiesState(t *testing.T) {
+	now := time.UnixMilli(1_000_000)
+	for cause, expected := range map[transport.RefusalCause]string{
+		transport.CauseTooManyClients: `submitter "backend" has reached its limit of 32 clients`,
+		transport.CauseNoSocket:       "file descriptor limit",
+	} {
+		var tracker readinessTracker
+		for party := protocol.PartyID(1); party <= protocol.WeakQuorum; party++ {
+			if err := tracker.checkRefusals("backend", now); err != nil {
+				t.Errorf("%d refusals give the error %v, expected none", party-1, err)
+			}
+			tracker.recordDisconnection(party, &transport.Refusal{Cause: cause}, now)
+			tracker.recordDisconnection(party, io.EOF, now)
+		}
+		if err := tracker.checkRefusals("backend", now); !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("the error is %v, expected %q", err, expected)
+		}
+		if err := tracker.checkRefusals("backend", now.Add(refusalLifetime+1)); err != nil {
+			t.Errorf("the error after refusalLifetime is %v, expected none", err)
+		}
+		tracker.recordAnswer(1, new(wire.Readiness), now)
+		if err := tracker.checkRefusals("backend", now); err != nil {
+			t.Errorf("the error after an answer is %v, expected none", err)
+		}
 	}
 }

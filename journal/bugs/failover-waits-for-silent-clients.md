@@ -1,6 +1,6 @@
 # Clients that replace those of a failed host wait for their connections to time out
 
-Status: open. Rank 2.
+Status: fixed. Rank 2.
 
 **Found by** a model that tested the replicas' choice of clients on real processes.
 
@@ -8,6 +8,9 @@ Status: open. Rank 2.
 
 **Cause.** A silent connection counts towards the submitter's 32 until the idle timeout of 4 s.
 
-**Options.** A replica cannot tell a failed host from a slow one any sooner. Letting a new client displace a briefly silent one would make the replicas [keep different clients](excess-clients-split-quorum.md) again. I changed nothing.
+**Fix.** At the limit, a connection that has been silent for 1.5 s yields to a new client, and the refusal tells that client when this can first be so ([journal](../many-connections.md#failover)).
+The replicas still converge on the same clients: one that was only paused redials, and displaces the newest.
 
-**Test.** `TestClientReplacesThoseOfAFailedHostAtOnce` in `internal/replica/clientapi` is an expected failure that depends on timing.
+**Cost.** A replacement that starts at the moment of the failure still waits for 1.5 s, since no replica can know sooner.
+
+**Test.** `TestClientsReplaceThoseOfAFailedHostAtTheirFirstRedial` in `internal/replica/clientapi` fails without the fix. It replaces an expected failure that demanded service with no wait at all.

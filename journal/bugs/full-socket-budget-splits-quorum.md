@@ -12,7 +12,7 @@ Status: fixed. Rank 2. A regression of the [socket budget](client-stripes-stop-r
 It compares no start times between submitters, since one could then evict the others by stating early ones.
 With only that change, the tester's script ended with 223 ready clients, but fell to 3 during the restart (one run).
 So a client's redial delay also grows with each consecutive refusal. The script then ended with 223 ready clients in five runs. It failed in a sixth, which shared its cores with the linter and the tests, with 174 at its end.
-The loss during the restart [remains open](redials-exceed-handshake-table.md), and the runs vary too much to show what the longer delay gains.
+The loss during the restart [was fixed later](redials-exceed-handshake-table.md), and the runs vary too much to show what the longer delay gains.
 
 **Cost.** At a full budget, a new client of a submitter with few connections evicts a working one of the submitter with the most.
 A client that has been refused for 20 s takes up to 2 s, instead of 250 ms, to get a connection that becomes free.

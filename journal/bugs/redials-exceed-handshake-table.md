@@ -1,6 +1,6 @@
 # At a low descriptor limit, clients that redial together evict each other's handshakes
 
-Status: open. Rank 2. A regression of the [socket budget](client-stripes-stop-replicas.md).
+Status: fixed. Rank 2. A regression of the [socket budget](client-stripes-stop-replicas.md).
 
 **Found by** a model that tested that fix on real processes. It is what remains of [another bug](full-socket-budget-splits-quorum.md).
 
@@ -12,6 +12,8 @@ From 4,224 descriptors on it has 512 entries, as before the socket budget.
 
 **Tried.** With 512 entries, all 223 clients stayed ready in both of two runs. We did not keep that: together with the sockets of submitters, readers and peers, it exceeds 1,024 descriptors, and a replica that cannot open a file stops.
 
-**Left to try.** Let handshakes use the free part of the socket budget, which is empty after a restart.
+**Fix.** A replica needs 4,000 descriptors, and reserves a fixed 1,024 of them for handshakes ([journal](../many-connections.md#descriptors)). At that minimum it admits 720 clients, which can all redial together.
 
-**Test.** `TestClientsWithinTheSocketBudgetCanRedialTogether` in `internal/network/transport` is expected to fail.
+**Cost.** A host with a lower hard limit must raise it. Over 1,024 simultaneous handshakes still evict each other, which takes more than twice the target's 400 clients.
+
+**Test.** `TestClientsWithinTheSocketBudgetCanRedialTogether` in `internal/network/transport`, now at the lowest limit that a replica accepts, and `TestReplicaNeedsTheMinimumLimit` in `internal/platform/descriptors`.

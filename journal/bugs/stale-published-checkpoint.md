@@ -18,7 +18,7 @@ Status: fixed. Rank 2.
 
 **What remains.** The limit of 100 ms holds from one cycle after a party stops. In that cycle, and beside two neighbours that send useless signatures, it is still 300 ms. No promise depends on it.
 
-**Cost.** With parties down, the cluster still runs ten sessions a second. The test's limit on sessions changed accordingly: from four for each party in 2.1 s, to one for each party and each slot. For seven parties both are 28. The former limit is [an expected failure](publisher-sessions-with-parties-down.md).
+**Cost.** With parties down, the cluster still runs ten sessions a second. The test's limit on sessions changed accordingly: from four for each party in 2.1 s, to one for each party and each slot. For seven parties both are 28. The former limit was [given up](publisher-sessions-with-parties-down.md).
 
 **Tests.** `TestPublisherKeepsItsDeadlineWithFewSessions` is back with its original workload and limits. It, `TestPublishersShareSessionsAndEachSufficesAlone` with 100 ms in every case, and
 `TestSlotsOfStoppedPartiesAreTakenOverAfterOneCycle` fail without the fix.

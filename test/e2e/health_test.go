@@ -62,13 +62,13 @@ func TestHealthReports(t *testing.T) {
 	t.Run("SIGHUP and idle readers stop no server", func(t *testing.T) {
 		party := running.GetParty(1)
 		party.Replica.Kill()
-		party.Replica.Command = append([]string{"/bin/sh", "-c", `ulimit -n 512 && exec "$@"`, "sh"}, party.Replica.Command...)
+		party.Replica.Command = append([]string{"/bin/sh", "-c", `ulimit -n 4000 && exec "$@"`, "sh"}, party.Replica.Command...)
 		cluster.RequireNoError(t, party.Start())
 		running.WaitForParties(t, protocol.AllParties)
 		for _, process := range party.ListProcesses() {
 			cluster.RequireNoError(t, syscall.Kill(process.GetPID(), syscall.SIGHUP))
 		}
-		for range 600 {
+		for range 4100 {
 			conn, err := net.Dial("tcp", strings.TrimPrefix(party.PublicURL, "http://"))
 			cluster.RequireNoError(t, err)
 			defer conn.Close()

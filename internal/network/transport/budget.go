@@ -3,6 +3,9 @@ package transport
 import (
 	"context"
 	"sync"
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -11,18 +14,29 @@ const (
 	// A connection's further stripe must also leave 1/stripeHeadroomDivisor of the budget for each
 	// that it has. So the stripes of new connections decrease gradually as the budget fills.
 	stripeHeadroomDivisor = 4 * maxStripeCount
+	// Among more than maxEagerConnections, only the busy connections get stripes. Hundreds of
+	// clients that start together would otherwise make over 10,000 handshakes with each listener.
+	maxEagerConnections = 16
+	// stripingRate is the number of connections a second, and at once, that may open their stripes.
+	// A returning party would otherwise spend its first seconds on their handshakes.
+	stripingRate = 4
 )
 
 // SocketBudget bounds the file descriptors of several accepted connections. It is safe for concurrent use.
 type SocketBudget struct {
 	getLimit func() int
+	striping *rate.Limiter
+	// connectionCount includes a connection that AddConnection has failed for, until it ends.
+	connectionCount atomic.Int64
 
 	mutex     sync.Mutex // guards usedCount
 	usedCount int
 }
 
 // NewSocketBudget calls getLimit for each socket, since a running process's descriptor limit can change.
-func NewSocketBudget(getLimit func() int) *SocketBudget { return &SocketBudget{getLimit: getLimit} }
+func NewSocketBudget(getLimit func() int) *SocketBudget {
+	return &SocketBudget{getLimit: getLimit, striping: rate.NewLimiter(stripingRate, stripingRate)}
+}
 
 // AddConnection charges the sockets of conn to b until conn ends. A handler calls it before its
 // first Receive, and closes conn if it returns false, which means that b is exhausted.
@@ -30,6 +44,8 @@ func (b *SocketBudget) AddConnection(conn *Conn) bool {
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()
 	conn.socketBudget = b
+	b.connectionCount.Add(1)
+	context.AfterFunc(conn.ctx, func() { b.connectionCount.Add(-1) })
 	return b.reserveSocket(conn.ctx, 0)
 }
 
@@ -45,6 +61,11 @@ func (b *SocketBudget) ReplaceConnection(evicted, conn *Conn) bool {
 	b.usedCount++ // It exceeds the limit until the sockets of evicted are released.
 	context.AfterFunc(conn.ctx, b.releaseSocket)
 	return true
+}
+
+// allowStriping reports whether a connection may open its stripes now.
+func (b *SocketBudget) allowStriping(isBusy bool) bool {
+	return (isBusy || b.connectionCount.Load() <= maxEagerConnections) && b.striping.Allow()
 }
 
 // reserveSocket reserves one more socket, until ctx ends, for a connection that has socketCount.

@@ -26,7 +26,8 @@ func TestStripesLeaveSocketsForNewConnections(t *testing.T) {
 	endpoint := startDistantServer(t, testRoundTrip, func(conn *Conn) {
 		if budget.AddConnection(conn) {
 			// The idle timeout of Receive must not end the test's connections, which send no keepalive.
-			conn.allowStripes()
+			conn.reader.isStriped.Store(true)
+			conn.sendMarker(stripingMarker)
 			<-conn.ctx.Done()
 		}
 	})
@@ -58,7 +59,7 @@ func TestStripesLeaveSocketsForNewConnections(t *testing.T) {
 }
 
 func TestSocketBudgetReducesStripesGradually(t *testing.T) {
-	const limit = 31680 // of a replica with 65,536 descriptors
+	const limit = 31488 // of a replica with 65,536 descriptors
 	budget := NewSocketBudget(func() int { return limit })
 	for connectionCount := 1; connectionCount <= 1024; connectionCount++ {
 		socketCount := 0
@@ -108,5 +109,36 @@ func TestDialerStopsJoiningAfterARefusal(t *testing.T) {
 	conn.SendFrame([]byte("frame"))
 	if frame := <-frames; string(frame) != "frame" || len(conn.getStripes()) != 1 {
 		t.Errorf("received %q on %d stripes, expected the sent frame on one", frame, len(conn.getStripes()))
+	}
+}
+
+func TestAmongManyConnectionsOnlyTheBusyOnesGetStripes(t *testing.T) {
+	budget := NewSocketBudget(func() int { return 1000 })
+	budget.connectionCount.Store(maxEagerConnections)
+	endpoint := startDistantServer(t, fullStripingRoundTrip, func(conn *Conn) {
+		budget.AddConnection(conn)
+		echoFrames(conn)
+	})
+	for frameSize, expected := range map[int]bool{100: false, 1 << 20: true} {
+		conn := assert.RequireValue(dialAs(t, "client", endpoint, LaneClient))
+		for range 4 {
+			conn.SendFrame(make([]byte, frameSize))
+			assert.RequireValue(conn.ReceiveFrame())
+		}
+		if isStriped := conn.reader.isStriped.Load(); isStriped != expected {
+			t.Errorf("after frames of %d bytes, isStriped is %t, expected %t", frameSize, isStriped, expected)
+		}
+	}
+}
+
+func TestBusyConnectionsOpenTheirStripesInTurn(t *testing.T) {
+	budget, allowedCount, startTime := NewSocketBudget(func() int { return 1000 }), 0, time.Now()
+	for range 400 {
+		if budget.allowStriping(true) {
+			allowedCount++
+		}
+	}
+	if limit := int(stripingRate * (1 + time.Since(startTime).Seconds())); allowedCount < stripingRate || allowedCount > limit {
+		t.Errorf("%d connections may open their stripes, expected %d to %d", allowedCount, stripingRate, limit)
 	}
 }

@@ -71,16 +71,19 @@ type Conn struct {
 	roundTrip time.Duration
 	// dialStripes is nil on the listener's side.
 	dialStripes func()
+	// handshakes is nil on the dialer's side.
+	handshakes *handshakeTable
 
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
 	reader      chunkReader // owned by the receiving goroutine
-	hasReceived bool        // likewise
 	isReceiving atomic.Bool
 	// idleTickCount is the number of keepalive intervals that the receiver has waited for.
 	idleTickCount atomic.Int64
 	lastReadAt    atomic.Int64 // nanoseconds after processStart
+	// intervalBytes counts the payload received in the current keepalive interval.
+	intervalBytes atomic.Int64
 
 	// The writer sets isCongested.
 	isCongested atomic.Bool
@@ -115,6 +118,7 @@ func (i *Identity) newConn(ctx context.Context, first *stripe) *Conn {
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	c.reader = chunkReader{conn: c, current: first, arrivals: make(chan *stripe, maxStripeCount)}
 	c.SetLimits(Limits{})
+	c.recordRead(0)
 	c.stripes = []*stripe{first}
 	context.AfterFunc(c.ctx, first.closeSocket)
 	go func() { c.cancel((&chunkWriter{conn: c}).writeFrames()) }()
@@ -278,10 +282,7 @@ func (c *Conn) sendMarker(marker uint32) {
 // ReceiveFrame returns the next frame, which the caller owns. Any error ends
 // the connection.
 func (c *Conn) ReceiveFrame() ([]byte, error) {
-	if !c.hasReceived {
-		c.hasReceived = true
-		c.allowStripes()
-	}
+	c.allowStripes()
 	c.isReceiving.Store(true)
 	defer c.isReceiving.Store(false)
 	frame, err := c.readFrame()

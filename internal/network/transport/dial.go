@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"net"
 	"sync/atomic"
 	"time"
@@ -23,16 +22,9 @@ const (
 	// maxConcurrentJoins bounds the handshakes of one connection's stripes.
 	maxConcurrentJoins = 16
 	maxJoinAttempts    = 5
-	// All dialers together open the stripes of about fullStripingDialerCount connections at once.
-	// A returning party would otherwise spend its first second on their handshakes.
-	fullStripingDialerCount = 4
 	// A redial follows after 1/outageDivisor of the outage so far, which is a small part
 	// of the time that a peer needs to catch up after that outage.
 	outageDivisor = 64
-	// A replica refuses a client by closing its connection before the first byte. Each consecutive refusal after the first
-	// adds refusalDelayStep to the redial delay, or the handshakes of excess clients would keep the others from reconnecting.
-	refusalDelayStep = 100 * time.Millisecond
-	maxRefusalDelay  = 2 * time.Second
 )
 
 var errStripeRefused = errors.New("the listener has no socket for another stripe")
@@ -45,9 +37,6 @@ type Endpoint struct {
 	Key             ed25519.PublicKey
 	// AcceptsAnyKey is for a dialer that sends no secret and verifies all that it receives.
 	AcceptsAnyKey bool
-	// GetLoadShare, unless nil, returns this dialer's fraction of the load of all the
-	// listener's dialers. With a small one it opens most of its stripes slowly.
-	GetLoadShare func() float64
 }
 
 // Dial connects to endpoint on lane. The connection ends with ctx.
@@ -77,7 +66,7 @@ func (i *Identity) Dial(ctx context.Context, endpoint Endpoint, lane Lane) (_ *C
 }
 
 func (i *Identity) dialStripe(ctx context.Context, endpoint Endpoint, offered ...Lane) (*stripe, error) {
-	handshakeCtx, cancel := context.WithTimeout(ctx, health.ResponseTimeout)
+	handshakeCtx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	tcpConn, err := connectTCP(handshakeCtx, endpoint.Address)
 	if err != nil {
@@ -104,7 +93,7 @@ func connectTCP(ctx context.Context, address string) (net.Conn, error) {
 		conn net.Conn
 		err  error
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithTimeout(ctx, health.ResponseTimeout)
 	defer cancel()
 	results := make(chan result)
 	for {
@@ -133,13 +122,8 @@ func (i *Identity) joinStripes(conn *Conn, endpoint Endpoint, token joinToken) {
 	var joins errgroup.Group
 	var isRefused atomic.Bool
 	joins.SetLimit(maxConcurrentJoins)
-	joinCount := conn.lane.getStripeCount(conn.roundTrip) - 1
-	immediateCount := joinCount
-	if endpoint.GetLoadShare != nil {
-		immediateCount = int(math.Ceil(float64(joinCount) * fullStripingDialerCount * endpoint.GetLoadShare()))
-	}
-	for index := range joinCount {
-		if isRefused.Load() || index >= immediateCount && wait.SleepFor(conn.ctx, keepaliveInterval) != nil {
+	for range conn.lane.getStripeCount(conn.roundTrip) - 1 {
+		if isRefused.Load() {
 			return
 		}
 		joins.Go(func() (err error) {
@@ -185,7 +169,6 @@ func (i *Identity) joinStripe(conn *Conn, endpoint Endpoint, token joinToken) er
 func (i *Identity) Maintain(ctx context.Context, endpoint Endpoint, lane Lane, logger *slog.Logger, handle func(*Conn)) {
 	outageStart := time.Now()
 	versionWarnings := rate.Sometimes{Interval: versionWarningInterval}
-	refusalCount := 0
 	for ctx.Err() == nil {
 		startTime := time.Now()
 		conn, err := i.Dial(ctx, endpoint, lane)
@@ -194,11 +177,6 @@ func (i *Identity) Maintain(ctx context.Context, endpoint Endpoint, lane Lane, l
 			handle(conn)
 			conn.Close()
 			err = context.Cause(conn.Context())
-			if lane == LaneClient && conn.lastReadAt.Load() == 0 {
-				refusalCount++
-			} else {
-				refusalCount = 0
-			}
 		}
 		if _, isMismatch := errors.AsType[*VersionError](err); isMismatch {
 			versionWarnings.Do(func() { logger.Warn("incompatible peer", "error", err) })
@@ -210,8 +188,11 @@ func (i *Identity) Maintain(ctx context.Context, endpoint Endpoint, lane Lane, l
 		if time.Since(startTime) > time.Second {
 			outageStart = time.Now()
 		}
-		refusalDelay := min(time.Duration(refusalCount-1)*refusalDelayStep, maxRefusalDelay)
-		_ = wait.SleepFor(ctx, max(getRedialDelay(time.Since(outageStart)), refusalDelay))
+		delay := getRedialDelay(time.Since(outageStart))
+		if refusal, isRefusal := errors.AsType[*Refusal](err); isRefusal {
+			delay = max(refusal.RedialDelay, health.MinRetryDelay)
+		}
+		_ = wait.SleepFor(ctx, delay)
 	}
 }
 

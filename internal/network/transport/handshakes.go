@@ -9,8 +9,9 @@ import (
 	"github.com/purlane/custody/internal/platform/descriptors"
 )
 
-// maxPendingHandshakes bounds the memory and descriptors held for unauthenticated peers.
-const maxPendingHandshakes = 512
+// handshakeTimeout is long, because a host that hundreds of handshakes saturate would otherwise repeat
+// them all, and never finish. The table bounds their number.
+const handshakeTimeout = 2 * idleTimeout
 
 // handshakeTable holds the connections whose handshake is in progress. When it is
 // full, the source with the most of them loses its oldest, so that stalled
@@ -39,7 +40,7 @@ func (t *handshakeTable) addConnection(conn net.Conn) {
 	source := getSource(conn)
 	t.pending = append(t.pending, pendingHandshake{conn, source})
 	t.counts[source]++
-	if len(t.pending) <= descriptors.GetHandshakeLimit(maxPendingHandshakes) {
+	if len(t.pending) <= descriptors.HandshakeLimit {
 		return
 	}
 	evictedIndex, highestCount := 0, 0

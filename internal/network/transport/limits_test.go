@@ -70,7 +70,7 @@ func TestStalledHandshakesDisplaceOnlyTheirOwnSource(t *testing.T) {
 	table := handshakeTable{counts: make(map[netip.Prefix]int)}
 	honest := &remoteConn{address: netip.MustParseAddr("192.0.2.1")}
 	table.addConnection(honest)
-	limit := descriptors.GetHandshakeLimit(maxPendingHandshakes)
+	limit := descriptors.HandshakeLimit
 	stalled := make([]*remoteConn, 3*limit)
 	address := netip.MustParseAddr("2001:db8::")
 	for index := range stalled {
@@ -91,7 +91,7 @@ func TestStalledHandshakesDisplaceOnlyTheirOwnSource(t *testing.T) {
 
 func TestPeerConnectsWhileHandshakeTableIsFull(t *testing.T) {
 	endpoint := startServer(t, echoFrames)
-	for range 3 * maxPendingHandshakes {
+	for range 3 * descriptors.HandshakeLimit {
 		defer assert.RequireValue(net.Dial("tcp", endpoint.Address)).Close()
 	}
 	if _, err := dialAs(t, "client", endpoint, LaneClient); err != nil {

@@ -9,22 +9,33 @@ import (
 
 const (
 	keepaliveInterval = time.Second
+	// A peer counts as silent after silenceTimeout, when its keepalive is overdue by half an interval.
+	silenceTimeout = keepaliveInterval * 3 / 2
 	// idleTimeout ends a connection whose peer sends nothing.
 	idleTimeout = 4 * time.Second
 )
 
 var errIdle = fmt.Errorf("peer sent nothing for %s", idleTimeout)
 
-// IsSilent reports whether the peer's keepalive is overdue by half an interval or
-// more. That shows a paused peer well before idleTimeout ends the connection.
-func (c *Conn) IsSilent() bool { return c.GetSilence() > keepaliveInterval*3/2 }
+// IsSilent shows a paused peer well before idleTimeout ends the connection.
+func (c *Conn) IsSilent() bool { return c.GetSilence() > silenceTimeout }
+
+// GetTimeUntilSilent returns 0 if the receiving goroutine is waiting for a silent peer,
+// and otherwise the least time after which that can be so.
+func (c *Conn) GetTimeUntilSilent() time.Duration {
+	if !c.isReceiving.Load() {
+		return silenceTimeout
+	}
+	return max(silenceTimeout-c.GetSilence(), 0)
+}
 
 // GetSilence returns the time since the receiving goroutine last read a byte.
 func (c *Conn) GetSilence() time.Duration {
 	return time.Since(processStart) - time.Duration(c.lastReadAt.Load())
 }
 
-func (c *Conn) recordRead() {
+func (c *Conn) recordRead(byteCount int) {
+	c.intervalBytes.Add(int64(byteCount))
 	c.idleTickCount.Store(0)
 	c.lastReadAt.Store(int64(time.Since(processStart)))
 }
@@ -38,6 +49,7 @@ var processStart = time.Now()
 func (c *Conn) monitorLiveness() {
 	for wait.SleepUntil(c.ctx, time.Now().Truncate(keepaliveInterval).Add(keepaliveInterval)) == nil {
 		c.sendMarker(keepaliveMarker)
+		c.intervalBytes.Store(0)
 		if c.isReceiving.Load() && c.idleTickCount.Add(1) > int64(idleTimeout/keepaliveInterval) {
 			c.cancel(errIdle)
 		}

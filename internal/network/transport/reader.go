@@ -32,7 +32,7 @@ func (r *chunkReader) Read(buffer []byte) (size int, _ error) {
 	if r.err == nil {
 		size, r.err = r.current.tlsConn.Read(buffer[:min(int64(len(buffer)), r.current.unreadBytes)])
 		r.current.unreadBytes -= int64(size)
-		r.conn.recordRead()
+		r.conn.recordRead(size)
 	}
 	return size, r.err
 }
@@ -42,7 +42,11 @@ func (r *chunkReader) advanceChunk() error {
 	if !r.isStriped.Load() {
 		r.nextSequence++
 		r.claimedSequence.Store(r.nextSequence)
-		return r.current.readHeader()
+		err := r.current.readHeader()
+		if err == nil && r.current.unreadBytes == 0 && r.current.sequence != 0 {
+			return decodeRefusal(r.current.sequence)
+		}
+		return err
 	}
 	go r.awaitChunk(r.current)
 	for {

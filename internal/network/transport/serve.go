@@ -90,6 +90,7 @@ func (s *server) serveSocket(ctx context.Context, tcpConn net.Conn) error {
 	}
 	accepted.socket.enableReadBuffer()
 	conn := s.identity.newConn(ctx, accepted)
+	conn.handshakes = &s.handshakes
 	defer conn.Close()
 	s.mutex.Lock()
 	s.conns[token] = conn
@@ -103,7 +104,7 @@ func (s *server) serveSocket(ctx context.Context, tcpConn net.Conn) error {
 
 // completeHandshake returns the token of the Conn that accepted starts or joins.
 func (s *server) completeHandshake(ctx context.Context, accepted *stripe) (token joinToken, err error) {
-	ctx, cancel := context.WithTimeout(ctx, health.ResponseTimeout)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, accepted.closeSocket)()
 	if err := accepted.tlsConn.Handshake(); err != nil {

@@ -23,6 +23,10 @@ const (
 	// A TLS 1.3 record adds tlsRecordOverhead bytes to at most tlsRecordSize.
 	tlsRecordSize     = 16 << 10
 	tlsRecordOverhead = 22
+	// A connection is busy once it has received busyIntervalBytes in a keepalive interval. That is half of what CUBIC
+	// carries on one socket at 1% loss and a round trip of 64 ms. The sent bytes do not count, because
+	// every new client gets a burst of keys and nonce commitments.
+	busyIntervalBytes = 128 << 10
 )
 
 type chunkBuffer [maxChunkSize + maxChunkSize/tlsRecordSize*tlsRecordOverhead]byte
@@ -84,9 +88,9 @@ func (s *stripe) writeProbe() error {
 }
 
 // writeRefusal ignores an error, after which the dialer only repeats its attempt.
-func (s *stripe) writeRefusal() {
+func (s *stripe) writeRefusal(sequence uint32) {
 	header := make([]byte, chunkHeaderSize)
-	binary.BigEndian.PutUint32(header, refusalSequence)
+	binary.BigEndian.PutUint32(header, sequence)
 	_, _ = s.tlsConn.Write(header)
 }
 
@@ -104,9 +108,15 @@ func (s *stripe) readHeader() error {
 	return nil
 }
 
-// allowStripes runs at the first Receive, when the handler has set its limits.
+// allowStripes runs at each Receive, and so after the handler has set its limits.
 func (c *Conn) allowStripes() {
-	if c.dialStripes == nil && !c.getLimits().IsSingleSocket && c.lane.getStripeCount(c.roundTrip) > 1 {
+	if c.dialStripes != nil || c.reader.isStriped.Load() || c.lane.getStripeCount(c.roundTrip) == 1 {
+		return
+	}
+	c.mutex.Lock()
+	isSingleSocket, budget := c.limits.IsSingleSocket, c.socketBudget
+	c.mutex.Unlock()
+	if !isSingleSocket && (budget == nil || budget.allowStriping(c.intervalBytes.Load() >= busyIntervalBytes)) {
 		c.reader.isStriped.Store(true)
 		c.sendMarker(stripingMarker)
 	}
@@ -126,7 +136,7 @@ func (c *Conn) addStripe(s *stripe) {
 	isAdmitted := c.reader.isStriped.Load() && !c.limits.IsSingleSocket && len(c.stripes) < lanes[c.lane].maxStripeCount
 	if isAdmitted && c.socketBudget != nil && !c.socketBudget.reserveSocket(c.ctx, len(c.stripes)) {
 		isAdmitted = false
-		s.writeRefusal()
+		s.writeRefusal(refusalSequence)
 	}
 	// The probe confirms the stripe to the dialer. The socket's buffer is empty, so it does not block.
 	if !isAdmitted || s.writeProbe() != nil {

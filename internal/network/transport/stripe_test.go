@@ -56,23 +56,6 @@ func TestStripedFramesArriveInOrder(t *testing.T) {
 	}
 }
 
-func TestDialerWithSmallLoadShareDefersStripes(t *testing.T) {
-	identity, _ := newTestIdentity(t, "client")
-	identity.measureRoundTrip = func(*socket) time.Duration { return testRoundTrip }
-	endpoint := startDistantServer(t, testRoundTrip, echoFrames)
-	endpoint.GetLoadShare = func() float64 { return 1.0 / 30 }
-	start := time.Now()
-	conn := assert.RequireValue(identity.Dial(t.Context(), endpoint, LaneClient))
-	go forwardFrames(conn, nil)
-	const immediateStripeCount = 4
-	for len(conn.getStripes()) <= immediateStripeCount && conn.ctx.Err() == nil {
-		time.Sleep(time.Millisecond)
-	}
-	if elapsed := time.Since(start); elapsed < keepaliveInterval || conn.ctx.Err() != nil {
-		t.Errorf("stripe %d joined after %s with error %v, expected at least %s", immediateStripeCount+1, elapsed, conn.ctx.Err(), keepaliveInterval)
-	}
-}
-
 func TestFailureOfOneStripeEndsTheConnection(t *testing.T) {
 	conn, received := dialDistantServer(t, LaneClient)
 	conn.getStripes()[3].closeSocket()

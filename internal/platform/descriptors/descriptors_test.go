@@ -1,22 +1,35 @@
 package descriptors
 
 import (
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/purlane/custody/test/assert"
 )
 
-func TestSocketLimitsLeaveDescriptorsForFilesAndPeers(t *testing.T) {
+func setLimit(t *testing.T, limit int) {
 	var original syscall.Rlimit
 	assert.RequireNoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &original))
-	defer func() { assert.RequireNoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &original)) }()
-	for _, limit := range []uint64{1024, 4096, 16384, 65536} {
-		limit = min(limit, original.Max)
-		assert.RequireNoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: limit, Max: original.Max}))
-		socketCount := GetSubmitterSocketLimit() + GetPublicConnectionLimit(1<<20) + GetHandshakeLimit(512)
-		if socketCount < int(limit)/2 || socketCount > int(limit)*3/4 {
-			t.Errorf("sockets may take %d of %d descriptors, expected a half to three quarters", socketCount, limit)
+	t.Cleanup(func() { assert.RequireNoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &original)) })
+	assert.RequireNoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: min(uint64(limit), original.Max), Max: original.Max}))
+}
+
+func TestSocketLimitsLeaveDescriptorsForFilesAndPeers(t *testing.T) {
+	const minClientCount, minFreeCount = 400, 1536
+	for _, limit := range []int{MinReplicaLimit, 4095, 16384, 65536} {
+		setLimit(t, limit)
+		assert.RequireNoError(t, CheckReplicaLimit())
+		clientCount := GetReplicaConnectionLimit()
+		if freeCount := getLimit() - 2*clientCount - HandshakeLimit; clientCount < minClientCount || freeCount < minFreeCount {
+			t.Errorf("%d descriptors admit %d clients and leave %d, expected at least %d and %d", getLimit(), clientCount, freeCount, minClientCount, minFreeCount)
 		}
+	}
+}
+
+func TestReplicaNeedsTheMinimumLimit(t *testing.T) {
+	setLimit(t, MinReplicaLimit-1)
+	if err := CheckReplicaLimit(); err == nil || !strings.Contains(err.Error(), "is 3999, expected at least 4000") {
+		t.Errorf("got the error %v, expected one with both limits", err)
 	}
 }

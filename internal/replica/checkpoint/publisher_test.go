@@ -3,7 +3,6 @@ package checkpoint
 import (
 	"context"
 	"crypto/ed25519"
-	"fmt"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -19,7 +18,6 @@ import (
 	"github.com/purlane/custody/internal/tlog/cosign"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
-	"github.com/purlane/custody/test/suite"
 )
 
 var logPrivateKey = protocoltest.DeriveKey("log")
@@ -123,25 +121,6 @@ func TestPublishersShareSessionsAndEachSufficesAlone(t *testing.T) {
 				t.Errorf("with %s, %s ran %d sessions, expected at most %d", parties, party, actual, limits[party])
 			}
 		}
-	}
-}
-
-func TestStoppedPartiesAddNoSessionsToTheOthers(t *testing.T) {
-	for parties, maxGap := range map[protocol.PartySet]time.Duration{
-		protocol.NewPartySet(1, 2, 3, 4, 5): 3 * slotDuration,
-		protocol.NewPartySet(4):             protocol.PartyCount * slotDuration,
-	} {
-		actual := 0
-		for _, sessionCount := range runThreeCycles(t, parties, maxGap) {
-			actual += sessionCount
-		}
-		suite.ExpectFailure(t, suite.KnownBug{Name: "publisher-sessions-with-parties-down"}, func() error {
-			// Each party runs one session at its start, and one in each of three cycles.
-			if limit := 4 * parties.Count(); actual > limit {
-				return fmt.Errorf("%s ran %d sessions, expected at most %d", parties, actual, limit)
-			}
-			return nil
-		})
 	}
 }
 

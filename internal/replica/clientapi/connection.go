@@ -99,7 +99,7 @@ func (c *connection) sendKeys(query *wire.KeyQuery) error {
 			addKey(id, key.GroupKey, key.Holders)
 		}
 	}
-	if query.ListsGrantedKeys && c.submitterID != "" {
+	if query.ListsGrantedKeys && c.submitterID != "" && c.server.keyHints.Allow() {
 		for _, key := range machine.ListKeys(0, wire.MaxQueriedKeys) {
 			if _, isGranted := machine.FindGrantedKey(c.submitterID, []byte(key.ID)); isGranted {
 				list.GrantedKeyIds = append(list.GrantedKeyIds, key.ID)

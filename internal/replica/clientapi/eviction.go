@@ -61,12 +61,13 @@ func selectLowestPriority(conns []*transport.Conn) *transport.Conn {
 	return newest
 }
 
-// findObsolete returns one of a group's conns, which are in order of arrival, whose key has been rotated or whose client has redialed, or nil.
+// findObsolete returns one of a group's conns, which are in order of arrival, or nil. Its key has been rotated,
+// or its client has redialed or is silent. A silent client that was only paused gets its connection back when it redials.
 func findObsolete(conns []*transport.Conn) *transport.Conn {
 	for index, conn := range conns {
 		id := conn.GetPeerInstance().ID
 		isSameClient := func(other *transport.Conn) bool { return id != "" && other.GetPeerInstance().ID == id }
-		if !conn.GetPeerKey().Equal(conns[len(conns)-1].GetPeerKey()) || slices.ContainsFunc(conns[index+1:], isSameClient) {
+		if !conn.GetPeerKey().Equal(conns[len(conns)-1].GetPeerKey()) || slices.ContainsFunc(conns[index+1:], isSameClient) || conn.GetTimeUntilSilent() == 0 {
 			return conn
 		}
 	}
@@ -80,4 +81,19 @@ func getStartTime(conn *transport.Conn) int64 {
 		return math.MaxInt64
 	}
 	return instance.StartTime
+}
+
+// buildRefusal lets a client redial just when a connection of its group can first be silent. So it
+// replaces a failed client without further delay, and makes about one handshake a second otherwise.
+func (s *Server) buildRefusal(groupName string, isBudgetFull bool) *transport.Refusal {
+	refusal := &transport.Refusal{Cause: transport.CauseTooManyClients, RedialDelay: transport.MaxRedialDelay}
+	if isBudgetFull {
+		refusal.Cause = transport.CauseNoSocket
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, conn := range s.groups[groupName].conns {
+		refusal.RedialDelay = min(refusal.RedialDelay, conn.GetTimeUntilSilent())
+	}
+	return refusal
 }

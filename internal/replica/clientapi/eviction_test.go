@@ -1,6 +1,7 @@
 package clientapi
 
 import (
+	"context"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
@@ -15,7 +16,6 @@ import (
 	"github.com/purlane/custody/internal/protocol/protocoltest"
 	"github.com/purlane/custody/internal/replica/relay/relaytest"
 	"github.com/purlane/custody/test/assert"
-	"github.com/purlane/custody/test/suite"
 )
 
 // connectClients returns count connections of "backend", each of another identity, after a Pong on each.
@@ -98,15 +98,41 @@ func TestClientWithASlowClockIsEvictedFirst(t *testing.T) {
 	checkAllAreServed(t, append(clients, f.connectClients(1)...))
 }
 
-func TestClientReplacesThoseOfAFailedHostAtOnce(t *testing.T) {
+// dialRefused returns the refusal of a new client, or nil if it is served.
+func (f *fixture) dialRefused(label string) *transport.Refusal {
+	c := f.dialAs(label)
+	if c.exchangePing() != nil {
+		return nil
+	}
+	refusal, isRefusal := errors.AsType[*transport.Refusal](context.Cause(c.Context()))
+	if !isRefusal {
+		f.t.Fatalf("the connection ended with %v, expected a refusal", context.Cause(c.Context()))
+	}
+	return refusal
+}
+
+func TestRefusalNamesTheLimit(t *testing.T) {
+	for socketLimit, expected := range map[int]transport.RefusalCause{2: transport.CauseNoSocket, 100: transport.CauseTooManyClients} {
+		f := startFixture(t, func(server *Server) { server.sockets = transport.NewSocketBudget(func() int { return socketLimit }) })
+		f.connectClients(min(socketLimit, maxSubmitterConnections))
+		if refusal := f.dialRefused("backend"); refusal == nil || refusal.Cause != expected {
+			t.Errorf("with %d sockets, the refusal is %#v, expected cause %d", socketLimit, refusal, expected)
+		}
+	}
+}
+
+// A client waits for at most transport.MaxRedialDelay, which is far below the idle timeout of the silent connections.
+func TestClientsReplaceThoseOfAFailedHostAtTheirFirstRedial(t *testing.T) {
 	f := startFixture(t)
 	for range maxSubmitterConnections {
 		f.dialWithClockLag(0) // It never sends anything.
 	}
-	suite.ExpectFailure(t, suite.KnownBug{Name: "failover-waits-for-silent-clients", DependsOnTiming: true}, func() error {
-		if f.dialAs("backend").exchangePing() == nil {
-			return errors.New("the only running client is refused, expected it to be served")
-		}
-		return nil
-	})
+	f.waitForConnectionCount("backend", maxSubmitterConnections)
+	failedAt := time.Now()
+	if refusal := f.dialRefused("backend"); refusal != nil {
+		time.Sleep(refusal.RedialDelay + time.Millisecond)
+	}
+	clients := f.connectClients(1)
+	time.Sleep(time.Until(failedAt.Add(transport.MaxRedialDelay + 100*time.Millisecond)))
+	checkAllAreServed(t, append(clients, f.connectClients(maxSubmitterConnections-2)...))
 }

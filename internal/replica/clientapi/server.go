@@ -31,7 +31,7 @@ const (
 	// maxOpenSubmissionBytes is shared by all submitters.
 	maxOpenSubmissionBytes = 128 << 20
 	// These apply to each submitter, over all its connections. The first also applies to each retired key.
-	maxSubmitterConnections = 32
+	maxSubmitterConnections = wire.MaxSubmitterClients
 	maxSubmitterQueuedBytes = 48 << 20
 	maxConcurrentSubmits    = 16
 
@@ -45,6 +45,11 @@ const (
 	// rotated) keys, may have sent a frame above maxSmallFrameSize. That bounds their memory.
 	maxSmallFrameSize    = 128 << 10
 	maxLargeFrameSenders = 4
+
+	// A client that gets the list of its granted keys fetches them all, which is up to 400 kB. So the list
+	// goes to keyHintBurst clients at once and keyHintRate a second. The others fetch each key at its first use.
+	keyHintBurst = 16
+	keyHintRate  = 2
 
 	// retiredKeyPrefix starts no submitter ID.
 	retiredKeyPrefix = "retired/"
@@ -73,6 +78,7 @@ type Server struct {
 	submissionBudget *quota.Budget
 	load             loadTable
 	sockets          *transport.SocketBudget
+	keyHints         *rate.Limiter
 	socketWarnings   rate.Sometimes
 	clientWarnings   rate.Sometimes
 	failures         *prometheus.CounterVec
@@ -95,7 +101,8 @@ type connectionGroup struct {
 func NewServer(config Config) *Server {
 	server := &Server{
 		config: config, submissionBudget: quota.NewBudget(maxOpenSubmissionBytes), groups: make(map[string]*connectionGroup),
-		sockets: transport.NewSocketBudget(descriptors.GetSubmitterSocketLimit), socketWarnings: rate.Sometimes{Interval: time.Minute},
+		sockets: transport.NewSocketBudget(descriptors.GetReplicaConnectionLimit), socketWarnings: rate.Sometimes{Interval: time.Minute},
+		keyHints:          rate.NewLimiter(keyHintRate, keyHintBurst),
 		largeFrameSenders: make(map[bool][]*transport.Conn), clientWarnings: rate.Sometimes{Interval: time.Minute},
 		load: loadTable{loads: make(map[*connection]openLoad)},
 		failures: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
@@ -120,7 +127,7 @@ func (s *Server) ServeConnection(conn *transport.Conn) {
 	group, isBudgetFull := s.joinGroup(groupName, conn)
 	if isBudgetFull {
 		s.socketWarnings.Do(func() {
-			s.config.Logger.Warn("refusing submitters' connections; raise the file descriptor limit", "socket_limit", descriptors.GetSubmitterSocketLimit())
+			s.config.Logger.Warn("refusing submitters' connections; raise the file descriptor limit", "socket_limit", descriptors.GetReplicaConnectionLimit())
 		})
 	} else if group == nil {
 		s.clientWarnings.Do(func() {
@@ -128,6 +135,7 @@ func (s *Server) ServeConnection(conn *transport.Conn) {
 		})
 	}
 	if group == nil {
+		conn.Refuse(s.buildRefusal(groupName, isBudgetFull))
 		return
 	}
 	c.group = group

@@ -121,7 +121,7 @@ func (s *Server) SetSource(store *storage.Store, source Source, membership *prot
 
 // Serve answers requests on listener, which it closes. It returns nil once ctx ends.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	limitConnections, err := newConnectionLimiter(descriptors.GetPublicConnectionLimit(maxConnections))
+	limitConnections, err := newConnectionLimiter(min(descriptors.GetReplicaConnectionLimit(), maxConnections))
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
