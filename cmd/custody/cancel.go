@@ -23,11 +23,11 @@ func (*cancelCommand) Help() string {
 	return "Prints the proof as one line of JSON, which `custody verify` checks. " +
 		"Exit code 0: the ID is cancelled, and the payout may be issued under a new ID. " +
 		"Exit code 2: the ID is signed, and the line is its receipt. " +
-		"Exit code 3: the ID is logged with a payout of another amount, or to another payee, than the expected one. " +
+		"Exit code 3: the ID is logged with a payout of another amount, or to another valid IBAN, than the expected one. " +
 		"Exit code 1: nothing is decided, also if the logged payout differs but may pay the expected amount to the expected payee."
 }
 
-// conflictError means that the ID is proven to be logged with another amount or payee.
+// conflictError means that the ID is proven to be logged with another amount or IBAN.
 type conflictError struct{ requestID, difference string }
 
 func (e conflictError) Error() string {
@@ -38,29 +38,39 @@ func (e conflictError) Error() string {
 
 func (conflictError) ExitCode() int { return 3 }
 
-// buildRequest returns a request without a message if there is no --expected.
-func (c *cancelCommand) buildRequest(ctx context.Context) (client.Request, error) {
+// expectedRequest is the request to cancel. It has no message if there is no --expected.
+type expectedRequest struct {
+	client.Request
+	// objections means that the payout file may be misread, so that a difference from it proves nothing.
+	objections error
+}
+
+func (c *cancelCommand) buildRequest(ctx context.Context) (expectedRequest, error) {
 	if c.Expected == "" && c.Key == "" {
-		return client.Request{}, errors.New("--expected or --key is required")
+		return expectedRequest{}, errors.New("--expected or --key is required")
 	}
 	if c.Expected == "" {
-		return client.Request{RequestID: c.RequestID, KeyID: c.Key}, nil
+		return expectedRequest{Request: client.Request{RequestID: c.RequestID, KeyID: c.Key}}, nil
 	}
-	file, err := payoutfile.OpenFile(ctx, c.Expected, c.ExpectedFormat.buildOptions())
+	options, err := c.ExpectedFormat.buildOptions()
 	if err != nil {
-		return client.Request{}, err
+		return expectedRequest{}, err
+	}
+	file, err := payoutfile.OpenFile(ctx, c.Expected, options)
+	if err != nil {
+		return expectedRequest{}, err
 	}
 	defer file.Close()
-	request, err := file.FindRequest(c.RequestID)
+	row, err := file.FindRow(c.RequestID)
 	switch {
 	case err != nil:
-		return client.Request{}, err
-	case request == nil:
-		return client.Request{}, fmt.Errorf("%s has no payout with request_id %q", c.Expected, c.RequestID)
-	case c.Key != "" && c.Key != request.KeyID:
-		return client.Request{}, fmt.Errorf("--key is %q, but the payout in %s has key_id %q", c.Key, c.Expected, request.KeyID)
+		return expectedRequest{}, err
+	case row == nil:
+		return expectedRequest{}, fmt.Errorf("%s has no payout with request_id %q", c.Expected, c.RequestID)
+	case c.Key != "" && c.Key != row.KeyID:
+		return expectedRequest{}, fmt.Errorf("--key is %q, but the payout in %s has key_id %q", c.Key, c.Expected, row.KeyID)
 	}
-	return *request, file.CheckSingleReading(c.RequestID)
+	return expectedRequest{row.Request, file.Summary.Objections}, file.CheckSingleReading(c.RequestID)
 }
 
 func (c *cancelCommand) Run(ctx context.Context) error {
@@ -77,10 +87,14 @@ func (c *cancelCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer gateway.Close()
-	result, err := gateway.CancelRequest(ctx, request)
+	result, err := gateway.CancelRequest(ctx, request.Request)
 	if problem := client.AsError(err); err != nil && problem.Code == client.CodeRequestIDConflict {
+		if problem.LoggedRequestID != "" {
+			return fmt.Errorf("request_id %q is a UUID that is logged in the spelling %q, so nothing is decided and the payout must not be issued again; "+
+				"repeat the command with that spelling, which returns its receipt or its cancellation", request.RequestID, problem.LoggedRequestID)
+		}
 		if len(problem.LoggedMessage) == 0 {
-			return reportUnreadConflict(request, problem.LoggedKeyID)
+			return reportUnreadConflict(request.Request, problem.LoggedKeyID)
 		}
 		// The logged request has a receipt, which proves the message that is compared.
 		result, err = gateway.CancelRequest(ctx, client.Request{RequestID: request.RequestID, KeyID: problem.LoggedKeyID, Message: problem.LoggedMessage})
@@ -121,7 +135,7 @@ func reportUnreadConflict(request client.Request, loggedKeyID string) error {
 }
 
 // reportSigned prints signed unless it is evidently not the receipt of request.
-func reportSigned(request client.Request, signed *receipt.Receipt) error {
+func reportSigned(request expectedRequest, signed *receipt.Receipt) error {
 	relation := payoutfile.ComparePayouts(request.Message, signed.Message)
 	difference := receipt.DescribeDifference(request.Message, payoutfile.NormalizeMessage(signed.Message))
 	switch {
@@ -129,6 +143,9 @@ func reportSigned(request client.Request, signed *receipt.Receipt) error {
 		return fmt.Errorf("request_id %q is logged with key_id %q, expected %q, and its message was not compared with yours; "+
 			"repeat the command with --expected before you issue the payout again", request.RequestID, signed.KeyID, request.KeyID)
 	case request.Message == nil:
+	case relation == payoutfile.RelationOtherPayout && request.objections != nil:
+		return fmt.Errorf("request_id %q is logged with a payout that differs from its row: %s\n"+
+			"nothing is decided, because the payout file may be misread; repeat the command with the options that resolve this:\n%w", request.RequestID, difference, request.objections)
 	case relation == payoutfile.RelationOtherPayout:
 		return conflictError{request.RequestID, difference}
 	case relation == payoutfile.RelationUndecided:

@@ -70,9 +70,13 @@ func (c *monitorCommand) Run(ctx context.Context) error {
 		Client: client, StateDirectory: c.State, MaxAge: c.MaxAge, Metrics: registry,
 		EmitMembership: printer.PrintMembershipChange, LateAnswerTimeout: c.Timeout,
 	}
+	readOptions, err := c.ExpectedFormat.buildOptions()
+	if err != nil {
+		return err
+	}
 	if len(c.Keys) > 0 {
 		configuration.Keys = &monitor.KeyConfig{
-			IDs: c.Keys, ReceiptsFile: c.Receipts, ExpectedIDsFile: c.ExpectedIDs, ExpectedFile: c.Expected, ReadExpected: c.readExpected,
+			IDs: c.Keys, ReceiptsFile: c.Receipts, ExpectedIDsFile: c.ExpectedIDs, ExpectedFile: c.Expected, ReadExpected: newExpectedReader(readOptions),
 			NormalizeMessage: payoutfile.NormalizeMessage, GracePeriod: c.Grace, MaxLag: c.MaxLag, EmitEntries: printer.PrintEntries, EmitChanges: printer.PrintChanges,
 		}
 	}
@@ -105,8 +109,10 @@ func (c *monitorCommand) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (c *monitorCommand) readExpected(ctx context.Context, input io.Reader, visit func(requestID string, messageHash [sha256.Size]byte)) error {
-	return payoutfile.VisitMessageHashes(ctx, input, c.ExpectedFormat.buildOptions(), visit)
+func newExpectedReader(options payoutfile.ReadOptions) func(context.Context, io.Reader, func(string, [sha256.Size]byte)) error {
+	return func(ctx context.Context, input io.Reader, visit func(requestID string, messageHash [sha256.Size]byte)) error {
+		return payoutfile.VisitMessageHashes(ctx, input, options, visit)
+	}
 }
 
 // alertError ends a single pass that raised an alert.

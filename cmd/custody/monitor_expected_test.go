@@ -9,13 +9,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/purlane/custody/internal/payoutfile"
 	"github.com/purlane/custody/test/assert"
 )
 
 const expectedHeader = "request_id,key_id,amount,currency,beneficiary,reference\n"
 
 func listExpectedIDs(t *testing.T, text string) (requestIDs []string, err error) {
-	err = new(monitorCommand).readExpected(t.Context(), strings.NewReader(text), func(requestID string, _ [sha256.Size]byte) { requestIDs = append(requestIDs, requestID) })
+	err = newExpectedReader(payoutfile.ReadOptions{})(t.Context(), strings.NewReader(text), func(requestID string, _ [sha256.Size]byte) { requestIDs = append(requestIDs, requestID) })
 	return requestIDs, err
 }
 
@@ -68,7 +69,7 @@ func TestMonitorKeepsNoMessagesOfPayoutFile(t *testing.T) {
 		return int64(statistics.HeapAlloc)
 	}
 	before, visitCount := measureHeap(), 0
-	assert.RequireNoError(t, new(monitorCommand).readExpected(t.Context(), strings.NewReader(text.String()), func(string, [sha256.Size]byte) {
+	assert.RequireNoError(t, newExpectedReader(payoutfile.ReadOptions{})(t.Context(), strings.NewReader(text.String()), func(string, [sha256.Size]byte) {
 		if visitCount++; visitCount != 1 {
 			return
 		}

@@ -45,7 +45,11 @@ func (c *reconcileCommand) Run(ctx context.Context) error {
 			return fmt.Errorf("--day is %q, expected a date as YYYY-MM-DD", c.Day)
 		}
 	}
-	expected, err := openExpectedFiles(ctx, c.Expected, c.ExpectedFormat.buildOptions())
+	readOptions, err := c.ExpectedFormat.buildOptions()
+	if err != nil {
+		return err
+	}
+	expected, err := openExpectedFiles(ctx, c.Expected, readOptions)
 	if err != nil {
 		return err
 	}
@@ -105,7 +109,7 @@ func (f expectedFiles) closeFiles() {
 
 func (f expectedFiles) findMessage(requestID string) (message []byte, err error) {
 	for _, file := range f {
-		request, err := file.FindRequest(requestID)
+		request, err := file.FindRow(requestID)
 		switch {
 		case err != nil:
 			return nil, err

@@ -11,21 +11,24 @@ import (
 	"github.com/purlane/custody/internal/gateway/gatewayclient"
 	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/payoutfile"
+	"github.com/purlane/custody/internal/payoutfile/signing"
 	"github.com/purlane/custody/receipt"
 )
 
 // payoutFileFlags are the options of the commands that read a payout file.
 type payoutFileFlags struct {
+	Profile          string   `help:"A TOML file that says which columns make up each field, for a payout file with its own column names." placeholder:"FILE"`
 	DecimalSeparator string   `help:"Read every amount with a decimal point or comma. Without it, an amount such as 1,234 is refused." enum:",point,comma" default:"" placeholder:"point|comma"`
 	IgnoreColumn     []string `help:"State that this column has no bearing on the payment. Repeatable." sep:"none" placeholder:"NAME"`
-	UncheckedColumn  []string `help:"Ignore this column, and do not check its values even if its name is unknown. Repeatable." sep:"none" placeholder:"NAME"`
-	AcceptValue      []string `help:"State that this value in the payout file is correct, although it looks damaged or replaces another payee's payout. Repeatable." sep:"none" placeholder:"VALUE"`
+	AcceptValue      []string `help:"State that this value or title in the payout file is correct, although a check objects to it. Repeatable." sep:"none" placeholder:"VALUE"`
 }
 
-func (f *payoutFileFlags) buildOptions() payoutfile.ReadOptions {
-	return payoutfile.ReadOptions{
-		DecimalSeparator: payoutfile.DecimalSeparator(f.DecimalSeparator), IgnoredColumns: f.IgnoreColumn, UncheckedColumns: f.UncheckedColumn, AcceptedValues: f.AcceptValue,
+func (f *payoutFileFlags) buildOptions() (options payoutfile.ReadOptions, err error) {
+	options = payoutfile.ReadOptions{DecimalSeparator: payoutfile.DecimalSeparator(f.DecimalSeparator), IgnoredColumns: f.IgnoreColumn, AcceptedValues: f.AcceptValue}
+	if f.Profile != "" {
+		options.Profile, err = payoutfile.LoadProfile(f.Profile)
 	}
+	return options, err
 }
 
 type signCommand struct {
@@ -38,15 +41,17 @@ type signCommand struct {
 	SkipVoidCheck bool            `help:"Do not ask the public log whether the rows are void. Exit code 0 then does not mean that a bank will pay them."`
 	DryRun        bool            `help:"Validate the file and print its messages, without signing. With --policy, also check its keys and limits against the public log."`
 	Submitter     string          `help:"With --dry-run and --policy, also check this submitter's grants, prefix and limits." placeholder:"SUBMITTER"`
-	File          string          `arg:"" help:"CSV or JSON Lines with the fields request_id, key_id, amount, currency, beneficiary and reference, and optionally account, executing_bank, pay_by and replaces."`
+	File          string          `arg:"" help:"CSV or JSON Lines with the fields request_id, key_id, amount, currency, beneficiary and reference, and optionally account, executing_bank, pay_by and replaces. Other columns need --profile."`
 }
 
 func (c *signCommand) Run(ctx context.Context) error {
 	defer runtime.KeepAlive(allocateBallast())
-	readOptions := c.Format.buildOptions()
+	readOptions, err := c.Format.buildOptions()
+	if err != nil {
+		return err
+	}
 	readOptions.ExpectedCount, readOptions.ExpectedTotals = c.ExpectCount, c.ExpectTotal
 	if c.DryRun && c.Connection.Policy != "" {
-		var err error
 		if readOptions.CheckPayout, err = fetchPayoutCheck(ctx, c.Connection.Policy, c.Submitter); err != nil {
 			return err
 		}
@@ -54,7 +59,7 @@ func (c *signCommand) Run(ctx context.Context) error {
 		return errors.New("--submitter needs --dry-run and --policy")
 	}
 	if c.DryRun {
-		summary, err := payoutfile.PrintMessages(ctx, c.File, readOptions, os.Stdout)
+		summary, err := signing.PrintMessages(ctx, c.File, readOptions, os.Stdout)
 		if err == nil {
 			fmt.Fprint(os.Stderr, summary)
 		}
@@ -68,7 +73,7 @@ func (c *signCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer gateway.Close()
-	options := payoutfile.Options{InputPath: c.File, OutputPath: c.Out, Signer: gateway, Progress: os.Stderr, ReadOptions: readOptions, RetryTimeout: c.RetryTimeout}
+	options := signing.Options{InputPath: c.File, OutputPath: c.Out, Signer: gateway, Progress: os.Stderr, ReadOptions: readOptions, RetryTimeout: c.RetryTimeout}
 	options.FetchGatewayPolicy = gateway.FetchPolicy
 	if options.Verifier, err = c.Connection.loadVerifier(ctx); err != nil {
 		return err
@@ -86,11 +91,11 @@ func (c *signCommand) Run(ctx context.Context) error {
 			return state.Voids, nil
 		}
 	}
-	summary, err := payoutfile.SignFile(ctx, options)
+	result, err := signing.SignFile(ctx, options)
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Wrote %d receipts to %s: %s\n%s", summary.RowCount, c.Out, summary.Outcome, summary)
+	fmt.Printf("Wrote %d receipts to %s: %s\n%s", result.RowCount, c.Out, result.Outcome, result.Summary)
 	return nil
 }
 

@@ -11,7 +11,7 @@ import (
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/gateway/gatewayclient"
-	"github.com/purlane/custody/internal/payoutfile"
+	"github.com/purlane/custody/internal/payoutfile/signing"
 	"github.com/purlane/custody/test/assert"
 )
 
@@ -33,7 +33,7 @@ func (s paddedSigner) SignBatch(ctx context.Context, requests []client.Request) 
 func BenchmarkPayoutFile(b *testing.B) {
 	server := httptest.NewServer(NewHandler(paddedSigner{}, testToken, nil))
 	defer server.Close()
-	options := payoutfile.Options{
+	options := signing.Options{
 		InputPath: filepath.Join(b.TempDir(), "payouts.csv"), OutputPath: filepath.Join(b.TempDir(), "receipts.jsonl"), Signer: gatewayclient.New(server.URL, testToken),
 	}
 	rows := []byte("request_id,key_id,amount,currency,beneficiary,reference\n")
@@ -42,7 +42,7 @@ func BenchmarkPayoutFile(b *testing.B) {
 	}
 	assert.RequireNoError(b, os.WriteFile(options.InputPath, rows, 0o600))
 	for b.Loop() {
-		assert.RequireValue(payoutfile.SignFile(b.Context(), options))
+		assert.RequireValue(signing.SignFile(b.Context(), options))
 		assert.RequireNoError(b, os.Remove(options.OutputPath))
 	}
 }

@@ -3,13 +3,10 @@ package payoutfile
 import (
 	"cmp"
 	"fmt"
-	"slices"
+	"regexp"
 	"strings"
-	"unicode"
 
-	"github.com/bojanz/currency"
-	textcurrency "golang.org/x/text/currency"
-
+	"github.com/purlane/custody/internal/payoutfile/lint"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -28,27 +25,24 @@ var (
 	commaSyntax = compileAmountSyntax(`,`, `\.`)
 	// affixSyntax matches a prefix, a point or comma that touches the number, the
 	// number, and a suffix.
-	affixSyntax = compileLazily(`^(?:([\pL\p{Sc}]+)(?:\pZ*([.,])|\.?\pZ*))?(\+?[.,]?\d(?:.*\d)?)\pZ*(?:([\pL\p{Sc}]+)\.?)?$`)
-	// paddedGroupSyntax matches a number of a fixed width whose separator may group thousands.
-	paddedGroupSyntax = compileLazily(`^0+\d{1,3}[.,]\d{3}$`)
-	amountUnitSyntax  = compileLazily(`[\p{Sc}%‰]+`)
+	affixSyntax = regexp.MustCompile(`^(?:([\pL\p{Sc}]+)(?:\pZ*([.,])|\.?\pZ*))?(\+?[.,]?\d(?:.*\d)?)\pZ*(?:([\pL\p{Sc}]+)\.?)?$`)
 )
 
 // compileAmountSyntax matches an integer and a fraction, each optional. One kind of
 // separator may group the integer in threes, or as in India (1,20,00,000).
-func compileAmountSyntax(decimalSeparator, groupSeparator string) lazySyntax {
+func compileAmountSyntax(decimalSeparator, groupSeparator string) *regexp.Regexp {
 	integer := `[0-9]*|[1-9][0-9]?(?:` + groupSeparator + `[0-9]{2})+` + groupSeparator + `[0-9]{3}`
 	for _, separator := range []string{groupSeparator, `\pZ`, `['’]`} {
 		integer += `|[1-9][0-9]{0,2}(?:` + separator + `[0-9]{3})+`
 	}
-	return compileLazily(`^(` + integer + `)(?:` + decimalSeparator + `([0-9]+))?$`)
+	return regexp.MustCompile(`^(` + integer + `)(?:` + decimalSeparator + `([0-9]+))?$`)
 }
 
 // decimal holds digits, without leading and trailing zeros respectively.
 type decimal struct{ integer, fraction string }
 
-func readDecimal(syntax lazySyntax, text string) (decimal, bool) {
-	match := syntax().FindStringSubmatch(text)
+func readDecimal(syntax *regexp.Regexp, text string) (decimal, bool) {
+	match := syntax.FindStringSubmatch(text)
 	if match == nil || text == "" {
 		return decimal{}, false
 	}
@@ -68,7 +62,6 @@ func (d decimal) String() string {
 // amountParser reads the amounts of one file.
 type amountParser struct {
 	separator DecimalSeparator
-	isSigning bool
 	// isPointDefault is true for a file in the standard form. There 1.234, in a
 	// currency with three decimals, is the canonical amount, unless the file also
 	// has an amount that is valid only with a decimal comma.
@@ -87,8 +80,7 @@ func (p *amountParser) parseAmount(text string, code receipt.Currency) (receipt.
 	if err != nil {
 		return receipt.Amount{}, err
 	}
-	// IQD has three decimals in ISO 4217, but is normally written without any.
-	amount, err := p.chooseReading(strings.TrimPrefix(number, "+"), code.GetDecimals() == 3 && code.String() != "IQD")
+	amount, err := p.chooseReading(strings.TrimPrefix(number, "+"), code)
 	switch {
 	case err != nil:
 		return receipt.Amount{}, err
@@ -100,49 +92,16 @@ func (p *amountParser) parseAmount(text string, code receipt.Currency) (receipt.
 	return receipt.ParseAmount(amount.String(), code)
 }
 
-// isAmount reports whether text is an amount in the currency codeText, with either decimal separator.
-func isAmount(text, codeText string) bool {
-	code, err := receipt.ParseCurrency(strings.ToUpper(strings.TrimFunc(codeText, isPadding)))
-	return err == nil && slices.ContainsFunc([]DecimalSeparator{DecimalPoint, DecimalComma}, func(separator DecimalSeparator) bool {
-		_, err := (&amountParser{separator: separator}).parseAmount(strings.TrimFunc(text, isPadding), code)
-		return err == nil
-	})
-}
-
-// isMinorUnitCode is true for the codes of market data, such as GBp and ZAc.
-func isMinorUnitCode(code string) bool {
-	return len(code) == 3 && unicode.IsUpper(rune(code[0])) && unicode.IsUpper(rune(code[1])) && unicode.IsLower(rune(code[2]))
-}
-
-// isCurrencyMark reports whether mark is empty, or is code or one of its symbols.
-func isCurrencyMark(mark, code string) bool {
-	if mark == "" || strings.EqualFold(mark, code) && !isMinorUnitCode(mark) {
-		return true
-	}
-	symbol, _ := currency.GetSymbol(code, currency.NewLocale("en"))
-	// A single letter may be a multiplier, as in 5K.
-	return mark == symbol || mark == getNarrowSymbol(code) && (len(mark) > 1 || mark == "$")
-}
-
-// getNarrowSymbol returns code for a currency that is newer than the library.
-func getNarrowSymbol(code string) string {
-	unit, err := textcurrency.ParseISO(code)
-	if err != nil {
-		return code
-	}
-	return fmt.Sprint(textcurrency.NarrowSymbol(unit))
-}
-
 // trimCurrency removes code, or one of its symbols, from either end of text. Each
 // may have an abbreviation's point, as in "Rs. 500" and "500 kr.".
 func trimCurrency(text, code string) (string, error) {
-	match := affixSyntax().FindStringSubmatch(text)
+	match := affixSyntax.FindStringSubmatch(text)
 	if match == nil {
 		return text, nil
 	}
 	prefix, separator, number, suffix := match[1], match[2], match[3], match[4]
 	for _, mark := range []string{prefix, suffix} {
-		if !isCurrencyMark(mark, code) {
+		if !lint.IsCurrencyMark(mark, code) {
 			return "", fmt.Errorf("%.40q contains %.16q, which is not the code or the symbol of the row's currency, %s", text, mark, code)
 		}
 	}
@@ -155,14 +114,16 @@ func trimCurrency(text, code string) (string, error) {
 	return number, nil
 }
 
+// isCanonical reports whether a point in text starts the fraction by default. IQD has three
+// decimals in ISO 4217, but is normally written without any.
+func (p *amountParser) isCanonical(text string, code receipt.Currency) bool {
+	return p.isPointDefault && code.GetDecimals() == 3 && code.String() != "IQD" && strings.Contains(text, ".")
+}
+
 // chooseReading reads text with a decimal point and with a decimal comma, and
 // refuses it if both readings are valid and differ. The currency never decides
 // between them, since an amount with too many decimals may be a mistake.
-func (p *amountParser) chooseReading(text string, hasThreeDecimals bool) (decimal, error) {
-	isCanonical := p.isPointDefault && hasThreeDecimals && strings.Contains(text, ".")
-	if p.isSigning && p.separator == "" && !isCanonical && paddedGroupSyntax().MatchString(text) {
-		return decimal{}, fmt.Errorf("%q is ambiguous: its separator may group thousands or start a fraction; write it without the zeros that pad it", text)
-	}
+func (p *amountParser) chooseReading(text string, code receipt.Currency) (decimal, error) {
 	withPoint, isPointValid := readDecimal(pointSyntax, text)
 	withComma, isCommaValid := readDecimal(commaSyntax, text)
 	isPointValid = isPointValid && p.separator != DecimalComma
@@ -177,7 +138,7 @@ func (p *amountParser) chooseReading(text string, hasThreeDecimals bool) (decima
 		amount, p.hasDecimalComma = withComma, true
 	case !isCommaValid || withPoint == withComma:
 		return amount, nil
-	case isCanonical && !p.hasDecimalComma:
+	case p.isCanonical(text, code) && !p.hasDecimalComma:
 		p.usedPointDefault = true
 	default:
 		return amount, fmt.Errorf("%q is ambiguous: it is %s with a decimal point and %s with a decimal comma; rewrite it, or set --decimal-separator", text, withPoint, withComma)

@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/payoutfile/lint"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -19,17 +20,17 @@ const (
 // checkedRow is a row with the results of the checks that need no other row.
 type checkedRow struct {
 	row
-	// problem, if it is not nil, is why the row has no values.
-	problem *RowError
+	problems []*RowError
 	// amounts is the parser's state after this row.
-	amounts   amountParser
-	payout    receipt.Payout
-	fieldErrs [fieldCount]error
-	// The remaining fields are set only if no field has an error.
+	amounts amountParser
+	payout  receipt.Payout
+	// The remaining fields are set only if all fields are valid.
 	message    []byte
-	messageErr error
-	// unsignedHash covers the unsigned cells, in any order.
+	objections []*RowError
+	// unsignedHash covers the extra cells, in any order.
 	unsignedHash uint64
+	// splitObjection is set if another reading of the row's cells changes its payment.
+	splitObjection *RowError
 }
 
 // readChunk returns the rows up to the end of the chunk, or up to the error.
@@ -37,47 +38,47 @@ func readChunk(reader rowReader) ([]checkedRow, error) {
 	chunk := make([]checkedRow, 0, maxChunkRows)
 	for size := 0; len(chunk) < maxChunkRows && size < maxChunkBytes; {
 		next, err := reader.readRow()
-		problem, isRowError := errors.AsType[*RowError](err)
-		if err != nil && !isRowError {
+		if problem, isRowError := errors.AsType[*RowError](err); isRowError {
+			chunk = append(chunk, checkedRow{problems: []*RowError{problem}})
+		} else if err != nil {
 			return chunk, err
+		} else {
+			chunk = append(chunk, checkedRow{row: next})
 		}
-		chunk = append(chunk, checkedRow{row: next, problem: problem})
 		size += next.size
 	}
 	return chunk, nil
 }
 
-// checkFields changes nothing but r, so calls for different rows may be concurrent.
-func (r *checkedRow) checkFields(amounts amountParser, seed maphash.Seed, options *ReadOptions) {
-	if r.problem != nil {
+// checkRow changes only r and v.hasSingleReading, so calls for different rows may be concurrent.
+func (v *validator) checkRow(r *checkedRow, amounts amountParser) {
+	if r.cells == nil {
 		return
 	}
-	r.amounts, r.unsignedHash = amounts, 0
-	r.payout, r.fieldErrs = parsePayout(&r.row, &r.amounts, options)
-	if options.isSigning && r.fieldErrs == ([fieldCount]error{}) {
-		r.fieldErrs = checkNewPayout(&r.row, &r.payout, options.AcceptedValues)
-	}
-	if r.fieldErrs != ([fieldCount]error{}) {
+	*r = checkedRow{row: r.row, amounts: amounts}
+	if r.payout, r.problems = v.parsePayout(&r.row, &r.amounts); r.problems != nil {
 		return
 	}
-	r.message, r.messageErr = r.payout.BuildMessage()
-	if len(r.message) > client.MaxMessageSize {
-		longest := fieldReference
-		for f := range fieldCount {
-			if len(r.values[f]) > len(r.values[longest]) {
-				longest = f
-			}
+	message, err := r.payout.BuildMessage()
+	if len(message) > client.MaxMessageSize {
+		err = fmt.Errorf("message would have %d bytes, the limit is %d; shorten the reference or the beneficiary", len(message), client.MaxMessageSize)
+	}
+	if err != nil {
+		r.problems = []*RowError{{Line: r.line, Cause: err}}
+		return
+	}
+	for _, c := range r.cells[len(v.profile.columns):] {
+		r.unsignedHash += maphash.Comparable(v.rows.seed, c)
+		if err := v.options.ApplyAcceptedValues(lint.CheckUnsignedCell(c.value, &r.payout), c.value); err != nil {
+			r.problems = append(r.problems, &RowError{Line: r.line, Column: c.column.position, Field: c.column.name, Cause: err})
 		}
-		r.fieldErrs[longest] = fmt.Errorf("message would have %d bytes, the limit is %d", len(r.message), client.MaxMessageSize)
 	}
-	if options.hashesMessages {
-		hash := sha256.Sum256(NormalizeMessage(r.message))
+	if v.options.hashesMessages {
+		hash := sha256.Sum256(NormalizeMessage(message))
 		r.message = hash[:]
+		return
 	}
-	for i, cell := range r.unsigned {
-		if cell.value != "" {
-			r.unsignedHash += maphash.Comparable(seed, unsignedCell{column: cell.column, value: cell.value})
-		}
-		r.unsigned[i].err = cell.column.checkValue(cell.value, &r.row, r.payout.Account, options.isSigning)
-	}
+	r.message = message
+	v.findObjections(r)
+	v.findOtherReadings(r)
 }

@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/purlane/custody/receipt"
 )
 
-var controlTotalSyntax = compileLazily(`^([A-Z]{3})=(\d+(?:\.\d+)?)$`)
+var controlTotalSyntax = regexp.MustCompile(`^([A-Z]{3})=(\d+(?:\.\d+)?)$`)
 
 // ReadOptions says how to read a payout file, and what it must add up to.
 type ReadOptions struct {
@@ -18,22 +20,38 @@ type ReadOptions struct {
 	ExpectedCount *int
 	// ExpectedTotals is empty, or has an element such as EUR=1250.00 for every currency.
 	ExpectedTotals []string
-	// IgnoredColumns names the columns that have no bearing on the payment. The values under a
-	// name that is unknown are still checked before signing, unless UncheckedColumns has it.
-	IgnoredColumns, UncheckedColumns []string
-	// AcceptedValues holds request IDs and accounts that are signed although they look damaged,
-	// and values of replaces that name a payout to another payee.
+	// Profile is nil for a file whose columns have the fields' names.
+	Profile *Profile
+	// IgnoredColumns names the columns that have no bearing on the payment.
+	IgnoredColumns []string
+	// AcceptedValues holds the values and titles that the user declares correct.
 	AcceptedValues []string
 	// CheckPayout is optional. It gets each distinct payout, whose row its error invalidates.
 	CheckPayout func(*receipt.Payout) error
+	// IsSigning refuses a file without rows, and the values that only a backend can sign.
+	IsSigning bool
+	// SpoolDirectory holds the temporary file of the rows. The default is os.TempDir.
+	SpoolDirectory string
 
-	// isSigning adds the rules for rows that are to be signed. A file that is only compared with
-	// the log is exempt from them, since its rows may have been signed under earlier rules.
-	isSigning bool
-	// allowsEmptyFile makes a file without text JSON Lines without rows.
-	allowsEmptyFile bool
-	// hashesMessages replaces each message with the SHA-256 of its normalized form, to save memory.
+	// hashesMessages replaces each message with the SHA-256 of its normalized form, to save memory. It
+	// also omits the objections, and makes a file without text JSON Lines without rows.
 	hashesMessages bool
+}
+
+// ApplyAcceptedValues returns nil if the user has overridden err, which is a judgement of value.
+func (o *ReadOptions) ApplyAcceptedValues(err error, value string) error {
+	if err == nil || slices.Contains(o.AcceptedValues, value) || slices.Contains(o.AcceptedValues, cleanText(value)) {
+		return nil
+	}
+	return fmt.Errorf("%w; if it is correct as it is, pass --accept-value=%s", err, quoteArgument(cleanText(value)))
+}
+
+// quoteArgument quotes text, a result of cleanText, so that a POSIX shell expands nothing in it.
+func quoteArgument(text string) string {
+	if !strings.ContainsAny(text, "\"$`\\!") {
+		return `"` + text + `"`
+	}
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
 }
 
 // checkControlTotals detects what no syntax check can, such as a truncated file.
@@ -44,7 +62,7 @@ func (o *ReadOptions) checkControlTotals(summary *Summary) error {
 	}
 	isStated := map[receipt.Currency]bool{}
 	for _, text := range o.ExpectedTotals {
-		match := controlTotalSyntax().FindStringSubmatch(strings.ToUpper(text))
+		match := controlTotalSyntax.FindStringSubmatch(strings.ToUpper(text))
 		if match == nil {
 			return fmt.Errorf("--expect-total is %q, expected a currency and an amount without grouping, such as EUR=1250.00", text)
 		}

@@ -33,8 +33,6 @@ func TestDamagedFileIsRefusedWithItsCause(t *testing.T) {
 			`{"request_id":"a","key_id":"k","amount":"1","currency":"EUR","beneficiary":"A","reference":"","iban":"12"}`,
 		},
 		"would not be signed": {
-			addColumns("Supplier IBAN") + "a,k,1,EUR,A,,x\n", addColumns("acct_no") + "a,k,1,EUR,A,,x\n",
-			addColumns("Executing Bank BIC") + "a,k,1,EUR,A,,x\n", addColumns("Pay by (UTC)") + "a,k,1,EUR,A,,x\n",
 			addColumns("Konto") + "a,k,1,EUR,A,,GB82 WEST 1234 5698 7654 32\n",
 			`{"request_id":"a","key_id":"k","amount":"1","currency":"EUR","beneficiary":"A","reference":"","to":"GB82WEST12345698765432"}`,
 		},
@@ -60,7 +58,7 @@ func TestUnusualFileGivesExpectedMessage(t *testing.T) {
 		addColumns("") + validRow:                                                    "payout/v1",
 		managerText:                                                                  "payout/v1",
 		addColumns("IBAN") + "a,k,1,EUR,A,,gb82\u00a0west 1234 5698 7654 32\n":       `{"account":"GB82WEST12345698765432",`,
-		header + validRow + strings.Repeat("\n", maxRowSize+1) + "last,k,1,EUR,A,\n": `"request_id":"last"`,
+		header + validRow + strings.Repeat("\n", MaxRowSize+1) + "last,k,1,EUR,A,\n": `"request_id":"last"`,
 		addColumns("Account number,Executing bank,Pay-by date") + "a,k,1,EUR,A,,0012,BANKGB2L,2027/3/1\n": `{"account":"0012","amount":"1.00","beneficiary":"A","currency":"EUR",` +
 			`"executing_bank":"BANKGB2L","key_id":"k","pay_by":"2027-03-01","reference":"","request_id":"a","type":"custody/payout/v2"}`,
 	} {

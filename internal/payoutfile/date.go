@@ -3,17 +3,18 @@ package payoutfile
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
 )
 
 var (
-	timeOfDaySyntax = compileLazily(`(?i)^(.*?\d)(?:T|,? +)(\d\d?:\d\d(?::\d\d(?:[.,]\d+)?)?(?: ?[AP]M)?) ?(.*)$`)
+	timeOfDaySyntax = regexp.MustCompile(`(?i)^(.*?\d)(?:T|,? +)(\d\d?:\d\d(?::\d\d(?:[.,]\d+)?)?(?: ?[AP]M)?) ?(.*)$`)
 	// wholeDaySyntax matches the times with which programs write a date.
-	wholeDaySyntax = compileLazily(`(?i)^(0?0:00(:00([.,]0+)?)?|12:00(:00)? ?AM|23:59(:59([.,]9+)?)?)$`)
-	utcSyntax      = compileLazily(`(?i)^(Z|UTC|GMT|\+00(:?00)?( UTC)?)?$`)
-	dateSeparators = compileLazily(`[\pZ\p{Pd}/.,]+`)
+	wholeDaySyntax = regexp.MustCompile(`(?i)^(0?0:00(:00([.,]0+)?)?|12:00(:00)? ?AM|23:59(:59([.,]9+)?)?)$`)
+	utcSyntax      = regexp.MustCompile(`(?i)^(Z|UTC|GMT|\+00(:?00)?( UTC)?)?$`)
+	dateSeparators = regexp.MustCompile(`[\pZ\p{Pd}/.,]+`)
 
 	dateLayouts = []string{
 		"2006-1-2", "20060102", "2-1-2006", "1-2-2006",
@@ -21,12 +22,12 @@ var (
 	}
 	// dateFailures gives the cause for a date, with hyphens, that no layout reads.
 	dateFailures = []struct {
-		syntax lazySyntax
+		syntax *regexp.Regexp
 		cause  string
 	}{
-		{compileLazily(`^(\d{4}-\d\d?-\d\d?|\d\d?-\d\d?-\d{4}|\d{8})$`), "is no day of the calendar"},
-		{compileLazily(`^(\d\d?|\pL+)-(\d\d?|\pL+)-\d\d$`), "has a year of two digits"},
-		{compileLazily(`^\d+(-\d+)?$`), "is a number, such as a spreadsheet's serial date or a Unix time, or lacks the day or the year"},
+		{regexp.MustCompile(`^(\d{4}-\d\d?-\d\d?|\d\d?-\d\d?-\d{4}|\d{8})$`), "is no day of the calendar"},
+		{regexp.MustCompile(`^(\d\d?|\pL+)-(\d\d?|\pL+)-\d\d$`), "has a year of two digits"},
+		{regexp.MustCompile(`^\d+(-\d+)?$`), "is a number, such as a spreadsheet's serial date or a Unix time, or lacks the day or the year"},
 	}
 )
 
@@ -43,16 +44,16 @@ func parseDate(value string) (string, error) {
 }
 
 func readDay(value string) (string, error) {
-	if match := timeOfDaySyntax().FindStringSubmatch(value); match != nil {
-		if !utcSyntax().MatchString(match[3]) {
+	if match := timeOfDaySyntax.FindStringSubmatch(value); match != nil {
+		if !utcSyntax.MatchString(match[3]) {
 			return "", errors.New("has a time zone other than UTC")
 		}
-		if !wholeDaySyntax().MatchString(match[2]) {
+		if !wholeDaySyntax.MatchString(match[2]) {
 			return "", errors.New("has a time of day, but a bank may pay during the whole day")
 		}
 		value = match[1]
 	}
-	value = strings.Trim(dateSeparators().ReplaceAllString(value, "-"), "-")
+	value = strings.Trim(dateSeparators.ReplaceAllString(value, "-"), "-")
 	var days []string
 	for _, layout := range dateLayouts {
 		if date, err := time.Parse(layout, value); err == nil && !slices.Contains(days, date.Format(time.DateOnly)) {
@@ -66,7 +67,7 @@ func readDay(value string) (string, error) {
 		return "", fmt.Errorf("is ambiguous: the order of day and month makes it %s", strings.Join(days, " or "))
 	}
 	for _, failure := range dateFailures {
-		if failure.syntax().MatchString(value) {
+		if failure.syntax.MatchString(value) {
 			return "", errors.New(failure.cause)
 		}
 	}

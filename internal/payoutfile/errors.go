@@ -40,15 +40,16 @@ type RowErrors struct {
 	Count  int
 }
 
-func (e *RowErrors) addError(err *RowError) {
+// AddError appends err.
+func (e *RowErrors) AddError(err *RowError) {
 	e.Count++
 	if e.Count <= maxListedErrors {
 		e.Errors = append(e.Errors, err)
 	}
 }
 
-// getError returns nil if there was no problem.
-func (e *RowErrors) getError() error {
+// GetError returns nil if there was no problem.
+func (e *RowErrors) GetError() error {
 	if e.Count == 0 {
 		return nil
 	}

@@ -5,9 +5,10 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 
-	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/platform/process"
 )
 
 // File is a validated payout file whose rows can be found by request ID. It is not
@@ -17,26 +18,35 @@ type File struct {
 	rows    *spool
 }
 
-// OpenFile validates the payout file at path. Unlike PrintMessages, it accepts what an
-// earlier run or release may have signed, such as a row that is past its pay_by date.
+// OpenFile validates the payout file at path. A caller that signs must obey Summary.Objections.
 func OpenFile(ctx context.Context, path string, options ReadOptions) (*File, error) {
-	rows, err := newSpool("")
+	input, err := process.OpenInput(ctx, path)
+	if err != nil {
+		return nil, err
+	}
+	defer input.Close()
+	rows, err := newSpool(options.SpoolDirectory)
 	if err != nil {
 		return nil, err
 	}
 	file := &File{rows: rows}
-	if file.Summary, err = validateFile(ctx, path, options, rows); err != nil {
+	if file.Summary, err = validateRows(ctx, input, options, rows); err != nil {
 		file.Close()
-		return nil, err
+		return nil, NewRefusal(path, err)
 	}
 	return file, nil
+}
+
+// NewRefusal returns the error of a run that refuses the file at path for cause.
+func NewRefusal(path string, cause error) error {
+	return fmt.Errorf("validation of %s failed, and nothing was signed:\n%w", path, cause)
 }
 
 // VisitMessageHashes calls visit with the SHA-256 of each row's normalized message. It reads input as OpenFile
 // does, but without a temporary file, and input may be empty. If only single rows are invalid, it visits the
 // others before it returns their RowErrors. An ID with conflicting rows gets a hash that no message has.
 func VisitMessageHashes(ctx context.Context, input io.Reader, options ReadOptions, visit func(requestID string, messageHash [sha256.Size]byte)) error {
-	options.allowsEmptyFile, options.hashesMessages = true, true
+	options.hashesMessages = true
 	rows := newSpoolWithStorage(&memoryStorage{})
 	summary, validationErr := validateRows(ctx, input, options, rows)
 	if summary == nil {
@@ -47,9 +57,9 @@ func VisitMessageHashes(ctx context.Context, input io.Reader, options ReadOption
 		if err != nil {
 			return err
 		}
-		if _, hasConflict := slices.BinarySearch(summary.conflictingLines, row.line); hasConflict {
+		if _, hasConflict := slices.BinarySearch(summary.conflictingLines, row.Line); hasConflict {
 			visit(row.RequestID, sha256.Sum256(nil))
-		} else if _, isInvalid := slices.BinarySearch(summary.invalidLines, row.line); !isInvalid {
+		} else if _, isInvalid := slices.BinarySearch(summary.invalidLines, row.Line); !isInvalid {
 			visit(row.RequestID, [sha256.Size]byte(row.Message))
 		}
 	}
@@ -59,13 +69,13 @@ func VisitMessageHashes(ctx context.Context, input io.Reader, options ReadOption
 // Close releases the temporary file that holds the rows.
 func (f *File) Close() { _ = f.rows.file.Close() }
 
-// FindRequest returns the request with the ID, or nil.
-func (f *File) FindRequest(requestID string) (*client.Request, error) {
-	row, err := f.rows.findRow(requestID)
-	if err != nil || row == nil {
+// FindRow returns the first row with exactly the request ID, or nil.
+func (f *File) FindRow(requestID string) (*Row, error) {
+	row, _, err := f.rows.findSlot(requestID)
+	if err != nil || row == nil || row.RequestID != requestID {
 		return nil, err
 	}
-	return &row.Request, nil
+	return row, nil
 }
 
 // CheckSingleReading returns an error if an earlier release may have signed the row with
@@ -78,15 +88,5 @@ func (f *File) CheckSingleReading(requestID string) error {
 		"cancel that ID with --key, and only after exit code 0 remove the character and repeat this command", requestID, `"`+requestID+`"`)
 }
 
-// VisitRequests calls visit with each row in input order, repeated rows included.
-func (f *File) VisitRequests(visit func(client.Request) error) error {
-	for row, err := range f.rows.readRows() {
-		if err == nil {
-			err = visit(row.Request)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
+// ReadRows yields all rows in input order, repeated rows included, or ends with an error.
+func (f *File) ReadRows() iter.Seq2[Row, error] { return f.rows.readRows() }

@@ -6,21 +6,20 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 )
 
 // jsonReader reads one JSON object from each line.
 type jsonReader struct {
-	layout
+	*layout
 	text          *bufio.Reader
 	line          int
-	columnsByName map[string]*unsignedColumn
+	columnsByName map[string]*column
 }
 
 func (r *jsonReader) readRow() (row, error) {
 	for {
 		r.line++
-		line, err := readLine(r.text, r.line)
+		line, err := ReadLine(r.text, r.line)
 		if err != nil {
 			return row{}, err
 		}
@@ -40,57 +39,53 @@ func (r *jsonReader) parseObject(line []byte) (row, error) {
 	if line[0] != '{' {
 		return row{}, &RowError{Line: r.line, Cause: errors.New("expected one JSON object a line")}
 	}
-	result := row{line: r.line, size: len(line)}
-	var isPresent [fieldCount]bool
+	result := r.newRow(r.line)
+	result.size = len(line)
 	decoder := json.NewDecoder(bytes.NewReader(line))
-	if _, err := decoder.Token(); err != nil {
-		return row{}, err
-	}
-	for decoder.More() {
-		token, err := decoder.Token()
-		if err != nil {
-			return row{}, err
+	_, err := decoder.Token()
+	var problem error
+	for err == nil && decoder.More() {
+		var member *column
+		var value json.RawMessage
+		if member, err = r.readName(decoder); err == nil {
+			err = decoder.Decode(&value)
 		}
-		name, _ := token.(string)
-		f, isField := r.findField(name)
-		switch {
-		case !isField:
-			if err := r.readUnsigned(decoder, name, &result); err != nil {
-				return row{}, fmt.Errorf("line %d: %w", r.line, err)
-			}
-		case isPresent[f]:
-			return row{}, r.newFieldError(r.line, f, errors.New("field occurs twice"))
-		case decoder.Decode(&result.values[f]) != nil:
-			return row{}, r.newFieldError(r.line, f, errors.New("value is not a JSON string; enclose it in quotes"))
-		default:
-			isPresent[f] = true
-			result.applyName(f, name)
+		if err == nil && problem == nil {
+			problem = r.addMember(&result, member, value)
 		}
 	}
-	if f := slices.Index(isPresent[:requiredFieldCount], false); f >= 0 {
-		return row{}, r.newFieldError(r.line, field(f), errors.New("field is missing"))
+	if err != nil {
+		return row{}, fmt.Errorf("line %d: %w", r.line, err)
 	}
-	return result, nil
+	return result, problem
 }
 
-// readUnsigned adds the value of the member name to result: a string's content, or
-// any other value as JSON text.
-func (r *jsonReader) readUnsigned(decoder *json.Decoder, name string, result *row) (err error) {
-	column := r.columnsByName[name]
-	if column == nil {
-		if column, err = r.addUnsignedColumn(name, 0); err != nil {
-			return err
-		}
-		r.columnsByName[name] = column
+func (r *jsonReader) readName(decoder *json.Decoder) (*column, error) {
+	token, err := decoder.Token()
+	name, _ := token.(string)
+	if err == nil && r.columnsByName[name] == nil {
+		r.columnsByName[name], err = r.addColumn(name, 0)
 	}
-	var value json.RawMessage
-	if err := decoder.Decode(&value); err != nil {
-		return err
-	}
+	return r.columnsByName[name], err
+}
+
+// addMember takes a string's content, null as an empty cell, and any other value as its JSON text.
+func (r *jsonReader) addMember(result *row, member *column, value json.RawMessage) error {
 	var text string
-	if json.Unmarshal(value, &text) != nil {
+	isString := json.Unmarshal(value, &text) == nil
+	if !isString {
 		text = string(value)
 	}
-	result.addUnsigned(column, text)
+	if member.index >= 0 {
+		// A number has a decimal point, whatever --decimal-separator says.
+		isLiteral := value[0] != '{' && value[0] != '[' && r.profile != standardProfile && r.options.DecimalSeparator != DecimalComma
+		name := r.profile.columns[member.index].name
+		if result.cells[member.index].column != nil {
+			return &RowError{Line: r.line, Field: name, Cause: errors.New("field occurs twice")}
+		} else if !isString && !isLiteral {
+			return &RowError{Line: r.line, Field: name, Cause: errors.New("value is not a JSON string; enclose it in quotes, or read a number with --profile")}
+		}
+	}
+	result.addCell(member, text)
 	return nil
 }

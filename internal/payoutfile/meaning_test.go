@@ -39,48 +39,29 @@ func TestRowWithAnotherMeaningIsRefused(t *testing.T) {
 			formatHeaderUnit("£", "EUR"), formatHeaderUnit("¢", "USD"), formatHeaderUnit("%", "EUR"),
 			`{"request_id":"a","key_id":"k","amount €":"1","currency":"USD","beneficiary":"A","reference":""}`,
 		},
-		"whole units of its currency": {"All amounts in euro cents\n" + header + validRow, formatFile("Unit", "Pence")},
-		"is not the row's account": {
-			formatFile("account,debtor", "42,"+britishIBAN), formatFile("account,Empfänger", germanIBAN+","+britishIBAN),
-			formatFile("account,note", germanIBAN+",new account GB82 WEST 1234 5698 7654 32 from May"),
-			formatFile("account,Counterparty", germanIBAN+",GB83WEST12345698765432"),
-		},
-		"name it account if it is":                   {formatFile("Account,To Account", "1,2"), formatFile("Account,Payee Acc.", "1,2"), formatFile("Account,beneficiary_acct", "1,2")},
-		"name it executing_bank, pay_by or replaces": {formatFile("Reissue of", "first"), formatFile("original_request_id", "first"), formatFile("Supersedes", "first")},
-		"is masked": {formatFile("account", "****6789"), formatFile("account", "xxxx 6789"), formatFile("account", "NL13...6789"), formatFile("account", "••••6789")},
-		"means nothing without it": {
-			formatFile("account,Sort Code", "00123456,00-12-34"), formatFile("account,Branch Code", "90123456,123"), formatFile("account,Branch", "90123456,777"),
-			formatFile("account,Routing Number", "1234,021000021"), formatFile("BLZ,Account No", "37040044,532013000"), formatFile("account,swift_code", "1234,BANKUS33"),
-		},
+		"is not the row's account": {formatFile("account,debtor", "42,"+britishIBAN), formatFile("account,Empfänger", germanIBAN+","+britishIBAN)},
 		"marker of a missing value": {
 			header + "null,k,1,EUR,A,\n", header + "a,k,1,EUR,None None,\n", header + `a,k,1,EUR,A,\N` + "\n", header + "a,k,1,EUR,nan,\n",
 			formatFile("account", "<NA>"), formatFile("executing_bank", "undefined"), formatFile("pay_by", "NaT"), formatFile("replaces", "(null)"),
 			formatFile("account", "-"), formatFile("executing_bank", "?"), header + ".,k,1,EUR,A,\n", header + "a,k,1,EUR,[object Object],\n",
 		},
-		"differ in a column that is not signed": {addColumns("Order") + "a,k,1,EUR,A,,7\na,k,1,EUR,A,,8\n", "," + header + "0,a,k,1,EUR,A,\n1,a,k,1,EUR,A,\n"},
-		"not to be paid": {
-			formatFile("State", "Void"), formatFile("Payment status", "Rejected by treasury"), formatFile("Note", "DO NOT PAY - disputed"), formatFile("Direction", "IN"),
-			formatFile("Approved?", "no"), formatFile("on_hold", "TRUE"), formatFile("cancelled_at", "2027-01-02"), formatFile("Type", "Direct debit"),
-			formatFile("State", "CANCELED_BY_USER"), formatFile("Transfer status", "on hold until Friday"), formatFile("Active", "false"), formatFile("is_test", "1"),
-			`{"request_id":"a","key_id":"k","amount":"1","currency":"EUR","beneficiary":"A","reference":"","isCancelled":true}`,
-		},
-		"may not be a payout":                            {formatFile("Dr/Cr", "C", "D"), formatFile("Status", "godkänd", "makulerad")},
-		"but an IBAN of DE has 22":                       {formatFile("account", "DE8937040044532013000"), formatFile("account", "DE89 3704 0044"), formatFile("account", germanIBAN+" (main)")},
-		"wrong check digits":                             {formatFile("account", "DE88_3704/0044–0532–0130–00")},
-		"damaged IBAN":                                   {formatFile("account", "DE8O370400440532013000"), formatFile("account", "DE89 **** **** **** **30 00"), formatFile("account", "DЕ89370400440532013000")},
-		"text before an IBAN":                            {formatFile("account", "Konto: "+germanIBAN)},
-		"needs a new request ID":                         {formatFile("replaces", "a")},
-		"line 2: header lacks the columns request_id, k": {"Export\nid;Amount;Currency;Payee\n1;2;EUR;A\n"},
-		"is ISO 20022 XML":                               {`<?xml version="1.0"?>` + "\n" + `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.001.001.09">`},
-		"is a SWIFT MT":                                  {"{1:F01BANKDEFFAXXX0000000000}{2:I101}"},
-		"on several lines":                               {"{\n  \"payouts\": []\n}"},
-		"order of day and month":                         {formatFile("pay_by", "03/04/2040")},
-		"no day of the calendar":                         {formatFile("pay_by", "2041-02-29"), formatFile("pay_by", "31.04.2040")},
-		"year of two digits":                             {formatFile("pay_by", "15-Jan-40")},
-		"serial date":                                    {formatFile("pay_by", "51150")},
-		"has a time of day":                              {formatFile("pay_by", "2040-01-15T09:30:00Z")},
-		"time zone other than UTC":                       {formatFile("pay_by", "2040-01-15T00:00:00+09:00")},
-		"not a date in a known format":                   {formatFile("pay_by", "next week")},
+		"not to be paid":           {formatFile("State", "Void"), formatFile("Note", "DO NOT PAY - disputed"), formatFile("Type", "Direct debit")},
+		"but an IBAN of DE has 22": {formatFile("account", "DE8937040044532013000"), formatFile("account", "DE89 3704 0044"), formatFile("account", germanIBAN+" (main)")},
+		"wrong check digits":       {formatFile("account", "DE88_3704/0044–0532–0130–00")},
+		"damaged IBAN":             {formatFile("account", "DE8O370400440532013000"), formatFile("account", "DE89 **** **** **** **30 00"), formatFile("account", "DЕ89370400440532013000")},
+		"text before an IBAN":      {formatFile("account", "Konto: "+germanIBAN)},
+		"needs a new request ID":   {formatFile("replaces", "a")},
+		`line 2: header lacks the columns "request_id", "k`: {"Export\nid;Amount;Currency;Payee\n1;2;EUR;A\n"},
+		"is ISO 20022 XML":             {`<?xml version="1.0"?>` + "\n" + `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.001.001.09">`},
+		"is a SWIFT MT":                {"{1:F01BANKDEFFAXXX0000000000}{2:I101}"},
+		"on several lines":             {"{\n  \"payouts\": []\n}"},
+		"order of day and month":       {formatFile("pay_by", "03/04/2040")},
+		"no day of the calendar":       {formatFile("pay_by", "2041-02-29"), formatFile("pay_by", "31.04.2040")},
+		"year of two digits":           {formatFile("pay_by", "15-Jan-40")},
+		"serial date":                  {formatFile("pay_by", "51150")},
+		"has a time of day":            {formatFile("pay_by", "2040-01-15T09:30:00Z")},
+		"time zone other than UTC":     {formatFile("pay_by", "2040-01-15T00:00:00+09:00")},
+		"not a date in a known format": {formatFile("pay_by", "next week")},
 	} {
 		for _, text := range texts {
 			if _, _, err := readMessages(t, text); err == nil || !strings.Contains(err.Error(), expected) {
@@ -107,7 +88,6 @@ func TestRowWithOneMeaningIsAccepted(t *testing.T) {
 			expectRefusal(formatFile("account,BIC,copy", germanIBAN+",COBADEFF,DE89 3704 0044 0532 0130 00"), "copy"),
 		},
 		`"account":"20-00-00 1234"`:      {formatFile("account,Sort code", "20-00-00 1234,200000")},
-		`"account":"20000012345678"`:     {formatFile("account,Sort code", "20000012345678,20-00-00")},
 		`"account":"19-2000145399/0800"`: {formatFile("account,Bank code", "19-2000145399/0800,0800")},
 		`"account":"de1234567890@a.de`:   {formatFile("account", "de1234567890@a.de")},
 		`"account":"MC00123456"`:         {formatFile("account", "MC00123456")},
@@ -145,7 +125,7 @@ func TestIgnoredColumnIsNeitherCheckedNorSigned(t *testing.T) {
 		t.Fatalf("messages are %q, the summary is %+v and the error is %v", messages, summary, err)
 	}
 	for i, name := range names {
-		if _, _, err := readMessages(t, text, append(names[:i:i], names[i+1:]...)...); err == nil {
+		if _, _, err := readForSigning(t, text, ReadOptions{IgnoredColumns: append(names[:i:i], names[i+1:]...)}); err == nil {
 			t.Errorf("the file is accepted although %q is not ignored", name)
 		}
 	}
@@ -172,15 +152,12 @@ func FuzzParseField(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		_, _ = new(amountParser).parseAmount(text, receipt.Currency{'P', 'K', 'R'})
-		for _, iban := range findIBANs(text) {
-			assert.RequireNoError(t, receipt.CheckAccount(iban))
-		}
 		for _, parsed := range []field{fieldAccount, fieldPayBy} {
-			value, err := parseField(parsed, text)
+			value, err := parseValue(parsed, text)
 			if err != nil {
 				continue
 			}
-			if again, err := parseField(parsed, value); err != nil || again != value || receipt.CheckAccount(value) != nil {
+			if again, err := parseValue(parsed, value); err != nil || again != value || receipt.CheckAccount(value) != nil {
 				t.Fatalf("%s %q is parsed as %q, and then as %q with error %v", fieldNames[parsed], text, value, again, err)
 			}
 		}

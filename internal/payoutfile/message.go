@@ -1,17 +1,26 @@
-// Package payoutfile validates payout files, turns each row into one canonical
-// message, and gets the messages signed.
+// Package payoutfile reads payout files, and turns each row into one canonical message.
+//
+// A reader splits CSV or JSON Lines into cells, and a Profile says which cells make up each field.
+// An error means that a row has no message, or has more than one. An objection means that the file
+// has a reading which must not be signed, because it may not be the one that the author meant. Such a
+// file can still be compared with the log, and its logged rows get their receipts. So a new check
+// must be an objection, never an error.
+//
+// Package lint holds the word lists behind most objections, and package signing gets the messages signed.
 package payoutfile
 
 import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 
 	"github.com/bojanz/currency"
 
+	"github.com/purlane/custody/internal/account"
+	"github.com/purlane/custody/internal/payoutfile/lint"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/receipt"
 )
@@ -32,17 +41,17 @@ const (
 	fieldReplaces
 	fieldCount
 
-	// requiredFieldCount counts the leading fields, which every file must have.
+	// requiredFieldCount counts the leading fields, which a file without a profile must have.
 	requiredFieldCount = int(fieldAccount)
 )
 
 var fieldNames = [fieldCount]string{"request_id", "key_id", "amount", "currency", "beneficiary", "reference", "account", "executing_bank", "pay_by", "replaces"}
 
-// fieldsByName is keyed by the result of foldName.
+// fieldsByName is keyed by the result of lint.FoldName.
 var fieldsByName = func() map[string]field {
 	fields := map[string]field{"payingbank": fieldExecutingBank, "paybydate": fieldPayBy}
 	for f, name := range fieldNames {
-		fields[foldName(name)] = field(f)
+		fields[lint.FoldName(name)] = field(f)
 	}
 	for _, prefix := range []string{"", "beneficiary", "payee"} {
 		for _, name := range []string{"account", "iban", "accountnumber", "accountno", "bankaccount", "bankaccountnumber"} {
@@ -52,64 +61,116 @@ var fieldsByName = func() map[string]field {
 	return fields
 }()
 
-// foldName removes letter case and word separators, as in "Request ID".
-func foldName(name string) string {
-	return strings.Map(func(r rune) rune {
-		if !unicode.IsLetter(r) && !unicode.IsDigit(r) {
-			return -1
+// findField returns the field with name as an index, or -1.
+func findField(name string) int {
+	if f, found := fieldsByName[lint.FoldName(name)]; found {
+		return int(f)
+	}
+	return -1
+}
+
+// parsePayout returns the row's payout, or an error for each invalid field and each unmet requirement.
+func (l *layout) parsePayout(r *row, amounts *amountParser) (parsed receipt.Payout, problems []*RowError) {
+	for index, expected := range l.profile.columns {
+		switch c := r.cells[index]; {
+		case c.column == nil && !expected.isOptional && l.profile == standardProfile:
+			return parsed, []*RowError{{Line: r.line, Field: expected.name, Cause: errors.New("field is missing")}}
+		case expected.permittedValues != nil && !slices.Contains(expected.permittedValues, c.value) && !slices.Contains(expected.permittedValues, cleanText(c.value)):
+			problems = append(problems, &RowError{Line: r.line, Cause: fmt.Errorf("the column %.64q has %.40q, but the profile requires one of %.40q", expected.name, c.value, expected.permittedValues)})
 		}
-		return unicode.ToLower(r)
-	}, name)
-}
-
-func findField(name string) (field, bool) {
-	f, found := fieldsByName[foldName(name)]
-	return f, found
-}
-
-// parsePayout returns the row's payout, or an error for each invalid field.
-func parsePayout(next *row, amounts *amountParser, options *ReadOptions) (parsed receipt.Payout, errs [fieldCount]error) {
+	}
 	var values [fieldCount]string
+	var errs [fieldCount]error
 	for f := range fieldCount {
-		values[f], errs[f] = parseField(f, next.values[f])
-		if text := next.values[f]; errs[f] != nil && (f == fieldReplaces || !options.isSigning) && canBeLogged(f, text) {
-			values[f], errs[f] = text, applyAcceptedValues(errs[f], text, options.AcceptedValues)
-		}
-	}
-	if account := values[fieldAccount]; next.requiresIBAN && errs[fieldAccount] == nil && account != "" && !isIBAN(account) {
-		errs[fieldAccount] = fmt.Errorf("%.64q is not an IBAN; name the column account if it holds other account numbers", account)
-	}
-	if errs[fieldReplaces] == nil && values[fieldReplaces] != "" && values[fieldReplaces] == values[fieldRequestID] {
-		errs[fieldReplaces] = errors.New("value equals request_id, but a replacement needs a new request ID")
+		values[f], errs[f] = l.parseField(r, f)
 	}
 	parsed = receipt.Payout{
 		RequestID: values[fieldRequestID], KeyID: values[fieldKeyID], Beneficiary: values[fieldBeneficiary], Reference: values[fieldReference],
 		Account: values[fieldAccount], ExecutingBank: values[fieldExecutingBank], PayBy: values[fieldPayBy], Replaces: values[fieldReplaces],
 	}
-	if errs[fieldAmount] == nil && errs[fieldCurrency] == nil && !isCurrencyMark(next.amountUnit, values[fieldCurrency]) {
-		errs[fieldAmount] = fmt.Errorf("the column's name has the unit %q, which is not the symbol of the row's currency, %s", next.amountUnit, values[fieldCurrency])
+	if errs[fieldAccount] == nil && parsed.Account != "" && l.getOnlyColumn(r, fieldAccount).hasIBANs && !account.IsIBAN(parsed.Account) {
+		errs[fieldAccount] = fmt.Errorf("%.64q is not an IBAN; name the column account if it holds other account numbers", parsed.Account)
 	}
-	if errs[fieldAmount] == nil && errs[fieldCurrency] == nil {
-		errs[fieldAmount] = next.checkTitleCurrency(values[fieldCurrency])
+	if errs[fieldReplaces] == nil && parsed.Replaces != "" && parsed.Replaces == parsed.RequestID {
+		errs[fieldReplaces] = errors.New("value equals request_id, but a replacement needs a new request ID")
 	}
-	if errs[fieldAmount] == nil && errs[fieldCurrency] == nil {
-		parsed.Amount, errs[fieldAmount] = amounts.parseAmount(values[fieldAmount], receipt.Currency([]byte(values[fieldCurrency])))
+	if code := values[fieldCurrency]; errs[fieldAmount] == nil && errs[fieldCurrency] == nil {
+		parsed.Amount, errs[fieldAmount] = amounts.parseAmount(values[fieldAmount], receipt.Currency([]byte(code)))
+		if unit := l.getOnlyColumn(r, fieldAmount).unit; !lint.IsCurrencyMark(unit, code) {
+			errs[fieldAmount] = fmt.Errorf("the column's name has the unit %q, which is not the symbol of the row's currency, %s", unit, code)
+		}
 	}
-	return parsed, errs
+	for f, err := range errs {
+		if err != nil {
+			problems = append(problems, l.newFieldError(r, field(f), err))
+		}
+	}
+	return parsed, problems
+}
+
+// noColumn stands for the column of a field that has none, or several.
+var noColumn column
+
+func (l *layout) getOnlyColumn(r *row, f field) *column {
+	if t := &l.profile.fields[f]; t.isOneColumn() {
+		return cmp.Or(r.cells[t.columns[0]].column, &noColumn)
+	}
+	return &noColumn
+}
+
+// fillTemplate returns the text of f. That is empty if all its cells are, so a literal alone is never a value.
+func (l *layout) fillTemplate(r *row, f field) (string, error) {
+	t := &l.profile.fields[f]
+	text, emptyCount, emptyName := t.texts[0], 0, ""
+	for i, index := range t.columns {
+		value := strings.TrimFunc(r.cells[index].value, isPadding)
+		if value == "" {
+			emptyCount, emptyName = emptyCount+1, l.profile.columns[index].name
+		} else if err := l.options.ApplyAcceptedValues(lint.CheckCell(fieldNames[f], value), value); err != nil {
+			return "", err
+		}
+		if t.isOneColumn() {
+			return r.cells[index].value, nil
+		}
+		text += value + t.texts[i+1]
+	}
+	switch {
+	case emptyCount == 0:
+		return text, nil
+	case emptyCount == len(t.columns):
+		return "", nil
+	case f == fieldBeneficiary || f == fieldReference:
+		return strings.Join(strings.Fields(text), " "), nil
+	}
+	if iban, _ := account.Normalize(text); f == fieldAccount && account.IsIBAN(iban) {
+		return iban, nil // An IBAN needs no bank code.
+	}
+	return "", fmt.Errorf("%.80q lacks a part, since the column %.64q is empty", text, emptyName)
+}
+
+// parseField also reads, once the user has accepted it, a value that only a backend can have signed.
+func (l *layout) parseField(r *row, f field) (string, error) {
+	text, err := l.fillTemplate(r, f)
+	if err != nil {
+		return "", err
+	}
+	value, err := parseValue(f, text)
+	if err != nil && !l.options.IsSigning && canBeLogged(f, text) {
+		return text, l.options.ApplyAcceptedValues(err, text)
+	}
+	return value, err
 }
 
 // canBeLogged reports whether the service signs a backend's payout in which f has the value text,
-// which parseField refuses.
+// which parseValue refuses.
 func canBeLogged(f field, text string) bool {
 	if strings.TrimFunc(text, isPadding) == "" || !utf8.ValidString(text) {
 		return false
 	}
 	switch f {
-	case fieldRequestID, fieldReplaces:
-		return protocol.ValidateRequestID(text) == nil
 	case fieldCurrency:
 		_, err := receipt.ParseCurrency(text)
-		return err == nil && !isMinorUnitCode(text)
+		return err == nil && !lint.IsMinorUnitCode(text)
 	case fieldAccount:
 		return receipt.CheckAccount(text) == nil
 	default:
@@ -117,8 +178,8 @@ func canBeLogged(f field, text string) bool {
 	}
 }
 
-// parseField returns the canonical form of any field but the amount.
-func parseField(f field, text string) (string, error) {
+// parseValue returns the canonical form of any field but the amount.
+func parseValue(f field, text string) (string, error) {
 	value, err := normalizeText(text)
 	switch {
 	case err != nil:
@@ -128,16 +189,13 @@ func parseField(f field, text string) (string, error) {
 	case value == "":
 		return "", nil
 	}
-	if err := cmp.Or(checkSpreadsheetDamage(f, value), checkNullMarker(f, value)); err != nil {
-		return "", err
-	}
 	switch f {
 	case fieldRequestID, fieldReplaces:
 		return value, protocol.ValidateRequestID(value)
 	case fieldKeyID:
 		return value, protocol.ValidateName("key_id", value)
 	case fieldCurrency:
-		if isMinorUnitCode(value) {
+		if lint.IsMinorUnitCode(value) {
 			return "", fmt.Errorf("%q means a minor unit, as GBp means pence; state the amount in whole units, with the code in upper case", value)
 		}
 		if code := strings.ToUpper(value); currency.IsValid(code) {
@@ -145,7 +203,7 @@ func parseField(f field, text string) (string, error) {
 		}
 		return "", fmt.Errorf("%.40q is not a current ISO 4217 code, such as EUR", value)
 	case fieldAccount:
-		return parseAccount(value)
+		return account.Normalize(value)
 	case fieldPayBy:
 		return parseDate(value)
 	default:

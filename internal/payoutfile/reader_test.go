@@ -19,41 +19,9 @@ import (
 
 const header = "request_id,key_id,amount,currency,beneficiary,reference\n"
 
-// readMessages reads text as a file of expected payouts. It also checks that the rules for signing
-// give the same result.
-func readMessages(t *testing.T, text string, ignoredColumns ...string) ([]string, *Summary, error) {
-	t.Helper()
-	messages, summary, err := readWithOptions(t, text, ReadOptions{IgnoredColumns: ignoredColumns})
-	signed, _, signingErr := readWithOptions(t, text, ReadOptions{IgnoredColumns: ignoredColumns, isSigning: true})
-	if (err == nil) != (signingErr == nil) || !slices.Equal(messages, signed) {
-		t.Errorf("%.200q: signing gives %.200q and the error %v, expected %.200q and %v", text, signed, signingErr, messages, err)
-	}
-	return messages, summary, err
-}
-
-// readWithRefusedColumns reads text as a file of expected payouts. It also checks that signing refuses
-// exactly refusedColumns, and gives the same messages once they are ignored.
-func readWithRefusedColumns(t *testing.T, text string, refusedColumns ...string) ([]string, error) {
-	t.Helper()
-	messages, _, err := readWithOptions(t, text, ReadOptions{})
-	var names []string
-	if _, _, signingErr := readForSigning(t, text, ReadOptions{}); signingErr != nil {
-		for line := range strings.Lines(signingErr.Error()) {
-			names = append(names, strings.Split(strings.TrimPrefix(line, `column "`), `"`)[0])
-		}
-	}
-	if !slices.Equal(names, refusedColumns) {
-		t.Errorf("%.200q: signing refuses %q, expected the columns %q", text, names, refusedColumns)
-	}
-	if signed, _, signingErr := readMessages(t, text, refusedColumns...); !slices.Equal(messages, signed) {
-		t.Errorf("%.200q: ignoring %q gives %.200q and the error %v, expected %.200q", text, refusedColumns, signed, signingErr, messages)
-	}
-	return messages, err
-}
-
+// readWithOptions reads text as a file of expected payouts, whose objections do not count.
 func readWithOptions(t *testing.T, text string, options ReadOptions) (messages []string, summary *Summary, err error) {
-	rows := assert.RequireValue(newSpool(t.TempDir()))
-	defer rows.file.Close()
+	rows := newSpoolWithStorage(&memoryStorage{})
 	if summary, err = validateRows(t.Context(), strings.NewReader(text), options, rows); err != nil {
 		return nil, nil, err
 	}
@@ -61,6 +29,44 @@ func readWithOptions(t *testing.T, text string, options ReadOptions) (messages [
 		messages = append(messages, string(assert.RequireValue(row, err).Message))
 	}
 	return messages, summary, nil
+}
+
+func readForSigning(t *testing.T, text string, options ReadOptions) ([]string, *Summary, error) {
+	options.IsSigning = true
+	messages, summary, err := readWithOptions(t, text, options)
+	if err == nil && summary.Objections != nil {
+		return nil, nil, summary.Objections
+	}
+	return messages, summary, err
+}
+
+// readMessages reads text for signing. It also checks that a file of expected payouts gives the same result.
+func readMessages(t *testing.T, text string, ignoredColumns ...string) ([]string, *Summary, error) {
+	t.Helper()
+	messages, summary, err := readForSigning(t, text, ReadOptions{IgnoredColumns: ignoredColumns})
+	expected, _, expectedErr := readWithOptions(t, text, ReadOptions{IgnoredColumns: ignoredColumns})
+	if (err == nil) != (expectedErr == nil) || !slices.Equal(messages, expected) {
+		t.Errorf("%.200q: signing gives %.200q and the error %v, expected %.200q and %v", text, messages, err, expected, expectedErr)
+	}
+	return messages, summary, err
+}
+
+// readWithRefusedColumns checks that signing refuses exactly refusedColumns, and then reads text with them ignored.
+func readWithRefusedColumns(t *testing.T, text string, refusedColumns ...string) ([]string, error) {
+	t.Helper()
+	var names []string
+	if _, _, err := readForSigning(t, text, ReadOptions{}); err != nil {
+		for line := range strings.Lines(err.Error()) {
+			if rest, isColumn := strings.CutPrefix(line, `column "`); isColumn {
+				names = append(names, strings.Split(rest, `"`)[0])
+			}
+		}
+	}
+	if !slices.Equal(names, refusedColumns) {
+		t.Errorf("%.200q: signing refuses %q, expected the columns %q", text, names, refusedColumns)
+	}
+	messages, _, err := readMessages(t, text, refusedColumns...)
+	return messages, err
 }
 
 func TestEqualPayoutsGiveEqualBytes(t *testing.T) {
@@ -152,7 +158,7 @@ func TestInvalidFileIsRefusedWithPositionAndCause(t *testing.T) {
 	const object = `{"request_id":"p-1","key_id":"k","currency":"EUR","beneficiary":"A","reference":""`
 	for expected, text := range map[string]string{
 		"none of the first 50 lines is a header":                            "a,b",
-		"line 1: header has no column named key_id":                         "request_id,amount,currency,beneficiary,reference\n",
+		`line 1: header lacks the columns "key_id"`:                         "request_id,amount,currency,beneficiary,reference\n",
 		"amount in columns 1 and 4":                                         "Amount," + header,
 		"line 1 may be a payout":                                            valid + header + valid,
 		`line 5, column 3 (amount): "1,234" is amb`:                         "Title\n\n" + header + "\np-1,k,\"1,234\",EUR,A,\n",
@@ -165,11 +171,11 @@ func TestInvalidFileIsRefusedWithPositionAndCause(t *testing.T) {
 		"line 2, column 7: row has 7 fields":                                header + "p,k,1,EUR,Smith, John,\n",
 		"line 2, column 6: row has 5 fields":                                header + "p,k,1,EUR,Smi",
 		"line 2, column 5: extraneous or missing":                           header + "p,k,1,EUR,\"A,\n" + valid,
-		"line 2, column 6 (reference): message would have":                  header + "p,k,1,EUR,A," + strings.Repeat("r", client.MaxMessageSize),
-		"line 2: row is longer than":                                        header + "p,k,1,EUR,\"A,\n" + strings.Repeat(valid, maxRowSize/10),
-		"line 1 is longer than":                                             strings.Repeat("x", maxRowSize+1),
+		"line 2: message would have":                                        header + "p,k,1,EUR,A," + strings.Repeat("r", client.MaxMessageSize),
+		"line 2: row is longer than":                                        header + "p,k,1,EUR,\"A,\n" + strings.Repeat(valid, MaxRowSize/10),
+		"line 1 is longer than":                                             strings.Repeat("x", MaxRowSize+1),
 		"makes an earlier amount of the form 1.234 ambiguous":               header + "p,k,1.500,KWD,A,\nq,k,\"2,5\",EUR,A,\n",
-		"line 1, field amount: field is missing":                            object + "}",
+		"line 1, field amount: field is missing":                            object + "}\n" + object + `,"amount":"1"}`,
 		"line 1, field amount: field occurs twice":                          object + `,"amount":"1","Amount":"2"}`,
 		"line 1, field amount: value is not a JSON string":                  object + `,"amount":1.5}`,
 		"line 2: expected one JSON object a line":                           object + `,"amount":"1"}` + "\n[]",
@@ -204,9 +210,9 @@ func TestSummaryCountsRepeatedPayoutOnce(t *testing.T) {
 func TestSpoolDistinguishesIDsWithEqualHash(t *testing.T) {
 	rows := assert.RequireValue(newSpool(t.TempDir()))
 	defer rows.file.Close()
-	assert.RequireValue(rows.addRow(spooledRow{line: 1, Request: client.Request{RequestID: "a"}}))
+	assert.RequireValue(rows.addRow(Row{Line: 1, Request: client.Request{RequestID: "a"}}))
 	rows.offsets[maphash.String(rows.seed, "b")] = 0
-	if earlier := assert.RequireValue(rows.addRow(spooledRow{line: 2, Request: client.Request{RequestID: "b"}})); earlier != nil || assert.RequireValue(rows.findRow("b")).line != 2 {
+	if earlier := assert.RequireValue(rows.addRow(Row{Line: 2, Request: client.Request{RequestID: "b"}})); earlier != nil || assert.RequireValue((&File{rows: rows}).FindRow("b")).Line != 2 {
 		t.Fatalf("ID b was confused with %+v", earlier)
 	}
 }
@@ -218,7 +224,7 @@ func FuzzReadPayoutFile(f *testing.F) {
 	f.Add(`{"request_id":"p","key_id":"k","amount":"1.234","currency":"KWD","beneficiary":"u\u0308","reference":"","x":{}}`)
 	f.Fuzz(func(t *testing.T, text string) {
 		messages, _, _ := readWithOptions(t, text, ReadOptions{})
-		signedMessages, _, _ := readWithOptions(t, text, ReadOptions{isSigning: true})
+		signedMessages, _, _ := readForSigning(t, text, ReadOptions{})
 		for _, message := range append(messages, signedMessages...) {
 			var compact bytes.Buffer
 			if err := json.Compact(&compact, []byte(message)); err != nil || compact.String() != message {
@@ -227,7 +233,7 @@ func FuzzReadPayoutFile(f *testing.F) {
 			if strings.Contains(message, "IQD") {
 				continue // Its canonical amounts need --decimal-separator.
 			}
-			if again, _, err := readMessages(t, message); err != nil || again[0] != message {
+			if again, _, err := readWithOptions(t, message, ReadOptions{}); err != nil || again[0] != message {
 				t.Fatalf("message %q reads back as %q, error %v", message, again, err)
 			}
 		}

@@ -10,20 +10,27 @@ import (
 
 var errQuote = errors.New(`extraneous or missing " in a quoted field; enclose the field in quotes and double each quote in it`)
 
+// recordCell is a cell as the file writes it.
+type recordCell struct {
+	text                   string
+	isQuoted, followsSpace bool
+}
+
 // splitRecord splits the CSV record that starts with line, and calls readNextLine
 // while a quoted field is open. After errQuote it returns the preceding cells.
 //
 // A quote inside an unquoted field is text. encoding/csv permits that only with
 // LazyQuotes, under which an unclosed quote consumes the following rows.
-func splitRecord(line string, separator rune, readNextLine func() (string, error)) (cells []string, err error) {
+func splitRecord(line string, separator rune, readNextLine func() (string, error)) (cells []recordCell, err error) {
 	isCellPadding := func(r rune) bool { return r != separator && isPadding(r) }
-	cells = make([]string, 0, fieldCount)
+	cells = make([]recordCell, 0, min(strings.Count(line, string(separator))+1, maxColumns))
 	for hasCell, size := true, len(line); hasCell; {
 		rest, isQuoted := strings.CutPrefix(strings.TrimLeftFunc(line, isCellPadding), `"`)
 		if !isQuoted {
-			var cell string
-			cell, line, hasCell = strings.Cut(rest, string(separator))
-			cells = append(cells, strings.TrimSpace(cell))
+			cell := recordCell{followsSpace: len(rest) < len(line)}
+			rest, line, hasCell = strings.Cut(rest, string(separator))
+			cell.text = strings.TrimSpace(rest)
+			cells = append(cells, cell)
 			continue
 		}
 		var cell strings.Builder
@@ -43,15 +50,15 @@ func splitRecord(line string, separator rune, readNextLine func() (string, error
 				return nil, err
 			}
 			size += len(rest)
-			if size > maxRowSize {
-				return nil, fmt.Errorf("row is longer than %d bytes, or has an unclosed quote", maxRowSize)
+			if size > MaxRowSize {
+				return nil, fmt.Errorf("row is longer than %d bytes, or has an unclosed quote", MaxRowSize)
 			}
 		}
 		line, hasCell = strings.CutPrefix(strings.TrimLeftFunc(rest, isCellPadding), string(separator))
 		if !hasCell && line != "" {
 			return cells, errQuote
 		}
-		cells = append(cells, cell.String())
+		cells = append(cells, recordCell{text: cell.String(), isQuoted: true})
 	}
 	return cells, nil
 }
@@ -67,17 +74,10 @@ func hasPaddedQuote(line, value string) bool {
 	}
 }
 
-// splitLine returns nil unless line starts a valid record, which may extend into nextLines.
-func splitLine(line string, separator rune, nextLines ...string) []string {
-	cells, err := splitRecord(line, separator, func() (next string, err error) {
-		if len(nextLines) == 0 {
-			return "", io.EOF
-		}
-		next, nextLines = nextLines[0], nextLines[1:]
-		return next, nil
-	})
-	if err != nil {
-		return nil
+// splitAtEverySeparator ignores quotes, so it also splits an invalid record.
+func splitAtEverySeparator(line string, separator rune) (cells []recordCell) {
+	for text := range strings.SplitSeq(line, string(separator)) {
+		cells = append(cells, recordCell{text: text})
 	}
 	return cells
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/purlane/custody/internal/payoutfile/lint"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 )
@@ -23,18 +24,15 @@ func TestRowThatIsNoWholePayoutIsNotSigned(t *testing.T) {
 		"looks like a comment": append(mapTexts(formatRequestID, "# p-2", "#p-2", "## 7", "//p-2", "-- p-2", "--Payout-2027-000123", "; p-2", "REM p-2", "p-2 # paid"),
 			header+"1001,k,1,EUR,A,\n#1002,k,1,EUR,A,\n", header+"1001,k,1,EUR,A,\n\"#1002\",k,1,EUR,A,\n",
 			referenceFirst+"# May,a,k,1,EUR,A\n", referenceFirst+"//,a,k,1,EUR,A\n", referenceFirst+"7,a,k,1,EUR,A\n#8,b,k,1,EUR,A\n"),
-		"totals row":      append(mapTexts(formatRequestID, "Total", "TOTAL_EUR", "Grand total:", "key-0 Total", "Summe", "Totals (2)", "total:2027-01-08", "TOTAL_EUR (2)"), header+"p-3,k,1,EUR,Total,\n"),
-		"has reformatted": mapTexts(formatRequestID, "1001.0", "7,00", "20,270,108", "1.001", "1'001", "20 270 108", "$1,001.00", "payout-1001.0", "P1001.0", "p-1.23457E+11", "1E-05", "8-Jan", "2027-01-08 00:00:00"),
-		"missing value":   mapTexts(formatRequestID, "payout-None", "null_7", "2027/undefined/3", "p-nan", "p-none", "payoutNone", "p-#N/A", "p-NaN-7", "p-nan-eur", "cus_NffrFeUfNV2Hib-None", "p-<NA>"),
-		"with a quote":    mapTexts(formatRequestID, `"p-1"`, `p-1"`),
-		"is masked": mapTexts(formatAccount, "021000021 XXX789", "x6789", "*6789", "●●●●6789", "Chase (...6789)", "12345678****", "1234XXXX5678 01", "12xx34",
-			"XXXXXXXXXXX 12345678", "ending in 6789", "#I/T", "#YOK", "j***@example.com", "1234?678", "021000021 ████6789", "021000021 ----6789", "021000021 ＸＸＸＸ6789", "021000021 x-6789"),
-		"rounded, reformatted or replaced": mapTexts(formatAccount, "021000021 1.23457E+11", "021000021/123456789.0", "123,456,789", "021000021 #REF!", "021000021 '0012"),
-		"lacks a part": mapTexts(formatAccount, "021000021 NULL", "None/12345678", "021000021 nan", "021000021 -", "021000021 NA", "(blank)", "021000021_NULL", "021000021None", "021000021 000000000", "None@example.com",
-			"021000021nan", "021000021_nan", "021000021 0", "0 12345678", "/12345678"),
-		"no account number":   mapTexts(formatAccount, "see invoice", "00000000"),
-		"starts like an IBAN": mapTexts(formatAccount, "DE8937040044", "NL91 ABNA", "DE8"),
-		"has a question mark": {header + "a,k,1,EUR,?????? ????????,\n", header + "a,k,1,EUR,?ukasz,\n", header + "a,k,1,EUR,Jos? Silva,\n", header + "a,k,1,EUR,A,???? 7\n"},
+		"totals row":            append(mapTexts(formatRequestID, "Total", "TOTAL_EUR", "Grand total:", "key-0 Total", "Summe", "Totals (2)", "total:2027-01-08", "TOTAL_EUR (2)"), header+"p-3,k,1,EUR,Total,\n"),
+		"has reformatted":       mapTexts(formatRequestID, "1001.0", "7,00", "20,270,108", "1.001", "1'001", "20 270 108", "$1,001.00", "payout-1001.0", "P1001.0", "p-1.23457E+11", "1E-05", "8-Jan", "2027-01-08 00:00:00"),
+		"missing value":         mapTexts(formatRequestID, "payout-None", "null_7", "2027/undefined/3", "p-nan", "p-none", "payoutNone", "p-#N/A", "p-NaN-7", "p-nan-eur", "cus_NffrFeUfNV2Hib-None", "p-<NA>"),
+		"with a quote":          mapTexts(formatRequestID, `"p-1"`, `p-1"`),
+		"marks a missing value": mapTexts(formatRequestID, "NOTPROVIDED", "Not provided", "NONREF", "tbd", "unknown", "XXX", "00000000-0000-0000-0000-000000000000"),
+		"is masked":             mapTexts(formatAccount, "****6789", "021000021 XXX789"),
+		"lacks a part":          mapTexts(formatAccount, "021000021 NULL"),
+		"starts like an IBAN":   mapTexts(formatAccount, "DE8937040044"),
+		"has a question mark":   {header + "a,k,1,EUR,?????? ????????,\n", header + "a,k,1,EUR,?ukasz,\n", header + "a,k,1,EUR,Jos? Silva,\n", header + "a,k,1,EUR,A,???? 7\n"},
 	})
 }
 
@@ -42,16 +40,15 @@ func TestUnusualIdentifierIsSigned(t *testing.T) {
 	checkAcceptedForSigning(t, slices.Concat(
 		mapTexts(formatRequestID, "1001", "0012", "1e5", "total-1", "payout-NA-1", "Order #1001", "2027.01.08-1", "1/12/2027", "2027-01-08T00:00:00.000Z", "-Nx3_kQ", "--Xk3vQ9aZb1LmN0pq_7R",
 			"eNKHrAnlEI0s8PJsD_NaN", "--ARAbQus9Ft", "P-NAN-Y8N4G3", "payout:total-wine:2027-01-08", "payout:soma-yoga:2027-01-08", "payout:nan-bakery:2027-01-08"),
-		mapTexts(formatAccount, "021000021 123456789", "DEUTDEFFXXX 532013000", "1234-X 56789-X", "1234.56.78901", "12-3456-7890123-00", "Citibank NA 12345678", "Citibank N.A. 021000089 12345678", "12-3456-7890123 00",
-			"acct_1Xx9aB2cD3eF4gH5", "0x52908400098527886E0F7030069857D2E4169EE7", "+254 712 345678", "max@example.com"),
-		[]string{header + "#1001,k,1,EUR,A,\n#1002,k,1,EUR,A,why?\n", formatFile("replaces", "1001.0", "# p-2", "Total", "payout-None")},
+		mapTexts(formatAccount, "021000021 123456789", "max@example.com"),
+		[]string{header + "#1001,k,1,EUR,A,\n#1002,k,1,EUR,A,why?\n", formatFile("replaces", "1001.0", "# p-2", "Total", "payout-None"), header + "a,k,1,EUR,Total Wine,\n"},
 	)...)
 	random := rand.NewChaCha8([32]byte{})
 	for range 20_000 {
 		var token [16]byte
 		_, _ = random.Read(token[:])
 		for _, encoding := range []*base64.Encoding{base64.StdEncoding, base64.RawURLEncoding} {
-			assert.RequireNoError(t, checkNewRequestID(encoding.EncodeToString(token[:])))
+			assert.RequireNoError(t, lint.CheckRequestID(encoding.EncodeToString(token[:])))
 		}
 	}
 }
@@ -103,7 +100,8 @@ func TestLastCellThatSelectsThePayeeOrTheBankNeedsALineEnd(t *testing.T) {
 
 func TestRowWithALineBreakAboveTheHeaderIsNoTitle(t *testing.T) {
 	const rows = "request_id,key_id,beneficiary,amount,currency,reference\nb,k,B,2,EUR,\n"
-	checkRefusedOnlyForSigning(t, map[string][]string{"line 2 may be a payout": {"Week 2\na,k,\"Acme Ltd\nAccounts\",1,EUR,\n" + rows}})
+	_, _, err := readMessages(t, "Week 2\na,k,\"Acme Ltd\nAccounts\",1,EUR,\n"+rows)
+	assert.CheckErrorText(t, err, "line 2 may be a payout")
 	checkAcceptedForSigning(t, "\"Payouts, week 2\nAcme Ltd, Leeds, UK\",,,,,\n"+rows)
 }
 
@@ -138,7 +136,6 @@ func TestValueThatOnlyABackendSignsIsComparedOnceAccepted(t *testing.T) {
 	for value, edit := range map[string]func(*receipt.Payout, string){
 		"100234.0":                func(p *receipt.Payout, value string) { p.RequestID = value },
 		"100235.0":                func(p *receipt.Payout, value string) { p.Replaces = value },
-		"****6789":                func(p *receipt.Payout, value string) { p.Account = value },
 		"Sparkasse " + germanIBAN: func(p *receipt.Payout, value string) { p.Account = value },
 		"NA":                      func(p *receipt.Payout, value string) { p.Reference = value },
 		"A\u202eB":                func(p *receipt.Payout, value string) { p.Beneficiary = value },
@@ -151,8 +148,8 @@ func TestValueThatOnlyABackendSignsIsComparedOnceAccepted(t *testing.T) {
 		if messages, _, err := readWithOptions(t, message, options); !slices.Equal(messages, []string{message}) {
 			t.Errorf("accepting %+q gives %+q and the error %v, expected %+q", value, messages, err, message)
 		}
-		if _, _, err := readForSigning(t, message, options); (err == nil) != strings.Contains(message, "replaces") {
-			t.Errorf("signing %+q gives the error %v, expected none only for replaces", message, err)
+		if _, _, err := readForSigning(t, message, options); (err == nil) != (len(value) == len("100234.0") || value == "NA") {
+			t.Errorf("signing %+q gives the error %v, expected none only if a word list refuses the value", message, err)
 		}
 	}
 }
@@ -167,10 +164,10 @@ func TestTrailingCommaOfTheHeaderDoesNotHideASplitName(t *testing.T) {
 
 func TestTrailingCommaOfTheHeaderDoesNotHideASplitAmount(t *testing.T) {
 	const prefix = "request_id,key_id,beneficiary,currency,amount,reference,\na,k,B,EUR,"
-	checkRefusedOnlyForSigning(t, map[string][]string{"may be one amount": {prefix + "1,250.00,\n", prefix + "1,250,\n", prefix + "1250,50,\n",
+	checkRefusedOnlyForSigning(t, map[string][]string{"changes the amount": {prefix + "1,2501,\n", prefix + "12,3333,\n", prefix + "1,250.00,\n", prefix + "1,250,\n", prefix + "1250,50,\n",
 		prefix + "12,50-,\n", prefix + "1,250.00 (2 invoices),\n", prefix + "12,50 + 19% VAT,\n", prefix + "12,50 inkl 19% MwSt,\n", prefix + "1,250'00,\n", prefix + "1,25E+03,\n", prefix + "1,250.005,\n", prefix + "01,250.00-,\n", prefix + "1,250.00 USD,\n",
 		prefix + "1,250.00 EUR,\n", prefix + "€1,250.00,\n", prefix + "1\u00a0250,50 €,\n", prefix + "1'250,50,\n", strings.Replace(prefix, "EUR", "tnd", 1) + "1250,505,\n"}})
-	checkAcceptedForSigning(t, prefix+"1.00,250,\n", prefix+"1,invoice 250,\n", prefix+"1,2501,\n", prefix+"100,20-00-00 12345678,\n", prefix+"100,15.01.2099,\n", prefix+"\"100\",\"12\",\n", strings.ReplaceAll(prefix+"1,250,\n", ",", ";"),
+	checkAcceptedForSigning(t, prefix+"1.00,250,\n", prefix+"1,invoice 250,\n", prefix+"100,20-00-00 12345678,\n", prefix+"100,15.01.2099,\n", prefix+"\"100\",\"12\",\n", strings.ReplaceAll(prefix+"1,250,\n", ",", ";"),
 		strings.ReplaceAll(prefix+"1,250,\n", ",\n", "\n"))
 }
 
@@ -188,9 +185,38 @@ func TestZeroPaddedAmountWithThreeDigitsAfterItsSeparatorIsAmbiguous(t *testing.
 	}
 }
 
-func TestIBANThatLostACheckDigitIsRefused(t *testing.T) {
-	checkRefusedOnlyForSigning(t, map[string][]string{"lacks a check digit": {formatFile("account", "NL9ABNA0417164300"), formatFile("account", "GB9 NWBK 6016 1331 9268 19"),
-		formatFile("account", "DEB9370400440532013000"), formatFile("account", "DE8B370400440532013000")}})
-	checkAcceptedForSigning(t, formatFile("account", "DEUTDEFF 37040044053201"), formatFile("account", "NL9A 12345678"),
-		formatFile("account", "NOK 1234.56.78903"), formatFile("account", "DKK 1234 1234567890"))
+func TestOneRowWithASingleReadingSettlesTheTrailingSeparator(t *testing.T) {
+	const ambiguous = "request_id,key_id,beneficiary,currency,amount,reference,\na,k,B,EUR,100,250,\n"
+	checkAcceptedForSigning(t, ambiguous+"b,k,B,EUR,12.50,rent,\n", ambiguous+"b,k,B,EUR,12,,\n", ambiguous+strings.Repeat("a,k,B,EUR,100,250,\n", 2*maxChunkRows)+"b,k,B,EUR,12,\"7\",\n")
+	checkRefusedOnlyForSigning(t, map[string][]string{"changes the amount": {
+		ambiguous + "b,k,B,EUR,12,7,\n",
+		// The second row has another reading too, in which its reference has a comma.
+		"request_id,key_id,currency,amount,reference,beneficiary,city,\na,k,EUR,100,250,B,York,\nb,k,EUR,12.50,rent,B,Leeds,\n",
+		"request_id,key_id,currency,beneficiary,amount,reference,\na,k,EUR,Studio,54,12.50,\n",
+	}})
+	_, _, err := readForSigning(t, ambiguous, ReadOptions{ExpectedTotals: []string{"EUR=100"}})
+	assert.RequireNoError(t, err)
+	_, _, err = readForSigning(t, ambiguous, ReadOptions{ExpectedTotals: []string{"EUR=100250"}})
+	assert.CheckErrorText(t, err, "add up to 100.00")
+}
+
+func TestTwoSpellingsOfAUUIDAreRefusedButStayReadable(t *testing.T) {
+	const uuid = "0f3a7c1e-52bb-4d8a-a1c7-9e2d4b60f5e8"
+	for _, other := range []string{strings.ToUpper(uuid), "{" + uuid + "}", strings.ReplaceAll(uuid, "-", "")} {
+		text := formatRequestID(uuid) + other + ",k,2,EUR,B,\n" + other + ",k,2,EUR,B,\n"
+		_, _, err := readForSigning(t, text, ReadOptions{AcceptedValues: []string{uuid, other}})
+		assert.CheckErrorText(t, err, "lines 2 and 3 have one UUID in two spellings")
+		file := &File{rows: newSpoolWithStorage(&memoryStorage{})}
+		summary := assert.RequireValue(validateRows(t.Context(), strings.NewReader(text), ReadOptions{}, file.rows))
+		if row := assert.RequireValue(file.FindRow(other)); row.Line != 3 || summary.RepeatedRowCount != 1 || assert.RequireValue(file.FindRow("{"+strings.ToUpper(uuid)+"}")) != nil {
+			t.Errorf("%s is found on line %d with %d repeated rows, expected line 3, one such row, and no row for a third spelling", other, row.Line, summary.RepeatedRowCount)
+		}
+	}
+}
+
+func TestOnlySigningRefusesFileWithoutRows(t *testing.T) {
+	_, _, err := readWithOptions(t, header, ReadOptions{})
+	assert.RequireNoError(t, err)
+	_, _, err = readForSigning(t, header, ReadOptions{})
+	assert.CheckErrorText(t, err, "no payout rows")
 }

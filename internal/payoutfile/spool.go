@@ -12,22 +12,25 @@ import (
 	"os"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/receipt"
 )
 
 // spoolHeaderSize covers line (8), the lengths of request ID (1), key ID (1) and
 // message (2), which follow the header, and unsignedHash (8).
 const spoolHeaderSize = 20
 
-// spooledRow is a validated row.
-type spooledRow struct {
+// Row is a validated row.
+type Row struct {
 	client.Request
-	line   int
-	offset int64 // in the spool; it identifies the row
-	// unsignedHash covers the cells that are neither signed nor ignored.
+	Line int
+	// Offset is the position in the spool, which identifies the row.
+	Offset int64
+	// unsignedHash covers the cells that are not signed.
 	unsignedHash uint64
 }
 
-func (r *spooledRow) hasContent(keyID string, message []byte) bool {
+// HasContent reports whether the row has keyID and message.
+func (r *Row) HasContent(keyID string, message []byte) bool {
 	return r.KeyID == keyID && bytes.Equal(r.Message, message)
 }
 
@@ -39,9 +42,11 @@ type spool struct {
 	writer *bufio.Writer
 	size   int64
 	seed   maphash.Seed
-	// offsets maps the hash of a request ID to the first row with that ID. After
+	// offsets maps the hash of a canonical request ID to the first row with that ID. After
 	// a collision, an ID takes the next free hash value.
 	offsets map[uint64]int64
+	// laterSpellings maps each further spelling of a UUID to its first row.
+	laterSpellings map[string]int64
 }
 
 // newSpool creates the file in directory or, if that is empty, in os.TempDir.
@@ -57,7 +62,7 @@ func newSpool(directory string) (*spool, error) {
 }
 
 func newSpoolWithStorage(file spoolStorage) *spool {
-	return &spool{file: file, writer: bufio.NewWriterSize(file, 256<<10), seed: maphash.MakeSeed(), offsets: map[uint64]int64{}}
+	return &spool{file: file, writer: bufio.NewWriterSize(file, 256<<10), seed: maphash.MakeSeed(), offsets: map[uint64]int64{}, laterSpellings: map[string]int64{}}
 }
 
 type spoolStorage interface {
@@ -74,17 +79,19 @@ func (m *memoryStorage) ReadAt(target []byte, offset int64) (int, error) {
 
 func (*memoryStorage) Close() error { return nil }
 
-// addRow appends a row, and returns the first earlier row with its request ID,
-// or nil.
-func (s *spool) addRow(request spooledRow) (*spooledRow, error) {
+// addRow appends a row, and returns the first earlier row with its request ID. Failing
+// that, it returns the first with another spelling of that ID, or nil.
+func (s *spool) addRow(request Row) (*Row, error) {
 	earlier, hash, err := s.findSlot(request.RequestID)
 	if err != nil {
 		return nil, err
 	}
 	if earlier == nil {
 		s.offsets[hash] = s.size
+	} else if earlier.RequestID != request.RequestID {
+		s.laterSpellings[request.RequestID] = s.size
 	}
-	record := binary.BigEndian.AppendUint64(s.writer.AvailableBuffer(), uint64(request.line))
+	record := binary.BigEndian.AppendUint64(s.writer.AvailableBuffer(), uint64(request.Line))
 	record = append(record, byte(len(request.RequestID)), byte(len(request.KeyID)))
 	record = binary.BigEndian.AppendUint16(record, uint16(len(request.Message)))
 	record = binary.BigEndian.AppendUint64(record, request.unsignedHash)
@@ -94,38 +101,37 @@ func (s *spool) addRow(request spooledRow) (*spooledRow, error) {
 	return earlier, err
 }
 
-// findRow returns the first row with the request ID, or nil.
-func (s *spool) findRow(requestID string) (*spooledRow, error) {
-	row, _, err := s.findSlot(requestID)
-	return row, err
-}
-
-func (s *spool) findSlot(requestID string) (*spooledRow, uint64, error) {
-	for hash := maphash.String(s.seed, requestID); ; hash++ {
-		offset, isUsed := s.offsets[hash]
+// findSlot returns the row that addRow returns for requestID, or else a free hash value.
+func (s *spool) findSlot(requestID string) (*Row, uint64, error) {
+	canonicalID := receipt.CanonicalizeRequestID(requestID)
+	for hash := maphash.String(s.seed, canonicalID); ; hash++ {
+		offset, isUsed := s.laterSpellings[requestID]
+		if !isUsed {
+			offset, isUsed = s.offsets[hash]
+		}
 		if !isUsed {
 			return nil, hash, nil
 		}
 		if err := s.writer.Flush(); err != nil {
 			return nil, 0, err
 		}
-		row, _, err := readSpooledRow(io.NewSectionReader(s.file, offset, s.size-offset), offset)
-		if err != nil || row.RequestID == requestID {
+		row, _, err := readRow(io.NewSectionReader(s.file, offset, s.size-offset), offset)
+		if err != nil || receipt.CanonicalizeRequestID(row.RequestID) == canonicalID {
 			return &row, hash, err
 		}
 	}
 }
 
 // readRows yields all rows in input order, or ends with an error.
-func (s *spool) readRows() iter.Seq2[spooledRow, error] {
-	return func(yield func(spooledRow, error) bool) {
+func (s *spool) readRows() iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
 		if err := s.writer.Flush(); err != nil {
-			yield(spooledRow{}, err)
+			yield(Row{}, err)
 			return
 		}
 		reader := bufio.NewReaderSize(io.NewSectionReader(s.file, 0, s.size), 256<<10)
 		for offset := int64(0); offset < s.size; {
-			row, size, err := readSpooledRow(reader, offset)
+			row, size, err := readRow(reader, offset)
 			if !yield(row, err) || err != nil {
 				return
 			}
@@ -134,7 +140,7 @@ func (s *spool) readRows() iter.Seq2[spooledRow, error] {
 	}
 }
 
-func readSpooledRow(reader io.Reader, offset int64) (row spooledRow, size int64, err error) {
+func readRow(reader io.Reader, offset int64) (row Row, size int64, err error) {
 	var header [spoolHeaderSize]byte
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
 		return row, 0, fmt.Errorf("read temporary file: %w", err)
@@ -146,5 +152,5 @@ func readSpooledRow(reader io.Reader, offset int64) (row spooledRow, size int64,
 		return row, 0, fmt.Errorf("read temporary file: %w", err)
 	}
 	request := client.Request{RequestID: string(body[:keyStart]), KeyID: string(body[keyStart:messageStart]), Message: body[messageStart:]}
-	return spooledRow{request, int(binary.BigEndian.Uint64(header[:])), offset, binary.BigEndian.Uint64(header[12:])}, int64(spoolHeaderSize + len(body)), nil
+	return Row{request, int(binary.BigEndian.Uint64(header[:])), offset, binary.BigEndian.Uint64(header[12:])}, int64(spoolHeaderSize + len(body)), nil
 }

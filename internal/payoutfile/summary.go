@@ -27,8 +27,8 @@ type Summary struct {
 	// WithoutAccountCount and WithoutBankCount count the distinct payouts that have
 	// no account and no executing_bank.
 	WithoutAccountCount, WithoutBankCount int
-	// Outcome is set by SignFile.
-	Outcome Outcome
+	// Objections says why the file must not be signed, or is nil.
+	Objections error
 
 	// paddedRequestIDs is that of the file's layout.
 	paddedRequestIDs []string

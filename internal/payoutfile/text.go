@@ -2,7 +2,6 @@ package payoutfile
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -61,49 +60,8 @@ func removeInvisible(text string) string {
 	}, text)
 }
 
-var (
-	// errorValueSyntax covers the translations of values such as #N/A and #REF!.
-	errorValueSyntax = compileLazily(`^(#[¡¿]?[\p{Lu}/0_]+[!?]|#N/[ABD]|#NV|#Н/Д|#{3,}|Err:\d{3})$`)
-	scientificSyntax = compileLazily(`^\d([.,]\d+[Ee]\+?|[Ee]\+)\d+$`)
-	floatSyntax      = compileLazily(`^\d{5,}[.,]00?$`)
-	textGuardSyntax  = compileLazily(`^('[-+=@]?\d[\d .,/-]*|'[A-Z]{2}\d{2}[A-Z\d ]+|=".*")$`)
-)
-
-// checkSpreadsheetDamage refuses a value that a spreadsheet has replaced or
-// wrapped. It repairs none: a changed request ID would be paid a second time.
-func checkSpreadsheetDamage(f field, value string) error {
-	isIdentifier := f == fieldRequestID || f == fieldReplaces || f == fieldAccount
-	switch first := value[0]; {
-	case (first == '#' || strings.HasPrefix(value, "Err:")) && errorValueSyntax().MatchString(value):
-		return fmt.Errorf("%.40q is a spreadsheet error value; correct the cell and export the file again", value)
-	case first == '\'' && isIdentifier, (first == '\'' || first == '=') && textGuardSyntax().MatchString(value):
-		return fmt.Errorf(`%.80q has a spreadsheet's text marker, ' or ="…"; export the value without it`, value)
-	case f == fieldAmount && scientificSyntax().MatchString(value):
-		return fmt.Errorf("%.40q is in scientific notation, to which a spreadsheet rounds; export the amount with all its digits", value)
-	case f == fieldAmount || first < '0' || first > '9':
-	case scientificSyntax().MatchString(value), isIdentifier && floatSyntax().MatchString(value):
-		return fmt.Errorf("%.40q is an identifier that a spreadsheet has rounded or reformatted as a number; use the original file, or import the column as text", value)
-	}
-	return nil
-}
-
-// nullMarkers are what databases, data frames and languages print for a missing
-// value, in lower case.
-var nullMarkers = []string{"null", `\n`, "nan", "nat", "na", "n/a", "none", "nil", "undefined", "-", "--", "–", "—", ".", "?"}
-
-// checkNullMarker refuses a value that consists of such markers, as NULL does, or
-// "None None" from two missing parts of a name.
-func checkNullMarker(f field, value string) error {
-	isName := f == fieldBeneficiary && slices.Contains([]string{"Na", "Nan", "Nat", "Nil"}, value)
-	isTyped := f == fieldReference && (value == "none" || !strings.ContainsFunc(value, unicode.IsLetter) || strings.EqualFold(value, "n/a"))
-	if isName || isTyped {
-		return nil
-	}
-	for word := range strings.FieldsSeq(strings.ReplaceAll(value, "[object Object]", "undefined")) {
-		word = strings.Trim(word, "<>()[],")
-		if !slices.ContainsFunc(nullMarkers, func(marker string) bool { return len(marker) == len(word) && strings.EqualFold(marker, word) }) {
-			return nil
-		}
-	}
-	return fmt.Errorf("%.40q is a program's marker of a missing value; fill in the value, or leave an optional one empty", value)
+// cleanText returns a name or a title as one line of printable text, which a message can quote and a user can type.
+func cleanText(text string) string {
+	words := strings.FieldsFunc(norm.NFC.String(removeInvisible(text)), func(r rune) bool { return unicode.IsSpace(r) || !unicode.IsGraphic(r) })
+	return strings.Join(words, " ")
 }

@@ -1,6 +1,6 @@
 # A value with an unquoted comma can read as a valid row
 
-Status: open. Rank 2.
+Status: fixed. Rank 2.
 
 **Found by** a model that tested the checks of payout files.
 
@@ -11,4 +11,7 @@ Status: open. Rank 2.
 **Attempts.** [Four versions of the check](files-trailing-comma-hides-split-amount.md) now refuse every valid amount, any number with two or three digits after the comma, and a name with a space after it.
 Refusing each whole amount before a digit would also refuse ordinary exports with invoice numbers, and no rule covers `Smith,John`. `--expect-total` detects the amount.
 
-**Test.** `TestSplitValuesThatReadAsAValidRowAreRefused` in `internal/payoutfile` is an expected failure.
+**Fix.** The trailing separator is now [a property of the whole file](../payout-profiles.md). One row with a single reading settles it. Otherwise a second reading that changes an amount refuses the file,
+unless a control total decides. The test that accepted a lone `1,2501,` contradicted this one, and now expects a refusal. `Smith,John` changes no amount, and is a documented limit.
+
+**Test.** `TestOneRowWithASingleReadingSettlesTheTrailingSeparator` and `TestTrailingCommaOfTheHeaderDoesNotHideASplitAmount`.

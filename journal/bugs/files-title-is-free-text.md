@@ -1,6 +1,6 @@
 # A title can contradict the rows in a form that the checks do not know
 
-Status: open. Rank 2.
+Status: fixed. Rank 2.
 
 **Found by** five models that tested the checks of payout files in turn.
 
@@ -11,4 +11,7 @@ Status: open. Rank 2.
 **Attempts.** Each tester broke the previous version in both directions: [first](files-title-and-split-regressions.md), [second](files-numeric-unit-regressions.md), [third](files-business-unit-regressions.md) and [fourth](files-unit-label-regressions.md).
 A list that continues only across a conjunction refused this title, but also correct ones. Refusing every title would refuse ordinary exports.
 
-**Test.** `TestTitleThatAlsoMentionsTheRowsCurrencyIsRefused` in `internal/payoutfile` is an expected failure.
+**Fix.** The check [parses no grammar](../payout-profiles.md). The currencies that the titles mention must be exactly those of the rows, and `--accept-value` overrides a wrong refusal.
+A unit in unknown words is a documented limit.
+
+**Test.** `TestCurrenciesOfTheTitlesMustBeThoseOfTheRows`.

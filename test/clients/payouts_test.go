@@ -78,6 +78,17 @@ func testPayoutCommands(t *testing.T, manifest *devnet.Manifest) {
 	runCommand(2, `request_id "f-1": the logged amount is "10.50"`, "reconcile --key key-2 --expected intended.csv receipts.jsonl")
 	runCommand(2, "unexpected payout: ", "reconcile --key key-2 --expected intended.csv receipts.jsonl")
 
+	// The same payouts, as another program exports them.
+	writeFile("export.csv", "USD account\nNo;Name;Konto;Sum\n1;Example Ltd;GB82WEST12345698765432;10,50\n2;Example Ltd;GB82WEST12345698765432;10,50\n")
+	writeFile("export.toml", "version = 1\n[fields]\nrequest_id = 'f-{No}'\nkey_id = 'key-2'\namount = '{Sum}'\ncurrency = 'EUR'\nbeneficiary = '{Name}'\n"+
+		"account = '{Konto}'\nexecuting_bank = 'BANKGB2L'\npay_by = '2999-12-31'\n")
+	runCommand(1, "[fields]", "sign --out export.jsonl export.csv")
+	runCommand(1, "the file is ambiguous", "sign --dry-run --profile export.toml export.csv")
+	runCommand(0, "Wrote 2 receipts", "sign --profile export.toml --out export.jsonl export.csv")
+	runCommand(2, "signed with the expected message", "cancel --profile export.toml --expected export.csv f-2")
+	runCommand(0, "Unexpected payouts", "reconcile --key key-2 --profile export.toml --expected export.csv export.jsonl")
+	runCommand(0, "f-2", "monitor --once --state monitor --key key-2 --profile export.toml --expected export.csv --receipts export.jsonl")
+
 	if output := runCommand(0, `"account":"GB82WEST12345698765432"`, "verify --bank BANKGB2L receipts.jsonl"); strings.Count(output, "\n") != 2 {
 		t.Fatalf("output is %q, expected 2 distinct payouts", output)
 	}

@@ -1,4 +1,4 @@
-package payoutfile
+package signing
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/payoutfile"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -36,12 +37,12 @@ func (r *signingRun) checkVoids(ctx context.Context) error {
 	if !slices.ContainsFunc(voids, func(void governance.Void) bool { return r.submitterIDs[void.SubmitterID] }) {
 		return nil
 	}
-	var voidRows RowErrors
-	err = r.output.visitReceipts(func(row *spooledRow, signed *receipt.Receipt) {
+	var voidRows payoutfile.RowErrors
+	err = r.output.visitReceipts(func(row *payoutfile.Row, signed *receipt.Receipt) {
 		// Only a damaged line of the old output can fail to parse, and its row has no receipt.
 		entry, err := receipt.ParseRequestEntry(signed.Entry)
 		if void := voids.FindVoid(&entry); err == nil && void != nil {
-			voidRows.addError(&RowError{Line: row.line, Cause: fmt.Errorf("request_id %q is void: %s", row.RequestID, void)})
+			voidRows.AddError(&payoutfile.RowError{Line: row.Line, Cause: fmt.Errorf("request_id %q is void: %s", row.RequestID, void)})
 		}
 	})
 	if err != nil || voidRows.Count == 0 {

@@ -1,4 +1,4 @@
-package payoutfile
+package signing
 
 import (
 	"bufio"
@@ -14,6 +14,7 @@ import (
 	"slices"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/payoutfile"
 	"github.com/purlane/custody/internal/platform/durable"
 	"github.com/purlane/custody/receipt"
 )
@@ -25,7 +26,7 @@ const maxOrphans = 100_000
 // for which the old file or this run has one. So no run loses a receipt.
 type receiptFile struct {
 	pending  *pendingOutput
-	rows     *spool
+	rows     *payoutfile.File
 	verifier *receipt.Verifier // nil without a policy
 	// size counts the bytes of pending. isChanged means that they are no prefix of the old file.
 	size      int64
@@ -55,7 +56,7 @@ func parsePayee(message []byte) payee {
 type lineRange struct{ offset, length int64 }
 
 // openReceiptFile fails if the output holds anything but receipts of rows.
-func openReceiptFile(pending *pendingOutput, rows *spool, verifier *receipt.Verifier) (_ *receiptFile, err error) {
+func openReceiptFile(pending *pendingOutput, rows *payoutfile.File, verifier *receipt.Verifier) (_ *receiptFile, err error) {
 	f := &receiptFile{pending: pending, rows: rows, verifier: verifier, oldLines: map[int64]lineRange{}, orphans: map[payee]string{}}
 	f.old, err = os.Open(pending.path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -75,9 +76,9 @@ func openReceiptFile(pending *pendingOutput, rows *spool, verifier *receipt.Veri
 }
 
 func (f *receiptFile) indexOldReceipts() error {
-	text := bufio.NewReaderSize(f.old, maxRowSize)
+	text := bufio.NewReaderSize(f.old, payoutfile.MaxRowSize)
 	for number, offset := 1, int64(0); ; number++ {
-		line, err := readLine(text, number)
+		line, err := payoutfile.ReadLine(text, number)
 		if errors.Is(err, io.EOF) || len(f.orphans) == maxOrphans {
 			return f.checkOrphans()
 		} else if err != nil {
@@ -97,22 +98,22 @@ func (f *receiptFile) indexOldReceipt(line []byte, offset int64) error {
 	if err := old.UnmarshalJSON(line); err != nil {
 		return fmt.Errorf("is not a receipt: %w", err)
 	}
-	row, err := f.rows.findRow(old.RequestID)
+	row, err := f.rows.FindRow(old.RequestID)
 	switch {
 	case err != nil:
 		return fmt.Errorf("was not checked: %w", err)
 	case row == nil:
 		f.orphans[parsePayee(old.Message)] = old.RequestID
 		return nil
-	case !row.hasContent(old.KeyID, old.Message):
-		return fmt.Errorf("is a receipt for request_id %q, which conflicts with the content of line %d of the payout file; that payout is signed, so restore the row", old.RequestID, row.line)
+	case !row.HasContent(old.KeyID, old.Message):
+		return fmt.Errorf("is a receipt for request_id %q, which conflicts with the content of line %d of the payout file; that payout is signed, so restore the row", old.RequestID, row.Line)
 	case f.firstOld != nil && getOrigin(f.firstOld) != getOrigin(&old):
 		return errors.New("is a receipt of another log than the lines before it")
 	}
 	f.firstOld = cmp.Or(f.firstOld, &old)
 	// Equal rows have a line each, and a damaged one must not displace an intact one.
-	if _, isRepeated := f.oldLines[row.offset]; !isRepeated || f.verifyReceipts([]*receipt.Receipt{&old})[0] == nil && !lacksReplaced(&old) {
-		f.oldLines[row.offset] = lineRange{offset, int64(len(line))}
+	if _, isRepeated := f.oldLines[row.Offset]; !isRepeated || f.verifyReceipts([]*receipt.Receipt{&old})[0] == nil && !lacksReplaced(&old) {
+		f.oldLines[row.Offset] = lineRange{offset, int64(len(line))}
 	}
 	return nil
 }
@@ -139,13 +140,13 @@ func (f *receiptFile) checkOrphans() error {
 	if len(f.orphans) == 0 {
 		return nil
 	}
-	for row, err := range f.rows.readRows() {
+	for row, err := range f.rows.ReadRows() {
 		if err != nil {
 			return err
 		}
 		if signedID, found := f.orphans[parsePayee(row.Message)]; found {
 			return fmt.Errorf("it has a receipt for request_id %q, which is not in the payout file, and line %d pays the same amount to the same beneficiary as %q; "+
-				"if that is one payout, signing it under a changed ID pays it twice, so restore the original IDs", signedID, row.line, row.RequestID)
+				"if that is one payout, signing it under a changed ID pays it twice, so restore the original IDs", signedID, row.Line, row.RequestID)
 		}
 	}
 	return fmt.Errorf("it has a receipt for request_id %q, which is not in the payout file; a receipt file belongs to one payout file, "+
@@ -201,15 +202,15 @@ func (f *receiptFile) checkPolicies(ctx context.Context, options *Options) error
 }
 
 // findOldLine returns the zero value if the old file has no receipt for row.
-func (f *receiptFile) findOldLine(row *spooledRow) (lineRange, error) {
-	if old, found := f.oldLines[row.offset]; found || len(f.oldLines) == 0 {
+func (f *receiptFile) findOldLine(row *payoutfile.Row) (lineRange, error) {
+	if old, found := f.oldLines[row.Offset]; found || len(f.oldLines) == 0 {
 		return old, nil
 	}
-	first, err := f.rows.findRow(row.RequestID)
+	first, err := f.rows.FindRow(row.RequestID)
 	if err != nil {
 		return lineRange{}, err
 	}
-	return f.oldLines[first.offset], nil
+	return f.oldLines[first.Offset], nil
 }
 
 // readOldLine is safe for concurrent use.
@@ -271,15 +272,15 @@ func (f *receiptFile) commitLines(warnings io.Writer) error {
 }
 
 // visitReceipts calls visit with each appended receipt, and the first row with its request ID.
-func (f *receiptFile) visitReceipts(visit func(*spooledRow, *receipt.Receipt)) error {
+func (f *receiptFile) visitReceipts(visit func(*payoutfile.Row, *receipt.Receipt)) error {
 	lines := bufio.NewScanner(io.NewSectionReader(f.pending, 0, f.size))
-	lines.Buffer(nil, maxRowSize)
+	lines.Buffer(nil, payoutfile.MaxRowSize)
 	for lines.Scan() {
 		var signed receipt.Receipt
 		if err := signed.UnmarshalJSON(lines.Bytes()); err != nil {
 			return err
 		}
-		row, err := f.rows.findRow(signed.RequestID)
+		row, err := f.rows.FindRow(signed.RequestID)
 		if err != nil {
 			return err
 		}

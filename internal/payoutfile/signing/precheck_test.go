@@ -1,4 +1,4 @@
-package payoutfile
+package signing
 
 import (
 	"bytes"
@@ -6,25 +6,83 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/payoutfile"
 	"github.com/purlane/custody/receipt"
 	"github.com/purlane/custody/test/assert"
 )
 
+const (
+	header      = "request_id,key_id,amount,currency,beneficiary,reference\n"
+	britishIBAN = "GB82WEST12345698765432"
+	germanIBAN  = "DE89370400440532013000"
+)
+
+func addColumns(names string) string { return strings.TrimSpace(header) + "," + names + "\n" }
+
+// formatFile returns a file with further columns, and one row for each element of values.
+func formatFile(names string, values ...string) string {
+	text := addColumns(names)
+	for i, value := range values {
+		text += string(rune('a'+i)) + ",k,1,EUR,A,," + value + "\n"
+	}
+	return text
+}
+
 // newSignerWithLog returns a signer whose log has the rows of the payout file text.
 func newSignerWithLog(t *testing.T, text string) *mockSigner {
-	messages, _, err := readMessages(t, text)
-	assert.RequireNoError(t, err)
+	f := newFixture(t, 0)
+	f.writeFile(f.InputPath, text)
+	file := assert.RequireValue(payoutfile.OpenFile(t.Context(), f.InputPath, payoutfile.ReadOptions{}))
+	defer file.Close()
 	signer := &mockSigner{logged: map[string]client.Request{}}
-	for _, message := range messages {
-		payout := assert.RequireValue(receipt.ParsePayout([]byte(message)))
-		signer.logged[payout.RequestID] = client.Request{RequestID: payout.RequestID, KeyID: payout.KeyID, Message: []byte(message)}
+	for row, err := range file.ReadRows() {
+		signer.logged[row.RequestID] = assert.RequireValue(row, err).Request
 	}
 	return signer
+}
+
+func TestFileWithObjectionsGetsOnlyTheReceiptsOfLoggedRows(t *testing.T) {
+	const uuid = "0f3a7c1e-52bb-4d8a-a1c7-9e2d4b60f5e8"
+	const ids = "NOTPROVIDED " + uuid + " {" + uuid + "}"
+	logged := "USD payouts\n" + header + strings.ReplaceAll(ids+" ", " ", ",k,1,EUR,A,\n")
+	f, signer := newFixture(t, 0), newSignerWithLog(t, header)
+	f.writeFile(f.InputPath, logged)
+	assert.CheckErrorText(t, f.signFile(signer), "the file is ambiguous")
+	if _, err := os.Stat(f.OutputPath); signer.callCount != 0 || err == nil {
+		t.Fatalf("%d calls were made for a new file, or the output exists", signer.callCount)
+	}
+
+	signer = newSignerWithLog(t, logged)
+	assert.RequireNoError(t, f.signFile(signer))
+	f.checkReceiptIDs(ids)
+
+	// A whole batch of new rows precedes the logged ones.
+	f = newFixture(t, maxBatchRows)
+	_, rows, _ := strings.Cut(logged, header)
+	f.writeFile(f.InputPath, string(assert.RequireValue(os.ReadFile(f.InputPath)))+rows)
+	err := f.signFile(signer)
+	assert.CheckErrorText(t, err, "receipts of the 3 rows that were signed earlier")
+	assert.CheckErrorText(t, err, "marks a missing value")
+	f.checkReceiptIDs(ids)
+	if len(signer.attempts) != 3 {
+		t.Errorf("%d IDs were sent, expected only the 3 logged ones", len(signer.attempts))
+	}
+}
+
+func TestRefusalSaysIfEarlierReceiptsAreUnknown(t *testing.T) {
+	f := newFixture(t, 0)
+	f.writeFile(f.InputPath, header+"NOTPROVIDED,k,1,EUR,A,\n")
+	err := f.signFile(&mockSigner{lookupCode: client.CodeUnavailable})
+	assert.CheckErrorText(t, err, "unknown whether rows were signed earlier")
+	assert.CheckErrorText(t, err, "marks a missing value")
+	_, err = PrintMessages(t.Context(), f.InputPath, payoutfile.ReadOptions{}, io.Discard)
+	assert.CheckErrorText(t, err, "marks a missing value")
 }
 
 func TestExpiredRowGetsReceiptOnlyIfLogged(t *testing.T) {
@@ -35,7 +93,7 @@ func TestExpiredRowGetsReceiptOnlyIfLogged(t *testing.T) {
 	if signer.attempts["b"] != 0 {
 		t.Error("the expired row was sent, and has used up its ID")
 	}
-	_, err := PrintMessages(t.Context(), f.InputPath, ReadOptions{}, io.Discard)
+	_, err := PrintMessages(t.Context(), f.InputPath, payoutfile.ReadOptions{}, io.Discard)
 	assert.CheckErrorText(t, err, "line 3: pay_by date 2020-01-01 has passed")
 }
 

@@ -1,4 +1,4 @@
-package payoutfile
+package signing
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/gateway/gatewayclient"
+	"github.com/purlane/custody/internal/payoutfile"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/receipt"
 )
@@ -22,7 +23,7 @@ const (
 
 // batchRow is a row with what this run knows about its outcome.
 type batchRow struct {
-	spooledRow
+	payoutfile.Row
 	// oldLine locates the row's receipt in the old output file, if it has one.
 	oldLine lineRange
 	receipt *receipt.Receipt
@@ -34,11 +35,13 @@ type batchRow struct {
 	// isChecked means that checkRow has finished. replaced is its result.
 	isChecked bool
 	replaced  *receipt.Receipt
+	// isWithheld means that the row is not logged, and is not sent because the file has objections.
+	isWithheld bool
 	// replacedErr says why a replacement that is already logged has no replaced.
 	replacedErr error
 }
 
-func (r *batchRow) isAnswered() bool { return r.receipt != nil || r.refusal != nil }
+func (r *batchRow) isAnswered() bool { return r.receipt != nil || r.refusal != nil || r.isWithheld }
 
 // batch is consecutive rows that go to the signer together.
 type batch struct {
@@ -168,11 +171,11 @@ func (r *signingRun) recordResults(rows []*batchRow, results []client.Result) (e
 		errs = r.options.Verifier.VerifyBatch(receipts)
 	}
 	for i, row := range signedRows {
-		if receipts[i].RequestID != row.RequestID || !row.hasContent(receipts[i].KeyID, receipts[i].Message) {
+		if receipts[i].RequestID != row.RequestID || !row.HasContent(receipts[i].KeyID, receipts[i].Message) {
 			errs[i] = errors.New("it has another request_id, key_id or message than the row")
 		}
 		if errs[i] != nil {
-			return fmt.Errorf("receipt for line %d is invalid: %w", row.line, errs[i])
+			return fmt.Errorf("receipt for line %d is invalid: %w", row.Line, errs[i])
 		}
 		row.receipt = receipts[i]
 	}

@@ -1,4 +1,5 @@
-package payoutfile
+// Package signing gets the rows of a payout file signed, and keeps their receipts in one file.
+package signing
 
 import (
 	"cmp"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/payoutfile"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -44,7 +46,7 @@ type Options struct {
 	Verifier *receipt.Verifier
 	// Progress receives about one line a second.
 	Progress io.Writer
-	ReadOptions
+	payoutfile.ReadOptions
 	// RetryTimeout bounds how long one batch is retried.
 	RetryTimeout time.Duration
 	// FetchVoids is called after the receipts are saved, and its error fails the run. Without
@@ -54,11 +56,18 @@ type Options struct {
 	FetchGatewayPolicy func(context.Context) (*receipt.Policy, error)
 }
 
+// Result describes a run in which every row got a receipt.
+type Result struct {
+	*payoutfile.Summary
+	Outcome Outcome
+}
+
 // SignFile validates the whole input file, gets each row signed, and writes the
 // receipts in input order. If it returns an *IncompleteError, the output file
 // holds the receipts of this run and of earlier runs.
-func SignFile(ctx context.Context, options Options) (*Summary, error) {
-	options.isSigning = true
+//
+// A file with objections logs nothing new. Its rows that are already logged still get their receipts.
+func SignFile(ctx context.Context, options Options) (*Result, error) {
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, DefaultRetryTimeout)
 	options.Progress = cmp.Or(options.Progress, io.Discard)
 	pending, err := createPendingOutput(options.OutputPath, options.InputPath)
@@ -66,16 +75,18 @@ func SignFile(ctx context.Context, options Options) (*Summary, error) {
 		return nil, err
 	}
 	defer pending.discardFile()
-	rows, err := newSpool(filepath.Dir(pending.path))
+	options.IsSigning, options.SpoolDirectory = true, filepath.Dir(pending.path)
+	rows, err := payoutfile.OpenFile(ctx, options.InputPath, options.ReadOptions)
 	if err != nil {
 		return nil, err
 	}
-	defer rows.file.Close()
-	summary, err := validateFile(ctx, options.InputPath, options.ReadOptions, rows)
-	if err != nil {
-		return nil, err
+	defer rows.Close()
+	summary := rows.Summary
+	if summary.Objections == nil {
+		fmt.Fprintf(options.Progress, "Validated %d rows\n", summary.RowCount)
+	} else if isStarted, err := wasSignedBefore(ctx, options.Signer, rows); !isStarted {
+		return nil, errors.Join(err, payoutfile.NewRefusal(options.InputPath, summary.Objections))
 	}
-	fmt.Fprintf(options.Progress, "Validated %d rows\n", summary.RowCount)
 	output, err := openReceiptFile(pending, rows, options.Verifier)
 	if err != nil {
 		return nil, err
@@ -85,7 +96,8 @@ func SignFile(ctx context.Context, options Options) (*Summary, error) {
 		return nil, fmt.Errorf("this run sent no row, and %s is unchanged: %w", pending.path, err)
 	}
 
-	run := &signingRun{options: &options, output: output, rowCount: summary.RowCount, progress: rate.Sometimes{Interval: progressInterval}, submitterIDs: map[string]bool{}}
+	run := &signingRun{options: &options, output: output, rowCount: summary.RowCount, isLookupOnly: summary.Objections != nil,
+		progress: rate.Sometimes{Interval: progressInterval}, submitterIDs: map[string]bool{}}
 	err = run.signRows(ctx, rows)
 	if err == nil && run.result.countReceipts() > 0 {
 		err = output.commitLines(options.Progress)
@@ -95,12 +107,15 @@ func SignFile(ctx context.Context, options Options) (*Summary, error) {
 	}
 	if run.result.countReceipts() < summary.RowCount {
 		err = &run.result
+		if run.isLookupOnly {
+			err = errors.Join(fmt.Errorf("%s has the receipts of the %d rows that were signed earlier", options.OutputPath, run.result.countReceipts()),
+				run.result.Refusals.GetError(), run.result.Cause, payoutfile.NewRefusal(options.InputPath, summary.Objections))
+		}
 	}
 	if err := errors.Join(err, run.getReplacedError(), run.checkVoids(ctx)); err != nil {
 		return nil, err
 	}
-	summary.Outcome = run.result.Outcome
-	return summary, nil
+	return &Result{summary, run.result.Outcome}, nil
 }
 
 // signingRun keeps several batches in flight and writes them in order.
@@ -108,17 +123,19 @@ type signingRun struct {
 	options  *Options
 	output   *receiptFile
 	rowCount int
-	progress rate.Sometimes
-	result   IncompleteError
+	// isLookupOnly means that a row is sent only if its ID is logged.
+	isLookupOnly bool
+	progress     rate.Sometimes
+	result       IncompleteError
 	// submitterIDs holds the submitter of each receipt so far.
 	submitterIDs map[string]bool
 	// withoutReplaced lists the signed replacements whose receipts lack the field replaced.
-	withoutReplaced RowErrors
+	withoutReplaced payoutfile.RowErrors
 }
 
 // signRows visits every row even after signing has stopped, to keep old receipts.
 // An error means that the output is unusable.
-func (r *signingRun) signRows(ctx context.Context, rows *spool) error {
+func (r *signingRun) signRows(ctx context.Context, rows *payoutfile.File) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	callCtx, cancelCalls := context.WithCancel(context.WithoutCancel(ctx))
@@ -136,7 +153,7 @@ func (r *signingRun) signRows(ctx context.Context, rows *spool) error {
 		}()
 	}
 	next, nextBytes := new(batch), 0
-	for row, err := range rows.readRows() {
+	for row, err := range rows.ReadRows() {
 		if err != nil {
 			return err
 		}
@@ -144,7 +161,7 @@ func (r *signingRun) signRows(ctx context.Context, rows *spool) error {
 		if err != nil {
 			return err
 		}
-		next.rows, nextBytes = append(next.rows, &batchRow{spooledRow: row, oldLine: oldLine}), nextBytes+len(row.Message)
+		next.rows, nextBytes = append(next.rows, &batchRow{Row: row, oldLine: oldLine}), nextBytes+len(row.Message)
 		if len(next.rows) < maxBatchRows && nextBytes < maxBatchBytes {
 			continue
 		}
@@ -184,11 +201,11 @@ func (r *signingRun) writeBatch(b *batch) error {
 				return err
 			}
 			if row.replacedErr != nil {
-				r.withoutReplaced.addError(&RowError{Line: row.line, Cause: row.replacedErr})
+				r.withoutReplaced.AddError(&payoutfile.RowError{Line: row.Line, Cause: row.replacedErr})
 			}
 		}
 		if row.refusal != nil {
-			r.result.Refusals.addError(&RowError{Line: row.line, Cause: fmt.Errorf("request_id %q with key_id %q: %w", row.RequestID, row.KeyID, row.refusal)})
+			r.result.Refusals.AddError(&payoutfile.RowError{Line: row.Line, Cause: fmt.Errorf("request_id %q with key_id %q: %w", row.RequestID, row.KeyID, row.refusal)})
 			if row.refusal.Code == client.CodeRequestIDConflict {
 				r.result.ConflictCount++
 			}

@@ -1,4 +1,4 @@
-package payoutfile
+package signing
 
 import (
 	"bytes"
@@ -6,16 +6,58 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/payoutfile"
+	"github.com/purlane/custody/internal/payoutfile/lint"
 	"github.com/purlane/custody/receipt"
 )
 
 // maxBatchLookups bounds the concurrent lookups of one batch.
 const maxBatchLookups = 32
+
+// minContainedLength is the least length at which an account counts as part of another.
+const minContainedLength = 4
+
+// wasSignedBefore reports whether a row of the first batch, or a row with an objection, is logged. A run sends its rows
+// in order, so this spares a new file that is refused the lookup of every row.
+func wasSignedBefore(ctx context.Context, signer Signer, rows *payoutfile.File) (bool, error) {
+	objectedLines := map[int]bool{}
+	if objections, found := errors.AsType[*payoutfile.RowErrors](rows.Summary.Objections); found {
+		for _, objection := range objections.Errors {
+			objectedLines[objection.Line] = true
+		}
+	}
+	lookups, ctx := errgroup.WithContext(ctx)
+	lookups.SetLimit(maxBatchLookups)
+	var isLogged atomic.Bool
+	rowCount := 0
+	for row, err := range rows.ReadRows() {
+		if err != nil || isLogged.Load() || ctx.Err() != nil {
+			lookups.Go(func() error { return err })
+			break
+		}
+		if rowCount++; rowCount > maxBatchRows && !objectedLines[row.Line] {
+			continue
+		}
+		lookups.Go(func() error {
+			_, err := signer.GetReceipt(ctx, row.RequestID)
+			if problem := client.AsError(err); err == nil || problem.Code == client.CodeArchived {
+				isLogged.Store(true)
+			} else if problem.IsRetryable() || problem.Code == client.CodeUnauthenticated {
+				return fmt.Errorf("it is unknown whether rows were signed earlier, so no receipt was fetched: %w", err)
+			}
+			return nil
+		})
+	}
+	err := lookups.Wait()
+	return isLogged.Load(), err
+}
 
 // checkRows refuses the rows that no bank could pay, or that replace another debt's payout, before they use up their IDs.
 // It skips the rows that an earlier call has checked.
@@ -24,14 +66,14 @@ func (r *signingRun) checkRows(ctx context.Context, rows []*batchRow) error {
 	lookups.SetLimit(maxBatchLookups)
 	now := time.Now()
 	for _, row := range rows {
-		if row.isChecked || row.isAnswered() || !bytes.Contains(row.Message, []byte(`"pay_by":`)) && !receipt.IsReplacement(row.Message) {
+		if row.isChecked || row.isAnswered() || !r.isLookupOnly && !bytes.Contains(row.Message, []byte(`"pay_by":`)) && !receipt.IsReplacement(row.Message) {
 			continue
 		}
 		payout, err := receipt.ParsePayout(row.Message)
 		if err != nil {
 			return errors.Join(err, lookups.Wait())
 		}
-		if dateErr := payout.CheckDate(now); dateErr != nil || payout.Replaces != "" {
+		if dateErr := payout.CheckDate(now); dateErr != nil || payout.Replaces != "" || r.isLookupOnly {
 			lookups.Go(func() error { return r.checkRow(ctx, row, &payout, dateErr) })
 		}
 	}
@@ -57,18 +99,21 @@ func (r *signingRun) checkRow(ctx context.Context, row *batchRow, payout *receip
 			row.replaced, row.replacedErr = nil, fmt.Errorf("replaces is %q: %w", payout.Replaces, err)
 			reason = cmp.Or(reason, fmt.Errorf("replaces is %q, and the row was not sent: %w", payout.Replaces, err))
 		} else {
-			reason = cmp.Or(reason, applyAcceptedValues(checkSameDebt(first.Message, payout), payout.Replaces, r.options.AcceptedValues))
+			reason = cmp.Or(reason, r.options.ApplyAcceptedValues(checkSameDebt(first.Message, payout), payout.Replaces))
 		}
 	}
-	if reason != nil {
+	if reason != nil || r.isLookupOnly {
 		// A logged row is sent as any other, which compares its message.
 		_, err := r.options.Signer.GetReceipt(ctx, row.RequestID)
 		switch problem := client.AsError(err); {
 		case err == nil, problem.Code == client.CodeArchived:
+		case problem.Code == client.CodeNotFound && r.isLookupOnly:
+			row.isWithheld = true
+			return nil
 		case problem.Code == client.CodeNotFound:
 			row.refusal = client.Errorf(client.CodeInvalidRequest, "%v", reason)
 			return nil
-		case problem.Code == client.CodeCancelled, problem.Code == client.CodeForbidden:
+		case problem.Code == client.CodeCancelled, problem.Code == client.CodeForbidden, problem.Code == client.CodeRequestIDConflict:
 			row.refusal = problem
 			return nil
 		default:
@@ -103,13 +148,23 @@ func checkFirstPayout(signed *receipt.Receipt, replacement *receipt.Payout) erro
 // checkSameDebt returns an error if nothing relates replacement to the first payout. A bank pays one
 // member of a family, so a mistyped replaces leaves one of two debts unpaid, and can pay the other twice.
 func checkSameDebt(firstMessage []byte, replacement *receipt.Payout) error {
-	first, err := receipt.ParsePayout(NormalizeMessage(firstMessage))
+	first, err := receipt.ParsePayout(payoutfile.NormalizeMessage(firstMessage))
 	if err != nil {
 		return err
 	}
 	// Amount and reference identify no debt: many rows of a payroll share both.
-	if isSimilarText(first.Account, replacement.Account) || foldName(first.Beneficiary) == foldName(replacement.Beneficiary) {
+	if isSameAccount(first.Account, replacement.Account) || lint.FoldName(first.Beneficiary) == lint.FoldName(replacement.Beneficiary) {
 		return nil
 	}
 	return fmt.Errorf("replaces is %q, and the row was not sent: that payout has beneficiary %.64q and account %.64q, so it may belong to another debt", replacement.Replaces, first.Beneficiary, first.Account)
+}
+
+// isSameAccount ignores letter case, symbols and leading zeros, and lets one account contain the other,
+// as an IBAN contains a national account number.
+func isSameAccount(a, b string) bool {
+	a, b = strings.TrimLeft(lint.FoldName(a), "0"), strings.TrimLeft(lint.FoldName(b), "0")
+	if len(a) > len(b) {
+		a, b = b, a
+	}
+	return a != "" && a == b || len(a) >= minContainedLength && strings.Contains(b, a)
 }

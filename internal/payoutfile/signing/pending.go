@@ -1,4 +1,4 @@
-package payoutfile
+package signing
 
 import (
 	"crypto/sha256"

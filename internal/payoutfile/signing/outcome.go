@@ -1,10 +1,11 @@
-package payoutfile
+package signing
 
 import (
 	"errors"
 	"fmt"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/payoutfile"
 )
 
 // Outcome counts each row of a run exactly once.
@@ -46,7 +47,7 @@ func (o Outcome) String() string {
 type IncompleteError struct {
 	Outcome
 	// Refusals lists the rows whose last answer was a refusal.
-	Refusals RowErrors
+	Refusals payoutfile.RowErrors
 	// ConflictCount counts those with the code request_id_conflict.
 	ConflictCount int
 	// Cause says why the run stopped early, if it did.
@@ -60,11 +61,11 @@ func (e *IncompleteError) Error() string {
 	}
 	if e.ConflictCount > 0 {
 		text += "\nthe ID of a row with request_id_conflict is logged with other bytes, which may be the same payout as a backend wrote it; " +
-			"`custody cancel --expected FILE REQUEST_ID` shows the difference, or returns its receipt; if you did not issue the logged payout, the submitter's key or token is stolen"
+			"`custody cancel --expected FILE REQUEST_ID` shows the difference, names the other spelling of a UUID, or returns its receipt; if you did not issue the logged payout, the submitter's key or token is stolen"
 	}
 	text += "\ngive a row a new request_id only after `custody cancel --expected FILE REQUEST_ID` has returned a cancellation, " +
 		"or has exited with 3 for a payout that does not name your payee; exit code 1 permits none"
-	return errors.Join(errors.New(text), e.Refusals.getError(), e.Cause).Error()
+	return errors.Join(errors.New(text), e.Refusals.GetError(), e.Cause).Error()
 }
 
 // Unwrap returns Cause.

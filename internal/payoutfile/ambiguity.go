@@ -1,0 +1,116 @@
+package payoutfile
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/purlane/custody/internal/account"
+	"github.com/purlane/custody/internal/payoutfile/lint"
+)
+
+var (
+	// splitNumberSyntax matches a number that continues after a comma, even if it is no valid amount.
+	splitNumberSyntax = regexp.MustCompile(`^\D*\d+(\D\d{3})*,\d`)
+	// threePartNumberSyntax matches the start of a date or a sort code, which continues no amount.
+	threePartNumberSyntax = regexp.MustCompile(`^\d+[./-]\w+[./-]\d`)
+	// paddedGroupSyntax matches a number of a fixed width whose separator may group thousands.
+	paddedGroupSyntax = regexp.MustCompile(`^[^\d.,]*(\. *)?0+\d{1,3}[.,]\d{3}\D*$`)
+)
+
+// findOtherReadings handles a row that ends with a separator, as its header does. Either the file's writer ends every
+// line so, or it ends none, and an unquoted separator has split a value. A row that only the first case explains settles
+// that for the file, since a split value would then give its row one cell too many.
+func (v *validator) findOtherReadings(r *checkedRow) {
+	if r.record == nil || len(r.record) == len(v.columns) || v.hasSingleReading.Load() {
+		return
+	}
+	hasOtherReading := false
+	for i, c := range v.columns {
+		left, right := r.record[i], r.record[i+1]
+		if left.isQuoted || right.isQuoted || left.text == "" || right.text == "" {
+			continue
+		}
+		joined := left.text + string(v.separator) + right.text
+		fields := v.profile.listFields(c.index)
+		record := slices.Delete(slices.Clone(r.record), i+1, i+2)
+		isSplitAmount := slices.Contains(fields, fieldAmount) && splitNumberSyntax.MatchString(joined) && !threePartNumberSyntax.MatchString(right.text)
+		if !isSplitAmount {
+			record[i].text = joined
+		}
+		other := v.buildRow(r.line, record)
+		payout, problems := v.parsePayout(&other, new(r.amounts))
+		if problems != nil {
+			continue
+		}
+		hasOtherReading = true
+		var err error
+		if (isSplitAmount || payout.Amount != r.payout.Amount) && len(v.options.ExpectedTotals) == 0 {
+			err = fmt.Errorf("%.40q may be one value, which changes the amount; state the file's total with --expect-total", joined)
+		} else if slices.Contains(fields, fieldBeneficiary) && v.separator == ',' && right.followsSpace && !isSpacedRecord(r.record[1:len(v.columns)]) {
+			joined = left.text + ", " + right.text
+			err = v.options.ApplyAcceptedValues(fmt.Errorf("%.40q may be one beneficiary", joined), joined)
+		}
+		if err != nil && r.splitObjection == nil {
+			r.splitObjection = &RowError{Line: r.line, Column: c.position, Cause: fmt.Errorf("the file is ambiguous, since each row has %d fields for %d column names: %w", len(r.record), len(v.columns), err)}
+		}
+	}
+	if !hasOtherReading {
+		v.hasSingleReading.Store(true)
+	}
+}
+
+// isSpacedRecord reports whether the writer puts a space after every separator.
+func isSpacedRecord(record []recordCell) bool {
+	return !slices.ContainsFunc(record, func(c recordCell) bool { return !c.followsSpace && !c.isQuoted })
+}
+
+// checkPaddedAmount refuses an amount such as 001,250, which the parser reads with a decimal comma.
+func (v *validator) checkPaddedAmount(r *checkedRow) error {
+	for _, index := range v.profile.fields[fieldAmount].columns {
+		text := r.cells[index].value
+		if v.options.DecimalSeparator == "" && strings.IndexAny(text, digits) == strings.Index(text, "0") && paddedGroupSyntax.MatchString(text) && !r.amounts.isCanonical(text, r.payout.Amount.Currency) {
+			return fmt.Errorf("%q is ambiguous: its separator may group thousands or start a fraction; write it without the zeros that pad it", text)
+		}
+	}
+	return nil
+}
+
+// checkLineEnd objects to a last line that may have been cut inside a value whose start is valid too.
+// A reference, or a beneficiary beside an account, does not decide who pays how much to whom.
+func (v *validator) checkLineEnd(r *checkedRow) {
+	if !r.isUnterminated || len(r.record) > len(v.columns) {
+		return
+	}
+	last, value := v.columns[len(v.columns)-1], r.record[len(r.record)-1].text
+	mayBeCut := func(f field) bool {
+		switch bank := r.payout.ExecutingBank; f {
+		case fieldAmount:
+			return len(v.options.ExpectedTotals) == 0 // No other field changes a control total.
+		case fieldReference:
+			return false
+		case fieldBeneficiary:
+			return r.payout.Account == ""
+		case fieldAccount:
+			return !account.IsIBAN(r.payout.Account)
+		case fieldPayBy:
+			_, longerErr := parseDate(value + "0")
+			return value == "" || longerErr == nil
+		case fieldExecutingBank:
+			isBIC := account.CheckBankCode(account.BIC, bank) == nil && bank == strings.ToUpper(bank)
+			return bank == "" || bank != v.previousBank && (!isBIC || strings.HasPrefix(v.previousBank, bank))
+		default:
+			return f != fieldCurrency
+		}
+	}
+	fields := v.profile.listFields(last.index)
+	mayLackValue := value == "" && len(fields) == 0 && !last.isIgnored && (last.index >= 0 || lint.MayBearOnPayment(last.name))
+	if mayLackValue || slices.ContainsFunc(fields, mayBeCut) {
+		err := fmt.Errorf("the last line has no line end, so %.40q is ambiguous: the file may have been cut inside it; if the file is whole, end the line or, for an amount, pass --expect-total", value)
+		if err = v.options.ApplyAcceptedValues(err, cmp.Or(value, r.payout.RequestID)); err != nil {
+			r.objections = append(r.objections, &RowError{Line: r.line, Column: last.position, Cause: err})
+		}
+	}
+}

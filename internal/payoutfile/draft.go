@@ -1,0 +1,99 @@
+package payoutfile
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/purlane/custody/internal/account"
+	"github.com/purlane/custody/internal/payoutfile/lint"
+)
+
+const maxListedValues = 5
+
+// fieldHints match the folded names of the columns that a draft proposes for a field. A request ID has none.
+var fieldHints = [fieldCount]string{
+	fieldAmount: `amount($|[^c])|^(betrag|montant|import[eo]|bedrag)`, fieldCurrency: `^((payment|payout)?currency(code)?|ccy|währung|devise)$`,
+	fieldBeneficiary: `^(account(holder)?|beneficiary|payee|recipient)?name(optional)?$|^(payee|recipient)$`, fieldReference: `^paymentreference$|note|memo|verwendungszweck`,
+}
+
+// quoteTexts returns TOML strings, separated by commas. The texts must be results of cleanText.
+func quoteTexts(texts ...string) string {
+	quoted := make([]string, len(texts))
+	for i, text := range texts {
+		quoted[i] = strconv.QuoteToGraphic(text)
+	}
+	return strings.Join(quoted, ", ")
+}
+
+func (c *column) describeValues() string {
+	if len(c.samples) > maxListedValues {
+		return quoteTexts(c.samples[:maxListedValues]...) + " and more"
+	}
+	return quoteTexts(c.samples...)
+}
+
+// proposeColumns returns the columns that evidently make up f, or nil.
+func (l *layout) proposeColumns(f field) (columns []*column) {
+	named := l.findColumn(int(f))
+	for _, c := range l.columns {
+		isBankCode := f == fieldAccount && named != nil && !named.hasIBANs && c.hasBankCodes && c.valueCount > 0 && (named.valueCount == 0 || !account.IsIBAN(named.samples[0]))
+		isCandidate := named == nil && fieldHints[f] != "" && regexp.MustCompile(fieldHints[f]).MatchString(c.foldedName)
+		if c.isUnexplained() && (isBankCode || isCandidate) {
+			columns = append(columns, c)
+		}
+	}
+	if named != nil {
+		return append(columns, named)
+	}
+	if len(columns) > 1 {
+		return nil
+	}
+	return columns
+}
+
+// addDraft appends a profile for the file to err, unless the user gave one. The draft does not load
+// before the user has named the request ID's column, and has decided on each column that may bear on the payment.
+func (l *layout) addDraft(err error) error {
+	if l.profile != standardProfile {
+		return err
+	}
+	var fields, requirements strings.Builder
+	var ignored, listedKeys []string
+	for f := range fieldCount {
+		var names []string
+		for _, c := range l.proposeColumns(f) {
+			names, listedKeys = append(names, "{"+strings.NewReplacer("{", "", "}", "").Replace(c.name)+"}"), append(listedKeys, simplifyName(c.name))
+		}
+		switch {
+		case len(names) > 0:
+			fmt.Fprintf(&fields, "%s = %s\n", fieldNames[f], quoteTexts(strings.Join(names, " ")))
+		case f == fieldRequestID:
+			fields.WriteString("request_id = \"\" # the column with each payout's own permanent ID; a file without request IDs cannot be signed\n")
+		case f <= fieldExecutingBank:
+			fmt.Fprintf(&fields, "%s = \"\" # \"{COLUMN}\", or the value of every row\n", fieldNames[f])
+		}
+	}
+	for _, c := range l.columns {
+		if slices.Contains(listedKeys, simplifyName(c.name)) {
+			continue
+		}
+		listedKeys = append(listedKeys, simplifyName(c.name))
+		verdict := lint.JudgeColumn(c.name, c.samples, true)
+		switch {
+		case c.isIgnored, lint.IsHarmlessName(c.name), c.hasBankCodes && verdict == lint.ColumnPasses && c.valueCount > 0:
+			ignored = append(ignored, c.name)
+		case c.valueCount == 0:
+			fmt.Fprintf(&requirements, "%s = [\"\"]\n", quoteTexts(c.name))
+		case len(c.samples) == 1 && verdict <= lint.ColumnIsUnknown && !c.mayCompleteAccount:
+			fmt.Fprintf(&requirements, "%s = [%s]\n", quoteTexts(c.name), c.describeValues())
+		default:
+			fmt.Fprintf(&requirements, "%s = [] # the file has %s\n", quoteTexts(c.name), c.describeValues())
+		}
+	}
+	return fmt.Errorf("%w\n\nTo read the file as it is, save this draft, complete it, and pass it with --profile. Remove a column from [require] when you use it in [fields], "+
+		"or move it to ignore if no value of it could change or forbid a payment.\n\nversion = %d\nignore = [%s]\n\n[fields]\n%s\n[require] # the values that permit payment\n%s",
+		err, profileVersion, quoteTexts(ignored...), &fields, strings.TrimSpace(requirements.String()))
+}

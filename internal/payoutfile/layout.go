@@ -1,0 +1,168 @@
+package payoutfile
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/purlane/custody/internal/payoutfile/lint"
+)
+
+const (
+	// maxColumns bounds the memory for the member names of JSON Lines.
+	maxColumns = 1000
+	// maxSampleCount exceeds the number of states and provinces that lint knows.
+	maxSampleCount  = 100
+	maxSampleLength = 200
+)
+
+var amountUnitSyntax = regexp.MustCompile(`[\p{Sc}%‰]+`)
+
+// column is a CSV column or a member name of JSON Lines.
+type column struct {
+	// name is a result of cleanText, and foldedName one of lint.FoldName.
+	name, foldedName string
+	// position is the 1-based column, or 0 in JSON Lines.
+	position int
+	// index is that in Profile.columns, or -1 for an extra column, which the profile does not read.
+	index                             int
+	isIgnored, hasBankCodes, hasIBANs bool
+	// unit holds the symbols in name.
+	unit string
+
+	// The remaining fields describe the values of an extra column that are not empty. Only the validator writes them.
+	valueCount int
+	// samples holds the first distinct values.
+	samples []string
+	// mayCompleteAccount means that a value looks like the bank code that its row's account lacks.
+	mayCompleteAccount bool
+}
+
+// isUnexplained is true for a column about which the user has said nothing.
+func (c *column) isUnexplained() bool { return c.index < 0 && !c.isIgnored }
+
+func (c *column) addSample(value string) {
+	c.valueCount++
+	if len(c.samples) < maxSampleCount && !slices.Contains(c.samples, value) {
+		if sample := cleanText(value[:min(len(value), maxSampleLength)]); !slices.Contains(c.samples, sample) {
+			c.samples = append(c.samples, strings.Clone(sample))
+		}
+	}
+}
+
+type cell struct {
+	// column is nil if the row lacks the cell.
+	column *column
+	value  string
+}
+
+// row is one record of a file, not yet validated.
+type row struct {
+	line int
+	// size is the length of the record in bytes.
+	size int
+	// cells has an element for each of Profile.columns, and then the extra cells that are neither empty nor ignored.
+	cells []cell
+	// record is set for CSV.
+	record []recordCell
+	// isUnterminated means that the file ends inside the row's last cell.
+	isUnterminated bool
+}
+
+func (r *row) addCell(column *column, value string) {
+	if column.index >= 0 {
+		r.cells[column.index] = cell{column, value}
+	} else if value = strings.TrimFunc(value, isPadding); !column.isIgnored && value != "" && value != "[]" && value != "{}" {
+		r.cells = append(r.cells, cell{column, value})
+	}
+}
+
+// layout is what a reader has learnt about its file.
+type layout struct {
+	options *ReadOptions
+	profile *Profile
+	// isStandard is true for JSON Lines and for comma-separated values.
+	isStandard bool
+	// separator and headerLine are 0 in JSON Lines.
+	separator  rune
+	headerLine int
+	// titles holds the text of the lines above the header.
+	titles []string
+	// columns grows while JSON Lines are read. In CSV it omits the unnamed columns at the end.
+	columns []*column
+	// paddedRequestIDs holds the IDs whose opening quote follows an invisible character.
+	paddedRequestIDs []string
+}
+
+func (l *layout) addColumn(name string, position int) (*column, error) {
+	if len(l.columns) == maxColumns {
+		return nil, fmt.Errorf("file has more than %d columns", maxColumns)
+	}
+	c := &column{name: cleanText(name), foldedName: lint.FoldName(name), position: position, index: l.profile.findColumn(name)}
+	key := simplifyName(name)
+	c.isIgnored = slices.ContainsFunc(slices.Concat(l.profile.ignored, l.options.IgnoredColumns), func(ignored string) bool { return simplifyName(ignored) == key })
+	if c.isIgnored && c.index >= 0 && l.profile != standardProfile {
+		return nil, fmt.Errorf("--ignore-column names %.64q, which the profile uses", c.name)
+	} else if c.isIgnored {
+		c.index = -1
+	}
+	c.hasIBANs = findField(name) == int(fieldAccount) && strings.Contains(c.foldedName, "iban")
+	c.hasBankCodes, c.unit = lint.IsBankCodeName(name), amountUnitSyntax.FindString(name)
+	l.columns = append(l.columns, c)
+	return c, nil
+}
+
+func (l *layout) newRow(line int) row {
+	return row{line: line, cells: make([]cell, len(l.profile.columns), max(len(l.profile.columns), len(l.columns)))}
+}
+
+// findColumn returns the first column with index, or nil.
+func (l *layout) findColumn(index int) *column {
+	if i := slices.IndexFunc(l.columns, func(c *column) bool { return c.index == index }); i >= 0 {
+		return l.columns[i]
+	}
+	return nil
+}
+
+// newFieldError names the first column of f.
+func (l *layout) newFieldError(r *row, f field, cause error) *RowError {
+	err := &RowError{Line: r.line, Field: fieldNames[f], Cause: cause}
+	if columns := l.profile.fields[f].columns; len(columns) > 0 && r.cells[columns[0]].column != nil {
+		err.Column = r.cells[columns[0]].column.position
+	}
+	return err
+}
+
+// checkColumns returns an error if the file lacks a column of the profile, or has one that the user's profile does not list.
+func (l *layout) checkColumns() error {
+	var missing, unlisted []string
+	for index, expected := range l.profile.columns {
+		if !expected.isOptional && l.findColumn(index) == nil {
+			missing = append(missing, fmt.Sprintf("%.64q", expected.name))
+		}
+	}
+	for _, c := range l.columns {
+		if l.profile != standardProfile && c.isUnexplained() && (c.name != "" || c.valueCount > 0) {
+			unlisted = append(unlisted, fmt.Sprintf("%.64q", c.name))
+		}
+	}
+	var errs []error
+	if len(missing) > 0 && l.headerLine > 0 {
+		errs = append(errs, fmt.Errorf("line %d: header lacks the columns %s", l.headerLine, strings.Join(missing, ", ")))
+	} else if len(missing) > 0 {
+		errs = append(errs, fmt.Errorf("no row has the members %s", strings.Join(missing, ", ")))
+	}
+	if len(unlisted) > 0 {
+		errs = append(errs, fmt.Errorf("the profile does not mention the columns %s; use each in fields, or list it in require or ignore", strings.Join(unlisted, ", ")))
+	}
+	return errors.Join(errs...)
+}
+
+// simplifyName removes letter case and word separators. It keeps symbols, which tell "Amount (€)" from "Amount".
+func simplifyName(name string) string {
+	return strings.ToLower(nameSeparatorRemover.Replace(cleanText(name)))
+}
+
+var nameSeparatorRemover = strings.NewReplacer(" ", "", "_", "", "-", "", "{", "", "}", "")

@@ -1,0 +1,200 @@
+package payoutfile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/purlane/custody/internal/account"
+	"github.com/purlane/custody/internal/payoutfile/lint"
+)
+
+// addObjection records err, unless it is nil or the user has accepted value.
+func (v *validator) addObjection(r *checkedRow, f field, value string, err error) {
+	if err = v.options.ApplyAcceptedValues(err, value); err != nil {
+		r.objections = append(r.objections, v.newFieldError(&r.row, f, err))
+	}
+}
+
+// findObjections makes the checks of a valid row that need no other row.
+func (v *validator) findObjections(r *checkedRow) {
+	payout := &r.payout
+	v.addObjection(r, fieldRequestID, payout.RequestID, lint.CheckRequestID(payout.RequestID))
+	if t := &v.profile.fields[fieldRequestID]; !t.isOneColumn() {
+		for _, index := range t.columns {
+			if part := r.cells[index].value; account.IsPlaceholder(part) && r.objections == nil {
+				v.addObjection(r, fieldRequestID, payout.RequestID, fmt.Errorf("the part %q of %q marks a missing value", part, payout.RequestID))
+			}
+		}
+	}
+	if payout.Account != "" {
+		v.checkAccount(r)
+	} else if lint.IsTotalsLabel(payout.Beneficiary) && !strings.Contains(strings.TrimPrefix(strings.ToLower(payout.Beneficiary), "grand "), " ") {
+		v.addObjection(r, fieldBeneficiary, payout.Beneficiary, errTotalsRow)
+	}
+	v.addObjection(r, fieldBeneficiary, payout.Beneficiary, lint.CheckEncoding(payout.Beneficiary, true))
+	v.addObjection(r, fieldReference, payout.Reference, lint.CheckEncoding(payout.Reference, false))
+	v.addObjection(r, fieldExecutingBank, payout.ExecutingBank, cmp.Or(lint.CheckEncoding(payout.ExecutingBank, true), account.CheckBankName(payout.ExecutingBank)))
+	if err := v.checkPaddedAmount(r); err != nil {
+		r.objections = append(r.objections, v.newFieldError(&r.row, fieldAmount, err))
+	}
+	if err := v.options.ApplyAcceptedValues(lint.CheckFirstCell(r.getFirstCell()), r.getFirstCell()); err != nil {
+		r.objections = append(r.objections, &RowError{Line: r.line, Cause: err})
+	}
+}
+
+// getFirstCell returns "" for JSON Lines, and for a cell in quotes.
+func (r *row) getFirstCell() string {
+	if len(r.record) == 0 || r.record[0].isQuoted {
+		return ""
+	}
+	return r.record[0].text
+}
+
+// checkAccount also requires a national account to contain each bank code of its row, in its proper form.
+func (v *validator) checkAccount(r *checkedRow) {
+	if account.IsIBAN(r.payout.Account) {
+		return
+	}
+	err := account.Check(r.payout.Account, r.payout.Amount.Currency)
+	for _, c := range r.cells {
+		if c.value == "" || !c.column.hasBankCodes {
+			continue
+		}
+		isPart := slices.Contains(v.profile.fields[fieldAccount].columns, c.column.index)
+		if !isPart && (!c.column.isUnexplained() || strings.Trim(c.value, "0-") == "" || account.IsPlaceholder(c.value)) {
+			continue
+		}
+		if !isPart && !account.HasBankCode(r.payout.Account, c.value) {
+			v.needsDraft.Store(true)
+			r.objections = append(r.objections, &RowError{Line: r.line, Column: c.column.position, Field: c.column.name,
+				Cause: fmt.Errorf("the bank code %.40q would not be signed, and the account %.40q means nothing without it; join both with --profile", c.value, r.payout.Account)})
+		}
+		err = cmp.Or(err, account.CheckBankCode(lint.FindClearingSystem(c.column.foldedName, r.payout.Amount.Currency), c.value))
+	}
+	v.addObjection(r, fieldAccount, r.payout.Account, err)
+}
+
+// addSamples collects what findColumnObjections and addDraft need.
+func (v *validator) addSamples(r *checkedRow) {
+	for _, c := range r.cells {
+		if c.value == "" || !c.column.isUnexplained() && (c.column.index != int(fieldAccount) || c.column.valueCount > 0) {
+			continue
+		}
+		c.column.addSample(c.value)
+		if number := r.payout.Account; !c.column.mayCompleteAccount && number != "" && strings.Trim(number, digits) == "" {
+			c.column.mayCompleteAccount = c.column.hasBankCodes || lint.MayBeBankCode(c.value)
+		}
+	}
+}
+
+// addObjections makes the checks of a valid row that depend on earlier ones. earlier is the result of spool.addRow.
+func (v *validator) addObjections(r *checkedRow, earlier *Row) {
+	id := r.payout.RequestID
+	if earlier != nil && earlier.RequestID != id {
+		err := fmt.Errorf("lines %d and %d have one UUID in two spellings, %q and %q; keep one row if they are one payout, and otherwise give each its own ID", earlier.Line, r.line, earlier.RequestID, id)
+		r.objections = append(r.objections, v.newFieldError(&r.row, fieldRequestID, err))
+	} else if earlier != nil && r.problems == nil && earlier.unsignedHash != r.unsignedHash {
+		v.addObjection(r, fieldRequestID, id, fmt.Errorf("%q is also on line %d, and the rows differ in a column that is not signed, so only one of them would be paid; give each payout its own ID", id, earlier.Line))
+	}
+	v.checkLineEnd(r)
+	v.previousBank = r.payout.ExecutingBank
+	v.requestIDSigns.addValue(id, r.line)
+	v.firstCellSigns.addValue(r.getFirstCell(), r.line)
+	for _, objection := range r.objections {
+		v.objections.AddError(objection)
+	}
+	if r.splitObjection != nil {
+		v.splitObjections.AddError(r.splitObjection)
+	}
+}
+
+// findColumnObjections names every column that is not understood. excludesRows means that one of them shows that
+// some rows are no payouts, so that the file is no record of the intended payouts either.
+func (v *validator) findColumnObjections() (excludesRows bool, err error) {
+	for _, c := range v.columns {
+		if !c.isUnexplained() {
+			continue
+		}
+		verdict := lint.JudgeColumn(c.name, c.samples, c.valueCount == v.summary.RowCount)
+		advice := "if it has no bearing on the payment, pass --ignore-column " + quoteArgument(c.name)
+		switch {
+		case verdict == lint.ColumnPasses:
+			continue
+		case c.foldedName == "scheme":
+			advice = "it asks for a payment scheme, which this version cannot sign"
+		case verdict != lint.ColumnIsUnknown:
+			advice = "it looks like a field, a status or a unit, so a profile must use it, or list its values that permit payment"
+		case c.mayCompleteAccount:
+			advice = "it looks like a bank code, without which the account means nothing, so a profile must join both"
+		}
+		excludesRows = excludesRows || verdict == lint.ColumnExcludesRows
+		err = errors.Join(err, fmt.Errorf("column %.64q would not be signed, and has %.200s; %s", c.name, cmp.Or(c.describeValues(), "no value"), advice))
+	}
+	return excludesRows, err
+}
+
+// findFileObjections returns the objections to the rows and to the titles.
+func (v *validator) findFileObjections() error {
+	errs := []error{v.objections.GetError(), cmp.Or(v.requestIDSigns.getError(v.options), v.firstCellSigns.getError(v.options)), v.checkTitles("a title", v.titles)}
+	if !v.hasSingleReading.Load() {
+		errs = append(errs, v.splitObjections.GetError())
+	}
+	for _, c := range v.columns {
+		if slices.Contains(v.profile.listFields(c.index), fieldAmount) {
+			errs = append(errs, v.checkTitles("the name of the amount's column", []string{c.name}))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// checkTitles requires that titles name no unit, and mention either no currency or exactly those of the rows.
+func (v *validator) checkTitles(subject string, titles []string) (err error) {
+	var mentions []lint.Mention
+	var codes, options []string
+	for _, title := range titles {
+		if slices.Contains(v.options.AcceptedValues, title) {
+			continue
+		}
+		if unitErr := v.options.ApplyAcceptedValues(lint.CheckUnit(title), title); unitErr != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", subject, unitErr))
+		} else if found := lint.FindMentions(title); len(found) > 0 {
+			mentions, options = append(mentions, found...), append(options, "--accept-value="+quoteArgument(title))
+		}
+	}
+	for _, total := range v.summary.Totals {
+		codes = append(codes, total.Currency.String())
+	}
+	slices.Sort(mentions)
+	if mentions = slices.Compact(mentions); len(mentions) == 0 || len(codes) == 0 || lint.AreSameCurrencies(mentions, codes) {
+		return err
+	}
+	return errors.Join(err, fmt.Errorf("the file is ambiguous: %s mentions the currencies %q, but the rows are in %s; if each amount is in its row's currency, pass %s",
+		subject, mentions, strings.Join(codes, " and "), strings.Join(options, " ")))
+}
+
+// numberSignCheck tells a number such as #1001 from a comment: every row must have the sign, or none.
+type numberSignCheck struct {
+	// signLine and plainLine are the first lines with and without the sign, or 0.
+	signLine, plainLine int
+	// first is the value on signLine.
+	first string
+}
+
+func (c *numberSignCheck) addValue(value string, line int) {
+	if lint.IsOrderNumber(value) {
+		c.signLine, c.first = cmp.Or(c.signLine, line), cmp.Or(c.first, value)
+	} else {
+		c.plainLine = cmp.Or(c.plainLine, line)
+	}
+}
+
+func (c *numberSignCheck) getError(options *ReadOptions) error {
+	if c.signLine == 0 || c.plainLine == 0 {
+		return nil
+	}
+	err := fmt.Errorf(`line %d: %.40q starts with "#", unlike line %d, so it looks like a comment; delete the row if it is not to be paid`, c.signLine, c.first, c.plainLine)
+	return options.ApplyAcceptedValues(err, c.first)
+}

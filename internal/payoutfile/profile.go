@@ -1,0 +1,203 @@
+package payoutfile
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+const (
+	profileVersion = 1
+	maxProfileSize = 64 << 10
+)
+
+// schemeFields are those of a payment scheme's instruction, which no message can hold.
+var schemeFields = []string{"scheme", "debtor_name", "debtor_account"}
+
+// Profile says which columns make up each field, and what the other columns may hold.
+type Profile struct {
+	fields [fieldCount]template
+	// columns holds those that fields or require name. A row keeps their cells in this order.
+	columns []profileColumn
+	ignored []string
+}
+
+type profileColumn struct {
+	// key is the result of simplifyName for name.
+	name, key string
+	// permittedValues is nil unless require names the column.
+	permittedValues []string
+	// isOptional means that a file, or a row of JSON Lines, may lack the column.
+	isOptional bool
+}
+
+// template is a field's text. The cell of columns[i], an index of Profile.columns, follows texts[i].
+type template struct {
+	texts   []string
+	columns []int
+}
+
+// standardProfile reads a file whose columns have the fields' names.
+var standardProfile = func() *Profile {
+	profile := new(Profile)
+	for f, name := range fieldNames {
+		profile.fields[f] = template{texts: []string{"", ""}, columns: []int{f}}
+		profile.columns = append(profile.columns, profileColumn{name: name, isOptional: f >= requiredFieldCount})
+	}
+	return profile
+}()
+
+// LoadProfile reads the TOML file at path.
+func LoadProfile(path string) (*Profile, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(decodeText(file), maxProfileSize+1))
+	if err != nil {
+		return nil, err
+	}
+	profile, err := ParseProfile(text)
+	if err != nil {
+		return nil, fmt.Errorf("profile %s is invalid: %w", path, err)
+	}
+	return profile, nil
+}
+
+// ParseProfile parses a profile in TOML.
+func ParseProfile(text []byte) (*Profile, error) {
+	if len(text) > maxProfileSize {
+		return nil, fmt.Errorf("it has more than %d bytes", maxProfileSize)
+	}
+	var document struct {
+		Version int
+		Ignore  []string
+		Fields  map[string]string
+		Require map[string][]string
+	}
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&document)
+	if position, hasPosition := errors.AsType[*toml.DecodeError](err); hasPosition {
+		line, _ := position.Position()
+		return nil, fmt.Errorf("line %d, key %q: %w; expected version, ignore = [...], strings under [fields], and lists of strings under [require]", line, strings.Join(position.Key(), "."), position)
+	} else if err != nil {
+		return nil, err
+	}
+	if document.Version != profileVersion {
+		return nil, fmt.Errorf("version is %d, expected %d", document.Version, profileVersion)
+	}
+	profile := &Profile{ignored: document.Ignore}
+	var errs []error
+	for _, name := range slices.Sorted(maps.Keys(document.Fields)) {
+		if slices.Contains(schemeFields, name) {
+			errs = append(errs, fmt.Errorf("fields.%s asks for a payment scheme, which this version cannot sign", name))
+		} else if !slices.Contains(fieldNames[:], name) {
+			errs = append(errs, fmt.Errorf("%.64q is no field, expected one of %s; ignore must precede [fields]", name, strings.Join(fieldNames[:], ", ")))
+		}
+	}
+	for f, name := range fieldNames {
+		if err := profile.addField(field(f), strings.TrimSpace(document.Fields[name])); err != nil {
+			errs = append(errs, fmt.Errorf("fields.%s: %w", name, err))
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(document.Require)) {
+		errs = append(errs, profile.addRequirement(name, document.Require[name]))
+	}
+	for _, name := range profile.ignored {
+		if profile.findColumn(name) >= 0 {
+			errs = append(errs, fmt.Errorf("ignore lists %.64q, which fields or require uses", name))
+		}
+	}
+	if err := errors.Join(errs...); err != nil {
+		return nil, err
+	}
+	return profile, profile.checkRequestID()
+}
+
+// findColumn returns the index in p.columns, or -1.
+func (p *Profile) findColumn(name string) int {
+	if p == standardProfile {
+		return findField(name)
+	}
+	name = simplifyName(name)
+	return slices.IndexFunc(p.columns, func(column profileColumn) bool { return column.key == name })
+}
+
+func (p *Profile) addColumn(name string) int {
+	if index := p.findColumn(name); index >= 0 {
+		return index
+	}
+	p.columns = append(p.columns, profileColumn{name: cleanText(name), key: simplifyName(name)})
+	return len(p.columns) - 1
+}
+
+func (p *Profile) addField(f field, text string) error {
+	t := &p.fields[f]
+	for rest, hasName := text, true; hasName; {
+		var literal, name string
+		var isClosed bool
+		literal, rest, hasName = strings.Cut(rest, "{")
+		name, rest, isClosed = strings.Cut(rest, "}")
+		if strings.Contains(literal, "}") || hasName && (!isClosed || isBlank(name) || strings.Contains(name, "{")) {
+			return fmt.Errorf("%.80q has a brace that encloses no column's name", text)
+		}
+		t.texts = append(t.texts, literal)
+		if hasName {
+			t.columns = append(t.columns, p.addColumn(name))
+		}
+	}
+	switch {
+	case f == fieldRequestID:
+		return nil
+	case f == fieldAmount && len(t.columns) > 0 && !t.isOneColumn():
+		return fmt.Errorf("%.80q joins a column with other text, which could change its value; expected one column", text)
+	case len(t.columns) == 0:
+		_, err := parseValue(f, text)
+		return err
+	}
+	return nil
+}
+
+func (t *template) isOneColumn() bool {
+	return len(t.columns) == 1 && t.texts[0] == "" && t.texts[1] == ""
+}
+
+func (p *Profile) addRequirement(name string, values []string) error {
+	column := &p.columns[p.addColumn(name)]
+	if len(values) == 0 || column.permittedValues != nil {
+		return fmt.Errorf("require needs one list for %.64q, with the values that permit payment", name)
+	}
+	for _, value := range values {
+		column.permittedValues = append(column.permittedValues, cleanText(value))
+	}
+	return nil
+}
+
+// checkRequestID refuses an ID that is made up of the payment itself. It would change when a payee or an
+// amount is corrected, which pays twice, and would repeat in the next file, which pays nothing.
+func (p *Profile) checkRequestID() error {
+	for _, index := range p.fields[fieldRequestID].columns {
+		if !slices.ContainsFunc(p.listFields(index), func(f field) bool { return f != fieldRequestID && f != fieldReference }) {
+			return nil
+		}
+	}
+	return errors.New("fields.request_id must name a column that holds each payout's own permanent ID, and no amount or payee; " +
+		"a file without request IDs cannot be signed, since only the ID keeps a payout from being paid twice")
+}
+
+// listFields returns the fields that use the column at index.
+func (p *Profile) listFields(index int) (fields []field) {
+	for f := range fieldCount {
+		if slices.Contains(p.fields[f].columns, index) {
+			fields = append(fields, f)
+		}
+	}
+	return fields
+}

@@ -1,0 +1,180 @@
+package payoutfile
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/purlane/custody/receipt"
+	"github.com/purlane/custody/test/assert"
+)
+
+const (
+	exportProfile = `version = 1
+ignore = ["E-mail", "Phone"]
+
+[fields]
+request_id = "bills-{Transfer ID}"
+key_id = "key-0"
+amount = "{Gross}"
+currency = "GBP"
+beneficiary = "{First name} {Last name}"
+account = "{Sort code} {Account number}"
+reference = "Bill {Bill}"
+
+[require]
+Status = ["Not Paid", "Awaiting Payment"]
+`
+	exportHeader  = "Transfer ID,First name,Last name,Sort code,Account number,Gross,Bill,Status,E-mail\n"
+	exportRow     = "7001,Ida,Marsh,20-00-00,40118822,12.5,31,Not Paid,cancelled\n"
+	exportMessage = `{"account":"20-00-00 40118822","amount":"12.50","beneficiary":"Ida Marsh","currency":"GBP","key_id":"key-0","reference":"Bill 31","request_id":"bills-7001","type":"custody/payout/v2"}`
+	exportObject  = `{"transfer_id":7001,"firstName":"Ida","lastName":"Marsh","sortCode":"20-00-00","accountNumber":"40118822","gross":12.5,"bill":"31","status":"Not Paid","phone":{"home":1}}`
+)
+
+func readWithProfile(t *testing.T, profile, text string) ([]string, error) {
+	messages, _, err := readForSigning(t, text, ReadOptions{Profile: assert.RequireValue(ParseProfile([]byte(profile)))})
+	return messages, err
+}
+
+func TestProfileReadsAnExportInEachForm(t *testing.T) {
+	for name, text := range map[string]string{
+		"standard":            exportHeader + exportRow,
+		"semicolons":          "Bills due\n\n" + strings.ReplaceAll(strings.ToUpper(exportHeader)+exportRow, ",", ";"),
+		"trailing separators": strings.ReplaceAll(exportHeader+exportRow, "\n", ",\r\n"),
+		"no final newline":    exportHeader + strings.TrimSpace(exportRow),
+		"JSON Lines":          exportObject,
+	} {
+		if messages, err := readWithProfile(t, exportProfile, text); !slices.Equal(messages, []string{exportMessage}) {
+			t.Errorf("%s: messages are %q and the error is %v, expected %s", name, messages, err, exportMessage)
+		}
+	}
+}
+
+func TestProfileLeavesOutEmptyParts(t *testing.T) {
+	messages, err := readWithProfile(t, exportProfile, exportHeader+"7001,,Marsh,,"+britishIBAN+",12.5,,Not Paid,\n")
+	if expected := `{"account":"` + britishIBAN + `","amount":"12.50","beneficiary":"Marsh","currency":"GBP","key_id":"key-0","reference":"",`; err != nil || !strings.HasPrefix(messages[0], expected) {
+		t.Errorf("messages are %q and the error is %v, expected %s", messages, err, expected)
+	}
+}
+
+func TestFileThatContradictsItsProfileIsRefused(t *testing.T) {
+	edit := func(old, replacement string) string {
+		return strings.Replace(exportHeader+exportRow, old, replacement, 1)
+	}
+	for expected, texts := range map[string][]string{
+		`does not mention the columns "Hold"`: {edit("E-mail", "Hold"), strings.Replace(exportObject, "phone", "Hold", 1)},
+		`lacks the columns "Status"`:          {edit("Status", "Phone")},
+		`no row has the members "Status"`:     {strings.Replace(exportObject, "status", "e-mail", 1)},
+		"but the profile requires one of":     {edit("Not Paid", "Paid"), edit("Not Paid", "")},
+		"Gross in columns 6 and 9":            {edit("E-mail", "gross")},
+		"(request_id): value is empty":        {edit("7001", "")},
+		"missing value":                       {edit("7001", "NULL"), edit("7001", "TBD"), edit("Ida", "None")},
+		"spreadsheet has rounded":             {edit("7001", "7.001E+12")},
+		`the column "Sort code" is empty`:     {edit("20-00-00", "")},
+		"has 5 digits, expected 6":            {edit("20-00-00", "4-00-04")},
+		"is masked":                           {edit("40118822", "****8822")},
+		"mentions the currencies":             {"EUR bills\n" + exportHeader + exportRow},
+		"may be a payout":                     {exportRow + exportHeader + exportRow},
+		"read as payout rows":                 {edit(",31,", `,"31,`) + strings.Replace(exportRow, ",31,", `,32",`, 1)},
+		"is not a JSON string":                {strings.Replace(exportObject, "12.5", "[12.5]", 1)},
+	} {
+		for _, text := range texts {
+			_, err := readWithProfile(t, exportProfile, text)
+			assert.CheckErrorText(t, err, expected)
+		}
+	}
+	for name, expected := range map[string]string{"Gross (pence)": "whole units", "Gross USD": "mentions the currencies", "Gross €": "has the unit"} {
+		_, err := readWithProfile(t, strings.Replace(exportProfile, "Gross", name, 1), edit("Gross", name))
+		assert.CheckErrorText(t, err, expected)
+	}
+	_, _, err := readForSigning(t, exportObject, ReadOptions{Profile: assert.RequireValue(ParseProfile([]byte(exportProfile))), DecimalSeparator: DecimalComma})
+	assert.CheckErrorText(t, err, "is not a JSON string")
+}
+
+func TestInvalidProfileIsRefusedWithItsCause(t *testing.T) {
+	for _, test := range [][3]string{
+		{"version = 1", "version = 2", "version is 2, expected 1"},
+		{"version = 1", "", "version is 0"},
+		{"ignore =", "skip =", "line 2"},
+		{`"key-0"`, "7", "line 6"},
+		{"key_id", "key", `"key" is no field`},
+		{"[require]", "scheme = \"sepa\"\n[require]", "asks for a payment scheme"},
+		{`"GBP"`, `"Pounds"`, "fields.currency"},
+		{`amount = "{Gross}"`, "", "fields.amount: value is empty"},
+		{"{Gross}", "{Gross}00", "expected one column"},
+		{"{Bill}", "{Bill", "has a brace"},
+		{"{Bill}", "{}", "has a brace"},
+		{"bills-{Transfer ID}", "", "a file without request IDs"},
+		{"bills-{Transfer ID}", "bills-1", "a file without request IDs"},
+		{"bills-{Transfer ID}", "week-2-{Last name}-{Gross}", "a file without request IDs"},
+		{`"Phone"`, `"gross"`, "which fields or require uses"},
+		{`["Not Paid", "Awaiting Payment"]`, "[]", "the values that permit payment"},
+		{"[require]", strings.Repeat("#", maxProfileSize), "more than 65536 bytes"},
+	} {
+		_, err := ParseProfile([]byte(strings.Replace(exportProfile, test[0], test[1], 1)))
+		assert.CheckErrorText(t, err, test[2])
+	}
+}
+
+func getDraft(t *testing.T, text string) string {
+	t.Helper()
+	_, _, err := readForSigning(t, text, ReadOptions{})
+	if err == nil || !strings.Contains(err.Error(), "\nversion = 1\n") {
+		t.Fatalf("error is %v, expected a draft profile", err)
+	}
+	return err.Error()[strings.Index(err.Error(), "\nversion = 1\n"):]
+}
+
+func TestDraftNeedsTheUsersDecisionsAndThenReadsTheFile(t *testing.T) {
+	const text = "Bills\nBill no;Payee;Sort code;Account number;Total amount;Memo;\"Kind \"\"A\"\"\";Status;amountCurrency;City;Spare\n" +
+		"b-1;Ida Marsh;200000;40118822;12,50;May;goods;Not Paid;source;Leeds;\nb-2;Ole Fenn;200000;40118823;3,00;May;goods;Not Paid;source;York;\n"
+	draft := getDraft(t, text)
+	for _, decision := range [][2]string{
+		{`request_id = ""`, `request_id = "{Bill no}"`}, {`"Bill no" = []`, ""}, {`key_id = ""`, `key_id = "k"`}, {`currency = ""`, `currency = "GBP"`},
+		{`"Status" = []`, `"Status" = ["Not Paid"]`}, {`"amountCurrency" = []`, `"amountCurrency" = ["source"]`},
+	} {
+		if _, err := ParseProfile([]byte(draft)); err == nil || !strings.Contains(draft, decision[0]) {
+			t.Fatalf("the draft loads or lacks %s:\n%s", decision[0], draft)
+		}
+		draft = strings.Replace(draft, decision[0], decision[1], 1)
+	}
+	messages, err := readWithProfile(t, draft, text)
+	if expected := `{"account":"200000 40118822","amount":"12.50","beneficiary":"Ida Marsh","currency":"GBP","key_id":"k","reference":"May","request_id":"b-1",`; err != nil || !strings.HasPrefix(messages[0], expected) {
+		t.Errorf("messages are %q and the error is %v, expected %s", messages, err, expected)
+	}
+}
+
+func TestDraftForAnUnknownColumnKeepsTheMessages(t *testing.T) {
+	for _, text := range []string{formatFile("Category", "Food"), jsonRowStart + `"request_id":"a","Category":"Food"}`} {
+		expected, _, _ := readMessages(t, text, "Category")
+		if messages, err := readWithProfile(t, getDraft(t, text), text); err != nil || !slices.Equal(messages, expected) {
+			t.Errorf("messages are %q and the error is %v, expected %q", messages, err, expected)
+		}
+	}
+}
+
+// A profile that loads gives each row a normalized payout message, and every draft is valid TOML.
+func FuzzReadWithProfile(f *testing.F) {
+	f.Add(exportProfile, exportHeader+exportRow)
+	f.Add(exportProfile, exportObject)
+	f.Add("version=1\n[fields]\nrequest_id='{a}'\nkey_id='k'\namount='{b}'\ncurrency='EUR'\nbeneficiary='{c}'", "a,b,c,\n1,2,3,\n")
+	f.Fuzz(func(t *testing.T, profileText, text string) {
+		if _, _, err := readForSigning(t, text, ReadOptions{}); err != nil {
+			if start := strings.LastIndex(err.Error(), "\n\nversion = 1\n"); start >= 0 {
+				assert.RequireNoError(t, toml.Unmarshal([]byte(err.Error()[start:]), new(struct{})))
+			}
+		}
+		profile, err := ParseProfile([]byte(profileText))
+		if err != nil {
+			return
+		}
+		messages, _, _ := readForSigning(t, text, ReadOptions{Profile: profile})
+		for _, message := range messages {
+			if _, err := receipt.ParsePayout([]byte(message)); err != nil || string(NormalizeMessage([]byte(message))) != message {
+				t.Fatalf("message %q is not normalized, or has the error %v", message, err)
+			}
+		}
+	})
+}

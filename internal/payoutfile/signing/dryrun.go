@@ -1,0 +1,47 @@
+package signing
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/purlane/custody/internal/payoutfile"
+	"github.com/purlane/custody/receipt"
+)
+
+// PrintMessages validates the payout file at path, then writes the message of each row to
+// output, one a line. It signs nothing. It refuses a file with objections, and a row that
+// is past its pay_by date, since it does not know which rows are signed.
+func PrintMessages(ctx context.Context, path string, options payoutfile.ReadOptions, output io.Writer) (*payoutfile.Summary, error) {
+	options.IsSigning = true
+	checkPayout, now := options.CheckPayout, time.Now()
+	options.CheckPayout = func(payout *receipt.Payout) error {
+		if err := payout.CheckDate(now); err != nil {
+			return fmt.Errorf("%w, so no bank may pay the row; it gets a receipt only if it is already signed", err)
+		}
+		if checkPayout == nil {
+			return nil
+		}
+		return checkPayout(payout)
+	}
+	file, err := payoutfile.OpenFile(ctx, path, options)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if file.Summary.Objections != nil {
+		return nil, payoutfile.NewRefusal(path, file.Summary.Objections)
+	}
+	writer := bufio.NewWriterSize(output, 256<<10)
+	for row, err := range file.ReadRows() {
+		if err == nil {
+			_, err = writer.Write(append(row.Message, '\n'))
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return file.Summary, writer.Flush()
+}
