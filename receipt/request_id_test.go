@@ -55,3 +55,14 @@ func FuzzCanonicalRequestID(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkCanonicalRequestID(b *testing.B) {
+	for _, id := range append(ListUUIDSpellings(canonicalUUID), "payout-2027-0000000001") {
+		b.Run(id, func(b *testing.B) {
+			input, output := []byte(id), make([]byte, 0, maxRequestIDSize)
+			for b.Loop() {
+				AppendCanonicalRequestID(output, input)
+			}
+		})
+	}
+}

@@ -33,12 +33,12 @@ type Match struct {
 type Probe struct {
 	// The other fields are immutable once running has ended.
 	running sync.WaitGroup
-	// keys holds the idCount IDs, and then their other spellings.
-	keys    [][]byte
-	idCount int
-	// addedKeyPositions holds the position of the ID of each other spelling.
-	addedKeyPositions []int
-	fingerprints      []uint64
+	ids     [][]byte
+	// keys holds the canonical form of each ID, and then the spellings that only an entry from before
+	// block version 5 can have as its key. earlierKeyPositions holds the position of the ID of each of those.
+	keys                [][]byte
+	earlierKeyPositions []int
+	fingerprints        []uint64 // of keys
 	// end is the log index below which the probe has searched.
 	end uint64
 	// matches and pending refer to positions in keys.
@@ -52,22 +52,20 @@ type Probe struct {
 // It finds an entry from before block version 5 only if that has the ID's own
 // spelling or the canonical one.
 func (s *Store) ProbeRequests(ids [][]byte) *Probe {
-	return s.startProbe(ids, (*Probe).addCanonicalKeys)
+	return s.startProbe(ids, false)
 }
 
 // ProbeAllSpellings is ProbeRequests that also finds an entry from before block version 5
 // in any spelling with one letter case. It costs eight searches for each UUID.
 func (s *Store) ProbeAllSpellings(ids [][]byte) *Probe {
-	return s.startProbe(ids, (*Probe).addAllSpellings)
+	return s.startProbe(ids, true)
 }
 
-func newProbe(ids [][]byte) *Probe { return &Probe{keys: slices.Clip(ids), idCount: len(ids)} }
-
-func (s *Store) startProbe(ids [][]byte, addKeys func(*Probe)) *Probe {
-	probe := newProbe(ids)
+func (s *Store) startProbe(ids [][]byte, includesAllSpellings bool) *Probe {
+	probe := &Probe{ids: ids}
 	s.probePermits <- struct{}{}
 	probe.running.Go(func() {
-		addKeys(probe)
+		probe.setKeys(includesAllSpellings)
 		s.runProbe(probe)
 		<-s.probePermits
 	})
@@ -111,7 +109,7 @@ func (s *Store) ResolveProbe(probe *Probe) ([]Match, error) {
 }
 
 func (s *Store) resolveProbe(probe *Probe) ([]Match, error) {
-	candidates, err := s.ids.SearchSince(probe.fingerprints, probe.end)
+	candidates, err := s.ids.SearchSince(s.listOpenFingerprints(probe), probe.end)
 	if err != nil {
 		return nil, s.checkIndexRead(err)
 	}
@@ -169,8 +167,8 @@ func (s *Store) readMatches(keys [][]byte, candidates []idindex.Candidate) (matc
 // FindRequest returns the index of the entry that ProbeAllSpellings finds for id.
 // It does not wait for a repair.
 func (s *Store) FindRequest(id []byte) (index uint64, found bool, err error) {
-	probe := newProbe([][]byte{id})
-	probe.addAllSpellings()
+	probe := &Probe{ids: [][]byte{id}}
+	probe.setKeys(true)
 	probe.fingerprints = s.computeFingerprints(probe.keys)
 	matches, err := s.resolveProbe(probe)
 	if len(matches) == 0 {

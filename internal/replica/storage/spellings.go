@@ -31,32 +31,40 @@ func (s *Store) computeEntryFingerprint(index uint64, id []byte) uint64 {
 	return s.ids.ComputeFingerprint(s.appendIndexKey(buffer[:0], index, id))
 }
 
-// addCanonicalKeys adds the canonical form of each ID that has another one. It does so under all
-// rules, because those of version 5 may start before the probe is resolved.
-func (p *Probe) addCanonicalKeys() {
+// setKeys sets the canonical form of each ID, and then its own spelling or all of them. It
+// does so under all rules, because those of version 5 may start before the probe is resolved.
+func (p *Probe) setKeys(includesAllSpellings bool) {
+	p.keys = slices.Clone(p.ids)
 	var buffer []byte
-	for position, id := range p.keys[:p.idCount] {
+	for position, id := range p.ids {
 		start := len(buffer)
 		if buffer = receipt.AppendCanonicalRequestID(buffer, id); bytes.Equal(buffer[start:], id) {
 			buffer = buffer[:start]
 		} else {
-			p.addKey(position, buffer[start:])
+			p.keys[position] = buffer[start:]
+			p.addEarlierKey(position, id)
 		}
-	}
-}
-
-func (p *Probe) addAllSpellings() {
-	for position, id := range p.keys[:p.idCount] {
+		if !includesAllSpellings {
+			continue
+		}
 		for _, spelling := range receipt.ListUUIDSpellings(string(id)) {
-			if spelling != string(id) {
-				p.addKey(position, []byte(spelling))
+			if spelling != string(id) && spelling != string(p.keys[position]) {
+				p.addEarlierKey(position, []byte(spelling))
 			}
 		}
 	}
 }
 
-func (p *Probe) addKey(position int, key []byte) {
-	p.keys, p.addedKeyPositions = append(p.keys, key), append(p.addedKeyPositions, position)
+func (p *Probe) addEarlierKey(position int, key []byte) {
+	p.keys, p.earlierKeyPositions = append(p.keys, key), append(p.earlierKeyPositions, position)
+}
+
+// listOpenFingerprints returns the fingerprints that an entry from probe.end on can have.
+func (s *Store) listOpenFingerprints(probe *Probe) []uint64 {
+	if begin := s.canonicalKeysBegin.Load(); begin != 0 && probe.end >= begin {
+		return probe.fingerprints[:len(probe.ids)]
+	}
+	return probe.fingerprints
 }
 
 // selectMatches turns the matches of the probe's keys into at most one for each of its IDs.
@@ -65,19 +73,22 @@ func (p *Probe) addKey(position int, key []byte) {
 // which would permit a reissue. Among those of one type the ID's own spelling comes first, so that
 // it answers a retry.
 func (s *Store) selectMatches(probe *Probe, matches []Match) []Match {
-	if s.canonicalKeysBegin.Load() == 0 {
-		matches = slices.DeleteFunc(matches, func(match Match) bool { return match.Position >= probe.idCount })
-	}
 	for i := range matches {
-		if added := matches[i].Position - probe.idCount; added >= 0 {
-			matches[i].Position = probe.addedKeyPositions[added]
+		if earlier := matches[i].Position - len(probe.ids); earlier >= 0 {
+			matches[i].Position = probe.earlierKeyPositions[earlier]
 		}
+	}
+	isOtherSpelling := func(match Match) bool {
+		return !bytes.Equal(receipt.ParseRequestID(match.Entry), probe.ids[match.Position])
+	}
+	if s.canonicalKeysBegin.Load() == 0 {
+		matches = slices.DeleteFunc(matches, isOtherSpelling)
 	}
 	getRank := func(match Match) (rank int) {
 		if match.Entry[0] == receipt.TypeCancellation {
 			rank = 2
 		}
-		if !bytes.Equal(receipt.ParseRequestID(match.Entry), probe.keys[match.Position]) {
+		if isOtherSpelling(match) {
 			rank++
 		}
 		return rank

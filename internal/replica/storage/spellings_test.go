@@ -37,7 +37,7 @@ func convertIDs(ids ...string) (converted [][]byte) {
 // listMatchedIDs returns the ID of the entry that matches each position of probe, or "".
 func listMatchedIDs(t *testing.T, store *Store, probe *Probe) []string {
 	matches := assert.RequireValue(store.ResolveProbe(probe))
-	ids := make([]string, probe.idCount)
+	ids := make([]string, len(probe.ids))
 	for _, match := range matches {
 		if ids[match.Position] != "" {
 			t.Fatalf("position %d has two matches", match.Position)
