@@ -15,4 +15,7 @@ and an old gateway's `/readyz` cannot be told, since their protocols have no mes
 
 **Cost.** None.
 
-**Test.** `TestClientOfAnEarlierVersionGetsBothVersions` in `internal/network/transport`.
+**Since then.** Version 4 is the [minimum](../mixed-versions.md#a-minimum-version), and no listener offers an earlier one. An old dialer therefore gets
+`no application protocol` from TLS, not EOF, and the replica logs both versions.
+
+**Test.** `TestOtherVersionsAreRefusedAndLogged` in `internal/network/transport`.

@@ -108,7 +108,7 @@ type Conn struct {
 // newConn starts a connection on its first stripe. The connection ends with ctx.
 func (i *Identity) newConn(ctx context.Context, first *stripe) *Conn {
 	c := &Conn{
-		lane:         first.getLane().getCurrentVersion(),
+		lane:         first.getLane(),
 		peerKey:      first.getPeerKey(),
 		peerInstance: readInstance(first.tlsConn.ConnectionState().PeerCertificates[0]),
 		roundTrip:    i.measureRoundTrip(first.socket),

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/platform/wait"
@@ -46,15 +45,11 @@ func (i *Identity) Dial(ctx context.Context, endpoint Endpoint, lane Lane) (_ *C
 			err = fmt.Errorf("dial %s on %s: %w", endpoint.Address, lane, err)
 		}
 	}()
-	// TLS has no way to name a listener's protocols, except to let it select one.
-	first, err := i.dialStripe(ctx, endpoint, lane.listVersions()...)
+	first, err := i.dialStripe(ctx, endpoint, lane)
 	if err != nil {
 		return nil, err
 	}
 	token, err := first.exportJoinToken()
-	if first.getLane() != lane {
-		err = &VersionError{Dialer: lane, Listener: first.getLane()}
-	}
 	if err != nil {
 		first.closeSocket()
 		return nil, err
@@ -65,7 +60,7 @@ func (i *Identity) Dial(ctx context.Context, endpoint Endpoint, lane Lane) (_ *C
 	return conn, nil
 }
 
-func (i *Identity) dialStripe(ctx context.Context, endpoint Endpoint, offered ...Lane) (*stripe, error) {
+func (i *Identity) dialStripe(ctx context.Context, endpoint Endpoint, lane Lane) (*stripe, error) {
 	handshakeCtx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	tcpConn, err := connectTCP(handshakeCtx, endpoint.Address)
@@ -73,12 +68,12 @@ func (i *Identity) dialStripe(ctx context.Context, endpoint Endpoint, offered ..
 		return nil, err
 	}
 	s := &stripe{socket: newSocket(tcpConn)}
-	s.tlsConn = tls.Client(s.socket, i.newTLSConfig(offered, func(_ Lane, peerKey ed25519.PublicKey) bool {
+	s.tlsConn = tls.Client(s.socket, i.newTLSConfig([]Lane{lane}, func(_ Lane, peerKey ed25519.PublicKey) bool {
 		return endpoint.AcceptsAnyKey || peerKey.Equal(endpoint.Key)
 	}))
 	if err := s.tlsConn.HandshakeContext(handshakeCtx); err != nil {
 		s.closeSocket()
-		if lane := offered[0]; i.onRefusal != nil && handshakeCtx.Err() == nil && lane != LaneEpochs && lane != laneStripe {
+		if i.onRefusal != nil && handshakeCtx.Err() == nil && lane != LaneEpochs && lane != laneStripe {
 			i.onRefusal(ctx, endpoint.Address)
 		}
 		return nil, err
@@ -168,7 +163,6 @@ func (i *Identity) joinStripe(conn *Conn, endpoint Endpoint, token joinToken) er
 // handle must keep receiving, since that is what detects a dead peer.
 func (i *Identity) Maintain(ctx context.Context, endpoint Endpoint, lane Lane, logger *slog.Logger, handle func(*Conn)) {
 	outageStart := time.Now()
-	versionWarnings := rate.Sometimes{Interval: versionWarningInterval}
 	for ctx.Err() == nil {
 		startTime := time.Now()
 		conn, err := i.Dial(ctx, endpoint, lane)
@@ -177,9 +171,6 @@ func (i *Identity) Maintain(ctx context.Context, endpoint Endpoint, lane Lane, l
 			handle(conn)
 			conn.Close()
 			err = context.Cause(conn.Context())
-		}
-		if _, isMismatch := errors.AsType[*VersionError](err); isMismatch {
-			versionWarnings.Do(func() { logger.Warn("incompatible peer", "error", err) })
 		}
 		logger.Debug("no connection", "address", endpoint.Address, "lane", lane, "error", err)
 		if !isConnected && endpoint.FallbackAddress != "" {

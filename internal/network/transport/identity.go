@@ -45,7 +45,6 @@ type Authorizer func(lane Lane, peerKey ed25519.PublicKey) bool
 func (i *Identity) newTLSConfig(offered []Lane, authorize Authorizer) *tls.Config {
 	config := &tls.Config{
 		ServerName:                  i.serverName,
-		GetConfigForClient:          i.checkEpoch,
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{i.certificate},
 		ClientAuth:                  tls.RequireAnyClientCert,

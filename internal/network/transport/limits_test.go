@@ -2,16 +2,12 @@ package transport
 
 import (
 	"context"
-	"crypto/ed25519"
-	"crypto/tls"
 	"errors"
-	"io"
 	"net"
 	"net/netip"
 	"strings"
 	"testing"
 
-	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/platform/descriptors"
 	"github.com/purlane/custody/test/assert"
 )
@@ -96,33 +92,5 @@ func TestPeerConnectsWhileHandshakeTableIsFull(t *testing.T) {
 	}
 	if _, err := dialAs(t, "client", endpoint, LaneClient); err != nil {
 		t.Error(err)
-	}
-}
-
-func TestDialerNamesBothVersions(t *testing.T) {
-	identity, key := newTestIdentity(t, "server")
-	config := identity.newTLSConfig([]Lane{"custody-client/2"}, func(Lane, ed25519.PublicKey) bool { return true })
-	listener := assert.RequireValue(tls.Listen("tcp", "127.0.0.1:0", config))
-	defer listener.Close()
-	go func() { _, _ = io.Copy(io.Discard, assert.RequireValue(listener.Accept())) }()
-	_, err := dialAs(t, "client", Endpoint{Address: listener.Addr().String(), Key: key}, LaneClient)
-	if expected := "protocol custody-client/4 and the replica uses custody-client/2"; err == nil || !strings.Contains(err.Error(), expected) {
-		t.Errorf("got error %v, expected %q", err, expected)
-	}
-}
-
-func TestClientOfAnEarlierVersionGetsBothVersions(t *testing.T) {
-	endpoint := startServer(t, echoFrames)
-	identity, _ := newTestIdentity(t, "client")
-	for _, lane := range []Lane{"custody-client/2", "custody-client/3"} {
-		conn := identity.newConn(t.Context(), assert.RequireValue(identity.dialStripe(t.Context(), endpoint, lane)))
-		conn.Send(&wire.ClientRequest{Body: &wire.ClientRequest_Ping{Ping: true}})
-		conn.Send(&wire.ClientRequest{Body: &wire.ClientRequest_Submit{Submit: &wire.Submit{SubmissionId: 7, Envelope: []byte("envelope")}}})
-		var pong, answer wire.ClientResponse
-		assert.RequireNoError(t, errors.Join(conn.Receive(&pong), conn.Receive(&answer)))
-		expected := "protocol " + string(lane) + " and the replica uses custody-client/4"
-		if failure := answer.GetFailure(); pong.GetPong() == nil || failure.GetSubmissionId() != 7 || !strings.Contains(failure.GetDetail(), expected) {
-			t.Errorf("got %v and %v, expected a pong and a failure of submission 7 with %q", &pong, &answer, expected)
-		}
 	}
 }

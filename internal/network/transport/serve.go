@@ -36,15 +36,19 @@ type server struct {
 func (i *Identity) Serve(ctx context.Context, listener net.Listener, logger *slog.Logger, authorize Authorizer, handle func(*Conn)) {
 	offered := []Lane{laneStripe}
 	for lane := range lanes {
-		offered = append(offered, lane.listVersions()...)
+		offered = append(offered, lane)
 	}
 	s := &server{
 		identity: i, logger: logger, handle: handle, conns: make(map[joinToken]*Conn),
 		handshakes:      handshakeTable{counts: make(map[netip.Prefix]int)},
 		versionWarnings: rate.Sometimes{Interval: versionWarningInterval},
 		config: i.newTLSConfig(offered, func(lane Lane, peerKey ed25519.PublicKey) bool {
-			return lane == laneStripe || authorize(lane.getCurrentVersion(), peerKey) // A stripe needs a join token.
+			return lane == laneStripe || authorize(lane, peerKey) // A stripe needs a join token.
 		}),
+	}
+	s.config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		s.warnOfUnknownVersion(hello)
+		return i.checkEpoch(hello)
 	}
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	var handlers sync.WaitGroup
@@ -110,21 +114,9 @@ func (s *server) completeHandshake(ctx context.Context, accepted *stripe) (token
 	if err := accepted.tlsConn.Handshake(); err != nil {
 		return token, err
 	}
-	switch lane := accepted.getLane(); lane {
-	case laneStripe:
-		_, err := io.ReadFull(accepted.tlsConn, token[:])
-		return token, err
-	case lane.getCurrentVersion():
+	if accepted.getLane() != laneStripe {
 		return accepted.exportJoinToken()
-	default:
-		mismatch := &VersionError{Dialer: lane, Listener: lane.getCurrentVersion()}
-		s.versionWarnings.Do(func() {
-			s.logger.Warn("incompatible peer", "address", accepted.socket.RemoteAddr().String(), "error", mismatch)
-		})
-		if mismatch.Listener == LaneClient {
-			// The table of handshakes and ctx bound the number and lifetime of these connections.
-			refuseSubmissions(s.identity.newConn(ctx, accepted), mismatch)
-		}
-		return token, mismatch
 	}
+	_, err = io.ReadFull(accepted.tlsConn, token[:])
+	return token, err
 }
