@@ -84,6 +84,7 @@ the time of that decision, and a later one may replace it. The [documentation](.
 ## Tests and measurements
 
 - [Fault tests that can fail](fault-tests.md)
+- [Testing a cluster that mixes two releases](mixed-versions.md)
 - [Real packets in the fault tests](packet-emulator.md)
 - [Latency of each fault scenario](fault-table.md)
 - [Tail latency with two faulty parties](tail-latency.md)

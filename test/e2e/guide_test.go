@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/purlane/custody/test/cluster"
+	"github.com/purlane/custody/test/suite"
 )
 
 // listShellBlocks returns the content of each sh block of a page.
@@ -92,5 +93,24 @@ func checkSecretsStayed(t *testing.T, directory string, output []byte) {
 	}
 	if expected := 7*5 + 1; keyCount != expected {
 		t.Errorf("found %d private keys, expected %d", keyCount, expected)
+	}
+}
+
+// TestUpgradingGuide runs the sh blocks of docs/upgrading.md, and requires the output that the page shows.
+func TestUpgradingGuide(t *testing.T) {
+	suite.RequireFull(t)
+	cluster.RunInParallel(t)
+	requirePrograms(t, "jq")
+	page := readRepositoryFile(t, "docs/upgrading.md")
+	script := fmt.Sprintf("OLD_CUSTODY=%q\n", cluster.GetReleaseProgram(t, "./cmd/custody")) + strings.Join(listShellBlocks(page), "")
+	_, output := runScript(t, script, 2*cluster.Timeout)
+	outputBlocks := regexp.MustCompile("(?s)\n\n```\n(.*?)```\n").FindAllStringSubmatch(page, -1)
+	if len(outputBlocks) == 0 {
+		t.Error("the page shows no output")
+	}
+	for _, block := range outputBlocks {
+		if !bytes.Contains(output, []byte(block[1])) {
+			t.Errorf("the output lacks %q:\n%s", block[1], output)
+		}
 	}
 }

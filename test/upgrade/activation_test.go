@@ -117,6 +117,8 @@ func TestExcludedPartiesRejoin(t *testing.T) {
 	profile.hasLongHistory = true
 	r := startRun(t, profile)
 	stopLoads := r.startLoads(r.Client, r.NewClient(t, nil), testRate, 1)
+	readers := r.newReaders()
+	readers.checkCommands(release)
 	report := r.fetchReport(1)
 	restarted, wiped := report.Leader, report.Successor
 	excluded := protocol.NewPartySet(restarted, wiped)
@@ -136,7 +138,8 @@ func TestExcludedPartiesRejoin(t *testing.T) {
 	r.submitActivation(activation, protocol.AllParties&^excluded)
 	r.requireService(excluded)
 	r.requireOutput(current, fmt.Sprintf(`(?m)^%s +outdated`, restarted), "status", "--genesis", "genesis.json")
-	r.newReaders(current).checkCommands(current)
+	readers.checkOutdatedCommands()
+	readers.checkCommands(current)
 
 	r.waitForSnapshot(upgraded[0])
 	r.KillParties(excluded)

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/purlane/custody/client"
@@ -31,11 +32,10 @@ type readers struct {
 	payoutRows []string
 }
 
-// newReaders creates the ledger with the program of v.
-func (r *run) newReaders(v version) *readers {
+func (r *run) newReaders() *readers {
 	keyID := devnet.GetKeyID(r.countLoadKeys())
 	cluster.RequireNoError(r.t, os.WriteFile(r.getPath("bank-keys.txt"), []byte(keyID+"\n"), 0o600))
-	r.newCommand(v, "bank", "init", "--state", "ledger", "--policy", "policy.txt", "--bank", "BANKDEFF", "--keys", "bank-keys.txt", "--no-earlier-payments").RequireSuccess(r.t)
+	r.newCommand(release, "bank", "init", "--state", "ledger", "--policy", "policy.txt", "--bank", "BANKDEFF", "--keys", "bank-keys.txt", "--no-earlier-payments").RequireSuccess(r.t)
 	return &readers{run: r, keyID: keyID}
 }
 
@@ -66,6 +66,28 @@ func (r *readers) checkCommands(v version) {
 	if cancellation.ExitCode != 2 {
 		r.t.Errorf("cancelling signed payout %s gives %+v, expected exit code 2", requestID, cancellation)
 	}
+}
+
+// checkOutdatedCommands requires that the release's readers decide nothing after the activation.
+func (r *readers) checkOutdatedCommands() {
+	r.logStep("running the outdated commands")
+	var commands sync.WaitGroup // Three of them retry for 15 s.
+	for _, arguments := range [][]string{
+		{"sign", "--gateway", r.Manifest.Gateway.URL, "--token-file", "gateway/token", "--out", "receipts.jsonl", "payouts.csv"},
+		{"bank", "accept", "--state", "ledger", "--last-batch", strconv.Itoa(len(r.payoutRows)), "receipts.jsonl"},
+		{"reconcile", "--policy", "policy.txt", "--key", r.keyID, "--expected", "payouts.csv", "receipts.jsonl"},
+		{"monitor", "--policy", "policy.txt", "--state", "monitor", "--once", "--key", r.keyID},
+		{"audit", "--policy", "policy.txt", "--state", "audit"},
+		{"governance", "list", "--policy", "policy.txt"},
+	} {
+		commands.Go(func() {
+			if result := r.newCommand(release, arguments...).Run(r.t); result.ExitCode != 1 {
+				r.t.Errorf("%q of the release gives %+v, expected exit code 1", arguments, result)
+			}
+		})
+	}
+	commands.Wait()
+	r.requireOutput(release, r.keyID, "verify", "--policy", "policy.txt", "--payouts", "receipts.jsonl")
 }
 
 // signPayout adds a row to the payout file, signs the file and records the new receipt.

@@ -64,7 +64,7 @@ func TestRollingUpgrade(t *testing.T) {
 	profile := testProfile
 	profile.hasLongHistory = true
 	r := startRun(t, profile)
-	readers := r.newReaders(release)
+	readers := r.newReaders()
 	stopLoads := r.startLoads(r.Client, r.NewClient(t, nil), testRate, 1)
 	readers.checkCommands(release)
 	readers.checkCommands(current)

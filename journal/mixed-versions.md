@@ -1,0 +1,62 @@
+# Testing a cluster that mixes two releases
+
+## The problem
+
+Up to 9c60989 every release needed an outage of all parties. The upgrade tests started the new program on the stored directory of an old one
+([Upgrading from earlier versions](upgrade.md)), so no test ever ran two versions side by side. Once installing must change nothing that others can see,
+every change to the SDK, consensus, the vote log, the transfer or the store can break an upgrade, and none of their own tests would notice.
+
+## Where the old program comes from
+
+| Option | Why not, or why |
+|---|---|
+| Store the binary in the repository | It is tens of megabytes for one platform, and nobody can review it. |
+| Keep the old behaviour behind a switch | That is a second implementation, and tests what we believe that the release does. |
+| Build 9c60989 from the history (chosen) | It is the real release. `git archive` and a build take a few seconds with a warm cache, since the dependencies are the same. |
+
+A checkout without that commit skips the tests with the reason. With `CI` set it fails instead, because a skip is invisible in a green run.
+
+## What the tests do
+
+`test/upgrade` adds only the steps. The cluster, the load, the history checker with its tap and the long history come from the existing harnesses.
+Following a replica's log and starting the checker's observers moved out of `test/faults`, so both packages share them.
+
+- **A half-upgraded party must matter.** With seven parties up, a replica beside a signer of the other version could be broken and never be asked. So two other parties fail
+  between its two restarts, and every checkpoint then needs it.
+- **A snapshot sync needs a long history.** A wiped party replays blocks unless its peers have archived them. The release's own `logtool` appends 147,000 blocks and archives the
+  first segment in 4 s. That alone would test only snapshots that the release wrote, so the test then signs until the next snapshot is due. The history ends 11,000
+  requests before that point and the load supplies most of them, so that takes 2 s.
+- **Equal bytes.** All seven snapshot files of one height are compared while one party has the release. The blocks and frames of a party of each version are compared, and
+  the release's `store check` derives the published log from the new party's store. Certificates are left out, because parties store different sets of five votes.
+- **Going back follows a kill**, so the release reads a vote log and a spool that were in use. A replica repairs much by itself, so a restart that merely succeeds proves little:
+  the test fails on any log line about damage, a stale disk or a snapshot.
+- **Kills around the activation** use one cluster. All processes and `governance submit` are killed ever later after its start, by 10 to 60 ms more each time, until the rules
+  are active. That took 11 rounds, the last at 303 ms. A fresh cluster for each delay would have added a set-up to each round.
+- **The fair share needs an overload that does not depend on the machine**, so the parties' links are limited. The first attempt, 3 Mbit/s with 3,000 requests/s, measured a
+  collapse: 29,000 unknown outcomes and 8,700 receipts. At 10 Mbit/s the cluster signs about 4,000/s, and each gateway offers that much. The release's gateway
+  got 0.52 of the receipts before the activation and 0.50 after it. The test requires a third.
+
+## What they showed
+
+- An excluded replica of 9c60989 asks for the first block of the new rules again and again, and logs `peer sent invalid stored data` for each answer. If it has lost its disk,
+  it fetches a snapshot of the new rules and exits with `stored data is corrupt: snapshot is malformed`. It stores neither, and rejoins from the same directory once upgraded.
+- After the activation, the release's `sign`, `bank accept` and `reconcile` retry for 15 s and exit with 1. The new programs continue from their files.
+- While two outdated parties serve their last checkpoint, `governance propose`, `inspect` and `list` take 1 to 2 s instead of at most 0.7, and `reconcile` 4 s instead of 1.
+
+The stored fixtures covered 0bf4ecd, 6d969cb and 97c0637, but none went on to activate. Now all do, and repeat their old requests before and after. 9c60989 got a fixture
+too, from the same script as 97c0637, because `test/upgrade` will move on to the next release and has no refresh or void in its history.
+
+## A minimum version
+
+9c60989 offered the ALPN versions 2 and 3 beside 4, only to refuse them with a good message. It even answered an old client's pings, so that the client would submit and
+could be told. Each further version would have added a case. Now TLS refuses every other version with its own alert. The listener logs what the dialer offered, by one rule that also
+covers a later version. The price is that a program of the second or third version prints `no application protocol` instead of both versions. The code has 38 fewer lines.
+
+## The upgrade at 12,000 requests/s
+
+`BenchmarkRollingUpgrade` runs the test's steps without the readers and the tap, with 2,000 keys, a round trip of 30 ms and faults of 3 s. Half of the single calls go through the
+release's gateway, and half through the new SDK. All fourteen servers, the gateway, the load and the checker shared 8 cores of a busy host.
+
+| Commit | Seed | Seconds | Requests | Misses | Worst window: gateway, SDK, ms | Longest stall, ms |
+|---|--:|--:|--:|--:|--:|--:|
+| 39c6283 | 1 | 123 | 1,479,011 | 0 | 752, 783 | 409 |
