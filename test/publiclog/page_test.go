@@ -161,6 +161,8 @@ func (l *testLog) testStatusPage(t *testing.T) {
 		cluster.RequireNoError(t, chromedp.Do(tab.ctx, chromedp.EmulateViewport(1200, 900), chromedp.Navigate(l.partyURL+"/?desktop")))
 	})
 	t.Run("HeadlineAgreesWithSigning", func(t *testing.T) {
+		tab.waitForText(t, "#rules", fmt.Sprintf("version %d are active", protocol.MaxBlockVersion))
+		tab.waitForText(t, "#versions", fmt.Sprintf(`party-2\s+\S+, knows the rules of version %d`, protocol.MaxBlockVersion))
 		l.KillParties(protocol.NewPartySet(7))
 		tab.waitForText(t, "#health", "can sign, and tolerates 1 more failure\n")
 		l.GetParty(6).Signers[0].Kill()

@@ -46,8 +46,12 @@ type Heartbeat struct {
 	// knows. Each is 4 if it is absent.
 	RulesVersion          uint32 `protobuf:"varint,11,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
 	SupportedRulesVersion uint32 `protobuf:"varint,12,opt,name=supported_rules_version,json=supportedRulesVersion,proto3" json:"supported_rules_version,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The highest block version that its replica and its connected signers all know, or 4.
+	PartyRulesVersion uint32 `protobuf:"varint,13,opt,name=party_rules_version,json=partyRulesVersion,proto3" json:"party_rules_version,omitempty"`
+	// The version of the sender's program, for display only.
+	ProgramVersion string `protobuf:"bytes,14,opt,name=program_version,json=programVersion,proto3" json:"program_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -162,6 +166,20 @@ func (x *Heartbeat) GetSupportedRulesVersion() uint32 {
 		return x.SupportedRulesVersion
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetPartyRulesVersion() uint32 {
+	if x != nil {
+		return x.PartyRulesVersion
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetProgramVersion() string {
+	if x != nil {
+		return x.ProgramVersion
+	}
+	return ""
 }
 
 // TreeHead is the log at the end of the block at a height.
@@ -388,7 +406,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\n" +
-	"custody.v1\"\xd4\x03\n" +
+	"custody.v1\"\xad\x04\n" +
 	"\tHeartbeat\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\x06R\n" +
 	"instanceId\x12\x19\n" +
@@ -403,7 +421,9 @@ const file_status_proto_rawDesc = "" +
 	"\x12block_timestamp_ms\x18\n" +
 	" \x01(\x03R\x10blockTimestampMs\x12#\n" +
 	"\rrules_version\x18\v \x01(\rR\frulesVersion\x126\n" +
-	"\x17supported_rules_version\x18\f \x01(\rR\x15supportedRulesVersion\"J\n" +
+	"\x17supported_rules_version\x18\f \x01(\rR\x15supportedRulesVersion\x12.\n" +
+	"\x13party_rules_version\x18\r \x01(\rR\x11partyRulesVersion\x12'\n" +
+	"\x0fprogram_version\x18\x0e \x01(\tR\x0eprogramVersion\"J\n" +
 	"\bTreeHead\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x12\n" +

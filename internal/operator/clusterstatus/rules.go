@@ -37,7 +37,7 @@ func (c *Cluster) AssessReadiness(blockVersion uint8) *Readiness {
 		case report == nil:
 			*reason = "it gives no report: " + escapeText(party.Error)
 		case report.SupportedRulesVersion < blockVersion:
-			*reason = fmt.Sprintf("its replica (%s) or one of its signers knows only the rules of version %d", escapeText(report.Version), report.SupportedRulesVersion)
+			*reason = fmt.Sprintf("its replica or one of its signers knows only the rules of version %d; the replica is %s", report.SupportedRulesVersion, escapeText(report.Version))
 			readiness.Outdated = readiness.Outdated.With(party.Party)
 		case report.SignerCount == 0:
 			*reason = "no signer is connected to its replica, so the version of its signers is unknown"
@@ -64,11 +64,14 @@ func (r *Readiness) Describe(parties protocol.PartySet) string {
 func (c *Cluster) describeRules() string {
 	active := c.GetRulesVersion()
 	text := fmt.Sprintf("The rules of version %d are active.", active)
-	switch unready := c.AssessReadiness(protocol.MaxBlockVersion).Unready; {
+	outdated, unready := c.AssessReadiness(active).Outdated, c.AssessReadiness(protocol.MaxBlockVersion).Unready
+	switch {
 	case active == 0:
 		return "The active rules are unknown."
 	case active > protocol.MaxBlockVersion:
 		return fmt.Sprintf("The cluster has %s.", &protocol.UnknownRulesError{BlockVersion: active})
+	case outdated != 0:
+		return fmt.Sprintf("%s Upgrade the replica or the signers that are too old for them at %s.", text, outdated)
 	case active == protocol.MaxBlockVersion:
 		return text
 	case unready != 0:

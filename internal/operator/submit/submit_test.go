@@ -48,8 +48,14 @@ func submitWithEnvelopeHandler(ctx context.Context, t *testing.T, approvalCount 
 func startMocks(t *testing.T, answer func(party protocol.PartyID, attempt int32, envelope []byte) *wire.Outcome,
 	getLatest func(genesis *protocol.Membership) *protocol.Membership,
 ) (*protocol.Membership, *governance.Proposal, []governance.Approval) {
+	return startMocksFor(t, governance.FreezeKeys([]string{"a"}), answer, getLatest)
+}
+
+func startMocksFor(t *testing.T, operation governance.Operation, answer func(party protocol.PartyID, attempt int32, envelope []byte) *wire.Outcome,
+	getLatest func(genesis *protocol.Membership) *protocol.Membership,
+) (*protocol.Membership, *governance.Proposal, []governance.Approval) {
 	cluster := protocoltest.NewCluster("example.com/submit")
-	proposal, err := governance.NewProposal(cluster.Genesis, time.Now().Add(time.Hour), governance.FreezeKeys([]string{"a"}))
+	proposal, err := governance.NewProposal(cluster.Genesis, time.Now().Add(time.Hour), operation)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -14,9 +14,11 @@ type Observation struct {
 	IsReachable, IsReady, IsStalled, IsDuplicated bool
 
 	SignerCount int
-	// RulesVersion is the block version that the party has reached, and SupportedRulesVersion
-	// the highest that its replica knows.
-	RulesVersion, SupportedRulesVersion uint8
+	// RulesVersion is the block version that the party has reached. SupportedRulesVersion is the
+	// highest that its replica knows, and PartyRulesVersion the highest that its signers know too.
+	RulesVersion, SupportedRulesVersion, PartyRulesVersion uint8
+	// ProgramVersion is the party's own text, and is empty if it sends none.
+	ProgramVersion string
 	// ClockOffset is the party's clock minus the observer's.
 	ClockOffset time.Duration
 	// BlockTimeLead is the time of the party's last block minus its clock.

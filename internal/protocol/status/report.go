@@ -107,6 +107,10 @@ type Peer struct {
 	Ready         bool  `json:"ready"`
 	SignerCount   int   `json:"signer_count"`
 	ClockOffsetMS int64 `json:"clock_offset_ms"`
+	// Version and SupportedRulesVersion are from that heartbeat too, and mean the same as in a
+	// Report. A program that knows only protocol.BlockVersion4 sends no Version.
+	Version               string `json:"version,omitempty"`
+	SupportedRulesVersion uint8  `json:"supported_rules_version,omitempty"`
 	// SkippedLeader is true while a change of leader would pass over the party.
 	SkippedLeader bool `json:"skipped_leader"`
 	// SlowSigner is true while the party is last among signing candidates.

@@ -38,8 +38,9 @@ type fixture struct {
 	result   chan error
 	cancel   context.CancelFunc
 	stop     func()
-	// lastDigest is the parent of the next appended block.
-	lastDigest protocol.Digest
+	// lastDigest and lastVersion are those of the parent of the next appended block.
+	lastDigest  protocol.Digest
+	lastVersion uint8
 }
 
 func startChain(t *testing.T, directory string) *fixture {
@@ -81,19 +82,25 @@ func (f *fixture) appendBlock(height uint64) {
 }
 
 func (f *fixture) appendOperation(height uint64, operation governance.Operation) {
+	f.appendBody(height, protocol.KindGovernance, approveOperation(operation))
+}
+
+// approveOperation returns the body of a governance envelope with five approvals.
+func approveOperation(operation governance.Operation) []byte {
 	proposal := assert.RequireValue(governance.NewProposalAt(identities.Genesis, blockTime, blockTime.Add(time.Hour), operation))
 	var approvals []governance.Approval
 	for _, party := range protocol.AllParties.ListMembers()[:protocol.Quorum] {
 		approvals = append(approvals, proposal.Approve(party, identities.Secrets(party).OperatorKey))
 	}
-	f.appendBody(height, protocol.KindGovernance, governance.MarshalBody(proposal, approvals))
+	return governance.MarshalBody(proposal, approvals)
 }
 
 func (f *fixture) appendBody(height uint64, kind protocol.EnvelopeKind, body []byte) {
 	data := protocol.WrapBody(kind, blockTime.Add(time.Second), body)
 	envelope := assert.RequireValue(protocol.ParseEnvelope(data))
+	f.lastVersion = max(f.lastVersion, protocol.MinProposedBlockVersion, governance.GetActivatedVersion(identities.Genesis, envelope))
 	block := &protocol.Block{
-		Version: protocol.MinProposedBlockVersion, Height: height, Parent: f.lastDigest, TimestampMS: uint64(blockTime.UnixMilli()),
+		Version: f.lastVersion, Height: height, Parent: f.lastDigest, TimestampMS: uint64(blockTime.UnixMilli()),
 		Envelopes: []protocol.EnvelopeRef{{Digest: envelope.Digest, Origin: 1, Size: uint32(len(data))}},
 	}
 	f.lastDigest = block.ComputeDigest()

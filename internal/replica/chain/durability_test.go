@@ -1,10 +1,13 @@
 package chain_test
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 
+	"github.com/purlane/custody/internal/governance"
 	"github.com/purlane/custody/internal/platform/durable/durabletest"
+	"github.com/purlane/custody/internal/protocol"
 )
 
 // The power is cut during each sync in turn.
@@ -46,5 +49,56 @@ func TestCosignedBlocksSurvivePowerLoss(t *testing.T) {
 			t.Fatal("nothing was cosigned")
 		}
 		restarted.stop()
+	}
+}
+
+// The power is cut during each sync in turn. The restarted chain then gets the blocks that it lacks.
+func TestActivationSurvivesPowerLoss(t *testing.T) {
+	bodies := [][]byte{
+		approveOperation(governance.CreateKeys([]string{"a"})),
+		approveOperation(governance.ActivateRules(protocol.MaxBlockVersion, 0)),
+		approveOperation(governance.FreezeKeys([]string{"a"})),
+	}
+	appendMissingBlocks := func(f *fixture) (isComplete bool) {
+		last := f.GetLastBlock()
+		if last.Height > 0 {
+			f.lastDigest, f.lastVersion = last.ComputeDigest(), last.Version
+		}
+		for height := last.Height + 1; height <= uint64(len(bodies)); height++ {
+			f.appendBody(height, protocol.KindGovernance, bodies[height-1])
+			for durableHeight := uint64(0); durableHeight < height; {
+				select {
+				case durableHeight = <-f.durable:
+				case <-f.result:
+					return false
+				}
+			}
+		}
+		return true
+	}
+	reference := startChain(t, t.TempDir())
+	appendMissingBlocks(reference)
+	_, expectedRoot := reference.store.GetTreeHead()
+	for _, loss := range []durabletest.Loss{durabletest.LoseAllWrites, durabletest.LoseRandomWrites} {
+		for syncCount, isComplete := 0, false; !isComplete; syncCount++ {
+			disk := durabletest.NewDisk(t, uint64(syncCount))
+			f := startChain(t, disk.Directory)
+			disk.CutPowerAfter(syncCount)
+			appendMissingBlocks(f)
+			f.stop()
+			isComplete = !disk.IsPowerLost()
+			disk.CutPower()
+			disk.Restart(loss)
+
+			f = startChain(t, disk.Directory)
+			if !appendMissingBlocks(f) {
+				t.Fatalf("after %d syncs the restarted chain stops", syncCount)
+			}
+			_, root := f.store.GetTreeHead()
+			if root != expectedRoot || f.machine.GetRulesVersion() != protocol.MaxBlockVersion || !bytes.Equal(f.machine.MarshalSnapshot(), reference.machine.MarshalSnapshot()) {
+				t.Fatalf("after %d syncs the root, the rules or the state differ from those without a power loss", syncCount)
+			}
+			f.stop()
+		}
 	}
 }

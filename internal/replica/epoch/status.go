@@ -22,7 +22,8 @@ func (e *Epoch) GetLocalState() heartbeat.LocalState {
 	ordered := e.ordering.GetStatus()
 	return heartbeat.LocalState{
 		IsReady: ordered.Voting && !ordered.Stale, SignerCount: e.relay.CountSigners(),
-		BlockTimestampMS: int64(e.chain.GetLastBlock().TimestampMS), RulesVersion: e.config.Machine.GetRulesVersion(),
+		BlockTimestampMS: int64(e.chain.GetLastBlock().TimestampMS),
+		RulesVersion:     e.config.Machine.GetRulesVersion(), PartyRulesVersion: e.relay.GetSupportedRulesVersion(),
 	}
 }
 

@@ -1,7 +1,6 @@
 package heartbeat
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
@@ -91,14 +90,4 @@ func (e *Exchange) AddHead(height, size uint64, root [32]byte) {
 	defer e.mutex.Unlock()
 	e.heads.heads[height%retainedHeadCount] = comparedHead{height: height, own: tree{size, root}}
 	e.heads.lastHeight = height
-}
-
-// WaitForDivergence returns an error that wraps ErrDiverged, or nil once ctx has ended.
-func (e *Exchange) WaitForDivergence(ctx context.Context) error {
-	select {
-	case err := <-e.divergence:
-		return err
-	case <-ctx.Done():
-		return nil
-	}
 }

@@ -4,7 +4,6 @@ package heartbeat
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -14,6 +13,7 @@ import (
 	"github.com/purlane/custody/internal/network/health"
 	"github.com/purlane/custody/internal/network/transport"
 	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/platform/version"
 	"github.com/purlane/custody/internal/platform/wait"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
@@ -27,6 +27,8 @@ const (
 	stallTimeout = 3 * time.Second
 	// maxStreamsPerParty bounds a party's incoming connections. The newest are kept.
 	maxStreamsPerParty = 4
+	// maxProgramVersionSize bounds the text that a peer can put in this replica's report.
+	maxProgramVersionSize = 64
 )
 
 // LocalState is the health of this replica.
@@ -36,17 +38,19 @@ type LocalState struct {
 	SignerCount int
 	// BlockTimestampMS is the time of the last applied block.
 	BlockTimestampMS int64
-	// RulesVersion is the block version that the replica has reached.
-	RulesVersion uint8
+	// RulesVersion is the block version that the replica has reached. PartyRulesVersion is
+	// the highest that it and its connected signers all know.
+	RulesVersion, PartyRulesVersion uint8
 }
 
 // Exchange sends and receives heartbeats. It is safe for concurrent use.
 type Exchange struct {
-	self          protocol.PartyID
-	instanceID    uint64
-	getLocalState func() LocalState
-	// divergence holds the first error of heads.compareHead.
-	divergence chan error
+	self           protocol.PartyID
+	instanceID     uint64
+	getLocalState  func() LocalState
+	programVersion string
+	// failure holds the first reason why this replica must stop.
+	failure chan error
 
 	mutex sync.Mutex // guards the fields below and those of each stream
 	local LocalState
@@ -54,6 +58,7 @@ type Exchange struct {
 	// durableHeight is that of the last durable block, since heightChangedAt.
 	durableHeight   uint64
 	heightChangedAt time.Time
+	epochBeganAt    time.Time
 	// switchDeadline is the time until which local may be that of the previous epoch.
 	switchDeadline time.Time
 	outgoing       [protocol.PartyCount]*transport.Conn
@@ -69,7 +74,7 @@ type stream struct {
 
 // New returns the exchange of party self. Only Run calls getLocalState.
 func New(self protocol.PartyID, getLocalState func() LocalState) *Exchange {
-	return &Exchange{self: self, instanceID: rand.Uint64(), getLocalState: getLocalState, divergence: make(chan error, 1)}
+	return &Exchange{self: self, instanceID: rand.Uint64(), getLocalState: getLocalState, programVersion: version.Get(), failure: make(chan error, 1)}
 }
 
 // Run sends the heartbeats of one epoch, and logs each change of the diagnosis, until
@@ -98,15 +103,12 @@ func (e *Exchange) Run(ctx context.Context, identity *transport.Identity, endpoi
 			return // The state may be that of components that are stopping.
 		}
 		e.sendHeartbeats(local, time.Now())
-		observations := e.ObserveParties(time.Now())
-		assessment := observations.Assess(e.self)
+		e.checkOwnRules(time.Now())
+		assessment := e.assessCluster()
 		diagnosis := assessment.Diagnosis
 		if !slices.EqualFunc(diagnosis, logged, func(a, b status.Problem) bool { return a.Party == b.Party && a.Cause == b.Cause }) {
 			logger.Info("cluster health changed", "can_sign", diagnosis.CanSign(), "diagnosis", assessment.DescribeAs(e.self))
 			logged = diagnosis
-			if rulesVersion := observations.GetRulesVersion(); rulesVersion > protocol.MaxBlockVersion {
-				logger.Error("this replica is too old, and counts as faulty", "error", fmt.Errorf("the cluster has %w", &protocol.UnknownRulesError{BlockVersion: rulesVersion}))
-			}
 		}
 	}
 }
@@ -127,7 +129,7 @@ func (e *Exchange) beginEpoch(now time.Time) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.heads.clearConflicts()
-	e.switchDeadline = now.Add(stallTimeout)
+	e.epochBeganAt, e.switchDeadline = now, now.Add(stallTimeout)
 }
 
 func (e *Exchange) sendHeartbeats(local LocalState, now time.Time) {
@@ -175,10 +177,7 @@ func (e *Exchange) recordHeartbeat(peer protocol.PartyID, source *stream, heartb
 	}
 	source.latest, source.lastReceivedAt = heartbeat, now
 	if err := e.heads.compareHead(peer, heartbeat.ComparedHead); err != nil {
-		select {
-		case e.divergence <- err:
-		default:
-		}
+		e.reportFailure(err)
 	}
 }
 
@@ -215,6 +214,7 @@ func (e *Exchange) buildHeartbeat(now time.Time) *wire.Heartbeat {
 		SignerCount: uint32(e.local.SignerCount), ReachableParties: uint32(reachable), DuplicatedParties: uint32(duplicated),
 		Height: e.heads.lastHeight, BlockTimestampMs: e.local.BlockTimestampMS,
 		RulesVersion: uint32(e.local.RulesVersion), SupportedRulesVersion: protocol.MaxBlockVersion,
+		PartyRulesVersion: uint32(e.local.PartyRulesVersion), ProgramVersion: e.programVersion,
 	}
 }
 
@@ -243,6 +243,8 @@ func convertHeartbeat(heartbeat *wire.Heartbeat, receivedAt time.Time, isDuplica
 		ReachableParties:      protocol.PartySet(heartbeat.ReachableParties),
 		RulesVersion:          protocol.DecodeRulesVersion(heartbeat.RulesVersion),
 		SupportedRulesVersion: protocol.DecodeRulesVersion(heartbeat.SupportedRulesVersion),
+		PartyRulesVersion:     protocol.DecodeRulesVersion(heartbeat.PartyRulesVersion),
+		ProgramVersion:        heartbeat.ProgramVersion[:min(len(heartbeat.ProgramVersion), maxProgramVersionSize)],
 		BlockTimeLead:         time.UnixMilli(heartbeat.BlockTimestampMs).Sub(time.UnixMilli(heartbeat.ClockMs)),
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/purlane/custody/internal/network/wire"
 	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
+	"github.com/purlane/custody/test/assert"
 )
 
 func TestObservesRestartDuplicateClockAndTimeout(t *testing.T) {
@@ -50,6 +51,50 @@ func TestBlockTimeAheadOfClockIsReported(t *testing.T) {
 		exchange.sendHeartbeats(LocalState{IsReady: true, SignerCount: 1, BlockTimestampMS: now.Add(lead).UnixMilli()}, now)
 		if actual := exchange.ObserveParties(now).Diagnose().FindProblem(1).Cause; actual != expected {
 			t.Errorf("the cause with a block time %s ahead is %q, expected %q", lead, actual, expected)
+		}
+	}
+}
+
+func TestReplicaStopsOnceThreePartiesHaveUnknownRules(t *testing.T) {
+	exchange, now := New(1, nil), time.Now()
+	exchange.beginEpoch(now)
+	receiveNewerRules := func(parties ...protocol.PartyID) {
+		for _, party := range parties {
+			exchange.recordHeartbeat(party, new(stream), &wire.Heartbeat{RulesVersion: protocol.MaxBlockVersion + 1}, now)
+		}
+		exchange.checkOwnRules(now)
+	}
+	receiveNewerRules(2, 3, 4) // These may be of the previous epoch.
+	now = now.Add(receiveTimeout + time.Millisecond)
+	receiveNewerRules(2, 3)
+	if len(exchange.failure) > 0 {
+		t.Fatalf("two parties stopped the replica: %v", <-exchange.failure)
+	}
+	receiveNewerRules(4)
+	if len(exchange.failure) == 0 {
+		t.Fatal("the replica goes on after three parties have reported unknown rules")
+	}
+	assert.CheckErrorText(t, exchange.WaitForFailure(t.Context()), "this replica is too old")
+}
+
+func TestPartyThatOmitsItsRulesIsOutdatedAfterAnActivation(t *testing.T) {
+	exchange, now := New(1, nil), time.Now()
+	receive := func(parties protocol.PartySet, rulesVersion, supportedVersion uint32) {
+		for _, party := range parties.ListMembers() {
+			heartbeat := &wire.Heartbeat{ClockMs: now.UnixMilli(), RulesVersion: rulesVersion, SupportedRulesVersion: supportedVersion}
+			exchange.recordHeartbeat(party, new(stream), heartbeat, now)
+		}
+	}
+	receive(protocol.NewPartySet(5, 6, 7), 0, 0)
+	receive(protocol.NewPartySet(2, 3, 4), protocol.BlockVersion4, protocol.MaxBlockVersion)
+	assert.CheckErrorText(t, exchange.ObserveParties(now).CheckRulesSupport(protocol.MaxBlockVersion), "too old or unreachable: party-5, party-6, party-7")
+	receive(protocol.NewPartySet(5), protocol.BlockVersion4, protocol.MaxBlockVersion)
+	assert.RequireNoError(t, exchange.ObserveParties(now).CheckRulesSupport(protocol.MaxBlockVersion))
+
+	for _, party := range []protocol.PartyID{2, 3, 4} {
+		receive(protocol.NewPartySet(party), protocol.MaxBlockVersion, protocol.MaxBlockVersion)
+		if isOutdated := exchange.ObserveParties(now).Diagnose().FindProblem(7).Cause == status.CauseOutdated; isOutdated != (party == 4) {
+			t.Errorf("party-7 is outdated once %d parties report the new rules: %t", party-1, isOutdated)
 		}
 	}
 }

@@ -45,5 +45,6 @@ func (e *Exchange) AddDiagnosis(report *status.Report) {
 		peer := &report.Peers[i]
 		observation := observations[peer.Party-1]
 		peer.Ready, peer.SignerCount, peer.ClockOffsetMS = observation.IsReady, observation.SignerCount, observation.ClockOffset.Milliseconds()
+		peer.Version, peer.SupportedRulesVersion = observation.ProgramVersion, observation.PartyRulesVersion
 	}
 }

@@ -57,8 +57,8 @@ type transition struct {
 	snapshot []byte
 }
 
-// Run serves until ctx ends, and then returns nil, or until a write fails or the log
-// has diverged. Such an error prevents a restart: after a failed fsync the page cache
+// Run serves until ctx ends, and then returns nil, or until a write fails, the log has
+// diverged or the program is too old. Such an error prevents a restart: after a failed fsync the page cache
 // can hold data that the disk lacks, which a new process would take for durable.
 func Run(ctx context.Context, configuration *config.Replica, logger *slog.Logger) error {
 	if err := checkDivergenceMarker(configuration.DataDirectory); err != nil {
@@ -92,18 +92,21 @@ func Run(ctx context.Context, configuration *config.Replica, logger *slog.Logger
 	group.Go(func() error {
 		return admin.Serve(ctx, configuration.AdminListenAddress, n.registry, func() error { return n.phase.Load().checkServing() })
 	})
-	group.Go(func() error { return n.heartbeats.WaitForDivergence(ctx) })
+	group.Go(func() error { return n.heartbeats.WaitForFailure(ctx) })
 	var dataErr error
 	group.Go(func() error {
 		dataErr = errors.Join(n.runPhases(ctx), n.closeData())
 		return dataErr
 	})
 	err = group.Wait()
+	_, isOutdated := errors.AsType[*protocol.UnknownRulesError](err)
 	switch {
 	case errors.Is(err, heartbeat.ErrDiverged) || errors.Is(err, protocol.ErrForgedHistory):
 		return process.PreventRestart(recordDivergence(configuration.DataDirectory, err))
 	case dataErr != nil:
 		return process.PreventRestart(dataErr)
+	case isOutdated:
+		return process.PreventRestart(err)
 	}
 	return err
 }

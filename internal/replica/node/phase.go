@@ -63,7 +63,7 @@ func (p *phase) checkServing() error {
 
 func (p *phase) getLocalState() heartbeat.LocalState {
 	if p.epoch == nil {
-		return heartbeat.LocalState{}
+		return heartbeat.LocalState{PartyRulesVersion: protocol.MaxBlockVersion}
 	}
 	return p.epoch.GetLocalState()
 }

@@ -40,7 +40,8 @@ type cluster struct {
 	t       *testing.T
 	parties [protocol.PartyCount + 1]party
 	// observer, unless nil, sees what the parties release.
-	observer *outputObserver
+	observer         *outputObserver
+	supportsNewRules atomic.Bool
 }
 
 type party struct {
@@ -143,8 +144,14 @@ func (c *cluster) startParty(id protocol.PartyID) *Host {
 		Store:   store, Machine: machine, Files: files, Transfer: transfer.New(logger, nil), Logger: logger,
 		Chain:         c.observer.wrapChain(blocks, id, last.Block.Height),
 		IsQuorumAhead: func() bool { return false },
-		Consensus:     memoryMesh{c, id, transport.LaneConsensus, func(receiver *Host, frame []byte) error { return ConsensusHandler{receiver}.HandleFrame(id, frame) }},
-		Envelopes:     memoryMesh{c, id, transport.LaneEnvelopes, func(receiver *Host, frame []byte) error { return EnvelopeHandler{receiver}.HandleFrame(id, frame) }},
+		CheckRulesSupport: func(uint8) error {
+			if !c.supportsNewRules.Load() {
+				return errors.New("too few replicas know the rules")
+			}
+			return nil
+		},
+		Consensus: memoryMesh{c, id, transport.LaneConsensus, func(receiver *Host, frame []byte) error { return ConsensusHandler{receiver}.HandleFrame(id, frame) }},
+		Envelopes: memoryMesh{c, id, transport.LaneEnvelopes, func(receiver *Host, frame []byte) error { return EnvelopeHandler{receiver}.HandleFrame(id, frame) }},
 		Control: memoryMesh{c, id, transport.LaneControl, func(receiver *Host, frame []byte) error {
 			var control wire.Control
 			return errors.Join(transport.Unmarshal(frame, &control), receiver.HandleControl(id, &control))

@@ -65,6 +65,9 @@ func (s *scanner) scanLog(ctx context.Context, head receipt.Checkpoint, readBund
 	if err := s.scanEntries(ctx, head.Size, readBundle); err != nil {
 		return nil, err
 	}
+	if err := s.checker.governance.CheckComplete(); err != nil {
+		return nil, fmt.Errorf("the log ends with %w", err)
+	}
 	if err := s.checker.checkLogKey(); err != nil {
 		return nil, err
 	}

@@ -9,7 +9,7 @@ const rateSampleCount = 6;
 const quorum = 5;
 
 const problemLabels = {
-  unreachable: "Unreachable", duplicated: "Runs twice", recovering: "Recovering",
+  unreachable: "Unreachable", duplicated: "Runs twice", outdated: "Too old", recovering: "Recovering",
   no_signer: "No signer", partitioned: "Partitioned", stalled: "No new blocks", future_block: "Block time ahead",
 };
 
@@ -47,6 +47,14 @@ function showParties(report) {
   }));
 }
 
+function showVersions(report) {
+  setText("rules", report.phase === "member" ? `the rules of version ${report.rules_version} are active` : "");
+  setChildren("versions", ...report.peers.flatMap(({ party, version, supported_rules_version: supported }) => [
+    createElement("dt", "", `party-${party}`),
+    createElement("dd", "", supported ? `${version ?? "An earlier release"}, knows the rules of version ${supported}` : "Unknown"),
+  ]));
+}
+
 function createHeadline(report) {
   if (report.phase !== "member") return createVerdict("unknown", "This party takes no part in signing now", `${report.summary}. Open another party's page for the state of the cluster.`);
   if (report.cut_off) {
@@ -80,6 +88,7 @@ async function refreshHealth() {
   setText("key-count", report.phase === "member" ? formatNumber(report.key_count) : "–");
   setChildren("health", createHeadline(report));
   showParties(report);
+  showVersions(report);
 }
 
 function parseCheckpoint(note) {

@@ -1,0 +1,64 @@
+package clusterstatus
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/protocol/status"
+	"github.com/purlane/custody/test/assert"
+)
+
+func newClusterWithRules(active uint8) *Cluster {
+	var cluster Cluster
+	for i := range cluster {
+		cluster[i].Party = protocol.PartyID(i + 1)
+		cluster[i].Report = &status.Report{RulesVersion: active, SupportedRulesVersion: protocol.MaxBlockVersion, SignerCount: 1}
+	}
+	return &cluster
+}
+
+func TestReportWithoutRulesHasVersion4(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, `{"party": 1}`) }))
+	defer server.Close()
+	if report := assert.RequireValue(FetchReport(t.Context(), server.URL, 1)); report.RulesVersion != 4 || report.SupportedRulesVersion != 4 {
+		t.Errorf("the versions are %d and %d, expected 4", report.RulesVersion, report.SupportedRulesVersion)
+	}
+}
+
+func TestReadinessNamesEachPartyAndItsReason(t *testing.T) {
+	cluster := newClusterWithRules(protocol.BlockVersion4)
+	cluster[0].Report, cluster[0].Error = nil, "connection refused"
+	cluster[1].Report.SupportedRulesVersion, cluster[1].Report.Version = protocol.BlockVersion4, "\x1b[2J"
+	cluster[2].Report.SignerCount = 0
+	cluster[3].Report.PendingEpoch = 2
+	readiness := cluster.AssessReadiness(protocol.MaxBlockVersion)
+	if readiness.Unready != protocol.NewPartySet(1, 2, 3, 4) || readiness.Outdated != protocol.NewPartySet(2) {
+		t.Fatalf("unready are %s and outdated are %s, expected party-1 to party-4 and party-2", readiness.Unready, readiness.Outdated)
+	}
+	lines := strings.Split(readiness.Describe(protocol.AllParties), "\n")
+	for i, expected := range []string{"party-1: it gives no report: connection refused", `version 4; the replica is \x1b[2J`, "party-3: no signer", "party-4: it waits for epoch 2"} {
+		if !strings.Contains(lines[i], expected) {
+			t.Errorf("line %d is %q, expected %q", i+1, lines[i], expected)
+		}
+	}
+}
+
+func TestRulesLineSaysWhatToDoNext(t *testing.T) {
+	for expected, test := range map[string]struct{ active, supportedByLast uint8 }{
+		"version 4 are active. Not ready for version 5: party-7.":   {4, 4},
+		"version 4 are active. All parties are ready for version 5": {4, 5},
+		"too old for them at party-7.":                              {5, 4},
+		"upgrade it":                                                {protocol.MaxBlockVersion + 1, 4},
+	} {
+		cluster := newClusterWithRules(test.active)
+		cluster[0].Report.RulesVersion, cluster[1].Report.RulesVersion = 200, 200 // Two parties may lie.
+		cluster[6].Report.SupportedRulesVersion = test.supportedByLast
+		if actual := cluster.describeRules(); !strings.Contains(actual, expected) {
+			t.Errorf("the line is %q, expected %q", actual, expected)
+		}
+	}
+}

@@ -1,0 +1,44 @@
+package audit
+
+import (
+	"testing"
+
+	"github.com/purlane/custody/internal/governance"
+	"github.com/purlane/custody/internal/protocol"
+	"github.com/purlane/custody/internal/verify/logclient"
+	"github.com/purlane/custody/internal/verify/logclient/logtest"
+	"github.com/purlane/custody/test/assert"
+)
+
+func TestReadersRequireTheApprovalsOfNewRules(t *testing.T) {
+	cluster, stateDirectory := logtest.NewCluster(t), t.TempDir()
+	cluster.RulesVersion = protocol.BlockVersion4
+	log, activation := cluster.NewLog(), cluster.ListActivationEntries(protocol.MaxBlockVersion)
+	readLog := func() (auditErr, ledgerErr error) {
+		view := log.Publish()
+		cluster.Serve(protocol.AllParties, view)
+		_, auditErr = runAudit(t, cluster, stateDirectory)
+		_, ledgerErr = cluster.NewClient(logclient.Options{}).FetchLedger(t.Context(), view.Checkpoint)
+		return auditErr, ledgerErr
+	}
+	requireErrors := func(expected string) {
+		t.Helper()
+		auditErr, ledgerErr := readLog()
+		assert.CheckErrorText(t, auditErr, expected)
+		assert.CheckErrorText(t, ledgerErr, expected)
+	}
+	requireSuccess := func() {
+		t.Helper()
+		if auditErr, ledgerErr := readLog(); auditErr != nil || ledgerErr != nil {
+			t.Fatalf("the audit has error %v and the ledger %v", auditErr, ledgerErr)
+		}
+	}
+	requireSuccess()
+	log.AddEntries(activation[0])
+	requireErrors("ends with the rules entry of block version 5, expected its activation with 5 approvals")
+	log.AddEntries(activation[1:]...)
+	log.AddRequest("key-0", "new")
+	requireSuccess()
+	log.AddEntries(governance.MarshalRulesEntry(logtest.TimestampMS, protocol.MaxBlockVersion+1))
+	requireErrors("upgrade it")
+}
