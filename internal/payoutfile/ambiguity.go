@@ -28,9 +28,17 @@ func (v *validator) findOtherReadings(r *checkedRow) {
 		return
 	}
 	hasOtherReading := false
-	for i, c := range v.columns {
+	// Once one other reading is known, only those matter that move another number or code into the amount or the currency.
+	lastRelevantPosition := 0
+	if position := v.getOnlyColumn(&r.row, fieldAmount).position; strings.ContainsAny(r.record[position].text, digits) {
+		lastRelevantPosition = position
+	}
+	if position := v.getOnlyColumn(&r.row, fieldCurrency).position; len(r.record[position].text) == len("EUR") {
+		lastRelevantPosition = max(lastRelevantPosition, position)
+	}
+	for i, c := range slices.Backward(v.columns) {
 		left, right := r.record[i], r.record[i+1]
-		if left.isQuoted || right.isQuoted || left.text == "" || right.text == "" {
+		if left.isQuoted || right.isQuoted || left.text == "" || right.text == "" || hasOtherReading && c.position > lastRelevantPosition && !right.followsSpace {
 			continue
 		}
 		joined := left.text + string(v.separator) + right.text
@@ -53,7 +61,7 @@ func (v *validator) findOtherReadings(r *checkedRow) {
 			joined = left.text + ", " + right.text
 			err = v.options.ApplyAcceptedValues(fmt.Errorf("%.40q may be one beneficiary", joined), joined)
 		}
-		if err != nil && r.splitObjection == nil {
+		if err != nil {
 			r.splitObjection = &RowError{Line: r.line, Column: c.position, Cause: fmt.Errorf("the file is ambiguous, since each row has %d fields for %d column names: %w", len(r.record), len(v.columns), err)}
 		}
 	}

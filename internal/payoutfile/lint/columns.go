@@ -143,6 +143,9 @@ func CheckUnsignedCell(value string, payout *receipt.Payout) error {
 	if iban, hasForm := receipt.NormalizeIBAN(value); hasForm && payout.Account != iban && account.IsIBAN(iban) && (payout.Account != "" || payout.Beneficiary != value && payout.Reference != value) {
 		return fmt.Errorf("the IBAN %s would not be signed, and is not the row's account; if it is the beneficiary's, map it to account with --profile", iban)
 	}
+	if isDigit(value[len(value)-1]) && !strings.Contains(value, " ") {
+		return nil // The usual number or code is spared the patterns.
+	}
 	words := splitWords(value)
 	if unitValueSyntax().MatchString(words) {
 		return fmt.Errorf("%.40q is a unit, but an amount must be in whole units of its currency", value)

@@ -50,13 +50,16 @@ func CheckCell(field, value string) error {
 		return fmt.Errorf("%.40q is a spreadsheet error value; correct the cell and export the file again", value)
 	case first == '\'' && isIdentifier, (first == '\'' || first == '=') && textGuardSyntax().MatchString(value):
 		return fmt.Errorf(`%.80q has a spreadsheet's text marker, ' or ="…"; export the value without it`, value)
-	case isNullMarker(field, value):
+	case !isDigit(first) && !isDigit(value[len(value)-1]) && isNullMarker(field, value):
 		return fmt.Errorf("%.40q is a program's marker of a missing value; fill in the value, or leave an optional one empty", value)
-	case strings.ContainsAny(value, "Ee") && scientificSyntax().MatchString(value), isIdentifier && floatSyntax().MatchString(value):
+	case !isDigit(first):
+	case strings.ContainsAny(value, "Ee") && scientificSyntax().MatchString(value), isIdentifier && strings.ContainsAny(value, ".,") && floatSyntax().MatchString(value):
 		return fmt.Errorf("%.40q is a value that a spreadsheet has rounded to scientific notation, or reformatted as a number; use the original file, or import the column as text", value)
 	}
 	return nil
 }
+
+func isDigit(character byte) bool { return '0' <= character && character <= '9' }
 
 // isNullMarker is true for NULL, and for "None None" from two missing parts of a name.
 func isNullMarker(field, value string) bool {
