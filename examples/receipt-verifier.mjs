@@ -154,6 +154,7 @@ function getDecimals(currency) {
 }
 
 function checkAccount(account) {
+  if (/^([\da-f]{32}|[\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12})$/i.test(account)) return; // A UUID is no IBAN.
   const iban = account.replace(/[ .-]/g, "");
   if (!/^[A-Z]{2}\d{2}[A-Z\d]{11,30}$/i.test(iban)) return;
   check(account === iban.toUpperCase(), "payout has an IBAN with separators or lower case");

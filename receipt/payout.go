@@ -143,6 +143,18 @@ func CheckMessage(message, requestID, keyID []byte) (amount Amount, isPayout boo
 	return amount, true, nil
 }
 
+// CheckUUIDAccount returns an error if the account of a payout message is a
+// UUID that replicas take for an invalid IBAN before block version 5, as they do one UUID in 18.
+func CheckUUIDAccount(message []byte) error {
+	rest, hasAccount := bytes.CutPrefix(message, []byte(`{"account":"`))
+	if account, _, _ := bytes.Cut(rest, []byte(`"`)); hasAccount && IsUUID(account) {
+		if err := checkAccount(account); err != nil {
+			return fmt.Errorf("payout message is not canonical: %w", err)
+		}
+	}
+	return nil
+}
+
 // payoutMembers holds the escaped value of each member, or nil if it is absent.
 type payoutMembers [memberCount][]byte
 
@@ -194,7 +206,7 @@ func (m *payoutMembers) parseMessage(message []byte) (Amount, error) {
 	case m[memberReplaces] != nil && bytes.Equal(m[memberReplaces], m[memberRequestID]):
 		return Amount{}, errors.New("replaces equals request_id, but a replacement needs a new request ID")
 	}
-	if err := checkAccount(m[memberAccount]); err != nil {
+	if err := checkAccount(m[memberAccount]); err != nil && !IsUUID(m[memberAccount]) {
 		return Amount{}, err
 	}
 	return parseCanonicalAmount(m[memberAmount], m[memberCurrency])

@@ -48,7 +48,8 @@ func ListCases() (cases []Case) {
 	addCases(Payout, Version1, Version2,
 		editV1("12.50", "0.01"), editV1("12.50", "9999999999999999.99"), editV1("12.50", "5", "EUR", "JPY"), editV1("12.50", "1.234", "EUR", "KWD"),
 		editV1("José", `a\\\"\n\t/<b>`), editV1("José", "می\u200cروم \U0001F600\u2028x"), editV1("José", "\ufeffx"),
-		editV2("DE89370400440532013000", "000123 456"), editV2(`"account":"DE89370400440532013000",`, "", `"pay_by":"2028-02-29",`, ""))
+		editV2("DE89370400440532013000", "000123 456"), editV2("DE89370400440532013000", "de41c7a0-52bb-4d8a-a1c7-9e2d4b60f5e8"),
+		editV2(`"account":"DE89370400440532013000",`, "", `"pay_by":"2028-02-29",`, ""))
 	addCases(Opaque, "pay 12.50 EUR", "\x00\xff{", "type", `\`, "the type custody/payout/v1 is documented", `{"type":"note","text":"custody/payout/v1"}`,
 		`{"text":"{\"type\":\"custody/payout/v1\"}"}`, editV1("custody/payout", "other/payout"))
 	addCases(Invalid,

@@ -52,6 +52,8 @@ type checkedMessage struct {
 	err    error
 	// firstPayoutPosition is that of a replacement's `replaces` in the lookup, and otherwise 0.
 	firstPayoutPosition int
+	// beforeVersion5 is the result under the earlier rules, if that differs.
+	beforeVersion5 *checkedMessage
 }
 
 func (m *checkedMessage) isReplacement() bool { return m.firstPayoutPosition != 0 }
@@ -122,6 +124,9 @@ func (m *Machine) prepareBatch(envelope *protocol.Envelope) *requestBatch {
 			err = invalidMessageError{err}
 		}
 		batch.messages[position] = checkedMessage{amount: amount, err: err}
+		if err := receipt.CheckUUIDAccount(request.GetMessage()); isPayout && err != nil {
+			batch.messages[position].beforeVersion5 = &checkedMessage{err: invalidMessageError{err}}
+		}
 		if isPayout && receipt.IsReplacement(request.GetMessage()) {
 			payout, _ := receipt.ParsePayout(request.GetMessage()) // CheckMessage has parsed it.
 			batch.messages[position].firstPayoutPosition = len(ids)

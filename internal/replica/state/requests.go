@@ -145,6 +145,9 @@ func (s *requestSequencer) addRequest(position int, request *protocol.Request) (
 		return loggedRequest{}, err
 	}
 	message := &s.batch.messages[position]
+	if message.beforeVersion5 != nil && s.machine.blockVersion < protocol.BlockVersion5 {
+		message = message.beforeVersion5
+	}
 	if message.isReplacement() && s.machine.blockVersion < protocol.BlockVersion3 {
 		message = &replacementBeforeVersion3
 	}
