@@ -206,8 +206,10 @@ func (m *payoutMembers) parseMessage(message []byte) (Amount, error) {
 	case m[memberReplaces] != nil && bytes.Equal(m[memberReplaces], m[memberRequestID]):
 		return Amount{}, errors.New("replaces equals request_id, but a replacement needs a new request ID")
 	}
-	if err := checkAccount(m[memberAccount]); err != nil && !IsUUID(m[memberAccount]) {
-		return Amount{}, err
+	if !IsUUID(m[memberAccount]) {
+		if err := checkAccount(m[memberAccount]); err != nil {
+			return Amount{}, err
+		}
 	}
 	return parseCanonicalAmount(m[memberAmount], m[memberCurrency])
 }
