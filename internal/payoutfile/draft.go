@@ -87,7 +87,7 @@ func (l *layout) addDraft(err error) error {
 			ignored = append(ignored, c.name)
 		case c.valueCount == 0:
 			fmt.Fprintf(&requirements, "%s = [\"\"]\n", quoteTexts(c.name))
-		case len(c.samples) == 1 && verdict <= lint.ColumnIsUnknown && !c.mayCompleteAccount:
+		case len(c.samples) == 1 && verdict <= lint.ColumnIsUnknown && !lint.MayBeBankCode(c.samples[0]):
 			fmt.Fprintf(&requirements, "%s = [%s]\n", quoteTexts(c.name), c.describeValues())
 		default:
 			fmt.Fprintf(&requirements, "%s = [] # the file has %s\n", quoteTexts(c.name), c.describeValues())

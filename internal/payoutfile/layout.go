@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/purlane/custody/internal/payoutfile/lint"
 )
 
@@ -162,7 +164,7 @@ func (l *layout) checkColumns() error {
 
 // simplifyName removes letter case and word separators. It keeps symbols, which tell "Amount (€)" from "Amount".
 func simplifyName(name string) string {
-	return strings.ToLower(nameSeparatorRemover.Replace(cleanText(name)))
+	return strings.ToLower(nameSeparatorRemover.Replace(norm.NFKC.String(cleanText(name))))
 }
 
 var nameSeparatorRemover = strings.NewReplacer(" ", "", "_", "", "-", "", "{", "", "}", "")

@@ -13,7 +13,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -75,7 +74,7 @@ func (l *layout) parsePayout(r *row, amounts *amountParser) (parsed receipt.Payo
 		switch c := r.cells[index]; {
 		case c.column == nil && !expected.isOptional && l.profile == standardProfile:
 			return parsed, []*RowError{{Line: r.line, Field: expected.name, Cause: errors.New("field is missing")}}
-		case expected.permittedValues != nil && !slices.Contains(expected.permittedValues, c.value) && !slices.Contains(expected.permittedValues, cleanText(c.value)):
+		case !expected.permitsValue(c.value):
 			problems = append(problems, &RowError{Line: r.line, Cause: fmt.Errorf("the column %.64q has %.40q, but the profile requires one of %.40q", expected.name, c.value, expected.permittedValues)})
 		}
 	}

@@ -63,8 +63,9 @@ func (v *validator) checkAccount(r *checkedRow) {
 		if c.value == "" || !c.column.hasBankCodes {
 			continue
 		}
-		isPart := slices.Contains(v.profile.fields[fieldAccount].columns, c.column.index)
-		if !isPart && (!c.column.isUnexplained() || strings.Trim(c.value, "0-") == "" || account.IsPlaceholder(c.value)) {
+		fields := v.profile.listFields(c.column.index)
+		isPart := slices.Contains(fields, fieldAccount)
+		if !isPart && (len(fields) > 0 || strings.Trim(c.value, "0-") == "" || account.IsPlaceholder(c.value)) {
 			continue
 		}
 		if !isPart && !account.HasBankCode(r.payout.Account, c.value) {
@@ -84,7 +85,7 @@ func (v *validator) addSamples(r *checkedRow) {
 			continue
 		}
 		c.column.addSample(c.value)
-		if number := r.payout.Account; !c.column.mayCompleteAccount && number != "" && strings.Trim(number, digits) == "" {
+		if number := r.payout.Account; !c.column.mayCompleteAccount && number != "" && strings.Trim(number, digits+".-") == "" {
 			c.column.mayCompleteAccount = c.column.hasBankCodes || lint.MayBeBankCode(c.value)
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/purlane/custody/internal/payoutfile/lint"
 )
 
 const (
@@ -36,6 +38,15 @@ type profileColumn struct {
 	permittedValues []string
 	// isOptional means that a file, or a row of JSON Lines, may lack the column.
 	isOptional bool
+}
+
+// permitsValue ignores letter case, except where it tells pence from pounds.
+func (c *profileColumn) permitsValue(value string) bool {
+	if c.permittedValues == nil || slices.Contains(c.permittedValues, value) {
+		return true
+	}
+	value = cleanText(value)
+	return !lint.IsMinorUnitCode(value) && slices.ContainsFunc(c.permittedValues, func(permitted string) bool { return strings.EqualFold(permitted, value) })
 }
 
 // template is a field's text. The cell of columns[i], an index of Profile.columns, follows texts[i].

@@ -43,6 +43,7 @@ func TestProfileReadsAnExportInEachForm(t *testing.T) {
 		"standard":            exportHeader + exportRow,
 		"semicolons":          "Bills due\n\n" + strings.ReplaceAll(strings.ToUpper(exportHeader)+exportRow, ",", ";"),
 		"trailing separators": strings.ReplaceAll(exportHeader+exportRow, "\n", ",\r\n"),
+		"another letter case": exportHeader + strings.Replace(exportRow, "Not Paid", "NOT PAID", 1),
 		"no final newline":    exportHeader + strings.TrimSpace(exportRow),
 		"JSON Lines":          exportObject,
 	} {
@@ -89,7 +90,11 @@ func TestFileThatContradictsItsProfileIsRefused(t *testing.T) {
 		_, err := readWithProfile(t, strings.Replace(exportProfile, "Gross", name, 1), edit("Gross", name))
 		assert.CheckErrorText(t, err, expected)
 	}
-	_, _, err := readForSigning(t, exportObject, ReadOptions{Profile: assert.RequireValue(ParseProfile([]byte(exportProfile))), DecimalSeparator: DecimalComma})
+	_, err := readWithProfile(t, exportProfile+`Unit = ["GBP"]`, strings.NewReplacer("E-mail", "Unit", "cancelled", "GBp").Replace(exportHeader+exportRow))
+	assert.CheckErrorText(t, err, "but the profile requires")
+	_, err = readWithProfile(t, strings.Replace(exportProfile, "{Sort code} ", "", 1)+`"Sort code" = ["20-00-00"]`, exportHeader+exportRow)
+	assert.CheckErrorText(t, err, "means nothing without it")
+	_, _, err = readForSigning(t, exportObject, ReadOptions{Profile: assert.RequireValue(ParseProfile([]byte(exportProfile))), DecimalSeparator: DecimalComma})
 	assert.CheckErrorText(t, err, "is not a JSON string")
 }
 
@@ -128,12 +133,12 @@ func getDraft(t *testing.T, text string) string {
 }
 
 func TestDraftNeedsTheUsersDecisionsAndThenReadsTheFile(t *testing.T) {
-	const text = "Bills\nBill no;Payee;Sort code;Account number;Total amount;Memo;\"Kind \"\"A\"\"\";Status;amountCurrency;City;Spare\n" +
-		"b-1;Ida Marsh;200000;40118822;12,50;May;goods;Not Paid;source;Leeds;\nb-2;Ole Fenn;200000;40118823;3,00;May;goods;Not Paid;source;York;\n"
+	const text = "Bills\nBill no;Payee;Sort code;Account number;Total amount;Memo;\"Kind \"\"A\"\"\";Status;amountCurrency;City;Spare;Kód\n" +
+		"b-1;Ida Marsh;200000;40118822;12,50;May;goods;Not Paid;source;Leeds;;0800\nb-2;Ole Fenn;200000;40118823;3,00;May;goods;Not Paid;source;York;;0800\n"
 	draft := getDraft(t, text)
 	for _, decision := range [][2]string{
 		{`request_id = ""`, `request_id = "{Bill no}"`}, {`"Bill no" = []`, ""}, {`key_id = ""`, `key_id = "k"`}, {`currency = ""`, `currency = "GBP"`},
-		{`"Status" = []`, `"Status" = ["Not Paid"]`}, {`"amountCurrency" = []`, `"amountCurrency" = ["source"]`},
+		{`"Status" = []`, `"Status" = ["Not Paid"]`}, {`"amountCurrency" = []`, `"amountCurrency" = ["source"]`}, {`"Kód" = []`, `"Kód" = ["0800"]`},
 	} {
 		if _, err := ParseProfile([]byte(draft)); err == nil || !strings.Contains(draft, decision[0]) {
 			t.Fatalf("the draft loads or lacks %s:\n%s", decision[0], draft)

@@ -36,8 +36,8 @@ var (
 	unitValueSyntax = compileLazily(`^(in |euro? |usd )?(cents|pence|paise|minor units?|thousands|millions)$`)
 	// stateValueSyntax matches the values of a flag or a status under any name.
 	stateValueSyntax = compileLazily(`(?i)^(` + affirmativeValues + `|` + negativeValues + `|` + approvedValues + `|pending|completed?|debit|credit|[^\pL\d]+)$`)
-	// codeValueSyntax matches the forms of national bank codes, of a BIC and of an IFSC.
-	codeValueSyntax = compileLazily(`^(\d[\d -]{1,10}\d|[A-Z]{6}[A-Z\d]{2}([A-Z\d]{3})?|[A-Z]{4}0[A-Z\d]{6})$`)
+	// codeValueSyntax matches the forms of national bank codes, of an IFSC, and of a BIC that is no word.
+	codeValueSyntax = compileLazily(`^(\d[\d -]{1,10}\d|[A-Z]{6}(\d[A-Z\d]|[A-Z\d]{2}(XXX|\d{3}))|[A-Z]{4}0[A-Z\d]{6})$`)
 )
 
 // permittedValues gives, for the names of each kind of column, the values with which it passes. A status must have one
