@@ -55,7 +55,9 @@ type call struct {
 // waitForPermit reports whether the gateway has CPU time for the call. An HTTP/2 call has waited already.
 func (c *call) waitForPermit() bool {
 	hasPermit := true
-	if limiter := findLimiter(c.request); limiter != nil && c.request.ProtoMajor == 1 {
+	if conn := findAdmission(c.request); conn != nil {
+		c.permitWait = conn.StartCall()
+	} else if limiter := findLimiter(c.request); limiter != nil {
 		c.permitWait, hasPermit = limiter.WaitForPermit()
 	}
 	return hasPermit

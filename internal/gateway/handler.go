@@ -7,6 +7,7 @@ import (
 	_ "embed" // for openAPIDocument
 	"fmt"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/purlane/custody/client"
+	"github.com/purlane/custody/internal/gateway/admission"
 	"github.com/purlane/custody/receipt"
 )
 
@@ -125,17 +127,9 @@ func NewHandler(signer Signer, token string, metrics prometheus.Registerer) *Han
 func (h *Handler) setToken(token string) { h.tokenHash.Store(new(sha256.Sum256([]byte(token)))) }
 
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	var permitWait time.Duration
-	if limiter := findLimiter(r); limiter != nil && r.ProtoMajor == 2 {
-		var isAdmitted bool
-		if permitWait, isAdmitted = h.admitStream(w, r, limiter); !isAdmitted {
-			return
-		}
-		defer limiter.EndCall()
-	}
 	startedAt := time.Now()
 	setCommonHeaders(w.Header())
-	c := &call{reservation: reservation{budget: h.memory, writer: w}, request: r, permitWait: permitWait}
+	c := &call{reservation: reservation{budget: h.memory, writer: w}, request: r}
 	c.headerSize, c.fieldCount = measureHeader(r)
 	defer c.closeCall()
 	// The HTTP/1.1 server's own limit includes its read buffer, and so is up to 8 KiB higher.
@@ -173,6 +167,12 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // measureHeader returns the size of the request line and the header fields in HTTP/1.1, or that of
 // the header list that the admission stage has replaced.
 func measureHeader(r *http.Request) (size, fieldCount int) {
+	if text := r.Header.Get(admission.HeaderSizeField); text != "" && findAdmission(r) != nil {
+		// A caller can send this field itself, so it may only cause a refusal, at a bounded charge.
+		if size, err := strconv.ParseInt(text, 10, 32); err == nil && size > maxHeaderSize {
+			return int(min(size, admission.MaxDecodedSize)), 0
+		}
+	}
 	size = len(r.Method) + len(r.RequestURI) + len(r.Host) + len("  HTTP/1.1\r\nHost: \r\n\r\n")
 	for name, values := range r.Header {
 		for _, value := range values {

@@ -2,15 +2,28 @@ package gateway
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/net/http2"
 
 	"github.com/purlane/custody/client"
 	"github.com/purlane/custody/internal/gateway/admission"
 )
 
 var errBacklog = client.Errorf(client.CodeOverloaded, "calls arrive faster than the gateway can serve them; this call sent nothing")
+
+// admissionKey is the context key of the *admission.Conn of an HTTP/2 request.
+type admissionKey struct{}
+
+// findAdmission returns nil for an HTTP/1.1 request.
+func findAdmission(request *http.Request) *admission.Conn {
+	conn, _ := request.Context().Value(admissionKey{}).(*admission.Conn)
+	return conn
+}
 
 // deductWait shortens the timeout of a request that has waited for more than
 // admission.OverloadWait, so that it is still answered within 10 s.
@@ -22,27 +35,45 @@ func deductWait(request *http.Request, waited time.Duration) (*http.Request, con
 	return request.WithContext(ctx), cancel
 }
 
-func serveTLS(server *http.Server, listener net.Listener) error {
+// serveTLS serves HTTP/1.1, and HTTP/2 behind an admission.Conn.
+//
+//nolint:staticcheck // The pinned toolchain's net/http can neither select a write scheduler nor serve a wrapped connection.
+func serveTLS(server *http.Server, listener net.Listener, shedCalls *prometheus.CounterVec, limiter *admission.Limiter) error {
+	// For each frame, the default scheduler visits every open stream. This one visits those with output.
+	http2Server := &http2.Server{NewWriteScheduler: http2.NewRandomWriteScheduler}
+	if err := http2.ConfigureServer(server, http2Server); err != nil {
+		return err
+	}
+	options := admission.Options{
+		Limiter:       limiter,
+		Refusal:       buildRefusal(),
+		MaxHeaderSize: maxHeaderSize,
+		Refused:       shedCalls.WithLabelValues(string(client.CodeOverloaded)),
+		Abandoned:     shedCalls.WithLabelValues(codeAbandoned),
+	}
+	server.TLSNextProto[http2.NextProtoTLS] = func(_ *http.Server, secured *tls.Conn, handler http.Handler) {
+		secured.NetConn().(*bufferedConn).isEnabled = true
+		conn := admission.NewConn(secured, options)
+		defer conn.CloseAndWait()
+		// This method is how net/http passes the result of ConnContext to an HTTP/2 server.
+		ctx := handler.(interface{ BaseContext() context.Context }).BaseContext()
+		ctx = context.WithValue(ctx, admissionKey{}, conn)
+		http2Server.ServeConn(securedConn{conn, secured}, &http2.ServeConnOpts{Context: ctx, Handler: handler, BaseConfig: server})
+	}
 	return server.ServeTLS(bufferedListener{listener}, "", "")
 }
 
-var refusalHeader, refusalBody = func() (http.Header, []byte) {
+func buildRefusal() *admission.Refusal {
 	header := http.Header{}
 	setCommonHeaders(header)
-	_, body := encodeProblem(header, errBacklog)
-	return header, body
-}()
-
-// admitStream runs before all other work on an HTTP/2 call, so that a refusal costs as little as the server allows.
-func (h *Handler) admitStream(w http.ResponseWriter, r *http.Request, limiter *admission.Limiter) (waited time.Duration, isAdmitted bool) {
-	waited, isAdmitted = limiter.WaitNewestFirst(r.Context())
-	if !isAdmitted && r.Context().Err() == nil {
-		h.shedCalls.WithLabelValues(string(client.CodeOverloaded)).Inc()
-		for name, values := range refusalHeader {
-			w.Header()[name] = values
-		}
-		w.WriteHeader(http.StatusTooManyRequests)
-		_, _ = w.Write(refusalBody)
-	}
-	return waited, isAdmitted
+	status, body := encodeProblem(header, errBacklog)
+	return admission.NewRefusal(status, header, body)
 }
+
+// securedConn lets the HTTP/2 server check the TLS version and the cipher suite.
+type securedConn struct {
+	net.Conn
+	secured *tls.Conn
+}
+
+func (c securedConn) ConnectionState() tls.ConnectionState { return c.secured.ConnectionState() }

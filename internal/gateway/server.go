@@ -124,7 +124,7 @@ func serveAPI(ctx context.Context, listener net.Listener, tlsConfig *tls.Config,
 		ConnContext:       connections.addConnection,
 		ConnState:         connections.observeState,
 		TLSConfig:         tlsConfig,
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: admission.GetSetting("STREAMS", 512), MaxReadFrameSize: admission.MaxFrameSize, MaxReceiveBufferPerConnection: admission.WindowSize, WriteByteTimeout: 10 * time.Second},
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams, MaxReadFrameSize: admission.MaxFrameSize, MaxReceiveBufferPerConnection: admission.WindowSize},
 		MaxHeaderBytes:    maxHeaderSize,
 		ReadHeaderTimeout: readHeaderTimeout,
 		ReadTimeout:       readTimeout,
@@ -145,7 +145,7 @@ func serveAPI(ctx context.Context, listener net.Listener, tlsConfig *tls.Config,
 	failed := make(chan error, 1)
 	go func() {
 		if tlsConfig != nil {
-			failed <- serveTLS(server, listener)
+			failed <- serveTLS(server, listener, handler.shedCalls, limiter)
 		} else {
 			failed <- server.Serve(listener)
 		}

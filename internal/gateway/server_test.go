@@ -136,7 +136,7 @@ func TestCallWithoutPermitGetsTheDocumentedRefusal(t *testing.T) {
 	server := &http.Server{Handler: handler, TLSConfig: certificates.buildTLSConfig(), ReadHeaderTimeout: readHeaderTimeout}
 	defer server.Close()
 	listener := assert.RequireValue(openListener(t.Context(), "127.0.0.1:0", true))
-	go func() { _ = serveTLS(server, listener) }()
+	go func() { _ = serveTLS(server, listener, handler.shedCalls, admission.NewLimiter()) }()
 	caller := gatewayclient.NewWithTLS("https://"+listener.Addr().String(), testToken, &tls.Config{RootCAs: roots})
 	defer caller.Close()
 	_, err := caller.GetReceipt(t.Context(), "a")

@@ -2,10 +2,7 @@ package gateway
 
 import (
 	"net"
-	"runtime"
 	"sync"
-
-	"github.com/purlane/custody/internal/gateway/admission"
 )
 
 const socketBufferSize = 32 << 10
@@ -20,10 +17,7 @@ func (l bufferedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if admission.GetSetting("MERGE", 1) == 1 {
-		conn = newMergingConn(conn)
-	}
-	return &bufferedConn{Conn: conn, isEnabled: true}, nil
+	return &bufferedConn{Conn: conn}, nil
 }
 
 // bufferedConn saves system calls: crypto/tls reads little more than one record at a time.
@@ -60,50 +54,4 @@ func (c *bufferedConn) Read(target []byte) (int, error) {
 		c.buffer, c.unread = nil, nil
 	}
 	return count, nil
-}
-
-// mergingConn sends the responses of many calls with one system call.
-type mergingConn struct {
-	net.Conn
-	mutex     sync.Mutex // guards the fields below
-	isFlushed sync.Cond
-	unsent    []byte
-	isWriting bool
-	err       error
-}
-
-func newMergingConn(conn net.Conn) *mergingConn {
-	c := &mergingConn{Conn: conn}
-	c.isFlushed.L = &c.mutex
-	return c
-}
-
-func (c *mergingConn) Write(data []byte) (int, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for len(c.unsent) >= 2*socketBufferSize && c.err == nil {
-		c.isFlushed.Wait()
-	}
-	c.unsent = append(c.unsent, data...)
-	if !c.isWriting {
-		c.isWriting = true
-		go c.flushOutput()
-	}
-	return len(data), c.err
-}
-
-func (c *mergingConn) flushOutput() {
-	runtime.Gosched()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for len(c.unsent) > 0 && c.err == nil {
-		data := c.unsent
-		c.unsent = nil
-		c.mutex.Unlock()
-		_, err := c.Conn.Write(data)
-		c.mutex.Lock()
-		c.err = err
-		c.isFlushed.Broadcast()
-	}
-	c.isWriting = false
 }

@@ -51,21 +51,15 @@ type Limiter struct {
 	// delayedAt is nil, or the latest time at which an HTTP/1.1 call had waited for more than minCallDelay.
 	delayedAt atomic.Pointer[time.Time]
 	overload  overloadClock
-
-	stack       waitStack
-	stackDemand chan struct{}
 }
 
 // NewLimiter returns a Limiter whose IssuePermits must run while it has connections.
 func NewLimiter() *Limiter {
-	return &Limiter{permits: make(chan struct{}, maxPermits), demand: make(chan struct{}), stackDemand: make(chan struct{}, 1)}
+	return &Limiter{permits: make(chan struct{}, maxPermits), demand: make(chan struct{})}
 }
 
 // IssuePermits issues the permits for spare CPU until ctx ends.
-func (l *Limiter) IssuePermits(ctx context.Context) {
-	go l.admitOnSpareCPU(ctx)
-	l.issuePermits(ctx, countRunnable)
-}
+func (l *Limiter) IssuePermits(ctx context.Context) { l.issuePermits(ctx, countRunnable) }
 
 func countRunnable() int {
 	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
