@@ -29,8 +29,10 @@ type connectionTable struct {
 }
 
 type connection struct {
-	table     *connectionTable
-	conn      net.Conn
+	table *connectionTable
+	conn  net.Conn
+	// parent is nil, or the same connection in the table that it was added to first.
+	parent    *connection
 	callCount int
 	element   *list.Element // in table.unused, or removed from it
 }
@@ -45,6 +47,7 @@ func newConnectionTable(limit int) *connectionTable {
 // addConnection is an http.Server's ConnContext.
 func (t *connectionTable) addConnection(ctx context.Context, conn net.Conn) context.Context {
 	added := &connection{table: t, conn: conn}
+	added.parent, _ = ctx.Value(connectionKey{}).(*connection)
 	var evicted net.Conn
 	t.mutex.Lock()
 	t.connections[conn], added.element = added, t.unused.PushBack(added)
@@ -83,12 +86,20 @@ func (c *connection) startCall() error {
 	if t.connections[c.conn] == nil || c.callCount == 0 && busyCount*100 >= t.limit*busyPercent {
 		return errConnectionsBusy
 	}
+	if c.parent != nil {
+		if err := c.parent.startCall(); err != nil {
+			return err
+		}
+	}
 	t.unused.Remove(c.element)
 	c.callCount++
 	return nil
 }
 
 func (c *connection) endCall() {
+	if c.parent != nil {
+		c.parent.endCall()
+	}
 	t := c.table
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -70,3 +70,15 @@ func TestConnectionLimitLeavesDescriptorsForAllStripes(t *testing.T) {
 		}
 	}
 }
+
+func TestCallKeepsItsConnectionInBothTables(t *testing.T) {
+	all, http2Only := newConnectionTable(10), newConnectionTable(10)
+	conn, _ := net.Pipe()
+	current := http2Only.addConnection(all.addConnection(t.Context(), conn), conn).Value(connectionKey{}).(*connection)
+	assert.RequireNoError(t, current.startCall())
+	countDuringCall := all.unused.Len() + http2Only.unused.Len()
+	current.endCall()
+	if count := all.unused.Len() + http2Only.unused.Len(); countDuringCall != 0 || count != 2 {
+		t.Errorf("the connection is unused in %d tables during a call and in %d afterwards, expected 0 and 2", countDuringCall, count)
+	}
+}

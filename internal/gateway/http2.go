@@ -37,13 +37,19 @@ func deductWait(request *http.Request, waited time.Duration) (*http.Request, con
 
 // serveTLS serves HTTP/1.1, and HTTP/2 behind an admission.Conn.
 //
+// It must not call http2.ConfigureServer. Since Go 1.27 that makes net/http serve "h2"
+// itself, without consulting TLSNextProto, and so without the admission.Conn.
+//
 //nolint:staticcheck // The pinned toolchain's net/http can neither select a write scheduler nor serve a wrapped connection.
-func serveTLS(server *http.Server, listener net.Listener, shedCalls *prometheus.CounterVec, limiter *admission.Limiter) error {
+func serveTLS(server *http.Server, listener net.Listener, shedCalls *prometheus.CounterVec, limiter *admission.Limiter, connections *connectionTable) error {
 	// For each frame, the default scheduler visits every open stream. This one visits those with output.
+	// Go 1.27 ignores it, unless the build has the tag http2legacy.
 	http2Server := &http2.Server{NewWriteScheduler: http2.NewRandomWriteScheduler}
-	if err := http2.ConfigureServer(server, http2Server); err != nil {
-		return err
+	baseConfig := &http.Server{
+		HTTP2: server.HTTP2, MaxHeaderBytes: server.MaxHeaderBytes, ErrorLog: server.ErrorLog,
+		ReadHeaderTimeout: server.ReadHeaderTimeout, ReadTimeout: server.ReadTimeout, WriteTimeout: server.WriteTimeout, IdleTimeout: server.IdleTimeout,
 	}
+	http2Server.IdleTimeout = server.IdleTimeout
 	options := admission.Options{
 		Limiter:       limiter,
 		Refusal:       buildRefusal(),
@@ -51,15 +57,20 @@ func serveTLS(server *http.Server, listener net.Listener, shedCalls *prometheus.
 		Refused:       shedCalls.WithLabelValues(string(client.CodeOverloaded)),
 		Abandoned:     shedCalls.WithLabelValues(codeAbandoned),
 	}
-	server.TLSNextProto[http2.NextProtoTLS] = func(_ *http.Server, secured *tls.Conn, handler http.Handler) {
+	serving, startShutdown := context.WithCancel(context.Background())
+	server.RegisterOnShutdown(startShutdown)
+	serveHTTP2 := func(_ *http.Server, secured *tls.Conn, handler http.Handler) {
 		secured.NetConn().(*bufferedConn).isEnabled = true
 		conn := admission.NewConn(secured, options)
 		defer conn.CloseAndWait()
+		defer context.AfterFunc(serving, conn.StartShutdown)()
 		// This method is how net/http passes the result of ConnContext to an HTTP/2 server.
 		ctx := handler.(interface{ BaseContext() context.Context }).BaseContext()
-		ctx = context.WithValue(ctx, admissionKey{}, conn)
-		http2Server.ServeConn(securedConn{conn, secured}, &http2.ServeConnOpts{Context: ctx, Handler: handler, BaseConfig: server})
+		ctx = connections.addConnection(context.WithValue(ctx, admissionKey{}, conn), secured)
+		defer connections.observeState(secured, http.StateClosed)
+		http2Server.ServeConn(securedConn{conn, secured}, &http2.ServeConnOpts{Context: ctx, Handler: handler, BaseConfig: baseConfig})
 	}
+	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){http2.NextProtoTLS: serveHTTP2}
 	return server.ServeTLS(bufferedListener{listener}, "", "")
 }
 

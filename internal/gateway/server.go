@@ -28,6 +28,8 @@ import (
 const (
 	// maxConnections allows single calls over HTTP/1.1 at 12,000/s through a stall of 3 s.
 	maxConnections = 50000
+	// maxHTTP2Connections of them may use HTTP/2. Each of those takes more memory, and one can carry all calls of a backend.
+	maxHTTP2Connections = 20000
 	// maxPartySockets is the number of descriptors that the SDK's striped connections can take.
 	maxPartySockets = protocol.PartyCount * transport.MaxSocketCount
 	// maxConcurrentStreams leaves the limit on calls to the memory budget. An HTTP/2
@@ -145,7 +147,7 @@ func serveAPI(ctx context.Context, listener net.Listener, tlsConfig *tls.Config,
 	failed := make(chan error, 1)
 	go func() {
 		if tlsConfig != nil {
-			failed <- serveTLS(server, listener, handler.shedCalls, limiter)
+			failed <- serveTLS(server, listener, handler.shedCalls, limiter, newConnectionTable(maxHTTP2Connections))
 		} else {
 			failed <- server.Serve(listener)
 		}

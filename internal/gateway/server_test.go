@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -136,7 +137,9 @@ func TestCallWithoutPermitGetsTheDocumentedRefusal(t *testing.T) {
 	server := &http.Server{Handler: handler, TLSConfig: certificates.buildTLSConfig(), ReadHeaderTimeout: readHeaderTimeout}
 	defer server.Close()
 	listener := assert.RequireValue(openListener(t.Context(), "127.0.0.1:0", true))
-	go func() { _ = serveTLS(server, listener, handler.shedCalls, admission.NewLimiter()) }()
+	go func() {
+		_ = serveTLS(server, listener, handler.shedCalls, admission.NewLimiter(), newConnectionTable(1))
+	}()
 	caller := gatewayclient.NewWithTLS("https://"+listener.Addr().String(), testToken, &tls.Config{RootCAs: roots})
 	defer caller.Close()
 	_, err := caller.GetReceipt(t.Context(), "a")
@@ -165,8 +168,11 @@ func TestCallerWithoutTokenLosesItsConnection(t *testing.T) {
 // connectFramer starts a server. Go's client obeys the server's limit on headers, so this caller writes frames.
 func connectFramer(t *testing.T, settings ...http2.Setting) *http2.Framer {
 	url, httpClient, _ := startTLSServer(t, NewHandler(echoSigner{}, testToken, nil))
-	configuration := &tls.Config{RootCAs: httpClient.Transport.(*http.Transport).TLSClientConfig.RootCAs, NextProtos: []string{http2.NextProtoTLS}}
-	conn := assert.RequireValue(tls.Dial("tcp", strings.TrimPrefix(url, "https://"), configuration))
+	return dialFramer(t, strings.TrimPrefix(url, "https://"), httpClient.Transport.(*http.Transport).TLSClientConfig.RootCAs, settings...)
+}
+
+func dialFramer(t *testing.T, address string, roots *x509.CertPool, settings ...http2.Setting) *http2.Framer {
+	conn := assert.RequireValue(tls.Dial("tcp", address, &tls.Config{RootCAs: roots, NextProtos: []string{http2.NextProtoTLS}}))
 	t.Cleanup(func() { conn.Close() })
 	assert.RequireNoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
 	assert.RequireValue(io.WriteString(conn, http2.ClientPreface))
@@ -334,4 +340,57 @@ func TestServerLimitsNewConnections(t *testing.T) {
 		}
 	}
 	t.Errorf("the server answered all %d connections, expected it to close them unread", attemptCount)
+}
+
+// startHTTP2Server returns a server with a limit of connectionLimit, and a function that connects to it and makes one call.
+func startHTTP2Server(t *testing.T, connectionLimit int) (*http.Server, func() *http2.Framer) {
+	configuration, roots := writeCertificate(t)
+	certificates := &certificateStore{configuration: configuration}
+	assert.RequireNoError(t, certificates.loadCertificate())
+	handler, limiter := NewHandler(echoSigner{}, testToken, nil), admission.NewLimiter()
+	go limiter.IssuePermits(t.Context())
+	server := &http.Server{Handler: handler, TLSConfig: certificates.buildTLSConfig(), ReadHeaderTimeout: readHeaderTimeout}
+	t.Cleanup(func() { server.Close() })
+	listener := assert.RequireValue(openListener(t.Context(), "127.0.0.1:0", true))
+	go func() {
+		_ = serveTLS(server, listener, handler.shedCalls, limiter, newConnectionTable(connectionLimit))
+	}()
+	return server, func() *http2.Framer {
+		framer := dialFramer(t, listener.Addr().String(), roots)
+		sendRequestHeaders(t, framer, 1, http.MethodGet, "/v1/unknown")
+		readStatus(t, framer)
+		return framer
+	}
+}
+
+// readGoAway returns nil and the error if the connection ends without that frame.
+func readGoAway(framer *http2.Framer) (*http2.GoAwayFrame, error) {
+	for {
+		frame, err := framer.ReadFrame()
+		if goAway, isGoAway := frame.(*http2.GoAwayFrame); isGoAway || err != nil {
+			return goAway, err
+		}
+	}
+}
+
+func TestShutdownEndsAnIdleHTTP2ConnectionGracefully(t *testing.T) {
+	server, connect := startHTTP2Server(t, 10)
+	framer := connect()
+	go func() { _ = server.Shutdown(t.Context()) }()
+	if frame := assert.RequireValue(readGoAway(framer)); frame.ErrCode != http2.ErrCodeNo || frame.LastStreamID != 1 {
+		t.Errorf("got GOAWAY with %s after stream %d, expected NO_ERROR after stream 1", frame.ErrCode, frame.LastStreamID)
+	}
+}
+
+func TestHTTP2ConnectionBeyondTheLimitClosesTheOldest(t *testing.T) {
+	_, connect := startHTTP2Server(t, 2)
+	oldest, second := connect(), connect()
+	connect()
+	if _, err := readGoAway(oldest); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("the oldest connection has the error %v, expected it to be closed", err)
+	}
+	sendRequestHeaders(t, second, 3, http.MethodGet, "/v1/receipts/a")
+	if status := readStatus(t, second); status != "200" {
+		t.Errorf("the second connection got status %s, expected 200", status)
+	}
 }

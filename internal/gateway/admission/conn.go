@@ -73,6 +73,8 @@ type Conn struct {
 	hasRoom, hasOutput, hasFlushed sync.Cond
 	bufferLimit                    int
 	isClosed                       bool
+	// isShutdownDue is set from StartShutdown until the server gets its GOAWAY. That must not precede the caller's SETTINGS.
+	isShutdownDue, hasSettings bool
 
 	// waiting holds the streams that need a permit, and expired those that await their refusal.
 	waiting, expired streamQueue

@@ -19,7 +19,6 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"github.com/purlane/custody/test/assert"
-	"github.com/purlane/custody/test/suite"
 )
 
 const (
@@ -86,6 +85,8 @@ func describeFrame(frame http2.Frame) string {
 	case *http2.WindowUpdateFrame:
 		words = append(words, fmt.Sprint(frame.Increment))
 	case *http2.RSTStreamFrame:
+		words = append(words, frame.ErrCode.String())
+	case *http2.GoAwayFrame:
 		words = append(words, frame.ErrCode.String())
 	}
 	return strings.Join(words, " ")
@@ -311,7 +312,17 @@ func TestGoAwayFollowsTheWaitingStreams(t *testing.T) {
 	runWithConn(t, func(t *testing.T, _ *Conn, caller, server *endpoint) {
 		caller.sendCall(1, "/a")
 		assert.RequireNoError(t, caller.WriteGoAway(0, http2.ErrCodeNo, nil))
-		server.requireFrames("HEADERS 1 POST /a", "DATA 1 body", "GOAWAY 0")
+		server.requireFrames("HEADERS 1 POST /a", "DATA 1 body", "GOAWAY 0 NO_ERROR")
+	})
+}
+
+func TestShutdownFollowsTheSettingsAndTheWaitingStreams(t *testing.T) {
+	runWithConn(t, func(t *testing.T, conn *Conn, caller, server *endpoint) {
+		conn.StartShutdown()
+		caller.sendCall(1, "/a")
+		server.requireFrames()
+		assert.RequireNoError(t, caller.WriteSettings())
+		server.requireFrames("SETTINGS 0", "HEADERS 1 POST /a", "DATA 1 body", "GOAWAY 0 NO_ERROR")
 	})
 }
 
@@ -336,8 +347,9 @@ func TestInvalidHeaderBlockIsAConnectionError(t *testing.T) {
 		runWithConn(t, func(t *testing.T, _ *Conn, caller, server *endpoint) {
 			assert.RequireNoError(t, caller.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block, EndHeaders: true}))
 			server.requireFrames()
-			if !errors.Is(server.readErr, http2.ConnectionError(code)) {
-				t.Errorf("the server read error %v, expected %s", server.readErr, code)
+			caller.requireFrames("GOAWAY 0 " + code.String())
+			if !errors.Is(server.readErr, io.EOF) {
+				t.Errorf("the server read error %v, expected EOF", server.readErr)
 			}
 		})
 	}
@@ -454,12 +466,6 @@ func TestInputThatTheServerHasNotReadIsBoundedAndKept(t *testing.T) {
 		if sentSize < maxBufferSize || sentSize > maxBufferSize+frameHeaderSize+MaxFrameSize {
 			t.Errorf("%d bytes were read ahead, expected %d and at most one more frame", sentSize, maxBufferSize)
 		}
-		suite.ExpectFailure(t, suite.KnownBug{Name: "http2-read-ahead-exceeds-release"}, func() error {
-			if limit := 8<<20 + 32<<10; sentSize > limit {
-				return fmt.Errorf("%d bytes were read ahead, expected at most %d", sentSize, limit)
-			}
-			return nil
-		})
 		assert.RequireNoError(t, peer.Close())
 		if received := assert.RequireValue(io.ReadAll(conn)); !bytes.Equal(received, input[:sentSize]) {
 			t.Errorf("the %d bytes received differ from the %d bytes sent", len(received), sentSize)

@@ -216,3 +216,8 @@ func findBoundary(frames []byte) (boundary int) {
 	}
 	return boundary
 }
+
+func appendGoAway(frames []byte, lastStreamID uint32, code http2.ErrCode) []byte {
+	payload := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, lastStreamID), uint32(code))
+	return appendFrame(frames, http2.FrameGoAway, 0, 0, payload)
+}

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"errors"
 	"io"
 	"net"
 	"time"
@@ -8,8 +9,7 @@ import (
 	"golang.org/x/net/http2"
 )
 
-// readSocket passes its error to the server through Read. The server treats it as an error
-// of its own framer, and so answers an http2.ConnectionError with GOAWAY.
+// readSocket passes its error to the server through Read, upon which the server closes the connection.
 func (c *Conn) readSocket() {
 	err := c.readPreface()
 	reader := newFrameReader(c.Conn, c.options.MaxHeaderSize)
@@ -19,6 +19,14 @@ func (c *Conn) readSocket() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.readErr = err
+	if errors.Is(err, http2.ErrFrameTooLarge) {
+		err = http2.ConnectionError(http2.ErrCodeFrameSize)
+	}
+	// The server of Go 1.27 has its own error types, so it would not send this GOAWAY.
+	if code, isConnectionErr := errors.AsType[http2.ConnectionError](err); isConnectionErr {
+		c.output.ownFrames, c.readErr = appendGoAway(c.output.ownFrames, c.lastForwardedID, http2.ErrCode(code)), io.EOF
+		c.hasOutput.Signal()
+	}
 	sendSignal(c.readable)
 }
 
@@ -44,6 +52,8 @@ func (c *Conn) receiveFrame(reader *frameReader) error {
 	switch {
 	case frame.StreamID == 0:
 		c.routeConnectionFrame(frame)
+		c.hasSettings = true
+		c.forwardShutdown()
 	case frame.Type == http2.FrameHeaders && frame.StreamID%2 == 1 && frame.StreamID > c.lastOpenedID:
 		c.openStream(frame)
 	case frame.isTooLarge:
@@ -73,12 +83,33 @@ func (c *Conn) routeConnectionFrame(frame inputFrame) {
 		}
 		frame.encoded = appendIntegerFrame(frame.encoded[:0], http2.FrameWindowUpdate, 0, increment)
 	case *http2.GoAwayFrame:
-		// The server ignores the streams that it reads after this frame.
-		for c.waiting.getOldest() != nil {
-			c.forwardOldest()
-		}
+		c.forwardWaiting()
 	}
 	c.forwardBytes(frame.encoded)
+}
+
+// forwardWaiting must precede a GOAWAY, since the server ignores the streams that it reads afterwards.
+func (c *Conn) forwardWaiting() {
+	for c.waiting.getOldest() != nil {
+		c.forwardOldest()
+	}
+}
+
+// StartShutdown makes the server announce its GOAWAY, finish its calls and close the connection.
+func (c *Conn) StartShutdown() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isShutdownDue = true
+	c.forwardShutdown()
+}
+
+// forwardShutdown gives the server a GOAWAY as if the caller had sent it.
+func (c *Conn) forwardShutdown() {
+	if c.isShutdownDue && c.hasSettings {
+		c.isShutdownDue = false
+		c.forwardWaiting()
+		c.forwardBytes(appendGoAway(nil, 0, http2.ErrCodeNo))
+	}
 }
 
 func (c *Conn) routeStreamFrame(frame inputFrame) {
