@@ -37,11 +37,13 @@ func findLimiter(request *http.Request) *admission.Limiter {
 // call is a request, with the memory and the connection that it holds.
 type call struct {
 	reservation
-	request     *http.Request
-	readBytes   int64
-	readErr     error
-	admittedAt  time.Time
-	isAnonymous bool
+	request    *http.Request
+	readBytes  int64
+	readErr    error
+	admittedAt time.Time
+	// requestCount is set by admitCall.
+	requestCount int
+	isAnonymous  bool
 	// permitWait is how long the call waited for CPU time.
 	permitWait time.Duration
 	// cancelTimeout is set by admitCall.
@@ -104,13 +106,19 @@ func (c *call) admitCall(resultCount int, decodeErr error) error {
 	if err := cmp.Or(decodeErr, c.reserveBytes(int64(resultCount)*resultSize)); err != nil {
 		return c.discardBody(err)
 	}
+	if limiter := findLimiter(c.request); limiter != nil {
+		var isAdmitted bool
+		if c.permitWait, isAdmitted = limiter.AdmitBatch(c.request.Context(), resultCount, c.permitWait); !isAdmitted {
+			return errBacklog
+		}
+	}
 	if current, isTracked := c.request.Context().Value(connectionKey{}).(*connection); isTracked {
 		if err := current.startCall(); err != nil {
 			return err
 		}
 		c.connection = current
 	}
-	c.admittedAt = time.Now()
+	c.admittedAt, c.requestCount = time.Now(), resultCount
 	c.request, c.cancelTimeout = deductWait(c.request, c.permitWait)
 	return nil
 }

@@ -269,7 +269,7 @@ func TestUploadDoesNotCountAgainstTheTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const permitWait, uploadDuration = 900 * time.Millisecond, 12 * time.Second
 		limiter := admission.NewLimiter()
-		time.AfterFunc(permitWait, limiter.RecordSuccess)
+		time.AfterFunc(permitWait, func() { limiter.RecordSuccess(1) })
 		body, upload := io.Pipe()
 		time.AfterFunc(uploadDuration, func() {
 			_, _ = io.WriteString(upload, validRequest)
@@ -295,6 +295,24 @@ func TestHTTP1CallWithoutPermitIsRefusedAndKeepsItsConnection(t *testing.T) {
 		testResponse{recorder.Code, recorder.Header(), recorder.Body.Bytes()}.requireProblem(t, http.StatusTooManyRequests, client.CodeOverloaded, errBacklog.Detail)
 		if waited := time.Since(startedAt); waited != admission.RefusalAge || recorder.Header().Get("Connection") != "" {
 			t.Errorf("got header %v after %s, expected no Connection field after %s", recorder.Header(), waited, admission.RefusalAge)
+		}
+	})
+}
+
+func TestBatchIsRefusedWhileTheLastOneLacksItsPermits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestCount = 100
+		limiter, handler := admission.NewLimiter(), NewHandler(echoSigner{}, testToken, nil)
+		limiter.RecordSuccess(10)
+		for index, expected := range []int{http.StatusOK, http.StatusTooManyRequests} {
+			body := `{"requests":[` + strings.Repeat(validRequest+",", requestCount-1) + validRequest + `]}`
+			request := httptest.NewRequestWithContext(context.WithValue(t.Context(), limiterKey{}, limiter), http.MethodPost, "/v1/sign-batch", strings.NewReader(body))
+			request.Header.Set("Authorization", "Bearer "+testToken)
+			recorder := httptest.NewRecorder()
+			handler.ServeHTTP(recorder, request)
+			if recorder.Code != expected {
+				t.Errorf("batch %d got status %d, expected %d", index, recorder.Code, expected)
+			}
 		}
 	})
 }

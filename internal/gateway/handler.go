@@ -159,7 +159,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if limiter := findLimiter(r); limiter != nil && r.Context().Err() != nil {
 		limiter.RecordAbandonment(time.Since(startedAt))
 	} else if limiter != nil && code == codeOK {
-		limiter.RecordSuccess()
+		limiter.RecordSuccess(c.requestCount)
 	}
 	h.callSeconds.WithLabelValues(matched.name, code).Observe(time.Since(startedAt).Seconds())
 }

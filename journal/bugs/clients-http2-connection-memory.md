@@ -1,6 +1,6 @@
 # Thousands of HTTP/2 connections take more than the documented memory
 
-Status: open. Rank 2.
+Status: fixed. Rank 2.
 
 **Found by** a model that tested the gateway and the SDK.
 
@@ -23,6 +23,10 @@ A gateway on two cores had 17,000 HTTP/2 connections and got 7,500 calls a secon
 
 The first figure, with 12,000 calls a second, was not reproduced on these cores, because the gateway shed most of those calls. `TestMemoryLimitReducesHeapGrowthOnlyToItsMinimum` in cmd/custody tests the limit.
 
-**What remains.** A connection that has made a call holds 20 kB of heap and 28.6 kB of stacks. That is 54 kB at the smallest growth of the heap, and 68 kB at the default, against the 50 KiB that each connection above 20,000 is allowed. The limit on file descriptors did not permit a run with so many.
+**Third step.** A connection that has made a call holds 20 kB of heap and 28.6 kB of stacks. That is 54 kB at the smallest growth of the heap, and 68 kB at the default, against the 50 KiB that each connection above 20,000 is allowed.
+Most of it belongs to TLS and the HTTP/2 server. So at most 20,000 connections may now use HTTP/2, and a further one closes the one that has been unused for longest. The allowance then applies only to HTTP/1.1.
+The limit on file descriptors did not permit a run with so many.
 
-**Test.** `TestIdleHTTP2ConnectionFitsItsMemoryAllowance` in `internal/gateway` is an expected failure. It estimates 61 kB for a connection without a call.
+**Cost.** A backend with more than 20,000 HTTP/2 connections to one gateway loses its idle ones.
+
+**Test.** `TestHTTP2ConnectionBeyondTheLimitClosesTheOldest` in `internal/gateway`. It replaces an expected failure that measured one connection against the allowance.

@@ -1,6 +1,6 @@
 # An overloaded HTTP/2 connection buffers four times as much as at the release
 
-Status: open. Rank 2.
+Status: deliberate. Rank 2.
 
 **Found by** a model that compared the tests with those of 97c0637.
 
@@ -19,4 +19,4 @@ Status: open. Rank 2.
 The runs are noisy, but each with 8 MiB was slower than both with 32 MiB, probably because calls then wait in their sender. So we kept 32 MiB.
 At 30,000 calls a second the generator was over 26 s late with every build, so those runs show nothing.
 
-**Test.** `TestInputThatTheServerHasNotReadIsBoundedAndKept` in `internal/gateway/admission` has the release's limit as an expected failure.
+**Test.** `TestInputThatTheServerHasNotReadIsBoundedAndKept` in `internal/gateway/admission` checks the limit of 32 MiB, which the gateway's reference states.

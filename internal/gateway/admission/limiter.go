@@ -6,6 +6,8 @@ import (
 	"runtime/metrics"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -51,11 +53,14 @@ type Limiter struct {
 	// delayedAt is nil, or the latest time at which an HTTP/1.1 call had waited for more than minCallDelay.
 	delayedAt atomic.Pointer[time.Time]
 	overload  overloadClock
+	// batchTurn is held from the start of a batch until its permits, whose number batchDebts carries, have been taken.
+	batchTurn  *semaphore.Weighted
+	batchDebts chan int
 }
 
 // NewLimiter returns a Limiter whose IssuePermits must run while it has connections.
 func NewLimiter() *Limiter {
-	return &Limiter{permits: make(chan struct{}, maxPermits), demand: make(chan struct{})}
+	return &Limiter{permits: make(chan struct{}, maxPermits), demand: make(chan struct{}), batchTurn: semaphore.NewWeighted(1), batchDebts: make(chan int, 1)}
 }
 
 // IssuePermits issues the permits for spare CPU until ctx ends.
@@ -68,6 +73,7 @@ func countRunnable() int {
 }
 
 func (l *Limiter) issuePermits(ctx context.Context, countRunnable func() int) {
+	go l.collectBatchDebts(ctx)
 	for {
 		select {
 		case <-l.demand:
@@ -132,10 +138,12 @@ func (l *Limiter) RecordLatency(latency time.Duration) {
 	}
 }
 
-// RecordSuccess must be called for each call that was served.
-func (l *Limiter) RecordSuccess() {
-	if l.successCount.Add(1)%decayPeriod != 0 {
-		l.addPermits(1)
+// RecordSuccess must be called for each call that was served, with the number of its requests.
+func (l *Limiter) RecordSuccess(requestCount int) {
+	for range 1 + requestCount/requestsPerPermit {
+		if l.successCount.Add(1)%decayPeriod != 0 {
+			l.addPermits(1)
+		}
 	}
 }
 
