@@ -69,7 +69,10 @@ func TestActivationSurvivesPowerLoss(t *testing.T) {
 			for durableHeight := uint64(0); durableHeight < height; {
 				select {
 				case durableHeight = <-f.durable:
-				case <-f.result:
+				case err := <-f.result:
+					if !errors.Is(err, durabletest.ErrPowerLost) {
+						t.Fatalf("the chain stopped with error %v, expected ErrPowerLost", err)
+					}
 					return false
 				}
 			}
