@@ -109,7 +109,7 @@ func (r *run) electLeader(candidates protocol.PartySet) {
 }
 
 // TestExcludedPartiesRejoin activates while two successive leaders have the release. One of them
-// then restarts. The other loses its disk, and is offered a snapshot of the new rules.
+// then restarts. The other loses its disk. Neither gets any stored data until it is upgraded.
 func TestExcludedPartiesRejoin(t *testing.T) {
 	suite.RequireFull(t)
 	cluster.RunInParallelUnderLoad(t)
@@ -144,14 +144,17 @@ func TestExcludedPartiesRejoin(t *testing.T) {
 	r.waitForSnapshot(upgraded[0])
 	r.KillParties(excluded)
 	cluster.RequireNoError(t, os.RemoveAll(r.GetParty(wiped).DataDirectory))
+	logs := r.FollowLogs(t, excluded)
 	r.StartParties(t, excluded)
-	cluster.WaitUntil(t, "the wiped replica refuses the snapshot", func() error {
-		if r.GetParty(wiped).Replica.IsRunning() {
-			return errors.New("it is running")
+	cluster.WaitUntil(t, "the wiped replica is catching up", func() error {
+		if phase := r.fetchReport(wiped).Recovery; phase != "catching-up" {
+			return fmt.Errorf("its recovery phase is %q", phase)
 		}
 		return nil
 	})
+	time.Sleep(3 * time.Second) // A replica asks for snapshots every second.
 	r.requireService(excluded)
+	cluster.RequireNoError(t, errors.Join(logs.CheckNoMatch(snapshotLine), logs.CheckNoMatch(damageLine)))
 
 	r.rejoinExcludedParties(excluded)
 	r.requireNoMiss(stopLoads())

@@ -79,7 +79,10 @@ func (c *Connections) authorizePeer(lane transport.Lane, peerKey ed25519.PublicK
 	case transport.LaneSigner:
 		return membership.GetParty(self).SignerKey.Equal(peerKey) || c.isAttached() && c.epoch.isPendingSigner(peerKey)
 	case transport.LaneStore:
-		return isMember || c.isAttached() && c.epoch.isPendingReplica(peerKey)
+		if isMember {
+			return !c.isAttached() || !c.epoch.config.Heartbeats.IsOutdated(peer)
+		}
+		return c.isAttached() && c.epoch.isPendingReplica(peerKey)
 	default:
 		return isMember && (peer != self || lane == transport.LaneSigning)
 	}

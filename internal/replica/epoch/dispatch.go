@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/purlane/custody/internal/network/transport"
@@ -33,7 +34,7 @@ func (e *Epoch) dispatchConnection(conn *transport.Conn) {
 		case peer == e.self:
 			transfer.ServeOperator(conn, e.config.Store)
 		default:
-			e.config.Transfer.Serve(conn, peer, e.config.Store)
+			e.serveTransfer(conn, peer)
 		}
 	case transport.LaneSigning:
 		if e.waitUntilCaughtUp(conn) {
@@ -50,6 +51,19 @@ func (e *Epoch) dispatchConnection(conn *transport.Conn) {
 	case transport.LaneClient:
 		e.clients.ServeConnection(conn)
 	}
+}
+
+// serveTransfer serves peer until it is too old for the active rules. It could not parse the
+// next blocks, and would fetch them again and again over links that the remaining parties need.
+func (e *Epoch) serveTransfer(conn *transport.Conn, peer protocol.PartyID) {
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer conn.Close()
+	watcher.Go(func() {
+		e.config.Heartbeats.WaitUntilOutdated(conn.Context(), peer)
+		conn.Close()
+	})
+	e.config.Transfer.Serve(conn, peer, e.config.Store)
 }
 
 // waitUntilCaughtUp spares the peer a redial if the replica is about to catch up.

@@ -96,8 +96,7 @@ func (e *Exchange) Run(ctx context.Context, identity *transport.Identity, endpoi
 		})
 	}
 	var logged status.Diagnosis
-	// The ticks of all parties are aligned, so that an idle replica wakes once for all heartbeats.
-	for wait.SleepUntil(ctx, time.Now().Truncate(health.ReportInterval).Add(health.ReportInterval)) == nil {
+	for waitForTick(ctx) == nil {
 		local := e.getLocalState()
 		if ctx.Err() != nil {
 			return // The state may be that of components that are stopping.
@@ -111,6 +110,11 @@ func (e *Exchange) Run(ctx context.Context, identity *transport.Identity, endpoi
 			logged = diagnosis
 		}
 	}
+}
+
+// waitForTick aligns the ticks of all parties, so that an idle replica wakes once for all heartbeats.
+func waitForTick(ctx context.Context) error {
+	return wait.SleepUntil(ctx, time.Now().Truncate(health.ReportInterval).Add(health.ReportInterval))
 }
 
 // MarkDurable takes the height of the last durable block. A replica whose fsync hangs

@@ -93,8 +93,12 @@ func TestPartyThatOmitsItsRulesIsOutdatedAfterAnActivation(t *testing.T) {
 
 	for _, party := range []protocol.PartyID{2, 3, 4} {
 		receive(protocol.NewPartySet(party), protocol.MaxBlockVersion, protocol.MaxBlockVersion)
-		if isOutdated := exchange.ObserveParties(now).Diagnose().FindProblem(7).Cause == status.CauseOutdated; isOutdated != (party == 4) {
+		if isOutdated := exchange.ObserveParties(now).Diagnose().FindProblem(7).Cause == status.CauseOutdated; isOutdated != (party == 4) || isOutdated != exchange.IsOutdated(7) {
 			t.Errorf("party-7 is outdated once %d parties report the new rules: %t", party-1, isOutdated)
 		}
+	}
+	receive(protocol.NewPartySet(7), 0, protocol.MaxBlockVersion)
+	if exchange.IsOutdated(7) {
+		t.Error("party-7 is outdated after its upgrade")
 	}
 }

@@ -1,10 +1,12 @@
 package heartbeat
 
 import (
+	"context"
 	"crypto/ed25519"
 	"time"
 
 	"github.com/purlane/custody/internal/network/wire"
+	"github.com/purlane/custody/internal/protocol"
 	"github.com/purlane/custody/internal/protocol/status"
 )
 
@@ -32,6 +34,25 @@ func (e *Exchange) BuildReadiness(submitters Submitters, clientKey ed25519.Publi
 // CheckRulesSupport returns an error unless five reachable replicas know the rules of blockVersion.
 func (e *Exchange) CheckRulesSupport(blockVersion uint8) error {
 	return e.ObserveParties(time.Now()).CheckRulesSupport(blockVersion)
+}
+
+// IsOutdated reports whether the last heartbeat of party says that its replica lacks rules which
+// three parties have started. That heartbeat counts however old it is, so it outlasts a restart.
+func (e *Exchange) IsOutdated(party protocol.PartyID) bool {
+	rulesVersion := e.ObserveParties(time.Now()).GetRulesVersion()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	streams := e.incoming[party-1]
+	return len(streams) > 0 && protocol.DecodeRulesVersion(streams[len(streams)-1].latest.SupportedRulesVersion) < rulesVersion
+}
+
+// WaitUntilOutdated returns once IsOutdated is true, or ctx has ended.
+func (e *Exchange) WaitUntilOutdated(ctx context.Context, party protocol.PartyID) {
+	for waitForTick(ctx) == nil {
+		if e.IsOutdated(party) {
+			return
+		}
+	}
 }
 
 // AddDiagnosis sets the fields of report, and of its peers, that come from heartbeats.
