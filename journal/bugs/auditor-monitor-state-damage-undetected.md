@@ -16,5 +16,5 @@ The first test of every bit failed in one of three runs: it had flipped an unuse
 
 **Cost.** An older monitor cannot read the new files. Each save encodes the state twice. Damage that version 1 already has in a position or an ID stays undetected.
 
-**Test.** `TestEveryFlippedBitInStateStopsMonitor`, `TestDamagedOrForeignReleasedStateStopsMonitor`, `TestUserMayDeleteClaimFromState` and `TestReleasedStateLoadsWhole` in
+**Test.** `TestEveryFlippedBitInStateStopsMonitor`, `TestDamagedOrForeignReleasedStateStopsMonitor`, `TestUserMayDeleteUnconfirmedCheckpointFromState` and `TestReleasedStateLoadsWhole` in
 internal/verify/monitor. The last reads files that 97c0637 wrote on a real cluster.

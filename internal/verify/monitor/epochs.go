@@ -183,12 +183,12 @@ func (m *Monitor) switchPolicy(policy *receipt.Policy) error {
 			m.forks[i].Verdict, m.forks[i].policy = verdict, policy
 		}
 	}
-	for i, item := range m.claims {
+	for i, item := range m.unconfirmed {
 		checkpoint, err := policy.InspectCheckpoint(item.checkpoint.Note)
 		if err != nil {
 			return err
 		}
-		m.claims[i] = m.newClaim(item.source, checkpoint, item.receivedAt)
+		m.unconfirmed[i] = m.newUnconfirmedCheckpoint(item.source, checkpoint, item.receivedAt)
 	}
 	if m.accepted != nil {
 		m.accepted, err = logclient.OpenSavedCheckpoint(policy, m.accepted.Note)

@@ -144,18 +144,18 @@ func TestForkBeyondFaultModelNamesOnlyEquivocators(t *testing.T) {
 	checkCulprits(t, report, protocol.NewPartySet(3, 4, 5))
 }
 
-func TestClaimsAreBounded(t *testing.T) {
+func TestUnconfirmedCheckpointsAreBounded(t *testing.T) {
 	cluster := logtest.NewCluster(t)
 	view := cluster.NewLog().Publish()
 	cluster.Serve(protocol.AllParties, view)
 	m, faultyParties := newTestMonitor(t, cluster, Config{}), protocol.NewPartySet(7)
-	for i := range uint64(3 * maxClaimsPerSource) {
+	for i := range uint64(3 * maxUnconfirmedPerSource) {
 		note := cluster.SignCheckpoint(1<<62+i, view.Root, faultyParties, time.Now())
 		cluster.Serve(faultyParties, logtest.RewriteBodies(view, "/checkpoint", func([]byte) []byte { return note }))
 		checkReport(t, runPass(t, m), view, AlertUnconfirmed)
 	}
-	if len(m.claims) != maxClaimsPerSource || m.claims[0].checkpoint.Size != 1<<62 {
-		t.Fatalf("got claims %+v, expected the first %d", m.claims, maxClaimsPerSource)
+	if len(m.unconfirmed) != maxUnconfirmedPerSource || m.unconfirmed[0].checkpoint.Size != 1<<62 {
+		t.Fatalf("got unconfirmed checkpoints %+v, expected the first %d", m.unconfirmed, maxUnconfirmedPerSource)
 	}
 }
 

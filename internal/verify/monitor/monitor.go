@@ -49,10 +49,10 @@ type Monitor struct {
 	lateAnswerTimeout time.Duration
 	epochState
 
-	accepted *receipt.SignedCheckpoint // nil until the first valid checkpoint
-	claims   []claim
-	forks    []Fork
-	// isDirty means that accepted, claims or the policy differ from the saved state.
+	accepted    *receipt.SignedCheckpoint // nil until the first valid checkpoint
+	unconfirmed []unconfirmedCheckpoint
+	forks       []Fork
+	// isDirty means that accepted, unconfirmed or the policy differ from the saved state.
 	isDirty bool
 }
 
@@ -146,11 +146,11 @@ func (m *Monitor) RunPass(ctx context.Context) (*Report, error) {
 // pollAllParties is pollParties for a single pass.
 func (m *Monitor) pollAllParties(ctx context.Context) *pass {
 	current := m.pollParties(ctx)
-	// No later pass will compare a slow party's answer, or confirm a new claim.
+	// No later pass will compare a slow party's answer, or confirm a new checkpoint.
 	if m.lateAnswerTimeout > 0 && m.poller.WaitForOpenRequests(ctx, m.lateAnswerTimeout) {
 		current = m.pollParties(ctx)
 	}
-	if dueAt := m.getClaimsDueTime(); dueAt.After(current.startedAt) && wait.SleepUntil(ctx, dueAt) == nil {
+	if dueAt := m.getUnconfirmedDueTime(); dueAt.After(current.startedAt) && wait.SleepUntil(ctx, dueAt) == nil {
 		current = m.pollParties(ctx)
 	}
 	return current

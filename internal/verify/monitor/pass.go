@@ -84,7 +84,7 @@ func (p *pass) compareWithAccepted(other *receipt.SignedCheckpoint) comparison {
 			sources.Preferred = sources.Preferred.With(answer.Witness)
 		}
 	}
-	// No party can prove a stored claim that none has reached, so asking would only delay the pass.
+	// No party can prove a stored unconfirmed checkpoint that none has reached, so asking would only delay the pass.
 	sources.PreferredOnly = sources.PreferredOnly || !isAccepted && sources.Preferred == 0
 	prefix, err := p.client.FetchPrefix(p.ctx, smaller.Checkpoint, larger.Checkpoint, sources)
 	return comparison{prefix, err == nil && prefix.Root == smaller.Root, err}
@@ -123,9 +123,9 @@ func (p *pass) advanceCheckpoint() {
 }
 
 // compareCheckpoints compares every signed checkpoint of this pass, and every
-// stored claim, with the accepted checkpoint, and records the forks.
+// stored unconfirmed checkpoint, with the accepted checkpoint, and records the forks.
 func (p *pass) compareCheckpoints() {
-	observed := slices.Concat(p.claims, p.listClaims(p.responses))
+	observed := slices.Concat(p.unconfirmed, p.listSignedAnswers(p.responses))
 	var requests sync.WaitGroup
 	for _, item := range observed {
 		if p.comparisons[item.checkpoint.Checkpoint] == nil {
@@ -138,7 +138,7 @@ func (p *pass) compareCheckpoints() {
 	}
 	requests.Wait()
 
-	var claims []claim
+	var unconfirmed []unconfirmedCheckpoint
 	hasTwoQuorums := false
 	for _, item := range observed {
 		result := p.comparisons[item.checkpoint.Checkpoint]
@@ -146,16 +146,16 @@ func (p *pass) compareCheckpoints() {
 		case result.err == nil && !result.isConsistent:
 			smaller, larger := orderBySize(item.checkpoint, p.accepted)
 			if !p.addEvidence(newEvidence(smaller, larger, result.prefix)) {
-				claims = appendClaim(claims, item)
+				unconfirmed = appendUnconfirmed(unconfirmed, item)
 			}
 			hasTwoQuorums = hasTwoQuorums || item.isValid
 		// A tree that extends the accepted one can still differ from the log's future.
 		case result.err != nil || item.checkpoint.Size > p.accepted.Size:
-			claims = appendClaim(claims, item)
+			unconfirmed = appendUnconfirmed(unconfirmed, item)
 		}
 	}
-	p.isDirty = p.isDirty || !slices.Equal(claims, p.claims)
-	p.claims = claims
+	p.isDirty = p.isDirty || !slices.Equal(unconfirmed, p.unconfirmed)
+	p.unconfirmed = unconfirmed
 	if hasTwoQuorums {
 		// Neither history is more credible than the other.
 		p.accepted = p.previous
@@ -216,7 +216,7 @@ func (p *pass) buildReport(now time.Time) *Report {
 	if consistent.Count() >= protocol.WeakQuorum && now.Sub(report.CosignedAt) > p.maxAge {
 		report.addAlert(AlertFrozen, "the newest checkpoint was cosigned at %s, more than %v ago", report.CosignedAt.Format(time.RFC3339), p.maxAge)
 	}
-	p.addClaimAlerts(report)
+	p.addUnconfirmedAlerts(report)
 	return report
 }
 

@@ -30,23 +30,23 @@ type savedState struct {
 	// the configured policy whose SHA-256 is SourceDigest.
 	Policy       []byte `json:"policy,omitempty"`
 	SourceDigest []byte `json:"source_policy_sha256,omitempty"`
-	// Checksum does not cover Claims, since the user may delete one.
-	Checksum string       `json:"checksum,omitempty"`
-	Claims   []savedClaim `json:"unconfirmed,omitempty"`
+	// Checksum does not cover Unconfirmed, since the user may delete one.
+	Checksum    string                       `json:"checksum,omitempty"`
+	Unconfirmed []savedUnconfirmedCheckpoint `json:"unconfirmed,omitempty"`
 }
 
-type savedClaim struct {
+type savedUnconfirmedCheckpoint struct {
 	Source     string `json:"served_by"`
 	Checkpoint string `json:"checkpoint"`
 	Checksum   string `json:"checksum,omitempty"`
 }
 
 func (s savedState) computeChecksum() string {
-	s.Checksum, s.Claims = "", nil
+	s.Checksum, s.Unconfirmed = "", nil
 	return statedir.ComputeChecksum(s)
 }
 
-func (c savedClaim) computeChecksum() string {
+func (c savedUnconfirmedCheckpoint) computeChecksum() string {
 	c.Checksum = ""
 	return statedir.ComputeChecksum(c)
 }
@@ -113,7 +113,7 @@ func (m *Monitor) restoreState(state *savedState) (err error) {
 			m.unlistedChange.IsUncompared = true
 		}
 	}
-	for _, saved := range state.Claims {
+	for _, saved := range state.Unconfirmed {
 		checkpoint, err := m.policy.InspectCheckpoint([]byte(saved.Checkpoint))
 		switch {
 		case err != nil:
@@ -123,12 +123,12 @@ func (m *Monitor) restoreState(state *savedState) (err error) {
 		case !isSigned(checkpoint):
 			return fmt.Errorf("no key of the policy has signed the unconfirmed checkpoint of size %d", checkpoint.Size)
 		}
-		m.claims = append(m.claims, m.newClaim(saved.Source, checkpoint, time.Time{}))
+		m.unconfirmed = append(m.unconfirmed, m.newUnconfirmedCheckpoint(saved.Source, checkpoint, time.Time{}))
 	}
 	return nil
 }
 
-// saveState writes evidence first: a crash in between leaves the claim that led
+// saveState writes evidence first: a crash in between leaves the unconfirmed checkpoint that led
 // to it in the old state, and loses nothing. After an error, the next call tries again.
 func (m *Monitor) saveState() error {
 	if m.directory == nil {
@@ -145,10 +145,10 @@ func (m *Monitor) saveState() error {
 		state.Checkpoint = string(m.accepted.Note)
 	}
 	state.Checksum = state.computeChecksum()
-	for _, item := range m.claims {
-		saved := savedClaim{Source: item.source, Checkpoint: string(item.checkpoint.Note)}
+	for _, item := range m.unconfirmed {
+		saved := savedUnconfirmedCheckpoint{Source: item.source, Checkpoint: string(item.checkpoint.Note)}
 		saved.Checksum = saved.computeChecksum()
-		state.Claims = append(state.Claims, saved)
+		state.Unconfirmed = append(state.Unconfirmed, saved)
 	}
 	if err := writeJSON(m.directory, stateFileName, state); err != nil {
 		return err

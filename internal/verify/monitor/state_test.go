@@ -23,7 +23,7 @@ import (
 	"github.com/purlane/custody/test/assert"
 )
 
-// createState saves an accepted checkpoint, a claim and an unknown payout.
+// createState saves an accepted checkpoint, an unconfirmed checkpoint and an unknown payout.
 func createState(t *testing.T) (*keyFixture, Config) {
 	f := newKeyFixture(t)
 	f.key.ExpectedFile = f.setUpFiles(t)
@@ -60,7 +60,7 @@ func TestEveryFlippedBitInStateStopsMonitor(t *testing.T) {
 	}
 }
 
-func TestUserMayDeleteClaimFromState(t *testing.T) {
+func TestUserMayDeleteUnconfirmedCheckpointFromState(t *testing.T) {
 	f, config := createState(t)
 	path := filepath.Join(config.StateDirectory, stateFileName)
 	var fields map[string]json.RawMessage
@@ -71,7 +71,7 @@ func TestUserMayDeleteClaimFromState(t *testing.T) {
 }
 
 // loadReleasedConfig copies the state that the release with version 1 of the files wrote on a real
-// cluster, with --receipts alone. It has followed an epoch, and has evidence, a claim, a pending and an
+// cluster, with --receipts alone. It has followed an epoch, and has evidence, an unconfirmed checkpoint, a pending and an
 // unknown payout. The receipts are those of pay-1 and pay-2.
 func loadReleasedConfig(t *testing.T) Config {
 	policy := assert.RequireValue(receipt.LoadPolicy("testdata/version1-policy.txt"))
@@ -92,8 +92,8 @@ func TestReleasedStateLoadsWhole(t *testing.T) {
 			}
 		}
 		m := assert.RequireValue(New(config))
-		if m.policy.Epoch != 1 || m.accepted.Size != 84 || len(m.forks) != 1 || len(m.claims) != 1 || m.claims[0].source != "party-6" {
-			t.Errorf("loaded epoch %d, size %d, forks %v and claims %v", m.policy.Epoch, m.accepted.Size, m.forks, m.claims)
+		if m.policy.Epoch != 1 || m.accepted.Size != 84 || len(m.forks) != 1 || len(m.unconfirmed) != 1 || m.unconfirmed[0].source != "party-6" {
+			t.Errorf("loaded epoch %d, size %d, forks %v and unconfirmed checkpoints %v", m.policy.Epoch, m.accepted.Size, m.forks, m.unconfirmed)
 		}
 		key, state := m.follower.keys[0], m.follower.state
 		expected := KeyReport{ID: "key-1", PublicKey: key.PublicKey, EntryCount: 4, CompleteSize: 84, UnknownCount: 1, PendingCount: 1, ChangeCount: 2}

@@ -56,9 +56,9 @@ func TestForkWithQuorumIsKeptUntilLogReachesItsSize(t *testing.T) {
 	view := log.ExtendTo(300, "a").Publish()
 	cluster.Serve(protocol.AllParties, view)
 	runOnce(t, cluster, config)
-	// Claims without a quorum must not use up the party's slots.
+	// Checkpoints without a quorum must not use up the party's slots.
 	m := newTestMonitor(t, cluster, config)
-	for i := range uint64(maxClaimsPerSource) {
+	for i := range uint64(maxUnconfirmedPerSource) {
 		note := cluster.SignCheckpoint(1<<62+i, view.Root, lastParty, time.Now())
 		cluster.Serve(lastParty, logtest.RewriteBodies(view, "/checkpoint", func([]byte) []byte { return note }))
 		runPass(t, m)
